@@ -1,0 +1,59 @@
+// Command dropsight finds the switch port that silently drops or corrupts packets.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/urfave/cli/v3"
+
+	"dropsight/internal/clock"
+)
+
+// version is set by release builds.
+var version = "dev"
+
+func main() {
+	if err := run(); err != nil {
+		fmt.Fprintln(os.Stderr, "dropsight:", err)
+		os.Exit(1)
+	}
+}
+
+func run() error {
+	if err := clock.FollowEnv(); err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root := &cli.Command{
+		Name:                  "dropsight",
+		Usage:                 "find the switch port that silently drops or corrupts packets",
+		Version:               version,
+		EnableShellCompletion: true,
+		Commands:              commands(),
+	}
+	return root.Run(ctx, os.Args)
+}
+
+func commands() []*cli.Command {
+	return []*cli.Command{
+		// Try it.
+
+		// Deploy.
+
+		// Look.
+
+		// Operate.
+
+	}
+}
+
+// env lets the flag "trace-rate" come from DROPSIGHT_TRACE_RATE.
+func env(flag string) cli.ValueSourceChain {
+	return cli.EnvVars("DROPSIGHT_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_")))
+}

@@ -1,0 +1,129 @@
+package api
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+)
+
+// Kind is the sort of harm.
+type Kind string
+
+// The kinds of findings. Hits use the first three.
+const (
+	Loss       Kind = "loss"
+	Corruption Kind = "corruption"
+	Delay      Kind = "delay"
+	Host       Kind = "host"
+	Unknown    Kind = "unknown"
+)
+
+// State is where a finding is in its life.
+type State string
+
+// The states of a finding.
+const (
+	Open      State = "open"
+	Closed    State = "closed"
+	Withdrawn State = "withdrawn"
+)
+
+// Link is one direction of a cable.
+type Link struct {
+	FromDevice string `json:"from_device"`
+	FromPort   string `json:"from_port"`
+	ToDevice   string `json:"to_device"`
+	ToPort     string `json:"to_port"`
+}
+
+func (l Link) String() string {
+	return fmt.Sprintf("%s:%s -> %s:%s", l.FromDevice, l.FromPort, l.ToDevice, l.ToPort)
+}
+
+// Finding is one episode of one fault.
+type Finding struct {
+	ID    string `json:"id"`
+	State State  `json:"state"`
+	Kind  Kind   `json:"kind"`
+
+	Link     *Link  `json:"link,omitempty"`     // only when one link is isolated
+	Suspects []Link `json:"suspects,omitempty"` // otherwise, the links that the evidence cannot tell apart
+	Device   string `json:"device,omitempty"`   // a switch that fails as a whole; Suspects lists its links
+	Host     string `json:"host,omitempty"`
+	Cause    Cause  `json:"cause,omitempty"`
+	Why      string `json:"why,omitempty"` // for people: why this port and not its neighbours
+
+	LossRate    float64   `json:"loss_rate"`
+	Hits        int       `json:"hits,omitempty"`    // trains
+	Harmed      int       `json:"harmed,omitempty"`  // probes
+	Classes     []int     `json:"classes,omitempty"` // the DSCP values that were hit
+	DelayMS     float64   `json:"delay_ms,omitempty"`
+	Tuples      []Tuple   `json:"tuples,omitempty"`
+	CleanTuples []Tuple   `json:"clean_tuples,omitempty"`
+	Paths       []Route   `json:"paths,omitempty"` // of Tuples and CleanTuples
+	Witnesses   []Witness `json:"witnesses,omitempty"`
+	Flips       []Flip    `json:"flips,omitempty"`
+	Rivals      []Rival   `json:"rivals,omitempty"`
+	Timeline    []Moment  `json:"timeline,omitempty"`
+
+	// Started and LastSeen bound the evidence, and Opened is when the finding was made.
+	// All are on the wall clock of the collector that wrote them.
+	Started  time.Time `json:"started"`
+	LastSeen time.Time `json:"last_seen"`
+	Opened   time.Time `json:"opened"`
+
+	// From and Until bound the evidence on the fleet timeline.
+	From  Instant `json:"from"`
+	Until Instant `json:"until"`
+	// Reports are the Seq of some saved reports behind the finding. Those are kept as long as it is.
+	Reports []uint64 `json:"reports,omitempty"`
+	// Through is the Seq of the last report that the counts take into account.
+	Through uint64 `json:"through,omitempty"`
+
+	// The store owns these. Revision grows with every change to any finding.
+	Revision     uint64           `json:"revision"`
+	Acknowledged *Acknowledgement `json:"acknowledged,omitempty"`
+}
+
+// Witness times a fault on one receiver's own clock.
+type Witness struct {
+	Receiver      string    `json:"receiver"`
+	FirstLoss     time.Time `json:"first_loss"`     // the fault's first lost probe, whoever it was meant for
+	Onset         time.Time `json:"onset"`          // the best estimate of its switch-on
+	OnsetEarliest time.Time `json:"onset_earliest"` // the 99% bound
+}
+
+// Route is the traced path of a five-tuple.
+type Route struct {
+	Tuple   Tuple        `json:"tuple"`
+	Clean   bool         `json:"clean,omitempty"`
+	Devices []string     `json:"devices,omitempty"` // sender to receiver; "" where unknown
+	Hops    []netip.Addr `json:"hops,omitempty"`    // as the switches answered
+}
+
+// Rival is another link that some of a finding's hits crossed.
+type Rival struct {
+	Link     Link `json:"link"`
+	Explains int  `json:"explains"` // how many of the hits
+}
+
+// Moment is one bar of a finding's timeline. It lasts until the next.
+type Moment struct {
+	OffsetMS int64 `json:"offset_ms"` // from Started
+	Harmed   int   `json:"harmed"`
+}
+
+// Acknowledgement records that someone has taken a finding on.
+type Acknowledgement struct {
+	By   string    `json:"by"`
+	Note string    `json:"note,omitempty"`
+	At   time.Time `json:"at"`
+}
+
+// Mute holds back alerts about a device during maintenance. Findings are still saved.
+type Mute struct {
+	Device string    `json:"device"`
+	Until  time.Time `json:"until"`
+	By     string    `json:"by,omitempty"`
+	Note   string    `json:"note,omitempty"`
+}

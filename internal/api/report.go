@@ -1,0 +1,146 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+)
+
+// Report is a batch of one agent's evidence. It never changes once it has been sent.
+type Report struct {
+	ID    ReportID `json:"id"`
+	Agent string   `json:"agent"`
+
+	// When the report was made: on the fleet timeline, and as the host observed it.
+	At   Instant       `json:"at"`
+	Boot string        `json:"boot,omitempty"`
+	Mono time.Duration `json:"mono,omitempty"`
+	Wall time.Time     `json:"wall"`
+
+	Hits     []Hit       `json:"hits,omitempty"`
+	Recalls  []Recall    `json:"recalls,omitempty"`
+	Silences []Silence   `json:"silences,omitempty"`
+	Surveys  []Survey    `json:"surveys,omitempty"`
+	Host     []HostEvent `json:"host,omitempty"`
+}
+
+// SavedReport is a report that a majority of collectors has on disk.
+type SavedReport struct {
+	Report
+	// Seq numbers saved reports in the order they were committed, from 1.
+	Seq uint64 `json:"seq"`
+	// Saved is when the leader took the report.
+	Saved Instant `json:"saved"`
+}
+
+// Tuple is a five-tuple.
+type Tuple struct {
+	Src     netip.Addr `json:"src"`
+	Dst     netip.Addr `json:"dst"`
+	Proto   string     `json:"proto"` // always "udp"
+	SrcPort uint16     `json:"src_port"`
+	DstPort uint16     `json:"dst_port"`
+}
+
+// Hit is harm to one train of probes, seen by the reporting agent as its receiver.
+// Loss and delay are reported only when both hosts vouch for them.
+//
+// Under heavy harm, trains are merged: Trains is then above 1, Path is nil, and
+// Tuple is the first train's. Merged trains share Kind, DSCP and Tuple.Dst, and
+// also Tuple.Src unless Mixed is set. Counts stay exact.
+type Hit struct {
+	Kind  Kind  `json:"kind"` // Loss, Corruption or Delay
+	Tuple Tuple `json:"tuple"`
+	DSCP  uint8 `json:"dscp,omitempty"`
+	Size  int   `json:"size"` // IP length of each probe; the smallest, if merged
+
+	Trains int  `json:"trains"`
+	Mixed  bool `json:"mixed,omitempty"`
+	Sent   int  `json:"sent"`   // probes in those trains
+	Harmed int  `json:"harmed"` // of those: lost, corrupt or late
+
+	At    Instant   `json:"at"`              // when the first harmed probe arrived or should have
+	Wall  time.Time `json:"wall"`            // the same moment on the receiver's wall clock
+	Until Instant   `json:"until,omitempty"` // the last merged train
+
+	Delay time.Duration `json:"delay,omitempty"`
+	Flips []Flip        `json:"flips,omitempty"`
+	Path  *Path         `json:"path,omitempty"` // nil if the tuple was not traced
+}
+
+// Whole reports whether nothing of the hit's trains arrived.
+func (h *Hit) Whole() bool { return h.Kind == Loss && h.Harmed == h.Sent }
+
+// Flip counts arrivals with one bit changed.
+type Flip struct {
+	Layer  string `json:"layer"`  // "payload", "udp" or "ip"
+	Offset int    `json:"offset"` // bytes from the start of the layer
+	Bit    uint8  `json:"bit"`    // 0 is the lowest
+	Value  uint8  `json:"value"`  // the bit as received
+	Count  int    `json:"count"`
+}
+
+// Path is what TTL-limited probes on one five-tuple drew from the switches.
+type Path struct {
+	At Instant `json:"at"` // when the last of those probes was sent
+	// Asked has bit i set if TTL i+1 was tried.
+	Asked uint16 `json:"asked"`
+	// Hops[i] answered TTL i+1. It is the zero address if there was no answer.
+	Hops []netip.Addr `json:"hops"`
+}
+
+// Recall takes back part of a loss: probes arrived after it had been reported.
+type Recall struct {
+	Tuple Tuple   `json:"tuple"`
+	At    Instant `json:"at"` // the hit's At
+	Count int     `json:"count"`
+}
+
+// Survey is the trace of a five-tuple that the rotation used and that was not known to be harmed.
+// Surveys show which links carry traffic now, and whether the topology is true.
+type Survey struct {
+	Tuple Tuple `json:"tuple"`
+	Path  Path  `json:"path"`
+}
+
+// Silence is a lasting total loss at a running agent, which leaves no gaps to count.
+// The agent vouches that it was sending and listening. It repeats the report while the silence lasts.
+type Silence struct {
+	Addr netip.Addr `json:"addr"`
+	// Deaf: the agent hears nobody. Otherwise it hears peers, but none acknowledges it.
+	Deaf   bool      `json:"deaf,omitempty"`
+	At     Instant   `json:"at"`
+	Wall   time.Time `json:"wall"`
+	Until  Instant   `json:"until"`
+	Tuples []Tuple   `json:"tuples,omitempty"` // some unacknowledged five-tuples, unless Deaf
+}
+
+// HostEvent is trouble that an agent saw on its own host.
+type HostEvent struct {
+	Cause  Cause     `json:"cause"`
+	At     Instant   `json:"at"`
+	Until  Instant   `json:"until"`
+	Wall   time.Time `json:"wall"`
+	Detail string    `json:"detail,omitempty"`
+}
+
+// Cause says why a finding is about a host, or is unknown.
+type Cause string
+
+// Causes that agents report about themselves.
+const (
+	Paused    Cause = "paused"     // the process did not run
+	Restarted Cause = "restarted"  // the process started on the data of an earlier run
+	ClockJump Cause = "clock_jump" // the wall clock was stepped
+	Overload  Cause = "overload"   // the ring or the device dropped arrivals
+	SendDrops Cause = "send_drops" // the stack, a firewall, a qdisc or the device dropped probes on the way out
+	DiskFull  Cause = "disk_full"  // the spool cannot be written
+)
+
+// Causes that the collector works out.
+const (
+	Silent        Cause = "silent"         // heartbeats stopped: a crash, a pause or a partition
+	Stopped       Cause = "stopped"        // the agent said goodbye
+	ClockDrift    Cause = "clock_drift"    // the clock runs at another rate than the fleet's
+	StaleTopology Cause = "stale_topology" // traces contradict the topology
+	Unlocated     Cause = "unlocated"      // the harm is real, but nothing isolates a port
+)

@@ -1,0 +1,40 @@
+package api
+
+// The collector's HTTP routes. All need a client certificate.
+//
+// Only the leader answers them. Another node proxies a viewer's request to it, and gives an agent
+// 503 with LeaderHeader. A node that knows no leader gives 503. Every error body is an Error.
+const (
+	// POST, agent: a Heartbeat for a HeartbeatReply. 404 if no host of the topology fits.
+	PathHeartbeat = "/v1/heartbeat"
+	// POST, agent: an Upload, as CBOR or JSON by Content-Type. 204 acknowledges all of it.
+	// GET, viewer: []SavedReport in Seq order. Query: after (Seq), limit, agent, finding.
+	PathReports = "/v1/reports"
+	// GET, viewer: []Finding. Query: since, until (RFC 3339), device, kind, state, limit;
+	// after (Revision) for changes only, with wait (a duration) to block until there is one.
+	// GET /{id} gives one finding, and POST /{id}/ack takes an Acknowledgement from an operator.
+	PathFindings = "/v1/findings"
+	// GET, viewer: Status.
+	PathStatus = "/v1/status"
+	// GET, viewer: Fabric.
+	PathFabric = "/v1/fabric"
+	// GET, viewer: []Mute. POST, operator: a Mute; one that has ended lifts the device's.
+	PathMutes = "/v1/silences"
+
+	// LeaderHeader holds the leader's address.
+	LeaderHeader = "Dropsight-Leader"
+	// ContentCBOR is the media type of agents' requests and replies.
+	ContentCBOR = "application/cbor"
+	// MaxUpload is the largest request body, in bytes.
+	MaxUpload = 1 << 20
+)
+
+// Upload is a batch of reports. Sending a report again is harmless.
+type Upload struct {
+	Reports []Report `json:"reports"`
+}
+
+// Error is the body of every refusal.
+type Error struct {
+	Message string `json:"error"`
+}

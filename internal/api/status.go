@@ -1,0 +1,61 @@
+package api
+
+import "time"
+
+// Status is the health of collectors and agents.
+type Status struct {
+	Leader     string            `json:"leader"`
+	Collectors []CollectorStatus `json:"collectors"`
+	Agents     []AgentStatus     `json:"agents"` // every host of the topology
+	Profile    string            `json:"profile"`
+	Background float64           `json:"background"` // measured loss per path, faults left out
+	Notices    []string          `json:"notices,omitempty"`
+}
+
+// CollectorStatus is one node as the leader sees it.
+type CollectorStatus struct {
+	Address string `json:"address"`
+	Role    string `json:"role"` // "leader", "follower", "catching-up" or "unreachable"
+	Index   uint64 `json:"index"`
+}
+
+// AgentStatus is one host as its last heartbeat showed it.
+type AgentStatus struct {
+	Name string `json:"name"`
+	// State is "probing" once the agent sends and holds the current assignment.
+	// Otherwise it is "starting", "silent", "stopped" or "never-seen".
+	State    string    `json:"state"`
+	LastSeen time.Time `json:"last_seen,omitzero"`
+	Counters Counters  `json:"counters"`
+	Spooled  int       `json:"spooled"`
+}
+
+// Fabric is the switch graph with how well each port is watched.
+type Fabric struct {
+	Devices []FabricDevice `json:"devices"`
+	Ports   []FabricPort   `json:"ports"`
+	Target  float64        `json:"target"` // probes/s that a port needs to keep the promise
+	Racks   []string       `json:"racks"`
+	Loss    []RackLoss     `json:"loss"` // recent, and only pairs that lost something
+}
+
+// FabricDevice is a host or a switch. Hosts are tier 0.
+type FabricDevice struct {
+	Name string `json:"name"`
+	Tier int    `json:"tier"`
+}
+
+// FabricPort is a link with its planned load.
+type FabricPort struct {
+	Link
+	Rate  float64 `json:"rate"`  // probes/s
+	Floor float64 `json:"floor"` // the smallest 2 s loss that it reliably shows
+}
+
+// RackLoss is the one-way loss between two of Fabric.Racks.
+type RackLoss struct {
+	From int     `json:"from"`
+	To   int     `json:"to"`
+	Lost int     `json:"lost"`
+	Rate float64 `json:"rate"`
+}
