@@ -1,0 +1,55 @@
+package fabric
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"dropsight/internal/lab/clos"
+)
+
+// Config is what both fabrics are built from.
+type Config struct {
+	Clos *clos.Clos
+	// Hosts are agents and services of Clos. The fabric gives each namespace its interfaces, the
+	// addresses that Clos has for it, and default routes. Packets for a host that is left out vanish.
+	Hosts        []Host
+	Seed         uint64
+	Hash         string   // "crc" (the default), "xor" or "strong"; the Linux fabric has only the kernel's
+	ReplyAddress string   // "egress" (the default), "ingress" or "loopback"
+	Silent       []string // switches that never answer a trace
+	NoOffloads   bool     // hosts segment trains and compute checksums themselves, as always on the Linux fabric
+	// Harm is called for every harmed packet, by one goroutine at a time, roughly in order of time.
+	// The last call returns before Close does.
+	Harm func(Harm)
+}
+
+// Resolved checks c and fills in its defaults.
+func (c Config) Resolved() (Config, error) {
+	c.Hash, c.ReplyAddress = cmp.Or(c.Hash, "crc"), cmp.Or(c.ReplyAddress, "egress")
+	if c.Harm == nil {
+		c.Harm = func(Harm) {}
+	}
+	for _, h := range c.Hosts {
+		if d, ok := c.Clos.Named(h.Name); !ok || c.Clos.Devices[d].Tier != clos.Host {
+			return c, fmt.Errorf("the topology has no host %q", h.Name)
+		}
+	}
+	for _, name := range c.Silent {
+		if d, ok := c.Clos.Named(name); !ok || c.Clos.Devices[d].Tier == clos.Host {
+			return c, fmt.Errorf("the topology has no switch %q", name)
+		}
+	}
+	return c, errors.Join(
+		oneOf("hash", c.Hash, "crc", "xor", "strong"),
+		oneOf("reply_address", c.ReplyAddress, "egress", "ingress", "loopback"))
+}
+
+// oneOf checks a field that may be left empty.
+func oneOf(field, value string, allowed ...string) error {
+	if value == "" || slices.Contains(allowed, value) {
+		return nil
+	}
+	return fmt.Errorf("%s is %q; it must be one of %q", field, value, allowed)
+}
