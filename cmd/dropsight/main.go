@@ -45,6 +45,7 @@ func commands() []*cli.Command {
 		// Try it.
 
 		// Deploy.
+		topologyCommand(),
 
 		// Look.
 

@@ -1,0 +1,118 @@
+// Package topology is the graph of hosts, switches and cables, read from the topology file.
+//
+// Traffic takes shortest paths, and hosts never forward.
+package topology
+
+import (
+	"net/netip"
+	"strings"
+	"sync/atomic"
+
+	"dropsight/internal/api"
+)
+
+// DeviceID indexes Topology.Devices.
+type DeviceID int32
+
+// LinkID indexes Topology.Links.
+type LinkID int32
+
+// Device is a host or a switch.
+type Device struct {
+	Name    string
+	Host    bool
+	Tier    int          // links to the nearest host: 0 for a host, 1 for its switch
+	Addrs   []netip.Addr // sorted, so IPv4 comes first
+	Out, In []LinkID     // In[i] is the reverse of Out[i]
+}
+
+// Link is one direction of a cable.
+type Link struct {
+	From, To         DeviceID
+	FromPort, ToPort string
+	Reverse          LinkID
+}
+
+// Topology is immutable and safe for concurrent use. Callers must not change the slices that it hands out.
+type Topology struct {
+	Devices []Device // in the order of their first rows
+	Links   []Link
+
+	named     map[string]DeviceID // by folded name
+	addresses map[netip.Addr]address
+	trunks    [][]LinkID // by device: the links from a switch to other switches
+
+	switchIndex []int32 // by device: a dense number for each switch, and -1 for hosts
+	switches    int
+	distances   []atomic.Pointer[[]uint8] // by switch index, filled on demand
+}
+
+type address struct {
+	owner DeviceID
+	ports []string
+	links []LinkID // for a host: the links that carry the address, outbound
+}
+
+// fold makes names match whatever their letter case.
+func fold(name string) string { return strings.ToLower(name) }
+
+// Named finds a device by name, in any letter case.
+func (t *Topology) Named(name string) (DeviceID, bool) {
+	d, ok := t.named[fold(name)]
+	return d, ok
+}
+
+// Owner finds the device that has an address.
+func (t *Topology) Owner(a netip.Addr) (DeviceID, bool) {
+	found, ok := t.addresses[a.Unmap()]
+	return found.owner, ok
+}
+
+// Uplinks returns the links by which a host's address sends; it receives on their reverses.
+// That is the address's own port or, for a bond or loopback, all of the host's links.
+func (t *Topology) Uplinks(a netip.Addr) []LinkID { return t.addresses[a.Unmap()].links }
+
+// Trunks returns the links from a switch to other switches.
+func (t *Topology) Trunks(d DeviceID) []LinkID { return t.trunks[d] }
+
+// HostLink reports whether either end of l is a host.
+func (t *Topology) HostLink(l LinkID) bool {
+	return t.Devices[t.Links[l].From].Host || t.Devices[t.Links[l].To].Host
+}
+
+// Parallel returns the links that join the same two devices as l, in the same direction, l included.
+// A trace names devices, so it cannot choose among them.
+func (t *Topology) Parallel(l LinkID) []LinkID {
+	var bundle []LinkID
+	for _, m := range t.Devices[t.Links[l].From].Out {
+		if t.Links[m].To == t.Links[l].To {
+			bundle = append(bundle, m)
+		}
+	}
+	return bundle
+}
+
+// API names a link as findings do.
+func (t *Topology) API(l LinkID) api.Link {
+	link := &t.Links[l]
+	return api.Link{
+		FromDevice: t.Devices[link.From].Name, FromPort: link.FromPort,
+		ToDevice: t.Devices[link.To].Name, ToPort: link.ToPort,
+	}
+}
+
+// Find is the inverse of API.
+func (t *Topology) Find(l api.Link) (LinkID, bool) {
+	from, fromOK := t.Named(l.FromDevice)
+	to, toOK := t.Named(l.ToDevice)
+	if !fromOK || !toOK {
+		return 0, false
+	}
+	for _, id := range t.Devices[from].Out {
+		link := &t.Links[id]
+		if link.To == to && strings.EqualFold(link.FromPort, l.FromPort) && strings.EqualFold(link.ToPort, l.ToPort) {
+			return id, true
+		}
+	}
+	return 0, false
+}
