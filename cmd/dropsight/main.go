@@ -46,6 +46,7 @@ func commands() []*cli.Command {
 		labCommand(),
 
 		// Deploy.
+		initCommand(),
 		topologyCommand(),
 
 		// Look.

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// agentTimeout is how long an agent waits for one node's reply to begin.
+const agentTimeout = 8 * time.Second
+
+// Heartbeat sends an agent's state and returns its orders.
+func (c *Client) Heartbeat(ctx context.Context, hb *api.Heartbeat) (*api.HeartbeatReply, error) {
+	reply, _, err := c.TimedHeartbeat(ctx, hb)
+	return reply, err
+}
+
+// TimedHeartbeat is Heartbeat, and also says between which moments the reply's Now was read.
+// The whole fleet sends heartbeats, so they look for a new leader less eagerly than uploads do.
+func (c *Client) TimedHeartbeat(ctx context.Context, hb *api.Heartbeat) (*api.HeartbeatReply, Timing, error) {
+	r, err := c.post(ctx, api.PathHeartbeat, hb, 800*time.Millisecond, 250*time.Millisecond)
+	if err != nil {
+		return nil, Timing{}, err
+	}
+	var reply api.HeartbeatReply
+	if err := api.Unmarshal(r.body, &reply); err != nil {
+		return nil, Timing{}, err
+	}
+	return &reply, r.timing, nil
+}
+
+// Upload returns nil once all the reports are saved. Their encoding must fit in api.MaxUpload.
+func (c *Client) Upload(ctx context.Context, reports []api.Report) error {
+	_, err := c.post(ctx, api.PathReports, api.Upload{Reports: reports}, 350*time.Millisecond, 60*time.Millisecond)
+	return err
+}
+
+func (c *Client) post(ctx context.Context, path string, message any, doubt, pause time.Duration) (reply, error) {
+	body, err := api.Marshal(message)
+	if err != nil {
+		return reply{}, err
+	}
+	return c.call(ctx, request{
+		method: http.MethodPost, path: path, media: api.ContentCBOR, body: body,
+		doubt: doubt, pause: pause, timeout: agentTimeout,
+	})
+}

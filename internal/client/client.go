@@ -1,0 +1,85 @@
+// Package client talks to a group of collectors. It finds the leader, and moves on when that dies, hangs or is cut off.
+package client
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"dropsight/internal/creds"
+)
+
+const (
+	dialTimeout      = 2500 * time.Millisecond // allows for one lost SYN
+	handshakeTimeout = 10 * time.Second        // long, because giving up on a busy node only adds to its work
+	unackedTimeout   = 4 * time.Second
+	idleTimeout      = 45 * time.Second
+	maxLearned       = 8 // leaders remembered beyond the addresses given
+)
+
+// Client is safe for concurrent use. A call ends with its context, or after some seconds without a leader.
+type Client struct {
+	creds     *creds.Credentials
+	transport *http.Transport
+	given     int
+
+	mu           sync.Mutex
+	nodes        []string
+	leader       string        // the node that answered last
+	failingSince time.Duration // on clock.Mono; 0 while calls succeed
+	credsVersion int
+}
+
+// New returns a client for the collectors at the given HOST:PORT addresses. It connects on first use.
+func New(collectors []string, c *creds.Credentials) *Client {
+	var nodes []string
+	for _, node := range collectors {
+		if node = strings.TrimSpace(node); node != "" && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1, ControlContext: limitUnacked}
+	return &Client{
+		creds: c,
+		nodes: nodes,
+		given: len(nodes),
+		transport: &http.Transport{
+			DialContext:         dialer.DialContext,
+			TLSClientConfig:     c.ClientTLS(),
+			TLSHandshakeTimeout: handshakeTimeout,
+			IdleConnTimeout:     idleTimeout,
+			DisableCompression:  true,
+		},
+	}
+}
+
+// limitUnacked drops a connection that was cut, which would otherwise sit in TCP's back-off long after the cut heals.
+func limitUnacked(_ context.Context, _, _ string, conn syscall.RawConn) (err error) {
+	if err := conn.Control(func(fd uintptr) {
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unackedTimeout.Milliseconds()))
+	}); err != nil {
+		return err
+	}
+	return err
+}
+
+// Close closes the connections that are not in use. The client remains usable.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// followCredentials makes the next request show new credentials, before the old ones are retired.
+func (c *Client) followCredentials() {
+	version := c.creds.Version()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if version != c.credsVersion {
+		c.credsVersion = version
+		c.Close()
+	}
+}

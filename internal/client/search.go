@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"dropsight/internal/clock"
+)
+
+// patience is how long a call keeps starting attempts.
+const patience = 5 * time.Second
+
+// request is one call, and how eagerly to pursue it.
+type request struct {
+	method, path, media string
+	body                []byte
+
+	once    bool          // not safe to repeat once a node may have acted on it
+	doubt   time.Duration // the silence after which other nodes are asked as well
+	pause   time.Duration // the least time between further attempts
+	timeout time.Duration // for one node's reply to begin
+}
+
+// search looks for the node that will answer a request.
+//
+// A silent node is doubted early but given up late: while its attempt stays open, the others are asked.
+// If it is merely slow they decline, and if it is gone one of them soon leads. So no timeout has to tell the two apart.
+type search struct {
+	request
+	client *Client
+
+	queue    []string // least recently tried first
+	open     map[string]bool
+	failures Unreachable
+	outcomes chan outcome
+
+	heard   atomic.Int64           // when a good reply last made progress, on clock.Mono
+	claimed atomic.Pointer[string] // the node that a request marked once was written to
+}
+
+type outcome struct {
+	node string
+	reply
+	err error
+}
+
+func (c *Client) call(ctx context.Context, r request) (reply, error) {
+	c.followCredentials()
+	s := &search{request: r, client: c, queue: c.candidates(), open: map[string]bool{}, failures: Unreachable{}, outcomes: make(chan outcome)}
+	if len(s.queue) == 0 {
+		return reply{}, errors.New("no collector address was given")
+	}
+	return s.run(ctx)
+}
+
+func (s *search) run(ctx context.Context) (reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	deadline := clock.Mono() + s.doubt + patience
+	s.startNext(ctx)
+	timer := time.NewTimer(jitter(s.doubt))
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return reply{}, s.abandoned(ctx.Err())
+		case <-timer.C:
+			now := clock.Mono()
+			if now > deadline && len(s.open) == 0 {
+				return reply{}, s.failures
+			}
+			flowing := now-time.Duration(s.heard.Load()) < s.doubt
+			if now <= deadline && !flowing && s.claimed.Load() == nil {
+				s.startNext(ctx)
+			}
+		case o := <-s.outcomes:
+			delete(s.open, o.node)
+			refusal, refused := errors.AsType[*Refusal](o.err)
+			if o.err == nil || refused && refusal.final() {
+				s.client.answered(o.node)
+				return o.reply, o.err
+			}
+			s.failures[o.node] = o.err
+			if s.release(o.node) && !refused {
+				return reply{}, fmt.Errorf("%s did not answer, and may or may not have carried the request out: %w", o.node, o.err)
+			}
+			if len(s.failures) == len(s.queue) && s.failures.Mistrusted() {
+				return reply{}, s.failures
+			}
+			if refused && refusal.leader != "" && s.untried(refusal.leader) {
+				s.start(ctx, refusal.leader)
+				timer.Reset(jitter(s.doubt))
+				continue
+			}
+		}
+		timer.Reset(s.client.pause(s.pause))
+	}
+}
+
+func (s *search) untried(node string) bool { return !s.open[node] && s.failures[node] == nil }
+
+// startNext starts an attempt on the idle node that has waited longest, if there is one.
+func (s *search) startNext(ctx context.Context) {
+	if i := slices.IndexFunc(s.queue, func(node string) bool { return !s.open[node] }); i >= 0 {
+		s.start(ctx, s.queue[i])
+	}
+}
+
+func (s *search) start(ctx context.Context, node string) {
+	s.queue = append(slices.DeleteFunc(s.queue, func(n string) bool { return n == node }), node)
+	s.open[node] = true
+	go func() {
+		reply, err := s.attempt(ctx, node)
+		select {
+		case s.outcomes <- outcome{node, reply, err}:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// claim reports whether node is the one that gets the request.
+func (s *search) claim(node string) bool {
+	if s.claimed.CompareAndSwap(nil, &node) {
+		return true
+	}
+	holder := s.claimed.Load()
+	return holder != nil && *holder == node
+}
+
+// release reports whether node held the claim.
+func (s *search) release(node string) bool {
+	holder := s.claimed.Load()
+	return holder != nil && *holder == node && s.claimed.CompareAndSwap(holder, nil)
+}
+
+func (s *search) abandoned(cause error) error {
+	for node := range s.open {
+		if s.failures[node] == nil {
+			s.failures[node] = errNoAnswer
+		}
+	}
+	return fmt.Errorf("%w: %w", cause, s.failures)
+}
