@@ -81,8 +81,9 @@ type Finding struct {
 	Through uint64 `json:"through,omitempty"`
 
 	// The store owns these. Revision grows with every change to any finding.
-	Revision     uint64           `json:"revision"`
-	Acknowledged *Acknowledgement `json:"acknowledged,omitempty"`
+	Revision      uint64           `json:"revision"`
+	FirstRevision uint64           `json:"first_revision,omitempty"` // the Revision at which it was first saved
+	Acknowledged  *Acknowledgement `json:"acknowledged,omitempty"`
 }
 
 // Witness times a fault on one receiver's own clock.

@@ -1,0 +1,57 @@
+package api
+
+import (
+	"slices"
+	"time"
+)
+
+// The routes that keep the page current. Both are for viewers.
+const (
+	// GET: Overview.
+	PathOverview = "/v1/overview"
+	// GET: a Fabric with only Racks and Loss.
+	PathLoss = "/v1/loss"
+)
+
+// Overview is the state of the fleet in brief, small enough to ask for every second.
+type Overview struct {
+	Now time.Time `json:"now"` // on the leader's wall clock
+	// Status.Agents holds only some of the agents that are not probing. AgentStates counts them all.
+	Status      Status         `json:"status"`
+	AgentStates map[string]int `json:"agent_states"`
+	// Open holds the open findings without their evidence: every link fault, and the newest of the rest.
+	// OpenKinds counts them all.
+	Open      []Finding    `json:"open"`
+	OpenKinds map[Kind]int `json:"open_kinds"`
+	Silenced  []string     `json:"silenced"` // the ids in Open that Mutes cover
+	Mutes     []Mute       `json:"silences"`
+}
+
+// LinkFault reports whether the finding blames the fabric, as opposed to a host or nobody.
+func (f *Finding) LinkFault() bool { return f.Kind != Host && f.Kind != Unknown }
+
+// Brief returns the finding without its evidence.
+func (f *Finding) Brief() Finding {
+	b := *f
+	b.Tuples, b.CleanTuples, b.Paths, b.Witnesses, b.Rivals, b.Timeline, b.Reports = nil, nil, nil, nil, nil, nil, nil
+	b.Flips = nil
+	return b
+}
+
+// SilencedBy reports whether maintenance on the muted devices explains the finding at time now.
+// A shortlist is silenced only if every link on it is.
+func (f *Finding) SilencedBy(mutes []Mute, now time.Time) bool {
+	muted := func(device string) bool {
+		return slices.ContainsFunc(mutes, func(m Mute) bool { return m.Device == device && m.Until.After(now) })
+	}
+	audible := func(l Link) bool { return !muted(l.FromDevice) && !muted(l.ToDevice) }
+	switch {
+	case f.Link != nil:
+		return !audible(*f.Link)
+	case f.Device != "":
+		return muted(f.Device)
+	case f.Host != "":
+		return muted(f.Host)
+	}
+	return len(f.Suspects) > 0 && !slices.ContainsFunc(f.Suspects, audible)
+}
