@@ -50,6 +50,7 @@ func commands() []*cli.Command {
 		topologyCommand(),
 
 		// Look.
+		uiCommand(),
 
 		// Operate.
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -42,7 +43,7 @@ func (f *Finding) Brief() Finding {
 // A shortlist is silenced only if every link on it is.
 func (f *Finding) SilencedBy(mutes []Mute, now time.Time) bool {
 	muted := func(device string) bool {
-		return slices.ContainsFunc(mutes, func(m Mute) bool { return m.Device == device && m.Until.After(now) })
+		return slices.ContainsFunc(mutes, func(m Mute) bool { return strings.EqualFold(m.Device, device) && m.Until.After(now) })
 	}
 	audible := func(l Link) bool { return !muted(l.FromDevice) && !muted(l.ToDevice) }
 	switch {
