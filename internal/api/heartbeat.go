@@ -87,7 +87,7 @@ type ProbeKey [16]byte
 // Probes use UDP ports Port to Port+PortSpan-1, as source and destination.
 const (
 	DefaultPort = 28672
-	PortSpan    = 2048
+	PortSpan    = 1312
 )
 
 // Source is what an agent sends from one of its addresses.

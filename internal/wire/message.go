@@ -1,0 +1,98 @@
+package wire
+
+import (
+	"net/netip"
+	"slices"
+
+	"dropsight/internal/api"
+)
+
+// Urgency ranks a request for a trace. When replies are scarce, the faint evidence goes first.
+type Urgency uint8
+
+// The urgencies, from the highest.
+const (
+	Faint Urgency = iota // a probe or two of a train were lost or corrupt
+	Heavy                // more were, or the train was delayed
+	Whole                // nothing of the train arrived
+)
+
+// Ask is the body of a KindAsk: the receiver wants the sender to vouch for a window and to trace it.
+type Ask struct {
+	_       struct{} `cbor:",toarray"`
+	Urgency Urgency
+	// Brief leaves the path out of the answer, in case the fault drops long packets.
+	Brief bool
+}
+
+// Vouch is what a sender knows about a window.
+type Vouch uint8
+
+// What a sender may say.
+const (
+	Unsure  Vouch = iota // it has forgotten the window, or stalled while sending it
+	Dropped              // its own host may have dropped some of it
+	Left                 // all of it left the host
+)
+
+// Answer is the body of a KindAnswer.
+type Answer struct {
+	_     struct{} `cbor:",toarray"`
+	Vouch Vouch
+	// The window as it was sent. Count is zero if it is forgotten.
+	Count, DSCP uint8
+	Size        uint16
+	Sent        uint32
+	// The trace, as in api.Path. TraceAge is the microseconds from Path.At to the answer's Sent.
+	Asked    uint16
+	Hops     []netip.Addr
+	TraceAge uint32
+}
+
+const bodyCheckSize = 8
+
+// Message writes a message over buf and returns it. body is nil, an Ask or an Answer.
+// The body is followed by its keyed check, and both by their complement.
+func Message(buf []byte, h Header, src, dst netip.Addr, key *api.ProbeKey, body any) []byte {
+	var text []byte
+	if body != nil {
+		text, _ = api.Marshal(body) // these types always encode
+		text = append(text, make([]byte, bodyCheckSize)...)
+	}
+	h.Size = uint16(MinSize + 2*len(text))
+	p := makePair(src, dst)
+	b := seal(&h, &p, key)
+	if body != nil {
+		le.PutUint64(text[len(text)-bodyCheckSize:], signBody(text, &b, key))
+	}
+	return putMessage(buf, &b, text)
+}
+
+func putMessage(buf []byte, b *block, text []byte) []byte {
+	size := MinSize + 2*len(text)
+	buf = slices.Grow(buf[:0], size)[:size]
+	b.put(buf)
+	copy(buf[MinSize:], text)
+	complement(buf[MinSize+len(text):], text)
+	return buf
+}
+
+// signBody ties a body to its header. text ends in room for the check.
+func signBody(text []byte, b *block, key *api.ProbeKey) uint64 {
+	return mac(key, b.check()|1<<63, text[:len(text)-bodyCheckSize])
+}
+
+// openBody returns a message's body and check as they were sent, mending flips.
+func openBody(datagram []byte, o *opened) (text []byte, ok bool) {
+	rest := datagram[MinSize:]
+	if len(rest) == 0 {
+		return nil, true
+	}
+	if len(rest)%2 != 0 || len(rest) < 2*bodyCheckSize {
+		return nil, false
+	}
+	text = slices.Clone(rest[:len(rest)/2])
+	return text, mend(text, rest[len(text):], func() bool {
+		return le.Uint64(text[len(text)-bodyCheckSize:]) == signBody(text, &o.block, o.key)
+	})
+}

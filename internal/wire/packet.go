@@ -1,0 +1,114 @@
+package wire
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"dropsight/internal/api"
+)
+
+const (
+	protoICMP   = 1
+	protoUDP    = 17
+	protoICMPv6 = 58
+
+	ipv4Size = 20
+	ipv6Size = 40
+	udpSize  = 8
+	icmpSize = 8
+)
+
+var be = binary.BigEndian
+
+// Overhead returns the length of the IP and UDP headers in front of a payload to or from addr.
+func Overhead(addr netip.Addr) int {
+	if addr.Is4() {
+		return ipv4Size + udpSize
+	}
+	return ipv6Size + udpSize
+}
+
+// packet is an IP packet with no options or extension headers. Its length fields are not trusted.
+type packet struct {
+	ip, rest []byte
+	src, dst netip.Addr
+	proto    uint8
+	ttl      uint8
+	dscp     uint8
+}
+
+// parsePacket needs eight bytes after the IP header, as UDP and ICMP both have.
+func parsePacket(b []byte) (p packet, ok bool) {
+	switch {
+	case len(b) >= ipv4Size+udpSize && b[0] == 0x45:
+		return packet{
+			ip: b[:ipv4Size], rest: b[ipv4Size:], proto: b[9], ttl: b[8], dscp: b[1] >> 2,
+			src: netip.AddrFrom4([4]byte(b[12:])), dst: netip.AddrFrom4([4]byte(b[16:])),
+		}, true
+	case len(b) >= ipv6Size+udpSize && b[0]>>4 == 6:
+		return packet{
+			ip: b[:ipv6Size], rest: b[ipv6Size:], proto: b[6], ttl: b[7], dscp: uint8(be.Uint16(b) >> 6 & 0x3f),
+			src: netip.AddrFrom16([16]byte(b[8:])), dst: netip.AddrFrom16([16]byte(b[24:])),
+		}, true
+	}
+	return p, false
+}
+
+func (p *packet) isIPv4() bool { return len(p.ip) == ipv4Size }
+
+// TraceProbe returns the datagram that makes the switch at the given distance answer.
+// Its length gives the distance, because a reply may quote no more than the UDP header.
+func TraceProbe(t api.Tuple, dscp, distance uint8) Outgoing {
+	return Outgoing{Tuple: t, DSCP: dscp, TTL: distance, Payload: traceFill[:distance]}
+}
+
+// MaxDistance is the farthest switch that a trace can ask.
+const MaxDistance = 16
+
+var traceFill [MaxDistance]byte
+
+// Reply is a switch's answer to a TraceProbe.
+type Reply struct {
+	From     netip.Addr
+	Tuple    api.Tuple
+	Distance int
+}
+
+// ParseReply reads an IP packet as an ICMP or ICMPv6 "time exceeded" about a TraceProbe.
+func ParseReply(b []byte) (r Reply, ok bool) {
+	p, ok := parsePacket(b)
+	if !ok || (p.proto != protoICMP || p.rest[0] != 11) && (p.proto != protoICMPv6 || p.rest[0] != 3) {
+		return r, false
+	}
+	// A flipped address would read as a switch that the topology does not know.
+	if p.isIPv4() && fold(sum(p.ip)) != 0xffff {
+		return r, false
+	}
+	quoted, ok := parsePacket(p.rest[icmpSize:])
+	if !ok || quoted.proto != protoUDP {
+		return r, false
+	}
+	r = Reply{
+		From:     p.src,
+		Tuple:    api.Tuple{Src: quoted.src, Dst: quoted.dst, Proto: "udp", SrcPort: be.Uint16(quoted.rest), DstPort: be.Uint16(quoted.rest[2:])},
+		Distance: int(be.Uint16(quoted.rest[4:])) - udpSize,
+	}
+	return r, r.Distance >= 1 && r.Distance <= MaxDistance
+}
+
+// sum adds up b as 16-bit words in network order, for the Internet checksum.
+func sum(b []byte) (total uint64) {
+	for ; len(b) >= 4; b = b[4:] {
+		total += uint64(be.Uint32(b))
+	}
+	var tail [4]byte
+	copy(tail[:], b)
+	return total + uint64(be.Uint32(tail[:]))
+}
+
+func fold(total uint64) uint16 {
+	for total > 0xffff {
+		total = total>>16 + total&0xffff
+	}
+	return uint16(total)
+}

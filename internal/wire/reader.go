@@ -1,0 +1,117 @@
+package wire
+
+import (
+	"bytes"
+	"net/netip"
+
+	"dropsight/internal/api"
+	"dropsight/internal/rotation"
+)
+
+// Arrival is a message, or consecutive probes of one window.
+type Arrival struct {
+	Tuple    api.Tuple // as it was sent
+	Header   Header
+	First, N int   // the probes' indexes
+	TTL      uint8 // as it arrived
+	// Flips are the changed bits, with Count 1. An arrival that has any is a single datagram,
+	// unless they are in IP or UDP headers that the kernel merged.
+	Flips []api.Flip
+	Body  []byte // of a message
+}
+
+// Reader checks packets against what their senders must have sent.
+type Reader struct {
+	Keys  []api.ProbeKey
+	Ports rotation.Ports
+
+	arrival  Arrival
+	expected []byte
+	habits   habits
+}
+
+// Read passes what an IP packet holds to each. The packet may be a whole train.
+// An Arrival is valid only during the call. Read returns false if some of the packet was a stray.
+// summed says that the UDP checksum was verified or never filled in, so that it is not worth a look.
+func (r *Reader) Read(b []byte, summed bool, each func(*Arrival)) bool {
+	p, ok := parsePacket(b)
+	if !ok || p.proto != protoUDP {
+		return false
+	}
+	whole := p.rest[udpSize:]
+	rest, a := whole, &r.arrival
+	size, found := 0, false
+	for len(rest) >= MinSize {
+		if !r.decode(rest, p.src, p.dst) {
+			if size == 0 {
+				return false
+			}
+			// The kernel only merges datagrams of one size, so the next one can be found.
+			rest, ok = rest[min(size, len(rest)):], false
+			continue
+		}
+		size = int(a.Header.Size)
+		a.TTL = p.ttl
+		if !found {
+			r.checkHeaders(&p, summed || len(whole) != size)
+		}
+		each(a)
+		rest, found = rest[len(r.expected):], true
+	}
+	return ok && found
+}
+
+// decode sets r.arrival and r.expected from the start of payload.
+func (r *Reader) decode(payload []byte, src, dst netip.Addr) bool {
+	o, ok := openMended(payload, makePair(src, dst), src.BitLen()/8, r.Keys)
+	if !ok {
+		return false
+	}
+	a := &r.arrival
+	*a = Arrival{Header: o.block.header(), N: 1, Flips: a.Flips[:0]}
+	h, size := &a.Header, int(a.Header.Size)
+	if size < MinSize || size > len(payload) {
+		return false
+	}
+	src, dst = o.pair.addrs()
+	if h.Kind == KindProbe {
+		a.First, ok = readIndex(payload, &o.block, o.odd)
+		if !ok || a.First >= int(h.Count) || h.Count > MaxCount || (a.First%2 == 1) != o.odd {
+			return false
+		}
+		slot := r.Ports.Slot(src, dst, h.Window)
+		a.Tuple, a.N = slot.Tuple, min(len(payload)/size, int(h.Count)-a.First)
+		r.expected = fill(r.expected, &o.block, slot.Pattern, size, a.First, a.N)
+		if bytes.HasPrefix(payload, r.expected) {
+			return true
+		}
+		a.N, r.expected = 1, r.expected[:size]
+	} else {
+		text, ok := openBody(payload[:size], &o)
+		if !ok || o.odd {
+			return false
+		}
+		a.Tuple = r.Ports.Message(src, dst, h.Sent)
+		a.Body = text[:max(0, len(text)-bodyCheckSize)]
+		r.expected = putMessage(r.expected, &o.block, text)
+	}
+	a.compare("payload", 0, r.expected, payload[:size])
+	return true
+}
+
+// maxFlips is the most flips listed for one datagram. Beyond that it is garbled, not flipped.
+const maxFlips = 64
+
+// compare notes the bits in which got differs from sent. Both start at offset in the layer.
+func (a *Arrival) compare(layer string, offset int, sent, got []byte) {
+	if bytes.Equal(sent, got) {
+		return
+	}
+	for i := range sent {
+		for bit, diff := uint8(0), sent[i]^got[i]; diff != 0; bit, diff = bit+1, diff>>1 {
+			if diff&1 == 1 && len(a.Flips) < maxFlips {
+				a.Flips = append(a.Flips, api.Flip{Layer: layer, Offset: offset + i, Bit: bit, Value: got[i] >> bit & 1, Count: 1})
+			}
+		}
+	}
+}

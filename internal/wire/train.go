@@ -1,0 +1,90 @@
+package wire
+
+import (
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/rotation"
+)
+
+// Outgoing is one send: a datagram, or a train of datagrams of Segment bytes each.
+type Outgoing struct {
+	Tuple   api.Tuple
+	DSCP    uint8
+	TTL     uint8
+	Payload []byte
+	Segment int // zero for one datagram
+}
+
+// Train writes all of a window's probes over buf, back to back, and returns them.
+// h.Size must be at least MinSize, and h.Count from 1 to MaxCount.
+func Train(buf []byte, h *Header, slot *rotation.Slot, key *api.ProbeKey) []byte {
+	p := makePair(slot.Tuple.Src, slot.Tuple.Dst)
+	b := seal(h, &p, key)
+	return fill(buf, &b, slot.Pattern, int(h.Size), 0, int(h.Count))
+}
+
+// fill writes n probes, from index first on. Sender and receiver both build their bytes here.
+func fill(buf []byte, b *block, pattern uint64, size, first, n int) []byte {
+	buf = slices.Grow(buf[:0], n*size)[:n*size]
+	b.put(buf)
+	var word [8]byte
+	le.PutUint64(word[:], pattern)
+	repeat(buf[MinSize:size], copy(buf[MinSize:size], word[:]))
+	if first%2 == 1 {
+		complement(buf, buf[:size])
+	}
+	if n > 1 {
+		complement(buf[size:], buf[:size])
+		repeat(buf, 2*size)
+	}
+	for i := range n {
+		probe := buf[i*size:][:MinSize]
+		index := uint32(first+i) * 0x01010100 // the last three bytes of a block
+		le.PutUint32(probe[blockSize-4:], le.Uint32(probe[blockSize-4:])^index)
+		le.PutUint32(probe[MinSize-4:], le.Uint32(probe[MinSize-4:])^index)
+	}
+	return buf
+}
+
+// put writes the block and its complement.
+func (b *block) put(buf []byte) {
+	copy(buf, b[:])
+	complement(buf[blockSize:], b[:])
+}
+
+// repeat fills buf with copies of its first n bytes.
+func repeat(buf []byte, n int) {
+	for ; n < len(buf); n *= 2 {
+		copy(buf[n:], buf[:n])
+	}
+}
+
+// readIndex returns the index that most of a probe's six copies agree on, bit by bit.
+// ok is false on a tie.
+func readIndex(probe []byte, b *block, odd bool) (index int, ok bool) {
+	var copies [6]byte
+	for i := range 3 {
+		copies[i] = probe[indexAt+i] ^ b[indexAt+i]
+		copies[3+i] = ^probe[blockSize+indexAt+i] ^ b[indexAt+i]
+	}
+	if odd {
+		complement(copies[:], copies[:])
+	}
+	if c := copies[0]; copies == [6]byte{c, c, c, c, c, c} {
+		return int(c), true
+	}
+	for bit := range 8 {
+		ones := 0
+		for _, c := range copies {
+			ones += int(c >> bit & 1)
+		}
+		if ones == len(copies)/2 {
+			return 0, false
+		}
+		if ones > len(copies)/2 {
+			index |= 1 << bit
+		}
+	}
+	return index, true
+}
