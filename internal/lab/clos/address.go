@@ -90,3 +90,9 @@ func (c *Clos) Owner(a netip.Addr) (int, bool) {
 	}
 	return int(c.owners[n]), c.owners[n] >= 0
 }
+
+// HostOf is Owner for hosts' addresses only.
+func (c *Clos) HostOf(a netip.Addr) (int, bool) {
+	d, ok := c.Owner(a)
+	return d, ok && c.Devices[d].Tier == Host
+}

@@ -113,7 +113,7 @@ func (c *Clos) addHost(name string, at place, tors []int) int {
 // addUplinks connects switch d to the tier above, which it builds as needed.
 func (c *Clos) addUplinks(d int) {
 	below := c.Devices[d]
-	for u := range [...]int{ToR: c.Spec.ECMP, Agg: c.Spec.AggUplinks, Spine: c.Spec.SpineUplinks, Core: 0}[below.Tier] {
+	for u := range c.Spec.Uplinks(below.Tier) {
 		above := Device{Tier: below.Tier + 1, Rack: -1, at: nowhere.with(cluster, below.at[cluster])}
 		switch at := below.at; above.Tier {
 		case Agg:

@@ -77,7 +77,7 @@ func (c *Clos) cables(s PortSelector) ([]int, error) {
 		if tier < 0 {
 			return nil, fmt.Errorf("tier is %q; it must be host, tor-up, agg-up or spine-up", name)
 		}
-		if [...]int{1, c.Spec.ECMP, c.Spec.AggUplinks, c.Spec.SpineUplinks}[tier] == 0 {
+		if c.Spec.Uplinks(Tier(tier)) == 0 {
 			return nil, fmt.Errorf("a fabric of one %s has no %s links", [...]string{ToR: "rack", Agg: "pod", Spine: "cluster"}[tier], name)
 		}
 	}

@@ -129,3 +129,8 @@ func (s Spec) tors() int {
 	}
 	return 1
 }
+
+// Uplinks returns the number of devices that each device of a tier has above it.
+func (s Spec) Uplinks(t Tier) int {
+	return [...]int{Host: s.tors(), ToR: s.ECMP, Agg: s.AggUplinks, Spine: s.SpineUplinks, Core: 0}[t]
+}

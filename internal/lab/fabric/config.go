@@ -53,3 +53,27 @@ func oneOf(field, value string, allowed ...string) error {
 	}
 	return fmt.Errorf("%s is %q; it must be one of %q", field, value, allowed)
 }
+
+// Links checks a fault and returns the indexes of its links, each once.
+// A link_down gets both directions.
+func (c Config) Links(f Fault) ([]int, error) {
+	if err := f.Check(); err != nil {
+		return nil, err
+	}
+	if f.Do == "flip" && f.Targets(c.Clos.Spec.Family != "ipv4") == nil && f.Targets(c.Clos.Spec.Family == "ipv6") == nil {
+		return nil, fmt.Errorf("%s has no bit %d of %s", c.Clos.Spec.Family, f.Bit, f.Field)
+	}
+	var ids []int
+	for _, l := range f.Links {
+		id, ok := c.Clos.Find(l)
+		if !ok {
+			return nil, fmt.Errorf("the topology has no link %s", l)
+		}
+		ids = append(ids, id)
+		if f.Do == "link_down" {
+			ids = append(ids, id^1)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), need(len(ids) > 0, "the fault has no links")
+}

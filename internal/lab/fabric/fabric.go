@@ -69,12 +69,13 @@ type Harm struct {
 	Link   api.Link  `json:"link"`
 	Tuple  api.Tuple `json:"tuple"`  // before the change
 	Change string    `json:"change"` // "drop", "delay", "reorder", "duplicate" or "flip"
-	// Packets is above 1 when a whole train met the same fate.
+	// Packets is above 1 when several packets of one train met the same fate.
 	Packets int `json:"packets"`
 	// Probe is false for anything else that crosses the fabric: traces, replies, messages between agents.
 	Probe bool       `json:"probe"`
 	Flips []api.Flip `json:"flips,omitempty"`
-	// DeliveredTo is the host that a flipped packet reached, if it reached one.
+	// DeliveredTo is the host that a flipped packet reached, if it reached one. A switch discards
+	// a packet whose IPv4 header checksum is broken, or whose new destination is no host.
 	DeliveredTo string `json:"delivered_to,omitempty"`
 }
 
@@ -89,6 +90,11 @@ type Counts struct {
 	Replies, Limited map[string]uint64
 }
 
+// NewCounts returns zero counts whose maps can be written.
+func NewCounts() Counts {
+	return Counts{PerLink: map[api.Link]uint64{}, Replies: map[string]uint64{}, Limited: map[string]uint64{}}
+}
+
 // Coverage counts switch-level paths between racks, and ordered pairs of hosts.
 type Coverage struct {
 	Paths, PathsMissed int
@@ -98,6 +104,6 @@ type Coverage struct {
 // Host is an agent's place in the fabric.
 type Host struct {
 	Name  string
-	Netns int // a file descriptor of its network namespace, made and owned by the runner
-	Addrs []netip.Addr
+	Netns int          // a file descriptor of its network namespace, made and owned by the runner
+	Addrs []netip.Addr // unused: the fabric takes them from its Clos
 }

@@ -1,13 +1,160 @@
-// Package fast is a fabric of the lab.
+// Package fast is the lab's large fabric. Each host has a TUN device, and forwarders in this
+// process walk every packet over the switch graph. A train passes whole unless a fault hits it.
 package fast
 
 import (
-	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"dropsight/internal/lab/fabric"
 )
 
-// New builds the fabric.
-func New(fabric.Config) (fabric.Fabric, error) {
-	return nil, errors.New("the fast fabric is not built yet")
+const (
+	hostsPerForwarder = 32
+	// logQueue lets the truth log fall behind for a moment. When it is full, forwarders wait.
+	logQueue = 1 << 15
+	// parallelDevices is how many devices are made or removed at once. Each mostly waits for the kernel.
+	parallelDevices = 64
+)
+
+type fastFabric struct {
+	*network
+	tuns       []*tun // of Config.Hosts
+	tunOf      []*tun // by device
+	harms      chan fabric.Harm
+	stop       atomic.Bool
+	forwarding sync.WaitGroup
+	logging    sync.WaitGroup
+
+	mu        sync.Mutex
+	closed    bool
+	overflows uint64 // as last read
+}
+
+// New gives each host its interface and starts forwarding.
+func New(config fabric.Config) (fabric.Fabric, error) {
+	config, err := config.Resolved()
+	if err != nil {
+		return nil, err
+	}
+	f := &fastFabric{tunOf: make([]*tun, len(config.Clos.Devices)), harms: make(chan fabric.Harm, logQueue)}
+	f.network = newNetwork(config, f.write, func(h fabric.Harm) { f.harms <- h })
+	f.logging.Go(func() {
+		for h := range f.harms {
+			config.Harm(h)
+		}
+	})
+	if err = f.openTUNs(); err == nil {
+		err = f.startForwarders()
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *fastFabric) openTUNs() error {
+	var g errgroup.Group
+	g.SetLimit(parallelDevices)
+	for _, h := range f.config.Hosts {
+		g.Go(func() error {
+			t, err := openTUN(f.config, h)
+			if err == nil {
+				f.tunOf[t.host] = t
+			}
+			return err
+		})
+	}
+	err := g.Wait()
+	f.tuns = slices.DeleteFunc(slices.Clone(f.tunOf), func(t *tun) bool { return t == nil })
+	return err
+}
+
+// startForwarders deals the hosts out like cards, since a small rack's hosts all send a lot.
+func (f *fastFabric) startForwarders() error {
+	perForwarder := hostsPerForwarder
+	if f.config.NoOffloads {
+		perForwarder = 2
+	}
+	hands := make([][]*tun, min((len(f.tuns)+perForwarder-1)/perForwarder, max(1, runtime.GOMAXPROCS(0)/2)))
+	for i, t := range f.tuns {
+		hands[i%len(hands)] = append(hands[i%len(hands)], t)
+	}
+	walkers := make([]*walker, len(hands))
+	for i := range walkers {
+		walkers[i] = f.newWalker()
+	}
+	for i, tuns := range hands {
+		forwarder, err := newForwarder(walkers[i], tuns)
+		if err != nil {
+			return err
+		}
+		f.forwarding.Go(func() { forwarder.run(&f.stop, i == 0) })
+	}
+	return nil
+}
+
+func (f *fastFabric) write(host int, frame []byte) bool {
+	t := f.tunOf[host]
+	if t == nil {
+		return false
+	}
+	_, errno := t.transfer(unix.SYS_WRITE, frame)
+	if errno != 0 {
+		f.drops.Add(1)
+	}
+	return errno == 0
+}
+
+// Counts returns totals since the fabric was built. A train that was lost by accident counts as one drop,
+// and so does a device whose counter cannot be read.
+func (f *fastFabric) Counts() fabric.Counts {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.readOverflows()
+	counts := f.network.Counts()
+	counts.Drops += f.overflows
+	return counts
+}
+
+func (f *fastFabric) readOverflows() {
+	if f.closed {
+		return
+	}
+	f.overflows = 0
+	for _, t := range f.tuns {
+		n, err := t.overflows()
+		if err != nil {
+			n = 1
+		}
+		f.overflows += n
+	}
+}
+
+// Close stops forwarding, completes the truth log and removes the interfaces. Counts and Route still work.
+func (f *fastFabric) Close() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return nil
+	}
+	f.readOverflows()
+	f.closed = true
+	f.stop.Store(true)
+	f.forwarding.Wait()
+	f.abandon()
+	close(f.harms)
+	f.logging.Wait()
+	var g errgroup.Group
+	g.SetLimit(parallelDevices)
+	for _, t := range f.tuns {
+		g.Go(func() error { t.close(); return nil })
+	}
+	return g.Wait()
 }

@@ -1,0 +1,109 @@
+package fast
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dchest/siphash"
+
+	"dropsight/internal/lab/fabric"
+)
+
+// fault is a fabric.Fault in force.
+type fault struct {
+	fabric.Fault
+	links   []int
+	chance  float64
+	salt    uint64       // picks the five-tuples of TupleShare
+	unspent atomic.Int64 // of Count
+
+	converge  *time.Timer // of a link_down
+	converged bool
+}
+
+// site is a fault on one of its links.
+type site struct {
+	*fault
+	burst *burst
+}
+
+// firstHit returns the index of the first packet of the train that s harms, or f.Count if there is none.
+func (s *site) firstHit(f *flight, rng *rand.Rand) int {
+	i := s.gap(f.Count, rng)
+	if i >= f.Count || f.Len(i) < s.MinBytes || !s.applies(f) || s.burst != nil && !s.burst.on(time.Now(), rng) {
+		return f.Count
+	}
+	return i
+}
+
+// nextHit continues after a hit on packet i.
+func (s *site) nextHit(f *flight, i int, rng *rand.Rand) int {
+	i += 1 + s.gap(f.Count-i-1, rng)
+	if i >= f.Count || f.Len(i) < s.MinBytes { // only the last packet can be shorter
+		return f.Count
+	}
+	return i
+}
+
+// gap draws how many packets pass before the next hit, up to limit. A geometric draw is the
+// same as one draw per packet, and as it has no memory, no state is kept between trains.
+func (f *fault) gap(limit int, rng *rand.Rand) int {
+	if f.chance == 1 {
+		return 0
+	}
+	u := rng.Float64()
+	if u >= float64(limit)*f.chance { // the usual case, settled without a logarithm
+		return limit
+	}
+	return min(limit, int(math.Log1p(-u)/math.Log1p(-f.chance)))
+}
+
+func (f *fault) applies(p *flight) bool {
+	switch {
+	case f.DSCP != nil && *f.DSCP != p.DSCP():
+		return false
+	case f.TupleShare > 0 && float64(siphash.Hash(f.salt, 0, p.key.buf[:p.key.tuple])) > f.TupleShare*(1<<64):
+		return false
+	case f.Do == "flip":
+		return p.IsUDP() && (f.Count == 0 || p.probe && f.unspent.Load() > 0)
+	}
+	return true
+}
+
+// hitsAll reports whether every packet of a train that f applies to meets the same fate.
+func (f *fault) hitsAll(p *flight) bool {
+	return f.chance == 1 && f.Do != "flip" && p.Len(p.Count-1) >= f.MinBytes
+}
+
+// wait draws how long a delay or a reorder holds a packet.
+func (f *fault) wait(rng *rand.Rand) time.Duration {
+	if f.Do == "reorder" {
+		return fabric.Millis(f.HoldMS)
+	}
+	return fabric.Millis(max(0, f.MS+f.JitterMS*(2*rng.Float64()-1)))
+}
+
+// burst is a link's two-state Markov process. It starts on.
+type burst struct {
+	fabric.Burst
+	mu   sync.Mutex
+	off  bool
+	seen time.Time
+}
+
+// on draws the state at now from the state when it was last seen.
+func (b *burst) on(now time.Time, rng *rand.Rand) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if ms := now.Sub(b.seen).Seconds() * 1e3; ms > 0 {
+		remembered := math.Exp(-ms/b.OnMS - ms/b.OffMS)
+		if rng.Float64() >= remembered {
+			b.off = rng.Float64()*(b.OnMS+b.OffMS) < b.OffMS
+		}
+		b.seen = now
+	}
+	return !b.off
+}

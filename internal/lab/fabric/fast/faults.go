@@ -1,0 +1,92 @@
+package fast
+
+import (
+	"fmt"
+	"hash/crc64"
+	"slices"
+	"time"
+
+	"dropsight/internal/lab/fabric"
+)
+
+// Start begins a fault. Faults on one link act in the order they were started.
+func (n *network) Start(spec fabric.Fault) (time.Time, error) {
+	links, err := n.config.Links(spec)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("fault %s: %w", spec.ID, err)
+	}
+	f := &fault{Fault: spec, links: links, chance: spec.Chance()}
+	f.unspent.Store(int64(spec.Count))
+	// The share depends on the place, not on the ID, so that a fault which flaps keeps its five-tuples.
+	f.salt = crc64.Update(n.config.Seed, crc64.MakeTable(crc64.ECMA), []byte(spec.Links[0].String()))
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.faults[f.ID] != nil {
+		return time.Time{}, fmt.Errorf("fault %s is already in force", f.ID)
+	}
+	n.faults[f.ID] = f
+	now := time.Now()
+	for _, link := range links {
+		s := site{fault: f}
+		if f.Burst != nil {
+			s.burst = &burst{Burst: *f.Burst, seen: now}
+		}
+		sites := append(slices.Clone(n.sitesOn(link)), s)
+		n.sites[link].Store(&sites)
+	}
+	if f.Do == "link_down" {
+		f.converge = time.AfterFunc(fabric.Millis(f.ConvergeMS), func() {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			f.converged = true
+			n.reroute()
+		})
+	}
+	return now, nil
+}
+
+// Stop ends a fault. Packets that it holds still arrive when they are due.
+func (n *network) Stop(id string) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f := n.faults[id]
+	if f == nil {
+		return fmt.Errorf("no fault %s is in force", id)
+	}
+	delete(n.faults, id)
+	for _, link := range f.links {
+		sites := slices.DeleteFunc(slices.Clone(n.sitesOn(link)), func(s site) bool { return s.fault == f })
+		n.sites[link].Store(&sites)
+	}
+	if f.converge != nil {
+		f.converge.Stop()
+		n.reroute()
+	}
+	return nil
+}
+
+func (n *network) sitesOn(link int) []site {
+	if sites := n.sites[link].Load(); sites != nil {
+		return *sites
+	}
+	return nil
+}
+
+// reroute brings the routes in line with the faults. The caller holds n.mu.
+func (n *network) reroute() {
+	withdrawn := map[int]withdrawal{}
+	for _, f := range n.faults {
+		if !f.converged {
+			continue
+		}
+		style := modulo
+		if f.Rehash == "resilient" {
+			style = resilient
+		}
+		for _, link := range f.links {
+			withdrawn[link] = max(withdrawn[link], style)
+		}
+	}
+	n.router.withdraw(withdrawn)
+}

@@ -1,0 +1,101 @@
+package fast
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"dropsight/internal/api"
+	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/fabric"
+)
+
+// network is the switch graph with its faults and counters. It does no I/O: walkers carry packets over it.
+type network struct {
+	*fabric.Visits
+	config     fabric.Config
+	clos       *clos.Clos
+	router     *router
+	pathTerms  []int                    // by link
+	sites      []atomic.Pointer[[]site] // by link; each slice is immutable
+	responders []*responder             // by device; nil for hosts and silent switches
+	held       holdQueue
+	walkers    []*walker
+	drops      atomic.Uint64
+
+	// deliver hands a frame to a host, and reports whether the host took it.
+	deliver func(host int, frame []byte) bool
+	log     func(fabric.Harm)
+
+	mu     sync.Mutex
+	faults map[string]*fault
+}
+
+func newNetwork(config fabric.Config, deliver func(int, []byte) bool, log func(fabric.Harm)) *network {
+	c := config.Clos
+	n := &network{
+		Visits:     fabric.NewVisits(config),
+		config:     config,
+		clos:       c,
+		router:     newRouter(c, config.Hash, rand.New(rand.NewPCG(config.Seed, 0))),
+		pathTerms:  make([]int, len(c.Links)),
+		sites:      make([]atomic.Pointer[[]site], len(c.Links)),
+		responders: newResponders(config),
+		deliver:    deliver,
+		log:        log,
+		faults:     map[string]*fault{},
+	}
+	for link := range c.Links {
+		n.pathTerms[link] = c.PathTerm(link)
+	}
+	return n
+}
+
+// Route returns the links that a five-tuple crosses now. In IPv6 it takes the flow label to be 0.
+func (n *network) Route(t api.Tuple) (links []api.Link) {
+	at, ok := n.clos.HostOf(t.Src)
+	host, ok2 := n.clos.HostOf(t.Dst)
+	if !ok || !ok2 {
+		return nil
+	}
+	proto := uint8(unix.IPPROTO_UDP)
+	if t.Proto == "tcp" {
+		proto = unix.IPPROTO_TCP
+	}
+	var key flowKey
+	key.set(t.Src, t.Dst, proto, t.SrcPort, t.DstPort, 0)
+	for at != host {
+		link := n.router.next(at, host, key.bytes())
+		links, at = append(links, n.clos.API(link)), n.clos.Links[link].To
+	}
+	return links
+}
+
+// Counts returns totals since the network was built.
+func (n *network) Counts() fabric.Counts {
+	counts := fabric.NewCounts()
+	counts.Drops = n.drops.Load()
+	perLink := make([]uint64, len(n.clos.Links))
+	for _, w := range n.walkers {
+		counts.Probes += w.probes.Load()
+		counts.Bytes += w.bytes.Load()
+		counts.Sends += w.sends.Load()
+		for link := range perLink {
+			perLink[link] += w.perLink[link].Load()
+		}
+	}
+	for link, l := range n.clos.Links {
+		if !n.clos.Devices[l.From].Service && !n.clos.Devices[l.To].Service {
+			counts.PerLink[n.clos.API(link)] = perLink[link]
+		}
+	}
+	for d, r := range n.responders {
+		if r != nil {
+			name := n.clos.Devices[d].Name
+			counts.Replies[name], counts.Limited[name] = r.sent.Load(), r.limited.Load()
+		}
+	}
+	return counts
+}

@@ -1,0 +1,53 @@
+package fabric
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"runtime"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
+)
+
+// Inside runs do on a thread that is in the network namespace ns. Sockets and devices that do
+// opens stay in that namespace.
+func Inside(ns int, do func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	home, err := netns.Get()
+	if err != nil {
+		return fmt.Errorf("open own network namespace: %w", err)
+	}
+	defer home.Close()
+	if err := netns.Set(netns.NsHandle(ns)); err != nil {
+		return fmt.Errorf("enter network namespace: %w", err)
+	}
+	defer func() {
+		if err := netns.Set(home); err != nil {
+			panic(fmt.Errorf("return to own network namespace: %w", err)) // other goroutines would inherit the thread
+		}
+	}()
+	return do()
+}
+
+// Only returns the prefix that holds a and nothing else.
+func Only(a netip.Addr) *net.IPNet {
+	return &net.IPNet{IP: a.AsSlice(), Mask: net.CIDRMask(a.BitLen(), a.BitLen())}
+}
+
+// Everywhere returns the default route's prefix in a's family.
+func Everywhere(a netip.Addr) *net.IPNet {
+	return &net.IPNet{IP: make(net.IP, a.BitLen()/8), Mask: net.CIDRMask(0, a.BitLen())}
+}
+
+// AddAddrs gives an interface addresses that can be used at once.
+func AddAddrs(nl *netlink.Handle, link netlink.Link, addrs []netip.Addr) error {
+	for _, a := range addrs {
+		if err := nl.AddrAdd(link, &netlink.Addr{IPNet: Only(a), Flags: unix.IFA_F_NODAD}); err != nil {
+			return fmt.Errorf("add address %s: %w", a, err)
+		}
+	}
+	return nil
+}
