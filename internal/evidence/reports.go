@@ -1,0 +1,112 @@
+package evidence
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// What one merged report keeps.
+const (
+	keptHits    = 192
+	keptSurveys = 48
+	keptSpans   = 64 // of host events, and of silences
+)
+
+// Merge returns one report with the evidence of all, which must be of one agent, unsent, and oldest first.
+// It has the id and the times of the last. Recalls are applied to their hits, or else kept.
+func Merge(reports []api.Report) api.Report {
+	var all api.Report
+	for _, r := range reports {
+		all.Hits = append(all.Hits, r.Hits...)
+		all.Recalls = append(all.Recalls, r.Recalls...)
+		all.Silences = append(all.Silences, r.Silences...)
+		all.Surveys = append(all.Surveys, r.Surveys...)
+		all.Host = append(all.Host, r.Host...)
+	}
+	out := reports[len(reports)-1]
+	out.Hits, out.Recalls = applyRecalls(all.Hits, all.Recalls)
+	out.Hits = MergeHits(out.Hits, keptHits)
+	out.Surveys = sample(all.Surveys, keptSurveys)
+	out.Host = coalesce(all.Host, func(e *api.HostEvent) (any, api.Instant, *api.Instant) { return e.Cause, e.At, &e.Until })
+	out.Silences = coalesce(all.Silences, func(s *api.Silence) (any, api.Instant, *api.Instant) {
+		return [2]any{s.Addr, s.Deaf}, s.At, &s.Until
+	})
+	return out
+}
+
+// applyRecalls settles recalls before a merge hides the hits that they refer to. It changes hits in place.
+func applyRecalls(hits []api.Hit, recalls []api.Recall) (_ []api.Hit, unmatched []api.Recall) {
+	losses := map[api.Recall]*api.Hit{}
+	for i, h := range hits {
+		if h.Kind == api.Loss && len(recalls) > 0 {
+			losses[api.Recall{Tuple: h.Tuple, At: h.At}] = &hits[i]
+		}
+	}
+	for _, r := range recalls {
+		if h := losses[api.Recall{Tuple: r.Tuple, At: r.At}]; h != nil && h.Harmed >= r.Count {
+			h.Harmed -= r.Count
+		} else {
+			unmatched = append(unmatched, r)
+		}
+	}
+	return slices.DeleteFunc(hits, func(h api.Hit) bool { return h.Kind == api.Loss && h.Harmed == 0 }), unmatched
+}
+
+// coalesce joins spans of one sort that overlap. If too many remain, it also bridges the shortest gaps.
+func coalesce[T any](spans []T, of func(*T) (sort any, at api.Instant, until *api.Instant)) []T {
+	slices.SortStableFunc(spans, func(a, b T) int {
+		_, x, _ := of(&a)
+		_, y, _ := of(&b)
+		return cmp.Compare(x, y)
+	})
+	for gap := time.Duration(0); ; gap = max(2*gap, 100*time.Millisecond) {
+		var out []T
+		latest := map[any]int{}
+		for i := range spans {
+			sort, at, until := of(&spans[i])
+			if j, ok := latest[sort]; ok {
+				if _, start, end := of(&out[j]); at.Sub(max(start, *end)) <= gap {
+					*end = max(*end, at, *until)
+					continue
+				}
+			}
+			latest[sort] = len(out)
+			out = append(out, spans[i])
+		}
+		if len(out) <= max(keptSpans, len(latest)) || gap > 365*24*time.Hour {
+			return out
+		}
+	}
+}
+
+// Halve splits a report's evidence over two reports with the same id and times.
+// It reports false if the report holds only one piece.
+func Halve(r api.Report) (a, b api.Report, ok bool) {
+	a, b = r, r
+	pieces := len(r.Hits) + len(r.Recalls) + len(r.Silences) + len(r.Surveys) + len(r.Host)
+	if pieces == 1 && len(r.Hits) == 1 && len(r.Hits[0].Flips) > 1 {
+		first, rest := r.Hits[0], r.Hits[0]
+		n := len(first.Flips) / 2
+		first.Flips, rest.Flips = first.Flips[:n], rest.Flips[n:]
+		rest.Trains, rest.Sent, rest.Harmed = 0, 0, 0 // first has counted them
+		a.Hits, b.Hits = []api.Hit{first}, []api.Hit{rest}
+		return a, b, true
+	}
+	n := pieces / 2
+	a.Hits, b.Hits = cut(r.Hits, &n)
+	a.Recalls, b.Recalls = cut(r.Recalls, &n)
+	a.Silences, b.Silences = cut(r.Silences, &n)
+	a.Surveys, b.Surveys = cut(r.Surveys, &n)
+	a.Host, b.Host = cut(r.Host, &n)
+	return a, b, pieces > 1
+}
+
+// cut splits off up to *n items, and lowers *n by as many.
+func cut[T any](items []T, n *int) (head, tail []T) {
+	i := min(*n, len(items))
+	*n -= i
+	return items[:i], items[i:]
+}
