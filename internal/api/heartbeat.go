@@ -19,7 +19,8 @@ type Heartbeat struct {
 	Assignment string `json:"assignment,omitempty"`
 
 	Counters Counters `json:"counters"`
-	Spooled  int      `json:"spooled,omitempty"` // reports not yet acknowledged
+	Spooled  int      `json:"spooled,omitempty"`   // reports not yet acknowledged
+	DiskFull bool     `json:"disk_full,omitempty"` // those reports are in memory only
 	// DriftPPM is how much faster the host's clock runs than the fleet timeline; nil until measured.
 	DriftPPM *float64 `json:"drift_ppm,omitempty"`
 	Surveys  []Survey `json:"surveys,omitempty"`

@@ -28,6 +28,7 @@ type AgentStatus struct {
 	LastSeen time.Time `json:"last_seen,omitzero"`
 	Counters Counters  `json:"counters"`
 	Spooled  int       `json:"spooled"`
+	DiskFull bool      `json:"disk_full,omitempty"`
 }
 
 // Fabric is the switch graph with how well each port is watched.

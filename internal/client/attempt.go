@@ -29,7 +29,10 @@ type reply struct {
 
 // Timing brackets the moment at which a collector handled a request, on clock.Mono.
 // It leaves out connecting, earlier attempts and the transfer of the reply.
-type Timing struct{ Sent, Received time.Duration }
+type Timing struct {
+	Sent, Received time.Duration
+	Node           string
+}
 
 // attempt sends the call's request to one node.
 func (s *search) attempt(ctx context.Context, node string) (reply, error) {
@@ -77,7 +80,7 @@ func (s *search) attempt(ctx context.Context, node string) (reply, error) {
 	if !good {
 		return reply{}, newRefusal(resp, body.Bytes())
 	}
-	return reply{body.Bytes(), Timing{time.Duration(sent.Load()), time.Duration(received.Load())}}, nil
+	return reply{body.Bytes(), Timing{time.Duration(sent.Load()), time.Duration(received.Load()), node}}, nil
 }
 
 // progress calls note before each read.

@@ -1,0 +1,132 @@
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// The files in an agent's data directory.
+const (
+	logFile     = "spool"
+	staleFile   = "spool.stale"   // the log, renamed once a write to it failed
+	damagedFile = "spool.damaged" // the last log that had unreadable parts
+	stateFile   = "state"
+	refusedDir  = "refused"
+)
+
+// disk is a locked data directory and the log in it.
+type disk struct {
+	dir  *os.File
+	log  *os.File // nil until the first rewrite, and after a failure
+	size int
+	sync func(*os.File) error // tests replace it
+}
+
+// lock takes the directory itself, which needs no room on the disk.
+func lock(path string) (*disk, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		dir.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, errors.New("another agent is using it")
+		}
+		return nil, fmt.Errorf("lock: %w", err)
+	}
+	return &disk{dir: dir, sync: (*os.File).Sync}, nil
+}
+
+func (d *disk) path(name string) string { return filepath.Join(d.dir.Name(), name) }
+
+// read returns the log's content and the name that it had, which is "" if there is no log.
+func (d *disk) read() (data []byte, name string, err error) {
+	for _, name := range []string{logFile, staleFile} {
+		if data, err := os.ReadFile(d.path(name)); !errors.Is(err, fs.ErrNotExist) {
+			return data, name, err
+		}
+	}
+	return nil, "", nil
+}
+
+func (d *disk) append(data []byte, durable bool) error {
+	d.size += len(data)
+	if _, err := d.log.Write(data); err != nil || !durable {
+		return err
+	}
+	return d.sync(d.log)
+}
+
+// clear empties the log. It need not be durable: at worst, acknowledged reports are sent again.
+func (d *disk) clear() error {
+	d.size = 0
+	return d.log.Truncate(0)
+}
+
+// rewrite replaces the log.
+func (d *disk) rewrite(data []byte) error {
+	if err := d.replace(logFile, data); err != nil {
+		return err
+	}
+	d.closeLog()
+	d.dropStale()
+	log, err := os.OpenFile(d.path(logFile), os.O_WRONLY|os.O_APPEND, 0)
+	d.log, d.size = log, len(data)
+	return err
+}
+
+// replace writes a file atomically and durably. The temporary name is fixed, so that crashes leave at most one behind.
+func (d *disk) replace(name string, data []byte) error {
+	temp := d.path(name + ".tmp")
+	f, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temp)
+	defer f.Close()
+	if _, err := f.Write(data); err != nil {
+		return err
+	}
+	if err := d.sync(f); err != nil {
+		return err
+	}
+	if err := os.Rename(temp, d.path(name)); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(temp))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+// abandon marks the log as behind the times, by a rename, which a full disk still allows.
+func (d *disk) abandon() {
+	d.closeLog()
+	if os.Rename(d.path(logFile), d.path(staleFile)) == nil {
+		_ = d.dir.Sync() // the disk is already known to fail
+	}
+}
+
+func (d *disk) dropStale() { _ = os.Remove(d.path(staleFile)) }
+
+func (d *disk) closeLog() {
+	if d.log != nil {
+		d.log.Close()
+		d.log = nil
+	}
+}

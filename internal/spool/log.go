@@ -1,0 +1,115 @@
+package spool
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+)
+
+// RetryEvery is how often a disk that has failed is worth another try.
+const RetryEvery = 2 * time.Second
+
+// write makes the log agree with memory, which is ahead of it by records. It reports whether that worked.
+func (s *Spool) write(records []byte) bool {
+	if s.disk.log == nil {
+		return clock.Mono() >= s.retryAt && s.settle(s.disk.rewrite(snapshot(s.sealed, s.held)))
+	}
+	return len(records) == 0 || s.settle(s.disk.append(records, true))
+}
+
+// settle takes note of how a durable write ended.
+func (s *Spool) settle(err error) bool {
+	if err != nil {
+		s.fail(err)
+		return false
+	}
+	for _, entries := range [][]entry{s.sealed, s.held} {
+		for i := len(entries) - 1; i >= 0 && !entries[i].written; i-- {
+			entries[i].written = true
+		}
+	}
+	if s.failure.Swap(nil) != nil {
+		slog.Info("the spool can be written again")
+	}
+	return true
+}
+
+// fail gives up the log as it stands. The next process will send whatever is in it,
+// so those reports must keep their ids and their content.
+func (s *Spool) fail(err error) {
+	if s.disk.log != nil {
+		s.sealed, s.held = append(s.sealed, s.held...), nil
+	}
+	s.disk.abandon()
+	s.retryAt = clock.Mono() + RetryEvery
+	if s.failure.Swap(&err) == nil {
+		slog.Error("THE SPOOL CANNOT BE WRITTEN: reports are still delivered, but a crash would lose those that wait", "error", err)
+	}
+}
+
+// merge shrinks the held reports. While the log holds the originals, it takes effect only once the log has changed too.
+func (s *Spool) merge() {
+	merged := s.ids.shrink(s.held, maxHeld/2)
+	s.mergeAbove = max(maxHeld, 2*sizeOf(merged))
+	if s.disk.log != nil {
+		if err := s.disk.rewrite(snapshot(s.sealed, merged)); err != nil {
+			s.fail(err)
+			return
+		}
+		for i := range merged {
+			merged[i].written = true
+		}
+	}
+	slog.Warn("merged unsent reports to keep the spool small", "before", len(s.held), "after", len(merged))
+	s.held = merged
+}
+
+// remove drops sealed reports, and gives their room in the log back from time to time.
+func (s *Spool) remove(ids []api.ReportID) {
+	gone := setOf(ids)
+	s.sealed = slices.DeleteFunc(s.sealed, func(e entry) bool { return gone[e.id] })
+	live := sizeOf(s.sealed) + sizeOf(s.held)
+	var err error
+	switch {
+	case s.disk.log == nil:
+		if live == 0 {
+			s.disk.dropStale()
+		}
+	case s.disk.size <= 2*live+slack:
+		err = s.disk.append(idRecord(kindAcked, ids), false)
+	case live == 0:
+		err = s.disk.clear()
+	default:
+		err = s.disk.rewrite(snapshot(s.sealed, s.held))
+	}
+	if err != nil {
+		s.fail(err)
+	}
+}
+
+func snapshot(sealed, held []entry) []byte {
+	out := make([]byte, 0, sizeOf(sealed)+sizeOf(held)+headerSize*(len(sealed)+len(held)))
+	for _, e := range sealed {
+		out = appendRecord(out, kindSealed, e.data)
+	}
+	for _, e := range held {
+		out = appendRecord(out, kindHeld, e.data)
+	}
+	return out
+}
+
+func idRecord(k kind, ids []api.ReportID) []byte {
+	body, _ := api.Marshal(ids) // two numbers each
+	return appendRecord(nil, k, body)
+}
+
+func setOf(ids []api.ReportID) map[api.ReportID]bool {
+	set := make(map[api.ReportID]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}

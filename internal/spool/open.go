@@ -1,0 +1,93 @@
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+
+	"dropsight/internal/api"
+)
+
+// Open locks dir and loads the reports that earlier processes left in it.
+// Damage and a full disk are logged, and do not fail it.
+func Open(dir string) (*Spool, error) {
+	d, err := lock(dir)
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", dir, err)
+	}
+	s := &Spool{disk: d, ids: newIssuer(), mergeAbove: maxHeld}
+	if err := s.load(); err != nil {
+		d.dir.Close()
+		return nil, fmt.Errorf("data directory %s: %w", dir, err)
+	}
+	return s, nil
+}
+
+func (s *Spool) load() error {
+	s.mu.Lock()
+	defer s.unlock()
+	data, name, err := s.disk.read()
+	if errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	records, damaged, formatErr := parseRecords(data)
+	if formatErr != nil {
+		return fmt.Errorf("%s: %w", name, formatErr)
+	}
+	intact := err == nil && damaged == 0
+	if !intact {
+		s.keepDamaged(name)
+		slog.Warn("part of the spool is unreadable, which is harmless if a crash cut the last write short",
+			"bytes", damaged, "copy", s.disk.path(damagedFile), "error", err)
+	}
+	s.used = name != ""
+	s.refused.Store(int64(len(s.refusedNames())))
+	s.sealed, s.held = replay(records)
+
+	// A log that is damaged or stale may lack the record that released a report.
+	if !intact || name == staleFile {
+		s.sealed, s.held = append(s.sealed, s.held...), nil
+	}
+	err = s.disk.rewrite(snapshot(s.sealed, s.held))
+	if errors.Is(err, fs.ErrPermission) {
+		return err
+	} else if err != nil {
+		s.sealed, s.held = append(s.sealed, s.held...), nil
+	}
+	s.settle(err)
+	return nil
+}
+
+func (s *Spool) keepDamaged(name string) {
+	_ = os.Remove(s.disk.path(damagedFile))
+	_ = os.Link(s.disk.path(name), s.disk.path(damagedFile)) // only for a post-mortem
+}
+
+// replay returns the reports that records leave unacknowledged.
+func replay(records []record) (sealed, held []entry) {
+	marked := map[kind]map[api.ReportID]bool{kindReleased: {}, kindAcked: {}}
+	for _, r := range records {
+		var ids []api.ReportID
+		if marked[r.kind] != nil && api.Unmarshal(r.body, &ids) == nil {
+			maps.Copy(marked[r.kind], setOf(ids))
+		}
+	}
+	for _, r := range records {
+		if r.kind != kindSealed && r.kind != kindHeld {
+			continue
+		}
+		switch e, err := parseEntry(r.body); {
+		case err != nil:
+			slog.Error("a spooled report cannot be decoded", "error", err)
+		case marked[kindAcked][e.id]:
+		case r.kind == kindSealed || marked[kindReleased][e.id]:
+			sealed = append(sealed, e)
+		default:
+			held = append(held, e)
+		}
+	}
+	return sealed, held
+}

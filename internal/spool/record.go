@@ -1,0 +1,74 @@
+package spool
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+)
+
+// Files are sequences of records:
+//
+//	magic(4) checksum(4) length(4) version(1) kind(1) body(length)
+//
+// The checksum covers all that follows it. After damage, the magic leads to the next record.
+const (
+	magic      = "\xd5SPL"
+	version    = 1
+	headerSize = 14
+)
+
+type kind byte
+
+const (
+	kindSealed   kind = 'S' // a report that may have been sent
+	kindHeld     kind = 'H' // a report that has not
+	kindReleased kind = 'R' // the ids of held reports that may now be sent
+	kindAcked    kind = 'A' // the ids of reports that are no longer needed
+	kindState    kind = 'T' // see SaveState
+)
+
+type record struct {
+	kind kind
+	body []byte
+}
+
+func appendRecord(out []byte, k kind, body []byte) []byte {
+	start := len(out)
+	out = append(out, magic+"\x00\x00\x00\x00"...)
+	out = binary.BigEndian.AppendUint32(out, uint32(len(body)))
+	out = append(append(out, version, byte(k)), body...)
+	binary.BigEndian.PutUint32(out[start+4:], crc32.ChecksumIEEE(out[start+8:]))
+	return out
+}
+
+// parseRecords returns the intact records in data, and how many bytes belong to none.
+func parseRecords(data []byte) (records []record, damaged int, err error) {
+	for len(data) > 0 {
+		size := intactSize(data)
+		if size == 0 {
+			if size = 1 + bytes.Index(data[1:], []byte(magic)); size == 0 {
+				size = len(data)
+			}
+			damaged += size
+		} else if v := data[12]; v != version {
+			return nil, 0, fmt.Errorf("it has format %d and this build reads format %d: run the version that wrote it", v, version)
+		} else {
+			records = append(records, record{kind(data[13]), bytes.Clone(data[headerSize:size])})
+		}
+		data = data[size:]
+	}
+	return records, damaged, nil
+}
+
+// intactSize returns the size of the record that data starts with, or 0 if there is none.
+func intactSize(data []byte) int {
+	if len(data) < headerSize || string(data[:4]) != magic {
+		return 0
+	}
+	size := headerSize + int(binary.BigEndian.Uint32(data[8:]))
+	if size > len(data) || crc32.ChecksumIEEE(data[8:size]) != binary.BigEndian.Uint32(data[4:]) {
+		return 0
+	}
+	return size
+}

@@ -1,0 +1,158 @@
+// Package spool keeps an agent's reports on its disk until the collectors have acknowledged them.
+//
+// A report is sealed or held. A sealed one may have been sent, so it never changes. Once a window of sealed
+// reports waits, new ones are held, and those are merged to keep the spool small. All of it is also in memory:
+// the disk is a log that only Open reads, and a disk that fails costs durability but not delivery.
+package spool
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+const (
+	// window is how many bytes are sealed ahead of an acknowledgement, and so the size of a batch.
+	window = 256 << 10
+	// slack is how many bytes of acknowledged reports the log may carry.
+	slack = 256 << 10
+)
+
+// Spool is safe for concurrent use. Len, Err and the methods about state never wait for the log.
+type Spool struct {
+	used    bool
+	waiting atomic.Int64
+	refused atomic.Int64
+	failure atomic.Pointer[error]
+
+	mu           sync.Mutex
+	disk         *disk
+	ids          issuer
+	sealed, held []entry
+	mergeAbove   int           // bytes of held reports
+	retryAt      time.Duration // on clock.Mono: when a failed disk is next tried
+}
+
+// Run returns the random number in the ids of this process's reports.
+func (s *Spool) Run() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ids.last.Run
+}
+
+// Used reports whether an earlier process used the directory.
+func (s *Spool) Used() bool { return s.used }
+
+// Len returns how many reports are not yet acknowledged.
+func (s *Spool) Len() int { return int(s.waiting.Load() + s.refused.Load()) }
+
+// Err returns why the disk cannot be written, or nil. Reports are then kept in memory only.
+func (s *Spool) Err() error {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Add gives reports their ids and stores them. They are on disk when it returns, unless Err says otherwise.
+// With no reports, it only tries a failed disk again.
+func (s *Spool) Add(reports ...api.Report) {
+	s.mu.Lock()
+	defer s.unlock()
+	var records []byte
+	before, room := len(s.sealed), window-sizeOf(s.sealed)
+	for _, r := range reports {
+		for _, e := range s.ids.issue(r) {
+			if len(s.held) == 0 && room > 0 {
+				s.sealed, room = append(s.sealed, e), room-len(e.data)
+				records = appendRecord(records, kindSealed, e.data)
+			} else {
+				s.held = append(s.held, e)
+				records = appendRecord(records, kindHeld, e.data)
+			}
+		}
+	}
+	added := idsOf(s.sealed[before:])
+	if s.write(records) {
+		announce(added)
+	}
+	if sizeOf(s.held) > s.mergeAbove {
+		s.merge()
+	}
+}
+
+// Next returns the oldest reports, sealed, and few enough for one upload. They stay until Acknowledged.
+func (s *Spool) Next() []api.Report {
+	s.mu.Lock()
+	defer s.unlock()
+	if len(s.sealed) == 0 && len(s.held) > 0 {
+		n := fitting(s.held, window)
+		s.sealed, s.held = slices.Clone(s.held[:n]), slices.Delete(s.held, 0, n)
+		if ids := idsOf(s.sealed); s.write(idRecord(kindReleased, ids)) {
+			announce(ids)
+		}
+	}
+	return reportsOf(s.sealed[:fitting(s.sealed, 2*window)])
+}
+
+// Acknowledged removes reports that the collectors have saved.
+func (s *Spool) Acknowledged(reports []api.Report) {
+	ids := make([]api.ReportID, len(reports))
+	for i := range reports {
+		ids[i] = reports[i].ID
+	}
+	slog.Info("reports saved", "acked", ranges(ids))
+	s.mu.Lock()
+	defer s.unlock()
+	s.forgetRefused(ids)
+	s.remove(ids)
+}
+
+// Close releases the directory, after a last try at a disk that has failed.
+func (s *Spool) Close() error {
+	s.mu.Lock()
+	defer s.unlock()
+	s.retryAt = 0
+	s.write(nil)
+	s.disk.closeLog()
+	s.disk.dir.Close()
+	lost := slices.DeleteFunc(slices.Concat(s.sealed, s.held), func(e entry) bool { return e.written })
+	if len(lost) > 0 {
+		return fmt.Errorf("%d reports are neither delivered nor on disk: %w", len(lost), s.Err())
+	}
+	return nil
+}
+
+func (s *Spool) unlock() {
+	s.waiting.Store(int64(len(s.sealed) + len(s.held)))
+	s.mu.Unlock()
+}
+
+func announce(sealed []api.ReportID) {
+	if len(sealed) > 0 {
+		slog.Info("reports on disk", "spooled", ranges(sealed))
+	}
+}
+
+// ranges writes ids as "RUN-1..3,RUN-7".
+func ranges(ids []api.ReportID) string {
+	var parts []string
+	for len(ids) > 0 {
+		first, n := ids[0], 1
+		for n < len(ids) && ids[n] == (api.ReportID{Run: first.Run, N: first.N + uint64(n)}) {
+			n++
+		}
+		part := first.String()
+		if n > 1 {
+			part += fmt.Sprintf("..%d", ids[n-1].N)
+		}
+		parts, ids = append(parts, part), ids[n:]
+	}
+	return strings.Join(parts, ",")
+}
