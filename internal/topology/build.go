@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 )
 
@@ -34,6 +35,7 @@ func New(rows []Row) (*Topology, error) {
 	b.attachAddresses()
 	b.t.indexSwitches()
 	b.t.setTiers()
+	b.t.twins = sync.OnceValue(b.t.findTwins)
 	return b.t, nil
 }
 
@@ -156,16 +158,15 @@ func (b *builder) attachAddresses() {
 		slices.SortFunc(d.Addrs, netip.Addr.Compare)
 		for _, a := range d.Addrs {
 			entry := address{owner: DeviceID(id)}
-			everywhere := false
 			for _, p := range b.owned[a] {
 				entry.ports = append(entry.ports, p.name)
-				everywhere = everywhere || p.peer == nil
+				entry.virtual = entry.virtual || p.peer == nil
 				if d.Host && p.peer != nil {
 					entry.links = append(entry.links, p.link)
 				}
 			}
 			slices.Sort(entry.links)
-			if d.Host && everywhere {
+			if d.Host && entry.virtual {
 				entry.links = d.Out
 			}
 			b.t.addresses[a] = entry
@@ -174,22 +175,21 @@ func (b *builder) attachAddresses() {
 }
 
 func (t *Topology) indexSwitches() {
-	t.switchIndex = make([]int32, len(t.Devices))
+	t.switchIndex = slices.Repeat([]int32{-1}, len(t.Devices))
 	t.trunks = make([][]LinkID, len(t.Devices))
 	for id, d := range t.Devices {
-		if d.Host {
-			t.switchIndex[id] = -1
-			continue
-		}
-		t.switchIndex[id] = int32(t.switches)
-		t.switches++
-		for _, l := range d.Out {
-			if !t.HostLink(l) {
-				t.trunks[id] = append(t.trunks[id], l)
-			}
+		if !d.Host {
+			t.switchIndex[id] = int32(len(t.neighbours))
+			t.switchID, t.neighbours = append(t.switchID, DeviceID(id)), append(t.neighbours, nil)
 		}
 	}
-	t.distances = make([]atomic.Pointer[[]uint8], t.switches)
+	for id, l := range t.Links {
+		if from, to := t.switchIndex[l.From], t.switchIndex[l.To]; from >= 0 && to >= 0 {
+			t.trunks[l.From] = append(t.trunks[l.From], LinkID(id))
+			t.neighbours[from] = append(t.neighbours[from], to)
+		}
+	}
+	t.distances = make([]atomic.Pointer[[]uint8], len(t.neighbours))
 }
 
 // setTiers leaves a switch that no host can reach in tier 1.

@@ -28,13 +28,13 @@ func (t *Topology) distancesTo(goal DeviceID) []uint8 {
 	if row := slot.Load(); row != nil {
 		return *row
 	}
-	row := slices.Repeat([]uint8{Unreachable}, t.switches)
+	row := slices.Repeat([]uint8{Unreachable}, len(t.neighbours))
 	row[t.switchIndex[goal]] = 0
-	for queue := append(make([]DeviceID, 0, t.switches), goal); len(queue) > 0; queue = queue[1:] {
-		next := row[t.switchIndex[queue[0]]] + 1
-		for _, l := range t.trunks[queue[0]] {
-			if to := t.Links[l].To; next < row[t.switchIndex[to]] {
-				row[t.switchIndex[to]] = next
+	for queue := append(make([]int32, 0, len(row)), t.switchIndex[goal]); len(queue) > 0; queue = queue[1:] {
+		next := row[queue[0]] + 1
+		for _, to := range t.neighbours[queue[0]] {
+			if next < row[to] {
+				row[to] = next
 				queue = append(queue, to)
 			}
 		}
@@ -60,7 +60,13 @@ func (t *Topology) Stages(src, dst netip.Addr) [][]Crossing {
 		return [][]Crossing{spread(nil, first, 1)}
 	}
 
-	left := t.remaining(down)
+	distance := t.remaining(down)
+	left := func(d DeviceID) int {
+		if distance == nil || t.Devices[d].Host {
+			return Unreachable
+		}
+		return int(distance[t.switchIndex[d]])
+	}
 	hops := Unreachable
 	for _, l := range up {
 		hops = min(hops, left(t.Links[l].To))
@@ -75,13 +81,14 @@ func (t *Topology) Stages(src, dst netip.Addr) [][]Crossing {
 	}
 	stages := append(make([][]Crossing, 0, hops+2), spread(nil, first, 1))
 	for next := first[:0]; hops >= 0; hops-- {
-		var stage []Crossing
-		for _, at := range t.arrivals(stages[len(stages)-1]) {
+		last := stages[len(stages)-1]
+		stage := make([]Crossing, 0, len(last))
+		for _, at := range t.arrivals(last) {
 			next = next[:0]
 			if hops > 0 {
-				for _, l := range t.trunks[at.device] {
-					if left(t.Links[l].To) == hops-1 {
-						next = append(next, l)
+				for i, to := range t.neighbours[t.switchIndex[at.device]] {
+					if int(distance[to]) == hops-1 {
+						next = append(next, t.trunks[at.device][i])
 					}
 				}
 			} else {
@@ -98,23 +105,22 @@ func (t *Topology) Stages(src, dst netip.Addr) [][]Crossing {
 	return stages
 }
 
-// remaining gives each device's distance to the nearest switch that one of uplinks leads to.
-func (t *Topology) remaining(uplinks []LinkID) func(DeviceID) int {
-	var rows [][]uint8
+// remaining gives, by switch index, the distance to the nearest switch that one of uplinks leads to.
+func (t *Topology) remaining(uplinks []LinkID) []uint8 {
+	var least []uint8
 	for _, l := range uplinks {
-		if to := t.Links[l].To; !t.Devices[to].Host {
-			rows = append(rows, t.distancesTo(to))
-		}
-	}
-	return func(d DeviceID) int {
-		least := uint8(Unreachable)
-		if i := t.switchIndex[d]; i >= 0 {
-			for _, row := range rows {
-				least = min(least, row[i])
+		switch to := t.Links[l].To; {
+		case t.Devices[to].Host:
+		case least == nil:
+			least = t.distancesTo(to)
+		default:
+			least = slices.Clone(least)
+			for i, d := range t.distancesTo(to) {
+				least[i] = min(least[i], d)
 			}
 		}
-		return int(least)
 	}
+	return least
 }
 
 func spread(stage []Crossing, links []LinkID, share float64) []Crossing {

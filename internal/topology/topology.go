@@ -5,6 +5,7 @@ package topology
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -42,15 +43,19 @@ type Topology struct {
 	addresses map[netip.Addr]address
 	trunks    [][]LinkID // by device: the links from a switch to other switches
 
-	switchIndex []int32 // by device: a dense number for each switch, and -1 for hosts
-	switches    int
+	switchIndex []int32                   // by device: a dense number for each switch, and -1 for hosts
+	switchID    []DeviceID                // its inverse
+	neighbours  [][]int32                 // by switch index: the switch index that each trunk leads to
 	distances   []atomic.Pointer[[]uint8] // by switch index, filled on demand
+
+	twins func() map[LinkID][]LinkID // worked out on first use
 }
 
 type address struct {
-	owner DeviceID
-	ports []string
-	links []LinkID // for a host: the links that carry the address, outbound
+	owner   DeviceID
+	ports   []string
+	virtual bool     // on a bond or loopback
+	links   []LinkID // for a host: the links that carry the address, outbound
 }
 
 // fold makes names match whatever their letter case.
@@ -71,6 +76,31 @@ func (t *Topology) Owner(a netip.Addr) (DeviceID, bool) {
 // Uplinks returns the links by which a host's address sends; it receives on their reverses.
 // That is the address's own port or, for a bond or loopback, all of the host's links.
 func (t *Topology) Uplinks(a netip.Addr) []LinkID { return t.addresses[a.Unmap()].links }
+
+// Probed returns the addresses of a host that carry probes. Of each family that is the address of its only link,
+// or else its bond or loopback, or else one address for each port.
+func (t *Topology) Probed(host DeviceID) []netip.Addr {
+	d := &t.Devices[host]
+	rank := func(a netip.Addr) int {
+		if found := t.addresses[a]; !found.virtual {
+			return 2*len(found.links) + 1
+		}
+		return 2 * len(d.Out)
+	}
+	candidates := slices.Clone(d.Addrs)
+	slices.SortStableFunc(candidates, func(a, b netip.Addr) int { return rank(b) - rank(a) })
+	var chosen []netip.Addr
+	for _, a := range candidates {
+		covered := func(b netip.Addr) bool {
+			return a.Is4() == b.Is4() && slices.ContainsFunc(t.Uplinks(a), func(l LinkID) bool { return slices.Contains(t.Uplinks(b), l) })
+		}
+		if len(t.Uplinks(a)) > 0 && !slices.ContainsFunc(chosen, covered) {
+			chosen = append(chosen, a)
+		}
+	}
+	slices.SortFunc(chosen, netip.Addr.Compare)
+	return chosen
+}
 
 // Trunks returns the links from a switch to other switches.
 func (t *Topology) Trunks(d DeviceID) []LinkID { return t.trunks[d] }

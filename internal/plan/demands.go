@@ -1,0 +1,137 @@
+package plan
+
+import (
+	"maps"
+	"math"
+	"slices"
+)
+
+const (
+	// apartShare of the target must cross a port and avoid its neighbour. Evidence against
+	// either is otherwise the same. Half is what three equal pods give for free.
+	apartShare = 0.5
+
+	// The solver aims this far inside each bound, so that stopping short of the optimum breaks none.
+	margin = 0.005
+
+	// How hard each kind of bound may pull. Where they conflict, the cap wins, then a port's load.
+	capPull, loadPull, rivalPull = math.MaxFloat64, 60, 30
+
+	maxRounds = 40
+)
+
+func (p *Plan) newSolver() *solver {
+	// The solver spreads traffic in proportion to this wherever it has the choice: evenly over pairs of hosts.
+	even, pairs := make([]float64, len(p.flows)), 0.0
+	for _, f := range p.flows {
+		pairs += f.rackPairs * f.hostPairs
+	}
+	sent, received := map[*cohort][]term{}, map[*cohort][]term{}
+	for i, f := range p.flows {
+		even[i] = p.Target * float64(len(p.groupOf)) * f.rackPairs * f.hostPairs / pairs
+		sent[f.from] = append(sent[f.from], term{int32(i), 1})
+		received[f.to] = append(received[f.to], term{int32(i), 1})
+	}
+	s := newSolver(even)
+	for _, co := range p.cohorts {
+		limit := (1 - margin) * p.Cap * float64(co.fewest*len(co.groups))
+		s.atMost(sent[co], limit, capPull)
+		s.atMost(received[co], limit, capPull)
+	}
+	return s
+}
+
+// solve sets the flows' rates. Ports have far more demands than ever bind, so each joins only once it is unmet.
+func (p *Plan) solve(s *solver, ports []*port) {
+	for i, f := range p.flows {
+		s.least[i] = f.least
+	}
+	for round := range maxRounds {
+		s.run()
+		for i := range p.flows {
+			p.flows[i].rate = significant(s.value(i))
+		}
+		known := len(s.demands)
+		for _, pt := range ports {
+			// Host links go first, since what they need fills most other ports.
+			if (pt.hostLink || round > 0) && round < maxRounds-1 {
+				p.addUnmet(s, pt)
+			}
+		}
+		if round > 0 && len(s.demands) == known {
+			break
+		}
+	}
+	send, receive := p.addUp(func(f *flow) float64 { return f.rate })
+	for _, co := range p.cohorts {
+		co.send, co.receive = send[co], receive[co]
+	}
+}
+
+// significant rounds to five digits, which hides the last bits in which processors may differ.
+func significant(x float64) float64 {
+	if x <= 0 {
+		return 0
+	}
+	unit := math.Pow10(int(math.Floor(math.Log10(x))) - 4)
+	return math.Round(x/unit) * unit
+}
+
+// addUnmet adds the port's load as a demand if it falls short, or else the demands to avoid rivals that do.
+func (p *Plan) addUnmet(s *solver, pt *port) {
+	load := pt.load(p.flows)
+	if load < p.Target && !pt.demanded[noRival] {
+		pt.demanded[noRival] = true
+		s.atLeast(pt.avoiding(noRival), (1+margin)*p.Target, loadPull)
+		return
+	}
+	shared := map[rival]float64{}
+	for _, fd := range pt.feeds {
+		for _, r := range fd.rivals {
+			if r != noRival {
+				shared[r] += float64(fd.share) * p.flows[fd.flow].rate
+			}
+		}
+	}
+	// Only the worst: meeting that one mostly meets the others.
+	worst, worstLack, worstNeed := noRival, 0.0, 0.0
+	for _, r := range slices.Sorted(maps.Keys(shared)) {
+		need := apartShare * p.Target
+		if p.topo.Devices[r/2].Host && !pt.hostLink {
+			need = p.Target // the port stays watched when that host is gone
+		}
+		lack := need - (load - shared[r]/float64(pt.images[r]))
+		if lack > worstLack && !pt.demanded[r] {
+			if len(pt.avoiding(r)) == 0 {
+				pt.demanded[r] = true
+				continue
+			}
+			worst, worstLack, worstNeed = r, lack, need
+		}
+	}
+	if worst != noRival {
+		pt.demanded[worst] = true
+		s.atLeast(pt.avoiding(worst), (1+margin)*worstNeed, rivalPull)
+	}
+}
+
+// avoiding returns the port's load without what crosses one of the devices that r stands for.
+func (pt *port) avoiding(r rival) []term {
+	var terms []term
+	for _, fd := range pt.feeds {
+		part := 1.0
+		for _, met := range fd.rivals {
+			if met == r && r != noRival {
+				part -= 1 / float64(pt.images[r])
+			}
+		}
+		switch last, weight := len(terms)-1, part*float64(fd.share); {
+		case part < 1e-9:
+		case last >= 0 && terms[last].variable == fd.flow:
+			terms[last].weight += weight
+		default:
+			terms = append(terms, term{fd.flow, weight})
+		}
+	}
+	return terms
+}

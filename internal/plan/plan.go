@@ -1,0 +1,135 @@
+// Package plan turns a topology and the promise into each agent's peers and rates. It does no I/O.
+//
+// Only the probes through a port set its sensitivity. So the planner states what each port needs,
+// and looks for about the least traffic between racks that meets every need:
+//
+//	racks.go, symmetry.go  fold interchangeable hosts and racks together
+//	flows.go, routes.go    list the traffic between them
+//	ports.go, demands.go   say what each port needs of that traffic
+//	coverage.go            adds what it takes to visit every pair and path
+//	solver.go              finds the rates
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/topology"
+)
+
+// Options are the inputs besides the topology. A zero field gets its default.
+type Options struct {
+	Profile    string              // Standard or Precise
+	Background float64             // loss per path on the healthy fabric; see Settle
+	Absent     []topology.DeviceID // hosts with no running agent
+	MTU        int
+	Classes    []int // DSCP values
+	Port       uint16
+	Tick       time.Duration
+	Train      int // by default the planner chooses, host by host
+}
+
+// resolved checks o and fills in its defaults.
+func (o Options) resolved() (Options, error) {
+	o.Profile = cmp.Or(o.Profile, Standard)
+	o.MTU = cmp.Or(o.MTU, 1500)
+	o.Port = cmp.Or(o.Port, api.DefaultPort)
+	o.Tick = cmp.Or(o.Tick, 20*time.Millisecond)
+	if o.Classes = slices.Compact(slices.Sorted(slices.Values(o.Classes))); len(o.Classes) == 0 {
+		o.Classes = []int{0}
+	}
+	const lastPort = 1<<16 - api.PortSpan
+	switch {
+	case o.Profile != Standard && o.Profile != Precise:
+		return o, fmt.Errorf("the profile is %q; it must be %s or %s", o.Profile, Standard, Precise)
+	case !(o.Background >= 0 && o.Background <= 1):
+		return o, fmt.Errorf("background loss is %g; it must be a fraction from 0 to 1", o.Background)
+	case o.MTU < 1280 || o.MTU > 9216:
+		return o, fmt.Errorf("the MTU is %d; it must be 1280 to 9216", o.MTU)
+	case o.Classes[0] < 0 || o.Classes[len(o.Classes)-1] > 63:
+		return o, fmt.Errorf("the classes are %v; DSCP values are 0 to 63", o.Classes)
+	case o.Port < 1024 || o.Port > lastPort:
+		return o, fmt.Errorf("the first port is %d; it must be 1024 to %d", o.Port, lastPort)
+	case o.Tick < time.Millisecond || o.Tick > time.Second:
+		return o, fmt.Errorf("the tick is %v; it must be 1ms to 1s", o.Tick)
+	case o.Train < 0 || o.Train > longTrain:
+		return o, fmt.Errorf("the train length is %d; it must be 1 to %d", o.Train, longTrain)
+	}
+	return o, nil
+}
+
+// Plan is immutable and safe for concurrent use. Callers must not change the slices that it hands out.
+type Plan struct {
+	Options Options // with defaults filled in
+	Target  float64 // probes/s that a port needs to keep the promise
+	Cap     float64 // the most probes/s that a host sends, and the most that it receives
+
+	topo *topology.Topology
+	*fleet
+	*symmetry
+	flows     []flow
+	flowIndex []int32 // see flowBetween
+	coverage  *coverage
+	loads     []float64 // by link
+	traceRate float64   // replies that a host may ask for, per probe that it sends
+	roster    api.Roster
+	common    digest // of what all assignments share
+}
+
+// New plans for the hosts that are not absent. The result depends on nothing but its arguments.
+func New(t *topology.Topology, o Options) (*Plan, error) {
+	o, err := o.resolved()
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Options: o, Target: target(o.Profile, o.Background), Cap: hostCap(o.Profile), topo: t}
+	if p.fleet, err = newFleet(t, o.Absent); err != nil {
+		return nil, err
+	}
+	p.symmetry = newSymmetry(t, p.cells)
+	if err := p.listFlows(); err != nil {
+		return nil, err
+	}
+	ports, portOf := p.listPorts()
+
+	// How long visits and trains can be depends on the rates, and in turn sets the least rates.
+	p.setCadence()
+	s := p.newSolver()
+	p.solve(s, ports)
+	p.lengthenCadence()
+	p.solve(s, ports)
+
+	p.setLoads(ports, portOf)
+	p.setTraceRate()
+	p.prepareAssignments()
+	return p, nil
+}
+
+// Load returns the probes/s that cross a link.
+func (p *Plan) Load(l topology.LinkID) float64 { return p.loads[l] }
+
+// Floor returns the smallest share of packets whose loss for 2 s the link reliably shows. It is 1 if there is none.
+func (p *Plan) Floor(l topology.LinkID) float64 { return floor(p.loads[l], p.Options.Background) }
+
+// Rate returns the probes/s from one address to another.
+func (p *Plan) Rate(src, dst netip.Addr) float64 {
+	from, fromOK := p.members[src]
+	to, toOK := p.members[dst]
+	if !fromOK || !toOK || from.host == to.host {
+		return 0
+	}
+	return p.pairRate(from.rack, to.rack)
+}
+
+// pairRate is the probes/s from each live address of one rack to each of another.
+func (p *Plan) pairRate(from, to *rack) float64 {
+	f := p.flowBetween(from, to)
+	if f == nil {
+		return 0
+	}
+	return f.rate / f.rackPairs / float64(len(from.group.live)*from.group.peersIn(to.group))
+}
