@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"dropsight/internal/client"
 	"dropsight/internal/creds"
+	"dropsight/internal/render"
 )
 
 // connectFlags returns the flags that connect reads, followed by more.
@@ -27,6 +29,17 @@ func credentialsFlag() cli.Flag {
 
 func jsonFlag() cli.Flag {
 	return &cli.BoolFlag{Name: "json", Usage: "print JSON", Sources: env("json")}
+}
+
+// show prints what a query returned: as JSON if jsonFlag is set, and otherwise with text.
+func show[T any](cmd *cli.Command, v T, err error, text func(io.Writer, T) error) error {
+	switch {
+	case err != nil:
+		return err
+	case cmd.Bool("json"):
+		return render.JSON(cmd.Writer, v)
+	}
+	return text(cmd.Writer, v)
 }
 
 // credentials loads the file that credentialsFlag names, which must be able to act as need.

@@ -50,9 +50,14 @@ func commands() []*cli.Command {
 		topologyCommand(),
 
 		// Look.
+		findingsCommand(),
+		reportsCommand(),
+		statusCommand(),
 		uiCommand(),
 
 		// Operate.
+		ackCommand(),
+		silenceCommand(),
 
 	}
 }

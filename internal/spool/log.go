@@ -27,7 +27,7 @@ func (s *Spool) settle(err error) bool {
 		return false
 	}
 	for _, entries := range [][]entry{s.sealed, s.held} {
-		for i := len(entries) - 1; i >= 0 && !entries[i].written; i-- {
+		for i := range entries {
 			entries[i].written = true
 		}
 	}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/urfave/cli/v3"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/clock"
+	"dropsight/internal/creds"
+	"dropsight/internal/render"
+)
+
+func findingsCommand() *cli.Command {
+	return &cli.Command{
+		Name:      "findings",
+		Usage:     "list findings, or show one in full",
+		ArgsUsage: "[ID]",
+		Flags: connectFlags(
+			jsonFlag(),
+			&cli.StringFlag{Name: "since", Usage: "only those seen after `WHEN`: an age (1h, 7d) or a time", Sources: env("since")},
+			&cli.StringFlag{Name: "until", Usage: "only those that started before `WHEN`", Sources: env("until")},
+			&cli.StringFlag{Name: "device", Usage: "only those that involve the switch or host `NAME`", Sources: env("device")},
+			&cli.StringFlag{Name: "kind", Usage: "only one `KIND`: loss, corruption, delay, host or unknown", Sources: env("kind")},
+			&cli.StringFlag{Name: "state", Usage: "only one `STATE`: open, closed or withdrawn", Sources: env("state")},
+			&cli.BoolFlag{Name: "follow", Aliases: []string{"f"}, Usage: "keep printing changes; with --json, one finding a line", Sources: env("follow")},
+		),
+		Action: runFindings,
+	}
+}
+
+func runFindings(ctx context.Context, cmd *cli.Command) error {
+	filter, err := findingsFilter(cmd)
+	if err != nil {
+		return err
+	}
+	if cmd.NArg() > 1 || cmd.NArg() == 1 && cmd.Bool("follow") {
+		return errors.New("findings takes one ID at most, and none with --follow")
+	}
+	c, err := connect(cmd, creds.Viewer)
+	if err != nil {
+		return err
+	}
+	switch {
+	case cmd.NArg() == 1:
+		finding, err := c.Finding(ctx, cmd.Args().First())
+		return show(cmd, finding, err, render.Finding)
+	case cmd.Bool("follow"):
+		return followFindings(ctx, cmd, c, filter)
+	}
+	findings, err := c.Findings(ctx, filter)
+	return show(cmd, findings, err, render.Findings)
+}
+
+func followFindings(ctx context.Context, cmd *cli.Command, c *client.Client, filter client.Filter) error {
+	each := (&render.Feed{W: cmd.Writer}).Show
+	if cmd.Bool("json") {
+		each = func(f *api.Finding) error { return render.JSONLine(cmd.Writer, f) }
+	}
+	err := c.Follow(ctx, filter, each, func(outage error) {
+		if outage == nil {
+			fmt.Fprintln(cmd.ErrWriter, "dropsight: following again; no change was missed")
+		} else {
+			fmt.Fprintln(cmd.ErrWriter, "dropsight: still trying:", render.Inert(outage.Error()))
+		}
+	})
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func findingsFilter(cmd *cli.Command) (f client.Filter, err error) {
+	now := clock.Wall()
+	f.Device = cmd.String("device")
+	if f.Since, err = parseMoment(cmd.String("since"), now); err != nil {
+		return f, fmt.Errorf("--since: %w", err)
+	}
+	if f.Until, err = parseMoment(cmd.String("until"), now); err != nil {
+		return f, fmt.Errorf("--until: %w", err)
+	}
+	if !f.Until.IsZero() && f.Until.Before(f.Since) {
+		return f, errors.New("--until is before --since")
+	}
+	if f.Kind, err = oneOf(cmd, "kind", api.Loss, api.Corruption, api.Delay, api.Host, api.Unknown); err != nil {
+		return f, err
+	}
+	f.State, err = oneOf(cmd, "state", api.Open, api.Closed, api.Withdrawn)
+	return f, err
+}
+
+func oneOf[T ~string](cmd *cli.Command, flag string, choices ...T) (T, error) {
+	value := T(strings.ToLower(cmd.String(flag)))
+	if value != "" && !slices.Contains(choices, value) {
+		return "", fmt.Errorf("--%s: %q is not one of %s", flag, cmd.String(flag), choices)
+	}
+	return value, nil
+}

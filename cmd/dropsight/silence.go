@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/clock"
+	"dropsight/internal/creds"
+	"dropsight/internal/render"
+)
+
+func silenceCommand() *cli.Command {
+	return &cli.Command{
+		Name:        "silence",
+		Usage:       "hold back alerts about devices during maintenance",
+		Description: "Findings are still saved. Without a device, it lists the silences.",
+		ArgsUsage:   "[DEVICE...]",
+		Flags: connectFlags(append(authorFlags(),
+			&cli.StringFlag{Name: "for", Value: "1h", Usage: "`DURATION` of the silence, such as 30m or 2d", Sources: env("for")},
+			&cli.BoolFlag{Name: "lift", Usage: "end the devices' silences now", Sources: env("lift")},
+			jsonFlag(),
+		)...),
+		Action: runSilence,
+	}
+}
+
+func runSilence(ctx context.Context, cmd *cli.Command) error {
+	length, err := parseSpan(cmd.String("for"))
+	if err != nil {
+		return fmt.Errorf("--for: %w", err)
+	}
+	need := creds.Operator
+	if cmd.NArg() == 0 {
+		if need = creds.Viewer; cmd.IsSet("lift") || cmd.IsSet("for") {
+			return errors.New("name the switch or host to silence")
+		}
+	}
+	c, err := connect(cmd, need)
+	if err != nil {
+		return err
+	}
+	until := clock.Wall().Add(length)
+	if cmd.Bool("lift") {
+		until = time.Unix(0, 0) // past, whatever the collector's clock says
+	}
+	if err := mute(ctx, cmd, c, until); err != nil {
+		return err
+	}
+	var mutes []api.Mute
+	err = c.Do(ctx, http.MethodGet, api.PathMutes, nil, &mutes)
+	return show(cmd, append([]api.Mute{}, mutes...), err, render.Silences)
+}
+
+func mute(ctx context.Context, cmd *cli.Command, c *client.Client, until time.Time) error {
+	for _, device := range cmd.Args().Slice() {
+		m := api.Mute{Device: device, Until: until, By: author(cmd), Note: cmd.String("note")}
+		if err := c.Do(ctx, http.MethodPost, api.PathMutes, m, nil); err != nil {
+			return fmt.Errorf("silence %s: %w", render.Inert(device), err)
+		}
+	}
+	return nil
+}

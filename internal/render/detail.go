@@ -1,0 +1,96 @@
+package render
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"dropsight/internal/api"
+)
+
+// Finding writes all that is known of one finding.
+func Finding(w io.Writer, f *api.Finding) error {
+	p := newPage()
+	p.row("Finding", fmt.Sprintf("%s (%s, %s)", f.ID, f.Kind, f.State))
+	p.row("Where", Where(f))
+	p.row("What", What(f))
+	p.field("Why", f.Why)
+	if f.Hits > 0 {
+		p.row("Harmed", count(f.Harmed, "probe")+" in "+count(f.Hits, "train"))
+	}
+	if slices.ContainsFunc(f.Classes, func(dscp int) bool { return dscp != 0 }) {
+		p.row("DSCP", strings.Trim(fmt.Sprint(f.Classes), "[]"))
+	}
+	p.row("Started", millis(f.Started))
+	p.row("Last seen", fmt.Sprintf("%s (%s later)", millis(f.LastSeen), span(f.LastSeen.Sub(f.Started))))
+	p.row("Opened", millis(f.Opened))
+	p.field("Timeline", sparkline(f.Timeline))
+	if ack := f.Acknowledged; ack != nil {
+		p.row("Acknowledged", fmt.Sprintf("by %s at %s", ack.By, seconds(ack.At)))
+		p.field("Note", ack.Note)
+	}
+
+	p.section("Suspects", len(f.Suspects), func(i int) []any { return []any{f.Suspects[i]} })
+	p.section("Flips", len(f.Flips), func(i int) []any {
+		flip := f.Flips[i]
+		return []any{flip.Layer, flip.Offset, flip.Bit, flip.Value, flip.Count}
+	}, "LAYER", "BYTE", "BIT", "ARRIVED AS", "COUNT")
+	tuples(p, "Five-tuples that were hit", f.Tuples, f.Paths)
+	tuples(p, "Five-tuples that were not", f.CleanTuples, f.Paths)
+	p.section("Other links that hits crossed", len(f.Rivals), func(i int) []any {
+		return []any{f.Rivals[i].Link, count(f.Rivals[i].Explains, "hit")}
+	}, "LINK", "EXPLAINS")
+	p.section("Witnesses, each on its own clock", len(f.Witnesses), func(i int) []any {
+		w := f.Witnesses[i]
+		return []any{w.Receiver, millis(w.FirstLoss), millis(w.Onset), millis(w.OnsetEarliest)}
+	}, "RECEIVER", "FIRST LOSS", "ONSET", "ONSET AT THE EARLIEST")
+	return p.writeTo(w)
+}
+
+func tuples(p *page, title string, tuples []api.Tuple, routes []api.Route) {
+	p.section(title, len(tuples), func(i int) []any {
+		t, path := tuples[i], "not traced"
+		if j := slices.IndexFunc(routes, func(r api.Route) bool { return r.Tuple == t }); j >= 0 {
+			path = route(routes[j])
+		}
+		return []any{t.Proto, netip.AddrPortFrom(t.Src, t.SrcPort), netip.AddrPortFrom(t.Dst, t.DstPort), path}
+	}, "PROTO", "FROM", "TO", "PATH")
+}
+
+// route prefers devices to the addresses that they answered from. A star stands for an unknown hop.
+func route(r api.Route) string {
+	var names []string
+	for _, device := range r.Devices {
+		names = append(names, cmp.Or(device, "*"))
+	}
+	if len(names) == 0 {
+		for _, hop := range r.Hops {
+			text, _ := hop.MarshalText()
+			names = append(names, cmp.Or(string(text), "*"))
+		}
+	}
+	return strings.Join(names, " > ")
+}
+
+// sparkline draws a timeline with time to scale.
+func sparkline(moments []api.Moment) string {
+	const width = 48
+	if len(moments) < 2 {
+		return ""
+	}
+	first, last := moments[0].OffsetMS, moments[len(moments)-1].OffsetMS
+	bars := make([]int, min(width, len(moments)))
+	for _, m := range moments {
+		i := (m.OffsetMS - first) * int64(len(bars)-1) / max(last-first, 1)
+		bars[min(max(int(i), 0), len(bars)-1)] += max(m.Harmed, 0)
+	}
+	levels, top := []rune("_▁▂▃▄▅▆▇█"), max(slices.Max(bars), 1)
+	var line []rune
+	for _, n := range bars {
+		line = append(line, levels[(n*8+top-1)/top])
+	}
+	return string(line)
+}
