@@ -42,6 +42,9 @@ func (n *network) Start(spec fabric.Fault) (time.Time, error) {
 			f.converged = true
 			n.reroute()
 		})
+		if f.converged = f.ConvergeMS == 0; f.converged {
+			n.reroute()
+		}
 	}
 	return now, nil
 }
@@ -75,18 +78,11 @@ func (n *network) sitesOn(link int) []site {
 
 // reroute brings the routes in line with the faults. The caller holds n.mu.
 func (n *network) reroute() {
-	withdrawn := map[int]withdrawal{}
+	down := map[int]fabric.Rehash{}
 	for _, f := range n.faults {
-		if !f.converged {
-			continue
-		}
-		style := modulo
-		if f.Rehash == "resilient" {
-			style = resilient
-		}
-		for _, link := range f.links {
-			withdrawn[link] = max(withdrawn[link], style)
+		if f.converged {
+			f.Withdraws(f.links, down)
 		}
 	}
-	n.router.withdraw(withdrawn)
+	n.router.Withdraw(down)
 }

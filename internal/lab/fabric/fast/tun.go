@@ -13,9 +13,8 @@ import (
 
 const (
 	tunName = "eth0"
-	// tunQueue is how many trains may wait for a forwarder: many seconds' worth.
-	// Without offloads they are single packets, and it must be longer.
-	tunQueue, tunQueueNoOffloads = 8192, 65536
+	// tunQueue is how many trains or packets may wait for a forwarder. The kernel allows no more.
+	tunQueue = 1<<15 - 1
 )
 
 // tun is a host's interface. It vanishes when fd is closed.
@@ -35,11 +34,7 @@ func openTUN(c fabric.Config, h fabric.Host) (*tun, error) {
 		return t.create(!c.NoOffloads)
 	})
 	if err == nil {
-		queue := tunQueue
-		if c.NoOffloads {
-			queue = tunQueueNoOffloads
-		}
-		err = t.configure(c.Clos.Devices[t.host].Addrs, c.Clos.Spec.MTU, queue)
+		err = t.configure(c.Clos.Devices[t.host].Addrs, c.Clos.Spec.MTU)
 	}
 	if err != nil {
 		t.close()
@@ -68,7 +63,7 @@ func (t *tun) create(offloads bool) (err error) {
 	return nil
 }
 
-func (t *tun) configure(addrs []netip.Addr, mtu, queue int) error {
+func (t *tun) configure(addrs []netip.Addr, mtu int) error {
 	link, err := t.nl.LinkByName(tunName)
 	if err != nil {
 		return err
@@ -76,7 +71,7 @@ func (t *tun) configure(addrs []netip.Addr, mtu, queue int) error {
 	if err := t.nl.LinkSetMTU(link, mtu); err != nil {
 		return fmt.Errorf("set MTU: %w", err)
 	}
-	if err := t.nl.LinkSetTxQLen(link, queue); err != nil {
+	if err := t.nl.LinkSetTxQLen(link, tunQueue); err != nil {
 		return fmt.Errorf("set queue length: %w", err)
 	}
 	// With no qdisc, the device's own counter holds every overflow, and none of a shaper that a scenario adds.
