@@ -47,6 +47,7 @@ func commands() []*cli.Command {
 
 		// Deploy.
 		initCommand(),
+		agentCommand(),
 		topologyCommand(),
 
 		// Look.

@@ -16,27 +16,37 @@ var (
 	startMono = sinceBoot()
 )
 
-// Mono returns the time since the host booted. It never jumps, and it carries on across restarts of the process.
-func Mono() time.Duration {
-	mono := TrueMono()
-	skew := currentSkew()
-	return mono + skew.Mono + skew.drifted(mono)
+// Reading is the clocks at one moment.
+type Reading struct {
+	// Mono is the time since the host booted. It never jumps, and it carries on across restarts of the process.
+	Mono time.Duration
+	// Wall is the host's wall clock, with no monotonic reading attached.
+	Wall time.Time
+
+	kernel int64 // the wall clock without the seam
 }
+
+// Read reads the clocks.
+func Read() Reading {
+	now := time.Now()
+	mono := startMono + now.Sub(start)
+	skew := currentSkew()
+	drifted := skew.drifted(mono)
+	return Reading{Mono: mono + skew.Mono + drifted, Wall: now.Round(0).Add(skew.Wall + drifted), kernel: now.UnixNano()}
+}
+
+// Age returns how long before the reading the kernel made a timestamp, given in Unix nanoseconds.
+// It is wrong if the wall clock was stepped in between.
+func (r Reading) Age(stamp int64) time.Duration { return time.Duration(r.kernel - stamp) }
+
+// Mono returns Read().Mono.
+func Mono() time.Duration { return Read().Mono }
+
+// Wall returns Read().Wall.
+func Wall() time.Time { return Read().Wall }
 
 // TrueMono is Mono without the seam. Only the seam's writer has a use for it.
 func TrueMono() time.Duration { return startMono + time.Since(start) }
-
-// Wall returns the host's wall clock, with no monotonic reading attached.
-func Wall() time.Time { return FromKernel(time.Now().Round(0)) }
-
-// FromKernel turns a recent kernel timestamp, such as a packet's, into what Wall would have read.
-func FromKernel(t time.Time) time.Time {
-	if seam == nil {
-		return t
-	}
-	skew := currentSkew()
-	return t.Add(skew.Wall + skew.drifted(TrueMono()))
-}
 
 // Boot identifies the boot that Mono counts from. It is empty if the kernel does not say.
 func Boot() string {

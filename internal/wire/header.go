@@ -64,6 +64,14 @@ type Header struct {
 // Start returns the position of the window's first probe.
 func (h *Header) Start() uint32 { return h.PrevStart + uint32(h.PrevCount) }
 
+// Ack returns the header that acknowledges h. It has no summary, so that field echoes h.Sent.
+func (h *Header) Ack() Header {
+	return Header{Kind: KindAck, Incarnation: h.Incarnation, Window: h.Window, PrevStart: h.Sent}
+}
+
+// Echo returns the Sent of the header that an ack acknowledges.
+func (h *Header) Echo() uint32 { return h.PrevStart }
+
 // block is a sealed header as probe 0 carries it.
 type block [blockSize]byte
 

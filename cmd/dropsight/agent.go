@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/urfave/cli/v3"
+
+	"dropsight/internal/agent"
+	"dropsight/internal/creds"
+)
+
+func agentCommand() *cli.Command {
+	return &cli.Command{
+		Name:  "agent",
+		Usage: "probe the other servers and report what goes missing",
+		Flags: connectFlags(
+			&cli.StringFlag{Name: "data", Usage: "the `DIR` for reports that are not yet saved", Required: true, TakesFile: true, Sources: env("data")},
+		),
+		Action: func(ctx context.Context, cmd *cli.Command) error {
+			// An agent is a guest on a busy server: one thread and a small heap.
+			runtime.GOMAXPROCS(1)
+			debug.SetGCPercent(50)
+			c, err := connect(cmd, creds.Agent)
+			if err != nil {
+				return err
+			}
+			return agent.Run(ctx, cmd.String("data"), c)
+		},
+	}
+}

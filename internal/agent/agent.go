@@ -1,0 +1,120 @@
+// Package agent joins a prober to the collectors: it follows their orders and sends them its evidence.
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/clock"
+	"dropsight/internal/ledger"
+	"dropsight/internal/prober"
+	"dropsight/internal/uplink"
+)
+
+type agent struct {
+	uplink   *uplink.Uplink
+	reports  *rate.Limiter
+	reported time.Duration
+	noted    time.Duration
+}
+
+// Run probes until ctx ends. dir holds the spool.
+func Run(ctx context.Context, dir string, c *client.Client) error {
+	link, err := uplink.Open(dir, c)
+	if err != nil {
+		return err
+	}
+	// The uplink outlives the prober, to take its last evidence.
+	linkCtx, stopLink := context.WithCancel(context.WithoutCancel(ctx))
+	ctx, stop := context.WithCancel(ctx)
+	linkErr := make(chan error, 1)
+	go func() {
+		linkErr <- link.Run(linkCtx)
+		stop()
+	}()
+	a := &agent{uplink: link, reports: rate.NewLimiter(reportRate, reportBurst)}
+	err = a.run(ctx)
+	stopLink()
+	if linkErr := <-linkErr; err == nil {
+		err = linkErr
+	}
+	return err
+}
+
+func (a *agent) run(ctx context.Context) error {
+	started := clock.Read()
+	for a.uplink.Orders() == nil {
+		if !sleep(ctx, 50*time.Millisecond) {
+			return nil
+		}
+	}
+	if a.uplink.Restarted() {
+		at := a.uplink.Instant(started.Mono)
+		a.uplink.Submit(api.Report{Host: []api.HostEvent{{Cause: api.Restarted, At: at, Until: at, Wall: started.Wall}}})
+	}
+	for failures := 0; ctx.Err() == nil; {
+		err := a.probe(ctx)
+		if err == nil {
+			failures = 0
+			continue
+		}
+		// An address may not be up yet, and cached orders may be out of date. Anything else needs an operator.
+		const patience = 5
+		if failures++; failures == patience {
+			return err
+		}
+		slog.Warn("cannot probe; trying again", "err", err)
+		sleep(ctx, time.Second)
+	}
+	return nil
+}
+
+// probe returns nil when ctx ends, or when new orders need other sockets.
+func (a *agent) probe(ctx context.Context) (err error) {
+	orders := a.uplink.Orders()
+	p, err := prober.Open(orders.Roster, orders.Assignment, 0)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	defer a.report(p)
+	slog.Info("probing", "name", orders.Name)
+	// Until then, a missing probe may have come before the ring was there.
+	ready := clock.Mono() + ledger.Grace
+	runErr := p.Run(func(now time.Duration) bool {
+		if latest := a.uplink.Orders(); latest != orders {
+			if !p.Fits(latest.Assignment) {
+				return false
+			}
+			if err = p.Assign(latest.Roster, latest.Assignment); err != nil {
+				return false
+			}
+			orders, a.noted = latest, 0
+		}
+		if a.due(p.Found(), now) {
+			a.report(p)
+		}
+		if now >= ready {
+			a.note(p, orders.Assignment.Version, now)
+		}
+		return ctx.Err() == nil
+	})
+	if runErr != nil {
+		return runErr
+	}
+	return err
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

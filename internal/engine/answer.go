@@ -1,0 +1,66 @@
+package engine
+
+import (
+	"net/netip"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/sender"
+	"dropsight/internal/trace"
+	"dropsight/internal/wire"
+)
+
+// maxQuestions bounds the answers being prepared. A receiver asks again.
+const maxQuestions = 4096
+
+// answers are the receivers' questions that wait for a trace, or for a reading of the counters.
+type answers struct {
+	waiting []question
+	latest  api.Instant
+}
+
+type question struct {
+	header wire.Header
+	window sender.Window
+	asked  api.Instant
+	trace  *trace.Trace
+}
+
+// question starts on an answer. The trace goes out at once, before the route can move.
+func (e *Engine) question(self, peer netip.Addr, h *wire.Header, ask wire.Ask) {
+	header := wire.Header{Kind: wire.KindAnswer, Incarnation: h.Incarnation, Window: h.Window}
+	w, ok := e.sender.Window(self, peer, h)
+	if !ok {
+		e.message(self, peer, header, wire.Answer{Vouch: wire.Unsure})
+		return
+	}
+	if len(e.answers.waiting) == maxQuestions {
+		return
+	}
+	q := question{header: header, window: w, asked: e.now}
+	if !ask.Brief {
+		q.trace = e.tracer.Start(w.Tuple, w.DSCP(), w.Route, ask.Urgency, w.Sent, e.now)
+	}
+	e.answers.waiting, e.answers.latest = append(e.answers.waiting, q), e.now
+	if ask.Urgency == wire.Whole {
+		e.surveys.alarm(e.plan.Survey, e.now)
+	}
+}
+
+func (e *Engine) answer() {
+	e.answers.waiting = slices.DeleteFunc(e.answers.waiting, func(q question) bool {
+		if q.asked > e.host.checked || q.trace != nil && !q.trace.Done {
+			return false
+		}
+		answer, trouble := e.sender.Vouch(&q.window, e.now)
+		if trouble.Cause != "" {
+			e.trouble(trouble)
+		}
+		if q.trace != nil {
+			path := q.trace.Path()
+			answer.Asked, answer.Hops, answer.TraceAge = path.Asked, path.Hops, uint32(e.now-path.At)
+		}
+		e.message(q.window.Tuple.Src, q.window.Tuple.Dst, q.header, answer)
+		return true
+	})
+}
