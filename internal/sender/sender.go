@@ -127,7 +127,8 @@ func (s *Sender) Tick(now api.Instant) (err error) {
 	s.ticked = now
 
 	idle := len(s.visits) == 0
-	for i := 0; s.credit > 0; i++ {
+	// A visit that has begun is finished, even if the plan has run out of peers.
+	for i := 0; s.credit > 0 || len(s.peers) == 0; i++ {
 		if i == len(s.visits) {
 			if len(s.peers) == 0 {
 				break

@@ -7,7 +7,7 @@ const maxMend = 8
 
 // mend turns a into the text that was sent, given b, which was sent as its complement.
 // valid checks a as it stands. mend tries every choice between the copies where they disagree.
-// Where they agree, it tries each bit as having flipped in both.
+// If they nearly agree, it also tries each bit as having flipped in both.
 func mend(a, b []byte, valid func() bool) bool {
 	if valid() {
 		return true
@@ -26,21 +26,22 @@ func mend(a, b []byte, valid func() bool) bool {
 			n++
 		}
 	}
-	if n == 0 {
-		return mendBit(a, valid)
+	return choose(a, differ[:n], valid) || n <= 2 && choose(a, differ[:n], func() bool { return mendBit(a, valid) })
+}
+
+// choose looks for the subset of bits whose flip makes a valid. Otherwise a is left as it was.
+func choose(a []byte, bits []int, valid func() bool) bool {
+	if valid() {
+		return true
 	}
-	var try func(from int) bool
-	try = func(from int) bool {
-		for i := from; i < n; i++ {
-			toggle(a, differ[i])
-			if valid() || try(i+1) {
-				return true
-			}
-			toggle(a, differ[i])
+	for i, bit := range bits {
+		toggle(a, bit)
+		if choose(a, bits[i+1:], valid) {
+			return true
 		}
-		return false
+		toggle(a, bit)
 	}
-	return try(0)
+	return false
 }
 
 // mendBit looks for the one bit of a whose flip makes it valid. Otherwise a is left as it was.

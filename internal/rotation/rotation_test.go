@@ -1,0 +1,78 @@
+package rotation
+
+import (
+	"hash/crc32"
+	"math"
+	"net/netip"
+	"testing"
+
+	"dropsight/internal/api"
+)
+
+var ports = Ports{First: api.DefaultPort}
+
+func host(i int) netip.Addr { return netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}) }
+
+func TestEveryTupleComesOnceAPass(t *testing.T) {
+	const all = SourcePorts * SinkPorts
+	for _, start := range []uint32{0, 12345, math.MaxUint32 - 100} {
+		seen := map[api.Tuple]bool{}
+		for i := range uint32(all) {
+			tuple := ports.Slot(host(1), host(2), start+i).Tuple
+			if tuple.SrcPort-ports.First >= api.PortSpan || tuple.DstPort-ports.First >= SinkPorts {
+				t.Fatalf("%v is outside the port range", tuple)
+			}
+			seen[tuple] = true
+		}
+		if len(seen) != all {
+			t.Errorf("from window %d: %d five-tuples, want %d", start, len(seen), all)
+		}
+	}
+}
+
+func TestTupleLimit(t *testing.T) {
+	seen := map[api.Tuple]bool{}
+	for w := range uint32(1000) {
+		seen[Ports{First: 20000, Tuples: 7}.Slot(host(1), host(2), w).Tuple] = true
+	}
+	if len(seen) != 7 {
+		t.Errorf("%d five-tuples, want 7", len(seen))
+	}
+}
+
+// Real switches hash with CRCs, which are linear. Any eight bits of one must still take every value.
+func TestOnePairCoversALinearHash(t *testing.T) {
+	for shift := 0; shift <= 24; shift += 4 {
+		seen := map[uint32]bool{}
+		for w := range uint32(SourcePorts * SinkPorts) {
+			tuple := ports.Slot(host(1), host(2), w).Tuple
+			key := []byte{byte(tuple.SrcPort >> 8), byte(tuple.SrcPort), byte(tuple.DstPort >> 8), byte(tuple.DstPort)}
+			seen[crc32.ChecksumIEEE(key)>>shift&0xff] = true
+		}
+		if len(seen) != 256 {
+			t.Errorf("bits %d to %d reach %d of 256 paths", shift, shift+7, len(seen))
+		}
+	}
+}
+
+func TestOrderFollowsWeightsEvenly(t *testing.T) {
+	var peers []Peer
+	total := 0.0
+	for i := range 200 {
+		peers = append(peers, Peer{host(0), host(i + 1), float64(1 + i%5*3)})
+		total += peers[i].Weight
+	}
+	var order Order
+	last := make([]int, len(peers))
+	for turn := 1; turn < 50000; turn++ {
+		if turn%97 == 1 {
+			order.Set(peers) // a new plan must not make anyone wait longer
+		}
+		i := order.Next()
+		period := total / peers[i].Weight
+		if gap := float64(turn - last[i]); gap > period*1.2+20 || last[i] > 0 && gap < period*0.8-20 {
+			t.Fatalf("peer %d waited %v turns, want about %.0f", i, gap, period)
+		}
+		last[i] = turn
+	}
+}
