@@ -19,6 +19,9 @@ const (
 	refusedDir  = "refused"
 )
 
+// headroom is written and given back with every new file. Otherwise an empty log would make a full disk look well.
+const headroom = 16 << 10
+
 // disk is a locked data directory and the log in it.
 type disk struct {
 	dir  *os.File
@@ -93,7 +96,10 @@ func (d *disk) replace(name string, data []byte) error {
 	}
 	defer os.Remove(temp)
 	defer f.Close()
-	if _, err := f.Write(data); err != nil {
+	if _, err := f.Write(append(data, make([]byte, headroom)...)); err != nil {
+		return err
+	}
+	if err := f.Truncate(int64(len(data))); err != nil {
 		return err
 	}
 	if err := d.sync(f); err != nil {
