@@ -72,12 +72,12 @@ func sum(hits []*api.Hit) api.Hit {
 		total.Delay = max(total.Delay, h.Delay)
 		total.Flips = append(total.Flips, h.Flips...)
 	}
-	total.Flips = sumFlips(total.Flips)
+	total.Flips = SumFlips(total.Flips)
 	return total
 }
 
-// sumFlips returns one entry for each distinct flip.
-func sumFlips(flips []api.Flip) (out []api.Flip) {
+// SumFlips returns one entry for each distinct flip.
+func SumFlips(flips []api.Flip) (out []api.Flip) {
 	index := map[api.Flip]int{}
 	for _, f := range flips {
 		key := f

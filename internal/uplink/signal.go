@@ -34,8 +34,8 @@ func (s signal) wait(ctx context.Context, limit time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// sleep reports false if ctx has ended.
-func sleep(ctx context.Context, d time.Duration) bool { return signal(nil).wait(ctx, max(d, 1)) }
+// sleep returns early if ctx ends.
+func sleep(ctx context.Context, d time.Duration) { signal(nil).wait(ctx, max(d, 1)) }
 
 // trouble logs a lasting failure when it starts, once a minute, and when it ends.
 type trouble struct {
