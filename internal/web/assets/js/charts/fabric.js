@@ -1,0 +1,86 @@
+// The fabric picture. Switches are cells in nested boxes, and only the links that matter are drawn.
+import { card, h, note, region, replace } from '../dom.js';
+import { deviceHref, href, linksOf, linkText, tone } from '../finding.js';
+import { count, plural } from '../format.js';
+import { shape, thinPorts } from '../topology.js';
+import { overlay } from './arrows.js';
+
+// Up to this many switches, cells carry names and every link is drawn. Past the second, they shrink.
+const [namedUpTo, roomyUpTo] = [40, 700];
+
+function caption(row) {
+  const range = row.length > 1 ? `${row[0].name} … ${row.at(-1).name}` : row[0]?.name;
+  return h('div', { class: 'caption' }, h('span', {}, range), ` · ${count(row.length)}`);
+}
+
+// Lays out the boxes, and returns them with each drawn device's cell. Hosts appear only if they are marked.
+function layout(graph, marks, named) {
+  const { devices, root } = shape(graph);
+  const thin = new Set(thinPorts(graph).flatMap((p) => [p.from_device, devices.get(p.from_device).tier === 0 && p.to_device]));
+  const marked = new Map(marks.flatMap((m) => m.devices.map((name) => [name, m.tone])));
+  const hosts = new Set([...marked.keys()].map((name) => devices.get(name)).filter((d) => d?.tier === 0));
+  const cells = new Map();
+  const cell = (d) => cells.set(d.name, h('a', {
+    class: ['cell', d.tier === 0 && 'host', thin.has(d.name) && 'thin', marked.has(d.name) && `marked ${marked.get(d.name)}`].filter(Boolean).join(' '),
+    href: deviceHref(d.name), title: d.name, tabindex: -1, 'data-device': d.name,
+  }, named && d.name)).get(d.name);
+  const box = ({ row, blocks }) => {
+    const hostsHere = [...hosts].filter((host) => row.some((d) => host.peers.has(d)) && hosts.delete(host));
+    const cellRow = h('div', { class: 'cells' }, row.map(cell));
+    return h('div', { class: 'block' },
+      h('div', { class: 'tier' }, blocks.length ? [!named && caption(row), cellRow] : [cellRow, !named && caption(row)]),
+      blocks.length > 0 && h('div', { class: blocks.length > 1 ? 'blocks several' : 'blocks' }, blocks.map(box)),
+      hostsHere.length > 0 && h('div', { class: 'cells hosts' }, hostsHere.map(cell)));
+  };
+  return { boxes: box(root), cells };
+}
+
+function draw(graph, marks, sought) {
+  const { devices, switches } = shape(graph);
+  if (!switches.length) return note('The collector has no topology with switches, so there is nothing to draw.');
+  const named = switches.length <= namedUpTo;
+  const { boxes, cells } = layout(graph, marks, named);
+  const wires = (d) => [...d.peers].map((peer) => [d.name, peer.name]);
+  const lines = overlay(cells, marks, named ? switches.flatMap(wires).filter(([a, b]) => a < b) : []);
+  for (const d of sought ? devices.values() : []) {
+    if (!d.name.toLowerCase().includes(sought)) continue;
+    for (const shown of cells.has(d.name) ? [d] : d.peers) cells.get(shown.name)?.classList.add('sought');
+  }
+  return h('div', {
+    class: `fabric ${named ? 'named' : switches.length > roomyUpTo ? 'dense' : 'roomy'}`,
+    onmouseover: ({ target }) => lines.highlight(target.dataset.device ? wires(devices.get(target.dataset.device)) : []),
+    onmouseleave: () => lines.highlight([]),
+  }, boxes, lines.node);
+}
+
+// What the picture needs of a finding. Counts are left out, so that it is not redrawn as they grow.
+function mark(f, i, all) {
+  const links = f.device ? [] : linksOf(f);
+  return {
+    links, tone: tone(f), href: href(f), certain: Boolean(f.link), number: all.length > 1 && i + 1,
+    devices: f.device ? [f.device] : links.flatMap((l) => [l.from_device, l.to_device]),
+    label: f.link ? linkText(f.link) : f.device ? `${f.device} as a whole` : `one of ${plural(links.length, 'link')}`,
+  };
+}
+
+const key = (kind, text) => h('span', {}, h('i', { class: `key ${kind}` }), text);
+
+// Returns { node, show(fabric, findings) }, where fabric is what live.js keeps.
+export function fabricPicture() {
+  const picture = region((graph, problem, marks, sought) =>
+    graph ? draw(graph, marks, sought) : note(problem ? `The fabric could not be loaded: ${problem}` : 'Loading…'));
+  const size = h('span');
+  let redraw = () => {};
+  const search = h('input', { type: 'search', placeholder: 'Find a switch or host', 'aria-label': 'Find a switch or host', oninput: () => redraw() });
+  const node = card('Fabric', size, picture.node, h('div', { class: 'legend' },
+    key('loss', 'loss'), key('corruption', 'corruption'), key('delay', 'delay'), key('shortlist', 'shortlist'),
+    key('thin', 'has poorly watched ports'), h('span', {}, 'Point at a switch to see its links.')));
+  node.firstChild.append(search);
+
+  function show({ value: graph, error }, findings) {
+    redraw = () => picture.show(graph, error?.message, findings.map(mark), search.value.trim().toLowerCase());
+    redraw();
+    if (graph) replace(size, `${plural(shape(graph).switches.length, 'switch', 'switches')}, ${plural(graph.ports?.length ?? 0, 'port')}`);
+  }
+  return { node, show };
+}

@@ -1,0 +1,59 @@
+// How a finding is put into words, wherever it appears.
+import { h, name, tag } from './dom.js';
+import { percent, plural } from './format.js';
+
+export const isLinkFault = (f) => f.kind !== 'host' && f.kind !== 'unknown';
+
+export const href = (f) => `#/findings/${encodeURIComponent(f.id)}`;
+
+export const deviceHref = (device) => `#/history?${new URLSearchParams({ device })}`;
+
+export const linksOf = (f) => (f.link ? [f.link] : f.suspects ?? []);
+
+export const linkText = (l) => `${l.from_device}:${l.from_port} → ${l.to_device}:${l.to_port}`;
+
+const end = (device, port) => h('span', { class: 'end' }, h('b', {}, device), `:${port}`);
+
+export const linkLine = (l) =>
+  h('span', { class: 'name link' }, end(l.from_device, l.from_port), h('span', { class: 'arrow' }, ' → '), end(l.to_device, l.to_port));
+
+const causes = {
+  paused: 'The agent did not run for a while',
+  restarted: 'The agent restarted',
+  clock_jump: 'The wall clock was stepped',
+  overload: 'The host dropped arriving packets',
+  send_drops: 'The host dropped packets on the way out',
+  disk_full: 'The agent cannot write to its disk',
+  silent: 'Heartbeats stopped: a crash, a pause or a partition',
+  stopped: 'The agent was stopped',
+  clock_drift: 'The clock runs fast or slow',
+  stale_topology: 'Traces contradict the topology file',
+  unlocated: 'Probes were harmed, but nothing isolates a port',
+};
+
+// What the finding is about.
+export function subject(f) {
+  if (f.link) return linkLine(f.link);
+  if (f.device) return [name(h('b', {}, f.device)), ' as a whole'];
+  if (f.host) return name(h('b', {}, f.host));
+  if (f.suspects?.length) return [`One of ${f.suspects.length}: `, linkLine(f.suspects[0]), f.suspects.length > 1 && ', …'];
+  return 'Not located';
+}
+
+// What it does to packets, or what the host's trouble is.
+export function harm(f) {
+  switch (f.kind) {
+    case 'loss': return `Drops ${percent(f.loss_rate)}`;
+    case 'corruption': return `Flips bits in ${plural(f.harmed ?? 0, 'probe')}`;
+    case 'delay': return `Delays by ${Math.round(f.delay_ms ?? 0)} ms`;
+    default: return causes[f.cause] ?? f.cause ?? 'Cause unknown';
+  }
+}
+
+export const tone = (f) => (f.state !== 'open' ? 'past' : isLinkFault(f) ? f.kind : 'warn');
+
+export const tags = (f, silenced) => [
+  f.state !== 'open' && tag(f.state),
+  f.acknowledged && tag(`acknowledged by ${f.acknowledged.by}`, 'taken'),
+  silenced && tag('silenced'),
+];

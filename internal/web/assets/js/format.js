@@ -1,0 +1,42 @@
+// Numbers and times as text.
+import { h } from './dom.js';
+
+export const count = (n) => Math.round(n ?? 0).toLocaleString('en');
+
+export const plural = (n, one, many = `${one}s`) => `${count(n)} ${n === 1 ? one : many}`;
+
+export const percent = (fraction) => `${(fraction * 100).toLocaleString('en', { maximumSignificantDigits: fraction > 0.1 ? 3 : 2 })}%`;
+
+export function duration(ms) {
+  const s = Math.max(0, ms) / 1000;
+  if (s < 90) return `${Math.round(s)} s`;
+  if (s < 5400) return `${Math.round(s / 60)} min`;
+  if (s < 172800) return `${Math.round(s / 3600)} h`;
+  return `${Math.round(s / 86400)} days`;
+}
+
+// Times are in UTC, like the switch logs that they get compared with.
+export const utc = (time, digits = 0) => new Date(time).toISOString().slice(0, digits ? 20 + digits : 19).replace('T', ' ');
+
+export const naturally = new Intl.Collator('en', { numeric: true }).compare;
+
+// Ages count on the collector's clock, since the browser's may be wrong.
+let collectorAhead = 0;
+
+export const now = () => Date.now() + collectorAhead;
+
+export function setNow(time) {
+  collectorAhead = Date.parse(time) - Date.now();
+}
+
+function age(time) {
+  const ms = now() - Date.parse(time);
+  return ms < -60000 ? `in ${duration(-ms)}` : `${duration(ms)} ago`;
+}
+
+// A relative time that tickAges keeps current.
+export const ago = (time) => h('time', { datetime: time, title: `${utc(time)} UTC` }, age(time));
+
+export function tickAges() {
+  for (const element of document.querySelectorAll('time')) element.textContent = age(element.dateTime);
+}
