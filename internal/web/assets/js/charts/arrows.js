@@ -32,8 +32,10 @@ const overlaps = (a, b) => a.x < b.x + b.width && b.x < a.x + a.width && a.y < b
 function place(label, span, taken, frame) {
   const find = () => {
     const { offsetWidth: width, offsetHeight: height } = label;
-    return [0.5, 0.35, 0.65, 0.2, 0.8].map((share) => along(span, share))
-      .flatMap(({ x, y }) => [x + 14, x - 14 - width].map((left) => ({ x: left, y: y - height / 2, width, height })))
+    // Level with a steep arrow, or else above or below a shallow one.
+    const spots = (rise) => [0.5, 0.35, 0.65, 0.2, 0.8].map((share) => along(span, share))
+      .flatMap(({ x, y }) => [x + 12, x - 12 - width].map((left) => ({ x: left, y: y - rise, width, height })));
+    return [height / 2, -2, height + 2].flatMap(spots)
       .filter((box) => box.x >= 0 && box.x + width <= frame.width)
       .find((box) => !taken.some((other) => overlaps(box, other)));
   };
@@ -61,7 +63,7 @@ export function overlay(cells, marks, wires) {
     const taken = marks.flatMap((mark) => mark.devices).filter((name) => cells.has(name)).map(boxOf);
     // Labels keep off the arrows too.
     taken.push(...drawn.flatMap(({ arrows }) => arrows.slice(0, 4)).flatMap((span) =>
-      Array.from({ length: 11 }, (_, i) => ({ ...along(span, i / 10), width: 1, height: 1 }))));
+      Array.from({ length: 31 }, (_, i) => ({ ...along(span, i / 30), width: 1, height: 1 }))));
     replace(faint, spans(wires, 0).map((span) => line(span)));
     replace(faults, drawn.map(({ mark, arrows }) => arrows.map((span) => arrow(span, mark))));
     replace(labels);

@@ -7,10 +7,10 @@ const bits = [7, 6, 5, 4, 3, 2, 1, 0];
 const maxBytes = 256;
 
 // The flipped bytes with some neighbours for context, and null wherever bytes are left out.
-function columns(offsets) {
+function columns(offsets, length) {
   const margin = offsets.length > 6 ? 0 : 3;
   const around = (offset) => Array.from({ length: 2 * margin + 1 }, (_, i) => offset - margin + i);
-  const shown = [...new Set(offsets.flatMap(around))].filter((offset) => offset >= 0).sort((a, b) => a - b);
+  const shown = [...new Set(offsets.flatMap(around))].filter((offset) => offset >= 0 && offset < length).sort((a, b) => a - b);
   return shown.flatMap((offset, i) => (offset > (shown[i - 1] ?? -1) + 1 ? [null, offset] : [offset]));
 }
 
@@ -27,7 +27,7 @@ function cell(flips, offset, bit) {
 
 function grid(layer, list) {
   const flips = Map.groupBy(list.toSorted((a, b) => b.count - a.count), (flip) => flip.offset);
-  const offsets = columns([...flips.keys()].slice(0, maxBytes));
+  const offsets = columns([...flips.keys()].slice(0, maxBytes), layer === 'udp' ? 8 : Infinity);
   return h('div', { class: 'layer' }, h('h3', {}, layers[layer] ?? layer),
     h('div', { class: 'scroll' }, h('table', { class: 'flips' },
       h('tr', {}, h('th', {}, 'byte'), offsets.map((offset) => h('th', { class: flips.has(offset) && 'hit' }, offset ?? '…'))),

@@ -1,0 +1,58 @@
+package alert
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	requestTimeout = 10 * time.Second
+	maxReply       = 16 << 20
+)
+
+// errRejected marks a refusal that may be about the one request, and not about the receiver's health.
+var errRejected = errors.New("rejected")
+
+// call sends in as JSON, decodes the reply into out unless that is nil, and returns the reply's header.
+// Its errors never hold the URL, which may be a secret.
+func call(ctx context.Context, method, address string, header http.Header, in, out any) (http.Header, error) {
+	var body bytes.Buffer
+	if in != nil {
+		if err := json.NewEncoder(&body).Encode(in); err != nil {
+			return nil, fmt.Errorf("%w: %w", errRejected, err)
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, method, address, &body)
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	}
+	req.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {"dropsight"}}
+	maps.Copy(req.Header, header)
+	// Following a redirect would turn the POST into a GET, whose success would lose the alert.
+	client := http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	resp, err := client.Do(req)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return nil, failure.Err
+	}
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxReply))
+	switch code := resp.StatusCode; {
+	case code == http.StatusTooManyRequests, code > http.StatusInternalServerError:
+		return nil, errors.New(resp.Status)
+	case code/100 != 2:
+		return nil, fmt.Errorf("%w with %s: %.200q", errRejected, resp.Status, reply)
+	case out == nil:
+		return resp.Header, nil
+	case err != nil:
+		return nil, err
+	}
+	return resp.Header, json.Unmarshal(reply, out)
+}
