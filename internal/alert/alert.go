@@ -41,7 +41,7 @@ type Store interface {
 	Finding(ctx context.Context, id string) (*api.Finding, error)
 	Mutes(ctx context.Context) ([]api.Mute, error)
 	Note(ctx context.Context, key string) ([]byte, error)
-	SetNote(ctx context.Context, key string, value []byte) error
+	SetNote(key string, value []byte) error
 }
 
 // Alerter holds a collector's receivers.

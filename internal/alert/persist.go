@@ -73,13 +73,13 @@ func (s *sender) load(ctx context.Context) error {
 }
 
 // save writes only if entries have changed, so a finding whose counts grow costs the log nothing more.
-func (s *sender) save(ctx context.Context) error {
+func (s *sender) save() error {
 	if !s.dirty {
 		return nil
 	}
 	data, err := api.Marshal(s.ledger)
 	if err == nil {
-		err = s.store.SetNote(ctx, s.key, data)
+		err = s.store.SetNote(s.key, data)
 	}
 	s.dirty = err != nil
 	return err

@@ -68,11 +68,11 @@ func (s *sender) round(ctx context.Context) error {
 	due, standing := s.events(mutes, repeat)
 	s.waiting.Store(int64(len(due)))
 	// Saving first fixes the events' keys for any later leader.
-	if err := s.save(ctx); err != nil || s.mono() < s.retryAt {
+	if err := s.save(); err != nil || s.mono() < s.retryAt {
 		return err
 	}
 	s.deliver(ctx, due)
-	if err := s.save(ctx); err != nil {
+	if err := s.save(); err != nil {
 		return err
 	}
 	if repeat && s.mono() >= s.retryAt {

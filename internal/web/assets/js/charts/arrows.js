@@ -33,7 +33,7 @@ function place(label, span, taken, frame) {
   const find = () => {
     const { offsetWidth: width, offsetHeight: height } = label;
     // Level with a steep arrow, or else above or below a shallow one.
-    const spots = (rise) => [0.5, 0.35, 0.65, 0.2, 0.8].map((share) => along(span, share))
+    const spots = (rise) => [0.5, 0.35, 0.65, 0.2, 0.8, 0, 1].map((share) => along(span, share))
       .flatMap(({ x, y }) => [x + 12, x - 12 - width].map((left) => ({ x: left, y: y - rise, width, height })));
     return [height / 2, -2, height + 2].flatMap(spots)
       .filter((box) => box.x >= 0 && box.x + width <= frame.width)
@@ -42,7 +42,8 @@ function place(label, span, taken, frame) {
   let box = find();
   if (!box) {
     label.classList.add('brief');
-    box = find() ?? { ...along(span, 0.5), width: 0, height: 0 };
+    const { x, y } = along(span, 0.5);
+    box = find() ?? { x: Math.max(0, Math.min(x, frame.width - label.offsetWidth)), y, width: 0, height: 0 };
   }
   taken.push(box);
   Object.assign(label.style, { left: `${box.x}px`, top: `${box.y}px` });
@@ -69,7 +70,7 @@ export function overlay(cells, marks, wires) {
     replace(labels);
     for (const { mark, arrows } of drawn) {
       const whole = !arrows.length && cells.has(mark.devices[0]) && boxOf(mark.devices[0]);
-      const span = whole ? [0, 60].map((drop) => ({ x: whole.x + whole.width / 2, y: whole.y + whole.height + drop })) : arrows[0];
+      const span = whole ? [0, whole.width].map((right) => ({ x: whole.x + right, y: whole.y + whole.height / 2 })) : arrows[0];
       if (!span) continue;
       const label = h('a', { class: `callout ${mark.tone}`, href: mark.href, title: mark.label },
         mark.number && h('b', {}, mark.number), h('span', {}, mark.label));

@@ -8,9 +8,12 @@ import { overlay } from './arrows.js';
 // Up to this many switches, cells carry names and every link is drawn. Past the second, they shrink.
 const [namedUpTo, roomyUpTo] = [40, 700];
 
+// Names a row by what its switches' names begin with, such as "16 × agg-0-1-*".
 function caption(row) {
-  const range = row.length > 1 ? `${row[0].name} … ${row.at(-1).name}` : row[0]?.name;
-  return h('div', { class: 'caption' }, h('span', {}, range), ` · ${count(row.length)}`);
+  let prefix = row[0].name;
+  for (const d of row) while (!d.name.startsWith(prefix)) prefix = prefix.slice(0, -1);
+  const text = row.length === 1 ? prefix : prefix ? `${count(row.length)} × ${prefix}*` : `${count(row.length)} switches`;
+  return h('div', { class: 'caption', title: `${row[0].name} to ${row.at(-1).name}` }, text);
 }
 
 // Lays out the boxes, and returns them with each drawn device's cell. Hosts appear only if they are marked.

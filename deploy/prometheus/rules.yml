@@ -1,0 +1,72 @@
+# These rules watch dropsight itself. Findings go straight to Alertmanager: give the collectors --alertmanager.
+# Only the leader reports on the fleet, so each rule drops `instance` and rides out a failover.
+groups:
+  - name: dropsight
+    rules:
+      - alert: DropsightNoLeader
+        expr: absent(dropsight_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No dropsight collector leads, so faults raise no findings or alerts
+          description: Agents keep their reports until a majority of collectors is back.
+
+      - alert: DropsightCollectorDown
+        expr: sum by (job) (max by (job, role) (max_over_time(dropsight_collectors{role=~"unreachable|catching-up"}[1m]))) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A dropsight collector is unreachable or behind
+          description: Run `dropsight status`. One more failure may stop the group.
+
+      - alert: DropsightAgentsNotProbing
+        expr: |
+          max by (job) (max_over_time(dropsight_agents{state="probing"}[1m]))
+            / sum by (job) (max by (job, state) (last_over_time(dropsight_agents[1m]))) < 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of hosts are probing
+          description: Run `dropsight status`.
+
+      - alert: DropsightNotWatching
+        expr: sum by (job) (rate(dropsight_probes_total{outcome="received"}[2m])) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: No dropsight agent receives probes, so the fabric is not being watched
+          description: Run `dropsight status`, and `dropsight doctor` on a host.
+
+      - alert: DropsightPortsPoorlyWatched
+        expr: max by (job) (max_over_time(dropsight_ports_poorly_watched[1m])) > 0
+        for: 1h
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $value }} ports get too few probes to show 0.03% loss in 2 s"
+          description: The page lists them under Coverage.
+
+      - alert: DropsightNotice
+        expr: max by (job) (max_over_time(dropsight_notices[1m])) > 0
+        for: 30m
+        labels: {severity: info}
+        annotations:
+          summary: dropsight has a notice, such as a topology file that is out of date
+          description: Run `dropsight status`.
+
+      - alert: DropsightReportsDelayed
+        expr: max by (job) (min_over_time(dropsight_reports_spooled[1m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Agents hold reports that the collectors have not taken, so findings come late
+          description: Run `dropsight status`.
+
+      - alert: DropsightAlertsUndelivered
+        expr: |
+          max by (job, receiver) (max_over_time(dropsight_alert_events_waiting[1m])) > 0
+            and sum by (job, receiver) (increase(dropsight_alert_failures_total[2m])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: dropsight cannot deliver alerts to {{ $labels.receiver }}
+          description: Run `dropsight findings` to see what is open. The leader's log has the error.

@@ -1,0 +1,50 @@
+# promtool test rules rules_test.yml
+rule_files: [rules.yml]
+evaluation_interval: 15s
+tests:
+  - name: a failover raises nothing
+    interval: 15s
+    input_series:
+      - {series: 'dropsight_leader{job="dropsight",instance="a"}', values: 1x20 stale}
+      - {series: 'dropsight_leader{job="dropsight",instance="b"}', values: 0x21 1x60}
+      - {series: 'dropsight_agents{job="dropsight",instance="a",state="probing"}', values: 100x20 stale}
+      - {series: 'dropsight_agents{job="dropsight",instance="b",state="probing"}', values: _x22 0 100x59}
+      - {series: 'dropsight_agents{job="dropsight",instance="b",state="never-seen"}', values: _x22 100 0x59}
+      - {series: 'dropsight_probes_total{job="dropsight",instance="a",outcome="received"}', values: 0+9x20 stale}
+      - {series: 'dropsight_probes_total{job="dropsight",instance="b",outcome="received"}', values: _x22 0+9x60}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
+
+  - name: no leader
+    interval: 15s
+    input_series:
+      - {series: 'dropsight_leader{job="dropsight",instance="a"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="DropsightNoLeader"}', value: 1}]
+
+  - name: every other rule fires
+    interval: 15s
+    input_series:
+      - {series: 'dropsight_leader{job="dropsight",instance="a"}', values: 1x260}
+      - {series: 'dropsight_collectors{job="dropsight",instance="a",role="unreachable"}', values: 1x260}
+      - {series: 'dropsight_agents{job="dropsight",instance="a",state="probing"}', values: 80x260}
+      - {series: 'dropsight_agents{job="dropsight",instance="a",state="silent"}', values: 20x260}
+      - {series: 'dropsight_probes_total{job="dropsight",instance="a",outcome="received"}', values: 7x260}
+      - {series: 'dropsight_ports_poorly_watched{job="dropsight",instance="a"}', values: 3x260}
+      - {series: 'dropsight_notices{job="dropsight",instance="a"}', values: 1x260}
+      - {series: 'dropsight_reports_spooled{job="dropsight",instance="a"}', values: 9x260}
+      - {series: 'dropsight_alert_events_waiting{job="dropsight",instance="a",receiver="webhook-1"}', values: 1x260}
+      - {series: 'dropsight_alert_failures_total{job="dropsight",instance="a",receiver="webhook-1"}', values: 0+1x260}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 62m
+        exp_samples:
+          - {labels: '{alertname="DropsightCollectorDown"}', value: 1}
+          - {labels: '{alertname="DropsightAgentsNotProbing"}', value: 1}
+          - {labels: '{alertname="DropsightNotWatching"}', value: 1}
+          - {labels: '{alertname="DropsightPortsPoorlyWatched"}', value: 1}
+          - {labels: '{alertname="DropsightNotice"}', value: 1}
+          - {labels: '{alertname="DropsightReportsDelayed"}', value: 1}
+          - {labels: '{alertname="DropsightAlertsUndelivered"}', value: 1}

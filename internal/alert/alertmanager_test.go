@@ -1,0 +1,96 @@
+package alert
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// lead runs an alerter as a leader would, and returns once it has read the store.
+func lead(t *testing.T, c Config, store *memory) (stop func()) {
+	c.PageURL = "http://127.0.0.1:8460/"
+	a, err := New(c)
+	check(t, err)
+	for _, r := range a.receivers {
+		r.repeat = min(r.repeat, time.Second)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { a.Run(ctx, store) })
+	stop = func() { cancel(); running.Wait() }
+	t.Cleanup(stop)
+	eventually(t, "the ledgers", func() bool {
+		store.mu.Lock()
+		defer store.mu.Unlock()
+		return len(store.notes) == len(a.receivers)
+	})
+	return stop
+}
+
+func state(want string) func(activeAlert) bool {
+	return func(a activeAlert) bool { return a.Status.State == want }
+}
+
+func TestAlertmanagerPagesOnce(t *testing.T) {
+	t.Parallel()
+	am, store := startAlertmanager(t), newMemory()
+	config := Config{Alertmanagers: []string{am.url + "/api/v2/alerts"}, Labels: []string{"site=ams"}}
+	stop := lead(t, config, store)
+
+	store.put("a", shortlist, func(f *api.Finding) { f.Started = f.Started.Add(30 * time.Second) }) // a collector whose clock is ahead
+	page := am.notified("a", "firing")[0]
+	if a := page.Alerts[0]; page.Receiver != "pager" || a.Labels["site"] != "ams" || a.GeneratorURL != "http://127.0.0.1:8460/#/findings/a" {
+		t.Errorf("paged with %+v", page)
+	}
+	stop()
+	store.put("a", isolated)
+	lead(t, config, store)
+	am.waitFor("a", "a link", func(a activeAlert) bool {
+		return a.Annotations["from_port"] == "swp2" && strings.Contains(a.Annotations["summary"], "tor3:swp2 -> agg-swp2:swp9: 0.03%")
+	})
+
+	store.silence("tor3")
+	am.waitFor("a", "silenced", state("suppressed"))
+	store.silence()
+	am.waitFor("a", "active again", state("active"))
+	store.put("a", taken)
+	am.waitFor("a", "acknowledged", func(a activeAlert) bool {
+		return a.Status.State == "suppressed" && a.Annotations["acknowledged"] == "ines: draining"
+	})
+	if early := am.sent.matching(func(n notification) bool { return n.Status == "resolved" }); len(early) > 0 {
+		t.Errorf("an open fault was resolved: %+v", early)
+	}
+	store.put("a", closed)
+	am.notified("a", "resolved")
+	if pages := am.notified("a", "firing"); len(pages) != 1 {
+		t.Errorf("%d pages", len(pages))
+	}
+}
+
+func TestAlertmanagerHearsOfABriefFinding(t *testing.T) {
+	t.Parallel()
+	am, store := startAlertmanager(t), newMemory()
+	lead(t, Config{Alertmanagers: []string{am.url}, Hold: 6 * time.Second}, store)
+	store.put("brief", closed)
+	am.notified("brief", "firing")
+	am.notified("brief", "resolved")
+}
+
+func TestAlertmanagerEscalationAndRestart(t *testing.T) {
+	t.Parallel()
+	am, store := startAlertmanager(t), newMemory()
+	lead(t, Config{Alertmanagers: []string{am.url}}, store)
+	store.put("a", paused)
+	if n := am.notified("a", "firing")[0]; n.Receiver != "tickets" || n.Alerts[0].Labels["severity"] != warning {
+		t.Errorf("host trouble came as %+v", n)
+	}
+	isCritical := func(a activeAlert) bool { return a.Labels["severity"] == critical }
+	store.put("a", isolated)
+	am.waitFor("a", "critical", isCritical)
+	am.restart()
+	am.waitFor("a", "back", isCritical)
+}

@@ -1,0 +1,216 @@
+package alert
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// rig runs senders one after another on a store, in virtual time.
+type rig struct {
+	*testing.T
+	*memory
+	receiver *receiver
+	sender   *sender
+	elapsed  time.Duration
+	fail     func(Event) error // the receiver's answer
+	heard    []Event
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, memory: newMemory(), fail: func(Event) error { return nil }}
+	r.receiver = &receiver{key: "k", batch: 1, send: func(_ context.Context, events []Event) error {
+		err := r.fail(events[0])
+		if err == nil {
+			r.heard = append(r.heard, events...)
+		}
+		return err
+	}}
+	r.failover()
+	r.expect("")
+	return r
+}
+
+func (r *rig) failover() {
+	start := time.Now()
+	r.sender = newSender(r.receiver, r.memory)
+	r.sender.wall, r.sender.mono = func() time.Time { return start.Add(r.elapsed) }, func() time.Duration { return r.elapsed }
+}
+
+// expect lets the sender settle, and checks what the receiver has heard since the last call.
+func (r *rig) expect(want string) {
+	r.Helper()
+	for range 5 {
+		r.elapsed += maxPause
+		if err := r.sender.round(r.Context()); err != nil {
+			r.Fatal(err)
+		}
+	}
+	var got []string
+	for _, event := range r.heard {
+		got = append(got, fmt.Sprint(event.Finding.ID, " ", event.Change))
+	}
+	if r.heard = nil; strings.Join(got, ", ") != want {
+		r.Fatalf("heard %q, want %q", got, want)
+	}
+}
+
+func TestLifeOfAnAlert(t *testing.T) {
+	type step struct {
+		do   func(*rig)
+		want string
+	}
+	put := func(changes ...func(*api.Finding)) func(*rig) { return func(r *rig) { r.put("a", changes...) } }
+	silence := func(devices ...string) func(*rig) { return func(r *rig) { r.silence(devices...) } }
+	for name, steps := range map[string][]step{
+		"opens, grows and closes":      {{put(), "a firing"}, {put(grown), ""}, {put(closed), "a resolved"}, {put(grown), ""}},
+		"closed before the first send": {{put(closed), "a firing, a resolved"}, {put(taken), ""}},
+		"withdrawn unsent":             {{put(withdrawn), ""}},
+		"withdrawn":                    {{put(), "a firing"}, {put(withdrawn), "a resolved"}},
+		"reopens":                      {{put(closed), "a firing, a resolved"}, {put(reopened), "a firing"}},
+		"shortlist becomes a link":     {{put(shortlist), "a firing"}, {put(isolated), "a updated"}},
+		"isolated as it closes":        {{put(shortlist), "a firing"}, {put(isolated, closed), "a updated, a resolved"}},
+		"host turns out to be a link":  {{put(paused), "a firing"}, {put(isolated), "a firing"}},
+		"acknowledged":                 {{put(), "a firing"}, {put(taken), "a acknowledged"}, {put(closed), "a resolved"}},
+		"acknowledged unsent":          {{put(taken), ""}, {put(closed), ""}},
+		"inside a silence":             {{silence("TOR3"), ""}, {put(), ""}, {put(closed), ""}, {silence(), ""}},
+		"outlives a silence":           {{silence("agg-swp1"), ""}, {put(), ""}, {silence(), "a firing"}},
+		"silenced while firing":        {{put(), "a firing"}, {silence("tor3"), "a silenced"}, {silence(), "a updated"}},
+		"half a shortlist is silenced": {{silence("agg-swp1"), ""}, {put(shortlist), "a firing"}},
+		"silenced host":                {{silence("web17"), ""}, {put(paused), ""}},
+	} {
+		for _, failovers := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/failovers=", failovers), func(t *testing.T) {
+				r := newRig(t)
+				for _, step := range steps {
+					if step.do(r); failovers {
+						r.failover()
+					}
+					r.expect(step.want)
+				}
+				if n := len(r.sender.ledger.Entries); r.findings["a"].State != api.Open && n > 0 {
+					t.Errorf("%d entries remain", n)
+				}
+			})
+		}
+	}
+}
+
+func TestNewReceiverHearsOnlyWhatIsOpen(t *testing.T) {
+	r := newRig(t)
+	r.put("past", closed)
+	r.put("present")
+	r.receiver.key = "another"
+	r.failover()
+	r.expect("present firing")
+}
+
+func TestHold(t *testing.T) {
+	r := newRig(t)
+	r.receiver.hold = 2 * time.Minute
+	r.put("brief", closed)
+	r.put("wrong")
+	r.expect("brief firing, wrong firing")
+	r.put("wrong", withdrawn)
+	r.failover()
+	r.expect("wrong resolved")
+	r.expect("brief resolved")
+}
+
+func TestGrowingFindingWritesNothing(t *testing.T) {
+	r := newRig(t)
+	r.put("a")
+	r.expect("a firing")
+	writes := r.writes
+	r.put("a", grown)
+	if r.expect(""); r.writes != writes {
+		t.Errorf("%d more writes", r.writes-writes)
+	}
+}
+
+func TestDeadReceiver(t *testing.T) {
+	r := newRig(t)
+	r.fail = func(Event) error { return errors.New("down") }
+	r.put("old-host", paused, closed)
+	r.put("link", closed)
+	r.expect("")
+	if waiting := r.receiver.waiting.Load(); waiting != 2 {
+		t.Errorf("%d events wait, want 2", waiting)
+	}
+	r.elapsed += 2 * staleWarning
+	r.fail = func(Event) error { return nil }
+	r.expect("link firing, link resolved")
+}
+
+func TestRejectedEventBlocksNoOther(t *testing.T) {
+	r := newRig(t)
+	r.fail = func(e Event) error { return map[string]error{"a": errRejected}[e.Finding.ID] }
+	r.put("a")
+	r.put("b")
+	r.expect("b firing")
+}
+
+func TestLinkFaultOvertakesHostStorm(t *testing.T) {
+	r := newRig(t)
+	r.fail = func(Event) error { r.elapsed += 100 * time.Millisecond; return nil }
+	for i := range maxWarnings + 500 {
+		r.put(fmt.Sprint("host", i), paused)
+	}
+	_ = r.sender.round(t.Context())
+	before := len(r.heard)
+	r.put("link")
+	_ = r.sender.round(t.Context())
+	if before > 3 || r.heard[before].Finding.ID != "link" {
+		t.Errorf("after %d events came %s", before, r.heard[before].Finding.ID)
+	}
+	if skipped, size := r.receiver.skipped.Load(), len(r.notes["k"]); skipped != 500 || size > 64<<10 {
+		t.Errorf("skipped %d, saved %d bytes", skipped, size)
+	}
+}
+
+// Leaders die at any point, the worst being between a send and its record.
+func TestOneAlertPerFindingUnderRandomFailures(t *testing.T) {
+	for seed := range uint64(200) {
+		r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
+		r.refuse = func() bool { return random.IntN(5) == 0 }
+		r.fail = func(Event) error { return []error{errRejected, errors.New("down"), nil, nil, nil, nil}[random.IntN(6)] }
+		const findings = 12
+		for range 80 {
+			id := fmt.Sprint(random.IntN(findings))
+			change := []func(*api.Finding){grown, shortlist, isolated, closed}[random.IntN(4)]
+			if r.put(id, change); random.IntN(3) == 0 {
+				r.elapsed += 3 * time.Second
+				if r.sender.round(t.Context()) != nil || random.IntN(6) == 0 {
+					r.failover()
+				}
+			}
+		}
+		r.refuse, r.fail = func() bool { return false }, func(Event) error { return nil }
+		for id := range r.findings {
+			r.put(id, closed)
+		}
+		for range 5 {
+			r.elapsed += maxPause
+			_ = r.sender.round(t.Context())
+		}
+		for id := range r.findings {
+			events := slices.DeleteFunc(slices.Clone(r.heard), func(e Event) bool { return e.Finding.ID != id })
+			pages := map[string]bool{}
+			for _, e := range events {
+				if e.Change == Firing {
+					pages[e.Key] = true
+				}
+			}
+			if len(pages) != 1 || events[0].Change != Firing || events[len(events)-1].Change != Resolved {
+				t.Fatalf("seed %d, finding %s: %d keys fired, in %+v", seed, id, len(pages), events)
+			}
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package alert
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+var errDeposed = errors.New("no longer the leader")
+
+// memory is a Store with tiny pages.
+type memory struct {
+	mu       sync.Mutex
+	findings map[string]api.Finding
+	revision uint64
+	mutes    []api.Mute
+	notes    map[string][]byte
+	writes   int
+	refuse   func() bool // decides whether a write fails
+}
+
+func newMemory() *memory {
+	return &memory{findings: map[string]api.Finding{}, notes: map[string][]byte{}, refuse: func() bool { return false }}
+}
+
+func uplink(port string) api.Link {
+	return api.Link{FromDevice: "tor3", FromPort: port, ToDevice: "agg-" + port, ToPort: "swp9"}
+}
+
+// put changes a finding, which starts as an open loss on one link.
+func (m *memory) put(id string, changes ...func(*api.Finding)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.revision++
+	f, ok := m.findings[id]
+	if !ok {
+		now := time.Now()
+		f = api.Finding{
+			ID: id, State: api.Open, Kind: api.Loss, Link: new(uplink("swp1")), LossRate: 0.0003,
+			Started: now, LastSeen: now, Opened: now, FirstRevision: m.revision,
+		}
+	}
+	for _, change := range changes {
+		change(&f)
+	}
+	f.Revision = m.revision
+	m.findings[id] = f
+}
+
+func closed(f *api.Finding)    { f.State = api.Closed }
+func reopened(f *api.Finding)  { f.State = api.Open }
+func withdrawn(f *api.Finding) { f.State = api.Withdrawn }
+func grown(f *api.Finding)     { f.Hits++ }
+func taken(f *api.Finding)     { f.Acknowledged = &api.Acknowledgement{By: "ines", Note: "draining"} }
+func shortlist(f *api.Finding) { f.Link, f.Suspects = nil, []api.Link{uplink("swp1"), uplink("swp2")} }
+func isolated(f *api.Finding) {
+	f.Kind, f.Link, f.Suspects, f.Host = api.Loss, new(uplink("swp2")), nil, ""
+}
+
+func paused(f *api.Finding) {
+	f.Kind, f.Link, f.Host, f.Cause, f.LossRate = api.Host, nil, "web17", api.Paused, 0
+}
+
+func (m *memory) silence(devices ...string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.mutes = nil
+	for _, device := range devices {
+		m.mutes = append(m.mutes, api.Mute{Device: device, Until: time.Now().Add(1000 * time.Hour)})
+	}
+}
+
+func (m *memory) all(keep func(api.Finding) bool) []api.Finding {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	kept := slices.DeleteFunc(slices.Collect(maps.Values(m.findings)), func(f api.Finding) bool { return !keep(f) })
+	slices.SortFunc(kept, func(a, b api.Finding) int { return cmp.Compare(a.Revision, b.Revision) })
+	return kept
+}
+
+func (m *memory) Changes(_ context.Context, after uint64) ([]api.Finding, error) {
+	changed := m.all(func(f api.Finding) bool { return f.Revision > after })
+	return changed[:min(len(changed), 2+len(changed)/4)], nil
+}
+
+func (m *memory) Open(context.Context) ([]api.Finding, uint64, error) {
+	m.mu.Lock()
+	revision := m.revision
+	m.mu.Unlock()
+	return m.all(func(f api.Finding) bool { return f.State == api.Open }), revision, nil
+}
+
+func (m *memory) Finding(_ context.Context, id string) (*api.Finding, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return new(m.findings[id]), nil
+}
+
+func (m *memory) Mutes(context.Context) ([]api.Mute, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.mutes, nil
+}
+
+func (m *memory) Note(_ context.Context, key string) ([]byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.notes[key], nil
+}
+
+func (m *memory) SetNote(key string, value []byte) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.refuse() {
+		return errDeposed
+	}
+	m.notes[key] = value
+	m.writes++
+	return nil
+}
