@@ -190,3 +190,6 @@ func (c *Clos) Find(l api.Link) (int, bool) {
 	}
 	return 0, false
 }
+
+// Serves reports whether a link is a service's, and so missing from the topology file.
+func (c *Clos) Serves(link int) bool { return c.Devices[c.Links[link&^1].From].Service }

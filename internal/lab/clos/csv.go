@@ -31,7 +31,7 @@ func (c *Clos) CSV() []byte {
 			add("lo", d.Addrs, "", "")
 		}
 		for _, id := range slices.Concat(d.Down, d.Up) {
-			if l := c.Links[id]; !c.Devices[l.To].Service {
+			if l := c.Links[id]; !c.Serves(id) {
 				add(l.Port, l.Addrs, c.Devices[l.To].Name, c.Links[id^1].Port)
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dchest/siphash"
+
 	"dropsight/internal/lab/clos"
 )
 
@@ -77,3 +79,7 @@ func (c Config) Links(f Fault) ([]int, error) {
 	slices.Sort(ids)
 	return slices.Compact(ids), need(len(ids) > 0, "the fault has no links")
 }
+
+// Salt picks the five-tuples of a fault's TupleShare. It depends on the place and not
+// on the ID, so a fault that comes back hits the same ones. f must have a link.
+func (c Config) Salt(f Fault) uint64 { return siphash.Hash(c.Seed, 0, []byte(f.Links[0].String())) }

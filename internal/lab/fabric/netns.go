@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"runtime"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
@@ -45,9 +47,23 @@ func Everywhere(a netip.Addr) *net.IPNet {
 // AddAddrs gives an interface addresses that can be used at once.
 func AddAddrs(nl *netlink.Handle, link netlink.Link, addrs []netip.Addr) error {
 	for _, a := range addrs {
-		if err := nl.AddrAdd(link, &netlink.Addr{IPNet: Only(a), Flags: unix.IFA_F_NODAD}); err != nil {
+		err := nl.AddrAdd(link, &netlink.Addr{IPNet: Only(a), Flags: unix.IFA_F_NODAD})
+		if err == nil && a.Is6() {
+			err = awaitLocal(nl, a)
+		}
+		if err != nil {
 			return fmt.Errorf("add address %s: %w", a, err)
 		}
 	}
 	return nil
+}
+
+// awaitLocal waits for the kernel, which takes up an IPv6 address in the background and drops its packets until then.
+func awaitLocal(nl *netlink.Handle, a netip.Addr) error {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if routes, err := nl.RouteGet(a.AsSlice()); err == nil && routes[0].Type == unix.RTN_LOCAL {
+			return nil
+		}
+	}
+	return os.ErrDeadlineExceeded
 }

@@ -2,7 +2,6 @@ package fast
 
 import (
 	"fmt"
-	"hash/crc64"
 	"slices"
 	"time"
 
@@ -15,10 +14,8 @@ func (n *network) Start(spec fabric.Fault) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, fmt.Errorf("fault %s: %w", spec.ID, err)
 	}
-	f := &fault{Fault: spec, links: links, chance: spec.Chance()}
+	f := &fault{Fault: spec, links: links, chance: spec.Chance(), salt: n.config.Salt(spec)}
 	f.unspent.Store(int64(spec.Count))
-	// The share depends on the place, not on the ID, so that a fault which flaps keeps its five-tuples.
-	f.salt = crc64.Update(n.config.Seed, crc64.MakeTable(crc64.ECMA), []byte(spec.Links[0].String()))
 
 	n.mu.Lock()
 	defer n.mu.Unlock()

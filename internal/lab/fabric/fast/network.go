@@ -86,8 +86,8 @@ func (n *network) Counts() fabric.Counts {
 			perLink[link] += w.perLink[link].Load()
 		}
 	}
-	for link, l := range n.clos.Links {
-		if !n.clos.Devices[l.From].Service && !n.clos.Devices[l.To].Service {
+	for link := range n.clos.Links {
+		if !n.clos.Serves(link) {
 			counts.PerLink[n.clos.API(link)] = perLink[link]
 		}
 	}

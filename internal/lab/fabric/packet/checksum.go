@@ -39,7 +39,7 @@ func (p *Packet) pseudoHeader(length int) uint32 {
 // seedUDP leaves the UDP checksum as a kernel does for its NIC: it covers only the pseudo-header.
 func (p *Packet) seedUDP() {
 	udp := p.Datagram()
-	be.PutUint16(udp[6:], fold(p.pseudoHeader(int(be.Uint16(udp[4:])))))
+	be.PutUint16(udp[udpChecksum:], fold(p.pseudoHeader(int(be.Uint16(udp[4:])))))
 }
 
 // finishSum completes a seeded checksum, which lies at that offset in b.

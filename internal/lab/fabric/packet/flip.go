@@ -34,7 +34,7 @@ func (p *Packet) Flip(f fabric.Params) []api.Flip {
 	if flips != nil && f.Checksum == "recomputed" && f.Field != "udp_checksum" {
 		p.sealHeader()
 		p.seedUDP()
-		finishSum(p.Datagram(), 6)
+		finishSum(p.Datagram(), udpChecksum)
 	}
 	return flips
 }

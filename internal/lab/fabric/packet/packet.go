@@ -20,6 +20,7 @@ const (
 
 const (
 	ipv4Len, ipv6Len = 20, 40
+	udpChecksum      = 6
 	// UDPLen is the length of a UDP header.
 	UDPLen = 8
 )
