@@ -1,0 +1,36 @@
+package kv
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// Rename moves a file within its directory, and returns once the move is on disk.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(to))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Receive saves what Tx.WriteTo wrote as a new file at path, and checks it. On failure it leaves no file.
+func Receive(path string, r io.Reader) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, r)
+	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
+		err = Check(path)
+	}
+	if err != nil {
+		_ = os.Remove(path)
+	}
+	return err
+}
