@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	askTimeout = time.Second
+	askPause   = 50 * time.Millisecond
+	// quietStart is how long a node waits for the others before it says so in its log.
+	quietStart = 2 * time.Second
+)
+
+// question asks a node for its standing, after it has moved up to Fence, a term.
+type question struct {
+	Group string `json:"group"`
+	Fence uint64 `json:"fence"`
+}
+
+// standing is how far a node has got.
+type standing struct {
+	Meta  meta     `json:"meta"`
+	Term  uint64   `json:"term"`
+	Log   position `json:"log"`
+	Peers []string `json:"peers"`
+}
+
+// answer runs in the loop.
+func (s *session) answer(q question) standing {
+	m := s.applied.get()
+	if q.Fence > 0 && (m.blank() || q.Group == m.Group) {
+		leading := s.raft.BasicStatus().RaftState == raft.StateLeader
+		if s.adoptTerm(q.Fence); leading {
+			s.standAgain()
+		}
+	}
+	return standing{m, s.raft.BasicStatus().GetTerm(), s.last, s.cfg.Peers}
+}
+
+// rejoin learns the node's promise, without which it neither sends nor takes any Raft message.
+// While its log falls short of the promise and nobody leads, it asks again:
+// the entries in question may have been a leader's unsaved ones, which no disk has.
+func (s *session) rejoin(settled bool) {
+	for began := time.Now(); s.ctx.Err() == nil; sleep(s.ctx, askPause) {
+		if settled {
+			caughtUp, _ := ask(s, func() bool { return s.raft.BasicStatus().Lead != raft.None && !s.last.before(s.promise.Log) })
+			if s.noteMembership(s.applied.get().Members); caughtUp {
+				return
+			}
+			if sleep(s.ctx, askTimeout); s.leader.Load() != nil {
+				continue
+			}
+		}
+		p, err := s.learnPromise(!settled)
+		switch {
+		case err == nil:
+			ask(s, func() bool { return s.settle(p) })
+			settled = true
+		case !settled && time.Since(began) > quietStart && s.ctx.Err() == nil:
+			s.setTrouble(err.Error())
+			sleep(s.ctx, 4*askPause)
+		}
+	}
+}
+
+// settle runs in the loop.
+func (s *session) settle(p promise) bool {
+	first := s.promise == nil
+	if !first {
+		p.Term = s.promise.Term // votes cast since then are on the disk
+	}
+	s.promise = &p
+	s.adoptTerm(p.Term)
+	if voters := s.applied.get().Members.Voters; first && slices.Equal(voters, []string{s.cfg.Address}) {
+		_ = s.raft.Campaign()
+	}
+	return first
+}
+
+// learnPromise asks the others. If all answer, whoever holds a vote or a confirmation from this node is among them.
+// If only a majority does, a silent node may yet complete a quorum with one. So that majority is first moved
+// to a new term, in which it refuses whatever is still on its way from the old ones.
+func (s *session) learnPromise(mayFence bool) (promise, error) {
+	c, err := s.takeCensus(question{})
+	if err != nil {
+		return promise{}, err
+	}
+	if c.newest().blank() {
+		return promise{}, s.found(c)
+	}
+	if c.complete() {
+		return c.promise(), nil
+	}
+	if !mayFence {
+		return promise{}, c.shortfall()
+	}
+	fence := c.promise().Term + 1
+	if c, err = s.takeCensus(question{c.newest().Group, fence}); err != nil {
+		return promise{}, err
+	}
+	p := c.promise()
+	p.Term = max(p.Term, fence)
+	return p, nil
+}
+
+// takeCensus fails unless enough nodes answer.
+func (s *session) takeCensus(q question) (*census, error) {
+	own, ok := ask(s, func() standing { return s.answer(question{}) })
+	if !ok {
+		return nil, ErrNotLeader
+	}
+	c := &census{self: s.cfg.Address, own: own, answers: map[string]standing{}, failures: map[string]error{}}
+	for unasked := c.unasked(); len(unasked) > 0; unasked = c.unasked() {
+		s.askAll(c, unasked, q)
+	}
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	if !c.enough() {
+		if !s.cfg.TrustDisk {
+			return nil, c.shortfall()
+		}
+		s.cfg.Log.Warn("going on without a majority of the other nodes, as --trust-disk allows", "unheard", c.unheard())
+	}
+	return c, nil
+}
+
+func (s *session) askAll(c *census, addresses []string, q question) {
+	ctx, cancel := context.WithTimeout(s.ctx, askTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, address := range addresses {
+		wg.Go(func() {
+			answer, err := s.askStanding(ctx, address, q)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				c.failures[address] = err
+			} else {
+				c.answers[address] = answer
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// found starts a new group if every node is blank. One node does so, and the others get its first snapshot.
+// The error says why this session cannot take part.
+func (s *session) found(c *census) error {
+	if !c.complete() {
+		return fmt.Errorf("a new group starts once all its nodes are up, and %w", c.shortfall())
+	}
+	for _, address := range slices.Sorted(maps.Keys(c.answers)) {
+		if theirs := c.answers[address].Peers; !slices.Equal(theirs, s.cfg.Peers) {
+			return fmt.Errorf("%s was started with other peers: %s", address, strings.Join(theirs, ","))
+		}
+	}
+	if founder := s.cfg.Peers[0]; founder != s.cfg.Address {
+		return fmt.Errorf("%s has yet to start the group", founder)
+	}
+	if len(s.cfg.Peers) > 1 && s.disk.has(stateFile+corruptSuffix) && !s.cfg.TrustDisk {
+		return fmt.Errorf("no node has a sound copy of the data: restore a backup, or remove %s to start afresh", s.disk.path(stateFile+corruptSuffix))
+	}
+	first := meta{Format: s.cfg.Format, Group: rand.Text(), Applied: position{1, 1}, Members: members{Voters: s.cfg.Peers}}
+	s.cfg.Log.Info("starting a new group", "nodes", s.cfg.Peers)
+	s.fail(reopen{func() error { return s.state.Update(first.write) }})
+	return errReopen
+}

@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"dropsight/internal/api"
+)
+
+// PathPrefix starts the routes that nodes use among themselves. Only collectors may be let in.
+const PathPrefix = "/v1/raft/"
+
+const (
+	pathMessages = PathPrefix + "messages"
+	pathStanding = PathPrefix + "standing"
+	pathSnapshot = PathPrefix + "snapshot"
+
+	fromHeader  = "Dropsight-From"
+	groupHeader = "Dropsight-Group"
+
+	maxBatch = 160 << 20 // bytes; more than maxInflight and the largest command together
+	// A batch gets sendTimeout, and more at the pace of slowestLink. A link that was cut is then dialled afresh.
+	sendTimeout = time.Second
+	slowestLink = 1 << 20 // bytes a second
+)
+
+var errForeign = errors.New("it holds the data of another group of collectors")
+
+func newClient(config *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext: (&net.Dialer{Timeout: time.Second}).DialContext, TLSClientConfig: config,
+		TLSHandshakeTimeout: 5 * time.Second, MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second,
+		DisableCompression: true,
+	}}
+}
+
+// send queues a message for another node. It runs in the loop.
+func (s *session) send(m *raftpb.Message) {
+	id := m.GetTo()
+	address, known := s.addresses[id]
+	switch {
+	case !known:
+	case m.GetType() == raftpb.MsgSnap:
+		s.workers.Go(func() { s.sendSnapshot(address) })
+	default:
+		if s.senders[id] == nil {
+			q := newQueue()
+			s.senders[id] = q
+			s.workers.Go(func() { s.deliver(address, q) })
+		}
+		s.senders[id].push(m)
+	}
+}
+
+// deliver sends what has gathered for a node, one request at a time. Raft makes up for what is lost.
+func (s *session) deliver(address string, q *queue) {
+	for batch := q.take(s.ctx); batch != nil; batch = q.take(s.ctx) {
+		body, err := proto.Marshal(&raftpb.Message{Responses: batch}) // the envelope is only a list
+		if err == nil {
+			ctx, cancel := context.WithTimeout(s.ctx, sendTimeout+time.Duration(len(body))*time.Second/slowestLink)
+			_, err = s.request(ctx, address, pathMessages, bytes.NewReader(body))
+			cancel()
+		}
+		if err != nil {
+			s.post(func() { s.raft.ReportUnreachable(idOf(address)) })
+			sleep(s.ctx, 2*tick)
+		}
+	}
+}
+
+func (s *session) askStanding(ctx context.Context, address string, q question) (answer standing, err error) {
+	body, err := api.Marshal(q)
+	if err == nil {
+		body, err = s.request(ctx, address, pathStanding, bytes.NewReader(body))
+	}
+	if err != nil {
+		return answer, err
+	}
+	return answer, api.Unmarshal(body, &answer)
+}
+
+// request returns the body of a good reply. Its errors read the same from one try to the next.
+func (s *session) request(ctx context.Context, address, path string, body io.Reader) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, body)
+	if err != nil {
+		return nil, err
+	}
+	req.Header = http.Header{fromHeader: {s.cfg.Address}, groupHeader: {s.meta.Group}, "User-Agent": nil}
+	resp, err := s.client.Transport.RoundTrip(req)
+	if op, ok := errors.AsType[*net.OpError](err); ok {
+		return nil, op.Err
+	} else if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(io.LimitReader(resp.Body, api.MaxUpload))
+	if err == nil && resp.StatusCode/100 != 2 {
+		err = fmt.Errorf("%s", strings.TrimSpace(string(reply)))
+	}
+	return reply, err
+}
+
+// ServeHTTP answers other nodes' requests under PathPrefix.
+func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s := n.current.Load()
+	if s == nil {
+		_, err := n.Leader()
+		http.Error(w, fmt.Sprint(err), http.StatusServiceUnavailable)
+		return
+	}
+	var err error
+	switch group := r.Header.Get(groupHeader); {
+	case r.URL.Path == pathStanding:
+		err = s.serveStanding(w, r)
+	case group != "" && !s.meta.blank() && group != s.meta.Group:
+		err = errForeign
+	case r.URL.Path == pathMessages:
+		err = s.serveMessages(w, r)
+	case r.URL.Path == pathSnapshot:
+		err = s.receiveSnapshot(w, r)
+	default:
+		err = errors.New("no such route")
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+	}
+}
+
+func (s *session) serveStanding(w http.ResponseWriter, r *http.Request) error {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, api.MaxUpload))
+	if err != nil {
+		return err
+	}
+	var q question
+	if err := api.Unmarshal(body, &q); err != nil {
+		return err
+	}
+	answer, ok := ask(s, func() standing { return s.answer(q) })
+	if !ok {
+		return context.Cause(s.ctx)
+	}
+	if body, err = api.Marshal(answer); err == nil {
+		_, _ = w.Write(body)
+	}
+	return err
+}
+
+func (s *session) serveMessages(w http.ResponseWriter, r *http.Request) error {
+	if r.ContentLength < 0 || r.ContentLength > maxBatch {
+		return errors.New("the batch is too large")
+	}
+	body := make([]byte, r.ContentLength)
+	if _, err := io.ReadFull(r.Body, body); err != nil {
+		return err
+	}
+	var envelope raftpb.Message
+	if err := proto.Unmarshal(body, &envelope); err != nil {
+		return err
+	}
+	from := r.Header.Get(fromHeader)
+	s.post(func() {
+		s.know(from)
+		for _, m := range envelope.Responses {
+			// A node reached under another's address must not answer for it.
+			if m.GetTo() == idOf(s.cfg.Address) && m.GetFrom() == idOf(from) && m.GetType() != raftpb.MsgSnap && !raft.IsLocalMsg(m.GetType()) {
+				s.heard[m.GetFrom()] = time.Now()
+				s.receive(m)
+				s.advance()
+			}
+		}
+	})
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
