@@ -47,6 +47,7 @@ func commands() []*cli.Command {
 
 		// Deploy.
 		initCommand(),
+		collectorCommand(),
 		agentCommand(),
 		topologyCommand(),
 
@@ -59,7 +60,10 @@ func commands() []*cli.Command {
 		// Operate.
 		ackCommand(),
 		silenceCommand(),
-
+		membersCommand(),
+		backupCommand(),
+		restoreCommand(),
+		rotateKeyCommand(),
 	}
 }
 

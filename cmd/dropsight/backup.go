@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+
+	"github.com/google/renameio/v2"
+	"github.com/urfave/cli/v3"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector"
+	"dropsight/internal/creds"
+	"dropsight/internal/store/kv"
+)
+
+func backupCommand() *cli.Command {
+	return &cli.Command{
+		Name:      "backup",
+		Usage:     "save all that running collectors hold to a file",
+		ArgsUsage: "FILE",
+		Flags:     connectFlags(),
+		Action: func(ctx context.Context, cmd *cli.Command) error {
+			if cmd.NArg() != 1 {
+				return errors.New("backup takes the FILE to write")
+			}
+			c, err := connect(cmd, creds.Operator)
+			if err != nil {
+				return err
+			}
+			file, err := renameio.NewPendingFile(cmd.Args().First(), renameio.WithStaticPermissions(0o600))
+			if err != nil {
+				return err
+			}
+			defer func() { _ = file.Cleanup() }()
+			if err := c.Do(ctx, http.MethodGet, api.PathBackup, nil, file); err != nil {
+				return err
+			}
+			if err := kv.Check(file.Name()); err != nil {
+				return fmt.Errorf("the copy is not sound, and was not kept: %w", err)
+			}
+			if err := file.CloseAtomicallyReplace(); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.Writer, "Saved and checked %s. It holds the probe key: keep it private.\n", cmd.Args().First())
+			return nil
+		},
+	}
+}
+
+func restoreCommand() *cli.Command {
+	return &cli.Command{
+		Name:      "restore",
+		Usage:     "fill an empty data directory from a backup, for a new group of collectors",
+		ArgsUsage: "FILE",
+		Flags:     []cli.Flag{&cli.StringFlag{Name: "data", Usage: "the collector's `DIR`", Required: true, TakesFile: true, Sources: env("data")}},
+		Action: func(_ context.Context, cmd *cli.Command) error {
+			if cmd.NArg() != 1 {
+				return errors.New("restore takes the FILE that backup wrote")
+			}
+			file, err := os.Open(cmd.Args().First())
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			if err := collector.Restore(cmd.String("data"), file); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.Writer, "Restored into %s. Start this node, and its peers on empty directories.\n", cmd.String("data"))
+			return nil
+		},
+	}
+}

@@ -1,0 +1,58 @@
+package collector
+
+import (
+	"sync"
+
+	"dropsight/internal/api"
+)
+
+// maxUnread bounds the heartbeats that wait for the locator. Further ones are dropped: each agent soon sends another.
+const maxUnread = 200_000
+
+// analysis is where handlers and the locator's goroutine leave things for each other, so that neither ever waits.
+type analysis struct {
+	mu     sync.Mutex
+	unread []heard
+	found  overview
+}
+
+type heard struct {
+	agent     string
+	heartbeat *api.Heartbeat
+	at        api.Instant
+}
+
+// overview is what the locator knows besides findings.
+type overview struct {
+	background float64
+	notices    []string
+	racks      []string
+	loss       []api.RackLoss
+}
+
+func (a *analysis) hear(h heard) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.unread) < maxUnread {
+		a.unread = append(a.unread, h)
+	}
+}
+
+func (a *analysis) take() (unread []heard) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	unread, a.unread = a.unread, nil
+	return unread
+}
+
+func (a *analysis) publish(found overview) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.found = found
+}
+
+func (a *analysis) latest() overview {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.found
+}

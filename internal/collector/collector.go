@@ -1,0 +1,131 @@
+// Package collector is one collector node: it saves agents' reports, hands out the plan, and serves findings.
+//
+// Every node keeps the replicated store. Only the leader plans, locates and answers.
+package collector
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"dropsight/internal/collector/timeline"
+	"dropsight/internal/creds"
+	"dropsight/internal/replica"
+	"dropsight/internal/store"
+	"dropsight/internal/topology"
+)
+
+// Config describes a node.
+type Config struct {
+	Address     string   // where others reach the node
+	Peers       []string // every node's Address; empty for a node that stands alone
+	Dir         string
+	Credentials *creds.Credentials
+	TrustDisk   bool // see replica.Config
+	Log         *slog.Logger
+
+	// The node offers these to the group when it starts: see offer.
+	Topology *topology.Topology // nil to take the agents as they come
+	Options  Options
+
+	// ProbeNet chooses among an agent's addresses when there is no topology.
+	ProbeNet  netip.Prefix
+	Retention store.Retention
+
+	// Extend is called once before the node serves. It may call Handle, HandleLeader and OnLead.
+	Extend func(*Collector)
+}
+
+// DefaultRetention keeps a year of findings with time to spare.
+func DefaultRetention() store.Retention {
+	const day = 24 * time.Hour
+	return store.Retention{ReportAge: 30 * day, ReportBytes: 4 << 30, FindingAge: 400 * day, FindingBytes: 4 << 30}
+}
+
+// Collector is a running node.
+type Collector struct {
+	cfg      Config
+	node     *replica.Node
+	timeline *timeline.Timeline
+	offer    offer
+	mux      *http.ServeMux
+	gate     *gate
+	duties   []func(context.Context, *Leader)
+
+	leader  atomic.Pointer[Leader]
+	leaders signal // fires when leader is set
+	stats   stats
+}
+
+// Run serves on listener until ctx ends.
+func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
+	defer listener.Close()
+	c := &Collector{cfg: cfg, mux: http.NewServeMux(), gate: newGate()}
+	if c.offer, err = newOffer(cfg); err != nil {
+		return err
+	}
+	c.node, err = replica.Open(replica.Config{
+		Address: cfg.Address, Peers: cfg.Peers, Dir: cfg.Dir, TLS: cfg.Credentials.ClientTLS(), Log: cfg.Log,
+		TrustDisk: cfg.TrustDisk, Format: store.Format, Apply: store.Apply, Lead: c.lead,
+	})
+	if err != nil {
+		return err
+	}
+	c.timeline = timeline.Open(filepath.Join(cfg.Dir, "timeline.db"))
+	c.routes()
+	if cfg.Extend != nil {
+		cfg.Extend(c)
+	}
+
+	// The server outlasts the replica, which needs it to hand over.
+	server := c.newServer()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer stop(server)
+		return c.node.Run(ctx)
+	})
+	group.Go(func() error { return c.serve(server, listener) })
+	group.Go(func() error { c.keepTime(ctx); return nil })
+	group.Go(func() error { c.makeOffer(ctx); return nil })
+	cfg.Log.Info("collector started", "address", cfg.Address, "data", cfg.Dir)
+	return group.Wait()
+}
+
+// Leader returns nil unless this node leads.
+func (c *Collector) Leader() *Leader {
+	if l := c.leader.Load(); l != nil && l.ctx.Err() == nil {
+		return l
+	}
+	return nil
+}
+
+// OnLead runs duty for each of this node's terms as leader. Its context ends with the term.
+func (c *Collector) OnLead(duty func(context.Context, *Leader)) { c.duties = append(c.duties, duty) }
+
+// Stats count what this process has done since it started.
+type Stats struct {
+	Connections int64 // open now
+	Heartbeats  uint64
+	Reports     uint64 // acknowledged, repeats included
+	Batches     uint64
+	Refused     uint64 // uploads turned away for load
+	Terms       uint64 // as leader
+}
+
+type stats struct {
+	connections                                  atomic.Int64
+	heartbeats, reports, batches, refused, terms atomic.Uint64
+}
+
+// Stats returns the node's counters.
+func (c *Collector) Stats() Stats {
+	s := &c.stats
+	return Stats{s.connections.Load(), s.heartbeats.Load(), s.reports.Load(), s.batches.Load(), s.refused.Load(), s.terms.Load()}
+}

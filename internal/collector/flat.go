@@ -1,0 +1,113 @@
+package collector
+
+import (
+	"maps"
+	"net/http"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"dropsight/internal/api"
+	"dropsight/internal/topology"
+)
+
+// flatSwitch stands for the whole unknown network in a fleet without a topology.
+const flatSwitch = "fabric"
+
+// maxFlatHosts bounds a fleet without a topology.
+const maxFlatHosts = 50_000
+
+// newcomers are agents that wait to be added to a flat fleet. All who gather during one change go into the next.
+type newcomers struct {
+	mu        sync.Mutex
+	hostnames map[netip.Addr]string
+}
+
+func (n *newcomers) add(address netip.Addr, hostname string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.hostnames == nil {
+		n.hostnames = map[netip.Addr]string{}
+	}
+	n.hostnames[address] = hostname
+}
+
+func (n *newcomers) take() (hostnames map[netip.Addr]string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	hostnames, n.hostnames = n.hostnames, nil
+	return hostnames
+}
+
+// enrol makes an agent a host of the flat fleet, unless it is one, and narrows its heartbeat to the address it goes by.
+func (l *Leader) enrol(r *http.Request, hb *api.Heartbeat) (*orders, error) {
+	source, _ := netip.ParseAddrPort(r.RemoteAddr)
+	address, ok := chooseAddress(hb.Addresses, source.Addr().Unmap(), l.cfg.ProbeNet)
+	if !ok {
+		return nil, refuse(http.StatusNotFound, "the collectors have no topology, and none of this host's addresses will do: see their --probe-net")
+	}
+	hb.Addresses = []netip.Addr{address}
+	o := l.orders.Load()
+	if len(o.owners(hb.Addresses)) > 0 {
+		return o, nil
+	}
+	if len(o.hosts) >= maxFlatHosts {
+		return nil, refuse(http.StatusNotFound, "a fleet without a topology holds at most %d hosts", maxFlatHosts)
+	}
+	l.newcomers.add(address, hb.Hostname)
+	err := l.amend(func(s *settings) {
+		if joining := l.newcomers.take(); len(joining) > 0 && (s.topology == nil || s.Flat) {
+			if t, err := flatTopology(s.topology, joining); err != nil {
+				l.cfg.Log.Error("cannot add agents to the fleet", "error", err)
+			} else {
+				s.setTopology(t, true)
+			}
+		}
+	})
+	return l.orders.Load(), err
+}
+
+// chooseAddress prefers the address by which the agent reaches the collector.
+func chooseAddress(addresses []netip.Addr, source netip.Addr, within netip.Prefix) (netip.Addr, bool) {
+	usable := slices.DeleteFunc(slices.Clone(addresses), func(a netip.Addr) bool {
+		return !a.IsGlobalUnicast() || a.Zone() != "" || a.Is4In6() || within.IsValid() && !within.Contains(a)
+	})
+	switch {
+	case len(usable) == 0:
+		return netip.Addr{}, false
+	case slices.Contains(usable, source):
+		return source, true
+	}
+	return slices.MinFunc(usable, netip.Addr.Compare), true
+}
+
+// flatTopology cables the hosts of old, which may be nil, and some more to flatSwitch.
+// A host goes by its hostname if that is plain and free, and otherwise by its address.
+func flatTopology(old *topology.Topology, hostnames map[netip.Addr]string) (*topology.Topology, error) {
+	var rows []topology.Row
+	names, addresses := map[string]bool{flatSwitch: true}, map[netip.Addr]bool{}
+	add := func(name string, address netip.Addr) {
+		port := "p" + strconv.Itoa(len(rows)/2)
+		names[strings.ToLower(name)], addresses[address] = true, true
+		rows = append(rows,
+			topology.Row{Device: name, Role: topology.RoleHost, Port: "nic", Address: address.String(), PeerDevice: flatSwitch, PeerPort: port},
+			topology.Row{Device: flatSwitch, Role: topology.RoleSwitch, Port: port})
+	}
+	for _, host := range hostsOf(old) {
+		add(old.Devices[host].Name, old.Devices[host].Addrs[0])
+	}
+	plain := regexp.MustCompile(`^[A-Za-z][A-Za-z0-9._-]{0,62}$`)
+	for _, address := range slices.SortedFunc(maps.Keys(hostnames), netip.Addr.Compare) {
+		name := hostnames[address]
+		if !plain.MatchString(name) || names[strings.ToLower(name)] {
+			name = address.String()
+		}
+		if !addresses[address] {
+			add(name, address)
+		}
+	}
+	return topology.New(rows)
+}

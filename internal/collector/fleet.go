@@ -1,0 +1,90 @@
+package collector
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"dropsight/internal/api"
+)
+
+// fleet is what one leader has heard from agents. Its times are on clock.Mono.
+type fleet struct {
+	mu       sync.Mutex
+	agents   map[string]*agent
+	since    time.Duration // from when silence counts: the leader has been listening without a break
+	arrivals time.Duration // when an agent was last heard for the first time
+}
+
+// agent is a host's last heartbeat.
+type agent struct {
+	heard     time.Duration
+	run       uint64
+	goodbye   bool
+	current   bool   // it probes by the orders of that moment
+	keys      string // the tag of the keys that it uses
+	keysSince time.Duration
+	counters  api.Counters
+	spooled   int
+	diskFull  bool
+	pace      *rate.Limiter
+}
+
+func newFleet(now time.Duration) *fleet {
+	return &fleet{agents: map[string]*agent{}, since: now, arrivals: now}
+}
+
+// note records a heartbeat. It returns false for one that the locator should not see:
+// one that a goodbye has overtaken, or one of a flood.
+func (f *fleet) note(name string, hb *api.Heartbeat, current bool, now time.Duration) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	a := f.agents[name]
+	if a == nil {
+		a = &agent{pace: rate.NewLimiter(20, 40)}
+		f.agents[name], f.arrivals = a, now
+	} else if a.goodbye && a.run == hb.Run {
+		return false
+	}
+	a.heard, a.run, a.goodbye, a.current = now, hb.Run, hb.Goodbye, current
+	a.counters, a.spooled, a.diskFull = hb.Counters, hb.Spooled, hb.DiskFull
+	if keys := hb.Assignment[strings.LastIndexByte(hb.Assignment, '-')+1:]; keys != a.keys {
+		a.keys, a.keysSince = fmt.Sprintf("%.16s", keys), now
+	}
+	return a.pace.Allow() || hb.Goodbye
+}
+
+// forgive stops counting the silence so far, which may have been the leader's own.
+func (f *fleet) forgive(now time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.since = now
+}
+
+// each calls visit for every host, with nil if it has not been heard. visit must not keep the agent.
+func (f *fleet) each(o *orders, visit func(name string, a *agent)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, host := range o.hosts {
+		name := o.nameOf(host)
+		visit(name, f.agents[name])
+	}
+}
+
+// state is the word for a host in api.AgentStatus. a is nil if this leader has not heard it.
+func (a *agent) state(known presence, interval, now time.Duration) string {
+	switch {
+	case a == nil && (known == unseen || known == missing):
+		return "never-seen"
+	case a == nil && known == stopped, a != nil && a.goodbye:
+		return "stopped"
+	case a == nil || now-a.heard > 3*interval:
+		return "silent"
+	case a.current && a.counters.Sent > 0:
+		return "probing"
+	}
+	return "starting"
+}

@@ -1,0 +1,85 @@
+package collector
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+)
+
+// keyLinger is how long the old key is still accepted after the last agent has stopped signing with it.
+const keyLinger = 5 * time.Second
+
+// keyring is the probe keys. A rotation moves on only when every agent that may be probing has reached the
+// present phase, so no agent ever gets a probe that is signed with a key that it lacks.
+type keyring struct {
+	Keys   []api.ProbeKey `json:"keys"` // the first signs
+	Phase  api.KeyPhase   `json:"phase"`
+	Forced bool           `json:"forced,omitempty"` // silent agents are not waited for
+}
+
+func newKeyring() keyring { return keyring{Keys: []api.ProbeKey{newKey()}, Phase: api.KeySteady} }
+
+func newKey() (key api.ProbeKey) {
+	rand.Read(key[:])
+	return key
+}
+
+// tag ends the version of every assignment with these keys.
+func (k keyring) tag() string { return digest(fmt.Append(nil, k.Keys))[:8] }
+
+func (k keyring) rotate(force bool) keyring {
+	if k.Phase == api.KeySteady {
+		k.Keys, k.Phase = []api.ProbeKey{k.Keys[0], newKey()}, api.KeyAccepting
+	}
+	k.Forced = k.Forced || force
+	return k
+}
+
+func (k keyring) next() keyring {
+	switch k.Phase {
+	case api.KeyAccepting:
+		k.Keys, k.Phase = []api.ProbeKey{k.Keys[1], k.Keys[0]}, api.KeySigning
+	case api.KeySigning:
+		k = keyring{Keys: k.Keys[:1], Phase: api.KeySteady}
+	}
+	return k
+}
+
+// laggards returns the hosts that the rotation waits for.
+func (f *fleet) laggards(o *orders, now time.Duration) (names []string) {
+	if o.Keys.Phase == api.KeySteady || o.plan == nil {
+		return nil
+	}
+	tag := o.Keys.tag()
+	f.each(o, func(name string, a *agent) {
+		state := a.state(o.Hosts[name], o.interval, now)
+		reached := a != nil && a.keys == tag && (o.Keys.Phase == api.KeyAccepting || now-a.keysSince > keyLinger)
+		excused := state == "never-seen" || state == "stopped" || state == "silent" && o.Keys.Forced && now-f.since > 3*o.interval
+		if !reached && !excused {
+			names = append(names, name)
+		}
+	})
+	return names
+}
+
+func (l *Leader) keyStatus(ctx context.Context) (api.KeyStatus, error) {
+	o, err := l.confirmedOrders(ctx)
+	if err != nil {
+		return api.KeyStatus{}, err
+	}
+	return api.KeyStatus{Phase: o.Keys.Phase, Waiting: l.fleet.laggards(o, clock.Mono())}, nil
+}
+
+func (l *Leader) serveRotateKey(w http.ResponseWriter, r *http.Request) error {
+	p := newParams(r)
+	force := choice(p, "force", "true", "false") == "true"
+	if err := p.err(); err != nil {
+		return err
+	}
+	return done(w, l.amend(func(s *settings) { s.Keys = s.Keys.rotate(force) }))
+}

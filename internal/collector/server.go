@@ -1,0 +1,157 @@
+package collector
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/creds"
+	"dropsight/internal/replica"
+)
+
+const (
+	headerTimeout = 20 * time.Second // covers the handshake, which queues when a whole fleet connects
+	bodyTimeout   = 20 * time.Second
+	writeTimeout  = 2 * time.Minute
+	idleTimeout   = 2 * time.Minute
+	// takeoverWait is how long a request waits for a node that has just been elected to take office.
+	takeoverWait = time.Second
+)
+
+func (c *Collector) routes() {
+	c.HandleLeader("POST "+api.PathHeartbeat, creds.Agent, (*Leader).serveHeartbeat)
+	c.HandleLeader("POST "+api.PathReports, creds.Agent, (*Leader).serveUpload)
+
+	c.HandleLeader("GET "+api.PathReports, creds.Viewer, (*Leader).serveReports)
+	c.HandleLeader("GET "+api.PathFindings, creds.Viewer, (*Leader).serveFindings)
+	c.HandleLeader("GET "+api.PathFindings+"/{id}", creds.Viewer, (*Leader).serveFinding)
+	c.HandleLeader("GET "+api.PathStatus, creds.Viewer, query((*Leader).Status))
+	c.HandleLeader("GET "+api.PathFabric, creds.Viewer, query((*Leader).Fabric))
+	c.HandleLeader("GET "+api.PathMutes, creds.Viewer, query((*Leader).Mutes))
+	c.HandleLeader("GET "+api.PathTopology, creds.Viewer, (*Leader).serveTopology)
+
+	c.HandleLeader("POST "+api.PathFindings+"/{id}/ack", creds.Operator, (*Leader).serveAck)
+	c.HandleLeader("POST "+api.PathMutes, creds.Operator, (*Leader).serveMute)
+	c.HandleLeader("PUT "+api.PathTopology, creds.Operator, (*Leader).serveLoadTopology)
+	c.HandleLeader("PUT "+api.PathMembers+"/{address}", creds.Operator, (*Leader).serveAddMember)
+	c.HandleLeader("DELETE "+api.PathMembers+"/{address}", creds.Operator, (*Leader).serveRemoveMember)
+	c.HandleLeader("GET "+api.PathKey, creds.Operator, query((*Leader).keyStatus))
+	c.HandleLeader("POST "+api.PathKey, creds.Operator, (*Leader).serveRotateKey)
+	c.HandleLeader("GET "+api.PathBackup, creds.Operator, (*Leader).serveBackup)
+
+	c.Handle("POST "+replica.PathPrefix, creds.Collector, c.node)
+	c.Handle("GET "+pathTime, creds.Collector, http.HandlerFunc(c.serveTime))
+	c.HandleLeader("POST "+pathOffer, creds.Collector, (*Leader).serveOffer)
+}
+
+// Handle adds a route that any node answers, for those who can act as role.
+func (c *Collector) Handle(pattern string, role creds.Role, h http.Handler) {
+	c.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		switch has := c.cfg.Credentials.PeerRole(r.TLS); {
+		case has == "":
+			w.Header().Set("Connection", "close")
+			writeError(w, refuse(http.StatusUnauthorized, "these credentials are not, or no longer, the fleet's"))
+		case !has.Can(role):
+			writeError(w, refuse(http.StatusForbidden, "this needs the credentials in %s, not %s", role.File(), has.File()))
+		default:
+			h.ServeHTTP(w, r)
+		}
+	})
+}
+
+// HandleLeader adds a route that only the leader answers. Another node points an agent to the leader,
+// and asks it on behalf of anyone else. An error from h becomes the reply.
+func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader, http.ResponseWriter, *http.Request) error) {
+	c.Handle(pattern, role, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		l, address, err := c.findLeader(r.Context())
+		switch {
+		case l != nil:
+			err = h(l, w, r)
+		case err != nil:
+			err = refuse(http.StatusServiceUnavailable, "%v", err)
+		case role == creds.Agent || r.Header.Get(proxiedHeader) != "":
+			w.Header().Set(api.LeaderHeader, address)
+			err = replica.ErrNotLeader
+		default:
+			c.proxy(w, r, address)
+		}
+		if errors.Is(err, replica.ErrDeposed) && role == creds.Agent {
+			err = replica.ErrNotLeader // an agent may repeat whatever it sends
+		}
+		if err != nil {
+			writeError(w, err)
+		}
+	}))
+}
+
+// findLeader returns this node's Leader, or another's address, or why there is neither.
+func (c *Collector) findLeader(ctx context.Context) (*Leader, string, error) {
+	if l := c.Leader(); l != nil {
+		return l, "", nil
+	}
+	installed := c.leaders.next()
+	address, err := c.node.Leader()
+	if address != c.cfg.Address {
+		return nil, address, err
+	}
+	if c.Leader() == nil {
+		pause(ctx, takeoverWait, installed)
+	}
+	if l := c.Leader(); l != nil {
+		return l, "", nil
+	}
+	return nil, "", errors.New("this node has been elected, and is still catching up")
+}
+
+func (c *Collector) newServer() *http.Server {
+	return &http.Server{
+		// A browser shows its certificate whichever page asks.
+		Handler:           http.NewCrossOriginProtection().Handler(http.HandlerFunc(c.dispatch)),
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       slog.NewLogLogger(c.cfg.Log.Handler(), slog.LevelDebug),
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				c.stats.connections.Add(1)
+			case http.StateClosed, http.StateHijacked:
+				c.stats.connections.Add(-1)
+			}
+		},
+	}
+}
+
+// dispatch is the mux, but with the API's error body for a route that does not exist.
+func (c *Collector) dispatch(w http.ResponseWriter, r *http.Request) {
+	if _, pattern := c.mux.Handler(r); pattern == "" {
+		writeError(w, refuse(http.StatusNotFound, "there is no route for %s %q", r.Method, r.URL.Path))
+		return
+	}
+	c.mux.ServeHTTP(w, r)
+}
+
+// Listen opens a node's port. Idle connections are closed by a timer, so the kernel need not probe each of them.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
+}
+
+func (c *Collector) serve(server *http.Server, listener net.Listener) error {
+	if err := server.Serve(tls.NewListener(listener, c.cfg.Credentials.ServerTLS())); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve: %w", err)
+	}
+	return nil
+}
+
+// stop gives the last replies a moment to leave.
+func stop(server *http.Server) {
+	ctx, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
+	defer cancel()
+	_ = server.Shutdown(ctx)
+	server.Close()
+}

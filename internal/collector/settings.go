@@ -1,0 +1,127 @@
+package collector
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"reflect"
+	"time"
+
+	"dropsight/internal/plan"
+	"dropsight/internal/replica"
+	"dropsight/internal/store"
+	"dropsight/internal/store/kv"
+	"dropsight/internal/topology"
+)
+
+// The notes in which one leader leaves the plan's inputs to the next.
+const (
+	settingsNote = "collector/settings"
+	topologyNote = "collector/topology"
+)
+
+// Options are the operator's inputs to the planner. A zero field gets the planner's default.
+type Options struct {
+	Profile string        `json:"profile,omitempty"`
+	MTU     int           `json:"mtu,omitempty"`
+	Classes []int         `json:"classes,omitempty"`
+	Port    uint16        `json:"port,omitempty"`
+	Tick    time.Duration `json:"tick,omitempty"`
+	Train   int           `json:"train,omitempty"`
+}
+
+func (o Options) plan() plan.Options {
+	return plan.Options{Profile: o.Profile, MTU: o.MTU, Classes: o.Classes, Port: o.Port, Tick: o.Tick, Train: o.Train}
+}
+
+// settings are all that decides the agents' orders. They are replicated, so every leader gives the same ones.
+// A copy's slices and maps are replaced, never changed.
+type settings struct {
+	topology *topology.Topology // nil if there is none yet; saved as a note of its own
+
+	Topology   string              `json:"topology"` // its digest
+	Flat       bool                `json:"flat"`     // it was made up from the agents that checked in
+	Options    Options             `json:"options"`
+	Offers     map[string]offered  `json:"offers"` // by node
+	Background float64             `json:"background"`
+	Hosts      map[string]presence `json:"hosts"`
+	Keys       keyring             `json:"keys"`
+}
+
+func (s *settings) setTopology(t *topology.Topology, flat bool) {
+	if d := digest(t.CSV()); d != s.Topology {
+		s.topology, s.Topology = t, d
+	}
+	s.Flat = flat
+}
+
+func digest(data []byte) string { return fmt.Sprintf("%.8x", sha256.Sum256(data)) }
+
+func readSettings(tx *kv.Tx) (s settings, err error) {
+	if data := store.Note(tx, settingsNote); data != nil {
+		err = json.Unmarshal(data, &s)
+	}
+	if data := store.Note(tx, topologyNote); data != nil && err == nil {
+		s.topology, err = topology.Parse(data)
+	}
+	return s, err
+}
+
+// resume takes up the last leader's orders, or gives the group its first.
+func (l *Leader) resume() error {
+	s, err := view(l, readSettings)
+	if err != nil {
+		return err
+	}
+	if len(s.Keys.Keys) == 0 {
+		s.Keys = newKeyring()
+		l.offer.applyTo(&s)
+		return l.issue(&orders{}, s)
+	}
+	o, err := newOrders(s, &orders{})
+	if err != nil {
+		// Operators can still load another topology.
+		l.cfg.Log.Error("cannot plan with the saved settings", "error", err)
+	}
+	l.orders.Store(o)
+	return nil
+}
+
+// amend changes the settings, and returns once the new orders are in force. Settings that yield no plan are refused.
+func (l *Leader) amend(edit func(*settings)) error {
+	select {
+	case <-l.planned:
+	case <-l.ctx.Done():
+		return replica.ErrNotLeader
+	}
+	l.amending.Lock()
+	defer l.amending.Unlock()
+	current := l.orders.Load()
+	s := current.settings
+	s.Offers = maps.Clone(s.Offers)
+	if edit(&s); reflect.DeepEqual(s, current.settings) {
+		return nil
+	}
+	return l.issue(current, s)
+}
+
+func (l *Leader) issue(current *orders, s settings) error {
+	next, err := newOrders(s, current)
+	if err != nil {
+		return badRequest("%v", err)
+	}
+	data, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	notes := map[string][]byte{settingsNote: data}
+	if s.topology != current.topology {
+		notes[topologyNote] = s.topology.CSV()
+	}
+	if err := l.change(store.Change{Notes: notes}); err != nil {
+		return err
+	}
+	l.orders.Store(next)
+	return nil
+}

@@ -1,0 +1,92 @@
+package collector
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/replica"
+	"dropsight/internal/store"
+)
+
+// serveUpload acknowledges reports once a majority has them on disk. Repeats are dropped later, when the log is applied.
+func (l *Leader) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
+	defer func() {
+		if errors.Is(err, replica.ErrBusy) {
+			l.stats.refused.Add(1)
+		}
+	}()
+	var u upload
+	release, err := l.gate.admit(w, r, api.MaxUpload, func(body []byte) error { return u.parse(r, body) })
+	if err != nil {
+		return err
+	}
+	defer release()
+	if u.count == 0 {
+		return done(w, nil)
+	}
+	if !l.gate.agents.take(u.agent) {
+		return replica.ErrBusy
+	}
+	defer l.gate.agents.give(u.agent)
+	if err := l.intake.save(l.ctx, u.records, isBulk(r)); err != nil {
+		return err
+	}
+	l.stats.reports.Add(uint64(u.count))
+	return done(w, nil)
+}
+
+// upload is a request's reports, checked and ready for the log.
+type upload struct {
+	agent   string
+	count   int
+	records store.Records
+}
+
+func (u *upload) parse(r *http.Request, body []byte) error {
+	var message api.Upload
+	if err := decode(r, body, &message); err != nil {
+		return err
+	}
+	u.records = make(store.Records, 0, len(body)+len(body)/4)
+	for i := range message.Reports {
+		report := &message.Reports[i]
+		if err := checkReport(report); err != nil {
+			return badRequest("report %s: %v", report.ID, err)
+		}
+		encoded, err := api.Marshal(report)
+		if err != nil {
+			return badRequest("report %s: %v", report.ID, err)
+		}
+		u.agent, u.count, u.records = report.Agent, u.count+1, u.records.Append(report.ID, report.Agent, encoded)
+	}
+	return nil
+}
+
+// checkReport refuses what could not be told from other reports, or not be listed again.
+func checkReport(r *api.Report) error {
+	if r.ID.N == 0 {
+		return errors.New("it needs an id, which counts from 1")
+	}
+	listable := fitsRFC3339(r.Wall)
+	for i := range r.Hits {
+		listable = listable && fitsRFC3339(r.Hits[i].Wall)
+	}
+	for i := range r.Silences {
+		listable = listable && fitsRFC3339(r.Silences[i].Wall)
+	}
+	for i := range r.Host {
+		listable = listable && fitsRFC3339(r.Host[i].Wall)
+	}
+	if !listable {
+		return errors.New("it holds a time that RFC 3339 cannot express")
+	}
+	return nil
+}
+
+func fitsRFC3339(t time.Time) bool {
+	var buffer [len(time.RFC3339Nano)]byte
+	_, err := t.AppendText(buffer[:0])
+	return err == nil
+}
