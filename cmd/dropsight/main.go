@@ -56,6 +56,7 @@ func commands() []*cli.Command {
 		reportsCommand(),
 		statusCommand(),
 		uiCommand(),
+		probeCommand(),
 
 		// Operate.
 		ackCommand(),

@@ -13,6 +13,7 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/ledger"
 	"dropsight/internal/prober"
+	"dropsight/internal/rotation"
 	"dropsight/internal/uplink"
 )
 
@@ -77,7 +78,7 @@ func (a *agent) run(ctx context.Context) error {
 // probe returns nil when ctx ends, or when new orders need other sockets.
 func (a *agent) probe(ctx context.Context) (err error) {
 	orders := a.uplink.Orders()
-	p, err := prober.Open(orders.Roster, orders.Assignment, 0)
+	p, err := prober.Open(orders.Roster, orders.Assignment, rotation.Range{}, rotation.Range{})
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"net/netip"
 	"slices"
 
 	"dropsight/internal/api"
@@ -27,7 +26,8 @@ type question struct {
 }
 
 // question starts on an answer. The trace goes out at once, before the route can move.
-func (e *Engine) question(self, peer netip.Addr, h *wire.Header, ask wire.Ask) {
+func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
+	self, peer, h := a.Tuple.Dst, a.Tuple.Src, &a.Header
 	header := wire.Header{Kind: wire.KindAnswer, Incarnation: h.Incarnation, Window: h.Window}
 	w, ok := e.sender.Window(self, peer, h)
 	if !ok {
@@ -36,6 +36,9 @@ func (e *Engine) question(self, peer netip.Addr, h *wire.Header, ask wire.Ask) {
 	}
 	if len(e.answers.waiting) == maxQuestions {
 		return
+	}
+	if w.Route.Hops == 0 { // there is no topology, so the way back has to tell
+		w.Route.Hops, w.Route.KeyHops = max(0, wire.TTL-int(a.TTL)), ^uint16(0)
 	}
 	q := question{header: header, window: w, asked: e.now}
 	if !ask.Brief {

@@ -76,6 +76,9 @@ func (e *Engine) Assign(roster *api.Roster, a *api.Assignment) {
 // SetSize makes every probe's payload n bytes long. Zero restores the mix.
 func (e *Engine) SetSize(n int) { e.sender.Size = n }
 
+// SetLimit stops the probes after n. Zero is no limit.
+func (e *Engine) SetLimit(n uint64) { e.sender.Limit = n }
+
 // Begin starts a tick.
 func (e *Engine) Begin(now api.Instant) {
 	e.last, e.now = e.now, now
@@ -115,7 +118,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 	case wire.KindAsk:
 		var ask wire.Ask
 		if api.Unmarshal(a.Body, &ask) == nil {
-			e.question(self.addr, peer, h, ask)
+			e.question(a, ask)
 		}
 	case wire.KindAnswer:
 		var answer wire.Answer

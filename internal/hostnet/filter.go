@@ -6,18 +6,18 @@ import (
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
-	"dropsight/internal/api"
+	"dropsight/internal/rotation"
 )
 
-// probeFilter accepts UDP with either port in the probe range, since the other may have been flipped,
+// probeFilter accepts UDP with either port among ours, since the other may have been flipped,
 // and "time exceeded" messages about such UDP. It sees packets from their IP header on.
-func probeFilter(ifaces []Interface, first uint16) (*unix.SockFprog, error) {
+func probeFilter(ifaces []Interface, ports rotation.Ports) (*unix.SockFprog, error) {
 	accept, reject := bpf.RetConstant{Val: 1 << 18}, bpf.RetConstant{}
-	port := func(offset uint32) []bpf.Instruction {
+	port := func(offset uint32, r rotation.Range) []bpf.Instruction {
 		return []bpf.Instruction{
 			bpf.LoadAbsolute{Off: offset, Size: 2},
-			bpf.ALUOpConstant{Op: bpf.ALUOpSub, Val: uint32(first)},
-			bpf.JumpIf{Cond: bpf.JumpGreaterOrEqual, Val: api.PortSpan, SkipTrue: 1},
+			bpf.ALUOpConstant{Op: bpf.ALUOpSub, Val: uint32(r.First)},
+			bpf.JumpIf{Cond: bpf.JumpGreaterOrEqual, Val: uint32(r.Span()), SkipTrue: 1},
 			accept,
 		}
 	}
@@ -31,11 +31,12 @@ func probeFilter(ifaces []Interface, first uint16) (*unix.SockFprog, error) {
 		program[1] = bpf.JumpIf{Cond: bpf.JumpEqual, Val: want, SkipFalse: uint8(len(program) - 2)}
 		return program
 	}
+	messages := rotation.Range{First: ports.Messages(), Count: 1}
 	byteAt := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: offset, Size: 1} }
 	ip := func(etherType, protoAt, size, icmp, timeExceeded uint32) []bpf.Instruction {
 		return when(bpf.LoadExtension{Num: bpf.ExtProto}, etherType,
-			when(byteAt(protoAt), unix.IPPROTO_UDP, port(size+2), port(size)),
-			when(byteAt(protoAt), icmp, when(byteAt(size), timeExceeded, port(2*size+8))))
+			when(byteAt(protoAt), unix.IPPROTO_UDP, port(size+2, ports.Sinks()), port(size+2, messages), port(size, ports.Sources())),
+			when(byteAt(protoAt), icmp, when(byteAt(size), timeExceeded, port(2*size+8, ports.Sources()))))
 	}
 
 	// A bond's or a bridge's packets pass a tap once for each layer. Only one may count.

@@ -65,7 +65,7 @@ func OpenRing(ifaces []Interface, addrs []netip.Addr, ports rotation.Ports, byte
 }
 
 func (r *Ring) setUp(ifaces []Interface, ports rotation.Ports, bytes int) error {
-	filter, err := probeFilter(ifaces, ports.First)
+	filter, err := probeFilter(ifaces, ports)
 	if err != nil {
 		return err
 	}
@@ -136,4 +136,5 @@ func (r *Ring) Close() {
 		_ = unix.Munmap(r.mem) // fails only for a range that is not mapped
 	}
 	unix.Close(r.fd)
+	r.fd, r.mem = -1, nil
 }

@@ -19,8 +19,8 @@ import (
 
 // Sockets sends from the rotation's source ports.
 type Sockets struct {
-	fds         map[netip.Addr][]int // by source port, less the first; -1 where there is none
-	first       uint16
+	fds         map[netip.Addr][]int // in the order of ports
+	ports       rotation.Range
 	maxSegments int
 
 	// One send's arguments, kept here so that they are not allocated each time.
@@ -32,16 +32,13 @@ type Sockets struct {
 
 // OpenSockets binds every source port on each address.
 func OpenSockets(addrs []netip.Addr, ports rotation.Ports) (*Sockets, error) {
-	s := &Sockets{fds: map[netip.Addr][]int{}, first: ports.Source(0), maxSegments: wire.MaxCount}
+	s := &Sockets{fds: map[netip.Addr][]int{}, ports: ports.Sources(), maxSegments: wire.MaxCount}
 	for _, addr := range addrs {
-		for i := range rotation.SourcePorts {
-			fd, err := listen(netip.AddrPortFrom(addr, ports.Source(i)), sendOptions(addr))
+		for i := range uint32(s.ports.Count) {
+			fd, err := listen(netip.AddrPortFrom(addr, s.ports.At(i)), sendOptions(addr))
 			if err != nil {
 				s.Close()
 				return nil, err
-			}
-			for len(s.fds[addr]) < int(ports.Source(i)-s.first) {
-				s.fds[addr] = append(s.fds[addr], -1)
 			}
 			s.fds[addr] = append(s.fds[addr], fd)
 			// A kernel that does not know the option would ignore it on a send, and send one long datagram.
@@ -58,16 +55,17 @@ type option struct{ level, name, value int }
 // sendOptions make a send fail if a qdisc refuses it, and make every header field predictable.
 func sendOptions(addr netip.Addr) []option {
 	unread := option{unix.SOL_SOCKET, unix.SO_RCVBUF, 0}
+	shared := option{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1} // `probe` can send on a running agent's five-tuples
 	if addr.Is4() {
 		return []option{
-			unread,
+			unread, shared,
 			{unix.SOL_IP, unix.IP_RECVERR, 1},
 			{unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE},
 			{unix.SOL_IP, unix.IP_TTL, wire.TTL},
 		}
 	}
 	return []option{
-		unread,
+		unread, shared,
 		{unix.SOL_IPV6, unix.IPV6_RECVERR, 1},
 		{unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE},
 		{unix.SOL_IPV6, unix.IPV6_UNICAST_HOPS, wire.TTL},
@@ -112,15 +110,15 @@ var ErrTooLong = errors.New("the kernel does not segment a send this long")
 
 // Send returns an error if the host may not have taken all of it.
 func (s *Sockets) Send(out wire.Outgoing) error {
-	fds := s.fds[out.Tuple.Src]
-	if int(out.Tuple.SrcPort-s.first) >= len(fds) {
+	fds, i := s.fds[out.Tuple.Src], int((out.Tuple.SrcPort-s.ports.First)/s.ports.Stride)
+	if i >= len(fds) {
 		return unix.EADDRNOTAVAIL
 	}
 	s.prepare(&out)
 	var errno unix.Errno
 	// An ICMP error about an earlier datagram, such as a trace's, fails the next send on that socket.
 	for range 1 + wire.MaxDistance {
-		_, _, errno = unix.RawSyscall(unix.SYS_SENDMSG, uintptr(fds[out.Tuple.SrcPort-s.first]), uintptr(unsafe.Pointer(&s.msg)), 0)
+		_, _, errno = unix.RawSyscall(unix.SYS_SENDMSG, uintptr(fds[i]), uintptr(unsafe.Pointer(&s.msg)), 0)
 		if errno == 0 {
 			return nil
 		}

@@ -47,12 +47,12 @@ func sources(a *api.Assignment) (addrs []netip.Addr) {
 	return addrs
 }
 
-// Open starts to listen on the assignment's addresses. tuples limits each pair's five-tuples, unless it is zero.
-func Open(roster *api.Roster, a *api.Assignment, tuples int) (_ *Prober, err error) {
+// Open starts to listen on the assignment's addresses. src and dst, if set, replace the rotation's ports.
+func Open(roster *api.Roster, a *api.Assignment, src, dst rotation.Range) (_ *Prober, err error) {
 	if len(a.Sources) == 0 || len(a.Keys) == 0 || a.Tick <= 0 || a.Visit < 1 || a.Train < 1 {
 		return nil, errors.New("the assignment lacks an address, a key or a schedule")
 	}
-	p := &Prober{addrs: sources(a), ports: rotation.Ports{First: a.Port, Tuples: tuples}, interval: a.Tick}
+	p := &Prober{addrs: sources(a), ports: rotation.Ports{First: a.Port, Src: src, Dst: dst}, interval: a.Tick}
 	defer func() {
 		if err != nil {
 			p.Close()

@@ -2,8 +2,10 @@ package rotation
 
 import (
 	"hash/crc32"
+	"maps"
 	"math"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"dropsight/internal/api"
@@ -30,13 +32,21 @@ func TestEveryTupleComesOnceAPass(t *testing.T) {
 	}
 }
 
-func TestTupleLimit(t *testing.T) {
+func TestChosenRanges(t *testing.T) {
+	src, _ := ParseRange("40000-40006", 10)
+	dst, _ := ParseRange("53-55", 10)
 	seen := map[api.Tuple]bool{}
-	for w := range uint32(1000) {
-		seen[Ports{First: 20000, Tuples: 7}.Slot(host(1), host(2), w).Tuple] = true
+	for w := range uint32(21) {
+		tuple := Ports{First: 20000, Src: src, Dst: dst}.Slot(host(1), host(2), w).Tuple
+		seen[tuple] = tuple.SrcPort-40000 < 7 && tuple.DstPort-53 < 3
 	}
-	if len(seen) != 7 {
-		t.Errorf("%d five-tuples, want 7", len(seen))
+	if len(seen) != 21 || slices.Contains(slices.Collect(maps.Values(seen)), false) {
+		t.Errorf("got %v, want the 21 five-tuples of the ranges", seen)
+	}
+	for _, text := range []string{"0", "9-8", "1-11", "x", "70000", "5-"} {
+		if _, err := ParseRange(text, 10); err == nil {
+			t.Errorf("%q was accepted", text)
+		}
 	}
 }
 

@@ -12,38 +12,11 @@ import (
 	"dropsight/internal/api"
 )
 
-// A pair of addresses has SourcePorts × SinkPorts five-tuples.
-const (
-	SourcePorts = 256
-	SinkPorts   = 16
-
-	firstSource = 32
-	// An odd stride carries into the high bits. Consecutive ports form a subspace,
-	// which CRC and XOR hashes can map onto a fraction of their outputs.
-	sourceStride = 5
-)
-
 // FullSize in Slot.Size stands for a probe that fills the MTU.
 const FullSize = 0
 
 // UDP payload lengths, walked in turn.
 var sizes = [16]int{64, 64, 128, 64, 64, 64, 256, 64, 64, 128, 64, 64, FullSize, 64, 128, 64}
-
-// Ports is the range of UDP ports that a fleet uses.
-type Ports struct {
-	First uint16
-	// Tuples limits each pair to that many five-tuples. Zero means all.
-	Tuples int
-}
-
-// Source returns the i-th source port.
-func (p Ports) Source(i int) uint16 { return p.First + firstSource + uint16(i)*sourceStride }
-
-// Sink returns the i-th destination port of probes.
-func (p Ports) Sink(i int) uint16 { return p.First + uint16(i) }
-
-// Messages returns the destination port of messages between agents.
-func (p Ports) Messages() uint16 { return p.First + SinkPorts }
 
 // Slot is one window's place in the rotation.
 type Slot struct {
@@ -57,15 +30,15 @@ type Slot struct {
 func (p Ports) Slot(src, dst netip.Addr, window uint32) Slot {
 	const all = SourcePorts * SinkPorts
 	pair := pairHash(src, dst)
-	step := window
-	if p.Tuples > 0 {
-		step %= uint32(p.Tuples)
+	sources, sinks := p.Sources(), p.Sinks()
+	n := window + uint32(pair)
+	if int(sources.Count)*int(sinks.Count) == all {
+		n = shuffle(n % all)
 	}
-	n := shuffle((step + uint32(pair)) % all)
 	return Slot{
-		Tuple: udp(src, dst, p.Source(int(n/SinkPorts)), p.Sink(int(n%SinkPorts))),
-		// Each pass shifts the sizes by one, so that every five-tuple carries every size.
-		Size:    sizes[(window+window/all+uint32(pair>>32))%uint32(len(sizes))],
+		Tuple: udp(src, dst, sources.At(n), sinks.At(n/uint32(sources.Count))),
+		// Each run of 16 windows has every size, from a start of its own, so that no five-tuple keeps to one.
+		Size:    sizes[(uint64(window)+Mix(pair^uint64(window/16)))%16],
 		Pattern: pattern(Mix(pair + uint64(window))),
 	}
 }
@@ -73,7 +46,7 @@ func (p Ports) Slot(src, dst netip.Addr, window uint32) Slot {
 // Message returns the five-tuple of a message stamped with the given time.
 // A retry has another stamp, and so is likely to take another path.
 func (p Ports) Message(src, dst netip.Addr, stamp uint32) api.Tuple {
-	return udp(src, dst, p.Source(int(Mix(uint64(stamp))%SourcePorts)), p.Messages())
+	return udp(src, dst, p.Sources().At(uint32(Mix(uint64(stamp)))), p.Messages())
 }
 
 func udp(src, dst netip.Addr, srcPort, dstPort uint16) api.Tuple {

@@ -104,21 +104,12 @@ func (s *Sender) Vouch(w *Window, now api.Instant) (wire.Answer, doubt.Span) {
 	return answer, span
 }
 
-// Sample returns a recent window, drawn by n, to the farthest of a few peers: its path tells the most.
+// Sample returns a recent window, drawn by n. Of a few peers being visited it takes the farthest, whose path tells the most.
 func (s *Sender) Sample(n uint64) (best Window, ok bool) {
-	const draws = 4
-	for i := range uint64(draws * 4) {
-		if len(s.peers) == 0 || ok && i >= draws {
-			break
-		}
-		random := rotation.Mix(n*draws*4 + i + uint64(s.incarnation)<<32)
-		st := s.peers[random%uint64(len(s.peers))]
-		if len(st.log) == 0 && len(s.visits) > 0 {
-			st = s.visits[random%uint64(len(s.visits))].stream
-		}
-		if len(st.log) == 0 {
-			continue
-		}
+	const draws = 3
+	for i := range uint64(min(draws, len(s.visits))) {
+		random := rotation.Mix(n*draws + i + uint64(s.incarnation)<<32)
+		st := s.visits[random%uint64(len(s.visits))].stream
 		if w, _ := s.window(st, st.next-1-uint32(random>>32)%uint32(len(st.log))); !ok || w.Route.Hops > best.Route.Hops {
 			best, ok = w, true
 		}

@@ -37,6 +37,8 @@ type Sender struct {
 	Stalls doubt.Log
 	// Size, if not zero, replaces the rotation's mix of payload lengths.
 	Size int
+	// Limit, if not zero, is the most probes to send.
+	Limit uint64
 
 	net         Network
 	ports       rotation.Ports
@@ -141,6 +143,9 @@ func (s *Sender) Tick(now api.Instant) (err error) {
 		}
 		v := &s.visits[i]
 		v.left--
+		if s.Limit != 0 && s.Sent+uint64(s.plan.Train) >= s.Limit {
+			v.left = 0 // this window may be the last
+		}
 		if sendErr := s.sendWindow(v.stream, v.left == 0, now); sendErr != nil {
 			err = sendErr
 		}
@@ -160,6 +165,12 @@ func (s *Sender) sendWindow(st *stream, closing bool, now api.Instant) (err erro
 	}
 	size = min(size, s.plan.MTU-wire.Overhead(st.src))
 	count = max(1, min(count, maxSend/size))
+	if s.Limit != 0 {
+		if count = int(min(uint64(count), s.Limit-s.Sent)); count == 0 {
+			s.credit = 0
+			return nil
+		}
+	}
 	segments := s.net.MaxSegments()
 	if segments > 1 {
 		count = min(count, segments)
