@@ -9,15 +9,8 @@ import (
 	"dropsight/internal/alert"
 )
 
-// Node adds what any collector knows about itself.
-func (s *Scrape) Node(leading bool, receivers []alert.Stats) {
-	leader := s.Gauge("dropsight_leader", "1 on the node that leads and has a majority. Only it reports on the fleet.")
-	if leading {
-		leader(1)
-	} else {
-		leader(0)
-	}
-
+// Alerts adds how delivery to each receiver is going.
+func (s *Scrape) Alerts(receivers []alert.Stats) {
 	sent := s.Counter("dropsight_alert_events_sent_total", "Changes to alerts that a receiver took.")
 	failed := s.Counter("dropsight_alert_failures_total", "Failed deliveries, which are retried.")
 	skipped := s.Counter("dropsight_alert_events_skipped_total", "Alerts given up, as too old or too many.")
@@ -28,7 +21,10 @@ func (s *Scrape) Node(leading bool, receivers []alert.Stats) {
 		skipped(float64(r.Skipped), "receiver", r.Receiver)
 		waiting(float64(r.Waiting), "receiver", r.Receiver)
 	}
+}
 
+// Process adds what the process costs.
+func (s *Scrape) Process() {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // cannot fail for the process itself
 	s.Counter("process_cpu_seconds_total", "User and system CPU time.")(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds())

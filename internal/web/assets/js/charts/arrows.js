@@ -9,7 +9,7 @@ function ends(a, b, apart) {
   const side = apart * down;
   return [
     { x: a.x + a.width / 2 + side, y: a.y + a.height / 2 + (down * a.height) / 2 },
-    { x: b.x + b.width / 2 + side, y: b.y + b.height / 2 - (down * b.height) / 2 },
+    { x: b.x + b.width / 2 + side, y: b.y + b.height / 2 - down * (b.height / 2 + apart) },
   ];
 }
 
@@ -35,7 +35,7 @@ function place(label, span, taken, frame) {
     // Level with a steep arrow, or else above or below a shallow one.
     const spots = (rise) => [0.5, 0.35, 0.65, 0.2, 0.8, 0, 1].map((share) => along(span, share))
       .flatMap(({ x, y }) => [x + 12, x - 12 - width].map((left) => ({ x: left, y: y - rise, width, height })));
-    return [height / 2, -2, height + 2].flatMap(spots)
+    return [height / 2, -2, height + 2, -16, height + 16].flatMap(spots)
       .filter((box) => box.x >= 0 && box.x + width <= frame.width)
       .find((box) => !taken.some((other) => overlaps(box, other)));
   };
@@ -61,7 +61,8 @@ export function overlay(cells, marks, wires) {
 
   function draw() {
     const drawn = marks.map((mark) => ({ mark, arrows: spans(mark.links.map((l) => [l.from_device, l.to_device]), 3) }));
-    const taken = marks.flatMap((mark) => mark.devices).filter((name) => cells.has(name)).map(boxOf);
+    const marked = new Set(marks.flatMap((mark) => mark.devices));
+    const taken = [...cells].filter(([name, cell]) => marked.has(name) || cell.textContent).map(([name]) => boxOf(name));
     // Labels keep off the arrows too.
     taken.push(...drawn.flatMap(({ arrows }) => arrows.slice(0, 4)).flatMap((span) =>
       Array.from({ length: 31 }, (_, i) => ({ ...along(span, i / 30), width: 1, height: 1 }))));
