@@ -50,6 +50,7 @@ func commands() []*cli.Command {
 		collectorCommand(),
 		agentCommand(),
 		topologyCommand(),
+		planCommand(),
 
 		// Look.
 		findingsCommand(),

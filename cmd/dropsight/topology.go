@@ -6,6 +6,6 @@ func topologyCommand() *cli.Command {
 	return &cli.Command{
 		Name:     "topology",
 		Usage:    "make a topology file, or give it to running collectors",
-		Commands: []*cli.Command{topologyLoadCommand(), topologyShowCommand()},
+		Commands: []*cli.Command{topologyImportCommand(), topologyLoadCommand(), topologyShowCommand()},
 	}
 }

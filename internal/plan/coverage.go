@@ -9,26 +9,30 @@ const (
 	// meanTrain is a train's mean length as a share of Assignment.Train: one in 16 is a quarter as long.
 	meanTrain = (15 + 0.25) / 16
 
-	usualTrain, longTrain  = 64, 128
-	shortVisit, longVisit  = 2, 8
-	busyRate               = 90_000 // probes/s from which long trains are worth their coarser sampling
-	smallFleet             = 1200   // agents
-	smallFleetPairs, pairs = 30, 48 // seconds between visits to a peer
-	pathSeconds            = 55     // the minute, less a margin for uneven pacing
-	// pathRisk is the chance that any path of the whole fabric goes without a train for pathSeconds.
-	pathRisk = 0.001
-
-	// When a fleet is too large to cover in time, coverage takes this share of the target, and longer.
-	stretchedShare = 0.7
+	usualTrain, longTrain = 64, 128
+	shortVisit, longVisit = 2, 8
+	// busyRate is the probes/s from which a host's long trains are worth their coarser sampling.
+	busyRate = 90_000
 	// Longer visits and trains may tie down this share of a host's rate.
 	cadenceShare = 0.6
+
+	// The seconds between visits to a peer. Up to smallFleet agents, half a minute is cheap.
+	smallFleet, smallFleetSeconds, pairSeconds = 1200, 30, 48
+	// pathRisk is the chance that any path of the whole fabric goes without a train for pathSeconds,
+	// which is a minute less a margin for uneven pacing.
+	pathSeconds, pathRisk = 55, 0.001
+
+	// Up to mediumFleet agents, covering everything in time may take this many times the target.
+	mediumFleet, mediumFleetShare = 5000, 4
+	// When it would take more, coverage gets this share of the target, and takes longer.
+	stretchedShare = 0.7
 )
 
 // pairTrains is the trains/s that a flow needs to visit each of its pairs in time.
 func (p *Plan) pairTrains(f *flow, visit int) float64 {
-	period := float64(pairs)
+	period := float64(pairSeconds)
 	if len(p.groupOf) <= smallFleet {
-		period = smallFleetPairs
+		period = smallFleetSeconds
 	}
 	return f.rackPairs * f.hostPairs * float64(visit) / period
 }
@@ -63,7 +67,7 @@ func (c *coverage) least(f *flow, train, visit int) float64 {
 }
 
 // setCadence picks the longest train with which the fleet can be covered without raising its rate.
-// If there is none, it stretches the periods instead.
+// If there is none, a medium fleet raises its rate, and a large one stretches the periods.
 func (p *Plan) setCadence() {
 	c := &coverage{p: p, perPath: p.trainsPerPath(), pairStretch: 1, pathStretch: 1}
 	var forPairs, forPaths float64 // as shares of the fleet's rate, with trains of one probe
@@ -76,10 +80,12 @@ func (p *Plan) setCadence() {
 	if p.Options.Train != 0 {
 		trains = []int{p.Options.Train}
 	}
-	train := trains[0]
-	if i := slices.IndexFunc(trains, func(n int) bool { return float64(n)*max(forPairs, forPaths) <= 1 }); i >= 0 {
+	share := func(train int) float64 { return float64(train) * max(forPairs, forPaths) }
+	train := trains[len(trains)-1]
+	if i := slices.IndexFunc(trains, func(n int) bool { return share(n) <= 1 }); i >= 0 {
 		train = trains[i]
-	} else {
+	} else if len(p.groupOf) > mediumFleet || share(train) > mediumFleetShare {
+		train = trains[0]
 		c.pairStretch = max(1, float64(train)*forPairs/stretchedShare)
 		c.pathStretch = max(1, float64(train)*forPaths/stretchedShare)
 	}
@@ -103,8 +109,11 @@ func (p *Plan) lengthenCadence() {
 			}
 			return then <= max(1.05*now, cadenceShare*co.send*float64(len(co.groups)))
 		}
-		if p.Options.Train == 0 && co.send/float64(co.most) >= busyRate && fits(longTrain, co.visit) {
-			co.train = longTrain
+		if p.Options.Train == 0 && fits(usualTrain, co.visit) {
+			co.train = usualTrain
+			if co.send/float64(co.most) >= busyRate && fits(longTrain, co.visit) {
+				co.train = longTrain
+			}
 		}
 		for co.visit < longVisit && fits(co.train, co.visit+1) {
 			co.visit++

@@ -73,8 +73,11 @@ func significant(x float64) float64 {
 	if x <= 0 {
 		return 0
 	}
-	unit := math.Pow10(int(math.Floor(math.Log10(x))) - 4)
-	return math.Round(x/unit) * unit
+	decimals := 4 - int(math.Floor(math.Log10(x)))
+	if decimals <= 0 {
+		return math.Round(x/math.Pow10(-decimals)) * math.Pow10(-decimals)
+	}
+	return math.Round(x*math.Pow10(decimals)) / math.Pow10(decimals)
 }
 
 // addUnmet adds the port's load as a demand if it falls short, or else the demands to avoid rivals that do.
@@ -85,22 +88,15 @@ func (p *Plan) addUnmet(s *solver, pt *port) {
 		s.atLeast(pt.avoiding(noRival), (1+margin)*p.Target, loadPull)
 		return
 	}
-	shared := map[rival]float64{}
-	for _, fd := range pt.feeds {
-		for _, r := range fd.rivals {
-			if r != noRival {
-				shared[r] += float64(fd.share) * p.flows[fd.flow].rate
-			}
-		}
-	}
+	overlaps := pt.overlaps(p.flows)
 	// Only the worst: meeting that one mostly meets the others.
 	worst, worstLack, worstNeed := noRival, 0.0, 0.0
-	for _, r := range slices.Sorted(maps.Keys(shared)) {
+	for _, r := range slices.Sorted(maps.Keys(overlaps)) {
 		need := apartShare * p.Target
-		if p.topo.Devices[r/2].Host && !pt.hostLink {
+		if p.isHost(r) && !pt.hostLink {
 			need = p.Target // the port stays watched when that host is gone
 		}
-		lack := need - (load - shared[r]/float64(pt.images[r]))
+		lack := need - (load - overlaps[r])
 		if lack > worstLack && !pt.demanded[r] {
 			if len(pt.avoiding(r)) == 0 {
 				pt.demanded[r] = true
@@ -121,7 +117,7 @@ func (pt *port) avoiding(r rival) []term {
 	for _, fd := range pt.feeds {
 		part := 1.0
 		for _, met := range fd.rivals {
-			if met == r && r != noRival {
+			if met == r {
 				part -= 1 / float64(pt.images[r])
 			}
 		}

@@ -75,6 +75,7 @@ type Plan struct {
 	flowIndex []int32 // see flowBetween
 	coverage  *coverage
 	loads     []float64 // by link
+	reserves  []float64 // by link
 	traceRate float64   // replies that a host may ask for, per probe that it sends
 	roster    api.Roster
 	common    digest // of what all assignments share
@@ -108,12 +109,6 @@ func New(t *topology.Topology, o Options) (*Plan, error) {
 	p.prepareAssignments()
 	return p, nil
 }
-
-// Load returns the probes/s that cross a link.
-func (p *Plan) Load(l topology.LinkID) float64 { return p.loads[l] }
-
-// Floor returns the smallest share of packets whose loss for 2 s the link reliably shows. It is 1 if there is none.
-func (p *Plan) Floor(l topology.LinkID) float64 { return floor(p.loads[l], p.Options.Background) }
 
 // Rate returns the probes/s from one address to another.
 func (p *Plan) Rate(src, dst netip.Addr) float64 {

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 
 	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
@@ -19,14 +20,16 @@ type port struct {
 type feed struct {
 	flow   int32
 	share  float32
-	rivals [4]rival
+	rivals []rival
 }
 
-// rival is a device off the port that a flow cannot avoid: its sender or receiver, or the only switch
-// just before or after the port. It is a device orbit, doubled, plus 1 if the device is near (see images).
+// rival is a device off the port that a flow cannot avoid once it crosses the port: its sender, its receiver,
+// or the far end of a forced trunk. It is a device orbit, doubled, plus 1 if the device is near (see images).
 type rival int32
 
 const noRival rival = -1
+
+func (p *Plan) isHost(r rival) bool { return p.topo.Devices[r/2].Host }
 
 // listPorts returns the distinct ports, and the one for each orbit of links. Orbits that no flow crosses have none.
 func (p *Plan) listPorts() (ports, byOrbit []*port) {
@@ -57,16 +60,20 @@ func (p *Plan) listPorts() (ports, byOrbit []*port) {
 		byOrbit[o] = ports[n]
 	}
 
-	before, after := make([]topology.DeviceID, len(p.topo.Devices)), make([]topology.DeviceID, len(p.topo.Devices))
+	before, after := newForced(p.topo, false), newForced(p.topo, true)
+	var unavoidable []topology.DeviceID
 	for i, f := range p.flows {
 		stages := p.topo.Stages(f.src, f.dst)
-		soleNeighbours(p.topo, stages, before, after)
+		before.find(stages)
+		after.find(stages)
 		sender, receiver := p.members[f.src].host, p.members[f.dst].host
 		for _, stage := range stages {
 			for _, c := range stage {
 				if pt := feeding[p.linkOrbit[c.Link]]; pt != nil {
 					link := &p.topo.Links[c.Link]
-					p.addFeed(pt, i, c, [4]topology.DeviceID{sender, receiver, before[link.From], after[link.To]})
+					unavoidable = append(unavoidable[:0], sender, receiver)
+					unavoidable = after.appendSwitches(before.appendSwitches(unavoidable, link.From), link.To)
+					p.addFeed(pt, i, c, unavoidable)
 				}
 			}
 		}
@@ -79,79 +86,23 @@ func (p *Plan) perLink(c topology.Crossing) float32 {
 	return float32(c.Share / float64(p.orbits[p.linkOrbit[c.Link]].links))
 }
 
-const noDevice topology.DeviceID = -1
-
-// soleNeighbours notes, for each device on the way, the only device before it and the only one after it.
-func soleNeighbours(t *topology.Topology, stages [][]topology.Crossing, before, after []topology.DeviceID) {
-	before[t.Links[stages[0][0].Link].From] = noDevice
-	after[t.Links[stages[len(stages)-1][0].Link].To] = noDevice
-	for _, stage := range stages {
-		for _, c := range stage {
-			link := &t.Links[c.Link]
-			before[link.To], after[link.From] = link.From, link.To
-		}
-		for _, c := range stage {
-			link := &t.Links[c.Link]
-			if before[link.To] != link.From {
-				before[link.To] = noDevice
-			}
-			if after[link.From] != link.To {
-				after[link.From] = noDevice
-			}
-		}
-	}
-}
-
-// addFeed takes the sender, the receiver and the sole neighbours as the devices on the way.
-func (p *Plan) addFeed(pt *port, flow int, c topology.Crossing, onWay [4]topology.DeviceID) {
+// addFeed adds a crossing to a port, with the devices that its flow cannot avoid there.
+func (p *Plan) addFeed(pt *port, flow int, c topology.Crossing, unavoidable []topology.DeviceID) {
 	link := &p.topo.Links[c.Link]
-	fd := feed{flow: int32(flow), share: p.perLink(c)}
-	for i, d := range onWay {
-		repeated := i >= 2 && d == onWay[i-2]
-		if d == noDevice || d == link.From || d == link.To || repeated {
-			fd.rivals[i] = noRival
-			continue
+	rivals := make([]rival, 0, len(unavoidable))
+	for _, d := range unavoidable {
+		if d != link.From && d != link.To {
+			n, near := p.images(d, c.Link)
+			r := rival(2 * p.deviceOrbit[d])
+			if near {
+				r++
+			}
+			rivals, pt.images[r] = append(rivals, r), n
 		}
-		n, near := p.images(d, c.Link)
-		fd.rivals[i] = rival(2 * p.deviceOrbit[d])
-		if near {
-			fd.rivals[i]++
-		}
-		pt.images[fd.rivals[i]] = n
 	}
-	if last := len(pt.feeds) - 1; last >= 0 && pt.feeds[last].flow == fd.flow && pt.feeds[last].rivals == fd.rivals {
-		pt.feeds[last].share += fd.share
+	if last := len(pt.feeds) - 1; last >= 0 && pt.feeds[last].flow == int32(flow) && slices.Equal(pt.feeds[last].rivals, rivals) {
+		pt.feeds[last].share += p.perLink(c)
 	} else {
-		pt.feeds = append(pt.feeds, fd)
-	}
-}
-
-func (pt *port) load(flows []flow) (sum float64) {
-	for _, fd := range pt.feeds {
-		sum += float64(fd.share) * flows[fd.flow].rate
-	}
-	return sum
-}
-
-func (p *Plan) setLoads(ports, byOrbit []*port) {
-	loads := make(map[*port]float64, len(ports))
-	for _, pt := range ports {
-		loads[pt] = pt.load(p.flows)
-	}
-	p.loads = make([]float64, len(p.topo.Links))
-	for l, o := range p.linkOrbit {
-		if o < 0 {
-			continue
-		}
-		p.loads[l] = loads[byOrbit[o]]
-		if co := p.orbits[o].cohort; co != nil {
-			g := p.groupOf[p.topo.Links[l].From]
-			if g == nil {
-				g = p.groupOf[p.topo.Links[l].To]
-			}
-			if g != nil {
-				p.loads[l] *= float64(co.most) / float64(len(g.live))
-			}
-		}
+		pt.feeds = append(pt.feeds, feed{int32(flow), p.perLink(c), rivals})
 	}
 }

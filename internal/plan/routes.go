@@ -10,7 +10,7 @@ import (
 type route struct {
 	hops    int     // switches on the way
 	keyHops uint16  // as in api.Share
-	paths   float64 // from the first switch to the last
+	paths   float64 // as sequences of switches
 	rarest  float64 // the share of five-tuples on the least likely one
 }
 
@@ -19,42 +19,58 @@ func newRoute(t *topology.Topology, stages [][]topology.Crossing) *route {
 	if stages == nil {
 		return nil
 	}
-	r := &route{hops: len(stages) - 1, keyHops: keyHops(t, stages), rarest: 1}
 	type reach struct{ paths, rarest, share float64 }
-	at := map[topology.DeviceID]reach{}
-	for _, c := range stages[0] {
-		to := t.Links[c.Link].To
-		share := at[to].share + c.Share
-		at[to] = reach{1, share, share}
-	}
-	for _, stage := range stages[1:max(1, r.hops)] {
+	at := map[topology.DeviceID]reach{t.Links[stages[0][0].Link].From: {1, 1, 1}}
+	steps := make([][]step, len(stages))
+	for i, stage := range stages {
+		steps[i] = stepsOf(t, stage)
 		next := map[topology.DeviceID]reach{}
-		for _, c := range stage {
-			link := &t.Links[c.Link]
-			from, to := at[link.From], next[link.To]
-			if rarest := from.rarest * c.Share / from.share; to.paths == 0 || rarest < to.rarest {
+		for _, s := range steps[i] {
+			from, to := at[s.from], next[s.to]
+			if rarest := from.rarest * s.share / from.share; to.paths == 0 || rarest < to.rarest {
 				to.rarest = rarest
 			}
-			next[link.To] = reach{to.paths + from.paths, to.rarest, to.share + c.Share}
+			next[s.to] = reach{to.paths + from.paths, to.rarest, to.share + s.share}
 		}
 		at = next
 	}
-	for _, end := range at {
-		r.paths, r.rarest = r.paths+end.paths, min(r.rarest, end.rarest)
-	}
-	return r
+	end := at[steps[len(steps)-1][0].to]
+	return &route{hops: len(stages) - 1, keyHops: keyHops(steps), paths: end.paths, rarest: end.rarest}
 }
+
+// step is the crossings from one device to another. Parallel links are one way, to a path and to a trace.
+type step struct {
+	from, to topology.DeviceID
+	share    float64
+}
+
+func stepsOf(t *topology.Topology, stage []topology.Crossing) []step {
+	var steps []step
+	known := map[[2]topology.DeviceID]int{}
+	for _, c := range stage {
+		link := &t.Links[c.Link]
+		i := intern(known, [2]topology.DeviceID{link.From, link.To})
+		if i == len(steps) {
+			steps = append(steps, step{from: link.From, to: link.To})
+		}
+		steps[i].share += c.Share
+	}
+	return steps
+}
+
+// lineage lists, for each device, those at the last known hop that lead to it.
+type lineage map[topology.DeviceID][]topology.DeviceID
 
 // keyHops picks the fewest hops that, once known, leave only one sequence of devices.
 // It goes as far as it can from the last known hop, and asks just before two ways would meet.
-func keyHops(t *topology.Topology, stages [][]topology.Crossing) uint16 {
+func keyHops(stages [][]step) uint16 {
 	var keys uint16
-	var origins map[topology.DeviceID][]topology.DeviceID // for each device, those at the last known hop that lead to it
+	var origins lineage
 	for i, stage := range stages {
-		next, ambiguous := follow(t, stage, origins)
+		next, ambiguous := follow(stage, origins)
 		if ambiguous {
 			keys |= 1 << (i - 1)
-			next, _ = follow(t, stage, nil)
+			next, _ = follow(stage, nil)
 		}
 		origins = next
 	}
@@ -63,19 +79,13 @@ func keyHops(t *topology.Topology, stages [][]topology.Crossing) uint16 {
 
 // follow carries origins across a stage, and tells whether any then has two ways to one device.
 // With no origins, the stage starts at a known hop.
-func follow(t *topology.Topology, stage []topology.Crossing, origins map[topology.DeviceID][]topology.DeviceID) (map[topology.DeviceID][]topology.DeviceID, bool) {
-	next := map[topology.DeviceID][]topology.DeviceID{}
-	taken := map[[2]topology.DeviceID]bool{} // parallel links are one way
-	for _, c := range stage {
-		from, to := t.Links[c.Link].From, t.Links[c.Link].To
-		if taken[[2]topology.DeviceID{from, to}] {
-			continue
-		}
-		taken[[2]topology.DeviceID{from, to}] = true
+func follow(stage []step, origins lineage) (lineage, bool) {
+	next := lineage{}
+	for _, s := range stage {
 		if origins == nil {
-			next[to] = append(next[to], from)
+			next[s.to] = append(next[s.to], s.from)
 		} else {
-			next[to] = append(next[to], origins[from]...)
+			next[s.to] = append(next[s.to], origins[s.from]...)
 		}
 	}
 	for _, arrived := range next {

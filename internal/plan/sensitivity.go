@@ -24,11 +24,11 @@ const (
 	capInTargets = 25.0 / 3
 )
 
-// step is a range of background loss, and the probes/s that keep the promise throughout it.
-type step struct{ background, upTo, target float64 }
+// level is a range of background loss, and the probes/s that keep the promise throughout it.
+type level struct{ background, upTo, target float64 }
 
 // The ranges end between round values, so that a fabric that sits on one does not hover at an edge.
-var steps = [...]step{
+var levels = [...]level{
 	{0, 2e-7, 30_000},
 	{1e-6, 2e-6, 40_000},
 	{3e-6, 5e-6, 47_000},
@@ -37,22 +37,22 @@ var steps = [...]step{
 	{1e-4, 1, 130_000},
 }
 
-func stepOf(background float64) step {
-	return steps[slices.IndexFunc(steps[:], func(s step) bool { return min(background, 1) <= s.upTo })]
+func levelOf(background float64) level {
+	return levels[slices.IndexFunc(levels[:], func(s level) bool { return min(background, 1) <= s.upTo })]
 }
 
 // Settle returns the background to plan for, given the one now planned for and a new measurement.
-// It takes a few values only. It rises at once, and falls only when the measurement is well clear of the step's edge.
+// It takes a few values only. It rises at once, and falls only when the measurement is well clear of the level's edge.
 func Settle(planned, measured float64) float64 {
-	now := stepOf(planned).background
-	return max(stepOf(measured).background, min(now, stepOf(2*measured).background))
+	now := levelOf(planned).background
+	return max(levelOf(measured).background, min(now, levelOf(2*measured).background))
 }
 
 func target(profile string, background float64) float64 {
 	if profile == Precise {
 		return preciseTarget
 	}
-	return stepOf(background).target
+	return levelOf(background).target
 }
 
 func hostCap(profile string) float64 { return math.Round(capInTargets * target(profile, 0)) }
@@ -62,7 +62,7 @@ func floor(load, background float64) float64 {
 	if load <= 0 {
 		return 1
 	}
-	s := stepOf(background)
+	s := levelOf(background)
 	hits := PromisedLoss * s.target * meanToConvict(load, s.background) / meanToConvict(s.target, s.background)
 	return min(1, hits/load)
 }

@@ -135,10 +135,7 @@ func span(d time.Duration) string {
 }
 
 // percent keeps three significant digits and never uses an exponent.
-func percent(fraction float64) string {
-	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(100*fraction, 'g', 3, 64), 64)
-	return strconv.FormatFloat(rounded, 'f', -1, 64) + "%"
-}
+func percent(fraction float64) string { return digits(100*fraction) + "%" }
 
 func count(n int, noun string) string {
 	if n != 1 {

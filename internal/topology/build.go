@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 )
 
 // New builds a topology from rows. An error names the line at fault.
@@ -15,18 +14,20 @@ func New(rows []Row) (*Topology, error) {
 		return nil, errors.New("the topology lists no interfaces")
 	}
 	b := builder{
-		t:         &Topology{named: map[string]DeviceID{}},
-		ports:     make(map[portKey]*port, len(rows)),
-		owned:     map[netip.Addr][]*port{},
-		firstLine: map[netip.Addr]int{},
+		t:        &Topology{named: map[string]DeviceID{}},
+		ports:    make(map[portKey]*port, len(rows)),
+		owned:    map[netip.Addr][]*port{},
+		firstRow: map[netip.Addr]*Row{},
 	}
 	// Peers come second, since a row may name one that is described further down.
 	for _, pass := range []func(*Row) error{b.addInterface, b.addCable} {
-		for i, row := range rows {
-			if row.Line == 0 {
+		for i := range rows {
+			row := &rows[i]
+			if row.Line == 0 && row.File == "" {
+				row = new(*row)
 				row.Line = i + 1
 			}
-			if err := pass(&row); err != nil {
+			if err := pass(row); err != nil {
 				return nil, err
 			}
 		}
@@ -40,11 +41,11 @@ func New(rows []Row) (*Topology, error) {
 }
 
 type builder struct {
-	t         *Topology
-	ports     map[portKey]*port
-	byDevice  [][]*port
-	owned     map[netip.Addr][]*port
-	firstLine map[netip.Addr]int
+	t        *Topology
+	ports    map[portKey]*port
+	byDevice [][]*port
+	owned    map[netip.Addr][]*port
+	firstRow map[netip.Addr]*Row
 }
 
 type portKey struct {
@@ -53,19 +54,19 @@ type portKey struct {
 }
 
 type port struct {
-	device   DeviceID
-	name     string
-	line     int // where it was first named
-	peer     *port
-	peerLine int
-	link     LinkID
+	device  DeviceID
+	name    string
+	row     *Row // that first named it
+	peer    *port
+	peerRow *Row
+	link    LinkID
 }
 
-func (b *builder) port(d DeviceID, name string, line int) *port {
+func (b *builder) port(d DeviceID, name string, r *Row) *port {
 	key := portKey{d, fold(name)}
 	p := b.ports[key]
 	if p == nil {
-		p = &port{device: d, name: strings.Clone(name), line: line}
+		p = &port{device: d, name: strings.Clone(name), row: r}
 		b.ports[key] = p
 		b.byDevice[d] = append(b.byDevice[d], p)
 	}
@@ -87,9 +88,9 @@ func (b *builder) addInterface(r *Row) error {
 		b.t.Devices = append(b.t.Devices, Device{Name: name, Host: host})
 		b.byDevice = append(b.byDevice, nil)
 	} else if b.t.Devices[d].Host != host {
-		return r.errorf("%s is a %s here, but not on line %d", r.Device, fold(r.Role), b.byDevice[d][0].line)
+		return r.errorf("%s is a %s here, but not in %s", r.Device, fold(r.Role), b.byDevice[d][0].row.where())
 	}
-	p := b.port(d, r.Port, r.Line)
+	p := b.port(d, r.Port, r)
 
 	a, err := r.addr()
 	if err != nil || !a.IsValid() {
@@ -97,10 +98,10 @@ func (b *builder) addInterface(r *Row) error {
 	}
 	owners := b.owned[a]
 	if len(owners) == 0 {
-		b.firstLine[a] = r.Line
+		b.firstRow[a] = r
 		b.t.Devices[d].Addrs = append(b.t.Devices[d].Addrs, a)
 	} else if owners[0].device != d {
-		return r.errorf("duplicate address %s: line %d gives it to %s", a, b.firstLine[a], b.label(owners[0]))
+		return r.errorf("duplicate address %s: %s gives it to %s", a, b.firstRow[a].where(), b.label(owners[0]))
 	}
 	if !slices.Contains(owners, p) {
 		b.owned[a] = append(owners, p)
@@ -117,18 +118,18 @@ func (b *builder) addCable(r *Row) error {
 	if !known {
 		return r.errorf("peer device %s has no row of its own", r.PeerDevice)
 	}
-	near, far := b.port(d, r.Port, r.Line), b.port(peer, r.PeerPort, r.Line)
+	near, far := b.port(d, r.Port, r), b.port(peer, r.PeerPort, r)
 	if near.peer == far {
 		return nil
 	}
 	for _, end := range []*port{near, far} {
 		if end.peer != nil {
-			return r.errorf("%s is cabled to %s here, but line %d cables %s to %s",
-				b.label(near), b.label(far), end.peerLine, b.label(end), b.label(end.peer))
+			return r.errorf("%s is cabled to %s here, but %s cables %s to %s",
+				b.label(near), b.label(far), end.peerRow.where(), b.label(end), b.label(end.peer))
 		}
 	}
 	near.peer, far.peer = far, near
-	near.peerLine, far.peerLine = r.Line, r.Line
+	near.peerRow, far.peerRow = r, r
 	return nil
 }
 
@@ -170,46 +171,6 @@ func (b *builder) attachAddresses() {
 				entry.links = d.Out
 			}
 			b.t.addresses[a] = entry
-		}
-	}
-}
-
-func (t *Topology) indexSwitches() {
-	t.switchIndex = slices.Repeat([]int32{-1}, len(t.Devices))
-	t.trunks = make([][]LinkID, len(t.Devices))
-	for id, d := range t.Devices {
-		if !d.Host {
-			t.switchIndex[id] = int32(len(t.neighbours))
-			t.switchID, t.neighbours = append(t.switchID, DeviceID(id)), append(t.neighbours, nil)
-		}
-	}
-	for id, l := range t.Links {
-		if from, to := t.switchIndex[l.From], t.switchIndex[l.To]; from >= 0 && to >= 0 {
-			t.trunks[l.From] = append(t.trunks[l.From], LinkID(id))
-			t.neighbours[from] = append(t.neighbours[from], to)
-		}
-	}
-	t.distances = make([]atomic.Pointer[[]uint8], len(t.neighbours))
-}
-
-// setTiers leaves a switch that no host can reach in tier 1.
-func (t *Topology) setTiers() {
-	var queue []DeviceID
-	seen := make([]bool, len(t.Devices))
-	for id := range t.Devices {
-		if t.Devices[id].Host {
-			queue, seen[id] = append(queue, DeviceID(id)), true
-		} else {
-			t.Devices[id].Tier = 1
-		}
-	}
-	for ; len(queue) > 0; queue = queue[1:] {
-		from := &t.Devices[queue[0]]
-		for _, l := range from.Out {
-			if to := t.Links[l].To; !seen[to] {
-				t.Devices[to].Tier = from.Tier + 1
-				queue, seen[to] = append(queue, to), true
-			}
 		}
 	}
 }

@@ -61,6 +61,15 @@ func Text(data []byte) ([]byte, error) {
 
 // Parse reads the contents of a topology file, as a program or a spreadsheet saved it.
 func Parse(data []byte) (*Topology, error) {
+	rows, err := ParseRows(data)
+	if err != nil {
+		return nil, err
+	}
+	return New(rows)
+}
+
+// ParseRows is the first half of Parse. It checks each row, but not that they agree.
+func ParseRows(data []byte) ([]Row, error) {
 	if len(data) > MaxSize {
 		return nil, ErrTooLarge
 	}
@@ -72,11 +81,7 @@ func Parse(data []byte) (*Topology, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, err := head.read(body)
-	if err != nil {
-		return nil, err
-	}
-	return New(rows)
+	return head.read(body)
 }
 
 // header says how the lines below it are laid out.
@@ -89,14 +94,14 @@ type header struct {
 
 func newReader(text []byte, comma rune) *csv.Reader {
 	r := csv.NewReader(bytes.NewReader(text))
-	r.Comma, r.Comment, r.FieldsPerRecord, r.ReuseRecord = comma, '#', -1, true
+	r.Comma, r.FieldsPerRecord, r.ReuseRecord = comma, -1, true
 	r.TrimLeadingSpace = comma != '\t'
 	return r
 }
 
 // columnName reads "Peer Device" as "peer_device".
 func columnName(cell string) string {
-	words := strings.FieldsFunc(fold(cell), func(c rune) bool { return unicode.IsSpace(c) || c == '_' || c == '-' })
+	words := strings.FieldsFunc(fold(cell), func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune("_-#", c) })
 	return strings.Join(words, "_")
 }
 
@@ -155,7 +160,8 @@ func (h *header) read(body []byte) ([]Row, error) {
 			return ""
 		}
 		row := Row{Device: cell(0), Role: cell(1), Port: cell(2), Address: cell(3), PeerDevice: cell(4), PeerPort: cell(5)}
-		if row == (Row{}) || columnName(row.Role) == "role" { // blank, or the header again
+		comment := strings.HasPrefix(row.Device, "#") || strings.HasPrefix(cells[0], "#") && row.check() != nil
+		if comment || row == (Row{}) || strings.EqualFold(row.Role, "role") { // the header may repeat
 			continue
 		}
 		line, _ := r.FieldPos(0)

@@ -19,12 +19,23 @@ const maxName = 255
 // Row is one line of a topology file: an interface, with at most one of its addresses.
 type Row struct {
 	Device, Role, Port, Address, PeerDevice, PeerPort string
-	// Line is for error messages. If it is 0, the row's place in the list is used.
+	// Line and File are for error messages, and either may be left out. Without both, rows are counted from 1.
 	Line int
+	File string
+}
+
+func (r *Row) where() string {
+	switch {
+	case r.File == "":
+		return fmt.Sprintf("line %d", r.Line)
+	case r.Line == 0:
+		return r.File
+	}
+	return fmt.Sprintf("%s line %d", r.File, r.Line)
 }
 
 func (r *Row) errorf(format string, args ...any) error {
-	return fmt.Errorf("line %d: %w", r.Line, fmt.Errorf(format, args...))
+	return fmt.Errorf("%s: %w", r.where(), fmt.Errorf(format, args...))
 }
 
 // check finds what is wrong with a row on its own.
@@ -35,6 +46,9 @@ func (r *Row) check() error {
 		}
 		if strings.ContainsFunc(name, func(c rune) bool { return !unicode.IsGraphic(c) || c == utf8.RuneError }) {
 			return r.errorf("%+q has a control character or is not UTF-8; save the file as UTF-8", name)
+		}
+		if strings.IndexAny(name, "=+-@#") == 0 { // a spreadsheet's formula or error, or a comment
+			return r.errorf("%q cannot start with %c; leave the field empty if there is no value", name, name[0])
 		}
 	}
 	switch role := fold(r.Role); {

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/urfave/cli/v3"
+
+	"dropsight/internal/plan"
+	"dropsight/internal/render"
+	"dropsight/internal/topology"
+)
+
+func planCommand() *cli.Command {
+	return &cli.Command{
+		Name:      "plan",
+		Usage:     "show what probing a topology would cost, and what it would miss",
+		ArgsUsage: "FILE",
+		Flags: []cli.Flag{
+			jsonFlag(),
+			&cli.StringFlag{Name: "profile", Value: plan.Standard, Usage: "standard or precise", Sources: env("profile")},
+			&cli.FloatFlag{Name: "background", Usage: "loss per path on the healthy fabric, as a `FRACTION` such as 1e-5", Sources: env("background")},
+			&cli.IntFlag{Name: "mtu", Value: 1500, Usage: "IP length of full-size probes", Sources: env("mtu")},
+		},
+		Action: func(_ context.Context, cmd *cli.Command) error {
+			if cmd.NArg() != 1 {
+				return errors.New("plan takes one topology file")
+			}
+			t, err := topology.Load(cmd.Args().First())
+			if err != nil {
+				return err
+			}
+			p, err := plan.New(t, plan.Options{Profile: cmd.String("profile"), Background: cmd.Float("background"), MTU: cmd.Int("mtu")})
+			if err != nil {
+				return err
+			}
+			summary := p.Summary()
+			if summary.Hosts == 0 {
+				return errors.New("nothing to probe: the topology needs two hosts with addresses of one family, and a path between them")
+			}
+			return show(cmd, summary, nil, render.Plan)
+		},
+	}
+}

@@ -1,0 +1,120 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/topology"
+)
+
+const thinnestShown = 10
+
+// Summary is what an operator wants to know before deploying. Rates are per second.
+type Summary struct {
+	Profile    string  `json:"profile"`
+	Background float64 `json:"background"`
+	Target     float64 `json:"target"`
+	Cap        float64 `json:"cap"`
+
+	Hosts    int     `json:"hosts"` // that probe
+	Switches int     `json:"switches"`
+	Ports    int     `json:"ports"`
+	Paths    float64 `json:"paths"` // from rack to rack
+
+	Plan  Mesh          `json:"plan"`
+	Naive Mesh          `json:"naive"`
+	Racks []RackSummary `json:"racks"` // busiest hosts first
+
+	// All three lists of ports start with the worst.
+	Thinnest    []PortSummary `json:"thinnest_ports"`
+	BelowTarget []PortSummary `json:"ports_below_target"`
+	Fragile     []PortSummary `json:"fragile_ports"` // between switches, and at the target only with every host
+
+	Indistinguishable [][]api.Link `json:"indistinguishable_ports"`
+	Unprobed          []string     `json:"unprobed_hosts"` // no address, no cable, or no peer in reach
+}
+
+// Mesh is the cost and the coverage of a way to probe.
+type Mesh struct {
+	Fleet   Cost `json:"fleet"`
+	Mean    Cost `json:"mean_host"`
+	Busiest Cost `json:"busiest_host"`
+	// The longest time between visits to a peer, and the time in which every path gets a probe, 999 times in 1,000.
+	PairSeconds float64 `json:"pair_seconds"`
+	PathSeconds float64 `json:"path_seconds"`
+}
+
+// Cost is outbound traffic.
+type Cost struct {
+	Probes float64 `json:"probes_per_second"`
+	Sends  float64 `json:"sends_per_second"` // trains and acknowledgements
+	Bits   float64 `json:"bits_per_second"`  // of probes, from the IP header on
+}
+
+// RackSummary is the rates of each host in a rack.
+type RackSummary struct {
+	Switches []string `json:"switches"`
+	Hosts    int      `json:"hosts"`
+	Cost
+	Inbound float64 `json:"inbound_per_second"`
+	Train   int     `json:"train"`
+	Visit   int     `json:"visit"`
+}
+
+// PortSummary says how well a port is watched. See Plan.Reserve and Plan.Floor.
+type PortSummary struct {
+	api.FabricPort
+	Reserve float64 `json:"reserve"`
+}
+
+// Summary sums up the plan.
+func (p *Plan) Summary() Summary {
+	s := Summary{
+		Profile: p.Options.Profile, Background: p.Options.Background, Target: p.Target, Cap: p.Cap,
+		Ports: len(p.topo.Links), Paths: p.paths(), Racks: []RackSummary{}, Unprobed: []string{},
+	}
+	for id, d := range p.topo.Devices {
+		switch {
+		case !d.Host:
+			s.Switches++
+		case p.Sends(topology.DeviceID(id)) > 0:
+			s.Hosts++
+		case !slices.Contains(p.Options.Absent, topology.DeviceID(id)):
+			s.Unprobed = append(s.Unprobed, d.Name)
+		}
+	}
+	p.sumCosts(&s)
+	p.sumPorts(&s)
+	return s
+}
+
+func (p *Plan) sumPorts(s *Summary) {
+	s.Thinnest, s.BelowTarget, s.Fragile, s.Indistinguishable = []PortSummary{}, []PortSummary{}, []PortSummary{}, [][]api.Link{}
+	links := make([]topology.LinkID, len(p.loads))
+	for l := range topology.LinkID(len(links)) {
+		links[l] = l
+		if twins := p.topo.Twins(l); len(twins) > 1 && twins[0] == l {
+			named := make([]api.Link, len(twins))
+			for i, twin := range twins {
+				named[i] = p.topo.API(twin)
+			}
+			s.Indistinguishable = append(s.Indistinguishable, named)
+		}
+	}
+	slices.SortStableFunc(links, func(a, b topology.LinkID) int { return cmp.Compare(p.loads[a], p.loads[b]) })
+	add := func(list *[]PortSummary, l topology.LinkID) {
+		*list = append(*list, PortSummary{api.FabricPort{Link: p.topo.API(l), Rate: p.Load(l), Floor: p.Floor(l)}, p.Reserve(l)})
+	}
+	for i, l := range links {
+		if i < thinnestShown {
+			add(&s.Thinnest, l)
+		}
+		if p.Load(l) < p.Target {
+			add(&s.BelowTarget, l)
+		} else if p.Reserve(l) < p.Target && !p.topo.HostLink(l) {
+			add(&s.Fragile, l)
+		}
+	}
+	slices.SortStableFunc(s.Fragile, func(a, b PortSummary) int { return cmp.Compare(a.Reserve, b.Reserve) })
+}

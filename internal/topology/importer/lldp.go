@@ -1,0 +1,138 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// lldpOutput is what `lldpcli -f json0` prints for `show chassis` or `show neighbors`. Every element is a list.
+type lldpOutput struct {
+	Local []struct{ Chassis []lldpChassis } `json:"local-chassis"`
+	LLDP  []struct{ Interface []lldpNeighbour }
+}
+
+type lldpNeighbour struct {
+	Name    string // of the local port
+	Chassis []lldpChassis
+	Port    []struct{ ID, Descr []lldpValue }
+}
+
+type lldpChassis struct {
+	ID, Name   []lldpValue
+	Management []lldpValue `json:"mgmt-ip"`
+	Capability []lldpValue
+}
+
+type lldpValue struct {
+	Type, Value string
+	Enabled     bool
+}
+
+// ipInterface is an element of what `ip -j address` prints.
+type ipInterface struct {
+	Name      string                          `json:"ifname"`
+	Master    string                          // the bond or bridge above it
+	Link      string                          // the interface under a VLAN
+	Addresses []struct{ Local, Scope string } `json:"addr_info"`
+}
+
+func first[T any](list []T) (item T) {
+	if len(list) > 0 {
+		item = list[0]
+	}
+	return item
+}
+
+// readLLDP reads what one device printed: its neighbours and, optionally, its chassis and its addresses.
+// Without the chassis, the file's name is the device's.
+func (d *draft) readLLDP(text []byte) error {
+	var all lldpOutput
+	var interfaces []ipInterface
+	for stream := json.NewDecoder(bytes.NewReader(text)); ; {
+		var value json.RawMessage
+		err := stream.Decode(&value)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if bytes.HasPrefix(value, []byte("[")) {
+			err = json.Unmarshal(value, &interfaces)
+		} else if err == nil {
+			var part lldpOutput
+			err = json.Unmarshal(value, &part)
+			all.Local, all.LLDP = append(all.Local, part.Local...), append(all.LLDP, part.LLDP...)
+		}
+		if err != nil {
+			return fmt.Errorf("not the output of `lldpcli -f json0`: %w", err)
+		}
+	}
+	if len(all.LLDP) != 1 {
+		return errors.New("want the output of `lldpcli -f json0 show neighbors` from one device")
+	}
+
+	local := first(first(all.Local).Chassis)
+	self := cmp.Or(first(local.Name).Value, strings.TrimSuffix(filepath.Base(d.file), filepath.Ext(d.file)))
+	d.addChassis(self, local)
+	cabled := map[string]bool{}
+	for _, n := range all.LLDP[0].Interface {
+		chassis := first(n.Chassis)
+		peer := cmp.Or(first(chassis.Name).Value, first(chassis.ID).Value)
+		if key(peer) == key(self) { // a NIC's own switch
+			continue
+		}
+		d.addCable(end{self, n.Name}, end{peer, n.peerPort()}, 0)
+		d.addChassis(peer, chassis)
+		cabled[n.Name] = true
+	}
+	d.addInterfaces(self, interfaces, cabled)
+	return nil
+}
+
+// peerPort prefers the description where the id is a MAC address, as lldpd's is, or a bare number.
+func (n lldpNeighbour) peerPort() string {
+	id, description := first(first(n.Port).ID), first(first(n.Port).Descr).Value
+	if id.Type == "mac" || id.Type == "local" && strings.Trim(id.Value, "0123456789") == "" {
+		return cmp.Or(description, id.Value)
+	}
+	return id.Value
+}
+
+// addChassis learns a role only from Station: a server that runs containers says Bridge and Router too.
+func (d *draft) addChassis(device string, c lldpChassis) {
+	if slices.Contains(c.Capability, lldpValue{Type: "Station", Enabled: true}) {
+		d.describe(device, "host")
+	}
+	for _, address := range c.Management {
+		if !strings.HasPrefix(address.Value, "fe80:") {
+			d.fallback = append(d.fallback, d.row(end{device, "lo"}, address.Value, 0))
+		}
+	}
+}
+
+// addInterfaces takes the addresses of the loopback, of cabled ports, and of the bonds, bridges and VLANs on those.
+func (d *draft) addInterfaces(device string, interfaces []ipInterface, onFabric map[string]bool) {
+	for known := -1; known != len(onFabric); {
+		known = len(onFabric)
+		for _, i := range interfaces {
+			if onFabric[i.Link] {
+				onFabric[i.Name] = true
+			}
+			if onFabric[i.Name] && i.Master != "" {
+				onFabric[i.Master] = true
+			}
+		}
+	}
+	for _, i := range interfaces {
+		for _, a := range i.Addresses {
+			if a.Scope == "global" && (onFabric[i.Name] || i.Name == "lo") {
+				d.observed = append(d.observed, d.row(end{device, i.Name}, a.Local, 0))
+			}
+		}
+	}
+}
