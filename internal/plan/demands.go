@@ -34,11 +34,38 @@ func (p *Plan) newSolver() *solver {
 	}
 	s := newSolver(even)
 	for _, co := range p.cohorts {
-		limit := (1 - margin) * p.Cap * float64(co.fewest*len(co.groups))
-		s.atMost(sent[co], limit, capPull)
-		s.atMost(received[co], limit, capPull)
+		s.atMost(sent[co], p.limit(co), capPull)
+		s.atMost(received[co], p.limit(co), capPull)
 	}
 	return s
+}
+
+// limit is the most probes/s that a whole cohort may send, and receive.
+func (p *Plan) limit(co *cohort) float64 {
+	return (1 - margin) * p.Cap * float64(co.fewest*len(co.groups))
+}
+
+// demand asks for need, or for what the cap allows if one cohort sends or receives it all.
+// Asking for more would give the same rates, but only after a long tug of war.
+func (p *Plan) demand(s *solver, terms []term, need, pull float64) {
+	from, to := p.flows[terms[0].variable].from, p.flows[terms[0].variable].to
+	heaviest := 0.0
+	for _, t := range terms {
+		heaviest = max(heaviest, t.weight)
+		if p.flows[t.variable].from != from {
+			from = nil
+		}
+		if p.flows[t.variable].to != to {
+			to = nil
+		}
+	}
+	need *= 1 + margin
+	for _, co := range [2]*cohort{from, to} {
+		if co != nil {
+			need = min(need, (1-margin)*heaviest*p.limit(co))
+		}
+	}
+	s.atLeast(terms, need, pull)
 }
 
 // solve sets the flows' rates. Ports have far more demands than ever bind, so each joins only once it is unmet.
@@ -85,15 +112,15 @@ func (p *Plan) addUnmet(s *solver, pt *port) {
 	load := pt.load(p.flows)
 	if load < p.Target && !pt.demanded[noRival] {
 		pt.demanded[noRival] = true
-		s.atLeast(pt.avoiding(noRival), (1+margin)*p.Target, loadPull)
+		p.demand(s, pt.avoiding(noRival), p.Target, loadPull)
 		return
 	}
 	overlaps := pt.overlaps(p.flows)
 	// Only the worst: meeting that one mostly meets the others.
 	worst, worstLack, worstNeed := noRival, 0.0, 0.0
 	for _, r := range slices.Sorted(maps.Keys(overlaps)) {
-		need := apartShare * p.Target
-		if p.isHost(r) && !pt.hostLink {
+		need := apartShare * min(load, p.Target)
+		if p.isHost(r) && !pt.hostLink && load >= p.Target {
 			need = p.Target // the port stays watched when that host is gone
 		}
 		lack := need - (load - overlaps[r])
@@ -107,7 +134,7 @@ func (p *Plan) addUnmet(s *solver, pt *port) {
 	}
 	if worst != noRival {
 		pt.demanded[worst] = true
-		s.atLeast(pt.avoiding(worst), (1+margin)*worstNeed, rivalPull)
+		p.demand(s, pt.avoiding(worst), worstNeed, rivalPull)
 	}
 }
 

@@ -77,6 +77,9 @@ func ParseRows(data []byte) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !bytes.Contains(text, []byte("\n")) { // Excel's "CSV (Macintosh)"
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
+	}
 	head, body, err := findHeader(text)
 	if err != nil {
 		return nil, err
