@@ -53,6 +53,18 @@ func credentials(cmd *cli.Command, need creds.Role) (*creds.Credentials, error) 
 
 // connect returns a client for the collectors that connectFlags name.
 func connect(cmd *cli.Command, need creds.Role) (*client.Client, error) {
+	collectors, err := collectorAddresses(cmd)
+	if err != nil {
+		return nil, err
+	}
+	c, err := credentials(cmd, need)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(collectors, c), nil
+}
+
+func collectorAddresses(cmd *cli.Command) ([]string, error) {
 	collectors := strings.Fields(strings.Join(cmd.StringSlice("collectors"), " "))
 	if len(collectors) == 0 {
 		return nil, errors.New("give --collectors HOST:PORT,... or set DROPSIGHT_COLLECTORS")
@@ -63,9 +75,5 @@ func connect(cmd *cli.Command, need creds.Role) (*client.Client, error) {
 			return nil, fmt.Errorf("--collectors: %q is not HOST:PORT (an IPv6 address goes in brackets)", address)
 		}
 	}
-	c, err := credentials(cmd, need)
-	if err != nil {
-		return nil, err
-	}
-	return client.New(collectors, c), nil
+	return collectors, nil
 }

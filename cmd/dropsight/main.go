@@ -49,6 +49,7 @@ func commands() []*cli.Command {
 		initCommand(),
 		collectorCommand(),
 		agentCommand(),
+		doctorCommand(),
 		topologyCommand(),
 		planCommand(),
 

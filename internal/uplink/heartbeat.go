@@ -5,9 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"net/netip"
 	"os"
 	"reflect"
 	"time"
@@ -15,6 +13,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/clock"
+	"dropsight/internal/hostnet"
 )
 
 const (
@@ -96,7 +95,10 @@ func (h *heart) message() *api.Heartbeat {
 	hb := &api.Heartbeat{Name: h.name, Run: h.runID, Spooled: h.spool.Len(), DiskFull: h.spool.Err() != nil, DriftPPM: h.timeline.driftPPM}
 	if h.name == "" {
 		hb.Hostname, _ = os.Hostname() // only a hint
-		hb.Addresses = ownAddresses()
+		var err error
+		if hb.Addresses, err = hostnet.OwnAddresses(); err != nil {
+			slog.Warn("the collector will not know this host", "error", err)
+		}
 	}
 	if h.latest.Roster != nil {
 		hb.Roster = h.latest.Roster.Version
@@ -128,17 +130,4 @@ func (h *heart) obey(reply *api.HeartbeatReply) {
 
 func (u *Uplink) snapshot() snapshot {
 	return snapshot{Orders: u.Orders(), Anchor: *u.anchor.Load(), Boot: u.boot, Mono: clock.Mono(), Wall: clock.Wall()}
-}
-
-func ownAddresses() (own []netip.Addr) {
-	addrs, err := net.InterfaceAddrs()
-	if err != nil {
-		slog.Warn("cannot list this host's addresses", "error", err)
-	}
-	for _, a := range addrs {
-		if prefix, err := netip.ParsePrefix(a.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
-			own = append(own, prefix.Addr())
-		}
-	}
-	return own
 }
