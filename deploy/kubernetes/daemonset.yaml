@@ -1,0 +1,63 @@
+# One agent on every node, on the node's own network. Set the image and the collectors, then:
+#   kubectl apply -f daemonset.yaml
+#   kubectl -n dropsight create secret generic dropsight-agent --from-file=agent.pem
+apiVersion: v1
+kind: Namespace
+metadata:
+  name: dropsight
+  labels:
+    pod-security.kubernetes.io/enforce: privileged # for hostNetwork, hostPath and NET_RAW
+---
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: dropsight-agent
+  namespace: dropsight
+spec:
+  selector:
+    matchLabels: {app.kubernetes.io/name: dropsight-agent}
+  updateStrategy:
+    rollingUpdate: {maxUnavailable: 5%, maxSurge: 0} # two agents cannot share a node
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: dropsight-agent}
+    spec:
+      hostNetwork: true
+      dnsPolicy: Default # the node's resolver: the agent must not depend on the cluster's network
+      automountServiceAccountToken: false
+      enableServiceLinks: false # a Service named dropsight would set DROPSIGHT_PORT
+      nodeSelector: {kubernetes.io/os: linux}
+      tolerations: [{operator: Exists}]
+      securityContext:
+        runAsUser: 0 # Kubernetes grants capabilities to no other user
+        seccompProfile: {type: RuntimeDefault}
+      initContainers:
+        - name: notrack
+          image: &image registry.example.com/dropsight:latest
+          command: [nft, -f, /etc/dropsight/notrack.nft]
+          securityContext:
+            capabilities: {drop: [ALL], add: [NET_ADMIN]}
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+      containers:
+        - name: agent
+          image: *image
+          args: [agent, --data=/data, --credentials=/credentials/agent.pem]
+          env:
+            - name: DROPSIGHT_COLLECTORS
+              value: 192.0.2.1:7000,192.0.2.2:7000,192.0.2.3:7000
+          resources: # no CPU limit: a throttled agent is a paused one
+            requests: {cpu: 50m, memory: 48Mi}
+            limits: {memory: 256Mi}
+          securityContext:
+            capabilities: {drop: [ALL], add: [NET_RAW]}
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: credentials, mountPath: /credentials, readOnly: true}
+      volumes:
+        - name: data # on the node, so that unsent reports outlive the pod
+          hostPath: {path: /var/lib/dropsight-agent, type: DirectoryOrCreate}
+        - name: credentials
+          secret: {secretName: dropsight-agent, defaultMode: 0400}
