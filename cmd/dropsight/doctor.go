@@ -25,7 +25,7 @@ func doctorCommand() *cli.Command {
 		ArgsUsage:   "[PEER]",
 		Flags: connectFlags(
 			&cli.StringFlag{Name: "topology", Usage: "check this host and the traced switches against `FILE`", TakesFile: true, Sources: env("topology")},
-			&cli.Uint16Flag{Name: "port", Value: api.DefaultPort, Usage: "the first UDP `PORT` that probes use", Sources: env("port")},
+			&cli.Uint16Flag{Name: "probe-port", Value: api.DefaultPort, Usage: "the first UDP `PORT` that probes use", Sources: env("probe-port")},
 			jsonFlag(),
 		),
 		Action: func(ctx context.Context, cmd *cli.Command) error {
@@ -47,8 +47,8 @@ func doctorCommand() *cli.Command {
 
 func doctorOptions(ctx context.Context, cmd *cli.Command) (o doctor.Options, err error) {
 	const lastPort = math.MaxUint16 + 1 - api.PortSpan
-	if o.Port = cmd.Uint16("port"); o.Port < 1024 || o.Port > lastPort {
-		return o, fmt.Errorf("--port must be from 1024 to %d", lastPort)
+	if o.Port = cmd.Uint16("probe-port"); o.Port < 1024 || o.Port > lastPort {
+		return o, fmt.Errorf("--probe-port must be from 1024 to %d", lastPort)
 	}
 	if cmd.NArg() > 1 {
 		return o, errors.New("doctor takes one peer at most")
@@ -58,11 +58,11 @@ func doctorOptions(ctx context.Context, cmd *cli.Command) (o doctor.Options, err
 			return o, err
 		}
 	}
-	if cmd.IsSet("collectors") {
+	if cmd.IsSet("collectors") && cmd.IsSet("credentials") {
 		if o.Collectors, err = collectorAddresses(cmd); err != nil {
 			return o, err
 		}
-		if o.Credentials, err = credentials(cmd, creds.Agent); err != nil {
+		if o.Credentials, err = creds.Load(cmd.String("credentials")); err != nil {
 			return o, err
 		}
 	}

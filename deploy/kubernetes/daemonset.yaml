@@ -25,7 +25,7 @@ spec:
       hostNetwork: true
       dnsPolicy: Default # the node's resolver: the agent must not depend on the cluster's network
       automountServiceAccountToken: false
-      enableServiceLinks: false # a Service named dropsight would set DROPSIGHT_PORT
+      enableServiceLinks: false # a Service named dropsight would set DROPSIGHT_ variables
       nodeSelector: {kubernetes.io/os: linux}
       tolerations: [{operator: Exists}]
       securityContext:

@@ -8,8 +8,11 @@ import (
 	"dropsight/internal/api"
 )
 
-// agentTimeout is how long an agent waits for one node's reply to begin.
-const agentTimeout = 8 * time.Second
+// An agent waits this long for one node's reply to begin. A large upload gets time to cross a slow link.
+const (
+	agentTimeout = 8 * time.Second
+	perByte      = 50 * time.Microsecond
+)
 
 // Heartbeat sends an agent's state and returns its orders.
 func (c *Client) Heartbeat(ctx context.Context, hb *api.Heartbeat) (*api.HeartbeatReply, error) {
@@ -44,6 +47,6 @@ func (c *Client) post(ctx context.Context, path string, message any, doubt, paus
 	}
 	return c.call(ctx, request{
 		method: http.MethodPost, path: path, media: api.ContentCBOR, body: body,
-		doubt: doubt, pause: pause, timeout: agentTimeout,
+		doubt: doubt, pause: pause, timeout: agentTimeout + time.Duration(len(body))*perByte,
 	})
 }

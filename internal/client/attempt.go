@@ -34,10 +34,16 @@ type Timing struct {
 	Node           string
 }
 
-// attempt sends the call's request to one node.
-func (s *search) attempt(ctx context.Context, node string) (reply, error) {
+// answer is a reply that has begun.
+type answer struct {
+	*http.Response
+	timing   Timing
+	watchdog *time.Timer // ends the attempt
+}
+
+// attempt sends the call's request to one node. The answer can be read until ctx ends.
+func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	watchdog := time.AfterFunc(s.timeout, func() { cancel(errNoAnswer) })
 	defer watchdog.Stop()
 
@@ -54,42 +60,42 @@ func (s *search) attempt(ctx context.Context, node string) (reply, error) {
 	})
 	req, err := http.NewRequestWithContext(ctx, s.method, "https://"+node+s.path, bytes.NewReader(s.body))
 	if err != nil {
-		return reply{}, err
+		return nil, err
 	}
 	req.Header = http.Header{"Content-Type": {s.media}, "Accept": {s.media}, "User-Agent": nil}
 	if !s.once {
 		req.Header["Idempotency-Key"] = nil // not sent; lets the transport redial if an idle connection was closed
 	}
-	resp, err := s.client.transport.RoundTrip(req)
+	resp, err := s.client.transport.RoundTrip(req) //nolint:bodyclose // finish closes it
 	if err != nil {
-		return reply{}, err
+		return nil, err
 	}
-	defer resp.Body.Close()
+	return &answer{resp, Timing{time.Duration(sent.Load()), time.Duration(received.Load()), node}, watchdog}, nil
+}
 
-	good := resp.StatusCode/100 == 2
-	var body bytes.Buffer
-	_, err = body.ReadFrom(progress{resp.Body, func() {
-		watchdog.Reset(stallTimeout)
-		if good {
-			s.heard.Store(int64(clock.Mono()))
-		}
-	}})
+// Read reads the body. Only the time spent waiting for the node counts as a stall.
+func (a *answer) Read(b []byte) (int, error) {
+	a.watchdog.Reset(stallTimeout)
+	defer a.watchdog.Stop()
+	return a.Body.Read(b)
+}
+
+// finish reads the rest of the answer: into sink if there is one and the status is good.
+// final means that no other node should be asked.
+func (a *answer) finish(sink io.Writer) (r reply, final bool, err error) {
+	defer a.Body.Close()
+	good := a.StatusCode/100 == 2
+	if good && sink != nil {
+		_, err := io.Copy(sink, a)
+		return reply{}, true, err
+	}
+	body, err := io.ReadAll(a)
 	if err != nil {
-		return reply{}, err
+		return reply{}, false, err
 	}
 	if !good {
-		return reply{}, newRefusal(resp, body.Bytes())
+		refusal := newRefusal(a.Response, body)
+		return reply{}, refusal.final(), refusal
 	}
-	return reply{body.Bytes(), Timing{time.Duration(sent.Load()), time.Duration(received.Load()), node}}, nil
-}
-
-// progress calls note before each read.
-type progress struct {
-	io.Reader
-	note func()
-}
-
-func (p progress) Read(b []byte) (int, error) {
-	p.note()
-	return p.Reader.Read(b)
+	return reply{body, a.timing}, true, nil
 }

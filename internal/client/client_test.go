@@ -114,6 +114,24 @@ func TestReadsASlowReplyToItsEnd(t *testing.T) {
 	}
 }
 
+func TestBrokenReply(t *testing.T) {
+	f := clienttest.NewFleet(t)
+	whole := f.Serve(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "whole") })
+	broken := f.Serve(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "wh")
+		w.(http.Flusher).Flush()
+		panic(http.ErrAbortHandler)
+	})
+	var body []byte
+	if err := believing(f, broken, whole).Do(t.Context(), http.MethodGet, "/", nil, &body); err != nil || string(body) != "whole" {
+		t.Errorf("buffered: %q, error %v", body, err)
+	}
+	var stream strings.Builder
+	if err := believing(f, broken, whole).Do(t.Context(), http.MethodGet, "/", nil, &stream); err == nil || stream.String() != "wh" {
+		t.Errorf("streamed: %q, error %v", stream.String(), err)
+	}
+}
+
 func TestWritesReachOneNode(t *testing.T) {
 	f := clienttest.NewFleet(t)
 	var writes atomic.Int32

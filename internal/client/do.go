@@ -13,13 +13,13 @@ const (
 	queryDoubt   = 700 * time.Millisecond
 	queryPause   = 100 * time.Millisecond
 	queryTimeout = 15 * time.Second
-	writeTimeout = 2 * time.Minute
+	longTimeout  = 2 * time.Minute // for changes and downloads
 )
 
 // Do makes any call. path may carry a query. A request other than GET reaches a second node only if the first declined it.
 //
 // in is sent as JSON, or as it is if it is a []byte. The reply is decoded as JSON into out,
-// or copied as it is if out is a *[]byte or an io.Writer. Either may be nil.
+// copied if out is a *[]byte, or streamed if it is an io.Writer. Either may be nil.
 func (c *Client) Do(ctx context.Context, method, path string, in, out any) error {
 	return c.do(ctx, method, path, in, out, 0)
 }
@@ -30,9 +30,7 @@ func (c *Client) do(ctx context.Context, method, path string, in, out any, wait 
 		method: method, path: path, media: "application/json",
 		doubt: wait*4/3 + queryDoubt, pause: queryPause, timeout: wait + queryTimeout,
 	}
-	if method != http.MethodGet {
-		r.once, r.timeout = true, writeTimeout
-	}
+	r.once = method != http.MethodGet
 	switch in := in.(type) {
 	case nil:
 	case []byte:
@@ -42,16 +40,17 @@ func (c *Client) do(ctx context.Context, method, path string, in, out any, wait 
 			return err
 		}
 	}
+	if r.sink, _ = out.(io.Writer); r.once || r.sink != nil {
+		r.timeout = longTimeout
+	}
 	reply, err := c.call(ctx, r)
 	if err != nil {
 		return err
 	}
 	switch out := out.(type) {
-	case nil:
+	case nil, io.Writer:
 	case *[]byte:
 		*out = reply.body
-	case io.Writer:
-		_, err = out.Write(reply.body)
 	default:
 		if err = json.Unmarshal(reply.body, out); err != nil {
 			return fmt.Errorf("reply to %s %s: %w", method, path, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ const patience = 5 * time.Second
 type request struct {
 	method, path, media string
 	body                []byte
+	sink                io.Writer // if set, a good reply is streamed to it
 
 	once    bool          // not safe to repeat once a node may have acted on it
 	doubt   time.Duration // the silence after which other nodes are asked as well
@@ -38,14 +40,13 @@ type search struct {
 	failures Unreachable
 	outcomes chan outcome
 
-	heard   atomic.Int64           // when a good reply last made progress, on clock.Mono
 	claimed atomic.Pointer[string] // the node that a request marked once was written to
 }
 
 type outcome struct {
-	node string
-	reply
-	err error
+	node   string
+	answer *answer
+	err    error
 }
 
 func (c *Client) call(ctx context.Context, r request) (reply, error) {
@@ -73,18 +74,20 @@ func (s *search) run(ctx context.Context) (reply, error) {
 			if now > deadline && len(s.open) == 0 {
 				return reply{}, s.failures
 			}
-			flowing := now-time.Duration(s.heard.Load()) < s.doubt
-			if now <= deadline && !flowing && s.claimed.Load() == nil {
+			if now <= deadline && s.claimed.Load() == nil {
 				s.startNext(ctx)
 			}
 		case o := <-s.outcomes:
 			delete(s.open, o.node)
-			refusal, refused := errors.AsType[*Refusal](o.err)
-			if o.err == nil || refused && refusal.final() {
-				s.client.answered(o.node)
-				return o.reply, o.err
+			if o.err == nil {
+				r, final, err := o.answer.finish(s.sink)
+				if o.err = err; final {
+					s.client.answered(o.node)
+					return r, err
+				}
 			}
 			s.failures[o.node] = o.err
+			refusal, refused := errors.AsType[*Refusal](o.err)
 			if s.release(o.node) && !refused {
 				return reply{}, fmt.Errorf("%s did not answer, and may or may not have carried the request out: %w", o.node, o.err)
 			}
@@ -114,9 +117,9 @@ func (s *search) start(ctx context.Context, node string) {
 	s.queue = append(slices.DeleteFunc(s.queue, func(n string) bool { return n == node }), node)
 	s.open[node] = true
 	go func() {
-		reply, err := s.attempt(ctx, node)
+		answer, err := s.attempt(ctx, node)
 		select {
-		case s.outcomes <- outcome{node, reply, err}:
+		case s.outcomes <- outcome{node, answer, err}:
 		case <-ctx.Done():
 		}
 	}()

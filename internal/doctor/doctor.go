@@ -59,6 +59,9 @@ func Run(ctx context.Context, o Options) []Result {
 	for _, address := range o.Collectors {
 		results = append(results, checkCollector(ctx, address, o.Credentials))
 	}
+	if len(o.Collectors) == 0 {
+		results = append(results, Result{"collector", Skipped, "give --collectors and --credentials to see whether they answer", ""})
+	}
 	return results
 }
 

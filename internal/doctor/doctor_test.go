@@ -122,7 +122,7 @@ func TestJudgePaths(t *testing.T) {
 
 func TestPortConflicts(t *testing.T) {
 	isolate(t)
-	defer must(net.ListenUDP("udp", &net.UDPAddr{Port: int(ports.Sink(3))})).Close()
+	defer must(net.ListenUDP("udp", &net.UDPAddr{Port: int(ports.Sinks().At(3))})).Close()
 	got, _ := checkPorts(ports)
 	expect(t, got, Fail, "28675")
 

@@ -17,14 +17,12 @@ func portRange(ports rotation.Ports) string {
 
 // agentPorts lists the ports that an agent binds.
 func agentPorts(ports rotation.Ports) (all []int) {
-	for i := range rotation.SinkPorts {
-		all = append(all, int(ports.Sink(i)))
+	for _, r := range []rotation.Range{ports.Sinks(), ports.Sources()} {
+		for i := range uint32(r.Count) {
+			all = append(all, int(r.At(i)))
+		}
 	}
-	all = append(all, int(ports.Messages()))
-	for i := range rotation.SourcePorts {
-		all = append(all, int(ports.Source(i)))
-	}
-	return all
+	return append(all, int(ports.Messages()))
 }
 
 // checkPorts takes it for an agent if every one of an agent's ports is in use.
@@ -39,7 +37,7 @@ func checkPorts(ports rotation.Ports) (r Result, agentRuns bool) {
 		return Result{check, OK, "an agent holds UDP " + portRange(ports), ""}, true
 	}
 	return Result{check, Fail, fmt.Sprintf("another program holds %d of the agent's UDP ports, the first being %d", len(taken), taken[0]),
-		"find it with ss -ulpn, or give the collectors another range for the fleet"}, false
+		"find it with ss -ulpn, or move the fleet's range with the collectors' --probe-port"}, false
 }
 
 func boundPorts() map[int]bool {
