@@ -1,0 +1,109 @@
+package locate
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// background measures the harm that belongs to no particular port, in hits per probe.
+// Long paths lose more than short ones, so it is kept by the tier that a path reaches.
+type background struct {
+	fabric   *fabric
+	buckets  map[int64]*tiered // loose hits, by time
+	measured float64           // the best estimate over all paths
+	standing tiered            // an upper bound on the last minutes, for sites of each level
+	latest   float64           // the last second
+}
+
+const (
+	bucketWidth = 100 * time.Millisecond
+	// reportLag is how long agents wait for late probes before they report a loss, and a little more.
+	reportLag = 2300 * time.Millisecond
+	// Anything worse than maxBackground is a fault, however much of the fabric it covers.
+	maxBackground = 2e-3
+	minBackground = 1e-9
+)
+
+func bucketOf(t api.Instant) int64 { return int64(t) / bucketWidth.Microseconds() }
+
+// setLoose says whether h counts as background.
+func (b *background) setLoose(h *hit, loose bool) {
+	if h.loose == loose || h.merged() {
+		return
+	}
+	h.loose = loose
+	counts := b.buckets[bucketOf(h.At)]
+	if counts == nil {
+		counts = new(tiered)
+		b.buckets[bucketOf(h.At)] = counts
+	}
+	if loose {
+		counts.add(h.level, 1)
+	} else {
+		counts.add(h.level, -1)
+	}
+}
+
+// add counts n for level and the tiers below it.
+func (t *tiered) add(level int, n float64) {
+	for i := range level + 1 {
+		t[i] = max(t[i]+n, 0)
+	}
+}
+
+// during returns the loose hits and the probes in the buckets that w touches.
+func (b *background) during(w window) (hits, probes tiered) {
+	for i := bucketOf(w.from); i <= bucketOf(w.until); i++ {
+		if counts := b.buckets[i]; counts != nil {
+			for level, n := range counts {
+				hits[level] += n
+			}
+		}
+	}
+	width := bucketWidth.Microseconds()
+	whole := window{api.Instant(bucketOf(w.from) * width), api.Instant((bucketOf(w.until) + 1) * width).Add(-grain)}
+	return hits, b.fabric.traffic(whole)
+}
+
+// worst is the highest rate on any class of path that a site of this level can be on.
+// It adds sigmas standard errors to the counts.
+func worst(hits, probes tiered, level int, sigmas float64) (rate float64) {
+	for i := level; i < len(hits); i++ {
+		if probes[i] > 0 {
+			rate = max(rate, (hits[i]+sigmas*math.Sqrt(hits[i]+1))/probes[i])
+		}
+	}
+	return min(max(rate, minBackground), maxBackground)
+}
+
+// measure brings the estimates up to date. The fleet has been probing since began.
+// It looks at a short and a long past, so that it follows a rise at once and a fall slowly.
+func (b *background) measure(began, now api.Instant) {
+	until := now.Add(-reportLag)
+	last := func(d time.Duration) (hits, probes tiered) {
+		return b.during(window{min(max(until.Add(-d), began), until.Add(-time.Second)), until})
+	}
+	hits, probes := last(time.Second)
+	b.latest = worst(hits, probes, 0, 0)
+	shortHits, shortProbes := last(8 * time.Second)
+	longHits, longProbes := last(Replay)
+	for level := range b.standing {
+		b.standing[level] = max(worst(shortHits, shortProbes, level, 0), worst(longHits, longProbes, level, 1))
+	}
+	b.measured = max(atLeast(shortHits[0], shortProbes[0]), atLeast(longHits[0], longProbes[0]))
+}
+
+// atLeast is a rate that a handful of stray hits does not raise above zero.
+func atLeast(hits, probes float64) float64 {
+	if hits < 20 || probes == 0 {
+		return 0
+	}
+	return min((hits-math.Sqrt(hits))/probes, maxBackground)
+}
+
+func (b *background) forget(before api.Instant) {
+	maps.DeleteFunc(b.buckets, func(i int64, _ *tiered) bool { return i < bucketOf(before) })
+}

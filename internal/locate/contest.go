@@ -1,0 +1,130 @@
+package locate
+
+import (
+	"math"
+	"slices"
+)
+
+// A contest is the outcome of a trial for the site that explains its hits best.
+type contest struct {
+	leader site
+	clues  []clue           // the hits that the leader explains better than any other fault does
+	rivals map[site]float64 // by how much the leader beats its closest rivals
+}
+
+const (
+	// Margins are logs of likelihood ratios. A link is named at clearMargin while evidence is still
+	// arriving, and at finalMargin once there is no more to wait for.
+	clearMargin, finalMargin = 12, 6.5
+	// loadError is how far the plan's loads may be off. Smaller differences in load tell sites apart only by luck.
+	loadError = 0.12
+)
+
+// contest finds the fault behind the hits in focus. It is nil if they need none.
+func (t *trial) contest(focus func(*hit) bool) *contest {
+	m := t.explain(nil, nil)
+	for round := 0; ; round++ {
+		leader := t.chief(m, focus)
+		if leader == nil {
+			return nil
+		}
+		other := t.explain(nil, leader)
+		if seeded := t.explain(m.others(leader), leader); seeded.score > other.score {
+			other = seeded
+		}
+		c := &contest{leader: leader.site, clues: t.clues(m, leader), rivals: map[site]float64{}}
+		margin, newcomers := t.margin(m, other, leader, len(c.clues))
+		if margin < -0.01 && round < 3 {
+			m = other
+			continue
+		}
+		t.swapRivals(c, m, leader)
+		for _, n := range newcomers {
+			c.contend(n.site, margin)
+		}
+		return c
+	}
+}
+
+// clues returns the hits that the leader explains clearly better than the model's other faults.
+// Background hits that crossed it are among them, as nothing tells those from its own.
+func (t *trial) clues(m *model, leader *candidate) (clues []clue) {
+	rate := m.rates[slices.Index(m.faults, leader)]
+	for j, h := range leader.hits {
+		own := rate * leader.weights[j]
+		if own > 2*(m.expected[h]-t.base[h]-own) && (own > t.base[h]/2 || leader.weights[j] >= fair) {
+			clues = append(clues, clue{t.hits[h], leader.weights[j]})
+		}
+	}
+	return clues
+}
+
+// margin is by how much m beats other, which does without the leader, and lists the faults that take its place.
+func (t *trial) margin(m, other *model, leader *candidate, hits int) (margin float64, newcomers []*candidate) {
+	exposure := 0.0
+	for _, c := range other.faults {
+		if !slices.Contains(m.faults, c) && overlap(c.hits, leader.hits) > 0 {
+			newcomers = append(newcomers, c)
+			exposure += c.exposure
+		}
+	}
+	margin = m.score - other.score
+	switch {
+	case t.fabric.isSwitch(leader.site) && len(newcomers) > 2:
+		margin += loadError * float64(hits) // fitting each of its links alone only soaks up that error
+	case exposure > leader.exposure && margin > 0:
+		margin = max(margin-float64(hits)*min(loadError, math.Log(exposure/leader.exposure)), 0)
+	}
+	return margin, newcomers
+}
+
+// swapRivals tries each other site in the leader's place.
+func (t *trial) swapRivals(c *contest, m *model, leader *candidate) {
+	rest := slices.Clone(m.expected)
+	rate := m.rates[slices.Index(m.faults, leader)]
+	for j, h := range leader.hits {
+		rest[h] = max(rest[h]-rate*leader.weights[j], t.base[h])
+	}
+	_, best := t.gain(leader, rest, leader.exposure)
+	for _, rival := range t.candidates {
+		if slices.Contains(m.faults, rival) || 2*overlap(rival.hits, leader.hits) < len(c.clues) {
+			continue
+		}
+		exposure := min(rival.exposure, max(leader.exposure, rival.exposure*(1-loadError)))
+		_, gain := t.gain(rival, rest, exposure)
+		c.contend(rival.site, best-leader.penalty-gain+rival.penalty)
+	}
+}
+
+func (c *contest) contend(rival site, margin float64) {
+	if was, ok := c.rivals[rival]; !ok || margin < was {
+		c.rivals[rival] = margin
+	}
+}
+
+// suspects lists the leader and the rivals that it does not beat by margin, in order.
+func (c *contest) suspects(margin float64) []site {
+	sites := []site{c.leader}
+	for s, by := range c.rivals {
+		if by < margin {
+			sites = append(sites, s)
+		}
+	}
+	slices.Sort(sites)
+	return sites
+}
+
+// overlap counts what two sorted lists have in common.
+func overlap(a, b []int) (n int) {
+	for len(a) > 0 && len(b) > 0 {
+		switch {
+		case a[0] < b[0]:
+			a = a[1:]
+		case a[0] > b[0]:
+			b = b[1:]
+		default:
+			n, a, b = n+1, a[1:], b[1:]
+		}
+	}
+	return n
+}

@@ -1,0 +1,157 @@
+package locate
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// convict gives v an episode: the one that it continues, or a new one.
+func (l *Locator) convict(p *pool, v *verdict) {
+	e := l.episodes.continuedBy(p.channel, v)
+	if e == nil && p.channel == flipped {
+		e = pathFindingOf(v)
+	}
+	if e == nil {
+		e = l.episodes.open(p.channel.kind(), l.now)
+	}
+	if !e.convicted {
+		l.episodes.place(e, v.suspects)
+		e.convicted, e.since = true, l.now
+	}
+	l.adopt(p, e, v, v.clues)
+	l.narrow(p, e, v)
+}
+
+// fileBurst sets aside the hits of a single burst, so that they count against no other site.
+// It becomes a finding only if it keeps happening in the same place.
+func (l *Locator) fileBurst(p *pool, v *verdict) {
+	e := l.episodes.continuedBy(p.channel, v)
+	if e == nil {
+		e = l.episodes.open(p.channel.kind(), l.now)
+		l.episodes.place(e, v.suspects)
+	}
+	if shadowed := l.shadows(p.channel, v); slices.ContainsFunc(v.burst, func(c clue) bool { return !shadowed(c.hit) }) {
+		if e.spanNear(p.channel, window{v.burst[0].At, v.burst[len(v.burst)-1].At}, burstLength) == nil {
+			e.bursts++
+			l.episodes.bursts++
+		}
+	}
+	l.adopt(p, e, v, v.burst)
+}
+
+// recurring reports whether e has had more bursts than the fabric's congestion would put on one port once in a year.
+func (l *Locator) recurring(e *episode) bool {
+	if e.bursts < 2 || e.kind != partial.kind() {
+		return false
+	}
+	age := max(l.now.Sub(l.began), 10*time.Minute).Seconds()
+	perSecond := float64(l.episodes.bursts-e.bursts+1) / age
+	again := perSecond / float64(len(l.fabric.Links)) * e.window().length().Seconds()
+	ways, _ := math.Lgamma(float64(e.bursts))
+	return math.Log(12*month.Seconds()*perSecond)+float64(e.bursts-1)*math.Log(again)-ways < 0
+}
+
+// adopt adds the time of clues to e, with every pooled hit of that time that e explains.
+func (l *Locator) adopt(p *pool, e *episode, v *verdict, clues []clue) {
+	w := window{clues[0].At, clues[len(clues)-1].At}
+	if e.convicted {
+		w.from = l.firstLoss(p, v)
+	}
+	sp := e.addSpan(span{window: w, channel: p.channel, load: l.meanLoad(e.sites, w.until), usual: p.standing[l.fabric.level(v.leader)]})
+	sp.least = v.rate
+	for _, c := range clues {
+		l.take(p, e, sp, c.hit)
+	}
+	reach := w
+	if e.convicted {
+		reach.until = reach.until.Add(spanSlack)
+	}
+	for _, h := range p.queue {
+		if h.pooled && h.window().meets(reach) && (!h.exact || h.channel == hole || e.weight(h.likely) > 0) {
+			if r := l.evidence(h); e.claim(sp, h, r) > 0 {
+				l.take(p, e, sp, h)
+			} else {
+				h.expected += sp.rate() * e.weight(r)
+			}
+		}
+	}
+	sp.least = 0
+	e.channel, e.unjudged = p.channel, true
+}
+
+// take moves h from the pool into e.
+func (l *Locator) take(p *pool, e *episode, sp *span, h *hit) {
+	p.remove(h)
+	sp.trains += max(h.Trains, 1)
+	if h.owner != e {
+		h.disown()
+		e.add(h, l.now)
+	}
+}
+
+func (l *Locator) meanLoad(sites []site, at api.Instant) (load float64) {
+	for _, s := range sites {
+		load += l.fabric.load(s, at) / float64(len(sites))
+	}
+	return load
+}
+
+// reconsider tries an episode's own hits again, if it is not yet a finding about one site and has something new.
+func (l *Locator) reconsider(e *episode) {
+	waiting := e.convicted && l.now.Sub(e.grew) < 3*time.Second
+	if e.named || e.path || len(e.sites) == 0 || !e.unjudged && !waiting || !e.convicted && !l.recurring(e) ||
+		l.now.Sub(e.judged) < min(max(l.now.Sub(e.since)/8, 2*retry), 10*time.Second) {
+		return
+	}
+	e.judged, e.unjudged = l.now, false
+	p := l.pools[e.channel]
+	hits := filter(e.latest(), func(h *hit) bool { return h.channel == e.channel && !h.merged() && h.mapped })
+	if len(hits) < 2 {
+		return
+	}
+	v := l.judge(p, hits, func(*hit) bool { return true })
+	if v == nil || !v.lasting && (!v.recurs || !l.recurring(e)) {
+		return
+	}
+	if !e.convicted {
+		e.convicted, e.since = true, l.now
+	}
+	l.narrow(p, e, v)
+}
+
+// narrow cuts e's suspects down to those that v leaves, and names the last one.
+func (l *Locator) narrow(p *pool, e *episode, v *verdict) {
+	left := filter(v.suspects, func(s site) bool { return slices.Contains(e.sites, s) })
+	if e.named || !slices.Contains(left, v.leader) {
+		return
+	}
+	if len(left) > 1 {
+		left, e.reason = l.eliminate(p.channel, e, left)
+	}
+	if len(left) < len(e.sites) {
+		l.episodes.place(e, left)
+		for _, h := range filter(e.hits, func(h *hit) bool { return h.mapped && e.weight(l.evidence(h)) == 0 }) {
+			h.disown()
+			l.admit(h, l.evidence(h))
+		}
+	}
+	if len(left) == 1 && l.mayName(e, left[0]) {
+		e.named, e.urgent = true, true
+	}
+}
+
+// mayName holds back what even clear evidence cannot prove.
+func (l *Locator) mayName(e *episode, s site) bool {
+	if _, ok := l.fabric.hostAt(s); ok && e.kind == delayed.kind() {
+		e.reason = "A queue inside the host would look the same."
+		return false
+	}
+	if l.stale.clouds(l.fabric, s, e.hits) {
+		e.reason = "The topology file is out of date here."
+		return false
+	}
+	return true
+}

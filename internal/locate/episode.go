@@ -1,0 +1,192 @@
+package locate
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// An episode is one fault's life in one place, and the source of one finding.
+type episode struct {
+	record
+	tally
+	kind  api.Kind
+	sites []site // where it may be, in order
+	spans []*span
+	hits  []*hit // the first and the latest
+
+	convicted bool // the harm is proven; otherwise it is only bursts, or a few flips
+	named     bool // and so is its one site
+	path      bool // flips that prove no more than the path they took
+	reason    string
+	bursts    int
+	silent    []*silence
+
+	channel  channel     // of its latest evidence
+	since    api.Instant // when it was opened or convicted
+	grew     api.Instant // when evidence last arrived
+	judged   api.Instant
+	unjudged bool
+
+	before *api.Finding // as a former leader left it
+}
+
+// A span is a time during which an episode's fault was doing harm.
+type span struct {
+	window
+	channel channel
+	trains  int
+	load    float64 // probes/s
+	usual   float64 // the background
+	least   float64 // a known bound on the rate
+	credit  float64 // the evidence for the fault having gone on after until
+}
+
+const (
+	keptFirst, keptHits = 200, 800
+	maxSpans            = 64
+	// spanSlack is how far out of order hits usually arrive.
+	spanSlack = 200 * time.Millisecond
+)
+
+// rate is the fault's hits per probe.
+func (sp *span) rate() float64 {
+	seen := float64(sp.trains) / (sp.load * (sp.length() + grain).Seconds())
+	return max(seen-sp.usual, seen/2, sp.least, minBackground)
+}
+
+// extend moves the span's end to a hit after it, once that is likelier than the fault having stopped.
+func (sp *span) extend(h *hit, weight float64) {
+	sp.trains += max(h.Trains, 1)
+	if h.At > sp.until {
+		if sp.credit += sp.support(h, weight); sp.credit < sp.cost(h.At) {
+			return
+		}
+	}
+	if end := h.window().until; end > sp.until {
+		sp.until, sp.credit = end, 0
+	}
+	if weight >= certain {
+		sp.from = min(sp.from, h.At)
+	}
+}
+
+// support is the evidence that h gives for the fault, and cost is what the quiet until t takes from it.
+func (sp *span) support(h *hit, weight float64) float64 {
+	return math.Log1p(sp.rate() * weight / (sp.usual + h.expected))
+}
+
+func (sp *span) cost(t api.Instant) float64 {
+	return sp.rate() * sp.load * max(t.Sub(sp.until), sp.from.Sub(t)).Seconds()
+}
+
+// claim is the rate at which sp produces hits like h, or 0 if h should not be put down to it.
+func (e *episode) claim(sp *span, h *hit, r route) float64 {
+	weight := e.weight(r)
+	if weight == 0 || sp.channel != h.channel || sp.rate()*weight < sp.usual && weight < 0.5 ||
+		!slices.ContainsFunc(e.sites, func(s site) bool { c := r.find(s); return c.weight > 0 && !c.faint }) {
+		return 0
+	}
+	near := window{sp.from.Add(-grain / 2), sp.until.Add(grain / 2)}
+	if e.convicted {
+		near.until = sp.until.Add(spanSlack)
+	}
+	switch {
+	case h.channel == flipped && !e.resembles(h) && (weight < certain || !sp.holds(h.At) || e.trains >= 8):
+		return 0
+	case h.channel == flipped && sp.widen(e.gap()).holds(h.At), near.meets(h.window()):
+	case !e.convicted || sp.cost(h.At) > sp.support(h, weight) || h.At < sp.from && weight < certain:
+		return 0
+	}
+	return sp.rate() * weight
+}
+
+// weight is how well a fault at one of e's sites explains a hit with route r.
+func (e *episode) weight(r route) (mean float64) {
+	for _, c := range r {
+		if _, ok := slices.BinarySearch(e.sites, c.site); ok {
+			mean += float64(c.weight) / float64(len(e.sites))
+		}
+	}
+	return mean
+}
+
+// addSpan adds sp, or joins it to a span that it follows closely.
+func (e *episode) addSpan(sp span) *span {
+	if near := e.spanNear(sp.channel, sp.window, spanSlack); near != nil {
+		near.window = near.join(sp.window)
+		return near
+	}
+	if len(e.spans) == maxSpans { // keep the first for the onset
+		e.spans = slices.Delete(e.spans, 1, 2)
+	}
+	e.spans = append(e.spans, &sp)
+	return &sp
+}
+
+func (e *episode) spanNear(c channel, w window, slack time.Duration) *span {
+	for _, sp := range slices.Backward(e.spans) {
+		if sp.channel == c && sp.widen(slack).meets(w) {
+			return sp
+		}
+	}
+	return nil
+}
+
+// window runs from the fault's first harm to its last.
+func (e *episode) window() window {
+	if len(e.spans) == 0 {
+		return window{e.since, e.since}
+	}
+	w := e.spans[0].window
+	for _, sp := range e.spans[1:] {
+		w = w.join(sp.window)
+	}
+	return w
+}
+
+// gap is the longest quiet after which harm still belongs to e. A port that has flapped for long gets longer.
+func (e *episode) gap() time.Duration {
+	return min(max(episodeGap, e.window().length()), 15*time.Minute)
+}
+
+func (e *episode) add(h *hit, now api.Instant) {
+	if !h.tallied && (e.before == nil || e.kind == api.Corruption || h.seq > e.before.Through) {
+		e.count(h, 1)
+		e.changed = true
+	}
+	h.owner, h.tallied = e, false
+	e.grew, e.unjudged = max(e.grew, now), true
+	i := len(e.hits)
+	for i > 0 && e.hits[i-1].At > h.At {
+		i--
+	}
+	e.hits = slices.Insert(e.hits, i, h)
+	if len(e.hits) > 2*keptHits {
+		e.hits = slices.Delete(e.hits, keptFirst, len(e.hits)-keptHits)
+	}
+}
+
+// latest returns e's kept hits since the last hole in them.
+func (e *episode) latest() []*hit {
+	if len(e.hits) > keptHits {
+		return e.hits[len(e.hits)-keptHits:]
+	}
+	return e.hits
+}
+
+// disown takes h out of its episode's counts.
+func (h *hit) disown() {
+	e := h.owner
+	if e == nil {
+		return
+	}
+	h.owner = nil
+	e.count(h, -1)
+	e.changed = true
+	if i := slices.Index(e.hits, h); i >= 0 {
+		e.hits = slices.Delete(e.hits, i, i+1)
+	}
+}

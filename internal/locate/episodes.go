@@ -1,0 +1,114 @@
+package locate
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// episodes is the register of faults that are going on or may come back.
+type episodes struct {
+	all    []*episode // oldest first
+	bySite map[site][]*episode
+	bursts int // that were ever set aside
+}
+
+const (
+	// episodeGap is the quiet that separates two findings about one port or host.
+	episodeGap  = time.Minute
+	maxEpisodes = 10_000
+)
+
+func (r *episodes) open(kind api.Kind, now api.Instant) *episode {
+	e := &episode{kind: kind, since: now, grew: now}
+	r.all = append(r.all, e)
+	return e
+}
+
+// place sets the sites where e may be.
+func (r *episodes) place(e *episode, sites []site) {
+	if slices.Equal(e.sites, sites) {
+		return
+	}
+	for _, s := range e.sites {
+		if r.bySite[s] = slices.DeleteFunc(r.bySite[s], func(other *episode) bool { return other == e }); len(r.bySite[s]) == 0 {
+			delete(r.bySite, s)
+		}
+	}
+	e.sites, e.changed = sites, true
+	for _, s := range sites {
+		r.bySite[s] = append(r.bySite[s], e)
+	}
+}
+
+// lately reports whether s has a finding of this kind that harm during w would continue.
+func (r *episodes) lately(s site, kind api.Kind, w window) bool {
+	return slices.ContainsFunc(r.bySite[s], func(e *episode) bool {
+		return e.kind == kind && e.named && e.window().widen(e.gap()).meets(w)
+	})
+}
+
+// continuedBy returns the episode that v carries on, or nil.
+func (r *episodes) continuedBy(c channel, v *verdict) (found *episode) {
+	const soon = 3 * time.Second
+	for _, s := range slices.Concat([]site{v.leader}, v.suspects) {
+		for _, e := range r.bySite[s] {
+			gap := e.gap()
+			// A shortlist of another sort of harm, or an old burst, is too weak a link with a new fault.
+			if e.convicted && !e.named && e.channel != c || !e.convicted && v.lasting {
+				gap = soon
+			}
+			if e.kind == c.kind() && !e.path && e.window().widen(gap).meets(v.window) && (found == nil || e.convicted && !found.convicted) {
+				found = e
+			}
+		}
+	}
+	return found
+}
+
+// explain finds the episode that accounts best for h, whose route is r, and its span at the time.
+// It also notes how much the others account for.
+func (r *episodes) explain(h *hit, route route) (owner *episode, during *span) {
+	best := 0.0
+	var seen []*episode
+	h.expected = 0
+	expected := 0.0
+	for _, c := range route {
+		for _, e := range r.bySite[c.site] {
+			if e.path || e.kind != h.Kind || slices.Contains(seen, e) {
+				continue
+			}
+			seen = append(seen, e)
+			for _, sp := range e.spans {
+				if claim := e.claim(sp, h, route); claim > best {
+					owner, during, best = e, sp, claim
+				} else if h.channel == hole && sp.channel == hole && sp.widen(spanSlack).holds(h.At) {
+					expected += sp.rate() * e.weight(route)
+				}
+			}
+		}
+	}
+	h.expected = expected
+	return owner, during
+}
+
+// forget drops what no late report is likely to add to any more.
+func (r *episodes) forget(now api.Instant) {
+	excess := len(r.all) - maxEpisodes
+	r.all = slices.DeleteFunc(r.all, func(e *episode) bool {
+		idle := now.Sub(e.grew)
+		if e.state == api.Open || e.changed && e.state != "" {
+			return false
+		}
+		if idle > Replay && len(e.hits) > 2*maxTuples {
+			e.hits = slices.Clone(e.hits[:2*maxTuples])
+		}
+		if excess > 0 && idle > episodeGap || idle > Memory || e.state == api.Withdrawn || e.state == "" && idle > e.gap() {
+			excess--
+			r.place(e, nil)
+			return true
+		}
+		return false
+	})
+}

@@ -1,0 +1,91 @@
+package locate
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// Every flip must be in exactly one finding, even if it is the only one. So a flip that no convicted fault
+// explains is lodged with a finding for the time being. It stays in the pool, and moves if a port is convicted of it.
+
+// lodge finds h, a flip with route r, a finding.
+func (l *Locator) lodge(h *hit, r route) {
+	e := l.lodging(h, r)
+	switch {
+	case e == nil && h.tallied:
+		l.pools[flipped].remove(h) // it cannot move, as we do not know whose counts hold it
+		return
+	case e == nil:
+		e = l.episodes.open(api.Corruption, l.now)
+		e.path = true
+		l.episodes.place(e, l.pathOf(r))
+	case e.path && !h.tallied:
+		l.episodes.place(e, filter(e.sites, func(s site) bool { return r.weight(s) > 0 }))
+	}
+	if e.path {
+		e.stretchTo(h)
+	}
+	e.add(h, l.now)
+}
+
+func (l *Locator) lodging(h *hit, r route) *episode {
+	var possible route
+	if h.mapped {
+		possible = l.fabric.routeOf(h.Tuple, nil)
+	}
+	var found *episode
+	for _, e := range slices.Backward(l.episodes.all) {
+		switch {
+		case e.kind != api.Corruption || e.state == api.Withdrawn:
+		case h.tallied:
+			if e.path && e.before != nil && e.window().holds(h.At) && slices.Contains(e.before.Tuples, h.Tuple) {
+				return e
+			}
+		case !e.resembles(h):
+		case e.path && e.window().widen(closeAfter).holds(h.At) && (e.weight(r) > 0 || len(e.sites) == 0 && !h.mapped):
+			if found == nil {
+				found = e
+			}
+		case e.convicted && e.window().widen(spanSlack).meets(h.window()) && (e.weight(possible) > 0 || h.Mixed):
+			return e // routes may have moved before it was traced
+		}
+	}
+	return found
+}
+
+// pathOf lists the links of r, in order of their ids.
+func (l *Locator) pathOf(r route) (links []site) {
+	for _, c := range r {
+		if !l.fabric.isSwitch(c.site) {
+			links = append(links, c.site)
+		}
+	}
+	slices.Sort(links)
+	return links
+}
+
+// stretchTo makes the one span of an episode without a rate cover h.
+func (e *episode) stretchTo(h *hit) {
+	if len(e.spans) == 0 {
+		e.spans = []*span{{window: h.window(), channel: h.channel}}
+	}
+	e.spans[0].window = e.spans[0].join(h.window())
+}
+
+// pathFindingOf returns the oldest path finding that holds nothing but v's flips, ready to become v's. It may be nil.
+func pathFindingOf(v *verdict) *episode {
+	own := setOf(v.hits())
+	for _, c := range v.clues {
+		e := c.owner
+		if e != nil && e.path && !slices.ContainsFunc(e.hits, func(h *hit) bool { return !own[h] && !h.merged() }) {
+			e.path, e.spans = false, nil
+			return e
+		}
+	}
+	return nil
+}
+
+// pathDelay is how long a path finding waits to be published, in case more flips name a port.
+const pathDelay = 1500 * time.Millisecond

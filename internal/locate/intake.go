@@ -1,0 +1,164 @@
+package locate
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// survey takes in the trace of a five-tuple that was not harmed.
+func (l *Locator) survey(s *api.Survey) {
+	if l.fabric == nil {
+		return
+	}
+	if w, c := l.fabric.walk(s.Tuple, &s.Path); w != nil {
+		l.seen.note(w, &s.Path, s)
+	} else if c != nil {
+		l.stale.note(l.fabric, s.Tuple, &s.Path, c, l.now)
+	}
+}
+
+func (l *Locator) receive(r *api.SavedReport, reported *api.Hit) {
+	c, ok := channelOf(reported)
+	if !ok {
+		return
+	}
+	h := &hit{Hit: *reported, channel: c, receiver: r.Agent, seq: r.Seq, arrived: r.Saved}
+	h.tallied = c == flipped && r.Seq <= l.flipsThrough
+	// Nothing is harmed after it is reported. Believing so would hold a finding open.
+	h.At, h.Until = min(h.At, r.Saved.Add(time.Second)), min(h.Until, r.Saved.Add(time.Second))
+	if first := max(h.At, r.Saved.Add(-2*reportLag)); l.began == 0 || first < l.began {
+		l.began = first
+	}
+	if h.Kind == api.Loss {
+		l.recent.add(h)
+	}
+	if l.fabric == nil {
+		l.unlocated(h)
+		return
+	}
+	l.admit(h, l.resolve(h))
+}
+
+// resolve lays h over the topology, and returns the route by which it is weighed.
+func (l *Locator) resolve(h *hit) route {
+	w, c := l.fabric.walk(h.Tuple, h.Path)
+	if c != nil {
+		l.stale.note(l.fabric, h.Tuple, h.Path, c, l.now)
+	}
+	if w == nil {
+		return nil
+	}
+	h.src, _ = l.fabric.Owner(h.Tuple.Src)
+	h.dst, _ = l.fabric.Owner(h.Tuple.Dst)
+	if l.stale.misplaced(h.src) || l.stale.misplaced(h.dst) {
+		return nil
+	}
+	if h.Path != nil {
+		l.seen.note(w, h.Path, nil)
+	}
+	if h.Kind == api.Loss {
+		l.racks.add(l.fabric, h, w)
+	}
+	r := w.route()
+	h.mapped, h.level = true, min((len(w.stages)+1)/2, l.fabric.tiers)-1
+	h.likely = r
+	if h.exact = !slices.ContainsFunc(r, func(c crossing) bool { return c.weight < fair }); !h.exact {
+		h.likely = slices.Clone(filter(r, func(c crossing) bool { return c.weight >= fair }))
+	}
+	if h.channel == hole && h.traced() {
+		return l.holeRoute(h)
+	}
+	return r
+}
+
+// admit gives h to the fault that explains it, or else to the pool.
+func (l *Locator) admit(h *hit, r route) {
+	if e, sp := l.episodes.explain(h, r); e != nil {
+		if e.convicted {
+			sp.extend(h, e.weight(r))
+		}
+		e.add(h, l.now)
+		return
+	}
+	if h.mapped {
+		l.pools[h.channel].add(h)
+	}
+	if h.channel == flipped {
+		l.lodge(h, r)
+	}
+}
+
+// unlocated gathers hits into one finding of each kind when there is no topology.
+func (l *Locator) unlocated(h *hit) {
+	if h.tallied {
+		return
+	}
+	i := slices.IndexFunc(l.episodes.all, func(e *episode) bool {
+		return e.kind == h.Kind && e.state != api.Withdrawn && e.window().widen(closeAfter).meets(h.window())
+	})
+	if i < 0 {
+		i = len(l.episodes.all)
+		l.episodes.open(h.Kind, l.now)
+	}
+	e := l.episodes.all[i]
+	e.stretchTo(h)
+	e.add(h, l.now)
+	e.path = e.path || h.channel == flipped || len(moments(e.hits)) > 3
+}
+
+// recent finds the losses that a recall may take back.
+type recent struct {
+	hits  map[api.Tuple]*hit
+	queue []*hit
+}
+
+const (
+	recallAge  = 2 * time.Minute
+	maxRecalls = 100_000
+)
+
+func (r *recent) add(h *hit) {
+	if r.hits == nil {
+		r.hits = map[api.Tuple]*hit{}
+	}
+	r.hits[h.Tuple] = h
+	r.queue = append(r.queue, h)
+}
+
+func (r *recent) forget(now api.Instant) {
+	for len(r.queue) > maxRecalls || len(r.queue) > 0 && now.Sub(r.queue[0].arrived) > recallAge {
+		if h := r.queue[0]; r.hits[h.Tuple] == h {
+			delete(r.hits, h.Tuple)
+		}
+		r.queue[0], r.queue = nil, r.queue[1:]
+	}
+}
+
+// recall takes back probes that have arrived after all.
+func (l *Locator) recall(r api.Recall, seq uint64) {
+	h := l.recent.hits[r.Tuple]
+	if h == nil || !h.window().widen(spanSlack).holds(r.At) || h.Harmed == 0 || r.Count <= 0 {
+		return
+	}
+	e := h.owner
+	if e != nil && e.before != nil && seq <= e.before.Through {
+		e = nil // its counts allow for this already
+	}
+	if r.Count < h.Harmed {
+		h.Harmed -= r.Count
+		if e != nil {
+			e.harmed, e.changed = e.harmed-r.Count, true
+		}
+		return
+	}
+	if h.pooled {
+		l.pools[h.channel].remove(h)
+	}
+	if e != nil {
+		e.recalled += max(h.Trains, 1)
+		h.disown()
+	}
+	h.Harmed = 0
+}

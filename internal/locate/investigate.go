@@ -1,0 +1,140 @@
+package locate
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+const (
+	// A lead whose score against the rest of the fabric reaches holdScore stops counting as background,
+	// so that many faults at once do not hide each other.
+	holdScore = 8
+	// A port with a recent finding may fall this far short of the thresholds.
+	repeatOdds = 7
+	// patience is how long a firm lead may wait for evidence that singles out one site.
+	patience = 2500 * time.Millisecond
+	retry    = 200 * time.Millisecond
+	// maxEffort bounds the trials of one Step, in hits and candidates looked at.
+	maxEffort = 40_000
+)
+
+// investigate follows up the pool's leads, and opens or resumes an episode for each that holds.
+func (l *Locator) investigate(p *pool) {
+	l.effort = 0
+	tried := map[*hit]bool{}
+	for _, ld := range p.screen(l.now) {
+		x := p.assess(ld.site, p.clues(ld), 1)
+		if x.current >= holdScore && x.standing >= holdScore {
+			for _, c := range x.clues {
+				p.setLoose(c.hit, false)
+			}
+		}
+		bar := 0.0
+		if l.episodes.lately(ld.site, p.channel.kind(), ld.window) {
+			bar = -repeatOdds
+		}
+		if x.surplus < bar || 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) > len(x.clues) {
+			ld.due = l.now.Add(retry)
+			continue
+		}
+		if l.effort > maxEffort {
+			return
+		}
+		ld.due = l.now.Add(retry)
+		focus := setOf(x.hits())
+		v := l.judge(p, l.gather(p, x), func(h *hit) bool { return focus[h] })
+		if v == nil {
+			continue
+		}
+		for _, c := range v.clues {
+			tried[c.hit] = true
+		}
+		l.decide(p, ld, v)
+	}
+}
+
+func (p *pool) clues(ld *lead) []clue {
+	entries := p.entries(ld.site, ld.window)
+	clues := make([]clue, len(entries))
+	for i, e := range entries {
+		clues[i] = clue{e.hit, float64(e.weight)}
+	}
+	return clues
+}
+
+// gather returns x's hits and those of every lead that shares one with it, in time order.
+func (l *Locator) gather(p *pool, x excess) []*hit {
+	w := x.widen(time.Second)
+	var hits []*hit
+	sites, have := map[site]bool{}, map[*hit]bool{}
+	for _, c := range x.clues {
+		for _, cr := range c.likely {
+			ld := p.leads[cr.site]
+			if ld == nil || sites[cr.site] || !ld.meets(w) {
+				continue
+			}
+			sites[cr.site] = true
+			for _, e := range p.entries(cr.site, w) {
+				if !have[e.hit] {
+					have[e.hit] = true
+					hits = append(hits, e.hit)
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(hits, byTime)
+	return hits
+}
+
+// decide acts on a verdict, or leaves its hits in the pool to wait for more.
+func (l *Locator) decide(p *pool, ld *lead, v *verdict) {
+	settled, late := l.settled(v)
+	if e := l.episodes.continuedBy(p.channel, v); e != nil && e.convicted && v.surplus > -repeatOdds {
+		within := !slices.ContainsFunc(v.suspects, func(s site) bool { return !slices.Contains(e.sites, s) })
+		if within || settled && v.surplus >= 0 || e.spanNear(p.channel, v.window, time.Second) != nil && slices.Contains(e.sites, v.leader) {
+			l.adopt(p, e, v, v.clues)
+			return
+		}
+	}
+	if v.surplus < 0 || late && !settled {
+		return
+	}
+	if ld.firm == 0 {
+		ld.firm = l.now
+	}
+	plenty := len(v.clues) >= 64 && v.length() >= 500*time.Millisecond
+	switch {
+	case v.lasting && (v.clear || settled || plenty || l.now.Sub(ld.firm) > max(patience, v.length()/2)):
+		l.convict(p, v)
+	case !v.lasting && l.quiet(v.burst) && p.channel != flipped && p.assess(v.leader, v.burst, 1).surplus >= 0:
+		l.fileBurst(p, v)
+	}
+}
+
+// settled reports whether v's evidence has stopped arriving. Evidence is late if agents were cut off
+// for a while; they come back one by one, so it gets more time.
+func (l *Locator) settled(v *verdict) (settled, late bool) {
+	var arrived api.Instant
+	for _, c := range v.clues {
+		arrived = max(arrived, c.arrived)
+		late = late || c.arrived.Sub(c.At) > 8*time.Second
+	}
+	gap := v.length() / time.Duration(len(v.clues))
+	wait := min(max(4*gap, 600*time.Millisecond), 10*time.Second)
+	if late {
+		const trickle = 3 * time.Second
+		last := v.clues[len(v.clues)-1]
+		if last.arrived.Sub(last.At) < trickle && l.now.Sub(v.clues[0].arrived) > trickle {
+			return l.now.Sub(arrived) > wait, false // it goes on, and the live evidence has had its say
+		}
+		wait = max(wait, trickle)
+	}
+	return l.now.Sub(arrived) > wait, late
+}
+
+// quiet reports whether a burst arrived long enough ago for anything that followed it to have arrived too.
+func (l *Locator) quiet(burst []clue) bool {
+	return len(burst) > 2 && l.now.Sub(burst[len(burst)-1].arrived) > 700*time.Millisecond
+}

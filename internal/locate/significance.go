@@ -1,0 +1,147 @@
+package locate
+
+import (
+	"math"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// A clue is a hit with the weight of one site for it.
+type clue struct {
+	*hit
+	weight float64
+}
+
+// An excess is the stretch of a site's clues that stands out most from the background.
+// Scores are logs of likelihood ratios.
+type excess struct {
+	clues []clue
+	window
+	rate float64 // hits per probe, beyond the background
+	// standing compares it with the usual background.
+	// current compares it with the rest of the fabric at the same time, in case the background has just risen.
+	standing, current float64
+	// surplus is by how much both scores pass the thresholds that keep false findings under one a month.
+	surplus float64
+}
+
+const (
+	month = 30 * 24 * time.Hour
+	// unevenness allows for the plan's loads and the background being a little off at any one site.
+	unevenness = 1.1
+	// sitesPerPath is how many sites each background hit gives a chance of a false finding.
+	sitesPerPath = 6
+	// A sudden rise of the background leads to a false finding with odds of about e^-riseOdds.
+	riseOdds = 9
+)
+
+// assess finds the excess among the clues of s, which are in time order and one in every stride of those there are.
+func (p *pool) assess(s site, clues []clue, stride float64) excess {
+	if len(clues) == 0 {
+		return excess{surplus: math.Inf(-1)}
+	}
+	usual := unevenness * p.standing[p.fabric.level(s)]
+	x := p.stretch(s, clues, usual, stride)
+	perMonth := usual * p.fabric.epochAt(x.until).reaching[0] * month.Seconds() * sitesPerPath
+
+	hits, probes := p.during(x.window)
+	others := worst(p.without(hits, x.clues), probes, p.fabric.level(s), 0)
+	exposure := p.fabric.exposure(s, x.window)
+	x.current = concentration(x.clues, exposure/stride, max(probes[0], exposure)/stride, others)
+	looks := float64(len(p.fabric.Links)) + hits[0]
+	x.surplus = min(x.standing-math.Log(max(perMonth, 1e5)), x.current-math.Log(looks)-riseOdds)
+	if x.rate < (minExcess-1)*max(usual/unevenness, others) {
+		x.surplus = min(x.surplus, -riseOdds)
+	}
+	return x
+}
+
+func (p *pool) without(hits tiered, clues []clue) tiered {
+	for _, c := range clues {
+		if c.loose {
+			hits.add(c.level, -1)
+		}
+	}
+	return hits
+}
+
+// stretch finds the run of clues that a fault at s explains best, and the fault's rate.
+func (p *pool) stretch(s site, clues []clue, usual, stride float64) excess {
+	x := excess{clues: clues}
+	load := p.fabric.load(s, clues[0].At) / stride
+	for round := 0; ; round++ {
+		x.window = window{x.clues[0].At, x.clues[len(x.clues)-1].At}
+		weights, bases := make([]float64, len(x.clues)), make([]float64, len(x.clues))
+		for i, c := range x.clues {
+			weights[i], bases[i] = c.weight, usual+c.expected
+		}
+		x.rate, x.standing = fitRate(weights, bases, p.fabric.exposure(s, x.window)/stride, math.Inf(1))
+		if round == 2 {
+			return x
+		}
+		x.clues = bestRun(clues, max(x.rate, usual), load, usual)
+	}
+}
+
+// bestRun returns the run of clues that a fault of this rate explains best.
+func bestRun(clues []clue, rate, load, usual float64) []clue {
+	var (
+		best     []clue
+		top, sum float64
+		first    int
+		previous api.Instant
+	)
+	for i, c := range clues {
+		if sum -= rate * load * c.At.Sub(previous).Seconds(); i == 0 || sum < 0 {
+			first, sum = i, 0
+		}
+		sum += math.Log1p(rate * c.weight / (usual + c.expected))
+		if previous = c.At; sum >= top {
+			best, top = clues[first:i+1], sum
+		}
+	}
+	return best
+}
+
+// fitRate finds the rate, up to limit, of the fault that best explains hits with these weights,
+// when each is already expected at its base rate. gain is the log of the likelihood ratio.
+func fitRate(weights, bases []float64, exposure, limit float64) (rate, gain float64) {
+	rate = min(float64(len(weights))/exposure, limit)
+	for range 12 {
+		share := 0.0
+		for i, w := range weights {
+			share += rate * w / (bases[i] + rate*w)
+		}
+		was := rate
+		if rate = min(share/exposure, limit); rate > 0.99*was {
+			break
+		}
+	}
+	for i, w := range weights {
+		gain += math.Log1p(rate * w / bases[i])
+	}
+	if gain -= rate * exposure; gain <= 0 {
+		return 0, 0
+	}
+	return rate, gain
+}
+
+// concentration scores how unlikely it is that so many of the fabric's hits fell on one site by chance.
+// The site saw exposure of the fabric's probes, and the rest lost others per probe.
+func concentration(clues []clue, exposure, probes, others float64) float64 {
+	weights, bases := make([]float64, len(clues)), make([]float64, len(clues))
+	score := func(usual float64) float64 {
+		sum := 0.0
+		for i, c := range clues {
+			weights[i], bases[i] = c.weight, usual+c.expected
+			sum += math.Log(bases[i])
+		}
+		return sum + others*probes*math.Log(usual) - usual*probes
+	}
+	even := score(min(others+float64(len(clues))/probes, maxBackground))
+	rest := min(others*unevenness*probes/max(probes-exposure, probes/10), maxBackground)
+	uneven := score(rest)
+	_, gain := fitRate(weights, bases, exposure, math.Inf(1))
+	return uneven + gain - even
+}

@@ -1,0 +1,117 @@
+package locate
+
+import (
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/topology"
+)
+
+const maxTuples = 16
+
+// describeTuples picks five-tuples that let an engineer see the fault again: some that
+// were hit, and clean ones that clear any other link which those all share.
+func (l *Locator) describeTuples(f *api.Finding, e *episode) {
+	hits := l.surest(e)
+	var shared route // the links that every chosen tuple may have crossed
+	choose := func(h *hit) {
+		if len(f.Tuples) < maxTuples && !slices.Contains(f.Tuples, h.Tuple) {
+			f.Tuples = append(f.Tuples, h.Tuple)
+			f.Paths = append(f.Paths, l.describePath(h.Tuple, h.Path, false))
+		}
+	}
+	for i, h := range hits { // first those that rule out another link
+		if !h.mapped {
+			continue
+		}
+		r := l.fabric.routeOf(h.Tuple, h.Path)
+		still := filter(shared, func(c crossing) bool { return r.weight(c.site) > 0 })
+		if i == 0 {
+			still = r
+		}
+		if i == 0 || len(still) < len(shared) {
+			shared = still
+			choose(h)
+		}
+	}
+	for _, h := range hits {
+		choose(h)
+	}
+	if f.Link == nil {
+		for _, s := range e.silent {
+			f.Tuples = append(f.Tuples, s.Tuples[:min(len(s.Tuples), maxTuples-len(f.Tuples))]...)
+		}
+		return
+	}
+	if len(f.Tuples) == 0 && len(e.silent) > 0 {
+		f.Tuples = l.silentTuples(e)
+	}
+	for _, c := range shared {
+		if c.site != e.sites[0] && !l.fabric.isSwitch(c.site) && len(f.CleanTuples) < maxTuples {
+			l.clear(f, topology.LinkID(c.site), e.sites[0])
+		}
+	}
+}
+
+// surest returns the hits that certainly crossed e's site or, if there are none, those that come closest.
+func (l *Locator) surest(e *episode) []*hit {
+	hits := e.hits[:min(len(e.hits), keptFirst)]
+	if len(e.sites) == 0 || e.path {
+		return hits
+	}
+	weights := map[*hit]float64{}
+	best := 0.0
+	for _, h := range hits {
+		r := l.evidence(h)
+		for _, s := range e.sites {
+			if c := r.find(s); !c.faint && h.mapped && l.fabric.routeOf(h.Tuple, h.Path).weight(s) > 0 {
+				weights[h] = max(weights[h], float64(c.weight))
+			}
+		}
+		if h.traced() {
+			weights[h] *= 1.02 // of two that are as likely, the traced one says more
+		} else if weights[h] >= certain {
+			weights[h] = 1.02
+		}
+		best = max(best, weights[h])
+	}
+	return filter(hits, func(h *hit) bool { return weights[h] > 0 && weights[h] >= certain*best })
+}
+
+// clear adds a clean five-tuple that crosses rival and avoids the faulty site, unless f has one.
+func (l *Locator) clear(f *api.Finding, rival topology.LinkID, faulty site) {
+	usable := filter(l.seen.clean[rival], func(s *api.Survey) bool {
+		return l.fabric.routeOf(s.Tuple, &s.Path).weight(faulty) == 0 && !slices.Contains(f.Tuples, s.Tuple)
+	})
+	if len(usable) == 0 || slices.ContainsFunc(usable, func(s *api.Survey) bool { return slices.Contains(f.CleanTuples, s.Tuple) }) {
+		return
+	}
+	s := usable[len(usable)-1]
+	f.CleanTuples = append(f.CleanTuples, s.Tuple)
+	f.Paths = append(f.Paths, l.describePath(s.Tuple, &s.Path, true))
+}
+
+func (l *Locator) describePath(t api.Tuple, p *api.Path, clean bool) api.Route {
+	r := api.Route{Tuple: t, Clean: clean}
+	if p != nil {
+		r.Hops = p.Hops
+	}
+	if l.fabric == nil {
+		return r
+	}
+	w, _ := l.fabric.walk(t, p)
+	if w == nil {
+		return r
+	}
+	r.Devices = make([]string, len(w.stages)+1)
+	r.Devices[0] = w.Devices[w.Links[w.stages[0][0].Link].From].Name
+	for i, stage := range w.stages {
+		for _, c := range stage {
+			to := w.Links[c.Link].To
+			if n := &w.nodes[to]; n.forward*n.backward >= certain*w.total {
+				r.Devices[i+1] = w.Devices[to].Name
+			}
+		}
+	}
+	return r
+}

@@ -1,0 +1,222 @@
+package locate
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// A verdict is what a set of hits proves.
+type verdict struct {
+	excess
+	leader   site
+	suspects []site // the leader, and what it cannot be told from
+	clear    bool   // the leader is so far ahead that more evidence is not worth waiting for
+	// lasting: the evidence stands without its worst instant, so neither one congestion burst nor one route change made it.
+	lasting bool
+	// recurs: it stands without its worst instant, though perhaps on only one other.
+	recurs bool
+	others map[*hit]bool // hits of the trial that other faults explain as well
+	burst  []clue        // the clues of the worst instant
+}
+
+const (
+	maxTrialHits = 600
+	// The evidence that is left without the worst instant may fall this far short of the thresholds,
+	// since such an instant is itself rare.
+	instantOdds = 7
+	restMargin  = 2.5
+	// hostCaution raises the thresholds for a host's link, the only one that host trouble can resemble.
+	hostCaution = 2
+)
+
+// judge tries hits, which are in time order, for the fault behind those in focus. It is nil if there is none.
+func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
+	w := extent(hits)
+	hits, stride := thin(hits)
+	c := l.newTrial(p, hits, w, stride).contest(focus)
+	if c == nil || len(c.clues) < 2 {
+		return nil
+	}
+	l.doubtLoads(c)
+	v := &verdict{excess: p.assess(c.leader, c.clues, stride), leader: c.leader, suspects: c.suspects(finalMargin)}
+	v.clear = len(c.suspects(clearMargin)) == 1
+	v.others = setOf(hits)
+	for _, k := range c.clues {
+		delete(v.others, k.hit)
+	}
+	if _, ok := l.fabric.hostAt(v.leader); ok {
+		v.surplus -= hostCaution
+	}
+
+	shadowed := l.shadows(p.channel, v)
+	if p.channel == flipped && !slices.ContainsFunc(v.hits(), shadowed) {
+		v.lasting = len(v.clues) >= 4 // congestion flips no bits
+		return v
+	}
+	doubtful := l.worstInstant(v)
+	v.burst = filter(v.clues, func(c clue) bool { return doubtful(c.hit) && !l.excused(v.leader, c.hit) })
+	rest := filter(hits, func(h *hit) bool { return !doubtful(h) && !l.excused(v.leader, h) })
+	if len(rest) < 2 {
+		return v
+	}
+	own := setOf(v.hits())
+	again := l.newTrial(p, rest, w, stride).contest(func(h *hit) bool { return own[h] })
+	if again == nil || !slices.Contains(again.suspects(restMargin), v.leader) {
+		return v
+	}
+	x := p.assess(again.leader, again.clues, stride)
+	v.suspects = union(v.suspects, again.suspects(restMargin))
+	v.clear = v.clear && len(again.suspects(finalMargin)) == 1
+	v.recurs = x.surplus > -instantOdds && l.witnessed(v.leader, v.hits())
+	v.lasting = v.recurs && spread(p.channel, x.hits(), shadowed)
+	return v
+}
+
+// thin keeps an even sample of hits that a trial can afford.
+func thin(hits []*hit) (sample []*hit, stride float64) {
+	if len(hits) <= maxTrialHits {
+		return hits, 1
+	}
+	stride = float64(len(hits)) / maxTrialHits
+	for i := range maxTrialHits {
+		sample = append(sample, hits[int(float64(i)*stride)])
+	}
+	return sample, stride
+}
+
+func (x *excess) hits() []*hit {
+	hits := make([]*hit, len(x.clues))
+	for i, c := range x.clues {
+		hits[i] = c.hit
+	}
+	return hits
+}
+
+func setOf(hits []*hit) map[*hit]bool {
+	set := make(map[*hit]bool, len(hits))
+	for _, h := range hits {
+		set[h] = true
+	}
+	return set
+}
+
+func union(a, b []site) []site {
+	all := slices.Concat(a, b)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// worstInstant finds the instant that could have made or misplaced most of v's clues, and returns a test for the hits that it touches.
+// A congestion burst touches the hits just before it ends. A route change touches those that were lost before it and traced after.
+func (l *Locator) worstInstant(v *verdict) func(*hit) bool {
+	_, fixed := l.fabric.hostAt(v.leader)
+	reach := func(h *hit) window {
+		w := window{h.At, h.At.Add(burstLength)}
+		if h.traced() && h.channel != hole && !fixed {
+			w.until = max(w.until, h.Path.At)
+		}
+		return w
+	}
+	var worst api.Instant
+	most := 0
+	for i, c := range v.clues {
+		n := 0
+		for _, earlier := range v.clues[:i+1] {
+			if reach(earlier.hit).holds(c.At) {
+				n++
+			}
+		}
+		if n > most {
+			worst, most = c.At, n
+		}
+	}
+	// The burst may have gone on for a little after the last of the leader's own hits.
+	first := v.clues[slices.IndexFunc(v.clues, func(c clue) bool { return reach(c.hit).holds(worst) })].At
+	tail := window{worst, first.Add(burstLength)}
+	return func(h *hit) bool { return reach(h).holds(worst) || tail.holds(h.At) }
+}
+
+// shadows returns a test for hits that a heavier fault nearby could have caused, had routes moved before they were traced.
+func (l *Locator) shadows(c channel, v *verdict) func(*hit) bool {
+	var heavy []*episode
+	if _, fixed := l.fabric.hostAt(v.leader); !fixed && c != hole {
+		heavy = filter(l.episodes.all, func(e *episode) bool {
+			sp := e.spanNear(c, v.window, time.Second)
+			return sp != nil && e.convicted && !slices.Contains(e.sites, v.leader) && (c == flipped || sp.rate() > v.rate/2)
+		})
+	}
+	return func(h *hit) bool {
+		if len(heavy) == 0 {
+			return false
+		}
+		possible := l.fabric.routeOf(h.Tuple, nil)
+		return slices.ContainsFunc(heavy, func(e *episode) bool {
+			w := e.weight(possible)
+			return w > 0 && w < certain
+		})
+	}
+}
+
+// spread reports whether hits fall on enough separate moments. Shadowed hits count only when
+// their moments come faster than routes can flap.
+func spread(c channel, hits []*hit, shadowed func(*hit) bool) bool {
+	need, dense := 3, 5
+	if c == delayed {
+		need, dense = 10, 10
+	}
+	times := moments(hits)
+	for i := dense - 1; i < len(times); i++ {
+		if times[i].Sub(times[i-dense+1]) <= 2*time.Second {
+			return true
+		}
+	}
+	return len(moments(filter(hits, func(h *hit) bool { return !shadowed(h) }))) >= need
+}
+
+// witnessed reports whether hits come from enough pairs of hosts that no one pair's trouble explains them.
+func (l *Locator) witnessed(s site, hits []*hit) bool {
+	pairs := map[[2]int32]bool{}
+	for _, h := range hits {
+		pairs[[2]int32{int32(h.src), int32(h.dst)}] = true
+	}
+	need := 2
+	if _, ok := l.fabric.hostAt(s); ok {
+		need = 3
+	}
+	return len(pairs) >= min(need, l.hostCount-1)
+}
+
+// excused reports whether trouble that a host has owned up to could look like h at s.
+func (l *Locator) excused(s site, h *hit) bool {
+	if h.channel == flipped || l.fabric.level(s) > 0 {
+		return false
+	}
+	host, one := l.fabric.hostAt(s)
+	return (!one || host == h.src) && l.hosts.troubled(l.fabric.Devices[h.src].Name, h.window(), api.Overload) ||
+		(!one || host == h.dst) && l.hosts.troubled(l.fabric.Devices[h.dst].Name, h.window(), api.SendDrops)
+}
+
+// doubtLoads keeps a rival in the running if nearly all the leader's hits crossed it, though most of the
+// leader's traffic does not. The leader is then ahead only because the rival's other traffic shows no harm,
+// and that traffic's receivers may just not have reported.
+func (l *Locator) doubtLoads(c *contest) {
+	clues := c.clues[:min(len(c.clues), 64)]
+	for rival := range c.rivals {
+		crossed := filter(clues, func(k clue) bool { return k.likely.weight(rival) >= certain })
+		traced := filter(clues, func(k clue) bool { return k.traced() })
+		if 5*len(crossed) < 4*len(traced) {
+			continue
+		}
+		surprise := -3 * float64(max(len(traced)-len(crossed), 0))
+		for _, k := range crossed {
+			possible := l.fabric.routeOf(k.Tuple, nil)
+			surprise += max(math.Log(possible.weight(c.leader)/possible.weight(rival)), 0)
+		}
+		if surprise > finalMargin {
+			c.contend(rival, 0)
+		}
+	}
+}
