@@ -1,0 +1,152 @@
+package cluster
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"dropsight/internal/lab/sandbox"
+)
+
+// Undo ends a fault. Faults may overlap, on one node too.
+type Undo = func() error
+
+// Kill ends the node with SIGKILL. Undo starts it again.
+func (n *Node) Kill() (Undo, error) { return n.offline(func() error { return nil }) }
+
+// Pause freezes the node.
+func (n *Node) Pause() (Undo, error) {
+	resume := n.Service.Pause()
+	return func() error { resume(); return nil }, nil
+}
+
+// Wipe kills the node and empties its disk.
+func (n *Node) Wipe() (Undo, error) {
+	return n.offline(func() error { return os.RemoveAll(n.data) })
+}
+
+// Save copies the node's disk for Rollback, freezing the node meanwhile.
+func (n *Node) Save() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	defer n.Service.Pause()()
+	return replaceDir(n.saved, n.data)
+}
+
+// Rollback kills the node and restores the copy that Save last took.
+func (n *Node) Rollback() (Undo, error) {
+	return n.offline(func() error { return replaceDir(n.data, n.saved) })
+}
+
+// Corrupt kills the node and writes random bytes into every page of one of its files.
+func (n *Node) Corrupt() (Undo, error) {
+	n.damaged.Store(true)
+	return n.offline(func() error {
+		var files []string
+		err := filepath.WalkDir(n.data, func(path string, d fs.DirEntry, err error) error {
+			if err != nil {
+				return err
+			}
+			info, err := d.Info()
+			if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+				files = append(files, path)
+			}
+			return err
+		})
+		if err != nil || len(files) == 0 {
+			return err
+		}
+		path := files[n.rng.IntN(len(files))]
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for page := 0; page < len(content); page += 4096 {
+			for range 8 {
+				content[page+n.rng.IntN(min(4096, len(content)-page))] ^= byte(1 + n.rng.IntN(255))
+			}
+		}
+		return os.WriteFile(path, content, 0o600)
+	})
+}
+
+// FillDisk leaves the running node no free space.
+func (n *Node) FillDisk() (Undo, error) {
+	n.damaged.Store(true)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.Disk.Fill()
+}
+
+// PowerLoss stops the node without a word to its peers, and discards what it had not synced.
+func (n *Node) PowerLoss() (Undo, error) {
+	if err := n.Disk.CanLosePower(); err != nil {
+		return nil, err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	resume := n.Service.Pause()
+	defer resume()
+	if err := n.Disk.CutPower(); err != nil {
+		return nil, err
+	}
+	reconnect, err := n.Netns.Drop(sandbox.Filter{In: true, Out: true})
+	if err != nil {
+		return nil, err
+	}
+	n.Service.Stop(syscall.SIGKILL)
+	return func() error { return errors.Join(reconnect(), n.Service.Start()) }, n.Disk.RestorePower()
+}
+
+// Cut says which of a node's packets a partition drops.
+type Cut struct {
+	In, Out            bool
+	Collectors, Agents bool
+}
+
+// Partition cuts the node off. Queries through Dial still reach it.
+func (c *Cluster) Partition(n *Node, cut Cut) (Undo, error) {
+	filter := sandbox.Filter{In: cut.In, Out: cut.Out}
+	switch {
+	case !cut.Agents:
+		filter.Peers = c.Addrs()
+	case !cut.Collectors:
+		filter.Spare = c.Addrs()
+	}
+	return n.Netns.Drop(filter)
+}
+
+// Each applies a fault to several nodes at the same moment. Undo ends it wherever it began, even after an error.
+func Each(nodes []*Node, fault func(*Node) (Undo, error)) (Undo, error) {
+	undos, errs := make([]Undo, len(nodes)), make([]error, len(nodes))
+	var wg sync.WaitGroup
+	for i, n := range nodes {
+		wg.Go(func() { undos[i], errs[i] = fault(n) })
+	}
+	wg.Wait()
+	return func() (err error) {
+		for _, undo := range undos {
+			if undo != nil {
+				err = errors.Join(err, undo())
+			}
+		}
+		return err
+	}, errors.Join(errs...)
+}
+
+func (n *Node) offline(change func() error) (Undo, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.Service.Stop(syscall.SIGKILL)
+	return n.Service.Start, change()
+}
+
+func replaceDir(dst, src string) error {
+	if err := os.RemoveAll(dst); err != nil {
+		return err
+	}
+	return os.CopyFS(dst, os.DirFS(src))
+}

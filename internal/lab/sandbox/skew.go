@@ -1,0 +1,41 @@
+package sandbox
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"dropsight/internal/clock"
+)
+
+// Clock is the pair of clocks that one process sees.
+type Clock struct {
+	// Env is the environment entry that makes a process follow it.
+	Env string
+
+	mu   sync.Mutex
+	file *clock.SkewFile
+}
+
+// NewClock makes a clock in the file at path. Its wall clock is right, and it seems to have booted
+// at a random moment, so that no two processes can compare monotonic readings.
+func NewClock(path string, rng *rand.Rand) (*Clock, error) {
+	file, err := clock.OpenSkewFile(path)
+	if err != nil {
+		return nil, err
+	}
+	file.Store(clock.Skew{Mono: time.Duration(rng.Int64N(int64(400 * 24 * time.Hour)))})
+	return &Clock{Env: clock.SkewEnv + "=" + path, file: file}, nil
+}
+
+// Adjust steps the wall clock and changes the rate of both clocks. It returns how far
+// the wall clock is now from the machine's, and its rate.
+func (c *Clock) Adjust(step time.Duration, ppm float64) (offset time.Duration, driftPPM float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, now := c.file.Load(), clock.TrueMono()
+	gained := time.Duration((now - s.Since).Seconds() * float64(s.DriftPPB))
+	s = clock.Skew{Wall: s.Wall + gained + step, Mono: s.Mono + gained, DriftPPB: s.DriftPPB + int64(ppm*1000), Since: now}
+	c.file.Store(s)
+	return s.Wall, float64(s.DriftPPB) / 1000
+}

@@ -1,0 +1,76 @@
+package score
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"dropsight/internal/api"
+)
+
+// flipCounts are the arrivals with one bit at one value.
+type flipCounts struct {
+	certain  int // reached a running agent's buffers
+	possible int // reached a host whose agent was in trouble, or were in a trace
+	reported int
+}
+
+// checkFlips compares the flips in the findings that stand with those in the log, bit by bit.
+func (j *judge) checkFlips() {
+	s := j.score
+	counts := map[api.Flip]*flipCounts{}
+	of := func(f api.Flip) *flipCounts {
+		if f.Count = 0; counts[f] == nil {
+			counts[f] = &flipCounts{}
+		}
+		return counts[f]
+	}
+	for _, p := range j.Truth.flips {
+		if !p.trace {
+			s.FlipsInjected += len(p.flips)
+		}
+		certain := !p.trace && j.listening(p)
+		for _, f := range p.flips {
+			switch {
+			case p.to == "":
+			case certain:
+				of(f).certain++
+			default:
+				of(f).possible++
+			}
+		}
+	}
+	for _, h := range j.findings {
+		if h.stands() {
+			for _, f := range h.final.Flips {
+				of(f).reported += f.Count
+			}
+		}
+	}
+	for _, f := range slices.SortedFunc(maps.Keys(counts), compareFlips) {
+		c := counts[f]
+		genuine := min(c.reported, c.certain+c.possible)
+		s.FlipsDelivered += max(c.certain, genuine)
+		s.FlipsReported += genuine
+		s.FlipsInvented += c.reported - genuine
+		if c.reported < c.certain || c.reported > genuine {
+			j.fail("flips of %s byte %d bit %d to %d: %d reported, %d delivered", f.Layer, f.Offset, f.Bit, f.Value, c.reported, max(c.certain, genuine))
+		}
+	}
+}
+
+// listening reports whether the packet reached an agent that was running, and went on to run long enough to save it.
+func (j *judge) listening(p flipped) bool {
+	c := j.Scenario.Clos
+	if d, ok := c.Named(p.to); !ok || c.Devices[d].Service || p.at.Before(j.Zero) {
+		return false
+	}
+	return !slices.ContainsFunc(j.onHost[p.to], func(e *Event) bool {
+		deafens := e.Blinds() && e.Do != "shaper" && e.Do != "firewall"
+		return deafens && e.blindness(flipHeld).holds(p.at)
+	})
+}
+
+func compareFlips(a, b api.Flip) int {
+	return cmp.Or(cmp.Compare(a.Layer, b.Layer), cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Bit, b.Bit), cmp.Compare(a.Value, b.Value))
+}

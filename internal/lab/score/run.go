@@ -1,0 +1,87 @@
+// Package score judges a lab run. It works out what to expect from the events and the
+// truth log, and compares that with what the product's public API showed. It does no I/O.
+package score
+
+import (
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/lab/fabric"
+	"dropsight/internal/lab/scenario"
+)
+
+// Run is everything that the lab did and saw. All times are on the machine's own clock.
+type Run struct {
+	Scenario *scenario.Scenario
+	Startup  time.Duration
+	Zero     time.Time // when all agents were probing
+	End      time.Time // when the lab stopped watching
+
+	Events []Event
+	Truth  *Truth
+	Clocks map[string][]ClockSetting // by host, in order of time
+	Routes []Routing
+	Stalls []Span // when the machine ran nothing of the lab's, and so perhaps no agent
+
+	Sightings []Sighting    // in order of time
+	Findings  []api.Finding // at the end
+	Notices   []string
+
+	Acked []api.ReportID // as the agents logged them
+	Owed  []api.ReportID // on the disks of agents that had time to deliver them
+	Saved []api.ReportID
+
+	Counts   fabric.Counts     // from Zero to End, but Drops from the very start
+	Minutes  []fabric.Coverage // one for each full minute
+	Paths    int
+	PeakICMP int // the most replies by one switch in a second
+	Usage    []Usage
+
+	Problems []string // what went wrong in running it, such as a crash
+}
+
+// Span is a stretch of time.
+type Span struct{ Start, End time.Time }
+
+func (s Span) holds(t time.Time) bool { return !t.Before(s.Start) && !t.After(s.End) }
+
+func (s Span) overlaps(o Span) bool { return !s.End.Before(o.Start) && !o.End.Before(s.Start) }
+
+func (s Span) widened(before, after time.Duration) Span {
+	return Span{s.Start.Add(-before), s.End.Add(after)}
+}
+
+// Event is an action as it happened.
+type Event struct {
+	scenario.Action
+	Span
+	Nodes []string // the collectors that it hit
+}
+
+// Sighting is one version of a finding, and when the API first showed it.
+type Sighting struct {
+	At      time.Time
+	Finding api.Finding
+}
+
+// ClockSetting is how a host's wall clock differed from the machine's, from one moment to the next setting.
+type ClockSetting struct {
+	From     time.Time
+	Offset   time.Duration
+	DriftPPM float64
+}
+
+func (c ClockSetting) reads(t time.Time) time.Time {
+	return t.Add(c.Offset + time.Duration(float64(t.Sub(c.From))*c.DriftPPM/1e6))
+}
+
+// Routing holds the routes of the findings' five-tuples during a time in which none moved.
+type Routing struct {
+	Span
+	Routes map[api.Tuple][]api.Link
+}
+
+// Usage is what one agent cost.
+type Usage struct {
+	CPUPercent, RSSMB float64
+}

@@ -1,0 +1,146 @@
+package score
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// The promises' limits.
+const (
+	Deadline  = 15 * time.Second
+	floorRate = 0.0003
+	floorTime = 2 * time.Second
+	onsetMS   = 50
+)
+
+// Score is the content of score.json.
+type Score struct {
+	Name     string   `json:"name"`
+	OK       bool     `json:"ok"`
+	Failures []string `json:"failures"` // why it is not OK
+
+	Faults []Fault `json:"faults"`
+	// Of the faults that had to be found. A percentile is null if it falls on a miss.
+	FaultsBinding int      `json:"faults_binding"`
+	Misses        int      `json:"misses"`
+	MissesAllowed int      `json:"misses_allowed"`
+	SecondsP50    *float64 `json:"seconds_p50"`
+	SecondsP99    *float64 `json:"seconds_p99"`
+	SecondsMax    *float64 `json:"seconds_max"`
+	// Of the timed faults, the share whose onset_earliest was no later than the switch-on.
+	OnsetEarliestHeld *float64 `json:"onset_earliest_held"`
+
+	FalseBlames   int        `json:"false_blames"`
+	FalselyBlamed []api.Link `json:"falsely_blamed"`
+
+	HostEvents         int         `json:"host_events"`
+	HostEventsLabelled int         `json:"host_events_labelled"`
+	HealthyHostsBlamed int         `json:"healthy_hosts_labelled"`
+	HostEventsOneByOne []HostEvent `json:"host_event_list"`
+
+	FlipsInjected  int `json:"flips_injected"`
+	FlipsDelivered int `json:"flips_delivered"`
+	FlipsReported  int `json:"flips_reported"`
+	FlipsInvented  int `json:"flips_invented"`
+
+	ReportsAcked      int `json:"reports_acked"`
+	ReportsLost       int `json:"reports_lost"`
+	ReportsDuplicated int `json:"reports_duplicated"`
+
+	PathsTotal  int `json:"paths_total"`
+	PathsMissed int `json:"paths_missed"`
+	PairsMissed int `json:"pairs_missed"`
+	FullMinutes int `json:"full_minutes"`
+
+	ProbesPerSecond float64 `json:"probes_per_second"`
+	SendsPerSecond  float64 `json:"sends_per_second"`
+	MbitPerSecond   float64 `json:"mbit_per_second"`
+	ThinnestPortPPS float64 `json:"thinnest_port_pps"`
+	LabDrops        uint64  `json:"lab_drops"`
+	LabStalls       int     `json:"lab_stalls"`
+	RepliesPeak     int     `json:"replies_per_switch_peak"`
+	RepliesLimited  uint64  `json:"replies_limited"`
+
+	Agents          int     `json:"agents"`
+	AgentCPUPercent float64 `json:"agent_cpu_percent"`
+	AgentRSSMB      float64 `json:"agent_rss_mb"`
+	StartupSeconds  float64 `json:"startup_seconds"`
+	Seconds         float64 `json:"seconds"`
+}
+
+// judge holds a run, arranged for the rules.
+type judge struct {
+	*Run
+	score    *Score
+	findings []*history
+	faults   []*fault
+	onLink   map[api.Link][]*fault
+	onHost   map[string][]*Event
+	twins    map[api.Link][]api.Link
+}
+
+func newJudge(r *Run) *judge {
+	j := &judge{Run: r, findings: histories(r), onLink: map[api.Link][]*fault{}, onHost: map[string][]*Event{}, twins: r.Truth.twins()}
+	j.score = &Score{Name: r.Scenario.Name, Failures: []string{}, Faults: []Fault{}, FalselyBlamed: []api.Link{}, HostEventsOneByOne: []HostEvent{}}
+	for i := range r.Events {
+		e := &r.Events[i]
+		for _, h := range e.Hosts {
+			j.onHost[h] = append(j.onHost[h], e)
+		}
+		j.addFaults(e)
+	}
+	return j
+}
+
+// Judge scores a finished run.
+func Judge(r *Run) *Score {
+	j := newJudge(r)
+	j.score.Failures = append(j.score.Failures, r.Problems...)
+	j.checkFaults()
+	j.checkBlames()
+	j.checkHostEvents()
+	j.checkHealthyHosts()
+	j.checkFlips()
+	j.checkReports()
+	j.checkStaleTopology()
+	j.measure()
+	j.score.OK = len(j.score.Failures) == 0
+	return j.score
+}
+
+// Waiting reports whether an unfinished run lacks something that more time could bring.
+// It needs only the run's events, truth, sightings and findings.
+func Waiting(r *Run) bool {
+	j := newJudge(r)
+	j.checkHostEvents()
+	j.checkFlips()
+	return len(j.score.Failures) > 0 || slices.ContainsFunc(j.faults, func(f *fault) bool {
+		h, _ := j.find(f)
+		return h == nil && j.binds(f) && f.probes > 0 || h != nil && f.Closes && h.final.State != api.Closed
+	})
+}
+
+func (j *judge) fail(format string, args ...any) {
+	j.score.Failures = append(j.score.Failures, fmt.Sprintf(format, args...))
+}
+
+// clock gives a time as the scenario counts it.
+func (j *judge) clock(t time.Time) string { return fmt.Sprintf("%.2f s", t.Sub(j.Zero).Seconds()) }
+
+// percentile returns the nearest rank, or nil if there is none or it is infinite.
+func percentile(values []float64, share float64) *float64 {
+	if len(values) == 0 {
+		return nil
+	}
+	v := slices.Sorted(slices.Values(values))[int(math.Ceil(share*float64(len(values))))-1]
+	if math.IsInf(v, 1) {
+		return nil
+	}
+	return rounded(v)
+}
+
+func rounded(v float64) *float64 { return new(math.Round(v*1000) / 1000) }

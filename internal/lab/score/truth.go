@@ -1,0 +1,108 @@
+package score
+
+import (
+	"net/netip"
+	"sync"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/fabric"
+	"dropsight/internal/lab/scenario"
+)
+
+// earlyHits is how many of a fault's first harmed trains are kept one by one.
+const earlyHits = 4096
+
+// Truth is a digest of the truth log. It is not safe for concurrent use.
+type Truth struct {
+	clos  *clos.Clos
+	harm  map[harmKey]*harm
+	flips []flipped
+	twins func() map[api.Link][]api.Link
+}
+
+type harmKey struct {
+	event string
+	link  api.Link
+}
+
+// harm is what one event did to the probes on one link.
+type harm struct {
+	probes   int
+	first    time.Time
+	early    []hit
+	tuples   map[api.Tuple]bool
+	vanished bool // a flip kept a packet from its receiver, or changed whom it seems to be from or for
+}
+
+type hit struct {
+	at               time.Time
+	sender, receiver string
+}
+
+// flipped is one flipped packet.
+type flipped struct {
+	at    time.Time
+	to    string // the host that it reached, if any
+	trace bool
+	flips []api.Flip
+}
+
+// NewTruth returns an empty digest.
+func NewTruth(c *clos.Clos) *Truth {
+	return &Truth{clos: c, harm: map[harmKey]*harm{}, twins: sync.OnceValue(func() map[api.Link][]api.Link { return twins(c) })}
+}
+
+// Add takes in one line of the log.
+func (t *Truth) Add(h fabric.Harm) {
+	if h.Event == scenario.BackgroundID {
+		return
+	}
+	if len(h.Flips) > 0 && h.Tuple.Proto == "udp" {
+		const messagePort = api.DefaultPort + 16
+		for range max(h.Packets, 1) {
+			t.flips = append(t.flips, flipped{h.Time, h.DeliveredTo, !h.Probe && h.Tuple.DstPort != messagePort, h.Flips})
+		}
+	}
+	if !h.Probe {
+		return
+	}
+	key := harmKey{h.Event, h.Link}
+	sum := t.harm[key]
+	if sum == nil {
+		sum = &harm{first: h.Time, tuples: map[api.Tuple]bool{}}
+		t.harm[key] = sum
+	}
+	sum.probes += max(h.Packets, 1)
+	sum.first = earlier(sum.first, h.Time)
+	this := hit{h.Time, t.host(h.Tuple.Src), t.host(h.Tuple.Dst)}
+	if len(sum.early) < earlyHits {
+		sum.early = append(sum.early, this)
+		sum.tuples[h.Tuple] = true
+	}
+	if len(h.Flips) > 0 && (h.DeliveredTo != this.receiver || h.Flips[0].Layer != "payload") {
+		sum.vanished = true
+	}
+}
+
+func (t *Truth) host(addr netip.Addr) string {
+	if d, ok := t.clos.Owner(addr); ok {
+		return t.clos.Devices[d].Name
+	}
+	return ""
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

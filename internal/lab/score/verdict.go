@@ -1,0 +1,161 @@
+package score
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/lab/scenario"
+)
+
+// flapGap is the longest pause in a repeated fault across which its finding must carry on.
+const flapGap = 10 * time.Second
+
+// Fault is the verdict on one port fault. A figure that does not apply is null.
+type Fault struct {
+	ID      string   `json:"id"`
+	Hits    int      `json:"hits"`
+	Found   bool     `json:"found"`
+	Seconds *float64 `json:"seconds"`
+	// The errors are those of the worst witness.
+	FirstLossErrorMS *float64 `json:"first_loss_error_ms"`
+	OnsetErrorMS     *float64 `json:"onset_error_ms"`
+
+	Do        string   `json:"do"`
+	Link      api.Link `json:"link"`
+	At        float64  `json:"at"`
+	Binding   bool     `json:"binding"`
+	Finding   string   `json:"finding,omitempty"`
+	Continues string   `json:"continues,omitempty"` // the earlier fault whose finding this one joined; the errors are that one's
+	Problems  []string `json:"problems,omitempty"`
+
+	earliestHeld bool
+}
+
+func (v *Fault) problem(format string, args ...any) {
+	v.Problems = append(v.Problems, fmt.Sprintf(format, args...))
+}
+
+func (j *judge) checkFaults() {
+	s := j.score
+	var seconds []float64
+	var missed []string
+	timed, held := 0, 0
+	for _, f := range j.faults {
+		v := j.verdict(f)
+		s.Faults = append(s.Faults, v)
+		if !v.Binding {
+			continue
+		}
+		seconds = append(seconds, math.Inf(1))
+		if v.Found {
+			seconds[len(seconds)-1] = *v.Seconds
+		}
+		if v.OnsetErrorMS != nil && v.Continues == "" {
+			timed++
+			if v.earliestHeld {
+				held++
+			}
+		}
+		if len(v.Problems) > 0 {
+			missed = append(missed, fmt.Sprintf("fault %s (%s on %s at %s): %s", v.ID, v.Do, v.Link, j.clock(f.Start), strings.Join(v.Problems, "; ")))
+		}
+	}
+	s.FaultsBinding, s.Misses, s.MissesAllowed = len(seconds), len(missed), j.Scenario.Tolerance.Misses
+	s.SecondsP50, s.SecondsP99, s.SecondsMax = percentile(seconds, 0.5), percentile(seconds, 0.99), percentile(seconds, 1)
+	if timed > 0 {
+		s.OnsetEarliestHeld = rounded(float64(held) / float64(timed))
+	}
+	if s.Misses > s.MissesAllowed {
+		s.Failures = append(s.Failures, missed...)
+	}
+	j.checkOneFindingEach()
+}
+
+func (j *judge) verdict(f *fault) Fault {
+	v := Fault{ID: f.id, Hits: f.probes, Do: f.Do, Link: f.link, At: *rounded(f.Start.Sub(j.Zero).Seconds()), Binding: j.binds(f)}
+	h, first := j.find(f)
+	if h == nil {
+		if v.Binding {
+			v.problem("not found, with %d probes hit%s", f.probes, j.nearMiss(f))
+		}
+		return v
+	}
+	v.Found, v.Finding, v.Seconds = true, h.final.ID, rounded(max(first.At.Sub(f.active.Start).Seconds(), 0))
+	if first.At.After(j.deadline(f)) {
+		v.problem("saved only after %.1f s", *v.Seconds)
+	}
+	if f.Closes && h.final.State != api.Closed {
+		v.problem("still open %.0f s after the repair", j.End.Sub(f.End).Seconds())
+	}
+	origin := j.origin(f, h)
+	if origin != f {
+		v.Continues = origin.id
+	}
+	if f.Expect != scenario.ExpectShortlist {
+		j.checkTuples(&v, f, Span{origin.Start, f.End}, &h.final)
+	}
+	j.checkTimes(&v, origin, &h.final)
+	return v
+}
+
+// origin returns the fault with which a finding began: f, or an earlier one on its link.
+func (j *judge) origin(f *fault, h *history) *fault {
+	for _, o := range j.onLink[f.link] {
+		if o.active.End.Before(f.active.Start) {
+			if found, _ := j.find(o); found == h {
+				return o
+			}
+		}
+	}
+	return f
+}
+
+// nearMiss describes a finding that came close to a fault that was not found.
+func (j *judge) nearMiss(f *fault) string {
+	for _, h := range slices.Backward(j.findings) {
+		for _, v := range slices.Backward(h.versions) {
+			if n := len(v.Finding.Suspects); v.At.After(f.Start) && (slices.Contains(blamed(&v.Finding), f.link) || slices.Contains(v.Finding.Suspects, f.link)) {
+				return fmt.Sprintf(" (%s finding %s, %s in the end, has it among %d links)", v.Finding.Kind, h.final.ID, h.final.State, max(n, 1))
+			}
+		}
+	}
+	return ""
+}
+
+// checkOneFindingEach fails a port with two findings for one fault or for one that flaps, and a failed switch with several.
+func (j *judge) checkOneFindingEach() {
+	var order []string
+	ids := map[string][]string{}
+	last := map[api.Link]*fault{}
+	episodes := map[*fault]string{}
+	for _, f := range j.faults {
+		episode := "fault " + f.id
+		switch before := last[f.link]; {
+		case f.Switch != "":
+			episode = "the failure of " + f.Switch + " in " + f.ID
+		case before != nil && before.Of == f.Of && f.Pick == 0 && f.Start.Sub(before.End) <= flapGap:
+			episode = episodes[before]
+		default:
+			if !j.binds(f) && f.kind() == api.Loss {
+				continue // so faint that its evidence may come and go
+			}
+		}
+		last[f.link], episodes[f], order = f, episode, append(order, episode)
+		turn := j.turn(f)
+		for _, h := range j.findings {
+			if h.stands() && j.names(&h.final, f) && h.versions[len(h.versions)-1].evidence.overlaps(turn) && !slices.Contains(ids[episode], h.final.ID) {
+				ids[episode] = append(ids[episode], h.final.ID)
+			}
+		}
+	}
+	for _, episode := range order {
+		if len(ids[episode]) > 1 {
+			j.fail("%s has %d findings: %s", episode, len(ids[episode]), strings.Join(ids[episode], ", "))
+			delete(ids, episode)
+		}
+	}
+}
