@@ -43,6 +43,7 @@ func run() error {
 func commands() []*cli.Command {
 	return []*cli.Command{
 		// Try it.
+		demoCommand(),
 		labCommand(),
 
 		// Deploy.

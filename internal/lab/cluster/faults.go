@@ -119,21 +119,23 @@ func (c *Cluster) Partition(n *Node, cut Cut) (Undo, error) {
 	return n.Netns.Drop(filter)
 }
 
-// Each applies a fault to several nodes at the same moment. Undo ends it wherever it began, even after an error.
-func Each(nodes []*Node, fault func(*Node) (Undo, error)) (Undo, error) {
-	undos, errs := make([]Undo, len(nodes)), make([]error, len(nodes))
+// Each applies a fault to several targets at the same moment. Undo ends it wherever it began, even after an error.
+func Each[T any](targets []T, fault func(T) (Undo, error)) (Undo, error) {
+	undos, errs := make([]Undo, len(targets)), make([]error, len(targets))
 	var wg sync.WaitGroup
-	for i, n := range nodes {
+	for i, n := range targets {
 		wg.Go(func() { undos[i], errs[i] = fault(n) })
 	}
 	wg.Wait()
-	return func() (err error) {
-		for _, undo := range undos {
+	return func() error {
+		clear(errs)
+		for i, undo := range undos {
 			if undo != nil {
-				err = errors.Join(err, undo())
+				wg.Go(func() { errs[i] = undo() })
 			}
 		}
-		return err
+		wg.Wait()
+		return errors.Join(errs...)
 	}, errors.Join(errs...)
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/sandbox"
 )
 
 const retryEvery = 50 * time.Millisecond
@@ -52,7 +53,7 @@ func (c *Cluster) Get(ctx context.Context, path string, out any) error {
 		if ctx.Err() == nil {
 			last = err
 		}
-		if !sleep(ctx, retryEvery) {
+		if !sandbox.Sleep(ctx, retryEvery) {
 			return fmt.Errorf("no collector answers: %w", errors.Join(last, context.Cause(ctx)))
 		}
 	}
@@ -105,7 +106,7 @@ func (c *Cluster) Follow(ctx context.Context, seen func(api.Finding)) {
 				err := c.Ask(once, n, changesPath(after)+"&wait=500ms", &page)
 				cancel()
 				if err != nil {
-					sleep(ctx, retryEvery)
+					sandbox.Sleep(ctx, retryEvery)
 					continue
 				}
 				mu.Lock()
@@ -153,13 +154,3 @@ func (c *Cluster) Select(ctx context.Context, which string) ([]*Node, error) {
 }
 
 func changesPath(after uint64) string { return fmt.Sprintf("%s?after=%d", api.PathFindings, after) }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

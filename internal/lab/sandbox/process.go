@@ -31,6 +31,7 @@ type Service struct {
 	pauses  int
 	process *os.Process   // nil while it is down
 	ended   chan struct{} // closed once process has gone
+	started time.Time
 }
 
 // Start runs the service, once every Stop has had its Start.
@@ -102,7 +103,7 @@ func (s *Service) spawn() error {
 	if err != nil {
 		return fmt.Errorf("start %s: %w", s.Args[0], err)
 	}
-	s.process, s.ended = cmd.Process, make(chan struct{})
+	s.process, s.ended, s.started = cmd.Process, make(chan struct{}), time.Now()
 	if s.pauses > 0 {
 		s.signal(unix.SIGSTOP)
 	}

@@ -12,7 +12,7 @@ import (
 
 // Usage is what a service's process has used, by the scheduler's exact account.
 type Usage struct {
-	Pid int
+	Started time.Time
 	CPU time.Duration // all threads, kernel time included
 	RSS int64         // bytes, now
 }
@@ -33,7 +33,7 @@ func (s *Service) Usage() (Usage, bool) {
 	statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
 	var size, resident int64
 	_, err := fmt.Sscan(string(statm), &size, &resident)
-	return Usage{Pid: pid, CPU: time.Duration(cpu.Nano()), RSS: resident * int64(os.Getpagesize())}, err == nil
+	return Usage{Started: s.started, CPU: time.Duration(cpu.Nano()), RSS: resident * int64(os.Getpagesize())}, err == nil
 }
 
 // ReadLog returns what the service has written so far. Log must be open for reading too.

@@ -1,0 +1,167 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"dropsight/internal/api"
+	"dropsight/internal/creds"
+	"dropsight/internal/lab/cluster"
+	"dropsight/internal/lab/sandbox"
+)
+
+const agentsDiskSize = 16 << 30 // sparse, and shared by all
+
+// agent is one host of the fabric.
+type agent struct {
+	*sandbox.Service
+	name  string
+	addr  netip.Addr // on the fabric
+	data  string
+	clock *sandbox.Clock
+
+	mu      sync.Mutex
+	absent  int // how many events keep it down
+	emptied int // the length of its log when its disk was last emptied
+
+	acks, shaper, flood shared
+}
+
+func (l *lab) buildAgents(hosts []cluster.Host) error {
+	disk, err := sandbox.NewDisk(inside("agents"), agentsDiskSize)
+	if err != nil {
+		return err
+	}
+	if disk.Unreal != nil {
+		l.sayf("Disks are in memory, since real ones need root, loop devices and mkfs.ext4 (%v).", disk.Unreal)
+	}
+	c, rng := l.scenario.Clos, rand.New(rand.NewPCG(l.scenario.Seed, 1<<32))
+	l.agents = map[string]*agent{}
+	for i, d := range c.Agents {
+		name := c.Devices[d].Name
+		a := &agent{name: name, addr: c.Devices[d].Addrs[0], data: inside("agents", name)}
+		if a.clock, err = sandbox.NewClock(inside(name+".clock"), rng); err != nil {
+			return err
+		}
+		log, err := sandbox.CreateLog(l.logs, name)
+		if err != nil {
+			return err
+		}
+		a.Service = &sandbox.Service{
+			Binary: sandbox.Self, Netns: hosts[i].Netns, Caps: []uintptr{unix.CAP_NET_RAW}, Log: log,
+			Args: []string{
+				"agent", "--collectors", strings.Join(l.collectors.Addresses(), ","),
+				"--data", a.data, "--credentials", credentialsFile(creds.Agent),
+			},
+			Env:     []string{a.clock.Env},
+			Crashed: func(err error) { l.record.crashed(name, err) },
+		}
+		l.agents[name] = a
+	}
+	return nil
+}
+
+// startAgents returns once the collectors say that all are probing, but for those that join later.
+func (l *lab) startAgents(ctx context.Context) error {
+	limit := time.Minute + time.Duration(len(l.agents))*100*time.Millisecond
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("not within %s", limit))
+	defer cancel()
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	defer l.record.onCrash(abort)()
+
+	if _, err := l.collectors.Status(ctx); err != nil {
+		return err
+	}
+	if err := inParallel(slices.Collect(maps.Values(l.agents)), func(_ int, a *agent) error { return a.Start() }); err != nil {
+		return err
+	}
+	for told := time.Now(); ; {
+		status, err := l.collectors.Status(ctx)
+		if err != nil {
+			return err
+		}
+		behind := l.present(status, func(s api.AgentStatus) bool { return s.State != "probing" })
+		if len(behind) == 0 {
+			return nil
+		}
+		if time.Since(told) > 5*time.Second {
+			told = time.Now()
+			l.sayf("%d agents are not probing yet.", len(behind))
+		}
+		if !sandbox.Sleep(ctx, 100*time.Millisecond) {
+			return fmt.Errorf("%d agents did not start probing, such as %s, which is %s: %w", len(behind), behind[0].Name, behind[0].State, context.Cause(ctx))
+		}
+	}
+}
+
+// present returns the status of the agents that no event keeps down and that match.
+func (l *lab) present(status api.Status, match func(api.AgentStatus) bool) []api.AgentStatus {
+	return slices.DeleteFunc(status.Agents, func(s api.AgentStatus) bool {
+		a := l.agents[s.Name]
+		return a == nil || a.isAbsent() || !match(s)
+	})
+}
+
+func (a *agent) isAbsent() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.absent > 0
+}
+
+// stop ends the agent with a signal until undo is called.
+func (a *agent) stop(signal unix.Signal, emptyDisk bool) (cluster.Undo, error) {
+	a.Stop(signal)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.absent++
+	undo := func() error {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.absent--
+		return a.Start()
+	}
+	if !emptyDisk {
+		return undo, nil
+	}
+	log, err := a.ReadLog()
+	a.emptied = len(log)
+	return undo, errors.Join(err, os.RemoveAll(a.data))
+}
+
+// shared is a fault that overlapping events hold together. The last to let go ends it.
+type shared struct {
+	mu      sync.Mutex
+	holders int
+	undo    cluster.Undo
+}
+
+func (s *shared) hold(begin func() (cluster.Undo, error)) (release cluster.Undo, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.holders == 0 {
+		if s.undo, err = begin(); err != nil {
+			return nil, err
+		}
+	}
+	s.holders++
+	return func() error {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.holders--; s.holders > 0 {
+			return nil
+		}
+		return s.undo()
+	}, nil
+}

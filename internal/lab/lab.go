@@ -1,0 +1,237 @@
+// Package lab runs real agents and collectors on a fabric that it can harm, and records what it did
+// and what they made of it. The product is told nothing but the topology.
+//
+// Run, Up and Demo must be called inside a sandbox: see sandbox.Launch.
+package lab
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"dropsight/internal/creds"
+	"dropsight/internal/lab/cluster"
+	"dropsight/internal/lab/fabric"
+	"dropsight/internal/lab/fabric/fast"
+	"dropsight/internal/lab/fabric/linux"
+	"dropsight/internal/lab/sandbox"
+	"dropsight/internal/lab/scenario"
+)
+
+// Options are what the user chose beside the scenario.
+type Options struct {
+	Out            string   // a directory for results and logs, or empty
+	CollectorFlags []string // added to every collector's
+	Stdout, Stderr io.Writer
+}
+
+// lab is a running lab. Its processes end with the sandbox.
+type lab struct {
+	Options
+	scenario   *scenario.Scenario
+	outside    *sandbox.Outside
+	out        *os.Root
+	logs       *os.Root
+	management *sandbox.Management
+	record     *record
+
+	fabric     fabric.Fabric
+	collectors *cluster.Cluster
+	agents     map[string]*agent
+	timeline   *timeline
+}
+
+// inside returns the path of one of the lab's own files.
+func inside(names ...string) string {
+	return filepath.Join(append([]string{sandbox.Scratch}, names...)...)
+}
+
+func credentialsFile(role creds.Role) string { return inside("credentials", role.File()) }
+
+// start builds the lab, and returns once all agents are probing. That moment is time zero.
+func start(ctx context.Context, s *scenario.Scenario, o Options) (*lab, error) {
+	began := time.Now()
+	l := &lab{Options: o, scenario: s}
+	if err := l.enter(); err != nil {
+		return nil, err
+	}
+	l.sayf("Starting %d agents and %d collectors on the %s fabric.", len(s.Clos.Agents), s.Collectors, s.Fabric)
+	if err := l.build(); err != nil {
+		return nil, err
+	}
+	l.timeline = newTimeline(ctx, l)
+	if err := l.timeline.beginEarly(s.Timeline); err != nil {
+		return nil, err
+	}
+	if err := l.collectors.Start(); err != nil {
+		return nil, err
+	}
+	go l.collectors.Follow(ctx, l.record.sight)
+	go l.record.watchStalls(ctx)
+	if err := l.startAgents(ctx); err != nil {
+		return nil, err
+	}
+	if err := inParallel(l.collectors.Nodes, func(_ int, n *cluster.Node) error { return n.Save() }); err != nil {
+		return nil, fmt.Errorf("copy the collectors' disks for rollbacks: %w", err)
+	}
+	l.record.setZero(began)
+	l.sayf("All agents are probing after %.1f s.", time.Since(began).Seconds())
+	return l, nil
+}
+
+// enter opens the output directory before the sandbox's mounts can hide it.
+func (l *lab) enter() (err error) {
+	if l.Out != "" {
+		if l.out, err = openDir(l.Out); err != nil {
+			return err
+		}
+	}
+	if l.outside, err = sandbox.Enter(); err != nil {
+		return err
+	}
+	if l.Out == "" {
+		if l.out, err = openDir(inside("out")); err != nil {
+			return err
+		}
+	}
+	if err := l.out.MkdirAll("logs", 0o755); err != nil {
+		return err
+	}
+	if l.logs, err = l.out.OpenRoot("logs"); err != nil {
+		return err
+	}
+	if l.management, err = sandbox.NewManagement(); err != nil {
+		return err
+	}
+	if err := creds.Init(inside("credentials")); err != nil {
+		return err
+	}
+	if err := os.WriteFile(inside("topology.csv"), l.scenario.TopologyFile, 0o600); err != nil {
+		return err
+	}
+	if err := l.out.WriteFile("topology.csv", l.scenario.TopologyFile, 0o644); err != nil {
+		return err
+	}
+	truth := io.Discard
+	if l.Out != "" {
+		if truth, err = l.out.Create("truth.jsonl"); err != nil {
+			return err
+		}
+	}
+	l.record = newRecord(l.scenario, truth)
+	return nil
+}
+
+func openDir(path string) (*os.Root, error) {
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return nil, err
+	}
+	return os.OpenRoot(path)
+}
+
+// build makes the namespaces, the fabric between them, and the services that will run in them.
+func (l *lab) build() (err error) {
+	s, c := l.scenario, l.scenario.Clos
+	hosts := make([]cluster.Host, s.Collectors+len(c.Agents))
+	err = inParallel(hosts, func(i int, _ cluster.Host) (err error) {
+		if hosts[i].Netns, err = sandbox.NewNetns(); err == nil && !s.InBand() {
+			hosts[i].Addr, err = l.management.Join(hosts[i].Netns)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	collectorHosts, agentHosts := hosts[:s.Collectors], hosts[s.Collectors:]
+
+	config := s.FabricConfig()
+	config.Harm = l.record.harm
+	for i, d := range c.Agents {
+		config.Hosts = append(config.Hosts, fabric.Host{Name: c.Devices[d].Name, Netns: int(agentHosts[i].Netns)})
+	}
+	for i, d := range c.Services {
+		collectorHosts[i].Addr = c.Devices[d].Addrs[0]
+		config.Hosts = append(config.Hosts, fabric.Host{Name: c.Devices[d].Name, Netns: int(collectorHosts[i].Netns)})
+	}
+	newFabric := fast.New
+	if s.Fabric == "linux" {
+		newFabric = linux.New
+	}
+	if l.fabric, err = newFabric(config); err != nil {
+		return err
+	}
+	if s.Background > 0 {
+		if _, err := l.fabric.Start(fabric.Background(c, s.Background)); err != nil {
+			return err
+		}
+	}
+	if err := l.buildCollectors(collectorHosts); err != nil {
+		return err
+	}
+	return l.buildAgents(agentHosts)
+}
+
+func (l *lab) buildCollectors(hosts []cluster.Host) error {
+	viewer, err := creds.Load(credentialsFile(creds.Viewer))
+	if err != nil {
+		return err
+	}
+	l.collectors, err = cluster.New(cluster.Config{
+		Binary: sandbox.Self, Dir: inside(), Logs: l.logs, Hosts: hosts, Seed: l.scenario.Seed,
+		Topology: inside("topology.csv"), Credentials: credentialsFile(creds.Collector), Viewer: viewer.ClientTLS(),
+		Flags: append(scenarioFlags(l.scenario), l.CollectorFlags...), Env: os.Environ(),
+		Crashed: l.record.crashed,
+	})
+	if err != nil {
+		return err
+	}
+	for _, a := range l.scenario.Timeline {
+		if a.Do == "collector_power_loss" {
+			if err := l.collectors.Nodes[0].Disk.CanLosePower(); err != nil {
+				return err
+			}
+		}
+	}
+	return l.reachHostPorts()
+}
+
+// scenarioFlags are the settings that an operator of this fabric would give its collectors.
+func scenarioFlags(s *scenario.Scenario) (flags []string) {
+	if s.Profile != "standard" {
+		flags = append(flags, "--profile", s.Profile)
+	}
+	if s.Topology.MTU != 0 {
+		flags = append(flags, "--mtu", strconv.Itoa(s.Topology.MTU))
+	}
+	if len(s.Classes) > 0 {
+		flags = append(flags, "--classes", strings.ReplaceAll(strings.Trim(fmt.Sprint(s.Classes), "[]"), " ", ","))
+	}
+	if s.TickMS != 0 {
+		flags = append(flags, "--tick", fmt.Sprintf("%gms", s.TickMS))
+	}
+	if s.Train != 0 {
+		flags = append(flags, "--train", strconv.Itoa(s.Train))
+	}
+	return flags
+}
+
+// sayf reports progress.
+func (l *lab) sayf(format string, args ...any) { fmt.Fprintf(l.Stderr, format+"\n", args...) }
+
+// inParallel calls f for every item, and returns the first error.
+func inParallel[T any](items []T, f func(int, T) error) error {
+	var g errgroup.Group
+	g.SetLimit(max(16, 2*runtime.NumCPU()))
+	for i, item := range items {
+		g.Go(func() error { return f(i, item) })
+	}
+	return g.Wait()
+}

@@ -1,0 +1,61 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/lab/cluster"
+	"dropsight/internal/lab/sandbox"
+)
+
+const (
+	floodPort = api.DefaultPort + 1 // where an agent has to look at whatever comes
+	floodSize = 1200
+	// An overloaded agent gets no CPU for longer than its ring lasts, even with no flood, and then a little.
+	starved, served = 700 * time.Millisecond, 150 * time.Millisecond
+)
+
+// overload floods the agent from its own namespace, and starves it for that share of the time.
+func (a *agent) overload(pps, share float64) (cluster.Undo, error) {
+	release, err := a.flood.hold(func() (cluster.Undo, error) { return a.Netns.RedirectLoopback(floodPort, a.addr.Is6()) })
+	if err != nil {
+		return nil, err
+	}
+	var conn *net.UDPConn
+	if err := a.Netns.Do(func() (err error) {
+		conn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(a.addr, 0)))
+		return err
+	}); err != nil {
+		return release, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	wg.Go(func() { flood(ctx, conn, netip.AddrPortFrom(a.addr, floodPort), pps) })
+	wg.Go(func() {
+		rest := max(served, time.Duration(float64(starved)*(1-share)/share))
+		for going := true; going; going = sandbox.Sleep(ctx, rest) {
+			resume := a.Pause()
+			sandbox.Sleep(ctx, starved)
+			resume()
+		}
+	})
+	return func() error {
+		cancel()
+		wg.Wait()
+		return errors.Join(conn.Close(), release())
+	}, nil
+}
+
+func flood(ctx context.Context, conn *net.UDPConn, to netip.AddrPort, pps float64) {
+	junk := make([]byte, floodSize)
+	for began, sent := time.Now(), 0.0; sandbox.Sleep(ctx, 5*time.Millisecond); {
+		for due := time.Since(began).Seconds() * pps; sent < due && ctx.Err() == nil; sent++ {
+			_, _ = conn.WriteToUDPAddrPort(junk, to) // a firewall event may refuse it
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package lab
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/lab/fabric"
+	"dropsight/internal/lab/sandbox"
+	"dropsight/internal/lab/scenario"
+	"dropsight/internal/lab/score"
+)
+
+const (
+	// The truth log gives this many packets a line each. After that, those of one train share a line.
+	singleLines = 1 << 20
+	maxProblems = 50
+)
+
+// record gathers what the scorer needs while a lab runs. It is safe for concurrent use.
+type record struct {
+	mu      sync.Mutex
+	run     score.Run
+	abort   func(error)
+	onSight func(api.Finding)
+
+	truthMu sync.Mutex // guards run.Truth and what follows
+	truth   *bufio.Writer
+	lines   int
+}
+
+func newRecord(s *scenario.Scenario, truth io.Writer) *record {
+	r := &record{run: score.Run{Scenario: s, Truth: score.NewTruth(s.Clos), Clocks: map[string][]score.ClockSetting{}}}
+	if truth != io.Discard {
+		r.truth = bufio.NewWriterSize(truth, 1<<20)
+	}
+	return r
+}
+
+// update gives f the run to read or change, all but its Truth.
+func (r *record) update(f func(*score.Run)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f(&r.run)
+}
+
+func (r *record) setZero(began time.Time) {
+	r.update(func(run *score.Run) { run.Zero, run.Startup = time.Now(), time.Since(began) })
+}
+
+func (r *record) zero() (t time.Time) {
+	r.update(func(run *score.Run) { t = run.Zero })
+	return t
+}
+
+func (r *record) harm(h fabric.Harm) {
+	r.truthMu.Lock()
+	defer r.truthMu.Unlock()
+	r.run.Truth.Add(h)
+	if r.truth == nil {
+		return
+	}
+	copies := 1
+	if r.lines < singleLines {
+		copies, h.Packets = max(h.Packets, 1), 1
+	}
+	line, _ := json.Marshal(h) // it holds nothing that could fail
+	for range copies {
+		_, _ = r.truth.Write(append(line, '\n')) // flush reports the error
+	}
+	r.lines += copies
+}
+
+func (r *record) flush() error {
+	r.truthMu.Lock()
+	defer r.truthMu.Unlock()
+	if r.truth == nil {
+		return nil
+	}
+	return r.truth.Flush()
+}
+
+func (r *record) sight(f api.Finding) {
+	now := time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.onSight != nil {
+		r.onSight(f)
+	}
+	// The scorer wants these only of a finding's last version.
+	f.Paths, f.Timeline, f.Rivals, f.Tuples, f.CleanTuples, f.Reports = nil, nil, nil, nil, nil, nil
+	r.run.Sightings = append(r.run.Sightings, score.Sighting{At: now, Finding: f})
+}
+
+func (r *record) problem(err error) {
+	r.update(func(run *score.Run) {
+		if len(run.Problems) < maxProblems {
+			run.Problems = append(run.Problems, err.Error())
+		}
+	})
+}
+
+func (r *record) crashed(name string, err error) {
+	err = fmt.Errorf("%s ended by itself: %w", name, err)
+	r.problem(err)
+	r.update(func(*score.Run) {
+		if r.abort != nil {
+			r.abort(err)
+		}
+	})
+}
+
+// onCrash passes crashes to abort until stop is called.
+func (r *record) onCrash(abort func(error)) (stop func()) {
+	r.update(func(*score.Run) { r.abort = abort })
+	return func() { r.update(func(*score.Run) { r.abort = nil }) }
+}
+
+// watchStalls notes when the machine held the lab up for so long that agents may truly have been paused too.
+func (r *record) watchStalls(ctx context.Context) {
+	const step, stall = 20 * time.Millisecond, 100 * time.Millisecond
+	for before := time.Now(); sandbox.Sleep(ctx, step); before = time.Now() {
+		if now := time.Now(); now.Sub(before) > stall {
+			r.update(func(run *score.Run) { run.Stalls = append(run.Stalls, score.Span{Start: before, End: now}) })
+		}
+	}
+}
+
+// inspect gives f the run so far. Its findings are the latest that were sighted.
+func (r *record) inspect(f func(*score.Run)) {
+	r.mu.Lock()
+	run := r.run
+	run.End, run.Events = time.Now(), slices.Clone(run.Events)
+	r.mu.Unlock()
+	latest := map[string]int{}
+	for _, s := range run.Sightings {
+		if _, known := latest[s.Finding.ID]; !known {
+			latest[s.Finding.ID], run.Findings = len(run.Findings), append(run.Findings, s.Finding)
+		}
+		run.Findings[latest[s.Finding.ID]] = s.Finding
+	}
+	r.truthMu.Lock()
+	defer r.truthMu.Unlock()
+	f(&run)
+}
+
+// forget keeps a lab that nobody scores from growing. It returns the problems since the last call.
+func (r *record) forget() (problems []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.truthMu.Lock()
+	defer r.truthMu.Unlock()
+	problems, r.run.Problems, r.run.Sightings, r.run.Stalls = r.run.Problems, nil, nil, nil
+	r.run.Truth = score.NewTruth(r.run.Scenario.Clos)
+	return problems
+}

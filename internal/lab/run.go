@@ -1,0 +1,153 @@
+package lab
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/lab/sandbox"
+	"dropsight/internal/lab/scenario"
+	"dropsight/internal/lab/score"
+)
+
+const (
+	// The lab watches for at least afterglow after the last event, so that a late false blame
+	// is seen, and for at most patience while something that it expects is missing.
+	afterglow = 6 * time.Second
+	patience  = score.Deadline + 3*time.Second
+
+	progressEvery = 10 * time.Second
+)
+
+// Run plays a scenario, prints its score and returns it. An error means that there is none.
+func Run(ctx context.Context, s *scenario.Scenario, o Options) (*score.Score, error) {
+	l, err := start(ctx, s, o)
+	if err != nil {
+		return nil, err
+	}
+	go l.showProgress(ctx)
+	run, err := l.play(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.stopFabric(run); err != nil {
+		return nil, err
+	}
+	result := score.Judge(run)
+	if err := l.save(run, result); err != nil {
+		return nil, err
+	}
+	return result, summarize(o.Stdout, result)
+}
+
+// play runs the timeline, waits for the product to catch up, and gathers all but the routes.
+func (l *lab) play(ctx context.Context) (*score.Run, error) {
+	zero, meter := l.record.zero(), l.startMeter(ctx)
+	l.timeline.schedule(zero, l.scenario.Timeline)
+	sandbox.Sleep(ctx, time.Until(zero.Add(l.scenario.Duration.Duration()+time.Millisecond)))
+	l.timeline.finish()
+	l.settle(ctx)
+	if ctx.Err() != nil {
+		return nil, errors.New("interrupted")
+	}
+	var run score.Run
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	// The order matters: a report is on disk, then saved, then acknowledged.
+	_, owed := l.reportIDs()
+	l.awaitDelivery(ctx, owed)
+	acked, _ := l.reportIDs()
+	reports, reportsErr := l.collectors.Reports(ctx)
+	findings, findingsErr := l.collectors.Findings(ctx)
+	status, statusErr := l.collectors.Status(ctx)
+	if err := errors.Join(reportsErr, findingsErr, statusErr); err != nil {
+		l.record.problem(fmt.Errorf("at the end: %w", err))
+	}
+	l.record.inspect(func(r *score.Run) { run = *r })
+	meter.stop(&run)
+	run.Findings, run.Notices, run.Acked, run.Owed = findings, status.Notices, acked, owed
+	for _, r := range reports {
+		run.Saved = append(run.Saved, r.ID)
+	}
+	return &run, nil
+}
+
+func (l *lab) settle(ctx context.Context) {
+	quiet := l.record.zero()
+	l.record.update(func(run *score.Run) {
+		for _, e := range run.Events {
+			for _, t := range []time.Time{e.Start, e.End} {
+				if t.After(quiet) && t.Before(time.Now()) {
+					quiet = t
+				}
+			}
+		}
+	})
+	if len(l.scenario.Timeline) > 0 {
+		sandbox.Sleep(ctx, time.Until(quiet.Add(afterglow)))
+	}
+	for waiting := true; time.Since(quiet) < patience; {
+		if l.record.inspect(func(run *score.Run) { waiting = score.Waiting(run) }); !waiting || !sandbox.Sleep(ctx, time.Second) {
+			return
+		}
+	}
+}
+
+// reportIDs returns what all agents saw acknowledged, and what the running ones have written to disk.
+func (l *lab) reportIDs() (acked, owed []api.ReportID) {
+	for _, a := range l.agents {
+		ack, spooled, err := a.reportIDs()
+		if err != nil {
+			l.record.problem(err)
+		}
+		if acked = append(acked, ack...); !a.isAbsent() {
+			owed = append(owed, spooled...)
+		}
+	}
+	return acked, owed
+}
+
+// awaitDelivery gives the agents time to have those reports acknowledged.
+func (l *lab) awaitDelivery(ctx context.Context, owed []api.ReportID) {
+	pending := map[api.ReportID]bool{}
+	for _, id := range owed {
+		pending[id] = true
+	}
+	for began := time.Now(); time.Since(began) < patience; {
+		acked, _ := l.reportIDs()
+		for _, id := range acked {
+			delete(pending, id)
+		}
+		if len(pending) == 0 || !sandbox.Sleep(ctx, 250*time.Millisecond) {
+			return
+		}
+	}
+}
+
+func (l *lab) showProgress(ctx context.Context) {
+	for sandbox.Sleep(ctx, progressEvery) {
+		l.record.update(func(run *score.Run) {
+			findings := map[string]bool{}
+			for _, s := range run.Sightings {
+				findings[s.Finding.ID] = true
+			}
+			l.sayf("%4.0f of %.0f s: %d of %d events begun, %d findings.",
+				time.Since(run.Zero).Seconds(), l.scenario.Duration, len(run.Events), len(l.scenario.Timeline), len(findings))
+		})
+	}
+}
+
+func (l *lab) save(run *score.Run, result *score.Score) error {
+	return errors.Join(l.record.flush(), l.write("findings.json", run.Findings), l.write("score.json", result))
+}
+
+func (l *lab) write(name string, v any) error {
+	text, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return l.out.WriteFile(name, append(text, '\n'), 0o644)
+}
