@@ -24,7 +24,7 @@ func collectorCommand() *cli.Command {
 	return &cli.Command{
 		Name:   "collector",
 		Usage:  "run one collector node",
-		Flags:  slices.Concat(nodeFlags(), fleetFlags(), retentionFlags()),
+		Flags:  slices.Concat(nodeFlags(), fleetFlags(), retentionFlags(), alertFlags()),
 		Action: runCollector,
 	}
 }
@@ -119,6 +119,11 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 			return cfg, err
 		}
 	}
+	alerts, err := alerter(cmd)
+	if err != nil {
+		return cfg, err
+	}
+	cfg.Extend = collector.OnCall(alerts)
 	cfg.Credentials, err = credentials(cmd, creds.Collector)
 	return cfg, err
 }

@@ -66,7 +66,7 @@ type receiver struct {
 
 // New checks the configuration.
 func New(c Config) (*Alerter, error) {
-	labels, err := parseLabels(c.Labels)
+	labels, err := parseLabels(given(c.Labels))
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +77,7 @@ func New(c Config) (*Alerter, error) {
 		return nil, fmt.Errorf("an alert cannot be held for %v", c.Hold)
 	}
 	a := &Alerter{}
+	c.Alertmanagers, c.Webhooks = given(c.Alertmanagers), given(c.Webhooks)
 	for i, text := range slices.Concat(c.Alertmanagers, c.Webhooks) {
 		r := &receiver{page: strings.TrimRight(c.PageURL, "/"), labels: labels, batch: 1}
 		isAlertmanager := i < len(c.Alertmanagers)
@@ -98,6 +99,11 @@ func New(c Config) (*Alerter, error) {
 		}
 	}
 	return a, nil
+}
+
+// given drops the blanks that an empty variable or a trailing comma leaves in a list.
+func given(list []string) []string {
+	return slices.DeleteFunc(slices.Clone(list), func(s string) bool { return strings.TrimSpace(s) == "" })
 }
 
 func parseURL(of, text string) (*url.URL, error) {

@@ -15,11 +15,18 @@ func countsOf(c api.Counters) counts {
 }
 
 // Probes sums the agents' counters. A plain sum would fall whenever an agent restarts, and Prometheus would
-// read that as the whole fleet's count happening again. Use one Probes for each leadership; the zero value is ready.
+// read that as the whole fleet's count happening again. The zero value is ready.
 type Probes struct {
 	mu    sync.Mutex
 	last  map[string]api.Counters
 	total counts
+}
+
+// Forget leaves out what agents count until the next call of Agents, since another node may be reporting it.
+func (p *Probes) Forget() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.last = nil
 }
 
 // Agents adds what the agents have counted since p first saw each.
@@ -39,7 +46,7 @@ func (s *Scrape) Agents(p *Probes, agents []api.AgentStatus) {
 		last[agent.Name] = agent.Counters
 	}
 	p.last = last
-	probes := s.Counter("dropsight_probes_total", "Probes that agents counted during this leadership, by outcome.")
+	probes := s.Counter("dropsight_probes_total", "Probes that agents counted while this node led, by outcome.")
 	for i, outcome := range outcomes {
 		probes(float64(p.total[i]), "outcome", outcome)
 	}

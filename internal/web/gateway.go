@@ -59,7 +59,9 @@ func (g *Gateway) Serve(ctx context.Context) error {
 
 func (g *Gateway) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /", Page())
+	for _, pattern := range PagePatterns() {
+		mux.Handle(pattern, Page())
+	}
 	mux.Handle("GET "+PathSession, g.withToken(g.session.ServeHTTP))
 	// Only what the page needs: the token is worth less than the credentials.
 	for _, route := range []string{

@@ -27,6 +27,9 @@ type Session struct {
 // ServeHTTP answers PathSession.
 func (s Session) ServeHTTP(w http.ResponseWriter, _ *http.Request) { reply(w, http.StatusOK, s) }
 
+// PagePatterns are the routes of Page, for an http.ServeMux.
+func PagePatterns() []string { return []string{"GET /{$}", "GET /icon.svg", "GET /css/", "GET /js/"} }
+
 // Page serves the page's files from the root. They hold no data: the page gets that from the API.
 func Page() http.Handler {
 	root, _ := fs.Sub(assets, "assets") // fails only for a malformed name

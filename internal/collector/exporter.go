@@ -1,0 +1,65 @@
+package collector
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"dropsight/internal/alert"
+	"dropsight/internal/metrics"
+)
+
+// scrapeWait is how long a scrape waits for the leader to hear from a majority.
+const scrapeWait = 3 * time.Second
+
+// exporter serves a node's metrics. A node that cannot show that it leads says nothing about the fleet.
+type exporter struct {
+	c      *Collector
+	alerts *alert.Alerter
+	probes metrics.Probes
+}
+
+func (e *exporter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), scrapeWait)
+	defer cancel()
+	var s metrics.Scrape
+	leading := 0.0
+	if l := e.c.Leader(); l != nil && e.fleet(ctx, l, &s) == nil {
+		leading = 1
+	} else {
+		e.probes.Forget()
+	}
+	stats := e.c.Stats()
+	s.Gauge("dropsight_leader", "1 on the node that leads and has a majority. Only it reports on the fleet.")(leading)
+	s.Counter("dropsight_leaderships_total", "Times that this node became the leader.")(float64(stats.Terms))
+	s.Gauge("dropsight_connections", "Open connections to this node.")(float64(stats.Connections))
+	s.Counter("dropsight_heartbeats_total", "Agents' heartbeats that this node answered.")(float64(stats.Heartbeats))
+	s.Counter("dropsight_reports_acknowledged_total", "Reports that this node acknowledged, repeats included.")(float64(stats.Reports))
+	s.Counter("dropsight_uploads_refused_total", "Uploads turned away for load, which agents send again.")(float64(stats.Refused))
+	s.Alerts(e.alerts.Stats())
+	s.Process()
+	s.ServeHTTP(w, r)
+}
+
+// fleet adds all of the leader's metrics, or none.
+func (e *exporter) fleet(ctx context.Context, l *Leader, s *metrics.Scrape) error {
+	overview, status, err := l.overview(ctx)
+	if err != nil {
+		return err
+	}
+	fabric, err := l.Fabric(ctx)
+	if err != nil {
+		return err
+	}
+	totals, err := l.Totals(ctx)
+	if err != nil {
+		return err
+	}
+	s.Overview(overview)
+	s.Fabric(fabric)
+	s.Agents(&e.probes, status.Agents)
+	stored := s.Gauge("dropsight_stored_bytes", "What retention counts against its limits.")
+	stored(float64(totals.ReportBytes), "data", "reports")
+	stored(float64(totals.FindingBytes), "data", "findings")
+	return nil
+}
