@@ -3,7 +3,7 @@ package fast
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"math/bits"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 
@@ -58,25 +58,26 @@ var stages = []struct {
 // newHashes returns each device's hash for choosing a link up, and a link down.
 func newHashes(c *clos.Clos, kind string, rng *rand.Rand) (up, down []hashFunc) {
 	up, down = make([]hashFunc, len(c.Devices)), make([]hashFunc, len(c.Devices))
-	shift := 0
+	below := [...]int{clos.ToR: c.Spec.Bond, clos.Agg: c.Spec.Parallel * c.Spec.Uplinks(clos.Host), clos.Spine: c.Spec.Parallel, clos.Core: c.Spec.Parallel}
+	spent := 1 // the choices of the stages so far
 	for _, stage := range stages {
 		table, members := crc32.MakeTable(stage.polynomial), 1
 		for d, device := range c.Devices {
 			if device.Tier != stage.tier {
 				continue
 			}
-			if hash := newHash(kind, rng.Uint64(), table, shift); stage.up {
+			if hash := newHash(kind, rng.Uint64(), table, uint32(spent)); stage.up {
 				up[d], members = hash, max(members, len(device.Up))
 			} else {
-				down[d], members = hash, 2*c.Spec.Parallel
+				down[d], members = hash, below[stage.tier]
 			}
 		}
-		shift += bits.Len(uint(members - 1))
+		spent = min(spent*members, math.MaxUint16)
 	}
 	return up, down
 }
 
-func newHash(kind string, seed uint64, table *crc32.Table, shift int) hashFunc {
+func newHash(kind string, seed uint64, table *crc32.Table, spent uint32) hashFunc {
 	switch kind {
 	case "strong":
 		return func(key []byte) uint32 { return uint32(siphash.Hash(seed, 0, key)) }
@@ -86,7 +87,7 @@ func newHash(kind string, seed uint64, table *crc32.Table, shift int) hashFunc {
 			for ; len(key) > 0; key = key[2:] {
 				h ^= binary.BigEndian.Uint16(key)
 			}
-			return uint32(bits.RotateLeft16(h, -shift))
+			return uint32(h) / spent
 		}
 	}
 	return func(key []byte) uint32 { return crc32.Update(uint32(seed), table, key) }
