@@ -20,7 +20,7 @@ type Overview struct {
 	// Status.Agents holds only some of the agents that are not probing. AgentStates counts them all.
 	Status      Status         `json:"status"`
 	AgentStates map[string]int `json:"agent_states"`
-	// Open holds the open findings without their evidence: every link fault, and the newest of the rest.
+	// Open holds the open findings in brief: every link fault, and the newest of the rest.
 	// OpenKinds counts them all.
 	Open      []Finding    `json:"open"`
 	OpenKinds map[Kind]int `json:"open_kinds"`
@@ -31,11 +31,11 @@ type Overview struct {
 // LinkFault reports whether the finding blames the fabric, as opposed to a host or nobody.
 func (f *Finding) LinkFault() bool { return f.Kind != Host && f.Kind != Unknown }
 
-// Brief returns the finding without its evidence.
+// Brief returns the finding with no more of its evidence than a line in a list needs.
 func (f *Finding) Brief() Finding {
 	b := *f
-	b.Tuples, b.CleanTuples, b.Paths, b.Witnesses, b.Rivals, b.Timeline, b.Reports = nil, nil, nil, nil, nil, nil, nil
-	b.Flips = nil
+	b.CleanTuples, b.Paths, b.Witnesses, b.Rivals, b.Timeline, b.Reports = nil, nil, nil, nil, nil, nil
+	b.Tuples, b.Flips = b.Tuples[:min(len(b.Tuples), 1)], b.Flips[:min(len(b.Flips), 2)]
 	return b
 }
 

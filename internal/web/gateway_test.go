@@ -76,7 +76,7 @@ func TestOverviewKeepsLinkFaultsInAHostStorm(t *testing.T) {
 		status.Agents = append(status.Agents, api.AgentStatus{State: "silent"})
 	}
 	o := Summarize(status, open, []api.Mute{{Device: "tor3", Until: now.Add(time.Hour)}}, now)
-	if last := o.Open[len(o.Open)-1]; len(o.Open) != listed+1 || last.ID != "link" || last.Tuples != nil || fmt.Sprint(o.Silenced) != "[link]" {
+	if last := o.Open[len(o.Open)-1]; len(o.Open) != listed+1 || last.ID != "link" || len(last.Tuples) != 1 || fmt.Sprint(o.Silenced) != "[link]" {
 		t.Errorf("%d open, the last being %+v; silenced: %v", len(o.Open), last, o.Silenced)
 	}
 	if o.OpenKinds[api.Host] != 5000 || o.AgentStates["silent"] != 5000 || len(o.Status.Agents) != listed {

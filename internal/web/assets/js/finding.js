@@ -37,14 +37,14 @@ export function subject(f) {
   if (f.device) return [name(h('b', {}, f.device)), ' as a whole'];
   if (f.host) return name(h('b', {}, f.host));
   if (f.suspects?.length) return [`One of ${f.suspects.length}: `, linkLine(f.suspects[0]), f.suspects.length > 1 && ', …'];
-  return 'Not located';
+  return f.tuples?.length ? ['Somewhere from ', name(f.tuples[0].src), ' to ', name(f.tuples[0].dst)] : 'Not located';
 }
 
 // What it does to packets, or what the host's trouble is.
 export function harm(f) {
   switch (f.kind) {
-    case 'loss': return `Drops ${percent(f.loss_rate)}`;
-    case 'corruption': return `Flips bits in ${plural(f.harmed ?? 0, 'probe')}`;
+    case 'loss': return f.loss_rate ? `Drops ${percent(f.loss_rate)}` : `Dropped ${plural(f.harmed ?? 0, 'probe')}`;
+    case 'corruption': return f.flips?.length === 1 ? `Flips ${f.flips[0].layer} byte ${f.flips[0].offset}, bit ${f.flips[0].bit}` : 'Flips bits';
     case 'delay': return `Delays by ${Math.round(f.delay_ms ?? 0)} ms`;
     default: return causes[f.cause] ?? f.cause ?? 'Cause unknown';
   }

@@ -78,7 +78,7 @@ export function findingView(_, id) {
     const { link, suspects, device, host, acknowledged, tuples } = f;
     hero.className = `card hero ${tone(f)}`;
     top.show(f, overview.silenced.includes(f.id));
-    where.show({ link, suspects, device, host });
+    where.show({ link, suspects, device, host, tuples: linksOf(f).length ? [] : tuples?.slice(0, 1) });
     actions.show({ id: f.id, link, suspects, device, host, acknowledged }, session);
     figures.show(f);
     charts.show(f);

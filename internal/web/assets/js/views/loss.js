@@ -10,11 +10,11 @@ function loss(reply, problem) {
   const [racks, pairs] = [reply.racks ?? [], reply.loss ?? []];
   const worst = pairs.toSorted((a, b) => b.rate - a.rate).slice(0, 20);
   return h('div', { class: 'beside' },
-    card('Recent loss, rack to rack', 'A row points at the sender’s uplinks, a column at the receiver’s, and a block at the tiers above.',
+    card('Loss in the last minute, rack to rack', 'A row points at the sender’s uplinks, a column at the receiver’s, and a block at the tiers above.',
       lossMap(racks, pairs)),
     card('Worst pairs', null, worst.length
       ? table(['From', 'To', '>Lost', '>Loss'], worst.map((p) => [name(racks[p.from]), name(racks[p.to]), count(p.lost), percent(p.rate)]))
-      : note('No recent loss was reported.')));
+      : note('No loss was reported.')));
 }
 
 export function lossView() {

@@ -1,0 +1,118 @@
+package alert
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/creds"
+	"dropsight/internal/lab/clos"
+)
+
+// group is three collector processes, with the test standing in for every agent.
+type group struct {
+	*testing.T
+	dir             string
+	fabric          *clos.Clos
+	addresses       []string
+	kill            map[string]func()
+	agent, operator *client.Client
+	now             atomic.Int64 // the last heartbeat's Instant
+	reports         uint64
+}
+
+func startGroup(t *testing.T, flags ...string) *group {
+	g := &group{T: t, dir: t.TempDir(), addresses: []string{freeAddress(t), freeAddress(t), freeAddress(t)}, kill: map[string]func(){}}
+	in := func(name string) string { return filepath.Join(g.dir, name) }
+	if out, err := exec.Command("go", "build", "-o", in("dropsight"), "dropsight/cmd/dropsight").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	var err error
+	g.fabric, err = clos.New(clos.Spec{Hosts: [][][]int{{{3, 3, 3, 3}}}, ECMP: 4})
+	check(t, err)
+	check(t, os.WriteFile(in("fabric.csv"), g.fabric.CSV(), 0o600))
+	check(t, creds.Init(g.dir))
+	for _, address := range g.addresses {
+		g.kill[address] = start(t, in("dropsight"), append([]string{
+			"collector", "--listen", address, "--peers", strings.Join(g.addresses, ","), "--data", in(address),
+			"--topology", in("fabric.csv"), "--credentials", in("collector.pem"),
+		}, flags...)...)
+	}
+	connect := func(role creds.Role) *client.Client {
+		c, err := creds.Load(in(role.File()))
+		check(t, err)
+		return client.New(g.addresses, c)
+	}
+	g.agent, g.operator = connect(creds.Agent), connect(creds.Operator)
+	var agents sync.WaitGroup
+	t.Cleanup(agents.Wait)
+	for _, host := range g.fabric.Agents {
+		agents.Go(func() { g.beat(t.Context(), host) })
+	}
+	eventually(t, "the agents", func() bool {
+		status, err := g.operator.Status(t.Context())
+		return err == nil && len(status.Agents) > 0 && status.Agents[len(status.Agents)-1].State == "probing"
+	})
+	return g
+}
+
+func (g *group) beat(ctx context.Context, host int) {
+	hb := api.Heartbeat{Addresses: g.fabric.Devices[host].Addrs, Run: uint64(host + 1)}
+	for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+		hb.Counters.Sent += 10000
+		hb.Counters.Received += 10000
+		reply, err := g.agent.Heartbeat(ctx, &hb)
+		if err != nil {
+			continue
+		}
+		g.now.Store(int64(reply.Now))
+		if hb.Name = reply.Name; reply.Assignment != nil {
+			hb.Assignment, hb.Roster = reply.Assignment.Version, reply.Assignment.Roster
+		}
+	}
+}
+
+func (g *group) address(format string, args ...any) netip.Addr {
+	d, _ := g.fabric.Named(fmt.Sprintf(format, args...))
+	return g.fabric.Devices[d].Addrs[0]
+}
+
+// lose reports a second of traced losses on one rack's uplink.
+func (g *group) lose(rack, uplink int) {
+	var reports []api.Report
+	now := api.Instant(g.now.Load())
+	for i := range 27 {
+		to, at := (rack+1+i%3)%4, now.Add(time.Duration(i-27)*40*time.Millisecond)
+		g.reports++
+		reports = append(reports, api.Report{
+			ID: api.ReportID{Run: 1000, N: g.reports}, Agent: fmt.Sprintf("host-0-0-%d-%d", to, i/9), At: now, Wall: time.Now(),
+			Hits: []api.Hit{{
+				Kind: api.Loss, Size: 100, Trains: 1, Sent: 64, Harmed: 1, At: at, Wall: time.Now(),
+				Tuple: api.Tuple{
+					Src: g.address("host-0-0-%d-%d", rack, i/3%3), Dst: g.address("host-0-0-%d-%d", to, i/9),
+					Proto: "udp", SrcPort: uint16(29000 + g.reports), DstPort: api.DefaultPort,
+				},
+				Path: &api.Path{At: at.Add(20 * time.Millisecond), Asked: 0b111, Hops: []netip.Addr{
+					g.address("tor-0-0-%d", rack), g.address("agg-0-0-%d", uplink), g.address("tor-0-0-%d", to),
+				}},
+			}},
+		})
+	}
+	eventually(g.T, "an acknowledgement", func() bool { return g.agent.Upload(g.Context(), reports) == nil })
+}
+
+func (g *group) killLeader() {
+	status, err := g.operator.Status(g.Context())
+	check(g.T, err)
+	g.kill[status.Leader]()
+}
