@@ -38,7 +38,7 @@ for i in 1 2; do
 	agents+=($!)
 done
 sleep 8
-rate=$("$dropsight" plan topology.csv --json | jq '.target | floor')
+rate=$("$dropsight" plan topology.csv --json | jq '.plan.mean_host.probes_per_second | floor')
 before=$(cpu "${agents[@]}") first=$(packets)
 sleep "$seconds"
 ours=$(($(cpu "${agents[@]}") - before)) probes=$(($(packets) - first))
