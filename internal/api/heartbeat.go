@@ -97,11 +97,11 @@ type Source struct {
 	Shares []Share    `json:"shares"`
 }
 
-// Share is the traffic to one rack.
+// Share is the traffic to one rack. An assignment has up to thousands, hence the short CBOR keys.
 type Share struct {
-	Rack int     `json:"rack"`
-	Rate float64 `json:"rate"` // probes/s to each peer in it, other than the sender itself and the absent
-	Hops int     `json:"hops"` // switches on the way
+	Rack int     `json:"rack" cbor:"1,keyasint"`
+	Rate float64 `json:"rate" cbor:"2,keyasint"` // probes/s to each peer in it, other than the sender itself and the absent
+	Hops int     `json:"hops" cbor:"3,keyasint"` // switches on the way
 	// KeyHops has bit i set if TTL i+1 is among the fewest whose answers fix the whole path.
-	KeyHops uint16 `json:"key_hops,omitempty"`
+	KeyHops uint16 `json:"key_hops,omitempty" cbor:"4,keyasint,omitempty"`
 }

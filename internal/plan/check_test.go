@@ -19,7 +19,8 @@ type tally struct {
 	shared         []map[rival]float64 // by link: the load that also passes a rival
 	sent, received map[topology.DeviceID]float64
 	pairSeconds    float64
-	pathTrains     map[[10]topology.DeviceID]float64 // trains/s, by the switches on the way
+	promises
+	pathTrains map[[10]topology.DeviceID]float64 // trains/s, by the switches on the way
 }
 
 // rival is the links from one switch to another, or a host twice for all of its links.
@@ -134,12 +135,21 @@ func (c *tally) walk(links []topology.LinkID, dst netip.Addr, distance map[topol
 
 func near(a, b float64) bool { return math.Abs(a-b) <= 1e-5*max(a, b)+0.1 }
 
+// promises are those that depend on the fabric.
+type promises struct {
+	apart float64 // the share of the target that crosses a link and avoids any one trunk
+	slack float64 // by which Reserve may overstate the largest host
+}
+
+// Half the target avoids a forced trunk. That half may still split onto it: evenly in a Clos, and unevenly elsewhere.
+var inClos, inAnyGraph = promises{apart: 1.0 / 4}, promises{apart: 1.0 / 8}
+
 // check compares what a plan says with the tally. If no host is at its cap, it also checks every need.
 // It reports whether it did.
-func check(t *testing.T, topo *topology.Topology, p *plan.Plan) (uncapped bool) {
+func check(t *testing.T, topo *topology.Topology, p *plan.Plan, want promises) (uncapped bool) {
 	t.Helper()
 	c := count(t, topo, p)
-	uncapped = true
+	c.promises, uncapped = want, true
 	for _, h := range hostsOf(topo) {
 		busiest := max(c.sent[h], c.received[h])
 		uncapped = uncapped && busiest < 0.98*p.Cap
@@ -175,7 +185,7 @@ func (c *tally) checkLink(t *testing.T, p *plan.Plan, l topology.LinkID, uncappe
 		if r == c.rivalOf(l) {
 			continue
 		}
-		need := p.Target / 4 // half of what forced neighbours get, as a two-way split may add to it
+		need := c.apart * p.Target
 		if r[0] == r[1] {
 			reserve = min(reserve, load-shared)
 			if need = p.Target; c.HostLink(l) {
@@ -186,7 +196,7 @@ func (c *tally) checkLink(t *testing.T, p *plan.Plan, l topology.LinkID, uncappe
 			t.Fatalf("only %.0f of the %.0f on %v avoids %s and %s, want %.0f", load-shared, load, c.API(l), c.Devices[r[0]].Name, c.Devices[r[1]].Name, need)
 		}
 	}
-	if !near(reserve, p.Reserve(l)) {
+	if got := p.Reserve(l); !near(reserve, got) && (got > reserve || got < reserve-c.slack*(load-reserve)) {
 		t.Fatalf("%v keeps %.0f with a host gone; the plan says %.0f", c.API(l), reserve, p.Reserve(l))
 	}
 }

@@ -3,7 +3,6 @@ package plan
 import (
 	"math"
 	"slices"
-	"sort"
 )
 
 // The profiles.
@@ -24,18 +23,23 @@ const (
 	capInTargets = 25.0 / 3
 )
 
-// level is a range of background loss, and the probes/s that keep the promise throughout it.
+// level is a range of background loss, the value that stands for it, and the probes/s that keep the promise there.
 type level struct{ background, upTo, target float64 }
 
 // The ranges end between round values, so that a fabric that sits on one does not hover at an edge.
 var levels = [...]level{
-	{0, 2e-7, 30_000},
-	{1e-6, 2e-6, 40_000},
-	{3e-6, 5e-6, 47_000},
-	{1e-5, 1.5e-5, 55_000},
-	{3e-5, 5e-5, 80_000},
-	{1e-4, 1, 130_000},
+	{0, 2e-7, 36_000},
+	{1e-6, 1.5e-6, 42_000},
+	{3e-6, 4e-6, 50_000},
+	{1e-5, 1.5e-5, 62_000},
+	{3e-5, 4e-5, 98_000},
+	{noisiest, 1.5e-4, 165_000},
+	{3e-4, 4e-4, 165_000},
+	{1e-3, 1, 165_000},
 }
+
+// noisiest is the most background loss that rates are raised for. Beyond it, floors rise instead.
+const noisiest = 1e-4
 
 func levelOf(background float64) level {
 	return levels[slices.IndexFunc(levels[:], func(s level) bool { return min(background, 1) <= s.upTo })]
@@ -62,18 +66,16 @@ func floor(load, background float64) float64 {
 	if load <= 0 {
 		return 1
 	}
-	s := levelOf(background)
-	hits := PromisedLoss * s.target * meanToConvict(load, s.background) / meanToConvict(s.target, s.background)
-	return min(1, hits/load)
+	known := levelOf(min(background, noisiest))
+	scale := meanToConvict(load, levelOf(background).background) / meanToConvict(known.target, known.background)
+	return min(1, scale*PromisedLoss*known.target/load)
 }
 
 // meanToConvict approximates the mean hits that a fault must cause to stand out from background loss.
-// It needs 6.5 standard deviations to be believed (one false finding a month), and 3.7 more to be so every time.
+// They must reach a bar that noise passes about once a month, in all but one of 10,000 faults.
 func meanToConvict(load, background float64) float64 {
+	const fewest, believed, always = 6, 6.5, 3.7 // hits, and two numbers of standard deviations
 	noise := background * load * promisedSeconds
-	bar := 4 + 6.5*math.Sqrt(noise)
-	return float64(sort.Search(1<<20, func(tenths int) bool {
-		mean := float64(tenths) / 10
-		return mean-3.7*math.Sqrt(mean+noise) >= bar
-	})) / 10
+	bar := fewest + believed*math.Sqrt(noise)
+	return bar + always*always/2 + always*math.Sqrt(bar+noise+always*always/4)
 }

@@ -1,0 +1,97 @@
+package plan_test
+
+import (
+	"reflect"
+	"testing"
+
+	"dropsight/internal/lab/clos"
+	"dropsight/internal/plan"
+	"dropsight/internal/topology"
+)
+
+func TestVersionsFollowContent(t *testing.T) {
+	topo := build(t, clos.Spec{Hosts: [][][]int{{{4, 3}, {5}, {2, 2}}}, Family: "dual"})
+	elsewhere, err := topology.Parse(topo.CSV()) // as another collector holds it
+	if err != nil {
+		t.Fatal(err)
+	}
+	hosts := hostsOf(topo)
+	base := mustPlan(t, topo, plan.Options{Absent: []topology.DeviceID{hosts[1], hosts[5]}})
+	absent := []topology.DeviceID{hosts[5], hosts[1], hosts[5]}
+	for _, c := range []struct {
+		o    plan.Options
+		same bool
+	}{
+		{plan.Options{Absent: absent, Background: 1e-8, Classes: []int{0, 0}}, true},
+		{plan.Options{Absent: absent, Background: 1e-5}, false},
+		{plan.Options{Absent: absent, Classes: []int{0, 46}}, false},
+		{plan.Options{Absent: absent, Train: 16}, false},
+		{plan.Options{Absent: hosts[:2]}, false},
+		{plan.Options{Absent: hosts}, false},
+	} {
+		p := mustPlan(t, elsewhere, c.o)
+		if !reflect.DeepEqual(p.Roster(), base.Roster()) {
+			t.Errorf("%+v changed the roster", c.o)
+		}
+		if same := p.Version(hosts[0]) == base.Version(hosts[0]); same != c.same {
+			t.Errorf("%+v: the version is the same: %v", c.o, same)
+		}
+		for _, h := range hosts {
+			a, b := base.Assignment(h), p.Assignment(h)
+			sameVersion := a.Version == b.Version
+			if a.Version, b.Version = "", ""; reflect.DeepEqual(a, b) != sameVersion {
+				t.Errorf("%+v: the version is the same: %v, for\n%+v\n%+v", c.o, sameVersion, a, b)
+			}
+		}
+	}
+}
+
+func TestAbsentHostSendsNothing(t *testing.T) {
+	topo := build(t, clos.Spec{Hosts: [][][]int{{{2, 2}}}})
+	host := hostsOf(topo)[0]
+	a := mustPlan(t, topo, plan.Options{Absent: []topology.DeviceID{host}}).Assignment(host)
+	if len(a.Sources) != 1 || a.Sources[0].Addr != topo.Devices[host].Addrs[0] || len(a.Sources[0].Shares) != 0 || a.Inbound != 0 {
+		t.Errorf("got %+v", a)
+	}
+}
+
+func TestTracing(t *testing.T) {
+	topo := build(t, clos.Spec{Hosts: racks(1, 3, 16, 3, 40), ECMP: 16})
+	p := mustPlan(t, topo, plan.Options{})
+	racks := p.Roster().Racks
+	replies := map[topology.DeviceID]float64{} // if every agent spends its budget on key hops
+	surveys := make([]float64, len(topo.Links))
+	for _, h := range hostsOf(topo) {
+		a := p.Assignment(h)
+		for _, share := range a.Sources[0].Shares {
+			peers := racks[share.Rack]
+			if share.Hops == 1 {
+				continue
+			}
+			if share.KeyHops != 1<<(share.Hops/2) {
+				t.Fatalf("%+v: want the top hop alone", share)
+			}
+			part := share.Rate * float64(len(peers)) / p.Sends(h)
+			for hop, stage := range topo.Stages(a.Sources[0].Addr, peers[0]) {
+				for _, c := range stage {
+					surveys[c.Link] += float64(a.Survey) * part * c.Share
+					if hop == share.Hops/2 {
+						replies[topo.Links[c.Link].To] += a.TraceRate * part * c.Share
+					}
+				}
+			}
+		}
+	}
+	busiest := 0.0
+	for _, n := range replies {
+		busiest = max(busiest, n)
+	}
+	if busiest > 251 || busiest < 50 {
+		t.Errorf("the busiest switch gives %.0f replies/s", busiest)
+	}
+	for l := range topology.LinkID(len(surveys)) {
+		if !topo.HostLink(l) && surveys[l] < 7 {
+			t.Fatalf("%v expects only %.1f surveys", topo.API(l), surveys[l])
+		}
+	}
+}
