@@ -11,7 +11,7 @@ description: |
   find the switch port that silently drops or corrupts packets
   An agent on every server probes all the others, and a replicated collector
   names the faulty port with its direction, five-tuples and onset.
-depends: [init-system-helpers, nftables]
+depends: [nftables]
 contents:
   - {src: bin/package/dropsight, dst: /usr/bin/dropsight}
   - {src: deploy/systemd/*.service, dst: /lib/systemd/system/}
