@@ -30,7 +30,8 @@ func findingsCommand() *cli.Command {
 			&cli.StringFlag{Name: "state", Usage: "only one `STATE`: open, closed or withdrawn", Sources: env("state")},
 			&cli.BoolFlag{Name: "follow", Aliases: []string{"f"}, Usage: "keep printing changes; with --json, one finding a line", Sources: env("follow")},
 		),
-		Action: runFindings,
+		ShellComplete: completeChoices(findingChoices()),
+		Action:        runFindings,
 	}
 }
 
@@ -87,17 +88,18 @@ func findingsFilter(cmd *cli.Command) (f client.Filter, err error) {
 	if !f.Until.IsZero() && f.Until.Before(f.Since) {
 		return f, errors.New("--until is before --since")
 	}
-	if f.Kind, err = oneOf(cmd, "kind", api.Loss, api.Corruption, api.Delay, api.Host, api.Unknown); err != nil {
-		return f, err
+	for flag, choices := range findingChoices() {
+		if value := cmd.String(flag); value != "" && !slices.Contains(choices, strings.ToLower(value)) {
+			return f, fmt.Errorf("--%s: %q is not one of %s", flag, value, strings.Join(choices, ", "))
+		}
 	}
-	f.State, err = oneOf(cmd, "state", api.Open, api.Closed, api.Withdrawn)
-	return f, err
+	f.Kind, f.State = api.Kind(strings.ToLower(cmd.String("kind"))), api.State(strings.ToLower(cmd.String("state")))
+	return f, nil
 }
 
-func oneOf[T ~string](cmd *cli.Command, flag string, choices ...T) (T, error) {
-	value := T(strings.ToLower(cmd.String(flag)))
-	if value != "" && !slices.Contains(choices, value) {
-		return "", fmt.Errorf("--%s: %q is not one of %s", flag, cmd.String(flag), choices)
+func findingChoices() map[string][]string {
+	return map[string][]string{
+		"kind":  {string(api.Loss), string(api.Corruption), string(api.Delay), string(api.Host), string(api.Unknown)},
+		"state": {string(api.Open), string(api.Closed), string(api.Withdrawn)},
 	}
-	return value, nil
 }

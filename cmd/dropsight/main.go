@@ -30,14 +30,18 @@ func run() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	root := &cli.Command{
-		Name:                  "dropsight",
-		Usage:                 "find the switch port that silently drops or corrupts packets",
-		Version:               version,
-		EnableShellCompletion: true,
-		Commands:              commands(),
+	return rootCommand().Run(ctx, os.Args)
+}
+
+func rootCommand() *cli.Command {
+	return &cli.Command{
+		Name:                            "dropsight",
+		Usage:                           "find the switch port that silently drops or corrupts packets",
+		Version:                         version,
+		EnableShellCompletion:           true,
+		ConfigureShellCompletionCommand: configureCompletion,
+		Commands:                        withoutHelpWord(commands()),
 	}
-	return root.Run(ctx, os.Args)
 }
 
 func commands() []*cli.Command {
