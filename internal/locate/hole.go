@@ -11,7 +11,7 @@ func (l *Locator) evidence(h *hit) route {
 	switch {
 	case !h.mapped:
 		return nil
-	case h.channel == hole && h.traced():
+	case h.channel == hole && h.Path != nil:
 		return l.holeRoute(h)
 	case h.exact:
 		return h.likely

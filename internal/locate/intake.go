@@ -67,7 +67,7 @@ func (l *Locator) resolve(h *hit) route {
 	if h.exact = !slices.ContainsFunc(r, func(c crossing) bool { return c.weight < fair }); !h.exact {
 		h.likely = slices.Clone(filter(r, func(c crossing) bool { return c.weight >= fair }))
 	}
-	if h.channel == hole && h.traced() {
+	if h.channel == hole && h.Path != nil {
 		return l.holeRoute(h)
 	}
 	return r
