@@ -2,6 +2,9 @@
 route:
   receiver: tickets
   group_by: [alertname]
+  # An alert fires for at least as long as the longest of these, on any route.
+  group_wait: 30s
+  group_interval: 30s
   routes:
     - matchers: ['severity="critical"']
       receiver: pager

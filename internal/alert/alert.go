@@ -19,16 +19,12 @@ import (
 	"dropsight/internal/api"
 )
 
-// DefaultHold outlasts Alertmanager's default group_interval. An alert that ends sooner may never be notified.
-const DefaultHold = 6 * time.Minute
-
 // Config says whom to tell. It should be the same on every collector.
 type Config struct {
 	Alertmanagers []string // base URLs
 	Webhooks      []string
-	Labels        []string      // NAME=VALUE, added to every alert
-	PageURL       string        // where links to findings lead
-	Hold          time.Duration // the least time that an alert fires in Alertmanager
+	Labels        []string // NAME=VALUE, added to every alert
+	PageURL       string   // where links to findings lead
 }
 
 // Store is the leader's view of the replicated state. Its methods fail once it has lost the lead.
@@ -47,6 +43,7 @@ type Store interface {
 // Alerter holds a collector's receivers.
 type Alerter struct {
 	receivers []*receiver
+	running   sync.Mutex
 }
 
 // receiver is one destination, and how it is to be fed.
@@ -57,9 +54,9 @@ type receiver struct {
 
 	page   string
 	labels map[string]string
-	batch  int           // events in one send
-	hold   time.Duration // the least time from firing to resolved
-	repeat time.Duration // how often standing alerts are sent again; 0 for never
+	batch  int                  // events in one send
+	hold   func() time.Duration // the least time from firing to resolved
+	repeat time.Duration        // how often standing alerts are sent again; 0 for never
 
 	sent, failed, skipped, waiting atomic.Int64
 }
@@ -73,13 +70,10 @@ func New(c Config) (*Alerter, error) {
 	if _, err := parseURL("the page", c.PageURL); err != nil {
 		return nil, err
 	}
-	if c.Hold < 0 {
-		return nil, fmt.Errorf("an alert cannot be held for %v", c.Hold)
-	}
 	a := &Alerter{}
 	c.Alertmanagers, c.Webhooks = given(c.Alertmanagers), given(c.Webhooks)
 	for i, text := range slices.Concat(c.Alertmanagers, c.Webhooks) {
-		r := &receiver{page: strings.TrimRight(c.PageURL, "/"), labels: labels, batch: 1}
+		r := &receiver{page: strings.TrimRight(c.PageURL, "/"), labels: labels, batch: 1, hold: func() time.Duration { return 0 }}
 		isAlertmanager := i < len(c.Alertmanagers)
 		if r.name = fmt.Sprint("webhook-", i+1-len(c.Alertmanagers)); isAlertmanager {
 			r.name = fmt.Sprint("alertmanager-", i+1)
@@ -89,7 +83,8 @@ func New(c Config) (*Alerter, error) {
 			return nil, err
 		}
 		if r.send = (webhook{u.String()}).send; isAlertmanager {
-			r.send, r.batch, r.hold, r.repeat = newAlertmanager(u).send, 500, c.Hold, 30*time.Second
+			am := newAlertmanager(u)
+			r.send, r.batch, r.hold, r.repeat = am.send, 500, am.hold, 30*time.Second
 		}
 		anonymous := *u
 		anonymous.User = nil // a new password is the same receiver
@@ -132,6 +127,8 @@ func parseLabels(pairs []string) (map[string]string, error) {
 
 // Run sends alerts until ctx ends, which it must when the leadership does. No receiver waits for another.
 func (a *Alerter) Run(ctx context.Context, store Store) {
+	a.running.Lock() // the last leadership may still be winding down
+	defer a.running.Unlock()
 	var senders sync.WaitGroup
 	for _, r := range a.receivers {
 		senders.Go(func() { newSender(r, store).run(ctx) })

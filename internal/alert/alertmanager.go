@@ -21,13 +21,16 @@ import (
 const lease = 24 * time.Hour
 
 // alertmanager speaks version 2 of Alertmanager's API.
-type alertmanager struct{ api *url.URL }
+type alertmanager struct {
+	api    *url.URL
+	routes route
+}
 
-func newAlertmanager(base *url.URL) alertmanager {
+func newAlertmanager(base *url.URL) *alertmanager {
 	// People paste the address of the alerts route as often as that of the server.
 	base = new(*base)
 	base.Path, base.RawPath = strings.TrimSuffix(strings.TrimRight(base.Path, "/"), "/api/v2/alerts"), ""
-	return alertmanager{base.JoinPath("api/v2")}
+	return &alertmanager{api: base.JoinPath("api/v2")}
 }
 
 type postedAlert struct {
@@ -38,11 +41,11 @@ type postedAlert struct {
 	GeneratorURL string            `json:"generatorURL"`
 }
 
-func (a alertmanager) call(ctx context.Context, method, path string, in, out any) (http.Header, error) {
+func (a *alertmanager) call(ctx context.Context, method, path string, in, out any) (http.Header, error) {
 	return call(ctx, method, a.api.JoinPath(path).String(), nil, in, out)
 }
 
-func (a alertmanager) send(ctx context.Context, events []Event) error {
+func (a *alertmanager) send(ctx context.Context, events []Event) error {
 	var silences []silence
 	header, listErr := a.call(ctx, http.MethodGet, "silences", nil, &silences)
 	if listErr != nil && !errors.Is(listErr, errRejected) {
@@ -64,6 +67,7 @@ func (a alertmanager) send(ctx context.Context, events []Event) error {
 	if _, err := a.call(ctx, http.MethodPost, "alerts", alerts, nil); err != nil {
 		return err
 	}
+	a.readRoutes(ctx)
 	if listErr != nil {
 		if slices.ContainsFunc(events, Event.quiet) {
 			slog.Warn("Alertmanager's silences are out of reach, so an acknowledged or silenced alert may page again", "err", listErr)

@@ -41,7 +41,7 @@ func TestAlertmanagerPagesOnce(t *testing.T) {
 	config := Config{Alertmanagers: []string{am.url + "/api/v2/alerts"}, Labels: []string{"site=ams"}}
 	stop := lead(t, config, store)
 
-	store.put("a", shortlist, func(f *api.Finding) { f.Started = f.Started.Add(30 * time.Second) }) // a collector whose clock is ahead
+	store.put("a", shortlist, func(f *api.Finding) { f.Started = time.Now().Add(30 * time.Second) }) // a collector whose clock is ahead
 	page := am.notified("a", "firing")[0]
 	if a := page.Alerts[0]; page.Receiver != "pager" || a.Labels["site"] != "ams" || a.GeneratorURL != "http://127.0.0.1:8460/#/findings/a" {
 		t.Errorf("paged with %+v", page)
@@ -74,7 +74,7 @@ func TestAlertmanagerPagesOnce(t *testing.T) {
 func TestAlertmanagerHearsOfABriefFinding(t *testing.T) {
 	t.Parallel()
 	am, store := startAlertmanager(t), newMemory()
-	lead(t, Config{Alertmanagers: []string{am.url}, Hold: 6 * time.Second}, store)
+	lead(t, Config{Alertmanagers: []string{am.url}}, store)
 	store.put("brief", closed)
 	am.notified("brief", "firing")
 	am.notified("brief", "resolved")

@@ -15,6 +15,8 @@ const (
 	// A finding that ended this long ago is no longer news to a receiver that was down.
 	staleCritical = 24 * time.Hour
 	staleWarning  = time.Hour
+	// settle is the quiet before an alert resolves. A finding closes sooner, and opens again if its fault flaps.
+	settle = time.Minute
 )
 
 // ledger is what one receiver has been told. It does no I/O.
@@ -97,7 +99,7 @@ func (e *entry) stale(now time.Time) bool {
 func (e *entry) due(v view, now time.Time, hold time.Duration) Change {
 	state := e.finding.State
 	// A clock that has stepped back must not hold the alert for longer.
-	held := v.Quiet == "" && now.Sub(time.UnixMilli(e.Fired)).Abs() < hold
+	held := v.Quiet == "" && (now.Sub(time.UnixMilli(e.Fired)).Abs() < hold || now.Sub(e.finding.LastSeen).Abs() < settle)
 	switch {
 	case e.Events == 0 && v.Quiet != "":
 		return ""

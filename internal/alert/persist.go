@@ -2,7 +2,6 @@ package alert
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 
 	"dropsight/internal/api"
@@ -45,21 +44,18 @@ func (s *sender) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l := &ledger{Version: ledgerVersion, Entries: map[string]*entry{}}
-	if len(saved) == 0 {
+	l := &ledger{}
+	if api.Unmarshal(saved, l) != nil || l.Version != ledgerVersion || l.Entries == nil {
+		if len(saved) > 0 { // alerting twice is better than never again
+			slog.Warn("the record of sent alerts is not in this build's format, so open findings fire again", "receiver", s.name)
+		}
 		open, revision, err := s.store.Open(ctx)
 		if err != nil {
 			return err
 		}
-		l.After, s.ledger, s.dirty = revision, l, true
+		s.ledger, s.dirty = &ledger{Version: ledgerVersion, After: revision, Entries: map[string]*entry{}}, true
 		s.admit(open)
 		return nil
-	}
-	if err := api.Unmarshal(saved, l); err != nil {
-		return fmt.Errorf("reading the record of sent alerts: %w", err)
-	}
-	if l.Version != ledgerVersion {
-		return fmt.Errorf("the record of sent alerts has version %d, and this build reads %d", l.Version, ledgerVersion)
 	}
 	for id, e := range l.Entries {
 		if e.finding, err = s.store.Finding(ctx, id); err != nil {

@@ -120,7 +120,7 @@ func startAlertmanager(t *testing.T) *realAlertmanager {
 	path, dir, address := program(t, "prometheus-alertmanager", "alertmanager"), t.TempDir(), freeAddress(t)
 	a := &realAlertmanager{T: t, url: "http://" + address, sent: newInbox[notification](t)}
 	config := deployed(t, dir, "alertmanager.yml", "http://pager.example", a.sent.URL, "http://tickets.example", a.sent.URL,
-		"\nroute:", "\nroute:\n  group_wait: 1s\n  group_interval: 1s")
+		"30s", "1s")
 	kill := func() {}
 	a.restart = func() {
 		kill()

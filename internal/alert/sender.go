@@ -89,7 +89,7 @@ func (s *sender) round(ctx context.Context) error {
 
 // events returns what is due, most urgent first, and with repeat also the alerts that stand as they were told.
 func (s *sender) events(mutes []api.Mute, repeat bool) (due, standing []Event) {
-	now := s.wall()
+	now, hold := s.wall(), s.hold()
 	for id, e := range s.ledger.Entries {
 		v := viewOf(e.finding, mutes, now)
 		if stale := e.stale(now); stale || e.spent(v) {
@@ -98,7 +98,7 @@ func (s *sender) events(mutes []api.Mute, repeat bool) (due, standing []Event) {
 			}
 			delete(s.ledger.Entries, id)
 			s.dirty = true
-		} else if change := e.due(v, now, s.hold); change != "" {
+		} else if change := e.due(v, now, hold); change != "" {
 			due = append(due, s.event(change, e, v))
 		} else if repeat && e.Events > 0 {
 			standing = append(standing, s.event(Updated, e, v))

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"go.yaml.in/yaml/v3"
+
 	"dropsight/internal/api"
 )
 
@@ -26,7 +28,7 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, memory: newMemory(), fail: func(Event) error { return nil }}
-	r.receiver = &receiver{key: "k", batch: 1, send: func(_ context.Context, events []Event) error {
+	r.receiver = &receiver{key: "k", batch: 1, hold: func() time.Duration { return 0 }, send: func(_ context.Context, events []Event) error {
 		err := r.fail(events[0])
 		if err == nil {
 			r.heard = append(r.heard, events...)
@@ -110,11 +112,14 @@ func TestNewReceiverHearsOnlyWhatIsOpen(t *testing.T) {
 	r.receiver.key = "another"
 	r.failover()
 	r.expect("present firing")
+	r.notes["another"] = []byte("from a later build")
+	r.failover()
+	r.expect("present firing")
 }
 
 func TestHold(t *testing.T) {
 	r := newRig(t)
-	r.receiver.hold = 2 * time.Minute
+	r.receiver.hold = func() time.Duration { return 2 * time.Minute }
 	r.put("brief", closed)
 	r.put("wrong")
 	r.expect("brief firing, wrong firing")
@@ -122,6 +127,32 @@ func TestHold(t *testing.T) {
 	r.failover()
 	r.expect("wrong resolved")
 	r.expect("brief resolved")
+}
+
+func TestFlappingFindingFiresOnce(t *testing.T) {
+	r := newRig(t)
+	seen := func(f *api.Finding) { f.LastSeen = r.sender.wall() }
+	r.put("a", seen, closed)
+	r.expect("a firing")
+	r.put("a", reopened)
+	r.expect("")
+	r.put("a", seen, closed)
+	r.expect("")
+	r.expect("a resolved")
+}
+
+func TestHoldCoversTheSlowestRoute(t *testing.T) {
+	for config, want := range map[string]time.Duration{
+		"{}":                                   5 * time.Minute,
+		"{group_interval: 10s}":                30 * time.Second,
+		"{group_wait: 0s, group_interval: 1s}": time.Second,
+		"{group_wait: 1s, group_interval: 1s, routes: [{}, {routes: [{group_interval: 1h}]}]}": time.Hour,
+	} {
+		var a alertmanager
+		if check(t, yaml.Unmarshal([]byte(config), &a.routes)); a.hold() != want+holdMargin {
+			t.Errorf("%s: %v", config, a.hold())
+		}
+	}
 }
 
 func TestGrowingFindingWritesNothing(t *testing.T) {

@@ -43,7 +43,7 @@ func matchers(event Event) (all []matcher) {
 }
 
 // matchSilences gives each quiet alert among events a silence, and ends those of the others.
-func (a alertmanager) matchSilences(ctx context.Context, events []Event, silences []silence, now time.Time) error {
+func (a *alertmanager) matchSilences(ctx context.Context, events []Event, silences []silence, now time.Time) error {
 	silences = slices.DeleteFunc(silences, func(s silence) bool { return s.CreatedBy != author || s.Status.State == "expired" })
 	for _, event := range events {
 		wanted := silence{Matchers: matchers(event), StartsAt: now, CreatedBy: author}

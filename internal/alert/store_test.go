@@ -40,7 +40,7 @@ func (m *memory) put(id string, changes ...func(*api.Finding)) {
 	m.revision++
 	f, ok := m.findings[id]
 	if !ok {
-		now := time.Now()
+		now := time.Now().Add(-2 * settle)
 		f = api.Finding{
 			ID: id, State: api.Open, Kind: api.Loss, Link: new(uplink("swp1")), LossRate: 0.0003,
 			Started: now, LastSeen: now, Opened: now, FirstRevision: m.revision,

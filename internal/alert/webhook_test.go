@@ -62,7 +62,6 @@ func TestBadConfig(t *testing.T) {
 		"URL of webhook-2":      {Webhooks: []string{"http://a.example/", "ftp://b.example/secret"}},
 		"not NAME=VALUE":        {Labels: []string{"a b=c"}},
 		"set by dropsight":      {Labels: []string{"severity=low"}},
-		"cannot be held":        {Hold: -1},
 	} {
 		c.PageURL = "http://127.0.0.1:8460"
 		if _, err := New(c); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "secret") {

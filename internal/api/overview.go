@@ -24,7 +24,8 @@ type Overview struct {
 	// OpenKinds counts them all.
 	Open      []Finding    `json:"open"`
 	OpenKinds map[Kind]int `json:"open_kinds"`
-	Silenced  []string     `json:"silenced"` // the ids in Open that Mutes cover
+	Ended     []Finding    `json:"ended"`    // in brief, the latest link faults that closed in the last day
+	Silenced  []string     `json:"silenced"` // the ids in Open and Ended that Mutes cover
 	Mutes     []Mute       `json:"silences"`
 }
 
@@ -35,7 +36,7 @@ func (f *Finding) LinkFault() bool { return f.Kind != Host && f.Kind != Unknown 
 func (f *Finding) Brief() Finding {
 	b := *f
 	b.CleanTuples, b.Paths, b.Witnesses, b.Rivals, b.Timeline, b.Reports = nil, nil, nil, nil, nil, nil
-	b.Tuples, b.Flips = b.Tuples[:min(len(b.Tuples), 1)], b.Flips[:min(len(b.Flips), 2)]
+	b.Tuples, b.Flips = b.Tuples[:min(len(b.Tuples), 1)], b.Flips[:min(len(b.Flips), 3)]
 	return b
 }
 

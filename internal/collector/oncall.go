@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"dropsight/internal/alert"
 	"dropsight/internal/api"
@@ -11,6 +12,7 @@ import (
 	"dropsight/internal/creds"
 	"dropsight/internal/metrics"
 	"dropsight/internal/store"
+	"dropsight/internal/store/kv"
 	"dropsight/internal/web"
 )
 
@@ -42,12 +44,27 @@ func (l *Leader) overview(ctx context.Context) (*api.Overview, *api.Status, erro
 	if err != nil {
 		return nil, nil, err
 	}
-	open, err := l.Findings(ctx, store.FindingQuery{State: api.Open})
+	now := clock.Wall().UTC()
+	queries := []store.FindingQuery{{State: api.Open}}
+	for _, kind := range []api.Kind{api.Loss, api.Corruption, api.Delay} {
+		queries = append(queries, store.FindingQuery{Kind: kind, State: api.Closed, Since: now.Add(-24 * time.Hour), Newest: true, Limit: 10})
+	}
+	// One read, so that a finding that closes meanwhile is listed once.
+	findings, err := read(ctx, l, func(tx *kv.Tx) (findings []api.Finding, err error) {
+		for _, q := range queries {
+			page, _, err := store.Findings(tx, q)
+			if err != nil {
+				return nil, err
+			}
+			findings = append(findings, page...)
+		}
+		return findings, nil
+	})
 	if err != nil {
 		return nil, nil, err
 	}
 	mutes, err := l.Mutes(ctx)
-	return new(web.Summarize(*status, open, mutes, clock.Wall().UTC())), status, err
+	return new(web.Summarize(*status, findings, mutes, now)), status, err
 }
 
 // alertStore is a Leader as an alert.Store.

@@ -110,7 +110,7 @@ func (f *fleet) Do(ctx context.Context, method, path string, in, out any) (err e
 	var answer any
 	switch {
 	case u.Path == api.PathOverview:
-		answer = Summarize(f.status, f.matching(url.Values{"state": {"open"}}), f.mutes, time.Now())
+		answer = Summarize(f.status, f.findings, f.mutes, time.Now())
 	case u.Path == api.PathFabric:
 		answer = f.fabric
 	case u.Path == api.PathLoss:

@@ -69,10 +69,10 @@ func TestPageCarriesThePolicy(t *testing.T) {
 
 func TestOverviewKeepsLinkFaultsInAHostStorm(t *testing.T) {
 	now := time.Now()
-	open := []api.Finding{{ID: "link", Kind: api.Loss, Link: &api.Link{FromDevice: "tor3"}, Tuples: make([]api.Tuple, 9)}}
+	open := []api.Finding{{ID: "link", State: api.Open, Kind: api.Loss, Link: &api.Link{FromDevice: "tor3"}, Tuples: make([]api.Tuple, 9)}}
 	var status api.Status
 	for i := range 5000 {
-		open = append(open, api.Finding{ID: fmt.Sprint(i), Kind: api.Host, From: api.Instant(1 + i)})
+		open = append(open, api.Finding{ID: fmt.Sprint(i), State: api.Open, Kind: api.Host, From: api.Instant(1 + i)})
 		status.Agents = append(status.Agents, api.AgentStatus{State: "silent"})
 	}
 	o := Summarize(status, open, []api.Mute{{Device: "tor3", Until: now.Add(time.Hour)}}, now)

@@ -31,7 +31,8 @@ func troubled(t *testing.T) *fleet {
 	f.findings = append(f.findings, shortlist)
 	f.findings = append(f.findings, f.fault("edge-4", api.Delay, 1, "agg-0-0-1", "tor-0-0-50", "host-0-0-50-2"))
 	ended := f.fault("old-5", api.Loss, 1, path...)
-	ended.State = api.Closed
+	ended.State, ended.LastSeen = api.Closed, time.Now().Add(-2*time.Hour)
+	ended.Started = ended.LastSeen.Add(-2 * time.Second)
 	f.findings = append(f.findings, ended,
 		api.Finding{ID: "host-6", State: api.Open, Kind: api.Host, Host: "host-0-2-9-4", Cause: api.Paused, Started: time.Now(), LastSeen: time.Now()})
 	f.status.Agents[7].State, f.status.Notices = "silent", []string{"agg-0-2-5 answers no traces, so faults next to it get a shortlist."}
@@ -76,7 +77,7 @@ func TestFromAlertToPort(t *testing.T) {
 	b.until("$$('.fault.shortlist').length === 2 && $$('.callout').length === 4")
 	b.until("$$('.card').filter((c) => c.textContent.includes('host-0-2-9-4')).map((c) => c.querySelector('h2').textContent).join() === 'Host trouble and unknowns'")
 	b.sees(".notice", "answers no traces")
-	b.sees(".card", "ended in the last day")
+	b.sees(".card", "Other link faults in the last day")
 	b.screenshot("now")
 
 	b.open("about:blank")
@@ -163,6 +164,18 @@ func TestNoAllClearWithoutAgents(t *testing.T) {
 	}
 	b.open(f.serve(t, creds.Viewer).URL())
 	b.sees(".verdict.warn", "not being watched")
+}
+
+func TestBriefFaultStaysInViewUntilAcknowledged(t *testing.T) {
+	t.Parallel()
+	b, f := newBrowser(t), newFleet(t, 1, 2, 3, 2, 4, 2)
+	f.findings = []api.Finding{f.fault("a", api.Loss, 1, "host-0-1-1-0", "tor-0-1-1", "agg-0-1-3")}
+	f.findings[0].State = api.Closed
+	b.open(f.serve(t, creds.Viewer).URL())
+	b.sees(".verdict.warn", "1 link fault in the last hour")
+	b.until(arrowPoints, "tor-0-1-1", "agg-0-1-3")
+	f.change(func() { f.findings[0].Acknowledged = &api.Acknowledgement{By: "Ines"} })
+	b.sees(".verdict.good", "No link faults open")
 }
 
 func TestNamesStayText(t *testing.T) {

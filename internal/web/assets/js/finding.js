@@ -40,20 +40,29 @@ export function subject(f) {
   return f.tuples?.length ? ['Somewhere from ', name(f.tuples[0].src), ' to ', name(f.tuples[0].dst)] : 'Not located';
 }
 
+function flipped(flips) {
+  const places = new Set(flips.map((flip) => `${flip.layer} byte ${flip.offset}, bit ${flip.bit}`));
+  return places.size === 1 ? `Flips in ${[...places][0]}` : 'Flipped bits';
+}
+
 // What it does to packets, or what the host's trouble is.
 export function harm(f) {
   switch (f.kind) {
-    case 'loss': return f.loss_rate ? `Drops ${percent(f.loss_rate)}` : `Dropped ${plural(f.harmed ?? 0, 'probe')}`;
-    case 'corruption': return f.flips?.length === 1 ? `Flips ${f.flips[0].layer} byte ${f.flips[0].offset}, bit ${f.flips[0].bit}` : 'Flips bits';
-    case 'delay': return `Delays by ${Math.round(f.delay_ms ?? 0)} ms`;
+    case 'loss': return f.loss_rate ? `${percent(f.loss_rate)} loss` : `${plural(f.harmed ?? 0, 'probe')} lost`;
+    case 'corruption': return flipped(f.flips ?? []);
+    case 'delay': return `${Math.round(f.delay_ms ?? 0)} ms delay`;
     default: return causes[f.cause] ?? f.cause ?? 'Cause unknown';
   }
 }
 
-export const tone = (f) => (f.state !== 'open' ? 'past' : isLinkFault(f) ? f.kind : 'warn');
+export const tone = (f) => (f.state === 'withdrawn' ? 'past' : isLinkFault(f) ? f.kind : 'warn');
+
+// A 2 s fault has closed before anyone can look. So it stays in view for an hour, unless someone has dealt with it.
+export const needsLook = (overview) => overview.ended.filter((f) =>
+  !f.acknowledged && !overview.silenced.includes(f.id) && Date.parse(overview.now) - Date.parse(f.last_seen) < 3600000);
 
 export const tags = (f, silenced) => [
-  f.state !== 'open' && tag(f.state),
+  tag(f.state, f.state === 'open' ? tone(f) : ''),
   f.acknowledged && tag(`acknowledged by ${f.acknowledged.by}`, 'taken'),
   silenced && tag('silenced'),
 ];

@@ -20,7 +20,7 @@ export const troubleTable = (findings, silenced, limit) =>
 export const pastTable = (findings, silenced, limit) =>
   shortTable(['Began (UTC)', 'Kind', 'Where', 'What', '>Lasted', ''], findings, (f) => [
     utc(f.started), tag(f.kind, tone(f)), open(f), harm(f),
-    duration(Date.parse(f.last_seen) - Date.parse(f.started)), [f.state === 'open' && tag('open', tone(f)), tags(f, silenced.includes(f.id))],
+    duration(Date.parse(f.last_seen) - Date.parse(f.started)), tags(f, silenced.includes(f.id)),
   ], limit);
 
 export const newestFirst = (findings) => (findings ?? []).toSorted((a, b) => b.from - a.from);

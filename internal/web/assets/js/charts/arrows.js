@@ -21,7 +21,7 @@ function arrow([p, q], mark) {
   const length = Math.hypot(q.x - p.x, q.y - p.y) || 1;
   const shaft = [p, along([p, q], 1 - (headLength - 1) / length)];
   const degrees = (Math.atan2(q.y - p.y, q.x - p.x) * 180) / Math.PI;
-  return svg('g', { class: `fault ${mark.tone} ${mark.certain ? 'certain' : 'shortlist'}` },
+  return svg('g', { class: `fault ${mark.tone} ${mark.certain ? 'certain' : 'shortlist'}${mark.faded ? ' faded' : ''}` },
     line(shaft, { class: 'halo' }), line(shaft),
     svg('path', { d: `M0 0 L${-headLength} -6 L${-headLength} 6 Z`, transform: `translate(${q.x} ${q.y}) rotate(${degrees})` }));
 }

@@ -60,7 +60,8 @@ function draw(graph, marks, sought) {
 function mark(f, i, all) {
   const links = f.device ? [] : linksOf(f);
   return {
-    links, tone: tone(f), href: href(f), certain: Boolean(f.link), number: all.length > 1 && i + 1,
+    links, tone: tone(f), href: href(f), certain: Boolean(f.link), faded: all.length > 1 && f.state !== 'open',
+    number: all.length > 1 && i + 1,
     devices: f.device ? [f.device] : links.flatMap((l) => [l.from_device, l.to_device]),
     label: f.link ? linkText(f.link) : f.device ? `${f.device} as a whole` : `one of ${plural(links.length, 'link')}`,
   };

@@ -3,7 +3,7 @@ import { svg } from '../dom.js';
 import { count, plural, utc } from '../format.js';
 import { tone } from '../finding.js';
 
-const [width, height, left, right, top, bottom] = [600, 170, 44, 8, 20, 24];
+const [width, height, left, right, top, bottom] = [560, 210, 44, 8, 20, 24];
 
 export function timeline(f) {
   const [started, moments] = [Date.parse(f.started), f.timeline];

@@ -5,7 +5,7 @@ import { flipMap } from '../charts/flips.js';
 import { pathTable } from '../charts/paths.js';
 import { rivalBars } from '../charts/rivals.js';
 import { timeline } from '../charts/timeline.js';
-import { card, h, name, note, region, shortTable, tag } from '../dom.js';
+import { card, h, name, note, region, shortTable } from '../dom.js';
 import { deviceHref, harm, isLinkFault, linkLine, linksOf, linkText, subject, tags, tone } from '../finding.js';
 import { ago, count, duration, plural, utc } from '../format.js';
 import { fabric, latest } from '../live.js';
@@ -48,7 +48,8 @@ function facts(f) {
 }
 
 const status = (f, silenced) => h('p', { class: 'status' }, h('b', { class: `harm ${tone(f)}` }, harm(f)),
-  f.state === 'open' && tag('open', tone(f)), tags(f, silenced),
+  tags(f, silenced),
+  f.state === 'closed' && isLinkFault(f) && 'The harm has stopped. That does not show that anything was repaired.',
   f.state === 'withdrawn' && 'Later evidence took this back. Do not act on it.',
   !isLinkFault(f) && 'No link is blamed for this.');
 

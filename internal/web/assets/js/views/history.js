@@ -9,7 +9,7 @@ const periods = [['24', 'Last day'], ['168', 'Last week'], ['720', 'Last 30 days
 const kinds = [['', 'Every kind'], ...['loss', 'corruption', 'delay', 'host', 'unknown'].map((kind) => [kind, kind])];
 
 // The request for the newest findings that fit. It stays the same for ten minutes, so that its reply can be kept.
-export function historyPath({ hours, ...filters }) {
+function historyPath({ hours, ...filters }) {
   const since = new Date(Math.floor(now() / 600000) * 600000 - hours * 3600000).toISOString();
   return `findings?${new URLSearchParams(Object.entries({ since, ...filters }).filter(([, value]) => value))}`;
 }

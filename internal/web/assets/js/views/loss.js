@@ -10,8 +10,8 @@ function loss(reply, problem) {
   const [racks, pairs] = [reply.racks ?? [], reply.loss ?? []];
   const worst = pairs.toSorted((a, b) => b.rate - a.rate).slice(0, 20);
   return h('div', { class: 'beside' },
-    card('Loss in the last minute, rack to rack', 'A row points at the sender’s uplinks, a column at the receiver’s, and a block at the tiers above.',
-      lossMap(racks, pairs)),
+    card('Loss in the last minute, rack to rack', null, lossMap(racks, pairs),
+      note('A row points to the sending rack’s links, a column to the receiving rack’s, and a block to the tiers above.')),
     card('Worst pairs', null, worst.length
       ? table(['From', 'To', '>Lost', '>Loss'], worst.map((p) => [name(racks[p.from]), name(racks[p.to]), count(p.lost), percent(p.rate)]))
       : note('No loss was reported.')));

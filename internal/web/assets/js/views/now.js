@@ -1,13 +1,12 @@
 // The first screen: what is wrong now, and where.
 import { fabricPicture } from '../charts/fabric.js';
 import { card, h, note, region } from '../dom.js';
-import { isLinkFault } from '../finding.js';
+import { isLinkFault, needsLook } from '../finding.js';
 import { count, percent, plural } from '../format.js';
-import { faultTable, newestFirst, pastTable, troubleTable } from '../lists.js';
-import { fabric, latest } from '../live.js';
+import { faultTable, pastTable, troubleTable } from '../lists.js';
+import { fabric } from '../live.js';
 import { thinPorts } from '../topology.js';
 import { verdict } from '../verdict.js';
-import { historyPath } from './history.js';
 
 const figure = (value, label, href, tone) => h('a', { class: `figure ${tone ?? ''}`, href }, h('b', {}, value), label);
 
@@ -24,28 +23,29 @@ function headline({ tone, text, detail }, troubled, thin, up, collectors, backgr
 export function nowView() {
   const head = region(headline);
   const notices = region((texts) => texts?.map((text) => h('p', { class: 'notice' }, text)));
-  const faults = region((list, silenced) => list.length > 0 && card('Link faults', null, faultTable(list, silenced)));
+  const faults = region((list, silenced) => list.length > 0 && card('Link faults',
+    list.some((f) => f.state !== 'open') && 'A closed one stays here for an hour, or until it is acknowledged.', faultTable(list, silenced)));
   const picture = fabricPicture();
   const trouble = region((list, silenced, total) => card('Host trouble and unknowns', 'No link is blamed for these.',
     list.length ? troubleTable(list.slice(0, 6), silenced) : note('None open.'),
     total > 6 && h('a', { href: '#/hosts' }, `All ${plural(total, 'finding')}`)));
-  const recent = region((list) => list.length > 0 && card('Link faults that ended in the last day', null, pastTable(list, [], 10)));
+  const earlier = region((list, silenced) => list.length > 0 && card('Other link faults in the last day', null, pastTable(list, silenced)));
 
   function update(state) {
-    const { open, open_kinds: kinds, silenced, status } = state.overview;
+    const { open, ended, open_kinds: kinds, silenced, status } = state.overview;
     const graph = fabric();
     const troubled = (kinds.host ?? 0) + (kinds.unknown ?? 0);
     const collectors = status.collectors ?? [];
     const up = collectors.filter((c) => c.role === 'leader' || c.role === 'follower').length;
     head.show(verdict(state), troubled, graph.value && thinPorts(graph.value).length, up, collectors.length, status.background);
     notices.show(status.notices);
-    // Oldest first, so that a fault keeps its number when another appears.
-    const linkFaults = open.filter(isLinkFault).toReversed();
+    // Open faults come oldest first, so that each keeps its number when another appears.
+    const lately = needsLook(state.overview);
+    const linkFaults = [...open.filter(isLinkFault).toReversed(), ...lately];
     faults.show(linkFaults, silenced);
     picture.show(graph, linkFaults);
     trouble.show(open.filter((f) => !isLinkFault(f)), silenced, troubled);
-    const ended = ['loss', 'corruption', 'delay'].flatMap((kind) => latest(historyPath({ hours: 24, kind, state: 'closed', limit: 10 }), 5000).value ?? []);
-    recent.show(newestFirst(ended).slice(0, 10));
+    earlier.show(ended.filter((f) => !lately.includes(f)).slice(0, 10), silenced);
   }
-  return { node: h('div', { class: 'stack' }, head.node, notices.node, faults.node, picture.node, trouble.node, recent.node), update };
+  return { node: h('div', { class: 'stack' }, head.node, notices.node, faults.node, picture.node, trouble.node, earlier.node), update };
 }

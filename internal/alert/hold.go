@@ -1,0 +1,48 @@
+package alert
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"go.yaml.in/yaml/v3"
+)
+
+// Alertmanager looks at a group only every so often, and pages nobody for an alert that has ended by then.
+// So an alert is held for as long as any of its routes may wait.
+const (
+	defaultGroupWait     = model.Duration(30 * time.Second)
+	defaultGroupInterval = model.Duration(5 * time.Minute)
+	holdMargin           = 3 * time.Second
+)
+
+// route is a node of Alertmanager's routing tree. What it leaves out, it inherits.
+type route struct {
+	GroupWait     *model.Duration `yaml:"group_wait"`
+	GroupInterval *model.Duration `yaml:"group_interval"`
+	Routes        []route         `yaml:"routes"`
+}
+
+func (r route) longestWait(wait, interval *model.Duration) time.Duration {
+	wait, interval = cmp.Or(r.GroupWait, wait), cmp.Or(r.GroupInterval, interval)
+	longest := time.Duration(max(*wait, *interval))
+	for _, child := range r.Routes {
+		longest = max(longest, child.longestWait(wait, interval))
+	}
+	return longest
+}
+
+func (a *alertmanager) hold() time.Duration {
+	return a.routes.longestWait(new(defaultGroupWait), new(defaultGroupInterval)) + holdMargin
+}
+
+// readRoutes keeps the routes that it knows, at first the default ones, if Alertmanager does not show its own.
+func (a *alertmanager) readRoutes(ctx context.Context) {
+	var status struct{ Config struct{ Original string } }
+	var config struct{ Route route }
+	if _, err := a.call(ctx, http.MethodGet, "status", nil, &status); err == nil && yaml.Unmarshal([]byte(status.Config.Original), &config) == nil {
+		a.routes = config.Route
+	}
+}
