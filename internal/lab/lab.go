@@ -59,6 +59,11 @@ func credentialsFile(role creds.Role) string { return inside("credentials", role
 // start builds the lab, and returns once all agents are probing. That moment is time zero.
 func start(ctx context.Context, s *scenario.Scenario, o Options) (*lab, error) {
 	began := time.Now()
+	for _, a := range s.Timeline {
+		if err := supported(s, &a); err != nil {
+			return nil, err
+		}
+	}
 	l := &lab{Options: o, scenario: s}
 	if err := l.enter(); err != nil {
 		return nil, err
@@ -85,6 +90,14 @@ func start(ctx context.Context, s *scenario.Scenario, o Options) (*lab, error) {
 	l.record.setZero(began)
 	l.sayf("All agents are probing after %.1f s.", time.Since(began).Seconds())
 	return l, nil
+}
+
+// supported refuses a port event that the scenario's fabric cannot do.
+func supported(s *scenario.Scenario, a *scenario.Action) error {
+	if s.Fabric != "linux" || a.Target() != scenario.Ports {
+		return nil
+	}
+	return eventError(*a, linux.Check(a.Fault()))
 }
 
 // enter opens the output directory before the sandbox's mounts can hide it.

@@ -16,8 +16,9 @@ import (
 const (
 	floodPort = api.DefaultPort + 1 // where an agent has to look at whatever comes
 	floodSize = 1200
-	// An overloaded agent gets no CPU for longer than its ring lasts, even with no flood, and then a little.
-	starved, served = 700 * time.Millisecond, 150 * time.Millisecond
+	// An overloaded agent gets no CPU for longer than its buffers last, and then a little.
+	// The longest wait outlasts them even with no flood.
+	leastStarved, mostStarved, served = 200 * time.Millisecond, 700 * time.Millisecond, 50 * time.Millisecond
 )
 
 // overload floods the agent from its own namespace, and starves it for that share of the time.
@@ -37,11 +38,12 @@ func (a *agent) overload(pps, share float64) (cluster.Undo, error) {
 	var wg sync.WaitGroup
 	wg.Go(func() { flood(ctx, conn, netip.AddrPortFrom(a.addr, floodPort), pps) })
 	wg.Go(func() {
-		rest := max(served, time.Duration(float64(starved)*(1-share)/share))
-		for going := true; going; going = sandbox.Sleep(ctx, rest) {
+		for ctx.Err() == nil {
+			starved := starvation(a.RingBytes(), pps)
 			resume := a.Pause()
 			sandbox.Sleep(ctx, starved)
 			resume()
+			sandbox.Sleep(ctx, max(served, time.Duration(float64(starved)*(1-share)/share)))
 		}
 	})
 	return func() error {
@@ -49,6 +51,15 @@ func (a *agent) overload(pps, share float64) (cluster.Undo, error) {
 		wg.Wait()
 		return errors.Join(conn.Close(), release())
 	}, nil
+}
+
+// starvation is long enough for the flood alone to overfill a ring by a third.
+func starvation(ringBytes int, pps float64) time.Duration {
+	if ringBytes == 0 {
+		return mostStarved
+	}
+	fill := time.Duration(float64(ringBytes) / (pps * floodSize) * float64(time.Second))
+	return min(max(fill*4/3, leastStarved), mostStarved)
 }
 
 func flood(ctx context.Context, conn *net.UDPConn, to netip.AddrPort, pps float64) {

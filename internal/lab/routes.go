@@ -12,7 +12,7 @@ import (
 	"dropsight/internal/lab/score"
 )
 
-// stopFabric ends the agents and the fabric, after adding the routes of the findings' five-tuples to the run.
+// stopFabric ends the agents and the fabric, after adding the routes of five-tuples to the run.
 func (l *lab) stopFabric(run *score.Run) (err error) {
 	_ = inParallel(slices.Collect(maps.Values(l.agents)), func(_ int, a *agent) error {
 		a.Stop(unix.SIGKILL)
@@ -24,6 +24,11 @@ func (l *lab) stopFabric(run *score.Run) (err error) {
 
 // pastRoutes asks the fabric for routes as they were at each time, by taking the same links down again.
 func (l *lab) pastRoutes(run *score.Run) (all []score.Routing, err error) {
+	var tuples []api.Tuple
+	l.record.inspect(func(r *score.Run) { tuples = r.Truth.Tuples() })
+	for _, f := range run.Findings {
+		tuples = append(append(tuples, f.Tuples...), f.CleanTuples...)
+	}
 	var downs []score.Event
 	moves := []time.Time{{}, run.End}
 	for _, e := range run.Events {
@@ -43,7 +48,7 @@ func (l *lab) pastRoutes(run *score.Run) (all []score.Routing, err error) {
 				return nil, err
 			}
 		}
-		all = append(all, score.Routing{Span: score.Span{Start: from, End: moves[i+1]}, Routes: l.routes(run.Findings)})
+		all = append(all, score.Routing{Span: score.Span{Start: from, End: moves[i+1]}, Routes: l.routes(tuples)})
 		for _, e := range down {
 			if err := l.fabric.Stop(e.ID); err != nil {
 				return nil, err
@@ -53,12 +58,10 @@ func (l *lab) pastRoutes(run *score.Run) (all []score.Routing, err error) {
 	return all, nil
 }
 
-func (l *lab) routes(findings []api.Finding) map[api.Tuple][]api.Link {
+func (l *lab) routes(tuples []api.Tuple) map[api.Tuple][]api.Link {
 	routes := map[api.Tuple][]api.Link{}
-	for _, f := range findings {
-		for _, t := range slices.Concat(f.Tuples, f.CleanTuples) {
-			routes[t] = l.fabric.Route(t)
-		}
+	for _, t := range tuples {
+		routes[t] = l.fabric.Route(t)
 	}
 	return routes
 }

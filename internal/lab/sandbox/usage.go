@@ -13,8 +13,8 @@ import (
 // Usage is what a service's process has used, by the scheduler's exact account.
 type Usage struct {
 	Started time.Time
-	CPU time.Duration // all threads, kernel time included
-	RSS int64         // bytes, now
+	CPU     time.Duration // all threads, kernel time included
+	RSS     int64         // bytes, now
 }
 
 // Usage returns false while the service is down.
@@ -34,6 +34,23 @@ func (s *Service) Usage() (Usage, bool) {
 	var size, resident int64
 	_, err := fmt.Sscan(string(statm), &size, &resident)
 	return Usage{Started: s.started, CPU: time.Duration(cpu.Nano()), RSS: resident * int64(os.Getpagesize())}, err == nil
+}
+
+// RingBytes returns the size of the largest packet ring that the service has mapped, or 0.
+func (s *Service) RingBytes() (size int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.process == nil {
+		return 0
+	}
+	maps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", s.process.Pid))
+	for line := range bytes.Lines(maps) {
+		var from, to int
+		if _, err := fmt.Sscanf(string(line), "%x-%x", &from, &to); err == nil && bytes.Contains(line, []byte("socket:[")) {
+			size = max(size, to-from)
+		}
+	}
+	return size
 }
 
 // ReadLog returns what the service has written so far. Log must be open for reading too.

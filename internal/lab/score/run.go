@@ -75,7 +75,7 @@ func (c ClockSetting) reads(t time.Time) time.Time {
 	return t.Add(c.Offset + time.Duration(float64(t.Sub(c.From))*c.DriftPPM/1e6))
 }
 
-// Routing holds the routes of the findings' five-tuples during a time in which none moved.
+// Routing holds the routes of the findings' and the Truth's five-tuples during a time in which none moved.
 type Routing struct {
 	Span
 	Routes map[api.Tuple][]api.Link

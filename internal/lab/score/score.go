@@ -11,10 +11,11 @@ import (
 
 // The promises' limits.
 const (
-	Deadline  = 15 * time.Second
-	floorRate = 0.0003
-	floorTime = 2 * time.Second
-	onsetMS   = 50
+	Deadline   = 15 * time.Second
+	floorRate  = 0.0003
+	floorTime  = 2 * time.Second
+	onsetMS    = 50
+	onsetLimit = onsetMS * time.Millisecond
 )
 
 // Score is the content of score.json.
@@ -31,6 +32,8 @@ type Score struct {
 	SecondsP50    *float64 `json:"seconds_p50"`
 	SecondsP99    *float64 `json:"seconds_p99"`
 	SecondsMax    *float64 `json:"seconds_max"`
+	// FirstLossExcused counts faults whose first_loss is over 50 ms off because no host could have known better.
+	FirstLossExcused int `json:"first_loss_excused"`
 	// Of the timed faults, the share whose onset_earliest was no later than the switch-on.
 	OnsetEarliestHeld *float64 `json:"onset_earliest_held"`
 

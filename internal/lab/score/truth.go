@@ -1,7 +1,9 @@
 package score
 
 import (
+	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +14,7 @@ import (
 )
 
 // earlyHits is how many of a fault's first harmed trains are kept one by one.
-const earlyHits = 4096
+const earlyHits = 1024
 
 // Truth is a digest of the truth log. It is not safe for concurrent use.
 type Truth struct {
@@ -38,6 +40,7 @@ type harm struct {
 
 type hit struct {
 	at               time.Time
+	tuple            api.Tuple
 	sender, receiver string
 }
 
@@ -76,7 +79,7 @@ func (t *Truth) Add(h fabric.Harm) {
 	}
 	sum.probes += max(h.Packets, 1)
 	sum.first = earlier(sum.first, h.Time)
-	this := hit{h.Time, t.host(h.Tuple.Src), t.host(h.Tuple.Dst)}
+	this := hit{h.Time, h.Tuple, t.host(h.Tuple.Src), t.host(h.Tuple.Dst)}
 	if len(sum.early) < earlyHits {
 		sum.early = append(sum.early, this)
 		sum.tuples[h.Tuple] = true
@@ -84,6 +87,14 @@ func (t *Truth) Add(h fabric.Harm) {
 	if len(h.Flips) > 0 && (h.DeliveredTo != this.receiver || h.Flips[0].Layer != "payload") {
 		sum.vanished = true
 	}
+}
+
+// Tuples returns the five-tuples of every fault's first hits. The scorer needs their routes.
+func (t *Truth) Tuples() (tuples []api.Tuple) {
+	for _, h := range t.harm {
+		tuples = slices.AppendSeq(tuples, maps.Keys(h.tuples))
+	}
+	return tuples
 }
 
 func (t *Truth) host(addr netip.Addr) string {

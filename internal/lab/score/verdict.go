@@ -24,13 +24,14 @@ type Fault struct {
 	FirstLossErrorMS *float64 `json:"first_loss_error_ms"`
 	OnsetErrorMS     *float64 `json:"onset_error_ms"`
 
-	Do        string   `json:"do"`
-	Link      api.Link `json:"link"`
-	At        float64  `json:"at"`
-	Binding   bool     `json:"binding"`
-	Finding   string   `json:"finding,omitempty"`
-	Continues string   `json:"continues,omitempty"` // the earlier fault whose finding this one joined; the errors are that one's
-	Problems  []string `json:"problems,omitempty"`
+	Do               string   `json:"do"`
+	Link             api.Link `json:"link"`
+	At               float64  `json:"at"`
+	Binding          bool     `json:"binding"`
+	Finding          string   `json:"finding,omitempty"`
+	Continues        string   `json:"continues,omitempty"` // the earlier fault whose finding this one joined; the errors are that one's
+	Problems         []string `json:"problems,omitempty"`
+	FirstLossExcused bool     `json:"first_loss_excused,omitempty"`
 
 	earliestHeld bool
 }

@@ -1,7 +1,6 @@
 package score
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -9,69 +8,8 @@ import (
 	"dropsight/internal/api"
 )
 
-// checkTuples checks that a finding's five-tuples crossed the link, and isolate it together with its clean ones.
-// Where routes moved, each tuple may stand for any route that it had during the fault.
-func (j *judge) checkTuples(v *Fault, f *fault, during Span, finding *api.Finding) {
-	if len(finding.Tuples) == 0 {
-		v.problem("it gives no five-tuples")
-		return
-	}
-	crosses := func(route []api.Link) bool {
-		return slices.ContainsFunc(route, func(l api.Link) bool {
-			return l == f.link || finding.Device != "" && l.ToDevice == finding.Device
-		})
-	}
-	during.End = later(during.End, j.lastFault(f.link))
-	var shared []api.Link
-	for i, t := range finding.Tuples {
-		routes := j.routes(t, during)
-		k := slices.IndexFunc(routes, crosses)
-		if k < 0 {
-			v.problem("five-tuple %s does not cross it", describe(t))
-			return
-		}
-		if i == 0 {
-			shared = slices.Clone(routes[k])
-		}
-		shared = slices.DeleteFunc(shared, func(l api.Link) bool { return !slices.Contains(routes[k], l) })
-	}
-	if finding.Device != "" {
-		return
-	}
-	for _, t := range finding.CleanTuples {
-		routes := j.routes(t, during)
-		k := slices.IndexFunc(routes, func(route []api.Link) bool { return !crosses(route) })
-		if k < 0 || f.tuples[t] {
-			v.problem("clean five-tuple %s crosses it", describe(t))
-			return
-		}
-		shared = slices.DeleteFunc(shared, func(l api.Link) bool { return slices.Contains(routes[k], l) })
-	}
-	shared = slices.DeleteFunc(shared, func(l api.Link) bool { return slices.Contains(j.twins[f.link], l) })
-	if len(shared) > 0 {
-		v.problem("its five-tuples do not clear %s", shared[0])
-	}
-}
-
-func (j *judge) lastFault(l api.Link) (end time.Time) {
-	for _, f := range j.onLink[l] {
-		end = later(end, f.End)
-	}
-	return end
-}
-
-func (j *judge) routes(t api.Tuple, during Span) (routes [][]api.Link) {
-	for _, r := range j.Routes {
-		if r.overlaps(during) {
-			routes = append(routes, r.Routes[t])
-		}
-	}
-	return routes
-}
-
-func describe(t api.Tuple) string {
-	return fmt.Sprintf("%s port %d -> %s port %d", t.Src, t.SrcPort, t.Dst, t.DstPort)
-}
+// confusable is how long before a fault's switch-on another fault's loss, on a path through both, may pass for its first.
+const confusable = 500 * time.Millisecond
 
 // checkTimes compares every witness with the truth, on that witness's own clock.
 func (j *judge) checkTimes(v *Fault, f *fault, finding *api.Finding) {
@@ -85,8 +23,10 @@ func (j *judge) checkTimes(v *Fault, f *fault, finding *api.Finding) {
 		}
 		return
 	}
-	first, seen := j.firstLoss(f, finding.Device)
-	var firstLoss, onset, unexplained float64
+	first, plain := j.firstLoss(f, finding.Device)
+	fair := append(j.lookalikes(f), Span{first, plain})
+	var firstLoss, onset float64
+	wrong := false
 	v.earliestHeld = true
 	for _, w := range finding.Witnesses {
 		if _, ok := j.Scenario.Clos.Named(w.Receiver); !ok {
@@ -95,7 +35,8 @@ func (j *judge) checkTimes(v *Fault, f *fault, finding *api.Finding) {
 		}
 		off := j.errorMS(w.Receiver, w.FirstLoss, first, f)
 		firstLoss = max(firstLoss, math.Abs(off))
-		unexplained = max(unexplained, -off, off-seen.Sub(first).Seconds()*1000)
+		stated := first.Add(time.Duration(off * float64(time.Millisecond)))
+		wrong = wrong || !slices.ContainsFunc(fair, func(s Span) bool { return s.widened(onsetLimit, onsetLimit).holds(stated) })
 		onset = max(onset, math.Abs(j.errorMS(w.Receiver, w.Onset, f.Start, f)))
 		v.earliestHeld = v.earliestHeld && j.errorMS(w.Receiver, w.OnsetEarliest, f.Start, f) <= 0
 	}
@@ -103,16 +44,20 @@ func (j *judge) checkTimes(v *Fault, f *fault, finding *api.Finding) {
 	if !promised || !j.clean(f) {
 		return
 	}
-	if unexplained > onsetMS {
+	switch {
+	case wrong:
 		v.problem("first_loss is %.0f ms off", firstLoss)
+	case firstLoss > onsetMS:
+		v.FirstLossExcused = true
+		j.score.FirstLossExcused++
 	}
 	if j.Scenario.Profile == "precise" && onset > onsetMS {
 		v.problem("onset is %.0f ms off", onset)
 	}
 }
 
-// firstLoss returns when the fault, or the switch that it is part of, first harmed
-// a probe, and when it first harmed one between two healthy hosts.
+// firstLoss returns when the fault, or the switch that it is part of, first harmed a probe, and when it first
+// harmed one that anybody could put down to it: between two healthy hosts, on a path with no other fault.
 func (j *judge) firstLoss(f *fault, device string) (first, seen time.Time) {
 	first, seen = f.End, f.End
 	for _, o := range j.faults {
@@ -121,12 +66,34 @@ func (j *judge) firstLoss(f *fault, device string) (first, seen time.Time) {
 		}
 		first = earlier(first, o.first)
 		for _, h := range o.early {
-			if h.at.Before(seen) && !j.blind(h.sender, h.at, lossHeld) && !j.blind(h.receiver, h.at, lossHeld) {
+			if h.at.Before(seen) && !j.blind(h.sender, h.at, lossHeld) && !j.blind(h.receiver, h.at, lossHeld) && (device != "" || !j.crossesAnother(h, f)) {
 				seen = h.at
 			}
 		}
 	}
 	return first, later(first, seen)
+}
+
+func (j *judge) crossesAnother(h hit, f *fault) bool {
+	return slices.ContainsFunc(slices.Concat(j.routes(h.tuple, Span{h.at, h.at})...), func(l api.Link) bool {
+		return slices.ContainsFunc(j.onLink[l], func(o *fault) bool { return o != f && o.kind() == api.Loss && o.active.holds(h.at) })
+	})
+}
+
+// lookalikes returns the moments, just before the fault's first loss, at which other faults dropped a probe whose path led over its link too.
+func (j *judge) lookalikes(f *fault) (moments []Span) {
+	before := Span{f.Start.Add(-confusable), f.first}
+	for _, o := range j.faults {
+		if o == f || o.kind() != api.Loss || !o.active.overlaps(before) {
+			continue
+		}
+		for _, h := range o.early {
+			if at := (Span{h.at, h.at}); before.holds(h.at) && slices.Contains(slices.Concat(j.routes(h.tuple, at)...), f.link) {
+				moments = append(moments, at)
+			}
+		}
+	}
+	return moments
 }
 
 // clean reports whether nothing else dropped probes on the fault's link when it began.
