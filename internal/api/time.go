@@ -14,5 +14,8 @@ type Instant int64
 // Add returns t+d.
 func (t Instant) Add(d time.Duration) Instant { return t + Instant(d.Microseconds()) }
 
+// Time returns t as a time.Time, for libraries that only take differences.
+func (t Instant) Time() time.Time { return time.UnixMicro(int64(t)) }
+
 // Sub returns t-u.
 func (t Instant) Sub(u Instant) time.Duration { return time.Duration(t-u) * time.Microsecond }

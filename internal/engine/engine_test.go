@@ -312,3 +312,20 @@ func TestHarmlessDiscardsDoNotBlind(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageDoesNotMultiplyTheLoad(t *testing.T) {
+	n := newNet(9, 60)
+	trains, messages := 0, 0
+	n.fate = func(_, _ int, out *wire.Outgoing, packet []byte) []time.Duration {
+		if !isProbe(out) {
+			messages++
+		} else if packet[4] == 0 && packet[5] == 0 { // the IPv4 id of a train's first probe
+			trains++
+		}
+		return nil
+	}
+	n.run(6 * time.Second)
+	if messages == 0 || messages > trains/2 {
+		t.Errorf("%d messages beside %d trains", messages, trains)
+	}
+}

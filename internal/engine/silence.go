@@ -54,10 +54,11 @@ func (a *address) acked(w acked) bool {
 // It counts only time in which the host was sending and listening without any trouble.
 func (e *Engine) watchSilence(settled api.Instant) {
 	for _, a := range e.local {
-		if since, _ := e.sender.Unheard(a.addr, 0); settled.Sub(since) < silence || settled.Sub(a.reported) < silenceRepeat {
+		since := e.sender.Acked(a.addr)
+		if settled.Sub(since) < silence || settled.Sub(a.reported) < silenceRepeat {
 			continue
 		}
-		since, tuples := e.sender.Unheard(a.addr, silentTuples)
+		tuples := e.sender.Unheard(a.addr, silentTuples)
 		s := api.Silence{Addr: a.addr, At: since.Add(e.plan.Tick), Until: settled, Tuples: tuples}
 		if settled.Sub(a.heard) > silence-time.Second {
 			// Strays show that the link works, and that it is a key or a format that differs.

@@ -54,9 +54,9 @@ type Ledger struct {
 	queue   []*window // the same windows, oldest first
 	spare   []*window
 
-	flipTraces, delayHits *rate.Limiter
-	loose                 []api.Hit // corruption outside any window
-	out                   Output
+	retries, flipTraces, delayHits *rate.Limiter
+	loose                          []api.Hit // corruption outside any window
+	out                            Output
 }
 
 // New returns the ledger of a receiver that began to listen at now.
@@ -67,6 +67,7 @@ func New(ports rotation.Ports, now api.Instant) *Ledger {
 		ttls:       map[netip.Addr]uint8{},
 		windows:    map[windowKey]*window{},
 		swept:      now,
+		retries:    rate.NewLimiter(200, 200), // so that an outage cannot multiply the load
 		flipTraces: rate.NewLimiter(20, 20),
 		delayHits:  rate.NewLimiter(0.5, 4),
 	}

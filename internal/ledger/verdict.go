@@ -117,7 +117,7 @@ func (l *Ledger) excuse(from, until api.Instant) {
 // judgeDelay reports a sample of the complete windows that were late.
 func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 	if w.stage == waiting {
-		if w.late == 0 || !l.delayHits.AllowN(time.UnixMicro(int64(now)), 1) {
+		if w.late == 0 || !l.delayHits.AllowN(now.Time(), 1) {
 			w.stage = judged
 			return
 		}
@@ -141,7 +141,7 @@ func (l *Ledger) judgeFlips(w *window, now api.Instant) {
 	if w.corrupt == 0 {
 		return
 	}
-	if !w.answered && now.Sub(w.flipAt) < traceWait && (w.asks > 0 || l.flipTraces.AllowN(time.UnixMicro(int64(now)), 1)) {
+	if !w.answered && now.Sub(w.flipAt) < traceWait && (w.asks > 0 || l.flipTraces.AllowN(now.Time(), 1)) {
 		return
 	}
 	hit := l.hit(w, api.Corruption, min(w.corrupt, int(w.count)), w.flipAt)
@@ -169,7 +169,7 @@ func (l *Ledger) ask(w *window, now api.Instant) {
 		w.wake = w.at.Add(Grace)
 		return
 	}
-	if now >= w.nextAsk {
+	if now >= w.nextAsk && (w.asks == 0 || l.retries.AllowN(now.Time(), 1)) {
 		ask := Ask{Stream: w.stream.id, Window: w.number}
 		switch harmed := w.missing() + w.corrupt; {
 		case w.received() == 0:

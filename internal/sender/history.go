@@ -23,13 +23,7 @@ type stream struct {
 	prevStart uint32
 	prevCount uint8
 	log       []record // of the windows just before next
-
-	// While the end of a visit is not acknowledged.
-	awaiting   bool
-	closing    uint32 // the window
-	closed     api.Instant
-	closers    int
-	nextCloser api.Instant
+	closing   closing
 }
 
 type record struct {

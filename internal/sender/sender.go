@@ -54,7 +54,8 @@ type Sender struct {
 	credit  float64 // probes that may be sent
 	ticked  api.Instant
 	visits  []visit
-	unacked []*stream
+	ended   []wait // whose ack is not yet due, oldest first
+	unacked []wait // overdue, taking turns
 	buf     []byte
 }
 
@@ -150,8 +151,8 @@ func (s *Sender) Tick(now api.Instant) (err error) {
 			err = sendErr
 		}
 	}
+	s.sendClosers(len(s.visits), now)
 	s.visits = slices.DeleteFunc(s.visits, func(v visit) bool { return v.left == 0 })
-	s.sendClosers(now)
 	return err
 }
 

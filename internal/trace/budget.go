@@ -39,12 +39,12 @@ func (tr *Tracer) SetBudget(perSecond float64, burst int) {
 	}
 }
 
-func (b *budget) quiet(now api.Instant) bool { return b.full.AllowN(time.UnixMicro(int64(now)), 1) }
+func (b *budget) quiet(now api.Instant) bool { return b.full.AllowN(now.Time(), 1) }
 
 // take pays for as many of the hops as may be asked, and returns those.
 // Faint losses may empty the budget. Everything else leaves some for them.
 func (b *budget) take(t *Trace, hops uint16, now api.Instant) uint16 {
-	at := time.UnixMicro(int64(now))
+	at := now.Time()
 	spare := b.replies.TokensAt(at)
 	if t.urgency != wire.Faint {
 		spare -= min(4, float64(b.replies.Burst())/4)
