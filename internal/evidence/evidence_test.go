@@ -137,7 +137,7 @@ func TestMergeReports(t *testing.T) {
 		{Hits: []api.Hit{a, b}, Host: []api.HostEvent{{Cause: api.Paused, At: 10, Until: 20}, {Cause: api.Overload, At: 15, Until: 16}}},
 		{
 			At:      99,
-			Recalls: []api.Recall{{Tuple: a.Tuple, At: a.At, Count: 1}, {Tuple: b.Tuple, At: b.At, Count: 2}, earlier},
+			Recalls: []api.Recall{{Tuple: a.Tuple, At: a.At + 3000, Count: 1}, {Tuple: b.Tuple, At: b.At, Count: 2}, earlier},
 			Host:    []api.HostEvent{{Cause: api.Paused, At: 20, Until: 30}, {Cause: api.Paused, At: 40, Until: 50}},
 		},
 	})

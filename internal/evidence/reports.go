@@ -39,15 +39,17 @@ func Merge(reports []api.Report) api.Report {
 
 // applyRecalls settles recalls before a merge hides the hits that they refer to. It changes hits in place.
 func applyRecalls(hits []api.Hit, recalls []api.Recall) (_ []api.Hit, unmatched []api.Recall) {
-	losses := map[api.Recall]*api.Hit{}
+	const slack = 250 * time.Millisecond // the timeline's offset may have moved between the two
+	losses := map[api.Tuple][]*api.Hit{}
 	for i, h := range hits {
 		if h.Kind == api.Loss && len(recalls) > 0 {
-			losses[api.Recall{Tuple: h.Tuple, At: h.At}] = &hits[i]
+			losses[h.Tuple] = append(losses[h.Tuple], &hits[i])
 		}
 	}
 	for _, r := range recalls {
-		if h := losses[api.Recall{Tuple: r.Tuple, At: r.At}]; h != nil && h.Harmed >= r.Count {
-			h.Harmed -= r.Count
+		same := losses[r.Tuple]
+		if i := slices.IndexFunc(same, func(h *api.Hit) bool { return h.At.Sub(r.At).Abs() <= slack && h.Harmed >= r.Count }); i >= 0 {
+			same[i].Harmed -= r.Count
 		} else {
 			unmatched = append(unmatched, r)
 		}
