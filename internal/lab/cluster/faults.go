@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -43,6 +44,28 @@ func (n *Node) Rollback() (Undo, error) {
 
 // Corrupt kills the node and writes random bytes into every page of one of its files.
 func (n *Node) Corrupt() (Undo, error) {
+	return n.damage(func(content []byte) {
+		for page := range slices.Chunk(content, 4096) {
+			for range 8 {
+				page[n.rng.IntN(len(page))] ^= byte(1 + n.rng.IntN(255))
+			}
+		}
+	})
+}
+
+// Rot kills the node and flips a few bits of one of its files, in bytes that are not zero.
+func (n *Node) Rot() (Undo, error) {
+	return n.damage(func(content []byte) {
+		for flips, tries := 0, 0; flips < 4 && tries < len(content); tries++ {
+			if i := n.rng.IntN(len(content)); content[i] != 0 {
+				content[i] ^= 1 << n.rng.IntN(8)
+				flips++
+			}
+		}
+	})
+}
+
+func (n *Node) damage(change func(content []byte)) (Undo, error) {
 	n.damaged.Store(true)
 	return n.offline(func() error {
 		var files []string
@@ -64,11 +87,7 @@ func (n *Node) Corrupt() (Undo, error) {
 		if err != nil {
 			return err
 		}
-		for page := 0; page < len(content); page += 4096 {
-			for range 8 {
-				content[page+n.rng.IntN(min(4096, len(content)-page))] ^= byte(1 + n.rng.IntN(255))
-			}
-		}
+		change(content)
 		return os.WriteFile(path, content, 0o600)
 	})
 }

@@ -1,0 +1,71 @@
+package nemesis
+
+import (
+	"net/netip"
+	"syscall"
+
+	"dropsight/internal/lab/cluster"
+	"dropsight/internal/lab/sandbox"
+)
+
+// kind is one way to harm collectors.
+type kind struct {
+	name   string
+	weight int
+	all    bool // it hits every node at once
+	// blocks: it may stop the service although it hits one node, because agents speak only to the leader.
+	blocks bool
+	// erases: it destroys what the node had saved. fills: it leaves no room for the lab's own writes.
+	erases, fills bool
+	power         bool // it needs a disk that can lose power
+	apply         func(victim) (cluster.Undo, error)
+}
+
+// victim is a node that is about to be hit.
+type victim struct {
+	*cluster.Node
+	cluster *cluster.Cluster
+	other   *cluster.Node
+	fault   fault
+}
+
+var kinds = []kind{
+	{name: "kill", weight: 3, apply: victim.Kill},
+	{name: "stop", weight: 1, apply: func(v victim) (cluster.Undo, error) {
+		v.Service.Stop(syscall.SIGTERM)
+		return v.Service.Start, nil
+	}},
+	{name: "pause", weight: 3, apply: victim.Pause},
+	{name: "power_loss", weight: 3, power: true, apply: victim.PowerLoss},
+	{name: "isolate", weight: 2, apply: cut(cluster.Cut{In: true, Out: true, Collectors: true, Agents: true})},
+	{name: "partition", weight: 2, apply: cut(cluster.Cut{In: true, Out: true, Collectors: true})},
+	{name: "partition_in", weight: 2, apply: cut(cluster.Cut{In: true, Collectors: true})},
+	{name: "partition_out", weight: 2, apply: cut(cluster.Cut{Out: true, Collectors: true})},
+	{name: "partition_pair", weight: 2, apply: func(v victim) (cluster.Undo, error) {
+		return v.Netns.Drop(sandbox.Filter{In: true, Out: true, Peers: []netip.Addr{v.other.Addr}})
+	}},
+	{name: "lose_acks", weight: 2, blocks: true, apply: cut(cluster.Cut{Out: true, Agents: true})},
+	{name: "wipe", weight: 3, erases: true, apply: victim.Wipe},
+	{name: "rollback", weight: 4, erases: true, apply: victim.Rollback},
+	{name: "corrupt", weight: 2, erases: true, apply: victim.Corrupt},
+	{name: "bit_rot", weight: 2, erases: true, apply: victim.Rot},
+	{name: "disk_full", weight: 3, fills: true, apply: victim.FillDisk},
+	{name: "clock_jump", weight: 2, apply: func(v victim) (cluster.Undo, error) {
+		v.Clock.Adjust(v.fault.step, 0)
+		return func() error { v.Clock.Adjust(-v.fault.step, 0); return nil }, nil
+	}},
+	{name: "cold_start", weight: 1, all: true, apply: victim.Kill},
+	{name: "power_loss_all", weight: 2, all: true, power: true, apply: victim.PowerLoss},
+}
+
+func cut(c cluster.Cut) func(victim) (cluster.Undo, error) {
+	return func(v victim) (cluster.Undo, error) { return v.cluster.Partition(v.Node, c) }
+}
+
+// Kinds lists the names of the faults.
+func Kinds() (names []string) {
+	for _, k := range kinds {
+		names = append(names, k.name)
+	}
+	return names
+}

@@ -1,0 +1,132 @@
+package recorder
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/lab/history"
+)
+
+const (
+	// requestTimeout outlasts most pauses, so that a node that wakes up answers requests from before.
+	requestTimeout = 4 * time.Second
+	dialTimeout    = 900 * time.Millisecond // a new attempt is sooner than TCP's second SYN
+	contentJSON    = "application/json"
+)
+
+// endpoint makes single requests in one role.
+type endpoint struct {
+	recorder  *Recorder
+	transport *http.Transport
+}
+
+// outcome is how a request ended. An error leaves open whether it was carried out.
+type outcome struct {
+	history.Call
+	err error
+}
+
+func (r *Recorder) endpoint(config *tls.Config, dial Dial) endpoint {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	return endpoint{r, &http.Transport{
+		TLSClientConfig: config, TLSHandshakeTimeout: requestTimeout, MaxIdleConnsPerHost: 256, DisableCompression: true,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			defer cancel()
+			return dial(ctx, network, address)
+		},
+	}}
+}
+
+func (e endpoint) get(ctx context.Context, node int, path string, out any) outcome {
+	return e.do(ctx, node, http.MethodGet, path, contentJSON, nil, out)
+}
+
+// do decodes a good answer into out, unless that is nil or a *[]byte.
+func (e endpoint) do(ctx context.Context, node int, method, path, media string, body []byte, out any) outcome {
+	start := e.recorder.Now()
+	answer, err := e.exchange(ctx, method, "https://"+e.recorder.cfg.Nodes[node]+path, media, body)
+	call := history.Call{Node: node, Span: history.Span{Start: start, End: e.recorder.Now()}}
+	switch raw, isRaw := out.(*[]byte); {
+	case err != nil || out == nil:
+	case isRaw:
+		*raw = answer
+	case media == api.ContentCBOR:
+		err = api.Unmarshal(answer, out)
+	default:
+		err = json.Unmarshal(answer, out)
+	}
+	return outcome{call, err}
+}
+
+func (e endpoint) exchange(ctx context.Context, method, url, media string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = http.Header{"Content-Type": {media}, "Accept": {media}}
+	response, err := e.transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode/100 != 2 {
+		err = fmt.Errorf("%s: %s: %q", url, response.Status, answer)
+	}
+	return answer, err
+}
+
+// persist repeats an attempt, from the leader on and with at most one open at each node, until one succeeds.
+// It moves on while a node is merely slow, and leaves that attempt running, so requests race each other.
+func (r *Recorder) persist(ctx context.Context, doubt time.Duration, attempt func(node int) error) bool {
+	const pause = 25 * time.Millisecond
+	type result struct {
+		node int
+		err  error
+	}
+	results, open := make(chan result, len(r.cfg.Nodes)), make([]bool, len(r.cfg.Nodes))
+	next := time.NewTimer(0)
+	defer next.Stop()
+	for node := r.Leader(); ; {
+		select {
+		case <-ctx.Done():
+			return false
+		case result := <-results:
+			if open[result.node] = false; result.err == nil {
+				return true
+			}
+			next.Reset(pause)
+		case <-next.C:
+			if tried := node; !open[tried] {
+				open[tried] = true
+				r.all.Go(func() { results <- result{tried, attempt(tried)} })
+				next.Reset(doubt)
+			} else {
+				next.Reset(pause)
+			}
+			node = (node + 1) % len(open)
+		}
+	}
+}
+
+// encode marshals the recorder's own messages, which cannot fail.
+func encode(marshal func(any) ([]byte, error), v any) []byte {
+	data, err := marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

@@ -1,0 +1,215 @@
+// Package recorder plays the agents, viewers and operator of a group of collectors, and records what they see.
+// It speaks HTTP itself, so that it chooses the node for every request and shares no retry logic with the product.
+package recorder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/creds"
+	"dropsight/internal/lab/history"
+	"dropsight/internal/lab/sandbox"
+	"dropsight/internal/topology"
+)
+
+// settle is how long the locator gets to count the last evidence.
+const settle = 6 * time.Second
+
+// Dial makes connections.
+type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Config describes the collectors and the load.
+type Config struct {
+	Nodes                 []string // host:port
+	Credentials           string   // the directory that dropsight init wrote
+	AgentDial, ViewerDial Dial     // nil for the default
+	Rate                  float64  // reports a second
+	Seed                  uint64
+}
+
+// Recorder is a running load.
+type Recorder struct {
+	cfg                     Config
+	began                   time.Time
+	agent, viewer, operator endpoint
+	fabric                  fabric
+	clients                 []*client // one for each host
+	streams                 uint64
+
+	leader   atomic.Int64 // the node that last acknowledged an upload
+	served   atomic.Int64 // when the latest acknowledged upload began
+	owed     atomic.Int64 // reports that are made and not acknowledged
+	timeline atomic.Int64 // the fleet timeline at began
+
+	stopMaking, stopAll context.CancelFunc
+	making, all         sync.WaitGroup
+
+	mu      sync.Mutex
+	history history.History
+}
+
+// Start waits for the collectors and starts the load. What it sends is made up,
+// so it refuses collectors that hold a report or have heard from an agent.
+func Start(ctx context.Context, cfg Config) (*Recorder, error) {
+	r := &Recorder{cfg: cfg, began: time.Now(), history: history.History{Nodes: len(cfg.Nodes)}}
+	for _, e := range []struct {
+		*endpoint
+		role creds.Role
+		dial Dial
+	}{{&r.agent, creds.Agent, cfg.AgentDial}, {&r.viewer, creds.Viewer, cfg.ViewerDial}, {&r.operator, creds.Collector, cfg.ViewerDial}} {
+		c, err := creds.Load(filepath.Join(cfg.Credentials, e.role.File()))
+		if err != nil {
+			return nil, err
+		}
+		*e.endpoint = r.endpoint(c.ClientTLS(), e.dial)
+	}
+	if err := r.prepare(ctx); err != nil {
+		return nil, err
+	}
+	ctx, r.stopAll = context.WithCancel(ctx)
+	for _, c := range r.clients {
+		r.spawn(&r.all, func(rng *rand.Rand) { c.beat(ctx, rng) })
+	}
+	if !await(ctx, func() bool { return r.allProbing(ctx) }) {
+		r.stopAll()
+		return nil, errors.New("the collectors do not take the clients' heartbeats")
+	}
+	making, stopMaking := context.WithCancel(ctx)
+	r.stopMaking, r.history.Load.Start = stopMaking, r.Now()
+	r.startClients(ctx, making)
+	r.startViewers(ctx)
+	r.spawn(&r.making, func(rng *rand.Rand) { r.actOut(making, rng) })
+	return r, nil
+}
+
+func (r *Recorder) prepare(ctx context.Context) (err error) {
+	var (
+		status  api.Status
+		reports []api.SavedReport
+		csv     []byte
+	)
+	if !await(ctx, func() bool {
+		node := rand.IntN(len(r.cfg.Nodes))
+		err = errors.Join(
+			r.viewer.get(ctx, node, api.PathStatus, &status).err,
+			r.viewer.get(ctx, node, api.PathReports+"?after=0&limit=1", &reports).err,
+			r.viewer.get(ctx, node, api.PathTopology, &csv).err)
+		return err == nil
+	}) {
+		return fmt.Errorf("the collectors do not answer: %w", err)
+	}
+	if len(reports) > 0 || countAgents(status, "never-seen") < len(status.Agents) {
+		return errors.New("these collectors are in use, and the check makes up reports and findings: give it new ones")
+	}
+	t, err := topology.Parse(csv)
+	if err != nil {
+		return fmt.Errorf("the collectors' topology: %w", err)
+	}
+	r.fabric = newFabric(t)
+	if len(r.fabric.hosts) < 2 {
+		return errors.New("the collectors' topology needs two hosts or more")
+	}
+	for _, host := range r.fabric.hosts {
+		r.clients = append(r.clients, newClient(r, host))
+	}
+	return nil
+}
+
+// Stop ends the load, waits for what is owed to be saved, asks every node for everything, and returns the history.
+func (r *Recorder) Stop(ctx context.Context) *history.History {
+	r.record(func(h *history.History) { h.Load.End = r.Now() })
+	r.stopMaking()
+	r.making.Wait()
+	await(ctx, func() bool { return r.owed.Load() == 0 })
+	sandbox.Sleep(ctx, settle)
+	r.stopAll()
+	r.all.Wait()
+	for node := range r.cfg.Nodes {
+		await(ctx, func() bool {
+			state, err := r.readAll(ctx, node)
+			if err == nil {
+				r.history.Final = append(r.history.Final, state)
+			}
+			return err == nil
+		})
+	}
+	return &r.history
+}
+
+// Now reads the history's clock.
+func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
+
+// Leader returns the node that last acknowledged an upload.
+func (r *Recorder) Leader() int { return int(r.leader.Load()) }
+
+// AwaitService reports whether an upload that begins after the call is acknowledged in time.
+func (r *Recorder) AwaitService(ctx context.Context) bool {
+	since := r.Now()
+	return await(ctx, func() bool { return time.Duration(r.served.Load()) > since })
+}
+
+// AwaitHealth reports whether, in time, every node shows every node as the leader or a follower.
+func (r *Recorder) AwaitHealth(ctx context.Context) bool {
+	return await(ctx, func() bool {
+		for node := range r.cfg.Nodes {
+			var status api.Status
+			if r.viewer.get(ctx, node, api.PathStatus, &status).err != nil || len(status.Collectors) != len(r.cfg.Nodes) {
+				return false
+			}
+			for _, c := range status.Collectors {
+				if c.Role != "leader" && c.Role != "follower" {
+					return false
+				}
+			}
+		}
+		return true
+	})
+}
+
+func (r *Recorder) allProbing(ctx context.Context) bool {
+	var status api.Status
+	err := r.viewer.get(ctx, rand.IntN(len(r.cfg.Nodes)), api.PathStatus, &status).err
+	return err == nil && countAgents(status, "probing") == len(r.clients)
+}
+
+func countAgents(status api.Status, state string) (n int) {
+	for _, a := range status.Agents {
+		if a.State == state {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *Recorder) record(change func(*history.History)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.history)
+}
+
+func (r *Recorder) instant() api.Instant { return api.Instant(r.timeline.Load()).Add(r.Now()) }
+
+// spawn runs an actor with a random stream of its own. Only Start calls it, so the streams follow from the seed.
+func (r *Recorder) spawn(wg *sync.WaitGroup, actor func(*rand.Rand)) {
+	r.streams++
+	rng := rand.New(rand.NewPCG(r.cfg.Seed, r.streams))
+	wg.Go(func() { actor(rng) })
+}
+
+// await reports whether done comes true within history.Patience.
+func await(ctx context.Context, done func() bool) bool {
+	for began := time.Now(); !done(); {
+		if time.Since(began) > history.Patience || !sandbox.Sleep(ctx, 20*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
