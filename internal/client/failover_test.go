@@ -87,7 +87,7 @@ func failOver(b *testing.B, binary string, signal syscall.Signal) (gaps []time.D
 			time.Sleep(rand.N(100 * time.Millisecond))
 			for n := uint64(1); ctx.Err() == nil; n++ {
 				start := time.Now()
-				for upload(ctx, c, []api.Report{{ID: api.ReportID{Run: uint64(i), N: n}, Agent: fmt.Sprint("host", i)}}) != nil && ctx.Err() == nil {
+				for c.Upload(ctx, []api.Report{{ID: api.ReportID{Run: uint64(i), N: n}, Agent: fmt.Sprint("host", i)}}) != nil && ctx.Err() == nil {
 					time.Sleep(50 * time.Millisecond)
 				}
 				if harmed.Load() {
