@@ -204,8 +204,13 @@ func TestFollowCrossesAFailover(t *testing.T) {
 		{ID: "a", State: api.Open, Revision: 1}, {ID: "b", State: api.Closed, Revision: 2},
 		{ID: "a", State: api.Closed, Revision: 3}, {ID: "c", State: api.Open, Revision: 4},
 	}
+	var requests atomic.Int32
 	node := func(knows int) string {
 		return f.Serve(func(w http.ResponseWriter, r *http.Request) {
+			if requests.Add(1) == 2 {
+				w.WriteHeader(http.StatusInternalServerError)
+				return
+			}
 			if after := queryInt(r, "after"); after < knows {
 				_ = json.NewEncoder(w).Encode(changes[after : after+1])
 				return

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"dropsight/internal/api"
@@ -33,15 +34,26 @@ func (c *Client) Follow(ctx context.Context, f Filter, show func(*api.Finding) e
 			}
 		}
 		findings, err = c.Changes(ctx, f, after, followWait)
-		unreachable, lost := errors.AsType[Unreachable](err)
-		switch {
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case err != nil && (!lost || unreachable.Mistrusted()):
+		if err != nil && !passing(err) {
 			return err
-		case lost != down:
-			down = lost
+		}
+		if down != (err != nil) {
+			down = !down
 			outage(err)
 		}
+		if down {
+			select {
+			case <-ctx.Done():
+			case <-time.After(jitter(queryDoubt)):
+			}
+		}
 	}
+}
+
+// passing reports whether a query that failed may work later.
+func passing(err error) bool {
+	if unreachable, ok := errors.AsType[Unreachable](err); ok {
+		return !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) && !unreachable.Mistrusted()
+	}
+	return StatusOf(err) == http.StatusTooManyRequests || StatusOf(err) >= http.StatusInternalServerError
 }
