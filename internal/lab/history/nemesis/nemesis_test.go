@@ -1,0 +1,89 @@
+package nemesis
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"dropsight/internal/lab/history"
+)
+
+const root = "../../../.."
+
+// mutation replaces some text in one file of the product, for one build.
+type mutation struct{ file, from, to string }
+
+func TestCollectorsKeepTheirPromises(t *testing.T) {
+	if v := run(t, nil, "--faults", "12"); !v.OK || v.Troubles == 0 {
+		t.Errorf("%d troubles, violations %v", v.Troubles, v.Violations)
+	}
+}
+
+func TestBuildWithoutFsyncIsCaught(t *testing.T) {
+	noFsync := mutation{"internal/store/kv/db.go", "&bolt.Options{", "&bolt.Options{NoSync: true,"}
+	if v := run(t, &noFsync, "--faults", "2", "--kinds", "power_loss_all"); v.Violations[history.Lost] == 0 {
+		t.Errorf("no report was found lost: %v", v.Violations)
+	}
+}
+
+func TestBuildWithoutDeduplicationIsCaught(t *testing.T) {
+	noDedup := mutation{"internal/store/reports.go", "if w.claim(r.id()) {", "{"}
+	if v := run(t, &noDedup, "--faults", "2", "--kinds", "lose_acks"); v.Violations[history.Repeated] == 0 {
+		t.Errorf("no report was found repeated: %v", v.Violations)
+	}
+}
+
+// run builds dropsight, and returns the verdict of its lab history command.
+func run(t *testing.T, m *mutation, args ...string) (v history.Verdict) {
+	if _, err := os.Stat("/dev/loop-control"); os.Geteuid() != 0 || err != nil || testing.Short() {
+		t.Skip("needs root and loop devices, and half a minute")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	output, err := exec.CommandContext(t.Context(), build(t, dir, m), append([]string{"lab", "history", "--out", dir}, args...)...).CombinedOutput()
+	t.Logf("%s", output)
+	verdict, readErr := os.ReadFile(filepath.Join(dir, "verdict.json"))
+	if readErr != nil && (strings.Contains(string(output), "The lab needs") || strings.Contains(string(output), "power loss needs")) {
+		t.Skip("this machine cannot run the lab")
+	}
+	if err := errors.Join(readErr, json.Unmarshal(verdict, &v)); err != nil {
+		t.Fatal(err)
+	}
+	if v.OK != (err == nil) {
+		t.Errorf("ok is %t, and the command ended with %v", v.OK, err)
+	}
+	return v
+}
+
+func build(t *testing.T, dir string, m *mutation) (binary string) {
+	binary = filepath.Join(dir, "dropsight")
+	cmd := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-w", "-o", binary)
+	if cmd.Dir = root; m != nil {
+		cmd.Args = append(cmd.Args, "-overlay", m.overlay(t, dir))
+	}
+	cmd.Args = append(cmd.Args, "./cmd/dropsight")
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return binary
+}
+
+// overlay writes the changed file to dir, and returns the path of what tells go build to use it.
+func (m *mutation) overlay(t *testing.T, dir string) string {
+	source, err := os.ReadFile(filepath.Join(root, m.file))
+	if err != nil || strings.Count(string(source), m.from) != 1 {
+		t.Fatalf("%s must hold %q once; update the mutation (%v)", m.file, m.from, err)
+	}
+	changed, overlay := filepath.Join(dir, "mutant.go"), filepath.Join(dir, "overlay.json")
+	text, err := json.Marshal(map[string]any{"Replace": map[string]string{m.file: changed}})
+	err = errors.Join(err, os.WriteFile(overlay, text, 0o600),
+		os.WriteFile(changed, []byte(strings.Replace(string(source), m.from, m.to, 1)), 0o600))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return overlay
+}
