@@ -49,13 +49,11 @@ func New(config fabric.Config) (fabric.Fabric, error) {
 			config.Harm(h)
 		}
 	})
-	if err = f.openTUNs(); err == nil {
-		err = f.startForwarders()
-	}
-	if err != nil {
+	if err := f.openTUNs(); err != nil {
 		f.Close()
 		return nil, err
 	}
+	f.startForwarders()
 	return f, nil
 }
 
@@ -77,27 +75,20 @@ func (f *fastFabric) openTUNs() error {
 }
 
 // startForwarders deals the hosts out like cards, since a small rack's hosts all send a lot.
-func (f *fastFabric) startForwarders() error {
+func (f *fastFabric) startForwarders() {
 	perForwarder := hostsPerForwarder
 	if f.config.NoOffloads {
 		perForwarder = 2
 	}
-	hands := make([][]*tun, min((len(f.tuns)+perForwarder-1)/perForwarder, max(1, runtime.GOMAXPROCS(0)/2)))
+	forwarders := make([]forwarder, min((len(f.tuns)+perForwarder-1)/perForwarder, max(1, runtime.GOMAXPROCS(0)/2)))
 	for i, t := range f.tuns {
-		hands[i%len(hands)] = append(hands[i%len(hands)], t)
+		hand := &forwarders[i%len(forwarders)].tuns
+		*hand = append(*hand, t)
 	}
-	walkers := make([]*walker, len(hands))
-	for i := range walkers {
-		walkers[i] = f.newWalker()
+	for i := range forwarders {
+		forwarders[i].walker, forwarders[i].releases = f.newWalker(), i == 0
+		f.forwarding.Go(func() { forwarders[i].run(&f.stop) })
 	}
-	for i, tuns := range hands {
-		forwarder, err := newForwarder(walkers[i], tuns)
-		if err != nil {
-			return err
-		}
-		f.forwarding.Go(func() { forwarder.run(&f.stop, i == 0) })
-	}
-	return nil
 }
 
 func (f *fastFabric) write(host int, frame []byte) bool {

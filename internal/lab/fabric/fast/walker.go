@@ -38,7 +38,7 @@ type walker struct {
 	perLink              []atomic.Uint64
 }
 
-// newWalker must not be called once packets flow.
+// newWalker must not be called at the same time as Counts.
 func (n *network) newWalker() *walker {
 	w := &walker{network: n, perLink: make([]atomic.Uint64, len(n.clos.Links))}
 	n.walkers = append(n.walkers, w)
