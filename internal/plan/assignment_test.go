@@ -56,7 +56,7 @@ func TestAbsentHostSendsNothing(t *testing.T) {
 }
 
 func TestTracing(t *testing.T) {
-	topo := build(t, clos.Spec{Hosts: racks(1, 3, 16, 3, 40), ECMP: 16})
+	topo := build(t, clos.Spec{Hosts: racks(1, 16, 3, 40), ECMP: 16})
 	p := mustPlan(t, topo, plan.Options{})
 	racks := p.Roster().Racks
 	replies := map[topology.DeviceID]float64{} // if every agent spends its budget on key hops

@@ -28,9 +28,10 @@ func BenchmarkPlan(b *testing.B) {
 		{"4000", clos.Tessaloop(), 0},
 		{"40000", fleet(slices.Repeat(clos.Tessaloop().Hosts, 10)), 0},
 		{"4000-256-paths", wide, 0},
-		{"4000-uneven", fleet(racks(1, 3, 69, 1, 40)), 0},
+		{"4000-uneven", fleet(racks(1, 69, 1, 40)), 0},
 		{"4000-missing-cables", clos.Tessaloop(), 50},
-		{"40000-uneven", fleet(racks(10, 3, 62, 1, 40)), 0},
+		{"4000-many-missing", clos.Tessaloop(), 400},
+		{"40000-uneven", fleet(racks(10, 62, 1, 40)), 0},
 		{"40000-missing-cables", fleet(slices.Repeat(clos.Tessaloop().Hosts, 10)), 50},
 	} {
 		b.Run(c.name, func(b *testing.B) {

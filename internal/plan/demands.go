@@ -1,10 +1,6 @@
 package plan
 
-import (
-	"maps"
-	"math"
-	"slices"
-)
+import "math"
 
 const (
 	// apartShare of the target must cross a port and avoid its neighbour. Evidence against
@@ -110,42 +106,41 @@ func significant(x float64) float64 {
 // addUnmet adds the port's load as a demand if it falls short, or else the demands to avoid rivals that do.
 func (p *Plan) addUnmet(s *solver, pt *port) {
 	load := pt.load(p.flows)
-	if load < p.Target && !pt.demanded[noRival] {
-		pt.demanded[noRival] = true
+	if load < p.Target && !pt.demanded {
+		pt.demanded = true
 		p.demand(s, pt.avoiding(noRival), p.Target, loadPull)
 		return
 	}
-	overlaps := pt.overlaps(p.flows)
 	// Only the worst: meeting that one mostly meets the others.
 	worst, worstLack, worstNeed := noRival, 0.0, 0.0
-	for _, r := range slices.Sorted(maps.Keys(overlaps)) {
+	for r, overlap := range pt.overlaps(p.flows) {
 		need := apartShare * min(load, p.Target)
-		if p.isHost(r) && !pt.hostLink && load >= p.Target {
+		if pt.rivals[r].host && !pt.hostLink && load >= p.Target {
 			need = p.Target // the port stays watched when that host is gone
 		}
-		lack := need - (load - overlaps[r])
-		if lack > worstLack && !pt.demanded[r] {
+		lack := need - (load - overlap)
+		if lack > worstLack && !pt.rivals[r].demanded {
 			if len(pt.avoiding(r)) == 0 {
-				pt.demanded[r] = true
+				pt.rivals[r].demanded = true
 				continue
 			}
 			worst, worstLack, worstNeed = r, lack, need
 		}
 	}
 	if worst != noRival {
-		pt.demanded[worst] = true
+		pt.rivals[worst].demanded = true
 		p.demand(s, pt.avoiding(worst), worstNeed, rivalPull)
 	}
 }
 
-// avoiding returns the port's load without what crosses one of the devices that r stands for.
-func (pt *port) avoiding(r rival) []term {
+// avoiding returns the port's load without what crosses one of the devices that rival r stands for, if any.
+func (pt *port) avoiding(r int) []term {
 	var terms []term
 	for _, fd := range pt.feeds {
 		part := 1.0
 		for _, met := range fd.rivals {
-			if met == r {
-				part -= 1 / float64(pt.images[r])
+			if int(met) == r {
+				part -= 1 / pt.rivals[r].images
 			}
 		}
 		switch last, weight := len(terms)-1, part*float64(fd.share); {

@@ -41,12 +41,12 @@ func hostsOf(topo *topology.Topology) (hosts []topology.DeviceID) {
 	return hosts
 }
 
-// racks returns clusters of pods of racks, with sizes drawn from fewest to most.
-func racks(clusters, pods, perPod, fewest, most int) [][][]int {
+// racks returns clusters of three pods of racks, with sizes drawn from fewest to most.
+func racks(clusters, perPod, fewest, most int) [][][]int {
 	r := rand.New(rand.NewPCG(1, 1))
 	hosts := make([][][]int, clusters)
 	for c := range hosts {
-		hosts[c] = make([][]int, pods)
+		hosts[c] = make([][]int, 3)
 		for p := range hosts[c] {
 			for range perPod {
 				hosts[c][p] = append(hosts[c][p], fewest+r.IntN(most-fewest+1))

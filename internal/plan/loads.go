@@ -20,15 +20,15 @@ func (pt *port) load(flows []flow) (sum float64) {
 }
 
 // overlaps returns the part of the load that crosses one device of each rival.
-func (pt *port) overlaps(flows []flow) map[rival]float64 {
-	shared := make(map[rival]float64, len(pt.images))
+func (pt *port) overlaps(flows []flow) []float64 {
+	shared := make([]float64, len(pt.rivals))
 	for _, fd := range pt.feeds {
 		for _, r := range fd.rivals {
 			shared[r] += float64(fd.share) * flows[fd.flow].rate
 		}
 	}
 	for r := range shared {
-		shared[r] /= float64(pt.images[r])
+		shared[r] /= pt.rivals[r].images
 	}
 	return shared
 }
@@ -38,7 +38,7 @@ func (p *Plan) setLoads(ports, byOrbit []*port) {
 	for _, pt := range ports {
 		largest := 0.0
 		for r, overlap := range pt.overlaps(p.flows) {
-			if p.isHost(r) {
+			if pt.rivals[r].host {
 				largest = max(largest, overlap)
 			}
 		}

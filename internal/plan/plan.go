@@ -5,7 +5,8 @@
 //
 //	racks.go, symmetry.go  fold interchangeable hosts and racks together
 //	flows.go, routes.go    list the traffic between them
-//	ports.go, demands.go   say what each port needs of that traffic
+//	ports.go, forced.go    find each port's part of it, and what else those probes must cross
+//	demands.go             says what each port needs
 //	coverage.go            adds what it takes to visit every pair and path
 //	solver.go              finds the rates
 package plan

@@ -86,7 +86,7 @@ func TestCapShortensOnlyTheSmallRack(t *testing.T) {
 
 // No plan can do with less than each rack needs for its hosts' links or its uplinks.
 func TestTotalIsNearTheLeast(t *testing.T) {
-	for _, hosts := range [][][][]int{racks(1, 3, 16, 3, 40), racks(1, 3, 2, 6, 12), clos.Tessaloop().Hosts} {
+	for _, hosts := range [][][][]int{racks(1, 16, 3, 40), racks(1, 2, 6, 12), clos.Tessaloop().Hosts} {
 		p := mustPlan(t, build(t, clos.Spec{Hosts: hosts, ECMP: 16}), plan.Options{})
 		least := 0.0
 		for _, pod := range hosts[0] {
@@ -110,7 +110,7 @@ func TestCoverageAndRateAsTheFleetGrows(t *testing.T) {
 	}{
 		"4,000":            {clos.Tessaloop(), true},
 		"4,000, 256 paths": {wide, true},
-		"20,000":           {clos.Spec{Hosts: racks(5, 3, 66, 20, 20), ECMP: 16, AggUplinks: 4}, false},
+		"20,000":           {clos.Spec{Hosts: racks(5, 66, 20, 20), ECMP: 16, AggUplinks: 4}, false},
 	} {
 		s := mustPlan(t, build(t, c.spec), plan.Options{}).Summary()
 		if inTime := s.Plan.PairSeconds < 60 && s.Plan.PathSeconds < 60; inTime != c.inTime {

@@ -12,24 +12,27 @@ import (
 type port struct {
 	hostLink bool
 	feeds    []feed
-	images   map[rival]int // how many devices each rival stands for
-	demanded map[rival]bool
+	rivals   []rival
+	rivalAt  map[int32]int // by twice the device orbit, plus 1 if the device is near (see images)
+	demanded bool          // the solver knows of its load
 }
 
 // feed is one flow's part in a port's load.
 type feed struct {
 	flow   int32
 	share  float32
-	rivals []rival
+	rivals []int32 // in port.rivals
 }
 
-// rival is a device off the port that a flow cannot avoid once it crosses the port: its sender, its receiver,
-// or the far end of a forced trunk. It is a device orbit, doubled, plus 1 if the device is near (see images).
-type rival int32
+// rival is a device off the port that some flow cannot avoid once it crosses the port:
+// its sender, its receiver, or the far end of a forced trunk.
+type rival struct {
+	host     bool
+	images   float64 // how many devices it stands for
+	demanded bool    // the solver knows to avoid it, or nothing can
+}
 
-const noRival rival = -1
-
-func (p *Plan) isHost(r rival) bool { return p.topo.Devices[r/2].Host }
+const noRival = -1
 
 // listPorts returns the distinct ports, and the one for each orbit of links. Orbits that no flow crosses have none.
 func (p *Plan) listPorts() (ports, byOrbit []*port) {
@@ -54,7 +57,7 @@ func (p *Plan) listPorts() (ports, byOrbit []*port) {
 		}
 		n := intern(known, likeness{hash, p.orbits[o].cohort})
 		if n == len(ports) {
-			feeding[o] = &port{hostLink: p.orbits[o].cohort != nil, images: map[rival]int{}, demanded: map[rival]bool{}}
+			feeding[o] = &port{hostLink: p.orbits[o].cohort != nil, rivalAt: map[int32]int{}}
 			ports = append(ports, feeding[o])
 		}
 		byOrbit[o] = ports[n]
@@ -89,15 +92,19 @@ func (p *Plan) perLink(c topology.Crossing) float32 {
 // addFeed adds a crossing to a port, with the devices that its flow cannot avoid there.
 func (p *Plan) addFeed(pt *port, flow int, c topology.Crossing, unavoidable []topology.DeviceID) {
 	link := &p.topo.Links[c.Link]
-	rivals := make([]rival, 0, len(unavoidable))
+	rivals := make([]int32, 0, len(unavoidable))
 	for _, d := range unavoidable {
 		if d != link.From && d != link.To {
 			n, near := p.images(d, c.Link)
-			r := rival(2 * p.deviceOrbit[d])
+			key := 2 * p.deviceOrbit[d]
 			if near {
-				r++
+				key++
 			}
-			rivals, pt.images[r] = append(rivals, r), n
+			r := intern(pt.rivalAt, key)
+			if r == len(pt.rivals) {
+				pt.rivals = append(pt.rivals, rival{host: p.topo.Devices[d].Host, images: float64(n)})
+			}
+			rivals = append(rivals, int32(r))
 		}
 	}
 	if last := len(pt.feeds) - 1; last >= 0 && pt.feeds[last].flow == int32(flow) && slices.Equal(pt.feeds[last].rivals, rivals) {
