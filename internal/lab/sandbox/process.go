@@ -95,6 +95,7 @@ func (s *Service) spawn() error {
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true}, // out of reach of the terminal's Ctrl-C
 	}
 	err := s.Netns.Do(func() error {
+		prefer(serviceNice)
 		if err := limitCapabilities(s.Caps); err != nil {
 			return err
 		}

@@ -23,6 +23,9 @@ const (
 	// Scratch is a private directory in memory once Enter has returned.
 	Scratch = "/dev/shm"
 
+	// The forwarders stand for hardware, so they run ahead of the services, and those ahead of other work.
+	labNice, serviceNice = -15, -5
+
 	insideEnv = "DROPSIGHT_LAB_INSIDE"
 	needs     = "The lab needs Linux and /dev/net/tun, and either root or unprivileged user namespaces " +
 		"(sysctl user.max_user_namespaces above 0; on Ubuntu, kernel.apparmor_restrict_unprivileged_userns=0). " +
@@ -55,8 +58,8 @@ func Launch(ctx context.Context) (int, error) {
 		cmd.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
 		cmd.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
 	}
-	runtime.LockOSThread() // Pdeathsig follows the thread that forked
-	defer runtime.UnlockOSThread()
+	runtime.LockOSThread() // for good: Pdeathsig follows the thread that forked, and so does its priority
+	prefer(labNice)
 	err = cmd.Start()
 	far.Close()
 	if err != nil {
@@ -69,6 +72,9 @@ func Launch(ctx context.Context) (int, error) {
 	}
 	return 0, fmt.Errorf("the lab ended: %w", err)
 }
+
+// prefer sets the priority of this thread and of what it starts, where the user may.
+func prefer(nice int) { _ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), nice) }
 
 // Enter prepares the namespaces that Launch made. It hides what Scratch held.
 func Enter() (*Outside, error) {
