@@ -97,5 +97,7 @@ func Enter() (*Outside, error) {
 	if err := os.Chmod(Scratch, 0o700); err != nil {
 		return nil, err
 	}
+	// Like real hosts, the namespaces made from here on get UDP socket tables of their own. Kernels before 6.2 share one.
+	_ = os.WriteFile("/proc/sys/net/ipv4/udp_child_hash_entries", []byte("512"), 0)
 	return openOutside()
 }

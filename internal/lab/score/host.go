@@ -47,6 +47,9 @@ func (e *Event) blindness(held time.Duration) Span {
 
 // needsLabel reports whether the event is trouble that P3 covers, and big enough to tell from a host's ordinary life.
 func (e *Event) needsLabel() bool {
+	if e.Cause != "" {
+		return true
+	}
 	switch e.Do {
 	case "agent_kill", "agent_stop", "overload", "shaper":
 		return true
@@ -55,7 +58,7 @@ func (e *Event) needsLabel() bool {
 	case "clock_jump":
 		return math.Abs(float64(e.ByS)) >= 0.25
 	}
-	return e.Cause != ""
+	return false
 }
 
 func (j *judge) checkHostEvents() {
@@ -68,7 +71,7 @@ func (j *judge) checkHostEvents() {
 	s := j.score
 	for i := range j.Events {
 		e := &j.Events[i]
-		if e.Target() != scenario.Agents || !e.needsLabel() && e.Cause == "" {
+		if e.Target() != scenario.Agents || !e.needsLabel() {
 			continue
 		}
 		for _, host := range e.Hosts {
@@ -91,9 +94,10 @@ func (e *Event) label(host string, labels []*history) HostEvent {
 	for _, h := range labels {
 		for i, v := range h.versions {
 			// A label that was open before, such as "silent", stands for whatever happens while it lasts.
-			current := v.Finding.State == api.Open && v.Finding.Cause == api.Silent && (i+1 == len(h.versions) || h.versions[i+1].At.After(e.End))
+			standing := v.Finding.State == api.Open && v.Finding.Cause == api.Silent &&
+				v.At.Before(e.Start) && (i+1 == len(h.versions) || h.versions[i+1].At.After(e.End))
 			fresh := v.At.After(e.Start) && v.evidence.overlaps(e.widened(time.Second, labelSlack))
-			if v.Finding.Cause == "" || !fresh && !(current && v.At.Before(e.Start)) {
+			if v.Finding.Cause == "" || !fresh && !standing {
 				continue
 			}
 			if seconds := rounded(max(v.At.Sub(e.Start).Seconds(), 0)); !result.Labelled || *seconds < *result.Seconds {
