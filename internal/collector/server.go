@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"time"
 
 	"dropsight/internal/api"
@@ -44,6 +45,9 @@ func (c *Collector) routes() {
 	c.HandleLeader("GET "+api.PathKey, creds.Operator, query((*Leader).keyStatus))
 	c.HandleLeader("POST "+api.PathKey, creds.Operator, (*Leader).serveRotateKey)
 	c.HandleLeader("GET "+api.PathBackup, creds.Operator, (*Leader).serveBackup)
+
+	c.Handle("GET /debug/pprof/", creds.Operator, http.HandlerFunc(pprof.Index))
+	c.Handle("GET /debug/pprof/profile", creds.Operator, http.HandlerFunc(pprof.Profile))
 
 	c.Handle("POST "+replica.PathPrefix, creds.Collector, c.node)
 	c.Handle("GET "+pathTime, creds.Collector, http.HandlerFunc(c.serveTime))

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"dropsight/internal/creds"
+	"dropsight/internal/lab/load"
+	"dropsight/internal/render"
+)
+
+func labLoadCommand() *cli.Command {
+	return &cli.Command{
+		Name:  "load",
+		Usage: "measure running collectors with simulated agents",
+		Description: "The agents take the names of hosts in the collectors' topology and report made-up loss, so use collectors that watch no real fleet.\n" +
+			"The command fails unless every report is acknowledged and then listed once.",
+		Flags: connectFlags(
+			&cli.StringFlag{Name: "viewer", Usage: "the viewer's credentials `FILE`; --credentials are the agent's", TakesFile: true, Sources: env("viewer")},
+			&cli.IntFlag{Name: "agents", Usage: "how many hosts to play", Value: 4000, Sources: env("agents")},
+			&cli.IntFlag{Name: "first", Usage: "skip this many hosts, which other machines play", Sources: env("first")},
+			&cli.FloatFlag{Name: "rate", Usage: "reports a second from all these agents; 0 for heartbeats only", Value: 50_000, Sources: env("rate")},
+			&cli.DurationFlag{Name: "duration", Usage: "how long to measure", Value: 30 * time.Second, Sources: env("duration")},
+			&cli.IntFlag{Name: "busy", Usage: "how many agents are far busier than the rest", Value: 10, Sources: env("busy")},
+			&cli.FloatFlag{Name: "busy-share", Usage: "their share of the reports", Value: 0.5, Sources: env("busy-share")},
+			&cli.BoolFlag{Name: "print-topology", Usage: "only print a topology file with --agents hosts, to start the collectors with", Sources: env("print-topology")},
+			jsonFlag(),
+		),
+		Action: runLoad,
+	}
+}
+
+func runLoad(ctx context.Context, cmd *cli.Command) (err error) {
+	if cmd.Bool("print-topology") {
+		csv, err := load.Topology(cmd.Int("agents"))
+		if err == nil {
+			_, err = cmd.Writer.Write(csv)
+		}
+		return err
+	}
+	cfg := load.Config{
+		Agents: cmd.Int("agents"), First: cmd.Int("first"), Rate: cmd.Float("rate"), Duration: cmd.Duration("duration"),
+		Busy: cmd.Int("busy"), BusyShare: cmd.Float("busy-share"), Progress: os.Stderr,
+	}
+	if cfg.Collectors, err = collectorAddresses(cmd); err != nil {
+		return err
+	}
+	if cfg.Agent, err = credentials(cmd, creds.Agent); err != nil {
+		return err
+	}
+	if !cmd.IsSet("viewer") {
+		return errors.New("give --viewer: listing the saved reports needs the viewer.pem that `dropsight init` wrote")
+	}
+	if cfg.Viewer, err = creds.LoadAs(cmd.String("viewer"), creds.Viewer); err != nil {
+		return err
+	}
+	result, err := load.Run(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	if cmd.Bool("json") {
+		err = render.JSON(cmd.Writer, result)
+	} else {
+		_, err = fmt.Fprintln(cmd.Writer, result)
+	}
+	return errors.Join(err, result.Err())
+}

@@ -1,0 +1,159 @@
+// Package load stands in for a fleet of agents, to measure collectors through their public API.
+//
+// Each simulated agent has its own connections, sends heartbeats, and uploads reports as a real one does:
+// one upload at a time, holding all that has gathered, repeated until it is acknowledged. Reports come into
+// being on a random schedule that does not wait for the collectors, and their latency counts from then.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/creds"
+	"dropsight/internal/topology"
+)
+
+const (
+	// connectRate is how many agents start each second.
+	connectRate = 1000
+	// drainTimeout is how long agents keep trying to deliver after the run.
+	drainTimeout = 30 * time.Second
+)
+
+// Config describes a run.
+type Config struct {
+	Collectors    []string
+	Agent, Viewer *creds.Credentials
+
+	// The run plays Agents hosts of the collectors' topology, after skipping First. Several machines can share a fleet so.
+	Agents, First int
+	Rate          float64 // reports/s in all; 0 for a quiet fleet
+	Duration      time.Duration
+	// The first Busy agents make BusyShare of the reports.
+	Busy      int
+	BusyShare float64
+
+	Progress io.Writer
+}
+
+// run is what the agents of a run share.
+type run struct {
+	Config
+	topology *topology.Topology
+	hosts    []topology.DeviceID // all that can be probed
+	start    time.Time           // of the measurement; set before begin is closed
+	begin    chan struct{}
+}
+
+// Run connects the agents, measures for the duration, and checks that what was acknowledged is what is listed.
+func Run(ctx context.Context, cfg Config) (*Result, error) {
+	viewer := client.New(cfg.Collectors, cfg.Viewer)
+	defer viewer.Close()
+	r := &run{Config: cfg, begin: make(chan struct{})}
+	if err := r.loadFleet(ctx, viewer); err != nil {
+		return nil, err
+	}
+	agents, err := r.drive(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := summarize(agents, cfg.Duration)
+	fmt.Fprintln(cfg.Progress, "Checking the list of saved reports.")
+	return result, result.verify(ctx, viewer, agents)
+}
+
+func (r *run) loadFleet(ctx context.Context, viewer *client.Client) (err error) {
+	var csv []byte
+	if err := viewer.Do(ctx, http.MethodGet, api.PathTopology, nil, &csv); err != nil {
+		return fmt.Errorf("read the collectors' topology: %w", err)
+	}
+	if r.topology, err = topology.Parse(csv); err != nil {
+		return err
+	}
+	for id, d := range r.topology.Devices {
+		if d.Host && len(d.Addrs) > 0 && len(d.Out) > 0 {
+			r.hosts = append(r.hosts, topology.DeviceID(id))
+		}
+	}
+	switch {
+	case r.Agents < 1 || r.First < 0 || r.First+r.Agents > len(r.hosts) || len(r.hosts) < 2:
+		return fmt.Errorf("cannot play %d agents after the first %d: the collectors' topology has %d hosts", r.Agents, r.First, len(r.hosts))
+	case r.Busy < 0 || r.Busy >= r.Agents || !(r.BusyShare >= 0 && r.BusyShare <= 1):
+		return errors.New("the busy agents must be fewer than all, and their share from 0 to 1")
+	case !(r.Rate >= 0 && r.Rate <= 1e7) || r.Duration <= 0:
+		return errors.New("the rate must be from 0 to 10 million, and the duration above zero")
+	}
+	return nil
+}
+
+// drive returns once every agent has delivered its reports or given up.
+func (r *run) drive(ctx context.Context) ([]*agent, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var beating, connecting, uploading sync.WaitGroup
+	defer beating.Wait()
+	defer uploading.Wait()
+	defer cancel(nil)
+
+	fmt.Fprintf(r.Progress, "Connecting %d agents.\n", r.Agents)
+	agents := make([]*agent, r.Agents)
+	for i, began := 0, time.Now(); i < r.Agents && ctx.Err() == nil; i++ {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / connectRate)))
+		a := &agent{
+			run: r, host: r.hosts[r.First+i], id: rand.Uint64(), rate: r.rateOf(i), busy: i < r.Busy,
+			client: client.New(r.Collectors, r.Agent),
+		}
+		agents[i] = a
+		connecting.Add(1)
+		beating.Go(func() {
+			defer a.client.Close()
+			err := a.checkIn(ctx)
+			if connecting.Done(); err != nil {
+				cancel(fmt.Errorf("agent %s: %w", a.name(), err))
+			}
+			a.beat(ctx)
+		})
+		uploading.Go(func() { a.upload(ctx) })
+	}
+	if connecting.Wait(); ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+
+	fmt.Fprintf(r.Progress, "Measuring for %v.\n", r.Duration)
+	r.start = time.Now()
+	close(r.begin)
+	defer time.AfterFunc(r.Duration+drainTimeout, func() { cancel(errUndelivered) }).Stop()
+	sleep(ctx, r.Duration)
+	uploading.Wait()
+	if err := context.Cause(ctx); err != nil && !errors.Is(err, errUndelivered) {
+		return nil, err
+	}
+	return agents, nil
+}
+
+var errUndelivered = errors.New("out of time")
+
+func (r *run) rateOf(i int) float64 {
+	switch {
+	case r.Busy == 0:
+		return r.Rate / float64(r.Agents)
+	case i < r.Busy:
+		return r.Rate * r.BusyShare / float64(r.Busy)
+	}
+	return r.Rate * (1 - r.BusyShare) / float64(r.Agents-r.Busy)
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

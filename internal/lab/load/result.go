@@ -1,0 +1,122 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+)
+
+// Result is what a run measured.
+type Result struct {
+	Agents           int     `json:"agents"`
+	Heartbeat        Spread  `json:"heartbeat"`
+	HeartbeatsFailed int     `json:"heartbeats_failed"`
+	Made             int     `json:"reports_made"`
+	Acknowledged     int     `json:"reports_acked"`
+	PerSecond        float64 `json:"reports_per_second"` // over the duration, or until the last acknowledgement if that is later
+	Uploads          int     `json:"uploads"`
+	Retries          int     `json:"retries"`
+	// From a report's making to its acknowledgement: for all, and without the busy agents'.
+	Latency      Spread  `json:"latency"`
+	QuietLatency Spread  `json:"latency_of_quiet_agents"`
+	LongestGapMS float64 `json:"longest_gap_ms"` // without any acknowledgement
+
+	Lost       int `json:"reports_lost"`       // acknowledged, but not listed
+	Duplicated int `json:"reports_duplicated"` // listed again
+	Invented   int `json:"reports_invented"`   // listed, but never sent
+}
+
+// Spread summarizes durations, in milliseconds.
+type Spread struct {
+	P50 float64 `json:"p50_ms"`
+	P99 float64 `json:"p99_ms"`
+	Max float64 `json:"max_ms"`
+}
+
+func spreadOf(times []time.Duration) Spread {
+	if len(times) == 0 {
+		return Spread{}
+	}
+	slices.Sort(times)
+	return Spread{ms(times[len(times)/2]), ms(times[len(times)*99/100]), ms(times[len(times)-1])}
+}
+
+func ms(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func (s Spread) String() string {
+	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, max %.1f ms", s.P50, s.P99, s.Max)
+}
+
+func summarize(agents []*agent, duration time.Duration) *Result {
+	r := &Result{Agents: len(agents)}
+	var beats, all, quiet, acks []time.Duration
+	for _, a := range agents {
+		beats, all, acks = append(beats, a.beats...), append(all, a.latencies...), append(acks, a.acks...)
+		if !a.busy {
+			quiet = append(quiet, a.latencies...)
+		}
+		r.Made, r.Retries, r.HeartbeatsFailed = r.Made+int(a.made), r.Retries+a.retries, r.HeartbeatsFailed+a.missed
+	}
+	r.Heartbeat, r.Latency, r.QuietLatency = spreadOf(beats), spreadOf(all), spreadOf(quiet)
+	slices.Sort(acks)
+	for i := 1; i < len(acks); i++ {
+		r.LongestGapMS, duration = max(r.LongestGapMS, ms(acks[i]-acks[i-1])), max(duration, acks[i])
+	}
+	r.Acknowledged, r.Uploads, r.PerSecond = len(all), len(acks), float64(len(all))/duration.Seconds()
+	return r
+}
+
+// verify compares the collectors' list with what the agents were told. Reports of other runs are passed over.
+func (r *Result) verify(ctx context.Context, viewer *client.Client, agents []*agent) error {
+	if r.Made == 0 {
+		return nil
+	}
+	listed := map[uint64][]bool{}
+	for _, a := range agents {
+		listed[a.id] = make([]bool, a.sent)
+	}
+	err := viewer.EachReport(ctx, client.ReportFilter{}, func(saved *api.SavedReport) bool {
+		switch seen, ours := listed[saved.ID.Run]; {
+		case !ours:
+		case saved.ID.N-1 >= uint64(len(seen)):
+			r.Invented++
+		case seen[saved.ID.N-1]:
+			r.Duplicated++
+		default:
+			seen[saved.ID.N-1] = true
+		}
+		return true
+	})
+	for _, a := range agents {
+		for _, seen := range listed[a.id][:len(a.latencies)] {
+			if !seen {
+				r.Lost++
+			}
+		}
+	}
+	return err
+}
+
+// Err returns an error unless every report was acknowledged, and is listed once.
+func (r *Result) Err() error {
+	if r.Lost+r.Duplicated+r.Invented > 0 || r.Acknowledged < r.Made {
+		return fmt.Errorf("%d reports were lost, %d duplicated, %d invented and %d never acknowledged", r.Lost, r.Duplicated, r.Invented, r.Made-r.Acknowledged)
+	}
+	return nil
+}
+
+func (r *Result) String() string {
+	return fmt.Sprintf(`agents        %d
+heartbeats    %v; %d failed
+reports       %d of %d acknowledged, %.0f a second, in %d uploads and %d retries
+latency       %v
+  quiet ones  %v
+longest gap   %.0f ms
+listed        %d lost, %d duplicated, %d invented`,
+		r.Agents, r.Heartbeat, r.HeartbeatsFailed, r.Acknowledged, r.Made, r.PerSecond, r.Uploads, r.Retries,
+		r.Latency, r.QuietLatency, r.LongestGapMS, r.Lost, r.Duplicated, r.Invented)
+}
