@@ -50,12 +50,10 @@ func Check(path string) error {
 	return db.Verify()
 }
 
-// OpenReadOnly opens a file without checking all of it.
+// OpenReadOnly opens a file whose pages are in order. Its records are checked as they are read.
 func OpenReadOnly(path string) (*DB, error) {
-	if info, err := os.Stat(path); err != nil {
+	if err := checkShape(path); err != nil {
 		return nil, err
-	} else if info.Size() == 0 {
-		return nil, fmt.Errorf("%s: %w: it is empty", path, ErrCorrupt)
 	}
 	return open(path, true)
 }
@@ -84,7 +82,7 @@ func open(path string, readOnly bool) (*DB, error) {
 	err := guard(func() (err error) {
 		// The free list has no checksum, so it is rebuilt from the checked tree instead of being saved.
 		db, err = bolt.Open(path, 0o600, &bolt.Options{
-			ReadOnly: readOnly, Timeout: time.Second, InitialMmapSize: mapSize,
+			ReadOnly: readOnly, Timeout: time.Second, InitialMmapSize: mapSize, PageSize: pageSize,
 			NoFreelistSync: true, FreelistType: bolt.FreelistMapType, NoStatistics: true,
 		})
 		return err
