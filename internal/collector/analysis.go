@@ -24,6 +24,7 @@ type heard struct {
 
 // overview is what the locator knows besides findings.
 type overview struct {
+	warm       bool // background rests on enough to plan by
 	background float64
 	notices    []string
 	racks      []string

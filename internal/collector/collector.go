@@ -72,7 +72,7 @@ func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 		return err
 	}
 	c.node, err = replica.Open(replica.Config{
-		Address: cfg.Address, Peers: cfg.Peers, Dir: cfg.Dir, TLS: cfg.Credentials.ClientTLS(), Log: cfg.Log,
+		Address: cfg.Address, Peers: cfg.Peers, Dir: cfg.Dir, TLS: peerTLS(cfg.Credentials), Log: cfg.Log,
 		TrustDisk: cfg.TrustDisk, Format: store.Format, Apply: store.Apply, Lead: c.lead,
 	})
 	if err != nil {

@@ -74,14 +74,16 @@ func (f *fleet) each(o *orders, visit func(name string, a *agent)) {
 	}
 }
 
-// state is the word for a host in api.AgentStatus. a is nil if this leader has not heard it.
-func (a *agent) state(known presence, interval, now time.Duration) string {
-	switch {
+// state is the word for a host in api.AgentStatus. It is for visitors of each.
+func (f *fleet) state(o *orders, name string, now time.Duration) string {
+	switch a, known := f.agents[name], o.Hosts[name]; {
 	case a == nil && (known == unseen || known == missing):
 		return "never-seen"
 	case a == nil && known == stopped, a != nil && a.goodbye:
 		return "stopped"
-	case a == nil || now-a.heard > 3*interval:
+	case a == nil && known == present && now-f.since <= 3*o.interval:
+		return "starting" // it has yet to find the new leader
+	case a == nil || now-a.heard > 3*o.interval:
 		return "silent"
 	case a.current && a.counters.Sent > 0:
 		return "probing"

@@ -3,15 +3,16 @@ package collector
 import (
 	"context"
 	"sync"
+	"time"
 
 	"dropsight/internal/replica"
 	"dropsight/internal/store"
 )
 
 const (
-	// While batchesInFlight batches are on their way to the disks, the next one gathers. So batches grow with the load, and no timer is needed.
-	batchesInFlight = 2
-	batchBytes      = 1 << 20
+	// An upload to an idle leader is committed at once. Further ones gather until that is done, and for at least batchPeriod.
+	batchPeriod = 10 * time.Millisecond
+	batchBytes  = 2 << 20
 	// maxWaiting bounds the small uploads that wait for a batch. The gate bounds the bulk ones.
 	maxWaiting = 128 << 20
 )
@@ -88,6 +89,7 @@ func (l *Leader) commitUploads() {
 			return
 		case <-l.intake.filled:
 		}
+		began := time.Now()
 		batch := l.intake.next()
 		if len(batch) == 0 {
 			continue
@@ -101,5 +103,6 @@ func (l *Leader) commitUploads() {
 		for _, p := range batch {
 			p.done <- err
 		}
+		time.Sleep(batchPeriod - time.Since(began))
 	}
 }

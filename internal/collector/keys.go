@@ -57,9 +57,9 @@ func (f *fleet) laggards(o *orders, now time.Duration) (names []string) {
 	}
 	tag := o.Keys.tag()
 	f.each(o, func(name string, a *agent) {
-		state := a.state(o.Hosts[name], o.interval, now)
+		state := f.state(o, name, now)
 		reached := a != nil && a.keys == tag && (o.Keys.Phase == api.KeyAccepting || now-a.keysSince > keyLinger)
-		excused := state == "never-seen" || state == "stopped" || state == "silent" && o.Keys.Forced && now-f.since > 3*o.interval
+		excused := state == "never-seen" || state == "stopped" || state == "silent" && o.Keys.Forced
 		if !reached && !excused {
 			names = append(names, name)
 		}

@@ -50,9 +50,7 @@ func (c *Collector) lead(ctx context.Context, office *replica.Leadership) {
 
 	var duties sync.WaitGroup
 	defer duties.Wait()
-	for range batchesInFlight {
-		duties.Go(l.commitUploads)
-	}
+	duties.Go(l.commitUploads)
 	duties.Go(l.govern)
 	duties.Go(l.locate)
 	duties.Go(l.retain)

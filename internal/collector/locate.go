@@ -1,8 +1,10 @@
 package collector
 
 import (
+	"cmp"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -15,20 +17,21 @@ import (
 const (
 	stepPeriod     = 50 * time.Millisecond
 	overviewPeriod = time.Second
-	feedPage       = 2000 // reports
+	warmUp         = 5 * time.Second // until a new locator's measure of the background is planned for
+	feedPage       = 2000            // reports
 	// A locator that is behind reads for at most feedBudget between steps.
 	feedBudget = time.Second
-	// Late reports can join a closed finding if it is among the recentFindings that changed within recentSpan.
-	recentSpan     = 24 * time.Hour
-	recentFindings = 10_000
+	// recentFindings bounds the closed findings that a new locator is reminded of.
+	recentFindings = 100_000
 )
 
 // inquiry is one locator with its place in the saved reports.
 type inquiry struct {
 	*Leader
-	locator *locate.Locator
-	orders  *orders
-	seq     uint64 // of the last report that it was given
+	locator  *locate.Locator
+	orders   *orders
+	seq      uint64 // of the last report that it was given
+	replayed uint64 // the last that its predecessor may have been given
 }
 
 // locate runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
@@ -58,7 +61,8 @@ func (l *Leader) inquire(replay bool) (err error) {
 	if err := q.open(replay); err != nil {
 		return err
 	}
-	var published, listening time.Duration
+	var publishAt, listening time.Duration
+	opened := clock.Mono()
 	for before := clock.Mono(); pause(l.ctx, stepPeriod, nil); before = clock.Mono() {
 		if now := clock.Mono(); now-before > stall {
 			listening = now + 2*q.orders.interval // agents are not silent just because this process was
@@ -72,15 +76,15 @@ func (l *Leader) inquire(replay bool) (err error) {
 		if err := q.feed(); err != nil {
 			return err
 		}
-		if clock.Mono() < listening {
+		if clock.Mono() < listening || q.seq < q.replayed {
 			continue
 		}
 		if err := q.step(); err != nil {
 			return err
 		}
-		if now := clock.Mono(); now-published > overviewPeriod {
-			published = now
-			q.publish()
+		if now := clock.Mono(); now > publishAt {
+			q.publish(now-opened > warmUp)
+			publishAt = now + max(overviewPeriod, 50*(clock.Mono()-now))
 		}
 	}
 	return nil
@@ -94,17 +98,33 @@ func (q *inquiry) open(replay bool) error {
 			return nil, err
 		}
 		from := q.timeline.Now()
-		if q.seq = totals.Seq; replay {
+		if q.seq, q.replayed = totals.Seq, totals.Seq; replay {
 			var began api.Instant
 			q.seq, began = store.Tail(tx, locate.Replay)
 			from = min(from, began)
 		}
-		return store.ChangedSince(tx, from.Add(-recentSpan), recentFindings)
+		return remembered(tx, from.Add(-locate.Memory))
 	})
 	if err == nil {
 		q.locator = locate.New(q.orders.topology, q.orders.plan, known)
 	}
 	return err
+}
+
+// remembered returns the open and recent findings, and the last about corruption, which says how far flips have been counted.
+func remembered(tx *kv.Tx, since api.Instant) ([]api.Finding, error) {
+	known, err := store.ChangedSince(tx, since, recentFindings)
+	if err != nil {
+		return nil, err
+	}
+	flips, _, err := store.Findings(tx, store.FindingQuery{Kind: api.Corruption, Newest: true, Limit: defaultPage})
+	if len(flips) > 0 {
+		last := slices.MaxFunc(flips, func(a, b api.Finding) int { return cmp.Compare(a.Through, b.Through) })
+		if !slices.ContainsFunc(known, func(f api.Finding) bool { return f.ID == last.ID }) {
+			known = append(known, last)
+		}
+	}
+	return known, err
 }
 
 func (q *inquiry) feed() error {
@@ -119,6 +139,9 @@ func (q *inquiry) feed() error {
 		for i := range page {
 			q.locator.Report(&page[i])
 			q.seq = page[i].Seq
+		}
+		if !more {
+			q.replayed = 0
 		}
 	}
 	return nil
@@ -137,8 +160,8 @@ func (q *inquiry) step() error {
 	return q.change(store.Change{Findings: findings})
 }
 
-func (q *inquiry) publish() {
-	found := overview{background: q.locator.Background(), notices: q.locator.Notices()}
+func (q *inquiry) publish(warm bool) {
+	found := overview{warm: warm, background: q.locator.Background(), notices: q.locator.Notices()}
 	found.racks, found.loss = q.locator.RackLoss(q.timeline.Now())
 	q.analysis.publish(found)
 }

@@ -107,7 +107,9 @@ func (l *Leader) govern() {
 			if hosts := l.fleet.presences(o, now); !maps.Equal(hosts, s.Hosts) {
 				s.Hosts = hosts
 			}
-			s.Background = background.follow(s.Background, l.analysis.latest().background, now)
+			if found := l.analysis.latest(); found.warm {
+				s.Background = background.follow(s.Background, found.background, now)
+			}
 			if len(l.fleet.laggards(o, now)) == 0 {
 				s.Keys = s.Keys.next()
 			}

@@ -2,7 +2,6 @@ package collector
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,7 +16,7 @@ import (
 )
 
 const (
-	headerTimeout = 20 * time.Second // covers the handshake, which queues when a whole fleet connects
+	headerTimeout = 10 * time.Second
 	bodyTimeout   = 20 * time.Second
 	writeTimeout  = 2 * time.Minute
 	idleTimeout   = 2 * time.Minute
@@ -140,13 +139,8 @@ func (c *Collector) dispatch(w http.ResponseWriter, r *http.Request) {
 	c.mux.ServeHTTP(w, r)
 }
 
-// Listen opens a node's port. Idle connections are closed by a timer, so the kernel need not probe each of them.
-func Listen(ctx context.Context, address string) (net.Listener, error) {
-	return (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
-}
-
 func (c *Collector) serve(server *http.Server, listener net.Listener) error {
-	if err := server.Serve(tls.NewListener(listener, c.cfg.Credentials.ServerTLS())); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(newTLSListener(listener, c.cfg.Credentials.ServerTLS(), c.cfg.Log)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve: %w", err)
 	}
 	return nil

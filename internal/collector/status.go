@@ -31,7 +31,7 @@ func (l *Leader) Status(ctx context.Context) (*api.Status, error) {
 	}
 	now, wall := clock.Mono(), clock.Wall()
 	l.fleet.each(o, func(name string, a *agent) {
-		status := api.AgentStatus{Name: name, State: a.state(o.Hosts[name], o.interval, now)}
+		status := api.AgentStatus{Name: name, State: l.fleet.state(o, name, now)}
 		if a != nil {
 			status.LastSeen, status.Counters, status.Spooled, status.DiskFull = wall.Add(a.heard-now), a.counters, a.spooled, a.diskFull
 		}

@@ -49,6 +49,9 @@ func (u *upload) parse(r *http.Request, body []byte) error {
 	if err := decode(r, body, &message); err != nil {
 		return err
 	}
+	if message.Reports == nil {
+		return badRequest(`the request has no "reports"`)
+	}
 	u.records = make(store.Records, 0, len(body)+len(body)/4)
 	for i := range message.Reports {
 		report := &message.Reports[i]

@@ -58,10 +58,11 @@ type Config struct {
 
 // Node is one member of a group. Its methods are safe for concurrent use.
 type Node struct {
-	cfg     Config
-	client  *http.Client
-	disk    *disk
-	promise *promise // nil until the others have been heard; it outlasts a session only if the disk was not at fault
+	cfg      Config
+	client   *http.Client
+	disk     *disk
+	trusting bool     // TrustDisk has yet to be used; it does not cover what happens to the disk later
+	promise  *promise // nil until the others have been heard; it outlasts a session only if the disk was not at fault
 
 	current   atomic.Pointer[session]
 	receiving sync.Mutex // held while a snapshot arrives
@@ -83,7 +84,7 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Node{cfg: cfg, client: newClient(cfg.TLS), disk: d, trouble: "it is checking its disk"}, nil
+	return &Node{cfg: cfg, client: newClient(cfg.TLS), disk: d, trusting: cfg.TrustDisk, trouble: "it has just started"}, nil
 }
 
 // Run takes part in the group until ctx ends. When the disk fails or fills, the node withdraws,

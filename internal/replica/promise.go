@@ -59,7 +59,7 @@ func (s *session) receive(m *raftpb.Message) {
 		}
 	}
 	_ = s.raft.Step(m) // Raft ignores what is out of date
-	if status.RaftState == raft.StateLeader && m.GetType() == raftpb.MsgAppResp {
+	if status.RaftState == raft.StateLeader && (m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgPreVote) {
 		s.standAgain()
 	}
 }

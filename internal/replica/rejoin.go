@@ -53,7 +53,10 @@ func (s *session) rejoin(settled bool) {
 	for began := time.Now(); s.ctx.Err() == nil; sleep(s.ctx, askPause) {
 		if settled {
 			caughtUp, _ := ask(s, func() bool { return s.raft.BasicStatus().Lead != raft.None && !s.last.before(s.promise.Log) })
-			if s.noteMembership(s.applied.get().Members); caughtUp {
+			if time.Since(began) > quietStart || !s.meta.blank() {
+				s.noteMembership(s.applied.get().Members)
+			}
+			if caughtUp {
 				return
 			}
 			if sleep(s.ctx, askTimeout); s.leader.Load() != nil {
@@ -63,8 +66,8 @@ func (s *session) rejoin(settled bool) {
 		p, err := s.learnPromise(!settled)
 		switch {
 		case err == nil:
-			ask(s, func() bool { return s.settle(p) })
-			settled = true
+			settled, _ = ask(s, func() bool { s.settle(p); return true })
+			s.trusting = s.trusting && !settled
 		case !settled && time.Since(began) > quietStart && s.ctx.Err() == nil:
 			s.setTrouble(err.Error())
 			sleep(s.ctx, 4*askPause)
@@ -73,7 +76,7 @@ func (s *session) rejoin(settled bool) {
 }
 
 // settle runs in the loop.
-func (s *session) settle(p promise) bool {
+func (s *session) settle(p promise) {
 	first := s.promise == nil
 	if !first {
 		p.Term = s.promise.Term // votes cast since then are on the disk
@@ -83,7 +86,6 @@ func (s *session) settle(p promise) bool {
 	if voters := s.applied.get().Members.Voters; first && slices.Equal(voters, []string{s.cfg.Address}) {
 		_ = s.raft.Campaign()
 	}
-	return first
 }
 
 // learnPromise asks the others. If all answer, whoever holds a vote or a confirmation from this node is among them.
@@ -126,7 +128,7 @@ func (s *session) takeCensus(q question) (*census, error) {
 		return nil, err
 	}
 	if !c.enough() {
-		if !s.cfg.TrustDisk {
+		if !s.trusting {
 			return nil, c.shortfall()
 		}
 		s.cfg.Log.Warn("going on without a majority of the other nodes, as --trust-disk allows", "unheard", c.unheard())
@@ -168,7 +170,7 @@ func (s *session) found(c *census) error {
 	if founder := s.cfg.Peers[0]; founder != s.cfg.Address {
 		return fmt.Errorf("%s has yet to start the group", founder)
 	}
-	if len(s.cfg.Peers) > 1 && s.disk.has(stateFile+corruptSuffix) && !s.cfg.TrustDisk {
+	if len(s.cfg.Peers) > 1 && s.disk.has(stateFile+corruptSuffix) && !s.trusting {
 		return fmt.Errorf("no node has a sound copy of the data: restore a backup, or remove %s to start afresh", s.disk.path(stateFile+corruptSuffix))
 	}
 	first := meta{Format: s.cfg.Format, Group: rand.Text(), Applied: position{1, 1}, Members: members{Voters: s.cfg.Peers}}

@@ -21,6 +21,9 @@ const (
 	electionTicks  = 35
 )
 
+// diskStall is how long a leader waits for its own disk before it hands over.
+const diskStall = 10 * time.Second
+
 const (
 	maxMessage   = 1 << 20  // bytes of entries in one append
 	maxInflight  = 16 << 20 // bytes on their way to one follower
@@ -80,8 +83,8 @@ func newSession(n *Node, f *files) (*session, error) {
 func (s *session) run(ctx context.Context) error {
 	defer close(s.ended)
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(ctx))
-	s.workers.Go(func() { s.work(s.saves, s.save) })
-	s.workers.Go(func() { s.work(s.applies, s.apply) })
+	s.workers.Go(func() { s.work(s.saves, s.save, 0) })
+	s.workers.Go(func() { s.work(s.applies, s.apply, applyRest) })
 	s.workers.Go(s.scrub)
 	settled := s.promise != nil
 	s.workers.Go(func() { s.rejoin(settled) })
@@ -123,13 +126,22 @@ func (s *session) loop() {
 		case <-s.ctx.Done():
 			return
 		case <-ticker.C:
-			if s.promise != nil {
-				s.raft.Tick()
-			}
+			s.tick()
 		case call := <-s.calls:
 			call()
 		}
 		s.advance()
+	}
+}
+
+func (s *session) tick() {
+	// An election waits for disks, so while a vote is being saved, time stands still.
+	if s.promise == nil || s.leader.Load() == nil && s.saves.busyFor() > 0 {
+		return
+	}
+	s.raft.Tick()
+	if s.office != nil && max(s.saves.busyFor(), s.applies.busyFor()) > diskStall {
+		s.transfer()
 	}
 }
 

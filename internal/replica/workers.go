@@ -6,7 +6,6 @@ import (
 	"io"
 	"log"
 	"log/slog"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,46 +15,17 @@ import (
 	"dropsight/internal/store/kv"
 )
 
+// applyRest lets entries gather between transactions on the state file, which no acknowledgement waits for.
+const applyRest = 40 * time.Millisecond
+
 // scrubPeriod is how often the state file is read through, so that damage is found while others have a good copy.
 const scrubPeriod = 6 * time.Hour
 
-// queue never blocks its writer. Raft's flow control bounds what can gather in it.
-type queue struct {
-	mu       sync.Mutex
-	messages []*raftpb.Message
-	filled   chan struct{}
-}
-
-func newQueue() *queue { return &queue{filled: make(chan struct{}, 1)} }
-
-func (q *queue) push(m *raftpb.Message) {
-	q.mu.Lock()
-	q.messages = append(q.messages, m)
-	q.mu.Unlock()
-	select {
-	case q.filled <- struct{}{}:
-	default:
-	}
-}
-
-// take waits for messages and returns all that have gathered. It returns nil once ctx has ended.
-func (q *queue) take(ctx context.Context) (batch []*raftpb.Message) {
-	for len(batch) == 0 {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-q.filled:
-		}
-		q.mu.Lock()
-		batch, q.messages = q.messages, nil
-		q.mu.Unlock()
-	}
-	return batch
-}
-
 // work carries out a queue's storage messages. Their responses, acknowledgements among them, leave only afterwards.
-func (s *session) work(q *queue, do func([]*raftpb.Message) error) {
+// After each batch it rests for four times as long as that took, up to rest.
+func (s *session) work(q *queue, do func([]*raftpb.Message) error, rest time.Duration) {
 	for batch := q.take(s.ctx); batch != nil; batch = q.take(s.ctx) {
+		began := time.Now()
 		if err := do(batch); err != nil {
 			s.fail(err)
 			return
@@ -67,6 +37,7 @@ func (s *session) work(q *queue, do func([]*raftpb.Message) error) {
 				}
 			}
 		})
+		time.Sleep(min(4*time.Since(began), rest))
 	}
 }
 

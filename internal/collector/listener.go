@@ -1,0 +1,132 @@
+package collector
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime"
+	"slices"
+	"time"
+
+	"dropsight/internal/creds"
+)
+
+const (
+	// handshakeTimeout allows for the queue that forms when a whole fleet connects.
+	handshakeTimeout = 15 * time.Second
+	// peerProtocol is offered by other collectors, whose handshakes skip that queue. It grants nothing else.
+	peerProtocol = "dropsight-peer"
+)
+
+// Listen opens a node's port. Idle connections are closed by a timer, so the kernel need not probe each of them.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
+}
+
+func peerTLS(c *creds.Credentials) *tls.Config {
+	config := c.ClientTLS()
+	config.NextProtos = []string{"http/1.1", peerProtocol}
+	return config
+}
+
+// tlsListener yields connections whose handshake is done, and lets handshakes use only some of the processors.
+// Thousands at once, as after a failover, would otherwise starve Raft and the agents that are already connected.
+type tlsListener struct {
+	net.Listener
+	config *tls.Config
+	log    *slog.Logger
+	ready  chan net.Conn
+	ctx    context.Context
+	close  context.CancelFunc
+}
+
+func newTLSListener(inner net.Listener, config *tls.Config, log *slog.Logger) *tlsListener {
+	l := &tlsListener{Listener: inner, config: config, log: log, ready: make(chan net.Conn)}
+	l.ctx, l.close = context.WithCancel(context.Background())
+	processors := make(slots, max(runtime.GOMAXPROCS(0)/4, 1))
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, peerProtocol) {
+			return nil, nil
+		}
+		return nil, hello.Conn.(*pacedConn).pace(hello.Context(), processors)
+	}
+	go l.run()
+	return l
+}
+
+func (l *tlsListener) run() {
+	defer l.close()
+	for {
+		conn, err := l.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			l.log.Warn("cannot accept a connection", "error", err)
+			pause(l.ctx, time.Second, nil)
+			continue
+		}
+		go l.handshake(conn)
+	}
+}
+
+func (l *tlsListener) handshake(raw net.Conn) {
+	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
+	defer cancel()
+	paced := &pacedConn{Conn: raw}
+	conn := tls.Server(paced, l.config)
+	err := conn.HandshakeContext(ctx)
+	paced.release()
+	if err != nil {
+		l.log.Debug("handshake failed", "from", raw.RemoteAddr(), "error", err)
+		raw.Close()
+		return
+	}
+	select {
+	case l.ready <- conn:
+	case <-l.ctx.Done():
+		raw.Close()
+	}
+}
+
+func (l *tlsListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.ready:
+		return conn, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// pacedConn holds a slot while its handshake computes, and not while that waits for the peer.
+type pacedConn struct {
+	net.Conn
+	ctx  context.Context
+	held slots // nil unless it holds one of them
+}
+
+func (c *pacedConn) pace(ctx context.Context, s slots) error {
+	err := s.take(ctx)
+	if err == nil {
+		c.ctx, c.held = ctx, s
+	}
+	return err
+}
+
+func (c *pacedConn) release() {
+	if c.held != nil {
+		c.held.give()
+		c.ctx, c.held = nil, nil
+	}
+}
+
+func (c *pacedConn) Read(b []byte) (int, error) {
+	ctx, s := c.ctx, c.held
+	c.release()
+	n, err := c.Conn.Read(b)
+	if s != nil && err == nil {
+		err = c.pace(ctx, s)
+	}
+	return n, err
+}

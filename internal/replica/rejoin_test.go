@@ -1,0 +1,251 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The write is on two disks. One is then rolled back and the other is down: plain Raft would elect a leader without it.
+func TestAnOldDiskWaitsForTheNodeThatKnowsBetter(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	g.stop(g.nodes[0])
+	rollBack := g.remember(g.nodes[0])
+	g.start(g.nodes, g.nodes[0])
+	g.converge(g.nodes...)
+	forgetful, witness, ignorant := g.nodes[0], g.nodes[1], g.nodes[2]
+	ignorant.cut.Store(true)
+	g.write(5)
+	g.stop(forgetful, witness)
+	rollBack()
+	ignorant.cut.Store(false)
+	g.start(g.nodes, forgetful)
+
+	g.waiting(forgetful, witness.address)
+	if n := g.leading(); n != nil {
+		t.Fatalf("%s leads without the write", n.address)
+	}
+	g.start(g.nodes, witness)
+	g.converge(g.nodes...)
+}
+
+func TestTrustDiskGoesOnWithLess(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	g.stop(g.nodes...)
+	for _, n := range g.nodes[:2] {
+		cfg := g.config(n, g.nodes)
+		cfg.TrustDisk = true
+		g.launch(n, cfg)
+	}
+	g.write(1)
+	g.converge(g.nodes[:2]...)
+}
+
+// Nothing is written meanwhile, so only the leader's heartbeats can reveal that it overrates the follower.
+func TestAFollowerThatLostItsDiskCatchesUp(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(g *group, n *testNode, rollBack func()){
+		"wiped":         func(g *group, n *testNode, _ func()) { g.must(os.RemoveAll(n.dir)) },
+		"rolled back":   func(_ *group, _ *testNode, rollBack func()) { rollBack() },
+		"corrupt state": func(g *group, n *testNode, _ func()) { g.corrupt(n, stateFile) },
+		"corrupt log":   func(g *group, n *testNode, _ func()) { g.corrupt(n, logFile) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := running(t, 3)
+			n := g.others(g.leader())[0]
+			g.stop(n)
+			rollBack := g.remember(n)
+			g.start(g.nodes, n)
+			g.write(5)
+			g.converge(n)
+			g.stop(n)
+			harm(g, n, rollBack)
+			g.start(g.nodes, n)
+			g.converge(n)
+			if aside, _ := filepath.Glob(filepath.Join(n.dir, "*"+corruptSuffix)); len(aside) == 1 != strings.HasPrefix(name, "corrupt") {
+				t.Errorf("set aside: %v", aside)
+			}
+			g.stop(g.others(n)[0]) // from now on nothing commits without n
+			g.write(1)
+		})
+	}
+}
+
+func TestColdStartWithAMajorityOfTheOthers(t *testing.T) {
+	t.Parallel()
+	g := running(t, 5)
+	g.stop(g.nodes...)
+	g.start(g.nodes, g.nodes[:3]...)
+	g.waiting(g.nodes[0], "--trust-disk")
+	g.start(g.nodes, g.nodes[3])
+	g.write(1)
+	g.converge(g.nodes[:4]...)
+}
+
+func TestTwoWipedNodesDoNotStartANewGroup(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	g.stop(g.nodes...)
+	for _, n := range g.nodes[:2] {
+		g.must(os.RemoveAll(n.dir))
+		g.start(g.nodes, n)
+	}
+	g.waiting(g.nodes[0], g.nodes[2].address)
+	g.start(g.nodes, g.nodes[2])
+	g.converge(g.nodes...)
+}
+
+func TestACutOffLeaderRefuses(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	old := g.leader()
+	old.cut.Store(true)
+	if g.tryWrite(old) {
+		t.Error("it acknowledged a write alone")
+	}
+	g.write(1)
+	if err := old.office.Load().Read(t.Context(), holds(nil)); !errors.Is(err, ErrNotLeader) {
+		t.Errorf("its read returned %v", err)
+	}
+	old.cut.Store(false)
+	g.converge(g.nodes...)
+}
+
+func TestALoneNodeKeepsACorruptFileForItsOperator(t *testing.T) {
+	t.Parallel()
+	g := running(t, 1)
+	g.stop(g.nodes[0])
+	g.corrupt(g.nodes[0], stateFile)
+	node, err := Open(g.config(g.nodes[0], nil))
+	g.must(err)
+	if err := node.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "restore a backup") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The limit on file size applies to the whole process, so this test runs alone.
+func TestAFailingDiskStopsAcknowledgementsUntilItRecovers(t *testing.T) {
+	g := running(t, 1)
+	var usual unix.Rlimit
+	g.must(unix.Getrlimit(unix.RLIMIT_FSIZE, &usual))
+	restore := func() { g.must(unix.Setrlimit(unix.RLIMIT_FSIZE, &usual)) }
+	defer restore()
+	g.must(unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 1, Max: usual.Max}))
+	acknowledged := g.tryWrite(g.nodes[0])
+	g.waiting(g.nodes[0], "its disk failed")
+	if restore(); acknowledged {
+		t.Fatal("a write was acknowledged without a disk")
+	}
+	g.write(1)
+	g.converge(g.nodes...)
+}
+
+func TestNoReadMissesAWriteUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			t.Parallel()
+			g := running(t, size)
+			ctx, cancel := context.WithCancel(t.Context())
+			var clients sync.WaitGroup
+			for _, n := range g.nodes {
+				clients.Go(func() { g.exercise(ctx, n) })
+			}
+			defer clients.Wait()
+			defer cancel()
+			g.injectFaults(rand.New(rand.NewPCG(uint64(size), 7)), 12)
+		})
+	}
+}
+
+func (g *group) exercise(ctx context.Context, n *testNode) {
+	for ; ctx.Err() == nil; sleep(ctx, 2*tick) {
+		if l := n.office.Load(); l != nil {
+			if err := l.Read(ctx, holds(g.ackedSoFar())); errors.Is(err, errLost) {
+				g.Error(err)
+			}
+			g.tryWrite(n)
+		}
+	}
+}
+
+// injectFaults harms one disk at a time, while any other node may be cut off or restarted.
+func (g *group) injectFaults(r *rand.Rand, count int) {
+	rollBacks := map[*testNode]func(){}
+	for range count {
+		victim, bystander := g.nodes[r.IntN(len(g.nodes))], g.nodes[r.IntN(len(g.nodes))]
+		if r.IntN(2) == 0 {
+			victim = g.leader()
+		}
+		bystander.cut.Store(true)
+		time.Sleep(time.Duration(r.IntN(500)) * time.Millisecond)
+		down := []*testNode{victim}
+		if r.IntN(4) == 0 {
+			down = g.nodes
+		}
+		g.stop(down...)
+		switch harm := r.IntN(4); {
+		case harm == 0:
+			g.must(os.RemoveAll(victim.dir))
+		case harm == 1:
+			g.corrupt(victim, []string{stateFile, logFile}[r.IntN(2)])
+		case rollBacks[victim] == nil:
+			rollBacks[victim] = g.remember(victim)
+		default:
+			rollBacks[victim]()
+		}
+		g.start(g.nodes, down...)
+		time.Sleep(time.Duration(r.IntN(200)) * time.Millisecond)
+		bystander.cut.Store(false)
+		g.write(1)
+		g.converge(g.nodes...)
+	}
+}
+
+func TestPromiseForbidsWhatAForgottenSelfMayHaveRuledOut(t *testing.T) {
+	p := &promise{Term: 5, Log: position{4, 100}}
+	for _, c := range []struct {
+		term uint64
+		last position
+		want bool
+	}{
+		{6, position{4, 100}, true}, {6, position{5, 1}, true},
+		{5, position{4, 100}, false}, {6, position{4, 99}, false}, {9, position{3, 500}, false},
+	} {
+		if got := p.allowsVote(c.term, c.last); got != c.want {
+			t.Errorf("a vote in term %d for a log at %v: %t", c.term, c.last, got)
+		}
+	}
+}
+
+func TestCensusCountsOnlyNodesThatRemember(t *testing.T) {
+	five := []string{"a", "b", "c", "d", "e"}
+	old := standing{Meta: meta{Group: "g", Applied: position{1, 1}, Members: members{Voters: five[:3]}}, Peers: five[:3]}
+	grown := standing{Meta: meta{Group: "g", Applied: position{2, 9}, Members: members{Voters: five}}}
+	for name, c := range map[string]struct {
+		answers map[string]standing
+		want    bool
+	}{
+		"both of two":                   {map[string]standing{"b": old, "c": {}}, true},
+		"one of two":                    {map[string]standing{"b": old}, false},
+		"both, but the group has grown": {map[string]standing{"b": old, "c": grown}, false},
+		"three of four":                 {map[string]standing{"b": old, "c": grown, "e": grown}, true},
+		"three of four, one blank":      {map[string]standing{"b": {}, "c": grown, "e": grown}, false},
+	} {
+		if got := (&census{self: "a", own: old, answers: c.answers}).enough(); got != c.want {
+			t.Errorf("%s: enough is %t", name, got)
+		}
+	}
+}
