@@ -96,8 +96,10 @@ func (d *disk) replace(name string, data []byte) error {
 	}
 	defer os.Remove(temp)
 	defer f.Close()
-	if _, err := f.Write(append(data, make([]byte, headroom)...)); err != nil {
-		return err
+	for _, part := range [][]byte{data, make([]byte, headroom)} {
+		if _, err := f.Write(part); err != nil {
+			return err
+		}
 	}
 	if err := f.Truncate(int64(len(data))); err != nil {
 		return err
