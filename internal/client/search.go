@@ -37,6 +37,7 @@ type search struct {
 
 	queue    []string // least recently tried first
 	open     map[string]bool
+	started  map[string]time.Duration // each node's last attempt, on clock.Mono
 	failures Unreachable
 	outcomes chan outcome
 
@@ -51,7 +52,10 @@ type outcome struct {
 
 func (c *Client) call(ctx context.Context, r request) (reply, error) {
 	c.followCredentials()
-	s := &search{request: r, client: c, queue: c.candidates(), open: map[string]bool{}, failures: Unreachable{}, outcomes: make(chan outcome)}
+	s := &search{
+		request: r, client: c, queue: c.candidates(), outcomes: make(chan outcome),
+		open: map[string]bool{}, started: map[string]time.Duration{}, failures: Unreachable{},
+	}
 	if len(s.queue) == 0 {
 		return reply{}, errors.New("no collector address was given")
 	}
@@ -94,7 +98,7 @@ func (s *search) run(ctx context.Context) (reply, error) {
 			if len(s.failures) == len(s.queue) && s.failures.Mistrusted() {
 				return reply{}, s.failures
 			}
-			if refused && refusal.leader != "" && s.untried(refusal.leader) {
+			if refused && refusal.leader != "" && s.worthAsking(refusal.leader) {
 				s.start(ctx, refusal.leader)
 				timer.Reset(jitter(s.doubt))
 				continue
@@ -104,7 +108,11 @@ func (s *search) run(ctx context.Context) (reply, error) {
 	}
 }
 
-func (s *search) untried(node string) bool { return !s.open[node] && s.failures[node] == nil }
+// worthAsking reports whether to follow a referral at once. Until an election ends, referrals name the lost leader.
+func (s *search) worthAsking(node string) bool {
+	started, tried := s.started[node]
+	return !s.open[node] && (!tried || clock.Mono()-started > time.Second)
+}
 
 // startNext starts an attempt on the idle node that has waited longest, if there is one.
 func (s *search) startNext(ctx context.Context) {
@@ -115,7 +123,7 @@ func (s *search) startNext(ctx context.Context) {
 
 func (s *search) start(ctx context.Context, node string) {
 	s.queue = append(slices.DeleteFunc(s.queue, func(n string) bool { return n == node }), node)
-	s.open[node] = true
+	s.open[node], s.started[node] = true, clock.Mono()
 	go func() {
 		answer, err := s.attempt(ctx, node)
 		select {

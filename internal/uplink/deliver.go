@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -68,6 +69,9 @@ func (u *Uplink) keepDelivering(ctx context.Context) {
 			return
 		}
 		failing.note(err)
+		if unreachable, ok := errors.AsType[client.Unreachable](err); ok && !unreachable.Mistrusted() {
+			continue // the client has paced its attempts already
+		}
 		if err != nil {
 			sleep(ctx, backoff/2+rand.N(backoff/2))
 			backoff = min(2*backoff, mostBackoff)
