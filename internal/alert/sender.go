@@ -79,7 +79,7 @@ func (s *sender) round(ctx context.Context) error {
 		// Alertmanager forgets its alerts when it restarts.
 		for batch := range slices.Chunk(standing, s.batch) {
 			if s.try(ctx, batch) != nil {
-				return nil //nolint:nilerr // try has arranged the retry
+				return nil // try has arranged the retry
 			}
 		}
 		s.repeatAt = s.mono() + s.repeat
