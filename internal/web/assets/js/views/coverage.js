@@ -8,6 +8,7 @@ import { thinPorts } from '../topology.js';
 function coverage(graph, problem) {
   if (!graph) return note(problem ? `The fabric could not be loaded: ${problem}` : 'Loading…');
   const [thin, ports] = [thinPorts(graph), graph.ports ?? []];
+  if (!ports.length) return card('Poorly watched ports', null, note('The collector has no topology, so it knows of no ports.'));
   const target = `${count(graph.target)} probes a second`;
   return card('Poorly watched ports', `A port needs ${target} to show 0.03% loss that lasts 2 s.`,
     note(thin.length

@@ -16,7 +16,7 @@ function agentsCard(states, agents) {
     ? shortTable(['Host', 'State', 'Last heartbeat', '>Reports waiting'], agents, (a) => [
       h('a', { href: deviceHref(a.name) }, name(a.name)), a.state, a.last_seen ? ago(a.last_seen) : 'never', count(a.spooled),
     ], agents.length)
-    : note('Every host in the topology is probing.'));
+    : note(states.probing ? 'Every host is probing.' : 'No agent has been heard from.'));
 }
 
 const collectorsCard = (collectors) => card('Collectors', null, table(['Address', 'Role', '>Log index'],
