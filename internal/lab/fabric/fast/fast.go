@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	hostsPerForwarder = 32
 	// logQueue lets the truth log fall behind for a moment. When it is full, forwarders wait.
 	logQueue = 1 << 15
 	// parallelDevices is how many devices are made or removed at once. Each mostly waits for the kernel.
@@ -76,11 +75,9 @@ func (f *fastFabric) openTUNs() error {
 
 // startForwarders deals the hosts out like cards, since a small rack's hosts all send a lot.
 func (f *fastFabric) startForwarders() {
-	perForwarder := hostsPerForwarder
-	if f.config.NoOffloads {
-		perForwarder = 2
-	}
-	forwarders := make([]forwarder, min((len(f.tuns)+perForwarder-1)/perForwarder, max(1, runtime.GOMAXPROCS(0)/2)))
+	// An idle forwarder costs little, and a few hosts can keep one busy, so most cores get one.
+	cores := runtime.GOMAXPROCS(0)
+	forwarders := make([]forwarder, min((len(f.tuns)+1)/2, cores-cores/4))
 	for i, t := range f.tuns {
 		hand := &forwarders[i%len(forwarders)].tuns
 		*hand = append(*hand, t)
