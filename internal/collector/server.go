@@ -98,6 +98,7 @@ func (c *Collector) findLeader(ctx context.Context) (*Leader, string, error) {
 	if l := c.Leader(); l != nil {
 		return l, "", nil
 	}
+	c.node.AwaitElection(ctx)
 	installed := c.leaders.next()
 	address, err := c.node.Leader()
 	if address != c.cfg.Address {

@@ -39,6 +39,7 @@ type session struct {
 	*files
 	applied watched
 	leader  atomic.Pointer[string]
+	doubt   atomic.Pointer[chan struct{}] // set while the leader is in doubt
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -54,6 +55,7 @@ type session struct {
 	confirmed position // the highest index that this session has confirmed to a leader, and that leader's term
 	addresses map[uint64]string
 	heard     map[uint64]time.Time
+	led       time.Time // when any leader was last heard
 	senders   map[uint64]*queue
 	office    *Leadership // nil unless leading
 }
@@ -135,6 +137,7 @@ func (s *session) loop() {
 }
 
 func (s *session) tick() {
+	s.weighDoubt()
 	// An election waits for disks, so while a vote is being saved, time stands still.
 	if s.promise == nil || s.leader.Load() == nil && s.saves.busyFor() > 0 {
 		return

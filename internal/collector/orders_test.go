@@ -1,0 +1,168 @@
+package collector
+
+import (
+	"maps"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/store"
+)
+
+func TestAnEditedTopologyWinsAndAnOldOneDoesNot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, twoHosts)
+	offersKnown := func(csv string, nodes ...*testNode) func() bool {
+		return func() bool {
+			_, l := c.leader()
+			return !slices.ContainsFunc(nodes, func(n *testNode) bool {
+				return l.orders.Load().Offers[n.Address].Topology != digest(c.parse(csv).CSV())
+			})
+		}
+	}
+	c.eventually("all have made their offer", offersKnown(twoHosts, c.nodes...))
+	var loaded api.TopologyLoaded
+	c.must(c.operator.Do(t.Context(), http.MethodPut, api.PathTopology, []byte(threeHosts), &loaded))
+	if loaded != (api.TopologyLoaded{Hosts: 3, Switches: 1, Changed: true}) || c.beat(api.Heartbeat{Name: "c"}).Assignment == nil {
+		t.Fatalf("loaded %+v", loaded)
+	}
+
+	c.stop(c.nodes...)
+	c.start(c.nodes...)
+	_, l := c.leader()
+	c.must(l.amend(l.offer.applyTo))
+	if s := c.status(); len(s.Agents) != 3 || !strings.Contains(strings.Join(s.Notices, "\n"), "is not the topology in use") {
+		t.Fatalf("after a restart with the old files: %+v", s)
+	}
+
+	edited, n := strings.ReplaceAll(twoHosts, "b,host", "z,host"), c.nodes[1]
+	c.stop(n)
+	n.Topology, n.Options.Profile = c.parse(edited), "precise"
+	c.start(n)
+	c.eventually("the edit is known", offersKnown(edited, n))
+	if s := c.status(); len(s.Agents) != 2 || s.Agents[1].Name != "z" || s.Profile != "precise" {
+		t.Errorf("after a restart with an edited file: %+v", s)
+	}
+}
+
+func TestAFleetWithoutATopologyIsWhoeverChecksIn(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, "")
+	var names []string
+	var last *api.HeartbeatReply
+	for _, address := range []string{"198.18.0.2", "198.18.0.4", "198.18.0.2"} {
+		last = c.beat(api.Heartbeat{Hostname: "web", Addresses: []netip.Addr{netip.MustParseAddr("fe80::1"), netip.MustParseAddr(address)}})
+		names = append(names, last.Name)
+	}
+	if !slices.Equal(names, []string{"web", "198.18.0.4", "web"}) || len(last.Roster.Racks[0]) != 2 || len(last.Assignment.Sources[0].Shares) != 1 {
+		t.Errorf("the agents are %v, and the last reply is %+v", names, last)
+	}
+}
+
+func TestKeyRotationWaitsForAnAgentThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, twoHosts)
+	held := map[string]*api.Assignment{"a": {}, "b": {}}
+	checkIn := func(name string) {
+		if next := c.beat(api.Heartbeat{Name: name, Assignment: held[name].Version}).Assignment; next != nil {
+			held[name] = next
+		}
+		a, b := held["a"].Keys, held["b"].Keys
+		if a != nil && b != nil && (!slices.Contains(a, b[0]) || !slices.Contains(b, a[0])) {
+			t.Fatalf("one agent signs with a key that the other lacks: %x and %x", a, b)
+		}
+	}
+	status := func() (s api.KeyStatus) {
+		c.must(c.operator.Do(t.Context(), http.MethodGet, api.PathKey, nil, &s))
+		return s
+	}
+	checkIn("a")
+	checkIn("b")
+	old := held["a"].Keys[0]
+	c.must(c.operator.Do(t.Context(), http.MethodPost, api.PathKey, nil, nil))
+	c.eventually("b is silent", func() bool { checkIn("a"); return c.status().Agents[1].State == "silent" })
+	if s := status(); s.Phase != api.KeyAccepting || !slices.Equal(s.Waiting, []string{"b"}) {
+		t.Fatalf("while b is cut off: %+v", s)
+	}
+	c.eventually("both hold only a new key", func() bool {
+		checkIn("a")
+		checkIn("b")
+		return len(held["a"].Keys) == 1 && len(held["b"].Keys) == 1 && held["b"].Keys[0] != old
+	})
+	if s := status(); s.Phase != api.KeySteady {
+		t.Errorf("at the end: %+v", s)
+	}
+}
+
+func TestAbsenceMustLast(t *testing.T) {
+	c := &cluster{T: t}
+	s := settings{topology: c.parse(threeHosts + "d,host,eth0,198.18.0.8,tor,swp4\ntor,switch,swp4,198.18.0.9,,\n"), Keys: newKeyring()}
+	f, o := newFleet(0), &orders{}
+	// at has some agents check in, and returns the orders that follow.
+	at := func(now time.Duration, want map[string]presence, beating ...string) *orders {
+		t.Helper()
+		for _, name := range beating {
+			f.note(name, &api.Heartbeat{}, true, now)
+		}
+		var err error
+		if o, err = newOrders(s, o); err == nil {
+			s.Hosts = f.presences(o, now)
+			o, err = newOrders(s, o)
+		}
+		if c.must(err); !maps.Equal(s.Hosts, want) {
+			t.Fatalf("at %v: %v, want %v", now, s.Hosts, want)
+		}
+		return o
+	}
+	type hosts = map[string]presence
+	first := at(10*time.Minute, hosts{})
+	at(11*time.Minute, hosts{"a": present, "b": present}, "a", "b")
+	if o := at(11*time.Minute+50*time.Second, hosts{"a": present, "b": present, "c": present}, "a", "b", "c"); o.version(0) != first.version(0) {
+		t.Error("the plan changed while the fleet was starting")
+	}
+	if o := at(13*time.Minute, hosts{"a": present, "b": present, "c": silent, "d": missing}, "a", "b"); len(o.inputs.Absent) != 2 || len(o.assignment(0).Absent) != 1 {
+		t.Errorf("the plan does without %v, and peers skip %v", o.inputs.Absent, o.assignment(0).Absent)
+	}
+	at(15*time.Minute, hosts{"a": present, "b": present, "c": silent, "d": missing})
+	f.note("b", &api.Heartbeat{Goodbye: true}, true, 15*time.Minute)
+	at(15*time.Minute+time.Second, hosts{"a": present, "b": present, "c": silent, "d": present}, "a", "b", "d")
+	at(4*time.Hour, hosts{"a": present, "b": stopped, "c": gone, "d": present}, "a", "d")
+}
+
+func TestBackgroundRisesAtOnceAndFallsLate(t *testing.T) {
+	var water tide
+	high := water.follow(0, 1e-5, time.Second)
+	if high < 1e-5/2 || water.follow(high, 0, time.Minute) != high || water.follow(high, 0, 11*time.Minute) >= high {
+		t.Errorf("planned for %g", high)
+	}
+}
+
+func TestABacklogOfBulkUploadsDoesNotHoldUpASmallOne(t *testing.T) {
+	in := newIntake()
+	for range 50 {
+		in.add(pending{records: make(store.Records, api.MaxUpload)}, true)
+	}
+	in.add(pending{records: store.Records("small")}, false)
+	if batch := in.next(); len(batch) > 4 || string(batch[0].records) != "small" {
+		t.Errorf("the next batch has %d uploads, the first of %d bytes", len(batch), len(batch[0].records))
+	}
+}
+
+func TestANoisyAgentIsTurnedAwayAlone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, twoHosts)
+	for range uploadsPerAgent {
+		c.nodes[0].running.gate.agents.take("a")
+	}
+	quiet := reportsOf(2, 1)
+	quiet[0].Agent = "b"
+	c.must(c.agent.Upload(t.Context(), quiet))
+	if err := c.agent.Upload(t.Context(), reportsOf(1, 1)); client.StatusOf(err) != http.StatusTooManyRequests {
+		t.Errorf("the noisy agent got %v", err)
+	}
+}
