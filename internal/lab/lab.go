@@ -11,8 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +18,6 @@ import (
 	"dropsight/internal/creds"
 	"dropsight/internal/lab/cluster"
 	"dropsight/internal/lab/fabric"
-	"dropsight/internal/lab/fabric/fast"
 	"dropsight/internal/lab/fabric/linux"
 	"dropsight/internal/lab/sandbox"
 	"dropsight/internal/lab/scenario"
@@ -115,6 +112,11 @@ func (l *lab) enter() (err error) {
 			return err
 		}
 	}
+	for _, stale := range []string{"score.json", "findings.json"} {
+		if err := l.out.RemoveAll(stale); err != nil {
+			return err
+		}
+	}
 	if err := l.out.MkdirAll("logs", 0o755); err != nil {
 		return err
 	}
@@ -148,92 +150,6 @@ func openDir(path string) (*os.Root, error) {
 		return nil, err
 	}
 	return os.OpenRoot(path)
-}
-
-// build makes the namespaces, the fabric between them, and the services that will run in them.
-func (l *lab) build() (err error) {
-	s, c := l.scenario, l.scenario.Clos
-	hosts := make([]cluster.Host, s.Collectors+len(c.Agents))
-	err = inParallel(hosts, func(i int, _ cluster.Host) (err error) {
-		if hosts[i].Netns, err = sandbox.NewNetns(); err == nil && !s.InBand() {
-			hosts[i].Addr, err = l.management.Join(hosts[i].Netns)
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	collectorHosts, agentHosts := hosts[:s.Collectors], hosts[s.Collectors:]
-
-	config := s.FabricConfig()
-	config.Harm = l.record.harm
-	for i, d := range c.Agents {
-		config.Hosts = append(config.Hosts, fabric.Host{Name: c.Devices[d].Name, Netns: int(agentHosts[i].Netns)})
-	}
-	for i, d := range c.Services {
-		collectorHosts[i].Addr = c.Devices[d].Addrs[0]
-		config.Hosts = append(config.Hosts, fabric.Host{Name: c.Devices[d].Name, Netns: int(collectorHosts[i].Netns)})
-	}
-	newFabric := fast.New
-	if s.Fabric == "linux" {
-		newFabric = linux.New
-	}
-	if l.fabric, err = newFabric(config); err != nil {
-		return err
-	}
-	if s.Background > 0 {
-		if _, err := l.fabric.Start(fabric.Background(c, s.Background)); err != nil {
-			return err
-		}
-	}
-	if err := l.buildCollectors(collectorHosts); err != nil {
-		return err
-	}
-	return l.buildAgents(agentHosts)
-}
-
-func (l *lab) buildCollectors(hosts []cluster.Host) error {
-	viewer, err := creds.Load(credentialsFile(creds.Viewer))
-	if err != nil {
-		return err
-	}
-	l.collectors, err = cluster.New(cluster.Config{
-		Binary: sandbox.Self, Dir: inside(), Logs: l.logs, Hosts: hosts, Seed: l.scenario.Seed,
-		Topology: inside("topology.csv"), Credentials: credentialsFile(creds.Collector), Viewer: viewer.ClientTLS(),
-		Flags: append(scenarioFlags(l.scenario), l.CollectorFlags...), Env: os.Environ(),
-		Crashed: l.record.crashed,
-	})
-	if err != nil {
-		return err
-	}
-	for _, a := range l.scenario.Timeline {
-		if a.Do == "collector_power_loss" {
-			if err := l.collectors.Nodes[0].Disk.CanLosePower(); err != nil {
-				return err
-			}
-		}
-	}
-	return l.reachHostPorts()
-}
-
-// scenarioFlags are the settings that an operator of this fabric would give its collectors.
-func scenarioFlags(s *scenario.Scenario) (flags []string) {
-	if s.Profile != "standard" {
-		flags = append(flags, "--profile", s.Profile)
-	}
-	if s.Topology.MTU != 0 {
-		flags = append(flags, "--mtu", strconv.Itoa(s.Topology.MTU))
-	}
-	if len(s.Classes) > 0 {
-		flags = append(flags, "--classes", strings.ReplaceAll(strings.Trim(fmt.Sprint(s.Classes), "[]"), " ", ","))
-	}
-	if s.TickMS != 0 {
-		flags = append(flags, "--tick", fmt.Sprintf("%gms", s.TickMS))
-	}
-	if s.Train != 0 {
-		flags = append(flags, "--train", strconv.Itoa(s.Train))
-	}
-	return flags
 }
 
 // sayf reports progress.

@@ -46,7 +46,7 @@ type Scenario struct {
 
 	Tolerance       Tolerance         `yaml:"tolerance"`
 	RequireCoverage bool              `yaml:"require_coverage"`
-	Background      float64           `yaml:"background"` // loss on the mean path
+	Background      float64           `yaml:"background"` // loss on the longest paths
 	NoOffloads      bool              `yaml:"no_offloads"`
 	SilentSwitches  clos.List[string] `yaml:"silent_switches"`
 	Stale           *Stale            `yaml:"stale_topology"`

@@ -17,6 +17,9 @@ import (
 // BackgroundID stands for the scenario's background loss in the truth log.
 const BackgroundID = "background"
 
+// defaultLength is the least that an event which lasts to the end gets, if no duration is stated.
+const defaultLength = 10
+
 // Action is one occurrence of an event, with its own ID, At, Links and Hosts.
 // An event that occurs more than once has the IDs "id#1", "id#2" and so on.
 type Action struct {
@@ -54,13 +57,16 @@ func (s *Scenario) drawTimeline() error {
 		}
 	}
 	slices.SortStableFunc(s.Timeline, func(a, b Action) int { return cmp.Compare(a.At, b.At) })
+	stated := s.Duration
 	for _, a := range s.Timeline {
-		if a.Lasts() && a.At >= s.Duration && a.At > 0 {
-			return fmt.Errorf("event %q starts at %v s and lasts to the end, but duration is %v s", a.Of, a.At, s.Duration)
+		switch {
+		case !a.Lasts():
+			s.Duration = max(s.Duration, a.At+a.For)
+		case stated == 0:
+			s.Duration = max(s.Duration, a.At+defaultLength)
+		case a.At >= stated:
+			return fmt.Errorf("event %q starts at %v s and lasts to the end, but duration is %v s", a.Of, a.At, stated)
 		}
-	}
-	for _, a := range s.Timeline {
-		s.Duration = max(s.Duration, a.At+a.For)
 	}
 	return within("the last event's end", float64(s.Duration), 0, maxSeconds)
 }
@@ -75,6 +81,9 @@ func (s *Scenario) ParseEvent(text []byte, defaultID string) ([]Action, error) {
 	e.ID = cmp.Or(e.ID, defaultID)
 	if err := e.resolve(&written, s); err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(s.Events, func(own Event) bool { return own.ID == e.ID }) {
+		return nil, fmt.Errorf("the scenario has an event %q", e.ID)
 	}
 	if e.Do == "agent_join" {
 		return nil, errors.New("every agent has joined already; use agent_stop")

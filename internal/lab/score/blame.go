@@ -7,6 +7,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/scenario"
+	"dropsight/internal/render"
 )
 
 // checkBlames counts the links that any version of a finding held responsible for harm that they did not do.
@@ -29,7 +30,7 @@ func (j *judge) checkBlames() {
 				}
 			}
 			if !told {
-				j.fail("false blame: at %s, %s finding %s named %v%s", j.clock(v.At), v.Finding.Kind, v.Finding.ID, links[:min(len(links), 4)], strings.Repeat(" and more", min(len(links)/5, 1)))
+				j.fail("false blame: at %s, %s finding %s named %s", j.clock(v.At), v.Finding.Kind, v.Finding.ID, render.Where(&v.Finding))
 			}
 			told = true
 		}

@@ -19,7 +19,7 @@ type fault struct {
 }
 
 func (j *judge) addFaults(e *Event) {
-	links, active := e.Links, e.Span
+	links := e.Links
 	if e.Do == "link_down" {
 		links = slices.Clone(links)
 		for _, l := range e.Links {
@@ -29,7 +29,7 @@ func (j *judge) addFaults(e *Event) {
 		}
 	}
 	for i, l := range links {
-		f := &fault{Event: e, id: e.ID, link: l, active: Span{later(active.Start, j.Zero), active.End}}
+		f := &fault{Event: e, id: e.ID, link: l, active: Span{later(e.Start, j.Zero), e.End}}
 		if len(links) > 1 {
 			f.id = fmt.Sprintf("%s/%d", e.ID, i+1)
 		}
@@ -71,6 +71,9 @@ func (j *judge) promised(f *fault) bool {
 		// How much of the traffic such a fault catches shows only in the log.
 		crossed := float64(j.Counts.PerLink[f.link]) * lasted.Seconds() / j.End.Sub(j.Zero).Seconds()
 		share = min(f.Rate, float64(f.probes)/max(crossed, 1))
+		if f.Burst != nil && f.last.Sub(f.first) < floorTime/2 {
+			return false // all of it fell in one moment of congestion
+		}
 	}
 	if share < floorRate {
 		return false
@@ -186,7 +189,7 @@ func (j *judge) hampersControl(f *fault) bool {
 }
 
 func (j *judge) cutsWitnesses(e *Event, f *fault) bool {
-	if e.Do != "partition" || e.Lose == "acks" && e.Start.After(f.active.End.Add(lossHeld)) {
+	if e.Do != "partition" {
 		return false
 	}
 	cut := 0

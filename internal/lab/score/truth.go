@@ -31,11 +31,11 @@ type harmKey struct {
 
 // harm is what one event did to the probes on one link.
 type harm struct {
-	probes   int
-	first    time.Time
-	early    []hit
-	tuples   map[api.Tuple]bool
-	vanished bool // a flip kept a packet from its receiver, or changed whom it seems to be from or for
+	probes      int
+	first, last time.Time
+	early       []hit
+	tuples      map[api.Tuple]bool
+	vanished    bool // a flip kept a packet from its receiver, or changed whom it seems to be from or for
 }
 
 type hit struct {
@@ -78,7 +78,7 @@ func (t *Truth) Add(h fabric.Harm) {
 		t.harm[key] = sum
 	}
 	sum.probes += max(h.Packets, 1)
-	sum.first = earlier(sum.first, h.Time)
+	sum.first, sum.last = earlier(sum.first, h.Time), later(sum.last, h.Time)
 	this := hit{h.Time, h.Tuple, t.host(h.Tuple.Src), t.host(h.Tuple.Dst)}
 	if len(sum.early) < earlyHits {
 		sum.early = append(sum.early, this)
