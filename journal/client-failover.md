@@ -32,5 +32,9 @@ nobody hears of it. The timeout client is in commit f186f45.
 flowing. That buffered whole backups in memory. Now the caller reads the first reply that begins, so nothing is doubted meanwhile, and the
 only limit is 5 s without a byte.
 
+At first a referral was followed at once only if that node had not failed during the call, to avoid spinning on a dead leader. After a long partition
+every node has failed, and the uplink added its own back-off on top. In the lab, four agents' backlogs arrived over about 6 s after a cut healed. With
+referrals followed once a second at most, and one back-off instead of two, they arrived within 0.9 s of each other (one run each).
+
 **Left as it is.** A write by an operator goes to a second node only if the first declined it or never got it. If the first
 hangs after taking it, the command waits, and then says that the outcome is unknown.

@@ -37,3 +37,7 @@ The comparison is in commit f186f45. Groups are formed by harm, and then by any 
 group only time decides. The last column is a real limit: six equal storms have no dominant hop. A lower threshold would catch
 it, but would also split a receiver's own faulty link by chance, and hand the locator a sample that leans towards one innocent
 switch. Losing detail costs a finding in a rare case; a leaning sample could cost a false one. The counts stay exact either way.
+
+That test had every hit traced, which was another wrong guess. In a lab storm with 16 agents cut off for 75 s, about 15,500 of the 16,200 saved
+hits that had a path had no answer from its last two switches: the switches' replies had run out. Such hits competed as equals with the
+few that could name a port. A hit now counts as traced only if a switch between the two racks' own has answered.

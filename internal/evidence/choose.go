@@ -18,7 +18,7 @@ func choose(hits []*api.Hit, budget int) map[*api.Hit]bool {
 	for _, h := range hits {
 		switch {
 		case h.Trains > 1:
-		case h.Path != nil:
+		case telling(h):
 			traced = append(traced, h)
 		default:
 			untraced = append(untraced, h)
@@ -29,6 +29,16 @@ func choose(hits []*api.Hit, budget int) map[*api.Hit]bool {
 	shareOut(byHarm(traced), budget-forOnsets, keep)
 	shareOut(byHarm(untraced), budget-len(keep), keep)
 	return keep
+}
+
+// telling reports whether a hit's trace says more than the topology does. In a storm, most traces draw no answer.
+// The first and the last switch tell something only where a trace may have died.
+func telling(h *api.Hit) bool {
+	path := hops(h)
+	if len(path) > 2 && !h.Whole() {
+		path = path[1 : len(path)-1]
+	}
+	return slices.ContainsFunc(path, netip.Addr.IsValid)
 }
 
 // byHarm groups hits by their kind and by how much of the train was harmed.

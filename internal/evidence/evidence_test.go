@@ -112,6 +112,21 @@ func TestWeakFaultSurvivesStorms(t *testing.T) {
 	}
 }
 
+func TestAnsweredTracesComeFirst(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 0))
+	var hits []api.Hit
+	for i := range 5000 {
+		h := hit(rng, time.Duration(i)*time.Millisecond, 1)
+		if i%50 != 7 {
+			clear(h.Path.Hops[i%2:]) // no answer, or only from the sender's own switch
+		}
+		hits = append(hits, h)
+	}
+	if kept := slices.DeleteFunc(MergeHits(hits, keptHits), func(h api.Hit) bool { return h.Path == nil || !h.Path.Hops[2].IsValid() }); len(kept) != 100 {
+		t.Errorf("%d of 100 answered traces were kept", len(kept))
+	}
+}
+
 func TestSampleFavoursNoPath(t *testing.T) {
 	rng := rand.New(rand.NewPCG(3, 0))
 	var hits []api.Hit // the receiver's own link is at fault, so all paths are alike

@@ -64,7 +64,9 @@ func Where(f *api.Finding) string {
 		return "switch " + Inert(f.Device)
 	case f.Host != "":
 		return Inert(f.Host)
-	case len(f.Suspects) > 0:
+	case len(f.Suspects) == 1:
+		return Inert(f.Suspects[0].String()) + " (suspected)"
+	case len(f.Suspects) > 1:
 		return fmt.Sprintf("%s or %s", Inert(f.Suspects[0].String()), count(len(f.Suspects)-1, "other"))
 	case len(f.Tuples) > 0:
 		return fmt.Sprintf("between %s and %s", f.Tuples[0].Src, f.Tuples[0].Dst)
