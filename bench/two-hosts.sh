@@ -1,0 +1,38 @@
+# shellcheck shell=bash
+# Sourced by the benchmarks. It builds two hosts, h1 and h2, joined by a Linux router over veth links,
+# in private namespaces. Needs root, iproute2, ethtool, jq and iperf3.
+set -euo pipefail
+if [ $$ != 1 ]; then exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"; fi
+dropsight=$(realpath "$1") offloads=$2 seconds=${3:-20}
+mount -t tmpfs none /run && mkdir /run/netns && cd /run
+ip link set lo up
+sysctl -qw net.ipv4.ip_forward=1
+
+echo device,role,port,address,peer_device,peer_port >topology.csv
+for i in 1 2; do
+	ip netns add h$i
+	ip link add swp$i type veth peer eth0 netns h$i
+	ip addr add 198.18.$i.1/24 dev swp$i && ip link set swp$i up
+	ip -n h$i addr add 198.18.$i.2/24 dev eth0 && ip -n h$i link set eth0 up
+	ip -n h$i route add default via 198.18.$i.1
+	if [ "$offloads" = off ]; then
+		ethtool -K swp$i tx off rx off gso off gro off tx-udp-segmentation off >/dev/null
+		ip netns exec h$i ethtool -K eth0 tx off rx off gso off gro off tx-udp-segmentation off >/dev/null
+	fi
+	printf '%s\n' h$i,host,eth0,198.18.$i.2,sw,swp$i sw,switch,swp$i,198.18.$i.1,h$i,eth0 >>topology.csv
+done
+
+export DROPSIGHT_COLLECTORS=198.18.1.1:7000 DROPSIGHT_CREDENTIALS=keys/viewer.pem
+"$dropsight" init keys >/dev/null
+"$dropsight" collector --listen 198.18.1.1:7000 --data c --topology topology.csv --credentials keys/collector.pem 2>c.log &
+
+start_agents() {
+	agents=()
+	for i in 1 2; do
+		ip netns exec h$i "$dropsight" agent --data a$i --credentials keys/agent.pem 2>a$i.log &
+		agents+=($!)
+	done
+	sleep 6
+}
+
+stop_agents() { kill "${agents[@]}" && wait "${agents[@]}"; }
