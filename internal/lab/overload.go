@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	floodPort = api.DefaultPort + 1 // where an agent has to look at whatever comes
-	floodSize = 1200
+	floodPort           = api.DefaultPort + 1 // where an agent has to look at whatever comes
+	leastSize, mostSize = 1200, 16000
 	// An overloaded agent gets no CPU for longer than its buffers last, and then a little.
 	// The longest wait outlasts them even with no flood.
 	leastStarved, mostStarved, served = 200 * time.Millisecond, 700 * time.Millisecond, 50 * time.Millisecond
@@ -36,10 +36,10 @@ func (a *agent) overload(pps, share float64) (cluster.Undo, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
-	wg.Go(func() { flood(ctx, conn, netip.AddrPortFrom(a.addr, floodPort), pps) })
+	size, starved := sizeOverload(a.RingBytes(), pps)
+	wg.Go(func() { flood(ctx, conn, netip.AddrPortFrom(a.addr, floodPort), pps, size) })
 	wg.Go(func() {
 		for ctx.Err() == nil {
-			starved := starvation(a.RingBytes(), pps)
 			resume := a.Pause()
 			sandbox.Sleep(ctx, starved)
 			resume()
@@ -53,17 +53,20 @@ func (a *agent) overload(pps, share float64) (cluster.Undo, error) {
 	}, nil
 }
 
-// starvation is long enough for the flood alone to overfill a ring by a third.
-func starvation(ringBytes int, pps float64) time.Duration {
+// sizeOverload returns a datagram size and a wait with which the flood alone overfills a ring by a third.
+// It prefers larger datagrams to a longer wait, which would be a pause rather than an overload.
+func sizeOverload(ringBytes int, pps float64) (size int, starved time.Duration) {
 	if ringBytes == 0 {
-		return mostStarved
+		return leastSize, mostStarved
 	}
-	fill := time.Duration(float64(ringBytes) / (pps * floodSize) * float64(time.Second))
-	return min(max(fill*4/3, leastStarved), mostStarved)
+	needed := float64(ringBytes) * 4 / 3
+	size = min(max(int(needed/pps/leastStarved.Seconds()), leastSize), mostSize)
+	starved = time.Duration(needed / pps / float64(size) * float64(time.Second))
+	return size, min(max(starved, leastStarved), mostStarved)
 }
 
-func flood(ctx context.Context, conn *net.UDPConn, to netip.AddrPort, pps float64) {
-	junk := make([]byte, floodSize)
+func flood(ctx context.Context, conn *net.UDPConn, to netip.AddrPort, pps float64, size int) {
+	junk := make([]byte, size)
 	for began, sent := time.Now(), 0.0; sandbox.Sleep(ctx, 5*time.Millisecond); {
 		for due := time.Since(began).Seconds() * pps; sent < due && ctx.Err() == nil; sent++ {
 			_, _ = conn.WriteToUDPAddrPort(junk, to) // a firewall event may refuse it

@@ -134,8 +134,12 @@ func (l *lab) showProgress(ctx context.Context) {
 			for _, s := range run.Sightings {
 				findings[s.Finding.ID] = true
 			}
-			l.sayf("%4.0f of %.0f s: %d of %d events begun, %d findings.",
-				time.Since(run.Zero).Seconds(), l.scenario.Duration, len(run.Events), len(l.scenario.Timeline), len(findings))
+			elapsed, length := time.Since(run.Zero).Seconds(), float64(l.scenario.Duration)
+			if elapsed > length {
+				l.sayf("%4.0f s: the events are over; waiting for findings, %d so far.", elapsed, len(findings))
+				return
+			}
+			l.sayf("%4.0f of %.0f s: %d of %d events begun, %d findings.", elapsed, length, len(run.Events), len(l.scenario.Timeline), len(findings))
 		})
 	}
 }
