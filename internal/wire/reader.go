@@ -25,6 +25,8 @@ type Reader struct {
 	Keys  []api.ProbeKey
 	Ports rotation.Ports
 
+	opened   opened        // the latest header
+	slot     rotation.Slot // and its place
 	arrival  Arrival
 	expected []byte
 	habits   habits
@@ -63,39 +65,62 @@ func (r *Reader) Read(b []byte, summed bool, each func(*Arrival)) bool {
 
 // decode sets r.arrival and r.expected from the start of payload.
 func (r *Reader) decode(payload []byte, src, dst netip.Addr) bool {
-	o, ok := openMended(payload, makePair(src, dst), src.BitLen()/8, r.Keys)
-	if !ok {
+	if !r.open(payload, src, dst) {
 		return false
 	}
-	a := &r.arrival
-	*a = Arrival{Header: o.block.header(), N: 1, Flips: a.Flips[:0]}
+	a, o, slot := &r.arrival, &r.opened, &r.slot
+	a.Tuple, a.First, a.N, a.Flips, a.Body = slot.Tuple, 0, 1, a.Flips[:0], nil
 	h, size := &a.Header, int(a.Header.Size)
 	if size < MinSize || size > len(payload) {
 		return false
 	}
-	src, dst = o.pair.addrs()
 	if h.Kind == KindProbe {
+		var ok bool
 		a.First, ok = readIndex(payload, &o.block, o.odd)
 		if !ok || a.First >= int(h.Count) || h.Count > MaxCount || (a.First%2 == 1) != o.odd {
 			return false
 		}
-		slot := r.Ports.Slot(src, dst, h.Window)
-		a.Tuple, a.N = slot.Tuple, min(len(payload)/size, int(h.Count)-a.First)
+		a.N = min(len(payload)/size, int(h.Count)-a.First)
 		r.expected = fill(r.expected, &o.block, slot.Pattern, size, a.First, a.N)
 		if bytes.HasPrefix(payload, r.expected) {
 			return true
 		}
 		a.N, r.expected = 1, r.expected[:size]
 	} else {
-		text, ok := openBody(payload[:size], &o)
+		text, ok := openBody(payload[:size], o)
 		if !ok || o.odd {
 			return false
 		}
-		a.Tuple = r.Ports.Message(src, dst, h.Sent)
 		a.Body = text[:max(0, len(text)-bodyCheckSize)]
 		r.expected = putMessage(r.expected, &o.block, text)
 	}
 	a.compare("payload", 0, r.expected, payload[:size])
+	return true
+}
+
+// open sets r.opened, r.slot and the arrival's header. Without receive offload
+// most probes have the header of the one before, and it is not checked again.
+func (r *Reader) open(payload []byte, src, dst netip.Addr) bool {
+	if t := &r.slot.Tuple; t.Src == src && t.Dst == dst {
+		first := [indexAt]byte(payload)
+		if r.opened.odd = first[0] != Version; r.opened.odd {
+			complement(first[:], first[:])
+		}
+		if first == [indexAt]byte(r.opened.block[:]) {
+			return true
+		}
+	}
+	o, ok := openMended(payload, makePair(src, dst), src.BitLen()/8, r.Keys)
+	if !ok {
+		return false
+	}
+	r.opened, r.arrival.Header = o, o.block.header()
+	src, dst = o.pair.addrs()
+	if h := &r.arrival.Header; h.Kind == KindProbe {
+		r.slot = r.Ports.Slot(src, dst, h.Window)
+	} else {
+		r.slot = rotation.Slot{Tuple: r.Ports.Message(src, dst, h.Sent)}
+	}
 	return true
 }
 
