@@ -16,7 +16,7 @@ import (
 const (
 	minInterval         = time.Second
 	maxInterval         = 10 * time.Second
-	heartbeatsPerSecond = 2000
+	heartbeatsPerSecond = 1000
 )
 
 // orders are settings with all that follows from them. They never change.

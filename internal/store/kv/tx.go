@@ -81,12 +81,11 @@ func (tx *Tx) Ascend(prefix, from []byte) iter.Seq2[[]byte, []byte] {
 func (tx *Tx) Descend(prefix, before []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		c := tx.bucket.Cursor()
-		key, stored := c.Seek(before)
-		if key == nil {
-			key, stored = c.Last()
-		} else {
-			key, stored = c.Prev()
+		start := c.Prev
+		if key, _ := c.Seek(before); key == nil {
+			start = c.Last
 		}
+		key, stored := start()
 		for key != nil && tx.offer(yield, prefix, key, stored) {
 			key, stored = c.Prev()
 		}
