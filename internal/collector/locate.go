@@ -1,10 +1,8 @@
 package collector
 
 import (
-	"cmp"
 	"fmt"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -20,18 +18,19 @@ const (
 	warmUp         = 5 * time.Second // until a new locator's measure of the background is planned for
 	feedPage       = 2000            // reports
 	// A locator that is behind reads for at most feedBudget between steps.
-	feedBudget = time.Second
-	// recentFindings bounds the closed findings that a new locator is reminded of.
-	recentFindings = 100_000
+	feedBudget = 500 * time.Millisecond
+	// Progress is saved with every finding, and otherwise after this many reports.
+	markEvery = 5000
 )
 
 // inquiry is one locator with its place in the saved reports.
 type inquiry struct {
 	*Leader
-	locator  *locate.Locator
-	orders   *orders
-	seq      uint64 // of the last report that it was given
-	replayed uint64 // the last that its predecessor may have been given
+	locator *locate.Locator
+	orders  *orders
+	seq     uint64 // of the last report that it was given
+	current bool   // it has been given every report
+	located uint64 // the store's Totals.Located; until seq is there, the locator is only being reminded
 }
 
 // locate runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
@@ -63,7 +62,7 @@ func (l *Leader) inquire(replay bool) (err error) {
 	}
 	var publishAt, listening time.Duration
 	opened := clock.Mono()
-	for before := clock.Mono(); pause(l.ctx, stepPeriod, nil); before = clock.Mono() {
+	for before := opened; pause(l.ctx, q.rest(), nil); before = clock.Mono() {
 		if now := clock.Mono(); now-before > stall {
 			listening = now + 2*q.orders.interval // agents are not silent just because this process was
 		}
@@ -76,7 +75,7 @@ func (l *Leader) inquire(replay bool) (err error) {
 		if err := q.feed(); err != nil {
 			return err
 		}
-		if clock.Mono() < listening || q.seq < q.replayed {
+		if clock.Mono() < listening || q.seq < q.located {
 			continue
 		}
 		if err := q.step(); err != nil {
@@ -92,43 +91,26 @@ func (l *Leader) inquire(replay bool) (err error) {
 
 // open gives a new locator the findings and reports that its predecessor had in mind.
 func (q *inquiry) open(replay bool) error {
-	known, err := view(q.Leader, func(tx *kv.Tx) ([]api.Finding, error) {
-		totals, err := store.ReadTotals(tx)
-		if err != nil {
-			return nil, err
-		}
-		from := q.timeline.Now()
-		if q.seq, q.replayed = totals.Seq, totals.Seq; replay {
-			var began api.Instant
-			q.seq, began = store.Tail(tx, locate.Replay)
-			from = min(from, began)
-		}
-		return remembered(tx, from.Add(-locate.Memory))
-	})
-	if err == nil {
-		q.locator = locate.New(q.orders.topology, q.orders.plan, known)
+	h, err := view(q.Leader, func(tx *kv.Tx) (handover, error) { return readHandover(tx, q.timeline.Now()) })
+	if err != nil {
+		return err
 	}
-	return err
+	q.locator, q.seq, q.located = locate.New(q.orders.topology, q.orders.plan, h.known), h.after, h.located
+	if !replay {
+		q.seq, q.located = h.last, h.last
+	}
+	return nil
 }
 
-// remembered returns the open and recent findings, and the last about corruption, which says how far flips have been counted.
-func remembered(tx *kv.Tx, since api.Instant) ([]api.Finding, error) {
-	known, err := store.ChangedSince(tx, since, recentFindings)
-	if err != nil {
-		return nil, err
+func (q *inquiry) rest() time.Duration {
+	if q.current {
+		return stepPeriod
 	}
-	flips, _, err := store.Findings(tx, store.FindingQuery{Kind: api.Corruption, Newest: true, Limit: defaultPage})
-	if len(flips) > 0 {
-		last := slices.MaxFunc(flips, func(a, b api.Finding) int { return cmp.Compare(a.Through, b.Through) })
-		if !slices.ContainsFunc(known, func(f api.Finding) bool { return f.ID == last.ID }) {
-			known = append(known, last)
-		}
-	}
-	return known, err
+	return 0
 }
 
 func (q *inquiry) feed() error {
-	for more, began := true, clock.Mono(); more && clock.Mono()-began < feedBudget; {
+	for more, began := true, clock.Mono(); more && clock.Mono()-began < feedBudget; q.current = !more {
 		page, err := view(q.Leader, func(tx *kv.Tx) (page []api.SavedReport, err error) {
 			page, more, err = store.Reports(tx, store.ReportQuery{After: q.seq, Limit: feedPage, Bytes: reportBytes})
 			return page, err
@@ -141,7 +123,7 @@ func (q *inquiry) feed() error {
 			q.seq = page[i].Seq
 		}
 		if !more {
-			q.replayed = 0
+			q.located = min(q.located, q.seq) // retention may have taken the rest
 		}
 	}
 	return nil
@@ -154,10 +136,11 @@ func (q *inquiry) step() error {
 		now = max(now, h.at)
 	}
 	findings := q.locator.Step(now, wall)
-	if len(findings) == 0 {
+	if len(findings) == 0 && q.seq-q.located < markEvery {
 		return nil
 	}
-	return q.change(store.Change{Findings: findings})
+	q.located = q.seq
+	return q.change(store.Change{Findings: findings, Located: q.seq})
 }
 
 func (q *inquiry) publish(warm bool) {

@@ -37,6 +37,7 @@ const (
 type Totals struct {
 	Seq          uint64      `json:"seq"`      // of the last report saved
 	Revision     uint64      `json:"revision"` // of the last change to a finding
+	Located      uint64      `json:"located"`  // the Seq up to which a locator is known to have weighed the reports
 	Latest       api.Instant `json:"latest"`   // the latest moment that a command was made at
 	ReportBytes  int64       `json:"report_bytes"`
 	FindingBytes int64       `json:"finding_bytes"` // their reports included
@@ -46,6 +47,7 @@ type Totals struct {
 type Change struct {
 	At       api.Instant       `json:"at"`
 	Findings []api.Finding     `json:"findings,omitempty"`
+	Located  uint64            `json:"located,omitempty"`
 	Ack      *Ack              `json:"ack,omitempty"`
 	Mutes    []api.Mute        `json:"mutes,omitempty"`  // each replaces the device's
 	Unmute   []string          `json:"unmute,omitempty"` // devices
@@ -90,7 +92,7 @@ func Apply(tx *kv.Tx, command []byte) (err error) {
 func (w *writer) change(data []byte) error {
 	var c Change
 	err := json.Unmarshal(data, &c)
-	w.Latest = max(w.Latest, c.At)
+	w.Latest, w.Located = max(w.Latest, c.At), max(w.Located, c.Located)
 	for i := range c.Findings {
 		err = errors.Join(err, w.saveFinding(&c.Findings[i]))
 	}

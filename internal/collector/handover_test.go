@@ -1,0 +1,49 @@
+package collector
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/store"
+	"dropsight/internal/store/kv"
+)
+
+func TestANewLocatorRereadsLittleButSkipsNothingUnweighed(t *testing.T) {
+	c := &cluster{T: t}
+	db, err := kv.Open(filepath.Join(t.TempDir(), "state.db"))
+	c.must(err)
+	defer db.Close()
+	apply := func(command []byte) { c.must(db.Update(func(tx *kv.Tx) error { return store.Apply(tx, command) })) }
+	now := api.Instant(1)
+	upload := func(run uint64, count int) {
+		var records store.Records
+		for _, r := range reportsOf(run, count) {
+			records = records.Append(r.ID, r.Agent, nil)
+		}
+		apply(store.Batch(now, []store.Records{records}))
+	}
+	expect := func(what string, change store.Change, want uint64) {
+		t.Helper()
+		command, err := change.Command()
+		c.must(err)
+		apply(command)
+		c.must(db.View(func(tx *kv.Tx) error {
+			h, err := readHandover(tx, now)
+			if h.after != want {
+				t.Errorf("%s: it reads after report %d, want %d", what, h.after, want)
+			}
+			return err
+		}))
+	}
+	upload(1, 20_000)
+	now = now.Add(time.Hour)
+	upload(2, 40_000)
+	expect("a backlog from long ago", store.Change{Located: 100}, 100)
+	expect("a storm that was kept up with", store.Change{Located: 59_000}, 59_000-rememberedReports)
+	expect("flips not yet counted", store.Change{Findings: []api.Finding{{ID: "f", Kind: api.Corruption, State: api.Open, Through: 21_000}}}, 21_000)
+	now = now.Add(time.Hour)
+	upload(3, 10)
+	expect("a quiet hour", store.Change{}, 60_000)
+}
