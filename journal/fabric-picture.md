@@ -26,5 +26,7 @@ Under 40 switches they do help someone new to see what a pod is, so small fabric
 ## What looking at it changed
 - Labels were first placed only level with their arrow. Beside a shallow arrow there is no such place, and half of them shrank to a number.
 - Filled cells at both ends swallowed the arrowhead, which is the one thing that gives the direction. Named cells are now outlined.
+- With twelve findings at once, labels hid each other and one shortlist of 108 links hid everything. Now four are spelled out, the rest carry
+  the list's numbers, and long shortlists stay on their own page.
 - On a real lab run the headline was green 10 s after a 2 s fault, which is before the person it paged would get there.
   Closed faults now stay in the list and the picture for an hour, or until someone acknowledges them.

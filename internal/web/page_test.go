@@ -89,6 +89,10 @@ func TestFromAlertToPort(t *testing.T) {
 	b.sees(".timeline", "found after 3.2 s")
 	b.until("$$('.path')[0].querySelectorAll('.blamed').values().map((e) => e.textContent).toArray().join('') === 'agg-0-1-7 → tor-0-1-40'")
 
+	b.click("summary")
+	f.change(func() { f.findings[0].Tuples = f.findings[0].Tuples[1:] })
+	b.sees("details[open] summary", "1 more five-tuple")
+
 	b.click(".hero .primary")
 	b.typeIn("dialog [name=by]", "Ines")
 	b.typeIn("dialog [name=note]", "draining")
@@ -172,7 +176,7 @@ func TestBriefFaultStaysInViewUntilAcknowledged(t *testing.T) {
 	f.findings = []api.Finding{f.fault("a", api.Loss, 1, "host-0-1-1-0", "tor-0-1-1", "agg-0-1-3")}
 	f.findings[0].State = api.Closed
 	b.open(f.serve(t, creds.Viewer).URL())
-	b.sees(".verdict.warn", "1 link fault in the last hour")
+	b.sees(".verdict.warn", "closed in the last hour")
 	b.until(arrowPoints, "tor-0-1-1", "agg-0-1-3")
 	f.change(func() { f.findings[0].Acknowledged = &api.Acknowledgement{By: "Ines"} })
 	b.sees(".verdict.good", "No link faults open")

@@ -25,11 +25,22 @@ export function region(render, node = h('div', { class: 'region' })) {
   let drawn = false;
   const same = (a, b) => a === b || JSON.stringify(a) === JSON.stringify(b);
   const show = (...args) => {
+    if (node.querySelector(':is(a, button, summary):active')) return; // a redraw would swallow the click
     const changed = !drawn || !args.every((arg, i) => same(arg, shown[i]));
     [shown, drawn] = [args, true];
-    if (changed) replace(node, render(...args));
+    if (changed) redraw(node, render(...args));
   };
   return { node, show };
+}
+
+// Replaces node's content, keeping the keyboard's place and whatever was unfolded.
+function redraw(node, content) {
+  const controls = () => [...node.querySelectorAll('a, summary')];
+  const focused = controls().indexOf(document.activeElement);
+  const unfolded = [...node.querySelectorAll('details')].map((details) => details.open);
+  replace(node, content);
+  node.querySelectorAll('details').forEach((details, i) => { details.open = unfolded[i]; });
+  controls()[focused]?.focus({ preventScroll: true });
 }
 
 export const card = (title, hint, ...body) =>

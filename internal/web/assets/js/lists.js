@@ -8,7 +8,7 @@ const open = (f) => h('a', { href: href(f), class: 'row-link' }, subject(f));
 // The numbers are those of the fabric picture.
 export const faultTable = (faults, silenced) =>
   shortTable(['', 'Link, in the direction of travel', 'Harm', 'Began', 'Last seen', ''], faults, (f, i) => [
-    h('span', { class: `badge ${tone(f)}` }, i + 1), open(f), h('b', { class: `harm ${tone(f)}` }, harm(f)),
+    h('span', { class: `badge ${tone(f)} ${f.state}` }, i + 1), open(f), h('b', { class: `harm ${tone(f)}` }, harm(f)),
     ago(f.started), ago(f.last_seen), tags(f, silenced.includes(f.id)),
   ]);
 

@@ -21,20 +21,22 @@ function arrow([p, q], mark) {
   const length = Math.hypot(q.x - p.x, q.y - p.y) || 1;
   const shaft = [p, along([p, q], 1 - (headLength - 1) / length)];
   const degrees = (Math.atan2(q.y - p.y, q.x - p.x) * 180) / Math.PI;
-  return svg('g', { class: `fault ${mark.tone} ${mark.certain ? 'certain' : 'shortlist'}${mark.faded ? ' faded' : ''}` },
+  return svg('g', { class: `fault ${mark.look}` },
     line(shaft, { class: 'halo' }), line(shaft),
     svg('path', { d: `M0 0 L${-headLength} -6 L${-headLength} 6 Z`, transform: `translate(${q.x} ${q.y}) rotate(${degrees})` }));
 }
 
 const overlaps = (a, b) => a.x < b.x + b.width && b.x < a.x + a.width && a.y < b.y + b.height && b.y < a.y + a.height;
 
-// Puts a label beside its arrow where it covers nothing that is taken. If there is no such place, it keeps only its number.
+// Puts a label beside its arrow where it covers nothing that is taken, or else only its number.
+// Returns the line that ties the label to the arrow.
 function place(label, span, taken, frame) {
+  const anchors = [0.5, 0.35, 0.65, 0.2, 0.8, 0, 1].map((share) => along(span, share));
   const find = () => {
     const { offsetWidth: width, offsetHeight: height } = label;
     // Level with a steep arrow, or else above or below a shallow one.
-    const spots = (rise) => [0.5, 0.35, 0.65, 0.2, 0.8, 0, 1].map((share) => along(span, share))
-      .flatMap(({ x, y }) => [x + 12, x - 12 - width].map((left) => ({ x: left, y: y - rise, width, height })));
+    const spots = (rise) => anchors.flatMap((anchor) =>
+      [anchor.x + 12, anchor.x - 12 - width].map((x) => ({ x, y: anchor.y - rise, width, height, anchor })));
     return [height / 2, -2, height + 2, -16, height + 16].flatMap(spots)
       .filter((box) => box.x >= 0 && box.x + width <= frame.width)
       .find((box) => !taken.some((other) => overlaps(box, other)));
@@ -42,11 +44,12 @@ function place(label, span, taken, frame) {
   let box = find();
   if (!box) {
     label.classList.add('brief');
-    const { x, y } = along(span, 0.5);
-    box = find() ?? { x: Math.max(0, Math.min(x, frame.width - label.offsetWidth)), y, width: 0, height: 0 };
+    const [anchor] = anchors;
+    box = find() ?? { x: Math.max(0, Math.min(anchor.x, frame.width - label.offsetWidth)), y: anchor.y, width: 0, height: 0, anchor };
   }
   taken.push(box);
   Object.assign(label.style, { left: `${box.x}px`, top: `${box.y}px` });
+  return [box.anchor, { x: box.x < box.anchor.x ? box.x + box.width : box.x, y: box.y + box.height / 2 }];
 }
 
 // cells maps device names to elements. wires, and the argument of highlight, are pairs of names.
@@ -73,10 +76,10 @@ export function overlay(cells, marks, wires) {
       const whole = !arrows.length && cells.has(mark.devices[0]) && boxOf(mark.devices[0]);
       const span = whole ? [0, whole.width].map((right) => ({ x: whole.x + right, y: whole.y + whole.height / 2 })) : arrows[0];
       if (!span) continue;
-      const label = h('a', { class: `callout ${mark.tone}`, href: mark.href, title: mark.label },
+      const label = h('a', { class: `callout ${mark.look} ${mark.brief ? 'brief' : ''}`, href: mark.href, title: mark.label },
         mark.number && h('b', {}, mark.number), h('span', {}, mark.label));
       labels.append(label);
-      place(label, span, taken, node.getBoundingClientRect());
+      faults.append(line(place(label, span, taken, node.getBoundingClientRect()), { class: `tie ${mark.look}` }));
     }
   }
   const observer = new ResizeObserver(() => (node.isConnected ? draw() : observer.disconnect()));

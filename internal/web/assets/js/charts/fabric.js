@@ -7,6 +7,8 @@ import { overlay } from './arrows.js';
 
 // Up to this many switches, cells carry names and every link is drawn. Past the second, they shrink.
 const [namedUpTo, roomyUpTo] = [40, 700];
+// Among several findings, only the first few are spelled out, and a long shortlist is left to its own page.
+const [spelledOut, longestShortlist] = [4, 16];
 
 // Names a row by what its switches' names begin with, such as "16 × agg-0-1-*".
 function caption(row) {
@@ -20,7 +22,8 @@ function caption(row) {
 function layout(graph, marks, named) {
   const { devices, root } = shape(graph);
   const thin = new Set(thinPorts(graph).flatMap((p) => [p.from_device, devices.get(p.from_device).tier === 0 && p.to_device]));
-  const marked = new Map(marks.flatMap((m) => m.devices.map((name) => [name, m.tone])));
+  // A device in several findings takes the look of the first, and a named link's over a shortlist's.
+  const marked = new Map(marks.toSorted((a, b) => b.certain - a.certain).toReversed().flatMap((m) => m.devices.map((name) => [name, m.look])));
   const hosts = new Set([...marked.keys()].map((name) => devices.get(name)).filter((d) => d?.tier === 0));
   const cells = new Map();
   const cell = (d) => cells.set(d.name, h('a', {
@@ -58,10 +61,12 @@ function draw(graph, marks, sought) {
 
 // What the picture needs of a finding. Counts are left out, so that it is not redrawn as they grow.
 function mark(f, i, all) {
-  const links = f.device ? [] : linksOf(f);
+  const [several, certain] = [all.length > 1, Boolean(f.link || f.device)];
+  const links = f.device || (several && linksOf(f).length > longestShortlist) ? [] : linksOf(f);
+  const faded = several && f.state !== 'open';
   return {
-    links, tone: tone(f), href: href(f), certain: Boolean(f.link), faded: all.length > 1 && f.state !== 'open',
-    number: all.length > 1 && i + 1,
+    links, certain, look: `${tone(f)} ${certain ? 'certain' : 'shortlist'} ${faded ? 'faded' : ''}`,
+    href: href(f), number: several && i + 1, brief: i >= spelledOut || (faded && all.length > spelledOut),
     devices: f.device ? [f.device] : links.flatMap((l) => [l.from_device, l.to_device]),
     label: f.link ? linkText(f.link) : f.device ? `${f.device} as a whole` : `one of ${plural(links.length, 'link')}`,
   };
@@ -78,7 +83,7 @@ export function fabricPicture() {
   const search = h('input', { type: 'search', placeholder: 'Find a switch or host', 'aria-label': 'Find a switch or host', oninput: () => redraw() });
   const node = card('Fabric', size, picture.node, h('div', { class: 'legend' },
     key('loss', 'loss'), key('corruption', 'corruption'), key('delay', 'delay'), key('shortlist', 'shortlist'),
-    key('thin', 'has poorly watched ports'), h('span', {}, 'Point at a switch to see its links.')));
+    key('thin', 'has poorly watched ports'), h('span', {}, 'Faint marks have closed. Point at a switch to see its links.')));
   node.firstChild.append(search);
 
   function show({ value: graph, error }, findings) {

@@ -16,7 +16,7 @@ function path(route, links) {
   const blamed = (i) => !route.clean && links.some((l) => l.from_device === stops[i] && l.to_device === stops[i + 1]);
   return h('span', { class: 'name path' }, stops.map((stop, i) => [
     i > 0 && h('span', { class: blamed(i - 1) ? 'blamed' : 'muted' }, blamed(i - 1) ? ' → ' : ' › '),
-    h('span', { class: (blamed(i) || blamed(i - 1)) && 'blamed', title: !stop && 'This hop did not answer' }, stop || '?'),
+    h('span', { class: blamed(i) || blamed(i - 1) ? 'stop blamed' : 'stop', title: !stop && 'This hop did not answer' }, stop || '?'),
   ]));
 }
 

@@ -23,6 +23,7 @@ function place(f) {
   const list = h('ul', { class: 'suspects' }, suspects.map((l) => h('li', {}, linkLine(l))));
   if (f.device) return [h('h1', {}, subject(f)), h('details', {}, h('summary', {}, plural(suspects.length, 'link')), list)];
   if (f.host || !suspects.length) return [h('h1', {}, subject(f)), suspects.length > 0 && list];
+  if (suspects.length === 1) return [h('h1', {}, 'Suspected, but not yet certain'), list];
   return [h('h1', {}, `One of these ${suspects.length} links`), note('The evidence cannot tell them apart.'), list];
 }
 

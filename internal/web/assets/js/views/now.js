@@ -24,7 +24,7 @@ export function nowView() {
   const head = region(headline);
   const notices = region((texts) => texts?.map((text) => h('p', { class: 'notice' }, text)));
   const faults = region((list, silenced) => list.length > 0 && card('Link faults',
-    list.some((f) => f.state !== 'open') && 'A closed one stays here for an hour, or until it is acknowledged.', faultTable(list, silenced)));
+    list.some((f) => f.state !== 'open') && 'The latest closed ones stay for an hour, or until acknowledged. History has them all.', faultTable(list, silenced)));
   const picture = fabricPicture();
   const trouble = region((list, silenced, total) => card('Host trouble and unknowns', 'No link is blamed for these.',
     list.length ? troubleTable(list.slice(0, 6), silenced) : note('None open.'),
