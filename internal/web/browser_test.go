@@ -18,11 +18,11 @@ var screenshots = flag.String("screenshots", "", "save pictures of the page in t
 
 // browser is one Chromium tab. Any exception or breach of the content policy in it fails the test.
 type browser struct {
-	*testing.T
+	testing.TB
 	ctx context.Context
 }
 
-func newBrowser(t *testing.T) *browser {
+func newBrowser(t testing.TB) *browser {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("needs chromium on PATH")

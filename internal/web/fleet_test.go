@@ -33,7 +33,7 @@ type fleet struct {
 	calls    int
 }
 
-func newFleet(t *testing.T, clusters, pods, racks, hosts, ecmp, aggUplinks int) *fleet {
+func newFleet(t testing.TB, clusters, pods, racks, hosts, ecmp, aggUplinks int) *fleet {
 	repeat := slices.Repeat([][]int{slices.Repeat([]int{hosts}, racks)}, pods)
 	c, err := clos.New(clos.Spec{Hosts: slices.Repeat([][][]int{repeat}, clusters), ECMP: ecmp, AggUplinks: aggUplinks})
 	if err != nil {
@@ -143,7 +143,7 @@ func (f *fleet) matching(query url.Values) []api.Finding {
 	})
 }
 
-func (f *fleet) serve(t *testing.T, role creds.Role) *Gateway {
+func (f *fleet) serve(t testing.TB, role creds.Role) *Gateway {
 	l, err := Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -36,7 +36,8 @@ export function subject(f) {
   if (f.link) return linkLine(f.link);
   if (f.device) return [name(h('b', {}, f.device)), ' as a whole'];
   if (f.host) return name(h('b', {}, f.host));
-  if (f.suspects?.length) return [`One of ${f.suspects.length}: `, linkLine(f.suspects[0]), f.suspects.length > 1 && ', …'];
+  if (f.suspects?.length === 1) return ['Suspected: ', linkLine(f.suspects[0])];
+  if (f.suspects?.length) return [`One of ${f.suspects.length}: `, linkLine(f.suspects[0]), ', …'];
   return f.tuples?.length ? ['Somewhere from ', name(f.tuples[0].src), ' to ', name(f.tuples[0].dst)] : 'Not located';
 }
 
