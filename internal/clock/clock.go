@@ -24,6 +24,7 @@ type Reading struct {
 	Wall time.Time
 
 	kernel int64 // the wall clock without the seam
+	skew   time.Duration
 }
 
 // Read reads the clocks.
@@ -32,12 +33,14 @@ func Read() Reading {
 	mono := startMono + now.Sub(start)
 	skew := currentSkew()
 	drifted := skew.drifted(mono)
-	return Reading{Mono: mono + skew.Mono + drifted, Wall: now.Round(0).Add(skew.Wall + drifted), kernel: now.UnixNano()}
+	return Reading{Mono: mono + skew.Mono + drifted, Wall: now.Round(0).Add(skew.Wall + drifted), kernel: now.UnixNano(), skew: skew.Wall}
 }
 
 // Age returns how long before the reading the kernel made a timestamp, given in Unix nanoseconds.
 // It is wrong if the wall clock was stepped in between.
-func (r Reading) Age(stamp int64) time.Duration { return time.Duration(r.kernel - stamp) }
+func (r Reading) Age(stamp int64) time.Duration {
+	return time.Duration(r.kernel-stamp) + r.skew - wallSkewAt(stamp)
+}
 
 // Mono returns Read().Mono.
 func Mono() time.Duration { return Read().Mono }

@@ -29,6 +29,7 @@ func (s Skew) drifted(trueMono time.Duration) time.Duration {
 // A write fills the idle slot and then switches to it.
 type SkewFile struct {
 	current atomic.Uint64
+	changed atomic.Int64 // on the machine's wall clock
 	slots   [2]Skew
 }
 
@@ -71,6 +72,7 @@ func (f *SkewFile) Load() Skew { return f.slots[f.current.Load()%2] }
 func (f *SkewFile) Store(s Skew) {
 	next := f.current.Load() + 1
 	f.slots[next%2] = s
+	f.changed.Store(time.Now().UnixNano())
 	f.current.Store(next)
 }
 
@@ -79,4 +81,16 @@ func currentSkew() Skew {
 		return Skew{}
 	}
 	return seam.Load()
+}
+
+// wallSkewAt returns the skew that a kernel timestamp would have had, were the skew a real step.
+func wallSkewAt(stamp int64) time.Duration {
+	if seam == nil {
+		return 0
+	}
+	slot := seam.current.Load()
+	if stamp < seam.changed.Load() {
+		slot--
+	}
+	return seam.slots[slot%2].Wall
 }

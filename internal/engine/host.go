@@ -51,6 +51,9 @@ func (e *Engine) Overflowed(dropped int, until api.Instant) {
 // Deaf says that arrivals may have been missed between the last tick and the given time.
 func (e *Engine) Deaf(until api.Instant) { e.ledger.Blind.Add(doubt.Span{From: e.last, Until: until}) }
 
+// Mistimed says that arrivals up to the given time may come with wrong times.
+func (e *Engine) Mistimed(until api.Instant) { e.ledger.Mistimed = until }
+
 func (e *Engine) watchSend(err error) {
 	if err != nil {
 		e.host.refused = e.now

@@ -44,6 +44,8 @@ type Ledger struct {
 	Counters api.Counters
 	// Blind is when the receiver may have missed arrivals. The caller adds to it before Step.
 	Blind doubt.Log
+	// Mistimed is the latest time at which arrivals may have been given wrong times. Those show no delay.
+	Mistimed api.Instant
 
 	ports   rotation.Ports
 	streams map[Stream]*stream
@@ -102,7 +104,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 		l.Message(a, at)
 		return
 	}
-	delay := s.clock(h.Sent, at)
+	delay := s.clock(h.Sent, at, l.Mistimed)
 	fresh := int32(h.Window-s.next) >= 0
 	if fresh {
 		if h.Window != s.next {
@@ -185,10 +187,10 @@ func (l *Ledger) stream(id Stream, h *wire.Header) *stream {
 
 // clock returns how much slower an arrival was than the quickest one sent about then.
 // Only probes sent close together are compared, so drift between the clocks does not matter.
-func (s *stream) clock(sent uint32, at api.Instant) time.Duration {
+func (s *stream) clock(sent uint32, at, mistimed api.Instant) time.Duration {
 	due := s.best.due(sent)
 	newer := due.Sub(s.best.at)
-	if s.heard == 0 || at < due || newer > time.Second || at.Sub(s.best.at) > 2*Grace {
+	if s.best.at <= mistimed || at < due || newer > time.Second || at.Sub(s.best.at) > 2*Grace {
 		s.best = anchor{at, sent}
 		return 0
 	}

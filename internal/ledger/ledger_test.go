@@ -162,3 +162,20 @@ func TestAHugeGapIsBounded(t *testing.T) {
 		t.Errorf("%d windows are open", len(l.queue))
 	}
 }
+
+func TestMistimedArrivalsShowNoDelay(t *testing.T) {
+	for _, wrong := range []time.Duration{-40 * time.Millisecond, 40 * time.Millisecond} {
+		l := New(ports, 0)
+		for i := range uint32(20) {
+			at := begin.Add(time.Duration(i) * 100 * time.Millisecond)
+			h := wire.Header{Count: 1, Window: i, PrevStart: i, Sent: uint32(at)}
+			if i == 5 {
+				l.Mistimed, at = at.Add(50*time.Millisecond), at.Add(wrong)
+			}
+			l.Probes(&wire.Arrival{Tuple: ports.Slot(id.Src, id.Dst, i).Tuple, Header: h, N: 1}, at)
+		}
+		if l.Counters.Received != 20 {
+			t.Errorf("off by %v: %+v", wrong, l.Counters)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package prober
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -123,8 +124,8 @@ func (p *Prober) tick() error {
 	p.next = instant(p.now.Mono)
 	settled := instant(p.now.Mono - 2*hostnet.RingLag)
 	p.Begin(p.next)
-	if event, jumped := p.wall.observe(p.now); jumped {
-		p.Found().Host = append(p.Found().Host, event)
+	if step := p.wall.observe(p.now); step != 0 {
+		p.stepped(step)
 	}
 
 	dropped := p.ring.Receive(p.onPacket)
@@ -144,6 +145,16 @@ func (p *Prober) tick() error {
 		p.checker.ask(p.now.Mono)
 	}
 	return nil
+}
+
+// stepped deals with a step of the wall clock, which the kernel stamps packets with.
+func (p *Prober) stepped(by time.Duration) {
+	const worthSaying = 50 * time.Millisecond
+	p.Mistimed(p.next.Add(p.interval + 2*hostnet.RingLag))
+	if by.Abs() >= worthSaying {
+		detail := fmt.Sprintf("the wall clock was stepped by %v", by.Round(time.Millisecond))
+		p.Found().Host = append(p.Found().Host, api.HostEvent{Cause: api.ClockJump, At: p.next, Until: p.next, Detail: detail})
+	}
 }
 
 // packet keeps an arrival's time within the tick, whatever the wall clock did meanwhile.

@@ -1,7 +1,6 @@
 package prober
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -20,9 +19,9 @@ type era struct {
 	zero time.Time // the wall clock at Mono 0
 }
 
-// observe takes a reading, and reports a step since the one before.
-func (w *wallClock) observe(r clock.Reading) (api.HostEvent, bool) {
-	const step, keep = 50 * time.Millisecond, 64
+// observe takes a reading, and returns the step since the one before, if there was one.
+func (w *wallClock) observe(r clock.Reading) time.Duration {
+	const step, keep = 5 * time.Millisecond, 64
 	now := era{instant(r.Mono), r.Wall.Add(-r.Mono)}
 	if len(w.eras) == 0 {
 		w.eras = append(w.eras, now)
@@ -31,11 +30,10 @@ func (w *wallClock) observe(r clock.Reading) (api.HostEvent, bool) {
 	by := now.zero.Sub(last.zero)
 	if by.Abs() < step {
 		last.zero = now.zero
-		return api.HostEvent{}, false
+		return 0
 	}
 	w.eras = append(slices.Delete(w.eras, 0, max(0, len(w.eras)-keep)), now)
-	detail := fmt.Sprintf("the wall clock was stepped by %v", by.Round(time.Millisecond))
-	return api.HostEvent{Cause: api.ClockJump, At: now.from, Until: now.from, Detail: detail}, true
+	return by
 }
 
 func (w *wallClock) at(t api.Instant) time.Time {

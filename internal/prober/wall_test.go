@@ -14,7 +14,7 @@ func TestAPastMomentKeepsTheClockOfItsTime(t *testing.T) {
 		mono, offset time.Duration
 		jumped       bool
 	}{{time.Second, 0, false}, {2 * time.Second, 0, false}, {3 * time.Second, -30 * time.Second, true}, {4 * time.Second, -30 * time.Second, false}, {5 * time.Second, time.Hour, true}} {
-		if _, jumped := w.observe(clock.Reading{Mono: c.mono, Wall: boot.Add(c.mono + c.offset)}); jumped != c.jumped {
+		if jumped := w.observe(clock.Reading{Mono: c.mono, Wall: boot.Add(c.mono + c.offset)}) != 0; jumped != c.jumped {
 			t.Errorf("at %v: jumped is %v", c.mono, jumped)
 		}
 	}
