@@ -23,7 +23,7 @@ type request struct {
 
 	once    bool          // not safe to repeat once a node may have acted on it
 	doubt   time.Duration // the silence after which other nodes are asked as well
-	pause   time.Duration // the least time between further attempts
+	pause   time.Duration // the least time from a failure to the next attempt
 	timeout time.Duration // for one node's reply to begin
 }
 
@@ -70,6 +70,7 @@ func (s *search) run(ctx context.Context) (reply, error) {
 	timer := time.NewTimer(jitter(s.doubt))
 	defer timer.Stop()
 	for {
+		least := s.doubt // until the next attempt
 		select {
 		case <-ctx.Done():
 			return reply{}, s.abandoned(ctx.Err())
@@ -98,20 +99,22 @@ func (s *search) run(ctx context.Context) (reply, error) {
 			if len(s.failures) == len(s.queue) && s.failures.Mistrusted() {
 				return reply{}, s.failures
 			}
-			if refused && refusal.leader != "" && s.worthAsking(refusal.leader) {
+			switch referred := refused && refusal.leader != ""; {
+			case referred && s.open[refusal.leader]: // it lives, and asking around would only slow it more
+			case referred && s.worthAsking(refusal.leader):
 				s.start(ctx, refusal.leader)
-				timer.Reset(jitter(s.doubt))
-				continue
+			default:
+				least = s.pause
 			}
 		}
-		timer.Reset(s.client.pause(s.pause))
+		timer.Reset(s.client.pause(least))
 	}
 }
 
 // worthAsking reports whether to follow a referral at once. Until an election ends, referrals name the lost leader.
 func (s *search) worthAsking(node string) bool {
 	started, tried := s.started[node]
-	return !s.open[node] && (!tried || clock.Mono()-started > time.Second)
+	return !tried || clock.Mono()-started > time.Second
 }
 
 // startNext starts an attempt on the idle node that has waited longest, if there is one.

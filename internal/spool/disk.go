@@ -2,12 +2,9 @@ package spool
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 )
 
 // The files in an agent's data directory.
@@ -28,25 +25,6 @@ type disk struct {
 	log  *os.File // nil until the first rewrite, and after a failure
 	size int
 	sync func(*os.File) error // tests replace it
-}
-
-// lock takes the directory itself, which needs no room on the disk.
-func lock(path string) (*disk, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, err
-	}
-	dir, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		dir.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			return nil, errors.New("another agent is using it")
-		}
-		return nil, fmt.Errorf("lock: %w", err)
-	}
-	return &disk{dir: dir, sync: (*os.File).Sync}, nil
 }
 
 func (d *disk) path(name string) string { return filepath.Join(d.dir.Name(), name) }

@@ -9,15 +9,17 @@ import (
 	"os"
 
 	"dropsight/internal/api"
+	"dropsight/internal/dirlock"
 )
 
 // Open locks dir and loads the reports that earlier processes left in it.
 // Damage and a full disk are logged, and do not fail it.
 func Open(dir string) (*Spool, error) {
-	d, err := lock(dir)
+	locked, err := dirlock.Take(dir, "agent")
 	if err != nil {
-		return nil, fmt.Errorf("data directory %s: %w", dir, err)
+		return nil, fmt.Errorf("data directory: %w", err)
 	}
+	d := &disk{dir: locked, sync: (*os.File).Sync}
 	s := &Spool{disk: d, ids: newIssuer(), mergeAbove: maxHeld}
 	if err := s.load(); err != nil {
 		d.dir.Close()
