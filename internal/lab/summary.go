@@ -23,6 +23,9 @@ func summarize(out io.Writer, s *score.Score) error {
 	}
 	fmt.Fprintf(w, "\nFaults\t%d of %d due were named in full (%d misses allowed); median %s, p99 %s\n",
 		s.FaultsBinding-s.Misses, s.FaultsBinding, s.MissesAllowed, figure(s.SecondsP50, "s"), figure(s.SecondsP99, "s"))
+	if s.FirstLossExcused > 0 {
+		fmt.Fprintf(w, "\t%d first losses are over 50 ms off, on a shared path or a host in trouble\n", s.FirstLossExcused)
+	}
 	fmt.Fprintf(w, "False blames\t%d links, %d healthy hosts\n", s.FalseBlames, s.HealthyHostsBlamed)
 	fmt.Fprintf(w, "Host events\t%d of %d labelled\n", s.HostEventsLabelled, s.HostEvents)
 	fmt.Fprintf(w, "Flips\t%d injected, %d delivered, %d reported, %d invented\n", s.FlipsInjected, s.FlipsDelivered, s.FlipsReported, s.FlipsInvented)
