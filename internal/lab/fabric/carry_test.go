@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/fabric"
@@ -129,4 +131,26 @@ func TestCarriesTCPThroughLoss(t *testing.T) {
 			t.Errorf("harmed %+v", harms)
 		}
 	})
+}
+
+// A forwarder stops once the truth log is full, and the hosts' queues then overflow.
+func TestOverflowIsCounted(t *testing.T) {
+	const sent = 150000
+	r := newRig(t, kinds[0], clos.Spec{Hosts: [][][]int{{{2}}}}, fabric.Config{})
+	r.start("hole", "drop", fabric.Params{Rate: 1}, r.Route(r.tuple(0))[0])
+	fd := r.udp(r.from, firstSrcPort)
+	defer unix.Close(fd)
+	r.mu.Lock()
+	for range sent {
+		check(unix.Sendto(fd, payload(0), 0, sockaddr(r.dst, api.DefaultPort)))
+	}
+	r.mu.Unlock()
+	counts := r.Counts()
+	for wait := time.Now().Add(20 * time.Second); counts.Probes+counts.Drops < sent && time.Now().Before(wait); counts = r.Counts() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	// The kernel's own router solicitations may be among the drops.
+	if total := counts.Probes + counts.Drops; counts.Drops == 0 || total < sent || total > sent+3 {
+		t.Errorf("of %d probes, %d entered and %d were dropped by accident", sent, counts.Probes, counts.Drops)
+	}
 }

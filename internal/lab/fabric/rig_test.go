@@ -137,7 +137,9 @@ func (r *rig) socket(h fabric.Host, domain, typ, proto int) (fd int) {
 		fd, err = unix.Socket(domain, typ|unix.SOCK_CLOEXEC, proto)
 		return err
 	}))
-	check(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 64<<20))
+	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 64<<20); err != nil {
+		r.t.Skipf("needs the right to enlarge socket buffers: %v", err)
+	}
 	return fd
 }
 

@@ -1,7 +1,6 @@
 package fast
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -16,9 +15,7 @@ const (
 	pace = 2 * time.Millisecond
 	// fairShare is how many frames one host may send in a round.
 	fairShare = 256
-	// niceness lets forwarders run ahead of the agents, as switches do, where the lab may set it.
-	niceness = -10
-	maxFrame = packet.OffloadLen + 1<<16 + 40
+	maxFrame  = packet.OffloadLen + 1<<16 + 40
 )
 
 // forwarder carries everything that some of the hosts send, so each host's packets stay in order.
@@ -29,11 +26,6 @@ type forwarder struct {
 }
 
 func (f *forwarder) run(stop *atomic.Bool) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if usual, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil && unix.Setpriority(unix.PRIO_PROCESS, 0, niceness) == nil {
-		defer func() { _ = unix.Setpriority(unix.PRIO_PROCESS, 0, 20-usual) }() // the kernel reports 20 minus the value
-	}
 	frame := make([]byte, maxFrame)
 	for !stop.Load() {
 		began, behind := time.Now(), false

@@ -11,11 +11,18 @@ import (
 	"dropsight/internal/lab/fabric"
 )
 
-const (
-	tunName = "eth0"
-	// tunQueue is how many trains or packets may wait for a forwarder. The kernel allows no more.
-	tunQueue = 1<<15 - 1
-)
+const tunName = "eth0"
+
+// queueLen is how many frames of one host may wait for a forwarder. The hosts share a budget,
+// so that a lab which is overloaded drops packets, and says so, before it runs out of memory.
+func queueLen(c fabric.Config) int {
+	const least, most = 2048, 1<<15 - 1 // the kernel allows no more
+	budget := 1 << 18                   // trains of about 9 KB
+	if c.NoOffloads {
+		budget *= 16
+	}
+	return min(max(budget/len(c.Hosts), least), most)
+}
 
 // tun is a host's interface. It vanishes when fd is closed.
 type tun struct {
@@ -34,7 +41,7 @@ func openTUN(c fabric.Config, h fabric.Host) (*tun, error) {
 		return t.create(!c.NoOffloads)
 	})
 	if err == nil {
-		err = t.configure(c.Clos.Devices[t.host].Addrs, c.Clos.Spec.MTU)
+		err = t.configure(c.Clos.Devices[t.host].Addrs, c.Clos.Spec.MTU, queueLen(c))
 	}
 	if err != nil {
 		t.close()
@@ -63,7 +70,7 @@ func (t *tun) create(offloads bool) (err error) {
 	return nil
 }
 
-func (t *tun) configure(addrs []netip.Addr, mtu int) error {
+func (t *tun) configure(addrs []netip.Addr, mtu, queue int) error {
 	link, err := t.nl.LinkByName(tunName)
 	if err != nil {
 		return err
@@ -71,7 +78,7 @@ func (t *tun) configure(addrs []netip.Addr, mtu int) error {
 	if err := t.nl.LinkSetMTU(link, mtu); err != nil {
 		return fmt.Errorf("set MTU: %w", err)
 	}
-	if err := t.nl.LinkSetTxQLen(link, tunQueue); err != nil {
+	if err := t.nl.LinkSetTxQLen(link, queue); err != nil {
 		return fmt.Errorf("set queue length: %w", err)
 	}
 	// With no qdisc, the device's own counter holds every overflow, and none of a shaper that a scenario adds.
