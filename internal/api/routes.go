@@ -12,6 +12,7 @@ const (
 	PathReports = "/v1/reports"
 	// GET, viewer: []Finding. Query: since, until (RFC 3339), device, kind, state, limit;
 	// after (Revision) for changes only, with wait (a duration) to block until there is one.
+	// Without after, the newest change comes first, and before (Revision) pages on. A Link header says that more follow.
 	// GET /{id} gives one finding, and POST /{id}/ack takes an Acknowledgement from an operator.
 	PathFindings = "/v1/findings"
 	// GET, viewer: Status.
