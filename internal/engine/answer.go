@@ -61,7 +61,7 @@ func (e *Engine) answer() {
 		}
 		if q.trace != nil {
 			path := q.trace.Path()
-			answer.Asked, answer.Hops, answer.TraceAge = path.Asked, path.Hops, uint32(e.now-path.At)
+			answer.Asked, answer.Hops, answer.TraceAge = path.Asked, path.Hops, uint32(e.net.Now()-path.At)
 		}
 		e.message(q.window.Tuple.Src, q.window.Tuple.Dst, q.header, answer)
 		return true

@@ -17,7 +17,7 @@ import (
 )
 
 // Engine is not safe for concurrent use. Each tick, call Begin,
-// Packet for every arrival, Overflowed if any were dropped, Finish and Sent.
+// Packet for every arrival, Overflowed if any were dropped, and Finish.
 type Engine struct {
 	net    sender.Network
 	ports  rotation.Ports
@@ -155,16 +155,9 @@ func (e *Engine) Finish(settled api.Instant) {
 	e.watchSilence(settled)
 }
 
-// Sent says when the tick's sends were over.
-func (e *Engine) Sent(at api.Instant) {
-	if at.Sub(e.now) > ledger.Slow*3/4 {
-		e.sender.Stalls.Add(doubt.Span{From: e.now, Until: at - 1})
-	}
-}
-
 // message sends a message. Whoever needs it to arrive retries.
 func (e *Engine) message(src, dst netip.Addr, h wire.Header, body any) {
-	h.Sent = uint32(e.now)
+	h.Sent = uint32(e.net.Now())
 	e.buf = wire.Message(e.buf, h, src, dst, &e.plan.Keys[0], body)
 	_ = e.net.Send(wire.Outgoing{Tuple: e.ports.Message(src, dst, h.Sent), TTL: wire.TTL, Payload: e.buf})
 }

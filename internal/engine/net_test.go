@@ -68,11 +68,11 @@ func newNet(seed uint64, hosts int) *testNet {
 	return n
 }
 
-func (nd *node) clock() api.Instant { return nd.offset.Add(nd.net.now) }
+func (nd *node) Now() api.Instant { return nd.offset.Add(nd.net.now) }
 
 func (nd *node) start() {
-	nd.Engine = New(nd, rotation.Ports{First: api.DefaultPort}, nd.net.random.Uint32(), nd.clock())
-	nd.inbox, nd.checked = nil, nd.clock()
+	nd.Engine = New(nd, rotation.Ports{First: api.DefaultPort}, nd.net.random.Uint32(), nd.Now())
+	nd.inbox, nd.checked = nil, nd.Now()
 	nd.assign(2000, api.ProbeKey{1})
 }
 
@@ -128,7 +128,7 @@ func (n *testNet) run(d time.Duration) {
 }
 
 func (nd *node) tick() {
-	now := nd.clock()
+	now := nd.Now()
 	nd.Begin(now)
 	slices.SortStableFunc(nd.inbox, func(a, b delivery) int { return int(a.at - b.at) })
 	for len(nd.inbox) > 0 && nd.inbox[0].at <= nd.net.now {
@@ -147,7 +147,6 @@ func (nd *node) tick() {
 		nd.checked, nd.leaks = now, 0
 	}
 	nd.Finish(now)
-	nd.Sent(now)
 	r := nd.Evidence()
 	nd.dropped = 0
 	nd.found.Hits = append(nd.found.Hits, r.Hits...)

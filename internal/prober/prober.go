@@ -36,6 +36,10 @@ type Prober struct {
 	onPacket     func([]byte, int64, bool)
 }
 
+type network struct{ *hostnet.Sockets }
+
+func (network) Now() api.Instant { return instant(clock.Mono()) }
+
 func instant(mono time.Duration) api.Instant { return api.Instant(mono.Microseconds()) }
 
 // Mono returns the clock.Mono of one of the engine's times.
@@ -73,7 +77,7 @@ func Open(roster *api.Roster, a *api.Assignment, src, dst rotation.Range) (_ *Pr
 	}
 	p.now = clock.Read()
 	p.wall.observe(p.now)
-	p.Engine = engine.New(p.sockets, p.ports, rand.Uint32(), instant(p.now.Mono))
+	p.Engine = engine.New(network{p.sockets}, p.ports, rand.Uint32(), instant(p.now.Mono))
 	p.onPacket = p.packet
 	return p, p.Assign(roster, a)
 }
@@ -140,7 +144,6 @@ func (p *Prober) tick() error {
 		return err
 	}
 	p.Finish(settled)
-	p.Sent(instant(clock.Mono()))
 	if p.WantsCheck() || p.now.Mono-p.checker.asked >= engine.CheckEvery {
 		p.checker.ask(p.now.Mono)
 	}

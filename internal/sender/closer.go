@@ -56,7 +56,7 @@ func (s *Sender) Ack(src, dst netip.Addr, h *wire.Header, now api.Instant) {
 		st.closing.awaited = false
 	}
 	from := s.sources[src]
-	from.acked = max(from.acked, now-api.Instant(uint32(now)-h.Echo()))
+	from.acked = max(from.acked, now-api.Instant(int32(uint32(now)-h.Echo())))
 }
 
 // sendClosers serves the visits that have waited longest, as far as the budget goes.
@@ -81,7 +81,7 @@ func (s *Sender) sendClosers(trains int, now api.Instant) {
 			continue
 		}
 		if w.due <= now && now.Sub(c.at) >= s.ackWait() {
-			s.sendCloser(w.stream, now)
+			s.sendCloser(w.stream)
 			w.due = now.Add(closerEvery)
 			budget--
 		}
@@ -89,11 +89,11 @@ func (s *Sender) sendClosers(trains int, now api.Instant) {
 	}
 }
 
-func (s *Sender) sendCloser(st *stream, now api.Instant) {
+func (s *Sender) sendCloser(st *stream) {
 	// Trying every key keeps a peer that has dropped one from looking like a dead link.
 	key := &s.plan.Keys[st.closing.closers%len(s.plan.Keys)]
 	st.closing.closers++
-	h := s.summary(st, wire.KindCloser, now)
+	h := s.summary(st, wire.KindCloser, s.net.Now())
 	s.buf = wire.Message(s.buf, h, st.src, st.dst, key, nil)
 	// A refusal here is one that the trains meet too, and report.
 	_ = s.net.Send(wire.Outgoing{Tuple: s.ports.Message(st.src, st.dst, h.Sent), TTL: wire.TTL, Payload: s.buf})

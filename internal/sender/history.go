@@ -27,10 +27,10 @@ type stream struct {
 }
 
 type record struct {
-	sent        api.Instant
-	size        uint16
-	count, dscp uint8
-	refused     bool
+	sent             api.Instant
+	size             uint16
+	count, dscp      uint8
+	refused, stalled bool
 }
 
 func (st *stream) record(r record) {
@@ -86,11 +86,10 @@ func (s *Sender) Vouch(w *Window, now api.Instant) (wire.Answer, doubt.Span) {
 	const queued = 2 * time.Second // the longest that a host may hold a packet before it drops it
 	answer := wire.Answer{Count: w.count, DSCP: w.dscp, Size: w.size, Sent: uint32(w.Sent)}
 	span, dropped := s.Drops.During(w.Sent, w.Sent.Add(queued))
-	_, stalled := s.Stalls.During(w.Sent, w.Sent)
 	switch {
 	case dropped || w.refused:
 		answer.Vouch = wire.Dropped
-	case stalled || now.Sub(w.Sent) > doubt.Memory:
+	case w.stalled || w.Sent <= s.rekeyed || now.Sub(w.Sent) > doubt.Memory: // the receiver may have dropped an old key
 		answer.Vouch = wire.Unsure
 	default:
 		answer.Vouch = wire.Left

@@ -8,6 +8,7 @@ package sender
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/doubt"
@@ -16,8 +17,12 @@ import (
 	"dropsight/internal/wire"
 )
 
-// maxSend is the most bytes in one send: what fits an IP packet before it is segmented.
-const maxSend = 65000
+const (
+	// maxSend is the most bytes in one send: what fits an IP packet before it is segmented.
+	maxSend = 65000
+	// A send that takes longer than stall has a stamp that cannot be trusted.
+	stall = 15 * time.Millisecond
+)
 
 // Network is where a Sender's packets go.
 type Network interface {
@@ -25,6 +30,8 @@ type Network interface {
 	Send(wire.Outgoing) error
 	// MaxSegments is the most datagrams that one Send may carry.
 	MaxSegments() int
+	// Now reads the clock. Each train is stamped by itself, since a tick's sends can take a while.
+	Now() api.Instant
 }
 
 // Sender is not safe for concurrent use.
@@ -33,8 +40,6 @@ type Sender struct {
 	Sent uint64
 	// Drops is when the host may have dropped probes after taking them. The caller adds to it.
 	Drops doubt.Log
-	// Stalls is when the sender ran too slowly for its send times to be trusted. The caller adds to it.
-	Stalls doubt.Log
 	// Size, if not zero, replaces the rotation's mix of payload lengths.
 	Size int
 	// Limit, if not zero, is the most probes to send.
@@ -45,6 +50,7 @@ type Sender struct {
 	incarnation uint32
 
 	plan    *api.Assignment
+	rekeyed api.Instant
 	rate    float64
 	streams map[pair]*stream // all that this run ever sent on
 	sources map[netip.Addr]*source
@@ -74,7 +80,7 @@ func New(net Network, ports rotation.Ports, incarnation uint32) *Sender {
 // Assign replaces the peers and rates. The assignment must have a key.
 func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) {
 	if s.plan != nil && s.plan.Keys[0] != a.Keys[0] {
-		s.Stalls.Add(doubt.Span{From: now.Add(-doubt.Memory), Until: now}) // a receiver may have dropped the old key
+		s.rekeyed = now
 	}
 	absent := map[netip.Addr]bool{}
 	for _, addr := range a.Absent {
@@ -147,7 +153,7 @@ func (s *Sender) Tick(now api.Instant) (err error) {
 		if s.Limit != 0 && s.Sent+uint64(s.plan.Train) >= s.Limit {
 			v.left = 0 // this window may be the last
 		}
-		if sendErr := s.sendWindow(v.stream, v.left == 0, now); sendErr != nil {
+		if sendErr := s.sendWindow(v.stream, v.left == 0); sendErr != nil {
 			err = sendErr
 		}
 	}
@@ -156,7 +162,7 @@ func (s *Sender) Tick(now api.Instant) (err error) {
 	return err
 }
 
-func (s *Sender) sendWindow(st *stream, closing bool, now api.Instant) (err error) {
+func (s *Sender) sendWindow(st *stream, closing bool) (err error) {
 	slot := s.ports.Slot(st.src, st.dst, st.next)
 	size, count := slot.Size, min(s.plan.Train, wire.MaxCount)
 	if s.Size != 0 {
@@ -177,6 +183,7 @@ func (s *Sender) sendWindow(st *stream, closing bool, now api.Instant) (err erro
 		count = min(count, segments)
 	}
 
+	now := s.net.Now()
 	h := s.summary(st, wire.KindProbe, now)
 	h.Closing, h.Unsegmented = closing, segments == 1
 	h.Count, h.Size, h.DSCP = uint8(count), uint16(size), s.class(st.next)
@@ -196,7 +203,8 @@ func (s *Sender) sendWindow(st *stream, closing bool, now api.Instant) (err erro
 	if err == nil {
 		s.Sent += uint64(count)
 	}
-	st.record(record{sent: now, size: h.Size, count: h.Count, dscp: h.DSCP, refused: err != nil})
+	stalled := s.net.Now().Sub(now) > stall
+	st.record(record{sent: now, size: h.Size, count: h.Count, dscp: h.DSCP, refused: err != nil, stalled: stalled})
 	if closing {
 		s.awaitAck(st, now)
 	}
