@@ -34,7 +34,7 @@ func Demo(ctx context.Context, stay bool, o Options) error {
 	}
 	l.sayf("Watch at %s", page)
 	l.sayf("Injecting three faults. Neither agents nor collectors are told.")
-	run, err := l.play(ctx)
+	run, err := l.play(ctx, afterglow/2)
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*score.Score, er
 		return nil, err
 	}
 	go l.showProgress(ctx)
-	run, err := l.play(ctx)
+	run, err := l.play(ctx, afterglow)
 	if err != nil {
 		return nil, err
 	}
@@ -43,13 +43,13 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*score.Score, er
 	return result, summarize(o.Stdout, result)
 }
 
-// play runs the timeline, waits for the product to catch up, and gathers all but the routes.
-func (l *lab) play(ctx context.Context) (*score.Run, error) {
+// play runs the timeline, lingers and waits for the product to catch up, and gathers all but the routes.
+func (l *lab) play(ctx context.Context, linger time.Duration) (*score.Run, error) {
 	zero, meter := l.record.zero(), l.startMeter(ctx)
 	l.timeline.schedule(zero, l.scenario.Timeline)
 	sandbox.Sleep(ctx, time.Until(zero.Add(l.scenario.Duration.Duration()+time.Millisecond)))
 	l.timeline.finish()
-	l.settle(ctx)
+	l.settle(ctx, linger)
 	if ctx.Err() != nil {
 		return nil, errors.New("interrupted")
 	}
@@ -75,7 +75,7 @@ func (l *lab) play(ctx context.Context) (*score.Run, error) {
 	return &run, nil
 }
 
-func (l *lab) settle(ctx context.Context) {
+func (l *lab) settle(ctx context.Context, linger time.Duration) {
 	quiet := l.record.zero()
 	l.record.update(func(run *score.Run) {
 		for _, e := range run.Events {
@@ -87,7 +87,7 @@ func (l *lab) settle(ctx context.Context) {
 		}
 	})
 	if len(l.scenario.Timeline) > 0 {
-		sandbox.Sleep(ctx, time.Until(quiet.Add(afterglow)))
+		sandbox.Sleep(ctx, time.Until(quiet.Add(linger)))
 	}
 	for waiting := true; time.Since(quiet) < patience; {
 		if l.record.inspect(func(run *score.Run) { waiting = score.Waiting(run) }); !waiting || !sandbox.Sleep(ctx, time.Second) {
