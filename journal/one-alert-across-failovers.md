@@ -31,6 +31,8 @@ Each receiver has a ledger in the replicated store: a cursor over findings' revi
 
 In 200 seeded runs with failing writes, failing receivers and leaders replaced at random, each finding fires under exactly one key and ends resolved.
 In a lab of 60 agents, four findings reached a webhook 107 to 207 ms after they were made, one of them 3 s after the leader was killed.
+In another, a 2 s fault came twice, 20 s apart, with the leader killed in between and all three collectors killed afterwards. The finding opened and closed twice.
+A webhook and Alertmanager's receiver each heard one firing and one resolution.
 
 ## Wrong guesses
 - The hold was first a flag, 6 minutes by default. That loses pages silently for anyone whose `group_interval` is 10 minutes, and delays everyone else's resolution.
