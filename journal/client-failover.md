@@ -23,7 +23,7 @@ column: any timeout short enough for the aim turns a slow disk into an outage, i
 nobody hears of it. The timeout client is in commit f186f45.
 
 **Keeping a fleet polite.** These follow from arithmetic, and were not measured at 40,000 agents.
-- Only an agent with a report is in a hurry. Heartbeats doubt after 800 ms and retry every 250 ms, not 60.
+- Only an agent with a report is in a hurry. Heartbeats doubt after 800 ms and retry a failure after 250 ms, not 60.
 - The pause between attempts is an eighth of the outage so far, up to 2 s, with jitter, and it carries over from call to call.
 - A handshake gets 10 s and goes on after its request has been answered elsewhere. Abandoning handshakes is how a herd keeps itself going.
 - A node never has two attempts of one call open.
@@ -35,6 +35,11 @@ only limit is 5 s without a byte.
 At first a referral was followed at once only if that node had not failed during the call, to avoid spinning on a dead leader. After a long partition
 every node has failed, and the uplink added its own back-off on top. In the lab, four agents' backlogs arrived over about 6 s after a cut healed. With
 referrals followed once a second at most, and one back-off instead of two, they arrived within 0.9 s of each other (one run each).
+
+The first version also asked the followers every 60 ms once it doubted. A load run of 4,000 agents showed the flaw: a leader that was only slow brought
+the whole fleet down on its followers, which slowed it further. Followers now hold a request while their leader is in doubt, so a referral means that the
+leader lives, and the client waits another 350 ms after one. The same benchmark then gave 509 and 783 ms for SIGKILL, 412 and 593 ms for SIGSTOP,
+and 3.1 and 1.4 wasted requests.
 
 **Left as it is.** A write by an operator goes to a second node only if the first declined it or never got it. If the first
 hangs after taking it, the command waits, and then says that the outcome is unknown.
