@@ -31,7 +31,7 @@ func peerTLS(c *creds.Credentials) *tls.Config {
 	return config
 }
 
-// tlsListener yields connections whose handshake is done, and lets handshakes use only some of the processors.
+// tlsListener yields connections whose handshake is done, and lets handshakes use only half of the processors.
 // Thousands at once, as after a failover, would otherwise starve Raft and the agents that are already connected.
 type tlsListener struct {
 	net.Listener
@@ -45,7 +45,7 @@ type tlsListener struct {
 func newTLSListener(inner net.Listener, config *tls.Config, log *slog.Logger) *tlsListener {
 	l := &tlsListener{Listener: inner, config: config, log: log, ready: make(chan net.Conn)}
 	l.ctx, l.close = context.WithCancel(context.Background())
-	processors := make(slots, max(runtime.GOMAXPROCS(0)/4, 1))
+	processors := make(slots, max(runtime.GOMAXPROCS(0)/2, 1))
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if slices.Contains(hello.SupportedProtos, peerProtocol) {
 			return nil, nil

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"dropsight/internal/dirlock"
 	"dropsight/internal/store/kv"
 )
 
@@ -29,16 +30,9 @@ type disk struct {
 }
 
 func lockDisk(path string) (*disk, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, err
-	}
-	dir, err := os.Open(path)
+	dir, err := dirlock.Take(path, "collector")
 	if err != nil {
 		return nil, err
-	}
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		dir.Close()
-		return nil, fmt.Errorf("%s is in use by another collector: %w", path, err)
 	}
 	d := &disk{dir}
 	_ = os.Remove(d.path(incomingFile))

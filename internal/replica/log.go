@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"sync/atomic"
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/store/kv"
 )
 
@@ -15,7 +19,10 @@ const (
 )
 
 // Applied entries are kept within these limits, so that a node that was briefly away needs no snapshot.
+// Around a snapshot the limits are stretched, or under load the log would have moved on by the time it is installed.
 const (
+	stretch     = 8
+	stretchFor  = time.Minute
 	keepBytes   = 128 << 20
 	keepEntries = 20_000
 )
@@ -23,7 +30,8 @@ const (
 // raftLog is the tail of the log. Raft reads it from memory; the file is read only at start.
 type raftLog struct {
 	*raft.MemoryStorage
-	db *kv.DB
+	db        *kv.DB
+	stretched atomic.Int64 // until when, on clock.Mono
 
 	// The rest belongs to whoever calls save.
 	hard  *raftpb.HardState
@@ -119,7 +127,7 @@ func (l *raftLog) save(batch []*raftpb.Message, applied uint64) error {
 				return err
 			}
 		}
-		for l.first < applied && len(l.sizes) > 1 && (l.bytes > keepBytes || len(l.sizes) > keepEntries) {
+		for l.first < applied && len(l.sizes) > 1 && l.overfull() {
 			tx.Delete(kv.Key(entryTable, l.first))
 			l.first, l.bytes, l.sizes = l.first+1, l.bytes-l.sizes[0], l.sizes[1:]
 		}
@@ -138,6 +146,17 @@ func (l *raftLog) save(batch []*raftpb.Message, applied uint64) error {
 		return l.Compact(l.first - 1)
 	}
 	return nil
+}
+
+// holdOn keeps more entries for a while. Any goroutine may call it.
+func (l *raftLog) holdOn() { l.stretched.Store(int64(clock.Mono() + stretchFor)) }
+
+func (l *raftLog) overfull() bool {
+	factor := 1
+	if int64(clock.Mono()) < l.stretched.Load() {
+		factor = stretch
+	}
+	return l.bytes > factor*keepBytes || len(l.sizes) > factor*keepEntries
 }
 
 // write puts entries in place of any from the same index on.

@@ -29,7 +29,13 @@ func TestLogIsTrimmedOverwrittenAndMatchedToTheState(t *testing.T) {
 	}
 	const end = keepEntries + 5000
 	l := load(1, 1)
-	g.must(l.save(appendMessage(2, 2, end), 3000))
+	l.holdOn()
+	g.must(l.save(appendMessage(2, 2, end-1), 3000))
+	if first, _ := l.FirstIndex(); first != 2 {
+		t.Errorf("around a snapshot the log starts at %d", first)
+	}
+	l.stretched.Store(0)
+	g.must(l.save(appendMessage(2, end, end), 3000))
 	if first, _ := l.FirstIndex(); first != 3000 {
 		t.Errorf("the log starts at %d, want the last applied entry", first)
 	}

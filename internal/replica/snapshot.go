@@ -33,13 +33,17 @@ func (s *session) sendSnapshot(address string) {
 	r, w := io.Pipe()
 	s.workers.Go(func() {
 		w.CloseWithError(s.view(func(tx *kv.Tx) error {
-			size, err := tx.WriteTo(progress{w, func() { watchdog.Reset(stallTimeout) }})
+			size, err := tx.WriteTo(progress{w, func() {
+				watchdog.Reset(stallTimeout)
+				s.log.holdOn()
+			}})
 			watchdog.Reset(stallTimeout + time.Duration(size/slowestCheck)*time.Second)
 			return err
 		}))
 	})
 	_, err := s.request(ctx, address, pathSnapshot, r)
 	r.Close()
+	s.log.holdOn()
 
 	status := raft.SnapshotFinish
 	if err != nil {
