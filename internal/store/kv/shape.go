@@ -39,6 +39,10 @@ func checkShape(path string) error {
 		return err
 	}
 	defer file.Close()
+	// The tree is read in no order, which is slow until the file is in the page cache.
+	if _, err := io.Copy(io.Discard, file); err != nil {
+		return err
+	}
 	if err = (&shape{file: file}).check(); errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: it is cut short", ErrCorrupt)
 	}
