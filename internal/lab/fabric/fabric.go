@@ -2,7 +2,6 @@
 package fabric
 
 import (
-	"net/netip"
 	"time"
 
 	"dropsight/internal/api"
@@ -104,6 +103,5 @@ type Coverage struct {
 // Host is an agent's place in the fabric.
 type Host struct {
 	Name  string
-	Netns int          // a file descriptor of its network namespace, made and owned by the runner
-	Addrs []netip.Addr // unused: the fabric takes them from its Clos
+	Netns int // a file descriptor of its network namespace, made and owned by the runner
 }

@@ -3,6 +3,7 @@ package fabric_test
 import (
 	"encoding/binary"
 	"flag"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -38,6 +39,7 @@ func BenchmarkFleet(b *testing.B) {
 	must(r.Start(fabric.Background(r.config.Clos, 1e-5)))
 	hosts := r.config.Hosts
 	var sockets []int
+	var peers []netip.Addr
 	for _, h := range hosts {
 		fd, sink := r.udp(h, firstSrcPort), r.sink
 		if h.Name != r.to.Name {
@@ -48,7 +50,7 @@ func BenchmarkFleet(b *testing.B) {
 		defer unix.Close(fd)
 		check(unix.SetsockoptInt(sink, unix.IPPROTO_UDP, unix.UDP_GRO, 1))
 		check(unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_SEGMENT, 140))
-		sockets = append(sockets, fd)
+		sockets, peers = append(sockets, fd), append(peers, r.addr(h))
 	}
 
 	var delays []time.Duration
@@ -79,12 +81,12 @@ func BenchmarkFleet(b *testing.B) {
 						_ = unix.Nanosleep(&idle, nil)
 					}
 					for n := range *fleetTrains * 5 / 4 {
-						peer, size := hosts[(i+1+(tick*31+n*97)%(len(hosts)-1))%len(hosts)], len(train)
+						peer, size := peers[(i+1+(tick*31+n*97)%(len(hosts)-1))%len(hosts)], len(train)
 						if n >= *fleetTrains {
 							size = 60 // a message
 						}
 						binary.BigEndian.PutUint64(train, uint64(time.Since(began)))
-						check(unix.Sendto(sockets[i], train[:size], 0, sockaddr(peer.Addrs[0], api.DefaultPort)))
+						check(unix.Sendto(sockets[i], train[:size], 0, sockaddr(peer, api.DefaultPort)))
 					}
 				}
 			}

@@ -74,7 +74,7 @@ func newRig(t testing.TB, k kind, spec clos.Spec, config fabric.Config) *rig {
 	r := &rig{t: t}
 	config.Clos, config.NoOffloads = c, k.noOffloads
 	for _, d := range c.Agents {
-		config.Hosts = append(config.Hosts, fabric.Host{Name: c.Devices[d].Name, Netns: newNetns(t), Addrs: c.Devices[d].Addrs})
+		config.Hosts = append(config.Hosts, fabric.Host{Name: c.Devices[d].Name, Netns: newNetns(t)})
 	}
 	config.Harm = func(h fabric.Harm) {
 		r.mu.Lock()
@@ -90,7 +90,7 @@ func newRig(t testing.TB, k kind, spec clos.Spec, config fabric.Config) *rig {
 	}
 	t.Cleanup(func() { f.Close() })
 	r.Fabric, r.config, r.from, r.to = f, config, config.Hosts[0], config.Hosts[len(config.Hosts)-1]
-	r.src, r.dst = r.from.Addrs[0], r.to.Addrs[0]
+	r.src, r.dst = r.addr(r.from), r.addr(r.to)
 	r.sink = r.udp(r.to, api.DefaultPort)
 	t.Cleanup(func() { unix.Close(r.sink) })
 	return r
@@ -132,6 +132,11 @@ func sockaddr(a netip.Addr, port int) unix.Sockaddr {
 	return &unix.SockaddrInet6{Addr: a.As16(), Port: port}
 }
 
+func (r *rig) addr(h fabric.Host) netip.Addr {
+	d, _ := r.config.Clos.Named(h.Name)
+	return r.config.Clos.Devices[d].Addrs[0]
+}
+
 func (r *rig) socket(h fabric.Host, domain, typ, proto int) (fd int) {
 	check(fabric.Inside(h.Netns, func() (err error) {
 		fd, err = unix.Socket(domain, typ|unix.SOCK_CLOEXEC, proto)
@@ -152,7 +157,7 @@ func (r *rig) udp(h fabric.Host, port int) int {
 	if r.src.Is6() {
 		check(unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_AUTOFLOWLABEL, 0))
 	}
-	check(unix.Bind(fd, sockaddr(h.Addrs[0], port)))
+	check(unix.Bind(fd, sockaddr(r.addr(h), port)))
 	return fd
 }
 

@@ -3,6 +3,7 @@ package linux
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -58,6 +59,9 @@ func (f *linuxFabric) Start(spec fabric.Fault) (time.Time, error) {
 	f.stage(active)
 	now := time.Now()
 	err = f.commit(active)
+	if spec.Do == "flip" && errors.Is(err, os.ErrPermission) {
+		err = fmt.Errorf("flips on the Linux fabric need root, since the kernel lets no user namespace rewrite packets: %w", err)
+	}
 	f.faults[spec.ID] = active
 	if err == nil && spec.Do == "link_down" {
 		err = f.converge(active)

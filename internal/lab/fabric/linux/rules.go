@@ -38,7 +38,7 @@ func Check(f fabric.Fault) error {
 
 // faultRule picks a fault's packets, harms each and logs the result. count is this rule's part of f.Count.
 func faultRule(f fabric.Fault, fam family, salt, count uint32, log rule) rule {
-	r, harm := fam.packets(), append(log, &expr.Verdict{Kind: expr.VerdictDrop})
+	r, harm := fam.packets(), slices.Concat(log, rule{&expr.Verdict{Kind: expr.VerdictDrop}})
 	if f.Do == "flip" {
 		if r = fam.udp(); f.Count > 0 {
 			r = fam.probes()
