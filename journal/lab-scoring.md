@@ -27,9 +27,12 @@ in trouble. With faults running side by side, that failed runs by 60 to 370 ms: 
 `ten-at-once`. A probe lost on a path through two faulty links can have died on either. No end host can know which.
 
 So two cases are excused: the stated time lies between the first drop and the first drop that only this fault can explain;
-or it is another fault's drop, on a path over this link, at most 0.5 s before the switch-on. The bound matters. The same run
-also had first losses 7 s and 16 s early, taken from faults long over, and those still fail. `first_loss_error_ms` is always
-the raw error, and `first_loss_excused` counts the excuses.
+or it is another fault's drop, on a path over this link, at most 0.5 s before the switch-on. `first_loss_error_ms` is
+always the raw error, and `first_loss_excused` counts the excuses.
+
+The same run had first losses 7 s and 16 s early, which looked like the locator's mistake. They were the lab's. With two
+clusters, a spine's link up to a core and that core's link down carry the same paths, and the lab had picked both. To the
+product that was one port failing twice, which rightly gives one finding. Picks now treat such twins as one port.
 
 ## Which fault a finding is about
 

@@ -1,7 +1,7 @@
 name: 300-precise
 purpose: 300 floor faults whose switch-on the precise profile must place within 50 ms, with host trouble throughout.
 seed: 83
-topology: {hosts: [[[10, 6], [8, 4], [7, 5]]], agents: 40, ecmp: 4, agg_uplinks: 2}
+topology: {hosts: [[[12, 8], [10, 7], [11, 8]]], agents: 56, ecmp: 8, agg_uplinks: 2}
 profile: precise
 tolerance: {misses: 3}
 events:

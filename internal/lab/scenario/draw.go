@@ -6,16 +6,16 @@ import (
 	"slices"
 
 	"dropsight/internal/api"
-	"dropsight/internal/lab/clos"
 )
 
-// breather is the time that a pick keeps from other events on the same port or host.
-const breather = 4
+// A pick keeps a breather from other events on its port or host. Where it can, it keeps
+// so far from other faults on its port and that port's twins that it is an episode of its own.
+const breather, episode = 4, 70
 
 // draw makes a timeline's random choices.
 type draw struct {
-	rng   *rand.Rand
-	clos  *clos.Clos
+	rng *rand.Rand
+	*Scenario
 	hosts map[string][]busy
 	links map[api.Link][]busy
 }
@@ -23,7 +23,7 @@ type draw struct {
 type busy struct{ from, until Seconds }
 
 func newDraw(s *Scenario, seed uint64) *draw {
-	return &draw{rng: rand.New(rand.NewPCG(seed, 1)), clos: s.Clos, hosts: map[string][]busy{}, links: map[api.Link][]busy{}}
+	return &draw{rng: rand.New(rand.NewPCG(seed, 1)), Scenario: s, hosts: map[string][]busy{}, links: map[api.Link][]busy{}}
 }
 
 func (d *draw) occupy(a *Action) {
@@ -41,19 +41,25 @@ func (d *draw) occupy(a *Action) {
 	}
 }
 
-// linkFree reports whether l has no other fault around the time of a, and has a healthy witness.
-func (d *draw) linkFree(l api.Link, a *Action) bool {
-	return !overlaps(d.links[l], a) &&
-		slices.ContainsFunc(HostsBelow(d.clos, l), func(h string) bool { return !overlaps(d.hosts[h], a) })
+// linkFree accepts a link that has a healthy witness, and no other fault within that gap of a.
+func (d *draw) linkFree(a *Action, gap Seconds) func(api.Link) bool {
+	return func(l api.Link) bool {
+		return !slices.ContainsFunc(d.Twins()[l], func(twin api.Link) bool { return overlaps(d.links[twin], a, gap) }) &&
+			slices.ContainsFunc(HostsBelow(d.Clos, l), d.hostFree(a))
+	}
 }
 
-func overlaps(times []busy, a *Action) bool {
-	return slices.ContainsFunc(times, func(b busy) bool { return b.from < a.Until()+breather && a.At < b.until+breather })
+func (d *draw) hostFree(a *Action) func(string) bool {
+	return func(h string) bool { return !overlaps(d.hosts[h], a, breather) }
+}
+
+func overlaps(times []busy, a *Action, gap Seconds) bool {
+	return slices.ContainsFunc(times, func(b busy) bool { return b.from < a.Until()+gap && a.At < b.until+gap })
 }
 
 func (d *draw) tierAndDirection(l api.Link) int {
-	id, _ := d.clos.Find(l)
-	return 2*int(d.clos.Devices[d.clos.Links[id&^1].From].Tier) + id&1
+	id, _ := d.Clos.Find(l)
+	return 2*int(d.Clos.Devices[d.Clos.Links[id&^1].From].Tier) + id&1
 }
 
 // deck deals from each suit in turn, and deals no card twice while an acceptable one is unused.
@@ -69,9 +75,9 @@ func newDeck[T any](rng *rand.Rand, cards []T, suit func(T) int) *deck[T] {
 	return &deck[T]{rng: rng, cards: cards, suit: suit}
 }
 
-// deal returns an acceptable card if there is one, and otherwise any.
-func (d *deck[T]) deal(acceptable func(T) bool) T {
-	for range 2 {
+// deal returns a card that passes the first test that any card passes, and otherwise any card.
+func (d *deck[T]) deal(tests ...func(T) bool) T {
+	for _, acceptable := range append(tests[:1:1], tests...) { // the first again, after a shuffle
 		for range d.piles {
 			d.turn = (d.turn + 1) % len(d.piles)
 			pile := d.piles[d.turn]

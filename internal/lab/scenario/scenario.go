@@ -10,10 +10,12 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 
+	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/fabric"
 )
@@ -57,6 +59,8 @@ type Scenario struct {
 	Clos         *clos.Clos `yaml:"-"`
 	TopologyFile []byte     `yaml:"-"` // what the collectors are told
 	Timeline     []Action   `yaml:"-"` // in order of At
+
+	twins func() map[api.Link][]api.Link
 }
 
 // Tolerance is how far a run may fall short and still pass.
@@ -160,6 +164,7 @@ func (s *Scenario) resolve() (err error) {
 	if s.Clos, err = clos.New(s.Topology); err != nil {
 		return err
 	}
+	s.twins = sync.OnceValue(func() map[api.Link][]api.Link { return findTwins(s.Clos) })
 	if n := len(s.Clos.Agents); n > maxAgents {
 		return fmt.Errorf("the topology has %d agents; the lab runs %d at most", n, maxAgents)
 	}

@@ -132,7 +132,7 @@ func TestPicks(t *testing.T) {
 			continue
 		}
 		l := a.Links[0]
-		used[l] = true
+		used[s.Twins()[l][0]] = true
 		suits[d.tierAndDirection(l)]++
 		for _, kill := range s.Timeline {
 			if len(kill.Hosts) > 0 && (kill.Hosts[0] == l.FromDevice || kill.Hosts[0] == l.ToDevice) && kill.At < a.Until() && a.At < kill.Until() {
@@ -141,7 +141,7 @@ func TestPicks(t *testing.T) {
 		}
 	}
 	if len(used) != 160 || len(suits) != 8 {
-		t.Errorf("%d ports in %d tiers and directions; want 160 in 8", len(used), len(suits))
+		t.Errorf("%d ports that can be told apart, in %d tiers and directions; want 160 in 8", len(used), len(suits))
 	}
 	for suit, n := range suits {
 		if n < 18 {

@@ -107,9 +107,9 @@ func (d *draw) expand(e Event, room int) (actions []Action, err error) {
 			a.At += Seconds(round)*repeat.Every + Seconds(i)*e.Stagger + Seconds(d.rng.Float64())*e.Jitter
 			switch {
 			case e.Pick > 0 && e.Target() == Ports:
-				a.Links = []api.Link{links.deal(func(l api.Link) bool { return d.linkFree(l, &a) })}
+				a.Links = []api.Link{links.deal(d.linkFree(&a, episode), d.linkFree(&a, breather))}
 			case e.Pick > 0:
-				a.Hosts = []string{hosts.deal(func(h string) bool { return !overlaps(d.hosts[h], &a) })}
+				a.Hosts = []string{hosts.deal(d.hostFree(&a))}
 			case e.Stagger > 0:
 				a.Hosts = e.Hosts[i : i+1]
 			}

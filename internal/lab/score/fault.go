@@ -129,7 +129,7 @@ func (j *judge) names(finding *api.Finding, f *fault) bool {
 func (j *judge) turn(f *fault) Span {
 	const ages = 1000 * time.Hour
 	turn := f.active.widened(ages, ages)
-	for _, o := range j.onLink[f.link] {
+	for _, o := range j.onPort(f) {
 		switch {
 		case o.kind() != f.kind() || o.probes == 0:
 		case o.active.End.Before(f.active.Start):
@@ -139,6 +139,15 @@ func (j *judge) turn(f *fault) Span {
 		}
 	}
 	return turn
+}
+
+// onPort returns the faults on f's link and on those that cannot be told from it, in order of time.
+func (j *judge) onPort(f *fault) (faults []*fault) {
+	for _, l := range j.twins[f.link] {
+		faults = append(faults, j.onLink[l]...)
+	}
+	slices.SortStableFunc(faults, func(a, b *fault) int { return a.Start.Compare(b.Start) })
+	return faults
 }
 
 // switchFails reports whether more than half of the links into a switch, or out of it, had a fault in that time.

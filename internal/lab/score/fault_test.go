@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/lab/clos"
 )
 
 func floorRig(t *testing.T, header string, more ...string) *rig {
@@ -241,39 +240,10 @@ func TestAWholeSwitchIsOneFinding(t *testing.T) {
 	r.expect("the failure of agg-0-0-0 in a has 2 findings")
 }
 
-func TestTwins(t *testing.T) {
-	for _, c := range []struct {
-		spec     clos.Spec
-		from, to string
-		want     int
-	}{
-		{clos.Spec{Hosts: [][][]int{{{2, 2}, {2, 2}, {2, 2}}}}, "agg-0-0-0", "spine-0-0-0", 1},
-		{clos.Spec{Hosts: [][][]int{{{2, 2}, {2, 2}}}}, "agg-0-0-0", "spine-0-0-0", 2},
-		{clos.Spec{Hosts: [][][]int{{{2, 2}, {2, 2}}}, Parallel: 3}, "tor-0-0-0", "agg-0-0-0", 3},
-		{clos.Spec{Hosts: [][][]int{{{2}, {2}}}}, "tor-0-0-0", "agg-0-0-0", 2}, // with the far pod's way down
-		{clos.Spec{Hosts: [][][]int{{{1, 2, 2}}}, ECMP: 1}, "host-0-0-0-0", "tor-0-0-0", 2},
-		{clos.Spec{Hosts: [][][]int{{{1, 2, 2}}}, ECMP: 2}, "host-0-0-0-0", "tor-0-0-0", 1},
-	} {
-		fabric, err := clos.New(c.spec)
-		if err != nil {
-			t.Fatal(err)
-		}
-		var got []api.Link
-		for l, class := range twins(fabric) {
-			if l.FromDevice == c.from && l.ToDevice == c.to {
-				got = class
-			}
-		}
-		if len(got) != c.want {
-			t.Errorf("%v: the twins of %s -> %s are %v; want %d", c.spec, c.from, c.to, got, c.want)
-		}
-	}
-}
-
 func TestTheExactShortlistIsFound(t *testing.T) {
 	r := floorRig(t, "")
 	twin := r.link("tor-0-0-0", "agg-0-0-1")
-	r.Truth.twins()[r.uplink] = []api.Link{r.uplink, twin}
+	r.Scenario.Twins()[r.uplink] = []api.Link{r.uplink, twin}
 	f := r.loss("f", 10.1, 11.8)
 	f.Link, f.Suspects = nil, []api.Link{twin, r.uplink}
 	r.show(13, f)

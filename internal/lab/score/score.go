@@ -87,7 +87,7 @@ type judge struct {
 }
 
 func newJudge(r *Run) *judge {
-	j := &judge{Run: r, findings: histories(r), onLink: map[api.Link][]*fault{}, onHost: map[string][]*Event{}, twins: r.Truth.twins()}
+	j := &judge{Run: r, findings: histories(r), onLink: map[api.Link][]*fault{}, onHost: map[string][]*Event{}, twins: r.Scenario.Twins()}
 	j.score = &Score{Name: r.Scenario.Name, Failures: []string{}, Faults: []Fault{}, FalselyBlamed: []api.Link{}, HostEventsOneByOne: []HostEvent{}}
 	for i := range r.Events {
 		e := &r.Events[i]

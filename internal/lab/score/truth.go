@@ -4,7 +4,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"dropsight/internal/api"
@@ -21,7 +20,6 @@ type Truth struct {
 	clos  *clos.Clos
 	harm  map[harmKey]*harm
 	flips []flipped
-	twins func() map[api.Link][]api.Link
 }
 
 type harmKey struct {
@@ -54,7 +52,7 @@ type flipped struct {
 
 // NewTruth returns an empty digest.
 func NewTruth(c *clos.Clos) *Truth {
-	return &Truth{clos: c, harm: map[harmKey]*harm{}, twins: sync.OnceValue(func() map[api.Link][]api.Link { return twins(c) })}
+	return &Truth{clos: c, harm: map[harmKey]*harm{}}
 }
 
 // Add takes in one line of the log.

@@ -3,7 +3,6 @@ package score
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"dropsight/internal/api"
 )
@@ -15,12 +14,15 @@ func (j *judge) checkTuples(v *Fault, f *fault, during Span, finding *api.Findin
 		v.problem("it gives no five-tuples")
 		return
 	}
+	var alsoFaulty []api.Link // twins, whose faults share the finding
+	for _, o := range j.onPort(f) {
+		alsoFaulty, during.End = append(alsoFaulty, o.link), later(during.End, o.End)
+	}
 	crosses := func(route []api.Link) bool {
 		return slices.ContainsFunc(route, func(l api.Link) bool {
-			return l == f.link || finding.Device != "" && l.ToDevice == finding.Device
+			return l == f.link || slices.Contains(alsoFaulty, l) || finding.Device != "" && l.ToDevice == finding.Device
 		})
 	}
-	during.End = later(during.End, j.lastFault(f.link))
 	var shared []api.Link
 	for i, t := range finding.Tuples {
 		routes := j.routes(t, during)
@@ -50,13 +52,6 @@ func (j *judge) checkTuples(v *Fault, f *fault, during Span, finding *api.Findin
 	if len(shared) > 0 {
 		v.problem("its five-tuples do not clear %s", shared[0])
 	}
-}
-
-func (j *judge) lastFault(l api.Link) (end time.Time) {
-	for _, f := range j.onLink[l] {
-		end = later(end, f.End)
-	}
-	return end
 }
 
 func (j *judge) routes(t api.Tuple, during Span) (routes [][]api.Link) {

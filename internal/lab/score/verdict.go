@@ -103,9 +103,9 @@ func (j *judge) verdict(f *fault) Fault {
 	return v
 }
 
-// origin returns the fault with which a finding began: f, or an earlier one on its link.
+// origin returns the fault with which a finding began: f, or an earlier one on its link or a twin.
 func (j *judge) origin(f *fault, h *history) *fault {
-	for _, o := range j.onLink[f.link] {
+	for _, o := range j.onPort(f) {
 		if o.active.End.Before(f.active.Start) {
 			if found, _ := j.find(o); found == h {
 				return o

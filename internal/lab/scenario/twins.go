@@ -1,4 +1,4 @@
-package score
+package scenario
 
 import (
 	"math/rand/v2"
@@ -7,12 +7,14 @@ import (
 	"dropsight/internal/lab/clos"
 )
 
-// twins returns, for each link, the links that no probe or trace can tell from it, itself included:
+// Twins returns, for each link that probes cross, the links that no probe or trace can tell from it, itself included:
 // cables between the same two devices, and links that exactly the same host-to-host paths cross.
-//
+func (s *Scenario) Twins() map[api.Link][]api.Link { return s.twins() }
+
+// findTwins compares sets of paths without listing them.
 // Each pair of neighbours gets a random weight, and a path weighs the product of its hops. Two links
 // have the same paths if, and short of a 64-bit accident only if, their paths' weights have the same sum.
-func twins(c *clos.Clos) map[api.Link][]api.Link {
+func findTwins(c *clos.Clos) map[api.Link][]api.Link {
 	type hop struct{ from, to int }
 	rng := rand.New(rand.NewPCG(1, 2))
 	index := map[hop]int{}
