@@ -131,8 +131,10 @@ func (tr *Tracer) Step(now api.Instant) {
 	tr.queue = slices.DeleteFunc(tr.queue, func(t *Trace) bool {
 		waited := now.Sub(t.sent)
 		if !t.Done && waited >= replyWait {
-			// The hops beside a silent one may stand in for it.
-			t.Done = t.rounds > 1 || !tr.ask(t, ^t.answered(), now)
+			// The hops beside a silent one may stand in for it. In a storm, though, a switch is silent because
+			// it has been asked too much, and the budget is better spent on first rounds for other five-tuples.
+			storm := t.urgency <= wire.Heavy && tr.budget.replies.TokensAt(now.Time()) < float64(tr.budget.replies.Burst())/2
+			t.Done = t.rounds > 1 || storm || !tr.ask(t, ^t.answered(), now)
 		}
 		if waited > keep && tr.traces[t.tuple] == t {
 			delete(tr.traces, t.tuple)
