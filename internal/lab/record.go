@@ -71,8 +71,9 @@ func (r *record) harm(h fabric.Harm) {
 		copies, h.Packets = max(h.Packets, 1), 1
 	}
 	line, _ := json.Marshal(h) // it holds nothing that could fail
+	line = append(line, '\n')
 	for range copies {
-		_, _ = r.truth.Write(append(line, '\n')) // flush reports the error
+		_, _ = r.truth.Write(line) // flush reports the error
 	}
 	r.lines += copies
 }
