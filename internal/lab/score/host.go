@@ -25,6 +25,7 @@ type HostEvent struct {
 	ID       string      `json:"id"`
 	Do       string      `json:"do"`
 	Host     string      `json:"host"`
+	At       float64     `json:"at"`
 	Labelled bool        `json:"labelled"`
 	Seconds  *float64    `json:"seconds"`
 	Causes   []api.Cause `json:"causes"`
@@ -76,6 +77,7 @@ func (j *judge) checkHostEvents() {
 		}
 		for _, host := range e.Hosts {
 			v := e.label(host, labels[host])
+			v.At = *rounded(e.Start.Sub(j.Zero).Seconds())
 			s.HostEvents, s.HostEventsOneByOne = s.HostEvents+1, append(s.HostEventsOneByOne, v)
 			if !v.Labelled {
 				j.fail("event %s (%s of %s at %s) got no label", e.ID, e.Do, host, j.clock(e.Start))
