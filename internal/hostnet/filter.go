@@ -33,13 +33,9 @@ func probeFilter(ifaces []Interface, ports rotation.Ports) (*unix.SockFprog, err
 	}
 	messages := rotation.Range{First: ports.Messages(), Count: 1}
 	byteAt := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: offset, Size: 1} }
-	udp := uint32(unix.IPPROTO_UDP)
-	if variant == "udp" {
-		udp = 255
-	}
 	ip := func(etherType, protoAt, size, icmp, timeExceeded uint32) []bpf.Instruction {
 		return when(bpf.LoadExtension{Num: bpf.ExtProto}, etherType,
-			when(byteAt(protoAt), udp, port(size+2, ports.Sinks()), port(size+2, messages), port(size, ports.Sources())),
+			when(byteAt(protoAt), unix.IPPROTO_UDP, port(size+2, ports.Sinks()), port(size+2, messages), port(size, ports.Sources())),
 			when(byteAt(protoAt), icmp, when(byteAt(size), timeExceeded, port(2*size+8, ports.Sources()))))
 	}
 

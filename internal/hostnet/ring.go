@@ -61,9 +61,6 @@ func OpenRing(ifaces []Interface, addrs []netip.Addr, ports rotation.Ports, byte
 		return nil, err
 	}
 	r.sinks = sinks
-	if variant == "udp" {
-		udpReader.self = addrs[0].As4()
-	}
 	return r, nil
 }
 
@@ -128,9 +125,6 @@ func (r *Ring) Receive(each func(packet []byte, stamp int64, summed bool)) (drop
 		r.stats.Drops = 1 // a ring that cannot count cannot vouch
 	}
 	dropped += int(r.stats.Drops)
-	if variant == "udp" {
-		r.sinks.receiveUDP(each)
-	}
 	r.sinks.empty(dropped > 0)
 	return dropped
 }

@@ -42,7 +42,7 @@ func OpenSockets(addrs []netip.Addr, ports rotation.Ports) (*Sockets, error) {
 			}
 			s.fds[addr] = append(s.fds[addr], fd)
 			// A kernel that does not know the option would ignore it on a send, and send one long datagram.
-			if unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, 0) != nil || variant == "single" {
+			if unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, 0) != nil {
 				s.maxSegments = 1
 			}
 		}

@@ -13,10 +13,6 @@ import (
 // Every calls tick at each interval, from a random phase, until it returns false.
 // It wakes one thread per tick. A time.Ticker would wake the runtime's monitor thread as well.
 func Every(interval time.Duration, tick func() bool) error {
-	if variant == "ticker" {
-		everyTicker(interval, tick)
-		return nil
-	}
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return fmt.Errorf("create a timer: %w", err)

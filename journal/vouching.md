@@ -1,0 +1,36 @@
+# Who vouches for a loss, and when
+
+## Problem
+
+A gap in the positions is not yet loss. The sender's qdisc may have dropped the probe with no error, the receiver's ring may have
+overflowed, or the probe may be late. And in a mesh of 4,000, the next probe of a pair can be 27 s away.
+
+## Choice: the sender vouches when asked
+
+The obvious design puts the sender's "this window is clean" into the next window's summary. That needs the qdisc's counters
+read before every summary, 50 netlink dumps a second; one dump a second already takes 2% of an agent's time. And a receiver has to ask the
+sender for a trace anyway. So the answer to that question carries the sender's word too, after a fresh reading of its counters. A clean fleet pays
+nothing, and no answer means `unknown`.
+
+Each probe states its own window's count as well as the previous one's. So a partial loss is known from the train itself, and only
+a train that vanishes whole needs a later summary. The last train of a visit doubles as its closing probe, which leaves one acknowledgement per visit as the whole overhead.
+
+The question goes out 15 ms after the gap shows, not after the 2 s wait for late probes. The trace is then taken before routes
+are likely to have moved, and costs no time to finding.
+
+## What went wrong
+
+- **Closers fed an outage.** Every unacknowledged visit was retried 19 times over 10 s. In the first run of 1,000 agents the lab fell behind at start-up,
+  acknowledgements came late, and each agent sent about five closers per train. They took 23% of all CPU against 15% for trains, and the lab never recovered:
+  131 million packets dropped. Closers now get a third of a tick's trains, and repeated questions 200 a second.
+- **One stamp for a whole tick.** The sender refused to vouch for a tick whose sends took over 15 ms. On the Linux fabric, without offloads, that was most ticks,
+  and floor faults with 22 and 25 dropped probes went unreported. Each train now has its own stamp.
+- **A real clock step looked like delay.** The kernel stamps packets with the wall clock, so those in the ring during a step were put up to a tick off. On separate machines
+  each step gave 1 to 4 delay hits of 21 to 29 ms. The test seam had hidden it, by shifting old and new stamps alike. It now shifts only new ones:
+  24 steps gave 59 reports before the fix and 24 after.
+- **Visits were cut short by a plan with no peers,** which left their last windows without a summary. The property test that balances every probe against one counter found it.
+
+## Healthy counters
+
+`rx_dropped` rises on healthy servers, and some drivers put real overflows there too. Ignoring it risks a false blame, and trusting it blinds the host. The agent learns how fast it rises
+in seconds when no probe went missing, and doubts itself only above three times that, or when a CPU's backlog dropped too. Learning from all seconds would teach it that a lasting overload is normal.
