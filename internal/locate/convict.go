@@ -71,10 +71,8 @@ func (l *Locator) adopt(p *pool, e *episode, v *verdict, clues []clue) {
 	}
 	for _, h := range p.queue {
 		if h.pooled && h.window().meets(reach) && (!h.exact || h.channel == hole || e.weight(h.likely) > 0) {
-			if r := l.evidence(h); e.claim(sp, h, r) > 0 {
+			if e.claim(sp, h, e.weight(l.evidence(h))) > 0 {
 				l.take(p, e, sp, h)
-			} else {
-				h.expected += sp.rate() * e.weight(r)
 			}
 		}
 	}

@@ -61,7 +61,7 @@ func (sp *span) rate() float64 {
 func (sp *span) extend(h *hit, weight float64) {
 	sp.trains += max(h.Trains, 1)
 	if h.At > sp.until {
-		if sp.credit += sp.support(h, weight); sp.credit < sp.cost(h.At) {
+		if sp.credit += sp.support(weight); sp.credit < sp.cost(h.At) {
 			return
 		}
 	}
@@ -74,8 +74,8 @@ func (sp *span) extend(h *hit, weight float64) {
 }
 
 // support is the evidence that h gives for the fault, and cost is what the quiet until t takes from it.
-func (sp *span) support(h *hit, weight float64) float64 {
-	return math.Log1p(sp.rate() * weight / (sp.usual + h.expected))
+func (sp *span) support(weight float64) float64 {
+	return math.Log1p(sp.rate() * weight / sp.usual)
 }
 
 func (sp *span) cost(t api.Instant) float64 {
@@ -83,10 +83,8 @@ func (sp *span) cost(t api.Instant) float64 {
 }
 
 // claim is the rate at which sp produces hits like h, or 0 if h should not be put down to it.
-func (e *episode) claim(sp *span, h *hit, r route) float64 {
-	weight := e.weight(r)
-	if weight == 0 || sp.channel != h.channel || sp.rate()*weight < sp.usual && weight < 0.5 ||
-		!slices.ContainsFunc(e.sites, func(s site) bool { c := r.find(s); return c.weight > 0 && !c.faint }) {
+func (e *episode) claim(sp *span, h *hit, weight float64) float64 {
+	if weight == 0 || sp.channel != h.channel || sp.rate()*weight < sp.usual && weight < 0.5 {
 		return 0
 	}
 	near := window{sp.from.Add(-grain / 2), sp.until.Add(grain / 2)}
@@ -97,7 +95,7 @@ func (e *episode) claim(sp *span, h *hit, r route) float64 {
 	case h.channel == flipped && !e.resembles(h) && (weight < certain || !sp.holds(h.At) || e.trains >= 8):
 		return 0
 	case h.channel == flipped && sp.widen(e.gap()).holds(h.At), near.meets(h.window()):
-	case !e.convicted || sp.cost(h.At) > sp.support(h, weight) || h.At < sp.from && weight < certain:
+	case !e.convicted || sp.cost(h.At) > sp.support(weight) || h.At < sp.from && weight < certain:
 		return 0
 	}
 	return sp.rate() * weight

@@ -68,28 +68,23 @@ func (r *episodes) continuedBy(c channel, v *verdict) (found *episode) {
 }
 
 // explain finds the episode that accounts best for h, whose route is r, and its span at the time.
-// It also notes how much the others account for.
 func (r *episodes) explain(h *hit, route route) (owner *episode, during *span) {
 	best := 0.0
 	var seen []*episode
-	h.expected = 0
-	expected := 0.0
 	for _, c := range route {
 		for _, e := range r.bySite[c.site] {
 			if e.path || e.kind != h.Kind || slices.Contains(seen, e) {
 				continue
 			}
 			seen = append(seen, e)
+			weight := e.weight(route)
 			for _, sp := range e.spans {
-				if claim := e.claim(sp, h, route); claim > best {
+				if claim := e.claim(sp, h, weight); claim > best {
 					owner, during, best = e, sp, claim
-				} else if h.channel == hole && sp.channel == hole && sp.widen(spanSlack).holds(h.At) {
-					expected += sp.rate() * e.weight(route)
 				}
 			}
 		}
 	}
-	h.expected = expected
 	return owner, during
 }
 

@@ -82,4 +82,3 @@ func TestLateReportsMakeAFindingOfTheirOwn(t *testing.T) {
 		}
 	})
 }
-

@@ -53,11 +53,10 @@ type hit struct {
 	likely   route // the sites that it crossed with a fair probability
 	exact    bool  // likely is its whole route
 
-	expected float64  // hits per probe like this one that known faults already account for
-	owner    *episode // whose counts include it
-	pooled   bool     // it is still open to other explanations
-	loose    bool     // it counts as background
-	tallied  bool     // a former leader has counted it
+	owner   *episode // whose counts include it
+	pooled  bool     // it is still open to other explanations
+	loose   bool     // it counts as background
+	tallied bool     // a former leader has counted it
 }
 
 func (h *hit) window() window { return window{h.At, max(h.At, h.Until)} }

@@ -11,7 +11,7 @@ func (l *Locator) evidence(h *hit) route {
 	switch {
 	case !h.mapped:
 		return nil
-	case h.channel == hole && h.Path != nil:
+	case h.channel == hole && h.traced():
 		return l.holeRoute(h)
 	case h.exact:
 		return h.likely
@@ -21,64 +21,37 @@ func (l *Locator) evidence(h *hit) route {
 }
 
 const (
-	// A fault that needs a trace's silence to be this much of a coincidence explains it only faintly.
-	faintBelow = 0.3
+	// A trace is dated by its last round, so a sighting this soon after a loss may be from before it.
+	secondRound = 80 * time.Millisecond
 	// A link that was seen this soon after a trace had not been withdrawn from routing at the time.
-	sightingSlack = 100 * time.Millisecond
+	sightingSlack = 150 * time.Millisecond
 )
 
-// holeRoute weighs the links for a train that was lost whole. Its trace needs more care than others.
-//
-// If the hole is still there, the trace dies in it. So a link explains the hit as far as it explains
-// the silence: switches before it must have kept quiet by chance.
+// holeRoute weighs the links for a train that was lost whole.
 //
 // If routes have moved away from the hole, the trace shows a healthy sibling. So every link that the
 // train might have taken instead explains it too, unless that link was seen alive meanwhile.
+//
+// If the hole is still there, the trace dies in it, and the missing answers are just less certainty.
+// They do not show where it died: near a hole, switches soon run out of replies.
 func (l *Locator) holeRoute(h *hit) route {
 	w, _ := l.fabric.walk(h.Tuple, h.Path)
-	answered := lastAnswer(h.Path)
-	chance := l.chanceSilence(w, h, answered)
-	meanwhile := window{h.At.Add(grain / 2), max(h.At, h.Path.At).Add(sightingSlack)}
+	from := h.At.Add(secondRound)
+	meanwhile := window{from, max(from, h.Path.At).Add(sightingSlack)}
 	var r route
 	for i, stage := range w.stages {
 		for _, c := range stage {
-			link := &w.Links[c.Link]
-			from, fit := &w.nodes[link.From], chance
 			weight := w.crossed(i, c)
-			switch {
-			case weight == 0:
+			if weight == 0 {
 				weight = w.diverted(c)
-				if l.seen.alive(c.Link, meanwhile) || l.seen.alive(link.Reverse, meanwhile) {
+				if l.seen.alive(c.Link, meanwhile) || l.seen.alive(w.Links[c.Link].Reverse, meanwhile) {
 					continue
 				}
-			case i > answered:
-				fit = from.silent / from.forward
 			}
-			r = w.extend(r, c.Link, weight*fit, fit < faintBelow)
+			r = w.extend(r, c.Link, weight)
 		}
 	}
 	return r
-}
-
-// chanceSilence is the probability that the hops after the last answer all kept quiet with no hole before them.
-// It fills in each node's silent.
-func (l *Locator) chanceSilence(w *walk, h *hit, answered int) (chance float64) {
-	for i, stage := range w.stages {
-		chance = 0
-		for _, c := range stage {
-			link := &w.Links[c.Link]
-			if !w.fits(i, c) {
-				continue
-			}
-			flow := w.nodes[link.From].silent * w.step(c)
-			if i > answered && unanswered(h.Path, i) && !w.Devices[link.To].Host {
-				flow *= l.seen.reticence(link.To)
-			}
-			w.nodes[link.To].silent += flow
-			chance += flow
-		}
-	}
-	return chance / w.total
 }
 
 // diverted weighs c, which the trace did not take, as the link that the train took before routes moved.

@@ -8,14 +8,14 @@ import (
 )
 
 // survey takes in the trace of a five-tuple that was not harmed.
-func (l *Locator) survey(s *api.Survey) {
+func (l *Locator) survey(s *api.Survey, routine bool) {
 	if l.fabric == nil {
 		return
 	}
 	if w, c := l.fabric.walk(s.Tuple, &s.Path); w != nil {
 		l.seen.note(w, &s.Path, s)
 	} else if c != nil {
-		l.stale.note(l.fabric, s.Tuple, &s.Path, c, l.now)
+		l.stale.note(l.fabric, s.Tuple, &s.Path, c, routine, l.now)
 	}
 }
 
@@ -45,7 +45,7 @@ func (l *Locator) receive(r *api.SavedReport, reported *api.Hit) {
 func (l *Locator) resolve(h *hit) route {
 	w, c := l.fabric.walk(h.Tuple, h.Path)
 	if c != nil {
-		l.stale.note(l.fabric, h.Tuple, h.Path, c, l.now)
+		l.stale.note(l.fabric, h.Tuple, h.Path, c, h.channel != hole, l.now)
 	}
 	if w == nil {
 		return nil
@@ -67,7 +67,7 @@ func (l *Locator) resolve(h *hit) route {
 	if h.exact = !slices.ContainsFunc(r, func(c crossing) bool { return c.weight < fair }); !h.exact {
 		h.likely = slices.Clone(filter(r, func(c crossing) bool { return c.weight >= fair }))
 	}
-	if h.channel == hole && h.Path != nil {
+	if h.channel == hole && h.traced() {
 		return l.holeRoute(h)
 	}
 	return r

@@ -10,7 +10,6 @@ import (
 type crossing struct {
 	site   site
 	weight float32
-	faint  bool // the trace died somewhere else
 }
 
 // A route lists a train's crossings, from the sender on.
@@ -21,23 +20,20 @@ const (
 	fair    = 0.2  // the least weight that is worth indexing
 )
 
-func (r route) find(s site) crossing {
+func (r route) weight(s site) float64 {
 	for _, c := range r {
 		if c.site == s {
-			return c
+			return float64(c.weight)
 		}
 	}
-	return crossing{site: s}
+	return 0
 }
-
-func (r route) weight(s site) float64 { return float64(r.find(s).weight) }
 
 // node is a device's part in the route that is being worked out.
 type node struct {
 	share    float64 // of the pair's five-tuples
 	forward  float64 // probability of getting here and agreeing with the answers so far
 	backward float64 // probability of agreeing with the remaining answers from here
-	silent   float64 // forward, if also every switch since the last answer kept quiet
 	detour   float64 // probability of having come here before routes moved
 	slot     int     // one more than its place in the route
 }
@@ -87,7 +83,7 @@ func (f *fabric) walk(t api.Tuple, p *api.Path) (*walk, *conflict) {
 		}
 	}
 	last := f.Links[w.stages[0][0].Link].From
-	f.nodes[last] = node{share: 1, forward: 1, silent: 1}
+	f.nodes[last] = node{share: 1, forward: 1}
 	w.answers = make([]topology.DeviceID, len(w.stages))
 	answered := lastAnswer(p)
 	for i, stage := range w.stages {
@@ -158,29 +154,29 @@ func (w *walk) route() route {
 	r := make(route, 0, 2*len(w.stages))
 	for i, stage := range w.stages {
 		for _, c := range stage {
-			r = w.extend(r, c.Link, w.crossed(i, c), false)
+			r = w.extend(r, c.Link, w.crossed(i, c))
 		}
 	}
 	return r
 }
 
 // extend adds a link to r, and its weight to the switch that it leads to.
-func (w *walk) extend(r route, l topology.LinkID, weight float64, faint bool) route {
+func (w *walk) extend(r route, l topology.LinkID, weight float64) route {
 	if weight <= 0 {
 		return r
 	}
-	r = append(r, crossing{site(l), float32(weight), faint})
+	r = append(r, crossing{site(l), float32(weight)})
 	to := w.Links[l].To
 	if w.Devices[to].Host {
 		return r
 	}
 	n := &w.nodes[to]
 	if n.slot == 0 {
-		r = append(r, crossing{site: w.switchSite(to), faint: true})
+		r = append(r, crossing{site: w.switchSite(to)})
 		n.slot = len(r)
 	}
 	c := &r[n.slot-1]
-	c.weight, c.faint = min(c.weight+float32(weight), 1), c.faint && faint
+	c.weight = min(c.weight+float32(weight), 1)
 	return r
 }
 

@@ -2,6 +2,7 @@ package locate
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -72,11 +73,7 @@ func (p *pool) stretch(s site, clues []clue, usual, stride float64) excess {
 	load := p.fabric.load(s, clues[0].At) / stride
 	for round := 0; ; round++ {
 		x.window = window{x.clues[0].At, x.clues[len(x.clues)-1].At}
-		weights, bases := make([]float64, len(x.clues)), make([]float64, len(x.clues))
-		for i, c := range x.clues {
-			weights[i], bases[i] = c.weight, usual+c.expected
-		}
-		x.rate, x.standing = fitRate(weights, bases, p.fabric.exposure(s, x.window)/stride, math.Inf(1))
+		x.rate, x.standing = fitClues(x.clues, usual, p.fabric.exposure(s, x.window)/stride)
 		if round == 2 {
 			return x
 		}
@@ -96,7 +93,7 @@ func bestRun(clues []clue, rate, load, usual float64) []clue {
 		if sum -= rate * load * c.At.Sub(previous).Seconds(); i == 0 || sum < 0 {
 			first, sum = i, 0
 		}
-		sum += math.Log1p(rate * c.weight / (usual + c.expected))
+		sum += math.Log1p(rate * c.weight / usual)
 		if previous = c.At; sum >= top {
 			best, top = clues[first:i+1], sum
 		}
@@ -130,18 +127,17 @@ func fitRate(weights, bases []float64, exposure, limit float64) (rate, gain floa
 // concentration scores how unlikely it is that so many of the fabric's hits fell on one site by chance.
 // The site saw exposure of the fabric's probes, and the rest lost others per probe.
 func concentration(clues []clue, exposure, probes, others float64) float64 {
-	weights, bases := make([]float64, len(clues)), make([]float64, len(clues))
-	score := func(usual float64) float64 {
-		sum := 0.0
-		for i, c := range clues {
-			weights[i], bases[i] = c.weight, usual+c.expected
-			sum += math.Log(bases[i])
-		}
-		return sum + others*probes*math.Log(usual) - usual*probes
-	}
-	even := score(min(others+float64(len(clues))/probes, maxBackground))
+	score := func(usual float64) float64 { return (float64(len(clues))+others*probes)*math.Log(usual) - usual*probes }
+	even := min(others+float64(len(clues))/probes, maxBackground)
 	rest := min(others*unevenness*probes/max(probes-exposure, probes/10), maxBackground)
-	uneven := score(rest)
-	_, gain := fitRate(weights, bases, exposure, math.Inf(1))
-	return uneven + gain - even
+	_, gain := fitClues(clues, rest, exposure)
+	return score(rest) + gain - score(even)
+}
+
+func fitClues(clues []clue, usual, exposure float64) (rate, gain float64) {
+	weights := make([]float64, len(clues))
+	for i, c := range clues {
+		weights[i] = c.weight
+	}
+	return fitRate(weights, slices.Repeat([]float64{usual}, len(clues)), exposure, math.Inf(1))
 }

@@ -40,9 +40,13 @@ const (
 	doubtLife = 10 * time.Minute
 )
 
-// note records that p contradicts the topology.
-func (s *staleness) note(f *fabric, t api.Tuple, p *api.Path, c *conflict, now api.Instant) {
+// note records that p contradicts the topology. A trace that straddles a route change joins two true paths
+// into a false one, so only calm traces, which no lost train set off, can show that a cable is missing.
+func (s *staleness) note(f *fabric, t api.Tuple, p *api.Path, c *conflict, calm bool, now api.Instant) {
 	found := diagnose(f, t, p, c)
+	if !calm && found.after != unknown && found.moved == unknown {
+		return
+	}
 	i := slices.IndexFunc(s.doubts, func(d *doubt) bool {
 		return d.answer == found.answer && d.after == found.after && d.moved == found.moved
 	})
@@ -60,8 +64,7 @@ func (s *staleness) note(f *fabric, t api.Tuple, p *api.Path, c *conflict, now a
 			d.near = append(d.near, near)
 		}
 	}
-	// A trace that straddles a route change joins two true paths into a false one. That does not go on for long.
-	if d.seen >= 3 && (d.length() > time.Second || d.after == unknown || d.moved != unknown) {
+	if d.seen >= 3 && (d.length() > 2*burstLength || d.after == unknown || d.moved != unknown) {
 		s.urgent = s.urgent || !d.standing && s.state != api.Open
 		d.standing, s.changed = true, true
 		s.index()

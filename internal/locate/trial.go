@@ -50,7 +50,7 @@ func (l *Locator) newTrial(p *pool, hits []*hit, w window, stride float64) *tria
 	sent := 0
 	for i, h := range hits {
 		sent += h.Sent
-		t.base[i] = max(p.standing[0], cleanRate) + h.expected
+		t.base[i] = max(p.standing[0], cleanRate)
 		for _, c := range l.evidence(h) {
 			cand := bySite[c.site]
 			if cand == nil {

@@ -62,11 +62,9 @@ func (l *Locator) surest(e *episode) []*hit {
 	weights := map[*hit]float64{}
 	best := 0.0
 	for _, h := range hits {
-		r := l.evidence(h)
+		r := l.fabric.routeOf(h.Tuple, h.Path)
 		for _, s := range e.sites {
-			if c := r.find(s); !c.faint && h.mapped && l.fabric.routeOf(h.Tuple, h.Path).weight(s) > 0 {
-				weights[h] = max(weights[h], float64(c.weight))
-			}
+			weights[h] = max(weights[h], r.weight(s))
 		}
 		if h.traced() {
 			weights[h] *= 1.02 // of two that are as likely, the traced one says more
