@@ -86,6 +86,8 @@ type Path struct {
 	Asked uint16 `json:"asked"`
 	// Hops[i] answered TTL i+1. It is the zero address if there was no answer.
 	Hops []netip.Addr `json:"hops"`
+	// Pieced says of a survey that its answers came from more than one round, so routes may have moved between them.
+	Pieced bool `json:"pieced,omitempty"`
 }
 
 // Recall takes back part of a loss: probes arrived after it had been reported.

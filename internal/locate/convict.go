@@ -10,7 +10,7 @@ import (
 
 // convict gives v an episode: the one that it continues, or a new one.
 func (l *Locator) convict(p *pool, v *verdict) {
-	e := l.episodes.continuedBy(p.channel, v)
+	e := l.continuedBy(p.channel, v)
 	if e == nil && p.channel == flipped {
 		e = pathFindingOf(v)
 	}
@@ -28,7 +28,7 @@ func (l *Locator) convict(p *pool, v *verdict) {
 // fileBurst sets aside the hits of a single burst, so that they count against no other site.
 // It becomes a finding only if it keeps happening in the same place.
 func (l *Locator) fileBurst(p *pool, v *verdict) {
-	e := l.episodes.continuedBy(p.channel, v)
+	e := l.continuedBy(p.channel, v)
 	if e == nil {
 		e = l.episodes.open(p.channel.kind(), l.now)
 		l.episodes.place(e, v.suspects)
@@ -57,7 +57,7 @@ func (l *Locator) recurring(e *episode) bool {
 // adopt adds the time of clues to e, with every pooled hit of that time that e explains.
 func (l *Locator) adopt(p *pool, e *episode, v *verdict, clues []clue) {
 	w := window{clues[0].At, clues[len(clues)-1].At}
-	if e.convicted {
+	if e.convicted && len(clues) == len(v.clues) {
 		w.from = l.firstLoss(p, v)
 	}
 	sp := e.addSpan(span{window: w, channel: p.channel, load: l.meanLoad(e.sites, w.until), usual: p.standing[l.fabric.level(v.leader)]})
@@ -67,7 +67,7 @@ func (l *Locator) adopt(p *pool, e *episode, v *verdict, clues []clue) {
 	}
 	reach := w
 	if e.convicted {
-		reach.until = reach.until.Add(spanSlack)
+		reach = w.widen(spanSlack)
 	}
 	for _, h := range p.queue {
 		if h.pooled && h.window().meets(reach) && (!h.exact || h.channel == hole || e.weight(h.likely) > 0) {

@@ -49,8 +49,7 @@ func (l *Locator) dark(e *episode, suspects []site) []site {
 	}
 	during := longest.widen(-edge)
 	left, sightings := unseen(during)
-	total := longest.rate()*e.trainLength() > 0.7
-	if !total && byChance(sightings) > 1e-4 {
+	if lost := longest.rate() * e.trainLength(); lost < 0.8 && byChance(sightings) > 0.02 || lost < 0.4 && byChance(sightings) > 1e-4 {
 		left = suspects
 	}
 	if len(left) > 1 { // a link that routing has withdrawn stays dark after the loss ends

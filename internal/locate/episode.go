@@ -48,7 +48,7 @@ const (
 	keptFirst, keptHits = 200, 800
 	maxSpans            = 64
 	// spanSlack is how far out of order hits usually arrive.
-	spanSlack = 200 * time.Millisecond
+	spanSlack = 400 * time.Millisecond
 )
 
 // rate is the fault's hits per probe.
@@ -73,13 +73,18 @@ func (sp *span) extend(h *hit, weight float64) {
 	}
 }
 
-// support is the evidence that h gives for the fault, and cost is what the quiet until t takes from it.
-func (sp *span) support(weight float64) float64 {
-	return math.Log1p(sp.rate() * weight / sp.usual)
+// pace is the rate that the fault must keep up to count as going on. It is modest even for
+// a heavy fault, whose hits reach us unevenly and leave gaps that the fault does not have.
+func (sp *span) pace() float64 {
+	const perSecond = 15
+	return min(sp.rate(), max(10*sp.usual, perSecond/sp.load))
 }
 
+// support is the evidence that a hit gives for the fault, and cost is what the quiet until t takes from it.
+func (sp *span) support(weight float64) float64 { return math.Log1p(sp.pace() * weight / sp.usual) }
+
 func (sp *span) cost(t api.Instant) float64 {
-	return sp.rate() * sp.load * max(t.Sub(sp.until), sp.from.Sub(t)).Seconds()
+	return sp.pace() * sp.load * max(t.Sub(sp.until), sp.from.Sub(t)).Seconds()
 }
 
 // claim is the rate at which sp produces hits like h, or 0 if h should not be put down to it.
@@ -90,6 +95,9 @@ func (e *episode) claim(sp *span, h *hit, weight float64) float64 {
 	near := window{sp.from.Add(-grain / 2), sp.until.Add(grain / 2)}
 	if e.convicted {
 		near.until = sp.until.Add(spanSlack)
+		if sp != e.spans[0] { // only the first span's start has to be exact
+			near = sp.widen(spanSlack)
+		}
 	}
 	switch {
 	case h.channel == flipped && !e.resembles(h) && (weight < certain || !sp.holds(h.At) || e.trains >= 8):
@@ -113,7 +121,7 @@ func (e *episode) weight(r route) (mean float64) {
 
 // addSpan adds sp, or joins it to a span that it follows closely.
 func (e *episode) addSpan(sp span) *span {
-	if near := e.spanNear(sp.channel, sp.window, spanSlack); near != nil {
+	if near := e.spanNear(sp.channel, sp.window, 2*burstLength); near != nil {
 		near.window = near.join(sp.window)
 		return near
 	}

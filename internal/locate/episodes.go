@@ -49,24 +49,6 @@ func (r *episodes) lately(s site, kind api.Kind, w window) bool {
 	})
 }
 
-// continuedBy returns the episode that v carries on, or nil.
-func (r *episodes) continuedBy(c channel, v *verdict) (found *episode) {
-	const soon = 3 * time.Second
-	for _, s := range slices.Concat([]site{v.leader}, v.suspects) {
-		for _, e := range r.bySite[s] {
-			gap := e.gap()
-			// A shortlist of another sort of harm, or an old burst, is too weak a link with a new fault.
-			if e.convicted && !e.named && e.channel != c || !e.convicted && v.lasting {
-				gap = soon
-			}
-			if e.kind == c.kind() && !e.path && e.window().widen(gap).meets(v.window) && (found == nil || e.convicted && !found.convicted) {
-				found = e
-			}
-		}
-	}
-	return found
-}
-
 // explain finds the episode that accounts best for h, whose route is r, and its span at the time.
 func (r *episodes) explain(h *hit, route route) (owner *episode, during *span) {
 	best := 0.0

@@ -20,12 +20,8 @@ func (l *Locator) evidence(h *hit) route {
 	}
 }
 
-const (
-	// A trace is dated by its last round, so a sighting this soon after a loss may be from before it.
-	secondRound = 80 * time.Millisecond
-	// A link that was seen this soon after a trace had not been withdrawn from routing at the time.
-	sightingSlack = 150 * time.Millisecond
-)
+// A link that was seen this soon after a trace had not been withdrawn from routing at the time.
+const sightingSlack = 150 * time.Millisecond
 
 // holeRoute weighs the links for a train that was lost whole.
 //
@@ -36,7 +32,7 @@ const (
 // They do not show where it died: near a hole, switches soon run out of replies.
 func (l *Locator) holeRoute(h *hit) route {
 	w, _ := l.fabric.walk(h.Tuple, h.Path)
-	from := h.At.Add(secondRound)
+	from := h.At.Add(grain / 2)
 	meanwhile := window{from, max(from, h.Path.At).Add(sightingSlack)}
 	var r route
 	for i, stage := range w.stages {

@@ -96,7 +96,7 @@ func TestFaultDuringAReroute(t *testing.T) {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			eachSeed(t, on(t, uneven), func(r rig) {
 				fault, down := r.drop("tor-0-2-1>agg-0-2-1", 10*sec, 2*sec, floor), r.link("tor-0-2-1>agg-0-2-7")
-				r.LinkDown(down, 10*sec+offset, 100*ms, 8*sec, true)
+				r.LinkDown(down, 10*sec+offset, 100*ms, 30*sec, true)
 				r.run(25 * sec)
 				r.blamesOnly(fault.Link, down, r.topo.Links[down].Reverse)
 				r.named(fault, 10*sec)

@@ -8,14 +8,14 @@ import (
 )
 
 // survey takes in the trace of a five-tuple that was not harmed.
-func (l *Locator) survey(s *api.Survey, routine bool) {
+func (l *Locator) survey(s *api.Survey) {
 	if l.fabric == nil {
 		return
 	}
 	if w, c := l.fabric.walk(s.Tuple, &s.Path); w != nil {
 		l.seen.note(w, &s.Path, s)
 	} else if c != nil {
-		l.stale.note(l.fabric, s.Tuple, &s.Path, c, routine, l.now)
+		l.stale.note(l.fabric, s.Tuple, &s.Path, c, !s.Path.Pieced, l.now)
 	}
 }
 
@@ -55,7 +55,7 @@ func (l *Locator) resolve(h *hit) route {
 	if l.stale.misplaced(h.src) || l.stale.misplaced(h.dst) {
 		return nil
 	}
-	if h.Path != nil {
+	if h.Path != nil && h.channel != hole { // that of a lost train may be pieced together across a route change
 		l.seen.note(w, h.Path, nil)
 	}
 	if h.Kind == api.Loss {

@@ -91,12 +91,10 @@ func (l *Locator) gather(p *pool, x excess) []*hit {
 // decide acts on a verdict, or leaves its hits in the pool to wait for more.
 func (l *Locator) decide(p *pool, ld *lead, v *verdict) {
 	settled, late := l.settled(v)
-	if e := l.episodes.continuedBy(p.channel, v); e != nil && e.convicted && v.surplus > -repeatOdds {
-		within := !slices.ContainsFunc(v.suspects, func(s site) bool { return !slices.Contains(e.sites, s) })
-		if within || settled && v.surplus >= 0 || e.spanNear(p.channel, v.window, time.Second) != nil && slices.Contains(e.sites, v.leader) {
-			l.adopt(p, e, v, v.clues)
-			return
-		}
+	plenty := len(v.clues) >= 64 && v.length() >= 500*time.Millisecond
+	if e, clues := l.resumedBy(p.channel, v, settled || plenty); e != nil {
+		l.adopt(p, e, v, clues)
+		return
 	}
 	if v.surplus < 0 || late && !settled {
 		return
@@ -104,7 +102,6 @@ func (l *Locator) decide(p *pool, ld *lead, v *verdict) {
 	if ld.firm == 0 {
 		ld.firm = l.now
 	}
-	plenty := len(v.clues) >= 64 && v.length() >= 500*time.Millisecond
 	switch {
 	case v.lasting && (v.clear || settled || plenty || l.now.Sub(ld.firm) > max(patience, v.length()/2)):
 		l.convict(p, v)

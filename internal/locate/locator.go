@@ -85,7 +85,7 @@ func (l *Locator) Report(r *api.SavedReport) {
 	l.seq, l.now = r.Seq, max(l.now, r.Saved)
 	l.hosts.report(r)
 	for i := range r.Surveys {
-		l.survey(&r.Surveys[i], false)
+		l.survey(&r.Surveys[i])
 	}
 	for i := range r.Hits {
 		l.receive(r, &r.Hits[i])
@@ -106,7 +106,7 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 		l.began = now
 	}
 	for _, s := range hb.Surveys {
-		l.survey(&s, true)
+		l.survey(&s)
 	}
 }
 

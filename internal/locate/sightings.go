@@ -42,7 +42,9 @@ func (s *sightings) note(w *walk, p *api.Path, survey *api.Survey) {
 				continue
 			}
 			if i <= answered {
-				s.sight(c.Link, p.At)
+				if !p.Pieced {
+					s.sight(c.Link, p.At)
+				}
 				s.switches[w.Links[c.Link].To].note(w.answers[i] != unknown, unanswered(p, i))
 			}
 			if survey != nil {

@@ -60,7 +60,7 @@ func (l *Locator) judgeSilences() {
 
 func (l *Locator) convictSilence(s *silence, sites []site, reason string) {
 	v := &verdict{excess: excess{window: s.window()}, leader: sites[0], suspects: sites, lasting: true}
-	e := l.episodes.continuedBy(hole, v)
+	e := l.continuedBy(hole, v)
 	if e == nil {
 		e = l.episodes.open(api.Loss, l.now)
 	}

@@ -41,7 +41,7 @@ const (
 )
 
 // note records that p contradicts the topology. A trace that straddles a route change joins two true paths
-// into a false one, so only calm traces, which no lost train set off, can show that a cable is missing.
+// into a false one, so only calm traces, which cannot have done so, show that a cable is missing.
 func (s *staleness) note(f *fabric, t api.Tuple, p *api.Path, c *conflict, calm bool, now api.Instant) {
 	found := diagnose(f, t, p, c)
 	if !calm && found.after != unknown && found.moved == unknown {

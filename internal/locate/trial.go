@@ -63,8 +63,10 @@ func (l *Locator) newTrial(p *pool, hits []*hit, w window, stride float64) *tria
 	}
 	t.limit = 1.5 * float64(len(hits)) / float64(max(sent, 1))
 	gains := map[*candidate]float64{}
+	masked := l.masked(p.channel, w, hits[0].owner)
 	for _, c := range t.candidates {
-		c.exposure, c.penalty = l.fabric.exposure(c.site, w)/stride, linkPenalty
+		exposure := l.fabric.exposure(c.site, w)
+		c.exposure, c.penalty = max(exposure-masked[c.site], exposure/4)/stride, linkPenalty
 		if l.fabric.isSwitch(c.site) {
 			c.penalty = switchPenalty
 		}
@@ -77,6 +79,34 @@ func (l *Locator) newTrial(p *pool, hits []*hit, w window, stride float64) *tria
 	t.candidates = t.candidates[:min(len(t.candidates), maxCandidates)]
 	l.effort += len(hits) * (1 + len(t.candidates)/16)
 	return t
+}
+
+// masked estimates the probes through each site, during w, that also crossed a known fault.
+// Their hits go to that fault and never reach a trial, so they do not show the site to be healthy.
+func (l *Locator) masked(c channel, w window, tried *episode) map[site]float64 {
+	probes := map[site]float64{}
+	for _, e := range l.episodes.all {
+		if !e.convicted || e == tried {
+			continue
+		}
+		through := 0.0
+		for _, sp := range e.spans {
+			if sp.channel == c && sp.meets(w) {
+				through += sp.load * window{max(sp.from, w.from), min(sp.until, w.until)}.length().Seconds()
+			}
+		}
+		if through == 0 {
+			continue
+		}
+		sample := filter(e.latest(), func(h *hit) bool { return h.traced() || h.exact })
+		sample = sample[max(len(sample)-200, 0):]
+		for _, h := range sample {
+			for _, cr := range h.likely {
+				probes[cr.site] += through * float64(cr.weight) / float64(len(sample))
+			}
+		}
+	}
+	return probes
 }
 
 // gain fits a fault at c to hits that are already expected at the given rates.

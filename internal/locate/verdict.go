@@ -56,7 +56,7 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 		v.lasting = len(v.clues) >= 4 // congestion flips no bits
 		return v
 	}
-	doubtful := l.worstInstant(v)
+	doubtful := worstInstant(v)
 	v.burst = filter(v.clues, func(c clue) bool { return doubtful(c.hit) && !l.excused(v.leader, c.hit) })
 	rest := filter(hits, func(h *hit) bool { return !doubtful(h) && !l.excused(v.leader, h) })
 	if len(rest) < 2 {
@@ -111,11 +111,10 @@ func union(a, b []site) []site {
 
 // worstInstant finds the instant that could have made or misplaced most of v's clues, and returns a test for the hits that it touches.
 // A congestion burst touches the hits just before it ends. A route change touches those that were lost before it and traced after.
-func (l *Locator) worstInstant(v *verdict) func(*hit) bool {
-	_, fixed := l.fabric.hostAt(v.leader)
+func worstInstant(v *verdict) func(*hit) bool {
 	reach := func(h *hit) window {
 		w := window{h.At, h.At.Add(burstLength)}
-		if h.traced() && h.channel != hole && !fixed {
+		if h.traced() && h.channel != hole {
 			w.until = max(w.until, h.Path.At)
 		}
 		return w
@@ -142,10 +141,10 @@ func (l *Locator) worstInstant(v *verdict) func(*hit) bool {
 // shadows returns a test for hits that a heavier fault nearby could have caused, had routes moved before they were traced.
 func (l *Locator) shadows(c channel, v *verdict) func(*hit) bool {
 	var heavy []*episode
-	if _, fixed := l.fabric.hostAt(v.leader); !fixed && c != hole {
+	if c != hole {
 		heavy = filter(l.episodes.all, func(e *episode) bool {
 			sp := e.spanNear(c, v.window, time.Second)
-			return sp != nil && e.convicted && !slices.Contains(e.sites, v.leader) && (c == flipped || sp.rate() > v.rate/2)
+			return sp != nil && e.convicted && !slices.Contains(e.sites, v.leader) && (c == flipped || sp.rate() > v.rate/4)
 		})
 	}
 	return func(h *hit) bool {
@@ -161,13 +160,13 @@ func (l *Locator) shadows(c channel, v *verdict) func(*hit) bool {
 }
 
 // spread reports whether hits fall on enough separate moments. Shadowed hits count only when
-// their moments come faster than routes can flap.
+// they are traced and their moments come faster than routes can flap.
 func spread(c channel, hits []*hit, shadowed func(*hit) bool) bool {
 	need, dense := 3, 5
 	if c == delayed {
 		need, dense = 10, 10
 	}
-	times := moments(hits)
+	times := moments(filter(hits, (*hit).traced))
 	for i := dense - 1; i < len(times); i++ {
 		if times[i].Sub(times[i-dense+1]) <= 2*time.Second {
 			return true

@@ -46,7 +46,10 @@ func (b *budget) quiet(now api.Instant) bool { return b.full.AllowN(now.Time(), 
 func (b *budget) take(t *Trace, hops uint16, now api.Instant) uint16 {
 	at := now.Time()
 	spare := b.replies.TokensAt(at)
-	if t.urgency != wire.Faint {
+	if t.urgency == wire.Whole {
+		// A black hole is named by the surveys that get past it, more than by yet another trace that dies in it.
+		spare -= float64(b.replies.Burst()) / 2
+	} else if t.urgency != wire.Faint {
 		spare -= min(4, float64(b.replies.Burst())/4)
 	}
 	if spare < float64(bits.OnesCount16(hops)) {

@@ -122,6 +122,7 @@ func (tr *Tracer) Reply(r wire.Reply) {
 	if t == nil || t.path.Asked&(1<<(r.Distance-1)) == 0 || t.path.Hops[r.Distance-1].IsValid() {
 		return
 	}
+	t.path.Pieced = t.path.Pieced || t.path.At != t.sent && t.answered() != 0
 	t.path.Hops[r.Distance-1], t.path.At = r.From, t.sent
 	t.Done = t.Done || t.answered() == t.path.Asked
 }
