@@ -16,22 +16,20 @@ const (
 	// Margins are logs of likelihood ratios. A link is named at clearMargin while evidence is still
 	// arriving, and at finalMargin once there is no more to wait for.
 	clearMargin, finalMargin = 12, 6.5
+	tieMargin                = 1
 	// loadError is how far the plan's loads may be off. Smaller differences in load tell sites apart only by luck.
 	loadError = 0.12
 )
 
 // contest finds the fault behind the hits in focus. It is nil if they need none.
 func (t *trial) contest(focus func(*hit) bool) *contest {
-	m := t.explain(nil, nil)
+	m := t.explain(nil, func(*candidate) bool { return false })
 	for round := 0; ; round++ {
 		leader := t.chief(m, focus)
 		if leader == nil {
 			return nil
 		}
-		other := t.explain(nil, leader)
-		if seeded := t.explain(m.others(leader), leader); seeded.score > other.score {
-			other = seeded
-		}
+		other := t.without(m, leader)
 		c := &contest{leader: leader.site, clues: t.clues(m, leader), rivals: map[site]float64{}}
 		margin, newcomers := t.margin(m, other, leader, len(c.clues))
 		if margin < -0.01 && round < 3 {
@@ -44,6 +42,25 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 		}
 		return c
 	}
+}
+
+// without finds the best model that does without m's leader. Adding one fault at a time
+// can miss it, so it starts afresh, from m's other faults, and with links alone.
+func (t *trial) without(m *model, leader *candidate) *model {
+	banned := func(c *candidate) bool { return c == leader }
+	best := t.explain(nil, banned)
+	try := func(other *model) {
+		if other.score > best.score {
+			best = other
+		}
+	}
+	if len(m.faults) > 1 {
+		try(t.explain(m.others(leader), banned))
+	}
+	if slices.ContainsFunc(best.faults, func(c *candidate) bool { return t.fabric.isSwitch(c.site) }) {
+		try(t.explain(nil, func(c *candidate) bool { return banned(c) || t.fabric.isSwitch(c.site) }))
+	}
+	return best
 }
 
 // clues returns the hits that the leader explains clearly better than the model's other faults.

@@ -1,7 +1,6 @@
 package locate
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -23,35 +22,6 @@ func (l *Locator) convict(p *pool, v *verdict) {
 	}
 	l.adopt(p, e, v, v.clues)
 	l.narrow(p, e, v)
-}
-
-// fileBurst sets aside the hits of a single burst, so that they count against no other site.
-// It becomes a finding only if it keeps happening in the same place.
-func (l *Locator) fileBurst(p *pool, v *verdict) {
-	e := l.continuedBy(p.channel, v)
-	if e == nil {
-		e = l.episodes.open(p.channel.kind(), l.now)
-		l.episodes.place(e, v.suspects)
-	}
-	if shadowed := l.shadows(p.channel, v); slices.ContainsFunc(v.burst, func(c clue) bool { return !shadowed(c.hit) }) {
-		if e.spanNear(p.channel, window{v.burst[0].At, v.burst[len(v.burst)-1].At}, burstLength) == nil {
-			e.bursts++
-			l.episodes.bursts++
-		}
-	}
-	l.adopt(p, e, v, v.burst)
-}
-
-// recurring reports whether e has had more bursts than the fabric's congestion would put on one port once in a year.
-func (l *Locator) recurring(e *episode) bool {
-	if e.bursts < 2 || e.kind != partial.kind() {
-		return false
-	}
-	age := max(l.now.Sub(l.began), 10*time.Minute).Seconds()
-	perSecond := float64(l.episodes.bursts-e.bursts+1) / age
-	again := perSecond / float64(len(l.fabric.Links)) * e.window().length().Seconds()
-	ways, _ := math.Lgamma(float64(e.bursts))
-	return math.Log(12*month.Seconds()*perSecond)+float64(e.bursts-1)*math.Log(again)-ways < 0
 }
 
 // adopt adds the time of clues to e, with every pooled hit of that time that e explains.
@@ -99,8 +69,8 @@ func (l *Locator) meanLoad(sites []site, at api.Instant) (load float64) {
 
 // reconsider tries an episode's own hits again, if it is not yet a finding about one site and has something new.
 func (l *Locator) reconsider(e *episode) {
-	waiting := e.convicted && l.now.Sub(e.grew) < 3*time.Second
-	if e.named || e.path || len(e.sites) == 0 || !e.unjudged && !waiting || !e.convicted && !l.recurring(e) ||
+	waiting := l.now.Sub(e.grew) < 3*time.Second // for surveys
+	if !e.convicted || e.named || len(e.sites) == 0 || !e.unjudged && !waiting ||
 		l.now.Sub(e.judged) < min(max(l.now.Sub(e.since)/8, 2*retry), 10*time.Second) {
 		return
 	}
@@ -111,13 +81,9 @@ func (l *Locator) reconsider(e *episode) {
 		return
 	}
 	v := l.judge(p, hits, func(*hit) bool { return true })
-	if v == nil || !v.lasting && (!v.recurs || !l.recurring(e)) {
-		return
+	if v != nil && (v.lasting || e.bursts > 1) {
+		l.narrow(p, e, v)
 	}
-	if !e.convicted {
-		e.convicted, e.since = true, l.now
-	}
-	l.narrow(p, e, v)
 }
 
 // narrow cuts e's suspects down to those that v leaves, and names the last one.
@@ -136,20 +102,21 @@ func (l *Locator) narrow(p *pool, e *episode, v *verdict) {
 			l.admit(h, l.evidence(h))
 		}
 	}
-	if len(left) == 1 && l.mayName(e, left[0]) {
-		e.named, e.urgent = true, true
-	}
+	l.name(e)
 }
 
-// mayName holds back what even clear evidence cannot prove.
-func (l *Locator) mayName(e *episode, s site) bool {
-	if _, ok := l.fabric.hostAt(s); ok && e.kind == delayed.kind() {
+// name makes e a finding about its site if it has only one, unless even clear evidence cannot prove that.
+func (l *Locator) name(e *episode) {
+	if len(e.sites) != 1 {
+		return
+	}
+	_, hostLink := l.fabric.hostAt(e.sites[0])
+	switch {
+	case hostLink && e.kind == api.Delay:
 		e.reason = "A queue inside the host would look the same."
-		return false
-	}
-	if l.stale.clouds(l.fabric, s, e.hits) {
+	case l.stale.clouds(l.fabric, e.sites[0], e.hits):
 		e.reason = "The topology file is out of date here."
-		return false
+	default:
+		e.named, e.urgent = true, true
 	}
-	return true
 }

@@ -72,38 +72,38 @@ func (l *Locator) sighted(s site, w window) (n int) {
 	return n
 }
 
-// mute returns the suspects that touch a switch that never answers, if that is why e's traces all skip a hop.
+// mute strikes off the suspects whose switches answer traces, if e's traces keep skipping a hop where another switch never does.
 func (l *Locator) mute(e *episode, suspects []site) []site {
-	traced := filter(e.hits, (*hit).traced)
+	const enough = 3 // senders
+	snubs := l.snubs(e.hits[:min(len(e.hits), keptFirst)])
 	return filter(suspects, func(s site) bool {
-		// Had the hits crossed s, each of its switches would have had this many chances to answer.
-		odds := 0.0
-		for _, d := range l.fabric.ends(s) {
-			if !l.fabric.Devices[d].Host {
-				odds -= float64(l.snubs(d, traced)) * math.Log(l.seen.reticence(d))
-			}
-		}
-		return odds < clearMargin || slices.ContainsFunc(traced, func(h *hit) bool { return h.likely.weight(s) >= certain })
+		return !slices.ContainsFunc(l.fabric.ends(s), func(d topology.DeviceID) bool { return snubs[d] >= enough })
 	})
 }
 
-// snubs counts the senders that asked at d's hop and got no answer. It is 0 if d ever answered one of hits.
-// Senders count once each, because a switch may limit its answers to each of them.
-func (l *Locator) snubs(d topology.DeviceID, hits []*hit) int {
-	askers := map[topology.DeviceID]bool{}
-	for _, h := range hits[:min(len(hits), 64)] {
-		w, _ := l.fabric.walk(h.Tuple, h.Path)
-		if w == nil {
+// snubs counts, for each switch that answers traces, the senders whose hits went through it or a switch that
+// never answers, and got no answer. Only a sender's first few traces count, as a switch may limit its answers to each.
+func (l *Locator) snubs(hits []*hit) map[topology.DeviceID]int {
+	const unlimited = 3
+	traces, snubbed := map[topology.DeviceID]int{}, map[[2]topology.DeviceID]bool{}
+	counts := map[topology.DeviceID]int{}
+	for _, h := range hits {
+		if traces[h.src]++; traces[h.src] > unlimited || !h.mapped {
 			continue
 		}
-		for i, stage := range w.stages {
-			if w.answers[i] == d {
-				return 0
+		w, _ := l.fabric.walk(h.Tuple, h.Path)
+		for i, stage := range w.stages[:len(w.stages)-1] {
+			possible := filter(stage, func(c topology.Crossing) bool { return unanswered(h.Path, i) && w.crossed(i, c) > 0 })
+			if !slices.ContainsFunc(possible, func(c topology.Crossing) bool { return !l.seen.answers[w.Links[c.Link].To] }) {
+				continue
 			}
-			if unanswered(h.Path, i) && slices.ContainsFunc(stage, func(c topology.Crossing) bool { return w.Links[c.Link].To == d && w.crossed(i, c) > 0 }) {
-				askers[h.src] = true
+			for _, c := range possible {
+				if pair := [2]topology.DeviceID{h.src, w.Links[c.Link].To}; l.seen.answers[pair[1]] && !snubbed[pair] {
+					snubbed[pair] = true
+					counts[pair[1]]++
+				}
 			}
 		}
 	}
-	return len(askers)
+	return counts
 }

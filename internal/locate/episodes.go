@@ -11,7 +11,6 @@ import (
 type episodes struct {
 	all    []*episode // oldest first
 	bySite map[site][]*episode
-	bursts int // that were ever set aside
 }
 
 const (

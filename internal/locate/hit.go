@@ -3,7 +3,6 @@ package locate
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/topology"
@@ -74,18 +73,4 @@ func extent(hits []*hit) window { return window{hits[0].At, hits[len(hits)-1].At
 
 func filter[T any](all []T, keep func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(all), func(v T) bool { return !keep(v) })
-}
-
-// burstLength is the longest congestion burst, plus the error in agents' timing.
-const burstLength = 80 * time.Millisecond
-
-// moments returns times, more than a burst apart, at which hits fell. Hits are in time order.
-func moments(hits []*hit) []api.Instant {
-	var times []api.Instant
-	for _, h := range hits {
-		if len(times) == 0 || h.At.Sub(times[len(times)-1]) > burstLength {
-			times = append(times, h.At)
-		}
-	}
-	return times
 }

@@ -13,7 +13,7 @@ func (l *Locator) survey(s *api.Survey) {
 		return
 	}
 	if w, c := l.fabric.walk(s.Tuple, &s.Path); w != nil {
-		l.seen.note(w, &s.Path, s)
+		l.seen.note(w, &s.Path, s, false)
 	} else if c != nil {
 		l.stale.note(l.fabric, s.Tuple, &s.Path, c, !s.Path.Pieced, l.now)
 	}
@@ -55,8 +55,8 @@ func (l *Locator) resolve(h *hit) route {
 	if l.stale.misplaced(h.src) || l.stale.misplaced(h.dst) {
 		return nil
 	}
-	if h.Path != nil && h.channel != hole { // that of a lost train may be pieced together across a route change
-		l.seen.note(w, h.Path, nil)
+	if h.Path != nil {
+		l.seen.note(w, h.Path, nil, h.channel == hole)
 	}
 	if h.Kind == api.Loss {
 		l.racks.add(l.fabric, h, w)

@@ -36,22 +36,28 @@ func (l *Locator) investigate(p *pool) {
 			bar = -repeatOdds
 		}
 		if x.surplus < bar || 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) > len(x.clues) {
-			ld.due = l.now.Add(retry)
+			ld.due = l.now.Add(max(retry, l.now.Sub(ld.fresh)/4))
 			continue
 		}
 		if l.effort > maxEffort {
 			return
 		}
-		ld.due = l.now.Add(retry)
+		ld.due = l.now.Add(max(retry, l.now.Sub(ld.fresh)/4))
 		focus := setOf(x.hits())
-		v := l.judge(p, l.gather(p, x), func(h *hit) bool { return focus[h] })
+		hits := l.gather(p, x)
+		v := l.judge(p, hits, func(h *hit) bool { return focus[h] })
 		if v == nil {
 			continue
 		}
 		for _, c := range v.clues {
 			tried[c.hit] = true
 		}
-		l.decide(p, ld, v)
+		if l.decide(p, ld, v) || p.channel == flipped {
+			continue
+		}
+		for _, w := range v.bursts {
+			l.setAside(p, hits, setOf(v.hits()), w)
+		}
 	}
 }
 
@@ -88,26 +94,25 @@ func (l *Locator) gather(p *pool, x excess) []*hit {
 	return hits
 }
 
-// decide acts on a verdict, or leaves its hits in the pool to wait for more.
-func (l *Locator) decide(p *pool, ld *lead, v *verdict) {
+// decide acts on a verdict, or leaves its hits in the pool to wait for more and returns false.
+func (l *Locator) decide(p *pool, ld *lead, v *verdict) bool {
 	settled, late := l.settled(v)
 	plenty := len(v.clues) >= 64 && v.length() >= 500*time.Millisecond
-	if e, clues := l.resumedBy(p.channel, v, settled || plenty); e != nil {
+	if e, clues := l.resumedBy(p.channel, v, settled || plenty); e != nil && len(v.bursts) <= 1 {
 		l.adopt(p, e, v, clues)
-		return
+		return true
 	}
-	if v.surplus < 0 || late && !settled {
-		return
+	if v.surplus < 0 || !v.lasting || late && !settled {
+		return false
 	}
 	if ld.firm == 0 {
 		ld.firm = l.now
 	}
-	switch {
-	case v.lasting && (v.clear || settled || plenty || l.now.Sub(ld.firm) > max(patience, v.length()/2)):
-		l.convict(p, v)
-	case !v.lasting && l.quiet(v.burst) && p.channel != flipped && p.assess(v.leader, v.burst, 1).surplus >= 0:
-		l.fileBurst(p, v)
+	if !v.clear && !settled && !plenty && l.now.Sub(ld.firm) < max(patience, v.length()/2) {
+		return false
 	}
+	l.convict(p, v)
+	return true
 }
 
 // settled reports whether v's evidence has stopped arriving. Evidence is late if agents were cut off
@@ -129,9 +134,4 @@ func (l *Locator) settled(v *verdict) (settled, late bool) {
 		wait = max(wait, trickle)
 	}
 	return l.now.Sub(arrived) > wait, late
-}
-
-// quiet reports whether a burst arrived long enough ago for anything that followed it to have arrived too.
-func (l *Locator) quiet(burst []clue) bool {
-	return len(burst) > 2 && l.now.Sub(burst[len(burst)-1].arrived) > 700*time.Millisecond
 }

@@ -10,14 +10,9 @@ import (
 // sightings is what traces have shown of the fabric's health:
 // when each link carried traffic, which switches answer, and some five-tuples that came to no harm.
 type sightings struct {
-	times    [][]api.Instant // by link, in order
-	clean    [][]*api.Survey // by link, the latest
-	switches []answering     // by device
-}
-
-type answering struct {
-	answers int
-	missed  float64 // the recent share of traces that went through and drew no answer
+	times   [][]api.Instant // by link, in order
+	clean   [][]*api.Survey // by link, the latest
+	answers []bool          // by device: it has answered a trace
 }
 
 const (
@@ -27,40 +22,31 @@ const (
 
 func newSightings(t *topology.Topology) *sightings {
 	return &sightings{
-		times:    make([][]api.Instant, len(t.Links)),
-		clean:    make([][]*api.Survey, len(t.Links)),
-		switches: make([]answering, len(t.Devices)),
+		times:   make([][]api.Instant, len(t.Links)),
+		clean:   make([][]*api.Survey, len(t.Links)),
+		answers: make([]bool, len(t.Devices)),
 	}
 }
 
-// note records a trace. survey is nil if its five-tuple was hit.
-func (s *sightings) note(w *walk, p *api.Path, survey *api.Survey) {
+// note records a trace. survey is nil if its five-tuple was hit. If the train was lost whole,
+// the trace may be pieced together across a route change without saying so.
+func (s *sightings) note(w *walk, p *api.Path, survey *api.Survey, whole bool) {
 	answered := lastAnswer(p)
 	for i, stage := range w.stages {
+		if d := w.answers[i]; d != unknown {
+			s.answers[d] = true
+		}
 		for _, c := range stage {
 			if w.crossed(i, c) < certain {
 				continue
 			}
-			if i <= answered {
-				if !p.Pieced {
-					s.sight(c.Link, p.At)
-				}
-				s.switches[w.Links[c.Link].To].note(w.answers[i] != unknown, unanswered(p, i))
+			if i <= answered && !p.Pieced && !whole {
+				s.sight(c.Link, p.At)
 			}
 			if survey != nil {
 				s.clean[c.Link] = appendBounded(s.clean[c.Link], survey, maxClean)
 			}
 		}
-	}
-}
-
-func (a *answering) note(answered, missed bool) {
-	const memory = 0.9
-	if answered {
-		a.answers++
-		a.missed *= memory
-	} else if missed {
-		a.missed = a.missed*memory + 1 - memory
 	}
 }
 
@@ -84,14 +70,6 @@ func (s *sightings) count(l topology.LinkID, w window) int {
 }
 
 func (s *sightings) alive(l topology.LinkID, w window) bool { return s.count(l, w) > 0 }
-
-// reticence is the probability that d does not answer a trace that reaches it.
-func (s *sightings) reticence(d topology.DeviceID) float64 {
-	if s.switches[d].answers == 0 {
-		return 1
-	}
-	return max(s.switches[d].missed, 0.15)
-}
 
 // appendBounded appends v, and drops the oldest element if there would be more than limit.
 func appendBounded[T any](list []T, v T, limit int) []T {

@@ -59,7 +59,7 @@ func (l *Locator) judgeSilences() {
 }
 
 func (l *Locator) convictSilence(s *silence, sites []site, reason string) {
-	v := &verdict{excess: excess{window: s.window()}, leader: sites[0], suspects: sites, lasting: true}
+	v := &verdict{excess: excess{window: s.window()}, leader: sites[0], suspects: sites, tied: sites, lasting: true}
 	e := l.continuedBy(hole, v)
 	if e == nil {
 		e = l.episodes.open(api.Loss, l.now)
@@ -67,7 +67,7 @@ func (l *Locator) convictSilence(s *silence, sites []site, reason string) {
 	if !e.named {
 		l.episodes.place(e, sites)
 		e.convicted, e.channel, e.reason = true, hole, reason
-		e.named, e.urgent = len(sites) == 1 && l.mayName(e, sites[0]), true
+		l.name(e)
 	}
 	e.silent = appendBounded(e.silent, s, maxWitnesses)
 	s.owner, s.judged = e, 0

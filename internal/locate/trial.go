@@ -35,10 +35,10 @@ type model struct {
 
 const (
 	// A fault costs this much log likelihood, for being one of many that might have been.
-	// A whole switch is a little less likely than a link, and a port with a recent finding more.
-	linkPenalty, switchPenalty, repeatPenalty = 8, 10, 5
-	maxFaults                                 = 14
-	maxCandidates                             = 400
+	// A whole switch is a little less likely than a link.
+	linkPenalty, switchPenalty = 8, 10
+	maxFaults                  = 14
+	maxCandidates              = 400
 	// cleanRate stands in for a lower background, so that no single stray hit decides a trial.
 	cleanRate = 1e-7
 )
@@ -69,9 +69,9 @@ func (l *Locator) newTrial(p *pool, hits []*hit, w window, stride float64) *tria
 		c.exposure, c.penalty = max(exposure-masked[c.site], exposure/4)/stride, linkPenalty
 		if l.fabric.isSwitch(c.site) {
 			c.penalty = switchPenalty
-		}
-		if l.episodes.lately(c.site, p.channel.kind(), w) {
-			c.penalty = repeatPenalty
+			if p.channel == hole && (w.length() < minLength || l.sighted(c.site, w.widen(-2*grain)) > 0) {
+				c.penalty += linkPenalty + 2 // a cable that fails both ways is likelier than a switch that is not quite dead
+			}
 		}
 		_, gains[c] = t.gain(c, t.base, c.exposure)
 	}
@@ -154,9 +154,9 @@ func (t *trial) fit(faults []*candidate) *model {
 	return m
 }
 
-// explain builds the best model that it can find from start, without the banned candidate.
+// explain builds the best model that it can find from start, without the banned candidates.
 // It adds the most helpful fault until none helps, and then drops those that the others have made idle.
-func (t *trial) explain(start []*candidate, banned *candidate) *model {
+func (t *trial) explain(start []*candidate, banned func(*candidate) bool) *model {
 	m := t.fit(start)
 	// A candidate gains less as the model grows, so its last gain bounds its next.
 	bounds := slices.Repeat([]float64{math.Inf(1)}, len(t.candidates))
@@ -164,7 +164,7 @@ func (t *trial) explain(start []*candidate, banned *candidate) *model {
 		var next *candidate
 		best := 0.0
 		for i, c := range t.candidates {
-			if bounds[i] <= best || c == banned || slices.Contains(m.faults, c) {
+			if bounds[i] <= best || banned(c) || slices.Contains(m.faults, c) {
 				continue
 			}
 			_, gain := t.gain(c, m.expected, c.exposure)

@@ -13,17 +13,17 @@ type verdict struct {
 	excess
 	leader   site
 	suspects []site // the leader, and what it cannot be told from
+	tied     []site // those of them that explain the hits just as well
 	clear    bool   // the leader is so far ahead that more evidence is not worth waiting for
 	// lasting: the evidence stands without its worst instant, so neither one congestion burst nor one route change made it.
 	lasting bool
-	// recurs: it stands without its worst instant, though perhaps on only one other.
-	recurs bool
-	others map[*hit]bool // hits of the trial that other faults explain as well
-	burst  []clue        // the clues of the worst instant
+	others  map[*hit]bool // hits of the trial that other faults explain as well
+	bursts  []window      // among its clues
 }
 
 const (
-	maxTrialHits = 600
+	maxTrialHits = 400
+	minLength    = 300 * time.Millisecond
 	// The evidence that is left without the worst instant may fall this far short of the thresholds,
 	// since such an instant is itself rare.
 	instantOdds = 7
@@ -32,8 +32,8 @@ const (
 	hostCaution = 2
 )
 
-// judge tries hits, which are in time order, for the fault behind those in focus. It is nil if there is none.
-func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
+// weigh tries hits, which are in time order, for the fault behind those in focus. It is nil if there is none.
+func (l *Locator) weigh(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	w := extent(hits)
 	hits, stride := thin(hits)
 	c := l.newTrial(p, hits, w, stride).contest(focus)
@@ -42,7 +42,7 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	}
 	l.doubtLoads(c)
 	v := &verdict{excess: p.assess(c.leader, c.clues, stride), leader: c.leader, suspects: c.suspects(finalMargin)}
-	v.clear = len(c.suspects(clearMargin)) == 1
+	v.clear, v.tied = len(c.suspects(clearMargin)) == 1, c.suspects(tieMargin)
 	v.others = setOf(hits)
 	for _, k := range c.clues {
 		delete(v.others, k.hit)
@@ -50,28 +50,43 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	if _, ok := l.fabric.hostAt(v.leader); ok {
 		v.surplus -= hostCaution
 	}
+	return v
+}
 
+// judge weighs hits, and then again without the bursts and the worst instant of the fault that it finds.
+func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
+	v := l.weigh(p, hits, focus)
+	if v == nil {
+		return nil
+	}
 	shadowed := l.shadows(p.channel, v)
 	if p.channel == flipped && !slices.ContainsFunc(v.hits(), shadowed) {
 		v.lasting = len(v.clues) >= 4 // congestion flips no bits
 		return v
 	}
-	doubtful := worstInstant(v)
-	v.burst = filter(v.clues, func(c clue) bool { return doubtful(c.hit) && !l.excused(v.leader, c.hit) })
-	rest := filter(hits, func(h *hit) bool { return !doubtful(h) && !l.excused(v.leader, h) })
-	if len(rest) < 2 {
+	v.bursts = burstsIn(v.hits())
+	steady := func(h *hit) bool {
+		return !slices.ContainsFunc(v.bursts, func(w window) bool { return w.widen(grain / 2).holds(h.At) }) && !l.excused(v.leader, h)
+	}
+	own := filter(v.hits(), steady)
+	if len(own) < 4 || extent(own).length() < minLength {
 		return v
 	}
-	own := setOf(v.hits())
-	again := l.newTrial(p, rest, w, stride).contest(func(h *hit) bool { return own[h] })
+	telling := func(h *hit) bool { return h.likely.weight(v.leader) >= certain }
+	doubtful := doubts(own, filter(own, telling))
+	rest, stride := thin(filter(hits, func(h *hit) bool { return steady(h) && !doubtful(h) }))
+	if len(rest) < 3 {
+		return v
+	}
+	inFocus := setOf(own)
+	again := l.newTrial(p, rest, extent(hits), stride).contest(func(h *hit) bool { return inFocus[h] })
 	if again == nil || !slices.Contains(again.suspects(restMargin), v.leader) {
 		return v
 	}
 	x := p.assess(again.leader, again.clues, stride)
 	v.suspects = union(v.suspects, again.suspects(restMargin))
 	v.clear = v.clear && len(again.suspects(finalMargin)) == 1
-	v.recurs = x.surplus > -instantOdds && l.witnessed(v.leader, v.hits())
-	v.lasting = v.recurs && spread(p.channel, x.hits(), shadowed)
+	v.lasting = x.surplus > -instantOdds && l.witnessed(v.leader, own) && spread(p.channel, x.hits(), shadowed, telling)
 	return v
 }
 
@@ -109,35 +124,6 @@ func union(a, b []site) []site {
 	return slices.Compact(all)
 }
 
-// worstInstant finds the instant that could have made or misplaced most of v's clues, and returns a test for the hits that it touches.
-// A congestion burst touches the hits just before it ends. A route change touches those that were lost before it and traced after.
-func worstInstant(v *verdict) func(*hit) bool {
-	reach := func(h *hit) window {
-		w := window{h.At, h.At.Add(burstLength)}
-		if h.traced() && h.channel != hole {
-			w.until = max(w.until, h.Path.At)
-		}
-		return w
-	}
-	var worst api.Instant
-	most := 0
-	for i, c := range v.clues {
-		n := 0
-		for _, earlier := range v.clues[:i+1] {
-			if reach(earlier.hit).holds(c.At) {
-				n++
-			}
-		}
-		if n > most {
-			worst, most = c.At, n
-		}
-	}
-	// The burst may have gone on for a little after the last of the leader's own hits.
-	first := v.clues[slices.IndexFunc(v.clues, func(c clue) bool { return reach(c.hit).holds(worst) })].At
-	tail := window{worst, first.Add(burstLength)}
-	return func(h *hit) bool { return reach(h).holds(worst) || tail.holds(h.At) }
-}
-
 // shadows returns a test for hits that a heavier fault nearby could have caused, had routes moved before they were traced.
 func (l *Locator) shadows(c channel, v *verdict) func(*hit) bool {
 	var heavy []*episode
@@ -160,13 +146,13 @@ func (l *Locator) shadows(c channel, v *verdict) func(*hit) bool {
 }
 
 // spread reports whether hits fall on enough separate moments. Shadowed hits count only when
-// they are traced and their moments come faster than routes can flap.
-func spread(c channel, hits []*hit, shadowed func(*hit) bool) bool {
+// they surely crossed the leader, and their moments come faster than routes can flap.
+func spread(c channel, hits []*hit, shadowed, telling func(*hit) bool) bool {
 	need, dense := 3, 5
 	if c == delayed {
-		need, dense = 10, 10
+		need, dense = math.MaxInt, 8
 	}
-	times := moments(filter(hits, (*hit).traced))
+	times := moments(filter(hits, telling))
 	for i := dense - 1; i < len(times); i++ {
 		if times[i].Sub(times[i-dense+1]) <= 2*time.Second {
 			return true

@@ -73,7 +73,10 @@ func (c Campaign) runFleet(cfg Config, n int) (*Fleet, []*Fault, error) {
 			continue
 		}
 		faults = append(faults, f.Inject(Fault{Link: topology.LinkID(l), At: at, For: c.For, Rate: c.Rate}))
-		free[l], at = at+2*c.For+apart, at+c.Every
+		for _, twin := range cfg.Topology.Twins(topology.LinkID(l)) {
+			free[twin] = at + 2*c.For + apart
+		}
+		at += c.Every
 	}
 	return f, faults, f.Run(at + c.For + Deadline/2 + c.Quiet)
 }

@@ -14,7 +14,7 @@ type Result struct {
 	Measured    float64 `json:"background"` // as the locator measured it
 	FleetDays   float64 `json:"fleet_days"`
 	Faults      int     `json:"faults"`
-	Named       int     `json:"named"` // within Deadline
+	Named       int     `json:"named"` // within Deadline: the link, or just the links that nothing can tell from it
 	Shortlisted int     `json:"shortlisted"`
 	// FalseBlames are links that were ever named without a fault. FalseFindings are findings
 	// of any kind that never listed a faulty link, and Repeats are further findings that named the same fault.
@@ -69,6 +69,9 @@ func (r *Result) score(f *Fleet, faults []*Fault) {
 		for _, link := range v.Suspects {
 			if fault := behind(v, link); fault != nil {
 				listed[fault], founded[v.ID] = true, true
+				if len(v.Suspects) > 1 && len(v.Suspects) == len(f.cfg.Topology.Twins(fault.Link)) {
+					named[fault] = append(named[fault], v)
+				}
 			}
 		}
 		if v.Link == nil {
