@@ -30,7 +30,7 @@ func moments(hits []*hit) []api.Instant {
 func burstsIn(hits []*hit) (bursts []window) {
 	const leastHits, longest, odds = 5, 250 * time.Millisecond, 9
 	var runs [][]*hit
-	sparse := 0
+	gaps, quiet := 0, time.Duration(0)
 	for rest := hits; len(rest) > 0; {
 		n := 1
 		for n < len(rest) && rest[n].At.Sub(rest[n-1].At) < burstLength/2 {
@@ -38,13 +38,17 @@ func burstsIn(hits []*hit) (bursts []window) {
 		}
 		if n >= leastHits && extent(rest[:n]).length() <= longest {
 			runs = append(runs, rest[:n])
-		} else {
-			sparse += n
+		}
+		if n < len(rest) {
+			gaps, quiet = gaps+1, quiet+rest[n].At.Sub(rest[n-1].At)-burstLength/2
 		}
 		rest = rest[n:]
 	}
-	// A steady fault has its dense runs too. A burst is one that the other hits' pace cannot explain.
-	pace := float64(sparse+1) / max(extent(hits).length(), time.Second).Seconds()
+	// A steady fault has its dense runs too. The gaps between runs show its pace, and a burst is a run that the pace cannot explain.
+	pace := 1.0
+	if gaps > 0 {
+		pace = float64(gaps) / (quiet + time.Millisecond).Seconds()
+	}
 	for _, run := range runs {
 		n, expected := float64(len(run)), pace*(extent(run).length()+burstLength/2).Seconds()
 		if n > expected && n*math.Log(n/expected)-n+expected > odds {
@@ -80,7 +84,7 @@ func worstInstant(hits []*hit) func(*hit) bool {
 	return func(h *hit) bool { return reach(h).holds(worst) }
 }
 
-// doubts returns a test for the hits that a verdict must stand without. own are its hits, and sure those among them that were traced to its site.
+// doubts returns a test for the hits that a verdict must stand without. own are those that may have crossed its site, and sure those among them that were traced through it.
 func doubts(own, sure []*hit) func(*hit) bool {
 	if len(sure) == 0 {
 		return worstInstant(own)
@@ -117,7 +121,7 @@ func (l *Locator) setAside(p *pool, hits []*hit, focus map[*hit]bool, w window) 
 		return
 	}
 	v.surplus = max(v.surplus, 0) // other bursts at the same time are no reason to leave this one be
-	if e, clues := l.resumedBy(p.channel, v, true); e != nil {
+	if e, clues, _ := l.resumedBy(p.channel, v); e != nil {
 		l.adopt(p, e, v, clues)
 		return
 	}

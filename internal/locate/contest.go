@@ -23,7 +23,7 @@ const (
 
 // contest finds the fault behind the hits in focus. It is nil if they need none.
 func (t *trial) contest(focus func(*hit) bool) *contest {
-	m := t.explain(nil, func(*candidate) bool { return false })
+	m := t.explain(t.known, func(*candidate) bool { return false })
 	for round := 0; ; round++ {
 		leader := t.chief(m, focus)
 		if leader == nil {
@@ -31,7 +31,7 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 		}
 		other := t.without(m, leader)
 		c := &contest{leader: leader.site, clues: t.clues(m, leader), rivals: map[site]float64{}}
-		margin, newcomers := t.margin(m, other, leader, len(c.clues))
+		margin, newcomers := t.margin(m, other, leader, c.clues)
 		if margin < -0.01 && round < 3 {
 			m = other
 			continue
@@ -48,17 +48,17 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 // can miss it, so it starts afresh, from m's other faults, and with links alone.
 func (t *trial) without(m *model, leader *candidate) *model {
 	banned := func(c *candidate) bool { return c == leader }
-	best := t.explain(nil, banned)
+	best := t.explain(t.known, banned)
 	try := func(other *model) {
 		if other.score > best.score {
 			best = other
 		}
 	}
-	if len(m.faults) > 1 {
+	if len(m.faults) > len(t.known)+1 {
 		try(t.explain(m.others(leader), banned))
 	}
-	if slices.ContainsFunc(best.faults, func(c *candidate) bool { return t.fabric.isSwitch(c.site) }) {
-		try(t.explain(nil, func(c *candidate) bool { return banned(c) || t.fabric.isSwitch(c.site) }))
+	if slices.ContainsFunc(best.faults, func(c *candidate) bool { return t.fabric.isSwitch(c.site) && !slices.Contains(t.known, c) }) {
+		try(t.explain(t.known, func(c *candidate) bool { return banned(c) || t.fabric.isSwitch(c.site) }))
 	}
 	return best
 }
@@ -69,6 +69,9 @@ func (t *trial) clues(m *model, leader *candidate) (clues []clue) {
 	rate := m.rates[slices.Index(m.faults, leader)]
 	for j, h := range leader.hits {
 		own := rate * leader.weights[j]
+		if !t.tried[t.hits[h]] {
+			continue // a known fault keeps its hits
+		}
 		if own > 2*(m.expected[h]-t.base[h]-own) && (own > t.base[h]/2 || leader.weights[j] >= fair) {
 			clues = append(clues, clue{t.hits[h], leader.weights[j]})
 		}
@@ -77,7 +80,7 @@ func (t *trial) clues(m *model, leader *candidate) (clues []clue) {
 }
 
 // margin is by how much m beats other, which does without the leader, and lists the faults that take its place.
-func (t *trial) margin(m, other *model, leader *candidate, hits int) (margin float64, newcomers []*candidate) {
+func (t *trial) margin(m, other *model, leader *candidate, clues []clue) (margin float64, newcomers []*candidate) {
 	exposure := 0.0
 	for _, c := range other.faults {
 		if !slices.Contains(m.faults, c) && overlap(c.hits, leader.hits) > 0 {
@@ -85,14 +88,20 @@ func (t *trial) margin(m, other *model, leader *candidate, hits int) (margin flo
 			exposure += c.exposure
 		}
 	}
-	margin = m.score - other.score
-	switch {
-	case t.fabric.isSwitch(leader.site) && len(newcomers) > 2:
-		margin += loadError * float64(hits) // fitting each of its links alone only soaks up that error
-	case exposure > leader.exposure && margin > 0:
-		margin = max(margin-float64(hits)*min(loadError, math.Log(exposure/leader.exposure)), 0)
+	if t.fabric.isSwitch(leader.site) && len(newcomers) > 2 {
+		// Fitting each of its links alone only soaks up the error in their loads.
+		return m.score - other.score + loadError*float64(len(clues)), newcomers
 	}
-	return margin, newcomers
+	return discount(m.score-other.score, clues, exposure/leader.exposure), newcomers
+}
+
+// discount takes from a margin what an error in the loads could have put there, if the rival has ratio times the leader's.
+func discount(margin float64, clues []clue, ratio float64) float64 {
+	if margin <= 0 || ratio <= 1 {
+		return margin
+	}
+	sure := filter(clues, func(c clue) bool { return c.weight >= certain })
+	return max(margin-float64(len(sure))*min(loadError, math.Log(ratio)), 0)
 }
 
 // swapRivals tries each other site in the leader's place.
@@ -107,9 +116,8 @@ func (t *trial) swapRivals(c *contest, m *model, leader *candidate) {
 		if slices.Contains(m.faults, rival) || 2*overlap(rival.hits, leader.hits) < len(c.clues) {
 			continue
 		}
-		exposure := min(rival.exposure, max(leader.exposure, rival.exposure*(1-loadError)))
-		_, gain := t.gain(rival, rest, exposure)
-		c.contend(rival.site, best-leader.penalty-gain+rival.penalty)
+		_, gain := t.gain(rival, rest, rival.exposure)
+		c.contend(rival.site, discount(best-leader.penalty-gain+rival.penalty, c.clues, rival.exposure/leader.exposure))
 	}
 }
 

@@ -1,7 +1,6 @@
 package locate
 
 import (
-	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -21,7 +20,7 @@ func (l *Locator) convict(p *pool, v *verdict) {
 		e.convicted, e.since = true, l.now
 	}
 	l.adopt(p, e, v, v.clues)
-	l.narrow(p, e, v)
+	l.narrow(e, v)
 }
 
 // adopt adds the time of clues to e, with every pooled hit of that time that e explains.
@@ -75,25 +74,25 @@ func (l *Locator) reconsider(e *episode) {
 		return
 	}
 	e.judged, e.unjudged = l.now, false
-	p := l.pools[e.channel]
+	var v *verdict
 	hits := filter(e.latest(), func(h *hit) bool { return h.channel == e.channel && !h.merged() && h.mapped })
-	if len(hits) < 2 {
-		return
+	if len(hits) > 1 {
+		v = l.judge(l.pools[e.channel], hits, func(*hit) bool { return true })
 	}
-	v := l.judge(p, hits, func(*hit) bool { return true })
-	if v != nil && (v.lasting || e.bursts > 1) {
-		l.narrow(p, e, v)
-	}
+	l.narrow(e, v)
 }
 
-// narrow cuts e's suspects down to those that v leaves, and names the last one.
-func (l *Locator) narrow(p *pool, e *episode, v *verdict) {
-	left := filter(v.suspects, func(s site) bool { return slices.Contains(e.sites, s) })
-	if e.named || !slices.Contains(left, v.leader) {
+// narrow cuts e's suspects down to those that v, which may be nil, and other traces leave. It names the last one.
+func (l *Locator) narrow(e *episode, v *verdict) {
+	if e.named {
 		return
 	}
+	left := e.sites
+	if v != nil && v.robust && subset(v.suspects, left) {
+		left = v.suspects
+	}
 	if len(left) > 1 {
-		left, e.reason = l.eliminate(p.channel, e, left)
+		left = l.eliminate(e, left)
 	}
 	if len(left) < len(e.sites) {
 		l.episodes.place(e, left)

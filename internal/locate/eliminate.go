@@ -8,16 +8,18 @@ import (
 	"dropsight/internal/topology"
 )
 
-// eliminate strikes off suspects that the hits cannot tell apart, but other traces can. It says how.
-func (l *Locator) eliminate(c channel, e *episode, suspects []site) (left []site, reason string) {
-	if c == hole {
-		if left := l.dark(e, suspects); len(left) > 0 && len(left) < len(suspects) {
-			return left, "Traces die here, and the other members of the group were seen carrying traffic meanwhile."
-		}
-	} else if left := l.mute(e, suspects); len(left) > 0 && len(left) < len(suspects) {
-		return left, "No switch answered at this hop, and its siblings do answer."
+// eliminate strikes off suspects that e's hits cannot tell apart, but other traces can.
+func (l *Locator) eliminate(e *episode, suspects []site) []site {
+	by, reason := l.mute, "No switch answered at this hop, and the others there do answer."
+	if e.channel == hole {
+		by, reason = l.dark, "Traces die here, while the other members of the group were seen carrying traffic."
 	}
-	return suspects, ""
+	left := by(e, suspects)
+	if len(left) == 0 || len(left) == len(suspects) {
+		return suspects
+	}
+	e.reason = reason
+	return left
 }
 
 // dark returns the suspects that no trace crossed during a black hole.
@@ -42,19 +44,19 @@ func (l *Locator) dark(e *episode, suspects []site) []site {
 		}
 		return left, sightings
 	}
-	// byChance is the number of live members that so many sightings would leave unseen.
-	byChance := func(sightings int) float64 {
+	// misleads: so many sightings could well leave a healthy member unseen, and show a faulty one that drops this share of five-tuples.
+	misleads := func(sightings int, share float64) bool {
 		members := float64(len(suspects))
-		return members * math.Pow(1-1/members, float64(sightings))
+		return share < 0.8 && members*math.Pow(1-1/(members-share), float64(sightings)) > 0.005
 	}
 	during := longest.widen(-edge)
 	left, sightings := unseen(during)
-	if lost := longest.rate() * e.trainLength(); lost < 0.8 && byChance(sightings) > 0.02 || lost < 0.4 && byChance(sightings) > 1e-4 {
+	if misleads(sightings, longest.rate()*e.trainLength()) {
 		left = suspects
 	}
 	if len(left) > 1 { // a link that routing has withdrawn stays dark after the loss ends
 		during.until = during.until.Add(2 * time.Second)
-		if later, sightings := unseen(during); len(later) > 0 && byChance(sightings) <= 1e-4 {
+		if later, sightings := unseen(during); len(later) > 0 && !misleads(sightings, 0) {
 			return later
 		}
 	}

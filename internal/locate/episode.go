@@ -57,6 +57,8 @@ func (sp *span) rate() float64 {
 	return max(seen-sp.usual, seen/2, sp.least, minBackground)
 }
 
+func (sp *span) perSecond() float64 { return sp.rate() * sp.load }
+
 // extend moves the span's end to a hit after it, once that is likelier than the fault having stopped.
 func (sp *span) extend(h *hit, weight float64) {
 	sp.trains += max(h.Trains, 1)

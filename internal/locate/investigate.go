@@ -56,7 +56,7 @@ func (l *Locator) investigate(p *pool) {
 			continue
 		}
 		for _, w := range v.bursts {
-			l.setAside(p, hits, setOf(v.hits()), w)
+			l.setAside(p, hits, setOf(v.all), w)
 		}
 	}
 }
@@ -98,7 +98,10 @@ func (l *Locator) gather(p *pool, x excess) []*hit {
 func (l *Locator) decide(p *pool, ld *lead, v *verdict) bool {
 	settled, late := l.settled(v)
 	plenty := len(v.clues) >= 64 && v.length() >= 500*time.Millisecond
-	if e, clues := l.resumedBy(p.channel, v, settled || plenty); e != nil && len(v.bursts) <= 1 {
+	if e, clues, sure := l.resumedBy(p.channel, v); e != nil {
+		if !sure && !settled && !plenty || len(v.bursts) > 1 {
+			return false
+		}
 		l.adopt(p, e, v, clues)
 		return true
 	}
@@ -108,7 +111,9 @@ func (l *Locator) decide(p *pool, ld *lead, v *verdict) bool {
 	if ld.firm == 0 {
 		ld.firm = l.now
 	}
-	if !v.clear && !settled && !plenty && l.now.Sub(ld.firm) < max(patience, v.length()/2) {
+	// A shortlist takes hits that may be other faults', so it lets those be decided first.
+	waited := l.now.Sub(ld.firm)
+	if !v.clear && !plenty && waited < max(patience, v.length()/2) && (!settled || !l.fabric.onePlace(v.suspects) && waited < patience/2) {
 		return false
 	}
 	l.convict(p, v)

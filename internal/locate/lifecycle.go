@@ -21,7 +21,7 @@ func (l *Locator) stateOf(e *episode) api.State {
 			return ""
 		}
 		return api.Withdrawn
-	case e.state == "" && e.path && age < pathDelay, e.state == "" && !e.path && (!e.convicted || !e.named && age < shortlistDelay):
+	case e.state == "" && e.path && age < pathDelay, e.state == "" && !e.path && (!e.convicted || !e.named && age < shortlistDelay && (e.channel == hole || !l.fabric.onePlace(e.sites))):
 		return ""
 	case l.now.Sub(e.window().until) > e.quietToClose():
 		if e.state == api.Open && l.now.Sub(l.took) < closeAfter {

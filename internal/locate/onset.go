@@ -31,7 +31,7 @@ func (e *episode) leadTimes() (likely, most time.Duration) {
 	if first.trains < 2 || first.load == 0 {
 		return 0, 0
 	}
-	perSecond, usual := first.rate()*first.load, first.usual*first.load
+	perSecond, usual := first.perSecond(), first.usual*first.load
 	// Waiting times are exponential, but their rate is known only from the hits so far.
 	n := float64(first.trains - 1)
 	waits := n * (math.Pow(0.004, -1/n) - 1)

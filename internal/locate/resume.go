@@ -11,9 +11,9 @@ func (l *Locator) continuedBy(c channel, v *verdict) (found *episode) {
 	for _, s := range slices.Concat([]site{v.leader}, v.tied) {
 		for _, e := range l.episodes.bySite[s] {
 			gap := e.gap()
-			// A shortlist of another sort of harm, or an old burst, is too weak a link with a new fault.
-			if e.convicted && !e.named && e.channel != c || !e.convicted && v.lasting {
-				gap = soon
+			// Another shortlist, or an old burst, is too weak a link with a new fault.
+			if e.convicted && !e.named && (e.channel != c || !subset(e.sites, v.suspects)) || !e.convicted && v.lasting {
+				gap = max(soon, 10*e.window().length()/time.Duration(max(e.trains, 1)))
 			}
 			if e.kind != c.kind() || e.path || !e.window().widen(gap).meets(v.window) || len(v.suspects) > 1 && l.cleared(c, e, v) {
 				continue
@@ -32,32 +32,44 @@ func (l *Locator) cleared(c channel, e *episode, v *verdict) bool {
 		!slices.ContainsFunc(e.sites, func(s site) bool { return l.sighted(s, v.widen(-grain)) == 0 })
 }
 
-// resumedBy returns the finding whose fault v shows to be back, and the clues that are its.
-// That takes less evidence than a new finding. complete says that v has all that is worth waiting for.
-func (l *Locator) resumedBy(c channel, v *verdict, complete bool) (*episode, []clue) {
+// resumedBy returns the finding whose fault v shows to be back, and the clues that are its. That takes
+// less evidence than a new finding. Unless it is sure, more evidence could still show a new fault.
+func (l *Locator) resumedBy(c channel, v *verdict) (e *episode, clues []clue, sure bool) {
 	if v.surplus < -repeatOdds {
-		return nil, nil
+		return nil, nil, false
 	}
 	if e := l.continuedBy(c, v); e != nil && e.convicted {
-		within := !slices.ContainsFunc(v.suspects, func(s site) bool { return !slices.Contains(e.sites, s) })
-		if within || complete && v.surplus >= 0 {
-			return e, v.clues
+		if sure := subset(v.suspects, e.sites) && (e.named || len(v.clues) > 4); sure || v.surplus >= 0 {
+			return e, v.clues, sure
 		}
 	}
-	// The stragglers of a fault, from whichever agents reported first or last, can look like a fault of their own.
+	if c == flipped {
+		return nil, nil, false
+	}
+	// Most of a heavy fault's hits are not traced, and those of the agents that report first or last can look like a fault of their own.
 	for _, e := range l.episodes.all {
-		reach := time.Second
-		if c == hole && complete && e.named && !l.cleared(c, e, v) {
-			reach = e.gap()
+		near := func(reach time.Duration) bool {
+			return slices.ContainsFunc(e.spans, func(sp *span) bool {
+				return sp.widen(reach).meets(v.window) && (sp.channel == hole && sp.trains > 0 || sp.perSecond() > heavyPace/3)
+			})
 		}
-		if !e.convicted || e.kind != c.kind() || c == flipped || !slices.ContainsFunc(e.spans, func(sp *span) bool { return sp.widen(reach).meets(v.window) }) {
+		if !e.convicted || e.kind != c.kind() || !near(e.gap()) {
 			continue
 		}
+		sure := near(time.Second)
 		own := filter(v.clues, func(k clue) bool { return e.weight(l.evidence(k.hit)) > 0 })
 		traced := len(filter(v.clues, func(k clue) bool { return k.traced() }))
-		if 10*(len(v.clues)-len(own)) <= traced && len(own) > 0 {
-			return e, own
+		if len(own) > 0 && 10*(len(v.clues)-len(own)) <= traced && (sure || e.named && !l.cleared(c, e, v) && !v.wellTraced()) {
+			return e, own, sure
 		}
 	}
-	return nil, nil
+	return nil, nil, false
+}
+
+// wellTraced reports whether the whole route is known for most of v's hits.
+func (v *verdict) wellTraced() bool {
+	known := filter(v.clues, func(k clue) bool {
+		return k.channel != hole && !slices.ContainsFunc(k.likely, func(c crossing) bool { return c.weight < certain }) && k.exact
+	})
+	return 2*len(known) > len(v.clues)
 }

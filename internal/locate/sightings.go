@@ -51,7 +51,7 @@ func (s *sightings) note(w *walk, p *api.Path, survey *api.Survey, whole bool) {
 }
 
 func (s *sightings) sight(l topology.LinkID, at api.Instant) {
-	if s.alive(l, window{at, at}.widen(grain/2)) {
+	if s.alive(l, window{at, at}) {
 		return
 	}
 	times := s.times[l]

@@ -47,14 +47,14 @@ func (p *pool) assess(s site, clues []clue, stride float64) excess {
 	perMonth := usual * p.fabric.epochAt(x.until).reaching[0] * month.Seconds() * sitesPerPath
 
 	hits, probes := p.during(x.window)
-	others := worst(p.without(hits, x.clues), probes, p.fabric.level(s), 0)
 	exposure := p.fabric.exposure(s, x.window)
-	x.current = concentration(x.clues, exposure/stride, max(probes[0], exposure)/stride, others)
+	others, all := worst(p.without(hits, x.clues), probes, p.fabric.level(s), 0), max(probes[0], exposure)
+	elsewhere := min(others*all/max(all-exposure, all/10), maxBackground)
+	if x.rate+usual >= minExcess*max(usual/unevenness, elsewhere) {
+		x.current = concentration(x.clues, exposure/stride, all/stride, others, unevenness*elsewhere)
+	}
 	looks := float64(len(p.fabric.Links)) + hits[0]
 	x.surplus = min(x.standing-math.Log(max(perMonth, 1e5)), x.current-math.Log(looks)-riseOdds)
-	if x.rate < (minExcess-1)*max(usual/unevenness, others) {
-		x.surplus = min(x.surplus, -riseOdds)
-	}
 	return x
 }
 
@@ -125,11 +125,10 @@ func fitRate(weights, bases []float64, exposure, limit float64) (rate, gain floa
 }
 
 // concentration scores how unlikely it is that so many of the fabric's hits fell on one site by chance.
-// The site saw exposure of the fabric's probes, and the rest lost others per probe.
-func concentration(clues []clue, exposure, probes, others float64) float64 {
+// The site saw exposure of the fabric's probes. The other hits are others per probe of all, and rest per probe that avoided the site.
+func concentration(clues []clue, exposure, probes, others, rest float64) float64 {
 	score := func(usual float64) float64 { return (float64(len(clues))+others*probes)*math.Log(usual) - usual*probes }
 	even := min(others+float64(len(clues))/probes, maxBackground)
-	rest := min(others*unevenness*probes/max(probes-exposure, probes/10), maxBackground)
 	_, gain := fitClues(clues, rest, exposure)
 	return score(rest) + gain - score(even)
 }

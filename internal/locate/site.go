@@ -96,6 +96,13 @@ func (f *fabric) links(s site) []topology.LinkID {
 	return slices.Concat(d.In, d.Out)
 }
 
+// onePlace reports whether no evidence could ever narrow sites down.
+func (f *fabric) onePlace(sites []site) bool {
+	return len(sites) == 1 || len(sites) > 1 && !f.isSwitch(sites[len(sites)-1]) && !slices.ContainsFunc(sites, func(s site) bool {
+		return !slices.Contains(f.Twins(topology.LinkID(sites[0])), topology.LinkID(s))
+	})
+}
+
 // ends lists the devices of s.
 func (f *fabric) ends(s site) []topology.DeviceID {
 	if f.isSwitch(s) {

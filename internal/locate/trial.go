@@ -10,10 +10,12 @@ import (
 // with every other account of its hits: another link, a whole switch, or several faults at once.
 type trial struct {
 	fabric     *fabric
-	hits       []*hit // in time order
+	hits       []*hit        // in time order
+	tried      map[*hit]bool // those of them that no known fault has
 	base       []float64
 	candidates []*candidate
-	limit      float64 // the highest possible rate: every train is hit
+	known      []*candidate // faults that have findings already: every model has them, at no cost
+	limit      float64      // the highest possible rate: every train is hit
 }
 
 // A candidate is a site with the hits that it might explain.
@@ -43,70 +45,62 @@ const (
 	cleanRate = 1e-7
 )
 
-// newTrial prepares hits, which are in time order and one in every stride of those there are.
+// newTrial prepares the hits of w, which are in time order and one in every stride of those there are.
 func (l *Locator) newTrial(p *pool, hits []*hit, w window, stride float64) *trial {
-	t := &trial{fabric: l.fabric, hits: hits, base: make([]float64, len(hits))}
+	light, heavy := l.neighbours(p.channel, hits, w, stride == 1)
+	t := &trial{fabric: l.fabric, hits: withHitsOf(light, p.channel, hits, w), tried: setOf(hits)}
+	t.base = slices.Repeat([]float64{max(p.standing[0], cleanRate)}, len(t.hits))
+	for _, e := range light {
+		t.known = append(t.known, &candidate{exposure: e.exposure(p.channel, w.widen(grain/2))})
+	}
 	bySite := map[site]*candidate{}
 	sent := 0
-	for i, h := range hits {
+	for i, h := range t.hits {
 		sent += h.Sent
-		t.base[i] = max(p.standing[0], cleanRate)
-		for _, c := range l.evidence(h) {
-			cand := bySite[c.site]
-			if cand == nil {
-				cand = &candidate{site: c.site}
-				bySite[c.site] = cand
-				t.candidates = append(t.candidates, cand)
+		r := l.evidence(h)
+		for _, c := range r {
+			if bySite[c.site] == nil {
+				bySite[c.site] = &candidate{site: c.site}
+				t.candidates = append(t.candidates, bySite[c.site])
 			}
-			cand.hits, cand.weights = append(cand.hits, i), append(cand.weights, float64(c.weight))
+			bySite[c.site].add(i, float64(c.weight))
+		}
+		for k, e := range light {
+			if e.spanNear(p.channel, h.window(), grain) != nil || h.owner == e {
+				t.known[k].add(i, e.weight(r))
+			}
 		}
 	}
-	t.limit = 1.5 * float64(len(hits)) / float64(max(sent, 1))
+	t.limit = 1.5 * float64(len(t.hits)) / float64(max(sent, 1))
+
+	masked, expected := masked(heavy, p.channel, w), t.fit(t.known).expected
 	gains := map[*candidate]float64{}
-	masked := l.masked(p.channel, w, hits[0].owner)
 	for _, c := range t.candidates {
 		exposure := l.fabric.exposure(c.site, w)
-		c.exposure, c.penalty = max(exposure-masked[c.site], exposure/4)/stride, linkPenalty
-		if l.fabric.isSwitch(c.site) {
-			c.penalty = switchPenalty
-			if p.channel == hole && (w.length() < minLength || l.sighted(c.site, w.widen(-2*grain)) > 0) {
-				c.penalty += linkPenalty + 2 // a cable that fails both ways is likelier than a switch that is not quite dead
-			}
-		}
-		_, gains[c] = t.gain(c, t.base, c.exposure)
+		c.exposure, c.penalty = max(exposure-masked[c.site], exposure/4)/stride, l.penalty(c.site, p.channel, w)
+		_, gains[c] = t.gain(c, expected, c.exposure)
 	}
+	t.candidates = slices.DeleteFunc(t.candidates, func(c *candidate) bool { return gains[c] < 1 })
 	slices.SortStableFunc(t.candidates, func(a, b *candidate) int { return cmp.Compare(gains[b], gains[a]) })
 	t.candidates = t.candidates[:min(len(t.candidates), maxCandidates)]
-	l.effort += len(hits) * (1 + len(t.candidates)/16)
+	l.effort += len(t.hits) * (1 + len(t.candidates)/16)
 	return t
 }
 
-// masked estimates the probes through each site, during w, that also crossed a known fault.
-// Their hits go to that fault and never reach a trial, so they do not show the site to be healthy.
-func (l *Locator) masked(c channel, w window, tried *episode) map[site]float64 {
-	probes := map[site]float64{}
-	for _, e := range l.episodes.all {
-		if !e.convicted || e == tried {
-			continue
-		}
-		through := 0.0
-		for _, sp := range e.spans {
-			if sp.channel == c && sp.meets(w) {
-				through += sp.load * window{max(sp.from, w.from), min(sp.until, w.until)}.length().Seconds()
-			}
-		}
-		if through == 0 {
-			continue
-		}
-		sample := filter(e.latest(), func(h *hit) bool { return h.traced() || h.exact })
-		sample = sample[max(len(sample)-200, 0):]
-		for _, h := range sample {
-			for _, cr := range h.likely {
-				probes[cr.site] += through * float64(cr.weight) / float64(len(sample))
-			}
-		}
+func (c *candidate) add(hit int, weight float64) {
+	if weight > 0 {
+		c.hits, c.weights = append(c.hits, hit), append(c.weights, weight)
 	}
-	return probes
+}
+
+func (l *Locator) penalty(s site, c channel, w window) float64 {
+	switch {
+	case !l.fabric.isSwitch(s):
+		return linkPenalty
+	case c == hole && (w.length() < minLength || l.sighted(s, w.widen(-2*grain)) > 0):
+		return switchPenalty + linkPenalty + 2 // a cable that fails both ways is likelier than a switch that is not quite dead
+	}
+	return switchPenalty
 }
 
 // gain fits a fault at c to hits that are already expected at the given rates.
@@ -160,7 +154,7 @@ func (t *trial) explain(start []*candidate, banned func(*candidate) bool) *model
 	m := t.fit(start)
 	// A candidate gains less as the model grows, so its last gain bounds its next.
 	bounds := slices.Repeat([]float64{math.Inf(1)}, len(t.candidates))
-	for len(m.faults) < maxFaults {
+	for len(m.faults) < maxFaults+len(t.known) {
 		var next *candidate
 		best := 0.0
 		for i, c := range t.candidates {
@@ -178,6 +172,9 @@ func (t *trial) explain(start []*candidate, banned func(*candidate) bool) *model
 		m = t.fit(append(slices.Clone(m.faults), next))
 	}
 	for _, c := range m.faults {
+		if slices.Contains(t.known, c) {
+			continue
+		}
 		if fewer := t.fit(m.others(c)); fewer.score > m.score {
 			m = fewer
 		}
@@ -205,7 +202,7 @@ func (t *trial) chief(m *model, focus func(*hit) bool) (chief *candidate) {
 				sum += m.share(i, j)
 			}
 		}
-		if sum > most {
+		if sum > most && !slices.Contains(t.known, c) {
 			chief, most = c, sum
 		}
 	}

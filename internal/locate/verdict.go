@@ -17,6 +17,8 @@ type verdict struct {
 	clear    bool   // the leader is so far ahead that more evidence is not worth waiting for
 	// lasting: the evidence stands without its worst instant, so neither one congestion burst nor one route change made it.
 	lasting bool
+	robust  bool          // so do its suspects
+	all     []*hit        // the leader's hits, also outside its excess
 	others  map[*hit]bool // hits of the trial that other faults explain as well
 	bursts  []window      // among its clues
 }
@@ -42,10 +44,11 @@ func (l *Locator) weigh(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	}
 	l.doubtLoads(c)
 	v := &verdict{excess: p.assess(c.leader, c.clues, stride), leader: c.leader, suspects: c.suspects(finalMargin)}
-	v.clear, v.tied = len(c.suspects(clearMargin)) == 1, c.suspects(tieMargin)
+	v.clear, v.tied = l.fabric.onePlace(c.suspects(clearMargin)), c.suspects(tieMargin)
 	v.others = setOf(hits)
 	for _, k := range c.clues {
 		delete(v.others, k.hit)
+		v.all = append(v.all, k.hit)
 	}
 	if _, ok := l.fabric.hostAt(v.leader); ok {
 		v.surplus -= hostCaution
@@ -61,19 +64,19 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	}
 	shadowed := l.shadows(p.channel, v)
 	if p.channel == flipped && !slices.ContainsFunc(v.hits(), shadowed) {
-		v.lasting = len(v.clues) >= 4 // congestion flips no bits
+		v.lasting, v.robust = len(v.clues) >= 4, true // congestion flips no bits
 		return v
 	}
-	v.bursts = burstsIn(v.hits())
+	v.bursts = burstsIn(v.all)
 	steady := func(h *hit) bool {
 		return !slices.ContainsFunc(v.bursts, func(w window) bool { return w.widen(grain / 2).holds(h.At) }) && !l.excused(v.leader, h)
 	}
-	own := filter(v.hits(), steady)
+	own := filter(v.all, steady)
 	if len(own) < 4 || extent(own).length() < minLength {
 		return v
 	}
 	telling := func(h *hit) bool { return h.likely.weight(v.leader) >= certain }
-	doubtful := doubts(own, filter(own, telling))
+	doubtful := doubts(filter(hits, func(h *hit) bool { return steady(h) && (h.likely.weight(v.leader) > 0 || !h.exact) }), filter(own, telling))
 	rest, stride := thin(filter(hits, func(h *hit) bool { return steady(h) && !doubtful(h) }))
 	if len(rest) < 3 {
 		return v
@@ -85,8 +88,9 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	}
 	x := p.assess(again.leader, again.clues, stride)
 	v.suspects = union(v.suspects, again.suspects(restMargin))
-	v.clear = v.clear && len(again.suspects(finalMargin)) == 1
-	v.lasting = x.surplus > -instantOdds && l.witnessed(v.leader, own) && spread(p.channel, x.hits(), shadowed, telling)
+	v.clear = v.clear && l.fabric.onePlace(again.suspects(finalMargin))
+	v.robust = true
+	v.lasting = x.surplus > -instantOdds && v.length() >= minLength && l.witnessed(v.leader, own) && spread(p.channel, x.hits(), shadowed, telling)
 	return v
 }
 
@@ -118,6 +122,10 @@ func setOf(hits []*hit) map[*hit]bool {
 	return set
 }
 
+func subset(a, b []site) bool {
+	return !slices.ContainsFunc(a, func(s site) bool { return !slices.Contains(b, s) })
+}
+
 func union(a, b []site) []site {
 	all := slices.Concat(a, b)
 	slices.Sort(all)
@@ -130,7 +138,7 @@ func (l *Locator) shadows(c channel, v *verdict) func(*hit) bool {
 	if c != hole {
 		heavy = filter(l.episodes.all, func(e *episode) bool {
 			sp := e.spanNear(c, v.window, time.Second)
-			return sp != nil && e.convicted && !slices.Contains(e.sites, v.leader) && (c == flipped || sp.rate() > v.rate/4)
+			return sp != nil && e.convicted && !slices.Contains(e.sites, v.leader) && (c == flipped || sp.rate() > v.rate/4 && sp.perSecond() > heavyPace/3)
 		})
 	}
 	return func(h *hit) bool {

@@ -35,14 +35,15 @@ type Fleet struct {
 	// Saved is every version of every finding, in order.
 	Saved []Version
 
-	cfg     Config
-	random  *rand.Rand
-	now     api.Instant
-	events  events
-	network *network
-	traffic *traffic
-	agents  []*agent // by device
-	faults  []*Fault // those that are on
+	cfg       Config
+	random    *rand.Rand
+	now       api.Instant
+	events    events
+	scheduled uint64
+	network   *network
+	traffic   *traffic
+	agents    []*agent // by device
+	faults    []*Fault // those that are on
 
 	locator *locate.Locator
 	seq     uint64
@@ -123,7 +124,8 @@ func (f *Fleet) Run(until time.Duration) error {
 func (f *Fleet) At(t time.Duration, do func()) { f.after(t-f.Now(), do) }
 
 func (f *Fleet) after(d time.Duration, do func()) {
-	heap.Push(&f.events, event{f.now.Add(max(d, 0)), do})
+	f.scheduled++
+	heap.Push(&f.events, event{f.now.Add(max(d, 0)), f.scheduled, do})
 }
 
 func (f *Fleet) every(d time.Duration, do func()) {
@@ -139,16 +141,19 @@ func (f *Fleet) exponential(perSecond float64) time.Duration {
 }
 
 type event struct {
-	at api.Instant
-	do func()
+	at    api.Instant
+	order uint64 // among those of the same instant
+	do    func()
 }
 
 type events []event
 
-func (e events) Len() int           { return len(e) }
-func (e events) Less(i, j int) bool { return e[i].at < e[j].at }
-func (e events) Swap(i, j int)      { e[i], e[j] = e[j], e[i] }
-func (e *events) Push(v any)        { *e = append(*e, v.(event)) }
+func (e events) Len() int { return len(e) }
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
+}
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(v any)   { *e = append(*e, v.(event)) }
 
 func (e *events) Pop() any {
 	last := (*e)[len(*e)-1]
