@@ -52,7 +52,7 @@ func (l *Locator) adopt(p *pool, e *episode, v *verdict, clues []clue) {
 // take moves h from the pool into e.
 func (l *Locator) take(p *pool, e *episode, sp *span, h *hit) {
 	p.remove(h)
-	sp.trains += max(h.Trains, 1)
+	sp.trains += float64(max(h.Trains, 1))
 	if h.owner != e {
 		h.disown()
 		e.add(h, l.now)

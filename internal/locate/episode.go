@@ -37,7 +37,7 @@ type episode struct {
 type span struct {
 	window
 	channel channel
-	trains  int
+	trains  float64
 	load    float64 // probes/s
 	usual   float64 // the background
 	least   float64 // a known bound on the rate
@@ -53,7 +53,7 @@ const (
 
 // rate is the fault's hits per probe.
 func (sp *span) rate() float64 {
-	seen := float64(sp.trains) / (sp.load * (sp.length() + grain).Seconds())
+	seen := sp.trains / (sp.load * (sp.length() + grain).Seconds())
 	return max(seen-sp.usual, seen/2, sp.least, minBackground)
 }
 
@@ -61,7 +61,6 @@ func (sp *span) perSecond() float64 { return sp.rate() * sp.load }
 
 // extend moves the span's end to a hit after it, once that is likelier than the fault having stopped.
 func (sp *span) extend(h *hit, weight float64) {
-	sp.trains += max(h.Trains, 1)
 	if h.At > sp.until {
 		if sp.credit += sp.support(weight); sp.credit < sp.cost(h.At) {
 			return

@@ -1,6 +1,7 @@
 package locate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,9 +49,16 @@ func (r *episodes) lately(s site, kind api.Kind, w window) bool {
 	})
 }
 
-// explain finds the episode that accounts best for h, whose route is r, and its span at the time.
-func (r *episodes) explain(h *hit, route route) (owner *episode, during *span) {
-	best := 0.0
+// A claim is a span's bid for a hit.
+type claim struct {
+	episode *episode
+	span    *span
+	weight  float64
+	rate    float64 // at which the span produces such hits
+}
+
+// claims lists the episodes that account for h, whose route is r, best first.
+func (r *episodes) claims(h *hit, route route) (claims []claim) {
 	var seen []*episode
 	for _, c := range route {
 		for _, e := range r.bySite[c.site] {
@@ -58,15 +66,19 @@ func (r *episodes) explain(h *hit, route route) (owner *episode, during *span) {
 				continue
 			}
 			seen = append(seen, e)
-			weight := e.weight(route)
+			best := claim{episode: e, weight: e.weight(route)}
 			for _, sp := range e.spans {
-				if claim := e.claim(sp, h, weight); claim > best {
-					owner, during, best = e, sp, claim
+				if rate := e.claim(sp, h, best.weight); rate > best.rate {
+					best.span, best.rate = sp, rate
 				}
+			}
+			if best.span != nil {
+				claims = append(claims, best)
 			}
 		}
 	}
-	return owner, during
+	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(b.rate, a.rate) })
+	return claims
 }
 
 // forget drops what no late report is likely to add to any more.

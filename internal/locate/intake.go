@@ -75,11 +75,19 @@ func (l *Locator) resolve(h *hit) route {
 
 // admit gives h to the fault that explains it, or else to the pool.
 func (l *Locator) admit(h *hit, r route) {
-	if e, sp := l.episodes.explain(h, r); e != nil {
-		if e.convicted {
-			sp.extend(h, e.weight(r))
+	if claims := l.episodes.claims(h, r); len(claims) > 0 {
+		total := 0.0
+		for _, c := range claims {
+			total += c.rate
 		}
-		e.add(h, l.now)
+		// It counts in one finding, but each fault's rate gets its likely share.
+		for _, c := range claims {
+			c.span.trains += float64(max(h.Trains, 1)) * c.rate / total
+		}
+		if best := claims[0]; best.episode.convicted {
+			best.span.extend(h, best.weight)
+		}
+		claims[0].episode.add(h, l.now)
 		return
 	}
 	if h.mapped {

@@ -117,7 +117,7 @@ func (l *Locator) restoreEpisode(f *api.Finding) {
 			sp.load = l.meanLoad(sites, f.Until)
 		}
 		if f.Kind != api.Loss || (c == hole) == (f.Harmed > 12*f.Hits) {
-			sp.trains, e.channel = f.Hits, c
+			sp.trains, e.channel = float64(f.Hits), c
 		}
 		e.spans = append(e.spans, sp)
 	}

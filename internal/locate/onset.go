@@ -1,6 +1,7 @@
 package locate
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -27,13 +28,13 @@ func (l *Locator) firstLoss(p *pool, v *verdict) api.Instant {
 
 // leadTimes says how long before its first loss e's fault was switched on: the best estimate, and the 99% bound.
 func (e *episode) leadTimes() (likely, most time.Duration) {
-	first := slices.MinFunc(e.spans, func(a, b *span) int { return int(a.from-b.from) - min(a.trains, 1) + min(b.trains, 1) })
+	first := slices.MinFunc(e.spans, func(a, b *span) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(b.trains, a.trains)) })
 	if first.trains < 2 || first.load == 0 {
 		return 0, 0
 	}
 	perSecond, usual := first.perSecond(), first.usual*first.load
 	// Waiting times are exponential, but their rate is known only from the hits so far.
-	n := float64(first.trains - 1)
+	n := first.trains - 1
 	waits := n * (math.Pow(0.004, -1/n) - 1)
 	// Background hits blur the edge: each second further back costs less evidence.
 	drift := perSecond - usual*math.Log1p(perSecond/max(usual, 1e-9))
