@@ -46,6 +46,11 @@ func New(collectors []string, c *creds.Credentials) *Client {
 		}
 	}
 	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1, ControlContext: limitUnacked}
+	// An agent's calls take turns on one connection. A whole fleet dialling a second one would hit a leader that is already busy.
+	connections := 0
+	if c.Role() == creds.Agent {
+		connections = 1
+	}
 	return &Client{
 		creds: c,
 		nodes: nodes,
@@ -55,6 +60,7 @@ func New(collectors []string, c *creds.Credentials) *Client {
 			TLSClientConfig:     c.ClientTLS(),
 			TLSHandshakeTimeout: handshakeTimeout,
 			IdleConnTimeout:     idleTimeout,
+			MaxConnsPerHost:     connections,
 			DisableCompression:  true,
 		},
 	}
