@@ -64,7 +64,7 @@ func good() *History {
 		},
 		Acks:     []Ack{{call(0, 6, 7), "f1"}},
 		Readings: []Reading{{call(0, 1, 1.01), 1e6}, {call(1, 5, 5.01), 3e6}},
-		Troubles: []Trouble{{Span{seconds(1), seconds(3)}, lossy, 30}, {Span{seconds(3), seconds(5)}, flipped, 30}},
+		Troubles: []Trouble{{Span{seconds(1), seconds(3)}, lossy, 30, false}, {Span{seconds(3), seconds(5)}, flipped, 30, false}},
 		Rounds:   []Round{{Span: Span{seconds(3), seconds(6.5)}, Faults: []Fault{{Kind: "kill", Leader: true}}, Survivable: true, Well: seconds(7)}},
 	}
 	for node := range h.Nodes {
@@ -88,6 +88,29 @@ func TestGoodHistoryPasses(t *testing.T) {
 	var text strings.Builder
 	if err := v.Print(&text); err != nil || !strings.Contains(text.String(), "Every promise held") {
 		t.Errorf("printed %q, %v", text.String(), err)
+	}
+}
+
+func shortlist(h *History) {
+	for _, p := range h.findingPages() {
+		for i, f := range p.Rows {
+			if f.Subject == lossy {
+				p.Rows[i].Link, p.Rows[i].Suspects = "", "x:1 -> a:2\n"+f.Link
+			}
+		}
+	}
+}
+
+func TestShortlistPassesOnlyIfTheLinkIsMaskedAndOnIt(t *testing.T) {
+	h := good()
+	if shortlist(h); Check(h).Violations[Missed] != 1 {
+		t.Error("a shortlist passed where the evidence isolates the link")
+	}
+	if h.Troubles[0].Masked = true; !Check(h).OK {
+		t.Error(Check(h).Examples)
+	}
+	if h.Troubles[0].Link = "y:1 -> z:1"; Check(h).Violations[Missed] != 1 {
+		t.Error("a shortlist without the link passed")
 	}
 }
 

@@ -61,7 +61,7 @@ type Page[T any] struct {
 	Call
 	After uint64
 	Rows  []T
-	Last  bool // it is shorter than the limit, so it claims that nothing follows
+	Last  bool // it claims that nothing follows
 }
 
 // Finding is one version of a finding.
@@ -71,6 +71,7 @@ type Finding struct {
 	FirstRevision uint64
 	Digest        uint64
 	Subject
+	Suspects     string `json:",omitempty"` // one link on each line
 	State        api.State
 	Harmed       int
 	Flips        int
@@ -102,6 +103,9 @@ type Trouble struct {
 	Span
 	Subject
 	Harmed int // probes, in all of its reports
+	// Masked means that its hits do not isolate the link once those that a recent trouble explains are set aside.
+	// A shortlist with the link on it is then right too.
+	Masked bool
 }
 
 // State is all the reports and findings that one node shows.

@@ -1,8 +1,10 @@
 package history
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"dropsight/internal/api"
@@ -11,27 +13,47 @@ import (
 // outage is the shortest gap in acknowledgements that does not count against a finding's deadline.
 const outage = 2 * time.Second
 
+// claim is what one version of a finding says is wrong.
+type claim struct {
+	id string
+	Subject
+	suspects string
+}
+
+func (f Finding) claim() claim { return claim{f.ID, f.Subject, f.Suspects} }
+
+func (t Trouble) fits(c claim) bool {
+	return c.Subject == t.Subject || t.Masked && c.Kind == t.Kind && slices.Contains(strings.Split(c.suspects, "\n"), t.Link)
+}
+
+func (s Subject) String() string {
+	if s.Link != "" {
+		return fmt.Sprintf("%s on %s", s.Kind, s.Link)
+	}
+	return strings.TrimSpace(fmt.Sprint(s.Kind, " ", s.Host, " ", s.Cause))
+}
+
 // checkTroubles checks that the findings are those of the troubles, once each, whatever became of the leaders.
 func (v *Verdict) checkTroubles(h *History, gaps []Span) {
-	sightings := map[Subject]map[string]time.Duration{} // when each id was first seen
-	for _, p := range h.findingPages() {
+	sightings := map[claim]time.Duration{} // when each was first made
+	for _, p := range slices.Backward(h.findingPages()) {
 		for _, f := range p.Rows {
-			if sightings[f.Subject] == nil {
-				sightings[f.Subject] = map[string]time.Duration{}
-			}
-			if _, seen := sightings[f.Subject][f.ID]; !seen {
-				sightings[f.Subject][f.ID] = p.End
-			}
+			sightings[f.claim()] = p.End
 		}
 	}
-	final := h.Final[len(h.Final)-1].Findings
+	final, troubled := h.Final[len(h.Final)-1].Findings, map[Subject]bool{}
 	for _, t := range h.Troubles {
-		ids := sightings[t.Subject]
-		delete(sightings, t.Subject)
+		troubled[t.Subject] = true
+		ids := map[string]time.Duration{}
+		for c, at := range sightings {
+			if first, seen := ids[c.id]; t.fits(c) && (!seen || at < first) {
+				ids[c.id] = at
+			}
+		}
 		if len(ids) > 1 {
 			v.fail(Split, "%v (%s) has findings %v", t.Subject, t.Span, slices.Sorted(maps.Keys(ids)))
 		}
-		if !slices.ContainsFunc(final, func(f Finding) bool { return f.Subject == t.Subject && f.State != api.Withdrawn }) {
+		if !slices.ContainsFunc(final, func(f Finding) bool { return t.fits(f.claim()) && f.State != api.Withdrawn }) {
 			v.fail(Missed, "%v (%s) has no finding at the end", t.Subject, t.Span)
 			continue
 		}
@@ -46,9 +68,9 @@ func (v *Verdict) checkTroubles(h *History, gaps []Span) {
 			v.fail(Missed, "%v (%s) was found after %s of service", t.Subject, t.Span, took)
 		}
 	}
-	for s, ids := range sightings {
-		if s.Link != "" {
-			v.fail(Invented, "%v had no trouble, and has findings %v", s, slices.Sorted(maps.Keys(ids)))
+	for c := range sightings {
+		if c.Link != "" && !troubled[c.Subject] {
+			v.fail(Invented, "%v had no trouble, and has finding %s", c.Subject, c.id)
 		}
 	}
 	v.checkCounts(h.Troubles, final)

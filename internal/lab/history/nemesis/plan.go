@@ -36,38 +36,69 @@ func (r round) survivable(nodes int) bool {
 	return nodes >= 3 && len(r.faults) == 1 && !r.faults[0].all && !r.faults[0].blocks
 }
 
-// plan draws that many faults. Kinds are dealt from a shuffled deck, so a long run has every kind.
+// dealer draws faults. Kinds are dealt from a shuffled deck, so a long run has every kind.
+type dealer struct {
+	*rand.Rand
+	nodes       int
+	cards, hand []*kind
+}
+
+// plan draws that many faults.
 func plan(seed uint64, nodes, faults int, names []string) (rounds []round, err error) {
-	cards, err := deck(names, nodes)
-	if err != nil {
+	d := &dealer{Rand: rand.New(rand.NewPCG(seed, 0)), nodes: nodes}
+	if d.cards, err = deck(names, nodes); err != nil {
 		return nil, err
 	}
-	rng := rand.New(rand.NewPCG(seed, 0))
-	within := func(d time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(d))) }
-	var hand []*kind
+	partition := slices.IndexFunc(d.cards, func(k *kind) bool { return k.name == "partition" })
 	for faults > 0 {
-		r := round{save: rng.IntN(4) == 0}
-		for size := min(faults, []int{1, 1, 2, 3, nodes + 1}[rng.IntN(5)]); len(r.faults) < size; hand = hand[1:] {
-			if len(hand) == 0 {
-				hand = slices.Clone(cards)
-				rng.Shuffle(len(hand), func(i, j int) { hand[i], hand[j] = hand[j], hand[i] })
-			}
-			if !r.admits(hand[0], nodes) {
-				break
-			}
-			f := fault{
-				kind: hand[0], lasts: shortest + within(longest-shortest),
-				victim: rng.IntN(2) * rng.IntN(nodes), other: 1 + rng.IntN(max(1, nodes-1)),
-				step: clockSteps[rng.IntN(len(clockSteps))] * time.Duration(1-2*rng.IntN(2)),
-			}
-			if len(r.faults) > 0 {
-				f.at = within(spread)
-			}
-			r.faults = append(r.faults, f)
+		r := d.round(min(faults, []int{1, 1, 2, 3, nodes + 1}[d.IntN(5)]))
+		if len(r.faults) == 1 && r.faults[0].erases && partition >= 0 && faults >= nodes && d.IntN(2) == 0 {
+			r.faults = ambush(r.faults[0].kind, d.cards[partition], nodes)
 		}
 		rounds, faults = append(rounds, r), faults-len(r.faults)
 	}
 	return rounds, nil
+}
+
+// round draws up to size faults.
+func (d *dealer) round(size int) round {
+	r := round{save: d.IntN(4) == 0}
+	for ; len(r.faults) < size; d.hand = d.hand[1:] {
+		if len(d.hand) == 0 {
+			d.hand = slices.Clone(d.cards)
+			d.Shuffle(len(d.hand), func(i, j int) { d.hand[i], d.hand[j] = d.hand[j], d.hand[i] })
+		}
+		if !r.admits(d.hand[0], d.nodes) {
+			break
+		}
+		f := fault{
+			kind: d.hand[0], lasts: shortest + d.within(longest-shortest),
+			victim: d.IntN(2) * d.IntN(d.nodes), other: 1 + d.IntN(max(1, d.nodes-1)),
+			step: clockSteps[d.IntN(len(clockSteps))] * time.Duration(1-2*d.IntN(2)),
+		}
+		if len(r.faults) > 0 {
+			f.at = d.within(spread)
+		}
+		r.faults = append(r.faults, f)
+	}
+	return r
+}
+
+func (d *dealer) within(limit time.Duration) time.Duration {
+	return time.Duration(d.Int64N(int64(limit)))
+}
+
+// ambush is the order of faults in which a bad disk loses reports, and which chance seldom deals. While a minority is
+// cut off, a bare majority saves reports. Then one of that majority loses its disk, and can hear only the laggards.
+func ambush(erase, partition *kind, nodes int) (faults []fault) {
+	const lag = 400 * time.Millisecond
+	minority := (nodes - 1) / 2
+	for i := range minority {
+		faults = append(faults,
+			fault{kind: partition, victim: nodes - 1 - i, lasts: lag + 2*shortest},
+			fault{kind: partition, victim: i, at: lag, lasts: lag + longest})
+	}
+	return append(faults, fault{kind: erase, victim: minority, at: lag + shortest/2, lasts: shortest})
 }
 
 func (r round) admits(k *kind, nodes int) bool {

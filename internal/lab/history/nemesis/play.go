@@ -32,7 +32,7 @@ func (p player) play(ctx context.Context, r round) (played history.Round, err er
 	for i, f := range r.faults {
 		changes = append(changes, change{f.at, i, false}, change{f.at + f.lasts, i, true})
 	}
-	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
 
 	played = history.Round{Faults: make([]history.Fault, len(r.faults)), Survivable: r.survivable(len(p.cluster.Nodes))}
 	undos, began := make([]cluster.Undo, len(r.faults)), p.recorder.Now()

@@ -31,7 +31,8 @@ type endpoint struct {
 // outcome is how a request ended. An error leaves open whether it was carried out.
 type outcome struct {
 	history.Call
-	err error
+	more bool // the answer leads to a next page
+	err  error
 }
 
 func (r *Recorder) endpoint(config *tls.Config, dial Dial) endpoint {
@@ -55,7 +56,7 @@ func (e endpoint) get(ctx context.Context, node int, path string, out any) outco
 // do decodes a good answer into out, unless that is nil or a *[]byte.
 func (e endpoint) do(ctx context.Context, node int, method, path, media string, body []byte, out any) outcome {
 	start := e.recorder.Now()
-	answer, err := e.exchange(ctx, method, "https://"+e.recorder.cfg.Nodes[node]+path, media, body)
+	answer, header, err := e.exchange(ctx, method, "https://"+e.recorder.cfg.Nodes[node]+path, media, body)
 	call := history.Call{Node: node, Span: history.Span{Start: start, End: e.recorder.Now()}}
 	switch raw, isRaw := out.(*[]byte); {
 	case err != nil || out == nil:
@@ -66,27 +67,27 @@ func (e endpoint) do(ctx context.Context, node int, method, path, media string, 
 	default:
 		err = json.Unmarshal(answer, out)
 	}
-	return outcome{call, err}
+	return outcome{call, header.Get("Link") != "", err}
 }
 
-func (e endpoint) exchange(ctx context.Context, method, url, media string, body []byte) ([]byte, error) {
+func (e endpoint) exchange(ctx context.Context, method, url, media string, body []byte) ([]byte, http.Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	request.Header = http.Header{"Content-Type": {media}, "Accept": {media}}
 	response, err := e.transport.RoundTrip(request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode/100 != 2 {
 		err = fmt.Errorf("%s: %s: %q", url, response.Status, answer)
 	}
-	return answer, err
+	return answer, response.Header, err
 }
 
 // persist repeats an attempt, from the leader on and with at most one open at each node, until one succeeds.

@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"hash/maphash"
 	"math/rand/v2"
 
 	"dropsight/internal/api"
@@ -12,7 +11,6 @@ import (
 type fabric struct {
 	*topology.Topology
 	hosts []topology.DeviceID
-	hash  maphash.Seed
 }
 
 // flow is a five-tuple and its route.
@@ -23,7 +21,7 @@ type flow struct {
 }
 
 func newFabric(t *topology.Topology) fabric {
-	f := fabric{Topology: t, hash: maphash.MakeSeed()}
+	f := fabric{Topology: t}
 	for d, device := range t.Devices {
 		if device.Host && len(t.Probed(topology.DeviceID(d))) > 0 {
 			f.hosts = append(f.hosts, topology.DeviceID(d))
@@ -42,7 +40,7 @@ func (f fabric) flow(from topology.DeviceID, rng *rand.Rand) flow {
 		Src: f.Probed(from)[0], Dst: f.Probed(f.hosts[to])[0], Proto: "udp",
 		SrcPort: uint16(api.DefaultPort + 32 + rng.IntN(api.PortSpan-32)), DstPort: uint16(api.DefaultPort + rng.IntN(16)),
 	}}
-	at := from
+	at, hash := from, rand.NewPCG(uint64(from)<<32|uint64(to), uint64(w.SrcPort)<<16|uint64(w.DstPort))
 	for _, stage := range f.Stages(w.Src, w.Dst) {
 		var choices []topology.LinkID
 		for _, c := range stage {
@@ -50,8 +48,7 @@ func (f fabric) flow(from topology.DeviceID, rng *rand.Rand) flow {
 				choices = append(choices, c.Link)
 			}
 		}
-		hash := maphash.Comparable(f.hash, [2]any{w.Tuple, at})
-		link := choices[hash%uint64(len(choices))]
+		link := choices[hash.Uint64()%uint64(len(choices))]
 		w.links, at = append(w.links, link), f.Links[link].To
 	}
 	return w

@@ -16,6 +16,7 @@ const (
 	troubleEvery = 3 * time.Second
 	troubleLasts = 2 * time.Second
 	hitsEach     = 30
+	recent       = 20              // troubles: those of the last minute may still explain hits
 	lateness     = 2 * time.Second // an agent waits this long before it reports a loss
 )
 
@@ -23,13 +24,12 @@ const (
 func (r *Recorder) actOut(ctx context.Context, rng *rand.Rand) {
 	links, hosts := r.fabric.trunks(rng), rng.Perm(len(r.clients))
 	sandbox.Sleep(ctx, lateness) // so that no loss is dated before the clients' start
-	for turn := 0; len(links) > 0 && sandbox.Sleep(ctx, troubleEvery-troubleLasts); turn++ {
+	for turn := 0; turn < len(links) && sandbox.Sleep(ctx, troubleEvery-troubleLasts); turn++ {
 		if turn%4 == 0 && len(hosts) > 0 {
 			r.jumpClock(r.clients[hosts[0]], rng)
 			hosts = hosts[1:]
 		}
-		r.harm(links[0], []api.Kind{api.Loss, api.Corruption, api.Loss}[turn%3], rng)
-		links = links[1:]
+		r.harm(links[turn], links[max(0, turn-recent):turn], []api.Kind{api.Loss, api.Corruption, api.Loss}[turn%3], rng)
 	}
 }
 
@@ -51,7 +51,7 @@ func (f fabric) trunks(rng *rand.Rand) (links []topology.LinkID) {
 
 // harm has the receivers of flows across a link report single probes as lost or flipped.
 // It always runs to its end, so that there is enough evidence.
-func (r *Recorder) harm(link topology.LinkID, kind api.Kind, rng *rand.Rand) {
+func (r *Recorder) harm(link topology.LinkID, earlier []topology.LinkID, kind api.Kind, rng *rand.Rand) {
 	t := history.Trouble{Subject: history.Subject{Kind: kind, Link: r.fabric.API(link).String()}, Harmed: hitsEach}
 	flips := []api.Flip{{Layer: "payload", Offset: rng.IntN(64), Bit: uint8(rng.IntN(8)), Value: 1, Count: 1}}
 	age := 100 * time.Millisecond
@@ -59,10 +59,14 @@ func (r *Recorder) harm(link topology.LinkID, kind api.Kind, rng *rand.Rand) {
 		flips, age = nil, lateness
 	}
 	t.Start = r.Now() - age
+	var own []flow // that cross no earlier link
 	for range hitsEach {
 		var w flow
 		for !slices.Contains(w.links, link) {
 			w = r.fabric.flow(r.fabric.hosts[rng.IntN(len(r.fabric.hosts))], rng)
+		}
+		if !slices.ContainsFunc(w.links, func(l topology.LinkID) bool { return slices.Contains(earlier, l) }) {
+			own = append(own, w)
 		}
 		at := r.instant().Add(-age)
 		path := r.fabric.trace(w, at.Add(60*time.Millisecond))
@@ -72,8 +76,21 @@ func (r *Recorder) harm(link topology.LinkID, kind api.Kind, rng *rand.Rand) {
 		}}}, rng)
 		time.Sleep(troubleLasts / hitsEach)
 	}
-	t.End = r.Now() - age
+	t.End, t.Masked = r.Now()-age, !isolate(own)
 	r.record(func(h *history.History) { h.Troubles = append(h.Troubles, t) })
+}
+
+// isolate reports whether the flows have only one link in common.
+func isolate(flows []flow) bool {
+	crossings, shared := map[topology.LinkID]int{}, 0
+	for _, w := range flows {
+		for _, l := range w.links {
+			if crossings[l]++; crossings[l] == len(flows) {
+				shared++
+			}
+		}
+	}
+	return shared == 1
 }
 
 func (r *Recorder) jumpClock(c *client, rng *rand.Rand) {

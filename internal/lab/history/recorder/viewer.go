@@ -53,6 +53,9 @@ func summarizeFinding(f *api.Finding) history.Finding {
 	if f.Link != nil {
 		s.Link = f.Link.String()
 	}
+	for _, l := range f.Suspects {
+		s.Suspects += l.String() + "\n"
+	}
 	for _, flip := range f.Flips {
 		s.Flips += flip.Count
 	}
@@ -94,7 +97,7 @@ func (l list[T, S]) watch(ctx context.Context, r *Recorder, node int, end *atomi
 func (l list[T, S]) page(ctx context.Context, r *Recorder, node int, after uint64) (history.Page[S], error) {
 	var rows []T
 	o := r.viewer.get(ctx, node, fmt.Sprintf("%s?after=%d&limit=%d", l.path, after, pageSize), &rows)
-	page := history.Page[S]{Call: o.Call, After: after, Last: len(rows) < pageSize}
+	page := history.Page[S]{Call: o.Call, After: after, Last: !o.more}
 	for i := range rows {
 		page.Rows = append(page.Rows, l.summarize(&rows[i]))
 	}
@@ -104,7 +107,7 @@ func (l list[T, S]) page(ctx context.Context, r *Recorder, node int, after uint6
 func (l list[T, S]) all(ctx context.Context, r *Recorder, node int) (all []S, err error) {
 	for after := uint64(0); ; after = l.position(all[len(all)-1]) {
 		page, err := l.page(ctx, r, node, after)
-		if all = append(all, page.Rows...); err != nil || page.Last {
+		if all = append(all, page.Rows...); err != nil || page.Last || len(page.Rows) == 0 {
 			return all, err
 		}
 	}
