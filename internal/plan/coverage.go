@@ -11,8 +11,6 @@ const (
 
 	usualTrain, longTrain = 64, 128
 	shortVisit, longVisit = 2, 8
-	// busyRate is the probes/s from which a host's long trains are worth their coarser sampling.
-	busyRate = 90_000
 	// Longer visits and trains may tie down this share of a host's rate.
 	cadenceShare = 0.6
 
@@ -109,10 +107,9 @@ func (p *Plan) lengthenCadence() {
 			}
 			return then <= max(1.05*now, cadenceShare*co.send*float64(len(co.groups)))
 		}
-		if p.Options.Train == 0 && fits(usualTrain, co.visit) {
-			co.train = usualTrain
-			if co.send/float64(co.most) >= busyRate && fits(longTrain, co.visit) {
-				co.train = longTrain
+		for _, train := range []int{usualTrain, longTrain} {
+			if p.Options.Train == 0 && fits(train, co.visit) {
+				co.train = train
 			}
 		}
 		for co.visit < longVisit && fits(co.train, co.visit+1) {
