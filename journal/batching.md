@@ -1,0 +1,41 @@
+# Saving 50,000 reports a second
+
+## Problem
+The goal is 50,000 reports/s from 4,000 agents, with 99% acknowledged in 100 ms. `dropsight lab load` plays that fleet: ten agents make half of the reports,
+and each report is a traced loss on a random path, which is the locator's worst case. Latency counts from a report's making, not from its sending.
+Everything here ran on 8 cores of one machine, generator included, one run of 10 to 15 s each.
+
+## What an acknowledgement waits for
+Only the log on a majority. Repeats are dropped later, as the log is applied, and reads wait for that. The locator reads from the store, on its own goroutine.
+
+## Batches
+At 25,000 reports/s:
+
+| | Leader CPU | Follower CPU | p50 | p99 |
+|---|---|---|---|---|
+| Two batches in flight, each applied at once (b4075f1) | 3.2 cores | 0.49 | 25 ms | 158 ms |
+| One in flight | 3.1 | 0.48 | 23 ms | 144 ms |
+| Two, at most every 10 ms each; applying rests up to 40 ms | 3.0 | 0.39 | 17 ms | 125 ms |
+| **One, at most every 10 ms; applying rests** | 3.0 | 0.33 | 16 ms | 113 ms |
+
+I expected the disk to be the limit, and pipelining to matter. Neither held. Pacing helps because each transaction rewrites the id ranges of thousands of agents.
+
+## The collapse
+Some runs of every variant, the first of all among them, fell to a p50 of 4 to 17 s while the leader was half idle. The profiles showed *followers* busy with TLS handshakes.
+Once an upload took 350 ms, 4,000 agents suspected the leader, dialled both followers and polled them every 60 ms, which slowed everything further.
+
+- Letting handshakes use only some of the processors, with other collectors' going first, did not cure it. It stays, so that they cannot starve Raft.
+- A follower now holds a request while its leader is in doubt, and answers when the election ends. A referral therefore means that the leader lives,
+  and the client stops polling (c8f3f28, d9bdaf0). The setting that had collapsed twice out of two then did not, nor did any later run without a failover.
+- A heartbeat that met an open upload dialled a second connection. With one per agent (4cadea1), p99 at 50,000/s went from 326 to 221 ms.
+
+## Where it stands
+All 50,000 a second are saved, with p50 45 ms and p99 221 ms. **That misses the goal.** The leader uses 3.4 of its 4 cores, because the quiet agents send each report alone:
+24,000 requests a second. In its profile HTTP and TLS take 27%, the locator 18%, decoding and encoding uploads 15%, and the disks 11%. Garbage collection,
+which overlaps those, is 16%, and comes in bursts. With 1,000 agents, p99 was 93 ms.
+
+`GOGC=300` halved p50, left p99, and cost 1 GB. Keeping the uploaded bytes instead of encoding them again would save 3%. The lever that is left is fewer requests.
+
+## A new leader's locator
+It first read the last 90 s of reports again. With leaders changing every second or two, no term got to the present, and the history check saw a finding come 20 s late.
+The store now marks how far reports have been weighed, and only 25,000 of those are read again (214004a). The slowest finding in that check then took 7 s.
