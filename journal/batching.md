@@ -18,6 +18,7 @@ At 25,000 reports/s:
 | Two, at most every 10 ms each; applying rests up to 40 ms | 3.0 | 0.39 | 17 ms | 125 ms |
 | **One, at most every 10 ms; applying rests** | 3.0 | 0.33 | 16 ms | 113 ms |
 
+The tails are within the noise: the first row gave a p99 of 369 ms on another run, and the middle rows had one connection per agent. The followers' CPU was steady.
 I expected the disk to be the limit, and pipelining to matter. Neither held. Pacing helps because each transaction rewrites the id ranges of thousands of agents.
 
 ## The collapse
