@@ -28,6 +28,7 @@ type Engine struct {
 	tracer *trace.Tracer
 
 	now, last api.Instant // this tick and the one before
+	ticks     uint64
 	arrived   api.Instant // the packet being read
 	onArrival func(*wire.Arrival)
 	strays    uint64
@@ -82,6 +83,7 @@ func (e *Engine) SetLimit(n uint64) { e.sender.Limit = n }
 // Begin starts a tick.
 func (e *Engine) Begin(now api.Instant) {
 	e.last, e.now = e.now, now
+	e.ticks++
 	e.watchStall()
 }
 

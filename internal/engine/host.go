@@ -36,7 +36,7 @@ func (e *Engine) trouble(s doubt.Span) {
 
 // A pause does not blind the receiver by itself: the kernel fills the ring meanwhile, and counts what does not fit.
 func (e *Engine) watchStall() {
-	if gap := e.now.Sub(e.last); gap > pause+e.plan.Tick {
+	if gap := e.now.Sub(e.last); gap > pause+e.plan.Tick && e.ticks > 1 {
 		e.host.woke = e.now
 		e.trouble(doubt.Span{From: e.last, Until: e.now, Cause: api.Paused, Detail: fmt.Sprintf("the agent did not run for %v", gap.Round(time.Millisecond))})
 	}
@@ -45,6 +45,9 @@ func (e *Engine) watchStall() {
 // Overflowed says that the ring has dropped packets between the last tick and the given time.
 func (e *Engine) Overflowed(dropped int, until api.Instant) {
 	e.Deaf(until)
+	if e.ticks == 1 {
+		return // the agent was still starting
+	}
 	e.trouble(doubt.Span{From: e.last, Until: until, Cause: api.Overload, Detail: fmt.Sprintf("the receive ring overflowed by %d packets", dropped)})
 }
 
