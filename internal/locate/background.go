@@ -12,6 +12,7 @@ import (
 // Long paths lose more than short ones, so it is kept by the tier that a path reaches.
 type background struct {
 	fabric   *fabric
+	ceiling  float64           // anything worse is a fault, however much of the fabric it covers
 	buckets  map[int64]*tiered // loose hits, by time
 	measured float64           // the best estimate over all paths
 	standing tiered            // an upper bound on the last minutes, for sites of each level
@@ -22,9 +23,9 @@ const (
 	bucketWidth = 100 * time.Millisecond
 	// reportLag is how long agents wait for late probes before they report a loss, and a little more.
 	reportLag = 2300 * time.Millisecond
-	// Anything worse than maxBackground is a fault, however much of the fabric it covers.
-	maxBackground = 2e-3
-	minBackground = 1e-9
+	// A hit in the hole channel is a whole train, so its ceiling is lower.
+	maxBackground, maxHoles = 2e-3, 2e-5
+	minBackground           = 1e-9
 )
 
 func bucketOf(t api.Instant) int64 { return int64(t) / bucketWidth.Microseconds() }
@@ -70,13 +71,13 @@ func (b *background) during(w window) (hits, probes tiered) {
 
 // worst is the highest rate on any class of path that a site of this level can be on.
 // It adds sigmas standard errors to the counts.
-func worst(hits, probes tiered, level int, sigmas float64) (rate float64) {
+func (b *background) worst(hits, probes tiered, level int, sigmas float64) (rate float64) {
 	for i := level; i < len(hits); i++ {
 		if probes[i] > 0 {
 			rate = max(rate, (hits[i]+sigmas*math.Sqrt(hits[i]+1))/probes[i])
 		}
 	}
-	return min(max(rate, minBackground), maxBackground)
+	return min(max(rate, minBackground), b.ceiling)
 }
 
 // measure brings the estimates up to date. The fleet has been probing since began.
@@ -87,11 +88,11 @@ func (b *background) measure(began, now api.Instant) {
 		return b.during(window{min(max(until.Add(-d), began), until.Add(-time.Second)), until})
 	}
 	hits, probes := last(time.Second)
-	b.latest = worst(hits, probes, 0, 0)
+	b.latest = b.worst(hits, probes, 0, 0)
 	shortHits, shortProbes := last(8 * time.Second)
 	longHits, longProbes := last(Replay)
 	for level := range b.standing {
-		b.standing[level] = max(worst(shortHits, shortProbes, level, 0), worst(longHits, longProbes, level, 1))
+		b.standing[level] = max(b.worst(shortHits, shortProbes, level, 0), b.worst(longHits, longProbes, level, 1))
 	}
 	b.measured = max(atLeast(shortHits[0], shortProbes[0]), atLeast(longHits[0], longProbes[0]))
 }

@@ -9,6 +9,7 @@ import (
 type contest struct {
 	leader site
 	clues  []clue           // the hits that the leader explains better than any other fault does
+	others []run            // the other faults in the best model
 	rivals map[site]float64 // by how much the leader beats its closest rivals
 }
 
@@ -37,6 +38,11 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 			continue
 		}
 		t.swapRivals(c, m, leader)
+		for _, other := range m.others(leader) {
+			if !slices.Contains(t.known, other) {
+				c.others = append(c.others, run{[]site{other.site}, hitsOf(t.clues(m, other))})
+			}
+		}
 		for _, n := range newcomers {
 			c.contend(n.site, margin)
 		}

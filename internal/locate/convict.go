@@ -1,6 +1,7 @@
 package locate
 
 import (
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -25,34 +26,50 @@ func (l *Locator) convict(p *pool, v *verdict) {
 
 // adopt adds the time of clues to e, with every pooled hit of that time that e explains.
 func (l *Locator) adopt(p *pool, e *episode, v *verdict, clues []clue) {
-	w := window{clues[0].At, clues[len(clues)-1].At}
+	hits := hitsOf(clues)
+	w := extent(hits)
 	if e.convicted && len(clues) == len(v.clues) {
-		w.from = l.firstLoss(p, v)
+		for _, h := range l.forerunners(p, v) {
+			hits, w.from = append(hits, h), h.At
+		}
 	}
 	sp := e.addSpan(span{window: w, channel: p.channel, load: l.meanLoad(e.sites, w.until), usual: p.standing[l.fabric.level(v.leader)]})
 	sp.least = v.rate
-	for _, c := range clues {
-		l.take(p, e, sp, c.hit)
+	for _, h := range hits {
+		l.take(p, e, sp, h)
 	}
-	reach := w
-	if e.convicted {
-		reach = w.widen(spanSlack)
-	}
-	for _, h := range p.queue {
-		if h.pooled && h.window().meets(reach) && (!h.exact || h.channel == hole || e.weight(h.likely) > 0) {
-			if e.claim(sp, h, e.weight(l.evidence(h))) > 0 {
-				l.take(p, e, sp, h)
-			}
-		}
+	for swept := (window{}); swept != sp.window; { // merged hits can carry the span further
+		swept = sp.window
+		l.sweep(p, e, sp)
 	}
 	sp.least = 0
 	e.channel, e.unjudged = p.channel, true
+}
+
+// sweep takes the pooled hits that sp explains.
+func (l *Locator) sweep(p *pool, e *episode, sp *span) {
+	reach := sp.widen(spanSlack)
+	if p.channel == flipped {
+		reach = sp.widen(e.gap())
+	}
+	for _, h := range p.queue {
+		if h.pooled && h.window().meets(reach) && (!h.exact || h.channel == hole || e.weight(h.likely) > 0) &&
+			e.claim(sp, h, e.weight(l.evidence(h))) > 0 {
+			l.take(p, e, sp, h)
+		}
+	}
 }
 
 // take moves h from the pool into e.
 func (l *Locator) take(p *pool, e *episode, sp *span, h *hit) {
 	p.remove(h)
 	sp.trains += float64(max(h.Trains, 1))
+	if h.merged() && e.convicted {
+		sp.until = max(sp.until, h.Until)
+	}
+	if h.channel == flipped {
+		sp.window = sp.join(h.window())
+	}
 	if h.owner != e {
 		h.disown()
 		e.add(h, l.now)
@@ -75,11 +92,24 @@ func (l *Locator) reconsider(e *episode) {
 	}
 	e.judged, e.unjudged = l.now, false
 	var v *verdict
-	hits := filter(e.latest(), func(h *hit) bool { return h.channel == e.channel && !h.merged() && h.mapped })
+	hits := e.sample()
 	if len(hits) > 1 {
 		v = l.judge(l.pools[e.channel], hits, func(*hit) bool { return true })
 	}
 	l.narrow(e, v)
+}
+
+// sample picks hits to try e by. Few of a heavy fault's are traced all the way, so those get a part of their own.
+func (e *episode) sample() []*hit {
+	hits := e.hitsIn(e.channel, e.window().widen(spanSlack))
+	if len(hits) <= maxTrialHits {
+		return hits
+	}
+	whole, _ := thin(filter(hits, (*hit).located), maxTrialHits/3)
+	rest, _ := thin(filter(hits, func(h *hit) bool { return !h.located() }), maxTrialHits-len(whole))
+	hits = slices.Concat(whole, rest)
+	slices.SortStableFunc(hits, byTime)
+	return hits
 }
 
 // narrow cuts e's suspects down to those that v, which may be nil, and other traces leave. It names the last one.

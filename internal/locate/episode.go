@@ -195,5 +195,8 @@ func (h *hit) disown() {
 	e.changed = true
 	if i := slices.Index(e.hits, h); i >= 0 {
 		e.hits = slices.Delete(e.hits, i, i+1)
+		if sp := e.spanNear(h.channel, h.window(), 0); i == 0 && len(e.hits) > 0 && sp != nil && sp.from == h.At {
+			sp.from = min(e.hits[0].At, sp.until)
+		}
 	}
 }

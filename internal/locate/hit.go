@@ -66,6 +66,11 @@ func (h *hit) merged() bool { return h.Trains > 1 }
 // traced reports whether any switch answered.
 func (h *hit) traced() bool { return lastAnswer(h.Path) >= 0 }
 
+// located reports whether h's whole route is known.
+func (h *hit) located() bool {
+	return h.exact && !slices.ContainsFunc(h.likely, func(c crossing) bool { return c.weight < certain })
+}
+
 func byTime(a, b *hit) int { return cmp.Compare(a.At, b.At) }
 
 // extent is the window of hits, which are in time order.

@@ -21,15 +21,16 @@ type host struct {
 	spells []*spell
 	events []api.HostEvent // the latest
 
-	run      uint64
-	heard    api.Instant // its last heartbeat to this leader
-	alive    bool        // it is known to have run, and has not said goodbye
-	away     *spell      // while it is silent or stopped
-	caughtUp api.Instant // its last heartbeat with nothing left to report
-	received uint64
-	hearing  api.Instant // the last heartbeat that showed probes arriving
-	drift    *float64
-	drifting int // checks in a row
+	run        uint64
+	heard      api.Instant // its last heartbeat to this leader
+	alive      bool        // it is known to have run, and has not said goodbye
+	away       *spell      // while it is silent or stopped
+	caughtUp   api.Instant // its last heartbeat with nothing left to report
+	lastReport api.Instant // when its latest report was made
+	received   uint64
+	hearing    api.Instant // the last heartbeat that showed probes arriving
+	drift      *float64
+	drifting   int // checks in a row
 }
 
 // A spell is one cause of trouble on one host, from its start until it has been quiet for episodeGap.
@@ -63,6 +64,7 @@ func (hs *hosts) host(name string) *host {
 
 func (hs *hosts) report(r *api.SavedReport) {
 	h := hs.host(r.Agent)
+	h.lastReport = max(h.lastReport, min(r.At, r.Saved))
 	if h.heard == 0 && h.away == nil { // a replay shows who was running before this leader
 		h.run, h.alive = r.ID.Run, true
 	}

@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// A lead whose score against the rest of the fabric reaches holdScore stops counting as background,
-	// so that many faults at once do not hide each other.
-	holdScore = 8
 	// A port with a recent finding may fall this far short of the thresholds.
 	repeatOdds = 7
 	// patience is how long a firm lead may wait for evidence that singles out one site.
@@ -26,11 +23,7 @@ func (l *Locator) investigate(p *pool) {
 	tried := map[*hit]bool{}
 	for _, ld := range p.screen(l.now) {
 		x := p.assess(ld.site, p.clues(ld), 1)
-		if x.current >= holdScore && x.standing >= holdScore {
-			for _, c := range x.clues {
-				p.setLoose(c.hit, false)
-			}
-		}
+		p.hold(x, l.now)
 		bar := 0.0
 		if l.episodes.lately(ld.site, p.channel.kind(), ld.window) {
 			bar = -repeatOdds

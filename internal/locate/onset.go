@@ -11,19 +11,52 @@ import (
 
 const maxWitnesses = 8
 
-// firstLoss is when v's fault first did harm. That is the start of its excess, unless the
-// background is so low that even a hit well before that is more likely the fault's.
-func (l *Locator) firstLoss(p *pool, v *verdict) api.Instant {
-	const reach, chance = 2 * time.Second, 0.005
-	first := v.from
-	hits, probes := p.during(window{first.Add(-reach), first})
-	usual := max(p.standing[l.fabric.level(v.leader)], worst(hits, probes, 0, 0)/2) * l.fabric.load(v.leader, first)
-	for _, e := range slices.Backward(p.entries(v.leader, window{first.Add(-reach), first - 1})) {
-		if e.weight >= certain && !v.others[e.hit] && usual*first.Sub(e.at).Seconds() < chance {
-			first = e.at
+// A run is the hits that one fault has to itself.
+type run struct {
+	sites []site
+	hits  []*hit
+}
+
+// rateAt is how likely the run's fault is to hit a probe at t: its own rate, times the chance that it would go so long without a hit.
+func (r run) rateAt(f *fabric, t api.Instant) float64 {
+	if len(r.hits) == 0 {
+		return 0
+	}
+	w, n := extent(r.hits), float64(len(r.hits))
+	lull := max(w.from.Sub(t), t.Sub(w.until), 0)
+	return n / f.exposure(r.sites[0], w) * math.Pow(1+lull.Seconds()/(w.length()+grain).Seconds(), -n)
+}
+
+// forerunners returns the hits before v's excess that are still more likely its fault's than anything else's, latest first.
+// Some may have gone to a neighbouring fault that had just ended, or was yet to begin.
+func (l *Locator) forerunners(p *pool, v *verdict) (hits []*hit) {
+	reach := window{v.from.Add(-2 * time.Second), v.from - 1}
+	crosses := func(h *hit) bool { return h.likely.weight(v.leader) >= certain }
+	var earlier []*hit
+	for _, e := range p.entries(v.leader, reach) {
+		earlier = append(earlier, e.hit)
+	}
+	others := slices.Clone(v.others)
+	for _, e := range l.episodes.all {
+		sp := e.spanNear(partial, reach, 0)
+		if sp != nil && e.convicted && p.channel == partial && sp.perSecond() <= heavyPace && !slices.Contains(e.sites, v.leader) {
+			earlier = append(earlier, e.hitsIn(partial, reach)...)
+			others = append(others, run{e.sites, filter(e.hitsIn(partial, sp.window), func(h *hit) bool { return !crosses(h) })})
 		}
 	}
-	return first
+	slices.SortStableFunc(earlier, byTime)
+
+	own := run{[]site{v.leader}, v.hits()}
+	for _, h := range slices.Backward(filter(earlier, crosses)) {
+		otherwise := p.standing[l.fabric.level(v.leader)]
+		for _, other := range others {
+			otherwise += other.rateAt(l.fabric, h.At) * h.likely.weight(other.sites[0])
+		}
+		if own.rateAt(l.fabric, h.At) > otherwise {
+			hits, own.hits = append(hits, h), slices.Insert(own.hits, 0, h)
+		}
+	}
+	return hits
 }
 
 // leadTimes says how long before its first loss e's fault was switched on: the best estimate, and the 99% bound.

@@ -17,6 +17,8 @@ type pool struct {
 	queue   []*hit               // in order of arrival; some have left the pool since
 	lists   [][]entry            // by site, in time order
 	touched map[site]api.Instant // sites with new hits, and the latest of those
+	held    []*hit
+	merged  []window // of the latest merged hits
 	leads   map[site]*lead
 }
 
@@ -39,6 +41,7 @@ type lead struct {
 const (
 	poolSize  = 300_000
 	poolAge   = 30 * time.Minute
+	maxMerged = 256
 	leadScore = 6
 	leadLife  = 15 * time.Second
 	// A site must show this many times the background. Less than that is unevenness.
@@ -46,8 +49,12 @@ const (
 )
 
 func newPool(f *fabric, c channel) *pool {
+	ceiling := maxBackground
+	if c == hole {
+		ceiling = maxHoles
+	}
 	return &pool{
-		background: background{fabric: f, buckets: map[int64]*tiered{}},
+		background: background{fabric: f, ceiling: ceiling, buckets: map[int64]*tiered{}},
 		channel:    c,
 		lists:      make([][]entry, f.sites()),
 		touched:    map[site]api.Instant{},
@@ -67,7 +74,9 @@ func (p *pool) add(h *hit) {
 	h.pooled = true
 	p.queue = append(p.queue, h)
 	p.setLoose(h, true)
-	if !h.merged() {
+	if h.merged() {
+		p.merged = appendBounded(p.merged, h.window(), maxMerged)
+	} else {
 		for _, c := range h.likely {
 			list := p.lists[c.site]
 			p.lists[c.site] = slices.Insert(list, after(list, h.At), entry{h.At, c.weight, h})
@@ -121,8 +130,34 @@ func (p *pool) expire(now api.Instant) {
 	for len(p.queue) > 0 && (!p.queue[0].pooled || now.Sub(p.queue[0].arrived) > poolAge) {
 		p.dropOldest()
 	}
+	p.held = slices.DeleteFunc(p.held, func(h *hit) bool {
+		p.setLoose(h, h.pooled && now.Sub(h.arrived) >= holdTime)
+		return !h.pooled || h.loose
+	})
 	p.forget(now.Add(-poolAge))
 }
+
+// A site whose score reaches holdScore stops counting as background for holdTime, so that many faults at once do not hide each other.
+// The hold is brief and only for stark excesses, or else each would lower the background and bring on the next.
+const (
+	holdScore, holdExcess = 8, 3
+	holdTime              = 8 * time.Second
+)
+
+func (p *pool) hold(x excess, now api.Instant) {
+	if min(x.current, x.standing) < holdScore || x.times < holdExcess {
+		return
+	}
+	for _, c := range x.clues {
+		if c.loose && now.Sub(c.arrived) < holdTime {
+			p.setLoose(c.hit, false)
+			p.held = append(p.held, c.hit)
+		}
+	}
+}
+
+// merges reports whether agents have merged some of the hits of w, so that the pool holds only a sample.
+func (p *pool) merges(w window) bool { return slices.ContainsFunc(p.merged, w.meets) }
 
 // entries returns the part of s's list that falls in w.
 func (p *pool) entries(s site, w window) []entry {

@@ -7,13 +7,15 @@ import (
 
 // continuedBy returns the episode, at v's leader or a site tied with it, that v carries on. It may be nil.
 func (l *Locator) continuedBy(c channel, v *verdict) (found *episode) {
-	const soon = 3 * time.Second
 	for _, s := range slices.Concat([]site{v.leader}, v.tied) {
 		for _, e := range l.episodes.bySite[s] {
 			gap := e.gap()
-			// Another shortlist, or an old burst, is too weak a link with a new fault.
-			if e.convicted && !e.named && (e.channel != c || !subset(e.sites, v.suspects)) || !e.convicted && v.lasting {
-				gap = max(soon, 10*e.window().length()/time.Duration(max(e.trains, 1)))
+			// Another shortlist, or a lone burst, is too weak a link with a new fault.
+			switch {
+			case !e.convicted && v.lasting && e.bursts < 2:
+				gap = 1500 * time.Millisecond
+			case e.convicted && !e.named && (e.channel != c || !subset(e.sites, v.suspects)):
+				gap = max(time.Second, 10*e.window().length()/time.Duration(max(e.trains, 1)))
 			}
 			if e.kind != c.kind() || e.path || !e.window().widen(gap).meets(v.window) || len(v.suspects) > 1 && l.cleared(c, e, v) {
 				continue
@@ -68,8 +70,6 @@ func (l *Locator) resumedBy(c channel, v *verdict) (e *episode, clues []clue, su
 
 // wellTraced reports whether the whole route is known for most of v's hits.
 func (v *verdict) wellTraced() bool {
-	known := filter(v.clues, func(k clue) bool {
-		return k.channel != hole && !slices.ContainsFunc(k.likely, func(c crossing) bool { return c.weight < certain }) && k.exact
-	})
+	known := filter(v.clues, func(k clue) bool { return k.channel != hole && k.located() })
 	return 2*len(known) > len(v.clues)
 }

@@ -19,7 +19,8 @@ type clue struct {
 type excess struct {
 	clues []clue
 	window
-	rate float64 // hits per probe, beyond the background
+	rate  float64 // hits per probe, beyond the background
+	times float64 // the background
 	// standing compares it with the usual background.
 	// current compares it with the rest of the fabric at the same time, in case the background has just risen.
 	standing, current float64
@@ -48,20 +49,20 @@ func (p *pool) assess(s site, clues []clue, stride float64) excess {
 
 	hits, probes := p.during(x.window)
 	exposure := p.fabric.exposure(s, x.window)
-	others, all := worst(p.without(hits, x.clues), probes, p.fabric.level(s), 0), max(probes[0], exposure)
-	elsewhere := min(others*all/max(all-exposure, all/10), maxBackground)
-	if x.rate+usual >= minExcess*max(usual/unevenness, elsewhere) {
-		x.current = concentration(x.clues, exposure/stride, all/stride, others, unevenness*elsewhere)
+	others, all := p.worst(without(hits, x.clues, stride), probes, p.fabric.level(s), 0), max(probes[0], exposure)
+	elsewhere := min(others*all/max(all-exposure, all/10), p.ceiling)
+	if x.times = (x.rate + usual) / max(usual/unevenness, elsewhere); x.times >= minExcess {
+		x.current = p.concentration(x.clues, exposure/stride, all/stride, others, unevenness*elsewhere)
 	}
 	looks := float64(len(p.fabric.Links)) + hits[0]
 	x.surplus = min(x.standing-math.Log(max(perMonth, 1e5)), x.current-math.Log(looks)-riseOdds)
 	return x
 }
 
-func (p *pool) without(hits tiered, clues []clue) tiered {
+func without(hits tiered, clues []clue, stride float64) tiered {
 	for _, c := range clues {
 		if c.loose {
-			hits.add(c.level, -1)
+			hits.add(c.level, -stride)
 		}
 	}
 	return hits
@@ -126,9 +127,9 @@ func fitRate(weights, bases []float64, exposure, limit float64) (rate, gain floa
 
 // concentration scores how unlikely it is that so many of the fabric's hits fell on one site by chance.
 // The site saw exposure of the fabric's probes. The other hits are others per probe of all, and rest per probe that avoided the site.
-func concentration(clues []clue, exposure, probes, others, rest float64) float64 {
+func (p *pool) concentration(clues []clue, exposure, probes, others, rest float64) float64 {
 	score := func(usual float64) float64 { return (float64(len(clues))+others*probes)*math.Log(usual) - usual*probes }
-	even := min(others+float64(len(clues))/probes, maxBackground)
+	even := min(others+float64(len(clues))/probes, p.ceiling)
 	_, gain := fitClues(clues, rest, exposure)
 	return score(rest) + gain - score(even)
 }

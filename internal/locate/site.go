@@ -18,15 +18,23 @@ type fabric struct {
 	*topology.Topology
 	tiers  int     // the highest tier of any switch
 	epochs []epoch // oldest first; the first one reaches back for ever
-	nodes  []node  // scratch space for routes, by device
+	racks  []rack
+	nodes  []node // scratch space for routes, by device
+}
+
+// A rack is a switch with the hosts whose first cable leads to it.
+type rack struct {
+	tor   topology.DeviceID
+	hosts []topology.DeviceID
 }
 
 // An epoch is the time under one plan. Loads are in probes/s.
 type epoch struct {
 	from     api.Instant
 	plan     *plan.Plan
-	load     []float32 // by site
-	reaching tiered    // of the probes that climb to each tier or higher
+	load     []float32          // by site
+	bySide   map[side][]float32 // filled on demand
+	reaching tiered             // of the probes that climb to each tier or higher
 }
 
 // tiered holds one figure for each tier of switches, from the ToRs up.
@@ -36,8 +44,17 @@ const maxEpochs = 32
 
 func newFabric(t *topology.Topology, p *plan.Plan) *fabric {
 	f := &fabric{Topology: t, tiers: 1, nodes: make([]node, len(t.Devices))}
-	for _, d := range t.Devices {
+	for id, d := range t.Devices {
 		f.tiers = min(max(f.tiers, d.Tier), len(tiered{}))
+		r := rack{tor: topology.DeviceID(id)}
+		for _, down := range d.Out {
+			if host := t.Links[down].To; t.Devices[host].Host && t.Devices[host].In[0] == down {
+				r.hosts = append(r.hosts, host)
+			}
+		}
+		if len(r.hosts) > 0 {
+			f.racks = append(f.racks, r)
+		}
 	}
 	f.setPlan(p, 0)
 	return f
@@ -56,7 +73,14 @@ func (f *fabric) setPlan(p *plan.Plan, now api.Instant) {
 	if len(f.epochs) == maxEpochs {
 		f.epochs = slices.Delete(f.epochs, 0, 1)
 	}
+	if n := len(f.epochs); n > 1 {
+		f.epochs[n-2].bySide = nil
+	}
 	f.epochs = append(f.epochs, e)
+}
+
+func (f *fabric) torOf(host topology.DeviceID) topology.DeviceID {
+	return f.Links[f.Devices[host].Out[0]].To
 }
 
 func (f *fabric) sites() int { return len(f.Links) + len(f.Devices) }

@@ -15,7 +15,8 @@ type trial struct {
 	base       []float64
 	candidates []*candidate
 	known      []*candidate // faults that have findings already: every model has them, at no cost
-	limit      float64      // the highest possible rate: every train is hit
+	blind      *blindness
+	limit      float64 // the highest possible rate: every train is hit
 }
 
 // A candidate is a site with the hits that it might explain.
@@ -74,10 +75,11 @@ func (l *Locator) newTrial(p *pool, hits []*hit, w window, stride float64) *tria
 	t.limit = 1.5 * float64(len(t.hits)) / float64(max(sent, 1))
 
 	masked, expected := masked(heavy, p.channel, w), t.fit(t.known).expected
+	t.blind = l.blindTo(t.hits, w)
 	gains := map[*candidate]float64{}
 	for _, c := range t.candidates {
 		exposure := l.fabric.exposure(c.site, w)
-		c.exposure, c.penalty = max(exposure-masked[c.site], exposure/4)/stride, l.penalty(c.site, p.channel, w)
+		c.exposure, c.penalty = max(exposure-masked[c.site], exposure/4)*t.blind.seen(c.site)/stride, l.penalty(c.site, p.channel, w)
 		_, gains[c] = t.gain(c, expected, c.exposure)
 	}
 	t.candidates = slices.DeleteFunc(t.candidates, func(c *candidate) bool { return gains[c] < 1 })

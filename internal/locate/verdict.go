@@ -1,6 +1,7 @@
 package locate
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -17,10 +18,10 @@ type verdict struct {
 	clear    bool   // the leader is so far ahead that more evidence is not worth waiting for
 	// lasting: the evidence stands without its worst instant, so neither one congestion burst nor one route change made it.
 	lasting bool
-	robust  bool          // so do its suspects
-	all     []*hit        // the leader's hits, also outside its excess
-	others  map[*hit]bool // hits of the trial that other faults explain as well
-	bursts  []window      // among its clues
+	robust  bool     // so do its suspects
+	all     []*hit   // the leader's hits, also outside its excess
+	others  []run    // the trial's other faults
+	bursts  []window // among its clues
 }
 
 const (
@@ -37,19 +38,16 @@ const (
 // weigh tries hits, which are in time order, for the fault behind those in focus. It is nil if there is none.
 func (l *Locator) weigh(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	w := extent(hits)
-	hits, stride := thin(hits)
-	c := l.newTrial(p, hits, w, stride).contest(focus)
+	hits, stride := thin(hits, maxTrialHits)
+	t := l.newTrial(p, hits, w, stride)
+	c := t.contest(focus)
 	if c == nil || len(c.clues) < 2 {
 		return nil
 	}
-	l.doubtLoads(c)
+	l.doubtLoads(c, t.blind.behind || p.merges(w))
 	v := &verdict{excess: p.assess(c.leader, c.clues, stride), leader: c.leader, suspects: c.suspects(finalMargin)}
 	v.clear, v.tied = l.fabric.onePlace(c.suspects(clearMargin)), c.suspects(tieMargin)
-	v.others = setOf(hits)
-	for _, k := range c.clues {
-		delete(v.others, k.hit)
-		v.all = append(v.all, k.hit)
-	}
+	v.all, v.others = hitsOf(c.clues), c.others
 	if _, ok := l.fabric.hostAt(v.leader); ok {
 		v.surplus -= hostCaution
 	}
@@ -77,7 +75,7 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	}
 	telling := func(h *hit) bool { return h.likely.weight(v.leader) >= certain }
 	doubtful := doubts(filter(hits, func(h *hit) bool { return steady(h) && (h.likely.weight(v.leader) > 0 || !h.exact) }), filter(own, telling))
-	rest, stride := thin(filter(hits, func(h *hit) bool { return steady(h) && !doubtful(h) }))
+	rest, stride := thin(filter(hits, func(h *hit) bool { return steady(h) && !doubtful(h) }), maxTrialHits)
 	if len(rest) < 3 {
 		return v
 	}
@@ -94,21 +92,23 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	return v
 }
 
-// thin keeps an even sample of hits that a trial can afford.
-func thin(hits []*hit) (sample []*hit, stride float64) {
-	if len(hits) <= maxTrialHits {
+// thin keeps an even sample of at most limit hits.
+func thin(hits []*hit, limit int) (sample []*hit, stride float64) {
+	if len(hits) <= limit {
 		return hits, 1
 	}
-	stride = float64(len(hits)) / maxTrialHits
-	for i := range maxTrialHits {
+	stride = float64(len(hits)) / float64(limit)
+	for i := range limit {
 		sample = append(sample, hits[int(float64(i)*stride)])
 	}
 	return sample, stride
 }
 
-func (x *excess) hits() []*hit {
-	hits := make([]*hit, len(x.clues))
-	for i, c := range x.clues {
+func (x *excess) hits() []*hit { return hitsOf(x.clues) }
+
+func hitsOf(clues []clue) []*hit {
+	hits := make([]*hit, len(clues))
+	for i, c := range clues {
 		hits[i] = c.hit
 	}
 	return hits
@@ -192,23 +192,35 @@ func (l *Locator) excused(s site, h *hit) bool {
 		(!one || host == h.dst) && l.hosts.troubled(l.fabric.Devices[h.dst].Name, h.window(), api.SendDrops)
 }
 
-// doubtLoads keeps a rival in the running if nearly all the leader's hits crossed it, though most of the
-// leader's traffic does not. The leader is then ahead only because the rival's other traffic shows no harm,
-// and that traffic's receivers may just not have reported.
-func (l *Locator) doubtLoads(c *contest) {
-	clues := c.clues[:min(len(c.clues), 64)]
-	for rival := range c.rivals {
-		crossed := filter(clues, func(k clue) bool { return k.likely.weight(rival) >= certain })
-		traced := filter(clues, func(k clue) bool { return k.traced() })
-		if 5*len(crossed) < 4*len(traced) {
-			continue
+// doubtLoads keeps a rival in the running if it carries only part of the leader's traffic, and yet nearly all
+// the leader's hits crossed it. The leader is then ahead only because the rival's other traffic shows no harm.
+// Against a host's link that proves nothing if the reports are patchy: it takes hits that were traced past the rival.
+func (l *Locator) doubtLoads(c *contest, patchy bool) {
+	_, hostLink := l.fabric.hostAt(c.leader)
+	sample, _ := thin(hitsOf(c.clues), 100)
+	traced, possible := make([]route, len(sample)), make([]route, len(sample))
+	for i, h := range sample {
+		traced[i], possible[i] = l.fabric.routeOf(h.Tuple, h.Path), l.fabric.routeOf(h.Tuple, nil)
+	}
+	rivals := slices.Collect(maps.Keys(c.rivals))
+	for _, other := range c.others {
+		rivals = append(rivals, other.sites...)
+	}
+	for _, rival := range rivals {
+		surprise, narrower, avoided := 0.0, false, 0
+		for i := range sample {
+			weight, share := traced[i].weight(rival), possible[i].weight(rival)
+			switch ratio := possible[i].weight(c.leader) / share; {
+			case weight == 0:
+				avoided++
+			case ratio > 1 && weight >= certain:
+				surprise += math.Log(ratio)
+				fallthrough
+			case ratio > 1:
+				narrower = true
+			}
 		}
-		surprise := -3 * float64(max(len(traced)-len(crossed), 0))
-		for _, k := range crossed {
-			possible := l.fabric.routeOf(k.Tuple, nil)
-			surprise += max(math.Log(possible.weight(c.leader)/possible.weight(rival)), 0)
-		}
-		if surprise > finalMargin {
+		if 5*avoided <= len(sample) && surprise-3*float64(avoided) > finalMargin || patchy && hostLink && narrower && avoided == 0 {
 			c.contend(rival, 0)
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -33,29 +34,23 @@ func (c Campaign) Run() (*Result, error) {
 	if c.Fleets < 1 || c.Faults < 0 || c.Rate <= 0 || c.Rate > 1 || c.For <= 0 || c.Every < time.Millisecond {
 		return nil, errors.New("a campaign needs a fleet, a loss between 0 and 1, a duration, and at least 1 ms between faults")
 	}
-	var (
-		total Result
-		mu    sync.Mutex
-		wg    sync.WaitGroup
-		first error
-	)
+	fleets, faults, errs := make([]*Fleet, c.Fleets), make([][]*Fault, c.Fleets), make([]error, c.Fleets)
+	var wg sync.WaitGroup
 	for i := range c.Fleets {
-		wg.Go(func() {
-			cfg := c.Config
-			cfg.Seed = c.Seed<<16 + uint64(i)
-			f, faults, err := c.runFleet(cfg, (c.Faults+i)/c.Fleets)
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				first = err
-				return
-			}
-			total.score(f, faults)
-			total.Measured += f.locator.Background() / float64(c.Fleets)
-		})
+		cfg := c.Config
+		cfg.Seed = c.Seed<<16 + uint64(i)
+		wg.Go(func() { fleets[i], faults[i], errs[i] = c.runFleet(cfg, (c.Faults+i)/c.Fleets) })
 	}
 	wg.Wait()
-	return &total, first
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	var total Result
+	for i, f := range fleets {
+		total.score(f, faults[i])
+		total.Measured += f.locator.Background() / float64(c.Fleets)
+	}
+	return &total, nil
 }
 
 func (c Campaign) runFleet(cfg Config, n int) (*Fleet, []*Fault, error) {
