@@ -5,6 +5,7 @@
 # usage: bench/bystander.sh DROPSIGHT on|off [SECONDS]
 source "$(dirname "$0")/two-hosts.sh"
 
+start_collector
 ip netns exec h2 iperf3 -s >/dev/null &
 sleep 1
 traffic() {

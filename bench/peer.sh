@@ -6,11 +6,9 @@
 # usage: bench/peer.sh DROPSIGHT on|off [SECONDS]     (on or off: segmentation and checksum offloads)
 source "$(dirname "$0")/two-hosts.sh"
 
-# cpu PID... prints the nanoseconds that all threads of those processes have run.
-cpu() { for pid; do cat /proc/"$pid"/task/*/schedstat; done | awk '{ns += $1} END {printf "%.0f", ns}'; }
-spend() { before=$(cpu "$@") && sleep "$seconds" && echo $(($(cpu "$@") - before)); }
 received() { "$dropsight" status --json | jq '[.agents[].counters.received] | add'; }
 
+start_collector
 start_agents
 rate=$("$dropsight" plan topology.csv --json | jq '.plan.mean_host.probes_per_second | floor')
 first=$(received) ours=$(spend "${agents[@]}") probes=$(($(received) - first))

@@ -24,11 +24,13 @@ done
 
 export DROPSIGHT_COLLECTORS=198.18.1.1:7000 DROPSIGHT_CREDENTIALS=keys/viewer.pem
 "$dropsight" init keys >/dev/null
-"$dropsight" collector --listen 198.18.1.1:7000 --data c --topology topology.csv --credentials keys/collector.pem 2>c.log &
 
+start_collector() { "$dropsight" collector --listen 198.18.1.1:7000 --data c --topology topology.csv --credentials keys/collector.pem "$@" 2>c.log & }
+
+# start_agents [N...] starts the agents of those hosts, or of both.
 start_agents() {
 	agents=()
-	for i in 1 2; do
+	for i in ${*:-1 2}; do
 		ip netns exec h$i "$dropsight" agent --data a$i --credentials keys/agent.pem 2>a$i.log &
 		agents+=($!)
 	done
@@ -36,3 +38,7 @@ start_agents() {
 }
 
 stop_agents() { kill "${agents[@]}" && wait "${agents[@]}"; }
+
+# cpu PID... prints the nanoseconds that all threads of those processes have run.
+cpu() { for pid; do cat /proc/"$pid"/task/*/schedstat; done | awk '{ns += $1} END {printf "%.0f", ns}'; }
+spend() { before=$(cpu "$@") && sleep "$seconds" && echo $(($(cpu "$@") - before)); }

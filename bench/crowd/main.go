@@ -1,0 +1,110 @@
+// Command crowd plays all the peers of one real agent, so that its cost in a large fleet can be measured.
+// Each peer is an engine that probes only that agent. bench/many-peers.sh runs it.
+//
+// usage: crowd COLLECTOR CREDENTIALS AGENT-ADDRESS OWN-ADDRESS
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"log"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/clock"
+	"dropsight/internal/creds"
+	"dropsight/internal/engine"
+	"dropsight/internal/hostnet"
+	"dropsight/internal/rotation"
+	"dropsight/internal/wire"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return v
+}
+
+// network sends from any local address, by source port.
+type network map[uint16]*net.UDPConn
+
+func (network) MaxSegments() int { return wire.MaxCount }
+func (network) Now() api.Instant { return api.Instant(clock.Mono().Microseconds()) }
+
+func (n network) Send(out wire.Outgoing) error {
+	segment := make([]byte, unix.CmsgSpace(2))
+	h := (*unix.Cmsghdr)(unsafe.Pointer(&segment[0]))
+	h.Level, h.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+	h.SetLen(unix.CmsgLen(2))
+	binary.NativeEndian.PutUint16(segment[unix.CmsgLen(0):], uint16(out.Segment))
+	control := append(unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: out.Tuple.Src.As4()}), segment...)
+	_, _, err := n[out.Tuple.SrcPort].WriteMsgUDPAddrPort(out.Payload, control, netip.AddrPortFrom(out.Tuple.Dst, out.Tuple.DstPort))
+	return err
+}
+
+func listen(ports rotation.Range) network {
+	config := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) {
+			must(0, unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE))
+		})
+	}}
+	n := network{}
+	for i := range uint32(ports.Count) {
+		at := netip.AddrPortFrom(netip.IPv4Unspecified(), ports.At(i))
+		n[at.Port()] = must(config.ListenPacket(context.Background(), "udp4", at.String())).(*net.UDPConn)
+	}
+	return n
+}
+
+func main() {
+	target, own := netip.MustParseAddr(os.Args[3]), []netip.Addr{netip.MustParseAddr(os.Args[4])}
+	collector := client.New(os.Args[1:2], must(creds.Load(os.Args[2])))
+	orders := must(collector.Heartbeat(context.Background(), &api.Heartbeat{Addresses: own, Run: 1}))
+	peers := slices.DeleteFunc(slices.Concat(orders.Roster.Racks...), func(a netip.Addr) bool { return a == target })
+	plan, ports := *orders.Assignment, rotation.Ports{First: orders.Assignment.Port}
+	rate := plan.Inbound / float64(len(peers))
+
+	n := listen(ports.Sources())
+	ring := must(hostnet.OpenRing(must(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(plan.Inbound)))
+	engines := map[netip.Addr]*engine.Engine{}
+	for i, addr := range peers {
+		engines[addr] = engine.New(n, ports, uint32(i), n.Now())
+	}
+	assign := func(addr netip.Addr, rate float64) {
+		a := plan
+		a.Survey, a.Sources = 0, []api.Source{{Addr: addr, Shares: []api.Share{{Rate: rate}}}}
+		engines[addr].Assign(&api.Roster{Racks: [][]netip.Addr{{target}}}, &a)
+	}
+	for _, addr := range peers {
+		assign(addr, 0)
+	}
+
+	// Peers begin one by one over the time between two of a peer's trains, or they would all send at once.
+	began, period, sending := time.Now(), float64(plan.Train)/rate, 0
+	must(0, hostnet.Every(plan.Tick, func() bool {
+		for ; sending < min(len(peers), int(time.Since(began).Seconds()/period*float64(len(peers)))); sending++ {
+			assign(peers[sending], rate)
+		}
+		now := n.Now()
+		ring.Receive(func(packet []byte, _ int64, summed bool) {
+			if e := engines[netip.AddrFrom4([4]byte(packet[16:]))]; e != nil {
+				e.Packet(packet, now, summed)
+			}
+		})
+		for _, e := range engines {
+			e.Begin(now)
+			e.Finish(now)
+		}
+		return true
+	}))
+}

@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Measures one real agent in a fleet of 4,000, in 200 racks under 16 switches. One process plays the other 3,999.
+# The agent's CPU includes the kernel's work on its packets as far as that process's ring.
+#
+# usage: go build -o bin/ ./cmd/dropsight ./bench/crowd && bench/many-peers.sh bin/dropsight on [SECONDS, up to 40]
+source "$(dirname "$0")/two-hosts.sh"
+
+awk 'BEGIN {
+	print "device,role,port,address,peer_device,peer_port"
+	for (rack = 0; rack < 200; rack++) {
+		for (host = 0; host < 20; host++) {
+			n = rack * 20 + host + 1
+			printf "h%d,host,eth0,%s,tor%d,swp%d\n", n, n <= 2 ? "198.18." n ".2" : "198.19." rack "." host + 1, rack, host
+		}
+		for (up = 0; up < 16; up++) printf "tor%d,switch,up%d,,agg%d,down%d\n", rack, up, up, rack
+	}
+	for (up = 0; up < 16; up++) printf "agg%d,switch,lo,198.18.9.%d,,\n", up, up + 1
+}' >topology.csv
+ip route add 198.19.0.0/16 via 198.18.2.2
+ip -n h2 link set lo up && ip -n h2 route add local 198.19.0.0/16 dev lo
+
+start_collector --train 64 # as in a fleet of this size with more paths to cover
+ip netns exec h2 "$(dirname "$dropsight")/crowd" "$DROPSIGHT_COLLECTORS" keys/agent.pem 198.18.1.2 198.18.2.2 &
+start_agents 1
+sleep 6
+counters() { "$dropsight" status --json | jq -r '.agents[] | select(.name == "h1") | .counters | "\(.sent) \(.received) \(.lost // 0)"'; }
+first=$(counters) spent=$(spend "${agents[@]}")
+echo "$first $(counters) $spent $(awk '/VmRSS/ {print $2}' /proc/"${agents[0]}"/status)" | awk -v s="$seconds" '{
+	printf "sent about %.0f and received about %.0f probes/s, %d lost: %.2f%% of a core, %.1f MB\n", ($4 - $1) / s, ($5 - $2) / s, $6, $7 / s / 1e7, $8 / 1024
+}'
