@@ -68,6 +68,9 @@ func recordGiven(ctx context.Context, cmd *cli.Command, _ *os.Root) (*history.Hi
 	if err != nil {
 		return nil, err
 	}
+	if !cmd.IsSet("credentials") {
+		return nil, errors.New("give --credentials: the directory that `dropsight init` wrote")
+	}
 	r, err := recorder.Start(ctx, recorder.Config{Nodes: nodes, Credentials: cmd.String("credentials"), Rate: float64(cmd.Int("rate")), Seed: cmd.Uint64("seed")})
 	if err != nil {
 		return nil, err

@@ -23,6 +23,8 @@ import (
 // settle is how long the locator gets to count the last evidence.
 const settle = 6 * time.Second
 
+var errInUse = errors.New("these collectors are in use, and the check makes up reports and findings: give it new ones")
+
 // Dial makes connections.
 type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -107,7 +109,7 @@ func (r *Recorder) prepare(ctx context.Context) (err error) {
 		return fmt.Errorf("the collectors do not answer: %w", err)
 	}
 	if len(reports) > 0 || countAgents(status, "never-seen") < len(status.Agents) {
-		return errors.New("these collectors are in use, and the check makes up reports and findings: give it new ones")
+		return errInUse
 	}
 	t, err := topology.Parse(csv)
 	if err != nil {
@@ -150,45 +152,6 @@ func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
 // Leader returns the node that last acknowledged an upload.
 func (r *Recorder) Leader() int { return int(r.leader.Load()) }
 
-// AwaitService reports whether an upload that begins after the call is acknowledged in time.
-func (r *Recorder) AwaitService(ctx context.Context) bool {
-	since := r.Now()
-	return await(ctx, func() bool { return time.Duration(r.served.Load()) > since })
-}
-
-// AwaitHealth reports whether, in time, every node shows every node as the leader or a follower.
-func (r *Recorder) AwaitHealth(ctx context.Context) bool {
-	return await(ctx, func() bool {
-		for node := range r.cfg.Nodes {
-			var status api.Status
-			if r.viewer.get(ctx, node, api.PathStatus, &status).err != nil || len(status.Collectors) != len(r.cfg.Nodes) {
-				return false
-			}
-			for _, c := range status.Collectors {
-				if c.Role != "leader" && c.Role != "follower" {
-					return false
-				}
-			}
-		}
-		return true
-	})
-}
-
-func (r *Recorder) allProbing(ctx context.Context) bool {
-	var status api.Status
-	err := r.viewer.get(ctx, rand.IntN(len(r.cfg.Nodes)), api.PathStatus, &status).err
-	return err == nil && countAgents(status, "probing") == len(r.clients)
-}
-
-func countAgents(status api.Status, state string) (n int) {
-	for _, a := range status.Agents {
-		if a.State == state {
-			n++
-		}
-	}
-	return n
-}
-
 func (r *Recorder) record(change func(*history.History)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -202,14 +165,4 @@ func (r *Recorder) spawn(wg *sync.WaitGroup, actor func(*rand.Rand)) {
 	r.streams++
 	rng := rand.New(rand.NewPCG(r.cfg.Seed, r.streams))
 	wg.Go(func() { actor(rng) })
-}
-
-// await reports whether done comes true within history.Patience.
-func await(ctx context.Context, done func() bool) bool {
-	for began := time.Now(); !done(); {
-		if time.Since(began) > history.Patience || !sandbox.Sleep(ctx, 20*time.Millisecond) {
-			return false
-		}
-	}
-	return true
 }
