@@ -30,14 +30,16 @@ func (w *writer) saveReports(batch []byte) {
 			first, kept = w.Seq+1, kept[:0]
 		}
 	}
+	ids := claims{tx: w.Tx}
 	for r := range Records(batch[8:]).all() {
-		if w.claim(r.id()) {
+		if ids.claim(r.id()) {
 			w.Seq++
 			if kept = append(kept, r...); len(kept) >= pieceSize {
 				flush()
 			}
 		}
 	}
+	ids.flush()
 	flush()
 }
 

@@ -159,6 +159,38 @@ func TestEachReportIsKeptOnceInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestOverlappingStretchesOfIdsAreKeptOnce(t *testing.T) {
+	f, r := newFixture(t), rand.New(rand.NewPCG(2, 2))
+	var want []api.ReportID
+	seen := map[api.ReportID]bool{}
+	for range 60 {
+		var batch []api.ReportID
+		for range 4 {
+			first := 1 + r.IntN(300)
+			batch = append(batch, run(r.Uint64N(3), first, first+r.IntN(8))...)
+		}
+		f.upload(batch...)
+		for _, id := range batch {
+			if !seen[id] {
+				seen[id], want = true, append(want, id)
+			}
+		}
+		ranges := 0
+		for id := range seen {
+			if !seen[api.ReportID{Run: id.Run, N: id.N + 1}] {
+				ranges++
+			}
+		}
+		if n := f.count(idTable); n != ranges {
+			t.Fatalf("the ids take %d ranges, want %d", n, ranges)
+		}
+	}
+	got := f.reports(ReportQuery{Limit: 1000})
+	if !slices.EqualFunc(got, want, func(saved api.SavedReport, id api.ReportID) bool { return saved.ID == id }) {
+		t.Errorf("the %d reports listed are not the %d that came first", len(got), len(want))
+	}
+}
+
 func TestRetentionKeepsIdsAndTheReportsOfFindings(t *testing.T) {
 	f := newFixture(t)
 	f.upload(run(1, 1, 100)...)
