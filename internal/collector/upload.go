@@ -1,7 +1,9 @@
 package collector
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -45,26 +47,54 @@ type upload struct {
 }
 
 func (u *upload) parse(r *http.Request, body []byte) error {
-	var message api.Upload
+	var message struct {
+		Reports []encodedReport `json:"reports"`
+	}
 	if err := decode(r, body, &message); err != nil {
 		return err
 	}
 	if message.Reports == nil {
 		return badRequest(`the request has no "reports"`)
 	}
+	u.count = len(message.Reports)
 	u.records = make(store.Records, 0, len(body)+len(body)/4)
-	for i := range message.Reports {
-		report := &message.Reports[i]
-		if err := checkReport(report); err != nil {
-			return badRequest("report %s: %v", report.ID, err)
-		}
-		encoded, err := api.Marshal(report)
-		if err != nil {
-			return badRequest("report %s: %v", report.ID, err)
-		}
-		u.agent, u.count, u.records = report.Agent, u.count+1, u.records.Append(report.ID, report.Agent, encoded)
+	for _, report := range message.Reports {
+		u.agent, u.records = report.agent, u.records.Append(report.id, report.agent, report.cbor)
 	}
 	return nil
+}
+
+// encodedReport is an api.Report that has been checked. One that came as CBOR is saved as it came.
+type encodedReport struct {
+	id    api.ReportID
+	agent string
+	cbor  []byte // may be part of the request's body
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (e *encodedReport) UnmarshalCBOR(data []byte) error {
+	var report api.Report
+	if err := api.Unmarshal(data, &report); err != nil {
+		return err
+	}
+	if err := checkReport(&report); err != nil {
+		return fmt.Errorf("report %s: %w", report.ID, err)
+	}
+	*e = encodedReport{report.ID, report.Agent, data}
+	return nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (e *encodedReport) UnmarshalJSON(data []byte) error {
+	var report api.Report
+	if err := json.Unmarshal(data, &report); err != nil {
+		return err
+	}
+	encoded, err := api.Marshal(&report)
+	if err != nil {
+		return fmt.Errorf("report %s: %w", report.ID, err)
+	}
+	return e.UnmarshalCBOR(encoded)
 }
 
 // checkReport refuses what could not be told from other reports, or not be listed again.
