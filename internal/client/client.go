@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"dropsight/internal/api"
 	"dropsight/internal/creds"
 )
 
@@ -47,9 +48,9 @@ func New(collectors []string, c *creds.Credentials) *Client {
 	}
 	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1, ControlContext: limitUnacked}
 	// An agent's calls take turns on one connection. A whole fleet dialling a second one would hit a leader that is already busy.
-	connections := 0
+	connections, config := 0, c.ClientTLS()
 	if c.Role() == creds.Agent {
-		connections = 1
+		connections, config.NextProtos = 1, []string{api.AgentProtocol, "http/1.1"}
 	}
 	return &Client{
 		creds: c,
@@ -57,7 +58,7 @@ func New(collectors []string, c *creds.Credentials) *Client {
 		given: len(nodes),
 		transport: &http.Transport{
 			DialContext:         dialer.DialContext,
-			TLSClientConfig:     c.ClientTLS(),
+			TLSClientConfig:     config,
 			TLSHandshakeTimeout: handshakeTimeout,
 			IdleConnTimeout:     idleTimeout,
 			MaxConnsPerHost:     connections,

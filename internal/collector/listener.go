@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"dropsight/internal/api"
 	"dropsight/internal/creds"
 )
 
@@ -46,6 +47,7 @@ func newTLSListener(inner net.Listener, config *tls.Config, log *slog.Logger) *t
 	l := &tlsListener{Listener: inner, config: config, log: log, ready: make(chan net.Conn)}
 	l.ctx, l.close = context.WithCancel(context.Background())
 	processors := make(slots, max(runtime.GOMAXPROCS(0)/2, 1))
+	config.NextProtos = []string{api.AgentProtocol, "http/1.1"}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if slices.Contains(hello.SupportedProtos, peerProtocol) {
 			return nil, nil

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -119,6 +120,7 @@ func (c *Collector) newServer() *http.Server {
 		Handler:           http.NewCrossOriginProtection().Handler(http.HandlerFunc(c.dispatch)),
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		MaxHeaderBytes: 16 << 10,
+		TLSNextProto:   map[string]func(*http.Server, *tls.Conn, http.Handler){api.AgentProtocol: serveAgent},
 		ErrorLog:       slog.NewLogLogger(c.cfg.Log.Handler(), slog.LevelDebug),
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			switch state {
