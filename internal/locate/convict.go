@@ -136,16 +136,13 @@ func (l *Locator) narrow(e *episode, v *verdict) {
 
 // name makes e a finding about its site if it has only one, unless even clear evidence cannot prove that.
 func (l *Locator) name(e *episode) {
-	if len(e.sites) != 1 {
+	e.clouded = slices.ContainsFunc(e.sites, func(s site) bool { return l.stale.clouds(l.fabric, s, e.hits) })
+	if e.clouded || len(e.sites) != 1 {
 		return
 	}
-	_, hostLink := l.fabric.hostAt(e.sites[0])
-	switch {
-	case hostLink && e.kind == api.Delay:
+	if _, hostLink := l.fabric.hostAt(e.sites[0]); hostLink && e.kind == api.Delay {
 		e.reason = "A queue inside the host would look the same."
-	case l.stale.clouds(l.fabric, e.sites[0], e.hits):
-		e.reason = "The topology file is out of date here."
-	default:
-		e.named, e.urgent = true, true
+		return
 	}
+	e.named, e.urgent = true, true
 }

@@ -79,7 +79,10 @@ func (e *episode) lossRate() float64 {
 
 func (l *Locator) describePlace(f *api.Finding, e *episode) {
 	switch {
-	case len(e.sites) == 0:
+	case e.clouded && e.kind != api.Corruption:
+		f.Kind, f.Cause = api.Unknown, api.Unlocated
+		return
+	case e.clouded || len(e.sites) == 0:
 		f.Cause = api.Unlocated
 		return
 	case e.named && !l.fabric.isSwitch(e.sites[0]):
@@ -140,6 +143,8 @@ func (l *Locator) why(f *api.Finding, e *episode) string {
 		return "The probes were late, not lost: they have arrived since."
 	case f.Hits == 0:
 		return e.reason
+	case e.clouded:
+		text += " The topology is out of date where they went, so they convict nobody."
 	case len(e.sites) == 0:
 		text += " No topology accounts for them, so only their five-tuples and hops are known."
 	case e.path:

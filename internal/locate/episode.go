@@ -20,6 +20,7 @@ type episode struct {
 	convicted bool // the harm is proven; otherwise it is only bursts, or a few flips
 	named     bool // and so is its one site
 	path      bool // flips that prove no more than the path they took
+	clouded   bool // the topology is too doubtful there to say where
 	reason    string
 	bursts    int
 	silent    []*silence

@@ -87,5 +87,35 @@ func pathFindingOf(v *verdict) *episode {
 	return nil
 }
 
+// alike returns a test for the flip that most of hits have, or nil if there is none.
+// A fault tends to flip the same bit, so the other hits are probably other faults'.
+func alike(hits []*hit) func(*hit) bool {
+	if len(hits) == 0 || hits[0].channel != flipped {
+		return nil
+	}
+	bitOf := func(f api.Flip) api.Flip { return api.Flip{Layer: f.Layer, Offset: f.Offset, Bit: f.Bit} }
+	counts := map[api.Flip]int{}
+	for _, h := range hits {
+		bit := bitOf(h.Flips[0])
+		if counts[bit]++; 2*counts[bit] > len(hits) {
+			return func(h *hit) bool {
+				return slices.ContainsFunc(h.Flips, func(f api.Flip) bool { return bitOf(f) == bit })
+			}
+		}
+	}
+	return nil
+}
+
+// flipsNeeded is how many hits convict v's leader. Flips of different bits may well be different ports'.
+func (l *Locator) flipsNeeded(v *verdict) int {
+	switch {
+	case alike(v.hits()) != nil:
+		return 4
+	case l.fabric.isSwitch(v.leader):
+		return 50
+	}
+	return 10
+}
+
 // pathDelay is how long a path finding waits to be published, in case more flips name a port.
 const pathDelay = 1500 * time.Millisecond

@@ -75,7 +75,7 @@ func (hs *hosts) restore(f *api.Finding) {
 	}
 	s.listed = true
 	hs.active = append(hs.active, s)
-	h.alive = true
+	h.alive = f.Cause != api.Stopped
 	if f.Cause == api.Silent || f.Cause == api.Stopped {
 		h.away = s
 	}

@@ -65,8 +65,8 @@ func (hs *hosts) host(name string) *host {
 func (hs *hosts) report(r *api.SavedReport) {
 	h := hs.host(r.Agent)
 	h.lastReport = max(h.lastReport, min(r.At, r.Saved))
-	if h.heard == 0 && h.away == nil { // a replay shows who was running before this leader
-		h.run, h.alive = r.ID.Run, true
+	if h.heard == 0 { // a replay shows who was running before this leader
+		h.run, h.alive = r.ID.Run, h.alive || h.away == nil
 	}
 	// A pause explains the overflow that it causes, so it goes first.
 	events := slices.Clone(r.Host)

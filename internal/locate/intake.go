@@ -27,7 +27,8 @@ func (l *Locator) receive(r *api.SavedReport, reported *api.Hit) {
 	h := &hit{Hit: *reported, channel: c, receiver: r.Agent, seq: r.Seq, arrived: r.Saved}
 	h.tallied = c == flipped && r.Seq <= l.flipsThrough
 	// Nothing is harmed after it is reported. Believing so would hold a finding open.
-	h.At, h.Until = min(h.At, r.Saved.Add(time.Second)), min(h.Until, r.Saved.Add(time.Second))
+	latest := r.Saved.Add(time.Second)
+	h.At, h.Until = min(max(h.At, r.Saved.Add(-12*month)), latest), min(h.Until, latest)
 	if first := max(h.At, r.Saved.Add(-2*reportLag)); l.began == 0 || first < l.began {
 		l.began = first
 	}

@@ -23,7 +23,7 @@ func (l *Locator) investigate(p *pool) {
 	tried := map[*hit]bool{}
 	for _, ld := range p.screen(l.now) {
 		x := p.assess(ld.site, p.clues(ld), 1)
-		p.hold(x, l.now)
+		p.hold(ld.site, x, l.now)
 		bar := 0.0
 		if l.episodes.lately(ld.site, p.channel.kind(), ld.window) {
 			bar = -repeatOdds
@@ -38,6 +38,9 @@ func (l *Locator) investigate(p *pool) {
 		ld.due = l.now.Add(max(retry, l.now.Sub(ld.fresh)/4))
 		focus := setOf(x.hits())
 		hits := l.gather(p, x)
+		if same := alike(x.hits()); same != nil {
+			hits = filter(hits, same)
+		}
 		v := l.judge(p, hits, func(h *hit) bool { return focus[h] })
 		if v == nil {
 			continue

@@ -14,8 +14,8 @@ const shortlistDelay = time.Second
 func (l *Locator) stateOf(e *episode) api.State {
 	age := l.now.Sub(e.since)
 	switch {
-	case e.state == api.Withdrawn:
-		return api.Withdrawn
+	case e.state == api.Withdrawn || len(e.spans) == 0:
+		return e.state
 	case e.trains <= 0 && len(e.silent) == 0 || e.recalled > 0 && e.recalled >= 9*e.trains || e.path && e.kind == api.Corruption && len(e.flips) == 0:
 		if e.state == "" {
 			return ""
@@ -52,7 +52,7 @@ func (l *Locator) faultFindings() (findings []api.Finding) {
 	})
 	for _, e := range l.episodes.all {
 		state := l.stateOf(e)
-		forced := flush && e.kind == api.Corruption && e.changed && (state != "" || len(e.flips) > 0)
+		forced := flush && e.kind == api.Corruption && e.changed && len(e.spans) > 0 && (state != "" || len(e.flips) > 0)
 		if forced && state == "" {
 			state = api.Open
 		}
@@ -76,7 +76,7 @@ func (l *Locator) restore(f *api.Finding) {
 	case f.State == api.Withdrawn:
 	case f.Cause == api.StaleTopology:
 		l.stale.restore(f)
-	case f.Kind == api.Host || f.Kind == api.Unknown:
+	case f.Host != "":
 		l.hosts.restore(f)
 	default:
 		l.restoreEpisode(f)
@@ -85,6 +85,9 @@ func (l *Locator) restore(f *api.Finding) {
 
 func (l *Locator) restoreEpisode(f *api.Finding) {
 	e := l.episodes.open(f.Kind, f.Until)
+	if f.Kind == api.Unknown {
+		e.kind, e.clouded = api.Loss, true
+	}
 	e.record, e.before = recordOf(f), f
 	e.trains, e.harmed, e.delay = f.Hits, f.Harmed, time.Duration(f.DelayMS*float64(f.Hits)*float64(time.Millisecond))
 	for _, dscp := range f.Classes {
@@ -109,7 +112,7 @@ func (l *Locator) restoreEpisode(f *api.Finding) {
 	}
 	// The finding does not say which sort of loss it was made from, so it covers both. The likelier comes first.
 	for c := range channels {
-		if c.kind() != f.Kind {
+		if c.kind() != e.kind {
 			continue
 		}
 		sp := &span{window: window{f.From, f.Until}, channel: c, load: minLoad, usual: cleanRate}

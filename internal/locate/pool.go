@@ -130,30 +130,8 @@ func (p *pool) expire(now api.Instant) {
 	for len(p.queue) > 0 && (!p.queue[0].pooled || now.Sub(p.queue[0].arrived) > poolAge) {
 		p.dropOldest()
 	}
-	p.held = slices.DeleteFunc(p.held, func(h *hit) bool {
-		p.setLoose(h, h.pooled && now.Sub(h.arrived) >= holdTime)
-		return !h.pooled || h.loose
-	})
+	p.release(now)
 	p.forget(now.Add(-poolAge))
-}
-
-// A site whose score reaches holdScore stops counting as background for holdTime, so that many faults at once do not hide each other.
-// The hold is brief and only for stark excesses, or else each would lower the background and bring on the next.
-const (
-	holdScore, holdExcess = 8, 3
-	holdTime              = 8 * time.Second
-)
-
-func (p *pool) hold(x excess, now api.Instant) {
-	if min(x.current, x.standing) < holdScore || x.times < holdExcess {
-		return
-	}
-	for _, c := range x.clues {
-		if c.loose && now.Sub(c.arrived) < holdTime {
-			p.setLoose(c.hit, false)
-			p.held = append(p.held, c.hit)
-		}
-	}
 }
 
 // merges reports whether agents have merged some of the hits of w, so that the pool holds only a sample.

@@ -36,15 +36,18 @@ func (hs *hosts) heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 	if hs.deaf(now) {
 		hs.listening = now
 	}
-	if h.away != nil && hb.Goodbye == (h.away.cause == api.Stopped) && h.run == hb.Run && !h.alive {
+	if h.away != nil && !h.alive && h.run == hb.Run {
 		return // overtaken by its goodbye, or a repeat of it
 	}
-	if h.away != nil {
+	wasAway := h.away != nil
+	if wasAway {
 		h.away.until, h.away.last.until = now, now
 		hs.touch(h.away)
 		h.away = nil
 	}
-	if h.run != 0 && h.run != hb.Run {
+	// The run may be from a replayed report, and a former leader may have seen this restart already.
+	seen := h.heard == 0 && !wasAway && h.spell(func(s *spell) bool { return s.cause == api.Restarted && s.until >= h.lastReport }) != nil
+	if h.run != 0 && h.run != hb.Run && !seen {
 		since := h.heard
 		if since == 0 {
 			since = now

@@ -32,6 +32,8 @@ const (
 	month = 30 * 24 * time.Hour
 	// unevenness allows for the plan's loads and the background being a little off at any one site.
 	unevenness = 1.1
+	// A whole switch sees so much background that it takes more than minExcess.
+	switchExcess = 2.5
 	// sitesPerPath is how many sites each background hit gives a chance of a false finding.
 	sitesPerPath = 6
 	// A sudden rise of the background leads to a false finding with odds of about e^-riseOdds.
@@ -51,7 +53,7 @@ func (p *pool) assess(s site, clues []clue, stride float64) excess {
 	exposure := p.fabric.exposure(s, x.window)
 	others, all := p.worst(without(hits, x.clues, stride), probes, p.fabric.level(s), 0), max(probes[0], exposure)
 	elsewhere := min(others*all/max(all-exposure, all/10), p.ceiling)
-	if x.times = (x.rate + usual) / max(usual/unevenness, elsewhere); x.times >= minExcess {
+	if x.times = (x.rate + usual) / max(usual/unevenness, elsewhere); x.times >= minExcess && (x.times >= switchExcess || !p.fabric.isSwitch(s)) {
 		x.current = p.concentration(x.clues, exposure/stride, all/stride, others, unevenness*elsewhere)
 	}
 	looks := float64(len(p.fabric.Links)) + hits[0]

@@ -62,7 +62,7 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	}
 	shadowed := l.shadows(p.channel, v)
 	if p.channel == flipped && !slices.ContainsFunc(v.hits(), shadowed) {
-		v.lasting, v.robust = len(v.clues) >= 4, true // congestion flips no bits
+		v.lasting, v.robust = len(v.clues) >= l.flipsNeeded(v), true // congestion flips no bits
 		return v
 	}
 	v.bursts = burstsIn(v.all)
@@ -87,6 +87,9 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	x := p.assess(again.leader, again.clues, stride)
 	v.suspects = union(v.suspects, again.suspects(restMargin))
 	v.clear = v.clear && l.fabric.onePlace(again.suspects(finalMargin))
+	if alone := again.suspects(finalMargin); l.fabric.onePlace(alone) && len(rest) > maxTrialHits/4 {
+		v.suspects = alone // only the doubtful hits spoke for the others
+	}
 	v.robust = true
 	v.lasting = x.surplus > -instantOdds && v.length() >= minLength && l.witnessed(v.leader, own) && spread(p.channel, x.hits(), shadowed, telling)
 	return v
