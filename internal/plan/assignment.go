@@ -73,8 +73,11 @@ func (p *Plan) groupAssignment(g *group) api.Assignment {
 		shares := make([]api.Share, 0, len(p.racks)/len(g.racks))
 		for _, to := range p.racks {
 			if f := p.flowBetween(from, to); f != nil {
-				shares = append(shares, api.Share{Rack: to.number, Rate: p.pairRate(from, to), Hops: f.route.hops, KeyHops: f.route.keyHops})
-				hops = max(hops, f.route.hops)
+				share := api.Share{Rack: to.number, Rate: p.pairRate(from, to)}
+				if !o.Unmapped { // else the agent measures the distance
+					share.Hops, share.KeyHops = f.route.hops, f.route.keyHops
+				}
+				shares, hops = append(shares, share), max(hops, share.Hops)
 			}
 		}
 		a.Sources = append(a.Sources, api.Source{Shares: shares})

@@ -95,3 +95,17 @@ func TestTracing(t *testing.T) {
 		}
 	}
 }
+
+// An agent traces as many hops as its assignment says, and measures them only if that says none.
+func TestAnUnmappedFleetGetsNoDistances(t *testing.T) {
+	topo := build(t, clos.Spec{Hosts: [][][]int{{{6}}}})
+	host := hostsOf(topo)[0]
+	mapped := mustPlan(t, topo, plan.Options{}).Assignment(host)
+	a := mustPlan(t, topo, plan.Options{Unmapped: true}).Assignment(host)
+	if share := a.Sources[0].Shares[0]; share.Hops != 0 || share.KeyHops != 0 || share.Rate != mapped.Sources[0].Shares[0].Rate {
+		t.Errorf("the share is %+v", share)
+	}
+	if a.TraceRate == 0 || a.TraceBurst < 7 || a.Version == mapped.Version {
+		t.Errorf("the assignment is %+v", a)
+	}
+}

@@ -32,6 +32,8 @@ type Options struct {
 	Port       uint16
 	Tick       time.Duration
 	Train      int // by default the planner chooses, host by host
+	// Unmapped says that the topology only lists the hosts, behind a switch that stands for the whole network.
+	Unmapped bool
 }
 
 // resolved checks o and fills in its defaults.

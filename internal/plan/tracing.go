@@ -13,6 +13,8 @@ const (
 	maxTraceRate = 50
 	// surveysPerLink is how many surveys each link at the target can expect, which misses one link in 3,000.
 	surveysPerLink = 8
+	// unmappedBurst is six whole traces across four tiers.
+	unmappedBurst = 6 * 7
 )
 
 // setTraceRate shares out the switches' replies among the agents, in proportion to their probes, as their hits are.
@@ -80,6 +82,9 @@ func (p *Plan) tracing(sends float64, hops int) (rate float64, burst, survey int
 		return 0, 0, 0
 	}
 	rate = significant(min(p.traceRate*sends, maxTraceRate))
+	if p.Options.Unmapped { // surveys clear links, and there are none
+		return rate, max(unmappedBurst, int(rate)), 0
+	}
 	survey = max(surveysPerLink, int(math.Round(surveysPerLink*sends/p.Target)))
 	return rate, max(survey*hops, int(rate)), survey
 }
