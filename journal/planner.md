@@ -47,7 +47,10 @@ With three pods this was free: A, B, D and E got the same totals without the dem
 3,000 random fabrics found rack uplinks with 24 to 208 probes/s that avoided a link three hops on: with two pods, paths fan out over the spines and meet again
 at the other pod's switch of the same plane. `forced.go` now follows every forced trunk, and all 1,500 Clos fabrics of that run pass.
 Links that are likely but not forced are not looked at. In 5 of the 1,500 arbitrary graphs, only 17% to 24% of the target (then 30,000) avoided such a link.
-The test therefore asks for a quarter in a Clos and an eighth elsewhere.
+In 5 of 1,500 Clos fabrics it was 26% to 38%. The test's own 300 fabrics do better, so it asks for half in a Clos and a quarter elsewhere.
+
+The rival is a link, not a switch. In 22 of those 300 fabrics some port has too few probes that avoid another switch, as when a
+host in one of two racks hears almost only from the other. A fault of that whole switch also harms probes that never cross the port, and those tell the two apart.
 
 ## Speed
 

@@ -180,12 +180,13 @@ func TestHeaderFlipsArriveAsLogged(t *testing.T) {
 		if r.src.Is4() {
 			fields = append(fields, "ip_id")
 		}
-		var started []string
+		var started, refused []string
 		var got []packet.Packet
 		for _, field := range fields {
 			for _, checksum := range []string{"untouched", "recomputed"} {
 				id, p := field+" "+checksum, fabric.Params{Rate: 1, Field: field, Bit: 4, Checksum: checksum}
 				if _, err := r.Start(fabric.Fault{ID: id, Do: "flip", Params: p, Links: []api.Link{last}}); errors.Is(err, errors.ErrUnsupported) {
+					refused = append(refused, id)
 					continue
 				}
 				r.send(0, 1, 64)
@@ -194,7 +195,17 @@ func TestHeaderFlipsArriveAsLogged(t *testing.T) {
 			}
 		}
 		harms, _ := r.finish()
-		if want := len(started); len(got) != want || len(harms) != want || len(started) < 9 {
+		var cannot []string
+		if r.kind.name == "linux" {
+			cannot = []string{
+				"ip_ttl untouched", "ip_ttl recomputed", "ip_src untouched", "ip_src recomputed",
+				"ip_dst untouched", "ip_dst recomputed", "udp_length recomputed",
+			}
+		}
+		if !slices.Equal(refused, cannot) {
+			t.Fatalf("refused %q, want %q", refused, cannot)
+		}
+		if want := len(started); len(got) != want || len(harms) != want {
 			t.Fatalf("%d arrived and %d were logged, from %q", len(got), len(harms), started)
 		}
 		for i, h := range harms {

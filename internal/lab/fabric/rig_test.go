@@ -46,6 +46,7 @@ var kinds = []kind{
 type rig struct {
 	fabric.Fabric
 	t        testing.TB
+	kind     kind
 	config   fabric.Config
 	from, to fabric.Host
 	src, dst netip.Addr
@@ -71,7 +72,7 @@ func onEachFabric(t *testing.T, adjust func(*clos.Spec, *fabric.Config), test fu
 
 func newRig(t testing.TB, k kind, spec clos.Spec, config fabric.Config) *rig {
 	c := must(clos.New(spec))
-	r := &rig{t: t}
+	r := &rig{t: t, kind: k}
 	config.Clos, config.NoOffloads = c, k.noOffloads
 	for _, d := range c.Agents {
 		config.Hosts = append(config.Hosts, fabric.Host{Name: c.Devices[d].Name, Netns: newNetns(t)})
