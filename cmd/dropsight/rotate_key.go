@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -43,9 +42,8 @@ func rotateKey(ctx context.Context, cmd *cli.Command) error {
 			fmt.Fprintln(cmd.Writer, "The new key is in use, and the old one is dropped.")
 			return nil
 		}
-		some := strings.Join(status.Waiting[:min(len(status.Waiting), 5)], " ")
-		if line := fmt.Sprintf("%s: waiting for %d agents %s", status.Phase, len(status.Waiting), some); line != shown {
-			fmt.Fprintln(cmd.Writer, render.Inert(line))
+		if line := render.KeyRotation(status); line != shown && len(status.Waiting) > 0 {
+			fmt.Fprintln(cmd.Writer, line)
 			shown = line
 		}
 	}

@@ -54,7 +54,7 @@ func tuples(p *page, title string, tuples []api.Tuple, routes []api.Route) {
 	p.section(title, len(tuples), func(i int) []any {
 		t, path := tuples[i], "not traced"
 		if j := slices.IndexFunc(routes, func(r api.Route) bool { return r.Tuple == t }); j >= 0 {
-			path = route(routes[j])
+			path = cmp.Or(route(routes[j]), path)
 		}
 		return []any{t.Proto, netip.AddrPortFrom(t.Src, t.SrcPort), netip.AddrPortFrom(t.Dst, t.DstPort), path}
 	}, "PROTO", "FROM", "TO", "PATH")

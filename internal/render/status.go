@@ -63,3 +63,17 @@ func Silences(w io.Writer, mutes []api.Mute) error {
 	}
 	return p.writeTo(w)
 }
+
+// KeyRotation says in one line which agents a rotation of the probe key is waiting for.
+func KeyRotation(s api.KeyStatus) string {
+	const named = 5
+	names := strings.Join(s.Waiting[:min(len(s.Waiting), named)], ", ")
+	if len(s.Waiting) > named {
+		names += " and " + count(len(s.Waiting)-named, "other")
+	}
+	step := "accept"
+	if s.Phase == api.KeySigning {
+		step = "sign with"
+	}
+	return Inert(fmt.Sprintf("Waiting for %s to %s the new key", names, step))
+}
