@@ -1,0 +1,53 @@
+# The history checker
+
+## Problem
+
+Reports must never be lost, repeated, or seen and later gone. The collector's own tests share its author's picture of what can go wrong.
+So the recorder, the checker and the nemesis were written from the API and the promises alone, and ran before their author read the store
+or the replica. [history.md](../docs/history.md) says what they do.
+
+## No search for a linearization
+
+A general checker searches for an order of operations, and is slow on millions of them with open outcomes. It is not needed here, and none was tried.
+Reports never change and the collector numbers them, so the final list *is* the only possible order. Every page must be a piece of it, and a last
+page must reach whatever was acknowledged or seen before its query began. That is one sort and one pass. Revisions do the same for findings.
+
+The recorder speaks HTTP itself. The product's client hides which node answered, and follows the leader, so it would never ask a deposed node.
+
+## Does it find anything?
+
+A clean verdict means little until the check has failed on a broken build. Each of these is one changed line, built with `go build -overlay`.
+Each run had 100 random faults on three nodes.
+
+| Build | Runs that caught it | As |
+|---|---|---|
+| No fsync | 1 of 1 | 1,075 reports lost |
+| No de-duplication | 1 of 1 | 7,621 repeated |
+| Reads trust Raft's lease instead of asking a majority | 3 of 3 | 1, 35 and 2 stale answers |
+| A restarted node trusts its disk; random rounds only | **0 of 3** | |
+| The same, with ambushes | 3 of 3, by round 19 | 189 to 1,422 lost |
+
+The fourth row was the wrong guess: that overlapping random faults would soon deal any order that matters. An old disk loses reports only if a follower lags,
+*then* the other follower is rolled back, *and* the leader is out of reach. Those three runs had rollbacks and partitions aplenty, and passed a build
+that loses data. The plan now deals that order on purpose. The first two builds are tests; the others depend too much on chance or on the replica's text.
+
+## What it found
+
+No run lost, repeated or changed a report, or gave a stale answer. The failures were all about findings and time.
+
+- **Findings 20 s late while leaders changed every second or two.** Each new leader read 90 s of reports again, and was deposed before it reached the present.
+  The replay is now bounded (214004a). The same seed then gave 7.0 s.
+- **3 to 5 s to check a 130 MB file after real power loss,** which made outages of 6.7 to 9.9 s. The file was faulted in page by page. Read in order
+  first (d6fd8e7), 550 MB takes 1.2 s. Only separate machines showed this.
+- **A false delay finding after real clock steps.** Real agents reported 21 to 29 ms of delay at each `date -s`, because kernel timestamps from before the step
+  were read after it. The lab's clock seam could not show this at the time. After the fix, 16 steps gave 16 labels and no late probe.
+- **Two connections per agent in a storm.** The leader's descriptors went from 4,017 to 8,013, and the handshakes made a p99 of 1.1 s. With one (4cadea1) it is 0.44 s.
+- **One shortlist where a single link was due,** in the second run on separate machines. All 30 losses crossed one link, and the finding also listed the two
+  links that feed it. Feeding the same reports to a locator offline names the link, at ten different moments of takeover. The cause is not known.
+
+## A rule that was wrong
+
+One of the first twelve long runs failed for a missing finding. Two links in a row had had troubles 3 s apart. The first explained 18 of the second one's 30 hits,
+and the other 12 all shared two links, so the locator gave a finding without a single link, as it should. The rule had demanded more than the evidence held.
+Keeping troubles apart would have hidden the case. Instead the recorder works out whether a trouble's own hits isolate its link, and only if they do not may a
+shortlist with that link pass. That rule did not excuse the shortlist above.
