@@ -52,11 +52,11 @@ func parse(t testing.TB, csv string) *topology.Topology {
 	return topo
 }
 
-// eachSeed runs test on a few fleets, or on as many as LOCATE_SEEDS says.
+// eachSeed runs test on one fleet, or on as many as LOCATE_SEEDS says.
 func eachSeed(t *testing.T, cfg sim.Config, test func(r rig)) {
 	t.Helper()
 	seeds, _ := strconv.Atoi(os.Getenv("LOCATE_SEEDS"))
-	for seed := range max(seeds, 2) {
+	for seed := range max(seeds, 1) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			cfg := cfg

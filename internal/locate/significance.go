@@ -54,7 +54,7 @@ func (p *pool) assess(s site, clues []clue, stride float64) excess {
 	others, all := p.worst(without(hits, x.clues, stride), probes, p.fabric.level(s), 0), max(probes[0], exposure)
 	elsewhere := min(others*all/max(all-exposure, all/10), p.ceiling)
 	if x.times = (x.rate + usual) / max(usual/unevenness, elsewhere); x.times >= minExcess && (x.times >= switchExcess || !p.fabric.isSwitch(s)) {
-		x.current = p.concentration(x.clues, exposure/stride, all/stride, others, unevenness*elsewhere)
+		x.current = p.concentration(x.clues, exposure/stride, all/stride, elsewhere)
 	}
 	looks := float64(len(p.fabric.Links)) + hits[0]
 	x.surplus = min(x.standing-math.Log(max(perMonth, 1e5)), x.current-math.Log(looks)-riseOdds)
@@ -128,12 +128,14 @@ func fitRate(weights, bases []float64, exposure, limit float64) (rate, gain floa
 }
 
 // concentration scores how unlikely it is that so many of the fabric's hits fell on one site by chance.
-// The site saw exposure of the fabric's probes. The other hits are others per probe of all, and rest per probe that avoided the site.
-func (p *pool) concentration(clues []clue, exposure, probes, others, rest float64) float64 {
-	score := func(usual float64) float64 { return (float64(len(clues))+others*probes)*math.Log(usual) - usual*probes }
-	even := min(others+float64(len(clues))/probes, p.ceiling)
-	_, gain := fitClues(clues, rest, exposure)
-	return score(rest) + gain - score(even)
+// The site saw exposure of the fabric's probes, and the probes that avoided it were hit at the rate elsewhere.
+func (p *pool) concentration(clues []clue, exposure, probes, elsewhere float64) float64 {
+	_, gain := fitClues(clues, unevenness*elsewhere, exposure)
+	// That takes elsewhere for exact. If the site had no fault, its own hits would have raised the estimate.
+	rest := elsewhere * max(probes-exposure, probes/10)
+	hits := rest + float64(len(clues))
+	score := func(usual float64) float64 { return hits*math.Log(usual) - usual*probes }
+	return gain - max(score(min(hits/probes, p.ceiling))-score(elsewhere), 0)
 }
 
 func fitClues(clues []clue, usual, exposure float64) (rate, gain float64) {
