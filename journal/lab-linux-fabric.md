@@ -10,7 +10,9 @@ So the lab now sends a marked packet and reads which links logged it. Counters a
 
 ## Flips
 Rules first logged a packet and then changed it. A test that captures what arrives showed that the log lied: on Linux 7.3, writes to `ip_src`, `ip_dst` and
-the IPv6 hop limit on an egress hook were ignored without an error. Rules now log after the write, the lab undoes the flip to get the original, and those three fields are refused.
+the IPv6 hop limit on an egress hook were ignored without an error. Rules now log after the write, the lab undoes the flip to get the original.
+**Wrong guess: the kernel does not write those fields,** so they were refused. It only declines a 16-bit write inside an address, or one that covers IPv6's next header.
+Rules now write the whole address, and the hop limit alone.
 A UDP checksum update given relative to the network header was ignored too (3,195 of 3,200 probes reached the socket); relative to the transport header it works.
 In a user namespace the kernel refuses the rules that write, so flips need root.
 

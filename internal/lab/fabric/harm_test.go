@@ -197,10 +197,7 @@ func TestHeaderFlipsArriveAsLogged(t *testing.T) {
 		harms, _ := r.finish()
 		var cannot []string
 		if r.kind.name == "linux" {
-			cannot = []string{
-				"ip_ttl untouched", "ip_ttl recomputed", "ip_src untouched", "ip_src recomputed",
-				"ip_dst untouched", "ip_dst recomputed", "udp_length recomputed",
-			}
+			cannot = []string{"udp_length recomputed"}
 		}
 		if !slices.Equal(refused, cannot) {
 			t.Fatalf("refused %q, want %q", refused, cannot)

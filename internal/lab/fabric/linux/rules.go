@@ -1,11 +1,13 @@
 package linux
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/fabric"
@@ -26,8 +28,6 @@ func Check(f fabric.Fault) error {
 		what = "a flip at a negative offset"
 	case len(f.Offsets) > 1 && f.Mode != "neutral_pair":
 		what = "a flip at several offsets, other than a neutral_pair"
-	case f.Field == "ip_src" || f.Field == "ip_dst" || f.Field == "ip_ttl": // recent kernels ignore such writes
-		what = "a flip of " + f.Field
 	case f.Field == "udp_length" && f.Checksum == "recomputed":
 		what = "a flip of udp_length with a recomputed checksum"
 	default:
@@ -67,7 +67,6 @@ func faultRule(f fabric.Fault, fam family, salt, count uint32, log rule) rule {
 }
 
 // flipRules returns a test that a flip would change the packet, and the change.
-// Both work on aligned 16-bit words, as the kernel's checksum update does.
 func flipRules(p fabric.Params, fam family) (changes, harm rule) {
 	var masks []byte
 	for i, bit := range p.Targets(fam.ipv6) {
@@ -76,7 +75,10 @@ func flipRules(p fabric.Params, fam family) (changes, harm rule) {
 		changes = append(changes, loadWord(reg+uint32(i), word, mask, 0)...)
 		masks = append(masks, byte(mask>>8), byte(mask), 0, 0)
 
-		harm = slices.Concat(harm, loadWord(reg, word, 0xffff, mask), rule{store(p, fam, word)})
+		from, length := fam.writable(at)
+		invert := &expr.Bitwise{SourceRegister: reg, DestRegister: reg, Len: length, Mask: bytes.Repeat([]byte{0xff}, int(length)), Xor: make([]byte, length)}
+		invert.Xor[at-from] = 1 << bit.Bit
+		harm = slices.Concat(harm, load(reg, from, length), rule{invert, store(p, fam, from, length)})
 	}
 	zeros := make([]byte, len(masks))
 	if p.Mode == "stuck0" || p.Mode == "neutral_pair" {
@@ -88,20 +90,37 @@ func flipRules(p fabric.Params, fam family) (changes, harm rule) {
 	return changes, harm
 }
 
-// store writes a word back, and has the kernel adjust the checksums over it if the flip says so.
-func store(p fabric.Params, fam family, word uint32) *expr.Payload {
+// writable returns the bytes to rewrite for a flip in one of them. The checksum update needs aligned 16-bit words.
+// Recent kernels refuse a write that starts inside an address, or that covers IPv6's next header.
+func (f family) writable(at uint32) (from, length uint32) {
+	switch size := (f.header - f.addrs) / 2; {
+	case at >= f.addrs && at < f.header:
+		return at - (at-f.addrs)%size, size
+	case f.ipv6 && at == f.ttl:
+		return at, 1
+	}
+	return at &^ 1, 2
+}
+
+// store writes bytes back, and has the kernel adjust the checksums over them if the flip says so.
+func store(p fabric.Params, fam family, from, length uint32) *expr.Payload {
 	const ipChecksum, udpChecksum = 10, 6
-	write := &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: reg, Base: expr.PayloadBaseNetworkHeader, Offset: word, Len: 2}
-	inUDP := word >= fam.header
+	write := &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: reg, Base: expr.PayloadBaseNetworkHeader, Offset: from, Len: length}
+	inUDP := from >= fam.header
 	if inUDP {
-		write.Base, write.Offset = expr.PayloadBaseTransportHeader, word-fam.header
+		write.Base, write.Offset = expr.PayloadBaseTransportHeader, from-fam.header
+	}
+	if p.Checksum != "recomputed" || p.Field == "udp_checksum" {
+		return write
 	}
 	switch {
-	case p.Checksum != "recomputed" || p.Field == "udp_checksum":
 	case inUDP:
 		write.CsumType, write.CsumOffset = expr.CsumTypeInet, udpChecksum
 	case !fam.ipv6:
 		write.CsumType, write.CsumOffset = expr.CsumTypeInet, ipChecksum
+	}
+	if !inUDP && from >= fam.addrs {
+		write.CsumFlags = unix.NFT_PAYLOAD_L4CSUM_PSEUDOHDR
 	}
 	return write
 }

@@ -102,7 +102,11 @@ func (t *truth) destination(e *event) string {
 			e = next
 		}
 	}
-	host, ok := t.clos.HostOf(e.Tuple.Dst)
+	_, dst := e.after.Addrs()
+	host, ok := t.clos.HostOf(dst)
+	if next := t.clos.Links[e.link].To; t.clos.Devices[next].Tier == clos.Host { // whatever its address has become
+		host, ok = next, true
+	}
 	if !ok || !t.attached(host) || e.Change != "flip" {
 		return ""
 	}
