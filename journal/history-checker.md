@@ -51,3 +51,9 @@ One of the first twelve long runs failed for a missing finding. Two links in a r
 and the other 12 all shared two links, so the locator gave a finding without a single link, as it should. The rule had demanded more than the evidence held.
 Keeping troubles apart would have hidden the case. Instead the recorder works out whether a trouble's own hits isolate its link, and only if they do not may a
 shortlist with that link pass. That rule did not excuse the shortlist above.
+
+## Two runs on two cores
+
+CI has two cores, and a three-node and a five-node run side by side take 2.5 minutes there. Of four such runs, one failed: nodes took 7 and 18 s to recover,
+against 1.4 to 4.5 s in the others, and two findings came after 18 and 19 s. No report was harmed. Its history was not kept, and the two runs made to
+diagnose it passed, so starvation is a guess: eight collectors and two recorders shared those cores. One after the other, the runs take about 4 minutes.
