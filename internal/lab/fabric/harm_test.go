@@ -197,7 +197,9 @@ func TestHeaderFlipsArriveAsLogged(t *testing.T) {
 		harms, _ := r.finish()
 		var cannot []string
 		if r.kind.name == "linux" {
-			cannot = []string{"udp_length recomputed"}
+			if cannot = []string{"udp_length recomputed"}; r.src.Is6() {
+				cannot = slices.Insert(cannot, 0, "ip_src recomputed", "ip_dst recomputed")
+			}
 		}
 		if !slices.Equal(refused, cannot) {
 			t.Fatalf("refused %q, want %q", refused, cannot)
@@ -211,6 +213,11 @@ func TestHeaderFlipsArriveAsLogged(t *testing.T) {
 			broken := r.src.Is4() && bit.Layer == "ip" && strings.HasSuffix(h.Event, "untouched")
 			if layer[bit.Offset]>>bit.Bit&1 != bit.Value || got[i].HeaderOK() == broken || h.DeliveredTo != r.to.Name {
 				t.Errorf("%s: logged %+v, but %x arrived", h.Event, bit, ip[:48])
+			}
+			// The first flip is of the DSCP, which the UDP checksum does not cover.
+			mended := !slices.Equal(got[i].Datagram()[6:8], got[0].Datagram()[6:8])
+			if field, checksum, _ := strings.Cut(h.Event, " "); (field == "ip_src" || field == "ip_dst") && mended != (checksum == "recomputed") {
+				t.Errorf("%s: the UDP checksum changed: %v", h.Event, mended)
 			}
 		}
 	})

@@ -47,6 +47,10 @@ func (f *linuxFabric) Start(spec fabric.Fault) (time.Time, error) {
 	if err == nil {
 		err = Check(spec)
 	}
+	// The nftables library asks for the UDP checksum to be mended only along with an IP header's, and IPv6 has none.
+	if (spec.Field == "ip_src" || spec.Field == "ip_dst") && spec.Checksum == "recomputed" && slices.Contains(f.families(), ipv6) {
+		err = cannot("a flip of an IPv6 address with a recomputed checksum")
+	}
 	if err != nil {
 		return time.Time{}, fmt.Errorf("fault %s: %w", spec.ID, err)
 	}

@@ -33,6 +33,10 @@ func Check(f fabric.Fault) error {
 	default:
 		return nil
 	}
+	return cannot(what)
+}
+
+func cannot(what string) error {
 	return fmt.Errorf("the Linux fabric cannot do %s; use the fast one: %w", what, errors.ErrUnsupported)
 }
 
