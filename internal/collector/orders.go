@@ -39,7 +39,7 @@ func newOrders(s settings, previous *orders) (o *orders, err error) {
 	if s.topology == nil || s.Flat && len(o.hosts) < 2 {
 		return o, nil
 	}
-	o.inputs.Background = s.Background
+	o.inputs.Background, o.inputs.Unmapped = s.Background, s.Flat
 	for _, host := range o.hosts {
 		switch s.Hosts[o.nameOf(host)] {
 		case gone, stopped, missing:
