@@ -31,7 +31,7 @@ func TestBuildWithoutFsyncIsCaught(t *testing.T) {
 }
 
 func TestBuildWithoutDeduplicationIsCaught(t *testing.T) {
-	noDedup := mutation{"internal/store/reports.go", "if w.claim(r.id()) {", "{"}
+	noDedup := mutation{"internal/store/reports.go", ".claim(r.id())", ".claim(r.id()) || true"}
 	if v := run(t, &noDedup, "--faults", "2", "--kinds", "lose_acks"); v.Violations[history.Repeated] == 0 {
 		t.Errorf("no report was found repeated: %v", v.Violations)
 	}
