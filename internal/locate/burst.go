@@ -3,6 +3,7 @@ package locate
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"dropsight/internal/api"
@@ -70,14 +71,14 @@ func worstInstant(hits []*hit) func(*hit) bool {
 	}
 	var worst api.Instant
 	most := 0
+	untils := make([]api.Instant, len(hits))
 	for i, h := range hits {
-		n := 0
-		for _, earlier := range hits[:i+1] {
-			if reach(earlier).holds(h.At) {
-				n++
-			}
-		}
-		if n > most {
+		untils[i] = reach(h).until
+	}
+	slices.Sort(untils)
+	for i, h := range hits {
+		over, _ := slices.BinarySearch(untils, h.At)
+		if n := i + 1 - over; n > most {
 			worst, most = h.At, n
 		}
 	}
@@ -95,15 +96,19 @@ func doubts(own, sure []*hit) func(*hit) bool {
 		return worst
 	}
 	// A few traces decide. If routes had moved away from the fault before one was taken, the harm would have stopped.
+	ends := make([]api.Instant, len(own)) // of the unbroken harm that each is part of
+	for i := len(own) - 1; i >= 0; i-- {
+		if ends[i] = own[i].At; i+1 < len(own) && own[i+1].At.Sub(own[i].At) <= burstLength {
+			ends[i] = ends[i+1]
+		}
+	}
 	return func(h *hit) bool {
 		if !h.traced() || h.channel == hole {
 			return worst(h)
 		}
 		last := h.At
-		for _, next := range own {
-			if next.At > last && next.At.Sub(last) <= burstLength {
-				last = next.At
-			}
+		if i := sort.Search(len(own), func(i int) bool { return own[i].At > h.At }); i < len(own) && own[i].At.Sub(h.At) <= burstLength {
+			last = ends[i]
 		}
 		return worst(h) || last < h.Path.At.Add(grain/2)
 	}

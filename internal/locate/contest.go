@@ -16,7 +16,7 @@ type contest struct {
 const (
 	// Margins are logs of likelihood ratios. A link is named at clearMargin while evidence is still
 	// arriving, and at finalMargin once there is no more to wait for.
-	clearMargin, finalMargin = 12, 6.5
+	clearMargin, finalMargin = 9, 6.5
 	tieMargin                = 1
 	// loadError is how far the plan's loads may be off. Smaller differences in load tell sites apart only by luck.
 	loadError = 0.12

@@ -85,9 +85,9 @@ func (l *Locator) meanLoad(sites []site, at api.Instant) (load float64) {
 
 // reconsider tries an episode's own hits again, if it is not yet a finding about one site and has something new.
 func (l *Locator) reconsider(e *episode) {
-	waiting := l.now.Sub(e.grew) < 3*time.Second // for surveys
+	waiting := l.now.Sub(e.grew) < leadLife // for surveys, and for hosts that have yet to report
 	if !e.convicted || e.named || len(e.sites) == 0 || !e.unjudged && !waiting ||
-		l.now.Sub(e.judged) < min(max(l.now.Sub(e.since)/8, 2*retry), 10*time.Second) {
+		l.now.Sub(e.judged) < min(max(l.now.Sub(e.since)/8, l.now.Sub(e.grew)/4, 2*retry), 10*time.Second) {
 		return
 	}
 	e.judged, e.unjudged = l.now, false

@@ -106,15 +106,14 @@ func (hs *hosts) suffer(h *host, cause api.Cause, w window, detail string, seq u
 		// The host's absence and its explanation must be the same event, and a short stall is not why it was gone.
 		return explains(cause, s.cause) && s.last.widen(2*time.Second).meets(w) && (cause != api.Paused || w.length() > s.last.length()/3)
 	})
-	if s == nil {
+	if s != nil && s.times == 1 { // with more, only its last absence is explained
+		s.cause, s.urgent = cause, true
+	}
+	if s == nil || s.cause != cause {
 		s = h.spell(func(s *spell) bool {
 			// A host in a crash loop, or that keeps stalling, goes silent for the same reason again.
 			return (s.cause == cause || explains(s.cause, cause) && (s.cause != api.Paused || s.last.length() > minSilence/2)) && s.widen(episodeGap).meets(w)
 		})
-	} else if s.times == 1 {
-		s.cause, s.urgent = cause, true
-	} else { // only its last absence is explained
-		s = nil
 	}
 	if s == nil {
 		s = &spell{host: h, cause: cause, window: w}

@@ -10,6 +10,7 @@
 package locate
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -155,5 +156,27 @@ func (l *Locator) Background() float64 {
 
 // Notices says what an operator should know that is not a finding.
 func (l *Locator) Notices() []string {
-	return slices.Concat(l.stale.notices(), l.hosts.notices(l.now))
+	return slices.Concat(l.stale.notices(), l.unexplained(), l.hosts.notices(l.now))
+}
+
+// unexplained tells of heavy loss that has had time to convict a site, and has not.
+func (l *Locator) unexplained() []string {
+	const many, decided = 500, 5 * time.Second
+	if l.fabric == nil {
+		return nil
+	}
+	hits := filter(l.pools[hole].queue, func(h *hit) bool {
+		return h.pooled && l.now.Sub(h.arrived) > decided && l.now.Sub(h.arrived) < episodeGap
+	})
+	trains, byReceiver, worst := 0, map[string]int{}, ""
+	for _, h := range hits {
+		trains += max(h.Trains, 1)
+		if byReceiver[h.receiver] += max(h.Trains, 1); byReceiver[h.receiver] > byReceiver[worst] {
+			worst = h.receiver
+		}
+	}
+	if trains < many {
+		return nil
+	}
+	return []string{fmt.Sprintf("%d whole trains were lost in the last minute that no port explains, %d of them on the way to %s.", trains, byReceiver[worst], worst)}
 }

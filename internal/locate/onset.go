@@ -62,7 +62,10 @@ func (l *Locator) forerunners(p *pool, v *verdict) (hits []*hit) {
 // leadTimes says how long before its first loss e's fault was switched on: the best estimate, and the 99% bound.
 func (e *episode) leadTimes() (likely, most time.Duration) {
 	first := slices.MinFunc(e.spans, func(a, b *span) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(b.trains, a.trains)) })
-	if first.trains < 2 || first.load == 0 {
+	if first.load == 0 { // only its own pace is known
+		first = &span{window: first.window, trains: float64(e.trains), load: minLoad}
+	}
+	if first.trains < 2 {
 		return 0, 0
 	}
 	perSecond, usual := first.perSecond(), first.usual*first.load
@@ -79,7 +82,7 @@ func (e *episode) leadTimes() (likely, most time.Duration) {
 	return likely, most
 }
 
-func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+func seconds(s float64) time.Duration { return time.Duration(min(s, Memory.Seconds()) * float64(time.Second)) }
 
 // witnesses times e's start on the clocks of the first receivers that it harmed.
 func (l *Locator) witnesses(e *episode) (witnesses []api.Witness) {
@@ -91,7 +94,7 @@ func (l *Locator) witnesses(e *episode) (witnesses []api.Witness) {
 	add := func(receiver string, at api.Instant, wall time.Time) {
 		const drifted = 20 * time.Second // by then a poor clock is 10 ms off
 		between := window{first, max(first, at)}
-		if len(witnesses) == maxWitnesses || slices.ContainsFunc(witnesses, func(w api.Witness) bool { return w.Receiver == receiver }) ||
+		if wall.Year() < 1000 || len(witnesses) == maxWitnesses || slices.ContainsFunc(witnesses, func(w api.Witness) bool { return w.Receiver == receiver }) ||
 			at > first && l.hosts.had(receiver, api.ClockJump, between.widen(grain)) || len(witnesses) > 0 && between.length() > drifted {
 			return
 		}

@@ -83,7 +83,7 @@ func (hs *hosts) check(now api.Instant) {
 	limit := max(minSilence, 3*hs.interval)
 	if !hs.deaf(now) && now.Sub(hs.listening) > limit+grace {
 		for _, h := range hs.all {
-			if h.alive && h.away == nil && now.Sub(h.heard) > limit {
+			if h.alive && h.away == nil && now.Sub(max(h.heard, h.lastReport)) > limit {
 				since := h.heard
 				if since == 0 {
 					since = hs.listening
@@ -95,7 +95,8 @@ func (hs *hosts) check(now api.Instant) {
 	hs.checkDrift(now, limit)
 }
 
-// checkDrift compares clocks with the fleet's median, since the leader's own may be the odd one.
+// checkDrift compares clocks with both the leader's and the fleet's median. Either alone may be off:
+// drifting clocks are measured sooner than true ones.
 func (hs *hosts) checkDrift(now api.Instant, fresh time.Duration) {
 	known := filter(hs.all, func(h *host) bool { return h.drift != nil && now.Sub(h.heard) < fresh })
 	if len(known) < 3 {
@@ -108,7 +109,7 @@ func (hs *hosts) checkDrift(now api.Instant, fresh time.Duration) {
 	slices.Sort(drifts)
 	for _, h := range known {
 		off := *h.drift - drifts[len(drifts)/2]
-		if h.drifting++; math.Abs(off) < maxDrift {
+		if h.drifting++; math.Abs(off) < maxDrift || math.Abs(*h.drift) < maxDrift {
 			h.drifting = 0
 		}
 		if h.drifting >= 6 {

@@ -13,7 +13,7 @@ type record struct {
 	id      string
 	state   api.State // empty until it is first published
 	opened  time.Time
-	born    api.Instant // when this leader first published it
+	born    api.Instant // when it last changed state, or woke up
 	sent    api.Instant
 	changed bool // since it was last published
 	urgent  bool // and the change should not wait
@@ -22,10 +22,13 @@ type record struct {
 // closeAfter is how long a finding stays open after its last evidence.
 const closeAfter = 10 * time.Second
 
+// slowest is the longest that a change waits to be published.
+const slowest = time.Minute
+
 // due reports whether to publish the record in state. Every update is a replicated write,
 // so mere changes of detail slow down as a finding ages.
 func (r *record) due(state api.State, now api.Instant) bool {
-	interval := min(max(now.Sub(r.born)/8, time.Second), time.Minute)
+	interval := min(max(now.Sub(r.born)/8, time.Second), slowest)
 	return state != r.state || r.urgent || r.changed && now.Sub(r.sent) >= interval
 }
 
@@ -37,7 +40,7 @@ func (l *Locator) publish(r *record, state api.State, w window, about string) ap
 		fmt.Fprintln(hash, about, w.from, l.wall.UnixNano(), l.opened)
 		r.id, r.opened = fmt.Sprintf("%012x", hash.Sum64()>>16), l.wall
 	}
-	if r.state != state || r.born == 0 {
+	if r.state != state || l.now.Sub(r.sent) > 2*slowest {
 		r.born = l.now
 	}
 	r.state, r.sent, r.changed, r.urgent = state, l.now, false, false

@@ -17,7 +17,7 @@ type sightings struct {
 
 const (
 	maxSightings = 256
-	maxClean     = 6
+	maxClean     = 12
 )
 
 func newSightings(t *topology.Topology) *sightings {

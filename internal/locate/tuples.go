@@ -34,6 +34,12 @@ func (l *Locator) describeTuples(f *api.Finding, e *episode) {
 			choose(h)
 		}
 	}
+	for _, h := range l.overlapping(e) { // a fault on a link that they all share has taken the hits that avoid it
+		if still := filter(shared, func(c crossing) bool { return h.likely.weight(c.site) > 0 }); len(still) < len(shared) {
+			shared = still
+			choose(h)
+		}
+	}
 	for _, h := range hits {
 		choose(h)
 	}
@@ -57,7 +63,7 @@ func (l *Locator) describeTuples(f *api.Finding, e *episode) {
 func (l *Locator) surest(e *episode) []*hit {
 	hits := e.hits[:min(len(e.hits), keptFirst)]
 	if len(e.sites) == 0 || e.path {
-		return hits
+		return slices.Concat(filter(hits, (*hit).traced), filter(hits, func(h *hit) bool { return !h.traced() }))
 	}
 	weights := map[*hit]float64{}
 	best := 0.0
@@ -74,6 +80,16 @@ func (l *Locator) surest(e *episode) []*hit {
 		best = max(best, weights[h])
 	}
 	return filter(hits, func(h *hit) bool { return weights[h] > 0 && weights[h] >= certain*best })
+}
+
+// overlapping returns the hits that crossed e's one site while it was faulty, but count in other findings.
+func (l *Locator) overlapping(e *episode) (hits []*hit) {
+	for _, other := range l.episodes.all {
+		if e.named && other != e && other.kind == e.kind && other.window().meets(e.window()) {
+			hits = append(hits, filter(other.hitsIn(e.channel, e.window()), func(h *hit) bool { return h.located() && e.weight(h.likely) > 0 })...)
+		}
+	}
+	return hits
 }
 
 // clear adds a clean five-tuple that crosses rival and avoids the faulty site, unless f has one.

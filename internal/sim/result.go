@@ -103,6 +103,7 @@ func (r *Result) scoreFault(f *Fleet, fault *Fault, versions []Version, listed b
 	if slices.ContainsFunc(versions, func(v Version) bool { return v.ID != versions[0].ID }) {
 		r.Repeats++
 	}
+	versions = slices.DeleteFunc(versions, func(v Version) bool { return len(v.Witnesses) == 0 }) // withdrawn
 	w := versions[len(versions)-1].Witnesses[0]
 	errorOf := func(got time.Time, want time.Duration) float64 {
 		return (f.TrueTime(w.Receiver, got) - want).Abs().Seconds() * 1000
