@@ -33,7 +33,7 @@ func (l *Locator) adopt(p *pool, e *episode, v *verdict, clues []clue) {
 			hits, w.from = append(hits, h), h.At
 		}
 	}
-	sp := e.addSpan(span{window: w, channel: p.channel, load: l.meanLoad(e.sites, w.until), usual: p.standing[l.fabric.level(v.leader)]})
+	sp := e.addSpan(span{window: w, channel: p.channel, load: l.meanLoad(e.claiming, w.until), usual: p.standing[l.fabric.level(v.leader)]})
 	sp.least = v.rate
 	for _, h := range hits {
 		l.take(p, e, sp, h)
@@ -52,7 +52,16 @@ func (l *Locator) sweep(p *pool, e *episode, sp *span) {
 	if p.channel == flipped {
 		reach = sp.widen(e.gap())
 	}
-	for _, h := range p.queue {
+	hits := p.queue
+	if sp.rate()*fair < sp.usual { // it can claim only hits that are listed under its sites
+		hits = nil
+		for _, s := range e.sites {
+			for _, listed := range p.entries(s, reach) {
+				hits = append(hits, listed.hit)
+			}
+		}
+	}
+	for _, h := range hits {
 		if h.pooled && h.window().meets(reach) && (!h.exact || h.channel == hole || e.weight(h.likely) > 0) &&
 			e.claim(sp, h, e.weight(l.evidence(h))) > 0 {
 			l.take(p, e, sp, h)

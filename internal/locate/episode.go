@@ -14,8 +14,10 @@ type episode struct {
 	tally
 	kind  api.Kind
 	sites []site // where it may be, in order
-	spans []*span
-	hits  []*hit // the first and the latest
+	// claiming are the sites whose hits it takes. A switch that is only a rival of some link would take too many.
+	claiming []site
+	spans    []*span
+	hits     []*hit // the first and the latest
 
 	convicted bool // the harm is proven; otherwise it is only bursts, or a few flips
 	named     bool // and so is its one site
@@ -114,8 +116,8 @@ func (e *episode) claim(sp *span, h *hit, weight float64) float64 {
 // weight is how well a fault at one of e's sites explains a hit with route r.
 func (e *episode) weight(r route) (mean float64) {
 	for _, c := range r {
-		if _, ok := slices.BinarySearch(e.sites, c.site); ok {
-			mean += float64(c.weight) / float64(len(e.sites))
+		if _, ok := slices.BinarySearch(e.claiming, c.site); ok {
+			mean += float64(c.weight) / float64(len(e.claiming))
 		}
 	}
 	return mean

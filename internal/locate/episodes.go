@@ -10,8 +10,9 @@ import (
 
 // episodes is the register of faults that are going on or may come back.
 type episodes struct {
-	all    []*episode // oldest first
-	bySite map[site][]*episode
+	all         []*episode // oldest first
+	firstSwitch site
+	bySite      map[site][]*episode
 }
 
 const (
@@ -36,7 +37,10 @@ func (r *episodes) place(e *episode, sites []site) {
 			delete(r.bySite, s)
 		}
 	}
-	e.sites, e.changed = sites, true
+	e.sites, e.claiming, e.changed = sites, sites, true
+	if links, _ := slices.BinarySearch(sites, r.firstSwitch); links > 0 {
+		e.claiming = sites[:links]
+	}
 	for _, s := range sites {
 		r.bySite[s] = append(r.bySite[s], e)
 	}

@@ -57,6 +57,7 @@ func New(t *topology.Topology, p *plan.Plan, known []api.Finding) *Locator {
 	l := &Locator{episodes: episodes{bySite: map[site][]*episode{}}}
 	if t != nil && !flat(t) {
 		l.fabric, l.seen = newFabric(t, p), newSightings(t)
+		l.episodes.firstSwitch = l.fabric.switchSite(0)
 		for c := range channels {
 			l.pools[c] = newPool(l.fabric, c)
 		}

@@ -82,7 +82,9 @@ func (e *episode) leadTimes() (likely, most time.Duration) {
 	return likely, most
 }
 
-func seconds(s float64) time.Duration { return time.Duration(min(s, Memory.Seconds()) * float64(time.Second)) }
+func seconds(s float64) time.Duration {
+	return time.Duration(min(s, Memory.Seconds()) * float64(time.Second))
+}
 
 // witnesses times e's start on the clocks of the first receivers that it harmed.
 func (l *Locator) witnesses(e *episode) (witnesses []api.Witness) {
