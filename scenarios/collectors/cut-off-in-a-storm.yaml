@@ -1,4 +1,4 @@
-name: storm
+name: cut-off-in-a-storm
 purpose: Cut off in a storm.
 seed: 5
 topology: {hosts: [[[4, 4], [4, 4]]], ecmp: 4, agg_uplinks: 2}
