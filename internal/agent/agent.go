@@ -59,9 +59,12 @@ func (a *agent) run(ctx context.Context) error {
 		a.uplink.Submit(api.Report{Host: []api.HostEvent{{Cause: api.Restarted, At: at, Until: at, Wall: started.Wall}}})
 	}
 	for failures := 0; ctx.Err() == nil; {
+		began := clock.Mono()
 		err := a.probe(ctx)
-		if err == nil {
+		if clock.Mono()-began > 10*time.Second {
 			failures = 0
+		}
+		if err == nil {
 			continue
 		}
 		// An address may not be up yet, and cached orders may be out of date. Anything else needs an operator.

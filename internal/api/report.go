@@ -130,12 +130,13 @@ type Cause string
 
 // Causes that agents report about themselves.
 const (
-	Paused    Cause = "paused"     // the process did not run
-	Restarted Cause = "restarted"  // the process started on the data of an earlier run
-	ClockJump Cause = "clock_jump" // the wall clock was stepped
-	Overload  Cause = "overload"   // the ring or the device dropped arrivals
-	SendDrops Cause = "send_drops" // the stack, a firewall, a qdisc or the device dropped probes on the way out
-	DiskFull  Cause = "disk_full"  // the spool cannot be written
+	Paused        Cause = "paused"         // the process did not run
+	Restarted     Cause = "restarted"      // the process started on the data of an earlier run
+	ClockJump     Cause = "clock_jump"     // the wall clock was stepped
+	Overload      Cause = "overload"       // the ring or the device dropped arrivals
+	SendDrops     Cause = "send_drops"     // the stack, a firewall, a qdisc or the device dropped probes on the way out
+	InterfaceDown Cause = "interface_down" // an interface was set down or lost its carrier, which is no silent fault
+	DiskFull      Cause = "disk_full"      // the spool cannot be written
 )
 
 // Causes that the collector works out.

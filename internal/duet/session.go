@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"dropsight/internal/hostnet"
 	"dropsight/internal/wire"
 )
 
@@ -26,6 +27,9 @@ const patience = 20 * time.Second // with a peer that says nothing
 // Listen serves callers one at a time until ctx ends. If only is valid, it is the one address that may call.
 // Probes go nowhere but to the address that called.
 func Listen(ctx context.Context, port uint16, only netip.Addr) error {
+	if err := hostnet.CheckRaw(); err != nil {
+		return err
+	}
 	l, err := net.Listen("tcp", ":"+strconv.Itoa(int(port)))
 	if err != nil {
 		return err

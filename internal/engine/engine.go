@@ -84,6 +84,7 @@ func (e *Engine) SetLimit(n uint64) { e.sender.Limit = n }
 func (e *Engine) Begin(now api.Instant) {
 	e.last, e.now = e.now, now
 	e.ticks++
+	e.reader.Rest()
 	e.watchStall()
 }
 

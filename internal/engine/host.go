@@ -70,12 +70,18 @@ type Check struct {
 	Began api.Instant
 	Until api.Instant // when this one ended
 	// How much each of hostnet.Drops rose.
-	Overruns, Discards, Backlog, Outbound uint64
+	Overruns, Discards, Backlog, Outbound, Outages uint64
 }
 
 // Checked takes a reading of the counters. Drops are only reported once they have cost a probe.
 func (e *Engine) Checked(c Check) {
 	e.host.checked = c.Began
+	if c.Outages > 0 {
+		span := doubt.Span{From: c.From, Until: c.Until}
+		e.ledger.Blind.Add(span)
+		e.sender.Drops.Add(span)
+		e.trouble(doubt.Span{From: c.From, Until: c.Until, Cause: api.InterfaceDown, Detail: "it was set down or lost its carrier"})
+	}
 	if inbound := c.Overruns + e.host.worrying(c); inbound > 0 {
 		e.ledger.Blind.Add(doubt.Span{From: c.From, Until: c.Until, Cause: api.Overload, Detail: fmt.Sprintf("the device dropped %d arrivals", inbound)})
 	}

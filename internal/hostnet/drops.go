@@ -1,11 +1,13 @@
 package hostnet
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -22,12 +24,17 @@ type Drops struct {
 	Backlog uint64
 	// Outbound are departures that a qdisc or the device dropped.
 	Outbound uint64
+	// Outages rises when an interface goes down or comes back, and with each reading while one that holds an address is down.
+	Outages uint64
 }
 
 // DropReader reads the Drops of some interfaces and of the devices under them. It may block.
 type DropReader struct {
 	handle  *netlink.Handle
 	indexes []int
+	needed  int // the first indexes, which must be up
+	outages atomic.Uint64
+	closed  chan struct{}
 	last    Drops
 }
 
@@ -42,31 +49,55 @@ func OpenDrops(ifaces []Interface) (*DropReader, error) {
 		handle.Close()
 		return nil, fmt.Errorf("list interfaces: %w", err)
 	}
-	r := &DropReader{handle: handle}
+	r := &DropReader{handle: handle, closed: make(chan struct{})}
 	for _, iface := range ifaces {
 		r.indexes = append(r.indexes, iface.Index)
 	}
-	for i := 0; i < len(r.indexes); i++ {
-		for _, l := range links {
-			a := l.Attrs()
-			if a.MasterIndex == r.indexes[i] && l.Type() != "veth" && l.Type() != "tuntap" { // not a bridge's guests
-				r.indexes = append(r.indexes, a.Index)
-			}
-			if a.Index == r.indexes[i] && l.Type() == "vlan" && !slices.Contains(r.indexes, a.ParentIndex) {
+	if !routed(ifaces) {
+		r.needed = len(ifaces)
+	}
+	for _, iface := range ifaces {
+		r.indexes = append(r.indexes, iface.Slaves...)
+	}
+	wasUp := map[int]bool{}
+	for _, l := range links {
+		if a := l.Attrs(); slices.Contains(r.indexes, a.Index) {
+			wasUp[a.Index] = up(l)
+			if l.Type() == "vlan" && !slices.Contains(r.indexes, a.ParentIndex) {
 				r.indexes = append(r.indexes, a.ParentIndex)
 			}
 		}
 	}
+
+	// An interface can go down and come back between two readings.
+	updates := make(chan netlink.LinkUpdate)
+	if err := netlink.LinkSubscribe(updates, r.closed); err != nil {
+		r.Close()
+		return nil, fmt.Errorf("watch interfaces: %w", err)
+	}
+	go func() {
+		for u := range updates {
+			if was, ours := wasUp[u.Attrs().Index]; ours && was != up(u.Link) {
+				wasUp[u.Attrs().Index] = !was
+				r.outages.Add(1)
+			}
+		}
+	}()
 	return r, nil
 }
+
+func up(l netlink.Link) bool { return l.Attrs().RawFlags&unix.IFF_RUNNING != 0 }
 
 // Read returns the totals as they are now.
 func (r *DropReader) Read() (Drops, error) {
 	d := Drops{Backlog: r.last.Backlog}
-	for _, index := range r.indexes {
+	for i, index := range r.indexes {
 		link, err := r.handle.LinkByIndex(index)
 		if err != nil {
 			return d, fmt.Errorf("read interface %d: %w", index, err)
+		}
+		if i < r.needed && !up(link) {
+			r.outages.Add(1)
 		}
 		if s := link.Attrs().Statistics; s != nil {
 			d.Overruns += s.RxMissedErrors + s.RxFifoErrors + s.RxOverErrors
@@ -74,7 +105,11 @@ func (r *DropReader) Read() (Drops, error) {
 			d.Outbound += s.TxDropped + s.TxFifoErrors
 		}
 	}
+	d.Outages = r.outages.Load()
 	qdiscs, err := r.handle.QdiscList(nil)
+	for errors.Is(err, netlink.ErrDumpInterrupted) { // interfaces came or went meanwhile
+		qdiscs, err = r.handle.QdiscList(nil)
+	}
 	if err != nil {
 		return d, fmt.Errorf("read qdiscs: %w", err)
 	}
@@ -105,4 +140,7 @@ func backlogDrops() (total uint64) {
 }
 
 // Close releases the reader.
-func (r *DropReader) Close() { r.handle.Close() }
+func (r *DropReader) Close() {
+	close(r.closed)
+	r.handle.Close()
+}

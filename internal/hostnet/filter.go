@@ -41,10 +41,18 @@ func probeFilter(ifaces []Interface, ports rotation.Ports) (*unix.SockFprog, err
 
 	// A bond's or a bridge's packets pass a tap once for each layer. Only one may count.
 	program := []bpf.Instruction{bpf.LoadExtension{Num: bpf.ExtInterfaceIndex}}
-	for i, iface := range ifaces {
-		program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(iface.Index), SkipTrue: uint8(len(ifaces) - i)})
+	if routed(ifaces) {
+		for _, iface := range ifaces {
+			for _, slave := range iface.Slaves {
+				program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(slave), SkipFalse: 1}, reject)
+			}
+		}
+	} else {
+		for i, iface := range ifaces {
+			program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(iface.Index), SkipTrue: uint8(len(ifaces) - i)})
+		}
+		program = append(program, reject)
 	}
-	program = append(program, reject)
 	program = append(program, ip(unix.ETH_P_IP, 9, 20, unix.IPPROTO_ICMP, 11)...)
 	program = append(program, ip(unix.ETH_P_IPV6, 6, 40, unix.IPPROTO_ICMPV6, 3)...)
 	raw, err := bpf.Assemble(append(program, reject))

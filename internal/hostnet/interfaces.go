@@ -13,11 +13,18 @@ import (
 type Interface struct {
 	Index int
 	Name  string
-	MTU   int
+	MTU   int // zero if no probe is known to leave by it
+	// Routed marks a loopback or a dummy. Its addresses may be reached through any interface, also one added later.
+	Routed bool
+	Slaves []int
+}
+
+func routed(ifaces []Interface) bool {
+	return slices.ContainsFunc(ifaces, func(i Interface) bool { return i.Routed })
 }
 
 // Interfaces returns the interfaces that packets for the given local addresses arrive on.
-// An address on a loopback or a dummy is routed, and may be reached through any uplink.
+// For a routed address, those are all that have a gateway or could get one.
 func Interfaces(addrs []netip.Addr) ([]Interface, error) {
 	links, err := netlink.LinkList()
 	if err != nil {
@@ -35,7 +42,8 @@ func Interfaces(addrs []netip.Addr) ([]Interface, error) {
 		}
 		wanted[held[i].LinkIndex] = true
 	}
-	if slices.ContainsFunc(links, func(l netlink.Link) bool { return wanted[l.Attrs().Index] && virtual(l) }) && !addrs[0].IsLoopback() {
+	anywhere := slices.ContainsFunc(links, func(l netlink.Link) bool { return wanted[l.Attrs().Index] && virtual(l) })
+	if anywhere {
 		routes, err := netlink.RouteList(nil, netlink.FAMILY_ALL)
 		if err != nil {
 			return nil, fmt.Errorf("list routes: %w", err)
@@ -49,8 +57,19 @@ func Interfaces(addrs []netip.Addr) ([]Interface, error) {
 	}
 	var found []Interface
 	for _, l := range links {
-		if a := l.Attrs(); wanted[a.Index] {
-			found = append(found, Interface{a.Index, a.Name, a.MTU})
+		a := l.Attrs()
+		iface := Interface{Index: a.Index, Name: a.Name, Routed: virtual(l)}
+		if wanted[a.Index] && !iface.Routed {
+			iface.MTU = a.MTU
+		}
+		for _, slave := range links {
+			if slave.Attrs().MasterIndex == a.Index && slave.Type() != "tuntap" && (slave.Type() != "veth" || l.Type() != "bridge") { // not a bridge's guests
+				iface.Slaves = append(iface.Slaves, slave.Attrs().Index)
+			}
+		}
+		spare := anywhere && a.MasterIndex == 0 && !iface.Routed && slices.Contains([]string{"device", "bond", "vlan"}, l.Type())
+		if wanted[a.Index] || spare {
+			found = append(found, iface)
 		}
 	}
 	return found, nil

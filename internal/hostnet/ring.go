@@ -42,13 +42,30 @@ func RingBytes(inbound float64) int {
 	return min(int(blocks)*blockSize, most)
 }
 
-// OpenRing listens on the given interfaces for packets to the given addresses' probe ports.
-func OpenRing(ifaces []Interface, addrs []netip.Addr, ports rotation.Ports, bytes int) (*Ring, error) {
+func packetSocket() (int, error) {
 	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if errors.Is(err, unix.EPERM) {
-		return nil, errors.New("reading probes needs CAP_NET_RAW: run as root, or grant it with setcap or systemd's AmbientCapabilities")
+		return -1, errors.New("reading probes needs CAP_NET_RAW: run as root, or grant it with setcap or systemd's AmbientCapabilities")
 	} else if err != nil {
-		return nil, fmt.Errorf("open a packet socket: %w", err)
+		return -1, fmt.Errorf("open a packet socket: %w", err)
+	}
+	return fd, nil
+}
+
+// CheckRaw returns an error if this process may not open a Ring.
+func CheckRaw() error {
+	fd, err := packetSocket()
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
+// OpenRing listens on the given interfaces for packets to the given addresses' probe ports.
+func OpenRing(ifaces []Interface, addrs []netip.Addr, ports rotation.Ports, bytes int) (*Ring, error) {
+	fd, err := packetSocket()
+	if err != nil {
+		return nil, err
 	}
 	r := &Ring{fd: fd, sinks: &sinks{}}
 	if err := r.setUp(ifaces, ports, bytes); err != nil {
@@ -89,7 +106,7 @@ func (r *Ring) setUp(ifaces []Interface, ports rotation.Ports, bytes int) error 
 	}
 	// Only ETH_P_ALL sits in front of ingress firewall rules. One interface spares the others the filter.
 	bind := unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_ALL)}
-	if len(ifaces) == 1 {
+	if len(ifaces) == 1 && !routed(ifaces) {
 		bind.Ifindex = ifaces[0].Index
 	}
 	return unix.Bind(r.fd, &bind)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -108,6 +109,12 @@ func (s *Sockets) MaxSegments() int { return s.maxSegments }
 // ErrTooLong says that a train was refused for its length. Shorter ones will pass.
 var ErrTooLong = errors.New("the kernel does not segment a send this long")
 
+// icmpErrors are what ICMP messages leave on a socket. The host's own errors of these names just repeat.
+var icmpErrors = [...]unix.Errno{
+	unix.EHOSTUNREACH, unix.ENETUNREACH, unix.ECONNREFUSED, unix.EACCES, unix.EMSGSIZE,
+	unix.EPROTO, unix.EHOSTDOWN, unix.ENONET, unix.ENOPROTOOPT, unix.EOPNOTSUPP,
+}
+
 // Send returns an error if the host may not have taken all of it.
 func (s *Sockets) Send(out wire.Outgoing) error {
 	fds, i := s.fds[out.Tuple.Src], int((out.Tuple.SrcPort-s.ports.First)/s.ports.Stride)
@@ -122,7 +129,7 @@ func (s *Sockets) Send(out wire.Outgoing) error {
 		if errno == 0 {
 			return nil
 		}
-		if errno != unix.EHOSTUNREACH && errno != unix.ECONNREFUSED && errno != unix.ENETUNREACH && errno != unix.EACCES {
+		if !slices.Contains(icmpErrors[:], errno) {
 			break
 		}
 	}

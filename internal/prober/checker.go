@@ -46,7 +46,7 @@ func (c *checker) run(reader *hostnet.DropReader, last hostnet.Drops, from api.I
 		c.results <- checked{engine.Check{
 			From: from, Began: began, Until: instant(clock.Mono()),
 			Overruns: rise(last.Overruns, now.Overruns), Discards: rise(last.Discards, now.Discards),
-			Backlog: rise(last.Backlog, now.Backlog), Outbound: rise(last.Outbound, now.Outbound),
+			Backlog: rise(last.Backlog, now.Backlog), Outbound: rise(last.Outbound, now.Outbound), Outages: rise(last.Outages, now.Outages),
 		}, err}
 		last, from = now, began
 	}

@@ -52,9 +52,13 @@ func sources(a *api.Assignment) (addrs []netip.Addr) {
 	return addrs
 }
 
+func usable(a *api.Assignment) bool {
+	return len(a.Sources) > 0 && len(a.Keys) > 0 && a.Tick > 0 && a.Visit > 0 && a.Train > 0
+}
+
 // Open starts to listen on the assignment's addresses. src and dst, if set, replace the rotation's ports.
 func Open(roster *api.Roster, a *api.Assignment, src, dst rotation.Range) (_ *Prober, err error) {
-	if len(a.Sources) == 0 || len(a.Keys) == 0 || a.Tick <= 0 || a.Visit < 1 || a.Train < 1 {
+	if !usable(a) {
 		return nil, errors.New("the assignment lacks an address, a key or a schedule")
 	}
 	p := &Prober{addrs: sources(a), ports: rotation.Ports{First: a.Port, Src: src, Dst: dst}, interval: a.Tick}
@@ -90,7 +94,7 @@ func (p *Prober) openRing(a *api.Assignment) (err error) {
 
 // Fits reports whether Assign can take a. Otherwise it needs a new Prober.
 func (p *Prober) Fits(a *api.Assignment) bool {
-	return a.Port == p.ports.First && a.Tick == p.interval && len(a.Keys) > 0 && slices.Equal(sources(a), p.addrs)
+	return a.Port == p.ports.First && a.Tick == p.interval && usable(a) && slices.Equal(sources(a), p.addrs)
 }
 
 // Assign replaces the peers, rates and keys. After an error the Prober can only be closed.
@@ -104,7 +108,9 @@ func (p *Prober) Assign(roster *api.Roster, a *api.Assignment) error {
 	}
 	local := *a
 	for _, iface := range p.ifaces {
-		local.MTU = min(local.MTU, iface.MTU)
+		if iface.MTU > 0 {
+			local.MTU = min(local.MTU, iface.MTU)
+		}
 	}
 	local.MTU = max(local.MTU, wire.MinSize+wire.Overhead(netip.IPv6Unspecified()))
 	p.Engine.Assign(roster, &local)

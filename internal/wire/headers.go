@@ -9,7 +9,7 @@ import (
 type habits struct {
 	// remarked rises for each packet of a class that came with another DSCP, and falls for each that did not.
 	remarked [64]int16
-	// ownIDs are senders whose segmentation does not number IPv4 ids from zero.
+	// ownIDs are senders whose IPv4 ids do not count from zero, or whose IPv6 flow label is not zero.
 	ownIDs map[netip.Addr]bool
 }
 
@@ -35,12 +35,17 @@ func (r *Reader) checkHeaders(p *packet, summed bool) {
 	if p.isIPv4() {
 		ip[1] = dscp<<2 | ip[1]&3 // switches may mark congestion
 		be.PutUint16(ip[2:], uint16(ipv4Size+length))
-		be.PutUint16(ip[4:], r.habits.sentID(a, be.Uint16(ip[4:])))
+		id := uint32(a.First) // Linux gives id 0 to an unconnected send that may not be fragmented, and its segments count up
+		if a.Header.Unsegmented {
+			id = 0
+		}
+		be.PutUint16(ip[4:], uint16(r.habits.sentID(a.Tuple.Src, id, uint32(be.Uint16(ip[4:])))))
 		be.PutUint16(ip[6:], dontFrag)
 		copy(ip[12:], src[12:])
 		copy(ip[16:], dst[12:])
 	} else {
-		be.PutUint32(ip, 6<<28|uint32(dscp)<<22|be.Uint32(ip)&(3<<20))
+		label := r.habits.sentID(a.Tuple.Src, 0, be.Uint32(ip)&(1<<20-1))
+		be.PutUint32(ip, 6<<28|uint32(dscp)<<22|be.Uint32(ip)&(3<<20)|label)
 		be.PutUint16(ip[4:], uint16(length))
 		copy(ip[8:], src[:])
 		copy(ip[24:], dst[:])
@@ -65,14 +70,14 @@ func (r *Reader) checkHeaders(p *packet, summed bool) {
 			checksum = 0xffff
 		}
 		be.PutUint16(want[:], checksum)
-		if fewBits(checksum ^ be.Uint16(p.rest[len(udp):])) {
+		if fewBits(uint32(checksum ^ be.Uint16(p.rest[len(udp):]))) {
 			a.compare("udp", len(udp), want[:], p.rest[len(udp):udpSize])
 		}
 	}
 }
 
 // fewBits tells a flip in a field from a field that was written anew.
-func fewBits(diff uint16) bool { return bits.OnesCount16(diff) <= 2 }
+func fewBits(diff uint32) bool { return bits.OnesCount32(diff) <= 2 }
 
 // sentDSCP returns the DSCP to expect: got, if the change is a policy and not a flip.
 func (h *habits) sentDSCP(sent, got uint8) uint8 {
@@ -88,21 +93,16 @@ func (h *habits) sentDSCP(sent, got uint8) uint8 {
 	return sent
 }
 
-// sentID returns the IPv4 id to expect: got, if the sender is known to number its own way.
-// Linux gives id 0 to an unconnected socket's send that may not be fragmented, and its segments count up.
-func (h *habits) sentID(a *Arrival, got uint16) uint16 {
-	sent := uint16(a.First)
-	if a.Header.Unsegmented {
-		sent = 0
-	}
-	if sent == got || h.ownIDs[a.Tuple.Src] {
+// sentID returns the IPv4 id or flow label to expect: got, if the sender is known to set them its own way.
+func (h *habits) sentID(src netip.Addr, sent, got uint32) uint32 {
+	if sent == got || h.ownIDs[src] {
 		return got
 	}
-	if !fewBits(sent^got) || got == 0 && bits.OnesCount16(sent) > 1 {
+	if !fewBits(sent^got) || got == 0 && bits.OnesCount32(sent) > 1 {
 		if h.ownIDs == nil {
 			h.ownIDs = map[netip.Addr]bool{}
 		}
-		h.ownIDs[a.Tuple.Src] = true
+		h.ownIDs[src] = true
 		return got
 	}
 	return sent

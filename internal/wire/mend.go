@@ -8,7 +8,8 @@ const maxMend = 8
 // mend turns a into the text that was sent, given b, which was sent as its complement.
 // valid checks a as it stands. mend tries every choice between the copies where they disagree.
 // If they nearly agree, it also tries each bit as having flipped in both.
-func mend(a, b []byte, valid func() bool) bool {
+// Unless it is thorough, it gives up on anything that would take more than a few tries.
+func mend(a, b []byte, thorough bool, valid func() bool) bool {
 	if valid() {
 		return true
 	}
@@ -19,14 +20,14 @@ func mend(a, b []byte, valid func() bool) bool {
 			if diff&1 == 0 {
 				continue
 			}
-			if n == maxMend {
+			if n == maxMend || n == 2 && !thorough {
 				return false
 			}
 			differ[n] = 8*i + bit
 			n++
 		}
 	}
-	return choose(a, differ[:n], valid) || n <= 2 && choose(a, differ[:n], func() bool { return mendBit(a, valid) })
+	return choose(a, differ[:n], valid) || thorough && n <= 2 && choose(a, differ[:n], func() bool { return mendBit(a, valid) })
 }
 
 // choose looks for the subset of bits whose flip makes a valid. Otherwise a is left as it was.
@@ -68,14 +69,14 @@ type opened struct {
 
 // openMended opens a datagram of at least MinSize bytes, mending flips in its blocks or addresses.
 // addrLen is the length of an address on the wire.
-func openMended(datagram []byte, p pair, addrLen int, keys []api.ProbeKey) (o opened, ok bool) {
+func openMended(datagram []byte, p pair, addrLen int, keys []api.ProbeKey, thorough bool) (o opened, ok bool) {
 	first, second := block(datagram), block(datagram[blockSize:])
 	valid := func() bool {
 		o.block, o.key = open(first, &p, keys)
 		return o.key != nil
 	}
-	ok = mend(first[:indexAt], second[:indexAt], valid)
-	if complement(second[:], second[:]); !ok && first == second {
+	ok = mend(first[:indexAt], second[:indexAt], thorough, valid)
+	if complement(second[:], second[:]); !ok && thorough && first == second {
 		ok = mendBit(p[16-addrLen:16], valid) || mendBit(p[32-addrLen:], valid)
 	}
 	o.pair, o.odd = p, first[0] != Version

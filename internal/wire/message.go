@@ -83,7 +83,7 @@ func signBody(text []byte, b *block, key *api.ProbeKey) uint64 {
 }
 
 // openBody returns a message's body and check as they were sent, mending flips.
-func openBody(datagram []byte, o *opened) (text []byte, ok bool) {
+func openBody(datagram []byte, o *opened, thorough bool) (text []byte, ok bool) {
 	rest := datagram[MinSize:]
 	if len(rest) == 0 {
 		return nil, true
@@ -92,7 +92,7 @@ func openBody(datagram []byte, o *opened) (text []byte, ok bool) {
 		return nil, false
 	}
 	text = slices.Clone(rest[:len(rest)/2])
-	return text, mend(text, rest[len(text):], func() bool {
+	return text, mend(text, rest[len(text):], thorough, func() bool {
 		return le.Uint64(text[len(text)-bodyCheckSize:]) == signBody(text, &o.block, o.key)
 	})
 }

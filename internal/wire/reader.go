@@ -30,7 +30,14 @@ type Reader struct {
 	arrival  Arrival
 	expected []byte
 	habits   habits
+	failures int
 }
+
+// A thorough search for flips takes hundreds of hashes, and every datagram with a foreign key would get one in vain.
+const maxFailures = 32
+
+// Rest allows thorough searches again. Call it once a tick.
+func (r *Reader) Rest() { r.failures = 0 }
 
 // Read passes what an IP packet holds to each. The packet may be a whole train.
 // An Arrival is valid only during the call. Read returns false if some of the packet was a stray.
@@ -45,7 +52,7 @@ func (r *Reader) Read(b []byte, summed bool, each func(*Arrival)) bool {
 	size, found := 0, false
 	for len(rest) >= MinSize {
 		if !r.decode(rest, p.src, p.dst) {
-			if size == 0 {
+			if r.failures++; size == 0 {
 				return false
 			}
 			// The kernel only merges datagrams of one size, so the next one can be found.
@@ -87,7 +94,7 @@ func (r *Reader) decode(payload []byte, src, dst netip.Addr) bool {
 		}
 		a.N, r.expected = 1, r.expected[:size]
 	} else {
-		text, ok := openBody(payload[:size], o)
+		text, ok := openBody(payload[:size], o, r.failures < maxFailures)
 		if !ok || o.odd {
 			return false
 		}
@@ -110,7 +117,7 @@ func (r *Reader) open(payload []byte, src, dst netip.Addr) bool {
 			return true
 		}
 	}
-	o, ok := openMended(payload, makePair(src, dst), src.BitLen()/8, r.Keys)
+	o, ok := openMended(payload, makePair(src, dst), src.BitLen()/8, r.Keys, r.failures < maxFailures)
 	if !ok {
 		return false
 	}

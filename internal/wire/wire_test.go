@@ -37,6 +37,7 @@ func answer(addrs [2]netip.Addr) wire.Outgoing {
 func newReader() *wire.Reader { return &wire.Reader{Keys: []api.ProbeKey{{9}, key}, Ports: ports} }
 
 func read(r *wire.Reader, packet []byte) (arrivals []wire.Arrival) {
+	r.Rest()
 	r.Read(packet, false, func(a *wire.Arrival) {
 		arrivals = append(arrivals, *a)
 		arrivals[len(arrivals)-1].Flips = slices.Clone(a.Flips)
@@ -175,6 +176,18 @@ func TestRemarkingIsNotAFlip(t *testing.T) {
 		out.DSCP ^= 8
 		if got := read(r, wiretest.Whole(out, 1)); len(got[0].Flips) > 0 {
 			t.Fatalf("window %d: %+v", window, got[0].Flips)
+		}
+	}
+}
+
+func TestASendersOwnFlowLabelsAreNotFlips(t *testing.T) {
+	r := newReader()
+	for window, label := range [][]byte{{0xc7, 0x31}, {0, 4}} {
+		_, out := train(families[1], uint32(window), 64, 4)
+		packet := wiretest.Whole(out, 1)
+		copy(packet[2:], label)
+		if got := read(r, packet); len(got[0].Flips) > 0 {
+			t.Fatalf("label %x: %+v", label, got[0].Flips)
 		}
 	}
 }

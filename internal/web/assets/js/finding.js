@@ -23,6 +23,7 @@ const causes = {
   clock_jump: 'The wall clock was stepped',
   overload: 'The host dropped arriving packets',
   send_drops: 'The host dropped packets on the way out',
+  interface_down: 'An interface of the host was down',
   disk_full: 'The agent cannot write to its disk',
   silent: 'Heartbeats stopped: a crash, a pause or a partition',
   stopped: 'The agent was stopped',
