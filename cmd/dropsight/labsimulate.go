@@ -38,7 +38,7 @@ func labSimulateCommand() *cli.Command {
 	}
 }
 
-func labSimulate(_ context.Context, cmd *cli.Command) error {
+func labSimulate(ctx context.Context, cmd *cli.Command) error {
 	t, err := simulatedTopology(cmd.Args().First())
 	if err != nil {
 		return err
@@ -62,7 +62,7 @@ func labSimulate(_ context.Context, cmd *cli.Command) error {
 					Config: cfg, Fleets: cmd.Int("fleets"), Faults: cmd.Int("faults"), Rate: loss,
 					For: time.Duration(seconds * float64(time.Second)), Every: cmd.Duration("every"), Quiet: cmd.Duration("quiet"),
 				}
-				result, err := c.Run()
+				result, err := c.Run(ctx)
 				if err != nil {
 					return errors.Join(err, sim.Print(os.Stdout, rows))
 				}

@@ -75,7 +75,3 @@ func byTime(a, b *hit) int { return cmp.Compare(a.At, b.At) }
 
 // extent is the window of hits, which are in time order.
 func extent(hits []*hit) window { return window{hits[0].At, hits[len(hits)-1].At} }
-
-func filter[T any](all []T, keep func(T) bool) []T {
-	return slices.DeleteFunc(slices.Clone(all), func(v T) bool { return !keep(v) })
-}

@@ -1,6 +1,7 @@
 package locate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -29,30 +30,20 @@ func (l *Locator) hostFindings() (findings []api.Finding) {
 	return findings
 }
 
+var explanations = map[api.Cause]string{
+	api.Paused:     "The agent did not run for a while",
+	api.Restarted:  "The agent was restarted",
+	api.ClockJump:  "The host's clock was stepped",
+	api.Overload:   "The host dropped probes as they arrived",
+	api.SendDrops:  "The host dropped probes on their way out",
+	api.DiskFull:   "The agent cannot write its reports to disk",
+	api.Silent:     "The agent's heartbeats stopped: it crashed, is paused or is cut off from the collectors",
+	api.Stopped:    "The agent was stopped",
+	api.ClockDrift: "The host's clock runs at another rate than the fleet's",
+}
+
 func (s *spell) why() string {
-	var text string
-	switch s.cause {
-	case api.Paused:
-		text = "The agent did not run for a while"
-	case api.Restarted:
-		text = "The agent was restarted"
-	case api.ClockJump:
-		text = "The host's clock was stepped"
-	case api.Overload:
-		text = "The host dropped probes as they arrived"
-	case api.SendDrops:
-		text = "The host dropped probes on their way out"
-	case api.DiskFull:
-		text = "The agent cannot write its reports to disk"
-	case api.Silent:
-		text = "The agent's heartbeats stopped: it crashed, is paused or is cut off from the collectors"
-	case api.Stopped:
-		text = "The agent was stopped"
-	case api.ClockDrift:
-		text = "The host's clock runs at another rate than the fleet's"
-	default:
-		text = "The agent reported trouble on its host"
-	}
+	text := cmp.Or(explanations[s.cause], "The agent reported trouble on its host")
 	if s.detail != "" {
 		text += " (" + s.detail + ")"
 	}

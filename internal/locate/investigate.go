@@ -28,14 +28,13 @@ func (l *Locator) investigate(p *pool) {
 		if l.episodes.lately(ld.site, p.channel.kind(), ld.window) {
 			bar = -repeatOdds
 		}
-		if x.surplus < bar || 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) > len(x.clues) {
-			ld.due = l.now.Add(max(retry, l.now.Sub(ld.fresh)/4))
-			continue
-		}
-		if l.effort > maxEffort {
+		worthy := x.surplus >= bar && 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) <= len(x.clues)
+		if worthy && l.effort > maxEffort {
 			return
 		}
-		ld.due = l.now.Add(max(retry, l.now.Sub(ld.fresh)/4))
+		if ld.due = l.now.Add(max(retry, l.now.Sub(ld.fresh)/4)); !worthy {
+			continue
+		}
 		focus := setOf(x.hits())
 		hits := l.gather(p, x)
 		if same := alike(x.hits()); same != nil {

@@ -70,11 +70,3 @@ func (s *sightings) count(l topology.LinkID, w window) int {
 }
 
 func (s *sightings) alive(l topology.LinkID, w window) bool { return s.count(l, w) > 0 }
-
-// appendBounded appends v, and drops the oldest element if there would be more than limit.
-func appendBounded[T any](list []T, v T, limit int) []T {
-	if len(list) >= limit {
-		list = slices.Delete(list, 0, 1)
-	}
-	return append(list, v)
-}

@@ -145,3 +145,13 @@ func fitClues(clues []clue, usual, exposure float64) (rate, gain float64) {
 	}
 	return fitRate(weights, slices.Repeat([]float64{usual}, len(clues)), exposure, math.Inf(1))
 }
+
+func (x *excess) hits() []*hit { return hitsOf(x.clues) }
+
+func hitsOf(clues []clue) []*hit {
+	hits := make([]*hit, len(clues))
+	for i, c := range clues {
+		hits[i] = c.hit
+	}
+	return hits
+}

@@ -2,9 +2,7 @@ package locate
 
 import (
 	"slices"
-	"time"
 
-	"dropsight/internal/api"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -28,20 +26,6 @@ type rack struct {
 	hosts []topology.DeviceID
 }
 
-// An epoch is the time under one plan. Loads are in probes/s.
-type epoch struct {
-	from     api.Instant
-	plan     *plan.Plan
-	load     []float32          // by site
-	bySide   map[side][]float32 // filled on demand
-	reaching tiered             // of the probes that climb to each tier or higher
-}
-
-// tiered holds one figure for each tier of switches, from the ToRs up.
-type tiered [4]float64
-
-const maxEpochs = 32
-
 func newFabric(t *topology.Topology, p *plan.Plan) *fabric {
 	f := &fabric{Topology: t, tiers: 1, nodes: make([]node, len(t.Devices))}
 	for id, d := range t.Devices {
@@ -58,25 +42,6 @@ func newFabric(t *topology.Topology, p *plan.Plan) *fabric {
 	}
 	f.setPlan(p, 0)
 	return f
-}
-
-func (f *fabric) setPlan(p *plan.Plan, now api.Instant) {
-	e := epoch{from: now, plan: p, load: make([]float32, f.sites())}
-	for id, link := range f.Links {
-		load := p.Load(topology.LinkID(id))
-		e.load[id] = float32(load)
-		e.load[f.switchSite(link.To)] += float32(load)
-		if tier := f.Devices[link.From].Tier; tier < f.tiers && f.Devices[link.To].Tier > tier {
-			e.reaching[tier] += load
-		}
-	}
-	if len(f.epochs) == maxEpochs {
-		f.epochs = slices.Delete(f.epochs, 0, 1)
-	}
-	if n := len(f.epochs); n > 1 {
-		f.epochs[n-2].bySide = nil
-	}
-	f.epochs = append(f.epochs, e)
 }
 
 func (f *fabric) torOf(host topology.DeviceID) topology.DeviceID {
@@ -141,58 +106,3 @@ func (f *fabric) name(s site) string {
 	}
 	return f.API(topology.LinkID(s)).String()
 }
-
-func (f *fabric) epochAt(t api.Instant) *epoch {
-	i := len(f.epochs) - 1
-	for i > 0 && f.epochs[i].from > t {
-		i--
-	}
-	return &f.epochs[i]
-}
-
-// minLoad stands in for the load of a site that the plan leaves idle, but that was hit all the same.
-const minLoad = 1000
-
-func (f *fabric) load(s site, t api.Instant) float64 {
-	return max(float64(f.epochAt(t).load[s]), minLoad)
-}
-
-// exposure is the number of probes that crossed s during w.
-func (f *fabric) exposure(s site, w window) float64 {
-	return f.integrate(w, func(e *epoch) float64 { return max(float64(e.load[s]), minLoad) })
-}
-
-// traffic is the number of probes that reached each tier during w.
-func (f *fabric) traffic(w window) (probes tiered) {
-	for i := range f.tiers {
-		probes[i] = f.integrate(w, func(e *epoch) float64 { return e.reaching[i] })
-	}
-	return probes
-}
-
-func (f *fabric) integrate(w window, rate func(*epoch) float64) (sum float64) {
-	until := w.until.Add(grain)
-	for i := len(f.epochs) - 1; i >= 0 && until > w.from; i-- {
-		from := w.from
-		if i > 0 {
-			from = max(from, f.epochs[i].from)
-		}
-		if from < until {
-			sum += rate(&f.epochs[i]) * until.Sub(from).Seconds()
-			until = from
-		}
-	}
-	return sum
-}
-
-// A window is a stretch of the fleet timeline, both ends included.
-type window struct{ from, until api.Instant }
-
-// grain is the time that a single instant stands for: probes leave in ticks, and agents agree on time only roughly.
-const grain = 50 * time.Millisecond
-
-func (w window) length() time.Duration        { return w.until.Sub(w.from) }
-func (w window) holds(t api.Instant) bool     { return w.from <= t && t <= w.until }
-func (w window) meets(v window) bool          { return w.from <= v.until && v.from <= w.until }
-func (w window) join(v window) window         { return window{min(w.from, v.from), max(w.until, v.until)} }
-func (w window) widen(d time.Duration) window { return window{w.from.Add(-d), w.until.Add(d)} }

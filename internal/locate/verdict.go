@@ -1,12 +1,8 @@
 package locate
 
 import (
-	"maps"
-	"math"
 	"slices"
 	"time"
-
-	"dropsight/internal/api"
 )
 
 // A verdict is what a set of hits proves.
@@ -74,7 +70,8 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 		return v
 	}
 	telling := func(h *hit) bool { return h.likely.weight(v.leader) >= certain }
-	doubtful := doubts(filter(hits, func(h *hit) bool { return steady(h) && (h.likely.weight(v.leader) > 0 || !h.exact) }), filter(own, telling))
+	possible := filter(hits, func(h *hit) bool { return steady(h) && (h.likely.weight(v.leader) > 0 || !h.exact) })
+	doubtful := doubts(possible, filter(own, telling))
 	rest, stride := thin(filter(hits, func(h *hit) bool { return steady(h) && !doubtful(h) }), maxTrialHits)
 	if len(rest) < 3 {
 		return v
@@ -85,146 +82,19 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 		return v
 	}
 	x := p.assess(again.leader, again.clues, stride)
-	v.suspects = union(v.suspects, again.suspects(restMargin))
-	v.clear = v.clear && l.fabric.onePlace(again.suspects(finalMargin))
-	if alone := again.suspects(finalMargin); l.fabric.onePlace(alone) && len(rest) > maxTrialHits/4 {
-		v.suspects = alone // only the doubtful hits spoke for the others
-	}
-	v.robust = true
-	v.lasting = x.surplus > -instantOdds && v.length() >= minLength && l.witnessed(v.leader, own) && spread(p.channel, x.hits(), shadowed, telling)
+	v.confirm(l.fabric, again, len(rest))
+	v.lasting = x.surplus > -instantOdds && v.length() >= minLength &&
+		l.witnessed(v.leader, own) && spread(p.channel, x.hits(), shadowed, telling)
 	return v
 }
 
-// thin keeps an even sample of at most limit hits.
-func thin(hits []*hit, limit int) (sample []*hit, stride float64) {
-	if len(hits) <= limit {
-		return hits, 1
-	}
-	stride = float64(len(hits)) / float64(limit)
-	for i := range limit {
-		sample = append(sample, hits[int(float64(i)*stride)])
-	}
-	return sample, stride
-}
-
-func (x *excess) hits() []*hit { return hitsOf(x.clues) }
-
-func hitsOf(clues []clue) []*hit {
-	hits := make([]*hit, len(clues))
-	for i, c := range clues {
-		hits[i] = c.hit
-	}
-	return hits
-}
-
-func setOf(hits []*hit) map[*hit]bool {
-	set := make(map[*hit]bool, len(hits))
-	for _, h := range hits {
-		set[h] = true
-	}
-	return set
-}
-
-func subset(a, b []site) bool {
-	return !slices.ContainsFunc(a, func(s site) bool { return !slices.Contains(b, s) })
-}
-
-func union(a, b []site) []site {
-	all := slices.Concat(a, b)
-	slices.Sort(all)
-	return slices.Compact(all)
-}
-
-// shadows returns a test for hits that a heavier fault nearby could have caused, had routes moved before they were traced.
-func (l *Locator) shadows(c channel, v *verdict) func(*hit) bool {
-	var heavy []*episode
-	if c != hole {
-		heavy = filter(l.episodes.all, func(e *episode) bool {
-			sp := e.spanNear(c, v.window, time.Second)
-			return sp != nil && e.convicted && !slices.Contains(e.sites, v.leader) && (c == flipped || sp.rate() > v.rate/4 && sp.perSecond() > heavyPace/3)
-		})
-	}
-	return func(h *hit) bool {
-		if len(heavy) == 0 {
-			return false
-		}
-		possible := l.fabric.routeOf(h.Tuple, nil)
-		return slices.ContainsFunc(heavy, func(e *episode) bool {
-			w := e.weight(possible)
-			return w > 0 && w < certain
-		})
-	}
-}
-
-// spread reports whether hits fall on enough separate moments. Shadowed hits count only when
-// they surely crossed the leader, and their moments come faster than routes can flap.
-func spread(c channel, hits []*hit, shadowed, telling func(*hit) bool) bool {
-	need, dense := 3, 5
-	if c == delayed {
-		need, dense = math.MaxInt, 8
-	}
-	times := moments(filter(hits, telling))
-	for i := dense - 1; i < len(times); i++ {
-		if times[i].Sub(times[i-dense+1]) <= 2*time.Second {
-			return true
-		}
-	}
-	return len(moments(filter(hits, func(h *hit) bool { return !shadowed(h) }))) >= need
-}
-
-// witnessed reports whether hits come from enough pairs of hosts that no one pair's trouble explains them.
-func (l *Locator) witnessed(s site, hits []*hit) bool {
-	pairs := map[[2]int32]bool{}
-	for _, h := range hits {
-		pairs[[2]int32{int32(h.src), int32(h.dst)}] = true
-	}
-	need := 2
-	if _, ok := l.fabric.hostAt(s); ok {
-		need = 3
-	}
-	return len(pairs) >= min(need, l.hostCount-1)
-}
-
-// excused reports whether trouble that a host has owned up to could look like h at s.
-func (l *Locator) excused(s site, h *hit) bool {
-	if h.channel == flipped || l.fabric.level(s) > 0 {
-		return false
-	}
-	host, one := l.fabric.hostAt(s)
-	return (!one || host == h.src) && l.hosts.troubled(l.fabric.Devices[h.src].Name, h.window(), api.Overload) ||
-		(!one || host == h.dst) && l.hosts.troubled(l.fabric.Devices[h.dst].Name, h.window(), api.SendDrops)
-}
-
-// doubtLoads keeps a rival in the running if it carries only part of the leader's traffic, and yet nearly all
-// the leader's hits crossed it. The leader is then ahead only because the rival's other traffic shows no harm.
-// Against a host's link that proves nothing if the reports are patchy: it takes hits that were traced past the rival.
-func (l *Locator) doubtLoads(c *contest, patchy bool) {
-	_, hostLink := l.fabric.hostAt(c.leader)
-	sample, _ := thin(hitsOf(c.clues), 100)
-	traced, possible := make([]route, len(sample)), make([]route, len(sample))
-	for i, h := range sample {
-		traced[i], possible[i] = l.fabric.routeOf(h.Tuple, h.Path), l.fabric.routeOf(h.Tuple, nil)
-	}
-	rivals := slices.Collect(maps.Keys(c.rivals))
-	for _, other := range c.others {
-		rivals = append(rivals, other.sites...)
-	}
-	for _, rival := range rivals {
-		surprise, narrower, avoided := 0.0, false, 0
-		for i := range sample {
-			weight, share := traced[i].weight(rival), possible[i].weight(rival)
-			switch ratio := possible[i].weight(c.leader) / share; {
-			case weight == 0:
-				avoided++
-			case ratio > 1 && weight >= certain:
-				surprise += math.Log(ratio)
-				fallthrough
-			case ratio > 1:
-				narrower = true
-			}
-		}
-		if 5*avoided <= len(sample) && surprise-3*float64(avoided) > finalMargin || patchy && hostLink && narrower && avoided == 0 {
-			c.contend(rival, 0)
-		}
+// confirm brings v's suspects into line with again, a contest among the hits that were left without the doubtful ones.
+func (v *verdict) confirm(f *fabric, again *contest, hits int) {
+	left := again.suspects(finalMargin)
+	v.robust, v.clear = true, v.clear && f.onePlace(left)
+	if f.onePlace(left) && hits > maxTrialHits/4 {
+		v.suspects = left // only the doubtful hits spoke for the others
+	} else {
+		v.suspects = union(v.suspects, again.suspects(restMargin))
 	}
 }

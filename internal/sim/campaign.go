@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -30,7 +31,7 @@ const (
 )
 
 // Run runs the campaign.
-func (c Campaign) Run() (*Result, error) {
+func (c Campaign) Run(ctx context.Context) (*Result, error) {
 	if c.Fleets < 1 || c.Faults < 0 || c.Rate <= 0 || c.Rate > 1 || c.For <= 0 || c.Every < time.Millisecond {
 		return nil, errors.New("a campaign needs a fleet, a loss between 0 and 1, a duration, and at least 1 ms between faults")
 	}
@@ -39,7 +40,7 @@ func (c Campaign) Run() (*Result, error) {
 	for i := range c.Fleets {
 		cfg := c.Config
 		cfg.Seed = c.Seed<<16 + uint64(i)
-		wg.Go(func() { fleets[i], faults[i], errs[i] = c.runFleet(cfg, (c.Faults+i)/c.Fleets) })
+		wg.Go(func() { fleets[i], faults[i], errs[i] = c.runFleet(ctx, cfg, (c.Faults+i)/c.Fleets) })
 	}
 	wg.Wait()
 	if err := cmp.Or(errs...); err != nil {
@@ -53,7 +54,7 @@ func (c Campaign) Run() (*Result, error) {
 	return &total, nil
 }
 
-func (c Campaign) runFleet(cfg Config, n int) (*Fleet, []*Fault, error) {
+func (c Campaign) runFleet(ctx context.Context, cfg Config, n int) (*Fleet, []*Fault, error) {
 	f, err := New(cfg)
 	if err != nil {
 		return nil, nil, err
@@ -73,5 +74,8 @@ func (c Campaign) runFleet(cfg Config, n int) (*Fleet, []*Fault, error) {
 		}
 		at += c.Every
 	}
-	return f, faults, f.Run(at + c.For + Deadline/2 + c.Quiet)
+	for end := at + c.For + Deadline/2 + c.Quiet; f.Now() < end && err == nil; {
+		err = cmp.Or(ctx.Err(), f.Run(min(f.Now()+stepEvery, end)))
+	}
+	return f, faults, err
 }

@@ -57,20 +57,20 @@ func TestFaultsHarmTheirShareOfThePlannedLoad(t *testing.T) {
 
 func TestCampaign(t *testing.T) {
 	c := Campaign{Config: Config{Topology: build(t, small), Seed: 3}, Fleets: 2, Faults: 60, Rate: 0.0003, For: 2 * time.Second, Every: 2 * time.Second}
-	got, err := c.Run()
+	got, err := c.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
 	if got.Named != 60 || got.FalseBlames+got.FalseFindings+got.Repeats != 0 || got.Seconds.Quantile(0.5) > 4 || got.FirstLossError.Within(50) < 0.95 {
 		t.Errorf("got %+v", got)
 	}
-	again, _ := c.Run()
+	again, _ := c.Run(t.Context())
 	if !reflect.DeepEqual(got, again) {
 		t.Error("the same seed gave another result")
 	}
 
 	c.Rate = 1e-6
-	if got, _ = c.Run(); got.Named != 0 || !math.IsInf(got.Seconds.Quantile(0.5), 1) {
+	if got, _ = c.Run(t.Context()); got.Named != 0 || !math.IsInf(got.Seconds.Quantile(0.5), 1) {
 		t.Errorf("faults that hit next to nothing should be misses: %+v", got)
 	}
 }

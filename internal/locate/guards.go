@@ -1,0 +1,104 @@
+package locate
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// shadows returns a test for hits that a heavier fault nearby could have caused, had routes moved before they were traced.
+func (l *Locator) shadows(c channel, v *verdict) func(*hit) bool {
+	var heavy []*episode
+	if c != hole {
+		heavy = filter(l.episodes.all, func(e *episode) bool {
+			sp := e.spanNear(c, v.window, time.Second)
+			return sp != nil && e.convicted && !slices.Contains(e.sites, v.leader) && (c == flipped || sp.rate() > v.rate/4 && sp.perSecond() > heavyPace/3)
+		})
+	}
+	return func(h *hit) bool {
+		if len(heavy) == 0 {
+			return false
+		}
+		possible := l.fabric.routeOf(h.Tuple, nil)
+		return slices.ContainsFunc(heavy, func(e *episode) bool {
+			w := e.weight(possible)
+			return w > 0 && w < certain
+		})
+	}
+}
+
+// spread reports whether hits fall on enough separate moments. Shadowed hits count only when
+// they surely crossed the leader, and their moments come faster than routes can flap.
+func spread(c channel, hits []*hit, shadowed, telling func(*hit) bool) bool {
+	need, dense := 3, 5
+	if c == delayed {
+		need, dense = math.MaxInt, 8
+	}
+	times := moments(filter(hits, telling))
+	for i := dense - 1; i < len(times); i++ {
+		if times[i].Sub(times[i-dense+1]) <= 2*time.Second {
+			return true
+		}
+	}
+	return len(moments(filter(hits, func(h *hit) bool { return !shadowed(h) }))) >= need
+}
+
+// witnessed reports whether hits come from enough pairs of hosts that no one pair's trouble explains them.
+func (l *Locator) witnessed(s site, hits []*hit) bool {
+	pairs := map[[2]int32]bool{}
+	for _, h := range hits {
+		pairs[[2]int32{int32(h.src), int32(h.dst)}] = true
+	}
+	need := 2
+	if _, ok := l.fabric.hostAt(s); ok {
+		need = 3
+	}
+	return len(pairs) >= min(need, l.hostCount-1)
+}
+
+// excused reports whether trouble that a host has owned up to could look like h at s.
+func (l *Locator) excused(s site, h *hit) bool {
+	if h.channel == flipped || l.fabric.level(s) > 0 {
+		return false
+	}
+	host, one := l.fabric.hostAt(s)
+	return (!one || host == h.src) && l.hosts.troubled(l.fabric.Devices[h.src].Name, h.window(), api.Overload) ||
+		(!one || host == h.dst) && l.hosts.troubled(l.fabric.Devices[h.dst].Name, h.window(), api.SendDrops)
+}
+
+// doubtLoads keeps a rival in the running if it carries only part of the leader's traffic, and yet nearly all
+// the leader's hits crossed it. The leader is then ahead only because the rival's other traffic shows no harm.
+// Against a host's link that proves nothing if the reports are patchy: it takes hits that were traced past the rival.
+func (l *Locator) doubtLoads(c *contest, patchy bool) {
+	_, hostLink := l.fabric.hostAt(c.leader)
+	sample, _ := thin(hitsOf(c.clues), 100)
+	traced, possible := make([]route, len(sample)), make([]route, len(sample))
+	for i, h := range sample {
+		traced[i], possible[i] = l.fabric.routeOf(h.Tuple, h.Path), l.fabric.routeOf(h.Tuple, nil)
+	}
+	rivals := slices.Collect(maps.Keys(c.rivals))
+	for _, other := range c.others {
+		rivals = append(rivals, other.sites...)
+	}
+	for _, rival := range rivals {
+		surprise, narrower, avoided := 0.0, false, 0
+		for i := range sample {
+			weight, share := traced[i].weight(rival), possible[i].weight(rival)
+			switch ratio := possible[i].weight(c.leader) / share; {
+			case weight == 0:
+				avoided++
+			case ratio > 1 && weight >= certain:
+				surprise += math.Log(ratio)
+				fallthrough
+			case ratio > 1:
+				narrower = true
+			}
+		}
+		if 5*avoided <= len(sample) && surprise-3*float64(avoided) > finalMargin || patchy && hostLink && narrower && avoided == 0 {
+			c.contend(rival, 0)
+		}
+	}
+}
