@@ -137,8 +137,7 @@ func (h *host) blindShare(w window, sends bool) (share float64) {
 	for _, ev := range h.events {
 		blind := window{ev.At, ev.Until}
 		switch {
-		case ev.Cause != api.Paused && ev.Cause != api.Restarted && ev.Cause != api.Overload && ev.Cause != api.SendDrops,
-			sends && ev.Cause == api.Overload, !sends && ev.Cause == api.SendDrops:
+		case !slices.Contains(blinding, ev.Cause), sends && ev.Cause == api.Overload, !sends && ev.Cause == api.SendDrops:
 			continue
 		case !sends && (ev.Cause != api.Paused || blind.length() > time.Second): // the ring outlasts a short stall
 			blind = blind.widen(reportLag) // a missing probe may have come that much earlier or later

@@ -145,13 +145,7 @@ func (l *Locator) setAside(p *pool, hits []*hit, focus map[*hit]bool, w window) 
 	if l.recurring(e) && l.witnessed(v.leader, e.hits) {
 		e.convicted, e.since = true, l.now
 		l.name(e)
-		v.clues, v.window = nil, e.window()
-		for _, h := range e.hits {
-			v.clues = append(v.clues, clue{h, 1})
-		}
-		for _, h := range l.forerunners(p, v) { // bursts that were too small to tell
-			l.take(p, e, e.addSpan(span{window: h.window(), channel: h.channel, load: e.spans[0].load, usual: e.spans[0].usual}), h)
-		}
+		l.backdate(e) // to bursts that were too small to tell
 	}
 }
 

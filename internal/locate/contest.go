@@ -8,7 +8,8 @@ import (
 // A contest is the outcome of a trial for the site that explains its hits best.
 type contest struct {
 	leader site
-	clues  []clue           // the hits that the leader explains better than any other fault does
+	clues  []clue // the hits that the leader explains better than any other fault does
+	rate   float64
 	others []run            // the other faults in the best model
 	rivals map[site]float64 // by how much the leader beats its closest rivals
 }
@@ -31,7 +32,7 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 			return nil
 		}
 		other := t.without(m, leader)
-		c := &contest{leader: leader.site, clues: t.clues(m, leader), rivals: map[site]float64{}}
+		c := &contest{leader: leader.site, clues: t.clues(m, leader), rate: m.rateOf(leader), rivals: map[site]float64{}}
 		margin, newcomers := t.margin(m, other, leader, c.clues)
 		if margin < -0.01 && round < 3 {
 			m = other
@@ -40,7 +41,7 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 		t.swapRivals(c, m, leader)
 		for _, other := range m.others(leader) {
 			if !slices.Contains(t.known, other) {
-				c.others = append(c.others, run{[]site{other.site}, hitsOf(t.clues(m, other))})
+				c.others = append(c.others, run{[]site{other.site}, hitsOf(t.clues(m, other)), m.rateOf(other)})
 			}
 		}
 		for _, n := range newcomers {
@@ -72,7 +73,7 @@ func (t *trial) without(m *model, leader *candidate) *model {
 // clues returns the hits that the leader explains clearly better than the model's other faults.
 // Background hits that crossed it are among them, as nothing tells those from its own.
 func (t *trial) clues(m *model, leader *candidate) (clues []clue) {
-	rate := m.rates[slices.Index(m.faults, leader)]
+	rate := m.rateOf(leader)
 	for j, h := range leader.hits {
 		own := rate * leader.weights[j]
 		if !t.tried[t.hits[h]] {
@@ -113,7 +114,7 @@ func discount(margin float64, clues []clue, ratio float64) float64 {
 // swapRivals tries each other site in the leader's place.
 func (t *trial) swapRivals(c *contest, m *model, leader *candidate) {
 	rest := slices.Clone(m.expected)
-	rate := m.rates[slices.Index(m.faults, leader)]
+	rate := m.rateOf(leader)
 	for j, h := range leader.hits {
 		rest[h] = max(rest[h]-rate*leader.weights[j], t.base[h])
 	}

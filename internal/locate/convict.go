@@ -29,7 +29,7 @@ func (l *Locator) adopt(p *pool, e *episode, v *verdict, clues []clue) {
 	hits := hitsOf(clues)
 	w := extent(hits)
 	if e.convicted && len(clues) == len(v.clues) {
-		for _, h := range l.forerunners(p, v) {
+		for _, h := range l.forerunners(p, run{[]site{v.leader}, v.hits(), v.fitted}, v.others) {
 			hits, w.from = append(hits, h), h.At
 		}
 	}
@@ -139,6 +139,7 @@ func (l *Locator) narrow(e *episode, v *verdict) {
 			h.disown()
 			l.admit(h, l.evidence(h))
 		}
+		l.backdate(e)
 	}
 	l.name(e)
 }

@@ -31,15 +31,16 @@ func (l *Locator) hostFindings() (findings []api.Finding) {
 }
 
 var explanations = map[api.Cause]string{
-	api.Paused:     "The agent did not run for a while",
-	api.Restarted:  "The agent was restarted",
-	api.ClockJump:  "The host's clock was stepped",
-	api.Overload:   "The host dropped probes as they arrived",
-	api.SendDrops:  "The host dropped probes on their way out",
-	api.DiskFull:   "The agent cannot write its reports to disk",
-	api.Silent:     "The agent's heartbeats stopped: it crashed, is paused or is cut off from the collectors",
-	api.Stopped:    "The agent was stopped",
-	api.ClockDrift: "The host's clock runs at another rate than the fleet's",
+	api.Paused:        "The agent did not run for a while",
+	api.Restarted:     "The agent was restarted",
+	api.ClockJump:     "The host's clock was stepped",
+	api.Overload:      "The host dropped probes as they arrived",
+	api.SendDrops:     "The host dropped probes on their way out",
+	api.InterfaceDown: "The host's interface was down",
+	api.DiskFull:      "The agent cannot write its reports to disk",
+	api.Silent:        "The agent's heartbeats stopped: it crashed, is paused or is cut off from the collectors",
+	api.Stopped:       "The agent was stopped",
+	api.ClockDrift:    "The host's clock runs at another rate than the fleet's",
 }
 
 func (s *spell) why() string {

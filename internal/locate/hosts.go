@@ -153,9 +153,12 @@ func (h *host) spell(match func(*spell) bool) *spell {
 	return nil
 }
 
+// blinding are the causes that can lose probes.
+var blinding = []api.Cause{api.Paused, api.Restarted, api.Overload, api.SendDrops, api.InterfaceDown}
+
 // troubled reports whether the named host had trouble during w that could lose probes, other than the harmless cause.
 func (hs *hosts) troubled(name string, w window, harmless api.Cause) bool {
-	return slices.ContainsFunc([]api.Cause{api.Paused, api.Restarted, api.Overload, api.SendDrops}, func(cause api.Cause) bool {
+	return slices.ContainsFunc(blinding, func(cause api.Cause) bool {
 		return cause != harmless && hs.had(name, cause, w.widen(2*grain))
 	})
 }

@@ -86,7 +86,7 @@ func (l *Locator) admit(h *hit, r route) {
 			c.span.trains += float64(max(h.Trains, 1)) * c.rate / total
 		}
 		if best := claims[0]; best.episode.convicted {
-			best.span.extend(h, best.weight)
+			best.span.extend(h, best.weight, best.weight*float64(len(best.episode.claiming)) >= certain)
 		}
 		claims[0].episode.add(h, l.now)
 		return

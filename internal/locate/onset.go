@@ -15,6 +15,7 @@ const maxWitnesses = 8
 type run struct {
 	sites []site
 	hits  []*hit
+	rate  float64 // with the hits that it shares, if known
 }
 
 // rateAt is how likely the run's fault is to hit a probe at t: its own rate, times the chance that it would go so long without a hit.
@@ -24,31 +25,31 @@ func (r run) rateAt(f *fabric, t api.Instant) float64 {
 	}
 	w, n := extent(r.hits), float64(len(r.hits))
 	lull := max(w.from.Sub(t), t.Sub(w.until), 0)
-	return n / f.exposure(r.sites[0], w) * math.Pow(1+lull.Seconds()/(w.length()+grain).Seconds(), -n)
+	return max(n/f.exposure(r.sites[0], w), r.rate) * math.Pow(1+lull.Seconds()/(w.length()+grain).Seconds(), -n)
 }
 
-// forerunners returns the hits before v's excess that are still more likely its fault's than anything else's, latest first.
+// forerunners returns the hits before own's that are still more likely its fault's than anything else's, latest first.
 // Some may have gone to a neighbouring fault that had just ended, or was yet to begin.
-func (l *Locator) forerunners(p *pool, v *verdict) (hits []*hit) {
-	reach := window{v.from.Add(-2 * time.Second), v.from - 1}
-	crosses := func(h *hit) bool { return h.likely.weight(v.leader) >= certain }
+func (l *Locator) forerunners(p *pool, own run, others []run) (hits []*hit) {
+	at, from := own.sites[0], own.hits[0].At
+	reach := window{from.Add(-2 * time.Second), from - 1}
+	crosses := func(h *hit) bool { return h.likely.weight(at) >= certain }
 	var earlier []*hit
-	for _, e := range p.entries(v.leader, reach) {
+	for _, e := range p.entries(at, reach) {
 		earlier = append(earlier, e.hit)
 	}
-	others := slices.Clone(v.others)
+	others = slices.Clone(others)
 	for _, e := range l.episodes.all {
 		sp := e.spanNear(partial, reach, 0)
-		if sp != nil && e.convicted && p.channel == partial && sp.perSecond() <= heavyPace && !slices.Contains(e.sites, v.leader) {
+		if sp != nil && e.convicted && p.channel == partial && sp.perSecond() <= heavyPace && !slices.Contains(e.sites, at) {
 			earlier = append(earlier, e.hitsIn(partial, reach)...)
-			others = append(others, run{e.sites, filter(e.hitsIn(partial, sp.window), func(h *hit) bool { return !crosses(h) })})
+			others = append(others, run{e.sites, filter(e.hitsIn(partial, sp.window), func(h *hit) bool { return !crosses(h) }), sp.rate()})
 		}
 	}
 	slices.SortStableFunc(earlier, byTime)
 
-	own := run{[]site{v.leader}, v.hits()}
 	for _, h := range slices.Backward(filter(earlier, crosses)) {
-		otherwise := p.standing[l.fabric.level(v.leader)]
+		otherwise := max(p.measured, cleanRate)
 		for _, other := range others {
 			otherwise += other.rateAt(l.fabric, h.At) * h.likely.weight(other.sites[0])
 		}
@@ -57,6 +58,18 @@ func (l *Locator) forerunners(p *pool, v *verdict) (hits []*hit) {
 		}
 	}
 	return hits
+}
+
+// backdate gives e, once its one site is known, the earlier hits that are its.
+func (l *Locator) backdate(e *episode) {
+	own := e.hitsIn(e.channel, e.window())
+	if len(own) == 0 || len(e.sites) != 1 {
+		return
+	}
+	p := l.pools[e.channel]
+	for _, h := range l.forerunners(p, run{sites: e.sites, hits: own}, nil) {
+		l.take(p, e, e.addSpan(span{window: h.window(), channel: h.channel, load: e.spans[0].load, usual: e.spans[0].usual}), h)
+	}
 }
 
 // leadTimes says how long before its first loss e's fault was switched on: the best estimate, and the 99% bound.

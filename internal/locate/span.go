@@ -30,7 +30,8 @@ func (sp *span) rate() float64 {
 func (sp *span) perSecond() float64 { return sp.rate() * sp.load }
 
 // extend moves the span's end to a hit after it, once that is likelier than the fault having stopped.
-func (sp *span) extend(h *hit, weight float64) {
+// It moves the start only for a hit that surely crossed one of the suspects.
+func (sp *span) extend(h *hit, weight float64, sure bool) {
 	if h.At > sp.until {
 		if sp.credit += sp.support(weight); sp.credit < sp.cost(h.At) {
 			return
@@ -39,7 +40,7 @@ func (sp *span) extend(h *hit, weight float64) {
 	if end := h.window().until; end > sp.until {
 		sp.until, sp.credit = end, 0
 	}
-	if weight >= certain {
+	if sure {
 		sp.from = min(sp.from, h.At)
 	}
 }

@@ -184,6 +184,8 @@ func (t *trial) explain(start []*candidate, banned func(*candidate) bool) *model
 	return m
 }
 
+func (m *model) rateOf(c *candidate) float64 { return m.rates[slices.Index(m.faults, c)] }
+
 func (m *model) others(c *candidate) []*candidate {
 	return filter(m.faults, func(d *candidate) bool { return d != c })
 }

@@ -17,6 +17,7 @@ type verdict struct {
 	robust  bool     // so do its suspects
 	all     []*hit   // the leader's hits, also outside its excess
 	others  []run    // the trial's other faults
+	fitted  float64  // the leader's rate, with the hits that it shares with them
 	bursts  []window // among its clues
 }
 
@@ -43,7 +44,7 @@ func (l *Locator) weigh(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	l.doubtLoads(c, t.blind.behind || p.merges(w))
 	v := &verdict{excess: p.assess(c.leader, c.clues, stride), leader: c.leader, suspects: c.suspects(finalMargin)}
 	v.clear, v.tied = l.fabric.onePlace(c.suspects(clearMargin)), c.suspects(tieMargin)
-	v.all, v.others = hitsOf(c.clues), c.others
+	v.all, v.others, v.fitted = hitsOf(c.clues), c.others, c.rate
 	if _, ok := l.fabric.hostAt(v.leader); ok {
 		v.surplus -= hostCaution
 	}
