@@ -3,7 +3,10 @@ package store
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
+
+	"github.com/golang/snappy"
 
 	"dropsight/internal/api"
 	"dropsight/internal/store/kv"
@@ -11,17 +14,19 @@ import (
 
 // Batch returns the command that saves uploads, which were taken at the given moment.
 // A report whose id has ever been saved is left out.
+// The command is compressed, because it is copied many times on its way to every node's log.
 func Batch(at api.Instant, uploads []Records) []byte {
-	parts := [][]byte{kv.Key(string(batchCommand), uint64(at))}
-	for _, records := range uploads {
-		parts = append(parts, records)
-	}
-	return bytes.Join(parts, nil)
+	packed := snappy.Encode(nil, slices.Concat(uploads...))
+	return append(kv.Key(string(batchCommand), uint64(at)), packed...)
 }
 
-func (w *writer) saveReports(batch []byte) {
+func (w *writer) saveReports(batch []byte) error {
+	records, err := snappy.Decode(nil, batch[8:])
+	if err != nil {
+		return err
+	}
 	w.Latest = max(w.Latest, api.Instant(kv.Number(batch[:8])))
-	first, kept := w.Seq+1, make([]byte, 0, min(len(batch), 2*pieceSize))
+	first, kept := w.Seq+1, make([]byte, 0, min(len(records), 2*pieceSize))
 	flush := func() {
 		if len(kept) > 0 {
 			header := chunkHeader(first, w.Latest)
@@ -31,7 +36,7 @@ func (w *writer) saveReports(batch []byte) {
 		}
 	}
 	ids := claims{tx: w.Tx}
-	for r := range Records(batch[8:]).all() {
+	for r := range Records(records).all() {
 		if ids.claim(r.id()) {
 			w.Seq++
 			if kept = append(kept, r...); len(kept) >= pieceSize {
@@ -41,6 +46,7 @@ func (w *writer) saveReports(batch []byte) {
 	}
 	ids.flush()
 	flush()
+	return nil
 }
 
 // ReportQuery selects saved reports. Zero fields select all.

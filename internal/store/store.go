@@ -13,7 +13,7 @@ import (
 )
 
 // Format is the version of the tables and commands below.
-const Format = 1
+const Format = 2
 
 // The tables, by the first byte of their keys.
 const (
@@ -75,7 +75,7 @@ func Apply(tx *kv.Tx, command []byte) (err error) {
 	}
 	switch command[0] {
 	case batchCommand:
-		w.saveReports(command[1:])
+		err = w.saveReports(command[1:])
 	case changeCommand:
 		err = w.change(command[1:])
 	default:
