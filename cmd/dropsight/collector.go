@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -68,6 +70,9 @@ func runCollector(ctx context.Context, cmd *cli.Command) error {
 	cfg, err := collectorConfig(cmd)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(300) // in a storm, each collection holds up acknowledgements
 	}
 	listener, err := collector.Listen(ctx, cmd.String("listen"))
 	if err != nil {
