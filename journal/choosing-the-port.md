@@ -60,3 +60,10 @@ a month. That is an extrapolation, and it assumes that background losses are ind
 Loads decide between a link and a wider one that all its hits also crossed. The lab showed this failing when a rack-mate was
 cut off (its neighbour's link was named) or overloaded (a shortlist). Hosts in trouble or behind with their reports are
 now taken out of the loads, and with patchy reports a host's link needs hits traced over two uplinks.
+
+## The first loss, when faults overlap
+A probe that crossed two faulty links could be either's. It goes to the fault whose own hits make it likelier, which is
+the best that can be done and still sometimes wrong. `first_loss` is within 50 ms for 99.95% of faults at 4,000 hosts,
+for 98% on the 64 hosts of `main-job` with four faults at a time, and for 93% on 24 hosts. So `main-job`, which
+allows no miss, fails on one or two such faults in many runs. Giving the probe to both findings would mostly pass the scorer,
+and make one of the two wrong every time, so it was not done.

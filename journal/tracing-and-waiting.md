@@ -17,8 +17,13 @@ Not tracing background losses was the hope for saving replies. But a hit does no
 that a port stands out, a 2 s fault is over and its routes may have moved. Sampling is the only way to trace less, and it
 costs the p99. So every partial loss is traced until the budget runs out, and an untraced hit still counts for what it shows.
 
-A standing path map was not built; arithmetic rules it out. A minute of the rotation uses about 100 million
-five-tuples, and the hash is unknown, so each needs its own trace. 64 spines at 500 replies a second answer 2 million a minute. A map
+That budget is the limit at a background of 1e-4 on 4,000 hosts. Most hits then go untraced, a link between switches seems
+to lose less than the background, and 48% of 900 faults were named: about the share of host links. Scaling each link's
+expected hits by the fleet's traced share was tried, and dropped without a commit. It named 52% of 200 faults and blamed 46 healthy
+links, probably because the share differs from link to link. A baseline for each link is the next thing to try.
+
+A standing path map was not built; arithmetic rules it out. A minute of the rotation sends 142 million
+trains, nearly all on different five-tuples, and the hash is unknown, so each needs its own trace. 64 spines at 500 replies a second answer 2 million a minute. A map
 would work only if the rotation kept to a few tuples for each pair, which gives up covering every path.
 
 ## Waiting for late probes
