@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/clock"
@@ -18,10 +16,9 @@ import (
 )
 
 type agent struct {
-	uplink   *uplink.Uplink
-	reports  *rate.Limiter
-	reported time.Duration
-	noted    time.Duration
+	uplink *uplink.Uplink
+	pace   pace
+	noted  time.Duration
 }
 
 // Run probes until ctx ends. dir holds the spool.
@@ -38,7 +35,7 @@ func Run(ctx context.Context, dir string, c *client.Client) error {
 		linkErr <- link.Run(linkCtx)
 		stop()
 	}()
-	a := &agent{uplink: link, reports: rate.NewLimiter(reportRate, reportBurst)}
+	a := &agent{uplink: link, pace: newPace()}
 	err = a.run(ctx)
 	stopLink()
 	if linkErr := <-linkErr; err == nil {
@@ -101,7 +98,7 @@ func (a *agent) probe(ctx context.Context) (err error) {
 			}
 			orders, a.noted = latest, 0
 		}
-		if a.due(p.Found(), now) {
+		if a.pace.due(p.Found(), now) {
 			a.report(p)
 		}
 		if now >= ready {

@@ -46,7 +46,7 @@ func (e *Event) blindness(held time.Duration) Span {
 	return e.widened(100*time.Millisecond, recovery) // what is still in flight or in its buffers
 }
 
-// needsLabel reports whether the event is trouble that P3 covers, and big enough to tell from a host's ordinary life.
+// needsLabel reports whether the event is trouble on a host, and big enough to tell from a host's ordinary life.
 func (e *Event) needsLabel() bool {
 	if e.Cause != "" {
 		return true
