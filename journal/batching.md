@@ -30,8 +30,9 @@ Once an upload took 350 ms, 4,000 agents suspected the leader, dialled both foll
   and the client stops polling (c8f3f28, d9bdaf0). The setting that had collapsed twice out of two then did not, nor did any later run without a failover.
 - A heartbeat that met an open upload dialled a second connection. With one per agent (4cadea1), p99 at 50,000/s went from 326 to 221 ms.
 
-## Where it stands
-All 50,000 a second are saved, with p50 45 ms and p99 221 ms. **That misses the goal.** The leader uses 3.4 of its 4 cores, because the quiet agents send each report alone:
+## Where that left it
+All 50,000 a second were saved, with p50 45 ms and p99 221 ms, which misses the goal. [storm-latency.md](storm-latency.md) goes on from here.
+The leader uses 3.4 of its 4 cores, because the quiet agents send each report alone:
 24,000 requests a second. In its profile HTTP and TLS take 27%, the locator 18%, decoding and encoding uploads 15%, and the disks 11%. Garbage collection,
 which overlaps those, is 16%, and comes in bursts. With 1,000 agents, p99 was 93 ms.
 
