@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/topology"
 )
 
 // convict gives v an episode: the one that it continues, or a new one.
@@ -102,7 +103,7 @@ func (l *Locator) reconsider(e *episode) {
 	e.judged, e.unjudged = l.now, false
 	var v *verdict
 	hits := e.sample()
-	if len(hits) > 1 {
+	if len(hits) > 1 && len(e.sites) > 1 {
 		v = l.judge(l.pools[e.channel], hits, func(*hit) bool { return true })
 	}
 	l.narrow(e, v)
@@ -147,12 +148,22 @@ func (l *Locator) narrow(e *episode, v *verdict) {
 // name makes e a finding about its site if it has only one, unless even clear evidence cannot prove that.
 func (l *Locator) name(e *episode) {
 	e.clouded = slices.ContainsFunc(e.sites, func(s site) bool { return l.stale.clouds(l.fabric, s, e.hits) })
-	if e.clouded || len(e.sites) != 1 {
-		return
+	if host, ok := l.delayedAtHost(e); ok {
+		if len(e.sites) == 1 {
+			l.hosts.suffer(l.hosts.host(l.fabric.Devices[host].Name), api.Unlocated, e.window(), "", 0)
+		}
+	} else if !e.clouded && len(e.sites) == 1 {
+		e.named, e.urgent = true, true
 	}
-	if _, hostLink := l.fabric.hostAt(e.sites[0]); hostLink && e.kind == api.Delay {
-		e.reason = "A queue inside the host would look the same."
-		return
+}
+
+// delayedAtHost reports whether e is delay that a host's link could explain. A queue
+// inside that host would look the same, so the host gets a label and no link a finding.
+func (l *Locator) delayedAtHost(e *episode) (topology.DeviceID, bool) {
+	for _, s := range e.sites {
+		if host, ok := l.fabric.hostAt(s); ok && e.kind == api.Delay {
+			return host, true
+		}
 	}
-	e.named, e.urgent = true, true
+	return 0, false
 }

@@ -71,10 +71,15 @@ func (l *Locator) excused(s site, h *hit) bool {
 
 // doubtLoads keeps a rival in the running if it carries only part of the leader's traffic, and yet nearly all
 // the leader's hits crossed it. The leader is then ahead only because the rival's other traffic shows no harm.
-// Against a host's link that proves nothing if the reports are patchy: it takes hits that were traced past the rival.
-func (l *Locator) doubtLoads(c *contest, patchy bool) {
+// Against a host's link that is too little: it takes a hit that was traced past the rival,
+// unless no trace shows the rival at all and the reports are timely and complete.
+func (l *Locator) doubtLoads(c *contest, patchy bool) (doubted []site) {
 	_, hostLink := l.fabric.hostAt(c.leader)
-	sample, _ := thin(hitsOf(c.clues), 100)
+	sample := hitsOf(c.clues)
+	if !hostLink {
+		sample, _ = thin(sample, 100)
+	}
+	patchy = patchy || slices.ContainsFunc(sample, func(h *hit) bool { return h.arrived.Sub(h.At) > 2*reportLag })
 	traced, possible := make([]route, len(sample)), make([]route, len(sample))
 	for i, h := range sample {
 		traced[i], possible[i] = l.fabric.routeOf(h.Tuple, h.Path), l.fabric.routeOf(h.Tuple, nil)
@@ -97,8 +102,10 @@ func (l *Locator) doubtLoads(c *contest, patchy bool) {
 				narrower = true
 			}
 		}
-		if 5*avoided <= len(sample) && surprise-3*float64(avoided) > finalMargin || patchy && hostLink && narrower && avoided == 0 {
+		if 5*avoided <= len(sample) && surprise-3*float64(avoided) > finalMargin || hostLink && narrower && avoided == 0 && (patchy || surprise > 0) {
 			c.contend(rival, 0)
+			doubted = append(doubted, rival)
 		}
 	}
+	return doubted
 }

@@ -19,7 +19,7 @@ func (l *Locator) hostFindings() (findings []api.Finding) {
 		if s.due(state, l.now) {
 			f := l.publish(&s.record, state, s.window, s.host.name)
 			f.Kind, f.Host, f.Cause, f.Why, f.Reports = api.Host, s.host.name, s.cause, s.why(), slices.Clone(s.reports)
-			if s.cause == api.Silent {
+			if s.cause == api.Silent || s.cause == api.Unlocated {
 				f.Kind = api.Unknown
 			}
 			findings = append(findings, f)
@@ -37,6 +37,7 @@ var explanations = map[api.Cause]string{
 	api.Overload:      "The host dropped probes as they arrived",
 	api.SendDrops:     "The host dropped probes on their way out",
 	api.InterfaceDown: "The host's interface was down",
+	api.Unlocated:     "Probes are held up in the host or on its link",
 	api.DiskFull:      "The agent cannot write its reports to disk",
 	api.Silent:        "The agent's heartbeats stopped: it crashed, is paused or is cut off from the collectors",
 	api.Stopped:       "The agent was stopped",

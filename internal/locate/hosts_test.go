@@ -2,11 +2,13 @@ package locate_test
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/clos"
 	"dropsight/internal/locate"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
@@ -249,5 +251,30 @@ func TestSilence(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) { test(newDesk(t, topo)) })
+	}
+}
+
+// After an outage, one receiver's backlog can come in well before its rack-mates', which seem up to date.
+func TestOneReceiversBacklogDoesNotConvictItsLink(t *testing.T) {
+	d := newDesk(t, build(t, clos.Spec{Hosts: [][][]int{{{4, 4}, {4, 4}}}}))
+	address := func(name string) netip.Addr {
+		id, _ := d.topo.Named(name)
+		return d.topo.Devices[id].Addrs[0]
+	}
+	var hits []api.Hit
+	for i := range 250 {
+		h := api.Hit{Kind: api.Loss, Trains: 1, Sent: 64, Harmed: 3, At: at(d.now - 7*sec + time.Duration(i)*10*ms)}
+		h.Tuple = api.Tuple{Src: address(fmt.Sprint("host-0-1-1-", i%4)), Dst: address(victim), SrcPort: uint16(i)}
+		if i%3 > 0 {
+			h.Tuple.Src = address(fmt.Sprintf("host-0-0-%d-%d", i%2, i/2%4))
+		} else if i%60 == 0 {
+			h.Path = &api.Path{At: h.At.Add(60 * ms), Asked: 2, Hops: []netip.Addr{{}, address("agg-0-1-0"), {}}}
+		}
+		hits = append(hits, h)
+	}
+	d.report(victim, api.Report{Hits: hits})
+	d.wait(6 * sec)
+	if len(d.findings) != 1 || d.findings[0].Link != nil {
+		t.Fatalf("want one shortlist, got %+v", d.findings)
 	}
 }

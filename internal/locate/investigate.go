@@ -15,13 +15,19 @@ const (
 	retry    = 200 * time.Millisecond
 	// maxEffort bounds the trials of one Step, in hits and candidates looked at.
 	maxEffort = 40_000
+	// delayLeads is how many leads about delay are looked into, four times a second.
+	delayLeads = 3
 )
 
 // investigate follows up the pool's leads, and opens or resumes an episode for each that holds.
 func (l *Locator) investigate(p *pool) {
 	l.effort = 0
 	tried := map[*hit]bool{}
-	for _, ld := range p.screen(l.now) {
+	leads := p.screen(l.now)
+	if p.channel == delayed { // busy hosts can make a flood of these, and loss must not wait for it
+		leads = leads[:min(len(leads), delayLeads)]
+	}
+	for _, ld := range leads {
 		x := p.assess(ld.site, p.clues(ld), 1)
 		p.hold(ld.site, x, l.now)
 		bar := 0.0

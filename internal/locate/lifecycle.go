@@ -40,6 +40,9 @@ func (l *Locator) ripe(e *episode) bool {
 	if e.path {
 		return age >= pathDelay
 	}
+	if _, ok := l.delayedAtHost(e); ok {
+		return false
+	}
 	return e.convicted && (e.named || age >= shortlistDelay || e.channel != hole && l.fabric.onePlace(e.sites))
 }
 

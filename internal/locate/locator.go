@@ -119,12 +119,15 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 	if l.took == 0 {
 		l.took = l.now
 	}
-	if l.measured == 0 || l.now.Sub(l.measured) >= 250*time.Millisecond {
+	slow := l.measured == 0 || l.now.Sub(l.measured) >= 250*time.Millisecond
+	if slow {
 		l.keepHouse()
 	}
 	if l.fabric != nil {
 		for _, p := range l.pools {
-			l.investigate(p)
+			if slow || p.channel != delayed {
+				l.investigate(p)
+			}
 		}
 		l.judgeSilences()
 		for _, e := range l.episodes.all {

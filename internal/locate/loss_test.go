@@ -258,12 +258,13 @@ func TestDelay(t *testing.T) {
 	eachTier(t, on(t, uneven), []string{tiers[1], tiers[3]}, func(r rig, link string) {
 		fault := r.Inject(sim.Fault{Link: r.link(link), At: 5 * sec, For: 5 * sec, Rate: 0.001, Delay: 80 * ms})
 		r.run(20 * sec)
-		var f api.Finding
 		if r.topo.HostLink(fault.Link) {
-			f = r.listed(fault, 1)
-		} else {
-			f = r.named(fault, 6*sec)
+			if f := r.count(1)[0]; f.Kind != api.Unknown || f.Host != "host-0-1-0-1" || f.Link != nil || f.Suspects != nil {
+				r.Errorf("want the host labelled:%s", r.summary())
+			}
+			return
 		}
+		f := r.named(fault, 6*sec)
 		if f.Kind != api.Delay || f.DelayMS < 70 || f.DelayMS > 90 {
 			r.Errorf("%s of %g ms", f.Kind, f.DelayMS)
 		}

@@ -197,14 +197,13 @@ func (r rig) timed(fault *sim.Fault, f api.Finding) {
 }
 
 // listed checks that the one finding is a shortlist of at most limit links, with the fault's among them.
-func (r rig) listed(fault *sim.Fault, limit int) api.Finding {
+func (r rig) listed(fault *sim.Fault, limit int) {
 	r.Helper()
 	r.blamesOnly()
 	f := r.count(1)[0]
 	if len(f.Suspects) > limit || !slices.Contains(f.Suspects, r.topo.API(fault.Link)) {
 		r.Fatalf("want %s among at most %d suspects:%s", r.topo.API(fault.Link), limit, r.summary())
 	}
-	return f
 }
 
 // tiers has a link of every tier in each direction, in both fabrics.

@@ -11,6 +11,7 @@ type verdict struct {
 	leader   site
 	suspects []site // the leader, and what it cannot be told from
 	tied     []site // those of them that explain the hits just as well
+	doubted  []site // those of them that only the loads rule out, where the loads cannot be trusted
 	clear    bool   // the leader is so far ahead that more evidence is not worth waiting for
 	// lasting: the evidence stands without its worst instant, so neither one congestion burst nor one route change made it.
 	lasting bool
@@ -41,9 +42,10 @@ func (l *Locator) weigh(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	if c == nil || len(c.clues) < 2 {
 		return nil
 	}
-	l.doubtLoads(c, t.blind.behind || p.merges(w))
+	doubted := l.doubtLoads(c, t.blind.behind || p.merges(w))
 	v := &verdict{excess: p.assess(c.leader, c.clues, stride), leader: c.leader, suspects: c.suspects(finalMargin)}
 	v.clear, v.tied = l.fabric.onePlace(c.suspects(clearMargin)), c.suspects(tieMargin)
+	v.doubted = doubted
 	v.all, v.others, v.fitted = hitsOf(c.clues), c.others, c.rate
 	if _, ok := l.fabric.hostAt(v.leader); ok {
 		v.surplus -= hostCaution
@@ -81,6 +83,9 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	again := l.newTrial(p, rest, extent(hits), stride).contest(func(h *hit) bool { return inFocus[h] })
 	if again == nil || !slices.Contains(again.suspects(restMargin), v.leader) {
 		return v
+	}
+	for _, rival := range v.doubted {
+		again.contend(rival, 0)
 	}
 	x := p.assess(again.leader, again.clues, stride)
 	v.confirm(l.fabric, again, len(rest))
