@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/clock"
@@ -16,9 +18,10 @@ import (
 )
 
 type agent struct {
-	uplink *uplink.Uplink
-	pace   pace
-	noted  time.Duration
+	uplink   *uplink.Uplink
+	reports  *rate.Limiter
+	reported time.Duration
+	noted    time.Duration
 }
 
 // Run probes until ctx ends. dir holds the spool.
@@ -35,7 +38,7 @@ func Run(ctx context.Context, dir string, c *client.Client) error {
 		linkErr <- link.Run(linkCtx)
 		stop()
 	}()
-	a := &agent{uplink: link, pace: newPace()}
+	a := &agent{uplink: link, reports: rate.NewLimiter(reportRate, reportBurst)}
 	err = a.run(ctx)
 	stopLink()
 	if linkErr := <-linkErr; err == nil {
@@ -98,7 +101,7 @@ func (a *agent) probe(ctx context.Context) (err error) {
 			}
 			orders, a.noted = latest, 0
 		}
-		if a.pace.due(p.Found(), now) {
+		if a.due(p.Found(), now) {
 			a.report(p)
 		}
 		if now >= ready {

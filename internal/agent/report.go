@@ -1,42 +1,41 @@
 package agent
 
 import (
-	"slices"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"dropsight/internal/api"
 	"dropsight/internal/evidence"
 	"dropsight/internal/prober"
 )
 
+// Sparse evidence goes out at once. In a storm it is batched and merged, so reports stay few and small.
+// The rate must stay high: the locator weighs one receiver against another, and takes a late batch for no harm.
 const (
+	reportRate   = 4 // a second
+	reportBurst  = 8
 	detailedHits = 64
+	hostEvery    = time.Second // for reports of nothing but host trouble
 	noteEvery    = 250 * time.Millisecond
 )
 
-// pace lets sparse evidence go out at once. In a storm it is batched and merged, so reports stay few and small.
-// Faint hits have an allowance of their own: they may be all that a weak fault beside the storm shows.
-type pace struct {
-	faint, other *rate.Limiter
+func fabricEvidence(r *api.Report) int {
+	return len(r.Hits) + len(r.Recalls) + len(r.Silences) + len(r.Surveys)
 }
 
-func newPace() pace { return pace{faint: rate.NewLimiter(4, 8), other: rate.NewLimiter(1, 4)} }
-
-func (p pace) due(found *api.Report, now time.Duration) bool {
-	at := time.Unix(0, int64(now))
-	faint := slices.ContainsFunc(found.Hits, func(h api.Hit) bool { return h.Kind != api.Delay && h.Harmed <= 2 })
-	return !empty(found) && (faint && p.faint.AllowN(at, 1) || p.other.AllowN(at, 1))
-}
-
-func empty(r *api.Report) bool {
-	return len(r.Hits)+len(r.Recalls)+len(r.Silences)+len(r.Surveys)+len(r.Host) == 0
+func (a *agent) due(found *api.Report, now time.Duration) bool {
+	if fabricEvidence(found) == 0 && (len(found.Host) == 0 || now-a.reported < hostEvery) {
+		return false
+	}
+	if !a.reports.AllowN(time.Unix(0, int64(now)), 1) {
+		return false
+	}
+	a.reported = now
+	return true
 }
 
 func (a *agent) report(p *prober.Prober) {
 	r := p.Evidence()
-	if empty(&r) {
+	if fabricEvidence(&r)+len(r.Host) == 0 {
 		return
 	}
 	r.Hits = evidence.MergeHits(r.Hits, detailedHits)
