@@ -134,7 +134,14 @@ func (l *Locator) narrow(e *episode, v *verdict) {
 	if len(left) > 1 {
 		left = l.eliminate(e, left)
 	}
-	if len(left) < len(e.sites) {
+	if len(left) == 1 {
+		if s, dead := l.deadSwitch(e, left[0]); dead && l.absorbed(e, s) {
+			return
+		} else if dead {
+			left = []site{s}
+		}
+	}
+	if !slices.Equal(left, e.sites) {
 		l.episodes.place(e, left)
 		for _, h := range filter(e.hits, func(h *hit) bool { return h.mapped && e.weight(l.evidence(h)) == 0 }) {
 			h.disown()

@@ -26,12 +26,7 @@ func (l *Locator) eliminate(e *episode, suspects []site) []site {
 // That proves something only if the hole takes a link's whole load. One that takes a few five-tuples leaves its link alive.
 func (l *Locator) dark(e *episode, suspects []site) []site {
 	const edge = 2 * grain
-	var longest *span
-	for _, sp := range e.spans {
-		if sp.channel == hole && (longest == nil || sp.length() > longest.length()) {
-			longest = sp
-		}
-	}
+	longest := e.longestHole()
 	if longest == nil {
 		return suspects
 	}
@@ -61,6 +56,16 @@ func (l *Locator) dark(e *episode, suspects []site) []site {
 		}
 	}
 	return left
+}
+
+// longestHole is nil if e lost no trains whole.
+func (e *episode) longestHole() (longest *span) {
+	for _, sp := range e.spans {
+		if sp.channel == hole && (longest == nil || sp.length() > longest.length()) {
+			longest = sp
+		}
+	}
+	return longest
 }
 
 // sighted counts the traces that got through s during w.
