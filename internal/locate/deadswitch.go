@@ -2,31 +2,9 @@ package locate
 
 import (
 	"slices"
-	"time"
 
 	"dropsight/internal/topology"
 )
-
-// Most of a black hole's hits are not traced, so it is placed by who lost trains and who did not.
-// If only some receivers have reported, the links to those look like the fault. Two rules prevent that.
-
-// awaitsWitnesses reports whether a black hole's verdict should wait for hosts that are behind with their reports.
-// Those that stay away longer are left to blindTo.
-func (l *Locator) awaitsWitnesses(v *verdict) bool {
-	const (
-		longest = 10 * time.Second
-		slack   = 500 * time.Millisecond // between a busy agent's reports
-	)
-	if l.now.Sub(v.from) > longest {
-		return false
-	}
-	need := min(v.until, v.from.Add(longest/2)).Add(reportLag - slack)
-	behind := filter(l.hosts.all, func(h *host) bool {
-		known := max(h.caughtUp, h.lastReport)
-		return known > v.from.Add(-longest) && known < min(need, l.now.Add(-l.hosts.interval-slack))
-	})
-	return 50*len(behind) > len(l.hosts.all)
-}
 
 // deadSwitch returns the switch at an end of link that accounts for e's black hole better than link does:
 // it let no trace in meanwhile, and trains that cannot have crossed link were lost on their way through it too.

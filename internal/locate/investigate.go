@@ -106,7 +106,7 @@ func (l *Locator) decide(p *pool, ld *lead, v *verdict) bool {
 		l.adopt(p, e, v, clues)
 		return true
 	}
-	if v.surplus < 0 || !v.lasting || late && !settled || p.channel == hole && l.awaitsWitnesses(v) {
+	if v.surplus < 0 || !v.lasting || late && !settled || l.awaitsWitnesses(p.channel, ld, v) {
 		return false
 	}
 	if ld.firm == 0 {
