@@ -104,7 +104,8 @@ func explains(cause, away api.Cause) bool {
 func (hs *hosts) suffer(h *host, cause api.Cause, w window, detail string, seq uint64) *spell {
 	s := h.spell(func(s *spell) bool {
 		// The host's absence and its explanation must be the same event, and a short stall is not why it was gone.
-		return explains(cause, s.cause) && s.last.widen(2*time.Second).meets(w) && (cause != api.Paused || w.length() > s.last.length()/3)
+		same := s.last.widen(2*time.Second).meets(w) || s == h.away && w.until >= s.last.from // its report may beat its heartbeat
+		return explains(cause, s.cause) && same && (cause != api.Paused || w.length() > s.last.length()/3)
 	})
 	if s != nil && s.times == 1 { // with more, only its last absence is explained
 		s.cause, s.urgent = cause, true

@@ -106,7 +106,7 @@ func (l *Locator) decide(p *pool, ld *lead, v *verdict) bool {
 		l.adopt(p, e, v, clues)
 		return true
 	}
-	if v.surplus < 0 || !v.lasting || late && !settled || l.awaitsWitnesses(p.channel, ld, v) {
+	if v.surplus < 0 || !v.lasting || late && !settled || l.awaitsWitnesses(p.channel, v) {
 		return false
 	}
 	if ld.firm == 0 {

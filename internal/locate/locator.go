@@ -44,7 +44,8 @@ type Locator struct {
 	began    api.Instant // the first sign of the fleet probing
 	took     api.Instant // the first Step
 	measured api.Instant
-	seq      uint64 // of the last report
+	awaited  api.Instant // when a verdict last waited for hosts that were behind
+	seq      uint64      // of the last report
 	// flipsThrough is the last report whose flips a former leader has put in findings.
 	flipsThrough uint64
 	opened       int // findings

@@ -112,8 +112,7 @@ func TestBackground(t *testing.T) {
 			cfg.Background = background
 			eachSeed(t, cfg, func(r rig) {
 				var faults []*sim.Fault
-				// The cap on a host's rate keeps the uplinks of the small racks below the target here.
-				for i, link := range slices.Concat(tiers[:2], []string{"tor-0-0-0>agg-0-0-1", "agg-0-1-0>tor-0-1-0"}, tiers[4:]) {
+				for i, link := range tiers {
 					faults = append(faults, r.drop(link, time.Duration(10+i)*sec, 3*sec, floor))
 				}
 				r.run(35 * sec)

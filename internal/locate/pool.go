@@ -32,11 +32,10 @@ type entry struct {
 type lead struct {
 	site site
 	window
-	score   float64
-	fresh   api.Instant // when it last grew
-	due     api.Instant // when to look into it next
-	firm    api.Instant // when it was first beyond doubt, or 0
-	awaited api.Instant // when hosts were last behind with their reports about it
+	score float64
+	fresh api.Instant // when it last grew
+	due   api.Instant // when to look into it next
+	firm  api.Instant // when it was first beyond doubt, or 0
 }
 
 const (

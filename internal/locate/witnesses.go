@@ -7,7 +7,7 @@ import "time"
 
 // awaitsWitnesses reports whether a heavy fault's verdict should wait for hosts that are behind with their reports.
 // Those that stay away longer are left to blindTo. A weak fault's hits are traced, and it does not wait.
-func (l *Locator) awaitsWitnesses(c channel, ld *lead, v *verdict) bool {
+func (l *Locator) awaitsWitnesses(c channel, v *verdict) bool {
 	const (
 		heavyRate, heavyHits = 0.0012, 32
 		longest              = 10 * time.Second
@@ -23,8 +23,8 @@ func (l *Locator) awaitsWitnesses(c channel, ld *lead, v *verdict) bool {
 		return known > v.from.Add(-longest) && known < need
 	})
 	if 50*len(behind) > len(l.hosts.all) {
-		ld.awaited = l.now
+		l.awaited = l.now
 	}
 	// A host that is back may send a heartbeat just before it says what it missed.
-	return l.now.Sub(ld.awaited) < slack
+	return l.now.Sub(l.awaited) < slack
 }
