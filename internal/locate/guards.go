@@ -73,6 +73,7 @@ func (l *Locator) excused(s site, h *hit) bool {
 // the leader's hits crossed it. The leader is then ahead only because the rival's other traffic shows no harm.
 // Against a host's link that is too little: it takes a hit that was traced past the rival,
 // unless no trace shows the rival at all and the reports are timely and complete.
+// Nor do patchy reports prove a whole switch, when every hit may have crossed one of its links.
 func (l *Locator) doubtLoads(c *contest, patchy bool) (doubted []site) {
 	_, hostLink := l.fabric.hostAt(c.leader)
 	sample := hitsOf(c.clues)
@@ -102,7 +103,8 @@ func (l *Locator) doubtLoads(c *contest, patchy bool) (doubted []site) {
 				narrower = true
 			}
 		}
-		if 5*avoided <= len(sample) && surprise-3*float64(avoided) > finalMargin || hostLink && narrower && avoided == 0 && (patchy || surprise > 0) {
+		onePort := patchy && avoided == 0 && l.fabric.isSwitch(c.leader) && !l.fabric.isSwitch(rival)
+		if onePort || 5*avoided <= len(sample) && surprise-3*float64(avoided) > finalMargin || hostLink && narrower && avoided == 0 && (patchy || surprise > 0) {
 			c.contend(rival, 0)
 			doubted = append(doubted, rival)
 		}
