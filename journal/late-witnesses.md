@@ -1,0 +1,37 @@
+# Waiting for late witnesses
+
+## Problem
+
+Switches answer too few traces for a heavy fault, so it is placed mostly by which pairs of hosts lost probes. That reads "no report" as "no harm".
+
+I found this by accident. To spare the collector in a storm, I cut each agent from four reports a second to one (commit 2d50b62). A dead spine on 24 agents then gave a false blame
+in 26 of 32 runs: the links to the receivers whose reports came first. With the change undone it was 0 of 32. So a lag of one second was enough, and a pause or a partition gives that too.
+
+| dead spine, 24 agents, 8 runs each | false blames before | after |
+|---|---|---|
+| Leader killed or paused as the first reports come | 0 of 16 | not run again |
+| One pod paused for 1.5 s | 8 of 8 | 0 of 8 |
+| Two pods cut off for 2 to 2.7 s | 8 of 8 | 0 of 8 |
+
+The locator already allowed for hosts that bear no witness, but took a host as keeping up for 3 s after it was last heard. A heavy fault is convicted within 0.5 s of its first reports.
+
+## Options
+
+Eight kinds of fault, each with a pause, a short partition and a long one: 24 runs for each rule.
+
+| rule | runs with a false blame |
+|---|---|
+| Black holes wait for hosts that are over a heartbeat behind; a switch that no trace entered replaces its link | 5 |
+| Any fault above 0.12% waits, until hosts have been heard from after its first hits were due | 1 |
+| The half second after hosts return is counted for all leads, not for each (kept) | that case: 0 of 9 |
+
+My first guess was that only black holes had the weakness. A spine dropping 1% had it too. And "over a heartbeat behind" let a paused pod pass, because its agents had started together and had all just beaten.
+
+## Cost
+
+Floor faults are traced and do not wait. A heavy fault is named up to a heartbeat interval later, and 10 s after its start if over 2% of the hosts are away.
+
+## Still open
+
+`cut-off-in-a-storm` delivers 70 s of merged hits at once. It passes about half the time, with or without this rule: the floor fault beside the storm is often not named.
+In 3 of 41 runs it also named a whole switch for one link's flips. Patchy reports now name no switch when one link explains them all.
