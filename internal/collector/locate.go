@@ -28,6 +28,7 @@ type inquiry struct {
 	*Leader
 	locator *locate.Locator
 	orders  *orders
+	runs    *runs
 	seq     uint64 // of the last report that it was given
 	current bool   // it has been given every report
 	located uint64 // the store's Totals.Located; until seq is there, the locator is only being reminded
@@ -96,6 +97,12 @@ func (q *inquiry) open(replay bool) error {
 		return err
 	}
 	q.locator, q.seq, q.located = locate.New(q.orders.topology, q.orders.plan, h.known), h.after, h.located
+	if q.runs, err = view(q.Leader, func(tx *kv.Tx) (*runs, error) { return readRuns(tx, q.orders), nil }); err != nil {
+		return err
+	}
+	for name := range q.runs.latest {
+		q.locator.Expect(name)
+	}
 	if !replay {
 		q.seq, q.located = h.last, h.last
 	}
@@ -132,15 +139,19 @@ func (q *inquiry) feed() error {
 func (q *inquiry) step() error {
 	now, wall := q.timeline.Now(), clock.Wall()
 	for _, h := range q.analysis.take() {
+		if err := q.meet(h); err != nil {
+			return err
+		}
 		q.locator.Heartbeat(h.agent, h.heartbeat, h.at)
 		now = max(now, h.at)
 	}
 	findings := q.locator.Step(now, wall)
-	if len(findings) == 0 && q.seq-q.located < markEvery {
+	notes := q.runs.notes(findings, now)
+	if len(findings)+len(notes) == 0 && q.seq-q.located < markEvery {
 		return nil
 	}
 	q.located = q.seq
-	return q.change(store.Change{Findings: findings, Located: q.seq})
+	return q.change(store.Change{Findings: findings, Notes: notes, Located: q.seq})
 }
 
 func (q *inquiry) publish(warm bool) {

@@ -188,6 +188,26 @@ func TestHostTrouble(t *testing.T) {
 			d.wait(20 * sec)
 			d.expect()
 		},
+		"a new leader is told who ran before": func(d *desk) {
+			d.failover()
+			d.locator.Expect(victim)
+			d.away(12 * sec)
+			d.expect(label(api.Open, api.Silent))
+			d.beats[victim].Run++
+			d.locator.Meet(victim, d.beats[victim].Run, true, at(d.now))
+			d.wait(15 * sec)
+			d.expect(label(api.Closed, api.Restarted))
+		},
+		"a run after a goodbye is heard by a new leader": func(d *desk) {
+			d.locator.Heartbeat(victim, &api.Heartbeat{Run: 1, Goodbye: true}, at(d.now))
+			d.away(2 * sec)
+			d.failover()
+			d.locator.Expect(victim)
+			d.beats[victim].Run++
+			d.locator.Meet(victim, d.beats[victim].Run, true, at(d.now))
+			d.wait(15 * sec)
+			d.expect(label(api.Closed, api.Restarted))
+		},
 		"a new leader carries a label on": func(d *desk) {
 			d.admit(api.SendDrops, sec)
 			d.down[victim] = true

@@ -1,6 +1,7 @@
 package locate
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -48,12 +49,7 @@ func (hs *hosts) heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 	// The run may be from a replayed report, and a former leader may have seen this restart already.
 	seen := h.heard == 0 && !wasAway && h.spell(func(s *spell) bool { return s.cause == api.Restarted && s.until >= h.lastReport }) != nil
 	if h.run != 0 && h.run != hb.Run && !seen {
-		since := h.heard
-		if since == 0 {
-			since = now
-		}
-		hs.suffer(h, api.Restarted, window{since, now}, "", 0)
-		h.events = appendBounded(h.events, api.HostEvent{Cause: api.Restarted, At: since, Until: now}, maxEvents)
+		hs.restart(h, now)
 	}
 	if h.heard != 0 && hb.Counters.Received != h.received {
 		h.hearing = now
@@ -66,6 +62,29 @@ func (hs *hosts) heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 	if hb.Goodbye {
 		h.away = hs.suffer(h, api.Stopped, window{now, now}, "", 0)
 	}
+}
+
+// restart notes that h has been heard in a new run.
+func (hs *hosts) restart(h *host, now api.Instant) {
+	since := cmp.Or(h.heard, now)
+	hs.suffer(h, api.Restarted, window{since, now}, "", 0).urgent = true // it is saved along with the run
+	h.events = appendBounded(h.events, api.HostEvent{Cause: api.Restarted, At: since, Until: now}, maxEvents)
+}
+
+// Expect tells a new Locator of an agent that a former leader has heard, so that it is missed if it stays silent.
+func (l *Locator) Expect(agent string) {
+	h := l.hosts.host(agent)
+	h.alive = h.alive || h.away == nil
+}
+
+// Meet comes before an agent's first Heartbeat, if it is known whether that run is new to the collectors.
+func (l *Locator) Meet(agent string, run uint64, restarted bool, now api.Instant) {
+	h := l.hosts.host(agent)
+	if restarted {
+		l.hosts.restart(h, now)
+		h.alive = true
+	}
+	h.run = run
 }
 
 // deaf reports whether no agent at all has been heard lately.

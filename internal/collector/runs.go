@@ -1,0 +1,81 @@
+package collector
+
+import (
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/store"
+	"dropsight/internal/store/kv"
+)
+
+// runNote starts the name of the note that holds a host's latest run.
+const runNote = "collector/run/"
+
+// runs is the latest run of each host's agent. A new one is saved with the findings that it led to,
+// so a leader that finds another run on record knows that the restart has yet to be labelled.
+type runs struct {
+	latest  map[string]run
+	unsaved []string
+}
+
+type run struct {
+	id    uint64      // 0 if only the plan knows that the host has run
+	saved api.Instant // no label for the host's restart was later than this
+	met   bool        // this locator has heard the host
+}
+
+func readRuns(tx *kv.Tx, o *orders) *runs {
+	r := &runs{latest: make(map[string]run, len(o.hosts))}
+	for _, host := range o.hosts {
+		name := o.nameOf(host)
+		if note := store.Note(tx, runNote+name); note != nil {
+			r.latest[name] = run{id: kv.Number(note[:8]), saved: api.Instant(kv.Number(note))}
+		} else if o.Hosts[name] == present {
+			r.latest[name] = run{}
+		}
+	}
+	return r
+}
+
+// notes returns what to save along with findings.
+func (r *runs) notes(findings []api.Finding, now api.Instant) map[string][]byte {
+	for i := range findings {
+		if f := &findings[i]; f.Cause == api.Restarted {
+			r.unsaved = append(r.unsaved, f.Host)
+		}
+	}
+	notes := map[string][]byte{}
+	for _, name := range r.unsaved {
+		if id := r.latest[name].id; id != 0 {
+			notes[runNote+name] = kv.Key("", id, uint64(now))
+		}
+	}
+	r.unsaved = nil
+	return notes
+}
+
+// meet records a heartbeat's run. On a host's first, it tells the locator what former leaders knew.
+func (q *inquiry) meet(h heard) (err error) {
+	before, id := q.runs.latest[h.agent], h.heartbeat.Run
+	q.runs.latest[h.agent] = run{id: id, met: true}
+	restarted := before.id != id
+	if restarted {
+		q.runs.unsaved = append(q.runs.unsaved, h.agent)
+	}
+	if before.met || before.id == 0 {
+		return nil
+	}
+	if restarted {
+		restarted, err = view(q.Leader, func(tx *kv.Tx) (bool, error) { return unlabelledSince(tx, h.agent, before.saved) })
+	}
+	q.locator.Meet(h.agent, id, restarted, h.at)
+	return err
+}
+
+// unlabelledSince reports whether no restart of a host has been labelled since its run was saved.
+// One can have been, by a leader of an earlier release, which saves no runs.
+func unlabelledSince(tx *kv.Tx, host string, saved api.Instant) (bool, error) {
+	const recent = 64
+	labels, _, err := store.Findings(tx, store.FindingQuery{Device: host, Kind: api.Host, Newest: true, Limit: recent})
+	return !slices.ContainsFunc(labels, func(f api.Finding) bool { return f.Cause == api.Restarted && f.Until > saved }), err
+}

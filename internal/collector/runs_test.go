@@ -1,0 +1,44 @@
+package collector
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/store"
+	"dropsight/internal/store/kv"
+)
+
+func TestOnlyAnUnlabelledRestartIsLabelledByTheNextLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, threeHosts+"d,host,eth0,198.18.0.8,tor,swp4\ntor,switch,swp4,198.18.0.9,,\n")
+	checkIn := func(ids map[string]uint64) {
+		c.eventually("the runs are saved", func() bool {
+			for name, id := range ids {
+				c.beat(api.Heartbeat{Name: name, Run: id})
+			}
+			_, l := c.leader()
+			saved, _ := view(l, func(tx *kv.Tx) (*runs, error) { return readRuns(tx, l.orders.Load()), nil })
+			for name, id := range ids {
+				if saved == nil || saved.latest[name].id != id {
+					return false
+				}
+			}
+			return true
+		})
+	}
+	checkIn(map[string]uint64{"a": 1, "b": 2, "c": 3})
+	// This is what a leader that saves no runs leaves of a restart.
+	_, l := c.leader()
+	at := l.timeline.Now().Add(time.Millisecond)
+	old := api.Finding{ID: "old", State: api.Closed, Kind: api.Host, Host: "c", Cause: api.Restarted, From: at, Until: at}
+	c.must(l.change(store.Change{Findings: []api.Finding{old}}))
+
+	c.failOver()
+	checkIn(map[string]uint64{"a": 11, "b": 2, "c": 13, "d": 4})
+	labels := slices.DeleteFunc(c.findings(), func(f api.Finding) bool { return f.Cause != api.Restarted || f.Until == old.Until })
+	if len(labels) != 1 || labels[0].Host != "a" {
+		t.Errorf("want a label for a alone, got %+v", labels)
+	}
+}
