@@ -55,7 +55,7 @@ func (t *tiered) add(level int, n float64) {
 	}
 }
 
-// during returns the loose hits and the probes in the buckets that w touches.
+// during returns the loose hits and the witnessed probes in the buckets that w touches.
 func (b *background) during(w window) (hits, probes tiered) {
 	for i := bucketOf(w.from); i <= bucketOf(w.until); i++ {
 		if counts := b.buckets[i]; counts != nil {
@@ -66,7 +66,11 @@ func (b *background) during(w window) (hits, probes tiered) {
 	}
 	width := bucketWidth.Microseconds()
 	whole := window{api.Instant(bucketOf(w.from) * width), api.Instant((bucketOf(w.until) + 1) * width).Add(-grain)}
-	return hits, b.fabric.traffic(whole)
+	probes, share := b.fabric.traffic(whole), b.fabric.witnessed(whole)
+	for level := range probes {
+		probes[level] *= share
+	}
+	return hits, probes
 }
 
 // worst is the highest rate on any class of path that a site of this level can be on.
@@ -94,7 +98,8 @@ func (b *background) measure(began, now api.Instant) {
 	for level := range b.standing {
 		b.standing[level] = max(b.worst(shortHits, shortProbes, level, 0), b.worst(longHits, longProbes, level, 1))
 	}
-	b.measured = max(atLeast(shortHits[0], shortProbes[0]), atLeast(longHits[0], longProbes[0]))
+	// The planner follows this one. The few hosts that have reported may be those behind a fault.
+	b.measured = max(atLeast(shortHits[0], shortProbes[0]), atLeast(longHits[0], longProbes[0])) * b.fabric.witnessed(window{until, until})
 }
 
 // atLeast is a rate that a handful of stray hits does not raise above zero.

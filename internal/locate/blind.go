@@ -126,7 +126,7 @@ func (f *fabric) addLoad(load []float32, e *epoch, own netip.Addr, peers []netip
 
 // reported reports whether h, which may be nil, has delivered what it knows about the time until t, or is keeping up.
 func (hs *hosts) reported(h *host, t, now api.Instant) bool {
-	return h != nil && max(h.caughtUp, h.lastReport) >= min(t.Add(reportLag), now.Add(-2*hs.interval-time.Second))
+	return h != nil && h.through() >= min(t.Add(reportLag), now.Add(-2*hs.interval-time.Second))
 }
 
 // blindShare is the share of w in which h, which may be nil, could not vouch for what it sent or received.

@@ -17,6 +17,7 @@ type episode struct {
 	claiming []site
 	spans    []*span
 	hits     []*hit // the first and the latest
+	trimmed  int    // how many the last trim left
 
 	convicted bool // the harm is proven; otherwise it is only bursts, or a few flips
 	named     bool // and so is its one site
@@ -123,9 +124,22 @@ func (e *episode) add(h *hit, now api.Instant) {
 		i--
 	}
 	e.hits = slices.Insert(e.hits, i, h)
-	if len(e.hits) > 2*keptHits {
-		e.hits = slices.Delete(e.hits, keptFirst, len(e.hits)-keptHits)
+	if len(e.hits) > e.trimmed+keptHits && len(e.hits) > 2*keptHits {
+		e.trim()
 	}
+}
+
+// trim drops the hits between the first and the latest. A shortlist keeps those whose route is known:
+// they may be another fault's, and go back to the pool when it narrows.
+func (e *episode) trim() {
+	const mostKept = 8 * keptHits
+	latest := len(e.hits) - keptHits
+	var between []*hit
+	if !e.named && len(e.sites) > 1 {
+		between, _ = thin(filter(e.hits[keptFirst:latest], (*hit).located), mostKept)
+	}
+	e.hits = slices.Replace(e.hits, keptFirst, latest, between...)
+	e.trimmed = len(e.hits)
 }
 
 // latest returns e's kept hits since the last hole in them.

@@ -74,12 +74,10 @@ func (e *episode) stretchTo(h *hit) {
 	e.spans[0].window = e.spans[0].join(h.window())
 }
 
-// pathFindingOf returns the oldest path finding that holds nothing but v's flips, ready to become v's. It may be nil.
+// pathFindingOf returns the oldest path finding that holds only flips which v explains, ready to become v's. It may be nil.
 func pathFindingOf(v *verdict) *episode {
-	own := setOf(v.hits())
 	for _, c := range v.clues {
-		e := c.owner
-		if e != nil && e.path && !slices.ContainsFunc(e.hits, func(h *hit) bool { return !own[h] && !h.merged() }) {
+		if e := c.owner; e != nil && e.path && slices.Contains(e.sites, v.leader) {
 			e.path, e.spans = false, nil
 			return e
 		}

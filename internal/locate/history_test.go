@@ -2,11 +2,13 @@ package locate_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/sim"
 )
 
 func TestFailoverKeepsTheFinding(t *testing.T) {
@@ -79,6 +81,70 @@ func TestLateReportsMakeAFindingOfTheirOwn(t *testing.T) {
 		f := r.named(fault, 130*sec)
 		if r.timed(fault, f); f.State != api.Closed || r.linkFindings() != 1 {
 			r.Errorf("want one closed finding:%s", r.summary())
+		}
+	})
+}
+
+// cutOffAll keeps every host from the collector. They come back one by one, within 2 s.
+func (r rig) cutOffAll(until time.Duration) {
+	for i, d := range r.topo.Devices {
+		if d.Host {
+			r.CutOff(r.device(d.Name), until+time.Duration(i*733%2000)*ms)
+		}
+	}
+}
+
+func TestBacklogWithAWeakFaultBesideAStorm(t *testing.T) {
+	eachSeed(t, on(t, narrow), func(r rig) {
+		storm := r.drop("agg-0-0-0>tor-0-0-0", 2*sec, 30*sec, 0.05)
+		weak := r.drop("agg-0-0-1>tor-0-0-0", 15*sec, 2*sec, 2*floor)
+		r.At(sec, func() { r.cutOffAll(36 * sec) })
+		r.run(55 * sec)
+		r.exactly(45*sec, storm, weak)
+		r.timed(storm, r.Saved[slices.IndexFunc(r.Saved, func(v sim.Version) bool { return v.Hits > 1000 })].Finding)
+		if f := r.named(weak, 45*sec); f.Hits > 2*weak.Trains {
+			r.Errorf("the weak fault hit %d trains, and its finding has %d", weak.Trains, f.Hits)
+		}
+	})
+}
+
+// A backlog's latest hits are background. The faults lie minutes before them, two on one link.
+func TestBacklogWithOldFaults(t *testing.T) {
+	cfg := on(t, narrow)
+	cfg.Background = 3e-6
+	eachSeed(t, cfg, func(r rig) {
+		first, second := r.drop(tiers[2], 20*sec, 2*sec, floor), r.drop(tiers[2], 150*sec, 2*sec, 2*floor)
+		r.At(15*sec, func() { r.cutOffAll(400 * sec) })
+		r.run(420 * sec)
+		r.blamesOnly(first.Link)
+		if r.linkFindings() != 2 {
+			r.Errorf("want two:%s", r.summary())
+		}
+		for _, fault := range []*sim.Fault{first, second} {
+			if !slices.ContainsFunc(r.Findings(), func(f api.Finding) bool {
+				return f.Link != nil && (r.TrueTime(f.Witnesses[0].Receiver, f.Witnesses[0].FirstLoss)-fault.First).Abs() < sec
+			}) {
+				r.Errorf("the fault at %v has no finding:%s", fault.At, r.summary())
+			}
+		}
+	})
+}
+
+func TestBackgroundWithMostHostsCutOff(t *testing.T) {
+	cfg := on(t, narrow)
+	cfg.Background = 1e-5
+	eachSeed(t, cfg, func(r rig) {
+		r.At(15*sec, func() {
+			for i, d := range r.topo.Devices {
+				if d.Host && !strings.HasPrefix(d.Name, "host-0-0-0") {
+					r.CutOff(r.device(d.Name), 200*sec+time.Duration(i)*200*ms)
+				}
+			}
+		})
+		r.At(150*sec, r.Failover)
+		r.run(240 * sec)
+		if r.linkFindings() != 0 {
+			r.Errorf("want none:%s", r.summary())
 		}
 	})
 }

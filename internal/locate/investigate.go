@@ -34,7 +34,7 @@ func (l *Locator) investigate(p *pool) {
 		if l.episodes.lately(ld.site, p.channel.kind(), ld.window) {
 			bar = -repeatOdds
 		}
-		worthy := x.surplus >= bar && 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) <= len(x.clues)
+		worthy := x.surplus >= bar && !l.awaitsBacklogs(p.channel, &x) && 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) <= len(x.clues)
 		if worthy && l.effort > maxEffort {
 			return
 		}
@@ -97,7 +97,7 @@ func (l *Locator) gather(p *pool, x excess) []*hit {
 
 // decide acts on a verdict, or leaves its hits in the pool to wait for more and returns false.
 func (l *Locator) decide(p *pool, ld *lead, v *verdict) bool {
-	settled, late := l.settled(v)
+	settled := l.settled(v)
 	plenty := len(v.clues) >= 64 && v.length() >= 500*time.Millisecond
 	if e, clues, sure := l.resumedBy(p.channel, v); e != nil {
 		if !sure && !settled && !plenty || len(v.bursts) > 1 {
@@ -106,7 +106,7 @@ func (l *Locator) decide(p *pool, ld *lead, v *verdict) bool {
 		l.adopt(p, e, v, clues)
 		return true
 	}
-	if v.surplus < 0 || !v.lasting || late && !settled || l.awaitsWitnesses(p.channel, v) {
+	if v.surplus < 0 || !v.lasting || l.awaitsWitnesses(p.channel, v) {
 		return false
 	}
 	if ld.firm == 0 {
@@ -121,23 +121,12 @@ func (l *Locator) decide(p *pool, ld *lead, v *verdict) bool {
 	return true
 }
 
-// settled reports whether v's evidence has stopped arriving. Evidence is late if agents were cut off
-// for a while; they come back one by one, so it gets more time.
-func (l *Locator) settled(v *verdict) (settled, late bool) {
+// settled reports whether v's evidence has stopped arriving.
+func (l *Locator) settled(v *verdict) bool {
 	var arrived api.Instant
 	for _, c := range v.clues {
 		arrived = max(arrived, c.arrived)
-		late = late || c.arrived.Sub(c.At) > 8*time.Second
 	}
 	gap := v.length() / time.Duration(len(v.clues))
-	wait := min(max(4*gap, 600*time.Millisecond), 10*time.Second)
-	if late {
-		const trickle = 3 * time.Second
-		last := v.clues[len(v.clues)-1]
-		if last.arrived.Sub(last.At) < trickle && l.now.Sub(v.clues[0].arrived) > trickle {
-			return l.now.Sub(arrived) > wait, false // it goes on, and the live evidence has had its say
-		}
-		wait = max(wait, trickle)
-	}
-	return l.now.Sub(arrived) > wait, late
+	return l.now.Sub(arrived) > min(max(4*gap, 600*time.Millisecond), 10*time.Second)
 }

@@ -7,8 +7,9 @@ import (
 	"dropsight/internal/api"
 )
 
-// shortlistDelay is how long a shortlist waits to be published, in case it narrows to one site.
-const shortlistDelay = time.Second
+// firstDelay is how long a shortlist waits to be published, in case it narrows to one site.
+// A finding from a backlog waits too, since its start may lie in an older part.
+const firstDelay = time.Second
 
 // stateOf says what e's finding should be now. It is empty while there should be none.
 func (l *Locator) stateOf(e *episode) api.State {
@@ -43,7 +44,8 @@ func (l *Locator) ripe(e *episode) bool {
 	if _, ok := l.delayedAtHost(e); ok {
 		return false
 	}
-	return e.convicted && (e.named || age >= shortlistDelay || e.channel != hole && l.fabric.onePlace(e.sites))
+	placed := e.named || e.channel != hole && l.fabric.onePlace(e.sites)
+	return e.convicted && (age >= firstDelay || placed && e.since.Sub(e.window().from) < longestWait)
 }
 
 // quietToClose is the time without harm that shows e's fault to be gone. A weak or flapping fault needs longer.
@@ -76,6 +78,7 @@ func (l *Locator) faultFindings() (findings []api.Finding) {
 		findings = append(findings, l.describe(e, state))
 		if state == api.Withdrawn {
 			l.episodes.place(e, nil)
+			e.changed = false
 		}
 	}
 	return findings

@@ -32,6 +32,14 @@ func (f *fabric) setPlan(p *plan.Plan, now api.Instant) {
 			e.reaching[tier] += load
 		}
 	}
+	for s, load := range e.load {
+		if load == 0 { // a host that the plan has given up on may still be probing
+			e.load[s] = float32(p.Target)
+			if len(f.epochs) > 0 {
+				e.load[s] = max(e.load[s], f.epochs[len(f.epochs)-1].load[s])
+			}
+		}
+	}
 	if len(f.epochs) == maxEpochs {
 		f.epochs = slices.Delete(f.epochs, 0, 1)
 	}
@@ -49,7 +57,7 @@ func (f *fabric) epochAt(t api.Instant) *epoch {
 	return &f.epochs[i]
 }
 
-// minLoad stands in for the load of a site that the plan leaves idle, but that was hit all the same.
+// minLoad is the least load that any site is taken to have.
 const minLoad = 1000
 
 func (f *fabric) load(s site, t api.Instant) float64 {

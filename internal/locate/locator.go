@@ -38,6 +38,7 @@ type Locator struct {
 	silences  silences
 	stale     staleness
 	racks     rackLosses
+	returns   returns
 
 	now      api.Instant
 	wall     time.Time
@@ -87,6 +88,7 @@ func (l *Locator) SetPlan(p *plan.Plan, now api.Instant) {
 func (l *Locator) Report(r *api.SavedReport) {
 	l.seq, l.now = r.Seq, max(l.now, r.Saved)
 	l.hosts.report(r)
+	l.returns.note(r)
 	for i := range r.Surveys {
 		l.survey(&r.Surveys[i])
 	}
@@ -145,6 +147,7 @@ func (l *Locator) keepHouse() {
 	if l.fabric == nil {
 		return
 	}
+	l.countUnheard()
 	for _, p := range l.pools {
 		p.expire(l.now)
 		p.measure(l.began, l.now)

@@ -1,8 +1,6 @@
 package locate
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -13,13 +11,15 @@ import (
 // A pool holds one channel's hits that no fault explains yet, and watches for sites that collect too many.
 type pool struct {
 	background
-	channel channel
-	queue   []*hit               // in order of arrival; some have left the pool since
-	lists   [][]entry            // by site, in time order
-	touched map[site]api.Instant // sites with new hits, and the latest of those
-	held    []*hit
-	merged  []window // of the latest merged hits
-	leads   map[site]*lead
+	channel   channel
+	queue     []*hit          // in order of arrival; some have left the pool since
+	lists     [][]entry       // by site, in time order
+	touched   map[site]window // the times of each site's new hits
+	backlog   map[site]window // the same for hits that came overdue, which may hold several faults
+	delivered api.Instant     // when the last of those came
+	held      []*hit
+	merged    []window // of the latest merged hits
+	leads     map[site]*lead
 }
 
 type entry struct {
@@ -28,24 +28,10 @@ type entry struct {
 	hit    *hit
 }
 
-// A lead is a window in which a site has more hits than the background explains.
-type lead struct {
-	site site
-	window
-	score float64
-	fresh api.Instant // when it last grew
-	due   api.Instant // when to look into it next
-	firm  api.Instant // when it was first beyond doubt, or 0
-}
-
 const (
 	poolSize  = 300_000
 	poolAge   = 30 * time.Minute
 	maxMerged = 256
-	leadScore = 6
-	leadLife  = 15 * time.Second
-	// A site must show this many times the background. Less than that is unevenness.
-	minExcess = 1.8
 )
 
 func newPool(f *fabric, c channel) *pool {
@@ -57,7 +43,8 @@ func newPool(f *fabric, c channel) *pool {
 		background: background{fabric: f, ceiling: ceiling, buckets: map[int64]*tiered{}},
 		channel:    c,
 		lists:      make([][]entry, f.sites()),
-		touched:    map[site]api.Instant{},
+		touched:    map[site]window{},
+		backlog:    map[site]window{},
 		leads:      map[site]*lead{},
 	}
 }
@@ -80,9 +67,7 @@ func (p *pool) add(h *hit) {
 		for _, c := range h.likely {
 			list := p.lists[c.site]
 			p.lists[c.site] = slices.Insert(list, after(list, h.At), entry{h.At, c.weight, h})
-			if at, ok := p.touched[c.site]; !ok || at < h.At {
-				p.touched[c.site] = h.At
-			}
+			widen(p.touched, c.site, window{h.At, h.At})
 		}
 	}
 	if len(p.queue) > poolSize {
@@ -105,6 +90,9 @@ func (p *pool) unlist(h *hit) {
 		return
 	}
 	for _, c := range h.likely {
+		if w, ok := p.backlog[c.site]; ok { // a weaker fault may stand out now
+			widen(p.touched, c.site, w)
+		}
 		list := p.lists[c.site]
 		i := after(list, h.At) - 1
 		for list[i].hit != h {
@@ -141,61 +129,4 @@ func (p *pool) merges(w window) bool { return slices.ContainsFunc(p.merged, w.me
 func (p *pool) entries(s site, w window) []entry {
 	list := p.lists[s]
 	return list[after(list, w.from-1):after(list, w.until)]
-}
-
-// screen turns the sites that new hits have made stand out into leads.
-// It returns the leads that are due, strongest first.
-func (p *pool) screen(now api.Instant) []*lead {
-	for s, at := range p.touched {
-		w, score := p.scan(s, at)
-		if score < leadScore {
-			continue
-		}
-		ld := p.leads[s]
-		if ld == nil || !ld.meets(w) {
-			ld = &lead{site: s}
-			p.leads[s] = ld
-		}
-		ld.window, ld.score, ld.fresh, ld.due = w, score, now, min(ld.due, now)
-	}
-	clear(p.touched)
-	var due []*lead
-	for s, ld := range p.leads {
-		switch {
-		case now.Sub(ld.fresh) > leadLife || len(p.entries(s, ld.window)) < 2:
-			delete(p.leads, s)
-		case ld.due <= now:
-			due = append(due, ld)
-		}
-	}
-	slices.SortFunc(due, func(a, b *lead) int { return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.site, b.site)) })
-	return due
-}
-
-// scan finds the window, ending about at, in which s stands out most.
-// It tries every length, so it sees a weak fault that lasts as well as a short strong one.
-func (p *pool) scan(s site, at api.Instant) (best window, score float64) {
-	const usualDepth, deepEvery = 160, 16
-	list := p.lists[s]
-	list = list[:after(list, at.Add(time.Second))]
-	if len(list) < 2 {
-		return best, 0
-	}
-	until := list[len(list)-1].at
-	if len(list) > usualDepth && until%deepEvery != 0 && len(list)%deepEvery != 0 {
-		list = list[len(list)-usualDepth:]
-	}
-	rate := max(p.standing[p.fabric.level(s)], p.latest/2) * p.fabric.load(s, at)
-	n := 0.0
-	for i, e := range slices.Backward(list) {
-		n += float64(e.weight)
-		expected := rate * (until.Sub(e.at) + grain).Seconds()
-		if n < minExcess*expected || i == len(list)-1 || (n-expected)*(n-expected) < 2*expected*score {
-			continue
-		}
-		if got := n*math.Log(n/expected) - n + expected; got > score {
-			best, score = window{e.at, until}, got
-		}
-	}
-	return best, score
 }

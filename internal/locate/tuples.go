@@ -67,10 +67,14 @@ func (l *Locator) surest(e *episode) []*hit {
 	}
 	weights := map[*hit]float64{}
 	best := 0.0
+	others := l.concurrent(e)
 	for _, h := range hits {
 		r := l.fabric.routeOf(h.Tuple, h.Path)
 		for _, s := range e.sites {
 			weights[h] = max(weights[h], r.weight(s))
+		}
+		if weights[h] < certain && slices.ContainsFunc(others, func(o *episode) bool { return o.weight(r) > 0 }) {
+			weights[h] /= 2 // it may have missed this place, and been lost there
 		}
 		if h.traced() {
 			weights[h] *= 1.02 // of two that are as likely, the traced one says more
@@ -82,10 +86,16 @@ func (l *Locator) surest(e *episode) []*hit {
 	return filter(hits, func(h *hit) bool { return weights[h] > 0 && weights[h] >= certain*best })
 }
 
+// concurrent returns the other episodes of e's kind that overlap it in time.
+func (l *Locator) concurrent(e *episode) []*episode {
+	w := e.window()
+	return filter(l.episodes.all, func(other *episode) bool { return other != e && other.kind == e.kind && other.window().meets(w) })
+}
+
 // overlapping returns the hits that crossed e's one site while it was faulty, but count in other findings.
 func (l *Locator) overlapping(e *episode) (hits []*hit) {
-	for _, other := range l.episodes.all {
-		if e.named && other != e && other.kind == e.kind && other.window().meets(e.window()) {
+	if e.named {
+		for _, other := range l.concurrent(e) {
 			hits = append(hits, filter(other.hitsIn(e.channel, e.window()), func(h *hit) bool { return h.located() && e.weight(h.likely) > 0 })...)
 		}
 	}

@@ -1,30 +1,73 @@
 package locate
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
 
 // Most of a heavy fault's hits are not traced, so it is placed by who lost probes and who did not.
 // While only some receivers have reported, the links to those look like the fault.
 
+const (
+	// overdue is the age at which a hit must have waited in a spool.
+	overdue = 2 * reportLag
+	// longestWait bounds the wait for witnesses. Those that stay away longer are left to blindTo.
+	longestWait = 10 * time.Second
+	// reportGap is the longest time between a busy agent's reports.
+	reportGap = 500 * time.Millisecond
+	// trickle is the longest time between two agents that find the collectors again after one outage.
+	trickle = 3 * time.Second
+)
+
+// through is the time up to which h has delivered its reports.
+func (h *host) through() api.Instant { return max(h.caughtUp, h.lastReport) }
+
+// current is how far a host that keeps up has got, at least.
+func (l *Locator) current() api.Instant { return l.now.Add(-l.hosts.interval - reportGap) }
+
+func (x *excess) heavy(c channel) bool {
+	const rate, hits = 0.0012, 32
+	return c == hole || x.rate >= rate && len(x.clues) >= hits
+}
+
 // awaitsWitnesses reports whether a heavy fault's verdict should wait for hosts that are behind with their reports.
-// Those that stay away longer are left to blindTo. A weak fault's hits are traced, and it does not wait.
+// A weak fault's hits are traced, and it does not wait.
 func (l *Locator) awaitsWitnesses(c channel, v *verdict) bool {
-	const (
-		heavyRate, heavyHits = 0.0012, 32
-		longest              = 10 * time.Second
-		slack                = 500 * time.Millisecond // between a busy agent's reports
-	)
-	if c != hole && (v.rate < heavyRate || len(v.clues) < heavyHits) || l.now.Sub(v.from) > longest {
+	if !v.heavy(c) || l.now.Sub(v.from) > longestWait {
 		return false
 	}
 	// Every host must have been heard from since the first hits were due, and be keeping up with the later ones.
-	need := max(v.from.Add(reportLag), min(v.until.Add(reportLag-slack), l.now.Add(-l.hosts.interval-slack)))
-	behind := filter(l.hosts.all, func(h *host) bool {
-		known := max(h.caughtUp, h.lastReport)
-		return known > v.from.Add(-longest) && known < need
-	})
+	need := max(v.from.Add(reportLag), min(v.until.Add(reportLag-reportGap), l.current()))
+	behind := filter(l.hosts.all, func(h *host) bool { return h.through() > v.from.Add(-longestWait) && h.through() < need })
 	if 50*len(behind) > len(l.hosts.all) {
 		l.awaited = l.now
 	}
 	// A host that is back may send a heartbeat just before it says what it missed.
-	return l.now.Sub(l.awaited) < slack
+	return l.now.Sub(l.awaited) < reportGap
+}
+
+// returns is the latest spell in which spooled reports kept coming, as they do when a partition has healed.
+type returns struct{ window }
+
+func (r *returns) note(report *api.SavedReport) {
+	if report.Saved.Sub(report.At) < reportLag {
+		return
+	}
+	if report.Saved.Sub(r.until) > trickle {
+		r.from = report.Saved
+	}
+	r.until = report.Saved
+}
+
+// awaitsBacklogs reports whether x may be only the first part of what returning hosts have to tell.
+// A trial now would open a shortlist, or place the fault at the hosts that came back first.
+func (l *Locator) awaitsBacklogs(c channel, x *excess) bool {
+	quiet := l.now.Sub(l.returns.until)
+	if quiet > trickle || l.returns.length() > longestWait {
+		return false
+	}
+	return (x.heavy(c) || slices.ContainsFunc(x.clues, func(k clue) bool { return k.arrived.Sub(k.At) > overdue })) &&
+		(quiet < reportGap || slices.ContainsFunc(l.hosts.all, func(h *host) bool { return h.alive && h.through() < l.current() }))
 }

@@ -147,14 +147,14 @@ func (a *agent) found(r api.Report) {
 	}
 	a.flushing = true
 	at := time.UnixMicro(int64(f.now))
-	f.after(commitTime+max(a.reports.ReserveN(at, 1).DelayFrom(at), a.cutUntil.Sub(f.now)), func() {
+	f.after(a.reports.ReserveN(at, 1).DelayFrom(at), func() {
 		r := a.unsent
 		r.ID.Run, r.Agent, r.At = 1, a.name, f.now
 		if len(r.Hits) > detailedHits {
 			r.Hits = evidence.MergeHits(r.Hits, detailedHits)
 		}
 		a.unsent, a.flushing = api.Report{}, false
-		f.save(r)
+		f.after(commitTime+max(a.cutUntil.Sub(f.now), 0), func() { f.save(r) })
 	})
 }
 

@@ -1,0 +1,124 @@
+package locate
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// A lead is a window in which a site has more hits than the background explains.
+type lead struct {
+	site site
+	window
+	score float64
+	fresh api.Instant // when it last grew
+	due   api.Instant // when to look into it next
+	firm  api.Instant // when it was first beyond doubt, or 0
+}
+
+const (
+	leadScore = 6
+	leadLife  = 15 * time.Second
+	// A site must show this many times the background. Less than that is unevenness.
+	minExcess = 1.8
+)
+
+// widen makes the window of s cover w.
+func widen(windows map[site]window, s site, w window) {
+	if old, ok := windows[s]; ok {
+		w = w.join(old)
+	}
+	windows[s] = w
+}
+
+// screen turns the sites that new hits have made stand out into leads.
+// It returns the leads that are due, strongest first.
+func (p *pool) screen(now api.Instant) []*lead {
+	if now.Sub(p.delivered) > leadLife {
+		clear(p.backlog)
+	}
+	for s, touched := range p.touched {
+		old, ok := p.backlog[s]
+		if now.Sub(touched.from) > overdue && (!ok || old.join(touched) != old) {
+			widen(p.backlog, s, touched)
+			p.delivered = now
+		}
+		if ok {
+			touched = touched.join(old)
+		}
+		w, score := p.search(s, touched)
+		if score < leadScore {
+			continue
+		}
+		ld := p.leads[s]
+		if ld == nil || !ld.meets(w) {
+			ld = &lead{site: s}
+			p.leads[s] = ld
+		}
+		ld.window, ld.score, ld.fresh, ld.due = w, score, now, min(ld.due, now)
+	}
+	clear(p.touched)
+	var due []*lead
+	for s, ld := range p.leads {
+		switch {
+		case now.Sub(ld.fresh) > leadLife || len(p.entries(s, ld.window)) < 2:
+			delete(p.leads, s)
+		case ld.due <= now:
+			due = append(due, ld)
+		}
+	}
+	slices.SortFunc(due, func(a, b *lead) int { return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.site, b.site)) })
+	return due
+}
+
+// search finds the window in which s stands out most, among those that end during w.
+func (p *pool) search(s site, w window) (best window, score float64) {
+	list := p.lists[s]
+	for at := w.until; at >= w.from; {
+		found, got := p.scan(s, at)
+		if got > score {
+			best, score = found, got
+		}
+		if got >= leadScore {
+			at = min(at, found.from)
+		}
+		earlier := after(list, at.Add(-time.Second))
+		if earlier == 0 {
+			break
+		}
+		at = list[earlier-1].at
+	}
+	return best, score
+}
+
+// scan finds the window, ending about at, in which s stands out most.
+// It tries every length, so it sees a weak fault that lasts as well as a short strong one.
+func (p *pool) scan(s site, at api.Instant) (best window, score float64) {
+	const usualDepth, deepEvery = 160, 16
+	list := p.lists[s]
+	list = list[:after(list, at.Add(time.Second))]
+	if len(list) < 2 {
+		return best, 0
+	}
+	until := list[len(list)-1].at
+	deep := until%deepEvery == 0 || len(list)%deepEvery == 0
+	rate := max(p.standing[p.fabric.level(s)], p.latest/2) * p.fabric.load(s, at)
+	n, last := 0.0, len(list)-1 // the entry at which best starts
+	for i, e := range slices.Backward(list) {
+		if !deep && last-i > usualDepth {
+			break
+		}
+		n += float64(e.weight)
+		expected := rate * (until.Sub(e.at) + grain).Seconds()
+		if n < minExcess*expected || i == len(list)-1 || (n-expected)*(n-expected) < 2*expected*score {
+			continue
+		}
+		if got := n*math.Log(n/expected) - n + expected; got > score {
+			best, score, last = window{e.at, until}, got, i
+		}
+	}
+	return best, score
+}
