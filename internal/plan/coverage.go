@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -10,9 +11,10 @@ const (
 	meanTrain = (15 + 0.25) / 16
 
 	usualTrain, longTrain = 64, 128
-	shortVisit, longVisit = 2, 8
+	trainStep             = 8
+	shortVisit, longVisit = 2, 6
 	// Longer visits and trains may tie down this share of a host's rate.
-	cadenceShare = 0.6
+	cadenceShare = 0.9
 
 	// The seconds between visits to a peer. Up to smallFleet agents, half a minute is cheap.
 	smallFleet, smallFleetSeconds, pairSeconds = 1200, 30, 48
@@ -52,6 +54,7 @@ func (p *Plan) trainsPerPath() float64 { return math.Log(max(1, p.paths()) / pat
 type coverage struct {
 	p                        *Plan
 	perPath                  float64
+	train                    int     // the shortest that any host sends
 	pairStretch, pathStretch float64 // 1, unless the fleet is too large
 }
 
@@ -90,34 +93,53 @@ func (p *Plan) setCadence() {
 	for _, co := range p.cohorts {
 		co.train, co.visit = train, shortVisit
 	}
-	p.coverage = c
+	c.train, p.coverage = train, c
 	p.setLeast()
 }
 
-// lengthenCadence makes trains and then visits longer wherever coverage leaves room.
+// lengthenCadence makes trains and visits longer wherever coverage leaves room.
 // Both save CPU: an agent pays by the train, and once more for each visit.
 func (p *Plan) lengthenCadence() {
-	for _, sent := range p.flowsBySender() {
-		co := sent[0].from
-		fits := func(train, visit int) bool {
-			var now, then float64
-			for i := range sent {
-				now += sent[i].least
-				then += p.coverage.least(&sent[i], train, visit)
-			}
-			return then <= max(1.05*now, cadenceShare*co.send*float64(len(co.groups)))
+	c, share := p.coverage, cadenceShare
+	if c.pairStretch > 1 || c.pathStretch > 1 {
+		share = stretchedShare // coverage is late already, and must not get later
+	}
+	// Longer trains raise the least rates. They must not bring any host so near its cap that coverage gives way.
+	// The last round allows no train, which leaves every host at the shortest cadence.
+	kept := p.setLeast()
+	for longest := cmp.Or(p.Options.Train, longTrain); longest >= c.train-trainStep; longest -= trainStep {
+		for _, sent := range p.flowsBySender() {
+			co := sent[0].from
+			co.train, co.visit = c.cheapest(sent, longest, share*co.send*float64(len(co.groups)))
 		}
-		for _, train := range []int{usualTrain, longTrain} {
-			if p.Options.Train == 0 && fits(train, co.visit) {
-				co.train = train
-			}
-		}
-		for co.visit < longVisit && fits(co.train, co.visit+1) {
-			co.visit++
+		if p.setLeast() >= kept {
+			return
 		}
 	}
-	p.setLeast()
 }
+
+// cheapest returns the cadence with the fewest sends whose least rates, over a cohort's flows, stay within budget.
+func (c *coverage) cheapest(sent []flow, longest int, budget float64) (train, visit int) {
+	fits := func(train, visit int) bool {
+		sum := 0.0
+		for i := range sent {
+			sum += c.least(&sent[i], train, visit)
+		}
+		return sum <= budget
+	}
+	train, visit = c.train, shortVisit
+	for t := longest; t >= c.train; t -= trainStep {
+		for v := longVisit; v >= shortVisit && sendsPerProbe(t, v) < sendsPerProbe(train, visit); v-- {
+			if fits(t, v) {
+				train, visit = t, v
+			}
+		}
+	}
+	return train, visit
+}
+
+// sendsPerProbe counts trains and acknowledgements.
+func sendsPerProbe(train, visit int) float64 { return (1 + 1/float64(visit)) / float64(train) }
 
 // flowsBySender cuts the flows, which are listed by sender, into one run for each cohort.
 func (p *Plan) flowsBySender() [][]flow {
@@ -131,12 +153,16 @@ func (p *Plan) flowsBySender() [][]flow {
 }
 
 // setLeast gives each flow the rate that coverage needs, less where that alone would bring a host near its cap.
-func (p *Plan) setLeast() {
+// It returns the smallest share that a flow keeps.
+func (p *Plan) setLeast() (kept float64) {
 	wanted := func(f *flow) float64 { return p.coverage.least(f, f.from.train, f.from.visit) }
 	send, receive := p.addUp(wanted)
 	room := func(co *cohort) float64 { return 0.95 * p.Cap * float64(co.fewest) }
+	kept = 1
 	for i := range p.flows {
 		f := &p.flows[i]
-		f.least = wanted(f) * min(1, room(f.from)/send[f.from], room(f.to)/receive[f.to])
+		share := min(1, room(f.from)/send[f.from], room(f.to)/receive[f.to])
+		f.least, kept = share*wanted(f), min(kept, share)
 	}
+	return kept
 }

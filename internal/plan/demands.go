@@ -10,6 +10,10 @@ const (
 	// The solver aims this far inside each bound, so that stopping short of the optimum breaks none.
 	margin = 0.005
 
+	// Visits reach a port at uneven times, so what it gets in a minute scatters by about 0.5%.
+	// With this much over the target, the unluckiest of thousands still gets the target.
+	headroom = 1.02
+
 	// How hard each kind of bound may pull. Where they conflict, the cap wins, then a port's load.
 	capPull, loadPull, rivalPull = math.MaxFloat64, 60, 30
 
@@ -106,9 +110,9 @@ func significant(x float64) float64 {
 // addUnmet adds the port's load as a demand if it falls short, or else the demands to avoid rivals that do.
 func (p *Plan) addUnmet(s *solver, pt *port) {
 	load := pt.load(p.flows)
-	if load < p.Target && !pt.demanded {
+	if load < headroom*p.Target && !pt.demanded {
 		pt.demanded = true
-		p.demand(s, pt.avoiding(noRival), p.Target, loadPull)
+		p.demand(s, pt.avoiding(noRival), headroom*p.Target, loadPull)
 		return
 	}
 	// Only the worst: meeting that one mostly meets the others.

@@ -116,7 +116,7 @@ func TestCoverageAndRateAsTheFleetGrows(t *testing.T) {
 		if inTime := s.Plan.PairSeconds < 60 && s.Plan.PathSeconds < 60; inTime != c.inTime {
 			t.Errorf("%s: pairs take %.0f s and paths %.0f s", name, s.Plan.PairSeconds, s.Plan.PathSeconds)
 		}
-		if s.Plan.Busiest.Probes > 1.02*s.Target || len(s.BelowTarget)+len(s.Fragile) > 0 {
+		if s.Plan.Busiest.Probes > 1.03*s.Target || s.Thinnest[0].Rate < 1.02*s.Target || len(s.BelowTarget)+len(s.Fragile) > 0 {
 			t.Errorf("%s: up to %.0f probes/s per host, with %d ports below the target and %d fragile",
 				name, s.Plan.Busiest.Probes, len(s.BelowTarget), len(s.Fragile))
 		}
