@@ -42,13 +42,16 @@ func (r Reading) Age(stamp int64) time.Duration {
 	return time.Duration(r.kernel-stamp) + r.skew - wallSkewAt(stamp)
 }
 
-// Mono returns Read().Mono.
-func Mono() time.Duration { return Read().Mono }
+// Mono returns Read().Mono, without reading the wall clock.
+func Mono() time.Duration {
+	mono, skew := TrueMono(), currentSkew()
+	return mono + skew.Mono + skew.drifted(mono)
+}
 
 // Wall returns Read().Wall.
 func Wall() time.Time { return Read().Wall }
 
-// TrueMono is Mono without the seam. Only the seam's writer has a use for it.
+// TrueMono is Mono without the seam.
 func TrueMono() time.Duration { return startMono + time.Since(start) }
 
 // Boot identifies the boot that Mono counts from. It is empty if the kernel does not say.

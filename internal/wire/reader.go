@@ -28,7 +28,8 @@ type Reader struct {
 	opened   opened        // the latest header
 	slot     rotation.Slot // and its place
 	arrival  Arrival
-	expected []byte
+	expected []byte // the arrival as it was sent
+	buf      []byte
 	habits   habits
 	failures int
 }
@@ -87,20 +88,20 @@ func (r *Reader) decode(payload []byte, src, dst netip.Addr) bool {
 		if !ok || a.First >= int(h.Count) || h.Count > MaxCount || (a.First%2 == 1) != o.odd {
 			return false
 		}
-		a.N = min(len(payload)/size, int(h.Count)-a.First)
-		r.expected = fill(r.expected, &o.block, slot.Pattern, size, a.First, a.N)
-		if bytes.HasPrefix(payload, r.expected) {
+		if n := intact(payload, &o.block, slot.Pattern, size, a.First, min(len(payload)/size, int(h.Count)-a.First)); n > 0 {
+			a.N, r.expected = n, payload[:n*size]
 			return true
 		}
-		a.N, r.expected = 1, r.expected[:size]
+		r.buf = fill(r.buf, &o.block, slot.Pattern, size, a.First, 1)
 	} else {
 		text, ok := openBody(payload[:size], o, r.failures < maxFailures)
 		if !ok || o.odd {
 			return false
 		}
 		a.Body = text[:max(0, len(text)-bodyCheckSize)]
-		r.expected = putMessage(r.expected, &o.block, text)
+		r.buf = putMessage(r.buf, &o.block, text)
 	}
+	r.expected = r.buf
 	a.compare("payload", 0, r.expected, payload[:size])
 	return true
 }

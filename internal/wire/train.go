@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"slices"
 
 	"dropsight/internal/api"
@@ -24,7 +25,7 @@ func Train(buf []byte, h *Header, slot *rotation.Slot, key *api.ProbeKey) []byte
 	return fill(buf, &b, slot.Pattern, int(h.Size), 0, int(h.Count))
 }
 
-// fill writes n probes, from index first on. Sender and receiver both build their bytes here.
+// fill writes n probes, from index first on.
 func fill(buf []byte, b *block, pattern uint64, size, first, n int) []byte {
 	buf = slices.Grow(buf[:0], n*size)[:n*size]
 	b.put(buf)
@@ -45,6 +46,34 @@ func fill(buf []byte, b *block, pattern uint64, size, first, n int) []byte {
 		le.PutUint32(probe[MinSize-4:], le.Uint32(probe[MinSize-4:])^index)
 	}
 	return buf
+}
+
+// intact returns how many probes at the start of payload are just as fill writes them, up to n.
+// It builds nothing, so a train costs the receiver's caches only its own bytes.
+func intact(payload []byte, b *block, pattern uint64, size, first, n int) int {
+	b0, b1, b2, b3 := le.Uint64(b[0:]), le.Uint64(b[8:]), le.Uint64(b[16:]), le.Uint64(b[24:])
+	for i := range n {
+		probe, index := payload[i*size:][:size], uint64(first+i)
+		head, odd := (*[MinSize]byte)(probe), -(index & 1)
+		differs := func(at int, want uint64) uint64 {
+			return (le.Uint64(head[at:]) ^ want ^ odd) | (le.Uint64(head[blockSize+at:]) ^ ^want ^ odd)
+		}
+		if differs(0, b0)|differs(8, b1)|differs(16, b2)|differs(24, b3^index*0x010101<<40) != 0 ||
+			size > MinSize && !repeats(probe[MinSize:], pattern^odd) {
+			return i
+		}
+	}
+	return n
+}
+
+// repeats reports whether b is nothing but copies of a word, the last of which may be cut short.
+func repeats(b []byte, word uint64) bool {
+	var want [8]byte
+	le.PutUint64(want[:], word)
+	if len(b) < len(want) {
+		return bytes.HasPrefix(want[:], b)
+	}
+	return [8]byte(b) == want && bytes.HasPrefix(b, b[len(want):])
 }
 
 // put writes the block and its complement.
