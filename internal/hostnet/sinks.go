@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
-	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -26,23 +25,15 @@ type sinks struct {
 	}
 }
 
-// sinkWay is set at link time, to compare ways of emptying sinks: "late", "trim", "trim-late" or "swap".
-var sinkWay string
-
 type sink struct {
-	at      netip.AddrPort
-	options []option
-	fd      int // -1 if another program holds the port
-	held    int // an upper estimate of the buffer in use
+	fd   int // -1 if another program holds the port
+	held int // an upper estimate of the buffer in use
 }
 
 func openSinks(addrs []netip.Addr, ports rotation.Ports) (*sinks, error) {
 	s := &sinks{ports: ports.Sinks(), messages: ports.Messages()}
 	for _, addr := range addrs {
 		family, all, options := 0, netip.IPv4Unspecified(), []option{{unix.SOL_SOCKET, unix.SO_RCVBUF, 2 << 20}}
-		if sinkWay == "swap" {
-			options = append(options, option{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1})
-		}
 		if addr.Is6() {
 			family, all, options = 1, netip.IPv6Unspecified(), append(options, option{unix.SOL_IPV6, unix.IPV6_V6ONLY, 1})
 		}
@@ -57,13 +48,9 @@ func openSinks(addrs []netip.Addr, ports rotation.Ports) (*sinks, error) {
 				s.close()
 				return nil, err
 			}
-			s.byFamily[family] = append(s.byFamily[family], sink{fd: fd, at: netip.AddrPortFrom(all, port), options: options})
+			s.byFamily[family] = append(s.byFamily[family], sink{fd: fd})
 			if err == nil {
 				_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) // without it, trains only cost more
-				if strings.HasPrefix(sinkWay, "trim") {
-					keepHeader := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 8}
-					_ = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &keepHeader})
-				}
 				s.room, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
 			}
 		}
@@ -93,29 +80,14 @@ func (s *sinks) note(packet []byte) {
 
 // empty discards what the fuller sinks hold, or what all do.
 func (s *sinks) empty(all bool) {
-	limit := min(s.room/8, 32<<10)
-	if sinkWay != "" && sinkWay != "trim" {
-		limit = min(s.room/8, 256<<10)
-	}
+	limit := min(s.room/8, 128<<10)
 	for _, sinks := range s.byFamily {
 		for i := range sinks {
 			if k := &sinks[i]; k.fd >= 0 && (all || k.held >= limit) {
-				if sinkWay == "swap" {
-					k.swap()
-				} else {
-					s.discard(k.fd)
-				}
+				s.discard(k.fd)
 				k.held = 0
 			}
 		}
-	}
-}
-
-// swap replaces the socket. Closing the old one frees its queue.
-func (k *sink) swap() {
-	if fd, err := listen(k.at, append(k.options, option{unix.SOL_UDP, unix.UDP_GRO, 1})); err == nil {
-		unix.Close(k.fd)
-		k.fd = fd
 	}
 }
 

@@ -23,7 +23,6 @@ type Sockets struct {
 	fds         map[netip.Addr][]int // in the order of ports
 	ports       rotation.Range
 	maxSegments int
-	packet      packetSender
 
 	// One send's arguments, kept here so that they are not allocated each time.
 	msg     unix.Msghdr
@@ -118,9 +117,6 @@ var icmpErrors = [...]unix.Errno{
 
 // Send returns an error if the host may not have taken all of it.
 func (s *Sockets) Send(out wire.Outgoing) error {
-	if sendWay == "packet" {
-		return s.sendPacket(&out)
-	}
 	fds, i := s.fds[out.Tuple.Src], int((out.Tuple.SrcPort-s.ports.First)/s.ports.Stride)
 	if i >= len(fds) {
 		return unix.EADDRNOTAVAIL
