@@ -1,21 +1,48 @@
 #!/usr/bin/env bash
-# Measures what agents cost their hosts' other traffic: TCP throughput and the rate of small UDP packets,
-# each as fast as iperf3 goes, alternately without and with agents.
+# Measures what agents cost their hosts' other traffic, in the worst case: both agents, the router and both ends
+# of an iperf3 stream share one busy core. Half seconds with agents alternate with ones without, so that drift cancels.
+# The result is the median loss of throughput against the two neighbouring spells, with its 95% interval.
 #
-# usage: bench/bystander.sh DROPSIGHT on|off [SECONDS]
+# usage: bench/bystander.sh DROPSIGHT on|off [ROUNDS]
 source "$(dirname "$0")/two-hosts.sh"
+rounds=${3:-40}
 
 start_collector
-ip netns exec h2 iperf3 -s >/dev/null &
-sleep 1
-traffic() {
-	iperf() { ip netns exec h1 iperf3 -c 198.18.2.2 -t "$seconds" --json "$@"; }
-	printf '%s agents: TCP %.1f Gbit/s, UDP %.0f packets/s\n' "$1" \
-		"$(iperf | jq '.end.sum_received.bits_per_second / 1e9')" "$(iperf -u -l 64 -b 0 | jq '.end.sum.packets / .end.sum.seconds')"
+start_agents
+sleep 5
+stop "${agents[@]}"
+taskset -pc "$(awk '/Cpus_allowed_list/ {print $2 + 0}' /proc/self/status)" $$ >/dev/null
+
+# spell prints the bytes that the server reads in a millisecond.
+spell() {
+	sleep 0.3
+	read -r _ first </proc/$server/io && from=${EPOCHREALTIME//[.,]/}
+	sleep 0.5
+	read -r _ last </proc/$server/io && echo $(((last - first) * 1000 / (${EPOCHREALTIME//[.,]/} - from)))
 }
-for _ in 1 2 3; do
-	traffic without
-	start_agents
-	traffic with
-	stop_agents
-done
+
+# traffic NAME FLAG... measures one kind of stream.
+traffic() {
+	ip netns exec h2 iperf3 -s >/dev/null &
+	server=$!
+	sleep 0.3
+	ip netns exec h1 iperf3 -c 198.18.2.2 -t 0 -i 0 "${@:2}" >/dev/null &
+	client=$!
+	sleep 1
+	before=$(spell)
+	for _ in $(seq "$rounds"); do
+		start_agents
+		with=$(spell)
+		stop "${agents[@]}"
+		after=$(spell)
+		echo "$with $before $after"
+		before=$after
+	done >spells
+	stop $client $server
+	awk '{print 100 - 200 * $1 / ($2 + $3)}' spells | sort -g | awk -v name="$1" '{loss[NR] = $1} END {
+		k = int(NR / 2 - 0.98 * sqrt(NR) + 0.5)
+		printf "%s: %.1f%% slower (%.1f to %.1f)\n", name, (loss[int((NR + 1) / 2)] + loss[int(NR / 2) + 1]) / 2, loss[k], loss[NR + 1 - k]
+	}'
+}
+traffic "TCP"
+traffic "64-byte UDP" -u -l 64 -b 0 -w 2M

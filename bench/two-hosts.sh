@@ -1,9 +1,9 @@
 # shellcheck shell=bash
 # Sourced by the benchmarks. It builds two hosts, h1 and h2, joined by a Linux router over veth links,
-# in private namespaces. Needs root, iproute2, ethtool, jq and iperf3.
+# in private namespaces. Needs root, iproute2, ethtool, nftables, jq, iperf3 and iperf.
 set -euo pipefail
 if [ $$ != 1 ]; then exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"; fi
-dropsight=$(realpath "$1") offloads=$2 seconds=${3:-20}
+dropsight=$(realpath "$1") offloads=$2 seconds=${3:-20} rules=$(realpath "$(dirname "$0")/../deploy/notrack.nft")
 mount -t tmpfs none /run && mkdir /run/netns && cd /run
 ip link set lo up
 sysctl -qw net.ipv4.ip_forward=1
@@ -34,10 +34,13 @@ start_agents() {
 		ip netns exec h$i "$dropsight" agent --data a$i --credentials keys/agent.pem 2>a$i.log &
 		agents+=($!)
 	done
-	sleep 6
 }
 
-stop_agents() { kill "${agents[@]}" && wait "${agents[@]}"; }
+# install_rules loads what the package does.
+install_rules() { for i in 1 2; do ip netns exec h$i nft -f "$rules"; done; }
+
+# stop PID... kills those processes.
+stop() { kill -9 "$@" && { wait "$@" || true; } 2>/dev/null; }
 
 # cpu PID... prints the nanoseconds that all threads of those processes have run.
 cpu() { for pid; do cat /proc/"$pid"/task/*/schedstat; done | awk '{ns += $1} END {printf "%.0f", ns}'; }

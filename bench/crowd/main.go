@@ -72,7 +72,6 @@ func main() {
 	orders := must(collector.Heartbeat(context.Background(), &api.Heartbeat{Addresses: own, Run: 1}))
 	peers := slices.DeleteFunc(slices.Concat(orders.Roster.Racks...), func(a netip.Addr) bool { return a == target })
 	plan, ports := *orders.Assignment, rotation.Ports{First: orders.Assignment.Port}
-	rate := plan.Inbound / float64(len(peers))
 
 	n := listen(ports.Sources())
 	ring := must(hostnet.OpenRing(must(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(plan.Inbound)))
@@ -89,11 +88,21 @@ func main() {
 		assign(addr, 0)
 	}
 
-	// Peers begin one by one over the time between two of a peer's trains, or they would all send at once.
-	began, period, sending := time.Now(), float64(plan.Train)/rate, 0
+	// Peers take turns. Each has a rate until it begins a visit, which it then finishes with one train a tick.
+	const meanTrain = (15 + 0.25) / 16 // one in 16 is a quarter as long
+	visitsPerSecond, began, turns := plan.Inbound/meanTrain/float64(plan.Train*plan.Visit), time.Now(), 0
+	sentBefore := map[netip.Addr]uint64{}
 	must(0, hostnet.Every(plan.Tick, func() bool {
-		for ; sending < min(len(peers), int(time.Since(began).Seconds()/period*float64(len(peers)))); sending++ {
-			assign(peers[sending], rate)
+		for addr, sent := range sentBefore {
+			if engines[addr].Counters().Sent > sent {
+				assign(addr, 0)
+				delete(sentBefore, addr)
+			}
+		}
+		for ; turns < int(time.Since(began).Seconds()*visitsPerSecond); turns++ {
+			addr := peers[turns%len(peers)]
+			assign(addr, float64(plan.Train)/16/plan.Tick.Seconds())
+			sentBefore[addr] = engines[addr].Counters().Sent
 		}
 		now := n.Now()
 		ring.Receive(func(packet []byte, _ int64, summed bool) {
