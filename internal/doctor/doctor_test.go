@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
@@ -148,4 +149,34 @@ func TestShippedRuleKeepsProbesOutOfConntrack(t *testing.T) {
 		must(exec.Command("nft", "-f", rules).Output())
 	}
 	expect(t, checkConntrack(ports), OK, "not tracked")
+}
+
+func TestShippedRuleDropsProbesOnlyAfterTheRing(t *testing.T) {
+	isolate(t)
+	if out, err := exec.Command("nft", "-f", "../../deploy/notrack.nft").CombinedOutput(); err != nil {
+		t.Skipf("needs nft: %v: %s", err, out)
+	}
+	own := []netip.Addr{netip.MustParseAddr("127.0.0.1")}
+	ring := must(hostnet.OpenRing(must(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(0)))
+	defer ring.Close()
+	conn := must(net.ListenUDP("udp4", &net.UDPAddr{Port: int(ports.Sources().First)}))
+	defer conn.Close()
+	for _, port := range []uint16{ports.Sinks().First, ports.Messages(), ports.Sources().First} {
+		must(conn.WriteToUDPAddrPort([]byte{0}, netip.AddrPortFrom(own[0], port)))
+	}
+	check(conn.SetReadDeadline(time.Now().Add(5 * time.Second)))
+	must(conn.Read(make([]byte, 1))) // other ports are left alone
+
+	seen := 0
+	for began := time.Now(); seen < 3 && time.Since(began) < 5*time.Second; time.Sleep(hostnet.RingLag) {
+		ring.Receive(func([]byte, int64, bool) { seen++ })
+	}
+	if seen != 3 {
+		t.Errorf("the ring saw %d of 3 datagrams", seen)
+	}
+	for line := range strings.Lines(string(must(os.ReadFile("/proc/thread-self/net/udp")))) {
+		if queues := strings.Fields(line)[4]; queues != "tx_queue" && queues != "00000000:00000000" {
+			t.Errorf("a socket holds a probe: %s", line)
+		}
+	}
 }
