@@ -38,13 +38,13 @@ const noRival = -1
 func (p *Plan) listPorts() (ports, byOrbit []*port) {
 	// Most orbits have the same feeds as another, so compare hashes before storing any.
 	hashes := make([]uint64, len(p.orbits))
-	for i, f := range p.flows {
-		for _, stage := range p.topo.Stages(f.src, f.dst) {
+	p.eachFlow(func(i int, stages [][]topology.Crossing) {
+		for _, stage := range stages {
 			for _, c := range stage {
 				hashes[p.linkOrbit[c.Link]] += rotation.Mix(uint64(i)<<32 | uint64(math.Float32bits(p.perLink(c))))
 			}
 		}
-	}
+	})
 	type likeness struct {
 		hash   uint64
 		cohort *cohort
@@ -65,8 +65,8 @@ func (p *Plan) listPorts() (ports, byOrbit []*port) {
 
 	before, after := newForced(p.topo, false), newForced(p.topo, true)
 	var unavoidable []topology.DeviceID
-	for i, f := range p.flows {
-		stages := p.topo.Stages(f.src, f.dst)
+	p.eachFlow(func(i int, stages [][]topology.Crossing) {
+		f := &p.flows[i]
 		before.find(stages)
 		after.find(stages)
 		sender, receiver := p.members[f.src].host, p.members[f.dst].host
@@ -80,8 +80,35 @@ func (p *Plan) listPorts() (ports, byOrbit []*port) {
 				}
 			}
 		}
-	}
+	})
 	return ports, byOrbit
+}
+
+// eachFlow visits the flows in order, with their stages. Finding those is most of a large plan's work, so a few other cores run ahead.
+func (p *Plan) eachFlow(visit func(flow int, stages [][]topology.Crossing)) {
+	type batch [][][]topology.Crossing
+	ahead := make(chan chan batch, 3)
+	go func() {
+		defer close(ahead)
+		for flows := range slices.Chunk(p.flows, 64) {
+			found := make(chan batch, 1)
+			ahead <- found
+			go func() {
+				var all batch
+				for _, f := range flows {
+					all = append(all, p.topo.Stages(f.src, f.dst))
+				}
+				found <- all
+			}()
+		}
+	}()
+	next := 0
+	for found := range ahead {
+		for _, stages := range <-found {
+			visit(next, stages)
+			next++
+		}
+	}
 }
 
 // perLink is the part of a whole flow that each link in a crossing's orbit carries.
