@@ -69,6 +69,10 @@ Trimming a demand to what the cap allows, and asking a starved port for no reser
 Beyond 160 kinds of rack, neighbouring sizes are planned alike. Those 38,000 servers then send 47,528 probes/s each, against 43,731 in E, which has the same mix of racks and is planned exactly.
 Part of that gap is coverage.
 
+What remains is finding each flow's links, twice: 22,000 flows of about 700 links at that size. It grows in step with the fleet (0.39 s for E, 3.8 s for 38,000 servers,
+on 4 busy cores), and stops growing at 160 kinds. Doing it on other cores, ahead of the rest, halved both. Keeping the first pass's answers would take 240 MB, and
+translating one flow's links to another's needs a case for racks that carry transit. I built neither.
+
 ## Links that nothing can tell apart
 
 The scorer, the locator and `plan` need the links that every path crosses together. There are 500 million paths at 40,000 servers.
@@ -80,3 +84,11 @@ It takes 0.9 s at that size, and agrees with a list of all paths on 500 random g
 30,000 probes/s gives five hits in 99.99% of floor faults. The locator sets aside a fault's worst instant, so that a congestion burst convicts nobody,
 and needs about seven. 30,000 gives those 99.9% of the time, and 36,000 99.99% (calculated). The cap rose with it, from 250,000 to 300,000,
 so that two hosts can still fill 16 uplinks.
+
+## Headroom
+
+With every port planned at 36,180, the thinnest of a 1,000-agent lab got 35,605 over a minute. I suspected the hash, but ports between switches already have 6% or more in reserve.
+It is the downlinks. A host is visited by 999 senders, each on its own period and phase, so each fits one visit more or less into the minute. That scatters the sum by
+sqrt(999/6) = 13 visits in 2,700, or 0.5%, and the lowest of 1,000 such draws is 1.6% short, as measured. Only synchronized senders could avoid it. Ports are now planned 2% higher.
+
+No plan helps the uplink of a host whose agent is dead or paused: nobody else can send on it. Five such seconds in seventy are 7%.

@@ -20,7 +20,7 @@ Commit dac8353 has the losers, behind a linker flag. Figures are the median agen
   with raw system calls on the probe path, wakes one thread a tick.
 - **UDP sockets.** I expected them to be cheaper, since with a ring every packet is queued twice: once in the ring, and once in a
   socket that exists only to keep the host from answering "port unreachable". They were dearer, because each must be polled in each tick.
-  With the ring, the agent knows which sockets have received something, and empties one only after 32 kB, with no copy.
+  With the ring, the agent knows which sockets have received something, and empties one only after 128 kB, with no copy.
 - **The ring also carries messages and switches' replies.** So an ingress firewall cannot cut the agents' own conversation,
   and nobody has to read the error queues of 256 sockets.
 
@@ -35,9 +35,65 @@ See [train length](train-and-tick.md).
 Without offloads, 70% is the kernel moving single packets, as it must for any prober. Checking a window's header only once, when its probes
 arrive one by one, took a probe from 315 ns to 142 ns.
 
+## Looking for a cheaper design
+
+In a lab of 216 agents, an agent's time was: sends 36%, waking and the loop 22%, checking and accounting 19%, emptying sinks 7%, choosing and building trains 8%,
+and heartbeats, counters, collection and the monitor thread together 7%. Commit 77f823e has the options below, behind linker flags.
+
+Other work on the machine moved single runs by 30%, far more than most effects. So variants ran at the same time on the same cores, and are given relative to the
+one beside them, for two rounds. The lab has 54 agents. "No offloads" is two agents on veth links.
+
+| option | lab | no offloads | |
+|---|---|---|---|
+| Send from one packet socket, with a virtio header | -17%, -16% | | rejected |
+| Drop probes in the firewall's input hook | | -28%, -23% | **kept** |
+| The same in prerouting | | -30%, -32% | rejected |
+| Empty sinks after 256 kB, not 32 | -4%, -2% | +8%, -2% | 128 kB **kept** |
+| The same, with a socket filter that trims what sinks hold | -6%, -3% | +7%, 0% | rejected |
+| Close and reopen a sink instead of reading it | | +13%, +6% | rejected |
+| Check trains in place, not against a rebuilt copy | -1%, -1% | -4%, +1% | **kept** |
+
+- **Packet socket.** I expected the 256 cold sockets to be most of a send. Doing without them, and without routing, saves a sixth. For that the agent would have to follow routes
+  and neighbours itself, would pass by the host's egress firewall, and would still need the sockets before Linux 6.2. A rotation that sends a whole tick from one
+  UDP socket could save only part of that sixth, for a new probe format. I did not try io_uring: it touches the same sockets, and containers often forbid it.
+- **The second queue.** With `CAP_NET_RAW` alone I found no way to make the kernel drop a datagram without counting an error. But the package already loads a firewall rule, and the ring reads
+  before the firewall. The rule sits in the input hook: in prerouting it would also drop the probes that a host forwards, to its virtual machines for example, and invent loss.
+  The sinks stay, for hosts without the rule.
+- **In place.** In a warm loop it is slower, 500 ns a train against 330. It touches half the memory.
+- **Not tried.** Reading the ring's drop counter less often would save 1%, and a slower block timer about as much. The first weakens vouching, and the second delays every trace.
+
+So the lever is still the number of sends, which [the planner](train-and-tick.md#at-4000-hosts) nearly halved at 4,000 hosts.
+Without offloads, three quarters of the time is inside `sendmsg`, where the kernel cuts, forwards and delivers single packets, and 6% is the agent's own code.
+
+## Start-up
+
+When a large lab starts, hosts of its smallest racks were labelled `send_drops`. I suspected that the plan for a half-started fleet concentrates their traffic. It does not:
+hosts that have not been seen yet are planned as present. With 216 agents on 4 cores the labels came every time, and they were true. An agent's start takes as much CPU as seconds of probing,
+the lab's forwarders got a tenth of the machine meanwhile, and the busiest hosts' device queues overflowed first. `paused` labels appear in the same way when the cores are overbooked.
+
+Raising an agent's rate gradually over its first 2 s did help a lab of 160 agents on 4 cores: it started in 4.1 to 4.3 s against 4.5 to 6.1, with labels in 0 of 4 runs against 1.
+I left it out. It would leave a real host's uplink half blind after each restart, for the sake of a lab that can give its forwarders priority instead.
+
+## Comparing with other tools
+
+Datagrams per CPU-second without offloads, sender plus receiver, 112 bytes, one run each:
+
+| | iperf3 3.12 | iperf 2.1.8 | sockperf 3.7 | nuttcp 6.1 |
+|---|---|---|---|---|
+| 36,180 a second, in bursts every 20 ms | 149,000 | 146,000 | 35,000 | 33,000 |
+| No limit, about 220,000 a second | 146,000 | 163,000 | 161,000 | |
+
+sockperf and nuttcp spin between bursts. The benchmark used to give iperf3 only `--pacing-timer`, with which it did 124,000; a burst count in `-b` is cheaper.
+It now runs both iperfs in bursts, and iperf 2 without a limit as a bound. None of them sends trains.
+
+The crowd in `many-peers.sh` sent each peer's trains one at a time, seconds apart, so most visits never ended and the agent sent too few acknowledgements. It now sends whole visits.
+
 ## Memory
 
 An agent's resident set was 22.0 MB with two peers, of which 15 MB was the binary: the kernel maps the pages around every one
 that start-up touches, and the binary holds the collector and the lab too. At 1,000 peers it was 25.6 MB. The agent now unmaps its code
 once it is probing, and 3.5 of 7.3 MB come back. That is page cache either way, so the host gains nothing; it makes the resident set say what the agent uses.
-Unmapping read-only data saved 2 MB more, but would destroy the relocations of a position-independent build.
+It unmaps read-only data too, for 3 MB more, but only where `smaps` shows no relocated page.
+
+A host at the cap has a ring of 22 MB, sized for 300 ms of single probes. Whole trains would need 14 MB. I kept the larger ring, because it is what carries an agent
+through a short stall without going blind, and trains come apart just when a fault hits them.

@@ -30,7 +30,7 @@ Longer trains lose 14% of the trains hit, as more losses fall into the same trai
 |---|---|---|
 | 100 | 0.7 s | 1.4 s |
 | 1,000 | 5 s | 10 s |
-| 4,000 | 26 s | not chosen: pairs and paths together would need more probes |
+| 4,000 | 26 s | 49 s |
 
 These are the planner's figures.
 
@@ -38,3 +38,24 @@ These are the planner's figures.
 
 The tick is 20 ms. The planner takes trains of 128 wherever every pair and path is still covered without more probes, and shorter ones otherwise.
 A fault that hits only a few five-tuples meets half as many trains at 128; I accepted that for a third less CPU.
+
+## At 4,000 hosts
+
+There the planner first kept trains of 64, and I wrote that 128 would need more probes. That was wrong. It tried only 64 and 128, trains before visits,
+and let coverage tie down no more than 60% of a host's rate. It now takes the train and visit with the fewest sends, within a share of the rate:
+
+| share | sends/s | every pair in | every path in | probes/s |
+|---|---|---|---|---|
+| 0.6, trains of 64 or 128 only | 741 | 27 s | 26 s | 36,180 |
+| 0.6 | 623 | 26 s | 34 s | 36,180 |
+| 0.8 | 450 | 37 s | 44 s | 36,180 |
+| **0.9** | 395 | 43 s | 50 s | 36,180 |
+
+The rate did not move. In simulation a minute still missed none of 2,073,312 paths and no pair. Floor faults were named as before: 4,000 of 4,000 on a clean fabric with either
+plan (p99 3.44 s against 3.46), and 2,996 against 2,998 of 3,000 at a background of 1e-5.
+
+**What broke.** With racks of 1 to 40 hosts, paths then took 89 s. A one-host rack receives at its cap, so longer trains towards it are fewer trains.
+Lowering the share until that stopped gave 1,085 sends, more than before (883), since it shortened visits too. Lowering the longest train instead gives 768.
+
+**Visits stop at 6, not 8.** At 1,000 hosts the new share allowed 8, for 4% fewer sends. But a host's downlink would then get its probes in 76 lumps in 2 s,
+whose number scatters by about 12%. By a rough calculation that doubles the floor faults with too few hits there, against the visits of 5 that it had.
