@@ -1,0 +1,50 @@
+#!/usr/bin/env bash
+# Plays a scenario of 12 s or more, and prints what it cost from its 2nd to its 12th second, what the lab
+# dropped, and the findings by kind. The machine's figures are for the cores that this script may use.
+#
+# usage: bench/lab-cost.sh bin/dropsight scenarios/large/1000-quiet.yaml [OUT]
+set -u
+out=${3:-$(mktemp -d)}
+[ $# -gt 2 ] || trap 'rm -rf "$out"' EXIT
+mkdir -p "$out" && : >"$out/output"
+"$1" lab run "$2" --out "$out" >"$out/output" 2>&1 &
+launcher=$!
+until grep -q 'All agents are probing' "$out/output"; do
+	kill -0 $launcher 2>/dev/null || { cat "$out/output" && exit 1; }
+	sleep 0.2
+done
+lab=$(pgrep -P $launcher)
+agents=$(pgrep -P "$lab" -f '^dropsight agent') collectors=$(pgrep -P "$lab" -f '^dropsight collector')
+cpus=$(awk '/^Cpus_allowed_list/ {print $2}' /proc/self/status)
+
+# Prints running totals, with times in seconds.
+totals() {
+	echo "seconds $(awk '{print $1}' /proc/uptime)"
+	awk -v cpus="$cpus" '
+		BEGIN { for (i = split(cpus, spans, ","); i; i--) { n = split(spans[i], ends, "-"); for (c = ends[1]; c <= ends[n]; c++) ours[c] } }
+		/^cpu[0-9]/ && substr($1, 4) in ours { idle += $5 + $6; stolen += $9; count++ }
+		$1 ~ /^(LOC|RES|CAL):/ { for (c in ours) irq[$1 == "LOC:"] += $(c + 2) }
+		$1 == "ctxt" { switches = $2 }
+		END { printf "cores %d\nidle %.2f\nstolen %.2f\ntimers %.0f\nipis %.0f\nswitches %.0f\n", count, idle / 100, stolen / 100, irq[1], irq[0], switches }
+	' /proc/stat /proc/interrupts
+	for group in lab agents collectors; do
+		printf '/proc/%s/stat\n' ${!group} | xargs cat 2>/dev/null | awk -v g=$group '{t += $14 + $15} END {printf "%s %.2f\n", g, t / 100}'
+	done
+}
+sleep 2
+before=$(totals)
+sleep 10
+after=$(totals)
+wait $launcher
+
+grep -m1 'model name' /proc/cpuinfo | cut -d: -f2- | xargs echo "Linux $(uname -r),"
+grep -E '^(All agents|Faults|False|Fabric|Median|OK|FAILED|dropsight:|- the lab)' "$out/output"
+grep -E '"lab_stalls"' "$out/score.json" | tr -d '", '
+awk -F'"' '/^    "kind"/ {kind = $4} /^    "cause"/ {kind = kind "/" $4} /^  }/ {n[kind]++}
+	END {printf "Findings:"; for (k in n) printf " %d %s", n[k], k; print ""}' "$out/findings.json"
+paste <(echo "$before") <(echo "$after") | awk '{d[$1] = $4 - $2; now[$1] = $4} END {
+	s = d["seconds"]
+	printf "A second: %.0f timer interrupts, %.0f from other cores, %.0f context switches\n", d["timers"] / s, d["ipis"] / s, d["switches"] / s
+	printf "Cores: lab %.2f, agents %.2f, collectors %.2f, stolen %.2f; busy %.2f of %d\n",
+		d["lab"] / s, d["agents"] / s, d["collectors"] / s, d["stolen"] / s, now["cores"] - d["idle"] / s, now["cores"]
+}'

@@ -1,0 +1,12 @@
+name: 1000-quiet
+purpose: 1,000 agents on a clean fabric yield no finding, and the lab drops nothing. It needs 32 cores.
+seed: 95
+topology:
+  hosts:
+    - - [32, 30, 28, 26, 24, 24, 22, 20, 20, 20, 18, 18, 16, 16, 12, 8, 6]
+      - [30, 28, 26, 24, 24, 22, 22, 20, 20, 20, 18, 18, 16, 14, 12, 10, 6]
+      - [32, 28, 26, 24, 24, 22, 20, 20, 20, 20, 18, 18, 16, 16, 12, 10, 4]
+  agents: 1000
+  ecmp: 16
+  agg_uplinks: 4
+duration: 15
