@@ -14,6 +14,8 @@ import (
 // MaxManaged is how many namespaces the management network holds.
 const MaxManaged = 1<<12 - 3
 
+const noLinkLocal = 1 // IN6_ADDR_GEN_MODE_NONE
+
 // Management is the out-of-band network, 198.19.240.0/20. The sandbox's own namespace
 // routes between one veth pair for each member. Its neighbour entries are permanent,
 // which exempts them from the limit that all namespaces of a machine share.
@@ -60,8 +62,8 @@ func connect(name string, peerMAC net.HardwareAddr, own, peer netip.Addr, dst ne
 	if err != nil {
 		return err
 	}
-	// No link-local chatter. The file is missing on a kernel without IPv6.
-	_ = os.WriteFile("/proc/sys/net/ipv6/conf/"+name+"/disable_ipv6", []byte("1"), 0)
+	// No link-local chatter. A kernel without IPv6 refuses. The sysctl for this takes seconds among 1,000 namespaces.
+	_ = netlink.LinkSetIP6AddrGenMode(link, noLinkLocal)
 	if own.IsValid() {
 		if err := netlink.AddrAdd(link, &netlink.Addr{IPNet: netlink.NewIPNet(own.AsSlice())}); err != nil {
 			return err
