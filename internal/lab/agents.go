@@ -140,6 +140,20 @@ func (a *agent) stop(signal unix.Signal, emptyDisk bool) (cluster.Undo, error) {
 	return undo, errors.Join(err, os.RemoveAll(a.data))
 }
 
+// shape freezes the agent while the shaper comes and goes. A device that is changing
+// its qdisc drops what is sent, and counts it as it counts the lab's own overflows.
+func (a *agent) shape(mbit float64) (cluster.Undo, error) {
+	defer a.Pause()()
+	undo, err := a.Netns.Shape(mbit)
+	if err != nil {
+		return nil, err
+	}
+	return func() error {
+		defer a.Pause()()
+		return undo()
+	}, nil
+}
+
 // shared is a fault that overlapping events hold together. The last to let go ends it.
 type shared struct {
 	mu      sync.Mutex

@@ -53,7 +53,7 @@ func (l *lab) applyToAgent(e *scenario.Action, a *agent) (cluster.Undo, error) {
 	case "overload":
 		return a.overload(e.PPS, e.Share)
 	case "shaper":
-		return a.shaper.hold(func() (cluster.Undo, error) { return a.Netns.Shape(e.Mbit) })
+		return a.shaper.hold(func() (cluster.Undo, error) { return a.shape(e.Mbit) })
 	case "firewall":
 		return a.Netns.Drop(sandbox.Filter{
 			In: e.Direction != "out", Out: e.Direction != "in", Share: e.Share,
