@@ -146,11 +146,11 @@ func TestOverflowIsCounted(t *testing.T) {
 	}
 	r.mu.Unlock()
 	counts := r.Counts()
-	for wait := time.Now().Add(20 * time.Second); counts.Probes+counts.Drops < sent && time.Now().Before(wait); counts = r.Counts() {
+	for wait := time.Now().Add(20 * time.Second); counts.Probes+counts.Dropped() < sent && time.Now().Before(wait); counts = r.Counts() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	// The kernel's own router solicitations may be among the drops.
-	if total := counts.Probes + counts.Drops; counts.Drops == 0 || total < sent || total > sent+3 {
-		t.Errorf("of %d probes, %d entered and %d were dropped by accident", sent, counts.Probes, counts.Drops)
+	if total := counts.Probes + counts.Dropped(); counts.Drops["the queue from "+r.from.Name] == 0 || total < sent || total > sent+3 {
+		t.Errorf("of %d probes, %d entered and these were dropped by accident: %v", sent, counts.Probes, counts.Drops)
 	}
 }

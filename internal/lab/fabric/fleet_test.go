@@ -100,7 +100,7 @@ func BenchmarkFleet(b *testing.B) {
 	b.ReportMetric(float64(counts.Probes)/seconds/1e6, "Mprobes/s")
 	b.ReportMetric(forwarding.Seconds()/seconds, "fabric-cores")
 	b.ReportMetric(time.Duration(sending.Load()).Seconds()/seconds, "sender-cores")
-	b.ReportMetric(float64(counts.Drops), "drops")
+	b.ReportMetric(float64(counts.Dropped()), "drops")
 	if slices.Sort(delays); len(delays) > 0 {
 		b.ReportMetric(delays[len(delays)/2].Seconds()*1e3, "p50-ms")
 		b.ReportMetric(delays[len(delays)*99/100].Seconds()*1e3, "p99-ms")

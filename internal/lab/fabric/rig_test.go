@@ -242,8 +242,8 @@ func (r *rig) start(id, do string, p fabric.Params, links ...api.Link) time.Time
 // finish closes the fabric and returns its truth log.
 func (r *rig) finish() (harms []fabric.Harm, packets int) {
 	r.t.Helper()
-	if drops := r.Counts().Drops; drops > 0 {
-		r.t.Errorf("%d accidental drops", drops)
+	if drops := r.Counts().Drops; len(drops) > 0 {
+		r.t.Errorf("accidental drops: %v", drops)
 	}
 	check(r.Close())
 	for _, h := range r.harms {

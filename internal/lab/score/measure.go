@@ -1,6 +1,11 @@
 package score
 
-import "math"
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+)
 
 // measure fills in the figures about the lab and the agents' cost.
 func (j *judge) measure() {
@@ -19,8 +24,10 @@ func (j *judge) measure() {
 	for _, n := range j.Counts.Limited {
 		s.RepliesLimited += n
 	}
-	if s.LabDrops = j.Counts.Drops; s.LabDrops > 0 {
-		j.fail("the lab dropped %d packets by accident; it may need more cores", s.LabDrops)
+	if s.LabDrops, s.LabDropsAt = j.Counts.Dropped(), j.Counts.Drops; s.LabDrops > 0 {
+		at := s.LabDropsAt
+		worst := slices.MaxFunc(slices.Sorted(maps.Keys(at)), func(a, b string) int { return cmp.Compare(at[a], at[b]) })
+		j.fail("the lab dropped %d packets by accident, %d of them in %s; it may need more cores", s.LabDrops, at[worst], worst)
 	}
 
 	s.PathsTotal, s.FullMinutes = j.Paths, len(j.Minutes)

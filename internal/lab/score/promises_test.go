@@ -129,7 +129,7 @@ func TestOtherFailures(t *testing.T) {
 		header, failure string
 		change          func(*rig)
 	}{
-		{"", "by accident", func(r *rig) { r.Counts.Drops = 1 }},
+		{"", "3 packets by accident, 2 of them in b", func(r *rig) { r.Counts.Drops = map[string]uint64{"a": 1, "b": 2} }},
 		{"", "crashed", func(r *rig) { r.Problems = []string{"crashed"} }},
 		{"", "could not be checked", func(r *rig) { r.Saved = []api.ReportID{{}} }},
 		{"", "later gone", func(r *rig) { r.show(1, finding("f", api.Unknown, 0, 1)); r.Findings = nil }},

@@ -67,6 +67,8 @@ type Score struct {
 	LabStalls       int     `json:"lab_stalls"`
 	RepliesPeak     int     `json:"replies_per_switch_peak"`
 	RepliesLimited  uint64  `json:"replies_limited"`
+	// LabDropsAt splits LabDrops by place.
+	LabDropsAt map[string]uint64 `json:"lab_drops_at"`
 
 	Agents          int     `json:"agents"`
 	AgentCPUPercent float64 `json:"agent_cpu_percent"`

@@ -3,6 +3,7 @@
 package fast
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -30,9 +31,8 @@ type fastFabric struct {
 	forwarding sync.WaitGroup
 	logging    sync.WaitGroup
 
-	mu        sync.Mutex
-	closed    bool
-	overflows uint64 // as last read
+	mu     sync.Mutex
+	closed bool
 }
 
 // New gives each host its interface and starts forwarding.
@@ -95,7 +95,7 @@ func (f *fastFabric) write(host int, frame []byte) bool {
 	}
 	_, errno := t.transfer(unix.SYS_WRITE, frame)
 	if errno != 0 {
-		f.drops.Add(1)
+		f.drop(fmt.Sprintf("a write to %s: %v", t.name, errno), 1)
 	}
 	return errno == 0
 }
@@ -106,22 +106,20 @@ func (f *fastFabric) Counts() fabric.Counts {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.readOverflows()
-	counts := f.network.Counts()
-	counts.Drops += f.overflows
-	return counts
+	return f.network.Counts()
 }
 
 func (f *fastFabric) readOverflows() {
 	if f.closed {
 		return
 	}
-	f.overflows = 0
 	for _, t := range f.tuns {
-		n, err := t.overflows()
-		if err != nil {
-			n = 1
+		switch n, err := t.overflows(); {
+		case err != nil:
+			f.drop(fmt.Sprintf("the counter of %s: %v", t.name, err), 1)
+		case n > 0:
+			f.drop("the queue from "+t.name, n)
 		}
-		f.overflows += n
 	}
 }
 

@@ -1,6 +1,7 @@
 package fast
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +49,7 @@ func (f *forwarder) drain(t *tun, frame []byte) bool {
 		n, errno := t.transfer(unix.SYS_READ, frame)
 		if errno != 0 {
 			if errno != unix.EAGAIN {
-				f.drops.Add(1)
+				f.drop(fmt.Sprintf("a read from %s: %v", t.name, errno), 1)
 			}
 			return true
 		}

@@ -67,7 +67,7 @@ func (w *walker) harm(f *flight, link int, by *fault, rest []site) {
 		w.suffer(twin, link, rest)
 	case "delay", "reorder":
 		if !w.held.push(held{time.Now().Add(by.wait(w.rng)), f.with(f.Clone()), link, rest}) {
-			w.drops.Add(uint64(f.Count))
+			w.drop("the queue of delayed packets", uint64(f.Count))
 			w.end(f, "")
 		}
 	default:

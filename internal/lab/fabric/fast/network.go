@@ -1,6 +1,7 @@
 package fast
 
 import (
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,6 @@ type network struct {
 	responders []*responder             // by device; nil for hosts and silent switches
 	held       holdQueue
 	walkers    []*walker
-	drops      atomic.Uint64
 
 	// deliver hands a frame to a host, and reports whether the host took it.
 	deliver func(host int, frame []byte) bool
@@ -31,6 +31,9 @@ type network struct {
 
 	mu     sync.Mutex
 	faults map[string]*fault
+
+	dropsMu sync.Mutex
+	drops   map[string]uint64
 }
 
 func newNetwork(config fabric.Config, deliver func(int, []byte) bool, log func(fabric.Harm)) *network {
@@ -46,6 +49,7 @@ func newNetwork(config fabric.Config, deliver func(int, []byte) bool, log func(f
 		deliver:    deliver,
 		log:        log,
 		faults:     map[string]*fault{},
+		drops:      map[string]uint64{},
 	}
 	for link := range c.Links {
 		n.pathTerms[link] = c.PathTerm(link)
@@ -73,10 +77,19 @@ func (n *network) Route(t api.Tuple) (links []api.Link) {
 	return links
 }
 
+// drop counts packets that were lost by accident.
+func (n *network) drop(where string, packets uint64) {
+	n.dropsMu.Lock()
+	defer n.dropsMu.Unlock()
+	n.drops[where] += packets
+}
+
 // Counts returns totals since the network was built.
 func (n *network) Counts() fabric.Counts {
 	counts := fabric.NewCounts()
-	counts.Drops = n.drops.Load()
+	n.dropsMu.Lock()
+	maps.Copy(counts.Drops, n.drops)
+	n.dropsMu.Unlock()
 	perLink := make([]uint64, len(n.clos.Links))
 	for _, w := range n.walkers {
 		counts.Probes += w.probes.Load()

@@ -26,13 +26,15 @@ func queueLen(c fabric.Config) int {
 
 // tun is a host's interface. It vanishes when fd is closed.
 type tun struct {
-	host int
-	fd   int
-	nl   *netlink.Handle // in the host's namespace
+	host       int
+	name       string
+	fd         int
+	nl         *netlink.Handle // in the host's namespace
+	overflowed uint64          // as last read
 }
 
 func openTUN(c fabric.Config, h fabric.Host) (*tun, error) {
-	t := &tun{fd: -1}
+	t := &tun{name: h.Name, fd: -1}
 	t.host, _ = c.Clos.Named(h.Name)
 	err := fabric.Inside(h.Netns, func() (err error) {
 		if t.nl, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
@@ -106,13 +108,15 @@ func (t *tun) transfer(call uintptr, frame []byte) (int, unix.Errno) {
 	return int(n), errno
 }
 
-// overflows returns how many trains or packets found the queue full.
+// overflows returns how many trains or packets found the queue full since the last call.
 func (t *tun) overflows() (uint64, error) {
 	link, err := t.nl.LinkByName(tunName)
 	if err != nil {
 		return 0, err
 	}
-	return link.Attrs().Statistics.TxDropped, nil
+	before := t.overflowed
+	t.overflowed = link.Attrs().Statistics.TxDropped
+	return t.overflowed - before, nil
 }
 
 func (t *tun) close() {

@@ -2,6 +2,7 @@ package linux
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/google/nftables"
@@ -84,7 +85,14 @@ func (f *linuxFabric) Counts() fabric.Counts {
 		f.readCounts()
 	}
 	counts := f.counts
-	counts.Drops += f.lost.Load() + uint64(len(f.errs)) - f.unplugged
+	counts.Drops = map[string]uint64{"the log of harmed packets": f.lost.Load()}
+	for _, err := range f.errs {
+		counts.Drops[err.Error()]++
+	}
+	for port, n := range f.counts.Drops {
+		counts.Drops[port] = n - f.unplugged[port]
+	}
+	maps.DeleteFunc(counts.Drops, func(_ string, n uint64) bool { return n == 0 })
 	return counts
 }
 
@@ -99,7 +107,7 @@ func (f *linuxFabric) readCounts() {
 		cabled := f.cabled(d)
 		for _, port := range ports {
 			if slices.ContainsFunc(cabled, func(link int) bool { return f.ifindex[link] == port.Attrs().Index }) {
-				f.counts.Drops += port.Attrs().Statistics.TxDropped
+				f.counts.Drops[f.clos.Devices[d].Name+":"+port.Attrs().Name] = port.Attrs().Statistics.TxDropped
 			}
 		}
 		if f.clos.Devices[d].Tier != clos.Host {

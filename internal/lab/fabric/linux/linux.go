@@ -30,7 +30,7 @@ type linuxFabric struct {
 	traced  chan int      // the links that a tracer crosses
 	lost    atomic.Uint64 // gaps in the switches' logs
 	// unplugged counts the kernels' own announcements that were sent before a cable's far end was up.
-	unplugged uint64
+	unplugged map[string]uint64
 	done      chan struct{}
 	logging   sync.WaitGroup
 
