@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
-# Plays a scenario of 12 s or more, and prints what it cost from its 2nd to its 12th second, what the lab
+# Plays a scenario, and prints what it cost for MEASURE_SECONDS (10) from its 2nd second on, what the lab
 # dropped, and the findings by kind. The machine's figures are for the cores that this script may use.
 #
 # usage: bench/lab-cost.sh bin/dropsight scenarios/large/1000-quiet.yaml [OUT]
 set -u
+seconds=${MEASURE_SECONDS:-10}
 out=${3:-$(mktemp -d)}
 [ $# -gt 2 ] || trap 'rm -rf "$out"' EXIT
 mkdir -p "$out" && : >"$out/output"
@@ -31,20 +32,19 @@ totals() {
 		printf '/proc/%s/stat\n' ${!group} | xargs cat 2>/dev/null | awk -v g=$group '{t += $14 + $15} END {printf "%s %.2f\n", g, t / 100}'
 	done
 }
+grep -m1 'model name' /proc/cpuinfo | cut -d: -f2- | xargs echo "Linux $(uname -r), family $(awk '/^cpu family/ {print $4; exit}' /proc/cpuinfo),"
 sleep 2
 before=$(totals)
-sleep 10
-after=$(totals)
-wait $launcher
-
-grep -m1 'model name' /proc/cpuinfo | cut -d: -f2- | xargs echo "Linux $(uname -r),"
-grep -E '^(All agents|Faults|False|Fabric|Median|OK|FAILED|dropsight:|- the lab)' "$out/output"
-grep -E '"lab_stalls"' "$out/score.json" | tr -d '", '
-awk -F'"' '/^    "kind"/ {kind = $4} /^    "cause"/ {kind = kind "/" $4} /^  }/ {n[kind]++}
-	END {printf "Findings:"; for (k in n) printf " %d %s", n[k], k; print ""}' "$out/findings.json"
-paste <(echo "$before") <(echo "$after") | awk '{d[$1] = $4 - $2; now[$1] = $4} END {
+sleep "$seconds"
+paste <(echo "$before") <(totals) | awk '{d[$1] = $4 - $2; now[$1] = $4} END {
 	s = d["seconds"]
 	printf "A second: %.0f timer interrupts, %.0f from other cores, %.0f context switches\n", d["timers"] / s, d["ipis"] / s, d["switches"] / s
 	printf "Cores: lab %.2f, agents %.2f, collectors %.2f, stolen %.2f; busy %.2f of %d\n",
 		d["lab"] / s, d["agents"] / s, d["collectors"] / s, d["stolen"] / s, now["cores"] - d["idle"] / s, now["cores"]
 }'
+wait $launcher
+
+grep -E '^(All agents|Faults|False|Fabric|Median|OK|FAILED|dropsight:|- the lab)' "$out/output"
+grep '"lab_stalls"' "$out/score.json" | tr -d '", '
+awk -F'"' '/^    "kind"/ {kind = $4} /^    "cause"/ {kind = kind "/" $4} /^  }/ {n[kind]++}
+	END {printf "Findings:"; for (k in n) printf " %d %s", n[k], k; print ""}' "$out/findings.json"

@@ -18,6 +18,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/creds"
 	"dropsight/internal/lab/cluster"
+	"dropsight/internal/lab/fabric"
 	"dropsight/internal/lab/sandbox"
 )
 
@@ -38,7 +39,7 @@ type agent struct {
 	acks, shaper, flood shared
 }
 
-func (l *lab) buildAgents(hosts []cluster.Host) error {
+func (l *lab) buildAgents(hosts []fabric.Host) error {
 	disk, err := sandbox.NewDisk(inside("agents"), agentsDiskSize)
 	if err != nil {
 		return err
@@ -59,7 +60,7 @@ func (l *lab) buildAgents(hosts []cluster.Host) error {
 			return err
 		}
 		a.Service = &sandbox.Service{
-			Binary: sandbox.Self, Netns: hosts[i].Netns, Caps: []uintptr{unix.CAP_NET_RAW}, Log: log,
+			Binary: sandbox.Self, Netns: sandbox.Netns(hosts[i].Netns), CPUs: []int{hosts[i].CPU}, Caps: []uintptr{unix.CAP_NET_RAW}, Nice: sandbox.AgentNice, Log: log,
 			Args: []string{
 				"agent", "--collectors", strings.Join(l.collectors.Addresses(), ","),
 				"--data", a.data, "--credentials", credentialsFile(creds.Agent),
@@ -84,7 +85,15 @@ func (l *lab) startAgents(ctx context.Context) error {
 	if _, err := l.collectors.Status(ctx); err != nil {
 		return err
 	}
-	if err := inParallel(slices.Collect(maps.Values(l.agents)), func(_ int, a *agent) error { return a.Start() }); err != nil {
+	gap, _ := time.ParseDuration(os.Getenv("LAB_GAP"))
+	began := time.Now()
+	if os.Getenv("LAB_LAG") != "" {
+		l.sayf("spawn %s", began.Format("05.000"))
+	}
+	if err := inParallel(slices.Collect(maps.Values(l.agents)), func(i int, a *agent) error {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * gap)))
+		return a.Start()
+	}); err != nil {
 		return err
 	}
 	for told := time.Now(); ; {

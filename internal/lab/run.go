@@ -68,7 +68,10 @@ func (l *lab) play(ctx context.Context, linger time.Duration) (*score.Run, error
 	}
 	l.record.inspect(func(r *score.Run) { run = *r })
 	meter.stop(&run)
-	run.Findings, run.Notices, run.Acked, run.Owed = findings, status.Notices, acked, owed
+	if findingsErr == nil { // otherwise the run has failed, and keeps those that were sighted
+		run.Findings = findings
+	}
+	run.Notices, run.Acked, run.Owed = status.Notices, acked, owed
 	for _, r := range reports {
 		run.Saved = append(run.Saved, r.ID)
 	}

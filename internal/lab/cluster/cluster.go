@@ -107,7 +107,7 @@ func (n *Node) prepare(cfg Config, peers []string) (err error) {
 	}
 	n.Service = &sandbox.Service{
 		Binary: cfg.Binary, Args: append(args, cfg.Flags...), Env: append(slices.Clone(cfg.Env), n.Clock.Env),
-		Netns: n.Netns, Log: log,
+		Netns: n.Netns, Nice: sandbox.CollectorNice, Log: log,
 		Crashed: func(err error) {
 			if !n.damaged.Load() {
 				cfg.Crashed(n.Name, err)

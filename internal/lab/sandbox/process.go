@@ -23,6 +23,8 @@ type Service struct {
 	Env     []string
 	Netns   Netns
 	Caps    []uintptr // the only capabilities that it gets
+	CPUs    []int     // the only processors that it runs on, if any are given
+	Nice    int
 	Log     *os.File
 	Crashed func(error) // called when it ends by itself
 
@@ -95,7 +97,12 @@ func (s *Service) spawn() error {
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true}, // out of reach of the terminal's Ctrl-C
 	}
 	err := s.Netns.Do(func() error {
-		prefer(serviceNice)
+		prefer(s.Nice)
+		if len(s.CPUs) > 0 && os.Getenv("LAB_PINA") != "" {
+			var only unix.CPUSet
+			only.Set(s.CPUs[0])
+			_ = unix.SchedSetaffinity(0, &only)
+		}
 		if err := limitCapabilities(s.Caps); err != nil {
 			return err
 		}

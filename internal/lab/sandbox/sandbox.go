@@ -23,8 +23,9 @@ const (
 	// Scratch is a private directory in memory once Enter has returned.
 	Scratch = "/dev/shm"
 
-	// The forwarders stand for hardware, so they run ahead of the services, and those ahead of other work.
-	labNice, serviceNice = -15, -5
+	// The forwarders stand for hardware, so each outweighs all the agents on its core. Collectors would
+	// have machines of their own, so they come next. Agents still run ahead of other work.
+	labNice, CollectorNice, AgentNice = -20, -15, -3
 
 	insideEnv = "DROPSIGHT_LAB_INSIDE"
 	needs     = "The lab needs Linux and /dev/net/tun, and either root or unprivileged user namespaces " +
