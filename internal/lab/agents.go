@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -18,7 +19,6 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/creds"
 	"dropsight/internal/lab/cluster"
-	"dropsight/internal/lab/fabric"
 	"dropsight/internal/lab/sandbox"
 )
 
@@ -39,7 +39,7 @@ type agent struct {
 	acks, shaper, flood shared
 }
 
-func (l *lab) buildAgents(hosts []fabric.Host) error {
+func (l *lab) buildAgents(hosts []cluster.Host) error {
 	disk, err := sandbox.NewDisk(inside("agents"), agentsDiskSize)
 	if err != nil {
 		return err
@@ -60,7 +60,7 @@ func (l *lab) buildAgents(hosts []fabric.Host) error {
 			return err
 		}
 		a.Service = &sandbox.Service{
-			Binary: sandbox.Self, Netns: sandbox.Netns(hosts[i].Netns), CPUs: []int{hosts[i].CPU}, Caps: []uintptr{unix.CAP_NET_RAW}, Nice: sandbox.AgentNice, Log: log,
+			Binary: sandbox.Self, Netns: hosts[i].Netns, Caps: []uintptr{unix.CAP_NET_RAW}, Nice: sandbox.AgentNice, Log: log,
 			Args: []string{
 				"agent", "--collectors", strings.Join(l.collectors.Addresses(), ","),
 				"--data", a.data, "--credentials", credentialsFile(creds.Agent),
@@ -85,13 +85,9 @@ func (l *lab) startAgents(ctx context.Context) error {
 	if _, err := l.collectors.Status(ctx); err != nil {
 		return err
 	}
-	gap, _ := time.ParseDuration(os.Getenv("LAB_GAP"))
 	began := time.Now()
-	if os.Getenv("LAB_LAG") != "" {
-		l.sayf("spawn %s", began.Format("05.000"))
-	}
 	if err := inParallel(slices.Collect(maps.Values(l.agents)), func(i int, a *agent) error {
-		time.Sleep(time.Until(began.Add(time.Duration(i) * gap)))
+		sandbox.Sleep(ctx, startAfter(i, len(l.agents), runtime.NumCPU())-time.Since(began))
 		return a.Start()
 	}); err != nil {
 		return err
@@ -113,6 +109,14 @@ func (l *lab) startAgents(ctx context.Context) error {
 			return fmt.Errorf("%d agents did not start probing, such as %s, which is %s: %w", len(behind), behind[0].Name, behind[0].State, context.Cause(ctx))
 		}
 	}
+}
+
+// startAfter returns when agent i starts. Starting costs far more than running, and must not starve
+// the agents that are probing already, so the more of them share a core, the longer the gaps.
+func startAfter(i, agents, cores int) time.Duration {
+	const unit, longest = 12 * time.Millisecond, 12 * time.Second
+	all := min(unit*time.Duration(agents*agents)/time.Duration(cores*cores), longest)
+	return all * time.Duration(i*i) / time.Duration(agents*agents)
 }
 
 // present returns the status of the agents that no event keeps down and that match.

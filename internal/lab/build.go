@@ -29,18 +29,14 @@ func (l *lab) build() (err error) {
 	}
 	collectorHosts, agentHosts := hosts[:s.Collectors], hosts[s.Collectors:]
 
-	cpus, err := fabric.CPUs()
-	if err != nil {
-		return err
-	}
 	config := s.FabricConfig()
 	config.Harm = l.record.harm
 	for i, d := range c.Agents {
-		config.Hosts = append(config.Hosts, fabric.Host{Name: c.Devices[d].Name, Netns: int(agentHosts[i].Netns), CPU: cpus[i%len(cpus)]})
+		config.Hosts = append(config.Hosts, fabric.Host{Name: c.Devices[d].Name, Netns: int(agentHosts[i].Netns)})
 	}
 	for i, d := range c.Services {
 		collectorHosts[i].Addr = c.Devices[d].Addrs[0]
-		config.Hosts = append(config.Hosts, fabric.Host{Name: c.Devices[d].Name, Netns: int(collectorHosts[i].Netns), CPU: cpus[i%len(cpus)]})
+		config.Hosts = append(config.Hosts, fabric.Host{Name: c.Devices[d].Name, Netns: int(collectorHosts[i].Netns)})
 	}
 	newFabric := fast.New
 	if s.Fabric == "linux" {
@@ -57,7 +53,7 @@ func (l *lab) build() (err error) {
 	if err := l.buildCollectors(collectorHosts); err != nil {
 		return err
 	}
-	return l.buildAgents(config.Hosts)
+	return l.buildAgents(agentHosts)
 }
 
 func (l *lab) buildCollectors(hosts []cluster.Host) error {

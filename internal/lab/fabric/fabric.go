@@ -112,5 +112,4 @@ type Coverage struct {
 type Host struct {
 	Name  string
 	Netns int // a file descriptor of its network namespace, made and owned by the runner
-	CPU   int // where its agent runs; the fast fabric does the host's work there too
 }

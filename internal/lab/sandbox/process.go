@@ -23,8 +23,7 @@ type Service struct {
 	Env     []string
 	Netns   Netns
 	Caps    []uintptr // the only capabilities that it gets
-	CPUs    []int     // the only processors that it runs on, if any are given
-	Nice    int
+	Nice    int       // its priority, where the user may set it
 	Log     *os.File
 	Crashed func(error) // called when it ends by itself
 
@@ -98,11 +97,6 @@ func (s *Service) spawn() error {
 	}
 	err := s.Netns.Do(func() error {
 		prefer(s.Nice)
-		if len(s.CPUs) > 0 && os.Getenv("LAB_PINA") != "" {
-			var only unix.CPUSet
-			only.Set(s.CPUs[0])
-			_ = unix.SchedSetaffinity(0, &only)
-		}
 		if err := limitCapabilities(s.Caps); err != nil {
 			return err
 		}

@@ -4,8 +4,6 @@ package fast
 
 import (
 	"fmt"
-	"maps"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -75,42 +73,29 @@ func (f *fastFabric) openTUNs() error {
 	return err
 }
 
-// startForwarders gives each processor that has hosts a forwarder.
+// startForwarders deals the hosts out like cards, since a small rack's hosts all send a lot.
 func (f *fastFabric) startForwarders() {
-	hands := map[int][]*tun{}
+	// An idle forwarder costs little, and a few hosts can keep one busy, so most cores get one.
+	cores := runtime.GOMAXPROCS(0)
+	forwarders := make([]forwarder, min((len(f.tuns)+1)/2, cores-cores/4))
 	for i, t := range f.tuns {
-		if os.Getenv("LAB_OLD") != "" {
-			t.cpu = i % (runtime.GOMAXPROCS(0) * 3 / 4)
-		}
-		hands[t.cpu] = append(hands[t.cpu], t)
+		hand := &forwarders[i%len(forwarders)].tuns
+		*hand = append(*hand, t)
 	}
-	for i, cpu := range slices.Sorted(maps.Keys(hands)) {
-		w := &forwarder{walker: f.newWalker(), cpu: cpu, tuns: hands[cpu], releases: i == 0}
-		f.forwarding.Go(func() { w.run(&f.stop) })
+	for i := range forwarders {
+		forwarders[i].walker, forwarders[i].releases = f.newWalker(), i == 0
+		f.forwarding.Go(func() { forwarders[i].run(&f.stop) })
 	}
 }
-
-var useInbox = os.Getenv("LAB_INBOX") != ""
 
 func (f *fastFabric) write(host int, frame []byte) bool {
 	t := f.tunOf[host]
 	if t == nil {
 		return false
 	}
-	if !useInbox {
-		return f.writeTo(t, frame)
-	}
-	ok := t.inbox.put(frame)
-	if !ok {
-		f.drop("the queue to "+t.name, 1)
-	}
-	return ok
-}
-
-func (n *network) writeTo(t *tun, frame []byte) bool {
 	_, errno := t.transfer(unix.SYS_WRITE, frame)
 	if errno != 0 {
-		n.drop(fmt.Sprintf("a write to %s: %v", t.name, errno), 1)
+		f.drop(fmt.Sprintf("a write to %s: %v", t.name, errno), 1)
 	}
 	return errno == 0
 }

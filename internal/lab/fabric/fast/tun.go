@@ -30,13 +30,11 @@ type tun struct {
 	name       string
 	fd         int
 	nl         *netlink.Handle // in the host's namespace
-	cpu        int
-	inbox      inbox
-	overflowed uint64 // as last read
+	overflowed uint64          // as last read
 }
 
 func openTUN(c fabric.Config, h fabric.Host) (*tun, error) {
-	t := &tun{name: h.Name, cpu: h.CPU, fd: -1, inbox: inbox{limit: 16 << 20}}
+	t := &tun{name: h.Name, fd: -1}
 	t.host, _ = c.Clos.Named(h.Name)
 	err := fabric.Inside(h.Netns, func() (err error) {
 		if t.nl, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
