@@ -14,6 +14,7 @@ until grep -q 'All agents are probing' "$out/output"; do
 	kill -0 $launcher 2>/dev/null || { cat "$out/output" && exit 1; }
 	sleep 0.2
 done
+grep 'All agents' "$out/output"
 lab=$(pgrep -P $launcher)
 agents=$(pgrep -P "$lab" -f '^dropsight agent') collectors=$(pgrep -P "$lab" -f '^dropsight collector')
 cpus=$(awk '/^Cpus_allowed_list/ {print $2}' /proc/self/status)
@@ -44,7 +45,7 @@ paste <(echo "$before") <(totals) | awk '{d[$1] = $4 - $2; now[$1] = $4} END {
 }'
 wait $launcher
 
-grep -E '^(All agents|Faults|False|Fabric|Median|OK|FAILED|dropsight:|- the lab)' "$out/output"
+grep -E '^(Faults|False|Fabric|Median|OK|FAILED|dropsight:|- the lab)' "$out/output"
 grep '"lab_stalls"' "$out/score.json" | tr -d '", '
 awk -F'"' '/^    "kind"/ {kind = $4} /^    "cause"/ {kind = kind "/" $4} /^  }/ {n[kind]++}
 	END {printf "Findings:"; for (k in n) printf " %d %s", n[k], k; print ""}' "$out/findings.json"
