@@ -68,7 +68,7 @@ Without offloads, three quarters of the time is inside `sendmsg`, where the kern
 ## Start-up
 
 When a large lab starts, hosts of its smallest racks were labelled `send_drops`. I suspected that the plan for a half-started fleet concentrates their traffic. It does not:
-hosts that have not been seen yet are planned as present. With 216 agents on 4 cores the labels came every time, and they were true. An agent's start takes as much CPU as seconds of probing,
+hosts that have not been seen yet are planned as present. With 216 agents on 4 cores the labels came back, and they were true. An agent's start takes as much CPU as seconds of probing,
 the lab's forwarders got a tenth of the machine meanwhile, and the busiest hosts' device queues overflowed first. `paused` labels appear in the same way when the cores are overbooked.
 
 Raising an agent's rate gradually over its first 2 s did help a lab of 160 agents on 4 cores: it started in 4.1 to 4.3 s against 4.5 to 6.1, with labels in 0 of 4 runs against 1.
