@@ -20,6 +20,7 @@ import (
 type agent struct {
 	uplink   *uplink.Uplink
 	reports  *rate.Limiter
+	warnings *rate.Limiter
 	reported time.Duration
 	noted    time.Duration
 }
@@ -38,7 +39,7 @@ func Run(ctx context.Context, dir string, c *client.Client) error {
 		linkErr <- link.Run(linkCtx)
 		stop()
 	}()
-	a := &agent{uplink: link, reports: rate.NewLimiter(reportRate, reportBurst)}
+	a := &agent{uplink: link, reports: rate.NewLimiter(reportRate, reportBurst), warnings: rate.NewLimiter(warningRate, warningBurst)}
 	err = a.run(ctx)
 	stopLink()
 	if linkErr := <-linkErr; err == nil {
@@ -104,6 +105,7 @@ func (a *agent) probe(ctx context.Context) (err error) {
 		if a.due(p.Found(), now) {
 			a.report(p)
 		}
+		a.warn(p, now)
 		if now >= ready {
 			a.note(p, orders.Assignment.Version, now)
 		}

@@ -14,6 +14,9 @@ const (
 	reportRate   = 4 // a second
 	reportBurst  = 8
 	detailedHits = 64
+	// A warning is needed only once the fault's first hits are reported, so it can wait a little longer.
+	warningRate  = 2
+	warningBurst = 4
 	hostEvery    = time.Second // for reports of nothing but host trouble
 	noteEvery    = 250 * time.Millisecond
 )
@@ -41,6 +44,14 @@ func (a *agent) report(p *prober.Prober) {
 	r.Hits = evidence.MergeHits(r.Hits, detailedHits)
 	a.toFleetTime(&r)
 	a.uplink.Submit(r)
+}
+
+func (a *agent) warn(p *prober.Prober, now time.Duration) {
+	if p.Warns() && a.warnings.AllowN(time.Unix(0, int64(now)), 1) {
+		r := api.Report{Hits: p.Warnings()}
+		a.toFleetTime(&r)
+		a.uplink.Warn(r.Hits)
+	}
 }
 
 func (a *agent) note(p *prober.Prober, version string, now time.Duration) {

@@ -54,8 +54,9 @@ type Finding struct {
 	Why      string `json:"why,omitempty"` // for people: why this port and not its neighbours
 
 	LossRate    float64   `json:"loss_rate"`
-	Hits        int       `json:"hits,omitempty"`    // trains
-	Harmed      int       `json:"harmed,omitempty"`  // probes
+	Hits        int       `json:"hits,omitempty"`   // trains
+	Harmed      int       `json:"harmed,omitempty"` // probes
+	Pending     Pending   `json:"pending,omitzero"`
 	Classes     []int     `json:"classes,omitempty"` // the DSCP values that were hit
 	DelayMS     float64   `json:"delay_ms,omitempty"`
 	Tuples      []Tuple   `json:"tuples,omitempty"`
@@ -84,6 +85,12 @@ type Finding struct {
 	Revision      uint64           `json:"revision"`
 	FirstRevision uint64           `json:"first_revision,omitempty"` // the Revision at which it was first saved
 	Acknowledged  *Acknowledgement `json:"acknowledged,omitempty"`
+}
+
+// Pending is the part of a finding's Hits and Harmed that agents have warned of, but not yet reported as lost.
+type Pending struct {
+	Hits   int `json:"hits"`
+	Harmed int `json:"harmed"`
 }
 
 // Witness times a fault on one receiver's own clock.

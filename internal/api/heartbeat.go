@@ -24,7 +24,12 @@ type Heartbeat struct {
 	// DriftPPM is how much faster the host's clock runs than the fleet timeline; nil until measured.
 	DriftPPM *float64 `json:"drift_ppm,omitempty"`
 	Surveys  []Survey `json:"surveys,omitempty"`
+	// Warnings are trains that miss a few probes, which may yet come late. Those that do not will be in a report.
+	Warnings []Hit `json:"warnings,omitempty"`
 }
+
+// MaxWarnings is the most that one heartbeat carries.
+const MaxWarnings = 64
 
 // Counters count probes since the agent started.
 // Every missing probe ends in exactly one of Lost, Late, HostSide and Unknown.

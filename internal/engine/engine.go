@@ -34,11 +34,12 @@ type Engine struct {
 	strays    uint64
 	buf       []byte
 
-	local   []*address
-	host    host
-	answers answers
-	surveys surveys
-	found   api.Report
+	local    []*address
+	host     host
+	answers  answers
+	surveys  surveys
+	found    api.Report
+	warnings []api.Hit
 }
 
 // New returns an engine that has been listening since now. Assign must come before the first tick.
@@ -150,6 +151,7 @@ func (e *Engine) Finish(settled api.Instant) {
 	}
 	e.found.Hits = append(e.found.Hits, out.Hits...)
 	e.found.Recalls = append(e.found.Recalls, out.Recalls...)
+	e.warnings = append(e.warnings, out.Warnings[:min(len(out.Warnings), api.MaxWarnings-len(e.warnings))]...)
 
 	e.tracer.Step(e.now)
 	e.answer()
@@ -173,6 +175,16 @@ func (e *Engine) Evidence() api.Report {
 	found := e.found
 	e.found = api.Report{}
 	return found
+}
+
+// Warns reports whether Warnings would return any.
+func (e *Engine) Warns() bool { return len(e.warnings) > 0 }
+
+// Warnings returns the first of the ledger's warnings since the last call.
+func (e *Engine) Warnings() []api.Hit {
+	warnings := e.warnings
+	e.warnings = nil
+	return warnings
 }
 
 // Counters returns the totals of this run.

@@ -31,6 +31,8 @@ type Output struct {
 	Asks    []Ask
 	Hits    []api.Hit
 	Recalls []api.Recall
+	// Warnings will be Hits when Grace has passed, unless the probes come or the receiver finds that it was blind.
+	Warnings []api.Hit
 	// Excuses are the receiver's own trouble that has now cost probes.
 	Excuses []doubt.Span
 }
@@ -88,6 +90,10 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 			l.close(w, &l.Counters.Unknown)
 		}
 	case now < until:
+		if !w.warned && w.vouch == wire.Left && w.gap == nil && w.missing() <= w.received() {
+			w.warned = true
+			l.out.Warnings = append(l.out.Warnings, l.hit(w, api.Loss, w.missing(), w.at))
+		}
 	case w.vouch == wire.Dropped:
 		l.close(w, &l.Counters.HostSide)
 	case w.vouch != wire.Left || w.gap != nil || now.Sub(w.at) > doubt.Memory:

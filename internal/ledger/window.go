@@ -40,7 +40,8 @@ type window struct {
 	vouch    wire.Vouch
 	path     *api.Path
 
-	stage stage
+	stage  stage
+	warned bool
 	// fate is the counter that the missing probes went to, once judged.
 	fate *uint64
 }

@@ -80,7 +80,7 @@ func (t *trial) clues(m *model, leader *candidate) (clues []clue) {
 			continue // a known fault keeps its hits
 		}
 		if own > 2*(m.expected[h]-t.base[h]-own) && (own > t.base[h]/2 || leader.weights[j] >= fair) {
-			clues = append(clues, clue{t.hits[h], leader.weights[j]})
+			clues = append(clues, clue{t.hits[h], leader.weights[j], math.Log(m.expected[h] / max(m.expected[h]-own, t.base[h]))})
 		}
 	}
 	return clues

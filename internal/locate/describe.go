@@ -21,16 +21,17 @@ const (
 func (l *Locator) describe(e *episode, state api.State) api.Finding {
 	w := e.window()
 	f := l.publish(&e.record, state, w, fmt.Sprint(e.kind, e.sites))
-	f.Kind, f.Hits, f.Harmed = e.kind, max(e.trains, 0), max(e.harmed, 0)
+	f.Pending = e.pending()
+	f.Kind, f.Hits, f.Harmed = e.kind, max(e.trains, 0)+f.Pending.Hits, max(e.harmed, 0)+f.Pending.Harmed
 	f.Classes, f.Flips, f.Timeline = e.classList(), e.flipList(), e.timeline(w.from)
-	f.Witnesses, f.LossRate = l.witnesses(e), e.lossRate()
+	f.Witnesses, f.LossRate = l.witnesses(e), e.lossRate(float64(f.Harmed))
 	if e.kind == api.Delay && e.trains > 0 {
 		f.DelayMS = float64(e.delay) / float64(e.trains) / float64(time.Millisecond)
 	}
 	l.describePlace(&f, e)
 	l.describeTuples(&f, e)
 	if e.named && f.Link != nil {
-		f.Rivals = l.rivals(e)
+		f.Rivals = l.rivals(e, f.Hits)
 	}
 	f.Why = l.why(&f, e)
 	if b := e.before; b != nil {
@@ -43,7 +44,7 @@ func (l *Locator) describe(e *episode, state api.State) api.Finding {
 		}
 	}
 	for _, h := range e.hits {
-		if len(f.Reports) < maxReports && !slices.Contains(f.Reports, h.seq) {
+		if len(f.Reports) < maxReports && !h.warning && !slices.Contains(f.Reports, h.seq) {
 			f.Reports = append(f.Reports, h.seq)
 		}
 	}
@@ -57,7 +58,7 @@ func (l *Locator) describe(e *episode, state api.State) api.Finding {
 }
 
 // lossRate is the share of probes harmed while the fault was active.
-func (e *episode) lossRate() float64 {
+func (e *episode) lossRate(harmed float64) float64 {
 	if len(e.silent) > 0 {
 		return 1
 	}
@@ -74,7 +75,7 @@ func (e *episode) lossRate() float64 {
 	if len(spans) == maxSpans { // some were dropped
 		probes = spans[0].load * e.window().length().Seconds()
 	}
-	return min(max(float64(e.harmed)-usual, float64(e.harmed)/2, 0)/probes, 1)
+	return min(max(harmed-usual, harmed/2, 0)/probes, 1)
 }
 
 func (l *Locator) describePlace(f *api.Finding, e *episode) {
@@ -110,7 +111,7 @@ func (l *Locator) describePlace(f *api.Finding, e *episode) {
 }
 
 // rivals lists the other links that most of e's hits crossed.
-func (l *Locator) rivals(e *episode) (rivals []api.Rival) {
+func (l *Locator) rivals(e *episode, trains int) (rivals []api.Rival) {
 	counts := map[site]int{}
 	for _, h := range e.hits {
 		for _, c := range h.likely {
@@ -123,7 +124,7 @@ func (l *Locator) rivals(e *episode) (rivals []api.Rival) {
 	sample := len(filter(e.hits, func(h *hit) bool { return !h.merged() }))
 	for _, s := range sites[:min(len(sites), maxRivals)] {
 		// The kept hits are a sample of a heavy fault's.
-		rivals = append(rivals, api.Rival{Link: l.fabric.API(topology.LinkID(s)), Explains: counts[s] * max(e.trains, sample) / sample})
+		rivals = append(rivals, api.Rival{Link: l.fabric.API(topology.LinkID(s)), Explains: counts[s] * max(trains, sample) / sample})
 	}
 	return rivals
 }

@@ -113,7 +113,7 @@ func (e *episode) gap() time.Duration {
 }
 
 func (e *episode) add(h *hit, now api.Instant) {
-	if !h.tallied && (e.before == nil || e.kind == api.Corruption || h.seq > e.before.Through) {
+	if !h.tallied && !h.warning && (e.before == nil || e.kind == api.Corruption || h.seq > e.before.Through) {
 		e.count(h, 1)
 		e.changed = true
 	}
@@ -157,7 +157,9 @@ func (h *hit) disown() {
 		return
 	}
 	h.owner = nil
-	e.count(h, -1)
+	if !h.warning {
+		e.count(h, -1)
+	}
 	e.changed = true
 	if i := slices.Index(e.hits, h); i >= 0 {
 		e.hits = slices.Delete(e.hits, i, i+1)

@@ -55,6 +55,7 @@ type hit struct {
 	owner   *episode // whose counts include it
 	pooled  bool     // it is still open to other explanations
 	loose   bool     // it counts as background
+	warning bool     // it has not been reported yet, and its probes may still come
 	tallied bool     // a former leader has counted it
 }
 

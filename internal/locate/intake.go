@@ -32,6 +32,9 @@ func (l *Locator) receive(r *api.SavedReport, reported *api.Hit) {
 	if first := max(h.At, r.Saved.Add(-2*reportLag)); l.began == 0 || first < l.began {
 		l.began = first
 	}
+	if l.confirm(h) {
+		return
+	}
 	if h.Kind == api.Loss {
 		l.recent.add(h)
 	}
@@ -40,6 +43,7 @@ func (l *Locator) receive(r *api.SavedReport, reported *api.Hit) {
 		return
 	}
 	l.admit(h, l.resolve(h))
+	l.racks.add(l.fabric, h)
 }
 
 // resolve lays h over the topology, and returns the route by which it is weighed.
@@ -58,9 +62,6 @@ func (l *Locator) resolve(h *hit) route {
 	}
 	if h.Path != nil {
 		l.seen.note(w, h.Path, nil, h.channel == hole)
-	}
-	if h.Kind == api.Loss {
-		l.racks.add(l.fabric, h, w)
 	}
 	r := w.route()
 	h.mapped, h.level = true, min((len(w.stages)+1)/2, l.fabric.tiers)-1

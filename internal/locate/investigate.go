@@ -34,7 +34,7 @@ func (l *Locator) investigate(p *pool) {
 		if l.episodes.lately(ld.site, p.channel.kind(), ld.window) {
 			bar = -repeatOdds
 		}
-		worthy := x.surplus >= bar && !l.awaitsBacklogs(p.channel, &x) && 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) <= len(x.clues)
+		worthy := x.surplus >= bar && len(confirmed(x.clues)) >= leastConfirmed && !l.awaitsBacklogs(p.channel, &x) && 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) <= len(x.clues)
 		if worthy && l.effort > maxEffort {
 			return
 		}
@@ -47,6 +47,12 @@ func (l *Locator) investigate(p *pool) {
 			hits = filter(hits, same)
 		}
 		v := l.judge(p, hits, func(h *hit) bool { return focus[h] })
+		if v != nil && !l.provesLoss(v) {
+			v = nil
+			if p.assess(ld.site, confirmed(p.clues(ld)), 1).surplus >= bar {
+				v = l.judge(p, filter(hits, func(h *hit) bool { return !h.warning }), func(h *hit) bool { return focus[h] })
+			}
+		}
 		if v == nil {
 			continue
 		}
@@ -66,7 +72,7 @@ func (p *pool) clues(ld *lead) []clue {
 	entries := p.entries(ld.site, ld.window)
 	clues := make([]clue, len(entries))
 	for i, e := range entries {
-		clues[i] = clue{e.hit, float64(e.weight)}
+		clues[i] = clue{hit: e.hit, weight: float64(e.weight)}
 	}
 	return clues
 }

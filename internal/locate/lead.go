@@ -74,6 +74,15 @@ func (p *pool) screen(now api.Instant) []*lead {
 	return due
 }
 
+// hasten makes the leads that h is part of due now.
+func (p *pool) hasten(h *hit) {
+	for _, c := range h.likely {
+		if ld := p.leads[c.site]; ld != nil && ld.holds(h.At) {
+			ld.due = 0
+		}
+	}
+}
+
 // search finds the window in which s stands out most, among those that end during w.
 func (p *pool) search(s site, w window) (best window, score float64) {
 	list := p.lists[s]

@@ -34,6 +34,7 @@ type Locator struct {
 	pools     [channels]*pool
 	episodes  episodes
 	recent    recent
+	warnings  warnings
 	hosts     hosts
 	silences  silences
 	stale     staleness
@@ -59,6 +60,7 @@ func New(t *topology.Topology, p *plan.Plan, known []api.Finding) *Locator {
 	l := &Locator{episodes: episodes{bySite: map[site][]*episode{}}}
 	if t != nil && !flat(t) {
 		l.fabric, l.seen = newFabric(t, p), newSightings(t)
+		l.warnings = warnings{byTuple: map[api.Tuple]*hit{}, lapsed: map[site]*fading{}, heeded: true}
 		l.episodes.firstSwitch = l.fabric.switchSite(0)
 		for c := range channels {
 			l.pools[c] = newPool(l.fabric, c)
@@ -113,6 +115,11 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 	for _, s := range hb.Surveys {
 		l.survey(&s)
 	}
+	if l.fabric != nil {
+		for i := range min(len(hb.Warnings), api.MaxWarnings) {
+			l.warn(agent, &hb.Warnings[i], now)
+		}
+	}
 }
 
 // Step returns the findings that are new or have changed. Call it about every 50 ms,
@@ -127,6 +134,7 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 		l.keepHouse()
 	}
 	if l.fabric != nil {
+		l.reviewWarnings()
 		for _, p := range l.pools {
 			if slow || p.channel != delayed {
 				l.investigate(p)

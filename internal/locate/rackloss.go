@@ -18,7 +18,10 @@ type rackLosses [7]struct {
 
 const rackSlot = 10 * time.Second
 
-func (r *rackLosses) add(f *fabric, h *hit, w *walk) {
+func (r *rackLosses) add(f *fabric, h *hit) {
+	if h.Kind != api.Loss || !h.mapped {
+		return
+	}
 	slot := max(int64(h.At), 0) / rackSlot.Microseconds()
 	s := &r[slot%int64(len(r))]
 	if s.slot > slot {
@@ -27,8 +30,8 @@ func (r *rackLosses) add(f *fabric, h *hit, w *walk) {
 	if s.slot < slot || s.lost == nil {
 		s.slot, s.lost = slot, map[[2]topology.DeviceID]int{}
 	}
-	first, last := w.stages[0][0].Link, w.stages[len(w.stages)-1][0].Link
-	s.lost[[2]topology.DeviceID{f.Links[first].To, f.Links[last].From}] += h.Harmed
+	tor := func(a netip.Addr) topology.DeviceID { return f.Links[f.Uplinks(a)[0]].To }
+	s.lost[[2]topology.DeviceID{tor(h.Tuple.Src), tor(h.Tuple.Dst)}] += h.Harmed
 }
 
 // RackLoss returns the names of the ToRs, and the last minute's loss between those that lost anything.

@@ -28,7 +28,7 @@ func (l *Locator) restoreEpisode(f *api.Finding) {
 		e.kind, e.clouded = api.Loss, true
 	}
 	e.record, e.before = recordOf(f), f
-	e.trains, e.harmed, e.delay = f.Hits, f.Harmed, time.Duration(f.DelayMS*float64(f.Hits)*float64(time.Millisecond))
+	e.trains, e.harmed, e.delay = f.Hits-f.Pending.Hits, f.Harmed-f.Pending.Harmed, time.Duration(f.DelayMS*float64(f.Hits)*float64(time.Millisecond))
 	for _, dscp := range f.Classes {
 		e.classes |= 1 << (uint(dscp) % 64)
 	}

@@ -12,6 +12,7 @@ import (
 type clue struct {
 	*hit
 	weight float64
+	odds   float64 // after a trial: the log of how much likelier the fault there makes it
 }
 
 // An excess is the stretch of a site's clues that stands out most from the background.

@@ -39,7 +39,7 @@ func (l *Locator) awaitsWitnesses(c channel, v *verdict) bool {
 		return false
 	}
 	// Every host must have been heard from since the first hits were due, and be keeping up with the later ones.
-	need := max(v.from.Add(reportLag), min(v.until.Add(reportLag-reportGap), l.current()))
+	need := max(v.from.Add(l.lag(c)), min(v.until.Add(l.lag(c)-reportGap), l.current()))
 	behind := filter(l.hosts.all, func(h *host) bool { return h.through() > v.from.Add(-longestWait) && h.through() < need })
 	if 50*len(behind) > len(l.hosts.all) {
 		l.awaited = l.now

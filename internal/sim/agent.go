@@ -14,12 +14,13 @@ import (
 )
 
 const (
-	tick                    = 20 * time.Millisecond
-	heartbeatEvery          = time.Second
-	closerEvery             = 250 * time.Millisecond
-	reportRate, reportBurst = 4, 8
-	detailedHits            = 64
-	maxSkew                 = 15 * time.Second
+	tick                      = 20 * time.Millisecond
+	heartbeatEvery            = time.Second
+	closerEvery               = 250 * time.Millisecond
+	reportRate, reportBurst   = 4, 8
+	warningRate, warningBurst = 2, 4
+	detailedHits              = 64
+	maxSkew                   = 15 * time.Second
 )
 
 // agent stands in for the parts of an agent that touch the outside: its ticks, messages and reports.
@@ -39,6 +40,8 @@ type agent struct {
 	unsent     api.Report
 	reports    *rate.Limiter
 	flushing   bool
+	unwarned   []api.Hit
+	warnings   *rate.Limiter
 	cutUntil   api.Instant
 	heartbeats uint64
 }
@@ -51,6 +54,7 @@ func (f *Fleet) newAgent(id topology.DeviceID) *agent {
 		skew:  time.Duration(f.random.Int64N(int64(2*maxSkew))) - maxSkew,
 	}
 	a.tracer, a.reports = trace.New(a.probe), rate.NewLimiter(reportRate, reportBurst)
+	a.warnings = rate.NewLimiter(warningRate, warningBurst)
 	return a
 }
 
@@ -70,20 +74,39 @@ func (a *agent) routeTo(peer *agent) trace.Route { return a.routes[a.fleet.traff
 func (a *agent) start() {
 	f := a.fleet
 	f.after(time.Duration(f.random.Int64N(int64(heartbeatEvery))), func() {
-		a.heartbeat()
-		f.every(heartbeatEvery, a.heartbeat)
+		a.heartbeat(nil)
 		a.startSurveys()
 	})
 }
 
-func (a *agent) heartbeat() {
+// heartbeat sends one, and schedules the next unless a warning comes first.
+func (a *agent) heartbeat(warnings []api.Hit) {
 	f := a.fleet
 	if a.heartbeats++; f.now >= a.cutUntil {
 		f.locator.Heartbeat(a.name, &api.Heartbeat{
-			Run: 1, Counters: api.Counters{Sent: a.heartbeats, Received: a.heartbeats}, Surveys: a.routine,
+			Run: 1, Counters: api.Counters{Sent: a.heartbeats, Received: a.heartbeats}, Surveys: a.routine, Warnings: warnings,
 		}, f.now)
 	}
 	a.routine = nil
+	sent := a.heartbeats
+	f.after(heartbeatEvery, func() {
+		if a.heartbeats == sent {
+			a.heartbeat(nil)
+		}
+	})
+}
+
+// warn sends warnings as soon as their rate allows.
+func (a *agent) warn(hits []api.Hit) {
+	f, waiting := a.fleet, len(a.unwarned) > 0
+	if a.unwarned = append(a.unwarned, hits...); waiting || len(hits) == 0 {
+		return
+	}
+	at := time.UnixMicro(int64(f.now))
+	f.after(a.warnings.ReserveN(at, 1).DelayFrom(at), func() {
+		a.heartbeat(a.unwarned[:min(len(a.unwarned), api.MaxWarnings)])
+		a.unwarned = nil
+	})
 }
 
 // atTick schedules do for the agent's first tick after d.

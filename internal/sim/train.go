@@ -91,6 +91,7 @@ func (t *train) poll(d time.Duration) {
 	t.dst.atTick(d, func() {
 		out := t.ledger.Step(t.dst.fleet.now)
 		t.dst.found(api.Report{Hits: out.Hits, Recalls: out.Recalls})
+		t.dst.warn(out.Warnings)
 		for _, ask := range out.Asks {
 			t.ask(ask)
 		}

@@ -51,6 +51,7 @@ type Uplink struct {
 	probing  string
 	counters api.Counters
 	surveys  []api.Survey
+	warnings []api.Hit
 }
 
 // Open takes the agent's data directory, which only one process can have, until Run returns.
@@ -123,6 +124,15 @@ func (u *Uplink) Note(assignment string, c api.Counters, surveys []api.Survey) {
 	u.probing, u.counters = assignment, c
 	u.surveys = append(u.surveys, surveys...)
 	u.surveys = slices.Delete(u.surveys, 0, max(0, len(u.surveys)-maxSurveys))
+}
+
+// Warn sends a heartbeat with the warnings at once. They are not sent again if it fails.
+func (u *Uplink) Warn(hits []api.Hit) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.warnings = append(u.warnings, hits...)
+	u.warnings = slices.Delete(u.warnings, 0, max(0, len(u.warnings)-api.MaxWarnings))
+	u.beatNow.raise()
 }
 
 func (u *Uplink) takeQueue() []api.Report {

@@ -1,0 +1,167 @@
+package locate
+
+import (
+	"math"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// A missing probe is reported only after 2 s, since it may be late. But its receiver warns of it at once.
+// So by the time that a short fault's first hits are reported, all its others are known too, and can place it.
+//
+// A warning is a hit like any other until its report confirms it, or it lapses. It never proves loss by itself.
+
+const (
+	// warningLag is how soon after the harm a warning has arrived.
+	warningLag = 700 * time.Millisecond
+	// lapse is how long after the harm a warning waits for its report.
+	lapse = reportLag + reportGap
+	// leastConfirmed is how many of a verdict's hits must have been reported.
+	leastConfirmed = 2
+)
+
+// warnings holds those that await their reports, and keeps their track record.
+type warnings struct {
+	byTuple map[api.Tuple]*hit
+	queue   []*hit // in order of arrival
+	// kept were followed by their report. missed counts those that were not, and reports that came unannounced.
+	kept, missed fading
+	lapsed       map[site]*fading
+	heeded       bool
+}
+
+// fading is a count that forgets.
+type fading struct {
+	n  float64
+	at api.Instant
+}
+
+func (f *fading) value(now api.Instant) float64 {
+	const memory = 4 * time.Second
+	return f.n * math.Exp(-float64(now.Sub(f.at))/float64(memory))
+}
+
+func (f *fading) add(now api.Instant) { f.n, f.at = f.value(now)+1, now }
+
+// warn takes in a warning that arrived at the given time.
+func (l *Locator) warn(agent string, reported *api.Hit, arrived api.Instant) {
+	h := &hit{Hit: *reported, receiver: agent, arrived: arrived, warning: true}
+	h.Until = 0
+	age := arrived.Sub(h.At)
+	if c, ok := channelOf(reported); !ok || c != partial || h.merged() || age < -time.Second || age > reportLag ||
+		l.warnings.byTuple[h.Tuple] != nil || h.sameAs(l.recent.hits[h.Tuple]) || len(l.warnings.queue) == poolSize {
+		return
+	}
+	l.warnings.byTuple[h.Tuple], l.warnings.queue = h, append(l.warnings.queue, h)
+	if r := l.resolve(h); l.warnings.heeded {
+		l.admit(h, r)
+	}
+}
+
+// sameAs reports whether other, which may be nil, is about h's train.
+func (h *hit) sameAs(other *hit) bool {
+	return other != nil && !other.merged() && !h.merged() && h.window().widen(grain).holds(other.At)
+}
+
+// confirm turns the warning of a reported hit into that hit. It returns false if there was none.
+func (l *Locator) confirm(reported *hit) bool {
+	h := l.warnings.byTuple[reported.Tuple]
+	if reported.channel != partial || !reported.sameAs(h) {
+		if reported.channel == partial && l.took != 0 && reported.At > l.took.Add(warningLag) && reported.arrived.Sub(reported.At) < overdue {
+			l.warnings.missed.add(l.now)
+		}
+		return false
+	}
+	delete(l.warnings.byTuple, h.Tuple)
+	l.warnings.kept.add(l.now)
+	h.warning, h.seq, h.Harmed, h.Wall = false, reported.seq, reported.Harmed, reported.Wall.Add(h.At.Sub(reported.At))
+	l.recent.add(h)
+	l.racks.add(l.fabric, h)
+	switch e := h.owner; {
+	case e != nil:
+		e.count(h, 1)
+		e.changed = true
+	case h.pooled:
+		l.pools[partial].hasten(h)
+	default:
+		l.admit(h, l.evidence(h))
+	}
+	return true
+}
+
+// reviewWarnings drops the warnings that no report has followed. While many do not match the reports, all are ignored:
+// a trial needs every receiver's warnings or nobody's, and late probes would only be in its way.
+func (l *Locator) reviewWarnings() {
+	ws := &l.warnings
+	for ; len(ws.queue) > 0 && (!ws.queue[0].warning || l.now.Sub(ws.queue[0].At) > lapse); ws.queue = ws.queue[1:] {
+		if h := ws.queue[0]; h.warning {
+			l.drop(h)
+		}
+		ws.queue[0] = nil
+	}
+	const few = 3
+	heeded := ws.missed.value(l.now) < max(few, ws.kept.value(l.now)/4)
+	if ws.heeded && !heeded {
+		for _, h := range ws.queue {
+			if h.warning {
+				l.pools[partial].remove(h)
+			}
+		}
+	}
+	ws.heeded = heeded
+}
+
+func (l *Locator) drop(h *hit) {
+	ws := &l.warnings
+	delete(ws.byTuple, h.Tuple)
+	ws.missed.add(l.now)
+	for _, c := range h.likely {
+		if ws.lapsed[c.site] == nil {
+			ws.lapsed[c.site] = new(fading)
+		}
+		ws.lapsed[c.site].add(l.now)
+	}
+	l.pools[partial].remove(h)
+	h.disown()
+}
+
+// lag is how long after the harm the hits of a channel are known.
+func (l *Locator) lag(c channel) time.Duration {
+	if c == partial && l.warnings.heeded {
+		return warningLag
+	}
+	return reportLag
+}
+
+// provesLoss reports whether v's warnings may be taken for loss. Its reported hits must be far likelier
+// its own than a coincidence, and each warning there that should have been confirmed by now counts against it.
+func (l *Locator) provesLoss(v *verdict) bool {
+	const needed, doubt = 9, 2.3 // logs of odds
+	reported := confirmed(v.clues)
+	odds := 0.0
+	for _, k := range reported {
+		odds += k.odds
+	}
+	if lapsed := l.warnings.lapsed[v.leader]; lapsed != nil {
+		odds -= doubt * lapsed.value(l.now)
+	}
+	for _, k := range v.clues {
+		if k.warning && (l.now.Sub(k.At) > reportLag || len(reported) > 0 && k.At < reported[len(reported)-1].At.Add(-grain)) {
+			odds -= doubt
+		}
+	}
+	return len(reported) == len(v.clues) || len(reported) >= leastConfirmed && odds >= needed
+}
+
+func confirmed(clues []clue) []clue { return filter(clues, func(k clue) bool { return !k.warning }) }
+
+// pending adds up the warnings among e's hits. Its tally leaves them out.
+func (e *episode) pending() (p api.Pending) {
+	for _, h := range e.hits {
+		if h.warning {
+			p.Hits, p.Harmed = p.Hits+1, p.Harmed+h.Harmed
+		}
+	}
+	return p
+}
