@@ -61,7 +61,7 @@ func (a *agent) note(p *prober.Prober, version string, now time.Duration) {
 	a.noted = now
 	r := api.Report{Surveys: p.Surveys()}
 	a.toFleetTime(&r)
-	a.uplink.Note(version, p.Counters(), r.Surveys)
+	a.uplink.Note(version, p.Counters(), p.Heard(), r.Surveys)
 }
 
 // toFleetTime moves a report from the host's monotonic clock to the fleet timeline.

@@ -24,6 +24,8 @@ type Heartbeat struct {
 	// DriftPPM is how much faster the host's clock runs than the fleet timeline; nil until measured.
 	DriftPPM *float64 `json:"drift_ppm,omitempty"`
 	Surveys  []Survey `json:"surveys,omitempty"`
+	// Heard are a few peers whose probes have just arrived. They show which silent hosts are only cut off from the collectors.
+	Heard []netip.Addr `json:"heard,omitempty"`
 	// Warnings are trains that miss a few probes, which may yet come late. Those that do not will be in a report.
 	Warnings []Hit `json:"warnings,omitempty"`
 }

@@ -50,6 +50,18 @@ func (a *address) acked(w acked) bool {
 	return false
 }
 
+// Heard returns the peers that have ended the latest visits.
+func (e *Engine) Heard() (peers []netip.Addr) {
+	for _, a := range e.local {
+		for _, w := range a.acks {
+			if e.now.Sub(a.heard) < time.Second && w.peer.IsValid() {
+				peers = append(peers, w.peer)
+			}
+		}
+	}
+	return peers
+}
+
 // watchSilence reports a lasting total loss, which leaves no gaps to count.
 // It counts only time in which the host was sending and listening without any trouble.
 func (e *Engine) watchSilence(settled api.Instant) {

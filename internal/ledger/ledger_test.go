@@ -30,6 +30,7 @@ type script struct {
 	arrivals []timed
 	lost     map[api.Tuple]int
 	sent     uint64
+	warned   map[api.Tuple]int
 }
 
 type timed struct {
@@ -41,7 +42,7 @@ type timed struct {
 // The first and the last window arrive whole.
 func newScript(seed uint64, windows int) *script {
 	r := rand.New(rand.NewPCG(seed, 0))
-	s := &script{headers: map[uint32]wire.Header{}, lost: map[api.Tuple]int{}}
+	s := &script{headers: map[uint32]wire.Header{}, lost: map[api.Tuple]int{}, warned: map[api.Tuple]int{}}
 	h := wire.Header{Incarnation: id.Incarnation, Size: 64, Window: math.MaxUint32 - r.Uint32N(100), PrevStart: math.MaxUint32 - r.Uint32N(5000), Sent: math.MaxUint32 - r.Uint32N(2e6)}
 	hole := 0
 	for i := range windows {
@@ -87,6 +88,9 @@ func (s *script) play(l *Ledger, vouch *wire.Vouch) map[api.Tuple]int {
 				l.Answer(ask.Stream, &h, &wire.Answer{Vouch: *vouch, Count: h.Count, Size: h.Size, Sent: h.Sent}, now)
 			}
 		}
+		for _, h := range out.Warnings {
+			s.warned[h.Tuple]++
+		}
 		for _, h := range out.Hits {
 			if h.Kind == api.Loss {
 				reported[h.Tuple] += h.Harmed
@@ -108,12 +112,15 @@ func TestVouchedLossIsExactAcrossWraps(t *testing.T) {
 		s, l := newScript(seed, 200), New(ports, 0)
 		reported := s.play(l, new(wire.Left))
 		for tuple, n := range s.lost {
+			if s.warned[tuple] > 1 {
+				t.Fatalf("seed %d: %d warnings of %v", seed, s.warned[tuple], tuple)
+			}
 			if reported[tuple] != n {
 				t.Fatalf("seed %d: %v lost %d, reported %d", seed, tuple, n, reported[tuple])
 			}
 		}
 		c := l.Counters
-		if len(reported) != len(s.lost) || c.Lost != s.totalLost() || c.Received+c.Late+c.Lost != s.sent || c.Unknown+c.HostSide > 0 {
+		if len(reported) != len(s.lost) || len(s.warned) == 0 || c.Lost != s.totalLost() || c.Received+c.Late+c.Lost != s.sent || c.Unknown+c.HostSide > 0 {
 			t.Fatalf("seed %d: %d five-tuples reported of %d; %d sent; %+v", seed, len(reported), len(s.lost), s.sent, c)
 		}
 		if len(l.windows)+len(l.queue) > 0 {
@@ -144,7 +151,7 @@ func TestNoLossWithoutBothHostsWord(t *testing.T) {
 			if c.hostSide {
 				missing, other = other, missing
 			}
-			if len(reported) > 0 || n.Lost+other > 0 || missing < s.totalLost() || n.Received+n.Late+missing != s.sent {
+			if len(reported)+len(s.warned) > 0 || n.Lost+other > 0 || missing < s.totalLost() || n.Received+n.Late+missing != s.sent {
 				t.Fatalf("%s, seed %d: reported %v of %d lost; %+v", name, seed, reported, s.totalLost(), n)
 			}
 		}

@@ -32,7 +32,7 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 			return nil
 		}
 		other := t.without(m, leader)
-		c := &contest{leader: leader.site, clues: t.clues(m, leader), rate: m.rateOf(leader), rivals: map[site]float64{}}
+		c := &contest{leader: leader.site, clues: t.clues(m, leader), rate: m.at(leader).rate, rivals: map[site]float64{}}
 		margin, newcomers := t.margin(m, other, leader, c.clues)
 		if margin < -0.01 && round < 3 {
 			m = other
@@ -41,7 +41,7 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 		t.swapRivals(c, m, leader)
 		for _, other := range m.others(leader) {
 			if !slices.Contains(t.known, other) {
-				c.others = append(c.others, run{[]site{other.site}, hitsOf(t.clues(m, other)), m.rateOf(other)})
+				c.others = append(c.others, run{[]site{other.site}, hitsOf(t.clues(m, other)), m.at(other).rate})
 			}
 		}
 		for _, n := range newcomers {
@@ -51,10 +51,11 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 	}
 }
 
-// without finds the best model that does without m's leader. Adding one fault at a time
-// can miss it, so it starts afresh, from m's other faults, and with links alone.
+// without finds the best model that does without m's leader, and without the links that nothing can tell from it.
+// Adding one fault at a time can miss it, so it starts afresh, from m's other faults,
+// with links alone, and from each close rival.
 func (t *trial) without(m *model, leader *candidate) *model {
-	banned := func(c *candidate) bool { return c == leader }
+	banned := func(c *candidate) bool { return c == leader || t.fabric.twins(leader.site, c.site) }
 	best := t.explain(t.known, banned)
 	try := func(other *model) {
 		if other.score > best.score {
@@ -64,20 +65,36 @@ func (t *trial) without(m *model, leader *candidate) *model {
 	if len(m.faults) > len(t.known)+1 {
 		try(t.explain(m.others(leader), banned))
 	}
-	if slices.ContainsFunc(best.faults, func(c *candidate) bool { return t.fabric.isSwitch(c.site) && !slices.Contains(t.known, c) }) {
+	if slices.ContainsFunc(best.others(nil), func(c *candidate) bool { return t.fabric.isSwitch(c.site) && !slices.Contains(t.known, c) }) {
 		try(t.explain(t.known, func(c *candidate) bool { return banned(c) || t.fabric.isSwitch(c.site) }))
 	}
+	if len(m.faults) > len(t.known)+1 && t.timed { // two links into a switch can pass for two links out of it
+		for _, rival := range t.closest(leader, banned) {
+			try(t.explain(append(slices.Clone(t.known), rival), banned))
+		}
+	}
 	return best
+}
+
+// closest returns the few links that share most of the leader's hits.
+func (t *trial) closest(leader *candidate, banned func(*candidate) bool) []*candidate {
+	const few = 4
+	shared := func(c *candidate) int { return overlap(c.hits, leader.hits) }
+	rivals := filter(t.candidates, func(c *candidate) bool {
+		return !banned(c) && !t.fabric.isSwitch(c.site) && 3*shared(c) > len(leader.hits)
+	})
+	slices.SortStableFunc(rivals, func(a, b *candidate) int { return shared(b) - shared(a) })
+	return rivals[:min(len(rivals), few)]
 }
 
 // clues returns the hits that the leader explains clearly better than the model's other faults.
 // Background hits that crossed it are among them, as nothing tells those from its own.
 func (t *trial) clues(m *model, leader *candidate) (clues []clue) {
-	rate := m.rateOf(leader)
-	for j, h := range leader.hits {
-		own := rate * leader.weights[j]
-		if !t.tried[t.hits[h]] {
-			continue // a known fault keeps its hits
+	f := m.at(leader)
+	for j := f.first; j < f.end; j++ {
+		h, own := f.hits[j], f.rate*f.weights[j]
+		if !t.timed && !t.tried[t.hits[h]] {
+			continue
 		}
 		if own > 2*(m.expected[h]-t.base[h]-own) && (own > t.base[h]/2 || leader.weights[j] >= fair) {
 			clues = append(clues, clue{t.hits[h], leader.weights[j], math.Log(m.expected[h] / max(m.expected[h]-own, t.base[h]))})
@@ -89,8 +106,8 @@ func (t *trial) clues(m *model, leader *candidate) (clues []clue) {
 // margin is by how much m beats other, which does without the leader, and lists the faults that take its place.
 func (t *trial) margin(m, other *model, leader *candidate, clues []clue) (margin float64, newcomers []*candidate) {
 	exposure := 0.0
-	for _, c := range other.faults {
-		if !slices.Contains(m.faults, c) && overlap(c.hits, leader.hits) > 0 {
+	for _, c := range other.others(nil) {
+		if m.at(c) == nil && overlap(c.hits, leader.hits) > 0 {
 			newcomers = append(newcomers, c)
 			exposure += c.exposure
 		}
@@ -114,16 +131,16 @@ func discount(margin float64, clues []clue, ratio float64) float64 {
 // swapRivals tries each other site in the leader's place.
 func (t *trial) swapRivals(c *contest, m *model, leader *candidate) {
 	rest := slices.Clone(m.expected)
-	rate := m.rateOf(leader)
-	for j, h := range leader.hits {
-		rest[h] = max(rest[h]-rate*leader.weights[j], t.base[h])
+	m.at(leader).spread(rest, -1)
+	for h := range rest {
+		rest[h] = max(rest[h], t.base[h])
 	}
-	_, best := t.gain(leader, rest, leader.exposure)
+	best := t.gain(leader, rest)
 	for _, rival := range t.candidates {
-		if slices.Contains(m.faults, rival) || 2*overlap(rival.hits, leader.hits) < len(c.clues) {
+		if m.at(rival) != nil || 2*overlap(rival.hits, leader.hits) < len(c.clues) {
 			continue
 		}
-		_, gain := t.gain(rival, rest, rival.exposure)
+		gain := t.gain(rival, rest)
 		c.contend(rival.site, discount(best-leader.penalty-gain+rival.penalty, c.clues, rival.exposure/leader.exposure))
 	}
 }

@@ -28,15 +28,13 @@ func (l *Locator) convict(p *pool, v *verdict) {
 // adopt adds the time of clues to e, with every pooled hit of that time that e explains.
 func (l *Locator) adopt(p *pool, e *episode, v *verdict, clues []clue) {
 	hits := hitsOf(clues)
-	w := extent(hits)
 	if e.convicted && len(clues) == len(v.clues) {
-		for _, h := range l.forerunners(p, run{[]site{v.leader}, v.hits(), v.fitted}, v.others) {
-			hits, w.from = append(hits, h), h.At
-		}
+		hits = l.fromStart(p, run{[]site{v.leader}, hits, v.fitted}, v.others)
 	}
+	w := extent(hits)
 	sp := e.addSpan(span{window: w, channel: p.channel, load: l.meanLoad(e.claiming, w.until), usual: p.standing[l.fabric.level(v.leader)]})
 	sp.least = v.rate
-	for _, h := range hits {
+	for _, h := range slices.Backward(hits) { // the latest first, so that a former owner's end moves back with them
 		l.take(p, e, sp, h)
 	}
 	for swept := (window{}); swept != sp.window; { // merged hits can carry the span further

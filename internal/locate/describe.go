@@ -140,6 +140,8 @@ func (l *Locator) why(f *api.Finding, e *episode) string {
 	switch {
 	case f.State == api.Withdrawn && e.kind == api.Corruption:
 		return "Its flips are now counted in the finding that names their port."
+	case f.State == api.Withdrawn && e.recalled == 0:
+		return "Another finding explains its hits better."
 	case f.State == api.Withdrawn:
 		return "The probes were late, not lost: they have arrived since."
 	case f.Hits == 0:

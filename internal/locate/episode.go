@@ -54,6 +54,8 @@ func (e *episode) claim(sp *span, h *hit, weight float64) float64 {
 		}
 	}
 	switch {
+	case h.warning && !sp.holds(h.At) && sp.perSecond() < heavyPace:
+		return 0 // it may be the start of another fault, which will be known by the time that it is reported
 	case h.channel == flipped && !e.resembles(h) && (weight < certain || !sp.holds(h.At) || e.trains >= 8):
 		return 0
 	case h.channel == flipped && sp.widen(e.gap()).holds(h.At), near.meets(h.window()):
@@ -163,8 +165,13 @@ func (h *hit) disown() {
 	e.changed = true
 	if i := slices.Index(e.hits, h); i >= 0 {
 		e.hits = slices.Delete(e.hits, i, i+1)
-		if sp := e.spanNear(h.channel, h.window(), 0); i == 0 && len(e.hits) > 0 && sp != nil && sp.from == h.At {
+		sp := e.spanNear(h.channel, h.window(), 0)
+		switch {
+		case sp == nil || len(e.hits) == 0:
+		case i == 0 && sp.from == h.At:
 			sp.from = min(e.hits[0].At, sp.until)
+		case i == len(e.hits) && sp.until == h.At:
+			sp.until = max(e.hits[i-1].At, sp.from)
 		}
 	}
 }

@@ -51,6 +51,7 @@ type hit struct {
 	level    int   // the highest tier on its way, as an index of a tiered
 	likely   route // the sites that it crossed with a fair probability
 	exact    bool  // likely is its whole route
+	pinned   bool  // every switch on it is known
 
 	owner   *episode // whose counts include it
 	pooled  bool     // it is still open to other explanations

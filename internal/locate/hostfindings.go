@@ -19,6 +19,9 @@ func (l *Locator) hostFindings() (findings []api.Finding) {
 		if s.due(state, l.now) {
 			f := l.publish(&s.record, state, s.window, s.host.name)
 			f.Kind, f.Host, f.Cause, f.Why, f.Reports = api.Host, s.host.name, s.cause, s.why(), slices.Clone(s.reports)
+			if s.cause == api.Silent && s.host.away == s && s.host.cutOff(l.now) {
+				f.Why = "The agent cannot reach the collectors. Its peers still get its probes."
+			}
 			if s.cause == api.Silent || s.cause == api.Unlocated {
 				f.Kind = api.Unknown
 			}

@@ -28,6 +28,7 @@ type host struct {
 	caughtUp   api.Instant // its last heartbeat with nothing left to report
 	lastReport api.Instant // when its latest report was made
 	received   uint64
+	glimpsed   api.Instant // when a peer last said that its probes arrive
 	hearing    api.Instant // the last heartbeat that showed probes arriving
 	drift      *float64
 	drifting   int // checks in a row

@@ -95,6 +95,9 @@ func TestSenselessReports(t *testing.T) {
 			if random.IntN(2) == 0 {
 				h.Path = &path
 			}
+			if random.IntN(2) == 0 {
+				d.locator.Heartbeat(victim, &api.Heartbeat{Warnings: []api.Hit{h, h}, Heard: path.Hops}, at(d.now))
+			}
 			d.report(fmt.Sprint("host-0-0-0-", random.IntN(6)), api.Report{
 				Hits: []api.Hit{h}, Surveys: []api.Survey{{Tuple: h.Tuple, Path: path}},
 				Recalls:  []api.Recall{{Tuple: h.Tuple, At: instant(), Count: pick(1, -1, 1e9)}},

@@ -69,6 +69,7 @@ func (l *Locator) resolve(h *hit) route {
 	if h.exact = !slices.ContainsFunc(r, func(c crossing) bool { return c.weight < fair }); !h.exact {
 		h.likely = slices.Clone(filter(r, func(c crossing) bool { return c.weight >= fair }))
 	}
+	h.pinned = !slices.ContainsFunc(r, func(c crossing) bool { return l.fabric.isSwitch(c.site) && c.weight < certain })
 	if h.channel == hole && h.traced() {
 		return l.holeRoute(h)
 	}
@@ -77,19 +78,7 @@ func (l *Locator) resolve(h *hit) route {
 
 // admit gives h to the fault that explains it, or else to the pool.
 func (l *Locator) admit(h *hit, r route) {
-	if claims := l.episodes.claims(h, r); len(claims) > 0 {
-		total := 0.0
-		for _, c := range claims {
-			total += c.rate
-		}
-		// It counts in one finding, but each fault's rate gets its likely share.
-		for _, c := range claims {
-			c.span.trains += float64(max(h.Trains, 1)) * c.rate / total
-		}
-		if best := claims[0]; best.episode.convicted {
-			best.span.extend(h, best.weight, best.weight*float64(len(best.episode.claiming)) >= certain)
-		}
-		claims[0].episode.add(h, l.now)
+	if l.attribute(h, r) {
 		return
 	}
 	if h.mapped {
@@ -98,6 +87,28 @@ func (l *Locator) admit(h *hit, r route) {
 	if h.channel == flipped {
 		l.lodge(h, r)
 	}
+}
+
+// attribute gives h to the known fault that explains it best, if any does.
+func (l *Locator) attribute(h *hit, r route) bool {
+	claims := l.episodes.claims(h, r)
+	if len(claims) == 0 {
+		return false
+	}
+	total := 0.0
+	for _, c := range claims {
+		total += c.rate
+	}
+	// It counts in one finding, but each fault's rate gets its likely share.
+	for _, c := range claims {
+		c.span.trains += float64(max(h.Trains, 1)) * c.rate / total
+	}
+	best := claims[0]
+	if best.episode.convicted {
+		best.span.extend(h, best.weight, best.weight*float64(len(best.episode.claiming)) >= certain)
+	}
+	best.episode.add(h, l.now)
+	return true
 }
 
 // unlocated gathers hits into one finding of each kind when there is no topology.

@@ -10,9 +10,10 @@ import (
 const (
 	// A port with a recent finding may fall this far short of the thresholds.
 	repeatOdds = 7
-	// patience is how long a firm lead may wait for evidence that singles out one site.
-	patience = 2500 * time.Millisecond
-	retry    = 200 * time.Millisecond
+	// patience is how long, from its first hit's arrival, a verdict waits for evidence that singles out one site.
+	// Partial losses get longer: a shortlist takes hits that may be other faults', so those should be decided first.
+	patience, partialPatience = 3 * time.Second, 7 * time.Second
+	retry                     = 200 * time.Millisecond
 	// maxEffort bounds the trials of one Step, in hits and candidates looked at.
 	maxEffort = 40_000
 	// delayLeads is how many leads about delay are looked into, four times a second.
@@ -59,7 +60,7 @@ func (l *Locator) investigate(p *pool) {
 		for _, c := range v.clues {
 			tried[c.hit] = true
 		}
-		if l.decide(p, ld, v) || p.channel == flipped {
+		if l.decide(p, v) || p.channel == flipped {
 			continue
 		}
 		for _, w := range v.bursts {
@@ -102,11 +103,15 @@ func (l *Locator) gather(p *pool, x excess) []*hit {
 }
 
 // decide acts on a verdict, or leaves its hits in the pool to wait for more and returns false.
-func (l *Locator) decide(p *pool, ld *lead, v *verdict) bool {
-	settled := l.settled(v)
+func (l *Locator) decide(p *pool, v *verdict) bool {
+	wait := patience
+	if p.channel == partial {
+		wait = partialPatience
+	}
 	plenty := len(v.clues) >= 64 && v.length() >= 500*time.Millisecond
+	due := plenty || l.now.Sub(v.clues[0].arrived) >= max(wait, v.length()/2)
 	if e, clues, sure := l.resumedBy(p.channel, v); e != nil {
-		if !sure && !settled && !plenty || len(v.bursts) > 1 {
+		if !sure && !due && (p.channel == partial || !l.settled(v)) || len(v.bursts) > 1 {
 			return false
 		}
 		l.adopt(p, e, v, clues)
@@ -115,12 +120,7 @@ func (l *Locator) decide(p *pool, ld *lead, v *verdict) bool {
 	if v.surplus < 0 || !v.lasting || l.awaitsWitnesses(p.channel, v) {
 		return false
 	}
-	if ld.firm == 0 {
-		ld.firm = l.now
-	}
-	// A shortlist takes hits that may be other faults', so it lets those be decided first.
-	waited := l.now.Sub(ld.firm)
-	if !v.clear && !plenty && waited < max(patience, v.length()/2) && (!settled || !l.fabric.onePlace(v.suspects) && waited < patience/2) {
+	if !v.clear && !due && (!l.settled(v) || !l.fabric.onePlace(v.suspects)) {
 		return false
 	}
 	l.convict(p, v)

@@ -16,7 +16,6 @@ type lead struct {
 	score float64
 	fresh api.Instant // when it last grew
 	due   api.Instant // when to look into it next
-	firm  api.Instant // when it was first beyond doubt, or 0
 }
 
 const (

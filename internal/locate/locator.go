@@ -116,6 +116,7 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 		l.survey(&s)
 	}
 	if l.fabric != nil {
+		l.glimpse(hb.Heard, now)
 		for i := range min(len(hb.Warnings), api.MaxWarnings) {
 			l.warn(agent, &hb.Warnings[i], now)
 		}

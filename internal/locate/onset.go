@@ -28,9 +28,9 @@ func (r run) rateAt(f *fabric, t api.Instant) float64 {
 	return max(n/f.exposure(r.sites[0], w), r.rate) * math.Pow(1+lull.Seconds()/(w.length()+grain).Seconds(), -n)
 }
 
-// forerunners returns the hits before own's that are still more likely its fault's than anything else's, latest first.
-// Some may have gone to a neighbouring fault that had just ended, or was yet to begin.
-func (l *Locator) forerunners(p *pool, own run, others []run) (hits []*hit) {
+// fromStart returns own's hits from its fault's first on. Those before the first that only it can have caused may be
+// a neighbouring fault's, which had just ended or was yet to begin. Each goes to the likelier, wherever it is now.
+func (l *Locator) fromStart(p *pool, own run, others []run) []*hit {
 	at, from := own.sites[0], own.hits[0].At
 	reach := window{from.Add(-2 * time.Second), from - 1}
 	crosses := func(h *hit) bool { return h.likely.weight(at) >= certain }
@@ -41,23 +41,28 @@ func (l *Locator) forerunners(p *pool, own run, others []run) (hits []*hit) {
 	others = slices.Clone(others)
 	for _, e := range l.episodes.all {
 		sp := e.spanNear(partial, reach, 0)
-		if sp != nil && e.convicted && p.channel == partial && sp.perSecond() <= heavyPace && !slices.Contains(e.sites, at) {
+		if sp != nil && e.convicted && len(e.sites) > 0 && p.channel == partial && sp.perSecond() <= heavyPace && !slices.Contains(e.sites, at) {
 			earlier = append(earlier, e.hitsIn(partial, reach)...)
 			others = append(others, run{e.sites, filter(e.hitsIn(partial, sp.window), func(h *hit) bool { return !crosses(h) }), sp.rate()})
 		}
 	}
+	earlier = filter(earlier, crosses)
 	slices.SortStableFunc(earlier, byTime)
-
-	for _, h := range slices.Backward(filter(earlier, crosses)) {
-		otherwise := max(p.measured, cleanRate)
+	otherwise := func(h *hit) (rate float64) {
 		for _, other := range others {
-			otherwise += other.rateAt(l.fabric, h.At) * h.likely.weight(other.sites[0])
+			rate += other.rateAt(l.fabric, h.At) * h.likely.weight(other.sites[0])
 		}
-		if own.rateAt(l.fabric, h.At) > otherwise {
-			hits, own.hits = append(hits, h), slices.Insert(own.hits, 0, h)
+		return rate
+	}
+	if sure := slices.IndexFunc(own.hits, func(h *hit) bool { return 100*otherwise(h) < own.rateAt(l.fabric, h.At) }); sure > 0 {
+		earlier, own.hits = append(earlier, own.hits[:sure]...), own.hits[sure:]
+	}
+	for _, h := range slices.Backward(earlier) {
+		if own.rateAt(l.fabric, h.At) > max(p.measured, cleanRate)+otherwise(h) {
+			own.hits = slices.Concat([]*hit{h}, own.hits)
 		}
 	}
-	return hits
+	return own.hits
 }
 
 // backdate gives e, once its one site is known, the earlier hits that are its.
@@ -67,8 +72,10 @@ func (l *Locator) backdate(e *episode) {
 		return
 	}
 	p := l.pools[e.channel]
-	for _, h := range l.forerunners(p, run{sites: e.sites, hits: own}, nil) {
-		l.take(p, e, e.addSpan(span{window: h.window(), channel: h.channel, load: e.spans[0].load, usual: e.spans[0].usual}), h)
+	for _, h := range slices.Backward(l.fromStart(p, run{sites: e.sites, hits: own}, nil)) {
+		if h.owner != e {
+			l.take(p, e, e.addSpan(span{window: h.window(), channel: h.channel, load: e.spans[0].load, usual: e.spans[0].usual}), h)
+		}
 	}
 }
 

@@ -17,6 +17,9 @@ func (l *Locator) continuedBy(c channel, v *verdict) (found *episode) {
 			case e.convicted && !e.named && (e.channel != c || !subset(e.sites, v.suspects)):
 				gap = max(time.Second, 10*e.window().length()/time.Duration(max(e.trains, 1)))
 			}
+			if s != v.leader && c != hole && 10*len(filter(v.clues, func(k clue) bool { return l.evidence(k.hit).weight(s) == 0 })) > len(v.clues) {
+				continue // it is only one part of a rival account
+			}
 			if e.kind != c.kind() || e.path || !e.window().widen(gap).meets(v.window) || len(v.suspects) > 1 && l.cleared(c, e, v) {
 				continue
 			}

@@ -81,28 +81,31 @@ func (p *pool) stretch(s site, clues []clue, usual, stride float64) excess {
 		if round == 2 {
 			return x
 		}
-		x.clues = bestRun(clues, max(x.rate, usual), load, usual)
+		rate := max(x.rate, usual)
+		first, end := bestRun(len(clues), rate*load, func(i int) (*hit, float64) { return clues[i].hit, rate * clues[i].weight / usual })
+		x.clues = clues[first:end]
 	}
 }
 
-// bestRun returns the run of clues that a fault of this rate explains best.
-func bestRun(clues []clue, rate, load, usual float64) []clue {
+// bestRun returns the run among n hits, which are in time order, that a fault with perSecond hits explains best.
+// at gives each hit, and how many times likelier the fault is to have caused it than anything else.
+func bestRun(n int, perSecond float64, at func(int) (*hit, float64)) (first, end int) {
 	var (
-		best     []clue
 		top, sum float64
-		first    int
+		start    int
 		previous api.Instant
 	)
-	for i, c := range clues {
-		if sum -= rate * load * c.At.Sub(previous).Seconds(); i == 0 || sum < 0 {
-			first, sum = i, 0
+	for i := range n {
+		h, odds := at(i)
+		if sum -= perSecond * h.At.Sub(previous).Seconds(); i == 0 || sum < 0 {
+			start, sum = i, 0
 		}
-		sum += math.Log1p(rate * c.weight / usual)
-		if previous = c.At; sum >= top {
-			best, top = clues[first:i+1], sum
+		sum += math.Log1p(odds)
+		if previous = h.At; sum >= top {
+			first, end, top = start, i+1, sum
 		}
 	}
-	return best
+	return first, end
 }
 
 // fitRate finds the rate, up to limit, of the fault that best explains hits with these weights,

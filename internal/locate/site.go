@@ -88,9 +88,12 @@ func (f *fabric) links(s site) []topology.LinkID {
 
 // onePlace reports whether no evidence could ever narrow sites down.
 func (f *fabric) onePlace(sites []site) bool {
-	return len(sites) == 1 || len(sites) > 1 && !f.isSwitch(sites[len(sites)-1]) && !slices.ContainsFunc(sites, func(s site) bool {
-		return !slices.Contains(f.Twins(topology.LinkID(sites[0])), topology.LinkID(s))
-	})
+	return len(sites) > 0 && !slices.ContainsFunc(sites[1:], func(s site) bool { return !f.twins(sites[0], s) })
+}
+
+// twins reports whether a and b are links that carry the same five-tuples, as far as any trace can show.
+func (f *fabric) twins(a, b site) bool {
+	return !f.isSwitch(a) && !f.isSwitch(b) && slices.Contains(f.Twins(topology.LinkID(a)), topology.LinkID(b))
 }
 
 // ends lists the devices of s.

@@ -82,10 +82,12 @@ func (l *Locator) confirm(reported *hit) bool {
 	case e != nil:
 		e.count(h, 1)
 		e.changed = true
-	case h.pooled:
-		l.pools[partial].hasten(h)
-	default:
+	case !h.pooled:
 		l.admit(h, l.evidence(h))
+	case l.attribute(h, l.evidence(h)):
+		l.pools[partial].remove(h)
+	default:
+		l.pools[partial].hasten(h)
 	}
 	return true
 }

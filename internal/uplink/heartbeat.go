@@ -106,7 +106,7 @@ func (h *heart) message() *api.Heartbeat {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	hb.Assignment, hb.Counters, hb.Surveys, h.surveys = h.probing, h.counters, h.surveys, nil
-	hb.Warnings, h.warnings = h.warnings, nil
+	hb.Heard, h.heard, hb.Warnings, h.warnings = h.heard, nil, h.warnings, nil
 	return hb
 }
 

@@ -6,6 +6,7 @@ package uplink
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,7 @@ type Uplink struct {
 	queue    []api.Report
 	probing  string
 	counters api.Counters
+	heard    []netip.Addr
 	surveys  []api.Survey
 	warnings []api.Hit
 }
@@ -115,13 +117,13 @@ func (u *Uplink) Submit(r api.Report) {
 }
 
 // Note sets what the next heartbeat says. assignment is the version being probed; a new one is told at once.
-func (u *Uplink) Note(assignment string, c api.Counters, surveys []api.Survey) {
+func (u *Uplink) Note(assignment string, c api.Counters, heard []netip.Addr, surveys []api.Survey) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if assignment != u.probing {
 		u.beatNow.raise()
 	}
-	u.probing, u.counters = assignment, c
+	u.probing, u.counters, u.heard = assignment, c, heard
 	u.surveys = append(u.surveys, surveys...)
 	u.surveys = slices.Delete(u.surveys, 0, max(0, len(u.surveys)-maxSurveys))
 }

@@ -125,11 +125,11 @@ func TestOrdersAndHeartbeats(t *testing.T) {
 	if off := u.Instant(0).Sub(0) - fleetAhead; first.Name != "web17" || off.Abs() > 10*time.Second || u.Restarted() {
 		t.Errorf("orders %+v, timeline off by %v, restarted %v", first, off, u.Restarted())
 	}
-	u.Note("a1", api.Counters{Sent: 7}, make([]api.Survey, 2))
+	u.Note("a1", api.Counters{Sent: 7}, nil, make([]api.Survey, 2))
 	c.await("the heartbeat for a new assignment", func() bool { return c.lastBeat().Assignment == "a1" })
 
 	c.set(func() { c.assignment = api.Assignment{Version: "a2", Roster: "r2"} })
-	u.Note("", api.Counters{Sent: 8}, nil)
+	u.Note("", api.Counters{Sent: 8}, nil, nil)
 	c.await("another heartbeat", func() bool { return c.lastBeat().Counters.Sent == 8 })
 	stop()
 	if u.Orders() != first {
@@ -141,6 +141,23 @@ func TestOrdersAndHeartbeats(t *testing.T) {
 	}
 	if last := c.lastBeat(); c.beats[0].Name != "" || c.beats[0].Hostname == "" || !last.Goodbye || last.Name != "web17" || surveys != 2 {
 		t.Errorf("heartbeats: %+v", c.beats)
+	}
+}
+
+func TestWarningsGoOutOnce(t *testing.T) {
+	c := newCollector(t)
+	u, stop := c.start(t.TempDir())
+	u.Warn(make([]api.Hit, api.MaxWarnings+3))
+	c.await("the warnings", func() bool {
+		return slices.ContainsFunc(c.beats, func(hb api.Heartbeat) bool { return len(hb.Warnings) > 0 })
+	})
+	stop()
+	warnings := 0
+	for _, hb := range c.beats {
+		warnings += len(hb.Warnings)
+	}
+	if warnings != api.MaxWarnings {
+		t.Errorf("%d warnings were sent", warnings)
 	}
 }
 
