@@ -5,7 +5,7 @@
 #
 # usage: bench/bystander.sh DROPSIGHT on|off [ROUNDS]
 source "$(dirname "$0")/two-hosts.sh"
-rounds=${3:-40}
+rounds=${3:-100}
 
 start_collector
 start_agents

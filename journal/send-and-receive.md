@@ -63,6 +63,8 @@ one beside them, for two rounds. The lab has 54 agents. "No offloads" is two age
 - **Not tried.** Reading the ring's drop counter less often would save 1%, and a slower block timer about as much. The first weakens vouching, and the second delays every trace.
 
 So the lever is still the number of sends, which [the planner](train-and-tick.md#at-4000-hosts) nearly halved at 4,000 hosts.
+I expected that to halve the cost. It took a quarter off (2.23% to 1.66%, medians of three), because the first send of a tick, like the rest of the wake-up, finds every cache cold.
+What is left is paid mostly by the tick, and a longer one [costs findings](train-and-tick.md).
 Without offloads, three quarters of the time is inside `sendmsg`, where the kernel cuts, forwards and delivers single packets, and 6% is the agent's own code.
 
 ## Start-up
@@ -87,6 +89,9 @@ sockperf and nuttcp spin between bursts. The benchmark used to give iperf3 only 
 It now runs both iperfs in bursts, and iperf 2 without a limit as a bound. None of them sends trains.
 
 The crowd in `many-peers.sh` sent each peer's trains one at a time, seconds apart, so most visits never ended and the agent sent too few acknowledgements. It now sends whole visits.
+
+Four-second runs of iperf3 with and without agents varied by 10%, and hid their cost. `bystander.sh` now puts everything on one core, which makes the effect as large as it can be,
+and compares each half second with its neighbours. Twenty rounds left TCP uncertain by several points, and 100 by half a point. With no agents started it gave -0.1% (-0.7 to 0.4).
 
 ## Memory
 
