@@ -92,4 +92,4 @@ It is the downlinks. A host is visited by 999 senders, each on its own period an
 sqrt(999/6) = 13 visits in 2,700, or 0.5%, and the lowest of 1,000 such draws is 1.6% short, as measured. Only synchronized senders could avoid it. Ports are now planned 2% higher.
 
 No plan helps the uplink of a host whose agent is dead or paused: nobody else can send on it. Five such seconds in seventy are 7%.
-In a run of `1000-agents`, all 29 ports under 36,000 were such uplinks, and the thinnest downlink got 36,259.
+In a run of `1000-agents`, all 33 ports under 36,000 were such uplinks, and the thinnest downlink got 36,259.
