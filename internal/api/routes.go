@@ -2,7 +2,7 @@ package api
 
 // The collector's HTTP routes. All need a client certificate.
 //
-// Only the leader answers them. Another node proxies a viewer's request to it, and gives an agent
+// Any node takes them, and passes on what needs the leader. If that fails, it gives an agent
 // 503 with LeaderHeader. A node that knows no leader gives 503. Every error body is an Error.
 const (
 	// POST, agent: a Heartbeat for a HeartbeatReply. 404 if no host of the topology fits.
@@ -22,7 +22,7 @@ const (
 	// GET, viewer: []Mute. POST, operator: a Mute; one that has ended lifts the device's.
 	PathMutes = "/v1/silences"
 
-	// LeaderHeader holds the leader's address.
+	// LeaderHeader holds the leader's address. In a heartbeat's reply, that is whose timeline it gives.
 	LeaderHeader = "Dropsight-Leader"
 	// ContentCBOR is the media type of agents' requests and replies.
 	ContentCBOR = "application/cbor"

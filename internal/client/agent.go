@@ -14,6 +14,9 @@ const (
 	perByte      = 50 * time.Microsecond
 )
 
+// maxDoubt bounds how long slow replies make an agent wait before it asks another node as well.
+const maxDoubt = 3 * time.Second
+
 // Heartbeat sends an agent's state and returns its orders.
 func (c *Client) Heartbeat(ctx context.Context, hb *api.Heartbeat) (*api.HeartbeatReply, error) {
 	reply, _, err := c.TimedHeartbeat(ctx, hb)
@@ -45,8 +48,13 @@ func (c *Client) post(ctx context.Context, path string, message any, doubt, paus
 	if err != nil {
 		return reply{}, err
 	}
-	return c.call(ctx, request{
+	// Asking a second node doubles the work, which must not be a fleet's answer to collectors that are only slow.
+	r, err := c.call(ctx, request{
 		method: http.MethodPost, path: path, media: api.ContentCBOR, body: body,
-		doubt: doubt, pause: pause, timeout: agentTimeout + time.Duration(len(body))*perByte,
+		doubt: max(doubt, min(2*time.Duration(c.lag.Load()), maxDoubt)), pause: pause, timeout: agentTimeout + time.Duration(len(body))*perByte,
 	})
+	if err == nil {
+		c.lag.Store(int64(r.timing.Received - r.timing.Sent))
+	}
+	return r, err
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"dropsight/internal/api"
 	"dropsight/internal/clock"
 )
 
@@ -31,7 +33,7 @@ type reply struct {
 // It leaves out connecting, earlier attempts and the transfer of the reply.
 type Timing struct {
 	Sent, Received time.Duration
-	Node           string
+	Node           string // the leader
 }
 
 // answer is a reply that has begun.
@@ -70,7 +72,8 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &answer{resp, Timing{time.Duration(sent.Load()), time.Duration(received.Load()), node}, watchdog}, nil
+	leader := cmp.Or(resp.Header.Get(api.LeaderHeader), node)
+	return &answer{resp, Timing{time.Duration(sent.Load()), time.Duration(received.Load()), leader}, watchdog}, nil
 }
 
 // Read reads the body. Only the time spent waiting for the node counts as a stall.

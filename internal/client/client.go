@@ -1,4 +1,4 @@
-// Package client talks to a group of collectors. It finds the leader, and moves on when that dies, hangs or is cut off.
+// Package client talks to a group of collectors. It keeps to one node, and moves on when that dies, hangs or is cut off.
 package client
 
 import (
@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,10 +31,11 @@ type Client struct {
 	creds     *creds.Credentials
 	transport *http.Transport
 	given     int
+	lag       atomic.Int64 // how long a node took over the last heartbeat or upload
 
 	mu           sync.Mutex
 	nodes        []string
-	leader       string        // the node that answered last
+	home         string        // the node that answered last
 	failingSince time.Duration // on clock.Mono; 0 while calls succeed
 	credsVersion int
 }
@@ -47,7 +49,7 @@ func New(collectors []string, c *creds.Credentials) *Client {
 		}
 	}
 	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1, ControlContext: limitUnacked}
-	// An agent's calls take turns on one connection. A whole fleet dialling a second one would hit a leader that is already busy.
+	// An agent's calls take turns on one connection. A whole fleet dialling a second one would hit a node that is already busy.
 	connections, config := 0, c.ClientTLS()
 	if c.Role() == creds.Agent {
 		connections, config.NextProtos = 1, []string{api.AgentProtocol, "http/1.1"}

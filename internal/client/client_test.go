@@ -34,7 +34,7 @@ func refer(w http.ResponseWriter, leader string) {
 // believing returns a client that tries the first node first.
 func believing(f clienttest.Fleet, nodes ...string) *Client {
 	c := New(nodes, f.Load(creds.Operator))
-	c.leader = nodes[0]
+	c.home = nodes[0]
 	return c
 }
 
@@ -69,8 +69,8 @@ func TestLeavesALostLeader(t *testing.T) {
 				}
 			})
 			c := believing(f, lost, heir)
-			if err := c.Upload(t.Context(), nil); err != nil || c.leader != heir {
-				t.Errorf("error %v, leader %s, want %s", err, c.leader, heir)
+			if err := c.Upload(t.Context(), nil); err != nil || c.home != heir {
+				t.Errorf("error %v, leader %s, want %s", err, c.home, heir)
 			}
 		})
 	}

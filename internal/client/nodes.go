@@ -11,23 +11,25 @@ import (
 // maxPause bounds the time between attempts, however long the collectors have been out of reach.
 const maxPause = 2 * time.Second
 
-// candidates returns the nodes to try: the last leader, then the others in an order that spreads a fleet over them.
+// candidates returns the nodes to try: the last that answered, then the others in an order that spreads a fleet over them.
 func (c *Client) candidates() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	nodes := slices.Clone(c.nodes)
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	if i := slices.Index(nodes, c.leader); i > 0 {
+	if i := slices.Index(nodes, c.home); i > 0 {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
 	}
 	return nodes
 }
 
-// answered records that node leads, or speaks for the leader.
-func (c *Client) answered(node string) {
+// answered records that node leads, or speaks for the leader. One that hangs up wants the client to pick anew.
+func (c *Client) answered(node string, hungUp bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.leader, c.failingSince = node, 0
+	if c.home, c.failingSince = node, 0; hungUp {
+		c.home = ""
+	}
 	if !slices.Contains(c.nodes, node) {
 		if len(c.nodes) == c.given+maxLearned {
 			c.nodes = slices.Delete(c.nodes, c.given, c.given+1)

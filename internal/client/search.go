@@ -30,7 +30,7 @@ type request struct {
 // search looks for the node that will answer a request.
 //
 // A silent node is doubted early but given up late: while its attempt stays open, the others are asked.
-// If it is merely slow they decline, and if it is gone one of them soon leads. So no timeout has to tell the two apart.
+// The first answer counts, so no timeout has to tell a slow node from a lost one.
 type search struct {
 	request
 	client *Client
@@ -87,7 +87,7 @@ func (s *search) run(ctx context.Context) (reply, error) {
 			if o.err == nil {
 				r, final, err := o.answer.finish(s.sink)
 				if o.err = err; final {
-					s.client.answered(o.node)
+					s.client.answered(o.node, o.answer.Close)
 					return r, err
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"time"
 )
@@ -13,12 +14,16 @@ import (
 // agentBuffer is small because TLS has buffers of its own, and a fleet has tens of thousands of connections.
 const agentBuffer = 512
 
+// stay is how long an agent keeps a connection on average. It then picks a node anew, so one that was away gets its share again.
+const stay = 10 * time.Minute
+
 // serveAgent serves a connection that chose api.AgentProtocol. It is HTTP/1.1 with the server's routes and limits,
 // but a request's context never ends. That spares the goroutine with which net/http watches each request's connection.
-func serveAgent(server *http.Server, conn *tls.Conn, _ http.Handler) {
+func (c *Collector) serveAgent(server *http.Server, conn *tls.Conn, _ http.Handler) {
 	state, from := conn.ConnectionState(), conn.RemoteAddr().String()
 	limited := &io.LimitedReader{R: conn}
 	in, out := bufio.NewReaderSize(limited, agentBuffer), bufio.NewWriterSize(conn, agentBuffer)
+	leaveAt := time.Now().Add(stay/2 + rand.N(stay))
 	for {
 		limited.N = int64(server.MaxHeaderBytes)
 		_ = conn.SetReadDeadline(time.Now().Add(server.IdleTimeout)) // if this fails, so does the read
@@ -34,6 +39,7 @@ func serveAgent(server *http.Server, conn *tls.Conn, _ http.Handler) {
 		}
 		limited.N, r.TLS, r.RemoteAddr = math.MaxInt64, &state, from
 		w := &plainReply{out: out, header: http.Header{}, last: r.Close || r.Method == http.MethodHead}
+		w.last = w.last || now.After(leaveAt) || c.room.crowded()
 		server.Handler.ServeHTTP(w, r)
 		w.WriteHeader(http.StatusOK)
 		// Closing the body skips what the handler did not read.

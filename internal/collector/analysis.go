@@ -6,13 +6,14 @@ import (
 	"dropsight/internal/api"
 )
 
-// maxUnread bounds the heartbeats that wait for the locator. Further ones are dropped: each agent soon sends another.
-const maxUnread = 200_000
+// maxUnread bounds the bytes of heartbeats that wait for the locator. Further ones are dropped: each agent soon sends another.
+const maxUnread = 128 << 20
 
 // analysis is where handlers and the locator's goroutine leave things for each other, so that neither ever waits.
 type analysis struct {
 	mu     sync.Mutex
 	unread []heard
+	bytes  int
 	found  overview
 }
 
@@ -31,18 +32,18 @@ type overview struct {
 	loss       []api.RackLoss
 }
 
-func (a *analysis) hear(h heard) {
+func (a *analysis) hear(h heard, size int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if len(a.unread) < maxUnread {
-		a.unread = append(a.unread, h)
+	if a.bytes < maxUnread {
+		a.unread, a.bytes = append(a.unread, h), a.bytes+size
 	}
 }
 
 func (a *analysis) take() (unread []heard) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	unread, a.unread = a.unread, nil
+	unread, a.unread, a.bytes = a.unread, nil, 0
 	return unread
 }
 

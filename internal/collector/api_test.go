@@ -86,7 +86,7 @@ func TestANewLeaderCarriesOnPlanTimelineAndFindings(t *testing.T) {
 func TestRolesAreEnforcedOnEveryNode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, twoHosts)
-	peers := "POST /v1/raft/messages,POST /v1/raft/snapshot,POST /v1/raft/standing,POST /v1/offer,GET /v1/time"
+	peers := "POST /v1/raft/messages,POST /v1/raft/snapshot,POST /v1/raft/standing,POST /v1/offer,GET /v1/time,POST /v1/relay/reports,POST /v1/relay/heartbeats"
 	operators := peers + ",PUT /v1/topology,POST /v1/silences,POST /v1/findings/x/ack,PUT /v1/members/h:1,DELETE /v1/members/h:1," +
 		"POST /v1/key,GET /v1/backup,GET /debug/pprof/heap"
 	for role, routes := range map[creds.Role]string{
@@ -105,18 +105,13 @@ func TestRolesAreEnforcedOnEveryNode(t *testing.T) {
 	}
 }
 
-func TestFollowersReferAgentsAndAskForViewers(t *testing.T) {
+func TestFollowersAskForViewers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, twoHosts)
 	for _, n := range c.nodes {
 		c.eventually("the node serves a viewer", func() bool {
 			status, _, body := c.request(creds.Viewer, n, http.MethodGet, api.PathFindings, nil)
 			return status == http.StatusOK && body == "[]\n"
-		})
-		c.eventually("the node serves or refers an agent", func() bool {
-			leader, _ := c.leader()
-			status, header, _ := c.request(creds.Agent, n, http.MethodPost, api.PathHeartbeat, []byte(`{"name":"a"}`))
-			return n == leader && status == http.StatusOK || status == http.StatusServiceUnavailable && header.Get(api.LeaderHeader) == leader.Address
 		})
 	}
 }
@@ -138,6 +133,7 @@ func TestBadRequestsAreRefusedAndSaveNothing(t *testing.T) {
 		{creds.Agent, "POST /v1/heartbeat", `{"name":"tor"}`, 404, "no host named"},
 		{creds.Agent, "POST /v1/heartbeat", `{"addresses":["198.18.0.3"]}`, 404, "198.18.0.3"},
 		{creds.Agent, "POST /v1/heartbeat", `{"addresses":["198.18.0.2","198.18.0.4"]}`, 404, "several hosts: a, b"},
+		{creds.Collector, "POST /v1/relay/reports", "\x03\x08abc", 400, "not framed"},
 		{creds.Viewer, "GET /v1/findings?kind=los", "", 400, "not one of"},
 		{creds.Viewer, "GET /v1/findings?devise=tor", "", 400, "unknown parameter"},
 		{creds.Viewer, "GET /v1/findings?since=yesterday", "", 400, "RFC 3339"},

@@ -1,6 +1,7 @@
 // Package collector is one collector node: it saves agents' reports, hands out the plan, and serves findings.
 //
-// Every node keeps the replicated store. Only the leader plans, locates and answers.
+// Every node keeps the replicated store and serves agents, whose requests it checks and gathers into batches.
+// Only the leader commits those, plans, locates and answers queries.
 package collector
 
 import (
@@ -57,7 +58,12 @@ type Collector struct {
 	offer    offer
 	mux      *http.ServeMux
 	gate     *gate
+	room     *room
+	vigil    vigil
 	duties   []func(context.Context, *Leader)
+
+	uploads    *intake[store.Records]
+	heartbeats *intake[*beat]
 
 	leader  atomic.Pointer[Leader]
 	leaders signal // fires when leader is set
@@ -67,7 +73,7 @@ type Collector struct {
 // Run serves on listener until ctx ends.
 func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 	defer listener.Close()
-	c := &Collector{cfg: cfg, mux: http.NewServeMux(), gate: newGate()}
+	c := &Collector{cfg: cfg, mux: http.NewServeMux(), gate: newGate(), room: newRoom()}
 	if c.offer, err = newOffer(cfg); err != nil {
 		return err
 	}
@@ -87,11 +93,17 @@ func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 	// The server outlasts the replica, which needs it to hand over.
 	server := c.newServer()
 	group, ctx := errgroup.WithContext(ctx)
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	c.uploads, c.heartbeats = newIntake[store.Records](life), newIntake[*beat](life)
 	group.Go(func() error {
 		defer stop(server)
+		defer end()
 		return c.node.Run(ctx)
 	})
 	group.Go(func() error { return c.serve(server, listener) })
+	group.Go(func() error { c.uploads.run(batchPeriod, c.commitUploads); return nil })
+	group.Go(func() error { c.relayHeartbeats(); return nil })
+	group.Go(func() error { c.vigil.keep(life); return nil })
 	group.Go(func() error { c.keepTime(ctx); return nil })
 	group.Go(func() error { c.makeOffer(ctx); return nil })
 	cfg.Log.Info("collector started", "address", cfg.Address, "data", cfg.Dir)
@@ -120,12 +132,11 @@ type Stats struct {
 }
 
 type stats struct {
-	connections                                  atomic.Int64
 	heartbeats, reports, batches, refused, terms atomic.Uint64
 }
 
 // Stats returns the node's counters.
 func (c *Collector) Stats() Stats {
 	s := &c.stats
-	return Stats{s.connections.Load(), s.heartbeats.Load(), s.reports.Load(), s.batches.Load(), s.refused.Load(), s.terms.Load()}
+	return Stats{c.room.open.Load(), s.heartbeats.Load(), s.reports.Load(), s.batches.Load(), s.refused.Load(), s.terms.Load()}
 }

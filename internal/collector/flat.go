@@ -43,9 +43,8 @@ func (n *newcomers) take() (hostnames map[netip.Addr]string) {
 }
 
 // enrol makes an agent a host of the flat fleet, unless it is one, and narrows its heartbeat to the address it goes by.
-func (l *Leader) enrol(r *http.Request, hb *api.Heartbeat) (*orders, error) {
-	source, _ := netip.ParseAddrPort(r.RemoteAddr)
-	address, ok := chooseAddress(hb.Addresses, source.Addr().Unmap(), l.cfg.ProbeNet)
+func (l *Leader) enrol(source netip.Addr, hb *api.Heartbeat) (*orders, error) {
+	address, ok := chooseAddress(hb.Addresses, source, l.cfg.ProbeNet)
 	if !ok {
 		return nil, refuse(http.StatusNotFound, "the collectors have no topology, and none of this host's addresses will do: see their --probe-net")
 	}

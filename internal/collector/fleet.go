@@ -23,6 +23,8 @@ type fleet struct {
 type agent struct {
 	heard     time.Duration
 	run       uint64
+	former    uint64        // the run before
+	began     time.Duration // when run was first heard
 	goodbye   bool
 	current   bool   // it probes by the orders of that moment
 	keys      string // the tag of the keys that it uses
@@ -38,7 +40,7 @@ func newFleet(now time.Duration) *fleet {
 }
 
 // note records a heartbeat. It returns false for one that the locator should not see:
-// one that a goodbye has overtaken, or one of a flood.
+// one that a goodbye or a new run has overtaken, or one of a flood.
 func (f *fleet) note(name string, hb *api.Heartbeat, current bool, now time.Duration) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -48,6 +50,11 @@ func (f *fleet) note(name string, hb *api.Heartbeat, current bool, now time.Dura
 		f.agents[name], f.arrivals = a, now
 	} else if a.goodbye && a.run == hb.Run {
 		return false
+	} else if a.run != hb.Run {
+		if hb.Run == a.former && now-a.began < 2*staleAfter {
+			return false
+		}
+		a.former, a.began = a.run, now
 	}
 	a.heard, a.run, a.goodbye, a.current = now, hb.Run, hb.Goodbye, current
 	a.counters, a.spooled, a.diskFull = hb.Counters, hb.Spooled, hb.DiskFull

@@ -22,7 +22,7 @@ func TestANewLocatorRereadsLittleButSkipsNothingUnweighed(t *testing.T) {
 		for _, r := range reportsOf(run, count) {
 			records = records.Append(r.ID, r.Agent, nil)
 		}
-		apply(store.Batch(now, []store.Records{records}))
+		apply(store.Pack([]store.Records{records}).Command(now))
 	}
 	expect := func(what string, change store.Change, want uint64) {
 		t.Helper()

@@ -1,108 +1,176 @@
 package collector
 
 import (
-	"math"
+	"context"
+	"encoding/json"
+	"errors"
 	"net/http"
-	"strings"
+	"net/netip"
+	"slices"
+	"sync"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
-	"dropsight/internal/topology"
 )
 
-// eagerInterval brings back an agent whose orders are still being worked out.
-const eagerInterval = 250 * time.Millisecond
+// staleAfter is the age at which a heartbeat no longer tells the state of its agent.
+const staleAfter = time.Second
 
-// encodedReply is an api.HeartbeatReply whose roster was encoded once for the whole fleet.
-type encodedReply struct {
-	api.HeartbeatReply
-	Roster cbor.RawMessage `json:"roster,omitempty"`
+// beat is a heartbeat on its way to the leader.
+type beat struct {
+	Body   []byte      // an api.Heartbeat as CBOR
+	Source netip.Addr  // where it came from
+	At     api.Instant // when
+
+	answer answer
 }
 
-func (l *Leader) serveHeartbeat(w http.ResponseWriter, r *http.Request) error {
-	o, err := l.currentOrders(r.Context())
-	if err != nil {
+// answer is the leader's word on a beat.
+type answer struct {
+	Reply  []byte `cbor:",omitempty"` // an api.HeartbeatReply as CBOR, without the roster
+	Roster string `cbor:",omitempty"` // the version of the roster that goes with it, if one does
+	// A refusal has these instead.
+	Status  int    `cbor:",omitempty"`
+	Message string `cbor:",omitempty"`
+
+	roster []byte
+	leader string
+}
+
+// beats are what a follower relays. It keeps the last roster, so that the leader sends each only once.
+type beats struct {
+	Beats  []*beat
+	Roster string // the version that it has
+}
+
+type answers struct {
+	Answers []answer
+	Rosters map[string][]byte // by version, as CBOR
+}
+
+func (c *Collector) serveHeartbeat(w http.ResponseWriter, r *http.Request) error {
+	source, _ := netip.ParseAddrPort(r.RemoteAddr)
+	b := &beat{Source: source.Addr().Unmap(), At: c.timeline.Now()}
+	release, err := c.gate.admit(w, r, api.MaxUpload, func(body []byte) (err error) {
+		if b.Body = body; !isCBOR(r) {
+			b.Body, err = heartbeatFromJSON(body)
+		}
 		return err
-	}
-	var hb api.Heartbeat
-	release, err := l.gate.admit(w, r, api.MaxUpload, func(body []byte) error { return decode(r, body, &hb) })
+	})
 	if err != nil {
 		return err
 	}
 	defer release()
-	if hb.DriftPPM != nil && !(math.Abs(*hb.DriftPPM) < math.MaxFloat32) {
-		return badRequest("drift_ppm is not a number")
-	}
-	if len(hb.Addresses) > 0 && (o.topology == nil || o.Flat) {
-		if o, err = l.enrol(r, &hb); err != nil {
-			return err
-		}
-	}
-	host, err := o.identify(&hb)
-	if err != nil {
+	if l := c.Leader(); l != nil {
+		b.answer = l.answer(r.Context(), b)
+	} else if c.vigil.stalled(clock.Mono()) {
+		return refuse(http.StatusServiceUnavailable, "this node was held up, so it cannot tell how old the heartbeat is")
+	} else if err := c.heartbeats.submit(b, len(b.Body)); err != nil {
 		return err
 	}
-	l.stats.heartbeats.Add(1)
+	if b.answer.Status != 0 {
+		return refusal{b.answer.Status, b.answer.Message}
+	}
+	c.stats.heartbeats.Add(1)
+	return b.answer.write(w, isCBOR(r))
+}
 
-	reply := l.greet(o, host, &hb)
-	staleRoster := o.plan != nil && hb.Roster != o.plan.Roster().Version && !hb.Goodbye
-	if !isCBOR(r) {
-		if staleRoster {
-			reply.Roster = new(o.plan.Roster())
+func heartbeatFromJSON(body []byte) ([]byte, error) {
+	var hb api.Heartbeat
+	if err := json.Unmarshal(body, &hb); err != nil {
+		return nil, malformed(err)
+	}
+	return api.Marshal(&hb)
+}
+
+// write adds the roster to the reply without encoding or copying it: all agents get the same bytes.
+func (a *answer) write(w http.ResponseWriter, asCBOR bool) error {
+	parts := [][]byte{a.Reply}
+	if a.roster != nil {
+		// The first byte of a small CBOR map counts its fields.
+		parts = [][]byte{{a.Reply[0] + 1}, a.Reply[1:], []byte("\x66roster"), a.roster}
+	}
+	w.Header().Set(api.LeaderHeader, a.leader)
+	if asCBOR {
+		writeBody(w, http.StatusOK, api.ContentCBOR, parts...)
+		return nil
+	}
+	var reply api.HeartbeatReply
+	if err := api.Unmarshal(slices.Concat(parts...), &reply); err != nil {
+		return err
+	}
+	return writeJSON(w, reply)
+}
+
+// relayHeartbeats runs the intake of heartbeats.
+func (c *Collector) relayHeartbeats() {
+	var version string
+	var roster []byte
+	c.heartbeats.run(0, func(ctx context.Context, batch []*beat) error {
+		return c.viaLeader(ctx, func(l *Leader) error {
+			l.answerAll(ctx, batch)
+			return nil
+		}, func(leader string) error {
+			got, err := c.exchange(ctx, leader, beats{batch, version})
+			if err != nil {
+				return err
+			}
+			got.Rosters[version] = roster
+			for i, a := range got.Answers {
+				if a.leader = leader; a.Roster != "" {
+					a.roster = got.Rosters[a.Roster]
+					version, roster = a.Roster, a.roster
+				}
+				batch[i].answer = a
+			}
+			return nil
+		})
+	})
+}
+
+func (c *Collector) exchange(ctx context.Context, leader string, batch beats) (got answers, err error) {
+	body, err := api.Marshal(batch)
+	if err == nil {
+		body, err = c.relay(ctx, leader, pathRelayHeartbeats, body)
+	}
+	if err == nil {
+		err = api.Unmarshal(body, &got)
+	}
+	if err == nil && (len(got.Answers) != len(batch.Beats) || got.Rosters == nil) {
+		err = errors.New("its answers do not fit the heartbeats")
+	}
+	return got, err
+}
+
+func (l *Leader) serveRelayedHeartbeats(w http.ResponseWriter, r *http.Request) error {
+	var batch beats
+	if err := readMessage(w, r, maxRelayed, &batch); err != nil {
+		return err
+	}
+	l.answerAll(r.Context(), batch.Beats)
+	reply := answers{Rosters: map[string][]byte{}}
+	for _, b := range batch.Beats {
+		if reply.Answers = append(reply.Answers, b.answer); b.answer.roster != nil && b.answer.Roster != batch.Roster {
+			reply.Rosters[b.answer.Roster] = b.answer.roster
 		}
-		return writeJSON(w, reply)
 	}
-	encoded := encodedReply{HeartbeatReply: reply}
-	if staleRoster {
-		encoded.Roster = o.roster
-	}
-	body, err := api.Marshal(&encoded)
+	body, err := api.Marshal(reply)
 	if err == nil {
 		writeBody(w, http.StatusOK, api.ContentCBOR, body)
 	}
 	return err
 }
 
-// greet takes note of a heartbeat, and returns the reply without its roster.
-func (l *Leader) greet(o *orders, host topology.DeviceID, hb *api.Heartbeat) api.HeartbeatReply {
-	reply := api.HeartbeatReply{Name: o.nameOf(host), Interval: o.interval}
-	current := o.plan != nil && hb.Assignment == o.version(host)
-	if o.plan != nil && !current && !hb.Goodbye {
-		reply.Assignment = o.assignment(host)
-	}
-	if o.Hosts[reply.Name].absent() && !hb.Goodbye {
-		reply.Interval = eagerInterval
-		defer nudge(l.replan)
-	}
-	reply.Now = l.timeline.Now()
-	if l.fleet.note(reply.Name, hb, current, clock.Mono()) {
-		l.analysis.hear(heard{reply.Name, hb, reply.Now})
-	}
-	return reply
-}
-
-// identify finds an agent's host by its addresses if it gives them, and otherwise by the name that it was told.
-func (o *orders) identify(hb *api.Heartbeat) (topology.DeviceID, error) {
-	if len(hb.Addresses) == 0 {
-		if host, ok := o.named(hb.Name); ok && o.topology.Devices[host].Host {
-			return host, nil
+// answerAll takes a batch in turn, unless its agents may be waiting to be enrolled, which is done for all at once.
+func (l *Leader) answerAll(ctx context.Context, batch []*beat) {
+	var enrolling sync.WaitGroup
+	defer enrolling.Wait()
+	for _, b := range batch {
+		if o := l.orders.Load(); o == nil || o.enrols() {
+			enrolling.Go(func() { b.answer = l.answer(ctx, b) })
+		} else {
+			b.answer = l.answer(ctx, b)
 		}
-		return 0, refuse(http.StatusNotFound, "the topology has no host named %.100q", hb.Name)
 	}
-	owners := o.owners(hb.Addresses)
-	var names []string
-	for _, host := range owners {
-		short, _, _ := strings.Cut(hb.Hostname, ".")
-		if name := o.nameOf(host); len(owners) == 1 || strings.EqualFold(name, hb.Hostname) || strings.EqualFold(name, short) {
-			return host, nil
-		}
-		names = append(names, o.nameOf(host))
-	}
-	if len(names) > 0 {
-		return 0, refuse(http.StatusNotFound, "the topology gives this host's addresses to several hosts: %.500s", strings.Join(names, ", "))
-	}
-	return 0, refuse(http.StatusNotFound, "no host in the topology has any of the addresses %v", hb.Addresses[:min(len(hb.Addresses), 16)])
 }

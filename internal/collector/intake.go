@@ -6,63 +6,65 @@ import (
 	"time"
 
 	"dropsight/internal/replica"
-	"dropsight/internal/store"
 )
 
 const (
-	// An upload to an idle leader is committed at once. Further ones gather until that is done, and for at least batchPeriod.
-	batchPeriod = 10 * time.Millisecond
-	batchBytes  = 2 << 20
-	// maxWaiting bounds the small uploads that wait for a batch. The gate bounds the bulk ones.
+	batchBytes = 2 << 20
+	// maxWaiting bounds the small requests that wait for a batch. The gate bounds the bulk ones.
 	maxWaiting = 128 << 20
 )
 
-// intake gathers uploads into batches.
-type intake struct {
+// intake gathers agents' requests into batches. One to an idle node goes on at once, and further ones gather until that is done.
+type intake[T any] struct {
+	life context.Context
+
 	mu          sync.Mutex
-	small, bulk []pending
+	small, bulk []pending[T]
 	bytes       int // in small
 	filled      chan struct{}
 }
 
-type pending struct {
-	records store.Records
+type pending[T any] struct {
+	request T
+	size    int
 	done    chan error
 }
 
-func newIntake() *intake { return &intake{filled: make(chan struct{}, 1)} }
+func newIntake[T any](life context.Context) *intake[T] {
+	return &intake[T]{life: life, filled: make(chan struct{}, 1)}
+}
 
-// save returns nil once records are committed. term is the leader's context.
-func (in *intake) save(term context.Context, records store.Records, bulk bool) error {
-	p := pending{records, make(chan error, 1)}
-	if !in.add(p, bulk) {
+// submit returns the outcome of the batch that took the request.
+func (in *intake[T]) submit(request T, size int) error {
+	p := pending[T]{request, size, make(chan error, 1)}
+	if !in.add(p) {
 		return replica.ErrBusy
 	}
 	nudge(in.filled)
 	select {
 	case err := <-p.done:
 		return err
-	case <-term.Done():
-		return replica.ErrDeposed
+	case <-in.life.Done():
+		return replica.ErrNotLeader
 	}
 }
 
-func (in *intake) add(p pending, bulk bool) bool {
+func (in *intake[T]) add(p pending[T]) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	switch {
-	case bulk:
+	case p.size > smallRequest:
 		in.bulk = append(in.bulk, p)
 	case in.bytes < maxWaiting:
-		in.small, in.bytes = append(in.small, p), in.bytes+len(p.records)
+		in.small, in.bytes = append(in.small, p), in.bytes+p.size
 	default:
 		return false
 	}
 	return true
 }
 
-// next returns a batch. Small and bulk uploads each have their own room in it, so neither starves the other.
-func (in *intake) next() []pending {
+// next returns a batch. Small and bulk requests each have their own room in it, so neither starves the other.
+func (in *intake[T]) next() []pending[T] {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	batch, size := takeUpTo(nil, &in.small)
@@ -74,35 +76,35 @@ func (in *intake) next() []pending {
 	return batch
 }
 
-func takeUpTo(batch []pending, queue *[]pending) (_ []pending, size int) {
+func takeUpTo[T any](batch []pending[T], queue *[]pending[T]) (_ []pending[T], size int) {
 	for len(*queue) > 0 && size < batchBytes {
-		batch, size = append(batch, (*queue)[0]), size+len((*queue)[0].records)
-		(*queue)[0], *queue = pending{}, (*queue)[1:]
+		batch, size = append(batch, (*queue)[0]), size+(*queue)[0].size
+		(*queue)[0], *queue = pending[T]{}, (*queue)[1:]
 	}
 	return batch, size
 }
 
-func (l *Leader) commitUploads() {
+// run hands one batch at a time to deal, at least period apart.
+func (in *intake[T]) run(period time.Duration, deal func(context.Context, []T) error) {
 	for {
 		select {
-		case <-l.ctx.Done():
+		case <-in.life.Done():
 			return
-		case <-l.intake.filled:
+		case <-in.filled:
 		}
 		began := time.Now()
-		batch := l.intake.next()
+		batch := in.next()
 		if len(batch) == 0 {
 			continue
 		}
-		uploads := make([]store.Records, len(batch))
+		requests := make([]T, len(batch))
 		for i, p := range batch {
-			uploads[i] = p.records
+			requests[i] = p.request
 		}
-		_, err := l.commit(store.Batch(l.timeline.Now(), uploads))
-		l.stats.batches.Add(1)
+		err := deal(in.life, requests)
 		for _, p := range batch {
 			p.done <- err
 		}
-		time.Sleep(batchPeriod - time.Since(began))
+		time.Sleep(period - time.Since(began))
 	}
 }

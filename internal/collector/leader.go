@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"dropsight/internal/clock"
 	"dropsight/internal/replica"
 	"dropsight/internal/store"
@@ -20,10 +22,10 @@ type Leader struct {
 	ctx  context.Context
 	raft *replica.Leadership
 
-	intake    *intake
-	fleet     *fleet
-	analysis  analysis
-	newcomers newcomers
+	orderBudget *rate.Limiter
+	fleet       *fleet
+	analysis    analysis
+	newcomers   newcomers
 
 	amending sync.Mutex             // held while the settings change
 	orders   atomic.Pointer[orders] // nil until planned is closed
@@ -35,7 +37,7 @@ type Leader struct {
 func (c *Collector) lead(ctx context.Context, office *replica.Leadership) {
 	l := &Leader{
 		Collector: c, ctx: ctx, raft: office,
-		intake: newIntake(), fleet: newFleet(clock.Mono()),
+		orderBudget: newOrderBudget(), fleet: newFleet(clock.Mono()),
 		planned: make(chan struct{}), replan: make(chan struct{}, 1),
 	}
 	totals, err := view(l, store.ReadTotals)
@@ -50,7 +52,6 @@ func (c *Collector) lead(ctx context.Context, office *replica.Leadership) {
 
 	var duties sync.WaitGroup
 	defer duties.Wait()
-	duties.Go(l.commitUploads)
 	duties.Go(l.govern)
 	duties.Go(l.locate)
 	duties.Go(l.retain)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"dropsight/internal/api"
@@ -37,14 +38,15 @@ func peerTLS(c *creds.Credentials) *tls.Config {
 type tlsListener struct {
 	net.Listener
 	config *tls.Config
+	room   *room
 	log    *slog.Logger
 	ready  chan net.Conn
 	ctx    context.Context
 	close  context.CancelFunc
 }
 
-func newTLSListener(inner net.Listener, config *tls.Config, log *slog.Logger) *tlsListener {
-	l := &tlsListener{Listener: inner, config: config, log: log, ready: make(chan net.Conn)}
+func newTLSListener(inner net.Listener, config *tls.Config, room *room, log *slog.Logger) *tlsListener {
+	l := &tlsListener{Listener: inner, config: config, room: room, log: log, ready: make(chan net.Conn)}
 	l.ctx, l.close = context.WithCancel(context.Background())
 	processors := make(slots, max(runtime.GOMAXPROCS(0)/2, 1))
 	config.NextProtos = []string{api.AgentProtocol, "http/1.1"}
@@ -69,26 +71,29 @@ func (l *tlsListener) run() {
 			pause(l.ctx, time.Second, nil)
 			continue
 		}
-		go l.handshake(conn)
+		if l.room.enter() {
+			go l.handshake(&pacedConn{Conn: conn, leave: sync.OnceFunc(l.room.leave)})
+		} else {
+			conn.Close()
+		}
 	}
 }
 
-func (l *tlsListener) handshake(raw net.Conn) {
+func (l *tlsListener) handshake(paced *pacedConn) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
-	paced := &pacedConn{Conn: raw}
 	conn := tls.Server(paced, l.config)
 	err := conn.HandshakeContext(ctx)
 	paced.release()
 	if err != nil {
-		l.log.Debug("handshake failed", "from", raw.RemoteAddr(), "error", err)
-		raw.Close()
+		l.log.Debug("handshake failed", "from", paced.RemoteAddr(), "error", err)
+		paced.Close()
 		return
 	}
 	select {
 	case l.ready <- conn:
 	case <-l.ctx.Done():
-		raw.Close()
+		paced.Close()
 	}
 }
 
@@ -104,8 +109,9 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 // pacedConn holds a slot while its handshake computes, and not while that waits for the peer.
 type pacedConn struct {
 	net.Conn
-	ctx  context.Context
-	held slots // nil unless it holds one of them
+	leave func()
+	ctx   context.Context
+	held  slots // nil unless it holds one of them
 }
 
 func (c *pacedConn) pace(ctx context.Context, s slots) error {
@@ -121,6 +127,11 @@ func (c *pacedConn) release() {
 		c.held.give()
 		c.ctx, c.held = nil, nil
 	}
+}
+
+func (c *pacedConn) Close() error {
+	c.leave()
+	return c.Conn.Close()
 }
 
 func (c *pacedConn) Read(b []byte) (int, error) {

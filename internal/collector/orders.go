@@ -73,6 +73,9 @@ func hostsOf(t *topology.Topology) (hosts []topology.DeviceID) {
 	return hosts
 }
 
+// enrols reports whether the fleet is whoever checks in.
+func (o *orders) enrols() bool { return o.topology == nil || o.Flat }
+
 func (o *orders) nameOf(d topology.DeviceID) string { return o.topology.Devices[d].Name }
 
 func (o *orders) named(name string) (topology.DeviceID, bool) {

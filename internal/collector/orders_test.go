@@ -11,7 +11,6 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
-	"dropsight/internal/store"
 )
 
 func TestAnEditedTopologyWinsAndAnOldOneDoesNot(t *testing.T) {
@@ -143,13 +142,13 @@ func TestBackgroundRisesAtOnceAndFallsLate(t *testing.T) {
 }
 
 func TestABacklogOfBulkUploadsDoesNotHoldUpASmallOne(t *testing.T) {
-	in := newIntake()
+	in := newIntake[string](t.Context())
 	for range 50 {
-		in.add(pending{records: make(store.Records, api.MaxUpload)}, true)
+		in.add(pending[string]{request: "bulk", size: api.MaxUpload})
 	}
-	in.add(pending{records: store.Records("small")}, false)
-	if batch := in.next(); len(batch) > 4 || string(batch[0].records) != "small" {
-		t.Errorf("the next batch has %d uploads, the first of %d bytes", len(batch), len(batch[0].records))
+	in.add(pending[string]{request: "small", size: 5})
+	if batch := in.next(); len(batch) > 4 || batch[0].request != "small" {
+		t.Errorf("the next batch has %d uploads, the first of %d bytes", len(batch), batch[0].size)
 	}
 }
 

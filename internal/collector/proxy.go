@@ -20,15 +20,10 @@ const proxiedHeader = "Dropsight-Proxied"
 func (c *Collector) proxy(w http.ResponseWriter, r *http.Request, leader string) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	go func() {
-		defer cancel()
-		for pause(ctx, 100*time.Millisecond, nil) {
-			if now, _ := c.node.Leader(); now != leader {
-				pause(ctx, 200*time.Millisecond, nil) // a leader that has handed over still answers
-				return
-			}
-		}
-	}()
+	go c.whileFollowing(ctx, leader, func() {
+		pause(ctx, 200*time.Millisecond, nil) // a leader that has handed over still answers
+		cancel()
+	})
 	if r.URL.Path == api.PathBackup {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // the leader times it
 	}

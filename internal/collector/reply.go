@@ -33,6 +33,16 @@ func badRequest(format string, args ...any) error {
 	return refuse(http.StatusBadRequest, format, args...)
 }
 
+func malformed(err error) error { return badRequest("malformed request: %v", err) }
+
+// repeatable is for an agent, which may repeat whatever it sends.
+func repeatable(err error) error {
+	if errors.Is(err, replica.ErrDeposed) {
+		return replica.ErrNotLeader
+	}
+	return err
+}
+
 func statusOf(err error) int {
 	if r, ok := errors.AsType[refusal](err); ok {
 		return r.status
@@ -51,6 +61,9 @@ func statusOf(err error) int {
 }
 
 func writeError(w http.ResponseWriter, err error) {
+	if r, ok := errors.AsType[referral](err); ok {
+		w.Header().Set(api.LeaderHeader, r.leader)
+	}
 	body, _ := json.Marshal(api.Error{Message: err.Error()}) // a string always encodes
 	writeBody(w, statusOf(err), contentJSON, append(body, '\n'))
 }
@@ -63,11 +76,17 @@ func writeJSON(w http.ResponseWriter, v any) error {
 	return err
 }
 
-func writeBody(w http.ResponseWriter, status int, media string, body []byte) {
+func writeBody(w http.ResponseWriter, status int, media string, body ...[]byte) {
+	size := 0
+	for _, part := range body {
+		size += len(part)
+	}
 	w.Header().Set("Content-Type", media)
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.Header().Set("Content-Length", strconv.Itoa(size))
 	w.WriteHeader(status)
-	_, _ = w.Write(body) // the caller has gone
+	for _, part := range body {
+		_, _ = w.Write(part) // the caller has gone
+	}
 }
 
 // done replies to a request that has no result.
@@ -124,7 +143,7 @@ func decode(r *http.Request, body []byte, v any) error {
 		unmarshal = api.Unmarshal
 	}
 	if err := unmarshal(body, v); err != nil {
-		return badRequest("malformed request: %v", err)
+		return malformed(err)
 	}
 	return nil
 }

@@ -26,8 +26,8 @@ const (
 )
 
 func (c *Collector) routes() {
-	c.HandleLeader("POST "+api.PathHeartbeat, creds.Agent, (*Leader).serveHeartbeat)
-	c.HandleLeader("POST "+api.PathReports, creds.Agent, (*Leader).serveUpload)
+	c.handleAgent("POST "+api.PathHeartbeat, c.serveHeartbeat)
+	c.handleAgent("POST "+api.PathReports, c.serveUpload)
 
 	c.HandleLeader("GET "+api.PathReports, creds.Viewer, (*Leader).serveReports)
 	c.HandleLeader("GET "+api.PathFindings, creds.Viewer, (*Leader).serveFindings)
@@ -52,6 +52,8 @@ func (c *Collector) routes() {
 	c.Handle("POST "+replica.PathPrefix, creds.Collector, c.node)
 	c.Handle("GET "+pathTime, creds.Collector, http.HandlerFunc(c.serveTime))
 	c.HandleLeader("POST "+pathOffer, creds.Collector, (*Leader).serveOffer)
+	c.HandleLeader("POST "+pathRelayHeartbeats, creds.Collector, (*Leader).serveRelayedHeartbeats)
+	c.HandleLeader("POST "+pathRelayReports, creds.Collector, (*Leader).serveRelayedReports)
 }
 
 // Handle adds a route that any node answers, for those who can act as role.
@@ -69,8 +71,16 @@ func (c *Collector) Handle(pattern string, role creds.Role, h http.Handler) {
 	})
 }
 
-// HandleLeader adds a route that only the leader answers. Another node points an agent to the leader,
-// and asks it on behalf of anyone else. An error from h becomes the reply.
+func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *http.Request) error) {
+	c.Handle(pattern, creds.Agent, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := h(w, r); err != nil {
+			writeError(w, err)
+		}
+	}))
+}
+
+// HandleLeader adds a route that only the leader answers. Another node asks it on the caller's behalf.
+// An error from h becomes the reply.
 func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader, http.ResponseWriter, *http.Request) error) {
 	c.Handle(pattern, role, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		l, address, err := c.findLeader(r.Context())
@@ -79,14 +89,11 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			err = h(l, w, r)
 		case err != nil:
 			err = refuse(http.StatusServiceUnavailable, "%v", err)
-		case role == creds.Agent || r.Header.Get(proxiedHeader) != "":
+		case r.Header.Get(proxiedHeader) != "":
 			w.Header().Set(api.LeaderHeader, address)
 			err = replica.ErrNotLeader
 		default:
 			c.proxy(w, r, address)
-		}
-		if errors.Is(err, replica.ErrDeposed) && role == creds.Agent {
-			err = replica.ErrNotLeader // an agent may repeat whatever it sends
 		}
 		if err != nil {
 			writeError(w, err)
@@ -120,16 +127,8 @@ func (c *Collector) newServer() *http.Server {
 		Handler:           http.NewCrossOriginProtection().Handler(http.HandlerFunc(c.dispatch)),
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		MaxHeaderBytes: 16 << 10,
-		TLSNextProto:   map[string]func(*http.Server, *tls.Conn, http.Handler){api.AgentProtocol: serveAgent},
+		TLSNextProto:   map[string]func(*http.Server, *tls.Conn, http.Handler){api.AgentProtocol: c.serveAgent},
 		ErrorLog:       slog.NewLogLogger(c.cfg.Log.Handler(), slog.LevelDebug),
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			switch state {
-			case http.StateNew:
-				c.stats.connections.Add(1)
-			case http.StateClosed, http.StateHijacked:
-				c.stats.connections.Add(-1)
-			}
-		},
 	}
 }
 
@@ -143,7 +142,7 @@ func (c *Collector) dispatch(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *Collector) serve(server *http.Server, listener net.Listener) error {
-	if err := server.Serve(newTLSListener(listener, c.cfg.Credentials.ServerTLS(), c.cfg.Log)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(newTLSListener(listener, c.cfg.Credentials.ServerTLS(), c.room, c.cfg.Log)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve: %w", err)
 	}
 	return nil

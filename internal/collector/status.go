@@ -54,7 +54,7 @@ func roleOf(m replica.Member) string {
 
 func (l *Leader) notices(o *orders) []string {
 	notices := o.disagreements(l.node.Members())
-	if o.topology == nil || o.Flat {
+	if o.enrols() {
 		notices = append(notices, "there is no topology, so findings give five-tuples and hops but name no port")
 	}
 	if waiting := l.fleet.laggards(o, clock.Mono()); len(waiting) > 0 {

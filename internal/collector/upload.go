@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,15 +13,18 @@ import (
 	"dropsight/internal/store"
 )
 
+// batchPeriod is the least time between one node's batches of uploads.
+const batchPeriod = 10 * time.Millisecond
+
 // serveUpload acknowledges reports once a majority has them on disk. Repeats are dropped later, when the log is applied.
-func (l *Leader) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
+func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
 	defer func() {
 		if errors.Is(err, replica.ErrBusy) {
-			l.stats.refused.Add(1)
+			c.stats.refused.Add(1)
 		}
 	}()
 	var u upload
-	release, err := l.gate.admit(w, r, api.MaxUpload, func(body []byte) error { return u.parse(r, body) })
+	release, err := c.gate.admit(w, r, api.MaxUpload, func(body []byte) error { return u.parse(r, body) })
 	if err != nil {
 		return err
 	}
@@ -28,15 +32,42 @@ func (l *Leader) serveUpload(w http.ResponseWriter, r *http.Request) (err error)
 	if u.count == 0 {
 		return done(w, nil)
 	}
-	if !l.gate.agents.take(u.agent) {
+	if !c.gate.agents.take(u.agent) {
 		return replica.ErrBusy
 	}
-	defer l.gate.agents.give(u.agent)
-	if err := l.intake.save(l.ctx, u.records, isBulk(r)); err != nil {
+	defer c.gate.agents.give(u.agent)
+	if err := c.uploads.submit(u.records, len(u.records)); err != nil {
 		return err
 	}
-	l.stats.reports.Add(uint64(u.count))
+	c.stats.reports.Add(uint64(u.count))
 	return done(w, nil)
+}
+
+// commitUploads makes a batch ready for the log, so that the leader has only to date it.
+func (c *Collector) commitUploads(ctx context.Context, uploads []store.Records) error {
+	packed := store.Pack(uploads)
+	c.stats.batches.Add(1)
+	return c.viaLeader(ctx, func(l *Leader) error { return l.save(packed) }, func(leader string) error {
+		_, err := c.relay(ctx, leader, pathRelayReports, packed)
+		return err
+	})
+}
+
+func (l *Leader) serveRelayedReports(w http.ResponseWriter, r *http.Request) error {
+	body, err := readBody(w, r, maxRelayed)
+	if err != nil {
+		return err
+	}
+	// A command that cannot be applied would stop every node.
+	if err := store.Packed(body).Check(); err != nil {
+		return malformed(err)
+	}
+	return done(w, l.save(body))
+}
+
+func (l *Leader) save(packed store.Packed) error {
+	_, err := l.commit(packed.Command(l.timeline.Now()))
+	return err
 }
 
 // upload is a request's reports, checked and ready for the log.

@@ -26,7 +26,7 @@ func (r Records) Append(id api.ReportID, agent string, body []byte) Records {
 func (r Records) all() iter.Seq[record] {
 	return func(yield func(record) bool) {
 		for rest := r; len(rest) > 0; {
-			size := record(rest).agentEnd() + int(binary.BigEndian.Uint32(rest[20:]))
+			size := record(rest).size()
 			if !yield(record(rest[:size])) {
 				return
 			}
@@ -35,10 +35,19 @@ func (r Records) all() iter.Seq[record] {
 	}
 }
 
+// whole reports whether r is nothing but records with ids.
+func (r Records) whole() bool {
+	for len(r) >= recordHeader && record(r).size() <= len(r) && record(r).id().N > 0 {
+		r = r[record(r).size():]
+	}
+	return len(r) == 0
+}
+
 type record []byte
 
 func (r record) id() api.ReportID { return api.ReportID{Run: kv.Number(r[:8]), N: kv.Number(r[:16])} }
 func (r record) agentEnd() int    { return recordHeader + int(binary.BigEndian.Uint32(r[16:])) }
+func (r record) size() int        { return r.agentEnd() + int(binary.BigEndian.Uint32(r[20:])) }
 func (r record) agent() []byte    { return r[recordHeader:r.agentEnd()] }
 func (r record) body() []byte     { return r[r.agentEnd():] }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -12,12 +13,25 @@ import (
 	"dropsight/internal/store/kv"
 )
 
-// Batch returns the command that saves uploads, which were taken at the given moment.
+// Packed is Records, compressed because they are copied many times on their way to every node's log.
+type Packed []byte
+
+// Pack joins uploads.
+func Pack(uploads []Records) Packed { return snappy.Encode(nil, slices.Concat(uploads...)) }
+
+// Check returns an error unless p holds whole records.
+func (p Packed) Check() error {
+	records, err := snappy.Decode(nil, p)
+	if err == nil && !Records(records).whole() {
+		return errors.New("the records are not framed well")
+	}
+	return err
+}
+
+// Command returns the command that saves the reports as taken at the given moment.
 // A report whose id has ever been saved is left out.
-// The command is compressed, because it is copied many times on its way to every node's log.
-func Batch(at api.Instant, uploads []Records) []byte {
-	packed := snappy.Encode(nil, slices.Concat(uploads...))
-	return append(kv.Key(string(batchCommand), uint64(at)), packed...)
+func (p Packed) Command(at api.Instant) []byte {
+	return append(kv.Key(string(batchCommand), uint64(at)), p...)
 }
 
 func (w *writer) saveReports(batch []byte) error {

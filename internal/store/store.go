@@ -43,7 +43,7 @@ type Totals struct {
 	FindingBytes int64       `json:"finding_bytes"` // their reports included
 }
 
-// Change is any command but a Batch. Its parts take effect together.
+// Change is any command that saves no reports. Its parts take effect together.
 type Change struct {
 	At       api.Instant       `json:"at"`
 	Findings []api.Finding     `json:"findings,omitempty"`
@@ -67,7 +67,7 @@ type writer struct {
 	Totals
 }
 
-// Apply carries out a command from Batch or Change.Command.
+// Apply carries out a command from Packed.Command or Change.Command.
 func Apply(tx *kv.Tx, command []byte) (err error) {
 	w := &writer{Tx: tx}
 	if w.Totals, err = ReadTotals(tx); err != nil {

@@ -59,7 +59,7 @@ func (f *fixture) upload(ids ...api.ReportID) {
 		f.must(err)
 		records = records.Append(id, r.Agent, body)
 	}
-	f.must(f.db.Update(func(tx *kv.Tx) error { return Apply(tx, Batch(f.now, []Records{records})) }))
+	f.must(f.db.Update(func(tx *kv.Tx) error { return Apply(tx, Pack([]Records{records}).Command(f.now)) }))
 }
 
 // reports follows the pages of a query to their end.

@@ -32,6 +32,7 @@ type agent struct {
 	interval  time.Duration
 	beats     []time.Duration // how long each took
 	missed    int
+	waited    time.Duration // for its first orders
 
 	// These belong to upload. Report N is sent and acknowledged before any later one.
 	made, sent uint64
@@ -42,34 +43,45 @@ type agent struct {
 
 func (a *agent) name() string { return a.topology.Devices[a.host].Name }
 
+// checkIn returns once the agent has its orders.
 func (a *agent) checkIn(ctx context.Context) (err error) {
 	a.heartbeat = api.Heartbeat{Addresses: a.topology.Devices[a.host].Addrs, Run: a.id}
-	for range 3 {
-		if err = a.sendHeartbeat(ctx); err == nil {
-			break
+	for began, failures := time.Now(), 0; ; {
+		if err = a.sendHeartbeat(ctx); err != nil {
+			if failures++; failures == 3 {
+				return err
+			}
+		} else if a.heartbeat.Roster != "" && a.heartbeat.Assignment != "" {
+			a.waited = time.Since(began)
+			return nil
+		} else if !a.rest(ctx) {
+			return ctx.Err()
 		}
 	}
-	return err
+}
+
+func (a *agent) rest(ctx context.Context) bool {
+	return sleep(ctx, a.interval*9/10+rand.N(a.interval/5+1))
 }
 
 func (a *agent) beat(ctx context.Context) {
-	for sleep(ctx, a.interval*9/10+rand.N(a.interval/5+1)) {
+	for a.rest(ctx) {
 		a.heartbeat.Counters.Sent += uint64(probeRate * a.interval.Seconds())
 		a.heartbeat.Counters.Received = a.heartbeat.Counters.Sent
-		began := time.Now()
-		if err := a.sendHeartbeat(ctx); err == nil {
-			a.beats = append(a.beats, time.Since(began))
-		} else if ctx.Err() == nil {
-			a.missed++
-		}
+		_ = a.sendHeartbeat(ctx) // it counts the failure
 	}
 }
 
 func (a *agent) sendHeartbeat(ctx context.Context) error {
+	began := time.Now()
 	reply, err := a.client.Heartbeat(ctx, &a.heartbeat)
 	if err != nil {
+		if ctx.Err() == nil {
+			a.missed++
+		}
 		return err
 	}
+	a.beats = append(a.beats, time.Since(began))
 	a.epoch.Store(int64(reply.Now) - time.Now().UnixMicro())
 	a.heartbeat.Name, a.heartbeat.Addresses, a.interval = reply.Name, nil, reply.Interval
 	if reply.Roster != nil {

@@ -15,6 +15,7 @@ type Result struct {
 	Agents           int     `json:"agents"`
 	Heartbeat        Spread  `json:"heartbeat"`
 	HeartbeatsFailed int     `json:"heartbeats_failed"`
+	Orders           Spread  `json:"wait_for_orders"` // from an agent's start
 	Made             int     `json:"reports_made"`
 	Acknowledged     int     `json:"reports_acked"`
 	PerSecond        float64 `json:"reports_per_second"` // over the duration, or until the last acknowledgement if that is later
@@ -53,15 +54,16 @@ func (s Spread) String() string {
 
 func summarize(agents []*agent, duration time.Duration) *Result {
 	r := &Result{Agents: len(agents)}
-	var beats, all, quiet, acks []time.Duration
+	var waits, beats, all, quiet, acks []time.Duration
 	for _, a := range agents {
 		beats, all, acks = append(beats, a.beats...), append(all, a.latencies...), append(acks, a.acks...)
-		if !a.busy {
+		if waits = append(waits, a.waited); !a.busy {
 			quiet = append(quiet, a.latencies...)
 		}
 		r.Made, r.Retries, r.HeartbeatsFailed = r.Made+int(a.made), r.Retries+a.retries, r.HeartbeatsFailed+a.missed
 	}
 	r.Heartbeat, r.Latency, r.QuietLatency = spreadOf(beats), spreadOf(all), spreadOf(quiet)
+	r.Orders = spreadOf(waits)
 	slices.Sort(acks)
 	for i := 1; i < len(acks); i++ {
 		r.LongestGapMS, duration = max(r.LongestGapMS, ms(acks[i]-acks[i-1])), max(duration, acks[i])
@@ -111,12 +113,13 @@ func (r *Result) Err() error {
 
 func (r *Result) String() string {
 	return fmt.Sprintf(`agents        %d
+first orders  %v
 heartbeats    %v; %d failed
 reports       %d of %d acknowledged, %.0f a second, in %d uploads and %d retries
 latency       %v
   quiet ones  %v
 longest gap   %.0f ms
 listed        %d lost, %d duplicated, %d invented`,
-		r.Agents, r.Heartbeat, r.HeartbeatsFailed, r.Acknowledged, r.Made, r.PerSecond, r.Uploads, r.Retries,
+		r.Agents, r.Orders, r.Heartbeat, r.HeartbeatsFailed, r.Acknowledged, r.Made, r.PerSecond, r.Uploads, r.Retries,
 		r.Latency, r.QuietLatency, r.LongestGapMS, r.Lost, r.Duplicated, r.Invented)
 }

@@ -1,0 +1,102 @@
+package collector
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/replica"
+)
+
+// Any node takes agents' requests. A follower passes them on in batches, over these routes.
+const (
+	pathRelayReports    = "/v1/relay/reports"
+	pathRelayHeartbeats = "/v1/relay/heartbeats"
+)
+
+const (
+	maxRelayed = 64 << 20 // bytes; far more than a batch
+	// A batch that fails is tried again for relayPatience, which outlasts an election.
+	relayPatience = time.Second
+	relayPause    = 20 * time.Millisecond
+	// relayTimeout ends one try. Agents do not wait for it: they ask another node meanwhile.
+	relayTimeout = 5 * time.Second
+)
+
+var errNoRelay = errors.New("it takes no relayed requests")
+
+// referral says that a node could not pass a request on. The agent may yet reach the leader itself.
+type referral struct {
+	leader string
+	cause  error
+}
+
+func (r referral) Error() string {
+	return fmt.Sprintf("this node cannot pass requests on to the leader, %s: %v", r.leader, r.cause)
+}
+
+func (r referral) Unwrap() error { return replica.ErrNotLeader }
+
+// viaLeader calls here if this node leads, and otherwise there with the leader's address. Both must be safe to repeat.
+func (c *Collector) viaLeader(ctx context.Context, here func(*Leader) error, there func(leader string) error) error {
+	for began := time.Now(); ; {
+		l, address, err := c.findLeader(ctx)
+		switch {
+		case err != nil:
+			return refuse(http.StatusServiceUnavailable, "%v", err)
+		case l != nil:
+			if err = here(l); err != nil {
+				err = replica.ErrNotLeader
+			}
+		default:
+			if err = there(address); errors.Is(err, errNoRelay) {
+				return referral{address, err}
+			} else if err != nil {
+				err = referral{address, err}
+			}
+		}
+		if err == nil || time.Since(began) > relayPatience || !pause(ctx, relayPause, nil) {
+			return err
+		}
+	}
+}
+
+// relay posts a batch to the leader and returns the reply. It gives up when this node follows another, or none.
+func (c *Collector) relay(ctx context.Context, leader, path string, batch []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	go c.whileFollowing(ctx, leader, cancel)
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+leader+path, bytes.NewReader(batch))
+	if err != nil {
+		return nil, err
+	}
+	req.Header = http.Header{"Content-Type": {api.ContentCBOR}, proxiedHeader: {c.cfg.Address}, "User-Agent": nil}
+	resp, err := c.node.Transport().RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	reply := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), maxRelayed)+bytes.MinRead))
+	switch _, err = io.Copy(reply, resp.Body); {
+	case resp.StatusCode == http.StatusNotFound:
+		return nil, errNoRelay
+	case resp.StatusCode/100 != 2:
+		return nil, errors.New(resp.Status)
+	}
+	return reply.Bytes(), err
+}
+
+// whileFollowing calls then once ctx ends, or this node no longer follows leader.
+func (c *Collector) whileFollowing(ctx context.Context, leader string, then func()) {
+	defer then()
+	for pause(ctx, relayPause, nil) {
+		if now, _ := c.node.Leader(); now != leader {
+			return
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package collector
+
+import (
+	"net/http"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/creds"
+)
+
+func TestEveryNodeGivesAgentsTheLeadersAnswers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, twoHosts)
+	for round, csv := range []string{twoHosts, threeHosts, twoHosts} {
+		c.must(c.operator.Do(t.Context(), http.MethodPut, api.PathTopology, []byte(csv), nil))
+		for i, n := range c.nodes {
+			agent := client.New([]string{n.Address}, c.credentials(creds.Agent))
+			defer agent.Close()
+			reply, timing, err := agent.TimedHeartbeat(t.Context(), &api.Heartbeat{Name: "a"})
+			c.must(err)
+			_, l := c.leader()
+			if want := l.orders.Load().plan.Roster(); !reflect.DeepEqual(reply.Roster, &want) || reply.Assignment.Roster != want.Version {
+				t.Errorf("node %d gave %+v, want the roster %+v", i, reply, want)
+			}
+			if timing.Node != l.cfg.Address {
+				t.Errorf("node %d says that the timeline is %s's, not %s's", i, timing.Node, l.cfg.Address)
+			}
+			if _, err := agent.Heartbeat(t.Context(), &api.Heartbeat{Name: "z"}); client.StatusOf(err) != http.StatusNotFound {
+				t.Errorf("node %d told a stranger %v", i, err)
+			}
+			c.must(agent.Upload(t.Context(), reportsOf(1, 3*round+i+1)))
+			if got := len(c.reports()); got != 3*round+i+1 || n.running.Stats().Reports == 0 {
+				t.Errorf("%d reports are listed after node %d's acknowledgement", got, i)
+			}
+			if status, _, body := c.request(creds.Agent, n, http.MethodPost, api.PathHeartbeat, []byte(`{"name":"a"}`)); !strings.Contains(body, `"racks"`) {
+				t.Errorf("node %d answered JSON with %d %s", i, status, body)
+			}
+		}
+	}
+}
+
+func TestANodeWithoutAMajorityAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, twoHosts)
+	c.stop(c.nodes[1:]...)
+	if status, _, body := c.request(creds.Agent, c.nodes[0], http.MethodPost, api.PathReports, []byte(`{"reports":[{"id":"1-1"}]}`)); status != http.StatusServiceUnavailable {
+		t.Errorf("%d %s", status, body)
+	}
+}
+
+func TestHeartbeatsThatWereHeldUpChangeNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, twoHosts)
+	c.beat(api.Heartbeat{Name: "a", Run: 1})
+	_, l := c.leader()
+	body, err := api.Marshal(api.Heartbeat{Name: "a", Run: 1, Goodbye: true})
+	c.must(err)
+	if a := l.answer(t.Context(), &beat{Body: body, At: l.timeline.Now().Add(-2 * staleAfter)}); a.Status != http.StatusServiceUnavailable || c.status().Agents[0].State == "stopped" {
+		t.Errorf("an old goodbye got %+v", a)
+	}
+
+	f := newFleet(0)
+	for i, step := range []struct {
+		run   uint64
+		at    time.Duration
+		heard bool
+	}{{1, time.Minute, true}, {2, time.Minute, true}, {1, time.Minute + staleAfter, false}, {1, 2 * time.Minute, true}} {
+		if f.note("a", &api.Heartbeat{Run: step.run}, true, step.at) != step.heard {
+			t.Errorf("heartbeat %d: want heard to be %v", i, step.heard)
+		}
+	}
+
+	var v vigil
+	for now := time.Hour; now < time.Hour+stall; now += stall / 10 {
+		if v.stalled(now) != (now < time.Hour+stall/2) {
+			t.Errorf("%v after a pause, stalled is %v", now-time.Hour, v.stalled(now))
+		}
+		v.tick(now)
+	}
+}
+
+func TestAFullNodeServesAgentsOneRequestAtATime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, twoHosts)
+	room := c.nodes[0].running.room
+	for !room.crowded() {
+		room.enter()
+	}
+	line := c.dialAsAgent(creds.Agent)
+	body, err := api.Marshal(api.Upload{Reports: reportsOf(1, 1)})
+	c.must(err)
+	if status, reply, err := line.ask("POST /v1/reports", "", string(body)); status != http.StatusNoContent {
+		t.Errorf("%d %s %v", status, reply, err)
+	}
+	if status, _, err := line.ask("POST /v1/reports", "", string(body)); err == nil {
+		t.Errorf("the connection was kept, and gave %d", status)
+	}
+	c.must(c.agent.Upload(t.Context(), reportsOf(1, 2)))
+}

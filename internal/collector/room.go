@@ -1,0 +1,36 @@
+package collector
+
+import (
+	"math"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// room keeps connections from using up the process's open files, which the disk and the other nodes need too.
+type room struct {
+	files int64
+	open  atomic.Int64 // connections
+}
+
+func newRoom() *room {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		limit.Cur = math.MaxInt32
+	}
+	return &room{files: int64(min(limit.Cur, math.MaxInt32))}
+}
+
+// enter reports whether there is room for a new connection. If so, leave must follow.
+func (r *room) enter() bool {
+	if r.open.Add(1) <= r.files-min(r.files/4, 128) {
+		return true
+	}
+	r.leave()
+	return false
+}
+
+func (r *room) leave() { r.open.Add(-1) }
+
+// crowded reports whether agents must hang up after each reply. So a node serves more of them than it has files for.
+func (r *room) crowded() bool { return r.open.Load() > r.files-max(r.files/10, min(r.files/2, 256)) }
