@@ -66,7 +66,11 @@ func (l *Leader) greet(o *orders, host topology.DeviceID, hb *api.Heartbeat, siz
 	a.leader = l.cfg.Address
 	reply := api.HeartbeatReply{Name: o.nameOf(host), Interval: o.interval}
 	current := o.plan != nil && hb.Assignment == o.version(host)
-	if o.plan != nil && !hb.Goodbye && l.orderBudget.Tokens() > 0 {
+	reserved := 0.0 // for agents that cannot probe at all yet
+	if hb.Assignment != "" {
+		reserved = orderBurst / 2
+	}
+	if o.plan != nil && !hb.Goodbye && l.orderBudget.Tokens() > reserved {
 		if !current {
 			reply.Assignment = o.assignment(host)
 		}
