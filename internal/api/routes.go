@@ -22,8 +22,10 @@ const (
 	// GET, viewer: []Mute. POST, operator: a Mute; one that has ended lifts the device's.
 	PathMutes = "/v1/silences"
 
-	// LeaderHeader holds the leader's address. In a heartbeat's reply, that is whose timeline it gives.
+	// LeaderHeader holds the leader's address. In a good reply to an agent, it says which leader dealt with the request.
 	LeaderHeader = "Dropsight-Leader"
+	// MoveHeader holds the address of a node that an agent had better use from now on.
+	MoveHeader = "Dropsight-Move"
 	// ContentCBOR is the media type of agents' requests and replies.
 	ContentCBOR = "application/cbor"
 	// AgentProtocol is the name, in a TLS handshake, of the cheaper HTTP/1.1 service that an agent may ask for.

@@ -35,7 +35,8 @@ type Client struct {
 
 	mu           sync.Mutex
 	nodes        []string
-	home         string        // the node that answered last
+	home         string        // the node that answered last, or the one that it advised
+	settledUntil time.Duration // on clock.Mono; until then it takes no such advice
 	failingSince time.Duration // on clock.Mono; 0 while calls succeed
 	credsVersion int
 }

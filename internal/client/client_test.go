@@ -58,6 +58,23 @@ func TestLearnsALeaderThatWasNotListed(t *testing.T) {
 	}
 }
 
+func TestMovesWhenAdvisedButNotOverAndOver(t *testing.T) {
+	f := clienttest.NewFleet(t)
+	for _, status := range []int{http.StatusNoContent, http.StatusServiceUnavailable} {
+		var asked atomic.Int32
+		advised := f.Serve(func(w http.ResponseWriter, _ *http.Request) { asked.Add(1); w.WriteHeader(status) })
+		c := believing(f, f.Serve(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(api.MoveHeader, advised) }))
+		for range 10 {
+			if err := c.Upload(t.Context(), nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if want := map[int]int32{http.StatusNoContent: 9, http.StatusServiceUnavailable: 1}[status]; asked.Load() != want {
+			t.Errorf("a node that answers %d was asked %d times, want %d", status, asked.Load(), want)
+		}
+	}
+}
+
 func TestLeavesALostLeader(t *testing.T) {
 	f := clienttest.NewFleet(t)
 	for name, lost := range map[string]string{"dead": f.Dead(), "hung": f.Serve(hang), "stopped": f.Listen().Addr().String()} {

@@ -11,16 +11,18 @@ import (
 // maxPause bounds the time between attempts, however long the collectors have been out of reach.
 const maxPause = 2 * time.Second
 
-// candidates returns the nodes to try: the last that answered, then the others in an order that spreads a fleet over them.
+const moveEvery = time.Minute
+
+// candidates returns the nodes to try: its home, then the others in an order that spreads a fleet over them.
 func (c *Client) candidates() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	nodes := slices.Clone(c.nodes)
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	if i := slices.Index(nodes, c.home); i > 0 {
-		nodes[0], nodes[i] = nodes[i], nodes[0]
+	if c.home == "" {
+		return nodes
 	}
-	return nodes
+	return slices.Insert(slices.DeleteFunc(nodes, func(node string) bool { return node == c.home }), 0, c.home)
 }
 
 // answered records that node leads, or speaks for the leader. One that hangs up wants the client to pick anew.
@@ -35,6 +37,16 @@ func (c *Client) answered(node string, hungUp bool) {
 			c.nodes = slices.Delete(c.nodes, c.given, c.given+1)
 		}
 		c.nodes = append(c.nodes, node)
+	}
+}
+
+// move takes a node's advice to use another, if it gave any. It does so seldom, as that one may be out of this client's reach.
+func (c *Client) move(to string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now := clock.Mono(); to != "" && now >= c.settledUntil {
+		c.home, c.settledUntil = to, now+jitter(moveEvery)
+		c.Close()
 	}
 }
 

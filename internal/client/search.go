@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"dropsight/internal/api"
 	"dropsight/internal/clock"
 )
 
@@ -88,6 +89,7 @@ func (s *search) run(ctx context.Context) (reply, error) {
 				r, final, err := o.answer.finish(s.sink)
 				if o.err = err; final {
 					s.client.answered(o.node, o.answer.Close)
+					s.client.move(o.answer.Header.Get(api.MoveHeader))
 					return r, err
 				}
 			}

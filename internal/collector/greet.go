@@ -63,7 +63,6 @@ func (l *Leader) hear(ctx context.Context, b *beat) (answer, error) {
 
 // greet takes note of a heartbeat of the given size, and gives the orders that its agent lacks.
 func (l *Leader) greet(o *orders, host topology.DeviceID, hb *api.Heartbeat, size int) (a answer, err error) {
-	a.leader = l.cfg.Address
 	reply := api.HeartbeatReply{Name: o.nameOf(host), Interval: o.interval}
 	current := o.plan != nil && hb.Assignment == o.version(host)
 	reserved := 0.0 // for agents that cannot probe at all yet

@@ -35,7 +35,6 @@ type answer struct {
 	Message string `cbor:",omitempty"`
 
 	roster []byte
-	leader string
 }
 
 // beats are what a follower relays. It keeps the last roster, so that the leader sends each only once.
@@ -62,17 +61,19 @@ func (c *Collector) serveHeartbeat(w http.ResponseWriter, r *http.Request) error
 		return err
 	}
 	defer release()
+	leader := c.cfg.Address
 	if l := c.Leader(); l != nil {
 		b.answer = l.answer(r.Context(), b)
 	} else if c.vigil.stalled(clock.Mono()) {
 		return refuse(http.StatusServiceUnavailable, "this node was held up, so it cannot tell how old the heartbeat is")
-	} else if err := c.heartbeats.submit(b, len(b.Body)); err != nil {
+	} else if leader, err = c.heartbeats.submit(b, len(b.Body)); err != nil {
 		return err
 	}
 	if b.answer.Status != 0 {
 		return refusal{b.answer.Status, b.answer.Message}
 	}
 	c.stats.heartbeats.Add(1)
+	w.Header().Set(api.LeaderHeader, leader)
 	return b.answer.write(w, isCBOR(r))
 }
 
@@ -91,7 +92,6 @@ func (a *answer) write(w http.ResponseWriter, asCBOR bool) error {
 		// The first byte of a small CBOR map counts its fields.
 		parts = [][]byte{{a.Reply[0] + 1}, a.Reply[1:], []byte("\x66roster"), a.roster}
 	}
-	w.Header().Set(api.LeaderHeader, a.leader)
 	if asCBOR {
 		writeBody(w, http.StatusOK, api.ContentCBOR, parts...)
 		return nil
@@ -107,7 +107,7 @@ func (a *answer) write(w http.ResponseWriter, asCBOR bool) error {
 func (c *Collector) relayHeartbeats() {
 	var version string
 	var roster []byte
-	c.heartbeats.run(0, func(ctx context.Context, batch []*beat) error {
+	c.heartbeats.run(0, func(ctx context.Context, batch []*beat) (string, error) {
 		return c.viaLeader(ctx, func(l *Leader) error {
 			l.answerAll(ctx, batch)
 			return nil
@@ -118,7 +118,7 @@ func (c *Collector) relayHeartbeats() {
 			}
 			got.Rosters[version] = roster
 			for i, a := range got.Answers {
-				if a.leader = leader; a.Roster != "" {
+				if a.Roster != "" {
 					a.roster = got.Rosters[a.Roster]
 					version, roster = a.Roster, a.roster
 				}

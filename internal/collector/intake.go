@@ -27,7 +27,12 @@ type intake[T any] struct {
 type pending[T any] struct {
 	request T
 	size    int
-	done    chan error
+	done    chan outcome
+}
+
+type outcome struct {
+	leader string // that dealt with the batch
+	err    error
 }
 
 func newIntake[T any](life context.Context) *intake[T] {
@@ -35,17 +40,17 @@ func newIntake[T any](life context.Context) *intake[T] {
 }
 
 // submit returns the outcome of the batch that took the request.
-func (in *intake[T]) submit(request T, size int) error {
-	p := pending[T]{request, size, make(chan error, 1)}
+func (in *intake[T]) submit(request T, size int) (leader string, err error) {
+	p := pending[T]{request, size, make(chan outcome, 1)}
 	if !in.add(p) {
-		return replica.ErrBusy
+		return "", replica.ErrBusy
 	}
 	nudge(in.filled)
 	select {
-	case err := <-p.done:
-		return err
+	case o := <-p.done:
+		return o.leader, o.err
 	case <-in.life.Done():
-		return replica.ErrNotLeader
+		return "", replica.ErrNotLeader
 	}
 }
 
@@ -85,7 +90,7 @@ func takeUpTo[T any](batch []pending[T], queue *[]pending[T]) (_ []pending[T], s
 }
 
 // run hands one batch at a time to deal, at least period apart.
-func (in *intake[T]) run(period time.Duration, deal func(context.Context, []T) error) {
+func (in *intake[T]) run(period time.Duration, deal func(context.Context, []T) (leader string, err error)) {
 	for {
 		select {
 		case <-in.life.Done():
@@ -101,9 +106,9 @@ func (in *intake[T]) run(period time.Duration, deal func(context.Context, []T) e
 		for i, p := range batch {
 			requests[i] = p.request
 		}
-		err := deal(in.life, requests)
+		leader, err := deal(in.life, requests)
 		for _, p := range batch {
-			p.done <- err
+			p.done <- outcome{leader, err}
 		}
 		time.Sleep(period - time.Since(began))
 	}

@@ -23,6 +23,7 @@ type Leader struct {
 	raft *replica.Leadership
 
 	orderBudget *rate.Limiter
+	shedding    *shedding
 	fleet       *fleet
 	analysis    analysis
 	newcomers   newcomers
@@ -37,7 +38,7 @@ type Leader struct {
 func (c *Collector) lead(ctx context.Context, office *replica.Leadership) {
 	l := &Leader{
 		Collector: c, ctx: ctx, raft: office,
-		orderBudget: newOrderBudget(), fleet: newFleet(clock.Mono()),
+		orderBudget: newOrderBudget(), shedding: newShedding(), fleet: newFleet(clock.Mono()),
 		planned: make(chan struct{}), replan: make(chan struct{}, 1),
 	}
 	totals, err := view(l, store.ReadTotals)
@@ -55,6 +56,7 @@ func (c *Collector) lead(ctx context.Context, office *replica.Leadership) {
 	duties.Go(l.govern)
 	duties.Go(l.locate)
 	duties.Go(l.retain)
+	duties.Go(l.shed)
 	for _, duty := range c.duties {
 		duties.Go(func() { duty(ctx, l) })
 	}

@@ -43,25 +43,26 @@ func (r referral) Error() string {
 func (r referral) Unwrap() error { return replica.ErrNotLeader }
 
 // viaLeader calls here if this node leads, and otherwise there with the leader's address. Both must be safe to repeat.
-func (c *Collector) viaLeader(ctx context.Context, here func(*Leader) error, there func(leader string) error) error {
+// It returns the leader under which they succeeded.
+func (c *Collector) viaLeader(ctx context.Context, here func(*Leader) error, there func(leader string) error) (leader string, err error) {
 	for began := time.Now(); ; {
 		l, address, err := c.findLeader(ctx)
 		switch {
 		case err != nil:
-			return refuse(http.StatusServiceUnavailable, "%v", err)
+			return "", refuse(http.StatusServiceUnavailable, "%v", err)
 		case l != nil:
-			if err = here(l); err != nil {
+			if address, err = c.cfg.Address, here(l); err != nil {
 				err = replica.ErrNotLeader
 			}
 		default:
 			if err = there(address); errors.Is(err, errNoRelay) {
-				return referral{address, err}
+				return "", referral{address, err}
 			} else if err != nil {
 				err = referral{address, err}
 			}
 		}
 		if err == nil || time.Since(began) > relayPatience || !pause(ctx, relayPause, nil) {
-			return err
+			return address, err
 		}
 	}
 }

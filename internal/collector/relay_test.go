@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/creds"
+	"dropsight/internal/replica"
 )
 
 func TestEveryNodeGivesAgentsTheLeadersAnswers(t *testing.T) {
@@ -100,4 +101,19 @@ func TestAFullNodeServesAgentsOneRequestAtATime(t *testing.T) {
 		t.Errorf("the connection was kept, and gave %d", status)
 	}
 	c.must(c.agent.Upload(t.Context(), reportsOf(1, 2)))
+}
+
+func TestTheLeaderSendsAgentsOnlyToFollowersThatCanShareThem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, twoHosts)
+	c.eventually("the leader advises a follower", func() bool {
+		n, _ := c.leader()
+		_, header, _ := c.request(creds.Agent, n, http.MethodPost, api.PathHeartbeat, []byte(`{"name":"a"}`))
+		return header.Get(api.MoveHeader) != "" && header.Get(api.MoveHeader) != n.Address
+	})
+	well := replica.Member{Voter: true, Reachable: true, Current: true}
+	group := []replica.Member{{Leader: true}, well, {Voter: true}, well}
+	if len(takers(group, 200, 100)) != 2 || takers(group, 210, 100) != nil || takers(group[:3], 10, 100) != nil {
+		t.Error("want the two followers that are well, unless the fleet is too large for them or one is missing")
+	}
 }

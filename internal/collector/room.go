@@ -32,5 +32,8 @@ func (r *room) enter() bool {
 
 func (r *room) leave() { r.open.Add(-1) }
 
+// comfortable is how many agents a node can be given without coming near its limit.
+func (r *room) comfortable() int { return int(r.files * 3 / 4) }
+
 // crowded reports whether agents must hang up after each reply. So a node serves more of them than it has files for.
 func (r *room) crowded() bool { return r.open.Load() > r.files-max(r.files/10, min(r.files/2, 256)) }

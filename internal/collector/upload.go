@@ -36,15 +36,17 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 		return replica.ErrBusy
 	}
 	defer c.gate.agents.give(u.agent)
-	if err := c.uploads.submit(u.records, len(u.records)); err != nil {
+	leader, err := c.uploads.submit(u.records, len(u.records))
+	if err != nil {
 		return err
 	}
+	w.Header().Set(api.LeaderHeader, leader)
 	c.stats.reports.Add(uint64(u.count))
 	return done(w, nil)
 }
 
 // commitUploads makes a batch ready for the log, so that the leader has only to date it.
-func (c *Collector) commitUploads(ctx context.Context, uploads []store.Records) error {
+func (c *Collector) commitUploads(ctx context.Context, uploads []store.Records) (leader string, err error) {
 	packed := store.Pack(uploads)
 	c.stats.batches.Add(1)
 	return c.viaLeader(ctx, func(l *Leader) error { return l.save(packed) }, func(leader string) error {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"time"
@@ -31,8 +32,9 @@ type endpoint struct {
 // outcome is how a request ended. An error leaves open whether it was carried out.
 type outcome struct {
 	history.Call
-	more bool // the answer leads to a next page
-	err  error
+	more   bool   // the answer leads to a next page
+	leader string // whom the answer names as that
+	err    error
 }
 
 func (r *Recorder) endpoint(config *tls.Config, dial Dial) endpoint {
@@ -67,7 +69,7 @@ func (e endpoint) do(ctx context.Context, node int, method, path, media string, 
 	default:
 		err = json.Unmarshal(answer, out)
 	}
-	return outcome{call, header.Get("Link") != "", err}
+	return outcome{call, header.Get("Link") != "", header.Get(api.LeaderHeader), err}
 }
 
 func (e endpoint) exchange(ctx context.Context, method, url, media string, body []byte) ([]byte, http.Header, error) {
@@ -90,7 +92,7 @@ func (e endpoint) exchange(ctx context.Context, method, url, media string, body 
 	return answer, response.Header, err
 }
 
-// persist repeats an attempt, from the leader on and with at most one open at each node, until one succeeds.
+// persist repeats an attempt, from a random node on and with at most one open at each node, until one succeeds.
 // It moves on while a node is merely slow, and leaves that attempt running, so requests race each other.
 func (r *Recorder) persist(ctx context.Context, doubt time.Duration, attempt func(node int) error) bool {
 	const pause = 25 * time.Millisecond
@@ -101,7 +103,7 @@ func (r *Recorder) persist(ctx context.Context, doubt time.Duration, attempt fun
 	results, open := make(chan result, len(r.cfg.Nodes)), make([]bool, len(r.cfg.Nodes))
 	next := time.NewTimer(0)
 	defer next.Stop()
-	for node := r.Leader(); ; {
+	for node := rand.IntN(len(open)); ; {
 		select {
 		case <-ctx.Done():
 			return false

@@ -46,7 +46,7 @@ type Recorder struct {
 	clients                 []*client // one for each host
 	streams                 uint64
 
-	leader   atomic.Int64 // the node that last acknowledged an upload
+	leader   atomic.Int64 // the node that last committed an upload
 	served   atomic.Int64 // when the latest acknowledged upload began
 	owed     atomic.Int64 // reports that are made and not acknowledged
 	timeline atomic.Int64 // the fleet timeline at began
@@ -149,7 +149,7 @@ func (r *Recorder) Stop(ctx context.Context) *history.History {
 // Now reads the history's clock.
 func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
 
-// Leader returns the node that last acknowledged an upload.
+// Leader returns the node that last committed an upload.
 func (r *Recorder) Leader() int { return int(r.leader.Load()) }
 
 func (r *Recorder) record(change func(*history.History)) {

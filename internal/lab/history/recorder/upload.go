@@ -97,6 +97,9 @@ func (r *Recorder) send(ctx context.Context, node int, u upload) error {
 		h.Uploads = append(h.Uploads, history.Upload{Call: o.Call, Reports: u.reports, Acked: o.err == nil})
 		if o.err == nil && int64(o.Start) > r.served.Load() {
 			r.served.Store(int64(o.Start))
+			if leader := slices.Index(r.cfg.Nodes, o.leader); leader >= 0 {
+				node = leader
+			}
 			r.leader.Store(int64(node))
 		}
 	})
