@@ -27,7 +27,8 @@ const patience = 30 * time.Second
 
 // group is some nodes on loopback. Its commands are keys to add.
 type group struct {
-	*testing.T
+	testing.TB
+	delay time.Duration // of every request
 	creds *creds.Credentials
 	nodes []*testNode
 
@@ -45,9 +46,9 @@ type testNode struct {
 	halt         func() error
 }
 
-func newGroup(t *testing.T, size int) *group {
+func newGroup(t testing.TB, size int) *group {
 	dir := t.TempDir()
-	g := &group{T: t}
+	g := &group{TB: t}
 	g.must(creds.Init(dir))
 	var err error
 	g.creds, err = creds.Load(filepath.Join(dir, creds.Collector.File()))
@@ -82,6 +83,7 @@ func (g *group) must(err error) {
 
 func (g *group) handler(n *testNode) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(g.delay)
 		node := n.node.Load()
 		for _, other := range g.nodes {
 			if other.cut.Load() && (other == n || other.address == r.Header.Get(fromHeader)) {

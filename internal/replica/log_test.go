@@ -18,7 +18,7 @@ func appendMessage(term, first, last uint64) []*raftpb.Message {
 }
 
 func TestLogIsTrimmedOverwrittenAndMatchedToTheState(t *testing.T) {
-	g := &group{T: t}
+	g := &group{TB: t}
 	db, err := kv.Open(filepath.Join(t.TempDir(), logFile))
 	g.must(err)
 	defer db.Close()

@@ -61,7 +61,22 @@ func (s *session) receive(m *raftpb.Message) {
 	_ = s.raft.Step(m) // Raft ignores what is out of date
 	if status.RaftState == raft.StateLeader && (m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgPreVote) {
 		s.standAgain()
+	} else if s.outranks(m, status) {
+		_ = s.raft.Campaign()
 	}
+}
+
+// outranks reports whether a request for a vote shows an election to be stuck, and this node to be the one that can win it.
+// It then stands again at once, which spares the group a second timeout.
+func (s *session) outranks(m *raftpb.Message, own raft.BasicStatus) bool {
+	theirs := position{m.GetLogTerm(), m.GetIndex()}
+	switch {
+	case m.GetType() == raftpb.MsgPreVote && own.RaftState == raft.StatePreCandidate:
+		return theirs.before(s.last) // it stood too early for the other to back it
+	case m.GetType() == raftpb.MsgVote && own.RaftState == raft.StateCandidate && m.GetTerm() == own.GetTerm():
+		return theirs.before(s.last) || theirs == s.last && m.GetFrom() < own.ID // each has voted for itself
+	}
+	return false
 }
 
 // overrated reports whether a heartbeat commits entries that this node confirmed before it started, and may have lost.
