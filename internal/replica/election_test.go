@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// BenchmarkElection stops the leader of three nodes while it writes. The nodes are 10 ms apart, so that they often stand at once.
+// BenchmarkElection cuts off the leader of three nodes while it writes. The nodes are 10 ms apart, so that they often stand at once.
 //
 //	go test ./internal/replica -run '^$' -bench Election -benchtime 150x
 func BenchmarkElection(b *testing.B) {
@@ -27,11 +27,11 @@ func BenchmarkElection(b *testing.B) {
 		})
 		time.Sleep(50 * time.Millisecond)
 		began := time.Now()
-		g.stop(old)
+		old.cut.Store(true)
 		g.write(1)
 		gaps = append(gaps, time.Since(began))
+		old.cut.Store(false)
 		writer.Wait()
-		g.start(g.nodes, old)
 	}
 	slices.Sort(gaps)
 	prompt, _ := slices.BinarySearch(gaps, time.Second)
