@@ -26,6 +26,8 @@ const (
 	LeaderHeader = "Dropsight-Leader"
 	// MoveHeader holds the address of a node that an agent had better use from now on.
 	MoveHeader = "Dropsight-Move"
+	// SpreadHeader holds a duration. A node that has many agents asks each to wait a random part of it longer before doubting the node.
+	SpreadHeader = "Dropsight-Spread"
 	// ContentCBOR is the media type of agents' requests and replies.
 	ContentCBOR = "application/cbor"
 	// AgentProtocol is the name, in a TLS handshake, of the cheaper HTTP/1.1 service that an agent may ask for.

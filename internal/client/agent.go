@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -14,8 +15,8 @@ const (
 	perByte      = 50 * time.Microsecond
 )
 
-// maxDoubt bounds how long slow replies make an agent wait before it asks another node as well.
-const maxDoubt = 3 * time.Second
+// maxLag bounds how much of one slow reply carries over to the next call.
+const maxLag = 2 * time.Second
 
 // Heartbeat sends an agent's state and returns its orders.
 func (c *Client) Heartbeat(ctx context.Context, hb *api.Heartbeat) (*api.HeartbeatReply, error) {
@@ -48,13 +49,18 @@ func (c *Client) post(ctx context.Context, path string, message any, doubt, paus
 	if err != nil {
 		return reply{}, err
 	}
-	// Asking a second node doubles the work, which must not be a fleet's answer to collectors that are only slow.
 	r, err := c.call(ctx, request{
 		method: http.MethodPost, path: path, media: api.ContentCBOR, body: body,
-		doubt: max(doubt, min(2*time.Duration(c.lag.Load()), maxDoubt)), pause: pause, timeout: agentTimeout + time.Duration(len(body))*perByte,
+		doubt: doubt + time.Duration(c.forbearance.Load()), pause: pause, timeout: agentTimeout + time.Duration(len(body))*perByte,
 	})
 	if err == nil {
-		c.lag.Store(int64(r.timing.Received - r.timing.Sent))
+		c.forbearance.Store(int64(forbearance(r)))
 	}
 	return r, err
+}
+
+// forbearance is how much longer than usual the call after r waits before it asks a second node.
+// That doubles the work, which must not be a fleet's answer to collectors that are only slow.
+func forbearance(r reply) time.Duration {
+	return min(r.timing.Received-r.timing.Sent, maxLag) + rand.N(min(max(r.spread, 0), agentTimeout)+1)
 }

@@ -27,6 +27,7 @@ var (
 type reply struct {
 	body   []byte
 	timing Timing
+	spread time.Duration // see api.SpreadHeader
 }
 
 // Timing brackets the moment at which a collector handled a request, on clock.Mono.
@@ -100,5 +101,5 @@ func (a *answer) finish(sink io.Writer) (r reply, final bool, err error) {
 		refusal := newRefusal(a.Response, body)
 		return reply{}, refusal.final(), refusal
 	}
-	return reply{body, a.timing}, true, nil
+	return reply{body: body, timing: a.timing}, true, nil
 }

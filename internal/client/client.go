@@ -28,10 +28,10 @@ const (
 
 // Client is safe for concurrent use. A call ends with its context, or after some seconds without a leader.
 type Client struct {
-	creds     *creds.Credentials
-	transport *http.Transport
-	given     int
-	lag       atomic.Int64 // how long a node took over the last heartbeat or upload
+	creds       *creds.Credentials
+	transport   *http.Transport
+	given       int
+	forbearance atomic.Int64 // of an agent's next call
 
 	mu           sync.Mutex
 	nodes        []string

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -111,6 +112,21 @@ func TestWaitsForASlowLeader(t *testing.T) {
 	})
 	if err := believing(f, leader, follower).Upload(t.Context(), nil); err != nil || uploads.Load() != 1 {
 		t.Errorf("error %v after %d uploads", err, uploads.Load())
+	}
+}
+
+func TestAgentsOfABusyNodeDoubtItAtDifferentTimes(t *testing.T) {
+	f := clienttest.NewFleet(t)
+	c := believing(f, f.Serve(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(api.SpreadHeader, "6s") }))
+	var waits []time.Duration
+	for range 100 {
+		if err := c.Upload(t.Context(), nil); err != nil {
+			t.Fatal(err)
+		}
+		waits = append(waits, time.Duration(c.forbearance.Load()))
+	}
+	if least, most := slices.Min(waits), slices.Max(waits); least > 2*time.Second || most < 4*time.Second || most > 6*time.Second+maxLag {
+		t.Errorf("agents wait from %v to %v", least, most)
 	}
 }
 

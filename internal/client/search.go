@@ -88,6 +88,7 @@ func (s *search) run(ctx context.Context) (reply, error) {
 			if o.err == nil {
 				r, final, err := o.answer.finish(s.sink)
 				if o.err = err; final {
+					r.spread, _ = time.ParseDuration(o.answer.Header.Get(api.SpreadHeader))
 					s.client.answered(o.node, o.answer.Close)
 					s.client.move(o.answer.Header.Get(api.MoveHeader))
 					return r, err

@@ -17,6 +17,9 @@ const agentBuffer = 512
 // stay is how long an agent keeps a connection on average. It then picks a node anew, so one that was away gets its share again.
 const stay = 10 * time.Minute
 
+// unusedTimeout ends a connection that an agent dialled in doubt, and then did not need.
+const unusedTimeout = 2 * time.Second
+
 // serveAgent serves a connection that chose api.AgentProtocol. It is HTTP/1.1 with the server's routes and limits,
 // but a request's context never ends. That spares the goroutine with which net/http watches each request's connection.
 func (c *Collector) serveAgent(server *http.Server, conn *tls.Conn, _ http.Handler) {
@@ -24,9 +27,12 @@ func (c *Collector) serveAgent(server *http.Server, conn *tls.Conn, _ http.Handl
 	limited := &io.LimitedReader{R: conn}
 	in, out := bufio.NewReaderSize(limited, agentBuffer), bufio.NewWriterSize(conn, agentBuffer)
 	leaveAt := time.Now().Add(stay/2 + rand.N(stay))
-	for {
+	if c.room.crowded() {
+		leaveAt = time.Time{} // those who came first keep their places
+	}
+	for idle := unusedTimeout; ; idle = server.IdleTimeout {
 		limited.N = int64(server.MaxHeaderBytes)
-		_ = conn.SetReadDeadline(time.Now().Add(server.IdleTimeout)) // if this fails, so does the read
+		_ = conn.SetReadDeadline(time.Now().Add(idle)) // if this fails, so does the read
 		if _, err := in.Peek(1); err != nil {
 			return
 		}
@@ -39,7 +45,7 @@ func (c *Collector) serveAgent(server *http.Server, conn *tls.Conn, _ http.Handl
 		}
 		limited.N, r.TLS, r.RemoteAddr = math.MaxInt64, &state, from
 		w := &plainReply{out: out, header: http.Header{}, last: r.Close || r.Method == http.MethodHead}
-		w.last = w.last || now.After(leaveAt) || c.room.crowded()
+		w.last = w.last || now.After(leaveAt)
 		server.Handler.ServeHTTP(w, r)
 		w.WriteHeader(http.StatusOK)
 		// Closing the body skips what the handler did not read.

@@ -36,7 +36,7 @@ func (l *Leader) answer(ctx context.Context, b *beat) answer {
 
 func (l *Leader) hear(ctx context.Context, b *beat) (answer, error) {
 	if l.timeline.Now().Sub(b.At) > staleAfter {
-		return answer{}, refuse(http.StatusServiceUnavailable, "the heartbeat took too long to reach the leader")
+		return answer{}, refuse(http.StatusTooManyRequests, "the heartbeat took too long to reach the leader")
 	}
 	o, err := l.currentOrders(ctx)
 	if err != nil {

@@ -60,7 +60,7 @@ func TestHeartbeatsThatWereHeldUpChangeNothing(t *testing.T) {
 	_, l := c.leader()
 	body, err := api.Marshal(api.Heartbeat{Name: "a", Run: 1, Goodbye: true})
 	c.must(err)
-	if a := l.answer(t.Context(), &beat{Body: body, At: l.timeline.Now().Add(-2 * staleAfter)}); a.Status != http.StatusServiceUnavailable || c.status().Agents[0].State == "stopped" {
+	if a := l.answer(t.Context(), &beat{Body: body, At: l.timeline.Now().Add(-2 * staleAfter)}); a.Status != http.StatusTooManyRequests || c.status().Agents[0].State == "stopped" {
 		t.Errorf("an old goodbye got %+v", a)
 	}
 

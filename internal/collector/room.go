@@ -3,6 +3,7 @@ package collector
 import (
 	"math"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,8 +33,14 @@ func (r *room) enter() bool {
 
 func (r *room) leave() { r.open.Add(-1) }
 
+// exodus is how long the node's agents should take to move to others. Faster, their handshakes would swamp those.
+func (r *room) exodus() time.Duration {
+	const atOnce, perSecond = 2500, 2000
+	return time.Duration(max(r.open.Load()-atOnce, 0)) * time.Second / perSecond
+}
+
 // comfortable is how many agents a node can be given without coming near its limit.
 func (r *room) comfortable() int { return int(r.files * 3 / 4) }
 
-// crowded reports whether agents must hang up after each reply. So a node serves more of them than it has files for.
+// crowded reports whether a new agent must hang up after one reply. So a node serves more of them than it has files for.
 func (r *room) crowded() bool { return r.open.Load() > r.files-max(r.files/10, min(r.files/2, 256)) }

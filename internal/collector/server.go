@@ -73,6 +73,9 @@ func (c *Collector) Handle(pattern string, role creds.Role, h http.Handler) {
 
 func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *http.Request) error) {
 	c.Handle(pattern, creds.Agent, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if spread := c.room.exodus(); spread > 0 {
+			w.Header().Set(api.SpreadHeader, spread.String())
+		}
 		if l := c.Leader(); l != nil {
 			l.shedding.advise(w)
 		}
