@@ -29,7 +29,7 @@ const threeHosts = twoHosts + "c,host,eth0,198.18.0.6,tor,swp3\ntor,switch,swp3,
 
 // cluster is collectors in this process, used through their API.
 type cluster struct {
-	*testing.T
+	testing.TB
 	dir                     string
 	nodes                   []*testNode
 	agent, viewer, operator *client.Client
@@ -42,8 +42,8 @@ type testNode struct {
 	halt     func()
 }
 
-func newCluster(t *testing.T, size int, csv string) *cluster {
-	c := &cluster{T: t, dir: t.TempDir()}
+func newCluster(t testing.TB, size int, csv string) *cluster {
+	c := &cluster{TB: t, dir: t.TempDir()}
 	c.must(creds.Init(c.dir))
 	var peers []string
 	for range size {

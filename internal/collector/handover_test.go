@@ -11,7 +11,7 @@ import (
 )
 
 func TestANewLocatorRereadsLittleButSkipsNothingUnweighed(t *testing.T) {
-	c := &cluster{T: t}
+	c := &cluster{TB: t}
 	db, err := kv.Open(filepath.Join(t.TempDir(), "state.db"))
 	c.must(err)
 	defer db.Close()

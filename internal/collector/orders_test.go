@@ -99,7 +99,7 @@ func TestKeyRotationWaitsForAnAgentThatIsCutOff(t *testing.T) {
 }
 
 func TestAbsenceMustLast(t *testing.T) {
-	c := &cluster{T: t}
+	c := &cluster{TB: t}
 	s := settings{topology: c.parse(threeHosts + "d,host,eth0,198.18.0.8,tor,swp4\ntor,switch,swp4,198.18.0.9,,\n"), Keys: newKeyring()}
 	f, o := newFleet(0), &orders{}
 	// at has some agents check in, and returns the orders that follow.
