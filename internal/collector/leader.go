@@ -27,6 +27,7 @@ type Leader struct {
 	fleet       *fleet
 	analysis    analysis
 	newcomers   newcomers
+	byAgent     store.ByAgent
 
 	amending sync.Mutex             // held while the settings change
 	orders   atomic.Pointer[orders] // nil until planned is closed
@@ -57,6 +58,7 @@ func (c *Collector) lead(ctx context.Context, office *replica.Leadership) {
 	duties.Go(l.locate)
 	duties.Go(l.retain)
 	duties.Go(l.shed)
+	duties.Go(l.indexReports)
 	for _, duty := range c.duties {
 		duties.Go(func() { duty(ctx, l) })
 	}

@@ -102,7 +102,7 @@ func (l *Leader) awaitRevision(ctx context.Context, revision uint64) bool {
 
 func (l *Leader) serveReports(w http.ResponseWriter, r *http.Request) error {
 	p := newParams(r)
-	q := store.ReportQuery{After: p.number("after"), Agent: p.text("agent"), Finding: p.text("finding"), Limit: p.limit(), Bytes: reportBytes}
+	q := store.ReportQuery{After: p.number("after"), Agent: p.text("agent"), Finding: p.text("finding"), Limit: p.limit(), Bytes: reportBytes, Index: &l.byAgent}
 	if err := p.err(); err != nil {
 		return err
 	}
@@ -118,6 +118,17 @@ func (l *Leader) serveReports(w http.ResponseWriter, r *http.Request) error {
 		linkNext(w, r, "after", page[len(page)-1].Seq)
 	}
 	return writeJSON(w, page)
+}
+
+// indexReports keeps byAgent up to date. It lets the term settle first, and works at most half of the time.
+func (l *Leader) indexReports() {
+	for wait := 5 * time.Second; pause(l.ctx, wait, nil); {
+		began := time.Now()
+		more, err := view(l, func(tx *kv.Tx) (bool, error) { return l.byAgent.Extend(tx, reportBytes) })
+		if wait = time.Second; more && err == nil {
+			wait = time.Since(began)
+		}
+	}
 }
 
 // linkNext tells the caller that the list goes on, and where.

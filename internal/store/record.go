@@ -56,11 +56,12 @@ type chunk []byte
 
 func chunkHeader(first uint64, saved api.Instant) []byte { return kv.Key("", first, uint64(saved)) }
 
+func (c chunk) first() uint64      { return kv.Number(c[:8]) }
 func (c chunk) saved() api.Instant { return api.Instant(kv.Number(c[:16])) }
 
 func (c chunk) all() iter.Seq2[uint64, record] {
 	return func(yield func(uint64, record) bool) {
-		seq := kv.Number(c[:8])
+		seq := c.first()
 		for r := range Records(c[16:]).all() {
 			if !yield(seq, r) {
 				return

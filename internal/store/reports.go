@@ -69,7 +69,8 @@ type ReportQuery struct {
 	Agent   string // in any letter case
 	Finding string // only those that this finding keeps
 	Limit   int
-	Bytes   int // the page also ends once it is this large
+	Bytes   int      // the page also ends once it is this large
+	Index   *ByAgent // if set, it speeds up a query for an Agent
 }
 
 // Reports returns a page of reports in Seq order, and whether more follow.
@@ -92,11 +93,14 @@ func Reports(tx *kv.Tx, q ReportQuery) (page []api.SavedReport, more bool, err e
 		}
 		return true
 	}
-	if q.Finding != "" {
+	switch {
+	case q.Finding != "":
 		if failed := eachPinnedBy(tx, q.Finding, visit); failed != nil {
 			return nil, false, failed
 		}
-	} else {
+	case q.Agent != "" && q.Index != nil:
+		q.Index.eachChunk(tx, q.Agent, q.After, visit)
+	default:
 		eachChunk(tx, q.After, visit)
 	}
 	return page, more, err
@@ -104,20 +108,20 @@ func Reports(tx *kv.Tx, q ReportQuery) (page []api.SavedReport, more bool, err e
 
 // eachChunk visits what is kept of the reports after a Seq: those that only findings still keep, and then the rest.
 func eachChunk(tx *kv.Tx, after uint64, visit func(chunk) bool) {
-	oldest := uint64(math.MaxUint64)
+	from, oldest := min(after, math.MaxUint64-1)+1, uint64(math.MaxUint64)
 	for _, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable)) {
-		oldest = kv.Number(c[:8])
+		oldest = chunk(c).first()
 		break
 	}
-	for _, c := range tx.Ascend(kv.Key(pinTable), kv.Key(pinTable, after)) {
-		if kv.Number(c[:8]) >= oldest {
+	for _, c := range tx.Ascend(kv.Key(pinTable), kv.Key(pinTable, from)) {
+		if chunk(c).first() >= oldest {
 			break
 		}
 		if !visit(c) {
 			return
 		}
 	}
-	for _, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable, after)) {
+	for _, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable, from)) {
 		if !visit(c) {
 			return
 		}
@@ -134,7 +138,7 @@ func Tail(tx *kv.Tx, span time.Duration) (after uint64, from api.Instant) {
 		if chunk(c).saved() < from {
 			return kv.Number(key), from
 		}
-		after = kv.Number(c[:8]) - 1
+		after = chunk(c).first() - 1
 	}
 	return after, from
 }
