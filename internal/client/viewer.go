@@ -48,7 +48,7 @@ func (c *Client) Findings(ctx context.Context, f Filter) ([]api.Finding, error) 
 
 // Changes returns one page of the findings whose Revision is above after, in Revision order.
 // If there are none, it waits up to wait for one.
-func (c *Client) Changes(ctx context.Context, f Filter, after uint64, wait time.Duration) (page []api.Finding, err error) {
+func (c *Client) Changes(ctx context.Context, f Filter, after uint64, wait time.Duration) ([]api.Finding, error) {
 	q := pageQuery(after, map[string]string{"device": f.Device, "kind": string(f.Kind), "state": string(f.State)})
 	for key, t := range map[string]time.Time{"since": f.Since, "until": f.Until} {
 		if !t.IsZero() {
@@ -58,8 +58,11 @@ func (c *Client) Changes(ctx context.Context, f Filter, after uint64, wait time.
 	if wait > 0 {
 		q.Set("wait", wait.String())
 	}
-	err = c.do(ctx, http.MethodGet, api.PathFindings+"?"+q.Encode(), nil, &page, wait)
-	return page, err
+	var array []byte
+	if err := c.do(ctx, http.MethodGet, api.PathFindings+"?"+q.Encode(), nil, &array, wait); err != nil {
+		return nil, err
+	}
+	return decodeFindings(array)
 }
 
 // Finding returns one finding.

@@ -38,6 +38,7 @@ type cluster struct {
 type testNode struct {
 	Config
 	listener net.Listener // reserves the port until the first start
+	extend   func(*Collector)
 	running  *Collector
 	halt     func()
 }
@@ -104,7 +105,12 @@ func (c *cluster) start(nodes ...*testNode) {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		made, ended := make(chan *Collector, 1), make(chan error, 1)
-		n.Extend = func(running *Collector) { made <- running }
+		n.Extend = func(running *Collector) {
+			if n.extend != nil {
+				n.extend(running)
+			}
+			made <- running
+		}
 		go func() { ended <- Run(ctx, n.Config, listener) }()
 		select {
 		case n.running = <-made:

@@ -45,15 +45,17 @@ func (f *fleet) note(name string, hb *api.Heartbeat, current bool, now time.Dura
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	a := f.agents[name]
-	if a == nil {
+	switch {
+	case a == nil:
 		a = &agent{pace: rate.NewLimiter(20, 40)}
 		f.agents[name], f.arrivals = a, now
-	} else if a.goodbye && a.run == hb.Run {
-		return false
-	} else if a.run != hb.Run {
-		if hb.Run == a.former && now-a.began < 2*staleAfter {
+	case a.run == hb.Run:
+		if a.goodbye {
 			return false
 		}
+	case a.former == hb.Run && now-a.began < 2*staleAfter:
+		return false
+	default:
 		a.former, a.began = a.run, now
 	}
 	a.heard, a.run, a.goodbye, a.current = now, hb.Run, hb.Goodbye, current

@@ -14,13 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"dropsight/internal/alert"
 	"dropsight/internal/api"
 	"dropsight/internal/creds"
 	"dropsight/internal/store"
 )
 
 // BenchmarkYear times queries, each on a new connection, and commands, each as a new process.
-// The node holds 1,000 findings a day for a year, and nearly as many reports as retention allows. It needs 8 GB of disk.
+// The node holds 1,000 findings a day for a year, and nearly as many reports as retention allows. It needs 6 GB of disk.
 //
 //	go test ./internal/collector -run '^$' -bench Year -benchtime 5x -timeout 30m
 func BenchmarkYear(b *testing.B) {
@@ -31,6 +32,9 @@ func BenchmarkYear(b *testing.B) {
 	c := newCluster(b, 1, "") // without a topology no locator runs, so the findings stay as they are
 	n := c.nodes[0]
 	n.Log = slog.New(slog.DiscardHandler)
+	alerts, err := alert.New(alert.Config{PageURL: "https://dropsight"})
+	c.must(err)
+	n.extend = OnCall(alerts)
 	c.start(n)
 	c.fillYear()
 	day := func(ago int) string { return time.Now().UTC().AddDate(0, 0, -ago).Format(time.RFC3339) }
@@ -112,7 +116,7 @@ func (c *cluster) fillYear() {
 		findings := make([]api.Finding, 1000)
 		for i := range findings {
 			n := 1000*day + i
-			at := began.Add(time.Duration(n) * 24 * time.Hour / 1000)
+			at := began.Add(time.Duration(n) * (24 * time.Hour / 1000))
 			f := api.Finding{ID: fmt.Sprint("f", n), State: api.Closed, Started: at, LastSeen: at.Add(time.Minute), From: api.Instant(at.UnixMicro())}
 			f.Kind, f.Host, f.Cause, f.Reports = api.Host, fmt.Sprint("host", r.IntN(4000)), api.Paused, []uint64{uint64(30*n + 1)}
 			if r.IntN(2) == 0 {

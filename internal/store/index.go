@@ -73,7 +73,7 @@ func Findings(tx *kv.Tx, q FindingQuery) ([]api.Finding, bool, error) {
 	return page, more, err
 }
 
-// FindingsJSON is Findings as a JSON array. last is the Revision that it ends with.
+// FindingsJSON is Findings as a JSON array with one on each line. last is the Revision that it ends with.
 func FindingsJSON(tx *kv.Tx, q FindingQuery) (array []byte, last uint64, more bool) {
 	var page [][]byte
 	for revision, s := range q.matches(tx) {
@@ -82,7 +82,7 @@ func FindingsJSON(tx *kv.Tx, q FindingQuery) (array []byte, last uint64, more bo
 		}
 		page, last = append(page, tx.Get(findingKey(s.id()))), revision
 	}
-	return slices.Concat([]byte("["), bytes.Join(page, []byte(",")), []byte("]")), last, more
+	return slices.Concat([]byte("["), bytes.Join(page, []byte(",\n")), []byte("]")), last, more
 }
 
 // matches walks the term that is likely to be rarest, and tests the rest of the query on the summaries.

@@ -345,35 +345,3 @@ func TestNotesAreReplacedWhole(t *testing.T) {
 		})
 	}
 }
-
-// BenchmarkYearOfFindings queries 365,000 findings, a thousand a day, on 4,320 devices.
-func BenchmarkYearOfFindings(b *testing.B) {
-	f, r := newFixture(b), rand.New(rand.NewPCG(3, 3))
-	for d := range 365 {
-		batch := make([]api.Finding, 1000)
-		for i := range batch {
-			x := randomFinding(r, fmt.Sprint(r.Uint64()), 4320)
-			x.Started, x.LastSeen = epoch.Add(time.Duration(d)*day), epoch.Add(time.Duration(d)*day+time.Hour)
-			if x.Link != nil {
-				x.Why, x.Tuples = strings.Repeat("x", 2000), make([]api.Tuple, 32)
-			}
-			batch[i] = x
-		}
-		f.change(Change{Findings: batch})
-	}
-	for name, q := range map[string]FindingQuery{
-		"newest": {}, "open": {State: api.Open}, "device": {Device: "dev7"}, "kind": {Kind: api.Loss},
-		"first-day": {Until: epoch.Add(2 * time.Hour)}, "no-match": {Since: epoch.Add(400 * day)},
-	} {
-		q.Newest, q.Limit = true, 1000
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				f.view(func(tx *kv.Tx) error {
-					FindingsJSON(tx, q)
-					b.ReportMetric(float64(tx.Size()>>20), "file-MiB")
-					return nil
-				})
-			}
-		})
-	}
-}
