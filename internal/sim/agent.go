@@ -15,7 +15,6 @@ import (
 
 const (
 	tick                      = 20 * time.Millisecond
-	heartbeatEvery            = time.Second
 	closerEvery               = 250 * time.Millisecond
 	reportRate, reportBurst   = 4, 8
 	warningRate, warningBurst = 2, 4
@@ -73,13 +72,13 @@ func (a *agent) routeTo(peer *agent) trace.Route { return a.routes[a.fleet.traff
 
 func (a *agent) start() {
 	f := a.fleet
-	f.after(time.Duration(f.random.Int64N(int64(heartbeatEvery))), func() {
+	f.after(time.Duration(f.random.Int64N(int64(f.interval))), func() {
 		a.heartbeat(nil)
 		a.startSurveys()
 	})
 }
 
-// heartbeat sends one, and schedules the next unless a warning comes first.
+// heartbeat sends one, and schedules the next unless a warning comes first. Each pause is up to a tenth short.
 func (a *agent) heartbeat(warnings []api.Hit) {
 	f := a.fleet
 	if a.heartbeats++; f.now >= a.cutUntil {
@@ -89,7 +88,7 @@ func (a *agent) heartbeat(warnings []api.Hit) {
 	}
 	a.routine = nil
 	sent := a.heartbeats
-	f.after(heartbeatEvery, func() {
+	f.after(f.interval-time.Duration(f.random.Int64N(int64(f.interval/10))), func() {
 		if a.heartbeats == sent {
 			a.heartbeat(nil)
 		}

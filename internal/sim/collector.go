@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate"
@@ -12,6 +13,11 @@ import (
 
 // maxLog bounds the reports kept for a failover, which only small fleets try.
 const maxLog = 100_000
+
+// heartbeatInterval is what a collector asks of a fleet: a thousand heartbeats a second in all, within limits.
+func heartbeatInterval(hosts int) time.Duration {
+	return min(max(time.Duration(hosts)*time.Millisecond, time.Second), 10*time.Second)
+}
 
 func (f *Fleet) save(r api.Report) {
 	f.seq++

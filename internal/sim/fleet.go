@@ -45,10 +45,11 @@ type Fleet struct {
 	agents    []*agent // by device
 	faults    []*Fault // those that are on
 
-	locator *locate.Locator
-	seq     uint64
-	log     []*api.SavedReport // the latest, for the next leader
-	err     error
+	interval time.Duration // between an agent's heartbeats
+	locator  *locate.Locator
+	seq      uint64
+	log      []*api.SavedReport // the latest, for the next leader
+	err      error
 }
 
 // Version is a finding as it was saved at some time.
@@ -80,14 +81,17 @@ func New(cfg Config) (*Fleet, error) {
 	f := &Fleet{cfg: cfg, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: origin}
 	f.network = newNetwork(cfg, f.random)
 	f.agents = make([]*agent, len(cfg.Topology.Devices))
+	hosts := 0
 	for id, d := range cfg.Topology.Devices {
 		if d.Host {
+			hosts++
 			f.agents[id] = f.newAgent(topology.DeviceID(id))
 		}
 	}
 	if f.replan(0); f.err != nil {
 		return nil, f.err
 	}
+	f.interval = heartbeatInterval(hosts)
 	f.Failover()
 	for _, a := range f.agents {
 		if a != nil {

@@ -16,8 +16,9 @@ type Result struct {
 	Faults      int     `json:"faults"`
 	Named       int     `json:"named"` // within Deadline: the link, or just the links that nothing can tell from it
 	Shortlisted int     `json:"shortlisted"`
-	// FalseBlames are links that were ever named without a fault. FalseFindings are findings
-	// of any kind that never listed a faulty link, and Repeats are further findings that named the same fault.
+	// FalseBlames are findings that named a link without a fault, or for harm that came after its fault.
+	// FalseFindings are findings of any kind that never listed a faulty link.
+	// Repeats are further findings that named the same fault.
 	FalseBlames   int `json:"false_blames"`
 	FalseFindings int `json:"false_findings"`
 	Repeats       int `json:"repeats"`
@@ -46,6 +47,14 @@ func (s Sample) Within(limit float64) float64 {
 	return float64(len(slices.DeleteFunc(slices.Clone(s), func(v float64) bool { return v > limit }))) / float64(len(s))
 }
 
+// explains reports whether the fault accounts for v's evidence, down to the latest.
+func (fault *Fault) explains(v Version) bool {
+	// A neighbour's hits can stretch a finding by a second or two. One that closed and opened again runs on for longer than this.
+	const overrun = 5 * time.Second
+	from, until, end := v.From.Sub(origin), v.Until.Sub(origin), fault.At+fault.For
+	return fault.At <= min(v.At, until) && from <= end+time.Second && until <= end+overrun
+}
+
 func (r *Result) score(f *Fleet, faults []*Fault) {
 	r.Target, r.FleetDays, r.Faults = max(r.Target, f.Plan().Target), r.FleetDays+f.Now().Hours()/24, r.Faults+len(faults)
 	byLink := map[api.Link][]*Fault{}
@@ -54,9 +63,7 @@ func (r *Result) score(f *Fleet, faults []*Fault) {
 		byLink[link] = append(byLink[link], fault)
 	}
 	behind := func(v Version, link api.Link) *Fault {
-		i := slices.IndexFunc(byLink[link], func(fault *Fault) bool {
-			return fault.At <= v.At && v.Until.Sub(origin) >= fault.At && v.From.Sub(origin) <= fault.At+fault.For+time.Second
-		})
+		i := slices.IndexFunc(byLink[link], func(fault *Fault) bool { return fault.explains(v) })
 		if i < 0 {
 			return nil
 		}

@@ -88,6 +88,25 @@ func TestScoreCountsAWrongLink(t *testing.T) {
 	}
 }
 
+func TestScoreCountsAFindingReopenedOnAHealthyLink(t *testing.T) {
+	f := fleet(t, Config{Topology: build(t, small)})
+	first := f.Inject(Fault{Link: 0, At: time.Second, For: 2 * time.Second, Rate: 0.001})
+	second := f.Inject(Fault{Link: 0, At: 25 * time.Second, For: 2 * time.Second, Rate: 0.001})
+	if err := f.Run(35 * time.Second); err != nil {
+		t.Fatal(err)
+	}
+	if n := len(f.Findings()); n != 1 {
+		t.Fatalf("%d findings, want one that was reopened", n)
+	}
+	var both, one Result
+	if both.score(f, []*Fault{first, second}); both.Named != 2 || both.FalseBlames != 0 {
+		t.Errorf("with both faults: got %+v", both)
+	}
+	if one.score(f, []*Fault{first}); one.Named != 1 || one.FalseBlames != 1 {
+		t.Errorf("without the second fault: got %+v", one)
+	}
+}
+
 func TestCoverage(t *testing.T) {
 	f := fleet(t, Config{Topology: build(t, small)})
 	const paths = 6*8 + 24*16
