@@ -34,6 +34,9 @@ func summarize(out io.Writer, s *score.Score) error {
 		fmt.Fprintf(w, "Coverage\t%d of %d paths and %d pairs missed in the worst minute\n", s.PathsMissed, s.PathsTotal, s.PairsMissed)
 	}
 	fmt.Fprintf(w, "Fabric\t%.0f probes/s, %.0f on the thinnest port; %d dropped by accident\n", s.ProbesPerSecond, s.ThinnestPortPPS, s.LabDrops)
+	if s.ThinnestUntroubledPPS > s.ThinnestPortPPS {
+		fmt.Fprintf(w, "\t%.0f on the thinnest port without a host in trouble\n", s.ThinnestUntroubledPPS)
+	}
 	fmt.Fprintf(w, "Median agent\t%.2f%% of a core, %.1f MB\n\n", s.AgentCPUPercent, s.AgentRSSMB)
 	for _, failure := range s.Failures[:min(len(s.Failures), shown)] {
 		fmt.Fprintln(w, "-", render.Inert(failure))

@@ -15,11 +15,17 @@ func (j *judge) measure() {
 
 	s.ProbesPerSecond, s.SendsPerSecond = math.Round(float64(j.Counts.Probes)/seconds), math.Round(float64(j.Counts.Sends)/seconds)
 	s.MbitPerSecond = *rounded(float64(j.Counts.Bytes) * 8 / 1e6 / seconds)
-	thinnest := uint64(math.MaxUint64)
+	// A host that is kept from probing leaves its own link thin, whatever the plan.
+	thinnest, untroubled := math.Inf(1), math.Inf(1)
 	for l := range j.twins { // the links that some path between agents crosses
-		thinnest = min(thinnest, j.Counts.PerLink[l])
+		pps := math.Round(float64(j.Counts.PerLink[l]) / seconds)
+		if pps < thinnest {
+			thinnest, s.ThinnestPortPPS, s.ThinnestPort = pps, pps, l
+		}
+		if pps < untroubled && !slices.ContainsFunc(j.onHost[j.hostOf(l)], func(e *Event) bool { return e.Blinds() }) {
+			untroubled, s.ThinnestUntroubledPPS = pps, pps
+		}
 	}
-	s.ThinnestPortPPS = math.Round(float64(thinnest) / seconds)
 	s.RepliesPeak, s.LabStalls = j.PeakICMP, len(j.Stalls)
 	for _, n := range j.Counts.Limited {
 		s.RepliesLimited += n

@@ -144,6 +144,15 @@ func TestOtherFailures(t *testing.T) {
 	}
 }
 
+func TestThinnestPort(t *testing.T) {
+	r := newRig(t, fleet, "{at: 10, for: 50, do: agent_pause, agent: {pod: 0, rack: 0, host: 0}}", "{do: clock_skew, offset_s: 1}")
+	paused := r.link("host-0-0-0-0", "tor-0-0-0")
+	r.Counts.PerLink[paused], r.Counts.PerLink[r.link("host-0-0-0-1", "tor-0-0-0")] = 100*15000, 100*20000
+	if s := Judge(r.Run); s.ThinnestPort != paused || s.ThinnestPortPPS != 15000 || s.ThinnestUntroubledPPS != 20000 {
+		t.Errorf("%s has %.0f, and the thinnest untroubled port %.0f", s.ThinnestPort, s.ThinnestPortPPS, s.ThinnestUntroubledPPS)
+	}
+}
+
 func TestWaiting(t *testing.T) {
 	r := floorRig(t, "")
 	if !Waiting(r.Run) {

@@ -67,6 +67,9 @@ type Score struct {
 	LabStalls       int     `json:"lab_stalls"`
 	RepliesPeak     int     `json:"replies_per_switch_peak"`
 	RepliesLimited  uint64  `json:"replies_limited"`
+	// ThinnestPort has ThinnestPortPPS. ThinnestUntroubledPPS leaves out the links of hosts that an event kept from probing.
+	ThinnestPort          api.Link `json:"thinnest_port"`
+	ThinnestUntroubledPPS float64  `json:"thinnest_untroubled_pps"`
 	// LabDropsAt splits LabDrops by place.
 	LabDropsAt map[string]uint64 `json:"lab_drops_at"`
 
