@@ -20,6 +20,7 @@ import (
 	"dropsight/internal/creds"
 	"dropsight/internal/lab/cluster"
 	"dropsight/internal/lab/sandbox"
+	"dropsight/internal/lab/scenario"
 )
 
 const agentsDiskSize = 16 << 30 // sparse, and shared by all
@@ -87,7 +88,7 @@ func (l *lab) startAgents(ctx context.Context) error {
 	}
 	began := time.Now()
 	if err := inParallel(slices.Collect(maps.Values(l.agents)), func(i int, a *agent) error {
-		sandbox.Sleep(ctx, startAfter(i, len(l.agents), runtime.NumCPU())-time.Since(began))
+		sandbox.Sleep(ctx, l.startAfter(i)-time.Since(began))
 		return a.Start()
 	}); err != nil {
 		return err
@@ -112,11 +113,15 @@ func (l *lab) startAgents(ctx context.Context) error {
 }
 
 // startAfter returns when agent i starts. Starting costs far more than running, and must not starve
-// the agents that are probing already, so the more of them share a core, the longer the gaps.
-func startAfter(i, agents, cores int) time.Duration {
-	const unit, longest = 12 * time.Millisecond, 12 * time.Second
-	all := min(unit*time.Duration(agents*agents)/time.Duration(cores*cores), longest)
-	return all * time.Duration(i*i) / time.Duration(agents*agents)
+// the agents that are probing already, so the busier they keep a core, the longer the gaps.
+func (l *lab) startAfter(i int) time.Duration {
+	const unit, longest = 0.012, 12 // seconds
+	load := float64(len(l.agents)) / float64(runtime.NumCPU())
+	if l.scenario.Profile == "precise" {
+		load *= 2
+	}
+	share := float64(i) / float64(len(l.agents))
+	return scenario.Seconds(min(unit*load*load, longest) * share * share).Duration()
 }
 
 // present returns the status of the agents that no event keeps down and that match.
