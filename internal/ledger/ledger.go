@@ -163,6 +163,9 @@ func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.I
 		return
 	}
 	w.answered, w.vouch, w.wake = true, answer.Vouch, 0
+	if answer.Count > 0 {
+		w.bound(time.Duration(int32(h.Sent-answer.Sent)) * time.Microsecond)
+	}
 	if answer.Asked != 0 {
 		w.path = &api.Path{At: at - api.Instant(answer.TraceAge), Asked: answer.Asked, Hops: answer.Hops}
 	}

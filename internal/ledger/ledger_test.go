@@ -186,3 +186,23 @@ func TestMistimedArrivalsShowNoDelay(t *testing.T) {
 		}
 	}
 }
+
+// A train arrives 1 s after the receiver was blind, without one probe. That may have come first, if the others were late.
+func TestBlindnessExcusesOnlyWhatWasSentBeforeItEnded(t *testing.T) {
+	for delay, lost := range map[time.Duration]uint64{0: 1, 900 * time.Millisecond: 1, 1100 * time.Millisecond: 0} {
+		l, at := New(ports, 0), begin.Add(time.Second)
+		l.Blind.Add(doubt.Span{From: begin.Add(-time.Second), Until: begin})
+		const skew = 123456789
+		h := wire.Header{Incarnation: id.Incarnation, Size: 64, Count: 8, Window: 100, Sent: uint32(at.Add(-delay)) + skew}
+		l.Probes(&wire.Arrival{Tuple: ports.Slot(id.Src, id.Dst, h.Window).Tuple, Header: h, First: 1, N: 7, TTL: 60}, at)
+		for now := at; now < at.Add(3*time.Second); now = now.Add(step) {
+			for range l.Step(now).Asks {
+				answered := now.Add(step)
+				l.Answer(id, &wire.Header{Window: h.Window, Sent: uint32(answered) + skew}, &wire.Answer{Vouch: wire.Left, Count: h.Count, Sent: h.Sent}, answered)
+			}
+		}
+		if c := l.Counters; c.Lost != lost || c.HostSide != 1-lost {
+			t.Errorf("after a delay of %v: %+v", delay, c)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -78,8 +79,11 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 		l.judgeDelay(w, now)
 		return
 	}
-	// Part of a train can come Grace before or after the rest.
-	from, until := w.at.Add(-Grace), w.at.Add(Grace)
+	// Part of a train can come Grace before or after the rest, but not before it was sent. Only the sender knows when that was.
+	from, until := w.at, w.at.Add(Grace)
+	if w.answered || now.Sub(w.opened) > giveUp {
+		from = min(max(w.at.Add(-Grace), w.earliest), w.at)
+	}
 	_, blind := l.Blind.During(from, until)
 	switch {
 	case blind:
@@ -185,6 +189,7 @@ func (l *Ledger) ask(w *window, now api.Instant) {
 		}
 		ask.Brief = w.asks >= briefFrom
 		l.out.Asks = append(l.out.Asks, ask)
+		w.firstAsk = cmp.Or(w.firstAsk, now)
 		w.nextAsk = now.Add(firstWait << min(w.asks, 3))
 		w.asks++
 	}

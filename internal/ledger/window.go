@@ -35,7 +35,9 @@ type window struct {
 
 	// The sender's side.
 	asks     int
+	firstAsk api.Instant
 	nextAsk  api.Instant
+	earliest api.Instant // that it can have been sent, or 0 if that is not known
 	answered bool
 	vouch    wire.Vouch
 	path     *api.Path
@@ -64,6 +66,14 @@ type gap struct {
 func (w *window) received() int { return bits.OnesCount64(w.got[0]) + bits.OnesCount64(w.got[1]) }
 
 func (w *window) missing() int { return max(0, int(w.count)-w.received()) }
+
+// bound works out when the window was sent at the earliest. The sender gave it this age, after it was first asked.
+func (w *window) bound(age time.Duration) {
+	const drift = 5 * time.Millisecond // between two poor clocks, while an answer is awaited
+	if age >= 0 {
+		w.earliest = w.firstAsk.Add(-age - drift)
+	}
+}
 
 // open returns nil if there are too many windows.
 func (l *Ledger) open(s *stream, number uint32, at api.Instant) *window {

@@ -140,7 +140,7 @@ func (h *host) blindShare(w window, sends bool) (share float64) {
 		case !slices.Contains(blinding, ev.Cause), sends && ev.Cause == api.Overload, !sends && ev.Cause == api.SendDrops:
 			continue
 		case !sends && (ev.Cause != api.Paused || blind.length() > time.Second): // the ring outlasts a short stall
-			blind = blind.widen(reportLag) // a missing probe may have come that much earlier or later
+			blind.from = blind.from.Add(-reportLag) // a missing probe may have come that much later
 		}
 		if blind.meets(w) {
 			share += (window{max(blind.from, w.from), min(blind.until, w.until)}.length() + grain).Seconds() / (w.length() + grain).Seconds()

@@ -54,8 +54,8 @@ func (e *episode) claim(sp *span, h *hit, weight float64) float64 {
 		}
 	}
 	switch {
-	case h.warning && !sp.holds(h.At) && sp.perSecond() < heavyPace:
-		return 0 // it may be the start of another fault, which will be known by the time that it is reported
+	case h.warning && sp.perSecond() < heavyPace:
+		return 0 // it may be late, or the start of another fault. That will be known by the time that it is reported
 	case h.channel == flipped && !e.resembles(h) && (weight < certain || !sp.holds(h.At) || e.trains >= 8):
 		return 0
 	case h.channel == flipped && sp.widen(e.gap()).holds(h.At), near.meets(h.window()):
@@ -152,26 +152,32 @@ func (e *episode) latest() []*hit {
 	return e.hits
 }
 
-// disown takes h out of its episode's counts.
+// disown takes h out of its episode's counts. If it was the first or the last hit, the episode shrinks.
 func (h *hit) disown() {
 	e := h.owner
 	if e == nil {
 		return
 	}
-	h.owner = nil
+	i := e.release(h)
+	sp := e.spanNear(h.channel, h.window(), 0)
+	switch {
+	case sp == nil || len(e.hits) == 0:
+	case i == 0 && sp.from == h.At:
+		sp.from = min(e.hits[0].At, sp.until)
+	case i == len(e.hits) && sp.until == h.At:
+		sp.until = max(e.hits[i-1].At, sp.from)
+	}
+}
+
+// release takes h out of e's counts, and returns the index that it had among the kept hits, or -1.
+func (e *episode) release(h *hit) int {
+	h.owner, e.changed = nil, true
 	if !h.warning {
 		e.count(h, -1)
 	}
-	e.changed = true
-	if i := slices.Index(e.hits, h); i >= 0 {
+	i := slices.Index(e.hits, h)
+	if i >= 0 {
 		e.hits = slices.Delete(e.hits, i, i+1)
-		sp := e.spanNear(h.channel, h.window(), 0)
-		switch {
-		case sp == nil || len(e.hits) == 0:
-		case i == 0 && sp.from == h.At:
-			sp.from = min(e.hits[0].At, sp.until)
-		case i == len(e.hits) && sp.until == h.At:
-			sp.until = max(e.hits[i-1].At, sp.from)
-		}
 	}
+	return i
 }

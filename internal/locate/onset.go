@@ -35,18 +35,21 @@ func (l *Locator) fromStart(p *pool, own run, others []run) []*hit {
 	reach := window{from.Add(-2 * time.Second), from - 1}
 	crosses := func(h *hit) bool { return h.likely.weight(at) >= certain }
 	var earlier []*hit
-	for _, e := range p.entries(at, reach) {
-		earlier = append(earlier, e.hit)
+	for _, listed := range p.entries(at, reach) {
+		earlier = append(earlier, listed.hit)
 	}
-	others = slices.Clone(others)
-	for _, e := range l.episodes.all {
-		sp := e.spanNear(partial, reach, 0)
-		if sp != nil && e.convicted && len(e.sites) > 0 && p.channel == partial && sp.perSecond() <= heavyPace && !slices.Contains(e.sites, at) {
-			earlier = append(earlier, e.hitsIn(partial, reach)...)
-			others = append(others, run{e.sites, filter(e.hitsIn(partial, sp.window), func(h *hit) bool { return !crosses(h) }), sp.rate()})
+	// A neighbour with nothing but warnings to itself may only be holding probes up.
+	others = filter(others, func(r run) bool {
+		return slices.ContainsFunc(r.hits, func(h *hit) bool { return !h.warning && !crosses(h) })
+	})
+	for _, n := range l.episodes.all {
+		sp := n.spanNear(partial, reach, 0)
+		if sp != nil && n.convicted && len(n.sites) > 0 && p.channel == partial && sp.perSecond() <= heavyPace && !slices.Contains(n.sites, at) {
+			earlier = append(earlier, n.hitsIn(partial, reach)...)
+			others = append(others, run{n.sites, filter(n.hitsIn(partial, sp.window), func(h *hit) bool { return !crosses(h) }), sp.rate()})
 		}
 	}
-	earlier = filter(earlier, crosses)
+	earlier = filter(earlier, func(h *hit) bool { return crosses(h) && !h.warning })
 	slices.SortStableFunc(earlier, byTime)
 	otherwise := func(h *hit) (rate float64) {
 		for _, other := range others {

@@ -125,7 +125,9 @@ func (l *Locator) drop(h *hit) {
 		ws.lapsed[c.site].add(l.now)
 	}
 	l.pools[partial].remove(h)
-	h.disown()
+	if h.owner != nil {
+		h.owner.release(h) // the fault keeps its start: where loss is proven, a stopped receiver is likelier than a late probe
+	}
 }
 
 // lag is how long after the harm the hits of a channel are known.
@@ -153,7 +155,7 @@ func (l *Locator) provesLoss(v *verdict) bool {
 			odds -= doubt
 		}
 	}
-	return len(reported) == len(v.clues) || len(reported) >= leastConfirmed && odds >= needed
+	return len(reported) == len(v.clues) || len(reported) >= max(leastConfirmed, len(v.clues)/16) && odds >= needed
 }
 
 func confirmed(clues []clue) []clue { return filter(clues, func(k clue) bool { return !k.warning }) }

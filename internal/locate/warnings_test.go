@@ -69,8 +69,8 @@ func TestLossAmongLateProbes(t *testing.T) {
 				r.Saved = slices.DeleteFunc(r.Saved, func(v sim.Version) bool { return v.Kind != api.Loss })
 				r.exactly(8*sec, fault)
 				f := r.named(fault, 8*sec)
-				if r.timed(fault, f); f.Harmed > fault.Probes {
-					r.Errorf("%d probes were lost, and the finding has %d", fault.Probes, f.Harmed)
+				if r.timed(fault, f); max(f.Harmed, r.first(fault).Harmed) > fault.Probes {
+					r.Errorf("%d probes were lost:%s", fault.Probes, r.summary())
 				}
 			})
 		})
