@@ -118,7 +118,10 @@ func doubts(own, sure []*hit) func(*hit) bool {
 func (l *Locator) setAside(p *pool, hits []*hit, focus map[*hit]bool, w window) {
 	const arrival = 600 * time.Millisecond
 	hits = filter(hits, func(h *hit) bool { return h.pooled && w.widen(grain/2).holds(h.At) })
-	if len(hits) < 2 || slices.ContainsFunc(hits, func(h *hit) bool { return focus[h] && (h.warning || l.now.Sub(h.arrived) < arrival) }) {
+	fresh := func(h *hit) bool {
+		return focus[h] && (h.warning || l.now.Sub(max(h.arrived, h.At.Add(reportLag))) < arrival)
+	}
+	if len(hits) < 2 || slices.ContainsFunc(hits, fresh) {
 		return
 	}
 	v := l.weigh(p, hits, func(h *hit) bool { return focus[h] })

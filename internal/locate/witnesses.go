@@ -38,14 +38,38 @@ func (l *Locator) awaitsWitnesses(c channel, v *verdict) bool {
 	if !v.heavy(c) || l.now.Sub(v.from) > longestWait {
 		return false
 	}
-	// Every host must have been heard from since the first hits were due, and be keeping up with the later ones.
+	// Hosts must have been heard from since the first hits were due, and be keeping up with the later ones.
 	need := max(v.from.Add(l.lag(c)), min(v.until.Add(l.lag(c)-reportGap), l.current()))
-	behind := filter(l.hosts.all, func(h *host) bool { return h.through() > v.from.Add(-longestWait) && h.through() < need })
-	if 50*len(behind) > len(l.hosts.all) {
+	behind := 0
+	for _, r := range l.fabric.racks {
+		behind += l.behind(r, v.from.Add(-longestWait), need)
+	}
+	if 50*behind > len(l.hosts.all) {
 		l.awaited = l.now
 	}
 	// A host that is back may send a heartbeat just before it says what it missed.
 	return l.now.Sub(l.awaited) < reportGap
+}
+
+// behind counts the hosts of r that were heard from after since, but not as late as need.
+// A large fleet's heartbeats are seconds apart, so two hosts that were may speak for those that are not yet due.
+func (l *Locator) behind(r rack, since, need api.Instant) int {
+	var heard, expected, missed int
+	for _, id := range r.hosts {
+		switch h := l.hosts.byName[l.fabric.Devices[id].Name]; {
+		case h == nil || h.through() <= since:
+		case h.through() >= need:
+			heard++
+		case h.through() >= l.current():
+			expected++
+		default:
+			missed++
+		}
+	}
+	if heard < 2 {
+		return missed + expected
+	}
+	return missed
 }
 
 // returns is the latest spell in which spooled reports kept coming, as they do when a partition has healed.
