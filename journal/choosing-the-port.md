@@ -7,6 +7,8 @@ as many hits as either. On the lab's fabrics, of 16 to 80 hosts, that is the usu
 was run on a deliberately crowded fabric: 24 hosts, 4-way ECMP, a new floor fault every 500 ms, so four at a time
 (`lab simulate --every 500ms` on the topology of `scenarios/ports/ten-at-once.yaml`).
 
+The figures here are from before warnings. [Overlapping faults](overlapping-faults.md) carries on from them.
+
 ## What a site is compared with
 A site is named when the best account with it beats the best account without it, where an account is a set of faults
 and each fault costs a penalty. Comparing with one rival at a time cannot see "two faults, not one between them".

@@ -32,7 +32,9 @@ My first guess was that only black holes had the weakness. A spine dropping 1% h
 Floor faults are traced and do not wait. A heavy fault is named up to a heartbeat interval later, and 10 s after its start if over 2% of the hosts are away.
 In the simulation of 4,000 hosts, the median for a 1% fault went from 2.5 s to 5.3 s, and p99 from 2.7 s to 7.5 s.
 
-## Still open
+## Shortening the wait
 
-`cut-off-in-a-storm` delivers 70 s of merged hits at once. It passes about half the time, with or without this rule: the floor fault beside the storm is often not named.
-In 3 of 41 runs it also named a whole switch for one link's flips. Patchy reports now name no switch when one link explains them all. That gave 0 false blames in 32 runs, too few to be sure.
+[Warnings](warnings.md) start the wait 1.6 s sooner for partial losses. At 4,000 hosts what is left is the heartbeat interval, 4 s. But the danger is a whole rack or pod that is away, not a host that is not yet due.
+So two hosts that have been heard now speak for those of their rack that have missed no heartbeat. A paused pod has no such two.
+
+A backlog is another matter: see [backlogs](backlogs.md).

@@ -30,6 +30,12 @@ are likely to have moved, and costs no time to finding.
   24 steps gave 59 reports before the fix and 24 after.
 - **Visits were cut short by a plan with no peers,** which left their last windows without a summary. The property test that balances every probe against one counter found it.
 
+## How long a receiver stays blind
+
+Part of a train may come 2 s before the rest, so a receiver excused every loss for 2.1 s after its own start or drops. In a rolling restart that put a `first_loss` 118 ms late.
+But nothing arrives before it is sent. The sender's answer carries two of its own stamps, which give the train's age, and it answered after it was asked. That bounds the sending time
+on the receiver's clock, so the blind spell now ends with the trouble.
+
 ## Healthy counters
 
 `rx_dropped` rises on healthy servers, and some drivers put real overflows there too. Ignoring it risks a false blame, and trusting it blinds the host. The agent learns how fast it rises
