@@ -10,8 +10,11 @@ import (
 	"dropsight/internal/wire"
 )
 
-// surveying ranks below every wire.Urgency.
-const surveying = wire.Whole + 1
+// These rank below every wire.Urgency.
+const (
+	surveying = wire.Whole + 1 + iota
+	mapping
+)
 
 // A Linux router gives each asker a burst of 6 replies, then 1 a second.
 const (
@@ -46,10 +49,14 @@ func (b *budget) quiet(now api.Instant) bool { return b.full.AllowN(now.Time(), 
 func (b *budget) take(t *Trace, hops uint16, now api.Instant) uint16 {
 	at := now.Time()
 	spare := b.replies.TokensAt(at)
-	if t.urgency == wire.Whole {
+	switch t.urgency {
+	case wire.Faint:
+	case wire.Whole:
 		// A black hole is named by the surveys that get past it, more than by yet another trace that dies in it.
 		spare -= float64(b.replies.Burst()) / 2
-	} else if t.urgency != wire.Faint {
+	case mapping:
+		spare -= float64(b.replies.Burst()) * 3 / 4
+	default:
 		spare -= min(4, float64(b.replies.Burst())/4)
 	}
 	if spare < float64(bits.OnesCount16(hops)) {
