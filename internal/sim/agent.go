@@ -34,9 +34,6 @@ type agent struct {
 	train, survey int
 	routes        map[int]trace.Route // by the rack numbers of the traffic
 	tracer        *trace.Tracer
-	paths         *trace.Map // nil when tracing only on demand
-	number        int        // among the fleet's hosts
-	turn          int        // its place in the order of refreshes
 	surveys
 
 	unsent     api.Report
@@ -51,7 +48,7 @@ type agent struct {
 func (f *Fleet) newAgent(id topology.DeviceID) *agent {
 	d := &f.cfg.Topology.Devices[id]
 	a := &agent{
-		fleet: f, id: id, name: d.Name, addr: d.Addrs[0], number: len(f.hosts),
+		fleet: f, id: id, name: d.Name, addr: d.Addrs[0],
 		phase: time.Duration(f.random.Int64N(tick.Microseconds())) * time.Microsecond,
 		skew:  time.Duration(f.random.Int64N(int64(2*maxSkew))) - maxSkew,
 	}
@@ -63,7 +60,7 @@ func (f *Fleet) newAgent(id topology.DeviceID) *agent {
 func (a *agent) assign(as api.Assignment) {
 	f := a.fleet
 	a.train, a.survey, a.routes = as.Train, as.Survey, map[int]trace.Route{}
-	a.tracer.SetBudget(as.TraceRate*max(f.cfg.Tracing.Budget, 1), as.TraceBurst)
+	a.tracer.SetBudget(as.TraceRate, as.TraceBurst)
 	racks := f.Plan().Roster().Racks
 	for _, share := range as.Sources[0].Shares {
 		host, _ := f.cfg.Topology.Owner(racks[share.Rack][0])

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"dropsight/internal/topology"
 )
 
 // Campaign is many like faults on random links, shared out among independent fleets that run in parallel.
@@ -17,9 +19,6 @@ type Campaign struct {
 	For    time.Duration
 	Every  time.Duration // between faults in one fleet
 	Quiet  time.Duration // without faults in each fleet, after the last
-
-	TupleShare float64
-	Reroute    Reroute
 }
 
 const (
@@ -50,7 +49,6 @@ func (c Campaign) Run(ctx context.Context) (*Result, error) {
 	var total Result
 	for i, f := range fleets {
 		total.score(f, faults[i])
-		total.Tracing.add(f, faults[i])
 		total.Measured += f.locator.Background() / float64(c.Fleets)
 	}
 	return &total, nil
@@ -63,17 +61,15 @@ func (c Campaign) runFleet(ctx context.Context, cfg Config, n int) (*Fleet, []*F
 	}
 	var faults []*Fault
 	free := make([]time.Duration, len(cfg.Topology.Links))
-	at := warmUp + c.Reroute.Lead
-	links := c.Reroute.schedule(f)
-	f.preheat()
+	at := warmUp
 	for len(faults) < n {
-		l := links[f.random.IntN(len(links))]
+		l := f.random.IntN(len(free))
 		if free[l] > at {
 			at += c.Every / 16
 			continue
 		}
-		faults = append(faults, f.Inject(Fault{Link: l, At: at, For: c.For, Rate: c.Rate, TupleShare: c.TupleShare}))
-		for _, twin := range cfg.Topology.Twins(l) {
+		faults = append(faults, f.Inject(Fault{Link: topology.LinkID(l), At: at, For: c.For, Rate: c.Rate}))
+		for _, twin := range cfg.Topology.Twins(topology.LinkID(l)) {
 			free[twin] = at + 2*c.For + apart
 		}
 		at += c.Every

@@ -55,7 +55,7 @@ func (f *Fleet) coverFrom(a *agent, skip, d time.Duration, visited []map[uint64]
 	for sent := 0; float64(sent) < rate*(skip+d).Seconds(); {
 		i := order.Next()
 		for range visit {
-			slot := f.ports.Slot(a.addr, agents[i].addr, windows[i])
+			slot := ports.Slot(a.addr, agents[i].addr, windows[i])
 			windows[i]++
 			if sent += a.train; slot.Size == rotation.FullSize {
 				sent -= a.train - a.train/4

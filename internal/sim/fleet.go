@@ -14,7 +14,6 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate"
 	"dropsight/internal/plan"
-	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
 
@@ -29,8 +28,6 @@ type Config struct {
 	Mute []string
 	// Believed is the topology that the locator is given, if it is not the true one. It must have the same hosts.
 	Believed *topology.Topology
-	// Tracing is on demand, if it is left out.
-	Tracing Tracing
 }
 
 // Fleet is agents, a fabric and a collector.
@@ -39,8 +36,6 @@ type Fleet struct {
 	Saved []Version
 
 	cfg       Config
-	ports     rotation.Ports
-	hosts     []*agent
 	random    *rand.Rand
 	now       api.Instant
 	events    events
@@ -83,7 +78,7 @@ func New(cfg Config) (*Fleet, error) {
 			return nil, fmt.Errorf("%s: the simulation needs one address and one cable on each host, and an address on each switch", d.Name)
 		}
 	}
-	f := &Fleet{cfg: cfg, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: origin, ports: cfg.Tracing.ports()}
+	f := &Fleet{cfg: cfg, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: origin}
 	f.network = newNetwork(cfg, f.random)
 	f.agents = make([]*agent, len(cfg.Topology.Devices))
 	hosts := 0
@@ -91,7 +86,6 @@ func New(cfg Config) (*Fleet, error) {
 		if d.Host {
 			hosts++
 			f.agents[id] = f.newAgent(topology.DeviceID(id))
-			f.hosts = append(f.hosts, f.agents[id])
 		}
 	}
 	if f.replan(0); f.err != nil {
@@ -107,7 +101,6 @@ func New(cfg Config) (*Fleet, error) {
 	f.every(stepEvery, f.step)
 	f.every(time.Second, f.followBackground)
 	f.loseBackground()
-	f.startMaps()
 	return f, nil
 }
 

@@ -24,7 +24,6 @@ type network struct {
 	next, intact [][][]topology.LinkID
 
 	replies []*rate.Limiter // by switch
-	asked   []int           // likewise
 	askers  map[[2]topology.DeviceID]*rate.Limiter
 }
 
@@ -38,7 +37,7 @@ func newNetwork(cfg Config, random *rand.Rand) *network {
 	t := cfg.Topology
 	n := &network{
 		Topology: t, withdrawn: map[topology.LinkID]bool{}, askers: map[[2]topology.DeviceID]*rate.Limiter{},
-		intact: make([][][]topology.LinkID, len(t.Devices)), asked: make([]int, len(t.Devices)),
+		intact: make([][][]topology.LinkID, len(t.Devices)),
 	}
 	for _, d := range t.Devices {
 		n.seeds = append(n.seeds, random.Uint64())
@@ -121,7 +120,6 @@ func (n *network) reply(by, asker topology.DeviceID, now api.Instant) (netip.Add
 	if n.askers[pair] == nil {
 		n.askers[pair] = rate.NewLimiter(askerRate, askerBurst)
 	}
-	n.asked[by]++
 	addrs := n.Devices[by].Addrs
 	return addrs[int(asker)%len(addrs)], !n.mute[by] && n.askers[pair].AllowN(at, 1) && n.replies[by].AllowN(at, 1)
 }

@@ -29,8 +29,6 @@ type Result struct {
 	OnsetError     Sample `json:"-"`
 	// OnsetsBounded counts the named faults whose onset_earliest was no later than their switch-on.
 	OnsetsBounded int `json:"onsets_bounded"`
-
-	Tracing TracingResult `json:"-"`
 }
 
 // Sample is a list of measurements.

@@ -26,10 +26,12 @@ type train struct {
 	ledger *ledger.Ledger
 }
 
+var ports = rotation.Ports{First: api.DefaultPort}
+
 // drawTrain draws a window between two hosts. It often fails for a short one, so that trains are drawn by their probes.
 func (f *Fleet) drawTrain(src, dst topology.DeviceID) (train, bool) {
 	t := train{src: f.agents[src], dst: f.agents[dst], window: 100 + f.random.Uint32N(1<<30), sent: f.now}
-	slot := f.ports.Slot(t.src.addr, t.dst.addr, t.window)
+	slot := ports.Slot(t.src.addr, t.dst.addr, t.window)
 	t.tuple, t.large, t.count = slot.Tuple, slot.Size == rotation.FullSize, t.src.train
 	if t.large {
 		t.count /= 4
@@ -55,7 +57,7 @@ func (t *train) arrive(offset, first, n int, sent, at api.Instant, flips ...api.
 // deliver gives the receiver what is left of t, between its unharmed neighbours.
 func (t *train) deliver() {
 	f := t.src.fleet
-	t.ledger = ledger.New(f.ports, f.now.Add(-time.Minute))
+	t.ledger = ledger.New(ports, f.now.Add(-time.Minute))
 	t.arrive(-1, 0, t.count, f.now.Add(-tick), f.now.Add(-tick))
 	t.arrive(0, t.harmed, t.count-t.harmed, t.sent, f.now)
 	switch {
@@ -119,7 +121,7 @@ func (t *train) ask(ask ledger.Ask) {
 	}
 	t.dst.tell(t.src, func() {
 		t.src.atTick(0, func() {
-			t.findPath(ask.Urgency, answer)
+			t.src.await(t.src.tracer.Start(t.tuple, 0, t.src.routeTo(t.dst), ask.Urgency, t.sent, f.now), answer)
 			if ask.Urgency == wire.Whole {
 				t.src.alarm()
 			}

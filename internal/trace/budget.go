@@ -10,11 +10,8 @@ import (
 	"dropsight/internal/wire"
 )
 
-// These rank below every wire.Urgency.
-const (
-	surveying = wire.Whole + 1 + iota
-	mapping
-)
+// surveying ranks below every wire.Urgency.
+const surveying = wire.Whole + 1
 
 // A Linux router gives each asker a burst of 6 replies, then 1 a second.
 const (
@@ -49,14 +46,10 @@ func (b *budget) quiet(now api.Instant) bool { return b.full.AllowN(now.Time(), 
 func (b *budget) take(t *Trace, hops uint16, now api.Instant) uint16 {
 	at := now.Time()
 	spare := b.replies.TokensAt(at)
-	switch t.urgency {
-	case wire.Faint:
-	case wire.Whole:
+	if t.urgency == wire.Whole {
 		// A black hole is named by the surveys that get past it, more than by yet another trace that dies in it.
 		spare -= float64(b.replies.Burst()) / 2
-	case mapping:
-		spare -= float64(b.replies.Burst()) * 3 / 4
-	default:
+	} else if t.urgency != wire.Faint {
 		spare -= min(4, float64(b.replies.Burst())/4)
 	}
 	if spare < float64(bits.OnesCount16(hops)) {
