@@ -74,7 +74,7 @@ func (c Campaign) runFleet(ctx context.Context, cfg Config, n int) (*Fleet, []*F
 		}
 		at += c.Every
 	}
-	for end := at + c.For + Deadline/2 + c.Quiet; f.Now() < end && err == nil; {
+	for end := at + c.For + Deadline + c.Quiet; f.Now() < end && err == nil; {
 		err = cmp.Or(ctx.Err(), f.Run(min(f.Now()+stepEvery, end)))
 	}
 	return f, faults, err

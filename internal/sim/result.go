@@ -16,7 +16,7 @@ type Result struct {
 	Faults      int     `json:"faults"`
 	Named       int     `json:"named"` // within Deadline: the link, or just the links that nothing can tell from it
 	Shortlisted int     `json:"shortlisted"`
-	// FalseBlames are findings that named a link without a fault, or for harm that came after its fault.
+	// FalseBlames are findings that named a link without a fault, or that were reopened without one.
 	// FalseFindings are findings of any kind that never listed a faulty link.
 	// Repeats are further findings that named the same fault.
 	FalseBlames   int `json:"false_blames"`
@@ -47,12 +47,12 @@ func (s Sample) Within(limit float64) float64 {
 	return float64(len(slices.DeleteFunc(slices.Clone(s), func(v float64) bool { return v > limit }))) / float64(len(s))
 }
 
-// explains reports whether the fault accounts for v's evidence, down to the latest.
-func (fault *Fault) explains(v Version) bool {
-	// A neighbour's hits can stretch a finding by a second or two. One that closed and opened again runs on for longer than this.
+// explains reports whether the fault accounts for v. A finding that has been reopened needs a fault behind its latest evidence.
+func (fault *Fault) explains(v Version, reopened bool) bool {
+	// A neighbour's hits can stretch a finding a little. The quiet that closes one is longer than this.
 	const overrun = 5 * time.Second
 	from, until, end := v.From.Sub(origin), v.Until.Sub(origin), fault.At+fault.For
-	return fault.At <= min(v.At, until) && from <= end+time.Second && until <= end+overrun
+	return fault.At <= min(v.At, until) && from <= end+time.Second && (!reopened || until <= end+overrun)
 }
 
 func (r *Result) score(f *Fleet, faults []*Fault) {
@@ -62,8 +62,9 @@ func (r *Result) score(f *Fleet, faults []*Fault) {
 		link := f.cfg.Topology.API(fault.Link)
 		byLink[link] = append(byLink[link], fault)
 	}
+	closed, reopened := map[string]bool{}, map[string]bool{}
 	behind := func(v Version, link api.Link) *Fault {
-		i := slices.IndexFunc(byLink[link], func(fault *Fault) bool { return fault.explains(v) })
+		i := slices.IndexFunc(byLink[link], func(fault *Fault) bool { return fault.explains(v, reopened[v.ID]) })
 		if i < 0 {
 			return nil
 		}
@@ -73,6 +74,8 @@ func (r *Result) score(f *Fleet, faults []*Fault) {
 	all, founded, blamed := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, v := range f.Saved {
 		all[v.ID] = true
+		closed[v.ID] = closed[v.ID] || v.State == api.Closed
+		reopened[v.ID] = reopened[v.ID] || closed[v.ID] && v.State == api.Open
 		for _, link := range v.Suspects {
 			if fault := behind(v, link); fault != nil {
 				listed[fault], founded[v.ID] = true, true
