@@ -29,5 +29,5 @@ The background was hits over *planned* probes. With most agents cut off, it read
 The probes of receivers that have not reported are now left out. No scenario had combined a long partition with background loss.
 
 The second came from reading the code. After 30 s without a heartbeat the plan gave up on a host, although a cut-off agent goes on probing. Its links then had a planned
-load of nothing, and its rack-mates' peers sent it their raised rates. Modelling that traffic in the locator costs about 20 ms a rack at each new plan. It is simpler to keep the plan true:
+load of nothing, and its rack-mates' peers sent it their raised rates. Modelling that traffic in the locator would mean walking every route of those racks at each new plan. It is simpler to keep the plan true:
 each heartbeat names eight peers just heard, and a host that its peers hear stays in the plan.

@@ -9,7 +9,7 @@ a shortlist, and that shortlist took the next fault's hits. Before warnings, a f
 ## Steps
 
 `lab simulate --fleets 8 --faults 4000`, a new fault every 500 ms, on the topologies of `ten-at-once` (24 hosts) and `main-job` (64). Each row adds to the one above.
-False findings are false blames plus shortlists without a faulty link, on both fabrics together.
+The last column adds the false blames and the findings that never listed a faulty link, on both fabrics.
 
 | | named, 24 hosts | 64 hosts | p99, 64 hosts | false findings in 8,000 |
 |---|---|---|---|---|
