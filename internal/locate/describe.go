@@ -21,7 +21,7 @@ const (
 func (l *Locator) describe(e *episode, state api.State) api.Finding {
 	w := e.window()
 	f := l.publish(&e.record, state, w, fmt.Sprint(e.kind, e.sites))
-	f.Pending = e.pending()
+	f.Pending = e.pending
 	f.Kind, f.Hits, f.Harmed = e.kind, max(e.trains, 0)+f.Pending.Hits, max(e.harmed, 0)+f.Pending.Harmed
 	f.Classes, f.Flips, f.Timeline = e.classList(), e.flipList(), e.timeline(w.from)
 	f.Witnesses, f.LossRate = l.witnesses(e), e.lossRate(float64(f.Harmed))

@@ -115,7 +115,7 @@ func (e *episode) gap() time.Duration {
 }
 
 func (e *episode) add(h *hit, now api.Instant) {
-	if !h.tallied && !h.warning && (e.before == nil || e.kind == api.Corruption || h.seq > e.before.Through) {
+	if !h.tallied && (e.before == nil || h.warning || e.kind == api.Corruption || h.seq > e.before.Through) {
 		e.count(h, 1)
 		e.changed = true
 	}
@@ -172,9 +172,7 @@ func (h *hit) disown() {
 // release takes h out of e's counts, and returns the index that it had among the kept hits, or -1.
 func (e *episode) release(h *hit) int {
 	h.owner, e.changed = nil, true
-	if !h.warning {
-		e.count(h, -1)
-	}
+	e.count(h, -1)
 	i := slices.Index(e.hits, h)
 	if i >= 0 {
 		e.hits = slices.Delete(e.hits, i, i+1)

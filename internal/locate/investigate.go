@@ -12,7 +12,7 @@ const (
 	repeatOdds = 7
 	// patience is how long, from its first hit's arrival, a verdict waits for evidence that singles out one site.
 	// Partial losses get longer: a shortlist takes hits that may be other faults', so those should be decided first.
-	patience, partialPatience = 3 * time.Second, 7 * time.Second
+	patience, partialPatience = 3 * time.Second, 4500 * time.Millisecond
 	retry                     = 200 * time.Millisecond
 	// maxEffort bounds the trials of one Step, in hits and candidates looked at.
 	maxEffort = 40_000
@@ -35,38 +35,43 @@ func (l *Locator) investigate(p *pool) {
 		if l.episodes.lately(ld.site, p.channel.kind(), ld.window) {
 			bar = -repeatOdds
 		}
-		worthy := x.surplus >= bar && len(confirmed(x.clues)) >= leastConfirmed && !l.awaitsBacklogs(p.channel, &x) && 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) <= len(x.clues)
+		fresh := 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) <= len(x.clues)
+		worthy := x.surplus >= bar && fresh && len(confirmed(x.clues)) >= leastConfirmed && !l.awaitsBacklogs(p.channel, &x)
 		if worthy && l.effort > maxEffort {
 			return
 		}
-		if ld.due = l.now.Add(max(retry, l.now.Sub(ld.fresh)/4)); !worthy {
-			continue
-		}
-		focus := setOf(x.hits())
-		hits := l.gather(p, x)
-		if same := alike(x.hits()); same != nil {
-			hits = filter(hits, same)
-		}
-		v := l.judge(p, hits, func(h *hit) bool { return focus[h] })
-		if v != nil && !l.provesLoss(v) {
-			v = nil
-			if p.assess(ld.site, confirmed(p.clues(ld)), 1).surplus >= bar {
-				v = l.judge(p, filter(hits, func(h *hit) bool { return !h.warning }), func(h *hit) bool { return focus[h] })
+		if ld.due = l.now.Add(max(retry, l.now.Sub(ld.fresh)/4)); worthy {
+			for _, c := range l.try(p, ld, x, bar) {
+				tried[c.hit] = true
 			}
 		}
-		if v == nil {
-			continue
+	}
+}
+
+// try holds a trial for x, the excess of ld, and acts on its verdict. It returns the verdict's clues.
+func (l *Locator) try(p *pool, ld *lead, x excess, bar float64) []clue {
+	own := setOf(x.hits())
+	focus := func(h *hit) bool { return own[h] }
+	hits := l.gather(p, x)
+	if same := alike(x.hits()); same != nil {
+		hits = filter(hits, same)
+	}
+	v := l.judge(p, hits, focus)
+	if v != nil && !l.provesLoss(v) { // the reports may be enough by themselves
+		if p.assess(ld.site, confirmed(p.clues(ld)), 1).surplus < bar {
+			return nil
 		}
-		for _, c := range v.clues {
-			tried[c.hit] = true
-		}
-		if l.decide(p, v) || p.channel == flipped {
-			continue
-		}
+		v = l.judge(p, filter(hits, func(h *hit) bool { return !h.warning }), focus)
+	}
+	if v == nil {
+		return nil
+	}
+	if !l.decide(p, v) && p.channel != flipped {
 		for _, w := range v.bursts {
 			l.setAside(p, hits, setOf(v.all), w)
 		}
 	}
+	return v.clues
 }
 
 func (p *pool) clues(ld *lead) []clue {

@@ -31,7 +31,7 @@ func (l *Locator) stateOf(e *episode) api.State {
 
 // empty reports whether e's evidence has been recalled, or has moved to other findings.
 func (e *episode) empty() bool {
-	return e.trains <= 0 && len(e.silent) == 0 && e.pending().Hits == 0 || e.recalled > 0 && e.recalled >= 9*e.trains ||
+	return e.trains+e.pending.Hits <= 0 && len(e.silent) == 0 || e.recalled > 0 && e.recalled >= 9*e.trains ||
 		e.path && e.kind == api.Corruption && len(e.flips) == 0
 }
 

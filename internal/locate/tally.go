@@ -12,7 +12,8 @@ import (
 // A tally holds an episode's exact counts, in bounded space.
 type tally struct {
 	trains, harmed, sent int
-	recalled             int // trains
+	recalled             int         // trains
+	pending              api.Pending // warnings, which are in no other count
 	classes              uint64
 	delay                time.Duration    // summed over trains
 	flips                map[api.Flip]int // keyed with Count 0
@@ -24,6 +25,11 @@ const maxBars = 120
 
 // count adds h if sign is 1, and takes it away if it is -1.
 func (t *tally) count(h *hit, sign int) {
+	if h.warning {
+		t.pending.Hits += sign
+		t.pending.Harmed += sign * h.Harmed
+		return
+	}
 	trains := sign * max(h.Trains, 1)
 	t.trains += trains
 	t.sent += sign * h.Sent

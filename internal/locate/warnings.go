@@ -75,7 +75,12 @@ func (l *Locator) confirm(reported *hit) bool {
 	}
 	delete(l.warnings.byTuple, h.Tuple)
 	l.warnings.kept.add(l.now)
-	h.warning, h.seq, h.Harmed, h.Wall = false, reported.seq, reported.Harmed, reported.Wall.Add(h.At.Sub(reported.At))
+	if h.owner != nil {
+		h.owner.count(h, -1)
+	}
+	// It keeps the time and the path by which it has been filed.
+	reported.At, reported.Wall, reported.Path = h.At, reported.Wall.Add(h.At.Sub(reported.At)), h.Path
+	h.Hit, h.seq, h.warning = reported.Hit, reported.seq, false
 	l.recent.add(h)
 	l.racks.add(l.fabric, h)
 	switch e := h.owner; {
@@ -159,13 +164,3 @@ func (l *Locator) provesLoss(v *verdict) bool {
 }
 
 func confirmed(clues []clue) []clue { return filter(clues, func(k clue) bool { return !k.warning }) }
-
-// pending adds up the warnings among e's hits. Its tally leaves them out.
-func (e *episode) pending() (p api.Pending) {
-	for _, h := range e.hits {
-		if h.warning {
-			p.Hits, p.Harmed = p.Hits+1, p.Harmed+h.Harmed
-		}
-	}
-	return p
-}
