@@ -31,3 +31,10 @@ The probes of receivers that have not reported are now left out. No scenario had
 The second came from reading the code. After 30 s without a heartbeat the plan gave up on a host, although a cut-off agent goes on probing. Its links then had a planned
 load of nothing, and its rack-mates' peers sent it their raised rates. Modelling that traffic in the locator would mean walking every route of those racks at each new plan. It is simpler to keep the plan true:
 each heartbeat names eight peers just heard, and a host that its peers hear stays in the plan.
+
+## The same mistake with hosts in trouble
+
+One lab run met a kernel whose routing lock was held for minutes. Agents could not read their drop counters, so nearly all vouched for nothing, while their heartbeats looked normal.
+One could. It reported its few hits from other faults, nobody else reported any, and its link was blamed. An overload of most of the fleet does the same.
+
+Heartbeats now say how far verdicts are behind, and the background leaves out every host's blind spells, as sender and as receiver. After 10 s the host gets a `blind` finding.

@@ -21,7 +21,8 @@ The last column adds the false blames and the findings that never listed a fault
 | Known faults get their own start and end too | 99.85% | 99.80% | 2.86 s | 3 |
 | Rival accounts must avoid the leader's twins, and start from each close rival; no creeping (4351fc2) | 99.88% | 99.90% | 2.98 s | 0 |
 
-With 12,000 faults on each fabric, the last row had no false finding in 24,000.
+With 12,000 faults on each fabric, the last row had no false finding in 24,000; another seed had one in 16,000. A wait of 4.5 s did as well as 7 s
+(99.84% and 99.79%, against 99.85% and 99.83%, on 8,000 each), and is what ships.
 
 I guessed that time was the missing ingredient. It helped least on the fabric that needed most; giving hits back helped most.
 

@@ -6,6 +6,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/evidence"
 	"dropsight/internal/prober"
+	"dropsight/internal/uplink"
 )
 
 // Sparse evidence goes out at once. In a storm it is batched and merged, so reports stay few and small.
@@ -61,7 +62,7 @@ func (a *agent) note(p *prober.Prober, version string, now time.Duration) {
 	a.noted = now
 	r := api.Report{Surveys: p.Surveys()}
 	a.toFleetTime(&r)
-	a.uplink.Note(version, p.Counters(), p.Heard(), r.Surveys)
+	a.uplink.Note(uplink.Status{Assignment: version, Counters: p.Counters(), Behind: p.Behind(), Heard: p.Heard()}, r.Surveys)
 }
 
 // toFleetTime moves a report from the host's monotonic clock to the fleet timeline.

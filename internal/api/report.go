@@ -144,6 +144,7 @@ const (
 	Silent        Cause = "silent"         // heartbeats stopped: a crash, a pause or a partition
 	Stopped       Cause = "stopped"        // the agent said goodbye
 	ClockDrift    Cause = "clock_drift"    // the clock runs at another rate than the fleet's
+	Blind         Cause = "blind"          // the agent cannot read the host's drop counters, so it vouches for nothing
 	StaleTopology Cause = "stale_topology" // traces contradict the topology
 	Unlocated     Cause = "unlocated"      // the harm is real, but nothing isolates a port
 )

@@ -134,8 +134,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 
 // Finish judges what is due and sends. Everything that arrived before settled must have been read.
 func (e *Engine) Finish(settled api.Instant) {
-	// Verdicts wait for the device's counters, should those be slow to come.
-	out := e.ledger.Step(min(settled, e.host.checked.Add(CheckEvery*3/2)))
+	out := e.ledger.Step(min(settled, e.host.known()))
 	for _, ask := range out.Asks {
 		h := wire.Header{Kind: wire.KindAsk, Incarnation: ask.Stream.Incarnation, Window: ask.Window}
 		e.message(ask.Stream.Dst, ask.Stream.Src, h, ask.Ask)

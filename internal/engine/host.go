@@ -23,6 +23,12 @@ type host struct {
 	harmless float64
 }
 
+// known is the time up to which verdicts may be given. They wait for the device's counters, should those be slow to come.
+func (h *host) known() api.Instant { return h.checked.Add(CheckEvery * 3 / 2) }
+
+// Behind returns how long verdicts have been waiting for the device's counters.
+func (e *Engine) Behind() time.Duration { return max(e.now.Sub(e.host.known()), 0) }
+
 // trouble reports a span, as part of one not yet taken if it can.
 func (e *Engine) trouble(s doubt.Span) {
 	i := slices.IndexFunc(e.found.Host, func(ev api.HostEvent) bool { return ev.Cause == s.Cause })

@@ -134,6 +134,9 @@ func (h *host) blindShare(w window, sends bool) (share float64) {
 	if h == nil {
 		return 0
 	}
+	if h.behind > time.Second {
+		share = window{h.heard.Add(-h.behind), max(h.heard, w.until)}.shareOf(w)
+	}
 	for _, ev := range h.events {
 		blind := window{ev.At, ev.Until}
 		switch {
@@ -142,9 +145,7 @@ func (h *host) blindShare(w window, sends bool) (share float64) {
 		case !sends && (ev.Cause != api.Paused || blind.length() > time.Second): // the ring outlasts a short stall
 			blind.from = blind.from.Add(-reportLag) // a missing probe may have come that much later
 		}
-		if blind.meets(w) {
-			share += (window{max(blind.from, w.from), min(blind.until, w.until)}.length() + grain).Seconds() / (w.length() + grain).Seconds()
-		}
+		share += blind.shareOf(w)
 	}
 	return min(share, 1)
 }

@@ -43,6 +43,7 @@ var explanations = map[api.Cause]string{
 	api.Unlocated:     "Probes are held up in the host or on its link",
 	api.DiskFull:      "The agent cannot write its reports to disk",
 	api.Silent:        "The agent's heartbeats stopped: it crashed, is paused or is cut off from the collectors",
+	api.Blind:         "The agent cannot read the host's drop counters, so it vouches for no probe",
 	api.Stopped:       "The agent was stopped",
 	api.ClockDrift:    "The host's clock runs at another rate than the fleet's",
 }

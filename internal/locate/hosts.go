@@ -22,11 +22,12 @@ type host struct {
 	events []api.HostEvent // the latest
 
 	run        uint64
-	heard      api.Instant // its last heartbeat to this leader
-	alive      bool        // it is known to have run, and has not said goodbye
-	away       *spell      // while it is silent or stopped
-	caughtUp   api.Instant // its last heartbeat with nothing left to report
-	lastReport api.Instant // when its latest report was made
+	heard      api.Instant   // its last heartbeat to this leader
+	alive      bool          // it is known to have run, and has not said goodbye
+	away       *spell        // while it is silent or stopped
+	caughtUp   api.Instant   // its last heartbeat with nothing left to report
+	lastReport api.Instant   // when its latest report was made
+	behind     time.Duration // as its last heartbeat said
 	received   uint64
 	glimpsed   api.Instant // when a peer last said that its probes arrive
 	hearing    api.Instant // the last heartbeat that showed probes arriving

@@ -2,6 +2,7 @@ package locate_test
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -296,5 +297,36 @@ func TestOneReceiversBacklogDoesNotConvictItsLink(t *testing.T) {
 	d.wait(6 * sec)
 	if len(d.findings) != 1 || d.findings[0].Link != nil {
 		t.Fatalf("want one shortlist, got %+v", d.findings)
+	}
+}
+
+// One receiver loses a probe every second. That is its link's fault only if the others would have said so too.
+func TestTheLastWitnessIsNotBlamedForTheBackground(t *testing.T) {
+	for name, trouble := range map[string]func(d *desk, host string){
+		"none":     func(*desk, string) {},
+		"counters": func(d *desk, host string) { d.beats[host].Behind += sec },
+		"overload": func(d *desk, host string) {
+			d.report(host, api.Report{Host: []api.HostEvent{{Cause: api.Overload, At: at(d.now - sec), Until: at(d.now)}}})
+		},
+	} {
+		d := newDesk(t, build(t, clos.Spec{Hosts: [][][]int{{{16, 16, 16}}}}))
+		d.wait(100 * sec)
+		hosts := slices.Sorted(maps.Keys(d.beats))
+		self, _ := d.topo.Named(hosts[0])
+		for i := range 100 {
+			for _, host := range hosts[1:] {
+				trouble(d, host)
+			}
+			if peer, _ := d.topo.Named(hosts[1+i%15]); i > 5 {
+				tuple := api.Tuple{Src: d.topo.Devices[peer].Addrs[0], Dst: d.topo.Devices[self].Addrs[0], SrcPort: uint16(i)}
+				d.report(hosts[0], api.Report{Hits: []api.Hit{{Kind: api.Loss, Tuple: tuple, Trains: 1, Sent: 128, Harmed: 1, At: at(d.now - 2100*ms)}}})
+			}
+			d.wait(sec)
+		}
+		named := slices.ContainsFunc(d.findings, func(f api.Finding) bool { return f.Kind == api.Loss })
+		blind := slices.ContainsFunc(d.findings, func(f api.Finding) bool { return f.Cause == api.Blind })
+		if named != (name == "none") || blind != (name == "counters") {
+			t.Errorf("with trouble %q: loss %t, blind %t", name, named, blind)
+		}
 	}
 }

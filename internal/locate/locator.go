@@ -156,7 +156,7 @@ func (l *Locator) keepHouse() {
 	if l.fabric == nil {
 		return
 	}
-	l.countUnheard()
+	l.countAbsentees()
 	for _, p := range l.pools {
 		p.expire(l.now)
 		p.measure(l.began, l.now)

@@ -58,7 +58,10 @@ func (hs *hosts) heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 		h.caughtUp = now
 	}
 	h.run, h.heard, h.alive, h.received, h.drift = hb.Run, now, !hb.Goodbye, hb.Counters.Received, hb.DriftPPM
-	hs.last = now
+	hs.last, h.behind = now, min(max(hb.Behind, 0), Memory)
+	if h.behind > longestWait {
+		hs.suffer(h, api.Blind, window{now.Add(-h.behind), now}, "", 0)
+	}
 	if hb.Goodbye {
 		h.away = hs.suffer(h, api.Stopped, window{now, now}, "", 0)
 	}

@@ -14,11 +14,11 @@ type site int32
 // fabric is the topology with the load that the plan has put on it over time.
 type fabric struct {
 	*topology.Topology
-	tiers   int     // the highest tier of any switch
-	epochs  []epoch // oldest first; the first one reaches back for ever
-	racks   []rack
-	unheard []absence
-	nodes   []node // scratch space for routes, by device
+	tiers     int     // the highest tier of any switch
+	epochs    []epoch // oldest first; the first one reaches back for ever
+	racks     []rack
+	absentees []absentee
+	nodes     []node // scratch space for routes, by device
 }
 
 // A rack is a switch with the hosts whose first cable leads to it.

@@ -17,3 +17,11 @@ func (w window) holds(t api.Instant) bool     { return w.from <= t && t <= w.unt
 func (w window) meets(v window) bool          { return w.from <= v.until && v.from <= w.until }
 func (w window) join(v window) window         { return window{min(w.from, v.from), max(w.until, v.until)} }
 func (w window) widen(d time.Duration) window { return window{w.from.Add(-d), w.until.Add(d)} }
+
+// shareOf is how much of v falls in w.
+func (w window) shareOf(v window) float64 {
+	if !w.meets(v) {
+		return 0
+	}
+	return (window{max(w.from, v.from), min(w.until, v.until)}.length() + grain).Seconds() / (v.length() + grain).Seconds()
+}

@@ -22,7 +22,7 @@ const (
 )
 
 // through is the time up to which h has delivered its reports.
-func (h *host) through() api.Instant { return max(h.caughtUp, h.lastReport) }
+func (h *host) through() api.Instant { return max(h.caughtUp, h.lastReport).Add(-h.behind) }
 
 // current is how far a host that keeps up has got, at least.
 func (l *Locator) current() api.Instant { return l.now.Add(-l.hosts.interval - reportGap) }

@@ -105,8 +105,9 @@ func (h *heart) message() *api.Heartbeat {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	hb.Assignment, hb.Counters, hb.Surveys, h.surveys = h.probing, h.counters, h.surveys, nil
-	hb.Heard, h.heard, hb.Warnings, h.warnings = h.heard, nil, h.warnings, nil
+	hb.Assignment, hb.Counters, hb.Behind = h.status.Assignment, h.status.Counters, h.status.Behind
+	hb.Heard, hb.Surveys, hb.Warnings = h.status.Heard, h.surveys, h.warnings
+	h.status.Heard, h.surveys, h.warnings = nil, nil, nil
 	return hb
 }
 

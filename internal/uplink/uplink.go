@@ -35,6 +35,14 @@ type Orders struct {
 	Assignment *api.Assignment
 }
 
+// Status is what heartbeats say about the probing. See api.Heartbeat.
+type Status struct {
+	Assignment string // the version being probed
+	Counters   api.Counters
+	Behind     time.Duration
+	Heard      []netip.Addr
+}
+
 // Uplink is safe for concurrent use. No method but Run blocks.
 type Uplink struct {
 	client *client.Client
@@ -49,9 +57,7 @@ type Uplink struct {
 
 	mu       sync.Mutex
 	queue    []api.Report
-	probing  string
-	counters api.Counters
-	heard    []netip.Addr
+	status   Status
 	surveys  []api.Survey
 	warnings []api.Hit
 }
@@ -116,14 +122,14 @@ func (u *Uplink) Submit(r api.Report) {
 	u.submitted.raise()
 }
 
-// Note sets what the next heartbeat says. assignment is the version being probed; a new one is told at once.
-func (u *Uplink) Note(assignment string, c api.Counters, heard []netip.Addr, surveys []api.Survey) {
+// Note sets what the next heartbeat says. A new assignment is told at once.
+func (u *Uplink) Note(s Status, surveys []api.Survey) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if assignment != u.probing {
+	if s.Assignment != u.status.Assignment {
 		u.beatNow.raise()
 	}
-	u.probing, u.counters, u.heard = assignment, c, heard
+	u.status = s
 	u.surveys = append(u.surveys, surveys...)
 	u.surveys = slices.Delete(u.surveys, 0, max(0, len(u.surveys)-maxSurveys))
 }

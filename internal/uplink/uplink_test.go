@@ -125,11 +125,11 @@ func TestOrdersAndHeartbeats(t *testing.T) {
 	if off := u.Instant(0).Sub(0) - fleetAhead; first.Name != "web17" || off.Abs() > 10*time.Second || u.Restarted() {
 		t.Errorf("orders %+v, timeline off by %v, restarted %v", first, off, u.Restarted())
 	}
-	u.Note("a1", api.Counters{Sent: 7}, nil, make([]api.Survey, 2))
+	u.Note(Status{Assignment: "a1", Counters: api.Counters{Sent: 7}}, make([]api.Survey, 2))
 	c.await("the heartbeat for a new assignment", func() bool { return c.lastBeat().Assignment == "a1" })
 
 	c.set(func() { c.assignment = api.Assignment{Version: "a2", Roster: "r2"} })
-	u.Note("", api.Counters{Sent: 8}, nil, nil)
+	u.Note(Status{Counters: api.Counters{Sent: 8}}, nil)
 	c.await("another heartbeat", func() bool { return c.lastBeat().Counters.Sent == 8 })
 	stop()
 	if u.Orders() != first {

@@ -28,6 +28,7 @@ const causes = {
   silent: 'Heartbeats stopped: a crash, a pause or a partition',
   stopped: 'The agent was stopped',
   clock_drift: 'The clock runs fast or slow',
+  blind: 'The agent cannot read the drop counters',
   stale_topology: 'Traces contradict the topology file',
   unlocated: 'Probes were harmed, but nothing isolates a port',
 };
