@@ -20,7 +20,7 @@ import (
 var sets = map[string]string{
 	"quick": `^(hosts/kill-pause|flips/payload|collectors/agent-partitions)\.`,
 	"small": `^(main-job|example|hosts/|accounting/|flips/|ports/|fabrics/|collectors/)`,
-	"large": `^large/(300|256|one-at-a-time)`,
+	"large": `^large/(300|256|one-at-a-time|host-trouble-dense)`,
 }
 
 func files(t *testing.T) map[string]*scenario.Scenario {
