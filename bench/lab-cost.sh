@@ -10,6 +10,7 @@ out=${3:-$(mktemp -d)}
 mkdir -p "$out" && : >"$out/output"
 "$1" lab run "$2" --out "$out" >"$out/output" 2>&1 &
 launcher=$!
+trap 'kill $launcher; wait $launcher; exit 1' INT TERM
 until grep -q 'All agents are probing' "$out/output"; do
 	kill -0 $launcher 2>/dev/null || { cat "$out/output" && exit 1; }
 	sleep 0.2

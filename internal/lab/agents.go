@@ -112,6 +112,14 @@ func (l *lab) startAgents(ctx context.Context) error {
 	}
 }
 
+// abandonAgents must come before the lab's exit. The kernel would end them only after it has removed every
+// device, and on a starved machine they keep it from the lock that it needs for that, for many minutes.
+func (l *lab) abandonAgents() {
+	for _, a := range l.agents {
+		a.Abandon()
+	}
+}
+
 // startAfter returns when agent i starts. Starting costs far more than running, and must not starve
 // the agents that are probing already, so the busier they keep a core, the longer the gaps.
 func (l *lab) startAfter(i int) time.Duration {

@@ -28,6 +28,7 @@ func Demo(ctx context.Context, stay bool, o Options) error {
 	if err != nil {
 		return err
 	}
+	defer l.abandonAgents()
 	page, err := l.servePage(ctx)
 	if err != nil {
 		return err

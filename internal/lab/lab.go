@@ -54,7 +54,8 @@ func inside(names ...string) string {
 func credentialsFile(role creds.Role) string { return inside("credentials", role.File()) }
 
 // start builds the lab, and returns once all agents are probing. That moment is time zero.
-func start(ctx context.Context, s *scenario.Scenario, o Options) (*lab, error) {
+// The caller must abandon the agents when it is done.
+func start(ctx context.Context, s *scenario.Scenario, o Options) (_ *lab, err error) {
 	began := time.Now()
 	for _, a := range s.Timeline {
 		if err := supported(s, &a); err != nil {
@@ -69,6 +70,11 @@ func start(ctx context.Context, s *scenario.Scenario, o Options) (*lab, error) {
 	if err := l.build(); err != nil {
 		return nil, err
 	}
+	defer func() {
+		if err != nil {
+			l.abandonAgents()
+		}
+	}()
 	l.timeline = newTimeline(ctx, l)
 	if err := l.timeline.beginEarly(s.Timeline); err != nil {
 		return nil, err

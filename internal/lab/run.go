@@ -28,6 +28,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*score.Score, er
 	if err != nil {
 		return nil, err
 	}
+	defer l.abandonAgents()
 	go l.showProgress(ctx)
 	run, err := l.play(ctx, afterglow)
 	if err != nil {

@@ -21,6 +21,7 @@ func Up(ctx context.Context, s *scenario.Scenario, name string, o Options) error
 	if err != nil {
 		return err
 	}
+	defer l.abandonAgents()
 	page, err := l.servePage(ctx)
 	if err != nil {
 		return err

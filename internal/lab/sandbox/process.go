@@ -27,12 +27,13 @@ type Service struct {
 	Log     *os.File
 	Crashed func(error) // called when it ends by itself
 
-	mu      sync.Mutex
-	wanted  int // it runs while this is above 0
-	pauses  int
-	process *os.Process   // nil while it is down
-	ended   chan struct{} // closed once process has gone
-	started time.Time
+	mu        sync.Mutex
+	wanted    int // it runs while this is above 0
+	pauses    int
+	process   *os.Process   // nil while it is down
+	ended     chan struct{} // closed once process has gone
+	started   time.Time
+	abandoned bool
 }
 
 // Start runs the service, once every Stop has had its Start.
@@ -61,6 +62,14 @@ func (s *Service) Stop(signal syscall.Signal) {
 	s.process = nil
 }
 
+// Abandon kills the service for good, and does not wait for it to end.
+func (s *Service) Abandon() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.signal(unix.SIGKILL)
+	s.process, s.abandoned = nil, true
+}
+
 // Pause freezes the service until resume is called.
 func (s *Service) Pause() (resume func()) {
 	s.mu.Lock()
@@ -87,7 +96,7 @@ func (s *Service) signal(signal syscall.Signal) {
 }
 
 func (s *Service) spawn() error {
-	if s.wanted <= 0 || s.process != nil {
+	if s.abandoned || s.wanted <= 0 || s.process != nil {
 		return nil
 	}
 	cmd := &exec.Cmd{
