@@ -27,6 +27,7 @@ With 96 real agents on 4 cores, two runs each:
 The first guess was a timer with epoll, since reading idle devices looked wasteful. It lost to plain reading, probably because a device
 in an epoll set makes every send run a callback. The effect on real agents is much smaller than expected, and 4 ms coming out worse than 2 ms
 suggests that the second table is mostly noise. Reading every device at 2 ms was never worse and is the least code, so the others were removed.
+Large labs now [read less often](lab-scale.md#forwarding).
 
 ## Where the time goes
 In a profile of the benchmark, reads and writes of the devices took 47% of all samples and everything else in the forwarders 6%. A walk over Tessaloop's graph, with
@@ -41,6 +42,13 @@ That gives the same distribution as one draw per packet, with no memory shared b
   forwarders lost 1.8 million packets. Three cores in four now get a forwarder, up to one for every two hosts. On 8 cores that scenario then had three, and lost none of 434,000 a second.
 - Every device had the longest queue that the kernel allows, 32,767 frames, so as never to drop. When 1,000 agents overloaded the lab, the queues held
   100 GB and many seconds of delay. The hosts now share a budget, with at least 2,048 frames each.
+
+## Drops that were not overflows
+Thirty minutes of host trouble failed twice, with 53 and 40 accidental drops on a nearly idle machine. Splitting the events into two dense runs settled it in a minute:
+224 shapers gave 54 drops, and 228 kills, pauses, overloads and firewalls gave none. While a device changes its qdisc, what is sent is dropped, and counted in the same `tx_dropped` as a full queue.
+
+Ignoring that counter around a shaper would have hidden real overflows. A permanent shaper would have cost every agent CPU. The lab now freezes the agent for the change,
+so nothing is sent and the counter stays strict. `host-trouble-dense` went from 114 drops to 0.
 
 ## Polarisation
 CRC is linear, so a seed per switch only renames the members of a group. Paths that 4,096 five-tuples in each direction took between two racks:
