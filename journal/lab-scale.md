@@ -29,10 +29,13 @@ Commit dc778eb has the options. Each cell is the cores of the lab, then of the a
 | Pin each agent and its forwarder to one core | 10.8 + 11.7, 7 agents paused | 8.7 for the lab, with 1.4 stolen; 18 paused |
 | Pinned, and each core writes to its own hosts in batches, every 5 to 8 ms | 8.9 + 10.7; another run collapsed | 6.4 + 8.4 |
 
+Reading less often looks better in that table than it is. In three alternating runs of 700 agents on B, the lab took 7.6, 7.5 and 6.5 cores before all these changes, and 7.5, 7.2 and 7.0 after.
+What changed was start-up: 0, 1,533 and 1,220 drops and 1 to 6 host findings before, and none of either after.
+
 I expected batches to win, since a host's state would be fetched once for several frames and stay on one core. That part of a write did get a third cheaper.
 But the frame then has to wait in memory, and the two cold copies took all of the gain. Pinning gains little, probably because a core's 31 hosts do not fit in its cache.
 
-Dropping probes in each host's firewall, as the package does, saved 5 to 10% in labs run side by side. I left it out, so that the lab tests and charges the dearer case.
+Dropping probes in each host's firewall, as the package does, saved about 5% in labs run side by side. I left it out, so that the lab tests and charges the dearer case.
 Larger UDP hash tables and no early demultiplexing saved nothing. I did not build io_uring, which could save the 6% that entering a call and finding its file cost.
 Nor did I build one shared device, whose queue's lock the agents would pay for.
 
