@@ -20,7 +20,8 @@ const (
 	// A locator that is behind reads for at most feedBudget between steps.
 	feedBudget = 500 * time.Millisecond
 	// Progress is saved with every finding, and otherwise after this many reports.
-	markEvery = 5000
+	markEvery  = 5000
+	notableLag = 5 * time.Second
 )
 
 // inquiry is one locator with its place in the saved reports.
@@ -29,9 +30,10 @@ type inquiry struct {
 	locator *locate.Locator
 	orders  *orders
 	runs    *runs
-	seq     uint64 // of the last report that it was given
-	current bool   // it has been given every report
-	located uint64 // the store's Totals.Located; until seq is there, the locator is only being reminded
+	seq     uint64      // of the last report that it was given
+	saved   api.Instant // of that report
+	current bool        // it has been given every report
+	located uint64      // the store's Totals.Located; until seq is there, the locator is only being reminded
 }
 
 // locate runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
@@ -127,7 +129,7 @@ func (q *inquiry) feed() error {
 		}
 		for i := range page {
 			q.locator.Report(&page[i])
-			q.seq = page[i].Seq
+			q.seq, q.saved = page[i].Seq, page[i].Saved
 		}
 		if !more {
 			q.located = min(q.located, q.seq) // retention may have taken the rest
@@ -156,6 +158,9 @@ func (q *inquiry) step() error {
 
 func (q *inquiry) publish(warm bool) {
 	found := overview{warm: warm, background: q.locator.Background(), notices: q.locator.Notices()}
+	if lag := q.timeline.Now().Sub(q.saved); !q.current && lag > notableLag {
+		found.notices = append(found.notices, fmt.Sprintf("Reports come faster than they can be weighed. Findings are %s behind.", lag.Round(time.Second)))
+	}
 	found.racks, found.loss = q.locator.RackLoss(q.timeline.Now())
 	q.analysis.publish(found)
 }

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	maxBatch  = 1000 // reports in an upload
-	probeRate = 30_000
+	maxBatch    = 1000 // reports in an upload
+	probeRate   = 30_000
+	warningHits = 3 // in a heartbeat
 )
 
 // agent is one simulated agent.
@@ -69,6 +70,21 @@ func (a *agent) beat(ctx context.Context) {
 		a.heartbeat.Counters.Sent += uint64(probeRate * a.interval.Seconds())
 		a.heartbeat.Counters.Received = a.heartbeat.Counters.Sent
 		_ = a.sendHeartbeat(ctx) // it counts the failure
+		if a.heartbeat.Warnings = nil; a.warns() {
+			a.interval = time.Duration(float64(time.Second) / a.Warnings)
+			for range warningHits {
+				a.heartbeat.Warnings = append(a.heartbeat.Warnings, a.report(0).Hits...)
+			}
+		}
+	}
+}
+
+func (a *agent) warns() bool {
+	select {
+	case <-a.begin:
+		return a.Warnings > 0
+	default:
+		return false
 	}
 }
 

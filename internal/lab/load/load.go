@@ -40,6 +40,8 @@ type Config struct {
 	// The first Busy agents make BusyShare of the reports.
 	Busy      int
 	BusyShare float64
+	// Warnings is how many heartbeats a second each agent sends while it reports, with warnings in them; 0 for the usual ones.
+	Warnings float64
 
 	Progress io.Writer
 }
@@ -88,6 +90,8 @@ func (r *run) loadFleet(ctx context.Context, viewer *client.Client) (err error) 
 		return fmt.Errorf("cannot play %d agents after the first %d: the collectors' topology has %d hosts", r.Agents, r.First, len(r.hosts))
 	case r.Busy < 0 || r.Busy >= r.Agents || !(r.BusyShare >= 0 && r.BusyShare <= 1):
 		return errors.New("the busy agents must be fewer than all, and their share from 0 to 1")
+	case !(r.Warnings >= 0 && r.Warnings <= 20):
+		return errors.New("the warnings must be from 0 to 20 a second")
 	case !(r.Rate >= 0 && r.Rate <= 1e7) || r.Duration <= 0:
 		return errors.New("the rate must be from 0 to 10 million, and the duration above zero")
 	}
