@@ -44,6 +44,26 @@ No run lost, repeated or changed a report, or gave a stale answer. The failures 
 - **Two connections per agent in a storm.** The leader's descriptors went from 4,017 to 8,013, and the handshakes made a p99 of 1.1 s. With one (4cadea1) it is 0.44 s.
 - **One shortlist where a single link was due,** in the second run on separate machines. All 30 losses crossed one link, and the finding also listed the two
   links that feed it. Feeding the same reports to a locator offline names the link, at ten different moments of takeover. The cause is not known.
+  It did not come back in 498 more troubles on the same release, with 17 power losses of all nodes, nor in 279 on a later build.
+
+## Gaps of over a second
+
+Two of 207 leader losses left one. The likely cause is a split vote: both followers stand within a round trip, each votes for itself, and both wait out a second timeout.
+Those two runs were not traced, but nodes that are 10 ms apart show it often (`BenchmarkElection` in `internal/replica`).
+Now the candidate with the longer log, or else the higher id, stands again as soon as it sees the other's request.
+
+| 300 elections each | Median | Over 1 s | Longest |
+|---|---|---|---|
+| Before | 567 ms | 17 | 1,417 ms |
+| After | 562 ms | 0 | 821 ms |
+
+Shorter timeouts after a failed round would do too, but could keep distant nodes from ever finishing one, so they were not tried.
+The benchmark first showed 28 slow elections after the change. It had let the old leader's last heartbeats through, half a second late.
+
+## When followers began to acknowledge
+
+The recorder took whichever node acknowledged for the leader. Once followers relayed, faults meant for the leader hit any node, and the check passed with failovers of 17 ms.
+Replies now name the leader. Requests also start at a random node, or the relay would hardly be tested.
 
 ## A rule that was wrong
 

@@ -36,4 +36,4 @@ undoes the last commit. So the pages are now walked with every bound checked bef
 - A finding keeps its own copy of the reports that it lists, so the two retentions are independent.
 - There is one index, by revision under each of a few terms, whose entries hold enough to filter. An index by time was not needed:
   with 365,000 findings (1 GB), the worst query scans it all in 28 ms, and one by device takes 0.2 ms.
-- There is no index of reports by agent. It would turn each batch into thousands of scattered page writes, for a rare query.
+- The file has no index of reports by agent. It would turn each batch into thousands of scattered page writes, for a rare query. [queries.md](queries.md) has the one in memory.

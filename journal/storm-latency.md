@@ -40,8 +40,8 @@ The rejected rows were settings or edits of a few lines, and were not committed.
 After 12 s of this load, one step of the locator ran for over 100 s, and the node ignored SIGTERM meanwhile. It compared each of 187,000 hits with every other.
 That is now a sort and a search.
 
-## Where it stands
-**The goal is still missed.** Over 30 s, as the locator's heap fills, p50 is 177 ms and p99 455 ms. The leader's machine is full: the collector has 2.2 cores, the tunnels and
+## Where that left it
+**The goal was still missed,** until [followers took the agents](sharing-the-agents.md). Over 30 s, as the locator's heap fills, p50 is 177 ms and p99 455 ms. The leader's machine is full: the collector has 2.2 cores, the tunnels and
 the rest of the VM 1.0, and the host takes 0.2. As it slows, uploads merge, so the rate holds and the latency gives. With 8 cores p50 is 31 ms, but p99 still 220 ms,
 which points at the collections. Marking would need less to do: fewer goroutine stacks, and fewer pointers in the locator's 300,000 hits.
 
