@@ -44,7 +44,7 @@ No run lost, repeated or changed a report, or gave a stale answer. The failures 
 - **Two connections per agent in a storm.** The leader's descriptors went from 4,017 to 8,013, and the handshakes made a p99 of 1.1 s. With one (4cadea1) it is 0.44 s.
 - **One shortlist where a single link was due,** in the second run on separate machines. All 30 losses crossed one link, and the finding also listed the two
   links that feed it. Feeding the same reports to a locator offline names the link, at ten different moments of takeover. The cause is not known.
-  It did not come back in 498 more troubles on the same release, with 17 power losses of all nodes, nor in 279 on a later build.
+  It did not come back in 498 more troubles on the same release, with 15 power losses of all nodes, nor in 279 on a later build.
 
 ## Gaps of over a second
 
