@@ -118,6 +118,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 	e.ledger.Message(a, e.arrived)
 	switch h.Kind {
 	case wire.KindAck:
+		self.answered = e.arrived
 		e.sender.Ack(self.addr, peer, h, e.now)
 	case wire.KindAsk:
 		var ask wire.Ask

@@ -196,6 +196,21 @@ func TestHostTroubleIsNeverLoss(t *testing.T) {
 	}
 }
 
+func TestAGrowingQueueIsNoSilence(t *testing.T) {
+	n := newNet(5, 6)
+	start := n.now
+	n.fate = func(from, _ int, _ *wire.Outgoing, _ []byte) []time.Duration {
+		if from != 0 {
+			return onTime
+		}
+		return []time.Duration{2 * (n.now - start)}
+	}
+	n.run(15 * time.Second)
+	if silences := n.nodes[0].found.Silences; len(silences) > 0 {
+		t.Errorf("silences %+v", silences)
+	}
+}
+
 func TestTotalLossOnAHostLink(t *testing.T) {
 	for _, down := range []bool{false, true} {
 		for _, lasts := range []time.Duration{2 * time.Second, 12 * time.Second} {

@@ -22,6 +22,7 @@ const (
 type address struct {
 	addr     netip.Addr
 	heard    api.Instant
+	answered api.Instant // the latest acknowledgement
 	reported api.Instant // a silence
 	acks     [8]acked    // the latest, since a train may arrive in pieces
 	nextAck  int
@@ -66,8 +67,9 @@ func (e *Engine) Heard() (peers []netip.Addr) {
 // It counts only time in which the host was sending and listening without any trouble.
 func (e *Engine) watchSilence(settled api.Instant) {
 	for _, a := range e.local {
+		// While acknowledgements keep coming, however old, probes are held up and not lost.
 		since := e.sender.Acked(a.addr)
-		if settled.Sub(since) < silence || settled.Sub(a.reported) < silenceRepeat {
+		if settled.Sub(since) < silence || settled.Sub(a.answered) < silence-time.Second || settled.Sub(a.reported) < silenceRepeat {
 			continue
 		}
 		tuples := e.sender.Unheard(a.addr, silentTuples)

@@ -59,6 +59,8 @@ func (e *episode) claim(sp *span, h *hit, weight float64) float64 {
 	case h.channel == flipped && !e.resembles(h) && (weight < certain || !sp.holds(h.At) || e.trains >= 8):
 		return 0
 	case h.channel == flipped && sp.widen(e.gap()).holds(h.At), near.meets(h.window()):
+	case e.before != nil && !h.warning && h.seq <= e.before.Through:
+		return 0 // a former leader saw it, and left it out
 	case !e.convicted || sp.cost(h.At) > sp.support(weight) || h.At < sp.from && weight*float64(len(e.claiming)) < certain:
 		return 0
 	}

@@ -1,7 +1,6 @@
 package locate
 
 import (
-	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -52,7 +51,7 @@ func (l *Locator) investigate(p *pool) {
 func (l *Locator) try(p *pool, ld *lead, x excess, bar float64) []clue {
 	own := setOf(x.hits())
 	focus := func(h *hit) bool { return own[h] }
-	hits := l.gather(p, x)
+	hits := p.gather(ld, x)
 	if same := alike(x.hits()); same != nil {
 		hits = filter(hits, same)
 	}
@@ -72,39 +71,6 @@ func (l *Locator) try(p *pool, ld *lead, x excess, bar float64) []clue {
 		}
 	}
 	return v.clues
-}
-
-func (p *pool) clues(ld *lead) []clue {
-	entries := p.entries(ld.site, ld.window)
-	clues := make([]clue, len(entries))
-	for i, e := range entries {
-		clues[i] = clue{hit: e.hit, weight: float64(e.weight)}
-	}
-	return clues
-}
-
-// gather returns x's hits and those of every lead that shares one with it, in time order.
-func (l *Locator) gather(p *pool, x excess) []*hit {
-	w := x.widen(time.Second)
-	var hits []*hit
-	sites, have := map[site]bool{}, map[*hit]bool{}
-	for _, c := range x.clues {
-		for _, cr := range c.likely {
-			ld := p.leads[cr.site]
-			if ld == nil || sites[cr.site] || !ld.meets(w) {
-				continue
-			}
-			sites[cr.site] = true
-			for _, e := range p.entries(cr.site, w) {
-				if !have[e.hit] {
-					have[e.hit] = true
-					hits = append(hits, e.hit)
-				}
-			}
-		}
-	}
-	slices.SortStableFunc(hits, byTime)
-	return hits
 }
 
 // decide acts on a verdict, or leaves its hits in the pool to wait for more and returns false.

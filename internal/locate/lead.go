@@ -2,6 +2,7 @@ package locate
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -69,7 +70,7 @@ func (p *pool) screen(now api.Instant) []*lead {
 			due = append(due, ld)
 		}
 	}
-	slices.SortFunc(due, func(a, b *lead) int { return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.site, b.site)) })
+	slices.SortFunc(due, byScore)
 	return due
 }
 
@@ -129,4 +130,47 @@ func (p *pool) scan(s site, at api.Instant) (best window, score float64) {
 		}
 	}
 	return best, score
+}
+
+func (p *pool) clues(ld *lead) []clue {
+	entries := p.entries(ld.site, ld.window)
+	clues := make([]clue, len(entries))
+	for i, e := range entries {
+		clues[i] = clue{hit: e.hit, weight: float64(e.weight)}
+	}
+	return clues
+}
+
+// gather returns x's hits, which are own's, and those of the leads that share some with it, in time order.
+// A trial of too many hits gets only a sample. So a lead that is no rival, such as a busy switch's, joins only if there is room.
+func (p *pool) gather(own *lead, x excess) (hits []*hit) {
+	w := x.widen(time.Second)
+	shared := map[*lead]int{}
+	for _, c := range x.clues {
+		for _, cr := range c.likely {
+			if ld := p.leads[cr.site]; ld != nil && ld.meets(w) {
+				shared[ld]++
+			}
+		}
+	}
+	have := map[*hit]bool{}
+	for _, ld := range slices.SortedFunc(maps.Keys(shared), func(a, b *lead) int { return cmp.Or(shared[b]-shared[a], byScore(a, b)) }) {
+		entries := p.entries(ld.site, w)
+		rival := 3*shared[ld] >= len(x.clues) && 2*ld.score >= own.score
+		if !rival && p.channel == partial && len(x.clues) < maxTrialHits && len(hits)+len(entries) > maxTrialHits {
+			continue
+		}
+		for _, e := range entries {
+			if !have[e.hit] {
+				have[e.hit] = true
+				hits = append(hits, e.hit)
+			}
+		}
+	}
+	slices.SortStableFunc(hits, byTime)
+	return hits
+}
+
+func byScore(a, b *lead) int {
+	return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.site, b.site))
 }

@@ -269,3 +269,16 @@ func TestDelay(t *testing.T) {
 		}
 	})
 }
+
+// Busy switches collect hundreds of background hits in a fault's 2 s. Those must not crowd its own out of the trial.
+func TestManyFaultsOnALargeNoisyFabric(t *testing.T) {
+	t.Parallel()
+	c := sim.Campaign{
+		Config: sim.Config{Topology: build(t, clos.Tessaloop()), Background: 1e-5, Seed: 1},
+		Fleets: 1, Faults: 100, Rate: floor, For: 2 * sec, Every: 100 * ms,
+	}
+	got, err := c.Run(t.Context())
+	if err != nil || got.Named < 99 || got.FalseBlames+got.FalseFindings > 0 {
+		t.Errorf("%+v, %v", got, err)
+	}
+}

@@ -29,6 +29,9 @@ func (l *Locator) restoreEpisode(f *api.Finding) {
 	}
 	e.record, e.before = recordOf(f), f
 	e.trains, e.harmed, e.delay = f.Hits-f.Pending.Hits, f.Harmed-f.Pending.Harmed, time.Duration(f.DelayMS*float64(f.Hits)*float64(time.Millisecond))
+	if f.Pending.Hits > 0 {
+		e.record.sent = f.Until.Add(reportLag) // an update before those are reported would count too few
+	}
 	for _, dscp := range f.Classes {
 		e.classes |= 1 << (uint(dscp) % 64)
 	}

@@ -3,6 +3,8 @@ package locate
 import (
 	"slices"
 	"time"
+
+	"dropsight/internal/api"
 )
 
 // continuedBy returns the episode, at v's leader or a site tied with it, that v carries on. It may be nil.
@@ -14,6 +16,8 @@ func (l *Locator) continuedBy(c channel, v *verdict) (found *episode) {
 			switch {
 			case !e.convicted && v.lasting && e.bursts < 2:
 				gap = 1500 * time.Millisecond
+			case e.named && c == partial && !v.heavy(c) && !l.fabric.onePlace(v.suspects): // a tie must not reopen a finding
+				gap = e.quietToClose()
 			case e.convicted && !e.named && (e.channel != c || !subset(e.sites, v.suspects)):
 				gap = max(time.Second, 10*e.window().length()/time.Duration(max(e.trains, 1)))
 			}
@@ -45,7 +49,7 @@ func (l *Locator) resumedBy(c channel, v *verdict) (e *episode, clues []clue, su
 	}
 	if e := l.continuedBy(c, v); e != nil && e.convicted {
 		if sure := subset(v.suspects, e.sites) && (e.named || len(v.clues) > 4); sure || v.surplus >= 0 {
-			return e, v.clues, sure
+			return e, v.clues, sure && (v.clear || c != partial || e.state != api.Closed)
 		}
 	}
 	if c == flipped {

@@ -77,7 +77,13 @@ func (l *Locator) newTrial(p *pool, hits []*hit, w window, stride float64) *tria
 	gains := map[*candidate]float64{}
 	for _, c := range t.candidates {
 		exposure := l.fabric.exposure(c.site, w)
-		c.exposure, c.penalty = max(exposure-masked[c.site], exposure/4)*t.blind.seen(c.site)/stride, l.penalty(c.site, p.channel, w)
+		left := max(1-masked[c.site]/exposure, 0.25)
+		c.exposure, c.penalty = exposure*left*t.blind.seen(c.site)/stride, l.penalty(c.site, p.channel, w)
+		for j, h := range c.hits {
+			if c.weights[j] < certain && !t.hits[h].pinned {
+				c.weights[j] *= left // or else the member of a group that is masked most would explain untraced hits best
+			}
+		}
 		gains[c] = t.gain(c, expected)
 	}
 	t.candidates = slices.DeleteFunc(t.candidates, func(c *candidate) bool { return gains[c] < 1 })

@@ -13,6 +13,8 @@ const maxTuples = 16
 // were hit, and clean ones that clear any other link which those all share.
 func (l *Locator) describeTuples(f *api.Finding, e *episode) {
 	hits := l.surest(e)
+	reported := filter(hits, func(h *hit) bool { return !h.warning })
+	hits = append(slices.Clip(reported), filter(hits, func(h *hit) bool { return h.warning })...)
 	var shared route // the links that every chosen tuple may have crossed
 	choose := func(h *hit) {
 		if len(f.Tuples) < maxTuples && !slices.Contains(f.Tuples, h.Tuple) {
@@ -40,7 +42,7 @@ func (l *Locator) describeTuples(f *api.Finding, e *episode) {
 			choose(h)
 		}
 	}
-	for _, h := range hits {
+	for _, h := range reported { // a warning is listed only where it takes one to isolate the link
 		choose(h)
 	}
 	if f.Link == nil {

@@ -2,6 +2,7 @@ package locate
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -17,7 +18,7 @@ const (
 	warningLag = 700 * time.Millisecond
 	// lapse is how long after the harm a warning waits for its report.
 	lapse = reportLag + reportGap
-	// leastConfirmed is how many of a verdict's hits must have been reported.
+	// leastConfirmed is on how many separate moments a verdict's hits must have been reported.
 	leastConfirmed = 2
 )
 
@@ -130,9 +131,11 @@ func (l *Locator) drop(h *hit) {
 		ws.lapsed[c.site].add(l.now)
 	}
 	l.pools[partial].remove(h)
-	if h.owner != nil {
-		h.owner.release(h) // the fault keeps its start: where loss is proven, a stopped receiver is likelier than a late probe
+	receiver := l.hosts.host(h.receiver)
+	if h.owner != nil && (receiver.away != nil || l.hosts.troubled(h.receiver, window{h.At, l.now}, api.SendDrops)) {
+		h.owner.release(h) // it could not be reported, so the fault keeps its start
 	}
+	h.disown()
 }
 
 // lag is how long after the harm the hits of a channel are known.
@@ -143,24 +146,33 @@ func (l *Locator) lag(c channel) time.Duration {
 	return reportLag
 }
 
-// provesLoss reports whether v's warnings may be taken for loss. Its reported hits must be far likelier
-// its own than a coincidence, and each warning there that should have been confirmed by now counts against it.
+// provesLoss reports whether v's warnings may be taken for loss. Its reported hits must be far likelier its own than
+// a coincidence or one congestion burst, and each warning there that should have been confirmed by now counts against it.
 func (l *Locator) provesLoss(v *verdict) bool {
 	const needed, doubt = 9, 2.3 // logs of odds
 	reported := confirmed(v.clues)
+	if len(reported) == len(v.clues) {
+		return true
+	}
+	steady := filter(reported, func(k clue) bool { return !slices.ContainsFunc(v.bursts, func(w window) bool { return w.holds(k.At) }) })
+	times := moments(hitsOf(steady))
+	// Dense hits fill a burst with several moments, but they also bring more of them at no cost in time.
+	if len(times) < leastConfirmed+min(len(v.clues)/48, 3) || 16*len(reported) < len(v.clues) {
+		return false
+	}
 	odds := 0.0
-	for _, k := range reported {
-		odds += k.odds
+	for _, k := range v.clues {
+		switch {
+		case !k.warning && slices.Contains(times, k.At):
+			odds += k.odds
+		case k.warning && (l.now.Sub(k.At) > reportLag || k.At < reported[len(reported)-1].At.Add(-grain)):
+			odds -= doubt
+		}
 	}
 	if lapsed := l.warnings.lapsed[v.leader]; lapsed != nil {
 		odds -= doubt * lapsed.value(l.now)
 	}
-	for _, k := range v.clues {
-		if k.warning && (l.now.Sub(k.At) > reportLag || len(reported) > 0 && k.At < reported[len(reported)-1].At.Add(-grain)) {
-			odds -= doubt
-		}
-	}
-	return len(reported) == len(v.clues) || len(reported) >= max(leastConfirmed, len(v.clues)/16) && odds >= needed
+	return odds >= needed
 }
 
 func confirmed(clues []clue) []clue { return filter(clues, func(k clue) bool { return !k.warning }) }

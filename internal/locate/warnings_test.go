@@ -59,6 +59,24 @@ func TestLateProbesAreNeverLoss(t *testing.T) {
 	}
 }
 
+func TestABurstConfirmsNoLateProbes(t *testing.T) {
+	for name, slow := range map[string]string{"same link": "tor-0-0-0>agg-0-0-1", "next link": "agg-0-0-1>spine-0-1-0"} {
+		for _, rate := range []float64{floor, 0.005} {
+			t.Run(fmt.Sprint(name, " ", rate), func(t *testing.T) {
+				eachSeed(t, on(t, narrow), func(r rig) {
+					for i, burst := range []float64{0.001, 0.003, 0.01, 0.1} {
+						at := time.Duration(5+100*i) * sec
+						r.drop("tor-0-0-0>agg-0-0-1", at, 40*ms, burst)
+						r.Inject(sim.Fault{Link: r.link(slow), At: at + 40*ms, For: 3 * sec, Rate: rate, Delay: 1900 * ms})
+					}
+					r.run(320 * sec)
+					r.noLoss()
+				})
+			})
+		}
+	}
+}
+
 func TestLossAmongLateProbes(t *testing.T) {
 	for name, slow := range map[string]string{"same link": "tor-0-0-0>agg-0-0-1", "link before": "host-0-0-0-1>tor-0-0-0"} {
 		t.Run(name, func(t *testing.T) {
