@@ -80,7 +80,7 @@ func (l *Locator) newTrial(p *pool, hits []*hit, w window, stride float64) *tria
 		left := max(1-masked[c.site]/exposure, 0.25)
 		c.exposure, c.penalty = exposure*left*t.blind.seen(c.site)/stride, l.penalty(c.site, p.channel, w)
 		for j, h := range c.hits {
-			if c.weights[j] < certain && !t.hits[h].pinned {
+			if c.weights[j] < certain && !t.hits[h].pinned && p.channel != hole {
 				c.weights[j] *= left // or else the member of a group that is masked most would explain untraced hits best
 			}
 		}
