@@ -79,7 +79,9 @@ func (n *Node) damage(change func(content []byte)) (Undo, error) {
 			}
 			return err
 		})
-		if err != nil || len(files) == 0 {
+		if errors.Is(err, fs.ErrNotExist) { // a Wipe that overlaps has left nothing to damage
+			return nil
+		} else if err != nil || len(files) == 0 {
 			return err
 		}
 		path := files[n.rng.IntN(len(files))]
