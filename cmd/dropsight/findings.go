@@ -28,6 +28,7 @@ func findingsCommand() *cli.Command {
 			&cli.StringFlag{Name: "device", Usage: "only those that involve the switch or host `NAME`", Sources: env("device")},
 			&cli.StringFlag{Name: "kind", Usage: "only one `KIND`: loss, corruption, delay, host or unknown", Sources: env("kind")},
 			&cli.StringFlag{Name: "state", Usage: "only one `STATE`: open, closed or withdrawn", Sources: env("state")},
+			&cli.IntFlag{Name: "limit", Usage: "only the `N` that changed last", DefaultText: "all", Sources: env("limit")},
 			&cli.BoolFlag{Name: "follow", Aliases: []string{"f"}, Usage: "keep printing changes; with --json, one finding a line", Sources: env("follow")},
 		),
 		ShellComplete: completeChoices(findingChoices()),
@@ -43,6 +44,10 @@ func runFindings(ctx context.Context, cmd *cli.Command) error {
 	if cmd.NArg() > 1 || cmd.NArg() == 1 && cmd.Bool("follow") {
 		return errors.New("findings takes one ID at most, and none with --follow")
 	}
+	limit := cmd.Int("limit")
+	if cmd.IsSet("limit") && (limit < 1 || limit > client.MaxLatest || cmd.Bool("follow")) {
+		return fmt.Errorf("--limit takes a number from 1 to %d, and does not go with --follow", client.MaxLatest)
+	}
 	c, err := connect(cmd, creds.Viewer)
 	if err != nil {
 		return err
@@ -53,6 +58,9 @@ func runFindings(ctx context.Context, cmd *cli.Command) error {
 		return show(cmd, finding, err, render.Finding)
 	case cmd.Bool("follow"):
 		return followFindings(ctx, cmd, c, filter)
+	case limit > 0:
+		findings, err := c.Latest(ctx, filter, limit)
+		return show(cmd, findings, err, render.Findings)
 	}
 	findings, err := c.Findings(ctx, filter)
 	return show(cmd, findings, err, render.Findings)

@@ -15,6 +15,9 @@ import (
 
 const pageSize = 1000
 
+// MaxLatest is the most findings that Latest can ask for: the API's largest page.
+const MaxLatest = 10_000
+
 // Filter selects findings. Zero fields select all.
 type Filter struct {
 	Since, Until time.Time
@@ -39,22 +42,42 @@ func (c *Client) Findings(ctx context.Context, f Filter) ([]api.Finding, error) 
 			break
 		}
 	}
-	findings := slices.AppendSeq(make([]api.Finding, 0, len(byID)), maps.Values(byID))
+	return oldestFirst(slices.AppendSeq(make([]api.Finding, 0, len(byID)), maps.Values(byID))), nil
+}
+
+// Latest returns the n findings that fit and changed last, oldest first. n is from 1 to MaxLatest.
+func (c *Client) Latest(ctx context.Context, f Filter, n int) ([]api.Finding, error) {
+	q := f.query(0)
+	q.Del("after")
+	q.Set("limit", strconv.Itoa(n))
+	page, err := c.findings(ctx, q, 0)
+	return oldestFirst(append([]api.Finding{}, page...)), err
+}
+
+func oldestFirst(findings []api.Finding) []api.Finding {
 	slices.SortFunc(findings, func(a, b api.Finding) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.ID, b.ID))
 	})
-	return findings, nil
+	return findings
 }
 
 // Changes returns one page of the findings whose Revision is above after, in Revision order.
 // If there are none, it waits up to wait for one.
 func (c *Client) Changes(ctx context.Context, f Filter, after uint64, wait time.Duration) ([]api.Finding, error) {
+	return c.findings(ctx, f.query(after), wait)
+}
+
+func (f Filter) query(after uint64) url.Values {
 	q := pageQuery(after, map[string]string{"device": f.Device, "kind": string(f.Kind), "state": string(f.State)})
 	for key, t := range map[string]time.Time{"since": f.Since, "until": f.Until} {
 		if !t.IsZero() {
 			q.Set(key, t.Format(time.RFC3339Nano))
 		}
 	}
+	return q
+}
+
+func (c *Client) findings(ctx context.Context, q url.Values, wait time.Duration) ([]api.Finding, error) {
 	if wait > 0 {
 		q.Set("wait", wait.String())
 	}

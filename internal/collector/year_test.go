@@ -65,7 +65,7 @@ func BenchmarkYear(b *testing.B) {
 		{"one", "findings f200000"}, {"open", "findings --state open"}, {"no-kind", "findings --kind delay"},
 		{"host", "findings --device host7"}, {"switch", "findings --device switch7"}, {"no-device", "findings --device none"},
 		{"last-hour", "findings --since 1h"}, {"last-day", "findings --since 1d"}, {"last-day-json", "findings --since 1d --json"},
-		{"first-day", "findings --until 364d"}, {"all", "findings"},
+		{"first-day", "findings --until 364d"}, {"all", "findings"}, {"limit", "findings --limit 100"},
 		{"reports-finding", "reports f200000"}, {"reports-agent", "reports --agent host7"},
 		{"reports-rare-agent", "reports --agent rare"}, {"reports-no-agent", "reports --agent none"},
 	} {

@@ -21,6 +21,9 @@ func Finding(w io.Writer, f *api.Finding) error {
 	if f.Hits > 0 {
 		p.row("Harmed", count(f.Harmed, "probe")+" in "+count(f.Hits, "train"))
 	}
+	if f.Pending.Hits > 0 {
+		p.row("Pending", count(f.Pending.Harmed, "probe")+" of those, in "+count(f.Pending.Hits, "train")+", may yet arrive late")
+	}
 	if slices.ContainsFunc(f.Classes, func(dscp int) bool { return dscp != 0 }) {
 		p.row("DSCP", strings.Trim(fmt.Sprint(f.Classes), "[]"))
 	}

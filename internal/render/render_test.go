@@ -29,7 +29,7 @@ func everything(t *testing.T, name string) string {
 	clean := api.Tuple{Src: netip.MustParseAddr("fd00::2"), Dst: netip.MustParseAddr("fd00::46"), Proto: "udp", SrcPort: 28709, DstPort: 28675}
 	findings := []api.Finding{
 		{
-			State: api.Open, Kind: api.Loss, Link: &link, LossRate: 0.000312345, Hits: 17, Harmed: 18, Classes: []int{0, 46},
+			State: api.Open, Kind: api.Loss, Link: &link, LossRate: 0.000312345, Hits: 17, Harmed: 18, Pending: api.Pending{Hits: 12, Harmed: 13}, Classes: []int{0, 46},
 			Why: "All 17 traced hits left " + name + " by this port.", Tuples: []api.Tuple{hit}, CleanTuples: []api.Tuple{clean},
 			Paths: []api.Route{
 				{Tuple: hit, Devices: []string{"web17", name, "agg7", "", "tor9", "db4"}},
