@@ -27,6 +27,7 @@ type heard struct {
 type overview struct {
 	warm       bool // background rests on enough to plan by
 	background float64
+	cutOff     map[string]bool // hosts that probe but cannot reach the collectors
 	notices    []string
 	racks      []string
 	loss       []api.RackLoss

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"fmt"
+	"maps"
 	"runtime/debug"
 	"time"
 
@@ -157,7 +158,10 @@ func (q *inquiry) step() error {
 }
 
 func (q *inquiry) publish(warm bool) {
-	found := overview{warm: warm, background: q.locator.Background(), notices: q.locator.Notices()}
+	found := overview{warm: warm, background: q.locator.Background(), cutOff: q.locator.CutOff(), notices: q.locator.Notices()}
+	if !warm { // it has yet to hear of them all
+		maps.Copy(found.cutOff, q.analysis.latest().cutOff)
+	}
 	if lag := q.timeline.Now().Sub(q.saved); !q.current && lag > notableLag {
 		found.notices = append(found.notices, fmt.Sprintf("Reports come faster than they can be weighed. Findings are %s behind.", lag.Round(time.Second)))
 	}

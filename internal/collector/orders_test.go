@@ -102,6 +102,7 @@ func TestAbsenceMustLast(t *testing.T) {
 	c := &cluster{TB: t}
 	s := settings{topology: c.parse(threeHosts + "d,host,eth0,198.18.0.8,tor,swp4\ntor,switch,swp4,198.18.0.9,,\n"), Keys: newKeyring()}
 	f, o := newFleet(0), &orders{}
+	var cutOff map[string]bool
 	// at has some agents check in, and returns the orders that follow.
 	at := func(now time.Duration, want map[string]presence, beating ...string) *orders {
 		t.Helper()
@@ -110,7 +111,7 @@ func TestAbsenceMustLast(t *testing.T) {
 		}
 		var err error
 		if o, err = newOrders(s, o); err == nil {
-			s.Hosts = f.presences(o, now)
+			s.Hosts = f.presences(o, cutOff, now)
 			o, err = newOrders(s, o)
 		}
 		if c.must(err); !maps.Equal(s.Hosts, want) {
@@ -131,6 +132,42 @@ func TestAbsenceMustLast(t *testing.T) {
 	f.note("b", &api.Heartbeat{Goodbye: true}, true, 15*time.Minute)
 	at(15*time.Minute+time.Second, hosts{"a": present, "b": present, "c": silent, "d": present}, "a", "b", "d")
 	at(4*time.Hour, hosts{"a": present, "b": stopped, "c": gone, "d": present}, "a", "d")
+
+	cutOff = map[string]bool{"c": true, "d": true}
+	before := at(4*time.Hour+time.Second, hosts{"a": present, "b": stopped, "c": present, "d": present}, "a")
+	if o := at(8*time.Hour, hosts{"a": present, "b": stopped, "c": present, "d": present}, "a"); o.plan != before.plan {
+		t.Error("the plan changed although peers still hear the hosts that are cut off")
+	}
+	delete(cutOff, "d")
+	at(8*time.Hour+time.Second, hosts{"a": present, "b": stopped, "c": present, "d": silent}, "a")
+
+	// The whole fleet falls silent within one heartbeat.
+	cutOff = nil
+	all := hosts{"a": present, "b": present, "c": present, "d": present}
+	f.note("b", &api.Heartbeat{Run: 1}, true, 9*time.Hour)
+	at(9*time.Hour, all, "a", "c", "d")
+	at(9*time.Hour+time.Second/2, all, "a", "c", "d")
+	at(9*time.Hour+absentAfterSilence, all)
+}
+
+func TestAHostThatItsPeersHearReturnsToThePlan(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	c.beat(api.Heartbeat{Name: "b"})
+	_, l := c.leader()
+	planned := func() bool { return l.orders.Load().Hosts["b"] == present }
+	c.eventually("b is in the plan", planned)
+	l.fleet.each(l.orders.Load(), func(_ string, a *agent) {
+		if a != nil {
+			a.heard, l.fleet.since = a.heard-time.Minute, a.heard-time.Minute
+		}
+	})
+	c.eventually("b has left the plan", func() bool { c.beat(api.Heartbeat{Name: "a"}); return !planned() })
+	b, _ := l.orders.Load().named("b")
+	c.eventually("b is back", func() bool {
+		c.beat(api.Heartbeat{Name: "a", Heard: l.orders.Load().topology.Probed(b)})
+		return planned()
+	})
 }
 
 func TestBackgroundRisesAtOnceAndFallsLate(t *testing.T) {

@@ -14,7 +14,7 @@ type presence string
 const (
 	unseen  presence = ""        // no agent has checked in, but the fleet may still be starting
 	present presence = "present" // its agent is running
-	// The plan does not count on a silent host, but peers still probe it: it may only be cut off from the collectors.
+	// The plan does not count on a silent host, but peers still probe it: it may come back without reaching the collectors.
 	silent presence = "silent"
 	// Nobody probes these.
 	missing presence = "missing" // no agent has ever checked in
@@ -38,7 +38,8 @@ const (
 )
 
 // presences returns what each host now is. Unseen hosts are left out.
-func (f *fleet) presences(o *orders, now time.Duration) map[string]presence {
+// cutOff are the hosts that go on probing, as their peers say, although they cannot reach the collectors.
+func (f *fleet) presences(o *orders, cutOff map[string]bool, now time.Duration) map[string]presence {
 	next := make(map[string]presence, len(o.Hosts))
 	live := 0
 	var fallen []string
@@ -51,7 +52,11 @@ func (f *fleet) presences(o *orders, now time.Duration) map[string]presence {
 		switch {
 		case a != nil && now-a.heard < patience && !a.goodbye:
 			p = present
-			live++
+			if now-a.heard < patience/2 { // hosts that fall silent together do not run out of patience together
+				live++
+			}
+		case cutOff[name]:
+			p = present
 		case quiet < patience:
 		case a != nil && a.goodbye:
 			p = stopped
@@ -103,11 +108,11 @@ func (l *Leader) govern() {
 			l.fleet.forgive(now)
 		}
 		err := l.amend(func(s *settings) {
-			o := l.orders.Load()
-			if hosts := l.fleet.presences(o, now); !maps.Equal(hosts, s.Hosts) {
+			o, found := l.orders.Load(), l.analysis.latest()
+			if hosts := l.fleet.presences(o, found.cutOff, now); !maps.Equal(hosts, s.Hosts) {
 				s.Hosts = hosts
 			}
-			if found := l.analysis.latest(); found.warm {
+			if found.warm {
 				s.Background = background.follow(s.Background, found.background, now)
 			}
 			if len(l.fleet.laggards(o, now)) == 0 {
