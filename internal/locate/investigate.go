@@ -35,7 +35,7 @@ func (l *Locator) investigate(p *pool) {
 			bar = -repeatOdds
 		}
 		fresh := 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) <= len(x.clues)
-		worthy := x.surplus >= bar && fresh && len(confirmed(x.clues)) >= leastConfirmed && !l.awaitsBacklogs(p.channel, &x)
+		worthy := x.surplus >= bar && fresh && x.vouched() && !l.awaitsBacklogs(p.channel, &x)
 		if worthy && l.effort > maxEffort {
 			return
 		}

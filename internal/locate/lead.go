@@ -142,7 +142,7 @@ func (p *pool) clues(ld *lead) []clue {
 }
 
 // gather returns x's hits, which are own's, and those of the leads that share some with it, in time order.
-// A trial of too many hits gets only a sample. So a lead that is no rival, such as a busy switch's, joins only if there is room.
+// A trial of too many hits gets only a sample. So a lead that is no rival, such as a busy switch's, joins only if it brings few.
 func (p *pool) gather(own *lead, x excess) (hits []*hit) {
 	w := x.widen(time.Second)
 	shared := map[*lead]int{}
@@ -157,7 +157,8 @@ func (p *pool) gather(own *lead, x excess) (hits []*hit) {
 	for _, ld := range slices.SortedFunc(maps.Keys(shared), func(a, b *lead) int { return cmp.Or(shared[b]-shared[a], byScore(a, b)) }) {
 		entries := p.entries(ld.site, w)
 		rival := 3*shared[ld] >= len(x.clues) && 2*ld.score >= own.score
-		if !rival && p.channel == partial && len(x.clues) < maxTrialHits && len(hits)+len(entries) > maxTrialHits {
+		crowds := len(hits)+len(entries) > maxTrialHits || len(entries) > 16*shared[ld] && p.fabric.isSwitch(ld.site)
+		if !rival && crowds && p.channel == partial && len(x.clues) < maxTrialHits {
 			continue
 		}
 		for _, e := range entries {

@@ -175,4 +175,10 @@ func (l *Locator) provesLoss(v *verdict) bool {
 	return odds >= needed
 }
 
+// vouched reports whether enough of x has been reported for a trial to be worth its time.
+func (x *excess) vouched() bool {
+	reported := confirmed(x.clues)
+	return len(reported) == len(x.clues) || len(moments(hitsOf(reported))) >= leastConfirmed
+}
+
 func confirmed(clues []clue) []clue { return filter(clues, func(k clue) bool { return !k.warning }) }
