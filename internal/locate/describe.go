@@ -75,7 +75,18 @@ func (e *episode) lossRate(harmed float64) float64 {
 	if len(spans) == maxSpans { // some were dropped
 		probes = spans[0].load * e.window().length().Seconds()
 	}
-	return min(max(harmed-usual, harmed/2, 0)/probes, 1)
+	return min(max(max(harmed-usual, harmed/2, 0)/probes, e.reportedRate()), 1)
+}
+
+// reportedRate is the loss in the part of a heavy fault that has been reported, while the rest is pending.
+// A receiver warns of only so many hits, so the rest may count too few.
+func (e *episode) reportedRate() float64 {
+	const enough = 16
+	reported := filter(e.hits, func(h *hit) bool { return !h.warning })
+	if e.pending.Hits == 0 || len(reported) < enough || len(e.spans) > 1 {
+		return 0
+	}
+	return float64(e.harmed) / (e.spans[0].load * (extent(reported).length() + grain).Seconds())
 }
 
 func (l *Locator) describePlace(f *api.Finding, e *episode) {
