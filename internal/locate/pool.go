@@ -49,23 +49,12 @@ func newPool(f *fabric, c channel) *pool {
 	}
 }
 
-// after is the index of the first entry later than t. Hits come near a list's end and expire
-// near its start, so it searches outwards from the nearer of those, which touches little memory.
+// after is the index of the first entry later than t.
 func after(list []entry, t api.Instant) int {
-	low, high := 0, len(list)
-	if high == 0 {
-		return 0
+	if len(list) == 0 || list[len(list)-1].at <= t {
+		return len(list)
 	}
-	if t-list[0].at < list[high-1].at-t {
-		for high = 1; high < len(list) && list[high].at <= t; {
-			low, high = high, min(2*high, len(list))
-		}
-	} else {
-		for low = high - 1; low > 0 && list[low].at > t; {
-			low, high = max(2*low-len(list), 0), low
-		}
-	}
-	return low + sort.Search(high-low, func(i int) bool { return list[low+i].at > t })
+	return sort.Search(len(list), func(i int) bool { return list[i].at > t })
 }
 
 func (p *pool) add(h *hit) {
