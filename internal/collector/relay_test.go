@@ -37,10 +37,39 @@ func TestEveryNodeGivesAgentsTheLeadersAnswers(t *testing.T) {
 			if got := len(c.reports()); got != 3*round+i+1 || n.running.Stats().Reports == 0 {
 				t.Errorf("%d reports are listed after node %d's acknowledgement", got, i)
 			}
+			// The history checker aims its faults by this header.
+			repeat := []byte(`{"reports":[{"id":"1-1"}]}`)
+			if _, header, _ := c.request(creds.Agent, n, http.MethodPost, api.PathReports, repeat); header.Get(api.LeaderHeader) != l.cfg.Address {
+				t.Errorf("node %d says that %q committed an upload, not %s", i, header.Get(api.LeaderHeader), l.cfg.Address)
+			}
 			if status, _, body := c.request(creds.Agent, n, http.MethodPost, api.PathHeartbeat, []byte(`{"name":"a"}`)); !strings.Contains(body, `"racks"`) {
 				t.Errorf("node %d answered JSON with %d %s", i, status, body)
 			}
 		}
+	}
+}
+
+// A leader of an earlier release answers a relay with 404.
+func TestAFollowerThatCannotRelayRefersAgentsToTheLeader(t *testing.T) {
+	t.Parallel()
+	for _, failure := range []int{http.StatusNotFound, http.StatusInternalServerError} {
+		c := newCluster(t, 3, twoHosts)
+		for _, n := range c.nodes {
+			n.extend = func(running *Collector) { // a route with a host goes before one without
+				running.Handle("POST 127.0.0.1/v1/relay/", creds.Collector, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(failure) }))
+			}
+		}
+		c.start(c.nodes...)
+		for _, n := range c.nodes {
+			for path, body := range map[string]string{api.PathHeartbeat: `{"name":"a"}`, api.PathReports: `{"reports":[{"id":"1-1"}]}`} {
+				c.eventually("the node serves or refers an agent", func() bool {
+					leader, _ := c.leader()
+					status, header, _ := c.request(creds.Agent, n, http.MethodPost, path, []byte(body))
+					return (n == leader && status/100 == 2 || n != leader && status == http.StatusServiceUnavailable) && header.Get(api.LeaderHeader) == leader.Address
+				})
+			}
+		}
+		c.stop(c.nodes...)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 
 // BenchmarkYear times queries, each on a new connection, and commands, each as a new process.
 // The node holds 1,000 findings a day for a year, and nearly as many reports as retention allows. It needs 6 GB of disk.
+// Exactly the queries with "no-" in their names must find nothing.
 //
 //	go test ./internal/collector -run '^$' -bench Year -benchtime 5x -timeout 30m
 func BenchmarkYear(b *testing.B) {
@@ -57,6 +58,9 @@ func BenchmarkYear(b *testing.B) {
 				if resp.Body.Close(); err != nil || resp.StatusCode != http.StatusOK {
 					b.Fatal(resp.Status, err)
 				}
+				if empty := size <= int64(len("[]\n")); empty != strings.Contains(q[0], "no-") {
+					b.Fatalf("the answer has %d bytes", size)
+				}
 				b.ReportMetric(float64(size)/1000, "kB")
 			}
 		})
@@ -75,6 +79,9 @@ func BenchmarkYear(b *testing.B) {
 				out, err := exec.Command(binary, args...).CombinedOutput()
 				if err != nil {
 					b.Fatalf("%v: %s", err, out)
+				}
+				if empty := strings.HasPrefix(string(out), "No "); empty != strings.Contains(q[0], "no-") {
+					b.Fatalf("the answer is %.200s", out)
 				}
 				b.ReportMetric(float64(strings.Count(string(out), "\n")), "lines")
 			}

@@ -13,8 +13,6 @@ type kind struct {
 	name   string
 	weight int
 	all    bool // it hits every node at once
-	// blocks: it may stop the service although it hits one node, because agents speak only to the leader.
-	blocks bool
 	// erases: it destroys what the node had saved. fills: it leaves no room for the lab's own writes.
 	erases, fills bool
 	power         bool // it needs a disk that can lose power
@@ -44,7 +42,7 @@ var kinds = []kind{
 	{name: "partition_pair", weight: 2, apply: func(v victim) (cluster.Undo, error) {
 		return v.Netns.Drop(sandbox.Filter{In: true, Out: true, Peers: []netip.Addr{v.other.Addr}})
 	}},
-	{name: "lose_acks", weight: 2, blocks: true, apply: cut(cluster.Cut{Out: true, Agents: true})},
+	{name: "lose_acks", weight: 2, apply: cut(cluster.Cut{Out: true, Agents: true})},
 	{name: "wipe", weight: 3, erases: true, apply: victim.Wipe},
 	{name: "rollback", weight: 4, erases: true, apply: victim.Rollback},
 	{name: "corrupt", weight: 2, erases: true, apply: victim.Corrupt},

@@ -33,7 +33,7 @@ type fault struct {
 
 // survivable reports whether the collectors must go on serving throughout.
 func (r round) survivable(nodes int) bool {
-	return nodes >= 3 && len(r.faults) == 1 && !r.faults[0].all && !r.faults[0].blocks
+	return nodes >= 3 && len(r.faults) == 1 && !r.faults[0].all
 }
 
 // dealer draws faults. Kinds are dealt from a shuffled deck, so a long run has every kind.
