@@ -53,3 +53,20 @@ An interim "still working" reply would stop needless doubt altogether, but adds 
 - An agent that doubts a slow node gets its reports logged twice, where a follower used to decline them. With all of a lab's disks held to 45 operations a second,
   the median finding took 30 to 37 s (three runs), against 22 to 31 s without relaying (four).
 - Saving now outruns weighing. The locator takes in a fraction of this storm, and was 7 to 15 s behind after half a minute.
+
+## A quiet fleet costs twice as much
+1,000 agents that only send heartbeats (`lab load --agents 1000 --rate 0`), with three nodes and the generator on four cores of one machine. Two runs of each, in turn.
+
+| | Cores, all three nodes | Median heartbeat |
+|---|---|---|
+| All at the leader (723624d) | 0.21, 0.20 | 0.3 ms |
+| **Relayed at once, as now** | 0.44, 0.48 | 0.5 ms |
+| The goroutine that watches a relay starts only after 20 ms | 0.47, 0.52 | 0.5 ms |
+| Relays at least 5 ms apart | 0.34, 0.37 | 3.3 ms |
+| The leader sends nobody away | 0.37, 0.31 | 0.4 ms |
+
+The profiles have no hot spot: answering is under a tenth of the leader's time, and most of the rest is socket calls and waking processors. Heartbeats come too far apart to share a relay,
+so each crosses two connections instead of one. I guessed that the watching goroutine mattered, and it does not.
+
+Each of the last two rows saves about a quarter, and neither was kept. The wait delays warnings, and widens the bounds from which agents take the timeline and their drift.
+Keeping agents at the leader doubles the p99 of a storm, as the first table shows. Heartbeats are capped at 1,000 a second up to 10,000 hosts, so their number does not grow until then.
