@@ -35,7 +35,7 @@ func widen(windows map[site]window, s site, w window) {
 }
 
 // screen turns the sites that new hits have made stand out into leads.
-// It returns the leads that are due, strongest first.
+// It returns the leads that are due, in the order in which to try them.
 func (p *pool) screen(now api.Instant) []*lead {
 	if now.Sub(p.delivered) > leadLife {
 		clear(p.backlog)
@@ -71,6 +71,9 @@ func (p *pool) screen(now api.Instant) []*lead {
 		}
 	}
 	slices.SortFunc(due, byScore)
+	if p.channel == partial { // a switch's lead is usually the sum of some links', which are quicker to try
+		slices.SortStableFunc(due, func(a, b *lead) int { return cmp.Compare(a.site/p.fabric.switchSite(0), b.site/p.fabric.switchSite(0)) })
+	}
 	return due
 }
 
@@ -142,14 +145,16 @@ func (p *pool) clues(ld *lead) []clue {
 }
 
 // gather returns x's hits, which are own's, and those of the leads that share some with it, in time order.
-// A trial of too many hits gets only a sample. So a lead that is no rival, such as a busy switch's, joins only if it brings few.
+// Trials are dear, and one of too many hits gets only a sample. So a lead that is no rival joins only if it is
+// a link that shares several hits, or one of the first, and there is room.
 func (p *pool) gather(own *lead, x excess) (hits []*hit) {
+	const firstHits = 2
 	w := x.widen(time.Second)
-	shared := map[*lead]int{}
-	for _, c := range x.clues {
+	shared, early := map[*lead]int{}, map[*lead]bool{}
+	for i, c := range x.clues {
 		for _, cr := range c.likely {
 			if ld := p.leads[cr.site]; ld != nil && ld.meets(w) {
-				shared[ld]++
+				shared[ld], early[ld] = shared[ld]+1, early[ld] || i < firstHits
 			}
 		}
 	}
@@ -157,8 +162,8 @@ func (p *pool) gather(own *lead, x excess) (hits []*hit) {
 	for _, ld := range slices.SortedFunc(maps.Keys(shared), func(a, b *lead) int { return cmp.Or(shared[b]-shared[a], byScore(a, b)) }) {
 		entries := p.entries(ld.site, w)
 		rival := 3*shared[ld] >= len(x.clues) && 2*ld.score >= own.score
-		crowds := len(hits)+len(entries) > maxTrialHits || len(entries) > 16*shared[ld] && p.fabric.isSwitch(ld.site)
-		if !rival && crowds && p.channel == partial && len(x.clues) < maxTrialHits {
+		neighbour := !p.fabric.isSwitch(ld.site) && (early[ld] || 8*shared[ld] >= len(x.clues)) && len(hits)+len(entries) <= maxTrialHits
+		if !rival && !neighbour && p.channel == partial && len(x.clues) < maxTrialHits {
 			continue
 		}
 		for _, e := range entries {
