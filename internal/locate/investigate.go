@@ -58,7 +58,7 @@ func (l *Locator) try(p *pool, ld *lead, x excess, bar float64) []clue {
 	v := l.judge(p, hits, focus)
 	if v != nil && !l.provesLoss(v) { // the reports may be enough by themselves
 		if p.assess(ld.site, confirmed(p.clues(ld)), 1).surplus < bar {
-			return nil
+			return v.clues
 		}
 		v = l.judge(p, filter(hits, func(h *hit) bool { return !h.warning }), focus)
 	}
