@@ -44,9 +44,12 @@ Their cost is one more heartbeat for each hit, at most two a second from an agen
 - **The start of a heavy fault looked like a burst.** Its first 60 ms were confirmed and the rest still warnings, so it was set aside as congestion, piece by piece, and never named.
   A burst is now filed only when 600 ms after it have been reported too.
 - **A loss finding counted a neighbour's late probes**: 160 hits for 27 lost. It now takes only the warnings that its trial gave it.
-- **`first_loss` moved later** when the first hit's receiver was stopped before it could report. Where loss is proven, a lapsed warning now keeps its time.
+- **`first_loss` moved later** when the first hit's receiver was stopped before it could report. I let a lapsed warning keep its time.
+- **A congestion burst confirmed late probes.** An independent check dropped packets for 40 ms and then reordered the next link by 1.9 s. Two hits of the one burst were the
+  two confirmations, and a link that lost nothing was named, in 1 of 4 trials. I had thought only of a lone stray loss. Confirmations now count by separate moments, which costs 0.09 s at the median.
+- **Keeping a lapsed warning's time** then put `first_loss` up to 270 ms early where reordering came before loss. It is kept only if its receiver is known to be in trouble.
 - **Dropping warnings link by link**, where they had been lapsing, seemed finer than ignoring them all. I did not build it: the warnings that are left would all cross one sibling.
 
 ## Still open
 
-With loss and a ten times heavier reordering on the same link or the one before, 2 of 48 seeds have a flaw: `first_loss` 55 ms off, or 40 hits for 38 in the first version.
+Where a link both loses probes and holds others up, the first version of its finding counts late probes among its `pending` hits: up to 5.6 times the real loss in the lab. The counts are right 3 s later.
