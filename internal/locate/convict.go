@@ -10,6 +10,11 @@ import (
 
 // convict gives v an episode: the one that it continues, or a new one.
 func (l *Locator) convict(p *pool, v *verdict) {
+	if p.channel == hole && len(v.suspects) == 1 {
+		if sites := l.cableOrToR(v.leader, v.window); sites != nil {
+			v.suspects, v.tied = sites, sites
+		}
+	}
 	e := l.continuedBy(p.channel, v)
 	if e == nil && p.channel == flipped {
 		e = pathFindingOf(v)
@@ -98,9 +103,12 @@ func (l *Locator) reconsider(e *episode) {
 		l.now.Sub(e.judged) < min(max(l.now.Sub(e.since)/8, l.now.Sub(e.grew)/4, 2*retry), 10*time.Second) {
 		return
 	}
-	e.judged, e.unjudged = l.now, false
-	var v *verdict
 	hits := e.sample()
+	if e.judged = l.now; e.channel == hole && l.surfacing(hits) {
+		return
+	}
+	e.unjudged = false
+	var v *verdict
 	if len(hits) > 1 && len(e.sites) > 1 {
 		v = l.judge(l.pools[e.channel], hits, func(*hit) bool { return true })
 	}
@@ -131,6 +139,13 @@ func (l *Locator) narrow(e *episode, v *verdict) {
 	}
 	if len(left) > 1 {
 		left = l.eliminate(e, left)
+	}
+	if longest := e.longestHole(); longest != nil && len(left) == 1 && len(e.sites) > 1 {
+		if sites := l.cableOrToR(left[0], longest.window); sites != nil {
+			left, e.reason = sites, aloneInRack
+		} else if len(e.silent) > 0 && e.trains == 0 && !l.sightedAny(e.sites, longest.widen(-2*grain)) {
+			return // traces that came after the silence say nothing about it
+		}
 	}
 	if len(left) == 1 {
 		if s, dead := l.deadSwitch(e, left[0]); dead && l.absorbed(e, s) {

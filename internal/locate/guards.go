@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/topology"
 )
 
 // shadows returns a test for hits that a heavier fault nearby could have caused, had routes moved before they were traced.
@@ -53,10 +54,23 @@ func (l *Locator) witnessed(s site, hits []*hit) bool {
 		pairs[[2]int32{int32(h.src), int32(h.dst)}] = true
 	}
 	need := 2
-	if _, ok := l.fabric.hostAt(s); ok {
+	if host, ok := l.fabric.hostAt(s); ok {
+		if l.behindDeadUplink(host, hits) {
+			return false
+		}
 		need = 3
 	}
 	return len(pairs) >= min(need, l.hostCount-1)
+}
+
+// behindDeadUplink reports whether hits are lost trains that may all have taken an uplink of host's ToR which was a black hole.
+// Its siblings may have been dead too, and what its finding leaves of their hits looks like a few hosts' own.
+func (l *Locator) behindDeadUplink(host topology.DeviceID, hits []*hit) bool {
+	tor := l.fabric.torOf(host)
+	return hits[0].channel == hole && slices.ContainsFunc(l.episodes.all, func(e *episode) bool {
+		return e.named && len(e.sites) == 1 && l.fabric.level(e.sites[0]) > 0 && slices.Contains(l.fabric.ends(e.sites[0]), tor) && e.spanNear(hole, extent(hits), 0) != nil &&
+			!slices.ContainsFunc(hits, func(h *hit) bool { return e.weight(l.fabric.routeOf(h.Tuple, nil)) == 0 })
+	})
 }
 
 // excused reports whether trouble that a host has owned up to could look like h at s.

@@ -166,6 +166,18 @@ func (hs *hosts) troubled(name string, w window, harmless api.Cause) bool {
 	})
 }
 
+// back is the start of w, or the time since when h has run without a pause in w or a restart.
+// A restart after w counts too, as a new leader cannot know how long h was down before it.
+func (h *host) back(w window) api.Instant {
+	const settled = 3 * grain
+	for _, ev := range h.events {
+		if ev.Cause == api.Restarted || ev.Cause == api.Paused && ev.At <= w.until {
+			w.from = max(w.from, ev.Until.Add(settled))
+		}
+	}
+	return w.from
+}
+
 // had reports whether the named host reported cause during w.
 func (hs *hosts) had(name string, cause api.Cause, w window) bool {
 	h := hs.byName[name]

@@ -88,10 +88,21 @@ func (r *returns) note(report *api.SavedReport) {
 // awaitsBacklogs reports whether x may be only the first part of what returning hosts have to tell.
 // A trial now would open a shortlist, or place the fault at the hosts that came back first.
 func (l *Locator) awaitsBacklogs(c channel, x *excess) bool {
+	if c == hole && l.surfacing(x.hits()) {
+		return true
+	}
 	quiet := l.now.Sub(l.returns.until)
 	if quiet > trickle || l.returns.length() > longestWait {
 		return false
 	}
 	return (x.heavy(c) || slices.ContainsFunc(x.clues, func(k clue) bool { return k.arrived.Sub(k.At) > overdue })) &&
 		(quiet < reportGap || slices.ContainsFunc(l.hosts.all, func(h *host) bool { return h.alive && h.through() < l.current() }))
+}
+
+// surfacing reports whether most of hits have only just come to light, long after they were lost.
+// A total loss shows no gaps until it ends. Then each pair of hosts finds its own, some a moment before the others.
+func (l *Locator) surfacing(hits []*hit) bool {
+	const takes = time.Second
+	sudden := filter(hits, func(h *hit) bool { return h.arrived.Sub(h.At) > reportLag && l.now.Sub(h.arrived) < takes })
+	return 2*len(sudden) > len(hits)
 }
