@@ -27,7 +27,7 @@ func (l *Locator) eliminate(e *episode, suspects []site) []site {
 func (l *Locator) dark(e *episode, suspects []site) []site {
 	const edge = 2 * grain
 	longest := e.longestHole()
-	if longest == nil {
+	if longest == nil || leaks(e.hits) || e.sparesMost(longest) {
 		return suspects
 	}
 	unseen := func(w window) (left []site, sightings int) {
@@ -56,6 +56,21 @@ func (l *Locator) dark(e *episode, suspects []site) []site {
 		}
 	}
 	return left
+}
+
+// leaks reports whether so many of the probes of hits arrived that traces get across their fault too.
+func leaks(hits []*hit) bool {
+	sent, harmed := 0, 0
+	for _, h := range hits {
+		sent, harmed = sent+h.Sent, harmed+h.Harmed
+	}
+	return 4*harmed < 3*sent
+}
+
+// sparesMost reports whether sp lasted while most trains got through. No dead link does that,
+// so a dark suspect is one that routing does not use.
+func (e *episode) sparesMost(sp *span) bool {
+	return sp.length() > time.Second && sp.rate()*e.trainLength() < 0.25
 }
 
 // longestHole is nil if e lost no trains whole.

@@ -65,6 +65,9 @@ func (h *hit) window() window { return window{h.At, max(h.At, h.Until)} }
 // merged hits add to a finding's counts, but are no evidence of where it is.
 func (h *hit) merged() bool { return h.Trains > 1 }
 
+// severed reports whether nothing shows that h's path was up: none of its probes arrived.
+func (h *hit) severed() bool { return h.channel == hole && h.Harmed >= h.Sent }
+
 // traced reports whether any switch answered.
 func (h *hit) traced() bool { return lastAnswer(h.Path) >= 0 }
 

@@ -1,6 +1,8 @@
 package locate
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"dropsight/internal/topology"
@@ -20,10 +22,40 @@ func (l *Locator) evidence(h *hit) route {
 	}
 }
 
+// evidenceAmong is the route by which h is weighed together with hits, which are in time order.
+// A train with survivors had a path, so its trace is taken as it is unless routes may have moved since.
+func (l *Locator) evidenceAmong(h *hit, hits []*hit) route {
+	if h.channel == hole && h.mapped && h.traced() && !h.severed() && outlasted(h, hits) {
+		return l.fabric.routeOf(h.Tuple, h.Path)
+	}
+	return l.evidence(h)
+}
+
+// outlasted reports whether the harm in hits went on right after h was traced. Routes had then not moved away from it.
+func outlasted(h *hit, hits []*hit) bool {
+	traced := max(h.At, h.Path.At).Add(grain / 2)
+	i := sort.Search(len(hits), func(i int) bool { return hits[i].At > traced })
+	return i < len(hits) && hits[i].At.Sub(traced) <= burstLength
+}
+
+// strayed reports whether h, a lighter loss, may be the work of e's heavy fault and have been traced after routes left that.
+func (l *Locator) strayed(h *hit, e *episode) bool {
+	return h.channel == partial && h.traced() && e.spanNear(hole, h.window(), spanSlack) != nil &&
+		!outlasted(h, e.hits) && leaks(e.hits) && e.weight(l.fabric.routeOf(h.Tuple, nil)) > 0
+}
+
+// unripe reports whether the warnings among hits may be the lighter losses of a known heavy fault, whose others come without warning.
+func (l *Locator) unripe(hits []*hit) bool {
+	return slices.ContainsFunc(l.episodes.all, func(e *episode) bool {
+		return e.convicted && e.spanNear(hole, extent(hits), reportLag) != nil && leaks(e.hits) &&
+			slices.ContainsFunc(hits, func(h *hit) bool { return h.warning && e.weight(l.fabric.routeOf(h.Tuple, nil)) > 0 })
+	})
+}
+
 // A link that was seen this soon after a trace had not been withdrawn from routing at the time.
 const sightingSlack = 150 * time.Millisecond
 
-// holeRoute weighs the links for a train that was lost whole.
+// holeRoute weighs the links for a train that was lost whole, or nearly.
 //
 // If routes have moved away from the hole, the trace shows a healthy sibling. So every link that the
 // train might have taken instead explains it too, unless that link was seen alive meanwhile.
@@ -33,6 +65,9 @@ const sightingSlack = 150 * time.Millisecond
 func (l *Locator) holeRoute(h *hit) route {
 	w, _ := l.fabric.walk(h.Tuple, h.Path)
 	from := h.At.Add(grain / 2)
+	if !h.severed() { // its link let traces through for as long as it was in use
+		from = max(from, h.Path.At)
+	}
 	meanwhile := window{from, max(from, h.Path.At).Add(sightingSlack)}
 	var r route
 	for i, stage := range w.stages {

@@ -48,6 +48,62 @@ func TestBlackHoleForAFewTuples(t *testing.T) {
 	}
 }
 
+// The withdrawn link is dark throughout, and its sibling is alive.
+func TestBlackHoleForAFewTuplesBesideAWithdrawnLink(t *testing.T) {
+	eachSeed(t, on(t, narrow), func(r rig) {
+		r.LinkDown(r.link("agg-0-0-1>spine-0-1-1"), 0, 0, time.Minute, false)
+		fault := r.Inject(sim.Fault{Link: r.link("agg-0-0-1>spine-0-1-0"), At: 8 * sec, For: 10 * sec, Rate: 1, TupleShare: 0.01})
+		r.run(24 * sec)
+		r.blamesOnly(fault.Link)
+		if f := r.count(1)[0]; f.Link == nil {
+			r.listed(fault, 16)
+		}
+	})
+}
+
+// Most trains keep some probes, and traces get across the link.
+func TestLeakyHole(t *testing.T) {
+	for _, rate := range []float64{0.6, 0.75, 0.9} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			eachTier(t, on(t, narrow), tiers, func(r rig, link string) {
+				fault := r.drop(link, 8*sec, 2*sec, rate)
+				r.run(15 * sec)
+				r.exactly(6*sec, fault)
+				for _, v := range r.Saved {
+					r.timed(fault, v.Finding)
+					if v.LossRate < rate/3 {
+						r.Fatalf("a loss rate of %.3f:%s", v.LossRate, r.summary())
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestLeakyHolesInSiblings(t *testing.T) {
+	eachSeed(t, on(t, narrow), func(r rig) {
+		a, b := r.drop("agg-0-0-1>spine-0-1-0", 8*sec, 2*sec, 0.8), r.drop("agg-0-0-1>spine-0-1-1", 14*sec, 2*sec, 0.8)
+		r.run(22 * sec)
+		r.exactly(6*sec, a, b)
+	})
+}
+
+func TestLeakyHoleThatIsRerouted(t *testing.T) {
+	for _, rate := range []float64{0.6, 0.8} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			eachTier(t, on(t, narrow), []string{tiers[2], tiers[4]}, func(r rig, link string) {
+				fault := r.drop(link, 8*sec, 14*sec, rate)
+				for i := range time.Duration(6) {
+					r.LinkDown(fault.Link, 8200*ms+i*2*sec, 0, sec, false)
+				}
+				r.run(26 * sec)
+				r.blamesOnly(fault.Link)
+				r.named(fault, 10*sec)
+			})
+		})
+	}
+}
+
 func eachReroute(t *testing.T, test func(r rig, link string, resilient bool)) {
 	for name, spec := range fabrics {
 		for _, resilient := range []bool{false, true} {

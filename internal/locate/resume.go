@@ -56,6 +56,7 @@ func (l *Locator) resumedBy(c channel, v *verdict) (e *episode, clues []clue, su
 		return nil, nil, false
 	}
 	// Most of a heavy fault's hits are not traced, and those of the agents that report first or last can look like a fault of their own.
+	hits := v.hits()
 	for _, e := range l.episodes.all {
 		near := func(reach time.Duration) bool {
 			return slices.ContainsFunc(e.spans, func(sp *span) bool {
@@ -66,7 +67,7 @@ func (l *Locator) resumedBy(c channel, v *verdict) (e *episode, clues []clue, su
 			continue
 		}
 		sure := near(time.Second)
-		own := filter(v.clues, func(k clue) bool { return e.weight(l.evidence(k.hit)) > 0 })
+		own := filter(v.clues, func(k clue) bool { return e.weight(l.evidenceAmong(k.hit, hits)) > 0 || l.strayed(k.hit, e) })
 		traced := len(filter(v.clues, func(k clue) bool { return k.traced() }))
 		if len(own) > 0 && 10*(len(v.clues)-len(own)) <= traced && (sure || e.named && !l.cleared(c, e, v) && !v.wellTraced()) {
 			return e, own, sure
@@ -77,6 +78,6 @@ func (l *Locator) resumedBy(c channel, v *verdict) (e *episode, clues []clue, su
 
 // wellTraced reports whether the whole route is known for most of v's hits.
 func (v *verdict) wellTraced() bool {
-	known := filter(v.clues, func(k clue) bool { return k.channel != hole && k.located() })
+	known := filter(v.clues, func(k clue) bool { return !k.severed() && k.located() })
 	return 2*len(known) > len(v.clues)
 }

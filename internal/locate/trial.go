@@ -56,7 +56,7 @@ func (l *Locator) newTrial(p *pool, hits []*hit, w window, stride float64) *tria
 	sent := 0
 	for i, h := range t.hits {
 		sent += h.Sent
-		r := l.evidence(h)
+		r := l.evidenceAmong(h, t.hits)
 		for _, c := range r {
 			if bySite[c.site] == nil {
 				bySite[c.site] = &candidate{site: c.site}

@@ -55,6 +55,11 @@ func (l *Locator) weigh(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 
 // judge weighs hits, and then again without the bursts and the worst instant of the fault that it finds.
 func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
+	if p.channel == partial && l.unripe(hits) {
+		if hits = filter(hits, func(h *hit) bool { return !h.warning }); len(hits) == 0 {
+			return nil
+		}
+	}
 	v := l.weigh(p, hits, focus)
 	if v == nil {
 		return nil
@@ -89,9 +94,28 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	}
 	x := p.assess(again.leader, again.clues, stride)
 	v.confirm(l.fabric, again, len(rest))
-	v.lasting = x.surplus > -instantOdds && v.length() >= minLength &&
+	v.lasting = x.surplus > -instantOdds && v.length() >= minLength && !l.lesserPart(p.channel, v) &&
 		l.witnessed(v.leader, own) && spread(p.channel, x.hits(), shadowed, telling)
 	return v
+}
+
+// lesserPart reports whether v may be the fringe of a fault that is about to be tried in the other channel of loss.
+// A link that drops about half of all probes has hits in both, and the lesser part would misstate its rate and its start.
+func (l *Locator) lesserPart(c channel, v *verdict) bool {
+	other, ok := map[channel]channel{partial: hole, hole: partial}[c]
+	if !ok {
+		return false
+	}
+	lost := func(entries []entry) (probes int) {
+		for _, e := range entries {
+			if !e.hit.warning { // only one of the two channels has warnings
+				probes += e.hit.Harmed
+			}
+		}
+		return probes
+	}
+	own, others := l.pools[c].entries(v.leader, v.window), l.pools[other].entries(v.leader, v.window)
+	return lost(others) > lost(own) && l.now.Sub(others[0].hit.arrived) < partialPatience
 }
 
 // confirm brings v's suspects into line with again, a contest among the hits that were left without the doubtful ones.
