@@ -70,7 +70,7 @@ func leaks(hits []*hit) bool {
 // sparesMost reports whether sp lasted while most trains got through. No dead link does that,
 // so a dark suspect is one that routing does not use.
 func (e *episode) sparesMost(sp *span) bool {
-	return sp.length() > time.Second && sp.rate()*e.trainLength() < 0.25
+	return sp.length() > minLength && sp.rate()*e.trainLength() < 0.25
 }
 
 // longestHole is nil if e lost no trains whole.
