@@ -27,13 +27,19 @@ func (l *Locator) deadSwitch(e *episode, link site) (site, bool) {
 		}
 		return l.seen.answers[d] && l.sighted(s, longest.widen(-2*grain)) == 0 && len(filter(lost, func(h *hit) bool {
 			r := l.evidence(h)
-			return r.weight(s) > 0 && r.weight(link) == 0
+			return r.weight(s) > 0 && r.weight(link) == 0 && !l.namedElsewhere(h, d)
 		})) >= enoughLost
 	})
 	if i < 0 {
 		return 0, false
 	}
 	return l.fabric.switchSite(ends[i]), true
+}
+
+// namedElsewhere reports whether a finding that does not touch d explains h.
+func (l *Locator) namedElsewhere(h *hit, d topology.DeviceID) bool {
+	e := h.owner
+	return e != nil && e.named && len(e.sites) == 1 && !slices.Contains(l.fabric.ends(e.sites[0]), d)
 }
 
 // lostWhole samples the trains that were lost during w, whether a finding has them or not.
