@@ -12,7 +12,7 @@ import (
 type episodes struct {
 	all         []*episode // oldest first
 	firstSwitch site
-	bySite      map[site][]*episode
+	bySite      [][]*episode
 }
 
 const (
@@ -33,9 +33,7 @@ func (r *episodes) place(e *episode, sites []site) {
 		return
 	}
 	for _, s := range e.sites {
-		if r.bySite[s] = slices.DeleteFunc(r.bySite[s], func(other *episode) bool { return other == e }); len(r.bySite[s]) == 0 {
-			delete(r.bySite, s)
-		}
+		r.bySite[s] = slices.DeleteFunc(r.bySite[s], func(other *episode) bool { return other == e })
 	}
 	e.sites, e.claiming, e.changed = sites, sites, true
 	if links, _ := slices.BinarySearch(sites, r.firstSwitch); links > 0 {

@@ -12,8 +12,8 @@ func (l *Locator) survey(s *api.Survey) {
 	if l.fabric == nil {
 		return
 	}
-	if w, c := l.fabric.walk(s.Tuple, &s.Path); w != nil {
-		l.seen.note(w, &s.Path, s, false)
+	if r, c := l.fabric.trace(s.Tuple, &s.Path); r != nil {
+		l.seen.note(l.fabric, r, &s.Path, s, false)
 	} else if c != nil {
 		l.stale.note(l.fabric, s.Tuple, &s.Path, c, !s.Path.Pieced, l.now)
 	}
@@ -48,11 +48,11 @@ func (l *Locator) receive(r *api.SavedReport, reported *api.Hit) {
 
 // resolve lays h over the topology, and returns the route by which it is weighed.
 func (l *Locator) resolve(h *hit) route {
-	w, c := l.fabric.walk(h.Tuple, h.Path)
+	r, c := l.fabric.trace(h.Tuple, h.Path)
 	if c != nil {
 		l.stale.note(l.fabric, h.Tuple, h.Path, c, h.channel != hole, l.now)
 	}
-	if w == nil {
+	if r == nil {
 		return nil
 	}
 	h.src, _ = l.fabric.Owner(h.Tuple.Src)
@@ -60,14 +60,13 @@ func (l *Locator) resolve(h *hit) route {
 	if l.stale.misplaced(h.src) || l.stale.misplaced(h.dst) {
 		return nil
 	}
-	if h.Path != nil {
-		l.seen.note(w, h.Path, nil, h.channel == hole)
+	if h.traced() {
+		l.seen.note(l.fabric, r, h.Path, nil, h.channel == hole)
 	}
-	r := w.route()
-	h.mapped, h.level = true, min((len(w.stages)+1)/2, l.fabric.tiers)-1
+	h.mapped, h.level = true, min((l.fabric.hops(r)+1)/2, l.fabric.tiers)-1
 	h.likely = r
 	if h.exact = !slices.ContainsFunc(r, func(c crossing) bool { return c.weight < fair }); !h.exact {
-		h.likely = slices.Clone(filter(r, func(c crossing) bool { return c.weight >= fair }))
+		h.likely = filter(r, func(c crossing) bool { return c.weight >= fair })
 	}
 	h.pinned = !slices.ContainsFunc(r, func(c crossing) bool { return l.fabric.isSwitch(c.site) && c.weight < certain })
 	if h.channel == hole && h.traced() {

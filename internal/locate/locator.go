@@ -57,11 +57,11 @@ type Locator struct {
 // New returns a Locator that carries on the known findings: the open ones, and those closed within Memory.
 // Without a topology, t and p are nil or flat, and findings give only five-tuples and hops.
 func New(t *topology.Topology, p *plan.Plan, known []api.Finding) *Locator {
-	l := &Locator{episodes: episodes{bySite: map[site][]*episode{}}}
+	l := &Locator{}
 	if t != nil && !flat(t) {
 		l.fabric, l.seen = newFabric(t, p), newSightings(t)
 		l.warnings = warnings{byTuple: map[api.Tuple]*hit{}, lapsed: map[site]*fading{}, heeded: true}
-		l.episodes.firstSwitch = l.fabric.switchSite(0)
+		l.episodes = episodes{firstSwitch: l.fabric.switchSite(0), bySite: make([][]*episode, l.fabric.sites())}
 		for c := range channels {
 			l.pools[c] = newPool(l.fabric, c)
 		}

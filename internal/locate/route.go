@@ -29,6 +29,17 @@ func (r route) weight(s site) float64 {
 	return 0
 }
 
+// hops is the number of links from one host to the other.
+func (f *fabric) hops(r route) int {
+	sum := 0.0
+	for _, c := range r {
+		if !f.isSwitch(c.site) {
+			sum += float64(c.weight)
+		}
+	}
+	return int(sum + 0.5)
+}
+
 // node is a device's part in the route that is being worked out.
 type node struct {
 	share    float64 // of the pair's five-tuples
@@ -178,13 +189,4 @@ func (w *walk) extend(r route, l topology.LinkID, weight float64) route {
 	c := &r[n.slot-1]
 	c.weight = min(c.weight+float32(weight), 1)
 	return r
-}
-
-// routeOf is the route of t as p shows it, and nil if the topology has none.
-func (f *fabric) routeOf(t api.Tuple, p *api.Path) route {
-	w, _ := f.walk(t, p)
-	if w == nil {
-		return nil
-	}
-	return w.route()
 }

@@ -28,24 +28,24 @@ func newSightings(t *topology.Topology) *sightings {
 	}
 }
 
-// note records a trace. survey is nil if its five-tuple was hit. If the train was lost whole,
+// note records a trace, whose route is r. survey is nil if its five-tuple was hit. If the train was lost whole,
 // the trace may be pieced together across a route change without saying so.
-func (s *sightings) note(w *walk, p *api.Path, survey *api.Survey, whole bool) {
-	answered := lastAnswer(p)
-	for i, stage := range w.stages {
-		if d := w.answers[i]; d != unknown {
+func (s *sightings) note(f *fabric, r route, p *api.Path, survey *api.Survey, whole bool) {
+	for _, hop := range p.Hops {
+		if d, ok := f.Owner(hop); ok {
 			s.answers[d] = true
 		}
-		for _, c := range stage {
-			if w.crossed(i, c) < certain {
-				continue
-			}
-			if i <= answered && !p.Pieced && !whole {
-				s.sight(c.Link, p.At)
-			}
-			if survey != nil {
-				s.clean[c.Link] = appendBounded(s.clean[c.Link], survey, maxClean)
-			}
+	}
+	answered := lastAnswer(p)
+	for i, c := range r {
+		if f.isSwitch(c.site) || c.weight < certain {
+			continue
+		}
+		if f.hops(r[:i]) <= answered && !p.Pieced && !whole {
+			s.sight(topology.LinkID(c.site), p.At)
+		}
+		if survey != nil {
+			s.clean[c.site] = appendBounded(s.clean[c.site], survey, maxClean)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package locate
 
 import (
+	"net/netip"
 	"slices"
 
 	"dropsight/internal/plan"
@@ -19,6 +20,7 @@ type fabric struct {
 	racks     []rack
 	absentees []absentee
 	nodes     []node // scratch space for routes, by device
+	shapes    shapes
 }
 
 // A rack is a switch with the hosts whose first cable leads to it.
@@ -29,6 +31,7 @@ type rack struct {
 
 func newFabric(t *topology.Topology, p *plan.Plan) *fabric {
 	f := &fabric{Topology: t, tiers: 1, nodes: make([]node, len(t.Devices))}
+	f.shapes = shapes{edges: map[netip.Addr]*edge{}, kins: map[string]int32{}, known: map[shapeKey]*shape{}}
 	for id, d := range t.Devices {
 		f.tiers = min(max(f.tiers, d.Tier), len(tiered{}))
 		r := rack{tor: topology.DeviceID(id)}
