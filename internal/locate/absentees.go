@@ -12,6 +12,7 @@ import (
 
 // An absentee is a host that has missed some of its probes lately.
 type absentee struct {
+	id, tor topology.DeviceID
 	host    *host   // nil if it was never heard of
 	unheard window  // the time that it has not reported on
 	share   float64 // of the fleet's probes that it receives, and about as many that it sends
@@ -24,9 +25,9 @@ func (l *Locator) countAbsentees() {
 	for _, r := range l.fabric.racks {
 		for _, id := range r.hosts {
 			a := l.absentee(id)
-			a.share = planned.Receives(id)
+			a.id, a.tor, a.share = id, r.tor, planned.Receives(id)
 			total += a.share
-			if h := a.host; a.unheard.from <= l.now || len(h.events) > 0 && l.now.Sub(h.events[len(h.events)-1].Until) < Replay {
+			if h := a.host; a.unheard.from <= l.now || l.hosts.missed(h, l.now) || len(h.events) > 0 && l.now.Sub(h.events[len(h.events)-1].Until) < Replay {
 				absentees = append(absentees, a)
 			}
 		}

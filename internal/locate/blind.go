@@ -22,53 +22,98 @@ type side struct {
 type blindness struct {
 	fabric *fabric
 	at     api.Instant
-	sides  []side
-	shares []float64 // of the window
+	sides  []blindSide
 	// behind: reports about the window are missing from a rack that many of the hits touch.
 	behind bool
 }
 
-// maxBlind bounds the sides that one trial allows for.
+type blindSide struct {
+	side
+	share float64 // of the window
+	// kin is set if it stands for many hosts that are cabled like it. Then share is their sum, and says nothing of its own edge.
+	kin *edge
+}
+
+// maxBlind bounds the sides that one trial allows for singly, and again those that stand for many.
 const maxBlind = 64
 
-// blindTo finds the sides that bear no witness to w, though they should. It starts with those in the racks that many of hits touch.
+// blindTo finds the sides that bear no witness to w, though they should. Those in the racks that many of hits touch count singly.
 func (l *Locator) blindTo(hits []*hit, w window) *blindness {
 	b := &blindness{fabric: l.fabric, at: w.until}
-	present, touched := map[side]bool{}, map[topology.DeviceID]int{}
+	present, touched := map[side]api.Instant{}, map[topology.DeviceID]int{}
 	for _, h := range hits {
-		present[side{h.src, true}], present[side{h.dst, false}] = true, true
+		present[side{h.src, true}], present[side{h.dst, false}] = h.At, h.At
 		touched[l.fabric.torOf(h.src)]++
 		touched[l.fabric.torOf(h.dst)]++
 	}
-	check := func(id topology.DeviceID, near bool) {
+	near := func(tor topology.DeviceID) bool { return 5*touched[tor] >= len(hits) }
+	singly := func(tor topology.DeviceID) bool { return near(tor) || len(l.fabric.racks) <= maxBlind/4 }
+	check := func(id, tor topology.DeviceID) {
 		h := l.hosts.byName[l.fabric.Devices[id].Name]
-		unheard := !l.hosts.reported(h, w.until, l.now) && l.fabric.epochAt(w.until).plan.Receives(id) > 0
-		b.behind = b.behind || near && unheard
+		planned, missed := l.fabric.epochAt(w.until).plan.Receives(id) > 0, l.hosts.missed(h, l.now)
+		unheard := planned && !l.hosts.reported(h, w.until, l.now) && (missed || singly(tor))
+		b.behind = b.behind || unheard && near(tor)
 		for _, s := range []side{{id, true}, {id, false}} {
-			share := h.blindShare(w, s.sends)
-			if unheard && !s.sends {
-				share = 1
+			share := 0.0
+			if present[s] == 0 {
+				if share = h.blindShare(w, s.sends); unheard && !s.sends {
+					share = 1
+				}
 			}
-			if share > 0 && !present[s] && len(b.sides) < maxBlind && !slices.Contains(b.sides, s) {
-				b.sides, b.shares = append(b.sides, s), append(b.shares, share)
+			if since := max(h.witnessUntil(s.sends), present[s]); unheard || planned && missed {
+				share += window{since, max(since, w.until)}.shareOf(w)
+			}
+			if share > 0 {
+				b.add(s, min(share, 1), singly(tor))
 			}
 		}
 	}
 	for _, rack := range l.fabric.racks {
-		if near := 5*touched[rack.tor] >= len(hits); near || len(l.fabric.racks) <= maxBlind/4 {
+		if singly(rack.tor) {
 			for _, id := range rack.hosts {
-				check(id, near)
+				check(id, rack.tor)
 			}
+		}
+	}
+	for _, a := range l.fabric.absentees {
+		if !singly(a.tor) {
+			check(a.id, a.tor)
 		}
 	}
 	return b
 }
 
+func (b *blindness) add(s side, share float64, singly bool) {
+	if singly && len(b.sides) < maxBlind {
+		b.sides = append(b.sides, blindSide{side: s, share: share})
+		return
+	}
+	addrs, planned := b.fabric.Devices[s.host].Addrs, b.fabric.epochAt(b.at).plan
+	if len(addrs) == 0 || planned.Receives(s.host) == 0 {
+		return
+	}
+	kin := b.fabric.edgeOf(addrs[0])
+	if kin == nil {
+		return
+	}
+	i := slices.IndexFunc(b.sides, func(other blindSide) bool {
+		return other.kin != nil && other.kin.kin == kin.kin && other.sends == s.sends
+	})
+	if i >= 0 {
+		b.sides[i].share += share * planned.Receives(s.host) / planned.Receives(b.sides[i].host)
+	} else if len(b.sides) < 2*maxBlind {
+		b.sides = append(b.sides, blindSide{s, share, kin})
+	}
+}
+
 // seen is the share of s's probes that have witnesses at both ends.
 func (b *blindness) seen(s site) float64 {
 	var unsent, unreceived float64
-	for i, side := range b.sides {
-		share := b.shares[i] * float64(b.fabric.loadOf(side, b.at)[s]) / b.fabric.load(s, b.at)
+	for _, side := range b.sides {
+		if side.kin != nil && slices.Contains(side.kin.sites, s) {
+			continue
+		}
+		share := side.share * float64(b.fabric.loadOf(side.side, b.at)[s]) / b.fabric.load(s, b.at)
 		if side.sends {
 			unsent += share
 		} else {
@@ -85,7 +130,7 @@ func (f *fabric) loadOf(s side, at api.Instant) []float32 {
 	if load := e.bySide[s]; load != nil {
 		return load
 	}
-	if e.bySide == nil || len(e.bySide) > 2*maxBlind {
+	if e.bySide == nil || len(e.bySide) > 3*maxBlind {
 		e.bySide = map[side][]float32{}
 	}
 	load := make([]float32, f.sites())
@@ -127,6 +172,24 @@ func (f *fabric) addLoad(load []float32, e *epoch, own netip.Addr, peers []netip
 // reported reports whether h, which may be nil, has delivered what it knows about the time until t, or is keeping up.
 func (hs *hosts) reported(h *host, t, now api.Instant) bool {
 	return h != nil && h.through() >= min(t.Add(reportLag), now.Add(-2*hs.interval-time.Second))
+}
+
+// missed reports whether h, which may be nil, has let a heartbeat pass without catching up.
+// A new leader cannot tell until it has heard some host twice.
+func (hs *hosts) missed(h *host, now api.Instant) bool {
+	return h == nil || hs.interval > 0 && now.Sub(h.through()) > max(hs.interval, time.Second)*4/3
+}
+
+// witnessUntil is the last time that h, which may be nil, is known to have been sending, or has reported on.
+// It may have stopped right then, with no chance to say so.
+func (h *host) witnessUntil(sends bool) api.Instant {
+	switch {
+	case h == nil:
+		return 0
+	case sends:
+		return max(h.heard, h.lastReport, h.glimpsed)
+	}
+	return h.through()
 }
 
 // blindShare is the share of w in which h, which may be nil, could not vouch for what it sent or received.
