@@ -31,6 +31,9 @@ func (l *Locator) lodge(h *hit, r route) {
 }
 
 func (l *Locator) lodging(h *hit, r route) *episode {
+	if h.tallied {
+		return l.formerLodging(h, r)
+	}
 	var possible route
 	if h.mapped {
 		possible = l.fabric.routeOf(h.Tuple, nil)
@@ -39,10 +42,6 @@ func (l *Locator) lodging(h *hit, r route) *episode {
 	for _, e := range slices.Backward(l.episodes.all) {
 		switch {
 		case e.kind != api.Corruption || e.state == api.Withdrawn:
-		case h.tallied:
-			if e.path && e.before != nil && e.window().holds(h.At) && slices.Contains(e.before.Tuples, h.Tuple) {
-				return e
-			}
 		case !e.resembles(h):
 		case e.path && e.window().widen(closeAfter).holds(h.At) && (e.weight(r) > 0 || len(e.sites) == 0 && !h.mapped):
 			if found == nil {
@@ -53,6 +52,20 @@ func (l *Locator) lodging(h *hit, r route) *episode {
 		}
 	}
 	return found
+}
+
+// formerLodging returns the path finding in which a former leader counted h, or nil if that is not sure.
+// A finding lists only some of its five-tuples. The others are its own too, if no other finding could hold them.
+func (l *Locator) formerLodging(h *hit, r route) *episode {
+	possible := filter(l.episodes.all, func(e *episode) bool {
+		return e.kind == api.Corruption && e.state != api.Withdrawn && e.before != nil && e.window().holds(h.At) && e.resembles(h)
+	})
+	for _, e := range possible {
+		if e.path && (slices.Contains(e.before.Tuples, h.Tuple) || len(possible) == 1 && e.weight(r) > 0) {
+			return e
+		}
+	}
+	return nil
 }
 
 // pathOf lists the links of r, in order of their ids.

@@ -94,7 +94,7 @@ func (l *Locator) doubtLoads(c *contest, patchy bool) (doubted []site) {
 	if !hostLink {
 		sample, _ = thin(sample, 100)
 	}
-	patchy = patchy || slices.ContainsFunc(sample, func(h *hit) bool { return h.arrived.Sub(h.At) > overdue })
+	patchy = patchy || slices.ContainsFunc(sample, (*hit).spooled)
 	traced, possible := make([]route, len(sample)), make([]route, len(sample))
 	for i, h := range sample {
 		traced[i], possible[i] = l.fabric.routeOf(h.Tuple, h.Path), l.fabric.routeOf(h.Tuple, nil)

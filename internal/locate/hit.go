@@ -68,6 +68,11 @@ func (h *hit) merged() bool { return h.Trains > 1 }
 // severed reports whether nothing shows that h's path was up: none of its probes arrived.
 func (h *hit) severed() bool { return h.channel == hole && h.Harmed >= h.Sent }
 
+// spooled reports whether h came so late that it must have waited in a spool. A flip is reported at once.
+func (h *hit) spooled() bool {
+	return h.arrived.Sub(h.At) > overdue || h.channel == flipped && h.arrived.Sub(h.At) > overdue-reportLag
+}
+
 // traced reports whether any switch answered.
 func (h *hit) traced() bool { return lastAnswer(h.Path) >= 0 }
 

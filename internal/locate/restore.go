@@ -47,7 +47,7 @@ func (l *Locator) restoreEpisode(f *api.Finding) {
 	l.episodes.place(e, sites)
 	e.changed = false
 	e.named = len(sites) == 1 && (f.Link != nil || f.Device != "")
-	e.path = !e.named && (f.Kind == api.Corruption || len(sites) == 0)
+	e.path = !e.named && (f.Kind == api.Corruption && f.LossRate == 0 || len(sites) == 0)
 	e.convicted = !e.path
 	if f.Hits == 0 {
 		e.silent = []*silence{{}}

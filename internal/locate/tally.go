@@ -17,14 +17,12 @@ type tally struct {
 	classes              uint64
 	delay                time.Duration    // summed over trains
 	flips                map[api.Flip]int // keyed with Count 0
-	tails                map[[2]int]bool  // the flips' distances from the end of the packet, and their bits
-	bars                 map[int64]int    // harmed probes by time
+	signature            signature
+	bars                 map[int64]int // harmed probes by time
 	barWidth             time.Duration
 }
 
-const maxBars, maxTails = 120, 64
-
-func tail(h *hit, f api.Flip) [2]int { return [2]int{h.Size - f.Offset, int(f.Bit)} }
+const maxBars = 120
 
 // count adds h if sign is 1, and takes it away if it is -1.
 func (t *tally) count(h *hit, sign int) {
@@ -42,13 +40,8 @@ func (t *tally) count(h *hit, sign int) {
 	t.chart(h.At, sign*h.Harmed)
 	for _, f := range h.Flips {
 		t.countFlip(f, sign)
-		if t.tails == nil {
-			t.tails = map[[2]int]bool{}
-		}
-		if len(t.tails) < maxTails {
-			t.tails[tail(h, f)] = true
-		}
 	}
+	t.signature.count(h, sign)
 }
 
 func (t *tally) countFlip(f api.Flip, sign int) {
@@ -110,18 +103,6 @@ func (t *tally) classList() (classes []int) {
 		}
 	}
 	return classes
-}
-
-// resembles reports whether h flipped a bit that the episode has flipped, counting from either end,
-// or the episode flips bits all over.
-func (t *tally) resembles(h *hit) bool {
-	const allOver = 12
-	return len(t.flips) >= allOver || slices.ContainsFunc(h.Flips, func(f api.Flip) bool {
-		f.Count = 0
-		other := f
-		other.Value ^= 1
-		return t.flips[f]+t.flips[other] > 0 || t.tails[tail(h, f)]
-	})
 }
 
 // trainLength is the mean number of probes in the trains that were hit.

@@ -140,7 +140,7 @@ func (l *Locator) drop(h *hit) {
 
 // lag is how long after the harm the hits of a channel are known.
 func (l *Locator) lag(c channel) time.Duration {
-	if c == partial && l.warnings.heeded {
+	if c == flipped || c == partial && l.warnings.heeded {
 		return warningLag
 	}
 	return reportLag

@@ -95,7 +95,7 @@ func (l *Locator) awaitsBacklogs(c channel, x *excess) bool {
 	if quiet > trickle || l.returns.length() > longestWait {
 		return false
 	}
-	return (x.heavy(c) || slices.ContainsFunc(x.clues, func(k clue) bool { return k.arrived.Sub(k.At) > overdue })) &&
+	return (x.heavy(c) || slices.ContainsFunc(x.clues, clue.spooled)) &&
 		(quiet < reportGap || slices.ContainsFunc(l.hosts.all, func(h *host) bool { return h.alive && h.through() < l.current() }))
 }
 
