@@ -111,3 +111,22 @@ func TestFlipsThatComeAfterAFailoverJoinTheirFinding(t *testing.T) {
 		t.Errorf("the first finding has %d of 200 hits", d.findings[i].Hits)
 	}
 }
+
+// A heavy fault's hits are seldom traced, and after a failover they count as background. They must still be tried together.
+func TestAHeavyFaultIsNotSplitAmongItsReceivers(t *testing.T) {
+	const link = "agg-0-1-0>tor-0-1-0"
+	d, random := newDesk(t, build(t, clos.Spec{Hosts: [][][]int{{{2, 3}, {5}}}, ECMP: 6})), rand.New(rand.NewPCG(1, 0))
+	d.wait(sec)
+	began := d.now
+	d.now += 5 * sec
+	for i := range 1200 {
+		receiver, h := d.across(link, random, began+time.Duration(i)*2*ms, func(string, string) bool { return true })
+		if h.Harmed = 38; i > 60 && i%40 > 0 { // the senders soon spend their budgets
+			h.Path = nil
+		}
+		d.report(receiver, api.Report{Hits: []api.Hit{h}})
+	}
+	d.failover()
+	d.wait(15 * sec)
+	d.holds(link)
+}

@@ -27,7 +27,7 @@ func (l *Locator) countAbsentees() {
 			a := l.absentee(id)
 			a.id, a.tor, a.share = id, r.tor, planned.Receives(id)
 			total += a.share
-			if h := a.host; a.unheard.from <= l.now || l.hosts.missed(h, l.now) || len(h.events) > 0 && l.now.Sub(h.events[len(h.events)-1].Until) < Replay {
+			if h := a.host; a.unheard.from <= l.now || l.hosts.missed(h, l.now) || h.unaccounted(window{0, l.now}, l.now) || len(h.events) > 0 && l.now.Sub(h.events[len(h.events)-1].Until) < Replay {
 				absentees = append(absentees, a)
 			}
 		}

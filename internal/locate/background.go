@@ -16,6 +16,7 @@ type background struct {
 	buckets  map[int64]*tiered // loose hits, by time
 	measured float64           // the best estimate over all paths
 	standing tiered            // an upper bound on the last minutes, for sites of each level
+	former   tiered            // the same without the last half minute, if that is lower
 	latest   float64           // the last second
 }
 
@@ -87,19 +88,37 @@ func (b *background) worst(hits, probes tiered, level int, sigmas float64) (rate
 // measure brings the estimates up to date. The fleet has been probing since began.
 // It looks at a short and a long past, so that it follows a rise at once and a fall slowly.
 func (b *background) measure(began, now api.Instant) {
+	const lately = 30 * time.Second
 	until := now.Add(-reportLag)
-	last := func(d time.Duration) (hits, probes tiered) {
+	last := func(d time.Duration, until api.Instant) (hits, probes tiered) {
 		return b.during(window{min(max(until.Add(-d), began), until.Add(-time.Second)), until})
 	}
-	hits, probes := last(time.Second)
+	hits, probes := last(time.Second, until)
 	b.latest = b.worst(hits, probes, 0, 0)
-	shortHits, shortProbes := last(8 * time.Second)
-	longHits, longProbes := last(Replay)
+	shortHits, shortProbes := last(8*time.Second, until)
+	longHits, longProbes := last(Replay, until)
+	formerHits, formerProbes := last(Replay-lately, until.Add(-lately))
 	for level := range b.standing {
 		b.standing[level] = max(b.worst(shortHits, shortProbes, level, 0), b.worst(longHits, longProbes, level, 1))
+		b.former[level] = min(b.worst(formerHits, formerProbes, level, 1), b.standing[level])
 	}
 	// The planner follows this one. The few hosts that have reported may be those behind a fault.
 	b.measured = max(atLeast(shortHits[0], shortProbes[0]), atLeast(longHits[0], longProbes[0])) * b.fabric.witnessed(window{until, until})
+}
+
+// usual is the background against which to weigh hits at a site of the given level.
+// A heavy fault's untraced hits count as background until it is convicted, and would hide it. So it meets the former one.
+func (b *background) usual(level int, hits []*hit) float64 {
+	if dense(hits) {
+		return b.former[level]
+	}
+	return b.standing[level]
+}
+
+// dense reports whether hits are many, and their trains lost more probes than scattered loss would take.
+func dense(hits []*hit) bool {
+	const many = 32
+	return len(hits) >= many && hits[0].channel != hole && 3*len(filter(hits, func(h *hit) bool { return h.Harmed > 1 })) > len(hits)
 }
 
 // atLeast is a rate that a handful of stray hits does not raise above zero.

@@ -30,7 +30,8 @@ type blindness struct {
 type blindSide struct {
 	side
 	share float64 // of the window
-	// kin is set if it stands for many hosts that are cabled like it. Then share is their sum, and says nothing of its own edge.
+	worst float64 // the most that share could be
+	// kin is set if it stands for many hosts that are cabled like it. Then the shares are their sums, and say nothing of its own edge.
 	kin *edge
 }
 
@@ -63,8 +64,10 @@ func (l *Locator) blindTo(hits []*hit, w window) *blindness {
 			if since := max(h.witnessUntil(s.sends), present[s]); unheard || planned && missed {
 				share += window{since, max(since, w.until)}.shareOf(w)
 			}
-			if share > 0 {
-				b.add(s, min(share, 1), singly(tor))
+			// A flip may be tried before a host that has stopped is missed.
+			early := planned && hits[0].channel == flipped && present[s] == 0 && h.witnessUntil(s.sends) < w.from
+			if share > 0 || h.blindShare(w, s.sends) > 0 || early || h.unaccounted(w, l.now) {
+				b.add(blindSide{side: s, share: min(share, 1), worst: 1}, singly(tor))
 			}
 		}
 	}
@@ -83,45 +86,49 @@ func (l *Locator) blindTo(hits []*hit, w window) *blindness {
 	return b
 }
 
-func (b *blindness) add(s side, share float64, singly bool) {
+func (b *blindness) add(s blindSide, singly bool) {
 	if singly && len(b.sides) < maxBlind {
-		b.sides = append(b.sides, blindSide{side: s, share: share})
+		b.sides = append(b.sides, s)
 		return
 	}
 	addrs, planned := b.fabric.Devices[s.host].Addrs, b.fabric.epochAt(b.at).plan
 	if len(addrs) == 0 || planned.Receives(s.host) == 0 {
 		return
 	}
-	kin := b.fabric.edgeOf(addrs[0])
-	if kin == nil {
+	if s.kin = b.fabric.edgeOf(addrs[0]); s.kin == nil {
 		return
 	}
 	i := slices.IndexFunc(b.sides, func(other blindSide) bool {
-		return other.kin != nil && other.kin.kin == kin.kin && other.sends == s.sends
+		return other.kin != nil && other.kin.kin == s.kin.kin && other.sends == s.sends
 	})
 	if i >= 0 {
-		b.sides[i].share += share * planned.Receives(s.host) / planned.Receives(b.sides[i].host)
+		scale := planned.Receives(s.host) / planned.Receives(b.sides[i].host)
+		b.sides[i].share += scale * s.share
+		b.sides[i].worst += scale * s.worst
 	} else if len(b.sides) < 2*maxBlind {
-		b.sides = append(b.sides, blindSide{s, share, kin})
+		b.sides = append(b.sides, s)
 	}
 }
 
-// seen is the share of s's probes that have witnesses at both ends.
-func (b *blindness) seen(s site) float64 {
-	var unsent, unreceived float64
+// seen is the share of s's probes that have witnesses at both ends, and the least that it could be.
+func (b *blindness) seen(s site) (likely, least float64) {
+	var unseen, worst [2]float64 // as receivers and as senders
 	for _, side := range b.sides {
 		if side.kin != nil && slices.Contains(side.kin.sites, s) {
 			continue
 		}
-		share := side.share * float64(b.fabric.loadOf(side.side, b.at)[s]) / b.fabric.load(s, b.at)
+		part, end := float64(b.fabric.loadOf(side.side, b.at)[s])/b.fabric.load(s, b.at), 0
 		if side.sends {
-			unsent += share
-		} else {
-			unreceived += share
+			end = 1
 		}
+		unseen[end] += part * side.share
+		worst[end] += part * side.worst
 	}
-	const least = 0.05
-	return max(1-unsent, least) * max(1-unreceived, least)
+	left := func(unseen [2]float64) float64 {
+		const floor = 0.05
+		return max(1-unseen[0], floor) * max(1-unseen[1], floor)
+	}
+	return left(unseen), left(worst)
 }
 
 // loadOf is the probes/s that one side puts on each site.
@@ -178,6 +185,11 @@ func (hs *hosts) reported(h *host, t, now api.Instant) bool {
 // A new leader cannot tell until it has heard some host twice.
 func (hs *hosts) missed(h *host, now api.Instant) bool {
 	return h == nil || hs.interval > 0 && now.Sub(h.through()) > max(hs.interval, time.Second)*4/3
+}
+
+// unaccounted reports whether h, which may be nil, was away during w, and is back too briefly to have said why.
+func (h *host) unaccounted(w window, now api.Instant) bool {
+	return h != nil && h.lapse.meets(w) && now.Sub(h.lapse.until) < reportLag
 }
 
 // witnessUntil is the last time that h, which may be nil, is known to have been sending, or has reported on.

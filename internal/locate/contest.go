@@ -10,6 +10,7 @@ type contest struct {
 	leader site
 	clues  []clue // the hits that the leader explains better than any other fault does
 	rate   float64
+	seen   float64          // the share of its probes that had witnesses
 	others []run            // the other faults in the best model
 	rivals map[site]float64 // by how much the leader beats its closest rivals
 }
@@ -33,6 +34,7 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 		}
 		other := t.without(m, leader)
 		c := &contest{leader: leader.site, clues: t.clues(m, leader), rate: m.at(leader).rate, rivals: map[site]float64{}}
+		c.seen, _ = t.blind.seen(leader.site)
 		margin, newcomers := t.margin(m, other, leader, c.clues)
 		if margin < -0.01 && round < 3 {
 			m = other
@@ -46,6 +48,11 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 		}
 		for _, n := range newcomers {
 			c.contend(n.site, margin)
+		}
+		for _, rival := range other.others(nil) { // a fault in both models may be all there is
+			if shared := overlap(rival.hits, leader.hits); m.at(rival) != nil && shared == len(leader.hits) && benefit(rival, leader, float64(shared)) > max(margin, 0) {
+				c.contend(rival.site, 0)
+			}
 		}
 		return c
 	}
@@ -105,27 +112,34 @@ func (t *trial) clues(m *model, leader *candidate) (clues []clue) {
 
 // margin is by how much m beats other, which does without the leader, and lists the faults that take its place.
 func (t *trial) margin(m, other *model, leader *candidate, clues []clue) (margin float64, newcomers []*candidate) {
-	exposure := 0.0
+	exposure, doubt := 0.0, 0.0
 	for _, c := range other.others(nil) {
 		if m.at(c) == nil && overlap(c.hits, leader.hits) > 0 {
 			newcomers = append(newcomers, c)
 			exposure += c.exposure
+			doubt += benefit(c, leader, other.at(c).rate*t.probes(other.at(c)))
 		}
 	}
 	if t.fabric.isSwitch(leader.site) && len(newcomers) > 2 {
 		// Fitting each of its links alone only soaks up the error in their loads.
 		return m.score - other.score + loadError*float64(len(clues)), newcomers
 	}
-	return discount(m.score-other.score, clues, exposure/leader.exposure), newcomers
+	return discount(m.score-other.score, doubt, clues, exposure/leader.exposure), newcomers
 }
 
-// discount takes from a margin what an error in the loads could have put there, if the rival has ratio times the leader's.
-func discount(margin float64, clues []clue, ratio float64) float64 {
-	if margin <= 0 || ratio <= 1 {
+// benefit is what a rival with so many hits would gain on the leader, if all the hosts in doubt had been blind.
+func benefit(rival, leader *candidate, hits float64) float64 {
+	return hits * max(rival.doubt-leader.doubt, 0)
+}
+
+// discount takes from a margin the benefit of the doubt, and what an error in the loads could have put there,
+// if the rival has ratio times the leader's.
+func discount(margin, doubt float64, clues []clue, ratio float64) float64 {
+	if margin <= 0 {
 		return margin
 	}
 	sure := filter(clues, func(c clue) bool { return c.weight >= certain })
-	return max(margin-float64(len(sure))*min(loadError, math.Log(ratio)), 0)
+	return max(margin-doubt-float64(len(sure))*min(loadError, math.Log(max(ratio, 1))), 0)
 }
 
 // swapRivals tries each other site in the leader's place.
@@ -141,7 +155,7 @@ func (t *trial) swapRivals(c *contest, m *model, leader *candidate) {
 			continue
 		}
 		gain := t.gain(rival, rest)
-		c.contend(rival.site, discount(best-leader.penalty-gain+rival.penalty, c.clues, rival.exposure/leader.exposure))
+		c.contend(rival.site, discount(best-leader.penalty-gain+rival.penalty, benefit(rival, leader, float64(len(c.clues))), c.clues, rival.exposure/leader.exposure))
 	}
 }
 

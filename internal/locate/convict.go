@@ -37,7 +37,7 @@ func (l *Locator) adopt(p *pool, e *episode, v *verdict, clues []clue) {
 		hits = l.fromStart(p, run{[]site{v.leader}, hits, v.fitted}, v.others)
 	}
 	w := extent(hits)
-	sp := e.addSpan(span{window: w, channel: p.channel, load: l.meanLoad(e.claiming, w.until), usual: p.standing[l.fabric.level(v.leader)]})
+	sp := e.addSpan(span{window: w, channel: p.channel, load: l.meanLoad(e.claiming, w.until), usual: p.usual(l.fabric.level(v.leader), hits)})
 	sp.least = v.rate
 	for _, h := range slices.Backward(hits) { // the latest first, so that a former owner's end moves back with them
 		l.take(p, e, sp, h)

@@ -31,12 +31,12 @@ func (l *Locator) lodge(h *hit, r route) {
 }
 
 func (l *Locator) lodging(h *hit, r route) *episode {
-	if h.tallied {
-		return l.formerLodging(h, r)
-	}
 	var possible route
 	if h.mapped {
 		possible = l.fabric.routeOf(h.Tuple, nil)
+	}
+	if h.tallied {
+		return l.formerLodging(h, possible)
 	}
 	var found *episode
 	for _, e := range slices.Backward(l.episodes.all) {
@@ -56,12 +56,13 @@ func (l *Locator) lodging(h *hit, r route) *episode {
 
 // formerLodging returns the path finding in which a former leader counted h, or nil if that is not sure.
 // A finding lists only some of its five-tuples. The others are its own too, if no other finding could hold them.
-func (l *Locator) formerLodging(h *hit, r route) *episode {
-	possible := filter(l.episodes.all, func(e *episode) bool {
-		return e.kind == api.Corruption && e.state != api.Withdrawn && e.before != nil && e.window().holds(h.At) && e.resembles(h)
+func (l *Locator) formerLodging(h *hit, possible route) *episode {
+	holders := filter(l.episodes.all, func(e *episode) bool {
+		return e.kind == api.Corruption && e.state != api.Withdrawn && e.before != nil && e.window().holds(h.At) &&
+			e.resembles(h) && (e.weight(possible) > 0 || !h.mapped || h.Mixed)
 	})
-	for _, e := range possible {
-		if e.path && (slices.Contains(e.before.Tuples, h.Tuple) || len(possible) == 1 && e.weight(r) > 0) {
+	for _, e := range holders {
+		if e.path && (slices.Contains(e.before.Tuples, h.Tuple) || len(holders) == 1) {
 			return e
 		}
 	}

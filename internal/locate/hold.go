@@ -34,7 +34,7 @@ func (p *pool) hold(s site, x excess, now api.Instant) {
 		}
 	}
 	if len(held) > 0 { // a burst must not take the background hits around it along
-		x = p.assess(s, scattered, 1)
+		x = p.assess(s, scattered)
 	}
 	if x.stark() {
 		held = append(held, filter(x.clues, func(c clue) bool { return float64(c.At%997)/997 >= 1/x.times })...)

@@ -23,6 +23,7 @@ type host struct {
 
 	run        uint64
 	heard      api.Instant   // its last heartbeat to this leader
+	lapse      window        // the last time that its heartbeats stayed away
 	alive      bool          // it is known to have run, and has not said goodbye
 	away       *spell        // while it is silent or stopped
 	caughtUp   api.Instant   // its last heartbeat with nothing left to report

@@ -28,14 +28,15 @@ func (l *Locator) investigate(p *pool) {
 		leads = leads[:min(len(leads), delayLeads)]
 	}
 	for _, ld := range leads {
-		x := p.assess(ld.site, p.clues(ld), 1)
+		x := p.assess(ld.site, p.clues(ld))
 		p.hold(ld.site, x, l.now)
 		bar := 0.0
 		if l.episodes.lately(ld.site, p.channel.kind(), ld.window) {
 			bar = -repeatOdds
 		}
 		fresh := 2*len(filter(x.hits(), func(h *hit) bool { return tried[h] })) <= len(x.clues)
-		worthy := x.surplus >= bar && fresh && x.vouched() && !l.awaitsBacklogs(p.channel, &x)
+		// A heavy fault's lead has only its traced hits, and the others seem to fall elsewhere. Its trial has them all.
+		worthy := (x.surplus >= bar || dense(x.hits()) && x.standing > float64(len(x.clues))) && fresh && x.vouched() && !l.awaitsBacklogs(p.channel, &x)
 		if worthy && l.effort > maxEffort {
 			return
 		}
@@ -57,7 +58,7 @@ func (l *Locator) try(p *pool, ld *lead, x excess, bar float64) []clue {
 	}
 	v := l.judge(p, hits, focus)
 	if v != nil && !l.provesLoss(v) { // the reports may be enough by themselves
-		if p.assess(ld.site, confirmed(p.clues(ld)), 1).surplus < bar {
+		if p.assess(ld.site, confirmed(p.clues(ld))).surplus < bar {
 			return v.clues
 		}
 		v = l.judge(p, filter(hits, func(h *hit) bool { return !h.warning }), focus)

@@ -117,7 +117,11 @@ func (p *pool) scan(s site, at api.Instant) (best window, score float64) {
 	}
 	until := list[len(list)-1].at
 	deep := until%deepEvery == 0 || len(list)%deepEvery == 0
-	rate := max(p.standing[p.fabric.level(s)], p.latest/2) * p.fabric.load(s, at)
+	rate := max(p.standing[p.fabric.level(s)], p.latest/2)
+	if p.channel != hole && list[len(list)-1].hit.Harmed > 1 && list[len(list)-2].hit.Harmed > 1 { // these may prove dense
+		rate = p.former[p.fabric.level(s)]
+	}
+	rate *= p.fabric.load(s, at)
 	n, last := 0.0, len(list)-1 // the entry at which best starts
 	for i, e := range slices.Backward(list) {
 		if !deep && last-i > usualDepth {
@@ -173,8 +177,37 @@ func (p *pool) gather(own *lead, x excess) (hits []*hit) {
 			}
 		}
 	}
+	if dense(x.hits()) {
+		hits = append(hits, filter(p.alongside(&x, w), func(h *hit) bool { return !have[h] })...)
+	}
 	slices.SortStableFunc(hits, byTime)
 	return hits
+}
+
+// alongside returns the hits of w that may have crossed a site which most of x's traced hits did.
+// Few of a heavy fault's hits are traced, and the others are in no such site's list. Without them, its traffic would seem unharmed.
+func (p *pool) alongside(x *excess, w window) []*hit {
+	const tooMany = 30_000
+	sample := filter(x.hits(), func(h *hit) bool { return h.pinned })
+	if len(sample) < 4 {
+		sample = x.hits()
+	}
+	crossed := map[site]int{}
+	for _, h := range sample {
+		for _, c := range h.likely {
+			crossed[c.site]++
+		}
+	}
+	maps.DeleteFunc(crossed, func(_ site, n int) bool { return 2*n <= len(sample) })
+	sites := slices.Collect(maps.Keys(crossed))
+	during := filter(p.queue, func(h *hit) bool { return h.pooled && !h.merged() && w.holds(h.At) })
+	return filter(during, func(h *hit) bool {
+		r := h.likely
+		if !h.exact && len(during) < tooMany {
+			r = p.fabric.routeOf(h.Tuple, h.Path)
+		}
+		return slices.ContainsFunc(r, func(c crossing) bool { return slices.Contains(sites, c.site) })
+	})
 }
 
 func byScore(a, b *lead) int {

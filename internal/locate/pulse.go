@@ -31,6 +31,9 @@ const (
 
 func (hs *hosts) heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 	h := hs.host(name)
+	if h.heard != 0 && hs.missed(h, now) {
+		h.lapse = window{h.through(), now}
+	}
 	if gap := now.Sub(h.heard); h.heard != 0 && h.run == hb.Run && len(hb.Warnings) == 0 { // a warning does not wait its turn
 		hs.interval += (min(gap, 2*hs.interval+time.Second) - hs.interval) / 16
 	}

@@ -41,21 +41,30 @@ const (
 	riseOdds = 9
 )
 
-// assess finds the excess among the clues of s, which are in time order and one in every stride of those there are.
-func (p *pool) assess(s site, clues []clue, stride float64) excess {
+// assess finds the excess among all the clues of s, which are in time order.
+func (p *pool) assess(s site, clues []clue) excess { return p.assessPart(s, clues, 1, 1) }
+
+// assessPart is assess for one in every stride of the clues, when only the share seen of s's probes had witnesses.
+func (p *pool) assessPart(s site, clues []clue, stride, seen float64) excess {
 	if len(clues) == 0 {
 		return excess{surplus: math.Inf(-1)}
 	}
-	usual := unevenness * p.standing[p.fabric.level(s)]
+	usual := unevenness * p.usual(p.fabric.level(s), hitsOf(clues))
 	x := p.stretch(s, clues, usual, stride)
 	perMonth := usual * p.fabric.epochAt(x.until).reaching[0] * month.Seconds() * sitesPerPath
 
 	hits, probes := p.during(x.window)
 	exposure := p.fabric.exposure(s, x.window)
+	if seen < 1 { // as probes are only the witnessed ones
+		exposure *= max(seen, p.fabric.witnessed(x.window))
+	}
 	others, all := p.worst(without(hits, x.clues, stride), probes, p.fabric.level(s), 0), max(probes[0], exposure)
 	elsewhere := min(others*all/max(all-exposure, all/10), p.ceiling)
 	if x.times = (x.rate + usual) / max(usual/unevenness, elsewhere); x.times >= minExcess && (x.times >= switchExcess || !p.fabric.isSwitch(s)) {
 		x.current = p.concentration(x.clues, exposure/stride, all/stride, elsewhere)
+		if dense(x.hits()) {
+			x.current = max(x.current, lopsidedness(x.clues, others*all/stride, exposure/all))
+		}
 	}
 	looks := float64(len(p.fabric.Links)) + hits[0]
 	x.surplus = min(x.standing-math.Log(max(perMonth, 1e5)), x.current-math.Log(looks)-riseOdds)
@@ -140,6 +149,17 @@ func (p *pool) concentration(clues []clue, exposure, probes, elsewhere float64) 
 	hits := rest + float64(len(clues))
 	score := func(usual float64) float64 { return hits*math.Log(usual) - usual*probes }
 	return gain - max(score(min(hits/probes, p.ceiling))-score(elsewhere), 0)
+}
+
+// lopsidedness is like concentration, but counts only the clues that surely crossed the site, against so many hits elsewhere.
+// Among many untraced hits, a small error in the site's share of the probes outweighs those. This allows for twice the share.
+func lopsidedness(clues []clue, elsewhere, share float64) float64 {
+	sure := float64(len(filter(clues, func(c clue) bool { return c.weight >= certain })))
+	seen, chance := sure/(sure+elsewhere+1), 2*share
+	if seen <= chance {
+		return 0
+	}
+	return sure*math.Log(seen/chance) + (elsewhere+1)*math.Log((1-seen)/(1-chance))
 }
 
 func fitClues(clues []clue, usual, exposure float64) (rate, gain float64) {

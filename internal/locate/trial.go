@@ -2,6 +2,7 @@ package locate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -26,6 +27,7 @@ type candidate struct {
 	hits     []int // indexes into the trial's
 	weights  []float64
 	exposure float64
+	doubt    float64 // the log of how many times too high exposure may be, since hosts were in trouble
 	penalty  float64
 }
 
@@ -42,7 +44,7 @@ const (
 func (l *Locator) newTrial(p *pool, hits []*hit, w window, stride float64) *trial {
 	light, heavy := l.neighbours(p.channel, hits, w, stride == 1)
 	t := &trial{fabric: l.fabric, hits: withHitsOf(light, p.channel, hits, w), tried: setOf(hits), seconds: (w.length() + grain).Seconds()}
-	t.base = slices.Repeat([]float64{max(p.standing[0], cleanRate)}, len(t.hits))
+	t.base = slices.Repeat([]float64{max(p.usual(0, hits), cleanRate)}, len(t.hits))
 	// Among hits that are not traced, a few misplaced traces could win some stretch of time for a healthy link.
 	t.timed = p.channel == partial && stride == 1 && 4*len(filter(t.hits, func(h *hit) bool { return h.pinned })) >= 3*len(t.hits)
 	for _, e := range light {
@@ -78,7 +80,8 @@ func (l *Locator) newTrial(p *pool, hits []*hit, w window, stride float64) *tria
 	for _, c := range t.candidates {
 		exposure := l.fabric.exposure(c.site, w)
 		left := max(1-masked[c.site]/exposure, 0.25)
-		c.exposure, c.penalty = exposure*left*t.blind.seen(c.site)/stride, l.penalty(c.site, p.channel, w)
+		seen, least := t.blind.seen(c.site)
+		c.exposure, c.doubt, c.penalty = exposure*left*seen/stride, math.Log(seen/least), l.penalty(c.site, p.channel, w)
 		for j, h := range c.hits {
 			if c.weights[j] < certain && !t.hits[h].pinned && p.channel != hole {
 				c.weights[j] *= left // or else the member of a group that is masked most would explain untraced hits best

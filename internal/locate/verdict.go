@@ -43,7 +43,7 @@ func (l *Locator) weigh(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 		return nil
 	}
 	doubted := l.doubtLoads(c, t.blind.behind || p.merges(w))
-	v := &verdict{excess: p.assess(c.leader, c.clues, stride), leader: c.leader, suspects: c.suspects(finalMargin)}
+	v := &verdict{excess: p.assessPart(c.leader, c.clues, stride, c.seen), leader: c.leader, suspects: c.suspects(finalMargin)}
 	v.clear, v.tied = l.fabric.onePlace(c.suspects(clearMargin)), c.suspects(tieMargin)
 	v.doubted = doubted
 	v.all, v.others, v.fitted = hitsOf(c.clues), c.others, c.rate
@@ -92,7 +92,7 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	for _, rival := range v.doubted {
 		again.contend(rival, 0)
 	}
-	x := p.assess(again.leader, again.clues, stride)
+	x := p.assessPart(again.leader, again.clues, stride, again.seen)
 	v.confirm(l.fabric, again, len(rest))
 	v.lasting = x.surplus > -instantOdds && v.length() >= minLength && !l.lesserPart(p.channel, v) &&
 		l.witnessed(v.leader, own) && spread(p.channel, x.hits(), shadowed, telling)
