@@ -13,6 +13,7 @@ type contest struct {
 	seen   float64          // the share of its probes that had witnesses
 	others []run            // the other faults in the best model
 	rivals map[site]float64 // by how much the leader beats its closest rivals
+	banned []site           // the links that the leader stands for
 }
 
 const (

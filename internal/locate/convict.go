@@ -13,6 +13,8 @@ func (l *Locator) convict(p *pool, v *verdict) {
 	if p.channel == hole && len(v.suspects) == 1 {
 		if sites := l.cableOrToR(v.leader, v.window); sites != nil {
 			v.suspects, v.tied = sites, sites
+		} else if !l.borneOut(v.leader, v.all) {
+			v.suspects = union(v.suspects, l.possible(v.all))
 		}
 	}
 	e := l.continuedBy(p.channel, v)
@@ -99,11 +101,11 @@ func (l *Locator) meanLoad(sites []site, at api.Instant) (load float64) {
 // reconsider tries an episode's own hits again, if it is not yet a finding about one site and has something new.
 func (l *Locator) reconsider(e *episode) {
 	waiting := l.now.Sub(e.grew) < leadLife // for surveys, and for hosts that have yet to report
-	if !e.convicted || e.named || len(e.sites) == 0 || !e.unjudged && !waiting ||
+	if !e.convicted || e.named || e.final || len(e.sites) == 0 || !e.unjudged && !waiting ||
 		l.now.Sub(e.judged) < min(max(l.now.Sub(e.since)/8, l.now.Sub(e.grew)/4, 2*retry), 10*time.Second) {
 		return
 	}
-	hits := e.sample()
+	hits, _ := l.fabric.sample(e.hitsIn(e.channel, e.window().widen(spanSlack)))
 	if e.judged = l.now; e.channel == hole && l.surfacing(hits) {
 		return
 	}
@@ -115,22 +117,9 @@ func (l *Locator) reconsider(e *episode) {
 	l.narrow(e, v)
 }
 
-// sample picks hits to try e by. Few of a heavy fault's are traced all the way, so those get a part of their own.
-func (e *episode) sample() []*hit {
-	hits := e.hitsIn(e.channel, e.window().widen(spanSlack))
-	if len(hits) <= maxTrialHits {
-		return hits
-	}
-	whole, _ := thin(filter(hits, (*hit).located), maxTrialHits/3)
-	rest, _ := thin(filter(hits, func(h *hit) bool { return !h.located() }), maxTrialHits-len(whole))
-	hits = slices.Concat(whole, rest)
-	slices.SortStableFunc(hits, byTime)
-	return hits
-}
-
 // narrow cuts e's suspects down to those that v, which may be nil, and other traces leave. It names the last one.
 func (l *Locator) narrow(e *episode, v *verdict) {
-	if e.named {
+	if e.named || e.final {
 		return
 	}
 	left := e.sites
@@ -147,12 +136,12 @@ func (l *Locator) narrow(e *episode, v *verdict) {
 			return // traces that came after the silence say nothing about it
 		}
 	}
-	if len(left) == 1 {
-		if s, dead := l.deadSwitch(e, left[0]); dead && l.absorbed(e, s) {
-			return
-		} else if dead {
-			left = []site{s}
-		}
+	if s, dead := l.deadSwitch(e, left); dead && l.absorbed(e, s) {
+		return
+	} else if dead {
+		left = []site{s}
+	} else if len(left) == 1 && len(e.sites) > 1 && !l.borneOut(left[0], e.hitsIn(e.channel, e.window())) {
+		left = e.sites
 	}
 	if !slices.Equal(left, e.sites) {
 		l.episodes.place(e, left)

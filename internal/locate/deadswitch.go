@@ -10,30 +10,60 @@ import (
 // enoughLost is how many trains show a black hole on some other link too.
 const enoughLost = 8
 
-// deadSwitch returns the switch at an end of link that accounts for e's black hole better than link does:
-// it let no trace in meanwhile, and trains that cannot have crossed link were lost on their way through it too.
-func (l *Locator) deadSwitch(e *episode, link site) (site, bool) {
+// deadSwitch returns the switch that all the suspects touch, if it accounts for e's black hole better than they do:
+// it let no trace in meanwhile, and trains that cannot have crossed them were lost on their way through it too.
+func (l *Locator) deadSwitch(e *episode, suspects []site) (site, bool) {
 	longest := e.longestHole()
-	if _, hostLink := l.fabric.hostAt(link); hostLink || l.fabric.isSwitch(link) || longest == nil || longest.length() < minLength {
+	links := filter(suspects, func(s site) bool { return !l.fabric.isSwitch(s) })
+	if len(links) == 0 || longest == nil || longest.length() < minLength ||
+		passShare(e.hitsIn(hole, longest.window)) > 0 { // trains with survivors start no surveys, so nothing need have been seen
 		return 0, false
 	}
-	lost := l.lostWhole(longest.window)
-	ends := l.fabric.ends(link)
-	i := slices.IndexFunc(ends, func(d topology.DeviceID) bool {
+	during := longest.widen(-2 * grain)
+	for _, d := range l.fabric.ends(links[0]) {
 		s := l.fabric.switchSite(d)
-		from := func(h *hit) bool { return l.fabric.torOf(h.src) == d }
-		if l.fabric.level(s) == 0 && len(filter(lost, from)) < enoughLost {
-			return false // its hosts' probes got out, so only its uplinks are dead
+		apart := func(other site) bool {
+			_, hostLink := l.fabric.hostAt(other)
+			return hostLink || !slices.Contains(l.fabric.ends(other), d)
 		}
-		return l.seen.answers[d] && l.sighted(s, longest.widen(-2*grain)) == 0 && len(filter(lost, func(h *hit) bool {
-			r := l.evidence(h)
-			return r.weight(s) > 0 && r.weight(link) == 0 && !l.namedElsewhere(h, d)
-		})) >= enoughLost
-	})
-	if i < 0 {
-		return 0, false
+		if l.seen.answers[d] && l.sighted(s, during) == 0 && !slices.ContainsFunc(suspects, apart) && l.lostBeside(d, links, longest.window) {
+			return s, true
+		}
 	}
-	return l.fabric.switchSite(ends[i]), true
+	return 0, false
+}
+
+// lostBeside reports whether d lost trains during w that some links of it do not account for, nor their cables.
+func (l *Locator) lostBeside(d topology.DeviceID, links []site, w window) bool {
+	whole := l.fabric.switchSite(d)
+	var cables []site
+	for _, s := range links {
+		cables = append(cables, s, site(l.fabric.Links[s].Reverse))
+	}
+	var fromRack, offLinks, offCables int
+	for _, h := range l.lostWhole(w) {
+		if l.fabric.torOf(h.src) == d {
+			fromRack++
+		}
+		r := l.evidence(h)
+		crossed := func(s site) bool { return r.weight(s) > 0 }
+		if crossed(whole) && !slices.ContainsFunc(links, crossed) && !l.namedElsewhere(h, d) {
+			if offLinks++; !slices.ContainsFunc(cables, crossed) {
+				offCables++
+			}
+		}
+	}
+	if l.fabric.level(whole) == 0 { // if its hosts' probes got out, only its uplinks are dead
+		return min(fromRack, offLinks) >= enoughLost
+	}
+	// Cables that are down both ways may lose the same trains. Then traces must have been missed on its other ports.
+	dark := 0.0
+	for _, in := range l.fabric.Devices[d].In {
+		if !slices.Contains(cables, site(in)) {
+			dark += l.darkness(site(in), l.cuts.linksWith(site(in)), w.widen(-2*grain), 0)
+		}
+	}
+	return offCables >= enoughLost || offLinks >= enoughLost && dark > litMargin
 }
 
 // namedElsewhere reports whether a finding that does not touch d explains h.

@@ -24,12 +24,13 @@ func (l *Locator) describe(e *episode, state api.State) api.Finding {
 	f.Pending = e.pending
 	f.Kind, f.Hits, f.Harmed = e.kind, max(e.trains, 0)+f.Pending.Hits, max(e.harmed, 0)+f.Pending.Harmed
 	f.Classes, f.Flips, f.Timeline = e.classList(), e.flipList(), e.timeline(w.from)
-	f.Witnesses, f.LossRate = l.witnesses(e), e.lossRate(float64(f.Harmed))
+	f.Witnesses, f.LossRate = l.witnesses(e), l.lossRate(e)
 	if e.kind == api.Delay && e.trains > 0 {
 		f.DelayMS = float64(e.delay) / float64(e.trains) / float64(time.Millisecond)
 	}
 	l.describePlace(&f, e)
 	l.describeTuples(&f, e)
+	l.describeSurveyed(&f, e)
 	if e.named && f.Link != nil {
 		f.Rivals = l.rivals(e, f.Hits)
 	}
@@ -55,38 +56,6 @@ func (l *Locator) describe(e *episode, state api.State) api.Finding {
 	}
 	slices.Sort(f.Reports)
 	return f
-}
-
-// lossRate is the share of probes harmed while the fault was active.
-func (e *episode) lossRate(harmed float64) float64 {
-	if len(e.silent) > 0 {
-		return 1
-	}
-	if e.path || e.kind == api.Delay {
-		return 0
-	}
-	// Bursts are averaged with the lulls between them, up to a second.
-	spans := slices.SortedFunc(slices.Values(e.spans), func(a, b *span) int { return cmp.Compare(a.from, b.from) })
-	probes, usual, covered := 0.0, 0.0, spans[0].from.Add(-grain)
-	for _, sp := range spans {
-		n := sp.load * max(min(sp.until.Sub(covered), sp.length()+time.Second), 0).Seconds()
-		probes, usual, covered = probes+n, usual+n*sp.usual, max(covered, sp.until)
-	}
-	if len(spans) == maxSpans { // some were dropped
-		probes = spans[0].load * e.window().length().Seconds()
-	}
-	return min(max(max(harmed-usual, harmed/2, 0)/probes, e.reportedRate()), 1)
-}
-
-// reportedRate is the loss in the part of a heavy fault that has been reported, while the rest is pending.
-// A receiver warns of only so many hits, so the rest may count too few.
-func (e *episode) reportedRate() float64 {
-	const enough = 16
-	reported := filter(e.hits, func(h *hit) bool { return !h.warning })
-	if e.pending.Hits == 0 || len(reported) < enough || len(e.spans) > 1 {
-		return 0
-	}
-	return float64(e.harmed) / (e.spans[0].load * (extent(reported).length() + grain).Seconds())
 }
 
 func (l *Locator) describePlace(f *api.Finding, e *episode) {
@@ -183,4 +152,19 @@ func plural(n int, noun string) string {
 		return "1 " + noun
 	}
 	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+// describeSurveyed replaces f's five-tuples if they may have been lost on a dead sibling instead: no trace got across either.
+// Five-tuples that were traced across the link at another time take their place.
+func (l *Locator) describeSurveyed(f *api.Finding, e *episode) {
+	if f.Link == nil || len(l.siblings(e)) == 1 || len(l.seen.clean[e.sites[0]]) == 0 ||
+		slices.ContainsFunc(l.surest(e), func(h *hit) bool { return h.likely.weight(e.sites[0]) >= certain }) {
+		return
+	}
+	f.Tuples, f.CleanTuples, f.Paths = nil, nil, nil
+	for _, s := range l.seen.clean[e.sites[0]] {
+		if !slices.Contains(f.Tuples, s.Tuple) {
+			f.Tuples, f.Paths = append(f.Tuples, s.Tuple), append(f.Paths, l.describePath(s.Tuple, &s.Path, false))
+		}
+	}
 }

@@ -30,6 +30,13 @@ func (l *Locator) dark(e *episode, suspects []site) []site {
 	if longest == nil || leaks(e.hits) || e.sparesMost(longest) {
 		return suspects
 	}
+	during := e.unbroken(longest.window).widen(-edge)
+	if used := filter(suspects, func(s site) bool { return l.cuts.of[s] == nil || !l.withdrawn(l.cuts.of[s], s, longest.window) }); len(used) > 0 {
+		suspects = used
+	}
+	if through := passShare(e.hitsIn(hole, during)); through > 0 { // a few traces get across the fault too
+		return filter(suspects, func(s site) bool { return l.darkness(s, l.fabric.peers(s), during, through) > -litMargin })
+	}
 	unseen := func(w window) (left []site, sightings int) {
 		for _, s := range suspects {
 			n := l.sighted(s, w)
@@ -44,12 +51,12 @@ func (l *Locator) dark(e *episode, suspects []site) []site {
 		members := float64(len(suspects))
 		return share < 0.8 && members*math.Pow(1-1/(members-share), float64(sightings)) > 0.005
 	}
-	during := longest.widen(-edge)
 	left, sightings := unseen(during)
 	if misleads(sightings, longest.rate()*e.trainLength()) {
 		left = suspects
 	}
-	if len(left) > 1 { // a link that routing has withdrawn stays dark after the loss ends
+	// A link that routing has withdrawn stays dark after the loss ends. But one that was plainly dark is not cleared by coming back.
+	if len(left) > 1 && len(filter(left, func(s site) bool { return l.darkness(s, l.fabric.peers(s), during, 0) > litMargin })) == 0 {
 		during.until = during.until.Add(2 * time.Second)
 		if later, sightings := unseen(during); len(later) > 0 && !misleads(sightings, 0) {
 			return later
@@ -98,6 +105,13 @@ func (l *Locator) sighted(s site, w window) (n int) {
 func (l *Locator) mute(e *episode, suspects []site) []site {
 	const enough = 3 // senders
 	snubs := l.snubs(e.hits[:min(len(e.hits), keptFirst)])
+	for _, h := range filter(e.hits, (*hit).traced) { // a switch that answered for some hits was only out of replies for the rest
+		for _, hop := range h.Path.Hops {
+			if d, ok := l.fabric.Owner(hop); ok && h.Harmed >= heavyLoss {
+				delete(snubs, d)
+			}
+		}
+	}
 	return filter(suspects, func(s site) bool {
 		return !slices.ContainsFunc(l.fabric.ends(s), func(d topology.DeviceID) bool { return snubs[d] >= enough })
 	})

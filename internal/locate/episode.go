@@ -23,6 +23,7 @@ type episode struct {
 	named     bool // and so is its one site
 	path      bool // flips that prove no more than the path they took
 	clouded   bool // the topology is too doubtful there to say where
+	final     bool // no trial can shorten its shortlist
 	reason    string
 	bursts    int
 	silent    []*silence

@@ -26,7 +26,7 @@ func (l *Locator) shadows(c channel, v *verdict) func(*hit) bool {
 		possible := l.fabric.routeOf(h.Tuple, nil)
 		return slices.ContainsFunc(heavy, func(e *episode) bool {
 			w := e.weight(possible)
-			return w > 0 && w < certain
+			return w > 0 && w < certain && (h.Harmed < heavyLoss || !h.traced() || !outlasted(h, e.hits))
 		})
 	}
 }

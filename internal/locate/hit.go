@@ -52,6 +52,7 @@ type hit struct {
 	likely   route // the sites that it crossed with a fair probability
 	exact    bool  // likely is its whole route
 	pinned   bool  // every switch on it is known
+	firm     bool  // it lost most of its probes, and yet its trace can be taken as it is
 
 	owner   *episode // whose counts include it
 	pooled  bool     // it is still open to other explanations

@@ -13,7 +13,7 @@ func (l *Locator) evidence(h *hit) route {
 	switch {
 	case !h.mapped:
 		return nil
-	case h.channel == hole && h.traced():
+	case h.channel == hole && h.traced() && !h.firm:
 		return l.holeRoute(h)
 	case h.exact:
 		return h.likely
@@ -23,12 +23,45 @@ func (l *Locator) evidence(h *hit) route {
 }
 
 // evidenceAmong is the route by which h is weighed together with hits, which are in time order.
-// A train with survivors had a path, so its trace is taken as it is unless routes may have moved since.
 func (l *Locator) evidenceAmong(h *hit, hits []*hit) route {
-	if h.channel == hole && h.mapped && h.traced() && !h.severed() && outlasted(h, hits) {
+	if firmAmong(h, hits) {
 		return l.fabric.routeOf(h.Tuple, h.Path)
 	}
 	return l.evidence(h)
+}
+
+// sample picks at most maxTrialHits of hits, and says how many each stands for. Few of a heavy fault's are traced
+// all the way, so those get up to a third of the places. Each takes the place of a hit between the same racks:
+// traces get further in some directions, which must not seem to lose more.
+func (f *fabric) sample(hits []*hit) (picked []*hit, stride float64) {
+	if picked, stride = thin(hits, maxTrialHits); stride == 1 {
+		return picked, 1
+	}
+	racks := func(h *hit) [2]topology.DeviceID { return [2]topology.DeviceID{f.torOf(h.src), f.torOf(h.dst)} }
+	have, places, room := setOf(picked), map[[2]topology.DeviceID][]int{}, maxTrialHits/3
+	for i, h := range picked {
+		if h.located() {
+			room--
+		} else if i > 0 && i < len(picked)-1 {
+			places[racks(h)] = append(places[racks(h)], i)
+		}
+	}
+	spare, _ := thin(filter(hits, func(h *hit) bool { return room > 0 && !have[h] && h.located() }), max(room, 1))
+	for _, h := range spare {
+		if free := places[racks(h)]; len(free) > 0 {
+			i := sort.Search(len(free)-1, func(i int) bool { return picked[free[i]].At >= h.At })
+			picked[free[i]] = h
+			places[racks(h)] = slices.Delete(free, i, i+1)
+		}
+	}
+	slices.SortStableFunc(picked, byTime)
+	return picked, stride
+}
+
+// firmAmong reports whether h is a heavy loss whose trace can be taken as it is: a train with survivors had a path,
+// and routes have not moved since.
+func firmAmong(h *hit, hits []*hit) bool {
+	return h.channel == hole && h.mapped && h.traced() && !h.severed() && outlasted(h, hits)
 }
 
 // outlasted reports whether the harm in hits went on right after h was traced. Routes had then not moved away from it.

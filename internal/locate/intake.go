@@ -44,6 +44,7 @@ func (l *Locator) receive(r *api.SavedReport, reported *api.Hit) {
 	}
 	l.admit(h, l.resolve(h))
 	l.racks.add(l.fabric, h)
+	l.cuts.note(l.fabric, h)
 }
 
 // resolve lays h over the topology, and returns the route by which it is weighed.

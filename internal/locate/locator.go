@@ -39,6 +39,8 @@ type Locator struct {
 	silences  silences
 	stale     staleness
 	racks     rackLosses
+	cuts      cuts
+	contacts  contacts
 	returns   returns
 
 	now      api.Instant
@@ -61,6 +63,8 @@ func New(t *topology.Topology, p *plan.Plan, known []api.Finding) *Locator {
 	if t != nil && !flat(t) {
 		l.fabric, l.seen = newFabric(t, p), newSightings(t)
 		l.warnings = warnings{byTuple: map[api.Tuple]*hit{}, lapsed: map[site]*fading{}, heeded: true}
+		l.cuts = newCuts(l.fabric)
+		l.contacts = contacts{inside: map[topology.DeviceID]api.Instant{}, lists: map[string]*api.Heartbeat{}}
 		l.episodes = episodes{firstSwitch: l.fabric.switchSite(0), bySite: make([][]*episode, l.fabric.sites())}
 		for c := range channels {
 			l.pools[c] = newPool(l.fabric, c)
@@ -117,6 +121,7 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 	}
 	if l.fabric != nil {
 		l.glimpse(hb.Heard, now)
+		l.noteContacts(agent, hb, now)
 		for i := range min(len(hb.Warnings), api.MaxWarnings) {
 			l.warn(agent, &hb.Warnings[i], now)
 		}
@@ -136,6 +141,7 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 	}
 	if l.fabric != nil {
 		l.reviewWarnings()
+		l.judgeCuts()
 		for _, p := range l.pools {
 			if slow || p.channel != delayed {
 				l.investigate(p)
@@ -143,6 +149,7 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 		}
 		l.judgeSilences()
 		for _, e := range l.episodes.all {
+			l.releaseStrays(e)
 			l.reconsider(e)
 		}
 	}
@@ -157,6 +164,7 @@ func (l *Locator) keepHouse() {
 		return
 	}
 	l.countAbsentees()
+	l.judgeIsolation()
 	for _, p := range l.pools {
 		p.expire(l.now)
 		p.measure(l.began, l.now)

@@ -110,7 +110,7 @@ func (t *trial) fit(candidates []*candidate) *model {
 	}
 	for h, rate := range m.expected {
 		m.expected[h] = max(rate, t.base[h])
-		m.score += math.Log(m.expected[h] / t.base[h])
+		m.score += math.Log(min(m.expected[h], max(t.limit, t.base[h])) / t.base[h]) // a second fault cannot hit a train again
 	}
 	for i := range m.faults {
 		m.score -= t.cost(&m.faults[i]) + m.faults[i].penalty

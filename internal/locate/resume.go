@@ -69,11 +69,19 @@ func (l *Locator) resumedBy(c channel, v *verdict) (e *episode, clues []clue, su
 		sure := near(time.Second)
 		own := filter(v.clues, func(k clue) bool { return e.weight(l.evidenceAmong(k.hit, hits)) > 0 || l.strayed(k.hit, e) })
 		traced := len(filter(v.clues, func(k clue) bool { return k.traced() }))
-		if len(own) > 0 && 10*(len(v.clues)-len(own)) <= traced && (sure || e.named && !l.cleared(c, e, v) && !v.wellTraced()) {
+		if len(own) > 0 && 10*(len(v.clues)-len(own)) <= traced && (sure || e.named && !l.cleared(c, e, v) && !v.wellTraced() && !l.narrower(v, e)) {
 			return e, own, sure
 		}
 	}
 	return nil, nil, false
+}
+
+// narrower reports whether traces put v on a link that carries only a part of the traffic of e's, though its hits crossed both.
+func (l *Locator) narrower(v *verdict, e *episode) bool {
+	const enough = 8
+	_, hostLink := l.fabric.hostAt(v.leader)
+	both := filter(v.clues, func(k clue) bool { return k.likely.weight(v.leader) >= certain && e.weight(k.likely) >= certain })
+	return !hostLink && len(both) >= enough && !slices.ContainsFunc(v.suspects, func(s site) bool { return slices.Contains(e.sites, s) })
 }
 
 // wellTraced reports whether the whole route is known for most of v's hits.

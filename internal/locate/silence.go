@@ -54,10 +54,16 @@ func (l *Locator) judgeSilences() {
 			}
 		}
 		if e := s.owner; e != nil && s.Until > s.told && len(e.sites) > 0 {
-			s.told, e.changed, e.grew = s.Until, true, l.now
-			e.addSpan(span{window: s.window(), channel: hole, load: l.meanLoad(e.sites, s.At), usual: cleanRate, least: 0.01})
+			s.told = s.Until
+			e.goesOn(s.window(), l.meanLoad(e.sites, s.At), l.now)
 		}
 	}
+}
+
+// goesOn notes that e's fault, which has that load, lost everything during w although no hits show it.
+func (e *episode) goesOn(w window, load float64, now api.Instant) {
+	e.changed, e.grew = true, now
+	e.addSpan(span{window: w, channel: hole, load: load, usual: cleanRate, least: 0.01})
 }
 
 func (l *Locator) convictSilence(s *silence, sites []site, reason string) {
@@ -78,10 +84,7 @@ func (l *Locator) convictSilence(s *silence, sites []site, reason string) {
 		return
 	}
 	if uplinks := l.fabric.Uplinks(s.Addr); s.Deaf { // it cannot know what it missed, but its peers have traced some
-		s.Tuples = nil
-		for _, survey := range l.seen.clean[l.fabric.Links[uplinks[0]].Reverse] {
-			s.Tuples = append(s.Tuples, survey.Tuple)
-		}
+		s.Tuples = l.seen.tuples(l.fabric.Links[uplinks[0]].Reverse)
 	}
 	e.silent = appendBounded(e.silent, s, maxWitnesses)
 	s.owner, s.told = e, 0
@@ -102,13 +105,17 @@ func (l *Locator) silenced(s *silence) (sites []site, reason string) {
 	if l.stale.misplaced(self) || len(hearing) < 2 || 2*len(filter(l.silences, s.during)) > len(l.hosts.all)+1 {
 		return nil, ""
 	}
+	rackwide, undecided := l.rackwide(s, tor)
+	if undecided {
+		return nil, ""
+	}
 	mates := l.mates(self, tor)
 	var matesHearing, matesSilent, matesAwaited int
 	for _, mate := range mates {
 		switch {
-		case slices.Contains(hearing, mate):
+		case slices.Contains(hearing, mate) && !rackwide:
 			matesHearing++
-		case l.silences.shared(mate, s):
+		case l.silences.shared(mate, s) || slices.Contains(hearing, mate):
 			matesSilent++
 		case l.mayHear(mate, s) && l.now.Sub(s.arrived) <= closeAfter:
 			matesAwaited++

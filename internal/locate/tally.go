@@ -85,6 +85,29 @@ func (t *tally) timeline(start api.Instant) (bars []api.Moment) {
 	return bars
 }
 
+// unbroken is the longest part of w in which the harm never paused, or w if that is too short to go by.
+// Another fault's hits may have stretched w over a time when this one was not there.
+func (t *tally) unbroken(w window) window {
+	var longest, run window
+	width := api.Instant(t.barWidth.Microseconds())
+	for _, i := range slices.Sorted(maps.Keys(t.bars)) {
+		bar := window{max(api.Instant(i)*width, w.from), min(api.Instant(i+1)*width, w.until)}
+		if t.bars[i] <= 0 || bar.from >= bar.until {
+			continue
+		}
+		if bar.from > run.until.Add(minLength) {
+			run = bar
+		}
+		if run.until = bar.until; run.length() > longest.length() {
+			longest = run
+		}
+	}
+	if longest.length() < minLength {
+		return w
+	}
+	return longest
+}
+
 func (t *tally) flipList() (flips []api.Flip) {
 	for f, n := range t.flips {
 		f.Count = n
@@ -107,3 +130,6 @@ func (t *tally) classList() (classes []int) {
 
 // trainLength is the mean number of probes in the trains that were hit.
 func (t *tally) trainLength() float64 { return float64(t.sent) / float64(max(t.trains, 1)) }
+
+// trainLoss is the share of those trains' probes that were harmed.
+func (t *tally) trainLoss() float64 { return float64(t.harmed) / float64(max(t.sent, t.harmed, 1)) }

@@ -15,6 +15,7 @@ type verdict struct {
 	clear    bool   // the leader is so far ahead that more evidence is not worth waiting for
 	// lasting: the evidence stands without its worst instant, so neither one congestion burst nor one route change made it.
 	lasting bool
+	banned  []site   // as in its contest
 	robust  bool     // so do its suspects
 	all     []*hit   // the leader's hits, also outside its excess
 	others  []run    // the trial's other faults
@@ -36,16 +37,17 @@ const (
 // weigh tries hits, which are in time order, for the fault behind those in focus. It is nil if there is none.
 func (l *Locator) weigh(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	w := extent(hits)
-	hits, stride := thin(hits, maxTrialHits)
+	hits, stride := l.fabric.sample(hits)
 	t := l.newTrial(p, hits, w, stride)
-	c := t.contest(focus)
+	c := t.outcome(focus)
 	if c == nil || len(c.clues) < 2 {
 		return nil
 	}
 	doubted := l.doubtLoads(c, t.blind.behind || p.merges(w))
+	doubted = append(doubted, l.doubtLit(c)...)
 	v := &verdict{excess: p.assessPart(c.leader, c.clues, stride, c.seen), leader: c.leader, suspects: c.suspects(finalMargin)}
 	v.clear, v.tied = l.fabric.onePlace(c.suspects(clearMargin)), c.suspects(tieMargin)
-	v.doubted = doubted
+	v.doubted, v.banned = doubted, c.banned
 	v.all, v.others, v.fitted = hitsOf(c.clues), c.others, c.rate
 	if _, ok := l.fabric.hostAt(v.leader); ok {
 		v.surplus -= hostCaution
@@ -61,6 +63,12 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 		}
 	}
 	v := l.weigh(p, hits, focus)
+	if v != nil && v.skewedByWarnings() {
+		if hits = filter(hits, func(h *hit) bool { return !h.warning }); len(hits) == 0 {
+			return nil
+		}
+		v = l.weigh(p, hits, focus)
+	}
 	if v == nil {
 		return nil
 	}
@@ -69,7 +77,7 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 		v.lasting, v.robust = len(v.clues) >= l.flipsNeeded(v), true // congestion flips no bits
 		return v
 	}
-	v.bursts = burstsIn(v.all)
+	v.bursts = filter(burstsIn(v.all), func(w window) bool { return !l.wentOn(v.leader, w) })
 	steady := func(h *hit) bool {
 		return !slices.ContainsFunc(v.bursts, func(w window) bool { return w.widen(grain / 2).holds(h.At) }) && !l.excused(v.leader, h)
 	}
@@ -80,12 +88,12 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	telling := func(h *hit) bool { return h.likely.weight(v.leader) >= certain }
 	possible := filter(hits, func(h *hit) bool { return steady(h) && (h.likely.weight(v.leader) > 0 || !h.exact) })
 	doubtful := doubts(possible, filter(own, telling))
-	rest, stride := thin(filter(hits, func(h *hit) bool { return steady(h) && !doubtful(h) }), maxTrialHits)
+	rest, stride := l.fabric.sample(filter(hits, func(h *hit) bool { return steady(h) && !doubtful(h) }))
 	if len(rest) < 3 {
 		return v
 	}
 	inFocus := setOf(own)
-	again := l.newTrial(p, rest, extent(hits), stride).contest(func(h *hit) bool { return inFocus[h] })
+	again := l.newTrial(p, rest, extent(hits), stride).ban(v.banned).contest(func(h *hit) bool { return inFocus[h] })
 	if again == nil || !slices.Contains(again.suspects(restMargin), v.leader) {
 		return v
 	}

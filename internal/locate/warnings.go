@@ -84,6 +84,7 @@ func (l *Locator) confirm(reported *hit) bool {
 	h.Hit, h.seq, h.warning = reported.Hit, reported.seq, false
 	l.recent.add(h)
 	l.racks.add(l.fabric, h)
+	l.cuts.note(l.fabric, h)
 	switch e := h.owner; {
 	case e != nil:
 		e.count(h, 1)

@@ -1,0 +1,130 @@
+package locate_test
+
+import (
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/lab/clos"
+	"dropsight/internal/sim"
+)
+
+// fourWay has four members in each ToR's group, so several can fail and leave a healthy one.
+var fourWay = clos.Spec{Hosts: [][][]int{{{6, 4}, {5, 3}, {4, 2}}}, ECMP: 4, AggUplinks: 4}
+
+func numbered(format string, n int) (links []string) {
+	for i := range n {
+		links = append(links, fmt.Sprintf(format, i))
+	}
+	return links
+}
+
+func TestHeavyLossOnSeveralLinksAtOnce(t *testing.T) {
+	for _, c := range []struct {
+		rate  float64
+		links []string
+	}{
+		{1, numbered("tor-0-1-0>agg-0-1-%d", 2)},
+		{0.8, numbered("tor-0-1-0>agg-0-1-%d", 2)},
+		{1, numbered("agg-0-1-%d>tor-0-1-0", 3)},
+		{1, numbered("agg-0-1-%d>tor-0-1-0", 4)},
+		{1, numbered("agg-0-0-1>spine-0-1-%d", 4)},
+		{0.55, numbered("spine-0-1-%d>agg-0-0-1", 2)},
+		{1, numbered("tor-0-1-%d>agg-0-1-1", 2)},
+		{0.8, numbered("agg-0-%d-1>spine-0-1-0", 2)},
+	} {
+		t.Run(fmt.Sprint(c.rate, c.links), func(t *testing.T) {
+			t.Parallel()
+			eachSeed(t, on(t, fourWay), func(r rig) {
+				var faults []*sim.Fault
+				for _, link := range c.links {
+					faults = append(faults, r.drop(link, 8*sec, 2*sec, c.rate))
+				}
+				r.run(15 * sec)
+				r.exactly(6*sec, faults...)
+				for _, f := range r.Findings() {
+					if math.Abs(f.LossRate-c.rate) > 0.25 {
+						r.Errorf("%s has a loss rate of %.2f", f.Link, f.LossRate)
+					}
+				}
+			})
+		})
+	}
+}
+
+// Half of the group is dark and a third of its trains are lost.
+func TestDeadLinkBesideAWithdrawnSibling(t *testing.T) {
+	eachSeed(t, on(t, fourWay), func(r rig) {
+		r.LinkDown(r.link("tor-0-1-0>agg-0-1-3"), 7*sec, 0, time.Minute, false)
+		fault := r.drop("tor-0-1-0>agg-0-1-0", 8*sec, 2*sec, 1)
+		r.run(15 * sec)
+		r.blamesOnly(fault.Link)
+		r.count(1)
+	})
+}
+
+// The senders' answers cross the same link, so most losses are reported late.
+func TestLossRateOfAHostLinkThatDropsNearlyAll(t *testing.T) {
+	eachTier(t, on(t, narrow), tiers[:2], func(r rig, link string) {
+		fault := r.drop(link, 8*sec, 4*sec, 0.95)
+		r.run(13 * sec)
+		r.exactly(5*sec, fault)
+		for _, v := range r.Saved {
+			if v.LossRate < 0.8 {
+				r.Fatalf("a loss rate of %.2f at %v", v.LossRate, v.At)
+			}
+		}
+	})
+}
+
+// hear has each host list those of the others that it can hear, from now on.
+func (d *desk) hear(can func(from, to string) bool) {
+	all := d.others(nil)
+	for _, to := range all {
+		var heard []netip.Addr
+		for _, from := range all {
+			if from != to && can(from, to) {
+				heard = append(heard, d.address(from))
+			}
+		}
+		d.beats[to].Heard = heard
+	}
+}
+
+func TestIsolatedRack(t *testing.T) {
+	topo := build(t, narrow)
+	rack := numbered("host-0-1-0-%d", 4)
+	in := func(name string) bool { return slices.Contains(rack, name) }
+	inwards, outwards := numbered("agg-0-1-%d>tor-0-1-0", 2), numbered("tor-0-1-0>agg-0-1-%d", 2)
+	for name, c := range map[string]struct {
+		can    func(from, to string) bool
+		silent api.Silence // of the rack's first host
+		want   []string
+	}{
+		"inwards":                  {can: func(from, to string) bool { return in(from) || !in(to) }, want: inwards},
+		"inwards, one host deaf":   {func(from, to string) bool { return in(from) || !in(to) }, api.Silence{Deaf: true, At: 1}, inwards},
+		"outwards, one unheard":    {func(from, to string) bool { return !in(from) || in(to) }, api.Silence{At: 1}, outwards},
+		"its whole pod is unheard": {can: func(from, to string) bool { return from[:8] != "host-0-1" || in(from) == in(to) && to[:8] == from[:8] }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t, topo)
+			d.hear(func(string, string) bool { return true })
+			d.wait(2 * sec)
+			d.hear(c.can)
+			s := c.silent
+			s.Addr, s.At = d.address(rack[0]), at(d.now)
+			d.wait(4500 * ms)
+			for range 4 {
+				if s.Until = at(d.now); c.silent.At != 0 {
+					d.report(rack[0], api.Report{Silences: []api.Silence{s}})
+				}
+				d.wait(2 * sec)
+			}
+			d.losses(c.want...)
+		})
+	}
+}
