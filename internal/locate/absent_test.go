@@ -1,6 +1,7 @@
 package locate_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -109,6 +110,53 @@ func TestFlipsThatComeAfterAFailoverJoinTheirFinding(t *testing.T) {
 	d.holds(link)
 	if i := slices.IndexFunc(d.findings, func(f api.Finding) bool { return f.Kind == api.Corruption }); i >= 0 && d.findings[i].Hits != 200 {
 		t.Errorf("the first finding has %d of 200 hits", d.findings[i].Hits)
+	}
+}
+
+// In a pod of one rack, a ToR's uplink carries just what the links above it do. One fault is likelier than two at once.
+func TestOneFaultBeatsAWholeGroup(t *testing.T) {
+	const link = "agg-0-2-0>tor-0-2-0"
+	const trials = 40
+	named := 0
+	for seed := range uint64(trials) {
+		d, random := newDesk(t, build(t, clos.Spec{Hosts: [][][]int{{{7, 3}, {3, 7}, {4}}}, ECMP: 2})), rand.New(rand.NewPCG(seed, 0))
+		for range 60 {
+			receiver, h := d.across(link, random, d.now-2100*ms-time.Duration(random.Int64N(int64(50*ms))), func(string, string) bool { return true })
+			d.report(receiver, api.Report{Hits: []api.Hit{h}})
+			d.wait(time.Duration(random.IntN(4)/3+random.IntN(2)) * 50 * ms)
+		}
+		d.wait(6 * sec)
+		if d.holds(link); d.findings[0].Link != nil {
+			named++
+		}
+	}
+	if named < trials*9/10 { // by chance the hits of the others do look like two faults
+		t.Errorf("%d of %d were named", named, trials)
+	}
+}
+
+// The plan's rates follow the background. Hosts that are cut off would not hear of a new plan.
+func TestThePlanDoesNotFollowAHeavyFaultOrAPartition(t *testing.T) {
+	for name, test := range map[string]struct {
+		harmed  int
+		cutOff  string
+		follows bool
+	}{"background": {1, "none", true}, "heavy": {40, "none", false}, "partition": {1, "host-0-0-", false}} {
+		d, random := newDesk(t, build(t, clos.Spec{Hosts: [][][]int{{{4, 4}, {4, 4}}}})), rand.New(rand.NewPCG(1, 0))
+		for host := range d.beats {
+			d.down[host] = strings.HasPrefix(host, test.cutOff)
+		}
+		for i := range 200 {
+			link := fmt.Sprintf("agg-0-%d-%d>tor-0-%[1]d-%[3]d", i%2, i/2%4, i/8%2)
+			if receiver, h := d.across(link, random, d.now-2100*ms, func(string, string) bool { return true }); !d.down[receiver] {
+				h.Harmed = test.harmed
+				d.report(receiver, api.Report{Hits: []api.Hit{h}})
+			}
+			d.wait(50 * ms)
+		}
+		if got := d.locator.Background(); got > 0 != test.follows {
+			t.Errorf("%s: the background to plan for is %g", name, got)
+		}
 	}
 }
 

@@ -50,6 +50,16 @@ func (l *Locator) absentee(id topology.DeviceID) absentee {
 	return a
 }
 
+// unheard is the share of the fleet's probes whose receivers are behind with their reports.
+func (f *fabric) unheard(now api.Instant) (share float64) {
+	for _, a := range f.absentees {
+		if a.unheard.holds(now) {
+			share += a.share
+		}
+	}
+	return share
+}
+
 // witnessed is the share of the probes of w that both hosts bear witness to.
 func (f *fabric) witnessed(w window) float64 {
 	sent, received := 1.0, 1.0

@@ -14,6 +14,8 @@ type background struct {
 	fabric   *fabric
 	ceiling  float64           // anything worse is a fault, however much of the fabric it covers
 	buckets  map[int64]*tiered // loose hits, by time
+	singles  map[int64]float64 // those of them that lost one probe
+	began    api.Instant       // when the fleet started probing
 	measured float64           // the best estimate over all paths
 	standing tiered            // an upper bound on the last minutes, for sites of each level
 	former   tiered            // the same without the last half minute, if that is lower
@@ -42,10 +44,12 @@ func (b *background) setLoose(h *hit, loose bool) {
 		counts = new(tiered)
 		b.buckets[bucketOf(h.At)] = counts
 	}
-	if loose {
-		counts.add(h.level, 1)
-	} else {
-		counts.add(h.level, -1)
+	n := 1.0
+	if !loose {
+		n = -1
+	}
+	if counts.add(h.level, n); h.Harmed <= 1 {
+		b.singles[bucketOf(h.At)] += n
 	}
 }
 
@@ -90,6 +94,7 @@ func (b *background) worst(hits, probes tiered, level int, sigmas float64) (rate
 func (b *background) measure(began, now api.Instant) {
 	const lately = 30 * time.Second
 	until := now.Add(-reportLag)
+	b.began = began
 	last := func(d time.Duration, until api.Instant) (hits, probes tiered) {
 		return b.during(window{min(max(until.Add(-d), began), until.Add(-time.Second)), until})
 	}
@@ -103,7 +108,17 @@ func (b *background) measure(began, now api.Instant) {
 		b.former[level] = min(b.worst(formerHits, formerProbes, level, 1), b.standing[level])
 	}
 	// The planner follows this one. The few hosts that have reported may be those behind a fault.
-	b.measured = max(atLeast(shortHits[0], shortProbes[0]), atLeast(longHits[0], longProbes[0])) * b.fabric.witnessed(window{until, until})
+	short, long := min(shortHits[0], b.scattered(8*time.Second, until)), min(longHits[0], b.scattered(Replay, until))
+	b.measured = max(atLeast(short, shortProbes[0]), atLeast(long, longProbes[0])) * b.fabric.witnessed(window{until, until})
+}
+
+// scattered bounds the hits that can be background in the time d before until. Few of a heavy fault's lose only one probe.
+func (b *background) scattered(d time.Duration, until api.Instant) (hits float64) {
+	const perSingle = 4
+	for i := bucketOf(until.Add(-d)); i <= bucketOf(until); i++ {
+		hits += perSingle * b.singles[i]
+	}
+	return hits
 }
 
 // usual is the background against which to weigh hits at a site of the given level.
@@ -131,4 +146,5 @@ func atLeast(hits, probes float64) float64 {
 
 func (b *background) forget(before api.Instant) {
 	maps.DeleteFunc(b.buckets, func(i int64, _ *tiered) bool { return i < bucketOf(before) })
+	maps.DeleteFunc(b.singles, func(i int64, _ float64) bool { return i < bucketOf(before) })
 }

@@ -187,9 +187,12 @@ func (hs *hosts) missed(h *host, now api.Instant) bool {
 	return h == nil || hs.interval > 0 && now.Sub(h.through()) > max(hs.interval, time.Second)*4/3
 }
 
-// unaccounted reports whether h, which may be nil, was away during w, and is back too briefly to have said why.
+// unaccounted reports whether h, which may be nil, may have been away during w without the times being known:
+// it is back too briefly to have said why, or restarted soon after, under a former leader.
 func (h *host) unaccounted(w window, now api.Instant) bool {
-	return h != nil && h.lapse.meets(w) && now.Sub(h.lapse.until) < reportLag
+	return h != nil && (h.lapse.meets(w) && now.Sub(h.lapse.until) < reportLag || slices.ContainsFunc(h.events, func(ev api.HostEvent) bool {
+		return ev.Cause == api.Restarted && ev.Until >= w.from && ev.Until.Sub(w.until) < longestWait && h.lapse.until == 0
+	}))
 }
 
 // witnessUntil is the last time that h, which may be nil, is known to have been sending, or has reported on.

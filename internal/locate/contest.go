@@ -23,6 +23,8 @@ const (
 	tieMargin                = 1
 	// loadError is how far the plan's loads may be off. Smaller differences in load tell sites apart only by luck.
 	loadError = 0.12
+	// coincidence is the log of the odds against a second fault having the start, end and rate of the first.
+	coincidence = 4
 )
 
 // contest finds the fault behind the hits in focus. It is nil if they need none.
@@ -124,6 +126,10 @@ func (t *trial) margin(m, other *model, leader *candidate, clues []clue) (margin
 	if t.fabric.isSwitch(leader.site) && len(newcomers) > 2 {
 		// Fitting each of its links alone only soaks up the error in their loads.
 		return m.score - other.score + loadError*float64(len(clues)), newcomers
+	}
+	if extra := len(other.faults) - len(m.faults); extra > 0 && exposure < (1+loadError)*leader.exposure && !t.fabric.isSwitch(leader.site) {
+		// Links that between them carry just the leader's traffic would have had to fail at once, and alike.
+		doubt -= coincidence * float64(extra)
 	}
 	return discount(m.score-other.score, doubt, clues, exposure/leader.exposure), newcomers
 }

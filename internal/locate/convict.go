@@ -111,7 +111,9 @@ func (l *Locator) reconsider(e *episode) {
 	}
 	e.unjudged = false
 	var v *verdict
-	if len(hits) > 1 && len(e.sites) > 1 {
+	// A former leader knew better which hosts were away, so only new hits are grounds for another trial.
+	fresh := e.before == nil || slices.ContainsFunc(hits, func(h *hit) bool { return h.warning || h.seq > e.before.Through })
+	if len(hits) > 1 && len(e.sites) > 1 && fresh {
 		v = l.judge(l.pools[e.channel], hits, func(*hit) bool { return true })
 	}
 	l.narrow(e, v)

@@ -91,9 +91,6 @@ func (l *Locator) excused(s site, h *hit) bool {
 func (l *Locator) doubtLoads(c *contest, patchy bool) (doubted []site) {
 	_, hostLink := l.fabric.hostAt(c.leader)
 	sample := hitsOf(c.clues)
-	if !hostLink {
-		sample, _ = thin(sample, 100)
-	}
 	patchy = patchy || slices.ContainsFunc(sample, (*hit).spooled)
 	traced, possible := make([]route, len(sample)), make([]route, len(sample))
 	for i, h := range sample {
@@ -118,7 +115,10 @@ func (l *Locator) doubtLoads(c *contest, patchy bool) (doubted []site) {
 			}
 		}
 		onePort := patchy && avoided == 0 && l.fabric.isSwitch(c.leader) && !l.fabric.isSwitch(rival)
-		if onePort || 5*avoided <= len(sample) && surprise-3*float64(avoided) > finalMargin || hostLink && narrower && avoided == 0 && (patchy || surprise > 0) {
+		// Among many hits that are not traced, a small error in the loads outweighs the few that are.
+		margin, contended := c.rivals[rival]
+		narrowly := contended && 50*avoided <= len(sample) && surprise > 0 && margin < loadError*float64(len(c.clues))
+		if onePort || narrowly || 5*avoided <= len(sample) && surprise-3*float64(avoided) > finalMargin || hostLink && narrower && avoided == 0 && (patchy || surprise > 0) {
 			c.contend(rival, 0)
 			doubted = append(doubted, rival)
 		}

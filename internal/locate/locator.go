@@ -172,9 +172,13 @@ func (l *Locator) keepHouse() {
 }
 
 // Background is the measured loss per path, faults left out. Losses in one train count once.
+// While many hosts are unheard it is the planned one: they would not follow a new plan, and its loads would be wrong.
 func (l *Locator) Background() float64 {
 	if l.fabric == nil {
 		return 0
+	}
+	if l.fabric.unheard(l.now) > 0.1 {
+		return l.fabric.epochAt(l.now).plan.Options.Background
 	}
 	return l.pools[partial].measured
 }

@@ -40,7 +40,7 @@ func newPool(f *fabric, c channel) *pool {
 		ceiling = maxHoles
 	}
 	return &pool{
-		background: background{fabric: f, ceiling: ceiling, buckets: map[int64]*tiered{}},
+		background: background{fabric: f, ceiling: ceiling, buckets: map[int64]*tiered{}, singles: map[int64]float64{}},
 		channel:    c,
 		lists:      make([][]entry, f.sites()),
 		touched:    map[site]window{},
