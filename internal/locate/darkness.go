@@ -72,7 +72,7 @@ func (l *Locator) doubtLit(c *contest) (doubted []site) {
 		return nil
 	}
 	for _, s := range group.links {
-		if l.darkness(s, l.fabric.peers(s), during, 0) > litMargin && !l.withdrawn(group, s, during) && l.holeAt(s, during) == nil {
+		if l.darkness(s, l.fabric.peers(s), during, 0) > litMargin && !l.withdrawn(s, during) && l.holeAt(s, during) == nil {
 			c.contend(s, 0)
 			doubted = append(doubted, s)
 		}
@@ -87,14 +87,16 @@ func (l *Locator) borneOut(s site, hits []*hit) bool {
 	if _, hostLink := l.fabric.hostAt(s); hostLink || len(hits) == 0 || hits[0].channel != hole {
 		return true
 	}
+	during, through := extent(hits).widen(-grain), passShare(hits)
+	if !l.fabric.isSwitch(s) && through == 0 && l.shunned(l.fabric.Links[s].From, []site{site(l.fabric.Links[s].Reverse)}, during) {
+		return false // the trains may not have got that far
+	}
 	if len(filter(hits, func(h *hit) bool { return h.likely.weight(s) >= certain })) >= leastTraces {
 		return true
 	}
-	during := extent(hits).widen(-grain)
 	if l.fabric.isSwitch(s) {
 		return l.sighted(s, during) == 0
 	}
-	through := passShare(hits)
 	return max(l.darkness(s, l.fabric.peers(s), during, through), l.darkness(s, l.cuts.linksWith(s), during, through)-darkMargin) > darkMargin
 }
 

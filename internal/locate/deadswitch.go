@@ -26,7 +26,7 @@ func (l *Locator) deadSwitch(e *episode, suspects []site) (site, bool) {
 			_, hostLink := l.fabric.hostAt(other)
 			return hostLink || !slices.Contains(l.fabric.ends(other), d)
 		}
-		if l.seen.answers[d] && l.sighted(s, during) == 0 && !slices.ContainsFunc(suspects, apart) && l.lostBeside(d, links, longest.window) {
+		if l.sighted(s, during) == 0 && !slices.ContainsFunc(suspects, apart) && l.lostBeside(d, links, longest.window) {
 			return s, true
 		}
 	}
@@ -57,13 +57,18 @@ func (l *Locator) lostBeside(d topology.DeviceID, links []site, w window) bool {
 		return min(fromRack, offLinks) >= enoughLost
 	}
 	// Cables that are down both ways may lose the same trains. Then traces must have been missed on its other ports.
+	return offCables >= enoughLost || offLinks >= enoughLost && l.shunned(d, cables, w.widen(-2*grain))
+}
+
+// shunned reports whether no trace got into d during w, though several should have by other links than these.
+func (l *Locator) shunned(d topology.DeviceID, besides []site, w window) bool {
 	dark := 0.0
 	for _, in := range l.fabric.Devices[d].In {
-		if !slices.Contains(cables, site(in)) {
-			dark += l.darkness(site(in), l.cuts.linksWith(site(in)), w.widen(-2*grain), 0)
+		if !slices.Contains(besides, site(in)) {
+			dark += l.darkness(site(in), l.cuts.linksWith(site(in)), w, 0)
 		}
 	}
-	return offCables >= enoughLost || offLinks >= enoughLost && dark > litMargin
+	return dark > litMargin
 }
 
 // namedElsewhere reports whether a finding that does not touch d explains h.

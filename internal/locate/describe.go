@@ -30,7 +30,6 @@ func (l *Locator) describe(e *episode, state api.State) api.Finding {
 	}
 	l.describePlace(&f, e)
 	l.describeTuples(&f, e)
-	l.describeSurveyed(&f, e)
 	if e.named && f.Link != nil {
 		f.Rivals = l.rivals(e, f.Hits)
 	}
@@ -152,19 +151,4 @@ func plural(n int, noun string) string {
 		return "1 " + noun
 	}
 	return fmt.Sprintf("%d %ss", n, noun)
-}
-
-// describeSurveyed replaces f's five-tuples if they may have been lost on a dead sibling instead: no trace got across either.
-// Five-tuples that were traced across the link at another time take their place.
-func (l *Locator) describeSurveyed(f *api.Finding, e *episode) {
-	if f.Link == nil || len(l.siblings(e)) == 1 || len(l.seen.clean[e.sites[0]]) == 0 ||
-		slices.ContainsFunc(l.surest(e), func(h *hit) bool { return h.likely.weight(e.sites[0]) >= certain }) {
-		return
-	}
-	f.Tuples, f.CleanTuples, f.Paths = nil, nil, nil
-	for _, s := range l.seen.clean[e.sites[0]] {
-		if !slices.Contains(f.Tuples, s.Tuple) {
-			f.Tuples, f.Paths = append(f.Tuples, s.Tuple), append(f.Paths, l.describePath(s.Tuple, &s.Path, false))
-		}
-	}
 }

@@ -31,11 +31,14 @@ func (l *Locator) dark(e *episode, suspects []site) []site {
 		return suspects
 	}
 	during := e.unbroken(longest.window).widen(-edge)
-	if used := filter(suspects, func(s site) bool { return l.cuts.of[s] == nil || !l.withdrawn(l.cuts.of[s], s, longest.window) }); len(used) > 0 {
+	if used := filter(suspects, func(s site) bool { return l.disuse(s, longest.window) < clearMargin }); len(used) > 0 {
 		suspects = used
 	}
 	if through := passShare(e.hitsIn(hole, during)); through > 0 { // a few traces get across the fault too
-		return filter(suspects, func(s site) bool { return l.darkness(s, l.fabric.peers(s), during, through) > -litMargin })
+		left := filter(suspects, func(s site) bool { return l.darkness(s, l.fabric.peers(s), during, through) > -litMargin })
+		return filter(suspects, func(s site) bool {
+			return slices.ContainsFunc(left, func(other site) bool { return other == s || l.fabric.twins(s, other) })
+		})
 	}
 	unseen := func(w window) (left []site, sightings int) {
 		for _, s := range suspects {

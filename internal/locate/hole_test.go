@@ -160,3 +160,23 @@ func TestFaultDuringAReroute(t *testing.T) {
 		})
 	}
 }
+
+// All the second fault's hits cross the first link too, as the pod has one rack.
+func TestHeavyFaultBeforeARepairedLink(t *testing.T) {
+	eachSeed(t, on(t, clos.Spec{Hosts: [][][]int{{{2, 3}, {5}}}, ECMP: 6, AggUplinks: 2}), func(r rig) {
+		old, fault := r.drop("agg-0-1-1>tor-0-1-0", 8*sec, 2*sec, 0.01), r.drop("agg-0-0-1>spine-0-1-0", 18*sec, 3*sec, 0.6)
+		r.run(26 * sec)
+		r.blamesOnly(old.Link, fault.Link)
+		if f := r.count(2)[1]; f.Link == nil && !slices.Contains(f.Suspects, r.topo.API(fault.Link)) {
+			r.Fatalf("the new fault is no suspect:%s", r.summary())
+		}
+	})
+}
+
+func TestFloorFaultInTheSiblingOfAHole(t *testing.T) {
+	eachSeed(t, on(t, narrow), func(r rig) {
+		hole, weak := r.drop("tor-0-2-1>agg-0-2-1", 8*sec, 2*sec, 0.99), r.drop("tor-0-2-1>agg-0-2-0", 8*sec, 2*sec, floor)
+		r.run(16 * sec)
+		r.exactly(7*sec, hole, weak)
+	})
+}

@@ -118,7 +118,7 @@ func (l *Locator) convictUplinks(c *cut, w window) {
 		}
 	}
 	for _, s := range c.links {
-		if l.withdrawn(c, s, w) {
+		if l.withdrawn(s, w) {
 			continue
 		}
 		e := l.nameHole(s, w, "This rack's hosts reach each other, but nothing crosses any of its ToR's uplinks in this direction.")

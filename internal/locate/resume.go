@@ -24,7 +24,7 @@ func (l *Locator) continuedBy(c channel, v *verdict) (found *episode) {
 			if s != v.leader && c != hole && 10*len(filter(v.clues, func(k clue) bool { return l.evidence(k.hit).weight(s) == 0 })) > len(v.clues) {
 				continue // it is only one part of a rival account
 			}
-			if e.kind != c.kind() || e.path || !e.window().widen(gap).meets(v.window) || len(v.suspects) > 1 && l.cleared(c, e, v) {
+			if e.kind != c.kind() || e.path || v.tooLightFor(e) || !e.window().widen(gap).meets(v.window) || len(v.suspects) > 1 && l.cleared(c, e, v) {
 				continue
 			}
 			if found == nil || e.convicted && !found.convicted {
@@ -63,7 +63,7 @@ func (l *Locator) resumedBy(c channel, v *verdict) (e *episode, clues []clue, su
 				return sp.widen(reach).meets(v.window) && (sp.channel == hole && sp.trains > 0 || sp.perSecond() > heavyPace/3)
 			})
 		}
-		if !e.convicted || e.kind != c.kind() || !near(e.gap()) {
+		if !e.convicted || e.kind != c.kind() || v.tooLightFor(e) || !near(e.gap()) {
 			continue
 		}
 		sure := near(time.Second)
@@ -74,6 +74,11 @@ func (l *Locator) resumedBy(c channel, v *verdict) (e *episode, clues []clue, su
 		}
 	}
 	return nil, nil, false
+}
+
+// tooLightFor reports whether v is scattered loss and e a shortlist for a black hole, which v must not narrow to its own place.
+func (v *verdict) tooLightFor(e *episode) bool {
+	return !e.named && e.channel == hole && len(v.clues) > 0 && 2*len(filter(v.clues, func(k clue) bool { return k.Harmed == 1 })) > len(v.clues)
 }
 
 // narrower reports whether traces put v on a link that carries only a part of the traffic of e's, though its hits crossed both.

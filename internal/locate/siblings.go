@@ -126,9 +126,9 @@ func (l *Locator) holeAt(s site, w window) *episode {
 // It is nil unless the loss takes them all.
 func (l *Locator) deadIn(c *cut, hits []*hit, w window, lost float64) []site {
 	during := w.widen(-grain)
-	hits, _ = thin(filter(hits, func(h *hit) bool { return w.meets(h.window()) }), maxTrialHits)
+	hits, _ = l.fabric.sample(slices.SortedStableFunc(slices.Values(filter(hits, func(h *hit) bool { return w.meets(h.window()) })), byTime))
 	through := passShare(hits)
-	used := filter(c.links, func(s site) bool { return !l.withdrawn(c, s, w) })
+	used := filter(c.links, func(s site) bool { return !l.withdrawn(s, w) })
 	dark := filter(used, func(s site) bool { return l.darkness(s, c.links, during, through) >= 0 })
 	carried := func(links []site) float64 {
 		blind, sum := l.blindTo(hits, w), 0.0
@@ -142,9 +142,12 @@ func (l *Locator) deadIn(c *cut, hits []*hit, w window, lost float64) []site {
 		return nil
 	}
 	if len(dark) == len(used) {
+		if l.surfacing(hits) { // the other direction's gaps may be yet to come
+			return nil
+		}
 		return l.cutOff(c, w)
 	}
-	return filter(dark, func(s site) bool { return l.diesAt(s, c, during, through) })
+	return filter(dark, func(s site) bool { return l.diesAt(s, c, hits, during, through) })
 }
 
 // tracedPast reports whether several of hits were traced during w over links of c that are neither dark nor named.
@@ -174,7 +177,7 @@ func (l *Locator) evenlyLost(c *cut, hits []*hit) bool {
 
 // diesAt reports whether traces came as far as s during w, and no further. Otherwise s may be dark by chance,
 // because of a fault before it, or because the switch that it leads to is dead.
-func (l *Locator) diesAt(s site, c *cut, w window, through float64) bool {
+func (l *Locator) diesAt(s site, c *cut, hits []*hit, w window, through float64) bool {
 	const leastTraces = 3
 	peers := l.fabric.peers(s)
 	lit := slices.ContainsFunc(peers, func(peer site) bool { return l.darkness(peer, c.links, w, through) < 0 })
@@ -182,23 +185,24 @@ func (l *Locator) diesAt(s site, c *cut, w window, through float64) bool {
 		peers = c.links
 	}
 	needed := litMargin - 1 + math.Log(float64(len(c.links))) // one of many is dark by chance
+	if len(filter(hits, func(h *hit) bool { return h.traced() && w.holds(h.Path.At) && h.likely.weight(s) >= certain })) >= enoughLost {
+		needed = 0 // on the way down, the switch before a link tells which it is
+	}
 	reached := c.up && lit || within(l.seen.ends[s], w) >= leastTraces
 	return reached && l.darkness(s, peers, w, through) > needed &&
 		l.sighted(l.fabric.switchSite(l.fabric.Links[s].To), w) > 0
 }
 
-// withdrawn reports whether routing had left s out before w: traces had long crossed only the others of c.
-func (l *Locator) withdrawn(c *cut, s site, w window) bool {
-	const enough = 4 // for each link
-	if l.sighted(s, window{w.from, w.until.Add(2 * time.Second)}) > 0 {
-		return false
+// disuse is the log of the odds that routing had left s out before w: traces had long crossed only its peers.
+func (l *Locator) disuse(s site, w window) float64 {
+	if l.cuts.of[s] == nil || l.sighted(s, window{w.from, w.until.Add(2 * time.Second)}) > 0 {
+		return 0
 	}
-	before, others := window{l.seen.last(topology.LinkID(s), w.from) + 1, w.from}, 0
-	for _, other := range c.links {
-		others += l.sighted(other, before)
-	}
-	return others >= enough*len(c.links)
+	return l.darkness(s, l.fabric.peers(s), window{l.seen.last(topology.LinkID(s), w.from) + 1, w.from}, 0)
 }
+
+// withdrawn reports whether s may well have been out of use during w, and so must not be blamed for being dark.
+func (l *Locator) withdrawn(s site, w window) bool { return l.disuse(s, w) > litMargin-1 }
 
 // cutOff returns the links of c that are to blame when it lost everything during w, and no trace could show where.
 // That takes a ToR's uplinks in one direction, while its rack and its pod got on.
@@ -334,4 +338,15 @@ func (l *Locator) siblings(e *episode) []*episode {
 		})...)
 	}
 	return all
+}
+
+// tracedAmongSiblings returns some hits that were traced over e's link, whichever sibling counts them. It is nil if e has no sibling.
+// No trace crosses a dead link that leads away from the hosts, so it gets these only once it is back.
+func (l *Locator) tracedAmongSiblings(e *episode) (traced []*hit) {
+	if siblings := l.siblings(e); len(siblings) > 1 {
+		for _, other := range siblings {
+			traced = append(traced, filter(other.hits, func(h *hit) bool { return h.traced() && h.likely.weight(e.sites[0]) >= certain })...)
+		}
+	}
+	return traced[:min(len(traced), keptFirst)]
 }

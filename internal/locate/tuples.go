@@ -67,6 +67,9 @@ func (l *Locator) surest(e *episode) []*hit {
 	if len(e.sites) == 0 || e.path {
 		return slices.Concat(filter(hits, (*hit).traced), filter(hits, func(h *hit) bool { return !h.traced() }))
 	}
+	if traced := l.tracedAmongSiblings(e); len(traced) > 0 {
+		return traced
+	}
 	weights := map[*hit]float64{}
 	best := 0.0
 	others := l.concurrent(e)

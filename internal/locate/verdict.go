@@ -44,7 +44,7 @@ func (l *Locator) weigh(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 		return nil
 	}
 	doubted := l.doubtLoads(c, t.blind.behind || p.merges(w))
-	doubted = append(doubted, l.doubtLit(c)...)
+	doubted = slices.Concat(doubted, l.doubtLit(c), l.doubtListed(c, w))
 	v := &verdict{excess: p.assessPart(c.leader, c.clues, stride, c.seen), leader: c.leader, suspects: c.suspects(finalMargin)}
 	v.clear, v.tied = l.fabric.onePlace(c.suspects(clearMargin)), c.suspects(tieMargin)
 	v.doubted, v.banned = doubted, c.banned
@@ -102,6 +102,9 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	}
 	x := p.assessPart(again.leader, again.clues, stride, again.seen)
 	v.confirm(l.fabric, again, len(rest))
+	if l.wentOn(v.leader, x.window) {
+		x.clues = again.clues
+	}
 	v.lasting = x.surplus > -instantOdds && v.length() >= minLength && !l.lesserPart(p.channel, v) &&
 		l.witnessed(v.leader, own) && spread(p.channel, x.hits(), shadowed, telling)
 	return v

@@ -39,7 +39,11 @@ func (l *Locator) awaitsWitnesses(c channel, v *verdict) bool {
 		return false
 	}
 	// Hosts must have been heard from since the first hits were due, and be keeping up with the later ones.
-	need := max(v.from.Add(l.lag(c)), min(v.until.Add(l.lag(c)-reportGap), l.current()))
+	lag := l.lag(c)
+	if len(confirmed(v.clues)) == len(v.clues) { // their warnings have no say in it
+		lag = reportLag
+	}
+	need := max(v.from.Add(lag), min(v.until.Add(lag-reportGap), l.current()))
 	behind := 0
 	for _, r := range l.fabric.racks {
 		behind += l.behind(r, v.from.Add(-longestWait), need)
