@@ -340,13 +340,11 @@ func (l *Locator) siblings(e *episode) []*episode {
 	return all
 }
 
-// tracedAmongSiblings returns some hits that were traced over e's link, whichever sibling counts them. It is nil if e has no sibling.
-// No trace crosses a dead link that leads away from the hosts, so it gets these only once it is back.
-func (l *Locator) tracedAmongSiblings(e *episode) (traced []*hit) {
-	if siblings := l.siblings(e); len(siblings) > 1 {
-		for _, other := range siblings {
-			traced = append(traced, filter(other.hits, func(h *hit) bool { return h.traced() && h.likely.weight(e.sites[0]) >= certain })...)
-		}
+// tracedOver returns some of the siblings' hits that were traced over s. Any other may have been lost on another of their links.
+// No trace crosses a dead link that leads away from the hosts, so it has none until it is back.
+func tracedOver(s site, siblings []*episode) (traced []*hit) {
+	for _, e := range siblings {
+		traced = append(traced, filter(e.hits, func(h *hit) bool { return h.traced() && h.likely.weight(s) >= certain })...)
 	}
 	return traced[:min(len(traced), keptFirst)]
 }

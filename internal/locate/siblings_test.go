@@ -11,6 +11,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/sim"
+	"dropsight/internal/topology"
 )
 
 // fourWay has four members in each ToR's group, so several can fail and leave a healthy one.
@@ -44,9 +45,23 @@ func TestHeavyLossOnSeveralLinksAtOnce(t *testing.T) {
 				for _, link := range c.links {
 					faults = append(faults, r.drop(link, 8*sec, 2*sec, c.rate))
 				}
-				r.run(15 * sec)
-				r.exactly(6*sec, faults...)
-				for _, f := range r.Findings() {
+				r.run(14 * sec)
+				var links []topology.LinkID
+				for _, fault := range faults {
+					links = append(links, fault.Link)
+				}
+				r.blamesOnly(links...)
+				for _, f := range r.count(len(faults)) {
+					if f.Link == nil {
+						r.Fatalf("a shortlist:%s", r.summary())
+					}
+					// Dead siblings have five-tuples only if a trace of a lost train got across.
+					link, _ := r.topo.Find(*f.Link)
+					if !slices.Contains(links, link) || len(f.Tuples) == 0 && c.rate < 1 ||
+						slices.ContainsFunc(f.Tuples, func(t api.Tuple) bool { return !slices.Contains(r.Path(t), link) }) {
+						r.Fatalf("%s is named twice, or has the five-tuples %v", f.Link, f.Tuples)
+					}
+					links = slices.DeleteFunc(links, func(l topology.LinkID) bool { return l == link })
 					if math.Abs(f.LossRate-c.rate) > 0.25 {
 						r.Errorf("%s has a loss rate of %.2f", f.Link, f.LossRate)
 					}

@@ -67,8 +67,8 @@ func (l *Locator) surest(e *episode) []*hit {
 	if len(e.sites) == 0 || e.path {
 		return slices.Concat(filter(hits, (*hit).traced), filter(hits, func(h *hit) bool { return !h.traced() }))
 	}
-	if traced := l.tracedAmongSiblings(e); len(traced) > 0 {
-		return traced
+	if siblings := l.siblings(e); len(siblings) > 1 {
+		return tracedOver(e.sites[0], siblings)
 	}
 	weights := map[*hit]float64{}
 	best := 0.0
