@@ -40,7 +40,7 @@ func (l *Locator) awaitsWitnesses(c channel, v *verdict) bool {
 	}
 	// Hosts must have been heard from since the first hits were due, and be keeping up with the later ones.
 	lag := l.lag(c)
-	if len(confirmed(v.clues)) == len(v.clues) { // their warnings have no say in it
+	if c == partial && len(confirmed(v.clues)) == len(v.clues) { // their warnings have no say in it
 		lag = reportLag
 	}
 	need := max(v.from.Add(lag), min(v.until.Add(lag-reportGap), l.current()))
