@@ -1,6 +1,7 @@
 package locate
 
 import (
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -82,6 +83,7 @@ func (l *Locator) decide(p *pool, v *verdict) bool {
 	}
 	plenty := len(v.clues) >= 64 && v.length() >= 500*time.Millisecond
 	due := plenty || l.now.Sub(v.clues[0].arrived) >= max(wait, v.length()/2)
+	l.widenToSwitch(p.channel, v)
 	if e, clues, sure := l.resumedBy(p.channel, v); e != nil {
 		if !sure && !due && (p.channel == partial || !l.settled(v)) || len(v.bursts) > 1 {
 			return false
@@ -107,4 +109,22 @@ func (l *Locator) settled(v *verdict) bool {
 	}
 	gap := v.length() / time.Duration(len(v.clues))
 	return l.now.Sub(arrived) > min(max(4*gap, 600*time.Millisecond), 10*time.Second)
+}
+
+// widenToSwitch settles a shortlist of a switch and some of its links, if v shows like harm on its other links meanwhile.
+func (l *Locator) widenToSwitch(c channel, v *verdict) {
+	const alike = 4
+	if !v.lasting || !dense(v.hits()) || l.fabric.isSwitch(v.leader) {
+		return
+	}
+	for _, d := range l.fabric.ends(v.leader) {
+		whole := l.fabric.switchSite(d)
+		for _, e := range slices.Clone(l.episodes.bySite[whole]) {
+			sp := e.spanNear(c, v.window, time.Second)
+			if e.convicted && !e.named && sp != nil && !slices.Contains(e.sites, v.leader) && alike*min(sp.rate(), v.rate) > max(sp.rate(), v.rate) &&
+				10*len(filter(v.clues, func(k clue) bool { return e.weight(l.evidence(k.hit)) > 0 })) < len(v.clues) {
+				l.episodes.place(e, []site{whole})
+			}
+		}
+	}
 }
