@@ -64,8 +64,21 @@ func (e *episode) claim(sp *span, h *hit, weight float64) float64 {
 		return 0 // a former leader saw it, and left it out
 	case !e.convicted || sp.cost(h.At) > sp.support(weight) || h.At < sp.from && weight*float64(len(e.claiming)) < certain:
 		return 0
+	case e.fringe(sp.channel) && !e.window().widen(spanSlack).meets(h.window()):
+		return 0 // so slow a pace would allow any gap
 	}
 	return sp.rate() * weight
+}
+
+// fringe reports whether few of e's hits, or none, are in the channel c.
+func (e *episode) fringe(c channel) bool {
+	own, all := 0.0, 0.0
+	for _, sp := range e.spans {
+		if all += sp.trains; sp.channel == c {
+			own += sp.trains
+		}
+	}
+	return 4*own <= all
 }
 
 // weight is how well a fault at one of e's sites explains a hit with route r.

@@ -69,7 +69,7 @@ func (l *Locator) resumedBy(c channel, v *verdict) (e *episode, clues []clue, su
 		sure := near(time.Second)
 		own := filter(v.clues, func(k clue) bool { return e.weight(l.evidenceAmong(k.hit, hits)) > 0 || l.strayed(k.hit, e) })
 		traced := len(filter(v.clues, func(k clue) bool { return k.traced() }))
-		if len(own) > 0 && 10*(len(v.clues)-len(own)) <= traced && (sure || e.named && !l.cleared(c, e, v) && !v.wellTraced() && !l.narrower(v, e)) {
+		if len(own) > 0 && 10*(len(v.clues)-len(own)) <= traced && (sure || e.named && !l.cleared(c, e, v) && !v.wellTraced() && !l.narrower(v, e) && !v.rulesOut(e)) {
 			return e, own, sure
 		}
 	}
@@ -87,6 +87,11 @@ func (l *Locator) narrower(v *verdict, e *episode) bool {
 	_, hostLink := l.fabric.hostAt(v.leader)
 	both := filter(v.clues, func(k clue) bool { return k.likely.weight(v.leader) >= certain && e.weight(k.likely) >= certain })
 	return !hostLink && len(both) >= enough && !slices.ContainsFunc(v.suspects, func(s site) bool { return slices.Contains(e.sites, s) })
+}
+
+// rulesOut reports whether v stands by itself as a fault in another place than e.
+func (v *verdict) rulesOut(e *episode) bool {
+	return v.lasting && v.surplus >= 0 && !slices.ContainsFunc(v.suspects, func(s site) bool { return slices.Contains(e.sites, s) })
 }
 
 // wellTraced reports whether the whole route is known for most of v's hits.
