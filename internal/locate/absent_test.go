@@ -160,6 +160,29 @@ func TestThePlanDoesNotFollowAHeavyFaultOrAPartition(t *testing.T) {
 	}
 }
 
+// A restored finding covers both sorts of loss, since it does not say which it was made from.
+func TestARepairedLinkDoesNotTakeAStrayHitAfterAFailover(t *testing.T) {
+	const link = "agg-0-1-0>tor-0-1-0"
+	d, random := newDesk(t, build(t, narrow)), rand.New(rand.NewPCG(1, 0))
+	lose := func(probes int) {
+		receiver, h := d.across(link, random, d.now-2100*ms, func(string, string) bool { return true })
+		h.Harmed = probes
+		d.report(receiver, api.Report{Hits: []api.Hit{h}})
+	}
+	for range 30 {
+		lose(1)
+		d.wait(100 * ms)
+	}
+	d.wait(20 * sec)
+	d.failover()
+	d.wait(5 * sec)
+	lose(100)
+	d.wait(2 * sec)
+	if d.expect("closed loss " + link + " "); d.findings[0].Hits != 30 {
+		t.Errorf("it has %d hits, of which 30 are its own", d.findings[0].Hits)
+	}
+}
+
 // A heavy fault's hits are seldom traced, and after a failover they count as background. They must still be tried together.
 func TestAHeavyFaultIsNotSplitAmongItsReceivers(t *testing.T) {
 	const link = "agg-0-1-0>tor-0-1-0"

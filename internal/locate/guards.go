@@ -49,9 +49,13 @@ func spread(c channel, hits []*hit, shadowed, telling func(*hit) bool) bool {
 
 // witnessed reports whether hits come from enough pairs of hosts that no one pair's trouble explains them.
 func (l *Locator) witnessed(s site, hits []*hit) bool {
-	pairs := map[[2]int32]bool{}
+	const several = 6
+	pairs, busy := map[[2]topology.DeviceID]int{}, 0
 	for _, h := range hits {
-		pairs[[2]int32{int32(h.src), int32(h.dst)}] = true
+		pair := [2]topology.DeviceID{h.src, h.dst}
+		if pairs[pair]++; pairs[pair] == several {
+			busy++
+		}
 	}
 	need := 2
 	if host, ok := l.fabric.hostAt(s); ok {
@@ -60,7 +64,7 @@ func (l *Locator) witnessed(s site, hits []*hit) bool {
 		}
 		need = 3
 	}
-	return len(pairs) >= min(need, l.hostCount-1)
+	return len(pairs) >= min(need, l.hostCount-1) || busy > 1
 }
 
 // behindDeadUplink reports whether hits are lost trains that may all have taken an uplink of host's ToR which was a black hole.
