@@ -81,3 +81,13 @@ func masked(heavy []*episode, c channel, w window) map[site]float64 {
 	}
 	return probes
 }
+
+// withoutScattered drops the trains that lost one probe, if most of those in focus lost many. They are another fault's,
+// and as all of them are traced, it would seem to have as large a part in the untraced hits.
+func withoutScattered(hits []*hit, focus func(*hit) bool) []*hit {
+	own := filter(hits, focus)
+	if 3*len(filter(own, func(h *hit) bool { return h.Harmed >= 2*heavyLoss })) <= 2*len(own) {
+		return hits
+	}
+	return filter(hits, func(h *hit) bool { return h.Harmed > 1 })
+}

@@ -62,6 +62,9 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 			return nil
 		}
 	}
+	if p.channel == partial {
+		hits = withoutScattered(hits, focus)
+	}
 	v := l.weigh(p, hits, focus)
 	if v != nil && v.skewedByWarnings() {
 		if hits = filter(hits, func(h *hit) bool { return !h.warning }); len(hits) == 0 {
