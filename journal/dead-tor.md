@@ -43,7 +43,7 @@ and in one run of two they named a healthy host link. So lost trains no longer c
 | 8 s, the rack paused for 1 s | 1 false blame | 9.3 s |
 | All links to its hosts dead, two down | a finding for each link, 8.3 s | one for the ToR, 7.0 s |
 | All links from its hosts dead, two down | 8.7 s | 7.0 s |
-| All uplinks dead inwards | ToR falsely named | all four named in 9.7 s; **only one in the replay of another run** |
+| All uplinks dead inwards | ToR falsely named | all four named in 7.5 s: see [sibling-faults.md](sibling-faults.md) |
 | Rack of two, one down for most of the fault | 1 false blame | **a shortlist** |
 | Rack of two, one back for over 4.5 s of it | not run | 10.7 s |
 | Rack of one, ToR dead | both directions of the cable named, one falsely | **two shortlists** |

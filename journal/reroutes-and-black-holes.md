@@ -62,8 +62,9 @@ the same when it was traced. Two more causes were in the lighter trains of the s
 The lighter trains could also open the finding, with a loss rate of 0.008 for 0.6 and a first loss 92 ms late.
 Now the part that has lost more probes goes first.
 
-**Still wrong.** At 95% loss on a host's uplink, the first version of the finding gave a rate of 0.16 to 0.18 in two lab runs.
-Few of its hits had been reported by then, probably because the sender's answers cross the same link.
+At 95% loss on a host's link, the first version gave a rate of 0.07 to 0.18: questions or answers cross the same link, so most losses
+are reported late or never. The rate now comes from the trains that were reported, bounded by what two questions could have left uncounted.
+The trains' rate alone would overstate a fault that comes in bursts.
 
 ## A few five-tuples, beside a withdrawn link
 
