@@ -348,3 +348,16 @@ func tracedOver(s site, siblings []*episode) (traced []*hit) {
 	}
 	return traced[:min(len(traced), keptFirst)]
 }
+
+// fringe reports whether v may be only the heaviest trains of known faults that drop nearly half of all probes.
+// Those of several siblings fit none of them, and are too seldom traced to tell them from a link that they share.
+func (l *Locator) fringe(c channel, v *verdict) bool {
+	const enough, nearlyHalf = 16, 0.35
+	if c != hole || !leaks(v.all) || len(filter(v.all, (*hit).located)) >= enough {
+		return false
+	}
+	return slices.ContainsFunc(l.episodes.all, func(e *episode) bool {
+		return e.named && e.trainLoss() > nearlyHalf && e.spanNear(partial, v.window, 0) != nil && len(l.siblings(e)) > 1 &&
+			10*len(filter(v.all, func(h *hit) bool { return e.weight(l.fabric.routeOf(h.Tuple, nil)) == 0 })) <= len(v.all)
+	})
+}

@@ -108,7 +108,7 @@ func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 	if l.wentOn(v.leader, x.window) {
 		x.clues = again.clues
 	}
-	v.lasting = x.surplus > -instantOdds && v.length() >= minLength && !l.lesserPart(p.channel, v) &&
+	v.lasting = x.surplus > -instantOdds && v.length() >= minLength && !l.lesserPart(p.channel, v) && !l.fringe(p.channel, v) &&
 		l.witnessed(v.leader, own) && spread(p.channel, x.hits(), shadowed, telling)
 	return v
 }
