@@ -65,9 +65,13 @@ func (l *Locator) blindTo(hits []*hit, w window) *blindness {
 				share += window{since, max(since, w.until)}.shareOf(w)
 			}
 			// A flip may be tried before a host that has stopped is missed.
-			early := planned && hits[0].channel == flipped && present[s] == 0 && h.witnessUntil(s.sends) < w.from
-			if share > 0 || h.blindShare(w, s.sends) > 0 || early || h.unaccounted(w, l.now) {
-				b.add(blindSide{side: s, share: min(share, 1), worst: 1}, singly(tor))
+			early := planned && hits[0].channel == flipped && h.witnessUntil(s.sends) < w.from
+			worst := 2 * max(share, h.blindShare(w, s.sends))
+			if early && present[s] == 0 || h.unaccounted(w, l.now) {
+				worst = 1
+			}
+			if worst > 0 {
+				b.add(blindSide{side: s, share: min(share, 1), worst: min(worst, 1)}, singly(tor))
 			}
 		}
 	}

@@ -52,12 +52,28 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 		for _, n := range newcomers {
 			c.contend(n.site, margin)
 		}
-		for _, rival := range other.others(nil) { // a fault in both models may be all there is
-			if shared := overlap(rival.hits, leader.hits); m.at(rival) != nil && shared == len(leader.hits) && benefit(rival, leader, float64(shared)) > max(margin, 0) {
-				c.contend(rival.site, 0)
+		t.doubtExcess(c, m, leader, margin)
+		return c
+	}
+}
+
+// doubtExcess keeps in the running another of m's faults that all the leader's hits may have crossed.
+// The leader is then only an excess over that one, on the word of the loads. Under heavy loss those are least sure.
+func (t *trial) doubtExcess(c *contest, m *model, leader *candidate, margin float64) {
+	const heavyError = 0.5
+	hits := float64(len(leader.hits))
+	for _, wider := range m.others(leader) {
+		doubt := benefit(wider, leader, hits)
+		if dense(hitsOf(c.clues)) {
+			doubt += heavyError * hits
+		}
+		if !slices.Contains(t.known, wider) && overlap(wider.hits, leader.hits) == len(leader.hits) && doubt > max(margin, 0) {
+			for _, k := range t.candidates {
+				if k == wider || t.fabric.twins(wider.site, k.site) {
+					c.contend(k.site, 0)
+				}
 			}
 		}
-		return c
 	}
 }
 

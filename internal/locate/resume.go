@@ -24,6 +24,9 @@ func (l *Locator) continuedBy(c channel, v *verdict) (found *episode) {
 			if s != v.leader && c != hole && 10*len(filter(v.clues, func(k clue) bool { return l.evidence(k.hit).weight(s) == 0 })) > len(v.clues) {
 				continue // it is only one part of a rival account
 			}
+			if s != v.leader && e.named && e.fringe(c) && !e.window().widen(time.Second).meets(v.window) {
+				continue // a tie must not reopen a finding about another sort of loss
+			}
 			if e.kind != c.kind() || e.path || v.tooLightFor(e) || !e.window().widen(gap).meets(v.window) || len(v.suspects) > 1 && l.cleared(c, e, v) {
 				continue
 			}
@@ -69,7 +72,7 @@ func (l *Locator) resumedBy(c channel, v *verdict) (e *episode, clues []clue, su
 		sure := near(time.Second)
 		own := filter(v.clues, func(k clue) bool { return e.weight(l.evidenceAmong(k.hit, hits)) > 0 || l.strayed(k.hit, e) })
 		traced := len(filter(v.clues, func(k clue) bool { return k.traced() }))
-		if len(own) > 0 && 10*(len(v.clues)-len(own)) <= traced && (sure || e.named && !l.cleared(c, e, v) && !v.wellTraced() && !l.narrower(v, e) && !v.rulesOut(e)) {
+		if len(own) > 0 && 10*(len(v.clues)-len(own)) <= traced && (sure || e.named && !l.cleared(c, e, v) && !v.wellTraced() && !l.narrower(v, e) && !v.rulesOut(e) && !e.fringe(c)) {
 			return e, own, sure
 		}
 	}

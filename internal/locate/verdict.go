@@ -57,10 +57,11 @@ func (l *Locator) weigh(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
 
 // judge weighs hits, and then again without the bursts and the worst instant of the fault that it finds.
 func (l *Locator) judge(p *pool, hits []*hit, focus func(*hit) bool) *verdict {
-	if p.channel == partial && l.unripe(hits) {
-		if hits = filter(hits, func(h *hit) bool { return !h.warning }); len(hits) == 0 {
-			return nil
-		}
+	if p.channel == partial && len(hits) > 0 && l.unripe(hits) {
+		hits = filter(hits, func(h *hit) bool { return !h.warning })
+	}
+	if len(hits) == 0 {
+		return nil
 	}
 	if p.channel == partial {
 		hits = withoutScattered(hits, focus)
