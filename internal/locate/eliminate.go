@@ -58,8 +58,12 @@ func (l *Locator) dark(e *episode, suspects []site) []site {
 	if misleads(sightings, longest.rate()*e.trainLength()) {
 		left = suspects
 	}
-	// A link that routing has withdrawn stays dark after the loss ends. But one that was plainly dark is not cleared by coming back.
-	if len(left) > 1 && len(filter(left, func(s site) bool { return l.darkness(s, l.fabric.peers(s), during, 0) > litMargin })) == 0 {
+	// A link that routing has withdrawn stays dark after the loss ends.
+	// But one that was plainly dark is not cleared by coming back, and nor is a host's, which is never withdrawn.
+	if len(left) > 1 && !slices.ContainsFunc(left, func(s site) bool {
+		_, hostLink := l.fabric.hostAt(s)
+		return hostLink || l.darkness(s, l.fabric.peers(s), during, 0) > litMargin
+	}) {
 		during.until = during.until.Add(2 * time.Second)
 		if later, sightings := unseen(during); len(later) > 0 && !misleads(sightings, 0) {
 			return later
