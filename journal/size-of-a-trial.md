@@ -25,7 +25,4 @@ A rival shares a third of the lead's hits and scores at least half as much. The 
 I first took "stronger" to mean "could be the real culprit". But a spine is strong whenever any fault's hits cross it. What matters is how much it shares.
 The first hits have their own rule because they decide `first_loss`.
 
-## The locator in a storm
-
-`BenchmarkEvenLoss` gives it 50,000 traced hits a second on random paths. It needs 1.15 s for each second, so it falls behind. A quarter of that is listing the paths between two hosts, and
-most of the rest is cache misses in the sites' lists. Searching those lists from their nearer end changed nothing (1.16 s; bfdf9ce). Sharing the middle of the paths between racks of the same pods is the next thing to try.
+Heavy faults need the opposite, [every hit that could have crossed the site](trusting-the-loads.md#heavy-faults-hid-themselves).
