@@ -3,6 +3,7 @@ package locate
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -130,10 +131,17 @@ func (b *background) usual(level int, hits []*hit) float64 {
 	return b.standing[level]
 }
 
-// dense reports whether hits are many, and their trains lost more probes than scattered loss would take.
+// dense reports whether hits, which are in time order, are many, and their trains lost more probes than scattered loss would take.
+// That must hold from moment to moment too, or a congestion burst would pass off the background around it as a heavy fault.
 func dense(hits []*hit) bool {
 	const many = 32
-	return len(hits) >= many && hits[0].channel != hole && 3*len(filter(hits, func(h *hit) bool { return h.Harmed > 1 })) > len(hits)
+	if len(hits) < many || hits[0].channel == hole {
+		return false
+	}
+	times := moments(hits)
+	several := filter(hits, func(h *hit) bool { return h.Harmed > 1 })
+	first := filter(several, func(h *hit) bool { _, begins := slices.BinarySearch(times, h.At); return begins })
+	return 3*len(several) > len(hits) && 3*len(moments(first)) > len(times)
 }
 
 // atLeast is a rate that a handful of stray hits does not raise above zero.

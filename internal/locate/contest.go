@@ -53,6 +53,9 @@ func (t *trial) contest(focus func(*hit) bool) *contest {
 			c.contend(n.site, margin)
 		}
 		t.doubtExcess(c, m, leader, margin)
+		if t.timed { // a model can give two twins a part of the time each
+			t.tie(c, leader.site)
+		}
 		return c
 	}
 }
@@ -68,11 +71,16 @@ func (t *trial) doubtExcess(c *contest, m *model, leader *candidate, margin floa
 			doubt += heavyError * hits
 		}
 		if !slices.Contains(t.known, wider) && overlap(wider.hits, leader.hits) == len(leader.hits) && doubt > max(margin, 0) {
-			for _, k := range t.candidates {
-				if k == wider || t.fabric.twins(wider.site, k.site) {
-					c.contend(k.site, 0)
-				}
-			}
+			t.tie(c, wider.site)
+		}
+	}
+}
+
+// tie makes s and its twins suspects.
+func (t *trial) tie(c *contest, s site) {
+	for _, k := range t.candidates {
+		if k.site != c.leader && (k.site == s || t.fabric.twins(s, k.site)) {
+			c.contend(k.site, 0)
 		}
 	}
 }

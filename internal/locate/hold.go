@@ -12,12 +12,13 @@ import (
 // that excess: each background hit held lowers the background, and brings on the next hold.
 const (
 	holdScore, holdExcess = 8, 3
+	holdHits              = 5 // fewer come together by chance, while the background is still taken for none
 	clump                 = 10 * time.Millisecond
 	holdTime              = 8 * time.Second
 )
 
 func (x *excess) stark() bool {
-	return min(x.current, x.standing) >= holdScore && x.times >= holdExcess
+	return len(x.clues) >= holdHits && min(x.current, x.standing) >= holdScore && x.times >= holdExcess
 }
 
 // hold takes x, an excess at s, out of the background if it is stark.

@@ -118,14 +118,19 @@ func (p *pool) scan(s site, at api.Instant) (best window, score float64) {
 	until := list[len(list)-1].at
 	deep := until%deepEvery == 0 || len(list)%deepEvery == 0
 	rate := max(p.standing[p.fabric.level(s)], p.latest/2)
-	if p.channel != hole && list[len(list)-1].hit.Harmed > 1 && list[len(list)-2].hit.Harmed > 1 { // these may prove dense
+	// These may prove dense. The former background goes only for as far back as they reach.
+	heavy, reach := p.channel != hole && list[len(list)-1].hit.Harmed > 1 && list[len(list)-2].hit.Harmed > 1, until
+	if heavy {
 		rate = p.former[p.fabric.level(s)]
 	}
 	rate *= p.fabric.load(s, at)
 	n, last := 0.0, len(list)-1 // the entry at which best starts
 	for i, e := range slices.Backward(list) {
-		if !deep && last-i > usualDepth {
+		if !deep && last-i > usualDepth || heavy && reach.Sub(e.at) > time.Second {
 			break
+		}
+		if heavy && e.hit.Harmed > 1 {
+			reach = e.at
 		}
 		n += float64(e.weight)
 		expected := rate * (until.Sub(e.at) + grain).Seconds()

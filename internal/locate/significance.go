@@ -39,8 +39,8 @@ const (
 	sitesPerPath = 6
 	// A sudden rise of the background leads to a false finding with odds of about e^-riseOdds.
 	riseOdds = 9
-	// A fault below this rate and so many times the background could be a run of bad luck, while the background is new.
-	faint, plainExcess = 5e-5, 30
+	// While the background is new it may be too low. An excess of less than plainExcess times it then needs youngOdds more.
+	plainExcess, youngOdds = 100, 6
 )
 
 // assess finds the excess among all the clues of s, which are in time order.
@@ -70,9 +70,9 @@ func (p *pool) assessPart(s site, clues []clue, stride, seen float64) excess {
 	}
 	looks := float64(len(p.fabric.Links)) + hits[0]
 	x.surplus = min(x.standing-math.Log(max(perMonth, 1e5)), x.current-math.Log(looks)-riseOdds)
-	if 3*x.length() > x.until.Sub(p.began) && x.rate < faint && x.times < plainExcess {
-		// The background is known from little more than these same seconds, and so faint a fault can wait.
-		x.surplus = min(x.surplus, x.current-math.Log(max(perMonth, 1e5))-riseOdds)
+	if 3*x.length() > x.until.Sub(p.began) && x.times < plainExcess {
+		// The background is known from little more than these same seconds.
+		x.surplus = min(x.surplus, x.current-math.Log(max(perMonth, 1e5))-youngOdds)
 	}
 	return x
 }
