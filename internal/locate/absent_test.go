@@ -199,5 +199,5 @@ func TestAHeavyFaultIsNotSplitAmongItsReceivers(t *testing.T) {
 	}
 	d.failover()
 	d.wait(15 * sec)
-	d.holds(link)
+	d.expect("closed loss " + link + " ")
 }

@@ -97,8 +97,7 @@ func TestLeakyHoleThatIsRerouted(t *testing.T) {
 					r.LinkDown(fault.Link, 8200*ms+i*2*sec, 0, sec, false)
 				}
 				r.run(26 * sec)
-				r.blamesOnly(fault.Link)
-				r.named(fault, 10*sec)
+				r.exactly(10*sec, fault)
 			})
 		})
 	}

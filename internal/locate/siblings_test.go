@@ -50,7 +50,9 @@ func TestHeavyLossOnSeveralLinksAtOnce(t *testing.T) {
 				for _, fault := range faults {
 					links = append(links, fault.Link)
 				}
-				r.blamesOnly(links...)
+				if r.blamesOnly(links...); c.rate < 1 {
+					r.exactly(6*sec, faults...)
+				}
 				for _, f := range r.count(len(faults)) {
 					if f.Link == nil {
 						r.Fatalf("a shortlist:%s", r.summary())
@@ -97,7 +99,9 @@ func TestDeadLinkBesideAWithdrawnSibling(t *testing.T) {
 		fault := r.drop("tor-0-1-0>agg-0-1-0", 8*sec, 2*sec, 1)
 		r.run(15 * sec)
 		r.blamesOnly(fault.Link)
-		r.count(1)
+		if f, link := r.count(1)[0], r.topo.API(fault.Link); f.Device != "" || f.Link == nil && !slices.Contains(f.Suspects, link) {
+			r.Errorf("%s is not named or listed:%s", link, r.summary())
+		}
 	})
 }
 
