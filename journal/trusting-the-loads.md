@@ -49,7 +49,10 @@ It paid only together with the rule that [such links give way to their switch](s
 
 ## Wrong guesses
 
+- That dense hits are a heavy fault. A congestion burst is dense too, and passed off the background around it as one: switches were blamed in `congestion-bursts`.
+  Density must now hold from moment to moment. No recorded run showed this, since none had bursts. After the repair the scenario passed 60 of 60 runs.
+- That a switch could be told from one dead cable by how much was lost. Asking for 1.25 times a cable's load took false switches in the recorded runs from 14 to 11, and false links from 36 to 38. It was not kept.
 - That a pessimistic load for the rival could be compared with a pessimistic one for the leader. Hosts in doubt on both sides cancelled out, and hid the ones that mattered.
-- That the faults would fall to one fix. Each rule moved a dozen runs, and a few the wrong way. What is left needs a faulty switch or two heavy faults, and mostly host trouble too.
+- That the faults would fall to one fix. Each rule moved a dozen runs, and a few the wrong way. On fresh scenarios of the same mix, runs with a false blame fell from 16% to 6%.
 
 The design that would avoid all this is to measure the denominators: receivers would say how many trains arrived from each rack. It was not built, as it adds a count for every pair of racks to the heartbeats.
