@@ -45,6 +45,10 @@ func subset(a, b []site) bool {
 	return !slices.ContainsFunc(a, func(s site) bool { return !slices.Contains(b, s) })
 }
 
+func intersect[T comparable](a, b []T) bool {
+	return slices.ContainsFunc(a, func(v T) bool { return slices.Contains(b, v) })
+}
+
 func union(a, b []site) []site {
 	all := slices.Concat(a, b)
 	slices.Sort(all)

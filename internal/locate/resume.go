@@ -89,12 +89,12 @@ func (l *Locator) narrower(v *verdict, e *episode) bool {
 	const enough = 8
 	_, hostLink := l.fabric.hostAt(v.leader)
 	both := filter(v.clues, func(k clue) bool { return k.likely.weight(v.leader) >= certain && e.weight(k.likely) >= certain })
-	return !hostLink && len(both) >= enough && !slices.ContainsFunc(v.suspects, func(s site) bool { return slices.Contains(e.sites, s) })
+	return !hostLink && len(both) >= enough && !intersect(v.suspects, e.sites)
 }
 
 // rulesOut reports whether v stands by itself as a fault in another place than e.
 func (v *verdict) rulesOut(e *episode) bool {
-	return v.lasting && v.surplus >= 0 && !slices.ContainsFunc(v.suspects, func(s site) bool { return slices.Contains(e.sites, s) })
+	return v.lasting && v.surplus >= 0 && !intersect(v.suspects, e.sites)
 }
 
 // wellTraced reports whether the whole route is known for most of v's hits.

@@ -75,8 +75,7 @@ func (f *fabric) routeOf(t api.Tuple, p *api.Path) route {
 // shapeKey is false for a trace that must be walked, such as one within a rack.
 func (f *fabric) shapeKey(edges [2]*edge, p *api.Path) (key shapeKey, ok bool) {
 	from, to, answered := edges[0], edges[1], lastAnswer(p)
-	if from == nil || to == nil || answered >= len(key.answers) ||
-		slices.ContainsFunc(from.devices, func(d topology.DeviceID) bool { return slices.Contains(to.devices, d) }) {
+	if from == nil || to == nil || answered >= len(key.answers) || intersect(from.devices, to.devices) {
 		return key, false
 	}
 	key.kins = [2]int32{from.kin, to.kin}
