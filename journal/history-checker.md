@@ -49,7 +49,7 @@ No run lost, repeated or changed a report, or gave a stale answer. The failures 
 ## Gaps of over a second
 
 Two of 207 leader losses left one. The likely cause is a split vote: both followers stand within a round trip, each votes for itself, and both wait out a second timeout.
-Those two runs were not traced, but nodes that are 10 ms apart show it often (`BenchmarkElection` in `internal/replica`).
+Those two runs were not traced, but nodes that are 10 ms apart show it often (`BenchmarkElection` in `internal/collector/replica`).
 Now the candidate with the longer log, or else the higher id, stands again as soon as it sees the other's request.
 
 | 300 elections each | Median | Over 1 s | Longest |

@@ -7,7 +7,7 @@ is cut off in a storm must merge evidence: at 200 hits a second, an hour is 143 
 fsync: 0.51 ms for a report in and out, acknowledgement included. Later reports are held, and only those are merged. A record that
 releases them is synced before they are sent. When held reports pass 2 MB they are merged down to 1 MB, oldest first, in periods
 that double. That hour then peaks at 2.4 MB, and takes 9.7 s with its 3,600 fsyncs
-(`go test ./internal/spool -run '^$' -bench .`). All of it is also in memory, so a full disk needs no second code path for delivery.
+(`go test ./internal/agent/spool -run '^$' -bench .`). All of it is also in memory, so a full disk needs no second code path for delivery.
 
 Rejected without building: bbolt, which syncs twice a commit and never shrinks its file, and a file per report, which costs a
 directory sync as well. Neither reads on past damage. The log does: each record has a magic and a checksum, and the test flips

@@ -18,14 +18,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"dropsight/internal/agent/engine"
+	"dropsight/internal/agent/hostnet"
+	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/clock"
 	"dropsight/internal/creds"
-	"dropsight/internal/engine"
-	"dropsight/internal/hostnet"
 	"dropsight/internal/rotation"
-	"dropsight/internal/wire"
 )
 
 func must[T any](v T, err error) T {

@@ -12,8 +12,8 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector"
+	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/creds"
-	"dropsight/internal/store/kv"
 )
 
 func backupCommand() *cli.Command {

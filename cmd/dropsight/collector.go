@@ -16,9 +16,9 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector"
+	"dropsight/internal/collector/store"
 	"dropsight/internal/creds"
 	"dropsight/internal/plan"
-	"dropsight/internal/store"
 	"dropsight/internal/topology"
 )
 

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/urfave/cli/v3"
 
-	"dropsight/internal/alert"
-	"dropsight/internal/web"
+	"dropsight/internal/collector/alert"
+	"dropsight/internal/collector/web"
 )
 
 func alertFlags() []cli.Flag {

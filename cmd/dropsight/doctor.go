@@ -11,9 +11,9 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"dropsight/internal/agent/doctor"
 	"dropsight/internal/api"
 	"dropsight/internal/creds"
-	"dropsight/internal/doctor"
 	"dropsight/internal/topology"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/sim"
 	"dropsight/internal/plan"
-	"dropsight/internal/sim"
 	"dropsight/internal/topology"
 )
 

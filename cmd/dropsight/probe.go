@@ -11,8 +11,8 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"dropsight/internal/agent/twohost"
 	"dropsight/internal/api"
-	"dropsight/internal/duet"
 	"dropsight/internal/rotation"
 )
 
@@ -25,7 +25,7 @@ func probeCommand() *cli.Command {
 			"A listener that is given a PEER address serves only that one. The exit status is 1 unless both directions were clean.",
 		Flags: []cli.Flag{
 			&cli.BoolFlag{Name: "listen", Usage: "wait for the other host", Sources: env("probe-listen")},
-			&cli.Uint16Flag{Name: "port", Value: duet.DefaultPort, Usage: "the listener's TCP `PORT`, and the first UDP port", Sources: env("port")},
+			&cli.Uint16Flag{Name: "port", Value: twohost.DefaultPort, Usage: "the listener's TCP `PORT`, and the first UDP port", Sources: env("port")},
 			&cli.FloatFlag{Name: "rate", Value: 50000, Usage: "probes a second, each way", Sources: env("rate")},
 			&cli.IntFlag{Name: "size", Usage: "`BYTES` of UDP payload", DefaultText: "a mix, up to the MTU", Sources: env("size")},
 			&cli.IntFlag{Name: "mtu", Value: 1500, Usage: "the longest IP packet, in `BYTES`", Sources: env("mtu")},
@@ -52,7 +52,7 @@ func runProbe(ctx context.Context, cmd *cli.Command) (err error) {
 				return fmt.Errorf("a listener's PEER must be an address: %w", err)
 			}
 		}
-		return duet.Listen(ctx, port, only)
+		return twohost.Listen(ctx, port, only)
 	}
 	if cmd.NArg() != 1 {
 		return errors.New("name the other host, which runs `dropsight probe --listen`")
@@ -61,7 +61,7 @@ func runProbe(ctx context.Context, cmd *cli.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	result, err := duet.Call(ctx, cmd.Args().First(), port, settings, func(r *duet.Result) { fmt.Fprintln(os.Stderr, r.Line()) })
+	result, err := twohost.Call(ctx, cmd.Args().First(), port, settings, func(r *twohost.Result) { fmt.Fprintln(os.Stderr, r.Line()) })
 	switch {
 	case result == nil:
 	case cmd.Bool("json"):
@@ -75,8 +75,8 @@ func runProbe(ctx context.Context, cmd *cli.Command) (err error) {
 	return err
 }
 
-func probeSettings(cmd *cli.Command) (s duet.Settings, err error) {
-	s = duet.Settings{
+func probeSettings(cmd *cli.Command) (s twohost.Settings, err error) {
+	s = twohost.Settings{
 		Rate: cmd.Float("rate"), Size: cmd.Int("size"), MTU: cmd.Int("mtu"), DSCP: int(cmd.Uint8("tos") >> 2),
 		Count: cmd.Uint64("count"), Duration: cmd.Duration("duration"),
 	}
@@ -86,10 +86,10 @@ func probeSettings(cmd *cli.Command) (s duet.Settings, err error) {
 	if s.Count > 0 && !cmd.IsSet("duration") {
 		s.Duration = 0
 	}
-	if s.Src, err = rotation.ParseRange(cmd.String("src-ports"), duet.MaxSourcePorts); err != nil {
+	if s.Src, err = rotation.ParseRange(cmd.String("src-ports"), twohost.MaxSourcePorts); err != nil {
 		return s, fmt.Errorf("--src-ports: %w", err)
 	}
-	if s.Dst, err = rotation.ParseRange(cmd.String("dst-ports"), duet.MaxSinkPorts); err != nil {
+	if s.Dst, err = rotation.ParseRange(cmd.String("dst-ports"), twohost.MaxSinkPorts); err != nil {
 		return s, fmt.Errorf("--dst-ports: %w", err)
 	}
 	return s, nil

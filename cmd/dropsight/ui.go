@@ -6,8 +6,8 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"dropsight/internal/collector/web"
 	"dropsight/internal/creds"
-	"dropsight/internal/web"
 )
 
 func uiCommand() *cli.Command {

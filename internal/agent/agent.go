@@ -8,13 +8,13 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"dropsight/internal/agent/ledger"
+	"dropsight/internal/agent/prober"
+	"dropsight/internal/agent/uplink"
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/clock"
-	"dropsight/internal/ledger"
-	"dropsight/internal/prober"
 	"dropsight/internal/rotation"
-	"dropsight/internal/uplink"
 )
 
 type agent struct {

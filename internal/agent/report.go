@@ -3,10 +3,10 @@ package agent
 import (
 	"time"
 
+	"dropsight/internal/agent/evidence"
+	"dropsight/internal/agent/prober"
+	"dropsight/internal/agent/uplink"
 	"dropsight/internal/api"
-	"dropsight/internal/evidence"
-	"dropsight/internal/prober"
-	"dropsight/internal/uplink"
 )
 
 // Sparse evidence goes out at once. In a storm it is batched and merged, so reports stay few and small.

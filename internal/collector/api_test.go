@@ -14,8 +14,8 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/collector/store"
 	"dropsight/internal/creds"
-	"dropsight/internal/store"
 )
 
 func TestRepeatedUploadsAreKeptOnceAcrossFailovers(t *testing.T) {

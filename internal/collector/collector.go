@@ -16,10 +16,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/timeline"
 	"dropsight/internal/creds"
-	"dropsight/internal/replica"
-	"dropsight/internal/store"
 	"dropsight/internal/topology"
 )
 

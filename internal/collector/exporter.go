@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
-	"dropsight/internal/alert"
-	"dropsight/internal/metrics"
+	"dropsight/internal/collector/alert"
+	"dropsight/internal/collector/metrics"
 )
 
 // scrapeWait is how long a scrape waits for the leader to hear from a majority.

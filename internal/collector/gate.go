@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"sync"
 
-	"dropsight/internal/replica"
+	"dropsight/internal/collector/replica"
 )
 
 const (

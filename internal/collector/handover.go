@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/locate"
-	"dropsight/internal/store"
-	"dropsight/internal/store/kv"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"dropsight/internal/replica"
+	"dropsight/internal/collector/replica"
 )
 
 const (

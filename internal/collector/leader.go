@@ -10,9 +10,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"dropsight/internal/clock"
-	"dropsight/internal/replica"
-	"dropsight/internal/store"
-	"dropsight/internal/store/kv"
+	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
 )
 
 // Leader is one of a node's terms as leader. All that it holds is rebuilt by the next one, from the store and from heartbeats.

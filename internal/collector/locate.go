@@ -8,9 +8,9 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/locate"
-	"dropsight/internal/store"
-	"dropsight/internal/store/kv"
 )
 
 const (

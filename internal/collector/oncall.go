@@ -6,14 +6,14 @@ import (
 	"net/http"
 	"time"
 
-	"dropsight/internal/alert"
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/alert"
+	"dropsight/internal/collector/metrics"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/web"
 	"dropsight/internal/creds"
-	"dropsight/internal/metrics"
-	"dropsight/internal/store"
-	"dropsight/internal/store/kv"
-	"dropsight/internal/web"
 )
 
 // OnCall returns a Config.Extend that adds the page, the metrics and the alerts.

@@ -13,9 +13,9 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
-	"dropsight/internal/replica"
-	"dropsight/internal/store"
-	"dropsight/internal/store/kv"
+	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
 )
 
 const (

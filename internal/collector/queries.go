@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/replica"
-	"dropsight/internal/store"
-	"dropsight/internal/store/kv"
+	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/replica"
+	"dropsight/internal/collector/replica"
 )
 
 // Any node takes agents' requests. A follower passes them on in batches, over these routes.

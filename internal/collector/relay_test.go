@@ -9,8 +9,8 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/collector/replica"
 	"dropsight/internal/creds"
-	"dropsight/internal/replica"
 )
 
 func TestEveryNodeGivesAgentsTheLeadersAnswers(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"strings"
 
 	"dropsight/internal/api"
-	"dropsight/internal/replica"
-	"dropsight/internal/store"
+	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/store"
 )
 
 const contentJSON = "application/json"

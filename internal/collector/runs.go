@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"dropsight/internal/api"
-	"dropsight/internal/store"
-	"dropsight/internal/store/kv"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
 )
 
 // runNote starts the name of the note that holds a host's latest run.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/store"
-	"dropsight/internal/store/kv"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
 )
 
 func TestOnlyAnUnlabelledRestartIsLabelledByTheNextLeader(t *testing.T) {

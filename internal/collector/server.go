@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/replica"
 	"dropsight/internal/creds"
-	"dropsight/internal/replica"
 )
 
 const (

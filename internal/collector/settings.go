@@ -8,10 +8,10 @@ import (
 	"reflect"
 	"time"
 
+	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/plan"
-	"dropsight/internal/replica"
-	"dropsight/internal/store"
-	"dropsight/internal/store/kv"
 	"dropsight/internal/topology"
 )
 

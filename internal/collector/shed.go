@@ -9,7 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"dropsight/internal/api"
-	"dropsight/internal/replica"
+	"dropsight/internal/collector/replica"
 )
 
 // shedRate is how many agents a second the leader sends away. Each costs a follower a handshake.

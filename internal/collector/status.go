@@ -8,7 +8,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
-	"dropsight/internal/replica"
+	"dropsight/internal/collector/replica"
 	"dropsight/internal/topology"
 )
 

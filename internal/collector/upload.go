@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/replica"
-	"dropsight/internal/store"
+	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/store"
 )
 
 // batchPeriod is the least time between one node's batches of uploads.

@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"dropsight/internal/alert"
 	"dropsight/internal/api"
+	"dropsight/internal/collector/alert"
+	"dropsight/internal/collector/store"
 	"dropsight/internal/creds"
-	"dropsight/internal/store"
 )
 
 // BenchmarkYear times queries, each on a new connection, and commands, each as a new process.

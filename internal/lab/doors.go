@@ -13,9 +13,9 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"dropsight/internal/client"
+	"dropsight/internal/collector/web"
 	"dropsight/internal/creds"
 	"dropsight/internal/lab/sandbox"
-	"dropsight/internal/web"
 )
 
 // reachHostPorts lets the collectors reach every loopback URL in their flags and settings,

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/sim"
+	"dropsight/internal/lab/sim"
 	"dropsight/internal/topology"
 )
 

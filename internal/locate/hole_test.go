@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"dropsight/internal/lab/clos"
-	"dropsight/internal/sim"
+	"dropsight/internal/lab/sim"
 )
 
 var fabrics = map[string]clos.Spec{"uneven": uneven, "narrow": narrow}

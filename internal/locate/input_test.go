@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/sim"
 	"dropsight/internal/locate"
-	"dropsight/internal/sim"
 )
 
 func TestStaleTopology(t *testing.T) {

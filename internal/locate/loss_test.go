@@ -8,7 +8,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
-	"dropsight/internal/sim"
+	"dropsight/internal/lab/sim"
 	"dropsight/internal/topology"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
-	"dropsight/internal/sim"
+	"dropsight/internal/lab/sim"
 	"dropsight/internal/topology"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/sim"
+	"dropsight/internal/lab/sim"
 )
 
 // first returns the version that first named the fault's link.

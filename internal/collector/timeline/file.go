@@ -7,7 +7,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
-	"dropsight/internal/store/kv"
+	"dropsight/internal/collector/store/kv"
 )
 
 const recordKey = "timeline"

@@ -24,14 +24,14 @@ func TestCollectorsKeepTheirPromises(t *testing.T) {
 }
 
 func TestBuildWithoutFsyncIsCaught(t *testing.T) {
-	noFsync := mutation{"internal/store/kv/db.go", "&bolt.Options{", "&bolt.Options{NoSync: true,"}
+	noFsync := mutation{"internal/collector/store/kv/db.go", "&bolt.Options{", "&bolt.Options{NoSync: true,"}
 	if v := run(t, &noFsync, "--faults", "2", "--kinds", "power_loss_all"); v.Violations[history.Lost] == 0 {
 		t.Errorf("no report was found lost: %v", v.Violations)
 	}
 }
 
 func TestBuildWithoutDeduplicationIsCaught(t *testing.T) {
-	noDedup := mutation{"internal/store/reports.go", ".claim(r.id())", ".claim(r.id()) || true"}
+	noDedup := mutation{"internal/collector/store/reports.go", ".claim(r.id())", ".claim(r.id()) || true"}
 	if v := run(t, &noDedup, "--faults", "2", "--kinds", "lose_acks"); v.Violations[history.Repeated] == 0 {
 		t.Errorf("no report was found repeated: %v", v.Violations)
 	}

@@ -1,0 +1,182 @@
+package doctor
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+
+	"dropsight/internal/agent/hostnet"
+	"dropsight/internal/api"
+	"dropsight/internal/rotation"
+	"dropsight/internal/topology"
+)
+
+var ports = rotation.Ports{First: api.DefaultPort}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func set(name, value string) { check(os.WriteFile("/proc/sys/"+name, []byte(value), 0)) }
+
+// isolate moves the test into a new network namespace. Its thread ends with it.
+func isolate(t *testing.T) netns.NsHandle {
+	runtime.LockOSThread()
+	ns, err := netns.New()
+	if err != nil {
+		t.Skip("needs root, for network namespaces:", err)
+	}
+	t.Cleanup(func() { ns.Close() })
+	check(netlink.LinkSetUp(must(netlink.LinkByName("lo"))))
+	return ns
+}
+
+// chain joins a host, two routers and a peer, and leaves the test on the host. address gives the two ends of each link.
+func chain(t *testing.T, address func(link, end int) string) {
+	nodes := []netns.NsHandle{isolate(t), isolate(t), isolate(t), isolate(t)}
+	for link := range 3 {
+		check(netns.Set(nodes[link]))
+		check(netlink.LinkAdd(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "right", MTU: 1500}, PeerName: "left", PeerNamespace: netlink.NsFd(nodes[link+1])}))
+	}
+	for i, node := range nodes {
+		check(netns.Set(node))
+		set("net/ipv4/ip_forward", "1")
+		set("net/ipv6/conf/all/forwarding", "1")
+		for end, name := range []string{"right", "left"} {
+			if link := i - end; link >= 0 && link < 3 {
+				set("net/ipv6/conf/"+name+"/accept_dad", "0")
+				dev := must(netlink.LinkByName(name))
+				check(netlink.AddrAdd(dev, must(netlink.ParseAddr(address(link, end)))))
+				check(netlink.LinkSetUp(dev))
+				route := &netlink.Route{Gw: must(netlink.ParseAddr(address(link, 1-end))).IP}
+				if end == 1 {
+					_, route.Dst, _ = net.ParseCIDR(address(0, 0))
+				}
+				if end == 0 || link > 0 {
+					check(netlink.RouteAdd(route))
+				}
+			}
+		}
+	}
+	check(netns.Set(nodes[0]))
+}
+
+func expect(t *testing.T, got Result, verdict Verdict, text string) {
+	t.Helper()
+	if got.Verdict != verdict || !strings.Contains(got.Detail+" "+got.Fix, text) {
+		t.Errorf("got %+v, want %s with %q", got, verdict, text)
+	}
+}
+
+func TestTracesThroughRouters(t *testing.T) {
+	for family, format := range map[string]string{"IPv4": "198.18.%d.%d/24", "IPv6": "fd00:%d::%d/64"} {
+		t.Run(family, func(t *testing.T) {
+			at := func(link, end int) string { return fmt.Sprintf(format, link, end+1) }
+			chain(t, at)
+			csv := "device,role,port,address,peer_device,peer_port\n" +
+				"web1,host,right," + at(0, 0) + ",tor1,left\ntor1,switch,left," + at(0, 1) + ",web1,right\n" +
+				"tor1,switch,right," + at(1, 0) + ",tor2,left\ntor2,switch,left," + at(1, 1) + ",tor1,right\n" +
+				"tor2,switch,right," + at(2, 0) + ",web2,left\nweb2,host,left," + at(2, 1) + ",tor2,right\n"
+			o := Options{Port: ports.First, Peer: netip.MustParsePrefix(at(2, 1)).Addr(), Topology: must(topology.Parse([]byte(csv)))}
+			own := []netip.Addr{netip.MustParsePrefix(at(0, 0)).Addr()}
+			if family == "IPv6" { // beside a running agent
+				defer must(hostnet.OpenRing(must(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(0))).Close()
+				defer must(hostnet.OpenSockets(own, ports)).Close()
+			}
+			results := map[string]Result{}
+			for _, r := range Run(t.Context(), o) {
+				if results[r.Check] = r; r.Verdict == Fail {
+					t.Errorf("%+v", r)
+				}
+			}
+			expect(t, results["topology"], OK, "web1")
+			expect(t, results["traces"], OK, ": tor1 > tor2")
+			expect(t, results["offloads"], Warn, "ethtool -K right rx-gro on")
+		})
+	}
+}
+
+func TestJudgePaths(t *testing.T) {
+	tor, other := netip.MustParseAddr("198.18.0.3"), netip.MustParseAddr("198.18.9.9")
+	topo := must(topology.Parse([]byte("device,role,port,address,peer_device,peer_port\nweb,host,eth0,198.18.0.2,tor,swp1\ntor,switch,swp1,198.18.0.3,web,eth0\n")))
+	expect(t, judgePaths([][]netip.Addr{{tor, {}}}, other, topo), Warn, "tor > *")
+	expect(t, judgePaths([][]netip.Addr{{tor, other}}, other, topo), Fail, "add 198.18.9.9")
+	expect(t, judgePaths([][]netip.Addr{{}}, other, nil), Warn, "no switch answered")
+	expect(t, judgePaths([][]netip.Addr{{tor}}, other, nil), OK, "198.18.0.3")
+}
+
+func TestPortConflicts(t *testing.T) {
+	isolate(t)
+	defer must(net.ListenUDP("udp", &net.UDPAddr{Port: int(ports.Sinks().At(3))})).Close()
+	got, _ := checkPorts(ports)
+	expect(t, got, Fail, "28675")
+
+	expect(t, checkEphemeral(ports), OK, "")
+	set("net/ipv4/ip_local_port_range", "1024 65535")
+	set("net/ipv4/ip_local_reserved_ports", "8080")
+	expect(t, checkEphemeral(ports), Warn, "=8080,"+portRange(ports))
+	set("net/ipv4/ip_local_reserved_ports", "8080,"+portRange(ports))
+	expect(t, checkEphemeral(ports), OK, "")
+}
+
+func TestShippedRuleKeepsProbesOutOfConntrack(t *testing.T) {
+	const rules = "../../../deploy/notrack.nft"
+	if !strings.Contains(string(must(os.ReadFile(rules))), portRange(ports)) {
+		t.Errorf("%s does not cover %s", rules, portRange(ports))
+	}
+	isolate(t)
+	if out, err := exec.Command("nft", "add table inet f; add chain inet f c { type filter hook input priority 0; }; add rule inet f c ct state established accept").CombinedOutput(); err != nil {
+		t.Skipf("needs nft and conntrack: %v: %s", err, out)
+	}
+	expect(t, checkConntrack(ports), Fail, "dropsight-notrack")
+	for range 2 {
+		must(exec.Command("nft", "-f", rules).Output())
+	}
+	expect(t, checkConntrack(ports), OK, "not tracked")
+}
+
+func TestShippedRuleDropsProbesOnlyAfterTheRing(t *testing.T) {
+	isolate(t)
+	if out, err := exec.Command("nft", "-f", "../../../deploy/notrack.nft").CombinedOutput(); err != nil {
+		t.Skipf("needs nft: %v: %s", err, out)
+	}
+	own := []netip.Addr{netip.MustParseAddr("127.0.0.1")}
+	ring := must(hostnet.OpenRing(must(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(0)))
+	defer ring.Close()
+	conn := must(net.ListenUDP("udp4", &net.UDPAddr{Port: int(ports.Sources().First)}))
+	defer conn.Close()
+	for _, port := range []uint16{ports.Sinks().First, ports.Messages(), ports.Sources().First} {
+		must(conn.WriteToUDPAddrPort([]byte{0}, netip.AddrPortFrom(own[0], port)))
+	}
+	check(conn.SetReadDeadline(time.Now().Add(5 * time.Second)))
+	must(conn.Read(make([]byte, 1))) // other ports are left alone
+
+	seen := 0
+	for began := time.Now(); seen < 3 && time.Since(began) < 5*time.Second; time.Sleep(hostnet.RingLag) {
+		ring.Receive(func([]byte, int64, bool) { seen++ })
+	}
+	if seen != 3 {
+		t.Errorf("the ring saw %d of 3 datagrams", seen)
+	}
+	for line := range strings.Lines(string(must(os.ReadFile("/proc/thread-self/net/udp")))) {
+		if queues := strings.Fields(line)[4]; queues != "tx_queue" && queues != "00000000:00000000" {
+			t.Errorf("a socket holds a probe: %s", line)
+		}
+	}
+}

@@ -1,0 +1,201 @@
+// Package engine is an agent without its operating system: it joins sender, ledger and tracer,
+// and turns packets and the passing of time into evidence. Times are on the host's monotonic clock.
+package engine
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"dropsight/internal/agent/ledger"
+	"dropsight/internal/agent/sender"
+	"dropsight/internal/agent/trace"
+	"dropsight/internal/agent/unvouched"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+	"dropsight/internal/rotation"
+)
+
+// Engine is not safe for concurrent use. Each tick, call Begin,
+// Packet for every arrival, Overflowed if any were dropped, and Finish.
+type Engine struct {
+	net    sender.Network
+	ports  rotation.Ports
+	plan   *api.Assignment
+	reader wire.Reader
+	ledger *ledger.Ledger
+	sender *sender.Sender
+	tracer *trace.Tracer
+
+	now, last api.Instant // this tick and the one before
+	ticks     uint64
+	arrived   api.Instant // the packet being read
+	onArrival func(*wire.Arrival)
+	strays    uint64
+	buf       []byte
+
+	local    []*address
+	host     host
+	answers  answers
+	surveys  surveys
+	found    api.Report
+	warnings []api.Hit
+}
+
+// New returns an engine that has been listening since now. Assign must come before the first tick.
+func New(net sender.Network, ports rotation.Ports, incarnation uint32, now api.Instant) *Engine {
+	e := &Engine{
+		net: net, ports: ports, now: now,
+		reader: wire.Reader{Ports: ports},
+		ledger: ledger.New(ports, now),
+		sender: sender.New(net, ports, incarnation),
+		tracer: trace.New(net.Send),
+		host:   host{checked: now},
+	}
+	e.onArrival = e.arrival
+	return e
+}
+
+// Assign replaces the peers, rates and keys. The assignment must have a key.
+func (e *Engine) Assign(roster *api.Roster, a *api.Assignment) {
+	if slices.ContainsFunc(a.Keys, func(k api.ProbeKey) bool { return !slices.Contains(e.reader.Keys, k) }) {
+		// Probes signed with the new key have been taken for strays until now.
+		e.ledger.Blind.Add(unvouched.Span{From: e.now.Add(-unvouched.Memory), Until: e.now})
+	}
+	if e.plan == nil {
+		e.surveys.start(a.Survey, e.now)
+	}
+	e.plan, e.reader.Keys = a, a.Keys
+	e.sender.Assign(roster, a, e.now)
+	e.tracer.SetBudget(a.TraceRate, a.TraceBurst)
+	for _, src := range a.Sources {
+		if e.address(src.Addr) == nil {
+			e.local = append(e.local, &address{addr: src.Addr, heard: e.now})
+		}
+	}
+}
+
+// SetSize makes every probe's payload n bytes long. Zero restores the mix.
+func (e *Engine) SetSize(n int) { e.sender.Size = n }
+
+// SetLimit stops the probes after n. Zero is no limit.
+func (e *Engine) SetLimit(n uint64) { e.sender.Limit = n }
+
+// Begin starts a tick.
+func (e *Engine) Begin(now api.Instant) {
+	e.last, e.now = e.now, now
+	e.ticks++
+	e.reader.Rest()
+	e.watchStall()
+}
+
+// Packet reads an IP packet that arrived at the given time. See wire.Reader.Read for summed.
+func (e *Engine) Packet(packet []byte, at api.Instant, summed bool) {
+	e.arrived = at
+	if reply, ok := wire.ParseReply(packet); ok {
+		e.tracer.Reply(reply)
+	} else if !e.reader.Read(packet, summed, e.onArrival) {
+		e.strays++
+		e.host.stray = at
+	}
+}
+
+func (e *Engine) arrival(a *wire.Arrival) {
+	h, peer := &a.Header, a.Tuple.Src
+	self := e.address(a.Tuple.Dst)
+	if self == nil { // a flip sent it to the wrong host
+		e.ledger.Message(a, e.arrived)
+		return
+	}
+	self.heard = max(self.heard, e.arrived)
+	if h.Kind == wire.KindProbe || h.Kind == wire.KindCloser {
+		e.ledger.Probes(a, e.arrived)
+		if window := (acked{peer, h.Window}); h.Kind == wire.KindCloser || h.Closing && !self.acked(window) {
+			e.message(self.addr, peer, h.Ack(), nil)
+		}
+		return
+	}
+	e.ledger.Message(a, e.arrived)
+	switch h.Kind {
+	case wire.KindAck:
+		self.answered = e.arrived
+		e.sender.Ack(self.addr, peer, h, e.now)
+	case wire.KindAsk:
+		var ask wire.Ask
+		if api.Unmarshal(a.Body, &ask) == nil {
+			e.question(a, ask)
+		}
+	case wire.KindAnswer:
+		var answer wire.Answer
+		if api.Unmarshal(a.Body, &answer) == nil {
+			e.ledger.Answer(ledger.Stream{Src: peer, Dst: self.addr, Incarnation: h.Incarnation}, h, &answer, e.arrived)
+		}
+	}
+}
+
+// Finish judges what is due and sends. Everything that arrived before settled must have been read.
+func (e *Engine) Finish(settled api.Instant) {
+	out := e.ledger.Step(min(settled, e.host.known()))
+	for _, ask := range out.Asks {
+		h := wire.Header{Kind: wire.KindAsk, Incarnation: ask.Stream.Incarnation, Window: ask.Window}
+		e.message(ask.Stream.Dst, ask.Stream.Src, h, ask.Ask)
+		if ask.Urgency == wire.Whole {
+			e.surveys.alarm(e.plan.Survey, e.now)
+		}
+	}
+	if len(out.Asks)+len(out.Excuses) > 0 {
+		e.host.missed = e.now
+	}
+	for _, span := range out.Excuses {
+		e.trouble(span)
+	}
+	e.found.Hits = append(e.found.Hits, out.Hits...)
+	e.found.Recalls = append(e.found.Recalls, out.Recalls...)
+	e.warnings = append(e.warnings, out.Warnings[:min(len(out.Warnings), api.MaxWarnings-len(e.warnings))]...)
+
+	e.tracer.Step(e.now)
+	e.answer()
+	e.survey()
+	e.watchSend(e.sender.Tick(e.now))
+	e.watchSilence(settled)
+}
+
+// message sends a message. Whoever needs it to arrive retries.
+func (e *Engine) message(src, dst netip.Addr, h wire.Header, body any) {
+	h.Sent = uint32(e.net.Now())
+	e.buf = wire.Message(e.buf, h, src, dst, &e.plan.Keys[0], body)
+	_ = e.net.Send(wire.Outgoing{Tuple: e.ports.Message(src, dst, h.Sent), TTL: wire.TTL, Payload: e.buf})
+}
+
+// Found shows what Evidence would return.
+func (e *Engine) Found() *api.Report { return &e.found }
+
+// Evidence returns what has been found since the last call. Wall times are not filled in.
+func (e *Engine) Evidence() api.Report {
+	found := e.found
+	e.found = api.Report{}
+	return found
+}
+
+// Warns reports whether Warnings would return any.
+func (e *Engine) Warns() bool { return len(e.warnings) > 0 }
+
+// Warnings returns the first of the ledger's warnings since the last call.
+func (e *Engine) Warnings() []api.Hit {
+	warnings := e.warnings
+	e.warnings = nil
+	return warnings
+}
+
+// Counters returns the totals of this run.
+func (e *Engine) Counters() api.Counters {
+	c := e.ledger.Counters
+	c.Sent, c.Stray = e.sender.Sent, e.strays
+	return c
+}
+
+// Idle reports whether every probe heard of has had its verdict.
+func (e *Engine) Idle() bool { return e.ledger.Idle() }
+
+// CheckEvery is how often the caller should pass the device's counters to Checked.
+const CheckEvery = time.Second

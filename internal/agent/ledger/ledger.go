@@ -1,0 +1,214 @@
+// Package ledger is the receiver's accounting. It rebuilds what should have arrived from the
+// positions that probes carry, and decides what became of each probe that did not.
+//
+// It does no I/O and compares no clocks. Times are on one monotonic timeline, the receiver's.
+// A loss is reported only if the sender vouches that the probe left, the receiver vouches that
+// it was listening, and Grace has passed.
+package ledger
+
+import (
+	"net/netip"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"dropsight/internal/agent/unvouched"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+	"dropsight/internal/rotation"
+)
+
+const (
+	// Grace is how long a missing probe may take: 2 s, and a margin for the way through the receiver.
+	Grace = 2100 * time.Millisecond
+	// Slow is the extra one-way delay from which a probe counts as late.
+	Slow = 20 * time.Millisecond
+
+	maxWindows = 1 << 13 // open at once; the probes of any more are unknown
+	maxGap     = 256     // windows opened for one gap, likewise
+	maxStreams = 1 << 18
+	streamIdle = 10 * unvouched.Memory
+	// A stream first heard this early in its life is counted from its start.
+	youngStream = 16
+)
+
+// Stream is the probes from one run of an agent, from one address to another.
+type Stream struct {
+	Src, Dst    netip.Addr
+	Incarnation uint32
+}
+
+// Ledger is not safe for concurrent use.
+type Ledger struct {
+	// Counters are kept up to date, except for Sent and Stray.
+	Counters api.Counters
+	// Blind is when the receiver may have missed arrivals. The caller adds to it before Step.
+	Blind unvouched.Log
+	// Mistimed is the latest time at which arrivals may have been given wrong times. Those show no delay.
+	Mistimed api.Instant
+
+	ports   rotation.Ports
+	streams map[Stream]*stream
+	ttls    map[netip.Addr]uint8 // what each sender's packets usually arrive with
+	swept   api.Instant
+
+	windows map[windowKey]*window
+	queue   []*window // the same windows, oldest first
+	spare   []*window
+
+	retries, flipTraces, delayHits *rate.Limiter
+	loose                          []api.Hit // corruption outside any window
+	out                            Output
+}
+
+// New returns the ledger of a receiver that began to listen at now.
+func New(ports rotation.Ports, now api.Instant) *Ledger {
+	l := &Ledger{
+		ports:      ports,
+		streams:    map[Stream]*stream{},
+		ttls:       map[netip.Addr]uint8{},
+		windows:    map[windowKey]*window{},
+		swept:      now,
+		retries:    rate.NewLimiter(200, 200), // so that an outage cannot multiply the load
+		flipTraces: rate.NewLimiter(20, 20),
+		delayHits:  rate.NewLimiter(0.5, 4),
+	}
+	l.Blind.Add(unvouched.Span{From: now.Add(-unvouched.Memory), Until: now})
+	return l
+}
+
+// stream is where a Stream has got to. Windows and positions wrap.
+type stream struct {
+	id    Stream
+	next  uint32 // the first window not yet heard of
+	start uint32 // its position
+	heard api.Instant
+	best  anchor // the quickest recent arrival
+	ttl   uint8  // a copy of the sender's usual TTL
+}
+
+// anchor ties the sender's clock to the receiver's, for a moment.
+type anchor struct {
+	at   api.Instant
+	sent uint32
+}
+
+// due returns when something sent at the given time would arrive, were it as quick as the anchor.
+func (a anchor) due(sent uint32) api.Instant { return a.at + api.Instant(int32(sent-a.sent)) }
+
+// Probes accounts for probes, or a closer, that arrived at the given time.
+func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
+	h := &a.Header
+	s := l.stream(Stream{a.Tuple.Src, a.Tuple.Dst, h.Incarnation}, h)
+	if s == nil {
+		l.Message(a, at)
+		return
+	}
+	delay := s.clock(h.Sent, at, l.Mistimed)
+	fresh := int32(h.Window-s.next) >= 0
+	if fresh {
+		if h.Window != s.next {
+			l.reveal(s, h, at)
+		}
+		s.next, s.start = h.Window, h.Start()
+	}
+	s.heard = at
+	if h.Kind == wire.KindCloser {
+		l.Message(a, at)
+		return
+	}
+	if fresh {
+		s.next++
+		s.start += uint32(h.Count)
+		if a.N == int(h.Count) && len(a.Flips) == 0 && a.TTL == s.ttl && delay < Slow {
+			l.Counters.Received += uint64(a.N)
+			return
+		}
+	}
+
+	w := l.windows[windowKey{s, h.Window}]
+	if w == nil && fresh {
+		if w = l.open(s, h.Window, at); w == nil {
+			l.Counters.Unknown += uint64(h.Count) // any more of them will look like duplicates
+		}
+	}
+	if w == nil {
+		l.Counters.Duplicate += uint64(a.N)
+		l.Message(a, at)
+		return
+	}
+	l.fill(w, a, at, delay)
+}
+
+// Message notes the flips in a datagram that no window accounts for.
+func (l *Ledger) Message(a *wire.Arrival, at api.Instant) {
+	flips := a.Flips
+	if flip, ok := loneTTLFlip(a.Tuple.Src, l.ttls[a.Tuple.Src], a.TTL); ok {
+		flips = append(flips, flip)
+	}
+	if len(flips) == 0 {
+		return
+	}
+	l.Counters.Corrupt++
+	l.loose = append(l.loose, api.Hit{
+		Kind: api.Corruption, Tuple: a.Tuple, DSCP: a.Header.DSCP, Size: int(a.Header.Size) + wire.Overhead(a.Tuple.Src),
+		Trains: 1, Sent: a.N, Harmed: 1, At: at, Flips: append([]api.Flip(nil), flips...),
+	})
+}
+
+// Answer takes a sender's answer to an Ask.
+func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.Instant) {
+	w := l.windows[windowKey{l.streams[id], h.Window}]
+	if w == nil {
+		return
+	}
+	w.answered, w.vouch, w.wake = true, answer.Vouch, 0
+	if answer.Count > 0 {
+		w.bound(time.Duration(int32(h.Sent-answer.Sent)) * time.Microsecond)
+	}
+	if answer.Asked != 0 {
+		w.path = &api.Path{At: at - api.Instant(answer.TraceAge), Asked: answer.Asked, Hops: answer.Hops}
+	}
+	if w.gap != nil && answer.Count > 0 && answer.Count <= wire.MaxCount {
+		w.at = w.gap.anchor.due(answer.Sent)
+		l.describe(w, answer.Count, answer.DSCP, answer.Size)
+	}
+}
+
+// stream returns nil if there are too many.
+func (l *Ledger) stream(id Stream, h *wire.Header) *stream {
+	s := l.streams[id]
+	if s == nil && len(l.streams) < maxStreams {
+		s = &stream{id: id}
+		if h.Window > youngStream {
+			s.next, s.start = h.Window, h.Start()
+		}
+		l.streams[id] = s
+	}
+	return s
+}
+
+// clock returns how much slower an arrival was than the quickest one sent about then.
+// Only probes sent close together are compared, so drift between the clocks does not matter.
+func (s *stream) clock(sent uint32, at, mistimed api.Instant) time.Duration {
+	due := s.best.due(sent)
+	newer := due.Sub(s.best.at)
+	if s.best.at <= mistimed || at < due || newer > time.Second || at.Sub(s.best.at) > 2*Grace {
+		s.best = anchor{at, sent}
+		return 0
+	}
+	return at.Sub(due)
+}
+
+func (l *Ledger) forgetIdleStreams(now api.Instant) {
+	if now.Sub(l.swept) < unvouched.Memory {
+		return
+	}
+	l.swept = now
+	for id, s := range l.streams {
+		if now.Sub(s.heard) > streamIdle {
+			delete(l.streams, id)
+			delete(l.ttls, id.Src)
+		}
+	}
+}

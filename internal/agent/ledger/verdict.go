@@ -1,0 +1,197 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"dropsight/internal/agent/evidence"
+	"dropsight/internal/agent/unvouched"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+const (
+	settle    = 15 * time.Millisecond  // for the rest of a train that came in pieces
+	firstWait = 200 * time.Millisecond // for an answer; it doubles up to eight times that
+	traceWait = 500 * time.Millisecond // for a path that a hit can do without
+	giveUp    = 10 * time.Second       // on a sender's word
+	recallFor = 30 * time.Second       // a judged window is kept this long, in case its probes still come
+	briefFrom = 4                      // asks
+)
+
+// Ask is a question for a stream's sender.
+type Ask struct {
+	Stream Stream
+	Window uint32
+	wire.Ask
+}
+
+// Output is what a Step decided. Hits have no Wall.
+type Output struct {
+	Asks    []Ask
+	Hits    []api.Hit
+	Recalls []api.Recall
+	// Warnings will be Hits when Grace has passed, unless the probes come or the receiver finds that it was blind.
+	Warnings []api.Hit
+	// Excuses are the receiver's own trouble that has now cost probes.
+	Excuses []unvouched.Span
+}
+
+// Step moves every open window on. All that arrived before now must have been passed in.
+func (l *Ledger) Step(now api.Instant) Output {
+	crowded := len(l.queue) > maxWindows/2
+	l.queue = slices.DeleteFunc(l.queue, func(w *window) bool {
+		if now < w.wake && (!crowded || w.stage != judged) {
+			return false
+		}
+		l.judgeTTLs(w)
+		l.judgeLoss(w, now)
+		l.judgeFlips(w, now)
+		switch {
+		case w.stage != judged || w.corrupt > 0:
+			l.ask(w, now)
+		case w.missing() > 0 && now < w.opened.Add(recallFor) && !crowded:
+			w.wake = w.opened.Add(recallFor)
+		default:
+			l.release(w)
+			return true
+		}
+		return false
+	})
+	l.forgetIdleStreams(now)
+	out := l.out
+	out.Hits = append(out.Hits, l.loose...)
+	l.out, l.loose = Output{}, nil
+	return out
+}
+
+// Idle reports whether no window is waiting for a verdict.
+func (l *Ledger) Idle() bool {
+	return !slices.ContainsFunc(l.queue, func(w *window) bool { return w.stage != judged || w.corrupt > 0 })
+}
+
+func (l *Ledger) judgeLoss(w *window, now api.Instant) {
+	if w.stage == judged {
+		return
+	}
+	if w.gap == nil && w.missing() == 0 {
+		l.judgeDelay(w, now)
+		return
+	}
+	// Part of a train can come Grace before or after the rest, but not before it was sent. Only the sender knows when that was.
+	from, until := w.at, w.at.Add(Grace)
+	if w.answered || now.Sub(w.opened) > giveUp {
+		from = min(max(w.at.Add(-Grace), w.earliest), w.at)
+	}
+	_, blind := l.Blind.During(from, until)
+	switch {
+	case blind:
+		l.excuse(from, until)
+		l.close(w, &l.Counters.HostSide)
+	case !w.answered:
+		if now.Sub(w.opened) > giveUp {
+			l.close(w, &l.Counters.Unknown)
+		}
+	case now < until:
+		if !w.warned && w.vouch == wire.Left && w.gap == nil && w.missing() <= w.received() {
+			w.warned = true
+			l.out.Warnings = append(l.out.Warnings, l.hit(w, api.Loss, w.missing(), w.at))
+		}
+	case w.vouch == wire.Dropped:
+		l.close(w, &l.Counters.HostSide)
+	case w.vouch != wire.Left || w.gap != nil || now.Sub(w.at) > unvouched.Memory:
+		l.close(w, &l.Counters.Unknown)
+	default:
+		l.close(w, &l.Counters.Lost)
+		l.out.Hits = append(l.out.Hits, l.hit(w, api.Loss, w.missing(), w.at))
+	}
+}
+
+func (l *Ledger) close(w *window, fate *uint64) {
+	w.stage = judged
+	if w.gap != nil {
+		l.leaveGap(w, fate)
+		return
+	}
+	w.fate = fate
+	*fate += uint64(w.missing())
+}
+
+func (l *Ledger) excuse(from, until api.Instant) {
+	if span, _ := l.Blind.During(from, until); span.Cause != "" && !slices.Contains(l.out.Excuses, span) {
+		l.out.Excuses = append(l.out.Excuses, span)
+	}
+}
+
+// judgeDelay reports a sample of the complete windows that were late.
+func (l *Ledger) judgeDelay(w *window, now api.Instant) {
+	if w.stage == waiting {
+		if w.late == 0 || !l.delayHits.AllowN(now.Time(), 1) {
+			w.stage = judged
+			return
+		}
+		// A trace is as slow as the probes were, so its replies are only now coming in.
+		w.stage, w.answered, w.asks, w.nextAsk = retraced, false, 0, now.Add(firstWait)
+	}
+	if _, blind := l.Blind.During(w.at, now); blind || now.Sub(w.opened) > giveUp {
+		w.stage = judged
+	} else if w.answered {
+		w.stage = judged
+		if w.vouch == wire.Left {
+			hit := l.hit(w, api.Delay, w.late, w.at)
+			hit.Delay = w.delay
+			l.out.Hits = append(l.out.Hits, hit)
+		}
+	}
+}
+
+// judgeFlips reports flips as soon as they have a path, or cannot hope for one.
+func (l *Ledger) judgeFlips(w *window, now api.Instant) {
+	if w.corrupt == 0 {
+		return
+	}
+	if !w.answered && now.Sub(w.flipAt) < traceWait && (w.asks > 0 || l.flipTraces.AllowN(now.Time(), 1)) {
+		return
+	}
+	hit := l.hit(w, api.Corruption, min(w.corrupt, int(w.count)), w.flipAt)
+	hit.Flips = evidence.SumFlips(w.flips)
+	l.out.Hits = append(l.out.Hits, hit)
+	w.corrupt, w.flips = 0, nil
+}
+
+func (l *Ledger) hit(w *window, kind api.Kind, harmed int, at api.Instant) api.Hit {
+	id := w.stream.id
+	hit := api.Hit{
+		Kind: kind, Tuple: l.ports.Slot(id.Src, id.Dst, w.number).Tuple, DSCP: w.dscp, Size: int(w.size) + wire.Overhead(id.Src),
+		Trains: 1, Sent: int(w.count), Harmed: harmed, At: at,
+	}
+	if w.path != nil {
+		path := *w.path
+		hit.Path = &path
+	}
+	return hit
+}
+
+// ask puts the question to the sender until it answers.
+func (l *Ledger) ask(w *window, now api.Instant) {
+	if w.answered {
+		w.wake = w.at.Add(Grace)
+		return
+	}
+	if now >= w.nextAsk && (w.asks == 0 || l.retries.AllowN(now.Time(), 1)) {
+		ask := Ask{Stream: w.stream.id, Window: w.number}
+		switch harmed := w.missing() + w.corrupt; {
+		case w.received() == 0:
+			ask.Urgency = wire.Whole
+		case harmed > 2 || harmed == 0:
+			ask.Urgency = wire.Heavy
+		}
+		ask.Brief = w.asks >= briefFrom
+		l.out.Asks = append(l.out.Asks, ask)
+		w.firstAsk = cmp.Or(w.firstAsk, now)
+		w.nextAsk = now.Add(firstWait << min(w.asks, 3))
+		w.asks++
+	}
+	w.wake = w.nextAsk
+}

@@ -1,0 +1,204 @@
+// Package prober runs an engine on the host's sockets and clocks.
+package prober
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"dropsight/internal/agent/engine"
+	"dropsight/internal/agent/hostnet"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+	"dropsight/internal/rotation"
+)
+
+// Prober is not safe for concurrent use. The engine's times are clock.Mono, in microseconds.
+type Prober struct {
+	*engine.Engine
+
+	addrs    []netip.Addr
+	ports    rotation.Ports
+	interval time.Duration
+	ifaces   []hostnet.Interface
+	sockets  *hostnet.Sockets
+	ring     *hostnet.Ring
+	ringSize int
+	checker  *checker
+
+	wall         wallClock
+	now          clock.Reading
+	oldest, next api.Instant // the range in which an arrival's time is believed
+	onPacket     func([]byte, int64, bool)
+}
+
+type network struct{ *hostnet.Sockets }
+
+func (network) Now() api.Instant { return instant(clock.Mono()) }
+
+func instant(mono time.Duration) api.Instant { return api.Instant(mono.Microseconds()) }
+
+// Mono returns the clock.Mono of one of the engine's times.
+func Mono(t api.Instant) time.Duration { return t.Sub(0) }
+
+func sources(a *api.Assignment) (addrs []netip.Addr) {
+	for _, src := range a.Sources {
+		addrs = append(addrs, src.Addr)
+	}
+	return addrs
+}
+
+func usable(a *api.Assignment) bool {
+	return len(a.Sources) > 0 && len(a.Keys) > 0 && a.Tick > 0 && a.Visit > 0 && a.Train > 0
+}
+
+// Open starts to listen on the assignment's addresses. src and dst, if set, replace the rotation's ports.
+func Open(roster *api.Roster, a *api.Assignment, src, dst rotation.Range) (_ *Prober, err error) {
+	if !usable(a) {
+		return nil, errors.New("the assignment lacks an address, a key or a schedule")
+	}
+	p := &Prober{addrs: sources(a), ports: rotation.Ports{First: a.Port, Src: src, Dst: dst}, interval: a.Tick}
+	defer func() {
+		if err != nil {
+			p.Close()
+		}
+	}()
+	if p.ifaces, err = hostnet.Interfaces(p.addrs); err != nil {
+		return nil, err
+	}
+	if err = p.openRing(a); err != nil {
+		return nil, err
+	}
+	if p.sockets, err = hostnet.OpenSockets(p.addrs, p.ports); err != nil {
+		return nil, err
+	}
+	if p.checker, err = startChecker(p.ifaces); err != nil {
+		return nil, err
+	}
+	p.now = clock.Read()
+	p.wall.observe(p.now)
+	p.Engine = engine.New(network{p.sockets}, p.ports, rand.Uint32(), instant(p.now.Mono))
+	p.onPacket = p.packet
+	return p, p.Assign(roster, a)
+}
+
+func (p *Prober) openRing(a *api.Assignment) (err error) {
+	p.ringSize = hostnet.RingBytes(a.Inbound)
+	p.ring, err = hostnet.OpenRing(p.ifaces, p.addrs, p.ports, p.ringSize)
+	return err
+}
+
+// Fits reports whether Assign can take a. Otherwise it needs a new Prober.
+func (p *Prober) Fits(a *api.Assignment) bool {
+	return a.Port == p.ports.First && a.Tick == p.interval && usable(a) && slices.Equal(sources(a), p.addrs)
+}
+
+// Assign replaces the peers, rates and keys. After an error the Prober can only be closed.
+func (p *Prober) Assign(roster *api.Roster, a *api.Assignment) error {
+	if hostnet.RingBytes(a.Inbound) > 2*p.ringSize {
+		p.ring.Close()
+		if err := p.openRing(a); err != nil {
+			return err
+		}
+		p.Deaf(instant(clock.Mono()))
+	}
+	local := *a
+	for _, iface := range p.ifaces {
+		if iface.MTU > 0 {
+			local.MTU = min(local.MTU, iface.MTU)
+		}
+	}
+	local.MTU = max(local.MTU, wire.MinSize+wire.Overhead(netip.IPv6Unspecified()))
+	p.Engine.Assign(roster, &local)
+	return nil
+}
+
+// Run ticks, and calls after at the end of each tick until it returns false.
+func (p *Prober) Run(after func(now time.Duration) bool) (err error) {
+	if timerErr := hostnet.Every(p.interval, func() bool {
+		err = p.tick()
+		return err == nil && after(p.now.Mono)
+	}); timerErr != nil {
+		return timerErr
+	}
+	return err
+}
+
+func (p *Prober) tick() error {
+	p.oldest = instant(p.now.Mono - 2*hostnet.RingLag)
+	p.now = clock.Read()
+	p.next = instant(p.now.Mono)
+	settled := instant(p.now.Mono - 2*hostnet.RingLag)
+	p.Begin(p.next)
+	if step := p.wall.observe(p.now); step != 0 {
+		p.stepped(step)
+	}
+
+	dropped := p.ring.Receive(p.onPacket)
+	read := clock.Mono()
+	if dropped > 0 {
+		p.Overflowed(dropped, instant(read))
+	}
+	if read-p.now.Mono > time.Millisecond {
+		p.Begin(instant(read)) // what is sent now must not carry a stale time
+	}
+	if err := p.checker.collect(p.Engine); err != nil {
+		return err
+	}
+	p.Finish(settled)
+	if p.WantsCheck() || p.now.Mono-p.checker.asked >= engine.CheckEvery {
+		p.checker.ask(p.now.Mono)
+	}
+	return nil
+}
+
+// stepped deals with a step of the wall clock, which the kernel stamps packets with.
+func (p *Prober) stepped(by time.Duration) {
+	const worthSaying = 50 * time.Millisecond
+	p.Mistimed(p.next.Add(p.interval + 2*hostnet.RingLag))
+	if by.Abs() >= worthSaying {
+		detail := fmt.Sprintf("the wall clock was stepped by %v", by.Round(time.Millisecond))
+		p.Found().Host = append(p.Found().Host, api.HostEvent{Cause: api.ClockJump, At: p.next, Until: p.next, Detail: detail})
+	}
+}
+
+// packet keeps an arrival's time within the tick, whatever the wall clock did meanwhile.
+func (p *Prober) packet(packet []byte, stamp int64, summed bool) {
+	at := instant(p.now.Mono - p.now.Age(stamp))
+	if at > p.next {
+		p.next = instant(clock.Mono())
+	}
+	p.Packet(packet, min(max(at, p.oldest), p.next), summed)
+}
+
+// Evidence returns what has been found since the last call, with wall times filled in.
+func (p *Prober) Evidence() api.Report {
+	r := p.Engine.Evidence()
+	for i := range r.Hits {
+		r.Hits[i].Wall = p.wall.at(r.Hits[i].At)
+	}
+	for i := range r.Silences {
+		r.Silences[i].Wall = p.wall.at(r.Silences[i].At)
+	}
+	for i := range r.Host {
+		r.Host[i].Wall = p.wall.at(r.Host[i].At)
+	}
+	return r
+}
+
+// Close releases the ports.
+func (p *Prober) Close() {
+	if p.checker != nil {
+		p.checker.stop()
+	}
+	if p.sockets != nil {
+		p.sockets.Close()
+	}
+	if p.ring != nil {
+		p.ring.Close()
+	}
+}

@@ -1,0 +1,145 @@
+// Package trace finds the path of a five-tuple with TTL-limited probes. It does no I/O.
+//
+// Switches answer few of these, so a Tracer asks for no more than its budget,
+// and skips the hops that the topology already fixes when the budget is short.
+package trace
+
+import (
+	"math/bits"
+	"net/netip"
+	"slices"
+	"time"
+
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+const (
+	// replyWait covers a switch's slow path, and the wait for the asker's next tick.
+	replyWait = 50 * time.Millisecond
+	// keep is how long a trace takes slow replies and serves repeated questions.
+	keep = 5 * time.Second
+)
+
+// Route is what the plan knows about the way to a rack.
+type Route struct {
+	Rack    int
+	Hops    int
+	KeyHops uint16
+}
+
+func (r Route) all() uint16 { return uint16(1<<min(r.Hops, wire.MaxDistance) - 1) }
+
+// Trace is the tracing of one five-tuple.
+type Trace struct {
+	// Done is set once waiting longer is unlikely to help. Path may still gain slow replies.
+	Done bool
+
+	tuple   api.Tuple
+	dscp    uint8
+	route   Route
+	urgency wire.Urgency
+	rounds  int
+	sent    api.Instant // the latest round
+	path    api.Path
+}
+
+// Path returns what is known so far.
+func (t *Trace) Path() api.Path {
+	path := t.path
+	path.Hops = slices.Clone(path.Hops)
+	return path
+}
+
+func (t *Trace) answered() (mask uint16) {
+	for i, hop := range t.path.Hops {
+		if hop.IsValid() {
+			mask |= 1 << i
+		}
+	}
+	return mask
+}
+
+// Tracer is not safe for concurrent use.
+type Tracer struct {
+	send   func(wire.Outgoing) error
+	budget budget
+	traces map[api.Tuple]*Trace
+	queue  []*Trace // the same traces, oldest first
+}
+
+// New returns a Tracer with no budget yet.
+func New(send func(wire.Outgoing) error) *Tracer {
+	return &Tracer{send: send, budget: newBudget(), traces: map[api.Tuple]*Trace{}}
+}
+
+// Start traces a five-tuple that was harmed. It returns nil if the budget does not allow it.
+// A repeated call gets the same Trace.
+func (tr *Tracer) Start(tuple api.Tuple, dscp uint8, route Route, urgency wire.Urgency, harmed, now api.Instant) *Trace {
+	if t := tr.traces[tuple]; t != nil && t.path.At >= harmed {
+		return t
+	}
+	// Where a whole train went missing, it matters where the trace dies.
+	hops := route.KeyHops
+	if urgency == wire.Whole || tr.budget.quiet(now) {
+		hops = route.all()
+	}
+	return tr.start(&Trace{tuple: tuple, dscp: dscp, route: route, urgency: urgency}, hops, now)
+}
+
+// Survey traces a five-tuple from end to end, if the budget has room to spare.
+func (tr *Tracer) Survey(tuple api.Tuple, dscp uint8, route Route, now api.Instant) *Trace {
+	return tr.start(&Trace{tuple: tuple, dscp: dscp, route: route, urgency: surveying}, route.all(), now)
+}
+
+func (tr *Tracer) start(t *Trace, hops uint16, now api.Instant) *Trace {
+	t.path = api.Path{At: now, Hops: make([]netip.Addr, bits.Len16(t.route.all()))}
+	if !tr.ask(t, hops, now) {
+		return nil
+	}
+	tr.traces[t.tuple] = t
+	tr.queue = append(tr.queue, t)
+	return t
+}
+
+// ask sends a round of probes, and reports whether any left.
+func (tr *Tracer) ask(t *Trace, hops uint16, now api.Instant) (asked bool) {
+	for hops = tr.budget.take(t, hops&t.route.all(), now); hops != 0; hops &= hops - 1 {
+		i := bits.TrailingZeros16(hops)
+		if tr.send(wire.TraceProbe(t.tuple, t.dscp, uint8(i+1))) == nil {
+			t.path.Asked |= 1 << i
+			asked = true
+		}
+	}
+	t.rounds++
+	t.sent = now
+	return asked
+}
+
+// Reply takes a switch's answer.
+func (tr *Tracer) Reply(r wire.Reply) {
+	t := tr.traces[r.Tuple]
+	if t == nil || t.path.Asked&(1<<(r.Distance-1)) == 0 || t.path.Hops[r.Distance-1].IsValid() {
+		return
+	}
+	t.path.Pieced = t.path.Pieced || t.path.At != t.sent && t.answered() != 0
+	t.path.Hops[r.Distance-1], t.path.At = r.From, t.sent
+	t.Done = t.Done || t.answered() == t.path.Asked
+}
+
+// Step gives unanswered hops a second round, and ends traces that have had theirs.
+func (tr *Tracer) Step(now api.Instant) {
+	tr.queue = slices.DeleteFunc(tr.queue, func(t *Trace) bool {
+		waited := now.Sub(t.sent)
+		if !t.Done && waited >= replyWait {
+			// The hops beside a silent one may stand in for it. In a storm, though, a switch is silent because
+			// it has been asked too much, and the budget is better spent on first rounds for other five-tuples.
+			storm := t.urgency <= wire.Heavy && tr.budget.replies.TokensAt(now.Time()) < float64(tr.budget.replies.Burst())/2
+			t.Done = t.rounds > 1 || storm || !tr.ask(t, ^t.answered(), now)
+		}
+		if waited > keep && tr.traces[t.tuple] == t {
+			delete(tr.traces, t.tuple)
+		}
+		return waited > keep
+	})
+}

@@ -1,0 +1,144 @@
+package twohost
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/netip"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"dropsight/internal/agent/evidence"
+	"dropsight/internal/api"
+)
+
+// Result is what the two hosts saw.
+type Result struct {
+	Out  Direction `json:"out"`
+	In   Direction `json:"in"`
+	Host []Trouble `json:"host_trouble,omitempty"`
+}
+
+// Direction is the probes one way. Counters.Sent is the sender's count; the rest are the receiver's.
+type Direction struct {
+	From     netip.Addr   `json:"from"`
+	To       netip.Addr   `json:"to"`
+	Counters api.Counters `json:"counters"`
+	Tuples   []*Harm      `json:"tuples,omitempty"`
+	Flips    []api.Flip   `json:"flips,omitempty"`
+
+	byTuple map[api.Tuple]*Harm
+}
+
+// Harm is what happened to one five-tuple.
+type Harm struct {
+	api.Tuple
+	Lost    int          `json:"lost"`
+	Corrupt int          `json:"corrupt"`
+	Hops    []netip.Addr `json:"hops,omitempty"`
+}
+
+// Trouble is a cause of missing probes that lay in a host.
+type Trouble struct {
+	Host  netip.Addr `json:"host"`
+	Cause api.Cause  `json:"cause"`
+}
+
+// add takes an update from the host that receives in and sends out.
+func (r *Result) add(u update, in, out *Direction) {
+	out.Counters.Sent, u.Counters.Sent = u.Counters.Sent, in.Counters.Sent
+	in.Counters = u.Counters
+	for _, h := range u.Hits {
+		switch h.Kind {
+		case api.Loss:
+			in.harm(h.Tuple, h.Path).Lost += h.Harmed
+		case api.Corruption:
+			in.harm(h.Tuple, h.Path).Corrupt += h.Harmed
+			in.Flips = append(in.Flips, h.Flips...)
+		}
+	}
+	in.Flips = evidence.SumFlips(in.Flips)
+	for _, recall := range u.Recalls {
+		in.harm(recall.Tuple, nil).Lost -= recall.Count
+	}
+	slices.SortStableFunc(in.Tuples, func(a, b *Harm) int { return cmp.Compare(b.Lost+b.Corrupt, a.Lost+a.Corrupt) })
+	for _, ev := range u.Host {
+		if t := (Trouble{in.To, ev.Cause}); !slices.Contains(r.Host, t) {
+			r.Host = append(r.Host, t)
+		}
+	}
+}
+
+func (d *Direction) harm(t api.Tuple, path *api.Path) *Harm {
+	if d.byTuple == nil {
+		d.byTuple = map[api.Tuple]*Harm{}
+	}
+	h := d.byTuple[t]
+	if h == nil {
+		h = &Harm{Tuple: t}
+		d.byTuple[t], d.Tuples = h, append(d.Tuples, h)
+	}
+	if path != nil && answered(path.Hops) > answered(h.Hops) {
+		h.Hops = path.Hops
+	}
+	return h
+}
+
+func answered(hops []netip.Addr) int {
+	return len(slices.DeleteFunc(slices.Clone(hops), func(a netip.Addr) bool { return !a.IsValid() }))
+}
+
+// Clean reports whether probes arrived both ways, and none was lost, corrupt or unaccounted for.
+func (r *Result) Clean() bool {
+	return !slices.ContainsFunc([]api.Counters{r.Out.Counters, r.In.Counters}, func(c api.Counters) bool {
+		return c.Received == 0 || c.Corrupt > 0 || c.Received+c.Late+c.HostSide < c.Sent
+	})
+}
+
+// Line sums up both directions so far. Losses show about 2 s after they happen.
+func (r *Result) Line() string {
+	return fmt.Sprintf("out: sent %d, lost %d, corrupt %d    in: sent %d, lost %d, corrupt %d",
+		r.Out.Counters.Sent, r.Out.Counters.Lost, r.Out.Counters.Corrupt, r.In.Counters.Sent, r.In.Counters.Lost, r.In.Counters.Corrupt)
+}
+
+// Print writes the result for people.
+func (r *Result) Print(w io.Writer) error {
+	const mostRows = 25
+	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, d := range []*Direction{&r.Out, &r.In} {
+		c := d.Counters
+		fmt.Fprintf(t, "\n%s -> %s: sent %d, lost %d (%.4f%%), corrupt %d, late %d, dropped by a host %d, unaccounted for %d\n",
+			d.From, d.To, c.Sent, c.Lost, 100*float64(c.Lost)/float64(max(1, c.Sent)), c.Corrupt, c.Late, c.HostSide,
+			c.Sent-min(c.Sent, c.Received+c.Lost+c.Late+c.HostSide))
+		if len(d.Tuples) > 0 {
+			fmt.Fprintln(t, "  SRC PORT\tDST PORT\tLOST\tCORRUPT\tHOPS")
+		}
+		for _, h := range d.Tuples[:min(mostRows, len(d.Tuples))] {
+			fmt.Fprintf(t, "  %d\t%d\t%d\t%d\t%s\n", h.SrcPort, h.DstPort, h.Lost, h.Corrupt, hopsText(h.Hops))
+		}
+		if more := len(d.Tuples) - mostRows; more > 0 {
+			fmt.Fprintf(t, "  and %d more five-tuples; --json lists all\n", more)
+		}
+		for _, f := range d.Flips {
+			fmt.Fprintf(t, "  flip: %q byte %d, bit %d, arrived as %d, %d times\n", f.Layer, f.Offset, f.Bit, f.Value, f.Count)
+		}
+	}
+	for _, trouble := range r.Host {
+		fmt.Fprintf(t, "host trouble on %s: %q\n", trouble.Host, trouble.Cause)
+	}
+	return t.Flush()
+}
+
+func hopsText(hops []netip.Addr) string {
+	if len(hops) == 0 {
+		return "not traced"
+	}
+	words := make([]string, len(hops))
+	for i, hop := range hops {
+		if words[i] = "*"; hop.IsValid() {
+			words[i] = hop.WithZone("").String()
+		}
+	}
+	return strings.Join(words, " > ")
+}

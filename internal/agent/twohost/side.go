@@ -1,0 +1,136 @@
+// Package twohost probes between two hosts, with no collector and no topology.
+//
+// One host listens and the other calls it over TCP. Both then probe each other as agents do,
+// and the listener sends what it sees back to the caller.
+package twohost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"time"
+
+	"dropsight/internal/agent/ledger"
+	"dropsight/internal/agent/prober"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+	"dropsight/internal/rotation"
+)
+
+// Limits on Settings.
+const (
+	MaxRate        = 1e6
+	MaxSourcePorts = 512
+	MaxSinkPorts   = 64
+	// DefaultPort keeps clear of a fleet's ports.
+	DefaultPort = api.DefaultPort - api.PortSpan
+)
+
+// Settings are the caller's, and hold for both directions.
+type Settings struct {
+	Version  int
+	Key      api.ProbeKey
+	Rate     float64 // probes a second
+	Size     int     // of the UDP payload; zero for a mix up to the MTU
+	MTU      int
+	DSCP     int
+	Count    uint64 // zero for no limit
+	Duration time.Duration
+	Src, Dst rotation.Range
+}
+
+func (s *Settings) check(addr netip.Addr) error {
+	largest := s.MTU - wire.Overhead(addr)
+	switch {
+	case s.Version != wire.Version:
+		return fmt.Errorf("the caller speaks probe format %d and the listener %d", s.Version, wire.Version)
+	case !(s.Rate >= 1 && s.Rate <= MaxRate):
+		return fmt.Errorf("the rate must be from 1 to %.0f probes a second", MaxRate)
+	case s.MTU < 576 || s.MTU > 65000:
+		return errors.New("the MTU must be from 576 to 65000")
+	case s.Size != 0 && (s.Size < wire.MinSize || s.Size > largest):
+		return fmt.Errorf("the size must be from %d to %d bytes at an MTU of %d", wire.MinSize, largest, s.MTU)
+	case s.DSCP < 0 || s.DSCP > 63:
+		return errors.New("the DSCP must be from 0 to 63")
+	case s.Duration < 0:
+		return errors.New("the duration must not be negative")
+	case s.Src.Count > MaxSourcePorts || s.Dst.Count > MaxSinkPorts || s.Src.Stride != min(1, s.Src.Count) || s.Dst.Stride != min(1, s.Dst.Count):
+		return errors.New("too many ports")
+	}
+	return nil
+}
+
+// update is what one host has seen since its last.
+type update struct {
+	Counters api.Counters
+	Hits     []api.Hit
+	Recalls  []api.Recall
+	Host     []api.HostEvent
+	Stopped  bool   // it sends no more probes
+	Done     bool   // and it has judged all of the peer's
+	Error    string `json:",omitempty"`
+}
+
+// side is one host's part.
+type side struct {
+	*prober.Prober
+	settings *Settings
+	roster   api.Roster
+	plan     api.Assignment
+}
+
+func openSide(local, peer netip.Addr, port uint16, s *Settings) (*side, error) {
+	const tick = 10 * time.Millisecond
+	d := &side{settings: s, roster: api.Roster{Racks: [][]netip.Addr{{peer}}}, plan: api.Assignment{
+		Keys: []api.ProbeKey{s.Key}, Port: port, MTU: s.MTU, Classes: []int{s.DSCP},
+		// Short trains at low rates reach more five-tuples.
+		Tick: tick, Train: int(math.Ceil(min(64, s.Rate/500))), Visit: 8,
+		Inbound: s.Rate * max(1, float64(s.Size)/128), TraceRate: 20, TraceBurst: 40,
+		Sources: []api.Source{{Addr: local}},
+	}}
+	var err error
+	if d.Prober, err = prober.Open(&d.roster, &d.plan, s.Src, s.Dst); err != nil {
+		return nil, err
+	}
+	d.SetSize(s.Size)
+	d.SetLimit(s.Count)
+	return d, nil
+}
+
+func (d *side) setRate(rate float64) error {
+	d.plan.Sources = []api.Source{{Addr: d.plan.Sources[0].Addr, Shares: []api.Share{{Rate: rate}}}}
+	return d.Assign(&d.roster, &d.plan)
+}
+
+// run probes until the settings' limits are reached or stop ends, and calls tell about once a second.
+// It returns when the peer has stopped too and every probe has had its verdict, or when ctx ends.
+func (d *side) run(ctx, stop context.Context, peerStopped func() bool, tell func(update)) (err error) {
+	var opened, began, quiet, told time.Duration
+	var stopped bool
+	runErr := d.Run(func(now time.Duration) bool {
+		if opened == 0 {
+			opened, told = now, now+ledger.Grace
+		}
+		s, stopping := d.settings, false
+		switch {
+		case stopped:
+		case stop.Err() != nil, began != 0 && s.Duration > 0 && now-began >= s.Duration, s.Count > 0 && d.Counters().Sent >= s.Count:
+			stopped, stopping, err = true, true, d.setRate(0)
+		case began == 0 && now-opened > ledger.Grace+200*time.Millisecond: // until then, the peer cannot vouch
+			began, err = now, d.setRate(s.Rate)
+		}
+		if !stopped || !peerStopped() {
+			quiet = now
+		}
+		done := now-quiet > time.Second && d.Idle() // a second is for the last closers
+		if done || stopping || now-told >= time.Second {
+			r := d.Evidence()
+			tell(update{Counters: d.Counters(), Hits: r.Hits, Recalls: r.Recalls, Host: r.Host, Stopped: stopped, Done: done})
+			told = now
+		}
+		return err == nil && !done && ctx.Err() == nil
+	})
+	return errors.Join(err, runErr)
+}

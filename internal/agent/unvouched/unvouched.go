@@ -1,0 +1,55 @@
+// Package unvouched remembers the times for which a host cannot vouch.
+package unvouched
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// Memory is how far back a Log answers. Nobody vouches for anything older.
+const Memory = time.Minute
+
+// Span is a stretch of trouble.
+type Span struct {
+	From, Until api.Instant
+	// Cause is set if the trouble is only worth reporting once it has cost a probe.
+	Cause  api.Cause
+	Detail string
+}
+
+// Log is a host's recent trouble. The zero value has none.
+type Log struct {
+	spans []Span // by Until
+}
+
+// Add records trouble that ended no earlier than any before it.
+func (l *Log) Add(s Span) {
+	l.spans = slices.DeleteFunc(l.spans, func(old Span) bool {
+		if old.Cause == s.Cause && old.Until >= s.From {
+			s.From = min(s.From, old.From)
+			return true
+		}
+		return s.Until.Sub(old.Until) > 2*Memory
+	})
+	l.spans = append(l.spans, s)
+}
+
+// During returns the latest trouble that overlaps the given time, if any does.
+func (l *Log) During(from, until api.Instant) (Span, bool) {
+	for _, s := range slices.Backward(l.spans) {
+		if s.Until >= from && s.From <= until {
+			return s, true
+		}
+	}
+	return Span{}, false
+}
+
+// Last returns when the latest trouble ended.
+func (l *Log) Last() (last api.Instant) {
+	for _, s := range l.spans {
+		last = max(last, s.Until)
+	}
+	return last
+}

@@ -1,0 +1,141 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"dropsight/internal/agent/spool"
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/clock"
+)
+
+const (
+	// A collector that declines an upload for now is asked again after a pause that doubles between these.
+	leastBackoff = 50 * time.Millisecond
+	mostBackoff  = 3 * time.Second
+	// Refused reports are offered again this often, in case the collectors have been upgraded.
+	reofferEvery = 10 * time.Minute
+	// A disk that stays full is reported again this often.
+	diskFullEvery = 5 * time.Second
+)
+
+// keepSpooling moves submitted reports to the disk. Those that arrive during one fsync share the next.
+func (u *Uplink) keepSpooling(ctx context.Context) {
+	var reported time.Duration // when a full disk was last reported; 0 if it has room
+	for {
+		u.spool.Add(u.takeQueue()...)
+		u.spooled.raise()
+
+		var retry time.Duration
+		if err := u.spool.Err(); err == nil {
+			reported = 0
+		} else if retry = spool.RetryEvery; u.Orders() != nil && (reported == 0 || clock.Mono()-reported >= diskFullEvery) {
+			reported = u.reportDiskFull(err, reported)
+		}
+		if !u.submitted.wait(ctx, retry) {
+			return
+		}
+	}
+}
+
+// reportDiskFull submits a host event from since, or from now if that is 0, until now, which it returns.
+func (u *Uplink) reportDiskFull(err error, since time.Duration) time.Duration {
+	now := clock.Mono()
+	if since == 0 {
+		since = now
+	}
+	u.Submit(api.Report{Host: []api.HostEvent{{
+		Cause: api.DiskFull, At: u.Instant(since), Until: u.Instant(now), Wall: clock.Wall().Add(since - now), Detail: err.Error(),
+	}}})
+	return now
+}
+
+func (u *Uplink) keepDelivering(ctx context.Context) {
+	failing := trouble{what: "delivering reports"}
+	backoff := leastBackoff
+	var reofferAt time.Duration
+	for {
+		err := u.deliverAll(ctx)
+		if err == nil && u.spool.Len() > 0 && clock.Mono() >= reofferAt {
+			reofferAt = clock.Mono() + reofferEvery
+			u.reoffer(ctx)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		failing.note(err)
+		if unreachable, ok := errors.AsType[client.Unreachable](err); ok && !unreachable.Mistrusted() {
+			continue // the client has paced its attempts already
+		}
+		if err != nil {
+			sleep(ctx, backoff/2+rand.N(backoff/2))
+			backoff = min(2*backoff, mostBackoff)
+			continue
+		}
+		backoff = leastBackoff
+		var limit time.Duration
+		if u.spool.Len() > 0 {
+			limit = reofferEvery
+		}
+		if !u.spooled.wait(ctx, limit) {
+			return
+		}
+	}
+}
+
+// deliverAll returns nil once the spool has nothing more to send.
+func (u *Uplink) deliverAll(ctx context.Context) error {
+	for {
+		batch := u.spool.Next()
+		if len(batch) == 0 {
+			return nil
+		}
+		if err := u.deliver(ctx, batch); err != nil {
+			return err
+		}
+	}
+}
+
+// deliver uploads a batch. If the collector refuses it, the halves go separately, until the culprit is alone.
+func (u *Uplink) deliver(ctx context.Context, batch []api.Report) error {
+	err := u.client.Upload(ctx, batch)
+	switch {
+	case err == nil:
+		u.spool.Acknowledged(batch)
+		return nil
+	case !refusesContent(err):
+		return err
+	case len(batch) == 1:
+		slog.Error("the collector refuses a report; it stays on disk and will be offered again", "id", batch[0].ID, "error", err)
+		return u.spool.SetAside(batch[0])
+	}
+	if err := u.deliver(ctx, batch[:len(batch)/2]); err != nil {
+		return err
+	}
+	return u.deliver(ctx, batch[len(batch)/2:])
+}
+
+// reoffer gives way to fresh reports after each refused one.
+func (u *Uplink) reoffer(ctx context.Context) {
+	for r := range u.spool.Refused() {
+		batch := []api.Report{r}
+		err := u.client.Upload(ctx, batch)
+		if err == nil {
+			u.spool.Acknowledged(batch)
+		}
+		if err != nil && !refusesContent(err) || u.deliverAll(ctx) != nil {
+			u.spooled.raise()
+			return
+		}
+	}
+}
+
+func refusesContent(err error) bool {
+	status := client.StatusOf(err)
+	return status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge || status == http.StatusUnprocessableEntity
+}

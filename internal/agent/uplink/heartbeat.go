@@ -1,0 +1,135 @@
+package uplink
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"reflect"
+	"time"
+
+	"dropsight/internal/agent/hostnet"
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/clock"
+)
+
+const (
+	// defaultInterval holds until a collector has given one, and after a refusal.
+	defaultInterval = time.Second
+	// leastInterval is the pause before a heartbeat that cannot wait for its turn.
+	leastInterval = 50 * time.Millisecond
+)
+
+// heart sends the heartbeats. One goroutine owns it.
+type heart struct {
+	*Uplink
+	timeline timeline
+	// name is what the collector has called this run. A cached one is not claimed: the disk may be a clone.
+	name   string
+	latest Orders   // its two parts may not fit each other yet
+	saved  snapshot // what the disk has, or is about to get
+	rough  bool     // the last heartbeat was hurried for the timeline's sake
+}
+
+func newHeart(u *Uplink) *heart {
+	h := &heart{Uplink: u}
+	if orders := u.Orders(); orders != nil {
+		h.latest, h.timeline = *orders, timeline{anchor: *u.anchor.Load(), anchored: true}
+	}
+	return h
+}
+
+func (h *heart) run(ctx context.Context) {
+	failing := trouble{what: "reaching the collectors"}
+	for {
+		pause, err := h.beat(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		failing.note(err)
+		if !h.beatNow.wait(ctx, pause-rand.N(pause/10)) { // the jitter spreads a fleet that started at once
+			return
+		}
+	}
+}
+
+// beat sends one heartbeat and returns the pause before the next.
+func (h *heart) beat(ctx context.Context) (time.Duration, error) {
+	hb := h.message()
+	reply, timing, err := h.client.TimedHeartbeat(ctx, hb)
+	if err != nil {
+		h.mu.Lock()
+		h.surveys = append(hb.Surveys, h.surveys...) // Note trims them
+		h.mu.Unlock()
+		if client.StatusOf(err) == http.StatusNotFound && h.name != "" {
+			h.name = ""
+			return leastInterval, err
+		}
+		return defaultInterval, err
+	}
+	rough := h.timeline.observe(exchange{timing.Sent, timing.Received, reply.Now, timing.Node})
+	h.anchor.Store(new(h.timeline.anchor))
+	h.obey(reply)
+	if now := h.snapshot(); now.Orders != nil && now.outdates(h.saved) {
+		h.saved = now
+		h.stateChanged.raise()
+	}
+	if h.rough = rough && !h.rough; h.rough {
+		return leastInterval, nil
+	}
+	return max(cmp.Or(reply.Interval, defaultInterval), leastInterval), nil
+}
+
+func (h *heart) goodbye(ctx context.Context) {
+	if h.name != "" {
+		hb := h.message()
+		hb.Goodbye = true
+		_, _ = h.client.Heartbeat(ctx, hb) // unheard, the agent shows as silent instead of stopped
+	}
+}
+
+func (h *heart) message() *api.Heartbeat {
+	hb := &api.Heartbeat{Name: h.name, Run: h.runID, Spooled: h.spool.Len(), DiskFull: h.spool.Err() != nil, DriftPPM: h.timeline.driftPPM}
+	if h.name == "" {
+		hb.Hostname, _ = os.Hostname() // only a hint
+		var err error
+		if hb.Addresses, err = hostnet.OwnAddresses(); err != nil {
+			slog.Warn("the collector will not know this host", "error", err)
+		}
+	}
+	if h.latest.Roster != nil {
+		hb.Roster = h.latest.Roster.Version
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	hb.Assignment, hb.Counters, hb.Behind = h.status.Assignment, h.status.Counters, h.status.Behind
+	hb.Heard, hb.Surveys, hb.Warnings = h.status.Heard, h.surveys, h.warnings
+	h.status.Heard, h.surveys, h.warnings = nil, nil, nil
+	return hb
+}
+
+// obey publishes new orders once the roster and the assignment fit each other.
+func (h *heart) obey(reply *api.HeartbeatReply) {
+	h.name = reply.Name
+	if reply.Name == h.latest.Name && reply.Roster == nil && reply.Assignment == nil {
+		return
+	}
+	next := Orders{reply.Name, cmp.Or(reply.Roster, h.latest.Roster), cmp.Or(reply.Assignment, h.latest.Assignment)}
+	h.latest = next
+	if next.Roster == nil || next.Assignment == nil || next.Assignment.Roster != next.Roster.Version {
+		return
+	}
+	if current := h.Orders(); reflect.DeepEqual(current, &next) {
+		h.latest = *current
+		return
+	}
+	h.orders.Store(&next)
+	slog.Info("new orders", "name", next.Name, "assignment", next.Assignment.Version)
+}
+
+func (u *Uplink) snapshot() snapshot {
+	return snapshot{Orders: u.Orders(), Anchor: *u.anchor.Load(), Boot: u.boot, Mono: clock.Mono(), Wall: clock.Wall()}
+}

@@ -1,0 +1,152 @@
+// Package uplink is everything between an agent's probe loop and the collectors:
+// heartbeats, orders, the fleet timeline, and reports on their way through the spool.
+//
+// An idle uplink wakes only to send a heartbeat.
+package uplink
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"dropsight/internal/agent/evidence"
+	"dropsight/internal/agent/spool"
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/clock"
+)
+
+const (
+	// farewell is how long a stopping agent tries to deliver its last reports and its goodbye.
+	farewell = time.Second
+	// maxQueued reports may wait for a disk that hangs. Then they are merged.
+	maxQueued = 256
+	// maxSurveys wait for the next heartbeat. The newest are kept.
+	maxSurveys = 256
+)
+
+// Orders are what the collectors want of the agent. They never change; new ones replace them.
+type Orders struct {
+	Name       string
+	Roster     *api.Roster
+	Assignment *api.Assignment
+}
+
+// Status is what heartbeats say about the probing. See api.Heartbeat.
+type Status struct {
+	Assignment string // the version being probed
+	Counters   api.Counters
+	Behind     time.Duration
+	Heard      []netip.Addr
+}
+
+// Uplink is safe for concurrent use. No method but Run blocks.
+type Uplink struct {
+	client *client.Client
+	spool  *spool.Spool
+	runID  uint64
+	boot   string
+
+	orders atomic.Pointer[Orders]
+	anchor atomic.Pointer[anchor]
+
+	submitted, spooled, beatNow, stateChanged signal
+
+	mu       sync.Mutex
+	queue    []api.Report
+	status   Status
+	surveys  []api.Survey
+	warnings []api.Hit
+}
+
+// Open takes the agent's data directory, which only one process can have, until Run returns.
+func Open(dir string, c *client.Client) (*Uplink, error) {
+	s, err := spool.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	u := &Uplink{
+		client: c, spool: s, runID: s.Run(), boot: clock.Boot(),
+		submitted: newSignal(), spooled: newSignal(), beatNow: newSignal(), stateChanged: newSignal(),
+	}
+	u.anchor.Store(new(anchor))
+	u.restore()
+	return u, nil
+}
+
+// Run works until ctx ends. Then it spools what was submitted until then, tries briefly to deliver it, and says goodbye.
+func (u *Uplink) Run(ctx context.Context) error {
+	heart := newHeart(u)
+	var wg sync.WaitGroup
+	wg.Go(func() { heart.run(ctx) })
+	wg.Go(func() { u.keepSpooling(ctx) })
+	wg.Go(func() { u.keepDelivering(ctx) })
+	wg.Go(func() { u.keepState(ctx) })
+	wg.Wait()
+
+	u.spool.Add(u.takeQueue()...)
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
+	defer cancel()
+	wg.Go(func() { _ = u.deliverAll(last) }) // the next run sends what remains
+	heart.goodbye(last)
+	wg.Wait()
+	u.client.Close()
+	return u.spool.Close()
+}
+
+// Orders returns the latest orders, or nil before the first. The pointer stays the same until they change.
+func (u *Uplink) Orders() *Orders { return u.orders.Load() }
+
+// Instant places a reading of clock.Mono on the fleet timeline. It is valid once Orders is not nil.
+func (u *Uplink) Instant(mono time.Duration) api.Instant { return u.anchor.Load().at(mono) }
+
+// Restarted reports whether an earlier run used the data directory.
+func (u *Uplink) Restarted() bool { return u.spool.Used() }
+
+// Submit takes over a report's evidence, which the caller must not change afterwards.
+// The uplink fills in the id, the agent and the times. It is valid once Orders is not nil.
+func (u *Uplink) Submit(r api.Report) {
+	r.Boot, r.Mono, r.Wall = u.boot, clock.Mono(), clock.Wall()
+	r.At = u.Instant(r.Mono)
+	if orders := u.Orders(); orders != nil {
+		r.Agent = orders.Name
+	}
+	u.mu.Lock()
+	if u.queue = append(u.queue, r); len(u.queue) > maxQueued {
+		u.queue = []api.Report{evidence.Merge(u.queue)}
+	}
+	u.mu.Unlock()
+	u.submitted.raise()
+}
+
+// Note sets what the next heartbeat says. A new assignment is told at once.
+func (u *Uplink) Note(s Status, surveys []api.Survey) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if s.Assignment != u.status.Assignment {
+		u.beatNow.raise()
+	}
+	u.status = s
+	u.surveys = append(u.surveys, surveys...)
+	u.surveys = slices.Delete(u.surveys, 0, max(0, len(u.surveys)-maxSurveys))
+}
+
+// Warn sends a heartbeat with the warnings at once. They are not sent again if it fails.
+func (u *Uplink) Warn(hits []api.Hit) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.warnings = append(u.warnings, hits...)
+	u.warnings = slices.Delete(u.warnings, 0, max(0, len(u.warnings)-api.MaxWarnings))
+	u.beatNow.raise()
+}
+
+func (u *Uplink) takeQueue() []api.Report {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	queue := u.queue
+	u.queue = nil
+	return queue
+}

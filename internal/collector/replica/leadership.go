@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"dropsight/internal/collector/store/kv"
+)
+
+// handOverTimeout bounds how long a leader that is stopping waits for a successor.
+const handOverTimeout = 500 * time.Millisecond
+
+// Leadership is one term in which this node leads. Once that has ended every method fails,
+// so nothing that was worked out under it is committed under another.
+type Leadership struct {
+	s      *session
+	term   uint64
+	ctx    context.Context
+	depose context.CancelFunc
+
+	// These belong to the loop.
+	commits  []waiter // by index
+	reads    map[uint64]chan<- outcome
+	lastRead uint64
+}
+
+type outcome struct {
+	index uint64
+	err   error
+}
+
+type waiter struct {
+	index uint64
+	done  chan<- outcome
+}
+
+// keepOffice follows Raft into and out of leadership, and releases those who wait on it.
+func (s *session) keepOffice(status raft.BasicStatus, reads []raft.ReadState) {
+	leading := status.RaftState == raft.StateLeader
+	if s.office != nil && (!leading || s.office.term != status.GetTerm()) {
+		s.leaveOffice()
+	}
+	if !leading {
+		return
+	}
+	if s.office == nil {
+		s.takeOffice(status.GetTerm())
+	}
+	l := s.office
+	for len(l.commits) > 0 && l.commits[0].index <= status.GetCommit() {
+		l.commits[0].done <- outcome{index: l.commits[0].index}
+		l.commits = l.commits[1:]
+	}
+	for _, read := range reads {
+		id := kv.Number(read.RequestCtx)
+		if done, ok := l.reads[id]; ok {
+			done <- outcome{index: read.Index}
+			delete(l.reads, id)
+		}
+	}
+}
+
+func (s *session) takeOffice(term uint64) {
+	l := &Leadership{s: s, term: term, reads: map[uint64]chan<- outcome{}}
+	l.ctx, l.depose = context.WithCancel(s.ctx)
+	s.office = l
+	opening := s.last.Index // of the entry with which Raft opens a term
+	s.workers.Go(func() {
+		if l.WaitApplied(l.ctx, opening) == nil {
+			s.workers.Go(l.promoteLearners)
+			s.cfg.Lead(l.ctx, l)
+		}
+	})
+}
+
+func (s *session) leaveOffice() {
+	if s.office != nil {
+		s.office.depose()
+		s.office = nil
+	}
+}
+
+// handOver passes leadership to the follower that is furthest on, which spares the group a timeout.
+func (s *session) handOver() {
+	l, _ := ask(s, func() *Leadership {
+		if s.office == nil || !s.transfer() {
+			return nil
+		}
+		return s.office
+	})
+	if l == nil {
+		return
+	}
+	// The successor needs this node's vote, so wait until it has won.
+	for deadline := time.Now().Add(handOverTimeout); time.Now().Before(deadline); sleep(s.ctx, tick) {
+		if l.ctx.Err() != nil && s.leader.Load() != nil {
+			return
+		}
+	}
+}
+
+// Commit returns a command's index once a majority has it on disk. It does not wait for it to be applied.
+func (l *Leadership) Commit(ctx context.Context, command []byte) (uint64, error) {
+	return l.propose(ctx, func() error { return l.s.raft.Propose(command) })
+}
+
+func (l *Leadership) propose(ctx context.Context, propose func() error) (uint64, error) {
+	return l.call(ctx, ErrDeposed, func(done chan<- outcome) {
+		switch err := propose(); {
+		case err == nil:
+			l.commits = append(l.commits, waiter{l.s.last.Index + 1, done})
+		case !errors.Is(err, raft.ErrProposalDropped):
+			done <- outcome{err: err}
+		case l.s.raft.BasicStatus().LeadTransferee != raft.None:
+			done <- outcome{err: ErrNotLeader}
+		default:
+			done <- outcome{err: ErrBusy}
+		}
+	})
+}
+
+// Read runs read on a state that includes all that was committed before the call, under any leader.
+func (l *Leadership) Read(ctx context.Context, read func(*kv.Tx) error) error {
+	index, err := l.call(ctx, ErrNotLeader, func(done chan<- outcome) {
+		l.lastRead++
+		l.reads[l.lastRead] = done
+		l.s.raft.ReadIndex(kv.Key("", l.term, l.lastRead))
+	})
+	if err != nil {
+		return err
+	}
+	if err := l.WaitApplied(ctx, index); err != nil {
+		return err
+	}
+	return l.s.view(read)
+}
+
+// View runs read on this node's state, without asking whether it still leads.
+func (l *Leadership) View(read func(*kv.Tx) error) error { return l.s.view(read) }
+
+// Changed returns a channel that is closed when more has been applied.
+func (l *Leadership) Changed() <-chan struct{} {
+	_, changed := l.s.applied.watch()
+	return changed
+}
+
+// WaitApplied returns once View sees the entry at index.
+func (l *Leadership) WaitApplied(ctx context.Context, index uint64) error {
+	for {
+		m, changed := l.s.applied.watch()
+		if m.Applied.Index >= index {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-l.ctx.Done():
+			return ErrNotLeader
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// call has the loop run start if the term still lasts, and waits for its outcome. If the term ends first, it returns lost.
+func (l *Leadership) call(ctx context.Context, lost error, start func(done chan<- outcome)) (uint64, error) {
+	if l.ctx.Err() != nil {
+		return 0, ErrNotLeader
+	}
+	done := make(chan outcome, 1)
+	l.s.post(func() {
+		if l.s.office == l {
+			start(done)
+		}
+	})
+	select {
+	case o := <-done:
+		return o.index, o.err
+	case <-l.ctx.Done():
+		return 0, lost
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}

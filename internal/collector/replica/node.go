@@ -1,0 +1,170 @@
+// Package replica keeps a key-value file the same on a few nodes, by applying commands from a Raft log to it.
+//
+// It does not trust its own disk. A file that fails its checksums is set aside, and at every start a node
+// asks the others what it may have promised before it takes part again: see rejoin.go.
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"dropsight/internal/collector/store/kv"
+)
+
+// retryPause is how long a node rests after its disk has failed it.
+const retryPause = time.Second
+
+// Errors that a caller can cure by asking again, perhaps elsewhere.
+var (
+	// ErrNotLeader means that the request was not carried out.
+	ErrNotLeader = errors.New("this node is not the leader")
+	// ErrDeposed means that a command may or may not take effect.
+	ErrDeposed = errors.New("this node stopped leading before the change was confirmed")
+	// ErrBusy means that the request was not carried out, because too much is waiting for the disk.
+	ErrBusy = errors.New("the collectors are saving as fast as they can")
+)
+
+// errReopen ends a session whose files must be opened afresh.
+var errReopen = errors.New("reopen")
+
+// Config describes a node.
+type Config struct {
+	Address string   // where the others reach this node; also its identity
+	Peers   []string // the first members, Address among them; empty for a node that stands alone
+	Dir     string
+	TLS     *tls.Config // for calls to other nodes
+	Log     *slog.Logger
+
+	// TrustDisk lets the node go on although too few of the others answer.
+	TrustDisk bool
+
+	// Format names the layout of what Apply writes. A file with another is refused.
+	Format int
+	// Apply carries out a committed command, the same way on every node.
+	// It may use any key that starts with a letter.
+	Apply func(tx *kv.Tx, command []byte) error
+	// Lead is called once this node leads and has applied all that was committed before. ctx ends with the term.
+	Lead func(ctx context.Context, l *Leadership)
+}
+
+// Node is one member of a group. Its methods are safe for concurrent use.
+type Node struct {
+	cfg      Config
+	client   *http.Client
+	disk     *disk
+	trusting bool     // TrustDisk has yet to be used; it does not cover what happens to the disk later
+	promise  *promise // nil until the others have been heard; it outlasts a session only if the disk was not at fault
+
+	current   atomic.Pointer[session]
+	receiving sync.Mutex // held while a snapshot arrives
+
+	mu      sync.Mutex
+	trouble string
+}
+
+// Open checks the data directory and locks it.
+func Open(cfg Config) (*Node, error) {
+	cfg.Peers = slices.Compact(slices.Sorted(slices.Values(cfg.Peers)))
+	if len(cfg.Peers) == 0 {
+		cfg.Peers = []string{cfg.Address}
+	}
+	if !slices.Contains(cfg.Peers, cfg.Address) {
+		return nil, fmt.Errorf("this node's address %s is not among its peers %v", cfg.Address, cfg.Peers)
+	}
+	d, err := lockDisk(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	return &Node{cfg: cfg, client: newClient(cfg.TLS), disk: d, trusting: cfg.TrustDisk, trouble: "it has just started"}, nil
+}
+
+// Run takes part in the group until ctx ends. When the disk fails or fills, the node withdraws,
+// and starts over as if it had been restarted. Run gives up only on what waiting cannot mend.
+func (n *Node) Run(ctx context.Context) error {
+	defer n.disk.unlock()
+	defer n.client.CloseIdleConnections()
+	for ctx.Err() == nil {
+		err := n.runSession(ctx)
+		if _, fatal := errors.AsType[fatalError](err); fatal || errors.Is(err, os.ErrPermission) {
+			return err
+		}
+		if err == nil || errors.Is(err, errReopen) {
+			continue
+		}
+		n.promise = nil
+		n.setTrouble("its disk failed: " + err.Error())
+		sleep(ctx, retryPause)
+	}
+	return nil
+}
+
+// fatalError needs an operator.
+type fatalError struct{ error }
+
+func (n *Node) runSession(ctx context.Context) error {
+	files, err := n.disk.open(n.cfg)
+	if err != nil {
+		return err
+	}
+	defer files.close()
+	s, err := newSession(n, files)
+	if err != nil {
+		return err
+	}
+	return s.run(ctx)
+}
+
+// Leader returns the address of the node that this one follows, or its own if it leads.
+// Otherwise it returns an error that says why there is none.
+func (n *Node) Leader() (string, error) {
+	if s := n.current.Load(); s != nil {
+		if leader := s.leader.Load(); leader != nil {
+			return *leader, nil
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.trouble != "" {
+		return "", errors.New("this node is waiting: " + n.trouble)
+	}
+	return "", errors.New("this node knows no leader: an election is under way, or it cannot reach a majority")
+}
+
+// Members returns the addresses of the group's nodes, as far as this one knows.
+func (n *Node) Members() []string {
+	if s := n.current.Load(); s != nil {
+		if all := s.applied.get().Members.all(); len(all) > 0 {
+			return all
+		}
+	}
+	return n.cfg.Peers
+}
+
+// Transport carries requests to other nodes.
+func (n *Node) Transport() http.RoundTripper { return n.client.Transport }
+
+// setTrouble records why the node takes no part, and logs each new reason once. "" means that it does.
+func (n *Node) setTrouble(reason string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if reason != n.trouble && reason != "" {
+		n.cfg.Log.Warn("this node is waiting", "because", reason)
+	}
+	n.trouble = reason
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"dropsight/internal/collector/store/kv"
+)
+
+// applyRest lets entries gather between transactions on the state file, which no acknowledgement waits for.
+const applyRest = 40 * time.Millisecond
+
+// scrubPeriod is how often the state file is read through, so that damage is found while others have a good copy.
+const scrubPeriod = 6 * time.Hour
+
+// work carries out a queue's storage messages. Their responses, acknowledgements among them, leave only afterwards.
+// After each batch it rests for four times as long as that took, up to rest.
+func (s *session) work(q *queue, do func([]*raftpb.Message) error, rest time.Duration) {
+	for batch := q.take(s.ctx); batch != nil; batch = q.take(s.ctx) {
+		began := time.Now()
+		if err := do(batch); err != nil {
+			s.fail(err)
+			return
+		}
+		s.post(func() {
+			for _, m := range batch {
+				for _, response := range m.Responses {
+					s.route(response)
+				}
+			}
+		})
+		time.Sleep(min(4*time.Since(began), rest))
+	}
+}
+
+func (s *session) save(batch []*raftpb.Message) error {
+	return s.log.save(batch, s.applied.get().Applied.Index)
+}
+
+// apply carries out committed entries in one transaction.
+func (s *session) apply(batch []*raftpb.Message) error {
+	m := s.applied.get()
+	var changes []*raftpb.ConfChange
+	err := s.state.Update(func(tx *kv.Tx) error {
+		for _, message := range batch {
+			for _, e := range message.Entries {
+				m.Applied = positionOf(e)
+				if e.GetType() == raftpb.EntryConfChange {
+					change := &raftpb.ConfChange{}
+					if err := proto.Unmarshal(e.Data, change); err != nil {
+						return err
+					}
+					m.Members = m.Members.with(change.GetType(), string(change.Context))
+					changes = append(changes, change)
+				} else if len(e.Data) > 0 {
+					if err := s.cfg.Apply(tx, e.Data); err != nil {
+						return fatalError{fmt.Errorf("log entry %d: %w", e.GetIndex(), err)}
+					}
+				}
+			}
+		}
+		return m.write(tx)
+	})
+	if err != nil {
+		return err
+	}
+	s.applied.set(m)
+	if len(changes) > 0 {
+		s.post(func() { s.changeMembers(changes, m.Members) })
+	}
+	return nil
+}
+
+func (s *session) scrub() {
+	for sleep(s.ctx, scrubPeriod); s.ctx.Err() == nil; sleep(s.ctx, scrubPeriod) {
+		s.verify()
+	}
+}
+
+func (s *session) verify() {
+	if err := s.state.Verify(); err != nil {
+		s.fail(err)
+	}
+}
+
+// raftLogger passes on the library's running commentary only at debug level.
+func raftLogger(l *slog.Logger) raft.Logger {
+	if l.Enabled(context.Background(), slog.LevelDebug) {
+		return &raft.DefaultLogger{Logger: slog.NewLogLogger(l.Handler(), slog.LevelDebug)}
+	}
+	return &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+}

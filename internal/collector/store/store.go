@@ -1,0 +1,123 @@
+// Package store is the collectors' replicated state: reports, findings, silences and notes.
+//
+// It changes only through Apply, whose result depends on nothing but the state and the command.
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/store/kv"
+)
+
+// Format is the version of the tables and commands below.
+const Format = 2
+
+// The tables, by the first byte of their keys.
+const (
+	totalsKey    = "c" // Totals
+	idTable      = "d" // run, last N of a range of saved ids: its first N
+	findingTable = "f" // id: JSON
+	indexTable   = "i" // term, revision: summary
+	muteTable    = "m" // hash of the device: JSON
+	noteTable    = "n" // hash of the name, number: a piece of the value
+	pinTable     = "p" // Seq, hash of a finding's id: a chunk of one report
+	reportTable  = "r" // last Seq: chunk
+)
+
+// A command's first byte says how the rest is encoded.
+const (
+	batchCommand  = 'B'
+	changeCommand = 'C'
+)
+
+// Totals are the state's counters.
+type Totals struct {
+	Seq          uint64      `json:"seq"`      // of the last report saved
+	Revision     uint64      `json:"revision"` // of the last change to a finding
+	Located      uint64      `json:"located"`  // the Seq up to which a locator is known to have weighed the reports
+	Latest       api.Instant `json:"latest"`   // the latest moment that a command was made at
+	ReportBytes  int64       `json:"report_bytes"`
+	FindingBytes int64       `json:"finding_bytes"` // their reports included
+}
+
+// Change is any command that saves no reports. Its parts take effect together.
+type Change struct {
+	At       api.Instant       `json:"at"`
+	Findings []api.Finding     `json:"findings,omitempty"`
+	Located  uint64            `json:"located,omitempty"`
+	Ack      *Ack              `json:"ack,omitempty"`
+	Mutes    []api.Mute        `json:"mutes,omitempty"`  // each replaces the device's
+	Unmute   []string          `json:"unmute,omitempty"` // devices
+	Notes    map[string][]byte `json:"notes,omitempty"`  // an empty value deletes
+	Prune    *Retention        `json:"prune,omitempty"`
+}
+
+// Command encodes the change for Apply.
+func (c *Change) Command() ([]byte, error) {
+	data, err := json.Marshal(c)
+	return append([]byte{changeCommand}, data...), err
+}
+
+// writer is a transaction with its totals at hand.
+type writer struct {
+	*kv.Tx
+	Totals
+}
+
+// Apply carries out a command from Packed.Command or Change.Command.
+func Apply(tx *kv.Tx, command []byte) (err error) {
+	w := &writer{Tx: tx}
+	if w.Totals, err = ReadTotals(tx); err != nil {
+		return err
+	}
+	switch command[0] {
+	case batchCommand:
+		err = w.saveReports(command[1:])
+	case changeCommand:
+		err = w.change(command[1:])
+	default:
+		err = fmt.Errorf("unknown command %q: another node runs a newer dropsight", command[0])
+	}
+	if err != nil {
+		return err
+	}
+	totals, err := api.Marshal(w.Totals)
+	tx.Put(kv.Key(totalsKey), totals)
+	return err
+}
+
+func (w *writer) change(data []byte) error {
+	var c Change
+	err := json.Unmarshal(data, &c)
+	w.Latest, w.Located = max(w.Latest, c.At), max(w.Located, c.Located)
+	for i := range c.Findings {
+		err = errors.Join(err, w.saveFinding(&c.Findings[i]))
+	}
+	if c.Ack != nil {
+		err = errors.Join(err, w.acknowledge(c.Ack))
+	}
+	for _, device := range c.Unmute {
+		w.Delete(muteKey(device))
+	}
+	for _, mute := range c.Mutes {
+		err = errors.Join(err, w.saveMute(mute))
+	}
+	for name, value := range c.Notes {
+		w.saveNote(name, value)
+	}
+	if c.Prune != nil {
+		err = errors.Join(err, w.prune(*c.Prune))
+	}
+	return err
+}
+
+// ReadTotals returns the state's counters.
+func ReadTotals(tx *kv.Tx) (t Totals, err error) {
+	if data := tx.Get(kv.Key(totalsKey)); data != nil {
+		err = api.Unmarshal(data, &t)
+	}
+	return t, err
+}
