@@ -14,8 +14,27 @@ const (
 	Loss       Kind = "loss"
 	Corruption Kind = "corruption"
 	Delay      Kind = "delay"
+	Congestion Kind = "congestion" // loss with evidence of a full queue
 	Host       Kind = "host"
 	Unknown    Kind = "unknown"
+)
+
+// Severity says whether a finding should wake somebody.
+type Severity string
+
+// The severities.
+const (
+	Critical Severity = "critical"
+	Warning  Severity = "warning"
+)
+
+// Ending is how a finding's harm stopped.
+type Ending string
+
+// The endings. Only the first is any sign of a repair.
+const (
+	UnderTraffic Ending = "under_traffic" // probes went on crossing the link
+	Drained      Ending = "drained"       // routes moved off the link
 )
 
 // State is where a finding is in its life.
@@ -45,6 +64,9 @@ type Finding struct {
 	ID    string `json:"id"`
 	State State  `json:"state"`
 	Kind  Kind   `json:"kind"`
+	// Severity is empty in the store for a finding of version 0.1. Graded fills it in.
+	Severity Severity `json:"severity,omitempty"`
+	Ending   Ending   `json:"ending,omitempty"` // once closed, if it is known
 
 	Link     *Link  `json:"link,omitempty"`     // only when one link is isolated
 	Suspects []Link `json:"suspects,omitempty"` // otherwise, the links that the evidence cannot tell apart
@@ -53,7 +75,16 @@ type Finding struct {
 	Cause    Cause  `json:"cause,omitempty"`
 	Why      string `json:"why,omitempty"` // for people: why this port and not its neighbours
 
-	LossRate    float64   `json:"loss_rate"`
+	LossRate float64 `json:"loss_rate"`
+	// LossRateLow and LossRateHigh are a 95% range for LossRate.
+	LossRateLow  float64 `json:"loss_rate_low"`
+	LossRateHigh float64 `json:"loss_rate_high"`
+	// Sizes is the loss by packet size. BySize says that size decides which packets are lost.
+	Sizes  []SizeLoss `json:"sizes,omitempty"`
+	BySize bool       `json:"by_size,omitempty"`
+	// Unreachable says who cannot reach whom, or not on every path, because of a black hole.
+	Unreachable []Reach `json:"unreachable,omitempty"`
+
 	Hits        int       `json:"hits,omitempty"`   // trains
 	Harmed      int       `json:"harmed,omitempty"` // probes
 	Pending     Pending   `json:"pending,omitzero"`
@@ -85,6 +116,32 @@ type Finding struct {
 	Revision      uint64           `json:"revision"`
 	FirstRevision uint64           `json:"first_revision,omitempty"` // the Revision at which it was first saved
 	Acknowledged  *Acknowledgement `json:"acknowledged,omitempty"`
+	Verified      []Verification   `json:"verified,omitempty"` // the latest tests of its links, oldest first
+}
+
+// Graded returns the finding's severity. Without one, a fault of the fabric is critical.
+func (f *Finding) Graded() Severity {
+	switch {
+	case f.Severity != "":
+		return f.Severity
+	case f.Kind == Loss || f.Kind == Corruption:
+		return Critical
+	}
+	return Warning
+}
+
+// SizeLoss is the loss of probes with IP lengths from MinBytes to MaxBytes.
+type SizeLoss struct {
+	MinBytes int     `json:"min_bytes"`
+	MaxBytes int     `json:"max_bytes"`
+	Harmed   int     `json:"harmed"`
+	LossRate float64 `json:"loss_rate"`
+}
+
+// Reach is traffic between two hosts or racks. A rack goes by the name of its ToR.
+type Reach struct {
+	From string `json:"from"`
+	To   string `json:"to"`
 }
 
 // Pending is the part of a finding's Hits and Harmed that agents have warned of, but not yet reported as lost.
@@ -119,19 +176,4 @@ type Rival struct {
 type Moment struct {
 	OffsetMS int64 `json:"offset_ms"` // from Started
 	Harmed   int   `json:"harmed"`
-}
-
-// Acknowledgement records that someone has taken a finding on.
-type Acknowledgement struct {
-	By   string    `json:"by"`
-	Note string    `json:"note,omitempty"`
-	At   time.Time `json:"at"`
-}
-
-// Mute holds back alerts about a device during maintenance. Findings are still saved.
-type Mute struct {
-	Device string    `json:"device"`
-	Until  time.Time `json:"until"`
-	By     string    `json:"by,omitempty"`
-	Note   string    `json:"note,omitempty"`
 }

@@ -21,6 +21,10 @@ type Report struct {
 	Silences []Silence   `json:"silences,omitempty"`
 	Surveys  []Survey    `json:"surveys,omitempty"`
 	Host     []HostEvent `json:"host,omitempty"`
+
+	Unanswered []Unanswered `json:"unanswered,omitempty"`
+	Unheard    []Unheard    `json:"unheard,omitempty"`
+	Tallies    []Tally      `json:"tallies,omitempty"` // for the time of the evidence above
 }
 
 // SavedReport is a report that a majority of collectors has on disk.
@@ -65,6 +69,24 @@ type Hit struct {
 	Delay time.Duration `json:"delay,omitempty"`
 	Flips []Flip        `json:"flips,omitempty"`
 	Path  *Path         `json:"path,omitempty"` // nil if the tuple was not traced
+
+	// Retest says that the sender chose the five-tuple because it knew its path. Before is that earlier trace.
+	Retest bool  `json:"retest,omitempty"`
+	Before *Path `json:"before,omitempty"`
+	// FollowUp is how many probes the sender sends on this five-tuple at once, because of this hit.
+	FollowUp int `json:"follow_up,omitempty"`
+
+	// Queue is nil unless the train's surviving probes could be timed.
+	Queue *Queue `json:"queue,omitempty"`
+}
+
+// Queue is the sign of a full queue on a harmed train's way.
+type Queue struct {
+	// Delay is how much longer the surviving probes took than the quickest recent ones between the two hosts.
+	Delay time.Duration `json:"delay" cbor:"1,keyasint"`
+	// Usual is the Delay that nine in ten of the receiver's recent clean trains stayed under.
+	Usual  time.Duration `json:"usual" cbor:"2,keyasint"`
+	Marked bool          `json:"marked,omitempty" cbor:"3,keyasint,omitempty"` // with ECN's "congestion experienced"
 }
 
 // Whole reports whether nothing of the hit's trains arrived.
@@ -102,6 +124,8 @@ type Recall struct {
 type Survey struct {
 	Tuple Tuple `json:"tuple"`
 	Path  Path  `json:"path"`
+	// Before is an earlier trace of the same five-tuple. If the two differ, routes have moved or paths are not stable.
+	Before *Path `json:"before,omitempty"`
 }
 
 // Silence is a lasting total loss at a running agent, which leaves no gaps to count.
@@ -146,5 +170,6 @@ const (
 	ClockDrift    Cause = "clock_drift"    // the clock runs at another rate than the fleet's
 	Blind         Cause = "blind"          // the agent cannot read the host's drop counters, so it vouches for nothing
 	StaleTopology Cause = "stale_topology" // traces contradict the topology
+	HostRoute     Cause = "host_route"     // the host's probes for some peers never reach its switch
 	Unlocated     Cause = "unlocated"      // the harm is real, but nothing isolates a port
 )

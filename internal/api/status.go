@@ -46,11 +46,13 @@ type FabricDevice struct {
 	Tier int    `json:"tier"`
 }
 
-// FabricPort is a link with its planned load.
+// FabricPort is a link with its load.
 type FabricPort struct {
 	Link
-	Rate  float64 `json:"rate"`  // probes/s
-	Floor float64 `json:"floor"` // the smallest 2 s loss that it reliably shows
+	Rate        float64 `json:"rate"` // probes/s, as measured
+	PlannedRate float64 `json:"planned_rate"`
+	Unwatched   bool    `json:"unwatched,omitempty"` // no probes cross it
+	Floor       float64 `json:"floor"`               // the smallest 2 s loss that it reliably shows
 }
 
 // RackLoss is the one-way loss between two of Fabric.Racks.

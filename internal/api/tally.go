@@ -1,0 +1,58 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+)
+
+// TallyMemory is how far back a heartbeat's tallies reach, so that a new leader learns what the last one knew.
+const TallyMemory = 2 * time.Minute
+
+// Tally is what one address of an agent sent and heard, in the times that the agent vouches for.
+// A later tally of the same run replaces an earlier one from its own first span on.
+type Tally struct {
+	Addr netip.Addr `json:"addr"`
+	// Sent are the times in which trains left the host whole, and the agent was there to say so. Oldest first.
+	Sent []Span `json:"sent,omitempty"`
+	// Heard are the times in which the agent was listening, even if nothing came. Oldest first.
+	// Every harmed train of those times is in a warning, or in a report that is this one or was acknowledged before.
+	Heard []Span `json:"heard,omitempty"`
+	// Rates are the trains/s lately sent to each probed address of a rack, by its number in Heartbeat.Roster.
+	// Only some heartbeats have them, and no report.
+	Rates []float32 `json:"rates,omitempty"`
+}
+
+// Span is a stretch of time with a steady flow of trains. It leaves out retests.
+type Span struct {
+	From   Instant `json:"from" cbor:"1,keyasint"`
+	Until  Instant `json:"until" cbor:"2,keyasint"`
+	Trains int64   `json:"trains" cbor:"3,keyasint"` // sent; or heard of, whether they arrived or not
+	Probes int64   `json:"probes" cbor:"4,keyasint"` // in those trains
+}
+
+// Unanswered is a visit that left the reporting agent's host whole, and that its peer had not acknowledged
+// UnansweredAfter later, although asked again on other five-tuples. Either direction may be at fault, or the peer down.
+type Unanswered struct {
+	Tuple  Tuple     `json:"tuple"` // of the visit's last train
+	Size   int       `json:"size"`  // IP length of that train's probes
+	Trains int       `json:"trains"`
+	Sent   int       `json:"sent"` // probes
+	At     Instant   `json:"at"`   // when its first train left
+	Wall   time.Time `json:"wall"`
+	Path   *Path     `json:"path,omitempty"`   // every hop, traced after the visit
+	Before *Path     `json:"before,omitempty"` // as in Hit
+	Until  Instant   `json:"until,omitempty"`  // set if later visits to the peer were merged into this one
+}
+
+// UnansweredAfter is longer than a round trip with the most delay both ways that is not loss.
+const UnansweredAfter = 4500 * time.Millisecond
+
+// Unheard says that Src kept asking the reporting agent to acknowledge a visit, which it had.
+// So the way from Src works, and Src's Unanswered visits of that time lost only their acknowledgements.
+// It is reported before any Tally.Heard passes At.
+type Unheard struct {
+	Src   netip.Addr `json:"src"`
+	Dst   netip.Addr `json:"dst"`
+	At    Instant    `json:"at"`
+	Until Instant    `json:"until"`
+}

@@ -1,0 +1,43 @@
+package api
+
+import "time"
+
+// PathVerify takes a POST of a VerifyRequest from an operator, and answers with a []Verification, one for each cable.
+const PathVerify = "/v1/verify"
+
+// VerifyRequest names a port, or a finding whose links are to be tested.
+type VerifyRequest struct {
+	Device  string `json:"device,omitempty"`
+	Port    string `json:"port,omitempty"`
+	Finding string `json:"finding,omitempty"`
+	By      string `json:"by,omitempty"`
+}
+
+// Outcome is what a test of a link showed.
+type Outcome string
+
+// The outcomes of a test.
+const (
+	Clean    Outcome = "clean"    // probes were traced across the link, and came through
+	Harmed   Outcome = "harmed"   // they were lost or corrupted
+	Untested Outcome = "untested" // no probes could be traced across it
+)
+
+// Verification is a test of one cable, each way.
+type Verification struct {
+	At         time.Time  `json:"at"`
+	By         string     `json:"by,omitempty"` // empty if the collector started it
+	Outcome    Outcome    `json:"outcome"`
+	Summary    string     `json:"summary"` // for people
+	Directions []LinkTest `json:"directions"`
+}
+
+// LinkTest is one direction of a Verification.
+type LinkTest struct {
+	Link         Link    `json:"link"`
+	Outcome      Outcome `json:"outcome"`
+	Sent         int     `json:"sent"`
+	Lost         int     `json:"lost"`
+	Corrupt      int     `json:"corrupt"`
+	LossRateHigh float64 `json:"loss_rate_high"` // the 95% bound
+}
