@@ -9,7 +9,7 @@ VERSION := $(shell git describe --tags --match 'v[0-9]*' 2>/dev/null || git log 
 endif
 version := $(VERSION:v%=%)
 
-build := CGO_ENABLED=0 go build -trimpath -ldflags '-s -w -X main.version=$(version)'
+build := CGO_ENABLED=0 go build -trimpath -ldflags '-s -w -X dropsight/internal/version.release=$(version)'
 nfpm := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.45.2
 
 .PHONY: binary install release

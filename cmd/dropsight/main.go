@@ -12,10 +12,8 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"dropsight/internal/clock"
+	"dropsight/internal/version"
 )
-
-// version is set by release builds.
-var version = "dev"
 
 func main() {
 	if err := run(); err != nil {
@@ -37,7 +35,7 @@ func rootCommand() *cli.Command {
 	return &cli.Command{
 		Name:                            "dropsight",
 		Usage:                           "find the switch port that silently drops or corrupts packets",
-		Version:                         version,
+		Version:                         version.String(),
 		EnableShellCompletion:           true,
 		ConfigureShellCompletionCommand: configureCompletion,
 		Commands:                        withoutHelpWord(commands()),
