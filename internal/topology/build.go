@@ -60,6 +60,7 @@ type port struct {
 	peer    *port
 	peerRow *Row
 	link    LinkID
+	addrs   []netip.Addr
 }
 
 func (b *builder) port(d DeviceID, name string, r *Row) *port {
@@ -99,12 +100,11 @@ func (b *builder) addInterface(r *Row) error {
 	owners := b.owned[a]
 	if len(owners) == 0 {
 		b.firstRow[a] = r
-		b.t.Devices[d].Addrs = append(b.t.Devices[d].Addrs, a)
-	} else if owners[0].device != d {
-		return r.errorf("duplicate address %s: %s gives it to %s", a, b.firstRow[a].where(), b.label(owners[0]))
+	} else if first := owners[0]; first.device != d && (host || b.t.Devices[first.device].Host) {
+		return r.errorf("duplicate address %s: %s gives it to %s", a, b.firstRow[a].where(), b.label(first))
 	}
-	if !slices.Contains(owners, p) {
-		b.owned[a] = append(owners, p)
+	if !slices.Contains(p.addrs, a) {
+		p.addrs, b.owned[a] = append(p.addrs, a), append(owners, p)
 	}
 	return nil
 }
@@ -154,23 +154,35 @@ func (b *builder) numberLinks() {
 
 func (b *builder) attachAddresses() {
 	b.t.addresses = make(map[netip.Addr]address, len(b.owned))
-	for id := range b.t.Devices {
+	b.t.portAddrs = make([]map[string][]netip.Addr, len(b.t.Devices))
+	for id, ports := range b.byDevice {
 		d := &b.t.Devices[id]
-		slices.SortFunc(d.Addrs, netip.Addr.Compare)
-		for _, a := range d.Addrs {
-			entry := address{owner: DeviceID(id)}
-			for _, p := range b.owned[a] {
-				entry.ports = append(entry.ports, p.name)
-				entry.virtual = entry.virtual || p.peer == nil
-				if d.Host && p.peer != nil {
-					entry.links = append(entry.links, p.link)
-				}
+		b.t.portAddrs[id] = map[string][]netip.Addr{}
+		for _, p := range ports {
+			if p.addrs != nil {
+				slices.SortFunc(p.addrs, netip.Addr.Compare)
+				b.t.portAddrs[id][p.name], d.Addrs = p.addrs, append(d.Addrs, p.addrs...)
 			}
-			slices.Sort(entry.links)
-			if d.Host && entry.virtual {
-				entry.links = d.Out
-			}
-			b.t.addresses[a] = entry
 		}
+		slices.SortFunc(d.Addrs, netip.Addr.Compare)
+		d.Addrs = slices.Compact(d.Addrs)
+	}
+	for a, ports := range b.owned {
+		var entry address
+		for _, p := range ports {
+			entry.owners = append(entry.owners, p.device)
+			if p.peer == nil {
+				entry.virtual = true
+			} else {
+				entry.links = append(entry.links, p.link)
+			}
+		}
+		slices.Sort(entry.owners)
+		entry.owners = slices.Compact(entry.owners)
+		slices.Sort(entry.links)
+		if d := &b.t.Devices[entry.owners[0]]; d.Host && entry.virtual {
+			entry.links = d.Out
+		}
+		b.t.addresses[a] = entry
 	}
 }

@@ -72,6 +72,8 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 func TestErrorsNameTheirLine(t *testing.T) {
 	for row, want := range map[string]string{
 		"web19,host,eth0,198.18.0.2/24,tor3,swp3": "duplicate address 198.18.0.2: line 3 gives it to web17:eth0",
+		"web19,host,eth0,198.18.0.3,tor3,swp3":    "duplicate address 198.18.0.3: line 6 gives it to tor3:swp1",
+		"tor4,switch,lo,198.18.0.2,,":             "duplicate address 198.18.0.2: line 3 gives it to web17:eth0",
 		"web19,host,eth0,,tor3,swp1":              "web19:eth0 is cabled to tor3:swp1 here, but line 3 cables tor3:swp1 to web17:eth0",
 		"web17,host,eth0,,tor3,swp9":              "but line 3 cables web17:eth0 to tor3:swp1",
 		"web19,host,eth0,,tor33,swp3":             "tor33 has no row of its own",
@@ -133,10 +135,46 @@ func TestLookups(t *testing.T) {
 	}
 }
 
+const anycast = sample + `tor3,switch,vlan10,198.18.9.1/24,,
+tor4,switch,vlan10,198.18.9.1/24,,
+tor4,switch,swp1,198.18.9.1/24,web18,eth1
+tor4,switch,lo,198.19.200.4,,
+tor4,switch,swp49,198.19.200.4,tor3,swp49
+`
+
+func TestSwitchesShareAnAnycastAddress(t *testing.T) {
+	for _, topo := range []*Topology{parse(t, anycast), parse(t, string(parse(t, anycast).CSV()))} {
+		gateway := netip.MustParseAddr("198.18.9.1")
+		if d, ok := topo.Owner(gateway); ok {
+			t.Errorf("the gateway belongs to %s", topo.Devices[d].Name)
+		}
+		if owners := topo.Owners(gateway); len(owners) != 2 || topo.Uplinks(gateway) != nil {
+			t.Errorf("the gateway has owners %v and uplinks %v", owners, topo.Uplinks(gateway))
+		}
+	}
+}
+
+func TestPortLink(t *testing.T) {
+	topo := parse(t, anycast)
+	for addr, want := range map[string]string{
+		"198.18.0.3": "tor3:swp1 -> web17:eth0", "fd00::2": "web17:eth0 -> tor3:swp1",
+		"198.19.200.3": "", "198.19.200.4": "", "198.18.9.1": "", "192.0.2.1": "",
+	} {
+		got := ""
+		if l, ok := topo.PortLink(netip.MustParseAddr(addr)); ok {
+			got = topo.API(l).String()
+		}
+		if got != want {
+			t.Errorf("%s: got %q, want %q", addr, got, want)
+		}
+	}
+}
+
 // Whatever parses must survive being written and read again, with the same ids.
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(sample))
 	f.Add([]byte(cabling))
+	f.Add([]byte(anycast))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		first, err := Parse(data)
 		if err != nil {

@@ -41,7 +41,8 @@ type Topology struct {
 
 	named     map[string]DeviceID // by folded name
 	addresses map[netip.Addr]address
-	trunks    [][]LinkID // by device: the links from a switch to other switches
+	portAddrs []map[string][]netip.Addr // by device and port name
+	trunks    [][]LinkID                // by device: the links from a switch to other switches
 
 	switchIndex []int32                   // by device: a dense number for each switch, and -1 for hosts
 	switchID    []DeviceID                // its inverse
@@ -52,10 +53,9 @@ type Topology struct {
 }
 
 type address struct {
-	owner   DeviceID
-	ports   []string
-	virtual bool     // on a bond or loopback
-	links   []LinkID // for a host: the links that carry the address, outbound
+	owners  []DeviceID // sorted; only switches share an address
+	virtual bool       // on a bond or loopback
+	links   []LinkID   // out of the cabled ports that have it; all of a host's links if it is virtual
 }
 
 // fold makes names match whatever their letter case.
@@ -67,15 +67,34 @@ func (t *Topology) Named(name string) (DeviceID, bool) {
 	return d, ok
 }
 
-// Owner finds the device that has an address.
+// Owner finds the one device that has an address. An address that switches share has no owner.
 func (t *Topology) Owner(a netip.Addr) (DeviceID, bool) {
-	found, ok := t.addresses[a.Unmap()]
-	return found.owner, ok
+	if owners := t.Owners(a); len(owners) == 1 {
+		return owners[0], true
+	}
+	return 0, false
+}
+
+// Owners returns every device that has an address: several switches for an anycast gateway or a shared VTEP.
+func (t *Topology) Owners(a netip.Addr) []DeviceID { return t.addresses[a.Unmap()].owners }
+
+// PortLink returns the link out of the one cabled port that has an address.
+// It is false if any other interface has the address too, as when unnumbered ports borrow the loopback's.
+func (t *Topology) PortLink(a netip.Addr) (LinkID, bool) {
+	if found := t.addresses[a.Unmap()]; !found.virtual && len(found.links) == 1 {
+		return found.links[0], true
+	}
+	return 0, false
 }
 
 // Uplinks returns the links by which a host's address sends; it receives on their reverses.
 // That is the address's own port or, for a bond or loopback, all of the host's links.
-func (t *Topology) Uplinks(a netip.Addr) []LinkID { return t.addresses[a.Unmap()].links }
+func (t *Topology) Uplinks(a netip.Addr) []LinkID {
+	if found, ok := t.addresses[a.Unmap()]; ok && t.Devices[found.owners[0]].Host {
+		return found.links
+	}
+	return nil
+}
 
 // Probed returns the addresses of a host that carry probes. Of each family that is the address of its only link,
 // or else its bond or loopback, or else one address for each port.
