@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/clock"
 	"dropsight/internal/collector/alert"
 	"dropsight/internal/collector/metrics"
 	"dropsight/internal/collector/store"
-	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/web"
 	"dropsight/internal/creds"
 )
@@ -36,35 +33,6 @@ func OnCall(alerts *alert.Alerter) func(*Collector) {
 		c.Handle("GET "+metrics.Path, creds.Viewer, &exporter{c: c, alerts: alerts})
 		c.OnLead(func(ctx context.Context, l *Leader) { alerts.Run(ctx, alertStore{l}) })
 	}
-}
-
-// overview also returns the full status that it was made from.
-func (l *Leader) overview(ctx context.Context) (*api.Overview, *api.Status, error) {
-	status, err := l.Status(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	now := clock.Wall().UTC()
-	queries := []store.FindingQuery{{State: api.Open}}
-	for _, kind := range []api.Kind{api.Loss, api.Corruption, api.Delay} {
-		queries = append(queries, store.FindingQuery{Kind: kind, State: api.Closed, Since: now.Add(-24 * time.Hour), Newest: true, Limit: 10})
-	}
-	// One read, so that a finding that closes meanwhile is listed once.
-	findings, err := read(ctx, l, func(tx *kv.Tx) (findings []api.Finding, err error) {
-		for _, q := range queries {
-			page, _, err := store.Findings(tx, q)
-			if err != nil {
-				return nil, err
-			}
-			findings = append(findings, page...)
-		}
-		return findings, nil
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	mutes, err := l.Mutes(ctx)
-	return new(web.Summarize(*status, findings, mutes, now)), status, err
 }
 
 // alertStore is a Leader as an alert.Store.

@@ -50,8 +50,8 @@ func (l *Leader) serveFindings(w http.ResponseWriter, r *http.Request) error {
 	p := newParams(r)
 	q := store.FindingQuery{
 		Newest: !p.values.Has("after"), After: p.number("after"), Before: p.number("before"), Limit: p.limit(),
-		Since: p.time("since"), Until: p.time("until"), Device: p.text("device"),
-		Kind:  choice(p, "kind", api.Loss, api.Corruption, api.Delay, api.Host, api.Unknown),
+		Since: p.time("since"), Until: p.time("until"), Device: p.text("device"), Search: p.text("q"),
+		Kind:  choice(p, "kind", api.Loss, api.Corruption, api.Delay, api.Congestion, api.Host, api.Unknown),
 		State: choice(p, "state", api.Open, api.Closed, api.Withdrawn),
 	}
 	waiting, cancel := context.WithTimeout(r.Context(), p.duration("wait", maxWait))

@@ -43,6 +43,7 @@ func BenchmarkYear(b *testing.B) {
 		{"newest", "findings"}, {"oldest", "findings?after=0"}, {"before", "findings?before=200000"}, {"one", "findings/f200000"},
 		{"open", "findings?state=open"}, {"closed", "findings?state=closed"}, {"withdrawn", "findings?state=withdrawn"},
 		{"kind", "findings?kind=loss"}, {"no-kind", "findings?kind=delay"},
+		{"port", "findings?q=switch7:swp1"}, {"part", "findings?q=itch7&limit=100"}, {"no-part", "findings?q=none"},
 		{"device", "findings?device=switch7"}, {"no-device", "findings?device=none"}, {"device-no-kind", "findings?device=switch7&kind=delay"},
 		{"last-day", "findings?since=" + day(1)}, {"first-day", "findings?until=" + day(364)},
 		{"no-day", "findings?state=closed&since=" + day(-9)}, {"largest-page", "findings?limit=10000"}, {"overview", "overview"},

@@ -57,6 +57,7 @@ func (s summary) id() string           { return string(s[40:]) }
 type FindingQuery struct {
 	Since, Until time.Time // the finding's evidence overlaps this span
 	Device       string    // either end of its link or suspects, its switch or its host; in any letter case
+	Search       string    // DEVICE:PORT, or part of a device's name or of an id
 	Kind         api.Kind
 	State        api.State
 
@@ -88,9 +89,12 @@ func FindingsJSON(tx *kv.Tx, q FindingQuery) (array []byte, last uint64, more bo
 // matches walks the term that is likely to be rarest, and tests the rest of the query on the summaries.
 func (q FindingQuery) matches(tx *kv.Tx) iter.Seq2[uint64, summary] {
 	term, kind, state := allTerm(), kindTerm(q.Kind), stateTerm(q.State)
+	sought := newSearch(q.Search)
 	switch {
 	case q.Device != "":
 		term = deviceTerm(q.Device)
+	case sought.device != "":
+		term = deviceTerm(sought.device)
 	case q.State != "" && q.State != api.Closed:
 		term = state
 	case q.Kind != "":
@@ -118,7 +122,7 @@ func (q FindingQuery) matches(tx *kv.Tx) iter.Seq2[uint64, summary] {
 				return
 			}
 			fits := (q.Kind == "" || s.kind() == kind) && (q.State == "" || s.state() == state) && s.lastSeen() >= since && s.started() <= until
-			if fits && !yield(revision, s) {
+			if fits && (q.Search == "" || sought.finds(tx.Get(findingKey(s.id())))) && !yield(revision, s) {
 				return
 			}
 		}

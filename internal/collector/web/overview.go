@@ -8,16 +8,20 @@ import (
 	"dropsight/internal/api"
 )
 
-// listed is how many troubled agents, and how many findings that blame no link, an overview names.
-const listed = 200
+const (
+	// listed is how many troubled agents, missed faults, and open findings of each kind that are no faults an overview names.
+	listed = 200
+	// EndedListed is how many other closed faults it names.
+	EndedListed = 10
+)
 
 // Summarize makes the overview at time now from the full status, the silences,
-// and findings: all that are open, and some that closed lately.
+// and findings: all that are open or closed within api.MissedFor, and some that closed before.
 func Summarize(status api.Status, findings []api.Finding, mutes []api.Mute, now time.Time) api.Overview {
 	o := api.Overview{
 		Now: now, Status: status, Mutes: append([]api.Mute{}, mutes...),
 		AgentStates: map[string]int{}, OpenKinds: map[api.Kind]int{},
-		Open: []api.Finding{}, Ended: []api.Finding{}, Silenced: []string{},
+		Open: []api.Finding{}, Missed: []api.Finding{}, Ended: []api.Finding{}, Silenced: []string{},
 	}
 	o.Status.Agents = []api.AgentStatus{}
 	for _, agent := range status.Agents {
@@ -30,14 +34,23 @@ func Summarize(status api.Status, findings []api.Finding, mutes []api.Mute, now 
 		return cmp.Or(cmp.Compare(b.From, a.From), cmp.Compare(a.ID, b.ID))
 	})
 	for _, f := range newestFirst {
-		if f.State != api.Open {
-			o.Ended = append(o.Ended, f.Brief())
-		} else if o.OpenKinds[f.Kind]++; f.LinkFault() || o.OpenKinds[f.Kind] <= listed {
+		silenced := f.SilencedBy(mutes, now)
+		switch {
+		case f.State == api.Open:
+			if o.OpenKinds[f.Kind]++; !f.Fault() && o.OpenKinds[f.Kind] > listed {
+				continue
+			}
 			o.Open = append(o.Open, f.Brief())
-		} else {
+		case f.Graded() == api.Critical && f.Acknowledged == nil && !silenced && now.Sub(f.LastSeen) < api.MissedFor:
+			if o.MissedCount++; o.MissedCount <= listed {
+				o.Missed = append(o.Missed, f.Brief())
+			}
+		case f.Fault() && len(o.Ended) < EndedListed:
+			o.Ended = append(o.Ended, f.Brief())
+		default:
 			continue
 		}
-		if f.SilencedBy(mutes, now) {
+		if silenced {
 			o.Silenced = append(o.Silenced, f.ID)
 		}
 	}

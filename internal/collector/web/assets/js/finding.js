@@ -60,10 +60,6 @@ export function harm(f) {
 
 export const tone = (f) => (f.state === 'withdrawn' ? 'past' : isLinkFault(f) ? f.kind : 'warn');
 
-// A 2 s fault has closed before anyone can look. So it stays in view for an hour, unless someone has dealt with it.
-export const needsLook = (overview) => overview.ended.filter((f) =>
-  !f.acknowledged && !overview.silenced.includes(f.id) && Date.parse(overview.now) - Date.parse(f.last_seen) < 3600000);
-
 export const tags = (f, silenced) => [
   tag(f.state, f.state === 'open' ? tone(f) : ''),
   f.acknowledged && tag(`acknowledged by ${f.acknowledged.by}`, 'taken'),

@@ -1,7 +1,7 @@
 // The first screen: what is wrong now, and where.
 import { fabricPicture } from '../charts/fabric.js';
 import { card, h, note, region } from '../dom.js';
-import { isLinkFault, needsLook } from '../finding.js';
+import { isLinkFault } from '../finding.js';
 import { count, percent, plural } from '../format.js';
 import { faultTable, pastTable, troubleTable } from '../lists.js';
 import { fabric } from '../live.js';
@@ -40,12 +40,12 @@ export function nowView() {
     head.show(verdict(state), troubled, graph.value && thinPorts(graph.value).length, up, collectors.length, status.background);
     notices.show(status.notices);
     // Open faults come oldest first, so that each keeps its number when another appears.
-    const lately = needsLook(state.overview);
+    const lately = state.overview.missed;
     const linkFaults = [...open.filter(isLinkFault).toReversed(), ...lately];
     faults.show(linkFaults, silenced);
     picture.show(graph, linkFaults);
     trouble.show(open.filter((f) => !isLinkFault(f)), silenced, troubled);
-    earlier.show(ended.filter((f) => !lately.includes(f)).slice(0, 10), silenced);
+    earlier.show(ended, silenced);
   }
   return { node: h('div', { class: 'stack' }, head.node, notices.node, faults.node, picture.node, trouble.node, earlier.node), update };
 }
