@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/urfave/cli/v3"
 
@@ -21,6 +22,7 @@ func planCommand() *cli.Command {
 			&cli.StringFlag{Name: "profile", Value: plan.Standard, Usage: "standard or precise", Sources: env("profile")},
 			&cli.FloatFlag{Name: "background", Usage: "loss per path on the healthy fabric, as a `FRACTION` such as 1e-5", Sources: env("background")},
 			&cli.IntFlag{Name: "mtu", Value: 1500, Usage: "IP length of full-size probes", Sources: env("mtu")},
+			&cli.FloatFlag{Name: "max-mbit", Usage: "the most `MBIT`/s that any host sends, tests included", DefaultText: "what the profile needs", Sources: env("max-mbit")},
 		},
 		Action: func(_ context.Context, cmd *cli.Command) error {
 			if cmd.NArg() != 1 {
@@ -30,7 +32,9 @@ func planCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			p, err := plan.New(t, plan.Options{Profile: cmd.String("profile"), Background: cmd.Float("background"), MTU: cmd.Int("mtu")})
+			p, err := plan.New(t, plan.Options{
+				Profile: cmd.String("profile"), Background: cmd.Float("background"), MTU: cmd.Int("mtu"), MaxMbit: cmd.Float("max-mbit"),
+			})
 			if err != nil {
 				return err
 			}
@@ -38,7 +42,11 @@ func planCommand() *cli.Command {
 			if summary.Hosts == 0 {
 				return errors.New("nothing to probe: the topology needs two hosts with addresses of one family, and a path between them")
 			}
-			return show(cmd, summary, nil, render.Plan)
+			if err := show(cmd, summary, nil, render.Plan); err != nil || len(summary.Unprobed) == 0 {
+				return err
+			}
+			return fmt.Errorf("the plan leaves out %d of %d hosts, such as %s: give each an address, a cable and a peer, or remove it",
+				len(summary.Unprobed), len(summary.Unprobed)+summary.Hosts, summary.Unprobed[0])
 		},
 	}
 }

@@ -29,7 +29,7 @@ func (p *Plan) prepareAssignments() {
 	}
 	p.roster.Version = string(digestOf(fmt.Append(nil, p.roster.Racks)))
 	o := p.Options
-	p.common = digestOf(fmt.Appendln(nil, p.roster.Version, o.Port, o.MTU, o.Classes, o.Tick, p.absent))
+	p.common = digestOf(fmt.Appendln(nil, p.roster.Version, o.Port, o.MTU, o.Classes, o.Tick, p.absent, p.MaxMbit, p.followUp))
 }
 
 // Roster lists the addresses that carry probes, those of absent hosts included.
@@ -63,12 +63,12 @@ func (p *Plan) groupAssignment(g *group) api.Assignment {
 	o := p.Options
 	a := api.Assignment{
 		Roster: p.roster.Version, Port: o.Port, MTU: o.MTU, Classes: o.Classes, Tick: o.Tick,
-		Train: usualTrain, Visit: shortVisit, Absent: p.absent,
+		Train: usualTrain, Visit: shortVisit, Absent: p.absent, MaxMbit: p.MaxMbit, FollowUp: p.followUp,
 	}
 	if g == nil {
 		return a
 	}
-	hops := 0
+	hops, widest := 0, 0.0
 	for _, from := range g.racks {
 		shares := make([]api.Share, 0, len(p.racks)/len(g.racks))
 		for _, to := range p.racks {
@@ -78,19 +78,20 @@ func (p *Plan) groupAssignment(g *group) api.Assignment {
 					share.Hops, share.KeyHops = f.route.hops, f.route.keyHops
 				}
 				shares, hops = append(shares, share), max(hops, share.Hops)
+				widest = max(widest, f.route.widest)
 			}
 		}
 		a.Sources = append(a.Sources, api.Source{Shares: shares})
 	}
 	a.Train, a.Visit = g.cohort.train, g.cohort.visit
 	a.Inbound = math.Round(p.Receives(g.live[0]))
-	a.TraceRate, a.TraceBurst, a.Survey = p.tracing(p.Sends(g.live[0]), hops)
+	p.assignTracing(&a, p.Sends(g.live[0]), hops, widest)
 	return a
 }
 
 func (p *Plan) groupDigest(g *group) digest {
 	a := p.groupAssignment(g)
-	content := fmt.Appendln(nil, a.Train, a.Visit, a.Inbound, a.TraceRate, a.TraceBurst, a.Survey)
+	content := fmt.Appendln(nil, a.Train, a.Visit, a.Inbound, a.TraceRate, a.TraceBurst, a.Survey, a.SurveyRate)
 	for _, source := range a.Sources {
 		content = fmt.Appendln(content, len(source.Shares))
 		for _, s := range source.Shares {

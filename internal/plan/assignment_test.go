@@ -59,8 +59,8 @@ func TestTracing(t *testing.T) {
 	topo := build(t, clos.Spec{Hosts: racks(1, 16, 3, 40), ECMP: 16})
 	p := mustPlan(t, topo, plan.Options{})
 	racks := p.Roster().Racks
-	replies := map[topology.DeviceID]float64{} // if every agent spends its budget on key hops
-	surveys := make([]float64, len(topo.Links))
+	replies := map[topology.DeviceID]float64{} // if every agent spends all that its surveys leave on key hops
+	surveys, perSecond := make([]float64, len(topo.Links)), make([]float64, len(topo.Links))
 	for _, h := range hostsOf(topo) {
 		a := p.Assignment(h)
 		for _, share := range a.Sources[0].Shares {
@@ -75,8 +75,12 @@ func TestTracing(t *testing.T) {
 			for hop, stage := range topo.Stages(a.Sources[0].Addr, peers[0]) {
 				for _, c := range stage {
 					surveys[c.Link] += float64(a.Survey) * part * c.Share
+					perSecond[c.Link] += a.SurveyRate * part * c.Share
+					if to := topo.Links[c.Link].To; !topo.Devices[to].Host {
+						replies[to] += a.SurveyRate * part * c.Share
+					}
 					if hop == share.Hops/2 {
-						replies[topo.Links[c.Link].To] += a.TraceRate * part * c.Share
+						replies[topo.Links[c.Link].To] += (a.TraceRate - 5*a.SurveyRate) * part * c.Share
 					}
 				}
 			}
@@ -86,12 +90,22 @@ func TestTracing(t *testing.T) {
 	for _, n := range replies {
 		busiest = max(busiest, n)
 	}
-	if busiest > 251 || busiest < 50 {
+	if busiest > 401 || busiest < 50 {
 		t.Errorf("the busiest switch gives %.0f replies/s", busiest)
 	}
 	for l := range topology.LinkID(len(surveys)) {
-		if !topo.HostLink(l) && surveys[l] < 7 {
-			t.Fatalf("%v expects only %.1f surveys", topo.API(l), surveys[l])
+		if !topo.HostLink(l) && (surveys[l] < 7 || perSecond[l] < 0.95) {
+			t.Fatalf("%v expects only %.1f surveys of a round, and %.2f a second", topo.API(l), surveys[l], perSecond[l])
+		}
+	}
+}
+
+func TestSurveysLeaveHalfOfWhatALinuxRouterAnswersAHost(t *testing.T) {
+	for _, ecmp := range []int{1, 2, 4} {
+		topo := build(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2}}}, ECMP: ecmp})
+		rate := mustPlan(t, topo, plan.Options{}).Assignment(hostsOf(topo)[0]).SurveyRate
+		if each := rate / float64(ecmp); each > 0.5 || each < 0.4 {
+			t.Errorf("each of %d switches answers a host's surveys %g times a second", ecmp, each)
 		}
 	}
 }

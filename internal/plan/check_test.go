@@ -151,12 +151,16 @@ func check(t *testing.T, topo *topology.Topology, p *plan.Plan, want promises) (
 	t.Helper()
 	c := count(t, topo, p)
 	c.promises, uncapped = want, true
+	whole := p.Options
+	whole.Absent = nil
+	full := mustPlan(t, topo, whole)
 	for _, h := range hostsOf(topo) {
 		busiest := max(c.sent[h], c.received[h])
-		uncapped = uncapped && busiest < 0.98*p.Cap
-		if !near(c.sent[h], p.Sends(h)) || math.Abs(c.received[h]-p.Assignment(h).Inbound) > 1 || busiest > p.Cap {
+		limit := min(p.Cap, 1.25*max(full.Sends(h), full.Receives(h)))
+		uncapped = uncapped && busiest < 0.98*p.Cap && (len(p.Options.Absent) == 0 || busiest <= 0.93*limit)
+		if !near(c.sent[h], p.Sends(h)) || math.Abs(c.received[h]-p.Assignment(h).Inbound) > 1 || busiest > limit {
 			t.Fatalf("%s sends %.0f and receives %.0f; the plan says %.0f and %.0f, with a cap of %.0f",
-				topo.Devices[h].Name, c.sent[h], c.received[h], p.Sends(h), p.Assignment(h).Inbound, p.Cap)
+				topo.Devices[h].Name, c.sent[h], c.received[h], p.Sends(h), p.Assignment(h).Inbound, limit)
 		}
 	}
 	for l := range topology.LinkID(len(topo.Links)) {

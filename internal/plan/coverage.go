@@ -157,7 +157,7 @@ func (p *Plan) flowsBySender() [][]flow {
 func (p *Plan) setLeast() (kept float64) {
 	wanted := func(f *flow) float64 { return p.coverage.least(f, f.from.train, f.from.visit) }
 	send, receive := p.addUp(wanted)
-	room := func(co *cohort) float64 { return 0.95 * p.Cap * float64(co.fewest) }
+	room := func(co *cohort) float64 { return 0.95 * co.cap * float64(co.fewest) }
 	kept = 1
 	for i := range p.flows {
 		f := &p.flows[i]

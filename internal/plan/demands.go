@@ -42,7 +42,7 @@ func (p *Plan) newSolver() *solver {
 
 // limit is the most probes/s that a whole cohort may send, and receive.
 func (p *Plan) limit(co *cohort) float64 {
-	return (1 - margin) * p.Cap * float64(co.fewest*len(co.groups))
+	return (1 - margin) * co.cap * float64(co.fewest*len(co.groups))
 }
 
 // demand asks for need, or for what the cap allows if one cohort sends or receives it all.

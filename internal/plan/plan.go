@@ -8,6 +8,7 @@
 //	ports.go, forced.go    find each port's part of it, and what else those probes must cross
 //	demands.go             says what each port needs
 //	coverage.go            adds what it takes to visit every pair and path
+//	limits.go              bounds what each host sends
 //	solver.go              finds the rates
 package plan
 
@@ -34,6 +35,12 @@ type Options struct {
 	Train      int // by default the planner chooses, host by host
 	// Unmapped says that the topology only lists the hosts, behind a switch that stands for the whole network.
 	Unmapped bool
+	// MaxMbit is the most that any host sends, follow-ups and tests included. By default it follows from the profile.
+	MaxMbit float64
+
+	// These replace what Background calls for, so that simulations can try other values. A negative FollowUp is none.
+	Target   float64
+	FollowUp int
 }
 
 // resolved checks o and fills in its defaults.
@@ -61,6 +68,10 @@ func (o Options) resolved() (Options, error) {
 		return o, fmt.Errorf("the tick is %v; it must be 1ms to 1s", o.Tick)
 	case o.Train < 0 || o.Train > longTrain:
 		return o, fmt.Errorf("the train length is %d; it must be 1 to %d", o.Train, longTrain)
+	case o.MaxMbit != 0 && !(o.MaxMbit >= leastMbit && o.MaxMbit <= mostMbit):
+		return o, fmt.Errorf("the limit is %g Mbit/s; it must be %g to %d", o.MaxMbit, leastMbit, mostMbit)
+	case !(o.Target >= 0 && o.Target <= preciseTarget*capInTargets):
+		return o, fmt.Errorf("the target is %g probes/s; it must be 0 to %.0f", o.Target, preciseTarget*capInTargets)
 	}
 	return o, nil
 }
@@ -69,7 +80,8 @@ func (o Options) resolved() (Options, error) {
 type Plan struct {
 	Options Options // with defaults filled in
 	Target  float64 // probes/s that a port needs to keep the promise
-	Cap     float64 // the most probes/s that a host sends, and the most that it receives
+	Cap     float64 // the most probes/s that any host's rotation sends, and the most that it receives
+	MaxMbit float64 // the most that a host sends, of everything
 
 	topo *topology.Topology
 	*fleet
@@ -79,7 +91,8 @@ type Plan struct {
 	coverage  *coverage
 	loads     []float64 // by link
 	reserves  []float64 // by link
-	traceRate float64   // replies that a host may ask for, per probe that it sends
+	followUp  int
+	tracing   tracing
 	roster    api.Roster
 	common    digest // of what all assignments share
 }
@@ -90,8 +103,14 @@ func New(t *topology.Topology, o Options) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{Options: o, Target: target(o.Profile, o.Background), Cap: hostCap(o.Profile), topo: t}
+	p := &Plan{Options: o, Target: cmp.Or(o.Target, target(o.Profile, o.Background)), topo: t}
+	if !o.Unmapped {
+		p.followUp = max(0, cmp.Or(o.FollowUp, levelOf(o.Background).followUp))
+	}
 	if p.fleet, err = newFleet(t, o.Absent); err != nil {
+		return nil, err
+	}
+	if err := p.setLimits(); err != nil {
 		return nil, err
 	}
 	p.symmetry = newSymmetry(t, p.cells)
@@ -108,7 +127,7 @@ func New(t *topology.Topology, o Options) (*Plan, error) {
 	p.solve(s, ports)
 
 	p.setLoads(ports, portOf)
-	p.setTraceRate()
+	p.setTracing()
 	p.prepareAssignments()
 	return p, nil
 }

@@ -129,7 +129,7 @@ func TestBadOptions(t *testing.T) {
 	for want, o := range map[string]plan.Options{
 		"profile": {Profile: "fast"}, "background": {Background: math.NaN()}, "MTU": {MTU: 500},
 		"DSCP": {Classes: []int{0, 64}}, "port": {Port: 65000}, "tick": {Tick: -time.Second},
-		"train": {Train: 129}, "not a host": {Absent: []topology.DeviceID{tor}},
+		"train": {Train: 129}, "limit": {MaxMbit: -1}, "target": {Target: math.Inf(1)}, "not a host": {Absent: []topology.DeviceID{tor}},
 	} {
 		if _, err := plan.New(topo, o); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want an error about %q", o, err, want)

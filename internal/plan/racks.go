@@ -32,6 +32,7 @@ type group struct {
 	live   []topology.DeviceID
 	racks  []*rack // one for each probed address of a host
 	cohort *cohort // nil if no host is live
+	cap    float64 // the most probes/s that one of its hosts sends, and receives
 
 	digest func() digest // of what its hosts send
 }

@@ -12,6 +12,7 @@ type route struct {
 	keyHops uint16  // as in api.Share
 	paths   float64 // as sequences of switches
 	rarest  float64 // the share of five-tuples on the least likely one
+	widest  float64 // the largest share through one switch, other than the first and the last
 }
 
 // newRoute returns nil if there are no stages.
@@ -22,6 +23,7 @@ func newRoute(t *topology.Topology, stages [][]topology.Crossing) *route {
 	type reach struct{ paths, rarest, share float64 }
 	at := map[topology.DeviceID]reach{t.Links[stages[0][0].Link].From: {1, 1, 1}}
 	steps := make([][]step, len(stages))
+	widest := 0.0
 	for i, stage := range stages {
 		steps[i] = stepsOf(t, stage)
 		next := map[topology.DeviceID]reach{}
@@ -31,11 +33,14 @@ func newRoute(t *topology.Topology, stages [][]topology.Crossing) *route {
 				to.rarest = rarest
 			}
 			next[s.to] = reach{to.paths + from.paths, to.rarest, to.share + s.share}
+			if i > 0 && i < len(stages)-2 {
+				widest = max(widest, next[s.to].share)
+			}
 		}
 		at = next
 	}
 	end := at[steps[len(steps)-1][0].to]
-	return &route{hops: len(stages) - 1, keyHops: keyHops(steps), paths: end.paths, rarest: end.rarest}
+	return &route{hops: len(stages) - 1, keyHops: keyHops(steps), paths: end.paths, rarest: end.rarest, widest: widest}
 }
 
 // step is the crossings from one device to another. Parallel links are one way, to a path and to a trace.

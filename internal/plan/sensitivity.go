@@ -23,19 +23,23 @@ const (
 	capInTargets = 25.0 / 3
 )
 
-// level is a range of background loss, the value that stands for it, and the probes/s that keep the promise there.
-type level struct{ background, upTo, target float64 }
+// level is a range of background loss, the value that stands for it, and what keeps the promise there.
+type level struct {
+	background, upTo float64
+	target           float64 // probes/s through a port, without follow-ups
+	followUp         int     // as in api.Assignment
+}
 
 // The ranges end between round values, so that a fabric that sits on one does not hover at an edge.
 var levels = [...]level{
-	{0, 2e-7, 36_000},
-	{1e-6, 1.5e-6, 42_000},
-	{3e-6, 4e-6, 50_000},
-	{1e-5, 1.5e-5, 62_000},
-	{3e-5, 4e-5, 98_000},
-	{noisiest, 1.5e-4, 165_000},
-	{3e-4, 4e-4, 165_000},
-	{1e-3, 1, 165_000},
+	{0, 2e-7, 36_000, 4000},
+	{1e-6, 1.5e-6, 42_000, 4000},
+	{3e-6, 4e-6, 50_000, 4000},
+	{1e-5, 1.5e-5, 62_000, 4000},
+	{3e-5, 4e-5, 98_000, 4000},
+	{noisiest, 1.5e-4, 165_000, 3000},
+	{3e-4, 4e-4, 165_000, 1000},
+	{1e-3, 1, 165_000, 300},
 }
 
 // noisiest is the most background loss that rates are raised for. Beyond it, floors rise instead.

@@ -16,6 +16,12 @@ type Summary struct {
 	Background float64 `json:"background"`
 	Target     float64 `json:"target"`
 	Cap        float64 `json:"cap"`
+	// MaxMbit is the limit that every agent keeps to. Only the tests of links come near it, unless it is below MostMbit.
+	MaxMbit float64 `json:"max_mbit"`
+	// MostMbit is the most that a host sends but for those tests: at any background, with any hosts absent, and with follow-ups.
+	MostMbit float64 `json:"most_mbit"`
+	// Floor is the smallest loss that every port with probes shows, if it lasts 2 s.
+	Floor float64 `json:"floor"`
 
 	Hosts    int     `json:"hosts"` // that probe
 	Switches int     `json:"switches"`
@@ -33,6 +39,7 @@ type Summary struct {
 
 	Indistinguishable [][]api.Link `json:"indistinguishable_ports"`
 	Unprobed          []string     `json:"unprobed_hosts"` // no address, no cable, or no peer in reach
+	Uncrossed         []string     `json:"uncrossed_switches"`
 }
 
 // Mesh is the cost and the coverage of a way to probe.
@@ -71,13 +78,16 @@ type PortSummary struct {
 // Summary sums up the plan.
 func (p *Plan) Summary() Summary {
 	s := Summary{
-		Profile: p.Options.Profile, Background: p.Options.Background, Target: p.Target, Cap: p.Cap,
-		Ports: len(p.topo.Links), Paths: p.paths(), Racks: []RackSummary{}, Unprobed: []string{},
+		Profile: p.Options.Profile, Background: p.Options.Background, Target: p.Target, Cap: p.Cap, MaxMbit: p.MaxMbit, MostMbit: p.mostMbit(),
+		Ports: len(p.topo.Links), Paths: p.paths(), Racks: []RackSummary{}, Unprobed: []string{}, Uncrossed: []string{},
 	}
 	for id, d := range p.topo.Devices {
 		switch {
 		case !d.Host:
 			s.Switches++
+			if !slices.ContainsFunc(d.In, func(l topology.LinkID) bool { return p.loads[l] > 0 }) {
+				s.Uncrossed = append(s.Uncrossed, d.Name)
+			}
 		case p.Sends(topology.DeviceID(id)) > 0:
 			s.Hosts++
 		case !slices.Contains(p.Options.Absent, topology.DeviceID(id)):
@@ -107,6 +117,9 @@ func (p *Plan) sumPorts(s *Summary) {
 		*list = append(*list, PortSummary{api.FabricPort{Link: p.topo.API(l), Rate: p.Load(l), Floor: p.Floor(l)}, p.Reserve(l)})
 	}
 	for i, l := range links {
+		if p.Load(l) > 0 {
+			s.Floor = max(s.Floor, p.Floor(l))
+		}
 		if i < thinnestShown {
 			add(&s.Thinnest, l)
 		}

@@ -12,6 +12,9 @@ import (
 // Beyond fewKinds, racks of about the same size are planned alike, which costs a few percent more probes.
 const fewKinds = 160
 
+// likeCaps is the ratio within which the caps of racks that are planned alike must be.
+const likeCaps = 1.05
+
 // symmetry records which parts of the fabric can be swapped without changing it.
 // Parts that can are given the same rates, so one of them can stand for all.
 // A set of such devices or links is an orbit.
@@ -38,6 +41,7 @@ type cohort struct {
 	index        int      // among the class's cohorts
 	firstKind    int      // its racks are of the kinds from here on
 	fewest, most int      // live hosts in a group
+	cap          float64  // the least of the groups'
 
 	train, visit  int
 	send, receive float64 // probes/s for a whole group
@@ -112,12 +116,12 @@ func (s *symmetry) classify(cells []*cell, wirings []int, ratio float64) {
 			if ratio > 1 {
 				size = math.Floor(math.Log(size) / math.Log(ratio))
 			}
-			key += fmt.Sprint(" ", size)
+			key += fmt.Sprint(" ", size, " ", math.Floor(math.Log(g.cap)/math.Log(max(ratio, likeCaps))))
 		}
 		if known[key] == nil {
 			cl := &class{wiring: wirings[i]}
 			for index, g := range groups {
-				co := &cohort{class: cl, index: index, firstKind: s.kinds, fewest: len(g.live)}
+				co := &cohort{class: cl, index: index, firstKind: s.kinds, fewest: len(g.live), cap: g.cap}
 				known[key], s.cohorts = append(known[key], co), append(s.cohorts, co)
 				s.kinds += len(g.racks)
 			}
@@ -126,6 +130,7 @@ func (s *symmetry) classify(cells []*cell, wirings []int, ratio float64) {
 			g := groups[index]
 			g.cohort, co.groups = co, append(co.groups, g)
 			co.fewest, co.most = min(co.fewest, len(g.live)), max(co.most, len(g.live))
+			co.cap = min(co.cap, g.cap)
 		}
 		c.class = known[key][0].class
 		c.class.cells = append(c.class.cells, c)

@@ -3,22 +3,33 @@ package plan
 import (
 	"math"
 
+	"dropsight/internal/api"
 	"dropsight/internal/topology"
 )
 
 const (
 	// switchReplies is what common switches answer in a second, at most.
 	switchReplies = 500
+	// Traces of hits may take hitReplies of those, and surveys surveyReplies.
+	hitReplies, surveyReplies = 250, 150
+	// askerReplies is half of what a Linux router answers any one host in a second. Surveys leave the rest for hits.
+	askerReplies = 0.5
 	// maxTraceRate is more than any agent needs, where switches have replies to spare.
 	maxTraceRate = 50
-	// surveysPerLink is how many surveys each link at the target can expect, which misses one link in 3,000.
+	// surveysPerLink is how many surveys of one round each link at the target can expect, which misses one link in 3,000.
 	surveysPerLink = 8
 	// unmappedBurst is six whole traces across four tiers.
 	unmappedBurst = 6 * 7
 )
 
-// setTraceRate shares out the switches' replies among the agents, in proportion to their probes, as their hits are.
-func (p *Plan) setTraceRate() {
+// tracing is what a host may do, per probe that it sends.
+type tracing struct {
+	replies float64 // to traces of hits
+	surveys float64
+}
+
+// setTracing shares out the switches' replies among the agents, in proportion to their probes, as their hits are.
+func (p *Plan) setTracing() {
 	hops, top := 1.0, 0
 	for _, f := range p.flows {
 		hops = max(hops, float64(f.route.hops))
@@ -28,7 +39,7 @@ func (p *Plan) setTraceRate() {
 			top = max(top, p.topo.Devices[p.topo.Links[l].To].Tier)
 		}
 	}
-	p.traceRate = math.Inf(1)
+	p.tracing = tracing{replies: math.Inf(1), surveys: 1 / p.Target}
 	for id, d := range p.topo.Devices {
 		if d.Host {
 			continue
@@ -43,15 +54,15 @@ func (p *Plan) setTraceRate() {
 				turning -= p.loads[p.topo.Links[l].Reverse]
 			}
 		}
-		// With hits all over the fabric, use half of the budget. A switch gets every
-		// question about paths that turn at it, and its part of full traces of the others.
+		// A switch gets every question about hits on paths that turn at it, and its part of full traces of the others.
 		turning = max(0, turning)
 		if through > 0 {
-			p.traceRate = min(p.traceRate, switchReplies/2/(turning+(through-turning)/hops))
+			p.tracing.replies = min(p.tracing.replies, hitReplies/(turning+(through-turning)/hops))
+			p.tracing.surveys = min(p.tracing.surveys, surveyReplies/through)
 		}
 		// When the switch above it dies, every agent below traces through this one alone.
 		if through > 0 && d.Tier < top {
-			p.traceRate = min(p.traceRate, switchReplies*hops/p.sentBelow(topology.DeviceID(id), map[topology.DeviceID]bool{}))
+			p.tracing.replies = min(p.tracing.replies, switchReplies*hops/p.sentBelow(topology.DeviceID(id), map[topology.DeviceID]bool{}))
 		}
 	}
 }
@@ -75,16 +86,19 @@ func (p *Plan) sentBelow(d topology.DeviceID, seen map[topology.DeviceID]bool) (
 	return sum
 }
 
-// tracing returns the budget of a host that sends so many probes/s over paths of up to hops switches.
-// Surveys follow the probes, so with the same number per probe everywhere, each link gets its share.
-func (p *Plan) tracing(sends float64, hops int) (rate float64, burst, survey int) {
+// assignTracing sets the budget of a host that sends so many probes/s over paths of up to hops switches.
+// widest is as in route. Surveys follow the probes, so with the same number per probe everywhere, each link gets its share.
+func (p *Plan) assignTracing(a *api.Assignment, sends float64, hops int, widest float64) {
 	if sends == 0 {
-		return 0, 0, 0
+		return
 	}
-	rate = significant(min(p.traceRate*sends, maxTraceRate))
-	if p.Options.Unmapped { // surveys clear links, and there are none
-		return rate, max(unmappedBurst, int(rate)), 0
+	forHits := min(p.tracing.replies*sends, maxTraceRate)
+	if p.Options.Unmapped { // surveys measure links, and there are none
+		a.TraceRate, a.TraceBurst = significant(forHits), max(unmappedBurst, int(forHits))
+		return
 	}
-	survey = max(surveysPerLink, int(math.Round(surveysPerLink*sends/p.Target)))
-	return rate, max(survey*hops, int(rate)), survey
+	a.SurveyRate = significant(min(p.tracing.surveys*sends, askerReplies/widest))
+	a.Survey = max(surveysPerLink, int(math.Round(surveysPerLink*sends/p.Target)))
+	a.TraceRate = significant(forHits + a.SurveyRate*float64(hops))
+	a.TraceBurst = max(a.Survey*hops, int(a.TraceRate))
 }

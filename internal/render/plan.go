@@ -18,6 +18,8 @@ func Plan(w io.Writer, s plan.Summary) error {
 	p.row("Fabric", fmt.Sprintf("%d hosts, %d switches, %d ports, %s rack-to-rack paths", s.Hosts, s.Switches, s.Ports, si(s.Paths)))
 	p.row("Profile", fmt.Sprintf("%s, for background loss of %g", s.Profile, s.Background))
 	p.row("Target", fmt.Sprintf("%s probes/s through every port, and at most %s per host", si(s.Target), si(s.Cap)))
+	p.row("Sensitivity", fmt.Sprintf("every probed port shows a loss of %s that lasts 2 s", percent(s.Floor)))
+	p.row("Limit", fmt.Sprintf("no host ever sends over %s Mbit/s, or over %s Mbit/s outside a test of a link", digits(s.MaxMbit), digits(s.MostMbit)))
 
 	costs := [][]any{
 		{"mean host", cost(s.Plan.Mean), cost(s.Naive.Mean)},
@@ -52,6 +54,7 @@ func Plan(w io.Writer, s plan.Summary) error {
 		return []any{strings.Join(names, ", ")}
 	})
 	p.someOf("Hosts with no address, no cable or no peer in reach", len(s.Unprobed), func(i int) []any { return []any{s.Unprobed[i]} })
+	p.someOf("Switches that no probe crosses (check that none is a server)", len(s.Uncrossed), func(i int) []any { return []any{s.Uncrossed[i]} })
 	return p.writeTo(w)
 }
 
