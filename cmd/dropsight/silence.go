@@ -19,12 +19,13 @@ import (
 func silenceCommand() *cli.Command {
 	return &cli.Command{
 		Name:        "silence",
-		Usage:       "hold back alerts about devices during maintenance",
-		Description: "Findings are still saved. Without a device, it lists the silences.",
-		ArgsUsage:   "[DEVICE...]",
+		Usage:       "hold back alerts about devices or ports during maintenance",
+		Description: "Findings are still saved. A new silence never shortens another. Without a device, it lists the silences.",
+		ArgsUsage:   "[DEVICE[:PORT]...]",
 		Flags: connectFlags(append(authorFlags(),
 			&cli.StringFlag{Name: "for", Value: "1h", Usage: "`DURATION` of the silence, such as 30m or 2d", Sources: env("for")},
-			&cli.BoolFlag{Name: "lift", Usage: "end the devices' silences now", Sources: env("lift")},
+			&cli.BoolFlag{Name: "lift", Usage: "end their silences now", Sources: env("lift")},
+			&cli.BoolFlag{Name: "ended", Usage: "list the silences that have run out or were lifted", Sources: env("ended")},
 			jsonFlag(),
 		)...),
 		Action: runSilence,
@@ -39,7 +40,7 @@ func runSilence(ctx context.Context, cmd *cli.Command) error {
 	need := creds.Operator
 	if cmd.NArg() == 0 {
 		if need = creds.Viewer; cmd.IsSet("lift") || cmd.IsSet("for") {
-			return errors.New("name the switch or host to silence")
+			return errors.New("name the switch or host to silence, or a port as DEVICE:PORT")
 		}
 	}
 	c, err := connect(cmd, need)
@@ -53,8 +54,12 @@ func runSilence(ctx context.Context, cmd *cli.Command) error {
 	if err := mute(ctx, cmd, c, until); err != nil {
 		return err
 	}
+	path := api.PathMutes
+	if cmd.Bool("ended") {
+		path += "?ended=true"
+	}
 	var mutes []api.Mute
-	err = c.Do(ctx, http.MethodGet, api.PathMutes, nil, &mutes)
+	err = c.Do(ctx, http.MethodGet, path, nil, &mutes)
 	return show(cmd, append([]api.Mute{}, mutes...), err, render.Silences)
 }
 

@@ -19,6 +19,9 @@ const (
 	Unknown    Kind = "unknown"
 )
 
+// Kinds returns every kind.
+func Kinds() []Kind { return []Kind{Loss, Corruption, Delay, Congestion, Host, Unknown} }
+
 // Severity says whether a finding should wake somebody.
 type Severity string
 
@@ -113,10 +116,12 @@ type Finding struct {
 	Through uint64 `json:"through,omitempty"`
 
 	// The store owns these. Revision grows with every change to any finding.
-	Revision      uint64           `json:"revision"`
-	FirstRevision uint64           `json:"first_revision,omitempty"` // the Revision at which it was first saved
-	Acknowledged  *Acknowledgement `json:"acknowledged,omitempty"`
-	Verified      []Verification   `json:"verified,omitempty"` // the latest tests of its links, oldest first
+	Revision      uint64 `json:"revision"`
+	FirstRevision uint64 `json:"first_revision,omitempty"` // the Revision at which it was first saved
+	// Acknowledged is the first acknowledgement since the finding last opened. Acknowledgements has them all, oldest first.
+	Acknowledged     *Acknowledgement  `json:"acknowledged,omitempty"`
+	Acknowledgements []Acknowledgement `json:"acknowledgements,omitempty"`
+	Verified         []Verification    `json:"verified,omitempty"` // the latest tests of its links, oldest first
 }
 
 // Graded returns the finding's severity. Without one, a fault of the fabric is critical.

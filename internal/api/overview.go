@@ -1,8 +1,6 @@
 package api
 
 import (
-	"slices"
-	"strings"
 	"time"
 )
 
@@ -57,22 +55,4 @@ func (f *Finding) Brief() Finding {
 	b.Severity, b.Verified = f.Graded(), b.Verified[max(len(b.Verified)-1, 0):]
 	b.Tuples, b.Flips, b.Unreachable = b.Tuples[:min(len(b.Tuples), 1)], b.Flips[:min(len(b.Flips), 3)], b.Unreachable[:min(len(b.Unreachable), 3)]
 	return b
-}
-
-// SilencedBy reports whether maintenance on the muted devices explains the finding at time now.
-// A shortlist is silenced only if every link on it is.
-func (f *Finding) SilencedBy(mutes []Mute, now time.Time) bool {
-	muted := func(device string) bool {
-		return slices.ContainsFunc(mutes, func(m Mute) bool { return strings.EqualFold(m.Device, device) && m.Until.After(now) })
-	}
-	audible := func(l Link) bool { return !muted(l.FromDevice) && !muted(l.ToDevice) }
-	switch {
-	case f.Link != nil:
-		return !audible(*f.Link)
-	case f.Device != "":
-		return muted(f.Device)
-	case f.Host != "":
-		return muted(f.Host)
-	}
-	return len(f.Suspects) > 0 && !slices.ContainsFunc(f.Suspects, audible)
 }

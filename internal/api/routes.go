@@ -19,7 +19,8 @@ const (
 	PathStatus = "/v1/status"
 	// GET, viewer: Fabric.
 	PathFabric = "/v1/fabric"
-	// GET, viewer: []Mute. POST, operator: a Mute; one that has ended lifts the device's.
+	// GET, viewer: the []Mute in force, or with ended=true the latest others.
+	// POST, operator: a Mute; one that has ended lifts all of its target's.
 	PathMutes = "/v1/silences"
 
 	// LeaderHeader holds the leader's address. In a good reply to an agent, it says which leader dealt with the request.

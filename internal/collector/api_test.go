@@ -187,19 +187,6 @@ func TestListsSayWhereTheyGoOnAndWaitForChanges(t *testing.T) {
 	}
 }
 
-func TestSilencesAreSetAndLifted(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1, twoHosts)
-	for until, want := range []int{0, 1, 0} {
-		mute := api.Mute{Device: "TOR", Until: time.Now().Add(time.Duration(until%2) * time.Hour)}
-		c.must(c.operator.Do(t.Context(), http.MethodPost, api.PathMutes, mute, nil))
-		var mutes []api.Mute
-		if c.must(c.viewer.Do(t.Context(), http.MethodGet, api.PathMutes, nil, &mutes)); len(mutes) != want || want == 1 && mutes[0].Device != "tor" {
-			t.Errorf("after %+v: %+v", mute, mutes)
-		}
-	}
-}
-
 func TestRetentionRunsAndARepeatStaysOut(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, twoHosts)

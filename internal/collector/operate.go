@@ -1,73 +1,20 @@
 package collector
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"dropsight/internal/api"
-	"dropsight/internal/clock"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 )
 
-const (
-	maxRemark   = 16 << 10 // bytes in an acknowledgement or a silence
-	backupStall = 30 * time.Second
-)
-
-func (l *Leader) serveAck(w http.ResponseWriter, r *http.Request) error {
-	ack := store.Ack{Finding: r.PathValue("id")}
-	if err := readMessage(w, r, maxRemark, &ack.Acknowledgement); err != nil {
-		return err
-	}
-	if strings.TrimSpace(ack.By) == "" {
-		return badRequest(`say who takes the finding on, in "by"`)
-	}
-	if _, err := l.Finding(r.Context(), ack.Finding); err != nil {
-		return err
-	}
-	ack.At = clock.Wall().UTC()
-	return done(w, l.change(store.Change{Ack: &ack}))
-}
-
-// Mutes returns the silences that have not run out.
-func (l *Leader) Mutes(ctx context.Context) ([]api.Mute, error) {
-	mutes, err := read(ctx, l, store.Mutes)
-	return slices.DeleteFunc(mutes, ended), err
-}
-
-func ended(m api.Mute) bool { return !m.Until.After(clock.Wall()) }
-
-func (l *Leader) serveMute(w http.ResponseWriter, r *http.Request) error {
-	var mute api.Mute
-	if err := readMessage(w, r, maxRemark, &mute); err != nil {
-		return err
-	}
-	if mute.Device == "" {
-		return badRequest(`name the device, in "device"`)
-	}
-	if ended(mute) {
-		return done(w, l.change(store.Change{Unmute: []string{mute.Device}}))
-	}
-	o, err := l.currentOrders(r.Context())
-	if err != nil {
-		return err
-	}
-	device, ok := o.named(mute.Device)
-	if !ok {
-		return refuse(http.StatusNotFound, "the topology has no device %q", mute.Device)
-	}
-	mute.Device = o.topology.Devices[device].Name
-	return done(w, l.change(store.Change{Mutes: []api.Mute{mute}}))
-}
+const backupStall = 30 * time.Second
 
 func (l *Leader) serveAddMember(w http.ResponseWriter, r *http.Request) error {
 	address := r.PathValue("address")

@@ -51,7 +51,7 @@ func (l *Leader) serveFindings(w http.ResponseWriter, r *http.Request) error {
 	q := store.FindingQuery{
 		Newest: !p.values.Has("after"), After: p.number("after"), Before: p.number("before"), Limit: p.limit(),
 		Since: p.time("since"), Until: p.time("until"), Device: p.text("device"), Search: p.text("q"),
-		Kind:  choice(p, "kind", api.Loss, api.Corruption, api.Delay, api.Congestion, api.Host, api.Unknown),
+		Kind:  choice(p, "kind", api.Kinds()...),
 		State: choice(p, "state", api.Open, api.Closed, api.Withdrawn),
 	}
 	waiting, cancel := context.WithTimeout(r.Context(), p.duration("wait", maxWait))

@@ -34,7 +34,7 @@ func (c *Collector) routes() {
 	c.HandleLeader("GET "+api.PathFindings+"/{id}", creds.Viewer, (*Leader).serveFinding)
 	c.HandleLeader("GET "+api.PathStatus, creds.Viewer, query((*Leader).Status))
 	c.HandleLeader("GET "+api.PathFabric, creds.Viewer, query((*Leader).Fabric))
-	c.HandleLeader("GET "+api.PathMutes, creds.Viewer, query((*Leader).Mutes))
+	c.HandleLeader("GET "+api.PathMutes, creds.Viewer, (*Leader).serveMutes)
 	c.HandleLeader("GET "+api.PathTopology, creds.Viewer, (*Leader).serveTopology)
 
 	c.HandleLeader("POST "+api.PathFindings+"/{id}/ack", creds.Operator, (*Leader).serveAck)

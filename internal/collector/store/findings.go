@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store/kv"
@@ -18,6 +20,18 @@ type Ack struct {
 	api.Acknowledgement
 }
 
+// Verified adds a test of a link to a finding.
+type Verified struct {
+	Finding string `json:"finding"`
+	api.Verification
+}
+
+// A finding keeps its first acknowledgement and its latest, and its latest tests, up to these numbers.
+const (
+	keptAcknowledgements = 100
+	keptVerifications    = 64
+)
+
 func findingKey(id string) []byte { return []byte(findingTable + id) }
 
 // Finding returns one finding.
@@ -27,7 +41,9 @@ func Finding(tx *kv.Tx, id string) (*api.Finding, error) {
 		return nil, fmt.Errorf("%w: %q", ErrNotFound, id)
 	}
 	var f api.Finding
-	return &f, json.Unmarshal(data, &f)
+	err := json.Unmarshal(data, &f)
+	f.Severity = f.Graded()
+	return &f, err
 }
 
 // saveFinding adds or replaces a finding. The fields that the store owns carry over.
@@ -38,19 +54,47 @@ func (w *writer) saveFinding(f *api.Finding) error {
 	} else if err != nil {
 		return err
 	}
-	f.FirstRevision, f.Acknowledged = old.FirstRevision, old.Acknowledged
+	f.FirstRevision, f.Verified = old.FirstRevision, old.Verified
+	f.Acknowledged, f.Acknowledgements = old.Acknowledged, acknowledgements(old)
+	if f.State == api.Open && old.State != api.Open { // a fault that comes back must page again
+		f.Acknowledged = nil
+	}
 	return w.replace(old, f)
 }
 
+// acknowledgements returns them all. Format 2 kept only the one in force.
+func acknowledgements(f *api.Finding) []api.Acknowledgement {
+	if f.Acknowledgements == nil && f.Acknowledged != nil {
+		return []api.Acknowledgement{*f.Acknowledged}
+	}
+	return f.Acknowledgements
+}
+
 func (w *writer) acknowledge(ack *Ack) error {
-	old, err := Finding(w.Tx, ack.Finding)
+	return w.amend(ack.Finding, func(f *api.Finding) {
+		all := append(acknowledgements(f), ack.Acknowledgement)
+		f.Acknowledgements = slices.Delete(all, 1, 1+max(len(all)-keptAcknowledgements, 0))
+		f.Acknowledged = cmp.Or(f.Acknowledged, &ack.Acknowledgement)
+	})
+}
+
+func (w *writer) verified(v Verified) error {
+	return w.amend(v.Finding, func(f *api.Finding) {
+		all := append(f.Verified, v.Verification)
+		f.Verified = all[max(len(all)-keptVerifications, 0):]
+	})
+}
+
+// amend edits the fields that the store owns.
+func (w *writer) amend(id string, edit func(*api.Finding)) error {
+	old, err := Finding(w.Tx, id)
 	if errors.Is(err, ErrNotFound) {
 		return nil // pruned since the leader looked
 	} else if err != nil {
 		return err
 	}
 	f := *old
-	f.Acknowledged = &ack.Acknowledgement
+	edit(&f)
 	return w.replace(old, &f)
 }
 

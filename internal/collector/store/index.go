@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -53,6 +54,20 @@ func (s summary) lastSeen() int64      { return int64(kv.Number(s[:32])) }
 func (s summary) changed() api.Instant { return api.Instant(kv.Number(s[:40])) }
 func (s summary) id() string           { return string(s[40:]) }
 
+// graded adds the severity to a finding's JSON if it was saved without one. Decoding a page would take a hundred times as long.
+func (s summary) graded(finding []byte) []byte {
+	if bytes.Contains(finding, []byte(`"severity":"`)) {
+		return finding
+	}
+	var f api.Finding
+	for _, kind := range api.Kinds() {
+		if kindTerm(kind) == s.kind() {
+			f.Kind = kind
+		}
+	}
+	return fmt.Appendf(nil, `%s,"severity":%q}`, finding[:len(finding)-1], f.Graded())
+}
+
 // FindingQuery selects findings. Zero fields select all.
 type FindingQuery struct {
 	Since, Until time.Time // the finding's evidence overlaps this span
@@ -81,7 +96,7 @@ func FindingsJSON(tx *kv.Tx, q FindingQuery) (array []byte, last uint64, more bo
 		if more = q.Limit > 0 && len(page) == q.Limit; more {
 			break
 		}
-		page, last = append(page, tx.Get(findingKey(s.id()))), revision
+		page, last = append(page, s.graded(tx.Get(findingKey(s.id())))), revision
 	}
 	return slices.Concat([]byte("["), bytes.Join(page, []byte(",\n")), []byte("]")), last, more
 }

@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
 	"slices"
-	"strings"
 
-	"dropsight/internal/api"
 	"dropsight/internal/collector/store/kv"
 )
 
@@ -37,28 +34,6 @@ func (w *writer) saveNote(name string, value []byte) {
 		w.Put(kv.Key(string(prefix), uint64(i)), piece)
 	}
 }
-
-// Mutes returns the silences by device, those that have run out included.
-func Mutes(tx *kv.Tx) ([]api.Mute, error) {
-	mutes := []api.Mute{}
-	for _, data := range tx.Ascend(kv.Key(muteTable), kv.Key(muteTable)) {
-		var mute api.Mute
-		if err := json.Unmarshal(data, &mute); err != nil {
-			return nil, err
-		}
-		mutes = append(mutes, mute)
-	}
-	slices.SortFunc(mutes, func(a, b api.Mute) int { return strings.Compare(a.Device, b.Device) })
-	return mutes, nil
-}
-
-func (w *writer) saveMute(mute api.Mute) error {
-	data, err := json.Marshal(mute)
-	w.Put(muteKey(mute.Device), data)
-	return err
-}
-
-func muteKey(device string) []byte { return kv.Key(muteTable, hash(strings.ToLower(device))) }
 
 // hash gives names of any length keys of one length.
 func hash(name string) uint64 {

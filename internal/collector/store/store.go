@@ -19,9 +19,10 @@ const Format = 2
 const (
 	totalsKey    = "c" // Totals
 	idTable      = "d" // run, last N of a range of saved ids: its first N
+	endedTable   = "e" // number: a silence that has ended, as JSON
 	findingTable = "f" // id: JSON
 	indexTable   = "i" // term, revision: summary
-	muteTable    = "m" // hash of the device: JSON
+	muteTable    = "m" // hash of the device, number (none in format 2): JSON
 	noteTable    = "n" // hash of the name, number: a piece of the value
 	pinTable     = "p" // Seq, hash of a finding's id: a chunk of one report
 	reportTable  = "r" // last Seq: chunk
@@ -41,6 +42,9 @@ type Totals struct {
 	Latest       api.Instant `json:"latest"`   // the latest moment that a command was made at
 	ReportBytes  int64       `json:"report_bytes"`
 	FindingBytes int64       `json:"finding_bytes"` // their reports included
+
+	Silences      uint64 `json:"silences,omitempty"`       // ever made
+	SilencesEnded uint64 `json:"silences_ended,omitempty"` // ever moved to endedTable
 }
 
 // Change is any command that saves no reports. Its parts take effect together.
@@ -49,10 +53,14 @@ type Change struct {
 	Findings []api.Finding     `json:"findings,omitempty"`
 	Located  uint64            `json:"located,omitempty"`
 	Ack      *Ack              `json:"ack,omitempty"`
-	Mutes    []api.Mute        `json:"mutes,omitempty"`  // each replaces the device's
-	Unmute   []string          `json:"unmute,omitempty"` // devices
-	Notes    map[string][]byte `json:"notes,omitempty"`  // an empty value deletes
+	Verified []Verified        `json:"verified,omitempty"`
+	Silence  *api.Mute         `json:"silence,omitempty"` // made at its Since
+	Notes    map[string][]byte `json:"notes,omitempty"`   // an empty value deletes
 	Prune    *Retention        `json:"prune,omitempty"`
+
+	// Only commands of format 2 have these.
+	Mutes  []api.Mute `json:"mutes,omitempty"`  // each replaces the device's
+	Unmute []string   `json:"unmute,omitempty"` // devices
 }
 
 // Command encodes the change for Apply.
@@ -103,7 +111,13 @@ func (w *writer) change(data []byte) error {
 		w.Delete(muteKey(device))
 	}
 	for _, mute := range c.Mutes {
-		err = errors.Join(err, w.saveMute(mute))
+		err = errors.Join(err, w.putJSON(muteKey(mute.Device), mute))
+	}
+	if c.Silence != nil {
+		err = errors.Join(err, w.silence(*c.Silence))
+	}
+	for _, v := range c.Verified {
+		err = errors.Join(err, w.verified(v))
 	}
 	for name, value := range c.Notes {
 		w.saveNote(name, value)
