@@ -33,8 +33,9 @@ type Config struct {
 	Log         *slog.Logger
 
 	// The node offers these to the group when it starts: see offer.
-	Topology *topology.Topology // nil to take the agents as they come
-	Options  Options
+	Topology       *topology.Topology // nil to take the agents as they come
+	TopologyEdited time.Time          // when its file last changed; zero for just now
+	Options        Options
 
 	// ProbeNet chooses among an agent's addresses when there is no topology.
 	ProbeNet  netip.Prefix

@@ -8,7 +8,10 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"dropsight/internal/api"
 	"dropsight/internal/plan"
@@ -23,22 +26,48 @@ const (
 // offer is the topology and options that a node was started with.
 //
 // Each takes effect if the group has none, or if it differs from what the same node offered before:
-// someone has edited it. So restarting a node with an old file undoes nothing.
+// someone has edited it. An edit that a later change has overtaken does not count, so a restart undoes nothing.
 type offer struct {
 	Node     string  `json:"node"`
 	Topology []byte  `json:"topology"`
 	Options  Options `json:"options"`
+	// Age is how long ago the topology file last changed.
+	Age time.Duration `json:"age,omitempty"`
 
 	parsed *topology.Topology
 }
 
-// offered is the digests of a node's last offer.
+// offered is the digests of a node's last offer, and what the group has done since.
 type offered struct {
 	Topology string `json:"topology"`
 	Options  string `json:"options"`
+
+	Replaced []string    `json:"replaced,omitempty"` // digests of the latest topologies and options that went out of use
+	Loaded   api.Instant `json:"loaded,omitempty"`   // when an operator last loaded a topology
+}
+
+// maxReplaced bounds offered.Replaced.
+const maxReplaced = 16
+
+// retire notes for every node that a topology or a set of options has gone out of use.
+func (s *settings) retire(digest string, loaded api.Instant) {
+	for node, o := range s.Offers {
+		o.Replaced = slices.Concat(o.Replaced[max(len(o.Replaced)+1-maxReplaced, 0):], []string{digest})
+		o.Loaded = max(o.Loaded, loaded)
+		s.Offers[node] = o
+	}
 }
 
 func (o Options) digest() string { return digest(fmt.Append(nil, o)) }
+
+// LastChange returns when a file was last written or moved into place, or the zero time if that is not known.
+func LastChange(path string) time.Time {
+	var info unix.Stat_t
+	if unix.Stat(path, &info) != nil {
+		return time.Time{}
+	}
+	return time.Unix(info.Ctim.Unix())
+}
 
 // newOffer fails on what the planner would refuse.
 func newOffer(cfg Config) (o offer, err error) {
@@ -62,16 +91,19 @@ func (o *offer) parse() (err error) {
 	return nil
 }
 
-func (o *offer) applyTo(s *settings) {
+func (o *offer) applyTo(s *settings, at api.Instant) {
 	before, known := s.Offers[o.Node]
-	now := offered{before.Topology, o.Options.digest()}
+	edited := func(was, is string) bool { return known && is != was && !slices.Contains(before.Replaced, is) }
+	now := offered{Topology: before.Topology, Options: o.Options.digest()}
 	if o.parsed != nil {
 		now.Topology = digest(o.parsed.CSV())
-		if s.topology == nil || s.Flat || known && now.Topology != before.Topology {
+		if s.topology == nil || s.Flat || edited(before.Topology, now.Topology) && at.Add(-o.Age) >= before.Loaded {
+			s.retire(s.Topology, 0)
 			s.setTopology(o.parsed, false)
 		}
 	}
-	if len(s.Offers) == 0 || known && now.Options != before.Options {
+	if len(s.Offers) == 0 || edited(before.Options, now.Options) {
+		s.retire(s.Options.digest(), 0)
 		s.Options = o.Options
 	}
 	if s.Offers == nil {
@@ -99,7 +131,7 @@ func (c *Collector) makeOffer(ctx context.Context) {
 	for pause(ctx, 100*time.Millisecond, nil) {
 		var err error
 		if l := c.Leader(); l != nil {
-			err = l.amend(c.offer.applyTo)
+			err = l.consider(c.currentOffer())
 		} else if leader, none := c.node.Leader(); none == nil && leader != c.cfg.Address {
 			err = c.sendOffer(ctx, leader)
 		} else {
@@ -114,8 +146,20 @@ func (c *Collector) makeOffer(ctx context.Context) {
 	}
 }
 
+func (c *Collector) currentOffer() offer {
+	o := c.offer
+	if edited := c.cfg.TopologyEdited; !edited.IsZero() {
+		o.Age = max(time.Since(edited), 0)
+	}
+	return o
+}
+
+func (l *Leader) consider(o offer) error {
+	return l.amend(func(s *settings) { o.applyTo(s, l.timeline.Now()) })
+}
+
 func (c *Collector) sendOffer(ctx context.Context, leader string) error {
-	body, err := api.Marshal(c.offer)
+	body, err := api.Marshal(c.currentOffer())
 	if err != nil {
 		return err
 	}
@@ -147,7 +191,7 @@ func (l *Leader) serveOffer(w http.ResponseWriter, r *http.Request) error {
 	if err := o.parse(); err != nil {
 		return badRequest("%v", err)
 	}
-	return done(w, l.amend(o.applyTo))
+	return done(w, l.consider(o))
 }
 
 func (l *Leader) serveLoadTopology(w http.ResponseWriter, r *http.Request) error {
@@ -162,12 +206,10 @@ func (l *Leader) serveLoadTopology(w http.ResponseWriter, r *http.Request) error
 	var loaded api.TopologyLoaded
 	err = l.amend(func(s *settings) {
 		before := s.Topology
+		s.retire(before, l.timeline.Now())
 		s.setTopology(t, false)
 		loaded.Changed = s.Topology != before
 	})
-	if err == nil && !loaded.Changed {
-		err = l.confirm(r.Context())
-	}
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func TestAnEditedTopologyWinsAndAnOldOneDoesNot(t *testing.T) {
 	c.stop(c.nodes...)
 	c.start(c.nodes...)
 	_, l := c.leader()
-	c.must(l.amend(l.offer.applyTo))
+	c.must(l.consider(l.offer))
 	if s := c.status(); len(s.Agents) != 3 || !strings.Contains(strings.Join(s.Notices, "\n"), "is not the topology in use") {
 		t.Fatalf("after a restart with the old files: %+v", s)
 	}

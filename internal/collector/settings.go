@@ -76,7 +76,7 @@ func (l *Leader) resume() error {
 	}
 	if len(s.Keys.Keys) == 0 {
 		s.Keys = newKeyring()
-		l.offer.applyTo(&s)
+		l.offer.applyTo(&s, l.timeline.Now())
 		return l.issue(&orders{}, s)
 	}
 	o, err := newOrders(s, &orders{})

@@ -56,7 +56,8 @@ func (w *writer) saveFinding(f *api.Finding) error {
 	}
 	f.FirstRevision, f.Verified = old.FirstRevision, old.Verified
 	f.Acknowledged, f.Acknowledgements = old.Acknowledged, acknowledgements(old)
-	if f.State == api.Open && old.State != api.Open { // a fault that comes back must page again
+	back, worse := f.State == api.Open && old.State != api.Open, f.Graded() == api.Critical && old.Graded() != api.Critical
+	if back || worse { // it must page again
 		f.Acknowledged = nil
 	}
 	return w.replace(old, f)
@@ -80,8 +81,8 @@ func (w *writer) acknowledge(ack *Ack) error {
 
 func (w *writer) verified(v Verified) error {
 	return w.amend(v.Finding, func(f *api.Finding) {
-		all := append(f.Verified, v.Verification)
-		f.Verified = all[max(len(all)-keptVerifications, 0):]
+		f.Verified = append(f.Verified, v.Verification)
+		f.Verified = f.Verified[max(len(f.Verified)-keptVerifications, 0):]
 	})
 }
 
