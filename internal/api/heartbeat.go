@@ -13,6 +13,8 @@ type Heartbeat struct {
 	Addresses []netip.Addr `json:"addresses,omitempty"`
 	Run       uint64       `json:"run"`
 	Goodbye   bool         `json:"goodbye,omitempty"` // the agent is stopping on purpose
+	// Previous is the run before this one on the same disk. It shows that this run is a restart, and no impostor.
+	Previous uint64 `json:"previous,omitempty"`
 
 	Version string `json:"version,omitempty"` // of the program
 	Format  int    `json:"format,omitempty"`  // of its probes; 0 stands for 1. Agents hear only their own format
@@ -36,6 +38,7 @@ type Heartbeat struct {
 
 	Tallies    []Tally      `json:"tallies,omitempty"`
 	RoundTrips []RoundTrips `json:"round_trips,omitempty"`
+	Results    []TaskResult `json:"results,omitempty"`
 	// Unseen names what on this host could drop probes without a counter showing it, such as "an XDP program on eth0".
 	Unseen string `json:"unseen,omitempty"`
 }

@@ -1,7 +1,10 @@
 package api
 
-// PathLatency gives a viewer a Latency on GET.
+// PathLatency gives a viewer a Latency on GET. Query: rack, for only the pairs from that one.
 const PathLatency = "/v1/latency"
+
+// MaxLatencyRacks is the most racks of which one Latency holds every pair.
+const MaxLatencyRacks = 200
 
 // RoundTrips are an agent's visits to one rack since its last heartbeat.
 type RoundTrips struct {
@@ -14,8 +17,11 @@ type RoundTrips struct {
 
 // Latency is the recent round-trip time and reachability between racks.
 type Latency struct {
-	Racks []string      `json:"racks"`
+	Racks []string `json:"racks"`
+	// Pairs are those that were lately measured. Beyond MaxLatencyRacks there are none, unless one rack is asked for.
 	Pairs []RackLatency `json:"pairs"`
+	// ByRack is from each rack to all others together. To is -1.
+	ByRack []RackLatency `json:"by_rack"`
 }
 
 // RackLatency is measured by the hosts of one of Latency.Racks, towards another.
@@ -25,4 +31,5 @@ type RackLatency struct {
 	P50MS   float64 `json:"p50_ms"`
 	P99MS   float64 `json:"p99_ms"`
 	Reached float64 `json:"reached"` // the share of visits that were acknowledged
+	Samples int     `json:"samples"` // behind P50MS and P99MS, which are 0 without any
 }

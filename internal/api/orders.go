@@ -12,7 +12,23 @@ type HeartbeatReply struct {
 	Interval   time.Duration `json:"interval"` // until the next heartbeat
 	Roster     *Roster       `json:"roster,omitempty"`
 	Assignment *Assignment   `json:"assignment,omitempty"`
+	Amendment  *Amendment    `json:"amendment,omitempty"` // only for an agent that states its Version
+	Tasks      []Task        `json:"tasks,omitempty"`
 }
+
+// Amendment replaces these fields of the assignment that the agent holds. A pause thus needs no new assignments.
+type Amendment struct {
+	Version string       `json:"version"`
+	Paused  bool         `json:"paused,omitempty"`
+	Absent  []netip.Addr `json:"absent,omitempty"`
+}
+
+// PathWake holds an agent's GET until the collectors have news for it, and then gives 200: it should send a heartbeat.
+// After WakeWait without news it gives 204. Query: name, and after (the Now of its last HeartbeatReply).
+const (
+	PathWake = "/v1/wake"
+	WakeWait = 90 * time.Second
+)
 
 // Roster lists the addresses that can be probed. All agents hold the same one.
 type Roster struct {

@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // Status is the health of collectors and agents.
 type Status struct {
@@ -10,6 +13,21 @@ type Status struct {
 	Profile    string            `json:"profile"`
 	Background float64           `json:"background"` // measured loss per path, faults left out
 	Notices    []string          `json:"notices,omitempty"`
+
+	Pauses    []Pause        `json:"pauses,omitempty"`
+	MaxMbit   float64        `json:"max_mbit,omitempty"`
+	Versions  map[string]int `json:"versions,omitempty"`  // how many running agents have each
+	Strangers []Stranger     `json:"strangers,omitempty"` // at most 100
+	Unwatched int            `json:"unwatched,omitempty"` // links that the plan probes, but no probes cross
+}
+
+// Stranger is a running agent that the collectors refuse, most often because its host is not in the topology.
+type Stranger struct {
+	Hostname string     `json:"hostname"` // as it says
+	From     netip.Addr `json:"from"`
+	Version  string     `json:"version,omitempty"`
+	Reason   string     `json:"reason"`
+	LastSeen time.Time  `json:"last_seen"`
 }
 
 // CollectorStatus is one node as the leader sees it.
@@ -23,12 +41,16 @@ type CollectorStatus struct {
 type AgentStatus struct {
 	Name string `json:"name"`
 	// State is "probing" once the agent sends and holds the current assignment.
-	// Otherwise it is "starting", "silent", "stopped" or "never-seen".
+	// Otherwise it is "paused", "starting", "silent", "stopped" or "never-seen".
 	State    string    `json:"state"`
 	LastSeen time.Time `json:"last_seen,omitzero"`
 	Counters Counters  `json:"counters"`
 	Spooled  int       `json:"spooled"`
 	DiskFull bool      `json:"disk_full,omitempty"`
+	Version  string    `json:"version,omitempty"`
+	Format   int       `json:"format,omitempty"` // of its probes
+	// OwnCredentials says that it does not use the shared agent.pem.
+	OwnCredentials bool `json:"own_credentials,omitempty"`
 }
 
 // Fabric is the switch graph with how well each port is watched.

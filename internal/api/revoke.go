@@ -1,0 +1,22 @@
+package api
+
+import "time"
+
+// PathRevocations gives an operator a []Revocation on GET. POST takes a RevokeRequest, and answers likewise.
+const PathRevocations = "/v1/revocations"
+
+// Revocation shuts out agents' credentials. It has one of Host, Certificate and Shared.
+type Revocation struct {
+	Host        string    `json:"host,omitempty"`        // all that were issued to this host until At
+	Certificate string    `json:"certificate,omitempty"` // the one with this SHA-256 fingerprint, in hex
+	Shared      bool      `json:"shared,omitempty"`      // every agent.pem
+	By          string    `json:"by,omitempty"`
+	Note        string    `json:"note,omitempty"`
+	At          time.Time `json:"at"`
+}
+
+// RevokeRequest adds revocations, or lifts them.
+type RevokeRequest struct {
+	Revocations []Revocation `json:"revocations"`
+	Lift        bool         `json:"lift,omitempty"`
+}
