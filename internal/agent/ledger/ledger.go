@@ -42,6 +42,8 @@ type Stream struct {
 type Ledger struct {
 	// Counters are kept up to date, except for Sent and Stray.
 	Counters api.Counters
+	// Short counts trains as soon as they are found to lack probes, whatever the verdict will be.
+	Short uint64
 	// Blind is when the receiver may have missed arrivals. The caller adds to it before Step.
 	Blind unvouched.Log
 	// Mistimed is the latest time at which arrivals may have been given wrong times. Those show no delay.

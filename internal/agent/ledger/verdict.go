@@ -79,6 +79,10 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 		l.judgeDelay(w, now)
 		return
 	}
+	if !w.short {
+		w.short = true
+		l.Short++
+	}
 	// Part of a train can come Grace before or after the rest, but not before it was sent. Only the sender knows when that was.
 	from, until := w.at, w.at.Add(Grace)
 	if w.answered || now.Sub(w.opened) > giveUp {

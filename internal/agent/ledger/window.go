@@ -44,6 +44,7 @@ type window struct {
 
 	stage  stage
 	warned bool
+	short  bool // counted in Ledger.Short
 	// fate is the counter that the missing probes went to, once judged.
 	fate *uint64
 }
