@@ -1,7 +1,9 @@
 package collector
 
 import (
+	"slices"
 	"sync"
+	"time"
 
 	"dropsight/internal/api"
 )
@@ -11,10 +13,11 @@ const maxUnread = 128 << 20
 
 // analysis is where handlers and the locator's goroutine leave things for each other, so that neither ever waits.
 type analysis struct {
-	mu     sync.Mutex
-	unread []heard
-	bytes  int
-	found  overview
+	mu      sync.Mutex
+	unread  []heard
+	bytes   int
+	found   overview
+	failure string
 }
 
 type heard struct {
@@ -31,6 +34,10 @@ type overview struct {
 	notices    []string
 	racks      []string
 	loss       []api.RackLoss
+	rates      []float64 // measured probes/s by topology.LinkID; nil until known
+
+	behind   time.Duration // how long the next report has waited to be weighed
+	failures int           // of the locator, in this term
 }
 
 func (a *analysis) hear(h heard, size int) {
@@ -51,11 +58,24 @@ func (a *analysis) take() (unread []heard) {
 func (a *analysis) publish(found overview) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	found.failures = a.found.failures
 	a.found = found
+}
+
+// fail counts a failure of the locator, and keeps it in the notices for the rest of the term.
+func (a *analysis) fail(notice string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.found.failures++
+	a.failure = notice
 }
 
 func (a *analysis) latest() overview {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.found
+	found := a.found
+	if a.failure != "" {
+		found.notices = append(slices.Clip(found.notices), a.failure)
+	}
+	return found
 }

@@ -40,6 +40,8 @@ type Config struct {
 	// ProbeNet chooses among an agent's addresses when there is no topology.
 	ProbeNet  netip.Prefix
 	Retention store.Retention
+	// Record, if set, is a folder for the locator's inputs: see package record.
+	Record string
 
 	// Extend is called once before the node serves. It may call Handle, HandleLeader and OnLead.
 	Extend func(*Collector)

@@ -48,9 +48,6 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 		}
 	}
 
-	// Progress is marked only now and then. A predecessor that was further behind than that had a backlog.
-	if h.after = max(tail, needed); h.last-h.located > 2*markEvery {
-		h.after = min(h.after, h.located)
-	}
+	h.after = min(max(tail, needed), h.located) // no report is passed over that has not been weighed
 	return h, err
 }

@@ -45,5 +45,6 @@ func TestANewLocatorRereadsLittleButSkipsNothingUnweighed(t *testing.T) {
 	expect("flips not yet counted", store.Change{Findings: []api.Finding{{ID: "f", Kind: api.Corruption, State: api.Open, Through: 21_000}}}, 21_000)
 	now = now.Add(time.Hour)
 	upload(3, 10)
-	expect("a quiet hour", store.Change{}, 60_000)
+	expect("an hour without a leader", store.Change{}, 59_000)
+	expect("a quiet hour", store.Change{Located: 60_000}, 60_000)
 }

@@ -1,11 +1,10 @@
 package collector
 
 import (
-	"slices"
-
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/locate"
 )
 
 // runNote starts the name of the note that holds a host's latest run.
@@ -19,9 +18,8 @@ type runs struct {
 }
 
 type run struct {
-	id    uint64      // 0 if only the plan knows that the host has run
-	saved api.Instant // no label for the host's restart was later than this
-	met   bool        // this locator has heard the host
+	id  uint64 // 0 if only the plan knows that the host has run
+	met bool   // this locator has heard the host
 }
 
 func readRuns(tx *kv.Tx, o *orders) *runs {
@@ -29,7 +27,7 @@ func readRuns(tx *kv.Tx, o *orders) *runs {
 	for _, host := range o.hosts {
 		name := o.nameOf(host)
 		if note := store.Note(tx, runNote+name); note != nil {
-			r.latest[name] = run{id: kv.Number(note[:8]), saved: api.Instant(kv.Number(note))}
+			r.latest[name] = run{id: kv.Number(note[:8])}
 		} else if o.Hosts[name] == present {
 			r.latest[name] = run{}
 		}
@@ -38,7 +36,7 @@ func readRuns(tx *kv.Tx, o *orders) *runs {
 }
 
 // notes returns what to save along with findings.
-func (r *runs) notes(findings []api.Finding, now api.Instant) map[string][]byte {
+func (r *runs) notes(findings []api.Finding) map[string][]byte {
 	for i := range findings {
 		if f := &findings[i]; f.Cause == api.Restarted {
 			r.unsaved = append(r.unsaved, f.Host)
@@ -47,7 +45,7 @@ func (r *runs) notes(findings []api.Finding, now api.Instant) map[string][]byte 
 	notes := map[string][]byte{}
 	for _, name := range r.unsaved {
 		if id := r.latest[name].id; id != 0 {
-			notes[runNote+name] = kv.Key("", id, uint64(now))
+			notes[runNote+name] = kv.Key("", id)
 		}
 	}
 	r.unsaved = nil
@@ -55,27 +53,14 @@ func (r *runs) notes(findings []api.Finding, now api.Instant) map[string][]byte 
 }
 
 // meet records a heartbeat's run. On a host's first, it tells the locator what former leaders knew.
-func (q *inquiry) meet(h heard) (err error) {
+func (q *inquiry) meet(h heard) {
 	before, id := q.runs.latest[h.agent], h.heartbeat.Run
 	q.runs.latest[h.agent] = run{id: id, met: true}
 	restarted := before.id != id
 	if restarted {
 		q.runs.unsaved = append(q.runs.unsaved, h.agent)
 	}
-	if before.met || before.id == 0 {
-		return nil
+	if !before.met && before.id != 0 {
+		q.apply(locate.Input{Meet: &locate.Meeting{Agent: h.agent, Run: id, Restarted: restarted, At: h.at}})
 	}
-	if restarted {
-		restarted, err = view(q.Leader, func(tx *kv.Tx) (bool, error) { return unlabelledSince(tx, h.agent, before.saved) })
-	}
-	q.locator.Meet(h.agent, id, restarted, h.at)
-	return err
-}
-
-// unlabelledSince reports whether no restart of a host has been labelled since its run was saved.
-// One can have been, by a leader of an earlier release, which saves no runs.
-func unlabelledSince(tx *kv.Tx, host string, saved api.Instant) (bool, error) {
-	const recent = 64
-	labels, _, err := store.Findings(tx, store.FindingQuery{Device: host, Kind: api.Host, Newest: true, Limit: recent})
-	return !slices.ContainsFunc(labels, func(f api.Finding) bool { return f.Cause == api.Restarted && f.Until > saved }), err
 }

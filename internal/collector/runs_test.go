@@ -3,10 +3,8 @@ package collector
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 )
 
@@ -29,15 +27,9 @@ func TestOnlyAnUnlabelledRestartIsLabelledByTheNextLeader(t *testing.T) {
 		})
 	}
 	checkIn(map[string]uint64{"a": 1, "b": 2, "c": 3})
-	// This is what a leader that saves no runs leaves of a restart.
-	_, l := c.leader()
-	at := l.timeline.Now().Add(time.Millisecond)
-	old := api.Finding{ID: "old", State: api.Closed, Kind: api.Host, Host: "c", Cause: api.Restarted, From: at, Until: at}
-	c.must(l.change(store.Change{Findings: []api.Finding{old}}))
-
 	c.failOver()
-	checkIn(map[string]uint64{"a": 11, "b": 2, "c": 13, "d": 4})
-	labels := slices.DeleteFunc(c.findings(), func(f api.Finding) bool { return f.Cause != api.Restarted || f.Until == old.Until })
+	checkIn(map[string]uint64{"a": 11, "b": 2, "c": 3, "d": 4})
+	labels := slices.DeleteFunc(c.findings(), func(f api.Finding) bool { return f.Cause != api.Restarted })
 	if len(labels) != 1 || labels[0].Host != "a" {
 		t.Errorf("want a label for a alone, got %+v", labels)
 	}

@@ -29,7 +29,7 @@ func evenLoss(b *testing.B, traced float64, warned bool) {
 	}
 	hosts := slices.DeleteFunc(slices.Clone(topo.Devices), func(d topology.Device) bool { return !d.Host })
 	random := rand.New(rand.NewPCG(1, 0))
-	l, now, seq := locate.New(topo, p, nil), time.Duration(0), uint64(0)
+	l, now, seq := locate.NewPlanned(topo, p, nil), time.Duration(0), uint64(0)
 	var waiting [][]api.SavedReport
 	for b.Loop() {
 		for range sec / step {

@@ -42,7 +42,7 @@ func newDesk(t *testing.T, topo *topology.Topology) *desk {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d := &desk{T: t, topo: topo, plan: p, locator: locate.New(topo, p, nil), beats: map[string]*api.Heartbeat{}, down: map[string]bool{}}
+	d := &desk{T: t, topo: topo, plan: p, locator: locate.NewPlanned(topo, p, nil), beats: map[string]*api.Heartbeat{}, down: map[string]bool{}}
 	for _, dev := range topo.Devices {
 		if dev.Host {
 			d.beats[dev.Name] = &api.Heartbeat{Run: 1}
@@ -93,7 +93,7 @@ func (d *desk) away(length time.Duration) {
 }
 
 func (d *desk) failover() {
-	d.locator = locate.New(d.topo, d.plan, slices.Clone(d.findings))
+	d.locator = locate.NewPlanned(d.topo, d.plan, slices.Clone(d.findings))
 	for _, r := range d.log {
 		d.locator.Report(r)
 	}

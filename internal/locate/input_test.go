@@ -51,7 +51,7 @@ func TestStaleTopology(t *testing.T) {
 
 func TestWithoutATopology(t *testing.T) {
 	d := newDesk(t, build(t, narrow))
-	d.locator = locate.New(nil, nil, nil)
+	d.locator = locate.NewPlanned(nil, nil, nil)
 	hops := []netip.Addr{netip.MustParseAddr("198.19.0.1")}
 	for i := range uint16(10) {
 		tuple := api.Tuple{Src: netip.MustParseAddr("198.18.0.1"), Dst: netip.MustParseAddr("198.18.0.2"), SrcPort: i}

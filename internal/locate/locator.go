@@ -56,9 +56,9 @@ type Locator struct {
 	effort       int // spent on trials in this Step
 }
 
-// New returns a Locator that carries on the known findings: the open ones, and those closed within Memory.
+// NewPlanned returns a Locator that carries on the known findings: the open ones, and those closed within Memory.
 // Without a topology, t and p are nil or flat, and findings give only five-tuples and hops.
-func New(t *topology.Topology, p *plan.Plan, known []api.Finding) *Locator {
+func NewPlanned(t *topology.Topology, p *plan.Plan, known []api.Finding) *Locator {
 	l := &Locator{}
 	if t != nil && !flat(t) {
 		l.fabric, l.seen = newFabric(t, p), newSightings(t)

@@ -37,7 +37,7 @@ func (f *Fleet) step() {
 
 // Failover replaces the locator by one that has only the saved findings and reports.
 func (f *Fleet) Failover() {
-	f.locator = locate.New(f.believed(), f.believedPlan(), f.Findings())
+	f.locator = locate.NewPlanned(f.believed(), f.believedPlan(), f.Findings())
 	for _, r := range f.log {
 		f.locator.Report(r)
 	}

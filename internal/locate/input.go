@@ -1,0 +1,57 @@
+package locate
+
+import (
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// Input is one call of a Locator, in a form that can be recorded. One of its fields is set.
+type Input struct {
+	Roster    *api.Roster      `cbor:",omitempty"`
+	Report    *api.SavedReport `cbor:",omitempty"`
+	Heartbeat *Heard           `cbor:",omitempty"`
+	Expect    string           `cbor:",omitempty"`
+	Meet      *Meeting         `cbor:",omitempty"`
+	Step      *Moment          `cbor:",omitempty"`
+}
+
+// Heard holds the arguments of Locator.Heartbeat.
+type Heard struct {
+	Agent     string
+	Heartbeat *api.Heartbeat
+	At        api.Instant
+}
+
+// Meeting holds the arguments of Locator.Meet.
+type Meeting struct {
+	Agent     string
+	Run       uint64
+	Restarted bool
+	At        api.Instant
+}
+
+// Moment holds the arguments of Locator.Step.
+type Moment struct {
+	Now  api.Instant
+	Wall time.Time
+}
+
+// Apply makes the call. Only a step returns findings.
+func (l *Locator) Apply(in Input) []api.Finding {
+	switch {
+	case in.Roster != nil:
+		l.SetRoster(in.Roster)
+	case in.Report != nil:
+		l.Report(in.Report)
+	case in.Heartbeat != nil:
+		l.Heartbeat(in.Heartbeat.Agent, in.Heartbeat.Heartbeat, in.Heartbeat.At)
+	case in.Expect != "":
+		l.Expect(in.Expect)
+	case in.Meet != nil:
+		l.Meet(in.Meet.Agent, in.Meet.Run, in.Meet.Restarted, in.Meet.At)
+	case in.Step != nil:
+		return l.Step(in.Step.Now, in.Step.Wall)
+	}
+	return nil
+}
