@@ -18,6 +18,7 @@ type HeartbeatReply struct {
 
 // Amendment replaces these fields of the assignment that the agent holds. A pause thus needs no new assignments.
 type Amendment struct {
+	Of      string       `json:"of"` // the version that it applies to
 	Version string       `json:"version"`
 	Paused  bool         `json:"paused,omitempty"`
 	Absent  []netip.Addr `json:"absent,omitempty"`

@@ -14,6 +14,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/clock"
+	"dropsight/internal/version"
 )
 
 const (
@@ -63,16 +64,19 @@ func (h *heart) beat(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		h.mu.Lock()
 		h.surveys = append(hb.Surveys, h.surveys...) // Note trims them
+		h.tasks.results = append(hb.Results, h.tasks.results...)
 		h.mu.Unlock()
 		if client.StatusOf(err) == http.StatusNotFound && h.name != "" {
 			h.name = ""
 			return leastInterval, err
 		}
+		h.stopIfDismissed(err)
 		return defaultInterval, err
 	}
 	rough := h.timeline.observe(exchange{timing.Sent, timing.Received, reply.Now, timing.Node})
 	h.anchor.Store(new(h.timeline.anchor))
 	h.obey(reply)
+	h.waker.Replied(reply)
 	if now := h.snapshot(); now.Orders != nil && now.outdates(h.saved) {
 		h.saved = now
 		h.stateChanged.raise()
@@ -93,7 +97,9 @@ func (h *heart) goodbye(ctx context.Context) {
 
 func (h *heart) message() *api.Heartbeat {
 	hb := &api.Heartbeat{Name: h.name, Run: h.runID, Spooled: h.spool.Len(), DiskFull: h.spool.Err() != nil, DriftPPM: h.timeline.driftPPM}
+	hb.Version = version.String()
 	if h.name == "" {
+		hb.Previous = h.former
 		hb.Hostname, _ = os.Hostname() // only a hint
 		var err error
 		if hb.Addresses, err = hostnet.OwnAddresses(); err != nil {
@@ -108,12 +114,17 @@ func (h *heart) message() *api.Heartbeat {
 	hb.Assignment, hb.Counters, hb.Behind = h.status.Assignment, h.status.Counters, h.status.Behind
 	hb.Heard, hb.Surveys, hb.Warnings = h.status.Heard, h.surveys, h.warnings
 	h.status.Heard, h.surveys, h.warnings = nil, nil, nil
+	hb.Results, h.tasks.results = h.tasks.results, nil
 	return hb
 }
 
 // obey publishes new orders once the roster and the assignment fit each other.
 func (h *heart) obey(reply *api.HeartbeatReply) {
 	h.name = reply.Name
+	h.mu.Lock()
+	h.tasks.add(reply.Tasks)
+	h.mu.Unlock()
+	reply.Assignment = cmp.Or(reply.Assignment, amended(h.latest.Assignment, reply.Amendment))
 	if reply.Name == h.latest.Name && reply.Roster == nil && reply.Assignment == nil {
 		return
 	}
@@ -131,5 +142,5 @@ func (h *heart) obey(reply *api.HeartbeatReply) {
 }
 
 func (u *Uplink) snapshot() snapshot {
-	return snapshot{Orders: u.Orders(), Anchor: *u.anchor.Load(), Boot: u.boot, Mono: clock.Mono(), Wall: clock.Wall()}
+	return snapshot{Orders: u.Orders(), Anchor: *u.anchor.Load(), Run: u.runID, Boot: u.boot, Mono: clock.Mono(), Wall: clock.Wall()}
 }

@@ -22,6 +22,7 @@ const (
 type snapshot struct {
 	Orders *Orders
 	Anchor anchor
+	Run    uint64
 	// When it was taken.
 	Boot string
 	Mono time.Duration
@@ -54,6 +55,7 @@ func (u *Uplink) restore() {
 	if u.spool.LoadState(&s) && s.Orders != nil {
 		u.anchor.Store(new(s.anchorAt(u.boot, clock.Mono(), clock.Wall())))
 		u.orders.Store(s.Orders)
+		u.former = s.Run
 	}
 }
 

@@ -47,7 +47,9 @@ type Status struct {
 type Uplink struct {
 	client *client.Client
 	spool  *spool.Spool
+	waker  *client.Waker
 	runID  uint64
+	former uint64 // the run before, if the disk tells
 	boot   string
 
 	orders atomic.Pointer[Orders]
@@ -60,6 +62,7 @@ type Uplink struct {
 	status   Status
 	surveys  []api.Survey
 	warnings []api.Hit
+	tasks    tasks
 }
 
 // Open takes the agent's data directory, which only one process can have, until Run returns.
@@ -69,7 +72,7 @@ func Open(dir string, c *client.Client) (*Uplink, error) {
 		return nil, err
 	}
 	u := &Uplink{
-		client: c, spool: s, runID: s.Run(), boot: clock.Boot(),
+		client: c, waker: c.NewWaker(), spool: s, runID: s.Run(), boot: clock.Boot(),
 		submitted: newSignal(), spooled: newSignal(), beatNow: newSignal(), stateChanged: newSignal(),
 	}
 	u.anchor.Store(new(anchor))
@@ -82,6 +85,7 @@ func (u *Uplink) Run(ctx context.Context) error {
 	heart := newHeart(u)
 	var wg sync.WaitGroup
 	wg.Go(func() { heart.run(ctx) })
+	wg.Go(func() { u.waker.Run(ctx, u.beatNow.raise) })
 	wg.Go(func() { u.keepSpooling(ctx) })
 	wg.Go(func() { u.keepDelivering(ctx) })
 	wg.Go(func() { u.keepState(ctx) })

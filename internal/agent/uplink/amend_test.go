@@ -1,0 +1,69 @@
+package uplink
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/client/clienttest"
+	"dropsight/internal/creds"
+)
+
+// scripted is a collector whose heartbeats get the latest reply, or 404 while that is nil.
+func scripted(t *testing.T) (c *collector, reply *atomic.Pointer[api.HeartbeatReply], wake chan struct{}) {
+	t.Parallel()
+	fleet := clienttest.NewFleet(t)
+	c, reply, wake = &collector{t: t}, new(atomic.Pointer[api.HeartbeatReply]), make(chan struct{})
+	reply.Store(&api.HeartbeatReply{
+		Name: "web17", Interval: 10 * time.Millisecond, Roster: &api.Roster{Version: "r1"}, Assignment: &api.Assignment{Version: "a1", Roster: "r1"},
+	})
+	c.client = client.New([]string{fleet.Serve(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathWake {
+			select {
+			case <-wake:
+			case <-r.Context().Done():
+			}
+		} else if latest := reply.Load(); latest == nil {
+			w.WriteHeader(http.StatusNotFound)
+		} else {
+			data, _ := api.Marshal(latest)
+			_, _ = w.Write(data)
+		}
+	})}, fleet.Load(creds.Agent))
+	return c, reply, wake
+}
+
+func TestAHostOutsideTheTopologyStaysPausedAcrossARestart(t *testing.T) {
+	c, reply, _ := scripted(t)
+	dir := t.TempDir()
+	u, stop := c.start(dir)
+	known := reply.Swap(nil)
+	c.await("the pause", func() bool { return u.Orders().Assignment.Paused })
+	stop()
+	next, _ := c.start(dir)
+	if !next.Orders().Assignment.Paused || next.former != u.runID {
+		t.Errorf("after a restart from run %d: %+v", next.former, next.Orders().Assignment)
+	}
+	reply.Store(known)
+	c.await("its return", func() bool { return !next.Orders().Assignment.Paused })
+}
+
+func TestAWakeFetchesAmendmentsAndTasks(t *testing.T) {
+	c, reply, wake := scripted(t)
+	u, _ := c.start(t.TempDir())
+	wake <- struct{}{} // so it is waiting
+	reply.Store(&api.HeartbeatReply{Name: "web17", Interval: time.Hour, Tasks: []api.Task{{ID: 1}}})
+	c.await("the first task", func() bool { return len(u.ExchangeTasks(nil)) == 1 })
+
+	reply.Store(&api.HeartbeatReply{
+		Name: "web17", Interval: time.Hour, Tasks: []api.Task{{ID: 1}, {ID: 2}}, Amendment: &api.Amendment{Of: "a1", Version: "a2", Paused: true},
+	})
+	wake <- struct{}{}
+	c.await("the pause", func() bool { return u.Orders().Assignment.Paused })
+	if tasks := u.ExchangeTasks(nil); len(tasks) != 1 || tasks[0].ID != 2 || u.Orders().Assignment.Version != "a2" {
+		t.Errorf("got the tasks %+v and %+v", tasks, u.Orders().Assignment)
+	}
+}
