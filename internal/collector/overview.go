@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
@@ -43,4 +44,17 @@ func (l *Leader) overview(ctx context.Context) (*api.Overview, *api.Status, erro
 	}
 	mutes, err := l.Mutes(ctx)
 	return new(web.Summarize(*status, findings, mutes, now)), status, err
+}
+
+func (l *Leader) serveCoverage(w http.ResponseWriter, r *http.Request) error {
+	p := newParams(r)
+	device, port := p.text("device"), p.text("port")
+	if err := p.err(); err != nil {
+		return err
+	}
+	fabric, err := l.Fabric(r.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, web.Cover(fabric, device, port))
 }

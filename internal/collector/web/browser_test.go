@@ -86,6 +86,12 @@ func (b *browser) click(selector string) {
 	b.do(chromedp.Click(chromedp.CSS(selector)))
 }
 
+// press clicks the button with that label, in the dialog if one is open.
+func (b *browser) press(label string) {
+	b.Helper()
+	b.until("$$($('dialog') ? 'dialog button' : 'button').find((e) => e.textContent === %q && !e.disabled && !e.click())", label)
+}
+
 func (b *browser) typeIn(selector, text string) {
 	b.Helper()
 	b.until("$(%q) && !($(%[1]q).value = '')", selector)

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -28,8 +30,11 @@ type fleet struct {
 	status   api.Status
 	findings []api.Finding
 	mutes    []api.Mute
-	down     bool // refuses connections
-	hung     bool // never answers
+	latency  api.Latency
+	outcome  api.Outcome   // of any test
+	held     chan struct{} // if set, writes wait for it
+	down     bool          // refuses connections
+	hung     bool          // never answers
 	calls    int
 }
 
@@ -52,7 +57,7 @@ func newFleet(t testing.TB, clusters, pods, racks, hosts, ecmp, aggUplinks int) 
 		}
 	}
 	for i := range c.Links {
-		f.fabric.Ports = append(f.fabric.Ports, api.FabricPort{Link: c.API(i), Rate: 32000, Floor: 0.00028})
+		f.fabric.Ports = append(f.fabric.Ports, api.FabricPort{Link: c.API(i), Rate: 32000, PlannedRate: 31000, Floor: 0.00028})
 	}
 	return f
 }
@@ -73,7 +78,7 @@ func (f *fleet) fault(id string, kind api.Kind, hop int, path ...string) api.Fin
 	random := rand.New(rand.NewPCG(1, uint64(len(id))))
 	started := time.Now().Add(-40 * time.Second)
 	finding := api.Finding{
-		ID: id, State: api.Open, Kind: kind, Link: new(f.link(path[hop], path[hop+1])), LossRate: 0.00031, Hits: 19, DelayMS: 340, Classes: []int{0},
+		ID: id, LossRateLow: 0.00019, LossRateHigh: 0.00048, State: api.Open, Kind: kind, Link: new(f.link(path[hop], path[hop+1])), LossRate: 0.00031, Hits: 19, DelayMS: 340, Classes: []int{0},
 		Started: started, Opened: started.Add(3200 * time.Millisecond), LastSeen: started.Add(6 * time.Second), From: api.Instant(len(f.findings)),
 		Why:       "All 19 hits crossed this link. No other link was crossed by more than 7 of them.",
 		Rivals:    []api.Rival{{Link: f.link(path[hop-1], path[hop]), Explains: 7}},
@@ -90,57 +95,114 @@ func (f *fleet) fault(id string, kind api.Kind, hop int, path ...string) api.Fin
 	return finding
 }
 
-func (f *fleet) Do(ctx context.Context, method, path string, in, out any) (err error) {
+func (f *fleet) Do(ctx context.Context, method, path string, in, out any) error {
+	var held chan struct{}
+	f.change(func() {
+		if f.calls++; f.hung {
+			held = make(chan struct{})
+		} else if method == http.MethodPost {
+			held = f.held
+		}
+	})
+	if held != nil {
+		select {
+		case <-held:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.calls++
-	if f.hung {
-		f.mu.Unlock()
-		<-ctx.Done()
-		f.mu.Lock()
-		return ctx.Err()
-	}
 	if f.down {
 		return errors.New("no collector answered: connection refused")
 	}
 	u, _ := url.Parse(path)
 	body, _ := in.(json.RawMessage)
-	id := strings.TrimSuffix(strings.TrimPrefix(u.Path, api.PathFindings+"/"), "/ack")
-	i := slices.IndexFunc(f.findings, func(finding api.Finding) bool { return finding.ID == id })
-	var answer any
-	switch {
-	case u.Path == api.PathOverview:
-		answer = Summarize(f.status, f.findings, f.mutes, time.Now())
-	case u.Path == api.PathFabric:
-		answer = f.fabric
-	case u.Path == api.PathLoss:
-		answer = api.Fabric{Racks: f.fabric.Racks, Loss: f.fabric.Loss}
-	case u.Path == api.PathFindings:
-		answer = f.matching(u.Query())
-	case u.Path == api.PathMutes:
-		var mute api.Mute
-		err = json.Unmarshal(body, &mute)
-		f.mutes = slices.DeleteFunc(f.mutes, func(m api.Mute) bool { return m.Device == mute.Device })
-		if mute.Until.After(time.Now()) {
-			f.mutes = append(f.mutes, mute)
-		}
-		return err
-	case i < 0:
-		return &client.Refusal{Status: http.StatusNotFound, Message: fmt.Sprintf("no finding %q", id)}
-	case method == http.MethodPost:
-		return json.Unmarshal(body, &f.findings[i].Acknowledged)
-	default:
-		answer = f.findings[i]
+	answer, err := f.answer(u, body)
+	if answer != nil {
+		*out.(*[]byte), err = json.Marshal(answer)
 	}
-	*out.(*[]byte), err = json.Marshal(answer)
 	return err
+}
+
+func (f *fleet) answer(u *url.URL, body []byte) (any, error) {
+	for i := range f.findings {
+		f.findings[i].Severity, f.findings[i].Revision = f.findings[i].Graded(), uint64(i+1)
+	}
+	inForce := slices.DeleteFunc(slices.Clone(f.mutes), func(m api.Mute) bool { return m.Lifted != nil })
+	switch query := u.Query(); u.Path {
+	case api.PathOverview:
+		return Summarize(f.status, f.findings, inForce, time.Now()), nil
+	case api.PathFabric:
+		return f.fabric, nil
+	case api.PathCoverage:
+		return Cover(&f.fabric, query.Get("device"), query.Get("port")), nil
+	case api.PathLoss:
+		return api.Fabric{Racks: f.fabric.Racks, Loss: f.fabric.Loss}, nil
+	case api.PathLatency:
+		return f.latency, nil
+	case api.PathFindings:
+		return f.matching(query), nil
+	case api.PathVerify:
+		return f.verify(body)
+	case api.PathMutes:
+		if body == nil {
+			return slices.DeleteFunc(append([]api.Mute{}, f.mutes...), func(m api.Mute) bool { return m.Lifted == nil }), nil
+		}
+		return nil, f.mute(body)
+	}
+	id := strings.TrimSuffix(strings.TrimPrefix(u.Path, api.PathFindings+"/"), "/ack")
+	switch i := slices.IndexFunc(f.findings, func(finding api.Finding) bool { return finding.ID == id }); {
+	case i < 0:
+		return nil, &client.Refusal{Status: http.StatusNotFound, Message: fmt.Sprintf("no finding %q", id)}
+	case body != nil:
+		return nil, json.Unmarshal(body, &f.findings[i].Acknowledged)
+	default:
+		return f.findings[i], nil
+	}
+}
+
+func (f *fleet) mute(body []byte) error {
+	var mute api.Mute
+	err := json.Unmarshal(body, &mute)
+	if mute.Until.After(time.Now()) {
+		f.mutes = append(f.mutes, mute)
+		return err
+	}
+	for i, m := range f.mutes {
+		if m.Target() == mute.Target() {
+			f.mutes[i].Lifted = &api.Acknowledgement{By: mute.By, Note: mute.Note}
+		}
+	}
+	return err
+}
+
+// verify tests the link of the first finding, if that is what the request names.
+func (f *fleet) verify(body []byte) (any, error) {
+	var request api.VerifyRequest
+	finding, err := &f.findings[0], json.Unmarshal(body, &request)
+	if l := finding.Link; request.Finding != finding.ID && (request.Device != l.FromDevice || request.Port != l.FromPort) {
+		return nil, &client.Refusal{Status: http.StatusConflict, Message: "too many tests are running"}
+	}
+	test := api.Verification{At: time.Now(), By: request.By, Outcome: f.outcome, Summary: "the test was " + string(f.outcome), Directions: []api.LinkTest{
+		{Link: *finding.Link, Outcome: f.outcome, Sent: 2_000_000, LossRateHigh: 1.5e-6},
+	}}
+	finding.Verified = append(finding.Verified, test)
+	return []api.Verification{test}, err
 }
 
 func (f *fleet) matching(query url.Values) []api.Finding {
 	differs := func(key, value string) bool { return query.Has(key) && query.Get(key) != value }
-	return slices.DeleteFunc(slices.Clone(f.findings), func(finding api.Finding) bool {
-		return differs("state", string(finding.State)) || differs("kind", string(finding.Kind))
+	since, _ := time.Parse(time.RFC3339, query.Get("since"))
+	until, _ := time.Parse(time.RFC3339, cmp.Or(query.Get("until"), "9999-01-01T00:00:00Z"))
+	before, _ := strconv.ParseUint(cmp.Or(query.Get("before"), "1000000"), 10, 64)
+	limit, _ := strconv.Atoi(query.Get("limit"))
+	page := slices.DeleteFunc(append([]api.Finding{}, f.findings...), func(finding api.Finding) bool {
+		return differs("state", string(finding.State)) || differs("kind", string(finding.Kind)) || finding.Revision >= before ||
+			finding.LastSeen.Before(since) || finding.Started.After(until) || !strings.Contains(fmt.Sprint(finding.ID, finding.Links()), query.Get("q"))
 	})
+	slices.Reverse(page)
+	return page[:min(len(page), limit)]
 }
 
 func (f *fleet) serve(t testing.TB, role creds.Role) *Gateway {

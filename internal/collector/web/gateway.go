@@ -17,7 +17,7 @@ import (
 	"dropsight/internal/creds"
 )
 
-// maxForm bounds an acknowledgement or a silence, in bytes.
+// maxForm bounds the body of a POST, in bytes.
 const maxForm = 16 << 10
 
 // Collectors is the part of client.Client that the gateway uses.
@@ -65,9 +65,9 @@ func (g *Gateway) handler() http.Handler {
 	mux.Handle("GET "+PathSession, g.withToken(g.session.ServeHTTP))
 	// Only what the page needs: the token is worth less than the credentials.
 	for _, route := range []string{
-		"GET " + api.PathOverview, "GET " + api.PathFabric, "GET " + api.PathLoss,
-		"GET " + api.PathFindings, "GET " + api.PathFindings + "/{id}",
-		"POST " + api.PathFindings + "/{id}/ack", "POST " + api.PathMutes,
+		"GET " + api.PathOverview, "GET " + api.PathFabric, "GET " + api.PathLoss, "GET " + api.PathCoverage, "GET " + api.PathLatency,
+		"GET " + api.PathFindings, "GET " + api.PathFindings + "/{id}", "GET " + api.PathMutes,
+		"POST " + api.PathFindings + "/{id}/ack", "POST " + api.PathMutes, "POST " + api.PathVerify,
 	} {
 		mux.Handle(route, g.withToken(g.forward))
 	}

@@ -26,7 +26,7 @@ func Summarize(status api.Status, findings []api.Finding, mutes []api.Mute, now 
 	o.Status.Agents = []api.AgentStatus{}
 	for _, agent := range status.Agents {
 		o.AgentStates[agent.State]++
-		if agent.State != "probing" && len(o.Status.Agents) < listed {
+		if agent.State != "probing" && agent.State != "paused" && len(o.Status.Agents) < listed {
 			o.Status.Agents = append(o.Status.Agents, agent)
 		}
 	}

@@ -20,7 +20,7 @@ const PathSession = "/v1/session"
 
 // Session tells the page what its user may do.
 type Session struct {
-	Operator bool   `json:"operator"`       // may acknowledge and silence
+	Operator bool   `json:"operator"`       // may acknowledge, silence and verify
 	User     string `json:"user,omitempty"` // a name to suggest for those
 }
 

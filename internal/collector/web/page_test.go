@@ -35,10 +35,25 @@ func troubled(t *testing.T) *fleet {
 	ended.Started = ended.LastSeen.Add(-2 * time.Second)
 	f.findings = append(f.findings, ended,
 		api.Finding{ID: "host-6", State: api.Open, Kind: api.Host, Host: "host-0-2-9-4", Cause: api.Paused, Started: time.Now(), LastSeen: time.Now()})
+	queue := f.fault("queue-7", api.Congestion, 1, "host-0-2-20-1", "tor-0-2-20", "agg-0-2-8")
+	cable := f.fault("cable-8", api.Loss, 1, "tor-0-1-9", "agg-0-1-14", "spine-0-14-1")
+	cable.Severity, cable.Link, cable.Suspects = api.Warning, nil, []api.Link{*cable.Link, f.link("spine-0-14-1", "agg-0-1-14")}
+	hole := api.Finding{
+		ID: "hole-9", State: api.Open, Kind: api.Unknown, Cause: api.Unlocated, Severity: api.Critical, From: 9, Started: time.Now(), LastSeen: time.Now(),
+		Unreachable: []api.Reach{{From: "tor-0-0-1", To: "tor-0-2-2"}},
+	}
+	f.findings = append(f.findings, queue, cable, hole)
+	f.findings[0].BySize, f.findings[0].Sizes = true, []api.SizeLoss{{MinBytes: 64, MaxBytes: 1400}, {MinBytes: 1401, MaxBytes: 1500, Harmed: 36, LossRate: 0.02}}
+	f.status.Agents[8].State, f.status.Pauses = "paused", []api.Pause{{Device: f.status.Agents[8].Name, By: "Kim", Note: "benchmark", Since: time.Now()}}
+	f.latency = api.Latency{Racks: f.fabric.Racks[:12], ByRack: []api.RackLatency{{To: -1, P50MS: 0.11, P99MS: 0.42, Reached: 1, Samples: 90}}}
+	for i := range 12 * 12 {
+		f.latency.Pairs = append(f.latency.Pairs, api.RackLatency{From: i / 12, To: i % 12, P50MS: 0.1, P99MS: 0.2 + float64(i%12/11*5), Reached: 1, Samples: 9})
+	}
+	f.latency.Pairs[14] = api.RackLatency{From: 1, To: 2}
 	f.status.Agents[7].State, f.status.Notices = "silent", []string{"agg-0-2-5 answers no traces, so faults next to it get a shortlist."}
 	for i, port := range f.fabric.Ports {
 		if port.FromDevice == "tor-0-2-69" && strings.HasPrefix(port.ToDevice, "agg") {
-			f.fabric.Ports[i].Rate, f.fabric.Ports[i].Floor = 9000, 0.001
+			f.fabric.Ports[i].Rate, f.fabric.Ports[i].Floor, f.fabric.Ports[i].Unwatched = 9000, 0.001, port.ToDevice == "agg-0-2-0"
 		}
 	}
 	for from := range f.fabric.Racks {
@@ -68,16 +83,20 @@ func TestFromAlertToPort(t *testing.T) {
 	b.sees("#outage", "not signed in")
 	b.open("about:blank")
 	b.open(g.URL())
-	b.sees(".verdict h1", "4 link faults open")
+	b.sees(".verdict h1", "4 faults open")
+	b.sees(".verdict p", "3 warnings open")
+	b.sees(`[data-key=Faults] tr`, "Somewhere from tor-0-0-1 to tor-0-2-2")
+	b.until("$$('[data-key=Warnings] .harm.warn').length === 3 && !$('[data-key=Warnings] .loss')")
+	b.sees(".notice", "by Kim: benchmark")
 	b.until("!location.href.includes('token')")
 	b.until("$$('.cell:not(.host)').length === 322 && $$('.cell.thin').length === 1 && $$('.blocks.several > .block').length === 3")
 	b.until(arrowPoints, "agg-0-1-7", "tor-0-1-40")
 	b.until(arrowPoints, "agg-0-0-7", "spine-0-7-2")
 	b.until(arrowPoints, "tor-0-0-50", "host-0-0-50-2")
-	b.until("$$('.fault.shortlist').length === 2 && $$('.callout').length === 4")
+	b.until("$$('.fault.shortlist').length === 2 && $$('.callout').length === 6")
 	b.until("$$('.card').filter((c) => c.textContent.includes('host-0-2-9-4')).map((c) => c.querySelector('h2').textContent).join() === 'Host trouble and unknowns'")
 	b.sees(".notice", "answers no traces")
-	b.sees(".card", "Other link faults in the last day")
+	b.sees(".card", "Others that closed in the last day")
 	b.screenshot("now")
 
 	b.open("about:blank")
@@ -85,6 +104,8 @@ func TestFromAlertToPort(t *testing.T) {
 	b.sees(".port:first-child", "agg-0-1-7"+f.findings[0].Link.FromPort)
 	b.sees(".port:last-child", "tor-0-1-40"+f.findings[0].Link.ToPort)
 	b.sees(".harm", "0.031%")
+	b.sees(".facts", "0.019% to 0.048%")
+	b.sees("tr", "1,401 to 1,500 bytes362%")
 	b.sees(".rivals", "7 of 19")
 	b.sees(".timeline", "found after 3.2 s")
 	b.until("$$('.path')[0].querySelectorAll('.blamed').values().map((e) => e.textContent).toArray().join('') === 'agg-0-1-7 → tor-0-1-40'")
@@ -99,14 +120,16 @@ func TestFromAlertToPort(t *testing.T) {
 	b.screenshot("dialog")
 	b.click("dialog .primary")
 	b.sees(".facts", "by Ines: draining")
-	b.click(".hero button")
+	b.press("Silence")
 	b.click("dialog .primary")
 	b.sees(".status", "silenced")
 	b.visit("#/silences")
-	b.sees("td", "agg-0-1-7")
-	b.click("td button")
+	b.sees("td", "agg-0-1-7:"+f.findings[0].Link.FromPort)
+	b.press("Lift")
+	b.typeIn("dialog [name=note]", "optic changed")
 	b.click("dialog .primary")
-	b.sees(".note", "No device is silenced")
+	b.sees(".note", "Nothing is silenced")
+	b.sees("[data-key=Ended] td", "by Ines: optic changed")
 }
 
 func TestEveryView(t *testing.T) {
@@ -115,28 +138,48 @@ func TestEveryView(t *testing.T) {
 	b.open(troubled(t).serve(t, creds.Viewer).URL())
 	for _, view := range []struct{ route, selector, text string }{
 		{"findings/flips-2", `.flipped[title="Byte 41, bit 3: 0→1 12 times"]`, "12"},
+		{"findings/flips-2", ".harm", "payload byte 41, bit 3: 0→1"},
+		{"findings/cable-8", ".hero.warn .cable:has(.both)", "spine-0-14-1"},
+		{"findings/queue-7", ".hero.warn .harm", "Congestion"},
+		{"findings/hole-9", ".stack:has(.hero.loss) td", "tor-0-2-2"},
 		{"findings/short-3", "h1", "One of these 2 links"},
-		{"findings/host-6", ".status", "No link is blamed"},
+		{"findings/host-6", ".caveat", "No link is blamed"},
 		{"findings/none", ".notice", "no such finding"},
 		{"history?kind=delay", "tbody", "host-0-0-50-2"},
 		{"hosts", "td", "silent"},
+		{"hosts", "[data-key=Pauses] td", "benchmark"},
 		{"coverage", ".note", "16 of"},
+		{"coverage", "tr", "9,00031,000unwatched"},
+		{"latency", "tbody tr:first-child", "tor-0-0-1tor-0-0-2––0%"},
 		{"silences", "button:disabled", "Silence"},
 		{"loss", "td", "0.016%"},
 	} {
 		b.visit("#/" + view.route)
 		b.sees(view.selector, view.text)
-		b.screenshot(strings.NewReplacer("/", "-", "?", "-").Replace(view.route))
+		b.screenshot(fileName(view.route))
 	}
 	// The sender is the row.
 	b.until("((alpha) => alpha(110, 1) && !alpha(1, 110))((x, y) => $('canvas').getContext('2d').getImageData(x, y, 1, 1).data[3])")
+}
 
-	b.do(chromedp.EmulateViewport(400, 800), chromedp.Func(darkMode))
-	for _, route := range []string{"", "findings/flips-2"} {
-		b.visit("#/" + route)
-		b.until("$('.callout') && document.documentElement.scrollWidth <= 400")
-		b.screenshot("phone-" + strings.ReplaceAll(route, "/", "-"))
+func TestNothingIsOutOfViewOnAPhone(t *testing.T) {
+	t.Parallel()
+	b, f := newBrowser(t), troubled(t)
+	f.mutes = []api.Mute{{Device: "agg-0-1-7", Port: "swp41", Until: time.Now().Add(time.Hour), By: "Ines", Note: strings.Repeat("new optics, ", 9)}}
+	b.do(chromedp.EmulateViewport(375, 740), chromedp.Func(darkMode))
+	b.open(f.serve(t, creds.Operator).URL())
+	for _, view := range [][2]string{
+		{"", ".callout"}, {"findings/flips-2", ".tuple"}, {"silences", "td button"}, {"history", "td .tag"}, {"link?device=agg-0-1-7&port=swp41", "td button"},
+	} {
+		b.visit("#/" + view[0])
+		b.until("$(%q) && $$('nav a, button, .tag, .tuple, .stop, .end').every((e) => e.getBoundingClientRect().right <= 375)", view[1])
+		b.until("document.documentElement.scrollWidth <= 375")
+		b.screenshot("phone-" + fileName(view[0]))
 	}
+}
+
+func fileName(route string) string {
+	return strings.NewReplacer("/", "-", "?", "-", "&", "-").Replace(route)
 }
 
 func darkMode(ctx context.Context, _ *chromedp.Target) error {
@@ -151,7 +194,7 @@ func TestNoStaleAllClear(t *testing.T) {
 	b, f := newBrowser(t), newFleet(t, 1, 2, 3, 2, 4, 2)
 	b.open(f.serve(t, creds.Viewer).URL())
 	for _, failure := range []*bool{&f.down, &f.hung} {
-		b.sees(".verdict.good", "No link faults open")
+		b.sees(".verdict.good", "No faults open")
 		f.change(func() { *failure = true })
 		b.sees("#outage", "cannot be reached")
 		b.until("!$('.verdict.good') && document.title.startsWith('State unknown')")
@@ -170,16 +213,23 @@ func TestNoAllClearWithoutAgents(t *testing.T) {
 	b.sees(".verdict.warn", "not being watched")
 }
 
-func TestBriefFaultStaysInViewUntilAcknowledged(t *testing.T) {
+func TestBriefFaultsStayInViewUntilAcknowledged(t *testing.T) {
 	t.Parallel()
-	b, f := newBrowser(t), newFleet(t, 1, 2, 3, 2, 4, 2)
-	f.findings = []api.Finding{f.fault("a", api.Loss, 1, "host-0-1-1-0", "tor-0-1-1", "agg-0-1-3")}
-	f.findings[0].State = api.Closed
+	b, f := newBrowser(t), small(t, 15, api.Closed)
+	acknowledge := func(findings []api.Finding) {
+		f.change(func() {
+			for i := range findings {
+				findings[i].Acknowledged = &api.Acknowledgement{By: "Ines"}
+			}
+		})
+	}
 	b.open(f.serve(t, creds.Viewer).URL())
-	b.sees(".verdict.warn", "closed in the last hour")
+	b.sees(".verdict.warn", "15 faults closed in the last hour")
 	b.until(arrowPoints, "tor-0-1-1", "agg-0-1-3")
-	f.change(func() { f.findings[0].Acknowledged = &api.Acknowledgement{By: "Ines"} })
-	b.sees(".verdict.good", "No link faults open")
+	acknowledge(f.findings[2:])
+	b.sees(".verdict.warn", "2 faults closed")
+	acknowledge(f.findings)
+	b.sees(".verdict.good", "No faults open")
 }
 
 func TestNamesStayText(t *testing.T) {
@@ -199,6 +249,10 @@ func TestNamesStayText(t *testing.T) {
 	for _, selector := range []string{".port", ".facts", ".path", ".card > p"} {
 		b.sees(selector, markup)
 	}
+	b.until("!$('main img')")
+	b.click(".port-name")
+	b.sees(".cable:has(.both)", markup)
+	b.sees(".row-link", markup)
 	b.until("!$('main img')")
 }
 

@@ -1,21 +1,39 @@
 // How a finding is put into words, wherever it appears.
 import { h, name, tag } from './dom.js';
-import { percent, plural } from './format.js';
+import { count, percent, plural } from './format.js';
 
 export const isLinkFault = (f) => f.kind !== 'host' && f.kind !== 'unknown';
+
+export const isCritical = (f) => f.severity === 'critical';
+
+export const isFault = (f) => isLinkFault(f) || isCritical(f);
+
+// Whether the suspects are the two directions of one cable.
+export function isCable({ link, host, device, suspects = [] }) {
+  const [a, b] = suspects;
+  return !link && !host && !device && suspects.length === 2 && linkText(a) === `${b.to_device}:${b.to_port} → ${b.from_device}:${b.from_port}`;
+}
 
 export const href = (f) => `#/findings/${encodeURIComponent(f.id)}`;
 
 export const deviceHref = (device) => `#/history?${new URLSearchParams({ device })}`;
 
+export const portHref = (device, port) => `#/link?${new URLSearchParams({ device, port })}`;
+
 export const linksOf = (f) => (f.link ? [f.link] : f.suspects ?? []);
 
-export const linkText = (l) => `${l.from_device}:${l.from_port} → ${l.to_device}:${l.to_port}`;
+export const linkText = (l, arrow = '→') => `${l.from_device}:${l.from_port} ${arrow} ${l.to_device}:${l.to_port}`;
 
 const end = (device, port) => h('span', { class: 'end' }, h('b', {}, device), `:${port}`);
 
-export const linkLine = (l) =>
-  h('span', { class: 'name link' }, end(l.from_device, l.from_port), h('span', { class: 'arrow' }, ' → '), end(l.to_device, l.to_port));
+export const linkLine = (l, arrow = '→') =>
+  h('span', { class: 'name link' }, end(l.from_device, l.from_port), h('span', { class: 'arrow' }, ` ${arrow} `), end(l.to_device, l.to_port));
+
+export const linkAnchor = (l) => h('a', { class: 'plain', href: portHref(l.from_device, l.from_port) }, linkLine(l));
+
+const endpoint = (address, port) => (address.includes(':') ? `[${address}]:${port}` : `${address}:${port}`);
+
+export const tupleText = (t) => `${t.proto} ${endpoint(t.src, t.src_port)} → ${endpoint(t.dst, t.dst_port)}`;
 
 const causes = {
   paused: 'The agent did not run for a while',
@@ -30,38 +48,85 @@ const causes = {
   clock_drift: 'The clock runs fast or slow',
   blind: 'The agent cannot read the drop counters',
   stale_topology: 'Traces contradict the topology file',
+  host_route: 'The host’s own routes send probes astray',
   unlocated: 'Probes were harmed, but nothing isolates a port',
 };
 
 // What the finding is about.
 export function subject(f) {
-  if (f.link) return linkLine(f.link);
+  const [links, host] = [linksOf(f), f.host && name(h('b', {}, f.host))];
   if (f.device) return [name(h('b', {}, f.device)), ' as a whole'];
-  if (f.host) return name(h('b', {}, f.host));
-  if (f.suspects?.length === 1) return ['Suspected: ', linkLine(f.suspects[0])];
-  if (f.suspects?.length) return [`One of ${f.suspects.length}: `, linkLine(f.suspects[0]), ', …'];
-  return f.tuples?.length ? ['Somewhere from ', name(f.tuples[0].src), ' to ', name(f.tuples[0].dst)] : 'Not located';
+  if (host) return isLinkFault(f) && links.length ? [linkLine(links[0]), links.length > 1 && ', …', ' or inside ', host] : host;
+  if (f.link) return linkLine(f.link);
+  if (isCable(f)) return linkLine(links[0], '↔');
+  if (links.length === 1) return ['Suspected: ', linkLine(links[0])];
+  if (links.length) return [`One of ${links.length}: `, linkLine(links[0]), ', …'];
+  const ends = f.unreachable?.[0] ?? (f.tuples?.length && { from: f.tuples[0].src, to: f.tuples[0].dst });
+  return ends ? ['Somewhere from ', name(ends.from), ' to ', name(ends.to)] : 'Not located';
 }
 
+export const subjectText = (f) => h('span', {}, subject(f)).textContent;
+
+export const flipText = (flip) => `${flip.layer} byte ${flip.offset}, bit ${flip.bit}: ${1 - flip.value}→${flip.value}`;
+
 function flipped(flips) {
-  const places = new Set(flips.map((flip) => `${flip.layer} byte ${flip.offset}, bit ${flip.bit}`));
-  return places.size === 1 ? `Flips in ${[...places][0]}` : 'Flipped bits';
+  if (!flips.length) return 'Corrupted packets';
+  const [commonest, ...others] = flips.toSorted((a, b) => b.count - a.count);
+  return `Flips in ${flipText(commonest)}${others.length ? ', and more' : ''}`;
+}
+
+function lost(f) {
+  const amount = f.loss_rate ? `${percent(f.loss_rate)} loss` : `${plural(f.harmed ?? 0, 'probe')} lost`;
+  return `${f.unreachable?.length ? 'Black hole, ' : ''}${amount}${f.by_size ? ', by packet size' : ''}`;
 }
 
 // What it does to packets, or what the host's trouble is.
 export function harm(f) {
   switch (f.kind) {
-    case 'loss': return f.loss_rate ? `${percent(f.loss_rate)} loss` : `${plural(f.harmed ?? 0, 'probe')} lost`;
+    case 'loss': return lost(f);
+    case 'congestion': return `Congestion, ${lost(f)}`;
     case 'corruption': return flipped(f.flips ?? []);
     case 'delay': return `${Math.round(f.delay_ms ?? 0)} ms delay`;
     default: return causes[f.cause] ?? f.cause ?? 'Cause unknown';
   }
 }
 
-export const tone = (f) => (f.state === 'withdrawn' ? 'past' : isLinkFault(f) ? f.kind : 'warn');
+export const rangeText = (f) => f.loss_rate_high > 0 && `${percent(f.loss_rate_low)} to ${percent(f.loss_rate_high)}`;
 
-export const tags = (f, silenced) => [
-  tag(f.state, f.state === 'open' ? tone(f) : ''),
-  f.acknowledged && tag(`acknowledged by ${f.acknowledged.by}`, 'taken'),
-  silenced && tag('silenced'),
-];
+export const sizeText = (s) => `${count(s.min_bytes)}${s.max_bytes > s.min_bytes ? ` to ${count(s.max_bytes)}` : ''} bytes`;
+
+const endings = {
+  under_traffic: 'The harm stopped while probes still crossed the link. Verify it before you call it repaired.',
+  drained: 'The harm stopped because routes moved off the link. That is no repair. The link is tested when traffic returns.',
+};
+
+// What the finding's state does and does not mean.
+export function caveat(f) {
+  if (f.state === 'withdrawn') return 'Later evidence took this back. Do not act on it.';
+  if (!isLinkFault(f)) return 'No link is blamed for this.';
+  if (f.state === 'closed') return endings[f.ending] ?? 'The harm has stopped. That does not show that anything was repaired.';
+  return f.kind === 'congestion' && 'A full queue dropped these. Draining the link would add to the load on the others.';
+}
+
+// Only a critical finding is red, or purple if it is corruption.
+export function tone(f) {
+  if (f.state === 'withdrawn') return 'past';
+  return !isCritical(f) ? 'warn' : f.kind === 'corruption' ? 'corruption' : 'loss';
+}
+
+export const acknowledgementsOf = (f) => f.acknowledgements ?? (f.acknowledged ? [f.acknowledged] : []);
+
+export const remark = ({ by, note }) => `by ${by || 'someone'}${note ? `: ${note}` : ''}`;
+
+export const outcomeTag = (outcome, text = outcome) => tag(text, { clean: 'good', harmed: 'loss' }[outcome] ?? 'warn');
+
+export function tags(f, silenced) {
+  const test = f.verified?.at(-1);
+  return [
+    tag(f.state, f.state === 'open' ? tone(f) : ''),
+    f.ending === 'drained' && tag('drained', 'warn'),
+    test && outcomeTag(test.outcome, `last test: ${test.outcome}`),
+    f.acknowledged && tag(`acknowledged by ${f.acknowledged.by}`, 'taken'),
+    silenced && tag('silenced'),
+  ];
+}

@@ -38,5 +38,8 @@ function age(time) {
 export const ago = (time) => h('time', { datetime: time, title: `${utc(time)} UTC` }, age(time));
 
 export function tickAges() {
-  for (const element of document.querySelectorAll('time')) element.textContent = age(element.dateTime);
+  for (const element of document.querySelectorAll('time')) {
+    const text = age(element.dateTime);
+    if (text !== element.textContent) element.textContent = text;
+  }
 }

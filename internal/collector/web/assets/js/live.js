@@ -41,7 +41,10 @@ export function refresh() {
   listener();
 }
 
-export const fabric = () => latest('fabric', 60000);
+// The fabric is read for its shape alone, which seldom changes. Rates come from the coverage.
+export const fabric = () => latest('fabric', 300000);
+
+export const coverage = () => latest('coverage', 5000);
 
 const opened = Date.now();
 

@@ -10,12 +10,14 @@ import { coverageView } from './views/coverage.js';
 import { findingView } from './views/finding.js';
 import { historyView } from './views/history.js';
 import { hostsView } from './views/hosts.js';
-import { lossView } from './views/loss.js';
+import { linkView } from './views/link.js';
 import { nowView } from './views/now.js';
+import { latencyView, lossView } from './views/racks.js';
 import { silencesView } from './views/silences.js';
 
 const views = new Map(Object.entries({
-  findings: findingView, history: historyView, loss: lossView, hosts: hostsView, coverage: coverageView, silences: silencesView,
+  findings: findingView, link: linkView, history: historyView, loss: lossView, latency: latencyView,
+  hosts: hostsView, coverage: coverageView, silences: silencesView,
 }));
 const main = document.querySelector('main');
 let view;

@@ -7,10 +7,6 @@ function once(compute) {
   return (fabric) => results.get(fabric) ?? results.set(fabric, compute(fabric)).get(fabric);
 }
 
-// The ports below the target rate, thinnest first.
-export const thinPorts = once((fabric) =>
-  (fabric.ports ?? []).filter((p) => p.rate < fabric.target).sort((a, b) => a.rate - b.rate));
-
 // Returns { devices, switches, root }. devices maps a name to { name, tier, peers }.
 // A block is { row, blocks }: the switches of its top tier, and the parts that it falls into without them.
 export const shape = once((fabric) => {

@@ -1,18 +1,35 @@
 // The one line that says whether anything is wrong.
-import { isLinkFault } from './finding.js';
+import { isCritical, isFault, isLinkFault } from './finding.js';
 import { count, plural } from './format.js';
+
+// The open findings that blame the fabric, but should wake nobody.
+export const warningsOf = (overview) => overview.open.filter((f) => isLinkFault(f) && !isCritical(f));
+
+// The open findings that are no faults: those that the overview lists, and how many there are.
+export function troubleOf({ open, open_kinds: kinds }) {
+  const findings = open.filter((f) => !isFault(f));
+  return { findings, total: Object.values(kinds).reduce((a, b) => a + b, 0) - (open.length - findings.length) };
+}
 
 // Returns { tone, text, detail }. It is never 'good' unless agents are probing and nothing is unexplained.
 export function verdict({ overview, stale }) {
   if (stale || !overview) return { tone: 'past', text: 'State unknown', detail: 'What follows is the last thing that the collector said.' };
-  const probing = overview.agent_states.probing ?? 0;
+  const { probing = 0, paused = 0 } = overview.agent_states;
   const hosts = Object.values(overview.agent_states).reduce((a, b) => a + b, 0);
-  const detail = `${count(probing)} of ${plural(hosts, 'host')} probing`;
-  const faults = overview.open.filter(isLinkFault);
-  if (faults.length) return { tone: 'loss', text: `${plural(faults.length, 'link fault')} open`, detail };
-  if (probing < 2) return { tone: 'warn', text: 'The fabric is not being watched', detail };
-  if (overview.missed_count) return { tone: 'warn', text: `No link fault is open, but ${count(overview.missed_count)} closed in the last hour`, detail };
-  if (overview.open.some((f) => f.cause === 'unlocated')) return { tone: 'warn', text: 'Harm that no port explains yet', detail };
-  if (probing < hosts / 2) return { tone: 'warn', text: 'No link faults seen, but most hosts are not probing', detail };
-  return { tone: 'good', text: 'No link faults open', detail };
+  const [faults, missed, warnings] = [overview.open.filter(isCritical).length, overview.missed_count, warningsOf(overview)];
+  const unseen = warnings.filter((f) => !f.acknowledged && !overview.silenced.includes(f.id));
+  const detail = [
+    faults > 0 && missed > 0 && `${count(missed)} more closed in the last hour`,
+    (faults > 0 || missed > 0 || !unseen.length) && warnings.length > 0 && `${plural(warnings.length, 'warning')} open`,
+    `${count(probing)} of ${plural(hosts, 'host')} probing`,
+    paused > 0 && `${count(paused)} paused`,
+  ].filter(Boolean).join(' · ');
+  const say = (tone, text) => ({ tone, text, detail });
+  if (faults) return say('loss', `${plural(faults, 'fault')} open`);
+  if (missed) return say('warn', `${plural(missed, 'fault')} closed in the last hour, unacknowledged`);
+  if (probing < 2) return say('warn', paused ? 'Probing is paused' : 'The fabric is not being watched');
+  if (overview.open.some((f) => f.cause === 'unlocated')) return say('warn', 'Harm that no port explains yet');
+  if (unseen.length) return say('warn', `No faults open, but ${plural(warnings.length, 'warning')}`);
+  if (probing < hosts / 2) return say('warn', 'No faults seen, but most hosts are not probing');
+  return say('good', 'No faults open');
 }

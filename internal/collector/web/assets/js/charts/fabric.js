@@ -1,8 +1,9 @@
 // The fabric picture. Switches are cells in nested boxes, and only the links that matter are drawn.
-import { card, h, note, region, replace } from '../dom.js';
-import { deviceHref, href, linksOf, linkText, tone } from '../finding.js';
+import { card, h, loaded, note, region } from '../dom.js';
+import { deviceHref, href, isCable, linksOf, subjectText, tone } from '../finding.js';
 import { count, plural } from '../format.js';
-import { shape, thinPorts } from '../topology.js';
+import { coverage, fabric } from '../live.js';
+import { shape } from '../topology.js';
 import { overlay } from './arrows.js';
 
 // Up to this many switches, cells carry names and every link is drawn. Past the second, they shrink.
@@ -19,9 +20,8 @@ function caption(row) {
 }
 
 // Lays out the boxes, and returns them with each drawn device's cell. Hosts appear only if they are marked.
-function layout(graph, marks, named) {
+function layout(graph, marks, thin, named) {
   const { devices, root } = shape(graph);
-  const thin = new Set(thinPorts(graph).flatMap((p) => [p.from_device, devices.get(p.from_device).tier === 0 && p.to_device]));
   // A device in several findings takes the look of the first, and a named link's over a shortlist's.
   const marked = new Map(marks.toSorted((a, b) => b.certain - a.certain).toReversed().flatMap((m) => m.devices.map((name) => [name, m.look])));
   const hosts = new Set([...marked.keys()].map((name) => devices.get(name)).filter((d) => d?.tier === 0));
@@ -41,11 +41,11 @@ function layout(graph, marks, named) {
   return { boxes: box(root), cells };
 }
 
-function draw(graph, marks, sought) {
+function draw(graph, marks, thin, sought) {
   const { devices, switches } = shape(graph);
   if (!switches.length) return note('The collector has no topology with switches, so there is nothing to draw.');
   const named = switches.length <= namedUpTo;
-  const { boxes, cells } = layout(graph, marks, named);
+  const { boxes, cells } = layout(graph, marks, new Set(thin), named);
   const wires = (d) => [...d.peers].map((peer) => [d.name, peer.name]);
   const lines = overlay(cells, marks, named ? switches.flatMap(wires).filter(([a, b]) => a < b) : []);
   for (const d of sought ? devices.values() : []) {
@@ -53,6 +53,7 @@ function draw(graph, marks, sought) {
     for (const shown of cells.has(d.name) ? [d] : d.peers) cells.get(shown.name)?.classList.add('sought');
   }
   return h('div', {
+    'data-whole': true,
     class: `fabric ${named ? 'named' : switches.length > roomyUpTo ? 'dense' : 'roomy'}`,
     onmouseover: ({ target }) => lines.highlight(target.dataset.device ? wires(devices.get(target.dataset.device)) : []),
     onmouseleave: () => lines.highlight([]),
@@ -61,35 +62,37 @@ function draw(graph, marks, sought) {
 
 // What the picture needs of a finding. Counts are left out, so that it is not redrawn as they grow.
 function mark(f, i, all) {
-  const [several, certain] = [all.length > 1, Boolean(f.link || f.device)];
+  const [several, certain] = [all.length > 1, Boolean(f.link || f.device || isCable(f))];
   const links = f.device || (several && linksOf(f).length > longestShortlist) ? [] : linksOf(f);
   const faded = several && f.state !== 'open';
   return {
     links, certain, look: `${tone(f)} ${certain ? 'certain' : 'shortlist'} ${faded ? 'faded' : ''}`,
     href: href(f), number: several && i + 1, brief: i >= spelledOut || (faded && all.length > spelledOut),
     devices: f.device ? [f.device] : links.flatMap((l) => [l.from_device, l.to_device]),
-    label: f.link ? linkText(f.link) : f.device ? `${f.device} as a whole` : `one of ${plural(links.length, 'link')}`,
+    label: certain ? subjectText(f) : `one of ${plural(links.length, 'link')}`,
   };
 }
 
 const key = (kind, text) => h('span', {}, h('i', { class: `key ${kind}` }), text);
 
-// Returns { node, show(fabric, findings) }, where fabric is what live.js keeps.
+// Returns { node, show(findings) }.
 export function fabricPicture() {
-  const picture = region((graph, problem, marks, sought) =>
-    graph ? draw(graph, marks, sought) : note(problem ? `The fabric could not be loaded: ${problem}` : 'Loading…'));
-  const size = h('span');
-  let redraw = () => {};
-  const search = h('input', { type: 'search', placeholder: 'Find a switch or host', 'aria-label': 'Find a switch or host', oninput: () => redraw() });
-  const node = card('Fabric', size, picture.node, h('div', { class: 'legend' },
-    key('loss', 'loss'), key('corruption', 'corruption'), key('delay', 'delay'), key('shortlist', 'shortlist'),
+  const picture = loaded('The fabric', draw);
+  const size = region((graph) => graph && `${plural(shape(graph).switches.length, 'switch', 'switches')}, ${plural(graph.ports.length, 'port')}`);
+  let marks = [];
+  const search = h('input', { type: 'search', placeholder: 'Find a switch or host', 'aria-label': 'Find a switch or host', oninput: redraw });
+  const node = card('Fabric', size.node, picture.node, h('div', { class: 'legend' },
+    key('loss', 'loss'), key('corruption', 'corruption'), key('warn', 'warning'), key('shortlist', 'shortlist'),
     key('thin', 'has poorly watched ports'), h('span', {}, 'Faint marks have closed. Point at a switch to see its links.')));
   node.firstChild.append(search);
 
-  function show({ value: graph, error }, findings) {
-    redraw = () => picture.show(graph, error?.message, findings.map(mark), search.value.trim().toLowerCase());
+  function redraw() {
+    picture.show(fabric(), marks, coverage().value?.switches ?? [], search.value.trim().toLowerCase());
+    size.show(fabric().value);
+  }
+  function show(findings) {
+    marks = findings.map(mark);
     redraw();
-    if (graph) replace(size, `${plural(shape(graph).switches.length, 'switch', 'switches')}, ${plural(graph.ports?.length ?? 0, 'port')}`);
   }
   return { node, show };
 }

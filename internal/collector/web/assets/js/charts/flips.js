@@ -1,5 +1,5 @@
 // Where in the packet bits flipped: a grid of bytes and bits for each layer.
-import { h, note } from '../dom.js';
+import { h, note, table } from '../dom.js';
 import { count, plural } from '../format.js';
 
 const layers = { ip: 'IP header', udp: 'UDP header', payload: 'UDP payload' };
@@ -40,5 +40,8 @@ export function flipMap(flips) {
   return [
     h('div', { class: 'layers' }, [...Map.groupBy(flips, (flip) => flip.layer)].map(([layer, list]) => grid(layer, list))),
     h('div', { class: 'legend' }, key('to1', 'arrived as 1'), key('to0', 'arrived as 0'), key('both', 'both ways'), h('span', {}, 'Numbers count packets.')),
+    table(['Layer', '>Byte', '>Bit', 'Sent as', 'Arrived as', '>Packets'], flips.toSorted((a, b) => b.count - a.count),
+      (flip) => [layers[flip.layer] ?? flip.layer, flip.offset, flip.bit, 1 - flip.value, h('b', {}, flip.value), count(flip.count)],
+      { key: (flip) => [flip.layer, flip.offset, flip.bit, flip.value].join(), limit: 16 }),
   ];
 }

@@ -1,25 +1,24 @@
 // The ports that get too few probes to keep the promise.
-import { card, note, region, shortTable } from '../dom.js';
-import { linkLine } from '../finding.js';
+import { card, h, loaded, note, table, tag } from '../dom.js';
+import { linkAnchor, linkText } from '../finding.js';
 import { count, percent, plural } from '../format.js';
-import { fabric } from '../live.js';
-import { thinPorts } from '../topology.js';
+import { coverage } from '../live.js';
 
-function coverage(graph, problem) {
-  if (!graph) return note(problem ? `The fabric could not be loaded: ${problem}` : 'Loading…');
-  const [thin, ports] = [thinPorts(graph), graph.ports ?? []];
-  if (!ports.length) return card('Poorly watched ports', null, note('The collector has no topology, so it knows of no ports.'));
-  const target = `${count(graph.target)} probes a second`;
-  return card('Poorly watched ports', `A port needs ${target} to show 0.03% loss that lasts 2 s.`,
-    note(thin.length
-      ? `${count(thin.length)} of ${plural(ports.length, 'port')} get fewer. No finding on them does not mean no fault. More agents behind a port raise its rate.`
-      : `All ${plural(ports.length, 'port')} get that many. These get the fewest.`),
-    shortTable(['Link', '>Probes a second', '>Smallest 2 s loss that shows'],
-      thin.length ? thin : ports.toSorted((a, b) => a.rate - b.rate).slice(0, 10),
-      (p) => [linkLine(p), count(p.rate), p.rate > 0 ? percent(p.floor) : 'not probed'], 500));
+export const rateTable = (ports) => table(['Link', '>Measured probes/s', '>Planned', '>Smallest 2 s loss that shows'], ports,
+  (p) => [linkAnchor(p), count(p.rate), count(p.planned_rate), p.unwatched || !p.rate ? tag('unwatched', 'warn') : percent(p.floor)],
+  { key: (p) => linkText(p), limit: Infinity });
+
+function ports({ target, total, thin, unwatched, ports: listed }) {
+  if (!total) return card('Poorly watched ports', null, note('The collector has no topology, so it knows of no ports.'));
+  return card('Poorly watched ports', `A port needs ${count(target)} probes a second to show 0.03% loss that lasts 2 s.`,
+    note(thin
+      ? `${count(thin)} of ${plural(total, 'port')} get fewer, and ${count(unwatched)} of those get none. No finding on them does not mean no fault. ` +
+        'A rate far below the plan means a drained or unevenly hashed link, or hosts that are not probing.'
+      : `All ${plural(total, 'port')} get about that many or more. These get the fewest.`),
+    rateTable(listed), thin > listed.length && note(`And ${count(thin - listed.length)} more.`));
 }
 
 export function coverageView() {
-  const { node, show } = region(coverage);
-  return { node, update: () => show(fabric().value, fabric().error?.message) };
+  const { node, show } = loaded('The coverage', ports);
+  return { node: h('div', { class: 'stack' }, node), update: () => show(coverage()) };
 }

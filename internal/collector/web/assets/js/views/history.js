@@ -1,41 +1,46 @@
-// Past and present findings, by time, kind and device.
-import { card, h, note, region } from '../dom.js';
+// Past and present findings, by time, kind, state and place.
+import { field } from '../dialog.js';
+import { card, h } from '../dom.js';
 import { now } from '../format.js';
-import { newestFirst, pastTable } from '../lists.js';
-import { latest } from '../live.js';
+import { refresh } from '../live.js';
+import { pager } from '../pager.js';
 
-const limit = 200;
-const periods = [['24', 'Last day'], ['168', 'Last week'], ['720', 'Last 30 days'], ['8784', 'Last year']];
-const kinds = [['', 'Every kind'], ...['loss', 'corruption', 'delay', 'host', 'unknown'].map((kind) => [kind, kind])];
+const periods = [['', 'Any time'], ['1', 'Last hour'], ['24', 'Last day'], ['168', 'Last week'], ['720', 'Last 30 days'], ['8784', 'Last year']];
+const choices = (...values) => [['', 'Any'], ...values.map((value) => [value, value])];
 
-// The request for the newest findings that fit. It stays the same for ten minutes, so that its reply can be kept.
-function historyPath({ hours, ...filters }) {
-  const since = new Date(Math.floor(now() / 600000) * 600000 - hours * 3600000).toISOString();
-  return `findings?${new URLSearchParams(Object.entries({ since, ...filters }).filter(([, value]) => value))}`;
+// The collector's filters for what the form holds. A pasted link is looked up by its first end.
+function filtersOf({ q, hours, since, until, ...rest }) {
+  const moment = (text) => text && new Date(`${text}Z`).toISOString();
+  const recent = hours && new Date(now() - hours * 3600000).toISOString();
+  return { ...rest, q: q.split(/<?->|[→↔]/)[0].trim(), since: moment(since) || recent, until: moment(until) };
 }
 
-const select = (name, options, chosen) => h('select', { name, 'aria-label': name },
-  options.map(([value, label]) => Object.assign(h('option', { selected: value === chosen }, label), { value })));
-
 export function historyView(query) {
-  const hours = periods.some(([value]) => value === query.get('hours')) ? query.get('hours') : '168';
-  const [kind, device] = [query.get('kind') ?? '', query.get('device')?.trim() ?? ''];
-  const apply = (event) => {
-    event.preventDefault();
-    location.hash = `#/history?${new URLSearchParams(new FormData(form))}`;
-  };
+  const input = (name, type, attributes) => h('input', { name, type, value: query.get(name), ...attributes });
+  const select = (name, options) => h('select', { name }, options.map(([value, label]) =>
+    Object.assign(h('option', { selected: value === query.get(name) }, label), { value })));
+  const time = { max: '9999-12-31T23:59' };
   const form = h('form', { class: 'filters', onchange: apply, onsubmit: apply },
-    select('hours', periods, hours), select('kind', kinds, kind),
-    h('input', { name: 'device', type: 'search', placeholder: 'Switch or host', 'aria-label': 'device', value: device }));
-  const list = region((findings, problem, silenced) => {
-    if (problem) return note(`The findings could not be loaded: ${problem}`);
-    if (findings === undefined) return note('Loading…');
-    if (!findings?.length) return note('No finding fits.');
-    return [pastTable(newestFirst(findings), silenced, limit), findings.length >= limit && note(`These are the newest ${limit}. Narrow the search to see others.`)];
-  });
-  function update({ overview }) {
-    const { value, error } = latest(historyPath({ hours, kind, device, limit }), 5000);
-    list.show(value, error?.message, overview.silenced);
+    field('Find', input('q', 'search', { placeholder: 'device:port, part of a name, or an id' })),
+    query.get('device') && field('Device', input('device', 'search')),
+    field('Kind', select('kind', choices('loss', 'corruption', 'congestion', 'delay', 'host', 'unknown'))),
+    field('State', select('state', choices('open', 'closed', 'withdrawn'))),
+    field('Period', select('hours', periods)),
+    field('From (UTC)', input('since', 'datetime-local', time)), field('To (UTC)', input('until', 'datetime-local', time)),
+    h('button', { hidden: true }));
+  const list = pager();
+  let filters = filtersOf(Object.fromEntries(new FormData(form)));
+
+  // The address changes without a new view, so that the keyboard keeps its place.
+  function apply(event) {
+    event.preventDefault();
+    const { hours, since, until } = form.elements;
+    if (event.target === hours) [since.value, until.value] = ['', ''];
+    else if (since.value || until.value) hours.value = '';
+    const values = [...new FormData(form)];
+    history.replaceState(null, '', `#/history?${new URLSearchParams(values.filter(([, value]) => value))}`);
+    filters = filtersOf(Object.fromEntries(values));
+    refresh();
   }
-  return { node: card('History', null, form, list.node), update };
+  return { node: card('History', null, form, list.node), update: ({ overview }) => list.show(filters, overview.silenced) };
 }

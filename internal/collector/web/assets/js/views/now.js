@@ -1,12 +1,11 @@
 // The first screen: what is wrong now, and where.
 import { fabricPicture } from '../charts/fabric.js';
 import { card, h, note, region } from '../dom.js';
-import { isLinkFault } from '../finding.js';
-import { count, percent, plural } from '../format.js';
+import { isCritical, remark } from '../finding.js';
+import { ago, count, percent, plural } from '../format.js';
 import { faultTable, pastTable, troubleTable } from '../lists.js';
-import { fabric } from '../live.js';
-import { thinPorts } from '../topology.js';
-import { verdict } from '../verdict.js';
+import { coverage } from '../live.js';
+import { troubleOf, verdict, warningsOf } from '../verdict.js';
 
 const figure = (value, label, href, tone) => h('a', { class: `figure ${tone ?? ''}`, href }, h('b', {}, value), label);
 
@@ -20,32 +19,41 @@ function headline({ tone, text, detail }, troubled, thin, up, collectors, backgr
       figure(`${up} of ${collectors}`, 'collectors up', '#/hosts', up < collectors && 'warn')));
 }
 
+function pauseNotice(pauses) {
+  const [first, ...others] = pauses.filter((p) => !p.resumed);
+  return first && h('p', { class: 'notice' }, h('a', { href: '#/hosts' }, 'Probing is paused'), ` for ${first.device || 'the fleet'}`,
+    others.length > 0 && ` and ${count(others.length)} more`, ', ', ago(first.since), ` ${remark(first)}`);
+}
+
 export function nowView() {
   const head = region(headline);
-  const notices = region((texts) => texts?.map((text) => h('p', { class: 'notice' }, text)));
-  const faults = region((list, silenced) => list.length > 0 && card('Link faults',
-    list.some((f) => f.state !== 'open') && 'The latest closed ones stay for an hour, or until acknowledged. History has them all.', faultTable(list, silenced)));
+  const notices = region((texts, pauses) => [pauses?.length > 0 && pauseNotice(pauses), texts?.map((text) => h('p', { class: 'notice', 'data-key': text }, text))]);
+  const faults = region((list, silenced, unlisted) => list.length > 0 && card('Faults',
+    list.some((f) => f.state !== 'open') && 'Closed ones stay for an hour, or until acknowledged.', faultTable(list, silenced, 1),
+    unlisted > 0 && h('a', { href: '#/history?hours=1&state=closed' }, `And ${count(unlisted)} more that closed`)));
+  const warnings = region((list, silenced, first) => list.length > 0 && card('Warnings', 'These page nobody.', faultTable(list, silenced, first)));
   const picture = fabricPicture();
   const trouble = region((list, silenced, total) => card('Host trouble and unknowns', 'No link is blamed for these.',
-    list.length ? troubleTable(list.slice(0, 6), silenced) : note('None open.'),
-    total > 6 && h('a', { href: '#/hosts' }, `All ${plural(total, 'finding')}`)));
-  const earlier = region((list, silenced) => list.length > 0 && card('Other link faults in the last day', null, pastTable(list, silenced)));
+    list.length ? troubleTable(list, silenced) : note('None open.'),
+    total > list.length && h('a', { href: '#/hosts' }, `All ${plural(total, 'finding')}`)));
+  const earlier = region((list, silenced) => list.length > 0 && card('Others that closed in the last day', null, pastTable(list, silenced)));
 
   function update(state) {
-    const { open, ended, open_kinds: kinds, silenced, status } = state.overview;
-    const graph = fabric();
-    const troubled = (kinds.host ?? 0) + (kinds.unknown ?? 0);
+    const { overview } = state;
+    const { missed, silenced, status } = overview;
+    const troubled = troubleOf(overview);
     const collectors = status.collectors ?? [];
     const up = collectors.filter((c) => c.role === 'leader' || c.role === 'follower').length;
-    head.show(verdict(state), troubled, graph.value && thinPorts(graph.value).length, up, collectors.length, status.background);
-    notices.show(status.notices);
+    head.show(verdict(state), troubled.total, coverage().value?.thin, up, collectors.length, status.background);
+    notices.show(status.notices, status.pauses);
     // Open faults come oldest first, so that each keeps its number when another appears.
-    const lately = state.overview.missed;
-    const linkFaults = [...open.filter(isLinkFault).toReversed(), ...lately];
-    faults.show(linkFaults, silenced);
-    picture.show(graph, linkFaults);
-    trouble.show(open.filter((f) => !isLinkFault(f)), silenced, troubled);
-    earlier.show(ended, silenced);
+    const critical = [...overview.open.filter(isCritical).toReversed(), ...missed];
+    const mild = warningsOf(overview).toReversed();
+    faults.show(critical, silenced, overview.missed_count - missed.length);
+    warnings.show(mild, silenced, critical.length + 1);
+    picture.show([...critical, ...mild]);
+    trouble.show(troubled.findings.slice(0, 6), silenced, troubled.total);
+    earlier.show(overview.ended, silenced);
   }
-  return { node: h('div', { class: 'stack' }, head.node, notices.node, faults.node, picture.node, trouble.node, earlier.node), update };
+  return { node: h('div', { class: 'stack' }, [head, notices, faults, warnings, picture, trouble, earlier].map((part) => part.node)), update };
 }

@@ -1,0 +1,38 @@
+// Findings that fit a query, a page at a time, with the latest change first.
+import { h, loaded, note } from './dom.js';
+import { pastTable } from './lists.js';
+import { latest, refresh } from './live.js';
+
+const pageSize = 100;
+
+// Returns { node, show(filters, silenced) }. show returns the findings in view.
+export function pager() {
+  let cursors = []; // the revision before which each page after the first begins
+  let asked;
+  const turn = (label, to) => h('button', {
+    'data-key': label,
+    disabled: !to,
+    onclick: () => {
+      cursors = to;
+      refresh();
+    },
+  }, label);
+  const list = loaded('The findings', (findings, silenced, pages) => {
+    const more = findings.length > pageSize;
+    return [
+      findings.length ? pastTable(findings.slice(0, pageSize), silenced) : note('No finding fits.'),
+      (more || pages.length > 0) && h('div', { class: 'buttons pages' },
+        turn('Newer', pages.length > 0 && pages.slice(0, -1)), turn('Older', more && [...pages, findings[pageSize - 1].revision]),
+        note(`Page ${pages.length + 1}`)),
+    ];
+  });
+
+  function show(filters, silenced) {
+    const query = new URLSearchParams(Object.entries(filters).filter(([, value]) => value)).toString();
+    if (query !== asked) [asked, cursors] = [query, []];
+    const reply = latest(`findings?${query}&limit=${pageSize + 1}${cursors.length ? `&before=${cursors.at(-1)}` : ''}`, 5000);
+    list.show(reply, silenced, cursors);
+    return reply.value ?? [];
+  }
+  return { node: list.node, show };
+}

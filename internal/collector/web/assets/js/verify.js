@@ -1,0 +1,48 @@
+// Has the fleet test a link, and shows the results.
+import { operatorButton } from './actions.js';
+import { request } from './api.js';
+import { userName } from './dialog.js';
+import { card, h, note, region, table } from './dom.js';
+import { linkLine, linkText, outcomeTag } from './finding.js';
+import { ago, count, percent } from './format.js';
+import { refresh } from './live.js';
+
+const shownInFull = 4;
+
+const identity = (test) => `${Date.parse(test.at)} ${test.directions?.[0] && linkText(test.directions[0].link)}`;
+
+const result = (test, i) => h('div', { class: 'test', 'data-key': identity(test) },
+  h('p', {}, outcomeTag(test.outcome), ' ', test.summary, ' ', h('span', { class: 'muted' }, ago(test.at), test.by && `, by ${test.by}`)),
+  i < shownInFull && table(['Direction', '>Sent', '>Lost', '>Corrupt', '>Loss is under (95%)'], test.directions ?? [], (d) =>
+    [linkLine(d.link), count(d.sent), count(d.lost), count(d.corrupt), d.outcome === 'untested' ? 'not tested' : percent(d.loss_rate_high)]));
+
+function results(tests, busy, problem) {
+  const distinct = [...new Map(tests.map((test) => [identity(test), test])).values()].sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
+  return (distinct.length > 0 || busy || problem) && card('Tests', 'Bursts of probes that were traced across the link.',
+    busy && note('Testing…'), problem && h('p', { class: 'problem', role: 'alert' }, `No result: ${problem}`), distinct.map(result));
+}
+
+// target is { finding } or { device, port }. show takes the tests that are saved in findings.
+export function verifier(target) {
+  const { node, show } = region(results);
+  const fresh = [];
+  let [busy, problem] = [false, ''];
+
+  async function run(session) {
+    if (busy) return;
+    [busy, problem] = [true, ''];
+    refresh();
+    try {
+      fresh.push(...JSON.parse(await request('verify', { body: { ...target, by: userName(session) }, timeout: 60000 })));
+    } catch (error) {
+      problem = error.message;
+    }
+    busy = false;
+    refresh();
+  }
+  return {
+    node,
+    button: (session) => operatorButton('Verify', session, { title: 'Test the link now, each way', onclick: () => run(session) }),
+    show: (saved) => show([...saved, ...fresh], busy, problem),
+  };
+}
