@@ -12,6 +12,7 @@ type Status struct {
 	Agents     []AgentStatus     `json:"agents"` // every host of the topology
 	Profile    string            `json:"profile"`
 	Background float64           `json:"background"` // measured loss per path, faults left out
+	Stored     Stored            `json:"stored"`
 	Notices    []string          `json:"notices,omitempty"`
 
 	Pauses    []Pause        `json:"pauses,omitempty"`

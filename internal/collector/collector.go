@@ -82,7 +82,7 @@ func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 	}
 	c.node, err = replica.Open(replica.Config{
 		Address: cfg.Address, Peers: cfg.Peers, Dir: cfg.Dir, TLS: peerTLS(cfg.Credentials), Log: cfg.Log,
-		TrustDisk: cfg.TrustDisk, Format: store.Format, Apply: store.Apply, Lead: c.lead,
+		TrustDisk: cfg.TrustDisk, Formats: formats(), Apply: store.Apply, Lead: c.lead,
 	})
 	if err != nil {
 		return err
@@ -111,6 +111,10 @@ func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 	group.Go(func() error { c.makeOffer(ctx); return nil })
 	cfg.Log.Info("collector started", "address", cfg.Address, "data", cfg.Dir)
 	return group.Wait()
+}
+
+func formats() replica.Formats {
+	return replica.Formats{Oldest: store.OldestFormat, Newest: store.Format}
 }
 
 // Leader returns nil unless this node leads.

@@ -121,14 +121,3 @@ func (l *Leader) Note(ctx context.Context, name string) ([]byte, error) {
 func (l *Leader) SetNote(name string, value []byte) error {
 	return l.change(store.Change{Notes: map[string][]byte{name: value}})
 }
-
-// retain removes what has passed the limits of retention.
-func (l *Leader) retain() {
-	for wait := time.Second; pause(l.ctx, wait, nil); {
-		wait = time.Second
-		due, err := view(l, func(tx *kv.Tx) (bool, error) { return l.cfg.Retention.Due(tx, l.timeline.Now()) })
-		if err == nil && due && l.change(store.Change{Prune: &l.cfg.Retention}) == nil {
-			wait = 250 * time.Millisecond
-		}
-	}
-}

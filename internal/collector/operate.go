@@ -69,4 +69,6 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(b []byte) (int, error) { return f(b) }
 
 // Restore fills an empty data directory from a backup.
-func Restore(dir string, backup io.Reader) error { return replica.Restore(dir, backup, store.Format) }
+func Restore(dir string, backup io.Reader) error {
+	return replica.Restore(dir, backup, formats(), store.MarkRestored)
+}

@@ -23,6 +23,9 @@ func (l *Leader) Status(ctx context.Context) (*api.Status, error) {
 		Leader: l.cfg.Address, Agents: make([]api.AgentStatus, 0, len(o.hosts)), Profile: o.Options.Profile,
 		Background: found.background, Notices: slices.Concat(l.notices(o), found.notices),
 	}
+	if s.Stored, err = l.stored(ctx); err != nil {
+		return nil, err
+	}
 	if o.plan != nil {
 		s.Profile = o.plan.Options.Profile
 	}

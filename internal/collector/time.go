@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,9 +20,9 @@ const (
 
 	followPeriod  = 250 * time.Millisecond
 	sampleTimeout = 2 * time.Second
-	// A new leader whose reading is older than staleReading asks the other nodes for theirs, for up to canvassTimeout.
-	staleReading   = 10 * time.Second
-	canvassTimeout = 300 * time.Millisecond
+	// A new leader whose reading is older than staleReading asks the other nodes for theirs, for up to pollTimeout.
+	staleReading = 10 * time.Second
+	pollTimeout  = 300 * time.Millisecond
 )
 
 type timeReply struct {
@@ -68,19 +69,20 @@ func (c *Collector) follow(s timeline.Sample, from string) bool {
 func (c *Collector) takeTime(ctx context.Context, floor api.Instant) {
 	var samples []timeline.Sample
 	if own := c.timeline.Read(); own.Now.Sub(own.Tied) > staleReading {
-		ctx, cancel := context.WithTimeout(ctx, canvassTimeout)
+		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 		defer cancel()
-		members := c.node.Members()
-		results := make(chan timeline.Sample, len(members))
-		for _, address := range members {
-			go func() {
-				s, _, _ := c.sampleTime(ctx, address) // a failed sample is tied to nothing
-				results <- s
-			}()
+		var asking sync.WaitGroup
+		var mu sync.Mutex
+		for _, address := range c.node.Members() {
+			asking.Go(func() {
+				if s, _, err := c.sampleTime(ctx, address); err == nil && address != c.cfg.Address {
+					mu.Lock()
+					defer mu.Unlock()
+					samples = append(samples, s)
+				}
+			})
 		}
-		for range members {
-			samples = append(samples, <-results)
-		}
+		asking.Wait()
 	}
 	c.timeline.Lead(samples, floor)
 }

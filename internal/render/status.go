@@ -30,6 +30,9 @@ func Status(w io.Writer, s *api.Status, all bool) error {
 	p.row("Agents", strings.Join(summary, ", "))
 	p.field("Profile", s.Profile)
 	p.row("Background loss", percent(s.Background)+" per path")
+	if kept := s.Stored; !kept.AllSince.IsZero() {
+		p.row("Reports kept", fmt.Sprintf("all since %s; flips and hosts' events since %s", seconds(kept.AllSince), seconds(kept.RareSince)))
+	}
 	p.section("Notices", len(s.Notices), func(i int) []any { return []any{s.Notices[i]} })
 	p.section("Collectors", len(s.Collectors), func(i int) []any {
 		c := s.Collectors[i]

@@ -112,7 +112,7 @@ func claimState(state *kv.DB, cfg Config) (meta, error) {
 	if err != nil || m.blank() {
 		return m, err
 	}
-	if err := m.checkFormat(cfg.Format); err != nil {
+	if err := cfg.Formats.check(m.Format); err != nil {
 		return m, fatalError{err}
 	}
 	all := m.Members.all()
@@ -122,11 +122,4 @@ func claimState(state *kv.DB, cfg Config) (meta, error) {
 	}
 	m.Members = members{Voters: cfg.Peers}
 	return m, state.Update(m.write)
-}
-
-func (m meta) checkFormat(want int) error {
-	if m.Format != want {
-		return fmt.Errorf("the data is in format %d, and this version of dropsight reads format %d", m.Format, want)
-	}
-	return nil
 }

@@ -41,7 +41,7 @@ type group struct {
 type testNode struct {
 	address, dir string
 	node         atomic.Pointer[Node]
-	office       atomic.Pointer[Leadership]
+	leadership   atomic.Pointer[Leadership]
 	cut          atomic.Bool
 	halt         func() error
 }
@@ -99,10 +99,10 @@ func (g *group) handler(n *testNode) http.HandlerFunc {
 
 func (g *group) config(n *testNode, peers []*testNode) Config {
 	cfg := Config{
-		Address: n.address, Dir: n.dir, TLS: g.creds.ClientTLS(), Format: 1,
+		Address: n.address, Dir: n.dir, TLS: g.creds.ClientTLS(), Formats: Formats{1, 1},
 		Log:   slog.New(slog.NewTextHandler(g.Output(), nil)).With("node", n.address),
 		Apply: func(tx *kv.Tx, command []byte) error { tx.Put(command, []byte("a value")); return nil },
-		Lead:  func(_ context.Context, l *Leadership) { n.office.Store(l) },
+		Lead:  func(_ context.Context, l *Leadership) { n.leadership.Store(l) },
 	}
 	for _, peer := range peers {
 		cfg.Peers = append(cfg.Peers, peer.address)
@@ -155,7 +155,7 @@ func (g *group) eventually(what string, holds func() bool) {
 // leading returns a node that can confirm that it leads, or nil.
 func (g *group) leading() *testNode {
 	for _, n := range g.nodes {
-		if l := n.office.Load(); l != nil && !n.cut.Load() && l.Read(g.Context(), func(*kv.Tx) error { return nil }) == nil {
+		if l := n.leadership.Load(); l != nil && !n.cut.Load() && l.Read(g.Context(), func(*kv.Tx) error { return nil }) == nil {
 			return n
 		}
 	}
@@ -179,7 +179,7 @@ func (g *group) others(than *testNode) (others []*testNode) {
 
 // tryWrite notes a new key if the node acknowledges it.
 func (g *group) tryWrite(n *testNode) bool {
-	l := n.office.Load()
+	l := n.leadership.Load()
 	if l == nil {
 		return false
 	}
@@ -236,7 +236,7 @@ func (g *group) converge(nodes ...*testNode) {
 // operate repeats a change of members until some leader has made it.
 func (g *group) operate(change func(*Leadership, context.Context, string) error, n *testNode) {
 	g.Helper()
-	g.eventually("the members change", func() bool { return change(g.leader().office.Load(), g.Context(), n.address) == nil })
+	g.eventually("the members change", func() bool { return change(g.leader().leadership.Load(), g.Context(), n.address) == nil })
 }
 
 // waiting returns once a node gives a reason that contains words for taking no part.

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/store/kv"
 )
 
@@ -37,19 +38,19 @@ type waiter struct {
 	done  chan<- outcome
 }
 
-// keepOffice follows Raft into and out of leadership, and releases those who wait on it.
-func (s *session) keepOffice(status raft.BasicStatus, reads []raft.ReadState) {
+// trackLeadership follows Raft into and out of leadership, and releases those who wait on it.
+func (s *session) trackLeadership(status raft.BasicStatus, reads []raft.ReadState) {
 	leading := status.RaftState == raft.StateLeader
-	if s.office != nil && (!leading || s.office.term != status.GetTerm()) {
-		s.leaveOffice()
+	if s.leadership != nil && (!leading || s.leadership.term != status.GetTerm()) {
+		s.endLeadership()
 	}
 	if !leading {
 		return
 	}
-	if s.office == nil {
-		s.takeOffice(status.GetTerm())
+	if s.leadership == nil {
+		s.beginLeadership(status.GetTerm())
 	}
-	l := s.office
+	l := s.leadership
 	for len(l.commits) > 0 && l.commits[0].index <= status.GetCommit() {
 		l.commits[0].done <- outcome{index: l.commits[0].index}
 		l.commits = l.commits[1:]
@@ -63,39 +64,39 @@ func (s *session) keepOffice(status raft.BasicStatus, reads []raft.ReadState) {
 	}
 }
 
-func (s *session) takeOffice(term uint64) {
+func (s *session) beginLeadership(term uint64) {
 	l := &Leadership{s: s, term: term, reads: map[uint64]chan<- outcome{}}
 	l.ctx, l.depose = context.WithCancel(s.ctx)
-	s.office = l
+	s.leadership = l
 	opening := s.last.Index // of the entry with which Raft opens a term
 	s.workers.Go(func() {
-		if l.WaitApplied(l.ctx, opening) == nil {
+		if l.WaitApplied(l.ctx, opening) == nil && l.upgrade() == nil {
 			s.workers.Go(l.promoteLearners)
 			s.cfg.Lead(l.ctx, l)
 		}
 	})
 }
 
-func (s *session) leaveOffice() {
-	if s.office != nil {
-		s.office.depose()
-		s.office = nil
+func (s *session) endLeadership() {
+	if s.leadership != nil {
+		s.leadership.depose()
+		s.leadership = nil
 	}
 }
 
 // handOver passes leadership to the follower that is furthest on, which spares the group a timeout.
 func (s *session) handOver() {
 	l, _ := ask(s, func() *Leadership {
-		if s.office == nil || !s.transfer() {
+		if s.leadership == nil || !s.transfer() {
 			return nil
 		}
-		return s.office
+		return s.leadership
 	})
 	if l == nil {
 		return
 	}
 	// The successor needs this node's vote, so wait until it has won.
-	for deadline := time.Now().Add(handOverTimeout); time.Now().Before(deadline); sleep(s.ctx, tick) {
+	for deadline := time.Now().Add(handOverTimeout); time.Now().Before(deadline); clock.Sleep(s.ctx, tick) {
 		if l.ctx.Err() != nil && s.leader.Load() != nil {
 			return
 		}
@@ -171,7 +172,7 @@ func (l *Leadership) call(ctx context.Context, lost error, start func(done chan<
 	}
 	done := make(chan outcome, 1)
 	l.s.post(func() {
-		if l.s.office == l {
+		if l.s.leadership == l {
 			start(done)
 		}
 	})

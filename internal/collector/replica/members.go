@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"dropsight/internal/clock"
 )
 
 // absentAfter is how long a node must be silent to count as unreachable.
@@ -118,12 +120,12 @@ func (l *Leadership) change(ctx context.Context, kind raftpb.ConfChangeType, add
 }
 
 func (l *Leadership) promoteLearners() {
-	for ; l.ctx.Err() == nil; sleep(l.ctx, 200*time.Millisecond) {
+	for ; l.ctx.Err() == nil; clock.Sleep(l.ctx, 200*time.Millisecond) {
 		if len(l.s.applied.get().Members.Learners) == 0 {
 			continue
 		}
 		target := l.s.applied.get().Applied.Index
-		sleep(l.ctx, 100*time.Millisecond)
+		clock.Sleep(l.ctx, 100*time.Millisecond)
 		for _, m := range l.Members() {
 			if !m.Voter && m.Current && m.Index >= target {
 				_ = l.change(l.ctx, raftpb.ConfChangeAddNode, m.Address) // tried again on the next round

@@ -14,7 +14,7 @@ import (
 func (g *group) voters(want int) {
 	g.Helper()
 	g.eventually("all members vote", func() bool {
-		list := g.leader().office.Load().Members()
+		list := g.leader().leadership.Load().Members()
 		return len(list) == want && !slices.ContainsFunc(list, func(m Member) bool { return !m.Voter })
 	})
 }
@@ -57,10 +57,10 @@ func TestReplaceADeadNodeAndThenTheLeader(t *testing.T) {
 	g.stop(g.nodes[0])
 	g.write(1)
 	g.eventually("removing a second node is refused", func() bool {
-		list := g.leader().office.Load().Members()
+		list := g.leader().leadership.Load().Members()
 		return slices.ContainsFunc(list, func(m Member) bool { return m.Address == g.nodes[0].address && !m.Reachable })
 	})
-	l := g.leader().office.Load()
+	l := g.leader().leadership.Load()
 	if err := l.Remove(t.Context(), g.nodes[1].address); !errors.Is(err, ErrRefused) {
 		t.Fatalf("removing one of the two that are up: %v", err)
 	}
@@ -94,10 +94,12 @@ func TestRestoreMakesANewGroup(t *testing.T) {
 	t.Parallel()
 	g := running(t, 3)
 	var backup bytes.Buffer
-	g.must(g.leader().office.Load().Read(t.Context(), func(tx *kv.Tx) error { _, err := tx.WriteTo(&backup); return err }))
+	g.must(g.leader().leadership.Load().Read(t.Context(), func(tx *kv.Tx) error { _, err := tx.WriteTo(&backup); return err }))
 	g.stop(g.nodes...)
 	restored, stale := g.nodes[1], g.nodes[2]
-	restore := func(data []byte, format int) error { return Restore(restored.dir, bytes.NewReader(data), format) }
+	restore := func(data []byte, format int) error {
+		return Restore(restored.dir, bytes.NewReader(data), Formats{format, format}, func(*kv.Tx) error { return nil })
+	}
 	if err := restore(backup.Bytes(), 1); err == nil || !strings.Contains(err.Error(), "empty directory") {
 		t.Fatalf("restoring over data: %v", err)
 	}

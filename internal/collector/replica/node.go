@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/store/kv"
 )
 
@@ -47,8 +48,8 @@ type Config struct {
 	// TrustDisk lets the node go on although too few of the others answer.
 	TrustDisk bool
 
-	// Format names the layout of what Apply writes. A file with another is refused.
-	Format int
+	// Formats are the layouts of what Apply writes. A file with another is refused.
+	Formats Formats
 	// Apply carries out a committed command, the same way on every node.
 	// It may use any key that starts with a letter.
 	Apply func(tx *kv.Tx, command []byte) error
@@ -102,7 +103,7 @@ func (n *Node) Run(ctx context.Context) error {
 		}
 		n.promise = nil
 		n.setTrouble("its disk failed: " + err.Error())
-		sleep(ctx, retryPause)
+		clock.Sleep(ctx, retryPause)
 	}
 	return nil
 }
@@ -160,11 +161,4 @@ func (n *Node) setTrouble(reason string) {
 		n.cfg.Log.Warn("this node is waiting", "because", reason)
 	}
 	n.trouble = reason
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

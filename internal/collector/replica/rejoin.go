@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"dropsight/internal/clock"
 )
 
 const (
@@ -28,10 +30,11 @@ type question struct {
 
 // standing is how far a node has got.
 type standing struct {
-	Meta  meta     `json:"meta"`
-	Term  uint64   `json:"term"`
-	Log   position `json:"log"`
-	Peers []string `json:"peers"`
+	Meta   meta     `json:"meta"`
+	Term   uint64   `json:"term"`
+	Log    position `json:"log"`
+	Peers  []string `json:"peers"`
+	Newest int      `json:"newest"` // of its program's Formats
 }
 
 // answer runs in the loop.
@@ -43,14 +46,14 @@ func (s *session) answer(q question) standing {
 			s.standAgain()
 		}
 	}
-	return standing{m, s.raft.BasicStatus().GetTerm(), s.last, s.cfg.Peers}
+	return standing{m, s.raft.BasicStatus().GetTerm(), s.last, s.cfg.Peers, s.cfg.Formats.Newest}
 }
 
 // rejoin learns the node's promise, without which it neither sends nor takes any Raft message.
 // While its log falls short of the promise and nobody leads, it asks again:
 // the entries in question may have been a leader's unsaved ones, which no disk has.
 func (s *session) rejoin(settled bool) {
-	for began := time.Now(); s.ctx.Err() == nil; sleep(s.ctx, askPause) {
+	for began := time.Now(); s.ctx.Err() == nil; clock.Sleep(s.ctx, askPause) {
 		if settled {
 			caughtUp, _ := ask(s, func() bool { return s.raft.BasicStatus().Lead != raft.None && !s.last.before(s.promise.Log) })
 			if time.Since(began) > quietStart || !s.meta.blank() {
@@ -59,7 +62,7 @@ func (s *session) rejoin(settled bool) {
 			if caughtUp {
 				return
 			}
-			if sleep(s.ctx, askTimeout); s.leader.Load() != nil {
+			if clock.Sleep(s.ctx, askTimeout); s.leader.Load() != nil {
 				continue
 			}
 		}
@@ -70,7 +73,7 @@ func (s *session) rejoin(settled bool) {
 			s.trusting = s.trusting && !settled
 		case !settled && time.Since(began) > quietStart && s.ctx.Err() == nil:
 			s.setTrouble(err.Error())
-			sleep(s.ctx, 4*askPause)
+			clock.Sleep(s.ctx, 4*askPause)
 		}
 	}
 }
@@ -173,7 +176,7 @@ func (s *session) found(c *census) error {
 	if len(s.cfg.Peers) > 1 && s.disk.has(stateFile+corruptSuffix) && !s.trusting {
 		return fmt.Errorf("no node has a sound copy of the data: restore a backup, or remove %s to start afresh", s.disk.path(stateFile+corruptSuffix))
 	}
-	first := meta{Format: s.cfg.Format, Group: rand.Text(), Applied: position{1, 1}, Members: members{Voters: s.cfg.Peers}}
+	first := meta{Format: s.cfg.Formats.Newest, Group: rand.Text(), Applied: position{1, 1}, Members: members{Voters: s.cfg.Peers}}
 	s.cfg.Log.Info("starting a new group", "nodes", s.cfg.Peers)
 	s.fail(reopen{func() error { return s.state.Update(first.write) }})
 	return errReopen

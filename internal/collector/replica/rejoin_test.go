@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"dropsight/internal/clock"
 )
 
 // The write is on two disks. One is then rolled back and the other is down: plain Raft would elect a leader without it.
@@ -116,7 +118,7 @@ func TestACutOffLeaderRefuses(t *testing.T) {
 		t.Error("it acknowledged a write alone")
 	}
 	g.write(1)
-	if err := old.office.Load().Read(t.Context(), holds(nil)); !errors.Is(err, ErrNotLeader) {
+	if err := old.leadership.Load().Read(t.Context(), holds(nil)); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("its read returned %v", err)
 	}
 	old.cut.Store(false)
@@ -171,8 +173,8 @@ func TestNoReadMissesAWriteUnderRandomFaults(t *testing.T) {
 }
 
 func (g *group) exercise(ctx context.Context, n *testNode) {
-	for ; ctx.Err() == nil; sleep(ctx, 2*tick) {
-		if l := n.office.Load(); l != nil {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, 2*tick) {
+		if l := n.leadership.Load(); l != nil {
 			if err := l.Read(ctx, holds(g.ackedSoFar())); errors.Is(err, errLost) {
 				g.Error(err)
 			}

@@ -37,9 +37,9 @@ const (
 type session struct {
 	*Node
 	*files
-	applied watched
-	leader  atomic.Pointer[string]
-	doubt   atomic.Pointer[chan struct{}] // set while the leader is in doubt
+	applied  watched
+	leader   atomic.Pointer[string]
+	election atomic.Pointer[chan struct{}] // set while the leader is silent and an election may settle it
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -50,14 +50,14 @@ type session struct {
 	applies *queue
 
 	// These belong to the loop.
-	raft      *raft.RawNode
-	last      position // of the log, with entries not yet saved
-	confirmed position // the highest index that this session has confirmed to a leader, and that leader's term
-	addresses map[uint64]string
-	heard     map[uint64]time.Time
-	led       time.Time // when any leader was last heard
-	senders   map[uint64]*queue
-	office    *Leadership // nil unless leading
+	raft       *raft.RawNode
+	last       position // of the log, with entries not yet saved
+	confirmed  position // the highest index that this session has confirmed to a leader, and that leader's term
+	addresses  map[uint64]string
+	heard      map[uint64]time.Time
+	led        time.Time // when any leader was last heard
+	senders    map[uint64]*queue
+	leadership *Leadership // nil unless leading
 }
 
 func newSession(n *Node, f *files) (*session, error) {
@@ -101,7 +101,7 @@ func (s *session) run(ctx context.Context) error {
 	s.current.Store(s)
 	s.loop()
 	s.current.Store(nil)
-	s.leaveOffice()
+	s.endLeadership()
 	s.workers.Wait()
 	if ctx.Err() != nil {
 		return nil
@@ -137,13 +137,13 @@ func (s *session) loop() {
 }
 
 func (s *session) tick() {
-	s.weighDoubt()
+	s.trackElection()
 	// An election waits for disks, so while a vote is being saved, time stands still.
 	if s.promise == nil || s.leader.Load() == nil && s.saves.busyFor() > 0 {
 		return
 	}
 	s.raft.Tick()
-	if s.office != nil && max(s.saves.busyFor(), s.applies.busyFor()) > diskStall {
+	if s.leadership != nil && max(s.saves.busyFor(), s.applies.busyFor()) > diskStall {
 		s.transfer()
 	}
 }
@@ -162,7 +162,7 @@ func (s *session) advance() {
 		if ready.SoftState != nil {
 			s.noteLeader(status)
 		}
-		s.keepOffice(status, ready.ReadStates)
+		s.trackLeadership(status, ready.ReadStates)
 	}
 }
 

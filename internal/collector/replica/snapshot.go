@@ -13,6 +13,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/store/kv"
 )
 
@@ -52,7 +53,7 @@ func (s *session) sendSnapshot(address string) {
 			s.verify()
 		}
 		status = raft.SnapshotFailure
-		sleep(s.ctx, snapshotPause)
+		clock.Sleep(s.ctx, snapshotPause)
 	}
 	s.post(func() { s.raft.ReportSnapshot(idOf(address), status) })
 }
@@ -72,7 +73,7 @@ func (s *session) receiveSnapshot(w http.ResponseWriter, r *http.Request) error 
 	control := http.NewResponseController(w)
 	alive := func() { _ = control.SetReadDeadline(time.Now().Add(stallTimeout)) }
 	alive()
-	theirs, err := receiveState(path, io.TeeReader(r.Body, progress{io.Discard, alive}), s.cfg.Format)
+	theirs, err := receiveState(path, io.TeeReader(r.Body, progress{io.Discard, alive}), s.cfg.Formats)
 	if err != nil {
 		return err
 	}
@@ -99,7 +100,7 @@ func (s *session) receiveSnapshot(w http.ResponseWriter, r *http.Request) error 
 }
 
 // receiveState saves and checks a copy of a state file.
-func receiveState(path string, r io.Reader, format int) (meta, error) {
+func receiveState(path string, r io.Reader, formats Formats) (meta, error) {
 	if err := kv.Receive(path, r); err != nil {
 		return meta{}, err
 	}
@@ -115,13 +116,13 @@ func receiveState(path string, r io.Reader, format int) (meta, error) {
 	if m.blank() {
 		return m, errors.New("the file holds no collector's data")
 	}
-	return m, m.checkFormat(format)
+	return m, formats.check(m.Format)
 }
 
 // Restore fills an empty data directory from a backup: a copy of the state file, as kv.Tx.WriteTo writes it.
 // The data then belongs to a new group, which nodes of the old one cannot join.
-// Its members are the peers with which the node next starts.
-func Restore(dir string, backup io.Reader, format int) error {
+// Its members are the peers with which the node next starts. prepare may change the data first.
+func Restore(dir string, backup io.Reader, formats Formats, prepare func(*kv.Tx) error) error {
 	d, err := lockDisk(dir)
 	if err != nil {
 		return err
@@ -132,7 +133,7 @@ func Restore(dir string, backup io.Reader, format int) error {
 	}
 	path := d.path(incomingFile)
 	defer os.Remove(path)
-	m, err := receiveState(path, backup, format)
+	m, err := receiveState(path, backup, formats)
 	if err != nil {
 		return fmt.Errorf("not a sound backup: %w", err)
 	}
@@ -143,7 +144,7 @@ func Restore(dir string, backup io.Reader, format int) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(db.Update(m.write), db.Close()); err != nil {
+	if err := errors.Join(db.Update(m.write), db.Update(prepare), db.Close()); err != nil {
 		return err
 	}
 	return kv.Rename(path, d.path(stateFile))

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 )
 
 // PathPrefix starts the routes that nodes use among themselves. Only collectors may be let in.
@@ -75,7 +76,7 @@ func (s *session) deliver(address string, q *queue) {
 		}
 		if err != nil {
 			s.post(func() { s.raft.ReportUnreachable(idOf(address)) })
-			sleep(s.ctx, 2*tick)
+			clock.Sleep(s.ctx, 2*tick)
 		}
 	}
 }

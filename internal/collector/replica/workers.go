@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -12,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/store/kv"
 )
 
@@ -60,6 +63,11 @@ func (s *session) apply(batch []*raftpb.Message) error {
 					}
 					m.Members = m.Members.with(change.GetType(), string(change.Context))
 					changes = append(changes, change)
+				} else if bytes.HasPrefix(e.Data, []byte(formatCommand)) {
+					m.Format = int(kv.Number(e.Data))
+					if err := s.cfg.Formats.check(m.Format); err != nil {
+						return fatalError{err}
+					}
 				} else if len(e.Data) > 0 {
 					if err := s.cfg.Apply(tx, e.Data); err != nil {
 						return fatalError{fmt.Errorf("log entry %d: %w", e.GetIndex(), err)}
@@ -69,7 +77,9 @@ func (s *session) apply(batch []*raftpb.Message) error {
 		}
 		return m.write(tx)
 	})
-	if err != nil {
+	if errors.Is(err, kv.ErrPanic) {
+		return fatalError{err}
+	} else if err != nil {
 		return err
 	}
 	s.applied.set(m)
@@ -80,7 +90,7 @@ func (s *session) apply(batch []*raftpb.Message) error {
 }
 
 func (s *session) scrub() {
-	for sleep(s.ctx, scrubPeriod); s.ctx.Err() == nil; sleep(s.ctx, scrubPeriod) {
+	for clock.Sleep(s.ctx, scrubPeriod) {
 		s.verify()
 	}
 }

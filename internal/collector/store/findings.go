@@ -57,7 +57,7 @@ func (w *writer) saveFinding(f *api.Finding) error {
 	f.FirstRevision, f.Verified = old.FirstRevision, old.Verified
 	f.Acknowledged, f.Acknowledgements = old.Acknowledged, acknowledgements(old)
 	back, worse := f.State == api.Open && old.State != api.Open, f.Graded() == api.Critical && old.Graded() != api.Critical
-	if back || worse { // it must page again
+	if (back || worse) && !w.format2 { // it must page again
 		f.Acknowledged = nil
 	}
 	return w.replace(old, f)
@@ -73,6 +73,9 @@ func acknowledgements(f *api.Finding) []api.Acknowledgement {
 
 func (w *writer) acknowledge(ack *Ack) error {
 	return w.amend(ack.Finding, func(f *api.Finding) {
+		if w.format2 {
+			f.Acknowledged, f.Acknowledgements = nil, nil
+		}
 		all := append(acknowledgements(f), ack.Acknowledgement)
 		f.Acknowledgements = slices.Delete(all, 1, 1+max(len(all)-keptAcknowledgements, 0))
 		f.Acknowledged = cmp.Or(f.Acknowledged, &ack.Acknowledgement)

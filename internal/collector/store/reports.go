@@ -106,12 +106,11 @@ func Reports(tx *kv.Tx, q ReportQuery) (page []api.SavedReport, more bool, err e
 	return page, more, err
 }
 
-// eachChunk visits what is kept of the reports after a Seq: those that only findings still keep, and then the rest.
+// eachChunk visits what is kept of the reports after a Seq: those that are only pinned, and then the rest.
 func eachChunk(tx *kv.Tx, after uint64, visit func(chunk) bool) {
 	from, oldest := min(after, math.MaxUint64-1)+1, uint64(math.MaxUint64)
-	for _, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable)) {
-		oldest = chunk(c).first()
-		break
+	if _, c := oldestChunk(tx); c != nil {
+		oldest = c.first()
 	}
 	for _, c := range tx.Ascend(kv.Key(pinTable), kv.Key(pinTable, from)) {
 		if chunk(c).first() >= oldest {

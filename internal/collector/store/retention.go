@@ -10,11 +10,15 @@ import (
 
 // One Prune removes at most this much, so that it never holds up other commands for long.
 const (
-	pruneChunks   = 4096
+	pruneChunks   = 512
 	pruneFindings = 512
 )
 
+// recentShare is the part of the reports' room that always goes to the newest, whatever they hold: the locator must read them.
+const recentShare = 8
+
 // Retention bounds what is kept. The oldest go first, when either limit is passed. Open findings never go.
+// When reports lack room, those that show only loss or delay go before the rare ones: see rare.go.
 type Retention struct {
 	ReportAge    time.Duration `json:"report_age"`
 	ReportBytes  int64         `json:"report_bytes"`
@@ -22,22 +26,49 @@ type Retention struct {
 	FindingBytes int64         `json:"finding_bytes"`
 }
 
-// Due reports whether a Change with this Prune, made at the given moment, would remove anything.
-func (r Retention) Due(tx *kv.Tx, at api.Instant) (bool, error) {
-	t, err := ReadTotals(tx)
-	t.Latest = max(t.Latest, at)
-	chunks, _ := r.staleChunks(tx, t)
-	return len(chunks) > 0 || r.staleFinding(tx, t) != "", err
+// Prune is a Retention with its ages turned into moments.
+type Prune struct {
+	Retention
+	ReportsBefore  api.Instant `json:"reports_before"`
+	FindingsBefore api.Instant `json:"findings_before"`
 }
 
-func (w *writer) prune(r Retention) error {
-	keys, size := r.staleChunks(w.Tx, w.Totals)
-	for _, key := range keys {
+// Due returns the Prune to make now, or nil if it would remove nothing.
+func (r Retention) Due(tx *kv.Tx) (*Prune, error) {
+	t, err := ReadTotals(tx)
+	p := &Prune{r, agedBefore(tx, t, r.ReportAge), agedBefore(tx, t, r.FindingAge)}
+	if p.staleChunk(tx, t) == nil && p.staleRare(tx, t) == nil && p.staleFinding(tx, t) == "" {
+		return nil, err
+	}
+	return p, err
+}
+
+func (w *writer) prune(p Prune) error {
+	chunks := pruneChunks
+	if w.format2 {
+		p.ReportsBefore, p.FindingsBefore, chunks = w.Latest.Add(-p.ReportAge), w.Latest.Add(-p.FindingAge), 4096
+	}
+	for range chunks {
+		key := p.staleChunk(w.Tx, w.Totals)
+		if key == nil {
+			break
+		}
+		c := chunk(w.Get(key))
+		if !w.format2 && c.saved() >= p.ReportsBefore {
+			w.keepRare(c)
+		}
+		w.ReportBytes -= int64(len(c))
 		w.Delete(key)
 	}
-	w.ReportBytes -= size
+	for range pruneChunks * rarePerChunk {
+		key := p.staleRare(w.Tx, w.Totals)
+		if key == nil {
+			break
+		}
+		w.dropRare(key)
+	}
 	for range pruneFindings {
-		id := r.staleFinding(w.Tx, w.Totals)
+		id := p.staleFinding(w.Tx, w.Totals)
 		if id == "" {
 			break
 		}
@@ -48,24 +79,34 @@ func (w *writer) prune(r Retention) error {
 		w.unlist(f)
 		w.repin(id, f.Reports, nil)
 	}
+	w.forgetMarks(min(p.ReportsBefore, p.FindingsBefore))
 	return nil
 }
 
-func (r Retention) staleChunks(tx *kv.Tx, t Totals) (keys [][]byte, size int64) {
-	for key, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable)) {
-		if len(keys) == pruneChunks || t.ReportBytes-size <= r.ReportBytes && t.Latest.Sub(chunk(c).saved()) <= r.ReportAge {
-			break
-		}
-		keys, size = append(keys, bytes.Clone(key)), size+int64(len(c))
+// staleChunk returns the key of the next chunk to go, or nil.
+func (p *Prune) staleChunk(tx *kv.Tx, t Totals) []byte {
+	key, c := oldestChunk(tx)
+	crowded := t.ReportBytes > p.ReportBytes && t.ReportBytes-t.RareBytes > p.ReportBytes/recentShare
+	if c == nil || !crowded && c.saved() >= p.ReportsBefore {
+		return nil
 	}
-	return keys, size
+	return bytes.Clone(key)
+}
+
+// staleRare returns the key of the next rare report to go, or nil.
+func (p *Prune) staleRare(tx *kv.Tx, t Totals) []byte {
+	key, c := oldestRare(tx, t)
+	if c == nil || t.RareBytes <= p.ReportBytes-p.ReportBytes/recentShare && c.saved() >= p.ReportsBefore {
+		return nil
+	}
+	return bytes.Clone(key)
 }
 
 // staleFinding returns the id of the next finding to go, or "".
-func (r Retention) staleFinding(tx *kv.Tx, t Totals) string {
+func (p *Prune) staleFinding(tx *kv.Tx, t Totals) string {
 	open := stateTerm(api.Open)
 	for _, s := range (FindingQuery{}).matches(tx) {
-		if t.FindingBytes <= r.FindingBytes && t.Latest.Sub(s.changed()) <= r.FindingAge {
+		if t.FindingBytes <= p.FindingBytes && s.changed() >= p.FindingsBefore {
 			break
 		}
 		if s.state() != open {
@@ -73,4 +114,29 @@ func (r Retention) staleFinding(tx *kv.Tx, t Totals) string {
 		}
 	}
 	return ""
+}
+
+func oldestChunk(tx *kv.Tx) ([]byte, chunk) {
+	for key, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable)) {
+		return key, c
+	}
+	return nil, nil
+}
+
+// Reach says how far back the saved reports go. Its moments are 0 while there are none.
+type Reach struct {
+	All  api.Instant // every report since then is kept
+	Rare api.Instant // and every rare one since then
+}
+
+// ReadReach returns how far back the saved reports go.
+func ReadReach(tx *kv.Tx) (r Reach, err error) {
+	t, err := ReadTotals(tx)
+	if _, c := oldestChunk(tx); c != nil {
+		r = Reach{c.saved(), c.saved()}
+	}
+	if _, c := oldestRare(tx, t); c != nil {
+		r.Rare = c.saved()
+	}
+	return r, err
 }

@@ -7,16 +7,24 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store/kv"
 )
 
-// Format is the version of the tables and commands below.
-const Format = 2
+// Format is the version of the tables and commands below. Those back to OldestFormat are read as they are.
+const (
+	Format       = 3
+	OldestFormat = 2
+)
+
+// revisionGap is more changes to findings than a group makes between a backup and its loss.
+const revisionGap = 1e9
 
 // The tables, by the first byte of their keys.
 const (
+	ageTable     = "a" // Totals.Ran: where the timeline stood then
 	totalsKey    = "c" // Totals
 	idTable      = "d" // run, last N of a range of saved ids: its first N
 	endedTable   = "e" // number: a silence that has ended, as JSON
@@ -30,8 +38,9 @@ const (
 
 // A command's first byte says how the rest is encoded.
 const (
-	batchCommand  = 'B'
-	changeCommand = 'C'
+	batchCommand   = 'B'
+	changeCommand  = 'D'
+	format2Command = 'C' // a Change that keeps the meaning that it had in format 2
 )
 
 // Totals are the state's counters.
@@ -42,6 +51,12 @@ type Totals struct {
 	Latest       api.Instant `json:"latest"`   // the latest moment that a command was made at
 	ReportBytes  int64       `json:"report_bytes"`
 	FindingBytes int64       `json:"finding_bytes"` // their reports included
+
+	RareBytes int64  `json:"rare_bytes,omitempty"` // the part of ReportBytes that outlived its chunks
+	RareFrom  uint64 `json:"rare_from,omitempty"`  // the first Seq of those
+
+	Ran      time.Duration `json:"ran,omitempty"`      // see age.go
+	Restored bool          `json:"restored,omitempty"` // from a backup, with no change since
 
 	Silences      uint64 `json:"silences,omitempty"`       // ever made
 	SilencesEnded uint64 `json:"silences_ended,omitempty"` // ever moved to endedTable
@@ -56,7 +71,8 @@ type Change struct {
 	Verified []Verified        `json:"verified,omitempty"`
 	Silence  *api.Mute         `json:"silence,omitempty"` // made at its Since
 	Notes    map[string][]byte `json:"notes,omitempty"`   // an empty value deletes
-	Prune    *Retention        `json:"prune,omitempty"`
+	Ran      time.Duration     `json:"ran,omitempty"`     // running time by which all data ages
+	Prune    *Prune            `json:"prune,omitempty"`
 
 	// Only commands of format 2 have these.
 	Mutes  []api.Mute `json:"mutes,omitempty"`  // each replaces the device's
@@ -73,6 +89,7 @@ func (c *Change) Command() ([]byte, error) {
 type writer struct {
 	*kv.Tx
 	Totals
+	format2 bool
 }
 
 // Apply carries out a command from Packed.Command or Change.Command.
@@ -84,7 +101,8 @@ func Apply(tx *kv.Tx, command []byte) (err error) {
 	switch command[0] {
 	case batchCommand:
 		err = w.saveReports(command[1:])
-	case changeCommand:
+	case changeCommand, format2Command:
+		w.format2 = command[0] == format2Command
 		err = w.change(command[1:])
 	default:
 		err = fmt.Errorf("unknown command %q: another node runs a newer dropsight", command[0])
@@ -92,15 +110,33 @@ func Apply(tx *kv.Tx, command []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	totals, err := api.Marshal(w.Totals)
-	tx.Put(kv.Key(totalsKey), totals)
+	return w.Totals.write(tx)
+}
+
+func (t Totals) write(tx *kv.Tx) error {
+	data, err := api.Marshal(t)
+	tx.Put(kv.Key(totalsKey), data)
 	return err
+}
+
+// MarkRestored makes the next Revision higher than any that the lost group gave out, so those who follow changes miss none.
+func MarkRestored(tx *kv.Tx) error {
+	t, err := ReadTotals(tx)
+	t.Restored = true
+	return errors.Join(err, t.write(tx))
 }
 
 func (w *writer) change(data []byte) error {
 	var c Change
 	err := json.Unmarshal(data, &c)
 	w.Latest, w.Located = max(w.Latest, c.At), max(w.Located, c.Located)
+	if w.Restored {
+		// The milliseconds of the timeline set a second restore of one backup above the first.
+		w.Revision, w.Restored = max(w.Revision+revisionGap, uint64(w.Latest/1000)), false
+	}
+	if c.Ran > 0 {
+		w.ran(c.Ran)
+	}
 	for i := range c.Findings {
 		err = errors.Join(err, w.saveFinding(&c.Findings[i]))
 	}

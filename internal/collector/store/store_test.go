@@ -51,10 +51,33 @@ func (f *fixture) change(c Change) {
 	f.must(f.db.Update(func(tx *kv.Tx) error { return Apply(tx, command) }))
 }
 
-func (f *fixture) upload(ids ...api.ReportID) {
+// pass lets time go by while a leader runs.
+func (f *fixture) pass(d time.Duration) {
+	f.now++
+	f.change(Change{Ran: 1})
+	f.now = f.now.Add(d)
+	f.change(Change{Ran: d})
+}
+
+// prune goes on until nothing is due.
+func (f *fixture) prune(limits Retention) {
+	for range 100 {
+		var due *Prune
+		f.view(func(tx *kv.Tx) (err error) { due, err = limits.Due(tx); return err })
+		if due == nil {
+			return
+		}
+		f.change(Change{Prune: due})
+	}
+	f.Fatal("pruning is still due")
+}
+
+func (f *fixture) upload(ids ...api.ReportID) { f.uploadLike(api.Report{}, ids...) }
+
+func (f *fixture) uploadLike(r api.Report, ids ...api.ReportID) {
 	var records Records
 	for _, id := range ids {
-		r := api.Report{ID: id, Agent: fmt.Sprint("Host", id.Run), Boot: strings.Repeat("x", 300)}
+		r.ID, r.Agent, r.Boot = id, fmt.Sprint("Host", id.Run), strings.Repeat("x", 300)
 		body, err := api.Marshal(r)
 		f.must(err)
 		records = records.Append(id, r.Agent, body)
@@ -197,12 +220,12 @@ func TestRetentionKeepsIdsAndTheReportsOfFindings(t *testing.T) {
 	f.change(Change{Findings: []api.Finding{
 		{ID: "a", State: api.Closed, Reports: []uint64{7, 3}}, {ID: "b", State: api.Open, Reports: []uint64{7, 9}},
 	}})
-	f.now = f.now.Add(10 * day)
+	f.pass(10 * day)
 	f.upload(run(1, 101, 102)...)
 
 	limits := keepAll()
 	limits.ReportAge = 9 * day
-	f.change(Change{Prune: &limits})
+	f.prune(limits)
 	f.upload(run(1, 1, 102)...)
 	if got, want := f.seqs(ReportQuery{Limit: 2}), []uint64{3, 7, 9, 101, 102}; !slices.Equal(got, want) {
 		t.Errorf("after retention and a repeat: %v, want %v", got, want)
@@ -212,21 +235,14 @@ func TestRetentionKeepsIdsAndTheReportsOfFindings(t *testing.T) {
 		t.Errorf("the finding keeps %v, want %v", got, want)
 	}
 
-	f.now = f.now.Add(day)
+	f.pass(day)
 	limits = Retention{ReportAge: day, FindingAge: time.Hour, FindingBytes: 1 << 40}
-	f.change(Change{Prune: &limits})
+	f.prune(limits)
 	if got := f.findings(FindingQuery{}); !slices.Equal(got, []string{"b"}) {
 		t.Errorf("findings %v are left, want only the open one", got)
 	}
-	f.view(func(tx *kv.Tx) error {
-		due, err := limits.Due(tx, f.now)
-		if due {
-			t.Error("pruning is still due")
-		}
-		return err
-	})
 	f.change(Change{Findings: []api.Finding{{ID: "b", State: api.Closed, Reports: []uint64{3}}}})
-	f.change(Change{Prune: &Retention{FindingAge: day}})
+	f.prune(Retention{FindingAge: day})
 	if left := f.count(findingTable) + f.count(indexTable) + f.count(pinTable) + f.count(reportTable); left != 0 {
 		t.Errorf("%d records are left", left)
 	}
@@ -239,10 +255,61 @@ func TestRetentionBySizeDropsTheOldest(t *testing.T) {
 	f, limits := newFixture(t), keepAll()
 	f.upload(run(1, 1, 2000)...)
 	limits.ReportBytes = 100_000
-	f.change(Change{Prune: &limits})
+	f.prune(limits)
 	seqs, size := f.seqs(ReportQuery{}), f.totals().ReportBytes
 	if size > 100_000 || size < 100_000-2*pieceSize || seqs[len(seqs)-1] != 2000 || seqs[0] != uint64(2001-len(seqs)) {
 		t.Errorf("kept %d bytes: %d reports from %d", size, len(seqs), seqs[0])
+	}
+}
+
+func TestAJumpOfTheTimelineAgesNothing(t *testing.T) {
+	f, limits := newFixture(t), Retention{30 * day, 1 << 40, 30 * day, 1 << 40}
+	f.upload(run(1, 1, 3)...)
+	f.change(Change{Findings: []api.Finding{{ID: "a", State: api.Closed}}})
+	f.pass(day)
+	f.now = f.now.Add(730 * day)
+	for days := 1; days <= 30; days++ {
+		f.prune(limits)
+		if kept := len(f.seqs(ReportQuery{})) + len(f.findings(FindingQuery{})); (kept == 4) != (days < 30) {
+			t.Fatalf("after %d days, %d of 4 are kept", days, kept)
+		}
+		f.pass(day)
+	}
+}
+
+func TestBackgroundLossPushesOutNothingRare(t *testing.T) {
+	f, limits := newFixture(t), keepAll()
+	limits.ReportBytes = 400_000
+	loss, flip := api.Report{Hits: []api.Hit{{Kind: api.Loss}}}, api.Report{Hits: []api.Hit{{Kind: api.Loss}, {Kind: api.Corruption}}}
+	f.uploadLike(flip, run(1, 1, 1)...)
+	f.uploadLike(loss, run(1, 2, 3)...)
+	f.uploadLike(api.Report{Host: []api.HostEvent{{Cause: api.Paused}}}, run(1, 4, 4)...)
+	f.change(Change{Findings: []api.Finding{{ID: "a", Reports: []uint64{1, 3}}}})
+	began := f.now
+	f.pass(day)
+	f.uploadLike(loss, run(2, 1, 5000)...)
+	f.prune(limits)
+	if seqs := f.seqs(ReportQuery{}); !slices.Equal(seqs[:3], []uint64{1, 3, 4}) || seqs[3] < 4000 || f.totals().ReportBytes > limits.ReportBytes {
+		t.Fatalf("kept %v and more, in %d bytes", seqs[:4], f.totals().ReportBytes)
+	}
+	f.view(func(tx *kv.Tx) error {
+		reach, err := ReadReach(tx)
+		if reach != (Reach{All: f.now, Rare: began}) {
+			t.Errorf("the reports reach back to %+v", reach)
+		}
+		return err
+	})
+
+	// Rare reports are still bound by both limits.
+	f.uploadLike(flip, run(3, 1, 2000)...)
+	f.prune(limits)
+	if seqs := f.seqs(ReportQuery{}); seqs[2] < 6000 || len(seqs) < 400 || f.totals().ReportBytes > limits.ReportBytes {
+		t.Fatalf("after a flood of flips, kept %v and %d more, in %d bytes", seqs[:3], len(seqs)-3, f.totals().ReportBytes)
+	}
+	f.pass(limits.ReportAge)
+	limits.FindingAge *= 2
+	if f.prune(limits); !slices.Equal(f.seqs(ReportQuery{}), []uint64{1, 3}) || f.totals().ReportBytes != 0 {
+		t.Errorf("in the end, kept %v and %+v", f.seqs(ReportQuery{}), f.totals())
 	}
 }
 

@@ -42,6 +42,7 @@ func Open(path string) *Timeline {
 }
 
 // resume is exact within one boot. Across boots, only the wall clock knows how long the host was down.
+// The time since boot is no bound on that: the disk may have come from another host.
 func (r record) resume(boot string, mono time.Duration, wall time.Time) (offset, tied api.Instant) {
 	switch {
 	case r.Now == 0:
@@ -49,7 +50,7 @@ func (r record) resume(boot string, mono time.Duration, wall time.Time) (offset,
 	case boot != "" && boot == r.Boot && mono >= r.Mono:
 		return r.Now.Add(-r.Mono), r.Tied
 	default:
-		return r.Now.Add(max(wall.Sub(r.Wall), mono) - mono), 0
+		return r.Now.Add(max(wall.Sub(r.Wall), 0) - mono), 0
 	}
 }
 

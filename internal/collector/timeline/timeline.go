@@ -5,6 +5,7 @@
 package timeline
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -28,8 +29,8 @@ type Sample struct {
 	Sent, Received time.Duration
 }
 
-func (s Sample) doubt() time.Duration { return (s.Received - s.Sent) / 2 }
-func (s Sample) offset() api.Instant  { return s.Now.Add(-s.Sent - s.doubt()) }
+func (s Sample) margin() time.Duration { return (s.Received - s.Sent) / 2 }
+func (s Sample) offset() api.Instant   { return s.Now.Add(-s.Sent - s.margin()) }
 
 // Timeline is safe for concurrent use.
 type Timeline struct {
@@ -38,7 +39,7 @@ type Timeline struct {
 	mu     sync.Mutex
 	offset api.Instant
 	tied   api.Instant
-	doubt  time.Duration // how far off the offset may have been at tied; 0 if that is not known
+	margin time.Duration // how far off the offset may have been at tied; 0 if that is not known
 	saved  record
 }
 
@@ -56,25 +57,31 @@ func (t *Timeline) Read() Reading {
 func (t *Timeline) Follow(s Sample) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	doubt := t.doubt + time.Duration(float64(s.Now.Sub(t.tied).Abs())*drift)
-	if t.doubt == 0 || s.doubt() <= doubt || s.offset().Sub(t.offset).Abs() > s.doubt()+doubt {
-		t.offset, t.tied, t.doubt = s.offset(), s.Now, max(s.doubt(), 1)
+	margin := t.margin + time.Duration(float64(s.Now.Sub(t.tied).Abs())*drift)
+	if t.margin == 0 || s.margin() <= margin || s.offset().Sub(t.offset).Abs() > s.margin()+margin {
+		t.offset, t.tied, t.margin = s.offset(), s.Now, max(s.margin(), 1)
 	}
 }
 
-// Lead fixes the offset for a term of office. It goes by whichever node was last tied to a leader,
-// and never starts before floor, the latest moment on record.
+// Lead fixes the offset for a term of office. It goes by whichever node was last tied to a leader.
+// If all can only guess, it takes the middle guess, which one wrong clock cannot move. It never starts before floor, the latest moment on record.
 func (t *Timeline) Lead(others []Sample, floor api.Instant) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	guesses := []api.Instant{t.offset}
 	for _, s := range others {
-		if s.Tied > t.tied.Add(time.Duration(float64(s.doubt())/drift)) {
+		guesses = append(guesses, s.offset())
+		if s.Tied > t.tied.Add(time.Duration(float64(s.margin())/drift)) {
 			t.offset, t.tied = s.offset(), s.Tied
 		}
 	}
+	if t.tied == 0 {
+		slices.Sort(guesses)
+		t.offset = guesses[(len(guesses)-1)/2]
+	}
 	mono := clock.Mono()
 	t.offset = max(t.offset, floor.Add(-mono))
-	t.tied, t.doubt = t.offset.Add(mono), 0
+	t.tied, t.margin = t.offset.Add(mono), 0
 }
 
 // Tie notes that this node still leads.

@@ -45,7 +45,7 @@ func TestResumeIgnoresTheWallClockWithinABoot(t *testing.T) {
 	}{
 		"wall stepped":           {"boot", time.Hour + time.Minute, -30 * time.Hour, time.Minute, 4e9},
 		"rebooted":               {"next", time.Minute, 5 * time.Minute, 5 * time.Minute, 0},
-		"rebooted into the past": {"next", time.Minute, -time.Hour, time.Minute, 0},
+		"rebooted into the past": {"next", time.Minute, -time.Hour, 0, 0},
 	} {
 		offset, tied := last.resume(c.boot, c.mono, wall.Add(c.wall))
 		if elapsed := offset.Add(c.mono).Sub(last.Now); elapsed != c.elapsed || tied != c.tied {
@@ -56,7 +56,7 @@ func TestResumeIgnoresTheWallClockWithinABoot(t *testing.T) {
 
 func TestALeaderPrefersAReadingToAGuessAndNeverGoesBack(t *testing.T) {
 	guess := &Timeline{offset: 7e9}
-	guess.Lead([]Sample{{}, exchange(clock.Mono(), 0)}, 0)
+	guess.Lead([]Sample{exchange(clock.Mono(), 0)}, 0)
 	if guess.offset.Sub(1e9).Abs() > time.Microsecond {
 		t.Errorf("its offset is %d", guess.offset)
 	}
@@ -84,5 +84,19 @@ func TestTheFileCarriesTheOffsetAcrossARestart(t *testing.T) {
 	}
 	if Open(path).tied != 0 {
 		t.Error("a damaged file was believed")
+	}
+}
+
+func TestOneWrongClockDoesNotSetTheTimelineAfterAReboot(t *testing.T) {
+	const right, ahead, behind = api.Instant(1e15), api.Instant(2e15), api.Instant(1e12)
+	for _, offsets := range [][]api.Instant{{ahead, right, right}, {behind, right, right}, {right, ahead, right}, {ahead, right}} {
+		line := &Timeline{offset: offsets[0]}
+		var others []Sample
+		for _, offset := range offsets[1:] {
+			others = append(others, Sample{Reading: Reading{Now: offset}})
+		}
+		if line.Lead(others, 0); line.offset != right {
+			t.Errorf("the guesses %v give %d", offsets, line.offset)
+		}
 	}
 }

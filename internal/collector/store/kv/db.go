@@ -8,8 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
+	"runtime"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,6 +22,9 @@ import (
 
 // ErrCorrupt means that a file does not hold what was written to it.
 var ErrCorrupt = errors.New("the file is corrupt")
+
+// ErrPanic means that the code in a transaction panicked. The file is sound and unchanged.
+var ErrPanic = errors.New("a bug in dropsight")
 
 // mapSize is address space, not memory. While a file is smaller, a long read never holds up a write.
 const mapSize = 32 << 30
@@ -94,7 +100,7 @@ func open(path string, readOnly bool) (*DB, error) {
 		return &DB{db}, nil
 	case errors.Is(err, bolterrors.ErrTimeout):
 		return nil, fmt.Errorf("%s is in use by another process", path)
-	case system || errors.Is(err, ErrCorrupt):
+	case system || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrPanic):
 		return nil, fmt.Errorf("%s: %w", path, err)
 	default:
 		return nil, fmt.Errorf("%s: %w: %w", path, ErrCorrupt, err)
@@ -133,13 +139,36 @@ func (db *DB) Verify() error {
 	return nil
 }
 
-// guard turns the panics and memory faults that a damaged page causes into errors.
+// guard turns a panic into an error. It is ErrCorrupt only if a damaged page can be the cause:
+// a failed check, a fault in the mapped file, or a panic inside bbolt.
 func guard(f func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
-		if cause := recover(); cause != nil {
+		cause := recover()
+		_, checked := cause.(damage)
+		_, faulted := cause.(interface{ Addr() uintptr })
+		switch {
+		case cause == nil:
+		case checked || faulted || strings.HasPrefix(panicker(), "go.etcd.io/bbolt"):
 			err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
+		default:
+			slog.Error("a transaction panicked", "cause", cause, "stack", string(debug.Stack()))
+			err = fmt.Errorf("%w: %v", ErrPanic, cause)
 		}
 	}()
 	return f()
+}
+
+// damage is the panic with which a failed check ends a transaction.
+type damage string
+
+// panicker names the function that panicked. It must be called from the deferred function that recovers.
+func panicker() string {
+	var callers [16]uintptr
+	frames := runtime.CallersFrames(callers[:runtime.Callers(3, callers[:])])
+	for {
+		if frame, more := frames.Next(); !more || !strings.HasPrefix(frame.Function, "runtime.") {
+			return frame.Function
+		}
+	}
 }

@@ -146,3 +146,21 @@ func TestReceiveKeepsOnlyASoundCopy(t *testing.T) {
 		t.Error("Descend does not list the keys that were written")
 	}
 }
+
+func TestABugInATransactionIsNotTakenForDamage(t *testing.T) {
+	db, err := Open(filepath.Join(t.TempDir(), "db"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	err = db.Update(func(tx *Tx) error {
+		tx.Put(Key("k"), []byte("short"))
+		for _, value := range tx.Ascend(nil, nil) {
+			Number(value)
+		}
+		return nil
+	})
+	if !errors.Is(err, ErrPanic) || errors.Is(err, ErrCorrupt) || len(contents(t, db)) > 0 {
+		t.Errorf("got %v, and the file holds %v", err, contents(t, db))
+	}
+}

@@ -24,7 +24,7 @@ type Tx struct {
 func newTx(tx *bolt.Tx) *Tx {
 	bucket := tx.Bucket(bucketName)
 	if bucket == nil {
-		panic("it has no root")
+		panic(damage("it has no root"))
 	}
 	return &Tx{bucket, bucket.Sequence(), crc32.MakeTable(crc32.Castagnoli)}
 }
@@ -122,7 +122,7 @@ func (tx *Tx) verify() error {
 
 func (tx *Tx) checked(key, stored []byte) []byte {
 	if len(stored) < sumSize || storedSum(stored) != uint64(tx.checksum(key, stored[sumSize:])) {
-		panic("a record fails its checksum")
+		panic(damage("a record fails its checksum"))
 	}
 	return stored[sumSize:]
 }

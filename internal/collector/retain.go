@@ -1,0 +1,51 @@
+package collector
+
+import (
+	"context"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+	"dropsight/internal/collector/store"
+)
+
+const (
+	retainPeriod = 250 * time.Millisecond
+	// Running time is committed in steps of a 64th of the shorter age limit, and at least this often.
+	maxAgeStep = 5 * time.Minute
+)
+
+// retain counts the time by which data ages, and removes what has passed the limits of retention.
+func (l *Leader) retain() {
+	limits := l.cfg.Retention
+	step := min(limits.ReportAge/64, limits.FindingAge/64, maxAgeStep)
+	var ran time.Duration
+	for last, wait := clock.Read(), retainPeriod; clock.Sleep(l.ctx, wait); {
+		now := clock.Read()
+		ran, last, wait = ran+elapsed(last, now), now, retainPeriod
+		if ran > step && l.change(store.Change{Ran: ran}) == nil {
+			ran = 0
+		}
+		if due, err := view(l, limits.Due); err == nil && due != nil && l.change(store.Change{Prune: due}) == nil {
+			wait = retainPeriod / 5
+		}
+	}
+}
+
+// elapsed is the time between two turns of retain, as far as both clocks agree and that is likely.
+func elapsed(from, to clock.Reading) time.Duration {
+	return max(min(to.Mono-from.Mono, to.Wall.Sub(from.Wall), 10*retainPeriod), 0)
+}
+
+// stored says how far back the saved reports reach.
+func (l *Leader) stored(ctx context.Context) (api.Stored, error) {
+	reach, err := read(ctx, l, store.ReadReach)
+	now, wall := l.timeline.Now(), clock.Wall().UTC()
+	onWall := func(t api.Instant) time.Time {
+		if t == 0 {
+			return time.Time{}
+		}
+		return wall.Add(t.Sub(now)).Truncate(time.Second)
+	}
+	return api.Stored{AllSince: onWall(reach.All), RareSince: onWall(reach.Rare)}, err
+}

@@ -1,0 +1,74 @@
+package collector
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/clock"
+	"dropsight/internal/collector/store"
+)
+
+func TestALeaderWhoseTimelineJumpsRemovesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, "")
+	c.nodes[0].Retention.ReportAge, c.nodes[0].Retention.FindingAge = time.Minute, time.Minute
+	c.start(c.nodes...)
+	_, l := c.leader()
+	c.must(c.agent.Upload(t.Context(), reportsOf(1, 10)))
+	c.must(l.change(store.Change{Findings: []api.Finding{{ID: "f", State: api.Closed}}}))
+	l.timeline.Lead(nil, l.timeline.Now().Add(2*365*24*time.Hour))
+	c.eventually("the leader has counted some time", func() bool {
+		totals, err := l.Totals(t.Context())
+		return err == nil && totals.Ran > 1500*time.Millisecond
+	})
+	if reports, findings := len(c.reports()), len(c.findings()); reports != 10 || findings != 1 {
+		t.Errorf("%d reports and %d findings are left", reports, findings)
+	}
+	if kept := c.status().Stored; kept.AllSince.IsZero() || kept.RareSince != kept.AllSince {
+		t.Errorf("the status says that they reach back to %+v", kept)
+	}
+}
+
+func TestNoClockAloneMakesTimePass(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	var from clock.Reading
+	for _, steps := range [][2]time.Duration{{year, time.Second}, {time.Second, year}, {year, year}, {time.Second, -year}} {
+		if d := elapsed(from, clock.Reading{Mono: steps[0], Wall: from.Wall.Add(steps[1])}); d < 0 || d > 3*time.Second {
+			t.Errorf("steps of %v count as %v", steps, d)
+		}
+	}
+}
+
+func TestFollowingGoesOnAfterEachRestore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, "")
+	n := c.nodes[0]
+	backup, err := os.Create(filepath.Join(t.TempDir(), "backup"))
+	c.must(err)
+	defer backup.Close()
+	c.must(c.operator.Do(t.Context(), http.MethodGet, api.PathBackup, nil, backup))
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	shown := make(chan string, 8)
+	go func() {
+		_ = c.viewer.Follow(ctx, client.Filter{}, func(f *api.Finding) error { shown <- f.ID; return nil }, func(error) {})
+	}()
+	for _, id := range []string{"before", "after one restore", "after another"} {
+		_, l := c.leader()
+		c.must(l.change(store.Change{Findings: []api.Finding{{ID: id}}}))
+		c.eventually("it shows the finding "+id, func() bool { return len(shown) > 0 && <-shown == id })
+		c.stop(n)
+		n.Dir = t.TempDir()
+		_, err = backup.Seek(0, 0)
+		c.must(err)
+		c.must(Restore(n.Dir, backup))
+		c.start(n)
+	}
+}
