@@ -26,7 +26,8 @@ func findingsCommand() *cli.Command {
 			&cli.StringFlag{Name: "since", Usage: "only those seen after `WHEN`: an age (1h, 7d) or a time", Sources: env("since")},
 			&cli.StringFlag{Name: "until", Usage: "only those that started before `WHEN`", Sources: env("until")},
 			&cli.StringFlag{Name: "device", Usage: "only those that involve the switch or host `NAME`", Sources: env("device")},
-			&cli.StringFlag{Name: "kind", Usage: "only one `KIND`: loss, corruption, delay, host or unknown", Sources: env("kind")},
+			&cli.StringFlag{Name: "search", Usage: "only those that fit `TEXT`: DEVICE:PORT, or part of a name or an id", Sources: env("search")},
+			&cli.StringFlag{Name: "kind", Usage: "only one `KIND`: " + strings.Join(findingChoices()["kind"], ", "), Sources: env("kind")},
 			&cli.StringFlag{Name: "state", Usage: "only one `STATE`: open, closed or withdrawn", Sources: env("state")},
 			&cli.IntFlag{Name: "limit", Usage: "only the `N` that changed last", DefaultText: "all", Sources: env("limit")},
 			&cli.BoolFlag{Name: "follow", Aliases: []string{"f"}, Usage: "keep printing changes; with --json, one finding a line", Sources: env("follow")},
@@ -86,7 +87,7 @@ func followFindings(ctx context.Context, cmd *cli.Command, c *client.Client, fil
 
 func findingsFilter(cmd *cli.Command) (f client.Filter, err error) {
 	now := clock.Wall()
-	f.Device = cmd.String("device")
+	f.Device, f.Search = cmd.String("device"), cmd.String("search")
 	if f.Since, err = parseMoment(cmd.String("since"), now); err != nil {
 		return f, fmt.Errorf("--since: %w", err)
 	}
@@ -106,8 +107,9 @@ func findingsFilter(cmd *cli.Command) (f client.Filter, err error) {
 }
 
 func findingChoices() map[string][]string {
-	return map[string][]string{
-		"kind":  {string(api.Loss), string(api.Corruption), string(api.Delay), string(api.Host), string(api.Unknown)},
-		"state": {string(api.Open), string(api.Closed), string(api.Withdrawn)},
+	choices := map[string][]string{"state": {string(api.Open), string(api.Closed), string(api.Withdrawn)}}
+	for _, kind := range api.Kinds() {
+		choices["kind"] = append(choices["kind"], string(kind))
 	}
+	return choices
 }

@@ -28,6 +28,7 @@ func TestQueryCommands(t *testing.T) {
 		"findings --kind Loss --device tor3 --since 2027-01-05T09:30:00Z": "device=tor3&kind=loss&limit=1000&since=2027-01-05T09%3A30%3A00Z",
 		"findings --limit 5 --state open":                                 "GET /v1/findings?limit=5&state=open",
 		"findings --limit 5 --json":                                       "[]\n",
+		"findings --kind congestion --search tor3:swp1":                   "kind=congestion&limit=1000&q=tor3%3Aswp1",
 		"findings --limit 0":                                              "from 1 to 10000",
 		"findings --limit 5 -f":                                           "does not go with --follow",
 		"findings a/b":                                                    "GET /v1/findings/a%2Fb",

@@ -15,7 +15,7 @@ func uiCommand() *cli.Command {
 		Name:  "ui",
 		Usage: "open the on-call page from this machine",
 		Description: "Holds the credentials, serves the page on loopback and prints its address. " +
-			"With operator.pem, the page can also acknowledge and silence.",
+			"With operator.pem, the page can also acknowledge, silence and verify.",
 		Flags: connectFlags(
 			// Not --listen: DROPSIGHT_LISTEN is the collector's address on a collector's host.
 			&cli.StringFlag{Name: "address", Usage: "loopback `HOST:PORT` to serve on", DefaultText: web.DefaultAddress, Sources: env("address")},

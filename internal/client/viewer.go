@@ -22,6 +22,7 @@ const MaxLatest = 10_000
 type Filter struct {
 	Since, Until time.Time
 	Device       string
+	Search       string // DEVICE:PORT, or part of a device's name or of an id
 	Kind         api.Kind
 	State        api.State
 }
@@ -68,7 +69,7 @@ func (c *Client) Changes(ctx context.Context, f Filter, after uint64, wait time.
 }
 
 func (f Filter) query(after uint64) url.Values {
-	q := pageQuery(after, map[string]string{"device": f.Device, "kind": string(f.Kind), "state": string(f.State)})
+	q := pageQuery(after, map[string]string{"device": f.Device, "q": f.Search, "kind": string(f.Kind), "state": string(f.State)})
 	for key, t := range map[string]time.Time{"since": f.Since, "until": f.Until} {
 		if !t.IsZero() {
 			q.Set(key, t.Format(time.RFC3339Nano))

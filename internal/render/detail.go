@@ -14,10 +14,17 @@ import (
 // Finding writes all that is known of one finding.
 func Finding(w io.Writer, f *api.Finding) error {
 	p := newPage()
-	p.row("Finding", fmt.Sprintf("%s (%s, %s)", f.ID, f.Kind, f.State))
+	p.row("Finding", fmt.Sprintf("%s (%s, %s, %s)", f.ID, f.Graded(), f.Kind, f.State))
 	p.row("Where", Where(f))
 	p.row("What", What(f))
+	if f.LossRateHigh > 0 {
+		p.row("95% range", percent(f.LossRateLow)+" to "+percent(f.LossRateHigh))
+	}
 	p.field("Why", f.Why)
+	p.field("Ending", map[api.Ending]string{
+		api.UnderTraffic: "The harm stopped while probes still crossed the link.",
+		api.Drained:      "Routes moved off the link, which is no repair.",
+	}[f.Ending])
 	if f.Hits > 0 {
 		p.row("Harmed", count(f.Harmed, "probe")+" in "+count(f.Hits, "train"))
 	}
@@ -31,12 +38,27 @@ func Finding(w io.Writer, f *api.Finding) error {
 	p.row("Last seen", fmt.Sprintf("%s (%s later)", millis(f.LastSeen), span(f.LastSeen.Sub(f.Started))))
 	p.row("Opened", millis(f.Opened))
 	p.field("Timeline", sparkline(f.Timeline))
-	if ack := f.Acknowledged; ack != nil {
+	acks := f.Acknowledgements
+	if len(acks) == 0 && f.Acknowledged != nil {
+		acks = []api.Acknowledgement{*f.Acknowledged}
+	}
+	for _, ack := range acks {
 		p.row("Acknowledged", fmt.Sprintf("by %s at %s", ack.By, seconds(ack.At)))
 		p.field("Note", ack.Note)
 	}
 
 	p.section("Suspects", len(f.Suspects), func(i int) []any { return []any{f.Suspects[i]} })
+	p.section("Tests", len(f.Verified), func(i int) []any {
+		test := f.Verified[i]
+		return []any{seconds(test.At), cmp.Or(test.By, "-"), test.Outcome, test.Summary}
+	}, "AT", "BY", "OUTCOME", "RESULT")
+	p.section("Unreachable, on some paths or on all", len(f.Unreachable), func(i int) []any {
+		return []any{f.Unreachable[i].From, f.Unreachable[i].To}
+	}, "FROM", "TO")
+	p.section("Loss by packet size", len(f.Sizes), func(i int) []any {
+		s := f.Sizes[i]
+		return []any{fmt.Sprintf("%d to %d", s.MinBytes, s.MaxBytes), s.Harmed, percent(s.LossRate)}
+	}, "IP BYTES", "LOST", "LOSS")
 	p.section("Flips", len(f.Flips), func(i int) []any {
 		flip := f.Flips[i]
 		return []any{flip.Layer, flip.Offset, flip.Bit, flip.Value, flip.Count}

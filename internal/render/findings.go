@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"dropsight/internal/api"
@@ -15,11 +16,11 @@ func Findings(w io.Writer, findings []api.Finding) error {
 	if len(findings) == 0 {
 		p.row("No findings.")
 	} else {
-		p.row("ID", "STATE", "KIND", "STARTED", "FOR", "WHERE", "WHAT")
+		p.row("ID", "STATE", "SEVERITY", "KIND", "STARTED", "FOR", "WHERE", "WHAT")
 	}
 	for i := range findings {
 		f := &findings[i]
-		p.row(f.ID, state(f), f.Kind, seconds(f.Started), span(f.LastSeen.Sub(f.Started)), Where(f), What(f))
+		p.row(f.ID, state(f), f.Graded(), f.Kind, seconds(f.Started), span(f.LastSeen.Sub(f.Started)), Where(f), What(f))
 	}
 	return p.writeTo(w)
 }
@@ -32,7 +33,10 @@ type Feed struct {
 
 // Show writes f, unless only its counts have changed since it was last shown.
 func (feed *Feed) Show(f *api.Finding) error {
-	gist := fmt.Sprintf("%-8s  %-12s  %-10s  %s", f.ID, state(f), f.Kind, Where(f))
+	gist := fmt.Sprintf("%-8s  %-12s  %-8s  %-10s  %s", f.ID, state(f), f.Graded(), f.Kind, Where(f))
+	if n := len(f.Verified); n > 0 {
+		gist += fmt.Sprintf(" (last test: %s)", f.Verified[n-1].Outcome)
+	}
 	if feed.shown[f.ID] == gist {
 		return nil
 	}
@@ -49,29 +53,44 @@ func (feed *Feed) Show(f *api.Finding) error {
 }
 
 func state(f *api.Finding) string {
-	if f.Acknowledged != nil {
-		return string(f.State) + ",acked"
+	text := string(f.State)
+	if f.Ending == api.Drained {
+		text += ",drained"
 	}
-	return string(f.State)
+	if f.Acknowledged != nil {
+		text += ",acked"
+	}
+	return text
 }
 
 // Where names the link, the switch, the host or the shortlist of a finding.
 func Where(f *api.Finding) string {
-	switch {
+	switch links := f.Links(); {
+	case f.Device != "" && f.Link == nil:
+		return "switch " + Inert(f.Device)
+	case f.Host != "" && f.LinkFault() && len(links) > 0:
+		return Where(&api.Finding{Link: f.Link, Suspects: f.Suspects}) + " or inside " + Inert(f.Host)
 	case f.Link != nil:
 		return Inert(f.Link.String())
-	case f.Device != "":
-		return "switch " + Inert(f.Device)
 	case f.Host != "":
 		return Inert(f.Host)
+	case len(links) == 2 && links[1] == reverse(links[0]):
+		l := links[0]
+		return Inert(fmt.Sprintf("%s:%s <-> %s:%s", l.FromDevice, l.FromPort, l.ToDevice, l.ToPort))
 	case len(f.Suspects) == 1:
 		return Inert(f.Suspects[0].String()) + " (suspected)"
 	case len(f.Suspects) > 1:
 		return fmt.Sprintf("%s or %s", Inert(f.Suspects[0].String()), count(len(f.Suspects)-1, "other"))
+	case len(f.Unreachable) > 0:
+		return Inert(fmt.Sprintf("between %s and %s", f.Unreachable[0].From, f.Unreachable[0].To))
 	case len(f.Tuples) > 0:
 		return fmt.Sprintf("between %s and %s", f.Tuples[0].Src, f.Tuples[0].Dst)
 	}
 	return "-"
+}
+
+func reverse(l api.Link) api.Link {
+	return api.Link{FromDevice: l.ToDevice, FromPort: l.ToPort, ToDevice: l.FromDevice, ToPort: l.FromPort}
 }
 
 // What says in a few words what happened.
@@ -88,26 +107,25 @@ func What(f *api.Finding) string {
 	case f.LossRate > 0:
 		parts = append(parts, percent(f.LossRate)+" lost")
 	}
+	if f.BySize {
+		parts = append(parts, "by packet size")
+	}
+	if n := len(f.Unreachable); n > 0 {
+		parts = append(parts, Inert(fmt.Sprintf("black hole from %s to %s", f.Unreachable[0].From, f.Unreachable[0].To))+andOthers(n-1, "other pair"))
+	}
 	return cmp.Or(strings.Join(parts, ", "), "-")
 }
 
-// flips names the commonest flipped bit.
+// flips names the commonest flip.
 func flips(all []api.Flip) string {
-	type place struct {
-		layer       string
-		offset, bit int
+	top := slices.MaxFunc(all, func(a, b api.Flip) int { return cmp.Compare(a.Count, b.Count) })
+	return fmt.Sprintf("%s byte %d bit %d arrived as %d (%s)%s",
+		Inert(top.Layer), top.Offset, top.Bit, top.Value, count(top.Count, "time"), andOthers(len(all)-1, "other flip"))
+}
+
+func andOthers(n int, noun string) string {
+	if n == 0 {
+		return ""
 	}
-	counts := map[place]int{}
-	var top place
-	for _, f := range all {
-		at := place{f.Layer, f.Offset, int(f.Bit)}
-		if counts[at] += f.Count; len(counts) == 1 || counts[at] > counts[top] {
-			top = at
-		}
-	}
-	text := fmt.Sprintf("%s byte %d bit %d (%s)", Inert(top.layer), top.offset, top.bit, count(counts[top], "flip"))
-	if len(counts) > 1 {
-		text += " and " + count(len(counts)-1, "other bit")
-	}
-	return text
+	return " and " + count(n, noun)
 }

@@ -45,18 +45,26 @@ func everything(t *testing.T, name string) string {
 		}},
 		{State: api.Open, Kind: api.Delay, Device: name, DelayMS: 2500},
 		{State: api.Withdrawn, Kind: api.Host, Host: name, Cause: api.Paused},
+		{
+			State: api.Closed, Kind: api.Loss, Severity: api.Warning, Ending: api.Drained, Suspects: []api.Link{link, reverse(link)},
+			LossRate: 0.015, LossRateLow: 0.012, LossRateHigh: 0.019, BySize: true, Sizes: []api.SizeLoss{{MinBytes: 1401, MaxBytes: 1500, Harmed: 80, LossRate: 1}},
+			Unreachable:      []api.Reach{{From: name, To: "tor9"}, {From: name, To: "db4"}},
+			Verified:         []api.Verification{{At: start, By: name, Outcome: api.Harmed, Summary: "9 of 2,000 lost from " + name}},
+			Acknowledgements: []api.Acknowledgement{{By: "kim", At: start}, {By: name, Note: "optic changed", At: start}},
+		},
+		{State: api.Open, Kind: api.Loss, Link: &link, Host: name},
 	}
 	var out strings.Builder
 	feed, list := Feed{W: &out}, ReportList{W: &out}
 	for i := range findings {
 		f := &findings[i]
-		f.ID, f.Started, f.Opened, f.LastSeen = "F"+string(rune('1'+i)), start, start.Add(3e9), start.Add(2*time.Second<<(6*i))
+		f.ID, f.Started, f.Opened, f.LastSeen = "F"+string(rune('1'+i)), start, start.Add(3e9), start.Add(2*time.Second<<(6*(i%4)))
 	}
 	counted := findings[0]
 	counted.LossRate *= 2
 	for _, err := range []error{
 		Findings(&out, findings), Findings(&out, nil), Finding(&out, &findings[0]), Finding(&out, &findings[1]),
-		feed.Show(&findings[0]), feed.Show(&counted), feed.Show(&findings[3]),
+		Finding(&out, &findings[4]), feed.Show(&findings[4]), feed.Show(&findings[0]), feed.Show(&counted), feed.Show(&findings[3]),
 		Status(&out, &api.Status{
 			Profile: "standard", Background: 1e-7, Notices: []string{name + " never answers traces"},
 			Collectors: []api.CollectorStatus{{Address: "192.0.2.1:7000", Role: "leader", Index: 12}},
