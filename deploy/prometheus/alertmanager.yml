@@ -8,7 +8,7 @@ route:
   routes:
     - matchers: ['severity="critical"']
       receiver: pager
-      group_by: [alertname, finding]
+      group_by: [alertname, finding, recurrence]
       group_wait: 1s # a finding is already the sum of many reports
 
 receivers:

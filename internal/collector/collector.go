@@ -64,6 +64,9 @@ type Collector struct {
 	room     *room
 	vigil    vigil
 	duties   []func(context.Context, *Leader)
+	tasks    []func(context.Context) // run for as long as the node does
+
+	alertNotices func() []string // nil without OnCall
 
 	uploads    *intake[store.Records]
 	heartbeats *intake[*beat]
@@ -109,6 +112,9 @@ func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 	group.Go(func() error { c.vigil.keep(life); return nil })
 	group.Go(func() error { c.keepTime(ctx); return nil })
 	group.Go(func() error { c.makeOffer(ctx); return nil })
+	for _, task := range c.tasks {
+		group.Go(func() error { task(ctx); return nil })
+	}
 	cfg.Log.Info("collector started", "address", cfg.Address, "data", cfg.Dir)
 	return group.Wait()
 }

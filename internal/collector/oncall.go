@@ -2,13 +2,11 @@ package collector
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/alert"
 	"dropsight/internal/collector/metrics"
-	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/web"
 	"dropsight/internal/creds"
 )
@@ -32,30 +30,6 @@ func OnCall(alerts *alert.Alerter) func(*Collector) {
 			return loss, l.confirm(ctx)
 		}))
 		c.Handle("GET "+metrics.Path, creds.Viewer, &exporter{c: c, alerts: alerts})
-		c.OnLead(func(ctx context.Context, l *Leader) { alerts.Run(ctx, alertStore{l}) })
+		c.addAlerts(alerts)
 	}
-}
-
-// alertStore is a Leader as an alert.Store.
-type alertStore struct{ *Leader }
-
-func (s alertStore) Changes(ctx context.Context, after uint64) ([]api.Finding, error) {
-	return s.Findings(ctx, store.FindingQuery{After: after, Limit: defaultPage})
-}
-
-func (s alertStore) Open(ctx context.Context) ([]api.Finding, uint64, error) {
-	totals, err := s.Totals(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
-	open, err := s.Findings(ctx, store.FindingQuery{State: api.Open})
-	return open, totals.Revision, err
-}
-
-func (s alertStore) Finding(ctx context.Context, id string) (*api.Finding, error) {
-	f, err := s.Leader.Finding(ctx, id)
-	if errors.Is(err, store.ErrNotFound) {
-		return nil, nil
-	}
-	return f, err
 }

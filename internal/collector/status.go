@@ -57,6 +57,9 @@ func roleOf(m replica.Member) string {
 
 func (l *Leader) notices(o *orders) []string {
 	notices := o.disagreements(l.node.Members())
+	if l.alertNotices != nil {
+		notices = append(notices, l.alertNotices()...)
+	}
 	if o.enrols() {
 		notices = append(notices, "there is no topology, so findings give five-tuples and hops but name no port")
 	}

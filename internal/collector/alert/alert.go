@@ -6,26 +6,20 @@ package alert
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"net/url"
-	"regexp"
-	"slices"
-	"strings"
+	"log/slog"
+	"reflect"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"dropsight/internal/api"
 )
 
-// Config says whom to tell. It should be the same on every collector.
-type Config struct {
-	Alertmanagers []string // base URLs
-	Webhooks      []string
-	Labels        []string // NAME=VALUE, added to every alert
-	PageURL       string   // where links to findings lead
-}
+// expectedKey is the note that says that some leader has had receivers.
+const expectedKey = "alert/expected"
+
+const noReceiver = "findings page nobody: an earlier leader sent alerts, but no running collector has --alertmanager or --webhook " +
+	"(give the collectors --no-alerts if that is meant)"
 
 // Store is the leader's view of the replicated state. Its methods fail once it has lost the lead.
 type Store interface {
@@ -40,100 +34,100 @@ type Store interface {
 	SetNote(key string, value []byte) error
 }
 
-// Alerter holds a collector's receivers.
+// Alerter holds a collector's receivers: its own, and those that it has taken from its peers.
 type Alerter struct {
-	receivers []*receiver
-	running   sync.Mutex
+	own     Config
+	current atomic.Pointer[setup]
+	missing atomic.Bool // this node leads without receivers, and the group has had some
+	running sync.Mutex
 }
 
-// receiver is one destination, and how it is to be fed.
-type receiver struct {
-	name string // safe to show: a URL may hold a secret
-	key  string // of its ledger
-	send func(context.Context, []Event) error
-
-	page   string
-	labels map[string]string
-	batch  int                  // events in one send
-	hold   func() time.Duration // the least time from firing to resolved
-	repeat time.Duration        // how often standing alerts are sent again; 0 for never
-
-	sent, failed, skipped, waiting atomic.Int64
+// setup is a Config in use.
+type setup struct {
+	config    Config
+	receivers []*receiver
+	replaced  chan struct{}
 }
 
 // New checks the configuration.
 func New(c Config) (*Alerter, error) {
-	labels, err := parseLabels(given(c.Labels))
+	a := &Alerter{own: c.trimmed()}
+	return a, a.use(a.own)
+}
+
+// use switches to c, unless that is in use already. Calls must not overlap.
+func (a *Alerter) use(c Config) error {
+	old := a.current.Load()
+	if old != nil && reflect.DeepEqual(c, old.config) {
+		return nil
+	}
+	receivers, err := c.receivers()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if _, err := parseURL("the page", c.PageURL); err != nil {
-		return nil, err
+	if a.current.Store(&setup{c, receivers, make(chan struct{})}); old != nil {
+		slog.Info("alerts go where the other collectors send them", "alertmanagers", len(c.Alertmanagers), "webhooks", len(c.Webhooks))
+		close(old.replaced)
 	}
-	a := &Alerter{}
-	c.Alertmanagers, c.Webhooks = given(c.Alertmanagers), given(c.Webhooks)
-	for i, text := range slices.Concat(c.Alertmanagers, c.Webhooks) {
-		r := &receiver{page: strings.TrimRight(c.PageURL, "/"), labels: labels, batch: 1, hold: func() time.Duration { return 0 }}
-		isAlertmanager := i < len(c.Alertmanagers)
-		if r.name = fmt.Sprint("webhook-", i+1-len(c.Alertmanagers)); isAlertmanager {
-			r.name = fmt.Sprint("alertmanager-", i+1)
-		}
-		u, err := parseURL(r.name, text)
-		if err != nil {
-			return nil, err
-		}
-		if r.send = (webhook{u.String()}).send; isAlertmanager {
-			am := newAlertmanager(u)
-			r.send, r.batch, r.hold, r.repeat = am.send, 500, am.hold, 30*time.Second
-		}
-		anonymous := *u
-		anonymous.User = nil // a new password is the same receiver
-		r.key = fmt.Sprintf("alert/%.12x", sha256.Sum256([]byte(anonymous.String())))
-		if !slices.ContainsFunc(a.receivers, func(other *receiver) bool { return other.key == r.key }) {
-			a.receivers = append(a.receivers, r)
-		}
-	}
-	return a, nil
-}
-
-// given drops the blanks that an empty variable or a trailing comma leaves in a list.
-func given(list []string) []string {
-	return slices.DeleteFunc(slices.Clone(list), func(s string) bool { return strings.TrimSpace(s) == "" })
-}
-
-func parseURL(of, text string) (*url.URL, error) {
-	u, err := url.Parse(strings.TrimSpace(text))
-	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("the URL of %s must start with http:// or https:// and a host", of)
-	}
-	return u, nil
-}
-
-func parseLabels(pairs []string) (map[string]string, error) {
-	valid := regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9_]*$`)
-	labels := map[string]string{}
-	for _, pair := range pairs {
-		name, value, _ := strings.Cut(strings.TrimSpace(pair), "=")
-		if !valid.MatchString(name) || value == "" {
-			return nil, fmt.Errorf("alert label %q is not NAME=VALUE with a name of letters, digits and _", pair)
-		}
-		if _, own := identity("", critical, nil)[name]; own {
-			return nil, fmt.Errorf("alert label %q is set by dropsight", name)
-		}
-		labels[name] = value
-	}
-	return labels, nil
+	return nil
 }
 
 // Run sends alerts until ctx ends, which it must when the leadership does. No receiver waits for another.
 func (a *Alerter) Run(ctx context.Context, store Store) {
 	a.running.Lock() // the last leadership may still be winding down
 	defer a.running.Unlock()
-	var senders sync.WaitGroup
-	for _, r := range a.receivers {
-		senders.Go(func() { newSender(r, store).run(ctx) })
+	defer a.missing.Store(false)
+	for ctx.Err() == nil {
+		current := a.current.Load()
+		sending, stop := context.WithCancel(ctx)
+		var senders sync.WaitGroup
+		for _, r := range current.receivers {
+			senders.Go(func() { newSender(r, store).run(sending) })
+		}
+		if err := a.checkExpected(ctx, store, len(current.receivers) > 0); err != nil && ctx.Err() == nil {
+			slog.Warn("could not check whether the collectors have had alert receivers", "err", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-current.replaced:
+		}
+		stop()
+		senders.Wait()
 	}
-	senders.Wait()
+}
+
+// checkExpected records that the group sends alerts, or notices that it has stopped. The URLs are secrets, and are not saved.
+func (a *Alerter) checkExpected(ctx context.Context, store Store, sending bool) error {
+	note, err := store.Note(ctx, expectedKey)
+	expected := len(note) > 0
+	a.missing.Store(expected && !sending && !a.own.Off)
+	switch {
+	case err != nil:
+		return err
+	case sending && !expected:
+		return store.SetNote(expectedKey, []byte{1})
+	case a.own.Off && expected:
+		return store.SetNote(expectedKey, nil)
+	case a.missing.Load():
+		slog.Warn(noReceiver)
+	}
+	return nil
+}
+
+// Missing reports whether this node leads with no receiver, though an earlier leader had some.
+func (a *Alerter) Missing() bool { return a.missing.Load() }
+
+// Notices says what keeps this leader's alerts from arriving.
+func (a *Alerter) Notices() (notices []string) {
+	if a.Missing() {
+		notices = append(notices, noReceiver)
+	}
+	for _, r := range a.current.Load().receivers {
+		if n := r.overdue.Load(); n > 0 {
+			notices = append(notices, fmt.Sprintf("%s keeps failing, with %d of its alerts waiting; the leader's log has the error", r.name, n))
+		}
+	}
+	return notices
 }
 
 // Stats counts one receiver's events since the process started.
@@ -141,14 +135,14 @@ type Stats struct {
 	Receiver string
 	Sent     int64
 	Failed   int64 // requests, each of which is retried
-	Skipped  int64 // given up, as too old or too many
+	Skipped  int64 // given up, as too old
 	Waiting  int64 // due now, and not yet taken
 }
 
 // Stats returns the figures of each receiver.
 func (a *Alerter) Stats() []Stats {
 	var stats []Stats
-	for _, r := range a.receivers {
+	for _, r := range a.current.Load().receivers {
 		stats = append(stats, Stats{r.name, r.sent.Load(), r.failed.Load(), r.skipped.Load(), r.waiting.Load()})
 	}
 	return stats

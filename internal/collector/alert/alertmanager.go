@@ -11,8 +11,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"dropsight/internal/api"
 	"dropsight/internal/clock"
 )
 
@@ -23,14 +25,15 @@ const lease = 24 * time.Hour
 // alertmanager speaks version 2 of Alertmanager's API.
 type alertmanager struct {
 	api    *url.URL
-	routes route
+	routes atomic.Pointer[route]
 }
 
-func newAlertmanager(base *url.URL) *alertmanager {
+func alertmanagerReceiver(base *url.URL) *receiver {
 	// People paste the address of the alerts route as often as that of the server.
 	base = new(*base)
 	base.Path, base.RawPath = strings.TrimSuffix(strings.TrimRight(base.Path, "/"), "/api/v2/alerts"), ""
-	return &alertmanager{api: base.JoinPath("api/v2")}
+	a := &alertmanager{api: base.JoinPath("api/v2")}
+	return &receiver{send: a.send, batch: 500, parallel: 1, hold: a.hold, repeat: 30 * time.Second}
 }
 
 type postedAlert struct {
@@ -42,7 +45,7 @@ type postedAlert struct {
 }
 
 func (a *alertmanager) call(ctx context.Context, method, path string, in, out any) (http.Header, error) {
-	return call(ctx, method, a.api.JoinPath(path).String(), nil, in, out)
+	return call(ctx, receiverClient, method, a.api.JoinPath(path).String(), nil, in, out)
 }
 
 func (a *alertmanager) send(ctx context.Context, events []Event) error {
@@ -56,25 +59,36 @@ func (a *alertmanager) send(ctx context.Context, events []Event) error {
 	if err != nil {
 		now = clock.Wall()
 	}
-	// Alerts go first and whatever becomes of silences, which a proxy may forbid.
+	silences = slices.DeleteFunc(silences, func(s silence) bool { return s.CreatedBy != author || s.Status.State == "expired" })
 	var alerts []postedAlert
+	var refused error
 	for _, event := range events {
-		alerts = append(alerts, posted(event, event.Labels, event.Change == Resolved, now))
 		if event.replaces != nil {
 			alerts = append(alerts, posted(event, event.replaces, true, now))
 		}
+		// A quiet alert is sent only once its silence stands. Alertmanager may have restarted and lost both.
+		if err = listErr; event.quiet() && err == nil {
+			err = a.silence(ctx, event, silences, now)
+		}
+		switch {
+		case !event.quiet(), err == nil:
+			alerts = append(alerts, posted(event, event.Labels, event.Change == Resolved, now))
+		case errors.Is(err, errRejected): // a proxy may forbid silences
+			refused = err
+		default:
+			return err
+		}
 	}
-	if _, err := a.call(ctx, http.MethodPost, "alerts", alerts, nil); err != nil {
-		return err
+	if refused != nil {
+		slog.Warn("Alertmanager's silences are out of reach, so an acknowledged or silenced alert may page again", "err", refused)
+	}
+	if len(alerts) > 0 {
+		if _, err := a.call(ctx, http.MethodPost, "alerts", alerts, nil); err != nil {
+			return err
+		}
 	}
 	a.readRoutes(ctx)
-	if listErr != nil {
-		if slices.ContainsFunc(events, Event.quiet) {
-			slog.Warn("Alertmanager's silences are out of reach, so an acknowledged or silenced alert may page again", "err", listErr)
-		}
-		return nil
-	}
-	return a.matchSilences(ctx, events, silences, now)
+	return a.endSilences(ctx, events, silences)
 }
 
 func posted(event Event, labels map[string]string, ended bool, now time.Time) postedAlert {
@@ -94,13 +108,17 @@ func annotations(event Event) map[string]string {
 	notes := map[string]string{
 		"summary": event.Summary, "description": f.Why, "url": event.URL, "command": "dropsight findings " + f.ID,
 		"state": string(f.State), "kind": string(f.Kind),
-		"device": f.Device, "host": f.Host, "cause": string(f.Cause), "suspects": someLinks(f.Suspects, 16),
+		"device": f.Device, "host": f.Host, "cause": string(f.Cause), "suspects": some(f.Suspects, 16, api.Link.String),
+		"sizes": sizes(f), "unreachable": unreachable(f, 16), "ending": string(f.Ending), "verified": verifiedSummary(f),
 	}
 	if l := f.Link; l != nil {
 		notes["from_device"], notes["from_port"], notes["to_device"], notes["to_port"] = l.FromDevice, l.FromPort, l.ToDevice, l.ToPort
 	}
 	if f.LossRate > 0 {
 		notes["loss_rate"] = strconv.FormatFloat(f.LossRate, 'g', 3, 64)
+	}
+	if g := event.Group; g != nil {
+		notes["findings"], notes["hosts"] = strconv.Itoa(g.Findings), strings.Join(g.OpenOn, ", ")
 	}
 	if ack := f.Acknowledged; ack != nil {
 		notes["acknowledged"] = strings.TrimSuffix(fmt.Sprintf("%s: %s", ack.By, ack.Note), ": ")

@@ -15,7 +15,7 @@ func lead(t *testing.T, c Config, store *memory) (stop func()) {
 	c.PageURL = "http://127.0.0.1:8460/"
 	a, err := New(c)
 	check(t, err)
-	for _, r := range a.receivers {
+	for _, r := range a.current.Load().receivers {
 		r.repeat = min(r.repeat, time.Second)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -26,7 +26,7 @@ func lead(t *testing.T, c Config, store *memory) (stop func()) {
 	eventually(t, "the ledgers", func() bool {
 		store.mu.Lock()
 		defer store.mu.Unlock()
-		return len(store.notes) == len(a.receivers)
+		return len(store.notes) == len(a.Stats())+1
 	})
 	return stop
 }
@@ -71,6 +71,46 @@ func TestAlertmanagerPagesOnce(t *testing.T) {
 	}
 }
 
+// This Alertmanager pages the instant that it gets an alert, and loses its silences when it restarts.
+func TestQuietAlertSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	am, store := startAlertmanager(t, "group_wait: 1s", "group_wait: 0s"), newMemory()
+	lead(t, Config{Alertmanagers: []string{am.url}}, store)
+	ids := strings.Fields("a b c d e f g h")
+	for _, id := range ids {
+		store.put(id)
+	}
+	for _, id := range ids {
+		am.notified(id, "firing")
+	}
+	store.silence("tor3")
+	am.waitFor("h", "silenced", state("suppressed"))
+	am.restart()
+	for _, id := range ids {
+		am.waitFor(id, "back", state("suppressed"))
+	}
+	store.put("later", paused) // whatever was going to page has done so by the time this does
+	am.notified("later", "firing")
+	for _, id := range ids {
+		if pages := am.notified(id, "firing"); len(pages) != 1 {
+			t.Errorf("%d pages for %s", len(pages), id)
+		}
+	}
+}
+
+func TestAlertmanagerPagesForAFaultThatComesBack(t *testing.T) {
+	t.Parallel()
+	am, store := startAlertmanager(t), newMemory()
+	lead(t, Config{Alertmanagers: []string{am.url}}, store)
+	store.put("a")
+	am.notified("a", "firing")
+	store.put("a", taken)
+	am.waitFor("a", "acknowledged", state("suppressed"))
+	store.put("a", reopened) // too soon for Alertmanager to have seen it end
+	eventually(t, "a second page", func() bool { return len(am.notified("a", "firing")) == 2 })
+	am.waitFor("a", "active", state("active"))
+}
+
 func TestAlertmanagerHearsOfABriefFinding(t *testing.T) {
 	t.Parallel()
 	am, store := startAlertmanager(t), newMemory()
@@ -85,10 +125,10 @@ func TestAlertmanagerEscalationAndRestart(t *testing.T) {
 	am, store := startAlertmanager(t), newMemory()
 	lead(t, Config{Alertmanagers: []string{am.url}}, store)
 	store.put("a", paused)
-	if n := am.notified("a", "firing")[0]; n.Receiver != "tickets" || n.Alerts[0].Labels["severity"] != warning {
+	if n := am.notified("a", "firing")[0]; n.Receiver != "tickets" || n.Alerts[0].Labels["severity"] != "warning" {
 		t.Errorf("host trouble came as %+v", n)
 	}
-	isCritical := func(a activeAlert) bool { return a.Labels["severity"] == critical }
+	isCritical := func(a activeAlert) bool { return a.Labels["severity"] == "critical" }
 	store.put("a", isolated)
 	am.waitFor("a", "critical", isCritical)
 	am.restart()

@@ -3,6 +3,8 @@ package alert
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -19,8 +21,8 @@ import (
 	"dropsight/internal/lab/clos"
 )
 
-// group is three collector processes, with the test standing in for every agent.
-type group struct {
+// cluster is three collector processes, with the test standing in for every agent.
+type cluster struct {
 	*testing.T
 	dir             string
 	fabric          *clos.Clos
@@ -31,8 +33,8 @@ type group struct {
 	reports         uint64
 }
 
-func startGroup(t *testing.T, flags ...string) *group {
-	g := &group{T: t, dir: t.TempDir(), addresses: []string{freeAddress(t), freeAddress(t), freeAddress(t)}, kill: map[string]func(){}}
+func startCluster(t *testing.T, flags func(node int) []string) *cluster {
+	g := &cluster{T: t, dir: t.TempDir(), addresses: []string{freeAddress(t), freeAddress(t), freeAddress(t)}, kill: map[string]func(){}}
 	in := func(name string) string { return filepath.Join(g.dir, name) }
 	if out, err := exec.Command("go", "build", "-o", in("dropsight"), "dropsight/cmd/dropsight").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -42,11 +44,11 @@ func startGroup(t *testing.T, flags ...string) *group {
 	check(t, err)
 	check(t, os.WriteFile(in("fabric.csv"), g.fabric.CSV(), 0o600))
 	check(t, creds.Init(g.dir))
-	for _, address := range g.addresses {
+	for i, address := range g.addresses {
 		g.kill[address] = start(t, in("dropsight"), append([]string{
 			"collector", "--listen", address, "--peers", strings.Join(g.addresses, ","), "--data", in(address),
 			"--topology", in("fabric.csv"), "--credentials", in("collector.pem"),
-		}, flags...)...)
+		}, flags(i)...)...)
 	}
 	connect := func(role creds.Role) *client.Client {
 		c, err := creds.Load(in(role.File()))
@@ -66,7 +68,7 @@ func startGroup(t *testing.T, flags ...string) *group {
 	return g
 }
 
-func (g *group) beat(ctx context.Context, host int) {
+func (g *cluster) beat(ctx context.Context, host int) {
 	hb := api.Heartbeat{Addresses: g.fabric.Devices[host].Addrs, Run: uint64(host + 1)}
 	for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		hb.Counters.Sent += 10000
@@ -82,13 +84,13 @@ func (g *group) beat(ctx context.Context, host int) {
 	}
 }
 
-func (g *group) address(format string, args ...any) netip.Addr {
+func (g *cluster) address(format string, args ...any) netip.Addr {
 	d, _ := g.fabric.Named(fmt.Sprintf(format, args...))
 	return g.fabric.Devices[d].Addrs[0]
 }
 
 // lose reports a second of traced losses on one rack's uplink.
-func (g *group) lose(rack, uplink int) {
+func (g *cluster) lose(rack, uplink int) {
 	var reports []api.Report
 	now := api.Instant(g.now.Load())
 	for i := range 27 {
@@ -111,7 +113,19 @@ func (g *group) lose(rack, uplink int) {
 	eventually(g.T, "an acknowledgement", func() bool { return g.agent.Upload(g.Context(), reports) == nil })
 }
 
-func (g *group) killLeader() {
+func (g *cluster) metrics(address string) string {
+	viewer, err := creds.Load(filepath.Join(g.dir, creds.Viewer.File()))
+	check(g.T, err)
+	resp, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: viewer.ClientTLS(), DisableKeepAlives: true}}).Get("https://" + address + "/metrics")
+	if err != nil {
+		return ""
+	}
+	defer resp.Body.Close()
+	text, _ := io.ReadAll(resp.Body)
+	return string(text)
+}
+
+func (g *cluster) killLeader() {
 	status, err := g.operator.Status(g.Context())
 	check(g.T, err)
 	g.kill[status.Leader]()

@@ -4,10 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
-	"strings"
+	"strconv"
 
 	"dropsight/internal/api"
-	"dropsight/internal/render"
 )
 
 // Change is what has happened to an alert.
@@ -16,15 +15,20 @@ type Change string
 // The changes. Only Firing calls for a page.
 const (
 	Firing       Change = "firing"
-	Updated      Change = "updated" // it names another place, or its silence has ended
+	Updated      Change = "updated" // it names another place, is less severe, or its silence has ended
 	Acknowledged Change = "acknowledged"
 	Silenced     Change = "silenced"
 	Resolved     Change = "resolved"
+	Verified     Change = "verified" // the finding's links were tested; the alert, if any, stays as it is
+
+	repeated Change = "repeated" // nothing has changed
 )
 
+// The values of the label alertname.
 const (
-	critical = "critical"
-	warning  = "warning"
+	linkFault   = "DropsightLinkFault"
+	congestion  = "DropsightCongestion"
+	hostTrouble = "DropsightHostTrouble"
 )
 
 // Event is one change to one alert. It is also a webhook's body.
@@ -32,63 +36,63 @@ type Event struct {
 	// Key is the same whenever the event is sent again, by any collector.
 	Key      string            `json:"key"`
 	Change   Change            `json:"event"`
-	Severity string            `json:"severity"`
+	Severity api.Severity      `json:"severity"`
 	Summary  string            `json:"summary"`
 	URL      string            `json:"url"`
 	Labels   map[string]string `json:"labels"`
 	Finding  *api.Finding      `json:"finding"`
+	Group    *Group            `json:"group,omitempty"` // if the alert stands for other findings too
 
 	view     view
-	replaces map[string]string // the labels that it had under another severity
+	replaces map[string]string // the labels that it had before, if they differ
 }
 
-func severity(f *api.Finding) string {
-	if f.LinkFault() {
-		return critical
+// alertName calls unlocated harm a link fault, so that finding the link later does not page again.
+func alertName(f *api.Finding) string {
+	switch {
+	case f.Kind == api.Congestion:
+		return congestion
+	case f.LinkFault(), f.Cause == api.Unlocated, f.Kind == api.Unknown && f.Fault():
+		return linkFault
 	}
-	return warning
+	return hostTrouble
 }
 
 // identity returns an alert's labels. Alertmanager takes other labels for another alert,
 // so they hold nothing that changes as a finding sharpens.
-func identity(id, severity string, extra map[string]string) map[string]string {
-	labels := map[string]string{"alertname": "DropsightHostTrouble", "finding": id, "severity": severity}
-	if severity == critical {
-		labels["alertname"] = "DropsightLinkFault"
+func identity(id string, v view, extra map[string]string) map[string]string {
+	labels := map[string]string{"alertname": v.name(), "finding": id, "severity": string(v.Severity)}
+	if v.Recurrence > 0 {
+		labels["recurrence"] = strconv.FormatUint(v.Recurrence, 10)
 	}
 	maps.Copy(labels, extra)
 	return labels
 }
 
-func (r *receiver) event(change Change, e *entry, now view) Event {
-	f := e.finding
-	event := Event{
-		Key:    fmt.Sprintf("%s/%d/%d/%s", f.ID, e.Admitted, e.Events, change),
-		Change: change, Severity: now.Severity, Summary: summary(f),
+func (r *receiver) newEvent(key string, change Change, f *api.Finding, v view) Event {
+	return Event{
+		Key: fmt.Sprintf("%s/%s/%s", f.ID, key, change), Change: change, Severity: v.Severity,
 		URL:    r.page + "/#/findings/" + url.PathEscape(f.ID),
-		Labels: identity(f.ID, now.Severity, r.labels), Finding: f, view: now,
+		Labels: identity(f.ID, v, r.labels), Finding: f, view: v,
 	}
-	if e.Events > 0 && e.Told.Severity != now.Severity {
-		event.replaces = identity(f.ID, e.Told.Severity, r.labels)
+}
+
+func (r *receiver) alertEvent(change Change, e *entry, v view) Event {
+	event := r.newEvent(fmt.Sprintf("%d/%d", e.Admitted, e.Events), change, e.finding, v)
+	if event.Group = e.tally(); event.Group != nil {
+		event.Summary = event.Group.summary()
+	} else {
+		event.Summary = summary(e.finding)
+	}
+	if before := identity(e.finding.ID, e.Told, r.labels); e.Events > 0 && !maps.Equal(before, event.Labels) {
+		event.replaces = before
 	}
 	return event
 }
 
-func someLinks(links []api.Link, most int) string {
-	var names []string
-	for _, l := range links[:min(len(links), most)] {
-		names = append(names, l.String())
-	}
-	if len(links) > most {
-		names = append(names, "...")
-	}
-	return strings.Join(names, ", ")
-}
-
-// summary is enough to act on without opening the page.
-func summary(f *api.Finding) string {
-	if !f.LinkFault() {
-		return fmt.Sprintf("%s: %s (no link is blamed)", render.Where(f), render.What(f))
-	}
-	return fmt.Sprintf("%s on %s: %s", f.Kind, render.Where(f), render.What(f))
+func (r *receiver) verifiedEvent(v *verification) Event {
+	f := v.finding
+	event := r.newEvent(strconv.FormatInt(v.At, 10), Verified, f, view{Severity: f.Graded(), Name: alertName(f)})
+	event.Summary = verifiedSummary(f)
+	return event
 }

@@ -20,7 +20,7 @@ func TestAcrossALeaderKill(t *testing.T) {
 	prometheus := program(t, "prometheus")
 	am, hook := startAlertmanager(t), newInbox[Event](t)
 	dead := "http://" + freeAddress(t)
-	g := startGroup(t, "--alertmanager", am.url, "--webhook", dead+","+hook.URL)
+	g := startCluster(t, func(int) []string { return []string{"--alertmanager", am.url, "--webhook", dead + "," + hook.URL} })
 	query := startPrometheus(t, prometheus, g)
 
 	heard := func(change Change, from string) (events []Event) {
@@ -67,8 +67,27 @@ func TestAcrossALeaderKill(t *testing.T) {
 	checkPageNeedsAViewer(t, g)
 }
 
+func TestLeaderWithoutFlagsUsesItsPeers(t *testing.T) {
+	t.Parallel()
+	hook := newInbox[Event](t)
+	g := startCluster(t, func(node int) []string {
+		return [][]string{{"--webhook", hook.URL, "--alert-label", "site=ams"}, nil, nil}[node]
+	})
+	for _, address := range g.addresses[1:] {
+		eventually(t, address+" to learn of the webhook", func() bool { return strings.Contains(g.metrics(address), `receiver="webhook-1"`) })
+	}
+	if err := g.operator.Do(t.Context(), http.MethodGet, PathConfig, nil, nil); client.StatusOf(err) != http.StatusForbidden {
+		t.Errorf("an operator asks for the receivers' URLs: %v", err)
+	}
+	g.kill[g.addresses[0]]()
+	g.lose(0, 1)
+	eventually(t, "the page", func() bool {
+		return len(hook.matching(func(e Event) bool { return e.Change == Firing && e.Finding.Link != nil && e.Labels["site"] == "ams" })) > 0
+	})
+}
+
 // startPrometheus returns a function that counts the series of an expression.
-func startPrometheus(t *testing.T, path string, g *group) func(string) int {
+func startPrometheus(t *testing.T, path string, g *cluster) func(string) int {
 	deployed(t, g.dir, "rules.yml")
 	config := deployed(t, g.dir, "prometheus.yml", "15s", "500ms",
 		"collector1:7000", g.addresses[0], "collector2:7000", g.addresses[1], "collector3:7000", g.addresses[2])
@@ -76,7 +95,7 @@ func startPrometheus(t *testing.T, path string, g *group) func(string) int {
 	start(t, path, "--config.file", config, "--storage.tsdb.path", t.TempDir(), "--web.listen-address", address)
 	return func(expression string) int {
 		var reply struct{ Data struct{ Result []any } }
-		if _, err := call(t.Context(), http.MethodGet, "http://"+address+"/api/v1/query?query="+url.QueryEscape(expression), nil, nil, &reply); err != nil {
+		if _, err := call(t.Context(), receiverClient, http.MethodGet, "http://"+address+"/api/v1/query?query="+url.QueryEscape(expression), nil, nil, &reply); err != nil {
 			return -1
 		}
 		return len(reply.Data.Result)
@@ -104,7 +123,7 @@ func checkDeployedQueries(t *testing.T, query func(string) int) {
 	}
 }
 
-func checkPageNeedsAViewer(t *testing.T, g *group) {
+func checkPageNeedsAViewer(t *testing.T, g *cluster) {
 	for _, path := range []string{"/", "/js/main.js", "/metrics", "/v1/session", api.PathOverview, api.PathLoss} {
 		if err := g.operator.Do(t.Context(), http.MethodGet, path, nil, nil); err != nil {
 			t.Errorf("%s for an operator: %v", path, err)

@@ -35,7 +35,7 @@ func (r route) longestWait(wait, interval *model.Duration) time.Duration {
 }
 
 func (a *alertmanager) hold() time.Duration {
-	return a.routes.longestWait(new(defaultGroupWait), new(defaultGroupInterval)) + holdMargin
+	return cmp.Or(a.routes.Load(), &route{}).longestWait(new(defaultGroupWait), new(defaultGroupInterval)) + holdMargin
 }
 
 // readRoutes keeps the routes that it knows, at first the default ones, if Alertmanager does not show its own.
@@ -43,6 +43,6 @@ func (a *alertmanager) readRoutes(ctx context.Context) {
 	var status struct{ Config struct{ Original string } }
 	var config struct{ Route route }
 	if _, err := a.call(ctx, http.MethodGet, "status", nil, &status); err == nil && yaml.Unmarshal([]byte(status.Config.Original), &config) == nil {
-		a.routes = config.Route
+		a.routes.Store(&config.Route)
 	}
 }

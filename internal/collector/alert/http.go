@@ -18,12 +18,15 @@ const (
 	maxReply       = 16 << 20
 )
 
+// receiverClient follows no redirect: that would turn a POST into a GET, whose success would lose the alert.
+var receiverClient = &http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
 // errRejected marks a refusal that may be about the one request, and not about the receiver's health.
 var errRejected = errors.New("rejected")
 
 // call sends in as JSON, decodes the reply into out unless that is nil, and returns the reply's header.
 // Its errors never hold the URL, which may be a secret.
-func call(ctx context.Context, method, address string, header http.Header, in, out any) (http.Header, error) {
+func call(ctx context.Context, client *http.Client, method, address string, header http.Header, in, out any) (http.Header, error) {
 	var body bytes.Buffer
 	if in != nil {
 		if err := json.NewEncoder(&body).Encode(in); err != nil {
@@ -36,8 +39,6 @@ func call(ctx context.Context, method, address string, header http.Header, in, o
 	}
 	req.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {"dropsight"}}
 	maps.Copy(req.Header, header)
-	// Following a redirect would turn the POST into a GET, whose success would lose the alert.
-	client := http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	resp, err := client.Do(req)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return nil, failure.Err

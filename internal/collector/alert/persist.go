@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"dropsight/internal/api"
 )
@@ -24,17 +25,12 @@ func (s *sender) catchUp(ctx context.Context) error {
 			s.ledger.After = after
 			return nil
 		}
-		s.admit(page)
+		for _, f := range page {
+			if s.ledger.admit(&f); s.verifications {
+				s.ledger.admitVerified(&f, s.wall())
+			}
+		}
 		after = page[len(page)-1].Revision
-	}
-}
-
-func (s *sender) admit(findings []api.Finding) {
-	added, skipped := s.ledger.admit(findings)
-	s.dirty = s.dirty || added
-	if skipped > 0 {
-		s.skipped.Add(int64(skipped))
-		slog.Warn("too many alerts are firing: some host trouble is left out", "receiver", s.name, "limit", maxWarnings)
 	}
 }
 
@@ -44,39 +40,85 @@ func (s *sender) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l := &ledger{}
+	open, revision, err := s.store.Open(ctx)
+	if err != nil {
+		return err
+	}
+	l := &ledger{members: map[string]*member{}}
 	if api.Unmarshal(saved, l) != nil || l.Version != ledgerVersion || l.Entries == nil {
 		if len(saved) > 0 { // alerting twice is better than never again
 			slog.Warn("the record of sent alerts is not in this build's format, so open findings fire again", "receiver", s.name)
 		}
-		open, revision, err := s.store.Open(ctx)
-		if err != nil {
-			return err
+		s.ledger = &ledger{Version: ledgerVersion, After: revision, Entries: map[string]*entry{}, members: l.members, dirty: true}
+		for _, f := range open {
+			s.ledger.add(&f)
 		}
-		s.ledger, s.dirty = &ledger{Version: ledgerVersion, After: revision, Entries: map[string]*entry{}}, true
-		s.admit(open)
 		return nil
 	}
-	for id, e := range l.Entries {
-		if e.finding, err = s.store.Finding(ctx, id); err != nil {
-			return err
-		} else if e.finding == nil {
-			delete(l.Entries, id)
+	if err := s.attach(ctx, l, open); err != nil {
+		return err
+	}
+	// Version 0.1 left out host trouble past a limit, and knows nothing of groups if it leads during an upgrade.
+	for _, f := range open {
+		if f.Revision <= l.After && l.Entries[f.ID] == nil && l.members[f.ID] == nil {
+			l.add(&f)
 		}
 	}
 	s.ledger = l
 	return nil
 }
 
+// attach gives a saved ledger its findings, and drops what refers to those that are gone.
+func (s *sender) attach(ctx context.Context, l *ledger, open []api.Finding) (err error) {
+	byID := make(map[string]*api.Finding, len(open))
+	for _, f := range open {
+		byID[f.ID] = &f
+	}
+	find := func(id string) (f *api.Finding) {
+		if f = byID[id]; f == nil && err == nil {
+			f, err = s.store.Finding(ctx, id)
+		}
+		return f
+	}
+	for id, e := range l.Entries {
+		f := find(id)
+		if f == nil {
+			delete(l.Entries, id)
+			continue
+		}
+		if e.Told.Name == "" && e.Told.Severity == api.Critical {
+			e.Pages = maxPages // version 0.1 paged, so grading the finding anew must not page again
+		}
+		if e.update(f); e.Group == nil {
+			continue
+		}
+		ids := e.Group.Open
+		e.Group.Open = nil
+		for _, id := range ids {
+			if f := find(id); f != nil {
+				l.members[id] = &member{finding: f, since: s.wall()}
+				e.Group.add(l.members[id])
+			}
+		}
+	}
+	l.Verified = slices.DeleteFunc(l.Verified, func(v *verification) bool {
+		if !v.Told {
+			v.finding = find(v.Finding)
+		}
+		return !v.Told && (v.finding == nil || len(v.finding.Verified) == 0)
+	})
+	return err
+}
+
 // save writes only if entries have changed, so a finding whose counts grow costs the log nothing more.
 func (s *sender) save() error {
-	if !s.dirty {
+	if !s.ledger.dirty {
 		return nil
 	}
 	data, err := api.Marshal(s.ledger)
 	if err == nil {
 		err = s.store.SetNote(s.key, data)
 	}
-	s.dirty = err != nil
+	s.ledger.dirty = err != nil
 	return err
 }

@@ -116,11 +116,11 @@ type realAlertmanager struct {
 	restart func()
 }
 
-func startAlertmanager(t *testing.T) *realAlertmanager {
+func startAlertmanager(t *testing.T, replacements ...string) *realAlertmanager {
 	path, dir, address := program(t, "prometheus-alertmanager", "alertmanager"), t.TempDir(), freeAddress(t)
 	a := &realAlertmanager{T: t, url: "http://" + address, sent: newInbox[notification](t)}
-	config := deployed(t, dir, "alertmanager.yml", "http://pager.example", a.sent.URL, "http://tickets.example", a.sent.URL,
-		"30s", "1s")
+	config := deployed(t, dir, "alertmanager.yml",
+		append(replacements, "http://pager.example", a.sent.URL, "http://tickets.example", a.sent.URL, "30s", "1s")...)
 	kill := func() {}
 	a.restart = func() {
 		kill()
@@ -132,7 +132,7 @@ func startAlertmanager(t *testing.T) *realAlertmanager {
 }
 
 func (a *realAlertmanager) get(path string, out any) error {
-	_, err := call(a.Context(), http.MethodGet, a.url+"/api/v2/"+path, nil, nil, out)
+	_, err := call(a.Context(), receiverClient, http.MethodGet, a.url+"/api/v2/"+path, nil, nil, out)
 	return err
 }
 

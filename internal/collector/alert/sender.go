@@ -1,62 +1,66 @@
 package alert
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 )
 
-const (
-	// A round sends for about this long before it saves, and looks for something more urgent.
-	roundEvery = 250 * time.Millisecond
-	maxPause   = 10 * time.Second
-)
+const roundEvery = 250 * time.Millisecond
 
-// sender feeds one receiver for one leadership.
+// sender feeds one receiver for one leadership. Only its sends run on other goroutines.
 type sender struct {
 	*receiver
-	store  Store
-	wall   func() time.Time
-	mono   func() time.Duration
-	ledger *ledger // nil until loaded
-	dirty  bool    // the ledger's entries differ from the saved ones
-
-	pause             time.Duration // after the last failure
-	retryAt, repeatAt time.Duration
+	store    Store
+	wall     func() time.Time
+	mono     func() time.Duration
+	ledger   *ledger // nil until loaded
+	outbox   outbox
+	repeatAt time.Duration
+	standing map[string]bool // the findings whose alerts are to be repeated
 }
 
 func newSender(r *receiver, store Store) *sender {
-	return &sender{receiver: r, store: store, wall: clock.Wall, mono: clock.Mono}
+	return &sender{receiver: r, store: store, wall: clock.Wall, mono: clock.Mono, outbox: newOutbox(r.parallel)}
 }
 
 func (s *sender) run(ctx context.Context) {
 	defer s.waiting.Store(0)
+	defer s.overdue.Store(0)
 	ticker := time.NewTicker(roundEvery)
 	defer ticker.Stop()
 	var logged string
-	for {
+	for ctx.Err() == nil {
 		if err := s.round(ctx); err == nil {
 			logged = ""
 		} else if ctx.Err() == nil && err.Error() != logged {
 			logged = err.Error()
 			slog.Warn("alerts wait for the store", "receiver", s.name, "err", err)
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
+		for ticked := false; !ticked && ctx.Err() == nil; {
+			select {
+			case <-ctx.Done():
+			case <-ticker.C:
+				ticked = true
+			case d := <-s.outbox.done:
+				s.finish(ctx, d)
+			}
 		}
+	}
+	for len(s.outbox.busy) > 0 {
+		s.finish(ctx, <-s.outbox.done)
+	}
+	if s.ledger != nil && s.outbox.current {
+		_ = s.save() // fails if the leadership has ended, and the next leader repeats the last events
 	}
 }
 
 // round returns the store's errors. The receiver's are retried by later rounds.
 func (s *sender) round(ctx context.Context) error {
+	s.outbox.clear()
 	if err := s.catchUp(ctx); err != nil {
 		return err
 	}
@@ -64,80 +68,46 @@ func (s *sender) round(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	repeat := s.repeat > 0 && s.mono() >= s.repeatAt
-	due, standing := s.events(mutes, repeat)
-	s.waiting.Store(int64(len(due)))
+	due := s.events(mutes)
 	// Saving first fixes the events' keys for any later leader.
-	if err := s.save(); err != nil || s.mono() < s.retryAt {
-		return err
-	}
-	s.deliver(ctx, due)
 	if err := s.save(); err != nil {
 		return err
 	}
-	if repeat && s.mono() >= s.retryAt {
-		// Alertmanager forgets its alerts when it restarts.
-		for batch := range slices.Chunk(standing, s.batch) {
-			if s.try(ctx, batch) != nil {
-				return nil // try has arranged the retry
-			}
-		}
-		s.repeatAt = s.mono() + s.repeat
-	}
+	s.enqueue(due)
+	s.dispatch(ctx)
 	return nil
 }
 
-// events returns what is due, most urgent first, and with repeat also the alerts that stand as they were told.
-func (s *sender) events(mutes []api.Mute, repeat bool) (due, standing []Event) {
-	now, hold := s.wall(), s.hold()
-	for id, e := range s.ledger.Entries {
-		v := viewOf(e.finding, mutes, now)
-		if stale := e.stale(now); stale || e.spent(v) {
-			if stale {
+// events returns the next event of each finding that has one, oldest first.
+func (s *sender) events(mutes []api.Mute) (due []Event) {
+	l, now, hold := s.ledger, s.wall(), s.hold()
+	l.regroup(mutes, now)
+	repeat := s.repeat > 0 && s.mono() >= s.repeatAt
+	if repeat { // Alertmanager forgets its alerts when it restarts
+		s.repeatAt, s.standing = s.mono()+s.repeat, map[string]bool{}
+	}
+	hasEvent := map[string]bool{}
+	for _, e := range l.oldestFirst() {
+		id, v := e.finding.ID, e.view(mutes, now)
+		if repeat && e.Events > 0 {
+			s.standing[id] = true
+		}
+		change := e.due(v, now, hold)
+		switch stale := e.stale(now); {
+		case (stale || e.spent(v, now)) && !s.outbox.busy[id]:
+			if l.remove(e); stale {
 				s.skipped.Add(1)
 			}
-			delete(s.ledger.Entries, id)
-			s.dirty = true
-		} else if change := e.due(v, now, hold); change != "" {
-			due = append(due, s.event(change, e, v))
-		} else if repeat && e.Events > 0 {
-			standing = append(standing, s.event(Updated, e, v))
+		case change != "":
+			due, hasEvent[id] = append(due, s.alertEvent(change, e, v)), true
+		case s.standing[id] && e.Events > 0:
+			due = append(due, s.alertEvent(repeated, e, v))
 		}
 	}
-	slices.SortFunc(due, func(a, b Event) int {
-		return cmp.Or(cmp.Compare(a.Severity, b.Severity), cmp.Compare(a.Finding.FirstRevision, b.Finding.FirstRevision))
-	})
-	return due, standing
-}
-
-func (s *sender) deliver(ctx context.Context, due []Event) {
-	start := s.mono()
-	for batch := range slices.Chunk(due, s.batch) {
-		err := s.try(ctx, batch)
-		if err == nil {
-			for _, event := range batch {
-				s.ledger.told(event.Finding.ID, event.Change, event.view, s.wall())
-			}
-			s.dirty = true
-			s.sent.Add(int64(len(batch)))
-		}
-		// A receiver that objects to one event may well take the next.
-		if err != nil && !errors.Is(err, errRejected) || s.mono()-start > roundEvery {
-			return
+	for _, v := range l.Verified {
+		if !v.Told && !hasEvent[v.Finding] {
+			due = append(due, s.verifiedEvent(v))
 		}
 	}
-}
-
-// try sends once. After a failure, later rounds pause for longer and longer.
-func (s *sender) try(ctx context.Context, events []Event) error {
-	err := s.send(ctx, events)
-	if err == nil {
-		s.pause, s.retryAt = 0, 0
-	} else if ctx.Err() == nil {
-		s.failed.Add(1)
-		s.pause = min(max(2*s.pause, roundEvery), maxPause)
-		s.retryAt = s.mono() + s.pause
-		slog.Warn("an alert was not delivered", "receiver", s.name, "retry", s.pause, "err", err)
-	}
-	return err
+	return due
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -21,14 +22,15 @@ type rig struct {
 	*memory
 	receiver *receiver
 	sender   *sender
+	began    time.Time
 	elapsed  time.Duration
 	fail     func(Event) error // the receiver's answer
 	heard    []Event
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{T: t, memory: newMemory(), fail: func(Event) error { return nil }}
-	r.receiver = &receiver{key: "k", batch: 1, hold: func() time.Duration { return 0 }, send: func(_ context.Context, events []Event) error {
+	r := &rig{T: t, began: time.Now(), memory: newMemory(), fail: func(Event) error { return nil }}
+	r.receiver = &receiver{key: "k", batch: 1, parallel: 1, verifications: true, hold: func() time.Duration { return 0 }, send: func(_ context.Context, events []Event) error {
 		err := r.fail(events[0])
 		if err == nil {
 			r.heard = append(r.heard, events...)
@@ -41,9 +43,18 @@ func newRig(t *testing.T) *rig {
 }
 
 func (r *rig) failover() {
-	start := time.Now()
 	r.sender = newSender(r.receiver, r.memory)
-	r.sender.wall, r.sender.mono = func() time.Time { return start.Add(r.elapsed) }, func() time.Duration { return r.elapsed }
+	r.sender.wall, r.sender.mono = func() time.Time { return r.began.Add(r.elapsed) }, func() time.Duration { return r.elapsed }
+	r.sender.outbox.start = func(send func()) { send() }
+}
+
+// round runs one round, and its sends to their end.
+func (r *rig) round() error {
+	err := r.sender.round(r.Context())
+	for len(r.sender.outbox.busy) > 0 {
+		r.sender.finish(r.Context(), <-r.sender.outbox.done)
+	}
+	return err
 }
 
 // expect lets the sender settle, and checks what the receiver has heard since the last call.
@@ -51,7 +62,7 @@ func (r *rig) expect(want string) {
 	r.Helper()
 	for range 5 {
 		r.elapsed += maxPause
-		if err := r.sender.round(r.Context()); err != nil {
+		if err := r.round(); err != nil {
 			r.Fatal(err)
 		}
 	}
@@ -72,21 +83,31 @@ func TestLifeOfAnAlert(t *testing.T) {
 	put := func(changes ...func(*api.Finding)) func(*rig) { return func(r *rig) { r.put("a", changes...) } }
 	silence := func(devices ...string) func(*rig) { return func(r *rig) { r.silence(devices...) } }
 	for name, steps := range map[string][]step{
-		"opens, grows and closes":      {{put(), "a firing"}, {put(grown), ""}, {put(closed), "a resolved"}, {put(grown), ""}},
-		"closed before the first send": {{put(closed), "a firing, a resolved"}, {put(taken), ""}},
-		"withdrawn unsent":             {{put(withdrawn), ""}},
-		"withdrawn":                    {{put(), "a firing"}, {put(withdrawn), "a resolved"}},
-		"reopens":                      {{put(closed), "a firing, a resolved"}, {put(reopened), "a firing"}},
-		"shortlist becomes a link":     {{put(shortlist), "a firing"}, {put(isolated), "a updated"}},
-		"isolated as it closes":        {{put(shortlist), "a firing"}, {put(isolated, closed), "a updated, a resolved"}},
-		"host turns out to be a link":  {{put(paused), "a firing"}, {put(isolated), "a firing"}},
-		"acknowledged":                 {{put(), "a firing"}, {put(taken), "a acknowledged"}, {put(closed), "a resolved"}},
-		"acknowledged unsent":          {{put(taken), ""}, {put(closed), ""}},
-		"inside a silence":             {{silence("TOR3"), ""}, {put(), ""}, {put(closed), ""}, {silence(), ""}},
-		"outlives a silence":           {{silence("agg-swp1"), ""}, {put(), ""}, {silence(), "a firing"}},
-		"silenced while firing":        {{put(), "a firing"}, {silence("tor3"), "a silenced"}, {silence(), "a updated"}},
-		"half a shortlist is silenced": {{silence("agg-swp1"), ""}, {put(shortlist), "a firing"}},
-		"silenced host":                {{silence("web17"), ""}, {put(paused), ""}},
+		"opens, grows and closes":       {{put(), "a firing"}, {put(grown), ""}, {put(closed), "a resolved"}, {put(grown), ""}},
+		"closed before the first send":  {{put(closed), "a firing, a resolved"}, {put(taken), ""}},
+		"withdrawn unsent":              {{put(withdrawn), ""}},
+		"withdrawn":                     {{put(), "a firing"}, {put(withdrawn), "a resolved"}},
+		"reopens":                       {{put(closed), "a firing, a resolved"}, {put(reopened), "a firing"}},
+		"shortlist becomes a link":      {{put(shortlist), "a firing"}, {put(isolated), "a updated"}},
+		"isolated as it closes":         {{put(shortlist), "a firing"}, {put(isolated, closed), "a updated, a resolved"}},
+		"host turns out to be a link":   {{put(paused), "a firing"}, {put(isolated), "a firing"}},
+		"acknowledged":                  {{put(), "a firing"}, {put(taken), "a acknowledged"}, {put(closed), "a resolved"}},
+		"back after an acknowledgement": {{put(), "a firing"}, {put(taken, closed), "a resolved"}, {put(reopened), "a firing"}},
+		"back before it was resolved":   {{put(), "a firing"}, {put(taken), "a acknowledged"}, {put(reopened), "a firing"}, {put(taken), "a acknowledged"}},
+		"back and gone again":           {{put(), "a firing"}, {put(taken), "a acknowledged"}, {put(reopened, closed), "a firing, a resolved"}},
+		"congestion becomes a fault":    {{put(congested), "a firing"}, {put(isolated, critical), "a firing"}},
+		"critical inside a silence":     {{put(congested), "a firing"}, {silence("tor3"), "a silenced"}, {put(isolated, critical), "a updated"}, {silence(), "a firing"}},
+		"unlocated becomes a link":      {{put(unlocated), "a firing"}, {put(isolated), "a updated"}},
+		"hovers at the line":            {{put(), "a firing"}, {put(warning), "a updated"}, {put(critical), "a firing"}, {put(warning), ""}, {put(critical), ""}},
+		"size turns out to matter":      {{put(), "a firing"}, {put(bySize), "a updated"}},
+		"tested while open":             {{put(), "a firing"}, {put(tested(api.Harmed)), "a verified"}, {put(grown), ""}},
+		"tested after it resolved":      {{put(closed), "a firing, a resolved"}, {put(tested(api.Untested)), "a verified"}, {put(taken), ""}, {put(tested(api.Clean)), "a verified"}},
+		"acknowledged unsent":           {{put(taken), ""}, {put(closed), ""}},
+		"inside a silence":              {{silence("TOR3"), ""}, {put(), ""}, {put(closed), ""}, {silence(), ""}},
+		"outlives a silence":            {{silence("agg-swp1"), ""}, {put(), ""}, {silence(), "a firing"}},
+		"silenced while firing":         {{put(), "a firing"}, {silence("tor3"), "a silenced"}, {silence(), "a updated"}},
+		"half a shortlist is silenced":  {{silence("agg-swp1"), ""}, {put(shortlist), "a firing"}},
+		"silenced host":                 {{silence("web17"), ""}, {put(paused), ""}},
 	} {
 		for _, failovers := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "/failovers=", failovers), func(t *testing.T) {
@@ -149,7 +170,8 @@ func TestHoldCoversTheSlowestRoute(t *testing.T) {
 		"{group_wait: 1s, group_interval: 1s, routes: [{}, {routes: [{group_interval: 1h}]}]}": time.Hour,
 	} {
 		var a alertmanager
-		if check(t, yaml.Unmarshal([]byte(config), &a.routes)); a.hold() != want+holdMargin {
+		a.routes.Store(&route{})
+		if check(t, yaml.Unmarshal([]byte(config), a.routes.Load())); a.hold() != want+holdMargin {
 			t.Errorf("%s: %v", config, a.hold())
 		}
 	}
@@ -175,7 +197,7 @@ func TestDeadReceiver(t *testing.T) {
 	if waiting := r.receiver.waiting.Load(); waiting != 2 {
 		t.Errorf("%d events wait, want 2", waiting)
 	}
-	r.elapsed += 2 * staleWarning
+	r.elapsed += 2 * staleHost
 	r.fail = func(Event) error { return nil }
 	r.expect("link firing, link resolved")
 }
@@ -188,22 +210,47 @@ func TestRejectedEventBlocksNoOther(t *testing.T) {
 	r.expect("b firing")
 }
 
-func TestLinkFaultOvertakesHostStorm(t *testing.T) {
+func TestLinkFaultOvertakesWarnings(t *testing.T) {
 	r := newRig(t)
-	r.fail = func(Event) error { r.elapsed += 100 * time.Millisecond; return nil }
-	for i := range maxWarnings + 500 {
-		r.put(fmt.Sprint("host", i), paused)
+	for i := range maxAlerts {
+		r.put(fmt.Sprint("queue", i), congested)
 	}
-	_ = r.sender.round(t.Context())
-	before := len(r.heard)
+	check(t, r.sender.round(t.Context())) // its first send stays under way
 	r.put("link")
-	_ = r.sender.round(t.Context())
-	if before > 3 || r.heard[before].Finding.ID != "link" {
-		t.Errorf("after %d events came %s", before, r.heard[before].Finding.ID)
+	check(t, r.sender.round(t.Context()))
+	if len(r.heard) != 2 || r.heard[1].Finding.ID != "link" {
+		t.Errorf("heard %d events, and last of %s", len(r.heard), r.heard[len(r.heard)-1].Finding.ID)
 	}
-	if skipped, size := r.receiver.skipped.Load(), len(r.notes["k"]); skipped != 500 || size > 64<<10 {
-		t.Errorf("skipped %d, saved %d bytes", skipped, size)
-	}
+}
+
+func TestReturnWhileResolvedIsOnItsWay(t *testing.T) {
+	r := newRig(t)
+	r.put("a")
+	r.expect("a firing")
+	r.put("a", closed)
+	check(t, r.sender.round(t.Context()))
+	r.put("a", reopened)
+	r.expect("a resolved, a firing")
+}
+
+// testdata/ledger-0.1.cbor is what version 0.1 saved once it had told a receiver of these findings.
+func TestUpgradeRepeatsNothing(t *testing.T) {
+	r := newRig(t)
+	r.put("loss")
+	r.put("delay", func(f *api.Finding) { f.Kind = api.Delay })
+	r.put("taken")
+	r.put("web1", paused)
+	r.put("web2", paused)
+	r.put("taken", taken)
+	var err error
+	r.notes["k"], err = os.ReadFile("testdata/ledger-0.1.cbor")
+	check(t, err)
+	r.failover()
+	r.expect("")
+	r.put("delay", critical)
+	r.put("loss", closed)
+	r.put("web2", closed)
+	r.expect("loss resolved, web2 resolved")
 }
 
 // Leaders die at any point, the worst being between a send and its record.
@@ -218,7 +265,7 @@ func TestOneAlertPerFindingUnderRandomFailures(t *testing.T) {
 			change := []func(*api.Finding){grown, shortlist, isolated, closed}[random.IntN(4)]
 			if r.put(id, change); random.IntN(3) == 0 {
 				r.elapsed += 3 * time.Second
-				if r.sender.round(t.Context()) != nil || random.IntN(6) == 0 {
+				if r.round() != nil || random.IntN(6) == 0 {
 					r.failover()
 				}
 			}
@@ -229,7 +276,7 @@ func TestOneAlertPerFindingUnderRandomFailures(t *testing.T) {
 		}
 		for range 5 {
 			r.elapsed += maxPause
-			_ = r.sender.round(t.Context())
+			_ = r.round()
 		}
 		for id := range r.findings {
 			events := slices.DeleteFunc(slices.Clone(r.heard), func(e Event) bool { return e.Finding.ID != id })

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -32,37 +33,40 @@ type matcher struct {
 
 func (e Event) quiet() bool { return e.view.Quiet != "" && e.Change != Resolved }
 
-// matchers select the finding's alert at any severity.
+// matchers select the finding's alert under any name, severity or recurrence.
 func matchers(event Event) (all []matcher) {
 	for _, name := range slices.Sorted(maps.Keys(event.Labels)) {
-		if name != "alertname" && name != "severity" {
+		if name != "alertname" && name != "severity" && name != "recurrence" {
 			all = append(all, matcher{Name: name, Value: event.Labels[name]})
 		}
 	}
 	return all
 }
 
-// matchSilences gives each quiet alert among events a silence, and ends those of the others.
-func (a *alertmanager) matchSilences(ctx context.Context, events []Event, silences []silence, now time.Time) error {
-	silences = slices.DeleteFunc(silences, func(s silence) bool { return s.CreatedBy != author || s.Status.State == "expired" })
+// silence makes sure that the event's alert has a silence that will last.
+func (a *alertmanager) silence(ctx context.Context, event Event, ours []silence, now time.Time) error {
+	wanted := silence{Matchers: matchers(event), StartsAt: now, CreatedBy: author}
+	if i := slices.IndexFunc(ours, func(s silence) bool { return slices.Equal(s.Matchers, wanted.Matchers) }); i >= 0 {
+		wanted = ours[i]
+	}
+	if wanted.EndsAt.Sub(now) >= lease/2 {
+		return nil
+	}
+	wanted.EndsAt, wanted.Comment = now.Add(lease), string(event.view.Quiet)+" in dropsight: "+event.URL
+	_, err := a.call(ctx, http.MethodPost, "silences", wanted, nil)
+	return err
+}
+
+// endSilences ends those of the alerts that are no longer quiet.
+func (a *alertmanager) endSilences(ctx context.Context, events []Event, ours []silence) (err error) {
 	for _, event := range events {
-		wanted := silence{Matchers: matchers(event), StartsAt: now, CreatedBy: author}
-		for _, s := range silences {
-			if !slices.Equal(s.Matchers, wanted.Matchers) {
-				continue
-			}
-			if event.quiet() {
-				wanted = s
-			} else if _, err := a.call(ctx, http.MethodDelete, "silence/"+s.ID, nil, nil); err != nil {
-				return err
-			}
-		}
-		if event.quiet() && wanted.EndsAt.Sub(now) < lease/2 {
-			wanted.EndsAt, wanted.Comment = now.Add(lease), string(event.view.Quiet)+" in dropsight: "+event.URL
-			if _, err := a.call(ctx, http.MethodPost, "silences", wanted, nil); err != nil {
-				return err
+		selecting := matchers(event)
+		for _, s := range ours {
+			if !event.quiet() && slices.Equal(s.Matchers, selecting) {
+				_, failure := a.call(ctx, http.MethodDelete, "silence/"+s.ID, nil, nil)
+				err = cmp.Or(err, failure)
 			}
 		}
 	}
-	return nil
+	return err
 }

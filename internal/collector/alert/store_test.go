@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -54,11 +55,31 @@ func (m *memory) put(id string, changes ...func(*api.Finding)) {
 }
 
 func closed(f *api.Finding)    { f.State = api.Closed }
-func reopened(f *api.Finding)  { f.State = api.Open }
+func reopened(f *api.Finding)  { f.State, f.Acknowledged = api.Open, nil }
 func withdrawn(f *api.Finding) { f.State = api.Withdrawn }
 func grown(f *api.Finding)     { f.Hits++ }
 func taken(f *api.Finding)     { f.Acknowledged = &api.Acknowledgement{By: "ines", Note: "draining"} }
 func shortlist(f *api.Finding) { f.Link, f.Suspects = nil, []api.Link{uplink("swp1"), uplink("swp2")} }
+func critical(f *api.Finding)  { f.Severity = api.Critical }
+func warning(f *api.Finding)   { f.Severity = api.Warning }
+func congested(f *api.Finding) { f.Kind, f.Severity = api.Congestion, api.Warning }
+
+func unlocated(f *api.Finding) {
+	f.Kind, f.Cause, f.Link, f.Severity = api.Unknown, api.Unlocated, nil, api.Critical
+	f.Tuples = []api.Tuple{{Src: netip.MustParseAddr("192.0.2.1"), Dst: netip.MustParseAddr("192.0.2.2")}}
+}
+
+func bySize(f *api.Finding) {
+	f.BySize, f.Sizes = true, []api.SizeLoss{{MinBytes: 64, MaxBytes: 1400, LossRate: 1e-5}, {MinBytes: 1401, MaxBytes: 1500, LossRate: 1}}
+}
+
+func tested(outcome api.Outcome) func(*api.Finding) {
+	return func(f *api.Finding) {
+		at := f.Opened.Add(time.Duration(len(f.Verified)) * time.Second)
+		f.Verified = append(slices.Clip(f.Verified), api.Verification{At: at, Outcome: outcome, Summary: "so many lost", Directions: []api.LinkTest{{Link: *f.Link}}})
+	}
+}
+
 func isolated(f *api.Finding) {
 	f.Kind, f.Link, f.Suspects, f.Host = api.Loss, new(uplink("swp2")), nil, ""
 }

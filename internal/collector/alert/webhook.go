@@ -3,14 +3,20 @@ package alert
 import (
 	"context"
 	"net/http"
+	"net/url"
+	"time"
 )
 
 // webhook takes each event as a POST of its own.
 type webhook struct{ url string }
 
+func webhookReceiver(u *url.URL) *receiver {
+	return &receiver{send: webhook{u.String()}.send, batch: 1, parallel: 4, hold: func() time.Duration { return 0 }, verifications: true}
+}
+
 func (w webhook) send(ctx context.Context, events []Event) error {
 	for _, event := range events {
-		if _, err := call(ctx, http.MethodPost, w.url, http.Header{"Idempotency-Key": {event.Key}}, event, nil); err != nil {
+		if _, err := call(ctx, receiverClient, http.MethodPost, w.url, http.Header{"Idempotency-Key": {event.Key}}, event, nil); err != nil {
 			return err
 		}
 	}

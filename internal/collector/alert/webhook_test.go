@@ -1,19 +1,25 @@
 package alert
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"dropsight/internal/api"
 )
 
 func TestHungReceiverBlocksNoOther(t *testing.T) {
-	reached := make(chan struct{}, 1)
+	reached, gaveUp := make(chan struct{}, 16), make(chan struct{}, 16)
 	hung := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		reached <- struct{}{}
 		<-r.Context().Done()
+		gaveUp <- struct{}{}
 	}))
 	t.Cleanup(hung.Close)
 	live, store := newInbox[Event](t), newMemory()
@@ -23,14 +29,49 @@ func TestHungReceiverBlocksNoOther(t *testing.T) {
 	store.put("b", paused)
 	var events []Event
 	eventually(t, "both events", func() bool { events = live.matching(func(Event) bool { return true }); return len(events) == 2 })
-	if len(reached) > 0 {
+	if len(gaveUp) > 0 {
 		t.Error("the hung request had timed out by then")
 	}
-	if a := events[0]; a.Change != Firing || a.Severity != critical || *a.Finding.Link != uplink("swp1") || a.URL != "http://127.0.0.1:8460/#/findings/a" {
+	slices.SortFunc(events, func(a, b Event) int { return strings.Compare(a.Key, b.Key) })
+	if a := events[0]; a.Change != Firing || a.Severity != api.Critical || *a.Finding.Link != uplink("swp1") || a.URL != "http://127.0.0.1:8460/#/findings/a" {
 		t.Errorf("got %+v", a)
 	}
-	if b := events[1]; b.Severity != warning || b.Summary != "web17: paused (no link is blamed)" {
+	if b := events[1]; b.Severity != api.Warning || b.Summary != "web17: paused (no link is blamed)" {
 		t.Errorf("got %+v", b)
+	}
+}
+
+// The webhook never answers for the first finding, and is slow to refuse the next ten.
+func TestSlowRefusalBlocksNoOther(t *testing.T) {
+	t.Parallel()
+	taken, gaveUp := make(chan string, 16), make(chan struct{}, 16)
+	picky := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		switch id, _, _ := strings.Cut(r.Header.Get("Idempotency-Key"), "/"); {
+		case id == "hangs":
+			<-r.Context().Done()
+			gaveUp <- struct{}{}
+		case strings.HasPrefix(id, "refused"):
+			time.Sleep(2 * roundEvery)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			taken <- id
+		}
+	}))
+	t.Cleanup(picky.Close)
+	store := newMemory()
+	lead(t, Config{Webhooks: []string{picky.URL}}, store)
+	store.put("hangs")
+	for i := range 10 {
+		store.put(fmt.Sprint("refused", i))
+	}
+	for _, id := range []string{"a", "b", "c"} {
+		store.put(id)
+		select {
+		case <-taken:
+		case <-gaveUp:
+			t.Fatal(id, "waited for the request that hangs")
+		}
 	}
 }
 
@@ -61,6 +102,7 @@ func TestBadConfig(t *testing.T) {
 		"URL of alertmanager-1": {Alertmanagers: []string{"am:9093"}},
 		"URL of webhook-2":      {Webhooks: []string{"http://a.example/", "ftp://b.example/secret"}},
 		"not NAME=VALUE":        {Labels: []string{"a b=c"}},
+		"cannot go with":        {Off: true, Webhooks: []string{"http://a.example/"}},
 		"set by dropsight":      {Labels: []string{"severity=low"}},
 	} {
 		c.PageURL = "http://127.0.0.1:8460"

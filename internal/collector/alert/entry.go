@@ -1,0 +1,156 @@
+package alert
+
+import (
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+const (
+	// A finding that ended this long ago is no longer news to a receiver that was down.
+	staleFault = 24 * time.Hour
+	staleHost  = time.Hour
+	// settle is the quiet before an alert resolves. A finding closes sooner, and opens again if its fault flaps.
+	settle = time.Minute
+	// After maxPages an alert stays critical, so that a loss rate that hovers at the line does not page for ever.
+	maxPages = 2
+)
+
+// entry follows a finding until its alert is resolved, or can no longer fire. Field numbers keep the saved form small.
+type entry struct {
+	Admitted uint64 `cbor:"1,keyasint"`           // the finding's Revision then; tells a reopening from the first time
+	Events   int    `cbor:"2,keyasint,omitempty"` // how many the receiver has taken
+	Fired    int64  `cbor:"3,keyasint,omitempty"` // Unix milliseconds
+	Told     view   `cbor:"4,keyasint"`
+	Pages    int    `cbor:"5,keyasint,omitempty"` // how often it has fired as critical
+	// Recurrence is the Revision at which the finding came back after being dealt with, if it did.
+	Recurrence uint64 `cbor:"6,keyasint,omitempty"`
+	Joined     int64  `cbor:"7,keyasint,omitempty"` // when it became due, or its group last grew; Unix milliseconds
+	Lasting    bool   `cbor:"8,keyasint,omitempty"` // it has left another group
+	Group      *group `cbor:"9,keyasint,omitempty"`
+	Unpaged    bool   `cbor:"10,keyasint,omitempty"` // Told has not been sent as a page
+
+	finding *api.Finding
+}
+
+// view is the part of a finding whose changes are worth an event.
+type view struct {
+	Severity   api.Severity `cbor:"1,keyasint,omitempty"`
+	Place      uint32       `cbor:"2,keyasint,omitempty"` // a checksum
+	Quiet      Change       `cbor:"3,keyasint,omitempty"` // Acknowledged or Silenced while the alert must not page
+	Name       string       `cbor:"4,keyasint,omitempty"` // read it with name
+	Recurrence uint64       `cbor:"5,keyasint,omitempty"`
+}
+
+// name is the alertname. Version 0.1 saved none, and went by the severity.
+func (v view) name() string {
+	switch {
+	case v.Name != "":
+		return v.Name
+	case v.Severity == api.Critical:
+		return linkFault
+	}
+	return hostTrouble
+}
+
+// update takes in the finding's latest state.
+func (e *entry) update(f *api.Finding) {
+	e.finding = f
+	if e.Told.Quiet == Acknowledged && f.Acknowledged == nil && e.Recurrence == e.Told.Recurrence {
+		e.Recurrence = f.Revision // the store ends an acknowledgement when the fault comes back or gets worse
+	}
+}
+
+func (e *entry) view(mutes []api.Mute, now time.Time) view {
+	f := e.finding
+	v := view{Severity: f.Graded(), Name: alertName(f), Recurrence: e.Recurrence}
+	if e.Told.Severity == api.Critical && v.Recurrence == e.Told.Recurrence && e.Pages >= maxPages {
+		v.Severity, v.Name = api.Critical, e.Told.name()
+	}
+	// A shortlist that only loses members is the same place: it may do so many times a second.
+	place := fmt.Append(nil, f.Kind, f.Link, f.Device, f.Host)
+	if e.Group != nil {
+		place = e.tally().gist()
+	} else if f.BySize || len(f.Unreachable) > 0 {
+		place = fmt.Append(place, f.BySize, len(f.Unreachable) > 0)
+	}
+	v.Place = crc32.ChecksumIEEE(place)
+	if f.Acknowledged != nil {
+		v.Quiet = Acknowledged
+	} else if f.SilencedBy(mutes, now) && e.Group.silencedBy(mutes, now) {
+		v.Quiet = Silenced
+	}
+	return v
+}
+
+// state is the finding's, but a group is open while any member is, or more may come.
+func (e *entry) state(now time.Time) api.State {
+	switch {
+	case e.Group == nil:
+		return e.finding.State
+	case e.finding.State == api.Open, len(e.Group.Open) > 0, e.takesMembers(now):
+		return api.Open
+	}
+	return api.Closed
+}
+
+// spent reports whether the finding has ended without firing, and never will.
+func (e *entry) spent(v view, now time.Time) bool {
+	state := e.state(now)
+	return e.Events == 0 && (state == api.Withdrawn || state == api.Closed && v.Quiet != "")
+}
+
+// stale reports whether the finding ended too long ago to fire now.
+func (e *entry) stale(now time.Time) bool {
+	limit := staleFault
+	if alertName(e.finding) == hostTrouble {
+		limit = staleHost
+	}
+	news := e.finding.LastSeen
+	if e.finding.Opened.After(news) { // the evidence came late
+		news = e.finding.Opened
+	}
+	return e.Events == 0 && e.finding.State == api.Closed && (e.Group == nil || len(e.Group.Open) == 0) && now.Sub(news) > limit
+}
+
+// due returns what the receiver must be told next, if anything.
+func (e *entry) due(v view, now time.Time, hold time.Duration) Change {
+	state, told := e.state(now), e.Told
+	told.Name = told.name()
+	// A clock that has stepped back must not hold the alert for longer.
+	held := v.Quiet == "" && (now.Sub(time.UnixMilli(e.Fired)).Abs() < hold || now.Sub(e.finding.LastSeen).Abs() < settle)
+	switch {
+	case e.Events == 0 && v.Quiet != "":
+		return ""
+	case e.Events == 0:
+		return Firing
+	case state == api.Withdrawn, state == api.Closed && !held && (v == told || v.Quiet != ""):
+		return Resolved
+	case v == told:
+		return ""
+	case v.Quiet != "" && v.Quiet != told.Quiet:
+		return v.Quiet
+	case v.Quiet == "" && (v.Recurrence != told.Recurrence || v.Severity == api.Critical && !e.paged()):
+		return Firing
+	}
+	return Updated
+}
+
+// paged reports whether the receiver has had a page for the alert as it stands.
+// One that became critical while it was quiet has not.
+func (e *entry) paged() bool { return e.Told.Severity == api.Critical && !e.Unpaged }
+
+// told records that the receiver has taken an event.
+func (e *entry) told(change Change, v view, now time.Time) {
+	e.Unpaged = change != Firing && (!e.paged() || v.Recurrence != e.Told.Recurrence)
+	e.Events++
+	e.Told = v
+	if change == Firing {
+		if e.Fired = now.UnixMilli(); v.Severity == api.Critical {
+			e.Pages++
+		}
+	}
+	e.update(e.finding) // it may have changed while the event was on its way
+}

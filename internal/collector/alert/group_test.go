@@ -1,0 +1,135 @@
+package alert
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// trouble makes a finding about a host that begins now.
+func (r *rig) trouble(host string, cause api.Cause) func(*api.Finding) {
+	return func(f *api.Finding) {
+		paused(f)
+		f.Host, f.Cause, f.Started, f.LastSeen = host, cause, r.sender.wall(), r.sender.wall()
+	}
+}
+
+// wait runs rounds for a while, with a new leader for each if failovers is set, and returns the alerts that fired and resolved.
+func (r *rig) wait(d time.Duration, failovers bool) (fired, resolved []Event) {
+	for end := r.elapsed + d; r.elapsed < end; r.elapsed += 5 * time.Second {
+		check(r.T, r.round())
+		if check(r.T, r.sender.save()); failovers {
+			r.failover()
+		}
+	}
+	for _, e := range r.heard {
+		switch e.Change {
+		case Firing:
+			fired = append(fired, e)
+		case Resolved:
+			resolved = append(resolved, e)
+		}
+	}
+	return fired, resolved
+}
+
+func TestRollingRestartIsOneAlert(t *testing.T) {
+	for _, failovers := range []bool{false, true} {
+		r := newRig(t)
+		for i := range 100 {
+			host := fmt.Sprint("web", i)
+			r.put(host, r.trouble(host, []api.Cause{api.Stopped, api.Silent}[i%2]))
+			r.wait(10*time.Second, failovers)
+			r.put(host, r.trouble(host, api.Restarted), closed)
+			r.wait(20*time.Second, failovers)
+		}
+		fired, resolved := r.wait(5*time.Minute, failovers)
+		if len(fired) != 1 || len(resolved) != 1 || resolved[0].Summary != "100 findings together, first on web0: 100 restarted (no link is blamed)" {
+			t.Errorf("failovers %v: fired %+v, resolved %+v", failovers, fired, resolved)
+		}
+		if n := len(r.notes["k"]); n > 100 {
+			t.Errorf("%d bytes remain", n)
+		}
+	}
+}
+
+func TestHostThatDoesNotComeBackGetsItsOwnAlert(t *testing.T) {
+	r := newRig(t)
+	for i := range 20 {
+		host := fmt.Sprint("web", i)
+		if r.put(host, r.trouble(host, api.Stopped)); i != 7 {
+			r.put(host, closed)
+		}
+		r.wait(20*time.Second, false)
+	}
+	fired, resolved := r.wait(time.Hour, false)
+	if len(fired) != 2 || fired[1].Summary != "web7: stopped (no link is blamed)" || len(resolved) != 1 {
+		t.Fatalf("fired %+v, resolved %+v", fired, resolved)
+	}
+	r.heard = nil
+	r.put("web7", closed) // as when it is retired
+	r.expect("web7 resolved")
+}
+
+func TestFleetWideStallIsOneAlert(t *testing.T) {
+	r := newRig(t)
+	const hosts = 4000
+	for i := range hosts {
+		if r.put(fmt.Sprint(i), r.trouble(fmt.Sprint("web", i), []api.Cause{api.Silent, api.Silent, api.Paused, api.Overload}[i%4])); i%1000 == 999 {
+			r.wait(time.Second, false)
+		}
+	}
+	r.failover()
+	r.wait(5*time.Minute, false)
+	want := "4000 findings together, first on web0: 2000 silent, 1000 overload, 1000 paused (no link is blamed); 4000 open: web0, web1, web2, web3, web4, ..."
+	entry := r.sender.ledger.Entries["0"]
+	if got := entry.tally().summary(); got != want || len(r.notes["k"]) > 64<<10 {
+		t.Errorf("%q, saved in %d bytes", got, len(r.notes["k"]))
+	}
+	for i := range hosts {
+		if r.put(fmt.Sprint(i), closed); i%1333 == 0 {
+			r.wait(time.Second, false)
+		}
+	}
+	if fired, resolved := r.wait(5*time.Minute, false); len(fired) != 1 || len(resolved) != 1 || len(r.heard) > 6 {
+		t.Errorf("%d fired and %d resolved, in %d events", len(fired), len(resolved), len(r.heard))
+	}
+}
+
+func TestHostAlertsPastTheLimitAreSummedUp(t *testing.T) {
+	r := newRig(t)
+	for i := range maxAlerts - 1 {
+		r.put(fmt.Sprint("queue", i), congested)
+	}
+	for i := range 5 {
+		r.put(fmt.Sprint("web", i), r.trouble(fmt.Sprint("web", i), api.DiskFull))
+		r.wait(time.Second, false)
+		r.elapsed += 2 * groupGap
+	}
+	fired, _ := r.wait(time.Second, false)
+	if g := r.sender.ledger.Entries["web0"].tally(); len(fired) != maxAlerts || g == nil || g.Open != 5 {
+		t.Errorf("%d fired, and the group is %+v", len(fired), g)
+	}
+}
+
+func TestGroupHidesNothing(t *testing.T) {
+	for name, test := range map[string]func(*rig){
+		"a member turns out to be a link":  func(r *rig) { r.put("b", isolated); r.expect("b firing, a updated") },
+		"the first turns out to be a link": func(r *rig) { r.put("a", isolated); r.expect("a firing, b firing") },
+		"the first is silenced":            func(r *rig) { r.silence("web1"); r.expect("") },
+		"all are silenced":                 func(r *rig) { r.silence("web1", "web2"); r.expect("a silenced") },
+		"the first is withdrawn":           func(r *rig) { r.put("a", withdrawn); r.expect("") },
+		"another kind of trouble":          func(r *rig) { r.put("c", r.trouble("web3", api.DiskFull)); r.expect("c firing") },
+		"trouble much later":               func(r *rig) { r.elapsed += groupGap; r.put("c", r.trouble("web3", api.Silent)); r.expect("c firing") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.put("a", r.trouble("web1", api.Silent))
+			r.put("b", r.trouble("web2", api.Silent))
+			r.expect("a firing")
+			test(r)
+		})
+	}
+}

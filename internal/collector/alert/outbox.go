@@ -1,0 +1,136 @@
+package alert
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+const (
+	maxPause = 10 * time.Second
+	// overdueAfter failures, about 8 s of trying, an event is worth a notice.
+	overdueAfter = 6
+)
+
+// Each lane has sends of its own, so an event that fails, or a flood of warnings, never holds up a new page.
+const (
+	newCritical = iota
+	newWarning
+	retryCritical
+	retryWarning
+	lanes
+)
+
+// outbox holds the events that are due, between one round and the next.
+type outbox struct {
+	queues  [lanes][]Event
+	sending [lanes]int
+	current bool             // the last round got as far as filling the queues
+	busy    map[string]bool  // the findings with an event on its way
+	retries map[string]retry // by Event.Key
+	done    chan delivery
+	start   func(func())  // runs a send
+	warnAt  time.Duration // the next time that a failure is logged
+}
+
+type retry struct {
+	failures int
+	at       time.Duration
+}
+
+type delivery struct {
+	lane   int
+	events []Event
+	err    error
+}
+
+func newOutbox(parallel int) outbox {
+	return outbox{busy: map[string]bool{}, done: make(chan delivery, lanes*parallel), start: func(send func()) { go send() }}
+}
+
+func (o *outbox) clear() { o.queues, o.current = [lanes][]Event{}, false }
+
+// enqueue fills the queues with the events that can go now. Retries take turns.
+func (s *sender) enqueue(due []Event) {
+	o, retries := &s.outbox, map[string]retry{}
+	var waiting, overdue int64
+	slices.SortStableFunc(due, func(a, b Event) int { return cmp.Compare(o.retries[a.Key].at, o.retries[b.Key].at) })
+	for _, event := range due {
+		lane := newCritical
+		r, failed := o.retries[event.Key]
+		if failed {
+			retries[event.Key], lane = r, retryCritical
+		}
+		if event.Severity != api.Critical || event.Change == repeated {
+			lane++
+		}
+		if event.Change != repeated {
+			waiting++
+		}
+		if r.failures >= overdueAfter {
+			overdue++
+		}
+		if !o.busy[event.Finding.ID] && r.at <= s.mono() {
+			o.queues[lane] = append(o.queues[lane], event)
+		}
+	}
+	o.retries, o.current = retries, true
+	s.waiting.Store(waiting)
+	s.overdue.Store(overdue)
+}
+
+// dispatch starts as many sends as the lanes have room for.
+func (s *sender) dispatch(ctx context.Context) {
+	for lane := range lanes {
+		for s.outbox.sending[lane] < s.parallel && s.startNext(ctx, lane) {
+		}
+	}
+}
+
+func (s *sender) startNext(ctx context.Context, lane int) bool {
+	o := &s.outbox
+	n := min(len(o.queues[lane]), s.batch)
+	if n == 0 || ctx.Err() != nil {
+		return false
+	}
+	events := o.queues[lane][:n]
+	o.queues[lane] = o.queues[lane][n:]
+	o.sending[lane]++
+	for _, event := range events {
+		o.busy[event.Finding.ID] = true
+	}
+	o.start(func() { o.done <- delivery{lane, events, s.send(ctx, events)} })
+	return true
+}
+
+// finish records how a send went. After a failure its place stays empty until the next round, which spares a receiver that is down.
+func (s *sender) finish(ctx context.Context, d delivery) {
+	o := &s.outbox
+	o.sending[d.lane]--
+	for _, event := range d.events {
+		delete(o.busy, event.Finding.ID)
+		if d.err != nil {
+			r := o.retries[event.Key]
+			o.retries[event.Key] = retry{r.failures + 1, s.mono() + min(roundEvery<<min(r.failures, 8), maxPause)}
+			continue
+		}
+		delete(s.standing, event.Finding.ID)
+		delete(o.retries, event.Key)
+		if event.Change != repeated {
+			s.ledger.told(event, s.wall())
+			s.sent.Add(1)
+		}
+	}
+	if d.err == nil {
+		s.startNext(ctx, d.lane)
+	} else if ctx.Err() == nil {
+		if s.failed.Add(1); s.mono() >= o.warnAt {
+			o.warnAt = s.mono() + maxPause
+			slog.Warn("an alert was not delivered, and will be tried again", "receiver", s.name, "finding", d.events[0].Finding.ID, "err", d.err)
+		}
+	}
+}

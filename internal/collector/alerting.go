@@ -1,0 +1,47 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/alert"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/creds"
+)
+
+// addAlerts has this node send alerts whenever it leads.
+func (c *Collector) addAlerts(alerts *alert.Alerter) {
+	peers := func() []string {
+		return slices.DeleteFunc(slices.Clone(c.node.Members()), func(address string) bool { return address == c.cfg.Address })
+	}
+	c.Handle("GET "+alert.PathConfig, creds.Collector, alerts)
+	c.tasks = append(c.tasks, func(ctx context.Context) { alerts.FollowPeers(ctx, peers, c.node.Transport()) })
+	c.OnLead(func(ctx context.Context, l *Leader) { alerts.Run(ctx, alertStore{l}) })
+	c.alertNotices = alerts.Notices
+}
+
+// alertStore is a Leader as an alert.Store.
+type alertStore struct{ *Leader }
+
+func (s alertStore) Changes(ctx context.Context, after uint64) ([]api.Finding, error) {
+	return s.Findings(ctx, store.FindingQuery{After: after, Limit: defaultPage})
+}
+
+func (s alertStore) Open(ctx context.Context) ([]api.Finding, uint64, error) {
+	totals, err := s.Totals(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	open, err := s.Findings(ctx, store.FindingQuery{State: api.Open})
+	return open, totals.Revision, err
+}
+
+func (s alertStore) Finding(ctx context.Context, id string) (*api.Finding, error) {
+	f, err := s.Leader.Finding(ctx, id)
+	if errors.Is(err, store.ErrNotFound) {
+		return nil, nil
+	}
+	return f, err
+}
