@@ -46,7 +46,7 @@ func (l *lab) build() (err error) {
 		return err
 	}
 	if s.Background > 0 {
-		if _, err := l.fabric.Start(fabric.Background(c, s.Background)); err != nil {
+		if _, err := l.fabric.Start(s.BackgroundFault()); err != nil {
 			return err
 		}
 	}

@@ -134,3 +134,11 @@ func (s Spec) tors() int {
 func (s Spec) Uplinks(t Tier) int {
 	return [...]int{Host: s.tors(), ToR: s.ECMP, Agg: s.AggUplinks, Spine: s.SpineUplinks, Core: 0}[t]
 }
+
+// LongestPath returns the number of links between the hosts that are furthest apart.
+func (s Spec) LongestPath() (links int) {
+	for tier := Host; s.Uplinks(tier) > 0; tier++ {
+		links += 2
+	}
+	return links
+}

@@ -16,6 +16,7 @@ func (f Fault) Check() error {
 		{"rate", f.Rate, 1}, {"tuple_share", f.TupleShare, 1}, {"min_bytes", float64(f.MinBytes), 65535},
 		{"ms", f.MS, 60e3}, {"jitter_ms", f.JitterMS, 60e3}, {"hold_ms", f.HoldMS, 60e3},
 		{"converge_ms", f.ConvergeMS, 86400e3}, {"count", float64(f.Count), 1e9},
+		{"per_bit", f.PerBit, 1}, {"pair_share", f.PairShare, 1}, {"load", f.Load, 100}, {"queue_ms", f.QueueMS, 1000},
 	} {
 		if !(n.value >= 0 && n.value <= n.max) {
 			return fmt.Errorf("%s is %v; it must be 0 to %.0f", n.name, n.value, n.max)
@@ -28,15 +29,21 @@ func (f Fault) Check() error {
 		return fmt.Errorf("dscp is %d; it must be 0 to 63", *f.DSCP)
 	}
 	switch f.Do {
-	case "drop", "duplicate":
-		return need(f.Rate > 0, f.Do+" needs a rate above 0")
+	case "drop":
+		return need(f.Rate > 0 || f.PerBit > 0, "drop needs a rate above 0, or per_bit")
+	case "duplicate":
+		return need(f.Rate > 0, "duplicate needs a rate above 0")
+	case "blackhole":
+		return need(f.Victims != nil || f.PairShare > 0, "blackhole needs to, or a pair_share above 0")
+	case "congest":
+		return need(f.Load > 0 && f.QueueMS > 0, "congest needs load and queue_ms above 0")
 	case "delay":
 		return need(f.MS+f.JitterMS > 0, "delay needs ms or jitter_ms above 0")
 	case "reorder":
 		return need(f.Rate > 0 && f.HoldMS > 0, "reorder needs rate and hold_ms above 0")
 	case "flip":
 		return f.checkFlip()
-	case "link_down":
+	case "link_down", "drain":
 		return oneOf("rehash", f.Rehash, "modulo", "resilient")
 	}
 	return fmt.Errorf("%q is not a port event", f.Do)

@@ -57,7 +57,7 @@ func oneOf(field, value string, allowed ...string) error {
 }
 
 // Links checks a fault and returns the indexes of its links, each once.
-// A link_down gets both directions.
+// A fault that moves routes gets both directions.
 func (c Config) Links(f Fault) ([]int, error) {
 	if err := f.Check(); err != nil {
 		return nil, err
@@ -72,7 +72,7 @@ func (c Config) Links(f Fault) ([]int, error) {
 			return nil, fmt.Errorf("the topology has no link %s", l)
 		}
 		ids = append(ids, id)
-		if f.Do == "link_down" {
+		if f.MovesRoutes() {
 			ids = append(ids, id^1)
 		}
 	}

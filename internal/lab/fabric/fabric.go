@@ -7,15 +7,20 @@ import (
 	"dropsight/internal/api"
 )
 
-// Fabric carries packets between the hosts' namespaces, and harms them on request.
+// Routing is a fabric's faults, and the routes that result.
 // Links are named as in the lab's true topology. Its methods may be called concurrently.
-type Fabric interface {
+type Routing interface {
 	// Start begins a fault and returns the moment it took effect.
 	Start(f Fault) (time.Time, error)
 	// Stop ends the fault with that ID.
 	Stop(id string) error
 	// Route returns the links that a five-tuple crosses now.
 	Route(t api.Tuple) []api.Link
+}
+
+// Fabric carries packets between the hosts' namespaces, and harms them on request.
+type Fabric interface {
+	Routing
 	// Counts returns totals since the fabric was built.
 	Counts() Counts
 	// Coverage returns what probes have visited since the last call.
@@ -27,7 +32,11 @@ type Fabric interface {
 type Fault struct {
 	ID    string // unique, and copied into Harm.Event
 	Links []api.Link
-	Do    string // "drop", "delay", "reorder", "duplicate", "flip" or "link_down"
+	Do    string // a port event, as the scenario file spells it
+	// Weights scale Rate, link by link, and need Links in the order of the topology. Nil means 1 for all.
+	Weights []float64
+	// Victims are the hosts whose traffic a blackhole discards. Nil means all.
+	Victims []string
 	Params
 }
 
@@ -38,6 +47,11 @@ type Params struct {
 	MinBytes   int     `yaml:"min_bytes"`
 	TupleShare float64 `yaml:"tuple_share"`
 	DSCP       *int    `yaml:"dscp"` // harm only this class
+	PerBit     float64 `yaml:"per_bit"`
+	PairShare  float64 `yaml:"pair_share"`
+
+	Load    float64 `yaml:"load"` // the mean of other traffic, as a share of the line rate
+	QueueMS float64 `yaml:"queue_ms"`
 
 	MS       float64 `yaml:"ms"`
 	JitterMS float64 `yaml:"jitter_ms"`

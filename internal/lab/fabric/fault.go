@@ -1,6 +1,9 @@
 package fabric
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // countedRate spreads a flip that has only a count over many trains, yet spends it quickly.
 const countedRate = 1.0 / 64
@@ -23,8 +26,16 @@ func Millis(ms float64) time.Duration { return time.Duration(ms * float64(time.M
 
 // Change returns the Harm.Change of the packets that f harms.
 func (f Fault) Change() string {
-	if f.Do == "link_down" {
+	if f.Do == "link_down" || f.Do == "blackhole" || f.Do == "congest" {
 		return "drop"
 	}
 	return f.Do
+}
+
+// MovesRoutes reports whether routes avoid f's cables once they have converged.
+func (f Fault) MovesRoutes() bool { return f.Do == "link_down" || f.Do == "drain" }
+
+// DropChance returns the probability that Rate or PerBit drops a packet of that IP length.
+func (p Params) DropChance(bytes float64) float64 {
+	return 1 - (1-p.Rate)*math.Pow(1-p.PerBit, 8*bytes)
 }

@@ -36,7 +36,7 @@ func cpuTime(who int) time.Duration {
 func BenchmarkFleet(b *testing.B) {
 	spec := clos.Spec{Hosts: [][][]int{slices.Collect(slices.Chunk(slices.Repeat([]int{20}, *fleetRacks), 17))}, ECMP: 16, AggUplinks: 4}
 	r := newRig(b, kinds[0], spec, fabric.Config{})
-	must(r.Start(fabric.Background(r.config.Clos, 1e-5)))
+	must(r.Start(r.config.Background(1e-5, 0)))
 	hosts := r.config.Hosts
 	var sockets []int
 	var peers []netip.Addr

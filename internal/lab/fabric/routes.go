@@ -16,7 +16,7 @@ const (
 	Modulo           // every flow of its group is hashed again
 )
 
-// Withdraws adds a link_down's links to the argument of Routes.Withdraw.
+// Withdraws adds the links of a link_down or a drain to the argument of Routes.Withdraw.
 func (p Params) Withdraws(links []int, down map[int]Rehash) {
 	style := Modulo
 	if p.Rehash == "resilient" {

@@ -30,6 +30,7 @@ type Event struct {
 	Switch string                        `yaml:"switch"` // every link into it
 	Agent  *clos.AgentSelector           `yaml:"agent"`
 	Agents selectors[clos.AgentSelector] `yaml:"agents"`
+	To     selectors[clos.AgentSelector] `yaml:"to"` // whose traffic a blackhole discards
 	Node   string                        `yaml:"node"`
 
 	Pick    int     `yaml:"pick"`    // draw this many of the selected, anew at each repetition
@@ -56,8 +57,9 @@ type Event struct {
 	Cause  api.Cause `yaml:"cause"`
 
 	// What the selectors resolved to.
-	Links []api.Link `yaml:"-"`
-	Hosts []string   `yaml:"-"`
+	Links   []api.Link `yaml:"-"`
+	Hosts   []string   `yaml:"-"`
+	Victims []string   `yaml:"-"` // of To
 }
 
 // The values of Expect.
@@ -92,7 +94,7 @@ func (e *Event) resolve(written *yaml.Node, s *Scenario) error {
 	if _, stated := fields["for"]; stated && e.For == 0 && !k.instant {
 		e.For = 1e-9 // over at once, as opposed to never
 	}
-	if _, stated := fields["rate"]; !stated && e.Do == "drop" && e.TupleShare > 0 {
+	if _, stated := fields["rate"]; !stated && e.Do == "drop" && e.TupleShare > 0 && e.PerBit == 0 {
 		e.Rate = 1
 	}
 	e.PPS, e.Share, e.Mbit = cmp.Or(e.PPS, 20000), cmp.Or(e.Share, 1), cmp.Or(e.Mbit, 10)
@@ -102,11 +104,22 @@ func (e *Event) resolve(written *yaml.Node, s *Scenario) error {
 	}
 	switch k.target {
 	case Ports:
-		return errors.Join(e.selectLinks(s.Clos), fabric.Fault{Do: e.Do, Params: e.Params}.Check())
+		if e.To != nil {
+			var err error
+			if e.Victims, err = union(e.To, s.Clos.SelectAgents); err != nil {
+				return fmt.Errorf("to: %w", err)
+			}
+		}
+		return errors.Join(e.selectLinks(s.Clos), e.Fault().Check())
 	case Agents:
 		return e.selectHosts(s.Clos)
 	}
 	return e.checkNode(s.Collectors)
+}
+
+// Fault is the fabric's part of a port event.
+func (e *Event) Fault() fabric.Fault {
+	return fabric.Fault{ID: e.ID, Links: e.Links, Do: e.Do, Params: e.Params, Victims: e.Victims}
 }
 
 func (e *Event) check() error {
@@ -123,6 +136,8 @@ func (e *Event) check() error {
 		return errors.New("before_start does not go with at, repeat or jitter")
 	case strings.HasSuffix(e.Do, "clock_jump") && e.ByS == 0:
 		return errors.New("it needs by_s")
+	case e.Do == "blackhole" && (e.Switch == "" || e.Pick > 0):
+		return errors.New("it needs switch, and takes no pick")
 	case e.Do == "agent_join" && (e.For != 0 || e.Repeat != nil):
 		return errors.New("an agent joins once, and stays")
 	}

@@ -29,12 +29,15 @@ var targetFields = map[Target]string{
 }
 
 var kinds = map[string]kind{
-	"drop":      {target: Ports, fields: "rate burst min_bytes tuple_share dscp"},
+	"drop":      {target: Ports, fields: "rate per_bit burst min_bytes tuple_share dscp"},
 	"delay":     {target: Ports, fields: "ms jitter_ms rate min_bytes tuple_share dscp"},
 	"reorder":   {target: Ports, fields: "rate hold_ms min_bytes tuple_share dscp"},
 	"duplicate": {target: Ports, fields: "rate min_bytes tuple_share dscp"},
 	"flip":      {target: Ports, fields: "rate count offset offsets field bit mode checksum min_bytes tuple_share dscp"},
 	"link_down": {target: Ports, fields: "converge_ms rehash"},
+	"drain":     {target: Ports, fields: "rehash"},
+	"congest":   {target: Ports, fields: "load queue_ms"},
+	"blackhole": {target: Ports, fields: "to pair_share"},
 
 	"agent_kill":  {target: Agents, fields: "empty_disk", blinds: true},
 	"agent_stop":  {target: Agents, fields: "empty_disk", blinds: true},

@@ -46,16 +46,18 @@ type Scenario struct {
 	Family       string `yaml:"family"`
 	Control      string `yaml:"control"`
 
-	Tolerance       Tolerance         `yaml:"tolerance"`
-	RequireCoverage bool              `yaml:"require_coverage"`
-	Background      float64           `yaml:"background"` // loss on the longest paths
-	NoOffloads      bool              `yaml:"no_offloads"`
-	SilentSwitches  clos.List[string] `yaml:"silent_switches"`
-	Stale           *Stale            `yaml:"stale_topology"`
-	Classes         clos.List[int]    `yaml:"classes"`
-	TickMS          float64           `yaml:"tick_ms"`
-	Train           int               `yaml:"train"`
+	Tolerance        Tolerance         `yaml:"tolerance"`
+	RequireCoverage  bool              `yaml:"require_coverage"`
+	Background       float64           `yaml:"background"`        // loss on the longest paths
+	BackgroundSpread float64           `yaml:"background_spread"` // how much it differs from link to link
+	NoOffloads       bool              `yaml:"no_offloads"`
+	SilentSwitches   clos.List[string] `yaml:"silent_switches"`
+	Stale            *Stale            `yaml:"stale_topology"`
+	Classes          clos.List[int]    `yaml:"classes"`
+	TickMS           float64           `yaml:"tick_ms"`
+	Train            int               `yaml:"train"`
 
+	Text         []byte     `yaml:"-"` // the file
 	Clos         *clos.Clos `yaml:"-"`
 	TopologyFile []byte     `yaml:"-"` // what the collectors are told
 	Timeline     []Action   `yaml:"-"` // in order of At
@@ -85,6 +87,11 @@ func (s *Scenario) FabricConfig() fabric.Config {
 	}
 }
 
+// BackgroundFault is the scenario's background loss. Its rate may be 0.
+func (s *Scenario) BackgroundFault() fabric.Fault {
+	return s.FabricConfig().Background(s.Background, s.BackgroundSpread)
+}
+
 // Load reads a scenario file.
 func Load(path string) (*Scenario, error) {
 	f, err := os.Open(path)
@@ -108,7 +115,7 @@ func Parse(text []byte) (*Scenario, error) {
 	if len(text) > maxBytes {
 		return nil, fmt.Errorf("a scenario holds %d MiB at most", maxBytes>>20)
 	}
-	s := &Scenario{}
+	s := &Scenario{Text: text}
 	var written struct{ Events []yaml.Node }
 	if err := decode(text, s, &written); err != nil {
 		return nil, err
@@ -144,6 +151,7 @@ func (s *Scenario) resolve() (err error) {
 		within("duration", float64(s.Duration), 0, maxSeconds),
 		within("tolerance: misses", float64(s.Tolerance.Misses), 0, maxActions),
 		within("background", s.Background, 0, 0.1),
+		within("background_spread", s.BackgroundSpread, 0, 3),
 		within("tick_ms", s.TickMS, 0, 1000),
 		within("train", float64(s.Train), 0, 128),
 		oneOf("profile", s.Profile, "standard", "precise"),

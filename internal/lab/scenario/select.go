@@ -51,7 +51,7 @@ func union[S any, T comparable](selectors []S, pick func(S) ([]T, error)) (all [
 func (e *Event) selectLinks(c *clos.Clos) (err error) {
 	switch port, ports, device := e.Port != nil, e.Ports != nil, e.Switch != ""; {
 	case port && !ports && !device:
-		if e.Do == "link_down" && e.Port.Direction == nil {
+		if e.Fault().MovesRoutes() && e.Port.Direction == nil {
 			e.Port.Direction = clos.List[string]{"up"} // it takes both anyway
 		}
 		e.Links = make([]api.Link, 1)

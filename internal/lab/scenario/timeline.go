@@ -11,7 +11,6 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"dropsight/internal/api"
-	"dropsight/internal/lab/fabric"
 )
 
 // BackgroundID stands for the scenario's background loss in the truth log.
@@ -33,11 +32,6 @@ func (a *Action) Until() Seconds {
 		return Seconds(math.Inf(1))
 	}
 	return a.At + a.For
-}
-
-// Fault is the fabric's part of a port event.
-func (a *Action) Fault() fabric.Fault {
-	return fabric.Fault{ID: a.ID, Links: a.Links, Do: a.Do, Params: a.Params}
 }
 
 // drawTimeline also extends the run to the end of its last event.

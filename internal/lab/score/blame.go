@@ -10,7 +10,7 @@ import (
 	"dropsight/internal/render"
 )
 
-// checkBlames counts the links that any version of a finding held responsible for harm that they did not do.
+// checkBlames counts the links that any version of a finding held responsible for harm that they did not do, or not then.
 // A shortlist is honest if one of its links did.
 func (j *judge) checkBlames() {
 	s := j.score
@@ -21,7 +21,7 @@ func (j *judge) checkBlames() {
 		told := false
 		for _, v := range h.versions {
 			links := blamed(&v.Finding)
-			if len(links) == 0 || j.justified(h, &v, links) {
+			if len(links) == 0 || j.justified(h, &v) {
 				continue
 			}
 			for _, l := range links {
@@ -30,38 +30,64 @@ func (j *judge) checkBlames() {
 				}
 			}
 			if !told {
-				j.fail("false blame: at %s, %s finding %s named %s", j.clock(v.At), v.Finding.Kind, v.Finding.ID, render.Where(&v.Finding))
+				j.fail("false blame: at %s, %s finding %s named %s for %s to %s", j.clock(v.At), v.Finding.Kind, v.Finding.ID, render.Where(&v.Finding), j.clock(v.evidence.Start), j.clock(v.evidence.End))
 			}
-			told = true
+			told, h.falseBlame = true, true
 		}
 	}
 	s.FalseBlames = len(s.FalselyBlamed)
 }
 
-func (j *judge) justified(h *history, v *version, links []api.Link) bool {
-	if d := v.Finding.Device; d != "" && !j.switchFails(d, Span{End: v.At}) {
-		return false
+// justified reports whether one of the links did such harm at the time that the version gives.
+func (j *judge) justified(h *history, v *version) bool {
+	explains := func(f *fault) bool { return f.during(v) && j.explains(f, h, &v.Finding) }
+	if d := v.Finding.Device; d != "" {
+		return j.switchFails(d, func(f *fault) bool { return f.Do != "blackhole" && explains(f) }) ||
+			slices.ContainsFunc(j.faults, func(f *fault) bool { return f.Do == "blackhole" && f.Switch == d && explains(f) })
 	}
-	return slices.ContainsFunc(links, func(l api.Link) bool {
-		return slices.ContainsFunc(j.onLink[l], func(f *fault) bool { return f.Start.Before(v.At) && f.explains(v.Finding.Kind, h) })
-	})
+	return j.couldBeBackground(v) || slices.ContainsFunc(j.culprits(v), explains)
 }
 
-// explains reports whether the fault could rightly lead to a finding of that kind.
-func (f *fault) explains(kind api.Kind, h *history) bool {
-	switch {
-	case f.Expect == scenario.ExpectNothing:
+// culprits returns the faults at a version's time and place. One that blames no link could be about any place.
+func (j *judge) culprits(v *version) (faults []*fault) {
+	links := blamed(&v.Finding)
+	for _, f := range j.faults {
+		if f.during(v) && (len(links) == 0 || slices.ContainsFunc(links, f.lies)) && (!j.faint(f) || slight(&v.Finding)) {
+			faults = append(faults, f)
+		}
+	}
+	return faults
+}
+
+// faint reports whether the fault leaves its port's loss under the line between a warning and a page.
+func (j *judge) faint(f *fault) bool {
+	return f.Do == "drop" && j.worstRate(f)+j.background[f.link] < pageRate
+}
+
+// slight reports whether a finding claims no more than a faint loss.
+func slight(f *api.Finding) bool { return f.Graded() == api.Warning && f.LossRateLow < pageRate }
+
+// couldBeBackground reports whether a version is a fair account of the scenario's background loss.
+func (j *judge) couldBeBackground(v *version) bool {
+	return j.Scenario.Background > 0 && slight(&v.Finding) && (v.Finding.Kind == api.Loss || v.Finding.Kind == api.Unknown)
+}
+
+// explains reports whether the fault could rightly lead to a finding of that kind and weight.
+func (j *judge) explains(f *fault, h *history, finding *api.Finding) bool {
+	switch kind := finding.Kind; {
+	case f.Expect == scenario.ExpectNothing || j.faint(f) && !slight(finding):
 		return false
 	case kind == f.kind() || kind == api.Unknown && f.kind() != "":
 		return true
+	case f.Do == "congest":
+		return kind != api.Corruption // checkPages objects to any other kind
 	case kind != api.Loss:
 		return false
 	case f.Do == "flip":
-		return f.vanished
+		return f.Vanished
 	}
 	// A probe that is over 2 s late may pass for lost, until it comes.
-	late := time.Duration((f.MS + f.JitterMS + f.HoldMS) * float64(time.Millisecond))
-	return late > 2*time.Second && !h.stands()
+	return f.lateness() > 2*time.Second && !h.stands()
 }
 
 // checkStaleTopology demands that a wrong topology file is noticed, and a right one is not doubted.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/fabric"
 	"dropsight/internal/lab/scenario"
 )
 
@@ -16,15 +17,20 @@ type fault struct {
 	id     string
 	link   api.Link
 	active Span // when it did harm
+	// rerouted: it is a cable that went down, and routes moved around it in good time.
+	rerouted bool
 }
 
 func (j *judge) addFaults(e *Event) {
+	if e.Do == "drain" {
+		return
+	}
 	links := e.Links
 	if e.Do == "link_down" {
 		links = slices.Clone(links)
 		for _, l := range e.Links {
-			if back := (api.Link{FromDevice: l.ToDevice, FromPort: l.ToPort, ToDevice: l.FromDevice, ToPort: l.FromPort}); !slices.Contains(links, back) {
-				links = append(links, back)
+			if !slices.Contains(links, reverse(l)) {
+				links = append(links, reverse(l))
 			}
 		}
 	}
@@ -33,11 +39,11 @@ func (j *judge) addFaults(e *Event) {
 		if len(links) > 1 {
 			f.id = fmt.Sprintf("%s/%d", e.ID, i+1)
 		}
-		if e.Do == "link_down" {
-			f.active.End = earlier(e.End, e.Start.Add(time.Duration(e.ConvergeMS*float64(time.Millisecond))))
-		}
-		if h := j.Truth.harm[harmKey{e.ID, l}]; h != nil {
+		if h := j.Truth.Harm[harmKey{e.ID, l}]; h != nil {
 			f.harm = *h
+		}
+		if f.rerouted = j.routedAround(e, l); f.rerouted {
+			f.active.End = e.Converged()
 		}
 		j.faults, j.onLink[l] = append(j.faults, f), append(j.onLink[l], f)
 	}
@@ -45,8 +51,28 @@ func (j *judge) addFaults(e *Event) {
 
 // kind is the kind of finding that describes the fault. Duplication has none.
 func (f *fault) kind() api.Kind {
-	return map[string]api.Kind{"drop": api.Loss, "link_down": api.Loss, "flip": api.Corruption, "delay": api.Delay, "reorder": api.Delay}[f.Do]
+	switch f.Do {
+	case "drop", "link_down", "blackhole":
+		return api.Loss
+	case "congest":
+		return api.Congestion
+	case "flip":
+		return api.Corruption
+	case "delay", "reorder":
+		return api.Delay
+	}
+	return ""
 }
+
+func (f *fault) drops() bool { return f.kind() == api.Loss || f.kind() == api.Congestion }
+
+// plain reports whether the fault drops each packet with the same chance.
+func (f *fault) plain() bool {
+	return f.Do == "drop" && f.Burst == nil && f.MinBytes == 0 && f.TupleShare == 0 && f.DSCP == nil && f.PerBit == 0
+}
+
+// worstRate is the chance that a drop takes the longest packet that it applies to.
+func (j *judge) worstRate(f *fault) float64 { return f.DropChance(float64(j.Scenario.Clos.Spec.MTU)) }
 
 // binds reports whether the fault has to be found.
 func (j *judge) binds(f *fault) bool {
@@ -58,30 +84,43 @@ func (j *judge) binds(f *fault) bool {
 
 // promised reports whether the fault dropped 0.03% of its port's probes for 2 s, before a healthy witness.
 func (j *judge) promised(f *fault) bool {
-	const step, slack = 10 * time.Millisecond, 30 * time.Millisecond // timers are not exact
-	lasted := f.active.End.Sub(f.active.Start)
-	if f.kind() != api.Loss || lasted < floorTime-slack || f.For > 0 && f.For.Duration() < floorTime {
+	if f.kind() != api.Loss || f.For > 0 && f.For.Duration() < floorTime {
 		return false
 	}
-	share := f.Rate
-	switch {
-	case f.Do == "link_down":
-		share = 1
-	case f.Burst != nil || f.MinBytes > 0 || f.TupleShare > 0 || f.DSCP != nil:
-		// How much of the traffic such a fault catches shows only in the log.
-		crossed := float64(j.Counts.PerLink[f.link]) * lasted.Seconds() / j.End.Sub(j.Zero).Seconds()
-		share = min(f.Rate, float64(f.probes)/max(crossed, 1))
-		if f.Burst != nil && f.last.Sub(f.first) < floorTime/2 {
-			return false // all of it fell in one moment of congestion
-		}
-	}
-	if share < floorRate {
-		return false
+	if f.Do == "blackhole" {
+		return j.holeIsDue(f)
 	}
 	hosts := scenario.HostsBelow(j.Scenario.Clos, f.link)
+	return j.share(f) >= floorRate && f.watched(func(t time.Time) bool {
+		return slices.ContainsFunc(hosts, func(h string) bool { return !j.blind(h, t, lossHeld) })
+	})
+}
+
+// share returns the part of its port's probes that a drop or a dead cable took.
+func (j *judge) share(f *fault) float64 {
+	switch {
+	case f.Do == "link_down":
+		return 1
+	case f.plain():
+		return f.Rate
+	case f.Burst != nil && f.Last.Sub(f.First) < floorTime/2:
+		return 0 // all of it fell in one moment
+	}
+	most := j.worstRate(f)
+	if b := f.Burst; b != nil {
+		most *= b.OnMS / (b.OnMS + b.OffMS)
+	}
+	// How much of the traffic such a fault catches shows only in the log.
+	crossed := float64(j.Counts.PerLink[f.link]) * f.active.End.Sub(f.active.Start).Seconds() / j.End.Sub(j.Zero).Seconds()
+	return min(most, float64(f.Probes)/max(crossed, 1))
+}
+
+// watched reports whether the fault had a witness for 2 s in all.
+func (f *fault) watched(witnessed func(time.Time) bool) bool {
+	const step, slack = 10 * time.Millisecond, 30 * time.Millisecond // timers are not exact
 	var watched time.Duration
 	for t := f.active.Start; t.Before(f.active.End) && watched < floorTime; t = t.Add(step) {
-		if slices.ContainsFunc(hosts, func(h string) bool { return !j.blind(h, t, lossHeld) }) {
+		if witnessed(t) {
 			watched += step
 		}
 	}
@@ -99,8 +138,8 @@ func (j *judge) find(f *fault) (*history, *version) {
 		}
 		for i := range h.versions {
 			v := &h.versions[i]
-			if v.At.After(f.Start) && v.evidence.overlaps(turn) && v.Finding.State != api.Withdrawn && j.names(&v.Finding, f) {
-				if first == nil || v.At.Before(first.At) {
+			if v.At.After(f.Start) && v.evidence.overlaps(turn) && f.during(v) && v.Finding.State != api.Withdrawn && j.names(&v.Finding, f) {
+				if first == nil || f.fitsBetter(h, v, best, first) {
 					best, first = h, v
 				}
 				break
@@ -110,6 +149,15 @@ func (j *judge) find(f *fault) (*history, *version) {
 	return best, first
 }
 
+// fitsBetter reports whether one finding and version suits a fault better than another. Mostly that is the earlier.
+// Any link of its switch names a black hole, so there a finding that says who is unreachable comes first.
+func (f *fault) fitsBetter(h *history, v *version, rival *history, its *version) bool {
+	if a, b := len(h.final.Unreachable) > 0, len(rival.final.Unreachable) > 0; f.Do == "blackhole" && a != b {
+		return a
+	}
+	return v.At.Before(its.At)
+}
+
 // names reports whether a finding gives the fault's link alone, the shortlist that the
 // topology allows, or the switch that failed as a whole.
 func (j *judge) names(finding *api.Finding, f *fault) bool {
@@ -117,12 +165,31 @@ func (j *judge) names(finding *api.Finding, f *fault) bool {
 	switch {
 	case finding.Kind != f.kind():
 		return false
+	case f.Do == "blackhole":
+		return finding.Device == f.Switch || finding.Device == "" && slices.ContainsFunc(links, f.lies)
 	case finding.Device != "":
-		return (finding.Device == f.link.ToDevice || finding.Device == f.link.FromDevice) && j.switchFails(finding.Device, f.active)
-	case f.probes == 0 || !slices.Contains(links, f.link):
+		return touches(f.link, finding.Device) && j.switchFails(finding.Device, func(o *fault) bool { return o.kind() == f.kind() && o.active.overlaps(f.active) })
+	case f.Do == "link_down":
+		return slices.ContainsFunc(links, f.lies) && (subset(links, j.group(f.link)) || f.Expect == scenario.ExpectShortlist)
+	case f.Probes == 0 || !slices.Contains(links, f.link):
 		return false
 	}
 	return len(links) == 1 || sameLinks(links, j.twins[f.link]) || f.Expect == scenario.ExpectShortlist
+}
+
+// lies reports whether a finding that lists l points at the fault.
+func (f *fault) lies(l api.Link) bool {
+	return l == f.link || f.Do == "link_down" && l == reverse(f.link) || f.Do == "blackhole" && touches(l, f.Switch)
+}
+
+// during reports whether a version's times overlap the fault's.
+func (f *fault) during(v *version) bool {
+	return f.Start.Before(v.At) && f.active.widened(timeSlack, timeSlack+f.lateness()).overlaps(v.evidence)
+}
+
+// lateness is the longest that the fault holds a packet.
+func (f *fault) lateness() time.Duration {
+	return fabric.Millis(f.MS + f.JitterMS + f.HoldMS + f.QueueMS)
 }
 
 // turn is the time around a fault that is nearer to it than to the link's previous and next ones.
@@ -131,7 +198,7 @@ func (j *judge) turn(f *fault) Span {
 	turn := f.active.widened(ages, ages)
 	for _, o := range j.onPort(f) {
 		switch {
-		case o.kind() != f.kind() || o.probes == 0:
+		case o.kind() != f.kind() || o.Probes == 0:
 		case o.active.End.Before(f.active.Start):
 			turn.Start = later(turn.Start, o.active.End.Add(f.active.Start.Sub(o.active.End)/2))
 		case o.active.Start.After(f.active.End):
@@ -150,8 +217,8 @@ func (j *judge) onPort(f *fault) (faults []*fault) {
 	return faults
 }
 
-// switchFails reports whether more than half of the links into a switch, or out of it, had a fault in that time.
-func (j *judge) switchFails(name string, during Span) bool {
+// switchFails reports whether more than half of the links into a switch, or out of it, had a fault that counts.
+func (j *judge) switchFails(name string, counts func(*fault) bool) bool {
 	c := j.Scenario.Clos
 	d, ok := c.Named(name)
 	if !ok {
@@ -161,7 +228,7 @@ func (j *judge) switchFails(name string, during Span) bool {
 	var faulty [2]int
 	for _, out := range links {
 		for direction := range faulty {
-			if slices.ContainsFunc(j.onLink[c.API(out^direction)], func(f *fault) bool { return f.active.overlaps(during) }) {
+			if slices.ContainsFunc(j.onLink[c.API(out^direction)], counts) {
 				faulty[direction]++
 			}
 		}
@@ -194,7 +261,7 @@ func (j *judge) cutsControl(f *fault) bool {
 }
 
 func (j *judge) hampersControl(f *fault) bool {
-	return j.Scenario.InBand() && (f.Do == "link_down" || f.Rate >= 0.05 && (f.Do == "drop" || f.Do == "flip"))
+	return j.Scenario.InBand() && (f.Do == "link_down" || f.Do == "blackhole" || f.Do == "congest" || f.Rate >= 0.05 && (f.Do == "drop" || f.Do == "flip"))
 }
 
 func (j *judge) cutsWitnesses(e *Event, f *fault) bool {
@@ -202,12 +269,12 @@ func (j *judge) cutsWitnesses(e *Event, f *fault) bool {
 		return false
 	}
 	cut := 0
-	for _, h := range f.early {
-		if slices.Contains(e.Hosts, h.receiver) {
+	for _, h := range f.Early {
+		if slices.Contains(e.Hosts, h.Receiver) {
 			cut++
 		}
 	}
-	return 2*cut > len(f.early)
+	return 2*cut > len(f.Early)
 }
 
 // costsMajority reports whether, at the start of e, half of the collectors or more were out of action.

@@ -25,14 +25,14 @@ func (j *judge) checkFlips() {
 		}
 		return counts[f]
 	}
-	for _, p := range j.Truth.flips {
-		if !p.trace {
-			s.FlipsInjected += len(p.flips)
+	for _, p := range j.Truth.Flipped {
+		if !p.Trace {
+			s.FlipsInjected += len(p.Flips)
 		}
-		certain := !p.trace && j.listening(p)
-		for _, f := range p.flips {
+		certain := !p.Trace && j.listening(p)
+		for _, f := range p.Flips {
 			switch {
-			case p.to == "":
+			case p.To == "":
 			case certain:
 				of(f).certain++
 			default:
@@ -62,12 +62,12 @@ func (j *judge) checkFlips() {
 // listening reports whether the packet reached an agent that was running, and went on to run long enough to save it.
 func (j *judge) listening(p flipped) bool {
 	c := j.Scenario.Clos
-	if d, ok := c.Named(p.to); !ok || c.Devices[d].Service || p.at.Before(j.Zero) {
+	if d, ok := c.Named(p.To); !ok || c.Devices[d].Service || p.At.Before(j.Zero) {
 		return false
 	}
-	return !slices.ContainsFunc(j.onHost[p.to], func(e *Event) bool {
+	return !slices.ContainsFunc(j.onHost[p.To], func(e *Event) bool {
 		deafens := e.Blinds() && e.Do != "shaper" && e.Do != "firewall"
-		return deafens && e.blindness(flipHeld).holds(p.at)
+		return deafens && e.blindness(flipHeld).holds(p.At)
 	})
 }
 

@@ -2,25 +2,28 @@ package score
 
 import (
 	"slices"
+	"strings"
+	"time"
 
 	"dropsight/internal/api"
 )
 
 // history is every version of one finding that the lab saw.
 type history struct {
-	versions []version
-	final    api.Finding
-	gone     bool // it was seen, but is missing at the end
+	versions   []version
+	final      api.Finding
+	falseBlame bool
+	gone       bool // it was seen, but is missing at the end
 }
 
 type version struct {
 	Sighting
-	// evidence is roughly when the harm happened, by the finding's own account.
-	// It serves only to tell which of several events on a link or host the finding is about.
+	// evidence is when the harm happened, by the finding's own account.
 	evidence Span
 }
 
 func histories(r *Run) (all []*history) {
+	skewed := slices.ContainsFunc(r.Events, func(e Event) bool { return strings.HasPrefix(e.Do, "collector_clock_") })
 	byID := map[string]*history{}
 	add := func(s Sighting) *history {
 		h := byID[s.Finding.ID]
@@ -29,7 +32,7 @@ func histories(r *Run) (all []*history) {
 			byID[s.Finding.ID], all = h, append(all, h)
 		}
 		if len(h.versions) == 0 || h.final.Revision != s.Finding.Revision {
-			h.add(s)
+			h.add(s, skewed)
 		}
 		h.final = s.Finding
 		return h
@@ -43,7 +46,12 @@ func histories(r *Run) (all []*history) {
 	return all
 }
 
-func (h *history) add(s Sighting) {
+// add takes a finding's times as they stand, unless collectors' clocks are skewed. Then they count from its first sighting.
+func (h *history) add(s Sighting, skewed bool) {
+	if !skewed {
+		h.versions = append(h.versions, version{s, Span{s.Finding.Started, later(s.Finding.Started, s.Finding.LastSeen)}})
+		return
+	}
 	first := s
 	if len(h.versions) > 0 {
 		first = h.versions[0].Sighting
@@ -56,16 +64,33 @@ func (h *history) add(s Sighting) {
 // stands reports whether the finding is still there, and has not been taken back.
 func (h *history) stands() bool { return !h.gone && h.final.State != api.Withdrawn }
 
+// pagedBy reports whether the finding was critical by then, and still is.
+func (h *history) pagedBy(deadline time.Time) bool {
+	return h.final.Graded() == api.Critical &&
+		slices.ContainsFunc(h.versions, func(v version) bool { return v.Finding.Graded() == api.Critical && !v.At.After(deadline) })
+}
+
 // blamed returns the links that a finding holds responsible. An unknown one merely lists its suspects.
 func blamed(f *api.Finding) []api.Link {
-	switch {
-	case f.Link != nil:
-		return []api.Link{*f.Link}
-	case f.Kind == api.Unknown:
+	if f.Link == nil && f.Kind == api.Unknown {
 		return nil
+	}
+	return listed(f)
+}
+
+// listed returns the links that a finding holds responsible or suspects.
+func listed(f *api.Finding) []api.Link {
+	if f.Link != nil {
+		return []api.Link{*f.Link}
 	}
 	return f.Suspects
 }
+
+func reverse(l api.Link) api.Link {
+	return api.Link{FromDevice: l.ToDevice, FromPort: l.ToPort, ToDevice: l.FromDevice, ToPort: l.FromPort}
+}
+
+func touches(l api.Link, device string) bool { return l.FromDevice == device || l.ToDevice == device }
 
 func sameLinks(a, b []api.Link) bool { return subset(a, b) && subset(b, a) }
 

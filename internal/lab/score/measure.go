@@ -27,6 +27,9 @@ func (j *judge) measure() {
 		}
 	}
 	s.RepliesPeak, s.LabStalls = j.PeakICMP, len(j.Stalls)
+	for _, stall := range j.Stalls {
+		s.LabStalledSeconds = *rounded(s.LabStalledSeconds + stall.End.Sub(later(stall.Start, earlier(stall.End, j.Zero))).Seconds())
+	}
 	for _, n := range j.Counts.Limited {
 		s.RepliesLimited += n
 	}

@@ -91,7 +91,7 @@ func (r *rig) drop(event string, t api.Tuple, seconds ...float64) {
 // finding returns one whose evidence spans those times.
 func finding(id string, kind api.Kind, from, until float64) api.Finding {
 	return api.Finding{
-		ID: id, State: api.Open, Kind: kind, Started: at(from),
+		ID: id, State: api.Open, Kind: kind, Started: at(from), LastSeen: at(until),
 		From: api.Instant(from * 1e6), Until: api.Instant(until * 1e6),
 	}
 }

@@ -58,6 +58,9 @@ type Event struct {
 	Nodes []string // the collectors that it hit
 }
 
+// Converged returns when routes moved off the cables of a link_down or a drain, or would have.
+func (e *Event) Converged() time.Time { return e.Start.Add(fabric.Millis(e.ConvergeMS)) }
+
 // Sighting is one version of a finding, and when the API first showed it.
 type Sighting struct {
 	At      time.Time

@@ -11,8 +11,11 @@ import (
 
 // The promises' limits.
 const (
-	Deadline   = 15 * time.Second
-	floorRate  = 0.0003
+	Deadline  = 15 * time.Second
+	floorRate = 0.0003
+	pageRate  = 0.0001 // a port that loses less gets a warning
+	// timeSlack is how far a finding's own times may be from its fault's.
+	timeSlack  = 500 * time.Millisecond
 	floorTime  = 2 * time.Second
 	onsetMS    = 50
 	onsetLimit = onsetMS * time.Millisecond
@@ -25,6 +28,7 @@ type Score struct {
 	Failures []string `json:"failures"` // why it is not OK
 
 	Faults []Fault `json:"faults"`
+	Tally  Tally   `json:"tally"`
 	// Of the faults that had to be found. A percentile is null if it falls on a miss.
 	FaultsBinding int      `json:"faults_binding"`
 	Misses        int      `json:"misses"`
@@ -39,6 +43,8 @@ type Score struct {
 
 	FalseBlames   int        `json:"false_blames"`
 	FalselyBlamed []api.Link `json:"falsely_blamed"`
+	// Misgraded counts the other findings with a wrong severity, or with nothing behind them.
+	Misgraded int `json:"misgraded"`
 
 	HostEvents         int         `json:"host_events"`
 	HostEventsLabelled int         `json:"host_events_labelled"`
@@ -59,14 +65,15 @@ type Score struct {
 	PairsMissed int `json:"pairs_missed"`
 	FullMinutes int `json:"full_minutes"`
 
-	ProbesPerSecond float64 `json:"probes_per_second"`
-	SendsPerSecond  float64 `json:"sends_per_second"`
-	MbitPerSecond   float64 `json:"mbit_per_second"`
-	ThinnestPortPPS float64 `json:"thinnest_port_pps"`
-	LabDrops        uint64  `json:"lab_drops"`
-	LabStalls       int     `json:"lab_stalls"`
-	RepliesPeak     int     `json:"replies_per_switch_peak"`
-	RepliesLimited  uint64  `json:"replies_limited"`
+	ProbesPerSecond   float64 `json:"probes_per_second"`
+	SendsPerSecond    float64 `json:"sends_per_second"`
+	MbitPerSecond     float64 `json:"mbit_per_second"`
+	ThinnestPortPPS   float64 `json:"thinnest_port_pps"`
+	LabDrops          uint64  `json:"lab_drops"`
+	LabStalledSeconds float64 `json:"lab_stalled_seconds"`
+	LabStalls         int     `json:"lab_stalls"`
+	RepliesPeak       int     `json:"replies_per_switch_peak"`
+	RepliesLimited    uint64  `json:"replies_limited"`
 	// ThinnestPort has ThinnestPortPPS. ThinnestUntroubledPPS leaves out the links of hosts that an event kept from probing.
 	ThinnestPort          api.Link `json:"thinnest_port"`
 	ThinnestUntroubledPPS float64  `json:"thinnest_untroubled_pps"`
@@ -80,20 +87,31 @@ type Score struct {
 	Seconds         float64 `json:"seconds"`
 }
 
+// Spoilt reports whether the lab itself harmed the run: it dropped packets, or stood still for a second in all.
+func (s *Score) Spoilt() bool { return s.LabDrops > 0 || s.LabStalledSeconds >= 1 }
+
 // judge holds a run, arranged for the rules.
 type judge struct {
 	*Run
-	score    *Score
-	findings []*history
-	faults   []*fault
-	onLink   map[api.Link][]*fault
-	onHost   map[string][]*Event
-	twins    map[api.Link][]api.Link
+	score      *Score
+	findings   []*history
+	faults     []*fault
+	onLink     map[api.Link][]*fault
+	onHost     map[string][]*Event
+	twins      map[api.Link][]api.Link
+	background map[api.Link]float64
 }
 
 func newJudge(r *Run) *judge {
 	j := &judge{Run: r, findings: histories(r), onLink: map[api.Link][]*fault{}, onHost: map[string][]*Event{}, twins: r.Scenario.Twins()}
 	j.score = &Score{Name: r.Scenario.Name, Failures: []string{}, Faults: []Fault{}, FalselyBlamed: []api.Link{}, HostEventsOneByOne: []HostEvent{}}
+	if r.Scenario.Background > 0 {
+		j.background = map[api.Link]float64{}
+		b := r.Scenario.BackgroundFault()
+		for i, l := range b.Links {
+			j.background[l] = b.Rate * b.Weight(i)
+		}
+	}
 	for i := range r.Events {
 		e := &r.Events[i]
 		for _, h := range e.Hosts {
@@ -110,6 +128,8 @@ func Judge(r *Run) *Score {
 	j.score.Failures = append(j.score.Failures, r.Problems...)
 	j.checkFaults()
 	j.checkBlames()
+	j.checkPages()
+	j.checkCables()
 	j.checkHostEvents()
 	j.checkHealthyHosts()
 	j.checkFlips()
@@ -128,7 +148,7 @@ func Waiting(r *Run) bool {
 	j.checkFlips()
 	return len(j.score.Failures) > 0 || slices.ContainsFunc(j.faults, func(f *fault) bool {
 		h, _ := j.find(f)
-		return h == nil && j.binds(f) && f.probes > 0 || h != nil && f.Closes && h.final.State != api.Closed
+		return h == nil && j.binds(f) && f.Probes > 0 || h != nil && h.final.Graded() != api.Critical && j.mustPage(f) || h != nil && f.Closes && h.final.State != api.Closed
 	})
 }
 

@@ -61,34 +61,37 @@ func (j *judge) checkTimes(v *Fault, f *fault, finding *api.Finding) {
 func (j *judge) firstLoss(f *fault, device string) (first, seen time.Time) {
 	first, seen = f.End, f.End
 	for _, o := range j.faults {
-		if o.probes == 0 || o != f && (o.link.ToDevice != device && o.link.FromDevice != device || !o.active.overlaps(f.active)) {
+		if o.Probes == 0 || !f.sameCause(o) && (!touches(o.link, device) || o.kind() != f.kind() || !o.active.overlaps(f.active)) {
 			continue
 		}
-		first = earlier(first, o.first)
-		for _, h := range o.early {
-			if h.at.Before(seen) && !j.blind(h.sender, h.at, lossHeld) && !j.blind(h.receiver, h.at, lossHeld) && (device != "" || !j.crossesAnother(h, f)) {
-				seen = h.at
+		first = earlier(first, o.First)
+		for _, h := range o.Early {
+			if h.At.Before(seen) && !j.blind(h.Sender, h.At, lossHeld) && !j.blind(h.Receiver, h.At, lossHeld) && (device != "" || !j.crossesAnother(h, f)) {
+				seen = h.At
 			}
 		}
 	}
 	return first, later(first, seen)
 }
 
+// sameCause reports whether o is f, or the other direction of its dead cable.
+func (f *fault) sameCause(o *fault) bool { return o.Event == f.Event && f.lies(o.link) }
+
 func (j *judge) crossesAnother(h hit, f *fault) bool {
-	return slices.ContainsFunc(slices.Concat(j.routes(h.tuple, Span{h.at, h.at})...), func(l api.Link) bool {
-		return slices.ContainsFunc(j.onLink[l], func(o *fault) bool { return o != f && o.kind() == api.Loss && o.active.holds(h.at) })
+	return slices.ContainsFunc(slices.Concat(j.routes(h.Tuple, Span{h.At, h.At})...), func(l api.Link) bool {
+		return slices.ContainsFunc(j.onLink[l], func(o *fault) bool { return !f.sameCause(o) && o.drops() && o.active.holds(h.At) })
 	})
 }
 
 // lookalikes returns the moments, just before the fault's first loss, at which other faults dropped a probe whose path led over its link too.
 func (j *judge) lookalikes(f *fault) (moments []Span) {
-	before := Span{f.Start.Add(-confusable), f.first}
+	before := Span{f.Start.Add(-confusable), f.First}
 	for _, o := range j.faults {
-		if o == f || o.kind() != api.Loss || !o.active.overlaps(before) {
+		if o == f || !o.drops() || !o.active.overlaps(before) {
 			continue
 		}
-		for _, h := range o.early {
-			if at := (Span{h.at, h.at}); before.holds(h.at) && slices.Contains(slices.Concat(j.routes(h.tuple, at)...), f.link) {
+		for _, h := range o.Early {
+			if at := (Span{h.At, h.At}); before.holds(h.At) && slices.Contains(slices.Concat(j.routes(h.Tuple, at)...), f.link) {
 				moments = append(moments, at)
 			}
 		}
@@ -99,7 +102,7 @@ func (j *judge) lookalikes(f *fault) (moments []Span) {
 // clean reports whether nothing else dropped probes on the fault's link when it began.
 func (j *judge) clean(f *fault) bool {
 	return j.Scenario.Background == 0 && !slices.ContainsFunc(j.onLink[f.link], func(o *fault) bool {
-		return o != f && o.kind() == api.Loss && o.active.overlaps(Span{f.Start, f.first})
+		return o != f && o.drops() && o.active.overlaps(Span{f.Start, f.First})
 	})
 }
 

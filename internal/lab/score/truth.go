@@ -1,9 +1,7 @@
 package score
 
 import (
-	"maps"
 	"net/netip"
-	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -17,42 +15,46 @@ const earlyHits = 1024
 
 // Truth is a digest of the truth log. It is not safe for concurrent use.
 type Truth struct {
-	clos  *clos.Clos
-	harm  map[harmKey]*harm
-	flips []flipped
+	Harm    map[harmKey]*harm
+	Flipped []flipped
+
+	clos *clos.Clos
 }
 
 type harmKey struct {
-	event string
-	link  api.Link
+	Event string
+	Link  api.Link
 }
 
 // harm is what one event did to the probes on one link.
 type harm struct {
-	probes      int
-	first, last time.Time
-	early       []hit
-	tuples      map[api.Tuple]bool
-	vanished    bool // a flip kept a packet from its receiver, or changed whom it seems to be from or for
+	Probes, Trains int
+	First, Last    time.Time
+	Early          []hit
+	Pairs          map[pair]bool // whose packets of any kind were dropped
+	Vanished       bool          // a flip kept a packet from its receiver, or changed whom it seems to be from or for
 }
 
+// pair is a sender and a receiver, by name.
+type pair struct{ Sender, Receiver string }
+
 type hit struct {
-	at               time.Time
-	tuple            api.Tuple
-	sender, receiver string
+	At               time.Time
+	Tuple            api.Tuple
+	Sender, Receiver string
 }
 
 // flipped is one flipped packet.
 type flipped struct {
-	at    time.Time
-	to    string // the host that it reached, if any
-	trace bool
-	flips []api.Flip
+	At    time.Time
+	To    string // the host that it reached, if any
+	Trace bool
+	Flips []api.Flip
 }
 
 // NewTruth returns an empty digest.
 func NewTruth(c *clos.Clos) *Truth {
-	return &Truth{clos: c, harm: map[harmKey]*harm{}}
+	return &Truth{clos: c, Harm: map[harmKey]*harm{}}
 }
 
 // Add takes in one line of the log.
@@ -63,34 +65,41 @@ func (t *Truth) Add(h fabric.Harm) {
 	if len(h.Flips) > 0 && h.Tuple.Proto == "udp" {
 		const messagePort = api.DefaultPort + 16
 		for range max(h.Packets, 1) {
-			t.flips = append(t.flips, flipped{h.Time, h.DeliveredTo, !h.Probe && h.Tuple.DstPort != messagePort, h.Flips})
+			t.Flipped = append(t.Flipped, flipped{h.Time, h.DeliveredTo, !h.Probe && h.Tuple.DstPort != messagePort, h.Flips})
 		}
+	}
+	key := harmKey{h.Event, h.Link}
+	sum := t.Harm[key]
+	if sum == nil {
+		sum = &harm{Pairs: map[pair]bool{}}
+		t.Harm[key] = sum
+	}
+	this := hit{h.Time, h.Tuple, t.host(h.Tuple.Src), t.host(h.Tuple.Dst)}
+	if h.Change == "drop" {
+		sum.Pairs[pair{this.Sender, this.Receiver}] = true
 	}
 	if !h.Probe {
 		return
 	}
-	key := harmKey{h.Event, h.Link}
-	sum := t.harm[key]
-	if sum == nil {
-		sum = &harm{first: h.Time, tuples: map[api.Tuple]bool{}}
-		t.harm[key] = sum
+	if sum.Probes == 0 {
+		sum.First = h.Time
 	}
-	sum.probes += max(h.Packets, 1)
-	sum.first, sum.last = earlier(sum.first, h.Time), later(sum.last, h.Time)
-	this := hit{h.Time, h.Tuple, t.host(h.Tuple.Src), t.host(h.Tuple.Dst)}
-	if len(sum.early) < earlyHits {
-		sum.early = append(sum.early, this)
-		sum.tuples[h.Tuple] = true
+	sum.Probes, sum.Trains = sum.Probes+max(h.Packets, 1), sum.Trains+1
+	sum.First, sum.Last = earlier(sum.First, h.Time), later(sum.Last, h.Time)
+	if len(sum.Early) < earlyHits {
+		sum.Early = append(sum.Early, this)
 	}
-	if len(h.Flips) > 0 && (h.DeliveredTo != this.receiver || h.Flips[0].Layer != "payload") {
-		sum.vanished = true
+	if len(h.Flips) > 0 && (h.DeliveredTo != this.Receiver || h.Flips[0].Layer != "payload") {
+		sum.Vanished = true
 	}
 }
 
 // Tuples returns the five-tuples of every fault's first hits. The scorer needs their routes.
 func (t *Truth) Tuples() (tuples []api.Tuple) {
-	for _, h := range t.harm {
-		tuples = slices.AppendSeq(tuples, maps.Keys(h.tuples))
+	for _, h := range t.Harm {
+		for _, early := range h.Early {
+			tuples = append(tuples, early.Tuple)
+		}
 	}
 	return tuples
 }

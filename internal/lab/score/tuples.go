@@ -20,7 +20,7 @@ func (j *judge) checkTuples(v *Fault, f *fault, during Span, finding *api.Findin
 	}
 	crosses := func(route []api.Link) bool {
 		return slices.ContainsFunc(route, func(l api.Link) bool {
-			return l == f.link || slices.Contains(alsoFaulty, l) || finding.Device != "" && l.ToDevice == finding.Device
+			return f.lies(l) || slices.Contains(alsoFaulty, l) || finding.Device != "" && touches(l, finding.Device)
 		})
 	}
 	var shared []api.Link
@@ -36,13 +36,13 @@ func (j *judge) checkTuples(v *Fault, f *fault, during Span, finding *api.Findin
 		}
 		shared = slices.DeleteFunc(shared, func(l api.Link) bool { return !slices.Contains(routes[k], l) })
 	}
-	if finding.Device != "" {
+	if finding.Device != "" || f.Do == "blackhole" || f.Do == "link_down" {
 		return
 	}
 	for _, t := range finding.CleanTuples {
 		routes := j.routes(t, during)
 		k := slices.IndexFunc(routes, func(route []api.Link) bool { return !crosses(route) })
-		if k < 0 || f.tuples[t] {
+		if k < 0 || slices.ContainsFunc(f.Early, func(h hit) bool { return h.Tuple == t }) {
 			v.problem("clean five-tuple %s crosses it", describe(t))
 			return
 		}

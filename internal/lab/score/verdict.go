@@ -28,6 +28,8 @@ type Fault struct {
 	Link             api.Link `json:"link"`
 	At               float64  `json:"at"`
 	Binding          bool     `json:"binding"`
+	Outcome          Outcome  `json:"outcome"`
+	RangeHeld        *bool    `json:"range_held,omitempty"`
 	Finding          string   `json:"finding,omitempty"`
 	Continues        string   `json:"continues,omitempty"` // the earlier fault whose finding this one joined; the errors are that one's
 	Problems         []string `json:"problems,omitempty"`
@@ -65,6 +67,7 @@ func (j *judge) checkFaults() {
 			missed = append(missed, fmt.Sprintf("fault %s (%s on %s at %s): %s", v.ID, v.Do, v.Link, j.clock(f.Start), strings.Join(v.Problems, "; ")))
 		}
 	}
+	s.Tally = j.tally(s.Faults)
 	s.FaultsBinding, s.Misses, s.MissesAllowed = len(seconds), len(missed), j.Scenario.Tolerance.Misses
 	s.SecondsP50, s.SecondsP99, s.SecondsMax = percentile(seconds, 0.5), percentile(seconds, 0.99), percentile(seconds, 1)
 	if timed > 0 {
@@ -77,17 +80,23 @@ func (j *judge) checkFaults() {
 }
 
 func (j *judge) verdict(f *fault) Fault {
-	v := Fault{ID: f.id, Hits: f.probes, Do: f.Do, Link: f.link, At: *rounded(f.Start.Sub(j.Zero).Seconds()), Binding: j.binds(f)}
+	v := Fault{ID: f.id, Hits: f.Probes, Do: f.Do, Link: f.link, At: *rounded(f.Start.Sub(j.Zero).Seconds()), Binding: j.binds(f)}
 	h, first := j.find(f)
 	if h == nil {
-		if v.Binding {
-			v.problem("not found, with %d probes hit%s", f.probes, j.nearMiss(f))
+		if v.Outcome = j.missed(f); v.Binding {
+			v.problem("not found (%s), with %d probes hit%s", v.Outcome, f.Probes, j.nearMiss(f))
 		}
 		return v
 	}
 	v.Found, v.Finding, v.Seconds = true, h.final.ID, rounded(max(first.At.Sub(f.active.Start).Seconds(), 0))
+	v.Outcome, v.RangeHeld = j.placed(f, &h.final), j.rangeHeld(f, h)
 	if first.At.After(j.deadline(f)) {
 		v.problem("saved only after %.1f s", *v.Seconds)
+	} else if j.mustPage(f) && !h.pagedBy(j.deadline(f)) {
+		v.problem("it is not critical, or not in time")
+	}
+	if f.isHole() {
+		j.checkUnreachable(&v, f, &h.final)
 	}
 	if f.Closes && h.final.State != api.Closed {
 		v.problem("still open %.0f s after the repair", j.End.Sub(f.End).Seconds())
@@ -99,7 +108,9 @@ func (j *judge) verdict(f *fault) Fault {
 	if f.Expect != scenario.ExpectShortlist {
 		j.checkTuples(&v, f, Span{origin.Start, f.End}, &h.final)
 	}
-	j.checkTimes(&v, origin, &h.final)
+	if f.Do != "blackhole" { // its receivers have no gap to time
+		j.checkTimes(&v, origin, &h.final)
+	}
 	return v
 }
 
@@ -119,7 +130,7 @@ func (j *judge) origin(f *fault, h *history) *fault {
 func (j *judge) nearMiss(f *fault) string {
 	for _, h := range slices.Backward(j.findings) {
 		for _, v := range slices.Backward(h.versions) {
-			if n := len(v.Finding.Suspects); v.At.After(f.Start) && (slices.Contains(blamed(&v.Finding), f.link) || slices.Contains(v.Finding.Suspects, f.link)) {
+			if n := len(v.Finding.Suspects); f.during(&v) && slices.ContainsFunc(listed(&v.Finding), f.lies) {
 				return fmt.Sprintf(" (%s finding %s, %s in the end, has it among %d links)", v.Finding.Kind, h.final.ID, h.final.State, max(n, 1))
 			}
 		}
@@ -136,6 +147,8 @@ func (j *judge) checkOneFindingEach() {
 	for _, f := range j.faults {
 		episode := "fault " + f.id
 		switch before := last[f.link]; {
+		case f.rerouted || f.Do == "congest":
+			continue // checkCables counts the first, and the second comes and goes
 		case f.Switch != "":
 			episode = "the failure of " + f.Switch + " in " + f.ID
 		case before != nil && before.Of == f.Of && f.Pick == 0 && f.Start.Sub(before.End) <= flapGap:
@@ -148,7 +161,8 @@ func (j *judge) checkOneFindingEach() {
 		last[f.link], episodes[f], order = f, episode, append(order, episode)
 		turn := j.turn(f)
 		for _, h := range j.findings {
-			if h.stands() && j.names(&h.final, f) && h.versions[len(h.versions)-1].evidence.overlaps(turn) && !slices.Contains(ids[episode], h.final.ID) {
+			last := &h.versions[len(h.versions)-1]
+			if h.stands() && j.names(&h.final, f) && last.evidence.overlaps(turn) && f.during(last) && !j.aboutAnother(f, last) && !slices.Contains(ids[episode], h.final.ID) {
 				ids[episode] = append(ids[episode], h.final.ID)
 			}
 		}
@@ -159,4 +173,9 @@ func (j *judge) checkOneFindingEach() {
 			delete(ids, episode)
 		}
 	}
+}
+
+// aboutAnother reports whether a version that lists a link of a black hole's switch may be about another event there.
+func (j *judge) aboutAnother(f *fault, v *version) bool {
+	return f.Do == "blackhole" && (j.couldBeBackground(v) || slices.ContainsFunc(j.culprits(v), func(o *fault) bool { return o.Of != f.Of }))
 }

@@ -83,7 +83,7 @@ func (f *fastFabric) startForwarders() {
 		*hand = append(*hand, t)
 	}
 	for i := range forwarders {
-		forwarders[i].walker, forwarders[i].releases = f.newWalker(), i == 0
+		forwarders[i].walker = f.newWalker()
 		f.forwarding.Go(func() { forwarders[i].run(&f.stop) })
 	}
 }

@@ -16,18 +16,22 @@ import (
 type fault struct {
 	fabric.Fault
 	links   []int
-	chance  float64
-	salt    uint64       // picks the five-tuples of TupleShare
+	salt    uint64       // picks the five-tuples of TupleShare, or the pairs of PairShare
+	victims map[int]bool // Victims, by device
 	unspent atomic.Int64 // of Count
 
-	converge  *time.Timer // of a link_down
+	converge  *time.Timer // of a fault that moves routes
 	converged bool
 }
 
 // site is a fault on one of its links.
 type site struct {
 	*fault
-	burst *burst
+	chance float64
+	burst  *burst
+	queue  *queue
+	// queued, if above 0, makes the site one that holds each packet this long, and logs nothing.
+	queued time.Duration
 }
 
 // firstHit returns the index of the first packet of the train that s harms, or f.Count if there is none.
@@ -50,22 +54,24 @@ func (s *site) nextHit(f *flight, i int, rng *rand.Rand) int {
 
 // gap draws how many packets pass before the next hit, up to limit. A geometric draw is the
 // same as one draw per packet, and as it has no memory, no state is kept between trains.
-func (f *fault) gap(limit int, rng *rand.Rand) int {
-	if f.chance == 1 {
+func (s *site) gap(limit int, rng *rand.Rand) int {
+	if s.chance == 1 {
 		return 0
 	}
 	u := rng.Float64()
-	if u >= float64(limit)*f.chance { // the usual case, settled without a logarithm
+	if u >= float64(limit)*s.chance { // the usual case, settled without a logarithm
 		return limit
 	}
-	return min(limit, int(math.Log1p(-u)/math.Log1p(-f.chance)))
+	return min(limit, int(math.Log1p(-u)/math.Log1p(-s.chance)))
 }
 
 func (f *fault) applies(p *flight) bool {
 	switch {
 	case f.DSCP != nil && *f.DSCP != p.DSCP():
 		return false
-	case f.TupleShare > 0 && float64(siphash.Hash(f.salt, 0, p.key.buf[:p.key.tuple])) > f.TupleShare*(1<<64):
+	case f.victims != nil && !f.victims[p.to]:
+		return false
+	case !f.picks(p.key.buf[:p.key.tuple], f.TupleShare) || !f.picks(p.key.addrs(), f.PairShare):
 		return false
 	case f.Do == "flip":
 		return p.IsUDP() && (f.Count == 0 || p.probe && f.unspent.Load() > 0)
@@ -73,9 +79,14 @@ func (f *fault) applies(p *flight) bool {
 	return true
 }
 
-// hitsAll reports whether every packet of a train that f applies to meets the same fate.
-func (f *fault) hitsAll(p *flight) bool {
-	return f.chance == 1 && f.Do != "flip" && p.Len(p.Count-1) >= f.MinBytes
+// picks reports whether key is among a fixed share of all keys. A share of 0 stands for all.
+func (f *fault) picks(key []byte, share float64) bool {
+	return share == 0 || float64(siphash.Hash(f.salt, 0, key)) <= share*(1<<64)
+}
+
+// hitsAll reports whether every packet of a train that s applies to meets the same fate.
+func (s *site) hitsAll(p *flight) bool {
+	return s.chance == 1 && s.Do != "flip" && p.Len(p.Count-1) >= s.MinBytes
 }
 
 // wait draws how long a delay or a reorder holds a packet.

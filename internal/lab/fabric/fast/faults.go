@@ -14,8 +14,15 @@ func (n *network) Start(spec fabric.Fault) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, fmt.Errorf("fault %s: %w", spec.ID, err)
 	}
-	f := &fault{Fault: spec, links: links, chance: spec.Chance(), salt: n.config.Salt(spec)}
+	f := &fault{Fault: spec, links: links, salt: n.config.Salt(spec)}
 	f.unspent.Store(int64(spec.Count))
+	if spec.Victims != nil {
+		f.victims = map[int]bool{}
+		for _, name := range spec.Victims {
+			host, _ := n.clos.Named(name)
+			f.victims[host] = true
+		}
+	}
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -24,15 +31,10 @@ func (n *network) Start(spec fabric.Fault) (time.Time, error) {
 	}
 	n.faults[f.ID] = f
 	now := time.Now()
-	for _, link := range links {
-		s := site{fault: f}
-		if f.Burst != nil {
-			s.burst = &burst{Burst: *f.Burst, seen: now}
-		}
-		sites := append(slices.Clone(n.sitesOn(link)), s)
-		n.sites[link].Store(&sites)
+	if f.Do != "drain" {
+		n.addSites(f, now)
 	}
-	if f.Do == "link_down" {
+	if f.MovesRoutes() {
 		f.converge = time.AfterFunc(fabric.Millis(f.ConvergeMS), func() {
 			n.mu.Lock()
 			defer n.mu.Unlock()
@@ -44,6 +46,20 @@ func (n *network) Start(spec fabric.Fault) (time.Time, error) {
 		}
 	}
 	return now, nil
+}
+
+func (n *network) addSites(f *fault, now time.Time) {
+	for i, link := range f.links {
+		s := site{fault: f, chance: f.Chance() * f.Weight(i)}
+		if f.Burst != nil {
+			s.burst = &burst{Burst: *f.Burst, seen: now}
+		}
+		if f.Do == "congest" {
+			s.queue = newQueue(f.Params, now)
+		}
+		sites := append(slices.Clone(n.sitesOn(link)), s)
+		n.sites[link].Store(&sites)
+	}
 }
 
 // Stop ends a fault. Packets that it holds still arrive when they are due.

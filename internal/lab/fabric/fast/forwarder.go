@@ -14,6 +14,8 @@ const (
 	// A forwarder sleeps between its rounds and never waits on a device, since the sending agent would pay
 	// for waking it. Most reads find nothing, so one with many hosts makes fewer rounds.
 	pacePerHost, leastPace, mostPace = 125 * time.Microsecond, 2 * time.Millisecond, 8 * time.Millisecond
+	// leastNap bounds how often a forwarder wakes for packets that it holds.
+	leastNap = 100 * time.Microsecond
 	// fairShare is how many frames one host may send in a round.
 	fairShare = 256
 	maxFrame  = packet.OffloadLen + 1<<16 + 40
@@ -22,8 +24,7 @@ const (
 // forwarder carries everything that some of the hosts send, so each host's packets stay in order.
 type forwarder struct {
 	*walker
-	tuns     []*tun
-	releases bool // only one forwarder releases held packets, which keeps those in order too
+	tuns []*tun
 }
 
 func (f *forwarder) run(stop *atomic.Bool) {
@@ -31,16 +32,30 @@ func (f *forwarder) run(stop *atomic.Bool) {
 	pace := min(max(pacePerHost*time.Duration(len(f.tuns)), leastPace), mostPace)
 	for !stop.Load() {
 		began, behind := time.Now(), false
-		if f.releases {
-			f.release(began)
-		}
+		f.release(began)
 		for _, t := range f.tuns {
 			behind = !f.drain(t, frame) || behind
 		}
-		if idle := pace - time.Since(began); idle > 0 && !behind {
-			pause := unix.NsecToTimespec(idle.Nanoseconds())
-			_ = unix.Nanosleep(&pause, nil) // a signal only brings the next round forward
+		if !behind {
+			f.rest(began.Add(pace))
 		}
+	}
+}
+
+// rest sleeps until the next round, but releases held packets on time.
+func (f *forwarder) rest(until time.Time) {
+	for {
+		now := time.Now()
+		f.release(now)
+		nap := until.Sub(now)
+		if nap <= 0 {
+			return
+		}
+		if len(f.held) > 0 {
+			nap = min(nap, max(f.held[0].due.Sub(now), leastNap))
+		}
+		pause := unix.NsecToTimespec(nap.Nanoseconds())
+		_ = unix.Nanosleep(&pause, nil) // a signal only shortens the nap
 	}
 }
 

@@ -10,6 +10,16 @@ import (
 func (w *walker) suffer(f *flight, link int, sites []site) {
 	for i := range sites {
 		s, rest := &sites[i], sites[i+1:]
+		switch {
+		case s.queue != nil:
+			w.enqueue(f, link, s, rest)
+			return
+		case s.queued > 0:
+			w.hold(f, link, s.queued, rest)
+			return
+		case s.PerBit > 0:
+			s = &site{fault: s.fault, chance: s.DropChance(float64(f.Len(0))), burst: s.burst}
+		}
 		switch first := s.firstHit(f, w.rng); {
 		case first == f.Count:
 			continue
@@ -30,7 +40,7 @@ func (w *walker) split(f *flight, link int, s *site, first int, rest []site) {
 	from := 0
 	for i := first; i < f.Count; i = s.nextHit(f, i, w.rng) {
 		var hit *flight
-		if s.Do == "drop" {
+		if drops.Change == "drop" {
 			drops.Packets++
 			w.end(f, "")
 		} else if hit = f.with(f.Slice(i, i+1)); s.Do == "flip" && !w.flip(hit, link, s.fault) {
@@ -66,10 +76,7 @@ func (w *walker) harm(f *flight, link int, by *fault, rest []site) {
 		w.suffer(f, link, rest)
 		w.suffer(twin, link, rest)
 	case "delay", "reorder":
-		if !w.held.push(held{time.Now().Add(by.wait(w.rng)), f.with(f.Clone()), link, rest}) {
-			w.drop("the queue of delayed packets", uint64(f.Count))
-			w.end(f, "")
-		}
+		w.hold(f, link, by.wait(w.rng), rest)
 	default:
 		w.end(f, "")
 	}

@@ -34,6 +34,8 @@ func (k *flowKey) set(src, dst netip.Addr, proto uint8, srcPort, dstPort uint16,
 
 func (k *flowKey) bytes() []byte { return k.buf[:k.len] }
 
+func (k *flowKey) addrs() []byte { return k.buf[:k.tuple-6] }
+
 // hashFunc is one device's ECMP hash for one direction.
 type hashFunc func(key []byte) uint32
 

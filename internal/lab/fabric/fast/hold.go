@@ -2,11 +2,10 @@ package fast
 
 import (
 	"container/heap"
-	"sync"
 	"time"
 )
 
-// maxHeldBytes bounds the memory of delayed packets. Packets beyond it are accidental drops.
+// maxHeldBytes bounds the memory of all delayed packets. Packets beyond it are accidental drops.
 const maxHeldBytes = 2 << 30
 
 // held is a flight that waits on a link.
@@ -31,45 +30,31 @@ func (h *byDue) Pop() any {
 	return x
 }
 
-// holdQueue is safe for concurrent use.
-type holdQueue struct {
-	mu      sync.Mutex
-	waiting byDue
-	bytes   int
-}
-
-func (q *holdQueue) push(h held) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.bytes+len(h.flight.Frame) > maxHeldBytes {
-		return false
+// hold keeps a copy of f on a link for that long.
+func (w *walker) hold(f *flight, link int, wait time.Duration, rest []site) {
+	if size := int64(len(f.Frame)); w.heldBytes.Add(size) > maxHeldBytes {
+		w.heldBytes.Add(-size)
+		w.drop("the queue of delayed packets", uint64(f.Count))
+		w.end(f, "")
+		return
 	}
-	q.bytes += len(h.flight.Frame)
-	heap.Push(&q.waiting, h)
-	return true
-}
-
-func (q *holdQueue) pop(now time.Time) (held, bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if len(q.waiting) == 0 || q.waiting[0].due.After(now) {
-		return held{}, false
-	}
-	h := heap.Pop(&q.waiting).(held)
-	q.bytes -= len(h.flight.Frame)
-	return h, true
+	heap.Push(&w.held, held{time.Now().Add(wait), f.with(f.Clone()), link, rest})
 }
 
 // release sends on the flights that are due.
 func (w *walker) release(now time.Time) {
-	for h, ok := w.held.pop(now); ok; h, ok = w.held.pop(now) {
+	for len(w.held) > 0 && !w.held[0].due.After(now) {
+		h := heap.Pop(&w.held).(held)
+		w.heldBytes.Add(-int64(len(h.flight.Frame)))
 		w.suffer(h.flight, h.link, h.rest)
 	}
 }
 
 // abandon logs the flips of the flights that are still held. No walker may be running.
 func (n *network) abandon() {
-	for _, h := range n.held.waiting {
-		n.end(h.flight, "")
+	for _, w := range n.walkers {
+		for _, h := range w.held {
+			n.end(h.flight, "")
+		}
 	}
 }

@@ -22,7 +22,7 @@ type network struct {
 	pathTerms  []int                    // by link
 	sites      []atomic.Pointer[[]site] // by link; each slice is immutable
 	responders []*responder             // by device; nil for hosts and silent switches
-	held       holdQueue
+	heldBytes  atomic.Int64
 	walkers    []*walker
 
 	// deliver hands a frame to a host, and reports whether the host took it.
@@ -55,6 +55,15 @@ func newNetwork(config fabric.Config, deliver func(int, []byte) bool, log func(f
 		n.pathTerms[link] = c.PathTerm(link)
 	}
 	return n
+}
+
+// NewRouting returns the routes of the fabric that New would build, with no devices and no traffic.
+func NewRouting(config fabric.Config) (fabric.Routing, error) {
+	config, err := config.Resolved()
+	if err != nil {
+		return nil, err
+	}
+	return newNetwork(config, nil, nil), nil
 }
 
 // Route returns the links that a five-tuple crosses now. In IPv6 it takes the flow label to be 0.

@@ -254,7 +254,7 @@ func TestASwitchLimitsAllItsReplies(t *testing.T) {
 func unharmed(t testing.TB) func() {
 	b := newBench(t, clos.Tessaloop(), fabric.Config{Hash: "crc"})
 	b.deliver = func(int, []byte) bool { return true }
-	if _, err := b.Start(fabric.Background(b.clos, 1e-15)); err != nil {
+	if _, err := b.Start(b.config.Background(1e-15, 0)); err != nil {
 		t.Fatal(err)
 	}
 	var frames [][]byte

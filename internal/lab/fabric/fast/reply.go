@@ -62,6 +62,9 @@ func (w *walker) expire(f *flight, ingress int) {
 	if !known || w.responders[at] == nil || f.IsICMPError() {
 		return
 	}
+	if slices.ContainsFunc(w.sitesOn(ingress), func(s site) bool { return s.victims[host] && s.PairShare == 0 }) {
+		return // the switch has no route back
+	}
 	// Like Linux, the switch routes its reply before it chooses the source address.
 	var key flowKey
 	key.set(ofFamily(w.clos.Devices[at].Addrs, asker), asker, f.ICMP(), 0, 0, 0)

@@ -33,6 +33,7 @@ type walker struct {
 	*network
 	rng                  *rand.Rand
 	random               rand.PCG
+	held                 byDue
 	entering             flight
 	probes, bytes, sends atomic.Uint64
 	perLink              []atomic.Uint64

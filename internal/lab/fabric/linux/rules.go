@@ -22,6 +22,10 @@ func Check(f fabric.Fault) error {
 		what = f.Do
 	case f.Burst != nil:
 		what = "bursts"
+	case f.PerBit > 0:
+		what = "per_bit"
+	case f.Weights != nil:
+		what = "an uneven background"
 	case f.Rehash == "resilient":
 		what = "a resilient rehash"
 	case slices.ContainsFunc(f.Targets(false), func(bit api.Flip) bool { return bit.Offset < 0 }):

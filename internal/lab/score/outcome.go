@@ -1,0 +1,122 @@
+package score
+
+import (
+	"slices"
+
+	"dropsight/internal/api"
+)
+
+// Outcome is how well findings placed a fault, whatever else is wrong with them.
+type Outcome string
+
+// The outcomes, from best to worst.
+const (
+	Named          Outcome = "named"
+	ExactShortlist Outcome = "exact_shortlist" // the links that no traffic could separate, a dead cable's group, or a list with a black hole's switch
+	OtherShortlist Outcome = "other_shortlist"
+	Unlocated      Outcome = "unlocated" // a finding without links has a five-tuple that crossed it, or has its host
+	Unreported     Outcome = "unreported"
+)
+
+var outcomes = []Outcome{Named, ExactShortlist, OtherShortlist, Unlocated, Unreported}
+
+// Tally counts the due faults by outcome. The links of one cable, switch or black hole count once, as their worst.
+type Tally struct {
+	Due            int `json:"due"`
+	Named          int `json:"named"`
+	ExactShortlist int `json:"exact_shortlist"`
+	OtherShortlist int `json:"other_shortlist"`
+	Unlocated      int `json:"unlocated"`
+	Unreported     int `json:"unreported"`
+	// Flawed are among the first two, but late, or wrong in their severity, five-tuples, times or unreachable.
+	Flawed int `json:"flawed"`
+	// Ranges counts the named faults with a known rate, and RangesHeld those where it was within the finding's range.
+	Ranges     int `json:"ranges"`
+	RangesHeld int `json:"ranges_held"`
+}
+
+// Add adds o to t.
+func (t *Tally) Add(o Tally) {
+	*t = Tally{
+		t.Due + o.Due, t.Named + o.Named, t.ExactShortlist + o.ExactShortlist, t.OtherShortlist + o.OtherShortlist,
+		t.Unlocated + o.Unlocated, t.Unreported + o.Unreported, t.Flawed + o.Flawed, t.Ranges + o.Ranges, t.RangesHeld + o.RangesHeld,
+	}
+}
+
+// tally counts verdicts, which go with j.faults.
+func (j *judge) tally(verdicts []Fault) (t Tally) {
+	type whole struct {
+		worst  int
+		flawed bool
+	}
+	wholes, ranged := map[string]whole{}, map[string]bool{}
+	for i, v := range verdicts {
+		f := j.faults[i]
+		if v.RangeHeld != nil && !ranged[v.Finding] {
+			if ranged[v.Finding], t.Ranges = true, t.Ranges+1; *v.RangeHeld {
+				t.RangesHeld++
+			}
+		}
+		id := f.id
+		if f.Switch != "" || f.Do == "link_down" {
+			id = f.ID
+		}
+		if v.Binding {
+			wholes[id] = whole{max(wholes[id].worst, slices.Index(outcomes, v.Outcome)), wholes[id].flawed || len(v.Problems) > 0}
+		}
+	}
+	for _, w := range wholes {
+		t.Due++
+		*[]*int{&t.Named, &t.ExactShortlist, &t.OtherShortlist, &t.Unlocated, &t.Unreported}[w.worst]++
+		if w.flawed && w.worst < 2 {
+			t.Flawed++
+		}
+	}
+	return t
+}
+
+// placed returns the outcome of a fault that a finding names.
+func (j *judge) placed(f *fault, finding *api.Finding) Outcome {
+	links := blamed(finding)
+	switch {
+	case finding.Device != "" || len(links) == 1 || f.Do == "link_down" && sameLinks(links, []api.Link{f.link, reverse(f.link)}):
+		return Named
+	case f.Do == "blackhole" || sameLinks(links, j.twins[f.link]) || f.Do == "link_down" && subset(links, j.group(f.link)):
+		return ExactShortlist
+	}
+	return OtherShortlist
+}
+
+// missed returns the outcome of a fault that no finding names.
+func (j *judge) missed(f *fault) Outcome {
+	outcome := Unreported
+	for _, h := range j.findings {
+		last := &h.versions[len(h.versions)-1]
+		switch final := &h.final; {
+		case !h.stands() || !f.during(last) || final.Kind == api.Host || final.Kind == api.Delay && f.kind() != api.Delay:
+		case slices.ContainsFunc(listed(final), f.lies):
+			return OtherShortlist
+		case len(blamed(final)) > 0:
+		case final.Host != "" && touches(f.link, final.Host),
+			slices.ContainsFunc(final.Tuples, func(t api.Tuple) bool { return slices.ContainsFunc(slices.Concat(j.routes(t, f.active)...), f.lies) }):
+			outcome = Unlocated
+		}
+	}
+	return outcome
+}
+
+// rangeHeld reports whether a finding's range holds its port's true rate, or nil if the port had no one rate.
+func (j *judge) rangeHeld(f *fault, h *history) *bool {
+	last := &h.versions[len(h.versions)-1]
+	if !f.plain() || slices.ContainsFunc(j.onPort(f), func(o *fault) bool { return o != f && o.drops() && !j.faint(o) && o.during(last) }) {
+		return nil
+	}
+	// The range may be for the fault, or for all that the port loses.
+	beside := j.background[f.link]
+	for _, o := range j.onLink[f.link] {
+		if o != f && j.faint(o) && o.during(last) {
+			beside += o.Rate
+		}
+	}
+	return new(h.final.LossRateLow <= f.Rate+beside && h.final.LossRateHigh >= f.Rate)
+}
