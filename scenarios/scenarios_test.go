@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/cpus"
 	"dropsight/internal/lab/fabric"
 	"dropsight/internal/lab/scenario"
 	"dropsight/internal/lab/score"
@@ -61,7 +62,11 @@ func TestScenarios(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cpus, ran := newCores(t), 0
+	pool, err := cpus.NewPool()
+	if err != nil {
+		t.Fatal(err)
+	}
+	ran := 0
 	for path, s := range files(t) {
 		if !pattern.MatchString(path) {
 			continue
@@ -70,7 +75,10 @@ func TestScenarios(t *testing.T) {
 		t.Run(strings.TrimSuffix(path, ".yaml"), func(t *testing.T) {
 			t.Parallel()
 			out := filepath.Join(cmp.Or(os.Getenv("DROPSIGHT_SCENARIOS_OUT"), t.TempDir()), s.Name)
-			output, err := cpus.run(dropsight(t, "lab", "run", path, "--out", out), coresFor(s))
+			cmd := dropsight(t, "lab", "run", path, "--out", out)
+			lease := pool.Take(coresFor(s))
+			output, err := lease.CombinedOutput(cmd)
+			lease.Release()
 			if err != nil {
 				skipIfUnable(t, string(output))
 				t.Fatalf("%v\n%s", err, output)

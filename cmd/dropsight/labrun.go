@@ -17,7 +17,7 @@ func labRunCommand() *cli.Command {
 		Name:                      "run",
 		Usage:                     "run a scenario and score it; exits 0 only if every promise held",
 		ArgsUsage:                 "SCENARIO",
-		Flags:                     labFlags(),
+		Flags:                     labFlags(&cli.BoolFlag{Name: "no-truth-log", Usage: "leave truth.jsonl out of --out", Sources: env("no-truth-log")}),
 		DisableSliceFlagSeparator: true,
 		Action: sandboxed(func(ctx context.Context, cmd *cli.Command) error {
 			s, err := loadScenario(cmd)
@@ -87,7 +87,7 @@ func labFlags(more ...cli.Flag) []cli.Flag {
 }
 
 func labOptions(cmd *cli.Command) lab.Options {
-	return lab.Options{Out: cmd.String("out"), CollectorFlags: cmd.StringSlice("collector-flag"), Stdout: cmd.Writer, Stderr: cmd.ErrWriter}
+	return lab.Options{Out: cmd.String("out"), NoTruthLog: cmd.Bool("no-truth-log"), CollectorFlags: cmd.StringSlice("collector-flag"), Stdout: cmd.Writer, Stderr: cmd.ErrWriter}
 }
 
 func loadScenario(cmd *cli.Command) (*scenario.Scenario, error) {

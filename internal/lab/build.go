@@ -61,10 +61,14 @@ func (l *lab) buildCollectors(hosts []cluster.Host) error {
 	if err != nil {
 		return err
 	}
+	flags := append(scenarioFlags(l.scenario), l.CollectorFlags...)
+	if l.recordLocator {
+		flags = append(flags, "--record", inside(RecordDir))
+	}
 	l.collectors, err = cluster.New(cluster.Config{
 		Binary: sandbox.Self, Dir: inside(), Logs: l.logs, Hosts: hosts, Seed: l.scenario.Seed,
 		Topology: inside("topology.csv"), Credentials: credentialsFile(creds.Collector), Viewer: viewer.ClientTLS(),
-		Flags: append(scenarioFlags(l.scenario), l.CollectorFlags...), Env: os.Environ(),
+		Flags: flags, Env: os.Environ(),
 		Crashed: l.record.crashed,
 	})
 	if err != nil {

@@ -39,7 +39,7 @@ func Demo(ctx context.Context, stay bool, o Options) error {
 	if err != nil {
 		return err
 	}
-	if run.Routes, err = l.pastRoutes(run); err != nil {
+	if err := l.addRoutes(run); err != nil {
 		return err
 	}
 	var result *score.Score

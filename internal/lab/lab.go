@@ -25,9 +25,12 @@ import (
 
 // Options are what the user chose beside the scenario.
 type Options struct {
-	Out            string   // a directory for results and logs, or empty
+	Out            string // a directory for results and logs, or empty
+	NoTruthLog     bool
 	CollectorFlags []string // added to every collector's
 	Stdout, Stderr io.Writer
+
+	recordLocator bool
 }
 
 // lab is a running lab. Its processes end with the sandbox.
@@ -118,7 +121,7 @@ func (l *lab) enter() (err error) {
 			return err
 		}
 	}
-	for _, stale := range []string{"score.json", "findings.json"} {
+	for _, stale := range []string{ScoreFile, findingsFile, RunFile, RecordDir, "truth.jsonl"} {
 		if err := l.out.RemoveAll(stale); err != nil {
 			return err
 		}
@@ -142,7 +145,7 @@ func (l *lab) enter() (err error) {
 		return err
 	}
 	truth := io.Discard
-	if l.Out != "" {
+	if l.Out != "" && !l.NoTruthLog {
 		if truth, err = l.out.Create("truth.jsonl"); err != nil {
 			return err
 		}

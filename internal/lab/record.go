@@ -1,9 +1,7 @@
 package lab
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
@@ -17,11 +15,7 @@ import (
 	"dropsight/internal/lab/score"
 )
 
-const (
-	// The truth log gives this many packets a line each. After that, those of one train share a line.
-	singleLines = 1 << 20
-	maxProblems = 50
-)
+const maxProblems = 50
 
 // record gathers what the scorer needs while a lab runs. It is safe for concurrent use.
 type record struct {
@@ -31,14 +25,13 @@ type record struct {
 	onSight func(api.Finding)
 
 	truthMu sync.Mutex // guards run.Truth and what follows
-	truth   *bufio.Writer
-	lines   int
+	truth   *truthLog  // or nil
 }
 
 func newRecord(s *scenario.Scenario, truth io.Writer) *record {
 	r := &record{run: score.Run{Scenario: s, Truth: score.NewTruth(s.Clos), Clocks: map[string][]score.ClockSetting{}}}
 	if truth != io.Discard {
-		r.truth = bufio.NewWriterSize(truth, 1<<20)
+		r.truth = newTruthLog(truth, defaultTruthLimits)
 	}
 	return r
 }
@@ -63,28 +56,18 @@ func (r *record) harm(h fabric.Harm) {
 	r.truthMu.Lock()
 	defer r.truthMu.Unlock()
 	r.run.Truth.Add(h)
-	if r.truth == nil {
-		return
+	if r.truth != nil {
+		r.truth.add(h)
 	}
-	copies := 1
-	if r.lines < singleLines {
-		copies, h.Packets = max(h.Packets, 1), 1
-	}
-	line, _ := json.Marshal(h) // it holds nothing that could fail
-	line = append(line, '\n')
-	for range copies {
-		_, _ = r.truth.Write(line) // flush reports the error
-	}
-	r.lines += copies
 }
 
-func (r *record) flush() error {
+func (r *record) flush(last bool) error {
 	r.truthMu.Lock()
 	defer r.truthMu.Unlock()
 	if r.truth == nil {
 		return nil
 	}
-	return r.truth.Flush()
+	return r.truth.flush(last)
 }
 
 func (r *record) sight(f api.Finding) {
@@ -139,13 +122,7 @@ func (r *record) inspect(f func(*score.Run)) {
 	run := r.run
 	run.End, run.Events = time.Now(), slices.Clone(run.Events)
 	r.mu.Unlock()
-	latest := map[string]int{}
-	for _, s := range run.Sightings {
-		if _, known := latest[s.Finding.ID]; !known {
-			latest[s.Finding.ID], run.Findings = len(run.Findings), append(run.Findings, s.Finding)
-		}
-		run.Findings[latest[s.Finding.ID]] = s.Finding
-	}
+	run.Findings = score.Latest(run.Sightings)
 	r.truthMu.Lock()
 	defer r.truthMu.Unlock()
 	f(&run)

@@ -2,10 +2,13 @@ package lab
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/sandbox"
@@ -24,6 +27,7 @@ const (
 
 // Run plays a scenario, prints its score and returns it. An error means that there is none.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (*score.Score, error) {
+	o.recordLocator = o.Out != ""
 	l, err := start(ctx, s, o)
 	if err != nil {
 		return nil, err
@@ -39,6 +43,9 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*score.Score, er
 	}
 	result := score.Judge(run)
 	if err := l.save(run, result); err != nil {
+		return nil, err
+	}
+	if err := l.saveForReplay(run); err != nil {
 		return nil, err
 	}
 	return result, summarize(o.Stdout, result)
@@ -148,14 +155,17 @@ func (l *lab) showProgress(ctx context.Context) {
 	}
 }
 
-func (l *lab) save(run *score.Run, result *score.Score) error {
-	return errors.Join(l.record.flush(), l.write("findings.json", run.Findings), l.write("score.json", result))
+// stopFabric ends the agents and the fabric, after adding the routes of five-tuples to the run.
+func (l *lab) stopFabric(run *score.Run) error {
+	_ = inParallel(slices.Collect(maps.Values(l.agents)), func(_ int, a *agent) error {
+		a.Stop(unix.SIGKILL)
+		return nil
+	})
+	return errors.Join(l.addRoutes(run), l.fabric.Close())
 }
 
-func (l *lab) write(name string, v any) error {
-	text, err := json.MarshalIndent(v, "", "  ")
-	if err != nil {
-		return err
-	}
-	return l.out.WriteFile(name, append(text, '\n'), 0o644)
+func (l *lab) addRoutes(run *score.Run) error {
+	var tuples []api.Tuple
+	l.record.inspect(func(r *score.Run) { tuples = r.Truth.Tuples() })
+	return run.AddRoutes(l.fabric, tuples)
 }

@@ -74,9 +74,9 @@ In another terminal:
 		for _, problem := range l.record.forget() {
 			l.sayf("%s", render.Inert(problem))
 		}
-		if err := l.record.flush(); err != nil {
+		if err := l.record.flush(false); err != nil {
 			return err
 		}
 	}
-	return l.record.flush()
+	return l.record.flush(true)
 }

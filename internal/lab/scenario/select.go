@@ -119,3 +119,8 @@ func HostsBelow(c *clos.Clos, l api.Link) (hosts []string) {
 	}
 	return hosts
 }
+
+// Reverse returns the other direction of a link's cable.
+func Reverse(l api.Link) api.Link {
+	return api.Link{FromDevice: l.ToDevice, FromPort: l.ToPort, ToDevice: l.FromDevice, ToPort: l.FromPort}
+}

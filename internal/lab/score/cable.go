@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/scenario"
 )
 
 // slowestReroute is the longest that routes may take to leave a dead cable before a page is in order.
@@ -17,7 +18,7 @@ func (j *judge) routedAround(e *Event, l api.Link) bool {
 	if e.Do != "link_down" || !e.Converged().Add(inFlight).Before(e.End) || e.Converged().Sub(e.Start) > slowestReroute {
 		return false
 	}
-	return !slices.ContainsFunc([]api.Link{l, reverse(l)}, func(way api.Link) bool {
+	return !slices.ContainsFunc([]api.Link{l, scenario.Reverse(l)}, func(way api.Link) bool {
 		h := j.Truth.Harm[harmKey{e.ID, way}]
 		return h != nil && h.Last.After(e.Converged().Add(inFlight))
 	})
@@ -29,7 +30,7 @@ func (j *judge) group(l api.Link) (links []api.Link) {
 	id, _ := c.Find(l)
 	for _, up := range c.Devices[c.Links[id&^1].From].Up {
 		for _, twin := range slices.Concat([]api.Link{c.API(up)}, j.twins[c.API(up)], j.twins[c.API(up^1)]) {
-			links = append(links, twin, reverse(twin))
+			links = append(links, twin, scenario.Reverse(twin))
 		}
 	}
 	return links

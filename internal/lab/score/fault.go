@@ -29,8 +29,8 @@ func (j *judge) addFaults(e *Event) {
 	if e.Do == "link_down" {
 		links = slices.Clone(links)
 		for _, l := range e.Links {
-			if !slices.Contains(links, reverse(l)) {
-				links = append(links, reverse(l))
+			if !slices.Contains(links, scenario.Reverse(l)) {
+				links = append(links, scenario.Reverse(l))
 			}
 		}
 	}
@@ -174,12 +174,22 @@ func (j *judge) names(finding *api.Finding, f *fault) bool {
 	case f.Probes == 0 || !slices.Contains(links, f.link):
 		return false
 	}
-	return len(links) == 1 || sameLinks(links, j.twins[f.link]) || f.Expect == scenario.ExpectShortlist
+	return len(links) == 1 || j.exact(f, links) || f.Expect == scenario.ExpectShortlist
+}
+
+// exact reports whether links, which hold the fault's, are just those that no traffic can tell from it, or from its failed switch.
+func (j *judge) exact(f *fault, links []api.Link) bool {
+	if f.Switch == "" || f.Pick > 0 {
+		return sameLinks(links, j.twins[f.link])
+	}
+	return !slices.ContainsFunc(links, func(l api.Link) bool {
+		return !slices.ContainsFunc(j.twins[l], func(twin api.Link) bool { return touches(twin, f.Switch) })
+	})
 }
 
 // lies reports whether a finding that lists l points at the fault.
 func (f *fault) lies(l api.Link) bool {
-	return l == f.link || f.Do == "link_down" && l == reverse(f.link) || f.Do == "blackhole" && touches(l, f.Switch)
+	return l == f.link || f.Do == "link_down" && l == scenario.Reverse(f.link) || f.Do == "blackhole" && touches(l, f.Switch)
 }
 
 // during reports whether a version's times overlap the fault's.

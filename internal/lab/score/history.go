@@ -2,7 +2,6 @@ package score
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"dropsight/internal/api"
@@ -23,7 +22,7 @@ type version struct {
 }
 
 func histories(r *Run) (all []*history) {
-	skewed := slices.ContainsFunc(r.Events, func(e Event) bool { return strings.HasPrefix(e.Do, "collector_clock_") })
+	skewed := r.SkewsCollectors()
 	byID := map[string]*history{}
 	add := func(s Sighting) *history {
 		h := byID[s.Finding.ID]
@@ -84,10 +83,6 @@ func listed(f *api.Finding) []api.Link {
 		return []api.Link{*f.Link}
 	}
 	return f.Suspects
-}
-
-func reverse(l api.Link) api.Link {
-	return api.Link{FromDevice: l.ToDevice, FromPort: l.ToPort, ToDevice: l.FromDevice, ToPort: l.FromPort}
 }
 
 func touches(l api.Link, device string) bool { return l.FromDevice == device || l.ToDevice == device }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/scenario"
 )
 
 // Outcome is how well findings placed a fault, whatever else is wrong with them.
@@ -79,9 +80,9 @@ func (j *judge) tally(verdicts []Fault) (t Tally) {
 func (j *judge) placed(f *fault, finding *api.Finding) Outcome {
 	links := blamed(finding)
 	switch {
-	case finding.Device != "" || len(links) == 1 || f.Do == "link_down" && sameLinks(links, []api.Link{f.link, reverse(f.link)}):
+	case finding.Device != "" || len(links) == 1 || f.Do == "link_down" && sameLinks(links, []api.Link{f.link, scenario.Reverse(f.link)}):
 		return Named
-	case f.Do == "blackhole" || sameLinks(links, j.twins[f.link]) || f.Do == "link_down" && subset(links, j.group(f.link)):
+	case f.Do == "blackhole" || j.exact(f, links) || f.Do == "link_down" && subset(links, j.group(f.link)):
 		return ExactShortlist
 	}
 	return OtherShortlist

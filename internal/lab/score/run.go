@@ -3,6 +3,8 @@
 package score
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"dropsight/internal/api"
@@ -40,6 +42,11 @@ type Run struct {
 	Problems []string // what went wrong in running it, such as a crash
 }
 
+// SkewsCollectors reports whether any collector's wall clock was set wrong.
+func (r *Run) SkewsCollectors() bool {
+	return slices.ContainsFunc(r.Events, func(e Event) bool { return strings.HasPrefix(e.Do, "collector_clock_") })
+}
+
 // Span is a stretch of time.
 type Span struct{ Start, End time.Time }
 
@@ -65,6 +72,18 @@ func (e *Event) Converged() time.Time { return e.Start.Add(fabric.Millis(e.Conve
 type Sighting struct {
 	At      time.Time
 	Finding api.Finding
+}
+
+// Latest returns the last version of each finding.
+func Latest(sightings []Sighting) (findings []api.Finding) {
+	index := map[string]int{}
+	for _, s := range sightings {
+		if _, known := index[s.Finding.ID]; !known {
+			index[s.Finding.ID], findings = len(findings), append(findings, s.Finding)
+		}
+		findings[index[s.Finding.ID]] = s.Finding
+	}
+	return findings
 }
 
 // ClockSetting is how a host's wall clock differed from the machine's, from one moment to the next setting.

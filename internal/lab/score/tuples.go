@@ -20,7 +20,7 @@ func (j *judge) checkTuples(v *Fault, f *fault, during Span, finding *api.Findin
 	}
 	crosses := func(route []api.Link) bool {
 		return slices.ContainsFunc(route, func(l api.Link) bool {
-			return f.lies(l) || slices.Contains(alsoFaulty, l) || finding.Device != "" && touches(l, finding.Device)
+			return f.lies(l) || slices.Contains(alsoFaulty, l) || touches(l, finding.Device) || touches(l, f.Switch)
 		})
 	}
 	var shared []api.Link
@@ -36,7 +36,7 @@ func (j *judge) checkTuples(v *Fault, f *fault, during Span, finding *api.Findin
 		}
 		shared = slices.DeleteFunc(shared, func(l api.Link) bool { return !slices.Contains(routes[k], l) })
 	}
-	if finding.Device != "" || f.Do == "blackhole" || f.Do == "link_down" {
+	if finding.Device != "" || f.Switch != "" && f.Pick == 0 || f.Do == "link_down" {
 		return
 	}
 	for _, t := range finding.CleanTuples {
