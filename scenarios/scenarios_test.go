@@ -20,8 +20,8 @@ import (
 // DROPSIGHT_SCENARIOS holds the name of one of these sets, or a pattern for paths.
 var sets = map[string]string{
 	"quick": `^(hosts/kill-pause|flips/payload|collectors/agent-partitions)\.`,
-	"small": `^(main-job|example|hosts/|accounting/|flips/|ports/|fabrics/|collectors/)`,
-	"large": `^large/(300|256|one-at-a-time|host-trouble-dense)`,
+	"small": `^(main-job|example|hosts/|accounting/|flips/|ports/|mixed/|fabrics/|collectors/)`,
+	"large": `^large/(300|256|twelve|uneven|one-at-a-time|host-trouble-dense)`,
 }
 
 func files(t *testing.T) map[string]*scenario.Scenario {

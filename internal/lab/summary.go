@@ -24,7 +24,7 @@ func summarize(out io.Writer, s *score.Score) error {
 	fmt.Fprintf(w, "\nFaults\t%d of %d due were named in full (%d misses allowed); median %s, p99 %s\n",
 		s.FaultsBinding-s.Misses, s.FaultsBinding, s.MissesAllowed, figure(s.SecondsP50, "s"), figure(s.SecondsP99, "s"))
 	if t := s.Tally; t.Due > t.Named {
-		fmt.Fprintf(w, "\t%d named, %d exact shortlist, %d other shortlist, %d unlocated, %d unreported\n", t.Named, t.ExactShortlist, t.OtherShortlist, t.Unlocated, t.Unreported)
+		fmt.Fprintf(w, "\t%s\n", t)
 	}
 	if s.FirstLossExcused > 0 {
 		fmt.Fprintf(w, "\t%d first losses are over 50 ms off, on a shared path or a host in trouble\n", s.FirstLossExcused)

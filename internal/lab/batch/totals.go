@@ -50,7 +50,7 @@ func (t *Totals) add(name string, s *score.Score, err error, detail string) {
 			t.Otherwise++
 		}
 	}
-	fmt.Fprintf(t.out, "%-18s %-6s  %d of %d placed%s\n", name, verdict, s.Tally.Named+s.Tally.ExactShortlist, s.Tally.Due, render.Inert(why))
+	fmt.Fprintf(t.out, "%-18s %-6s  %d of %d placed%s\n", name, verdict, s.Tally.Placed(), s.Tally.Due, render.Inert(why))
 }
 
 // worst returns the first false blame, or else the first failure.
@@ -70,9 +70,8 @@ func worst(failures []string) string {
 
 func (t *Totals) print() {
 	fmt.Fprintf(t.out, "\nRuns          %d: %d ok, %d failed, %d spoilt by lab overload, %d broken\n", t.Runs, t.Runs-t.Failed-t.Spoilt-t.Broken, t.Failed, t.Spoilt, t.Broken)
-	fmt.Fprintf(t.out, "Faults        %d due: %d named, %d exact shortlist, %d other shortlist, %d unlocated, %d unreported\n",
-		t.Due, t.Named, t.ExactShortlist, t.OtherShortlist, t.Unlocated, t.Unreported)
-	fmt.Fprintf(t.out, "Placed        %.2f%% named or exact; %d of those late or wrong in a detail\n", 100*float64(t.Named+t.ExactShortlist)/float64(max(t.Due, 1)), t.Flawed)
+	fmt.Fprintf(t.out, "Faults        %d due: %s\n", t.Due, t.Tally)
+	fmt.Fprintf(t.out, "Placed        %.2f%% in the first three; %d of those late or wrong in a detail\n", 100*float64(t.Placed())/float64(max(t.Due, 1)), t.Flawed)
 	fmt.Fprintf(t.out, "False blames  %d runs, and %d spoilt ones\n", t.FalseBlames, t.SpoiltBlames)
 	fmt.Fprintf(t.out, "Misgraded     %d runs with a wrong severity, or a finding about nothing\n", t.Misgraded)
 	fmt.Fprintf(t.out, "Loss ranges   %d of %d held the true rate\n", t.RangesHeld, t.Ranges)

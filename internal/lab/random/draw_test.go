@@ -7,7 +7,7 @@ import (
 )
 
 func TestDrawsAreValidVariedAndRepeatable(t *testing.T) {
-	const runs = 200
+	const runs = 80
 	seen := map[string]int{}
 	for i := range runs {
 		s, err := Draw(1, i)

@@ -92,7 +92,7 @@ func (j *judge) promised(f *fault) bool {
 	}
 	hosts := scenario.HostsBelow(j.Scenario.Clos, f.link)
 	return j.share(f) >= floorRate && f.watched(func(t time.Time) bool {
-		return slices.ContainsFunc(hosts, func(h string) bool { return !j.blind(h, t, lossHeld) })
+		return slices.ContainsFunc(hosts, func(h string) bool { return !j.blind(h, t) })
 	})
 }
 

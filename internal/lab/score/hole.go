@@ -20,7 +20,7 @@ func (f *fault) isHole() bool {
 // holeIsDue reports whether a blackhole kept two healthy hosts apart for 2 s.
 func (j *judge) holeIsDue(f *fault) bool {
 	return f.Trains >= leastTrains && f.watched(func(t time.Time) bool {
-		return slices.ContainsFunc(f.Early, func(h hit) bool { return !j.blind(h.Sender, t, lossHeld) && !j.blind(h.Receiver, t, lossHeld) })
+		return slices.ContainsFunc(f.Early, func(h hit) bool { return !j.blind(h.Sender, t) && !j.blind(h.Receiver, t) })
 	})
 }
 

@@ -32,8 +32,8 @@ type HostEvent struct {
 }
 
 // blind reports whether a host could not be expected to account for a packet at time t.
-func (j *judge) blind(host string, t time.Time, held time.Duration) bool {
-	return slices.ContainsFunc(j.onHost[host], func(e *Event) bool { return e.Blinds() && e.blindness(held).holds(t) })
+func (j *judge) blind(host string, t time.Time) bool {
+	return slices.ContainsFunc(j.onHost[host], func(e *Event) bool { return e.Blinds() && e.blindness(lossHeld).holds(t) })
 }
 
 func (e *Event) blindness(held time.Duration) Span {

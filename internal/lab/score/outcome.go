@@ -1,6 +1,7 @@
 package score
 
 import (
+	"fmt"
 	"slices"
 
 	"dropsight/internal/api"
@@ -13,33 +14,43 @@ type Outcome string
 // The outcomes, from best to worst.
 const (
 	Named          Outcome = "named"
-	ExactShortlist Outcome = "exact_shortlist" // the links that no traffic could separate, a dead cable's group, or a list with a black hole's switch
+	ExactShortlist Outcome = "exact_shortlist" // the links that no traffic could separate, or a dead cable's group
+	Listed         Outcome = "listed"          // a longer list with a link of a black hole's switch, which is enough
 	OtherShortlist Outcome = "other_shortlist"
 	Unlocated      Outcome = "unlocated" // a finding without links has a five-tuple that crossed it, or has its host
 	Unreported     Outcome = "unreported"
 )
 
-var outcomes = []Outcome{Named, ExactShortlist, OtherShortlist, Unlocated, Unreported}
+var outcomes = []Outcome{Named, ExactShortlist, Listed, OtherShortlist, Unlocated, Unreported}
 
 // Tally counts the due faults by outcome. The links of one cable, switch or black hole count once, as their worst.
 type Tally struct {
 	Due            int `json:"due"`
 	Named          int `json:"named"`
 	ExactShortlist int `json:"exact_shortlist"`
+	Listed         int `json:"listed"`
 	OtherShortlist int `json:"other_shortlist"`
 	Unlocated      int `json:"unlocated"`
 	Unreported     int `json:"unreported"`
-	// Flawed are among the first two, but late, or wrong in their severity, five-tuples, times or unreachable.
+	// Flawed are among the first three, but late, or wrong in their severity, five-tuples, times or unreachable.
 	Flawed int `json:"flawed"`
 	// Ranges counts the named faults with a known rate, and RangesHeld those where it was within the finding's range.
 	Ranges     int `json:"ranges"`
 	RangesHeld int `json:"ranges_held"`
 }
 
+// Placed returns how many were placed as well as is demanded.
+func (t Tally) Placed() int { return t.Named + t.ExactShortlist + t.Listed }
+
+func (t Tally) String() string {
+	return fmt.Sprintf("%d named, %d exact shortlist, %d black holes listed, %d other shortlist, %d unlocated, %d unreported",
+		t.Named, t.ExactShortlist, t.Listed, t.OtherShortlist, t.Unlocated, t.Unreported)
+}
+
 // Add adds o to t.
 func (t *Tally) Add(o Tally) {
 	*t = Tally{
-		t.Due + o.Due, t.Named + o.Named, t.ExactShortlist + o.ExactShortlist, t.OtherShortlist + o.OtherShortlist,
+		t.Due + o.Due, t.Named + o.Named, t.ExactShortlist + o.ExactShortlist, t.Listed + o.Listed, t.OtherShortlist + o.OtherShortlist,
 		t.Unlocated + o.Unlocated, t.Unreported + o.Unreported, t.Flawed + o.Flawed, t.Ranges + o.Ranges, t.RangesHeld + o.RangesHeld,
 	}
 }
@@ -68,8 +79,8 @@ func (j *judge) tally(verdicts []Fault) (t Tally) {
 	}
 	for _, w := range wholes {
 		t.Due++
-		*[]*int{&t.Named, &t.ExactShortlist, &t.OtherShortlist, &t.Unlocated, &t.Unreported}[w.worst]++
-		if w.flawed && w.worst < 2 {
+		*[]*int{&t.Named, &t.ExactShortlist, &t.Listed, &t.OtherShortlist, &t.Unlocated, &t.Unreported}[w.worst]++
+		if w.flawed && w.worst <= slices.Index(outcomes, Listed) {
 			t.Flawed++
 		}
 	}
@@ -82,8 +93,10 @@ func (j *judge) placed(f *fault, finding *api.Finding) Outcome {
 	switch {
 	case finding.Device != "" || len(links) == 1 || f.Do == "link_down" && sameLinks(links, []api.Link{f.link, scenario.Reverse(f.link)}):
 		return Named
-	case f.Do == "blackhole" || j.exact(f, links) || f.Do == "link_down" && subset(links, j.group(f.link)):
+	case j.exact(f, links) || f.Do == "link_down" && subset(links, j.group(f.link)):
 		return ExactShortlist
+	case f.Do == "blackhole":
+		return Listed
 	}
 	return OtherShortlist
 }

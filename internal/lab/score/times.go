@@ -66,7 +66,7 @@ func (j *judge) firstLoss(f *fault, device string) (first, seen time.Time) {
 		}
 		first = earlier(first, o.First)
 		for _, h := range o.Early {
-			if h.At.Before(seen) && !j.blind(h.Sender, h.At, lossHeld) && !j.blind(h.Receiver, h.At, lossHeld) && (device != "" || !j.crossesAnother(h, f)) {
+			if h.At.Before(seen) && !j.blind(h.Sender, h.At) && !j.blind(h.Receiver, h.At) && (device != "" || !j.crossesAnother(h, f)) {
 				seen = h.At
 			}
 		}
