@@ -31,8 +31,6 @@ const (
 	SpreadHeader = "Dropsight-Spread"
 	// ContentCBOR is the media type of agents' requests and replies.
 	ContentCBOR = "application/cbor"
-	// AgentProtocol is the name, in a TLS handshake, of the cheaper HTTP/1.1 service that an agent may ask for.
-	AgentProtocol = "dropsight-agent"
 	// MaxUpload is the largest request body, in bytes.
 	MaxUpload = 1 << 20
 )

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"dropsight/internal/api"
 	"dropsight/internal/creds"
 )
 
@@ -51,9 +50,9 @@ func New(collectors []string, c *creds.Credentials) *Client {
 	}
 	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1, ControlContext: limitUnacked}
 	// An agent's calls take turns on one connection. A whole fleet dialling a second one would hit a node that is already busy.
-	connections, config := 0, c.ClientTLS()
+	connections := 0
 	if c.Role() == creds.Agent {
-		connections, config.NextProtos = 1, []string{api.AgentProtocol, "http/1.1"}
+		connections = 1
 	}
 	return &Client{
 		creds: c,
@@ -61,7 +60,7 @@ func New(collectors []string, c *creds.Credentials) *Client {
 		given: len(nodes),
 		transport: &http.Transport{
 			DialContext:         dialer.DialContext,
-			TLSClientConfig:     config,
+			TLSClientConfig:     c.ClientTLS(),
 			TLSHandshakeTimeout: handshakeTimeout,
 			IdleConnTimeout:     idleTimeout,
 			MaxConnsPerHost:     connections,

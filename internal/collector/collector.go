@@ -16,6 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/ingest"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/timeline"
@@ -60,16 +62,18 @@ type Collector struct {
 	timeline *timeline.Timeline
 	offer    offer
 	mux      *http.ServeMux
-	gate     *gate
-	room     *room
-	vigil    vigil
+	gate     *ingest.Gate
+	conns    *httpapi.Conns
+	replies  *httpapi.Replies
+	backups  atomic.Int32 // under way
+	stalls   stallDetector
 	duties   []func(context.Context, *Leader)
 	tasks    []func(context.Context) // run for as long as the node does
 
 	alertNotices func() []string // nil without OnCall
 
-	uploads    *intake[store.Records]
-	heartbeats *intake[*beat]
+	uploads    *ingest.Batcher[store.Records]
+	heartbeats *ingest.Batcher[*beat]
 
 	leader  atomic.Pointer[Leader]
 	leaders signal // fires when leader is set
@@ -79,12 +83,12 @@ type Collector struct {
 // Run serves on listener until ctx ends.
 func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 	defer listener.Close()
-	c := &Collector{cfg: cfg, mux: http.NewServeMux(), gate: newGate(), room: newRoom()}
+	c := &Collector{cfg: cfg, mux: http.NewServeMux(), gate: ingest.NewGate(), conns: httpapi.NewConns(), replies: httpapi.NewReplies()}
 	if c.offer, err = newOffer(cfg); err != nil {
 		return err
 	}
 	c.node, err = replica.Open(replica.Config{
-		Address: cfg.Address, Peers: cfg.Peers, Dir: cfg.Dir, TLS: peerTLS(cfg.Credentials), Log: cfg.Log,
+		Address: cfg.Address, Peers: cfg.Peers, Dir: cfg.Dir, TLS: httpapi.PeerTLS(cfg.Credentials), Log: cfg.Log,
 		TrustDisk: cfg.TrustDisk, Formats: formats(), Apply: store.Apply, Lead: c.lead,
 	})
 	if err != nil {
@@ -100,16 +104,16 @@ func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 	server := c.newServer()
 	group, ctx := errgroup.WithContext(ctx)
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
-	c.uploads, c.heartbeats = newIntake[store.Records](life), newIntake[*beat](life)
+	c.uploads, c.heartbeats = ingest.NewBatcher[store.Records](life), ingest.NewBatcher[*beat](life)
 	group.Go(func() error {
 		defer stop(server)
 		defer end()
 		return c.node.Run(ctx)
 	})
 	group.Go(func() error { return c.serve(server, listener) })
-	group.Go(func() error { c.uploads.run(batchPeriod, c.commitUploads); return nil })
+	group.Go(func() error { c.uploads.Run(batchPeriod, c.commitUploads); return nil })
 	group.Go(func() error { c.relayHeartbeats(); return nil })
-	group.Go(func() error { c.vigil.keep(life); return nil })
+	group.Go(func() error { c.stalls.watch(life); return nil })
 	group.Go(func() error { c.keepTime(ctx); return nil })
 	group.Go(func() error { c.makeOffer(ctx); return nil })
 	for _, task := range c.tasks {
@@ -151,5 +155,5 @@ type stats struct {
 // Stats returns the node's counters.
 func (c *Collector) Stats() Stats {
 	s := &c.stats
-	return Stats{c.room.open.Load(), s.heartbeats.Load(), s.reports.Load(), s.batches.Load(), s.refused.Load(), s.terms.Load()}
+	return Stats{c.conns.Open(), s.heartbeats.Load(), s.reports.Load(), s.batches.Load(), s.refused.Load(), s.terms.Load()}
 }

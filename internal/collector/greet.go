@@ -2,7 +2,6 @@ package collector
 
 import (
 	"context"
-	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -11,6 +10,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/ingest"
 	"dropsight/internal/topology"
 )
 
@@ -43,11 +43,8 @@ func (l *Leader) hear(ctx context.Context, b *beat) (answer, error) {
 		return answer{}, err
 	}
 	var hb api.Heartbeat
-	if err := api.Unmarshal(b.Body, &hb); err != nil {
+	if err := ingest.Decode(b.Body, &hb); err != nil {
 		return answer{}, malformed(err)
-	}
-	if hb.DriftPPM != nil && !(math.Abs(*hb.DriftPPM) < math.MaxFloat32) {
-		return answer{}, badRequest("drift_ppm is not a number")
 	}
 	if len(hb.Addresses) > 0 && o.enrols() {
 		if o, err = l.enrol(b.Source, &hb); err != nil {

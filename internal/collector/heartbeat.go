@@ -6,9 +6,10 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
@@ -51,7 +52,7 @@ type answers struct {
 func (c *Collector) serveHeartbeat(w http.ResponseWriter, r *http.Request) error {
 	source, _ := netip.ParseAddrPort(r.RemoteAddr)
 	b := &beat{Source: source.Addr().Unmap(), At: c.timeline.Now()}
-	release, err := c.gate.admit(w, r, api.MaxUpload, func(body []byte) (err error) {
+	release, err := c.gate.Admit(w, r, api.MaxUpload, func(body []byte) (err error) {
 		if b.Body = body; !isCBOR(r) {
 			b.Body, err = heartbeatFromJSON(body)
 		}
@@ -64,13 +65,13 @@ func (c *Collector) serveHeartbeat(w http.ResponseWriter, r *http.Request) error
 	leader := c.cfg.Address
 	if l := c.Leader(); l != nil {
 		b.answer = l.answer(r.Context(), b)
-	} else if c.vigil.stalled(clock.Mono()) {
+	} else if c.stalls.stalled(clock.Mono()) {
 		return refuse(http.StatusServiceUnavailable, "this node was held up, so it cannot tell how old the heartbeat is")
-	} else if leader, err = c.heartbeats.submit(b, len(b.Body)); err != nil {
+	} else if leader, err = c.heartbeats.Submit(b, len(b.Body)); err != nil {
 		return err
 	}
 	if b.answer.Status != 0 {
-		return refusal{b.answer.Status, b.answer.Message}
+		return refuse(b.answer.Status, "%s", b.answer.Message)
 	}
 	c.stats.heartbeats.Add(1)
 	w.Header().Set(api.LeaderHeader, leader)
@@ -85,19 +86,24 @@ func heartbeatFromJSON(body []byte) ([]byte, error) {
 	return api.Marshal(&hb)
 }
 
-// write adds the roster to the reply without encoding or copying it: all agents get the same bytes.
-func (a *answer) write(w http.ResponseWriter, asCBOR bool) error {
-	parts := [][]byte{a.Reply}
+// write adds the roster to the reply without encoding it again: all agents get the same bytes.
+func (a *answer) write(w http.ResponseWriter, asCBOR bool) (err error) {
+	body := a.Reply
 	if a.roster != nil {
-		// The first byte of a small CBOR map counts its fields.
-		parts = [][]byte{{a.Reply[0] + 1}, a.Reply[1:], []byte("\x66roster"), a.roster}
+		fields := map[string]cbor.RawMessage{"roster": a.roster}
+		if err := api.Unmarshal(a.Reply, &fields); err != nil {
+			return err
+		}
+		if body, err = api.Marshal(fields); err != nil {
+			return err
+		}
 	}
 	if asCBOR {
-		writeBody(w, http.StatusOK, api.ContentCBOR, parts...)
+		writeBody(w, http.StatusOK, api.ContentCBOR, body)
 		return nil
 	}
 	var reply api.HeartbeatReply
-	if err := api.Unmarshal(slices.Concat(parts...), &reply); err != nil {
+	if err := api.Unmarshal(body, &reply); err != nil {
 		return err
 	}
 	return writeJSON(w, reply)
@@ -107,7 +113,7 @@ func (a *answer) write(w http.ResponseWriter, asCBOR bool) error {
 func (c *Collector) relayHeartbeats() {
 	var version string
 	var roster []byte
-	c.heartbeats.run(0, func(ctx context.Context, batch []*beat) (string, error) {
+	c.heartbeats.Run(0, func(ctx context.Context, batch []*beat) (string, error) {
 		return c.viaLeader(ctx, func(l *Leader) error {
 			l.answerAll(ctx, batch)
 			return nil

@@ -180,7 +180,7 @@ func (c *Collector) sendOffer(ctx context.Context, leader string) error {
 	}
 	var reason api.Error
 	_ = json.NewDecoder(io.LimitReader(resp.Body, api.MaxUpload)).Decode(&reason) // the status is enough
-	return refusal{resp.StatusCode, reason.Message}
+	return refuse(resp.StatusCode, "%s", reason.Message)
 }
 
 func (l *Leader) serveOffer(w http.ResponseWriter, r *http.Request) error {

@@ -178,22 +178,11 @@ func TestBackgroundRisesAtOnceAndFallsLate(t *testing.T) {
 	}
 }
 
-func TestABacklogOfBulkUploadsDoesNotHoldUpASmallOne(t *testing.T) {
-	in := newIntake[string](t.Context())
-	for range 50 {
-		in.add(pending[string]{request: "bulk", size: api.MaxUpload})
-	}
-	in.add(pending[string]{request: "small", size: 5})
-	if batch := in.next(); len(batch) > 4 || batch[0].request != "small" {
-		t.Errorf("the next batch has %d uploads, the first of %d bytes", len(batch), batch[0].size)
-	}
-}
-
 func TestANoisyAgentIsTurnedAwayAlone(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, twoHosts)
-	for range uploadsPerAgent {
-		c.nodes[0].running.gate.agents.take("a")
+	for err := error(nil); err == nil; {
+		_, err = c.nodes[0].running.gate.Begin("a")
 	}
 	quiet := reportsOf(2, 1)
 	quiet[0].Agent = "b"

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
@@ -62,7 +63,7 @@ func (l *Leader) serveFindings(w http.ResponseWriter, r *http.Request) error {
 	var array []byte
 	var last uint64
 	var more bool
-	for {
+	for again := true; again; {
 		totals, err := read(r.Context(), l, func(tx *kv.Tx) (store.Totals, error) {
 			array, last, more = store.FindingsJSON(tx, q)
 			return store.ReadTotals(tx)
@@ -70,8 +71,8 @@ func (l *Leader) serveFindings(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return err
 		}
-		if last != 0 || !l.awaitRevision(waiting, totals.Revision) {
-			break
+		if again = last == 0; again {
+			httpapi.Idle(w, func() { again = l.awaitRevision(waiting, totals.Revision) })
 		}
 	}
 	if more && q.Newest {

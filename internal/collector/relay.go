@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 )
 
@@ -28,19 +29,11 @@ const (
 	relayTimeout = 5 * time.Second
 )
 
-var errNoRelay = errors.New("it takes no relayed requests")
-
 // referral says that a node could not pass a request on. The agent may yet reach the leader itself.
-type referral struct {
-	leader string
-	cause  error
+func referral(leader string, cause error) error {
+	message := fmt.Sprintf("this node cannot pass requests on to the leader, %s: %v", leader, cause)
+	return httpapi.Refusal{Status: http.StatusServiceUnavailable, Message: message, Leader: leader}
 }
-
-func (r referral) Error() string {
-	return fmt.Sprintf("this node cannot pass requests on to the leader, %s: %v", r.leader, r.cause)
-}
-
-func (r referral) Unwrap() error { return replica.ErrNotLeader }
 
 // viaLeader calls here if this node leads, and otherwise there with the leader's address. Both must be safe to repeat.
 // It returns the leader under which they succeeded.
@@ -55,10 +48,8 @@ func (c *Collector) viaLeader(ctx context.Context, here func(*Leader) error, the
 				err = replica.ErrNotLeader
 			}
 		default:
-			if err = there(address); errors.Is(err, errNoRelay) {
-				return "", referral{address, err}
-			} else if err != nil {
-				err = referral{address, err}
+			if err = there(address); err != nil {
+				err = referral(address, err)
 			}
 		}
 		if err == nil || time.Since(began) > relayPatience || !pause(ctx, relayPause, nil) {
@@ -83,10 +74,7 @@ func (c *Collector) relay(ctx context.Context, leader, path string, batch []byte
 	}
 	defer resp.Body.Close()
 	reply := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), maxRelayed)+bytes.MinRead))
-	switch _, err = io.Copy(reply, resp.Body); {
-	case resp.StatusCode == http.StatusNotFound:
-		return nil, errNoRelay
-	case resp.StatusCode/100 != 2:
+	if _, err = io.Copy(reply, resp.Body); resp.StatusCode/100 != 2 {
 		return nil, errors.New(resp.Status)
 	}
 	return reply.Bytes(), err

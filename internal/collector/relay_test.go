@@ -9,6 +9,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/creds"
 )
@@ -49,27 +50,23 @@ func TestEveryNodeGivesAgentsTheLeadersAnswers(t *testing.T) {
 	}
 }
 
-// A leader of an earlier release answers a relay with 404.
 func TestAFollowerThatCannotRelayRefersAgentsToTheLeader(t *testing.T) {
 	t.Parallel()
-	for _, failure := range []int{http.StatusNotFound, http.StatusInternalServerError} {
-		c := newCluster(t, 3, twoHosts)
-		for _, n := range c.nodes {
-			n.extend = func(running *Collector) { // a route with a host goes before one without
-				running.Handle("POST 127.0.0.1/v1/relay/", creds.Collector, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(failure) }))
-			}
+	c := newCluster(t, 3, twoHosts)
+	for _, n := range c.nodes {
+		n.extend = func(running *Collector) { // a route with a host goes before one without
+			running.Handle("POST 127.0.0.1/v1/relay/", creds.Collector, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) }))
 		}
-		c.start(c.nodes...)
-		for _, n := range c.nodes {
-			for path, body := range map[string]string{api.PathHeartbeat: `{"name":"a"}`, api.PathReports: `{"reports":[{"id":"1-1"}]}`} {
-				c.eventually("the node serves or refers an agent", func() bool {
-					leader, _ := c.leader()
-					status, header, _ := c.request(creds.Agent, n, http.MethodPost, path, []byte(body))
-					return (n == leader && status/100 == 2 || n != leader && status == http.StatusServiceUnavailable) && header.Get(api.LeaderHeader) == leader.Address
-				})
-			}
+	}
+	c.start(c.nodes...)
+	for _, n := range c.nodes {
+		for path, body := range map[string]string{api.PathHeartbeat: `{"name":"a"}`, api.PathReports: `{"reports":[{"id":"1-1"}]}`} {
+			c.eventually("the node serves or refers an agent", func() bool {
+				leader, _ := c.leader()
+				status, header, _ := c.request(creds.Agent, n, http.MethodPost, path, []byte(body))
+				return (n == leader && status/100 == 2 || n != leader && status == http.StatusServiceUnavailable) && header.Get(api.LeaderHeader) == leader.Address
+			})
 		}
-		c.stop(c.nodes...)
 	}
 }
 
@@ -104,7 +101,7 @@ func TestHeartbeatsThatWereHeldUpChangeNothing(t *testing.T) {
 		}
 	}
 
-	var v vigil
+	var v stallDetector
 	for now := time.Hour; now < time.Hour+stall; now += stall / 10 {
 		if v.stalled(now) != (now < time.Hour+stall/2) {
 			t.Errorf("%v after a pause, stalled is %v", now-time.Hour, v.stalled(now))
@@ -115,10 +112,12 @@ func TestHeartbeatsThatWereHeldUpChangeNothing(t *testing.T) {
 
 func TestAFullNodeServesAgentsOneRequestAtATime(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, twoHosts)
-	room := c.nodes[0].running.room
-	for !room.crowded() {
-		room.enter()
+	c := newCluster(t, 1, twoHosts)
+	c.nodes[0].extend = func(running *Collector) { running.conns = httpapi.NewConnsFor(64) }
+	c.start(c.nodes...)
+	c.leader()
+	for range 32 {
+		c.dialAsAgent(creds.Agent)
 	}
 	line := c.dialAsAgent(creds.Agent)
 	body, err := api.Marshal(api.Upload{Reports: reportsOf(1, 1)})

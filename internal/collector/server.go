@@ -2,7 +2,6 @@ package collector
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/creds"
 )
@@ -24,6 +24,11 @@ const (
 	// takeoverWait is how long a request waits for a node that has just been elected to take office.
 	takeoverWait = time.Second
 )
+
+// Listen opens a node's port. Idle connections are closed by a timer, so the kernel need not probe each of them.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
+}
 
 func (c *Collector) routes() {
 	c.handleAgent("POST "+api.PathHeartbeat, c.serveHeartbeat)
@@ -58,6 +63,9 @@ func (c *Collector) routes() {
 
 // Handle adds a route that any node answers, for those who can act as role.
 func (c *Collector) Handle(pattern string, role creds.Role, h http.Handler) {
+	if role == creds.Viewer {
+		h = c.replies.Bound(h)
+	}
 	c.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		switch has := c.cfg.Credentials.PeerRole(r.TLS); {
 		case has == "":
@@ -73,7 +81,10 @@ func (c *Collector) Handle(pattern string, role creds.Role, h http.Handler) {
 
 func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *http.Request) error) {
 	c.Handle(pattern, creds.Agent, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if spread := c.room.exodus(); spread > 0 {
+		if httpapi.Expired(r) {
+			w.Header().Set("Connection", "close")
+		}
+		if spread := c.conns.Spread(); spread > 0 {
 			w.Header().Set(api.SpreadHeader, spread.String())
 		}
 		if l := c.Leader(); l != nil {
@@ -89,7 +100,10 @@ func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *htt
 // An error from h becomes the reply.
 func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader, http.ResponseWriter, *http.Request) error) {
 	c.Handle(pattern, role, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		l, address, err := c.findLeader(r.Context())
+		l, address, err := c.Leader(), "", error(nil)
+		if l == nil {
+			httpapi.Idle(w, func() { l, address, err = c.findLeader(r.Context()) })
+		}
 		switch {
 		case l != nil:
 			err = h(l, w, r)
@@ -99,7 +113,7 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			w.Header().Set(api.LeaderHeader, address)
 			err = replica.ErrNotLeader
 		default:
-			c.proxy(w, r, address)
+			httpapi.Idle(w, func() { c.proxy(w, r, address) })
 		}
 		if err != nil {
 			writeError(w, err)
@@ -133,7 +147,7 @@ func (c *Collector) newServer() *http.Server {
 		Handler:           http.NewCrossOriginProtection().Handler(http.HandlerFunc(c.dispatch)),
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		MaxHeaderBytes: 16 << 10,
-		TLSNextProto:   map[string]func(*http.Server, *tls.Conn, http.Handler){api.AgentProtocol: c.serveAgent},
+		ConnContext:    c.conns.Context,
 		ErrorLog:       slog.NewLogLogger(c.cfg.Log.Handler(), slog.LevelDebug),
 	}
 }
@@ -148,7 +162,7 @@ func (c *Collector) dispatch(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *Collector) serve(server *http.Server, listener net.Listener) error {
-	if err := server.Serve(newTLSListener(listener, c.cfg.Credentials.ServerTLS(), c.room, c.cfg.Log)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(httpapi.NewTLSListener(listener, c.cfg.Credentials.ServerTLS(), c.conns, c.cfg.Log)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve: %w", err)
 	}
 	return nil

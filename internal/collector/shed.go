@@ -37,7 +37,7 @@ func (s *shedding) advise(w http.ResponseWriter) {
 func (l *Leader) shed() {
 	for pause(l.ctx, time.Second, nil) {
 		if o := l.orders.Load(); o != nil {
-			l.shedding.to.Store(new(takers(l.raft.Members(), len(o.hosts), l.room.comfortable())))
+			l.shedding.to.Store(new(takers(l.raft.Members(), len(o.hosts), l.conns.Capacity())))
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"dropsight/internal/clock"
 )
 
 // signal wakes all who wait on it. The zero value is ready.
@@ -33,12 +35,7 @@ func (s *signal) fire() {
 
 // pause waits for d, or until wake is ready. It returns false if ctx has ended.
 func pause(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
-	select {
-	case <-ctx.Done():
-	case <-wake:
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
+	return clock.Wait(ctx, d, wake)
 }
 
 // nudge wakes a goroutine that receives from c, which has room for one.

@@ -56,19 +56,20 @@ func (s *session) apply(batch []*raftpb.Message) error {
 		for _, message := range batch {
 			for _, e := range message.Entries {
 				m.Applied = positionOf(e)
-				if e.GetType() == raftpb.EntryConfChange {
+				switch {
+				case e.GetType() == raftpb.EntryConfChange:
 					change := &raftpb.ConfChange{}
 					if err := proto.Unmarshal(e.Data, change); err != nil {
 						return err
 					}
 					m.Members = m.Members.with(change.GetType(), string(change.Context))
 					changes = append(changes, change)
-				} else if bytes.HasPrefix(e.Data, []byte(formatCommand)) {
+				case bytes.HasPrefix(e.Data, []byte(formatCommand)):
 					m.Format = int(kv.Number(e.Data))
 					if err := s.cfg.Formats.check(m.Format); err != nil {
 						return fatalError{err}
 					}
-				} else if len(e.Data) > 0 {
+				case len(e.Data) > 0:
 					if err := s.cfg.Apply(tx, e.Data); err != nil {
 						return fatalError{fmt.Errorf("log entry %d: %w", e.GetIndex(), err)}
 					}

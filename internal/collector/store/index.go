@@ -98,7 +98,18 @@ func FindingsJSON(tx *kv.Tx, q FindingQuery) (array []byte, last uint64, more bo
 		}
 		page, last = append(page, s.graded(tx.Get(findingKey(s.id())))), revision
 	}
-	return slices.Concat([]byte("["), bytes.Join(page, []byte(",\n")), []byte("]")), last, more
+	size := len("[]\n") // with room for the caller to end the line
+	for _, finding := range page {
+		size += len(finding) + len(",\n")
+	}
+	array = append(make([]byte, 0, size), '[')
+	for i, finding := range page {
+		if i > 0 {
+			array = append(array, ",\n"...)
+		}
+		array = append(array, finding...)
+	}
+	return append(array, ']'), last, more
 }
 
 // matches walks the term that is likely to be rarest, and tests the rest of the query on the summaries.

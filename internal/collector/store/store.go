@@ -110,7 +110,7 @@ func Apply(tx *kv.Tx, command []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	return w.Totals.write(tx)
+	return w.write(tx)
 }
 
 func (t Totals) write(tx *kv.Tx) error {

@@ -1,12 +1,14 @@
-package collector
+package ingest
 
 import (
-	"context"
 	"net"
 	"net/http"
 	"runtime"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 )
 
@@ -19,25 +21,26 @@ const (
 	uploadsPerAgent = 64
 )
 
-// gate bounds what one agent, or all at once, can take of the leader's memory and processors.
-type gate struct {
-	memory     slots
-	processors slots
+// Gate bounds what one agent, or all at once, can take of the leader's memory and processors.
+type Gate struct {
+	memory     *semaphore.Weighted
+	processors *semaphore.Weighted
 	hosts      quota
 	agents     quota
 }
 
-func newGate() *gate {
-	return &gate{
-		memory: make(slots, bulkInMemory), processors: make(slots, max(runtime.GOMAXPROCS(0)/2, 1)),
+// NewGate returns a Gate with nothing under way.
+func NewGate() *Gate {
+	return &Gate{
+		memory: semaphore.NewWeighted(bulkInMemory), processors: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 		hosts: quota{limit: bulkPerHost, used: map[string]int{}}, agents: quota{limit: uploadsPerAgent, used: map[string]int{}},
 	}
 }
 
 func isBulk(r *http.Request) bool { return r.ContentLength < 0 || r.ContentLength > smallRequest }
 
-// admit reads an agent's request and passes it to parse. Unless it fails, release must be called once that is dealt with.
-func (g *gate) admit(w http.ResponseWriter, r *http.Request, limit int64, parse func(body []byte) error) (release func(), err error) {
+// Admit reads an agent's request and passes it to parse. Unless it fails, release must be called once that is dealt with.
+func (g *Gate) Admit(w http.ResponseWriter, r *http.Request, limit int64, parse func(body []byte) error) (release func(), err error) {
 	bulk := isBulk(r) && r.ContentLength <= limit
 	release = func() {}
 	if bulk {
@@ -45,10 +48,10 @@ func (g *gate) admit(w http.ResponseWriter, r *http.Request, limit int64, parse 
 			return nil, err
 		}
 	}
-	body, err := readBody(w, r, limit)
+	body, err := httpapi.ReadBody(w, r, limit)
 	if err == nil && bulk {
-		if err = g.processors.take(r.Context()); err == nil {
-			defer g.processors.give()
+		if err = g.processors.Acquire(r.Context(), 1); err == nil {
+			defer g.processors.Release(1)
 		}
 	}
 	if err == nil {
@@ -60,34 +63,28 @@ func (g *gate) admit(w http.ResponseWriter, r *http.Request, limit int64, parse 
 	return release, err
 }
 
-func (g *gate) reserve(r *http.Request) (release func(), err error) {
+func (g *Gate) reserve(r *http.Request) (release func(), err error) {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	if !g.hosts.take(host) {
 		return nil, replica.ErrBusy
 	}
-	if err := g.memory.take(r.Context()); err != nil {
+	if err := g.memory.Acquire(r.Context(), 1); err != nil {
 		g.hosts.give(host)
 		return nil, err
 	}
 	return func() {
-		g.memory.give()
+		g.memory.Release(1)
 		g.hosts.give(host)
 	}, nil
 }
 
-// slots are taken in order of arrival.
-type slots chan struct{}
-
-func (s slots) take(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+// Begin counts an upload against its agent's share. Unless it fails, end must be called once that is dealt with.
+func (g *Gate) Begin(agent string) (end func(), err error) {
+	if !g.agents.take(agent) {
+		return nil, replica.ErrBusy
 	}
+	return func() { g.agents.give(agent) }, nil
 }
-
-func (s slots) give() { <-s }
 
 // quota limits how much each holder has at once.
 type quota struct {

@@ -1,4 +1,4 @@
-package collector
+package httpapi
 
 import (
 	"context"
@@ -11,7 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"dropsight/internal/api"
+	"golang.org/x/sync/semaphore"
+
+	"dropsight/internal/clock"
 	"dropsight/internal/creds"
 )
 
@@ -22,12 +24,8 @@ const (
 	peerProtocol = "dropsight-peer"
 )
 
-// Listen opens a node's port. Idle connections are closed by a timer, so the kernel need not probe each of them.
-func Listen(ctx context.Context, address string) (net.Listener, error) {
-	return (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
-}
-
-func peerTLS(c *creds.Credentials) *tls.Config {
+// PeerTLS is for calls to other collectors.
+func PeerTLS(c *creds.Credentials) *tls.Config {
 	config := c.ClientTLS()
 	config.NextProtos = []string{"http/1.1", peerProtocol}
 	return config
@@ -38,18 +36,19 @@ func peerTLS(c *creds.Credentials) *tls.Config {
 type tlsListener struct {
 	net.Listener
 	config *tls.Config
-	room   *room
+	conns  *Conns
 	log    *slog.Logger
 	ready  chan net.Conn
 	ctx    context.Context
 	close  context.CancelFunc
 }
 
-func newTLSListener(inner net.Listener, config *tls.Config, room *room, log *slog.Logger) *tlsListener {
-	l := &tlsListener{Listener: inner, config: config, room: room, log: log, ready: make(chan net.Conn)}
+// NewTLSListener serves TLS on inner, for as many connections as there is room for.
+func NewTLSListener(inner net.Listener, config *tls.Config, conns *Conns, log *slog.Logger) net.Listener {
+	l := &tlsListener{Listener: inner, config: config, conns: conns, log: log, ready: make(chan net.Conn)}
 	l.ctx, l.close = context.WithCancel(context.Background())
-	processors := make(slots, max(runtime.GOMAXPROCS(0)/2, 1))
-	config.NextProtos = []string{api.AgentProtocol, "http/1.1"}
+	processors := semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
+	config.NextProtos = []string{"http/1.1"}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if slices.Contains(hello.SupportedProtos, peerProtocol) {
 			return nil, nil
@@ -68,11 +67,11 @@ func (l *tlsListener) run() {
 			return
 		} else if err != nil {
 			l.log.Warn("cannot accept a connection", "error", err)
-			pause(l.ctx, time.Second, nil)
+			clock.Sleep(l.ctx, time.Second)
 			continue
 		}
-		if l.room.enter() {
-			go l.handshake(&pacedConn{Conn: conn, leave: sync.OnceFunc(l.room.leave)})
+		if l.conns.enter() {
+			go l.handshake(&pacedConn{Conn: conn, leave: sync.OnceFunc(l.conns.leave)})
 		} else {
 			conn.Close()
 		}
@@ -111,11 +110,11 @@ type pacedConn struct {
 	net.Conn
 	leave func()
 	ctx   context.Context
-	held  slots // nil unless it holds one of them
+	held  *semaphore.Weighted // nil unless it holds one of them
 }
 
-func (c *pacedConn) pace(ctx context.Context, s slots) error {
-	err := s.take(ctx)
+func (c *pacedConn) pace(ctx context.Context, s *semaphore.Weighted) error {
+	err := s.Acquire(ctx, 1)
 	if err == nil {
 		c.ctx, c.held = ctx, s
 	}
@@ -124,7 +123,7 @@ func (c *pacedConn) pace(ctx context.Context, s slots) error {
 
 func (c *pacedConn) release() {
 	if c.held != nil {
-		c.held.give()
+		c.held.Release(1)
 		c.ctx, c.held = nil, nil
 	}
 }

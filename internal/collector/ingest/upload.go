@@ -1,0 +1,67 @@
+// Package ingest takes in what agents send: it bounds and checks their requests, and gathers them into batches.
+package ingest
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/store"
+)
+
+// Upload is a request's reports, checked and ready for the log.
+type Upload struct {
+	Agent   string // of the last report
+	Count   int
+	Records store.Records
+}
+
+// ParseUpload reads an api.Upload. It refuses the whole if any report is malformed, or if allow refuses one.
+// A report that came as CBOR is saved as it came, with any fields that this version does not know.
+func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Upload, error) {
+	reports, err := split(body, isCBOR)
+	if err != nil {
+		return Upload{}, httpapi.Malformed(err)
+	}
+	if reports == nil {
+		return Upload{}, httpapi.BadRequest(`the request has no "reports"`)
+	}
+	u := Upload{Count: len(reports), Records: make(store.Records, 0, len(body)+len(body)/4)}
+	for _, data := range reports {
+		var r api.Report
+		if err = Decode(data, &r); err == nil && r.ID.N == 0 {
+			err = errors.New("it needs an id, which counts from 1")
+		}
+		if err != nil {
+			return Upload{}, httpapi.Malformed(fmt.Errorf("report %s: %w", r.ID, err))
+		}
+		if err := allow(&r); err != nil {
+			return Upload{}, err
+		}
+		u.Agent, u.Records = r.Agent, u.Records.Append(r.ID, r.Agent, data)
+	}
+	return u, nil
+}
+
+// split returns each report as CBOR.
+func split(body []byte, isCBOR bool) ([]cbor.RawMessage, error) {
+	if !isCBOR {
+		var upload api.Upload
+		err := json.Unmarshal(body, &upload)
+		if err == nil {
+			body, err = api.Marshal(upload)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	var upload struct {
+		Reports []cbor.RawMessage `json:"reports"`
+	}
+	err := decoder.Unmarshal(body, &upload)
+	return upload.Reports, err
+}
