@@ -1,0 +1,72 @@
+package route
+
+import (
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/topology"
+)
+
+// replies is what has been learnt about how switches answer traces.
+type replies struct {
+	devices []topology.Device
+	count   []int // by device
+	// By tier: the switches, and their answers.
+	tierSize, tierCount []int
+	// Answers from the port by which the probe came in, and from another, where the switch had a choice.
+	ingress, other int
+	wasOther       []bool // by device
+}
+
+func newReplies(t *topology.Topology) replies {
+	r := replies{devices: t.Devices, count: make([]int, len(t.Devices)), wasOther: make([]bool, len(t.Devices))}
+	for _, d := range t.Devices {
+		for len(r.tierSize) <= d.Tier {
+			r.tierSize, r.tierCount = append(r.tierSize, 0), append(r.tierCount, 0)
+		}
+		if d.Tier > 0 {
+			r.tierSize[d.Tier]++
+		}
+	}
+	return r
+}
+
+// mute reports whether a switch has never answered, although its like have often.
+func (r *replies) mute(d topology.DeviceID) bool {
+	const often = 8
+	tier := max(r.devices[d].Tier, 0)
+	return r.count[d] == 0 && r.tierCount[tier] >= often*r.tierSize[tier]
+}
+
+// fromIngress reports whether a switch's answer shows which of several parallel cables the probe came by.
+// A switch that answers from the port by which its reply leaves would show a cable at random.
+func (r *replies) fromIngress(d topology.DeviceID) bool {
+	const enough = 20
+	return !r.wasOther[d] && r.ingress >= enough*(r.other+1)
+}
+
+// Learn takes note of who answered a trace that fits the topology, and from which port.
+func (f *Fabric) Learn(t Trace, path *api.Path) {
+	for _, a := range path.Hops {
+		if !f.names(a) {
+			continue
+		}
+		d, _ := f.Owner(a)
+		f.replies.count[d]++
+		f.replies.tierCount[max(f.Devices[d].Tier, 0)]++
+		out, ok := f.PortLink(a)
+		if !ok || f.HostLink(out) {
+			continue
+		}
+		back := f.Next(f.walker.next[:0], d, t.Way.From)
+		if !slices.ContainsFunc(back, func(l topology.LinkID) bool { return f.Links[l].To != f.Links[out].To }) {
+			continue
+		}
+		if p := f.BundleP(t.Way, f.Links[out].Reverse); p >= Certain {
+			f.replies.ingress++
+		} else if p == 0 {
+			f.replies.other++
+			f.replies.wasOther[d] = true
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package route
+
+import (
+	"slices"
+
+	"dropsight/internal/topology"
+)
+
+// Kind is the sort of a Site.
+type Kind uint8
+
+// The kinds of site. The last four are the sides of a switch.
+const (
+	Link       Kind = iota // one direction of a cable
+	Cable                  // both
+	Switch                 // every link into a switch; or out of a host
+	Everywhere             // the whole fabric
+	FromBelow
+	FromAbove
+	Upwards
+	Downwards
+)
+
+// A Site is a place where a fault can be. No path crosses two of its links.
+type Site struct {
+	Kind   Kind
+	Link   topology.LinkID   // of a Link, and the lower id of a Cable
+	Device topology.DeviceID // of a Switch or a side
+	Scope  Scope
+}
+
+// A Scope limits a site to some of its traffic. The zero Scope is all of it.
+type Scope struct {
+	By By
+	ID int32 // of the rack or the end
+}
+
+// By is what a Scope selects by.
+type By uint8
+
+// What a Scope may select by.
+const (
+	All By = iota
+	ToRack
+	ToEnd
+	FromRack
+	FromEnd
+)
+
+// Scope returns the scope of a sort that holds the route.
+func (r Route) Scope(by By) Scope {
+	return Scope{by, [...]int32{0, r.Way.To, int32(r.Dst), r.Way.From, int32(r.Src)}[by]}
+}
+
+// LinkSite returns the site of one link.
+func LinkSite(l topology.LinkID) Site { return Site{Kind: Link, Link: l} }
+
+// CableSite returns the site of a link and its reverse.
+func (f *Fabric) CableSite(l topology.LinkID) Site {
+	return Site{Kind: Cable, Link: min(l, f.Links[l].Reverse)}
+}
+
+// Members returns the links of a site. Everywhere has none.
+func (f *Fabric) Members(s Site) (links []topology.LinkID) {
+	switch s.Kind {
+	case Link:
+		return []topology.LinkID{s.Link}
+	case Cable:
+		return []topology.LinkID{s.Link, f.Links[s.Link].Reverse}
+	case Everywhere:
+		return nil
+	}
+	d := &f.Devices[s.Device]
+	return slices.DeleteFunc(slices.Concat(d.In, d.Out), func(l topology.LinkID) bool { return !f.Has(s, l) })
+}
+
+// Has reports whether l is one of a site's links.
+func (f *Fabric) Has(s Site, l topology.LinkID) bool {
+	link := &f.Links[l]
+	switch s.Kind {
+	case Link:
+		return l == s.Link
+	case Cable:
+		return l == s.Link || link.Reverse == s.Link
+	case Switch:
+		if f.Devices[s.Device].Host {
+			return link.From == s.Device
+		}
+		return link.To == s.Device
+	case FromBelow, FromAbove:
+		return link.To == s.Device && f.rises(link) == (s.Kind == FromBelow)
+	case Upwards, Downwards:
+		return link.From == s.Device && f.rises(link) == (s.Kind == Upwards)
+	}
+	return false
+}
+
+func (f *Fabric) rises(l *topology.Link) bool { return f.Devices[l.To].Tier > f.Devices[l.From].Tier }
+
+// Around returns the larger sites that l is part of, or leads out of: its switches, and their sides.
+func (f *Fabric) Around(l topology.LinkID) (sites []Site) {
+	link := &f.Links[l]
+	out, in := Downwards, FromAbove
+	if f.rises(link) {
+		out, in = Upwards, FromBelow
+	}
+	for _, side := range [...]Site{{Kind: out, Device: link.From}, {Kind: in, Device: link.To}} {
+		if f.Devices[side.Device].Host {
+			continue
+		}
+		sites = append(sites, Site{Kind: Switch, Device: side.Device})
+		// A side of one link is that link, and a switch with only one side is that switch.
+		if n := len(f.Members(side)); n > 1 && n < len(f.Devices[side.Device].In) {
+			sites = append(sites, side)
+		}
+	}
+	return sites
+}
+
+// Crosses returns the chance that a route crosses a site.
+func (f *Fabric) Crosses(s Site, r Route) (p float32) {
+	if s.Scope.By != All && r.Scope(s.Scope.By) != s.Scope {
+		return 0
+	}
+	if s.Kind == Everywhere {
+		return 1
+	}
+	p = f.trunkP(s, r.Way)
+	if s.Kind <= Cable && !f.HostLink(s.Link) {
+		return p
+	}
+	f.HostLinks(r, func(l topology.LinkID, q float32) {
+		if f.Has(s, l) {
+			p += q
+		}
+	})
+	return min(p, 1)
+}
+
+// MayCross reports whether any train that takes a way can cross a site.
+func (f *Fabric) MayCross(s Site, w *Way) bool {
+	near := func(d topology.DeviceID) bool {
+		return slices.Contains(f.Racks[w.From].Switches, d) || slices.Contains(f.Racks[w.To].Switches, d)
+	}
+	switch {
+	case s.Scope.By == ToRack && s.Scope.ID != w.To, s.Scope.By == ToEnd && f.Ends[s.Scope.ID].Rack != w.To:
+		return false
+	case s.Kind == Everywhere:
+		return true
+	case s.Kind <= Cable && f.HostLink(s.Link):
+		return near(f.Links[s.Link].From) || near(f.Links[s.Link].To)
+	case s.Kind > Cable && (f.Devices[s.Device].Host || near(s.Device)):
+		return true
+	}
+	return f.trunkP(s, w) > 0
+}
+
+func (f *Fabric) trunkP(s Site, w *Way) (p float32) {
+	switch s.Kind {
+	case Link:
+		return w.P(s.Link)
+	case Cable:
+		return w.P(s.Link) + w.P(f.Links[s.Link].Reverse)
+	}
+	for _, c := range w.Links {
+		if l := &f.Links[c.Link]; (l.From == s.Device || l.To == s.Device) && f.Has(s, c.Link) {
+			p += c.P
+		}
+	}
+	return p
+}
+
+// Each calls visit for every link that a route may cross, the hosts' own included.
+func (f *Fabric) Each(r Route, visit func(l topology.LinkID, p float32)) {
+	f.HostLinks(r, visit)
+	for _, c := range r.Way.Links {
+		visit(c.Link, c.P)
+	}
+}
+
+// HostLinks calls visit for the links at the two ends of a route.
+func (f *Fabric) HostLinks(r Route, visit func(l topology.LinkID, p float32)) {
+	src, dst := &f.Ends[r.Src], &f.Ends[r.Dst]
+	for _, l := range src.Up {
+		if p := f.hostP(src, l, r.Way.First); p > 0 {
+			visit(l, p)
+		}
+	}
+	for _, l := range dst.Up {
+		if p := f.hostP(dst, l, r.Way.Last); p > 0 {
+			visit(f.Links[l].Reverse, p)
+		}
+	}
+}
+
+// hostP shares the chance of a switch among an end's cables to it.
+func (f *Fabric) hostP(e *End, l topology.LinkID, chances []float32) float32 {
+	if len(e.Up) == 1 {
+		return 1
+	}
+	to, parallel := f.Links[l].To, float32(0)
+	for _, m := range e.Up {
+		if f.Links[m].To == to {
+			parallel++
+		}
+	}
+	if i := slices.Index(f.Racks[e.Rack].Switches, to); i >= 0 {
+		return chances[i] / parallel
+	}
+	return 0
+}

@@ -1,0 +1,186 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+
+	"dropsight/internal/topology"
+)
+
+// LeastWeight stands in for the weight of a link that seems unused, since it may have come back.
+const LeastWeight = 0.02
+
+// Certain is the probability from which a crossing is taken for a fact.
+const Certain = 0.95
+
+// A Way is where a train between two racks may have gone. It never changes.
+type Way struct {
+	From, To int32      // racks
+	Links    []Crossing // between switches, in order of id
+	// First and Last are the chances of each of the two racks' Switches.
+	First, Last []float32
+	Switches    int // on any one path
+}
+
+// A Crossing is a link that a train may have crossed.
+type Crossing struct {
+	Link topology.LinkID
+	P    float32
+	Into uint8 // the place on the path of the switch that it leads to, from 0
+}
+
+// P returns the chance that the way crosses a link between switches.
+func (w *Way) P(l topology.LinkID) float32 {
+	lo, hi := 0, len(w.Links)
+	for lo < hi {
+		if mid := (lo + hi) / 2; w.Links[mid].Link < l {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	if lo < len(w.Links) && w.Links[lo].Link == l {
+		return w.Links[lo].P
+	}
+	return 0
+}
+
+// Prior returns the way of a train that was not traced, or nil if no path joins the racks.
+func (f *Fabric) Prior(from, to int32) *Way {
+	const mostCached = 8 << 20
+	w, ok := f.priors[[2]int32{from, to}]
+	if !ok {
+		if f.cached > mostCached {
+			f.forgetPriors()
+		}
+		if w = f.walk(from, to, nil); w != nil {
+			f.cached += len(w.Links)
+		}
+		f.priors[[2]int32{from, to}] = w
+	}
+	return w
+}
+
+// A hop is what a trace says about one place on the path.
+type hop struct {
+	answered bool
+	device   topology.DeviceID
+	port     topology.LinkID // by which the probe came in, if hasPort
+	hasPort  bool
+	silent   bool // it was asked, and a later switch answered
+}
+
+// walker is the scratch space of walk.
+type walker struct {
+	forward, backward []float64 // by device; zero between walks
+	reached           []topology.DeviceID
+	next              []topology.LinkID
+	edges             []edge
+}
+
+type edge struct {
+	link topology.LinkID
+	p    float64
+	into uint8
+}
+
+// walk weighs every shortest path between two racks by its ECMP shares and by the hops. It returns nil if none fits.
+func (f *Fabric) walk(from, to int32, hops []hop) *Way {
+	k := &f.walker
+	var left int
+	k.reached, left = f.Entries(k.reached[:0], from, to)
+	k.edges = k.edges[:0]
+	defer func() {
+		for _, d := range k.reached {
+			k.forward[d], k.backward[d] = 0, 0
+		}
+	}()
+	for _, d := range k.reached {
+		k.forward[d] = f.fits(hops, 0, d)
+	}
+	begin := 0
+	for into := 1; into <= left && begin < len(k.reached); into++ {
+		end := len(k.reached)
+		for _, d := range k.reached[begin:end] {
+			if k.forward[d] > 0 {
+				f.stepFrom(d, to, into, hops)
+			}
+		}
+		begin = end
+	}
+	total := 0.0
+	for _, d := range k.reached[begin:] {
+		k.backward[d] = 1
+		total += k.forward[d]
+	}
+	if total == 0 {
+		return nil
+	}
+	crossed := 0
+	for _, e := range slices.Backward(k.edges) {
+		if l := &f.Links[e.link]; k.backward[l.To] > 0 {
+			k.backward[l.From] += e.p * k.backward[l.To]
+			crossed++
+		}
+	}
+	w := &Way{From: from, To: to, Switches: left + 1, Links: make([]Crossing, 0, crossed)}
+	for _, e := range k.edges {
+		if l := &f.Links[e.link]; k.backward[l.To] > 0 {
+			w.Links = append(w.Links, Crossing{e.link, float32(k.forward[l.From] * e.p * k.backward[l.To] / total), e.into})
+		}
+	}
+	slices.SortFunc(w.Links, func(a, b Crossing) int { return cmp.Compare(a.Link, b.Link) })
+	w.First, w.Last = f.chances(from, to, left, total), f.chances(to, to, 0, total)
+	return w
+}
+
+func (f *Fabric) stepFrom(d topology.DeviceID, rack int32, into int, hops []hop) {
+	k := &f.walker
+	k.next = f.Next(k.next[:0], d, rack)
+	sum := 0.0
+	for _, l := range k.next {
+		sum += float64(max(f.weights[l], LeastWeight))
+	}
+	for _, l := range k.next {
+		to := f.Links[l].To
+		p := f.fits(hops, into, to) * float64(max(f.weights[l], LeastWeight)) / sum
+		if p == 0 || into < len(hops) && hops[into].hasPort && hops[into].port != l && f.Links[hops[into].port].From == d {
+			continue
+		}
+		if k.forward[to] == 0 {
+			k.reached = append(k.reached, to)
+		}
+		k.forward[to] += k.forward[d] * p
+		k.edges = append(k.edges, edge{l, p, uint8(into)})
+	}
+}
+
+// fits returns how likely what the trace shows at a place is, if the switch there is d.
+func (f *Fabric) fits(hops []hop, place int, d topology.DeviceID) float64 {
+	const unanswered = 0.05 // by a switch that does answer
+	switch {
+	case place >= len(hops):
+	case hops[place].answered && hops[place].device != d:
+		return 0
+	case hops[place].silent && !f.replies.mute(d):
+		return unanswered
+	}
+	return 1
+}
+
+var sole = []float32{1}
+
+// chances returns how likely each of a rack's switches is to be the one that has left links to go.
+func (f *Fabric) chances(rack, to int32, left int, total float64) []float32 {
+	switches := f.Racks[rack].Switches
+	if len(switches) == 1 {
+		return sole
+	}
+	p := make([]float32, len(switches))
+	for i, d := range switches {
+		if f.Left(d, to) == left {
+			p[i] = float32(f.walker.forward[d] * f.walker.backward[d] / total)
+		}
+	}
+	return p
+}
