@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/creds"
 	"dropsight/internal/lab/cluster"
 	"dropsight/internal/lab/sandbox"
@@ -88,7 +89,7 @@ func (l *lab) startAgents(ctx context.Context) error {
 	}
 	began := time.Now()
 	if err := inParallel(slices.Collect(maps.Values(l.agents)), func(i int, a *agent) error {
-		sandbox.Sleep(ctx, l.startAfter(i)-time.Since(began))
+		clock.Sleep(ctx, l.startAfter(i)-time.Since(began))
 		return a.Start()
 	}); err != nil {
 		return err
@@ -106,7 +107,7 @@ func (l *lab) startAgents(ctx context.Context) error {
 			told = time.Now()
 			l.sayf("%d agents are not probing yet.", len(behind))
 		}
-		if !sandbox.Sleep(ctx, 100*time.Millisecond) {
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
 			return fmt.Errorf("%d agents did not start probing, such as %s, which is %s: %w", len(behind), behind[0].Name, behind[0].State, context.Cause(ctx))
 		}
 	}

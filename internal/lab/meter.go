@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/lab/fabric"
 	"dropsight/internal/lab/sandbox"
 	"dropsight/internal/lab/score"
@@ -34,7 +35,7 @@ func (l *lab) startMeter(ctx context.Context) *meter {
 func (m *meter) sample(ctx context.Context) {
 	defer close(m.stopped)
 	last, lastAt := m.counts, m.began
-	for second := 1; sandbox.Sleep(ctx, time.Until(m.began.Add(time.Duration(second)*time.Second))); second++ {
+	for second := 1; clock.Sleep(ctx, time.Until(m.began.Add(time.Duration(second)*time.Second))); second++ {
 		if second%60 == 0 {
 			m.minutes = append(m.minutes, m.lab.fabric.Coverage())
 		}

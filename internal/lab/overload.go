@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/lab/cluster"
-	"dropsight/internal/lab/sandbox"
 )
 
 const (
@@ -41,9 +41,9 @@ func (a *agent) overload(pps, share float64) (cluster.Undo, error) {
 	wg.Go(func() {
 		for ctx.Err() == nil {
 			resume := a.Pause()
-			sandbox.Sleep(ctx, starved)
+			clock.Sleep(ctx, starved)
 			resume()
-			sandbox.Sleep(ctx, max(served, time.Duration(float64(starved)*(1-share)/share)))
+			clock.Sleep(ctx, max(served, time.Duration(float64(starved)*(1-share)/share)))
 		}
 	})
 	return func() error {
@@ -67,7 +67,7 @@ func sizeOverload(ringBytes int, pps float64) (size int, starved time.Duration) 
 
 func flood(ctx context.Context, conn *net.UDPConn, to netip.AddrPort, pps float64, size int) {
 	junk := make([]byte, size)
-	for began, sent := time.Now(), 0.0; sandbox.Sleep(ctx, 5*time.Millisecond); {
+	for began, sent := time.Now(), 0.0; clock.Sleep(ctx, 5*time.Millisecond); {
 		for due := time.Since(began).Seconds() * pps; sent < due && ctx.Err() == nil; sent++ {
 			_, _ = conn.WriteToUDPAddrPort(junk, to) // a firewall event may refuse it
 		}

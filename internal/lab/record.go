@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/lab/fabric"
-	"dropsight/internal/lab/sandbox"
 	"dropsight/internal/lab/scenario"
 	"dropsight/internal/lab/score"
 )
@@ -109,7 +109,7 @@ func (r *record) onCrash(abort func(error)) (stop func()) {
 // watchStalls notes when the machine held the lab up for so long that agents may truly have been paused too.
 func (r *record) watchStalls(ctx context.Context) {
 	const step, stall = 20 * time.Millisecond, 100 * time.Millisecond
-	for before := time.Now(); sandbox.Sleep(ctx, step); before = time.Now() {
+	for before := time.Now(); clock.Sleep(ctx, step); before = time.Now() {
 		if now := time.Now(); now.Sub(before) > stall {
 			r.update(func(run *score.Run) { run.Stalls = append(run.Stalls, score.Span{Start: before, End: now}) })
 		}

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"dropsight/internal/api"
-	"dropsight/internal/lab/sandbox"
+	"dropsight/internal/clock"
 	"dropsight/internal/lab/scenario"
 	"dropsight/internal/lab/score"
 )
@@ -55,7 +55,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*score.Score, er
 func (l *lab) play(ctx context.Context, linger time.Duration) (*score.Run, error) {
 	zero, meter := l.record.zero(), l.startMeter(ctx)
 	l.timeline.schedule(zero, l.scenario.Timeline)
-	sandbox.Sleep(ctx, time.Until(zero.Add(l.scenario.Duration.Duration()+time.Millisecond)))
+	clock.Sleep(ctx, time.Until(zero.Add(l.scenario.Duration.Duration()+time.Millisecond)))
 	l.timeline.finish()
 	l.settle(ctx, linger)
 	if ctx.Err() != nil {
@@ -98,10 +98,10 @@ func (l *lab) settle(ctx context.Context, linger time.Duration) {
 		}
 	})
 	if len(l.scenario.Timeline) > 0 {
-		sandbox.Sleep(ctx, time.Until(quiet.Add(linger)))
+		clock.Sleep(ctx, time.Until(quiet.Add(linger)))
 	}
 	for waiting := true; time.Since(quiet) < patience; {
-		if l.record.inspect(func(run *score.Run) { waiting = score.Waiting(run) }); !waiting || !sandbox.Sleep(ctx, time.Second) {
+		if l.record.inspect(func(run *score.Run) { waiting = score.Waiting(run) }); !waiting || !clock.Sleep(ctx, time.Second) {
 			return
 		}
 	}
@@ -132,14 +132,14 @@ func (l *lab) awaitDelivery(ctx context.Context, owed []api.ReportID) {
 		for _, id := range acked {
 			delete(pending, id)
 		}
-		if len(pending) == 0 || !sandbox.Sleep(ctx, 250*time.Millisecond) {
+		if len(pending) == 0 || !clock.Sleep(ctx, 250*time.Millisecond) {
 			return
 		}
 	}
 }
 
 func (l *lab) showProgress(ctx context.Context) {
-	for sandbox.Sleep(ctx, progressEvery) {
+	for clock.Sleep(ctx, progressEvery) {
 		l.record.update(func(run *score.Run) {
 			findings := map[string]bool{}
 			for _, s := range run.Sightings {

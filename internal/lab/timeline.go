@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/lab/cluster"
-	"dropsight/internal/lab/sandbox"
 	"dropsight/internal/lab/scenario"
 	"dropsight/internal/lab/score"
 )
@@ -65,7 +65,7 @@ func (t *timeline) play(ctx context.Context, zero time.Time, a scenario.Action, 
 	b := t.early[a.ID]
 	until := zero.Add((a.At + a.For).Duration())
 	if b == nil {
-		if !sandbox.Sleep(ctx, time.Until(zero.Add(a.At.Duration()))) {
+		if !clock.Sleep(ctx, time.Until(zero.Add(a.At.Duration()))) {
 			return nil
 		}
 		if b, err = t.begin(a); err != nil {
@@ -75,7 +75,7 @@ func (t *timeline) play(ctx context.Context, zero time.Time, a scenario.Action, 
 	}
 	began()
 	if !a.Lasts() {
-		sandbox.Sleep(ctx, time.Until(until))
+		clock.Sleep(ctx, time.Until(until))
 	} else {
 		select {
 		case <-t.over:

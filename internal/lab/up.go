@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/creds"
-	"dropsight/internal/lab/sandbox"
 	"dropsight/internal/lab/scenario"
 	"dropsight/internal/lab/score"
 	"dropsight/internal/render"
@@ -70,7 +70,7 @@ In another terminal:
 			}
 		}
 	})
-	for sandbox.Sleep(ctx, time.Second) {
+	for clock.Sleep(ctx, time.Second) {
 		for _, problem := range l.record.forget() {
 			l.sayf("%s", render.Inert(problem))
 		}

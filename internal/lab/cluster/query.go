@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/lab/sandbox"
+	"dropsight/internal/clock"
 )
 
 const retryEvery = 50 * time.Millisecond
@@ -53,7 +53,7 @@ func (c *Cluster) Get(ctx context.Context, path string, out any) error {
 		if ctx.Err() == nil {
 			last = err
 		}
-		if !sandbox.Sleep(ctx, retryEvery) {
+		if !clock.Sleep(ctx, retryEvery) {
 			return fmt.Errorf("no collector answers: %w", errors.Join(last, context.Cause(ctx)))
 		}
 	}
@@ -106,7 +106,7 @@ func (c *Cluster) Follow(ctx context.Context, seen func(api.Finding)) {
 				err := c.Ask(once, n, changesPath(after)+"&wait=500ms", &page)
 				cancel()
 				if err != nil {
-					sandbox.Sleep(ctx, retryEvery)
+					clock.Sleep(ctx, retryEvery)
 					continue
 				}
 				mu.Lock()
