@@ -51,7 +51,7 @@ func Run(ctx context.Context, dir string, c *client.Client) error {
 func (a *agent) run(ctx context.Context) error {
 	started := clock.Read()
 	for a.uplink.Orders() == nil {
-		if !sleep(ctx, 50*time.Millisecond) {
+		if !clock.Sleep(ctx, 50*time.Millisecond) {
 			return nil
 		}
 	}
@@ -74,7 +74,7 @@ func (a *agent) run(ctx context.Context) error {
 			return err
 		}
 		slog.Warn("cannot probe; trying again", "err", err)
-		sleep(ctx, time.Second)
+		clock.Sleep(ctx, time.Second)
 	}
 	return nil
 }
@@ -115,13 +115,4 @@ func (a *agent) probe(ctx context.Context) (err error) {
 		return runErr
 	}
 	return err
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

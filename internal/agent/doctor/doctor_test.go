@@ -97,7 +97,7 @@ func TestTracesThroughRouters(t *testing.T) {
 			own := []netip.Addr{netip.MustParsePrefix(at(0, 0)).Addr()}
 			if family == "IPv6" { // beside a running agent
 				defer must(hostnet.OpenRing(must(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(0))).Close()
-				defer must(hostnet.OpenSockets(own, ports)).Close()
+				defer must(hostnet.OpenSockets(must(hostnet.Interfaces(own)), ports)).Close()
 			}
 			results := map[string]Result{}
 			for _, r := range Run(t.Context(), o) {
@@ -168,11 +168,11 @@ func TestShippedRuleDropsProbesOnlyAfterTheRing(t *testing.T) {
 	must(conn.Read(make([]byte, 1))) // other ports are left alone
 
 	seen := 0
-	for began := time.Now(); seen < 3 && time.Since(began) < 5*time.Second; time.Sleep(hostnet.RingLag) {
+	for began := time.Now(); seen < 2 && time.Since(began) < 5*time.Second; time.Sleep(hostnet.RingLag) {
 		ring.Receive(func([]byte, int64, bool) { seen++ })
 	}
-	if seen != 3 {
-		t.Errorf("the ring saw %d of 3 datagrams", seen)
+	if seen != 2 { // the third is no probe
+		t.Errorf("the ring saw %d of 2 probes", seen)
 	}
 	for line := range strings.Lines(string(must(os.ReadFile("/proc/thread-self/net/udp")))) {
 		if queues := strings.Fields(line)[4]; queues != "tx_queue" && queues != "00000000:00000000" {

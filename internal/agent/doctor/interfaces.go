@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/safchain/ethtool"
-	"github.com/vishvananda/netlink"
 
 	"dropsight/internal/agent/hostnet"
 )
@@ -31,16 +30,19 @@ func checkInterfaces(o Options) (results []Result) {
 	if len(addrs) == 0 {
 		return []Result{{check, Fail, "no interface has a routable address", ""}}
 	}
-	ifaces, err := hostnet.Interfaces(addrs)
+	monitor, host, err := hostnet.OpenMonitor(addrs)
 	if err != nil {
 		return append(results, Result{check, Fail, err.Error(), "make the topology file agree with this host"})
 	}
-	for _, iface := range ifaces {
-		results = append(results, checkOffloads(iface))
-		if link, err := netlink.LinkByIndex(iface.Index); err == nil && link.Attrs().Xdp != nil && link.Attrs().Xdp.Attached {
-			results = append(results, Result{"XDP", Warn, iface.Name + " runs an XDP program, whose drops the agent cannot tell from the link's",
-				"make sure that it passes the probe ports and ICMP time exceeded"})
+	defer monitor.Close()
+	for _, d := range host.Layout.Devices {
+		if d.Port {
+			results = append(results, checkOffloads(d.Name, host.Layout.MTU))
 		}
+	}
+	if host.Unseen != "" {
+		results = append(results, Result{"unseen drops", Warn, host.Unseen + " can drop probes without a count, so findings list this host beside its link",
+			"make sure that it passes the probe ports and ICMP time exceeded"})
 	}
 	return results
 }
@@ -55,34 +57,34 @@ func checkName(o Options, own []netip.Addr) (Result, []netip.Addr) {
 	return Result{"topology", Fail, fmt.Sprintf("no host in it has one of the addresses %v", own), "add a row for this host"}, nil
 }
 
-func checkOffloads(iface hostnet.Interface) Result {
+func checkOffloads(name string, mtu int) Result {
 	const check = "offloads"
 	tool, err := ethtool.NewEthtool()
 	if err != nil {
 		return Result{check, Skipped, err.Error(), ""}
 	}
 	defer tool.Close()
-	features, err := tool.FeaturesWithState(iface.Name)
+	features, err := tool.FeaturesWithState(name)
 	if err != nil {
-		return Result{check, Skipped, fmt.Sprintf("%s: %v", iface.Name, err), ""}
+		return Result{check, Skipped, fmt.Sprintf("%s: %v", name, err), ""}
 	}
 	var off, fix []string
 	// Each offload goes by any of several features.
 	for _, names := range [][]string{{"tx-checksum-ip-generic", "tx-checksum-ipv4"}, {"tx-udp-segmentation"}, {"rx-gro"}} {
-		if slices.ContainsFunc(names, func(name string) bool { return features[name].Active }) {
+		if slices.ContainsFunc(names, func(f string) bool { return features[f].Active }) {
 			continue
 		}
 		off = append(off, names[0])
-		if i := slices.IndexFunc(names, func(name string) bool { return features[name].Available }); i >= 0 {
+		if i := slices.IndexFunc(names, func(f string) bool { return features[f].Available }); i >= 0 {
 			fix = append(fix, names[i]+" on")
 		}
 	}
-	r := Result{check, OK, fmt.Sprintf("%s (MTU %d) segments and merges trains", iface.Name, iface.MTU), ""}
+	r := Result{check, OK, fmt.Sprintf("%s (MTU %d) segments and merges trains", name, mtu), ""}
 	if len(off) > 0 {
-		r.Verdict, r.Detail = Warn, fmt.Sprintf("%s (MTU %d) works without %s: results are the same, but cost more CPU", iface.Name, iface.MTU, strings.Join(off, ", "))
+		r.Verdict, r.Detail = Warn, fmt.Sprintf("%s (MTU %d) works without %s: results are the same, but cost more CPU", name, mtu, strings.Join(off, ", "))
 	}
 	if len(fix) > 0 {
-		r.Fix = "ethtool -K " + iface.Name + " " + strings.Join(fix, " ")
+		r.Fix = "ethtool -K " + name + " " + strings.Join(fix, " ")
 	}
 	return r
 }

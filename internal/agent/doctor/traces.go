@@ -73,7 +73,7 @@ func tracePaths(ctx context.Context, src, dst netip.Addr, ports rotation.Ports, 
 		return nil, err
 	}
 	defer ring.Close()
-	sockets, err := hostnet.OpenSockets(own, ports)
+	sockets, err := hostnet.OpenSockets(ifaces, ports)
 	if err != nil {
 		return nil, err
 	}

@@ -310,24 +310,6 @@ func TestTracesStayInBudget(t *testing.T) {
 	}
 }
 
-func TestHarmlessDiscardsDoNotBlind(t *testing.T) {
-	var h host
-	second := func(i int, discards, backlog uint64) uint64 {
-		from := api.Instant(0).Add(time.Duration(i) * time.Second)
-		return h.worrying(Check{From: from, Until: from.Add(time.Second), Discards: discards, Backlog: backlog})
-	}
-	second(1, 40, 0)
-	h.missed = 1 << 40
-	if second(2, 50, 0) != 0 || second(3, 2, 2) == 0 {
-		t.Error("the usual discards must not blind, and a full backlog must")
-	}
-	for i := 4; i < 500; i++ {
-		if second(i, 5000, 0) == 0 {
-			t.Fatal("lasting overload was learnt as harmless")
-		}
-	}
-}
-
 func TestAnOutageDoesNotMultiplyTheLoad(t *testing.T) {
 	n := newNet(9, 60)
 	trains, messages := 0, 0

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,8 +21,11 @@ type host struct {
 	refused api.Instant // the latest failed send
 	stray   api.Instant // the latest packet that could not be read
 	missed  api.Instant // the latest probe that went missing
-	// harmless is how many arrivals a second the device has lately discarded while no probe went missing.
-	harmless float64
+
+	discards discards
+	short    uint64      // the ledger's count at the latest check
+	silent   api.Instant // since when a gateway has not answered, or 0
+	unseen   string
 }
 
 // known is the time up to which verdicts may be given. They wait for the device's counters, should those be slow to come.
@@ -65,53 +70,108 @@ func (e *Engine) Deaf(until api.Instant) {
 // Mistimed says that arrivals up to the given time may come with wrong times.
 func (e *Engine) Mistimed(until api.Instant) { e.ledger.Mistimed = until }
 
+// A Network's errors may wrap these.
+var (
+	// ErrTooLong says that MaxSegments has just fallen, which is no trouble.
+	ErrTooLong = errors.New("too many segments")
+	// ErrNoRoute says that the host has no route to a peer over the right interface.
+	ErrNoRoute = errors.New("the host's routes are wrong")
+)
+
+// watchSend takes the outcome of a tick's trains. A missing route alone is not reported, since BGP withdraws those to dead peers.
 func (e *Engine) watchSend(err error) {
-	if err != nil {
-		e.host.refused = e.now
+	if err == nil {
+		return
+	}
+	e.host.refused = e.now
+	if !errors.Is(err, ErrTooLong) && !errors.Is(err, ErrNoRoute) {
 		e.trouble(unvouched.Span{From: e.now, Until: e.now, Cause: api.SendDrops, Detail: "a send failed: " + err.Error()})
 	}
 }
 
-// Check is what the device's and the qdiscs' counters showed between two readings.
+// watchReply takes the outcome of a message to a peer that has been heard. Without it the peer's visits go unanswered.
+func (e *Engine) watchReply(err error) {
+	if errors.Is(err, ErrNoRoute) {
+		e.vouchForNothing(unvouched.Span{From: e.last, Until: e.now, Cause: api.HostRoute, Detail: err.Error()})
+	}
+}
+
+func (e *Engine) vouchForNothing(s unvouched.Span) {
+	e.ledger.Blind.Add(unvouched.Span{From: s.From, Until: s.Until})
+	e.sender.Drops.Add(unvouched.Span{From: s.From, Until: s.Until})
+	if s.Cause != "" {
+		e.trouble(s)
+	}
+}
+
+// Check is what the host's counters and routes showed between two readings.
 type Check struct {
 	From  api.Instant // when the reading before began
 	Began api.Instant
 	Until api.Instant // when this one ended
-	// How much each of hostnet.Drops rose.
+	// Earlier, if set, is when the drivers' own counters were last read. Overruns and Outbound reach back to then.
+	Earlier api.Instant
+
+	// As in hostnet.Reading. Outbound is the departures that may have been probes.
 	Overruns, Discards, Backlog, Outbound, Outages uint64
+	Held                                           bool
+	Gateway, Unseen                                string
+	// Rerouted says that some peers have just lost their route.
+	Rerouted bool
 }
 
 // Checked takes a reading of the counters. Drops are only reported once they have cost a probe.
 func (e *Engine) Checked(c Check) {
-	e.host.checked = c.Began
+	h := &e.host
+	h.checked = c.Began
 	if c.Outages > 0 {
-		span := unvouched.Span{From: c.From, Until: c.Until}
-		e.ledger.Blind.Add(span)
-		e.sender.Drops.Add(span)
-		e.trouble(unvouched.Span{From: c.From, Until: c.Until, Cause: api.InterfaceDown, Detail: "it was set down or lost its carrier"})
+		e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Cause: api.InterfaceDown, Detail: "it was set down or lost its carrier"})
 	}
-	if inbound := c.Overruns + e.host.worrying(c); inbound > 0 {
-		e.ledger.Blind.Add(unvouched.Span{From: c.From, Until: c.Until, Cause: api.Overload, Detail: fmt.Sprintf("the device dropped %d arrivals", inbound)})
+	if c.Rerouted {
+		e.sender.Drops.Add(unvouched.Span{From: c.From, Until: c.Until})
 	}
-	if c.Outbound > 0 {
-		e.sender.Drops.Add(unvouched.Span{From: c.From, Until: c.Until, Cause: api.SendDrops, Detail: fmt.Sprintf("a qdisc or the device dropped %d packets", c.Outbound)})
+	e.watchGateway(c)
+
+	from := cmp.Or(c.Earlier, c.From)
+	inbound := c.Overruns
+	if h.discards.add(c, e.ledger.Short-h.short) || c.Backlog > 0 {
+		inbound += max(c.Discards, c.Backlog, 1)
 	}
+	if inbound > 0 {
+		e.ledger.Blind.Add(unvouched.Span{From: from, Until: c.Until, Cause: api.Overload, Detail: fmt.Sprintf("the device dropped %d arrivals", inbound)})
+	}
+	if c.Outbound > 0 || c.Held {
+		e.sender.Drops.Add(unvouched.Span{From: from, Until: c.Until, Cause: api.SendDrops, Detail: "a qdisc or the device dropped packets, or held them up"})
+	}
+	h.short, h.unseen = e.ledger.Short, c.Unseen
 }
 
-// worrying returns the discards that may have been probes. A healthy server discards a trickle
-// of packets for other reasons, and that must not blind it.
-func (h *host) worrying(c Check) uint64 {
-	const trickle, margin, fade = 3, 3, 0.99
-	seconds := max(1, c.Until.Sub(c.From).Seconds())
-	worrying := c.Backlog > 0 || float64(c.Discards) > trickle+margin*h.harmless*seconds
-	if h.harmless *= fade; h.missed < c.From && c.Backlog == 0 && c.Until.Sub(c.From) > CheckEvery/2 {
-		h.harmless = max(h.harmless, float64(c.Discards)/seconds)
+// watchGateway puts a silent gateway down to the host's routes, unless an address hears nobody: then it is the cable.
+func (e *Engine) watchGateway(c Check) {
+	const resolving = 500 * time.Millisecond // far more than a first answer takes
+	deaf := func(a *address) bool { return c.Until.Sub(a.heard) > time.Second }
+	if c.Gateway == "" || slices.ContainsFunc(e.local, deaf) {
+		e.host.silent = 0
+		return
 	}
-	if !worrying {
-		return 0
+	e.host.silent = cmp.Or(e.host.silent, c.Until)
+	span := unvouched.Span{From: c.From, Until: c.Until, Detail: c.Gateway}
+	if c.Until.Sub(e.host.silent) > resolving {
+		span.Cause = api.HostRoute
 	}
-	return c.Discards
+	e.vouchForNothing(span)
 }
+
+// Unseen names what on this host may have dropped probes that it has vouched for. It is usually empty.
+func (e *Engine) Unseen() string {
+	if e.host.unseen == "" && e.host.discards.unsure(e.now) {
+		return "the device, whose rx_dropped rises too unevenly to rule it out"
+	}
+	return e.host.unseen
+}
+
+// Short counts the trains that have been found to lack probes.
+func (e *Engine) Short() uint64 { return e.ledger.Short }
 
 // WantsCheck reports whether an answer is waiting for a fresh reading of the counters.
 func (e *Engine) WantsCheck() bool { return e.answers.latest > e.host.checked }

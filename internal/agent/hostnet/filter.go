@@ -1,6 +1,7 @@
 package hostnet
 
 import (
+	"slices"
 	"unsafe"
 
 	"golang.org/x/net/bpf"
@@ -9,55 +10,107 @@ import (
 	"dropsight/internal/rotation"
 )
 
-// probeFilter accepts UDP with either port among ours, since the other may have been flipped,
-// and "time exceeded" messages about such UDP. It sees packets from their IP header on.
-func probeFilter(ifaces []Interface, ports rotation.Ports) (*unix.SockFprog, error) {
-	accept, reject := bpf.RetConstant{Val: 1 << 18}, bpf.RetConstant{}
-	port := func(offset uint32, r rotation.Range) []bpf.Instruction {
-		return []bpf.Instruction{
-			bpf.LoadAbsolute{Off: offset, Size: 2},
-			bpf.ALUOpConstant{Op: bpf.ALUOpSub, Val: uint32(r.First)},
-			bpf.JumpIf{Cond: bpf.JumpGreaterOrEqual, Val: uint32(r.Span()), SkipTrue: 1},
-			accept,
-		}
-	}
-	// when runs then if the value loaded equals want, and rejects what that does not accept.
-	when := func(load bpf.Instruction, want uint32, then ...[]bpf.Instruction) []bpf.Instruction {
-		program := []bpf.Instruction{load, nil}
-		for _, part := range then {
-			program = append(program, part...)
-		}
-		program = append(program, reject)
-		program[1] = bpf.JumpIf{Cond: bpf.JumpEqual, Val: want, SkipFalse: uint8(len(program) - 2)}
-		return program
-	}
-	messages := rotation.Range{First: ports.Messages(), Count: 1}
-	byteAt := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: offset, Size: 1} }
-	ip := func(etherType, protoAt, size, icmp, timeExceeded uint32) []bpf.Instruction {
-		return when(bpf.LoadExtension{Num: bpf.ExtProto}, etherType,
-			when(byteAt(protoAt), unix.IPPROTO_UDP, port(size+2, ports.Sinks()), port(size+2, messages), port(size, ports.Sources())),
-			when(byteAt(protoAt), icmp, when(byteAt(size), timeExceeded, port(2*size+8, ports.Sources()))))
-	}
+// program is classic BPF for packets from their IP header on. It falls off its end if it has not decided.
+type program []bpf.Instruction
 
-	// A bond's or a bridge's packets pass a tap once for each layer. Only one may count.
-	program := []bpf.Instruction{bpf.LoadExtension{Num: bpf.ExtInterfaceIndex}}
-	if routed(ifaces) {
-		for _, iface := range ifaces {
-			for _, slave := range iface.Slaves {
-				program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(slave), SkipFalse: 1}, reject)
-			}
-		}
-	} else {
-		for i, iface := range ifaces {
-			program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(iface.Index), SkipTrue: uint8(len(ifaces) - i)})
-		}
-		program = append(program, reject)
+var (
+	accept = program{bpf.RetConstant{Val: 1 << 18}}
+	reject = program{bpf.RetConstant{}}
+)
+
+// when runs then if what load leaves in the accumulator passes the test.
+func when(load program, test bpf.JumpTest, value uint32, then ...program) program {
+	body := slices.Concat(then...)
+	return slices.Concat(load, program{bpf.JumpIf{Cond: test, Val: value, SkipFalse: uint8(len(body))}}, body)
+}
+
+func byteAt(offset uint32) program { return program{bpf.LoadAbsolute{Off: offset, Size: 1}} }
+
+func extension(e bpf.Extension) program { return program{bpf.LoadExtension{Num: e}} }
+
+func portIn(offset uint32, r rotation.Range, then ...program) program {
+	load := program{bpf.LoadAbsolute{Off: offset, Size: 2}, bpf.ALUOpConstant{Op: bpf.ALUOpSub, Val: uint32(r.First)}}
+	return when(load, bpf.JumpLessThan, uint32(r.Span()), then...)
+}
+
+// ifMirrored accepts a payload that starts, as ours do, with a block and its complement. It tries two words, since one may hold a flip.
+func ifMirrored(payload uint32) (p program) {
+	const block = 32
+	for _, word := range []uint32{payload, payload + 4} {
+		p = append(p, when(program{
+			bpf.LoadAbsolute{Off: word, Size: 4}, bpf.TAX{},
+			bpf.LoadAbsolute{Off: word + block, Size: 4}, bpf.ALUOpX{Op: bpf.ALUOpXor},
+		}, bpf.JumpEqual, 1<<32-1, accept)...)
 	}
-	program = append(program, ip(unix.ETH_P_IP, 9, 20, unix.IPPROTO_ICMP, 11)...)
-	program = append(program, ip(unix.ETH_P_IPV6, 6, 40, unix.IPPROTO_ICMPV6, 3)...)
-	raw, err := bpf.Assemble(append(program, reject))
+	return p
+}
+
+// family is where an IP version keeps things.
+type family struct{ version, etherType, protoAt, size, icmp, timeExceeded uint32 }
+
+var families = []family{{4, unix.ETH_P_IP, 9, 20, unix.IPPROTO_ICMP, 11}, {6, unix.ETH_P_IPV6, 6, 40, unix.IPPROTO_ICMPV6, 3}}
+
+// only rejects packets from other interfaces.
+func only(indexes []int) program {
+	p := extension(bpf.ExtInterfaceIndex)
+	for i, index := range indexes {
+		p = append(p, bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: uint32(index), SkipTrue: 1}, bpf.Jump{Skip: uint32(2*(len(indexes)-i) - 1)})
+	}
+	return append(p, reject...)
+}
+
+// arrivalsFilter accepts UDP between our ports, and "time exceeded" messages about it. One port may have been flipped
+// or rewritten, and then the payload must look like ours: tunnels such as Geneve draw their source ports from everywhere.
+//
+// A packet passes a tap once for each device in a stack, and only one of those may count.
+func arrivalsFilter(l *Layout, ports rotation.Ports) program {
+	var p program
+	for _, f := range families {
+		src, dst, mirrored := f.size, f.size+2, ifMirrored(f.size+8)
+		var udp []program
+		for _, r := range []rotation.Range{ports.Sinks(), {First: ports.Messages(), Count: 1}} {
+			udp = append(udp, portIn(dst, r, portIn(src, ports.Sources(), accept), mirrored))
+		}
+		udp = append(udp, portIn(src, ports.Sources(), mirrored))
+		p = append(p, when(extension(bpf.ExtProto), bpf.JumpEqual, f.etherType,
+			when(byteAt(f.protoAt), bpf.JumpEqual, unix.IPPROTO_UDP, udp...),
+			when(byteAt(f.protoAt), bpf.JumpEqual, f.icmp,
+				when(byteAt(f.size), bpf.JumpEqual, f.timeExceeded, portIn(2*f.size+8, ports.Sources(), accept))))...)
+	}
+	// The interface is looked at last, so that other traffic does not pay for a long list.
+	for i, instruction := range p {
+		if instruction == accept[0] {
+			p[i] = bpf.Jump{Skip: uint32(len(p) - i)}
+		}
+	}
+	p = append(p, reject...)
+	if !l.routed() {
+		return slices.Concat(p, only(l.indexes(func(d Device) bool { return d.tapped })), accept)
+	}
+	p = append(p, extension(bpf.ExtInterfaceIndex)...)
+	const most = 400 // what fits net.core.optmem_max; those in use come first
+	for _, index := range l.repeats[:min(most, len(l.repeats))] {
+		p = append(p, when(nil, bpf.JumpEqual, uint32(index), reject)...)
+	}
+	return append(p, accept...)
+}
+
+// departuresFilter accepts the headers of UDP that leaves a port from our source ports.
+func departuresFilter(l *Layout, ports rotation.Ports) program {
+	p := slices.Concat(when(extension(bpf.ExtType), bpf.JumpNotEqual, unix.PACKET_OUTGOING, reject), only(l.indexes(func(d Device) bool { return d.Port })))
+	for _, f := range families {
+		version := append(byteAt(0), bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 4}) // the frame's type may be a VLAN's
+		keep := program{bpf.RetConstant{Val: f.size + 8 + identityBytes}}
+		p = append(p, when(version, bpf.JumpEqual, f.version, when(byteAt(f.protoAt), bpf.JumpEqual, unix.IPPROTO_UDP,
+			portIn(f.size, ports.Sources(), portIn(f.size+2, ports.Sinks(), keep), portIn(f.size+2, rotation.Range{First: ports.Messages(), Count: 1}, keep))))...)
+	}
+	return append(p, reject...)
+}
+
+func (p program) attach(fd int) error {
+	raw, err := bpf.Assemble(p)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return &unix.SockFprog{Len: uint16(len(raw)), Filter: (*unix.SockFilter)(unsafe.Pointer(&raw[0]))}, nil
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(raw)), Filter: (*unix.SockFilter)(unsafe.Pointer(&raw[0]))})
 }

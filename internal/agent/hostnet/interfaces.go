@@ -9,74 +9,164 @@ import (
 	"github.com/vishvananda/netlink"
 )
 
-// Interface is a network interface that probes use.
-type Interface struct {
+// Device is a network interface that probes pass.
+type Device struct {
 	Index int
 	Name  string
-	MTU   int // zero if no probe is known to leave by it
-	// Routed marks a loopback or a dummy. Its addresses may be reached through any interface, also one added later.
-	Routed bool
-	Slaves []int
+	Kind  string // as in `ip -d link`, or "device" for a NIC
+	// Port marks the bottom of a stack of bonds, VLANs, bridges and the like.
+	Port bool
+
+	tapped bool // arrivals are read here: at the port, unless they still have two VLAN tags there
+	guest  bool // one of a bridge's several veths, any of which may be the way out
 }
 
-func routed(ifaces []Interface) bool {
-	return slices.ContainsFunc(ifaces, func(i Interface) bool { return i.Routed })
+// Layout is the devices between some of the host's addresses and the wire.
+type Layout struct {
+	Devices []Device
+	// Bound is the interface that holds each address and sends its probes. It is 0 for a routed address:
+	// one on a loopback or a dummy, which may be reached through any interface.
+	Bound map[netip.Addr]int
+	MTU   int // the least on the way; zero if none is known
+
+	// repeats are the interfaces that only repeat the arrivals of those under them. It is set if an address is routed.
+	repeats []int
 }
 
-// Interfaces returns the interfaces that packets for the given local addresses arrive on.
-// For a routed address, those are all that have a gateway or could get one.
-func Interfaces(addrs []netip.Addr) ([]Interface, error) {
-	links, err := netlink.LinkList()
-	if err != nil {
-		return nil, fmt.Errorf("list interfaces: %w", err)
+func (l *Layout) routed() bool {
+	for _, index := range l.Bound {
+		if index == 0 {
+			return true
+		}
 	}
-	held, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
-	if err != nil {
-		return nil, fmt.Errorf("list addresses: %w", err)
+	return false
+}
+
+func (l *Layout) indexes(keep func(Device) bool) (indexes []int) {
+	for _, d := range l.Devices {
+		if keep(d) {
+			indexes = append(indexes, d.Index)
+		}
 	}
-	wanted := map[int]bool{}
+	return indexes
+}
+
+// Interfaces returns the layout under the given local addresses.
+func Interfaces(addrs []netip.Addr) (*Layout, error) {
+	r, err := openRtnl()
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	c, err := r.config()
+	if err != nil {
+		return nil, err
+	}
+	return c.layout(addrs, map[int]bool{})
+}
+
+// layout follows each address down to its ports. A routed address uses every interface that has a gateway.
+// Those are added to uplinks, since probes may still arrive by one whose routes have gone.
+func (c *config) layout(addrs []netip.Addr, uplinks map[int]bool) (*Layout, error) {
+	s := newStack(c.links)
+	l := &Layout{Bound: map[netip.Addr]int{}}
 	for _, addr := range addrs {
-		i := slices.IndexFunc(held, func(a netlink.Addr) bool { return a.IP.Equal(addr.AsSlice()) })
-		if i < 0 {
+		i := slices.IndexFunc(c.addrs, func(a netlink.Addr) bool { return a.IP.Equal(addr.AsSlice()) })
+		if i < 0 || s.links[c.addrs[i].LinkIndex] == nil {
 			return nil, fmt.Errorf("no interface has the address %s", addr)
 		}
-		wanted[held[i].LinkIndex] = true
-	}
-	anywhere := slices.ContainsFunc(links, func(l netlink.Link) bool { return wanted[l.Attrs().Index] && virtual(l) })
-	if anywhere {
-		routes, err := netlink.RouteList(nil, netlink.FAMILY_ALL)
-		if err != nil {
-			return nil, fmt.Errorf("list routes: %w", err)
+		l.Bound[addr] = 0
+		if link := s.links[c.addrs[i].LinkIndex]; !s.leadsNowhere(link) {
+			l.Bound[addr] = link.Attrs().Index
+			s.descend(l, link, 0, false)
 		}
-		for _, r := range routes {
-			wanted[r.LinkIndex] = wanted[r.LinkIndex] || r.Gw != nil || r.Via != nil || isDefault(r.Dst)
-			for _, hop := range r.MultiPath {
-				wanted[hop.LinkIndex] = true
+	}
+	if !l.routed() {
+		return l, nil
+	}
+	for _, r := range c.routes {
+		for _, hop := range nextHops(&r) {
+			if hop.addr.IsValid() || r.Dst == nil || r.Dst.IP.IsUnspecified() {
+				uplinks[hop.index] = true
 			}
 		}
 	}
-	var found []Interface
-	for _, l := range links {
-		a := l.Attrs()
-		iface := Interface{Index: a.Index, Name: a.Name, Routed: virtual(l)}
-		if wanted[a.Index] && !iface.Routed {
-			iface.MTU = a.MTU
-		}
-		for _, slave := range links {
-			if slave.Attrs().MasterIndex == a.Index && slave.Type() != "tuntap" && (slave.Type() != "veth" || l.Type() != "bridge") { // not a bridge's guests
-				iface.Slaves = append(iface.Slaves, slave.Attrs().Index)
-			}
-		}
-		spare := anywhere && a.MasterIndex == 0 && !iface.Routed && slices.Contains([]string{"device", "bond", "vlan"}, l.Type())
-		if wanted[a.Index] || spare {
-			found = append(found, iface)
+	for _, link := range c.links {
+		if uplinks[link.Attrs().Index] && !s.leadsNowhere(link) {
+			s.descend(l, link, 0, false)
 		}
 	}
-	return found, nil
+	l.repeats = l.indexes(func(d Device) bool { return !d.tapped })
+	inUse := l.indexes(func(Device) bool { return true })
+	for _, link := range c.links {
+		if index := link.Attrs().Index; len(s.under(link)) > 0 && !slices.Contains(inUse, index) {
+			l.repeats = append(l.repeats, index)
+		}
+	}
+	return l, nil
 }
 
-func virtual(l netlink.Link) bool {
-	return l.Attrs().Flags&net.FlagLoopback != 0 || l.Type() == "dummy"
+// stack knows which interface lies on which.
+type stack struct {
+	links   map[int]netlink.Link
+	members map[int][]netlink.Link // by master
 }
 
-func isDefault(dst *net.IPNet) bool { return dst == nil || dst.IP.IsUnspecified() }
+func newStack(links []netlink.Link) stack {
+	s := stack{map[int]netlink.Link{}, map[int][]netlink.Link{}}
+	for _, link := range links {
+		a := link.Attrs()
+		s.links[a.Index] = link
+		s.members[a.MasterIndex] = append(s.members[a.MasterIndex], link)
+	}
+	return s
+}
+
+func (s stack) leadsNowhere(link netlink.Link) bool {
+	kind := link.Type()
+	return link.Attrs().Flags&net.FlagLoopback != 0 || kind == "dummy" || kind == "vrf" || kind == "bridge" && len(s.under(link)) == 0
+}
+
+// under returns the interfaces that carry link's frames as they are. It leaves out a bridge's guests.
+func (s stack) under(link netlink.Link) []netlink.Link {
+	a := link.Attrs()
+	switch link.Type() {
+	case "vlan", "macvlan", "macvtap", "ipvlan":
+		if parent := s.links[a.ParentIndex]; parent != nil && a.NetNsID < 0 {
+			return []netlink.Link{parent}
+		}
+	case "bond", "team":
+		return s.members[a.Index]
+	case "bridge":
+		uplinks := slices.DeleteFunc(slices.Clone(s.members[a.Index]), func(m netlink.Link) bool { return virtualCable(m.Type()) })
+		if len(uplinks) > 0 {
+			return uplinks
+		}
+		return s.members[a.Index]
+	}
+	return nil
+}
+
+func virtualCable(kind string) bool { return kind == "veth" || kind == "tuntap" }
+
+// descend adds link and all under it. tags counts the VLANs above it.
+func (s stack) descend(l *Layout, link netlink.Link, tags int, guest bool) {
+	a, under := link.Attrs(), s.under(link)
+	d := Device{Index: a.Index, Name: a.Name, Kind: link.Type(), Port: len(under) == 0, guest: guest}
+	if d.Kind == "vlan" {
+		tags++
+	}
+	// The kernel takes one tag off before a packet socket looks.
+	d.tapped = d.Port && tags < 2 || d.Kind == "vlan" && tags == 2
+	if i := slices.IndexFunc(l.Devices, func(old Device) bool { return old.Index == d.Index }); i >= 0 {
+		l.Devices[i].tapped = l.Devices[i].tapped || d.tapped
+	} else {
+		l.Devices = append(l.Devices, d)
+	}
+	if !guest && (l.MTU == 0 || a.MTU < l.MTU) {
+		l.MTU = a.MTU
+	}
+	for _, lower := range under {
+		s.descend(l, lower, tags, d.Kind == "bridge" && len(under) > 1 && virtualCable(lower.Type()))
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -38,13 +39,13 @@ func openSinks(addrs []netip.Addr, ports rotation.Ports) (*sinks, error) {
 			family, all, options = 1, netip.IPv6Unspecified(), append(options, option{unix.SOL_IPV6, unix.IPV6_V6ONLY, 1})
 		}
 		for i := len(s.byFamily[family]); i <= int(s.ports.Count); i++ {
-			port, chosen := s.ports.At(uint32(i)), ports.Dst.Count > 0
+			port := s.ports.At(uint32(i))
 			if i == int(s.ports.Count) {
-				port, chosen = s.messages, false
+				port = s.messages
 			}
 			fd, err := listen(netip.AddrPortFrom(all, port), options)
-			// A port that the user chose may be a running agent's, which then empties it.
-			if err != nil && (!chosen || !errors.Is(err, unix.EADDRINUSE)) {
+			// A sink only has to be held by someone. But whoever holds all of them, and the port for messages, is another agent.
+			if err != nil && (!errors.Is(err, unix.EADDRINUSE) || i == int(s.ports.Count) && !slices.ContainsFunc(s.byFamily[family], func(k sink) bool { return k.fd >= 0 })) {
 				s.close()
 				return nil, err
 			}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -20,7 +21,7 @@ import (
 
 // Sockets sends from the rotation's source ports.
 type Sockets struct {
-	fds         map[netip.Addr][]int // in the order of ports
+	sources     []source
 	ports       rotation.Range
 	maxSegments int
 
@@ -29,44 +30,89 @@ type Sockets struct {
 	iov     unix.Iovec
 	name    unix.RawSockaddrInet6
 	control [3 * controlSize / 8]uint64
+	packet  []byte
 }
 
-// OpenSockets binds every source port on each address.
-func OpenSockets(addrs []netip.Addr, ports rotation.Ports) (*Sockets, error) {
-	s := &Sockets{fds: map[netip.Addr][]int{}, ports: ports.Sources(), maxSegments: wire.MaxCount}
-	for _, addr := range addrs {
-		for i := range uint32(s.ports.Count) {
-			fd, err := listen(netip.AddrPortFrom(addr, s.ports.At(i)), sendOptions(addr))
-			if err != nil {
-				s.Close()
-				return nil, err
-			}
-			s.fds[addr] = append(s.fds[addr], fd)
-			// A kernel that does not know the option would ignore it on a send, and send one long datagram.
-			if unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, 0) != nil {
-				s.maxSegments = 1
-			}
+// source is one address's sockets.
+type source struct {
+	addr netip.Addr
+	fds  []int // in the order of ports
+	raw  int   // stands in fds for each port that another program holds; -1 if none does
+}
+
+// OpenSockets binds every source port on each address. An address's probes leave by the interface that holds it.
+func OpenSockets(l *Layout, ports rotation.Ports) (*Sockets, error) {
+	s := &Sockets{ports: ports.Sources(), maxSegments: wire.MaxCount}
+	for addr, index := range l.Bound {
+		s.sources = append(s.sources, source{addr: addr, raw: -1})
+		if err := s.open(&s.sources[len(s.sources)-1], append(sendOptions(addr), option{unix.SOL_SOCKET, unix.SO_BINDTODEVICE, index}), ports.Src.Count > 0); err != nil {
+			s.Close()
+			return nil, err
 		}
 	}
 	return s, nil
 }
 
+// open shares ports that the user chose with a running agent. Otherwise it keeps clear of other programs' ports, whose traffic it would take.
+func (s *Sockets) open(src *source, options []option, chosen bool) error {
+	shared := option{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1}
+	if chosen {
+		options = append(options, shared)
+	}
+	for i := range uint32(s.ports.Count) {
+		fd, err := listen(netip.AddrPortFrom(src.addr, s.ports.At(i)), options)
+		switch {
+		case errors.Is(err, unix.EADDRINUSE):
+			if src.raw < 0 {
+				if src.raw, err = openRaw(src.addr, options); err != nil {
+					return err
+				}
+			}
+			src.fds = append(src.fds, src.raw)
+			continue
+		case err != nil:
+			return err
+		}
+		src.fds = append(src.fds, fd)
+		if err := setOptions(fd, []option{shared}); err != nil {
+			return err
+		}
+		// A kernel that does not know the option would ignore it on a send, and send one long datagram.
+		if unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, 0) != nil {
+			s.maxSegments = 1
+		}
+	}
+	return nil
+}
+
 type option struct{ level, name, value int }
+
+// set takes the value of SO_BINDTODEVICE as an interface's index. SO_BINDTOIFINDEX would need Linux 5.0.
+func (o option) set(fd int) error {
+	if o.level != unix.SOL_SOCKET || o.name != unix.SO_BINDTODEVICE || o.value == 0 {
+		return unix.SetsockoptInt(fd, o.level, o.name, o.value)
+	}
+	var device unix.Ifreq
+	device.SetUint32(uint32(o.value))
+	if err := unix.IoctlIfreq(fd, unix.SIOCGIFNAME, &device); err != nil {
+		return err
+	}
+	return unix.BindToDevice(fd, device.Name())
+}
 
 // sendOptions make a send fail if a qdisc refuses it, and make every header field predictable.
 func sendOptions(addr netip.Addr) []option {
 	unread := option{unix.SOL_SOCKET, unix.SO_RCVBUF, 0}
-	shared := option{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1} // `probe` can send on a running agent's five-tuples
 	if addr.Is4() {
 		return []option{
-			unread, shared,
+			unread,
 			{unix.SOL_IP, unix.IP_RECVERR, 1},
 			{unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE},
 			{unix.SOL_IP, unix.IP_TTL, wire.TTL},
 		}
 	}
 	return []option{
-		unread, shared,
+		unread,
 		{unix.SOL_IPV6, unix.IPV6_RECVERR, 1},
 		{unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE},
 		{unix.SOL_IPV6, unix.IPV6_UNICAST_HOPS, wire.TTL},
@@ -74,21 +120,32 @@ func sendOptions(addr netip.Addr) []option {
 	}
 }
 
-func listen(at netip.AddrPort, options []option) (int, error) {
-	var name unix.Sockaddr = &unix.SockaddrInet6{Addr: at.Addr().As16(), Port: int(at.Port())}
-	family := unix.AF_INET6
+func sockaddr(at netip.AddrPort) (family int, name unix.Sockaddr) {
 	if at.Addr().Is4() {
-		family, name = unix.AF_INET, &unix.SockaddrInet4{Addr: at.Addr().As4(), Port: int(at.Port())}
+		return unix.AF_INET, &unix.SockaddrInet4{Addr: at.Addr().As4(), Port: int(at.Port())}
 	}
-	fd, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	return unix.AF_INET6, &unix.SockaddrInet6{Addr: at.Addr().As16(), Port: int(at.Port())}
+}
+
+func bind(kind, protocol int, at netip.AddrPort, options []option) (int, error) {
+	family, name := sockaddr(at)
+	fd, err := unix.Socket(family, kind|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, protocol)
 	if err != nil {
-		return -1, fmt.Errorf("open a UDP socket: %w", err)
+		return -1, err
 	}
 	if err = setOptions(fd, options); err == nil {
 		err = unix.Bind(fd, name)
 	}
 	if err != nil {
 		unix.Close(fd)
+		return -1, err
+	}
+	return fd, nil
+}
+
+func listen(at netip.AddrPort, options []option) (int, error) {
+	fd, err := bind(unix.SOCK_DGRAM, 0, at, options)
+	if err != nil {
 		return -1, fmt.Errorf("listen on UDP %s: %w", at, err)
 	}
 	return fd, nil
@@ -96,7 +153,7 @@ func listen(at netip.AddrPort, options []option) (int, error) {
 
 func setOptions(fd int, options []option) error {
 	for _, o := range options {
-		if err := unix.SetsockoptInt(fd, o.level, o.name, o.value); err != nil {
+		if err := o.set(fd); err != nil {
 			return fmt.Errorf("socket option %d/%d: %w", o.level, o.name, err)
 		}
 	}
@@ -117,15 +174,20 @@ var icmpErrors = [...]unix.Errno{
 
 // Send returns an error if the host may not have taken all of it.
 func (s *Sockets) Send(out wire.Outgoing) error {
-	fds, i := s.fds[out.Tuple.Src], int((out.Tuple.SrcPort-s.ports.First)/s.ports.Stride)
-	if i >= len(fds) {
+	from := slices.IndexFunc(s.sources, func(src source) bool { return src.addr == out.Tuple.Src })
+	i := (out.Tuple.SrcPort - s.ports.First) / s.ports.Stride
+	if from < 0 || i >= s.ports.Count {
 		return unix.EADDRNOTAVAIL
+	}
+	fd := s.sources[from].fds[i]
+	if fd == s.sources[from].raw {
+		return s.sendRaw(fd, out)
 	}
 	s.prepare(&out)
 	var errno unix.Errno
 	// An ICMP error about an earlier datagram, such as a trace's, fails the next send on that socket.
 	for range 1 + wire.MaxDistance {
-		_, _, errno = unix.RawSyscall(unix.SYS_SENDMSG, uintptr(fds[i]), uintptr(unsafe.Pointer(&s.msg)), 0)
+		_, _, errno = unix.RawSyscall(unix.SYS_SENDMSG, uintptr(fd), uintptr(unsafe.Pointer(&s.msg)), 0)
 		if errno == 0 {
 			return nil
 		}
@@ -133,11 +195,12 @@ func (s *Sockets) Send(out wire.Outgoing) error {
 			break
 		}
 	}
+	// Older kernels take 64 segments, and the oldest count the headers as part of those.
 	const olderLimit = 64
 	switch {
 	case out.Segment == 0:
-	case errno == unix.EINVAL && len(out.Payload) > olderLimit*out.Segment:
-		s.maxSegments = olderLimit
+	case errno == unix.EINVAL && len(out.Payload) >= olderLimit*out.Segment:
+		s.maxSegments = min(olderLimit, len(out.Payload)/out.Segment-1)
 		return ErrTooLong
 	case errno == unix.EIO: // before Linux 6.11, segmentation needs checksum offload
 		s.maxSegments = 1
@@ -185,11 +248,32 @@ func (s *Sockets) prepare(out *wire.Outgoing) {
 
 func htons(v uint16) uint16 { return binary.NativeEndian.Uint16([]byte{byte(v >> 8), byte(v)}) }
 
+// Holding reports whether some packet stays in the host for longer than patience. It may be called during a Send.
+func (s *Sockets) Holding(patience time.Duration) bool {
+	var fds []int
+	for _, src := range s.sources {
+		fds = append(fds, src.fds...)
+	}
+	for wait := patience / 64; ; wait *= 2 {
+		fds = slices.DeleteFunc(fds, func(fd int) bool {
+			queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+			return queued == 0
+		})
+		if len(fds) == 0 || wait >= patience {
+			return len(fds) > 0
+		}
+		time.Sleep(wait)
+	}
+}
+
 // Close releases the ports.
 func (s *Sockets) Close() {
-	for _, fds := range s.fds {
-		for _, fd := range fds {
-			unix.Close(fd)
+	for _, src := range s.sources {
+		for _, fd := range src.fds {
+			if fd != src.raw {
+				unix.Close(fd)
+			}
 		}
+		unix.Close(src.raw)
 	}
 }

@@ -1,83 +1,95 @@
 package prober
 
 import (
+	"net/netip"
 	"time"
 
 	"dropsight/internal/agent/engine"
 	"dropsight/internal/agent/hostnet"
-	"dropsight/internal/api"
+	"dropsight/internal/agent/ledger"
 	"dropsight/internal/clock"
 )
 
-// checker reads the host's drop counters off the probe path, because netlink can block.
+// checker reads the host's counters and routes off the probe path, because netlink can block.
 type checker struct {
-	asked   time.Duration
+	monitor *hostnet.Monitor
+	asks    chan reading
+	results chan reading
 	busy    bool
-	asks    chan struct{}
-	results chan checked
+
+	asked    time.Duration
+	from     time.Duration // when the latest reading began
+	thorough time.Duration // and the latest that read the drivers' counters
+	short    uint64        // the engine's count when that was asked for
+	pending  bool          // a loss may not have shown in those counters yet
 }
 
-type checked struct {
-	engine.Check
-	err error
+// reading goes to the checker's goroutine with sockets set, and comes back with the rest.
+type reading struct {
+	hostnet.Reading
+	err     error
+	sockets *hostnet.Sockets
+
+	from, began, until time.Duration
+	earlier            time.Duration // as in engine.Check; not zero for a thorough reading
 }
 
-func startChecker(ifaces []hostnet.Interface) (*checker, error) {
-	reader, err := hostnet.OpenDrops(ifaces)
+func (r *reading) check() engine.Check {
+	return engine.Check{
+		From: instant(r.from), Began: instant(r.began), Until: instant(r.until), Earlier: instant(r.earlier),
+		Overruns: r.Overruns, Discards: r.Discards, Backlog: r.Backlog, Outbound: r.Outbound, Outages: r.Outages,
+		Held: r.Held, Gateway: r.Gateway, Unseen: r.Unseen,
+	}
+}
+
+func openChecker(addrs []netip.Addr) (*checker, *hostnet.Layout, error) {
+	began := clock.Mono()
+	monitor, first, err := hostnet.OpenMonitor(addrs)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	began := instant(clock.Mono())
-	first, err := reader.Read()
-	if err != nil {
-		reader.Close()
-		return nil, err
-	}
-	c := &checker{asks: make(chan struct{}, 1), results: make(chan checked, 1)}
-	go c.run(reader, first, began)
-	return c, nil
+	c := &checker{monitor: monitor, asks: make(chan reading, 1), results: make(chan reading, 1), from: began, thorough: began}
+	go c.run()
+	return c, first.Layout, nil
 }
 
-func (c *checker) run(reader *hostnet.DropReader, last hostnet.Drops, from api.Instant) {
-	defer reader.Close()
-	for range c.asks {
-		began := instant(clock.Mono())
-		now, err := reader.Read()
-		c.results <- checked{engine.Check{
-			From: from, Began: began, Until: instant(clock.Mono()),
-			Overruns: rise(last.Overruns, now.Overruns), Discards: rise(last.Discards, now.Discards),
-			Backlog: rise(last.Backlog, now.Backlog), Outbound: rise(last.Outbound, now.Outbound), Outages: rise(last.Outages, now.Outages),
-		}, err}
-		last, from = now, began
+func (c *checker) run() {
+	defer c.monitor.Close()
+	for r := range c.asks {
+		r.began = clock.Mono()
+		r.Reading, r.err = c.monitor.Read(r.earlier != 0, func() bool { return r.sockets.Holding(ledger.Slow) })
+		r.until = clock.Mono()
+		c.results <- r
 	}
 }
 
-// rise counts a total that fell, as when a qdisc is removed, as one drop: some may have gone with it.
-func rise(before, after uint64) uint64 {
-	if after < before {
-		return 1
+// ask starts a reading if one is due.
+func (c *checker) ask(e *engine.Engine, now time.Duration, sockets *hostnet.Sockets) {
+	const (
+		spacing = 35 * time.Millisecond
+		// A driver's own counters are dear to read, so unless probes go missing that is done seldom.
+		driversEvery = 5 * time.Second
+	)
+	if since := now - c.asked; c.busy || since < spacing || since < engine.CheckEvery && !e.WantsCheck() && !c.monitor.Changed() {
+		return
 	}
-	return after - before
+	r := reading{sockets: sockets, from: c.from}
+	lossy := e.Short() != c.short || e.WantsCheck()
+	if since := now - c.thorough; since >= driversEvery || (lossy || c.pending) && since >= engine.CheckEvery-spacing {
+		r.earlier, c.thorough, c.short, c.pending = c.thorough, now, e.Short(), lossy
+	}
+	c.busy, c.asked = true, now
+	c.asks <- r
 }
 
-func (c *checker) ask(now time.Duration) {
-	const spacing = 35 * time.Millisecond
-	if !c.busy && now-c.asked >= spacing {
-		c.busy, c.asked = true, now
-		c.asks <- struct{}{}
-	}
-}
-
-func (c *checker) collect(e *engine.Engine) error {
+// take returns a reading if one has finished.
+func (c *checker) take() (r reading, ok bool) {
 	select {
-	case r := <-c.results:
-		c.busy = false
-		if r.err == nil {
-			e.Checked(r.Check)
-		}
-		return r.err
+	case r = <-c.results:
+		c.busy, c.from = false, r.began
+		return r, true
 	default:
-		return nil
+		return r, false
 	}
 }
 

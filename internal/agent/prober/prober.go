@@ -4,8 +4,10 @@ package prober
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"slices"
 	"time"
 
@@ -24,8 +26,10 @@ type Prober struct {
 	addrs    []netip.Addr
 	ports    rotation.Ports
 	interval time.Duration
-	ifaces   []hostnet.Interface
-	sockets  *hostnet.Sockets
+	roster   *api.Roster
+	plan     *api.Assignment
+	layout   *hostnet.Layout
+	network  *network
 	ring     *hostnet.Ring
 	ringSize int
 	checker  *checker
@@ -35,10 +39,6 @@ type Prober struct {
 	oldest, next api.Instant // the range in which an arrival's time is believed
 	onPacket     func([]byte, int64, bool)
 }
-
-type network struct{ *hostnet.Sockets }
-
-func (network) Now() api.Instant { return instant(clock.Mono()) }
 
 func instant(mono time.Duration) api.Instant { return api.Instant(mono.Microseconds()) }
 
@@ -67,28 +67,25 @@ func Open(roster *api.Roster, a *api.Assignment, src, dst rotation.Range) (_ *Pr
 			p.Close()
 		}
 	}()
-	if p.ifaces, err = hostnet.Interfaces(p.addrs); err != nil {
+	if p.checker, p.layout, err = openChecker(p.addrs); err != nil {
 		return nil, err
 	}
 	if err = p.openRing(a); err != nil {
 		return nil, err
 	}
-	if p.sockets, err = hostnet.OpenSockets(p.addrs, p.ports); err != nil {
-		return nil, err
-	}
-	if p.checker, err = startChecker(p.ifaces); err != nil {
+	if p.network, err = openNetwork(p.layout, p.ports); err != nil {
 		return nil, err
 	}
 	p.now = clock.Read()
 	p.wall.observe(p.now)
-	p.Engine = engine.New(network{p.sockets}, p.ports, rand.Uint32(), instant(p.now.Mono))
+	p.Engine = engine.New(p.network, p.ports, rand.Uint32(), instant(p.now.Mono))
 	p.onPacket = p.packet
 	return p, p.Assign(roster, a)
 }
 
 func (p *Prober) openRing(a *api.Assignment) (err error) {
 	p.ringSize = hostnet.RingBytes(a.Inbound)
-	p.ring, err = hostnet.OpenRing(p.ifaces, p.addrs, p.ports, p.ringSize)
+	p.ring, err = hostnet.OpenRing(p.layout, p.addrs, p.ports, p.ringSize)
 	return err
 }
 
@@ -106,15 +103,38 @@ func (p *Prober) Assign(roster *api.Roster, a *api.Assignment) error {
 		}
 		p.Deaf(instant(clock.Mono()))
 	}
-	local := *a
-	for _, iface := range p.ifaces {
-		if iface.MTU > 0 {
-			local.MTU = min(local.MTU, iface.MTU)
-		}
+	p.roster, p.plan = roster, a
+	p.checker.monitor.SetPeers(peers(roster, a))
+	p.assign()
+	return nil
+}
+
+// assign gives the engine its plan, with probes that fit the host's MTU.
+func (p *Prober) assign() {
+	local := *p.plan
+	if p.layout.MTU > 0 {
+		local.MTU = min(local.MTU, p.layout.MTU)
 	}
 	local.MTU = max(local.MTU, wire.MinSize+wire.Overhead(netip.IPv6Unspecified()))
-	p.Engine.Assign(roster, &local)
-	return nil
+	p.Engine.Assign(p.roster, &local)
+}
+
+// peers returns whom each address probes.
+func peers(roster *api.Roster, a *api.Assignment) map[netip.Addr][]netip.Addr {
+	skip := map[netip.Addr]bool{}
+	for _, addr := range slices.Concat(a.Absent, sources(a)) {
+		skip[addr] = true
+	}
+	all := map[netip.Addr][]netip.Addr{}
+	for _, src := range a.Sources {
+		for _, share := range src.Shares {
+			if share.Rate > 0 && share.Rack >= 0 && share.Rack < len(roster.Racks) {
+				all[src.Addr] = append(all[src.Addr], roster.Racks[share.Rack]...)
+			}
+		}
+		all[src.Addr] = slices.DeleteFunc(all[src.Addr], func(peer netip.Addr) bool { return skip[peer] })
+	}
+	return all
 }
 
 // Run ticks, and calls after at the end of each tick until it returns false.
@@ -146,14 +166,48 @@ func (p *Prober) tick() error {
 	if read-p.now.Mono > time.Millisecond {
 		p.Begin(instant(read)) // what is sent now must not carry a stale time
 	}
-	if err := p.checker.collect(p.Engine); err != nil {
+	if err := p.collect(read); err != nil {
 		return err
 	}
 	p.Finish(settled)
-	if p.WantsCheck() || p.now.Mono-p.checker.asked >= engine.CheckEvery {
-		p.checker.ask(p.now.Mono)
-	}
+	p.checker.ask(p.Engine, p.now.Mono, p.network.Sockets)
 	return nil
+}
+
+// collect passes a finished reading of the host to the engine.
+func (p *Prober) collect(now time.Duration) error {
+	p.network.watch(now)
+	r, ok := p.checker.take()
+	if !ok || r.err != nil {
+		return r.err
+	}
+	if err := p.follow(r.Layout); err != nil {
+		return err
+	}
+	c := r.check()
+	c.Outbound += p.network.dropped(r.Queued, r.from, now)
+	c.Rerouted = p.network.refuse(r.Wrong)
+	p.Checked(c)
+	return nil
+}
+
+// follow keeps up with the host's interfaces, as when a bond gains a member.
+func (p *Prober) follow(l *hostnet.Layout) error {
+	if l == p.layout || reflect.DeepEqual(l, p.layout) {
+		return nil
+	}
+	if !maps.Equal(l.Bound, p.layout.Bound) {
+		return errors.New("an address has moved to another interface")
+	}
+	before := p.layout
+	if p.layout = l; l.MTU != before.MTU {
+		p.assign()
+	}
+	gap, err := p.ring.Follow(l)
+	if gap {
+		p.Deaf(instant(clock.Mono()))
+	}
+	return errors.Join(err, p.network.follow(l))
 }
 
 // stepped deals with a step of the wall clock, which the kernel stamps packets with.
@@ -195,8 +249,8 @@ func (p *Prober) Close() {
 	if p.checker != nil {
 		p.checker.stop()
 	}
-	if p.sockets != nil {
-		p.sockets.Close()
+	if p.network != nil {
+		p.network.close()
 	}
 	if p.ring != nil {
 		p.ring.Close()

@@ -1,0 +1,120 @@
+package engine
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+func TestDiscardsAreWeighedAgainstTheMissingProbes(t *testing.T) {
+	const quiet, faulty = 20, 300 // seconds
+	for name, c := range map[string]struct {
+		usual, extra, short float64 // a second: discards, more of them during the fault, and short trains
+		uneven              bool    // discards come at random
+		blamed, unsure      [2]float64
+	}{
+		"a cable fault beside steady discards":   {usual: 20, short: 36},
+		"a floor fault beside steady discards":   {usual: 20, short: 11, blamed: [2]float64{0, 0.01}, unsure: [2]float64{0, 0.15}},
+		"a cable fault beside uneven discards":   {usual: 20, short: 36, uneven: true, blamed: [2]float64{0, 0.01}, unsure: [2]float64{0, 0.15}},
+		"sparse loss beside uneven discards":     {usual: 20, short: 0.4, uneven: true, blamed: [2]float64{0, 0.03}, unsure: [2]float64{0.9, 1}},
+		"an overflow that hides in many":         {usual: 500, extra: 12, short: 11, blamed: [2]float64{0.98, 1}, unsure: [2]float64{0, 1}},
+		"an overflow that hides in uneven many":  {usual: 500, extra: 12, short: 11, uneven: true, blamed: [2]float64{0.95, 1}, unsure: [2]float64{0, 1}},
+		"a lasting overflow":                     {usual: 40, extra: 5000, short: 300, uneven: true, blamed: [2]float64{1, 1}},
+		"an overflow beside a far heavier fault": {extra: 30, short: 300, unsure: [2]float64{0.99, 1}},
+	} {
+		for seed := range uint64(5) {
+			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
+				random := rand.New(rand.NewPCG(seed, 2))
+				poisson := func(mean float64) (n uint64) {
+					for at := random.ExpFloat64(); at < mean; at += random.ExpFloat64() {
+						n++
+					}
+					return n
+				}
+				const perSecond = 4
+				var d discards
+				var owed float64
+				var blamed, unsure, checks float64
+				for i := range (quiet + faulty) * perSecond {
+					from := api.Instant(1e6 + i*1e6/perSecond)
+					rate, short := c.usual, uint64(0)
+					if i >= quiet*perSecond {
+						rate, short = rate+c.extra, poisson(c.short/perSecond)
+					}
+					owed += rate / perSecond
+					n := math.Floor(owed)
+					check := Check{From: from, Began: from + 1e6/perSecond, Until: from + 1e6/perSecond, Discards: uint64(n)}
+					if owed -= n; c.uneven {
+						check.Discards = poisson(rate / perSecond)
+					}
+					verdict := d.add(check, short)
+					if i < quiet*perSecond {
+						continue
+					}
+					if checks++; verdict {
+						blamed++
+					} else if d.unsure(check.Until) {
+						unsure++
+					}
+				}
+				if b, u := blamed/checks, unsure/checks; b < c.blamed[0] || b > c.blamed[1] || u < c.unsure[0] || u > c.unsure[1] {
+					t.Errorf("the device is blamed %.3f of the time and listed %.3f; want %v and %v", b, u, c.blamed, c.unsure)
+				}
+			})
+		}
+	}
+}
+
+// checkFor gives a node the same reading in each tick.
+func checkFor(nd *node, d time.Duration, c Check) {
+	for range d / tick {
+		c.From = nd.Now()
+		nd.net.run(tick)
+		c.Began, c.Until = nd.Now(), nd.Now()
+		nd.Checked(c)
+	}
+}
+
+func TestASilentGatewayIsTheHostsUnlessItIsDeaf(t *testing.T) {
+	n := newNet(1, 4)
+	checkFor(n.nodes[0], 200*time.Millisecond, Check{Gateway: "resolving"})
+	n.run(time.Second)
+	if got := n.nodes[0].causes(); len(got) > 0 {
+		t.Errorf("a first ARP request gives %v", got)
+	}
+
+	nd := n.nodes[1]
+	for _, deaf := range []bool{true, false} {
+		for _, other := range n.nodes {
+			other.paused = deaf && other != nd
+		}
+		n.run(2 * time.Second)
+		began := nd.Now()
+		nd.host.silent = began.Add(-time.Second)
+		nd.Checked(Check{From: began, Began: began, Until: began, Gateway: "silent"})
+		_, doubted := nd.sender.Drops.During(began, began)
+		if n.run(tick); doubted == deaf || slices.Contains(nd.causes(), api.HostRoute) == deaf {
+			t.Errorf("deaf %v: causes %v, vouches %v", deaf, nd.causes(), !doubted)
+		}
+	}
+}
+
+func TestOnlySomeRefusalsAreTrouble(t *testing.T) {
+	n := newNet(1, 3)
+	nd := n.nodes[0]
+	nd.watchSend(ErrTooLong)
+	nd.watchSend(ErrNoRoute) // to a peer that may be down
+	if n.run(tick); len(nd.causes()) > 0 {
+		t.Errorf("causes %v", nd.causes())
+	}
+	nd.watchReply(fmt.Errorf("%w: by mgmt0", ErrNoRoute))
+	_, blind := nd.ledger.Blind.During(nd.now, nd.now)
+	if n.run(tick); !blind || !slices.Equal(nd.causes(), []api.Cause{api.HostRoute}) {
+		t.Errorf("blind %v, causes %v", blind, nd.causes())
+	}
+}

@@ -1,0 +1,82 @@
+package hostnet
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	rawlink "github.com/mdlayher/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+// changes listens to the kernel's announcements, since an interface or a route can go and come back between two readings.
+type changes struct {
+	conn *rawlink.Conn
+	// pending is set by any change to interfaces, addresses, routes or rules.
+	pending atomic.Bool
+
+	mu      sync.Mutex
+	running map[int]bool // of the interfaces that matter
+	outages uint64
+}
+
+func watchChanges() (*changes, error) {
+	const ipv6Rules = 1 << (unix.RTNLGRP_IPV6_RULE - 1)
+	conn, err := rawlink.Dial(unix.NETLINK_ROUTE, &rawlink.Config{Groups: unix.RTMGRP_LINK |
+		unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV4_RULE | unix.RTMGRP_IPV6_IFADDR | unix.RTMGRP_IPV6_ROUTE | ipv6Rules})
+	if err != nil {
+		return nil, fmt.Errorf("watch interfaces: %w", err)
+	}
+	c := &changes{conn: conn, running: map[int]bool{}}
+	go c.listen()
+	return c, nil
+}
+
+func (c *changes) listen() {
+	for {
+		messages, err := c.conn.Receive()
+		if err != nil && !errors.Is(err, unix.ENOBUFS) { // which says that some were lost
+			return
+		}
+		for _, m := range messages {
+			if m.Header.Type == unix.RTM_NEWLINK && len(m.Data) >= unix.SizeofIfInfomsg {
+				link := nl.DeserializeIfInfomsg(m.Data)
+				c.note(int(link.Index), running(link.Flags), false)
+			}
+		}
+		c.pending.Store(true)
+	}
+}
+
+// note takes an interface's state. It is ignored until it has once been given as one that matters.
+func (c *changes) note(index int, running, matters bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	was, known := c.running[index]
+	if known && was != running {
+		c.outages++
+	}
+	if known || matters {
+		c.running[index] = running
+	}
+}
+
+// forget takes an interface that has left the layout, which may have cost probes too.
+func (c *changes) forget(index int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running[index] {
+		c.outages++
+	}
+	delete(c.running, index)
+}
+
+// takeOutages returns how often an interface that matters has gone down or come back since the last call.
+func (c *changes) takeOutages() (n uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n, c.outages = c.outages, 0
+	return n
+}

@@ -1,0 +1,76 @@
+package hostnet
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// driver says where a NIC's driver counts the packets that it drops.
+//
+// An interface's rx_dropped is the sum of the driver's count and the stack's. The stack's is harmless,
+// apart from full backlogs: it counts frames of unknown protocols and VLANs.
+type driver struct {
+	// inbound and outbound are counters of `ethtool -S`.
+	inbound, outbound []string
+	rxDropped         discardKind
+}
+
+type discardKind uint8
+
+const (
+	mixed    discardKind = iota // rx_dropped may hold either kind
+	harmless                    // the driver adds nothing to it that its other counters do not show
+	overruns                    // the driver's share shows nowhere else, and its network sends no stray frames
+)
+
+// drivers is checked against Linux 6.1 and 6.12.
+var drivers = map[string]driver{
+	"e1000e":    {rxDropped: harmless},
+	"ena":       {inbound: []string{"bw_in_allowance_exceeded", "pps_allowance_exceeded"}, outbound: []string{"bw_out_allowance_exceeded", "pps_allowance_exceeded"}, rxDropped: overruns},
+	"i40e":      {inbound: []string{"port.rx_discards"}},
+	"iavf":      {inbound: []string{"rx_discards"}, rxDropped: harmless},
+	"ice":       {inbound: []string{"rx_dropped", "rx_dropped.nic"}, outbound: []string{"tx_errors"}, rxDropped: harmless},
+	"igb":       {rxDropped: harmless},
+	"igc":       {rxDropped: harmless},
+	"ixgbe":     {inbound: []string{"rx_no_dma_resources", "rx_missed_errors"}, rxDropped: harmless},
+	"mlx4_en":   {inbound: []string{"rx_dropped"}, rxDropped: harmless},
+	"mlx5_core": {inbound: []string{"rx_out_of_buffer", "rx_discards_phy"}, outbound: []string{"tx_discards_phy"}, rxDropped: harmless},
+}
+
+// read adds up the driver's counters. It returns how to take rx_dropped, given those that this version of the driver has.
+func (d driver) read(stats map[string]uint64) (inbound, outbound uint64, kind discardKind) {
+	kind = d.rxDropped
+	for _, name := range d.inbound {
+		n, ok := stats[name]
+		if inbound += n; !ok && kind == harmless {
+			kind = mixed
+		}
+	}
+	for _, name := range d.outbound {
+		outbound += stats[name]
+	}
+	return inbound, outbound, kind
+}
+
+// paravirtual are the drivers of NICs that hang off a hypervisor's switch.
+var paravirtual = []string{"ena", "gve", "hv_netvsc", "mana", "vif", "virtio_net", "vmxnet3"}
+
+// hiddenUnder names what lies between a port and the wire, and drops packets without a count that the host can read.
+// pci is the device's folder in sysfs.
+func hiddenUnder(d Device, driver, pci string) string {
+	_, noParent := os.Lstat(filepath.Join(pci, "physfn"))
+	functions, _ := os.ReadFile(filepath.Join(pci, "sriov_numvfs"))
+	switch {
+	case virtualCable(d.Kind), d.Kind == "ipoib":
+		return ""
+	case d.Kind != "device":
+		return "whatever carries the " + d.Kind + " interface " + d.Name
+	case slices.Contains(paravirtual, driver):
+		return "the hypervisor's switch behind " + d.Name
+	case noParent == nil, len(functions) > 0 && strings.TrimSpace(string(functions)) != "0":
+		return "the embedded switch of " + d.Name
+	}
+	return ""
+}

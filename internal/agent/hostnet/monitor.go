@@ -1,0 +1,192 @@
+package hostnet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/safchain/ethtool"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// Reading is what happened on the host since the reading before, and how it stands.
+type Reading struct {
+	Drops
+	// Outages is how often a device went down or came back. It is not zero while one that holds an address is down.
+	Outages uint64
+	// Held says that probes are waiting in a qdisc, which may yet drop them.
+	Held bool
+
+	Layout *Layout
+	// Wrong are the pairs that have no route over the right interface. It is not changed once returned.
+	Wrong map[Pair]error
+	// Gateway describes a next hop that does not answer, if the host's routes are to blame.
+	Gateway string
+	// Unseen names what could drop probes without a counter showing it.
+	Unseen string
+}
+
+// Monitor follows the devices under some addresses, and their routes. Read and Close may block, and must not overlap.
+type Monitor struct {
+	rtnl    *rtnl
+	ethtool *ethtool.Ethtool
+	changes *changes
+	addrs   []netip.Addr
+	peers   atomic.Pointer[map[netip.Addr][]netip.Addr]
+
+	uplinks    map[int]bool
+	layout     *Layout
+	devices    []*counters
+	wrong      map[Pair]error
+	gateways   gateways
+	backlog    total
+	nextSurvey time.Time
+}
+
+// OpenMonitor starts to count from now.
+func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
+	m := &Monitor{addrs: addrs, uplinks: map[int]bool{}, gateways: gateways{answered: map[hop]bool{}}}
+	defer func() {
+		if err != nil {
+			m.Close()
+		}
+	}()
+	if m.rtnl, err = openRtnl(); err != nil {
+		return nil, first, err
+	}
+	if m.ethtool, err = ethtool.NewEthtool(); err != nil {
+		return nil, first, fmt.Errorf("open ethtool: %w", err)
+	}
+	if m.changes, err = watchChanges(); err != nil {
+		return nil, first, err
+	}
+	m.SetPeers(nil)
+	m.backlog.rise(backlogDrops())
+	first, err = m.Read(true, func() bool { return false })
+	m.nextSurvey = time.Time{}
+	return m, first, err
+}
+
+// SetPeers says whom each address probes. It may be called during a Read.
+func (m *Monitor) SetPeers(peers map[netip.Addr][]netip.Addr) {
+	m.peers.Store(&peers)
+	m.changes.pending.Store(true)
+}
+
+// Changed reports whether the host's configuration has changed since it was read. It may be called during a Read.
+func (m *Monitor) Changed() bool { return m.changes.pending.Load() }
+
+// Read reads the drivers' own counters only if thorough. While a qdisc is not empty, it asks holding whether probes are in it.
+func (m *Monitor) Read(thorough bool, holding func() bool) (r Reading, err error) {
+	if began := time.Now(); began.After(m.nextSurvey) && m.changes.pending.Swap(false) {
+		if err := m.survey(); err != nil {
+			return r, err
+		}
+		// Where containers or BGP routes come and go all the time, this takes a hundredth of the time at most.
+		m.nextSurvey = began.Add(min(100*time.Since(began), 2*time.Second))
+	}
+	r.Layout, r.Wrong = m.layout, m.wrong
+	waiting, err := m.readQueues(&r)
+	if err == nil && waiting {
+		r.Held = holding()
+		_, err = m.readQueues(&r) // what has left the queue meanwhile may have been dropped
+	}
+	if err == nil {
+		err = m.readDevices(thorough, &r)
+	}
+	if errors.Is(err, unix.ENODEV) { // one has gone, and the next survey will find that
+		r.Outages, err = 1, nil
+	}
+	r.Outages += m.changes.takeOutages()
+	if err == nil && m.gateways.inDoubt() {
+		var table []netlink.Neigh
+		table, err = whole(func() ([]netlink.Neigh, error) { return m.rtnl.NeighList(0, netlink.FAMILY_ALL) })
+		r.Gateway = m.gateways.judge(table)
+	}
+	return r, err
+}
+
+// survey reads the host's configuration.
+func (m *Monitor) survey() error {
+	c, err := m.rtnl.config()
+	if err != nil {
+		return err
+	}
+	if m.layout, err = c.layout(m.addrs, m.uplinks); err != nil {
+		return err
+	}
+	routing := m.rtnl.routing(&c, m.layout, *m.peers.Load())
+	m.wrong, m.gateways.ways = routing.wrong, routing.ways
+
+	gone := map[int]*counters{}
+	for _, d := range m.devices {
+		gone[d.Index] = d
+	}
+	m.devices = nil
+	for _, device := range m.layout.Devices {
+		d := cmp.Or(gone[device.Index], &counters{})
+		d.identify(device, m.ethtool)
+		m.devices = append(m.devices, d)
+		delete(gone, d.Index)
+	}
+	for index := range gone {
+		m.changes.forget(index)
+	}
+	return nil
+}
+
+func (m *Monitor) readQueues(r *Reading) (waiting bool, err error) {
+	bridged := slices.ContainsFunc(m.devices, func(d *counters) bool { return d.Kind == "bridge" })
+	for _, d := range m.devices {
+		some, err := d.readQueues(m.rtnl, bridged, &r.Drops)
+		if err != nil {
+			return false, err
+		}
+		waiting = waiting || some
+	}
+	return waiting, nil
+}
+
+func (m *Monitor) readDevices(thorough bool, r *Reading) error {
+	discarded := false
+	for _, d := range m.devices {
+		if thorough {
+			d.readDriver(m.ethtool, &r.Drops)
+		}
+		links, err := m.rtnl.links(d.Index)
+		if err != nil {
+			return err
+		}
+		a := links[0].Attrs()
+		discarded = d.readLink(links[0], &r.Drops) || discarded
+		m.changes.note(d.Index, running(a.RawFlags), !d.guest)
+		if !running(a.RawFlags) && slices.ContainsFunc(m.addrs, func(addr netip.Addr) bool { return m.layout.Bound[addr] == d.Index }) {
+			r.Outages++
+		}
+		if r.Unseen = cmp.Or(r.Unseen, d.hidden); a.Xdp != nil && a.Xdp.Attached {
+			r.Unseen = "an XDP program on " + d.Name
+		}
+	}
+	if discarded {
+		r.Backlog = m.backlog.rise(backlogDrops())
+	}
+	return nil
+}
+
+// Close releases the monitor.
+func (m *Monitor) Close() {
+	if m.changes != nil {
+		m.changes.conn.Close()
+	}
+	if m.ethtool != nil {
+		m.ethtool.Close()
+	}
+	if m.rtnl != nil {
+		m.rtnl.close()
+	}
+}

@@ -1,0 +1,126 @@
+package hostnet
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	rawlink "github.com/mdlayher/netlink"
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+// rtnl asks the kernel about the network namespace that it was opened in.
+//
+// Links and qdiscs have requests of their own. The library's ask for every virtual function's counters,
+// which are calls to the NIC's firmware, and for the qdiscs of all interfaces at once.
+type rtnl struct {
+	*netlink.Handle
+	conn *rawlink.Conn
+}
+
+func openRtnl() (*rtnl, error) {
+	conn, err := rawlink.Dial(unix.NETLINK_ROUTE, nil)
+	if err != nil {
+		return nil, fmt.Errorf("open netlink: %w", err)
+	}
+	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("open netlink: %w", err)
+	}
+	return &rtnl{handle, conn}, nil
+}
+
+func (r *rtnl) close() {
+	r.Close()
+	r.conn.Close()
+}
+
+// links returns one interface, or all for index 0.
+func (r *rtnl) links(index int) (links []netlink.Link, err error) {
+	body, flags := nl.NewIfInfomsg(unix.AF_UNSPEC), rawlink.Request
+	if body.Index = int32(index); index == 0 {
+		flags |= rawlink.Dump
+	}
+	replies, err := r.conn.Execute(rawlink.Message{Header: rawlink.Header{Type: unix.RTM_GETLINK, Flags: flags}, Data: body.Serialize()})
+	if err != nil {
+		return nil, fmt.Errorf("read interfaces: %w", err)
+	}
+	for _, m := range replies {
+		link, err := netlink.LinkDeserialize(nil, m.Data)
+		if err != nil {
+			return nil, fmt.Errorf("read interfaces: %w", err)
+		}
+		links = append(links, link)
+	}
+	return links, nil
+}
+
+// queue is a qdisc's state, which includes its children's.
+type queue struct{ packets, drops uint32 }
+
+// qdisc returns the zero queue if the interface has no qdisc at that parent.
+func (r *rtnl) qdisc(index int, parent uint32) (q queue, err error) {
+	const flags = rawlink.Request | rawlink.Echo | rawlink.Acknowledge // an interface that is down only acknowledges
+	body := nl.TcMsg{Ifindex: int32(index), Parent: parent}
+	_, err = r.conn.Send(rawlink.Message{Header: rawlink.Header{Type: unix.RTM_GETQDISC, Flags: flags}, Data: body.Serialize()})
+	for err == nil {
+		var replies []rawlink.Message
+		replies, err = r.conn.Receive()
+		for _, m := range replies {
+			if m.Header.Type == rawlink.Error {
+				return q, nil
+			}
+			q = parseQueue(m.Data[nl.SizeofTcMsg:])
+		}
+	}
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EOPNOTSUPP) {
+		return q, nil
+	}
+	return q, fmt.Errorf("read qdiscs: %w", err)
+}
+
+func parseQueue(attributes []byte) (q queue) {
+	outer, _ := nl.ParseRouteAttrAsMap(attributes)
+	inner, _ := nl.ParseRouteAttrAsMap(outer[nl.TCA_STATS2].Value)
+	if stats := inner[nl.TCA_STATS_QUEUE].Value; len(stats) >= 12 { // struct gnet_stats_queue
+		q = queue{binary.NativeEndian.Uint32(stats), binary.NativeEndian.Uint32(stats[8:])}
+	}
+	return q
+}
+
+// whole repeats a dump that a change has interrupted.
+func whole[T any](dump func() ([]T, error)) (all []T, err error) {
+	for range 10 {
+		if all, err = dump(); !errors.Is(err, netlink.ErrDumpInterrupted) {
+			return all, err
+		}
+	}
+	return all, nil // the change is announced, and then it is read again
+}
+
+// config is the host's network configuration.
+type config struct {
+	links  []netlink.Link
+	addrs  []netlink.Addr
+	routes []netlink.Route // of every table
+	rules  []netlink.Rule
+}
+
+func (r *rtnl) config() (c config, err error) {
+	if c.links, err = r.links(0); err != nil {
+		return c, err
+	}
+	if c.addrs, err = whole(func() ([]netlink.Addr, error) { return r.AddrList(nil, netlink.FAMILY_ALL) }); err != nil {
+		return c, fmt.Errorf("list addresses: %w", err)
+	}
+	if c.routes, err = whole(func() ([]netlink.Route, error) {
+		return r.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{}, netlink.RT_FILTER_TABLE)
+	}); err != nil {
+		return c, fmt.Errorf("list routes: %w", err)
+	}
+	c.rules, _ = whole(func() ([]netlink.Rule, error) { return r.RuleList(netlink.FAMILY_ALL) }) // a kernel may have none
+	return c, nil
+}
