@@ -37,5 +37,5 @@ func (f Fault) MovesRoutes() bool { return f.Do == "link_down" || f.Do == "drain
 
 // DropChance returns the probability that Rate or PerBit drops a packet of that IP length.
 func (p Params) DropChance(bytes float64) float64 {
-	return 1 - (1-p.Rate)*math.Pow(1-p.PerBit, 8*bytes)
+	return p.Rate + (1-p.Rate)*(1-math.Pow(1-p.PerBit, 8*bytes))
 }

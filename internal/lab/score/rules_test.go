@@ -187,3 +187,18 @@ func TestAStoredRunScoresTheSame(t *testing.T) {
 		t.Errorf("got %+v; want %+v", got, want)
 	}
 }
+
+func TestAFirstLossMustBeARealLossThatCouldBeTheFirst(t *testing.T) {
+	// The other fault shares the path of near. It dropped probes there, and ended just before this one began.
+	const other = "{id: o, at: 8, for: 1.9, do: drop, rate: 0.0003, port: {tier: tor-up, pod: 0, rack: 1, uplink: 0, direction: down}}"
+	for firstLoss, fair := range map[float64]bool{8.5: false, 9.2: true, 9.4: false, 9.6: true, 10.1: true, 10.3: false, 10.5: true, 10.9: false} {
+		r := floorRig(t, "", other)
+		for _, seconds := range []float64{8.5, 9.2, 9.6} {
+			r.Truth.Add(fabric.Harm{Event: "o", Time: at(seconds), Link: r.link("agg-0-0-0", "tor-0-0-1"), Tuple: r.near, Change: "drop", Probe: true})
+		}
+		r.show(13, r.loss("f", firstLoss, 11.8))
+		if s := Judge(r.Run); s.OK != fair {
+			t.Errorf("a first loss at %g s: %q", firstLoss, s.Failures)
+		}
+	}
+}

@@ -8,7 +8,8 @@ import (
 	"dropsight/internal/api"
 )
 
-// confusable is how long before a fault's switch-on another fault's loss, on a path through both, may pass for its first.
+// confusable is the longest gap between losses that a floor fault could well have left: it leaves a longer one once in 200.
+// So a loss this near to a fault's time, on a path over its link, may pass for its own.
 const confusable = 500 * time.Millisecond
 
 // checkTimes compares every witness with the truth, on that witness's own clock.
@@ -23,8 +24,7 @@ func (j *judge) checkTimes(v *Fault, f *fault, finding *api.Finding) {
 		}
 		return
 	}
-	first, plain := j.firstLoss(f, finding.Device)
-	fair := append(j.lookalikes(f), Span{first, plain})
+	first, fair := j.firstLosses(f, finding.Device)
 	var firstLoss, onset float64
 	wrong := false
 	v.earliestHeld = true
@@ -56,22 +56,34 @@ func (j *judge) checkTimes(v *Fault, f *fault, finding *api.Finding) {
 	}
 }
 
-// firstLoss returns when the fault, or the switch that it is part of, first harmed a probe, and when it first
-// harmed one that anybody could put down to it: between two healthy hosts, on a path with no other fault.
-func (j *judge) firstLoss(f *fault, device string) (first, seen time.Time) {
-	first, seen = f.End, f.End
+// firstLosses returns when the fault, or the switch that it is part of, first harmed a probe, and the moments that
+// no host could tell from that: its losses up to the first plain one, and their lookalikes.
+// A plain loss is between two healthy hosts, on a path with no other fault.
+func (j *judge) firstLosses(f *fault, device string) (first time.Time, fair []Span) {
+	first, plain := f.End, f.End
+	var own []hit
 	for _, o := range j.faults {
 		if o.Probes == 0 || !f.sameCause(o) && (!touches(o.link, device) || o.kind() != f.kind() || !o.active.overlaps(f.active)) {
 			continue
 		}
-		first = earlier(first, o.First)
+		first, own = earlier(first, o.First), append(own, o.Early...)
 		for _, h := range o.Early {
-			if h.At.Before(seen) && !j.blind(h.Sender, h.At) && !j.blind(h.Receiver, h.At) && (device != "" || !j.crossesAnother(h, f)) {
-				seen = h.At
+			if h.At.Before(plain) && !j.blind(h.Sender, h.At) && !j.blind(h.Receiver, h.At) && (device != "" || !j.crossesAnother(h, f)) {
+				plain = h.At
 			}
 		}
 	}
-	return first, later(first, seen)
+	for _, h := range own {
+		if !h.At.After(plain) {
+			fair = append(fair, Span{h.At, h.At})
+		}
+	}
+	if f.Trains > len(f.Early) { // the later ones are not kept
+		if last := f.Early[len(f.Early)-1].At; last.Before(plain) {
+			fair = append(fair, Span{last, plain})
+		}
+	}
+	return first, append(fair, j.lookalikes(f, plain)...)
 }
 
 // sameCause reports whether o is f, or the other direction of its dead cable.
@@ -79,22 +91,31 @@ func (f *fault) sameCause(o *fault) bool { return o.Event == f.Event && f.lies(o
 
 func (j *judge) crossesAnother(h hit, f *fault) bool {
 	return slices.ContainsFunc(slices.Concat(j.routes(h.Tuple, Span{h.At, h.At})...), func(l api.Link) bool {
-		return slices.ContainsFunc(j.onLink[l], func(o *fault) bool { return !f.sameCause(o) && o.drops() && o.active.holds(h.At) })
+		return slices.ContainsFunc(j.onLink[l], func(o *fault) bool { return !f.sameCause(o) && o.drops() && !j.faint(o) && o.active.widened(confusable, confusable).holds(h.At) })
 	})
 }
 
-// lookalikes returns the moments, just before the fault's first loss, at which other faults dropped a probe whose path led over its link too.
-func (j *judge) lookalikes(f *fault) (moments []Span) {
-	before := Span{f.Start.Add(-confusable), f.First}
+// lookalikes returns the moments at which other faults dropped a probe whose path led over f's link too.
+// They end at until, and go back from f's switch-on as far as they follow each other closely, for a second at most.
+func (j *judge) lookalikes(f *fault, until time.Time) (moments []Span) {
+	var times []time.Time
 	for _, o := range j.faults {
-		if o == f || !o.drops() || !o.active.overlaps(before) {
+		if o == f || !o.drops() || !o.active.overlaps(Span{f.Start.Add(-confusable), until}) {
 			continue
 		}
 		for _, h := range o.Early {
-			if at := (Span{h.At, h.At}); before.holds(h.At) && slices.Contains(slices.Concat(j.routes(h.Tuple, at)...), f.link) {
-				moments = append(moments, at)
+			if !h.At.After(until) && slices.Contains(slices.Concat(j.routes(h.Tuple, Span{h.At, h.At})...), f.link) {
+				times = append(times, h.At)
 			}
 		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	next := f.Start
+	for _, t := range slices.Backward(times) {
+		if next.Sub(t) > confusable || f.Start.Sub(t) > 2*confusable {
+			break
+		}
+		next, moments = earlier(next, t), append(moments, Span{t, t})
 	}
 	return moments
 }
