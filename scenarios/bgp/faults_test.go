@@ -1,0 +1,143 @@
+package bgp
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// floor matches the smallest share of packets that dropsight promises to find.
+const floor = "numgen random mod 1000000 < 300"
+
+// segment makes a send b one packet at a time. Otherwise a train crosses as one offloaded packet, which keeps a fabric within one core.
+func (f *fabric) segment(a, b string) {
+	for _, p := range f.ports[a] {
+		if p.peer == b {
+			f.run(a, "ethtool -K %s tx off", p.name)
+		}
+	}
+}
+
+// segmentInto makes packets reach a switch one at a time.
+func (f *fabric) segmentInto(d string) {
+	for _, p := range f.ports[d] {
+		f.segment(p.peer, d)
+	}
+}
+
+// drop discards the IPv4 packets from a to b that fit an nftables match, until repair is called or the step ends.
+// A host's packet socket reads ahead of its own ingress hook, so a downlink drops them as they leave the switch.
+func (f *fabric) drop(a, b, match string) (repair func()) {
+	d, hook, p := b, "ingress", f.port(b, a)
+	if strings.HasPrefix(b, "srv") {
+		d, hook, p = a, "egress", f.port(a, b)
+		f.segmentInto(a)
+	}
+	f.segment(a, b)
+	return f.filter(d, "netdev", fmt.Sprintf("%s device %s", hook, p), "meta protocol ip "+match+" counter drop")
+}
+
+// filter adds one nftables rule to a device, until remove is called or the step ends.
+func (f *fabric) filter(d, family, hook, rule string) (remove func()) {
+	table := fmt.Sprint(family, " t", rand.Uint32())
+	return f.change(d, fmt.Sprintf("nft 'table %s { chain c { type filter hook %s priority -150; %s; }; }'", table, hook, rule),
+		fmt.Sprintf("nft list table %s | grep -o 'packets [0-9]*' || true; nft delete table %[1]s", table))
+}
+
+// change runs a script on a device, and its opposite when undo is called or the step ends.
+func (f *fabric) change(d, do, opposite string) (undo func()) {
+	f.run(d, "%s", do)
+	undo = sync.OnceFunc(func() { f.Logf("%s undone on %s. %s", do, d, strings.TrimSpace(f.run(d, "%s", opposite))) })
+	f.Cleanup(undo)
+	return undo
+}
+
+// route adds a route that beats BGP's.
+func (f *fabric) route(d, format string, args ...any) (remove func()) {
+	route := fmt.Sprintf(format, args...)
+	return f.change(d, "ip route add metric 1 "+route, "ip route del metric 1 "+route)
+}
+
+// drain moves routes off a cable without loss, by prepending at both ends.
+func (f *fabric) drain(a, b string) (undrain func()) {
+	configure := func(prefix string) {
+		for _, end := range [][2]string{{a, b}, {b, a}} {
+			f.run(end[0], "vtysh -N %s -c configure -c 'router bgp' -c 'address-family ipv4 unicast' -c '%sneighbor %s route-map DRAIN out'",
+				end[0], prefix, f.port(end[0], end[1]))
+		}
+	}
+	configure("")
+	return func() { configure("no ") }
+}
+
+// pull takes a cable out. Routing notices only after a while, as with BFD.
+func (f *fabric) pull(a, b string, noticedAfter time.Duration) (replace func()) {
+	there, back := f.drop(a, b, ""), f.drop(b, a, "")
+	time.Sleep(noticedAfter)
+	replace = f.change(a, fmt.Sprintf("ip link set %s down", f.port(a, b)), fmt.Sprintf("ip link set %s up", f.port(a, b)))
+	there()
+	back()
+	return replace
+}
+
+// packetRate counts the packets a second from a to b.
+func (f *fabric) packetRate(a, b string, over time.Duration) float64 {
+	f.segment(a, b)
+	read := func() float64 {
+		n, err := strconv.ParseFloat(strings.TrimSpace(f.run(a, "cat /sys/class/net/%s/statistics/tx_packets", f.port(a, b))), 64)
+		f.must(err)
+		return n
+	}
+	before := read()
+	time.Sleep(over)
+	return (read() - before) / over.Seconds()
+}
+
+// queue gives the port from a to b a rate, such as 500mbit, and a tail-drop queue of a depth such as 200kb.
+// tbf splits an offloaded packet that is longer than its burst, so each probe queues alone.
+func (f *fabric) queue(a, b, rate, depth string) (dropped func() int) {
+	p := f.port(a, b)
+	f.change(a, fmt.Sprintf("tc qdisc add dev %s root tbf rate %s burst 10kb limit %s", p, rate, depth), "tc qdisc del dev "+p+" root")
+	return func() int {
+		n, err := strconv.Atoi(strings.TrimSpace(f.run(a, `tc -s qdisc show dev %s | sed -n 's/.*dropped \([0-9]*\).*/\1/p'`, p)))
+		f.must(err)
+		return n
+	}
+}
+
+// steer sends the traffic of transfers, and no probes, from switch a over its link to b.
+func (f *fabric) steer(a, b string) {
+	f.change(a, fmt.Sprintf("ip route add default %s table 100; ip rule add dport 5200-5999 table 100", f.via(a, b)), "ip rule del table 100; ip route flush table 100")
+}
+
+// transfer has the clients send to a server by TCP, all at once, and again after each rest, until stop is called or the step ends.
+func (f *fabric) transfer(server, iperfFlags string, rest time.Duration, clients ...string) (stop func()) {
+	ctx, cancel := context.WithCancel(f.Context())
+	ports := map[string]int{}
+	for _, client := range clients {
+		ports[client] = 5200 + len(f.daemons)
+		f.daemons[fmt.Sprint("iperf", ports[client])] = f.start("iperf", server, "iperf3 -s -p %d", ports[client])
+	}
+	var rounds sync.WaitGroup
+	rounds.Go(func() {
+		for wait := time.Second / 2; ; wait = rest {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(wait):
+			}
+			var round sync.WaitGroup
+			for client, port := range ports {
+				round.Go(func() { f.try(client, "iperf3 -c %s -p %d -C cubic %s", f.address(server), port, iperfFlags) })
+			}
+			round.Wait()
+		}
+	})
+	stop = func() { cancel(); rounds.Wait() }
+	f.Cleanup(stop)
+	return stop
+}
