@@ -89,8 +89,7 @@ func main() {
 	}
 
 	// Peers take turns. Each has a rate until it begins a visit, which it then finishes with one train a tick.
-	const meanTrain = (15 + 0.25) / 16 // one in 16 is a quarter as long
-	visitsPerSecond, began, turns := plan.Inbound/meanTrain/float64(plan.Train*plan.Visit), time.Now(), 0
+	visitsPerSecond, began, turns := plan.Inbound/rotation.MeanTrain/float64(plan.Train*plan.Visit), time.Now(), 0
 	sentBefore := map[netip.Addr]uint64{}
 	must(0, hostnet.Every(plan.Tick, func() bool {
 		for addr, sent := range sentBefore {

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"dropsight/internal/agent/ledger"
 	"dropsight/internal/agent/prober"
 	"dropsight/internal/agent/uplink"
@@ -19,10 +17,7 @@ import (
 
 type agent struct {
 	uplink   *uplink.Uplink
-	reports  *rate.Limiter
-	warnings *rate.Limiter
-	reported time.Duration
-	noted    time.Duration
+	reporter *reporter
 }
 
 // Run probes until ctx ends. dir holds the spool.
@@ -39,7 +34,7 @@ func Run(ctx context.Context, dir string, c *client.Client) error {
 		linkErr <- link.Run(linkCtx)
 		stop()
 	}()
-	a := &agent{uplink: link, reports: rate.NewLimiter(reportRate, reportBurst), warnings: rate.NewLimiter(warningRate, warningBurst)}
+	a := &agent{uplink: link, reporter: newReporter(link)}
 	err = a.run(ctx)
 	stopLink()
 	if linkErr := <-linkErr; err == nil {
@@ -87,7 +82,7 @@ func (a *agent) probe(ctx context.Context) (err error) {
 		return err
 	}
 	defer p.Close()
-	defer a.report(p)
+	defer a.reporter.report(p)
 	slog.Info("probing", "name", orders.Name)
 	shed()
 	// Until then, a missing probe may have come before the ring was there.
@@ -100,15 +95,9 @@ func (a *agent) probe(ctx context.Context) (err error) {
 			if err = p.Assign(latest.Roster, latest.Assignment); err != nil {
 				return false
 			}
-			orders, a.noted = latest, 0
+			orders = latest
 		}
-		if a.due(p.Found(), now) {
-			a.report(p)
-		}
-		a.warn(p, now)
-		if now >= ready {
-			a.note(p, orders.Assignment.Version, now)
-		}
+		a.reporter.step(p, orders, now >= ready, now)
 		return ctx.Err() == nil
 	})
 	if runErr != nil {

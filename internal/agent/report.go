@@ -3,6 +3,9 @@ package agent
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"dropsight/internal/agent/engine"
 	"dropsight/internal/agent/evidence"
 	"dropsight/internal/agent/prober"
 	"dropsight/internal/agent/uplink"
@@ -10,7 +13,6 @@ import (
 )
 
 // Sparse evidence goes out at once. In a storm it is batched and merged, so reports stay few and small.
-// The rate must stay high: the locator weighs one receiver against another, and takes a late batch for no harm.
 const (
 	reportRate   = 4 // a second
 	reportBurst  = 8
@@ -19,77 +21,79 @@ const (
 	warningRate  = 2
 	warningBurst = 4
 	hostEvery    = time.Second // for reports of nothing but host trouble
-	noteEvery    = 250 * time.Millisecond
+
+	// These have an entry for each rack, so not every heartbeat carries them.
+	ratesEvery        = 10 * time.Second
+	roundTripsPerRack = 50 * time.Millisecond
 )
 
+// reporter passes what a prober finds to the uplink. Its times are on clock.Mono.
+type reporter struct {
+	uplink            *uplink.Uplink
+	reports, warnings *rate.Limiter
+	// When each was last sent.
+	reported, rates, roundTrips time.Duration
+	orders                      *uplink.Orders // that the last heartbeat was about
+	assignment                  string         // that the agent has claimed to be probing
+}
+
+func newReporter(link *uplink.Uplink) *reporter {
+	return &reporter{uplink: link, reports: rate.NewLimiter(reportRate, reportBurst), warnings: rate.NewLimiter(warningRate, warningBurst)}
+}
+
+// step ends a tick under the given orders. ready says that the prober has listened long enough to vouch.
+func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now time.Duration) {
+	at, found := time.Unix(0, int64(now)), p.Found()
+	if (fabricEvidence(found) > 0 || len(found.Host) > 0 && now-r.reported >= hostEvery) && r.reports.AllowN(at, 1) {
+		r.reported = now
+		r.report(p)
+	}
+	changed := orders != r.orders
+	if ready && r.assignment != orders.Assignment.Version {
+		r.assignment, changed = orders.Assignment.Version, true
+	}
+	if changed {
+		r.orders, r.rates = orders, 0
+	}
+	if changed || r.uplink.Due(now) || p.Warns() && r.warnings.AllowN(at, 1) {
+		r.beat(p, now)
+	}
+}
+
 func fabricEvidence(r *api.Report) int {
-	return len(r.Hits) + len(r.Recalls) + len(r.Silences) + len(r.Surveys)
+	return len(r.Hits) + len(r.Recalls) + len(r.Surveys) + len(r.Unanswered) + len(r.Unheard)
 }
 
-func (a *agent) due(found *api.Report, now time.Duration) bool {
-	if fabricEvidence(found) == 0 && (len(found.Host) == 0 || now-a.reported < hostEvery) {
-		return false
-	}
-	if !a.reports.AllowN(time.Unix(0, int64(now)), 1) {
-		return false
-	}
-	a.reported = now
-	return true
-}
-
-func (a *agent) report(p *prober.Prober) {
-	r := p.Evidence()
-	if fabricEvidence(&r)+len(r.Host) == 0 {
+func (r *reporter) report(p *prober.Prober) {
+	found := p.Evidence()
+	if fabricEvidence(&found)+len(found.Host) == 0 {
 		return
 	}
-	r.Hits = evidence.MergeHits(r.Hits, detailedHits)
-	a.toFleetTime(&r)
-	a.uplink.Submit(r)
+	found.Hits = evidence.MergeHits(found.Hits, detailedHits)
+	r.toFleetTime(&found)
+	r.uplink.Submit(found)
 }
 
-func (a *agent) warn(p *prober.Prober, now time.Duration) {
-	if p.Warns() && a.warnings.AllowN(time.Unix(0, int64(now)), 1) {
-		r := api.Report{Hits: p.Warnings()}
-		a.toFleetTime(&r)
-		a.uplink.Warn(r.Hits)
+func (r *reporter) beat(p *prober.Prober, now time.Duration) {
+	saved, heardSince := r.uplink.Delivered()
+	withRates := r.rates == 0 || r.rates <= heardSince || now-r.rates >= ratesEvery
+	if withRates {
+		r.rates = now
 	}
-}
-
-func (a *agent) note(p *prober.Prober, version string, now time.Duration) {
-	if now-a.noted < noteEvery {
-		return
+	delivered := engine.Delivered{Saved: api.Instant(0).Add(saved), WarnedSince: api.Instant(0).Add(heardSince)}
+	timed := api.Report{Hits: p.Warnings(), Surveys: p.Surveys(), Unheard: p.Unheard(), Tallies: p.Tallies(delivered, withRates)}
+	r.toFleetTime(&timed)
+	status := api.Heartbeat{
+		Roster: r.orders.Roster.Version, Assignment: r.assignment, Counters: p.Counters(), Behind: p.Behind(), Heard: p.Heard(), Unseen: p.Unseen(),
+		Warnings: timed.Hits, Surveys: timed.Surveys, Unheard: timed.Unheard, Tallies: timed.Tallies,
 	}
-	a.noted = now
-	r := api.Report{Surveys: p.Surveys()}
-	a.toFleetTime(&r)
-	a.uplink.Note(uplink.Status{Assignment: version, Counters: p.Counters(), Behind: p.Behind(), Heard: p.Heard()}, r.Surveys)
+	if now-r.roundTrips >= time.Duration(len(r.orders.Roster.Racks))*roundTripsPerRack {
+		r.roundTrips, status.RoundTrips = now, p.RoundTrips()
+	}
+	r.uplink.Beat(status, heardSince)
 }
 
 // toFleetTime moves a report from the host's monotonic clock to the fleet timeline.
-func (a *agent) toFleetTime(r *api.Report) {
-	move := func(times ...*api.Instant) {
-		for _, t := range times {
-			if *t != 0 {
-				*t = a.uplink.Instant(prober.Mono(*t))
-			}
-		}
-	}
-	for i := range r.Hits {
-		h := &r.Hits[i]
-		if move(&h.At, &h.Until); h.Path != nil {
-			move(&h.Path.At)
-		}
-	}
-	for i := range r.Recalls {
-		move(&r.Recalls[i].At)
-	}
-	for i := range r.Silences {
-		move(&r.Silences[i].At, &r.Silences[i].Until)
-	}
-	for i := range r.Surveys {
-		move(&r.Surveys[i].Path.At)
-	}
-	for i := range r.Host {
-		move(&r.Host[i].At, &r.Host[i].Until)
-	}
+func (r *reporter) toFleetTime(report *api.Report) {
+	evidence.Retime(report, func(t api.Instant) api.Instant { return r.uplink.Instant(prober.Mono(t)) })
 }

@@ -36,15 +36,21 @@ type Heartbeat struct {
 	// Warnings are trains that miss a few probes, which may yet come late. Those that do not will be in a report.
 	Warnings []Hit `json:"warnings,omitempty"`
 
-	Tallies    []Tally      `json:"tallies,omitempty"`
+	Tallies []Tally `json:"tallies,omitempty"`
+	// Unheard are those that still wait for a report. They are repeated until then.
+	Unheard []Unheard `json:"unheard,omitempty"`
+	// RoundTrips are in every heartbeat of a small fleet, and in one every few seconds of a large one.
 	RoundTrips []RoundTrips `json:"round_trips,omitempty"`
 	Results    []TaskResult `json:"results,omitempty"`
 	// Unseen names what on this host could drop probes without a counter showing it, such as "an XDP program on eth0".
 	Unseen string `json:"unseen,omitempty"`
 }
 
-// MaxWarnings is the most that one heartbeat carries.
-const MaxWarnings = 64
+// The most that one heartbeat carries.
+const (
+	MaxWarnings = 64
+	MaxSurveys  = 256
+)
 
 // Counters count probes since the agent started.
 // Every missing probe ends in exactly one of Lost, Late, HostSide and Unknown.

@@ -85,7 +85,7 @@ func (c *tally) distancesTo(dst netip.Addr) map[topology.DeviceID]int {
 }
 
 func (c *tally) addPair(t *testing.T, a *api.Assignment, share api.Share, src, dst netip.Addr, distance map[topology.DeviceID]int) {
-	trains := share.Rate / (0.953125 * float64(a.Train))
+	trains := share.Rate / (0.90625 * float64(a.Train))
 	c.pairSeconds = max(c.pairSeconds, float64(a.Visit)/trains)
 	byKeys := map[[10]topology.DeviceID][10]topology.DeviceID{}
 	c.walk(c.Uplinks(src), dst, distance, nil, 1, func(path []topology.LinkID, chance float64) {

@@ -61,14 +61,6 @@ func meanBytes(src netip.Addr, mtu int) float64 {
 	if src.Is4() {
 		headers = 20 + 8
 	}
-	const cycle = 16 // windows after which sizes repeat
-	bytes := 0.0
-	for window := range uint32(cycle) {
-		if size := (rotation.Ports{}).Slot(src, src, window).Size; size == rotation.FullSize {
-			bytes += float64(mtu) / 4
-		} else {
-			bytes += float64(headers + size)
-		}
-	}
-	return bytes / cycle / meanTrain
+	_, payload := rotation.Means(usualTrain, mtu-headers)
+	return float64(headers) + payload
 }

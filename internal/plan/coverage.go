@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"dropsight/internal/rotation"
 )
 
 const (
-	// meanTrain is a train's mean length as a share of Assignment.Train: one in 16 is a quarter as long.
-	meanTrain = (15 + 0.25) / 16
+	// meanTrain is a train's mean length as a share of Assignment.Train.
+	meanTrain = rotation.MeanTrain
 
 	usualTrain, longTrain = 64, 128
 	trainStep             = 8

@@ -1,6 +1,6 @@
 // Package rotation decides who is probed next, and on which five-tuple.
 //
-// Ports, size and pattern are a pure function of the two addresses and the window number,
+// Ports, length and pattern are a pure function of the two addresses and the window number,
 // so a receiver rebuilds them with no roster, no clock and no knowledge of the peer order.
 package rotation
 
@@ -12,17 +12,19 @@ import (
 	"dropsight/internal/api"
 )
 
-// FullSize in Slot.Size stands for a probe that fills the MTU.
-const FullSize = 0
-
-// UDP payload lengths, walked in turn.
-var sizes = [16]int{64, 64, 128, 64, 64, 64, 256, 64, 64, 128, 64, 64, FullSize, 64, 128, 64}
-
 // Slot is one window's place in the rotation.
 type Slot struct {
 	Tuple   api.Tuple
-	Size    int    // of the UDP payload, or FullSize
-	Pattern uint64 // repeated through the payload
+	Band    Band
+	Pattern Pattern
+	draw    uint32 // picks the length within the band
+}
+
+// Pattern is what fills a payload. Every second probe carries its complement.
+type Pattern struct {
+	Word uint64
+	// Seed says that Word is not repeated. The i-th word is Mix(Word+i), so that swapped or repeated blocks show.
+	Seed bool
 }
 
 // Slot returns the place of a window from src to dst.
@@ -30,16 +32,38 @@ type Slot struct {
 func (p Ports) Slot(src, dst netip.Addr, window uint32) Slot {
 	const all = SourcePorts * SinkPorts
 	pair := pairHash(src, dst)
-	sources, sinks := p.Sources(), p.Sinks()
 	n := window + uint32(pair)
-	if int(sources.Count)*int(sinks.Count) == all {
+	if int(p.Sources().Count)*int(p.Sinks().Count) == all {
 		n = shuffle(n % all)
 	}
+	return slot(p.tuple(src, dst, n), pair, window)
+}
+
+// Pinned returns the place of a window in a stream that keeps to one five-tuple, which the low 16 bits of its id give.
+func (p Ports) Pinned(src, dst netip.Addr, id, window uint32) Slot {
+	return slot(p.tuple(src, dst, id&0xffff), Mix(pairHash(src, dst)+uint64(id)), window)
+}
+
+// Pin returns an id for Pinned that gives t, which must be one of the rotation's five-tuples.
+func (p Ports) Pin(t api.Tuple, serial uint16) uint32 {
+	sources, sinks := p.Sources(), p.Sinks()
+	source, sink := (t.SrcPort-sources.First)/sources.Stride, (t.DstPort-sinks.First)/sinks.Stride
+	return uint32(serial)<<16 | uint32(sink*sources.Count+source)
+}
+
+func (p Ports) tuple(src, dst netip.Addr, n uint32) api.Tuple {
+	sources := p.Sources()
+	return udp(src, dst, sources.At(n), p.Sinks().At(n/uint32(sources.Count)))
+}
+
+func slot(t api.Tuple, seed uint64, window uint32) Slot {
+	random := Mix(seed + uint64(window))
 	return Slot{
-		Tuple: udp(src, dst, sources.At(n), sinks.At(n/uint32(sources.Count))),
-		// Each run of 16 windows has every size, from a start of its own, so that no five-tuple keeps to one.
-		Size:    sizes[(uint64(window)+Mix(pair^uint64(window/16)))%16],
-		Pattern: pattern(Mix(pair + uint64(window))),
+		Tuple: t,
+		// Each run of 16 windows has every band, from a start of its own, so that no five-tuple keeps to one.
+		Band:    bands[(uint64(window)+Mix(seed^uint64(window/16)))%16],
+		Pattern: pattern(random),
+		draw:    uint32(random >> 32),
 	}
 }
 
@@ -53,17 +77,16 @@ func udp(src, dst netip.Addr, srcPort, dstPort uint16) api.Tuple {
 	return api.Tuple{Src: src, Dst: dst, Proto: "udp", SrcPort: srcPort, DstPort: dstPort}
 }
 
-// pattern picks a fill. Every second probe carries its complement.
-func pattern(random uint64) uint64 {
+func pattern(random uint64) Pattern {
 	switch random % 4 {
 	case 0:
-		return 0
+		return Pattern{}
 	case 1:
-		return 0x5a5a5a5a5a5a5a5a
+		return Pattern{Word: 0x5a5a5a5a5a5a5a5a}
 	case 2:
-		return 0x5555aaaa5555aaaa
+		return Pattern{Word: 0x5555aaaa5555aaaa}
 	}
-	return Mix(random)
+	return Pattern{Word: random, Seed: true}
 }
 
 // shuffle is a bijection on 12 bits.

@@ -20,6 +20,7 @@ type answers struct {
 
 type question struct {
 	header wire.Header
+	ask    wire.Ask
 	window sender.Window
 	asked  api.Instant
 	trace  *trace.Trace
@@ -28,8 +29,8 @@ type question struct {
 // question starts on an answer. The trace goes out at once, before the route can move.
 func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 	self, peer, h := a.Tuple.Dst, a.Tuple.Src, &a.Header
-	header := wire.Header{Kind: wire.KindAnswer, Incarnation: h.Incarnation, Window: h.Window}
-	w, ok := e.sender.Window(self, peer, h)
+	header := h.About(wire.KindAnswer)
+	w, ok := e.sender.Window(a)
 	if !ok {
 		e.message(self, peer, header, wire.Answer{Vouch: wire.Unsure})
 		return
@@ -37,16 +38,16 @@ func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 	if len(e.answers.waiting) == maxQuestions {
 		return
 	}
-	if w.Route.Hops == 0 { // there is no topology, so the way back has to tell
-		w.Route.Hops, w.Route.KeyHops = max(0, wire.TTL-int(a.TTL)), ^uint16(0)
-	}
-	q := question{header: header, window: w, asked: e.now}
-	if !ask.Brief {
+	q := question{header: header, ask: ask, window: w, asked: e.now}
+	if !ask.Brief && w.Path == nil {
 		q.trace = e.tracer.Start(w.Tuple, w.DSCP(), w.Route, ask.Urgency, w.Sent, e.now)
 	}
 	e.answers.waiting, e.answers.latest = append(e.answers.waiting, q), e.now
-	if ask.Urgency == wire.Whole {
-		e.surveys.alarm(e.plan.Survey, e.now)
+	if ask.Lost && ask.Urgency != wire.Faint && !w.Pinned() {
+		e.surveys.alarm.raised = e.surveys.alarm.raised || ask.Urgency == wire.Whole
+		if !ask.Queued {
+			e.retests.raise(w.Size(), int(w.DSCP()))
+		}
 	}
 }
 
@@ -55,15 +56,25 @@ func (e *Engine) answer() {
 		if q.asked > e.host.checked || q.trace != nil && !q.trace.Done {
 			return false
 		}
-		answer, trouble := e.sender.Vouch(&q.window, e.now)
+		w := &q.window
+		answer, trouble := e.sender.Vouch(w, e.now)
 		if trouble.Cause != "" {
 			e.trouble(trouble)
 		}
+		path, known := w.Path, w.Path != nil
 		if q.trace != nil {
-			path := q.trace.Path()
-			answer.Asked, answer.Hops, answer.TraceAge = path.Asked, path.Hops, uint32(e.net.Now()-path.At)
+			path, known = new(q.trace.Path()), q.trace.Whole()
+			if w.Before != nil {
+				e.retraced(w.Before, path)
+			}
 		}
-		e.message(q.window.Tuple.Src, q.window.Tuple.Dst, q.header, answer)
+		if known && answer.Vouch == wire.Left && q.ask.Urgency == wire.Faint && q.ask.Lost && !q.ask.Queued {
+			answer.FollowUp = uint32(e.sender.FollowUp(w, path, e.now))
+		}
+		if now := e.net.Now(); !q.ask.Brief {
+			answer.Path, answer.Before = wire.PackPath(path, now), wire.PackPath(w.Before, now)
+		}
+		e.message(w.Tuple.Src, w.Tuple.Dst, q.header, answer)
 		return true
 	})
 }

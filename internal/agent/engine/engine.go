@@ -19,7 +19,7 @@ import (
 // Engine is not safe for concurrent use. Each tick, call Begin,
 // Packet for every arrival, Overflowed if any were dropped, and Finish.
 type Engine struct {
-	net    sender.Network
+	net    *sender.Meter
 	ports  rotation.Ports
 	plan   *api.Assignment
 	reader wire.Reader
@@ -38,6 +38,10 @@ type Engine struct {
 	host     host
 	answers  answers
 	surveys  surveys
+	retests  retests
+	outages  outages
+	gaps     unvouched.Log // when the host was not sending and listening as usual
+	told     told
 	found    api.Report
 	warnings []api.Hit
 }
@@ -45,13 +49,17 @@ type Engine struct {
 // New returns an engine that has been listening since now. Assign must come before the first tick.
 func New(net sender.Network, ports rotation.Ports, incarnation uint32, now api.Instant) *Engine {
 	e := &Engine{
-		net: net, ports: ports, now: now,
-		reader: wire.Reader{Ports: ports},
-		ledger: ledger.New(ports, now),
-		sender: sender.New(net, ports, incarnation),
-		tracer: trace.New(net.Send),
-		host:   host{checked: now},
+		ports: ports, now: now,
+		reader:  wire.Reader{Ports: ports},
+		ledger:  ledger.New(ports, now),
+		sender:  sender.New(net, ports, incarnation),
+		host:    host{checked: now},
+		surveys: surveys{drawn: uint64(incarnation) << 32, nextEveryHop: now.Add(everyHopEvery)},
+		outages: outages{racks: map[int]api.Instant{}},
 	}
+	e.net = &e.sender.Meter
+	e.tracer = trace.New(e.net.Send)
+	e.gaps.Add(unvouched.Span{From: now.Add(-api.TallyMemory), Until: now})
 	e.onArrival = e.arrival
 	return e
 }
@@ -62,9 +70,10 @@ func (e *Engine) Assign(roster *api.Roster, a *api.Assignment) {
 		// Probes signed with the new key have been taken for strays until now.
 		e.ledger.Blind.Add(unvouched.Span{From: e.now.Add(-unvouched.Memory), Until: e.now})
 	}
-	if e.plan == nil {
-		e.surveys.start(a.Survey, e.now)
+	if e.plan == nil || e.sender.Rate() == 0 {
+		e.surveys.round = a.Survey
 	}
+	e.outages.assign(roster)
 	e.plan, e.reader.Keys = a, a.Keys
 	e.sender.Assign(roster, a, e.now)
 	e.tracer.SetBudget(a.TraceRate, a.TraceBurst)
@@ -87,10 +96,14 @@ func (e *Engine) Begin(now api.Instant) {
 	e.ticks++
 	e.reader.Rest()
 	e.watchStall()
+	e.watchGaps()
 }
 
 // Packet reads an IP packet that arrived at the given time. See wire.Reader.Read for summed.
 func (e *Engine) Packet(packet []byte, at api.Instant, summed bool) {
+	if e.plan.Paused {
+		return
+	}
 	e.arrived = at
 	if reply, ok := wire.ParseReply(packet); ok {
 		e.tracer.Reply(reply)
@@ -108,18 +121,20 @@ func (e *Engine) arrival(a *wire.Arrival) {
 		return
 	}
 	self.heard = max(self.heard, e.arrived)
-	if h.Kind == wire.KindProbe || h.Kind == wire.KindCloser {
+	switch h.Kind {
+	case wire.KindProbe, wire.KindCloser:
 		e.ledger.Probes(a, e.arrived)
-		if window := (acked{peer, h.Window}); h.Kind == wire.KindCloser || h.Closing && !self.acked(window) {
-			e.message(self.addr, peer, h.Ack(), nil)
+		if h.Kind == wire.KindCloser || h.Closing && !self.acked(acked{peer, h.Incarnation, h.Window}) {
+			e.message(self.addr, peer, h.Ack(e.net.Now().Sub(e.arrived)), nil)
 		}
+		return
+	case wire.KindTest:
 		return
 	}
 	e.ledger.Message(a, e.arrived)
 	switch h.Kind {
 	case wire.KindAck:
-		self.answered = e.arrived
-		e.sender.Ack(self.addr, peer, h, e.now)
+		e.sender.Ack(a, e.arrived)
 	case wire.KindAsk:
 		var ask wire.Ask
 		if api.Unmarshal(a.Body, &ask) == nil {
@@ -128,7 +143,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 	case wire.KindAnswer:
 		var answer wire.Answer
 		if api.Unmarshal(a.Body, &answer) == nil {
-			e.ledger.Answer(ledger.Stream{Src: peer, Dst: self.addr, Incarnation: h.Incarnation}, h, &answer, e.arrived)
+			e.ledger.Answer(ledger.StreamOf(peer, self.addr, h), h, &answer, e.arrived)
 		}
 	}
 }
@@ -137,45 +152,41 @@ func (e *Engine) arrival(a *wire.Arrival) {
 func (e *Engine) Finish(settled api.Instant) {
 	out := e.ledger.Step(min(settled, e.host.known()))
 	for _, ask := range out.Asks {
-		h := wire.Header{Kind: wire.KindAsk, Incarnation: ask.Stream.Incarnation, Window: ask.Window}
-		e.message(ask.Stream.Dst, ask.Stream.Src, h, ask.Ask)
-		if ask.Urgency == wire.Whole {
-			e.surveys.alarm(e.plan.Survey, e.now)
+		e.message(ask.Stream.Dst, ask.Stream.Src, ask.Header(), ask.Ask)
+		if ask.Urgency == wire.Whole && !ask.Stream.Pinned {
+			e.surveys.alarm.raised = true
 		}
-	}
-	if len(out.Asks)+len(out.Excuses) > 0 {
-		e.host.missed = e.now
 	}
 	for _, span := range out.Excuses {
 		e.trouble(span)
 	}
 	e.found.Hits = append(e.found.Hits, out.Hits...)
 	e.found.Recalls = append(e.found.Recalls, out.Recalls...)
-	e.warnings = append(e.warnings, out.Warnings[:min(len(out.Warnings), api.MaxWarnings-len(e.warnings))]...)
+	e.told.found.Join(out.Harm)
+	if e.warnings = append(e.warnings, out.Warnings...); len(e.warnings) > api.MaxWarnings {
+		e.warnings, e.told.unwarned = e.warnings[:api.MaxWarnings], e.now
+	}
+	for _, u := range out.Unheard {
+		e.noteUnheard(u)
+	}
 
 	e.tracer.Step(e.now)
 	e.answer()
 	e.survey()
+	e.retest()
 	e.watchSend(e.sender.Tick(e.now))
-	e.watchSilence(settled)
+	e.watchOutages(settled)
 }
 
 // message sends a message. Whoever needs it to arrive retries.
 func (e *Engine) message(src, dst netip.Addr, h wire.Header, body any) {
 	h.Sent = uint32(e.net.Now())
 	e.buf = wire.Message(e.buf, h, src, dst, &e.plan.Keys[0], body)
-	_ = e.net.Send(wire.Outgoing{Tuple: e.ports.Message(src, dst, h.Sent), TTL: wire.TTL, Payload: e.buf})
+	e.watchReply(e.net.Send(wire.Outgoing{Tuple: e.ports.Message(src, dst, h.Sent), TTL: wire.TTL, Payload: e.buf}))
 }
 
 // Found shows what Evidence would return.
 func (e *Engine) Found() *api.Report { return &e.found }
-
-// Evidence returns what has been found since the last call. Wall times are not filled in.
-func (e *Engine) Evidence() api.Report {
-	found := e.found
-	e.found = api.Report{}
-	return found
-}
 
 // Warns reports whether Warnings would return any.
 func (e *Engine) Warns() bool { return len(e.warnings) > 0 }

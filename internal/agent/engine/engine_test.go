@@ -37,7 +37,7 @@ func TestCleanFleetSaysNothing(t *testing.T) {
 		t.Errorf("counters %+v", c)
 	}
 	for _, nd := range n.nodes {
-		if f := nd.found; len(f.Hits)+len(f.Silences)+len(f.Host)+len(f.Surveys) > 0 {
+		if f := nd.found; len(f.Hits)+len(f.Unanswered)+len(f.Unheard)+len(f.Host)+len(f.Surveys) > 0 {
 			t.Errorf("evidence from a clean fleet: %+v", f)
 		}
 		if surveys := nd.Surveys(); len(surveys) < 4 || !surveys[0].Path.Hops[1].IsValid() {
@@ -188,59 +188,11 @@ func TestHostTroubleIsNeverLoss(t *testing.T) {
 				t.Errorf("causes %v, want %v", got, trouble.want)
 			}
 			for i, nd := range n.nodes {
-				if len(nd.found.Hits)+len(nd.found.Silences) > 0 || i > 0 && len(nd.found.Host) > 0 {
+				if len(nd.found.Hits) > 0 || i == 0 && len(nd.found.Unanswered) > 0 || i > 0 && len(nd.found.Host) > 0 {
 					t.Errorf("host %d reports %+v", i, nd.found)
 				}
 			}
 		})
-	}
-}
-
-func TestAGrowingQueueIsNoSilence(t *testing.T) {
-	n := newNet(5, 6)
-	start := n.now
-	n.fate = func(from, _ int, _ *wire.Outgoing, _ []byte) []time.Duration {
-		if from != 0 {
-			return onTime
-		}
-		return []time.Duration{2 * (n.now - start)}
-	}
-	n.run(15 * time.Second)
-	if silences := n.nodes[0].found.Silences; len(silences) > 0 {
-		t.Errorf("silences %+v", silences)
-	}
-}
-
-func TestTotalLossOnAHostLink(t *testing.T) {
-	for _, down := range []bool{false, true} {
-		for _, lasts := range []time.Duration{2 * time.Second, 12 * time.Second} {
-			n := newNet(5, 6)
-			start, lost := n.now, 0
-			n.fate = func(from, to int, out *wire.Outgoing, _ []byte) []time.Duration {
-				if down && to != 0 || !down && from != 0 {
-					return onTime
-				}
-				if isProbe(out) {
-					lost++
-				}
-				return nil
-			}
-			n.run(lasts)
-			n.drain()
-			checkBooks(t, n)
-			silences := n.nodes[0].found.Silences
-			if _, harmed := n.hits(api.Loss); lasts == 2*time.Second && (harmed != lost || len(silences) > 0) {
-				t.Errorf("down %v: %d of %d reported, and silences %+v", down, harmed, lost, silences)
-			}
-			if lasts > 2*time.Second && (len(silences) == 0 || silences[0].Deaf != down || (silences[0].At.Sub(n.nodes[0].offset)-start).Abs() > 50*time.Millisecond) {
-				t.Errorf("down %v from %v: silences %+v", down, n.nodes[0].offset.Add(start), silences)
-			}
-			for _, nd := range n.nodes[1:] {
-				if len(nd.found.Silences) > 0 {
-					t.Errorf("a healthy host reports %+v", nd.found.Silences)
-				}
-			}
-		}
 	}
 }
 

@@ -20,7 +20,6 @@ type host struct {
 	woke    api.Instant // the end of the latest pause
 	refused api.Instant // the latest failed send
 	stray   api.Instant // the latest packet that could not be read
-	missed  api.Instant // the latest probe that went missing
 
 	discards discards
 	short    uint64      // the ledger's count at the latest check

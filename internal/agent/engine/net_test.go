@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net/netip"
@@ -26,6 +27,8 @@ type testNet struct {
 	nodes  []*node
 	// fate returns when the copies of a packet arrive, from now. It may change the packet.
 	fate func(from, to int, out *wire.Outgoing, packet []byte) []time.Duration
+	// reply, if set, returns the switch that answers a trace probe, if any does.
+	reply func(*wire.Outgoing) netip.Addr
 }
 
 type node struct {
@@ -43,6 +46,8 @@ type node struct {
 	leaks   uint64
 	checked api.Instant
 	traces  int
+	adjust  func(*api.Assignment)
+	bytes   int // sent
 }
 
 type delivery struct {
@@ -77,10 +82,22 @@ func (nd *node) start() {
 }
 
 func (nd *node) assign(rate float64, keys ...api.ProbeKey) {
-	nd.Assign(&nd.net.roster, &api.Assignment{
+	a := &api.Assignment{
 		Keys: keys, MTU: 600, Tick: tick, Train: 8, Visit: 4, TraceRate: 20, TraceBurst: 40, Survey: 4,
 		Sources: []api.Source{{Addr: nd.addr, Shares: []api.Share{{Rate: rate / float64(len(nd.net.nodes)-1), Hops: hops, KeyHops: 2}}}},
-	})
+	}
+	if nd.adjust != nil {
+		nd.adjust(a)
+	}
+	nd.Assign(&nd.net.roster, a)
+}
+
+// reassign gives the nodes new orders, changed by adjust.
+func reassign(adjust func(*api.Assignment), nodes ...*node) {
+	for _, nd := range nodes {
+		nd.adjust = adjust
+		nd.assign(2000, nd.plan.Keys...)
+	}
 }
 
 func (*node) MaxSegments() int { return wire.MaxCount }
@@ -94,9 +111,16 @@ func (nd *node) Send(out wire.Outgoing) error {
 	if nd.refuse != nil {
 		return nd.refuse
 	}
+	nd.bytes += len(out.Payload) + wire.Overhead(nd.addr)*len(out.Payload)/cmp.Or(out.Segment, len(out.Payload))
 	if out.TTL <= hops {
 		nd.traces++
-		nd.inbox = append(nd.inbox, delivery{n.now + time.Millisecond, wiretest.TimeExceeded(router(out.Tuple, out.TTL), out)})
+		hop := router(out.Tuple, out.TTL)
+		if n.reply != nil {
+			hop = n.reply(&out)
+		}
+		if hop.IsValid() {
+			nd.inbox = append(nd.inbox, delivery{n.now + time.Millisecond, wiretest.TimeExceeded(hop, out)})
+		}
 		return nil
 	}
 	to := slices.Index(n.roster.Racks[0], out.Tuple.Dst)
@@ -151,7 +175,9 @@ func (nd *node) tick() {
 	nd.dropped = 0
 	nd.found.Hits = append(nd.found.Hits, r.Hits...)
 	nd.found.Recalls = append(nd.found.Recalls, r.Recalls...)
-	nd.found.Silences = append(nd.found.Silences, r.Silences...)
+	nd.found.Unanswered = append(nd.found.Unanswered, r.Unanswered...)
+	nd.found.Unheard = append(nd.found.Unheard, r.Unheard...)
+	nd.found.Tallies = append(nd.found.Tallies, r.Tallies...)
 	nd.found.Surveys = append(nd.found.Surveys, r.Surveys...)
 	nd.found.Host = append(nd.found.Host, r.Host...)
 }

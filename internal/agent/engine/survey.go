@@ -1,87 +1,132 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/trace"
 	"dropsight/internal/api"
+	"dropsight/internal/rotation"
 )
 
 const (
-	routineEvery = 15 * time.Second
-	firstRepeat  = time.Second // of an alarm's surveys; the wait doubles while alarms go on
-	lastRepeat   = 16 * time.Second
+	// probesPerSurvey holds where the assignment gives no SurveyRate.
+	probesPerSurvey = 36000
+	everyHopEvery   = 15 * time.Second
+	retraceOneIn    = 8
+	// A switch that leaves a survey unanswered may have been asked too much. Harmed trains need its replies more.
+	surveyRest = time.Second
+
+	firstRepeat, lastRepeat = time.Second, 16 * time.Second // of an alarm's surveys
 )
 
-// surveys are traces of five-tuples that nobody complained about.
-// After a train is lost whole, they show which members of an ECMP group are left.
+// surveys are traces of five-tuples that nobody complained about. Routine ones show each link's share of the traffic.
+// After a train is lost whole, urgent ones show which members of an ECMP group are left.
 type surveys struct {
-	drawn       uint64
-	routine     int // still to start
-	nextRoutine api.Instant
-	done        []api.Survey // routine ones
+	drawn        uint64
+	credit       float64 // routine ones that are due
+	nextEveryHop api.Instant
+	round        int // still to start, of the round at the start or after routes have moved
+	done         []api.Survey
 
-	urgent    int // still to start
-	alarms    int // rounds that are owed
-	nextRound api.Instant
-	repeat    time.Duration
+	alarm  backoff
+	urgent int // still to start
 
 	running []runningSurvey
 }
 
 type runningSurvey struct {
-	tuple  api.Tuple
+	api.Survey
+	dscp   uint8
 	trace  *trace.Trace
 	urgent bool
 }
 
-func (s *surveys) start(n int, now api.Instant) {
-	s.routine, s.nextRoutine = n, now.Add(routineEvery)
+func (e *Engine) random() uint64 {
+	e.surveys.drawn++
+	return rotation.Mix(e.surveys.drawn)
 }
 
-// alarm asks for a round of n surveys now and another later, when routes may have moved.
-func (s *surveys) alarm(n int, now api.Instant) {
-	if s.alarms == 0 && now.Sub(s.nextRound) > 2*firstRepeat {
-		s.urgent, s.repeat, s.nextRound = n, firstRepeat, now.Add(firstRepeat)
+func (e *Engine) surveyRate() float64 {
+	if e.plan.Survey == 0 { // there is no topology
+		return e.plan.SurveyRate
 	}
-	s.alarms = 1
+	return cmp.Or(e.plan.SurveyRate, e.sender.Rate()/probesPerSurvey)
 }
 
 func (e *Engine) survey() {
 	s := &e.surveys
-	if s.alarms > 0 && e.now >= s.nextRound {
-		s.repeat = min(2*s.repeat, lastRepeat)
-		s.urgent, s.alarms, s.nextRound = e.plan.Survey, 0, e.now.Add(s.repeat)
-	}
-	if e.now >= s.nextRoutine {
-		s.routine, s.nextRoutine = max(s.routine, 1), e.now.Add(routineEvery)
+	if s.alarm.due(firstRepeat, lastRepeat, e.now) {
+		// A new alarm gets a second round, when routes may have moved.
+		s.urgent, s.alarm.raised = e.plan.Survey, s.alarm.wait == firstRepeat
 	}
 	// A few in each tick, so that a fleet's surveys do not reach a switch all at once.
-	for range min(s.urgent+s.routine, 1+e.plan.Survey/8) {
-		w, ok := e.sender.Sample(s.drawn)
-		if !ok {
+	for range min(s.urgent+s.round, 1+e.plan.Survey/8) {
+		if !e.surveyEveryHop(s.urgent > 0) {
 			break
 		}
-		t := e.tracer.Survey(w.Tuple, w.DSCP(), w.Route, e.now)
-		s.drawn++
-		if t == nil {
-			break
-		}
-		s.running = append(s.running, runningSurvey{w.Tuple, t, s.urgent > 0})
-		s.urgent, s.routine = max(0, s.urgent-1), max(0, s.routine-1)
+		s.urgent, s.round = max(0, s.urgent-1), max(0, s.round-1)
+	}
+	if s.credit = min(s.credit+e.surveyRate()*e.now.Sub(e.last).Seconds(), 2); s.credit >= 1 && e.surveyRoutinely() {
+		s.credit--
 	}
 	s.running = slices.DeleteFunc(s.running, func(r runningSurvey) bool {
-		switch {
-		case !r.trace.Done:
+		if !r.trace.Done {
 			return false
-		case r.urgent:
-			e.found.Surveys = append(e.found.Surveys, api.Survey{Tuple: r.tuple, Path: r.trace.Path()})
-		default:
-			s.done = append(s.done, api.Survey{Tuple: r.tuple, Path: r.trace.Path()})
 		}
+		if r.Path = r.trace.Path(); r.urgent {
+			e.found.Surveys = append(e.found.Surveys, r.Survey)
+			return true
+		}
+		if !r.trace.Whole() {
+			s.credit = min(s.credit, 1-e.surveyRate()*surveyRest.Seconds())
+		}
+		e.surveyed(&r)
+		s.done = append(s.done[max(0, len(s.done)+1-api.MaxSurveys):], r.Survey)
 		return true
 	})
+}
+
+// drawTrain draws one of the latest trains. It prefers one whose path the topology does not fix.
+func (e *Engine) drawTrain() (w sender.Window, ok bool) {
+	const draws = 8
+	for i := 0; i < draws && (!ok || w.Route.KeyHops == 0); i++ {
+		w, ok = e.sender.Sample(e.random())
+	}
+	return w, ok
+}
+
+func (e *Engine) surveyEveryHop(urgent bool) bool {
+	w, ok := e.drawTrain()
+	return ok && e.runSurvey(runningSurvey{api.Survey{Tuple: w.Tuple}, w.DSCP(), e.tracer.Survey(w.Tuple, w.DSCP(), w.Route, e.now), urgent})
+}
+
+// surveyRoutinely reports false if the budget does not allow it yet.
+func (e *Engine) surveyRoutinely() bool {
+	s := &e.surveys
+	if e.now >= s.nextEveryHop && e.surveyEveryHop(false) {
+		s.nextEveryHop = e.now.Add(everyHopEvery)
+		return true
+	}
+	if panel := e.retests.panel; len(panel) > 0 && e.random()%retraceOneIn == 0 {
+		old := panel[e.random()%uint64(len(panel))]
+		if route, ok := e.sender.Route(old.tuple.Src, old.tuple.Dst); ok && route.KeyHops != 0 {
+			t := e.tracer.Sample(old.tuple, old.dscp, route, e.now)
+			return e.runSurvey(runningSurvey{Survey: api.Survey{Tuple: old.tuple, Before: new(old.path)}, dscp: old.dscp, trace: t})
+		}
+	}
+	w, ok := e.drawTrain()
+	return !ok || w.Route.KeyHops == 0 ||
+		e.runSurvey(runningSurvey{Survey: api.Survey{Tuple: w.Tuple}, dscp: w.DSCP(), trace: e.tracer.Sample(w.Tuple, w.DSCP(), w.Route, e.now)})
+}
+
+func (e *Engine) runSurvey(r runningSurvey) bool {
+	if r.trace != nil {
+		e.surveys.running = append(e.surveys.running, r)
+	}
+	return r.trace != nil
 }
 
 // Surveys returns the routine surveys that have ended since the last call.

@@ -34,6 +34,9 @@ func choose(hits []*api.Hit, budget int) map[*api.Hit]bool {
 // telling reports whether a hit's trace says more than the topology does. In a storm, most traces draw no answer.
 // The first and the last switch tell something only where a trace may have died.
 func telling(h *api.Hit) bool {
+	if h.Before != nil {
+		return true
+	}
 	path := hops(h)
 	if len(path) > 2 && !h.Whole() {
 		path = path[1 : len(path)-1]
@@ -44,12 +47,12 @@ func telling(h *api.Hit) bool {
 // byHarm groups hits by their kind and by how much of the train was harmed.
 func byHarm(hits []*api.Hit) (groups [][]*api.Hit) {
 	type harm struct {
-		kind          api.Kind
-		sparse, whole bool
+		kind                  api.Kind
+		sparse, whole, retest bool
 	}
 	index := map[harm]int{}
 	for _, h := range hits {
-		key := harm{h.Kind, h.Harmed == 1, h.Whole()}
+		key := harm{h.Kind, h.Harmed == 1, h.Whole(), h.Retest}
 		if _, ok := index[key]; !ok {
 			index[key] = len(groups)
 			groups = append(groups, nil)

@@ -28,7 +28,7 @@ func MergeHits(hits []api.Hit, detailed int) []api.Hit {
 			groups = append(groups, []*api.Hit{h})
 			continue
 		}
-		key := mergeKey{h.Kind, h.DSCP, h.Whole(), h.Tuple.Src, h.Tuple.Dst}
+		key := mergeKey{h.Kind, h.DSCP, h.Whole(), h.Retest, h.Tuple.Src, h.Tuple.Dst}
 		if _, known := index[key]; h.Mixed || !known && senders >= detailed/2 {
 			key.src = netip.Addr{}
 		} else if !known {
@@ -49,10 +49,10 @@ func MergeHits(hits []api.Hit, detailed int) []api.Hit {
 
 // mergeKey keeps whole trains apart from partial ones, so that Hit.Whole stays true of the parts.
 type mergeKey struct {
-	kind     api.Kind
-	dscp     uint8
-	whole    bool
-	src, dst netip.Addr
+	kind          api.Kind
+	dscp          uint8
+	whole, retest bool
+	src, dst      netip.Addr
 }
 
 // sum merges hits that are in time order.
@@ -61,7 +61,8 @@ func sum(hits []*api.Hit) api.Hit {
 	if len(hits) == 1 {
 		return total
 	}
-	total.Path, total.Flips = nil, slices.Clone(total.Flips)
+	total.Path, total.Before, total.Queue, total.FollowUp = nil, nil, nil, 0
+	total.Flips = slices.Clone(total.Flips)
 	for _, h := range hits[1:] {
 		total.Mixed = total.Mixed || h.Mixed || h.Tuple.Src != total.Tuple.Src
 		total.Size = min(total.Size, h.Size)

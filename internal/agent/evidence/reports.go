@@ -12,7 +12,7 @@ import (
 const (
 	keptHits    = 192
 	keptSurveys = 48
-	keptSpans   = 64 // of host events, and of silences
+	keptSpans   = 64 // of each sort: host events, silences, lost acks and tallies
 )
 
 // Merge returns one report with the evidence of all, which must be of one agent, unsent, and oldest first.
@@ -25,6 +25,9 @@ func Merge(reports []api.Report) api.Report {
 		all.Silences = append(all.Silences, r.Silences...)
 		all.Surveys = append(all.Surveys, r.Surveys...)
 		all.Host = append(all.Host, r.Host...)
+		all.Unanswered = append(all.Unanswered, r.Unanswered...)
+		all.Unheard = append(all.Unheard, r.Unheard...)
+		all.Tallies = append(all.Tallies, r.Tallies...)
 	}
 	out := reports[len(reports)-1]
 	out.Hits, out.Recalls = applyRecalls(all.Hits, all.Recalls)
@@ -34,6 +37,8 @@ func Merge(reports []api.Report) api.Report {
 	out.Silences = coalesce(all.Silences, func(s *api.Silence) (any, api.Instant, *api.Instant) {
 		return [2]any{s.Addr, s.Deaf}, s.At, &s.Until
 	})
+	out.Unanswered, out.Tallies = mergeUnanswered(all.Unanswered), mergeTallies(all.Tallies)
+	out.Unheard = coalesce(all.Unheard, func(u *api.Unheard) (any, api.Instant, *api.Instant) { return [2]any{u.Src, u.Dst}, u.At, &u.Until })
 	return out
 }
 
@@ -88,7 +93,8 @@ func coalesce[T any](spans []T, of func(*T) (sort any, at api.Instant, until *ap
 // It reports false if the report holds only one piece.
 func Halve(r api.Report) (a, b api.Report, ok bool) {
 	a, b = r, r
-	pieces := len(r.Hits) + len(r.Recalls) + len(r.Silences) + len(r.Surveys) + len(r.Host)
+	pieces := len(r.Hits) + len(r.Recalls) + len(r.Silences) + len(r.Surveys) + len(r.Host) + len(r.Unanswered) + len(r.Unheard)
+	a.Tallies = nil // they claim that all harm of their time has been reported
 	if pieces == 1 && len(r.Hits) == 1 && len(r.Hits[0].Flips) > 1 {
 		first, rest := r.Hits[0], r.Hits[0]
 		n := len(first.Flips) / 2
@@ -103,6 +109,8 @@ func Halve(r api.Report) (a, b api.Report, ok bool) {
 	a.Silences, b.Silences = cut(r.Silences, &n)
 	a.Surveys, b.Surveys = cut(r.Surveys, &n)
 	a.Host, b.Host = cut(r.Host, &n)
+	a.Unanswered, b.Unanswered = cut(r.Unanswered, &n)
+	a.Unheard, b.Unheard = cut(r.Unheard, &n)
 	return a, b, pieces > 1
 }
 

@@ -7,11 +7,13 @@
 package ledger
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"dropsight/internal/agent/tally"
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
@@ -28,6 +30,7 @@ const (
 	maxGap     = 256     // windows opened for one gap, likewise
 	maxStreams = 1 << 18
 	streamIdle = 10 * unvouched.Memory
+	sweepEvery = 15 * time.Second
 	// A stream first heard this early in its life is counted from its start.
 	youngStream = 16
 )
@@ -36,6 +39,16 @@ const (
 type Stream struct {
 	Src, Dst    netip.Addr
 	Incarnation uint32
+	Pinned      bool
+}
+
+// StreamOf returns the stream from src to dst that h belongs to, or is about.
+func StreamOf(src, dst netip.Addr, h *wire.Header) Stream {
+	return Stream{src, dst, h.Incarnation, h.Pinned}
+}
+
+func (s Stream) header(kind wire.Kind, window uint32) wire.Header {
+	return wire.Header{Kind: kind, Pinned: s.Pinned, Incarnation: s.Incarnation, Window: window}
 }
 
 // Ledger is not safe for concurrent use.
@@ -49,10 +62,12 @@ type Ledger struct {
 	// Mistimed is the latest time at which arrivals may have been given wrong times. Those show no delay.
 	Mistimed api.Instant
 
-	ports   rotation.Ports
-	streams map[Stream]*stream
-	ttls    map[netip.Addr]uint8 // what each sender's packets usually arrive with
-	swept   api.Instant
+	ports      rotation.Ports
+	streams    map[Stream]*stream
+	ttls       map[netip.Addr]uint8 // what each sender's packets usually arrive with
+	now, swept api.Instant
+	heard      map[netip.Addr]*tally.Series // by own address
+	usual      usualDelay
 
 	windows map[windowKey]*window
 	queue   []*window // the same windows, oldest first
@@ -71,6 +86,7 @@ func New(ports rotation.Ports, now api.Instant) *Ledger {
 		ttls:       map[netip.Addr]uint8{},
 		windows:    map[windowKey]*window{},
 		swept:      now,
+		heard:      map[netip.Addr]*tally.Series{},
 		retries:    rate.NewLimiter(200, 200), // so that an outage cannot multiply the load
 		flipTraces: rate.NewLimiter(20, 20),
 		delayHits:  rate.NewLimiter(0.5, 4),
@@ -85,8 +101,15 @@ type stream struct {
 	next  uint32 // the first window not yet heard of
 	start uint32 // its position
 	heard api.Instant
-	best  anchor // the quickest recent arrival
-	ttl   uint8  // a copy of the sender's usual TTL
+	best  anchor        // the quickest recent arrival
+	tally *tally.Series // nil for a pinned stream
+
+	// Windows from leftFrom up to leftEnd are known to have left their sender whole.
+	leftFrom, leftEnd uint32
+	lost              api.Instant // the latest loss that its sender vouched for
+	acked             api.Instant // the first ack that its sender may not have had
+	overdue           bool        // the latest window or closer that wanted an ack said so
+	ttl               uint8       // a copy of the sender's usual TTL
 }
 
 // anchor ties the sender's clock to the receiver's, for a moment.
@@ -101,14 +124,17 @@ func (a anchor) due(sent uint32) api.Instant { return a.at + api.Instant(int32(s
 // Probes accounts for probes, or a closer, that arrived at the given time.
 func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 	h := &a.Header
-	s := l.stream(Stream{a.Tuple.Src, a.Tuple.Dst, h.Incarnation}, h)
+	s := l.stream(StreamOf(a.Tuple.Src, a.Tuple.Dst, h), h)
 	if s == nil {
 		l.Message(a, at)
 		return
 	}
-	delay := s.clock(h.Sent, at, l.Mistimed)
+	delay, timed := s.clock(h.Sent, at, l.Mistimed)
 	fresh := int32(h.Window-s.next) >= 0
 	if fresh {
+		if h.Kind == wire.KindCloser || h.Closing {
+			l.noteAck(s, h, at)
+		}
 		if h.Window != s.next {
 			l.reveal(s, h, at)
 		}
@@ -122,8 +148,12 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 	if fresh {
 		s.next++
 		s.start += uint32(h.Count)
+		s.tally.Add(at, int(h.Count))
 		if a.N == int(h.Count) && len(a.Flips) == 0 && a.TTL == s.ttl && delay < Slow {
 			l.Counters.Received += uint64(a.N)
+			if timed {
+				l.usual.add(delay)
+			}
 			return
 		}
 	}
@@ -132,6 +162,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 	if w == nil && fresh {
 		if w = l.open(s, h.Window, at); w == nil {
 			l.Counters.Unknown += uint64(h.Count) // any more of them will look like duplicates
+			s.tally.Void(at, at)
 		}
 	}
 	if w == nil {
@@ -139,7 +170,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 		l.Message(a, at)
 		return
 	}
-	l.fill(w, a, at, delay)
+	l.fill(w, a, at, delay, timed)
 }
 
 // Message notes the flips in a datagram that no window accounts for.
@@ -168,22 +199,38 @@ func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.I
 	if answer.Count > 0 {
 		w.bound(time.Duration(int32(h.Sent-answer.Sent)) * time.Microsecond)
 	}
-	if answer.Asked != 0 {
-		w.path = &api.Path{At: at - api.Instant(answer.TraceAge), Asked: answer.Asked, Hops: answer.Hops}
+	w.path, w.before = cmp.Or(answer.Path.Unpack(at), w.path), cmp.Or(answer.Before.Unpack(at), w.before)
+	w.followUp = max(w.followUp, answer.FollowUp)
+	if answer.Earlier > 0 {
+		w.stream.left(h.Window-uint32(answer.Earlier), h.Window)
 	}
 	if w.gap != nil && answer.Count > 0 && answer.Count <= wire.MaxCount {
 		w.at = w.gap.anchor.due(answer.Sent)
 		l.describe(w, answer.Count, answer.DSCP, answer.Size)
 	}
+	if w.vouch == wire.Left && w.missing() > 0 {
+		w.stream.lost = max(w.stream.lost, w.at)
+	}
+}
+
+// left notes that the windows from one number up to another left whole.
+func (s *stream) left(from, end uint32) {
+	if int32(from-s.leftEnd) > 1 || int32(from-s.leftFrom) < 0 || s.leftFrom == s.leftEnd {
+		s.leftFrom = from
+	}
+	s.leftEnd = end
 }
 
 // stream returns nil if there are too many.
 func (l *Ledger) stream(id Stream, h *wire.Header) *stream {
 	s := l.streams[id]
 	if s == nil && len(l.streams) < maxStreams {
-		s = &stream{id: id}
-		if h.Window > youngStream {
-			s.next, s.start = h.Window, h.Start()
+		s = &stream{id: id, ttl: l.ttls[id.Src]}
+		if !id.Pinned {
+			s.tally = l.series(id.Dst)
+			if h.Window > youngStream {
+				s.next, s.start = h.Window, h.Start()
+			}
 		}
 		l.streams[id] = s
 	}
@@ -192,23 +239,26 @@ func (l *Ledger) stream(id Stream, h *wire.Header) *stream {
 
 // clock returns how much slower an arrival was than the quickest one sent about then.
 // Only probes sent close together are compared, so drift between the clocks does not matter.
-func (s *stream) clock(sent uint32, at, mistimed api.Instant) time.Duration {
+// It reports false if there was nothing to compare with.
+func (s *stream) clock(sent uint32, at, mistimed api.Instant) (time.Duration, bool) {
 	due := s.best.due(sent)
-	newer := due.Sub(s.best.at)
-	if s.best.at <= mistimed || at < due || newer > time.Second || at.Sub(s.best.at) > 2*Grace {
+	stale := s.best.at <= mistimed || due.Sub(s.best.at) > time.Second || at.Sub(s.best.at) > 2*Grace
+	if stale || at < due {
 		s.best = anchor{at, sent}
-		return 0
+		return 0, !stale
 	}
-	return at.Sub(due)
+	return at.Sub(due), true
 }
 
 func (l *Ledger) forgetIdleStreams(now api.Instant) {
-	if now.Sub(l.swept) < unvouched.Memory {
+	if now.Sub(l.swept) < sweepEvery {
 		return
 	}
 	l.swept = now
 	for id, s := range l.streams {
-		if now.Sub(s.heard) > streamIdle {
+		if idle := now.Sub(s.heard); id.Pinned && idle > recallFor {
+			delete(l.streams, id)
+		} else if idle > streamIdle {
 			delete(l.streams, id)
 			delete(l.ttls, id.Src)
 		}

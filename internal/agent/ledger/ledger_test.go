@@ -16,7 +16,7 @@ import (
 
 var (
 	ports = rotation.Ports{First: api.DefaultPort}
-	id    = Stream{netip.MustParseAddr("198.18.0.2"), netip.MustParseAddr("198.18.1.2"), 7}
+	id    = Stream{netip.MustParseAddr("198.18.0.2"), netip.MustParseAddr("198.18.1.2"), 7, false}
 )
 
 const (

@@ -27,6 +27,9 @@ type Ask struct {
 	wire.Ask
 }
 
+// Header returns the header to send the question with.
+func (a *Ask) Header() wire.Header { return a.Stream.header(wire.KindAsk, a.Window) }
+
 // Output is what a Step decided. Hits have no Wall.
 type Output struct {
 	Asks    []Ask
@@ -36,10 +39,14 @@ type Output struct {
 	Warnings []api.Hit
 	// Excuses are the receiver's own trouble that has now cost probes.
 	Excuses []unvouched.Span
+	Unheard []api.Unheard
+	// Harm is when the trains in Hits were harmed.
+	Harm Harm
 }
 
 // Step moves every open window on. All that arrived before now must have been passed in.
 func (l *Ledger) Step(now api.Instant) Output {
+	l.now = now
 	crowded := len(l.queue) > maxWindows/2
 	l.queue = slices.DeleteFunc(l.queue, func(w *window) bool {
 		if now < w.wake && (!crowded || w.stage != judged) {
@@ -83,6 +90,11 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 		w.short = true
 		l.Short++
 	}
+	l.timeQueue(w)
+	// Under heavy loss most answers are lost too. One that gets through speaks for the windows before it.
+	if s := w.stream; !w.answered && w.asks > 1 && w.gap == nil && w.number-s.leftFrom < s.leftEnd-s.leftFrom {
+		w.answered, w.vouch = true, wire.Left
+	}
 	// Part of a train can come Grace before or after the rest, but not before it was sent. Only the sender knows when that was.
 	from, until := w.at, w.at.Add(Grace)
 	if w.answered || now.Sub(w.opened) > giveUp {
@@ -92,10 +104,11 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 	switch {
 	case blind:
 		l.excuse(from, until)
+		w.stream.tally.Void(w.earliestHarm(), w.at)
 		l.close(w, &l.Counters.HostSide)
 	case !w.answered:
 		if now.Sub(w.opened) > giveUp {
-			l.close(w, &l.Counters.Unknown)
+			l.giveUp(w)
 		}
 	case now < until:
 		if !w.warned && w.vouch == wire.Left && w.gap == nil && w.missing() <= w.received() {
@@ -105,11 +118,19 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 	case w.vouch == wire.Dropped:
 		l.close(w, &l.Counters.HostSide)
 	case w.vouch != wire.Left || w.gap != nil || now.Sub(w.at) > unvouched.Memory:
-		l.close(w, &l.Counters.Unknown)
+		l.giveUp(w)
 	default:
 		l.close(w, &l.Counters.Lost)
+		l.out.Harm.Add(w.at, w.warned)
 		l.out.Hits = append(l.out.Hits, l.hit(w, api.Loss, w.missing(), w.at))
 	}
+}
+
+func (l *Ledger) giveUp(w *window) {
+	if w.hidesHarm() {
+		w.stream.tally.Void(w.earliestHarm(), w.at)
+	}
+	l.close(w, &l.Counters.Unknown)
 }
 
 func (l *Ledger) close(w *window, fate *uint64) {
@@ -131,6 +152,9 @@ func (l *Ledger) excuse(from, until api.Instant) {
 // judgeDelay reports a sample of the complete windows that were late.
 func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 	if w.stage == waiting {
+		if w.timed {
+			l.usual.add(w.queued)
+		}
 		if w.late == 0 || !l.delayHits.AllowN(now.Time(), 1) {
 			w.stage = judged
 			return
@@ -159,6 +183,7 @@ func (l *Ledger) judgeFlips(w *window, now api.Instant) {
 		return
 	}
 	hit := l.hit(w, api.Corruption, min(w.corrupt, int(w.count)), w.flipAt)
+	l.out.Harm.Add(w.flipAt, false)
 	hit.Flips = evidence.SumFlips(w.flips)
 	l.out.Hits = append(l.out.Hits, hit)
 	w.corrupt, w.flips = 0, nil
@@ -166,13 +191,13 @@ func (l *Ledger) judgeFlips(w *window, now api.Instant) {
 
 func (l *Ledger) hit(w *window, kind api.Kind, harmed int, at api.Instant) api.Hit {
 	id := w.stream.id
+	h := id.header(wire.KindProbe, w.number)
 	hit := api.Hit{
-		Kind: kind, Tuple: l.ports.Slot(id.Src, id.Dst, w.number).Tuple, DSCP: w.dscp, Size: int(w.size) + wire.Overhead(id.Src),
-		Trains: 1, Sent: int(w.count), Harmed: harmed, At: at,
+		Kind: kind, Tuple: h.Slot(l.ports, id.Src, id.Dst).Tuple, DSCP: w.dscp, Size: int(w.size) + wire.Overhead(id.Src),
+		Trains: 1, Sent: int(w.count), Harmed: harmed, At: at, Path: w.path, Retest: id.Pinned, Before: w.before,
 	}
-	if w.path != nil {
-		path := *w.path
-		hit.Path = &path
+	if kind == api.Loss {
+		hit.FollowUp, hit.Queue = int(w.followUp), l.queueSign(w)
 	}
 	return hit
 }
@@ -191,11 +216,11 @@ func (l *Ledger) ask(w *window, now api.Instant) {
 		case harmed > 2 || harmed == 0:
 			ask.Urgency = wire.Heavy
 		}
-		ask.Brief = w.asks >= briefFrom
+		ask.Brief, ask.Lost, ask.Queued = w.asks >= briefFrom, w.gap != nil || w.missing() > 0, l.queued(w)
 		l.out.Asks = append(l.out.Asks, ask)
 		w.firstAsk = cmp.Or(w.firstAsk, now)
 		w.nextAsk = now.Add(firstWait << min(w.asks, 3))
 		w.asks++
 	}
-	w.wake = w.nextAsk
+	w.wake = min(w.nextAsk, now.Add(firstWait)) // an answer about a later window may settle this one
 }

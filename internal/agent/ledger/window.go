@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"dropsight/internal/agent/wire"
@@ -28,19 +29,23 @@ type window struct {
 	got     [wire.MaxCount / 64]uint64
 	late    int
 	delay   time.Duration
+	first   anchor        // its first arrival
+	queued  time.Duration // how much slower that was than the stream's quickest, if timed
+	timed   bool
 	ttls    []ttlCount
 	corrupt int // probes whose flips are not yet reported
 	flipAt  api.Instant
 	flips   []api.Flip
 
 	// The sender's side.
-	asks     int
-	firstAsk api.Instant
-	nextAsk  api.Instant
-	earliest api.Instant // that it can have been sent, or 0 if that is not known
-	answered bool
-	vouch    wire.Vouch
-	path     *api.Path
+	asks         int
+	firstAsk     api.Instant
+	nextAsk      api.Instant
+	earliest     api.Instant // that it can have been sent, or 0 if that is not known
+	answered     bool
+	vouch        wire.Vouch
+	path, before *api.Path
+	followUp     uint32
 
 	stage  stage
 	warned bool
@@ -104,10 +109,15 @@ func (l *Ledger) release(w *window) {
 // reveal opens the windows that h shows to be missing.
 func (l *Ledger) reveal(s *stream, h *wire.Header, at api.Instant) {
 	g := &gap{anchor: s.best, probes: int(h.Start() - s.start)}
+	since := max(s.heard, at.Add(-2*Grace))
+	if s.id.Pinned {
+		since = at.Add(-revealLag) // it has no earlier visit
+	}
 	// After its own trouble a receiver need not ask: it could not vouch anyway.
-	if _, blind := l.Blind.During(max(s.heard, at.Add(-2*Grace)), at); blind {
+	if _, blind := l.Blind.During(since, at); blind {
 		l.Counters.HostSide += uint64(g.probes)
-		l.excuse(max(s.heard, at.Add(-2*Grace)), at)
+		s.tally.Void(since, at)
+		l.excuse(since, at)
 		return
 	}
 	for i := range min(h.Window-s.next, maxGap) {
@@ -118,12 +128,16 @@ func (l *Ledger) reveal(s *stream, h *wire.Header, at api.Instant) {
 	}
 	if g.windows == 0 {
 		l.Counters.Unknown += uint64(g.probes)
+		s.tally.Void(at.Add(-revealLag), at)
 	}
 }
 
 // describe records what a window held, and takes it out of its gap.
 func (l *Ledger) describe(w *window, count, dscp uint8, size uint16) {
 	w.count, w.dscp, w.size = count, dscp, size
+	if w.gap != nil {
+		w.stream.tally.Add(w.at, int(count))
+	}
 	l.leaveGap(w, &l.Counters.Unknown)
 }
 
@@ -141,12 +155,15 @@ func (l *Ledger) leaveGap(w *window, fate *uint64) {
 }
 
 // fill adds an arrival to its window.
-func (l *Ledger) fill(w *window, a *wire.Arrival, at api.Instant, delay time.Duration) {
+func (l *Ledger) fill(w *window, a *wire.Arrival, at api.Instant, delay time.Duration, timed bool) {
 	if w.count == 0 {
 		w.at = at.Add(-delay)
 		l.describe(w, a.Header.Count, a.Header.DSCP, a.Header.Size)
 	}
 	before := w.received()
+	if before == 0 {
+		w.first, w.queued, w.timed = anchor{at, a.Header.Sent}, delay, timed
+	}
 	for i := a.First; i < a.First+a.N; i++ {
 		w.got[i/64] |= 1 << (i % 64)
 	}
@@ -169,6 +186,9 @@ func (l *Ledger) fill(w *window, a *wire.Arrival, at api.Instant, delay time.Dur
 	}
 
 	w.tallyTTL(a.TTL, a.N)
+	if a.Own != 0 {
+		l.dropFlips(w, a.Own)
+	}
 	if len(a.Flips) > 0 {
 		l.addFlips(w, 1, at, a.Flips...)
 	}
@@ -182,4 +202,12 @@ func (l *Ledger) addFlips(w *window, probes int, at api.Instant, flips ...api.Fl
 	w.corrupt += probes
 	l.Counters.Corrupt += uint64(probes)
 	w.flips = append(w.flips, flips...)
+}
+
+// dropFlips takes back the flips in fields that the sender turns out to set its own way.
+func (l *Ledger) dropFlips(w *window, own wire.Field) {
+	w.flips = slices.DeleteFunc(w.flips, func(f api.Flip) bool { return own.Holds(w.stream.id.Src, f.Layer, f.Offset) })
+	kept := min(w.corrupt, len(w.flips))
+	l.Counters.Corrupt -= uint64(w.corrupt - kept)
+	w.corrupt = kept
 }

@@ -235,8 +235,8 @@ func (p *Prober) Evidence() api.Report {
 	for i := range r.Hits {
 		r.Hits[i].Wall = p.wall.at(r.Hits[i].At)
 	}
-	for i := range r.Silences {
-		r.Silences[i].Wall = p.wall.at(r.Silences[i].At)
+	for i := range r.Unanswered {
+		r.Unanswered[i].Wall = p.wall.at(r.Unanswered[i].At)
 	}
 	for i := range r.Host {
 		r.Host[i].Wall = p.wall.at(r.Host[i].At)

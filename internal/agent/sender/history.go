@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -9,26 +10,37 @@ import (
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
-	"dropsight/internal/rotation"
 )
 
-// remember is how long a window is kept at least. A stream's last visit stays until the next.
-const remember = 15 * time.Second
+const (
+	// remember is how long a window is kept at least. A stream's last visit stays until the next.
+	remember = 15 * time.Second
+	// queued is the longest that a host may hold a packet before it drops it.
+	queued = 2 * time.Second
+)
+
+type pair struct{ src, dst netip.Addr }
 
 // stream is the windows from one address to another. Windows and positions wrap.
 type stream struct {
 	pair
-	route     *trace.Route
+	route *route
+	burst *burst   // set if the stream is pinned
+	log   []record // of the windows just before next
+	closing
+
+	id        uint32 // as in wire.Header.Incarnation
 	next      uint32
 	prevStart uint32
 	prevCount uint8
-	log       []record // of the windows just before next
-	closing   closing
+	ttl       uint8 // with which the peer's latest message came, or zero
+	planned   bool
 }
 
 type record struct {
 	sent             api.Instant
 	size             uint16
+	followUp         uint16 // probes granted
 	count, dscp      uint8
 	refused, stalled bool
 }
@@ -47,12 +59,62 @@ func (st *stream) record(r record) {
 	st.prevCount = r.count
 }
 
-func (st *stream) find(window uint32) (record, bool) {
+// find returns nil for a window that is forgotten.
+func (st *stream) find(window uint32) *record {
 	back := st.next - window
 	if back == 0 || back > uint32(len(st.log)) {
-		return record{}, false
+		return nil
 	}
-	return st.log[len(st.log)-int(back)], true
+	return &st.log[len(st.log)-int(back)]
+}
+
+// header names one of the stream's windows.
+func (st *stream) header(kind wire.Kind, window uint32) wire.Header {
+	return wire.Header{Kind: kind, Pinned: st.burst != nil, Incarnation: st.id, Window: window}
+}
+
+// summary starts the header of the stream's next window, or of a closer.
+func (st *stream) summary(kind wire.Kind, wantsAck bool, now api.Instant) wire.Header {
+	h := st.header(kind, st.next)
+	h.PrevStart, h.PrevCount, h.Sent = st.prevStart, st.prevCount, uint32(now)
+	h.Closing = wantsAck && kind == wire.KindProbe
+	if h.Overdue = wantsAck && st.overdue(now); h.Overdue {
+		st.reminded = now
+	}
+	return h
+}
+
+// way returns the route as the plan has it, unless the peer's packets show another distance.
+// Then no hop is known to be fixed by the others.
+func (st *stream) way() trace.Route {
+	r := st.route.Route
+	if hops := wire.TTL - int(st.ttl); hops != r.Hops && hops >= 0 && hops <= wire.MaxDistance {
+		r.Hops, r.KeyHops = hops, math.MaxUint16
+	}
+	return r
+}
+
+// Route returns the way to a peer. It fails for one that is not being probed.
+func (s *Sender) Route(src, dst netip.Addr) (trace.Route, bool) {
+	st := s.streams[pair{src, dst}]
+	if st == nil || !st.planned {
+		return trace.Route{}, false
+	}
+	return st.way(), true
+}
+
+// lookUp returns the stream that a peer's message is about, or nil.
+func (s *Sender) lookUp(a *wire.Arrival) *stream {
+	p, h := pair{a.Tuple.Dst, a.Tuple.Src}, &a.Header
+	st := s.streams[p]
+	if h.Pinned {
+		st = s.bursts.streams[h.Incarnation]
+	}
+	if st == nil || st.id != h.Incarnation || st.pair != p {
+		return nil
+	}
+	st.ttl = a.TTL
+	return st
 }
 
 // Window is a window that was sent.
@@ -60,30 +122,44 @@ type Window struct {
 	Tuple api.Tuple
 	Route trace.Route
 	Sent  api.Instant
+	// Of a burst: the trace that stands for a new one, or an earlier one.
+	Path, Before *api.Path
+
 	record
+	stream *stream
+	number uint32
 }
 
 // DSCP returns the window's class.
 func (w *Window) DSCP() uint8 { return w.dscp }
 
-// Window looks up a window that h names. It fails for one that is forgotten or from another run.
-func (s *Sender) Window(src, dst netip.Addr, h *wire.Header) (Window, bool) {
-	st := s.streams[pair{src, dst}]
-	if st == nil || h.Incarnation != s.incarnation {
+// Size returns the length of the window's payloads.
+func (w *Window) Size() int { return int(w.size) }
+
+// Pinned reports whether the window was part of a burst.
+func (w *Window) Pinned() bool { return w.stream.burst != nil }
+
+// Window looks up the window that a peer asks about. It fails for one that is forgotten or from another run.
+func (s *Sender) Window(ask *wire.Arrival) (Window, bool) {
+	st := s.lookUp(ask)
+	if st == nil || st.find(ask.Header.Window) == nil {
 		return Window{}, false
 	}
-	return s.window(st, h.Window)
+	return s.window(st, ask.Header.Window, *st.find(ask.Header.Window)), true
 }
 
-func (s *Sender) window(st *stream, number uint32) (Window, bool) {
-	r, ok := st.find(number)
-	return Window{s.ports.Slot(st.src, st.dst, number).Tuple, *st.route, r.sent, r}, ok
+func (s *Sender) window(st *stream, number uint32, r record) Window {
+	h := st.header(wire.KindProbe, number)
+	w := Window{Tuple: h.Slot(s.ports, st.src, st.dst).Tuple, Route: st.way(), Sent: r.sent, record: r, stream: st, number: number}
+	if b := st.burst; b != nil {
+		w.Path, w.Before = b.path, b.before
+	}
+	return w
 }
 
 // Vouch says what the sender knows about a window, with the trouble that keeps it from vouching.
 // Drops must be complete up to some time after the question came.
 func (s *Sender) Vouch(w *Window, now api.Instant) (wire.Answer, unvouched.Span) {
-	const queued = 2 * time.Second // the longest that a host may hold a packet before it drops it
 	answer := wire.Answer{Count: w.count, DSCP: w.dscp, Size: w.size, Sent: uint32(w.Sent)}
 	span, dropped := s.Drops.During(w.Sent, w.Sent.Add(queued))
 	switch {
@@ -93,19 +169,41 @@ func (s *Sender) Vouch(w *Window, now api.Instant) (wire.Answer, unvouched.Span)
 		answer.Vouch = wire.Unsure
 	default:
 		answer.Vouch = wire.Left
+		since := max(s.rekeyed, s.Drops.Last(), now.Add(-remember))
+		for answer.Earlier < math.MaxUint8 {
+			if r := w.stream.find(w.number - 1 - uint32(answer.Earlier)); r == nil || r.refused || r.stalled || r.sent <= since {
+				break
+			}
+			answer.Earlier++
+		}
 	}
 	return answer, span
 }
 
-// Sample returns a recent window, drawn by n. Of a few peers being visited it takes the farthest, whose path tells the most.
-func (s *Sender) Sample(n uint64) (best Window, ok bool) {
-	const draws = 3
-	for i := range uint64(min(draws, len(s.visits))) {
-		random := rotation.Mix(n*draws + i + uint64(s.incarnation)<<32)
-		st := s.visits[random%uint64(len(s.visits))].stream
-		if w, _ := s.window(st, st.next-1-uint32(random>>32)%uint32(len(st.log))); !ok || w.Route.Hops > best.Route.Hops {
-			best, ok = w, true
-		}
+// recent is the rotation's latest windows.
+type recent struct {
+	windows [64]struct {
+		stream *stream
+		number uint32
 	}
-	return best, ok
+	added uint64
+}
+
+func (r *recent) add(st *stream) {
+	w := &r.windows[r.added%uint64(len(r.windows))]
+	w.stream, w.number = st, st.next
+	r.added++
+}
+
+// Sample returns one of the rotation's latest windows, each as likely as the others.
+func (s *Sender) Sample(random uint64) (Window, bool) {
+	if s.recent.added == 0 {
+		return Window{}, false
+	}
+	w := s.recent.windows[random%min(s.recent.added, uint64(len(s.recent.windows)))]
+	r := w.stream.find(w.number)
+	if r == nil || !w.stream.planned {
+		return Window{}, false
+	}
+	return s.window(w.stream, w.number, *r), true
 }

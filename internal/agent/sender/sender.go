@@ -3,6 +3,7 @@
 //
 // A visit is a few windows to one peer, one a tick. Each window carries the summary of the one
 // before. The last wants an ack; without one, closers carry its summary until it is heard.
+// A burst is a visit that keeps to one five-tuple, on a pinned stream of its own.
 package sender
 
 import (
@@ -10,19 +11,14 @@ import (
 	"slices"
 	"time"
 
-	"dropsight/internal/agent/trace"
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 	"dropsight/internal/rotation"
 )
 
-const (
-	// maxSend is the most bytes in one send: what fits an IP packet before it is segmented.
-	maxSend = 65000
-	// A send that takes longer than stall has a stamp that cannot be trusted.
-	stall = 15 * time.Millisecond
-)
+// A send that takes longer than stall has a stamp that cannot be trusted.
+const stall = 15 * time.Millisecond
 
 // Network is where a Sender's packets go.
 type Network interface {
@@ -44,100 +40,60 @@ type Sender struct {
 	Size int
 	// Limit, if not zero, is the most probes to send.
 	Limit uint64
+	// Meter is the way out for everything else that the host sends.
+	Meter Meter
 
-	net         Network
 	ports       rotation.Ports
 	incarnation uint32
 
 	plan    *api.Assignment
 	rekeyed api.Instant
-	rate    float64
+	rate    float64          // probes a second in the rotation
 	streams map[pair]*stream // all that this run ever sent on
 	sources map[netip.Addr]*source
 	peers   []*stream // those in the plan, as the order numbers them
 	order   rotation.Order
 
-	credit  float64 // probes that may be sent
-	ticked  api.Instant
-	visits  []visit
-	ended   []wait // whose ack is not yet due, oldest first
-	unacked []wait // overdue, taking turns
-	buf     []byte
+	credit float64 // probes that may be sent
+	ticked api.Instant
+	visits []visit
+	recent recent
+	bursts bursts
+	acks   acks
+	buf    []byte
 }
 
-type pair struct{ src, dst netip.Addr }
-
+// visit counts what has been sent of a visit or a burst.
 type visit struct {
-	stream *stream
-	left   int // windows
+	stream         *stream
+	left           int // windows
+	trains, probes int
+	first, last    api.Instant
+	window         uint32 // the latest
+	size           uint16 // and its payload length
+	doubtful       bool   // a send failed or stalled
 }
 
 // New returns a Sender with nobody to probe. The incarnation must differ from that of earlier runs.
 func New(net Network, ports rotation.Ports, incarnation uint32) *Sender {
-	return &Sender{net: net, ports: ports, incarnation: incarnation, streams: map[pair]*stream{}, sources: map[netip.Addr]*source{}}
-}
-
-// Assign replaces the peers and rates. The assignment must have a key.
-func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) {
-	if s.plan != nil && s.plan.Keys[0] != a.Keys[0] {
-		s.rekeyed = now
+	return &Sender{
+		Meter: Meter{Network: net}, ports: ports, incarnation: incarnation,
+		streams: map[pair]*stream{}, sources: map[netip.Addr]*source{},
+		bursts: bursts{streams: map[uint32]*stream{}, serial: uint16(incarnation)},
 	}
-	absent := map[netip.Addr]bool{}
-	for _, addr := range a.Absent {
-		absent[addr] = true
-	}
-	for _, src := range a.Sources {
-		absent[src.Addr] = true
-	}
-	for _, src := range s.sources {
-		if len(s.peers) == 0 {
-			src.acked = now // nobody was owed an ack
-		}
-	}
-	var peers []rotation.Peer
-	s.plan, s.rate, s.peers = a, 0, nil
-	for _, src := range a.Sources {
-		if s.sources[src.Addr] == nil {
-			s.sources[src.Addr] = &source{acked: now}
-		}
-		for _, share := range src.Shares {
-			if share.Rate <= 0 || share.Rack < 0 || share.Rack >= len(roster.Racks) {
-				continue
-			}
-			route := &trace.Route{Rack: share.Rack, Hops: share.Hops, KeyHops: share.KeyHops}
-			for _, dst := range roster.Racks[share.Rack] {
-				if absent[dst] {
-					continue
-				}
-				st := s.stream(pair{src.Addr, dst})
-				st.route = route
-				s.peers = append(s.peers, st)
-				peers = append(peers, rotation.Peer{Src: src.Addr, Dst: dst, Weight: share.Rate})
-				s.rate += share.Rate
-			}
-		}
-	}
-	s.order.Set(peers)
-}
-
-func (s *Sender) stream(p pair) *stream {
-	st := s.streams[p]
-	if st == nil {
-		st = &stream{pair: p}
-		s.streams[p] = st
-	}
-	return st
 }
 
 // Tick sends what is due. It returns the last error, if the host refused anything.
-func (s *Sender) Tick(now api.Instant) (err error) {
+func (s *Sender) Tick(now api.Instant) error {
 	// After a stall the sender carries on. It does not make up for lost time in one burst.
-	s.credit += s.rate * min(now.Sub(s.ticked), 3*s.plan.Tick).Seconds()
+	most := s.rate * 3 * s.plan.Tick.Seconds()
+	s.credit = min(s.credit+s.rate*now.Sub(s.ticked).Seconds(), most)
 	s.ticked = now
 
+	err := s.sendBursts(now)
 	idle := len(s.visits) == 0
 	// A visit that has begun is finished, even if the plan has run out of peers.
-	for i := 0; s.credit > 0 || len(s.peers) == 0; i++ {
+	for i := 0; (s.credit > 0 || len(s.peers) == 0) && s.Meter.room(now); i++ {
 		if i == len(s.visits) {
 			if len(s.peers) == 0 {
 				break
@@ -146,14 +102,9 @@ func (s *Sender) Tick(now api.Instant) (err error) {
 			if idle {
 				length -= i % length // so that some visit ends in every tick
 			}
-			s.visits = append(s.visits, visit{s.peers[s.order.Next()], length})
+			s.visits = append(s.visits, visit{stream: s.peers[s.order.Next()], left: length})
 		}
-		v := &s.visits[i]
-		v.left--
-		if s.Limit != 0 && s.Sent+uint64(s.plan.Train) >= s.Limit {
-			v.left = 0 // this window may be the last
-		}
-		if sendErr := s.sendWindow(v.stream, v.left == 0); sendErr != nil {
+		if sendErr := s.sendRotation(&s.visits[i]); sendErr != nil {
 			err = sendErr
 		}
 	}
@@ -162,64 +113,96 @@ func (s *Sender) Tick(now api.Instant) (err error) {
 	return err
 }
 
-func (s *Sender) sendWindow(st *stream, closing bool) (err error) {
+func (s *Sender) sendRotation(v *visit) error {
+	st := v.stream
 	slot := s.ports.Slot(st.src, st.dst, st.next)
-	size, count := slot.Size, min(s.plan.Train, wire.MaxCount)
-	if s.Size != 0 {
-		size = s.Size
-	} else if size == rotation.FullSize {
-		size, count = max(wire.MinSize, s.plan.MTU-wire.Overhead(st.src)), count/4
-	}
-	size = min(size, s.plan.MTU-wire.Overhead(st.src))
-	count = max(1, min(count, maxSend/size))
-	if s.Limit != 0 {
+	count, size := s.shape(&slot)
+	if v.left--; s.Limit != 0 {
+		if s.Sent+uint64(s.plan.Train) >= s.Limit {
+			v.left = 0 // this window may be the last
+		}
 		if count = int(min(uint64(count), s.Limit-s.Sent)); count == 0 {
 			s.credit = 0
 			return nil
 		}
 	}
-	segments := s.net.MaxSegments()
-	if segments > 1 {
-		count = min(count, segments)
-	}
-
-	now := s.net.Now()
-	h := s.summary(st, wire.KindProbe, now)
-	h.Closing, h.Unsegmented = closing, segments == 1
-	h.Count, h.Size, h.DSCP = uint8(count), uint16(size), s.class(st.next)
-	s.buf = wire.Train(s.buf, &h, &slot, &s.plan.Keys[0])
-	out := wire.Outgoing{Tuple: slot.Tuple, DSCP: h.DSCP, TTL: wire.TTL, Payload: s.buf}
-	if h.Unsegmented || count == 1 {
-		for i := 0; i < count && err == nil; i++ {
-			out.Payload = s.buf[i*size:][:size]
-			err = s.net.Send(out)
-		}
-	} else {
-		out.Segment = size
-		err = s.net.Send(out)
-	}
-
 	s.credit -= float64(count)
-	if err == nil {
-		s.Sent += uint64(count)
-	}
-	stalled := s.net.Now().Sub(now) > stall
-	st.record(record{sent: now, size: h.Size, count: h.Count, dscp: h.DSCP, refused: err != nil, stalled: stalled})
-	if closing {
-		s.awaitAck(st, now)
+	s.recent.add(st)
+	r, err := s.sendWindow(v, &slot, count, size, s.class(st.next))
+	if sent := &st.route.source.sent; r.refused {
+		sent.Void(r.sent, r.sent)
+	} else if !r.stalled {
+		sent.Add(r.sent, count)
 	}
 	return err
 }
 
-// summary starts the header of a stream's next window.
-func (s *Sender) summary(st *stream, kind wire.Kind, now api.Instant) wire.Header {
-	return wire.Header{
-		Kind: kind, Incarnation: s.incarnation, Window: st.next,
-		PrevStart: st.prevStart, PrevCount: st.prevCount, Sent: uint32(now),
+// shape returns the count and the payload length of a window of the rotation.
+func (s *Sender) shape(slot *rotation.Slot) (count, size int) {
+	largest := s.largest(slot.Tuple.Src)
+	if count, size = slot.Shape(s.train(), largest); s.Size != 0 {
+		size = min(s.Size, largest)
+		count = rotation.Count(s.train(), size, false)
 	}
+	return s.fit(count), size
 }
 
-// class walks the classes out of step with the sizes, so that each class meets every size.
+func (s *Sender) train() int { return min(s.plan.Train, wire.MaxCount) }
+
+func (s *Sender) largest(src netip.Addr) int { return max(wire.MinSize, s.plan.MTU-wire.Overhead(src)) }
+
+// fit shortens a train to what one send can carry.
+func (s *Sender) fit(count int) int {
+	if segments := s.Meter.MaxSegments(); segments > 1 {
+		return min(count, segments)
+	}
+	return count
+}
+
+// sendWindow sends a stream's next window, which ends the visit if none is left.
+func (s *Sender) sendWindow(v *visit, slot *rotation.Slot, count, size int, dscp uint8) (record, error) {
+	st, now := v.stream, s.Meter.Now()
+	h := st.summary(wire.KindProbe, v.left == 0, now)
+	h.Count, h.Size, h.DSCP = uint8(count), uint16(size), dscp
+	err := s.sendTrain(&h, slot)
+
+	r := record{sent: now, size: h.Size, count: h.Count, dscp: dscp, refused: err != nil, stalled: s.Meter.Now().Sub(now) > stall}
+	st.record(r)
+	if v.trains == 0 {
+		v.first = now
+	}
+	v.trains, v.probes, v.last, v.window, v.size = v.trains+1, v.probes+count, now, h.Window, h.Size
+	if v.doubtful = v.doubtful || r.refused || r.stalled; v.left == 0 {
+		s.awaitAck(v)
+	}
+	return r, err
+}
+
+func (s *Sender) sendTrain(h *wire.Header, slot *rotation.Slot) error {
+	h.Unsegmented = s.Meter.MaxSegments() == 1
+	s.buf = wire.Train(s.buf, h, slot, &s.plan.Keys[0])
+	err := s.Meter.sendTrain(wire.Outgoing{Tuple: slot.Tuple, DSCP: h.DSCP, TTL: wire.TTL, Payload: s.buf}, int(h.Size), h.Unsegmented)
+	if err == nil && h.Kind == wire.KindProbe {
+		s.Sent += uint64(h.Count)
+	}
+	return err
+}
+
+// SendTest sends one train of a link test on one of the rotation's five-tuples, in its mix of lengths and classes.
+// The test's number is the top half of the header's Incarnation. No probes are sent if the orders leave no room.
+func (s *Sender) SendTest(t api.Tuple, test uint16, window uint32) (probes int, err error) {
+	now := s.Meter.Now()
+	if !s.Meter.room(now) {
+		return 0, nil
+	}
+	h := wire.Header{Kind: wire.KindTest, Pinned: true, Incarnation: s.ports.Pin(t, test), Window: window, Sent: uint32(now), DSCP: s.class(window)}
+	slot := h.Slot(s.ports, t.Src, t.Dst)
+	count, size := s.shape(&slot)
+	h.Count, h.Size = uint8(count), uint16(size)
+	return count, s.sendTrain(&h, &slot)
+}
+
+// class walks the classes out of step with the lengths, so that each class meets every length.
 func (s *Sender) class(window uint32) uint8 {
 	if len(s.plan.Classes) == 0 {
 		return 0

@@ -14,7 +14,7 @@ import (
 // The checksum covers all that follows it. After damage, the magic leads to the next record.
 const (
 	magic      = "\xd5SPL"
-	version    = 1
+	version    = 2 // adds fields to reports, which format 1 would drop. It is read the same way
 	headerSize = 14
 )
 
@@ -51,8 +51,8 @@ func parseRecords(data []byte) (records []record, damaged int, err error) {
 				size = len(data)
 			}
 			damaged += size
-		} else if v := data[12]; v != version {
-			return nil, 0, fmt.Errorf("it has format %d and this build reads format %d: run the version that wrote it", v, version)
+		} else if v := data[12]; v == 0 || v > version {
+			return nil, 0, fmt.Errorf("it has format %d and this build reads up to format %d: run the version that wrote it", v, version)
 		} else {
 			records = append(records, record{kind(data[13]), bytes.Clone(data[headerSize:size])})
 		}

@@ -134,7 +134,7 @@ func TestNewerFormatIsLeftAlone(t *testing.T) {
 	log[12]++
 	binary.BigEndian.PutUint32(log[4:], crc32.ChecksumIEEE(log[8:]))
 	check(os.WriteFile(path, log, 0o600))
-	if _, err := Open(filepath.Dir(path)); err == nil || !strings.Contains(err.Error(), "format 2") || !bytes.Equal(must(os.ReadFile(path)), log) {
+	if _, err := Open(filepath.Dir(path)); err == nil || !strings.Contains(err.Error(), "format 3") || !bytes.Equal(must(os.ReadFile(path)), log) {
 		t.Errorf("error %v, or the file changed", err)
 	}
 }

@@ -10,8 +10,11 @@ import (
 	"dropsight/internal/api"
 )
 
-// surveying ranks below every wire.Urgency.
-const surveying = wire.Whole + 1
+// Surveys rank below every wire.Urgency.
+const (
+	surveying = wire.Whole + 1 + iota
+	sampling
+)
 
 // A Linux router gives each asker a burst of 6 replies, then 1 a second.
 const (
@@ -46,10 +49,13 @@ func (b *budget) quiet(now api.Instant) bool { return b.full.AllowN(now.Time(), 
 func (b *budget) take(t *Trace, hops uint16, now api.Instant) uint16 {
 	at := now.Time()
 	spare := b.replies.TokensAt(at)
-	if t.urgency == wire.Whole {
+	switch {
+	case t.urgency == sampling && t.rounds == 0 && b.replies.Limit() > 0:
+		spare += float64(bits.OnesCount16(hops)) // on credit, which later traces pay off
+	case t.urgency == wire.Whole:
 		// A black hole is named by the surveys that get past it, more than by yet another trace that dies in it.
 		spare -= float64(b.replies.Burst()) / 2
-	} else if t.urgency != wire.Faint {
+	case t.urgency != wire.Faint:
 		spare -= min(4, float64(b.replies.Burst())/4)
 	}
 	if spare < float64(bits.OnesCount16(hops)) {
@@ -63,7 +69,7 @@ func (b *budget) take(t *Trace, hops uint16, now api.Instant) uint16 {
 	if last := t.route.all() &^ (t.route.all() >> 1); last > 1 && hops&last != 0 && !b.allowRack(t.route.Rack, t.urgency, at) {
 		hops &^= last
 	}
-	b.replies.AllowN(at, bits.OnesCount16(hops))
+	b.replies.ReserveN(at, bits.OnesCount16(hops))
 	return hops
 }
 
@@ -73,5 +79,5 @@ func (b *budget) allowRack(rack int, urgency wire.Urgency, at time.Time) bool {
 		l = rate.NewLimiter(askerRate*0.9, askerBurst-1)
 		b.racks[rack] = l
 	}
-	return (urgency != surveying || l.TokensAt(at) > askerBurst/2) && l.AllowN(at, 1)
+	return (urgency < surveying || l.TokensAt(at) > askerBurst/2) && l.AllowN(at, 1)
 }

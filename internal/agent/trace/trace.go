@@ -51,6 +51,12 @@ func (t *Trace) Path() api.Path {
 	return path
 }
 
+// Whole reports whether every key hop, and at least one hop, has answered.
+func (t *Trace) Whole() bool {
+	key := t.route.KeyHops & t.route.all()
+	return t.answered()&key == key && t.answered() != 0
+}
+
 func (t *Trace) answered() (mask uint16) {
 	for i, hop := range t.path.Hops {
 		if hop.IsValid() {
@@ -90,6 +96,11 @@ func (tr *Tracer) Start(tuple api.Tuple, dscp uint8, route Route, urgency wire.U
 // Survey traces a five-tuple from end to end, if the budget has room to spare.
 func (tr *Tracer) Survey(tuple api.Tuple, dscp uint8, route Route, now api.Instant) *Trace {
 	return tr.start(&Trace{tuple: tuple, dscp: dscp, route: route, urgency: surveying}, route.all(), now)
+}
+
+// Sample traces the key hops of a five-tuple. Harmed trains cannot crowd it out, so the caller must keep to a rate.
+func (tr *Tracer) Sample(tuple api.Tuple, dscp uint8, route Route, now api.Instant) *Trace {
+	return tr.start(&Trace{tuple: tuple, dscp: dscp, route: route, urgency: sampling}, route.KeyHops, now)
 }
 
 func (tr *Tracer) start(t *Trace, hops uint16, now api.Instant) *Trace {

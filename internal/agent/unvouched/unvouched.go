@@ -53,3 +53,11 @@ func (l *Log) Last() (last api.Instant) {
 	}
 	return last
 }
+
+// Widened appends the log's spans to spans, each beginning earlier by d.
+func (l *Log) Widened(spans []Span, d time.Duration) []Span {
+	for _, s := range l.spans {
+		spans = append(spans, Span{From: s.From.Add(-d), Until: s.Until})
+	}
+	return spans
+}

@@ -73,7 +73,7 @@ func (u *Uplink) keepDelivering(ctx context.Context) {
 			continue // the client has paced its attempts already
 		}
 		if err != nil {
-			sleep(ctx, backoff/2+rand.N(backoff/2))
+			clock.Sleep(ctx, backoff/2+rand.N(backoff/2))
 			backoff = min(2*backoff, mostBackoff)
 			continue
 		}
@@ -106,7 +106,7 @@ func (u *Uplink) deliver(ctx context.Context, batch []api.Report) error {
 	err := u.client.Upload(ctx, batch)
 	switch {
 	case err == nil:
-		u.spool.Acknowledged(batch)
+		u.acknowledged(batch)
 		return nil
 	case !refusesContent(err):
 		return err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"dropsight/internal/agent/hostnet"
+	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/clock"
@@ -22,6 +23,8 @@ const (
 	defaultInterval = time.Second
 	// leastInterval is the pause before a heartbeat that cannot wait for its turn.
 	leastInterval = 50 * time.Millisecond
+	// statusWait is how long a heartbeat that is due waits for the probe loop.
+	statusWait = 100 * time.Millisecond
 )
 
 // heart sends the heartbeats. One goroutine owns it.
@@ -32,6 +35,7 @@ type heart struct {
 	name   string
 	latest Orders   // its two parts may not fit each other yet
 	saved  snapshot // what the disk has, or is about to get
+	leader string   // that answered the last heartbeat
 	rough  bool     // the last heartbeat was hurried for the timeline's sake
 }
 
@@ -51,7 +55,9 @@ func (h *heart) run(ctx context.Context) {
 			return
 		}
 		failing.note(err)
-		if !h.beatNow.wait(ctx, pause-rand.N(pause/10)) { // the jitter spreads a fleet that started at once
+		pause -= rand.N(pause / 10) // this spreads a fleet that started at once
+		h.due.CompareAndSwap(never, int64(clock.Mono()+pause))
+		if !h.beatNow.wait(ctx, pause+statusWait) {
 			return
 		}
 	}
@@ -62,8 +68,9 @@ func (h *heart) beat(ctx context.Context) (time.Duration, error) {
 	hb := h.message()
 	reply, timing, err := h.client.TimedHeartbeat(ctx, hb)
 	if err != nil {
+		h.missedBeats()
 		h.mu.Lock()
-		h.surveys = append(hb.Surveys, h.surveys...) // Note trims them
+		h.status.Surveys = newest(append(hb.Surveys, h.status.Surveys...), api.MaxSurveys)
 		h.tasks.results = append(hb.Results, h.tasks.results...)
 		h.mu.Unlock()
 		if client.StatusOf(err) == http.StatusNotFound && h.name != "" {
@@ -81,7 +88,11 @@ func (h *heart) beat(ctx context.Context) (time.Duration, error) {
 		h.saved = now
 		h.stateChanged.raise()
 	}
-	if h.rough = rough && !h.rough; h.rough {
+	newLeader := timing.Node != h.leader
+	if h.leader = timing.Node; newLeader {
+		h.missedBeats()
+	}
+	if h.rough = rough && !h.rough; h.rough || newLeader {
 		return leastInterval, nil
 	}
 	return max(cmp.Or(reply.Interval, defaultInterval), leastInterval), nil
@@ -96,8 +107,16 @@ func (h *heart) goodbye(ctx context.Context) {
 }
 
 func (h *heart) message() *api.Heartbeat {
-	hb := &api.Heartbeat{Name: h.name, Run: h.runID, Spooled: h.spool.Len(), DiskFull: h.spool.Err() != nil, DriftPPM: h.timeline.driftPPM}
-	hb.Version = version.String()
+	var roster string
+	if h.latest.Roster != nil {
+		roster = h.latest.Roster.Version
+	}
+	h.mu.Lock()
+	hb := new(h.takeStatus(roster))
+	hb.Results, h.tasks.results = h.tasks.results, nil
+	h.mu.Unlock()
+	hb.Name, hb.Run, hb.Version, hb.Format = h.name, h.runID, version.String(), wire.Version
+	hb.Spooled, hb.DiskFull, hb.DriftPPM = h.spool.Len(), h.spool.Err() != nil, h.timeline.driftPPM
 	if h.name == "" {
 		hb.Previous = h.former
 		hb.Hostname, _ = os.Hostname() // only a hint
@@ -106,15 +125,6 @@ func (h *heart) message() *api.Heartbeat {
 			slog.Warn("the collector will not know this host", "error", err)
 		}
 	}
-	if h.latest.Roster != nil {
-		hb.Roster = h.latest.Roster.Version
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	hb.Assignment, hb.Counters, hb.Behind = h.status.Assignment, h.status.Counters, h.status.Behind
-	hb.Heard, hb.Surveys, hb.Warnings = h.status.Heard, h.surveys, h.warnings
-	h.status.Heard, h.surveys, h.warnings = nil, nil, nil
-	hb.Results, h.tasks.results = h.tasks.results, nil
 	return hb
 }
 

@@ -34,9 +34,6 @@ func (s signal) wait(ctx context.Context, limit time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// sleep returns early if ctx ends.
-func sleep(ctx context.Context, d time.Duration) { signal(nil).wait(ctx, max(d, 1)) }
-
 // trouble logs a lasting failure when it starts, once a minute, and when it ends.
 type trouble struct {
 	what   string

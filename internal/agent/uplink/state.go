@@ -67,7 +67,7 @@ func (u *Uplink) keepState(ctx context.Context) {
 		if failing.note(err); err != nil {
 			u.stateChanged.raise()
 		}
-		sleep(ctx, saveSpacing/2+rand.N(saveSpacing/2))
+		clock.Sleep(ctx, saveSpacing/2+rand.N(saveSpacing/2))
 	}
 	if u.Orders() != nil {
 		failing.note(u.spool.SaveState(u.snapshot()))

@@ -6,8 +6,6 @@ package uplink
 
 import (
 	"context"
-	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +22,6 @@ const (
 	farewell = time.Second
 	// maxQueued reports may wait for a disk that hangs. Then they are merged.
 	maxQueued = 256
-	// maxSurveys wait for the next heartbeat. The newest are kept.
-	maxSurveys = 256
 )
 
 // Orders are what the collectors want of the agent. They never change; new ones replace them.
@@ -33,14 +29,6 @@ type Orders struct {
 	Name       string
 	Roster     *api.Roster
 	Assignment *api.Assignment
-}
-
-// Status is what heartbeats say about the probing. See api.Heartbeat.
-type Status struct {
-	Assignment string // the version being probed
-	Counters   api.Counters
-	Behind     time.Duration
-	Heard      []netip.Addr
 }
 
 // Uplink is safe for concurrent use. No method but Run blocks.
@@ -54,15 +42,15 @@ type Uplink struct {
 
 	orders atomic.Pointer[Orders]
 	anchor atomic.Pointer[anchor]
+	due    atomic.Int64 // on clock.Mono: when the probe loop is to call Beat
 
 	submitted, spooled, beatNow, stateChanged signal
 
-	mu       sync.Mutex
-	queue    []api.Report
-	status   Status
-	surveys  []api.Survey
-	warnings []api.Hit
-	tasks    tasks
+	mu                sync.Mutex
+	queue             []api.Report
+	status            api.Heartbeat
+	saved, heardSince time.Duration // see Delivered
+	tasks             tasks
 }
 
 // Open takes the agent's data directory, which only one process can have, until Run returns.
@@ -124,27 +112,6 @@ func (u *Uplink) Submit(r api.Report) {
 	}
 	u.mu.Unlock()
 	u.submitted.raise()
-}
-
-// Note sets what the next heartbeat says. A new assignment is told at once.
-func (u *Uplink) Note(s Status, surveys []api.Survey) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if s.Assignment != u.status.Assignment {
-		u.beatNow.raise()
-	}
-	u.status = s
-	u.surveys = append(u.surveys, surveys...)
-	u.surveys = slices.Delete(u.surveys, 0, max(0, len(u.surveys)-maxSurveys))
-}
-
-// Warn sends a heartbeat with the warnings at once. They are not sent again if it fails.
-func (u *Uplink) Warn(hits []api.Hit) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.warnings = append(u.warnings, hits...)
-	u.warnings = slices.Delete(u.warnings, 0, max(0, len(u.warnings)-api.MaxWarnings))
-	u.beatNow.raise()
 }
 
 func (u *Uplink) takeQueue() []api.Report {

@@ -125,11 +125,11 @@ func TestOrdersAndHeartbeats(t *testing.T) {
 	if off := u.Instant(0).Sub(0) - fleetAhead; first.Name != "web17" || off.Abs() > 10*time.Second || u.Restarted() {
 		t.Errorf("orders %+v, timeline off by %v, restarted %v", first, off, u.Restarted())
 	}
-	u.Note(Status{Assignment: "a1", Counters: api.Counters{Sent: 7}}, make([]api.Survey, 2))
+	u.Beat(api.Heartbeat{Assignment: "a1", Counters: api.Counters{Sent: 7}, Surveys: make([]api.Survey, 2)}, 0)
 	c.await("the heartbeat for a new assignment", func() bool { return c.lastBeat().Assignment == "a1" })
 
 	c.set(func() { c.assignment = api.Assignment{Version: "a2", Roster: "r2"} })
-	u.Note(Status{Counters: api.Counters{Sent: 8}}, nil)
+	u.Beat(api.Heartbeat{Counters: api.Counters{Sent: 8}}, 0)
 	c.await("another heartbeat", func() bool { return c.lastBeat().Counters.Sent == 8 })
 	stop()
 	if u.Orders() != first {
@@ -147,7 +147,7 @@ func TestOrdersAndHeartbeats(t *testing.T) {
 func TestWarningsGoOutOnce(t *testing.T) {
 	c := newCollector(t)
 	u, stop := c.start(t.TempDir())
-	u.Warn(make([]api.Hit, api.MaxWarnings+3))
+	u.Beat(api.Heartbeat{Warnings: make([]api.Hit, api.MaxWarnings+3)}, 0)
 	c.await("the warnings", func() bool {
 		return slices.ContainsFunc(c.beats, func(hb api.Heartbeat) bool { return len(hb.Warnings) > 0 })
 	})

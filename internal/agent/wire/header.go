@@ -9,6 +9,7 @@ package wire
 import (
 	"encoding/binary"
 	"net/netip"
+	"time"
 
 	"github.com/dchest/siphash"
 
@@ -18,7 +19,7 @@ import (
 
 const (
 	// Version is the format's, and the first byte of every datagram with an even index.
-	Version = 1
+	Version = 2
 	// MinSize is the length of the two blocks, and so of the shortest datagram.
 	MinSize = 2 * blockSize
 	// MaxCount is the most probes in a window.
@@ -41,19 +42,26 @@ const (
 	KindAck
 	KindAsk
 	KindAnswer
+	KindTest // a probe of a link test, which no ledger accounts for
 
 	flagClosing     = 0x10
 	flagUnsegmented = 0x20
+	flagPinned      = 0x40
+	flagOverdue     = 0x80
 )
+
+func (k Kind) inTrains() bool { return k == KindProbe || k == KindTest }
 
 // Header is the same in every probe of a window. In a message it names the window in question.
 type Header struct {
 	Kind        Kind
 	Closing     bool // the window ends a visit, and wants an ack
 	Unsegmented bool // each probe was its own send, so IPv4 ids do not count up
+	Pinned      bool // the stream keeps to one five-tuple
+	Overdue     bool // an earlier visit has long been waiting for its ack
 	DSCP        uint8
 	Count       uint8  // probes in this window
-	Incarnation uint32 // of the stream's sender
+	Incarnation uint32 // of the stream's sender; or the id of a pinned stream
 	Window      uint32
 	PrevStart   uint32 // position of the previous window's first probe
 	PrevCount   uint8
@@ -64,12 +72,30 @@ type Header struct {
 // Start returns the position of the window's first probe.
 func (h *Header) Start() uint32 { return h.PrevStart + uint32(h.PrevCount) }
 
-// Ack returns the header that acknowledges h. It has no summary, so that field echoes h.Sent.
-func (h *Header) Ack() Header {
-	return Header{Kind: KindAck, Incarnation: h.Incarnation, Window: h.Window, PrevStart: h.Sent}
+// Slot returns the place of h's window in the rotation from src to dst.
+func (h *Header) Slot(ports rotation.Ports, src, dst netip.Addr) rotation.Slot {
+	if h.Pinned {
+		return ports.Pinned(src, dst, h.Incarnation, h.Window)
+	}
+	return ports.Slot(src, dst, h.Window)
 }
 
-// Echo returns the Sent of the header that an ack acknowledges.
+// About returns the header of a message about h's window.
+func (h *Header) About(kind Kind) Header {
+	return Header{Kind: kind, Pinned: h.Pinned, Incarnation: h.Incarnation, Window: h.Window}
+}
+
+// Ack returns the header that acknowledges every window up to h's, held for so long since h arrived.
+func (h *Header) Ack(held time.Duration) Header {
+	ack := h.About(KindAck)
+	ack.PrevStart = h.Sent + uint32(held.Microseconds())
+	if h.Kind == KindCloser {
+		ack.Window-- // a closer has the number of the window that is still to come
+	}
+	return ack
+}
+
+// Echo returns the Sent of the header that an ack acknowledges, plus the time that the peer held it.
 func (h *Header) Echo() uint32 { return h.PrevStart }
 
 // block is a sealed header as probe 0 carries it.
@@ -96,6 +122,12 @@ func seal(h *Header, p *pair, key *api.ProbeKey) (b block) {
 	}
 	if h.Unsegmented {
 		b[1] |= flagUnsegmented
+	}
+	if h.Pinned {
+		b[1] |= flagPinned
+	}
+	if h.Overdue {
+		b[1] |= flagOverdue
 	}
 	le.PutUint32(b[4:], h.Incarnation)
 	le.PutUint32(b[8:], h.Window)
@@ -131,6 +163,7 @@ func (b block) header() Header {
 	b.whiten()
 	return Header{
 		Kind: Kind(b[1] & 0xf), Closing: b[1]&flagClosing != 0, Unsegmented: b[1]&flagUnsegmented != 0,
+		Pinned: b[1]&flagPinned != 0, Overdue: b[1]&flagOverdue != 0,
 		DSCP: b[2], Count: b[3], Incarnation: le.Uint32(b[4:]), Window: le.Uint32(b[8:]),
 		PrevStart: le.Uint32(b[12:]), Sent: le.Uint32(b[16:]), Size: le.Uint16(b[20:]), PrevCount: b[22],
 	}

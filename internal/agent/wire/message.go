@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 
@@ -23,6 +24,10 @@ type Ask struct {
 	Urgency Urgency
 	// Brief leaves the path out of the answer, in case the fault drops long packets.
 	Brief bool
+	// Lost says that probes are missing, and not just corrupt or late.
+	Lost bool
+	// Queued says that the others were held up in a queue, which more probes would only fill.
+	Queued bool
 }
 
 // Vouch is what a sender knows about a window.
@@ -43,10 +48,35 @@ type Answer struct {
 	Count, DSCP uint8
 	Size        uint16
 	Sent        uint32
-	// The trace, as in api.Path. TraceAge is the microseconds from Path.At to the answer's Sent.
-	Asked    uint16
-	Hops     []netip.Addr
-	TraceAge uint32
+	// Earlier is how many windows just before this one also left whole.
+	Earlier uint8
+	// Path, Before and FollowUp are as in api.Hit.
+	Path, Before *Path
+	FollowUp     uint32
+}
+
+// Path is an api.Path between two hosts, which share no clock.
+type Path struct {
+	_     struct{} `cbor:",toarray"`
+	Asked uint16
+	Hops  []netip.Addr
+	Age   uint32 // microseconds from its At to the answer's sending
+}
+
+// PackPath returns nil for a nil path.
+func PackPath(p *api.Path, now api.Instant) *Path {
+	if p == nil {
+		return nil
+	}
+	return &Path{Asked: p.Asked, Hops: p.Hops, Age: uint32(min(now-p.At, math.MaxUint32))}
+}
+
+// Unpack returns the path on the clock of a host that got it at the given time.
+func (p *Path) Unpack(arrived api.Instant) *api.Path {
+	if p == nil {
+		return nil
+	}
+	return &api.Path{At: arrived - api.Instant(p.Age), Asked: p.Asked, Hops: p.Hops}
 }
 
 const bodyCheckSize = 8

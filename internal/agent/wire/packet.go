@@ -3,8 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"net/netip"
-
-	"dropsight/internal/api"
 )
 
 const (
@@ -55,46 +53,6 @@ func parsePacket(b []byte) (p packet, ok bool) {
 }
 
 func (p *packet) isIPv4() bool { return len(p.ip) == ipv4Size }
-
-// TraceProbe returns the datagram that makes the switch at the given distance answer.
-// Its length gives the distance, because a reply may quote no more than the UDP header.
-func TraceProbe(t api.Tuple, dscp, distance uint8) Outgoing {
-	return Outgoing{Tuple: t, DSCP: dscp, TTL: distance, Payload: traceFill[:distance]}
-}
-
-// MaxDistance is the farthest switch that a trace can ask.
-const MaxDistance = 16
-
-var traceFill [MaxDistance]byte
-
-// Reply is a switch's answer to a TraceProbe.
-type Reply struct {
-	From     netip.Addr
-	Tuple    api.Tuple
-	Distance int
-}
-
-// ParseReply reads an IP packet as an ICMP or ICMPv6 "time exceeded" about a TraceProbe.
-func ParseReply(b []byte) (r Reply, ok bool) {
-	p, ok := parsePacket(b)
-	if !ok || (p.proto != protoICMP || p.rest[0] != 11) && (p.proto != protoICMPv6 || p.rest[0] != 3) {
-		return r, false
-	}
-	// A flipped address would read as a switch that the topology does not know.
-	if p.isIPv4() && fold(sum(p.ip)) != 0xffff {
-		return r, false
-	}
-	quoted, ok := parsePacket(p.rest[icmpSize:])
-	if !ok || quoted.proto != protoUDP {
-		return r, false
-	}
-	r = Reply{
-		From:     p.src,
-		Tuple:    api.Tuple{Src: quoted.src, Dst: quoted.dst, Proto: "udp", SrcPort: be.Uint16(quoted.rest), DstPort: be.Uint16(quoted.rest[2:])},
-		Distance: int(be.Uint16(quoted.rest[4:])) - udpSize,
-	}
-	return r, r.Distance >= 1 && r.Distance <= MaxDistance
-}
 
 // sum adds up b as 16-bit words in network order, for the Internet checksum.
 func sum(b []byte) (total uint64) {

@@ -17,7 +17,9 @@ type Arrival struct {
 	// Flips are the changed bits, with Count 1. An arrival that has any is a single datagram,
 	// unless they are in IP or UDP headers that the kernel merged.
 	Flips []api.Flip
-	Body  []byte // of a message
+	// Own are the fields that this arrival shows its sender to set its own way. Earlier changes in them were no flips.
+	Own  Field
+	Body []byte // of a message
 }
 
 // Reader checks packets against what their senders must have sent.
@@ -27,6 +29,7 @@ type Reader struct {
 
 	opened   opened        // the latest header
 	slot     rotation.Slot // and its place
+	fills    []byte        // and what follows the blocks in an even probe, then in an odd one
 	arrival  Arrival
 	expected []byte // the arrival as it was sent
 	buf      []byte
@@ -77,18 +80,18 @@ func (r *Reader) decode(payload []byte, src, dst netip.Addr) bool {
 		return false
 	}
 	a, o, slot := &r.arrival, &r.opened, &r.slot
-	a.Tuple, a.First, a.N, a.Flips, a.Body = slot.Tuple, 0, 1, a.Flips[:0], nil
+	a.Tuple, a.First, a.N, a.Flips, a.Own, a.Body = slot.Tuple, 0, 1, a.Flips[:0], 0, nil
 	h, size := &a.Header, int(a.Header.Size)
 	if size < MinSize || size > len(payload) {
 		return false
 	}
-	if h.Kind == KindProbe {
+	if h.Kind.inTrains() {
 		var ok bool
 		a.First, ok = readIndex(payload, &o.block, o.odd)
 		if !ok || a.First >= int(h.Count) || h.Count > MaxCount || (a.First%2 == 1) != o.odd {
 			return false
 		}
-		if n := intact(payload, &o.block, slot.Pattern, size, a.First, min(len(payload)/size, int(h.Count)-a.First)); n > 0 {
+		if n := intact(payload, &o.block, r.fills, size, a.First, min(len(payload)/size, int(h.Count)-a.First)); n > 0 {
 			a.N, r.expected = n, payload[:n*size]
 			return true
 		}
@@ -124,8 +127,9 @@ func (r *Reader) open(payload []byte, src, dst netip.Addr) bool {
 	}
 	r.opened, r.arrival.Header = o, o.block.header()
 	src, dst = o.pair.addrs()
-	if h := &r.arrival.Header; h.Kind == KindProbe {
-		r.slot = r.Ports.Slot(src, dst, h.Window)
+	if h := &r.arrival.Header; h.Kind.inTrains() {
+		r.slot = h.Slot(r.Ports, src, dst)
+		r.fills = fills(r.fills, r.slot.Pattern, max(0, int(h.Size)-MinSize))
 	} else {
 		r.slot = rotation.Slot{Tuple: r.Ports.Message(src, dst, h.Sent)}
 	}

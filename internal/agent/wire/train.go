@@ -26,12 +26,10 @@ func Train(buf []byte, h *Header, slot *rotation.Slot, key *api.ProbeKey) []byte
 }
 
 // fill writes n probes, from index first on.
-func fill(buf []byte, b *block, pattern uint64, size, first, n int) []byte {
+func fill(buf []byte, b *block, pattern rotation.Pattern, size, first, n int) []byte {
 	buf = slices.Grow(buf[:0], n*size)[:n*size]
 	b.put(buf)
-	var word [8]byte
-	le.PutUint64(word[:], pattern)
-	repeat(buf[MinSize:size], copy(buf[MinSize:size], word[:]))
+	putPattern(buf[MinSize:size], pattern)
 	if first%2 == 1 {
 		complement(buf, buf[:size])
 	}
@@ -49,9 +47,10 @@ func fill(buf []byte, b *block, pattern uint64, size, first, n int) []byte {
 }
 
 // intact returns how many probes at the start of payload are just as fill writes them, up to n.
-// It builds nothing, so a train costs the receiver's caches only its own bytes.
-func intact(payload []byte, b *block, pattern uint64, size, first, n int) int {
+// It builds no train, so one costs the receiver's caches only its own bytes.
+func intact(payload []byte, b *block, fills []byte, size, first, n int) int {
 	b0, b1, b2, b3 := le.Uint64(b[0:]), le.Uint64(b[8:]), le.Uint64(b[16:]), le.Uint64(b[24:])
+	rest := size - MinSize
 	for i := range n {
 		probe, index := payload[i*size:][:size], uint64(first+i)
 		head, odd := (*[MinSize]byte)(probe), -(index & 1)
@@ -59,21 +58,32 @@ func intact(payload []byte, b *block, pattern uint64, size, first, n int) int {
 			return (le.Uint64(head[at:]) ^ want ^ odd) | (le.Uint64(head[blockSize+at:]) ^ ^want ^ odd)
 		}
 		if differs(0, b0)|differs(8, b1)|differs(16, b2)|differs(24, b3^index*0x010101<<40) != 0 ||
-			size > MinSize && !repeats(probe[MinSize:], pattern^odd) {
+			rest > 0 && !bytes.Equal(probe[MinSize:], fills[int(index&1)*rest:][:rest]) {
 			return i
 		}
 	}
 	return n
 }
 
-// repeats reports whether b is nothing but copies of a word, the last of which may be cut short.
-func repeats(b []byte, word uint64) bool {
-	var want [8]byte
-	le.PutUint64(want[:], word)
-	if len(b) < len(want) {
-		return bytes.HasPrefix(want[:], b)
+// fills writes n bytes of a pattern over buf, and then their complement.
+func fills(buf []byte, pattern rotation.Pattern, n int) []byte {
+	buf = slices.Grow(buf[:0], 2*n)[:2*n]
+	putPattern(buf[:n], pattern)
+	complement(buf[n:], buf[:n])
+	return buf
+}
+
+func putPattern(buf []byte, pattern rotation.Pattern) {
+	var word [8]byte
+	if !pattern.Seed {
+		le.PutUint64(word[:], pattern.Word)
+		repeat(buf, copy(buf, word[:]))
+		return
 	}
-	return [8]byte(b) == want && bytes.HasPrefix(b, b[len(want):])
+	for i := 0; i < len(buf); i += len(word) {
+		le.PutUint64(word[:], rotation.Mix(pattern.Word+uint64(i/len(word))))
+		copy(buf[i:], word[:])
+	}
 }
 
 // put writes the block and its complement.

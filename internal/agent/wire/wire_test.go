@@ -29,7 +29,7 @@ func train(addrs [2]netip.Addr, window uint32, size, count int) (wire.Header, wi
 }
 
 func answer(addrs [2]netip.Addr) wire.Outgoing {
-	body := wire.Answer{Vouch: wire.Left, Count: 64, Asked: 3, Hops: []netip.Addr{addrs[1], {}}}
+	body := wire.Answer{Vouch: wire.Left, Count: 64, Path: &wire.Path{Asked: 3, Hops: []netip.Addr{addrs[1], {}}}}
 	payload := wire.Message(nil, wire.Header{Kind: wire.KindAnswer, Sent: 9}, addrs[0], addrs[1], &key, body)
 	return wire.Outgoing{Tuple: ports.Message(addrs[0], addrs[1], 9), TTL: wire.TTL, Payload: payload}
 }

@@ -57,7 +57,7 @@ func (f *Fleet) coverFrom(a *agent, skip, d time.Duration, visited []map[uint64]
 		for range visit {
 			slot := ports.Slot(a.addr, agents[i].addr, windows[i])
 			windows[i]++
-			if sent += a.train; slot.Size == rotation.FullSize {
+			if sent += a.train; slot.Band >= rotation.Long {
 				sent -= a.train - a.train/4
 			}
 			if float64(sent) < rate*skip.Seconds() {

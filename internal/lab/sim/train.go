@@ -32,7 +32,7 @@ var ports = rotation.Ports{First: api.DefaultPort}
 func (f *Fleet) drawTrain(src, dst topology.DeviceID) (train, bool) {
 	t := train{src: f.agents[src], dst: f.agents[dst], window: 100 + f.random.Uint32N(1<<30), sent: f.now}
 	slot := ports.Slot(t.src.addr, t.dst.addr, t.window)
-	t.tuple, t.large, t.count = slot.Tuple, slot.Size == rotation.FullSize, t.src.train
+	t.tuple, t.large, t.count = slot.Tuple, slot.Band >= rotation.Long, t.src.train
 	if t.large {
 		t.count /= 4
 	}
@@ -111,7 +111,7 @@ func (t *train) ask(ask ledger.Ask) {
 		t.src.tell(t.dst, func() {
 			t.ledger.Answer(ask.Stream, &wire.Header{Window: ask.Window}, &wire.Answer{
 				Vouch: wire.Left, Count: uint8(t.count), Size: wire.MinSize, Sent: uint32(t.sent),
-				Asked: path.Asked, Hops: path.Hops, TraceAge: uint32(f.now - path.At),
+				Path: wire.PackPath(&path, f.now),
 			}, f.now)
 			t.poll(0)
 			if wait := t.sent.Add(ledger.Grace).Sub(f.now); wait > 0 {

@@ -1,0 +1,184 @@
+package engine
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+// cut drops whatever lost picks.
+func (n *testNet) cut(lost func(from, to int, out *wire.Outgoing) bool) {
+	n.fate = func(from, to int, out *wire.Outgoing, _ []byte) []time.Duration {
+		if lost(from, to, out) {
+			return nil
+		}
+		return onTime
+	}
+}
+
+// Both ends of a one-way black hole go unanswered. Only the end that still hears the other says so, which gives the direction.
+func TestBlackHoleBetweenTwoHosts(t *testing.T) {
+	for _, hosts := range []int{4, 60} {
+		n := newNet(5, hosts)
+		a, b, start := n.nodes[0], n.nodes[1], n.now
+		n.cut(func(from, to int, _ *wire.Outgoing) bool { return from == 0 && to == 1 })
+		wait := 5*time.Second + time.Duration(hosts)*16*time.Millisecond // and the wait for a visit
+		n.run(wait)
+		for _, nd := range []*node{a, b} {
+			got := nd.found.Unanswered
+			if len(got) == 0 || got[0].Path == nil || got[0].Path.Asked&2 == 0 || got[0].Sent == 0 || got[0].At.Sub(nd.offset) < start-100*time.Millisecond {
+				t.Fatalf("%d hosts: host %d has %+v", hosts, nd.index, got)
+			}
+		}
+		if len(b.found.Unheard) > 0 || len(a.found.Unheard) == 0 || a.found.Unheard[0].Src != b.addr || len(a.found.Tallies) == 0 {
+			t.Errorf("%d hosts: lost acks are %+v and %+v", hosts, a.found.Unheard, b.found.Unheard)
+		}
+		n.run(20 * time.Second)
+		if got := len(a.found.Unanswered); got > 50 {
+			t.Errorf("%d hosts: %d entries for one peer", hosts, got)
+		}
+		for _, nd := range n.nodes[2:] {
+			if len(nd.found.Unanswered)+len(nd.found.Unheard) > 0 {
+				t.Errorf("a healthy host reports %+v", nd.found)
+			}
+		}
+	}
+}
+
+func TestAShortOutageIsCountedExactly(t *testing.T) {
+	for _, down := range []bool{false, true} {
+		n, lost := newNet(5, 6), 0
+		n.cut(func(from, to int, out *wire.Outgoing) bool {
+			cut := down && to == 0 || !down && from == 0
+			if cut && isProbe(out) {
+				lost++
+			}
+			return cut
+		})
+		n.run(2 * time.Second)
+		n.drain()
+		checkBooks(t, n)
+		if _, harmed := n.hits(api.Loss); harmed != lost || len(n.nodes[0].found.Unanswered) > 0 {
+			t.Errorf("down %v: %d of %d reported, and %+v", down, harmed, lost, n.nodes[0].found.Unanswered)
+		}
+	}
+}
+
+func TestAGrowingQueueLeavesNothingUnanswered(t *testing.T) {
+	n := newNet(5, 6)
+	start := n.now
+	n.fate = func(from, _ int, _ *wire.Outgoing, _ []byte) []time.Duration {
+		if from != 0 {
+			return onTime
+		}
+		return []time.Duration{2 * (n.now - start)}
+	}
+	n.run(15 * time.Second)
+	if got := n.nodes[0].found.Unanswered; len(got) > 0 {
+		t.Errorf("unanswered: %+v", got)
+	}
+}
+
+func TestHeavyLossOnAHostLinkIsReportedInTime(t *testing.T) {
+	for _, share := range []float64{0.6, 0.95, 0.99} {
+		for _, down := range []bool{false, true} {
+			n := newNet(6, 6)
+			reassign(func(a *api.Assignment) { a.Train, a.Sources[0].Shares[0].Rate = 64, 3600 }, n.nodes...)
+			n.cut(func(from, to int, _ *wire.Outgoing) bool {
+				return (down && to == 0 || !down && from == 0) && n.random.Float64() < share
+			})
+			n.run(3 * time.Second)
+			hits, _ := n.hits(api.Loss)
+			t.Logf("%v lost, down %v: %d hits", share, down, len(hits))
+			if len(hits) < 10 {
+				t.Errorf("%v lost, down %v: %d hits after 3 s", share, down, len(hits))
+			}
+		}
+	}
+}
+
+func TestRetestsNameTheDeadMember(t *testing.T) {
+	n := newNet(7, 4)
+	reassign(func(a *api.Assignment) { a.SurveyRate = 2 }, n.nodes...)
+	n.run(15 * time.Second)
+	dead := router(api.Tuple{SrcPort: 1}, 2)
+	n.cut(func(_, _ int, out *wire.Outgoing) bool { return router(out.Tuple, 2) == dead })
+	n.reply = func(out *wire.Outgoing) netip.Addr {
+		if out.TTL > 1 && router(out.Tuple, 2) == dead {
+			return netip.Addr{}
+		}
+		return router(out.Tuple, out.TTL)
+	}
+	n.run(3 * time.Second)
+	hits, _ := n.hits(api.Loss)
+	retests := slices.DeleteFunc(hits, func(h api.Hit) bool { return !h.Retest })
+	for _, h := range retests {
+		if !h.Whole() || h.Before == nil || h.Before.Hops[1] != dead {
+			t.Errorf("retest %+v", h)
+		}
+	}
+	if len(retests) < 10 {
+		t.Errorf("%d retests were reported lost", len(retests))
+	}
+	n.drain()
+	checkBooks(t, n)
+}
+
+func TestMovedRoutesEmptyThePanel(t *testing.T) {
+	n := newNet(8, 3)
+	reassign(func(a *api.Assignment) { a.SurveyRate = 4 }, n.nodes...)
+	n.run(10 * time.Second)
+	nd := n.nodes[0]
+	nd.Surveys()
+	n.reply = func(out *wire.Outgoing) netip.Addr { return router(out.Tuple, out.TTL+10) }
+	n.run(10 * time.Second)
+	surveys := nd.Surveys()
+	if len(surveys) < 35 || len(surveys) > 50 || !slices.ContainsFunc(surveys, func(s api.Survey) bool { return s.Before != nil && s.Before.Hops[1] != s.Path.Hops[1] }) {
+		t.Errorf("%d surveys in 10 s, and none may show the move", len(surveys))
+	}
+	for _, old := range nd.retests.panel {
+		if old.path.Hops[1] != router(old.tuple, 12) {
+			t.Errorf("the panel keeps %+v", old)
+		}
+	}
+}
+
+func TestAnotherDistanceIsTracedHopByHop(t *testing.T) {
+	n := newNet(8, 3)
+	reassign(func(a *api.Assignment) { a.SurveyRate, a.Sources[0].Shares[0].Hops = 0.5, hops+2 }, n.nodes...)
+	n.run(6 * time.Second)
+	surveys := n.nodes[0].Surveys()
+	if last := surveys[len(surveys)-1].Path; len(last.Hops) != hops || last.Asked != 1<<hops-1 {
+		t.Errorf("got %+v", last)
+	}
+}
+
+func TestFollowUpsGrowOnAFaultyPathWithinTheirBudget(t *testing.T) {
+	n := newNet(9, 4)
+	reassign(func(a *api.Assignment) { a.FollowUp = 200 }, n.nodes...)
+	n.cut(func(from, _ int, out *wire.Outgoing) bool {
+		return from == 0 && isProbe(out) && out.Tuple.SrcPort%4 == 1 && n.random.IntN(100) == 0
+	})
+	before := n.nodes[0].Counters().Sent
+	n.run(8 * time.Second)
+	extra := int(n.nodes[0].Counters().Sent-before) - 8*2000
+	n.drain()
+	checkBooks(t, n)
+	hits, _ := n.hits(api.Loss)
+	granted, retests, again := 0, 0, 0
+	for _, h := range hits {
+		if granted += h.FollowUp; h.Retest {
+			retests, again = retests+1, again+h.FollowUp
+			if h.Path == nil || h.Path.Hops[1] != router(h.Tuple, 2) {
+				t.Errorf("a follow-up's loss has the path %+v", h.Path)
+			}
+		}
+	}
+	if retests < 20 || again == 0 || extra > 8*1000 || granted < extra-50 || granted > extra+500 {
+		t.Errorf("%d extra probes, %d granted, of which %d for the %d losses in follow-ups", extra, granted, again, retests)
+	}
+}

@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+const (
+	// The panel holds the surveys of about this long, within these bounds.
+	panelSpan              = 24 * time.Second
+	leastPanel, mostPanel  = 16, 128
+	firstRetest, maxRetest = 250 * time.Millisecond, 4 * time.Second
+	// Where paths are never stable, each re-trace differs. The panel is refilled in a hurry only this often.
+	refillEvery = 30 * time.Second
+)
+
+// retests send on five-tuples whose paths are known. When one is lost, its earlier trace
+// says which member of an ECMP group it took, where a new trace would just die.
+type retests struct {
+	panel      []traced // oldest first
+	nextRefill api.Instant
+	missed     api.Instant // the latest late ack that has been seen
+
+	alarm backoff
+	// Retests are like the train that raised the alarm, in case the fault picks by length or class.
+	size int
+	dscp int // negative for each five-tuple's own
+}
+
+type traced struct {
+	tuple api.Tuple
+	dscp  uint8
+	path  api.Path
+}
+
+// surveyed puts a routine survey in the panel if every hop answered at once.
+func (e *Engine) surveyed(s *runningSurvey) {
+	r := &e.retests
+	if s.Before != nil {
+		e.retraced(s.Before, &s.Path)
+	}
+	if s.trace.Whole() && !s.Path.Pieced {
+		r.panel = slices.DeleteFunc(r.panel, func(t traced) bool { return t.tuple == s.Tuple })
+		size := min(max(int(e.surveyRate()*panelSpan.Seconds()), leastPanel), mostPanel)
+		r.panel = append(r.panel[max(0, len(r.panel)+1-size):], traced{s.Tuple, s.dscp, s.Path})
+	}
+}
+
+// retraced compares two traces of a five-tuple. If they differ, routes have moved, and no earlier trace can be trusted.
+func (e *Engine) retraced(before, after *api.Path) {
+	moved := len(before.Hops) != len(after.Hops)
+	for i := 0; i < len(after.Hops) && !moved; i++ {
+		moved = before.Hops[i].IsValid() && after.Hops[i].IsValid() && before.Hops[i] != after.Hops[i]
+	}
+	if !moved {
+		return
+	}
+	r := &e.retests
+	r.panel = slices.DeleteFunc(r.panel, func(t traced) bool { return t.path.At < after.At })
+	if e.now >= r.nextRefill {
+		e.surveys.round, r.nextRefill = e.plan.Survey, e.now.Add(refillEvery)
+	}
+}
+
+func (r *retests) raise(size, dscp int) { r.alarm.raised, r.size, r.dscp = true, size, dscp }
+
+func (e *Engine) retest() {
+	r := &e.retests
+	if missed := e.sender.Missed(); missed > r.missed {
+		if r.missed = missed; !r.alarm.raised {
+			r.raise(wire.MinSize, -1)
+		}
+	}
+	if !r.alarm.due(firstRetest, maxRetest, e.now) {
+		return
+	}
+	for _, t := range r.panel {
+		if r.dscp >= 0 {
+			t.dscp = uint8(r.dscp)
+		}
+		e.sender.Retest(t.tuple, &t.path, t.dscp, r.size)
+	}
+}

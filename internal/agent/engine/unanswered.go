@@ -1,0 +1,112 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/agent/evidence"
+	"dropsight/internal/agent/trace"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+// A dead rack leaves visits unanswered at every other host, for as long as it lasts. So they are reported in batches:
+// at once for a rack that is new to it, and then with waits that grow with the fleet.
+const (
+	maxBatch        = 64 // of unanswered visits, and of lost acks
+	firstBatchWait  = 500 * time.Millisecond
+	leastLastWait   = 2 * time.Second
+	lastWaitPerPeer = 4 * time.Millisecond
+	mostLastWait    = 16 * time.Second
+)
+
+// outages are the visits and acks that were lost altogether, and are not yet reported.
+type outages struct {
+	visits   []unansweredVisit
+	unheard  []api.Unheard
+	batches  backoff
+	lastWait time.Duration
+	racks    map[int]api.Instant // the latest unanswered visit to each
+	news     bool                // the batch has a rack that was answering before
+	flushed  api.Instant
+}
+
+type unansweredVisit struct {
+	api.Unanswered
+	trace *trace.Trace
+}
+
+func (o *outages) assign(roster *api.Roster) {
+	peers := 0
+	for _, rack := range roster.Racks {
+		peers += len(rack)
+	}
+	o.lastWait = min(max(time.Duration(peers)*lastWaitPerPeer, leastLastWait), mostLastWait)
+}
+
+// listening reports whether the host has been running and has missed no arrival since the given time.
+func (e *Engine) listening(since api.Instant) bool {
+	return since > max(e.ledger.Blind.Last(), e.gaps.Last())
+}
+
+func (e *Engine) watchOutages(settled api.Instant) {
+	o := &e.outages
+	for _, u := range e.sender.Unanswered(min(settled, e.host.known()), e.listening) {
+		news := e.now.Sub(o.racks[u.Route.Rack]) > 2*mostLastWait
+		o.racks[u.Route.Rack], o.news = e.now, o.news || news
+		i := slices.IndexFunc(o.visits, func(v unansweredVisit) bool { return evidence.SamePeer(&v.Unanswered, &u.Unanswered) })
+		if i >= 0 {
+			evidence.AddVisits(&o.visits[i].Unanswered, &u.Unanswered)
+		} else if len(o.visits) < maxBatch || news && len(o.visits) < 2*maxBatch {
+			o.visits = append(o.visits, unansweredVisit{u.Unanswered, e.tracer.Start(u.Tuple, 0, u.Route, wire.Whole, u.At, e.now)})
+		}
+	}
+	if len(o.visits)+len(o.unheard) == 0 || len(o.visits) > 0 && o.visits[0].tracing() {
+		return
+	}
+	o.batches.raised = true
+	if o.batches.due(firstBatchWait, o.lastWait, e.now) || o.news && e.now.Sub(o.flushed) >= firstBatchWait {
+		e.flushOutages()
+	}
+}
+
+func (v *unansweredVisit) tracing() bool { return v.trace != nil && !v.trace.Done }
+
+func (e *Engine) flushOutages() {
+	o := &e.outages
+	o.visits = slices.DeleteFunc(o.visits, func(v unansweredVisit) bool {
+		if v.tracing() {
+			return false
+		}
+		if v.trace != nil {
+			v.Path = new(v.trace.Path())
+		}
+		e.found.Unanswered = append(e.found.Unanswered, v.Unanswered)
+		return true
+	})
+	o.news, o.flushed = o.news && len(o.visits) > 0, e.now
+	e.flushUnheard()
+}
+
+// flushUnheard hands the lost acks to the next report. Heartbeats have told of those up to the last one.
+func (e *Engine) flushUnheard() {
+	for _, u := range e.outages.unheard {
+		e.told.found.Add(max(u.At, e.told.beat), false)
+	}
+	e.found.Unheard, e.outages.unheard = append(e.found.Unheard, e.outages.unheard...), nil
+}
+
+func (e *Engine) noteUnheard(u api.Unheard) {
+	o := &e.outages
+	switch i := slices.IndexFunc(o.unheard, func(old api.Unheard) bool { return old.Src == u.Src && old.Dst == u.Dst }); {
+	case i >= 0:
+		o.unheard[i].Until = max(o.unheard[i].Until, u.Until)
+	case len(o.unheard) < maxBatch:
+		o.unheard = append(o.unheard, u)
+	default:
+		e.ledger.Void(u.Dst, u.At) // it cannot be told, so nothing is claimed of that time
+	}
+}
+
+// Unheard returns the lost acks that wait for a report.
+func (e *Engine) Unheard() []api.Unheard { return slices.Clone(e.outages.unheard) }

@@ -1,0 +1,167 @@
+package sender
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/agent/trace"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+	"dropsight/internal/rotation"
+)
+
+// acks follows visits from their end until they are acknowledged or given up on.
+type acks struct {
+	ended   []visit // whose ack is not yet due, oldest first
+	late    []visit // whose ack did not come in time, likewise
+	waiting []wait
+	turn    int
+
+	missed api.Instant
+	racks  []api.RoundTrips
+	timed  uint64
+}
+
+// AckWait is how long an ack may take. It allows for a tick at each end, and for the host's scheduler.
+func (s *Sender) AckWait() time.Duration { return 2*s.plan.Tick + 100*time.Millisecond }
+
+// Missed returns the end of the rotation's latest visit whose ack did not come in time.
+func (s *Sender) Missed() api.Instant { return s.acks.missed }
+
+func (s *Sender) awaitAck(v *visit) {
+	st := v.stream
+	if st.end = st.next; st.owed == 0 {
+		st.owed = v.last
+	}
+	s.acks.ended = append(s.acks.ended, *v)
+}
+
+// Ack takes the ack of a window or a closer.
+func (s *Sender) Ack(ack *wire.Arrival, at api.Instant) {
+	st := s.lookUp(ack)
+	if st == nil {
+		return
+	}
+	if s.streams[st.pair].answered = at; st.covers(ack.Header.Window) {
+		return
+	}
+	if st.acked, st.owed = ack.Header.Window+1, at; st.covers(st.end - 1) {
+		st.owed = 0
+	}
+	if micros := int32(uint32(at) - ack.Header.Echo()); micros >= 0 {
+		s.acks.sample(st, uint32(micros))
+	}
+}
+
+// collect looks at the visits that ended by the given time.
+func (a *acks) collect(by api.Instant) {
+	n := 0
+	for ; n < len(a.ended) && a.ended[n].last <= by; n++ {
+		v := &a.ended[n]
+		st := v.stream
+		if st.covers(v.window) {
+			a.count(v, true)
+			continue
+		}
+		if a.late = append(a.late, *v); st.burst == nil {
+			a.missed = v.last
+		}
+		if !st.waiting {
+			st.waiting, a.waiting = true, append(a.waiting, wait{stream: st})
+		}
+	}
+	a.ended = slices.Delete(a.ended, 0, n)
+}
+
+// forget stops waiting for the peers that gone picks.
+func (a *acks) forget(gone func(*stream) bool) {
+	for _, visits := range []*[]visit{&a.ended, &a.late} {
+		*visits = slices.DeleteFunc(*visits, func(v visit) bool {
+			if gone(v.stream) {
+				v.stream.owed = 0
+			}
+			return gone(v.stream)
+		})
+	}
+	for _, w := range a.waiting {
+		if gone(w.stream) {
+			w.stream.owed = 0
+		}
+	}
+}
+
+// Unanswered is an api.Unanswered with what it takes to trace it.
+type Unanswered struct {
+	api.Unanswered
+	Route trace.Route
+}
+
+// Unanswered returns the visits that have had no ack for api.UnansweredAfter, and that left the host whole.
+// All acks and Drops up to now must be known. listening says whether the host has been, since a given time.
+func (s *Sender) Unanswered(now api.Instant, listening func(since api.Instant) bool) (out []Unanswered) {
+	a := &s.acks
+	for ; len(a.late) > 0 && now.Sub(a.late[0].last) >= api.UnansweredAfter; a.late = a.late[1:] {
+		v := &a.late[0]
+		st, peer := v.stream, s.streams[v.stream.pair]
+		// While acks keep coming, however old, probes are held up and not lost.
+		if st.covers(v.window) || peer.answered.Sub(v.last) > overdueAfter {
+			a.count(v, true)
+			continue
+		}
+		if v.doubtful || v.first <= max(s.rekeyed, s.Drops.Last()) || !peer.planned || !listening(v.first) {
+			continue
+		}
+		a.count(v, false)
+		if st.reminded <= v.last || st.burst != nil && st.burst.before == nil {
+			continue
+		}
+		w := s.window(st, v.window, record{})
+		out = append(out, Unanswered{api.Unanswered{
+			Tuple: w.Tuple, Size: int(v.size) + wire.Overhead(st.src), Trains: v.trains, Sent: v.probes, At: v.first, Before: w.Before,
+		}, w.Route})
+	}
+	return out
+}
+
+// rack returns nil for a burst, and for a stream whose rack has a number in an earlier roster.
+func (a *acks) rack(st *stream) *api.RoundTrips {
+	if !st.planned {
+		return nil
+	}
+	return &a.racks[st.route.Rack]
+}
+
+func (a *acks) count(v *visit, answered bool) {
+	switch rack := a.rack(v.stream); {
+	case rack == nil:
+	case answered:
+		rack.Answered++
+	default:
+		rack.Unanswered++
+	}
+}
+
+// sample keeps a few of each rack's round trips. Once it has enough, a new one replaces one of them at random.
+func (a *acks) sample(st *stream, micros uint32) {
+	const inAll, perRack = 256, 16
+	rack := a.rack(st)
+	if rack == nil {
+		return
+	}
+	a.timed++
+	if len(rack.Micros) < min(perRack, 1+inAll/len(a.racks)) {
+		rack.Micros = append(rack.Micros, micros)
+	} else if i := rotation.Mix(a.timed) % uint64(max(rack.Answered, len(rack.Micros))+1); i < uint64(len(rack.Micros)) {
+		rack.Micros[i] = micros
+	}
+}
+
+// RoundTrips returns what has become of the visits to each rack since the last call.
+func (s *Sender) RoundTrips() (trips []api.RoundTrips) {
+	for i, rack := range s.acks.racks {
+		if rack.Rack = i; rack.Answered+rack.Unanswered > 0 {
+			trips, s.acks.racks[i] = append(trips, rack), api.RoundTrips{}
+		}
+	}
+	return trips
+}

@@ -1,0 +1,95 @@
+package sender
+
+import (
+	"errors"
+	"time"
+
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+// Shares of Assignment.MaxMbit. The gap between sustained and 1 is room for a second's bursts.
+const (
+	sustained     = 0.92
+	rotationShare = 0.9
+	controlShare  = 0.5
+	controlBurst  = 30 * time.Millisecond
+
+	ethernetHeader = 14
+)
+
+// ErrHeld says that the orders allow no more traffic for now.
+var ErrHeld = errors.New("held back by a pause or the bandwidth limit")
+
+// Meter keeps all that a host sends within its orders. Messages and traces go first, and trains take what is left.
+type Meter struct {
+	Network
+	// Held is when a message or a trace was last held back.
+	Held api.Instant
+
+	paused       bool
+	limit        float64 // bytes a second; zero is none
+	all, control bucket
+}
+
+// bucket is a token bucket that can go into debt.
+type bucket struct {
+	rate, burst, tokens float64
+	filled              api.Instant
+}
+
+func (b *bucket) level(now api.Instant) float64 {
+	if now > b.filled {
+		b.tokens, b.filled = min(b.burst, b.tokens+b.rate*now.Sub(b.filled).Seconds()), now
+	}
+	return b.tokens
+}
+
+func (m *Meter) assign(a *api.Assignment) {
+	m.paused, m.limit = a.Paused, a.MaxMbit*1e6/8
+	m.all.rate, m.all.burst = sustained*m.limit, sustained*m.limit*2*a.Tick.Seconds()
+	m.control.rate, m.control.burst = controlShare*m.limit, m.limit*controlBurst.Seconds()
+}
+
+// Send sends a message or a trace probe.
+func (m *Meter) Send(out wire.Outgoing) error {
+	if m.paused {
+		return ErrHeld
+	}
+	if m.limit > 0 {
+		now := m.Now()
+		if m.control.level(now) <= 0 {
+			m.Held = now
+			return ErrHeld
+		}
+		bytes := frameSize(out.Tuple, len(out.Payload))
+		m.control.tokens, m.all.tokens = m.control.tokens-bytes, m.all.level(now)-bytes
+	}
+	return m.Network.Send(out)
+}
+
+// room reports whether a train may be sent.
+func (m *Meter) room(now api.Instant) bool {
+	return !m.paused && (m.limit == 0 || m.all.level(now) > 0)
+}
+
+// sendTrain sends probes of one size that lie back to back in the payload.
+func (m *Meter) sendTrain(out wire.Outgoing, size int, unsegmented bool) (err error) {
+	probes := out.Payload
+	if m.limit > 0 {
+		m.all.tokens -= float64(len(probes)/size) * frameSize(out.Tuple, size)
+	}
+	if !unsegmented && len(probes) > size {
+		out.Segment = size
+		return m.Network.Send(out)
+	}
+	for ; len(probes) > 0 && err == nil; probes = probes[size:] {
+		out.Payload = probes[:size]
+		err = m.Network.Send(out)
+	}
+	return err
+}
+
+func frameSize(t api.Tuple, payload int) float64 {
+	return float64(ethernetHeader + wire.Overhead(t.Src) + payload)
+}
