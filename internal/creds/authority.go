@@ -1,6 +1,7 @@
 package creds
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -9,8 +10,21 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"net"
+	"strings"
 	"time"
+
+	"dropsight/internal/clock"
 )
+
+// authorityPrefix starts the name of every authority that Init makes.
+const authorityPrefix = "dropsight authority "
+
+func fleetIssued(cert *x509.Certificate) bool {
+	return strings.HasPrefix(cert.Issuer.CommonName, authorityPrefix)
+}
+
+// commonName is the subject of a role's shared file.
+func commonName(role Role) string { return "dropsight " + string(role) }
 
 // authority signs a fleet's credentials.
 type authority struct {
@@ -27,7 +41,7 @@ func newAuthority() (*authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	template := authorityTemplate("dropsight authority " + rand.Text()[:8])
+	template := authorityTemplate(authorityPrefix + rand.Text()[:8])
 	cert, err := sign(template, key.Public(), template, key)
 	return &authority{key, []*x509.Certificate{cert}}, err
 }
@@ -43,16 +57,19 @@ func (a *authority) successor() (*authority, error) {
 	return next, err
 }
 
-// issue returns the content of a new credentials file.
-func (a *authority) issue(role Role) ([]byte, error) {
+// issue returns the content of a new credentials file. An agent's may name a host.
+func (a *authority) issue(role Role, host string) ([]byte, error) {
 	key, err := newKey()
 	if err != nil {
 		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: "dropsight " + string(role), OrganizationalUnit: []string{string(role)}},
+		Subject:     pkix.Name{CommonName: cmp.Or(host, commonName(role)), OrganizationalUnit: []string{string(role)}},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if host != "" {
+		template.NotBefore = clock.Wall() // tells it from those that were revoked, and is compared with no host's clock
 	}
 	if role == Collector {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
@@ -81,7 +98,7 @@ func authorityTemplate(name string) *x509.Certificate {
 func newKey() (crypto.Signer, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
 
 func sign(template *x509.Certificate, key crypto.PublicKey, parent *x509.Certificate, signer crypto.Signer) (*x509.Certificate, error) {
-	template.NotBefore = time.Unix(0, 0)
+	template.NotBefore = cmp.Or(template.NotBefore, time.Unix(0, 0))
 	template.NotAfter = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC) // RFC 5280's "no expiry"
 	der, err := x509.CreateCertificate(rand.Reader, template, parent, key, signer)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -16,8 +17,9 @@ var ErrForeign = errors.New("its credentials are from another fleet, or from an 
 // bundle is the content of one credentials file.
 type bundle struct {
 	own   tls.Certificate // the leaf, then any certificate that links it to an older authority
+	role  Role
 	roots *x509.CertPool
-	// verified holds the digests of leaves that chain to roots. A fleet shares a handful of them.
+	// verified holds the digests of leaves that chain to roots. There is at most about one for each host.
 	verified sync.Map
 }
 
@@ -26,27 +28,34 @@ func parseBundle(data []byte) (*bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	if roleOf(own.Leaf) == "" {
-		return nil, errors.New("its certificate names no role; use a role's file from `dropsight init`")
+	b := &bundle{own: own, role: roleOf(own.Leaf), roots: x509.NewCertPool()}
+	// A host's certificate from the operator's own authority comes with the fleet's ca.crt, which alone vouches for collectors.
+	foreign := !fleetIssued(own.Leaf) && slices.ContainsFunc(certs, fleetIssued)
+	if foreign {
+		b.role = Agent
+	} else if b.role == "" {
+		return nil, errors.New("its certificate names no role; use a role's file from `dropsight init`, or add ca.crt after a host's certificate from your own authority")
 	}
-	b := &bundle{own: own, roots: x509.NewCertPool()}
 	b.own.Certificate = [][]byte{own.Leaf.Raw}
 	for _, cert := range certs[1:] {
-		if selfSigned(cert) {
-			b.roots.AddCert(cert)
-		} else {
+		switch {
+		case !selfSigned(cert):
 			b.own.Certificate = append(b.own.Certificate, cert.Raw)
+		case !foreign || fleetIssued(cert):
+			b.roots.AddCert(cert)
 		}
 	}
-	if b.verify(certs) != nil {
+	if !foreign && b.verify(certs) != nil {
 		return nil, errors.New("it lacks the authority that signed it; copy the whole file")
 	}
 	return b, nil
 }
 
+func withoutBOM(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\ufeff")) }
+
 // parsePEM returns a file's key pair, and all its certificates with the key's own first.
 func parsePEM(data []byte) (tls.Certificate, []*x509.Certificate, error) {
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	data = withoutBOM(data)
 	pair, err := tls.X509KeyPair(data, data)
 	if err != nil {
 		return pair, nil, fmt.Errorf("not a file from `dropsight init`: %w", err)

@@ -29,8 +29,9 @@ var ErrNotCollector = errors.New("it does not hold a collector's credentials")
 // Credentials follow a file: a replacement with the same role takes effect within seconds.
 // They are safe for concurrent use.
 type Credentials struct {
-	path string
-	role Role
+	path  string
+	role  Role
+	hosts *bundle // the operator's own authorities, or nil
 
 	mu      sync.Mutex
 	bundle  *bundle
@@ -49,7 +50,7 @@ func Load(path string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("credentials %s: %w", path, err)
 	}
-	return &Credentials{path: path, role: roleOf(b.own.Leaf), bundle: b, content: content, checked: clock.Mono()}, nil
+	return &Credentials{path: path, role: b.role, bundle: b, content: content, checked: clock.Mono()}, nil
 }
 
 // LoadAs is Load for a file that must be able to act as need.
@@ -108,8 +109,8 @@ func (c *Credentials) reload() error {
 	if err != nil {
 		return err
 	}
-	if role := roleOf(b.own.Leaf); role != c.role {
-		return fmt.Errorf("the new file has the role %s, not %s", role, c.role)
+	if b.role != c.role {
+		return fmt.Errorf("the new file has the role %s, not %s", b.role, c.role)
 	}
 	c.bundle = b
 	c.version++
@@ -117,19 +118,17 @@ func (c *Credentials) reload() error {
 	return nil
 }
 
-// PeerRole is the package's PeerRole, but returns "" once the peer's authority has been retired.
+// PeerRole returns the role that the peer of a connection from ServerTLS has proved, or "" if it has none, or none any more.
 // It is cheap enough to call on every request, which shuts out connections that outlive a rotation.
 func (c *Credentials) PeerRole(state *tls.ConnectionState) Role {
-	role := PeerRole(state)
-	if role == "" || c.verify(*state) != nil {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return ""
+	}
+	role, err := c.admit(state.PeerCertificates)
+	if err != nil {
 		return ""
 	}
 	return role
-}
-
-func (c *Credentials) verify(state tls.ConnectionState) error {
-	b, _ := c.current()
-	return b.verify(state.PeerCertificates)
 }
 
 func (c *Credentials) certificate() (*tls.Certificate, error) {
@@ -147,7 +146,8 @@ func (c *Credentials) ServerTLS() *tls.Config {
 		if len(state.PeerCertificates) == 0 {
 			return nil
 		}
-		return c.verify(state)
+		_, err := c.admit(state.PeerCertificates)
+		return err
 	}
 	return config
 }
@@ -159,10 +159,11 @@ func (c *Credentials) ClientTLS() *tls.Config {
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate() }
 	config.InsecureSkipVerify = true // RootCAs cannot follow a rotation, so VerifyConnection does the work
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := c.verify(state); err != nil {
+		b, _ := c.current()
+		if err := b.verify(state.PeerCertificates); err != nil {
 			return err
 		}
-		if PeerRole(&state) != Collector {
+		if roleOf(state.PeerCertificates[0]) != Collector {
 			return ErrNotCollector
 		}
 		return nil

@@ -56,8 +56,8 @@ func TestEachRoleProvesItself(t *testing.T) {
 	dir := fleet(t)
 	for _, role := range roles {
 		state, err := shake(load(dir, Collector).ServerTLS(), load(dir, role).ClientTLS())
-		if err != nil || PeerRole(state) != role {
-			t.Errorf("%s: seen as %q, error %v", role, PeerRole(state), err)
+		if seen := load(dir, Collector).PeerRole(state); err != nil || seen != role {
+			t.Errorf("%s: seen as %q, error %v", role, seen, err)
 		}
 	}
 	for _, name := range []string{AuthorityFile, Collector.File(), Agent.File(), Viewer.File(), Operator.File()} {
@@ -184,10 +184,11 @@ func TestCurlVerifies(t *testing.T) {
 		t.Skip("needs curl")
 	}
 	dir := fleet(t)
-	l := must(tls.Listen("tcp", "127.0.0.1:0", load(dir, Collector).ServerTLS()))
+	server := load(dir, Collector)
+	l := must(tls.Listen("tcp", "127.0.0.1:0", server.ServerTLS()))
 	defer l.Close()
 	go func() {
-		_ = http.Serve(l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, string(PeerRole(r.TLS))) }))
+		_ = http.Serve(l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, string(server.PeerRole(r.TLS))) }))
 	}()
 	viewer := filepath.Join(dir, Viewer.File())
 	for _, when := range []string{"at first", "during a rotation"} {

@@ -13,7 +13,7 @@ import (
 
 // Besides one file per role, a credentials directory holds these.
 const (
-	AuthorityFile = "authority.key" // needed only to rotate
+	AuthorityFile = "authority.key" // needed only to rotate, and to issue hosts' credentials
 	PublicFile    = "ca.crt"        // the authority's certificate alone, for browsers
 )
 
@@ -74,7 +74,7 @@ func readAuthority(dir string) (*authority, error) {
 	path := filepath.Join(dir, AuthorityFile)
 	content, err := readFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is missing: rotation needs the one that `dropsight init` wrote", path)
+		return nil, fmt.Errorf("%s is missing: this needs the one that `dropsight init` wrote", path)
 	} else if err != nil {
 		return nil, err
 	}
@@ -106,13 +106,16 @@ func (a *authority) writeOwn(dir string) error {
 
 func (a *authority) writeIssued(dir string) error {
 	for _, role := range roles {
-		content, err := a.issue(role)
+		content, err := a.issue(role, "")
 		if err != nil {
 			return err
 		}
 		if err := writeFile(dir, role.File(), content, 0o600); err != nil {
 			return err
 		}
+	}
+	if err := a.reissueHosts(dir); err != nil {
+		return err
 	}
 	return writeFile(dir, PublicFile, encodeCerts(a.certs[:1]), 0o644)
 }

@@ -4,10 +4,7 @@
 // It is valid at any address and at any time, because hosts' clocks cannot be relied on.
 package creds
 
-import (
-	"crypto/tls"
-	"crypto/x509"
-)
+import "crypto/x509"
 
 // Role is what the holder of a credentials file may do.
 type Role string
@@ -35,15 +32,6 @@ func (r Role) Can(need Role) bool {
 	default:
 		return r == need && r != ""
 	}
-}
-
-// PeerRole returns the role that the peer proved in the handshake, or "" if it showed no certificate.
-// The connection must come from ServerTLS or ClientTLS. See also Credentials.PeerRole.
-func PeerRole(state *tls.ConnectionState) Role {
-	if state == nil || len(state.PeerCertificates) == 0 {
-		return ""
-	}
-	return roleOf(state.PeerCertificates[0])
 }
 
 func roleOf(cert *x509.Certificate) Role {

@@ -1,0 +1,87 @@
+// Package identity decides which host an agent may speak for. It does no I/O.
+//
+// Credentials of a host's own prove its name. With the shared file, a name belongs to the agent that is running under it: see Claims.
+package identity
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+
+	"dropsight/internal/creds"
+	"dropsight/internal/topology"
+)
+
+// Caller is the sender of an agent's request.
+type Caller struct {
+	creds.Holder
+	Source netip.Addr // where the request came from
+}
+
+// Host returns the host that the caller's credentials name. A full name in them also fits a host that goes by its first label.
+func (c *Caller) Host(t *topology.Topology) (topology.DeviceID, bool) {
+	for _, name := range c.aliases() {
+		if host, ok := hostNamed(t, name); ok {
+			return host, true
+		}
+	}
+	return 0, false
+}
+
+// aliases are the caller's names, and then their first labels.
+func (c *Caller) aliases() []string {
+	names := append([]string{}, c.Names...)
+	for _, name := range c.Names {
+		if short, _, dotted := strings.Cut(name, "."); dotted {
+			names = append(names, short)
+		}
+	}
+	return names
+}
+
+func (c *Caller) goesBy(name string) bool {
+	for _, alias := range c.aliases() {
+		if strings.EqualFold(alias, name) {
+			return true
+		}
+	}
+	return false
+}
+
+func hostNamed(t *topology.Topology, name string) (topology.DeviceID, bool) {
+	if t == nil {
+		return 0, false
+	}
+	d, ok := t.Named(name)
+	return d, ok && t.Devices[d].Host
+}
+
+func hostAt(t *topology.Topology, address netip.Addr) (topology.DeviceID, bool) {
+	if t == nil {
+		return 0, false
+	}
+	d, ok := t.Owner(address.WithZone(""))
+	return d, ok && t.Devices[d].Host
+}
+
+// Directory is what a node must know to check its callers. It never changes.
+type Directory struct {
+	Topology *topology.Topology // nil if there is none yet
+	Flat     bool               // it is made up from the agents that checked in
+	Revoked  Revoked
+}
+
+// Proves reports whether the caller's credentials are the host's own. It is an error if they are another host's.
+func (d *Directory) Proves(c *Caller, host topology.DeviceID) (bool, error) {
+	if c.Shared() {
+		return false, nil
+	}
+	if named, ok := c.Host(d.Topology); ok && named == host {
+		return true, nil
+	}
+	name := d.Topology.Devices[host].Name
+	if _, err := netip.ParseAddr(name); d.Flat && err == nil {
+		return false, nil // its name was taken when it checked in, so no credentials can have it
+	}
+	return false, fmt.Errorf("these credentials are for %s, not for %s", c.Names[0], name)
+}

@@ -1,0 +1,109 @@
+package identity
+
+import (
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// Claim is the agent that holds a host's name. The zero value is nobody.
+type Claim struct {
+	Run    uint64     `cbor:"1,keyasint"`
+	Source netip.Addr `cbor:"2,keyasint"`
+	Own    bool       `cbor:"3,keyasint,omitempty"` // it has credentials for that host
+}
+
+// Claimant is an agent that sends a heartbeat under a name.
+type Claimant struct {
+	Claim
+	Previous uint64
+	Goodbye  bool
+	// Owns reports whether the topology gives an address to the host.
+	Owns func(netip.Addr) bool
+}
+
+// Patience is how long a holder must have been silent to lose its name.
+type Patience struct {
+	SameSource, Elsewhere time.Duration
+	// Since is when the leader began to listen. Earlier silence does not count.
+	Since time.Duration
+}
+
+// Claims is a leader's record of who holds each name. It is safe for concurrent use, and the zero value is ready.
+type Claims struct {
+	mu      sync.Mutex
+	held    map[string]holder
+	unsaved map[string]bool
+}
+
+type holder struct {
+	Claim
+	heard time.Duration
+}
+
+// Admit gives the claimant the name, unless another agent is running under it. saved returns an earlier leader's record.
+func (cs *Claims) Admit(name string, c Claimant, saved func() Claim, p Patience, now time.Duration) (changed bool, err error) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.held == nil {
+		cs.held, cs.unsaved = map[string]holder{}, map[string]bool{}
+	}
+	h, known := cs.held[name]
+	if !known {
+		h.Claim = saved()
+		cs.held[name] = h
+	}
+	if !h.yields(c, now-max(h.heard, p.Since), p) {
+		return false, fmt.Errorf("another agent is running as %s, from %s", name, h.Source)
+	}
+	if c.Goodbye {
+		c.Claim = Claim{}
+	}
+	cs.held[name] = holder{c.Claim, now}
+	if changed = c.Claim != h.Claim; changed {
+		cs.unsaved[name] = true
+	}
+	return changed, nil
+}
+
+func (h Claim) yields(c Claimant, quiet time.Duration, p Patience) bool {
+	sameAgent := c.Run == h.Run || c.Previous != 0 && c.Previous == h.Run
+	switch {
+	case h == Claim{} || c.Own || quiet >= p.Elsewhere:
+		return true
+	case c.Source == h.Source:
+		return sameAgent || quiet >= p.SameSource
+	case h.Own:
+		return false
+	}
+	// A host with several interfaces can reach each collector from another address.
+	return sameAgent || c.Owns(c.Source) && !c.Owns(h.Source)
+}
+
+// Unsaved returns up to limit claims that have changed, encoded, and nil for those that have ended.
+func (cs *Claims) Unsaved(limit int) map[string][]byte {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	changed := map[string][]byte{}
+	for name := range cs.unsaved {
+		if len(changed) == limit {
+			break
+		}
+		if changed[name] = nil; cs.held[name].Claim != (Claim{}) {
+			changed[name], _ = api.Marshal(cs.held[name].Claim) // it always encodes
+		}
+		delete(cs.unsaved, name)
+	}
+	return changed
+}
+
+// ParseClaim reads what Unsaved returned. Anything else is nobody.
+func ParseClaim(data []byte) (c Claim) {
+	if data == nil || api.Unmarshal(data, &c) != nil {
+		return Claim{}
+	}
+	return c
+}

@@ -1,0 +1,126 @@
+package identity
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/topology"
+)
+
+// Author is who a report says that it is from.
+type Author struct {
+	name string
+	run  uint64
+	ends []end
+}
+
+// end is the author's end of a five-tuple.
+type end struct {
+	address netip.Addr
+	flipped netip.Addr // what a corrupt probe carried instead, which may have sent it to another host
+}
+
+// AuthorOf returns a report's name, and every address that it treats as its agent's.
+func AuthorOf(r *api.Report) Author {
+	a := Author{name: r.Agent, run: r.ID.Run}
+	add := func(e end) {
+		if len(a.ends) == 0 || a.ends[len(a.ends)-1] != e {
+			a.ends = append(a.ends, e)
+		}
+	}
+	for i := range r.Hits {
+		add(end{r.Hits[i].Tuple.Dst, flippedDst(&r.Hits[i])})
+	}
+	for _, recall := range r.Recalls {
+		add(end{address: recall.Tuple.Dst})
+	}
+	for _, silence := range r.Silences {
+		add(end{address: silence.Addr})
+		for _, tuple := range silence.Tuples {
+			add(end{address: tuple.Src})
+		}
+	}
+	for _, survey := range r.Surveys {
+		add(end{address: survey.Tuple.Src})
+	}
+	for _, visit := range r.Unanswered {
+		add(end{address: visit.Tuple.Src})
+	}
+	for _, unheard := range r.Unheard {
+		add(end{address: unheard.Dst})
+	}
+	for _, tally := range r.Tallies {
+		add(end{address: tally.Addr})
+	}
+	return a
+}
+
+// flippedDst returns the destination that a corrupt probe arrived with, if that was hit.
+func flippedDst(h *api.Hit) (address netip.Addr) {
+	if h.Kind != api.Corruption {
+		return address
+	}
+	dst, start := h.Tuple.Dst.AsSlice(), 24
+	if h.Tuple.Dst.Is4() {
+		start = 16
+	}
+	for _, flip := range h.Flips {
+		if i := flip.Offset - start; flip.Layer == "ip" && i >= 0 && i < len(dst) {
+			dst[i] ^= 1 << flip.Bit
+			address, _ = netip.AddrFromSlice(dst)
+		}
+	}
+	return address
+}
+
+// Same reports whether Check would say the same of both.
+func (a Author) Same(b Author) bool {
+	return a.name == b.name && a.run == b.run && slices.Equal(a.ends, b.ends)
+}
+
+// Check returns an error unless the caller may upload the author's report. claim returns who holds a host's name.
+//
+// A report may be old. So it may have a name or addresses that the topology has since dropped, and be from an earlier run.
+func (a Author) Check(c *Caller, d *Directory, claim func(name string) Claim) error {
+	t := d.Topology
+	host, known := hostNamed(t, a.name)
+	for _, e := range a.ends {
+		owner, owned := hostAt(t, e.address)
+		receiver, received := hostAt(t, e.flipped)
+		switch {
+		case !owned || known && (owner == host || received && receiver == host):
+		case !known: // the host has been renamed
+			host, known = owner, true
+		default:
+			return fmt.Errorf("it is from %.100q, but speaks for %s, an address of %s", a.name, e.address, t.Devices[owner].Name)
+		}
+	}
+	if !known {
+		if !c.Shared() && !c.goesBy(a.name) {
+			return fmt.Errorf("it is from %.100q, but these credentials are for %s", a.name, c.Names[0])
+		}
+		return nil
+	}
+	own, err := d.Proves(c, host)
+	if own || err != nil {
+		return err
+	}
+	name := t.Devices[host].Name
+	if held := claim(name); held != (Claim{}) && (held.Own || held.Source != c.Source && held.Run != a.run) {
+		return fmt.Errorf("another agent is running as %s", name)
+	}
+	return nil
+}
+
+// Confine drops from a heartbeat the evidence whose own end is at another host.
+func Confine(hb *api.Heartbeat, t *topology.Topology, host topology.DeviceID) {
+	foreign := func(address netip.Addr) bool {
+		owner, owned := hostAt(t, address)
+		return owned && owner != host
+	}
+	hb.Warnings = slices.DeleteFunc(hb.Warnings, func(h api.Hit) bool { return foreign(h.Tuple.Dst) })
+	hb.Surveys = slices.DeleteFunc(hb.Surveys, func(s api.Survey) bool { return foreign(s.Tuple.Src) })
+	hb.Tallies = slices.DeleteFunc(hb.Tallies, func(tally api.Tally) bool { return foreign(tally.Addr) })
+}
