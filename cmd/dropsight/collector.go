@@ -38,6 +38,7 @@ func nodeFlags() []cli.Flag {
 		&cli.StringSliceFlag{Name: "peers", Usage: "every node, this one included, as `HOST:PORT,...`", DefaultText: "stand alone", Sources: env("peers")},
 		&cli.StringFlag{Name: "data", Usage: "keep the data in `DIR`", Required: true, TakesFile: true, Sources: env("data")},
 		credentialsFlag(),
+		&cli.StringFlag{Name: "agent-ca", Usage: "also admit agents with hosts' certificates from the authorities in `FILE`", TakesFile: true, Sources: env("agent-ca")},
 		&cli.BoolFlag{Name: "trust-disk", Usage: "go on although too few other nodes answer; saved reports are lost if this disk is out of date", Sources: env("trust-disk")},
 		&cli.StringFlag{Name: "record", Usage: "for debugging, write all that the locator is given to `DIR`, which grows without limit", TakesFile: true, Sources: env("record")},
 		&cli.BoolFlag{Name: "debug", Usage: "log elections and refused connections in detail", Sources: env("debug")},
@@ -49,6 +50,8 @@ func fleetFlags() []cli.Flag {
 		&cli.StringFlag{Name: "topology", Usage: "the topology `FILE`; without one, findings name five-tuples and hops but no port", TakesFile: true, Sources: env("topology")},
 		&cli.StringFlag{Name: "probe-net", Usage: "without a topology, probe each agent's address in this `PREFIX`", DefaultText: "the address it connects from", Sources: env("probe-net")},
 		&cli.StringFlag{Name: "profile", Usage: "standard or precise", Value: plan.Standard, Sources: env("profile")},
+		&cli.FloatFlag{Name: "max-mbit", Usage: "the most `MBIT`/s that any host sends, tests included", DefaultText: "as the profile needs", Sources: env("max-mbit")},
+		&cli.FloatFlag{Name: "critical-loss", Usage: "loss from this `FRACTION` of packets is critical, and less is a warning", Value: 0.0001, Sources: env("critical-loss")},
 		&cli.IntFlag{Name: "mtu", Usage: "the IP length of full-size probes, in `BYTES`", DefaultText: "1500", Sources: env("mtu")},
 		&cli.IntSliceFlag{Name: "classes", Usage: "the `DSCP` values to probe", DefaultText: "0", Sources: env("classes")},
 		&cli.Uint16Flag{Name: "probe-port", Usage: fmt.Sprintf("the first of the %d UDP ports that probes use", api.PortSpan), Value: api.DefaultPort, Sources: env("probe-port")},
@@ -92,7 +95,7 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 		Log:       slog.Default(),
 		Options: collector.Options{
 			Profile: cmd.String("profile"), MTU: cmd.Int("mtu"), Classes: cmd.IntSlice("classes"),
-			Port: cmd.Uint16("probe-port"), Tick: cmd.Duration("tick"), Train: cmd.Int("train"),
+			Port: cmd.Uint16("probe-port"), Tick: cmd.Duration("tick"), Train: cmd.Int("train"), MaxMbit: cmd.Float("max-mbit"),
 		},
 		Retention: store.Retention{
 			ReportAge: cmd.Duration("report-age"), ReportBytes: int64(cmd.Uint32("report-mib")) << 20,
@@ -104,6 +107,12 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 	}
 	if r := cfg.Retention; r.ReportAge <= 0 || r.ReportBytes == 0 || r.FindingAge <= 0 || r.FindingBytes == 0 {
 		return cfg, errors.New("--report-age, --report-mib, --finding-age and --finding-mib must be above zero")
+	}
+	if cfg.CriticalLoss = cmd.Float("critical-loss"); !(cfg.CriticalLoss > 0 && cfg.CriticalLoss <= 1) {
+		return cfg, errors.New("--critical-loss must be a fraction above 0 and up to 1, such as 0.0001 for 0.01%")
+	}
+	if cmd.IsSet("max-mbit") && cfg.Options.MaxMbit == 0 {
+		return cfg, errors.New("--max-mbit must be above zero; to stop all probes, use `dropsight pause`")
 	}
 	for _, peer := range cfg.Peers {
 		if err := collector.CheckAddress(peer); err != nil {
@@ -133,5 +142,10 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 	}
 	cfg.Extend = collector.OnCall(alerts)
 	cfg.Credentials, err = credentials(cmd, creds.Collector)
+	if path := cmd.String("agent-ca"); path != "" && err == nil {
+		if err := cfg.Credentials.TrustHosts(path); err != nil {
+			return cfg, fmt.Errorf("--agent-ca: %w", err)
+		}
+	}
 	return cfg, err
 }

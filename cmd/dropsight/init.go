@@ -13,11 +13,11 @@ import (
 const (
 	initDone = `Wrote to %s:
   collector.pem  for every collector
-  agent.pem      for every agent
+  agent.pem      for every agent, unless "dropsight issue" gives each host its own
   viewer.pem     to read findings
   operator.pem   to also acknowledge, silence and administer
   ca.crt         public, for browsers
-  authority.key  needed only to rotate: keep it off the fleet
+  authority.key  needed only to issue and rotate: keep it off the fleet
 `
 	rotateDone = "Wrote new credentials to %s. They work with the old ones.\nReplace every copy, then run this again with --retire.\n"
 	retireDone = "Wrote credentials to %s that refuse those from before the rotation.\nReplace every copy once more.\n"

@@ -50,6 +50,7 @@ func commands() []*cli.Command {
 
 		// Deploy.
 		initCommand(),
+		issueCommand(),
 		collectorCommand(),
 		agentCommand(),
 		doctorCommand(),
@@ -66,10 +67,13 @@ func commands() []*cli.Command {
 		// Operate.
 		ackCommand(),
 		silenceCommand(),
+		pauseCommand(),
+		resumeCommand(),
 		membersCommand(),
 		backupCommand(),
 		restoreCommand(),
 		rotateKeyCommand(),
+		revokeCommand(),
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/timeline"
+	"dropsight/internal/collector/wake"
 	"dropsight/internal/creds"
 	"dropsight/internal/topology"
 )
@@ -42,6 +43,8 @@ type Config struct {
 	// ProbeNet chooses among an agent's addresses when there is no topology.
 	ProbeNet  netip.Prefix
 	Retention store.Retention
+	// CriticalLoss is the loss rate from which a finding is critical, not a warning. Zero is the default.
+	CriticalLoss float64
 	// Record, if set, is a folder for the locator's inputs: see package record.
 	Record string
 
@@ -74,6 +77,9 @@ type Collector struct {
 
 	uploads    *ingest.Batcher[store.Records]
 	heartbeats *ingest.Batcher[*beat]
+
+	wakes       wake.Hub
+	directories directoryCache
 
 	leader  atomic.Pointer[Leader]
 	leaders signal // fires when leader is set

@@ -2,21 +2,30 @@ package collector
 
 import (
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/identity"
+	"dropsight/internal/collector/latency"
+	"dropsight/internal/topology"
 )
 
 // fleet is what one leader has heard from agents. Its times are on clock.Mono.
 type fleet struct {
-	mu       sync.Mutex
-	agents   map[string]*agent
-	since    time.Duration // from when silence counts: the leader has been listening without a break
-	arrivals time.Duration // when an agent was last heard for the first time
+	mu        sync.Mutex
+	agents    map[string]*agent
+	since     time.Duration // from when silence counts: the leader has been listening without a break
+	arrivals  time.Duration // when an agent was last heard for the first time
+	latency   *latency.Matrix
+	latencyOf *topology.Topology
+
+	// These have locks of their own.
+	claims    identity.Claims
+	claimed   chan struct{} // nudges saveClaims
+	strangers identity.Strangers
 }
 
 // agent is a host's last heartbeat.
@@ -26,8 +35,11 @@ type agent struct {
 	former    uint64        // the run before
 	began     time.Duration // when run was first heard
 	goodbye   bool
-	current   bool   // it probes by the orders of that moment
-	keys      string // the tag of the keys that it uses
+	current   bool // it probes by the orders of that moment
+	holds     holding
+	version   string
+	format    int
+	own       bool // it has credentials of its own
 	keysSince time.Duration
 	counters  api.Counters
 	spooled   int
@@ -36,12 +48,12 @@ type agent struct {
 }
 
 func newFleet(now time.Duration) *fleet {
-	return &fleet{agents: map[string]*agent{}, since: now, arrivals: now}
+	return &fleet{agents: map[string]*agent{}, since: now, arrivals: now, claimed: make(chan struct{}, 1)}
 }
 
 // note records a heartbeat. It returns false for one that the locator should not see:
 // one that a goodbye or a new run has overtaken, or one of a flood.
-func (f *fleet) note(name string, hb *api.Heartbeat, current bool, now time.Duration) bool {
+func (f *fleet) note(name string, hb *api.Heartbeat, current, own bool, now time.Duration) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	a := f.agents[name]
@@ -60,9 +72,15 @@ func (f *fleet) note(name string, hb *api.Heartbeat, current bool, now time.Dura
 	}
 	a.heard, a.run, a.goodbye, a.current = now, hb.Run, hb.Goodbye, current
 	a.counters, a.spooled, a.diskFull = hb.Counters, hb.Spooled, hb.DiskFull
-	if keys := hb.Assignment[strings.LastIndexByte(hb.Assignment, '-')+1:]; keys != a.keys {
-		a.keys, a.keysSince = fmt.Sprintf("%.16s", keys), now
+	a.format, a.own = formatOf(hb), own
+	if a.version != hb.Version {
+		a.version = fmt.Sprintf("%.64s", hb.Version)
 	}
+	holds := parseHolding(hb.Assignment)
+	if holds.keys != a.holds.keys {
+		a.keysSince = now
+	}
+	a.holds = holds
 	return a.pace.Allow() || hb.Goodbye
 }
 
@@ -71,6 +89,19 @@ func (f *fleet) forgive(now time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.since = now
+}
+
+func (f *fleet) listeningSince() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.since
+}
+
+// heard reports whether this leader has had a heartbeat from a host.
+func (f *fleet) heard(name string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.agents[name] != nil
 }
 
 // each calls visit for every host, with nil if it has not been heard. visit must not keep the agent.
@@ -94,6 +125,8 @@ func (f *fleet) state(o *orders, name string, now time.Duration) string {
 		return "starting" // it has yet to find the new leader
 	case a == nil || now-a.heard > 3*o.interval:
 		return "silent"
+	case a.holds.skips == pausedTag:
+		return "paused"
 	case a.current && a.counters.Sent > 0:
 		return "probing"
 	}

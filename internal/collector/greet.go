@@ -10,6 +10,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/identity"
 	"dropsight/internal/collector/ingest"
 	"dropsight/internal/topology"
 )
@@ -21,6 +22,8 @@ const (
 	// An agent that finds this spent gets its orders with a later heartbeat.
 	orderRate  = 64 << 20
 	orderBurst = 16 << 20
+	// An amendment with no more addresses than this is small enough never to wait.
+	freeSkips = 1000
 )
 
 func newOrderBudget() *rate.Limiter { return rate.NewLimiter(orderRate, orderBurst) }
@@ -35,7 +38,9 @@ func (l *Leader) answer(ctx context.Context, b *beat) answer {
 }
 
 func (l *Leader) hear(ctx context.Context, b *beat) (answer, error) {
-	if l.timeline.Now().Sub(b.At) > staleAfter {
+	// The reply's time comes before the orders are read, so that any later news wakes the agent.
+	now := l.timeline.Now()
+	if now.Sub(b.At) > staleAfter {
 		return answer{}, refuse(http.StatusTooManyRequests, "the heartbeat took too long to reach the leader")
 	}
 	o, err := l.currentOrders(ctx)
@@ -46,47 +51,95 @@ func (l *Leader) hear(ctx context.Context, b *beat) (answer, error) {
 	if err := ingest.Decode(b.Body, &hb); err != nil {
 		return answer{}, malformed(err)
 	}
-	if len(hb.Addresses) > 0 && o.enrols() {
-		if o, err = l.enrol(b.Source, &hb); err != nil {
-			return answer{}, err
+	g := greeting{orders: o, hb: &hb, size: len(b.Body), now: now}
+	if err := l.admit(&g, &identity.Caller{Holder: b.Holder, Source: b.Source}); err != nil {
+		if status := statusOf(err); status == http.StatusForbidden || status == http.StatusNotFound || status == http.StatusConflict {
+			l.fleet.strangers.Refused(b.Source, &hb, err, clock.Mono(), clock.Wall())
 		}
-	}
-	host, err := o.identify(&hb)
-	if err != nil {
 		return answer{}, err
 	}
-	return l.greet(o, host, &hb, len(b.Body))
+	l.fleet.strangers.Admitted(b.Source, &hb)
+	return l.greet(&g)
 }
 
-// greet takes note of a heartbeat of the given size, and gives the orders that its agent lacks.
-func (l *Leader) greet(o *orders, host topology.DeviceID, hb *api.Heartbeat, size int) (a answer, err error) {
-	reply := api.HeartbeatReply{Name: o.nameOf(host), Interval: o.interval}
-	current := o.plan != nil && hb.Assignment == o.version(host)
-	reserved := 0.0 // for agents that cannot probe at all yet
-	if hb.Assignment != "" {
-		reserved = orderBurst / 2
-	}
-	if o.plan != nil && !hb.Goodbye && l.orderBudget.Tokens() > reserved {
-		if !current {
-			reply.Assignment = o.assignment(host)
+// greeting is a heartbeat that the leader is answering.
+type greeting struct {
+	*orders
+	hb   *api.Heartbeat
+	size int // in bytes
+	now  api.Instant
+	host topology.DeviceID
+	own  bool // it came with that host's credentials
+}
+
+// admit finds the heartbeat's host, and refuses a caller that may not speak for it.
+func (l *Leader) admit(g *greeting, caller *identity.Caller) error {
+	_, err := l.directoryFor(caller)
+	if err == nil && len(g.hb.Addresses) > 0 && g.enrols() {
+		if !caller.Shared() {
+			g.hb.Hostname = caller.Names[0]
 		}
-		if version := o.plan.Roster().Version; hb.Roster != version {
-			a.Roster, a.roster = version, o.roster
-		}
+		g.orders, err = l.enrol(caller.Source, g.hb)
 	}
-	if o.Hosts[reply.Name].absent() && !hb.Goodbye {
+	if err == nil {
+		g.host, err = g.identify(g.hb)
+	}
+	if err == nil {
+		g.own, err = l.claim(g.orders, g.host, caller, g.hb)
+	}
+	return err
+}
+
+// greet takes note of a heartbeat, and gives the orders that its agent lacks.
+func (l *Leader) greet(g *greeting) (a answer, err error) {
+	hb := g.hb
+	reply := api.HeartbeatReply{Now: g.now, Name: g.nameOf(g.host), Interval: g.interval}
+	current := false
+	// The orders for another format would have it probe peers that cannot hear it.
+	planned := g.Formats.of(reply.Name)
+	misfit := planned != 0 && planned != formatOf(hb)
+	if g.plan != nil && !hb.Goodbye && !misfit {
+		current = l.giveOrders(g, &reply, &a)
+	}
+	if (misfit || g.Hosts[reply.Name].absent()) && !hb.Goodbye {
 		reply.Interval = eagerInterval
 		defer nudge(l.replan)
 	}
-	reply.Now = l.timeline.Now()
-	if l.fleet.note(reply.Name, hb, current, clock.Mono()) {
-		l.analysis.hear(heard{reply.Name, hb, reply.Now}, size)
+	identity.Confine(hb, g.topology, g.host)
+	if l.fleet.note(reply.Name, hb, current, g.own, clock.Mono()) {
+		if len(hb.RoundTrips) > 0 && g.plan != nil && hb.Roster == g.plan.Roster().Version {
+			l.fleet.roundTrips(g.orders).Add(g.host, hb.RoundTrips, clock.Mono())
+		}
+		l.analysis.hear(heard{reply.Name, hb, reply.Now}, g.size)
 	}
-	if a.Reply, err = api.Marshal(&reply); reply.Assignment != nil || a.roster != nil {
+	if a.Reply, err = api.Marshal(&reply); reply.Assignment != nil || reply.Amendment != nil || a.roster != nil {
 		// Every assignment comes from here, but a roster from the agent's own node.
 		l.orderBudget.ReserveN(time.Now(), len(a.Reply)+len(a.roster)/len(l.node.Members()))
 	}
 	return a, err
+}
+
+// giveOrders adds what the agent lacks, as far as the budget allows. It reports whether the agent's assignment is current.
+func (l *Leader) giveOrders(g *greeting, reply *api.HeartbeatReply, a *answer) (current bool) {
+	amendable := g.hb.Version != ""
+	held, wanted, skips := parseHolding(g.hb.Assignment), g.version(g.host, amendable), g.skipsOf(g.host)
+	amended := holding{held.plan, wanted.skips, held.keys}
+
+	// Agents that can go on probing leave half of the budget to those that are starting, pausing or resuming.
+	spare := l.orderBudget.Tokens()
+	whole := spare > orderBurst/2 || spare > 0 && (held == holding{} || (held.skips == pausedTag) != g.paused[g.host])
+	amendable = amendable && held != holding{} && (spare > 0 || len(skips.addresses) <= freeSkips)
+	switch {
+	case held == wanted:
+	case amendable && held != amended && (amended == wanted || !whole):
+		reply.Amendment = &api.Amendment{Of: g.hb.Assignment, Version: amended.String(), Paused: g.paused[g.host], Absent: skips.addresses}
+	case whole:
+		reply.Assignment = g.assignment(g.host, g.hb.Version != "")
+	}
+	if version := g.plan.Roster().Version; whole && g.hb.Roster != version {
+		a.Roster, a.roster = version, g.roster
+	}
+	return held == wanted
 }
 
 // identify finds an agent's host by its addresses if it gives them, and otherwise by the name that it was told.

@@ -13,6 +13,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/creds"
 )
 
 // staleAfter is the age at which a heartbeat no longer tells the state of its agent.
@@ -20,9 +21,10 @@ const staleAfter = time.Second
 
 // beat is a heartbeat on its way to the leader.
 type beat struct {
-	Body   []byte      // an api.Heartbeat as CBOR
-	Source netip.Addr  // where it came from
-	At     api.Instant // when
+	Body   []byte       // an api.Heartbeat as CBOR
+	Source netip.Addr   // where it came from
+	At     api.Instant  // when
+	Holder creds.Holder // of the credentials that it came with
 
 	answer answer
 }
@@ -50,8 +52,8 @@ type answers struct {
 }
 
 func (c *Collector) serveHeartbeat(w http.ResponseWriter, r *http.Request) error {
-	source, _ := netip.ParseAddrPort(r.RemoteAddr)
-	b := &beat{Source: source.Addr().Unmap(), At: c.timeline.Now()}
+	caller := callerOf(r)
+	b := &beat{Source: caller.Source, At: c.timeline.Now(), Holder: caller.Holder}
 	release, err := c.gate.Admit(w, r, api.MaxUpload, func(body []byte) (err error) {
 		if b.Body = body; !isCBOR(r) {
 			b.Body, err = heartbeatFromJSON(body)

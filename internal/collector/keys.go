@@ -55,10 +55,9 @@ func (f *fleet) laggards(o *orders, now time.Duration) (names []string) {
 	if o.Keys.Phase == api.KeySteady || o.plan == nil {
 		return nil
 	}
-	tag := o.Keys.tag()
 	f.each(o, func(name string, a *agent) {
 		state := f.state(o, name, now)
-		reached := a != nil && a.keys == tag && (o.Keys.Phase == api.KeyAccepting || now-a.keysSince > keyLinger)
+		reached := a != nil && a.holds.keys == o.keyTag && (o.Keys.Phase == api.KeyAccepting || now-a.keysSince > keyLinger)
 		excused := state == "never-seen" || state == "stopped" || state == "silent" && o.Keys.Forced
 		if !reached && !excused {
 			names = append(names, name)

@@ -58,8 +58,6 @@ func (s *settings) retire(digest string, loaded api.Instant) {
 	}
 }
 
-func (o Options) digest() string { return digest(fmt.Append(nil, o)) }
-
 // LastChange returns when a file was last written or moved into place, or the zero time if that is not known.
 func LastChange(path string) time.Time {
 	var info unix.Stat_t

@@ -1,7 +1,6 @@
 package collector
 
 import (
-	"fmt"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -25,31 +24,34 @@ type orders struct {
 	hosts    []topology.DeviceID
 	interval time.Duration
 
-	inputs    plan.Options
-	plan      *plan.Plan // nil while there is nobody to probe
-	roster    []byte     // as CBOR
-	skipped   []netip.Addr
-	qualifier string // makes a version of the plan's into one of an assignment
+	inputs plan.Options
+	plan   *plan.Plan // nil while there is nobody to probe
+	roster []byte     // as CBOR
+	paused map[topology.DeviceID]bool
+	skips  map[int]skipList // by probe format
+	keyTag string
 }
 
 // newOrders plans, unless the previous plan had the same inputs. If it fails, it returns orders without a plan.
 func newOrders(s settings, previous *orders) (o *orders, err error) {
-	o = &orders{settings: s, hosts: hostsOf(s.topology), inputs: s.Options.plan()}
+	o = &orders{settings: s, hosts: hostsOf(s.topology), inputs: s.Options.plan(), paused: s.Pauses.Hosts(s.topology), keyTag: s.Keys.tag()}
 	o.interval = min(max(time.Duration(len(o.hosts))*time.Second/heartbeatsPerSecond, minInterval), maxInterval)
 	if s.topology == nil || s.Flat && len(o.hosts) < 2 {
 		return o, nil
 	}
 	o.inputs.Background, o.inputs.Unmapped = s.Background, s.Flat
+	// A fleet that is paused as a whole keeps its plan, so that it can resume at once.
+	unprobed, partly := map[topology.DeviceID]bool{}, len(o.paused) < len(o.hosts)
 	for _, host := range o.hosts {
-		switch s.Hosts[o.nameOf(host)] {
-		case gone, stopped, missing:
-			o.skipped = append(o.skipped, s.topology.Probed(host)...)
-			fallthrough
-		case silent:
+		p := s.Hosts[o.nameOf(host)]
+		if p.absent() && p != silent || partly && o.paused[host] {
+			unprobed[host] = true
+		}
+		if unprobed[host] || p == silent {
 			o.inputs.Absent = append(o.inputs.Absent, host)
 		}
 	}
-	o.qualifier = fmt.Sprintf("-%.6s-%s", digest(fmt.Append(nil, o.skipped)), s.Keys.tag())
+	o.listSkips(unprobed)
 
 	if previous.plan != nil && s.topology == previous.topology && reflect.DeepEqual(o.inputs, previous.inputs) {
 		o.plan, o.roster = previous.plan, previous.roster
@@ -85,11 +87,25 @@ func (o *orders) named(name string) (topology.DeviceID, bool) {
 	return o.topology.Named(name)
 }
 
-func (o *orders) version(host topology.DeviceID) string { return o.plan.Version(host) + o.qualifier }
+// patience is how long a host may be silent before the plan does without it.
+func (o *orders) patience() time.Duration { return max(absentAfterSilence, 5*o.interval) }
 
-func (o *orders) assignment(host topology.DeviceID) *api.Assignment {
+// version is that of a host's assignment. An agent that does not know of pauses is paused by a plan without peers.
+func (o *orders) version(host topology.DeviceID, knowsPauses bool) holding {
+	if o.paused[host] && !knowsPauses {
+		return holding{"none", pausedTag, o.keyTag}
+	}
+	return holding{o.plan.Version(host), o.skipsOf(host).tag, o.keyTag}
+}
+
+func (o *orders) assignment(host topology.DeviceID, knowsPauses bool) *api.Assignment {
 	a := o.plan.Assignment(host)
-	a.Version, a.Keys, a.Absent = o.version(host), o.Keys.Keys, o.skipped
+	a.Version, a.Keys, a.Absent, a.Paused = o.version(host, knowsPauses).String(), o.Keys.Keys, o.skipsOf(host).addresses, o.paused[host]
+	if a.Paused && !knowsPauses {
+		for i := range a.Sources {
+			a.Sources[i].Shares = nil
+		}
+	}
 	return &a
 }
 

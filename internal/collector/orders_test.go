@@ -107,7 +107,7 @@ func TestAbsenceMustLast(t *testing.T) {
 	at := func(now time.Duration, want map[string]presence, beating ...string) *orders {
 		t.Helper()
 		for _, name := range beating {
-			f.note(name, &api.Heartbeat{}, true, now)
+			f.note(name, &api.Heartbeat{}, true, false, now)
 		}
 		var err error
 		if o, err = newOrders(s, o); err == nil {
@@ -122,14 +122,14 @@ func TestAbsenceMustLast(t *testing.T) {
 	type hosts = map[string]presence
 	first := at(10*time.Minute, hosts{})
 	at(11*time.Minute, hosts{"a": present, "b": present}, "a", "b")
-	if o := at(11*time.Minute+50*time.Second, hosts{"a": present, "b": present, "c": present}, "a", "b", "c"); o.version(0) != first.version(0) {
+	if o := at(11*time.Minute+50*time.Second, hosts{"a": present, "b": present, "c": present}, "a", "b", "c"); o.version(0, true) != first.version(0, true) {
 		t.Error("the plan changed while the fleet was starting")
 	}
-	if o := at(13*time.Minute, hosts{"a": present, "b": present, "c": silent, "d": missing}, "a", "b"); len(o.inputs.Absent) != 2 || len(o.assignment(0).Absent) != 1 {
-		t.Errorf("the plan does without %v, and peers skip %v", o.inputs.Absent, o.assignment(0).Absent)
+	if o := at(13*time.Minute, hosts{"a": present, "b": present, "c": silent, "d": missing}, "a", "b"); len(o.inputs.Absent) != 2 || len(o.assignment(0, true).Absent) != 1 {
+		t.Errorf("the plan does without %v, and peers skip %v", o.inputs.Absent, o.assignment(0, true).Absent)
 	}
 	at(15*time.Minute, hosts{"a": present, "b": present, "c": silent, "d": missing})
-	f.note("b", &api.Heartbeat{Goodbye: true}, true, 15*time.Minute)
+	f.note("b", &api.Heartbeat{Goodbye: true}, true, false, 15*time.Minute)
 	at(15*time.Minute+time.Second, hosts{"a": present, "b": present, "c": silent, "d": present}, "a", "b", "d")
 	at(4*time.Hour, hosts{"a": present, "b": stopped, "c": gone, "d": present}, "a", "d")
 
@@ -144,7 +144,7 @@ func TestAbsenceMustLast(t *testing.T) {
 	// The whole fleet falls silent within one heartbeat.
 	cutOff = nil
 	all := hosts{"a": present, "b": present, "c": present, "d": present}
-	f.note("b", &api.Heartbeat{Run: 1}, true, 9*time.Hour)
+	f.note("b", &api.Heartbeat{Run: 1}, true, false, 9*time.Hour)
 	at(9*time.Hour, all, "a", "c", "d")
 	at(9*time.Hour+time.Second/2, all, "a", "c", "d")
 	at(9*time.Hour+absentAfterSilence, all)
@@ -171,7 +171,7 @@ func TestAHostThatItsPeersHearReturnsToThePlan(t *testing.T) {
 }
 
 func TestBackgroundRisesAtOnceAndFallsLate(t *testing.T) {
-	var water tide
+	var water peakHold
 	high := water.follow(0, 1e-5, time.Second)
 	if high < 1e-5/2 || water.follow(high, 0, time.Minute) != high || water.follow(high, 0, 11*time.Minute) >= high {
 		t.Errorf("planned for %g", high)

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"maps"
+	"sync"
 	"time"
 
 	"dropsight/internal/clock"
@@ -43,7 +44,7 @@ func (f *fleet) presences(o *orders, cutOff map[string]bool, now time.Duration) 
 	next := make(map[string]presence, len(o.Hosts))
 	live := 0
 	var fallen []string
-	patience := max(absentAfterSilence, 5*o.interval)
+	patience := o.patience()
 	f.each(o, func(name string, a *agent) {
 		p, quiet := o.Hosts[name], now-f.since
 		if a != nil {
@@ -80,10 +81,10 @@ func (f *fleet) presences(o *orders, cutOff map[string]bool, now time.Duration) 
 	return next
 }
 
-// tide follows the measured background upward at once, and downward only after a while.
-type tide struct{ high time.Duration } // when the planned background was last called for
+// peakHold follows the measured background upward at once, and downward only after a while.
+type peakHold struct{ high time.Duration } // when the planned background was last called for
 
-func (t *tide) follow(planned, measured float64, now time.Duration) float64 {
+func (t *peakHold) follow(planned, measured float64, now time.Duration) float64 {
 	settled := plan.Settle(planned, measured)
 	if settled < planned && now-t.high < lowerAfter {
 		return planned
@@ -101,7 +102,10 @@ func (l *Leader) govern() {
 		return
 	}
 	close(l.planned)
-	background := tide{clock.Mono()}
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	helpers.Go(l.saveClaims)
+	background := peakHold{clock.Mono()}
 	for before := clock.Mono(); pause(l.ctx, governPeriod, l.replan); before = clock.Mono() {
 		now := clock.Mono()
 		if now-before > governPeriod+stall {
@@ -112,6 +116,7 @@ func (l *Leader) govern() {
 			if hosts := l.fleet.presences(o, found.cutOff, now); !maps.Equal(hosts, s.Hosts) {
 				s.Hosts = hosts
 			}
+			s.Formats = l.fleet.formats(o, s.Hosts)
 			if found.warm {
 				s.Background = background.follow(s.Background, found.background, now)
 			}

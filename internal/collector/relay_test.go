@@ -96,7 +96,7 @@ func TestHeartbeatsThatWereHeldUpChangeNothing(t *testing.T) {
 		at    time.Duration
 		heard bool
 	}{{1, time.Minute, true}, {2, time.Minute, true}, {1, time.Minute + staleAfter, false}, {1, 2 * time.Minute, true}} {
-		if f.note("a", &api.Heartbeat{Run: step.run}, true, step.at) != step.heard {
+		if f.note("a", &api.Heartbeat{Run: step.run}, true, false, step.at) != step.heard {
 			t.Errorf("heartbeat %d: want heard to be %v", i, step.heard)
 		}
 	}

@@ -14,7 +14,7 @@ func TestOnlyAnUnlabelledRestartIsLabelledByTheNextLeader(t *testing.T) {
 	checkIn := func(ids map[string]uint64) {
 		c.eventually("the runs are saved", func() bool {
 			for name, id := range ids {
-				c.beat(api.Heartbeat{Name: name, Run: id})
+				c.beat(api.Heartbeat{Name: name, Run: id, Previous: id % 10})
 			}
 			_, l := c.leader()
 			saved, _ := view(l, func(tx *kv.Tx) (*runs, error) { return readRuns(tx, l.orders.Load()), nil })

@@ -33,6 +33,7 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 func (c *Collector) routes() {
 	c.handleAgent("POST "+api.PathHeartbeat, c.serveHeartbeat)
 	c.handleAgent("POST "+api.PathReports, c.serveUpload)
+	c.fleetRoutes()
 
 	c.HandleLeader("GET "+api.PathReports, creds.Viewer, (*Leader).serveReports)
 	c.HandleLeader("GET "+api.PathFindings, creds.Viewer, (*Leader).serveFindings)

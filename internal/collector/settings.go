@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"time"
 
+	"dropsight/internal/collector/pauses"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
@@ -29,10 +30,20 @@ type Options struct {
 	Port    uint16        `json:"port,omitempty"`
 	Tick    time.Duration `json:"tick,omitempty"`
 	Train   int           `json:"train,omitempty"`
+	MaxMbit float64       `json:"max_mbit,omitempty"`
 }
 
 func (o Options) plan() plan.Options {
-	return plan.Options{Profile: o.Profile, MTU: o.MTU, Classes: o.Classes, Port: o.Port, Tick: o.Tick, Train: o.Train}
+	return plan.Options{Profile: o.Profile, MTU: o.MTU, Classes: o.Classes, Port: o.Port, Tick: o.Tick, Train: o.Train, MaxMbit: o.MaxMbit}
+}
+
+// digest is saved. So an option that is not set leaves it as it was before there was such an option.
+func (o Options) digest() string {
+	text := fmt.Appendf(nil, "{%v %v %v %v %v %v}", o.Profile, o.MTU, o.Classes, o.Port, o.Tick, o.Train)
+	if o.MaxMbit != 0 {
+		text = fmt.Append(text, o.MaxMbit)
+	}
+	return digest(text)
 }
 
 // settings are all that decides the agents' orders. They are replicated, so every leader gives the same ones.
@@ -47,6 +58,8 @@ type settings struct {
 	Background float64             `json:"background"`
 	Hosts      map[string]presence `json:"hosts"`
 	Keys       keyring             `json:"keys"`
+	Pauses     pauses.Set          `json:"pauses,omitempty"`
+	Formats    probeFormats        `json:"formats,omitzero"`
 }
 
 func (s *settings) setTopology(t *topology.Topology, flat bool) {

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,12 +23,14 @@ func (l *Leader) Status(ctx context.Context) (*api.Status, error) {
 	s := &api.Status{
 		Leader: l.cfg.Address, Agents: make([]api.AgentStatus, 0, len(o.hosts)), Profile: o.Options.Profile,
 		Background: found.background, Notices: slices.Concat(l.notices(o), found.notices),
+		Pauses: o.Pauses, Versions: map[string]int{}, Strangers: l.fleet.strangers.List(clock.Mono()),
 	}
 	if s.Stored, err = l.stored(ctx); err != nil {
 		return nil, err
 	}
 	if o.plan != nil {
-		s.Profile = o.plan.Options.Profile
+		s.Profile, s.MaxMbit = o.plan.Options.Profile, o.plan.MaxMbit
+		s.Unwatched, s.Notices = noteUnwatched(o, &found, s.Notices)
 	}
 	for _, m := range l.raft.Members() {
 		s.Collectors = append(s.Collectors, api.CollectorStatus{Address: m.Address, Role: roleOf(m), Index: m.Index})
@@ -37,6 +40,10 @@ func (l *Leader) Status(ctx context.Context) (*api.Status, error) {
 		status := api.AgentStatus{Name: name, State: l.fleet.state(o, name, now)}
 		if a != nil {
 			status.LastSeen, status.Counters, status.Spooled, status.DiskFull = wall.Add(a.heard-now), a.counters, a.spooled, a.diskFull
+			status.Version, status.Format, status.OwnCredentials = a.version, a.format, a.own
+			if status.State != "silent" && status.State != "stopped" {
+				s.Versions[cmp.Or(a.version, "unstated")]++
+			}
 		}
 		s.Agents = append(s.Agents, status)
 	})
@@ -63,6 +70,10 @@ func (l *Leader) notices(o *orders) []string {
 	if o.enrols() {
 		notices = append(notices, "there is no topology, so findings give five-tuples and hops but name no port")
 	}
+	if others := len(o.Formats.Others); others > 0 {
+		notices = append(notices, fmt.Sprintf("agents with different probe formats do not probe each other, and %d differ from the usual format %d: finish the upgrade",
+			others, o.Formats.Usual))
+	}
 	if waiting := l.fleet.laggards(o, clock.Mono()); len(waiting) > 0 {
 		some := strings.Join(waiting[:min(len(waiting), 5)], ", ")
 		notices = append(notices, fmt.Sprintf("the rotation of the probe key waits for %d agents, such as %s", len(waiting), some))
@@ -81,14 +92,46 @@ func (l *Leader) Fabric(ctx context.Context) (*api.Fabric, error) {
 	if o.plan == nil {
 		return f, nil
 	}
+	found := l.analysis.latest()
 	f.Target = o.plan.Target
 	for _, d := range o.topology.Devices {
 		f.Devices = append(f.Devices, api.FabricDevice{Name: d.Name, Tier: d.Tier})
 	}
 	for id := range topology.LinkID(len(o.topology.Links)) {
-		f.Ports = append(f.Ports, api.FabricPort{Link: o.topology.API(id), Rate: o.plan.Load(id), Floor: o.plan.Floor(id)})
+		rate, unwatched := measure(o, &found, id)
+		f.Ports = append(f.Ports, api.FabricPort{
+			Link: o.topology.API(id), Rate: rate, PlannedRate: o.plan.Load(id), Unwatched: unwatched, Floor: o.plan.FloorAt(rate),
+		})
 	}
 	return f, nil
+}
+
+// measure returns the probes/s that cross a link, and whether it is known that none do. o must have a plan.
+func measure(o *orders, found *overview, link topology.LinkID) (rate float64, unwatched bool) {
+	const trickle = 0.01 // of the planned rate; a measured rate fades rather than ends
+	switch {
+	case len(o.paused) == len(o.hosts):
+		return 0, true
+	case len(found.rates) != len(o.topology.Links):
+		return 0, o.plan.Load(link) == 0
+	}
+	return found.rates[link], found.rates[link] <= trickle*o.plan.Load(link)
+}
+
+// noteUnwatched counts the links that carry no probes although the plan sends some, and adds a notice if there are any.
+func noteUnwatched(o *orders, found *overview, notices []string) (int, []string) {
+	count, first := 0, topology.LinkID(0)
+	for id := range topology.LinkID(len(o.topology.Links)) {
+		if _, unwatched := measure(o, found, id); unwatched && o.plan.Load(id) > 0 && len(o.paused) < len(o.hosts) {
+			if count++; count == 1 || o.topology.HostLink(first) && !o.topology.HostLink(id) {
+				first = id
+			}
+		}
+	}
+	if count > 0 {
+		notices = append(notices, fmt.Sprintf("%d links are unwatched, because no probes cross them, such as %s", count, o.topology.API(first)))
+	}
+	return count, notices
 }
 
 // RackLoss returns the racks and the recent loss between them, as of about a second ago.

@@ -22,9 +22,13 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 			c.stats.refused.Add(1)
 		}
 	}()
+	allow, err := c.reportCheck(r)
+	if err != nil {
+		return err
+	}
 	var u ingest.Upload
 	release, err := c.gate.Admit(w, r, api.MaxUpload, func(body []byte) (err error) {
-		u, err = ingest.ParseUpload(body, isCBOR(r), func(*api.Report) error { return nil })
+		u, err = ingest.ParseUpload(body, isCBOR(r), allow)
 		return err
 	})
 	if err != nil {

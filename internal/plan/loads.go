@@ -10,7 +10,10 @@ func (p *Plan) Load(l topology.LinkID) float64 { return p.loads[l] }
 func (p *Plan) Reserve(l topology.LinkID) float64 { return p.reserves[l] }
 
 // Floor returns the smallest share of packets whose loss for 2 s the link reliably shows. It is 1 if there is none.
-func (p *Plan) Floor(l topology.LinkID) float64 { return floor(p.loads[l], p.Options.Background) }
+func (p *Plan) Floor(l topology.LinkID) float64 { return p.FloorAt(p.loads[l]) }
+
+// FloorAt is Floor for a link that so many probes/s cross.
+func (p *Plan) FloorAt(load float64) float64 { return floor(load, p.Options.Background) }
 
 func (pt *port) load(flows []flow) (sum float64) {
 	for _, fd := range pt.feeds {

@@ -53,6 +53,9 @@ func (c *Conns) Capacity() int { return int(c.files * 3 / 4) }
 // crowded reports whether a new agent must hang up after one reply. So a node serves more of them than it has files for.
 func (c *Conns) crowded() bool { return c.open.Load() > c.files-max(c.files/10, min(c.files/2, 256)) }
 
+// Spare reports whether there is room for a connection that the agents can do without.
+func (c *Conns) Spare() bool { return c.open.Load() <= c.files/2 }
+
 // Open returns how many connections are open.
 func (c *Conns) Open() int64 { return c.open.Load() }
 

@@ -9,25 +9,17 @@ import (
 	"dropsight/internal/topology"
 )
 
-// Author is who a report says that it is from.
-type Author struct {
-	name string
-	run  uint64
-	ends []end
-}
-
-// end is the author's end of a five-tuple.
+// end is the reporting agent's end of a five-tuple.
 type end struct {
 	address netip.Addr
 	flipped netip.Addr // what a corrupt probe carried instead, which may have sent it to another host
 }
 
-// AuthorOf returns a report's name, and every address that it treats as its agent's.
-func AuthorOf(r *api.Report) Author {
-	a := Author{name: r.Agent, run: r.ID.Run}
+// ownEnds returns every address that a report treats as its agent's.
+func ownEnds(r *api.Report) (ends []end) {
 	add := func(e end) {
-		if len(a.ends) == 0 || a.ends[len(a.ends)-1] != e {
-			a.ends = append(a.ends, e)
+		if len(ends) == 0 || ends[len(ends)-1] != e {
+			ends = append(ends, e)
 		}
 	}
 	for i := range r.Hits {
@@ -54,7 +46,7 @@ func AuthorOf(r *api.Report) Author {
 	for _, tally := range r.Tallies {
 		add(end{address: tally.Addr})
 	}
-	return a
+	return ends
 }
 
 // flippedDst returns the destination that a corrupt probe arrived with, if that was hit.
@@ -75,18 +67,13 @@ func flippedDst(h *api.Hit) (address netip.Addr) {
 	return address
 }
 
-// Same reports whether Check would say the same of both.
-func (a Author) Same(b Author) bool {
-	return a.name == b.name && a.run == b.run && slices.Equal(a.ends, b.ends)
-}
-
-// Check returns an error unless the caller may upload the author's report. claim returns who holds a host's name.
+// CheckReport returns an error unless the caller may upload the report. claim returns who holds a host's name.
 //
 // A report may be old. So it may have a name or addresses that the topology has since dropped, and be from an earlier run.
-func (a Author) Check(c *Caller, d *Directory, claim func(name string) Claim) error {
+func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string) Claim) error {
 	t := d.Topology
-	host, known := hostNamed(t, a.name)
-	for _, e := range a.ends {
+	host, known := hostNamed(t, r.Agent)
+	for _, e := range ownEnds(r) {
 		owner, owned := hostAt(t, e.address)
 		receiver, received := hostAt(t, e.flipped)
 		switch {
@@ -94,12 +81,12 @@ func (a Author) Check(c *Caller, d *Directory, claim func(name string) Claim) er
 		case !known: // the host has been renamed
 			host, known = owner, true
 		default:
-			return fmt.Errorf("it is from %.100q, but speaks for %s, an address of %s", a.name, e.address, t.Devices[owner].Name)
+			return fmt.Errorf("it is from %.100q, but speaks for %s, an address of %s", r.Agent, e.address, t.Devices[owner].Name)
 		}
 	}
 	if !known {
-		if !c.Shared() && !c.goesBy(a.name) {
-			return fmt.Errorf("it is from %.100q, but these credentials are for %s", a.name, c.Names[0])
+		if !c.Shared() && !c.goesBy(r.Agent) {
+			return fmt.Errorf("it is from %.100q, but these credentials are for %s", r.Agent, c.Names[0])
 		}
 		return nil
 	}
@@ -108,7 +95,7 @@ func (a Author) Check(c *Caller, d *Directory, claim func(name string) Claim) er
 		return err
 	}
 	name := t.Devices[host].Name
-	if held := claim(name); held != (Claim{}) && (held.Own || held.Source != c.Source && held.Run != a.run) {
+	if held := claim(name); held != (Claim{}) && (held.Own || held.Source != c.Source && held.Run != r.ID.Run) {
 		return fmt.Errorf("another agent is running as %s", name)
 	}
 	return nil

@@ -18,6 +18,7 @@ const (
 	// The pairs of racks share sampleBudget samples of two bytes, within these bounds for each.
 	sampleBudget              = 32 << 20
 	leastSamples, mostSamples = 4, 4096
+	pooledSamples             = 1024 // for each rack
 	// A sample is stored as its logarithm, in steps of 0.03%.
 	stepsPerOctave = 2000
 )
@@ -40,7 +41,7 @@ type row struct {
 	pairs   []series
 	samples []uint16 // the pairs' rings, one after another
 	all     series   // to every other rack
-	pooled  [mostSamples]uint16
+	pooled  [pooledSamples]uint16
 }
 
 // series describes a ring of the latest samples. Its counts are for the present period and the one before.

@@ -15,11 +15,6 @@ import (
 // A host goes by its own order, or else is paused if any of its ToRs is, or else goes by its ToRs' or the fleet's.
 type Set []api.Pause
 
-// Fleet reports whether the whole fleet is paused, without exception.
-func (s Set) Fleet() bool {
-	return s.fleetOrder() && !slices.ContainsFunc(s, func(p api.Pause) bool { return p.Resumed })
-}
-
 func (s Set) fleetOrder() bool {
 	return slices.ContainsFunc(s, func(p api.Pause) bool { return p.Device == "" })
 }

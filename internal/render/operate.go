@@ -1,0 +1,64 @@
+package render
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"dropsight/internal/api"
+)
+
+// Pauses writes which hosts are paused, and which agents do not know it yet.
+func Pauses(w io.Writer, s *api.PauseStatus) error {
+	p := newPage()
+	p.row(fmt.Sprintf("%d of %s paused.", s.Paused, count(s.Hosts, "host")))
+	if s.Waiting.Count > 0 {
+		p.row("Yet to follow: " + someOf(s.Waiting.Some, s.Waiting.Count) + ".")
+	}
+	if s.Silent.Count > 0 {
+		p.row("Silent, and unchanged until they check in: " + someOf(s.Silent.Some, s.Silent.Count) + ".")
+	}
+	p.pauses(s.Pauses)
+	return p.writeTo(w)
+}
+
+func (p *page) pauses(pauses []api.Pause) {
+	p.section("Pauses", len(pauses), func(i int) []any {
+		order, state := pauses[i], "paused"
+		if order.Resumed {
+			state = "probing, as an exception"
+		}
+		return []any{cmp.Or(order.Device, "the fleet"), state, seconds(order.Since), order.By, order.Note}
+	}, "DEVICE", "STATE", "SINCE", "BY", "NOTE")
+}
+
+// someOf names the first few of so many.
+func someOf(names []string, total int) string {
+	const named = 5
+	names = names[:min(len(names), named)]
+	if total > len(names) {
+		return strings.Join(names, ", ") + " and " + count(total-len(names), "other")
+	}
+	return strings.Join(names, ", ")
+}
+
+// Revocations writes the credentials that are shut out.
+func Revocations(w io.Writer, list []api.Revocation) error {
+	p := newPage()
+	if len(list) == 0 {
+		p.row("Nothing is revoked.")
+	} else {
+		p.row("REVOKED", "AT", "BY", "NOTE")
+	}
+	for _, r := range list {
+		what := "every agent.pem"
+		if r.Host != "" {
+			what = "all issued to " + r.Host + " until then"
+		} else if r.Certificate != "" {
+			what = "certificate " + r.Certificate
+		}
+		p.row(what, seconds(r.At), r.By, r.Note)
+	}
+	return p.writeTo(w)
+}
