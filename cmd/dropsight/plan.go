@@ -45,8 +45,8 @@ func planCommand() *cli.Command {
 			if err := show(cmd, summary, nil, render.Plan); err != nil || len(summary.Unprobed) == 0 {
 				return err
 			}
-			return fmt.Errorf("the plan leaves out %d of %d hosts, such as %s: give each an address, a cable and a peer, or remove it",
-				len(summary.Unprobed), len(summary.Unprobed)+summary.Hosts, summary.Unprobed[0])
+			return fmt.Errorf("the plan leaves out %d of %d hosts, such as %s: %s",
+				len(summary.Unprobed), len(summary.Unprobed)+summary.Hosts, summary.Unprobed[0], summary.WhyUnprobed[summary.Unprobed[0]])
 		},
 	}
 }

@@ -19,7 +19,7 @@ func TestPlanFailsIfItLeavesAHostOut(t *testing.T) {
 	o.run("plan --max-mbit 10 whole.csv", "no host ever sends over 10 Mbit/s")
 	o.run("plan --json whole.csv", "\"uncrossed_switches\": [\n    \"border\"")
 	for _, args := range []string{"plan part.csv", "plan --json part.csv"} {
-		if out, err := o.try(t.Context(), args); err == nil || !strings.Contains(err.Error(), "leaves out 1 of 3 hosts, such as c") || out == "" {
+		if out, err := o.try(t.Context(), args); err == nil || !strings.Contains(err.Error(), "leaves out 1 of 3 hosts, such as c: it has no address") || out == "" {
 			t.Errorf("%s: got %v, after %q", args, err, out)
 		}
 	}

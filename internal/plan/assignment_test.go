@@ -123,3 +123,44 @@ func TestAnUnmappedFleetGetsNoDistances(t *testing.T) {
 		t.Errorf("the assignment is %+v", a)
 	}
 }
+
+const twoRacks = `device,role,port,address,peer_device,peer_port
+a,host,eth0,10.0.0.1,tor1,p1
+b,host,eth0,10.0.0.2,tor2,p1
+tor1,switch,p2,,spine,p1
+tor2,switch,p2,,spine,p2
+spine,switch,lo,10.1.0.1,,
+`
+
+func parse(t *testing.T, text string) *topology.Topology {
+	t.Helper()
+	topo, err := topology.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return topo
+}
+
+func TestTheHopThatNamesAParallelCableIsAKeyHop(t *testing.T) {
+	for more, want := range map[string]uint16{
+		"tor2,switch,p3,,spine,p3\n":         0,
+		"tor2,switch,p3,10.2.0.1,spine,p3\n": 0b100,
+		"tor2,switch,p1,10.2.0.1,b,eth0\n":   0,
+	} {
+		topo := parse(t, twoRacks+more)
+		if got := mustPlan(t, topo, plan.Options{}).Assignment(hostsOf(topo)[0]).Sources[0].Shares[0]; got.KeyHops != want {
+			t.Errorf("with %q the share is %+v, want key hops %b", more, got, want)
+		}
+	}
+}
+
+func TestSummarySaysWhyAHostIsLeftOut(t *testing.T) {
+	topo := parse(t, twoRacks+"c,host,eth0,,tor1,p5\nd,host,eth0,10.0.0.4,,\ne,host,eth0,fd00::1,tor1,p6\nf,host,eth0,10.0.0.6,tor3,p1\ntor3,switch,lo,,,\n")
+	want := map[string]string{
+		"c": "it has no address", "d": "it has no cable", "e": "no other host has an address of its family",
+		"f": "no path leads to another host of its address family",
+	}
+	if got := mustPlan(t, topo, plan.Options{}).Summary().WhyUnprobed; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v", got)
+	}
+}

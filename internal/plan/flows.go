@@ -48,6 +48,7 @@ func (p *Plan) listFlows() error {
 		return fmt.Errorf("the fabric has %d differently cabled kinds of rack; the planner's limit is %d", p.kinds, maxKinds)
 	}
 	p.flowIndex = slices.Repeat([]int32{-1}, 2*p.kinds*p.kinds)
+	p.numbered = newNumberedTiers(p.topo)
 	routes := map[[7]int]*route{}
 	for _, from := range p.cohorts {
 		for _, to := range p.cohorts {
@@ -85,7 +86,7 @@ func (p *Plan) addFlows(from, to *group, rackPairs int, routes map[[7]int]*route
 			key := [7]int{from.cohort.class.wiring, from.cohort.index, i, to.cohort.class.wiring, to.cohort.index, j, local}
 			r, known := routes[key]
 			if !known {
-				r = newRoute(p.topo, p.topo.Stages(src, dst))
+				r = newRoute(p.topo, p.topo.Stages(src, dst), p.numbered)
 				routes[key] = r
 			}
 			if r == nil {

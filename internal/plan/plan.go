@@ -88,6 +88,7 @@ type Plan struct {
 	*symmetry
 	flows     []flow
 	flowIndex []int32 // see flowBetween
+	numbered  numberedTiers
 	coverage  *coverage
 	loads     []float64 // by link
 	reserves  []float64 // by link

@@ -15,15 +15,31 @@ type route struct {
 	widest  float64 // the largest share through one switch, other than the first and the last
 }
 
+// numberedTiers holds the tiers from and to which some parallel cable leads into a port with an address of its own.
+// A switch's answer then names the cable. Racks that are planned alike may be numbered differently, hence tiers.
+type numberedTiers map[[2]int]bool
+
+func newNumberedTiers(t *topology.Topology) numberedTiers {
+	numbered := numberedTiers{}
+	for _, d := range t.Devices {
+		for _, addr := range d.Addrs {
+			if l, ok := t.PortLink(addr); ok && !d.Host && len(t.Parallel(l)) > 1 {
+				numbered[[2]int{t.Devices[t.Links[l].To].Tier, d.Tier}] = true
+			}
+		}
+	}
+	return numbered
+}
+
 // newRoute returns nil if there are no stages.
-func newRoute(t *topology.Topology, stages [][]topology.Crossing) *route {
+func newRoute(t *topology.Topology, stages [][]topology.Crossing, numbered numberedTiers) *route {
 	if stages == nil {
 		return nil
 	}
 	type reach struct{ paths, rarest, share float64 }
 	at := map[topology.DeviceID]reach{t.Links[stages[0][0].Link].From: {1, 1, 1}}
 	steps := make([][]step, len(stages))
-	widest := 0.0
+	widest, telling := 0.0, uint16(0)
 	for i, stage := range stages {
 		steps[i] = stepsOf(t, stage)
 		next := map[topology.DeviceID]reach{}
@@ -33,6 +49,9 @@ func newRoute(t *topology.Topology, stages [][]topology.Crossing) *route {
 				to.rarest = rarest
 			}
 			next[s.to] = reach{to.paths + from.paths, to.rarest, to.share + s.share}
+			if s.cables > 1 && numbered[[2]int{t.Devices[s.from].Tier, t.Devices[s.to].Tier}] {
+				telling |= 1 << i
+			}
 			if i > 0 && i < len(stages)-2 {
 				widest = max(widest, next[s.to].share)
 			}
@@ -40,13 +59,14 @@ func newRoute(t *topology.Topology, stages [][]topology.Crossing) *route {
 		at = next
 	}
 	end := at[steps[len(steps)-1][0].to]
-	return &route{hops: len(stages) - 1, keyHops: keyHops(steps), paths: end.paths, rarest: end.rarest, widest: widest}
+	return &route{hops: len(stages) - 1, keyHops: keyHops(steps, telling), paths: end.paths, rarest: end.rarest, widest: widest}
 }
 
-// step is the crossings from one device to another. Parallel links are one way, to a path and to a trace.
+// step is the crossings from one device to another. Parallel links are one way to a path.
 type step struct {
 	from, to topology.DeviceID
 	share    float64
+	cables   int
 }
 
 func stepsOf(t *topology.Topology, stage []topology.Crossing) []step {
@@ -59,6 +79,7 @@ func stepsOf(t *topology.Topology, stage []topology.Crossing) []step {
 			steps = append(steps, step{from: link.From, to: link.To})
 		}
 		steps[i].share += c.Share
+		steps[i].cables++
 	}
 	return steps
 }
@@ -66,10 +87,9 @@ func stepsOf(t *topology.Topology, stage []topology.Crossing) []step {
 // lineage lists, for each device, those at the last known hop that lead to it.
 type lineage map[topology.DeviceID][]topology.DeviceID
 
-// keyHops picks the fewest hops that, once known, leave only one sequence of devices.
+// keyHops adds to keys the fewest hops that, once known, leave only one sequence of devices.
 // It goes as far as it can from the last known hop, and asks just before two ways would meet.
-func keyHops(stages [][]step) uint16 {
-	var keys uint16
+func keyHops(stages [][]step, keys uint16) uint16 {
 	var origins lineage
 	for i, stage := range stages {
 		next, ambiguous := follow(stage, origins)
@@ -77,7 +97,9 @@ func keyHops(stages [][]step) uint16 {
 			keys |= 1 << (i - 1)
 			next, _ = follow(stage, nil)
 		}
-		origins = next
+		if origins = next; keys&(1<<i) != 0 {
+			origins = nil
+		}
 	}
 	return keys
 }

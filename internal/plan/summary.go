@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"dropsight/internal/api"
@@ -37,9 +38,10 @@ type Summary struct {
 	BelowTarget []PortSummary `json:"ports_below_target"`
 	Fragile     []PortSummary `json:"fragile_ports"` // between switches, and at the target only with every host
 
-	Indistinguishable [][]api.Link `json:"indistinguishable_ports"`
-	Unprobed          []string     `json:"unprobed_hosts"` // no address, no cable, or no peer in reach
-	Uncrossed         []string     `json:"uncrossed_switches"`
+	Indistinguishable [][]api.Link      `json:"indistinguishable_ports"`
+	Unprobed          []string          `json:"unprobed_hosts"`
+	WhyUnprobed       map[string]string `json:"why_unprobed"`
+	Uncrossed         []string          `json:"uncrossed_switches"`
 }
 
 // Mesh is the cost and the coverage of a way to probe.
@@ -79,7 +81,7 @@ type PortSummary struct {
 func (p *Plan) Summary() Summary {
 	s := Summary{
 		Profile: p.Options.Profile, Background: p.Options.Background, Target: p.Target, Cap: p.Cap, MaxMbit: p.MaxMbit, MostMbit: p.mostMbit(),
-		Ports: len(p.topo.Links), Paths: p.paths(), Racks: []RackSummary{}, Unprobed: []string{}, Uncrossed: []string{},
+		Ports: len(p.topo.Links), Paths: p.paths(), Racks: []RackSummary{}, Unprobed: []string{}, Uncrossed: []string{}, WhyUnprobed: map[string]string{},
 	}
 	for id, d := range p.topo.Devices {
 		switch {
@@ -91,12 +93,28 @@ func (p *Plan) Summary() Summary {
 		case p.Sends(topology.DeviceID(id)) > 0:
 			s.Hosts++
 		case !slices.Contains(p.Options.Absent, topology.DeviceID(id)):
-			s.Unprobed = append(s.Unprobed, d.Name)
+			s.Unprobed, s.WhyUnprobed[d.Name] = append(s.Unprobed, d.Name), p.whyUnprobed(topology.DeviceID(id))
 		}
 	}
 	p.sumCosts(&s)
 	p.sumPorts(&s)
 	return s
+}
+
+func (p *Plan) whyUnprobed(host topology.DeviceID) string {
+	d, own := &p.topo.Devices[host], p.topo.Probed(host)
+	switch {
+	case len(d.Addrs) == 0:
+		return "it has no address"
+	case len(own) == 0:
+		return "it has no cable"
+	}
+	for addr, peer := range p.members {
+		if peer.host != host && slices.ContainsFunc(own, func(a netip.Addr) bool { return a.Is4() == addr.Is4() }) {
+			return "no path leads to another host of its address family"
+		}
+	}
+	return "no other host has an address of its family"
 }
 
 func (p *Plan) sumPorts(s *Summary) {

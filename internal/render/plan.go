@@ -53,7 +53,7 @@ func Plan(w io.Writer, s plan.Summary) error {
 		}
 		return []any{strings.Join(names, ", ")}
 	})
-	p.someOf("Hosts with no address, no cable or no peer in reach", len(s.Unprobed), func(i int) []any { return []any{s.Unprobed[i]} })
+	p.someOf("Hosts that are left out", len(s.Unprobed), func(i int) []any { return []any{s.Unprobed[i], s.WhyUnprobed[s.Unprobed[i]]} })
 	p.someOf("Switches that no probe crosses (check that none is a server)", len(s.Uncrossed), func(i int) []any { return []any{s.Uncrossed[i]} })
 	return p.writeTo(w)
 }
