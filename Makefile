@@ -1,8 +1,9 @@
-# make           the binary for this machine, as bin/dropsight
+# make           dropsight and dropsight-agent for this machine, in bin/
 # make install   the same into $(PREFIX)/bin
 # make release   static binaries and Debian packages for amd64 and arm64, in dist/
 
 PREFIX ?= /usr/local
+ARCHES ?= amd64 arm64
 # A tag such as v1.2.0, or else 0.0.0 with the commit's date and hash.
 ifndef VERSION
 VERSION := $(shell git describe --tags --match 'v[0-9]*' 2>/dev/null || git log -1 --date=format:%Y%m%d%H%M --format=0.0.0+%cd.%h 2>/dev/null || echo 0.0.0)
@@ -15,18 +16,18 @@ nfpm := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.45.2
 .PHONY: binary install release
 
 binary:
-	$(build) -o bin/dropsight ./cmd/dropsight
+	$(build) -o bin/ ./cmd/...
 
 install: binary
-	install -D bin/dropsight $(DESTDIR)$(PREFIX)/bin/dropsight
+	install -D -t $(DESTDIR)$(PREFIX)/bin bin/dropsight bin/dropsight-agent
 
 release: binary
 	rm -rf dist
 	mkdir -p dist bin/package
 	for shell in bash zsh fish; do bin/dropsight completion $$shell >bin/package/completion.$$shell || exit; done
-	set -e; for arch in amd64 arm64; do \
-		GOOS=linux GOARCH=$$arch $(build) -o bin/package/dropsight ./cmd/dropsight; \
-		cp bin/package/dropsight dist/dropsight-linux-$$arch; \
-		ARCH=$$arch VERSION=$(version) $(nfpm) package --config deploy/package/nfpm.yaml --packager deb --target dist/; \
-	done
+	set -e; for arch in $(ARCHES); do for name in dropsight dropsight-agent; do \
+		GOOS=linux GOARCH=$$arch $(build) -o bin/package/$$name ./cmd/$$name; \
+		cp bin/package/$$name dist/$$name-linux-$$arch; \
+		ARCH=$$arch VERSION=$(version) $(nfpm) package --config deploy/package/$$name/nfpm.yaml --packager deb --target dist/; \
+	done; done
 	cd dist && sha256sum dropsight* >SHA256SUMS

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/urfave/cli/v3"
 
-	"dropsight/internal/clock"
+	"dropsight/internal/agent"
+	"dropsight/internal/lab/testclock"
 	"dropsight/internal/version"
 )
 
@@ -23,7 +23,7 @@ func main() {
 }
 
 func run() error {
-	if err := clock.FollowEnv(); err != nil {
+	if err := testclock.FollowEnv(); err != nil {
 		return err
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -52,7 +52,7 @@ func commands() []*cli.Command {
 		initCommand(),
 		issueCommand(),
 		collectorCommand(),
-		agentCommand(),
+		agent.Command(),
 		doctorCommand(),
 		topologyCommand(),
 		planCommand(),
@@ -75,9 +75,4 @@ func commands() []*cli.Command {
 		rotateKeyCommand(),
 		revokeCommand(),
 	}
-}
-
-// env lets the flag "trace-rate" come from DROPSIGHT_TRACE_RATE.
-func env(flag string) cli.ValueSourceChain {
-	return cli.EnvVars("DROPSIGHT_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_")))
 }

@@ -33,7 +33,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       initContainers:
         - name: notrack
-          image: &image registry.example.com/dropsight:latest
+          image: &image registry.example.com/dropsight-agent:latest
           command: [nft, -f, /etc/dropsight/notrack.nft]
           securityContext:
             capabilities: {drop: [ALL], add: [NET_ADMIN]}
@@ -42,7 +42,7 @@ spec:
       containers:
         - name: agent
           image: *image
-          args: [agent, --data=/data, --credentials=/credentials/agent.pem]
+          args: [--data=/data, --credentials=/credentials/agent.pem]
           env:
             - name: DROPSIGHT_COLLECTORS
               value: 192.0.2.1:7000,192.0.2.2:7000,192.0.2.3:7000

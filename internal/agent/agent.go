@@ -84,7 +84,6 @@ func (a *agent) probe(ctx context.Context) (err error) {
 	defer p.Close()
 	defer a.reporter.report(p)
 	slog.Info("probing", "name", orders.Name)
-	shed()
 	// Until then, a missing probe may have come before the ring was there.
 	ready := clock.Mono() + ledger.Grace
 	runErr := p.Run(func(now time.Duration) bool {

@@ -1,6 +1,4 @@
 // Package clock is the product's only source of wall and monotonic time.
-//
-// Namespaces cannot skew a wall clock, so the package has one seam for tests: see Skew.
 package clock
 
 import (
@@ -23,35 +21,57 @@ type Reading struct {
 	// Wall is the host's wall clock, with no monotonic reading attached.
 	Wall time.Time
 
-	kernel int64 // the wall clock without the seam
-	skew   time.Duration
+	kernel int64 // the machine's wall clock
+	steps  time.Duration
 }
+
+// Distortion sets a process's clocks apart from the machine's, for the lab.
+type Distortion interface {
+	// Offsets returns what to add to each clock, and how much of that is steps of the wall clock.
+	Offsets(trueMono time.Duration) (mono, wall, steps time.Duration)
+	// StepsAt returns those steps as they stood when the kernel made a timestamp.
+	StepsAt(stamp int64) time.Duration
+}
+
+var distortion Distortion
+
+// Distort must be called before the first reading, if at all.
+func Distort(d Distortion) { distortion = d }
 
 // Read reads the clocks.
 func Read() Reading {
 	now := time.Now()
-	mono := startMono + now.Sub(start)
-	skew := currentSkew()
-	drifted := skew.drifted(mono)
-	return Reading{Mono: mono + skew.Mono + drifted, Wall: now.Round(0).Add(skew.Wall + drifted), kernel: now.UnixNano(), skew: skew.Wall}
+	r := Reading{Mono: startMono + now.Sub(start), Wall: now.Round(0), kernel: now.UnixNano()}
+	if distortion != nil {
+		mono, wall, steps := distortion.Offsets(r.Mono)
+		r.Mono, r.Wall, r.steps = r.Mono+mono, r.Wall.Add(wall), steps
+	}
+	return r
 }
 
 // Age returns how long before the reading the kernel made a timestamp, given in Unix nanoseconds.
 // It is wrong if the wall clock was stepped in between.
 func (r Reading) Age(stamp int64) time.Duration {
-	return time.Duration(r.kernel-stamp) + r.skew - wallSkewAt(stamp)
+	if distortion != nil {
+		stamp += int64(distortion.StepsAt(stamp) - r.steps)
+	}
+	return time.Duration(r.kernel - stamp)
 }
 
 // Mono returns Read().Mono, without reading the wall clock.
 func Mono() time.Duration {
-	mono, skew := TrueMono(), currentSkew()
-	return mono + skew.Mono + skew.drifted(mono)
+	now := TrueMono()
+	if distortion != nil {
+		offset, _, _ := distortion.Offsets(now)
+		now += offset
+	}
+	return now
 }
 
 // Wall returns Read().Wall.
 func Wall() time.Time { return Read().Wall }
 
-// TrueMono is Mono without the seam.
+// TrueMono is Mono without any Distortion.
 func TrueMono() time.Duration { return startMono + time.Since(start) }
 
 // Boot identifies the boot that Mono counts from. It is empty if the kernel does not say.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"dropsight/internal/clock"
+	"dropsight/internal/lab/testclock"
 )
 
 // Clock is the pair of clocks that one process sees.
@@ -15,18 +16,18 @@ type Clock struct {
 	Env string
 
 	mu   sync.Mutex
-	file *clock.SkewFile
+	file *testclock.File
 }
 
 // NewClock makes a clock in the file at path. Its wall clock is right, and it seems to have booted
 // at a random moment, so that no two processes can compare monotonic readings.
 func NewClock(path string, rng *rand.Rand) (*Clock, error) {
-	file, err := clock.OpenSkewFile(path)
+	file, err := testclock.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	file.Store(clock.Skew{Mono: time.Duration(rng.Int64N(int64(400 * 24 * time.Hour)))})
-	return &Clock{Env: clock.SkewEnv + "=" + path, file: file}, nil
+	file.Store(testclock.Skew{Mono: time.Duration(rng.Int64N(int64(400 * 24 * time.Hour)))})
+	return &Clock{Env: testclock.Env + "=" + path, file: file}, nil
 }
 
 // Adjust steps the wall clock and changes the rate of both clocks. It returns how far
@@ -36,7 +37,7 @@ func (c *Clock) Adjust(step time.Duration, ppm float64) (offset time.Duration, d
 	defer c.mu.Unlock()
 	s, now := c.file.Load(), clock.TrueMono()
 	gained := time.Duration((now - s.Since).Seconds() * float64(s.DriftPPB))
-	s = clock.Skew{Wall: s.Wall + gained + step, Mono: s.Mono + gained, DriftPPB: s.DriftPPB + int64(ppm*1000), Since: now}
+	s = testclock.Skew{Wall: s.Wall + gained + step, Mono: s.Mono + gained, DriftPPB: s.DriftPPB + int64(ppm*1000), Since: now}
 	c.file.Store(s)
 	return s.Wall, float64(s.DriftPPB) / 1000
 }

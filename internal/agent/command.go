@@ -1,4 +1,4 @@
-package main
+package agent
 
 import (
 	"context"
@@ -7,26 +7,27 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"dropsight/internal/agent"
 	"dropsight/internal/creds"
+	"dropsight/internal/flags"
 )
 
-func agentCommand() *cli.Command {
+// Command returns `dropsight agent`, which is also the whole of dropsight-agent.
+func Command() *cli.Command {
 	return &cli.Command{
 		Name:  "agent",
 		Usage: "probe the other servers and report what goes missing",
-		Flags: connectFlags(
-			&cli.StringFlag{Name: "data", Usage: "the `DIR` for reports that are not yet saved", Required: true, TakesFile: true, Sources: env("data")},
+		Flags: flags.Connection(
+			&cli.StringFlag{Name: "data", Usage: "the `DIR` for reports that are not yet saved", Required: true, TakesFile: true, Sources: flags.Env("data")},
 		),
 		Action: func(ctx context.Context, cmd *cli.Command) error {
 			// An agent is a guest on a busy server: one thread and a small heap.
 			runtime.GOMAXPROCS(1)
 			debug.SetGCPercent(50)
-			c, err := connect(cmd, creds.Agent)
+			c, err := flags.Connect(cmd, creds.Agent)
 			if err != nil {
 				return err
 			}
-			return agent.Run(ctx, cmd.String("data"), c)
+			return Run(ctx, cmd.String("data"), c)
 		},
 	}
 }

@@ -1,4 +1,5 @@
-package clock
+// Package testclock skews the clocks of the lab's processes, which namespaces cannot do for a wall clock.
+package testclock
 
 import (
 	"fmt"
@@ -8,10 +9,12 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"dropsight/internal/clock"
 )
 
-// SkewEnv names the environment variable that holds the path of a SkewFile.
-const SkewEnv = "DROPSIGHT_TEST_CLOCK"
+// Env names the environment variable that holds the path of a File.
+const Env = "DROPSIGHT_TEST_CLOCK"
 
 // Skew is how far a process's clocks are from the machine's.
 type Skew struct {
@@ -25,28 +28,31 @@ func (s Skew) drifted(trueMono time.Duration) time.Duration {
 	return time.Duration((trueMono - s.Since).Seconds() * float64(s.DriftPPB))
 }
 
-// SkewFile is a Skew in shared memory, so that a change acts at once, even on a paused process.
+// File is a Skew in shared memory, so that a change acts at once, even on a paused process.
 // A write fills the idle slot and then switches to it.
-type SkewFile struct {
+type File struct {
 	current atomic.Uint64
 	changed atomic.Int64 // on the machine's wall clock
 	slots   [2]Skew
 }
 
-var seam *SkewFile
-
-// FollowEnv makes this process's clocks follow the file that SkewEnv names, if it is set.
+// FollowEnv makes this process's clocks follow the file that Env names, if it is set.
 // Call it before the first reading.
-func FollowEnv() (err error) {
-	if path := os.Getenv(SkewEnv); path != "" {
-		seam, err = OpenSkewFile(path)
+func FollowEnv() error {
+	path := os.Getenv(Env)
+	if path == "" {
+		return nil
+	}
+	file, err := Open(path)
+	if err == nil {
+		clock.Distort(file)
 	}
 	return err
 }
 
-// OpenSkewFile maps the file at path for the life of the process. A new file holds no skew.
-func OpenSkewFile(path string) (*SkewFile, error) {
-	const size = int(unsafe.Sizeof(SkewFile{}))
+// Open maps the file at path for the life of the process. A new file holds no skew.
+func Open(path string) (*File, error) {
+	const size = int(unsafe.Sizeof(File{}))
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("test clock: %w", err)
@@ -62,35 +68,32 @@ func OpenSkewFile(path string) (*SkewFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("test clock: map %s: %w", path, err)
 	}
-	return (*SkewFile)(unsafe.Pointer(&mem[0])), nil
+	return (*File)(unsafe.Pointer(&mem[0])), nil
 }
 
 // Load returns the current skew.
-func (f *SkewFile) Load() Skew { return f.slots[f.current.Load()%2] }
+func (f *File) Load() Skew { return f.slots[f.current.Load()%2] }
 
 // Store changes the skew. There must be only one writer.
-func (f *SkewFile) Store(s Skew) {
+func (f *File) Store(s Skew) {
 	next := f.current.Load() + 1
 	f.slots[next%2] = s
 	f.changed.Store(time.Now().UnixNano())
 	f.current.Store(next)
 }
 
-func currentSkew() Skew {
-	if seam == nil {
-		return Skew{}
-	}
-	return seam.Load()
+// Offsets is part of clock.Distortion.
+func (f *File) Offsets(trueMono time.Duration) (mono, wall, steps time.Duration) {
+	s := f.Load()
+	drifted := s.drifted(trueMono)
+	return s.Mono + drifted, s.Wall + drifted, s.Wall
 }
 
-// wallSkewAt returns the skew that a kernel timestamp would have had, were the skew a real step.
-func wallSkewAt(stamp int64) time.Duration {
-	if seam == nil {
-		return 0
-	}
-	slot := seam.current.Load()
-	if stamp < seam.changed.Load() {
+// StepsAt is part of clock.Distortion.
+func (f *File) StepsAt(stamp int64) time.Duration {
+	slot := f.current.Load()
+	if stamp < f.changed.Load() {
 		slot--
 	}
-	return seam.slots[slot%2].Wall
+	return f.slots[slot%2].Wall
 }

@@ -9,16 +9,14 @@ maintainer: The dropsight authors <dropsight@localhost>
 license: Apache-2.0
 description: |
   find the switch port that silently drops or corrupts packets
-  An agent on every server probes all the others, and a replicated collector
-  names the faulty port with its direction, five-tuples and onset.
-depends: [nftables]
+  The replicated collector, which names the faulty port with its direction,
+  five-tuples and onset, and the command line. Servers need dropsight-agent.
+suggests: [dropsight-agent, nftables]
 contents:
   - {src: bin/package/dropsight, dst: /usr/bin/dropsight}
-  - {src: deploy/systemd/*.service, dst: /lib/systemd/system/}
-  - {src: deploy/systemd/dropsight.sysusers, dst: /usr/lib/sysusers.d/dropsight.conf}
-  - {src: deploy/systemd/agent.env, dst: /etc/dropsight/agent.env, type: config|noreplace}
+  - {src: deploy/systemd/dropsight-collector.service, dst: /lib/systemd/system/}
+  - {src: deploy/systemd/dropsight-collector.sysusers, dst: /usr/lib/sysusers.d/dropsight-collector.conf}
   - {src: deploy/systemd/collector.env, dst: /etc/dropsight/collector.env, type: config|noreplace}
-  - {src: deploy/notrack.nft, dst: /etc/dropsight/notrack.nft, type: config|noreplace}
   - {src: bin/package/completion.bash, dst: /usr/share/bash-completion/completions/dropsight}
   - {src: bin/package/completion.zsh, dst: /usr/share/zsh/vendor-completions/_dropsight}
   - {src: bin/package/completion.fish, dst: /usr/share/fish/vendor_completions.d/dropsight.fish}
@@ -29,6 +27,6 @@ contents:
   - {src: deploy/grafana/*, dst: /usr/share/doc/dropsight/deploy/grafana/}
 umask: 0o022
 scripts:
-  postinstall: deploy/package/postinst
-  preremove: deploy/package/prerm
+  postinstall: deploy/package/dropsight/postinst
+  preremove: deploy/package/dropsight/prerm
   postremove: deploy/package/postrm

@@ -1,0 +1,28 @@
+# Run by `make release`, from the repository's root.
+name: dropsight-agent
+arch: ${ARCH}
+version: ${VERSION}
+version_schema: none
+section: net
+priority: optional
+maintainer: The dropsight authors <dropsight@localhost>
+license: Apache-2.0
+description: |
+  dropsight's agent, for every server
+  It probes the other servers, and reports what goes missing to the collectors.
+depends: [nftables]
+replaces: [dropsight] # whose 0.1.0 held the units and settings
+contents:
+  - {src: bin/package/dropsight-agent, dst: /usr/bin/dropsight-agent}
+  - {src: deploy/systemd/dropsight-agent.service, dst: /lib/systemd/system/}
+  - {src: deploy/systemd/dropsight-notrack.service, dst: /lib/systemd/system/}
+  - {src: deploy/systemd/dropsight-agent.sysusers, dst: /usr/lib/sysusers.d/dropsight-agent.conf}
+  - {src: deploy/systemd/agent.env, dst: /etc/dropsight/agent.env, type: config|noreplace}
+  - {src: deploy/notrack.nft, dst: /etc/dropsight/notrack.nft, type: config|noreplace}
+  - {src: LICENSE, dst: /usr/share/doc/dropsight-agent/copyright}
+  - {src: docs/deploy.md, dst: /usr/share/doc/dropsight-agent/deploy.md}
+umask: 0o022
+scripts:
+  postinstall: deploy/package/dropsight-agent/postinst
+  preremove: deploy/package/dropsight-agent/prerm
+  postremove: deploy/package/postrm
