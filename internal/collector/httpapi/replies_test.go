@@ -26,7 +26,7 @@ func TestStalledReadersHoldBoundedMemoryAndGiveWay(t *testing.T) {
 	})))
 	t.Cleanup(server.Close)
 	get := func(path string) (status int, body io.Reader) {
-		resp, err := server.Client().Get(server.URL + path) //nolint:bodyclose // the cleanup closes it
+		resp, err := server.Client().Get(server.URL + path)
 		if err != nil {
 			t.Fatal(err)
 		}
