@@ -13,10 +13,10 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/lab/history"
 	"dropsight/internal/lab/history/nemesis"
 	"dropsight/internal/lab/history/recorder"
-	"dropsight/internal/lab/sandbox"
 	"dropsight/internal/render"
 )
 
@@ -75,7 +75,7 @@ func recordGiven(ctx context.Context, cmd *cli.Command, _ *os.Root) (*history.Hi
 	if err != nil {
 		return nil, err
 	}
-	sandbox.Sleep(ctx, cmd.Duration("duration"))
+	clock.Sleep(ctx, cmd.Duration("duration"))
 	return r.Stop(ctx), ctx.Err()
 }
 

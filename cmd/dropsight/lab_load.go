@@ -29,6 +29,7 @@ func labLoadCommand() *cli.Command {
 			&cli.IntFlag{Name: "busy", Usage: "how many agents are far busier than the rest", Value: 10, Sources: env("busy")},
 			&cli.FloatFlag{Name: "busy-share", Usage: "their share of the reports", Value: 0.5, Sources: env("busy-share")},
 			&cli.FloatFlag{Name: "warnings", Usage: "heartbeats with warnings that each agent sends a second", Sources: env("warnings")},
+			&cli.FloatFlag{Name: "background", Usage: "in place of --rate, play a fabric with this mean `LOSS` per path and a floor fault every 10 s, and check the findings", Sources: env("background")},
 			&cli.BoolFlag{Name: "print-topology", Usage: "only print a topology file with --agents hosts, to start the collectors with", Sources: env("print-topology")},
 			jsonFlag(),
 		),
@@ -46,7 +47,7 @@ func runLoad(ctx context.Context, cmd *cli.Command) (err error) {
 	}
 	cfg := load.Config{
 		Agents: cmd.Int("agents"), First: cmd.Int("first"), Rate: cmd.Float("rate"), Duration: cmd.Duration("duration"),
-		Busy: cmd.Int("busy"), BusyShare: cmd.Float("busy-share"), Warnings: cmd.Float("warnings"), Progress: os.Stderr,
+		Busy: cmd.Int("busy"), BusyShare: cmd.Float("busy-share"), Warnings: cmd.Float("warnings"), Background: cmd.Float("background"), Progress: os.Stderr,
 	}
 	if cfg.Collectors, err = collectorAddresses(cmd); err != nil {
 		return err

@@ -194,3 +194,46 @@ func TestEachBadHistoryIsCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyRetentionMayRemoveAReport(t *testing.T) {
+	for name, test := range map[string]struct {
+		keep     Retention
+		rare, ok bool
+	}{
+		"old enough":           {Retention{Age: seconds(30)}, true, true},
+		"too young":            {Retention{Age: seconds(50)}, false, false},
+		"crowded out":          {Retention{Bytes: 400}, false, true},
+		"there was room":       {Retention{Bytes: 800}, false, false},
+		"a flip is pushed out": {Retention{Bytes: 400}, true, false},
+	} {
+		h := good()
+		h.Retention = test.keep
+		atTheEnd(func(s *State) { s.Reports = s.Reports[1:] })(h)
+		mark := func(rows []Report) {
+			for i := range rows {
+				rows[i].Bytes, rows[i].Rare = 100, test.rare
+			}
+		}
+		atTheEnd(func(s *State) { mark(s.Reports) })(h)
+		for _, p := range h.ReportPages {
+			mark(p.Rows)
+		}
+		if v := Check(h); v.OK != test.ok {
+			t.Errorf("%s: %q", name, v.Examples)
+		}
+	}
+}
+
+func TestARestoreMayUndoFindingsButNotReuseRevisions(t *testing.T) {
+	for revision, ok := range map[uint64]bool{1000: true, 4: false} {
+		h := good()
+		h.Restores = []Span{{seconds(8), seconds(9)}}
+		unknown := Subject{Kind: api.Unknown}
+		showFindings(call(0, 8.2, 8.3), 3, finding("lost", 4, 4, unknown))(h)
+		showFindings(call(0, 9.5, 9.6), 3, finding("new", revision, revision, unknown))(h)
+		atTheEnd(func(s *State) { s.Findings = append(s.Findings, finding("new", revision, revision, unknown)) })(h)
+		if v := Check(h); v.OK != ok {
+			t.Errorf("revision %d after the restore: %q", revision, v.Examples)
+		}
+	}
+}

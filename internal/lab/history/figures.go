@@ -12,12 +12,13 @@ import (
 
 // Figures say how much a history tested, and how fast the collectors were.
 type Figures struct {
-	Seconds      float64        `json:"seconds"`
-	Faults       map[string]int `json:"faults"` // by kind
-	ReportsAcked int            `json:"reports_acked"`
-	Resends      int            `json:"resends"` // of single reports
-	Answers      int            `json:"answers"` // to queries
-	Troubles     int            `json:"troubles"`
+	Seconds        float64        `json:"seconds"`
+	Faults         map[string]int `json:"faults"` // by kind
+	ReportsAcked   int            `json:"reports_acked"`
+	ReportsRemoved int            `json:"reports_removed"` // by retention
+	Resends        int            `json:"resends"`         // of single reports
+	Answers        int            `json:"answers"`         // to queries
+	Troubles       int            `json:"troubles"`
 
 	// FailoverMS holds, by kind, the longest time without an acknowledgement in each survivable fault of the leader.
 	FailoverMS map[string][]int64 `json:"failover_ms"`
@@ -81,7 +82,7 @@ func (v *Verdict) Print(w io.Writer) error {
 		fmt.Fprintf(t, "faults\t%d: %s\n", total, strings.Join(kinds, ", "))
 		fmt.Fprintf(t, "slowest recovery\t%d ms\n", v.SlowestRecoveryMS)
 	}
-	fmt.Fprintf(t, "reports\t%d acknowledged in %.0f s, with %d resends\n", v.ReportsAcked, v.Seconds, v.Resends)
+	fmt.Fprintf(t, "reports\t%d acknowledged in %.0f s, with %d resends; retention removed %d\n", v.ReportsAcked, v.Seconds, v.Resends, v.ReportsRemoved)
 	fmt.Fprintf(t, "queries\t%d answered\n", v.Answers)
 	fmt.Fprintf(t, "troubles\t%d, the slowest found after %d ms of service\n", v.Troubles, v.SlowestFindingMS)
 	fmt.Fprintf(t, "fleet timeline\tstepped by up to %d ms\n", v.TimelineErrorMS)

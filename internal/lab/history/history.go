@@ -17,6 +17,9 @@ type History struct {
 	Readings     []Reading
 	Troubles     []Trouble
 	Rounds       []Round // empty if the faults came from elsewhere
+	// Restores each run from before a backup until the group that gave it was gone. No upload was under way.
+	Restores  []Span
+	Retention Retention
 
 	// Load is when all clients were at work.
 	Load Span
@@ -45,6 +48,8 @@ type Call struct {
 type Report struct {
 	ID     api.ReportID
 	Digest uint64
+	Bytes  int         `json:",omitempty"`
+	Rare   bool        `json:",omitempty"` // it holds a flip or a host's event
 	Seq    uint64      `json:",omitempty"`
 	Saved  api.Instant `json:",omitempty"`
 }

@@ -35,17 +35,27 @@ func (h *History) sendings() map[api.ReportID]*sending {
 	return sent
 }
 
-// reportLog is the final list of reports. Reports never change and Seq only grows, so the history is
+// reportLog is the final list of reports, with those that retention has removed.
+// Reports never change and Seq only grows, so the history is
 // linearizable if every page is a piece of this list, and ends no earlier than what was known when it began.
 type reportLog struct {
 	rows  []Report
 	seq   map[api.ReportID]uint64
 	sent  map[api.ReportID]*sending
 	known frontier
+
+	retention Retention
+	filled    []int           // the bytes up to each row
+	sentBy    []time.Duration // when all those had been sent
 }
 
 func (v *Verdict) checkReports(h *History) {
-	l := &reportLog{rows: h.Final[0].Reports, seq: map[api.ReportID]uint64{}, sent: h.sendings()}
+	l := &reportLog{seq: map[api.ReportID]uint64{}, sent: h.sendings(), retention: h.Retention}
+	l.index(l.recall(h))
+	v.ReportsRemoved = len(l.rows) - len(h.Final[0].Reports)
+	if age := h.Retention.Age; age > 0 && h.Load.Length() > 2*age && v.ReportsRemoved == 0 {
+		v.fail(Untested, "retention removed nothing in %s", h.Load.Length())
+	}
 	for _, r := range l.rows {
 		if first, twice := l.seq[r.ID]; twice {
 			v.fail(Repeated, "report %s is saved as %d and as %d", r.ID, first, r.Seq)
@@ -97,7 +107,7 @@ func (v *Verdict) checkReportPage(l *reportLog, p Page[Report]) {
 			v.fail(Gone, "report %s was shown as number %d (%s)", r.ID, r.Seq, p.Call)
 		case i == len(l.rows) || l.rows[i] != r:
 			v.fail(Changed, "report %s was shown as number %d (%s), and ends otherwise, as number %d", r.ID, r.Seq, p.Call, seq)
-		case i > 0 && l.rows[i-1].Seq > last:
+		case l.skips(last, i, p.End):
 			v.fail(Stale, "a page leaves out the reports between %d and %d (%s)", last, r.Seq, p.Call)
 		}
 		last = max(last, r.Seq)

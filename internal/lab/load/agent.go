@@ -3,19 +3,20 @@ package load
 import (
 	"context"
 	"math/rand/v2"
-	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/clock"
+	"dropsight/internal/lab/played"
 	"dropsight/internal/topology"
 )
 
 const (
 	maxBatch    = 1000 // reports in an upload
-	probeRate   = 30_000
-	warningHits = 3 // in a heartbeat
+	warningHits = 3    // in a heartbeat, with Config.Warnings
 )
 
 // agent is one simulated agent.
@@ -25,162 +26,178 @@ type agent struct {
 	id     uint64  // its Run
 	rate   float64 // reports/s
 	busy   bool
+	played *played.Agent
 	client *client.Client
 	epoch  atomic.Int64 // the fleet timeline, less the wall clock
 
+	beatNow, uploadNow chan struct{}
+
+	mu       sync.Mutex
+	warnings []api.Hit
+	warned   api.Instant // all harm up to then is in warnings, or has been
+	made     uint64
+	outbox   []api.Report
+	births   []time.Duration // of those reports
+
 	// These belong to beat.
-	heartbeat api.Heartbeat
-	interval  time.Duration
-	beats     []time.Duration // how long each took
-	missed    int
-	waited    time.Duration // for its first orders
+	interval time.Duration
+	beats    []time.Duration // how long each took
+	missed   int
+	waited   time.Duration // for its first orders
 
 	// These belong to upload. Report N is sent and acknowledged before any later one.
-	made, sent uint64
-	latencies  []time.Duration // of report N at N-1
-	acks       []time.Duration // when each upload was acknowledged
-	retries    int
+	sent      uint64
+	hits      int
+	latencies []time.Duration // of report N at N-1
+	acks      []time.Duration // when each upload was acknowledged
+	retries   int
 }
 
-func (a *agent) name() string { return a.topology.Devices[a.host].Name }
+func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), 0)) }
+
+func nudge(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (a *agent) name() string { return a.fabric.Devices[a.host].Name }
+
+func (a *agent) now() api.Instant { return api.Instant(a.epoch.Load() + time.Now().UnixMicro()) }
 
 // checkIn returns once the agent has its orders.
-func (a *agent) checkIn(ctx context.Context) (err error) {
-	a.heartbeat = api.Heartbeat{Addresses: a.topology.Devices[a.host].Addrs, Run: a.id}
+func (a *agent) checkIn(ctx context.Context, rng *rand.Rand) error {
 	for began, failures := time.Now(), 0; ; {
-		if err = a.sendHeartbeat(ctx); err != nil {
+		switch ready, err := a.sendHeartbeat(ctx, rng); {
+		case err != nil:
 			if failures++; failures == 3 {
 				return err
 			}
-		} else if a.heartbeat.Roster != "" && a.heartbeat.Assignment != "" {
+		case ready:
 			a.waited = time.Since(began)
 			return nil
-		} else if !a.rest(ctx) {
+		case !a.rest(ctx):
 			return ctx.Err()
 		}
 	}
 }
 
 func (a *agent) rest(ctx context.Context) bool {
-	return sleep(ctx, a.interval*9/10+rand.N(a.interval/5+1))
+	return clock.Wait(ctx, a.interval*9/10+rand.N(a.interval/5+1), a.beatNow)
 }
 
-func (a *agent) beat(ctx context.Context) {
+func (a *agent) beat(ctx context.Context, rng *rand.Rand) {
 	for a.rest(ctx) {
-		a.heartbeat.Counters.Sent += uint64(probeRate * a.interval.Seconds())
-		a.heartbeat.Counters.Received = a.heartbeat.Counters.Sent
-		_ = a.sendHeartbeat(ctx) // it counts the failure
-		if a.heartbeat.Warnings = nil; a.warns() {
+		_, _ = a.sendHeartbeat(ctx, rng) // it counts the failure
+		if a.measuring() && a.Warnings > 0 {
 			a.interval = time.Duration(float64(time.Second) / a.Warnings)
 			for range warningHits {
-				a.heartbeat.Warnings = append(a.heartbeat.Warnings, a.report(0).Hits...)
+				a.warn(a.anyLoss(rng), 0, false)
 			}
 		}
 	}
 }
 
-func (a *agent) warns() bool {
-	select {
-	case <-a.begin:
-		return a.Warnings > 0
-	default:
-		return false
+func (a *agent) sendHeartbeat(ctx context.Context, rng *rand.Rand) (ready bool, err error) {
+	a.mu.Lock()
+	warnings, heard := a.warnings[:min(len(a.warnings), api.MaxWarnings)], a.warned
+	a.warnings = nil
+	a.mu.Unlock()
+	if a.harm == nil {
+		heard = a.now().Add(-played.Grace)
 	}
-}
-
-func (a *agent) sendHeartbeat(ctx context.Context) error {
+	hb := a.played.Heartbeat(a.now(), heard, rng)
+	hb.Warnings = warnings
 	began := time.Now()
-	reply, err := a.client.Heartbeat(ctx, &a.heartbeat)
+	reply, timing, err := a.client.TimedHeartbeat(ctx, hb)
 	if err != nil {
 		if ctx.Err() == nil {
 			a.missed++
 		}
-		return err
+		return false, err
 	}
-	a.beats = append(a.beats, time.Since(began))
-	a.epoch.Store(int64(reply.Now) - time.Now().UnixMicro())
-	a.heartbeat.Name, a.heartbeat.Addresses, a.interval = reply.Name, nil, reply.Interval
-	if reply.Roster != nil {
-		a.heartbeat.Roster = reply.Roster.Version
+	a.beats, a.interval = append(a.beats, time.Since(began)), reply.Interval
+	if timing.Received-timing.Sent < 20*time.Millisecond || a.epoch.Load() == 0 {
+		a.epoch.Store(int64(reply.Now.Add(clock.Mono()-(timing.Sent+timing.Received)/2)) - time.Now().UnixMicro())
 	}
-	if reply.Assignment != nil {
-		a.heartbeat.Assignment = reply.Assignment.Version
-	}
-	return nil
+	return a.played.Obey(reply), nil
 }
 
-// upload delivers the agent's reports, which come into being as a Poisson process.
-func (a *agent) upload(ctx context.Context) {
+// chatter makes reports of one random loss each, as a Poisson process.
+func (a *agent) chatter(ctx context.Context, rng *rand.Rand) {
+	for t := rng.ExpFloat64() / a.rate; t < a.Duration.Seconds(); t += rng.ExpFloat64() / a.rate {
+		birth := time.Duration(t * float64(time.Second))
+		if wait := birth - time.Since(a.start); wait > 0 && !clock.Sleep(ctx, wait) {
+			return
+		}
+		a.queue(birth, a.anyLoss(rng), nil)
+	}
+}
+
+func (a *agent) anyLoss(rng *rand.Rand) []api.Hit {
+	return []api.Hit{a.hit(a.fabric.Flow(a.played.Peer(rng), a.host, rng), a.now().Add(-played.Grace))}
+}
+
+// hit is one lost probe, with a traced path.
+func (a *agent) hit(w played.Flow, at api.Instant) api.Hit {
+	return api.Hit{
+		Kind: api.Loss, Tuple: w.Tuple, Size: 140, Trains: 1, Sent: a.played.Assignment().Train, Harmed: 1,
+		At: at, Wall: time.Now().Add(at.Sub(a.now())), Path: a.fabric.Trace(w, at.Add(60*time.Millisecond)),
+	}
+}
+
+func (a *agent) queue(birth time.Duration, hits []api.Hit, tallies []api.Tally) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.made++
+	a.births, a.outbox = append(a.births, birth), append(a.outbox, api.Report{
+		ID: api.ReportID{Run: a.id, N: a.made}, Agent: a.name(), At: a.now(), Wall: time.Now(),
+		Boot: "00000000-0000-4000-8000-000000000000", Mono: birth, Hits: hits, Tallies: tallies,
+	})
+	nudge(a.uploadNow)
+}
+
+// report makes the agent's reports for the run's duration, and returns once they are delivered.
+func (a *agent) report(ctx context.Context) {
 	select {
 	case <-a.begin:
 	case <-ctx.Done():
 		return
 	}
-	var births []time.Duration
-	for t := rand.ExpFloat64() / a.rate; t < a.Duration.Seconds(); t += rand.ExpFloat64() / a.rate {
-		births = append(births, time.Duration(t*float64(time.Second)))
-	}
-	a.made = uint64(len(births))
-	for len(births) > 0 && sleep(ctx, births[0]-time.Since(a.start)) {
-		var batch []api.Report
-		for now := time.Since(a.start); len(batch) < min(len(births), maxBatch) && births[len(batch)] <= now; {
-			a.sent++
-			batch = append(batch, a.report(a.sent))
+	go func() {
+		defer close(a.uploadNow)
+		if a.harm != nil {
+			a.sense(ctx, newRand())
+		} else {
+			a.chatter(ctx, newRand())
 		}
-		for a.client.Upload(ctx, batch) != nil {
-			if a.retries++; !sleep(ctx, 50*time.Millisecond) {
-				return
-			}
+	}()
+	for range a.uploadNow {
+		for a.upload(ctx) {
 		}
-		now := time.Since(a.start)
-		for _, birth := range births[:len(batch)] {
-			a.latencies = append(a.latencies, now-birth)
-		}
-		a.acks, births = append(a.acks, now), births[len(batch):]
 	}
 }
 
-// report is one lost probe from a random peer, with a traced path.
-func (a *agent) report(n uint64) api.Report {
-	from := a.host
-	for from == a.host {
-		from = a.hosts[rand.N(len(a.hosts))]
+// upload delivers one batch. It reports whether there was one, and it got through.
+func (a *agent) upload(ctx context.Context) bool {
+	a.mu.Lock()
+	n := min(len(a.outbox), maxBatch)
+	batch, births := a.outbox[:n], a.births[:n]
+	a.outbox, a.births = a.outbox[n:], a.births[n:]
+	a.mu.Unlock()
+	if a.sent += uint64(n); n == 0 {
+		return false
 	}
-	wall := time.Now()
-	now := api.Instant(a.epoch.Load() + wall.UnixMicro())
-	tuple := api.Tuple{
-		Src: a.topology.Devices[from].Addrs[0], Dst: a.topology.Devices[a.host].Addrs[0], Proto: "udp",
-		SrcPort: api.DefaultPort + 32 + rand.N[uint16](256), DstPort: api.DefaultPort + rand.N[uint16](16),
-	}
-	hops := a.route(from)
-	return api.Report{
-		ID: api.ReportID{Run: a.id, N: n}, Agent: a.name(), At: now, Wall: wall,
-		Boot: "00000000-0000-4000-8000-000000000000", Mono: wall.Sub(a.start),
-		Hits: []api.Hit{{
-			Kind: api.Loss, Tuple: tuple, Size: 140, Trains: 1, Sent: 64, Harmed: 1, At: now.Add(-2 * time.Second), Wall: wall.Add(-2 * time.Second),
-			Path: &api.Path{At: now, Asked: 1<<len(hops) - 1, Hops: hops},
-		}},
-	}
-}
-
-// route returns the switches on a random shortest path to this agent.
-func (a *agent) route(from topology.DeviceID) (hops []netip.Addr) {
-	t := a.topology
-	at, last := t.Links[t.Devices[from].Out[0]].To, t.Links[t.Devices[a.host].Out[0]].To
-	for left := t.Distance(at, last); left != topology.Unreachable; left-- {
-		var address netip.Addr
-		if addrs := t.Devices[at].Addrs; len(addrs) > 0 {
-			address = addrs[0]
-		}
-		if hops = append(hops, address); left == 0 {
-			break
-		}
-		trunks := t.Trunks(at)
-		for i := rand.N(len(trunks)); t.Distance(at, last) == left; i++ {
-			if next := t.Links[trunks[i%len(trunks)]].To; t.Distance(next, last) < left {
-				at = next
-			}
+	for a.client.Upload(ctx, batch) != nil {
+		if a.retries++; !clock.Sleep(ctx, 50*time.Millisecond) {
+			return false
 		}
 	}
-	return hops
+	now := time.Since(a.start)
+	for i, birth := range births {
+		a.latencies, a.hits = append(a.latencies, now-birth), a.hits+len(batch[i].Hits)
+	}
+	a.acks = append(a.acks, now)
+	return true
 }

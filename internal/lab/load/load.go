@@ -18,6 +18,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/creds"
+	"dropsight/internal/lab/played"
 	"dropsight/internal/topology"
 )
 
@@ -42,6 +43,8 @@ type Config struct {
 	BusyShare float64
 	// Warnings is how many heartbeats a second each agent sends while it reports, with warnings in them; 0 for the usual ones.
 	Warnings float64
+	// Background, if set, replaces all of those by a noisy fabric with this mean loss per path, and floor faults.
+	Background float64
 
 	Progress io.Writer
 }
@@ -49,10 +52,11 @@ type Config struct {
 // run is what the agents of a run share.
 type run struct {
 	Config
-	topology *topology.Topology
-	hosts    []topology.DeviceID // all that can be probed
-	start    time.Time           // of the measurement; set before begin is closed
-	begin    chan struct{}
+	fabric *played.Fabric
+	harm   *harm // nil unless there is a Background
+	faults *Faults
+	start  time.Time // of the measurement; set before begin is closed
+	begin  chan struct{}
 }
 
 // Run connects the agents, measures for the duration, and checks that what was acknowledged is what is listed.
@@ -63,11 +67,12 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	if err := r.loadFleet(ctx, viewer); err != nil {
 		return nil, err
 	}
-	agents, err := r.drive(ctx)
+	agents, err := r.drive(ctx, viewer)
 	if err != nil {
 		return nil, err
 	}
 	result := summarize(agents, cfg.Duration)
+	result.Faults = r.faults
 	fmt.Fprintln(cfg.Progress, "Checking the list of saved reports.")
 	return result, result.verify(ctx, viewer, agents)
 }
@@ -77,29 +82,31 @@ func (r *run) loadFleet(ctx context.Context, viewer *client.Client) (err error) 
 	if err := viewer.Do(ctx, http.MethodGet, api.PathTopology, nil, &csv); err != nil {
 		return fmt.Errorf("read the collectors' topology: %w", err)
 	}
-	if r.topology, err = topology.Parse(csv); err != nil {
+	t, err := topology.Parse(csv)
+	if err != nil {
 		return err
 	}
-	for id, d := range r.topology.Devices {
-		if d.Host && len(d.Addrs) > 0 && len(d.Out) > 0 {
-			r.hosts = append(r.hosts, topology.DeviceID(id))
-		}
-	}
+	r.fabric = played.NewFabric(t)
 	switch {
-	case r.Agents < 1 || r.First < 0 || r.First+r.Agents > len(r.hosts) || len(r.hosts) < 2:
-		return fmt.Errorf("cannot play %d agents after the first %d: the collectors' topology has %d hosts", r.Agents, r.First, len(r.hosts))
+	case r.Agents < 1 || r.First < 0 || r.First+r.Agents > len(r.fabric.Hosts) || len(r.fabric.Hosts) < 2:
+		return fmt.Errorf("cannot play %d agents after the first %d: the collectors' topology has %d hosts", r.Agents, r.First, len(r.fabric.Hosts))
 	case r.Busy < 0 || r.Busy >= r.Agents || !(r.BusyShare >= 0 && r.BusyShare <= 1):
 		return errors.New("the busy agents must be fewer than all, and their share from 0 to 1")
+	case !(r.Background >= 0 && r.Background <= 0.01):
+		return errors.New("the background must be from 0 to 0.01")
 	case !(r.Warnings >= 0 && r.Warnings <= 20):
 		return errors.New("the warnings must be from 0 to 20 a second")
 	case !(r.Rate >= 0 && r.Rate <= 1e7) || r.Duration <= 0:
 		return errors.New("the rate must be from 0 to 10 million, and the duration above zero")
 	}
+	if r.Background > 0 {
+		r.harm, r.Busy, r.Warnings = newHarm(r.fabric, r.Background), 0, 0
+	}
 	return nil
 }
 
 // drive returns once every agent has delivered its reports or given up.
-func (r *run) drive(ctx context.Context) ([]*agent, error) {
+func (r *run) drive(ctx context.Context, viewer *client.Client) ([]*agent, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var beating, connecting, uploading sync.WaitGroup
 	defer beating.Wait()
@@ -111,20 +118,22 @@ func (r *run) drive(ctx context.Context) ([]*agent, error) {
 	for i, began := 0, time.Now(); i < r.Agents && ctx.Err() == nil; i++ {
 		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / connectRate)))
 		a := &agent{
-			run: r, host: r.hosts[r.First+i], id: rand.Uint64(), rate: r.rateOf(i), busy: i < r.Busy,
-			client: client.New(r.Collectors, r.Agent),
+			run: r, host: r.fabric.Hosts[r.First+i], id: rand.Uint64(), rate: r.rateOf(i), busy: i < r.Busy,
+			client: client.New(r.Collectors, r.Agent), beatNow: make(chan struct{}, 1), uploadNow: make(chan struct{}, 1),
 		}
+		a.played = r.fabric.NewAgent(a.host, a.id)
 		agents[i] = a
 		connecting.Add(1)
 		beating.Go(func() {
 			defer a.client.Close()
-			err := a.checkIn(ctx)
+			rng := newRand()
+			err := a.checkIn(ctx, rng)
 			if connecting.Done(); err != nil {
 				cancel(fmt.Errorf("agent %s: %w", a.name(), err))
 			}
-			a.beat(ctx)
+			a.beat(ctx, rng)
 		})
-		uploading.Go(func() { a.upload(ctx) })
+		uploading.Go(func() { a.report(ctx) })
 	}
 	if connecting.Wait(); ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -134,12 +143,28 @@ func (r *run) drive(ctx context.Context) ([]*agent, error) {
 	r.start = time.Now()
 	close(r.begin)
 	defer time.AfterFunc(r.Duration+drainTimeout, func() { cancel(errUndelivered) }).Stop()
-	sleep(ctx, r.Duration)
+	measuring, stop := context.WithTimeout(ctx, r.Duration)
+	defer stop()
+	if now := agents[0].now; r.harm != nil {
+		from := now()
+		seen := watch(measuring, viewer, now)
+		r.faults = r.harm.judge(seen, from, from.Add(r.Duration))
+	}
+	<-measuring.Done()
 	uploading.Wait()
 	if err := context.Cause(ctx); err != nil && !errors.Is(err, errUndelivered) {
 		return nil, err
 	}
 	return agents, nil
+}
+
+func (r *run) measuring() bool {
+	select {
+	case <-r.begin:
+		return true
+	default:
+		return false
+	}
 }
 
 var errUndelivered = errors.New("out of time")
@@ -152,12 +177,4 @@ func (r *run) rateOf(i int) float64 {
 		return r.Rate * r.BusyShare / float64(r.Busy)
 	}
 	return r.Rate * (1 - r.BusyShare) / float64(r.Agents-r.Busy)
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

@@ -19,6 +19,7 @@ type Result struct {
 	Made             int     `json:"reports_made"`
 	Acknowledged     int     `json:"reports_acked"`
 	PerSecond        float64 `json:"reports_per_second"` // over the duration, or until the last acknowledgement if that is later
+	HitsPerSecond    float64 `json:"hits_per_second"`
 	Uploads          int     `json:"uploads"`
 	Retries          int     `json:"retries"`
 	// From a report's making to its acknowledgement: for all, and without the busy agents'.
@@ -29,6 +30,8 @@ type Result struct {
 	Lost       int `json:"reports_lost"`       // acknowledged, but not listed
 	Duplicated int `json:"reports_duplicated"` // listed again
 	Invented   int `json:"reports_invented"`   // listed, but never sent
+
+	Faults *Faults `json:"faults,omitempty"`
 }
 
 // Spread summarizes durations, in milliseconds.
@@ -60,6 +63,7 @@ func summarize(agents []*agent, duration time.Duration) *Result {
 		if waits = append(waits, a.waited); !a.busy {
 			quiet = append(quiet, a.latencies...)
 		}
+		r.HitsPerSecond += float64(a.hits) / duration.Seconds()
 		r.Made, r.Retries, r.HeartbeatsFailed = r.Made+int(a.made), r.Retries+a.retries, r.HeartbeatsFailed+a.missed
 	}
 	r.Heartbeat, r.Latency, r.QuietLatency = spreadOf(beats), spreadOf(all), spreadOf(quiet)
@@ -103,23 +107,36 @@ func (r *Result) verify(ctx context.Context, viewer *client.Client, agents []*ag
 	return err
 }
 
-// Err returns an error unless every report was acknowledged, and is listed once.
+// Err returns an error unless every report was acknowledged, and is listed once, and the findings are right.
 func (r *Result) Err() error {
 	if r.Lost+r.Duplicated+r.Invented > 0 || r.Acknowledged < r.Made {
 		return fmt.Errorf("%d reports were lost, %d duplicated, %d invented and %d never acknowledged", r.Lost, r.Duplicated, r.Invented, r.Made-r.Acknowledged)
+	}
+	if f := r.Faults; f != nil && len(f.Missed)+len(f.False) > 0 {
+		return fmt.Errorf("%d faults were missed, and %d findings are false", len(f.Missed), len(f.False))
 	}
 	return nil
 }
 
 func (r *Result) String() string {
-	return fmt.Sprintf(`agents        %d
+	text := fmt.Sprintf(`agents        %d
 first orders  %v
 heartbeats    %v; %d failed
-reports       %d of %d acknowledged, %.0f a second, in %d uploads and %d retries
+reports       %d of %d acknowledged, %.0f a second with %.0f hits, in %d uploads and %d retries
 latency       %v
   quiet ones  %v
 longest gap   %.0f ms
 listed        %d lost, %d duplicated, %d invented`,
-		r.Agents, r.Orders, r.Heartbeat, r.HeartbeatsFailed, r.Acknowledged, r.Made, r.PerSecond, r.Uploads, r.Retries,
+		r.Agents, r.Orders, r.Heartbeat, r.HeartbeatsFailed, r.Acknowledged, r.Made, r.PerSecond, r.HitsPerSecond, r.Uploads, r.Retries,
 		r.Latency, r.QuietLatency, r.LongestGapMS, r.Lost, r.Duplicated, r.Invented)
+	if f := r.Faults; f != nil {
+		text += fmt.Sprintf("\nfloor faults  %d of %d named: %v", f.Played-len(f.Missed), f.Played, f.Named)
+		for _, fault := range f.Missed {
+			text += "\n  missed      " + fault
+		}
+		for _, finding := range f.False {
+			text += "\n  false       " + finding
+		}
+	}
+	return text
 }

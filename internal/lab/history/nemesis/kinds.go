@@ -2,6 +2,7 @@ package nemesis
 
 import (
 	"net/netip"
+	"path/filepath"
 	"syscall"
 
 	"dropsight/internal/lab/cluster"
@@ -16,6 +17,7 @@ type kind struct {
 	// erases: it destroys what the node had saved. fills: it leaves no room for the lab's own writes.
 	erases, fills bool
 	power         bool // it needs a disk that can lose power
+	alone         bool // no other fault overlaps it
 	apply         func(victim) (cluster.Undo, error)
 }
 
@@ -24,7 +26,10 @@ type victim struct {
 	*cluster.Node
 	cluster *cluster.Cluster
 	other   *cluster.Node
-	fault   fault
+	chosen  bool // for a fault of all nodes, this is the one that differs
+	// afterwards adds to what is done once the nodes have been well for a while.
+	afterwards func(func())
+	fault      fault
 }
 
 var kinds = []kind{
@@ -54,6 +59,28 @@ var kinds = []kind{
 	}},
 	{name: "cold_start", weight: 1, all: true, apply: victim.Kill},
 	{name: "power_loss_all", weight: 2, all: true, power: true, apply: victim.PowerLoss},
+	{name: "reboot", weight: 1, apply: victim.reboot},
+	{name: "reboot_all", weight: 3, all: true, alone: true, apply: victim.reboot},
+	{name: restore, weight: 1, all: true, alone: true, apply: func(v victim) (cluster.Undo, error) {
+		if v.chosen {
+			return v.Restore(backupFile)
+		}
+		return v.Wipe()
+	}},
+}
+
+const restore = "restore"
+
+var backupFile = filepath.Join(sandbox.Scratch, "backup")
+
+// reboot gives the node a new monotonic clock. One of several comes up with a wrong wall clock.
+func (v victim) reboot() (cluster.Undo, error) {
+	undo, err := v.Kill()
+	if v.Clock.Reboot(); v.chosen && v.fault.all && len(v.cluster.Nodes) >= 3 {
+		v.Clock.Adjust(v.fault.step, 0)
+		v.afterwards(func() { v.Clock.Adjust(-v.fault.step, 0) })
+	}
+	return undo, err
 }
 
 func cut(c cluster.Cut) func(victim) (cluster.Undo, error) {

@@ -36,6 +36,11 @@ type Options struct {
 	Progress      io.Writer
 }
 
+// retention is short enough to act in a run of a few minutes: by size after a minute or so, and then by age.
+func (o Options) retention() history.Retention {
+	return history.Retention{Age: 100 * time.Second, Bytes: (4 + int(o.Rate)/50) << 20}
+}
+
 // Run plays the faults and returns what the clients saw. It stops early if the nodes do not recover.
 // It must be called inside a sandbox: see sandbox.Launch.
 func Run(ctx context.Context, o Options) (*history.History, error) {
@@ -59,7 +64,7 @@ func Run(ctx context.Context, o Options) (*history.History, error) {
 		}
 	}
 	h := p.recorder.Stop(ctx)
-	if h.Rounds = played; ctx.Err() != nil {
+	if h.Rounds, h.Retention = played, o.retention(); ctx.Err() != nil {
 		return nil, errInterrupted
 	}
 	return h, nil
@@ -129,6 +134,7 @@ func newCluster(o Options, hosts []cluster.Host, credentials string) (*cluster.C
 	nodes, err := cluster.New(cluster.Config{
 		Binary: sandbox.Self, Dir: sandbox.Scratch, Logs: o.Out, Hosts: hosts, Seed: o.Seed,
 		Topology: topology, Credentials: credentials,
+		Flags:   []string{"--report-age", o.retention().Age.String(), "--report-mib", fmt.Sprint(o.retention().Bytes >> 20)},
 		Crashed: func(node string, err error) { fmt.Fprintf(o.Progress, "%s ended by itself: %v\n", node, err) },
 	})
 	if err != nil {

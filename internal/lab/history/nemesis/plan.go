@@ -79,7 +79,7 @@ func (d *dealer) round(size int) round {
 		if len(r.faults) > 0 {
 			f.at = d.within(spread)
 		}
-		r.faults = append(r.faults, f)
+		r.faults, r.save = append(r.faults, f), r.save || f.name == restore // older copies are of another group
 	}
 	return r
 }
@@ -107,7 +107,7 @@ func (r round) admits(k *kind, nodes int) bool {
 		if f.erases {
 			erased++
 		}
-		if f.erases && k.fills || f.fills && k.erases {
+		if f.alone || k.alone || f.erases && k.fills || f.fills && k.erases {
 			return false
 		}
 	}

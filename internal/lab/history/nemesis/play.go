@@ -5,24 +5,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/lab/cluster"
 	"dropsight/internal/lab/history"
 	"dropsight/internal/lab/history/recorder"
-	"dropsight/internal/lab/sandbox"
 )
 
 // player applies rounds to a cluster under load.
 type player struct {
 	cluster  *cluster.Cluster
 	recorder *recorder.Recorder
+	later    []func() // for the end of the round
 }
+
+// linger is how long a wrong clock stays wrong once the nodes are well.
+const linger = 1500 * time.Millisecond
 
 // play applies a round's faults, ends them, and waits for the nodes to be well.
 // It makes one change at a time, so that the lab's own work on a disk is never cut short.
-func (p player) play(ctx context.Context, r round) (played history.Round, err error) {
+func (p *player) play(ctx context.Context, r round) (played history.Round, err error) {
 	type change struct {
 		at    time.Duration
 		fault int
@@ -37,7 +42,7 @@ func (p player) play(ctx context.Context, r round) (played history.Round, err er
 	played = history.Round{Faults: make([]history.Fault, len(r.faults)), Survivable: r.survivable(len(p.cluster.Nodes))}
 	undos, began := make([]cluster.Undo, len(r.faults)), p.recorder.Now()
 	for _, c := range changes {
-		if !sandbox.Sleep(ctx, began+c.at-p.recorder.Now()) {
+		if !clock.Sleep(ctx, began+c.at-p.recorder.Now()) {
 			return played, errInterrupted
 		}
 		f, note := r.faults[c.fault], &played.Faults[c.fault]
@@ -48,7 +53,7 @@ func (p player) play(ctx context.Context, r round) (played history.Round, err er
 			note.End = p.recorder.Now()
 			played.End, err = note.End, undos[c.fault]()
 		} else {
-			undos[c.fault], err = p.begin(f, note)
+			undos[c.fault], err = p.begin(ctx, f, note)
 		}
 		if err != nil {
 			return played, fmt.Errorf("%s: %w", f.name, err)
@@ -59,6 +64,11 @@ func (p player) play(ctx context.Context, r round) (played history.Round, err er
 		return played, nil
 	}
 	played.Well = p.recorder.Now()
+	for _, mend := range p.later {
+		clock.Sleep(ctx, linger)
+		mend()
+	}
+	p.later = nil
 	if r.save {
 		if err = p.save(); !p.well(ctx) { // saving pauses each node
 			played.Well = 0
@@ -67,17 +77,29 @@ func (p player) play(ctx context.Context, r round) (played history.Round, err er
 	return played, err
 }
 
-func (p player) well(ctx context.Context) bool {
+func (p *player) well(ctx context.Context) bool {
 	return p.recorder.AwaitHealth(ctx) && p.recorder.AwaitService(ctx)
 }
 
 // begin applies a fault, and notes whom it hit and from when it was in effect.
-func (p player) begin(f fault, note *history.Fault) (cluster.Undo, error) {
+func (p *player) begin(ctx context.Context, f fault, note *history.Fault) (cluster.Undo, error) {
 	nodes, leader := p.cluster.Nodes, p.recorder.Leader()
+	if f.name == restore {
+		backup, resume, err := p.recorder.Backup(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer resume()
+		if err := os.WriteFile(backupFile, backup, 0o600); err != nil {
+			return nil, err
+		}
+		clock.Sleep(ctx, f.lasts) // the findings go on changing
+	}
+	afterwards := func(mend func()) { p.later = append(p.later, mend) }
 	var victims []victim
 	for i, n := range nodes {
-		if f.all || i == (leader+f.victim)%len(nodes) {
-			victims = append(victims, victim{n, p.cluster, nodes[(i+f.other)%len(nodes)], f})
+		if chosen := i == (leader+f.victim)%len(nodes); chosen || f.all {
+			victims = append(victims, victim{n, p.cluster, nodes[(i+f.other)%len(nodes)], chosen, afterwards, f})
 			note.Nodes = append(note.Nodes, i)
 		}
 	}
@@ -86,7 +108,7 @@ func (p player) begin(f fault, note *history.Fault) (cluster.Undo, error) {
 	return undo, err
 }
 
-func (p player) save() (err error) {
+func (p *player) save() (err error) {
 	for _, n := range p.cluster.Nodes {
 		err = errors.Join(err, n.Save())
 	}

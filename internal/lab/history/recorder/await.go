@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/lab/history"
-	"dropsight/internal/lab/sandbox"
 )
 
 // AwaitService reports whether an upload that begins after the call is acknowledged in time.
@@ -52,7 +52,7 @@ func countAgents(status api.Status, state string) (n int) {
 // await reports whether done comes true within history.Patience.
 func await(ctx context.Context, done func() bool) bool {
 	for began := time.Now(); !done(); {
-		if time.Since(began) > history.Patience || !sandbox.Sleep(ctx, 20*time.Millisecond) {
+		if time.Since(began) > history.Patience || !clock.Sleep(ctx, 20*time.Millisecond) {
 			return false
 		}
 	}

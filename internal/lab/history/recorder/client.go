@@ -8,8 +8,9 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/lab/history"
-	"dropsight/internal/lab/sandbox"
+	"dropsight/internal/lab/played"
 	"dropsight/internal/topology"
 )
 
@@ -26,15 +27,16 @@ const (
 // client plays one host's agent.
 type client struct {
 	*Recorder
-	host topology.DeviceID
-	name string
-	run  uint64 // as heartbeats state it
-	wake chan struct{}
+	host   topology.DeviceID
+	name   string
+	played *played.Agent
+	wake   chan struct{}
 
 	mu      sync.Mutex
 	last    api.ReportID
 	pending []report
 	old     []report
+	unsaved map[api.ReportID]api.Instant // the hit of each report that has one, until it is acknowledged
 }
 
 type report struct {
@@ -44,7 +46,7 @@ type report struct {
 
 func newClient(r *Recorder, host topology.DeviceID) *client {
 	run := rand.Uint64()
-	return &client{Recorder: r, host: host, name: r.fabric.Devices[host].Name, run: run, last: api.ReportID{Run: run}, wake: make(chan struct{}, 1)}
+	return &client{Recorder: r, host: host, name: r.fabric.Devices[host].Name, played: r.fabric.NewAgent(host, run), unsaved: map[api.ReportID]api.Instant{}, last: api.ReportID{Run: run}, wake: make(chan struct{}, 1)}
 }
 
 func (r *Recorder) startClients(ctx, making context.Context) {
@@ -62,9 +64,9 @@ func (r *Recorder) startClients(ctx, making context.Context) {
 
 // chatter makes reports that hold no harm, at random moments.
 func (c *client) chatter(ctx context.Context, rate float64, rng *rand.Rand) {
-	for due := c.Now(); sandbox.Sleep(ctx, max(tick, due-c.Now())); {
+	for due := c.Now(); clock.Sleep(ctx, max(tick, due-c.Now())); {
 		for ; due < c.Now(); due += time.Duration(rng.ExpFloat64() / rate * float64(time.Second)) {
-			c.submit(&api.Report{Surveys: c.fabric.surveys(c.host, rng.IntN(3), c.instant(), rng)}, rng)
+			c.submit(&api.Report{Surveys: c.played.Surveys(rng.IntN(3), c.instant(), rng)}, rng)
 		}
 	}
 }
@@ -78,11 +80,16 @@ func (c *client) submit(r *api.Report, rng *rand.Rand) {
 	case 1, 2:
 		c.last.N++
 	}
-	r.ID = c.last
+	if r.ID = c.last; len(r.Hits) > 0 {
+		c.unsaved[r.ID] = r.Hits[0].At
+	}
 	c.mu.Unlock()
 	r.Agent, r.At, r.Mono, r.Wall = c.name, c.instant(), c.Now(), time.Now().UTC()
+	if len(r.Hits) > 0 {
+		r.Tallies = c.played.Tallies(r.Hits[0].At, r.At, c.heard())
+	}
 	c.owed.Add(1)
-	made := report{r, history.Report{ID: r.ID, Digest: digest(r)}}
+	made := report{r, summarize(r)}
 	if rng.IntN(100) == 0 {
 		time.AfterFunc(time.Duration(rng.Int64N(int64(3*time.Second))), func() { c.queue(made) })
 	} else {
@@ -102,12 +109,8 @@ func (c *client) queue(reports ...report) {
 
 // beat sends heartbeats, and follows the fleet timeline through their replies.
 func (c *client) beat(ctx context.Context, rng *rand.Rand) {
-	hb := api.Heartbeat{Run: c.run, Addresses: c.fabric.Probed(c.host)}
-	var perSecond uint64 // probes
-	for interval := time.Duration(rng.Int64N(int64(time.Second))); sandbox.Sleep(ctx, interval); {
-		if hb.Name != "" {
-			hb.Surveys = c.fabric.surveys(c.host, 8, c.instant(), rng)
-		}
+	for interval := time.Duration(rng.Int64N(int64(time.Second))); clock.Sleep(ctx, interval); {
+		hb := c.played.Heartbeat(c.instant(), c.heard(), rng)
 		body, replies := encode(api.Marshal, hb), make(chan api.HeartbeatReply, len(c.cfg.Nodes))
 		if !c.persist(ctx, 300*time.Millisecond, func(node int) error {
 			var reply api.HeartbeatReply
@@ -121,16 +124,20 @@ func (c *client) beat(ctx context.Context, rng *rand.Rand) {
 			return
 		}
 		reply := <-replies
-		hb.Name, hb.Addresses, interval = reply.Name, nil, reply.Interval
-		if reply.Roster != nil {
-			hb.Roster = reply.Roster.Version
-		}
-		if reply.Assignment != nil {
-			hb.Assignment, perSecond = reply.Assignment.Version, uint64(reply.Assignment.Inbound)
-		}
-		hb.Counters.Sent += perSecond * uint64(interval) / uint64(time.Second)
-		hb.Counters.Received = hb.Counters.Sent
+		c.played.Obey(&reply)
+		interval = reply.Interval
 	}
+}
+
+// heard returns a moment before which all of the client's hits are saved.
+func (c *client) heard() api.Instant {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	until := c.instant().Add(-played.Grace - 100*time.Millisecond)
+	for _, at := range c.unsaved {
+		until = min(until, at)
+	}
+	return until
 }
 
 func (r *Recorder) read(reading history.Reading) {

@@ -94,7 +94,7 @@ func (e endpoint) exchange(ctx context.Context, method, url, media string, body 
 
 // persist repeats an attempt, from a random node on and with at most one open at each node, until one succeeds.
 // It moves on while a node is merely slow, and leaves that attempt running, so requests race each other.
-func (r *Recorder) persist(ctx context.Context, doubt time.Duration, attempt func(node int) error) bool {
+func (r *Recorder) persist(ctx context.Context, hedge time.Duration, attempt func(node int) error) bool {
 	const pause = 25 * time.Millisecond
 	type result struct {
 		node int
@@ -116,7 +116,7 @@ func (r *Recorder) persist(ctx context.Context, doubt time.Duration, attempt fun
 			if tried := node; !open[tried] {
 				open[tried] = true
 				r.all.Go(func() { results <- result{tried, attempt(tried)} })
-				next.Reset(doubt)
+				next.Reset(hedge)
 			} else {
 				next.Reset(pause)
 			}

@@ -14,9 +14,10 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/creds"
 	"dropsight/internal/lab/history"
-	"dropsight/internal/lab/sandbox"
+	"dropsight/internal/lab/played"
 	"dropsight/internal/topology"
 )
 
@@ -42,14 +43,17 @@ type Recorder struct {
 	cfg                     Config
 	began                   time.Time
 	agent, viewer, operator endpoint
-	fabric                  fabric
+	fabric                  *played.Fabric
 	clients                 []*client // one for each host
+	byHost                  map[topology.DeviceID]*client
 	streams                 uint64
 
 	leader   atomic.Int64 // the node that last committed an upload
 	served   atomic.Int64 // when the latest acknowledged upload began
 	owed     atomic.Int64 // reports that are made and not acknowledged
 	timeline atomic.Int64 // the fleet timeline at began
+
+	uploading sync.RWMutex // held by each upload until it is acknowledged, and by Backup
 
 	stopMaking, stopAll context.CancelFunc
 	making, all         sync.WaitGroup
@@ -61,7 +65,7 @@ type Recorder struct {
 // Start waits for the collectors and starts the load. What it sends is made up,
 // so it refuses collectors that hold a report or have heard from an agent.
 func Start(ctx context.Context, cfg Config) (*Recorder, error) {
-	r := &Recorder{cfg: cfg, began: time.Now(), history: history.History{Nodes: len(cfg.Nodes)}}
+	r := &Recorder{cfg: cfg, began: time.Now(), byHost: map[topology.DeviceID]*client{}, history: history.History{Nodes: len(cfg.Nodes)}}
 	for _, e := range []struct {
 		*endpoint
 		role creds.Role
@@ -115,12 +119,13 @@ func (r *Recorder) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("the collectors' topology: %w", err)
 	}
-	r.fabric = newFabric(t)
-	if len(r.fabric.hosts) < 2 {
+	r.fabric = played.NewFabric(t)
+	if len(r.fabric.Hosts) < 2 {
 		return errors.New("the collectors' topology needs two hosts or more")
 	}
-	for _, host := range r.fabric.hosts {
-		r.clients = append(r.clients, newClient(r, host))
+	for _, host := range r.fabric.Hosts {
+		r.byHost[host] = newClient(r, host)
+		r.clients = append(r.clients, r.byHost[host])
 	}
 	return nil
 }
@@ -131,7 +136,7 @@ func (r *Recorder) Stop(ctx context.Context) *history.History {
 	r.stopMaking()
 	r.making.Wait()
 	await(ctx, func() bool { return r.owed.Load() == 0 })
-	sandbox.Sleep(ctx, settle)
+	clock.Sleep(ctx, settle)
 	r.stopAll()
 	r.all.Wait()
 	for node := range r.cfg.Nodes {

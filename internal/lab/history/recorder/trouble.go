@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/lab/history"
-	"dropsight/internal/lab/sandbox"
+	"dropsight/internal/lab/played"
 	"dropsight/internal/topology"
 )
 
@@ -16,15 +17,14 @@ const (
 	troubleEvery = 3 * time.Second
 	troubleLasts = 2 * time.Second
 	hitsEach     = 30
-	recent       = 20              // troubles: those of the last minute may still explain hits
-	lateness     = 2 * time.Second // an agent waits this long before it reports a loss
+	recent       = 20 // troubles: those of the last minute may still explain hits
 )
 
 // actOut reports one trouble after another, each on a new link or host, until ctx ends or none is left.
 func (r *Recorder) actOut(ctx context.Context, rng *rand.Rand) {
-	links, hosts := r.fabric.trunks(rng), rng.Perm(len(r.clients))
-	sandbox.Sleep(ctx, lateness) // so that no loss is dated before the clients' start
-	for turn := 0; turn < len(links) && sandbox.Sleep(ctx, troubleEvery-troubleLasts); turn++ {
+	links, hosts := r.trunks(rng), rng.Perm(len(r.clients))
+	clock.Sleep(ctx, played.Grace) // so that no loss is dated before the clients' start
+	for turn := 0; turn < len(links) && clock.Sleep(ctx, troubleEvery-troubleLasts); turn++ {
 		if turn%4 == 0 && len(hosts) > 0 {
 			r.jumpClock(r.clients[hosts[0]], rng)
 			hosts = hosts[1:]
@@ -33,11 +33,17 @@ func (r *Recorder) actOut(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
+// flow draws a five-tuple as the plan would.
+func (r *Recorder) flow(rng *rand.Rand) played.Flow {
+	c := r.clients[rng.IntN(len(r.clients))]
+	return r.fabric.Flow(c.host, c.played.Peer(rng), rng)
+}
+
 // trunks returns the links between switches that carry traffic and that evidence can isolate, in random order.
-func (f fabric) trunks(rng *rand.Rand) (links []topology.LinkID) {
-	seen := map[topology.LinkID]bool{}
+func (r *Recorder) trunks(rng *rand.Rand) (links []topology.LinkID) {
+	f, seen := r.fabric, map[topology.LinkID]bool{}
 	for range 10 * len(f.Links) {
-		for _, l := range f.flow(f.hosts[rng.IntN(len(f.hosts))], rng).links {
+		for _, l := range r.flow(rng).Links {
 			seen[l] = true
 		}
 	}
@@ -56,23 +62,23 @@ func (r *Recorder) harm(link topology.LinkID, earlier []topology.LinkID, kind ap
 	flips := []api.Flip{{Layer: "payload", Offset: rng.IntN(64), Bit: uint8(rng.IntN(8)), Value: 1, Count: 1}}
 	age := 100 * time.Millisecond
 	if kind == api.Loss {
-		flips, age = nil, lateness
+		flips, age = nil, played.Grace
 	}
 	t.Start = r.Now() - age
-	var own []flow // that cross no earlier link
+	var own []played.Flow // that cross no earlier link
 	for range hitsEach {
-		var w flow
-		for !slices.Contains(w.links, link) {
-			w = r.fabric.flow(r.fabric.hosts[rng.IntN(len(r.fabric.hosts))], rng)
+		var w played.Flow
+		for !slices.Contains(w.Links, link) {
+			w = r.flow(rng)
 		}
-		if !slices.ContainsFunc(w.links, func(l topology.LinkID) bool { return slices.Contains(earlier, l) }) {
+		if !slices.ContainsFunc(w.Links, func(l topology.LinkID) bool { return slices.Contains(earlier, l) }) {
 			own = append(own, w)
 		}
 		at := r.instant().Add(-age)
-		path := r.fabric.trace(w, at.Add(60*time.Millisecond))
-		r.clients[w.receiver].submit(&api.Report{Hits: []api.Hit{{
+		path := r.fabric.Trace(w, at.Add(60*time.Millisecond))
+		r.byHost[w.To].submit(&api.Report{Hits: []api.Hit{{
 			Kind: kind, Tuple: w.Tuple, Size: 140, Trains: 1, Sent: 64, Harmed: 1,
-			At: at, Wall: time.Now().Add(-age).UTC(), Flips: flips, Path: &path,
+			At: at, Wall: time.Now().Add(-age).UTC(), Flips: flips, Path: path,
 		}}}, rng)
 		time.Sleep(troubleLasts / hitsEach)
 	}
@@ -81,10 +87,10 @@ func (r *Recorder) harm(link topology.LinkID, earlier []topology.LinkID, kind ap
 }
 
 // isolate reports whether the flows have only one link in common.
-func isolate(flows []flow) bool {
+func isolate(flows []played.Flow) bool {
 	crossings, shared := map[topology.LinkID]int{}, 0
 	for _, w := range flows {
-		for _, l := range w.links {
+		for _, l := range w.Links {
 			if crossings[l]++; crossings[l] == len(flows) {
 				shared++
 			}

@@ -15,7 +15,7 @@ import (
 
 const (
 	maxBatch    = 400
-	uploadDoubt = 150 * time.Millisecond
+	uploadHedge = 150 * time.Millisecond
 )
 
 // deliver uploads batches until each is acknowledged. Some are first sent by a client that hangs up at once,
@@ -31,6 +31,7 @@ func (c *client) deliver(ctx context.Context, rng *rand.Rand) {
 		if fresh == 0 {
 			continue
 		}
+		c.uploading.RLock()
 		u := newUpload(batch, rng.IntN(10) == 0)
 		switch node, patience := rng.IntN(len(c.cfg.Nodes)), time.Duration(rng.Int64N(int64(3*time.Millisecond))); rng.IntN(50) {
 		case 0:
@@ -40,9 +41,19 @@ func (c *client) deliver(ctx context.Context, rng *rand.Rand) {
 		case 1, 2, 3:
 			c.all.Go(func() { _ = c.send(ctx, node, u) })
 		}
-		if c.persist(ctx, uploadDoubt, func(node int) error { return c.send(ctx, node, u) }) {
+		if c.persist(ctx, uploadHedge, func(node int) error { return c.send(ctx, node, u) }) {
+			c.saved(batch)
 			c.owed.Add(-int64(fresh))
 		}
+		c.uploading.RUnlock()
+	}
+}
+
+func (c *client) saved(batch []report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range batch {
+		delete(c.unsaved, r.ID)
 	}
 }
 

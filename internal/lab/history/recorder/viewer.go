@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/lab/history"
-	"dropsight/internal/lab/sandbox"
 )
 
 const (
@@ -40,15 +40,22 @@ var (
 	}
 )
 
+func summarize(r *api.Report) history.Report {
+	rare := len(r.Host) > 0 || len(r.Hits) > 0 && r.Hits[0].Kind == api.Corruption
+	return history.Report{ID: r.ID, Digest: digest(r), Bytes: len(encode(api.Marshal, r)), Rare: rare}
+}
+
 func summarizeReport(r *api.SavedReport) history.Report {
-	return history.Report{ID: r.ID, Digest: digest(&r.Report), Seq: r.Seq, Saved: r.Saved}
+	s := summarize(&r.Report)
+	s.Seq, s.Saved = r.Seq, r.Saved
+	return s
 }
 
 func summarizeFinding(f *api.Finding) history.Finding {
 	s := history.Finding{
 		ID: f.ID, Revision: f.Revision, FirstRevision: f.FirstRevision, Digest: digest(f),
 		Subject: history.Subject{Kind: f.Kind, Host: f.Host, Cause: f.Cause},
-		State:   f.State, Harmed: f.Harmed, Acknowledged: f.Acknowledged != nil,
+		State:   f.State, Harmed: f.Harmed, Acknowledged: len(f.Acknowledgements) > 0,
 	}
 	if f.Link != nil {
 		s.Link = f.Link.String()
@@ -74,10 +81,10 @@ func (r *Recorder) startViewers(ctx context.Context) {
 // watch keeps asking one node for the end of the list, as any node last showed it, and at times for an older part.
 // It does not wait for answers, so a node that wakes from a pause finds queries from after it was deposed.
 func (l list[T, S]) watch(ctx context.Context, r *Recorder, node int, end *atomic.Uint64, rng *rand.Rand) {
-	for sandbox.Sleep(ctx, time.Duration(rng.Int64N(int64(2*queryEvery)))) {
+	for clock.Sleep(ctx, time.Duration(rng.Int64N(int64(2*queryEvery)))) {
 		after := end.Load()
 		if rng.IntN(10*len(r.cfg.Nodes)) == 0 {
-			after = rng.Uint64N(after + 1)
+			after -= rng.Uint64N(min(after, 1<<20) + 1)
 		}
 		after -= min(after, 3)
 		r.all.Go(func() {
@@ -125,7 +132,7 @@ func (r *Recorder) readAll(ctx context.Context, node int) (s history.State, err 
 // operate acknowledges findings through any node, while the leader goes on updating them.
 func (r *Recorder) operate(ctx context.Context, rng *rand.Rand) {
 	body := encode(json.Marshal, api.Acknowledgement{By: "history"})
-	for sandbox.Sleep(ctx, time.Second) {
+	for clock.Sleep(ctx, time.Second) {
 		var latest []history.Finding
 		r.record(func(h *history.History) {
 			if n := len(h.FindingPages); n > 0 {

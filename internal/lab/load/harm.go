@@ -1,0 +1,87 @@
+package load
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/lab/played"
+	"dropsight/internal/topology"
+)
+
+// A floor fault starts at every multiple of faultEvery on the fleet timeline, so machines that share a fleet agree on them.
+const (
+	faultEvery = 10 * time.Second
+	faultLasts = 2 * time.Second
+	floorLoss  = 3e-4
+)
+
+const (
+	// pathLinks is the length of the path that has the whole background.
+	pathLinks = 6
+	// Half of the links have a tenth of the mean background, and a tenth have noisiest times as much.
+	noisiest = 5.5
+)
+
+// harm is the loss of a played fabric: a background that differs from link to link, and floor faults.
+type harm struct {
+	*played.Fabric
+	loss    []float64         // by link
+	targets []topology.LinkID // that faults strike: evidence can isolate them
+	most    float64           // background on any path
+}
+
+func newHarm(f *played.Fabric, background float64) *harm {
+	h, rng := &harm{Fabric: f, most: background * noisiest}, rand.New(rand.NewPCG(1, 1))
+	used := make([]bool, len(f.Links))
+	for range 20 * len(f.Links) {
+		from := f.Hosts[rng.IntN(len(f.Hosts))]
+		for _, l := range f.Flow(from, f.Other(from, rng), rng).Links {
+			used[l] = true
+		}
+	}
+	for l := range topology.LinkID(len(f.Links)) {
+		h.loss = append(h.loss, background/pathLinks*[]float64{.1, .1, .1, .1, .1, 1, 1, 1, 1, noisiest}[rng.IntN(10)])
+		if used[l] && !f.HostLink(l) && len(f.Twins(l)) == 1 {
+			h.targets = append(h.targets, l)
+		}
+	}
+	rng.Shuffle(len(h.targets), func(i, j int) { h.targets[i], h.targets[j] = h.targets[j], h.targets[i] })
+	return h
+}
+
+// fault returns the latest fault to have started by a moment.
+func (h *harm) fault(at api.Instant) (link topology.LinkID, start api.Instant, ok bool) {
+	every := api.Instant(faultEvery.Microseconds())
+	if len(h.targets) == 0 {
+		return 0, 0, false
+	}
+	return h.targets[int(at/every)%len(h.targets)], at - at%every, true
+}
+
+// lose draws the probes that an agent misses between two moments, in order. It takes each peer to send as much as it is sent.
+func (h *harm) lose(a *agent, from, until api.Instant, rng *rand.Rand, lost func(played.Flow, api.Instant)) {
+	most := h.most + floorLoss
+	rate := a.played.Assignment().Inbound * most
+	for at := from; rate > 0; {
+		if at += api.Instant(math.Round(rng.ExpFloat64() / rate * 1e6)); at >= until {
+			return
+		}
+		faulty, start, ok := h.fault(at)
+		ok = ok && at.Sub(start) < faultLasts
+		draw := rng.Float64() * most
+		if !ok && draw > h.most {
+			continue
+		}
+		w := h.Flow(a.played.Peer(rng), a.host, rng)
+		for _, l := range w.Links {
+			if draw -= h.loss[l]; ok && l == faulty {
+				draw -= floorLoss
+			}
+		}
+		if draw < 0 {
+			lost(w, at)
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package played
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/topology"
+)
+
+const (
+	// Grace is how long an agent waits before it reports a loss.
+	Grace = 2 * time.Second
+	// tallyLead is how long before its evidence a report's tallies begin.
+	tallyLead = 10 * time.Second
+	// ratesEvery is how often a heartbeat says how the agent's trains are shared among the racks.
+	ratesEvery = 10 * time.Second
+)
+
+// Agent is a host that follows its assignment exactly. It is safe for concurrent use.
+type Agent struct {
+	fabric *Fabric
+	host   topology.DeviceID
+
+	mu         sync.Mutex
+	heartbeat  api.Heartbeat
+	racks      [][]topology.DeviceID
+	assignment api.Assignment // without its Sources
+	rates      []float32      // trains/s to each peer, by rack
+	cumulative []float32      // probes/s to the racks up to each
+	periods    []period
+
+	counted, surveyed, rated api.Instant // up to when heartbeats have told of these
+}
+
+// period is a time with one assignment. It lasts until the next.
+type period struct {
+	from        api.Instant
+	sent, heard float64 // probes/s
+	train       float64
+}
+
+// NewAgent returns an agent that has yet to check in.
+func (f *Fabric) NewAgent(host topology.DeviceID, run uint64) *Agent {
+	return &Agent{fabric: f, host: host, heartbeat: api.Heartbeat{Run: run, Addresses: f.Probed(host)}}
+}
+
+// Obey takes the orders in a reply. It reports whether the agent now has all that it needs to probe.
+func (a *Agent) Obey(reply *api.HeartbeatReply) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.heartbeat.Name, a.heartbeat.Addresses = reply.Name, nil
+	if reply.Roster != nil {
+		a.heartbeat.Roster, a.racks = reply.Roster.Version, a.fabric.racks(reply.Roster)
+	}
+	if next := reply.Assignment; next != nil && next.Roster == a.heartbeat.Roster {
+		a.assign(*next, reply.Now)
+	}
+	return a.periods != nil
+}
+
+func (a *Agent) assign(next api.Assignment, now api.Instant) {
+	a.rates, a.cumulative = make([]float32, len(a.racks)), make([]float32, len(a.racks))
+	for _, source := range next.Sources[:min(len(next.Sources), 1)] {
+		for _, share := range source.Shares {
+			a.rates[share.Rack] = float32(share.Rate) / float32(next.Train)
+		}
+	}
+	sent := 0.0
+	for i, rack := range a.racks {
+		peers := len(rack)
+		if slices.Contains(rack, a.host) {
+			peers--
+		}
+		sent += float64(a.rates[i]) * float64(next.Train*peers)
+		a.cumulative[i] = float32(sent)
+	}
+	if a.periods == nil {
+		a.counted, a.surveyed = now, now
+	}
+	a.periods = append(a.periods, period{now, sent, next.Inbound, float64(next.Train)})
+	next.Sources = nil
+	a.heartbeat.Assignment, a.assignment, a.rated = next.Version, next, 0
+}
+
+// Assignment returns the agent's orders, without their Sources.
+func (a *Agent) Assignment() api.Assignment {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.assignment
+}
+
+// Peer draws a host in proportion to the probes that the agent sends it.
+func (a *Agent) Peer(rng *rand.Rand) topology.DeviceID {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.peer(rng)
+}
+
+func (a *Agent) peer(rng *rand.Rand) topology.DeviceID {
+	for n := len(a.cumulative); n > 0 && a.cumulative[n-1] > 0; {
+		i, _ := slices.BinarySearch(a.cumulative, (1-rng.Float32())*a.cumulative[n-1])
+		if peer := a.racks[i][rng.IntN(len(a.racks[i]))]; peer != a.host {
+			return peer
+		}
+	}
+	return a.fabric.Other(a.host, rng)
+}
+
+// Heartbeat returns the next one, with counters, surveys and tallies. The caller vouches that it has told of all harm up to heard.
+func (a *Agent) Heartbeat(now, heard api.Instant, rng *rand.Rand) *api.Heartbeat {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.periods == nil {
+		return new(a.heartbeat)
+	}
+	p, seconds := a.periods[len(a.periods)-1], max(now.Sub(a.counted).Seconds(), 0)
+	a.heartbeat.Counters.Sent += uint64(p.sent * seconds)
+	a.heartbeat.Counters.Received += uint64(p.heard * seconds)
+	hb := a.heartbeat
+	surveys := int(a.assignment.SurveyRate*now.Sub(a.surveyed).Seconds() + rng.Float64())
+	if a.counted == a.periods[0].from {
+		surveys += a.assignment.Survey
+	}
+	a.counted, a.surveyed = now, now
+	hb.Surveys, hb.Tallies = a.surveys(surveys, now, rng), a.tallies(now.Add(-api.TallyMemory), now, heard)
+	if now.Sub(a.rated) > ratesEvery {
+		hb.Tallies[0].Rates, a.rated = a.rates, now
+	}
+	return &hb
+}
+
+// Surveys traces n of the agent's five-tuples.
+func (a *Agent) Surveys(n int, now api.Instant, rng *rand.Rand) []api.Survey {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.surveys(n, now, rng)
+}
+
+func (a *Agent) surveys(n int, now api.Instant, rng *rand.Rand) (surveys []api.Survey) {
+	for range n {
+		w := a.fabric.Flow(a.host, a.peer(rng), rng)
+		surveys = append(surveys, api.Survey{Tuple: w.Tuple, Path: *a.fabric.Trace(w, now)})
+	}
+	return surveys
+}
+
+// Tallies returns those of a report whose evidence begins at first. The caller vouches that it has reported all harm up to heard.
+func (a *Agent) Tallies(first, now, heard api.Instant) []api.Tally {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.tallies(first.Add(-tallyLead), now, heard)
+}
+
+func (a *Agent) tallies(from, sent, heard api.Instant) []api.Tally {
+	return []api.Tally{{
+		Addr:  a.fabric.Devices[a.host].Addrs[0],
+		Sent:  a.spans(from, sent, func(p period) float64 { return p.sent }),
+		Heard: a.spans(from, heard, func(p period) float64 { return p.heard }),
+	}}
+}
+
+func (a *Agent) spans(from, until api.Instant, rate func(period) float64) (spans []api.Span) {
+	for i, p := range a.periods {
+		s := api.Span{From: max(from, p.from), Until: until}
+		if i+1 < len(a.periods) {
+			s.Until = min(until, a.periods[i+1].from)
+		}
+		if probes := rate(p) * s.Until.Sub(s.From).Seconds(); s.Until > s.From {
+			s.Probes, s.Trains = int64(probes), int64(probes/p.train)
+			spans = append(spans, s)
+		}
+	}
+	return spans
+}
