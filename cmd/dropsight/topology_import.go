@@ -16,10 +16,10 @@ import (
 func topologyImportCommand() *cli.Command {
 	return &cli.Command{
 		Name:      "import",
-		Usage:     "merge PTM DOT, containerlab YAML, lldpd json0 or CSV files, and print a topology file",
+		Usage:     "merge PTM DOT, containerlab YAML, lldpd json0, SONiC config_db.json, NetBox cable or CSV files, and print a topology file",
 		ArgsUsage: "FILE...",
 		Flags: []cli.Flag{
-			&cli.StringFlag{Name: "format", Usage: "dot, containerlab, lldp or csv; by default each file's extension says", Sources: env("format")},
+			&cli.StringFlag{Name: "format", Usage: importer.Formats + "; by default each file's extension says", Sources: env("format")},
 			&cli.StringFlag{Name: "hosts", Usage: "a `REGEXP` that matches the names of hosts, and no switch", Sources: env("hosts")},
 			&cli.StringFlag{Name: "exclude", Usage: "a `REGEXP` for each DEVICE or DEVICE:PORT to leave out, such as the management network", Sources: env("exclude")},
 		},
@@ -35,11 +35,11 @@ func topologyImportCommand() *cli.Command {
 				return err
 			}
 			t, notes, err := importer.Import(cmd.Args().Slice(), topology.ReadFile, o)
-			if err != nil {
-				return err
-			}
 			for _, note := range notes {
 				fmt.Fprintln(cmd.Root().ErrWriter, "note:", render.Inert(note))
+			}
+			if err != nil {
+				return err
 			}
 			_, err = cmd.Root().Writer.Write(t.CSV())
 			return err

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"slices"
@@ -171,6 +172,9 @@ func (b *builder) attachAddresses() {
 		var entry address
 		for _, p := range ports {
 			entry.owners = append(entry.owners, p.device)
+			if parent, _, tagged := strings.Cut(p.name, "."); tagged && p.peer == nil { // a VLAN, as in eth1.100
+				p = cmp.Or(b.ports[portKey{p.device, fold(parent)}], p)
+			}
 			if p.peer == nil {
 				entry.virtual = true
 			} else {
@@ -180,6 +184,7 @@ func (b *builder) attachAddresses() {
 		slices.Sort(entry.owners)
 		entry.owners = slices.Compact(entry.owners)
 		slices.Sort(entry.links)
+		entry.links = slices.Compact(entry.links)
 		if d := &b.t.Devices[entry.owners[0]]; d.Host && entry.virtual {
 			entry.links = d.Out
 		}

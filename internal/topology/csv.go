@@ -1,18 +1,16 @@
 package topology
 
 import (
-	"bytes"
-	"encoding/csv"
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
-	"unicode"
 
 	utf "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"dropsight/internal/topology/table"
 )
 
 // MaxSize is the largest topology file, in bytes. 40,000 servers take about 10 MB.
@@ -20,9 +18,6 @@ const MaxSize = 64 << 20
 
 // ErrTooLarge refuses input beyond MaxSize.
 var ErrTooLarge = fmt.Errorf("the file is larger than the limit of %d MiB", MaxSize>>20)
-
-// The header must lie this close to the top.
-const maxTitleLines = 50
 
 var columns = []string{"device", "role", "port", "address", "peer_device", "peer_port"}
 
@@ -68,8 +63,16 @@ func Parse(data []byte) (*Topology, error) {
 	return New(rows)
 }
 
-// ParseRows is the first half of Parse. It checks each row, but not that they agree.
-func ParseRows(data []byte) ([]Row, error) {
+// ParseRows is the first half of Parse.
+func ParseRows(data []byte) ([]Row, error) { return parseRows(data) }
+
+// ParsePartialRows reads a file that is to be merged with others. It needs only the columns device and port, and roles may be empty.
+func ParsePartialRows(data []byte) ([]Row, error) {
+	return parseRows(data, "role", "address", "peer_device", "peer_port")
+}
+
+// parseRows checks each row, but not that they agree.
+func parseRows(data []byte, optional ...string) (rows []Row, err error) {
 	if len(data) > MaxSize {
 		return nil, ErrTooLarge
 	}
@@ -77,104 +80,23 @@ func ParseRows(data []byte) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Contains(text, []byte("\n")) { // Excel's "CSV (Macintosh)"
-		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
-	}
-	head, body, err := findHeader(text)
+	t, err := table.Find(text, columns, optional...)
 	if err != nil {
 		return nil, err
 	}
-	return head.read(body)
-}
-
-// header says how the lines below it are laid out.
-type header struct {
-	line   int
-	comma  rune
-	width  int
-	places []int // of each of columns
-}
-
-func newReader(text []byte, comma rune) *csv.Reader {
-	r := csv.NewReader(bytes.NewReader(text))
-	r.Comma, r.FieldsPerRecord, r.ReuseRecord = comma, -1, true
-	r.TrimLeadingSpace = comma != '\t'
-	return r
-}
-
-// columnName reads "Peer Device" as "peer_device".
-func columnName(cell string) string {
-	words := strings.FieldsFunc(fold(cell), func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune("_-#", c) })
-	return strings.Join(words, "_")
-}
-
-// findHeader looks for the first line that names every column, with any of the usual separators.
-func findHeader(text []byte) (header, []byte, error) {
-	problem := fmt.Errorf("no header line; want the columns %s", strings.Join(columns, ","))
-	fewestMissing := len(columns) - 1
-	for n := 1; n <= maxTitleLines && len(text) > 0; n++ {
-		var line []byte
-		line, text, _ = bytes.Cut(text, []byte("\n"))
-		for _, comma := range ",;\t|" {
-			names, _ := newReader(line, comma).Read() // a title need not be CSV
-			for i := range names {
-				names[i] = columnName(names[i])
-			}
-			h := header{line: n, comma: comma, width: len(names)}
-			var missing []string
-			for _, column := range columns {
-				place := slices.Index(names, column)
-				if place < 0 {
-					missing = append(missing, column)
-				} else if slices.Contains(names[place+1:], column) {
-					return h, nil, fmt.Errorf("line %d: the header has two %s columns", n, column)
-				}
-				h.places = append(h.places, place)
-			}
-			if missing == nil {
-				return h, text, nil
-			}
-			if len(missing) < fewestMissing {
-				fewestMissing = len(missing)
-				problem = fmt.Errorf("line %d: the header lacks %s", n, strings.Join(missing, ", "))
-			}
+	err = t.Each(func(r table.Record) error {
+		c := r.Cells
+		row := Row{Device: c[0], Role: c[1], Port: c[2], Address: c[3], PeerDevice: c[4], PeerPort: c[5], Line: r.Line}
+		complete := row
+		if optional != nil {
+			complete.Role = cmp.Or(row.Role, RoleSwitch)
 		}
-	}
-	return header{}, nil, problem
-}
-
-func (h *header) read(body []byte) ([]Row, error) {
-	var rows []Row
-	r := newReader(body, h.comma)
-	for {
-		cells, err := r.Read()
-		if errors.Is(err, io.EOF) {
-			return rows, nil
-		}
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, fmt.Errorf("line %d: %w", h.line+bad.StartLine, bad.Err)
-		} else if err != nil {
-			return nil, err
-		}
-		cell := func(column int) string {
-			if place := h.places[column]; place < len(cells) {
-				return strings.TrimSpace(cells[place])
-			}
-			return ""
-		}
-		row := Row{Device: cell(0), Role: cell(1), Port: cell(2), Address: cell(3), PeerDevice: cell(4), PeerPort: cell(5)}
-		comment := strings.HasPrefix(row.Device, "#") || strings.HasPrefix(cells[0], "#") && row.check() != nil
-		if comment || row == (Row{}) || strings.EqualFold(row.Role, "role") { // the header may repeat
-			continue
-		}
-		line, _ := r.FieldPos(0)
-		row.Line = h.line + line
-		if len(cells) > h.width && strings.TrimSpace(strings.Join(cells[h.width:], "")) != "" {
-			return nil, row.errorf("%d fields, but the header has %d", len(cells), h.width)
-		}
-		if err := row.check(); err != nil {
-			return nil, err
+		wrong := complete.check()
+		if comment := strings.HasPrefix(row.Device, "#") || r.Hashed && wrong != nil; comment {
+			return nil
 		}
 		rows = append(rows, row)
-	}
+		return cmp.Or(r.Excess, wrong)
+	})
+	return rows, err
 }

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"dropsight/internal/topology"
 )
 
 type clabTopology struct {
@@ -19,9 +22,10 @@ type clabTopology struct {
 }
 
 type clabNode struct {
-	Kind, Group string
-	Labels      map[string]string
-	Exec        []string
+	Kind, Group, Image string
+	Labels             map[string]string
+	Exec, Binds        []string
+	Sysctls            map[string]string
 }
 
 type clabLink struct {
@@ -59,24 +63,78 @@ func (d *draft) readContainerlab(text []byte) error {
 			return fmt.Errorf("line %d: %w", n.Line, err)
 		}
 	}
-	// Linux nodes are usually numbered by a command.
-	addressCommand := regexp.MustCompile(`\bip\s+(?:-[46]\s+)?a\w*\s+add\s+(\S+)\s+dev\s+([\w.-]+)`)
 	for _, name := range slices.Sorted(maps.Keys(lab.Nodes)) {
-		node := lab.Nodes[name]
-		group := lab.Groups[cmp.Or(node.Group, lab.Defaults.Group)]
-		kind := cmp.Or(node.Kind, group.Kind, lab.Defaults.Kind, "linux")
-		if !slices.Contains([]string{"linux", "host", "ext-container", "generic_vm"}, kind) {
-			d.describe(name, "switch")
-		}
-		d.describe(name, node.Group)
-		for _, layer := range []clabNode{lab.Defaults, lab.Kinds[kind], group, node} {
-			d.describe(name, layer.Labels["role"])
-		}
-		for _, found := range addressCommand.FindAllStringSubmatch(strings.Join(node.Exec, "\n"), -1) {
-			d.observed = append(d.observed, d.row(end{name, found[2]}, found[1], 0))
-		}
+		d.addClabNode(lab, name)
 	}
 	return nil
+}
+
+var (
+	// Nodes of other kinds run a network operating system, or are bridges.
+	generalKind = regexp.MustCompile(`^(linux|host|ext-container|generic_vm|k8s-kind|\w+bsd)$`)
+	testerKind  = regexp.MustCompile(`ixia|spirent`)
+
+	forwards  = regexp.MustCompile(`forward(ing)?['"]?\s*[=:]\s*['"]?1|type bridge|addbr`)
+	ipCommand = regexp.MustCompile(`\bip\s+(?:-\w+\s+)*(a|l)\w*\s+(add|replace|set)\s+([^;&|'"\n]+)`)
+)
+
+func (d *draft) addClabNode(lab clabTopology, name string) {
+	node := lab.Nodes[name]
+	group := lab.Groups[cmp.Or(node.Group, lab.Defaults.Group)]
+	kind := cmp.Or(node.Kind, group.Kind, lab.Defaults.Kind, "linux")
+	var image, role, settings string
+	for _, layer := range []clabNode{lab.Defaults, lab.Kinds[kind], group, node} {
+		image, role = cmp.Or(layer.Image, image), cmp.Or(layer.Labels["role"], role)
+		settings += fmt.Sprintln(layer.Exec, layer.Binds, layer.Sysctls)
+	}
+	d.describe(name, role)
+	// A group may be a role, but also a rack, as leaf1 is, or a row of the drawing. So the node's own name can offset it.
+	if strings.ContainsAny(node.Group, "0123456789") {
+		d.addWords(name, node.Group, setup)
+	} else if hostWord.MatchString(node.Group) || switchWord.MatchString(node.Group) {
+		d.addWords(name, node.Group+" "+name, platform)
+	}
+	switch {
+	case testerKind.MatchString(kind):
+		d.addClue(name, topology.RoleHost, platform)
+	case !generalKind.MatchString(kind):
+		d.addClue(name, topology.RoleSwitch, platform)
+	default:
+		if forwards.MatchString(settings) || routingSuite.MatchString(settings) {
+			d.addClue(name, topology.RoleSwitch, setup)
+		}
+		if strings.Contains(settings, "type bond") {
+			d.addClue(name, topology.RoleHost, setup)
+		}
+		d.addImage(name, image)
+	}
+	for _, command := range ipCommand.FindAllStringSubmatch(strings.Join(node.Exec, "\n"), -1) {
+		d.addIPCommand(name, command[1] == "a", strings.Fields(command[3]))
+	}
+}
+
+// addIPCommand reads the arguments of `ip address add`, `ip link add` or `ip link set`, which come in any order.
+func (d *draft) addIPCommand(device string, isAddress bool, args []string) {
+	named, unnamed := map[string]string{}, ""
+	for i := 0; i < len(args); i++ {
+		if slices.Contains([]string{"dev", "name", "link", "master", "local", "peer", "type", "brd", "broadcast"}, args[i]) && i+1 < len(args) {
+			named[args[i]] = args[i+1]
+			i++
+		} else {
+			unnamed = cmp.Or(unnamed, args[i])
+		}
+	}
+	switch self := cmp.Or(named["dev"], named["name"], unnamed); {
+	case isAddress:
+		address := cmp.Or(named["local"], unnamed)
+		if _, err := netip.ParseAddr(bare(address)); err == nil && named["dev"] != "" { // it may be a shell variable
+			d.observed = append(d.observed, d.row(end{device, self}, address, 0))
+		}
+	case named["master"] != "":
+		d.stacks = append(d.stacks, stack{device, named["master"], self})
+	case named["link"] != "":
+		d.stacks = append(d.stacks, stack{device, self, named["link"]})
+	}
 }
 
 func (d *draft) addClabLink(lab clabTopology, link clabLink, line int) error {
@@ -96,7 +154,7 @@ func (d *draft) addClabLink(lab clabTopology, link clabLink, line int) error {
 		}
 		ends[i] = end{e.Node, e.Interface}
 	}
-	d.addCable(ends[0], ends[1], line)
+	d.addCable(d.cable(ends[0], ends[1], line))
 	for i, e := range link.Endpoints {
 		addresses := []string{e.IPv4, e.IPv6}
 		for _, brief := range [][]string{link.IPv4, link.IPv6} {

@@ -2,36 +2,47 @@ package importer
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
 	"gonum.org/v1/gonum/graph/formats/dot"
 	"gonum.org/v1/gonum/graph/formats/dot/ast"
 )
 
+// afterBrace finds semicolons that mean nothing. Graphviz takes one after the graph, and the parser does not.
+var afterBrace = regexp.MustCompile(`\}\s*;`)
+
 // readDOT reads a cabling plan of Cumulus PTM, whose edges are "leaf1":"swp1" -- "spine1":"swp7".
 func (d *draft) readDOT(text []byte) error {
+	text = afterBrace.ReplaceAll(text, []byte("}"))
 	file, err := dot.ParseBytes(append(text, '\n')) // a last comment needs its line end
 	if err != nil {
 		return fmt.Errorf("not a DOT graph: %w", err)
 	}
 	for _, graph := range file.Graphs {
-		if err := d.readStatements(graph.Stmts); err != nil {
+		if err := d.readStatements(graph.Stmts, nil); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *draft) readStatements(statements []ast.Stmt) error {
+// readStatements takes the attributes that `node [...]` has set so far.
+func (d *draft) readStatements(statements []ast.Stmt, defaults []*ast.Attr) error {
 	for _, statement := range statements {
 		var err error
 		switch s := statement.(type) {
 		case *ast.Subgraph:
-			err = d.readStatements(s.Stmts)
+			err = d.readStatements(s.Stmts, defaults)
 		case *ast.EdgeStmt:
 			err = d.readEdge(s)
 		case *ast.NodeStmt:
-			d.readNode(s)
+			d.readNode(unquote(s.Node.ID), slices.Concat(defaults, s.Attrs))
+		case *ast.AttrStmt:
+			if s.Kind == ast.NodeKind {
+				defaults = slices.Concat(defaults, s.Attrs)
+			}
 		}
 		if err != nil {
 			return err
@@ -40,18 +51,21 @@ func (d *draft) readStatements(statements []ast.Stmt) error {
 	return nil
 }
 
-func (d *draft) readNode(s *ast.NodeStmt) {
-	device := unquote(s.Node.ID)
-	for _, attr := range s.Attrs {
+func (d *draft) readNode(device string, attrs []*ast.Attr) {
+	var role string
+	for _, attr := range attrs {
 		switch strings.ToLower(unquote(attr.Key)) {
 		case "function", "role":
-			d.describe(device, unquote(attr.Val))
+			role = unquote(attr.Val)
+		case "os":
+			d.addImage(device, unquote(attr.Val))
 		case "address":
 			for address := range strings.FieldsSeq(unquote(attr.Val)) {
 				d.addAddress(end{device, "lo"}, address, 0)
 			}
 		}
 	}
+	d.describe(device, role)
 }
 
 func (d *draft) readEdge(s *ast.EdgeStmt) error {
@@ -60,7 +74,7 @@ func (d *draft) readEdge(s *ast.EdgeStmt) error {
 	if !fromOK || !toOK || s.To.To != nil {
 		return fmt.Errorf(`the edge %.200q must join two ports, as in "leaf1":"swp1" -- "spine1":"swp7"`, s)
 	}
-	d.addCable(from, to, 0)
+	d.addCable(d.cable(from, to, 0))
 	return nil
 }
 

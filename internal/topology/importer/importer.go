@@ -1,55 +1,66 @@
-// Package importer makes a topology from the files of other tools: PTM DOT, containerlab YAML and lldpd json0.
+// Package importer makes a topology from the files of other tools:
+// PTM DOT, containerlab YAML, lldpd json0, SONiC's config_db.json and NetBox's cable export.
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"dropsight/internal/topology"
 )
 
+// Formats lists the values of Options.Format.
+const Formats = "dot, containerlab, lldp, sonic, netbox or csv"
+
 // Options settle what the files leave open. All may be zero.
 type Options struct {
-	Format  string         // dot, containerlab, lldp or csv; by default each file's extension says
+	Format  string         // one of Formats; by default each file's extension and contents say
 	Hosts   *regexp.Regexp // matches the names of hosts, and makes all other devices switches
 	Exclude *regexp.Regexp // matches the devices, or the DEVICE:PORT, to leave out
 }
 
-// Import merges files into one topology. The notes tell the user what it guessed and what is still missing.
+// Import merges files into one topology. The notes tell the user what it guessed, left out and still lacks.
 func Import(files []string, readFile func(string) ([]byte, error), o Options) (t *topology.Topology, notes []string, err error) {
-	d := &draft{roles: map[string]string{}, skipped: map[string]bool{}}
+	d := newDraft()
 	for _, d.file = range files {
 		data, err := readFile(d.file)
 		if err != nil {
 			return nil, nil, err
 		}
-		before := len(d.rows)
+		before := d.size()
 		if err := d.read(data, o.Format); err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", d.file, err)
 		}
-		if len(d.rows) == before {
-			d.notef("%s lists no cables", d.file)
+		if d.size() == before {
+			d.note("no cables or addresses in %s", d.file)
 		}
 	}
-	d.joinShortNames()
+	d.settleNames()
 	d.exclude(o.Exclude)
-	d.setRoles(o.Hosts)
-	d.settleAddresses()
-	if t, err = topology.New(d.rows); err != nil {
+	d.matchSightings()
+	d.leaveOutLoops()
+	d.leaveOutManagement()
+	if err := d.checkPanels(); err != nil {
 		return nil, nil, err
 	}
-	var bare []string
-	for _, device := range t.Devices {
-		if len(device.Addrs) == 0 {
-			bare = append(bare, device.Name)
-		}
+	if len(d.rows) == 0 {
+		return nil, d.notes(), errors.New("the files list no cable between two devices")
 	}
-	d.noteNames(bare, "no address for %s: hosts need one to probe, and switches to show in traces; add them to the output, or import a CSV of addresses too")
-	return t, d.notes, nil
+	if err := d.setRoles(o.Hosts); err != nil {
+		return nil, d.notes(), err
+	}
+	d.settleAddresses()
+	if t, err = topology.New(d.rows); err != nil {
+		return nil, d.notes(), err
+	}
+	d.noteGaps(t)
+	return t, d.notes(), nil
 }
 
 func (d *draft) read(data []byte, format string) error {
@@ -62,16 +73,54 @@ func (d *draft) read(data []byte, format string) error {
 		return d.readDOT(text)
 	case "containerlab", "yml", "yaml":
 		return d.readContainerlab(text)
-	case "lldp", "json", "json0":
-		return d.readLLDP(text)
-	case "csv", "tsv":
-		rows, err := topology.ParseRows(text)
-		for _, r := range rows {
-			r.File = d.file
-			d.roles[key(r.Device)] = strings.ToLower(r.Role)
-			d.rows = append(d.rows, r)
+	case "json":
+		if bytes.Contains(text, []byte(`"DEVICE_METADATA"`)) {
+			return d.readSONiC(text)
 		}
+		return d.readLLDP(text)
+	case "lldp", "json0":
+		return d.readLLDP(text)
+	case "sonic":
+		return d.readSONiC(text)
+	case "netbox":
+		return d.readNetBox(text)
+	case "csv", "tsv":
+		return d.readCSV(text)
+	}
+	return errors.New("unknown format; give --format " + Formats)
+}
+
+func (d *draft) readCSV(text []byte) error {
+	if err := d.readNetBox(text); !errors.Is(err, errNotNetBox) {
 		return err
 	}
-	return errors.New("unknown format; give --format dot, containerlab, lldp or csv")
+	rows, err := topology.ParsePartialRows(text)
+	for _, r := range rows {
+		r.File = d.file
+		if r.Role != "" {
+			d.addClue(r.Device, strings.ToLower(r.Role), listed)
+		}
+		if d.rows = append(d.rows, r); r.PeerDevice != "" {
+			d.rows = append(d.rows, reverse(r))
+		}
+	}
+	d.verbatim[d.file] = true
+	return err
+}
+
+func (d *draft) noteGaps(t *topology.Topology) {
+	for _, device := range t.Devices {
+		switch {
+		case len(device.Out) == 0:
+			d.note("no cable for %s", device.Name)
+		case len(device.Addrs) > 0:
+		case device.Host:
+			d.note("no address for %s: a host needs one to probe; add them to the output, or import a CSV of device,port,address too", device.Name)
+		default:
+			d.note("no address for %s: that is right for a layer-2 switch, but one that routes needs its addresses to show in traces", device.Name)
+		}
+	}
+	if !slices.ContainsFunc(t.Devices, func(d topology.Device) bool { return d.Host }) {
+		d.note("no device is a host, so nothing would probe; %s says which are", "--hosts")
+	}
 }

@@ -124,6 +124,11 @@ func TestErrors(t *testing.T) {
 		"no topology.nodes":                           {"a.yml": "services: {}"},
 		`a.yml: line 3: node "b" is not in`:           {"a.yml": "topology:\n  nodes: {a: }\n  links: [{endpoints: ['a:1', 'b:1']}]"},
 		"a.json: not the output of `lldpcli -f json0": {"a.json": `{"lldp": {"interface": {"eth0": {}}}}`},
+		"choose Export > All Data":                    {"a.csv": "ID,Termination A,Termination B\n1,eth0,swp1\n"},
+		`line 2: the status "active"`:                 {"a.csv": "Device A,Termination A,Device B,Termination B,Status\na,1,b,1,Active\n"},
+		"line 1: the header lacks port":               {"a.csv": "device,address\n"},
+		"gives no hostname":                           {"config_db.json": `{"DEVICE_METADATA": {}}`},
+		"named leaf1, and so is a/leaf1.json":         {"a/leaf1.json": dump(), "b/leaf1.json": dump()},
 		"from one device":                             {"a.json": `{"lldp": [{}]} {"lldp": [{}]}`},
 	} {
 		if _, _, err := f.run(Options{}); err == nil || !strings.Contains(err.Error(), want) {

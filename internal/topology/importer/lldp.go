@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"dropsight/internal/topology"
 )
 
 // lldpOutput is what `lldpcli -f json0` prints for `show chassis` or `show neighbors`. Every element is a list.
@@ -25,9 +28,9 @@ type lldpNeighbour struct {
 }
 
 type lldpChassis struct {
-	ID, Name   []lldpValue
-	Management []lldpValue `json:"mgmt-ip"`
-	Capability []lldpValue
+	ID, Name, Descr []lldpValue
+	Management      []lldpValue `json:"mgmt-ip"`
+	Capability      []lldpValue
 }
 
 type lldpValue struct {
@@ -73,20 +76,26 @@ func (d *draft) readLLDP(text []byte) error {
 		}
 	}
 	if len(all.LLDP) != 1 {
-		return errors.New("want the output of `lldpcli -f json0 show neighbors` from one device")
+		return errors.New("want the output of `lldpcli -f json0 show neighbors` from one device, or SONiC's config_db.json")
 	}
 
 	local := first(first(all.Local).Chassis)
 	self := cmp.Or(first(local.Name).Value, strings.TrimSuffix(filepath.Base(d.file), filepath.Ext(d.file)))
+	if err := d.claim("lldp", self); err != nil {
+		return err
+	}
+	if id := first(local.ID).Value; id != "" {
+		d.chassis[key(id)] = self
+	}
 	d.addChassis(self, local)
 	cabled := map[string]bool{}
 	for _, n := range all.LLDP[0].Interface {
 		chassis := first(n.Chassis)
 		peer := cmp.Or(first(chassis.Name).Value, first(chassis.ID).Value)
-		if key(peer) == key(self) { // a NIC's own switch
-			continue
+		if peer == "" || n.peerPort() == "" {
+			return fmt.Errorf("the neighbour on %s has no chassis or port id", n.Name)
 		}
-		d.addCable(end{self, n.Name}, end{peer, n.peerPort()}, 0)
+		d.sightings = append(d.sightings, d.cable(end{self, n.Name}, end{peer, n.peerPort()}, 0))
 		d.addChassis(peer, chassis)
 		cabled[n.Name] = true
 	}
@@ -103,10 +112,12 @@ func (n lldpNeighbour) peerPort() string {
 	return id.Value
 }
 
-// addChassis learns a role only from Station: a server that runs containers says Bridge and Router too.
+// addChassis takes no capability but Station for a clue: a server that runs containers says Bridge and Router too.
 func (d *draft) addChassis(device string, c lldpChassis) {
 	if slices.Contains(c.Capability, lldpValue{Type: "Station", Enabled: true}) {
-		d.describe(device, "host")
+		d.addClue(device, topology.RoleHost, platform)
+	} else if system := first(c.Descr).Value; networkOS.MatchString(system) {
+		d.addClue(device, topology.RoleSwitch, platform)
 	}
 	for _, address := range c.Management {
 		if !strings.HasPrefix(address.Value, "fe80:") {
@@ -116,7 +127,8 @@ func (d *draft) addChassis(device string, c lldpChassis) {
 }
 
 // addInterfaces takes the addresses of the loopback, of cabled ports, and of the bonds, bridges and VLANs on those.
-func (d *draft) addInterfaces(device string, interfaces []ipInterface, onFabric map[string]bool) {
+func (d *draft) addInterfaces(device string, interfaces []ipInterface, cabled map[string]bool) {
+	onFabric := maps.Clone(cabled)
 	for known := -1; known != len(onFabric); {
 		known = len(onFabric)
 		for _, i := range interfaces {
@@ -129,6 +141,12 @@ func (d *draft) addInterfaces(device string, interfaces []ipInterface, onFabric 
 		}
 	}
 	for _, i := range interfaces {
+		if i.Master != "" {
+			d.stacks = append(d.stacks, stack{device, i.Master, i.Name})
+		}
+		if i.Link != "" && !cabled[i.Name] { // a veth's link is its peer
+			d.stacks = append(d.stacks, stack{device, i.Name, i.Link})
+		}
 		for _, a := range i.Addresses {
 			if a.Scope == "global" && (onFabric[i.Name] || i.Name == "lo") {
 				d.observed = append(d.observed, d.row(end{device, i.Name}, a.Local, 0))

@@ -1,0 +1,59 @@
+package importer
+
+import (
+	"cmp"
+	"strings"
+
+	"dropsight/internal/topology"
+)
+
+// alias is another name of a port, as SONiC gives its neighbours.
+type alias struct {
+	end
+	name string
+}
+
+func (d *draft) eachRow(do func(*topology.Row)) {
+	for _, rows := range [][]topology.Row{d.rows, d.sightings, d.observed, d.fallback} {
+		for i := range rows {
+			do(&rows[i])
+		}
+	}
+}
+
+// settleNames gives each device and port one name.
+func (d *draft) settleNames() {
+	long := map[string]string{} // leaf1.example.com for leaf1; "" if there are several
+	d.eachRow(func(r *topology.Row) {
+		for _, name := range []string{r.Device, r.PeerDevice} {
+			if short, _, dotted := strings.Cut(key(name), "."); dotted {
+				if other, seen := long[short]; !seen {
+					long[short] = name
+				} else if key(other) != key(name) {
+					long[short] = ""
+				}
+			}
+		}
+	})
+	full := func(name string) string {
+		name = cmp.Or(d.chassis[key(name)], name)
+		return cmp.Or(long[key(name)], name)
+	}
+	for i := range d.clues {
+		d.clues[i].device = full(d.clues[i].device)
+	}
+	for i := range d.stacks {
+		d.stacks[i].device = full(d.stacks[i].device)
+	}
+	ports := map[end]string{}
+	for _, a := range d.aliases {
+		ports[end{full(a.device), a.port}.key()] = a.name
+	}
+	for _, a := range d.aliases { // one port's alias may be another's name
+		delete(ports, end{full(a.device), a.name}.key())
+	}
+	d.eachRow(func(r *topology.Row) {
+		r.Device, r.PeerDevice = full(r.Device), full(r.PeerDevice)
+		r.Port, r.PeerPort = cmp.Or(ports[near(*r).key()], r.Port), cmp.Or(ports[far(*r).key()], r.PeerPort)
+	})
+}
