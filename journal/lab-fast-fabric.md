@@ -64,3 +64,11 @@ For XOR, rotating the hash by a few bits per tier worked for powers of two, but 
 ## IPv6 addresses are not ready when they are added
 A test lost exactly its first train, once, with no counter moving in the fabric. The likely cause is that the kernel installs an address's local route from a work queue,
 even without duplicate detection. Both fabrics now wait for that route, and the loss has not come back.
+
+## Queues
+
+`congest` needs other traffic, and real packets at line rate are out of reach. It is a fluid: a rate that changes in spells, and a backlog that is brought up to date when a probe arrives.
+I first thought of on-off bursts at twice the line rate, which by arithmetic lose over 5% even at half load. Log-normal rates lose 0.3% at a load of 0.6 and 10% at 1.1.
+
+One forwarder used to release all held packets, once a round. That would have turned a queue of 50 µs into 1 ms, and handed the product evidence that no switch gives.
+Each forwarder now holds its own, and wakes when they are due. The 2 ms between reads remain as noise, so shallow queues are for the BGP fabric to test.

@@ -78,3 +78,22 @@ Every drop was in a sending host's queue, and every `loss` named a host's own up
 ## `precise`
 
 500 agents hold it on A: 126 million probes/s on 12.5 cores of forwarders and 12.4 of agents. 1,000 would need 50 cores, and the agents alone 25.
+
+## Background loss and standing faults
+
+With a background of 1e-5 and two standing faults, 1,000 agents overloaded the machine. I suspected the lab: a hit splits a train into copies, and each is logged.
+124 agents and five collectors on 8 cores of A, in cores, one run each:
+
+| | lab | agents | collectors |
+|---|---|---|---|
+| Clean | 1.51 | 1.47 | 0.76 |
+| Background 1e-5, and ports that lose 1% and 0.1% | 1.72 | 1.85 | **2.90** |
+
+The guess was wrong. In the second run splitting was 1.4% of the lab's samples and the truth log 1.1%, so I left both alone. A train's walk takes 0.3 µs at a loss of 1e-5, 2.6 µs at 1% and 12 µs at 30% (`BenchmarkLossyWalk`).
+The collectors were saving only 220 reports a second. Their time went to requests (23%), commits (18%), the Go scheduler's wake-ups (23%) and the locator (10%).
+They outrank the agents in the lab, so on a full machine that starves the agents, whose trouble is more reports.
+
+## Bounding the truth log
+
+A delay of 0.2 ms on the uplinks harms every train, and a line for each filled 24 GB in 18 minutes. A cap on the file would lose the floor fault that comes later, and sampling would break the counts that scripts add up.
+So each kind of change has its own budget of lines, after which a line sums up a period, and the period doubles as such lines accumulate. The score comes from a digest in memory, and never depended on the file.

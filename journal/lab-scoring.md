@@ -26,9 +26,16 @@ At first, `first_loss` had to be within 50 ms of the fault's first dropped probe
 in trouble. With faults running side by side, that failed runs by 60 to 370 ms: 4 of 64 faults in `main-job`, and 2 of 10 in
 `ten-at-once`. A probe lost on a path through two faulty links can have died on either. No end host can know which.
 
-So two cases are excused: the stated time lies between the first drop and the first drop that only this fault can explain;
-or it is another fault's drop, on a path over this link, at most 0.5 s before the switch-on. `first_loss_error_ms` is
-always the raw error, and `first_loss_excused` counts the excuses.
+The first excuse was any time between the first drop and the first drop that only this fault could explain, or another fault's drop on a path over this link, at most 0.5 s before
+the switch-on. It was too kind in one way, since a time with no drop near it passed. It was unfair in another, and `main-job` still failed 4 runs of 16. It counted a second fault only while that fault was on,
+which the lab knows and no host does. At the floor a port loses a probe every 93 ms, so a drop 93 ms before a second fault's switch-on is that fault's with odds of 1 to e. At 0.5 s the odds are 1 to 200.
+
+Now the stated time must be within 50 ms of a real drop on a path over the link, and one of these:
+
+- The fault's own drop, if each earlier one involved a host in trouble, or crossed a second fault within 0.5 s of that fault's time.
+- Another fault's drop, up to the first plain one. Going back from the switch-on, such drops count while they are under 0.5 s apart, for 1 s at most.
+
+A fault with no neighbour is held to its very first drop, as before. `first_loss_error_ms` is always the raw error, and `first_loss_excused` counts the excuses.
 
 The same run had first losses 7 s and 16 s early, which looked like the locator's mistake. They were the lab's. With two
 clusters, a spine's link up to a core and that core's link down carry the same paths, and the lab had picked both. To the
@@ -38,8 +45,28 @@ product that was one port failing twice, which rightly gives one finding. Picks 
 
 With several faults on one link, matching by the time that a finding appears fails for a fault that flaps: the finding for
 the first flap can appear during the second. Matching by the witnesses' times would turn a wrong clock into "not found", and
-hide the cause. The scorer uses the span that the finding claims for its evidence, and only to choose between neighbours:
+hide the cause. The scorer uses the span that the finding claims for its evidence. Between neighbours,
 time is split halfway between one fault and the next.
+
+## Blames have an end
+
+A blame used to be justified by any earlier fault on the link, so in a run with many faults most links could be named for free. Now the finding's own
+`started` to `last_seen` must come within 0.5 s of the fault. A cable that is routed around harms nothing after its routes have moved, so its time ends there.
+
+Background loss reopened the hole, since every port then really loses. If any `warning` passed there, so would the wrong cable for a cable that went down,
+which is a warning too. So a faint port justifies only a finding that claims a faint rate (`loss_rate_low` under 0.01%). A `critical` finding on such a port is a false
+blame and not a wrong grade: it is most likely a neighbour's floor fault, and somebody will drain the port.
+
+Whether a cable was routed around is read from the truth log: its drops stopped when routes converged. The topology alone would not say, because the other uplink may be drained.
+A cable that is dead for 2 s is still due, as any loss is, so it gets exactly one warning. No locator can know at 2 s that routes will move at 3 s, but it has 15 s and can raise a severity later. Past 5 s, a page is fair.
+
+Totals count a cable, a switch or a black hole once, by its worst link. Counting links would have let one dead spine with twelve links hide a missed floor fault.
+
+## What the random draw leaves out
+
+0.03% behind a switch that drops 5% is 20 more losses among 3,600, whose own noise is 60. On a drained link it is no loss at all. The scorer could excuse such a fault by the probes that
+really crossed, but then a product that sent too few would excuse itself. So the scorer stays blind, and the draw samples 4,000 routes and rejects a fault if over 70% of its own cross heavier harm or end at a host in trouble.
+Floor faults may overlap each other freely, except on links that cannot be told apart.
 
 ## A starved lab
 

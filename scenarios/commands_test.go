@@ -39,12 +39,18 @@ func writeScenario(t *testing.T, text string) string {
 	return path
 }
 
-func TestABrokenPromiseFailsTheRun(t *testing.T) {
-	cmd := dropsight(t, "lab", "run", writeScenario(t, "events: [{for: 2, do: drop, rate: 0.01, expect: nothing, ports: all, pick: 1}]"))
+func TestABrokenPromiseFailsTheRunAndItsReplay(t *testing.T) {
+	out := t.TempDir()
+	cmd := dropsight(t, "lab", "run", "--out", out, writeScenario(t, "events: [{for: 2, do: drop, rate: 0.01, expect: nothing, ports: all, pick: 1}]"))
 	output, _ := cmd.CombinedOutput()
 	skipIfUnable(t, string(output))
 	if cmd.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "false blame") {
-		t.Errorf("%s\n%s", cmd.ProcessState, output)
+		t.Fatalf("%s\n%s", cmd.ProcessState, output)
+	}
+	cmd = dropsight(t, "lab", "replay", "--verbose", out)
+	output, _ = cmd.CombinedOutput()
+	if !regexp.MustCompile(`(?s)EVENT e1 drop.* open critical loss .*- false blame`).Match(output) || cmd.ProcessState.ExitCode() != 1 {
+		t.Errorf("the replay: %s\n%s", cmd.ProcessState, output)
 	}
 }
 
