@@ -65,7 +65,9 @@ func (j *judge) faint(f *fault) bool {
 }
 
 // slight reports whether a finding claims no more than a faint loss.
-func slight(f *api.Finding) bool { return f.Graded() == api.Warning && f.LossRateLow < pageRate }
+func slight(f *api.Finding) bool {
+	return f.Graded() == api.Warning && f.LossRateLow < pageRate && f.LossRate < 10*pageRate
+}
 
 // couldBeBackground reports whether a version is a fair account of the scenario's background loss.
 func (j *judge) couldBeBackground(v *version) bool {

@@ -117,6 +117,7 @@ func TestFaintLossIsAWarning(t *testing.T) {
 		},
 			change{"critical", "false blame", func(_ *rig, f *api.Finding) { f.Severity = api.Critical }},
 			change{"said to be heavy", "false blame", func(_ *rig, f *api.Finding) { f.LossRateLow = 0.5 }},
+			change{"heavy, with no range", "false blame", func(_ *rig, f *api.Finding) { f.LossRate = 0.5 }},
 			change{"an unlocated page", "pages for no fault", func(_ *rig, f *api.Finding) { f.Link, f.Severity = nil, api.Critical }},
 		)
 	}

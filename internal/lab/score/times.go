@@ -91,7 +91,9 @@ func (f *fault) sameCause(o *fault) bool { return o.Event == f.Event && f.lies(o
 
 func (j *judge) crossesAnother(h hit, f *fault) bool {
 	return slices.ContainsFunc(slices.Concat(j.routes(h.Tuple, Span{h.At, h.At})...), func(l api.Link) bool {
-		return slices.ContainsFunc(j.onLink[l], func(o *fault) bool { return !f.sameCause(o) && o.drops() && !j.faint(o) && o.active.widened(confusable, confusable).holds(h.At) })
+		return slices.ContainsFunc(j.onLink[l], func(o *fault) bool {
+			return !f.sameCause(o) && o.drops() && !j.faint(o) && o.active.widened(confusable, confusable).holds(h.At)
+		})
 	})
 }
 
