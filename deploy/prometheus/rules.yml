@@ -21,21 +21,58 @@ groups:
 
       - alert: DropsightAgentsNotProbing
         expr: |
-          max by (job) (max_over_time(dropsight_agents{state="probing"}[1m]))
+          sum by (job) (max by (job, state) (max_over_time(dropsight_agents{state=~"probing|paused"}[1m])))
             / sum by (job) (max by (job, state) (last_over_time(dropsight_agents[1m]))) < 0.9
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: Only {{ $value | humanizePercentage }} of hosts are probing
+          summary: Only {{ $value | humanizePercentage }} of hosts are probing or paused
           description: Run `dropsight status`.
 
       - alert: DropsightNotWatching
-        expr: sum by (job) (rate(dropsight_probes_total{outcome="received"}[2m])) == 0
+        expr: |
+          sum by (job) (rate(dropsight_probes_total{outcome="received"}[2m])) == 0
+            unless (max by (job) (max_over_time(dropsight_agents{state="paused"}[1m])) > 0
+              and max by (job) (max_over_time(dropsight_agents{state="probing"}[1m])) < 2)
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: No dropsight agent receives probes, so the fabric is not being watched
           description: Run `dropsight status`, and `dropsight doctor` on a host.
+
+      - alert: DropsightPaused
+        expr: max by (job) (max_over_time(dropsight_agents{state="paused"}[1m])) > 0
+        for: 4h
+        labels: {severity: warning}
+        annotations:
+          summary: Probing has been paused on {{ $value }} hosts for hours
+          description: "`dropsight status` says who paused them. `dropsight resume` ends it."
+
+      - alert: DropsightAnalysisFailing
+        # increase() would miss a failure before a new leader's first scrape.
+        expr: |
+          max by (job) (dropsight_analysis_failures_total > 0
+            unless dropsight_analysis_failures_total == dropsight_analysis_failures_total offset 15m)
+        labels: {severity: warning}
+        annotations:
+          summary: dropsight's analysis failed and began again
+          description: "`dropsight status` has the error. The reports are kept."
+
+      - alert: DropsightAnalysisBehind
+        expr: max by (job) (min_over_time(dropsight_analysis_lag_seconds[1m])) > 15
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: dropsight's findings come {{ $value | humanizeDuration }} late
+          description: Look at the leader's CPU and log.
+
+      - alert: DropsightPortsUnwatched
+        expr: max by (job) (max_over_time(dropsight_ports_unwatched[1m])) > 0
+        for: 1h
+        labels: {severity: info}
+        annotations:
+          summary: No probes cross {{ $value }} ports, as when links are drained or down
+          description: The page lists them under Coverage.
 
       - alert: DropsightPortsPoorlyWatched
         expr: max by (job) (max_over_time(dropsight_ports_poorly_watched[1m])) > 0
@@ -60,6 +97,14 @@ groups:
         annotations:
           summary: Agents hold reports that the collectors have not taken, so findings come late
           description: Run `dropsight status`.
+
+      - alert: DropsightNoAlertReceiver
+        expr: max by (job) (max_over_time(dropsight_alert_receivers_missing[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: dropsight's findings page nobody, though they used to
+          description: Give the collectors --alertmanager or --webhook again, or --no-alerts.
 
       - alert: DropsightAlertsUndelivered
         expr: |

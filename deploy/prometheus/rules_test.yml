@@ -24,6 +24,19 @@ tests:
         eval_time: 2m
         exp_samples: [{labels: '{alertname="DropsightNoLeader"}', value: 1}]
 
+  - name: a pause raises only its own alert, and late
+    interval: 15s
+    input_series:
+      - {series: 'dropsight_leader{job="dropsight",instance="a"}', values: 1x1000}
+      - {series: 'dropsight_agents{job="dropsight",instance="a",state="probing"}', values: 0x1000}
+      - {series: 'dropsight_agents{job="dropsight",instance="a",state="paused"}', values: 100x1000}
+      - {series: 'dropsight_probes_total{job="dropsight",instance="a",outcome="received"}', values: 7x1000}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 3h, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 245m
+        exp_samples: [{labels: '{alertname="DropsightPaused"}', value: 1}]
+
   - name: every other rule fires
     interval: 15s
     input_series:
@@ -33,6 +46,10 @@ tests:
       - {series: 'dropsight_agents{job="dropsight",instance="a",state="silent"}', values: 20x260}
       - {series: 'dropsight_probes_total{job="dropsight",instance="a",outcome="received"}', values: 7x260}
       - {series: 'dropsight_ports_poorly_watched{job="dropsight",instance="a"}', values: 3x260}
+      - {series: 'dropsight_ports_unwatched{job="dropsight",instance="a"}', values: 2x260}
+      - {series: 'dropsight_analysis_failures_total{job="dropsight",instance="a"}', values: 0x240 1x20}
+      - {series: 'dropsight_analysis_lag_seconds{job="dropsight",instance="a"}', values: 40x260}
+      - {series: 'dropsight_alert_receivers_missing{job="dropsight",instance="a"}', values: 1x260}
       - {series: 'dropsight_notices{job="dropsight",instance="a"}', values: 1x260}
       - {series: 'dropsight_reports_spooled{job="dropsight",instance="a"}', values: 9x260}
       - {series: 'dropsight_alert_events_waiting{job="dropsight",instance="a",receiver="webhook-1"}', values: 1x260}
@@ -45,6 +62,10 @@ tests:
           - {labels: '{alertname="DropsightAgentsNotProbing"}', value: 1}
           - {labels: '{alertname="DropsightNotWatching"}', value: 1}
           - {labels: '{alertname="DropsightPortsPoorlyWatched"}', value: 1}
+          - {labels: '{alertname="DropsightPortsUnwatched"}', value: 1}
+          - {labels: '{alertname="DropsightAnalysisFailing"}', value: 1}
+          - {labels: '{alertname="DropsightAnalysisBehind"}', value: 1}
+          - {labels: '{alertname="DropsightNoAlertReceiver"}', value: 1}
           - {labels: '{alertname="DropsightNotice"}', value: 1}
           - {labels: '{alertname="DropsightReportsDelayed"}', value: 1}
           - {labels: '{alertname="DropsightAlertsUndelivered"}', value: 1}

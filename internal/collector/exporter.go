@@ -19,26 +19,26 @@ type exporter struct {
 	probes metrics.Probes
 }
 
-func (e *exporter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithTimeout(r.Context(), scrapeWait)
+func newExporter(c *Collector, alerts *alert.Alerter) http.Handler {
+	return metrics.Handler((&exporter{c: c, alerts: alerts}).fill)
+}
+
+func (e *exporter) fill(s *metrics.Scrape) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeWait)
 	defer cancel()
-	var s metrics.Scrape
-	leading := 0.0
-	if l := e.c.Leader(); l != nil && e.fleet(ctx, l, &s) == nil {
-		leading = 1
-	} else {
+	l := e.c.Leader()
+	leading := l != nil && e.fleet(ctx, l, s) == nil
+	if !leading {
 		e.probes.Forget()
 	}
 	stats := e.c.Stats()
-	s.Gauge("dropsight_leader", "1 on the node that leads and has a majority. Only it reports on the fleet.")(leading)
+	s.Flag("dropsight_leader", "1 on the node that leads and has a majority. Only it reports on the fleet.", leading)
 	s.Counter("dropsight_leaderships_total", "Times that this node became the leader.")(float64(stats.Terms))
 	s.Gauge("dropsight_connections", "Open connections to this node.")(float64(stats.Connections))
 	s.Counter("dropsight_heartbeats_total", "Agents' heartbeats that this node answered.")(float64(stats.Heartbeats))
 	s.Counter("dropsight_reports_acknowledged_total", "Reports that this node acknowledged, repeats included.")(float64(stats.Reports))
 	s.Counter("dropsight_uploads_refused_total", "Uploads turned away for load, which agents send again.")(float64(stats.Refused))
-	s.Alerts(e.alerts.Stats())
-	s.Process()
-	s.ServeHTTP(w, r)
+	s.Alerts(e.alerts.Stats(), e.alerts.Missing())
 }
 
 // fleet adds all of the leader's metrics, or none.
@@ -57,9 +57,12 @@ func (e *exporter) fleet(ctx context.Context, l *Leader, s *metrics.Scrape) erro
 	}
 	s.Overview(overview)
 	s.Fabric(fabric)
+	s.Latency(l.RackLatency())
+	found := l.analysis.latest()
+	s.Analysis(found.failures, found.behind)
 	s.Agents(&e.probes, status.Agents)
-	stored := s.Gauge("dropsight_stored_bytes", "What retention counts against its limits.")
-	stored(float64(totals.ReportBytes), "data", "reports")
-	stored(float64(totals.FindingBytes), "data", "findings")
+	stored := s.Gauge("dropsight_stored_bytes", "What retention counts against its limits.", "data")
+	stored(float64(totals.ReportBytes), "reports")
+	stored(float64(totals.FindingBytes), "findings")
 	return nil
 }

@@ -29,7 +29,7 @@ func OnCall(alerts *alert.Alerter) func(*Collector) {
 			loss.Racks, loss.Loss = l.RackLoss()
 			return loss, l.confirm(ctx)
 		}))
-		c.Handle("GET "+metrics.Path, creds.Viewer, &exporter{c: c, alerts: alerts})
+		c.Handle("GET "+metrics.Path, creds.Viewer, newExporter(c, alerts))
 		c.addAlerts(alerts)
 	}
 }

@@ -109,7 +109,7 @@ func annotations(event Event) map[string]string {
 		"summary": event.Summary, "description": f.Why, "url": event.URL, "command": "dropsight findings " + f.ID,
 		"state": string(f.State), "kind": string(f.Kind),
 		"device": f.Device, "host": f.Host, "cause": string(f.Cause), "suspects": some(f.Suspects, 16, api.Link.String),
-		"sizes": sizes(f), "unreachable": unreachable(f, 16), "ending": string(f.Ending), "verified": verifiedSummary(f),
+		"sizes": sizes(f), "unreachable": unreachable(f), "ending": string(f.Ending), "verified": verifiedSummary(f),
 	}
 	if l := f.Link; l != nil {
 		notes["from_device"], notes["from_port"], notes["to_device"], notes["to_port"] = l.FromDevice, l.FromPort, l.ToDevice, l.ToPort

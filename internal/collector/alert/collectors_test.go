@@ -69,7 +69,10 @@ func startCluster(t *testing.T, flags func(node int) []string) *cluster {
 }
 
 func (g *cluster) beat(ctx context.Context, host int) {
-	hb := api.Heartbeat{Addresses: g.fabric.Devices[host].Addrs, Run: uint64(host + 1)}
+	hb := api.Heartbeat{Addresses: g.fabric.Devices[host].Addrs, Run: uint64(host + 1), Version: "test"}
+	for rack := range 4 {
+		hb.RoundTrips = append(hb.RoundTrips, api.RoundTrips{Rack: rack, Micros: []uint32{80}, Answered: 1})
+	}
 	for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		hb.Counters.Sent += 10000
 		hb.Counters.Received += 10000

@@ -37,6 +37,7 @@ type Event struct {
 	Key      string            `json:"key"`
 	Change   Change            `json:"event"`
 	Severity api.Severity      `json:"severity"`
+	Quiet    bool              `json:"quiet,omitempty"` // it is acknowledged or silenced
 	Summary  string            `json:"summary"`
 	URL      string            `json:"url"`
 	Labels   map[string]string `json:"labels"`
@@ -71,7 +72,7 @@ func identity(id string, v view, extra map[string]string) map[string]string {
 
 func (r *receiver) newEvent(key string, change Change, f *api.Finding, v view) Event {
 	return Event{
-		Key: fmt.Sprintf("%s/%s/%s", f.ID, key, change), Change: change, Severity: v.Severity,
+		Key: fmt.Sprintf("%s/%s/%s", f.ID, key, change), Change: change, Severity: v.Severity, Quiet: v.Quiet != "",
 		URL:    r.page + "/#/findings/" + url.PathEscape(f.ID),
 		Labels: identity(f.ID, v, r.labels), Finding: f, view: v,
 	}

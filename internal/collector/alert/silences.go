@@ -31,7 +31,7 @@ type matcher struct {
 	IsRegex bool   `json:"isRegex"`
 }
 
-func (e Event) quiet() bool { return e.view.Quiet != "" && e.Change != Resolved }
+func (e Event) quiet() bool { return e.Quiet && e.Change != Resolved }
 
 // matchers select the finding's alert under any name, severity or recurrence.
 func matchers(event Event) (all []matcher) {

@@ -23,7 +23,7 @@ func summary(f *api.Finding) string {
 	default:
 		text = fmt.Sprintf("%s: %s (no link is blamed)", where, what)
 	}
-	parts := []string{text, sizes(f), unreachable(f, 3), ending(f)}
+	parts := []string{text, sizes(f), ending(f)}
 	return strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), "; ")
 }
 
@@ -38,7 +38,7 @@ func sizes(f *api.Finding) string {
 	}
 	hit := slices.DeleteFunc(slices.Clone(f.Sizes), func(s api.SizeLoss) bool { return s.LossRate == 0 || s.LossRate < worst/10 })
 	if len(hit) == 0 || len(hit) == len(f.Sizes) {
-		return "it depends on packet size"
+		return ""
 	}
 	return "it hits packets of " + some(hit, 4, func(s api.SizeLoss) string {
 		if s.MinBytes == s.MaxBytes {
@@ -48,8 +48,8 @@ func sizes(f *api.Finding) string {
 	}) + " bytes"
 }
 
-func unreachable(f *api.Finding, most int) string {
-	return some(f.Unreachable, most, func(r api.Reach) string { return render.Inert(r.From + " cannot reach " + r.To) })
+func unreachable(f *api.Finding) string {
+	return some(f.Unreachable, 16, func(r api.Reach) string { return render.Inert(r.From + " cannot reach " + r.To) })
 }
 
 func ending(f *api.Finding) string {

@@ -20,8 +20,8 @@ func TestNamesAndSummaries(t *testing.T) {
 		{congested, congestion, api.Warning, "congestion on " + link + ": 0.03% lost"},
 		{unlocated, linkFault, api.Critical, "between 192.0.2.1 and 192.0.2.2: unlocated, 0.03% lost (no port is isolated)"},
 		{paused, hostTrouble, api.Warning, "web17: paused (no link is blamed)"},
-		{bySize, linkFault, api.Critical, "loss on " + link + ": 0.03% lost; it hits packets of 1401-1500 bytes"},
-		{hole, linkFault, api.Critical, "loss on " + link + ": 100% lost; tor3 cannot reach web9"},
+		{bySize, linkFault, api.Critical, "loss on " + link + ": 0.03% lost, by packet size; it hits packets of 1401-1500 bytes"},
+		{hole, linkFault, api.Critical, "loss on " + link + ": 100% lost, black hole from tor3 to web9"},
 		{drained, linkFault, api.Warning, "loss on " + link + ": 0.03% lost; routes moved off the link, which is no sign of a repair"},
 	} {
 		r := newRig(t)

@@ -1,83 +1,84 @@
 package metrics
 
 import (
-	"math"
+	"cmp"
+	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"dropsight/internal/api"
 )
 
-// maxFaults is how many link faults get a series of their own.
-const maxFaults = 500
+const (
+	// maxFaults is how many faults get a series of their own.
+	maxFaults = 500
+	// maxVersions bounds the series of a label whose values the agents choose.
+	maxVersions = 10
+)
 
 // Overview adds the findings and the health of agents and collectors. Known states are present even at 0.
 func (s *Scrape) Overview(o *api.Overview) {
-	open := s.Gauge("dropsight_findings_open", "Open findings.")
-	for _, kind := range []api.Kind{api.Loss, api.Corruption, api.Delay, api.Host, api.Unknown} {
-		open(float64(o.OpenKinds[kind]), "kind", string(kind))
+	open := s.Gauge("dropsight_findings_open", "Open findings.", "kind")
+	for _, kind := range api.Kinds() {
+		open(float64(o.OpenKinds[kind]), string(kind))
 	}
 	s.faults(o)
-	agents := s.Gauge("dropsight_agents", "Hosts of the topology, by the state of their agent.")
-	for _, state := range []string{"probing", "starting", "silent", "stopped", "never-seen"} {
-		agents(float64(o.AgentStates[state]), "state", state)
+	agents := s.Gauge("dropsight_agents", "Hosts of the topology, by the state of their agent.", "state")
+	for _, state := range []string{"probing", "paused", "starting", "silent", "stopped", "never-seen"} {
+		agents(float64(o.AgentStates[state]), state)
 	}
+	s.versions(o.Status.Versions)
+	s.Gauge("dropsight_agents_refused", "Running agents that the collectors refuse, most often as not in the topology.")(float64(len(o.Status.Strangers)))
 	roles := map[string]float64{}
 	for _, c := range o.Status.Collectors {
 		roles[c.Role]++
 	}
-	collectors := s.Gauge("dropsight_collectors", "Collectors, as the leader sees them.")
+	collectors := s.Gauge("dropsight_collectors", "Collectors, as the leader sees them.", "role")
 	for _, role := range []string{"leader", "follower", "catching-up", "unreachable"} {
-		collectors(roles[role], "role", role)
+		collectors(roles[role], role)
 	}
+	s.Gauge("dropsight_ports_unwatched", "Ports that the plan probes, but that no probes cross.")(float64(o.Status.Unwatched))
 	s.Gauge("dropsight_background_loss_ratio", "Measured loss per path, faults left out.")(o.Status.Background)
 	s.Gauge("dropsight_notices", "Notices that dropsight status shows.")(float64(len(o.Status.Notices)))
-	s.Gauge("dropsight_silences", "Silenced devices.")(float64(len(o.Mutes)))
+	s.Gauge("dropsight_silences", "Silences in force.")(float64(len(o.Mutes)))
 }
 
 func (s *Scrape) faults(o *api.Overview) {
-	info := s.Gauge("dropsight_link_fault_info", "1 for each open link fault. quiet is true once it is acknowledged or silenced.")
-	loss := s.Gauge("dropsight_link_fault_loss_ratio", "Estimated share of packets that an open link fault harms.")
-	faults := slices.DeleteFunc(slices.Clone(o.Open), func(f api.Finding) bool { return !f.LinkFault() })
+	info := s.Gauge("dropsight_link_fault_info", "1 for each open fault. quiet is true once it is acknowledged or silenced.",
+		"finding", "kind", "severity", "from_device", "from_port", "to_device", "to_port", "quiet")
+	loss := s.Gauge("dropsight_link_fault_loss_ratio", "Estimated share of packets that an open fault harms.", "finding")
+	faults := slices.DeleteFunc(slices.Clone(o.Open), func(f api.Finding) bool { return !f.Fault() })
+	slices.SortStableFunc(faults, func(a, b api.Finding) int { return cmp.Compare(a.Graded(), b.Graded()) }) // critical first
 	for _, f := range faults[:min(len(faults), maxFaults)] {
 		link := api.Link{FromDevice: f.Device}
 		if f.Link != nil {
 			link = *f.Link
 		}
-		info(1, "finding", f.ID, "kind", string(f.Kind),
-			"from_device", link.FromDevice, "from_port", link.FromPort, "to_device", link.ToDevice, "to_port", link.ToPort,
-			"quiet", strconv.FormatBool(f.Acknowledged != nil || slices.Contains(o.Silenced, f.ID)))
-		loss(f.LossRate, "finding", f.ID)
+		quiet := f.Acknowledged != nil || slices.Contains(o.Silenced, f.ID)
+		info(1, f.ID, string(f.Kind), string(f.Graded()), link.FromDevice, link.FromPort, link.ToDevice, link.ToPort, strconv.FormatBool(quiet))
+		loss(f.LossRate, f.ID)
 	}
 }
 
-// Fabric adds how well the ports are watched, and each rack's worst loss.
-func (s *Scrape) Fabric(f *api.Fabric) {
-	thin, lowest := 0.0, math.Inf(1)
-	for _, port := range f.Ports {
-		lowest = min(lowest, port.Rate)
-		if port.Rate < f.Target {
-			thin++
+func (s *Scrape) versions(agents map[string]int) {
+	commonest := slices.SortedFunc(maps.Keys(agents), func(a, b string) int { return cmp.Or(agents[b]-agents[a], cmp.Compare(a, b)) })
+	shown := map[string]int{}
+	for i, version := range commonest {
+		if i < maxVersions {
+			shown[cmp.Or(version, "unknown")] += agents[version]
+		} else {
+			shown["other"] += agents[version]
 		}
 	}
-	s.Gauge("dropsight_ports", "Directions of links in the topology.")(float64(len(f.Ports)))
-	s.Gauge("dropsight_ports_poorly_watched", "Ports that get too few probes to keep the promise.")(thin)
-	s.Gauge("dropsight_port_target_probes_per_second", "Probes that a port needs to keep the promise.")(f.Target)
-	if len(f.Ports) > 0 {
-		s.Gauge("dropsight_port_lowest_probes_per_second", "Planned probes through the thinnest port.")(lowest)
+	running := s.Gauge("dropsight_agent_versions", "Running agents, by version.", "version")
+	for version, n := range shown {
+		running(float64(n), version)
 	}
+}
 
-	out, in := make([]float64, len(f.Racks)), make([]float64, len(f.Racks))
-	for _, pair := range f.Loss {
-		out[pair.From], in[pair.To] = max(out[pair.From], pair.Rate), max(in[pair.To], pair.Rate)
-	}
-	worst := s.Gauge("dropsight_rack_worst_loss_ratio", "Recent loss between a rack and its worst peer rack. Absent without loss.")
-	for i, rack := range f.Racks {
-		if out[i] > 0 {
-			worst(out[i], "rack", rack, "direction", "out")
-		}
-		if in[i] > 0 {
-			worst(in[i], "rack", rack, "direction", "in")
-		}
-	}
+// Analysis adds how well the leader keeps up with the reports.
+func (s *Scrape) Analysis(failures int, behind time.Duration) {
+	s.Counter("dropsight_analysis_failures_total", "Times that the analysis failed and began again, since this node took the lead.")(float64(failures))
+	s.Gauge("dropsight_analysis_lag_seconds", "How long the next saved report has waited to be analysed.")(behind.Seconds())
 }

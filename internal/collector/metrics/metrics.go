@@ -1,54 +1,64 @@
-// Package metrics puts a collector's state into Prometheus's text format.
+// Package metrics turns a collector's state into Prometheus metrics.
 //
-// No series is per pair, per port or per host. Their number follows the racks that lose probes and the open link faults.
-// The package uses Prometheus's encoder without its client library, whose start-up work every agent would pay for.
+// No series is per pair, per port or per host. Their number follows the racks and the open faults.
 package metrics
 
 import (
 	"net/http"
+	"regexp"
 
-	dto "github.com/prometheus/client_model/go"
-	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
 // Path is where every collector serves its metrics, to viewers.
 const Path = "/metrics"
 
-// Scrape is the metrics of one request.
-type Scrape struct {
-	families []*dto.MetricFamily
+// Handler serves what fill adds to each scrape, and the metrics of the process.
+func Handler(fill func(*Scrape)) http.Handler {
+	registry := prometheus.NewRegistry()
+	liveHeap := collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile(`^/gc/heap/live:bytes$`)}
+	registry.MustRegister(
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(liveHeap)),
+		source(fill),
+	)
+	// One bad series, such as two racks of one name, must not hide the rest.
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
 }
 
-// Add adds one series to a metric. labels are names and values in turn.
+// source is an unchecked collector, since a node has the fleet's metrics only while it leads.
+type source func(*Scrape)
+
+func (source) Describe(chan<- *prometheus.Desc) {}
+
+func (fill source) Collect(out chan<- prometheus.Metric) { fill(&Scrape{out}) }
+
+// Scrape takes the metrics of one request.
+type Scrape struct {
+	out chan<- prometheus.Metric
+}
+
+// Add adds one series to a metric, with a value for each of its labels.
 type Add func(value float64, labels ...string)
 
 // Gauge declares a metric that goes up and down.
-func (s *Scrape) Gauge(name, help string) Add { return s.declare(name, help, dto.MetricType_GAUGE) }
-
-// Counter declares a metric that only grows while the process lives.
-func (s *Scrape) Counter(name, help string) Add { return s.declare(name, help, dto.MetricType_COUNTER) }
-
-func (s *Scrape) declare(name, help string, kind dto.MetricType) Add {
-	family := &dto.MetricFamily{Name: &name, Help: &help, Type: &kind}
-	s.families = append(s.families, family)
-	return func(value float64, labels ...string) {
-		m := &dto.Metric{Gauge: &dto.Gauge{Value: &value}}
-		if kind == dto.MetricType_COUNTER {
-			m = &dto.Metric{Counter: &dto.Counter{Value: &value}}
-		}
-		for i := 0; i < len(labels); i += 2 {
-			m.Label = append(m.Label, &dto.LabelPair{Name: new(labels[i]), Value: new(labels[i+1])})
-		}
-		family.Metric = append(family.Metric, m)
-	}
+func (s *Scrape) Gauge(name, help string, labels ...string) Add {
+	return s.declare(prometheus.NewDesc(name, help, labels, nil), prometheus.GaugeValue)
 }
 
-// ServeHTTP writes the metrics that have series.
-func (s *Scrape) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
-	for _, family := range s.families {
-		if len(family.Metric) > 0 {
-			_, _ = expfmt.MetricFamilyToText(w, family) // Prometheus has gone
+// Counter declares a metric that only grows while the process lives.
+func (s *Scrape) Counter(name, help string, labels ...string) Add {
+	return s.declare(prometheus.NewDesc(name, help, labels, nil), prometheus.CounterValue)
+}
+
+func (s *Scrape) declare(desc *prometheus.Desc, kind prometheus.ValueType) Add {
+	return func(value float64, labels ...string) {
+		m, err := prometheus.NewConstMetric(desc, kind, value, labels...)
+		if err != nil {
+			m = prometheus.NewInvalidMetric(desc, err)
 		}
+		s.out <- m
 	}
 }

@@ -2,28 +2,38 @@ package metrics
 
 import (
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/alert"
 )
 
-func text(s *Scrape) string {
+func text(fill func(*Scrape)) string {
 	w := httptest.NewRecorder()
-	s.ServeHTTP(w, nil)
+	Handler(fill).ServeHTTP(w, httptest.NewRequest(http.MethodGet, Path, nil))
 	return w.Body.String()
 }
 
 // worstCase is a fleet in which every pair of racks loses probes.
-func worstCase(racks int) *Scrape {
-	var s Scrape
+func worstCase(racks int) func(*Scrape) {
+	var latency api.Latency
+	versions := map[string]int{"0.2.0": 50, "bad\xff": 40}
 	var agents []api.AgentStatus
-	fabric := api.Fabric{Target: 30000, Ports: []api.FabricPort{{Rate: 9000}, {Rate: 31000}}}
+	fabric := api.Fabric{Target: 30000, Ports: []api.FabricPort{{Rate: 9000, PlannedRate: 36000}, {Link: api.Link{FromPort: "b"}, Rate: 29000, PlannedRate: 31000}}}
+	for i := range 20 * racks {
+		fabric.Devices = append(fabric.Devices, api.FabricDevice{Name: fmt.Sprint("d", i), Tier: 1})
+		fabric.Ports = append(fabric.Ports, api.FabricPort{Link: api.Link{FromDevice: fmt.Sprint("d", i)}, Rate: 9500, PlannedRate: 32000, Unwatched: true})
+		versions[fmt.Sprint("build", i)] = 1
+	}
 	for from := range racks {
 		fabric.Racks = append(fabric.Racks, fmt.Sprint("tor", from))
+		latency.Racks = fabric.Racks
+		latency.ByRack = append(latency.ByRack, api.RackLatency{From: from, To: -1, P50MS: 0.05, P99MS: 2, Reached: 0.5, Samples: from})
 		for to := range racks {
 			fabric.Loss = append(fabric.Loss, api.RackLoss{From: from, To: to, Rate: float64(from+1) / 1000})
 		}
@@ -31,37 +41,56 @@ func worstCase(racks int) *Scrape {
 			agents = append(agents, api.AgentStatus{Name: fmt.Sprint(from, "-", host), Counters: api.Counters{Sent: 1}})
 		}
 	}
-	s.Overview(&api.Overview{
-		Open:      []api.Finding{{ID: "a", Kind: api.Loss, LossRate: 0.0003, Link: &api.Link{FromDevice: "t\"o\\r\n3"}}, {ID: "b", Kind: api.Host}},
-		OpenKinds: map[api.Kind]int{api.Loss: 1, api.Host: 1}, Silenced: []string{"a"},
-	})
-	s.Fabric(&fabric)
-	s.Agents(&Probes{}, agents)
-	s.Alerts([]alert.Stats{{Receiver: "webhook-1", Waiting: 4}})
-	s.Process()
-	return &s
+	return func(s *Scrape) {
+		s.Overview(&api.Overview{
+			Open:        []api.Finding{{ID: "a", Kind: api.Loss, LossRate: 0.0003, Link: &api.Link{FromDevice: "t\"o\\r\n3"}}, {ID: "b", Kind: api.Host}},
+			AgentStates: map[string]int{"paused": 7}, Status: api.Status{Versions: versions, Unwatched: 60},
+			OpenKinds: map[api.Kind]int{api.Loss: 1, api.Host: 1}, Silenced: []string{"a"},
+		})
+		s.Fabric(&fabric)
+		s.Agents(&Probes{}, agents)
+		s.Alerts([]alert.Stats{{Receiver: "webhook-1", Waiting: 4}}, true)
+		s.Latency(latency)
+		s.Analysis(2, 1500*time.Millisecond)
+	}
 }
 
 func TestValues(t *testing.T) {
 	got := text(worstCase(3))
 	for _, want := range []string{
 		`dropsight_findings_open{kind="loss"} 1`, `dropsight_findings_open{kind="delay"} 0`,
-		`dropsight_link_fault_info{finding="a",kind="loss",from_device="t\"o\\r\n3",from_port="",to_device="",to_port="",quiet="true"} 1`,
+		`dropsight_link_fault_info{finding="a",from_device="t\"o\\r\n3",from_port="",kind="loss",quiet="true",severity="critical",to_device="",to_port=""} 1`,
 		`dropsight_link_fault_loss_ratio{finding="a"} 0.0003`,
-		`dropsight_rack_worst_loss_ratio{rack="tor0",direction="out"} 0.001`, `dropsight_rack_worst_loss_ratio{rack="tor0",direction="in"} 0.003`,
-		`dropsight_ports_poorly_watched 1`, `dropsight_port_lowest_probes_per_second 9000`, `dropsight_alert_events_waiting{receiver="webhook-1"} 4`,
+		`dropsight_rack_worst_loss_ratio{direction="out",rack="tor0"} 0.001`, `dropsight_rack_worst_loss_ratio{direction="in",rack="tor0"} 0.003`,
+		`dropsight_ports_poorly_watched 61`, `dropsight_port_lowest_probes_per_second 9000`, `dropsight_alert_events_waiting{receiver="webhook-1"} 4`,
+		`dropsight_port_lowest_planned_probes_per_second 31000`, `dropsight_ports_unwatched 60`,
+		`dropsight_port_unwatched_info{from_device="d0",from_port="",to_device="",to_port=""} 1`,
+		`dropsight_tier_probes_per_second{from_tier="1",port="median",to_tier="0"} 9500`,
+		`dropsight_tier_planned_probes_per_second{from_tier="0",port="highest",to_tier="0"} 36000`,
+		`dropsight_rack_round_trip_p50_seconds{rack="tor1"} 5e-05`, `dropsight_rack_round_trip_p99_seconds{rack="tor1"} 0.002`,
+		`dropsight_rack_reached_ratio{rack="tor0"} 0.5`, `dropsight_agents{state="paused"} 7`,
+		`dropsight_agent_versions{version="0.2.0"} 50`, `dropsight_agent_versions{version="other"} 52`,
+		`dropsight_analysis_failures_total 2`, `dropsight_analysis_lag_seconds 1.5`, `dropsight_alert_receivers_missing 1`,
 	} {
 		if !strings.Contains(got, "\n"+want+"\n") {
 			t.Errorf("no line %s", want)
 		}
+	}
+	for _, name := range []string{"process_cpu_seconds_total", "go_gc_heap_live_bytes", "go_goroutines"} {
+		if !strings.Contains(got, "\n"+name+" ") {
+			t.Errorf("no %s", name)
+		}
+	}
+	if strings.Contains(got, `p50_seconds{rack="tor0"}`) {
+		t.Error("a rack that got no answer has a round trip")
 	}
 	if strings.Contains(got, `finding="b"`) {
 		t.Error("host trouble appears as a link fault")
 	}
 }
 
-func TestSeriesGrowByTwoForEachRack(t *testing.T) {
-	if small, large := strings.Count(text(worstCase(8)), "\n"), strings.Count(text(worstCase(208)), "\n"); large-small != 2*200 {
+func TestSeriesGrowByFiveForEachRack(t *testing.T) {
+	if small, large := strings.Count(text(worstCase(8)), "\n"), strings.Count(text(worstCase(208)), "\n"); large-small != 5*200 {
 		t.Errorf("%d lines for 8 racks, %d for 208", small, large)
 	}
 }
@@ -74,9 +103,8 @@ func TestProbeCountersSurviveRestarts(t *testing.T) {
 		{1200, 5100, 300},
 		{40, 5200, 440}, // a restarted
 	} {
-		var s Scrape
-		s.Agents(&probes, []api.AgentStatus{{Name: "a", Counters: api.Counters{Sent: step.a}}, {Name: "b", Counters: api.Counters{Sent: step.b}}})
-		if got := text(&s); !strings.Contains(got, fmt.Sprintf("{outcome=\"sent\"} %d\n", step.want)) {
+		agents := []api.AgentStatus{{Name: "a", Counters: api.Counters{Sent: step.a}}, {Name: "b", Counters: api.Counters{Sent: step.b}}}
+		if got := text(func(s *Scrape) { s.Agents(&probes, agents) }); !strings.Contains(got, fmt.Sprintf("{outcome=\"sent\"} %d\n", step.want)) {
 			t.Fatalf("at %+v:\n%s", step, got)
 		}
 	}

@@ -46,9 +46,9 @@ func (s *Scrape) Agents(p *Probes, agents []api.AgentStatus) {
 		last[agent.Name] = agent.Counters
 	}
 	p.last = last
-	probes := s.Counter("dropsight_probes_total", "Probes that agents counted while this node led, by outcome.")
+	probes := s.Counter("dropsight_probes_total", "Probes that agents counted while this node led, by outcome.", "outcome")
 	for i, outcome := range outcomes {
-		probes(float64(p.total[i]), "outcome", outcome)
+		probes(float64(p.total[i]), outcome)
 	}
 	s.Gauge("dropsight_reports_spooled", "Reports that agents hold and the collectors have not acknowledged.")(float64(spooled))
 }
