@@ -48,6 +48,7 @@ func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now
 		r.reported = now
 		r.report(p)
 	}
+	p.StartTasks(r.uplink.ExchangeTasks(p.TaskResults()))
 	changed := orders != r.orders
 	if ready && r.assignment != orders.Assignment.Version {
 		r.assignment, changed = orders.Assignment.Version, true

@@ -4,15 +4,18 @@ import "time"
 
 // Task is an agent's part in one step of a link test. It is repeated in every HeartbeatReply until its result is in.
 type Task struct {
-	ID      uint64      `json:"id"`
-	Traces  []TraceTask `json:"traces,omitempty"`
-	Send    []Burst     `json:"send,omitempty"`
-	Receive []Burst     `json:"receive,omitempty"`
-	// Send starts After the task arrives, which gives the receivers time to get theirs, and lasts For.
-	After time.Duration `json:"after,omitempty"`
-	For   time.Duration `json:"for,omitempty"`
-	// Linger is how much longer missing probes are awaited.
-	Linger time.Duration `json:"linger,omitempty"`
+	ID   uint64 `json:"id"`
+	Test uint16 `json:"test"` // marks the probes of Send and Count
+
+	// The agent spreads Send over For, and then traces. It waits up to TraceWait for answers, asking again meanwhile.
+	Send      []Burst       `json:"send,omitempty"`
+	For       time.Duration `json:"for,omitempty"`
+	Traces    []TraceTask   `json:"traces,omitempty"`
+	TraceWait time.Duration `json:"trace_wait,omitempty"`
+
+	// Count asks what has arrived on these five-tuples. The agent must vouch for the time from Back before now.
+	Count []Tuple       `json:"count,omitempty"`
+	Back  time.Duration `json:"back,omitempty"`
 }
 
 // TraceTask asks for a trace of one five-tuple.
@@ -29,17 +32,20 @@ type Burst struct {
 
 // TaskResult answers a Task, entry for entry.
 type TaskResult struct {
-	ID       uint64       `json:"id"`
-	Paths    []Path       `json:"paths,omitempty"`
-	Sent     []BurstCount `json:"sent,omitempty"`
-	Received []BurstCount `json:"received,omitempty"`
+	ID      uint64       `json:"id"`
+	Sent    []BurstCount `json:"sent,omitempty"`
+	Paths   []Path       `json:"paths,omitempty"` // without At
+	Counted []BurstCount `json:"counted,omitempty"`
+	// Vouched says that the host dropped none of what it sent or counted.
+	Vouched bool `json:"vouched,omitempty"`
 }
 
 // BurstCount is what one end saw of a Burst.
 type BurstCount struct {
-	Probes  int `json:"probes"`
-	Trains  int `json:"trains"` // sent, or received whole
-	Corrupt int `json:"corrupt,omitempty"`
-	// Vouched says that this host dropped nothing meanwhile.
-	Vouched bool `json:"vouched"`
+	Probes  int    `json:"probes"`
+	Trains  int    `json:"trains"` // sent, or received whole
+	Corrupt int    `json:"corrupt,omitempty"`
+	Flips   []Flip `json:"flips,omitempty"` // some of them
+	// Detoured says that the probes did not all arrive with one TTL.
+	Detoured bool `json:"detoured,omitempty"`
 }

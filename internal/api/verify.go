@@ -20,7 +20,7 @@ type Outcome string
 const (
 	Clean    Outcome = "clean"    // probes were traced across the link, and came through
 	Harmed   Outcome = "harmed"   // they were lost or corrupted
-	Untested Outcome = "untested" // no probes could be traced across it
+	Untested Outcome = "untested" // no probes could be traced across it, or they settle nothing
 )
 
 // Verification is a test of one cable, each way.
@@ -39,5 +39,7 @@ type LinkTest struct {
 	Sent         int     `json:"sent"`
 	Lost         int     `json:"lost"`
 	Corrupt      int     `json:"corrupt"`
-	LossRateHigh float64 `json:"loss_rate_high"` // the 95% bound
+	LossRateHigh float64 `json:"loss_rate_high"`  // the 95% bound
+	Flips        []Flip  `json:"flips,omitempty"` // some of them
+	Summary      string  `json:"summary"`
 }

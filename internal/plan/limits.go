@@ -51,6 +51,9 @@ func (p *Plan) ofFullFleet(background float64) (*Plan, error) {
 
 func (p *Plan) busyness(host topology.DeviceID) float64 { return max(p.Sends(host), p.Receives(host)) }
 
+// MaxProbes is MaxMbit in probes/s.
+func (p *Plan) MaxProbes() float64 { return p.MaxMbit / p.probeMbit() }
+
 // probeMbit is the mean size of a probe, in the family with the longest headers.
 func (p *Plan) probeMbit() (size float64) {
 	for _, r := range p.racks {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"dropsight/internal/api"
 )
 
 // A pair of addresses has SourcePorts × SinkPorts five-tuples.
@@ -69,6 +71,13 @@ func (p Ports) Sinks() Range {
 		return p.Dst
 	}
 	return Range{p.First, SinkPorts, 1}
+}
+
+// Has reports whether probes use a five-tuple's ports.
+func (p Ports) Has(t api.Tuple) bool { return p.Sources().has(t.SrcPort) && p.Sinks().has(t.DstPort) }
+
+func (r Range) has(port uint16) bool {
+	return port >= r.First && int(port-r.First) < r.Span() && (port-r.First)%r.Stride == 0
 }
 
 // Messages returns the destination port of messages between agents.

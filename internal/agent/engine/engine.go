@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"dropsight/internal/agent/ledger"
+	"dropsight/internal/agent/linktest"
 	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/trace"
 	"dropsight/internal/agent/unvouched"
@@ -26,6 +27,7 @@ type Engine struct {
 	ledger *ledger.Ledger
 	sender *sender.Sender
 	tracer *trace.Tracer
+	tester linktest.Tester
 
 	now, last api.Instant // this tick and the one before
 	ticks     uint64
@@ -107,6 +109,7 @@ func (e *Engine) Packet(packet []byte, at api.Instant, summed bool) {
 	e.arrived = at
 	if reply, ok := wire.ParseReply(packet); ok {
 		e.tracer.Reply(reply)
+		e.tester.Reply(reply)
 	} else if !e.reader.Read(packet, summed, e.onArrival) {
 		e.strays++
 		e.host.stray = at
@@ -129,6 +132,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 		}
 		return
 	case wire.KindTest:
+		e.tester.Arrival(a, e.arrived)
 		return
 	}
 	e.ledger.Message(a, e.arrived)
@@ -175,6 +179,7 @@ func (e *Engine) Finish(settled api.Instant) {
 	e.survey()
 	e.retest()
 	e.watchSend(e.sender.Tick(e.now))
+	e.tester.Step(testHost{e}, e.now)
 	e.watchOutages(settled)
 }
 

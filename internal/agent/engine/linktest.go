@@ -1,0 +1,50 @@
+package engine
+
+import (
+	"errors"
+
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+// StartTasks begins the agent's parts in link tests.
+func (e *Engine) StartTasks(tasks []api.Task) {
+	for _, task := range tasks {
+		e.tester.Start(task, e.now)
+	}
+}
+
+// TaskResults returns those of the tasks that have ended since the last call.
+func (e *Engine) TaskResults() []api.TaskResult { return e.tester.Results() }
+
+var errNotOwn = errors.New("the five-tuple is not this host's")
+
+// testHost is an Engine as a linktest.Host.
+type testHost struct{ *Engine }
+
+func (h testHost) SendTrain(t api.Tuple, test uint16, window uint32) (int, error) {
+	if h.address(t.Src) == nil || !h.ports.Has(t) {
+		return 0, errNotOwn
+	}
+	return h.sender.SendTest(t, test, window)
+}
+
+func (h testHost) SendTrace(t api.Tuple, ttl uint8) error {
+	if h.address(t.Src) == nil || !h.ports.Has(t) {
+		return errNotOwn
+	}
+	var class uint8
+	if len(h.plan.Classes) > 0 {
+		class = uint8(h.plan.Classes[0])
+	}
+	return h.net.Send(wire.TraceProbe(t, class, ttl))
+}
+
+func (h testHost) Checked(since api.Instant) bool {
+	h.answers.latest = max(h.answers.latest, since) // see WantsCheck
+	return h.host.checked >= since
+}
+
+func (h testHost) SentAll(since api.Instant) bool { return since > h.sender.Drops.Last() }
+
+func (h testHost) HeardAll(since api.Instant) bool { return h.listening(since) }

@@ -1,0 +1,68 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+// burst has node 0 test a five-tuple to node 1, and returns what each says.
+func burst(n *testNet) (sent, counted api.TaskResult) {
+	from, to := n.nodes[0], n.nodes[1]
+	tuple := from.ports.Slot(from.addr, to.addr, 1<<20).Tuple
+	from.StartTasks([]api.Task{{
+		Test: 7, Send: []api.Burst{{Tuple: tuple, Probes: 20_000}}, For: time.Second,
+		Traces: []api.TraceTask{{Tuple: tuple, Ask: 0b110}}, TraceWait: 100 * time.Millisecond,
+	}})
+	n.run(1200 * time.Millisecond)
+	to.StartTasks([]api.Task{{Test: 7, Count: []api.Tuple{tuple}, Back: 1300 * time.Millisecond}})
+	n.run(100 * time.Millisecond)
+	return from.TaskResults()[0], to.TaskResults()[0]
+}
+
+func TestALinkTestCountsEachProbeOnceAndMakesNoHits(t *testing.T) {
+	n := newNet(1, 3)
+	tuple := n.nodes[0].ports.Slot(n.nodes[0].addr, n.nodes[1].addr, 1<<20).Tuple
+	seen, lost, flipped := 0, 0, 0
+	n.fate = func(_, _ int, out *wire.Outgoing, packet []byte) []time.Duration {
+		if out.Tuple != tuple {
+			return onTime
+		}
+		switch seen++; seen % 1000 {
+		case 0:
+			lost++
+			return nil
+		case 100:
+			packet[len(packet)-1] ^= 8
+			flipped++
+		case 200:
+			return []time.Duration{time.Millisecond, 2 * time.Millisecond}
+		}
+		return onTime
+	}
+	sent, counted := burst(n)
+	s, c := sent.Sent[0], counted.Counted[0]
+	if s.Probes != seen || seen < 20_000 || seen > 20_100 || c.Probes != seen-lost || c.Trains != s.Trains-lost || c.Corrupt != flipped || c.Detoured {
+		t.Errorf("sent %+v and counted %+v, but %d of %d were lost and %d flipped", s, c, lost, seen, flipped)
+	}
+	if hops := sent.Paths[0].Hops; !sent.Vouched || !counted.Vouched || hops[0].IsValid() || hops[2] != router(tuple, 3) {
+		t.Errorf("the results are %+v and %+v", sent, counted)
+	}
+	n.drain()
+	if hits, _ := n.hits(api.Loss); len(hits) > 0 {
+		t.Errorf("the test's losses went out as %+v", hits)
+	}
+}
+
+func TestALinkTestKeepsToTheLimitAndToWhatHostsCanVouchFor(t *testing.T) {
+	n := newNet(1, 3)
+	reassign(func(a *api.Assignment) { a.MaxMbit = 10 }, n.nodes...)
+	n.run(time.Second)
+	n.nodes[0].bytes, n.nodes[0].leaks, n.nodes[1].full = 0, 1, true
+	sent, counted := burst(n)
+	if mbit := float64(n.nodes[0].bytes) * 8e-6 / 1.3; mbit > 10 || sent.Sent[0].Probes == 0 || sent.Vouched || counted.Vouched {
+		t.Errorf("%.1f Mbit/s gave %+v and %+v", mbit, sent, counted)
+	}
+}

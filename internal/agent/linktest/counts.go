@@ -1,0 +1,85 @@
+package linktest
+
+import (
+	"maps"
+	"math/bits"
+	"time"
+
+	"dropsight/internal/agent/evidence"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+const (
+	// A stream that the collector does not ask about is forgotten.
+	streamIdle = 20 * time.Second
+	// These are far more than the tests that run at once need.
+	maxStreams = 256
+	maxWindows = 1 << 16 // in each
+	maxFlips   = 64
+)
+
+type streamKey struct {
+	tuple api.Tuple
+	test  uint16
+}
+
+// counts are the test probes that have arrived. Each counts once, however often it came.
+type counts struct {
+	streams map[streamKey]*stream
+}
+
+type stream struct {
+	api.BurstCount
+	got   [][wire.MaxCount / 64]uint64 // by window
+	ttl   uint8
+	heard api.Instant
+}
+
+func (c *counts) add(a *wire.Arrival, now api.Instant) {
+	key := streamKey{a.Tuple, uint16(a.Header.Incarnation >> 16)}
+	s := c.streams[key]
+	if a.Header.Window >= maxWindows || s == nil && len(c.streams) == maxStreams {
+		return
+	}
+	if s == nil {
+		if c.streams == nil {
+			c.streams = map[streamKey]*stream{}
+		}
+		s = &stream{ttl: a.TTL}
+		c.streams[key] = s
+	}
+	for len(s.got) <= int(a.Header.Window) {
+		s.got = append(s.got, [wire.MaxCount / 64]uint64{})
+	}
+	got := &s.got[a.Header.Window]
+	received := func() int { return bits.OnesCount64(got[0]) + bits.OnesCount64(got[1]) }
+	before := received()
+	for i := a.First; i < a.First+a.N; i++ {
+		got[i/64] |= 1 << (i % 64)
+	}
+	after := received()
+	if s.Probes += after - before; after > before && after == int(a.Header.Count) {
+		s.Trains++
+	}
+	if len(a.Flips) > 0 {
+		if s.Corrupt++; len(s.Flips) < maxFlips {
+			s.Flips = append(s.Flips, a.Flips...)
+		}
+	}
+	s.Detoured, s.heard = s.Detoured || a.TTL != s.ttl, now
+}
+
+// take returns a stream's counts, and forgets it.
+func (c *counts) take(key streamKey) (count api.BurstCount) {
+	if s := c.streams[key]; s != nil {
+		count = s.BurstCount
+		count.Flips = evidence.SumFlips(count.Flips)
+		delete(c.streams, key)
+	}
+	return count
+}
+
+func (c *counts) expire(now api.Instant) {
+	maps.DeleteFunc(c.streams, func(_ streamKey, s *stream) bool { return now.Sub(s.heard) > streamIdle })
+}

@@ -1,0 +1,166 @@
+// Package linktest is an agent's part in the test of a link: it sends, traces and counts as the collector's tasks say.
+// It does no I/O, and judges nothing. Times are on the host's monotonic clock.
+package linktest
+
+import (
+	"math/bits"
+	"net/netip"
+	"slices"
+	"time"
+
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+const (
+	// A hop that has not answered is asked again after traceAgain, and traceRounds times in all.
+	traceAgain  = 90 * time.Millisecond
+	traceRounds = 3
+	// tracesPerTick keeps a search for five-tuples from reaching the switches all at once.
+	tracesPerTick = 128
+	// catchUp is the most of a burst's time that one tick makes up for.
+	catchUp = 50 * time.Millisecond
+	// checkWait is how long a task waits for a reading of the host's drop counters. Without one it does not vouch.
+	checkWait = 500 * time.Millisecond
+)
+
+// Host is what tasks need of the agent.
+type Host interface {
+	// SendTrain returns how many probes it sent, which is none if the orders leave no room.
+	SendTrain(t api.Tuple, test uint16, window uint32) (int, error)
+	SendTrace(t api.Tuple, ttl uint8) error
+	// Checked reports whether the drop counters have been read since the given time. If not, they soon will be.
+	Checked(since api.Instant) bool
+	// SentAll and HeardAll report whether the host has dropped nothing since the given time.
+	SentAll(since api.Instant) bool
+	HeardAll(since api.Instant) bool
+}
+
+// Tester is not safe for concurrent use. The zero value is ready.
+type Tester struct {
+	running []*task
+	results []api.TaskResult
+	counts  counts
+}
+
+type task struct {
+	api.Task
+	result api.TaskResult
+	began  api.Instant
+	ticked api.Instant
+
+	progress time.Duration // through For
+	refused  bool          // the host did not take a train
+	sent     api.Instant   // when the sending ended; 0 until then
+
+	traceOf map[api.Tuple]int
+	next    int // the trace to ask for next
+	rounds  int
+	first   api.Instant // the end of the first round of traces
+	asked   api.Instant // and of the latest
+	missing int         // answers
+}
+
+// Start begins a task with the next Step.
+func (t *Tester) Start(order api.Task, now api.Instant) {
+	k := &task{Task: order, began: now, ticked: now, traceOf: map[api.Tuple]int{}}
+	k.result = api.TaskResult{ID: order.ID, Sent: make([]api.BurstCount, len(order.Send))}
+	for i, trace := range order.Traces {
+		k.traceOf[trace.Tuple] = i
+		k.result.Paths = append(k.result.Paths, api.Path{Hops: make([]netip.Addr, bits.Len16(trace.Ask))})
+		k.missing += bits.OnesCount16(trace.Ask)
+	}
+	t.running = append(t.running, k)
+}
+
+// Step does what is due.
+func (t *Tester) Step(h Host, now api.Instant) {
+	t.counts.expire(now)
+	t.running = slices.DeleteFunc(t.running, func(k *task) bool {
+		if !k.send(h, now) {
+			return false
+		}
+		checked := len(k.Send)+len(k.Count) == 0 || h.Checked(k.sent)
+		if !k.trace(h, now) || !checked && now.Sub(k.sent) < checkWait {
+			return false
+		}
+		for _, tuple := range k.Count {
+			k.result.Counted = append(k.result.Counted, t.counts.take(streamKey{tuple, k.Test}))
+		}
+		k.result.Vouched = checked && (len(k.Send) == 0 || !k.refused && h.SentAll(k.began)) && (len(k.Count) == 0 || h.HeardAll(k.began.Add(-k.Back)))
+		t.results = append(t.results, k.result)
+		return true
+	})
+}
+
+// send sends the trains that are due, one from each burst in turn. It reports whether the sending has ended.
+func (k *task) send(h Host, now api.Instant) bool {
+	if k.sent != 0 {
+		return true
+	}
+	k.progress += min(now.Sub(k.ticked), catchUp)
+	k.ticked = now
+	share := min(1, float64(k.progress+1)/float64(k.For+1))
+	for more := true; more; {
+		more = false
+		for i, burst := range k.Send {
+			if sent := &k.result.Sent[i]; float64(sent.Probes) < share*float64(burst.Probes) {
+				n, err := h.SendTrain(burst.Tuple, k.Test, uint32(sent.Trains))
+				sent.Probes, sent.Trains = sent.Probes+n, sent.Trains+min(n, 1)
+				k.refused = k.refused || err != nil
+				more = more || n > 0 && err == nil
+			}
+		}
+	}
+	if now.Sub(k.began) >= k.For {
+		k.sent = now
+	}
+	return k.sent != 0
+}
+
+// trace asks the hops that have not answered. It reports whether the tracing has ended.
+func (k *task) trace(h Host, now api.Instant) bool {
+	if k.missing == 0 || k.rounds > 0 && now.Sub(k.first) >= k.TraceWait {
+		return true
+	}
+	if k.next == 0 && k.rounds > 0 && (k.rounds == traceRounds || now.Sub(k.asked) < traceAgain) {
+		return false
+	}
+	for budget := tracesPerTick; k.next < len(k.Traces); k.next++ {
+		if budget <= 0 {
+			return false
+		}
+		path := &k.result.Paths[k.next]
+		for i, hop := range path.Hops {
+			if k.Traces[k.next].Ask&(1<<i) != 0 && !hop.IsValid() && h.SendTrace(k.Traces[k.next].Tuple, uint8(i+1)) == nil {
+				path.Asked |= 1 << i
+				budget--
+			}
+		}
+	}
+	if k.next, k.rounds, k.asked = 0, k.rounds+1, now; k.rounds == 1 {
+		k.first = now
+	}
+	return false
+}
+
+// Reply takes a switch's answer.
+func (t *Tester) Reply(r wire.Reply) {
+	for _, k := range t.running {
+		if i, ok := k.traceOf[r.Tuple]; ok {
+			if path := &k.result.Paths[i]; path.Asked&(1<<(r.Distance-1)) != 0 && !path.Hops[r.Distance-1].IsValid() {
+				path.Hops[r.Distance-1] = r.From
+				k.missing--
+			}
+		}
+	}
+}
+
+// Arrival counts probes of a test. That needs no task, so the sender never has to wait for the receiver.
+func (t *Tester) Arrival(a *wire.Arrival, now api.Instant) { t.counts.add(a, now) }
+
+// Results returns those of the tasks that have ended since the last call.
+func (t *Tester) Results() (results []api.TaskResult) {
+	results, t.results = t.results, nil
+	return results
+}
