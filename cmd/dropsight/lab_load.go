@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -61,6 +62,7 @@ func runLoad(ctx context.Context, cmd *cli.Command) (err error) {
 	if cfg.Viewer, err = creds.LoadAs(cmd.String("viewer"), creds.Viewer); err != nil {
 		return err
 	}
+	debug.SetGCPercent(300) // the generator must not be what is measured
 	result, err := load.Run(ctx, cfg)
 	if err != nil {
 		return err

@@ -14,6 +14,9 @@ import (
 // handOverTimeout bounds how long a leader that is stopping waits for a successor.
 const handOverTimeout = 500 * time.Millisecond
 
+// commitGap is the least time between rounds of commands. A round costs every node a sync and some requests, however little it holds.
+const commitGap = 20 * time.Millisecond
+
 // Leadership is one term in which this node leads. Once that has ended every method fails,
 // so nothing that was worked out under it is committed under another.
 type Leadership struct {
@@ -23,7 +26,9 @@ type Leadership struct {
 	depose context.CancelFunc
 
 	// These belong to the loop.
-	commits  []waiter // by index
+	gathered []proposal
+	proposed time.Time // when the last were handed to Raft
+	commits  []waiter  // by index
 	reads    map[uint64]chan<- outcome
 	lastRead uint64
 }
@@ -31,6 +36,11 @@ type Leadership struct {
 type outcome struct {
 	index uint64
 	err   error
+}
+
+type proposal struct {
+	command []byte
+	done    chan<- outcome
 }
 
 type waiter struct {
@@ -105,22 +115,44 @@ func (s *session) handOver() {
 
 // Commit returns a command's index once a majority has it on disk. It does not wait for it to be applied.
 func (l *Leadership) Commit(ctx context.Context, command []byte) (uint64, error) {
-	return l.propose(ctx, func() error { return l.s.raft.Propose(command) })
+	return l.call(ctx, ErrDeposed, func(done chan<- outcome) {
+		l.gathered = append(l.gathered, proposal{command, done})
+		l.proposeGathered()
+	})
 }
 
-func (l *Leadership) propose(ctx context.Context, propose func() error) (uint64, error) {
-	return l.call(ctx, ErrDeposed, func(done chan<- outcome) {
-		switch err := propose(); {
-		case err == nil:
-			l.commits = append(l.commits, waiter{l.s.last.Index + 1, done})
-		case !errors.Is(err, raft.ErrProposalDropped):
-			done <- outcome{err: err}
-		case l.s.raft.BasicStatus().LeadTransferee != raft.None:
-			done <- outcome{err: ErrNotLeader}
-		default:
-			done <- outcome{err: ErrBusy}
+// proposeGathered starts a round, if one is due. It runs in the loop.
+func (l *Leadership) proposeGathered() {
+	if len(l.gathered) == 0 || time.Since(l.proposed) < commitGap {
+		return
+	}
+	index := l.s.last.Index
+	for _, p := range l.gathered {
+		if l.await(l.s.raft.Propose(p.command), index+1, p.done) {
+			index++
 		}
-	})
+	}
+	l.gathered, l.proposed = nil, time.Now()
+}
+
+// propose has the loop make one proposal at once.
+func (l *Leadership) propose(ctx context.Context, propose func() error) (uint64, error) {
+	return l.call(ctx, ErrDeposed, func(done chan<- outcome) { l.await(propose(), l.s.last.Index+1, done) })
+}
+
+// await tells done when the entry at index is committed, or at once why its proposal failed. It reports whether that was taken.
+func (l *Leadership) await(err error, index uint64, done chan<- outcome) bool {
+	switch {
+	case err == nil:
+		l.commits = append(l.commits, waiter{index, done})
+	case !errors.Is(err, raft.ErrProposalDropped):
+		done <- outcome{err: err}
+	case l.s.raft.BasicStatus().LeadTransferee != raft.None:
+		done <- outcome{err: ErrNotLeader}
+	default:
+		done <- outcome{err: ErrBusy}
+	}
+	return err == nil
 }
 
 // Read runs read on a state that includes all that was committed before the call, under any leader.

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/golang/snappy"
+	"golang.org/x/sync/errgroup"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store/kv"
@@ -76,6 +78,7 @@ type ReportQuery struct {
 // Reports returns a page of reports in Seq order, and whether more follow.
 func Reports(tx *kv.Tx, q ReportQuery) (page []api.SavedReport, more bool, err error) {
 	page = []api.SavedReport{}
+	var bodies [][]byte
 	agent, size := []byte(q.Agent), 0
 	visit := func(c chunk) bool {
 		for seq, r := range c.all() {
@@ -85,10 +88,7 @@ func Reports(tx *kv.Tx, q ReportQuery) (page []api.SavedReport, more bool, err e
 			if more = q.Limit > 0 && len(page) == q.Limit || q.Bytes > 0 && size >= q.Bytes; more {
 				return false
 			}
-			page = append(page, api.SavedReport{Seq: seq, Saved: c.saved()})
-			if err = api.Unmarshal(r.body(), &page[len(page)-1].Report); err != nil {
-				return false
-			}
+			page, bodies = append(page, api.SavedReport{Seq: seq, Saved: c.saved()}), append(bodies, r.body())
 			q.After, size = seq, size+len(r)
 		}
 		return true
@@ -103,7 +103,23 @@ func Reports(tx *kv.Tx, q ReportQuery) (page []api.SavedReport, more bool, err e
 	default:
 		eachChunk(tx, q.After, visit)
 	}
-	return page, more, err
+	return page, more, decodeAll(bodies, page)
+}
+
+// decodeAll shares a long page among processors, because the locator waits for it.
+func decodeAll(bodies [][]byte, page []api.SavedReport) error {
+	const share = 256
+	var group errgroup.Group
+	group.SetLimit(max(runtime.GOMAXPROCS(0)-1, 1))
+	for first := 0; first < len(page); first += share {
+		group.Go(func() (err error) {
+			for i := first; i < min(first+share, len(page)) && err == nil; i++ {
+				err = api.Unmarshal(bodies[i], &page[i].Report)
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // eachChunk visits what is kept of the reports after a Seq: those that are only pinned, and then the rest.

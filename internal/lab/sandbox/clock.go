@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -40,13 +39,4 @@ func (c *Clock) Adjust(step time.Duration, ppm float64) (offset time.Duration, d
 	s = testclock.Skew{Wall: s.Wall + gained + step, Mono: s.Mono + gained, DriftPPB: s.DriftPPB + int64(ppm*1000), Since: now}
 	c.file.Store(s)
 	return s.Wall, float64(s.DriftPPB) / 1000
-}
-
-// Sleep reports whether d passed on the machine's own clock before ctx ended.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }
