@@ -18,7 +18,6 @@ const pause = 250 * time.Millisecond
 type host struct {
 	checked api.Instant // the device's counters are known up to here
 	woke    api.Instant // the end of the latest pause
-	refused api.Instant // the latest failed send
 	stray   api.Instant // the latest packet that could not be read
 
 	discards discards
@@ -79,11 +78,7 @@ var (
 
 // watchSend takes the outcome of a tick's trains. A missing route alone is not reported, since BGP withdraws those to dead peers.
 func (e *Engine) watchSend(err error) {
-	if err == nil {
-		return
-	}
-	e.host.refused = e.now
-	if !errors.Is(err, ErrTooLong) && !errors.Is(err, ErrNoRoute) {
+	if err != nil && !errors.Is(err, ErrTooLong) && !errors.Is(err, ErrNoRoute) {
 		e.trouble(unvouched.Span{From: e.now, Until: e.now, Cause: api.SendDrops, Detail: "a send failed: " + err.Error()})
 	}
 }

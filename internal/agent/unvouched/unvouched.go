@@ -28,7 +28,7 @@ type Log struct {
 func (l *Log) Add(s Span) {
 	l.spans = slices.DeleteFunc(l.spans, func(old Span) bool {
 		if old.Cause == s.Cause && old.Until >= s.From {
-			s.From = min(s.From, old.From)
+			s.From, s.Until = min(s.From, old.From), max(s.Until, old.Until)
 			return true
 		}
 		return s.Until.Sub(old.Until) > 2*Memory
