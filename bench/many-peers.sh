@@ -2,7 +2,7 @@
 # Measures one real agent in a fleet of 4,000, in three pods under 320 switches. One process plays the other 3,999.
 # The agent's CPU includes the kernel's work on its packets as far as that process's ring.
 #
-# usage: go build -o bin/ ./cmd/dropsight ./bench/crowd && bench/many-peers.sh bin/dropsight on [SECONDS, up to 40]
+# usage: CGO_ENABLED=0 go build -o bin/ ./cmd/... ./bench/crowd && bench/many-peers.sh bin/dropsight on [SECONDS]
 source "$(dirname "$0")/two-hosts.sh"
 
 awk 'BEGIN {
@@ -24,8 +24,9 @@ ip -n h2 link set lo up && ip -n h2 route add local 198.19.0.0/16 dev lo
 
 start_collector
 ip netns exec h2 "$(dirname "$dropsight")/crowd" "$DROPSIGHT_COLLECTORS" keys/agent.pem 198.18.1.2 198.18.2.2 &
+sleep 10
 start_agents 1
-sleep 8
+sleep 20 # until every peer has been visited
 counters() { "$dropsight" status --json | jq -r '.agents[] | select(.name == "h1") | .counters | "\(.sent) \(.received) \(.lost // 0)"'; }
 first=$(counters) spent=$(spend "${agents[@]}")
 echo "$first $(counters) $spent $(awk '/VmRSS/ {print $2}' /proc/"${agents[0]}"/status)" | awk -v s="$seconds" '{

@@ -4,6 +4,8 @@
 set -euo pipefail
 if [ $$ != 1 ]; then exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"; fi
 dropsight=$(realpath "$1") offloads=$2 seconds=${3:-20} rules=$(realpath "$(dirname "$0")/../deploy/notrack.nft")
+agent=("$dropsight-agent") # as servers run it, if it is built
+[ -x "${agent[0]}" ] || agent=("$dropsight" agent)
 mount -t tmpfs none /run && mkdir /run/netns && cd /run
 ip link set lo up
 sysctl -qw net.ipv4.ip_forward=1
@@ -31,7 +33,7 @@ start_collector() { "$dropsight" collector --listen 198.18.1.1:7000 --data c --t
 start_agents() {
 	agents=()
 	for i in ${*:-1 2}; do
-		ip netns exec h$i "$dropsight" agent --data a$i --credentials keys/agent.pem 2>a$i.log &
+		ip netns exec h$i "${agent[@]}" --data a$i --credentials keys/agent.pem 2>a$i.log &
 		agents+=($!)
 	done
 }

@@ -66,12 +66,33 @@ func listen(ports rotation.Range) network {
 	return n
 }
 
+// keepPresent sends the peers' heartbeats. The agent would not probe them otherwise.
+func keepPresent(collector *client.Client, roster *api.Roster, peers []netip.Addr) {
+	holds := make([]string, len(peers))
+	for round := time.Tick(4 * time.Second); ; <-round {
+		for i, addr := range peers {
+			hb := &api.Heartbeat{Addresses: []netip.Addr{addr}, Run: 1, Format: wire.Version, Roster: roster.Version, Assignment: holds[i]}
+			if reply, err := collector.Heartbeat(context.Background(), hb); err == nil && reply.Assignment != nil {
+				holds[i] = reply.Assignment.Version
+			}
+		}
+	}
+}
+
 func main() {
 	target, own := netip.MustParseAddr(os.Args[3]), []netip.Addr{netip.MustParseAddr(os.Args[4])}
 	collector := client.New(os.Args[1:2], must(creds.Load(os.Args[2])))
-	orders := must(collector.Heartbeat(context.Background(), &api.Heartbeat{Addresses: own, Run: 1}))
-	peers := slices.DeleteFunc(slices.Concat(orders.Roster.Racks...), func(a netip.Addr) bool { return a == target })
+	hello := &api.Heartbeat{Addresses: own, Run: 1, Format: wire.Version}
+	roster := must(collector.Heartbeat(context.Background(), hello)).Roster
+	peers := slices.DeleteFunc(slices.Concat(roster.Racks...), func(a netip.Addr) bool { return a == target })
+	for some := range slices.Chunk(peers, 250) {
+		go keepPresent(collector, roster, some)
+	}
+	time.Sleep(8 * time.Second) // for the plan of the whole fleet
+	orders := must(collector.Heartbeat(context.Background(), hello))
 	plan, ports := *orders.Assignment, rotation.Ports{First: orders.Assignment.Port}
+
+	log.Printf("trains of %d, visits of %d", plan.Train, plan.Visit)
 
 	n := listen(ports.Sources())
 	ring := must(hostnet.OpenRing(must(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(plan.Inbound)))
@@ -81,7 +102,7 @@ func main() {
 	}
 	assign := func(addr netip.Addr, rate float64) {
 		a := plan
-		a.Survey, a.Sources = 0, []api.Source{{Addr: addr, Shares: []api.Share{{Rate: rate}}}}
+		a.Survey, a.SurveyRate, a.Absent, a.Sources = 0, 0, nil, []api.Source{{Addr: addr, Shares: []api.Share{{Rate: rate}}}}
 		engines[addr].Assign(&api.Roster{Racks: [][]netip.Addr{{target}}}, &a)
 	}
 	for _, addr := range peers {

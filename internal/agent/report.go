@@ -20,7 +20,8 @@ const (
 	// A warning is needed only once the fault's first hits are reported, so it can wait a little longer.
 	warningRate  = 2
 	warningBurst = 4
-	hostEvery    = time.Second // for reports of nothing but host trouble
+	// slowEvery holds for reports of nothing but host trouble, and while the collectors have yet to save the last one.
+	slowEvery = time.Second
 
 	// These have an entry for each rack, so not every heartbeat carries them.
 	ratesEvery        = 10 * time.Second
@@ -43,8 +44,8 @@ func newReporter(link *uplink.Uplink) *reporter {
 
 // step ends a tick under the given orders. ready says that the prober has listened long enough to vouch.
 func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now time.Duration) {
-	at, found := time.Unix(0, int64(now)), p.Found()
-	if (fabricEvidence(found) > 0 || len(found.Host) > 0 && now-r.reported >= hostEvery) && r.reports.AllowN(at, 1) {
+	at := time.Unix(0, int64(now))
+	if r.due(p.Found(), now) && r.reports.AllowN(at, 1) {
 		r.reported = now
 		r.report(p)
 	}
@@ -59,6 +60,15 @@ func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now
 	if changed || r.uplink.Due(now) || p.Warns() && r.warnings.AllowN(at, 1) {
 		r.beat(p, now)
 	}
+}
+
+func (r *reporter) due(found *api.Report, now time.Duration) bool {
+	if fabricEvidence(found) > 0 {
+		if saved, _ := r.uplink.Delivered(); saved >= r.reported {
+			return true
+		}
+	}
+	return fabricEvidence(found)+len(found.Host) > 0 && now-r.reported >= slowEvery
 }
 
 func fabricEvidence(r *api.Report) int {

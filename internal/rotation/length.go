@@ -58,9 +58,12 @@ func Count(train, size int, long bool) int {
 func Means(train, largest int) (count, size float64) {
 	var bytes float64
 	add := func(windows float64, first, end int, long bool) {
-		mean := min(float64(first+max(first, end-1))/2, float64(largest))
-		probes := windows * float64(Count(train, int(mean), long))
-		count, bytes = count+probes, bytes+probes*mean
+		const parts = 8 // the longest trains are cut short
+		for i := range parts {
+			mean := min(float64(first)+float64(max(0, end-1-first))*(float64(i)+0.5)/parts, float64(largest))
+			probes := windows / parts * float64(Count(train, int(mean), long))
+			count, bytes = count+probes, bytes+probes*mean
+		}
 	}
 	add(13, firstShort, firstMedium, false)
 	add(1, firstMedium, LongFrom, false)

@@ -86,3 +86,38 @@ func TestOrderFollowsWeightsEvenly(t *testing.T) {
 		last[i] = turn
 	}
 }
+
+func TestLengthsReachEveryBandAtTheirStatedMean(t *testing.T) {
+	for _, largest := range []int{548, 1472, 8972} {
+		const windows = 16000
+		var probes, bytes, odd int
+		tenths := map[int]int{}
+		for w := range uint32(windows) {
+			slot := ports.Slot(host(1), host(2), w)
+			count, size := slot.Shape(64, largest)
+			if size < 64 || size > largest || count*size > 65000 {
+				t.Fatalf("%d probes of %d bytes", count, size)
+			}
+			probes, bytes, odd = probes+count, bytes+count*size, odd+size%2
+			tenths[size*10/(largest+1)]++
+		}
+		for tenth := 1; tenth < 10; tenth++ {
+			if tenths[tenth] < windows/500 {
+				t.Errorf("up to %d bytes: %d windows in tenth %d", largest, tenths[tenth], tenth)
+			}
+		}
+		count, size := Means(64, largest)
+		if odd < windows*4/10 || math.Abs(count*windows/float64(probes)-1) > 0.02 || math.Abs(size*float64(probes)/float64(bytes)-1) > 0.04 {
+			t.Errorf("up to %d bytes: %d odd, %d probes and %d bytes; the means are %.1f and %.1f", largest, odd, probes, bytes, count, size)
+		}
+	}
+}
+
+func TestAPinnedStreamKeepsItsTuple(t *testing.T) {
+	for w := range uint32(SourcePorts * SinkPorts) {
+		tuple := ports.Slot(host(1), host(2), w).Tuple
+		if got := ports.Pinned(host(1), host(2), ports.Pin(tuple, uint16(w*31)), w).Tuple; got != tuple {
+			t.Fatalf("got %v, want %v", got, tuple)
+		}
+	}
+}

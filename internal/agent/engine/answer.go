@@ -2,6 +2,9 @@ package engine
 
 import (
 	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/trace"
@@ -15,15 +18,29 @@ const maxQuestions = 4096
 // answers are the receivers' questions that wait for a trace, or for a reading of the counters.
 type answers struct {
 	waiting []question
-	latest  api.Instant
+	latest  api.Instant // a reading of the counters is wanted from then
+
+	checks *rate.Limiter // a reading costs as much as dozens of trains
+	losses *rate.Limiter // runs out when losses are so many that follow-ups would add only load
+}
+
+func newAnswers() answers {
+	return answers{checks: rate.NewLimiter(8, 8), losses: rate.NewLimiter(50, 50)}
+}
+
+// strained reports whether the host has lately stalled or overflowed. It then sends no more than it must.
+func (e *Engine) strained() bool {
+	const recovery = 2 * time.Second
+	return !e.listening(e.now.Add(-recovery))
 }
 
 type question struct {
-	header wire.Header
-	ask    wire.Ask
-	window sender.Window
-	asked  api.Instant
-	trace  *trace.Trace
+	header   wire.Header
+	ask      wire.Ask
+	window   sender.Window
+	asked    api.Instant
+	trace    *trace.Trace
+	followUp bool // if it is traced and vouched for
 }
 
 // question starts on an answer. The trace goes out at once, before the route can move.
@@ -42,7 +59,8 @@ func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 	if !ask.Brief && w.Path == nil {
 		q.trace = e.tracer.Start(w.Tuple, w.DSCP(), w.Route, ask.Urgency, w.Sent, e.now)
 	}
-	e.answers.waiting, e.answers.latest = append(e.answers.waiting, q), e.now
+	q.followUp = ask.Lost && e.answers.losses.AllowN(e.now.Time(), 1) && ask.Urgency == wire.Faint && !ask.Queued && !e.strained()
+	e.answers.waiting = append(e.answers.waiting, q)
 	if ask.Lost && ask.Urgency != wire.Faint && !w.Pinned() {
 		e.surveys.alarm.raised = e.surveys.alarm.raised || ask.Urgency == wire.Whole
 		if !ask.Queued {
@@ -52,6 +70,9 @@ func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 }
 
 func (e *Engine) answer() {
+	if a := &e.answers; len(a.waiting) > 0 && a.waiting[len(a.waiting)-1].asked > e.host.checked && !e.WantsCheck() && a.checks.AllowN(e.now.Time(), 1) {
+		a.latest = e.now
+	}
 	e.answers.waiting = slices.DeleteFunc(e.answers.waiting, func(q question) bool {
 		if q.asked > e.host.checked || q.trace != nil && !q.trace.Done {
 			return false
@@ -68,7 +89,7 @@ func (e *Engine) answer() {
 				e.retraced(w.Before, path)
 			}
 		}
-		if known && answer.Vouch == wire.Left && q.ask.Urgency == wire.Faint && q.ask.Lost && !q.ask.Queued {
+		if known && answer.Vouch == wire.Left && q.followUp {
 			answer.FollowUp = uint32(e.sender.FollowUp(w, path, e.now))
 		}
 		if now := e.net.Now(); !q.ask.Brief {

@@ -56,7 +56,8 @@ func New(net sender.Network, ports rotation.Ports, incarnation uint32, now api.I
 		ledger:  ledger.New(ports, now),
 		sender:  sender.New(net, ports, incarnation),
 		host:    host{checked: now},
-		surveys: surveys{drawn: uint64(incarnation) << 32, nextEveryHop: now.Add(everyHopEvery)},
+		surveys: surveys{drawn: uint64(incarnation) << 32, ticked: now, nextEveryHop: now.Add(everyHopEvery)},
+		answers: newAnswers(),
 		outages: outages{racks: map[int]api.Instant{}},
 	}
 	e.net = &e.sender.Meter

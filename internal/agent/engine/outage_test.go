@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"dropsight/internal/agent/wire"
+	"dropsight/internal/agent/wire/wiretest"
 	"dropsight/internal/api"
 )
 
@@ -180,5 +181,70 @@ func TestFollowUpsGrowOnAFaultyPathWithinTheirBudget(t *testing.T) {
 	}
 	if retests < 20 || again == 0 || extra > 8*1000 || granted < extra-50 || granted > extra+500 {
 		t.Errorf("%d extra probes, %d granted, of which %d for the %d losses in follow-ups", extra, granted, again, retests)
+	}
+}
+
+// A fleet that loses everywhere is likely overloaded. It must not answer with much more traffic, and must still count exactly.
+func TestAStormIsAskedAboutInBatches(t *testing.T) {
+	for _, hosts := range []int{3, 12} {
+		n := newNet(10, hosts)
+		reassign(func(a *api.Assignment) {
+			a.FollowUp, a.Train, a.Sources[0].Shares[0].Rate = 400, 16, 6000/float64(hosts-1)
+		}, n.nodes...)
+		asks, lost, sent := 0, 0, n.nodes[0].Counters().Sent
+		n.fate = func(_, _ int, out *wire.Outgoing, packet []byte) []time.Duration {
+			if !isProbe(out) && len(out.Payload) > wire.MinSize {
+				asks++ // or an answer
+			} else if isProbe(out) && packet[5]%4 == 1 && out.Segment > 0 { // by the IPv4 id
+				lost++
+				return nil
+			}
+			return onTime
+		}
+		n.run(4 * time.Second)
+		trains := 4 * 6000 / 14 * hosts
+		if extra := float64(n.nodes[0].Counters().Sent-sent) / (4 * 6000); asks > trains*5/4 || extra > 1.25 {
+			t.Errorf("%d hosts: %d questions and answers about %d trains, and %.2f times the probes", hosts, asks, trains, extra)
+		}
+		n.fate = nil
+		reassign(nil, n.nodes...)
+		n.drain()
+		checkBooks(t, n)
+		if _, harmed := n.hits(api.Loss); harmed != lost {
+			t.Errorf("%d hosts: %d of %d reported", hosts, harmed, lost)
+		}
+	}
+}
+
+func TestRewrittenHeadersAreNoCorruption(t *testing.T) {
+	for name, rewrite := range map[string]func(packet []byte){
+		"fixed id": func(p []byte) { p[4], p[5] = 0, 0 },
+		"NAT":      func(p []byte) { p[20], p[21] = 0xc3, p[21]*7; wiretest.Resum(p) },
+	} {
+		n := newNet(11, 3)
+		n.fate = func(_, _ int, _ *wire.Outgoing, packet []byte) []time.Duration {
+			rewrite(packet)
+			return onTime
+		}
+		n.run(3 * time.Second)
+		n.drain()
+		if hits, _ := n.hits(api.Corruption); len(hits) > 0 || checkBooks(t, n).Lost > 0 || n.nodes[0].Counters().Corrupt > 0 {
+			t.Errorf("%s: %+v", name, hits)
+		}
+	}
+}
+
+func TestSwappedBlocksAreCorruption(t *testing.T) {
+	n := newNet(12, 3)
+	n.fate = func(_, _ int, _ *wire.Outgoing, packet []byte) []time.Duration {
+		if len(packet) >= 256 {
+			copy(packet[128:], slices.Concat(packet[192:256], packet[128:192]))
+			wiretest.Resum(packet)
+		}
+		return onTime
+	}
+	n.run(3 * time.Second)
+	if hits, _ := n.hits(api.Corruption); len(hits) < 20 {
+		t.Errorf("%d hits", len(hits))
 	}
 }

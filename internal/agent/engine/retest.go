@@ -74,7 +74,7 @@ func (e *Engine) retest() {
 			r.raise(wire.MinSize, -1)
 		}
 	}
-	if !r.alarm.due(firstRetest, maxRetest, e.now) {
+	if e.strained() || !r.alarm.due(firstRetest, maxRetest, e.now) {
 		return
 	}
 	for _, t := range r.panel {

@@ -27,6 +27,7 @@ const (
 type surveys struct {
 	drawn        uint64
 	credit       float64 // routine ones that are due
+	ticked       api.Instant
 	nextEveryHop api.Instant
 	round        int // still to start, of the round at the start or after routes have moved
 	done         []api.Survey
@@ -69,7 +70,8 @@ func (e *Engine) survey() {
 		}
 		s.urgent, s.round = max(0, s.urgent-1), max(0, s.round-1)
 	}
-	if s.credit = min(s.credit+e.surveyRate()*e.now.Sub(e.last).Seconds(), 2); s.credit >= 1 && e.surveyRoutinely() {
+	s.credit, s.ticked = min(s.credit+e.surveyRate()*e.now.Sub(s.ticked).Seconds(), 2), e.now
+	if s.credit >= 1 && e.surveyRoutinely() {
 		s.credit--
 	}
 	s.running = slices.DeleteFunc(s.running, func(r runningSurvey) bool {

@@ -71,7 +71,7 @@ func (e *Engine) vouchedUntil() api.Instant {
 // Tallies returns a heartbeat's tallies. That heartbeat must also carry Unheard, and all Warnings so far.
 func (e *Engine) Tallies(d Delivered, rates bool) []api.Tally {
 	t := &e.told
-	t.beat, t.reports = e.now, slices.DeleteFunc(t.reports, func(r taken) bool { return r.at <= d.Saved })
+	t.beat, t.reports = e.now, slices.DeleteFunc(t.reports, func(r taken) bool { return r.at <= max(d.Saved, e.now.Add(-api.TallyMemory)) })
 	since := max(d.WarnedSince, t.unwarned)
 	until := e.vouchedUntil()
 	heard := t.found.Limit(until, since)

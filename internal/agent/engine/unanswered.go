@@ -91,6 +91,7 @@ func (e *Engine) flushOutages() {
 // flushUnheard hands the lost acks to the next report. Heartbeats have told of those up to the last one.
 func (e *Engine) flushUnheard() {
 	for _, u := range e.outages.unheard {
+		e.told.found.Add(u.At, true)
 		e.told.found.Add(max(u.At, e.told.beat), false)
 	}
 	e.found.Unheard, e.outages.unheard = append(e.found.Unheard, e.outages.unheard...), nil

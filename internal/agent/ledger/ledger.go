@@ -35,22 +35,6 @@ const (
 	youngStream = 16
 )
 
-// Stream is the probes from one run of an agent, from one address to another.
-type Stream struct {
-	Src, Dst    netip.Addr
-	Incarnation uint32
-	Pinned      bool
-}
-
-// StreamOf returns the stream from src to dst that h belongs to, or is about.
-func StreamOf(src, dst netip.Addr, h *wire.Header) Stream {
-	return Stream{src, dst, h.Incarnation, h.Pinned}
-}
-
-func (s Stream) header(kind wire.Kind, window uint32) wire.Header {
-	return wire.Header{Kind: kind, Pinned: s.Pinned, Incarnation: s.Incarnation, Window: window}
-}
-
 // Ledger is not safe for concurrent use.
 type Ledger struct {
 	// Counters are kept up to date, except for Sent and Stray.
@@ -63,7 +47,7 @@ type Ledger struct {
 	Mistimed api.Instant
 
 	ports      rotation.Ports
-	streams    map[Stream]*stream
+	streams    streams
 	ttls       map[netip.Addr]uint8 // what each sender's packets usually arrive with
 	now, swept api.Instant
 	heard      map[netip.Addr]*tally.Series // by own address
@@ -73,6 +57,7 @@ type Ledger struct {
 	queue   []*window // the same windows, oldest first
 	spare   []*window
 
+	firstAsks                      [wire.Whole]*rate.Limiter // by urgency
 	retries, flipTraces, delayHits *rate.Limiter
 	loose                          []api.Hit // corruption outside any window
 	out                            Output
@@ -82,44 +67,18 @@ type Ledger struct {
 func New(ports rotation.Ports, now api.Instant) *Ledger {
 	l := &Ledger{
 		ports:      ports,
-		streams:    map[Stream]*stream{},
 		ttls:       map[netip.Addr]uint8{},
 		windows:    map[windowKey]*window{},
 		swept:      now,
 		heard:      map[netip.Addr]*tally.Series{},
 		retries:    rate.NewLimiter(200, 200), // so that an outage cannot multiply the load
+		firstAsks:  [...]*rate.Limiter{wire.Faint: rate.NewLimiter(60, 60), wire.Heavy: rate.NewLimiter(30, 30)},
 		flipTraces: rate.NewLimiter(20, 20),
 		delayHits:  rate.NewLimiter(0.5, 4),
 	}
 	l.Blind.Add(unvouched.Span{From: now.Add(-unvouched.Memory), Until: now})
 	return l
 }
-
-// stream is where a Stream has got to. Windows and positions wrap.
-type stream struct {
-	id    Stream
-	next  uint32 // the first window not yet heard of
-	start uint32 // its position
-	heard api.Instant
-	best  anchor        // the quickest recent arrival
-	tally *tally.Series // nil for a pinned stream
-
-	// Windows from leftFrom up to leftEnd are known to have left their sender whole.
-	leftFrom, leftEnd uint32
-	lost              api.Instant // the latest loss that its sender vouched for
-	acked             api.Instant // the first ack that its sender may not have had
-	overdue           bool        // the latest window or closer that wanted an ack said so
-	ttl               uint8       // a copy of the sender's usual TTL
-}
-
-// anchor ties the sender's clock to the receiver's, for a moment.
-type anchor struct {
-	at   api.Instant
-	sent uint32
-}
-
-// due returns when something sent at the given time would arrive, were it as quick as the anchor.
-func (a anchor) due(sent uint32) api.Instant { return a.at + api.Instant(int32(sent-a.sent)) }
 
 // Probes accounts for probes, or a closer, that arrived at the given time.
 func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
@@ -191,7 +150,7 @@ func (l *Ledger) Message(a *wire.Arrival, at api.Instant) {
 
 // Answer takes a sender's answer to an Ask.
 func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.Instant) {
-	w := l.windows[windowKey{l.streams[id], h.Window}]
+	w := l.windows[windowKey{l.streams.find(id), h.Window}]
 	if w == nil {
 		return
 	}
@@ -213,18 +172,10 @@ func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.I
 	}
 }
 
-// left notes that the windows from one number up to another left whole.
-func (s *stream) left(from, end uint32) {
-	if int32(from-s.leftEnd) > 1 || int32(from-s.leftFrom) < 0 || s.leftFrom == s.leftEnd {
-		s.leftFrom = from
-	}
-	s.leftEnd = end
-}
-
 // stream returns nil if there are too many.
 func (l *Ledger) stream(id Stream, h *wire.Header) *stream {
-	s := l.streams[id]
-	if s == nil && len(l.streams) < maxStreams {
+	s := l.streams.find(id)
+	if s == nil && l.streams.n < maxStreams {
 		s = &stream{id: id, ttl: l.ttls[id.Src]}
 		if !id.Pinned {
 			s.tally = l.series(id.Dst)
@@ -232,22 +183,9 @@ func (l *Ledger) stream(id Stream, h *wire.Header) *stream {
 				s.next, s.start = h.Window, h.Start()
 			}
 		}
-		l.streams[id] = s
+		l.streams.add(s)
 	}
 	return s
-}
-
-// clock returns how much slower an arrival was than the quickest one sent about then.
-// Only probes sent close together are compared, so drift between the clocks does not matter.
-// It reports false if there was nothing to compare with.
-func (s *stream) clock(sent uint32, at, mistimed api.Instant) (time.Duration, bool) {
-	due := s.best.due(sent)
-	stale := s.best.at <= mistimed || due.Sub(s.best.at) > time.Second || at.Sub(s.best.at) > 2*Grace
-	if stale || at < due {
-		s.best = anchor{at, sent}
-		return 0, !stale
-	}
-	return at.Sub(due), true
 }
 
 func (l *Ledger) forgetIdleStreams(now api.Instant) {
@@ -255,12 +193,11 @@ func (l *Ledger) forgetIdleStreams(now api.Instant) {
 		return
 	}
 	l.swept = now
-	for id, s := range l.streams {
-		if idle := now.Sub(s.heard); id.Pinned && idle > recallFor {
-			delete(l.streams, id)
-		} else if idle > streamIdle {
-			delete(l.streams, id)
-			delete(l.ttls, id.Src)
+	l.streams.deleteFunc(func(s *stream) bool {
+		idle := now.Sub(s.heard)
+		if idle > streamIdle {
+			delete(l.ttls, s.id.Src)
 		}
-	}
+		return idle > streamIdle || s.id.Pinned && idle > recallFor
+	})
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,18 +16,7 @@ const (
 	traceWait = 500 * time.Millisecond // for a path that a hit can do without
 	giveUp    = 10 * time.Second       // on a sender's word
 	recallFor = 30 * time.Second       // a judged window is kept this long, in case its probes still come
-	briefFrom = 4                      // asks
 )
-
-// Ask is a question for a stream's sender.
-type Ask struct {
-	Stream Stream
-	Window uint32
-	wire.Ask
-}
-
-// Header returns the header to send the question with.
-func (a *Ask) Header() wire.Header { return a.Stream.header(wire.KindAsk, a.Window) }
 
 // Output is what a Step decided. Hits have no Wall.
 type Output struct {
@@ -92,7 +80,7 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 	}
 	l.timeQueue(w)
 	// Under heavy loss most answers are lost too. One that gets through speaks for the windows before it.
-	if s := w.stream; !w.answered && w.asks > 1 && w.gap == nil && w.number-s.leftFrom < s.leftEnd-s.leftFrom {
+	if s := w.stream; !w.answered && (w.asks > 1 || w.postponed) && w.gap == nil && w.number-s.leftFrom < s.leftEnd-s.leftFrom {
 		w.answered, w.vouch = true, wire.Left
 	}
 	// Part of a train can come Grace before or after the rest, but not before it was sent. Only the sender knows when that was.
@@ -200,27 +188,4 @@ func (l *Ledger) hit(w *window, kind api.Kind, harmed int, at api.Instant) api.H
 		hit.FollowUp, hit.Queue = int(w.followUp), l.queueSign(w)
 	}
 	return hit
-}
-
-// ask puts the question to the sender until it answers.
-func (l *Ledger) ask(w *window, now api.Instant) {
-	if w.answered {
-		w.wake = w.at.Add(Grace)
-		return
-	}
-	if now >= w.nextAsk && (w.asks == 0 || l.retries.AllowN(now.Time(), 1)) {
-		ask := Ask{Stream: w.stream.id, Window: w.number}
-		switch harmed := w.missing() + w.corrupt; {
-		case w.received() == 0:
-			ask.Urgency = wire.Whole
-		case harmed > 2 || harmed == 0:
-			ask.Urgency = wire.Heavy
-		}
-		ask.Brief, ask.Lost, ask.Queued = w.asks >= briefFrom, w.gap != nil || w.missing() > 0, l.queued(w)
-		l.out.Asks = append(l.out.Asks, ask)
-		w.firstAsk = cmp.Or(w.firstAsk, now)
-		w.nextAsk = now.Add(firstWait << min(w.asks, 3))
-		w.asks++
-	}
-	w.wake = min(w.nextAsk, now.Add(firstWait)) // an answer about a later window may settle this one
 }

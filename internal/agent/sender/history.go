@@ -45,11 +45,11 @@ type record struct {
 	refused, stalled bool
 }
 
-func (st *stream) record(r record) {
+func (st *stream) record(r record, visit int) {
 	if len(st.log) == cap(st.log) {
 		recent, _ := slices.BinarySearchFunc(st.log, r.sent.Add(-remember), func(old record, t api.Instant) int { return int(old.sent - t) })
 		// Trimming only in bulk keeps the cost per window constant. The previous visit is kept for its closer.
-		if old := min(recent, len(st.log)-8); old > 0 && old >= len(st.log)/4 {
+		if old := min(recent, len(st.log)-visit); old > 0 && old >= len(st.log)/4 {
 			st.log = slices.Delete(st.log, 0, old)
 		}
 	}

@@ -167,7 +167,7 @@ func (s *Sender) sendWindow(v *visit, slot *rotation.Slot, count, size int, dscp
 	err := s.sendTrain(&h, slot)
 
 	r := record{sent: now, size: h.Size, count: h.Count, dscp: dscp, refused: err != nil, stalled: s.Meter.Now().Sub(now) > stall}
-	st.record(r)
+	st.record(r, s.plan.Visit)
 	if v.trains == 0 {
 		v.first = now
 	}

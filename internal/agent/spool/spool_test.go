@@ -254,3 +254,19 @@ func BenchmarkHourOfStorm(b *testing.B) {
 		check(s.Close())
 	}
 }
+
+func TestFormat1OpensWhole(t *testing.T) {
+	old := report(time.Second, 3)
+	old.ID, old.Silences = api.ReportID{Run: 7, N: 1}, []api.Silence{{Deaf: true, At: 5, Until: 9}}
+	data := must(api.Marshal(old))
+	log := appendRecord(nil, kindSealed, data)
+	log[12] = 1
+	binary.BigEndian.PutUint32(log[4:], crc32.ChecksumIEEE(log[8:]))
+	dir := t.TempDir()
+	check(os.WriteFile(filepath.Join(dir, logFile), log, 0o600))
+	s := must(Open(dir))
+	defer s.Close()
+	if got := drain(s); len(got) != 1 || !bytes.Equal(must(api.Marshal(got[0])), data) {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -3,8 +3,9 @@ package tally
 const (
 	// Two rates are alike within this share of the higher one.
 	tolerance = 0.25
-	// A change must stand out from the noise by the root of this many standard deviations.
-	threshold = 20
+	// A change must stand out from the noise by five standard deviations. One that still goes on needs
+	// only three, so that it shows early: the next call undoes the split if it was noise.
+	threshold, freshThreshold = 5 * 5, 3 * 3
 	// lookBack is the most steps that a change may take to stand out.
 	lookBack = 64
 )
@@ -52,7 +53,7 @@ func (f *flow) steadyUntil(from int) int {
 	}
 	for end := from + 2; end <= last; end++ {
 		for back := 1; back <= lookBack && back < end-from; back *= 2 {
-			if f.change(from, end-back, end) > threshold {
+			if score := f.change(from, end-back, end); score > threshold || score > freshThreshold && end == len(f.void) {
 				return f.sharpest(from, end)
 			}
 		}

@@ -215,3 +215,29 @@ func TestFailedDiskIsSaidAndDeliveryGoesOn(t *testing.T) {
 		return causes[api.Paused] && causes[api.DiskFull] && c.lastBeat().DiskFull && u.spool.Len() == 0
 	})
 }
+
+func TestTalliesNeverRestOnALostHeartbeat(t *testing.T) {
+	c := newCollector(t)
+	u, _ := c.start(t.TempDir())
+	c.await("the heartbeat for a new leader", func() bool { return len(c.beats) > 1 })
+	c.set(func() { c.cutOff = true })
+	_, before := u.Delivered()
+	u.Submit(event("waits"))
+	u.Beat(api.Heartbeat{Warnings: make([]api.Hit, 1)}, before)
+	var saved, after time.Duration
+	c.await("its failure", func() bool { saved, after = u.Delivered(); return after > before })
+	if saved != 0 {
+		t.Error("a report counts as saved")
+	}
+	c.set(func() { c.cutOff = false })
+	u.Beat(api.Heartbeat{Assignment: "stale", Tallies: make([]api.Tally, 1)}, before)
+	c.await("the next", func() bool { return c.lastBeat().Assignment == "stale" })
+	c.await("the report", func() bool { saved, after = u.Delivered(); return saved > 0 })
+	u.Beat(api.Heartbeat{Assignment: "fresh", Tallies: make([]api.Tally, 1)}, after)
+	c.await("the last", func() bool { return c.lastBeat().Assignment == "fresh" })
+	c.set(func() {
+		if i := slices.IndexFunc(c.beats, func(hb api.Heartbeat) bool { return len(hb.Tallies) > 0 }); i < 0 || c.beats[i].Assignment != "fresh" {
+			t.Errorf("heartbeat %d of %+v is the first with tallies", i, c.beats)
+		}
+	})
+}

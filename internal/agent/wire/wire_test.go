@@ -268,3 +268,37 @@ func BenchmarkTrain(b *testing.B) {
 		})
 	}
 }
+
+func TestAReplyMayNameItsIncomingInterface(t *testing.T) {
+	for family, addrs := range families {
+		router, port := addrs[1].Next(), addrs[1].Prev()
+		reply := wiretest.TimeExceeded(router, wire.TraceProbe(ports.Slot(addrs[0], addrs[1], 1).Tuple, 0, 3))
+		icmp := wire.Overhead(router) - 8
+		reply = append(reply, make([]byte, icmp+8+128-len(reply))...)
+		reply[icmp+5-family] = 32 >> family // the quote's length
+		object := func(role byte) []byte {
+			return slices.Concat([]byte{0, byte(12 + port.BitLen()/8), 2, role<<6 | 0x0c, 0, 0, 0, 7, 0, byte(1 + family), 0, 0}, port.AsSlice())
+		}
+		const incoming, outgoing = 0, 2
+		for want, extension := range map[netip.Addr][]byte{
+			port:   slices.Concat([]byte{0x20, 0, 0, 0}, object(outgoing), object(incoming)),
+			router: slices.Concat([]byte{0x20, 0, 0, 0}, object(outgoing), object(incoming)[:13]),
+		} {
+			if got, ok := wire.ParseReply(slices.Concat(reply, extension)); !ok || got.From != want {
+				t.Errorf("got %+v, want %v", got, want)
+			}
+		}
+	}
+}
+
+// A switch that drops long packets must not cut the conversation about them.
+func TestAnswersStayShort(t *testing.T) {
+	for family, most := range []int{300, 700} {
+		addrs := families[family]
+		path := &wire.Path{Asked: 0x7f, Hops: slices.Repeat(addrs[:1], 7), Age: 1 << 30}
+		body := wire.Answer{Count: 128, Size: 9000, Sent: 1 << 30, Earlier: 255, Path: path, FollowUp: 4000}
+		if got := len(wire.Message(nil, wire.Header{}, addrs[0], addrs[1], &key, body)) + wire.Overhead(addrs[0]); got >= most {
+			t.Errorf("an answer of %d bytes", got)
+		}
+	}
+}
