@@ -27,7 +27,7 @@ const (
 	LeaderHeader = "Dropsight-Leader"
 	// MoveHeader holds the address of a node that an agent had better use from now on.
 	MoveHeader = "Dropsight-Move"
-	// SpreadHeader holds a duration. A node that has many agents asks each to wait a random part of it longer before doubting the node.
+	// SpreadHeader holds a duration. A node that has many agents asks each to wait a random part of it longer before it asks a second node.
 	SpreadHeader = "Dropsight-Spread"
 	// ContentCBOR is the media type of agents' requests and replies.
 	ContentCBOR = "application/cbor"

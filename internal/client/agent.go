@@ -44,23 +44,23 @@ func (c *Client) Upload(ctx context.Context, reports []api.Report) error {
 	return err
 }
 
-func (c *Client) post(ctx context.Context, path string, message any, doubt, pause time.Duration) (reply, error) {
+func (c *Client) post(ctx context.Context, path string, message any, hedge, pause time.Duration) (reply, error) {
 	body, err := api.Marshal(message)
 	if err != nil {
 		return reply{}, err
 	}
 	r, err := c.call(ctx, request{
 		method: http.MethodPost, path: path, media: api.ContentCBOR, body: body,
-		doubt: doubt + time.Duration(c.forbearance.Load()), pause: pause, timeout: agentTimeout + time.Duration(len(body))*perByte,
+		hedge: hedge + time.Duration(c.backoff.Load()), pause: pause, timeout: agentTimeout + time.Duration(len(body))*perByte,
 	})
 	if err == nil {
-		c.forbearance.Store(int64(forbearance(r)))
+		c.backoff.Store(int64(backoff(r)))
 	}
 	return r, err
 }
 
-// forbearance is how much longer than usual the call after r waits before it asks a second node.
+// backoff is how much longer than usual the call after r waits before it asks a second node.
 // That doubles the work, which must not be a fleet's answer to collectors that are only slow.
-func forbearance(r reply) time.Duration {
+func backoff(r reply) time.Duration {
 	return min(r.timing.Received-r.timing.Sent, maxLag) + rand.N(min(max(r.spread, 0), agentTimeout)+1)
 }

@@ -27,10 +27,10 @@ const (
 
 // Client is safe for concurrent use. A call ends with its context, or after some seconds without a leader.
 type Client struct {
-	creds       *creds.Credentials
-	transport   *http.Transport
-	given       int
-	forbearance atomic.Int64 // of an agent's next call
+	creds     *creds.Credentials
+	transport *http.Transport
+	given     int
+	backoff   atomic.Int64 // of an agent's next call
 
 	mu           sync.Mutex
 	nodes        []string

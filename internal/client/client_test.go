@@ -97,15 +97,15 @@ func TestLeavesALostLeader(t *testing.T) {
 func TestWaitsForASlowLeader(t *testing.T) {
 	f := clienttest.NewFleet(t)
 	var uploads atomic.Int32
-	doubted := make(chan struct{})
+	hedged := make(chan struct{})
 	leader := f.Serve(func(w http.ResponseWriter, r *http.Request) {
 		uploads.Add(1)
-		<-doubted
-		<-doubted
+		<-hedged
+		<-hedged
 	})
 	follower := f.Serve(func(w http.ResponseWriter, r *http.Request) {
 		select {
-		case doubted <- struct{}{}:
+		case hedged <- struct{}{}:
 		case <-r.Context().Done():
 		}
 		refer(w, leader)
@@ -115,7 +115,7 @@ func TestWaitsForASlowLeader(t *testing.T) {
 	}
 }
 
-func TestAgentsOfABusyNodeDoubtItAtDifferentTimes(t *testing.T) {
+func TestAgentsOfABusyNodeHedgeAtDifferentTimes(t *testing.T) {
 	f := clienttest.NewFleet(t)
 	c := believing(f, f.Serve(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(api.SpreadHeader, "6s") }))
 	var waits []time.Duration
@@ -123,7 +123,7 @@ func TestAgentsOfABusyNodeDoubtItAtDifferentTimes(t *testing.T) {
 		if err := c.Upload(t.Context(), nil); err != nil {
 			t.Fatal(err)
 		}
-		waits = append(waits, time.Duration(c.forbearance.Load()))
+		waits = append(waits, time.Duration(c.backoff.Load()))
 	}
 	if least, most := slices.Min(waits), slices.Max(waits); least > 2*time.Second || most < 4*time.Second || most > 6*time.Second+maxLag {
 		t.Errorf("agents wait from %v to %v", least, most)

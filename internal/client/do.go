@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	queryDoubt   = 700 * time.Millisecond
+	queryHedge   = 700 * time.Millisecond
 	queryPause   = 100 * time.Millisecond
 	queryTimeout = 15 * time.Second
 	longTimeout  = 2 * time.Minute // for changes and downloads
@@ -28,7 +28,7 @@ func (c *Client) Do(ctx context.Context, method, path string, in, out any) error
 func (c *Client) do(ctx context.Context, method, path string, in, out any, wait time.Duration) (err error) {
 	r := request{
 		method: method, path: path, media: "application/json",
-		doubt: wait*4/3 + queryDoubt, pause: queryPause, timeout: wait + queryTimeout,
+		hedge: wait*4/3 + queryHedge, pause: queryPause, timeout: wait + queryTimeout,
 	}
 	r.once = method != http.MethodGet
 	switch in := in.(type) {

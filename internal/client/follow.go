@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 )
 
 // followWait is short, because a leader that hangs is noticed only once a wait is overdue.
@@ -42,10 +43,7 @@ func (c *Client) Follow(ctx context.Context, f Filter, show func(*api.Finding) e
 			outage(err)
 		}
 		if down {
-			select {
-			case <-ctx.Done():
-			case <-time.After(jitter(queryDoubt)):
-			}
+			clock.Sleep(ctx, jitter(queryHedge))
 		}
 	}
 }

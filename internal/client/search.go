@@ -23,14 +23,14 @@ type request struct {
 	sink                io.Writer // if set, a good reply is streamed to it
 
 	once    bool          // not safe to repeat once a node may have acted on it
-	doubt   time.Duration // the silence after which other nodes are asked as well
+	hedge   time.Duration // the silence after which other nodes are asked as well
 	pause   time.Duration // the least time from a failure to the next attempt
 	timeout time.Duration // for one node's reply to begin
 }
 
 // search looks for the node that will answer a request.
 //
-// A silent node is doubted early but given up late: while its attempt stays open, the others are asked.
+// A silent node is hedged against early but given up late: while its attempt stays open, the others are asked.
 // The first answer counts, so no timeout has to tell a slow node from a lost one.
 type search struct {
 	request
@@ -66,12 +66,12 @@ func (c *Client) call(ctx context.Context, r request) (reply, error) {
 func (s *search) run(ctx context.Context) (reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	deadline := clock.Mono() + s.doubt + patience
+	deadline := clock.Mono() + s.hedge + patience
 	s.startNext(ctx)
-	timer := time.NewTimer(jitter(s.doubt))
+	timer := time.NewTimer(jitter(s.hedge))
 	defer timer.Stop()
 	for {
-		least := s.doubt // until the next attempt
+		least := s.hedge // until the next attempt
 		select {
 		case <-ctx.Done():
 			return reply{}, s.abandoned(ctx.Err())

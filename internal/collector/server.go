@@ -21,7 +21,7 @@ const (
 	bodyTimeout   = 20 * time.Second
 	writeTimeout  = 2 * time.Minute
 	idleTimeout   = 2 * time.Minute
-	// takeoverWait is how long a request waits for a node that has just been elected to take office.
+	// takeoverWait is how long a request waits for a node that has just been elected to catch up.
 	takeoverWait = time.Second
 )
 

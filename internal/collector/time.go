@@ -65,7 +65,7 @@ func (c *Collector) follow(s timeline.Sample, from string) bool {
 	return leader == from
 }
 
-// takeTime fixes the timeline for a term of office. floor is the latest moment on record, or 0 in a new group.
+// takeTime fixes the timeline for a term. floor is the latest moment on record, or 0 in a new group.
 func (c *Collector) takeTime(ctx context.Context, floor api.Instant) {
 	var samples []timeline.Sample
 	if own := c.timeline.Read(); own.Now.Sub(own.Tied) > staleReading {

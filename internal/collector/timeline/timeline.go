@@ -63,7 +63,7 @@ func (t *Timeline) Follow(s Sample) {
 	}
 }
 
-// Lead fixes the offset for a term of office. It goes by whichever node was last tied to a leader.
+// Lead fixes the offset for a term. It goes by whichever node was last tied to a leader.
 // If all can only guess, it takes the middle guess, which one wrong clock cannot move. It never starts before floor, the latest moment on record.
 func (t *Timeline) Lead(others []Sample, floor api.Instant) {
 	t.mu.Lock()
