@@ -17,9 +17,11 @@ type discards struct {
 	episode []sample // the latest seconds, as long as each had short trains
 	clean   *sample  // the second before, if it had none
 
-	learnt         float64 // seconds
-	mean, variance float64 // of the discards in one
-	doubted        api.Instant
+	baseline       []float64 // the discards in each of the latest clean seconds
+	mean, variance float64
+
+	doubting bool        // about the present episode
+	doubted  api.Instant // the end of the latest that was left in doubt
 }
 
 // sample is about a second of checks.
@@ -46,18 +48,15 @@ func (d *discards) add(c Check, short uint64) (blamed bool) {
 	if d.open.short += float64(short); short > 0 && d.open.firstShort == 0 {
 		d.open.firstShort = c.From
 	}
-	blamed, unsure := d.judge(c.Until)
-	if unsure {
-		d.doubted = c.Until
-	}
+	blamed, d.doubting = d.judge(c.Until)
 	if d.open.seconds >= 0.9 {
-		d.close()
+		d.close(c.Until)
 	}
 	return blamed
 }
 
 func (d *discards) unsure(now api.Instant) bool {
-	return d.doubted != 0 && now.Sub(d.doubted) < doubtFor
+	return d.doubting || d.doubted != 0 && now.Sub(d.doubted) < doubtFor
 }
 
 func (d *discards) judge(now api.Instant) (blamed, unsure bool) {
@@ -68,6 +67,9 @@ func (d *discards) judge(now api.Instant) (blamed, unsure bool) {
 	const enough = 0.8 // of the short trains: a counter may lag
 	excess, noise := d.excess(all)
 	burst, burstNoise := d.excess(d.open)
+	// Overflows come in bursts, whose spread a minute does not show. Only a steady flow, as from timers, is predictable.
+	swamped := all.discards >= 10*all.short
+	predictable := !swamped || d.variance < d.mean/4
 	switch {
 	case burst > burstNoise+trickle && burst >= enough*d.open.short:
 		return true, false
@@ -75,13 +77,13 @@ func (d *discards) judge(now api.Instant) (blamed, unsure bool) {
 		return false, false
 	case all.discards < enough*all.short: // something else lost most of them
 		return false, excess > noise+trickle
-	case excess+noise < enough*all.short:
+	case predictable && excess+noise < enough*all.short:
 		return false, false
 	}
 	// The counter is too uneven to tell. Sparse loss is vouched for: otherwise a fleet with a few stray frames would see no faint fault.
 	lasted := now.Sub(all.firstShort).Seconds()
 	dense := lasted >= 1 && all.short >= denseLoss*min(lasted, all.seconds)
-	blamed = dense && (excess >= all.short/2 || all.discards >= 10*all.short) || excess > noise+trickle && excess >= all.short/2
+	blamed = dense && (excess >= all.short/2 || swamped) || excess > noise+trickle && excess >= all.short/2
 	return blamed, !blamed
 }
 
@@ -89,23 +91,41 @@ func (d *discards) judge(now api.Instant) (blamed, unsure bool) {
 func (d *discards) excess(s sample) (excess, noise float64) {
 	const jitter = 0.05 // seconds between a reading and the moment that it stands for
 	seconds := max(s.seconds, 1)
-	noise = 3*math.Sqrt(d.variance*seconds*(1+seconds/max(d.learnt, 1))) + jitter*d.mean
+	noise = 3*math.Sqrt(d.variance*seconds*(1+seconds/float64(max(len(d.baseline), 1)))) + jitter*d.mean
 	return s.discards - d.mean*s.seconds, noise
 }
 
 // close ends a second. One is learnt only if the next is clean too, since a loss can take a while to show.
-func (d *discards) close() {
+func (d *discards) close(now api.Instant) {
 	s := d.open
 	d.open = sample{}
 	if s.short > 0 {
 		d.episode, d.clean = append(slices.Delete(d.episode, 0, max(0, len(d.episode)+1-longestEpisode)), s), nil
 		return
 	}
+	if d.doubting {
+		d.doubted = now
+	}
 	if d.clean != nil {
-		d.learnt = min(d.learnt+1, baselineMemory)
-		off := d.clean.discards/d.clean.seconds - d.mean
-		d.mean += off / d.learnt
-		d.variance += (off*off*(1-1/d.learnt) - d.variance) / d.learnt
+		d.learn(d.clean.discards / d.clean.seconds)
 	}
 	d.episode, d.clean = d.episode[:0], &s
+}
+
+// learn starts afresh when two seconds in a row lie outside all before: some source of stray frames has come or gone.
+func (d *discards) learn(rate float64) {
+	if n := len(d.baseline); n > 1 {
+		before, last := d.baseline[:n-1], d.baseline[n-1]
+		if min(last, rate) > slices.Max(before)+trickle || max(last, rate) < slices.Min(before)-trickle {
+			d.baseline = d.baseline[:0]
+		}
+	}
+	d.baseline = append(slices.Delete(d.baseline, 0, max(0, len(d.baseline)+1-baselineMemory)), rate)
+	n := float64(len(d.baseline))
+	var sum, squares float64
+	for _, x := range d.baseline {
+		sum, squares = sum+x, squares+x*x
+	}
+	d.mean = sum / n
+	d.variance = max(squares/n-d.mean*d.mean, d.mean/n) // a few seconds can agree by chance
 }

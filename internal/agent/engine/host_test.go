@@ -16,9 +16,11 @@ func TestDiscardsAreWeighedAgainstTheMissingProbes(t *testing.T) {
 	for name, c := range map[string]struct {
 		usual, extra, short float64 // a second: discards, more of them during the fault, and short trains
 		uneven              bool    // discards come at random
+		since               int     // the second in which the usual discards begin
 		blamed, unsure      [2]float64
 	}{
-		"a cable fault beside steady discards":   {usual: 20, short: 36},
+		"a cable fault beside steady discards":   {usual: 20, short: 36, unsure: [2]float64{0, 0.01}},
+		"a cable fault beside new discards":      {usual: 20, short: 25, since: quiet - 5, unsure: [2]float64{0, 0.15}},
 		"a floor fault beside steady discards":   {usual: 20, short: 11, blamed: [2]float64{0, 0.01}, unsure: [2]float64{0, 0.15}},
 		"a cable fault beside uneven discards":   {usual: 20, short: 36, uneven: true, blamed: [2]float64{0, 0.01}, unsure: [2]float64{0, 0.15}},
 		"sparse loss beside uneven discards":     {usual: 20, short: 0.4, uneven: true, blamed: [2]float64{0, 0.03}, unsure: [2]float64{0.9, 1}},
@@ -43,7 +45,9 @@ func TestDiscardsAreWeighedAgainstTheMissingProbes(t *testing.T) {
 				for i := range (quiet + faulty) * perSecond {
 					from := api.Instant(1e6 + i*1e6/perSecond)
 					rate, short := c.usual, uint64(0)
-					if i >= quiet*perSecond {
+					if i < c.since*perSecond+int(seed%4) && c.since > 0 {
+						rate = 0
+					} else if i >= quiet*perSecond {
 						rate, short = rate+c.extra, poisson(c.short/perSecond)
 					}
 					owed += rate / perSecond
