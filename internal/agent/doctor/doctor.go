@@ -54,7 +54,7 @@ func Run(ctx context.Context, o Options) []Result {
 	case capability.Verdict != OK:
 		results = append(results, Result{"traces", Skipped, "they need the packet socket", ""})
 	default:
-		results = append(results, checkTraces(ctx, o, agentRuns))
+		results = append(results, checkTraces(ctx, o, agentRuns)...)
 	}
 	for _, address := range o.Collectors {
 		results = append(results, checkCollector(ctx, address, o.Credentials))

@@ -107,25 +107,17 @@ func TestTracesThroughRouters(t *testing.T) {
 			}
 			expect(t, results["topology"], OK, "web1")
 			expect(t, results["traces"], OK, ": tor1 > tor2")
+			expect(t, results["routes"], OK, "")
 			expect(t, results["offloads"], Warn, "ethtool -K right rx-gro on")
 		})
 	}
-}
-
-func TestJudgePaths(t *testing.T) {
-	tor, other := netip.MustParseAddr("198.18.0.3"), netip.MustParseAddr("198.18.9.9")
-	topo := must(topology.Parse([]byte("device,role,port,address,peer_device,peer_port\nweb,host,eth0,198.18.0.2,tor,swp1\ntor,switch,swp1,198.18.0.3,web,eth0\n")))
-	expect(t, judgePaths([][]netip.Addr{{tor, {}}}, other, topo), Warn, "tor > *")
-	expect(t, judgePaths([][]netip.Addr{{tor, other}}, other, topo), Fail, "add 198.18.9.9")
-	expect(t, judgePaths([][]netip.Addr{{}}, other, nil), Warn, "no switch answered")
-	expect(t, judgePaths([][]netip.Addr{{tor}}, other, nil), OK, "198.18.0.3")
 }
 
 func TestPortConflicts(t *testing.T) {
 	isolate(t)
 	defer must(net.ListenUDP("udp", &net.UDPAddr{Port: int(ports.Sinks().At(3))})).Close()
 	got, _ := checkPorts(ports)
-	expect(t, got, Fail, "28675")
+	expect(t, got, Warn, "28675")
 
 	expect(t, checkEphemeral(ports), OK, "")
 	set("net/ipv4/ip_local_port_range", "1024 65535")

@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/safchain/ethtool"
 
 	"dropsight/internal/agent/hostnet"
+	"dropsight/internal/topology"
 )
 
 // checkInterfaces looks at the interfaces that probes would use, as far as the options tell them from the rest.
@@ -20,7 +22,7 @@ func checkInterfaces(o Options) (results []Result) {
 	}
 	if o.Topology != nil {
 		var named Result
-		if named, addrs = checkName(o, addrs); len(addrs) == 0 {
+		if named, addrs = checkName(o); len(addrs) == 0 {
 			return []Result{named}
 		}
 		results = append(results, named)
@@ -44,11 +46,45 @@ func checkInterfaces(o Options) (results []Result) {
 		results = append(results, Result{"unseen drops", Warn, host.Unseen + " can drop probes without a count, so findings list this host beside its link",
 			"make sure that it passes the probe ports and ICMP time exceeded"})
 	}
+	if o.Topology != nil {
+		results = append(results, checkRoutes(monitor, addrs, o.Topology))
+	}
 	return results
 }
 
+// checkRoutes looks for a route from each address, over its own interface, to every host that the topology joins it to.
+func checkRoutes(monitor *hostnet.Monitor, addrs []netip.Addr, t *topology.Topology) Result {
+	const check, fix = "routes", "give each address a route to its peers over its own interface; a higher metric will do"
+	peers := map[netip.Addr][]netip.Addr{}
+	for id, d := range t.Devices {
+		if !d.Host {
+			continue
+		}
+		for _, peer := range t.Probed(topology.DeviceID(id)) {
+			for _, src := range addrs {
+				if src.Is4() == peer.Is4() && t.Stages(src, peer) != nil {
+					peers[src] = append(peers[src], peer)
+				}
+			}
+		}
+	}
+	monitor.SetPeers(peers)
+	host, err := monitor.Read(false, func() bool { return false })
+	switch {
+	case err != nil:
+		return Result{check, Skipped, err.Error(), ""}
+	case len(host.Wrong) > 0:
+		first := slices.MinFunc(slices.Collect(maps.Values(host.Wrong)), func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
+		return Result{check, Fail, fmt.Sprintf("%v (%d pairs of addresses in all)", first, len(host.Wrong)), fix}
+	case host.Gateway != "":
+		return Result{check, Fail, host.Gateway, "correct that route, or check the cable"}
+	}
+	return Result{check, OK, "each address reaches its peers over its own interface", ""}
+}
+
 // checkName finds this host in the topology, and returns the addresses that it would probe from.
-func checkName(o Options, own []netip.Addr) (Result, []netip.Addr) {
+func checkName(o Options) (Result, []netip.Addr) {
+	own, _ := hostnet.OwnAddresses() // checkInterfaces reports the error
 	for _, addr := range own {
 		if id, ok := o.Topology.Owner(addr); ok && o.Topology.Devices[id].Host {
 			return Result{"topology", OK, "this host is " + o.Topology.Devices[id].Name, ""}, o.Topology.Probed(id)

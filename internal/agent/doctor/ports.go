@@ -36,7 +36,7 @@ func checkPorts(ports rotation.Ports) (r Result, agentRuns bool) {
 	case len(needed):
 		return Result{check, OK, "an agent holds UDP " + portRange(ports), ""}, true
 	}
-	return Result{check, Fail, fmt.Sprintf("another program holds %d of the agent's UDP ports, the first being %d", len(taken), taken[0]),
+	return Result{check, Warn, fmt.Sprintf("another program holds %d of the agent's UDP ports, the first being %d: the agent works, but that program may get probes", len(taken), taken[0]),
 		"find it with ss -ulpn, or move the fleet's range with the collectors' --probe-port"}, false
 }
 

@@ -69,7 +69,7 @@ func (d *discards) judge(now api.Instant) (blamed, unsure bool) {
 	burst, burstNoise := d.excess(d.open)
 	// Overflows come in bursts, whose spread a minute does not show. Only a steady flow, as from timers, is predictable.
 	swamped := all.discards >= 10*all.short
-	predictable := !swamped || d.variance < d.mean/4
+	predictable := !swamped || d.variance < d.mean/4 && len(d.baseline) >= 10
 	switch {
 	case burst > burstNoise+trickle && burst >= enough*d.open.short:
 		return true, false

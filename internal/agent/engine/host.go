@@ -106,10 +106,10 @@ type Check struct {
 	// Earlier, if set, is when the drivers' own counters were last read. Overruns and Outbound reach back to then.
 	Earlier api.Instant
 
-	// As in hostnet.Reading. Outbound is the departures that may have been probes.
+	// As in hostnet. Outbound is the departures that may have been probes.
 	Overruns, Discards, Backlog, Outbound, Outages uint64
 	Held                                           bool
-	Gateway, Unseen                                string
+	Gateway, Unseen, Misdelivered                  string
 	// Rerouted says that some peers have just lost their route.
 	Rerouted bool
 }
@@ -123,6 +123,9 @@ func (e *Engine) Checked(c Check) {
 	}
 	if c.Rerouted {
 		e.sender.Drops.Add(unvouched.Span{From: c.From, Until: c.Until})
+	}
+	if c.Misdelivered != "" {
+		e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: c.Misdelivered})
 	}
 	e.watchGateway(c)
 

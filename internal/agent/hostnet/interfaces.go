@@ -2,6 +2,7 @@ package hostnet
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -29,6 +30,8 @@ type Layout struct {
 	Bound map[netip.Addr]int
 	MTU   int // the least on the way; zero if none is known
 
+	// taps are the tapped devices under each address, if the addresses are on several interfaces.
+	taps map[netip.Addr][]int
 	// repeats are the interfaces that only repeat the arrivals of those under them. It is set if an address is routed.
 	repeats []int
 }
@@ -82,6 +85,7 @@ func (c *config) layout(addrs []netip.Addr, uplinks map[int]bool) (*Layout, erro
 		}
 	}
 	if !l.routed() {
+		l.taps = s.taps(l.Bound)
 		return l, nil
 	}
 	for _, r := range c.routes {
@@ -145,6 +149,19 @@ func (s stack) under(link netlink.Link) []netlink.Link {
 		return s.members[a.Index]
 	}
 	return nil
+}
+
+func (s stack) taps(bound map[netip.Addr]int) (taps map[netip.Addr][]int) {
+	if len(slices.Compact(slices.Sorted(maps.Values(bound)))) < 2 {
+		return nil
+	}
+	taps = map[netip.Addr][]int{}
+	for addr, index := range bound {
+		var own Layout
+		s.descend(&own, s.links[index], 0, false)
+		taps[addr] = own.indexes(func(d Device) bool { return d.tapped })
+	}
+	return taps
 }
 
 func virtualCable(kind string) bool { return kind == "veth" || kind == "tuntap" }

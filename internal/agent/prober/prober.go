@@ -187,6 +187,7 @@ func (p *Prober) collect(now time.Duration) error {
 	c := r.check()
 	c.Outbound += p.network.dropped(r.Queued, r.from, now)
 	c.Rerouted = p.network.refuse(r.Wrong)
+	c.Misdelivered = p.ring.Misdelivered()
 	p.Checked(c)
 	return nil
 }
@@ -244,7 +245,7 @@ func (p *Prober) Evidence() api.Report {
 	return r
 }
 
-// Close releases the ports.
+// Close releases the ports. It may be called again.
 func (p *Prober) Close() {
 	if p.checker != nil {
 		p.checker.stop()
@@ -255,4 +256,5 @@ func (p *Prober) Close() {
 	if p.ring != nil {
 		p.ring.Close()
 	}
+	p.checker, p.network, p.ring = nil, nil, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"dropsight/internal/agent/evidence"
 	"dropsight/internal/api"
+	"dropsight/internal/rotation"
 )
 
 // Result is what the two hosts saw.
@@ -27,8 +28,37 @@ type Direction struct {
 	Counters api.Counters `json:"counters"`
 	Tuples   []*Harm      `json:"tuples,omitempty"`
 	Flips    []api.Flip   `json:"flips,omitempty"`
+	// Clean are a few five-tuples that were not harmed.
+	Clean []Path `json:"clean,omitempty"`
+	// LostSizes are the IP lengths of the shortest and the longest probe that was lost.
+	LostSizes [2]int `json:"lost_sizes,omitzero"`
 
 	byTuple map[api.Tuple]*Harm
+}
+
+// Path is the routers on a five-tuple's way.
+type Path struct {
+	api.Tuple
+	Hops []netip.Addr `json:"hops"`
+}
+
+// cleanPaths is as many as routers answer for at once, after the traces of harmed five-tuples.
+const cleanPaths = 4
+
+// cleanWindows returns early windows whose five-tuples differ and were not harmed. A window has up to train probes.
+func (d *Direction) cleanWindows(ports rotation.Ports, train int) (windows []uint32) {
+	if d.Counters.Received == 0 {
+		return nil
+	}
+	taken := map[api.Tuple]bool{}
+	sent := min((d.Counters.Sent+uint64(train)-1)/uint64(train), MaxSourcePorts*MaxSinkPorts)
+	for window := uint32(0); window < uint32(sent) && len(windows) < cleanPaths; window++ {
+		t := ports.Slot(d.From, d.To, window).Tuple
+		if h := d.byTuple[t]; !taken[t] && (h == nil || h.Lost+h.Corrupt == 0) {
+			windows, taken[t] = append(windows, window), true
+		}
+	}
+	return windows
 }
 
 // Harm is what happened to one five-tuple.
@@ -41,8 +71,9 @@ type Harm struct {
 
 // Trouble is a cause of missing probes that lay in a host.
 type Trouble struct {
-	Host  netip.Addr `json:"host"`
-	Cause api.Cause  `json:"cause"`
+	Host   netip.Addr `json:"host"`
+	Cause  api.Cause  `json:"cause"`
+	Detail string     `json:"detail,omitempty"` // of the first time
 }
 
 // add takes an update from the host that receives in and sends out.
@@ -53,6 +84,7 @@ func (r *Result) add(u update, in, out *Direction) {
 		switch h.Kind {
 		case api.Loss:
 			in.harm(h.Tuple, h.Path).Lost += h.Harmed
+			in.LostSizes = [2]int{min(h.Size, cmp.Or(in.LostSizes[0], h.Size)), max(h.Size, in.LostSizes[1])}
 		case api.Corruption:
 			in.harm(h.Tuple, h.Path).Corrupt += h.Harmed
 			in.Flips = append(in.Flips, h.Flips...)
@@ -64,10 +96,14 @@ func (r *Result) add(u update, in, out *Direction) {
 	}
 	slices.SortStableFunc(in.Tuples, func(a, b *Harm) int { return cmp.Compare(b.Lost+b.Corrupt, a.Lost+a.Corrupt) })
 	for _, ev := range u.Host {
-		if t := (Trouble{in.To, ev.Cause}); !slices.Contains(r.Host, t) {
-			r.Host = append(r.Host, t)
+		if !r.had(in.To, ev.Cause) {
+			r.Host = append(r.Host, Trouble{in.To, ev.Cause, ev.Detail})
 		}
 	}
+}
+
+func (r *Result) had(host netip.Addr, cause api.Cause) bool {
+	return slices.ContainsFunc(r.Host, func(t Trouble) bool { return t.Host == host && t.Cause == cause })
 }
 
 func (d *Direction) harm(t api.Tuple, path *api.Path) *Harm {
@@ -111,21 +147,27 @@ func (r *Result) Print(w io.Writer) error {
 		fmt.Fprintf(t, "\n%s -> %s: sent %d, lost %d (%.4f%%), corrupt %d, late %d, dropped by a host %d, unaccounted for %d\n",
 			d.From, d.To, c.Sent, c.Lost, 100*float64(c.Lost)/float64(max(1, c.Sent)), c.Corrupt, c.Late, c.HostSide,
 			c.Sent-min(c.Sent, c.Received+c.Lost+c.Late+c.HostSide))
-		if len(d.Tuples) > 0 {
+		if c.Lost > 0 {
+			fmt.Fprintf(t, "  the lost probes were IP packets of %d to %d bytes\n", d.LostSizes[0], d.LostSizes[1])
+		}
+		if len(d.Tuples)+len(d.Clean) > 0 {
 			fmt.Fprintln(t, "  SRC PORT\tDST PORT\tLOST\tCORRUPT\tHOPS")
 		}
 		for _, h := range d.Tuples[:min(mostRows, len(d.Tuples))] {
 			fmt.Fprintf(t, "  %d\t%d\t%d\t%d\t%s\n", h.SrcPort, h.DstPort, h.Lost, h.Corrupt, hopsText(h.Hops))
 		}
+		for _, p := range d.Clean {
+			fmt.Fprintf(t, "  %d\t%d\t0\t0\t%s\n", p.SrcPort, p.DstPort, hopsText(p.Hops))
+		}
 		if more := len(d.Tuples) - mostRows; more > 0 {
-			fmt.Fprintf(t, "  and %d more five-tuples; --json lists all\n", more)
+			fmt.Fprintf(t, "  and %d more harmed five-tuples; --json lists all\n", more)
 		}
 		for _, f := range d.Flips {
 			fmt.Fprintf(t, "  flip: %q byte %d, bit %d, arrived as %d, %d times\n", f.Layer, f.Offset, f.Bit, f.Value, f.Count)
 		}
 	}
 	for _, trouble := range r.Host {
-		fmt.Fprintf(t, "host trouble on %s: %q\n", trouble.Host, trouble.Cause)
+		fmt.Fprintf(t, "host trouble on %s: %q, %q\n", trouble.Host, trouble.Cause, trouble.Detail)
 	}
 	return t.Flush()
 }

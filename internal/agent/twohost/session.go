@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"dropsight/internal/agent/hostnet"
@@ -20,9 +21,19 @@ import (
 )
 
 // The two hosts exchange JSON values: the caller's Settings, the listener's empty update
-// to say that it is ready, and then updates both ways.
+// to say that it is ready, and then updates both ways. Last, the caller names
+// some five-tuples that were clean, and the listener answers with their paths.
 
 const patience = 20 * time.Second // with a peer that says nothing
+
+// smallSegments lets the connection cross the MTU hole that the probes may be there to find.
+func smallSegments(_, _ string, conn syscall.RawConn) (err error) {
+	const segment = 500 // with its headers, within what every link must carry
+	closed := conn.Control(func(fd uintptr) {
+		err = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, segment)
+	})
+	return errors.Join(closed, err)
+}
 
 // Listen serves callers one at a time until ctx ends. If only is valid, it is the one address that may call.
 // Probes go nowhere but to the address that called.
@@ -30,7 +41,7 @@ func Listen(ctx context.Context, port uint16, only netip.Addr) error {
 	if err := hostnet.CheckRaw(); err != nil {
 		return err
 	}
-	l, err := net.Listen("tcp", ":"+strconv.Itoa(int(port)))
+	l, err := (&net.ListenConfig{Control: smallSegments}).Listen(ctx, "tcp", ":"+strconv.Itoa(int(port)))
 	if err != nil {
 		return err
 	}
@@ -83,11 +94,19 @@ func serve(ctx context.Context, conn net.Conn, port uint16) error {
 	// Only the caller can be interrupted. It then asks the listener to stop, with a Stopped that comes early.
 	stop, stopNow := context.WithCancel(ctx)
 	defer stopNow()
-	return s.exchange(ctx, stop, d, func(u update) update { return u }, func(u update) {
+	var windows []uint32
+	err = s.exchange(ctx, stop, d, func(u update) update { return u }, func(u update) {
 		if u.Stopped && (settings.Count == 0 || u.Counters.Sent < settings.Count) {
 			stopNow()
 		}
 	})
+	if err == nil {
+		err = s.read(&windows)
+	}
+	if err != nil {
+		return err
+	}
+	return s.out.Encode(d.trace(ctx, windows))
 }
 
 // Call probes between this host and a listener, and passes the result so far to progress about once a second.
@@ -98,7 +117,7 @@ func Call(ctx context.Context, host string, port uint16, settings Settings, prog
 	if err := settings.check(netip.IPv4Unspecified()); err != nil {
 		return nil, err
 	}
-	conn, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, "tcp", net.JoinHostPort(host, strconv.Itoa(int(port))))
+	conn, err := (&net.Dialer{Timeout: patience, Control: smallSegments}).DialContext(ctx, "tcp", net.JoinHostPort(host, strconv.Itoa(int(port))))
 	if err != nil {
 		return nil, fmt.Errorf("is `dropsight probe --listen` running on %s? %w", host, err)
 	}
@@ -131,7 +150,14 @@ func Call(ctx context.Context, host string, port uint16, settings Settings, prog
 		defer mu.Unlock()
 		result.add(u, &result.Out, &result.In)
 	})
-	return result, err
+	if err == nil {
+		err = s.out.Encode(result.In.cleanWindows(d.ports, d.plan.Train))
+	}
+	if err != nil {
+		return result, err
+	}
+	result.Out.Clean = d.trace(context.WithoutCancel(ctx), result.Out.cleanWindows(d.ports, d.plan.Train))
+	return result, s.read(&result.In.Clean)
 }
 
 type session struct {

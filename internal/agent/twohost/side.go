@@ -8,12 +8,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"net/netip"
 	"time"
 
 	"dropsight/internal/agent/ledger"
 	"dropsight/internal/agent/prober"
+	"dropsight/internal/agent/traceroute"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 	"dropsight/internal/rotation"
@@ -77,13 +79,14 @@ type update struct {
 type side struct {
 	*prober.Prober
 	settings *Settings
+	ports    rotation.Ports
 	roster   api.Roster
 	plan     api.Assignment
 }
 
 func openSide(local, peer netip.Addr, port uint16, s *Settings) (*side, error) {
 	const tick = 10 * time.Millisecond
-	d := &side{settings: s, roster: api.Roster{Racks: [][]netip.Addr{{peer}}}, plan: api.Assignment{
+	d := &side{settings: s, ports: rotation.Ports{First: port, Src: s.Src, Dst: s.Dst}, roster: api.Roster{Racks: [][]netip.Addr{{peer}}}, plan: api.Assignment{
 		Keys: []api.ProbeKey{s.Key}, Port: port, MTU: s.MTU, Classes: []int{s.DSCP},
 		// Short trains at low rates reach more five-tuples.
 		Tick: tick, Train: int(math.Ceil(min(64, s.Rate/500))), Visit: 8,
@@ -102,6 +105,33 @@ func openSide(local, peer netip.Addr, port uint16, s *Settings) (*side, error) {
 func (d *side) setRate(rate float64) error {
 	d.plan.Sources = []api.Source{{Addr: d.plan.Sources[0].Addr, Shares: []api.Share{{Rate: rate}}}}
 	return d.Assign(&d.roster, &d.plan)
+}
+
+// trace ends the probing, and returns the paths of some of the windows that it sent. The counts stand even if that fails.
+func (d *side) trace(ctx context.Context, windows []uint32) (clean []Path) {
+	d.Close()
+	local, peer := d.plan.Sources[0].Addr, d.roster.Racks[0][0]
+	var tuples []api.Tuple
+	for _, window := range windows[:min(len(windows), cleanPaths)] {
+		tuples = append(tuples, d.ports.Slot(local, peer, window).Tuple)
+	}
+	if len(tuples) == 0 {
+		return nil
+	}
+	var paths [][]netip.Addr
+	tracer, err := traceroute.Open(local, d.ports)
+	if err == nil {
+		defer tracer.Close()
+		tracer.DSCP = uint8(d.settings.DSCP)
+		paths, err = tracer.Paths(ctx, tuples, traceroute.Deepest)
+	}
+	if err != nil {
+		slog.Warn("cannot trace the clean five-tuples", "err", err)
+	}
+	for i, hops := range paths {
+		clean = append(clean, Path{tuples[i], hops})
+	}
+	return clean
 }
 
 // run probes until the settings' limits are reached or stop ends, and calls tell about once a second.

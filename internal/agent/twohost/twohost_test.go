@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"regexp"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -154,7 +153,7 @@ func TestAnInterfaceThatBouncesIsNotLoss(t *testing.T) {
 	caller, _ := twoHosts(t)
 	caller.sh("(sleep 3; ip link set eth0 down; sleep 0.3; ip link set eth0 up; ip route add default via 198.18.0.1) >/dev/null 2>&1 &")
 	r := call(t, caller, "198.18.1.2", Settings{Rate: 5000, MTU: 1500, Duration: 3 * time.Second})
-	if r.Out.Counters.Lost+r.In.Counters.Lost > 0 || r.In.Counters.HostSide == 0 || !slices.Contains(r.Host, Trouble{r.In.To, api.InterfaceDown}) {
+	if r.Out.Counters.Lost+r.In.Counters.Lost > 0 || r.In.Counters.HostSide == 0 || !r.had(r.In.To, api.InterfaceDown) {
 		t.Errorf("got %+v", r)
 	}
 }
