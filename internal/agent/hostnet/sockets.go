@@ -195,18 +195,26 @@ func (s *Sockets) Send(out wire.Outgoing) error {
 			break
 		}
 	}
+	if s.shorten(&out, errno) {
+		return ErrTooLong
+	}
+	return errno
+}
+
+// shorten lowers MaxSegments if the number of segments may be why a send failed.
+func (s *Sockets) shorten(out *wire.Outgoing, errno unix.Errno) bool {
 	// Older kernels take 64 segments, and the oldest count the headers as part of those.
 	const olderLimit = 64
 	switch {
 	case out.Segment == 0:
 	case errno == unix.EINVAL && len(out.Payload) >= olderLimit*out.Segment:
 		s.maxSegments = min(olderLimit, len(out.Payload)/out.Segment-1)
-		return ErrTooLong
+		return true
 	case errno == unix.EIO: // before Linux 6.11, segmentation needs checksum offload
 		s.maxSegments = 1
-		return ErrTooLong
+		return true
 	}
-	return errno
+	return false
 }
 
 const controlSize = unix.SizeofCmsghdr + 8

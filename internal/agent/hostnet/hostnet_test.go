@@ -1,0 +1,260 @@
+package hostnet
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+	"dropsight/internal/rotation"
+)
+
+var (
+	ports = rotation.Ports{First: api.DefaultPort}
+	own   = netip.MustParseAddr("198.18.0.2")
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// isolate moves the test into a new network namespace. Its thread ends with it.
+func isolate(t testing.TB) {
+	runtime.LockOSThread()
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		t.Skip("needs root, for network namespaces:", err)
+	}
+}
+
+func sh(t testing.TB, script string) string {
+	out, err := exec.Command("sh", "-ec", script).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return string(out)
+}
+
+const oneNIC = "ip link set lo up; ip link add eth0 up type veth peer swp0; ip link set swp0 up; ip addr add 198.18.0.2/24 dev eth0; ip route add default via 198.18.0.1"
+
+func watch(t testing.TB, addrs ...netip.Addr) func() Reading {
+	m, _, err := OpenMonitor(addrs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(m.Close)
+	return func() Reading { return must(m.Read(true, func() bool { return false })) }
+}
+
+// Each link is "name kind", then "on PARENT" or "in MASTER". The first holds the address.
+func TestStacksAreFollowedToTheirPorts(t *testing.T) {
+	for name, c := range map[string]struct{ links, ports, taps string }{
+		"a VLAN on a bond":     {"v vlan on b, b bond, e0 device in b, e1 device in b, mgmt device", "e0 e1", "e0 e1"},
+		"a bridge with guests": {"br bridge, v vlan on b in br, b bond, e0 device in b, vm tuntap in br, pod veth in br", "e0", "e0"},
+		"two tags":             {"inner vlan on outer, outer vlan on e0, e0 device", "e0", "outer"},
+		"a tunnel":             {"br bridge, vx vxlan in br, e0 device", "vx", "vx"},
+	} {
+		var cfg config
+		specs := strings.Split(c.links, ", ")
+		index := func(name string) int {
+			return 1 + slices.IndexFunc(specs, func(s string) bool { return strings.HasPrefix(s, name+" ") })
+		}
+		for i, spec := range specs {
+			words := strings.Fields(spec)
+			a := netlink.LinkAttrs{Index: i + 1, Name: words[0], MTU: 1500, NetNsID: -1}
+			for pair := range slices.Chunk(words[2:], 2) {
+				*map[string]*int{"on": &a.ParentIndex, "in": &a.MasterIndex}[pair[0]] = index(pair[1])
+			}
+			cfg.links = append(cfg.links, &netlink.GenericLink{LinkAttrs: a, LinkType: words[1]})
+		}
+		cfg.addrs = []netlink.Addr{{IPNet: &net.IPNet{IP: own.AsSlice()}, LinkIndex: 1}}
+		var ports, taps []string
+		for _, d := range must(cfg.layout([]netip.Addr{own}, nil)).Devices {
+			if d.Port {
+				ports = append(ports, d.Name)
+			}
+			if d.tapped {
+				taps = append(taps, d.Name)
+			}
+		}
+		if strings.Join(ports, " ") != c.ports || strings.Join(taps, " ") != c.taps {
+			t.Errorf("%s: ports %v, taps %v", name, ports, taps)
+		}
+	}
+}
+
+func TestDriversOwnCounters(t *testing.T) {
+	for _, c := range []struct {
+		driver string
+		stats  map[string]uint64
+		in     uint64
+		kind   discardKind
+	}{
+		{"ixgbe", map[string]uint64{"rx_no_dma_resources": 7, "rx_missed_errors": 0, "rx_crc_errors": 100}, 7, harmless},
+		{"mlx5_core", map[string]uint64{"rx_discards_phy": 3, "rx_out_of_buffer": 4, "rx_steer_missed_packets": 100}, 7, harmless},
+		{"ice", map[string]uint64{"rx_dropped": 7, "rx_dropped.nic": 0}, 7, harmless},
+		{"ice", nil, 0, mixed},
+		{"ena", nil, 0, overruns},
+		{"veth", nil, 0, mixed},
+	} {
+		if in, _, kind := drivers[c.driver].read(c.stats); in != c.in || kind != c.kind {
+			t.Errorf("%s with %v: %d overruns, and rx_dropped is of kind %d", c.driver, c.stats, in, kind)
+		}
+	}
+}
+
+func TestEmbeddedSwitches(t *testing.T) {
+	for _, c := range []struct{ driver, file, text, want string }{
+		{"ice", "sriov_numvfs", "0\n", ""},
+		{"ice", "sriov_numvfs", "8\n", "embedded switch"},
+		{"iavf", "physfn", "", "embedded switch"},
+		{"virtio_net", "vendor", "", "hypervisor"},
+	} {
+		pci := t.TempDir()
+		must(0, os.WriteFile(filepath.Join(pci, c.file), []byte(c.text), 0o600))
+		if got := hiddenUnder(Device{Name: "eth0", Kind: "device"}, c.driver, pci); !strings.Contains(got, c.want) || c.want == "" && got != "" {
+			t.Errorf("%+v: got %q", c, got)
+		}
+	}
+}
+
+func TestAnXDPProgramIsUnseen(t *testing.T) {
+	isolate(t)
+	sh(t, oneNIC)
+	read := watch(t, own)
+	if r := read(); r.Unseen != "" {
+		t.Fatalf("unseen: %s", r.Unseen)
+	}
+	pass, license := [2]uint64{2<<32 | 0xb7, 0x95}, [1]byte{}
+	attr := struct {
+		kind, count   uint32
+		code, license unsafe.Pointer
+	}{unix.BPF_PROG_TYPE_XDP, 2, unsafe.Pointer(&pass), unsafe.Pointer(&license)}
+	fd, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_PROG_LOAD, uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr))
+	if errno != 0 {
+		t.Skip("cannot load an XDP program:", errno)
+	}
+	defer unix.Close(int(fd))
+	must(0, netlink.LinkSetXdpFdWithFlags(must(netlink.LinkByName("eth0")), int(fd), unix.XDP_FLAGS_SKB_MODE))
+	if r := read(); r.Unseen != "an XDP program on eth0" {
+		t.Errorf("unseen: %q", r.Unseen)
+	}
+}
+
+func TestEachAddressSendsByItsOwnPort(t *testing.T) {
+	for _, f := range []struct{ addr, length, peer string }{{"198.18.%d.%d", "24", "198.19.0.1"}, {"fd00:%d::%d", "64 nodad", "fd01::1"}} {
+		t.Run(f.peer, func(t *testing.T) {
+			isolate(t)
+			var addrs []netip.Addr
+			peers, peer := map[netip.Addr][]netip.Addr{}, netip.MustParseAddr(f.peer)
+			for i := range 2 {
+				addr, gateway := netip.MustParseAddr(fmt.Sprintf(f.addr, i, 2)), fmt.Sprintf(f.addr, i, 1)
+				sh(t, fmt.Sprintf(`ip link add eth%[1]d up type veth peer swp%[1]d; ip link set swp%[1]d up; ip addr add %[2]s/%[3]s dev eth%[1]d
+					ip neigh add %[4]s lladdr 2:0:0:0:0:1 dev eth%[1]d; ip route add default via %[4]s metric 1%[1]d`, i, addr, f.length, gateway))
+				addrs, peers[addr] = append(addrs, addr), []netip.Addr{peer}
+			}
+			m, first, err := OpenMonitor(addrs)
+			must(0, err)
+			defer m.Close()
+			m.SetPeers(peers)
+			if r := must(m.Read(false, nil)); len(r.Wrong) > 0 || r.Gateway != "" {
+				t.Errorf("routes: %v, %s", r.Wrong, r.Gateway)
+			}
+			s := must(OpenSockets(first.Layout, ports))
+			defer s.Close()
+			for range 100 {
+				must(0, s.Send(wire.TraceProbe(ports.Slot(addrs[1], peer, 0).Tuple, 0, 1)))
+			}
+			if sent := must(netlink.LinkByName("eth1")).Attrs().Statistics.TxPackets; sent < 100 {
+				t.Errorf("eth1 sent %d of 100", sent)
+			}
+		})
+	}
+}
+
+func TestArrivalsByAnotherAddressesPort(t *testing.T) {
+	isolate(t)
+	second := netip.MustParseAddr("198.18.0.3")
+	sh(t, oneNIC+"; ip link add eth1 up type veth peer swp1; ip addr add 198.18.0.3/24 dev eth1")
+	addrs := []netip.Addr{own, second}
+	ring := must(OpenRing(must(Interfaces(addrs)), addrs, ports, RingBytes(0)))
+	defer ring.Close()
+	fd := must(packetSocket())
+	defer unix.Close(fd)
+	to := &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_IP), Ifindex: must(netlink.LinkByName("swp0")).Attrs().Index, Halen: 6}
+	copy(to.Addr[:], must(netlink.LinkByName("eth0")).Attrs().HardwareAddr)
+	for _, dst := range addrs {
+		out := wire.Outgoing{Tuple: ports.Slot(netip.MustParseAddr("198.19.0.1"), dst, 0).Tuple, TTL: 9, Payload: make([]byte, 20*64), Segment: 64}
+		for packet := range out.Packets(new([]byte)) {
+			must(0, unix.Sendto(fd, packet, 0, to))
+		}
+		for seen, began := 0, time.Now(); seen < 20 && time.Since(began) < 5*time.Second; time.Sleep(RingLag) {
+			ring.Receive(func([]byte, int64, bool) { seen++ })
+		}
+		if got := ring.Misdelivered(); (got != "") != (dst == second) {
+			t.Errorf("to %s by eth0: %q", dst, got)
+		}
+	}
+}
+
+func TestFewerSegmentsAfterARefusal(t *testing.T) {
+	s := Sockets{maxSegments: wire.MaxCount}
+	for _, want := range []int{64, 63} {
+		if out := (wire.Outgoing{Payload: make([]byte, 100*s.maxSegments), Segment: 100}); !s.shorten(&out, unix.EINVAL) || s.maxSegments != want {
+			t.Fatalf("%d segments, want %d", s.maxSegments, want)
+		}
+	}
+	if out := (wire.Outgoing{Payload: make([]byte, 100*63), Segment: 100}); s.shorten(&out, unix.EINVAL) {
+		t.Error("every kernel takes 63")
+	}
+}
+
+func TestAProbeInAQdiscIsHeld(t *testing.T) {
+	isolate(t)
+	sh(t, oneNIC+"; ip neigh add 198.18.0.1 lladdr 2:0:0:0:0:1 dev eth0; tc qdisc add dev eth0 root tbf rate 8kbit burst 2k limit 100k")
+	m, first, err := OpenMonitor([]netip.Addr{own})
+	must(0, err)
+	defer m.Close()
+	s := must(OpenSockets(first.Layout, ports))
+	defer s.Close()
+	holding := func() bool { return s.Holding(time.Millisecond) }
+	if holding() {
+		t.Error("held before any send")
+	}
+	must(0, s.Send(wire.Outgoing{Tuple: ports.Slot(own, netip.MustParseAddr("198.19.0.1"), 0).Tuple, TTL: wire.TTL, Payload: make([]byte, 20000), Segment: 1000}))
+	if r := must(m.Read(false, holding)); !r.Held || r.Queued > 0 {
+		t.Errorf("got %+v", r)
+	}
+}
+
+// BenchmarkRead is a reading of one NIC's counters, beside other interfaces with 16 queues each.
+func BenchmarkRead(b *testing.B) {
+	for _, others := range []int{0, 500} {
+		b.Run(fmt.Sprint(others), func(b *testing.B) {
+			isolate(b)
+			sh(b, oneNIC)
+			sh(b, fmt.Sprintf(`for i in $(seq %[1]d); do echo "link add vf$i numtxqueues 16 type veth peer rep$i numtxqueues 16"; done | ip -batch -
+				for i in $(seq %[1]d); do for d in vf rep; do echo "qdisc add dev $d$i root mq"; done; done | tc -batch -
+				for i in $(seq %[1]d); do for d in vf rep; do echo "link set $d$i addrgenmode none"; echo "link set $d$i up"; done; done | ip -batch -; sleep 2`, others/2))
+			read := watch(b, own)
+			for b.Loop() {
+				read()
+			}
+		})
+	}
+}
