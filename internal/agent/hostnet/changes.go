@@ -6,14 +6,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	rawlink "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
 // changes listens to the kernel's announcements, since an interface or a route can go and come back between two readings.
 type changes struct {
-	conn *rawlink.Conn
+	conn *nl.NetlinkSocket
 	// pending is set by any change to interfaces, addresses, routes or rules.
 	pending atomic.Bool
 
@@ -23,9 +22,8 @@ type changes struct {
 }
 
 func watchChanges() (*changes, error) {
-	const ipv6Rules = 1 << (unix.RTNLGRP_IPV6_RULE - 1)
-	conn, err := rawlink.Dial(unix.NETLINK_ROUTE, &rawlink.Config{Groups: unix.RTMGRP_LINK |
-		unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV4_RULE | unix.RTMGRP_IPV6_IFADDR | unix.RTMGRP_IPV6_ROUTE | ipv6Rules})
+	conn, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK,
+		unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE)
 	if err != nil {
 		return nil, fmt.Errorf("watch interfaces: %w", err)
 	}
@@ -36,7 +34,7 @@ func watchChanges() (*changes, error) {
 
 func (c *changes) listen() {
 	for {
-		messages, err := c.conn.Receive()
+		messages, _, err := c.conn.Receive()
 		if err != nil && !errors.Is(err, unix.ENOBUFS) { // which says that some were lost
 			return
 		}

@@ -42,12 +42,11 @@ func isolate(t testing.TB) {
 	}
 }
 
-func sh(t testing.TB, script string) string {
+func sh(t testing.TB, script string) {
 	out, err := exec.Command("sh", "-ec", script).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	return string(out)
 }
 
 const oneNIC = "ip link set lo up; ip link add eth0 up type veth peer swp0; ip link set swp0 up; ip addr add 198.18.0.2/24 dev eth0; ip route add default via 198.18.0.1"

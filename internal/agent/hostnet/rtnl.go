@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	rawlink "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
+	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
 )
 
@@ -17,39 +17,46 @@ import (
 // which are calls to the NIC's firmware, and for the qdiscs of all interfaces at once.
 type rtnl struct {
 	*netlink.Handle
-	conn *rawlink.Conn
+	own *nl.SocketHandle
 }
 
 func openRtnl() (*rtnl, error) {
-	conn, err := rawlink.Dial(unix.NETLINK_ROUTE, nil)
+	socket, err := nl.GetNetlinkSocketAt(netns.None(), netns.None(), unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, fmt.Errorf("open netlink: %w", err)
 	}
 	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 	if err != nil {
-		conn.Close()
+		socket.Close()
 		return nil, fmt.Errorf("open netlink: %w", err)
 	}
-	return &rtnl{handle, conn}, nil
+	return &rtnl{handle, &nl.SocketHandle{Socket: socket}}, nil
 }
 
 func (r *rtnl) close() {
 	r.Close()
-	r.conn.Close()
+	r.own.Close()
+}
+
+func (r *rtnl) request(kind, flags int, body nl.NetlinkRequestData) ([][]byte, error) {
+	req := nl.NewNetlinkRequest(kind, flags)
+	req.Sockets = map[int]*nl.SocketHandle{unix.NETLINK_ROUTE: r.own}
+	req.AddData(body)
+	return req.Execute(unix.NETLINK_ROUTE, 0)
 }
 
 // links returns one interface, or all for index 0.
 func (r *rtnl) links(index int) (links []netlink.Link, err error) {
-	body, flags := nl.NewIfInfomsg(unix.AF_UNSPEC), rawlink.Request
+	body, flags := nl.NewIfInfomsg(unix.AF_UNSPEC), 0
 	if body.Index = int32(index); index == 0 {
-		flags |= rawlink.Dump
+		flags = unix.NLM_F_DUMP
 	}
-	replies, err := r.conn.Execute(rawlink.Message{Header: rawlink.Header{Type: unix.RTM_GETLINK, Flags: flags}, Data: body.Serialize()})
+	replies, err := whole(func() ([][]byte, error) { return r.request(unix.RTM_GETLINK, flags, body) })
 	if err != nil {
 		return nil, fmt.Errorf("read interfaces: %w", err)
 	}
 	for _, m := range replies {
-		link, err := netlink.LinkDeserialize(nil, m.Data)
+		link, err := netlink.LinkDeserialize(nil, m)
 		if err != nil {
 			return nil, fmt.Errorf("read interfaces: %w", err)
 		}
@@ -63,20 +70,12 @@ type queue struct{ packets, drops uint32 }
 
 // qdisc returns the zero queue if the interface has no qdisc at that parent.
 func (r *rtnl) qdisc(index int, parent uint32) (q queue, err error) {
-	const flags = rawlink.Request | rawlink.Echo | rawlink.Acknowledge // an interface that is down only acknowledges
-	body := nl.TcMsg{Ifindex: int32(index), Parent: parent}
-	_, err = r.conn.Send(rawlink.Message{Header: rawlink.Header{Type: unix.RTM_GETQDISC, Flags: flags}, Data: body.Serialize()})
-	for err == nil {
-		var replies []rawlink.Message
-		replies, err = r.conn.Receive()
-		for _, m := range replies {
-			if m.Header.Type == rawlink.Error {
-				return q, nil
-			}
-			q = parseQueue(m.Data[nl.SizeofTcMsg:])
-		}
-	}
-	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EOPNOTSUPP) {
+	const flags = unix.NLM_F_ECHO | unix.NLM_F_ACK // an interface that is down only acknowledges
+	replies, err := r.request(unix.RTM_GETQDISC, flags, &nl.TcMsg{Ifindex: int32(index), Parent: parent})
+	switch {
+	case len(replies) > 0:
+		return parseQueue(replies[0][nl.SizeofTcMsg:]), nil
+	case err == nil, errors.Is(err, unix.ENOENT), errors.Is(err, unix.EOPNOTSUPP):
 		return q, nil
 	}
 	return q, fmt.Errorf("read qdiscs: %w", err)
