@@ -6,6 +6,7 @@ package collector
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/ingest"
+	"dropsight/internal/collector/peer"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/timeline"
@@ -63,13 +65,14 @@ type Collector struct {
 	cfg      Config
 	node     *replica.Node
 	timeline *timeline.Timeline
+	keeper   *timeline.Keeper
+	peers    peer.Client
 	offer    offer
 	mux      *http.ServeMux
 	gate     *ingest.Gate
 	conns    *httpapi.Conns
 	replies  *httpapi.Replies
-	backups  atomic.Int32 // under way
-	stalls   stallDetector
+	stalls   ingest.StallDetector
 	duties   []func(context.Context, *Leader)
 	tasks    []func(context.Context) // run for as long as the node does
 
@@ -101,6 +104,8 @@ func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 		return err
 	}
 	c.timeline = timeline.Open(filepath.Join(cfg.Dir, "timeline.db"))
+	c.keeper = &timeline.Keeper{Timeline: c.timeline, Node: c.node, Address: cfg.Address, Log: cfg.Log, Leading: func() bool { return c.Leader() != nil }}
+	c.peers = peer.Client{Node: c.node, Address: cfg.Address, Log: cfg.Log}
 	c.routes()
 	if cfg.Extend != nil {
 		cfg.Extend(c)
@@ -119,8 +124,8 @@ func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 	group.Go(func() error { return c.serve(server, listener) })
 	group.Go(func() error { c.uploads.Run(batchPeriod, c.commitUploads); return nil })
 	group.Go(func() error { c.relayHeartbeats(); return nil })
-	group.Go(func() error { c.stalls.watch(life); return nil })
-	group.Go(func() error { c.keepTime(ctx); return nil })
+	group.Go(func() error { c.stalls.Watch(life); return nil })
+	group.Go(func() error { c.keeper.Run(ctx); return nil })
 	group.Go(func() error { c.makeOffer(ctx); return nil })
 	for _, task := range c.tasks {
 		group.Go(func() error { task(ctx); return nil })
@@ -131,6 +136,11 @@ func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 
 func formats() replica.Formats {
 	return replica.Formats{Oldest: store.OldestFormat, Newest: store.Format}
+}
+
+// Restore fills an empty data directory from a backup.
+func Restore(dir string, backup io.Reader) error {
+	return replica.Restore(dir, backup, formats(), store.MarkRestored)
 }
 
 // Leader returns nil unless this node leads.

@@ -67,7 +67,7 @@ func (c *Collector) serveHeartbeat(w http.ResponseWriter, r *http.Request) error
 	leader := c.cfg.Address
 	if l := c.Leader(); l != nil {
 		b.answer = l.answer(r.Context(), b)
-	} else if c.stalls.stalled(clock.Mono()) {
+	} else if c.stalls.Stalled(clock.Mono()) {
 		return refuse(http.StatusServiceUnavailable, "this node was held up, so it cannot tell how old the heartbeat is")
 	} else if leader, err = c.heartbeats.Submit(b, len(b.Body)); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/httpapi"
 )
 
 // keyLinger is how long the old key is still accepted after the last agent has stopped signing with it.
@@ -75,9 +76,9 @@ func (l *Leader) keyStatus(ctx context.Context) (api.KeyStatus, error) {
 }
 
 func (l *Leader) serveRotateKey(w http.ResponseWriter, r *http.Request) error {
-	p := newParams(r)
-	force := choice(p, "force", "true", "false") == "true"
-	if err := p.err(); err != nil {
+	p := httpapi.NewParams(r)
+	force := httpapi.Choice(p, "force", "true", "false") == "true"
+	if err := p.Err(); err != nil {
 		return err
 	}
 	return done(w, l.amend(func(s *settings) { s.Keys = s.Keys.rotate(force) }))

@@ -2,7 +2,7 @@ package collector
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,15 +10,19 @@ import (
 	"golang.org/x/time/rate"
 
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
+	"dropsight/internal/topology"
 )
 
 // Leader is one of a node's terms as leader. All that it holds is rebuilt by the next one, from the store and from heartbeats.
 // Once the term has ended, its methods return replica.ErrNotLeader.
 type Leader struct {
 	*Collector
+	*term.Term
 	ctx  context.Context
 	raft *replica.Leadership
 
@@ -27,7 +31,7 @@ type Leader struct {
 	fleet       *fleet
 	analysis    analysis
 	newcomers   newcomers
-	byAgent     store.ByAgent
+	records     *records.Service
 
 	amending sync.Mutex             // held while the settings change
 	orders   atomic.Pointer[orders] // nil until planned is closed
@@ -36,17 +40,18 @@ type Leader struct {
 }
 
 // lead runs one term. Uploads are taken from the first moment; planning and locating catch up behind them.
-func (c *Collector) lead(ctx context.Context, office *replica.Leadership) {
+func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 	l := &Leader{
-		Collector: c, ctx: ctx, raft: office,
+		Collector: c, Term: &term.Term{Ctx: ctx, Raft: raft, Timeline: c.timeline, Log: c.cfg.Log}, ctx: ctx, raft: raft,
 		orderBudget: newOrderBudget(), shedding: newShedding(), fleet: newFleet(clock.Mono()),
 		planned: make(chan struct{}), replan: make(chan struct{}, 1),
 	}
+	l.records = &records.Service{Term: l.Term, Address: c.cfg.Address, Dir: c.cfg.Dir, Topology: l.currentTopology}
 	totals, err := view(l, store.ReadTotals)
 	if err != nil {
 		return
 	}
-	c.takeTime(ctx, totals.Latest)
+	c.keeper.Lead(ctx, totals.Latest)
 	c.stats.terms.Add(1)
 	c.leader.Store(l)
 	defer c.leader.CompareAndSwap(l, nil)
@@ -56,68 +61,52 @@ func (c *Collector) lead(ctx context.Context, office *replica.Leadership) {
 	defer duties.Wait()
 	duties.Go(l.govern)
 	duties.Go(l.locate)
-	duties.Go(l.retain)
+	duties.Go(func() { l.Retain(c.cfg.Retention) })
 	duties.Go(l.shed)
-	duties.Go(l.indexReports)
+	duties.Go(l.records.IndexReports)
 	for _, duty := range c.duties {
 		duties.Go(func() { duty(ctx, l) })
 	}
 }
 
-// Changed returns a channel that is closed when the store may have changed.
-func (l *Leader) Changed() <-chan struct{} { return l.raft.Changed() }
+func (l *Leader) change(c store.Change) error { return l.Change(c) }
 
-// change returns once a change is committed and can be read. Only the end of the term cuts it short,
-// so a caller that goes on always knows what the store holds.
-func (l *Leader) change(c store.Change) error {
-	c.At = l.timeline.Now()
-	command, err := c.Command()
+func read[T any](ctx context.Context, l *Leader, get func(*kv.Tx) (T, error)) (T, error) {
+	return term.Read(ctx, l.Term, get)
+}
+
+func view[T any](l *Leader, get func(*kv.Tx) (T, error)) (T, error) { return term.View(l.Term, get) }
+
+func (l *Leader) confirm(ctx context.Context) error { return l.Confirm(ctx) }
+
+const (
+	defaultPage = records.DefaultPage
+	reportBytes = records.ReportBytes
+)
+
+// currentOrders waits a little for a new leader to have planned.
+func (l *Leader) currentOrders(ctx context.Context) (*orders, error) {
+	if l.orders.Load() == nil {
+		pause(ctx, 5*time.Second, l.planned)
+	}
+	if o := l.orders.Load(); o != nil {
+		return o, nil
+	}
+	return nil, fmt.Errorf("%w yet: it is still planning", replica.ErrNotLeader)
+}
+
+// confirmedOrders is currentOrders for those who must not be shown a deposed leader's.
+func (l *Leader) confirmedOrders(ctx context.Context) (*orders, error) {
+	if err := l.confirm(ctx); err != nil {
+		return nil, err
+	}
+	return l.currentOrders(ctx)
+}
+
+func (l *Leader) currentTopology(ctx context.Context) (*topology.Topology, error) {
+	o, err := l.currentOrders(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	index, err := l.commit(command)
-	if err == nil && l.raft.WaitApplied(l.ctx, index) != nil {
-		return replica.ErrDeposed
-	}
-	return err
-}
-
-// commit waits out a backlog.
-func (l *Leader) commit(command []byte) (uint64, error) {
-	for {
-		changed := l.raft.Changed()
-		index, err := l.raft.Commit(context.WithoutCancel(l.ctx), command)
-		if !errors.Is(err, replica.ErrBusy) {
-			return index, err
-		}
-		pause(l.ctx, 10*time.Millisecond, changed)
-	}
-}
-
-// read returns what get finds in a state that includes all that any node has acknowledged or shown.
-func read[T any](ctx context.Context, l *Leader, get func(*kv.Tx) (T, error)) (result T, err error) {
-	err = l.raft.Read(ctx, func(tx *kv.Tx) error {
-		result, err = get(tx)
-		return err
-	})
-	return result, err
-}
-
-// view is read for the leader's own use. It does not ask whether the term still lasts.
-func view[T any](l *Leader, get func(*kv.Tx) (T, error)) (result T, err error) {
-	err = l.raft.View(func(tx *kv.Tx) error {
-		result, err = get(tx)
-		return err
-	})
-	return result, err
-}
-
-// Note returns what SetNote saved under a name, or nil.
-func (l *Leader) Note(ctx context.Context, name string) ([]byte, error) {
-	return read(ctx, l, func(tx *kv.Tx) ([]byte, error) { return store.Note(tx, name), nil })
-}
-
-// SetNote replicates a value for later leaders. An empty one deletes the note.
-func (l *Leader) SetNote(name string, value []byte) error {
-	return l.change(store.Change{Notes: map[string][]byte{name: value}})
+	return o.topology, nil
 }

@@ -1,11 +1,8 @@
 package collector
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -163,22 +160,8 @@ func (c *Collector) sendOffer(ctx context.Context, leader string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+leader+pathOffer, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	req.Header = http.Header{"Content-Type": {api.ContentCBOR}, proxiedHeader: {c.cfg.Address}}
-	resp, err := c.node.Transport().RoundTrip(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode == http.StatusNoContent {
-		return nil
-	}
-	var reason api.Error
-	_ = json.NewDecoder(io.LimitReader(resp.Body, api.MaxUpload)).Decode(&reason) // the status is enough
-	return refuse(resp.StatusCode, "%s", reason.Message)
+	_, err = c.peers.Post(ctx, leader, pathOffer, body)
+	return err
 }
 
 func (l *Leader) serveOffer(w http.ResponseWriter, r *http.Request) error {

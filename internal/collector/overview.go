@@ -9,6 +9,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/web"
@@ -47,9 +48,9 @@ func (l *Leader) overview(ctx context.Context) (*api.Overview, *api.Status, erro
 }
 
 func (l *Leader) serveCoverage(w http.ResponseWriter, r *http.Request) error {
-	p := newParams(r)
-	device, port := p.text("device"), p.text("port")
-	if err := p.err(); err != nil {
+	p := httpapi.NewParams(r)
+	device, port := p.Text("device"), p.Text("port")
+	if err := p.Err(); err != nil {
 		return err
 	}
 	fabric, err := l.Fabric(r.Context())

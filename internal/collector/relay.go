@@ -1,15 +1,11 @@
 package collector
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
-	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 )
@@ -62,30 +58,6 @@ func (c *Collector) viaLeader(ctx context.Context, here func(*Leader) error, the
 func (c *Collector) relay(ctx context.Context, leader, path string, batch []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	go c.whileFollowing(ctx, leader, cancel)
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+leader+path, bytes.NewReader(batch))
-	if err != nil {
-		return nil, err
-	}
-	req.Header = http.Header{"Content-Type": {api.ContentCBOR}, proxiedHeader: {c.cfg.Address}, "User-Agent": nil}
-	resp, err := c.node.Transport().RoundTrip(req)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	reply := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), maxRelayed)+bytes.MinRead))
-	if _, err = io.Copy(reply, resp.Body); resp.StatusCode/100 != 2 {
-		return nil, errors.New(resp.Status)
-	}
-	return reply.Bytes(), err
-}
-
-// whileFollowing calls then once ctx ends, or this node no longer follows leader.
-func (c *Collector) whileFollowing(ctx context.Context, leader string, then func()) {
-	defer then()
-	for pause(ctx, relayPause, nil) {
-		if now, _ := c.node.Leader(); now != leader {
-			return
-		}
-	}
+	go c.peers.WhileFollowing(ctx, leader, cancel)
+	return c.peers.Post(ctx, leader, path, batch)
 }

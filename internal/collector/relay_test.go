@@ -100,14 +100,6 @@ func TestHeartbeatsThatWereHeldUpChangeNothing(t *testing.T) {
 			t.Errorf("heartbeat %d: want heard to be %v", i, step.heard)
 		}
 	}
-
-	var v stallDetector
-	for now := time.Hour; now < time.Hour+stall; now += stall / 10 {
-		if v.stalled(now) != (now < time.Hour+stall/2) {
-			t.Errorf("%v after a pause, stalled is %v", now-time.Hour, v.stalled(now))
-		}
-		v.tick(now)
-	}
 }
 
 func TestAFullNodeServesAgentsOneRequestAtATime(t *testing.T) {

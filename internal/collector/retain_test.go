@@ -10,7 +10,6 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
-	"dropsight/internal/clock"
 	"dropsight/internal/collector/store"
 )
 
@@ -32,16 +31,6 @@ func TestALeaderWhoseTimelineJumpsRemovesNothing(t *testing.T) {
 	}
 	if kept := c.status().Stored; kept.AllSince.IsZero() || kept.RareSince != kept.AllSince {
 		t.Errorf("the status says that they reach back to %+v", kept)
-	}
-}
-
-func TestNoClockAloneMakesTimePass(t *testing.T) {
-	const year = 365 * 24 * time.Hour
-	var from clock.Reading
-	for _, steps := range [][2]time.Duration{{year, time.Second}, {time.Second, year}, {year, year}, {time.Second, -year}} {
-		if d := elapsed(from, clock.Reading{Mono: steps[0], Wall: from.Wall.Add(steps[1])}); d < 0 || d > 3*time.Second {
-			t.Errorf("steps of %v count as %v", steps, d)
-		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/latency"
 )
 
@@ -28,9 +29,9 @@ func (l *Leader) RackLatency() api.Latency {
 }
 
 func (l *Leader) serveLatency(w http.ResponseWriter, r *http.Request) error {
-	p := newParams(r)
-	name := p.text("rack")
-	if err := p.err(); err != nil {
+	p := httpapi.NewParams(r)
+	name := p.Text("rack")
+	if err := p.Err(); err != nil {
 		return err
 	}
 	o, err := l.confirmedOrders(r.Context())

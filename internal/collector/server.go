@@ -12,7 +12,10 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/peer"
+	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/timeline"
 	"dropsight/internal/creds"
 )
 
@@ -35,31 +38,35 @@ func (c *Collector) routes() {
 	c.handleAgent("POST "+api.PathReports, c.serveUpload)
 	c.fleetRoutes()
 
-	c.HandleLeader("GET "+api.PathReports, creds.Viewer, (*Leader).serveReports)
-	c.HandleLeader("GET "+api.PathFindings, creds.Viewer, (*Leader).serveFindings)
-	c.HandleLeader("GET "+api.PathFindings+"/{id}", creds.Viewer, (*Leader).serveFinding)
+	c.HandleLeader("GET "+api.PathReports, creds.Viewer, onRecords((*records.Service).ServeReports))
+	c.HandleLeader("GET "+api.PathFindings, creds.Viewer, onRecords((*records.Service).ServeFindings))
+	c.HandleLeader("GET "+api.PathFindings+"/{id}", creds.Viewer, onRecords((*records.Service).ServeFinding))
 	c.HandleLeader("GET "+api.PathStatus, creds.Viewer, query((*Leader).Status))
 	c.HandleLeader("GET "+api.PathFabric, creds.Viewer, query((*Leader).Fabric))
-	c.HandleLeader("GET "+api.PathMutes, creds.Viewer, (*Leader).serveMutes)
+	c.HandleLeader("GET "+api.PathMutes, creds.Viewer, onRecords((*records.Service).ServeMutes))
 	c.HandleLeader("GET "+api.PathTopology, creds.Viewer, (*Leader).serveTopology)
 
-	c.HandleLeader("POST "+api.PathFindings+"/{id}/ack", creds.Operator, (*Leader).serveAck)
-	c.HandleLeader("POST "+api.PathMutes, creds.Operator, (*Leader).serveMute)
+	c.HandleLeader("POST "+api.PathFindings+"/{id}/ack", creds.Operator, onRecords((*records.Service).ServeAck))
+	c.HandleLeader("POST "+api.PathMutes, creds.Operator, onRecords((*records.Service).ServeMute))
 	c.HandleLeader("PUT "+api.PathTopology, creds.Operator, (*Leader).serveLoadTopology)
 	c.HandleLeader("PUT "+api.PathMembers+"/{address}", creds.Operator, (*Leader).serveAddMember)
 	c.HandleLeader("DELETE "+api.PathMembers+"/{address}", creds.Operator, (*Leader).serveRemoveMember)
 	c.HandleLeader("GET "+api.PathKey, creds.Operator, query((*Leader).keyStatus))
 	c.HandleLeader("POST "+api.PathKey, creds.Operator, (*Leader).serveRotateKey)
-	c.HandleLeader("GET "+api.PathBackup, creds.Operator, (*Leader).serveBackup)
+	c.HandleLeader("GET "+api.PathBackup, creds.Operator, onRecords((*records.Service).ServeBackup))
 
 	c.Handle("GET /debug/pprof/", creds.Operator, http.HandlerFunc(pprof.Index))
 	c.Handle("GET /debug/pprof/profile", creds.Operator, http.HandlerFunc(pprof.Profile))
 
 	c.Handle("POST "+replica.PathPrefix, creds.Collector, c.node)
-	c.Handle("GET "+pathTime, creds.Collector, http.HandlerFunc(c.serveTime))
+	c.Handle("GET "+timeline.Path, creds.Collector, c.keeper)
 	c.HandleLeader("POST "+pathOffer, creds.Collector, (*Leader).serveOffer)
 	c.HandleLeader("POST "+pathRelayHeartbeats, creds.Collector, (*Leader).serveRelayedHeartbeats)
 	c.HandleLeader("POST "+pathRelayReports, creds.Collector, (*Leader).serveRelayedReports)
+}
+
+func onRecords(h func(*records.Service, http.ResponseWriter, *http.Request) error) func(*Leader, http.ResponseWriter, *http.Request) error {
+	return func(l *Leader, w http.ResponseWriter, r *http.Request) error { return h(l.records, w, r) }
 }
 
 // Handle adds a route that any node answers, for those who can act as role.
@@ -110,11 +117,11 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			err = h(l, w, r)
 		case err != nil:
 			err = refuse(http.StatusServiceUnavailable, "%v", err)
-		case r.Header.Get(proxiedHeader) != "":
+		case r.Header.Get(peer.ProxiedHeader) != "":
 			w.Header().Set(api.LeaderHeader, address)
 			err = replica.ErrNotLeader
 		default:
-			httpapi.Idle(w, func() { c.proxy(w, r, address) })
+			httpapi.Idle(w, func() { c.peers.Proxy(w, r, address) })
 		}
 		if err != nil {
 			writeError(w, err)

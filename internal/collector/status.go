@@ -25,7 +25,7 @@ func (l *Leader) Status(ctx context.Context) (*api.Status, error) {
 		Background: found.background, Notices: slices.Concat(l.notices(o), found.notices),
 		Pauses: o.Pauses, Versions: map[string]int{}, Strangers: l.fleet.strangers.List(clock.Mono()),
 	}
-	if s.Stored, err = l.stored(ctx); err != nil {
+	if s.Stored, err = l.Stored(ctx); err != nil {
 		return nil, err
 	}
 	if o.plan != nil {

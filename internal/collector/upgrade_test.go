@@ -43,7 +43,7 @@ func TestTheDataOfAReleaseOpensWhole(t *testing.T) {
 			install(c, n.Dir)
 			c.start(n)
 			c.leader()
-			time.Sleep(3 * retainPeriod)
+			time.Sleep(time.Second) // retention gets its turn
 			var answers map[string][]any
 			c.must(json.Unmarshal(c.released("answers.json"), &answers))
 			for route, rows := range answers {

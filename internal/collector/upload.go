@@ -75,6 +75,6 @@ func (l *Leader) serveRelayedReports(w http.ResponseWriter, r *http.Request) err
 }
 
 func (l *Leader) save(packed store.Packed) error {
-	_, err := l.commit(packed.Command(l.timeline.Now()))
+	_, err := l.Commit(packed.Command(l.timeline.Now()))
 	return err
 }

@@ -1,13 +1,13 @@
 package collector
 
 import (
-	"bytes"
 	"context"
 	"net/http"
 	"strconv"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/wake"
 )
 
@@ -18,10 +18,10 @@ const pathRelayWake = "/v1/relay/wake"
 const wakeTimeout = 3 * time.Second
 
 func (c *Collector) serveWake(w http.ResponseWriter, r *http.Request) error {
-	p := newParams(r)
-	name := p.text("name")
-	after := parsed(p, "after", "an instant", func(s string) (int64, error) { return strconv.ParseInt(s, 10, 64) })
-	if err := p.err(); err != nil {
+	p := httpapi.NewParams(r)
+	name := p.Text("name")
+	after := httpapi.Parsed(p, "after", "an instant", func(s string) (int64, error) { return strconv.ParseInt(s, 10, 64) })
+	if err := p.Err(); err != nil {
 		return err
 	}
 	// Heartbeats and reports need the connections more.
@@ -62,12 +62,5 @@ func (l *Leader) wake(hosts ...string) {
 func (l *Leader) relayWake(node string, body []byte) {
 	ctx, cancel := context.WithTimeout(l.ctx, wakeTimeout)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+node+pathRelayWake, bytes.NewReader(body))
-	if err != nil {
-		return
-	}
-	req.Header.Set("Content-Type", api.ContentCBOR)
-	if resp, err := l.node.Transport().RoundTrip(req); err == nil {
-		resp.Body.Close()
-	}
+	_, _ = l.peers.Post(ctx, node, pathRelayWake, body) // see wakeTimeout
 }

@@ -1,4 +1,4 @@
-package collector
+package records
 
 import (
 	"io"
@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"dropsight/internal/collector/replica"
-	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
 )
 
 const (
@@ -21,14 +21,14 @@ const (
 	maxBackups     = 2 // under way at once
 )
 
-// serveBackup sends a copy of the store that holds all that was acknowledged before the request.
+// ServeBackup sends a copy of the store that holds all that was acknowledged before the request.
 // The copy goes to disk first, because the store cannot reuse its space while it is being read.
-func (l *Leader) serveBackup(w http.ResponseWriter, r *http.Request) error {
-	defer l.backups.Add(-1)
-	if l.backups.Add(1) > maxBackups {
-		return refuse(http.StatusTooManyRequests, "%d backups are under way, which is the limit", maxBackups)
+func (s *Service) ServeBackup(w http.ResponseWriter, r *http.Request) error {
+	defer s.backups.Add(-1)
+	if s.backups.Add(1) > maxBackups {
+		return httpapi.Refuse(http.StatusTooManyRequests, "%d backups are under way, which is the limit", maxBackups)
 	}
-	file, err := os.CreateTemp(l.cfg.Dir, "backup")
+	file, err := os.CreateTemp(s.Dir, "backup")
 	if err != nil {
 		return err
 	}
@@ -36,11 +36,11 @@ func (l *Leader) serveBackup(w http.ResponseWriter, r *http.Request) error {
 	if err := os.Remove(file.Name()); err != nil {
 		return err
 	}
-	size, err := read(r.Context(), l, func(tx *kv.Tx) (int64, error) {
+	size, err := term.Read(r.Context(), s.Term, func(tx *kv.Tx) (int64, error) {
 		var space unix.Statfs_t
 		need := uint64(tx.Size()) + min(uint64(tx.Size()), backupHeadroom)
-		if unix.Statfs(l.cfg.Dir, &space) == nil && space.Blocks > 0 && space.Bavail*uint64(space.Bsize) < need {
-			return 0, refuse(http.StatusInsufficientStorage, "a backup needs %d MiB free in %s on %s", need>>20+1, l.cfg.Dir, l.cfg.Address)
+		if unix.Statfs(s.Dir, &space) == nil && space.Blocks > 0 && space.Bavail*uint64(space.Bsize) < need {
+			return 0, httpapi.Refuse(http.StatusInsufficientStorage, "a backup needs %d MiB free in %s on %s", need>>20+1, s.Dir, s.Address)
 		}
 		return tx.WriteTo(file)
 	})
@@ -55,9 +55,4 @@ func (l *Leader) serveBackup(w http.ResponseWriter, r *http.Request) error {
 		_, err = io.CopyN(w, rest, 64<<10)
 	}
 	return nil // a reply that falls short of its length tells the caller
-}
-
-// Restore fills an empty data directory from a backup.
-func Restore(dir string, backup io.Reader) error {
-	return replica.Restore(dir, backup, formats(), store.MarkRestored)
 }

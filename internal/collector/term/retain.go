@@ -1,0 +1,50 @@
+package term
+
+import (
+	"context"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+	"dropsight/internal/collector/store"
+)
+
+const (
+	retainPeriod = 250 * time.Millisecond
+	// Running time is committed in steps of a 64th of the shorter age limit, and at least this often.
+	maxAgeStep = 5 * time.Minute
+)
+
+// Retain counts the time by which data ages, and removes what has passed the limits of retention.
+func (t *Term) Retain(limits store.Retention) {
+	step := min(limits.ReportAge/64, limits.FindingAge/64, maxAgeStep)
+	var ran time.Duration
+	for last, wait := clock.Read(), retainPeriod; clock.Sleep(t.Ctx, wait); {
+		now := clock.Read()
+		ran, last, wait = ran+elapsed(last, now), now, retainPeriod
+		if ran > step && t.Change(store.Change{Ran: ran}) == nil {
+			ran = 0
+		}
+		if due, err := View(t, limits.Due); err == nil && due != nil && t.Change(store.Change{Prune: due}) == nil {
+			wait = retainPeriod / 5
+		}
+	}
+}
+
+// elapsed is the time between two turns of Retain, as far as both clocks agree and that is likely.
+func elapsed(from, to clock.Reading) time.Duration {
+	return max(min(to.Mono-from.Mono, to.Wall.Sub(from.Wall), 10*retainPeriod), 0)
+}
+
+// Stored says how far back the saved reports reach.
+func (t *Term) Stored(ctx context.Context) (api.Stored, error) {
+	reach, err := Read(ctx, t, store.ReadReach)
+	now, wall := t.Timeline.Now(), clock.Wall().UTC()
+	onWall := func(at api.Instant) time.Time {
+		if at == 0 {
+			return time.Time{}
+		}
+		return wall.Add(at.Sub(now)).Truncate(time.Second)
+	}
+	return api.Stored{AllSince: onWall(reach.All), RareSince: onWall(reach.Rare)}, err
+}

@@ -1,0 +1,121 @@
+package timeline
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/replica"
+)
+
+// Path is where other nodes ask for a Reading.
+const Path = "/v1/time"
+
+const (
+	followPeriod = 250 * time.Millisecond
+	sampleout    = 2 * time.Second
+	// A new leader whose reading is older than staleReading asks the other nodes for theirs, for up to pollTimeout.
+	staleReading = 10 * time.Second
+	pollTimeout  = 300 * time.Millisecond
+)
+
+// Keeper keeps a node's Timeline in step with the other nodes'.
+type Keeper struct {
+	Timeline *Timeline
+	Node     *replica.Node
+	Address  string
+	Leading  func() bool // Lead has been called for the present term
+	Log      *slog.Logger
+}
+
+type timeReply struct {
+	Reading
+	Leading bool `json:"leading"`
+}
+
+// ServeHTTP gives the node's reading.
+func (k *Keeper) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	leading := k.Leading()
+	_ = httpapi.WriteJSON(w, timeReply{k.Timeline.Read(), leading}) // numbers always encode
+}
+
+// Run follows the leader's timeline, and keeps it on disk.
+func (k *Keeper) Run(ctx context.Context) {
+	for wait := time.Duration(0); clock.Sleep(ctx, wait); {
+		wait = followPeriod / 10
+		if k.Leading() {
+			k.Timeline.Tie()
+			wait = followPeriod
+		} else if leader, err := k.Node.Leader(); err == nil && leader != k.Address {
+			sampling, cancel := context.WithTimeout(ctx, sampleout)
+			s, leading, err := k.sample(sampling, leader)
+			if cancel(); err == nil && leading && k.follow(s, leader) {
+				wait = followPeriod
+			}
+		}
+		if err := k.Timeline.Save(); err != nil {
+			k.Log.Debug("could not save the timeline", "error", err)
+			wait = followPeriod
+		}
+	}
+}
+
+// follow drops a sample that was overtaken by an election.
+func (k *Keeper) follow(s Sample, from string) bool {
+	leader, _ := k.Node.Leader()
+	if leader == from {
+		k.Timeline.Follow(s)
+	}
+	return leader == from
+}
+
+// Lead fixes the timeline for a term. floor is the latest moment on record, or 0 in a new group.
+func (k *Keeper) Lead(ctx context.Context, floor api.Instant) {
+	var samples []Sample
+	if own := k.Timeline.Read(); own.Now.Sub(own.Tied) > staleReading {
+		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
+		var asking sync.WaitGroup
+		var mu sync.Mutex
+		for _, address := range k.Node.Members() {
+			asking.Go(func() {
+				if s, _, err := k.sample(ctx, address); err == nil && address != k.Address {
+					mu.Lock()
+					defer mu.Unlock()
+					samples = append(samples, s)
+				}
+			})
+		}
+		asking.Wait()
+	}
+	k.Timeline.Lead(samples, floor)
+}
+
+func (k *Keeper) sample(ctx context.Context, address string) (s Sample, leading bool, err error) {
+	var sent atomic.Int64
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent.Store(int64(clock.Mono())) }})
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+Path, nil)
+	if err != nil {
+		return s, false, err
+	}
+	resp, err := k.Node.Transport().RoundTrip(req)
+	if err != nil {
+		return s, false, err
+	}
+	received := clock.Mono()
+	defer resp.Body.Close()
+	var reply timeReply
+	if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil || resp.StatusCode != http.StatusOK {
+		return s, false, fmt.Errorf("%s gave no time", address)
+	}
+	return Sample{Reading: reply.Reading, Sent: time.Duration(sent.Load()), Received: received}, reply.Leading, nil
+}
