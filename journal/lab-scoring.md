@@ -32,7 +32,7 @@ which the lab knows and no host does. At the floor a port loses a probe every 93
 
 Now the stated time must be within 50 ms of a real drop on a path over the link, and one of these:
 
-- The fault's own drop, if each earlier one involved a host in trouble, or crossed a second fault within 0.5 s of that fault's time.
+- The fault's own drop, if each earlier one involved a host in trouble, or crossed a second fault within 0.5 s of that fault's time. Duplication counts as one: in `late-and-twice` a tenth of the logged drops are of a probe whose other copy arrives.
 - Another fault's drop, up to the first plain one. Going back from the switch-on, such drops count while they are under 0.5 s apart, for 1 s at most.
 
 A fault with no neighbour is held to its very first drop, as before. `first_loss_error_ms` is always the raw error, and `first_loss_excused` counts the excuses.

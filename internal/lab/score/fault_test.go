@@ -218,7 +218,8 @@ func TestPreciseScoresTheOnset(t *testing.T) {
 func TestAFirstLossThatNobodyCouldKnow(t *testing.T) {
 	const other = "{at: 5, for: 9, do: drop, rate: 0.0001, port: {tier: tor-up, pod: 0, rack: 1, uplink: 0, direction: down}}"
 	const blinded = "{at: 5, for: 9, do: firewall, agent: {pod: 0, rack: 1, host: 0}}"
-	for _, event := range []string{other, blinded} {
+	const copied = "{at: 5, for: 9, do: duplicate, rate: 0.05, port: {tier: tor-up, pod: 0, rack: 1, uplink: 0, direction: down}}"
+	for _, event := range []string{other, blinded, copied} {
 		for firstLoss, failure := range map[float64]string{10.5: "", 10.9: "800 ms off"} {
 			r := floorRig(t, "", event)
 			r.show(13, r.loss("f", firstLoss, 11.8))

@@ -92,7 +92,8 @@ func (f *fault) sameCause(o *fault) bool { return o.Event == f.Event && f.lies(o
 func (j *judge) crossesAnother(h hit, f *fault) bool {
 	return slices.ContainsFunc(slices.Concat(j.routes(h.Tuple, Span{h.At, h.At})...), func(l api.Link) bool {
 		return slices.ContainsFunc(j.onLink[l], func(o *fault) bool {
-			return !f.sameCause(o) && o.drops() && !j.faint(o) && o.active.widened(confusable, confusable).holds(h.At)
+			masks := o.drops() && !j.faint(o) || o.Do == "duplicate" // the other copy may have arrived
+			return !f.sameCause(o) && masks && o.active.widened(confusable, confusable).holds(h.At)
 		})
 	})
 }
