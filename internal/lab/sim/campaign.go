@@ -4,78 +4,126 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
+	"runtime"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"dropsight/internal/topology"
 )
 
-// Campaign is many like faults on random links, shared out among independent fleets that run in parallel.
+// Campaign is many like faults at random places, shared out among independent fleets that run in parallel.
 type Campaign struct {
 	Config
-	Fleets int
-	Faults int
-	Rate   float64
-	For    time.Duration
-	Every  time.Duration // between faults in one fleet
-	Quiet  time.Duration // without faults in each fleet, after the last
+	Rate     float64       `json:"loss"`
+	For      time.Duration `json:"for"`
+	Switches bool          `json:"switches"` // each fault is on every link of a switch
+	Every    time.Duration `json:"every"`    // between faults in one fleet
+	WarmUp   time.Duration `json:"warm_up"`  // before the first
+	// StepUp, if set, multiplies the background halfway through the faults and the quiet time.
+	StepUp float64 `json:"step_up"`
+
+	Fleets int           `json:"-"`
+	Faults int           `json:"-"`
+	Quiet  time.Duration `json:"-"` // without faults in each fleet, after the last
+	Only   int           `json:"-"` // if set, the one fleet to run, from 1
 }
 
 const (
 	// Deadline is how soon a fault must be named: after its start or, if it lasts longer than 2 s, 13 s after its end.
 	Deadline = 15 * time.Second
-	// warmUp lets the plan follow the background.
-	warmUp = 10 * time.Second
 	// apart keeps two faults on one link from being one episode.
 	apart = 80 * time.Second
 )
 
 // Run runs the campaign.
 func (c Campaign) Run(ctx context.Context) (*Result, error) {
-	if c.Fleets < 1 || c.Faults < 0 || c.Rate <= 0 || c.Rate > 1 || c.For <= 0 || c.Every < time.Millisecond {
+	switch {
+	case c.Fleets < 1 || c.Faults < 0 || !(c.Rate > 0 && c.Rate <= 1) || c.For <= 0 || c.Every < time.Millisecond:
 		return nil, errors.New("a campaign needs a fleet, a loss between 0 and 1, a duration, and at least 1 ms between faults")
+	case c.WarmUp < 0 || c.Quiet < 0 || c.Only < 0 || c.Only > c.Fleets:
+		return nil, errors.New("the warm-up and the quiet time cannot be negative, and the one fleet to run must be among the fleets")
+	case !(c.StepUp >= 0 && c.StepUp*c.Background <= 0.01):
+		return nil, errors.New("the background must still be between 0 and 0.01 after its step")
 	}
-	fleets, faults, errs := make([]*Fleet, c.Fleets), make([][]*Fault, c.Fleets), make([]error, c.Fleets)
-	var wg sync.WaitGroup
+	results := make([]Result, c.Fleets)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range c.Fleets {
-		cfg := c.Config
-		cfg.Seed = c.Seed<<16 + uint64(i)
-		wg.Go(func() { fleets[i], faults[i], errs[i] = c.runFleet(ctx, cfg, (c.Faults+i)/c.Fleets) })
+		if c.Only == 0 || c.Only == i+1 {
+			group.Go(func() error { return c.runFleet(ctx, i, &results[i]) })
+		}
 	}
-	wg.Wait()
-	if err := cmp.Or(errs...); err != nil {
+	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	var total Result
-	for i, f := range fleets {
-		total.score(f, faults[i])
-		total.Measured += f.locator.Background() / float64(c.Fleets)
+	for i := range results {
+		total.Add(&results[i])
 	}
 	return &total, nil
 }
 
-func (c Campaign) runFleet(ctx context.Context, cfg Config, n int) (*Fleet, []*Fault, error) {
+func (c Campaign) runFleet(ctx context.Context, number int, r *Result) error {
+	cfg := c.Config
+	cfg.Seed = c.Seed<<16 + uint64(number)
 	f, err := New(cfg)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	var faults []*Fault
-	free := make([]time.Duration, len(cfg.Topology.Links))
-	at := warmUp
-	for len(faults) < n {
-		l := f.random.IntN(len(free))
-		if free[l] > at {
+	trials, last := c.inject(f, (c.Faults+number)/c.Fleets)
+	if c.StepUp != 0 {
+		f.At((c.WarmUp+last+c.Quiet)/2, func() { f.ScaleBackground(c.StepUp) })
+	}
+	f.At(c.WarmUp, func() { f.cost = Cost{} })
+	for end := last + c.For + Deadline + c.Quiet; f.Now() < end && err == nil; {
+		err = cmp.Or(ctx.Err(), f.Run(min(f.Now()+stepEvery, end)))
+	}
+	*r = score(f, trials)
+	for i := range r.Notes {
+		r.Notes[i].Seed, r.Notes[i].Fleet = c.Seed, number+1
+	}
+	return err
+}
+
+// trial is a fault of a campaign: on one link, or on all of a switch's.
+type trial struct {
+	faults []*Fault
+	device string // if it is a switch
+}
+
+// inject draws from a source of its own, so that a seed gives the same faults whatever the agents do.
+func (c Campaign) inject(f *Fleet, n int) (trials []trial, last time.Duration) {
+	t, random := c.Topology, newRandom(f.cfg.Seed, 2)
+	var switches []topology.DeviceID
+	for id, d := range t.Devices {
+		if !d.Host {
+			switches = append(switches, topology.DeviceID(id))
+		}
+	}
+	free := make([]time.Duration, max(len(t.Links), len(switches)))
+	at := c.WarmUp
+	for len(trials) < n {
+		place := random.IntN(len(t.Links))
+		if c.Switches {
+			place = random.IntN(len(switches))
+		}
+		if free[place] > at {
 			at += c.Every / 16
 			continue
 		}
-		faults = append(faults, f.Inject(Fault{Link: topology.LinkID(l), At: at, For: c.For, Rate: c.Rate}))
-		for _, twin := range cfg.Topology.Twins(topology.LinkID(l)) {
-			free[twin] = at + 2*c.For + apart
+		free[place] = at + 2*c.For + apart
+		// Faults that start in step with the collector would hide its part of the wait.
+		fault := Fault{Link: topology.LinkID(place), At: at + random.within(stepEvery).Truncate(time.Microsecond), For: c.For, Rate: c.Rate}
+		if c.Switches {
+			trials = append(trials, trial{f.FailSwitch(switches[place], fault), t.Devices[switches[place]].Name})
+		} else {
+			trials = append(trials, trial{faults: []*Fault{f.Inject(fault)}})
+			for _, twin := range t.Twins(fault.Link) {
+				free[twin] = free[place]
+			}
 		}
 		at += c.Every
 	}
-	for end := at + c.For + Deadline + c.Quiet; f.Now() < end && err == nil; {
-		err = cmp.Or(ctx.Err(), f.Run(min(f.Now()+stepEvery, end)))
-	}
-	return f, faults, err
+	return trials, at
 }

@@ -8,45 +8,103 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate"
 	"dropsight/internal/plan"
-	"dropsight/internal/topology"
 )
 
-// maxLog bounds the reports kept for a failover, which only small fleets try.
-const maxLog = 100_000
+const (
+	stepEvery = 50 * time.Millisecond
+	// lowerAfter is how long the background must stay low before rates fall again.
+	lowerAfter = 10 * time.Minute
+	// maxLog bounds the reports kept for a failover, which only small fleets try.
+	maxLog = 50_000
+)
 
-// heartbeatInterval is what a collector asks of a fleet: a thousand heartbeats a second in all, within limits.
-func heartbeatInterval(hosts int) time.Duration {
-	return min(max(time.Duration(hosts)*time.Millisecond, time.Second), 10*time.Second)
+// collector is the leader, as far as it feeds the locator and follows it with the plan.
+type collector struct {
+	// Saved is every version of every finding, in order.
+	Saved []Version
+
+	interval time.Duration // between an agent's heartbeats
+	locator  locator
+	seq      uint64
+	log      []*api.SavedReport // the latest, for the next leader
+	noisy    time.Duration      // when the planned background was last called for
 }
 
-func (f *Fleet) save(r api.Report) {
-	f.seq++
-	saved := &api.SavedReport{Report: r, Seq: f.seq, Saved: f.now}
-	for len(f.log) > 0 && (len(f.log) >= maxLog || f.now.Sub(f.log[0].Saved) > locate.Replay) {
-		f.log = f.log[1:]
-	}
-	f.log = append(f.log, saved)
-	f.locator.Report(saved)
+// locator is a locate.Locator, but for tests of the simulation itself.
+type locator interface {
+	Heartbeat(agent string, hb *api.Heartbeat, now api.Instant)
+	Report(*api.SavedReport)
+	Step(now api.Instant, wall time.Time) []api.Finding
+	Background() float64
 }
 
-func (f *Fleet) step() {
-	for _, finding := range f.locator.Step(f.now, wallOrigin.Add(f.Now())) {
-		f.Saved = append(f.Saved, Version{finding, f.Now() + commitTime})
-	}
+// Version is a finding as it was saved at some time.
+type Version struct {
+	api.Finding
+	At time.Duration
+}
+
+// Locator is the leader's.
+func (c *collector) Locator() *locate.Locator { return c.locator.(*locate.Locator) }
+
+func (f *Fleet) startCollector() {
+	f.interval = min(max(time.Duration(len(f.hosts))*time.Millisecond, time.Second), 10*time.Second) // a thousand a second in all
+	f.Failover()
+	f.every(stepEvery, f.step)
+	f.every(time.Second, f.followBackground)
+	f.every(time.Second, f.countProbes)
+	f.every(2*time.Second, func() { f.network.forgetAskers(f.now) })
 }
 
 // Failover replaces the locator by one that has only the saved findings and reports.
 func (f *Fleet) Failover() {
-	f.locator = locate.NewPlanned(f.believed(), f.believedPlan(), f.Findings())
+	f.locator = locate.NewPlanned(cmp.Or(f.cfg.Believed, f.cfg.Topology), f.believedPlan(), f.Findings())
+	f.Locator().SetRoster(new(f.Plan().Roster()))
 	for _, r := range f.log {
 		f.locator.Report(r)
 	}
+	for _, a := range f.hosts {
+		a.ratesSent = 0
+	}
+}
+
+func (f *Fleet) believedPlan() *plan.Plan {
+	if f.cfg.Believed == nil {
+		return f.Plan()
+	}
+	p, err := plan.New(f.cfg.Believed, f.Plan().Options)
+	f.err = cmp.Or(f.err, err)
+	return p
+}
+
+func (f *Fleet) takeHeartbeat(name string, hb *api.Heartbeat) {
+	f.cost.Heartbeats++
+	f.cost.time(func() { f.locator.Heartbeat(name, hb, f.now) })
+}
+
+func (f *Fleet) save(r api.Report) {
+	f.seq++
+	f.cost.Reports++
+	saved := &api.SavedReport{Report: r, Seq: f.seq, Saved: f.now}
+	for len(f.log) > 0 && (len(f.log) >= maxLog || f.now.Sub(f.log[0].Saved) > locate.Replay) {
+		f.log[0], f.log = nil, f.log[1:]
+	}
+	f.log = append(f.log, saved)
+	f.cost.time(func() { f.locator.Report(saved) })
+}
+
+func (f *Fleet) step() {
+	f.cost.time(func() {
+		for _, finding := range f.locator.Step(f.now, wallOrigin.Add(f.Now())) {
+			f.Saved = append(f.Saved, Version{finding, f.Now() + commitTime})
+		}
+	})
 }
 
 // Findings returns the latest version of each finding, oldest first.
-func (f *Fleet) Findings() (findings []api.Finding) {
+func (c *collector) Findings() (findings []api.Finding) {
 	index := map[string]int{}
-	for _, v := range f.Saved {
+	for _, v := range c.Saved {
 		if i, ok := index[v.ID]; ok {
 			findings[i] = v.Finding
 		} else {
@@ -59,33 +117,12 @@ func (f *Fleet) Findings() (findings []api.Finding) {
 
 func (f *Fleet) followBackground() {
 	planned := f.Plan().Options.Background
-	if settled := plan.Settle(planned, f.locator.Background()); settled != planned {
-		f.replan(settled)
-		f.locator.SetPlan(f.believedPlan(), f.now)
-	}
-}
-
-func (f *Fleet) replan(background float64) {
-	p, err := plan.New(f.cfg.Topology, plan.Options{Profile: f.cfg.Profile, Background: background})
-	if err != nil {
-		f.err = err
+	settled := plan.Settle(planned, f.locator.Background())
+	if settled < planned && f.Now()-f.noisy < lowerAfter {
 		return
 	}
-	f.traffic = newTraffic(f.cfg.Topology, p)
-	for _, a := range f.agents {
-		if a != nil {
-			a.assign(p.Assignment(a.id))
-		}
+	if f.noisy = f.Now(); settled != planned {
+		f.replan(settled)
+		f.Locator().SetPlan(f.believedPlan(), f.now)
 	}
-}
-
-func (f *Fleet) believed() *topology.Topology { return cmp.Or(f.cfg.Believed, f.cfg.Topology) }
-
-func (f *Fleet) believedPlan() *plan.Plan {
-	if f.cfg.Believed == nil {
-		return f.Plan()
-	}
-	p, err := plan.New(f.cfg.Believed, f.Plan().Options)
-	f.err = cmp.Or(f.err, err)
-	return p
 }

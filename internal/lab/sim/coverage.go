@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"io"
 	"time"
 
 	"dropsight/internal/rotation"
@@ -18,17 +20,17 @@ type Coverage struct {
 
 // Cover walks every agent's real rotation for d, after skipping as much, and routes every train.
 func (f *Fleet) Cover(skip, d time.Duration) (c Coverage) {
-	for r, senders := range f.traffic.racks {
+	for r, from := range f.traffic.racks {
 		visited := make([]map[uint64]bool, len(f.traffic.racks))
 		for s := range visited {
 			visited[s] = map[uint64]bool{}
 		}
-		for _, src := range senders {
-			f.coverFrom(f.agents[src], skip, d, visited, &c)
+		for _, src := range from.hosts {
+			f.coverFrom(src, skip, d, visited, &c)
 		}
-		for s, receivers := range f.traffic.racks {
+		for s, to := range f.traffic.racks {
 			if r != s {
-				paths := f.network.count(f.network.tor(senders[0]), f.network.tor(receivers[0]))
+				paths := f.network.count(f.network.tor(from.hosts[0].id), f.network.tor(to.hosts[0].id))
 				c.Paths, c.PathsMissed = c.Paths+paths, c.PathsMissed+paths-len(visited[s])
 			}
 		}
@@ -50,28 +52,27 @@ func (f *Fleet) coverFrom(a *agent, skip, d time.Duration, visited []map[uint64]
 	var order rotation.Order
 	order.Set(peers)
 	windows, met := make([]uint32, len(peers)), make([]bool, len(peers))
-	rate, visit := f.Plan().Sends(a.id), f.Plan().Assignment(a.id).Visit
+	rate, visit := f.Plan().Sends(a.id), a.plan.Visit
 	var path []topology.LinkID
 	for sent := 0; float64(sent) < rate*(skip+d).Seconds(); {
 		i := order.Next()
 		for range visit {
 			slot := ports.Slot(a.addr, agents[i].addr, windows[i])
+			count, _ := a.shape(agents[i], windows[i])
 			windows[i]++
-			if sent += a.train; slot.Band >= rotation.Long {
-				sent -= a.train - a.train/4
-			}
+			sent += count
 			if float64(sent) < rate*skip.Seconds() {
 				continue
 			}
 			if c.Trains++; !met[i] {
 				met[i], c.PairsMissed = true, c.PairsMissed-1
 			}
-			path = f.network.route(path[:0], a.id, agents[i].id, flowOf(slot.Tuple))
+			path = f.network.route(path[:0], a.id, agents[i].id, flowOf(a.id, agents[i].id, slot.Tuple.SrcPort, slot.Tuple.DstPort))
 			key := uint64(0)
 			for _, l := range path[1 : len(path)-1] {
 				key = rotation.Mix(key + uint64(f.network.Links[l].To))
 			}
-			visited[f.traffic.rackOf[agents[i].id]][key] = true
+			visited[agents[i].rack][key] = true
 		}
 	}
 }
@@ -81,10 +82,17 @@ func (n *network) count(from, tor topology.DeviceID) (paths int) {
 	if from == tor {
 		return 1
 	}
-	for _, l := range n.intact[tor][from] {
+	for _, l := range n.groups[n.intact[n.nodes[tor].index][n.nodes[from].index]] {
 		if n.Parallel(l)[0] == l {
 			paths += n.count(n.Links[l].To, tor)
 		}
 	}
 	return paths
+}
+
+// PrintCoverage writes the coverage of a minute.
+func PrintCoverage(w io.Writer, c Coverage) error {
+	_, err := fmt.Fprintf(w, "One minute's %d trains missed %d of %d paths between racks, and %d of %d pairs of hosts.\n",
+		c.Trains, c.PathsMissed, c.Paths, c.PairsMissed, c.Pairs)
+	return err
 }

@@ -20,107 +20,160 @@ type Fault struct {
 	Delay      time.Duration // holds packets back, and drops nothing
 	LargeOnly  bool
 	TupleShare float64 // harms only this share of five-tuples, if set
+	// Queue makes it a burst of congestion, which delays every train this much and takes a run of probes from half of them.
+	Queue time.Duration
 
 	// The run fills in these.
 	Trains, Probes int
 	First          time.Duration // when the first probe was harmed
+
+	number int // in the order of injection
 }
 
-// Inject schedules a fault.
+const congestedShare = 0.5
+
+// Inject schedules a fault. One that starts within followUpTime misses the follow-ups that are under way.
 func (f *Fleet) Inject(fault Fault) *Fault {
+	fault.number = len(f.injected)
+	f.injected = append(f.injected, &fault)
+	f.At(fault.At-followUpTime, func() { f.faults[fault.Link] = append(f.faults[fault.Link], &fault) })
 	f.At(fault.At, func() {
-		f.faults = append(f.faults, &fault)
-		f.harmNext(&fault)
+		f.harmTrains(&fault)
+		if fault.Rate == 1 && fault.drops() && f.network.HostLink(fault.Link) {
+			f.cutHostLink(&fault)
+		}
 	})
 	f.At(fault.At+fault.For, func() {
-		f.faults = slices.DeleteFunc(f.faults, func(other *Fault) bool { return other == &fault })
+		f.faults[fault.Link] = slices.DeleteFunc(f.faults[fault.Link], func(other *Fault) bool { return other == &fault })
 	})
 	return &fault
 }
 
-// LinkDown schedules the failure of a cable. It drops everything until routes converge, and carries nothing until it is back.
-func (f *Fleet) LinkDown(l topology.LinkID, at, converge, length time.Duration, resilient bool) {
-	f.Inject(Fault{Link: l, At: at, For: converge, Rate: 1})
-	f.Inject(Fault{Link: f.network.Links[l].Reverse, At: at, For: converge, Rate: 1})
-	f.At(at+converge, func() { f.network.setWithdrawn(l, true, resilient) })
-	f.At(at+length, func() { f.network.setWithdrawn(l, false, resilient) })
+// FailSwitch schedules a like fault on every link of a switch, each way.
+func (f *Fleet) FailSwitch(d topology.DeviceID, fault Fault) (faults []*Fault) {
+	for _, fault.Link = range slices.Concat(f.network.Devices[d].In, f.network.Devices[d].Out) {
+		faults = append(faults, f.Inject(fault))
+	}
+	return faults
 }
 
-func (fault *Fault) touches(flow uint64, large bool) bool {
-	return (large || !fault.LargeOnly) &&
+func (fault *Fault) span() span  { return span{fault.At, fault.At + fault.For} }
+func (fault *Fault) drops() bool { return fault.Flip == nil && fault.Delay == 0 }
+
+func (fault *Fault) touches(flow uint64, large bool, now time.Duration) bool {
+	return now >= fault.At && (large || !fault.LargeOnly) &&
 		(fault.TupleShare == 0 || float64(rotation.Mix(flow+1)>>11)/(1<<53) < fault.TupleShare)
 }
 
-// shortestTrain is a quarter of the least that the planner picks.
-const shortestTrain = 8
+// anyOf is the chance that the fault harms a train that it touches.
+func (fault *Fault) anyOf(probes int) float64 {
+	if fault.Queue > 0 {
+		return congestedShare
+	}
+	return anyOf(probes, fault.Rate)
+}
 
-// harmNext schedules the next train that fault may harm. Trains are drawn by their probes, a little too often, and then thinned.
-func (f *Fleet) harmNext(fault *Fault) {
-	drawn := min(fault.Rate, 1.0/shortestTrain)
-	f.after(f.exponential(f.Plan().Load(fault.Link)*drawn), func() {
-		if f.Now() >= fault.At+fault.For {
+// harm draws how many probes the fault takes from a train that it harms.
+func (fault *Fault) harm(random random, probes int) int {
+	if fault.Queue > 0 {
+		return int(math.Pow(float64(probes)/2, random.Float64()))
+	}
+	return random.someOf(probes, fault.Rate)
+}
+
+func (fault *Fault) note(probes int, now time.Duration) {
+	if fault.Trains == 0 {
+		fault.First = now
+	}
+	fault.Trains, fault.Probes = fault.Trains+1, fault.Probes+probes
+}
+
+// eachTrain calls do for a share of the trains that running agents send over a link, until the given time.
+// It draws from all the trains that could cross, and routes them, so it needs to know no link's load.
+func (f *Fleet) eachTrain(l topology.LinkID, share float64, until time.Duration, do func(*train)) {
+	slice := min(tick, until-f.Now())
+	if slice < time.Microsecond {
+		return
+	}
+	f.after(slice, func() { f.eachTrain(l, share, until, do) })
+	perSecond, draw := f.traffic.near(f.random, l, f.agents)
+	var buf [longestPath]topology.LinkID
+	for at := f.random.wait(share * perSecond); at < slice; at += f.random.wait(share * perSecond) {
+		if flow := f.drawFlow(draw()); slices.Contains(flow.path(buf[:0]), l) {
+			f.after(at, func() {
+				t := f.newTrain(flow)
+				if t.send(); t.src.running() && slices.Contains(t.links, l) && f.Now() < until {
+					do(t)
+				}
+			})
+		}
+	}
+}
+
+func (f *Fleet) harmTrains(fault *Fault) {
+	most := fault.anyOf(longestTrain)
+	f.eachTrain(fault.Link, most, fault.At+fault.For, func(t *train) {
+		if !fault.touches(t.hash, t.large, f.Now()) || !f.random.chance(fault.anyOf(t.count)/most) {
 			return
 		}
-		f.harmNext(fault)
-		if f.network.withdrawn[fault.Link] {
-			return
-		}
-		t := f.trainThrough(fault.Link)
-		harmed := 1 - math.Pow(1-fault.Rate, float64(t.count))
-		if !fault.touches(flowOf(t.tuple), t.large) || f.random.Float64() > harmed/(drawn*float64(t.count)) {
-			return
-		}
-		first := int(math.Log(1-f.random.Float64()*harmed) / math.Log1p(-fault.Rate))
-		for t.harmed = 1; first+1 < t.count; first++ {
-			if f.random.Float64() < fault.Rate {
-				t.harmed++
+		if fault.drops() {
+			if f.lose(t, fault) {
+				t.arrive()
 			}
+		} else if f.passes(t.links, t.hash) {
+			harmed := fault.harm(f.random, t.count)
+			fault.note(harmed, f.Now())
+			t.arriveOtherwise(fault, harmed)
 		}
-		if fault.Trains == 0 {
-			fault.First = f.Now()
-		}
-		fault.Trains, fault.Probes = fault.Trains+1, fault.Probes+t.harmed
-		t.flip, t.delay = fault.Flip, fault.Delay
-		t.deliver()
 	})
 }
 
-func (f *Fleet) trainThrough(l topology.LinkID) *train {
-	var buf [8]topology.LinkID
-	for {
-		if t, ok := f.drawTrain(f.traffic.near(f.random, l)); ok && slices.Contains(t.path(buf[:0]), l) {
-			return &t
+// lose has the faults on a train's way drop its probes, and reports whether any did. cause, if not nil, is sure to.
+// Each fault draws its own trains, so a train that an older fault harms too is left to that one.
+// For the same reason a train that is not a retest counts for nothing without a cause.
+func (f *Fleet) lose(t *train, cause *Fault) bool {
+	var buf [4]*Fault
+	harming := buf[:0]
+	for _, l := range t.links {
+		for _, fault := range f.faults[l] {
+			if !fault.drops() || !fault.touches(t.hash, t.large, f.Now()) {
+				continue
+			}
+			if t.queue += fault.Queue; fault == cause || f.random.chance(fault.anyOf(t.count)) {
+				if cause != nil && fault.number < cause.number {
+					return false
+				}
+				harming = append(harming, fault)
+			}
 		}
 	}
-}
-
-// loseBackground schedules the next probe that the healthy fabric may lose.
-func (f *Fleet) loseBackground() {
-	if f.cfg.Background == 0 {
-		return
-	}
-	longest := 0
-	for _, d := range f.cfg.Topology.Devices {
-		longest = max(longest, 2*d.Tier)
-	}
-	var next func()
-	next = func() {
-		f.after(f.exponential(f.traffic.all.total()*f.cfg.Background), next)
-		t, ok := f.drawTrain(f.traffic.any(f.random))
-		for !ok {
-			t, ok = f.drawTrain(f.traffic.any(f.random))
-		}
-		if f.random.IntN(longest) < len(t.path(nil)) {
-			t.harmed = 1
-			t.deliver()
+	for _, fault := range harming {
+		if left := t.count - t.lost; left > 0 && (cause != nil || t.retest) {
+			lost := fault.harm(f.random, max(2, left))
+			lost = min(lost, left)
+			t.lost += lost
+			fault.note(lost, f.Now())
 		}
 	}
-	f.after(0, next)
+	return len(harming) > 0
 }
 
 // passes draws whether one small packet gets over path.
 func (f *Fleet) passes(path []topology.LinkID, flow uint64) bool {
-	return !slices.ContainsFunc(f.faults, func(fault *Fault) bool {
-		return fault.Flip == nil && fault.Delay == 0 && slices.Contains(path, fault.Link) && fault.touches(flow, false) && f.random.Float64() < fault.Rate
-	})
+	for _, l := range path {
+		for _, fault := range f.faults[l] {
+			if fault.drops() && fault.touches(flow, false, f.Now()) && f.random.chance(fault.Rate) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// reaches draws whether a message gets from a device to a host, on a five-tuple of its own.
+func (f *Fleet) reaches(from, to topology.DeviceID) bool {
+	var buf [longestPath]topology.LinkID
+	flow := f.random.Uint64()
+	path := f.network.route(buf[:0], from, to, flow)
+	return len(path) > 0 && f.network.members[path[len(path)-1]].to == to && f.passes(path, flow)
 }

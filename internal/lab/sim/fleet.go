@@ -1,166 +1,158 @@
-// Package sim runs the real planner, ledger, tracer and locator on a simulated fabric, in virtual time.
+// Package sim runs the real planner, tracer and locator on a simulated fabric, in virtual time.
 //
-// A large fleet sends millions of trains a second, and nearly all arrive. So only the harmed ones are
-// simulated: they are drawn at the rates that the plan and the faults imply, and each goes through a ledger
-// with its neighbours. Switches have a hash and reply limits of their own. The same seed gives the same run.
+// A large fleet sends a million trains a second, and nearly all arrive, so only the harmed ones are simulated.
+// They are drawn from what running agents send, and routed by the fabric's own hashes and routes.
+// The locator learns of all that only from heartbeats and reports. The same seed gives the same run.
 package sim
 
 import (
-	"container/heap"
+	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
 
 // Config describes a fleet. Every host must have one address and one ToR.
 type Config struct {
-	Topology *topology.Topology
-	Profile  string
-	Seed     uint64
-	// Background is the loss on the longest paths. Each link loses an equal part.
-	Background float64
+	Topology *topology.Topology `json:"-"`
+	Seed     uint64             `json:"-"`
+
+	// These are as in plan.Options.
+	Profile  string  `json:"profile"`
+	Target   float64 `json:"target"`
+	FollowUp int     `json:"follow_up"`
+	// Threshold is the locator's. Zero is its default.
+	Threshold float64 `json:"threshold"`
+
+	// Background is the mean loss on the longest paths.
+	Background float64 `json:"background"`
+	// Uneven is the standard deviation of the logarithm of the links' parts of it.
+	Uneven float64 `json:"uneven"`
+	// Imbalance is the most by which a link's weight in its ECMP groups is off 1.
+	Imbalance float64 `json:"imbalance"`
+	Trouble   Trouble `json:"trouble"`
+
 	// Mute are switches that never answer traces.
-	Mute []string
+	Mute []string `json:"-"`
 	// Believed is the topology that the locator is given, if it is not the true one. It must have the same hosts.
-	Believed *topology.Topology
+	Believed *topology.Topology `json:"-"`
+}
+
+func (c *Config) check() error {
+	switch {
+	case !(c.Background >= 0 && c.Background <= 0.01):
+		return fmt.Errorf("background loss %g is not between 0 and 0.01", c.Background)
+	case !(c.Uneven >= 0 && c.Uneven <= 3):
+		return fmt.Errorf("unevenness %g is not between 0 and 3", c.Uneven)
+	case !(c.Imbalance >= 0 && c.Imbalance <= 0.9):
+		return fmt.Errorf("imbalance %g is not between 0 and 0.9", c.Imbalance)
+	case !(c.Threshold >= 0):
+		return fmt.Errorf("the threshold is %g; it must be positive", c.Threshold)
+	}
+	for _, d := range c.Topology.Devices {
+		if d.Host && (len(d.Addrs) != 1 || len(d.Out) != 1 || c.Topology.Devices[c.Topology.Links[d.Out[0]].To].Host) || len(d.Addrs) == 0 {
+			return fmt.Errorf("%s: the simulation needs one address and one cable to a switch on each host, and an address on each switch", d.Name)
+		}
+	}
+	return c.Trouble.check()
 }
 
 // Fleet is agents, a fabric and a collector.
 type Fleet struct {
-	// Saved is every version of every finding, in order.
-	Saved []Version
+	clock
+	collector
 
-	cfg       Config
-	random    *rand.Rand
-	now       api.Instant
-	events    events
-	scheduled uint64
-	network   *network
-	traffic   *traffic
-	agents    []*agent // by device
-	faults    []*Fault // those that are on
+	cfg        Config
+	random     random
+	network    *network
+	traffic    *traffic
+	background background
+	agents     []*agent // by device
+	hosts      []*agent
 
-	interval time.Duration // between an agent's heartbeats
-	locator  *locate.Locator
-	seq      uint64
-	log      []*api.SavedReport // the latest, for the next leader
-	err      error
+	faults   [][]*Fault // by link: those that have not ended, oldest first
+	injected []*Fault
+	outages  map[topology.LinkID][]span // when routes avoided a link
+	rerouted int                        // cables that Trouble has taken out for now
+
+	cost Cost
+	err  error
 }
 
-// Version is a finding as it was saved at some time.
-type Version struct {
-	api.Finding
-	At time.Duration
-}
+// span is a stretch of the time since the agents started.
+type span struct{ from, until time.Duration }
 
-const (
-	// origin is when agents start probing. Times in this package's API count from it.
-	origin    api.Instant = 1000e6
-	stepEvery             = 50 * time.Millisecond
-	// commitTime covers an agent's spool and a round of replication.
-	commitTime = 10 * time.Millisecond
-)
+func (s span) overlaps(t span) bool { return s.from <= t.until && t.from <= s.until }
+
+// origin is when agents start probing. Times in this package's API count from it.
+const origin api.Instant = 1000e6
 
 var wallOrigin = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // New starts a fleet that knows nothing of its background loss yet.
 func New(cfg Config) (*Fleet, error) {
-	if cfg.Background < 0 || cfg.Background > 0.01 {
-		return nil, fmt.Errorf("background loss %g is not between 0 and 0.01", cfg.Background)
+	if err := cfg.check(); err != nil {
+		return nil, err
 	}
-	for _, d := range cfg.Topology.Devices {
-		if d.Host && (len(d.Addrs) != 1 || len(d.Out) != 1) || len(d.Addrs) == 0 {
-			return nil, fmt.Errorf("%s: the simulation needs one address and one cable on each host, and an address on each switch", d.Name)
-		}
+	t := cfg.Topology
+	f := &Fleet{
+		clock: newClock(), cfg: cfg, random: newRandom(cfg.Seed, 0), outages: map[topology.LinkID][]span{},
+		agents: make([]*agent, len(t.Devices)), faults: make([][]*Fault, len(t.Links)),
 	}
-	f := &Fleet{cfg: cfg, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: origin}
 	f.network = newNetwork(cfg, f.random)
-	f.agents = make([]*agent, len(cfg.Topology.Devices))
-	hosts := 0
-	for id, d := range cfg.Topology.Devices {
+	f.background = newBackground(cfg, f.random)
+	for id, d := range t.Devices {
 		if d.Host {
-			hosts++
 			f.agents[id] = f.newAgent(topology.DeviceID(id))
+			f.hosts = append(f.hosts, f.agents[id])
 		}
 	}
 	if f.replan(0); f.err != nil {
 		return nil, f.err
 	}
-	f.interval = heartbeatInterval(hosts)
-	f.Failover()
-	for _, a := range f.agents {
-		if a != nil {
-			a.start()
-		}
+	f.startCollector()
+	for _, a := range f.hosts {
+		a.start()
 	}
-	f.every(stepEvery, f.step)
-	f.every(time.Second, f.followBackground)
 	f.loseBackground()
-	return f, nil
+	f.makeTrouble()
+	return f, f.err
 }
-
-// Now is the time since the agents started.
-func (f *Fleet) Now() time.Duration { return f.now.Sub(origin) }
-
-// Locator is the leader's.
-func (f *Fleet) Locator() *locate.Locator { return f.locator }
 
 // Plan is the one that the agents follow.
 func (f *Fleet) Plan() *plan.Plan { return f.traffic.plan }
 
 // Run lets time pass until the given time.
 func (f *Fleet) Run(until time.Duration) error {
-	for f.err == nil && f.events[0].at <= origin.Add(until) {
-		e := heap.Pop(&f.events).(event)
-		f.now = e.at
-		e.do()
-	}
-	f.now = origin.Add(until)
+	f.runUntil(origin.Add(until))
 	return f.err
 }
 
-// At schedules do.
-func (f *Fleet) At(t time.Duration, do func()) { f.after(t-f.Now(), do) }
-
-func (f *Fleet) after(d time.Duration, do func()) {
-	f.scheduled++
-	heap.Push(&f.events, event{f.now.Add(max(d, 0)), f.scheduled, do})
+func (f *Fleet) replan(background float64) {
+	p, err := plan.New(f.cfg.Topology, plan.Options{Profile: f.cfg.Profile, Background: background, Target: f.cfg.Target, FollowUp: f.cfg.FollowUp})
+	if f.err = cmp.Or(f.err, err); err != nil {
+		return
+	}
+	if f.traffic, f.err = newTraffic(p, f.network, f.hosts); f.err != nil {
+		return
+	}
+	for _, a := range f.hosts {
+		a.assign(&f.traffic.racks[a.rack].assignment)
+	}
 }
 
-func (f *Fleet) every(d time.Duration, do func()) {
-	f.after(d, func() {
-		do()
-		f.every(d, do)
-	})
+// TrueTime converts a reading of the named host's clock.
+func (f *Fleet) TrueTime(host string, wall time.Time) time.Duration {
+	id, _ := f.cfg.Topology.Named(host)
+	return wall.Sub(f.agents[id].wall(origin))
 }
 
-// exponential draws the wait for an event that happens perSecond times a second.
-func (f *Fleet) exponential(perSecond float64) time.Duration {
-	return time.Duration(min(f.random.ExpFloat64()/perSecond, 1e6) * float64(time.Second))
-}
-
-type event struct {
-	at    api.Instant
-	order uint64 // among those of the same instant
-	do    func()
-}
-
-type events []event
-
-func (e events) Len() int { return len(e) }
-func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
-}
-func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
-func (e *events) Push(v any)   { *e = append(*e, v.(event)) }
-
-func (e *events) Pop() any {
-	last := (*e)[len(*e)-1]
-	*e = (*e)[:len(*e)-1]
-	return last
+// Path returns the links that a five-tuple crosses now.
+func (f *Fleet) Path(t api.Tuple) []topology.LinkID {
+	src, _ := f.network.Owner(t.Src)
+	dst, _ := f.network.Owner(t.Dst)
+	return f.network.route(nil, src, dst, flowOf(src, dst, t.SrcPort, t.DstPort))
 }

@@ -1,7 +1,8 @@
 package sim
 
 import (
-	"math/rand/v2"
+	"encoding/binary"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,112 +15,163 @@ import (
 )
 
 // network forwards packets on shortest paths, and limits the switches' replies.
+// Routing is most of the simulation's work, so its tables are small and flat.
 type network struct {
 	*topology.Topology
-	seeds     []uint64 // by device
-	mute      []bool
-	withdrawn map[topology.LinkID]bool
+	nodes     []node              // by device
+	members   []member            // by link
+	switches  []topology.DeviceID // by node.index
 	resilient bool
-	// next[tor][switch] are the links that lead towards that ToR. intact is the same with no link withdrawn.
-	next, intact [][][]topology.LinkID
+	// next[tor][switch], both by index, is the ECMP group that leads towards that ToR. intact is the same with no link withdrawn.
+	next, intact [][]int32
+	groups       [][]topology.LinkID
+	groupNumbers map[string]int32
 
-	replies []*rate.Limiter // by switch
-	askers  map[[2]topology.DeviceID]*rate.Limiter
+	mute    []bool
+	replies []*rate.Limiter // by device
+	// askers is when a switch will have its whole burst of replies for a host again.
+	askers map[[2]topology.DeviceID]api.Instant
+}
+
+type node struct {
+	seed     uint64
+	index    int32           // among the switches; for a host, its ToR's
+	up, down topology.LinkID // of a host, or else -1
+}
+
+// member is a link as a member of ECMP groups.
+type member struct {
+	to        topology.DeviceID
+	weight    uint16 // the share, of 1<<16, of the flows hashed to it that it keeps
+	withdrawn bool
 }
 
 // A switch answers as a Juniper does in all, and each asker as Linux does.
 const (
 	switchRate, switchBurst = 500, 100
-	askerRate, askerBurst   = 1, 6
+	askerEvery, askerBurst  = time.Second, 6
 )
 
-func newNetwork(cfg Config, random *rand.Rand) *network {
+// longestPath is room for the links of a path, which spares most an allocation.
+const longestPath = 8
+
+func newNetwork(cfg Config, random random) *network {
 	t := cfg.Topology
-	n := &network{
-		Topology: t, withdrawn: map[topology.LinkID]bool{}, askers: map[[2]topology.DeviceID]*rate.Limiter{},
-		intact: make([][][]topology.LinkID, len(t.Devices)),
-	}
-	for _, d := range t.Devices {
-		n.seeds = append(n.seeds, random.Uint64())
-		n.mute = append(n.mute, slices.Contains(cfg.Mute, d.Name))
-		n.replies = append(n.replies, rate.NewLimiter(switchRate, switchBurst))
+	n := &network{Topology: t, askers: map[[2]topology.DeviceID]api.Instant{}, groupNumbers: map[string]int32{}}
+	for _, l := range t.Links {
+		weight := (1 + cfg.Imbalance*(2*random.Float64()-1)) / (1 + cfg.Imbalance)
+		n.members = append(n.members, member{to: l.To, weight: uint16(weight * (1<<16 - 1))})
 	}
 	for id, d := range t.Devices {
-		if d.Tier == 1 {
-			n.intact[id] = n.towards(topology.DeviceID(id))
+		n.nodes = append(n.nodes, node{random.Uint64(), int32(len(n.switches)), -1, -1})
+		n.mute = append(n.mute, slices.Contains(cfg.Mute, d.Name))
+		n.replies = append(n.replies, rate.NewLimiter(switchRate, switchBurst))
+		if !d.Host {
+			n.switches = append(n.switches, topology.DeviceID(id))
 		}
 	}
-	n.next = slices.Clone(n.intact)
+	for id, d := range t.Devices {
+		if host := &n.nodes[id]; d.Host {
+			host.index, host.up, host.down = n.nodes[t.Links[d.Out[0]].To].index, d.Out[0], d.In[0]
+		}
+	}
+	n.converge()
+	n.intact = n.next
 	return n
 }
 
-// towards keeps to the intact fabric's shortest paths, less the links that are withdrawn or lead nowhere.
-func (n *network) towards(tor topology.DeviceID) [][]topology.LinkID {
-	next := make([][]topology.LinkID, len(n.Devices))
-	for queue := []topology.DeviceID{tor}; len(queue) > 0; queue = queue[1:] {
-		for _, out := range n.Trunks(queue[0]) {
-			from, in := n.Links[out].To, n.Links[out].Reverse
-			if n.withdrawn[in] || n.Distance(from, tor) != n.Distance(queue[0], tor)+1 {
-				continue
-			}
-			if next[from] == nil {
-				queue = append(queue, from)
-			}
-			next[from] = append(next[from], in)
+func (n *network) tor(host topology.DeviceID) topology.DeviceID {
+	return n.switches[n.nodes[host].index]
+}
+
+func (n *network) converge() {
+	n.next = make([][]int32, len(n.switches))
+	for i, d := range n.switches {
+		if n.Devices[d].Tier == 1 {
+			n.next[i] = n.towards(d)
 		}
 	}
-	return next
+}
+
+// towards keeps to the intact fabric's shortest paths, less the links that are withdrawn or lead nowhere.
+func (n *network) towards(tor topology.DeviceID) (numbers []int32) {
+	groups := make([][]topology.LinkID, len(n.switches))
+	for queue := []topology.DeviceID{tor}; len(queue) > 0; queue = queue[1:] {
+		further := n.Distance(queue[0], tor) + 1
+		for _, out := range n.Trunks(queue[0]) {
+			from, in := n.Links[out].To, n.Links[out].Reverse
+			if n.members[in].withdrawn || n.Distance(from, tor) != further {
+				continue
+			}
+			group := &groups[n.nodes[from].index]
+			if *group == nil {
+				queue = append(queue, from)
+			}
+			*group = append(*group, in)
+		}
+	}
+	var key []byte
+	for _, group := range groups {
+		slices.Sort(group) // so that a group that keeps its members keeps its flows
+		key, _ = binary.Append(key[:0], binary.NativeEndian, group)
+		number, known := n.groupNumbers[string(key)]
+		if !known {
+			number = int32(len(n.groups))
+			n.groupNumbers[string(key)], n.groups = number, append(n.groups, group)
+		}
+		numbers = append(numbers, number)
+	}
+	return numbers
 }
 
 func (n *network) setWithdrawn(l topology.LinkID, withdrawn, resilient bool) {
-	n.withdrawn[l], n.withdrawn[n.Links[l].Reverse], n.resilient = withdrawn, withdrawn, resilient
-	for tor := range n.next {
-		if n.next[tor] != nil {
-			n.next[tor] = n.towards(topology.DeviceID(tor))
-		}
-	}
+	n.members[l].withdrawn, n.members[n.Links[l].Reverse].withdrawn, n.resilient = withdrawn, withdrawn, resilient
+	n.converge()
 }
 
-func (n *network) tor(host topology.DeviceID) topology.DeviceID {
-	return n.Links[n.Devices[host].Out[0]].To
+func flowOf(src, dst topology.DeviceID, srcPort, dstPort uint16) uint64 {
+	return rotation.Mix(uint64(src)<<32|uint64(dst)) + uint64(srcPort)<<16 + uint64(dstPort)
 }
 
-func flowOf(t api.Tuple) uint64 {
-	src, dst := t.Src.As16(), t.Dst.As16()
-	flow := uint64(t.SrcPort)<<16 | uint64(t.DstPort)
-	for i := 12; i < 16; i++ {
-		flow = flow*0x9e3779b97f4a7c15 + uint64(src[i])<<8 + uint64(dst[i])
-	}
-	return flow
-}
-
-// route appends to path the links that a flow takes from a device to a host.
+// route appends to path the links that a flow takes from a device to a host. It ends early where a switch has no route.
 func (n *network) route(path []topology.LinkID, from, to topology.DeviceID, flow uint64) []topology.LinkID {
-	if n.Devices[from].Host {
-		path, from = append(path, n.Devices[from].Out[0]), n.tor(from)
+	at, dst := &n.nodes[from], &n.nodes[to]
+	if at.up >= 0 {
+		path, at = append(path, at.up), &n.nodes[n.switches[at.index]]
 	}
-	for tor := n.tor(to); from != tor; {
-		group, hash := n.next[tor][from], rotation.Mix(flow^n.seeds[from])
+	for at.index != dst.index {
+		group := n.groups[n.next[dst.index][at.index]]
 		if len(group) == 0 {
 			return path
 		}
-		l := group[hash%uint64(len(group))]
-		if all := n.intact[tor][from]; n.resilient && len(group) < len(all) {
-			if l = all[hash%uint64(len(all))]; !slices.Contains(group, l) {
-				l = group[rotation.Mix(hash)%uint64(len(group))]
+		buckets := group
+		if n.resilient {
+			buckets = n.groups[n.intact[dst.index][at.index]]
+		}
+		for hash := rotation.Mix(flow ^ at.seed); ; hash = rotation.Mix(hash + 1) {
+			l := buckets[(hash>>32)*uint64(len(buckets))>>32]
+			if uint16(hash) <= n.members[l].weight && (len(buckets) == len(group) || slices.Contains(group, l)) {
+				path, at = append(path, l), &n.nodes[n.members[l].to]
+				break
 			}
 		}
-		path, from = append(path, l), n.Links[l].To
 	}
-	return append(path, n.Devices[to].In[0])
+	return append(path, dst.down)
 }
 
 // reply returns the address that a switch answers a trace from, if it answers.
 func (n *network) reply(by, asker topology.DeviceID, now api.Instant) (netip.Addr, bool) {
-	pair, at := [2]topology.DeviceID{by, asker}, time.UnixMicro(int64(now))
-	if n.askers[pair] == nil {
-		n.askers[pair] = rate.NewLimiter(askerRate, askerBurst)
+	pair := [2]topology.DeviceID{by, asker}
+	full := max(n.askers[pair], now).Add(askerEvery)
+	if n.mute[by] || full.Sub(now) > askerBurst*askerEvery {
+		return netip.Addr{}, false
 	}
+	n.askers[pair] = full
 	addrs := n.Devices[by].Addrs
-	return addrs[int(asker)%len(addrs)], !n.mute[by] && n.askers[pair].AllowN(at, 1) && n.replies[by].AllowN(at, 1)
+	return addrs[int(asker)%len(addrs)], n.replies[by].AllowN(now.Time(), 1)
+}
+
+// forgetAskers drops the limits that are as good as new.
+func (n *network) forgetAskers(now api.Instant) {
+	maps.DeleteFunc(n.askers, func(_ [2]topology.DeviceID, full api.Instant) bool { return full <= now })
 }

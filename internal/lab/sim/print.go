@@ -4,29 +4,89 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"reflect"
+	"slices"
+	"strings"
 	"text/tabwriter"
 )
 
 // Row is a campaign with its result.
 type Row struct {
-	Campaign
+	Campaign Campaign `json:"campaign"`
 	*Result
 }
 
-// Print writes rows as a table.
-func Print(w io.Writer, rows []Row) error {
-	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(t, "BACKGROUND\tMEASURED\tPORT RATE\tLOSS\tFOR\tFAULTS\tNAMED\tSHORTLISTED\tP50\tP99\tFALSE BLAMES\tFALSE FINDINGS\tREPEATS\tFLEET-DAYS\tFIRST LOSS <50ms\tP99\tONSET <50ms\tBOUNDED")
+// Sum adds up the rows of like campaigns. They must have come from JSON, which leaves out seeds and sizes.
+func Sum(rows []Row) (sums []Row) {
 	for _, r := range rows {
-		fmt.Fprintf(t, "%g\t%.2g\t%.0f\t%g%%\t%s\t%d\t%s\t%d\t%s\t%s\t%d\t%d\t%d\t%.3f\t%s\t%s\t%s\t%s\n",
-			r.Background, r.Measured, r.Target, 100*r.Rate, r.For, r.Result.Faults,
-			percent(float64(r.Named)/float64(r.Result.Faults)), r.Shortlisted,
-			figure("%.2fs", r.Seconds.Quantile(0.5)), figure("%.2fs", r.Seconds.Quantile(0.99)),
-			r.FalseBlames, r.FalseFindings, r.Repeats, r.FleetDays,
-			percent(r.FirstLossError.Within(50)), figure("%.0fms", r.FirstLossError.Quantile(0.99)),
-			percent(r.OnsetError.Within(50)), percent(float64(r.OnsetsBounded)/float64(r.Named)))
+		i := slices.IndexFunc(sums, func(sum Row) bool { return reflect.DeepEqual(sum.Campaign, r.Campaign) })
+		if i < 0 {
+			i, sums = len(sums), append(sums, Row{r.Campaign, &Result{}})
+		}
+		if r.Result != nil {
+			sums[i].Add(r.Result)
+		}
+	}
+	return sums
+}
+
+// cells returns the headings and the values of a row, in turn.
+func (r Row) cells() []any {
+	c, cost := r.Campaign, &r.Cost
+	timed := r.OnsetError.Total(math.MaxInt)
+	cells := []any{
+		"background", c.Background, "measured", figure("%.2g", cost.Background/cost.Seconds),
+		"uneven", c.Uneven, "threshold", orDefault(c.Threshold), "follow-up", orDefault(float64(c.FollowUp)),
+		"probes/s per port", figure("%.0f", cost.PerPort()), "of those, follow-ups", percent(cost.Retests / (cost.Probes + cost.Retests)),
+		"loss", fmt.Sprintf("%g%%", 100*c.Rate), "for", c.For,
+		"faults due", r.Counts[Due], "excused", r.Counts[Excused],
+		"named", percent(r.Share(Named, Due)), "shortlisted", r.Counts[Shortlisted],
+		"p50", figure("%.2fs", r.Seconds(0.5)), "p99", figure("%.2fs", r.Seconds(0.99)),
+		"findings per fault", figure("%.3f", r.Share(Findings, Named)), "loss in 95% range", percent(r.Share(InRange, Named)),
+		"first loss within 50 ms", percent(float64(r.FirstLossError.Total(50)) / float64(timed)),
+		"first loss, p99", figure("%.0fms", r.FirstLossError.Quantile(0.99, timed)),
+		"onset within 50 ms", percent(float64(r.OnsetError.Total(50)) / float64(timed)), "onset bounded", percent(r.Share(Bounded, Named)),
+	}
+	for _, count := range wrongs {
+		cells = append(cells, strings.ReplaceAll(string(count), "_", " "), r.Counts[count])
+	}
+	return append(cells,
+		"fleet-hours", figure("%.2f", cost.Seconds/3600), "hits/s", figure("%.0f", cost.Hits/cost.Seconds),
+		"trace probes/s", figure("%.0f", cost.Traces/cost.Seconds), "answered", percent(cost.Replies/cost.Traces),
+		"locator, of a core", percent(cost.LocatorSeconds/cost.Seconds), "its longest call", figure("%.0fms", 1000*cost.LongestCall))
+}
+
+// Print writes a table with a column for each row of results, and then their notes.
+func Print(w io.Writer, rows []Row) error {
+	var lines []string
+	for _, r := range rows {
+		for i, cell := range slices.Collect(slices.Chunk(r.cells(), 2)) {
+			if i == len(lines) {
+				lines = append(lines, fmt.Sprint(cell[0]))
+			}
+			lines[i] += fmt.Sprint("\t", cell[1])
+		}
+	}
+	for i, r := range rows {
+		for _, n := range r.Notes {
+			lines = append(lines, fmt.Sprintf("column %d, --seed %d --only %d: %s", i+1, n.Seed, n.Fleet, n.Text))
+		}
+	}
+	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, line := range lines {
+		fmt.Fprintln(t, line)
 	}
 	return t.Flush()
+}
+
+func orDefault(v float64) any {
+	switch {
+	case v == 0:
+		return "default"
+	case v < 0:
+		return "none"
+	}
+	return v
 }
 
 func percent(share float64) string { return figure("%.2f%%", 100*share) }

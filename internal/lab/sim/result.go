@@ -1,126 +1,118 @@
 package sim
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
-
-	"dropsight/internal/api"
 )
 
-// Result is what a campaign measured. Times are in seconds, and errors in milliseconds.
+// Result is what a campaign measured. Those of like campaigns add up.
 type Result struct {
-	Target      float64 `json:"target"`     // probes/s per port that the plan settled on
-	Measured    float64 `json:"background"` // as the locator measured it
-	FleetDays   float64 `json:"fleet_days"`
-	Faults      int     `json:"faults"`
-	Named       int     `json:"named"` // within Deadline: the link, or just the links that nothing can tell from it
-	Shortlisted int     `json:"shortlisted"`
-	// FalseBlames are findings that named a link without a fault, or that were reopened without one.
-	// FalseFindings are findings of any kind that never listed a faulty link.
-	// Repeats are further findings that named the same fault.
-	FalseBlames   int `json:"false_blames"`
-	FalseFindings int `json:"false_findings"`
-	Repeats       int `json:"repeats"`
-
-	// Seconds has an entry for every fault, which is infinite for a miss. The errors have one for every fault named.
-	Seconds        Sample `json:"-"`
-	FirstLossError Sample `json:"-"`
-	OnsetError     Sample `json:"-"`
-	// OnsetsBounded counts the named faults whose onset_earliest was no later than their switch-on.
-	OnsetsBounded int `json:"onsets_bounded"`
+	Counts map[Count]int `json:"counts"`
+	// Wait has an entry for every fault that was named in time, as do the errors unless its finding has no witness.
+	Wait           Histogram `json:"wait_ms"`
+	FirstLossError Histogram `json:"first_loss_error_ms"`
+	OnsetError     Histogram `json:"onset_error_ms"`
+	Cost           Cost      `json:"cost"` // after the warm-up
+	// Notes describe the first misses and wrong findings of each fleet.
+	Notes []Note `json:"notes"`
 }
 
-// Sample is a list of measurements.
-type Sample []float64
+// Count is something that a Result counts.
+type Count string
 
-// Quantile is the least value that a share q of the sample does not exceed.
-func (s Sample) Quantile(q float64) float64 {
-	if len(s) == 0 {
+// Of faults.
+const (
+	Due Count = "due"
+	// Excused faults were on a link that routes avoided, or whose host was in trouble. No other count has them.
+	Excused Count = "excused"
+	// Named by Deadline, and as critical if the loss is: the link, or just the links that nothing can tell from it.
+	Named       Count = "named"
+	Shortlisted Count = "shortlisted" // not named, but among a finding's suspects
+	Findings    Count = "findings"    // that named a due fault
+	InRange     Count = "in_range"    // named, and the finding's 95% range holds the true loss
+	Bounded     Count = "bounded"     // named, and onset_earliest is no later than the switch-on
+)
+
+// Of findings that no fault at the same time and place explains. Each has the first of these that fits any of its versions.
+const (
+	// FalseBlames name a link or switch that loses nothing, or as critical a link that loses under half of what is.
+	FalseBlames Count = "false_blames"
+	// FalseFindings list only healthy links, or a healthy host, or are about no place at a time without a fault.
+	FalseFindings Count = "false_findings"
+	// BurstsPaged take a burst of congestion for a critical fault.
+	BurstsPaged Count = "bursts_paged"
+	// Overgraded are critical, for a healthy link that loses over half of what is.
+	Overgraded Count = "overgraded"
+	// NeedlessWarnings name a healthy link that loses something, but under twice the mean.
+	NeedlessWarnings Count = "needless_warnings"
+	Unlocated        Count = "unlocated" // about no place, at the time of some fault
+	// Warnings name a healthy link that loses more, or one that was congested.
+	Warnings Count = "warnings"
+)
+
+var wrongs = []Count{FalseBlames, FalseFindings, BurstsPaged, Overgraded, NeedlessWarnings, Unlocated, Warnings}
+
+// Note is a miss or a wrong finding, and where to see it again.
+type Note struct {
+	Seed  uint64 `json:"seed"`
+	Fleet int    `json:"fleet"`
+	Text  string `json:"text"`
+}
+
+// Add adds another result to r.
+func (r *Result) Add(other *Result) {
+	addUp(&r.Counts, other.Counts)
+	addUp(&r.Wait, other.Wait)
+	addUp(&r.FirstLossError, other.FirstLossError)
+	addUp(&r.OnsetError, other.OnsetError)
+	r.Cost.add(other.Cost)
+	r.Notes = append(r.Notes, other.Notes...)
+}
+
+func addUp[M ~map[K]int, K comparable](sum *M, more M) {
+	if *sum == nil {
+		*sum = M{}
+	}
+	for key, n := range more {
+		(*sum)[key] += n
+	}
+}
+
+// Share is a count of faults, as a share of another.
+func (r *Result) Share(part, whole Count) float64 {
+	return float64(r.Counts[part]) / float64(r.Counts[whole])
+}
+
+// Seconds is the time within which a share q of the due faults were named. A miss counts as infinite.
+func (r *Result) Seconds(q float64) float64 { return r.Wait.Quantile(q, r.Counts[Due]) / 1000 }
+
+// Histogram counts times by their milliseconds, rounded up to ten.
+type Histogram map[int]int
+
+func (h Histogram) add(d time.Duration) { h[10*int(math.Ceil(100*d.Seconds()))]++ }
+
+// Total is the number of entries of at most limit ms.
+func (h Histogram) Total(limit int) (n int) {
+	for ms, count := range h {
+		if ms <= limit {
+			n += count
+		}
+	}
+	return n
+}
+
+// Quantile is the least value that a share q of n entries do not exceed. Those that h lacks are infinite.
+func (h Histogram) Quantile(q float64, n int) float64 {
+	if n == 0 {
 		return math.NaN()
 	}
-	return slices.Sorted(slices.Values(s))[max(int(math.Ceil(q*float64(len(s))))-1, 0)]
-}
-
-// Within is the share of the sample that is at most limit.
-func (s Sample) Within(limit float64) float64 {
-	return float64(len(slices.DeleteFunc(slices.Clone(s), func(v float64) bool { return v > limit }))) / float64(len(s))
-}
-
-// explains reports whether the fault accounts for v. A finding that has been reopened needs a fault behind its latest evidence.
-func (fault *Fault) explains(v Version, reopened bool) bool {
-	// A neighbour's hits can stretch a finding a little. The quiet that closes one is longer than this.
-	const overrun = 5 * time.Second
-	from, until, end := v.From.Sub(origin), v.Until.Sub(origin), fault.At+fault.For
-	return fault.At <= min(v.At, until) && from <= end+time.Second && (!reopened || until <= end+overrun)
-}
-
-func (r *Result) score(f *Fleet, faults []*Fault) {
-	r.Target, r.FleetDays, r.Faults = max(r.Target, f.Plan().Target), r.FleetDays+f.Now().Hours()/24, r.Faults+len(faults)
-	byLink := map[api.Link][]*Fault{}
-	for _, fault := range faults {
-		link := f.cfg.Topology.API(fault.Link)
-		byLink[link] = append(byLink[link], fault)
-	}
-	closed, reopened := map[string]bool{}, map[string]bool{}
-	behind := func(v Version, link api.Link) *Fault {
-		i := slices.IndexFunc(byLink[link], func(fault *Fault) bool { return fault.explains(v, reopened[v.ID]) })
-		if i < 0 {
-			return nil
-		}
-		return byLink[link][i]
-	}
-	named, listed := map[*Fault][]Version{}, map[*Fault]bool{}
-	all, founded, blamed := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	for _, v := range f.Saved {
-		all[v.ID] = true
-		closed[v.ID] = closed[v.ID] || v.State == api.Closed
-		reopened[v.ID] = reopened[v.ID] || closed[v.ID] && v.State == api.Open
-		for _, link := range v.Suspects {
-			if fault := behind(v, link); fault != nil {
-				listed[fault], founded[v.ID] = true, true
-				if len(v.Suspects) > 1 && len(v.Suspects) == len(f.cfg.Topology.Twins(fault.Link)) {
-					named[fault] = append(named[fault], v)
-				}
-			}
-		}
-		if v.Link == nil {
-			continue
-		}
-		if fault := behind(v, *v.Link); fault != nil {
-			named[fault], founded[v.ID] = append(named[fault], v), true
-		} else {
-			blamed[v.ID] = true
+	left := int(math.Ceil(q * float64(n)))
+	for _, ms := range slices.Sorted(maps.Keys(h)) {
+		if left -= h[ms]; left <= 0 {
+			return float64(ms)
 		}
 	}
-	r.FalseBlames += len(blamed)
-	r.FalseFindings += len(all) - len(founded)
-	for _, fault := range faults {
-		r.scoreFault(f, fault, named[fault], listed[fault])
-	}
-}
-
-func (r *Result) scoreFault(f *Fleet, fault *Fault, versions []Version, listed bool) {
-	if len(versions) == 0 || versions[0].At-fault.At > Deadline+max(fault.For-2*time.Second, 0) {
-		r.Seconds = append(r.Seconds, math.Inf(1))
-		if listed {
-			r.Shortlisted++
-		}
-		return
-	}
-	r.Named++
-	r.Seconds = append(r.Seconds, (versions[0].At - fault.At).Seconds())
-	if slices.ContainsFunc(versions, func(v Version) bool { return v.ID != versions[0].ID }) {
-		r.Repeats++
-	}
-	versions = slices.DeleteFunc(versions, func(v Version) bool { return len(v.Witnesses) == 0 }) // withdrawn
-	w := versions[len(versions)-1].Witnesses[0]
-	errorOf := func(got time.Time, want time.Duration) float64 {
-		return (f.TrueTime(w.Receiver, got) - want).Abs().Seconds() * 1000
-	}
-	r.FirstLossError = append(r.FirstLossError, errorOf(w.FirstLoss, fault.First))
-	r.OnsetError = append(r.OnsetError, errorOf(w.Onset, fault.At))
-	if f.TrueTime(w.Receiver, w.OnsetEarliest) <= fault.At {
-		r.OnsetsBounded++
-	}
+	return math.Inf(1)
 }

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"encoding/json"
+	"fmt"
 	"math"
 	"reflect"
 	"testing"
@@ -34,76 +36,69 @@ func fleet(t testing.TB, cfg Config) *Fleet {
 	return f
 }
 
-func TestFaultsHarmTheirShareOfThePlannedLoad(t *testing.T) {
-	topo := build(t, small)
-	for _, rate := range []float64{0.001, 0.3} {
-		f := fleet(t, Config{Topology: topo})
-		length := time.Duration(0.005/rate*float64(time.Second)) + time.Second
-		var faults []*Fault
-		for l := 0; l < len(topo.Links); l += 41 {
-			faults = append(faults, f.Inject(Fault{Link: topology.LinkID(l), For: length, Rate: rate}))
-		}
-		if err := f.Run(length); err != nil {
-			t.Fatal(err)
-		}
-		for _, fault := range faults {
-			want := rate * f.Plan().Load(fault.Link) * length.Seconds()
-			if got := float64(fault.Probes); math.Abs(got-want) > want/4 {
-				t.Errorf("%s at %g: %g probes harmed, want about %.0f", topo.API(fault.Link), rate, got, want)
-			}
-		}
+func run(t testing.TB, f *Fleet, until time.Duration) {
+	t.Helper()
+	if err := f.Run(until); err != nil {
+		t.Fatal(err)
 	}
 }
 
-func TestCampaign(t *testing.T) {
-	c := Campaign{Config: Config{Topology: build(t, small), Seed: 3}, Fleets: 2, Faults: 60, Rate: 0.0003, For: 2 * time.Second, Every: 2 * time.Second}
-	got, err := c.Run(t.Context())
+func seeds(t *testing.T, test func(t *testing.T, seed uint64)) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { test(t, seed) })
+	}
+}
+
+func floorFaults(t *testing.T, seed uint64) Campaign {
+	return Campaign{
+		Config: Config{Topology: build(t, small), Seed: seed},
+		Fleets: 2, Faults: 30, Rate: 0.0003, For: 2 * time.Second, Every: 2 * time.Second, WarmUp: 20 * time.Second,
+	}
+}
+
+func campaign(t *testing.T, c Campaign) *Result {
+	t.Helper()
+	r, err := c.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got.Named != 60 || got.FalseBlames+got.FalseFindings+got.Repeats != 0 || got.Seconds.Quantile(0.5) > 4 || got.FirstLossError.Within(50) < 0.95 {
-		t.Errorf("got %+v", got)
-	}
-	again, _ := c.Run(t.Context())
-	if !reflect.DeepEqual(got, again) {
-		t.Error("the same seed gave another result")
-	}
-
-	c.Rate = 1e-6
-	if got, _ = c.Run(t.Context()); got.Named != 0 || !math.IsInf(got.Seconds.Quantile(0.5), 1) {
-		t.Errorf("faults that hit next to nothing should be misses: %+v", got)
-	}
+	r.Cost.LocatorSeconds, r.Cost.LongestCall = 0, 0
+	return r
 }
 
-func TestScoreCountsAWrongLink(t *testing.T) {
-	f := fleet(t, Config{Topology: build(t, small)})
-	fault := f.Inject(Fault{Link: 0, At: time.Second, For: 2 * time.Second, Rate: 0.001})
-	if err := f.Run(10 * time.Second); err != nil {
-		t.Fatal(err)
-	}
-	fault.Link = 1
-	var r Result
-	if r.score(f, []*Fault{fault}); r.Named != 0 || r.FalseBlames != 1 || r.FalseFindings != 1 {
+func TestFloorFaultsAreNamed(t *testing.T) {
+	seeds(t, func(t *testing.T, seed uint64) {
+		r := campaign(t, floorFaults(t, seed))
+		if r.Counts[Named] != 30 || r.Counts[Findings] != 30 || len(r.Notes) != 0 || r.Seconds(0.5) > 4 || r.FirstLossError.Total(50) < 28 {
+			t.Errorf("got %+v", r)
+		}
+	})
+}
+
+func TestFaultsThatHitNextToNothingAreMisses(t *testing.T) {
+	c := floorFaults(t, 1)
+	c.Rate = 1e-7
+	if r := campaign(t, c); r.Counts[Named] != 0 || !math.IsInf(r.Seconds(0.5), 1) || len(r.Notes) != 30 {
 		t.Errorf("got %+v", r)
 	}
 }
 
-func TestScoreCountsAFindingReopenedOnAHealthyLink(t *testing.T) {
-	f := fleet(t, Config{Topology: build(t, small)})
-	first := f.Inject(Fault{Link: 0, At: time.Second, For: 2 * time.Second, Rate: 0.001})
-	second := f.Inject(Fault{Link: 0, At: 25 * time.Second, For: 2 * time.Second, Rate: 0.001})
-	if err := f.Run(35 * time.Second); err != nil {
-		t.Fatal(err)
+func TestTheSameSeedGivesTheSameResultAndFleetsAddUp(t *testing.T) {
+	c := floorFaults(t, 1)
+	c.Background, c.Uneven, c.Imbalance, c.Faults = 1e-5, 1, 0.3, 10
+	c.Trouble = Trouble{Pauses: 0.1, Kills: 0.1, CutOffs: 0.1, Overloads: 0.1, Drains: 0.1, CableDowns: 0.1, Bursts: 1}
+	want := campaign(t, c)
+	var rows []Row
+	for c.Only = 1; c.Only <= c.Fleets; c.Only++ {
+		text, err := json.Marshal(Row{c, campaign(t, c)})
+		var row Row
+		if err != nil || json.Unmarshal(text, &row) != nil {
+			t.Fatal(err, string(text))
+		}
+		rows = append(rows, row)
 	}
-	if n := len(f.Findings()); n != 1 {
-		t.Fatalf("%d findings, want one that was reopened", n)
-	}
-	var both, one Result
-	if both.score(f, []*Fault{first, second}); both.Named != 2 || both.FalseBlames != 0 {
-		t.Errorf("with both faults: got %+v", both)
-	}
-	if one.score(f, []*Fault{first}); one.Named != 1 || one.FalseBlames != 1 {
-		t.Errorf("without the second fault: got %+v", one)
+	if sums := Sum(rows); len(sums) != 1 || !reflect.DeepEqual(sums[0].Result, want) {
+		t.Errorf("got %d rows, the first\n%+v, want\n%+v", len(sums), sums[0].Result, want)
 	}
 }
 
@@ -118,18 +113,18 @@ func TestCoverage(t *testing.T) {
 	}
 }
 
-// BenchmarkSecond is one second of the reference fleet, with floor faults.
+// BenchmarkSecond is one second of the reference fleet, with floor faults and without the locator.
 func BenchmarkSecond(b *testing.B) {
 	for name, background := range map[string]float64{"clean": 0, "1e-5": 1e-5, "1e-4": 1e-4} {
 		b.Run(name, func(b *testing.B) {
-			f := fleet(b, Config{Topology: build(b, clos.Tessaloop()), Background: background})
+			f := bareFleet(b, Config{Topology: build(b, clos.Tessaloop()), Background: background, Uneven: 1.15, Target: 60_000})
 			second := func() {
 				f.Inject(Fault{Link: topology.LinkID(f.random.IntN(len(f.network.Links))), At: f.Now(), For: 2 * time.Second, Rate: 0.0003})
 				if err := f.Run(f.Now() + time.Second); err != nil {
 					b.Fatal(err)
 				}
 			}
-			for f.Now() < warmUp {
+			for f.Now() < 10*time.Second {
 				second()
 			}
 			for b.Loop() {

@@ -1,22 +1,37 @@
 package sim
 
 import (
-	"math/rand/v2"
+	"fmt"
 	"slices"
 
+	"dropsight/internal/agent/trace"
+	"dropsight/internal/api"
 	"dropsight/internal/plan"
+	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
 
-// traffic draws pairs of hosts in proportion to the probes that the plan puts between them.
+// traffic draws pairs of hosts in proportion to the trains that their assignments put between them.
+// Whether an agent is running, and which way its trains go, is for the caller to find out.
 type traffic struct {
-	topo    *topology.Topology
+	*network
 	plan    *plan.Plan
-	racks   [][]topology.DeviceID
-	rackOf  map[topology.DeviceID]int // of hosts and ToRs
-	out, in []weights                 // by rack, over the racks at the other end
-	all     weights                   // over sending racks
+	racks   []rack  // as in the roster
+	all     weights // over sending racks
+	longest int     // probes in a train
 	below   map[end]weights
+}
+
+// rack is hosts that have the same assignment.
+type rack struct {
+	hosts      []*agent
+	assignment api.Assignment
+	meanTrain  float64
+	rates      []float32     // as in api.Tally
+	routes     []trace.Route // by rack
+	out, in    weights       // trains/s, over the racks at the other end
+	// trains and probes are what a host gets each second from the hosts that are running, itself included.
+	trains, probes float64
 }
 
 // end is the sending or the receiving side of the probes that a device carries up or down.
@@ -37,91 +52,147 @@ func (w weights) add(weight float64) weights {
 	return append(w, weight)
 }
 
-func (w weights) draw(random *rand.Rand) int {
+func (w weights) draw(random random) int {
 	i, _ := slices.BinarySearch(w, (1-random.Float64())*w.total())
 	return i
 }
 
-func newTraffic(t *topology.Topology, p *plan.Plan) *traffic {
-	tr := &traffic{topo: t, plan: p, rackOf: map[topology.DeviceID]int{}, below: map[end]weights{}}
-	for id, d := range t.Devices {
-		if !d.Host {
-			continue
+func newTraffic(p *plan.Plan, n *network, hosts []*agent) (*traffic, error) {
+	roster := p.Roster().Racks
+	tr := &traffic{network: n, plan: p, racks: make([]rack, len(roster)), below: map[end]weights{}}
+	for i, addrs := range roster {
+		r := &tr.racks[i]
+		for _, addr := range addrs {
+			host, _ := n.Owner(addr)
+			a := hosts[0].fleet.agents[host]
+			a.rack, r.hosts = i, append(r.hosts, a)
 		}
-		tor := t.Links[d.Out[0]].To
-		if _, ok := tr.rackOf[tor]; !ok {
-			tr.rackOf[tor], tr.racks = len(tr.racks), append(tr.racks, nil)
+		r.assignment = p.Assignment(r.hosts[0].id)
+		r.meanTrain, _ = rotation.Means(r.assignment.Train, r.assignment.MTU-r.hosts[0].overhead)
+		tr.longest = max(tr.longest, r.assignment.Train)
+		r.rates, r.routes = make([]float32, len(roster)), make([]trace.Route, len(roster))
+		for _, s := range r.assignment.Sources[0].Shares {
+			r.rates[s.Rack], r.routes[s.Rack] = float32(s.Rate/r.meanTrain), trace.Route{Rack: s.Rack, Hops: s.Hops, KeyHops: s.KeyHops}
 		}
-		r := tr.rackOf[tor]
-		tr.rackOf[topology.DeviceID(id)], tr.racks[r] = r, append(tr.racks[r], topology.DeviceID(id))
 	}
-	tr.out, tr.in = make([]weights, len(tr.racks)), make([]weights, len(tr.racks))
-	for r, senders := range tr.racks {
-		for s, receivers := range tr.racks {
-			pairs := len(senders) * len(receivers)
-			if r == s {
-				pairs -= len(senders)
+	for i := range tr.racks {
+		from := &tr.racks[i]
+		for j := range tr.racks {
+			to := &tr.racks[j]
+			pairs := len(from.hosts) * len(to.hosts)
+			if i == j {
+				pairs -= len(from.hosts)
 			}
-			rate := float64(pairs) * p.Rate(t.Devices[senders[0]].Addrs[0], t.Devices[receivers[len(receivers)-1]].Addrs[0])
-			tr.out[r], tr.in[s] = tr.out[r].add(rate), tr.in[s].add(rate)
+			trains := float64(pairs) * float64(from.rates[j])
+			from.out, to.in = from.out.add(trains), to.in.add(trains)
 		}
-		tr.all = tr.all.add(tr.out[r].total())
+		if from.out.total() == 0 {
+			return nil, fmt.Errorf("%s: the simulation needs a peer for each host", from.hosts[0].name)
+		}
+		tr.all = tr.all.add(from.out.total())
 	}
-	return tr
+	for _, a := range hosts {
+		if a.running() {
+			tr.count(a, 1)
+		}
+	}
+	return tr, nil
 }
 
-func (tr *traffic) member(random *rand.Rand, rack int) topology.DeviceID {
-	return tr.racks[rack][random.IntN(len(tr.racks[rack]))]
+// count adds a sender to what the racks get, or with a sign of -1 takes it out.
+func (tr *traffic) count(sender *agent, sign float64) {
+	from := &tr.racks[sender.rack]
+	for i, trains := range from.rates {
+		tr.racks[i].trains += sign * float64(trains)
+		tr.racks[i].probes += sign * float64(trains) * from.meanTrain
+	}
 }
 
-// peer draws the other end of one of the probes that host sends, or receives.
-func (tr *traffic) peer(random *rand.Rand, host topology.DeviceID, sends bool) topology.DeviceID {
-	by := tr.in
+// sends is a running host's trains and probes a second.
+func (tr *traffic) sends(a *agent) (trains, probes float64) {
+	r := &tr.racks[a.rack]
+	trains = r.out.total() / float64(len(r.hosts))
+	return trains, trains * r.meanTrain
+}
+
+// gets is what the other running hosts send to a running host.
+func (tr *traffic) gets(a *agent) (trains, probes float64) {
+	r := &tr.racks[a.rack]
+	own := float64(r.rates[a.rack])
+	return r.trains - own, r.probes - own*r.meanTrain
+}
+
+func (tr *traffic) member(random random, rack int) *agent {
+	hosts := tr.racks[rack].hosts
+	return hosts[random.IntN(len(hosts))]
+}
+
+// peer draws the other end of one of the trains that a host sends, or receives.
+func (tr *traffic) peer(random random, a *agent, sends bool) *agent {
+	by := tr.racks[a.rack].in
 	if sends {
-		by = tr.out
+		by = tr.racks[a.rack].out
 	}
-	for rack := by[tr.rackOf[host]].draw(random); ; {
-		if peer := tr.member(random, rack); peer != host {
+	for rack := by.draw(random); ; {
+		if peer := tr.member(random, rack); peer != a {
 			return peer
 		}
 	}
 }
 
-// any draws from all the fleet's probes.
-func (tr *traffic) any(random *rand.Rand) (src, dst topology.DeviceID) {
+// any draws from all the fleet's trains.
+func (tr *traffic) any(random random) (src, dst *agent) {
 	src = tr.member(random, tr.all.draw(random))
 	return src, tr.peer(random, src, true)
 }
 
-// near draws from the probes of the hosts below l, which include all that cross it.
-func (tr *traffic) near(random *rand.Rand, l topology.LinkID) (src, dst topology.DeviceID) {
-	link := &tr.topo.Links[l]
+// near returns the trains/s of the hosts below l, which include all that can cross it, and a way to draw from them.
+func (tr *traffic) near(random random, l topology.LinkID, agents []*agent) (perSecond float64, draw func() (src, dst *agent)) {
+	link := &tr.Links[l]
 	e := end{link.From, true}
-	if tr.topo.Devices[link.To].Tier < tr.topo.Devices[link.From].Tier {
+	if tr.Devices[link.To].Tier < tr.Devices[link.From].Tier {
 		e = end{link.To, false}
+	} else if tr.Devices[link.To].Tier == tr.Devices[link.From].Tier {
+		return tr.all.total(), func() (src, dst *agent) { return tr.any(random) }
 	}
-	host := e.device
-	if !tr.topo.Devices[host].Host {
-		host = tr.member(random, tr.racksBelow(e).draw(random))
+	host := agents[e.device]
+	var racks weights
+	if host != nil {
+		perSecond = tr.racks[host.rack].total(e.sends) / float64(len(tr.racks[host.rack].hosts))
+	} else {
+		racks = tr.racksBelow(e)
+		perSecond = racks.total()
 	}
-	if e.sends {
-		return host, tr.peer(random, host, true)
+	return perSecond, func() (src, dst *agent) {
+		a := host
+		if a == nil {
+			a = tr.member(random, racks.draw(random))
+		}
+		if e.sends {
+			return a, tr.peer(random, a, true)
+		}
+		return tr.peer(random, a, false), a
 	}
-	return tr.peer(random, host, false), host
+}
+
+func (r *rack) total(sends bool) float64 {
+	if sends {
+		return r.out.total()
+	}
+	return r.in.total()
 }
 
 func (tr *traffic) racksBelow(e end) weights {
 	if tr.below[e] == nil {
-		for r, hosts := range tr.racks {
-			weight := tr.in[r].total()
-			if e.sends {
-				weight = tr.out[r].total()
+		var w weights
+		for i := range tr.racks {
+			weight := 0.0
+			if r := &tr.racks[i]; tr.Distance(e.device, tr.tor(r.hosts[0].id)) == tr.Devices[e.device].Tier-1 {
+				weight = r.total(e.sends)
 			}
-			if tor := tr.topo.Links[tr.topo.Devices[hosts[0]].Out[0]].To; tr.topo.Distance(e.device, tor) != tr.topo.Devices[e.device].Tier-1 {
-				weight = 0
-			}
-			tr.below[e] = tr.below[e].add(weight)
+			w = w.add(weight)
 		}
+		tr.below[e] = w
 	}
 	return tr.below[e]
 }

@@ -3,128 +3,92 @@ package sim
 import (
 	"time"
 
-	"dropsight/internal/agent/ledger"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
 
-// A train is one harmed window, from its sending until its receiver's ledger has judged it.
-type train struct {
-	src, dst *agent
-	window   uint32
-	tuple    api.Tuple
-	large    bool
-	count    int
-	sent     api.Instant
-
-	harmed int
-	flip   *api.Flip
-	delay  time.Duration
-
-	ledger *ledger.Ledger
-}
+const longestTrain = 128
 
 var ports = rotation.Ports{First: api.DefaultPort}
 
-// drawTrain draws a window between two hosts. It often fails for a short one, so that trains are drawn by their probes.
-func (f *Fleet) drawTrain(src, dst topology.DeviceID) (train, bool) {
-	t := train{src: f.agents[src], dst: f.agents[dst], window: 100 + f.random.Uint32N(1<<30), sent: f.now}
-	slot := ports.Slot(t.src.addr, t.dst.addr, t.window)
-	t.tuple, t.large, t.count = slot.Tuple, slot.Band >= rotation.Long, t.src.train
-	if t.large {
-		t.count /= 4
-	}
-	return t, !t.large || f.random.IntN(4) == 0
+// flow is a five-tuple of the rotation.
+type flow struct {
+	src, dst         *agent
+	srcPort, dstPort uint16
+	hash             uint64
 }
 
-func (t *train) path(buf []topology.LinkID) []topology.LinkID {
-	return t.src.fleet.network.route(buf, t.src.id, t.dst.id, flowOf(t.tuple))
+func (f *Fleet) drawFlow(src, dst *agent) flow {
+	n := f.random.Uint64()
+	fl := flow{src: src, dst: dst, srcPort: ports.Sources().At(uint32(n)), dstPort: ports.Sinks().At(uint32(n >> 32))}
+	fl.hash = flowOf(src.id, dst.id, fl.srcPort, fl.dstPort)
+	return fl
 }
 
-// arrive gives the ledger n probes, from first on, of the window that is offset windows after t.
-func (t *train) arrive(offset, first, n int, sent, at api.Instant, flips ...api.Flip) {
-	a := wire.Arrival{Tuple: t.tuple, First: first, N: n, TTL: wire.TTL, Flips: flips, Header: wire.Header{
-		Count: uint8(t.count), Size: wire.MinSize, Window: t.window + uint32(offset), Sent: uint32(sent),
-		PrevStart: uint32(t.count * offset), PrevCount: uint8(t.count),
-	}}
-	if n > 0 {
-		t.ledger.Probes(&a, at)
-	}
+func (fl *flow) tuple() api.Tuple {
+	return api.Tuple{Src: fl.src.addr, Dst: fl.dst.addr, Proto: "udp", SrcPort: fl.srcPort, DstPort: fl.dstPort}
 }
 
-// deliver gives the receiver what is left of t, between its unharmed neighbours.
-func (t *train) deliver() {
-	f := t.src.fleet
-	t.ledger = ledger.New(ports, f.now.Add(-time.Minute))
-	t.arrive(-1, 0, t.count, f.now.Add(-tick), f.now.Add(-tick))
-	t.arrive(0, t.harmed, t.count-t.harmed, t.sent, f.now)
+func (fl *flow) path(buf []topology.LinkID) []topology.LinkID {
+	return fl.src.fleet.network.route(buf, fl.src.id, fl.dst.id, fl.hash)
+}
+
+// A train is one harmed window, from its sending until its receiver has reported it.
+type train struct {
+	flow
+	count, size int // probes, and the IP length of each
+	large       bool
+	sent        api.Instant
+	senderRun   uint64
+	links       []topology.LinkID
+	room        [longestPath]topology.LinkID
+
+	lost  int
+	queue time.Duration // that it waited in congested switches
+
+	retest       bool
+	path, before *api.Path
+	followUp     int  // probes
+	followUps    *int // granted on path so far, if the train is part of one
+
+	told, reported bool // the collector has heard of it; it is in a report, or never will be
+}
+
+// shape gives the probes of a window to a peer, and their IP length.
+func (a *agent) shape(peer *agent, window uint32) (count, size int) {
+	slot := ports.Slot(a.addr, peer.addr, window)
+	count, size = slot.Shape(a.plan.Train, a.plan.MTU-a.overhead)
+	return count, size + a.overhead
+}
+
+func (f *Fleet) newTrain(fl flow) *train {
+	t := &train{flow: fl}
+	t.count, t.size = fl.src.shape(fl.dst, f.random.Uint32())
+	t.large = t.size == fl.src.plan.MTU
+	return t
+}
+
+// send puts the train on the route that it has now.
+func (t *train) send() {
+	t.sent, t.senderRun, t.links = t.src.fleet.now, t.src.run, t.flow.path(t.room[:0])
+}
+
+func (t *train) urgency() wire.Urgency {
 	switch {
-	case t.flip != nil:
-		for i := range t.harmed {
-			flip := *t.flip
-			flip.Count = 1
-			t.arrive(0, i, 1, t.sent, f.now, flip)
-		}
-	case t.delay > 0:
-		f.after(t.delay, func() {
-			t.arrive(0, 0, t.harmed, t.sent, f.now)
-			t.poll(0)
-		})
+	case t.lost == t.count:
+		return wire.Whole
+	case t.lost > 2 || t.lost == 0:
+		return wire.Heavy
 	}
-	if t.harmed < t.count || t.flip != nil {
-		t.poll(15 * time.Millisecond)
-		return
-	}
-	// Only a later window or a closer can show that this one is missing.
-	f.after(tick, func() {
-		t.src.tell(t.dst, func() {
-			t.arrive(1, 0, t.count, f.now, f.now)
-			t.poll(15 * time.Millisecond)
-		})
-	})
+	return wire.Faint
 }
 
-// poll steps the ledger at the receiver's first tick after d.
-func (t *train) poll(d time.Duration) {
-	t.dst.atTick(d, func() {
-		out := t.ledger.Step(t.dst.fleet.now)
-		t.dst.found(api.Report{Hits: out.Hits, Recalls: out.Recalls})
-		t.dst.warn(out.Warnings)
-		for _, ask := range out.Asks {
-			t.ask(ask)
-		}
-		if t.delay > 0 && !t.ledger.Idle() {
-			t.poll(5 * tick)
-		}
-	})
-}
-
-// ask has the sender trace t and vouch for it.
-func (t *train) ask(ask ledger.Ask) {
-	f := t.src.fleet
-	if ask.Urgency == wire.Whole {
-		t.dst.alarm()
+func (t *train) hit(kind api.Kind, harmed int) api.Hit {
+	return api.Hit{
+		Kind: kind, Tuple: t.tuple(), Size: t.size, Trains: 1, Sent: t.count, Harmed: harmed,
+		At: t.sent.Add(t.dst.offset), Wall: t.dst.wall(t.sent),
+		Path: t.path, Retest: t.retest, Before: t.before, FollowUp: t.followUp,
 	}
-	answer := func(path api.Path) {
-		t.src.tell(t.dst, func() {
-			t.ledger.Answer(ask.Stream, &wire.Header{Window: ask.Window}, &wire.Answer{
-				Vouch: wire.Left, Count: uint8(t.count), Size: wire.MinSize, Sent: uint32(t.sent),
-				Path: wire.PackPath(&path, f.now),
-			}, f.now)
-			t.poll(0)
-			if wait := t.sent.Add(ledger.Grace).Sub(f.now); wait > 0 {
-				t.poll(wait)
-			}
-		})
-	}
-	t.dst.tell(t.src, func() {
-		t.src.atTick(0, func() {
-			t.src.await(t.src.tracer.Start(t.tuple, 0, t.src.routeTo(t.dst), ask.Urgency, t.sent, f.now), answer)
-			if ask.Urgency == wire.Whole {
-				t.src.alarm()
-			}
-		})
-	})
 }
