@@ -5,181 +5,227 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
 )
 
-// survey takes in the trace of a five-tuple that was not harmed.
-func (l *Locator) survey(s *api.Survey) {
-	if l.fabric == nil {
-		return
+const (
+	// A warning lapses if no report has followed it in this time.
+	warningLasts = 4 * time.Second
+	maxHeard     = 32
+)
+
+// Report takes in a saved report. Reports must come in Seq order, and must not be changed afterwards.
+func (l *Locator) Report(r *api.SavedReport) {
+	l.advance(r.Saved)
+	l.publisher.Seq = r.Seq
+	l.hosts.Report(r)
+	if host, ok := l.host(r.Agent); ok {
+		l.meter.Tallies(host, r.Tallies, r.Saved)
+		for i := range r.Surveys {
+			l.survey(&r.Surveys[i])
+		}
+		l.unanswered.report(r)
 	}
-	if r, c := l.fabric.trace(s.Tuple, &s.Path); r != nil {
-		l.seen.note(l.fabric, r, &s.Path, s, false)
-	} else if c != nil {
-		l.stale.note(l.fabric, s.Tuple, &s.Path, c, !s.Path.Pieced, l.now)
+	for i := range r.Hits {
+		l.receive(&pool.Hit{Hit: r.Hits[i], Agent: r.Agent, Seq: r.Seq, Arrived: r.Saved})
+	}
+	for _, recall := range r.Recalls {
+		l.recall(recall)
 	}
 }
 
-func (l *Locator) receive(r *api.SavedReport, reported *api.Hit) {
-	c, ok := channelOf(reported)
+// Heartbeat takes in a heartbeat of the named agent.
+func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
+	l.advance(now)
+	l.hosts.Heartbeat(agent, hb, now)
+	host, ok := l.host(agent)
 	if !ok {
 		return
 	}
-	h := &hit{Hit: *reported, channel: c, receiver: r.Agent, seq: r.Seq, arrived: r.Saved}
-	h.tallied = c == flipped && r.Seq <= l.flipsThrough
-	// Nothing is harmed after it is reported. Believing so would hold a finding open.
-	latest := r.Saved.Add(time.Second)
-	h.At, h.Until = min(max(h.At, r.Saved.Add(-12*month)), latest), min(h.Until, latest)
-	if first := max(h.At, r.Saved.Add(-2*reportLag)); l.began == 0 || first < l.began {
-		l.began = first
+	l.meter.Heartbeat(host, hb, now)
+	for i := range hb.Surveys {
+		l.survey(&hb.Surveys[i])
 	}
-	if l.confirm(h) {
-		return
-	}
-	if h.Kind == api.Loss {
-		l.recent.add(h)
-	}
-	if l.fabric == nil {
-		l.unlocated(h)
-		return
-	}
-	l.admit(h, l.resolve(h))
-	l.racks.add(l.fabric, h)
-	l.cuts.note(l.fabric, h)
-}
-
-// resolve lays h over the topology, and returns the route by which it is weighed.
-func (l *Locator) resolve(h *hit) route {
-	r, c := l.fabric.trace(h.Tuple, h.Path)
-	if c != nil {
-		l.stale.note(l.fabric, h.Tuple, h.Path, c, h.channel != hole, l.now)
-	}
-	if r == nil {
-		return nil
-	}
-	h.src, _ = l.fabric.Owner(h.Tuple.Src)
-	h.dst, _ = l.fabric.Owner(h.Tuple.Dst)
-	if l.stale.misplaced(h.src) || l.stale.misplaced(h.dst) {
-		return nil
-	}
-	if h.traced() {
-		l.seen.note(l.fabric, r, h.Path, nil, h.channel == hole)
-	}
-	h.mapped, h.level = true, min((l.fabric.hops(r)+1)/2, l.fabric.tiers)-1
-	h.likely = r
-	if h.exact = !slices.ContainsFunc(r, func(c crossing) bool { return c.weight < fair }); !h.exact {
-		h.likely = filter(r, func(c crossing) bool { return c.weight >= fair })
-	}
-	h.pinned = !slices.ContainsFunc(r, func(c crossing) bool { return l.fabric.isSwitch(c.site) && c.weight < certain })
-	if h.channel == hole && h.traced() {
-		return l.holeRoute(h)
-	}
-	return r
-}
-
-// admit gives h to the fault that explains it, or else to the pool.
-func (l *Locator) admit(h *hit, r route) {
-	if l.attribute(h, r) {
-		return
-	}
-	if h.mapped {
-		l.pools[h.channel].add(h)
-	}
-	if h.channel == flipped {
-		l.lodge(h, r)
-	}
-}
-
-// attribute gives h to the known fault that explains it best, if any does.
-func (l *Locator) attribute(h *hit, r route) bool {
-	claims := l.episodes.claims(h, r)
-	if len(claims) == 0 {
-		return false
-	}
-	total := 0.0
-	for _, c := range claims {
-		total += c.rate
-	}
-	// It counts in one finding, but each fault's rate gets its likely share.
-	for _, c := range claims {
-		c.span.trains += float64(max(h.Trains, 1)) * c.rate / total
-	}
-	best := claims[0]
-	if best.episode.convicted {
-		best.span.extend(h, best.weight, best.weight*float64(len(best.episode.claiming)) >= certain)
-	}
-	best.episode.add(h, l.now)
-	return true
-}
-
-// unlocated gathers hits into one finding of each kind when there is no topology.
-func (l *Locator) unlocated(h *hit) {
-	if h.tallied {
-		return
-	}
-	i := slices.IndexFunc(l.episodes.all, func(e *episode) bool {
-		return e.kind == h.Kind && e.state != api.Withdrawn && e.window().widen(closeAfter).meets(h.window())
-	})
-	if i < 0 {
-		i = len(l.episodes.all)
-		l.episodes.open(h.Kind, l.now)
-	}
-	e := l.episodes.all[i]
-	e.stretchTo(h)
-	e.add(h, l.now)
-	e.path = e.path || h.channel == flipped || len(moments(e.hits)) > 3
-}
-
-// recent finds the losses that a recall may take back.
-type recent struct {
-	hits  map[api.Tuple]*hit
-	queue []*hit
-}
-
-const (
-	recallAge  = 2 * time.Minute
-	maxRecalls = 100_000
-)
-
-func (r *recent) add(h *hit) {
-	if r.hits == nil {
-		r.hits = map[api.Tuple]*hit{}
-	}
-	r.hits[h.Tuple] = h
-	r.queue = append(r.queue, h)
-}
-
-func (r *recent) forget(now api.Instant) {
-	for len(r.queue) > maxRecalls || len(r.queue) > 0 && now.Sub(r.queue[0].arrived) > recallAge {
-		if h := r.queue[0]; r.hits[h.Tuple] == h {
-			delete(r.hits, h.Tuple)
+	for _, peer := range hb.Heard[:min(len(hb.Heard), maxHeard)] {
+		if id, ok := l.fabric.End(peer); ok {
+			l.meter.Imply(id, now.Add(-time.Second))
+			l.hosts.Probing(l.fabric.Devices[l.fabric.Ends[id].Host].Name, now)
 		}
-		r.queue[0], r.queue = nil, r.queue[1:]
 	}
+	for _, w := range hb.Warnings[:min(len(hb.Warnings), api.MaxWarnings)] {
+		if w.Kind == api.Loss && now.Sub(w.At) < warningLasts {
+			l.receive(&pool.Hit{Hit: w, Agent: agent, Arrived: now})
+		}
+	}
+}
+
+// survey takes in the trace of a five-tuple that was not known to be harmed.
+func (l *Locator) survey(s *api.Survey) {
+	t, ok := l.trace(s.Tuple, &s.Path, !s.Path.Pieced)
+	if !ok || t.Conflict != nil {
+		return
+	}
+	if s.Before != nil {
+		if earlier, _ := l.fabric.Trace(s.Tuple, s.Before); earlier.Traced() && t.Traced() {
+			at, forks := l.fabric.Fork(earlier.Route, t.Route)
+			l.traces.retraced(at, forks, min(s.Path.At, l.now))
+		}
+	}
+	l.meter.Survey(t, l.now)
+	l.findings.Surveyed(s, t.Route)
+}
+
+// trace lays a trace over the topology, and learns what it shows. A calm one cannot have straddled a route change.
+func (l *Locator) trace(tuple api.Tuple, path *api.Path, calm bool) (route.Trace, bool) {
+	t, ok := l.fabric.Trace(tuple, path)
+	if ok && path != nil {
+		l.traces.note(l.fabric, t, tuple, path, calm, l.now)
+		if t.Conflict == nil {
+			l.fabric.Learn(t, path)
+			l.meter.Cross(t, min(path.At, l.now))
+		}
+	}
+	return t, ok
+}
+
+func (l *Locator) receive(h *pool.Hit) {
+	i := slices.IndexFunc(l.pools, func(w *weighing) bool { return w.Kind == h.Kind })
+	if i < 0 || h.Harmed <= 0 || h.Kind == api.Corruption && len(h.Flips) == 0 {
+		return
+	}
+	// Nothing is harmed after it is reported. Believing so would hold a finding open.
+	const year = 365 * 24 * time.Hour
+	latest := h.Arrived.Add(time.Second)
+	h.At, h.Until, h.Sent = min(max(h.At, h.Arrived.Add(-year), 1), latest), min(h.Until, latest), max(h.Sent, h.Harmed)
+	if h.Kind == api.Loss && l.unanswered.covers(h) {
+		return
+	}
+	warning := l.recent.find(h.Kind, h.Tuple, h.At)
+	if warning != nil && h.Pending() {
+		return
+	}
+	if warning != nil && warning.Pending() {
+		l.confirm(warning, h)
+		return
+	}
+	l.lay(h)
+	l.pools[i].Add(h)
+	l.recent.add(h)
+	l.findings.Arrived(h)
+	l.racks.add(h)
+}
+
+// confirm puts a reported hit in the place of its warning.
+func (l *Locator) confirm(warning, h *pool.Hit) {
+	retraced := h.Path != nil && (warning.Path == nil || !slices.Equal(warning.Path.Hops, h.Path.Hops))
+	warning.Seq, warning.Arrived, warning.Harmed, warning.Queue = h.Seq, h.Arrived, h.Harmed, h.Queue
+	if retraced {
+		warning.Path = h.Path
+		l.lay(warning)
+	}
+	l.pools[0].Update(warning)
+	l.findings.Changed(warning)
+	l.racks.add(warning)
+}
+
+// lay gives a hit its routes.
+func (l *Locator) lay(h *pool.Hit) {
+	if l.fabric == nil {
+		return
+	}
+	// A follow-up repeats its first hit's trace, which has been taken in already.
+	t, ok := l.fabric.Trace(h.Tuple, h.Path)
+	if !h.Retest || h.Before != nil {
+		t, ok = l.trace(h.Tuple, h.Path, !h.Whole())
+	}
+	if !ok {
+		return
+	}
+	h.Route, h.Earlier, h.Conflict = t.Route, t.Untraced(), t.Conflict != nil && !h.Whole()
+	if h.Before != nil {
+		if earlier, _ := l.fabric.Trace(h.Tuple, h.Before); earlier.Conflict == nil && !l.traces.movedSince(l.fabric, earlier.Route, h.Before.At, h.At) {
+			h.Earlier = earlier.Route
+			if !t.Traced() {
+				h.Route = earlier.Route
+			} else if both, agree := l.fabric.Combine(h.Path, h.Before); agree {
+				if t, _ := l.fabric.Trace(h.Tuple, both); t.Conflict == nil {
+					h.Route = t.Route
+				}
+			}
+		}
+	}
+	l.meter.Imply(t.Src, h.At)
+	l.meter.Imply(t.Dst, h.At)
 }
 
 // recall takes back probes that have arrived after all.
-func (l *Locator) recall(r api.Recall, seq uint64) {
-	h := l.recent.hits[r.Tuple]
-	if h == nil || !h.window().widen(spanSlack).holds(r.At) || h.Harmed == 0 || r.Count <= 0 {
+func (l *Locator) recall(r api.Recall) {
+	h := l.recent.find(api.Loss, r.Tuple, r.At)
+	if h == nil || r.Count <= 0 {
 		return
-	}
-	e := h.owner
-	if e != nil && e.before != nil && seq <= e.before.Through {
-		e = nil // its counts allow for this already
 	}
 	if r.Count < h.Harmed {
 		h.Harmed -= r.Count
-		if e != nil {
-			e.harmed, e.changed = e.harmed-r.Count, true
-		}
+		l.pools[0].Update(h)
+		l.findings.Changed(h)
 		return
 	}
-	if h.pooled {
-		l.pools[h.channel].remove(h)
+	l.findings.Recalled(h)
+	l.drop(h)
+}
+
+func (l *Locator) drop(h *pool.Hit) {
+	l.pools[0].Remove(h)
+	l.recent.forget(h)
+	l.findings.Changed(h)
+}
+
+// lapse drops the warnings whose probes must have come after all.
+func (l *Locator) lapse() {
+	for w := &l.recent.warnings; len(*w) > 0 && l.now.Sub((*w)[0].Arrived) > warningLasts || len(*w) > 0 && !(*w)[0].Pending(); *w = (*w)[1:] {
+		if (*w)[0].Pending() {
+			l.drop((*w)[0])
+		}
 	}
-	if e != nil {
-		e.recalled += max(h.Trains, 1)
-		h.disown()
+}
+
+// recent finds the losses that a report may confirm, or a recall take back.
+type recent struct {
+	byTuple  map[api.Tuple][]*pool.Hit
+	warnings []*pool.Hit // in order of arrival
+}
+
+// find returns the loss on a five-tuple that is nearest to t. Where a five-tuple is retested, its trains are a tick apart.
+func (r *recent) find(kind api.Kind, tuple api.Tuple, t api.Instant) (nearest *pool.Hit) {
+	within := 5 * time.Millisecond
+	for _, h := range r.byTuple[tuple] {
+		off := max(h.At.Sub(t), t.Sub(h.During().Until), 0)
+		if kind == api.Loss && (off < within || nearest == nil && !h.Retest && off < time.Second) {
+			nearest, within = h, min(off, within)
+		}
 	}
-	h.Harmed = 0
+	return nearest
+}
+
+func (r *recent) add(h *pool.Hit) {
+	const most = 256 // for one five-tuple
+	if h.Kind != api.Loss {
+		return
+	}
+	if r.byTuple == nil {
+		r.byTuple = map[api.Tuple][]*pool.Hit{}
+	}
+	list := r.byTuple[h.Tuple]
+	if r.byTuple[h.Tuple] = append(list[max(0, len(list)+1-most):], h); h.Pending() {
+		r.warnings = append(r.warnings, h)
+	}
+}
+
+func (r *recent) forget(h *pool.Hit) {
+	if list := slices.DeleteFunc(r.byTuple[h.Tuple], func(other *pool.Hit) bool { return other == h }); len(list) > 0 {
+		r.byTuple[h.Tuple] = list
+	} else {
+		delete(r.byTuple, h.Tuple)
+	}
 }

@@ -1,21 +1,27 @@
 // Package locate turns agents' reports into findings. It does no I/O and reads no clock.
 //
-// A hit is a harmed train. Its trace gives it a route: how likely it is to have crossed each site,
-// a site being a link or a whole switch. A hit that no known fault explains waits in a pool, which
-// measures the background and notices sites that stand out from it. Such a lead goes to trial against
-// every other account of its hits. A verdict that stands without its worst instant opens an episode,
-// which explains the hits that follow and is published as one finding.
+// A hit is a harmed train. Its way through the packages is:
 //
-// Trouble on hosts takes a separate way, from heartbeats and from what agents say about themselves.
+//	route       lays it and its trace over the topology
+//	pool        keeps it, and learns the baseline from the hits that no finding takes
+//	exposure    says how many trains crossed each link meanwhile, from agents' tallies and surveys
+//	infer       finds the faults that explain the hits of a few seconds, and tests them
+//	finding     gives the hits to findings, and decides what those say and when
+//
+// Trouble on hosts goes through hosthealth instead. No planned rate enters any of it.
 package locate
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/plan"
+	"dropsight/internal/locate/exposure"
+	"dropsight/internal/locate/finding"
+	"dropsight/internal/locate/hosthealth"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
 
@@ -23,189 +29,168 @@ const (
 	// Replay is how much of the saved reports a new leader feeds to its Locator before the first Step.
 	Replay = 90 * time.Second
 	// Memory is how long a closed finding can still take in late reports.
-	Memory = 2 * time.Hour
+	Memory = finding.Memory
 )
 
 // Locator is not safe for concurrent use.
 type Locator struct {
-	fabric    *fabric // nil without a topology, and so are seen and the pools
-	hostCount int
-	seen      *sightings
-	pools     [channels]*pool
-	episodes  episodes
-	recent    recent
-	warnings  warnings
-	hosts     hosts
-	silences  silences
-	stale     staleness
-	racks     rackLosses
-	cuts      cuts
-	contacts  contacts
-	returns   returns
+	// Explained, if set, is shown the evidence and the verdicts of each weighing.
+	Explained func(e infer.Evidence, verdicts []infer.Verdict, work int)
 
-	now      api.Instant
-	wall     time.Time
-	began    api.Instant // the first sign of the fleet probing
-	took     api.Instant // the first Step
-	measured api.Instant
-	awaited  api.Instant // when a verdict last waited for hosts that were behind
-	seq      uint64      // of the last report
-	// flipsThrough is the last report whose flips a former leader has put in findings.
-	flipsThrough uint64
-	opened       int // findings
-	effort       int // spent on trials in this Step
+	options Options
+	fabric  *route.Fabric // nil without a topology, and so is meter
+	meter   *exposure.Meter
+	pools   []*weighing
+
+	recent     recent
+	unanswered unanswered
+	traces     traces
+	racks      rackLosses
+	hosts      hosthealth.Hosts
+	findings   finding.Tracker
+	publisher  finding.Publisher
+
+	now    api.Instant
+	began  api.Instant // it has every hit since then
+	tidied api.Instant
 }
 
-// NewPlanned returns a Locator that carries on the known findings: the open ones, and those closed within Memory.
-// Without a topology, t and p are nil or flat, and findings give only five-tuples and hops.
-func NewPlanned(t *topology.Topology, p *plan.Plan, known []api.Finding) *Locator {
-	l := &Locator{}
+// New returns a Locator that carries on the known findings: the open ones, and those closed within Memory.
+// Without a topology, t is nil or flat, and findings give only five-tuples and hops.
+func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
+	l := &Locator{options: o.resolved()}
 	if t != nil && !flat(t) {
-		l.fabric, l.seen = newFabric(t, p), newSightings(t)
-		l.warnings = warnings{byTuple: map[api.Tuple]*hit{}, lapsed: map[site]*fading{}, heeded: true}
-		l.cuts = newCuts(l.fabric)
-		l.contacts = contacts{inside: map[topology.DeviceID]api.Instant{}, lists: map[string]*api.Heartbeat{}}
-		l.episodes = episodes{firstSwitch: l.fabric.switchSite(0), bySite: make([][]*episode, l.fabric.sites())}
-		for c := range channels {
-			l.pools[c] = newPool(l.fabric, c)
-		}
-		l.hostCount = len(filter(t.Devices, func(d topology.Device) bool { return d.Host }))
+		l.fabric = route.New(t)
+		l.meter = exposure.New(l.fabric)
 	}
+	for _, kind := range [...]api.Kind{api.Loss, api.Corruption, api.Delay} {
+		l.pools = append(l.pools, &weighing{Pool: pool.New(kind, l.fabric, l.meter), params: l.options.params(kind)})
+	}
+	l.findings = finding.Tracker{Fabric: l.fabric, Meter: l.meter, Hosts: &l.hosts, Doubtful: l.doubtful, Critical: l.options.Critical, MTU: l.options.MTU}
 	for _, f := range known {
-		l.restore(&f)
+		l.restore(t, &f)
 	}
 	return l
 }
 
 // flat reports whether t is only a list of hosts, around one switch that stands for an unknown fabric.
 func flat(t *topology.Topology) bool {
-	switches := filter(t.Devices, func(d topology.Device) bool { return !d.Host })
+	switches := slices.DeleteFunc(slices.Clone(t.Devices), func(d topology.Device) bool { return d.Host })
 	return len(switches) == 1 && len(switches[0].Addrs) == 0
 }
 
-// SetPlan tells the Locator that agents follow p from now on.
-func (l *Locator) SetPlan(p *plan.Plan, now api.Instant) {
-	if l.fabric != nil {
-		l.fabric.setPlan(p, now)
-	}
-}
-
-// Report takes in a saved report. Reports must come in Seq order, and must not be changed afterwards.
-func (l *Locator) Report(r *api.SavedReport) {
-	l.seq, l.now = r.Seq, max(l.now, r.Saved)
-	l.hosts.report(r)
-	l.returns.note(r)
-	for i := range r.Surveys {
-		l.survey(&r.Surveys[i])
-	}
-	for i := range r.Hits {
-		l.receive(r, &r.Hits[i])
-	}
-	for _, recall := range r.Recalls {
-		l.recall(recall, r.Seq)
-	}
-	for _, s := range r.Silences {
-		l.silences.note(r, s)
-	}
-}
-
-// Heartbeat takes in a heartbeat of the named agent.
-func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
-	l.now = max(l.now, now)
-	l.hosts.heartbeat(agent, hb, now)
-	if hb.Counters.Sent > 0 && l.began == 0 {
-		l.began = now
-	}
-	for _, s := range hb.Surveys {
-		l.survey(&s)
-	}
-	if l.fabric != nil {
-		l.glimpse(hb.Heard, now)
-		l.noteContacts(agent, hb, now)
-		for i := range min(len(hb.Warnings), api.MaxWarnings) {
-			l.warn(agent, &hb.Warnings[i], now)
+func (l *Locator) restore(t *topology.Topology, f *api.Finding) {
+	switch {
+	case f.Cause == api.StaleTopology:
+		l.traces.restore(f)
+	case f.Host == "" || f.Link != nil:
+		l.findings.Restore(f)
+	case f.State != api.Withdrawn:
+		l.hosts.Restore(f)
+		if t == nil {
+			return
+		}
+		if _, listed := t.Named(f.Host); !listed {
+			l.hosts.Retire(f.Host)
 		}
 	}
+}
+
+// SetRoster tells the Locator how agents number the racks.
+func (l *Locator) SetRoster(r *api.Roster) {
+	if l.fabric != nil {
+		l.meter.SetRoster(r)
+	}
+}
+
+// Expect tells a new Locator of an agent that a former leader has heard, so that it is missed if it stays silent.
+func (l *Locator) Expect(agent string) {
+	l.hosts.Expect(agent)
+	if host, ok := l.host(agent); ok {
+		l.meter.Expect(host)
+	}
+}
+
+// Meet comes before an agent's first Heartbeat, if it is known whether that run is new to the collectors.
+func (l *Locator) Meet(agent string, run uint64, restarted bool, now api.Instant) {
+	l.hosts.Meet(agent, run, restarted, now)
+}
+
+func (l *Locator) host(agent string) (topology.DeviceID, bool) {
+	if l.fabric == nil {
+		return 0, false
+	}
+	return l.fabric.Named(agent)
 }
 
 // Step returns the findings that are new or have changed. Call it about every 50 ms,
 // and commit what it returns, all or nothing, before the next call.
 func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
-	l.now, l.wall = max(l.now, now), wall
-	if l.took == 0 {
-		l.took = l.now
+	l.advance(now)
+	p := &l.publisher
+	if p.Now, p.Wall = l.now, wall; p.Began == 0 {
+		if p.Began = l.now; l.fabric != nil {
+			l.meter.Start(l.now)
+		}
 	}
-	slow := l.measured == 0 || l.now.Sub(l.measured) >= 250*time.Millisecond
-	if slow {
-		l.keepHouse()
+	l.lapse()
+	if l.now.Sub(l.tidied) >= time.Second {
+		l.tidy()
 	}
 	if l.fabric != nil {
-		l.reviewWarnings()
-		l.judgeCuts()
-		for _, p := range l.pools {
-			if slow || p.channel != delayed {
-				l.investigate(p)
-			}
-		}
-		l.judgeSilences()
-		for _, e := range l.episodes.all {
-			l.releaseStrays(e)
-			l.reconsider(e)
+		l.judgeUnanswered()
+		for _, w := range l.pools {
+			l.weigh(w)
 		}
 	}
-	return slices.Concat(l.faultFindings(), l.hostFindings(), l.staleFindings())
+	return slices.Concat(l.findings.Due(p), l.hosts.Due(p), l.traces.due(p))
 }
 
-func (l *Locator) keepHouse() {
-	l.measured = l.now
-	l.episodes.forget(l.now)
-	l.recent.forget(l.now)
+func (l *Locator) advance(now api.Instant) {
+	if l.now = max(l.now, now); l.began == 0 {
+		l.began = now.Add(-2 * time.Second) // a loss is reported that much later
+	}
+}
+
+// tidy does what need only be done once a second.
+func (l *Locator) tidy() {
+	l.tidied = l.now
+	for _, w := range l.pools {
+		w.Expire(l.now, func(h *pool.Hit) {
+			l.findings.Leaving(h, l.now)
+			l.recent.forget(h)
+		})
+	}
 	if l.fabric == nil {
 		return
 	}
-	l.countAbsentees()
-	l.judgeIsolation()
-	for _, p := range l.pools {
-		p.expire(l.now)
-		p.measure(l.began, l.now)
+	l.meter.Weigh(l.now)
+	l.traces.review(l.now)
+	l.findings.Untraced = l.traces.unstable
+	for _, w := range l.pools {
+		w.Measure(l.began, l.now, l.findings.MostBaseline())
 	}
 }
 
-// Background is the measured loss per path, faults left out. Losses in one train count once.
-// While many hosts are unheard it is the planned one: they would not follow a new plan, and its loads would be wrong.
+// Background is the measured loss per path, faults left out. Only losses of a probe or two in a train count,
+// so a queue's bursts do not.
 func (l *Locator) Background() float64 {
 	if l.fabric == nil {
 		return 0
 	}
-	if l.fabric.unheard(l.now) > 0.1 {
-		return l.fabric.epochAt(l.now).plan.Options.Background
-	}
-	return l.pools[partial].measured
+	return l.pools[0].PerTrain() / l.meter.TrainLength(-1)
 }
 
-// Notices says what an operator should know that is not a finding.
-func (l *Locator) Notices() []string {
-	return slices.Concat(l.stale.notices(), l.unexplained(), l.hosts.notices(l.now))
-}
-
-// unexplained tells of heavy loss that has had time to convict a site, and has not.
-func (l *Locator) unexplained() []string {
-	const many, decided = 500, 5 * time.Second
+// Rates returns the measured probes/s of each link, or nil while they are not known.
+func (l *Locator) Rates() []float64 {
 	if l.fabric == nil {
 		return nil
 	}
-	hits := filter(l.pools[hole].queue, func(h *hit) bool {
-		return h.pooled && l.now.Sub(h.arrived) > decided && l.now.Sub(h.arrived) < episodeGap
-	})
-	trains, byReceiver, worst := 0, map[string]int{}, ""
-	for _, h := range hits {
-		trains += max(h.Trains, 1)
-		if byReceiver[h.receiver] += max(h.Trains, 1); byReceiver[h.receiver] > byReceiver[worst] {
-			worst = h.receiver
-		}
-	}
-	if trains < many {
-		return nil
-	}
-	return []string{fmt.Sprintf("%d whole trains were lost in the last minute that no port explains, %d of them on the way to %s.", trains, byReceiver[worst], worst)}
+	return l.meter.ProbeRates(l.now)
 }
+
+// CutOff returns the hosts whose agents go on probing, although they cannot reach the collectors.
+func (l *Locator) CutOff() map[string]bool { return l.hosts.CutOff(l.now) }
+
+// Notices says what an operator should know that is not a finding.
+func (l *Locator) Notices() []string { return slices.Concat(l.traces.notices(), l.hosts.Notices(l.now)) }

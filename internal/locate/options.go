@@ -1,10 +1,14 @@
 package locate
 
 import (
+	"cmp"
+
 	"dropsight/internal/api"
-	"dropsight/internal/plan"
-	"dropsight/internal/topology"
+	"dropsight/internal/locate/infer"
 )
+
+// DefaultCritical is the loss rate from which a finding is critical, unless Options say otherwise.
+const DefaultCritical = 1e-4
 
 // Options tune a Locator. A zero field gets its default.
 type Options struct {
@@ -12,13 +16,22 @@ type Options struct {
 	Threshold float64
 	// Critical is the loss rate from which a finding is critical.
 	Critical float64
+	// MTU is the IP length of full-size probes.
+	MTU int
 }
 
-// New returns a Locator that carries on the known findings, with loads from the default plan until SetPlan.
-func New(t *topology.Topology, _ Options, known []api.Finding) *Locator {
-	p, _ := plan.New(t, plan.Options{}) // the collector has planned for t already
-	return NewPlanned(t, p, known)
+func (o Options) resolved() Options {
+	return Options{cmp.Or(o.Threshold, infer.Defaults().Threshold), cmp.Or(o.Critical, DefaultCritical), cmp.Or(o.MTU, 1500)}
 }
 
-// SetRoster tells the Locator how agents number the racks.
-func (l *Locator) SetRoster(*api.Roster) {}
+// params returns the model's parameters for one kind of harm.
+func (o Options) params(kind api.Kind) infer.Params {
+	p := infer.Defaults()
+	switch p.Threshold = o.Threshold; kind {
+	case api.Corruption: // congestion flips no bits, so one instant may count for more
+		p.InstantScore *= 1.5
+	case api.Delay: // a receiver that stalls makes a few trains late
+		p.Threshold *= 1.5
+	}
+	return p
+}

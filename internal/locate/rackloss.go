@@ -2,36 +2,36 @@ package locate
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
 	"dropsight/internal/topology"
 )
 
-// rackLosses counts lost probes between pairs of ToRs, over the last minute or so.
+// rackLosses counts lost probes between pairs of racks, over the last minute or so.
 type rackLosses [7]struct {
 	slot int64
-	lost map[[2]topology.DeviceID]int
+	lost map[[2]int32]int
 }
 
 const rackSlot = 10 * time.Second
 
-func (r *rackLosses) add(f *fabric, h *hit) {
-	if h.Kind != api.Loss || !h.mapped {
+func (r *rackLosses) add(h *pool.Hit) {
+	if h.Kind != api.Loss || !h.Mapped() || h.Pending() || h.Retest {
 		return
 	}
-	slot := max(int64(h.At), 0) / rackSlot.Microseconds()
+	slot := int64(h.At) / rackSlot.Microseconds()
 	s := &r[slot%int64(len(r))]
 	if s.slot > slot {
 		return
 	}
 	if s.slot < slot || s.lost == nil {
-		s.slot, s.lost = slot, map[[2]topology.DeviceID]int{}
+		s.slot, s.lost = slot, map[[2]int32]int{}
 	}
-	tor := func(a netip.Addr) topology.DeviceID { return f.Links[f.Uplinks(a)[0]].To }
-	s.lost[[2]topology.DeviceID{tor(h.Tuple.Src), tor(h.Tuple.Dst)}] += h.Harmed
+	s.lost[[2]int32{h.Route.Way.From, h.Route.Way.To}] += h.Harmed
 }
 
 // RackLoss returns the names of the ToRs, and the last minute's loss between those that lost anything.
@@ -40,44 +40,37 @@ func (l *Locator) RackLoss(now api.Instant) (racks []string, loss []api.RackLoss
 		return nil, nil
 	}
 	index := map[topology.DeviceID]int{}
-	var hosts [][]netip.Addr
-	for id, d := range l.fabric.Devices {
-		if d.Tier != 1 {
-			continue
+	for _, d := range l.fabric.Switches {
+		if l.fabric.Devices[d].Tier == 1 {
+			index[d], racks = len(racks), append(racks, l.fabric.Devices[d].Name)
 		}
-		index[topology.DeviceID(id)] = len(racks)
-		var addrs []netip.Addr
-		for _, down := range d.Out {
-			if host := &l.fabric.Devices[l.fabric.Links[down].To]; host.Host && len(host.Addrs) > 0 {
-				addrs = append(addrs, host.Addrs[0])
-			}
-		}
-		racks, hosts = append(racks, d.Name), append(hosts, addrs)
+	}
+	tors := func(from, to int32) [2]int {
+		return [2]int{index[l.fabric.Racks[from].Switches[0]], index[l.fabric.Racks[to].Switches[0]]}
 	}
 	oldest := int64(now)/rackSlot.Microseconds() - int64(len(l.racks)) + 1
-	lost := map[[2]topology.DeviceID]int{}
+	lost, sent := map[[2]int]int{}, map[[2]int]float64{}
 	for _, s := range l.racks {
 		if s.slot >= oldest {
 			for pair, n := range s.lost {
-				lost[pair] += n
+				lost[tors(pair[0], pair[1])] += n
 			}
 		}
 	}
-	period := max(now.Sub(max(api.Instant(oldest*rackSlot.Microseconds()), l.began))-reportLag, time.Second).Seconds()
-	for pair, n := range lost {
-		from, fromOK := index[pair[0]]
-		to, toOK := index[pair[1]]
-		if !fromOK || !toOK || len(hosts[from]) == 0 || len(hosts[to]) == 0 {
-			continue
-		}
-		sent := 0.0 // every peer in a rack gets the same rate
-		for _, src := range hosts[from] {
-			peers := slices.DeleteFunc(slices.Clone(hosts[to]), func(a netip.Addr) bool { return a == src })
-			if len(peers) > 0 {
-				sent += l.fabric.epochAt(now).plan.Rate(src, peers[0]) * float64(len(peers)) * period
+	if len(lost) == 0 {
+		return racks, nil
+	}
+	v := interval.Of(max(api.Instant(oldest*rackSlot.Microseconds()), l.began), now.Add(-2*time.Second))
+	load := l.meter.PresumedDuring(v)
+	for from := range int32(len(l.fabric.Racks)) {
+		for to := range int32(len(l.fabric.Racks)) {
+			if pair := tors(from, to); lost[pair] > 0 {
+				sent[pair] += load.Between(from, to) * v.Length().Seconds() * l.meter.TrainLength(-1)
 			}
 		}
-		loss = append(loss, api.RackLoss{From: from, To: to, Lost: n, Rate: float64(n) / max(sent, float64(n), 1)})
+	}
+	for pair, n := range lost {
+		loss = append(loss, api.RackLoss{From: pair[0], To: pair[1], Lost: n, Rate: float64(n) / max(sent[pair], float64(n))})
 	}
 	slices.SortFunc(loss, func(a, b api.RackLoss) int { return cmp.Or(a.From-b.From, a.To-b.To) })
 	return racks, loss

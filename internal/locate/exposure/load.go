@@ -1,0 +1,364 @@
+package exposure
+
+import (
+	"math"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// A Load is the mean traffic during some time, in trains/s.
+type Load struct {
+	m         *Meter
+	during    interval.Interval
+	confirmed bool
+	seenOnly  bool // links that no trace has crossed since during began carry nothing
+	version   int  // of the weights
+
+	racks  []rackLoad
+	trunks []float32 // by link; nil until needed
+	scoped map[route.Site]float64
+	seen   *Load
+}
+
+type rackLoad struct {
+	sent      float64 // by its ends
+	usual     float64 // what one of them sends, for those that have not said
+	probed    float64 // how many of its ends peers send to
+	listeners float64 // how many of those count
+	spread    float64 // the sum of its mix over all probed ends
+	inbound   float64 // to each probed end
+	reach     float64 // the share of what it sends that goes to listeners
+}
+
+func (m *Meter) load(v interval.Interval, confirmed bool) *Load {
+	l := &Load{m: m, during: v, confirmed: confirmed, version: m.shares.version, racks: make([]rackLoad, len(m.fabric.Racks))}
+	for i, rack := range m.fabric.Racks {
+		r, known := &l.racks[i], 0.0
+		for _, id := range rack.Ends {
+			if s := m.ends[id].sent; len(s) > 0 {
+				r.usual, known = r.usual+s[len(s)-1].rate, known+1
+			}
+		}
+		if r.usual /= max(known, 1); known == 0 {
+			r.usual = usualRate
+		}
+		for _, id := range rack.Ends {
+			r.sent += l.sends(id)
+			if e := &m.ends[id]; e.alive.Add(3*presumeFor) > v.From || e.heard.end() > v.From {
+				r.probed++
+			}
+		}
+	}
+	l.pairs(func(from, to int32, mix float64) { l.racks[from].spread += mix * l.peers(from, to, l.racks[to].probed) })
+	l.pairs(func(from, to int32, _ float64) {
+		l.racks[to].inbound += l.each(from, to) * l.peers(from, to, l.racks[to].probed)
+	})
+	for i, rack := range m.fabric.Racks {
+		r := &l.racks[i]
+		r.inbound /= max(r.probed, 1)
+		for _, id := range rack.Ends {
+			r.listeners += l.listens(id)
+		}
+	}
+	l.pairs(func(from, to int32, _ float64) { l.racks[from].reach += l.Between(from, to) })
+	for i := range l.racks {
+		l.racks[i].reach /= max(l.racks[i].sent, 1e-9)
+	}
+	return l
+}
+
+func (l *Load) pairs(visit func(from, to int32, mix float64)) {
+	for from := range int32(len(l.racks)) {
+		for to := range int32(len(l.racks)) {
+			visit(from, to, l.mix(from, to))
+		}
+	}
+}
+
+// mix is the relative rate from an end of one rack to an end of another. It is even until it has been measured.
+func (l *Load) mix(from, to int32) float64 {
+	if mix := l.m.mixes[from]; mix != nil {
+		return float64(mix[to])
+	}
+	f := l.m.fabric
+	if f.Ends[f.Racks[from].Ends[0]].Addr.Is4() != f.Ends[f.Racks[to].Ends[0]].Addr.Is4() {
+		return 0
+	}
+	return 1
+}
+
+// peers takes the sender itself out of n ends of a rack.
+func (l *Load) peers(from, to int32, n float64) float64 {
+	if from == to {
+		return n * (1 - 1/max(l.racks[to].probed, 1))
+	}
+	return n
+}
+
+// each returns what one rack sends to each probed end of another.
+func (l *Load) each(from, to int32) float64 {
+	return l.racks[from].sent * l.mix(from, to) / max(l.racks[from].spread, 1e-9)
+}
+
+// Between returns the trains/s from one rack to another.
+func (l *Load) Between(from, to int32) float64 {
+	return l.each(from, to) * l.peers(from, to, l.racks[to].listeners)
+}
+
+// sends returns an end's rate.
+func (l *Load) sends(id route.EndID) float64 {
+	e := &l.m.ends[id]
+	covered, rate := e.sent.mean(l.during)
+	if l.confirmed {
+		return rate * l.trusted(e)
+	}
+	usual := l.racks[l.m.fabric.Ends[id].Rack].usual
+	if len(e.sent) > 0 {
+		usual = e.sent[len(e.sent)-1].rate
+	}
+	return rate + usual*l.presumed(e, e.sent, covered)
+}
+
+// listens returns how fully an end counts as a receiver.
+func (l *Load) listens(id route.EndID) float64 {
+	const slack = 1.25
+	e := &l.m.ends[id]
+	covered, rate := e.heard.mean(l.during)
+	if !l.confirmed {
+		return covered + l.presumed(e, e.heard, covered)
+	}
+	// One that hears less than its rack-mates is not being probed, or is cut off.
+	return min(covered, slack*rate/max(l.racks[l.m.fabric.Ends[id].Rack].inbound, 1e-9)) * l.trusted(e)
+}
+
+// trusted is 0 for an agent without tallies in a fleet that has them: the two do not probe each other.
+func (l *Load) trusted(e *end) float64 {
+	if l.m.tallied && !e.tallied {
+		return 0
+	}
+	return 1
+}
+
+// presumed returns the share of the time, outside s, in which an end is taken to have probed.
+func (l *Load) presumed(e *end, s spans, covered float64) float64 {
+	if covered > 0.999 || e.alive == 0 {
+		return 0
+	}
+	until := e.alive.Add(presumeFor)
+	if e.gone {
+		until = e.alive
+	}
+	tail := interval.Of(s.end(), until).Clip(l.during)
+	implied, _ := e.implied.mean(l.during)
+	return min(1-covered, implied+float64(max(tail.Until-tail.From, 0))/float64(max(l.during.Until-l.during.From, 1)))
+}
+
+// Through returns the trains/s that cross a site.
+func (l *Load) Through(s route.Site) (rate float64) {
+	f := l.m.fabric
+	switch {
+	case s.Scope.By != route.All:
+		return l.throughScoped(s)
+	case s.Kind == route.Link:
+		return l.Link(s.Link)
+	case s.Kind == route.Everywhere:
+		for _, r := range l.racks {
+			rate += r.sent * r.reach
+		}
+		return rate
+	}
+	for _, link := range f.Members(s) {
+		rate += l.Link(link)
+	}
+	return rate
+}
+
+// Link returns the trains/s that cross a link.
+func (l *Load) Link(id topology.LinkID) (rate float64) {
+	f := l.m.fabric
+	if !f.HostLink(id) {
+		return float64(l.trunkRates()[id])
+	}
+	link := &f.Links[id]
+	host, up := link.From, id
+	if !f.Devices[host].Host {
+		host, up = link.To, link.Reverse
+	}
+	for _, end := range f.EndsOf(host) {
+		e := &f.Ends[end]
+		if !slices.Contains(e.Up, up) {
+			continue
+		}
+		if r := &l.racks[e.Rack]; up == id {
+			rate += l.sends(end) * r.reach / float64(len(e.Up))
+		} else {
+			rate += l.listens(end) * r.inbound / float64(len(e.Up))
+		}
+	}
+	return rate
+}
+
+// throughScoped adds up the pairs of racks in a scope.
+func (l *Load) throughScoped(s route.Site) (rate float64) {
+	if rate, ok := l.scoped[s]; ok {
+		return rate
+	}
+	f := l.m.fabric
+	rack, part := s.Scope.ID, 1.0
+	switch id := route.EndID(s.Scope.ID); s.Scope.By {
+	case route.ToEnd:
+		rack = f.Ends[id].Rack
+		part = l.listens(id) / max(l.racks[rack].listeners, 1e-9)
+	case route.FromEnd:
+		rack = f.Ends[id].Rack
+		part = l.sends(id) / max(l.racks[rack].sent, 1e-9)
+	}
+	for other := range int32(len(l.racks)) {
+		from, to := other, rack
+		if s.Scope.By >= route.FromRack {
+			from, to = to, from
+		}
+		if w := f.Prior(from, to); w != nil && f.MayCross(s, w) {
+			rate += part * l.Between(from, to) * meanCrosses(f, s, w)
+		}
+	}
+	if l.scoped == nil {
+		l.scoped = map[route.Site]float64{}
+	}
+	l.scoped[s] = rate
+	return rate
+}
+
+// meanCrosses returns the chance that a train in the site's scope that takes w crosses the site.
+func meanCrosses(f *route.Fabric, s route.Site, w *route.Way) float64 {
+	srcs, dsts := f.Racks[w.From].Ends, f.Racks[w.To].Ends
+	switch one := []route.EndID{route.EndID(s.Scope.ID)}; s.Scope.By {
+	case route.ToEnd:
+		dsts = one
+	case route.FromEnd:
+		srcs = one
+	}
+	// Only a site at one host depends on the ends.
+	host := s.Device
+	if s.Kind <= route.Cable {
+		if host = f.Links[s.Link].From; !f.Devices[host].Host {
+			host = f.Links[s.Link].To
+		}
+	}
+	at := func(e route.EndID) bool { return f.Ends[e].Host == host }
+	r := route.Route{Way: w, Prior: w, Src: srcs[0], Dst: dsts[0]}
+	if !f.Devices[host].Host {
+		return float64(f.Crosses(s, r))
+	}
+	p := 0.0
+	if i := slices.IndexFunc(srcs, at); i >= 0 {
+		r.Src, r.Dst = srcs[i], dsts[max(0, slices.IndexFunc(dsts, func(e route.EndID) bool { return !at(e) }))]
+		p += float64(f.Crosses(s, r)) / float64(len(srcs))
+	}
+	if i := slices.IndexFunc(dsts, at); i >= 0 {
+		r.Src, r.Dst = srcs[max(0, slices.IndexFunc(srcs, func(e route.EndID) bool { return !at(e) }))], dsts[i]
+		p += float64(f.Crosses(s, r)) / float64(len(dsts))
+	}
+	return p
+}
+
+// trunkRates works out the links between switches. A presumed load takes them from the last one, if that was much the same.
+func (l *Load) trunkRates() []float32 {
+	switch last := l.m.latest; {
+	case l.trunks != nil:
+	case l.confirmed:
+		l.trunks = l.propagate()
+	case last != nil && last.version == l.version && slices.EqualFunc(l.racks, last.racks, rackLoad.like):
+		l.trunks = last.trunks
+	default:
+		l.trunks, l.m.latest = l.propagate(), l
+	}
+	return l.trunks
+}
+
+func (r rackLoad) like(s rackLoad) bool {
+	near := func(a, b float64) bool { return math.Abs(a-b) <= 0.04*a }
+	return near(r.sent, s.sent) && near(r.listeners, s.listeners) && near(r.inbound, s.inbound)
+}
+
+// propagate sends each rack's inbound traffic down the shortest paths, by the links' weights.
+func (l *Load) propagate() []float32 {
+	f := l.m.fabric
+	rates := make([]float32, len(f.Links))
+	flow := make([]float64, len(f.Devices))
+	var entries []topology.DeviceID
+	var next []topology.LinkID
+	var byDistance [][]topology.DeviceID
+	add := func(d topology.DeviceID, left int, rate float64) {
+		if flow[d] == 0 && left > 0 && rate > 0 {
+			byDistance = append(byDistance, make([][]topology.DeviceID, max(0, left+1-len(byDistance)))...)
+			byDistance[left] = append(byDistance[left], d)
+		}
+		if left > 0 {
+			flow[d] += rate
+		}
+	}
+	for to := range int32(len(f.Racks)) {
+		for from := range int32(len(f.Racks)) {
+			var left int
+			entries, left = f.Entries(entries[:0], from, to)
+			for _, d := range entries {
+				add(d, left, l.Between(from, to)/float64(len(entries)))
+			}
+		}
+		for left := len(byDistance) - 1; left > 0; left-- {
+			for _, d := range byDistance[left] {
+				next = f.Next(next[:0], d, to)
+				total := 0.0
+				for _, link := range next {
+					total += l.weight(link)
+				}
+				for _, link := range next {
+					rate := flow[d] * l.weight(link) / total
+					rates[link] += float32(rate)
+					add(f.Links[link].To, left-1, rate)
+				}
+				flow[d] = 0
+			}
+			byDistance[left] = byDistance[left][:0]
+		}
+	}
+	return rates
+}
+
+func (l *Load) weight(link topology.LinkID) float64 {
+	const none = 1e-9 // keeps a group even if none of it counts
+	weight := float64(l.m.fabric.Weight(link))
+	switch {
+	case l.seenOnly && l.m.LastCrossed(link) < l.during.From:
+		return none * max(weight, none)
+	case l.confirmed:
+		return max(weight, none)
+	}
+	return max(weight, route.LeastWeight)
+}
+
+func (l *Load) withSeenLinks() *Load {
+	if l.seen == nil {
+		l.seen = &Load{m: l.m, during: l.during, confirmed: true, seenOnly: true, racks: l.racks}
+	}
+	return l.seen
+}
+
+// ProbeRates returns the measured probes/s of every link, a few seconds ago. It is nil until they are known.
+func (m *Meter) ProbeRates(now api.Instant) []float64 {
+	v := interval.Of(max(m.began, now.Add(-3*presumeFor/2)), now.Add(-presumeFor/2))
+	if m.began == 0 || v.Length() < Slot {
+		return nil
+	}
+	l := m.ConfirmedDuring(v)
+	rates := make([]float64, len(m.fabric.Links))
+	for id := range rates {
+		rates[id] = math.Round(l.Link(topology.LinkID(id)) * m.trainLength)
+	}
+	return rates
+}

@@ -1,0 +1,295 @@
+// Package exposure works out how many trains crossed each link, from what agents measured. It does no I/O.
+//
+// Agents' tallies arrive late, so there are two answers. The presumed one takes every host to have gone on as
+// it was. The confirmed one counts only what both hosts of a train have vouched for. A verdict must hold in both.
+package exposure
+
+import (
+	"net/netip"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+const (
+	// Slot is the time in which a presumed rate is taken to be steady.
+	Slot = 500 * time.Millisecond
+	// presumeFor is how long a host is taken to go on after the last sign that it probes.
+	presumeFor = 10 * time.Second
+	// Until an agent has said otherwise, it sends usualRate trains/s of usualTrain probes.
+	usualRate, usualTrain = 330, 110
+	// cacheBytes bounds the loads that are kept.
+	cacheBytes = 64 << 20
+)
+
+// Meter is not safe for concurrent use.
+type Meter struct {
+	fabric *route.Fabric
+	ends   []end
+	mixes  [][]float32 // by rack, and by rack sent to: trains/s between two ends. Nil until measured
+	roster struct {
+		version string
+		racks   []int32
+	}
+	shares
+	trainLength float64 // the fleet's mean
+	tallied     bool    // some agent sends tallies
+	began       api.Instant
+
+	slots     map[int64]*Load
+	staleFrom api.Instant // the slots from here on are out of date; 0 if none is
+	latest    *Load       // the last presumed one whose trunks were worked out
+	confirmed map[interval.Interval]*Load
+}
+
+type end struct {
+	sent, heard spans
+	// implied are the times, outside those spans, in which the end was seen to take part.
+	implied     spans
+	trainLength float64
+	alive       api.Instant // the last sign that it probes
+	gone        bool        // it said goodbye after that
+	tallied     bool
+	expected    bool
+	beating     bool // it has sent this leader a heartbeat
+	// The last heartbeat of an agent that sends no tallies.
+	counted   api.Counters
+	countedAt api.Instant
+}
+
+// New returns a Meter that has heard of no traffic. It sets the fabric's weights from then on.
+func New(f *route.Fabric) *Meter {
+	return &Meter{
+		fabric: f, ends: make([]end, len(f.Ends)), mixes: make([][]float32, len(f.Racks)), shares: newShares(f),
+		trainLength: usualTrain, slots: map[int64]*Load{}, confirmed: map[interval.Interval]*Load{},
+	}
+}
+
+// SetRoster says how agents number the racks in their tallies.
+func (m *Meter) SetRoster(r *api.Roster) {
+	m.roster.version, m.roster.racks = r.Version, make([]int32, len(r.Racks))
+	for i, addrs := range r.Racks {
+		m.roster.racks[i] = -1
+		if len(addrs) > 0 {
+			if id, ok := m.fabric.End(addrs[0]); ok {
+				m.roster.racks[i] = m.fabric.Ends[id].Rack
+			}
+		}
+	}
+}
+
+// Expect tells of a host that was probing under a former leader.
+func (m *Meter) Expect(host topology.DeviceID) {
+	for _, id := range m.fabric.EndsOf(host) {
+		m.ends[id].expected = true
+	}
+}
+
+// Start presumes that the expected hosts which have yet to be heard are still probing.
+func (m *Meter) Start(now api.Instant) {
+	for i := range m.ends {
+		if e := &m.ends[i]; e.expected && !e.beating {
+			e.alive = now
+		}
+	}
+	m.outdate(0)
+}
+
+// Heartbeat takes in what a host's heartbeat says about traffic.
+func (m *Meter) Heartbeat(host topology.DeviceID, hb *api.Heartbeat, now api.Instant) {
+	m.Tallies(host, hb.Tallies, now)
+	for _, t := range hb.Tallies {
+		if id, ok := m.endOf(host, t.Addr); ok && len(t.Rates) > 0 && hb.Roster == m.roster.version {
+			m.takeRates(m.fabric.Ends[id].Rack, t.Rates)
+		}
+	}
+	ends := m.fabric.EndsOf(host)
+	for _, id := range ends {
+		e := &m.ends[id]
+		if e.gone, e.beating = hb.Goodbye, true; !e.tallied && hb.Format == 0 {
+			m.takeCounters(e, hb, len(ends), now)
+		}
+	}
+}
+
+func (m *Meter) endOf(host topology.DeviceID, addr netip.Addr) (route.EndID, bool) {
+	id, ok := m.fabric.End(addr)
+	return id, ok && m.fabric.Ends[id].Host == host
+}
+
+// Tallies takes in a host's tallies, from a heartbeat or a report.
+func (m *Meter) Tallies(host topology.DeviceID, tallies []api.Tally, now api.Instant) {
+	for _, t := range tallies {
+		id, ok := m.endOf(host, t.Addr)
+		if !ok {
+			continue
+		}
+		e := &m.ends[id]
+		e.tallied, m.tallied = true, true
+		m.takeSpans(e, spansOf(t.Sent, now), spansOf(t.Heard, now))
+		if n := len(t.Sent); n > 0 && t.Sent[n-1].Trains > 0 && t.Sent[n-1].Probes > 0 {
+			e.trainLength = float64(t.Sent[n-1].Probes) / float64(t.Sent[n-1].Trains)
+			m.trainLength += (e.trainLength - m.trainLength) / float64(min(len(m.ends), 64))
+		}
+	}
+}
+
+// takeCounters makes spans of the totals that every heartbeat has, for an agent that sends no tallies.
+func (m *Meter) takeCounters(e *end, hb *api.Heartbeat, ends int, now api.Instant) {
+	const verdict = 2500 * time.Millisecond // until a loss is in a report
+	was, since := e.counted, interval.Of(e.countedAt, now)
+	if since.Length() < Slot {
+		return
+	}
+	e.counted, e.countedAt = hb.Counters, now
+	if since.From == 0 || hb.Counters.Sent <= was.Sent || hb.Counters.Received < was.Received {
+		return
+	}
+	rate := func(probes uint64) float64 {
+		return float64(probes) / usualTrain / float64(ends) / since.Length().Seconds()
+	}
+	var heard spans
+	if hb.Spooled == 0 && hb.Counters.HostSide == was.HostSide {
+		heard = spans{{interval.Of(since.From.Add(-verdict), now.Add(-verdict)), rate(hb.Counters.Received - was.Received)}}
+	}
+	m.takeSpans(e, spans{{since, rate(hb.Counters.Sent - was.Sent)}}, heard)
+}
+
+func (m *Meter) takeSpans(e *end, sent, heard spans) {
+	if len(sent)+len(heard) == 0 {
+		return
+	}
+	first := max(sent.end(), heard.end())
+	for _, s := range [...]spans{sent, heard} {
+		if len(s) > 0 {
+			first = min(first, s[0].From)
+		}
+	}
+	m.outdate(max(first, min(e.sent.end(), e.heard.end())))
+	e.sent, e.heard = e.sent.overwrite(sent), e.heard.overwrite(heard)
+	e.alive = max(e.alive, e.sent.end())
+	if m.began == 0 || first < m.began {
+		m.began = first
+	}
+}
+
+func (m *Meter) takeRates(from int32, rates []float32) {
+	if len(rates) > len(m.roster.racks) {
+		return
+	}
+	weight := 1 / float32(min(len(m.fabric.Racks[from].Ends), 4))
+	if m.mixes[from] == nil {
+		m.mixes[from], weight = make([]float32, len(m.fabric.Racks)), 1
+	}
+	for i, rate := range rates {
+		if to := m.roster.racks[i]; to >= 0 && rate >= 0 && rate < 1e6 {
+			m.mixes[from][to] += weight * (rate - m.mixes[from][to])
+		}
+	}
+}
+
+// Imply notes that an end sent or received a train at t, whatever its tallies say.
+func (m *Meter) Imply(id route.EndID, t api.Instant) {
+	const reach = time.Second
+	e := &m.ends[id]
+	if t > e.alive.Add(presumeFor/2) || e.gone && t > e.alive {
+		m.outdate(e.alive)
+	}
+	if t > e.alive {
+		e.alive = t
+	}
+	if near := interval.At(t).Widen(Slot); t < e.sent.end() && !touches(e.sent, near) && !touches(e.implied, interval.At(t).Widen(1)) {
+		e.implied = e.implied.overwrite(spans{{Interval: interval.At(t).Widen(reach)}})
+		m.outdate(t.Add(-reach))
+	}
+}
+
+func touches(s spans, v interval.Interval) bool {
+	covered, _ := s.mean(v)
+	return covered > 0
+}
+
+func (m *Meter) outdate(from api.Instant) {
+	if from = max(from, 1); m.staleFrom == 0 || from < m.staleFrom {
+		m.staleFrom = from
+	}
+}
+
+// Listened reports whether an end vouches that it listened throughout v, and whether its tallies have got that far.
+func (m *Meter) Listened(id route.EndID, v interval.Interval) (listened, known bool) {
+	e := &m.ends[id]
+	covered, _ := e.heard.mean(v)
+	return e.tallied && covered > 0.999, e.heard.end() >= v.Until
+}
+
+// TrainLength returns the mean number of probes in the trains that an end sends, or in the fleet's if id is negative.
+func (m *Meter) TrainLength(id route.EndID) float64 {
+	if id >= 0 && m.ends[id].trainLength > 0 {
+		return m.ends[id].trainLength
+	}
+	return m.trainLength
+}
+
+// Began returns the start of the earliest span, or 0 if there is none.
+func (m *Meter) Began() api.Instant { return m.began }
+
+// refresh forgets the loads that tallies and traces have changed.
+func (m *Meter) refresh() {
+	if m.staleFrom == 0 {
+		return
+	}
+	crowded := len(m.slots)*4*(len(m.fabric.Links)+4*len(m.fabric.Racks)) > cacheBytes || len(m.slots) > 1024
+	for slot, l := range m.slots {
+		if crowded || l.during.Until > m.staleFrom {
+			delete(m.slots, slot)
+		}
+	}
+	clear(m.confirmed)
+	m.staleFrom = 0
+}
+
+// PresumedAt returns the presumed load in the Slot that holds t.
+func (m *Meter) PresumedAt(t api.Instant) *Load {
+	m.refresh()
+	slot := int64(t) / Slot.Microseconds()
+	if m.slots[slot] == nil {
+		from := api.Instant(slot * Slot.Microseconds())
+		m.slots[slot] = m.load(interval.Of(from, from.Add(Slot)), false)
+	}
+	return m.slots[slot]
+}
+
+// PresumedDuring returns the mean presumed load in v.
+func (m *Meter) PresumedDuring(v interval.Interval) *Load { return m.load(v, false) }
+
+// ConfirmedDuring returns the mean load in v that both hosts have vouched for.
+func (m *Meter) ConfirmedDuring(v interval.Interval) *Load {
+	m.refresh()
+	if m.confirmed[v] == nil {
+		m.confirmed[v] = m.load(v, true)
+	}
+	return m.confirmed[v]
+}
+
+// Presumed returns the trains/s through a site in the Slot that holds t.
+func (m *Meter) Presumed(s route.Site, t api.Instant) float64 { return m.PresumedAt(t).Through(s) }
+
+// PresumedTrains returns the trains through a site during v.
+func (m *Meter) PresumedTrains(s route.Site, v interval.Interval) (trains float64) {
+	const mostSlots = 16 // a longer time is sampled
+	steps := int64(min(v.Length()/Slot+1, mostSlots))
+	for i := range steps {
+		trains += m.Presumed(s, v.From+(v.Until-v.From)*api.Instant(2*i+1)/api.Instant(2*steps))
+	}
+	return trains / float64(steps) * v.Length().Seconds()
+}
+
+// Confirmed returns the trains through a site during v that both hosts have vouched for. Where a sibling
+// of its links has not been seen in use since v began, the site is given that sibling's part too.
+func (m *Meter) Confirmed(s route.Site, v interval.Interval) float64 {
+	l := m.ConfirmedDuring(v)
+	return max(l.Through(s), l.withSeenLinks().Through(s)) * v.Length().Seconds()
+}

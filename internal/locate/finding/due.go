@@ -1,0 +1,105 @@
+package finding
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+)
+
+const (
+	// shortlistWait is how long a finding that names nothing waits to be published, in case it soon does.
+	shortlistWait = 2 * time.Second
+	// A finding without a verdict needs harm at this many moments.
+	leastMoments = 4
+)
+
+// Due returns the findings about the fabric that have changed.
+func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
+	t.lodgeLoose(p.Now.Add(-lodgeAfter), p.Now)
+	// Corruption findings go out together. Then every flip up to their Through is in one of them
+	// and no later flip is, which lets the next leader carry on the counts exactly.
+	flush := slices.ContainsFunc(t.all, func(f *finding) bool {
+		return f.kind == api.Corruption && t.stateOf(f, p) != "" && p.Due(&f.Record, t.stateOf(f, p))
+	})
+	if flush {
+		t.lodgeLoose(p.Now, p.Now)
+	}
+	for _, f := range t.all {
+		state := t.stateOf(f, p)
+		forced := flush && f.kind == api.Corruption && f.Changed && (state != "" || f.total.trains > 0)
+		if forced && state == "" {
+			state = api.Open
+		}
+		if state == api.Open || state != f.state {
+			t.regrade(f, p.Now)
+		}
+		if state != "" && (forced || p.Due(&f.Record, state)) {
+			f.shown = t.describe(f, state, p)
+			findings = append(findings, *f.shown)
+		}
+	}
+	t.forget(p.Now)
+	return findings
+}
+
+// stateOf says what a finding should be now. It is empty while there should be none.
+func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
+	total := f.recount()
+	empty := total.trains == 0 || f.recalled >= 9*total.trains && f.recalled > 0
+	switch {
+	case f.state == api.Withdrawn:
+		return f.state
+	case f.state == "" && (empty || !t.ripe(f, p.Now)):
+		return ""
+	case empty:
+		return api.Withdrawn
+	case p.Quiet(&f.Record, total.during.Until, f.quietToClose()):
+		return api.Closed
+	}
+	return api.Open
+}
+
+// ripe reports whether a finding is ready to be published for the first time.
+func (t *Tracker) ripe(f *finding, now api.Instant) bool {
+	switch {
+	case f.form == atHost:
+		return false
+	case f.named() || f.form == shortlist && t.twins(&f.place):
+		return true
+	case f.n == 0 && f.kind != api.Corruption && !f.total.hole():
+		moments, last := 0, api.Instant(0)
+		for _, h := range f.hits {
+			if h.At.Sub(last) > interval.Grain {
+				moments, last = moments+min(h.Count(), 1+int(h.During().Length()/interval.Grain)), h.At
+			}
+		}
+		return moments >= leastMoments
+	}
+	return now.Sub(f.since) >= shortlistWait
+}
+
+// quietToClose is the time without harm that shows a fault to be gone. A weak one needs longer.
+func (f *finding) quietToClose() time.Duration {
+	const paces = 15
+	quiet := max(CloseAfter, paces*f.total.during.Length()/time.Duration(max(f.total.trains, paces)))
+	if len(f.hits) > 0 && f.hits[len(f.hits)-1].Unanswered {
+		quiet += api.UnansweredAfter // those are reported that much later
+	}
+	return min(quiet, f.reopenWithin())
+}
+
+// forget drops the findings that can take no more hits.
+func (t *Tracker) forget(now api.Instant) {
+	gone := func(f *finding) bool {
+		return len(f.hits) == 0 && (f.state == "" || f.state == api.Withdrawn || f.state == api.Closed && now.Sub(f.total.during.Until) > Memory)
+	}
+	t.restored = slices.DeleteFunc(t.restored, func(f *finding) bool { return f.past.trains == 0 || gone(f) })
+	t.all = slices.DeleteFunc(t.all, func(f *finding) bool {
+		if gone(f) {
+			delete(t.byNumber, f.number)
+		}
+		return gone(f)
+	})
+}

@@ -1,0 +1,219 @@
+package finding
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+)
+
+const (
+	// floorTime is how long the promised fault lasts. A shorter one is graded by its mean over that time.
+	floorTime = 2 * time.Second
+	// converged is the longest that routing takes to move off a dead cable.
+	converged = 5500 * time.Millisecond
+	// surgeOdds, as a natural log, show that a port with a standing trickle has begun to lose more.
+	surgeOdds = 12
+)
+
+// An estimate is a fault's rate.
+type estimate struct {
+	perProbe, low, high float64 // the last two are a 95% range
+	sustained           float64 // perProbe, had the same harm taken at least floorTime
+	perSecond, usual    float64 // trains that it harms, and that the baseline does on its site
+	n                   float64 // the trains that it rests on
+	probes              float64 // that crossed the site meanwhile
+	during              interval.Interval
+	at                  api.Instant
+}
+
+// estimateOf works out a verdict's rate. Short lulls count as part of the fault, so a bursty one gets its mean.
+func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, now api.Instant) estimate {
+	const (
+		exposureError = 0.12 // one standard deviation, as a share
+		dense         = 0.03 // of a train's probes
+		everyTrain    = 0.6
+	)
+	n, exposure, seconds := v.Total()*v.Exposure, v.Exposure, 0.0
+	for i, on := range v.On {
+		seconds += on.Length().Seconds() + interval.Grain.Seconds()
+		if i > 0 && on.From.Sub(v.On[i-1].Until) < floorTime {
+			lull := interval.Of(v.On[i-1].Until, on.From)
+			exposure, seconds = exposure+t.Meter.PresumedTrains(v.Site, lull), seconds+lull.Length().Seconds()
+		}
+	}
+	var trains, sent, harmed, baseline, length float64
+	for _, h := range hits {
+		trains, sent, harmed = trains+float64(h.Count()), sent+float64(h.Sent), harmed+float64(h.Harmed)
+		baseline, length = baseline+p.Baseline(h)/float64(len(hits)), length+t.Meter.TrainLength(h.Route.Src)/float64(len(hits))
+	}
+	// Its times run from hit to hit, which leaves out about two gaps, less the grain that they were given.
+	exposure *= 1 + max(2/max(n, 1)-interval.Grain.Seconds()/seconds, 0)
+	e := estimate{n: n, at: now, during: v.Hull(), probes: exposure * length, perSecond: n / seconds, usual: baseline * exposure / seconds}
+	e.perProbe = min(n*harmed/trains/e.probes, 1)
+	spread := math.Sqrt((1+e.usual/max(e.perSecond, 1e-9))/max(n, 1) + exposureError*exposureError)
+	if share := harmed / sent; share >= dense && n/exposure >= everyTrain {
+		// Where nearly every train is harmed, the trains themselves tell the rate.
+		e.perProbe, spread = share, math.Sqrt((1-share)/harmed+0.0004)
+	}
+	e.low, e.high = e.perProbe*math.Exp(-2*spread), min(e.perProbe*math.Exp(2*spread), 1)
+	e.sustained = e.perProbe * min(seconds/floorTime.Seconds(), 1)
+	return e
+}
+
+// A grade is what a finding asks of the on-call engineer. A finding that has been critical stays so.
+type grade struct {
+	critical  bool
+	congested bool
+	// surge is when a port with a standing trickle began to lose more, or 0.
+	surge api.Instant
+}
+
+// update takes a verdict's rate and hits into its finding.
+func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.Hit) {
+	was := f.grade
+	if f.kind == api.Loss && !f.critical && f.perSecond > 0 && f.perProbe < t.Critical {
+		if surge, ok := t.surgeIn(f, hits); ok {
+			e, f.surge, f.critical = surge, surge.during.From, true
+			f.estimate = e
+		}
+	}
+	// A verdict on a part of the fault's time does not replace one on more of it, and one on the trickle does not hide the surge.
+	if fresh := e.at.Sub(f.at) > ReopenWithin; fresh || e.n >= 0.8*f.n && (f.surge == 0 || e.sustained > t.Critical) || e.low > f.high && f.critical {
+		f.estimate = e
+	}
+	if f.kind == api.Loss && f.surge == 0 {
+		f.congested = congested(f.recountHits(), f.congested)
+	}
+	if f.recount().hole() {
+		for _, l := range f.links {
+			t.Meter.Hold(l, v.Hull().Until.Add(CloseAfter))
+		}
+	}
+	if f.form == atHost {
+		t.blameHost(f, v)
+	}
+	f.Urgent = f.Urgent || f.grade != was
+}
+
+func (f *finding) recountHits() []*pool.Hit {
+	f.recount()
+	return f.hits
+}
+
+func (t *Tracker) blameHost(f *finding, v *infer.Verdict) {
+	host, cause := v.Site.Device, api.HostRoute
+	if v.Site.Kind == route.Link {
+		link := &t.Fabric.Links[v.Site.Link]
+		if host, cause = link.From, api.Unlocated; !t.Fabric.Devices[host].Host {
+			host = link.To
+		}
+	}
+	if f.sites[0] == v.Site {
+		t.Hosts.Trouble(t.Fabric.Devices[host].Name, cause, v.Hull(), "")
+	}
+}
+
+// surgeIn looks for floorTime in which the hits came faster than the critical rate and the finding's trickle allow.
+func (t *Tracker) surgeIn(f *finding, hits []*pool.Hit) (e estimate, ok bool) {
+	hits = filter(hits, func(h *pool.Hit) bool { return !h.Retest })
+	var densest []*pool.Hit
+	for first, last := 0, 0; last < len(hits); last++ {
+		for hits[last].At.Sub(hits[first].At) > floorTime {
+			first++
+		}
+		if last+1-first > len(densest) {
+			densest = hits[first : last+1]
+		}
+	}
+	n, usual := float64(len(densest)), (f.perSecond+f.usual)*floorTime.Seconds()
+	if n <= usual || n*math.Log(n/usual)-n+usual < surgeOdds || count(densest, (*pool.Hit).Pending) > len(densest)-2 {
+		return e, false
+	}
+	e = f.estimate
+	e.n, e.during, e.usual = n, interval.Of(densest[0].At, densest[len(densest)-1].At), f.perSecond+f.usual
+	e.perSecond, e.at = n/floorTime.Seconds()-f.usual, densest[len(densest)-1].Arrived
+	e.perProbe = f.perProbe * e.perSecond / f.perSecond
+	e.low, e.high, e.sustained = e.perProbe*math.Exp(-2.4/math.Sqrt(n)), e.perProbe*math.Exp(2.4/math.Sqrt(n)), e.perProbe
+	return e, e.perProbe >= t.Critical
+}
+
+// regrade makes a finding critical once it is known to be.
+func (t *Tracker) regrade(f *finding, now api.Instant) {
+	const sure, brief = 2, 0.8 // in multiples of the critical rate
+	was := f.critical
+	switch {
+	case f.critical || f.congested || f.kind == api.Delay:
+	case f.kind == api.Corruption || f.n == 0:
+		f.critical = true
+	case f.recount().hole():
+		f.critical = !t.routedAround(f)
+	case f.sustained >= sure*t.Critical || f.low >= t.Critical:
+		f.critical = true
+	default:
+		// The rate is near the line. A trickle would have gone on, so harm that soon ended was a stronger fault's.
+		f.critical = f.sustained >= brief*t.Critical && f.total.during.Length() < 2*floorTime && now.Sub(f.total.during.Until) > 2*floorTime
+	}
+	f.Urgent = f.Urgent || f.critical != was
+}
+
+// routedAround reports whether a black hole may be a cable between switches that went down, and that routing noticed.
+func (t *Tracker) routedAround(f *finding) bool {
+	const lull = time.Second
+	if !slices.ContainsFunc(f.sites, func(s route.Site) bool { return s.Kind == route.Cable && t.hasDetour(s) }) {
+		return false
+	}
+	var outage interval.Interval
+	for _, h := range f.hits {
+		if h.At.Sub(outage.Until) > lull {
+			outage = h.During()
+		}
+		if outage = outage.Join(h.During()); outage.Length() > converged {
+			return false
+		}
+	}
+	return true
+}
+
+// hasDetour reports whether a cable is not a host's only one.
+func (t *Tracker) hasDetour(cable route.Site) bool {
+	link := &t.Fabric.Links[cable.Link]
+	return len(t.Fabric.Devices[link.From].Out) > 1 && len(t.Fabric.Devices[link.To].Out) > 1
+}
+
+// queued reports whether a train's surviving probes show that it met a queue.
+func queued(h *pool.Hit) bool {
+	const least = 20 * time.Microsecond
+	return h.Queue != nil && (h.Queue.Marked || h.Queue.Delay > h.Queue.Usual+max(h.Queue.Usual/2, least))
+}
+
+// congested reports whether a full queue accounts for the hits. It does not if, in any floorTime,
+// more of them met no queue than chance allows: a silent fault on a congested port is still a fault.
+func congested(hits []*pool.Hit, was bool) bool {
+	const most, leastTimed, leastPlain = 0.6, 4, 8
+	timed := filter(hits, func(h *pool.Hit) bool { return h.Queue != nil })
+	if len(timed) < leastTimed {
+		return was
+	}
+	plain := filter(timed, func(h *pool.Hit) bool { return !queued(h) })
+	if float64(len(timed)-len(plain)) < most*float64(len(timed)) {
+		return false
+	}
+	// A queue drops in bursts, and some trains of a burst pass for plain. Those far from any queued one are not its.
+	busy := filter(timed, queued)
+	plain = filter(plain, func(h *pool.Hit) bool {
+		i, _ := slices.BinarySearchFunc(busy, h, pool.ByTime)
+		return !slices.ContainsFunc(busy[max(i-1, 0):min(i+1, len(busy))], func(q *pool.Hit) bool { return q.During().Widen(interval.Grain / 2).Holds(h.At) })
+	})
+	for i := leastPlain - 1; i < len(plain); i++ {
+		if plain[i].At.Sub(plain[i+1-leastPlain].At) <= floorTime {
+			return false
+		}
+	}
+	return true
+}

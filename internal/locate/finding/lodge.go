@@ -1,0 +1,113 @@
+package finding
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// Some hits must be in a finding although no verdict takes them: every flip, even the only one; all harm without
+// a topology; and a pair of hosts that keeps losing whole trains. They move if a verdict takes them later.
+
+// lodgeAfter is how long a flip waits for more that would name its port.
+const lodgeAfter = 1500 * time.Millisecond
+
+// lodgeLoose finds a finding for the loose hits that arrived by the given time.
+func (t *Tracker) lodgeLoose(arrived, now api.Instant) {
+	t.loose = slices.DeleteFunc(t.loose, func(h *pool.Hit) bool {
+		if h.Owner == 0 && !h.Removed() && (h.Arrived <= arrived || !h.Mapped()) {
+			t.lodge(h, now)
+		}
+		return h.Owner != 0 || h.Removed()
+	})
+}
+
+func (t *Tracker) lodge(h *pool.Hit, now api.Instant) {
+	if !h.Mapped() {
+		t.give(h, t.unlocated(h, "No topology accounts for them, so only their five-tuples and hops are known.", now))
+		return
+	}
+	p := place{form: path, why: "That shows their path, but is too little to name a port on it."}
+	t.Fabric.Each(h.Route, func(l topology.LinkID, _ float32) { p.links = append(p.links, l) })
+	slices.Sort(p.links)
+	f := t.latest(h.Kind, func(f *finding) bool {
+		if !f.sameBit(h) {
+			return false
+		}
+		if f.form == path {
+			return f.total.during.Widen(CloseAfter).Holds(h.At) && f.overlaps(&p)
+		}
+		return f.total.during.Widen(time.Second).Holds(h.At) && t.crosses(&f.place, h.Route.Untraced()) > 0 // routes may have moved before it was traced
+	})
+	if f == nil {
+		f = t.open(h.Kind, p, now.Add(-shortlistWait))
+	} else if f.form == path {
+		f.links = slices.DeleteFunc(f.links, func(l topology.LinkID) bool { return !p.has(l) })
+	}
+	t.give(h, f)
+}
+
+// sameBit reports whether a hit has a flip that the finding has, either way. A fault tends to flip the same bit.
+func (f *finding) sameBit(h *pool.Hit) bool {
+	return slices.ContainsFunc(h.Flips, func(flip api.Flip) bool {
+		flip.Count, flip.Value = 0, 0
+		other := flip
+		other.Value = 1
+		return f.total.flips[flip]+f.total.flips[other] > 0
+	})
+}
+
+// unlocated returns the finding without a place that a hit belongs to.
+func (t *Tracker) unlocated(h *pool.Hit, why string, now api.Instant) *finding {
+	for _, f := range slices.Backward(t.all) {
+		// The total may be stale, so the last hit counts too: counting for each hit would take too long.
+		near := f.total.during.Widen(CloseAfter).Meets(h.During()) || len(f.hits) > 0 && f.hits[len(f.hits)-1].During().Widen(CloseAfter).Meets(h.During())
+		if f.kind == h.Kind && f.form == unlocated && f.state != api.Withdrawn && near {
+			return f
+		}
+	}
+	return t.open(h.Kind, place{why: why}, now)
+}
+
+// LodgePairs gives a finding to pairs of hosts that keep losing whole trains which no verdict takes. The hits are in order of time.
+func (t *Tracker) LodgePairs(hits []*pool.Hit, now api.Instant) {
+	const moments, apart = 3, time.Second
+	type pair struct{ src, dst route.EndID }
+	type outages struct {
+		hits    []*pool.Hit
+		moments int
+		last    interval.Interval
+	}
+	var order []*outages
+	pairs := map[pair]*outages{}
+	for _, h := range hits {
+		if h.Owner != 0 || !h.Whole() || !h.Mapped() || now.Sub(h.Arrived) < 2*shortlistWait {
+			continue
+		}
+		k := pair{h.Route.Src, h.Route.Dst}
+		if pairs[k] == nil {
+			pairs[k] = &outages{}
+			order = append(order, pairs[k])
+		}
+		o := pairs[k]
+		if o.hits = append(o.hits, h); !o.last.Widen(apart).Holds(h.At) {
+			o.moments, o.last = o.moments+1+int(h.During().Length()/apart), h.During()
+			if h.Unanswered { // every path failed, for seconds
+				o.moments++
+			}
+		}
+	}
+	for _, o := range order {
+		if o.moments >= moments && len(o.hits) >= 2 {
+			f := t.unlocated(o.hits[len(o.hits)-1], "They keep being lost between the same hosts, and no link or switch accounts for that.", now)
+			for _, h := range o.hits {
+				t.give(h, f)
+			}
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package finding
+
+import (
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// form is how well a finding is placed.
+type form uint8
+
+const (
+	unlocated form = iota // nothing isolates a port
+	path                  // too few flips to weigh; the links are those of their route
+	shortlist             // one of the links is at fault
+	atHost                // the trouble is a host's, and has its own finding
+	// The rest name a site.
+	oneLink
+	oneCable
+	oneSwitch
+)
+
+// A place is where a finding says that the fault is.
+type place struct {
+	form  form
+	sites []route.Site      // a named one, or a black hole's scopes; or those of a shortlist, the likeliest first
+	links []topology.LinkID // in order
+	why   string            // if it is not named
+}
+
+const maxSuspects = 512
+
+func (p *place) named() bool { return p.form >= oneLink }
+
+// same reports whether two places name the same link, cable or switch.
+func (p *place) same(q *place) bool {
+	return p.named() && p.form == q.form && (p.sites[0] == q.sites[0] || p.form == oneSwitch && p.sites[0].Device == q.sites[0].Device)
+}
+
+func (p *place) overlaps(q *place) bool { return slices.ContainsFunc(p.links, q.has) }
+
+func (p *place) within(q *place) bool {
+	return !slices.ContainsFunc(p.links, func(l topology.LinkID) bool { return !q.has(l) })
+}
+
+func (p *place) has(l topology.LinkID) bool {
+	_, found := slices.BinarySearch(p.links, l)
+	return found
+}
+
+// placeOf says what may be made of a verdict with these hits.
+func (t *Tracker) placeOf(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) place {
+	const doubtful = 4 // one hit in so many
+	f := t.Fabric
+	if v.Site.Kind == route.Everywhere {
+		return place{why: "They are spread over the whole fabric."}
+	}
+	if doubtful*count(hits, t.Doubtful) > len(hits) {
+		return place{why: "The topology is out of date where they went, so they blame no link."}
+	}
+	p := place{sites: []route.Site{v.Site}, links: t.linksOf(v.Site, hits)}
+	for _, rival := range v.Rivals {
+		links := t.linksOf(rival, hits)
+		if v.Site.Kind == route.Cable && (&place{links: links}).within(&p) {
+			continue // its two directions
+		}
+		p.sites, p.links = append(p.sites, rival), append(p.links, links...)
+		slices.Sort(p.links)
+		p.links = slices.Compact(p.links)
+	}
+	switch {
+	case v.Misfit:
+		p.form, p.why = shortlist, "No one link or switch accounts for which hosts they were between. The suspects are what their paths share."
+		p.links = append(p.links, t.shared(hits)...)
+		slices.Sort(p.links)
+		p.links = slices.Compact(p.links)
+	case len(p.sites) > 1:
+		p.form, p.why = shortlist, "Each of the suspects would explain them about as well."
+	case v.Site.Kind == route.Link && kind == api.Delay && f.HostLink(v.Site.Link), v.Site.Kind == route.Switch && f.Devices[v.Site.Device].Host:
+		p.form = atHost
+	case v.Site.Kind == route.Link:
+		p.form = oneLink
+	case v.Site.Kind == route.Cable:
+		p.form = oneCable
+	case v.Site.Kind == route.Switch:
+		p.form = oneSwitch
+	default:
+		p.form, p.why = shortlist, "They are spread over this group of links. Either all of it is at fault, or traces do not show which link a probe takes."
+	}
+	p.links = p.links[:min(len(p.links), maxSuspects)]
+	return p
+}
+
+// linksOf returns, in order, the links of a site that some hit may have crossed. Those of a black hole lead towards its victims.
+func (t *Tracker) linksOf(s route.Site, hits []*pool.Hit) []topology.LinkID {
+	f := t.Fabric
+	links := f.Members(s)
+	if s.Scope.By != route.All {
+		links = slices.Clone(f.Devices[s.Device].Out)
+	}
+	if s.Kind > route.Cable {
+		some := spread(hits, 256)
+		links = slices.DeleteFunc(links, func(l topology.LinkID) bool {
+			return !slices.ContainsFunc(some, func(h *pool.Hit) bool { return f.Crosses(route.LinkSite(l), h.Taken()) > 0 })
+		})
+	}
+	slices.Sort(links)
+	return links
+}
+
+// shared returns the links that at least half of the hits may have crossed.
+func (t *Tracker) shared(hits []*pool.Hit) (links []topology.LinkID) {
+	hits = spread(hits, 64)
+	crossed := map[topology.LinkID]int{}
+	for _, h := range hits {
+		t.Fabric.Each(h.Taken(), func(l topology.LinkID, _ float32) {
+			if crossed[l]++; crossed[l] == (len(hits)+1)/2 {
+				links = append(links, l)
+			}
+		})
+	}
+	return links
+}
+
+// split returns a verdict for each link of a switch's side, if so many trains were harmed that every one must be at fault.
+func (t *Tracker) split(v infer.Verdict) []infer.Verdict {
+	f := t.Fabric
+	if v.Site.Kind <= route.Everywhere || !v.Stands || v.Misfit {
+		return []infer.Verdict{v}
+	}
+	members := slices.DeleteFunc(f.Members(v.Site), func(l topology.LinkID) bool { return f.Weight(l) == 0 })
+	n := float64(len(members))
+	outside := func(s route.Site) bool { return s.Kind != route.Link || !f.Has(v.Site, s.Link) }
+	if v.Total() < 1-0.5/max(n, 1) || n == 0 || slices.ContainsFunc(v.Rivals, outside) || t.Meter.Crossed(v.Site, v.Hull().Widen(-settling)) > 0 {
+		return []infer.Verdict{v}
+	}
+	v.Rivals, v.Hits, v.Exposure = nil, v.Hits/n, v.Exposure/n
+	each := make([]infer.Verdict, len(members))
+	for i, l := range members {
+		each[i], each[i].Site = v, route.LinkSite(l)
+	}
+	return each
+}
+
+// twins reports whether no traffic could tell the links of a shortlist apart.
+func (t *Tracker) twins(p *place) bool {
+	return len(p.links) > 0 && p.within(&place{links: t.Fabric.Twins(p.links[0])})
+}
+
+// placeIn finds a published finding's place in the topology, which may have changed since.
+func (t *Tracker) placeIn(f *api.Finding) (p place) {
+	if t.Fabric == nil {
+		return p
+	}
+	for _, link := range f.Links() {
+		if id, ok := t.Fabric.Find(link); ok {
+			p.links = append(p.links, id)
+		}
+	}
+	slices.Sort(p.links)
+	d, isSwitch := t.Fabric.Named(f.Device)
+	switch {
+	case isSwitch:
+		p.form, p.sites = oneSwitch, []route.Site{{Kind: route.Switch, Device: d}}
+	case len(p.links) == 0:
+	case f.Link != nil:
+		p.form, p.sites = oneLink, []route.Site{route.LinkSite(p.links[0])}
+	case len(p.links) == 2 && t.Fabric.Links[p.links[0]].Reverse == p.links[1]:
+		p.form, p.sites = oneCable, []route.Site{t.Fabric.CableSite(p.links[0])}
+	case f.Kind == api.Corruption && f.LossRate == 0:
+		p.form = path
+	default:
+		p.form = shortlist
+		for _, l := range p.links {
+			p.sites = append(p.sites, route.LinkSite(l))
+		}
+	}
+	return p
+}
+
+func count(hits []*pool.Hit, test func(*pool.Hit) bool) (n int) {
+	for _, h := range hits {
+		if test(h) {
+			n++
+		}
+	}
+	return n
+}
+
+// spread returns up to n of the hits, evenly spaced from the first on.
+func spread(hits []*pool.Hit, n int) []*pool.Hit {
+	if len(hits) <= n {
+		return hits
+	}
+	some := make([]*pool.Hit, n)
+	for i := range some {
+		some[i] = hits[i*len(hits)/n]
+	}
+	return some
+}
+
+func filter(hits []*pool.Hit, keep func(*pool.Hit) bool) []*pool.Hit {
+	return slices.DeleteFunc(slices.Clone(hits), func(h *pool.Hit) bool { return !keep(h) })
+}

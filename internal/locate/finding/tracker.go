@@ -1,0 +1,236 @@
+package finding
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/exposure"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// Hosts is what a Tracker needs to know about hosts, and to say of them.
+type Hosts interface {
+	// Stepped reports whether a host's wall clock was stepped during v.
+	Stepped(host string, v interval.Interval) bool
+	// Unseen names what on a host could drop probes without a counter showing it.
+	Unseen(host string) string
+	// Trouble notes trouble that is a host's and not a link's.
+	Trouble(host string, cause api.Cause, v interval.Interval, detail string)
+}
+
+// Tracker holds the findings about the fabric. It is not safe for concurrent use.
+type Tracker struct {
+	Fabric *route.Fabric // nil without a topology, and so is Meter
+	Meter  *exposure.Meter
+	Hosts  Hosts
+	// Doubtful reports whether the topology is out of date on a hit's way.
+	Doubtful func(*pool.Hit) bool
+	// Critical is the loss rate from which a finding is critical.
+	Critical float64
+	// Untraced says that traces do not show the paths that probes take.
+	Untraced bool
+	// MTU is the IP length of full-size probes.
+	MTU int
+
+	all      []*finding
+	byNumber map[int]*finding
+	made     int
+	restored []*finding
+	// flipsThrough is the last report whose flips a former leader has put in findings.
+	flipsThrough uint64
+	loose        []*pool.Hit // hits that must get a finding, even if no verdict takes them
+	clean        cleanTuples
+	mix          sizeMix
+}
+
+// A finding is made of the hits that it owns. While those are in their pool, a later verdict may move them to another.
+//
+//	(unpublished) --ripe--> open <--harm returns / quiet--> closed
+//	      any of these --its hits are recalled or move--> withdrawn
+type finding struct {
+	Record
+	place
+	number int
+	kind   api.Kind    // of its hits
+	since  api.Instant // when it was made
+
+	hits     []*pool.Hit // may hold some that it has lost, until recount
+	past     tally       // of the hits that have left the pool, or that a former leader counted
+	total    tally       // valid unless stale
+	stale    bool
+	recalled int // trains
+
+	estimate
+	grade
+	shown   *api.Finding // as last published
+	through uint64       // the last report that a former leader took into account
+}
+
+func (t *Tracker) open(kind api.Kind, p place, now api.Instant) *finding {
+	if t.byNumber == nil {
+		t.byNumber = map[int]*finding{}
+	}
+	t.made++
+	f := &finding{place: p, number: t.made, kind: kind, since: now}
+	t.all, t.byNumber[f.number] = append(t.all, f), f
+	return f
+}
+
+// give makes a hit f's.
+func (t *Tracker) give(h *pool.Hit, f *finding) {
+	if h.Owner != f.number {
+		t.Changed(h)
+		h.Owner, f.hits, f.stale, f.Changed = f.number, append(f.hits, h), true, true
+	}
+}
+
+// Changed is called when a hit has been changed or removed.
+func (t *Tracker) Changed(h *pool.Hit) {
+	if f := t.byNumber[h.Owner]; f != nil {
+		f.stale, f.Changed = true, true
+	}
+}
+
+// Recalled is called when all of a hit's probes have arrived after all.
+func (t *Tracker) Recalled(h *pool.Hit) {
+	if f := t.byNumber[h.Owner]; f != nil {
+		f.recalled += h.Count()
+	}
+	t.Changed(h)
+}
+
+// Leaving is called before a hit leaves its pool for good.
+func (t *Tracker) Leaving(h *pool.Hit, now api.Instant) {
+	if h.Owner == 0 && h.Kind == api.Corruption && !h.Counted {
+		t.lodge(h, now)
+	}
+	if f := t.byNumber[h.Owner]; f != nil {
+		if f.stale = true; !h.Pending() {
+			f.past.add(h, 1)
+		}
+	}
+}
+
+// recount brings hits and total up to date.
+func (f *finding) recount() *tally {
+	if f.stale {
+		f.hits = slices.DeleteFunc(f.hits, func(h *pool.Hit) bool { return h.Owner != f.number || h.Removed() })
+		slices.SortStableFunc(f.hits, pool.ByTime)
+		seen := make(map[*pool.Hit]bool, len(f.hits)) // one that went and came back is there twice
+		f.hits = slices.DeleteFunc(f.hits, func(h *pool.Hit) (twice bool) {
+			twice, seen[h] = seen[h], true
+			return twice
+		})
+		f.total, f.stale = f.past.clone(), false
+		for _, h := range f.hits {
+			f.total.add(h, 1)
+		}
+	}
+	return &f.total
+}
+
+// pace returns the mean time between a finding's hits.
+func (f *finding) pace() time.Duration {
+	return f.recount().during.Length() / time.Duration(max(f.total.trains, 1))
+}
+
+// reopenWithin is how long after its last hit the same fault carries on the finding. It grows with the finding's age.
+func (f *finding) reopenWithin() time.Duration {
+	return min(max(ReopenWithin, f.recount().during.Length()), 15*ReopenWithin)
+}
+
+// Named returns the sites that findings name, around v, each with the time until which its fault may have gone on.
+func (t *Tracker) Named(kind api.Kind, v interval.Interval) map[route.Site]api.Instant {
+	const least, paces = time.Second, 8
+	named := map[route.Site]api.Instant{}
+	for _, f := range t.all {
+		if f.kind != kind || !f.named() || f.state == api.Withdrawn || f.recount().trains == 0 {
+			continue
+		}
+		if during := f.total.during.Widen(min(max(least, paces*f.pace()), ReopenWithin)); during.Meets(v) {
+			for _, s := range f.sites {
+				named[s] = max(named[s], during.Until)
+			}
+		}
+	}
+	return named
+}
+
+// Faint reports whether a hit is no finding's, or belongs to one whose hits are seconds apart.
+func (t *Tracker) Faint(h *pool.Hit) bool {
+	f := t.byNumber[h.Owner]
+	return f == nil || !f.critical && f.perProbe < t.Critical
+}
+
+// Restore takes over a finding from a former leader.
+func (t *Tracker) Restore(saved *api.Finding) {
+	if saved.Kind == api.Corruption {
+		t.flipsThrough = max(t.flipsThrough, saved.Through)
+	}
+	if saved.State == api.Withdrawn {
+		return
+	}
+	kind := saved.Kind
+	if kind == api.Unknown || kind == api.Congestion {
+		kind = api.Loss
+	}
+	f := t.open(kind, t.placeIn(saved), saved.Until)
+	f.Record, f.shown, f.through, f.past, f.stale = RecordOf(saved), saved, saved.Through, tallyOf(saved), true
+	f.past.trains = max(f.past.trains, 1-min(saved.Hits, 1)) // version 0.1 has findings without hits
+	f.estimate = estimate{perProbe: saved.LossRate, low: saved.LossRateLow, high: saved.LossRateHigh, n: float64(f.past.trains), at: saved.Until}
+	f.grade = grade{critical: saved.Graded() == api.Critical, congested: saved.Kind == api.Congestion}
+	if saved.Pending.Hits > 0 {
+		f.sent = saved.Until.Add(reportLag) // an update before those are reported would count too few
+	}
+	t.restored = append(t.restored, f)
+}
+
+// Arrived is called for each hit that is new to its pool.
+func (t *Tracker) Arrived(h *pool.Hit) {
+	if h.Pending() || t.reclaim(h) {
+		return
+	}
+	if h.Counted = h.Kind == api.Corruption && h.Seq <= t.flipsThrough; !h.Counted && (h.Kind == api.Corruption || !h.Mapped()) {
+		t.loose = append(t.loose, h)
+	}
+}
+
+// reclaim gives a replayed hit back to the finding that has counted it, so that it does not count twice.
+func (t *Tracker) reclaim(h *pool.Hit) bool {
+	var best *finding
+	var most float32
+	for _, f := range t.restored {
+		if h.Seq > f.through || f.kind != h.Kind || !interval.Of(f.shown.From, f.shown.Until).Holds(h.At) ||
+			f.past.trains < h.Count() || !f.past.holds(h) {
+			continue
+		}
+		p := float32(0.01)
+		if h.Mapped() && len(f.links) > 0 {
+			p = max(t.crosses(&f.place, h.Route), t.crosses(&f.place, h.Route.Untraced())/100)
+		}
+		if p > most {
+			best, most = f, p
+		}
+	}
+	if best != nil {
+		changed := best.Changed
+		best.past.add(h, -1)
+		t.give(h, best)
+		best.Changed = changed
+	}
+	return best != nil
+}
+
+// crosses returns the chance that a route crosses the likeliest of a place's links.
+func (t *Tracker) crosses(p *place, r route.Route) (most float32) {
+	t.Fabric.Each(r, func(l topology.LinkID, q float32) {
+		if q > most && p.has(l) {
+			most = q
+		}
+	})
+	return most
+}

@@ -1,0 +1,86 @@
+package hosthealth
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/finding"
+	"dropsight/internal/locate/interval"
+)
+
+// Due returns the findings about hosts that have changed.
+func (hs *Hosts) Due(p *finding.Publisher) (findings []api.Finding) {
+	hs.check(p.Now)
+	hs.active = slices.DeleteFunc(hs.active, func(e *episode) bool {
+		state := api.Open
+		if e.host.away != e && p.Quiet(&e.Record, e.Until, finding.CloseAfter) {
+			state = api.Closed
+		}
+		if p.Due(&e.Record, state) {
+			f := p.Publish(&e.Record, state, e.Interval, e.host.name)
+			f.Kind, f.Severity, f.Host, f.Cause, f.Why, f.Reports = api.Host, api.Warning, e.host.name, e.cause, e.why(p.Now), slices.Clone(e.reports)
+			if e.cause == api.Silent || e.cause == api.Unlocated {
+				f.Kind = api.Unknown
+			}
+			findings = append(findings, f)
+		}
+		e.listed = state == api.Open || e.Changed
+		return !e.listed
+	})
+	return findings
+}
+
+var explanations = map[api.Cause]string{
+	api.Paused:        "The agent did not run for a while",
+	api.Restarted:     "The agent was restarted",
+	api.ClockJump:     "The host's clock was stepped",
+	api.Overload:      "The host dropped probes as they arrived",
+	api.SendDrops:     "The host dropped probes on their way out",
+	api.InterfaceDown: "The host's interface was down",
+	api.HostRoute:     "The host's routes keep probes from reaching some peers",
+	api.Unlocated:     "Probes are held up in the host or on its link",
+	api.DiskFull:      "The agent cannot write its reports to disk",
+	api.Silent:        "The agent's heartbeats stopped: it crashed, is paused or is cut off from the collectors",
+	api.Blind:         "The agent cannot read the host's drop counters, so it vouches for no probe",
+	api.Stopped:       "The agent was stopped",
+	api.ClockDrift:    "The host's clock runs at another rate than the fleet's",
+}
+
+func (e *episode) why(now api.Instant) string {
+	if e.cause == api.Silent && e.host.away == e && e.host.cutOff(now) {
+		return "The agent cannot reach the collectors. Its peers still get its probes."
+	}
+	text := cmp.Or(explanations[e.cause], "The agent reported trouble on its host")
+	if e.detail != "" {
+		text += " (" + e.detail + ")"
+	}
+	if e.times > 1 {
+		text += fmt.Sprintf(", %d times", e.times)
+	}
+	if e.host.away == e && e.cause != api.Silent && e.cause != api.Stopped {
+		text += ", and has not been heard since"
+	}
+	if e.host.retired {
+		text += ". The host has left the topology"
+	}
+	return text + "."
+}
+
+// Restore takes over a finding about a host from a former leader.
+func (hs *Hosts) Restore(f *api.Finding) {
+	h := hs.host(f.Host)
+	v := interval.Of(f.From, f.Until)
+	e := &episode{Record: finding.RecordOf(f), Interval: v, last: v, host: h, cause: f.Cause, times: 1, reports: f.Reports, through: f.Through}
+	h.episodes = append(h.episodes, e)
+	if f.State != api.Open {
+		return
+	}
+	e.listed = true
+	hs.active = append(hs.active, e)
+	h.alive = f.Cause != api.Stopped
+	if f.Cause == api.Silent || f.Cause == api.Stopped {
+		h.away = e
+	}
+}

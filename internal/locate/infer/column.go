@@ -1,0 +1,104 @@
+package infer
+
+import (
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+)
+
+// A column is the hits that may have crossed one site, in order of time.
+type column struct {
+	site    route.Site
+	entries []entry
+	// least is the lowest rate that a fault here can have.
+	least float64
+}
+
+type entry struct {
+	hit   int32
+	p     float32 // that it crossed the site
+	class Class
+	stray bool // its trace says that it did not
+	// before is the site's exposure from the start of the evidence up to the hit, and grain its exposure in one instant.
+	before float64
+	grain  float32
+}
+
+// onlyWhole reports whether a fault at the site loses everything or nothing.
+func onlyWhole(s route.Site) bool { return s.Kind == route.Cable || s.Scope.By != route.All }
+
+func (s *search) column(site route.Site) *column {
+	if c := s.columns[site]; c != nil {
+		return c
+	}
+	c := &column{site: site}
+	s.columns[site] = c
+	possible := make([]bool, len(s.priors))
+	for i, w := range s.priors {
+		possible[i] = s.Fabric.MayCross(site, w)
+	}
+	s.work += 4*len(s.priors) + len(s.Hits)/4
+	clock := exposureClock{exposure: s.Exposure, site: site}
+	var baseline, weight float64
+	for i, prior := range s.priorOf {
+		if !possible[prior] {
+			continue
+		}
+		h := &s.Hits[i]
+		if onlyWhole(site) && h.Class != Whole {
+			continue
+		}
+		s.work++
+		e := entry{hit: int32(i), p: s.Fabric.Crosses(site, h.Route), class: h.Class}
+		// Where the baseline explains a stray hit far better, leaving it out changes nothing.
+		if e.p == 0 && h.Traced() && h.Baseline < s.Stray/4 {
+			e.p, e.stray = s.Stray*s.Fabric.Crosses(site, h.Untraced()), true
+		}
+		if e.p == 0 {
+			continue
+		}
+		e.before, e.grain = clock.advance(h.At), float32(clock.rate*interval.Grain.Seconds())
+		clock.total += float64(e.p * h.FollowUp)
+		c.entries = append(c.entries, e)
+		if h.Class == Few {
+			baseline, weight = baseline+float64(e.p*h.Baseline), weight+float64(e.p)
+		}
+	}
+	if weight > 0 && site.Kind != route.Everywhere {
+		c.least = s.Excess * baseline / weight
+	}
+	return c
+}
+
+// exposureClock adds up a site's presumed exposure.
+type exposureClock struct {
+	exposure Exposure
+	site     route.Site
+	now      api.Instant
+	steady   api.Instant // rate holds until then
+	rate     float64
+	total    float64
+}
+
+// step is the longest time for which a presumed rate is taken to hold.
+const step = 500 * time.Millisecond
+
+// leastRate stands in for the trains/s of a site that nothing is known to cross.
+const leastRate = 2
+
+func (c *exposureClock) advance(to api.Instant) float64 {
+	if c.steady == 0 {
+		c.now, c.steady = to, to
+	}
+	for c.steady <= to {
+		c.total += c.rate * c.steady.Sub(c.now).Seconds()
+		c.now = c.steady
+		c.rate = max(c.exposure.Presumed(c.site, c.now), leastRate)
+		c.steady = c.now.Add(step) - c.now%api.Instant(step.Microseconds())
+	}
+	c.total += c.rate * to.Sub(c.now).Seconds()
+	c.now = to
+	return c.total
+}

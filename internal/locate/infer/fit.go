@@ -1,0 +1,190 @@
+package infer
+
+import (
+	"math"
+	"slices"
+
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+)
+
+// A fault is a site with its rates and times. It never changes.
+type fault struct {
+	*column
+	on       []run
+	rate     [Classes]float64 // of the hits in the evidence, which may be a sample
+	raw      [Classes]float64 // of all hits
+	hits     float64
+	exposure float64
+	cost     float64 // the hits that it should have caused, and its penalties
+	gain     float64 // in likelihood over the faults that it was fitted beside, less the cost
+	known    bool
+}
+
+// A run is the entries, from lo to hi inclusive, during which a fault was on.
+type run struct{ lo, hi int }
+
+func (f *fault) each(visit func(e *entry)) {
+	for _, r := range f.on {
+		for i := r.lo; i <= r.hi; i++ {
+			visit(&f.entries[i])
+		}
+	}
+}
+
+// harm is the chance that the fault gave the entry's train its harm.
+func (f *fault) harm(e *entry) float64 { return f.rate[e.class] * float64(e.p) }
+
+func (s *search) times(f *fault, r run) interval.Interval {
+	return interval.Of(s.Hits[f.entries[r.lo].hit].At, s.Hits[f.entries[r.hi].hit].At)
+}
+
+func (s *search) hull(f *fault) interval.Interval {
+	return s.times(f, run{f.on[0].lo, f.on[len(f.on)-1].hi})
+}
+
+// fit returns the fault at a site that adds most to the faults so far, or nil if none adds anything.
+// It takes turns at choosing the rates and the times, starting from the given runs, or else from all of the time.
+func (s *search) fit(site route.Site, from []run) *fault {
+	const turns = 5
+	f := &fault{column: s.column(site), on: from}
+	if len(f.entries) == 0 {
+		return nil
+	}
+	if from == nil {
+		f.on = []run{{0, len(f.entries) - 1}}
+	}
+	s.fitRates(f)
+	for range turns {
+		on := s.fitTimes(f)
+		if on == nil {
+			return nil
+		}
+		if slices.Equal(on, f.on) {
+			break
+		}
+		f.on = on
+		s.fitRates(f)
+	}
+	s.price(f)
+	return f
+}
+
+// fitRates solves sum of p/(intensity + rate×p) = exposure for each class, by Newton's method on its reciprocal.
+func (s *search) fitRates(f *fault) {
+	const steps = 4
+	f.exposure = 0
+	for _, r := range f.on {
+		f.exposure += f.entries[r.hi].before - f.entries[r.lo].before + float64(f.entries[r.lo].grain)
+	}
+	f.rate = [Classes]float64{}
+	for range steps {
+		var first, second [Classes]float64
+		for _, r := range f.on {
+			for _, e := range f.entries[r.lo : r.hi+1] {
+				x := float64(e.p) / (s.intensity[e.hit] + f.rate[e.class]*float64(e.p))
+				first[e.class] += x
+				second[e.class] += x * x
+			}
+			s.work += (r.hi - r.lo) / 2
+		}
+		for c := range Classes {
+			if first[c] > 0 {
+				f.rate[c] = max(0, f.rate[c]+first[c]/second[c]*(first[c]/f.exposure-1))
+			}
+		}
+	}
+	// The steps creep up from below, which is slow where most hits hardly touch the site.
+	for range 2 {
+		var own [Classes]float64
+		f.each(func(e *entry) { own[e.class] += f.harm(e) / (s.intensity[e.hit] + f.harm(e)) })
+		for c := range Classes {
+			f.rate[c] = own[c] / f.exposure
+		}
+	}
+	if sum(f.rate) < f.least {
+		f.rate[Few] = f.least
+	}
+}
+
+// fitTimes returns the runs in which a fault with f's rates is best taken to have been on.
+func (s *search) fitTimes(f *fault) (on []run) {
+	type cell struct {
+		start  int32 // of the run that ends here
+		before int32 // the end of the run before that one, or -1
+	}
+	cells := make([]cell, len(f.entries))
+	s.work += 2 * len(cells)
+	total := sum(f.rate)
+	going, best, bestEnd := math.Inf(-1), 0.0, int32(-1)
+	for i := range f.entries {
+		e := &f.entries[i]
+		fresh := cell{int32(i), -1}
+		afresh := -total * float64(e.grain)
+		if best > s.Relapse {
+			afresh, fresh.before = afresh+best-s.Relapse, bestEnd
+		}
+		if i > 0 {
+			going -= total * (e.before - f.entries[i-1].before)
+		}
+		if going >= afresh {
+			cells[i] = cells[i-1]
+		} else {
+			going, cells[i] = afresh, fresh
+		}
+		if going += math.Log1p(f.harm(e) / s.intensity[e.hit]); going > best {
+			best, bestEnd = going, int32(i)
+		}
+	}
+	for end := bestEnd; end >= 0; end = cells[end].before {
+		on = append(on, run{int(cells[end].start), int(end)})
+	}
+	slices.Reverse(on)
+	return on
+}
+
+// price works out a fault's cost and gain.
+func (s *search) price(f *fault) {
+	f.each(func(e *entry) {
+		own := f.harm(e) / (s.intensity[e.hit] + f.harm(e))
+		f.hits += own
+		f.raw[e.class] += own * float64(s.Hits[e.hit].Trains) / f.exposure
+		f.gain -= math.Log1p(-own)
+	})
+	until, named := s.Named[f.site]
+	f.known = named && s.hull(f).From <= until
+	f.cost = sum(f.rate)*f.exposure + s.Relapse*float64(len(f.on)-1) + s.penalty(f) + s.overcount(f) + s.survivors(f)
+	f.gain -= f.cost
+}
+
+func (s *search) penalty(f *fault) float64 {
+	switch {
+	case f.known:
+		return s.Known
+	case f.site.Kind <= route.Cable:
+		return s.Penalty
+	}
+	return s.Penalty + s.Wider
+}
+
+// overcount is the cost of harming more trains than crossed the site. Counts are trusted only so far.
+func (s *search) overcount(f *fault) float64 {
+	const trusted = 25 // hits; a count of so many is 20% off
+	if over := sum(f.raw) / s.Slack; over > 1 {
+		return min(f.hits, trusted) * (over - 1 - math.Log(over))
+	}
+	return 0
+}
+
+// survivors is the cost of the traces that got across links which are said to lose whole trains.
+// It singles out the dead member of an ECMP group, since the traces of its lost trains die before they can show it.
+func (s *search) survivors(f *fault) (cost float64) {
+	const surest = 0.9
+	if !s.Loss || f.site.Kind == route.Switch || f.site.Kind == route.Everywhere || f.raw[Whole] == 0 {
+		return 0
+	}
+	for _, r := range f.on {
+		cost -= float64(s.Exposure.Crossed(f.site, s.times(f, r).Widen(-interval.Grain))) * math.Log1p(-min(f.raw[Whole], surest))
+	}
+	return cost
+}

@@ -1,0 +1,144 @@
+// Package infer finds the faults that explain a set of harmed trains. It is a pure function from evidence to verdicts.
+//
+// Trains through a faulty site are harmed at the fault's rate while it is on, and all others at their path's baseline.
+// The log-likelihood of a set of faults is then
+//
+//	sum over hits of ln(baseline + sum over faults of rate × chance that the hit crossed its site) − sum over faults of rate × exposure
+//
+// less a penalty for each fault. The search looks for the best set. Each of its faults is then tested three ways:
+// whether it stands out from chance, whether another explanation is nearly as good, and whether it fits.
+package infer
+
+import (
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+)
+
+// Class sorts hits by how much of the train was harmed. A fault has a rate for each class,
+// so a faint fault shows beside a heavy one. Flips are sorted by their bit instead.
+type Class uint8
+
+// The classes of loss.
+const (
+	Few   Class = iota // a probe or two
+	Some               // up to a quarter
+	Most               // more, but not all
+	Whole              // the whole train
+	Classes
+)
+
+// A Hit is a harmed train.
+type Hit struct {
+	route.Route
+	At       api.Instant
+	Baseline float32 // the chance of such a hit on this route in a healthy fabric; above zero
+	Trains   float32 // how many hits it stands for, where the evidence is a sample
+	FollowUp float32 // trains sent on its five-tuple just after it, besides the rotation's
+	Class    Class
+	Pending  bool // its probes may yet come late
+}
+
+// Exposure says how many trains crossed a site.
+type Exposure interface {
+	// Presumed returns the trains/s around t, if hosts that have yet to say went on as they were.
+	Presumed(s route.Site, t api.Instant) float64
+	// Confirmed returns the trains during v that both hosts have vouched for.
+	Confirmed(s route.Site, v interval.Interval) float64
+	// Crossed counts the traces that got across the site during v.
+	Crossed(s route.Site, v interval.Interval) int
+}
+
+// Evidence is what is known about one kind of harm during some time.
+type Evidence struct {
+	Fabric   *route.Fabric
+	Exposure Exposure
+	Hits     []Hit // in order of time
+	// Loss says that the classes are those of loss. Only then can cables and black holes be at fault.
+	Loss bool
+	// Named gives the sites that findings name already, each with the time until which its fault may have gone on.
+	Named map[route.Site]api.Instant
+}
+
+// Params are the model's parameters. Scores and penalties are natural logs of odds.
+type Params struct {
+	// Threshold is the score that a fault needs, and Confirmed the score from hits that are not pending.
+	Threshold, Confirmed float64
+	// Margin is how much worse every other explanation must be, for a site to be named.
+	Margin float64
+	// Misfit is the odds at which a fault's hits are too lopsided for its site.
+	Misfit float64
+
+	// Penalty is the cost of a fault at a link. A wider site costs Wider more, and a site that is named already costs Known.
+	Penalty, Wider, Known float64
+	// Relapse is the cost of each further time that a fault comes on.
+	Relapse float64
+
+	// No Instant adds more than InstantScore to a score, since a burst of congestion harms many trains at once.
+	Instant      time.Duration
+	InstantScore float64
+	// Excess is the least that a fault adds to the baseline, as a multiple of it.
+	Excess float64
+	// Slack is the factor by which rates and exposure may be off. A fault scores only on hits that the others
+	// do not explain even so, and whole trains that are lost within Converging of another black hole are that one's.
+	Slack      float64
+	Converging time.Duration
+	// Stray is the chance that a trace shows another path than its train took.
+	Stray float32
+}
+
+// Defaults returns the parameters for loss.
+func Defaults() Params {
+	return Params{
+		Threshold: 25, Confirmed: 8, Margin: 9, Misfit: 14,
+		Penalty: 12, Wider: 3, Known: 3, Relapse: 11,
+		Instant: 55 * time.Millisecond, InstantScore: 6, Excess: 2, Slack: 2, Converging: 1500 * time.Millisecond, Stray: 0.003,
+	}
+}
+
+// A Verdict is a fault of the best explanation.
+type Verdict struct {
+	Site route.Site
+	On   []interval.Interval
+	// Rate is the chance that the fault harms a train which crosses its site, by class.
+	Rate [Classes]float64
+	Hits float64 // of the evidence, that are its
+	// Exposure is the trains that crossed the site while the fault was on.
+	Exposure float64
+
+	Score float64
+	// Stands says that the score is enough. Proven says that this does not rest on pending hits alone.
+	Stands, Proven bool
+	// Rivals are the sites of the explanations that are within the margin. They are sought only if the fault stands.
+	Rivals []route.Site
+	// Misfit says that no fault in the catalogue accounts for how the hits are spread.
+	Misfit bool
+}
+
+// Hull returns the time from the fault's first hit to its last.
+func (v *Verdict) Hull() interval.Interval { return v.On[0].Join(v.On[len(v.On)-1]) }
+
+// Total returns the chance that the fault harms a train.
+func (v *Verdict) Total() float64 { return sum(v.Rate) }
+
+func sum(rate [Classes]float64) (total float64) {
+	for _, r := range rate {
+		total += r
+	}
+	return total
+}
+
+// Explain returns the faults of the best explanation that it finds, and a measure of the work that took.
+func Explain(e Evidence, p Params) (verdicts []Verdict, work int) {
+	if len(e.Hits) == 0 {
+		return nil, 0
+	}
+	s := newSearch(e, p)
+	s.explain()
+	for _, f := range s.faults {
+		verdicts = append(verdicts, s.verdict(f))
+	}
+	return verdicts, s.work
+}

@@ -1,0 +1,231 @@
+package infer
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"dropsight/internal/locate/route"
+)
+
+const (
+	maxFaults = 256
+	// rounds bounds how often the search looks for more faults, and how often it tries to replace each.
+	rounds = 4
+	// better is the gain that counts as an improvement.
+	better = 0.5
+)
+
+// search is a set of faults on its way to the best.
+type search struct {
+	Evidence
+	Params
+	priors  []*route.Way // each once
+	priorOf []int32      // by hit
+	columns map[route.Site]*column
+
+	faults     []*fault
+	intensity  []float64 // by hit: its chance under the baseline and the faults
+	likelihood float64   // over the baseline alone, less the faults' costs
+	work       int
+}
+
+func newSearch(e Evidence, p Params) *search {
+	s := &search{
+		Evidence: e, Params: p, columns: map[route.Site]*column{},
+		priorOf: make([]int32, len(e.Hits)), intensity: make([]float64, len(e.Hits)), work: 2 * len(e.Hits),
+	}
+	index := map[*route.Way]int32{}
+	for i := range e.Hits {
+		h := &e.Hits[i]
+		n, ok := index[h.Prior]
+		if !ok {
+			n = int32(len(s.priors))
+			index[h.Prior], s.priors = n, append(s.priors, h.Prior)
+		}
+		s.priorOf[i], s.intensity[i] = n, float64(h.Baseline)
+	}
+	return s
+}
+
+func (s *search) add(f *fault) {
+	f.each(func(e *entry) {
+		s.likelihood += math.Log1p(f.harm(e) / s.intensity[e.hit])
+		s.intensity[e.hit] += f.harm(e)
+	})
+	s.likelihood -= f.cost
+	s.faults = append(s.faults, f)
+}
+
+func (s *search) remove(f *fault) {
+	f.each(func(e *entry) {
+		s.intensity[e.hit] = max(s.intensity[e.hit]-f.harm(e), float64(s.Hits[e.hit].Baseline))
+		s.likelihood -= math.Log1p(f.harm(e) / s.intensity[e.hit])
+	})
+	s.likelihood += f.cost
+	s.faults = slices.DeleteFunc(s.faults, func(g *fault) bool { return g == f })
+}
+
+// restore goes back to an earlier set of faults.
+func (s *search) restore(faults []*fault) {
+	for _, f := range slices.Clone(s.faults) {
+		if !slices.Contains(faults, f) {
+			s.remove(f)
+		}
+	}
+	for _, f := range faults {
+		if !slices.Contains(s.faults, f) {
+			s.add(f)
+		}
+	}
+}
+
+// explain adds faults greedily. A greedy choice can be one wide fault in place of several narrow ones,
+// or can hide another among its hits, so each is then tried against the best set without it.
+func (s *search) explain() {
+	tried := map[route.Site]bool{}
+	for range rounds {
+		before := s.likelihood
+		s.grow(s.candidates(), nil)
+		for _, f := range slices.Clone(s.faults) {
+			if !slices.Contains(s.faults, f) {
+				i := slices.IndexFunc(s.faults, func(g *fault) bool { return g.site == f.site })
+				if i < 0 {
+					continue
+				}
+				f = s.faults[i] // it has been fitted again
+			}
+			if !tried[f.site] {
+				tried[f.site] = true
+				s.improve(f)
+			}
+		}
+		if s.likelihood < before+better {
+			return
+		}
+	}
+}
+
+// improve adds what hides among a fault's hits, or replaces the fault.
+func (s *search) improve(f *fault) {
+	own := s.own(f)
+	sites := s.explainers(own, f)
+	before, faults := s.likelihood, slices.Clone(s.faults)
+	if !f.known {
+		if s.replace(f, own, sites); s.likelihood > before+better {
+			return
+		}
+		s.restore(faults)
+	}
+	s.grow(sites, nil)
+}
+
+// replace takes a fault out, and explains its hits as well as the other sites can.
+func (s *search) replace(f *fault, own []int32, sites []route.Site) {
+	s.remove(f)
+	for round := 0; s.grow(sites, f) && round < rounds; round++ {
+		own = slices.DeleteFunc(slices.Clone(own), func(hit int32) bool { return !s.unexplained(hit) })
+		sites = s.explainers(own, nil)
+	}
+	s.refit(s.near(f))
+}
+
+// grow adds the best of the sites, other than the barred fault's, for as long as that pays. It reports whether it added any.
+// A fault can only lose by the addition of another, so a site is fitted again only when it may be the best.
+func (s *search) grow(sites []route.Site, barred *fault) (grew bool) {
+	var queue []*fault // the best last
+	enqueue := func(f *fault) {
+		if f != nil && f.gain > 0 {
+			i, _ := slices.BinarySearchFunc(queue, f, func(a, b *fault) int { return cmp.Compare(a.gain, b.gain) })
+			queue = slices.Insert(queue, i, f)
+		}
+	}
+	for _, site := range sites {
+		if barred == nil || site != barred.site {
+			enqueue(s.fit(site, nil))
+		}
+	}
+	for len(queue) > 0 && len(s.faults) < maxFaults {
+		f := queue[len(queue)-1]
+		if queue = queue[:len(queue)-1]; grew {
+			if f = s.fit(f.site, nil); f == nil || f.gain <= 0 || len(queue) > 0 && f.gain < queue[len(queue)-1].gain-better {
+				enqueue(f)
+				continue
+			}
+		}
+		near := s.near(f)
+		s.add(f)
+		if grew = true; len(near) > 0 {
+			s.refit(append(near, f))
+		}
+	}
+	return grew
+}
+
+// near returns the other faults that share hits with f.
+func (s *search) near(f *fault) (faults []*fault) {
+	const share = 0.02 // of a hit, below which a fault has no part in it
+	hull := s.hull(f)
+	for _, g := range s.faults {
+		if g == f || !s.hull(g).Meets(hull) {
+			continue
+		}
+		mine, shared := f.entries[f.on[0].lo:f.on[len(f.on)-1].hi+1], false
+		g.each(func(e *entry) {
+			for len(mine) > 0 && mine[0].hit < e.hit {
+				mine = mine[1:]
+			}
+			if len(mine) > 0 && mine[0].hit == e.hit {
+				a, b := f.harm(&mine[0]), g.harm(e)
+				shared = shared || min(a, b) > share*max(a, b)
+			}
+		})
+		if shared {
+			faults = append(faults, g)
+		}
+	}
+	return faults
+}
+
+// refit fits each of the faults again beside the others, and drops those that no longer pay.
+func (s *search) refit(faults []*fault) {
+	for range min(len(faults), 2) {
+		for i, f := range faults {
+			if f == nil {
+				continue
+			}
+			before := s.likelihood
+			s.remove(f)
+			g := s.fit(f.site, f.on)
+			if was := before - s.likelihood; g == nil || g.gain < was {
+				g = f
+				if was <= 0 {
+					g = nil
+				}
+			} else if g.gain <= 0 {
+				g = nil
+			}
+			if faults[i] = g; g != nil {
+				s.add(g)
+			}
+		}
+	}
+}
+
+// own returns the hits that are mostly a fault's.
+func (s *search) own(f *fault) (hits []int32) {
+	const mostly = 0.4
+	f.each(func(e *entry) {
+		if f.harm(e) > mostly*s.intensity[e.hit] {
+			hits = append(hits, e.hit)
+		}
+	})
+	return hits
+}
+
+// unexplained reports whether a hit is mostly the baseline's.
+func (s *search) unexplained(hit int32) bool {
+	const faint = 0.02 // as from a stray trace
+	h := &s.Hits[hit]
+	return s.intensity[hit] < 2*float64(h.Baseline) || h.Traced() && s.intensity[hit] < float64(h.Baseline)+faint*float64(s.Stray)
+}

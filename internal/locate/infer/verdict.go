@@ -1,0 +1,201 @@
+package infer
+
+import (
+	"math"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+)
+
+// verdict puts a fault of the best set to its tests.
+func (s *search) verdict(f *fault) Verdict {
+	v := Verdict{Site: f.site, Rate: f.raw, Hits: f.hits, Exposure: f.exposure}
+	for _, r := range f.on {
+		v.On = append(v.On, s.times(f, r))
+	}
+	otherwise := s.otherwise(f)
+	v.Score = s.score(f, otherwise, true)
+	if v.Stands = v.Score >= s.Threshold || f.known && v.Score >= s.Known; !v.Stands {
+		return v
+	}
+	v.Proven = f.known || s.score(f, otherwise, false) >= s.Confirmed
+	if f.known || f.site.Kind == route.Everywhere {
+		return v
+	}
+	own := s.own(f)
+	faults := slices.Clone(s.faults)
+	defer func() { s.faults = faults }() // in their order
+	v.Rivals, v.Misfit = s.rivals(f, own), s.misfit(f, own)
+	return v
+}
+
+// otherwise returns, for each of f's entries, the most that the baseline and the other faults could account for.
+func (s *search) otherwise(f *fault) []float64 {
+	most := make([]float64, len(f.entries))
+	first := make([]float64, len(f.entries)) // the chance that the train met one other fault
+	for i, e := range f.entries {
+		most[i] = float64(s.Hits[e.hit].Baseline)
+	}
+	for _, g := range s.faults {
+		if g == f || !s.hull(g).Widen(s.Converging).Meets(s.hull(f)) {
+			continue
+		}
+		var rate [Classes]float64
+		for c := range Classes {
+			rate[c] = min(s.Slack*g.raw[c], 1)
+		}
+		hole := s.Loss && g.raw[Whole] > sum(g.raw)/2 && g.site.Kind != route.Everywhere && g.hits > f.hits
+		switch {
+		case g.site.Kind == route.Everywhere:
+			rate = g.raw
+		case hole:
+			rate[Whole] = 1 // it may take all of some pairs or five-tuples
+		}
+		theirs, r := g.entries, 0
+		for i, e := range f.entries {
+			for len(theirs) > 0 && theirs[0].hit < e.hit {
+				theirs = theirs[1:]
+			}
+			if len(theirs) == 0 || theirs[0].hit != e.hit {
+				continue
+			}
+			reach := interval.Grain
+			if hole && e.class == Whole {
+				reach = s.Converging
+			}
+			at := s.Hits[e.hit].At
+			for r < len(g.on)-1 && s.times(g, g.on[r]).Until.Add(reach) < at {
+				r++
+			}
+			if p := float64(theirs[0].p); s.times(g, g.on[r]).Widen(reach).Holds(at) {
+				// Two faults in series leave a class of harm that neither has alone.
+				most[i] += p*rate[e.class] + min(first[i], p)*min(sum(g.raw), 1)
+				first[i] = max(first[i], p*min(sum(g.raw), 1))
+			}
+		}
+	}
+	return most
+}
+
+// score returns the log of the odds for a fault, on hits that nothing else accounts for, and with no instant counting for much.
+// That is highest at a lower rate than the fault's own if its hits are dense, so it tries several.
+func (s *search) score(f *fault, otherwise []float64, pending bool) (best float64) {
+	const lower, lowest = 2, 1024
+	for scale := 1.0; scale >= 1.0/lowest && (scale == 1 || scale*sum(f.raw) >= f.least); scale /= lower {
+		rate := f.raw
+		if sum(rate) < f.least {
+			rate[Few] = f.least
+		}
+		score, total := 0.0, scale*sum(rate)
+		for _, r := range f.on {
+			var instant api.Instant
+			gain, upTo := 0.0, f.entries[r.lo].before
+			for i := r.lo; i <= r.hi; i++ {
+				e := &f.entries[i]
+				h := &s.Hits[e.hit]
+				if h.Pending && !pending {
+					continue
+				}
+				if h.At >= instant {
+					score, gain, instant = score+min(gain, s.InstantScore), 0, h.At.Add(s.Instant)
+				}
+				gain += float64(h.Trains) * math.Log1p(scale*rate[e.class]*float64(e.p)/otherwise[i])
+				upTo = e.before
+			}
+			score += min(gain, s.InstantScore) - total*(upTo-f.entries[r.lo].before+float64(f.entries[r.lo].grain))
+			s.work += r.hi - r.lo
+		}
+		// Its times were chosen to fit, which is worth half an instant for each relapse.
+		if best = max(best, score-s.InstantScore/2*float64(len(f.on)-1)); best > 2*s.Threshold {
+			break
+		}
+	}
+	return best
+}
+
+// rivals returns the sites of the explanations without f that are within the margin of the best:
+// each other site in its place, and the best set of other sites.
+func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
+	before, faults := s.likelihood, slices.Clone(s.faults)
+	defer s.restore(faults)
+	sites, hull := s.explainers(own, f), s.hull(f).Widen(interval.Grain)
+	credit := s.credit(f, hull)
+	near := func(likelihood float64, others ...*fault) bool {
+		lead := before - likelihood
+		if lead < s.Margin {
+			return true
+		}
+		// The lead may rest on trains that nobody has vouched for.
+		lead += credit
+		for _, g := range others {
+			lead -= s.credit(g, hull)
+		}
+		return lead < s.Margin
+	}
+	s.remove(f)
+	for _, site := range sites {
+		if site == f.site {
+			continue
+		}
+		if g := s.fit(site, nil); g != nil && g.hits > f.hits/2 && near(s.likelihood+g.gain, g) {
+			rivals = append(rivals, site)
+		}
+	}
+	s.add(f)
+	s.replace(f, own, sites)
+	fresh := slices.DeleteFunc(slices.Clone(s.faults), func(g *fault) bool {
+		return slices.ContainsFunc(faults, func(h *fault) bool { return h.site == g.site })
+	})
+	if len(fresh) > 0 && near(s.likelihood, fresh...) {
+		for _, g := range fresh {
+			rivals = append(rivals, g.site)
+		}
+	}
+	return distinct(rivals)
+}
+
+// credit is what a fault's likelihood gains if only confirmed trains count as its exposure during v. Its own hits are confirmed.
+func (s *search) credit(f *fault, v interval.Interval) float64 {
+	clock := exposureClock{exposure: s.Exposure, site: f.site}
+	clock.advance(v.From)
+	presumed := clock.advance(v.Until)
+	confirmed := max(s.Exposure.Confirmed(f.site, v), min(sum(f.raw)*f.exposure, presumed))
+	return f.hits * math.Log(presumed/confirmed)
+}
+
+// misfit reports whether a fault's hits contradict its site: their traces avoid it, or they are
+// far more from or for one rack or host than its traffic is.
+func (s *search) misfit(f *fault, own []int32) bool {
+	const strays, lopsided = 0.25, 0.85
+	stray := 0.0
+	f.each(func(e *entry) {
+		if e.stray {
+			stray += f.harm(e) / s.intensity[e.hit]
+		}
+	})
+	if stray > strays*f.hits {
+		return true
+	}
+	hull := s.hull(f).Widen(interval.Grain)
+	all := s.Exposure.Confirmed(f.site, hull)
+	for by := route.ToRack; by <= route.FromEnd && f.site.Scope.By == route.All && all > 0 && len(own) > 0; by++ {
+		group := s.commonest(own, by, 1)[0]
+		seen := float64(len(group)) / float64(len(own))
+		if seen < lopsided {
+			continue
+		}
+		part := f.site
+		part.Scope = s.Hits[group[0]].Scope(by)
+		clock := exposureClock{exposure: s.Exposure, site: part}
+		clock.advance(hull.From)
+		// The rest of its traffic counts only as far as it is confirmed, and may be less by the slack.
+		inside := clock.advance(hull.Until)
+		due := inside / (inside + max(all-s.Exposure.Confirmed(part, hull), 0)/s.Slack)
+		if seen > due && float64(len(own))*(seen*math.Log(seen/due)+(1-seen)*math.Log(max(1-seen, 1e-9)/(1-due))) > s.Misfit {
+			return true
+		}
+	}
+	return false
+}

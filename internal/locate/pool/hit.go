@@ -1,0 +1,82 @@
+// Package pool keeps the recent hits of one kind of harm, learns the baseline from them, and makes evidence of them.
+package pool
+
+import (
+	"cmp"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+)
+
+// A Hit is a reported hit, laid over the topology.
+type Hit struct {
+	api.Hit
+	Agent   string      // who reported it, and whose clock Wall is on
+	Seq     uint64      // of its report; 0 while it is only a warning
+	Arrived api.Instant // at the leader
+
+	// Route has no ways if the topology does not know the addresses.
+	Route route.Route
+	// Earlier is the route without the trace that followed the hit, for when routes may have moved in between.
+	Earlier route.Route
+	// Conflict says that its trace contradicts the topology.
+	Conflict bool
+	// Unanswered says that it is a visit which its sender reported.
+	Unanswered bool
+	// Counted says that a former leader has counted it, in a finding that is not known.
+	Counted bool
+	// Owner is the number of the finding that counts it, or 0.
+	Owner int
+
+	class   infer.Class
+	trusted bool    // the trace that followed it shows its path
+	length  float32 // of its path, in links of average loss
+	removed bool
+}
+
+// Pending reports whether the hit is only a warning.
+func (h *Hit) Pending() bool { return h.Seq == 0 }
+
+// Mapped reports whether the hit has a route.
+func (h *Hit) Mapped() bool { return h.Route.Way != nil }
+
+// Removed reports whether the hit has left its pool.
+func (h *Hit) Removed() bool { return h.removed }
+
+// Count returns how many trains the hit stands for.
+func (h *Hit) Count() int { return max(h.Trains, 1) }
+
+// During returns the time of the hit's trains.
+func (h *Hit) During() interval.Interval { return interval.Of(h.At, max(h.At, h.Until)) }
+
+// Class returns how the hit is weighed.
+func (h *Hit) Class() infer.Class { return h.class }
+
+// Taken returns the route that the hit is taken to have had.
+func (h *Hit) Taken() route.Route {
+	if h.trusted {
+		return h.Route
+	}
+	return h.Earlier
+}
+
+func (h *Hit) classify() infer.Class {
+	switch {
+	case h.Kind == api.Corruption && len(h.Flips) > 0:
+		return infer.Class(uint(h.Flips[0].Offset+int(h.Flips[0].Bit)) % uint(infer.Classes))
+	case h.Kind != api.Loss:
+		return infer.Few
+	case h.Harmed >= h.Sent:
+		return infer.Whole
+	case h.Harmed <= 2*h.Count():
+		return infer.Few
+	case 4*h.Harmed <= h.Sent:
+		return infer.Some
+	}
+	return infer.Most
+}
+
+// ByTime orders hits.
+func ByTime(a, b *Hit) int { return cmp.Compare(a.At, b.At) }

@@ -1,0 +1,158 @@
+package pool
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/exposure"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+)
+
+const (
+	// Horizon is how long a hit stays after the last of its second has arrived.
+	Horizon = 70 * time.Second
+	// maxHits cuts that short.
+	maxHits = 350_000
+	// longestRun is the most time, in seconds, that Changed returns at once.
+	longestRun = 6
+)
+
+// Pool is not safe for concurrent use.
+type Pool struct {
+	Kind api.Kind
+
+	fabric  *route.Fabric // nil without a topology
+	meter   *exposure.Meter
+	seconds map[int64]*second
+	changed map[int64]bool
+	size    int
+	baseline
+}
+
+// second holds the hits of one second of the timeline.
+type second struct {
+	hits    []*Hit
+	sorted  bool
+	arrived api.Instant // the latest
+}
+
+func secondOf(t api.Instant) int64 { return int64(t) / time.Second.Microseconds() }
+
+func timeOf(second int64) interval.Interval {
+	from := api.Instant(second * time.Second.Microseconds())
+	return interval.Of(from, from.Add(time.Second)-1)
+}
+
+// New returns an empty pool. Without a topology, f and m are nil, and it only keeps hits.
+func New(kind api.Kind, f *route.Fabric, m *exposure.Meter) *Pool {
+	return &Pool{Kind: kind, fabric: f, meter: m, seconds: map[int64]*second{}, changed: map[int64]bool{}, baseline: newBaseline(f)}
+}
+
+// Add takes in a hit.
+func (p *Pool) Add(h *Hit) {
+	n := secondOf(h.At)
+	s := p.seconds[n]
+	if s == nil {
+		s = &second{}
+		p.seconds[n] = s
+	}
+	s.hits, s.sorted, s.arrived = append(s.hits, h), false, max(s.arrived, h.Arrived)
+	p.size++
+	p.Update(h)
+}
+
+// Update is called after a hit has been changed in anything but its time.
+func (p *Pool) Update(h *Hit) {
+	h.class, p.changed[secondOf(h.At)] = h.classify(), true
+	if h.trusted = !h.Whole(); h.Mapped() {
+		h.length = p.lengthOf(h.Taken())
+	}
+}
+
+// Remove takes out a hit that turned out to be none.
+func (p *Pool) Remove(h *Hit) {
+	if s := p.seconds[secondOf(h.At)]; s != nil && !h.removed {
+		h.removed, s.sorted = true, false
+		p.size--
+	}
+}
+
+// During returns the hits that begin in v, in order of time.
+func (p *Pool) During(v interval.Interval) (hits []*Hit) {
+	for n := secondOf(v.From); n <= secondOf(v.Until); n++ {
+		s := p.seconds[n]
+		if s == nil {
+			continue
+		}
+		if !s.sorted {
+			s.hits, s.sorted = slices.DeleteFunc(s.hits, (*Hit).Removed), true
+			slices.SortStableFunc(s.hits, ByTime)
+		}
+		search := func(t api.Instant) int {
+			i, _ := slices.BinarySearchFunc(s.hits, t, func(h *Hit, t api.Instant) int { return cmp.Compare(h.At, t) })
+			return i
+		}
+		hits = append(hits, s.hits[search(v.From):search(v.Until+1)]...)
+	}
+	return hits
+}
+
+// Touch asks for the hits of v to be weighed again.
+func (p *Pool) Touch(v interval.Interval) {
+	for n := secondOf(v.From); n <= secondOf(v.Until); n++ {
+		if p.seconds[n] != nil {
+			p.changed[n] = true
+		}
+	}
+}
+
+// Changed returns a stretch of time whose hits have changed since they were last weighed, and takes them to be weighed now.
+// It takes the latest or the earliest first.
+func (p *Pool) Changed(latest bool) (v interval.Interval, ok bool) {
+	if len(p.changed) == 0 {
+		return v, false
+	}
+	seconds := slices.Sorted(maps.Keys(p.changed))
+	if latest {
+		slices.Reverse(seconds)
+	}
+	v = timeOf(seconds[0])
+	for _, n := range seconds {
+		if max(n-seconds[0], seconds[0]-n) >= longestRun {
+			break
+		}
+		v = v.Join(timeOf(n))
+		delete(p.changed, n)
+	}
+	return v, true
+}
+
+// Expire drops the hits that are too old, or too many, and tells of each before it goes.
+func (p *Pool) Expire(now api.Instant, leaving func(*Hit)) {
+	// Late hits stay for as long as fresh ones, unless they are in the way.
+	order := slices.SortedFunc(maps.Keys(p.seconds), func(a, b int64) int {
+		return cmp.Or(cmp.Compare(min(p.seconds[a].arrived, timeOf(a).Until.Add(Horizon)), min(p.seconds[b].arrived, timeOf(b).Until.Add(Horizon))), cmp.Compare(a, b))
+	})
+	for _, n := range order {
+		crowded := p.size > maxHits && !p.changed[n] || p.size > 2*maxHits
+		if !crowded && now.Sub(p.seconds[n].arrived) < Horizon {
+			continue
+		}
+		hits := p.During(timeOf(n))
+		p.learn(hits, timeOf(n))
+		for _, h := range hits {
+			leaving(h)
+			h.removed = true
+		}
+		p.size -= len(hits)
+		if timeOf(n).Until < now {
+			p.kept = max(p.kept, timeOf(n).Until)
+		}
+		delete(p.seconds, n)
+		delete(p.changed, n)
+	}
+}

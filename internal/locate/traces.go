@@ -1,0 +1,229 @@
+package locate
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/finding"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// traces follows how far traces can be believed: whether they fit the topology, and whether a five-tuple keeps its path.
+type traces struct {
+	finding.Record // for all contradictions together
+	during         interval.Interval
+	shown          *api.Finding
+	contradictions []*contradiction
+	misplaced      map[topology.DeviceID]bool // hosts that are under another switch
+
+	moved map[topology.DeviceID]api.Instant // when a switch was last seen to have changed its routes
+	// Counts that fade: of traces with several answers and those that mix paths, of second traces and those
+	// that took another path, and of all traces and those that skipped a switch.
+	whole, mixed, repeated, forked, all, skipping float64
+	unstable                                      bool
+}
+
+// A contradiction is an answer that does not fit the topology, however often it is seen.
+type contradiction struct {
+	key
+	interval.Interval
+	level    bool // see route.Conflict
+	text     string
+	example  api.Route
+	seen     int
+	standing bool
+}
+
+type key struct {
+	stranger      netip.Addr
+	device, after topology.DeviceID
+	host          topology.DeviceID // that is under another switch, if misplaces
+	misplaces     bool
+}
+
+const (
+	maxContradictions = 256
+	// contradictionLasts is long enough for surveys to meet the same one again.
+	contradictionLasts = 10 * time.Minute
+	// A contradiction stands once it has been seen so often, and for longer than a route change takes.
+	standsAfter, standsFor = 3, 2 * time.Second
+)
+
+// note takes in a trace. One that straddles a route change joins two true paths into a false one, so only calm ones contradict.
+func (s *traces) note(f *route.Fabric, t route.Trace, tuple api.Tuple, p *api.Path, calm bool, now api.Instant) {
+	if s.all++; t.Hidden > 0 {
+		s.skipping++
+	}
+	if calm && t.Prior.Switches > 3 && answers(p) > 3 {
+		if s.whole++; t.Conflict != nil && t.Conflict.Level {
+			s.mixed++
+		}
+	}
+	if !calm || t.Conflict == nil && !t.Stranger.IsValid() {
+		return
+	}
+	found := diagnose(f, t)
+	i := slices.IndexFunc(s.contradictions, func(c *contradiction) bool { return c.key == found.key })
+	if at := min(p.At, now); i >= 0 {
+		s.contradictions[i].Interval = s.contradictions[i].Join(interval.At(at))
+		s.contradictions[i].seen++
+		s.Changed = s.Changed || s.contradictions[i].standing
+	} else if len(s.contradictions) < maxContradictions {
+		found.Interval, found.example, found.seen = interval.At(at), api.Route{Tuple: tuple, Hops: p.Hops}, 1
+		s.contradictions = append(s.contradictions, found)
+	}
+}
+
+func answers(p *api.Path) (n int) {
+	for _, hop := range p.Hops {
+		if hop.IsValid() {
+			n++
+		}
+	}
+	return n
+}
+
+// diagnose says what is wrong with the topology, as far as one trace shows.
+func diagnose(f *route.Fabric, t route.Trace) *contradiction {
+	c := t.Conflict
+	if c == nil {
+		return &contradiction{key: key{stranger: t.Stranger}, text: fmt.Sprintf("%s answers traces, but is not in the topology", t.Stranger)}
+	}
+	name := func(d topology.DeviceID) string { return f.Devices[d].Name }
+	if c.Hop == 0 {
+		host := f.Ends[t.Src].Host
+		return &contradiction{
+			key:  key{device: c.Device, host: host, misplaces: true},
+			text: fmt.Sprintf("%s is under %s, which is not where the topology has it", name(host), name(c.Device)),
+		}
+	}
+	return &contradiction{
+		key: key{device: c.Device, after: c.After}, level: c.Level,
+		text: fmt.Sprintf("%s answers traces after %s, where the topology has no such path", name(c.Device), name(c.After)),
+	}
+}
+
+// retraced takes in a second trace of a five-tuple, which may have parted from the first at a switch.
+func (s *traces) retraced(at topology.DeviceID, forks bool, when api.Instant) {
+	if s.repeated++; forks {
+		if s.moved == nil {
+			s.moved = map[topology.DeviceID]api.Instant{}
+		}
+		s.forked, s.moved[at] = s.forked+1, max(s.moved[at], when)
+	}
+}
+
+// movedSince reports whether a switch on a route changed its routes between a trace and a later hit.
+func (s *traces) movedSince(f *route.Fabric, r route.Route, traced, hit api.Instant) bool {
+	return slices.ContainsFunc(r.Way.Links, func(c route.Crossing) bool {
+		moved := s.moved[f.Links[c.Link].From]
+		return c.P >= route.Certain && moved > traced && moved < hit
+	})
+}
+
+// review is called once a second.
+func (s *traces) review(now api.Instant) {
+	const fade, enough, often, seldom = 0.97, 10, 0.4, 0.2
+	for _, n := range [...]*float64{&s.whole, &s.mixed, &s.repeated, &s.forked, &s.all, &s.skipping} {
+		*n *= fade
+	}
+	line := often
+	if s.unstable {
+		line = seldom
+	}
+	s.unstable = s.repeated > enough && s.forked > line*s.repeated || s.whole > enough && s.mixed > line*s.whole
+
+	s.contradictions = slices.DeleteFunc(s.contradictions, func(c *contradiction) bool {
+		return now.Sub(c.Until) > contradictionLasts || !c.standing && now.Sub(c.Until) > finding.ReopenWithin || c.level && s.unstable
+	})
+	s.misplaced = map[topology.DeviceID]bool{}
+	mixing := s.mixed > seldom*s.whole // it may be that paths are not stable
+	for _, c := range s.contradictions {
+		if !c.standing && c.seen >= standsAfter && (c.Length() > standsFor || c.misplaces) && (!c.level || !mixing || s.whole > enough) {
+			c.standing, s.Changed = true, true
+		}
+		if c.standing && c.misplaces {
+			s.misplaced[c.host] = true
+		}
+	}
+	maps.DeleteFunc(s.moved, func(_ topology.DeviceID, at api.Instant) bool { return now.Sub(at) > contradictionLasts })
+}
+
+// doubtful reports whether the topology is out of date on a hit's way.
+func (l *Locator) doubtful(h *pool.Hit) bool {
+	s, ends := &l.traces, l.fabric.Ends
+	return h.Conflict && !s.unstable || s.misplaced[ends[h.Route.Src].Host] || s.misplaced[ends[h.Route.Dst].Host]
+}
+
+func (s *traces) standing() []*contradiction {
+	return slices.DeleteFunc(slices.Clone(s.contradictions), func(c *contradiction) bool { return !c.standing })
+}
+
+func (s *traces) staleNotices() (notices []string) {
+	const shown = 10
+	standing := s.standing()
+	for _, c := range standing[:min(len(standing), shown)] {
+		notices = append(notices, "The topology is out of date: "+c.text+".")
+	}
+	if len(standing) > shown {
+		notices = append(notices, fmt.Sprintf("The topology is out of date in %d more places.", len(standing)-shown))
+	}
+	return notices
+}
+
+func (s *traces) notices() []string {
+	notices := s.staleNotices()
+	if s.unstable {
+		notices = append(notices, "A five-tuple does not keep to one path: switches spray packets, use flowlets or hash the TTL. "+
+			"Traces are set aside, so a fault between switches gives its ECMP group as a shortlist.")
+	}
+	if s.skipping >= standsAfter {
+		notices = append(notices, fmt.Sprintf("%.0f%% of traces skip a switch, as they do across a layer-2 hop or inside a VXLAN overlay. "+
+			"Links that traces cannot separate are listed together.", max(100*s.skipping/s.all, 1)))
+	}
+	return notices
+}
+
+func (s *traces) restore(f *api.Finding) {
+	if f.State == api.Open {
+		s.Record, s.during, s.shown = finding.RecordOf(f), interval.Of(f.From, f.Until), f
+	}
+}
+
+// due returns the finding about the topology, if it has changed.
+func (s *traces) due(p *finding.Publisher) []api.Finding {
+	standing := s.standing()
+	if len(standing) == 0 {
+		if s.State() != api.Open || p.Now.Sub(p.Began) < finding.ReopenWithin {
+			return nil
+		}
+		f := *s.shown
+		f.State, s.Record = api.Closed, finding.Record{}
+		return []api.Finding{f}
+	}
+	if !p.Due(&s.Record, api.Open) {
+		return nil
+	}
+	if s.State() == "" {
+		s.during = standing[0].Interval
+	}
+	for _, c := range standing {
+		s.during = s.during.Join(c.Interval)
+	}
+	f := p.Publish(&s.Record, api.Open, s.during, string(api.StaleTopology))
+	f.Kind, f.Severity, f.Cause = api.Unknown, api.Warning, api.StaleTopology
+	f.Why = strings.Join(s.staleNotices(), " ") + " Traces that contradict it blame no link."
+	for _, c := range standing[:min(len(standing), finding.MaxTuples)] {
+		f.Tuples, f.Paths = append(f.Tuples, c.example.Tuple), append(f.Paths, c.example)
+	}
+	s.shown = &f
+	return []api.Finding{f}
+}

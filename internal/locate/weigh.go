@@ -1,0 +1,77 @@
+package locate
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+)
+
+const (
+	// Hits that have changed are weighed with those of so long before and after.
+	before, after = 4 * time.Second, 2 * time.Second
+	// A pool rests between two weighings: at least leastRest, and restPerWork for each unit of work.
+	// That keeps the locator to about a third of a core.
+	leastRest, mostRest = 100 * time.Millisecond, 2 * time.Second
+	restPerWork         = 40 * time.Nanosecond
+	// Every longEvery, the faint hits of the whole horizon are added up, unless they are more than longMost.
+	longEvery = 3 * time.Second
+	longMost  = 100_000
+)
+
+// weighing is a pool, with when it is next weighed.
+type weighing struct {
+	*pool.Pool
+	params   infer.Params
+	next     api.Instant
+	nextLong api.Instant
+	turns    int
+}
+
+// weigh explains the hits that have changed, or now and then the faint ones of the last minute.
+func (l *Locator) weigh(w *weighing) {
+	if l.now < w.next {
+		return
+	}
+	// A backlog and the present take turns.
+	if v, ok := w.Changed(w.turns%2 == 0); ok {
+		w.turns++
+		v = interval.Of(v.From.Add(-before), v.Until.Add(after))
+		l.explain(w, w.During(v), v)
+	}
+	if l.now >= w.nextLong && w.Kind != api.Delay {
+		w.nextLong = l.now.Add(longEvery)
+		l.addUp(w)
+	}
+}
+
+func (l *Locator) addUp(w *weighing) {
+	const least = 5
+	v := interval.Of(l.now.Add(-pool.Horizon), l.now)
+	hits := w.During(v)
+	l.findings.LodgePairs(hits, l.now)
+	if w.Kind == api.Loss {
+		hits = slices.DeleteFunc(hits, func(h *pool.Hit) bool { return h.Class() != infer.Few || h.Pending() || !l.findings.Faint(h) })
+	}
+	if len(hits) >= least && len(hits) <= longMost && hits[len(hits)-1].At.Sub(hits[0].At) > before {
+		rested := w.next
+		l.explain(w, hits, v)
+		w.nextLong, w.next = w.nextLong.Add(4*w.next.Sub(l.now)), rested
+	}
+}
+
+func (l *Locator) explain(w *weighing, hits []*pool.Hit, v interval.Interval) {
+	evidence := infer.Evidence{
+		Fabric: l.fabric, Exposure: l.meter, Loss: w.Kind == api.Loss, Named: l.findings.Named(w.Kind, v),
+		Hits: w.Sample(hits, l.traces.unstable, l.findings.MostBaseline()),
+	}
+	verdicts, work := infer.Explain(evidence, w.params)
+	if l.Explained != nil {
+		l.Explained(evidence, verdicts, work)
+	}
+	l.findings.Settle(w.Pool, hits, verdicts, l.now)
+	w.next = l.now.Add(min(max(leastRest, time.Duration(work+10*len(hits))*restPerWork), mostRest))
+}
