@@ -137,7 +137,7 @@ func (q *inquiry) open() error {
 	if err != nil {
 		return err
 	}
-	t, options := q.orders.topology, locate.Options{}
+	t, options := q.orders.topology, locate.Options{Critical: q.cfg.CriticalLoss, MTU: q.orders.plan.Options.MTU}
 	if q.seq, q.located = max(h.after, q.floor), h.located; q.plain {
 		t, q.seq = nil, max(h.located, q.floor)
 	} else if q.cfg.Record != "" {
@@ -154,7 +154,6 @@ func (q *inquiry) open() error {
 
 func (q *inquiry) follow(o *orders) {
 	q.orders = o
-	q.locator.SetPlan(o.plan, q.timeline.Now())
 	q.apply(locate.Input{Roster: new(o.plan.Roster())})
 }
 
@@ -236,6 +235,7 @@ func (q *inquiry) publish(warm bool) {
 	if found.behind > notableLag {
 		found.notices = append(found.notices, fmt.Sprintf("Reports come faster than they can be weighed. Findings are %s behind.", found.behind.Round(time.Second)))
 	}
+	found.rates = q.locator.Rates()
 	found.racks, found.loss = q.locator.RackLoss(q.timeline.Now())
 	q.analysis.publish(found)
 }

@@ -44,6 +44,7 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 		return
 	}
 	l.meter.Heartbeat(host, hb, now)
+	l.unanswered.unheard(hb.Unheard)
 	for i := range hb.Surveys {
 		l.survey(&hb.Surveys[i])
 	}

@@ -58,7 +58,7 @@ type Locator struct {
 // New returns a Locator that carries on the known findings: the open ones, and those closed within Memory.
 // Without a topology, t is nil or flat, and findings give only five-tuples and hops.
 func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
-	l := &Locator{options: o.resolved()}
+	l := &Locator{options: o.resolved(), unanswered: newUnanswered()}
 	if t != nil && !flat(t) {
 		l.fabric = route.New(t)
 		l.meter = exposure.New(l.fabric)

@@ -37,13 +37,18 @@ type visit struct {
 
 func (v visit) during() interval.Interval { return interval.Of(v.At, max(v.At, v.Until)) }
 
+func newUnanswered() unanswered {
+	return unanswered{heard: map[pair][]interval.Interval{}, lost: map[pair][]interval.Interval{}}
+}
+
+func (u *unanswered) unheard(list []api.Unheard) {
+	for _, h := range list {
+		note(u.heard, pair{h.Src, h.Dst}, interval.Of(h.At.Add(-time.Second), max(h.At, h.Until)))
+	}
+}
+
 func (u *unanswered) report(r *api.SavedReport) {
-	if u.heard == nil {
-		u.heard, u.lost = map[pair][]interval.Interval{}, map[pair][]interval.Interval{}
-	}
-	for _, h := range r.Unheard {
-		note(u.heard, pair{h.Src, h.Dst}, interval.Of(h.At, max(h.At, h.Until)))
-	}
+	u.unheard(r.Unheard)
 	for i := range r.Unanswered {
 		u.waiting = append(u.waiting[max(0, len(u.waiting)+1-maxWaiting):], visit{&r.Unanswered[i], r})
 	}

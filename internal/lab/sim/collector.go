@@ -58,7 +58,7 @@ func (f *Fleet) startCollector() {
 
 // Failover replaces the locator by one that has only the saved findings and reports.
 func (f *Fleet) Failover() {
-	f.locator = locate.NewPlanned(cmp.Or(f.cfg.Believed, f.cfg.Topology), f.believedPlan(), f.Findings())
+	f.locator = locate.New(cmp.Or(f.cfg.Believed, f.cfg.Topology), locate.Options{Threshold: f.cfg.Threshold}, f.Findings())
 	f.Locator().SetRoster(new(f.Plan().Roster()))
 	for _, r := range f.log {
 		f.locator.Report(r)
@@ -66,15 +66,6 @@ func (f *Fleet) Failover() {
 	for _, a := range f.hosts {
 		a.ratesSent = 0
 	}
-}
-
-func (f *Fleet) believedPlan() *plan.Plan {
-	if f.cfg.Believed == nil {
-		return f.Plan()
-	}
-	p, err := plan.New(f.cfg.Believed, f.Plan().Options)
-	f.err = cmp.Or(f.err, err)
-	return p
 }
 
 func (f *Fleet) takeHeartbeat(name string, hb *api.Heartbeat) {
@@ -123,6 +114,5 @@ func (f *Fleet) followBackground() {
 	}
 	if f.noisy = f.Now(); settled != planned {
 		f.replan(settled)
-		f.Locator().SetPlan(f.believedPlan(), f.now)
 	}
 }

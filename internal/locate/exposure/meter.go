@@ -19,6 +19,8 @@ const (
 	Slot = 500 * time.Millisecond
 	// presumeFor is how long a host is taken to go on after the last sign that it probes.
 	presumeFor = 10 * time.Second
+	// reportLag is how long after a loss its report is saved.
+	reportLag = 2500 * time.Millisecond
 	// Until an agent has said otherwise, it sends usualRate trains/s of usualTrain probes.
 	usualRate, usualTrain = 330, 110
 	// cacheBytes bounds the loads that are kept.
@@ -100,9 +102,21 @@ func (m *Meter) Start(now api.Instant) {
 
 // Heartbeat takes in what a host's heartbeat says about traffic.
 func (m *Meter) Heartbeat(host topology.DeviceID, hb *api.Heartbeat, now api.Instant) {
-	m.Tallies(host, hb.Tallies, now)
 	for _, t := range hb.Tallies {
-		if id, ok := m.endOf(host, t.Addr); ok && len(t.Rates) > 0 && hb.Roster == m.roster.version {
+		id, ok := m.endOf(host, t.Addr)
+		if !ok {
+			continue
+		}
+		e, heard := &m.ends[id], now
+		if !e.beating { // it may count on warnings that a former leader got
+			heard = now.Add(-reportLag)
+		}
+		// A heartbeat has the last word on the latest times, and may take some back.
+		if fresh := spansOf(t.Heard, heard); len(fresh) > 0 && fresh.end() < e.heard.end() {
+			m.outdate(fresh.end())
+			e.heard = e.heard.before(fresh.end())
+		}
+		if m.takeTally(e, &t, heard, now); len(t.Rates) > 0 && hb.Roster == m.roster.version {
 			m.takeRates(m.fabric.Ends[id].Rack, t.Rates)
 		}
 	}
@@ -120,26 +134,27 @@ func (m *Meter) endOf(host topology.DeviceID, addr netip.Addr) (route.EndID, boo
 	return id, ok && m.fabric.Ends[id].Host == host
 }
 
-// Tallies takes in a host's tallies, from a heartbeat or a report.
+// Tallies takes in the tallies of a host's report.
 func (m *Meter) Tallies(host topology.DeviceID, tallies []api.Tally, now api.Instant) {
 	for _, t := range tallies {
-		id, ok := m.endOf(host, t.Addr)
-		if !ok {
-			continue
+		if id, ok := m.endOf(host, t.Addr); ok {
+			m.takeTally(&m.ends[id], &t, now, now)
 		}
-		e := &m.ends[id]
-		e.tallied, m.tallied = true, true
-		m.takeSpans(e, spansOf(t.Sent, now), spansOf(t.Heard, now))
-		if n := len(t.Sent); n > 0 && t.Sent[n-1].Trains > 0 && t.Sent[n-1].Probes > 0 {
-			e.trainLength = float64(t.Sent[n-1].Probes) / float64(t.Sent[n-1].Trains)
-			m.trainLength += (e.trainLength - m.trainLength) / float64(min(len(m.ends), 64))
-		}
+	}
+}
+
+// takeTally believes a tally's spans up to the given times.
+func (m *Meter) takeTally(e *end, t *api.Tally, heard, sent api.Instant) {
+	e.tallied, m.tallied = true, true
+	m.takeSpans(e, spansOf(t.Sent, sent), spansOf(t.Heard, heard))
+	if n := len(t.Sent); n > 0 && t.Sent[n-1].Trains > 0 && t.Sent[n-1].Probes > 0 {
+		e.trainLength = float64(t.Sent[n-1].Probes) / float64(t.Sent[n-1].Trains)
+		m.trainLength += (e.trainLength - m.trainLength) / float64(min(len(m.ends), 64))
 	}
 }
 
 // takeCounters makes spans of the totals that every heartbeat has, for an agent that sends no tallies.
 func (m *Meter) takeCounters(e *end, hb *api.Heartbeat, ends int, now api.Instant) {
-	const verdict = 2500 * time.Millisecond // until a loss is in a report
 	was, since := e.counted, interval.Of(e.countedAt, now)
 	if since.Length() < Slot {
 		return
@@ -153,7 +168,7 @@ func (m *Meter) takeCounters(e *end, hb *api.Heartbeat, ends int, now api.Instan
 	}
 	var heard spans
 	if hb.Spooled == 0 && hb.Counters.HostSide == was.HostSide {
-		heard = spans{{interval.Of(since.From.Add(-verdict), now.Add(-verdict)), rate(hb.Counters.Received - was.Received)}}
+		heard = spans{{interval.Of(since.From.Add(-reportLag), now.Add(-reportLag)), rate(hb.Counters.Received - was.Received)}}
 	}
 	m.takeSpans(e, spans{{since, rate(hb.Counters.Sent - was.Sent)}}, heard)
 }

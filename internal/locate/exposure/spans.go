@@ -37,6 +37,15 @@ func (s spans) overwrite(fresh spans) spans {
 	return s[max(0, len(s)-maxSpans):]
 }
 
+// before drops everything from t on.
+func (s spans) before(t api.Instant) spans {
+	i := s.search(t)
+	if i < len(s) && s[i].From < t {
+		s[i].Until, i = t, i+1
+	}
+	return s[:i]
+}
+
 // search returns the index of the first span that ends after t.
 func (s spans) search(t api.Instant) int {
 	return sort.Search(len(s), func(i int) bool { return s[i].Until > t })

@@ -188,8 +188,8 @@ func (t *Tracker) hasDetour(cable route.Site) bool {
 
 // queued reports whether a train's surviving probes show that it met a queue.
 func queued(h *pool.Hit) bool {
-	const least = 20 * time.Microsecond
-	return h.Queue != nil && (h.Queue.Marked || h.Queue.Delay > h.Queue.Usual+max(h.Queue.Usual/2, least))
+	const least, times = 50 * time.Microsecond, 4
+	return h.Queue != nil && (h.Queue.Marked || h.Queue.Delay > max(times*h.Queue.Usual, least))
 }
 
 // congested reports whether a full queue accounts for the hits. It does not if, in any floorTime,
