@@ -11,12 +11,15 @@ endif
 version := $(VERSION:v%=%)
 
 build := CGO_ENABLED=0 go build -trimpath -ldflags '-s -w -X dropsight/internal/version.release=$(version)'
+# The agent needs neither help templates, which keep the linker from dropping unused methods, nor HTTP/2. That is a fifth of it.
+tags.dropsight-agent := -tags urfave_cli_no_template,nethttpomithttp2
+names := dropsight dropsight-agent
 nfpm := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.45.2
 
 .PHONY: binary install release
 
 binary:
-	$(build) -o bin/ ./cmd/...
+	$(foreach name,$(names),$(build) $(tags.$(name)) -o bin/ ./cmd/$(name) &&) true
 
 install: binary
 	install -D -t $(DESTDIR)$(PREFIX)/bin bin/dropsight bin/dropsight-agent
@@ -25,9 +28,9 @@ release: binary
 	rm -rf dist
 	mkdir -p dist bin/package
 	for shell in bash zsh fish; do bin/dropsight completion $$shell >bin/package/completion.$$shell || exit; done
-	set -e; for arch in $(ARCHES); do for name in dropsight dropsight-agent; do \
-		GOOS=linux GOARCH=$$arch $(build) -o bin/package/$$name ./cmd/$$name; \
-		cp bin/package/$$name dist/$$name-linux-$$arch; \
-		ARCH=$$arch VERSION=$(version) $(nfpm) package --config deploy/package/$$name/nfpm.yaml --packager deb --target dist/; \
-	done; done
+	set -e; for arch in $(ARCHES); do $(foreach name,$(names), \
+		GOOS=linux GOARCH=$$arch $(build) $(tags.$(name)) -o bin/package/$(name) ./cmd/$(name); \
+		cp bin/package/$(name) dist/$(name)-linux-$$arch; \
+		ARCH=$$arch VERSION=$(version) $(nfpm) package --config deploy/package/$(name)/nfpm.yaml --packager deb --target dist/; \
+	) done
 	cd dist && sha256sum dropsight* >SHA256SUMS

@@ -15,8 +15,8 @@ if [ ! -e "$image/disk" ]; then
 	mmdebstrap --quiet --variant=apt --include="$kernel,systemd-sysv,udev,init-system-helpers,procps,iproute2,nftables,ethtool,jq,iperf3" bookworm "$work/root"
 	cat >"$work/root/etc/systemd/system/vmtest.service" <<-END
 		[Unit]
-		SuccessAction=poweroff-immediate
-		FailureAction=poweroff-immediate
+		SuccessAction=poweroff-force
+		FailureAction=poweroff-force
 		[Service]
 		ExecStart=/bin/sh -c 'mount /dev/vdb /mnt && bash /mnt/guest.sh >/dev/ttyS0 2>&1'
 	END

@@ -44,7 +44,7 @@ func identify(ports uint32, payload []byte) identity {
 
 // OpenDepartures starts to watch the layout's ports.
 func OpenDepartures(l *Layout, ports rotation.Ports) (*Departures, error) {
-	t, err := openTap(64<<10, 32)
+	t, err := openTap(blockSize, 32)
 	if err != nil {
 		return nil, err
 	}

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	blockSize = 128 << 10 // holds the longest train
-	// The ring holds this much traffic while the reader does not run.
+	// A block holds the longest train. The kernel closes one every RingLag, full or not, so larger ones would be half empty.
+	blockSize = 64 << 10
+	leastRing = 48 * blockSize
+	// The ring holds at least this much traffic while the reader does not run.
 	ringHolds = 300 * time.Millisecond
 )
 
@@ -35,13 +37,16 @@ func RingBytes(inbound float64) int {
 		probeBytes = 250 // a mean probe that arrives alone, with its slot's header
 		most       = 64 << 20
 	)
-	blocks := max(ringHolds/RingLag, time.Duration(inbound*probeBytes*ringHolds.Seconds()/blockSize))
-	return min(int(blocks)*blockSize, most)
+	return min(max(int(inbound*probeBytes*ringHolds.Seconds()), leastRing), most)
 }
 
 // OpenRing listens at the layout's ports for packets to the given addresses' probe ports.
 func OpenRing(l *Layout, addrs []netip.Addr, ports rotation.Ports, bytes int) (*Ring, error) {
-	t, err := openTap(blockSize, bytes/blockSize, option{unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1})
+	size := blockSize
+	if ports.Src.Count == 1 { // receive offload may then join trains, up to 64 KiB without the block's headers
+		size *= 2
+	}
+	t, err := openTap(size, bytes/size, option{unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1})
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ type checker struct {
 	busy    bool
 
 	asked    time.Duration
+	took     time.Duration // by the latest reading
 	from     time.Duration // when the latest reading began
 	thorough time.Duration // and the latest that read the drivers' counters
 	short    uint64        // the engine's count when that was asked for
@@ -70,7 +71,9 @@ func (c *checker) ask(e *engine.Engine, now time.Duration, sockets *hostnet.Sock
 		// A driver's own counters are dear to read, so unless probes go missing that is done seldom.
 		driversEvery = 5 * time.Second
 	)
-	if since := now - c.asked; c.busy || since < spacing || since < engine.CheckEvery && !e.WantsCheck() && !c.monitor.Changed() {
+	// Readings share one kernel lock with all else that configures the network. When they are slow, fewer are made.
+	rest := min(max(spacing, 4*c.took), engine.CheckEvery/2)
+	if since := now - c.asked; c.busy || since < rest || since < engine.CheckEvery && !e.WantsCheck() && !c.monitor.Changed() {
 		return
 	}
 	r := reading{sockets: sockets, from: c.from}
@@ -86,7 +89,7 @@ func (c *checker) ask(e *engine.Engine, now time.Duration, sockets *hostnet.Sock
 func (c *checker) take() (r reading, ok bool) {
 	select {
 	case r = <-c.results:
-		c.busy, c.from = false, r.began
+		c.busy, c.from, c.took = false, r.began, r.until-r.began
 		return r, true
 	default:
 		return r, false
