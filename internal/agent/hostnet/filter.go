@@ -59,17 +59,22 @@ func only(indexes []int) program {
 	return append(p, reject...)
 }
 
-// arrivalsFilter accepts UDP between our ports, and "time exceeded" messages about it. One port may have been flipped
-// or rewritten, and then the payload must look like ours: tunnels such as Geneve draw their source ports from everywhere.
+// arrivalsFilter accepts UDP to our ports, and "time exceeded" messages about UDP from them. A destination port may have been
+// flipped, but then the payload must look like ours: tunnels such as Geneve draw their source ports from everywhere.
+// So must that of a stranger's datagram to our ports, if they are shared with another program.
 //
 // A packet passes a tap once for each device in a stack, and only one of those may count.
-func arrivalsFilter(l *Layout, ports rotation.Ports) program {
+func arrivalsFilter(l *Layout, ports rotation.Ports, shared bool) program {
 	var p program
 	for _, f := range families {
 		src, dst, mirrored := f.size, f.size+2, ifMirrored(f.size+8)
 		var udp []program
 		for _, r := range []rotation.Range{ports.Sinks(), {First: ports.Messages(), Count: 1}} {
-			udp = append(udp, portIn(dst, r, portIn(src, ports.Sources(), accept), mirrored))
+			if shared {
+				udp = append(udp, portIn(dst, r, portIn(src, ports.Sources(), accept), mirrored))
+			} else {
+				udp = append(udp, portIn(dst, r, accept))
+			}
 		}
 		udp = append(udp, portIn(src, ports.Sources(), mirrored))
 		p = append(p, when(extension(bpf.ExtProto), bpf.JumpEqual, f.etherType,

@@ -51,11 +51,12 @@ func OpenRing(l *Layout, addrs []netip.Addr, ports rotation.Ports, bytes int) (*
 		return nil, err
 	}
 	r := &Ring{tap: t, ports: ports, misdelivered: map[netip.Addr]int{}}
-	if _, err = r.Follow(l); err == nil {
-		r.sinks, err = openSinks(addrs, ports)
-	}
-	if err != nil {
+	if r.sinks, err = openSinks(addrs, ports); err != nil {
 		t.close()
+		return nil, err
+	}
+	if _, err = r.Follow(l); err != nil {
+		r.Close()
 		return nil, err
 	}
 	return r, nil
@@ -64,7 +65,7 @@ func OpenRing(l *Layout, addrs []netip.Addr, ports rotation.Ports, bytes int) (*
 // Follow moves to a new layout, and reports whether arrivals may have been missed meanwhile.
 func (r *Ring) Follow(l *Layout) (gap bool, err error) {
 	r.layout = l
-	return r.tap.listen(arrivalsFilter(l, r.ports), l.indexes(func(d Device) bool { return d.tapped && !l.routed() }))
+	return r.tap.listen(arrivalsFilter(l, r.ports, r.sinks.shared), l.indexes(func(d Device) bool { return d.tapped && !l.routed() }))
 }
 
 // Receive passes each waiting IP packet to each, with its kernel timestamp in Unix nanoseconds.

@@ -20,6 +20,7 @@ type sinks struct {
 	messages uint16
 	byFamily [2][]sink // in the order of ports, then the one for messages
 	room     int
+	shared   bool // another program holds some
 	msgs     [64]struct {
 		hdr unix.Msghdr
 		_   uint32
@@ -50,7 +51,7 @@ func openSinks(addrs []netip.Addr, ports rotation.Ports) (*sinks, error) {
 				return nil, err
 			}
 			s.byFamily[family] = append(s.byFamily[family], sink{fd: fd})
-			if err == nil {
+			if s.shared = s.shared || err != nil; err == nil {
 				_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) // without it, trains only cost more
 				s.room, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
 			}
