@@ -53,3 +53,5 @@ The agent is the same binary, so it pays for every library's start-up. RSS of an
 | **Prometheus's `expfmt` alone** | 6.9 MB | 117 kB |
 
 All values are read at scrape time, so a registry adds nothing, and the encoder still does the escaping.
+
+That held while the agent shared the binary. Servers now run `dropsight-agent`, which links no metrics code, so the collector uses the client library.

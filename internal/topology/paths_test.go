@@ -69,6 +69,39 @@ func TestProbed(t *testing.T) {
 	}
 }
 
+// An MLAG pair with an anycast gateway and a shared VTEP, and a layer-2 access switch without addresses.
+func TestMLAGAndLayer2(t *testing.T) {
+	topo := parse(t, heading+`a,switch,peer1,,b,peer1
+a,switch,peer2,,b,peer2
+a,switch,up,,spine,1
+b,switch,up,,spine,2
+a,switch,vlan9,10.0.0.254/24,,
+b,switch,vlan9,10.0.0.254/24,,
+a,switch,lo,10.9.9.9,,
+b,switch,lo,10.9.9.9,,
+spine,switch,3,,access,up
+access,switch,1,,far,eth0
+far,host,eth0,10.1.0.1,,
+web,host,eth0,10.0.0.1,a,1
+web,host,eth1,10.0.0.1,b,1
+web,host,eth2,,access,2
+web,host,eth2.7,10.1.0.2,,
+`)
+	web, _ := topo.Named("web")
+	if got := fmt.Sprint(topo.Probed(web)); got != "[10.0.0.1 10.1.0.2]" {
+		t.Errorf("web probes from %s", got)
+	}
+	for src, want := range map[string]string{"10.0.0.1": "[2 2 1 1]", "10.1.0.2": "[1 1]"} {
+		var widths []int
+		for _, stage := range topo.Stages(netip.MustParseAddr(src), netip.MustParseAddr("10.1.0.1")) {
+			widths = append(widths, len(stage))
+		}
+		if fmt.Sprint(widths) != want {
+			t.Errorf("the stages from %s have %v links, want %s", src, widths, want)
+		}
+	}
+}
+
 // Twins must agree with a list of every path.
 func TestTwins(t *testing.T) {
 	inSeries := 0

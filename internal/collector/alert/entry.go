@@ -31,6 +31,9 @@ type entry struct {
 	Lasting    bool   `cbor:"8,keyasint,omitempty"` // it has left another group
 	Group      *group `cbor:"9,keyasint,omitempty"`
 	Unpaged    bool   `cbor:"10,keyasint,omitempty"` // Told has not been sent as a page
+	// Resolving is the finding's LastSeen when Resolved became due, in Unix milliseconds. That event may have arrived
+	// unrecorded, so there is no way back: harm that returns is a new alert.
+	Resolving int64 `cbor:"11,keyasint,omitempty"`
 
 	finding *api.Finding
 }
@@ -99,7 +102,7 @@ func (e *entry) state(now time.Time) api.State {
 // spent reports whether the finding has ended without firing, and never will.
 func (e *entry) spent(v view, now time.Time) bool {
 	state := e.state(now)
-	return e.Events == 0 && (state == api.Withdrawn || state == api.Closed && v.Quiet != "")
+	return !e.standing() && (state == api.Withdrawn || state == api.Closed && v.Quiet != "")
 }
 
 // stale reports whether the finding ended too long ago to fire now.
@@ -122,9 +125,11 @@ func (e *entry) due(v view, now time.Time, hold time.Duration) Change {
 	// A clock that has stepped back must not hold the alert for longer.
 	held := v.Quiet == "" && (now.Sub(time.UnixMilli(e.Fired)).Abs() < hold || now.Sub(e.finding.LastSeen).Abs() < settle)
 	switch {
-	case e.Events == 0 && v.Quiet != "":
+	case e.Resolving != 0:
+		return Resolved
+	case !e.standing() && v.Quiet != "":
 		return ""
-	case e.Events == 0:
+	case e.Events == 0 && v.Quiet == "" && state != api.Withdrawn:
 		return Firing
 	case state == api.Withdrawn, state == api.Closed && !held && (v == told || v.Quiet != ""):
 		return Resolved

@@ -61,6 +61,7 @@ func class(f *api.Finding, lasts bool) string {
 func (e *entry) class() string { return class(e.finding, e.Lasting) }
 
 // standing reports whether the entry has become an alert of its own, which can no longer join another.
+// The receiver may know of it even if no send is recorded: an answer can be lost, and a leader can die.
 func (e *entry) standing() bool { return e.Events > 0 || e.Joined != 0 }
 
 func (e *entry) takesMembers(now time.Time) bool {
@@ -111,7 +112,7 @@ func (l *ledger) regroup(mutes []api.Mute, now time.Time) {
 	}
 	entries, latest := l.oldestFirst(), map[string]*entry{}
 	candidate := func(e *entry) bool {
-		return e.class() != "" && !e.finding.SilencedBy(mutes, now) && (e.finding.State != api.Withdrawn || e.Group != nil) && !e.stale(now)
+		return e.class() != "" && e.Resolving == 0 && !e.finding.SilencedBy(mutes, now) && (e.finding.State != api.Withdrawn || e.Group != nil) && !e.stale(now)
 	}
 	for _, e := range entries {
 		if first := latest[e.class()]; e.standing() && candidate(e) && (first == nil || e.Joined > first.Joined) {

@@ -2,6 +2,8 @@ package alert
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -131,5 +133,56 @@ func TestGroupHidesNothing(t *testing.T) {
 			r.expect("a firing")
 			test(r)
 		})
+	}
+}
+
+// Whatever happens to hosts, leaders and the receiver, every open finding is behind an alert that has fired, and all alerts end.
+func TestGroupsUnderRandomFailures(t *testing.T) {
+	for seed := range uint64(100) {
+		r, random := newRig(t), rand.New(rand.NewPCG(seed, 1))
+		r.refuse = func() bool { return random.IntN(8) == 0 }
+		r.fail = func(Event) error { return []error{errRejected, nil, nil, nil}[random.IntN(4)] }
+		for range 150 {
+			id := fmt.Sprint(random.IntN(15))
+			cause := []api.Cause{api.Silent, api.Restarted, api.DiskFull}[random.IntN(3)]
+			if _, known := r.findings[id]; !known {
+				r.put(id, r.trouble(id, cause))
+			}
+			r.put(id, []func(*api.Finding){r.trouble(id, cause), closed, closed, reopened, withdrawn, isolated}[random.IntN(6)])
+			r.elapsed += time.Duration(random.IntN(40)) * time.Second
+			if random.IntN(2) == 0 && r.sender.round(t.Context()) != nil || random.IntN(10) == 0 {
+				r.failover() // perhaps with sends that were never recorded
+			} else if random.IntN(2) == 0 {
+				_ = r.round()
+			}
+		}
+		r.refuse, r.fail = func() bool { return false }, func(Event) error { return nil }
+		firing := func() map[string]bool {
+			r.wait(10*time.Minute, false)
+			alerts := map[string]bool{}
+			for _, e := range r.heard {
+				if alerts[e.Finding.ID] = true; e.Change == Resolved {
+					delete(alerts, e.Finding.ID)
+				}
+			}
+			return alerts
+		}
+		covered := firing()
+		for id := range maps.Clone(covered) {
+			if e := r.sender.ledger.Entries[id]; e != nil && e.Group != nil {
+				for _, member := range e.Group.Open {
+					covered[member] = true
+				}
+			}
+		}
+		for id, f := range r.findings {
+			if f.State == api.Open && !covered[id] {
+				t.Fatalf("seed %d: no alert stands for %s", seed, id)
+			}
+			r.put(id, closed)
+		}
+		if left := firing(); len(left) > 0 || len(r.sender.ledger.Entries)+len(r.sender.ledger.members) > 0 {
+			t.Fatalf("seed %d: %v still fire", seed, left)
+		}
 	}
 }

@@ -36,8 +36,8 @@ func (l *ledger) admit(f *api.Finding) {
 	case m != nil:
 		m.finding = f
 	case f.State == api.Withdrawn, f.State == api.Closed && old: // late evidence
-	case old && alertName(f) != hostTrouble:
-		l.add(f).Recurrence = f.Revision
+	case old:
+		l.addAgain(f)
 	default:
 		l.add(f)
 	}
@@ -47,6 +47,13 @@ func (l *ledger) add(f *api.Finding) *entry {
 	e := &entry{Admitted: f.Revision, finding: f}
 	l.Entries[f.ID], l.dirty = e, true
 	return e
+}
+
+// addAgain adds a finding that has come back.
+func (l *ledger) addAgain(f *api.Finding) {
+	if e := l.add(f); alertName(f) != hostTrouble {
+		e.Recurrence = f.Revision
+	}
 }
 
 func (l *ledger) remove(e *entry) {
@@ -66,8 +73,8 @@ func (l *ledger) told(event Event, now time.Time) {
 		l.toldVerified(event.Finding)
 	case Resolved:
 		l.remove(e)
-		if f := e.finding; f.State == api.Open && f.Revision != event.Finding.Revision { // it came back meanwhile
-			l.admit(f)
+		if f := e.finding; f.State == api.Open || f.State == api.Closed && f.LastSeen.Sub(time.UnixMilli(e.Resolving)) > settle {
+			l.addAgain(f)
 		}
 	default:
 		e.told(event.Change, event.view, now)

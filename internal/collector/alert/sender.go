@@ -99,6 +99,12 @@ func (s *sender) events(mutes []api.Mute) (due []Event) {
 				s.skipped.Add(1)
 			}
 		case change != "":
+			if !e.standing() {
+				e.Joined, l.dirty = now.UnixMilli(), true
+			}
+			if change == Resolved && e.Resolving == 0 {
+				e.Resolving, l.dirty = e.finding.LastSeen.UnixMilli(), true
+			}
 			due, hasEvent[id] = append(due, s.alertEvent(change, e, v)), true
 		case s.standing[id] && e.Events > 0:
 			due = append(due, s.alertEvent(repeated, e, v))

@@ -223,6 +223,15 @@ func TestLinkFaultOvertakesWarnings(t *testing.T) {
 	}
 }
 
+func TestAlertEndsThoughItsFiringWasNeverRecorded(t *testing.T) {
+	r := newRig(t)
+	r.put("a")
+	check(t, r.sender.round(t.Context()))
+	r.failover()
+	r.put("a", withdrawn)
+	r.expect("a firing, a resolved")
+}
+
 func TestReturnWhileResolvedIsOnItsWay(t *testing.T) {
 	r := newRig(t)
 	r.put("a")
@@ -231,6 +240,12 @@ func TestReturnWhileResolvedIsOnItsWay(t *testing.T) {
 	check(t, r.sender.round(t.Context()))
 	r.put("a", reopened)
 	r.expect("a resolved, a firing")
+
+	r.put("a", closed)
+	check(t, r.sender.round(t.Context()))
+	r.failover() // before the answer is recorded
+	r.put("a", reopened)
+	r.expect("a resolved, a resolved, a firing")
 }
 
 // testdata/ledger-0.1.cbor is what version 0.1 saved once it had told a receiver of these findings.

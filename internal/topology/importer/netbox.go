@@ -88,5 +88,5 @@ func (d *draft) checkPanels() error {
 		return nil
 	}
 	return fmt.Errorf("cables pass through the patch panels %s, and the list does not say which of their ports are joined; "+
-		"export the interfaces with the template in docs/topology.md, or --exclude the panels if the fabric does not use them", someNames(names))
+		"export the interfaces with the template deploy/netbox/interfaces.j2, or --exclude the panels if the fabric does not use them", someNames(names))
 }
