@@ -30,7 +30,8 @@ export function pager() {
   function show(filters, silenced) {
     const query = new URLSearchParams(Object.entries(filters).filter(([, value]) => value)).toString();
     if (query !== asked) [asked, cursors] = [query, []];
-    const reply = latest(`findings?${query}&limit=${pageSize + 1}${cursors.length ? `&before=${cursors.at(-1)}` : ''}`, 5000);
+    const maxAge = filters.q && !filters.q.includes(':') ? 30000 : 5000; // no index finds part of a name
+    const reply = latest(`findings?${query}&limit=${pageSize + 1}${cursors.length ? `&before=${cursors.at(-1)}` : ''}`, maxAge);
     list.show(reply, silenced, cursors);
     return reply.value ?? [];
   }
