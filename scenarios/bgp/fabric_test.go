@@ -38,13 +38,15 @@ type port struct{ name, peer, peerPort, address, leaf string }
 type fabric struct {
 	*shell
 	layout
-	ports   map[string][]port
-	asn     map[string]int // of the switches that route
-	daemons map[string]*exec.Cmd
+	ports     map[string][]port
+	asn       map[string]int // of the switches that route
+	daemons   map[string]*exec.Cmd
+	segmented map[port]int // how many faults need single packets to arrive by it
+	congested test         // lists a port that has been given a queue
 }
 
 func newFabric(s *shell, l layout) *fabric {
-	f := &fabric{s, l, map[string][]port{}, map[string]int{}, map[string]*exec.Cmd{}}
+	f := &fabric{s, l, map[string][]port{}, map[string]int{}, map[string]*exec.Cmd{}, map[port]int{}, nothing}
 	for p := 1; p <= l.pods; p++ {
 		for r := 1; r <= l.racks; r++ {
 			f.addRack(p, r)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,32 +14,33 @@ import (
 // floor matches the smallest share of packets that dropsight promises to find.
 const floor = "numgen random mod 1000000 < 300"
 
-// segment makes a send b one packet at a time. Otherwise a train crosses as one offloaded packet, which keeps a fabric within one core.
-func (f *fabric) segment(a, b string) {
-	for _, p := range f.ports[a] {
-		if p.peer == b {
-			f.run(a, "ethtool -K %s tx off", p.name)
+// segment makes the peers, or else all of a device's neighbours, send it one packet at a time, until undo is called or the step ends.
+// Otherwise a train crosses as one offloaded packet, which keeps a fabric within one core.
+func (f *fabric) segment(to string, peers ...string) (undo func()) {
+	count := func(change int) {
+		for _, p := range f.ports[to] {
+			if len(peers) == 0 || slices.Contains(peers, p.peer) {
+				f.segmented[p] += change
+				f.run(p.peer, "ethtool -K %s tx %s", p.peerPort, map[bool]string{true: "off", false: "on"}[f.segmented[p] > 0])
+			}
 		}
 	}
-}
-
-// segmentInto makes packets reach a switch one at a time.
-func (f *fabric) segmentInto(d string) {
-	for _, p := range f.ports[d] {
-		f.segment(p.peer, d)
-	}
+	count(+1)
+	undo = sync.OnceFunc(func() { count(-1) })
+	f.Cleanup(undo)
+	return undo
 }
 
 // drop discards the IPv4 packets from a to b that fit an nftables match, until repair is called or the step ends.
 // A host's packet socket reads ahead of its own ingress hook, so a downlink drops them as they leave the switch.
 func (f *fabric) drop(a, b, match string) (repair func()) {
-	d, hook, p := b, "ingress", f.port(b, a)
+	d, hook, p, senders := b, "ingress", f.port(b, a), []string{a}
 	if strings.HasPrefix(b, "srv") {
-		d, hook, p = a, "egress", f.port(a, b)
-		f.segmentInto(a)
+		d, hook, p, senders = a, "egress", f.port(a, b), nil
 	}
-	f.segment(a, b)
-	return f.filter(d, "netdev", fmt.Sprintf("%s device %s", hook, p), "meta protocol ip "+match+" counter drop")
+	unsegment := f.segment(d, senders...)
+	remove := f.filter(d, "netdev", fmt.Sprintf("%s device %s", hook, p), "meta protocol ip "+match+" counter drop")
+	return func() { remove(); unsegment() }
 }
 
 // filter adds one nftables rule to a device, until remove is called or the step ends.
@@ -51,7 +53,11 @@ func (f *fabric) filter(d, family, hook, rule string) (remove func()) {
 // change runs a script on a device, and its opposite when undo is called or the step ends.
 func (f *fabric) change(d, do, opposite string) (undo func()) {
 	f.run(d, "%s", do)
-	undo = sync.OnceFunc(func() { f.Logf("%s undone on %s. %s", do, d, strings.TrimSpace(f.run(d, "%s", opposite))) })
+	undo = sync.OnceFunc(func() {
+		if out := f.run(d, "%s", opposite); out != "" {
+			f.Logf("on %s: %s", d, strings.TrimSpace(out))
+		}
+	})
 	f.Cleanup(undo)
 	return undo
 }
@@ -86,7 +92,7 @@ func (f *fabric) pull(a, b string, noticedAfter time.Duration) (replace func()) 
 
 // packetRate counts the packets a second from a to b.
 func (f *fabric) packetRate(a, b string, over time.Duration) float64 {
-	f.segment(a, b)
+	defer f.segment(b, a)()
 	read := func() float64 {
 		n, err := strconv.ParseFloat(strings.TrimSpace(f.run(a, "cat /sys/class/net/%s/statistics/tx_packets", f.port(a, b))), 64)
 		f.must(err)
@@ -101,6 +107,7 @@ func (f *fabric) packetRate(a, b string, over time.Duration) float64 {
 // tbf splits an offloaded packet that is longer than its burst, so each probe queues alone.
 func (f *fabric) queue(a, b, rate, depth string) (dropped func() int) {
 	p := f.port(a, b)
+	f.congested = either(f.congested, lists(f.link(a, b)))
 	f.change(a, fmt.Sprintf("tc qdisc add dev %s root tbf rate %s burst 10kb limit %s", p, rate, depth), "tc qdisc del dev "+p+" root")
 	return func() int {
 		n, err := strconv.Atoi(strings.TrimSpace(f.run(a, `tc -s qdisc show dev %s | sed -n 's/.*dropped \([0-9]*\).*/\1/p'`, p)))
@@ -111,7 +118,7 @@ func (f *fabric) queue(a, b, rate, depth string) (dropped func() int) {
 
 // steer sends the traffic of transfers, and no probes, from switch a over its link to b.
 func (f *fabric) steer(a, b string) {
-	f.change(a, fmt.Sprintf("ip route add default %s table 100; ip rule add dport 5200-5999 table 100", f.via(a, b)), "ip rule del table 100; ip route flush table 100")
+	f.change(a, fmt.Sprintf("ip route add 198.18.0.0/15 %s table 100; ip rule add dport 5200-5999 table 100", f.via(a, b)), "ip rule del table 100; ip route flush table 100")
 }
 
 // transfer has the clients send to a server by TCP, all at once, and again after each rest, until stop is called or the step ends.

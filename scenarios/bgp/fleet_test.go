@@ -57,7 +57,7 @@ func install(f *fabric) *fleet {
 	f.start("alertmanager", "", "prometheus-alertmanager --config.file=%s --storage.path=/run/alertmanager --web.listen-address=127.0.0.1:9093 --cluster.listen-address=",
 		f.path("alertmanager.yml"))
 
-	f.run("", "%s init %s", *binary, f.path("keys"))
+	f.run("", "%s init %s; %[1]s issue %[2]s --topology %[3]s", *binary, f.path("keys"), f.path("topology.csv"))
 	collectors := []string{management + ":7001", management + ":7002", management + ":7003"}
 	f.Setenv("DROPSIGHT_COLLECTORS", strings.Join(collectors, ","))
 	f.Setenv("DROPSIGHT_CREDENTIALS", f.path("keys/operator.pem"))
@@ -86,7 +86,7 @@ func (f *fleet) rollOut(hosts ...string) *fleet {
 	}
 	for _, host := range hosts {
 		if f.daemons[host] == nil {
-			f.daemons[host] = f.start(host, host, "%s agent --data /run/%s --credentials %s", *binary, host, f.path("keys/agent.pem"))
+			f.daemons[host] = f.start(host, host, "%s agent --data /run/%s --credentials %s", *binary, host, f.path("keys/hosts/"+host+".pem"))
 		}
 	}
 	f.within(time.Minute, "the agents probe", func() bool { return f.agents("probing") == len(hosts) })

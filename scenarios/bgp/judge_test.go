@@ -38,7 +38,7 @@ func either(a, b test) test { return func(f api.Finding) bool { return a(f) || b
 
 func nothing(api.Finding) bool { return false }
 
-// watch judges the findings that appear after it began.
+// watch judges the findings that appear, or change their severity, after it began.
 type watch struct {
 	*fleet
 	began  time.Time
@@ -56,7 +56,7 @@ func (w *watch) findings(tests ...test) []api.Finding {
 	all, err := w.viewer.Findings(w.Context(), client.Filter{})
 	w.must(err)
 	return slices.DeleteFunc(all, func(f api.Finding) bool {
-		return slices.ContainsFunc(w.before, func(old api.Finding) bool { return old.ID == f.ID }) ||
+		return slices.ContainsFunc(w.before, func(old api.Finding) bool { return old.ID == f.ID && old.Graded() == f.Graded() }) ||
 			slices.ContainsFunc(tests, func(fits test) bool { return !fits(f) })
 	})
 }
@@ -79,7 +79,8 @@ func (w *watch) judge(guilty test, mostPages int) {
 	w.Helper()
 	time.Sleep(aftermath)
 	for _, f := range w.findings() {
-		if f.LinkFault() && f.State != api.Withdrawn && !guilty(f) {
+		right := guilty(f) || isCongestion(f) && w.congested(f)
+		if f.LinkFault() && f.State != api.Withdrawn && !right {
 			w.Errorf("false blame: %s", describe(f))
 		} else {
 			w.Log(describe(f))

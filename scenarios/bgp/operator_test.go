@@ -44,7 +44,7 @@ func TestFromRollOutToRepair(t *testing.T) {
 			stop := f.transfer("srv121", "-t 2 -P 2", time.Second, "srv111", "srv112")
 			w.await(30*time.Second, "congestion", names(f.link("leaf11", "agg12")), isCongestion)
 			stop()
-			w.judge(lists(f.link("leaf11", "agg12")), 0)
+			w.judge(nothing, 0)
 		})
 
 		w := f.watch()

@@ -101,9 +101,9 @@ func testUnstablePaths(t *testing.T, choice string) {
 	sandbox(t, func(s *shell) {
 		f := newFabric(s, twoTier)
 		for _, leaf := range f.devices("leaf") {
-			f.segmentInto(leaf)
+			f.segment(leaf, f.devices("srv")...)
 			for i, agg := range f.devices("agg") {
-				f.run(leaf, "ip rule add fwmark %d table %[1]d; ip route add default %s table %[1]d", 10+i, f.via(leaf, agg))
+				f.run(leaf, "ip rule add fwmark %d table %[1]d; ip route add 198.18.0.0/15 %s table %[1]d", 10+i, f.via(leaf, agg))
 			}
 			f.filter(leaf, "ip", "prerouting", fmt.Sprintf("ip daddr != %s.0/24 ip protocol udp meta mark set %s offset 10", subnet(leaf), choice))
 		}

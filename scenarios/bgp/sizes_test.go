@@ -14,8 +14,8 @@ func TestPacketSizes(t *testing.T) {
 		f := deploy(newFabric(s, threeTier))
 		bySize := func(found api.Finding) bool { return found.BySize && len(found.Sizes) > 0 }
 		f.step("a small MTU", func() {
-			f.segmentInto("agg11")
-			f.segment("agg11", "spine11")
+			f.segment("agg11")
+			f.segment("spine11", "agg11")
 			w, p := f.watch(), f.port("agg11", "spine11")
 			repair := f.change("agg11", fmt.Sprintf("ip link set %s mtu 1400", p), fmt.Sprintf("ip link set %s mtu 1500", p))
 			w.await(20*time.Second, "size is the cause", names(f.link("agg11", "spine11")), bySize)
