@@ -102,3 +102,12 @@ It unmaps read-only data too, for 3 MB more, but only where `smaps` shows no rel
 
 A host at the cap has a ring of 22 MB, sized for 300 ms of single probes. Whole trains would need 14 MB. I kept the larger ring, because it is what carries an agent
 through a short stall without going blind, and trains come apart just when a fault hits them.
+
+## The agent alone
+
+`dropsight-agent` has no collector or lab to hide, so the unmapping above is gone. It was 10.2 MB. The help templates of the flag library kept the linker from dropping unused methods; without them and HTTP/2 it is 8.3 MB.
+
+The ring had 25 blocks of 128 KiB. The kernel closes a block every 12 ms, when whole trains have filled half of it, so it overflowed after 300 ms, just when a stall becomes a pause. It now has 48 of 64 KiB.
+
+A profile with 4,000 peers is as flat as before: `sendmsg` 39%, half of that the benchmark's own router and receiver; waking 14%; checking and accounting 13%; emptying sinks 4%, which the packaged firewall rule removes.
+I found nothing at the socket layer worth more than the sixth that a packet socket would save.
