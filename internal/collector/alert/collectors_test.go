@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"os"
@@ -19,6 +20,8 @@ import (
 	"dropsight/internal/client"
 	"dropsight/internal/creds"
 	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/played"
+	"dropsight/internal/topology"
 )
 
 // cluster is three collector processes, with the test standing in for every agent.
@@ -58,31 +61,33 @@ func startCluster(t *testing.T, flags func(node int) []string) *cluster {
 	g.agent, g.operator = connect(creds.Agent), connect(creds.Operator)
 	var agents sync.WaitGroup
 	t.Cleanup(agents.Wait)
-	for _, host := range g.fabric.Agents {
-		agents.Go(func() { g.beat(t.Context(), host) })
+	graph, err := topology.Parse(g.fabric.CSV())
+	check(t, err)
+	fabric := played.NewFabric(graph)
+	for _, host := range fabric.Hosts {
+		agents.Go(func() {
+			g.beat(t.Context(), fabric.NewAgent(host, uint64(host+1)), rand.New(rand.NewPCG(uint64(host), 0)))
+		})
 	}
 	eventually(t, "the agents", func() bool {
 		status, err := g.operator.Status(t.Context())
 		return err == nil && len(status.Agents) > 0 && status.Agents[len(status.Agents)-1].State == "probing"
 	})
+	time.Sleep(played.Grace) // so that no loss is dated before the probing began
 	return g
 }
 
-func (g *cluster) beat(ctx context.Context, host int) {
-	hb := api.Heartbeat{Addresses: g.fabric.Devices[host].Addrs, Run: uint64(host + 1), Version: "test"}
-	for rack := range 4 {
-		hb.RoundTrips = append(hb.RoundTrips, api.RoundTrips{Rack: rack, Micros: []uint32{80}, Answered: 1})
-	}
+func (g *cluster) beat(ctx context.Context, agent *played.Agent, rng *rand.Rand) {
 	for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-		hb.Counters.Sent += 10000
-		hb.Counters.Received += 10000
-		reply, err := g.agent.Heartbeat(ctx, &hb)
-		if err != nil {
-			continue
+		now := api.Instant(g.now.Load())
+		hb := agent.Heartbeat(now, now.Add(-played.Grace), rng)
+		hb.Version = "test"
+		for rack := range 4 {
+			hb.RoundTrips = append(hb.RoundTrips, api.RoundTrips{Rack: rack, Micros: []uint32{80}, Answered: 1})
 		}
-		g.now.Store(int64(reply.Now))
-		if hb.Name = reply.Name; reply.Assignment != nil {
-			hb.Assignment, hb.Roster = reply.Assignment.Version, reply.Assignment.Roster
+		if reply, err := g.agent.Heartbeat(ctx, hb); err == nil {
+			g.now.Store(int64(reply.Now))
+			agent.Obey(reply)
 		}
 	}
 }
