@@ -17,6 +17,9 @@ const (
 	reportRate   = 4 // a second
 	reportBurst  = 8
 	detailedHits = 64
+	// A collector pays for each request, so a steady background of losses waits a little longer.
+	backgroundRate  = 1.5
+	backgroundBurst = 4
 	// A warning is needed only once the fault's first hits are reported, so it can wait a little longer.
 	warningRate  = 2
 	warningBurst = 4
@@ -30,8 +33,8 @@ const (
 
 // reporter passes what a prober finds to the uplink. Its times are on clock.Mono.
 type reporter struct {
-	uplink            *uplink.Uplink
-	reports, warnings *rate.Limiter
+	uplink                        *uplink.Uplink
+	reports, background, warnings *rate.Limiter
 	// When each was last sent.
 	reported, rates, roundTrips time.Duration
 	orders                      *uplink.Orders // that the last heartbeat was about
@@ -39,7 +42,10 @@ type reporter struct {
 }
 
 func newReporter(link *uplink.Uplink) *reporter {
-	return &reporter{uplink: link, reports: rate.NewLimiter(reportRate, reportBurst), warnings: rate.NewLimiter(warningRate, warningBurst)}
+	return &reporter{
+		uplink: link, reports: rate.NewLimiter(reportRate, reportBurst),
+		background: rate.NewLimiter(backgroundRate, backgroundBurst), warnings: rate.NewLimiter(warningRate, warningBurst),
+	}
 }
 
 // step ends a tick under the given orders. ready says that the prober has listened long enough to vouch.
@@ -65,7 +71,7 @@ func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now
 func (r *reporter) due(found *api.Report, now time.Duration) bool {
 	if fabricEvidence(found) > 0 {
 		if saved, _ := r.uplink.Delivered(); saved >= r.reported {
-			return true
+			return !evidence.Background(found) || r.background.AllowN(time.Unix(0, int64(now)), 1)
 		}
 	}
 	return fabricEvidence(found)+len(found.Host) > 0 && now-r.reported >= slowEvery

@@ -92,3 +92,17 @@ func SumFlips(flips []api.Flip) (out []api.Flip) {
 	}
 	return out
 }
+
+// Background reports whether a report holds only what any fabric loses: single probes, and hardly any in follow-ups.
+func Background(r *api.Report) bool {
+	retests := 0
+	for _, h := range r.Hits {
+		if h.Retest {
+			retests++
+		}
+		if h.Kind != api.Loss || h.Harmed > 1 || h.Whole() || retests > 1 {
+			return false
+		}
+	}
+	return len(r.Recalls)+len(r.Surveys)+len(r.Unanswered)+len(r.Unheard)+len(r.Host) == 0
+}

@@ -72,3 +72,17 @@ func TestRetimeMovesEveryInstant(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyLoneLossesAreBackground(t *testing.T) {
+	lone := api.Hit{Kind: api.Loss, Sent: 64, Harmed: 1}
+	again, heavy, flip := lone, lone, lone
+	again.Retest, heavy.Harmed, flip.Kind = true, 2, api.Corruption
+	if !Background(&api.Report{Hits: []api.Hit{lone, again, lone}}) {
+		t.Error("a background would be sent at once")
+	}
+	for _, r := range []api.Report{{Hits: []api.Hit{again, again}}, {Hits: []api.Hit{lone, heavy}}, {Hits: []api.Hit{flip}}, {Unheard: make([]api.Unheard, 1)}} {
+		if Background(&r) {
+			t.Errorf("%+v would wait", r)
+		}
+	}
+}

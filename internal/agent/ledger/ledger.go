@@ -35,6 +35,12 @@ const (
 	youngStream = 16
 )
 
+// peer is what the streams from one address have in common.
+type peer struct {
+	rotation *stream // the latest that is not pinned, if any
+	ttl      uint8   // what its packets usually arrive with
+}
+
 // Ledger is not safe for concurrent use.
 type Ledger struct {
 	// Counters are kept up to date, except for Sent and Stray.
@@ -48,7 +54,7 @@ type Ledger struct {
 
 	ports      rotation.Ports
 	streams    streams
-	ttls       map[netip.Addr]uint8 // what each sender's packets usually arrive with
+	peers      map[netip.Addr]peer
 	now, swept api.Instant
 	heard      map[netip.Addr]*tally.Series // by own address
 	usual      usualDelay
@@ -67,7 +73,7 @@ type Ledger struct {
 func New(ports rotation.Ports, now api.Instant) *Ledger {
 	l := &Ledger{
 		ports:      ports,
-		ttls:       map[netip.Addr]uint8{},
+		peers:      map[netip.Addr]peer{},
 		windows:    map[windowKey]*window{},
 		swept:      now,
 		heard:      map[netip.Addr]*tally.Series{},
@@ -110,7 +116,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 		s.tally.Add(at, int(h.Count))
 		if a.N == int(h.Count) && len(a.Flips) == 0 && a.TTL == s.ttl && delay < Slow {
 			l.Counters.Received += uint64(a.N)
-			if timed {
+			if timed && !s.id.Pinned {
 				l.usual.add(delay)
 			}
 			return
@@ -135,7 +141,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 // Message notes the flips in a datagram that no window accounts for.
 func (l *Ledger) Message(a *wire.Arrival, at api.Instant) {
 	flips := a.Flips
-	if flip, ok := loneTTLFlip(a.Tuple.Src, l.ttls[a.Tuple.Src], a.TTL); ok {
+	if flip, ok := loneTTLFlip(a.Tuple.Src, l.peers[a.Tuple.Src].ttl, a.TTL); ok {
 		flips = append(flips, flip)
 	}
 	if len(flips) == 0 {
@@ -176,9 +182,9 @@ func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.I
 func (l *Ledger) stream(id Stream, h *wire.Header) *stream {
 	s := l.streams.find(id)
 	if s == nil && l.streams.n < maxStreams {
-		s = &stream{id: id, ttl: l.ttls[id.Src]}
+		s = &stream{id: id, ttl: l.peers[id.Src].ttl}
 		if !id.Pinned {
-			s.tally = l.series(id.Dst)
+			s.tally, l.peers[id.Src] = l.series(id.Dst), peer{s, s.ttl}
 			if h.Window > youngStream {
 				s.next, s.start = h.Window, h.Start()
 			}
@@ -195,8 +201,8 @@ func (l *Ledger) forgetIdleStreams(now api.Instant) {
 	l.swept = now
 	l.streams.deleteFunc(func(s *stream) bool {
 		idle := now.Sub(s.heard)
-		if idle > streamIdle {
-			delete(l.ttls, s.id.Src)
+		if idle > streamIdle && l.peers[s.id.Src].rotation == s {
+			delete(l.peers, s.id.Src)
 		}
 		return idle > streamIdle || s.id.Pinned && idle > recallFor
 	})

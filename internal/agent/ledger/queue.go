@@ -28,11 +28,23 @@ func (u *usualDelay) get() (time.Duration, bool) {
 	return time.Duration(u.micros) * time.Microsecond, u.samples >= enough
 }
 
+// timeFirst takes a window's first arrival, and how it compared with its own stream.
+// All of a pinned stream may stand in one queue, so it is compared with the rotation, which takes other paths.
+func (l *Ledger) timeFirst(w *window, first anchor, delay time.Duration, timed bool) {
+	if id := w.stream.id; id.Pinned {
+		r := l.peers[id.Src].rotation
+		if timed = r != nil && r.best.at > l.Mistimed && first.at.Sub(r.best.at) < 2*time.Second; timed {
+			delay = max(delay, first.at.Sub(r.best.due(first.sent)))
+		}
+	}
+	w.first, w.queued, w.timed = first, delay, timed
+}
+
 // timeQueue compares a window with a quicker one that came just after it. The first of a visit has none before it.
 func (l *Ledger) timeQueue(w *window) {
 	const soon = 300 * time.Millisecond
 	s := w.stream
-	if w.first.at <= l.Mistimed || s.next-w.number < 2 || s.best.at.Sub(w.first.at).Abs() > soon {
+	if s.id.Pinned || w.first.at <= l.Mistimed || s.next-w.number < 2 || s.best.at.Sub(w.first.at).Abs() > soon {
 		return
 	}
 	w.queued, w.timed = max(w.queued, w.first.at.Sub(s.best.due(w.first.sent))), true
@@ -47,9 +59,9 @@ func (l *Ledger) queueSign(w *window) *api.Queue {
 	return &api.Queue{Delay: w.queued, Usual: usual}
 }
 
-// queued reports whether the window was so slow that the hosts' own jitter is no explanation.
+// queued reports whether the window was clearly slower than the clean ones.
 func (l *Ledger) queued(w *window) bool {
-	const least, times = 200 * time.Microsecond, 8
+	const margin = 20 * time.Microsecond
 	usual, known := l.usual.get()
-	return w.timed && known && w.queued > max(least, times*usual)
+	return w.timed && known && w.queued > usual+usual/4+margin
 }

@@ -32,7 +32,8 @@ func (l *Ledger) judgeTTLs(w *window) {
 	}
 	s := w.stream
 	normal := slices.MaxFunc(w.ttls, func(a, b ttlCount) int { return a.n - b.n })
-	usual := l.ttls[s.id.Src]
+	from := l.peers[s.id.Src]
+	usual := from.ttl
 	_, flipped := loneTTLFlip(s.id.Src, usual, normal.ttl)
 	if flipped || slices.ContainsFunc(w.ttls, func(c ttlCount) bool { return c.ttl == usual }) {
 		normal.ttl = usual
@@ -45,7 +46,7 @@ func (l *Ledger) judgeTTLs(w *window) {
 	}
 	w.ttls = append(w.ttls[:0], normal)
 	if normal.ttl <= wire.TTL {
-		s.ttl, l.ttls[s.id.Src] = normal.ttl, normal.ttl
+		s.ttl, l.peers[s.id.Src] = normal.ttl, peer{from.rotation, normal.ttl}
 	}
 }
 

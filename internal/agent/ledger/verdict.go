@@ -140,7 +140,7 @@ func (l *Ledger) excuse(from, until api.Instant) {
 // judgeDelay reports a sample of the complete windows that were late.
 func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 	if w.stage == waiting {
-		if w.timed {
+		if w.timed && !w.stream.id.Pinned {
 			l.usual.add(w.queued)
 		}
 		if w.late == 0 || !l.delayHits.AllowN(now.Time(), 1) {

@@ -163,7 +163,7 @@ func (l *Ledger) fill(w *window, a *wire.Arrival, at api.Instant, delay time.Dur
 	}
 	before := w.received()
 	if before == 0 {
-		w.first, w.queued, w.timed = anchor{at, a.Header.Sent}, delay, timed
+		l.timeFirst(w, anchor{at, a.Header.Sent}, delay, timed)
 	}
 	for i := a.First; i < a.First+a.N; i++ {
 		w.got[i/64] |= 1 << (i % 64)
