@@ -82,10 +82,12 @@ type Hit struct {
 
 // Queue is the sign of a full queue on a harmed train's way.
 type Queue struct {
-	// Delay is how much longer the surviving probes took than the quickest recent ones between the two hosts.
+	// Delay is how much longer the slowest surviving probe took than the quickest recent ones between the two hosts.
 	Delay time.Duration `json:"delay" cbor:"1,keyasint"`
-	// Usual is the Delay that nine in ten of the receiver's recent clean trains stayed under.
-	Usual  time.Duration `json:"usual" cbor:"2,keyasint"`
+	// Usual is the Delay that nine in ten of the receiver's recent clean trains of about this length stayed under.
+	Usual time.Duration `json:"usual" cbor:"2,keyasint"`
+	// Quiet is the lowest Usual of the last half hour or more. It shows a queue that holds up the clean trains too.
+	Quiet  time.Duration `json:"quiet,omitempty" cbor:"4,keyasint,omitempty"`
 	Marked bool          `json:"marked,omitempty" cbor:"3,keyasint,omitempty"` // with ECN's "congestion experienced"
 }
 

@@ -170,6 +170,27 @@ func TestRoundTripsLeaveOutThePeersWait(t *testing.T) {
 	}
 }
 
+func TestAQueueThatHoldsUpMostTrainsStillShows(t *testing.T) {
+	n := newNet(8, 3)
+	n.fate = func(_, _ int, out *wire.Outgoing, _ []byte) []time.Duration {
+		if out.Tuple.SrcPort%4 == 0 {
+			return onTime
+		} else if isProbe(out) && n.now > 6*time.Second && n.random.IntN(200) == 0 {
+			return nil
+		}
+		return []time.Duration{time.Millisecond}
+	}
+	reassign(func(a *api.Assignment) { a.FollowUp = 100 }, n.nodes...)
+	n.run(7 * time.Second)
+	hits, _ := n.hits(api.Loss)
+	shown := slices.DeleteFunc(slices.Clone(hits), func(h api.Hit) bool {
+		return h.Queue == nil || h.Queue.Delay < 890*time.Microsecond || h.Queue.Quiet > 10*time.Microsecond
+	})
+	if len(shown) < len(hits)*3/4 || !slices.ContainsFunc(shown, func(h api.Hit) bool { return h.Retest }) {
+		t.Errorf("the queue shows in %d of %d hits, and must in those of follow-ups", len(shown), len(hits))
+	}
+}
+
 func TestLossInAQueueShowsItsDelay(t *testing.T) {
 	for _, queue := range []time.Duration{0, 80 * time.Microsecond} {
 		n := newNet(7, 30)

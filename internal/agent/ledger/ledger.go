@@ -57,7 +57,7 @@ type Ledger struct {
 	peers      map[netip.Addr]peer
 	now, swept api.Instant
 	heard      map[netip.Addr]*tally.Series // by own address
-	usual      usualDelay
+	usual      usualDelays
 
 	windows map[windowKey]*window
 	queue   []*window // the same windows, oldest first
@@ -117,7 +117,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 		if a.N == int(h.Count) && len(a.Flips) == 0 && a.TTL == s.ttl && delay < Slow {
 			l.Counters.Received += uint64(a.N)
 			if timed && !s.id.Pinned {
-				l.usual.add(delay)
+				l.usual.of(h.Size).add(delay, at)
 			}
 			return
 		}

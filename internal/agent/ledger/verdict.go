@@ -141,7 +141,7 @@ func (l *Ledger) excuse(from, until api.Instant) {
 func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 	if w.stage == waiting {
 		if w.timed && !w.stream.id.Pinned {
-			l.usual.add(w.queued)
+			l.usual.of(w.size).add(w.queued, now)
 		}
 		if w.late == 0 || !l.delayHits.AllowN(now.Time(), 1) {
 			w.stage = judged

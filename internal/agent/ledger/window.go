@@ -29,8 +29,8 @@ type window struct {
 	got     [wire.MaxCount / 64]uint64
 	late    int
 	delay   time.Duration
-	first   anchor        // its first arrival
-	queued  time.Duration // how much slower that was than the stream's quickest, if timed
+	last    anchor        // its latest arrival
+	queued  time.Duration // how much slower it was than the stream's quickest, if timed
 	timed   bool
 	ttls    []ttlCount
 	corrupt int // probes whose flips are not yet reported
@@ -162,14 +162,14 @@ func (l *Ledger) fill(w *window, a *wire.Arrival, at api.Instant, delay time.Dur
 		l.describe(w, a.Header.Count, a.Header.DSCP, a.Header.Size)
 	}
 	before := w.received()
-	if before == 0 {
-		l.timeFirst(w, anchor{at, a.Header.Sent}, delay, timed)
-	}
 	for i := a.First; i < a.First+a.N; i++ {
 		w.got[i/64] |= 1 << (i % 64)
 	}
 	added := w.received() - before
 	l.Counters.Duplicate += uint64(a.N - added)
+	if added > 0 {
+		l.timeArrival(w, anchor{at, a.Header.Sent}, delay, timed)
+	}
 
 	switch {
 	case added == 0:
