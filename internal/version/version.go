@@ -6,6 +6,9 @@ import (
 	"strings"
 )
 
+// latest is the newest release in CHANGELOG.md.
+const latest = "0.1.0"
+
 // release is set by the Makefile, so that a binary and its package agree.
 var release string
 
@@ -17,5 +20,5 @@ func String() string {
 	if info, ok := debug.ReadBuildInfo(); ok && strings.HasPrefix(info.Main.Version, "v") {
 		return info.Main.Version[1:]
 	}
-	return "dev" // built outside version control, or by `go run`
+	return latest + "+source" // Go recorded no commit, as with `go run` or a tarball
 }
