@@ -66,6 +66,7 @@ func commands() []*cli.Command {
 
 		// Operate.
 		ackCommand(),
+		verifyCommand(),
 		silenceCommand(),
 		pauseCommand(),
 		resumeCommand(),

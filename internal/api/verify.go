@@ -23,6 +23,14 @@ const (
 	Untested Outcome = "untested" // no probes could be traced across it, or they settle nothing
 )
 
+// Worst returns the outcome of two tests together. They are clean only if both are.
+func Worst(a, b Outcome) Outcome {
+	if a == Harmed || b == Clean {
+		return a
+	}
+	return b
+}
+
 // Verification is a test of one cable, each way.
 type Verification struct {
 	At         time.Time  `json:"at"`

@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/identity"
 	"dropsight/internal/collector/latency"
+	"dropsight/internal/collector/verify"
 	"dropsight/internal/topology"
 )
 
@@ -26,6 +27,9 @@ type fleet struct {
 	claims    identity.Claims
 	claimed   chan struct{} // nudges saveClaims
 	strangers identity.Strangers
+	tasks     verify.Board
+	turns     verify.Turns
+	surveys   verify.Surveys
 }
 
 // agent is a host's last heartbeat.

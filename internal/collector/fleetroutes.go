@@ -16,6 +16,7 @@ func (c *Collector) fleetRoutes() {
 
 	c.HandleLeader("GET "+api.PathPause, creds.Viewer, query((*Leader).pauseStatus))
 	c.HandleLeader("GET "+api.PathLatency, creds.Viewer, (*Leader).serveLatency)
+	c.HandleLeader("POST "+api.PathVerify, creds.Operator, (*Leader).serveVerify)
 	c.HandleLeader("POST "+api.PathPause, creds.Operator, (*Leader).servePause)
 	c.HandleLeader("GET "+api.PathRevocations, creds.Operator, query((*Leader).revocations))
 	c.HandleLeader("POST "+api.PathRevocations, creds.Operator, (*Leader).serveRevoke)

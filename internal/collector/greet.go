@@ -106,10 +106,12 @@ func (l *Leader) greet(g *greeting) (a answer, err error) {
 		defer nudge(l.replan)
 	}
 	identity.Confine(hb, g.topology, g.host)
+	reply.Tasks, hb.Results = l.fleet.tasks.Exchange(reply.Name, hb.Results), nil
 	if l.fleet.note(reply.Name, hb, current, g.own, clock.Mono()) {
 		if len(hb.RoundTrips) > 0 && g.plan != nil && hb.Roster == g.plan.Roster().Version {
 			l.fleet.roundTrips(g.orders).Add(g.host, hb.RoundTrips, clock.Mono())
 		}
+		l.fleet.surveys.Add(hb.Surveys)
 		l.analysis.hear(heard{reply.Name, hb, reply.Now}, g.size)
 	}
 	if a.Reply, err = api.Marshal(&reply); reply.Assignment != nil || reply.Amendment != nil || a.roster != nil {

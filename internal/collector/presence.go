@@ -95,6 +95,7 @@ func (t *peakHold) follow(planned, measured float64, now time.Duration) float64 
 
 // govern keeps the orders in step with the fleet.
 func (l *Leader) govern() {
+	l.fleet.tasks.Wake = l.wake
 	if err := l.resume(); err != nil {
 		if l.ctx.Err() == nil {
 			l.cfg.Log.Error("cannot give orders", "error", err)
@@ -105,6 +106,7 @@ func (l *Leader) govern() {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	helpers.Go(l.saveClaims)
+	helpers.Go(l.testUndrained)
 	background := peakHold{clock.Mono()}
 	for before := clock.Mono(); pause(l.ctx, governPeriod, l.replan); before = clock.Mono() {
 		now := clock.Mono()

@@ -62,3 +62,26 @@ func Revocations(w io.Writer, list []api.Revocation) error {
 	}
 	return p.writeTo(w)
 }
+
+// Verifications writes the results of link tests.
+func Verifications(w io.Writer, results []api.Verification) error {
+	p := newPage()
+	for _, v := range results {
+		if len(v.Directions) == 2 && (v.Outcome == api.Clean && !strings.HasPrefix(v.Summary, "from ") || v.Summary == v.Directions[0].Summary) {
+			p.row(strings.Replace(v.Directions[0].Link.String(), " -> ", " <-> ", 1), v.Outcome, v.Summary)
+			continue
+		}
+		for _, d := range v.Directions {
+			p.row(d.Link, d.Outcome, d.Summary)
+		}
+	}
+	for _, v := range results {
+		for _, d := range v.Directions {
+			p.section("Some flips on "+Inert(d.Link.String()), len(d.Flips), func(i int) []any {
+				f := d.Flips[i]
+				return []any{f.Layer, f.Offset, f.Bit, f.Value, f.Count}
+			}, "LAYER", "BYTE", "BIT", "ARRIVED AS", "COUNT")
+		}
+	}
+	return p.writeTo(w)
+}

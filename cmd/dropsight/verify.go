@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/urfave/cli/v3"
+
+	"dropsight/internal/api"
+	"dropsight/internal/creds"
+	"dropsight/internal/render"
+)
+
+// The exit statuses of verify, besides 0. Any failure is exitUntested, so that a script never takes it for harm.
+const (
+	exitHarmed   = 1
+	exitUntested = 2
+)
+
+func verifyCommand() *cli.Command {
+	return &cli.Command{
+		Name:  "verify",
+		Usage: "have the fleet test a link now, each way",
+		Description: "It exits with 0 only if probes were traced across the link and came through clean,\n" +
+			"with 1 if they were harmed, and with 2 if the link could not be tested.",
+		ArgsUsage:    "DEVICE:PORT | FINDING",
+		Flags:        connectFlags(authorFlags()[0], jsonFlag()),
+		OnUsageError: func(_ context.Context, _ *cli.Command, err error, _ bool) error { return untested(err) },
+		Action: func(ctx context.Context, cmd *cli.Command) error {
+			switch outcome, err := runVerify(ctx, cmd); {
+			case err != nil:
+				return untested(err)
+			case outcome == api.Clean:
+				return nil
+			case outcome == api.Harmed:
+				return cli.Exit("", exitHarmed)
+			}
+			return cli.Exit("", exitUntested)
+		},
+	}
+}
+
+func untested(err error) error {
+	return cli.Exit("dropsight: "+render.Inert(err.Error()), exitUntested)
+}
+
+func runVerify(ctx context.Context, cmd *cli.Command) (api.Outcome, error) {
+	if cmd.NArg() != 1 {
+		return "", errors.New("verify takes DEVICE:PORT, or the ID of a finding")
+	}
+	request := api.VerifyRequest{Finding: cmd.Args().First(), By: author(cmd)}
+	if device, port, ok := strings.Cut(request.Finding, ":"); ok {
+		request.Device, request.Port, request.Finding = device, port, ""
+	}
+	c, err := connect(cmd, creds.Operator)
+	if err != nil {
+		return "", err
+	}
+	var results []api.Verification
+	err = c.Do(ctx, http.MethodPost, api.PathVerify, request, &results)
+	if err := show(cmd, results, err, render.Verifications); err != nil || len(results) == 0 {
+		return api.Untested, err
+	}
+	outcome := api.Clean
+	for _, v := range results {
+		outcome = api.Worst(outcome, v.Outcome)
+	}
+	return outcome, nil
+}

@@ -1,0 +1,93 @@
+package collector
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/verify"
+	"dropsight/internal/topology"
+)
+
+const (
+	// A drained link is back once it carries backShare of its planned probes.
+	backShare = 0.1
+	// A test that settles nothing is repeated, after a wait that doubles between these.
+	firstRetry, lastRetry = 5 * time.Second, 2 * time.Minute
+	// After so many, the last is saved as the result.
+	unsettledTests = 3
+)
+
+// drained is a closed finding whose link has not been tested since routes moved off it.
+// The store alone says which those are, so a new leader finds the same ones.
+type drained struct {
+	finding   api.Finding
+	due, wait time.Duration
+	unsettled int
+}
+
+// testUndrained tests each drained link when it carries probes again.
+func (l *Leader) testUndrained() {
+	watched, revisions := map[string]*drained{}, map[api.Kind]uint64{}
+	for pause(l.ctx, time.Second, nil) {
+		o := l.orders.Load()
+		if o.plan == nil || o.enrols() {
+			continue
+		}
+		for _, kind := range []api.Kind{api.Loss, api.Corruption, api.Delay, api.Congestion} {
+			page, _ := l.Findings(l.ctx, store.FindingQuery{Kind: kind, After: revisions[kind], Limit: defaultPage}) // only the term's end fails it
+			for _, f := range page {
+				if revisions[kind] = f.Revision; f.State == api.Closed && f.Ending == api.Drained {
+					watched[f.ID] = &drained{finding: f}
+				} else {
+					delete(watched, f.ID)
+				}
+			}
+		}
+		for id, d := range watched {
+			if owed := owedTests(o.topology, &d.finding); len(owed) == 0 {
+				delete(watched, id)
+			} else if clock.Mono() >= d.due && l.testIfBack(o, d, owed) {
+				break // the others may have changed meanwhile
+			}
+		}
+	}
+}
+
+// owedTests returns a link of each of a finding's cables that has had no telling test since its harm was last seen.
+func owedTests(t *topology.Topology, f *api.Finding) []topology.LinkID {
+	links := verify.CablesOf(t, f)
+	return slices.DeleteFunc(links[:min(len(links), verify.MostCables)], func(link topology.LinkID) bool {
+		return slices.ContainsFunc(f.Verified, func(v api.Verification) bool {
+			tested := slices.ContainsFunc(v.Directions, func(d api.LinkTest) bool { return d.Link == t.API(link) })
+			// An operator's test that ran while the link was being drained does not show how it came back.
+			return tested && v.At.After(f.LastSeen) && (v.By == "" || v.Outcome == api.Clean)
+		})
+	})
+}
+
+// testIfBack reports whether it ran a test.
+func (l *Leader) testIfBack(o *orders, d *drained, owed []topology.LinkID) bool {
+	found := l.analysis.latest()
+	i := slices.IndexFunc(owed, func(link topology.LinkID) bool {
+		rate, unwatched := measure(o, &found, link)
+		return !unwatched && rate > backShare*o.plan.Load(link)
+	})
+	if i < 0 {
+		d.wait = 0
+		return false
+	}
+	findings := []api.Finding{d.finding}
+	results, err := l.testCables(o, owed[i:i+1], findings)
+	d.wait = min(max(2*d.wait, firstRetry), lastRetry)
+	d.due = clock.Mono() + d.wait
+	if err != nil || results[0].Outcome == api.Untested && verify.Drained(results[0]) {
+		return true
+	}
+	if d.unsettled++; results[0].Outcome != api.Untested || d.unsettled >= unsettledTests {
+		_ = l.record(results, "", findings) // if the term has ended, the next leader tests again
+	}
+	return true
+}

@@ -1,0 +1,92 @@
+package verify
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/topology"
+)
+
+// darkProbes are enough to show whether anything gets through on a five-tuple.
+const darkProbes = 2000
+
+// burst sends on the flows that can tell anything, has the senders trace them again, and then asks the receivers.
+func (t *test) burst(ctx context.Context) {
+	flows := slices.DeleteFunc(t.chosen(), func(f *flow) bool { return !t.usable(f) || !t.beside(f) && !t.across(f) && !t.dark(f) })
+	if !slices.ContainsFunc(flows, func(f *flow) bool { return !t.beside(f) }) {
+		return
+	}
+	probes, length := t.share(flows)
+	var send, count step
+	for _, f := range flows {
+		task := t.task(&send, t.sender(f), f, api.Task{For: length, TraceWait: confirmWait})
+		task.Send = append(task.Send, api.Burst{Tuple: f.tuple, Probes: max(1, int(probes[f]+0.5))})
+		task.Traces = append(task.Traces, api.TraceTask{Tuple: f.tuple, Ask: t.hops(f)})
+	}
+	began := t.Now()
+	t.run(ctx, &send, length+confirmWait, func(f *flow, r *api.TaskResult, i int) {
+		f.sent, f.vouched = r.Sent[i], r.Vouched
+		f.after, _ = t.fabric.Trace(f.tuple, &r.Paths[i])
+		f.moved = f.moved || t.diverge(f.trace, f.after)
+		t.noteSeen(f.after)
+	})
+	back := t.Now() - began + linger + graceForMost
+	for _, f := range flows {
+		if f.sent.Probes > 0 {
+			task := t.task(&count, t.receiver(f), f, api.Task{For: linger, Back: back})
+			task.Count = append(task.Count, f.tuple)
+		}
+	}
+	t.run(ctx, &count, linger, func(f *flow, r *api.TaskResult, i int) {
+		f.caught, f.vouched, f.counted = r.Counted[i], f.vouched && r.Vouched, true
+	})
+}
+
+// across reports whether a flow was traced across its link before the burst.
+func (t *test) across(f *flow) bool { return f.aim != nil && t.crossed(f.trace, f.aim.link) }
+
+// dark reports whether a flow's trace ended at its link's near end.
+func (t *test) dark(f *flow) bool {
+	return f.aim != nil && !t.across(f) && len(t.exits(f.trace, f.aim.link)) > 0
+}
+
+// share returns each flow's probes, and how long they take. A host that cannot keep up cuts all its flows alike.
+func (t *test) share(flows []*flow) (probes map[*flow]float64, length time.Duration) {
+	kind := func(f *flow) (aim *direction, dark bool) {
+		if t.beside(f) {
+			return nil, false
+		}
+		return f.aim, t.dark(f)
+	}
+	alike := map[*direction]float64{}
+	for _, f := range flows {
+		if aim, dark := kind(f); !dark {
+			alike[aim]++
+		}
+	}
+	probes = map[*flow]float64{}
+	sends, receives := map[topology.DeviceID]float64{}, map[topology.DeviceID]float64{}
+	for _, f := range flows {
+		// The controls serve both directions, and get as many probes as one.
+		if aim, dark := kind(f); dark {
+			probes[f] = darkProbes
+		} else {
+			probes[f] = probesEachWay / alike[aim]
+		}
+		sends[t.sender(f)] += probes[f]
+		receives[t.receiver(f)] += probes[f]
+	}
+	needs := func(f *flow) float64 { // seconds
+		return max(sends[t.sender(f)]/min(t.Spare[t.sender(f)], mostPerHost), receives[t.receiver(f)]/mostPerHost)
+	}
+	seconds := leastBurst.Seconds()
+	for _, f := range flows {
+		seconds = min(max(seconds, needs(f)), mostBurst.Seconds())
+	}
+	for _, f := range flows {
+		probes[f] *= min(1, seconds/needs(f))
+	}
+	return probes, time.Duration(seconds * float64(time.Second))
+}

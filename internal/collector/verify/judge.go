@@ -1,0 +1,227 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/topology"
+)
+
+const (
+	// cleanBelow is the most loss that a clean link may hide: a third of the least that findings promise to show.
+	cleanBelow = 1e-4
+	// The fabric's measured background weighs as much as a control with this many probes.
+	backgroundProbes = 1_000_000
+	mostFlips        = 16
+)
+
+// evidence is the flows that bear on one direction.
+type evidence struct {
+	*test
+	link             topology.LinkID
+	across, controls []*flow
+}
+
+// judge says what the flows show of one direction. Clean comes last: whatever is in doubt is Untested.
+func (t *test) judge(d *direction) api.LinkTest {
+	e := &evidence{test: t, link: d.link}
+	var dead []*flow
+	for _, f := range t.chosen() {
+		switch {
+		case !f.counted || f.moved:
+		case t.beside(f) && f.vouched:
+			e.controls = append(e.controls, f)
+		case f.aim == d && t.across(f):
+			e.across = append(e.across, f)
+		case f.aim == d && t.dark(f) && f.vouched && 2*f.caught.Probes < f.sent.Probes:
+			dead = append(dead, f)
+		}
+	}
+	tried := len(e.across)
+	e.leaveOutDoubtful()
+	result := tally(t.Topology.API(d.link), e.across)
+	conclude := func(outcome api.Outcome, format string, args ...any) api.LinkTest {
+		result.Outcome, result.Summary = outcome, fmt.Sprintf(format, args...)
+		return result
+	}
+	ends := t.Topology.Links[d.link]
+	if slices.ContainsFunc(t.flows, func(f *flow) bool { return f.moved }) {
+		result = tally(result.Link, nil)
+		return conclude(api.Untested, "five-tuples changed their paths at this cable: routes are moving, or packets are sprayed")
+	}
+	blamed, cleared := e.weighDead(dead)
+	switch {
+	case blamed:
+		result = tally(result.Link, slices.Concat(e.across, dead))
+		return conclude(api.Harmed, "%s, and traces end at %s: this link or %s drops everything on some five-tuples", counts(result), t.name(ends.From), t.name(ends.To))
+	case tried == 0 && !cleared:
+		return conclude(api.Untested, "no probes could be traced across it, and some vanish after %s, on this link or another", t.name(ends.From))
+	case tried == 0:
+		return conclude(api.Untested, "%s", t.whyNone(d))
+	case len(e.across) == 0:
+		return conclude(api.Untested, "the hosts dropped probes themselves, or the switches stopped answering traces; try again")
+	}
+
+	loss, flips := e.weigh(lostTrains, t.Background), e.weigh(corrupt, 0)
+	if !loss.harmed {
+		result.LossRateHigh = min(result.LossRateHigh, bound(e.samples(lostProbes, t.Background), linkSite(d.link), loss.causes))
+	}
+	causes := slices.Concat(loss.causes, flips.causes)
+	ownSwitch := slices.IndexFunc(causes, func(s site) bool { return s.device == ends.From || s.device == ends.To })
+	switch {
+	case loss.harmed || flips.harmed || e.onlyItFlips():
+		return conclude(api.Harmed, "%s%s", counts(result), e.twinNote())
+	case ownSwitch >= 0:
+		return conclude(api.Untested, "%s, but %s seems to harm probes on its other links too", counts(result), e.describe(causes[ownSwitch]))
+	case loss.doubt != "" || flips.doubt != "":
+		return conclude(api.Untested, "%s, but the fault may as well be at %s", counts(result), max(loss.doubt, flips.doubt))
+	case slices.ContainsFunc(e.across, func(f *flow) bool { return f.caught.Corrupt > 0 && !e.crossesAny(f, flips.causes) }):
+		return conclude(api.Untested, "%s, too few to tell where on their paths", counts(result))
+	case slices.ContainsFunc(e.across, func(f *flow) bool { return f.caught.Detoured }):
+		return conclude(api.Untested, "%s, but some came with another TTL: routes moved, or a bit of it was flipped", counts(result))
+	case !cleared:
+		return conclude(api.Untested, "%s, but other five-tuples vanish after %s, on this link or another", counts(result), t.name(ends.From))
+	case len(e.across) < leastFlows && !t.forced(d.link):
+		return conclude(api.Untested, "%s, but on only %d five-tuples; try again", counts(result), len(e.across))
+	case result.LossRateHigh > cleanBelow:
+		return conclude(api.Untested, "%s, which shows only that it loses under %s", counts(result), rate(result.LossRateHigh))
+	}
+	return conclude(api.Clean, "%s%s, so under %s", counts(result), e.excuse(result, causes), rate(result.LossRateHigh))
+}
+
+// leaveOutDoubtful drops flows that could make the link look better or worse than it is.
+func (e *evidence) leaveOutDoubtful() {
+	// Hosts need not vouch if nothing was lost. But keeping only those of their flows that lost nothing would flatter the link.
+	hostsLost := slices.ContainsFunc(e.across, func(f *flow) bool { return !f.vouched && f.lost() > 0 })
+	e.across = slices.DeleteFunc(e.across, func(f *flow) bool {
+		switch {
+		case f.caught.Corrupt > 0 && !f.vouched:
+			f.sent.Probes, f.sent.Trains = f.caught.Probes, f.caught.Trains // its flips count all the same
+			return false
+		case hostsLost && !f.vouched:
+			return true
+		}
+		// A lossy link loses traces too.
+		return !e.crossed(f.after, e.link) && f.lost()+f.caught.Corrupt == 0
+	})
+}
+
+// weighDead looks at flows that were lost after the link's near end.
+// They blame the link if they had no other way to go, but for ways that other traces crossed. They clear it if they had one that none crossed.
+func (e *evidence) weighDead(dead []*flow) (blamed, cleared bool) {
+	only, other := 0, 0
+	for _, f := range dead {
+		exits := e.exits(f.trace, e.link)
+		if len(exits) > 1 {
+			exits = slices.DeleteFunc(exits, func(l topology.LinkID) bool { return e.seen[l] })
+		}
+		if slices.Equal(exits, []topology.LinkID{e.link}) {
+			only++
+		} else if len(exits) > 0 && !slices.Contains(exits, e.link) {
+			other++
+		}
+	}
+	return only >= 2, other == len(dead)
+}
+
+// What a sample counts. A burst of loss is one event in each train, so trains decide on harm, and probes give the bound.
+func lostTrains(f *flow) int { return max(0, f.sent.Trains-f.caught.Trains) }
+func lostProbes(f *flow) int { return f.lost() }
+func corrupt(f *flow) int    { return f.caught.Corrupt }
+
+func (e *evidence) samples(count func(*flow) int, background float64) []sample {
+	samples := []sample{{probes: backgroundProbes, count: backgroundProbes * background}}
+	for _, f := range slices.Concat(e.across, e.controls) {
+		samples = append(samples, sample{e.sites(f), float64(f.sent.Probes), float64(count(f))})
+	}
+	return samples
+}
+
+// verdict is what one kind of harm shows.
+type verdict struct {
+	harmed bool
+	causes []site // that explain it without the link
+	doubt  string // one of those, which no control confirms
+}
+
+func (e *evidence) weigh(count func(*flow) int, background float64) (v verdict) {
+	samples := e.samples(count, background)
+	rivals := slices.DeleteFunc(harmedSites(samples), e.inseparable)
+	with, without := explain(samples, []site{linkSite(e.link)}, rivals), explain(samples, nil, rivals)
+	v.harmed, v.causes = with.score >= without.score+margin && with.rates[0] > background, without.causes
+	for i, cause := range without.causes {
+		if e.crossedBy(e.across, cause) && !e.confirmed(cause, without.rates[i], without.rates[len(without.causes)], count) {
+			v.doubt = e.describe(cause)
+		}
+	}
+	return v
+}
+
+// confirmed reports whether the controls across a site were harmed too.
+func (e *evidence) confirmed(s site, rate, baseline float64, count func(*flow) int) bool {
+	const least = 3
+	probes, harmed := 0.0, 0.0
+	for _, f := range e.controls {
+		if p := e.sites(f)[s]; p > 0 {
+			probes, harmed = probes+p*float64(f.sent.Probes), harmed+float64(count(f))
+		}
+	}
+	return harmed >= max(least, probes*(baseline+rate/3))
+}
+
+// inseparable reports whether no traffic at all could tell a site from the link.
+func (e *evidence) inseparable(s site) bool {
+	twins := e.Topology.Twins(e.link)
+	if s.link >= 0 {
+		return slices.Contains(twins, s.link)
+	}
+	// So it is with a switch that has no other way through.
+	const through = 2
+	ends := e.Topology.Links[e.link]
+	return len(e.Topology.Devices[s.device].Out) <= through && (s.device == ends.From || s.device == ends.To || slices.ContainsFunc(twins, func(l topology.LinkID) bool {
+		return e.Topology.Links[l].To == s.device
+	}))
+}
+
+// onlyItFlips needs less evidence than loss does, since a healthy fabric flips nothing.
+func (e *evidence) onlyItFlips() bool {
+	flipped := func(f *flow) bool { return f.caught.Corrupt > 0 }
+	shared, flows := map[site]int{}, 0
+	for _, f := range e.across {
+		if flipped(f) {
+			flows++
+			for s := range e.sites(f) {
+				shared[s]++
+			}
+		}
+	}
+	for s, n := range shared {
+		if n == flows && !e.inseparable(s) && !e.crossedBy(e.controls, s) {
+			return false
+		}
+	}
+	return 2*flows >= len(e.across) && flows > 1 && !slices.ContainsFunc(e.controls, flipped)
+}
+
+func (e *evidence) crossedBy(flows []*flow, s site) bool {
+	return slices.ContainsFunc(flows, func(f *flow) bool { return e.sites(f)[s] > 0 })
+}
+
+func (e *evidence) crossesAny(f *flow, sites []site) bool {
+	return slices.ContainsFunc(sites, func(s site) bool { return e.sites(f)[s] > 0 })
+}
+
+// tally adds up flows. LossRateHigh holds all their loss against the link.
+func tally(link api.Link, flows []*flow) api.LinkTest {
+	r := api.LinkTest{Link: link, LossRateHigh: 1}
+	for _, f := range flows {
+		r.Sent, r.Lost, r.Corrupt = r.Sent+f.sent.Probes, r.Lost+f.lost(), r.Corrupt+f.caught.Corrupt
+		r.Flips = append(r.Flips, f.caught.Flips[:min(len(f.caught.Flips), mostFlips-len(r.Flips))]...)
+	}
+	if r.Sent > 0 {
+		all := linkSite(0)
+		r.LossRateHigh = bound([]sample{{map[site]float64{all: 1}, float64(r.Sent), float64(r.Lost)}, {probes: 1e15}}, all, nil)
+	}
+	return r
+}

@@ -1,0 +1,217 @@
+package verify
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+const (
+	searchRounds = 3
+	// A round gives each sender about foundPerRound five-tuples across the link, and asks each switch about as often.
+	// Linux answers one asker six times at once, and then once a second.
+	foundPerRound = 1.5
+	mostTried     = 768 // by a sender, for one direction in one round
+
+	wantedFlows = 8 // each way
+	// With fewer, five-tuples that are sprayed over several paths could seem to keep to one.
+	leastFlows   = 3
+	mostDark     = 4 // flows each way whose traces have yet to get as far as the link's end
+	mostControls = 20
+)
+
+// search chooses the flows, and traces those twice.
+func (t *test) search(ctx context.Context, harmed []api.Tuple) {
+	began := t.Now()
+	for round := 0; round < searchRounds && (round == 0 || t.Now()-began < searchFor); round++ {
+		tried := len(t.flows)
+		for _, d := range t.directions {
+			if round == 0 {
+				t.tryAgain(d, harmed)
+			}
+			if len(t.promising(d)) < min(wantedFlows*3/4, max(2*len(d.from), leastFlows+1)) {
+				t.try(d, d.from, d.to)
+			}
+		}
+		for _, d := range t.directions {
+			if round == 0 {
+				t.try(nil, d.from, d.from)
+			}
+		}
+		t.traceAll(ctx, t.flows[tried:], func(f *flow) uint16 { return t.tellingHop(f.trace.Route) }, api.Task{TraceWait: searchWait})
+	}
+	for _, d := range t.directions {
+		t.choose(d)
+	}
+	t.chooseControls()
+	t.traceAll(ctx, t.chosen(), t.hops, api.Task{TraceWait: confirmWait})
+}
+
+// add starts a flow, unless its five-tuple has been tried or cannot be used.
+func (t *test) add(aim *direction, tuple api.Tuple) *flow {
+	trace, ok := t.fabric.Trace(tuple, nil)
+	if !ok || t.tried[tuple] || !t.Ports.Has(tuple) || !t.ready(trace.Src) || !t.ready(trace.Dst) {
+		return nil
+	}
+	f := &flow{tuple: tuple, aim: aim, trace: trace}
+	if aim != nil && t.chance(trace.Route, aim.link) == 0 || t.absent[t.sender(f)] || t.absent[t.receiver(f)] {
+		return nil
+	}
+	t.tried[tuple], t.flows = true, append(t.flows, f)
+	return f
+}
+
+// tryAgain adds five-tuples that were harmed before, since a fault may harm only some.
+func (t *test) tryAgain(d *direction, harmed []api.Tuple) {
+	added := 0
+	for _, tuple := range harmed {
+		if added < wantedFlows/2 && t.add(d, tuple) != nil {
+			added++
+		}
+	}
+}
+
+// try adds random five-tuples from each sender, enough for a few to take any one path.
+func (t *test) try(aim *direction, from, to []route.EndID) {
+	for _, src := range from {
+		expected := foundPerRound
+		if aim == nil {
+			expected = 1
+		} else if len(from) < leastFlows {
+			expected = float64(leastFlows+1) / float64(len(from))
+		}
+		for i, first := 0, t.random.IntN(max(len(to), 1)); i < mostTried && expected > 0 && len(to) > 0; i++ {
+			dst := to[(first+i)%len(to)]
+			f := t.add(aim, t.Ports.Slot(t.fabric.Ends[src].Addr, t.fabric.Ends[dst].Addr, t.random.Uint32()).Tuple)
+			switch {
+			case f == nil:
+			case aim != nil:
+				expected -= t.chance(f.trace.Route, aim.link)
+			case t.tellingHop(f.trace.Route) == 0: // it costs no trace, so every peer gets one
+				expected -= 1 / float64(len(to))
+			default:
+				expected -= 1 / float64(slices.Max(t.choices(f.trace.Route)))
+			}
+		}
+	}
+}
+
+// traceAll traces flows, and adds the answers to what is known of them.
+func (t *test) traceAll(ctx context.Context, flows []*flow, ask func(*flow) uint16, template api.Task) {
+	var s step
+	for _, f := range flows {
+		task := t.task(&s, t.sender(f), f, template)
+		task.Traces = append(task.Traces, api.TraceTask{Tuple: f.tuple, Ask: ask(f)})
+	}
+	t.run(ctx, &s, 2*template.TraceWait, func(f *flow, r *api.TaskResult, i int) {
+		latest, _ := t.fabric.Trace(f.tuple, &r.Paths[i])
+		f.moved = f.moved || t.diverge(f.trace, latest)
+		if both, agree := t.fabric.Combine(&r.Paths[i], &f.before); agree {
+			f.before = *both
+		} else {
+			f.before = r.Paths[i]
+		}
+		f.trace, _ = t.fabric.Trace(f.tuple, &f.before)
+		t.noteSeen(f.trace)
+	})
+}
+
+func (t *test) noteSeen(trace route.Trace) {
+	for _, c := range trace.Way.Links {
+		if c.P >= sure && int(c.Into) < trace.Reached {
+			t.seen[c.Link] = true
+		}
+	}
+}
+
+func (t *test) usable(f *flow) bool { return !t.absent[t.sender(f)] && !t.absent[t.receiver(f)] }
+
+// answered reports whether a flow's trace has told what it could.
+func (f *flow) answered() bool { return f.before.Asked == 0 || f.trace.Reached > 0 }
+
+// promising returns the flows whose traces so far lead towards a direction's link.
+func (t *test) promising(d *direction) (flows []*flow) {
+	for _, f := range t.flows {
+		if f.aim == d && f.answered() && t.usable(f) && t.chance(f.trace.Route, d.link) > 0 {
+			flows = append(flows, f)
+		}
+	}
+	return flows
+}
+
+// choose takes flows across a link that share few other links, and a few whose traces got no answer, in case it is dead.
+func (t *test) choose(d *direction) {
+	candidates, used := t.promising(d), map[site]float64{}
+	perSender := max(2, (leastFlows+len(d.from))/max(len(d.from), 1))
+	t.takeBest(candidates, wantedFlows, perSender, func(f *flow, sites map[site]float64) (worth float64) {
+		for s := range sites {
+			if worth -= used[s]; s.link != d.link && t.Faulty[s.link] {
+				worth -= 1000
+			}
+		}
+		return worth + 1e6*t.chance(f.trace.Route, d.link)
+	}, used)
+
+	dark := slices.DeleteFunc(slices.Clone(t.flows), func(f *flow) bool { return f.aim != d || f.answered() || !t.usable(f) })
+	t.takeBest(dark, mostDark, 2, func(*flow, map[site]float64) float64 { return 1 }, used)
+}
+
+// chooseControls takes flows beside the cable that cross the same other links and switches as those across it.
+func (t *test) chooseControls() {
+	needed, covered := map[site]float64{}, map[site]float64{}
+	for _, f := range t.chosen() {
+		for s, p := range t.sites(f) {
+			needed[s] += p
+		}
+	}
+	beside := slices.DeleteFunc(slices.Clone(t.flows), func(f *flow) bool { return !t.beside(f) || !t.usable(f) })
+	for _, f := range beside {
+		f.aim = nil
+	}
+	t.takeBest(beside, mostControls, 3, func(_ *flow, sites map[site]float64) (worth float64) {
+		for s, p := range sites {
+			worth += p * math.Sqrt(needed[s]) / ((1 + covered[s]) * (1 + covered[s]))
+		}
+		return worth
+	}, covered)
+}
+
+// beside reports whether a flow is known to keep off the cable.
+func (t *test) beside(f *flow) bool {
+	return t.chance(f.trace.Route, t.directions[0].link)+t.chance(f.trace.Route, t.directions[1].link) == 0
+}
+
+// takeBest chooses up to n flows, one by one, as long as any is worth something. It adds their sites to crossed.
+func (t *test) takeBest(flows []*flow, n, perSender int, worth func(*flow, map[site]float64) float64, crossed map[site]float64) {
+	sites, sends := make([]map[site]float64, len(flows)), map[topology.DeviceID]int{}
+	for i, f := range flows {
+		sites[i] = t.sites(f)
+	}
+	for range n {
+		best, most := -1, 0.0
+		for i, f := range flows {
+			if f.chosen || sends[t.sender(f)] == perSender {
+				continue
+			}
+			if w := worth(f, sites[i]); w > most {
+				best, most = i, w
+			}
+		}
+		if best < 0 {
+			return
+		}
+		flows[best].chosen = true
+		sends[t.sender(flows[best])]++
+		for s, p := range sites[best] {
+			crossed[s] += p
+		}
+	}
+}
+
+func (t *test) chosen() []*flow {
+	return slices.DeleteFunc(slices.Clone(t.flows), func(f *flow) bool { return !f.chosen })
+}

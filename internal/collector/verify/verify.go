@@ -1,0 +1,160 @@
+// Package verify tests one cable from the fleet, each way.
+//
+//	sides.go    chooses hosts on the two sides of the cable
+//	search.go   has them trace five-tuples, until some cross it and others pass beside it
+//	burst.go    sends on those, traces them again, and counts what arrived
+//	judge.go    says what that shows of each direction
+//	explain.go  finds the places that best explain the harm
+package verify
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/rotation"
+	"dropsight/internal/topology"
+)
+
+const (
+	// probesEachWay puts the loss of a clean link under 1.5e-6. Half as many again pass beside it.
+	probesEachWay = 2_000_000
+	// The probes take from leastBurst to mostBurst, as the hosts' limits allow.
+	leastBurst, mostBurst = time.Second, 3 * time.Second
+	// mostPerHost is the most probes/s that a host sends, and the most that it receives.
+	mostPerHost = 400_000
+	// linger is how late a probe may come, after the last was sent, and not count as lost.
+	linger = 250 * time.Millisecond
+
+	// An agent waits this long for switches' answers: when it searches, and when it confirms.
+	searchWait, confirmWait = 60 * time.Millisecond, 220 * time.Millisecond
+	// No further round of the search starts after searchFor.
+	searchFor = 450 * time.Millisecond
+	// How long after it is due the result of a task is awaited. The second covers a heartbeat, should agents not be woken.
+	graceForFew, graceForMost = 150 * time.Millisecond, 1300 * time.Millisecond
+)
+
+// Agents carry out tasks.
+type Agents interface {
+	// Run returns the results, by host, of the tasks that end about when they are due.
+	Run(ctx context.Context, tasks map[string]*api.Task, due time.Duration) map[string]api.TaskResult
+}
+
+// Fleet is what a test has to work with. Several tests may share one.
+type Fleet struct {
+	Agents   Agents
+	Now      func() time.Duration // on a monotonic clock
+	Topology *topology.Topology
+	Ports    rotation.Ports
+	// Spare is the probes/s that each host may send besides its rotation. It holds only hosts that can take part.
+	Spare map[topology.DeviceID]float64
+	// Background is the loss per path on the healthy fabric.
+	Background float64
+	// Faulty links are kept off the five-tuples' paths where possible.
+	Faulty map[topology.LinkID]bool
+	// Surveys are recent traces. They show how the switches answer.
+	Surveys []api.Survey
+}
+
+// test is the test of one cable.
+type test struct {
+	*Fleet
+	fabric *route.Fabric
+	random *rand.Rand
+	number uint16
+	// hidden says that some switches take no TTL, so a hop's number does not tell its place.
+	hidden bool
+
+	directions [2]*direction
+	flows      []*flow // all that were tried
+	tried      map[api.Tuple]bool
+	seen       map[topology.LinkID]bool   // traces have crossed these
+	absent     map[topology.DeviceID]bool // these have missed a task
+	widths     map[*route.Way][]int       // see choices
+}
+
+// direction is one of the cable's two links.
+type direction struct {
+	link     topology.LinkID
+	from, to []route.EndID
+}
+
+// flow is one five-tuple.
+type flow struct {
+	tuple api.Tuple
+	// aim is the direction that it may cross, or nil for a control, which passes beside the cable.
+	aim    *direction
+	before api.Path
+	trace  route.Trace // of before
+	chosen bool
+	// moved says that its traces disagree on whether, or how, it passes the cable's ends.
+	moved bool
+
+	after        route.Trace
+	counted      bool // both ends have answered
+	vouched      bool
+	sent, caught api.BurstCount
+}
+
+func (f *flow) lost() int { return max(0, f.sent.Probes-f.caught.Probes) }
+
+// Cable tests a link and its reverse. harmed are five-tuples that were harmed there before, which are tried first.
+// The result has no At and no By.
+func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api.Tuple, random *rand.Rand) api.Verification {
+	t := &test{
+		Fleet: fleet, fabric: route.New(fleet.Topology), random: random, number: uint16(random.Uint32()),
+		tried: map[api.Tuple]bool{}, seen: map[topology.LinkID]bool{}, absent: map[topology.DeviceID]bool{}, widths: map[*route.Way][]int{},
+	}
+	for _, s := range fleet.Surveys {
+		if trace, ok := t.fabric.Trace(s.Tuple, &s.Path); ok && trace.Conflict == nil {
+			t.fabric.Learn(trace, &s.Path)
+			t.hidden = t.hidden || trace.Hidden > 0
+		}
+	}
+	near, far := t.sides(link)
+	t.directions = [2]*direction{{link: link, from: near, to: far}, {link: t.Topology.Links[link].Reverse, from: far, to: near}}
+	t.search(ctx, harmed)
+	t.burst(ctx)
+	return summarize(t.judge(t.directions[0]), t.judge(t.directions[1]))
+}
+
+func (t *test) name(d topology.DeviceID) string { return t.Topology.Devices[d].Name }
+
+func (t *test) isHost(d topology.DeviceID) bool { return t.Topology.Devices[d].Host }
+
+func (t *test) sender(f *flow) topology.DeviceID { return t.fabric.Ends[f.trace.Src].Host }
+
+func (t *test) receiver(f *flow) topology.DeviceID { return t.fabric.Ends[f.trace.Dst].Host }
+
+// step is one round of tasks, with the flows that each host's entries stand for.
+type step struct {
+	tasks map[string]*api.Task
+	flows map[topology.DeviceID][]*flow
+}
+
+// task adds a flow to a host's task, which starts as a copy of template. The caller adds its entries.
+func (t *test) task(s *step, host topology.DeviceID, f *flow, template api.Task) *api.Task {
+	if s.tasks == nil {
+		s.tasks, s.flows = map[string]*api.Task{}, map[topology.DeviceID][]*flow{}
+	}
+	if s.tasks[t.name(host)] == nil {
+		template.Test = t.number
+		s.tasks[t.name(host)] = &template
+	}
+	s.flows[host] = append(s.flows[host], f)
+	return s.tasks[t.name(host)]
+}
+
+// run calls each for every flow whose host answered, with the index of its entries. The other hosts take no further part.
+func (t *test) run(ctx context.Context, s *step, due time.Duration, each func(f *flow, r *api.TaskResult, i int)) {
+	results := t.Agents.Run(ctx, s.tasks, due)
+	for host, flows := range s.flows {
+		r, answered := results[t.name(host)]
+		t.absent[host] = t.absent[host] || !answered
+		for i := 0; answered && i < len(flows); i++ {
+			each(flows[i], &r, i)
+		}
+	}
+}

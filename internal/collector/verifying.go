@@ -1,0 +1,196 @@
+package collector
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/verify"
+	"dropsight/internal/rotation"
+	"dropsight/internal/topology"
+)
+
+const (
+	// turnWait is how long a test waits for others to end.
+	turnWait = 20 * time.Second
+	// The test of a port joins its open findings, and the last that closed within relatedFor.
+	relatedFor = 30 * 24 * time.Hour
+)
+
+func (l *Leader) serveVerify(w http.ResponseWriter, r *http.Request) error {
+	var request api.VerifyRequest
+	if err := readExactly(w, r, &request); err != nil {
+		return err
+	}
+	if err := checkRemarks(request.By, ""); err != nil {
+		return err
+	}
+	o, err := l.confirmedOrders(r.Context())
+	if err != nil {
+		return err
+	}
+	if o.enrols() || o.plan == nil {
+		return refuse(http.StatusConflict, "the collectors have no topology, so they cannot aim probes at a link")
+	}
+	links, findings, err := l.targets(r.Context(), o, request)
+	if err != nil {
+		return err
+	}
+	results, err := l.testCables(o, links[:min(len(links), verify.MostCables)], findings)
+	if err != nil {
+		return err
+	}
+	if len(links) > verify.MostCables {
+		why := fmt.Sprintf("a test covers %d of the finding's %d cables; name the others by port", verify.MostCables, len(links))
+		results = append(results, verify.Untested(o.topology, links[verify.MostCables], why))
+	}
+	by := strings.TrimSpace(request.By)
+	if by == "" {
+		by = "operator" // an empty one stands for the collector
+	}
+	if err := l.record(results, by, findings); err != nil {
+		return err
+	}
+	return writeJSON(w, results)
+}
+
+// targets returns a link of each cable that a request names, and the findings that the results join.
+func (l *Leader) targets(ctx context.Context, o *orders, r api.VerifyRequest) ([]topology.LinkID, []api.Finding, error) {
+	switch {
+	case r.Finding != "" && r.Device+r.Port == "":
+		f, err := l.Finding(ctx, r.Finding)
+		if err != nil {
+			return nil, nil, err
+		}
+		links := verify.CablesOf(o.topology, f)
+		if len(links) == 0 {
+			return nil, nil, refuse(http.StatusConflict, "%s names no link of the topology: give DEVICE:PORT", f.ID)
+		}
+		return links, []api.Finding{*f}, nil
+	case r.Finding != "" || r.Device == "" || r.Port == "":
+		return nil, nil, badRequest(`give either "device" and "port", or "finding"`)
+	}
+	device, ok := o.named(r.Device)
+	if !ok {
+		return nil, nil, refuse(http.StatusNotFound, "the topology has no device %.100q", r.Device)
+	}
+	out := o.topology.Devices[device].Out
+	i := slices.IndexFunc(out, func(id topology.LinkID) bool { return strings.EqualFold(o.topology.Links[id].FromPort, r.Port) })
+	if i < 0 {
+		return nil, nil, refuse(http.StatusNotFound, "the topology has no cable at port %.100q of %s", r.Port, o.nameOf(device))
+	}
+	findings, err := l.findingsOn(ctx, o.topology, out[i])
+	return out[i : i+1], findings, err
+}
+
+// findingsOn returns the open findings that name a cable, and the last that closed.
+func (l *Leader) findingsOn(ctx context.Context, t *topology.Topology, link topology.LinkID) ([]api.Finding, error) {
+	const recent = 200
+	findings, err := l.Findings(ctx, store.FindingQuery{Device: t.API(link).FromDevice, Since: clock.Wall().Add(-relatedFor), Newest: true, Limit: recent})
+	cable, closed := []api.Link{t.API(link), t.API(t.Links[link].Reverse)}, 0
+	slices.SortStableFunc(findings, func(a, b api.Finding) int { return b.LastSeen.Compare(a.LastSeen) })
+	return slices.DeleteFunc(findings, func(f api.Finding) bool {
+		names := func(l api.Link) bool {
+			return f.Link != nil && *f.Link == l || f.Link == nil && slices.Contains(f.Suspects, l)
+		}
+		if f.State == api.Withdrawn || !slices.ContainsFunc(cable, names) {
+			return true
+		}
+		if f.State == api.Closed {
+			closed++
+		}
+		return f.State == api.Closed && closed > 1
+	}), err
+}
+
+// testCables tests some cables at once. It tries the five-tuples of the findings first.
+func (l *Leader) testCables(o *orders, links []topology.LinkID, findings []api.Finding) ([]api.Verification, error) {
+	var cables []string
+	for _, link := range links {
+		cables = append(cables, o.topology.API(min(link, o.topology.Links[link].Reverse)).String())
+	}
+	waiting, cancel := context.WithTimeout(l.ctx, turnWait)
+	defer cancel()
+	release, err := l.fleet.turns.Take(waiting, cables)
+	if err != nil {
+		return nil, refuse(http.StatusConflict, "other tests are running; try again")
+	}
+	defer release()
+	fleet, err := l.testers(o, len(links))
+	if err != nil {
+		return nil, err
+	}
+	var harmed []api.Tuple
+	for _, f := range findings {
+		harmed = append(harmed, f.Tuples...)
+	}
+	results := make([]api.Verification, len(links))
+	var tests sync.WaitGroup
+	for i, link := range links {
+		if len(o.paused) == len(o.hosts) {
+			results[i] = verify.Untested(o.topology, link, "the fleet is paused")
+			continue
+		}
+		go o.topology.Twins(link) // the first call is slow, and the verdict needs it
+		tests.Go(func() { results[i] = verify.Cable(l.ctx, fleet, link, harmed, rand.New(rand.NewPCG(rand.Uint64(), 0))) })
+	}
+	if tests.Wait(); l.ctx.Err() != nil {
+		return nil, replica.ErrNotLeader
+	}
+	return results, nil
+}
+
+// testers returns the fleet as each of so many tests may use it.
+func (l *Leader) testers(o *orders, tests int) (*verify.Fleet, error) {
+	const usable = 0.88 // of the limit; the rest is for traces and messages
+	fleet := &verify.Fleet{
+		Agents: &l.fleet.tasks, Now: clock.Mono, Topology: o.topology, Ports: rotation.Ports{First: o.plan.Options.Port}, Surveys: l.fleet.surveys.Latest(),
+		Background: l.analysis.latest().background, Spare: map[topology.DeviceID]float64{}, Faulty: map[topology.LinkID]bool{},
+	}
+	limit, now, format := usable*o.plan.MaxProbes(), clock.Mono(), 0
+	l.fleet.each(o, func(name string, a *agent) {
+		host, _ := o.named(name)
+		state := l.fleet.state(o, name, now)
+		if a == nil || a.version == "" || a.holds.keys == "" || o.paused[host] || state != "probing" && state != "starting" || a.format < format {
+			return
+		}
+		if a.format > format { // agents hear only their own
+			format = a.format
+			clear(fleet.Spare)
+		}
+		fleet.Spare[host] = max(limit-o.plan.Sends(host), limit/20) / float64(tests)
+	})
+	open, err := l.Findings(l.ctx, store.FindingQuery{State: api.Open})
+	for _, f := range open {
+		if f.Link != nil {
+			if link, ok := o.topology.Find(*f.Link); ok {
+				fleet.Faulty[link] = true
+			}
+		}
+	}
+	return fleet, err
+}
+
+// record dates and signs results, and adds them to the findings.
+func (l *Leader) record(results []api.Verification, by string, findings []api.Finding) error {
+	var change store.Change
+	for i := range results {
+		results[i].At, results[i].By = clock.Wall().UTC(), by
+		for _, f := range findings {
+			change.Verified = append(change.Verified, store.Verified{Finding: f.ID, Verification: results[i]})
+		}
+	}
+	if len(change.Verified) == 0 {
+		return nil
+	}
+	return l.change(change)
+}
