@@ -194,7 +194,7 @@ func (f *fault) lies(l api.Link) bool {
 
 // during reports whether a version's times overlap the fault's.
 func (f *fault) during(v *version) bool {
-	return f.Start.Before(v.At) && f.active.widened(timeSlack, timeSlack+f.lateness()).overlaps(v.evidence)
+	return f.Start.Before(v.At) && Span{f.Start, f.active.End}.widened(timeSlack, timeSlack+f.lateness()).overlaps(v.evidence)
 }
 
 // lateness is the longest that the fault holds a packet.

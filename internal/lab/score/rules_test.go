@@ -41,6 +41,14 @@ func TestABlameMustOverlapTheFault(t *testing.T) {
 	}
 }
 
+func TestAFaultMayBeFoundBeforeTimeZero(t *testing.T) {
+	r := newRig(t, fleet, "{id: a, before_start: true, do: drop, rate: 0.0003, "+uplink+"}")
+	r.Events[0].Start = at(-5)
+	r.drop("a", r.near, -3)
+	r.show(-1, r.loss("f", -3, -2))
+	r.expect("")
+}
+
 func TestACableThatIsRoutedAround(t *testing.T) {
 	tryChanges(t, func(t *testing.T) (*rig, api.Finding) {
 		r := newRig(t, fleet, "{id: a, at: 10, for: 2, repeat: {every: 4, times: 2}, do: link_down, converge_ms: 500, "+uplink+"}")
