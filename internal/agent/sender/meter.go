@@ -28,6 +28,7 @@ type Meter struct {
 	Held api.Instant
 
 	paused       bool
+	tick         time.Duration
 	limit        float64 // bytes a second; zero is none
 	all, control bucket
 }
@@ -46,7 +47,7 @@ func (b *bucket) level(now api.Instant) float64 {
 }
 
 func (m *Meter) assign(a *api.Assignment) {
-	m.paused, m.limit = a.Paused, a.MaxMbit*1e6/8
+	m.paused, m.tick, m.limit = a.Paused, a.Tick, a.MaxMbit*1e6/8
 	m.all.rate, m.all.burst = sustained*m.limit, sustained*m.limit*2*a.Tick.Seconds()
 	m.control.rate, m.control.burst = controlShare*m.limit, m.limit*controlBurst.Seconds()
 }
@@ -68,9 +69,10 @@ func (m *Meter) Send(out wire.Outgoing) error {
 	return m.Network.Send(out)
 }
 
-// room reports whether a train may be sent.
+// room reports whether a train may be sent in the tick that began at now. A host that is short of CPU
+// sends less: a tick that ran on would leave the ring unread, and pass for a pause.
 func (m *Meter) room(now api.Instant) bool {
-	return !m.paused && (m.limit == 0 || m.all.level(now) > 0)
+	return !m.paused && m.Now().Sub(now) < m.tick && (m.limit == 0 || m.all.level(now) > 0)
 }
 
 // sendTrain sends probes of one size that lie back to back in the payload.
