@@ -59,9 +59,11 @@ func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 	if !ask.Brief && w.Path == nil {
 		q.trace = e.tracer.Start(w.Tuple, w.DSCP(), w.Route, ask.Urgency, w.Sent, e.now)
 	}
-	q.followUp = ask.Lost && e.answers.losses.AllowN(e.now.Time(), 1) && ask.Urgency == wire.Faint && !ask.Queued && !e.strained()
+	lost := ask.Missing > 0 || ask.Urgency == wire.Whole
+	q.followUp = lost && e.answers.losses.AllowN(e.now.Time(), 1) && ask.FollowUp && !e.strained()
+	e.sender.Lost(&w, int(ask.Missing), e.now)
 	e.answers.waiting = append(e.answers.waiting, q)
-	if ask.Lost && ask.Urgency != wire.Faint && !w.Pinned() {
+	if lost && ask.Urgency != wire.Faint && !w.Pinned() {
 		e.surveys.alarm.raised = e.surveys.alarm.raised || ask.Urgency == wire.Whole
 		if !ask.Queued {
 			e.retests.raise(w.Size(), int(w.DSCP()))

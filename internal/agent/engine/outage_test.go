@@ -179,7 +179,7 @@ func TestFollowUpsGrowOnAFaultyPathWithinTheirBudget(t *testing.T) {
 			}
 		}
 	}
-	if retests < 20 || again == 0 || extra > 8*1000 || granted < extra-50 || granted > extra+500 {
+	if retests < 10 || again == 0 || extra > 8*1000 || granted < extra-50 || granted > extra+500 {
 		t.Errorf("%d extra probes, %d granted, of which %d for the %d losses in follow-ups", extra, granted, again, retests)
 	}
 }
@@ -246,5 +246,19 @@ func TestSwappedBlocksAreCorruption(t *testing.T) {
 	n.run(3 * time.Second)
 	if hits, _ := n.hits(api.Corruption); len(hits) < 20 {
 		t.Errorf("%d hits", len(hits))
+	}
+}
+
+func TestAStandingFaultGetsEverFewerFollowUps(t *testing.T) {
+	n := newNet(13, 4)
+	reassign(func(a *api.Assignment) { a.FollowUp = 400 }, n.nodes...)
+	n.cut(func(from, _ int, out *wire.Outgoing) bool {
+		return from == 0 && isProbe(out) && out.Tuple.SrcPort%4 == 1 && n.random.IntN(100) == 0
+	})
+	n.run(20 * time.Second)
+	before := n.nodes[0].Counters().Sent
+	n.run(20 * time.Second)
+	if extra := float64(n.nodes[0].Counters().Sent-before)/(20*2000) - 1; extra > 0.1 {
+		t.Errorf("follow-ups still add %.0f%%", 100*extra)
 	}
 }

@@ -42,6 +42,7 @@ type window struct {
 	firstAsk     api.Instant
 	nextAsk      api.Instant
 	earliest     api.Instant // that it can have been sent, or 0 if that is not known
+	welcome      bool        // a follow-up is
 	postponed    bool
 	answered     bool
 	vouch        wire.Vouch

@@ -77,7 +77,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 	if most := rotationShare * s.Meter.limit; most > 0 && bytes > most {
 		s.slowDown(most / bytes)
 	}
-	s.bursts.budget.rate, s.bursts.budget.burst = followUpShare*s.rate, followUpBurst.Seconds()*s.rate
+	s.followUps.budget.rate, s.followUps.budget.burst = followUpShare*s.rate, followUpBurst.Seconds()*s.rate
 	if a.Paused {
 		s.visits, s.bursts.running = nil, nil
 	}

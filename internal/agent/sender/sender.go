@@ -54,13 +54,14 @@ type Sender struct {
 	peers   []*stream // those in the plan, as the order numbers them
 	order   rotation.Order
 
-	credit float64 // probes that may be sent
-	ticked api.Instant
-	visits []visit
-	recent recent
-	bursts bursts
-	acks   acks
-	buf    []byte
+	credit    float64 // probes that may be sent
+	ticked    api.Instant
+	visits    []visit
+	recent    recent
+	bursts    bursts
+	followUps followUps
+	acks      acks
+	buf       []byte
 }
 
 // visit counts what has been sent of a visit or a burst.
@@ -79,7 +80,8 @@ func New(net Network, ports rotation.Ports, incarnation uint32) *Sender {
 	return &Sender{
 		Meter: Meter{Network: net}, ports: ports, incarnation: incarnation,
 		streams: map[pair]*stream{}, sources: map[netip.Addr]*source{},
-		bursts: bursts{streams: map[uint32]*stream{}, serial: uint16(incarnation)},
+		followUps: followUps{rests: map[string]rest{}},
+		bursts:    bursts{streams: map[uint32]*stream{}, serial: uint16(incarnation)},
 	}
 }
 

@@ -24,10 +24,12 @@ type Ask struct {
 	Urgency Urgency
 	// Brief leaves the path out of the answer, in case the fault drops long packets.
 	Brief bool
-	// Lost says that probes are missing, and not just corrupt or late.
-	Lost bool
+	// Missing is how many probes are not there, as far as the receiver knows the window's count.
+	Missing uint8
 	// Queued says that the others were held up in a queue, which more probes would only fill.
 	Queued bool
+	// FollowUp says that the receiver has room for more probes on this five-tuple.
+	FollowUp bool
 }
 
 // Vouch is what a sender knows about a window.
