@@ -39,3 +39,6 @@ Instead a node without flags asks its peers, and keeps the answer in memory. The
 A seeded test mixes host trouble with refusals, failed writes and leaders that die with sends under way. Its first 20 seeds found two faults, of one kind:
 a send that is not recorded may still have arrived. An alert on its way was folded into a group, and a fault that reopened after an unrecorded `resolved` paged nobody.
 So both steps are now saved before they are sent, and neither can be taken back. 20,000 seeds then passed.
+
+With nine real agents, a rolling restart and then a stall of all made 18 findings and one alert. But the webhook got two updates for each host,
+because the causes present kept changing from `stopped` to `restarted`. An update now needs a cause that the group has never had, or twice the findings.

@@ -75,7 +75,7 @@ func (e *entry) view(mutes []api.Mute, now time.Time) view {
 	// A shortlist that only loses members is the same place: it may do so many times a second.
 	place := fmt.Append(nil, f.Kind, f.Link, f.Device, f.Host)
 	if e.Group != nil {
-		place = e.tally().gist()
+		place = e.Group.gist()
 	} else if f.BySize || len(f.Unreachable) > 0 {
 		place = fmt.Append(place, f.BySize, len(f.Unreachable) > 0)
 	}

@@ -35,6 +35,7 @@ type Group struct {
 type group struct {
 	Open  []string          `cbor:"1,keyasint,omitempty"` // the ids of members, which is all that is saved of them
 	Ended map[api.Cause]int `cbor:"2,keyasint,omitempty"`
+	Seen  []api.Cause       `cbor:"3,keyasint,omitempty"` // that its members have had at any time
 
 	members []*member // as Open
 }
@@ -70,6 +71,9 @@ func (e *entry) takesMembers(now time.Time) bool {
 
 func (g *group) add(m *member) {
 	g.Open, g.members = append(g.Open, m.finding.ID), append(g.members, m)
+	if !slices.Contains(g.Seen, m.finding.Cause) {
+		g.Seen = append(g.Seen, m.finding.Cause)
+	}
 }
 
 // silencedBy is true of a nil group.
@@ -99,8 +103,12 @@ func (e *entry) tally() *Group {
 }
 
 // gist changes when the group has doubled or has a new cause.
-func (g *Group) gist() []byte {
-	return fmt.Append(nil, bits.Len(uint(g.Findings)), slices.Sorted(maps.Keys(g.Causes)))
+func (g *group) gist() []byte {
+	findings := 1 + len(g.Open)
+	for _, n := range g.Ended {
+		findings += n
+	}
+	return fmt.Append(nil, bits.Len(uint(findings)), len(g.Seen))
 }
 
 // regroup lets go of the members that have ended or no longer belong, and then folds unsent alerts into others of their class.

@@ -51,8 +51,8 @@ func TestRollingRestartIsOneAlert(t *testing.T) {
 		if len(fired) != 1 || len(resolved) != 1 || resolved[0].Summary != "100 findings together, first on web0: 100 restarted (no link is blamed)" {
 			t.Errorf("failovers %v: fired %+v, resolved %+v", failovers, fired, resolved)
 		}
-		if n := len(r.notes["k"]); n > 100 {
-			t.Errorf("%d bytes remain", n)
+		if n := len(r.notes["k"]); n > 100 || len(r.heard) > 12 {
+			t.Errorf("%d bytes remain, after %d events", n, len(r.heard))
 		}
 	}
 }
