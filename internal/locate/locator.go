@@ -19,7 +19,6 @@ import (
 	"dropsight/internal/locate/exposure"
 	"dropsight/internal/locate/finding"
 	"dropsight/internal/locate/hosthealth"
-	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
@@ -34,9 +33,6 @@ const (
 
 // Locator is not safe for concurrent use.
 type Locator struct {
-	// Explained, if set, is shown the evidence and the verdicts of each weighing.
-	Explained func(e infer.Evidence, verdicts []infer.Verdict, work int)
-
 	options Options
 	fabric  *route.Fabric // nil without a topology, and so is meter
 	meter   *exposure.Meter

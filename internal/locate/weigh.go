@@ -69,9 +69,6 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, v interval.Interval) {
 		Hits: w.Sample(hits, l.traces.unstable, l.findings.MostBaseline()),
 	}
 	verdicts, work := infer.Explain(evidence, w.params)
-	if l.Explained != nil {
-		l.Explained(evidence, verdicts, work)
-	}
 	l.findings.Settle(w.Pool, hits, verdicts, l.now)
 	w.next = l.now.Add(min(max(leastRest, time.Duration(work+10*len(hits))*restPerWork), mostRest))
 }

@@ -66,8 +66,22 @@ func (s *search) fit(site route.Site, from []run) *fault {
 		f.on = on
 		s.fitRates(f)
 	}
+	if slices.ContainsFunc(s.faults, func(g *fault) bool { return g.site == site && s.alike(f, g) }) {
+		return nil // that is one fault, at another rate
+	}
 	s.price(f)
 	return f
+}
+
+// alike reports whether two faults do much the same harm at much the same time.
+func (s *search) alike(f, g *fault) bool {
+	common := 0.0
+	for c := range Classes {
+		common += min(f.rate[c]/sum(f.rate), g.rate[c]/sum(g.rate))
+	}
+	return common > 0.5 && slices.ContainsFunc(f.on, func(a run) bool {
+		return slices.ContainsFunc(g.on, func(b run) bool { return s.times(f, a).Meets(s.times(g, b)) })
+	})
 }
 
 // fitRates solves sum of p/(intensity + rate×p) = exposure for each class, by Newton's method on its reciprocal.

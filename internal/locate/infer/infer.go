@@ -10,6 +10,7 @@
 package infer
 
 import (
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -68,6 +69,8 @@ type Params struct {
 	Threshold, Confirmed float64
 	// Margin is how much worse every other explanation must be, for a site to be named.
 	Margin float64
+	// Tolerance widens that for each hit, since counts are only so exact. Within it, the simpler explanation is preferred.
+	Tolerance float64
 	// Misfit is the odds at which a fault's hits are too lopsided for its site.
 	Misfit float64
 
@@ -92,7 +95,7 @@ type Params struct {
 // Defaults returns the parameters for loss.
 func Defaults() Params {
 	return Params{
-		Threshold: 25, Confirmed: 8, Margin: 9, Misfit: 14,
+		Threshold: 25, Confirmed: 8, Margin: 9, Tolerance: 0.06, Misfit: 14,
 		Penalty: 12, Wider: 3, Known: 3, Relapse: 11,
 		Instant: 55 * time.Millisecond, InstantScore: 6, Excess: 2, Slack: 2, Converging: 1500 * time.Millisecond, Stray: 0.003,
 	}
@@ -137,7 +140,7 @@ func Explain(e Evidence, p Params) (verdicts []Verdict, work int) {
 	}
 	s := newSearch(e, p)
 	s.explain()
-	for _, f := range s.faults {
+	for _, f := range slices.Clone(s.faults) {
 		verdicts = append(verdicts, s.verdict(f))
 	}
 	return verdicts, s.work

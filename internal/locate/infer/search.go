@@ -106,18 +106,77 @@ func (s *search) explain() {
 	}
 }
 
-// improve adds what hides among a fault's hits, or replaces the fault.
+// improve merges a fault with its neighbours, replaces it, or adds what hides among its hits.
 func (s *search) improve(f *fault) {
 	own := s.own(f)
 	sites := s.explainers(own, f)
 	before, faults := s.likelihood, slices.Clone(s.faults)
-	if !f.known {
-		if s.replace(f, own, sites); s.likelihood > before+better {
-			return
+	// More faults fit the errors of the counts better, so they have to beat that.
+	improved := func(hits float64) bool {
+		more := float64(cmp.Compare(len(s.faults), len(faults)))
+		if s.likelihood > before+better+more*2*s.Tolerance*hits {
+			return true
 		}
 		s.restore(faults)
+		return false
+	}
+	for _, site := range sites {
+		if g, parts := s.merge(f, site); g != nil && improved(sumHits(parts)) {
+			return
+		}
+	}
+	if !f.known {
+		if s.replace(f, own, sites); improved(f.hits) {
+			return
+		}
 	}
 	s.grow(sites, nil)
+}
+
+func sumHits(faults []*fault) (hits float64) {
+	for _, f := range faults {
+		hits += f.hits
+	}
+	return hits
+}
+
+// merge puts a fault at a site in the place of f and of the others like it whose hits cross that site.
+// It returns the new fault and the old ones. If there are no such others, it changes nothing and returns nil.
+func (s *search) merge(f *fault, site route.Site) (merged *fault, parts []*fault) {
+	for _, g := range s.faults {
+		if g == f || g.site != site && g.site.Kind != route.Everywhere && s.alike(f, g) && s.covers(site, g) {
+			parts = append(parts, g)
+		}
+	}
+	if len(parts) < 2 || site == f.site || !s.covers(site, f) {
+		return nil, nil
+	}
+	faults := slices.Clone(s.faults)
+	for _, g := range parts {
+		s.remove(g)
+	}
+	if merged = s.fit(site, nil); merged == nil {
+		s.restore(faults)
+		return nil, nil
+	}
+	s.add(merged)
+	return merged, parts
+}
+
+// covers reports whether nearly all of a fault's hits may have crossed a site.
+func (s *search) covers(site route.Site, f *fault) bool {
+	const nearlyAll = 0.8
+	theirs, covered, all := s.column(site).entries, 0.0, 0.0
+	f.each(func(e *entry) {
+		for len(theirs) > 0 && theirs[0].hit < e.hit {
+			theirs = theirs[1:]
+		}
+		own := f.harm(e) / s.intensity[e.hit]
+		if all += own; len(theirs) > 0 && theirs[0].hit == e.hit && !theirs[0].stray {
+			covered += own
+		}
+	})
+	return covered >= nearlyAll*all
 }
 
 // replace takes a fault out, and explains its hits as well as the other sites can.

@@ -25,8 +25,6 @@ func (s *search) verdict(f *fault) Verdict {
 		return v
 	}
 	own := s.own(f)
-	faults := slices.Clone(s.faults)
-	defer func() { s.faults = faults }() // in their order
 	v.Rivals, v.Misfit = s.rivals(f, own), s.misfit(f, own)
 	return v
 }
@@ -116,39 +114,52 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 }
 
 // rivals returns the sites of the explanations without f that are within the margin of the best:
-// each other site in its place, and the best set of other sites.
+// each other site in its place, each in the place of it and its neighbours, and the best set of other sites.
 func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 	before, faults := s.likelihood, slices.Clone(s.faults)
 	defer s.restore(faults)
 	sites, hull := s.explainers(own, f), s.hull(f).Widen(interval.Grain)
-	credit := s.credit(f, hull)
-	near := func(likelihood float64, others ...*fault) bool {
-		lead := before - likelihood
-		if lead < s.Margin {
+	near := func(likelihood float64, old, fresh []*fault) bool {
+		lead, margin := before-likelihood, s.Margin+s.Tolerance*sumHits(old)
+		if len(fresh) > len(old) {
+			margin = s.Margin - s.Tolerance*sumHits(old)
+		}
+		if lead < margin {
 			return true
 		}
 		// The lead may rest on trains that nobody has vouched for.
-		lead += credit
-		for _, g := range others {
+		for _, g := range old {
+			lead += s.credit(g, hull)
+		}
+		for _, g := range fresh {
 			lead -= s.credit(g, hull)
 		}
-		return lead < s.Margin
+		return lead < margin
+	}
+	for _, site := range sites {
+		if g, parts := s.merge(f, site); g != nil && near(s.likelihood, parts, []*fault{g}) {
+			rivals = append(rivals, site)
+		}
+		s.restore(faults)
 	}
 	s.remove(f)
 	for _, site := range sites {
 		if site == f.site {
 			continue
 		}
-		if g := s.fit(site, nil); g != nil && g.hits > f.hits/2 && near(s.likelihood+g.gain, g) {
+		if g := s.fit(site, nil); g != nil && g.hits > f.hits/2 && near(s.likelihood+g.gain, []*fault{f}, []*fault{g}) {
 			rivals = append(rivals, site)
 		}
 	}
 	s.add(f)
 	s.replace(f, own, sites)
-	fresh := slices.DeleteFunc(slices.Clone(s.faults), func(g *fault) bool {
-		return slices.ContainsFunc(faults, func(h *fault) bool { return h.site == g.site })
-	})
-	if len(fresh) > 0 && near(s.likelihood, fresh...) {
+	without := func(all, others []*fault) []*fault {
+		return slices.DeleteFunc(slices.Clone(all), func(g *fault) bool {
+			return slices.ContainsFunc(others, func(h *fault) bool { return h != f && h.site == g.site })
+		})
+	}
+	fresh := without(s.faults, faults)
+	if old := append(without(faults, append(slices.Clone(s.faults), &fault{column: f.column})), f); len(fresh) > 0 && near(s.likelihood, old, fresh) {
 		for _, g := range fresh {
 			rivals = append(rivals, g.site)
 		}

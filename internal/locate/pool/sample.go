@@ -13,16 +13,13 @@ import (
 	"dropsight/internal/rotation"
 )
 
-// Counts are right only to some 20%, so thousands of hits say no more than hundreds do, and mislead if taken at
-// their word. A sample also bounds the work. Hits on one path are sampled alike, whichever path it is.
 const (
-	// faintPerSecond and heavyPerSecond are kept of the hits between two ends on one path.
-	faintPerSecond, heavyPerSecond = 8, 3
+	// A storm is sampled down to mostSampled traced hits of each class, and as many others.
+	// A finding with fewer than fewOwned hits is no storm, and keeps them all.
+	mostSampled, fewOwned = 600, 150
 	// A black hole may take all of a pair's trains or none, so wholePerOutage of them say all that there is to say.
 	wholePerOutage = 2
 	outageGap      = time.Second
-	// mostSampled are kept of the traced hits in a storm, and as many of the others.
-	mostSampled = 800
 	// From followFrom ordinary hits on, the baseline follows their number from moment to moment.
 	followFrom = 10_000
 	// outlasts is how soon after a trace a black hole must still take trains, for the trace to show the path into it.
@@ -60,7 +57,7 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64) []infer.Hit {
 		e.Trains = float32(h.Count()) / float32(parts)
 		for i := range api.Instant(parts) {
 			e.At = h.At + (h.During().Until-h.At)*i/api.Instant(max(parts-1, 1))
-			crowd = append(crowd, candidate{Hit: e, faint: faint, draw: draw(h, e.At)})
+			crowd = append(crowd, candidate{Hit: e, owner: h.Owner, draw: draw(h, e.At), keep: 1})
 		}
 	}
 	slices.SortStableFunc(crowd, func(a, b candidate) int { return cmp.Compare(a.At, b.At) })
@@ -70,72 +67,91 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64) []infer.Hit {
 // A candidate may get into the sample.
 type candidate struct {
 	infer.Hit
-	faint bool    // and no finding's, so it may be a weak fault's
-	draw  float32 // the same each time, and even from 0 to 1
-	group *group
+	owner int
+	draw  uint64 // the same each time
+	keep  float32
 }
 
-// A group is hits that are sampled alike.
-type group struct {
-	last  api.Instant
-	limit int
-	draws []float32 // the lowest, in order
-	total float32   // trains
+func draw(h *Hit, at api.Instant) uint64 {
+	return rotation.Mix(uint64(at)<<16 ^ uint64(h.Tuple.SrcPort) ^ uint64(h.Route.Src)<<48)
 }
 
-func draw(h *Hit, at api.Instant) float32 {
-	return float32(rotation.Mix(uint64(at)<<16^uint64(h.Tuple.SrcPort)^uint64(h.Route.Src)<<48)>>40) / (1 << 24)
-}
-
+// thin keeps each hit by chance. The chance does not depend on its path, so the sample is as lopsided as the hits are.
 func (p *Pool) thin(crowd []candidate) (sample []infer.Hit) {
-	type key struct {
-		src, dst route.EndID
-		path     uint64
-		class    infer.Class
+	if p.Kind == api.Loss {
+		thinOutages(crowd)
 	}
-	groups := map[key]*group{}
-	for i := range crowd {
-		c := &crowd[i]
-		k := key{src: c.Src, dst: c.Dst, class: c.Class}
-		for j := 0; c.Traced() && j < len(c.Way.Links); j++ {
-			k.path = rotation.Mix(k.path + uint64(c.Way.Links[j].Link))
-		}
-		g, limit := groups[k], heavyPerSecond
-		over := g == nil || secondOf(c.At) != secondOf(g.last)
-		switch {
-		case p.Kind == api.Loss && c.Class == infer.Whole:
-			limit, over = wholePerOutage, g == nil || c.At.Sub(g.last) > outageGap
-		case c.Class == infer.Few:
-			limit = faintPerSecond
-		}
-		if over {
-			g = &group{limit: limit}
-			groups[k] = g
-		}
-		at, _ := slices.BinarySearch(g.draws, c.draw)
-		g.draws = slices.Insert(g.draws, at, c.draw)[:min(len(g.draws)+1, g.limit)]
-		c.group, g.last, g.total = g, c.At, g.total+c.Trains
+	owned := map[int]float32{}
+	for _, c := range crowd {
+		owned[c.owner] += c.keep
 	}
-	crowd = slices.DeleteFunc(crowd, func(c candidate) bool { return c.draw > c.group.draws[len(c.group.draws)-1] })
-
-	// In a storm, that is still too many.
-	sort := func(c *candidate) int { return 2*int(c.Class) + bit(c.Traced()) }
-	var sizes [2 * infer.Classes]float32
+	spared := func(c *candidate) bool {
+		return owned[c.owner] < fewOwned && c.owner != 0 || c.owner == 0 && c.Class == infer.Few && p.Kind == api.Loss
+	}
+	var sizes [infer.Classes][2]float32
 	for i := range crowd {
-		sizes[sort(&crowd[i])] += float32(bit(!crowd[i].faint))
+		if c := &crowd[i]; !spared(c) {
+			sizes[c.Class][bit(c.Traced())] += c.keep
+		}
 	}
 	for i := range crowd {
 		c := &crowd[i]
-		keep := float32(1)
-		if !c.faint {
-			keep = min(1, mostSampled/sizes[sort(c)])
+		if !spared(c) {
+			c.keep *= min(1, mostSampled/sizes[c.Class][bit(c.Traced())])
 		}
-		if again := float32(rotation.Mix(uint64(c.draw*(1<<24)))>>40) / (1 << 24); again < keep {
-			c.Trains = c.group.total / float32(len(c.group.draws)) / keep
+		if float32(c.draw>>40) < c.keep*(1<<24) {
+			c.Trains /= c.keep
 			sample = append(sample, c.Hit)
 		}
 	}
 	return sample
+}
+
+// thinOutages lowers the chances of whole trains, until the typical outage of a pair on a path keeps wholePerOutage of them.
+func thinOutages(crowd []candidate) {
+	type key struct {
+		src, dst route.EndID
+		path     uint64
+	}
+	type outage struct {
+		interval.Interval
+		hits   []*candidate
+		traced bool
+	}
+	var outages []*outage
+	latest := map[key]*outage{}
+	for i := range crowd {
+		c := &crowd[i]
+		if c.Class != infer.Whole {
+			continue
+		}
+		k := key{src: c.Src, dst: c.Dst}
+		for j := 0; c.Traced() && j < len(c.Way.Links); j++ {
+			k.path = rotation.Mix(k.path + uint64(c.Way.Links[j].Link))
+		}
+		if o := latest[k]; o == nil || c.At.Sub(o.Until) > outageGap {
+			latest[k] = &outage{Interval: interval.At(c.At), traced: c.Traced()}
+			outages = append(outages, latest[k])
+		}
+		latest[k].Until, latest[k].hits = c.At, append(latest[k].hits, c)
+	}
+	pace := func(o *outage) float32 { return float32(len(o.hits)) / float32(max(o.Length(), outageGap).Seconds()) }
+	var paces []float32
+	for _, o := range outages {
+		if !o.traced {
+			paces = append(paces, pace(o))
+		}
+	}
+	slices.Sort(paces)
+	for _, o := range outages {
+		keep := float32(wholePerOutage)
+		if !o.traced { // a busier pair keeps more, as its exposure is greater too
+			keep *= min(pace(o)/paces[len(paces)/2], 4)
+		}
+		for _, c := range o.hits {
+			c.keep = min(1, keep/float32(len(o.hits)))
+		}
+	}
 }
 
 func bit(b bool) int {
