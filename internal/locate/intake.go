@@ -50,7 +50,7 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 	}
 	for _, peer := range hb.Heard[:min(len(hb.Heard), maxHeard)] {
 		if id, ok := l.fabric.End(peer); ok {
-			l.meter.Imply(id, now.Add(-time.Second))
+			l.meter.Sending(id, now.Add(-time.Second))
 			l.hosts.Probing(l.fabric.Devices[l.fabric.Ends[id].Host].Name, now)
 		}
 	}
@@ -120,7 +120,7 @@ func (l *Locator) receive(h *pool.Hit) {
 // confirm puts a reported hit in the place of its warning.
 func (l *Locator) confirm(warning, h *pool.Hit) {
 	retraced := h.Path != nil && (warning.Path == nil || !slices.Equal(warning.Path.Hops, h.Path.Hops))
-	warning.Seq, warning.Arrived, warning.Harmed, warning.Queue = h.Seq, h.Arrived, h.Harmed, h.Queue
+	warning.Seq, warning.Arrived, warning.Harmed, warning.Queue, warning.Wall = h.Seq, h.Arrived, h.Harmed, h.Queue, h.Wall
 	if retraced {
 		warning.Path = h.Path
 		l.lay(warning)
@@ -143,21 +143,32 @@ func (l *Locator) lay(h *pool.Hit) {
 	if !ok {
 		return
 	}
-	h.Route, h.Earlier, h.Conflict = t.Route, t.Untraced(), t.Conflict != nil && !h.Whole()
+	h.Route, h.Earlier, h.Conflict = t.Route, t.Untraced(), t.Conflict != nil && !h.Whole() || t.Stranger.IsValid()
 	if h.Before != nil {
-		if earlier, _ := l.fabric.Trace(h.Tuple, h.Before); earlier.Conflict == nil && !l.traces.movedSince(l.fabric, earlier.Route, h.Before.At, h.At) {
-			h.Earlier = earlier.Route
-			if !t.Traced() {
-				h.Route = earlier.Route
-			} else if both, agree := l.fabric.Combine(h.Path, h.Before); agree {
-				if t, _ := l.fabric.Trace(h.Tuple, both); t.Conflict == nil {
-					h.Route = t.Route
-				}
-			}
+		l.remember(h)
+	}
+	l.meter.Sending(t.Src, h.At)
+	l.meter.Alive(t.Dst, h.At)
+}
+
+// remember adds what an earlier trace shows to a hit's routes, unless routes are known to have moved since.
+func (l *Locator) remember(h *pool.Hit) {
+	earlier, _ := l.fabric.Trace(h.Tuple, h.Before)
+	at, forks := l.fabric.Fork(earlier.Route, h.Route)
+	if forks && !h.Whole() { // a dead link's routes move after the hit
+		l.traces.noteMove(at, h.At.Add(-time.Second))
+	}
+	if earlier.Conflict != nil || l.traces.movedSince(l.fabric, earlier.Route, h.Before.At, h.At) {
+		return
+	}
+	h.Earlier, h.Retraced = earlier.Route, forks || len(h.Route.Way.Links) <= len(earlier.Way.Links)
+	if !h.Route.Traced() {
+		h.Route = earlier.Route
+	} else if both, agree := l.fabric.Combine(h.Path, h.Before); agree && !h.Retraced {
+		if t, _ := l.fabric.Trace(h.Tuple, both); t.Conflict == nil {
+			h.Route = t.Route
 		}
 	}
-	l.meter.Imply(t.Src, h.At)
-	l.meter.Imply(t.Dst, h.At)
 }
 
 // recall takes back probes that have arrived after all.

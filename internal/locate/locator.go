@@ -134,6 +134,7 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 		l.tidy()
 	}
 	if l.fabric != nil {
+		l.meter.Advance(l.now, l.hosts.Period())
 		l.judgeUnanswered()
 		for _, w := range l.pools {
 			l.weigh(w)
@@ -189,4 +190,6 @@ func (l *Locator) Rates() []float64 {
 func (l *Locator) CutOff() map[string]bool { return l.hosts.CutOff(l.now) }
 
 // Notices says what an operator should know that is not a finding.
-func (l *Locator) Notices() []string { return slices.Concat(l.traces.notices(), l.hosts.Notices(l.now)) }
+func (l *Locator) Notices() []string {
+	return slices.Concat(l.traces.notices(), l.hosts.Notices(l.now))
+}

@@ -114,11 +114,16 @@ func diagnose(f *route.Fabric, t route.Trace) *contradiction {
 // retraced takes in a second trace of a five-tuple, which may have parted from the first at a switch.
 func (s *traces) retraced(at topology.DeviceID, forks bool, when api.Instant) {
 	if s.repeated++; forks {
-		if s.moved == nil {
-			s.moved = map[topology.DeviceID]api.Instant{}
-		}
-		s.forked, s.moved[at] = s.forked+1, max(s.moved[at], when)
+		s.forked++
+		s.noteMove(at, when)
 	}
+}
+
+func (s *traces) noteMove(at topology.DeviceID, when api.Instant) {
+	if s.moved == nil {
+		s.moved = map[topology.DeviceID]api.Instant{}
+	}
+	s.moved[at] = max(s.moved[at], when)
 }
 
 // movedSince reports whether a switch on a route changed its routes between a trace and a later hit.

@@ -14,7 +14,9 @@ const (
 	// A visit waits this long for its peer's word, and no more than maxWaiting do.
 	waitForPeer = 10 * time.Minute
 	maxWaiting  = 200_000
-	judgeEvery  = 250 * time.Millisecond
+	// A visit is up to longestVisit trains, a tick apart.
+	longestVisit, tick = 6, 20 * time.Millisecond
+	judgeEvery         = 250 * time.Millisecond
 )
 
 // unanswered turns visits that nobody acknowledged into hits. A total loss leaves no gap for a receiver to count,
@@ -86,9 +88,11 @@ func (l *Locator) judgeUnanswered() {
 		p := pair{v.Tuple.Src, v.Tuple.Dst}
 		if listened && !slices.ContainsFunc(u.heard[p], asking.Widen(interval.Grain).Meets) {
 			note(u.lost, p, v.during())
+			// Its first trains may have left before the loss began. The last of the visit did not.
+			lost := time.Duration(min(v.Trains, longestVisit)-1) * tick
 			l.receive(&pool.Hit{Agent: v.report.Agent, Seq: v.report.Seq, Arrived: l.now, Unanswered: true, Hit: api.Hit{
 				Kind: api.Loss, Tuple: v.Tuple, Size: v.Size, Trains: v.Trains, Sent: v.Sent, Harmed: v.Sent,
-				At: v.At, Until: v.Until, Wall: v.Wall, Path: v.Path, Before: v.Before,
+				At: v.At.Add(lost), Until: v.Until, Wall: v.Wall.Add(lost), Path: v.Path, Before: v.Before,
 			}})
 		}
 		return known || l.now.Sub(v.report.Saved) > waitForPeer

@@ -66,7 +66,7 @@ func (l *Locator) addUp(w *weighing) {
 func (l *Locator) explain(w *weighing, hits []*pool.Hit, v interval.Interval) {
 	evidence := infer.Evidence{
 		Fabric: l.fabric, Exposure: l.meter, Loss: w.Kind == api.Loss, Named: l.findings.Named(w.Kind, v),
-		Hits: w.Sample(hits, l.traces.unstable, l.findings.MostBaseline()),
+		Hits: w.Sample(hits, l.traces.unstable, l.findings.MostBaseline(), l.now),
 	}
 	verdicts, work := infer.Explain(evidence, w.params)
 	l.findings.Settle(w.Pool, hits, verdicts, l.now)

@@ -120,7 +120,11 @@ func (l *Load) sends(id route.EndID) float64 {
 	if len(e.sent) > 0 {
 		usual = e.sent[len(e.sent)-1].rate
 	}
-	return rate + usual*l.presumed(e, e.sent, covered)
+	if covered > 0.999 {
+		return rate
+	}
+	implied, _ := e.implied.mean(l.during)
+	return rate + usual*min(1-covered, max(implied-covered, l.presumed(e, e.sent)))
 }
 
 // listens returns how fully an end counts as a receiver.
@@ -128,8 +132,14 @@ func (l *Load) listens(id route.EndID) float64 {
 	const slack = 1.25
 	e := &l.m.ends[id]
 	covered, rate := e.heard.mean(l.during)
-	if !l.confirmed {
-		return covered + l.presumed(e, e.heard, covered)
+	switch {
+	case l.confirmed:
+	case l.m.behind(e):
+		return covered
+	case !e.tallied: // its hits count at all times
+		return max(covered, l.presumed(e, nil))
+	default:
+		return covered + l.presumed(e, e.heard)
 	}
 	// One that hears less than its rack-mates is not being probed, or is cut off.
 	return min(covered, slack*rate/max(l.racks[l.m.fabric.Ends[id].Rack].inbound, 1e-9)) * l.trusted(e)
@@ -143,18 +153,14 @@ func (l *Load) trusted(e *end) float64 {
 	return 1
 }
 
-// presumed returns the share of the time, outside s, in which an end is taken to have probed.
-func (l *Load) presumed(e *end, s spans, covered float64) float64 {
-	if covered > 0.999 || e.alive == 0 {
-		return 0
-	}
+// presumed returns the share of the time, after s, in which an end is taken to have gone on probing.
+func (l *Load) presumed(e *end, s spans) float64 {
 	until := e.alive.Add(presumeFor)
-	if e.gone {
+	if e.gone || e.alive == 0 {
 		until = e.alive
 	}
 	tail := interval.Of(s.end(), until).Clip(l.during)
-	implied, _ := e.implied.mean(l.during)
-	return min(1-covered, implied+float64(max(tail.Until-tail.From, 0))/float64(max(l.during.Until-l.during.From, 1)))
+	return float64(max(tail.Until-tail.From, 0)) / float64(max(l.during.Until-l.during.From, 1))
 }
 
 // Through returns the trains/s that cross a site.

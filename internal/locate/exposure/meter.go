@@ -49,14 +49,16 @@ type Meter struct {
 
 type end struct {
 	sent, heard spans
-	// implied are the times, outside those spans, in which the end was seen to take part.
+	// implied are the times in which peers got its trains.
 	implied     spans
 	trainLength float64
 	alive       api.Instant // the last sign that it probes
 	gone        bool        // it said goodbye after that
 	tallied     bool
 	expected    bool
-	beating     bool // it has sent this leader a heartbeat
+	beating     bool        // it has sent this leader a heartbeat
+	told        api.Instant // its latest tally
+	late        bool        // the next is overdue
 	// The last heartbeat of an agent that sends no tallies.
 	counted   api.Counters
 	countedAt api.Instant
@@ -145,7 +147,8 @@ func (m *Meter) Tallies(host topology.DeviceID, tallies []api.Tally, now api.Ins
 
 // takeTally believes a tally's spans up to the given times.
 func (m *Meter) takeTally(e *end, t *api.Tally, heard, sent api.Instant) {
-	e.tallied, m.tallied = true, true
+	e.tallied, m.tallied, e.told, e.late = true, true, max(e.told, sent), false
+	m.outdate(max(e.heard.end(), sent.Add(-2*presumeFor)))
 	m.takeSpans(e, spansOf(t.Sent, sent), spansOf(t.Heard, heard))
 	if n := len(t.Sent); n > 0 && t.Sent[n-1].Trains > 0 && t.Sent[n-1].Probes > 0 {
 		e.trainLength = float64(t.Sent[n-1].Probes) / float64(t.Sent[n-1].Trains)
@@ -206,25 +209,48 @@ func (m *Meter) takeRates(from int32, rates []float32) {
 	}
 }
 
-// Imply notes that an end sent or received a train at t, whatever its tallies say.
-func (m *Meter) Imply(id route.EndID, t api.Instant) {
-	const reach = time.Second
+// Alive notes that an end sent or received a train at t.
+func (m *Meter) Alive(id route.EndID, t api.Instant) {
 	e := &m.ends[id]
 	if t > e.alive.Add(presumeFor/2) || e.gone && t > e.alive {
 		m.outdate(e.alive)
 	}
-	if t > e.alive {
-		e.alive = t
+	e.alive = max(e.alive, t)
+}
+
+// Sending notes that an end sent a train at t, whatever its tallies say.
+func (m *Meter) Sending(id route.EndID, t api.Instant) {
+	m.Alive(id, t)
+	e, around := &m.ends[id], interval.At(t).Widen(Slot)
+	if i := e.implied.search(around.From); i < len(e.implied) && e.implied[i].From <= around.Until {
+		around = around.Join(e.implied[i].Interval)
 	}
-	if near := interval.At(t).Widen(Slot); t < e.sent.end() && !touches(e.sent, near) && !touches(e.implied, interval.At(t).Widen(1)) {
-		e.implied = e.implied.overwrite(spans{{Interval: interval.At(t).Widen(reach)}})
-		m.outdate(t.Add(-reach))
+	if e.implied = e.implied.overwrite(spans{{Interval: around}}); t < e.sent.end() && !e.sent.holds(t, 0) {
+		m.outdate(t.Add(-Slot))
 	}
 }
 
-func touches(s spans, v interval.Interval) bool {
-	covered, _ := s.mean(v)
-	return covered > 0
+// Counts reports whether an end's arrivals at t are part of the presumed load. If not, its hits of that time are no
+// evidence yet: in a storm they come in patches, and beside them the hits that are still to come would pass for health.
+func (m *Meter) Counts(id route.EndID, t api.Instant) bool {
+	e := &m.ends[id]
+	return !e.tallied || t > e.heard.end() && !m.behind(e) || e.heard.holds(t, 2*interval.Grain)
+}
+
+// behind reports whether an end is known to have yet to tell of some harm, or has missed a heartbeat.
+func (m *Meter) behind(e *end) bool {
+	const fresh = time.Second
+	return e.tallied && (e.told.Sub(e.heard.end()) > fresh || e.late)
+}
+
+// Advance notes which hosts have missed a heartbeat by now. They come every period.
+func (m *Meter) Advance(now api.Instant, period time.Duration) {
+	for i := range m.ends {
+		if e := &m.ends[i]; e.tallied && !e.late && now.Sub(e.told) > period+period/4+Slot/2 {
+			e.late = true
+			m.outdate(e.heard.end())
+		}
+	}
 }
 
 func (m *Meter) outdate(from api.Instant) {

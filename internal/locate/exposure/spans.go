@@ -3,6 +3,7 @@ package exposure
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
@@ -63,6 +64,12 @@ func (s spans) mean(v interval.Interval) (covered, rate float64) {
 		covered, rate = covered+share, rate+share*sp.rate
 	}
 	return covered, rate
+}
+
+// holds reports whether a span comes within d of t.
+func (s spans) holds(t api.Instant, d time.Duration) bool {
+	i := s.search(t.Add(-d))
+	return i < len(s) && s[i].From <= t.Add(d)
 }
 
 func (s spans) end() api.Instant {

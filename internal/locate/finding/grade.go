@@ -47,6 +47,9 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, n
 			exposure, seconds = exposure+t.Meter.PresumedTrains(v.Site, lull), seconds+lull.Length().Seconds()
 		}
 	}
+	if plain := filter(hits, func(h *pool.Hit) bool { return !h.Retest }); len(plain) > 0 {
+		hits = plain
+	}
 	var trains, sent, harmed, baseline, length float64
 	for _, h := range hits {
 		trains, sent, harmed = trains+float64(h.Count()), sent+float64(h.Sent), harmed+float64(h.Harmed)

@@ -8,7 +8,6 @@ import (
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
-	"dropsight/internal/topology"
 )
 
 // Some hits must be in a finding although no verdict takes them: every flip, even the only one; all harm without
@@ -32,24 +31,23 @@ func (t *Tracker) lodge(h *pool.Hit, now api.Instant) {
 		t.give(h, t.unlocated(h, "No topology accounts for them, so only their five-tuples and hops are known.", now))
 		return
 	}
-	p := place{form: path, why: "That shows their path, but is too little to name a port on it."}
-	t.Fabric.Each(h.Route, func(l topology.LinkID, _ float32) { p.links = append(p.links, l) })
-	slices.Sort(p.links)
 	f := t.latest(h.Kind, func(f *finding) bool {
-		if !f.sameBit(h) {
-			return false
-		}
 		if f.form == path {
-			return f.total.during.Widen(CloseAfter).Holds(h.At) && f.overlaps(&p)
+			return f.sameBit(h) && f.total.during.Widen(CloseAfter).Holds(h.At)
 		}
-		return f.total.during.Widen(time.Second).Holds(h.At) && t.crosses(&f.place, h.Route.Untraced()) > 0 // routes may have moved before it was traced
+		// Routes may have moved before it was traced.
+		return f.sameBit(h) && f.total.during.Widen(lodgeAfter).Holds(h.At) && t.crosses(&f.place, h.Route.Untraced()) > 0
 	})
 	if f == nil {
-		f = t.open(h.Kind, p, now.Add(-shortlistWait))
-	} else if f.form == path {
-		f.links = slices.DeleteFunc(f.links, func(l topology.LinkID) bool { return !p.has(l) })
+		f = t.open(h.Kind, place{form: path, why: "That shows their path, but is too little to name a port on it."}, now.Add(-shortlistWait))
 	}
-	t.give(h, f)
+	if t.give(h, f); f.form == path && f.past.trains == 0 {
+		f.links = t.shared(f.recountHits())
+		if len(f.links) == 0 { // they have nothing in common
+			f.links = t.shared(f.hits[:1])
+		}
+		slices.Sort(f.links)
+	}
 }
 
 // sameBit reports whether a hit has a flip that the finding has, either way. A fault tends to flip the same bit.

@@ -89,6 +89,11 @@ func (t *Tracker) placeOf(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) pla
 	case v.Site.Kind == route.Switch:
 		p.form = oneSwitch
 	default:
+		for _, l := range p.links {
+			p.links = append(p.links, f.Twins(l)...)
+		}
+		slices.Sort(p.links)
+		p.links = slices.Compact(p.links)
 		p.form, p.why = shortlist, "They are spread over this group of links. Either all of it is at fault, or traces do not show which link a probe takes."
 	}
 	p.links = p.links[:min(len(p.links), maxSuspects)]

@@ -119,6 +119,9 @@ func (t *Tracker) chance(v *infer.Verdict, h *pool.Hit) float64 {
 		p = stray * t.Fabric.Crosses(v.Site, r.Untraced())
 	}
 	rate := v.Rate[h.Class()]
+	if h.Retest { // the rates are the rotation's
+		rate += nextClass * v.Total()
+	}
 	for c, other := range v.Rate {
 		if h.Kind == api.Loss && max(c-int(h.Class()), int(h.Class())-c) == 1 && infer.Class(c) != infer.Whole {
 			rate += nextClass * other * other // a sample may have missed the tail of a dense fault

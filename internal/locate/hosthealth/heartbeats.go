@@ -98,6 +98,9 @@ func (hs *Hosts) Retire(name string) {
 // deaf reports whether no agent at all has been heard lately.
 func (f *fleet) deaf(now api.Instant) bool { return now.Sub(f.last) > 2*f.period+time.Second }
 
+// Period returns the time between one agent's heartbeats.
+func (hs *Hosts) Period() time.Duration { return max(hs.period, time.Second) }
+
 func (f *fleet) silentAfter() time.Duration { return max(leastSilence, 3*f.period) }
 
 // check looks for hosts that have gone silent, or whose clocks run wild.

@@ -91,9 +91,9 @@ func (s *search) screen() (sites []route.Site) {
 		if p < 1 {
 			gain = math.Log1p(odds * float64(p))
 		}
-		t.score = max(0, t.score-t.rate*float32(h.At-t.last)/1e6) + float32(gain)
+		t.score = max(0, t.score-t.rate*float32(h.At-t.last)/1e6) + float32(gain)*h.Weight
 		t.best, t.last = max(t.best, t.score), h.At
-		t.score -= float32(rate) * p * h.FollowUp
+		t.score -= float32(rate) * p * h.FollowUp * h.Weight
 	}
 	for i := range s.Hits {
 		if h = &s.Hits[i]; h.Class != Few {

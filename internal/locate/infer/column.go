@@ -19,10 +19,12 @@ type column struct {
 type entry struct {
 	hit   int32
 	p     float32 // that it crossed the site
+	w     float32 // its weight
 	class Class
 	stray bool // its trace says that it did not
 	// before is the site's exposure from the start of the evidence up to the hit, and grain its exposure in one instant.
 	before float64
+	extra  float32 // the part of before that is follow-ups
 	grain  float32
 }
 
@@ -41,7 +43,7 @@ func (s *search) column(site route.Site) *column {
 	}
 	s.work += 4*len(s.priors) + len(s.Hits)/4
 	clock := exposureClock{exposure: s.Exposure, site: site}
-	var baseline, weight float64
+	var baseline, weight, extra float64
 	for i, prior := range s.priorOf {
 		if !possible[prior] {
 			continue
@@ -51,7 +53,7 @@ func (s *search) column(site route.Site) *column {
 			continue
 		}
 		s.work++
-		e := entry{hit: int32(i), p: s.Fabric.Crosses(site, h.Route), class: h.Class}
+		e := entry{hit: int32(i), p: s.Fabric.Crosses(site, h.Route), w: h.Weight, class: h.Class}
 		// Where the baseline explains a stray hit far better, leaving it out changes nothing.
 		if e.p == 0 && h.Traced() && h.Baseline < s.Stray/4 {
 			e.p, e.stray = s.Stray*s.Fabric.Crosses(site, h.Untraced()), true
@@ -59,8 +61,8 @@ func (s *search) column(site route.Site) *column {
 		if e.p == 0 {
 			continue
 		}
-		e.before, e.grain = clock.advance(h.At), float32(clock.rate*interval.Grain.Seconds())
-		clock.total += float64(e.p * h.FollowUp)
+		e.before, e.extra, e.grain = clock.advance(h.At)+extra, float32(extra), float32(clock.rate*interval.Grain.Seconds())
+		extra += float64(e.p * e.w * h.FollowUp)
 		c.entries = append(c.entries, e)
 		if h.Class == Few {
 			baseline, weight = baseline+float64(e.p*h.Baseline), weight+float64(e.p)

@@ -13,10 +13,14 @@ type fault struct {
 	*column
 	on       []run
 	rate     [Classes]float64 // of the hits in the evidence, which may be a sample
-	raw      [Classes]float64 // of all hits
-	hits     float64
+	raw      [Classes]float64 // of all the rotation's hits
+	hits     float64          // by weight
+	plain    float64          // those of the rotation, by number
+	weight   float64          // the mean of its hits. It scales its penalties, as a sample is that much noisier
 	exposure float64
-	cost     float64 // the hits that it should have caused, and its penalties
+	rotation float64 // the part of the exposure that is not follow-ups
+	penalty  float64 // for its site, and for coming on more than once
+	cost     float64 // that, the hits that it should have caused, and what speaks against it
 	gain     float64 // in likelihood over the faults that it was fitted beside, less the cost
 	known    bool
 }
@@ -87,9 +91,11 @@ func (s *search) alike(f, g *fault) bool {
 // fitRates solves sum of p/(intensity + rate×p) = exposure for each class, by Newton's method on its reciprocal.
 func (s *search) fitRates(f *fault) {
 	const steps = 4
-	f.exposure = 0
+	f.exposure, f.rotation = 0, 0
 	for _, r := range f.on {
-		f.exposure += f.entries[r.hi].before - f.entries[r.lo].before + float64(f.entries[r.lo].grain)
+		lo, hi := &f.entries[r.lo], &f.entries[r.hi]
+		trains := hi.before - lo.before + float64(lo.grain)
+		f.exposure, f.rotation = f.exposure+trains, f.rotation+max(trains-float64(hi.extra-lo.extra), float64(lo.grain))
 	}
 	f.rate = [Classes]float64{}
 	for range steps {
@@ -97,8 +103,8 @@ func (s *search) fitRates(f *fault) {
 		for _, r := range f.on {
 			for _, e := range f.entries[r.lo : r.hi+1] {
 				x := float64(e.p) / (s.intensity[e.hit] + f.rate[e.class]*float64(e.p))
-				first[e.class] += x
-				second[e.class] += x * x
+				first[e.class] += float64(e.w) * x
+				second[e.class] += float64(e.w) * x * x
 			}
 			s.work += (r.hi - r.lo) / 2
 		}
@@ -111,7 +117,12 @@ func (s *search) fitRates(f *fault) {
 	// The steps creep up from below, which is slow where most hits hardly touch the site.
 	for range 2 {
 		var own [Classes]float64
-		f.each(func(e *entry) { own[e.class] += f.harm(e) / (s.intensity[e.hit] + f.harm(e)) })
+		weights := 0.0
+		f.each(func(e *entry) {
+			part := float64(e.w) * f.harm(e) / (s.intensity[e.hit] + f.harm(e))
+			own[e.class], weights = own[e.class]+part, weights+part*float64(e.w)
+		})
+		f.weight = max(weights/max(sum(own), 1e-9), 1)
 		for c := range Classes {
 			f.rate[c] = own[c] / f.exposure
 		}
@@ -129,14 +140,14 @@ func (s *search) fitTimes(f *fault) (on []run) {
 	}
 	cells := make([]cell, len(f.entries))
 	s.work += 2 * len(cells)
-	total := sum(f.rate)
+	total, relapse := sum(f.rate), s.Relapse*f.weight
 	going, best, bestEnd := math.Inf(-1), 0.0, int32(-1)
 	for i := range f.entries {
 		e := &f.entries[i]
 		fresh := cell{int32(i), -1}
 		afresh := -total * float64(e.grain)
-		if best > s.Relapse {
-			afresh, fresh.before = afresh+best-s.Relapse, bestEnd
+		if best > relapse {
+			afresh, fresh.before = afresh+best-relapse, bestEnd
 		}
 		if i > 0 {
 			going -= total * (e.before - f.entries[i-1].before)
@@ -146,7 +157,7 @@ func (s *search) fitTimes(f *fault) (on []run) {
 		} else {
 			going, cells[i] = afresh, fresh
 		}
-		if going += math.Log1p(f.harm(e) / s.intensity[e.hit]); going > best {
+		if going += float64(e.w) * math.Log1p(f.harm(e)/s.intensity[e.hit]); going > best {
 			best, bestEnd = going, int32(i)
 		}
 	}
@@ -160,32 +171,34 @@ func (s *search) fitTimes(f *fault) (on []run) {
 // price works out a fault's cost and gain.
 func (s *search) price(f *fault) {
 	f.each(func(e *entry) {
-		own := f.harm(e) / (s.intensity[e.hit] + f.harm(e))
-		f.hits += own
-		f.raw[e.class] += own * float64(s.Hits[e.hit].Trains) / f.exposure
-		f.gain -= math.Log1p(-own)
+		h, own := &s.Hits[e.hit], f.harm(e)/(s.intensity[e.hit]+f.harm(e))
+		f.hits, f.gain = f.hits+own*float64(e.w), f.gain-float64(e.w)*math.Log1p(-own)
+		if !h.Retest {
+			f.plain += own
+			f.raw[e.class] += own * float64(h.Trains) / f.rotation
+		}
 	})
 	until, named := s.Named[f.site]
-	f.known = named && s.hull(f).From <= until
-	f.cost = sum(f.rate)*f.exposure + s.Relapse*float64(len(f.on)-1) + s.penalty(f) + s.overcount(f) + s.survivors(f)
-	f.gain -= f.cost
-}
-
-func (s *search) penalty(f *fault) float64 {
-	switch {
+	switch f.known = named && s.hull(f).From <= until; {
 	case f.known:
-		return s.Known
+		f.penalty = s.Known
 	case f.site.Kind <= route.Cable:
-		return s.Penalty
+		f.penalty = s.Penalty
+	case f.site.Kind <= route.Everywhere:
+		f.penalty = s.Penalty + s.Wider
+	default:
+		f.penalty = 2 * s.Penalty
 	}
-	return s.Penalty + s.Wider
+	f.penalty = (f.penalty + s.Relapse*float64(len(f.on)-1)) * f.weight
+	f.cost = sum(f.rate)*f.exposure + f.penalty + (s.overcount(f)+s.survivors(f))*f.weight
+	f.gain -= f.cost
 }
 
 // overcount is the cost of harming more trains than crossed the site. Counts are trusted only so far.
 func (s *search) overcount(f *fault) float64 {
 	const trusted = 25 // hits; a count of so many is 20% off
 	if over := sum(f.raw) / s.Slack; over > 1 {
-		return min(f.hits, trusted) * (over - 1 - math.Log(over))
+		return min(f.plain, trusted) * (over - 1 - math.Log(over))
 	}
 	return 0
 }

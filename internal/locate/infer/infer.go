@@ -37,9 +37,14 @@ type Hit struct {
 	At       api.Instant
 	Baseline float32 // the chance of such a hit on this route in a healthy fabric; above zero
 	Trains   float32 // how many hits it stands for, where the evidence is a sample
-	FollowUp float32 // trains sent on its five-tuple just after it, besides the rotation's
-	Class    Class
-	Pending  bool // its probes may yet come late
+	// Weight is its part in the likelihood. It is 1, unless the hits of its class were not all sampled alike.
+	Weight     float32
+	FollowUp   float32 // trains sent on its five-tuple just after it, besides the rotation's
+	Class      Class
+	Retest     bool // it was not one of the rotation's trains
+	Remembered bool // its route is from an earlier trace, so it is wrong if routes have moved since
+	Patchy     bool // hits like it are reported in batches, seconds apart
+	Pending    bool // its probes may yet come late
 }
 
 // Exposure says how many trains crossed a site.
@@ -69,12 +74,13 @@ type Params struct {
 	Threshold, Confirmed float64
 	// Margin is how much worse every other explanation must be, for a site to be named.
 	Margin float64
-	// Tolerance widens that for each hit, since counts are only so exact. Within it, the simpler explanation is preferred.
+	// Tolerance is how much of a difference between explanations, for each hit, is put down to errors in the counts.
 	Tolerance float64
 	// Misfit is the odds at which a fault's hits are too lopsided for its site.
 	Misfit float64
 
-	// Penalty is the cost of a fault at a link. A wider site costs Wider more, and a site that is named already costs Known.
+	// Penalty is the cost of a fault at a link. A switch costs Wider more, one side of it as much as two links,
+	// and a site that is named already costs Known.
 	Penalty, Wider, Known float64
 	// Relapse is the cost of each further time that a fault comes on.
 	Relapse float64
@@ -95,7 +101,7 @@ type Params struct {
 // Defaults returns the parameters for loss.
 func Defaults() Params {
 	return Params{
-		Threshold: 25, Confirmed: 8, Margin: 9, Tolerance: 0.06, Misfit: 14,
+		Threshold: 25, Confirmed: 8, Margin: 9, Tolerance: 0.08, Misfit: 14,
 		Penalty: 12, Wider: 3, Known: 3, Relapse: 11,
 		Instant: 55 * time.Millisecond, InstantScore: 6, Excess: 2, Slack: 2, Converging: 1500 * time.Millisecond, Stray: 0.003,
 	}
@@ -107,8 +113,8 @@ type Verdict struct {
 	On   []interval.Interval
 	// Rate is the chance that the fault harms a train which crosses its site, by class.
 	Rate [Classes]float64
-	Hits float64 // of the evidence, that are its
-	// Exposure is the trains that crossed the site while the fault was on.
+	Hits float64 // of the rotation's in the evidence, that are its
+	// Exposure is the rotation's trains that crossed the site while the fault was on.
 	Exposure float64
 
 	Score float64

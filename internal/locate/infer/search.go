@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
 )
 
@@ -50,7 +51,7 @@ func newSearch(e Evidence, p Params) *search {
 
 func (s *search) add(f *fault) {
 	f.each(func(e *entry) {
-		s.likelihood += math.Log1p(f.harm(e) / s.intensity[e.hit])
+		s.likelihood += float64(e.w) * math.Log1p(f.harm(e)/s.intensity[e.hit])
 		s.intensity[e.hit] += f.harm(e)
 	})
 	s.likelihood -= f.cost
@@ -60,7 +61,7 @@ func (s *search) add(f *fault) {
 func (s *search) remove(f *fault) {
 	f.each(func(e *entry) {
 		s.intensity[e.hit] = max(s.intensity[e.hit]-f.harm(e), float64(s.Hits[e.hit].Baseline))
-		s.likelihood -= math.Log1p(f.harm(e) / s.intensity[e.hit])
+		s.likelihood -= float64(e.w) * math.Log1p(f.harm(e)/s.intensity[e.hit])
 	})
 	s.likelihood += f.cost
 	s.faults = slices.DeleteFunc(s.faults, func(g *fault) bool { return g == f })
@@ -85,7 +86,7 @@ func (s *search) restore(faults []*fault) {
 func (s *search) explain() {
 	tried := map[route.Site]bool{}
 	for range rounds {
-		before := s.likelihood
+		before := slices.Clone(s.faults)
 		s.grow(s.candidates(), nil)
 		for _, f := range slices.Clone(s.faults) {
 			if !slices.Contains(s.faults, f) {
@@ -100,7 +101,9 @@ func (s *search) explain() {
 				s.improve(f)
 			}
 		}
-		if s.likelihood < before+better {
+		if slices.EqualFunc(before, s.faults, func(f, _ *fault) bool {
+			return slices.ContainsFunc(s.faults, func(g *fault) bool { return g.site == f.site })
+		}) {
 			return
 		}
 	}
@@ -110,57 +113,47 @@ func (s *search) explain() {
 func (s *search) improve(f *fault) {
 	own := s.own(f)
 	sites := s.explainers(own, f)
-	before, faults := s.likelihood, slices.Clone(s.faults)
-	// More faults fit the errors of the counts better, so they have to beat that.
-	improved := func(hits float64) bool {
-		more := float64(cmp.Compare(len(s.faults), len(faults)))
-		if s.likelihood > before+better+more*2*s.Tolerance*hits {
+	was := s.state()
+	improved := func() bool {
+		if old, fresh := s.changed(was, f); s.lead(was.likelihood-s.likelihood, old, fresh) < -better {
 			return true
 		}
-		s.restore(faults)
+		s.restore(was.faults)
 		return false
 	}
 	for _, site := range sites {
-		if g, parts := s.merge(f, site); g != nil && improved(sumHits(parts)) {
+		if s.merge(f, site) && improved() {
 			return
 		}
 	}
-	if !f.known {
-		if s.replace(f, own, sites); improved(f.hits) {
-			return
-		}
+	if s.replace(f, own, sites); !improved() {
+		s.grow(sites, nil)
 	}
-	s.grow(sites, nil)
-}
-
-func sumHits(faults []*fault) (hits float64) {
-	for _, f := range faults {
-		hits += f.hits
-	}
-	return hits
 }
 
 // merge puts a fault at a site in the place of f and of the others like it whose hits cross that site.
-// It returns the new fault and the old ones. If there are no such others, it changes nothing and returns nil.
-func (s *search) merge(f *fault, site route.Site) (merged *fault, parts []*fault) {
+// If there are no such others, it changes nothing and returns false.
+func (s *search) merge(f *fault, site route.Site) bool {
+	var parts []*fault
 	for _, g := range s.faults {
-		if g == f || g.site != site && g.site.Kind != route.Everywhere && s.alike(f, g) && s.covers(site, g) {
+		if g == f || g.site.Kind != route.Everywhere && s.alike(f, g) && (g.site == site || s.covers(site, g)) {
 			parts = append(parts, g)
 		}
 	}
 	if len(parts) < 2 || site == f.site || !s.covers(site, f) {
-		return nil, nil
+		return false
 	}
 	faults := slices.Clone(s.faults)
 	for _, g := range parts {
 		s.remove(g)
 	}
-	if merged = s.fit(site, nil); merged == nil {
+	merged := s.fit(site, nil)
+	if merged == nil {
 		s.restore(faults)
-		return nil, nil
+		return false
 	}
 	s.add(merged)
-	return merged, parts
+	return true
 }
 
 // covers reports whether nearly all of a fault's hits may have crossed a site.
@@ -194,7 +187,7 @@ func (s *search) replace(f *fault, own []int32, sites []route.Site) {
 func (s *search) grow(sites []route.Site, barred *fault) (grew bool) {
 	var queue []*fault // the best last
 	enqueue := func(f *fault) {
-		if f != nil && f.gain > 0 {
+		if f != nil && f.gain > 0 && s.needed(f) {
 			i, _ := slices.BinarySearchFunc(queue, f, func(a, b *fault) int { return cmp.Compare(a.gain, b.gain) })
 			queue = slices.Insert(queue, i, f)
 		}
@@ -207,7 +200,7 @@ func (s *search) grow(sites []route.Site, barred *fault) (grew bool) {
 	for len(queue) > 0 && len(s.faults) < maxFaults {
 		f := queue[len(queue)-1]
 		if queue = queue[:len(queue)-1]; grew {
-			if f = s.fit(f.site, nil); f == nil || f.gain <= 0 || len(queue) > 0 && f.gain < queue[len(queue)-1].gain-better {
+			if f = s.fit(f.site, nil); f == nil || f.gain <= 0 || !s.needed(f) || len(queue) > 0 && f.gain < queue[len(queue)-1].gain-better {
 				enqueue(f)
 				continue
 			}
@@ -219,6 +212,69 @@ func (s *search) grow(sites []route.Site, barred *fault) (grew bool) {
 		}
 	}
 	return grew
+}
+
+// needed reports whether a fault pays for itself even if the others' rates are off by the slack. One that does not would only fit noise.
+func (s *search) needed(f *fault) bool {
+	doubted := s.doubtsMemory(f)
+	for scale := 1.0; scale > 0.01; scale /= 4 {
+		gain := -scale*sum(f.rate)*f.exposure - f.penalty
+		f.each(func(e *entry) {
+			if h := &s.Hits[e.hit]; !doubted || !h.Remembered {
+				gain += float64(e.w) * math.Log1p(scale*f.harm(e)/(s.Slack*s.intensity[e.hit]-(s.Slack-1)*float64(h.Baseline)))
+			}
+		})
+		if gain > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// doubtsMemory reports whether the earlier traces that point at a fault may be out of date:
+// there is another fault like it, and fresh traces get across its site.
+func (s *search) doubtsMemory(f *fault) bool {
+	const few = 0.2 // crossings for each remembered hit
+	remembered := 0.0
+	f.each(func(e *entry) {
+		if s.Hits[e.hit].Remembered {
+			remembered += float64(e.p)
+		}
+	})
+	return remembered > 0 && slices.ContainsFunc(s.faults, func(g *fault) bool { return g != f && s.alike(f, g) }) &&
+		float64(s.Exposure.Crossed(f.site, s.hull(f).Widen(-interval.Grain))) > few*remembered
+}
+
+// A state is a set of faults with its likelihood.
+type state struct {
+	faults     []*fault
+	likelihood float64
+}
+
+func (s *search) state() state { return state{slices.Clone(s.faults), s.likelihood} }
+
+// lead returns how much better one explanation is than another. They differ in the old and the fresh faults.
+// Counts are only so exact, so the hits' part of the difference is discounted; the penalties' part is not.
+func (s *search) lead(difference float64, old, fresh []*fault) float64 {
+	var penalties, hits, weight float64
+	for _, f := range old {
+		penalties, hits, weight = penalties-f.penalty, hits+f.plain, weight+f.plain*f.weight
+	}
+	for _, f := range fresh {
+		penalties += f.penalty
+	}
+	weight = max(weight/max(hits, 1e-9), 1)
+	data := (difference - penalties) / weight
+	return penalties/weight + math.Copysign(max(math.Abs(data)-s.Tolerance*hits, 0), data)
+}
+
+// changed returns the faults whose sites have gone since an earlier state, with f among them, and those whose sites are new.
+func (s *search) changed(was state, f *fault) (old, fresh []*fault) {
+	at := func(faults []*fault, site route.Site) bool {
+		return slices.ContainsFunc(faults, func(g *fault) bool { return g != f && g.site == site })
+	}
+	old = slices.DeleteFunc(slices.Clone(was.faults), func(g *fault) bool { return g != f && at(s.faults, g.site) })
+	return old, slices.DeleteFunc(slices.Clone(s.faults), func(g *fault) bool { return at(was.faults, g.site) })
 }
 
 // near returns the other faults that share hits with f.

@@ -3,15 +3,19 @@ package infer
 import (
 	"math"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
 )
 
+// batchesApart is the longest between two of an agent's reports of unanswered visits.
+const batchesApart = 20 * time.Second
+
 // verdict puts a fault of the best set to its tests.
 func (s *search) verdict(f *fault) Verdict {
-	v := Verdict{Site: f.site, Rate: f.raw, Hits: f.hits, Exposure: f.exposure}
+	v := Verdict{Site: f.site, Rate: f.raw, Hits: f.plain, Exposure: f.rotation}
 	for _, r := range f.on {
 		v.On = append(v.On, s.times(f, r))
 	}
@@ -37,14 +41,14 @@ func (s *search) otherwise(f *fault) []float64 {
 		most[i] = float64(s.Hits[e.hit].Baseline)
 	}
 	for _, g := range s.faults {
-		if g == f || !s.hull(g).Widen(s.Converging).Meets(s.hull(f)) {
+		if g == f || !s.hull(g).Widen(batchesApart).Meets(s.hull(f)) {
 			continue
 		}
 		var rate [Classes]float64
 		for c := range Classes {
 			rate[c] = min(s.Slack*g.raw[c], 1)
 		}
-		hole := s.Loss && g.raw[Whole] > sum(g.raw)/2 && g.site.Kind != route.Everywhere && g.hits > f.hits
+		hole := s.Loss && g.raw[Whole] > sum(g.raw)/2 && g.site.Kind != route.Everywhere && (g.hits > f.hits || g.known)
 		switch {
 		case g.site.Kind == route.Everywhere:
 			rate = g.raw
@@ -61,7 +65,9 @@ func (s *search) otherwise(f *fault) []float64 {
 			}
 			reach := interval.Grain
 			if hole && e.class == Whole {
-				reach = s.Converging
+				if reach = s.Converging; s.Hits[e.hit].Patchy {
+					reach = batchesApart
+				}
 			}
 			at := s.Hits[e.hit].At
 			for r < len(g.on)-1 && s.times(g, g.on[r]).Until.Add(reach) < at {
@@ -81,11 +87,12 @@ func (s *search) otherwise(f *fault) []float64 {
 // That is highest at a lower rate than the fault's own if its hits are dense, so it tries several.
 func (s *search) score(f *fault, otherwise []float64, pending bool) (best float64) {
 	const lower, lowest = 2, 1024
-	for scale := 1.0; scale >= 1.0/lowest && (scale == 1 || scale*sum(f.raw) >= f.least); scale /= lower {
-		rate := f.raw
-		if sum(rate) < f.least {
-			rate[Few] = f.least
-		}
+	var rate [Classes]float64
+	for c := range Classes {
+		rate[c] = max(f.raw[c], f.rate[c])
+	}
+	doubted := s.doubtsMemory(f)
+	for scale := 1.0; scale >= 1.0/lowest && (scale == 1 || scale*sum(rate) >= f.least); scale /= lower {
 		score, total := 0.0, scale*sum(rate)
 		for _, r := range f.on {
 			var instant api.Instant
@@ -93,7 +100,7 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 			for i := r.lo; i <= r.hi; i++ {
 				e := &f.entries[i]
 				h := &s.Hits[e.hit]
-				if h.Pending && !pending {
+				if h.Pending && !pending || h.Remembered && doubted {
 					continue
 				}
 				if h.At >= instant {
@@ -116,31 +123,35 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 // rivals returns the sites of the explanations without f that are within the margin of the best:
 // each other site in its place, each in the place of it and its neighbours, and the best set of other sites.
 func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
-	before, faults := s.likelihood, slices.Clone(s.faults)
-	defer s.restore(faults)
+	was := s.state()
+	defer s.restore(was.faults)
 	sites, hull := s.explainers(own, f), s.hull(f).Widen(interval.Grain)
 	near := func(likelihood float64, old, fresh []*fault) bool {
-		lead, margin := before-likelihood, s.Margin+s.Tolerance*sumHits(old)
-		if len(fresh) > len(old) {
-			margin = s.Margin - s.Tolerance*sumHits(old)
-		}
-		if lead < margin {
+		difference := was.likelihood - likelihood
+		if s.lead(difference, old, fresh) < s.Margin {
 			return true
 		}
 		// The lead may rest on trains that nobody has vouched for.
 		for _, g := range old {
-			lead += s.credit(g, hull)
+			difference += s.credit(g, hull)
 		}
 		for _, g := range fresh {
-			lead -= s.credit(g, hull)
+			difference -= s.credit(g, hull)
 		}
-		return lead < margin
+		return s.lead(difference, old, fresh) < s.Margin
+	}
+	weigh := func() {
+		if old, fresh := s.changed(was, f); len(fresh) > 0 && near(s.likelihood, old, fresh) {
+			for _, g := range fresh {
+				rivals = append(rivals, g.site)
+			}
+		}
+		s.restore(was.faults)
 	}
 	for _, site := range sites {
-		if g, parts := s.merge(f, site); g != nil && near(s.likelihood, parts, []*fault{g}) {
-			rivals = append(rivals, site)
+		if s.merge(f, site) {
+			weigh()
 		}
-		s.restore(faults)
 	}
 	s.remove(f)
 	for _, site := range sites {
@@ -153,17 +164,7 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 	}
 	s.add(f)
 	s.replace(f, own, sites)
-	without := func(all, others []*fault) []*fault {
-		return slices.DeleteFunc(slices.Clone(all), func(g *fault) bool {
-			return slices.ContainsFunc(others, func(h *fault) bool { return h != f && h.site == g.site })
-		})
-	}
-	fresh := without(s.faults, faults)
-	if old := append(without(faults, append(slices.Clone(s.faults), &fault{column: f.column})), f); len(fresh) > 0 && near(s.likelihood, old, fresh) {
-		for _, g := range fresh {
-			rivals = append(rivals, g.site)
-		}
-	}
+	weigh()
 	return distinct(rivals)
 }
 
@@ -172,8 +173,8 @@ func (s *search) credit(f *fault, v interval.Interval) float64 {
 	clock := exposureClock{exposure: s.Exposure, site: f.site}
 	clock.advance(v.From)
 	presumed := clock.advance(v.Until)
-	confirmed := max(s.Exposure.Confirmed(f.site, v), min(sum(f.raw)*f.exposure, presumed))
-	return f.hits * math.Log(presumed/confirmed)
+	confirmed := max(s.Exposure.Confirmed(f.site, v), min(sum(f.raw)*presumed, presumed))
+	return f.plain * f.weight * math.Log(presumed/confirmed)
 }
 
 // misfit reports whether a fault's hits contradict its site: their traces avoid it, or they are
@@ -183,12 +184,13 @@ func (s *search) misfit(f *fault, own []int32) bool {
 	stray := 0.0
 	f.each(func(e *entry) {
 		if e.stray {
-			stray += f.harm(e) / s.intensity[e.hit]
+			stray += float64(e.w) * f.harm(e) / s.intensity[e.hit]
 		}
 	})
 	if stray > strays*f.hits {
 		return true
 	}
+	own = slices.DeleteFunc(slices.Clone(own), func(i int32) bool { return s.Hits[i].Retest })
 	hull := s.hull(f).Widen(interval.Grain)
 	all := s.Exposure.Confirmed(f.site, hull)
 	for by := route.ToRack; by <= route.FromEnd && f.site.Scope.By == route.All && all > 0 && len(own) > 0; by++ {

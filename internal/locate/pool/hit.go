@@ -21,6 +21,8 @@ type Hit struct {
 	Route route.Route
 	// Earlier is the route without the trace that followed the hit, for when routes may have moved in between.
 	Earlier route.Route
+	// Retraced says that the trace which followed it shows as much as any earlier one.
+	Retraced bool
 	// Conflict says that its trace contradicts the topology.
 	Conflict bool
 	// Unanswered says that it is a visit which its sender reported.
@@ -61,6 +63,9 @@ func (h *Hit) Taken() route.Route {
 	}
 	return h.Earlier
 }
+
+// remembered reports whether the route that the hit is taken to have had rests on a trace from before it.
+func (h *Hit) remembered() bool { return h.Earlier.Traced() && (!h.trusted || !h.Retraced) }
 
 func (h *Hit) classify() infer.Class {
 	switch {

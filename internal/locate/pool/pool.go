@@ -29,7 +29,9 @@ type Pool struct {
 	meter   *exposure.Meter
 	seconds map[int64]*second
 	changed map[int64]bool
+	wholes  map[int64]*wholes
 	size    int
+	now     api.Instant // of the last Sample
 	baseline
 }
 
@@ -38,6 +40,27 @@ type second struct {
 	hits    []*Hit
 	sorted  bool
 	arrived api.Instant // the latest
+}
+
+// wholes counts the reports of trains that were lost whole in one second.
+type wholes struct {
+	all, late          int
+	firstLate, arrived api.Instant
+}
+
+func (p *Pool) countWhole(h *Hit) {
+	const late = 3500 * time.Millisecond
+	v := h.During()
+	for n := secondOf(max(v.From, v.Until.Add(-Horizon))); n <= secondOf(v.Until); n++ {
+		w := p.wholes[n]
+		if w == nil {
+			w = &wholes{}
+			p.wholes[n] = w
+		}
+		if w.all, w.arrived = w.all+1, h.Arrived; h.Arrived.Sub(max(h.At, timeOf(n).From)) > late {
+			w.late, w.firstLate = w.late+1, cmp.Or(w.firstLate, h.Arrived)
+		}
+	}
 }
 
 func secondOf(t api.Instant) int64 { return int64(t) / time.Second.Microseconds() }
@@ -49,7 +72,7 @@ func timeOf(second int64) interval.Interval {
 
 // New returns an empty pool. Without a topology, f and m are nil, and it only keeps hits.
 func New(kind api.Kind, f *route.Fabric, m *exposure.Meter) *Pool {
-	return &Pool{Kind: kind, fabric: f, meter: m, seconds: map[int64]*second{}, changed: map[int64]bool{}, baseline: newBaseline(f)}
+	return &Pool{Kind: kind, fabric: f, meter: m, seconds: map[int64]*second{}, changed: map[int64]bool{}, wholes: map[int64]*wholes{}, baseline: newBaseline(f)}
 }
 
 // Add takes in a hit.
@@ -61,7 +84,9 @@ func (p *Pool) Add(h *Hit) {
 		p.seconds[n] = s
 	}
 	s.hits, s.sorted, s.arrived = append(s.hits, h), false, max(s.arrived, h.Arrived)
-	p.size++
+	if p.size++; h.Whole() {
+		p.countWhole(h)
+	}
 	p.Update(h)
 }
 
@@ -133,6 +158,7 @@ func (p *Pool) Changed(latest bool) (v interval.Interval, ok bool) {
 
 // Expire drops the hits that are too old, or too many, and tells of each before it goes.
 func (p *Pool) Expire(now api.Instant, leaving func(*Hit)) {
+	maps.DeleteFunc(p.wholes, func(_ int64, w *wholes) bool { return now.Sub(w.arrived) > Horizon })
 	// Late hits stay for as long as fresh ones, unless they are in the way.
 	order := slices.SortedFunc(maps.Keys(p.seconds), func(a, b int64) int {
 		return cmp.Or(cmp.Compare(min(p.seconds[a].arrived, timeOf(a).Until.Add(Horizon)), min(p.seconds[b].arrived, timeOf(b).Until.Add(Horizon))), cmp.Compare(a, b))

@@ -27,25 +27,35 @@ const (
 )
 
 // Sample returns evidence for the hits, which are in order of time. With untraced, it takes no notice of any trace.
-func (p *Pool) Sample(hits []*Hit, untraced bool, most float64) []infer.Hit {
+func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant) []infer.Hit {
+	p.now = now
 	p.trust(hits)
 	scale := p.follow(hits, most)
 	plain := count(hits, func(h *Hit) bool { return h.class == infer.Few && h.Owner == 0 }) > followFrom
 	sample := make([]infer.Hit, 0, len(hits))
+	chains := chainsOf(hits)
 	var crowd []candidate
 	for _, h := range hits {
 		if !h.Mapped() || h.Mixed {
 			continue
 		}
-		e := infer.Hit{Route: h.Taken(), At: h.At, Class: h.class, Pending: h.Pending(), Trains: 1, Baseline: float32(p.Baseline(h))}
+		if !h.Unanswered && !p.meter.Counts(h.Route.Dst, h.At) {
+			p.await(h)
+			continue
+		}
+		e := infer.Hit{Route: h.Taken(), At: h.At, Class: h.class, Pending: h.Pending(), Trains: 1, Weight: 1, Patchy: h.Unanswered, Remembered: h.remembered(), Baseline: float32(p.Baseline(h))}
 		if untraced {
 			e.Route = e.Untraced()
 		}
 		if h.class == infer.Few {
 			e.Baseline = max(e.Baseline, float32(scale(h.At))*h.length)
 		}
-		if h.FollowUp > 0 {
-			e.FollowUp = float32(float64(h.FollowUp) / p.meter.TrainLength(e.Src))
+		if e.Retest = h.Retest; h.FollowUp > 0 || h.Retest && h.Before == nil {
+			probes, ok := chains[h.Tuple].next(h)
+			if !ok {
+				continue
+			}
+			e.FollowUp = float32(probes / p.meter.TrainLength(e.Src))
 		}
 		faint := p.Kind == api.Loss && h.class == infer.Few && h.Owner == 0
 		if faint && plain && h.Count() == 1 {
@@ -57,11 +67,67 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64) []infer.Hit {
 		e.Trains = float32(h.Count()) / float32(parts)
 		for i := range api.Instant(parts) {
 			e.At = h.At + (h.During().Until-h.At)*i/api.Instant(max(parts-1, 1))
+			if h.class == infer.Whole && p.Kind == api.Loss && p.gathering(secondOf(e.At)) {
+				p.changed[secondOf(h.At)] = true
+				continue
+			}
 			crowd = append(crowd, candidate{Hit: e, owner: h.Owner, draw: draw(h, e.At), keep: 1})
 		}
 	}
 	slices.SortStableFunc(crowd, func(a, b candidate) int { return cmp.Compare(a.At, b.At) })
 	return merge(sample, p.thin(crowd))
+}
+
+// A chain is the follow-ups on one five-tuple. Its first few hits show that the path is lossy, and the rest
+// say nothing about where, so only those few are kept, with their part of its probes.
+type chain struct {
+	probes, hits, kept int
+}
+
+const keptOfChain = 5
+
+func chainsOf(hits []*Hit) map[api.Tuple]*chain {
+	chains := map[api.Tuple]*chain{}
+	for _, h := range hits {
+		if follows := h.Retest && h.Before == nil; follows || h.FollowUp > 0 {
+			c := chains[h.Tuple]
+			if c == nil {
+				c = &chain{}
+				chains[h.Tuple] = c
+			}
+			c.probes, c.hits = c.probes+h.FollowUp, c.hits+bit(follows)*h.Count()
+		}
+	}
+	return chains
+}
+
+// next reports whether a hit of the chain is kept, and returns the probes that are taken to follow it.
+func (c *chain) next(h *Hit) (probes float64, ok bool) {
+	if h.Retest && h.Before == nil {
+		if c.kept++; c.kept > keptOfChain || h.Count() > 1 || c.probes == 0 {
+			return 0, false
+		}
+	}
+	if c.hits <= keptOfChain {
+		return float64(h.FollowUp), true
+	}
+	return float64(c.probes) / float64(c.hits) * float64(bit(c.kept < keptOfChain)), true
+}
+
+// gathering reports whether a second's lost trains are still coming in. A total loss shows only when it ends, or when
+// senders give up waiting, and then at some hosts before others. The first of those would look like the only victims.
+func (p *Pool) gathering(second int64) bool {
+	const takes = 2800 * time.Millisecond
+	w := p.wholes[second]
+	return w != nil && 3*w.late > w.all && p.now.Sub(w.firstLate) < takes
+}
+
+// await has a hit weighed again, since its receiver's tallies should soon cover it.
+func (p *Pool) await(h *Hit) {
+	const patience = 10 * time.Second
+	if p.now.Sub(h.Arrived) < patience {
+		p.changed[secondOf(h.At)] = true
+	}
 }
 
 // A candidate may get into the sample.
@@ -85,9 +151,9 @@ func (p *Pool) thin(crowd []candidate) (sample []infer.Hit) {
 	for _, c := range crowd {
 		owned[c.owner] += c.keep
 	}
-	spared := func(c *candidate) bool {
-		return owned[c.owner] < fewOwned && c.owner != 0 || c.owner == 0 && c.Class == infer.Few && p.Kind == api.Loss
-	}
+	// A weak fault's few faint hits must not be thinned along with a storm's. The others get weights to make up for that.
+	faint := func(c *candidate) bool { return c.Class == infer.Few && p.Kind == api.Loss }
+	spared := func(c *candidate) bool { return faint(c) && (c.owner == 0 || owned[c.owner] < fewOwned) }
 	var sizes [infer.Classes][2]float32
 	for i := range crowd {
 		if c := &crowd[i]; !spared(c) {
@@ -100,7 +166,9 @@ func (p *Pool) thin(crowd []candidate) (sample []infer.Hit) {
 			c.keep *= min(1, mostSampled/sizes[c.Class][bit(c.Traced())])
 		}
 		if float32(c.draw>>40) < c.keep*(1<<24) {
-			c.Trains /= c.keep
+			if c.Trains /= c.keep; faint(c) {
+				c.Weight = c.Trains
+			}
 			sample = append(sample, c.Hit)
 		}
 	}
