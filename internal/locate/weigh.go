@@ -54,7 +54,9 @@ func (l *Locator) addUp(w *weighing) {
 	hits := w.During(v)
 	l.findings.LodgePairs(hits, l.now)
 	if w.Kind == api.Loss {
-		hits = slices.DeleteFunc(hits, func(h *pool.Hit) bool { return h.Class() != infer.Few || h.Pending() || !l.findings.Faint(h) })
+		hits = slices.DeleteFunc(hits, func(h *pool.Hit) bool {
+			return h.Class() != infer.Few && !h.Queued() || h.Pending() || !l.findings.Faint(h)
+		})
 	}
 	if len(hits) >= least && len(hits) <= longMost && hits[len(hits)-1].At.Sub(hits[0].At) > before {
 		rested := w.next

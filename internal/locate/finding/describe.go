@@ -257,7 +257,7 @@ func (t *Tracker) why(out *api.Finding, f *finding) string {
 	}
 	add(out.Kind == api.Congestion, "The probes that survived beside them were held up, so a full queue dropped them.")
 	add(out.BySize, "Packet size decides which are harmed: %s.", sizesHarmed(f.hits))
-	add(f.surge != 0, "The port had a trickle of loss before; the onset is that of the rise.")
+	add(f.surge != 0, "The port had a trickle of loss or congestion before; the onset is that of the rise.")
 	add(out.Host != "", "The host itself may have dropped them: it has %s, whose drops no counter shows.", t.Hosts.Unseen(out.Host))
 	return text
 }

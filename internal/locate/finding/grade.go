@@ -80,7 +80,7 @@ type grade struct {
 // update takes a verdict's rate and hits into its finding.
 func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.Hit) {
 	was := f.grade
-	if f.kind == api.Loss && !f.critical && f.perSecond > 0 && f.perProbe < t.Critical {
+	if f.kind == api.Loss && !f.critical && !f.congested && f.perSecond > 0 && f.perProbe < t.Critical {
 		if surge, ok := t.surgeIn(f, hits); ok {
 			e, f.surge, f.critical = surge, surge.during.From, true
 			f.estimate = e
@@ -90,8 +90,11 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 	if fresh := e.at.Sub(f.at) > ReopenWithin; fresh || e.n >= 0.8*f.n && (f.surge == 0 || e.sustained > t.Critical) || e.low > f.high && f.critical {
 		f.estimate = e
 	}
-	if f.kind == api.Loss && f.surge == 0 {
-		f.congested = congested(f.recountHits(), f.congested)
+	if f.kind == api.Loss && !f.critical {
+		is, silent := congested(f.recountHits(), f.usual)
+		if f.congested = is || f.congested && silent == 0 && len(f.hits) < f.total.trains; silent != 0 && was.congested {
+			f.surge, f.critical = silent, true
+		}
 	}
 	if f.recount().hole() {
 		for _, l := range f.links {
@@ -187,36 +190,4 @@ func (t *Tracker) routedAround(f *finding) bool {
 func (t *Tracker) hasDetour(cable route.Site) bool {
 	link := &t.Fabric.Links[cable.Link]
 	return len(t.Fabric.Devices[link.From].Out) > 1 && len(t.Fabric.Devices[link.To].Out) > 1
-}
-
-// queued reports whether a train's surviving probes show that it met a queue.
-func queued(h *pool.Hit) bool {
-	const least, times = 50 * time.Microsecond, 4
-	return h.Queue != nil && (h.Queue.Marked || h.Queue.Delay > max(times*h.Queue.Usual, least))
-}
-
-// congested reports whether a full queue accounts for the hits. It does not if, in any floorTime,
-// more of them met no queue than chance allows: a silent fault on a congested port is still a fault.
-func congested(hits []*pool.Hit, was bool) bool {
-	const most, leastTimed, leastPlain = 0.6, 4, 8
-	timed := filter(hits, func(h *pool.Hit) bool { return h.Queue != nil })
-	if len(timed) < leastTimed {
-		return was
-	}
-	plain := filter(timed, func(h *pool.Hit) bool { return !queued(h) })
-	if float64(len(timed)-len(plain)) < most*float64(len(timed)) {
-		return false
-	}
-	// A queue drops in bursts, and some trains of a burst pass for plain. Those far from any queued one are not its.
-	busy := filter(timed, queued)
-	plain = filter(plain, func(h *pool.Hit) bool {
-		i, _ := slices.BinarySearchFunc(busy, h, pool.ByTime)
-		return !slices.ContainsFunc(busy[max(i-1, 0):min(i+1, len(busy))], func(q *pool.Hit) bool { return q.During().Widen(interval.Grain / 2).Holds(h.At) })
-	})
-	for i := leastPlain - 1; i < len(plain); i++ {
-		if plain[i].At.Sub(plain[i+1-leastPlain].At) <= floorTime {
-			return false
-		}
-	}
-	return true
 }

@@ -160,10 +160,10 @@ func (t *Tracker) Named(kind api.Kind, v interval.Interval) map[route.Site]api.I
 	return named
 }
 
-// Faint reports whether a hit is no finding's, or belongs to one whose hits are seconds apart.
+// Faint reports whether a hit is no finding's, or belongs to one whose hits may be seconds apart.
 func (t *Tracker) Faint(h *pool.Hit) bool {
 	f := t.byNumber[h.Owner]
-	return f == nil || !f.critical && f.perProbe < t.Critical
+	return f == nil || !f.critical && (f.perProbe < t.Critical || f.congested)
 }
 
 // Restore takes over a finding from a former leader.
