@@ -9,8 +9,6 @@ import (
 	"dropsight/internal/collector/replica"
 )
 
-const contentJSON = httpapi.ContentJSON
-
 var (
 	refuse      = httpapi.Refuse
 	badRequest  = httpapi.BadRequest

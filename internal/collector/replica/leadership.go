@@ -15,7 +15,7 @@ import (
 const handOverTimeout = 500 * time.Millisecond
 
 // commitGap is the least time between rounds of commands. A round costs every node a sync and some requests, however little it holds.
-const commitGap = 20 * time.Millisecond
+const commitGap = 15 * time.Millisecond
 
 // Leadership is one term in which this node leads. Once that has ended every method fails,
 // so nothing that was worked out under it is committed under another.
@@ -117,13 +117,17 @@ func (s *session) handOver() {
 func (l *Leadership) Commit(ctx context.Context, command []byte) (uint64, error) {
 	return l.call(ctx, ErrDeposed, func(done chan<- outcome) {
 		l.gathered = append(l.gathered, proposal{command, done})
-		l.proposeGathered()
+		if wait := commitGap - time.Since(l.proposed); len(l.gathered) == 1 && wait > 0 {
+			time.AfterFunc(wait, func() { l.s.post(l.proposeGathered) })
+		} else if len(l.gathered) == 1 {
+			l.proposeGathered()
+		}
 	})
 }
 
-// proposeGathered starts a round, if one is due. It runs in the loop.
+// proposeGathered starts a round. It runs in the loop.
 func (l *Leadership) proposeGathered() {
-	if len(l.gathered) == 0 || time.Since(l.proposed) < commitGap {
+	if l.s.leadership != l {
 		return
 	}
 	index := l.s.last.Index

@@ -142,10 +142,6 @@ func (s *session) tick() {
 	if s.promise == nil || s.leader.Load() == nil && s.saves.busyFor() > 0 {
 		return
 	}
-	if s.leadership != nil {
-		s.leadership.proposeGathered()
-		s.advance()
-	}
 	s.raft.Tick()
 	if s.leadership != nil && max(s.saves.busyFor(), s.applies.busyFor()) > diskStall {
 		s.transfer()

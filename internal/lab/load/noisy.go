@@ -13,16 +13,21 @@ import (
 	"dropsight/internal/lab/played"
 )
 
-// An agent on a noisy fabric reports four times a second, and warns twice.
-const reportEvery = 250 * time.Millisecond
+// An agent on a noisy fabric warns on every second tick, and reports at a limited rate.
+const (
+	tick        = 250 * time.Millisecond
+	reportRate  = 1.5 // a second
+	reportBurst = 4
+)
 
 // sense plays an agent on a noisy fabric: it warns of each lost probe, and reports it once its grace has passed.
 func (a *agent) sense(ctx context.Context, rng *rand.Rand) {
 	orders := a.played.Assignment()
 	traces := rate.NewLimiter(rate.Limit(orders.TraceRate), orders.TraceBurst)
+	reports := rate.NewLimiter(reportRate, reportBurst)
 	var waiting []api.Hit
-	clock.Sleep(ctx, rand.N(reportEvery))
-	ticks := time.NewTicker(reportEvery)
+	clock.Sleep(ctx, rand.N(tick))
+	ticks := time.NewTicker(tick)
 	defer ticks.Stop()
 	for turn, last := 0, a.now(); time.Since(a.start) < a.Duration && ctx.Err() == nil; turn++ {
 		<-ticks.C
@@ -39,7 +44,7 @@ func (a *agent) sense(ctx context.Context, rng *rand.Rand) {
 
 		judged := now.Add(-played.Grace)
 		due, _ := slices.BinarySearchFunc(waiting, judged, func(h api.Hit, t api.Instant) int { return int(h.At - t) })
-		if due > 0 {
+		if due > 0 && reports.Allow() {
 			a.queue(time.Since(a.start), waiting[:due:due], a.played.Tallies(waiting[0].At, now, judged))
 			waiting = waiting[due:]
 		}
