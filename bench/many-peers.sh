@@ -2,7 +2,7 @@
 # Measures one real agent in a fleet of 4,000, in three pods under 320 switches. One process plays the other 3,999.
 # The agent's CPU includes the kernel's work on its packets as far as that process's ring.
 #
-# usage: CGO_ENABLED=0 go build -o bin/ ./cmd/... ./bench/crowd && bench/many-peers.sh bin/dropsight on [SECONDS]
+# usage: make && go build -o bin/ ./bench/crowd && bench/many-peers.sh bin/dropsight on [SECONDS]
 source "$(dirname "$0")/two-hosts.sh"
 
 awk 'BEGIN {

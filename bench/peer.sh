@@ -7,7 +7,7 @@
 source "$(dirname "$0")/two-hosts.sh"
 
 rate=$("$dropsight" plan topology.csv --json | jq '.plan.mean_host.probes_per_second | floor')
-size=112 # the agents' mean UDP payload
+size=113 # the agents' mean UDP payload
 peer=198.18.2.2
 
 # tool NAME SERVER CLIENT prints the datagrams that a tool delivers in a CPU-second.

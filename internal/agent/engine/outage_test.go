@@ -262,3 +262,21 @@ func TestAStandingFaultGetsEverFewerFollowUps(t *testing.T) {
 		t.Errorf("follow-ups still add %.0f%%", 100*extra)
 	}
 }
+
+func TestRetestsAreSpreadOverTicks(t *testing.T) {
+	n := newNet(14, 4)
+	reassign(func(a *api.Assignment) { a.SurveyRate = 5 }, n.nodes...)
+	n.run(15 * time.Second)
+	nd := n.nodes[0]
+	nd.retests.raise(wire.MinSize, -1)
+	start := nd.Counters().Sent
+	for range 50 {
+		before := nd.Counters().Sent
+		if n.run(tick); nd.Counters().Sent-before > 4*40 {
+			t.Fatalf("%d probes in a tick, where the rotation has 40", nd.Counters().Sent-before)
+		}
+	}
+	if extra := int(nd.Counters().Sent-start) - 2000; extra < 8*len(nd.retests.panel)*8/10 || extra < 400 {
+		t.Errorf("%d probes for a panel of %d", extra, len(nd.retests.panel))
+	}
+}

@@ -43,12 +43,15 @@ func (s *Sender) pin(t api.Tuple, b *burst, trains int) bool {
 	return true
 }
 
+// sendBursts goes before the rotation. It sends at most twice as many probes in a tick, and leaves it half of the time.
 func (s *Sender) sendBursts(now api.Instant) (err error) {
 	all := &s.bursts
+	most := s.Sent + uint64(max(2*s.rate*s.plan.Tick.Seconds(), 1))
+	room := func() bool { return s.Sent < most && s.Meter.Now().Sub(now) < s.plan.Tick/2 && s.Meter.room(now) }
 	for i := range all.running {
 		v := &all.running[i]
 		st, b := v.stream, v.stream.burst
-		for n := 0; n < b.perTick && v.left > 0 && s.Meter.room(now); n++ {
+		for n := 0; n < b.perTick && v.left > 0 && room(); n++ {
 			if v.left--; b.chain != nil {
 				b.chain.sent += b.count
 			}
