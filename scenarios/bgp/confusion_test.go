@@ -36,10 +36,10 @@ func measureConfusion(t *testing.T, rate, depth string) {
 					cause := []string{"a queue", "bursty loss", "a queue", "even loss", "a queue and even loss", "bursty loss"}[(i+round/f.aggs)%6]
 					causes[f.link(leaf, agg)], guilty = cause, either(guilty, lists(f.link(leaf, agg)))
 					if strings.Contains(cause, "queue") {
-						dropped, senders := f.queue(leaf, agg, rate, depth), f.devices("srv"+leaf[len("leaf"):])
+						f.queue(leaf, agg, rate, depth)
+						senders := f.devices("srv"+leaf[len("leaf"):])
 						f.steer(leaf, agg)
-						stops = append(stops, f.transfer("srv"+leaves[i^1][len("leaf"):]+"1", "-n 20M -P 2", time.Second/2, senders[:2]...),
-							func() { f.Logf("%s dropped %d", leaf, dropped()) })
+						stops = append(stops, f.transfer("srv"+leaves[i^1][len("leaf"):]+"1", "-n 20M -P 2", time.Second/2, senders[:2]...))
 					}
 					if strings.Contains(cause, "loss") {
 						stops = append(stops, f.drop(leaf, agg, map[bool]string{true: floor, false: bursty}[strings.Contains(cause, "even")]))

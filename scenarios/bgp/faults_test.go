@@ -105,15 +105,11 @@ func (f *fabric) packetRate(a, b string, over time.Duration) float64 {
 
 // queue gives the port from a to b a rate, such as 500mbit, and a tail-drop queue of a depth such as 200kb.
 // tbf splits an offloaded packet that is longer than its burst, so each probe queues alone.
-func (f *fabric) queue(a, b, rate, depth string) (dropped func() int) {
+func (f *fabric) queue(a, b, rate, depth string) {
 	p := f.port(a, b)
 	f.congested = either(f.congested, lists(f.link(a, b)))
-	f.change(a, fmt.Sprintf("tc qdisc add dev %s root tbf rate %s burst 10kb limit %s", p, rate, depth), "tc qdisc del dev "+p+" root")
-	return func() int {
-		n, err := strconv.Atoi(strings.TrimSpace(f.run(a, `tc -s qdisc show dev %s | sed -n 's/.*dropped \([0-9]*\).*/\1/p'`, p)))
-		f.must(err)
-		return n
-	}
+	f.change(a, fmt.Sprintf("tc qdisc add dev %s root tbf rate %s burst 10kb limit %s", p, rate, depth),
+		fmt.Sprintf("tc -s qdisc show dev %s | grep -o 'dropped [0-9]*'; tc qdisc del dev %[1]s root", p))
 }
 
 // steer sends the traffic of transfers, and no probes, from switch a over its link to b.

@@ -107,6 +107,10 @@ func testUnstablePaths(t *testing.T, choice string) {
 			}
 			f.filter(leaf, "ip", "prerouting", fmt.Sprintf("ip daddr != %s.0/24 ip protocol udp meta mark set %s offset 10", subnet(leaf), choice))
 		}
-		deploy(f).fault("leaf12", "agg11", light, 10*time.Second, lists)
+		fleet := deploy(f)
+		fleet.fault("leaf12", "agg11", light, 10*time.Second, lists)
+		if !strings.Contains(fleet.dropsight(0, "status"), "does not keep to one path") {
+			f.Error("status does not say that paths are unstable")
+		}
 	})
 }
