@@ -72,8 +72,8 @@ func install(f *fabric) *fleet {
 	f.must(err)
 	f.Cleanup(func() {
 		out, _ := f.try("", "%s findings --json > %s; %[1]s findings; %[1]s status", *binary, f.path("findings.json"))
-		if f.Log("at the end:\n" + out); strings.Contains(out, string(api.StaleTopology)) {
-			f.Error("a correct topology is called stale")
+		if f.Log("at the end:\n" + out); strings.Contains(out, string(api.StaleTopology)) || strings.Contains(out, "analysis failed") {
+			f.Error("a correct topology is called stale, or the analysis failed")
 		}
 	})
 	return &fleet{f, client.New(collectors, viewer), p}

@@ -49,7 +49,9 @@ func TestFromRollOutToRepair(t *testing.T) {
 
 		w := f.watch()
 		repair := f.drop(a, b, floor)
-		fault = w.await(promised, "a page", names(f.link(a, b)), f.pager.paged)
+		if fault = w.await(promised, "a page", names(f.link(a, b)), f.pager.paged); fault.ID == "" {
+			return
+		}
 		f.dropsight(0, "ack %s --note NET-4812", fault.ID)
 		f.dropsight(1, "verify %s", fault.ID)
 		undrain := f.drain(a, b)
@@ -97,7 +99,7 @@ func TestFromRollOutToRepair(t *testing.T) {
 			f.importTopology("--exclude srv111")
 			f.dropsight(0, "topology load %s", f.path("topology.csv"))
 			f.within(90*time.Second, "it stops", func() bool { return idle("srv111") })
-			if w.judge(nothing, 0); !strings.Contains(f.dropsight(0, "status"), "not in the topology") {
+			if w.judge(nothing, 0); !strings.Contains(f.dropsight(0, "status"), "no host in the topology has") {
 				f.Error("status does not show its agent")
 			}
 		})
