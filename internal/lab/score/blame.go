@@ -40,12 +40,15 @@ func (j *judge) checkBlames() {
 
 // justified reports whether one of the links did such harm at the time that the version gives.
 func (j *judge) justified(h *history, v *version) bool {
+	if j.couldBeBackground(v) {
+		return true
+	}
 	explains := func(f *fault) bool { return f.during(v) && j.explains(f, h, &v.Finding) }
 	if d := v.Finding.Device; d != "" {
 		return j.switchFails(d, func(f *fault) bool { return f.Do != "blackhole" && explains(f) }) ||
 			slices.ContainsFunc(j.faults, func(f *fault) bool { return f.Do == "blackhole" && f.Switch == d && explains(f) })
 	}
-	return j.couldBeBackground(v) || slices.ContainsFunc(j.culprits(v), explains)
+	return slices.ContainsFunc(j.culprits(v), explains)
 }
 
 // culprits returns the faults at a version's time and place. One that blames no link could be about any place.

@@ -133,7 +133,7 @@ func (j *judge) find(f *fault) (*history, *version) {
 	var first *version
 	turn := j.turn(f)
 	for _, h := range j.findings {
-		if !h.stands() || !j.names(&h.final, f) {
+		if !h.stands() || !j.names(&h.final, f) || !f.during(h.last()) {
 			continue
 		}
 		for i := range h.versions {
@@ -150,8 +150,11 @@ func (j *judge) find(f *fault) (*history, *version) {
 }
 
 // fitsBetter reports whether one finding and version suits a fault better than another. Mostly that is the earlier.
-// Any link of its switch names a black hole, so there a finding that says who is unreachable comes first.
+// Any link of its switch names a black hole, so there the switch itself comes first, and then a finding that says who is unreachable.
 func (f *fault) fitsBetter(h *history, v *version, rival *history, its *version) bool {
+	if a, b := h.final.Device != "", rival.final.Device != ""; f.Do == "blackhole" && a != b {
+		return a
+	}
 	if a, b := len(h.final.Unreachable) > 0, len(rival.final.Unreachable) > 0; f.Do == "blackhole" && a != b {
 		return a
 	}

@@ -60,6 +60,8 @@ func (h *history) add(s Sighting, skewed bool) {
 	h.versions = append(h.versions, version{s, Span{began.Add(f.From.Sub(first.Finding.From)), began.Add(f.Until.Sub(first.Finding.From))}})
 }
 
+func (h *history) last() *version { return &h.versions[len(h.versions)-1] }
+
 // stands reports whether the finding is still there, and has not been taken back.
 func (h *history) stands() bool { return !h.gone && h.final.State != api.Withdrawn }
 

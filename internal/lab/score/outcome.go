@@ -105,7 +105,7 @@ func (j *judge) placed(f *fault, finding *api.Finding) Outcome {
 func (j *judge) missed(f *fault) Outcome {
 	outcome := Unreported
 	for _, h := range j.findings {
-		last := &h.versions[len(h.versions)-1]
+		last := h.last()
 		switch final := &h.final; {
 		case !h.stands() || !f.during(last) || final.Kind == api.Host || final.Kind == api.Delay && f.kind() != api.Delay:
 		case slices.ContainsFunc(listed(final), f.lies):
@@ -121,7 +121,7 @@ func (j *judge) missed(f *fault) Outcome {
 
 // rangeHeld reports whether a finding's range holds its port's true rate, or nil if the port had no one rate.
 func (j *judge) rangeHeld(f *fault, h *history) *bool {
-	last := &h.versions[len(h.versions)-1]
+	last := h.last()
 	if !f.plain() || slices.ContainsFunc(j.onPort(f), func(o *fault) bool { return o != f && o.drops() && !j.faint(o) && o.during(last) }) {
 		return nil
 	}

@@ -115,6 +115,19 @@ func TestABlackHole(t *testing.T) {
 	)
 }
 
+func TestABlackHoleIsJudgedByItsSwitchsFinding(t *testing.T) {
+	r := newRig(t, fleet, "{id: a, at: 10, for: 4, do: blackhole, switch: agg-0-0-0, pair_share: 0.5}", "{id: b, at: 9, for: 1.5, do: drop, rate: 1, "+uplink+"}")
+	r.drop("a", r.near, 10.6, 10.7, 11, 11.5, 12, 12.5, 13, 13.5)
+	port := r.loss("port", 9, 10.5)
+	port.Unreachable = []api.Reach{{From: witness, To: "tor-0-0-0"}}
+	r.show(12, port)
+	hole := r.loss("hole", 10.6, 13.5)
+	hole.Link, hole.Device, hole.Suspects = nil, "agg-0-0-0", r.Events[1].Links
+	hole.Unreachable = []api.Reach{{From: "tor-0-0-0", To: "tor-0-0-1"}}
+	r.show(14, hole)
+	r.expect("")
+}
+
 func TestFaintLossIsAWarning(t *testing.T) {
 	for _, c := range [][]string{{"background: 0.00001\n"}, {"", "{at: 1, do: drop, rate: 0.00005, " + uplink + "}"}} {
 		tryChanges(t, func(t *testing.T) (*rig, api.Finding) {

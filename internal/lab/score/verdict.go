@@ -161,7 +161,7 @@ func (j *judge) checkOneFindingEach() {
 		last[f.link], episodes[f], order = f, episode, append(order, episode)
 		turn := j.turn(f)
 		for _, h := range j.findings {
-			last := &h.versions[len(h.versions)-1]
+			last := h.last()
 			if h.stands() && j.names(&h.final, f) && last.evidence.overlaps(turn) && f.during(last) && !j.aboutAnother(f, last) && !slices.Contains(ids[episode], h.final.ID) {
 				ids[episode] = append(ids[episode], h.final.ID)
 			}
