@@ -32,8 +32,8 @@ type level struct {
 
 // The ranges end between round values, so that a fabric that sits on one does not hover at an edge.
 var levels = [...]level{
-	{0, 2e-7, 36_000, 4000},
-	{1e-6, 1.5e-6, 42_000, 4000},
+	{0, 2e-7, 36_000, 0},
+	{1e-6, 1.5e-6, 42_000, 0},
 	{3e-6, 4e-6, 50_000, 4000},
 	{1e-5, 1.5e-5, 62_000, 4000},
 	{3e-5, 4e-5, 98_000, 4000},

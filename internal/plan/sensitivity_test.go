@@ -33,3 +33,13 @@ func TestBackgroundRaisesRatesAndThenFloors(t *testing.T) {
 		t.Errorf("at 1e-3 the target is %.0f and the floor %g", p.Target, p.Floor(0))
 	}
 }
+
+func TestFollowUpsComeWithBackgroundAndDieOut(t *testing.T) {
+	topo := build(t, clos.Spec{Hosts: [][][]int{{{20}}}})
+	for _, background := range []float64{0, 1e-7, 1e-5, 3e-5, 1.4e-4, 3e-4, 1e-3} {
+		followUp := mustPlan(t, topo, plan.Options{Background: background}).Assignment(hostsOf(topo)[0]).FollowUp
+		if (followUp > 0) != (background > 1e-6) || float64(followUp)*background > 0.5 {
+			t.Errorf("at %g, a follow-up has %d probes", background, followUp)
+		}
+	}
+}
