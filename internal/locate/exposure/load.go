@@ -19,7 +19,8 @@ type Load struct {
 	version   int  // of the weights
 
 	racks  []rackLoad
-	trunks []float32 // by link; nil until needed
+	trunks []float32                   // by link; nil until needed
+	few    map[topology.LinkID]float32 // trunks that were worked out alone
 	scoped map[route.Site]float64
 	seen   *Load
 }
@@ -35,7 +36,7 @@ type rackLoad struct {
 }
 
 func (m *Meter) load(v interval.Interval, confirmed bool) *Load {
-	l := &Load{m: m, during: v, confirmed: confirmed, version: m.shares.version, racks: make([]rackLoad, len(m.fabric.Racks))}
+	l := &Load{m: m, during: v, confirmed: confirmed, version: m.version, racks: make([]rackLoad, len(m.fabric.Racks))}
 	for i, rack := range m.fabric.Racks {
 		r, known := &l.racks[i], 0.0
 		for _, id := range rack.Ends {
@@ -187,7 +188,7 @@ func (l *Load) Through(s route.Site) (rate float64) {
 func (l *Load) Link(id topology.LinkID) (rate float64) {
 	f := l.m.fabric
 	if !f.HostLink(id) {
-		return float64(l.trunkRates()[id])
+		return float64(l.trunk(id))
 	}
 	link := &f.Links[id]
 	host, up := link.From, id
@@ -272,16 +273,32 @@ func meanCrosses(f *route.Fabric, s route.Site, w *route.Way) float64 {
 	return p
 }
 
+// trunk works out one link between switches. Most confirmed loads are asked about only a few.
+func (l *Load) trunk(id topology.LinkID) float32 {
+	const most = 200
+	rate, known := l.few[id]
+	switch {
+	case known:
+		return rate
+	case !l.confirmed || l.trunks != nil || len(l.few) == most:
+		return l.trunkRates()[id]
+	case l.few == nil:
+		l.few = map[topology.LinkID]float32{}
+	}
+	l.few[id] = l.propagate(id)[id]
+	return l.few[id]
+}
+
 // trunkRates works out the links between switches. A presumed load takes them from the last one, if that was much the same.
 func (l *Load) trunkRates() []float32 {
 	switch last := l.m.latest; {
 	case l.trunks != nil:
 	case l.confirmed:
-		l.trunks = l.propagate()
+		l.trunks = l.propagate(everyLink)
 	case last != nil && last.version == l.version && slices.EqualFunc(l.racks, last.racks, rackLoad.like):
 		l.trunks = last.trunks
 	default:
-		l.trunks, l.m.latest = l.propagate(), l
+		l.trunks, l.m.latest = l.propagate(everyLink), l
 	}
 	return l.trunks
 }
@@ -291,13 +308,19 @@ func (r rackLoad) like(s rackLoad) bool {
 	return near(r.sent, s.sent) && near(r.listeners, s.listeners) && near(r.inbound, s.inbound)
 }
 
+const everyLink topology.LinkID = -1
+
 // propagate sends each rack's inbound traffic down the shortest paths, by the links' weights.
-func (l *Load) propagate() []float32 {
+// Given one link, it leaves out what cannot cross that, so the other rates are wrong.
+func (l *Load) propagate(only topology.LinkID) []float32 {
 	f := l.m.fabric
+	var senders, receivers []bool
+	if only != everyLink {
+		senders, receivers = f.Sides(nil, nil, []topology.LinkID{only})
+	}
 	rates := make([]float32, len(f.Links))
 	flow := make([]float64, len(f.Devices))
 	var entries []topology.DeviceID
-	var next []topology.LinkID
 	var byDistance [][]topology.DeviceID
 	add := func(d topology.DeviceID, left int, rate float64) {
 		if flow[d] == 0 && left > 0 && rate > 0 {
@@ -309,7 +332,16 @@ func (l *Load) propagate() []float32 {
 		}
 	}
 	for to := range int32(len(f.Racks)) {
+		nearest := 0
+		if only != everyLink {
+			if nearest = f.Left(f.Links[only].From, to); !receivers[to] {
+				continue
+			}
+		}
 		for from := range int32(len(f.Racks)) {
+			if only != everyLink && !senders[from] {
+				continue
+			}
 			var left int
 			entries, left = f.Entries(entries[:0], from, to)
 			for _, d := range entries {
@@ -318,12 +350,19 @@ func (l *Load) propagate() []float32 {
 		}
 		for left := len(byDistance) - 1; left > 0; left-- {
 			for _, d := range byDistance[left] {
-				next = f.Next(next[:0], d, to)
+				if left < nearest || left == nearest && d != f.Links[only].From {
+					flow[d] = 0
+					continue
+				}
+				next := f.Next(d, to)
 				total := 0.0
 				for _, link := range next {
 					total += l.weight(link)
 				}
 				for _, link := range next {
+					if left == nearest && link != only {
+						continue
+					}
 					rate := flow[d] * l.weight(link) / total
 					rates[link] += float32(rate)
 					add(f.Links[link].To, left-1, rate)

@@ -98,7 +98,6 @@ func (m *Meter) Weigh(now api.Instant) {
 	f := m.fabric
 	fade := math.Exp(-now.Sub(m.weighed).Seconds() / shareMemory.Seconds())
 	m.weighed = now
-	var next []topology.LinkID
 	for len(m.waiting) > 0 && now.Sub(m.waiting[0].at) >= shareDelay {
 		s := m.waiting[0]
 		m.waiting = m.waiting[1:]
@@ -106,7 +105,7 @@ func (m *Meter) Weigh(now api.Instant) {
 			if len(s.way.Links) > 4*s.way.Switches || f.BundleP(s.way, c.Link) < route.Certain {
 				continue
 			}
-			next = f.Next(next[:0], f.Links[c.Link].From, s.way.To)
+			next := f.Next(f.Links[c.Link].From, s.way.To)
 			if slices.ContainsFunc(next, func(l topology.LinkID) bool { return m.links[l].held > s.at }) {
 				continue
 			}

@@ -31,31 +31,27 @@ type entry struct {
 // onlyWhole reports whether a fault at the site loses everything or nothing.
 func onlyWhole(s route.Site) bool { return s.Kind == route.Cable || s.Scope.By != route.All }
 
+// mayStray is false where the baseline explains a stray hit far better, so that leaving it out changes nothing.
+func (s *search) mayStray(h *Hit) bool { return h.Traced() && h.Baseline < s.Stray/4 }
+
 func (s *search) column(site route.Site) *column {
 	if c := s.columns[site]; c != nil {
 		return c
 	}
 	c := &column{site: site}
 	s.columns[site] = c
-	possible := make([]bool, len(s.priors))
-	for i, w := range s.priors {
-		possible[i] = s.Fabric.MayCross(site, w)
-	}
-	s.work += 4*len(s.priors) + len(s.Hits)/4
+	s.nearby = s.index.Near(s.nearby[:0], site)
+	s.work += 100 + len(s.Hits)/256
 	clock := exposureClock{exposure: s.Exposure, site: site}
 	var baseline, weight, extra float64
-	for i, prior := range s.priorOf {
-		if !possible[prior] {
-			continue
-		}
+	for _, i := range s.nearby {
 		h := &s.Hits[i]
 		if onlyWhole(site) && h.Class != Whole {
 			continue
 		}
 		s.work++
-		e := entry{hit: int32(i), p: s.Fabric.Crosses(site, h.Route), w: h.Weight, class: h.Class}
-		// Where the baseline explains a stray hit far better, leaving it out changes nothing.
-		if e.p == 0 && h.Traced() && h.Baseline < s.Stray/4 {
+		e := entry{hit: i, p: s.Fabric.Crosses(site, h.Route), w: h.Weight, class: h.Class}
+		if e.p == 0 && s.mayStray(h) {
 			e.p, e.stray = s.Stray*s.Fabric.Crosses(site, h.Untraced()), true
 		}
 		if e.p == 0 {

@@ -120,7 +120,7 @@ type Verdict struct {
 	Score float64
 	// Stands says that the score is enough. Proven says that this does not rest on pending hits alone.
 	Stands, Proven bool
-	// Rivals are the sites of the explanations that are within the margin. They are sought only if the fault stands.
+	// Rivals are the sites of the explanations that are within the margin. They are sought only if the fault is proven.
 	Rivals []route.Site
 	// Misfit says that no fault in the catalogue accounts for how the hits are spread.
 	Misfit bool

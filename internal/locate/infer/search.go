@@ -21,8 +21,8 @@ const (
 type search struct {
 	Evidence
 	Params
-	priors  []*route.Way // each once
-	priorOf []int32      // by hit
+	index   *route.Index
+	nearby  []int32 // scratch
 	columns map[route.Site]*column
 
 	faults     []*fault
@@ -34,18 +34,15 @@ type search struct {
 func newSearch(e Evidence, p Params) *search {
 	s := &search{
 		Evidence: e, Params: p, columns: map[route.Site]*column{},
-		priorOf: make([]int32, len(e.Hits)), intensity: make([]float64, len(e.Hits)), work: 2 * len(e.Hits),
+		intensity: make([]float64, len(e.Hits)), work: 2 * len(e.Hits),
 	}
-	index := map[*route.Way]int32{}
-	for i := range e.Hits {
+	s.index = e.Fabric.NewIndex(len(e.Hits), func(i int) route.Route {
 		h := &e.Hits[i]
-		n, ok := index[h.Prior]
-		if !ok {
-			n = int32(len(s.priors))
-			index[h.Prior], s.priors = n, append(s.priors, h.Prior)
+		if s.intensity[i] = float64(h.Baseline); s.mayStray(h) {
+			return h.Untraced()
 		}
-		s.priorOf[i], s.intensity[i] = n, float64(h.Baseline)
-	}
+		return h.Route
+	})
 	return s
 }
 

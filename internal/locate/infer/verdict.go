@@ -25,7 +25,7 @@ func (s *search) verdict(f *fault) Verdict {
 		return v
 	}
 	v.Proven = f.known || s.score(f, otherwise, false) >= s.Confirmed
-	if f.known || f.site.Kind == route.Everywhere {
+	if f.known || !v.Proven || f.site.Kind == route.Everywhere {
 		return v
 	}
 	own := s.own(f)

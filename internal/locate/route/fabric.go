@@ -4,6 +4,7 @@
 package route
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -28,6 +29,7 @@ type Rack struct {
 	Ends     []EndID
 
 	distance []uint8 // to the nearest of Switches, by Fabric.index; nil until needed
+	groups   []int32 // likewise: see Fabric.group
 }
 
 // Fabric is a topology with what traces have shown of it. It is not safe for concurrent use.
@@ -38,13 +40,17 @@ type Fabric struct {
 	// Switches lists the devices that are not hosts.
 	Switches []topology.DeviceID
 
-	ends    map[netip.Addr]EndID
-	index   []int32   // by device: its place in Switches
-	weights []float32 // by link: its part of its ECMP group, where 1 is an even part
-	priors  map[[2]int32]*Way
-	cached  int // links in priors
-	replies replies
-	walker  walker
+	ends         map[netip.Addr]EndID
+	index        []int32   // by device: its place in Switches
+	weights      []float32 // by link: its part of its ECMP group, where 1 is an even part
+	priors       map[[2]int32]*Way
+	cached       int // links in priors
+	groups       [][]topology.LinkID
+	groupNumbers map[string]int32
+	endsOf       [][]EndID            // by device
+	soleLinks    [][2]topology.LinkID // by end: its link up and down, or -1 if it has several
+	replies      replies
+	walker       walker
 }
 
 // New returns a Fabric in which every ECMP group is taken to be even.
@@ -52,6 +58,7 @@ func New(t *topology.Topology) *Fabric {
 	f := &Fabric{
 		Topology: t, ends: map[netip.Addr]EndID{}, index: make([]int32, len(t.Devices)),
 		weights: slices.Repeat([]float32{1}, len(t.Links)), priors: map[[2]int32]*Way{},
+		groupNumbers: map[string]int32{}, endsOf: make([][]EndID, len(t.Devices)),
 	}
 	racks := map[string]int32{}
 	for id, d := range t.Devices {
@@ -86,8 +93,12 @@ func (f *Fabric) addEnd(e End, racks map[string]int32) {
 		rack = int32(len(f.Racks))
 		racks[key], f.Racks = rack, append(f.Racks, Rack{Switches: switches})
 	}
-	id := EndID(len(f.Ends))
-	e.Rack, f.ends[e.Addr] = rack, id
+	id, sole := EndID(len(f.Ends)), [2]topology.LinkID{-1, -1}
+	if len(e.Up) == 1 {
+		sole = [2]topology.LinkID{e.Up[0], f.Links[e.Up[0]].Reverse}
+	}
+	f.soleLinks = append(f.soleLinks, sole)
+	e.Rack, f.ends[e.Addr], f.endsOf[e.Host] = rack, id, append(f.endsOf[e.Host], id)
 	f.Ends, f.Racks[rack].Ends = append(f.Ends, e), append(f.Racks[rack].Ends, id)
 }
 
@@ -97,15 +108,8 @@ func (f *Fabric) End(a netip.Addr) (EndID, bool) {
 	return id, ok
 }
 
-// EndsOf returns a host's ends.
-func (f *Fabric) EndsOf(host topology.DeviceID) (ends []EndID) {
-	for _, a := range f.Devices[host].Addrs {
-		if id, ok := f.ends[a]; ok {
-			ends = append(ends, id)
-		}
-	}
-	return ends
-}
+// EndsOf returns a host's ends. Callers must not change them.
+func (f *Fabric) EndsOf(host topology.DeviceID) []EndID { return f.endsOf[host] }
 
 // Left returns how many links lie between a switch and a rack, or topology.Unreachable.
 func (f *Fabric) Left(d topology.DeviceID, rack int32) int {
@@ -121,16 +125,29 @@ func (f *Fabric) Left(d topology.DeviceID, rack int32) int {
 	return int(r.distance[f.index[d]])
 }
 
-// Next appends the links by which a switch may forward towards a rack.
-func (f *Fabric) Next(links []topology.LinkID, d topology.DeviceID, rack int32) []topology.LinkID {
-	left := f.Left(d, rack)
-	distance := f.Racks[rack].distance
-	for _, l := range f.Trunks(d) {
-		if int(distance[f.index[f.Links[l].To]]) == left-1 {
-			links = append(links, l)
-		}
+// Next returns the links by which a switch may forward towards a rack. Callers must not change them.
+func (f *Fabric) Next(d topology.DeviceID, rack int32) []topology.LinkID {
+	r := &f.Racks[rack]
+	if r.groups == nil {
+		r.groups = make([]int32, len(f.Switches))
 	}
-	return links
+	number := &r.groups[f.index[d]]
+	if *number == 0 {
+		*number = f.group(d, rack)
+	}
+	return f.groups[*number-1]
+}
+
+// group numbers, from 1, a switch's ECMP group towards a rack. Most racks get the same one.
+func (f *Fabric) group(d topology.DeviceID, rack int32) int32 {
+	left := f.Left(d, rack)
+	links := slices.DeleteFunc(slices.Clone(f.Trunks(d)), func(l topology.LinkID) bool { return f.Left(f.Links[l].To, rack) != left-1 })
+	key, _ := binary.Append(nil, binary.NativeEndian, links)
+	if f.groupNumbers[string(key)] == 0 {
+		f.groups = append(f.groups, slices.Clone(links))
+		f.groupNumbers[string(key)] = int32(len(f.groups))
+	}
+	return f.groupNumbers[string(key)]
 }
 
 // Entries appends those of a rack's switches that are nearest to another rack, and returns their distance too.

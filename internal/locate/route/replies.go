@@ -58,7 +58,7 @@ func (f *Fabric) Learn(t Trace, path *api.Path) {
 		if !ok || f.HostLink(out) {
 			continue
 		}
-		back := f.Next(f.walker.next[:0], d, t.Way.From)
+		back := f.Next(d, t.Way.From)
 		if !slices.ContainsFunc(back, func(l topology.LinkID) bool { return f.Links[l].To != f.Links[out].To }) {
 			continue
 		}

@@ -180,6 +180,11 @@ func (f *Fabric) Each(r Route, visit func(l topology.LinkID, p float32)) {
 
 // HostLinks calls visit for the links at the two ends of a route.
 func (f *Fabric) HostLinks(r Route, visit func(l topology.LinkID, p float32)) {
+	if up, down := f.soleLinks[r.Src][0], f.soleLinks[r.Dst][1]; up >= 0 && down >= 0 {
+		visit(up, 1)
+		visit(down, 1)
+		return
+	}
 	src, dst := &f.Ends[r.Src], &f.Ends[r.Dst]
 	for _, l := range src.Up {
 		if p := f.hostP(src, l, r.Way.First); p > 0 {

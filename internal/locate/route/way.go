@@ -74,7 +74,6 @@ type hop struct {
 type walker struct {
 	forward, backward []float64 // by device; zero between walks
 	reached           []topology.DeviceID
-	next              []topology.LinkID
 	edges             []edge
 }
 
@@ -136,12 +135,12 @@ func (f *Fabric) walk(from, to int32, hops []hop) *Way {
 
 func (f *Fabric) stepFrom(d topology.DeviceID, rack int32, into int, hops []hop) {
 	k := &f.walker
-	k.next = f.Next(k.next[:0], d, rack)
+	next := f.Next(d, rack)
 	sum := 0.0
-	for _, l := range k.next {
+	for _, l := range next {
 		sum += float64(max(f.weights[l], LeastWeight))
 	}
-	for _, l := range k.next {
+	for _, l := range next {
 		to := f.Links[l].To
 		p := f.fits(hops, into, to) * float64(max(f.weights[l], LeastWeight)) / sum
 		if p == 0 || into < len(hops) && hops[into].hasPort && hops[into].port != l && f.Links[hops[into].port].From == d {

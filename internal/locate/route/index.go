@@ -1,0 +1,136 @@
+package route
+
+import (
+	"math/bits"
+
+	"dropsight/internal/topology"
+)
+
+// fewLinks is the most that a way may have to be indexed link by link. One with more is indexed by its racks.
+const fewLinks = 24
+
+// An Index finds, among many routes, those that may cross a site.
+type Index struct {
+	fabric *Fabric
+	racks  [][2]int32 // by route: from and to
+
+	bySrc, byDst, byLink, byFrom, byTo lists
+	marks                              []uint64 // by route; zero between calls
+	from, to                           []bool   // by rack
+}
+
+// lists hold routes' numbers by some key, each list from the last to the first.
+type lists struct {
+	head  []int32 // by key: one more than the place of its last item
+	items []struct{ route, next int32 }
+}
+
+func newLists(keys, items int) lists {
+	return lists{make([]int32, keys), make([]struct{ route, next int32 }, 0, items)}
+}
+
+func (l *lists) add(key, route int32) {
+	l.items = append(l.items, struct{ route, next int32 }{route, l.head[key]})
+	l.head[key] = int32(len(l.items))
+}
+
+func (l *lists) each(key int32, visit func(route int32)) {
+	for i := l.head[key]; i != 0; i = l.items[i-1].next {
+		visit(l.items[i-1].route)
+	}
+}
+
+// NewIndex numbers n routes from 0.
+func (f *Fabric) NewIndex(n int, route func(i int) Route) *Index {
+	x := &Index{
+		fabric: f, racks: make([][2]int32, n), marks: make([]uint64, (n+63)/64),
+		bySrc: newLists(len(f.Ends), n), byDst: newLists(len(f.Ends), n), byLink: newLists(len(f.Links), 4*n),
+		byFrom: newLists(len(f.Racks), 0), byTo: newLists(len(f.Racks), 0),
+	}
+	for i := range int32(n) {
+		r := route(int(i))
+		x.bySrc.add(int32(r.Src), i)
+		x.byDst.add(int32(r.Dst), i)
+		if len(r.Way.Links) > fewLinks {
+			x.racks[i] = [2]int32{r.Way.From, r.Way.To}
+			x.byFrom.add(r.Way.From, i)
+			x.byTo.add(r.Way.To, i)
+			continue
+		}
+		for _, c := range r.Way.Links {
+			x.byLink.add(int32(c.Link), i)
+		}
+	}
+	return x
+}
+
+// Near appends, in order, the numbers of all the routes that may cross a site, and perhaps of some others.
+func (x *Index) Near(routes []int32, s Site) []int32 {
+	f := x.fabric
+	mark := func(route int32) { x.marks[route/64] |= 1 << (route % 64) }
+	for i := int32(0); s.Kind == Everywhere && i < int32(len(x.racks)); i++ {
+		mark(i)
+	}
+	var trunks []topology.LinkID
+	for _, l := range f.Members(s) {
+		for _, end := range f.EndsOf(f.Links[l].From) {
+			x.bySrc.each(int32(end), mark)
+		}
+		for _, end := range f.EndsOf(f.Links[l].To) {
+			x.byDst.each(int32(end), mark)
+		}
+		if !f.HostLink(l) {
+			x.byLink.each(int32(l), mark)
+			trunks = append(trunks, l)
+		}
+	}
+	if len(trunks) > 0 && len(x.byFrom.items) > 0 {
+		x.markWide(trunks, mark)
+	}
+	for word, marks := range x.marks {
+		for ; marks != 0; marks &= marks - 1 {
+			routes = append(routes, int32(64*word+bits.TrailingZeros64(marks)))
+		}
+	}
+	clear(x.marks)
+	return routes
+}
+
+func (x *Index) markWide(trunks []topology.LinkID, mark func(route int32)) {
+	x.from, x.to = x.fabric.Sides(x.from, x.to, trunks)
+	near, far, by, end := x.from, x.to, &x.byFrom, 1
+	if countTrue(far) < countTrue(near) {
+		near, far, by, end = far, near, &x.byTo, 0
+	}
+	for rack, is := range near {
+		if is {
+			by.each(int32(rack), func(route int32) {
+				if far[x.racks[route][end]] {
+					mark(route)
+				}
+			})
+		}
+	}
+}
+
+func countTrue(flags []bool) (n int) {
+	for _, is := range flags {
+		if is {
+			n++
+		}
+	}
+	return n
+}
+
+// Sides returns, by rack, whether any of some links between switches leads away from it, and whether any leads towards it.
+// Only traffic from one of the first to one of the second can cross them. It reuses from and to.
+func (f *Fabric) Sides(from, to []bool, trunks []topology.LinkID) (_, _ []bool) {
+	from, to = append(from[:0], make([]bool, len(f.Racks))...), append(to[:0], make([]bool, len(f.Racks))...)
+	for rack := range int32(len(f.Racks)) {
+		for _, l := range trunks {
+			step := f.Left(f.Links[l].To, rack) - f.Left(f.Links[l].From, rack)
+			from[rack], to[rack] = from[rack] || step > 0, to[rack] || step < 0
+		}
+	}
+	return from, to
+}
