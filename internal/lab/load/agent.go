@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,7 @@ type agent struct {
 	busy   bool
 	played *played.Agent
 	client *client.Client
+	waker  *client.Waker
 	epoch  atomic.Int64 // the fleet timeline, less the wall clock
 
 	beatNow, uploadNow chan struct{}
@@ -38,11 +40,13 @@ type agent struct {
 	made     uint64
 	outbox   []api.Report
 	births   []time.Duration // of those reports
+	results  []api.TaskResult
 
 	// These belong to beat.
 	interval time.Duration
 	beats    []time.Duration // how long each took
 	missed   int
+	tasks    []uint64      // that it has begun
 	waited   time.Duration // for its first orders
 
 	// These belong to upload. Report N is sent and acknowledged before any later one.
@@ -102,13 +106,14 @@ func (a *agent) beat(ctx context.Context, rng *rand.Rand) {
 func (a *agent) sendHeartbeat(ctx context.Context, rng *rand.Rand) (ready bool, err error) {
 	a.mu.Lock()
 	warnings, heard := a.warnings[:min(len(a.warnings), api.MaxWarnings)], a.warned
-	a.warnings = nil
+	results := a.results
+	a.warnings, a.results = nil, nil
 	a.mu.Unlock()
 	if a.harm == nil {
 		heard = a.now().Add(-played.Grace)
 	}
 	hb := a.played.Heartbeat(a.now(), heard, rng)
-	hb.Warnings = warnings
+	hb.Warnings, hb.Results = warnings, results
 	began := time.Now()
 	reply, timing, err := a.client.TimedHeartbeat(ctx, hb)
 	if err != nil {
@@ -121,7 +126,29 @@ func (a *agent) sendHeartbeat(ctx context.Context, rng *rand.Rand) (ready bool, 
 	if timing.Received-timing.Sent < 20*time.Millisecond || a.epoch.Load() == 0 {
 		a.epoch.Store(int64(reply.Now.Add(clock.Mono()-(timing.Sent+timing.Received)/2)) - time.Now().UnixMicro())
 	}
-	return a.played.Obey(reply), nil
+	a.waker.Replied(reply)
+	a.startTasks(reply.Tasks)
+	if ready = a.played.Obey(reply); ready && hb.Assignment != "" && hb.Assignment != a.played.Assignment().Version {
+		nudge(a.beatNow) // new orders are confirmed at once
+	}
+	return ready, nil
+}
+
+// startTasks answers each new task after as long as a real agent would take.
+func (a *agent) startTasks(tasks []api.Task) {
+	const ticks = 40 * time.Millisecond
+	for _, task := range tasks {
+		if slices.Contains(a.tasks, task.ID) {
+			continue
+		}
+		a.tasks = append(a.tasks, task.ID)
+		time.AfterFunc(task.For+ticks, func() {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			a.results = append(a.results, a.fabric.Perform(task))
+			nudge(a.beatNow)
+		})
+	}
 }
 
 // chatter makes reports of one random loss each, as a Poisson process.

@@ -121,7 +121,8 @@ func (r *run) drive(ctx context.Context, viewer *client.Client) ([]*agent, error
 			run: r, host: r.fabric.Hosts[r.First+i], id: rand.Uint64(), rate: r.rateOf(i), busy: i < r.Busy,
 			client: client.New(r.Collectors, r.Agent), beatNow: make(chan struct{}, 1), uploadNow: make(chan struct{}, 1),
 		}
-		a.played = r.fabric.NewAgent(a.host, a.id)
+		a.played, a.waker = r.fabric.NewAgent(a.host, a.id), a.client.NewWaker()
+		beating.Go(func() { a.waker.Run(ctx, func() { nudge(a.beatNow) }) })
 		agents[i] = a
 		connecting.Add(1)
 		beating.Go(func() {

@@ -44,7 +44,7 @@ type period struct {
 
 // NewAgent returns an agent that has yet to check in.
 func (f *Fabric) NewAgent(host topology.DeviceID, run uint64) *Agent {
-	return &Agent{fabric: f, host: host, heartbeat: api.Heartbeat{Run: run, Addresses: f.Probed(host)}}
+	return &Agent{fabric: f, host: host, heartbeat: api.Heartbeat{Run: run, Addresses: f.Probed(host), Version: "played"}}
 }
 
 // Obey takes the orders in a reply. It reports whether the agent now has all that it needs to probe.
@@ -57,6 +57,9 @@ func (a *Agent) Obey(reply *api.HeartbeatReply) bool {
 	}
 	if next := reply.Assignment; next != nil && next.Roster == a.heartbeat.Roster {
 		a.assign(*next, reply.Now)
+	}
+	if m := reply.Amendment; m != nil && m.Of == a.heartbeat.Assignment {
+		a.amend(m, reply.Now)
 	}
 	return a.periods != nil
 }

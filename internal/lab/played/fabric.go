@@ -16,6 +16,7 @@ type Fabric struct {
 	Hosts []topology.DeviceID // that can be probed
 
 	rosters sync.Map // racks by version, which all agents share
+	bursts  sync.Map // of link tests, by five-tuple
 }
 
 // Flow is a five-tuple and its route.
@@ -47,14 +48,19 @@ func (f *Fabric) Other(host topology.DeviceID, rng *rand.Rand) topology.DeviceID
 
 // Flow draws a five-tuple between two hosts. Its route depends on nothing else.
 func (f *Fabric) Flow(from, to topology.DeviceID, rng *rand.Rand) Flow {
-	w := Flow{From: from, To: to, Links: make([]topology.LinkID, 0, 8), Tuple: api.Tuple{
+	return f.route(Flow{From: from, To: to, Tuple: api.Tuple{
 		Src: f.Devices[from].Addrs[0], Dst: f.Devices[to].Addrs[0], Proto: "udp",
 		SrcPort: uint16(api.DefaultPort + 32 + rng.IntN(api.PortSpan-32)), DstPort: uint16(api.DefaultPort + rng.IntN(16)),
-	}}
+	}})
+}
+
+// route fills in a flow's links.
+func (f *Fabric) route(w Flow) Flow {
+	from, to := w.From, w.To
 	hash := rand.NewPCG(uint64(from)<<32|uint64(to), uint64(w.SrcPort)<<16|uint64(w.DstPort))
 	first, last := f.Devices[from].Out[0], f.Devices[to].In[0]
 	at, goal := f.Links[first].To, f.Links[last].From
-	w.Links = append(w.Links, first)
+	w.Links = append(make([]topology.LinkID, 0, 8), first)
 	for left := f.Distance(at, goal); left > 0 && left != topology.Unreachable; {
 		trunks := f.Trunks(at)
 		if l := trunks[hash.Uint64()%uint64(len(trunks))]; f.Distance(f.Links[l].To, goal) < left {
