@@ -22,6 +22,8 @@ var errNotOwn = errors.New("the five-tuple is not this host's")
 // testHost is an Engine as a linktest.Host.
 type testHost struct{ *Engine }
 
+func (h testHost) Now() api.Instant { return h.net.Now() }
+
 func (h testHost) SendTrain(t api.Tuple, test uint16, window uint32) (int, error) {
 	if h.address(t.Src) == nil || !h.ports.Has(t) {
 		return 0, errNotOwn

@@ -18,14 +18,15 @@ const (
 	traceRounds = 3
 	// tracesPerTick keeps a search for five-tuples from reaching the switches all at once.
 	tracesPerTick = 128
-	// catchUp is the most of a burst's time that one tick makes up for.
-	catchUp = 50 * time.Millisecond
+	// sendFor is the most of a tick that goes on sending. A slow host sends fewer probes, rather than stop reading.
+	sendFor = 6 * time.Millisecond
 	// checkWait is how long a task waits for a reading of the host's drop counters. Without one it does not vouch.
 	checkWait = 500 * time.Millisecond
 )
 
 // Host is what tasks need of the agent.
 type Host interface {
+	Now() api.Instant
 	// SendTrain returns how many probes it sent, which is none if the orders leave no room.
 	SendTrain(t api.Tuple, test uint16, window uint32) (int, error)
 	SendTrace(t api.Tuple, ttl uint8) error
@@ -47,11 +48,9 @@ type task struct {
 	api.Task
 	result api.TaskResult
 	began  api.Instant
-	ticked api.Instant
 
-	progress time.Duration // through For
-	refused  bool          // the host did not take a train
-	sent     api.Instant   // when the sending ended; 0 until then
+	refused bool        // the host did not take a train
+	sent    api.Instant // when the sending ended; 0 until then
 
 	traceOf map[api.Tuple]int
 	next    int // the trace to ask for next
@@ -63,7 +62,7 @@ type task struct {
 
 // Start begins a task with the next Step.
 func (t *Tester) Start(order api.Task, now api.Instant) {
-	k := &task{Task: order, began: now, ticked: now, traceOf: map[api.Tuple]int{}}
+	k := &task{Task: order, began: now, traceOf: map[api.Tuple]int{}}
 	k.result = api.TaskResult{ID: order.ID, Sent: make([]api.BurstCount, len(order.Send))}
 	for i, trace := range order.Traces {
 		k.traceOf[trace.Tuple] = i
@@ -76,8 +75,12 @@ func (t *Tester) Start(order api.Task, now api.Instant) {
 // Step does what is due.
 func (t *Tester) Step(h Host, now api.Instant) {
 	t.counts.expire(now)
+	if len(t.running) == 0 {
+		return
+	}
+	turn := sendFor / time.Duration(len(t.running))
 	t.running = slices.DeleteFunc(t.running, func(k *task) bool {
-		if !k.send(h, now) {
+		if !k.send(h, now, h.Now().Add(turn)) {
 			return false
 		}
 		checked := len(k.Send)+len(k.Count) == 0 || h.Checked(k.sent)
@@ -94,14 +97,12 @@ func (t *Tester) Step(h Host, now api.Instant) {
 }
 
 // send sends the trains that are due, one from each burst in turn. It reports whether the sending has ended.
-func (k *task) send(h Host, now api.Instant) bool {
+func (k *task) send(h Host, now, until api.Instant) bool {
 	if k.sent != 0 {
 		return true
 	}
-	k.progress += min(now.Sub(k.ticked), catchUp)
-	k.ticked = now
-	share := min(1, float64(k.progress+1)/float64(k.For+1))
-	for more := true; more; {
+	share := min(1, float64(now.Sub(k.began)+1)/float64(k.For+1))
+	for more := true; more && h.Now() < until; {
 		more = false
 		for i, burst := range k.Send {
 			if sent := &k.result.Sent[i]; float64(sent.Probes) < share*float64(burst.Probes) {

@@ -79,7 +79,7 @@ func explain(samples []sample, given, rivals []site) explanation {
 	for len(best.causes) < mostCauses {
 		next := best
 		for _, rival := range rivals {
-			if e := fit(samples, append(slices.Clip(best.causes), rival), -1); e.score > next.score {
+			if e := fit(samples, append(slices.Clip(best.causes), rival), -1); e.score > next.score+1e-6 {
 				next = e
 			}
 		}

@@ -148,14 +148,23 @@ type verdict struct {
 func (e *evidence) weigh(count func(*flow) int, background float64) (v verdict) {
 	samples := e.samples(count, background)
 	rivals := slices.DeleteFunc(harmedSites(samples), e.inseparable)
+	// Of sites that explain as much, the first is taken.
+	slices.SortStableFunc(rivals, func(a, b site) int { return e.suspicion(b) - e.suspicion(a) })
 	with, without := explain(samples, []site{linkSite(e.link)}, rivals), explain(samples, nil, rivals)
 	v.harmed, v.causes = with.score >= without.score+margin && with.rates[0] > background, without.causes
 	for i, cause := range without.causes {
-		if e.crossedBy(e.across, cause) && !e.confirmed(cause, without.rates[i], without.rates[len(without.causes)], count) {
+		if e.crossedBy(e.across, cause) && !e.Faulty[cause.link] && !e.confirmed(cause, without.rates[i], without.rates[len(without.causes)], count) {
 			v.doubt = e.describe(cause)
 		}
 	}
 	return v
+}
+
+func (e *evidence) suspicion(s site) int {
+	if e.Faulty[s.link] {
+		return 1
+	}
+	return 0
 }
 
 // confirmed reports whether the controls across a site were harmed too.

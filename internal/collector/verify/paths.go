@@ -92,13 +92,16 @@ func (t *test) tellingHop(r route.Route) uint16 {
 // hops returns those that a chosen flow asks. The first and the last switch are spared where the topology gives them,
 // since all of a host's five-tuples share their few answers.
 func (t *test) hops(f *flow) (mask uint16) {
+	if f.aim == nil {
+		return t.tellingHop(f.trace.Route)
+	}
 	choices := t.choices(f.trace.Route)
 	for place, n := range choices {
 		if n > 1 || t.hidden || place > 0 && place < len(choices)-1 {
 			mask |= 1 << place
 		}
 	}
-	if f.aim != nil && !t.forced(f.aim.link) {
+	if !t.forced(f.aim.link) {
 		mask |= 1 << min(t.place(f.trace.Route, f.aim.link), len(choices)-1)
 	}
 	return mask
@@ -132,7 +135,11 @@ func switchSite(d topology.DeviceID) site { return site{-1, d} }
 // sites returns the chance that a flow crosses each site, leaving out the unlikely.
 func (t *test) sites(f *flow) map[site]float64 {
 	const likely = 0.2
+	if f.sites != nil {
+		return f.sites
+	}
 	sites := map[site]float64{}
+	f.sites = sites
 	t.fabric.Each(f.trace.Route, func(l topology.LinkID, p float32) {
 		if to := t.Topology.Links[l].To; p >= likely {
 			if sites[linkSite(l)] = float64(p); !t.isHost(to) {

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -21,10 +22,10 @@ const (
 	// With fewer, five-tuples that are sprayed over several paths could seem to keep to one.
 	leastFlows   = 3
 	mostDark     = 4 // flows each way whose traces have yet to get as far as the link's end
-	mostControls = 20
+	mostControls = 32
 )
 
-// search chooses the flows, and traces those twice.
+// search chooses the flows, and traces those across the cable twice.
 func (t *test) search(ctx context.Context, harmed []api.Tuple) {
 	began := t.Now()
 	for round := 0; round < searchRounds && (round == 0 || t.Now()-began < searchFor); round++ {
@@ -44,11 +45,18 @@ func (t *test) search(ctx context.Context, harmed []api.Tuple) {
 		}
 		t.traceAll(ctx, t.flows[tried:], func(f *flow) uint16 { return t.tellingHop(f.trace.Route) }, api.Task{TraceWait: searchWait})
 	}
-	for _, d := range t.directions {
-		t.choose(d)
+	beside := slices.DeleteFunc(slices.Clone(t.flows), func(f *flow) bool { return !t.beside(f) || !t.usable(f) })
+	coverable := map[site]float64{}
+	for _, f := range beside {
+		f.aim = nil
+		maps.Copy(coverable, t.sites(f))
 	}
-	t.chooseControls()
-	t.traceAll(ctx, t.chosen(), t.hops, api.Task{TraceWait: confirmWait})
+	for _, d := range t.directions {
+		t.choose(d, coverable)
+	}
+	aimed := t.chosen()
+	t.chooseControls(aimed, beside)
+	t.traceAll(ctx, aimed, t.hops, api.Task{TraceWait: confirmWait})
 }
 
 // add starts a flow, unless its five-tuple has been tried or cannot be used.
@@ -116,6 +124,7 @@ func (t *test) traceAll(ctx context.Context, flows []*flow, ask func(*flow) uint
 			f.before = r.Paths[i]
 		}
 		f.trace, _ = t.fabric.Trace(f.tuple, &f.before)
+		f.sites = nil
 		t.noteSeen(f.trace)
 	})
 }
@@ -143,37 +152,42 @@ func (t *test) promising(d *direction) (flows []*flow) {
 	return flows
 }
 
-// choose takes flows across a link that share few other links, and a few whose traces got no answer, in case it is dead.
-func (t *test) choose(d *direction) {
+// choose takes flows across a link whose other sites differ, and can be covered by controls.
+// It adds a few whose traces got no answer, in case the link is dead.
+func (t *test) choose(d *direction, coverable map[site]float64) {
 	candidates, used := t.promising(d), map[site]float64{}
+	healthy := slices.DeleteFunc(slices.Clone(candidates), func(f *flow) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(t.sites(f))), func(s site) bool { return s.link != d.link && t.Faulty[s.link] })
+	})
+	if len(healthy) >= leastFlows {
+		candidates = healthy
+	}
 	perSender := max(2, (leastFlows+len(d.from))/max(len(d.from), 1))
-	t.takeBest(candidates, wantedFlows, perSender, func(f *flow, sites map[site]float64) (worth float64) {
-		for s := range sites {
-			if worth -= used[s]; s.link != d.link && t.Faulty[s.link] {
-				worth -= 1000
-			}
+	t.takeBest(candidates, wantedFlows, perSender, func(f *flow) (worth float64) {
+		const uncovered = 10
+		for s := range t.sites(f) {
+			worth -= used[s] + uncovered*(1-coverable[s])
 		}
 		return worth + 1e6*t.chance(f.trace.Route, d.link)
 	}, used)
 
 	dark := slices.DeleteFunc(slices.Clone(t.flows), func(f *flow) bool { return f.aim != d || f.answered() || !t.usable(f) })
-	t.takeBest(dark, mostDark, 2, func(*flow, map[site]float64) float64 { return 1 }, used)
+	t.takeBest(dark, mostDark, 2, func(*flow) float64 { return 1 }, used)
 }
 
 // chooseControls takes flows beside the cable that cross the same other links and switches as those across it.
-func (t *test) chooseControls() {
+func (t *test) chooseControls(aimed, beside []*flow) {
 	needed, covered := map[site]float64{}, map[site]float64{}
-	for _, f := range t.chosen() {
+	for _, f := range aimed {
 		for s, p := range t.sites(f) {
 			needed[s] += p
 		}
 	}
-	beside := slices.DeleteFunc(slices.Clone(t.flows), func(f *flow) bool { return !t.beside(f) || !t.usable(f) })
-	for _, f := range beside {
-		f.aim = nil
-	}
-	t.takeBest(beside, mostControls, 3, func(_ *flow, sites map[site]float64) (worth float64) {
-		for s, p := range sites {
+	t.takeBest(beside, mostControls, 5, func(f *flow) (worth float64) {
+		for s, p := range t.sites(f) {
+			if needed[s] == 0 {
+				continue
+			}
 			worth += p * math.Sqrt(needed[s]) / ((1 + covered[s]) * (1 + covered[s]))
 		}
 		return worth
@@ -186,18 +200,15 @@ func (t *test) beside(f *flow) bool {
 }
 
 // takeBest chooses up to n flows, one by one, as long as any is worth something. It adds their sites to crossed.
-func (t *test) takeBest(flows []*flow, n, perSender int, worth func(*flow, map[site]float64) float64, crossed map[site]float64) {
-	sites, sends := make([]map[site]float64, len(flows)), map[topology.DeviceID]int{}
-	for i, f := range flows {
-		sites[i] = t.sites(f)
-	}
+func (t *test) takeBest(flows []*flow, n, perSender int, worth func(*flow) float64, crossed map[site]float64) {
+	sends := map[topology.DeviceID]int{}
 	for range n {
 		best, most := -1, 0.0
 		for i, f := range flows {
 			if f.chosen || sends[t.sender(f)] == perSender {
 				continue
 			}
-			if w := worth(f, sites[i]); w > most {
+			if w := worth(f); w > most+1e-9 {
 				best, most = i, w
 			}
 		}
@@ -206,7 +217,7 @@ func (t *test) takeBest(flows []*flow, n, perSender int, worth func(*flow, map[s
 		}
 		flows[best].chosen = true
 		sends[t.sender(flows[best])]++
-		for s, p := range sites[best] {
+		for s, p := range t.sites(flows[best]) {
 			crossed[s] += p
 		}
 	}

@@ -87,7 +87,8 @@ type flow struct {
 	// aim is the direction that it may cross, or nil for a control, which passes beside the cable.
 	aim    *direction
 	before api.Path
-	trace  route.Trace // of before
+	trace  route.Trace      // of before
+	sites  map[site]float64 // of trace; nil until needed
 	chosen bool
 	// moved says that its traces disagree on whether, or how, it passes the cable's ends.
 	moved bool
