@@ -41,7 +41,9 @@ type process struct {
 	tracer    *trace.Tracer
 	replies   []wire.Reply
 	followUps *rate.Limiter
-	delays    *rate.Limiter
+	rests     map[way]rest
+	// These bound the hits for delay, the follow-ups that it invites as a receiver, and the losses that it follows up as a sender.
+	delays, invitations, losses *rate.Limiter
 	surveys
 	outages
 	uplink
@@ -62,7 +64,10 @@ func (f *Fleet) newAgent(id topology.DeviceID) *agent {
 }
 
 func (a *agent) newProcess() {
-	a.process = process{run: a.run + 1, tracer: trace.New(a.probe), delays: rate.NewLimiter(0.5, 4), uplink: newUplink()}
+	a.process = process{
+		run: a.run + 1, tracer: trace.New(a.probe), rests: map[way]rest{}, uplink: newUplink(),
+		delays: rate.NewLimiter(0.5, 4), invitations: rate.NewLimiter(6, 24), losses: rate.NewLimiter(50, 50),
+	}
 	a.silent = map[int]api.Instant{}
 }
 

@@ -21,6 +21,11 @@ func (a *agent) running() bool { return !a.down }
 
 func (a *agent) wasBlind(s span) bool { return slices.ContainsFunc(a.blind, s.overlaps) }
 
+// strained reports whether the host has lately been in trouble. It then sends no more than it must.
+func (a *agent) strained() bool {
+	return a.wasBlind(span{a.fleet.Now() - 2*time.Second, a.fleet.Now()})
+}
+
 // CutOff keeps a host's heartbeats and reports from the collector, from now until the given time.
 func (f *Fleet) CutOff(host topology.DeviceID, until time.Duration) {
 	a := f.agents[host]

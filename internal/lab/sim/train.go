@@ -50,9 +50,10 @@ type train struct {
 
 	retest       bool
 	path, before *api.Path
-	followUp     int  // probes
-	followUps    *int // granted on path so far, if the train is part of one
+	followUp     int    // probes
+	chain        *chain // if the train is part of a follow-up
 
+	asked, welcome bool // its sender has heard of the harm; both hosts would have a follow-up
 	told, reported bool // the collector has heard of it; it is in a report, or never will be
 }
 

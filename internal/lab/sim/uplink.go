@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	reportRate, reportBurst   = 4, 8
-	warningRate, warningBurst = 2, 4
-	detailedHits              = 64
-	ratesEvery                = 10 * time.Second
-	tallyLead                 = 10 * time.Second // of a report, before its evidence
+	reportRate, reportBurst         = 4, 8
+	backgroundRate, backgroundBurst = 1.5, 4 // for reports of nothing but a steady background of losses
+	warningRate, warningBurst       = 2, 4
+	detailedHits                    = 64
+	ratesEvery                      = 10 * time.Second
+	tallyLead                       = 10 * time.Second // of a report, before its evidence
 	// commitTime covers an agent's spool and a round of replication.
 	commitTime = 10 * time.Millisecond
 	heardPeers = 4
@@ -25,10 +26,11 @@ const (
 
 // uplink sends an agent's heartbeats and reports.
 type uplink struct {
-	unsent   api.Report
-	unsaved  []*train // the losses in unsent
-	reports  *rate.Limiter
-	flushing bool
+	unsent              api.Report
+	unsaved             []*train // the losses in unsent
+	reports, background *rate.Limiter
+	held                bool // unsent waits for background
+	flushing            bool
 
 	warnings   []api.Hit
 	warned     []*train // the same
@@ -38,7 +40,10 @@ type uplink struct {
 }
 
 func newUplink() uplink {
-	return uplink{reports: rate.NewLimiter(reportRate, reportBurst), warnLimit: rate.NewLimiter(warningRate, warningBurst)}
+	return uplink{
+		reports: rate.NewLimiter(reportRate, reportBurst), background: rate.NewLimiter(backgroundRate, backgroundBurst),
+		warnLimit: rate.NewLimiter(warningRate, warningBurst),
+	}
 }
 
 // heartbeat sends one, and schedules the next unless a warning comes first. Each pause is up to a tenth short.
@@ -106,6 +111,17 @@ func (a *agent) warn(t *train, hit api.Hit) {
 // flush reports the unsent evidence. A report waits in the spool while the agent is cut off, and outlives a kill.
 func (a *agent) flush() {
 	if a.flushing {
+		return
+	}
+	if now := a.fleet.now.Time(); evidence.Background(&a.unsent) && !a.background.AllowN(now, 1) {
+		if !a.held {
+			a.held = true
+			a.atTick(time.Duration((1-a.background.TokensAt(now))/backgroundRate*float64(time.Second)), func() {
+				if a.held = false; len(a.unsent.Hits) > 0 {
+					a.flush()
+				}
+			})
+		}
 		return
 	}
 	a.flushing = true

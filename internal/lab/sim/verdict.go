@@ -98,9 +98,15 @@ func (a *agent) answer(t *train, brief bool, done func()) {
 			a.surveyUrgently()
 		}
 	}
+	if !t.asked {
+		now := a.fleet.now.Time()
+		t.asked, t.welcome = true, urgency == wire.Faint && !queued && t.dst.invitations.AllowN(now, 1)
+		t.welcome = a.losses.AllowN(now, 1) && t.welcome && !a.strained()
+		a.countLoss(t)
+	}
 	traced := func(path *api.Path, whole bool) {
 		a.retraced(t.before, path)
-		if t.path = path; whole && urgency == wire.Faint && !queued && t.followUp == 0 {
+		if t.path = path; whole && t.welcome && t.followUp == 0 {
 			t.followUp = a.followUp(t)
 		}
 		done()
@@ -112,7 +118,7 @@ func (a *agent) answer(t *train, brief bool, done func()) {
 	if started != nil {
 		a.await(started, traced)
 	} else {
-		a.atTick(0, func() { traced(t.path, t.followUps != nil) })
+		a.atTick(0, func() { traced(t.path, t.chain != nil) })
 	}
 }
 
@@ -129,10 +135,8 @@ func (t *train) judge() {
 	}
 	hit := t.hit(api.Loss, t.lost)
 	if t.lost < t.count {
-		hit.Queue = &api.Queue{
-			Delay: t.queue + time.Duration(f.random.ExpFloat64()*float64(jitter)),
-			Usual: time.Duration(math.Round(math.Ln10 * float64(jitter))),
-		}
+		usual := time.Duration(math.Round(math.Ln10 * float64(jitter)))
+		hit.Queue = &api.Queue{Delay: t.queue + time.Duration(f.random.ExpFloat64()*float64(jitter)), Usual: usual, Quiet: usual}
 	}
 	wait := t.sent.Add(ledger.Grace).Sub(f.now)
 	if wait > 0 && 2*t.lost <= t.count {
