@@ -87,8 +87,7 @@ type Queue struct {
 	// Usual is the Delay that nine in ten of the receiver's recent clean trains of about this length stayed under.
 	Usual time.Duration `json:"usual" cbor:"2,keyasint"`
 	// Quiet is the lowest Usual of the last half hour or more. It shows a queue that holds up the clean trains too.
-	Quiet  time.Duration `json:"quiet,omitempty" cbor:"4,keyasint,omitempty"`
-	Marked bool          `json:"marked,omitempty" cbor:"3,keyasint,omitempty"` // with ECN's "congestion experienced"
+	Quiet time.Duration `json:"quiet,omitempty" cbor:"4,keyasint,omitempty"`
 }
 
 // Whole reports whether nothing of the hit's trains arrived.

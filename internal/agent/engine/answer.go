@@ -64,7 +64,9 @@ func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 	e.sender.Lost(&w, int(ask.Missing), e.now)
 	e.answers.waiting = append(e.answers.waiting, q)
 	if lost && ask.Urgency != wire.Faint && !w.Pinned() {
-		e.surveys.alarm.raised = e.surveys.alarm.raised || ask.Urgency == wire.Whole
+		if ask.Urgency == wire.Whole {
+			e.surveys.alarm.raised, e.retests.upset = true, e.now
+		}
 		if !ask.Queued {
 			e.retests.raise(w.Size(), int(w.DSCP()))
 		}
@@ -87,9 +89,7 @@ func (e *Engine) answer() {
 		path, known := w.Path, w.Path != nil
 		if q.trace != nil {
 			path, known = new(q.trace.Path()), q.trace.Whole()
-			if w.Before != nil {
-				e.retraced(w.Before, path)
-			}
+			e.retraced(w.Tuple, w.Before, path)
 		}
 		if known && answer.Vouch == wire.Left && q.followUp {
 			answer.FollowUp = uint32(e.sender.FollowUp(w, path, e.now))

@@ -280,3 +280,18 @@ func TestRetestsAreSpreadOverTicks(t *testing.T) {
 		t.Errorf("%d probes for a panel of %d", extra, len(nd.retests.panel))
 	}
 }
+
+func TestTracesFromAfterAnOutageAreSoonDropped(t *testing.T) {
+	n := newNet(15, 3)
+	reassign(func(a *api.Assignment) { a.SurveyRate = 1 }, n.nodes...)
+	n.cut(func(_, _ int, out *wire.Outgoing) bool { return out.Tuple.SrcPort%4 == 1 })
+	n.run(time.Second)
+	n.fate = nil
+	nd, ended := n.nodes[0], n.nodes[0].Now()
+	n.run(18 * time.Second)
+	nd.retests.raise(wire.MinSize, -1)
+	n.run(tick)
+	if panel := nd.retests.panel; len(panel) < 4 || slices.ContainsFunc(panel, func(p traced) bool { return p.path.At > ended && nd.Now().Sub(p.path.At) > 9*time.Second }) {
+		t.Errorf("at %v the panel is %+v", nd.Now(), panel)
+	}
+}

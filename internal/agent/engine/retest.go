@@ -15,6 +15,8 @@ const (
 	firstRetest, maxRetest = 250 * time.Millisecond, 4 * time.Second
 	// Where paths are never stable, each re-trace differs. The panel is refilled in a hurry only this often.
 	refillEvery = 30 * time.Second
+	// Routes that have just failed or moved often move back, and nothing is lost to show it. Traces of that time are kept briefly.
+	unsettledFor, unsettledLife = 20 * time.Second, 8 * time.Second
 )
 
 // retests send on five-tuples whose paths are known. When one is lost, its earlier trace
@@ -22,6 +24,7 @@ const (
 type retests struct {
 	panel      []traced // oldest first
 	nextRefill api.Instant
+	upset      api.Instant // the latest whole train lost, or change of routes
 	missed     api.Instant // the latest late ack that has been seen
 
 	alarm backoff
@@ -31,26 +34,34 @@ type retests struct {
 }
 
 type traced struct {
-	tuple api.Tuple
-	dscp  uint8
-	path  api.Path
+	tuple     api.Tuple
+	dscp      uint8
+	path      api.Path
+	unsettled bool
 }
 
 // surveyed puts a routine survey in the panel if every hop answered at once.
 func (e *Engine) surveyed(s *runningSurvey) {
 	r := &e.retests
-	if s.Before != nil {
-		e.retraced(s.Before, &s.Path)
-	}
+	e.retraced(s.Tuple, s.Before, &s.Path)
 	if s.trace.Whole() && !s.Path.Pieced {
 		r.panel = slices.DeleteFunc(r.panel, func(t traced) bool { return t.tuple == s.Tuple })
 		size := min(max(int(e.surveyRate()*panelSpan.Seconds()), leastPanel), mostPanel)
-		r.panel = append(r.panel[max(0, len(r.panel)+1-size):], traced{s.Tuple, s.dscp, s.Path})
+		r.panel = append(r.panel[max(0, len(r.panel)+1-size):], traced{s.Tuple, s.dscp, s.Path, e.now.Sub(r.upset) < unsettledFor})
 	}
 }
 
-// retraced compares two traces of a five-tuple. If they differ, routes have moved, and no earlier trace can be trusted.
-func (e *Engine) retraced(before, after *api.Path) {
+// retraced compares a trace with an earlier one of its five-tuple, or else with the panel's.
+// If they differ, routes have moved, and no earlier trace can be trusted.
+func (e *Engine) retraced(t api.Tuple, before, after *api.Path) {
+	r := &e.retests
+	if before == nil {
+		i := slices.IndexFunc(r.panel, func(old traced) bool { return old.tuple == t })
+		if i < 0 {
+			return
+		}
+		before = &r.panel[i].path
+	}
 	moved := len(before.Hops) != len(after.Hops)
 	for i := 0; i < len(after.Hops) && !moved; i++ {
 		moved = before.Hops[i].IsValid() && after.Hops[i].IsValid() && before.Hops[i] != after.Hops[i]
@@ -58,8 +69,7 @@ func (e *Engine) retraced(before, after *api.Path) {
 	if !moved {
 		return
 	}
-	r := &e.retests
-	r.panel = slices.DeleteFunc(r.panel, func(t traced) bool { return t.path.At < after.At })
+	r.upset, r.panel = e.now, slices.DeleteFunc(r.panel, func(t traced) bool { return t.path.At < after.At })
 	if e.now >= r.nextRefill {
 		e.surveys.round, r.nextRefill = e.plan.Survey, e.now.Add(refillEvery)
 	}
@@ -77,6 +87,7 @@ func (e *Engine) retest() {
 	if e.strained() || !r.alarm.due(firstRetest, maxRetest, e.now) {
 		return
 	}
+	r.panel = slices.DeleteFunc(r.panel, func(t traced) bool { return t.unsettled && e.now.Sub(t.path.At) > unsettledLife })
 	for _, t := range r.panel {
 		if r.dscp >= 0 {
 			t.dscp = uint8(r.dscp)
