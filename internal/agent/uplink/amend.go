@@ -29,6 +29,13 @@ func (h *heart) stopIfDismissed(refusal error) {
 	}
 	stop := api.Amendment{Of: orders.Assignment.Version, Version: dismissed, Paused: true}
 	h.latest = Orders{orders.Name, orders.Roster, amended(orders.Assignment, &stop)}
-	h.orders.Store(new(h.latest))
-	h.stateChanged.raise()
+	h.publish(new(h.latest))
+}
+
+// publish hands new orders to the probe loop. A pause, or its end, goes to the disk at once.
+func (h *heart) publish(next *Orders) {
+	if old := h.orders.Swap(next); old != nil && old.Assignment.Paused != next.Assignment.Paused {
+		h.stateChanged.raise()
+		h.pauseChanged.raise()
+	}
 }

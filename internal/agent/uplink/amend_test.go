@@ -41,7 +41,10 @@ func TestAHostOutsideTheTopologyStaysPausedAcrossARestart(t *testing.T) {
 	dir := t.TempDir()
 	u, stop := c.start(dir)
 	known := reply.Swap(nil)
-	c.await("the pause", func() bool { return u.Orders().Assignment.Paused })
+	c.await("the pause on the disk", func() bool {
+		var s snapshot
+		return u.spool.LoadState(&s) && s.Orders.Assignment.Paused
+	})
 	stop()
 	next, _ := c.start(dir)
 	if !next.Orders().Assignment.Paused || next.former != u.runID {

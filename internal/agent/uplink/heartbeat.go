@@ -147,7 +147,7 @@ func (h *heart) obey(reply *api.HeartbeatReply) {
 		h.latest = *current
 		return
 	}
-	h.orders.Store(&next)
+	h.publish(&next)
 	slog.Info("new orders", "name", next.Name, "assignment", next.Assignment.Version)
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// After the first, saves come at least half of this apart, at moments that differ across the fleet.
+	// After the first, saves come at least half of this apart, at moments that differ across the fleet. A pause cannot wait.
 	saveSpacing = 10 * time.Second
 	// The state is saved again once its timeline is this far off, after a restart or after a reboot.
 	savedMonoError = 5 * time.Millisecond
@@ -67,7 +67,7 @@ func (u *Uplink) keepState(ctx context.Context) {
 		if failing.note(err); err != nil {
 			u.stateChanged.raise()
 		}
-		clock.Sleep(ctx, saveSpacing/2+rand.N(saveSpacing/2))
+		u.pauseChanged.wait(ctx, saveSpacing/2+rand.N(saveSpacing/2))
 	}
 	if u.Orders() != nil {
 		failing.note(u.spool.SaveState(u.snapshot()))

@@ -44,7 +44,7 @@ type Uplink struct {
 	anchor atomic.Pointer[anchor]
 	due    atomic.Int64 // on clock.Mono: when the probe loop is to call Beat
 
-	submitted, spooled, beatNow, stateChanged signal
+	submitted, spooled, beatNow, stateChanged, pauseChanged signal
 
 	mu                sync.Mutex
 	queue             []api.Report
@@ -61,7 +61,7 @@ func Open(dir string, c *client.Client) (*Uplink, error) {
 	}
 	u := &Uplink{
 		client: c, waker: c.NewWaker(), spool: s, runID: s.Run(), boot: clock.Boot(),
-		submitted: newSignal(), spooled: newSignal(), beatNow: newSignal(), stateChanged: newSignal(),
+		submitted: newSignal(), spooled: newSignal(), beatNow: newSignal(), stateChanged: newSignal(), pauseChanged: newSignal(),
 	}
 	u.anchor.Store(new(anchor))
 	u.restore()

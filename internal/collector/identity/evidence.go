@@ -109,5 +109,6 @@ func Confine(hb *api.Heartbeat, t *topology.Topology, host topology.DeviceID) {
 	}
 	hb.Warnings = slices.DeleteFunc(hb.Warnings, func(h api.Hit) bool { return foreign(h.Tuple.Dst) })
 	hb.Surveys = slices.DeleteFunc(hb.Surveys, func(s api.Survey) bool { return foreign(s.Tuple.Src) })
+	hb.Unheard = slices.DeleteFunc(hb.Unheard, func(u api.Unheard) bool { return foreign(u.Dst) })
 	hb.Tallies = slices.DeleteFunc(hb.Tallies, func(tally api.Tally) bool { return foreign(tally.Addr) })
 }
