@@ -157,6 +157,8 @@ func (e *evidence) weigh(count func(*flow) int, background float64) (v verdict) 
 			v.doubt = e.describe(cause)
 		}
 	}
+	// An open finding is evidence too. It decides between the link and a rival that nothing speaks for.
+	v.harmed = v.harmed || v.doubt != "" && e.Faulty[e.link] && with.score > without.score-margin && with.rates[0] > background
 	return v
 }
 

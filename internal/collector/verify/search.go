@@ -29,7 +29,7 @@ const (
 func (t *test) search(ctx context.Context, harmed []api.Tuple) {
 	began := t.Now()
 	for round := 0; round < searchRounds && (round == 0 || t.Now()-began < searchFor); round++ {
-		tried := len(t.flows)
+		tried, lacksControls := len(t.flows), t.lacksControls()
 		for _, d := range t.directions {
 			if round == 0 {
 				t.tryAgain(d, harmed)
@@ -39,24 +39,49 @@ func (t *test) search(ctx context.Context, harmed []api.Tuple) {
 			}
 		}
 		for _, d := range t.directions {
-			if round == 0 {
+			if round == 0 || lacksControls {
 				t.try(nil, d.from, d.from)
 			}
 		}
 		t.traceAll(ctx, t.flows[tried:], func(f *flow) uint16 { return t.tellingHop(f.trace.Route) }, api.Task{TraceWait: searchWait})
 	}
-	beside := slices.DeleteFunc(slices.Clone(t.flows), func(f *flow) bool { return !t.beside(f) || !t.usable(f) })
-	coverable := map[site]float64{}
-	for _, f := range beside {
-		f.aim = nil
-		maps.Copy(coverable, t.sites(f))
-	}
+	beside, coverable := t.controls()
 	for _, d := range t.directions {
 		t.choose(d, coverable)
 	}
 	aimed := t.chosen()
 	t.chooseControls(aimed, beside)
 	t.traceAll(ctx, aimed, t.hops, api.Task{TraceWait: confirmWait})
+}
+
+// controls returns the flows that are known to keep off the cable, and the sites that they cross.
+func (t *test) controls() (beside []*flow, sites map[site]float64) {
+	sites = map[site]float64{}
+	for _, f := range t.flows {
+		if t.beside(f) && t.usable(f) {
+			f.aim, beside = nil, append(beside, f)
+			for s, p := range t.sites(f) {
+				sites[s] = max(sites[s], p)
+			}
+		}
+	}
+	return beside, sites
+}
+
+// lacksControls reports whether several flows across the cable share another site that no control crosses.
+func (t *test) lacksControls() bool {
+	_, covered := t.controls()
+	for _, d := range t.directions {
+		shared := map[site]int{}
+		for _, f := range t.promising(d) {
+			for s := range t.sites(f) {
+				if shared[s]++; shared[s] > 1 && s.link != d.link && covered[s] < sure {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // add starts a flow, unless its five-tuple has been tried or cannot be used.

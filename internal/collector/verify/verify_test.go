@@ -244,6 +244,7 @@ var (
 		{"0.03% back", false, func(f *fabric, l topology.LinkID) { f.loss[f.Links[l].Reverse] = 3e-4 }, harmed},
 		{"0.03% in background 1e-4", false, func(f *fabric, l topology.LinkID) { f.loss[l], f.background = 3e-4, 2e-5 }, harmed},
 		{"0.03%, and as much next to it", false, func(f *fabric, l topology.LinkID) { f.loss[l], f.loss[f.neighbour(l)] = 3e-4, 3e-4 }, harmed},
+		{"0.03%, with slow hosts", false, func(f *fabric, l topology.LinkID) { f.loss[l], f.spare = 3e-4, 40_000 }, harmed},
 		{"30%", false, func(f *fabric, l topology.LinkID) { f.loss[l] = 0.3 }, harmed},
 		{"dead", false, func(f *fabric, l topology.LinkID) { f.loss[l] = 1 }, harmed},
 		{"flips 2e-5", false, func(f *fabric, l topology.LinkID) { f.flip[l] = 2e-5 }, harmed},
@@ -326,9 +327,9 @@ func TestACableThatTracesCannotTellFromItsParallelIsNotClean(t *testing.T) {
 
 // BenchmarkOutcomes prints how often each situation gets its right outcome.
 func BenchmarkOutcomes(b *testing.B) {
-	for name, s := range map[string]shape{"8 hosts": {2, 2, 2, 2, 2, 1}, "36 hosts": usual, "3840 hosts": {3, 32, 40, 16, 16, 1}} {
+	for name, s := range map[string]shape{"8 hosts": {2, 2, 2, 2, 2, 1}, "18 hosts": {3, 2, 3, 3, 2, 1}, "3840 hosts": {3, 32, 40, 16, 16, 1}} {
 		b.Run(name, func(b *testing.B) {
-			tryAll(b, s, 10, func(situation string, right, of int) { fmt.Printf("%s: %s: %d of %d\n", name, situation, right, of) })
+			tryAll(b, s, 2000/(s.pods*s.racks*s.hosts+30)+5, func(situation string, right, of int) { fmt.Printf("%s: %s: %d of %d\n", name, situation, right, of) })
 		})
 	}
 }
