@@ -83,7 +83,7 @@ func (t *test) judge(d *direction) api.LinkTest {
 	case !cleared:
 		return conclude(api.Untested, "%s, but other five-tuples vanish after %s, on this link or another", counts(result), t.name(ends.From))
 	case len(e.across) < leastFlows && !t.forced(d.link):
-		return conclude(api.Untested, "%s, but on only %d five-tuples; try again", counts(result), len(e.across))
+		return conclude(api.Untested, "%s, but on too few five-tuples; try again", counts(result))
 	case result.LossRateHigh > cleanBelow:
 		return conclude(api.Untested, "%s, which shows only that it loses under %s", counts(result), rate(result.LossRateHigh))
 	}
