@@ -36,6 +36,8 @@ type TaskResult struct {
 	Sent    []BurstCount `json:"sent,omitempty"`
 	Paths   []Path       `json:"paths,omitempty"` // without At
 	Counted []BurstCount `json:"counted,omitempty"`
+	// Merged is how many probes the host lately read at a time. Without offloads it is 1, and probes cost far more.
+	Merged float32 `json:"merged,omitempty"`
 	// Vouched says that the host dropped none of what it sent or counted.
 	Vouched bool `json:"vouched,omitempty"`
 }

@@ -128,6 +128,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 	switch h.Kind {
 	case wire.KindProbe, wire.KindCloser:
 		e.ledger.Probes(a, e.arrived)
+		e.tester.Read(a.N)
 		if h.Kind == wire.KindCloser || h.Closing && !self.acked(acked{peer, h.Incarnation, h.Window}) {
 			e.message(self.addr, peer, h.Ack(e.net.Now().Sub(e.arrived)), nil)
 		}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -65,4 +66,18 @@ func TestALinkTestKeepsToTheLimitAndToWhatHostsCanVouchFor(t *testing.T) {
 	if mbit := float64(n.nodes[0].bytes) * 8e-6 / 1.3; mbit > 10 || sent.Sent[0].Probes == 0 || sent.Vouched || counted.Vouched {
 		t.Errorf("%.1f Mbit/s gave %+v and %+v", mbit, sent, counted)
 	}
+}
+
+func TestPeersLeaveAPausedHostAloneAtOnce(t *testing.T) {
+	n := newNet(1, 5)
+	paused := n.nodes[0]
+	reassign(func(a *api.Assignment) { a.Paused = true }, paused)
+	reassign(func(a *api.Assignment) { a.Absent = []netip.Addr{paused.addr} }, n.nodes[1:]...)
+	n.fate = func(from, to int, _ *wire.Outgoing, _ []byte) []time.Duration {
+		if from == paused.index || to == paused.index {
+			t.Fatalf("node %d sent to node %d", from, to)
+		}
+		return onTime
+	}
+	n.run(10 * time.Second)
 }

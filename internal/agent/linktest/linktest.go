@@ -42,6 +42,7 @@ type Tester struct {
 	running []*task
 	results []api.TaskResult
 	counts  counts
+	merged  float32
 }
 
 type task struct {
@@ -91,6 +92,7 @@ func (t *Tester) Step(h Host, now api.Instant) {
 			k.result.Counted = append(k.result.Counted, t.counts.take(streamKey{tuple, k.Test}))
 		}
 		k.result.Vouched = checked && (len(k.Send) == 0 || !k.refused && h.SentAll(k.began)) && (len(k.Count) == 0 || h.HeardAll(k.began.Add(-k.Back)))
+		k.result.Merged = t.merged
 		t.results = append(t.results, k.result)
 		return true
 	})
@@ -159,6 +161,12 @@ func (t *Tester) Reply(r wire.Reply) {
 
 // Arrival counts probes of a test. That needs no task, so the sender never has to wait for the receiver.
 func (t *Tester) Arrival(a *wire.Arrival, now api.Instant) { t.counts.add(a, now) }
+
+// Read takes note of how many of the rotation's probes came at once.
+func (t *Tester) Read(probes int) {
+	const weight = 1.0 / 256
+	t.merged += weight * (float32(probes) - t.merged)
+}
 
 // Results returns those of the tasks that have ended since the last call.
 func (t *Tester) Results() (results []api.TaskResult) {

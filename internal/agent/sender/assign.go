@@ -2,6 +2,7 @@ package sender
 
 import (
 	"net/netip"
+	"slices"
 
 	"dropsight/internal/agent/tally"
 	"dropsight/internal/agent/trace"
@@ -78,10 +79,10 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 		s.slowDown(most / bytes)
 	}
 	s.followUps.budget.rate, s.followUps.budget.burst = followUpShare*s.rate, followUpBurst.Seconds()*s.rate
-	if a.Paused {
-		s.visits, s.bursts.running = nil, nil
-	}
-	s.acks.forget(func(st *stream) bool { return a.Paused || absent[st.dst] })
+	gone := func(st *stream) bool { return a.Paused || absent[st.dst] }
+	toGone := func(v visit) bool { return gone(v.stream) }
+	s.visits, s.bursts.running = slices.DeleteFunc(s.visits, toGone), slices.DeleteFunc(s.bursts.running, toGone)
+	s.acks.forget(gone)
 }
 
 func (s *Sender) slowDown(factor float64) {

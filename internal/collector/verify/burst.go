@@ -79,7 +79,8 @@ func (t *test) share(flows []*flow) (probes map[*flow]float64, length time.Durat
 		receives[t.receiver(f)] += probes[f]
 	}
 	needs := func(f *flow) float64 { // seconds
-		return max(sends[t.sender(f)]/min(t.Spare[t.sender(f)], mostPerHost), receives[t.receiver(f)]/mostPerHost)
+		reads := mostReads * max(1, float64(t.merged[t.receiver(f)]))
+		return max(sends[t.sender(f)]/min(t.Spare[t.sender(f)], mostPerHost), receives[t.receiver(f)]/min(reads, mostPerHost))
 	}
 	seconds := leastBurst.Seconds()
 	for _, f := range flows {

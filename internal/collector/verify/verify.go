@@ -25,6 +25,8 @@ const (
 	leastBurst, mostBurst = time.Second, 3 * time.Second
 	// mostPerHost is the most probes/s that a host sends, and the most that it receives.
 	mostPerHost = 400_000
+	// mostReads is the most packets/s that a host receives. With offloads, a packet holds many probes.
+	mostReads = 80_000
 	// linger is how late a probe may come, after the last was sent, and not count as lost.
 	linger = 250 * time.Millisecond
 
@@ -70,9 +72,10 @@ type test struct {
 	directions [2]*direction
 	flows      []*flow // all that were tried
 	tried      map[api.Tuple]bool
-	seen       map[topology.LinkID]bool   // traces have crossed these
-	absent     map[topology.DeviceID]bool // these have missed a task
-	widths     map[*route.Way][]int       // see choices
+	seen       map[topology.LinkID]bool      // traces have crossed these
+	absent     map[topology.DeviceID]bool    // these have missed a task
+	merged     map[topology.DeviceID]float32 // see api.TaskResult
+	widths     map[*route.Way][]int          // see choices
 }
 
 // direction is one of the cable's two links.
@@ -106,7 +109,8 @@ func (f *flow) lost() int { return max(0, f.sent.Probes-f.caught.Probes) }
 func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api.Tuple, random *rand.Rand) api.Verification {
 	t := &test{
 		Fleet: fleet, fabric: route.New(fleet.Topology), random: random, number: uint16(random.Uint32()),
-		tried: map[api.Tuple]bool{}, seen: map[topology.LinkID]bool{}, absent: map[topology.DeviceID]bool{}, widths: map[*route.Way][]int{},
+		tried: map[api.Tuple]bool{}, seen: map[topology.LinkID]bool{}, absent: map[topology.DeviceID]bool{},
+		merged: map[topology.DeviceID]float32{}, widths: map[*route.Way][]int{},
 	}
 	for _, s := range fleet.Surveys {
 		if trace, ok := t.fabric.Trace(s.Tuple, &s.Path); ok && trace.Conflict == nil {
@@ -153,7 +157,7 @@ func (t *test) run(ctx context.Context, s *step, due time.Duration, each func(f 
 	results := t.Agents.Run(ctx, s.tasks, due)
 	for host, flows := range s.flows {
 		r, answered := results[t.name(host)]
-		t.absent[host] = t.absent[host] || !answered
+		t.absent[host], t.merged[host] = t.absent[host] || !answered, r.Merged
 		for i := 0; answered && i < len(flows); i++ {
 			each(flows[i], &r, i)
 		}

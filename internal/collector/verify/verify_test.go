@@ -182,7 +182,7 @@ func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Durat
 		if task == nil {
 			continue
 		}
-		r, probes := api.TaskResult{Vouched: len(task.Count) == 0 || topology.DeviceID(id) != f.overloaded}, 0
+		r, probes := api.TaskResult{Merged: 32, Vouched: len(task.Count) == 0 || topology.DeviceID(id) != f.overloaded}, 0
 		for _, b := range task.Send {
 			if f.onBurst != nil {
 				f.onBurst()

@@ -19,7 +19,7 @@ func (a *Agent) amend(m *api.Amendment, now api.Instant) {
 // Perform returns the result of a task on a fabric that loses nothing. Only this process's probes arrive.
 func (f *Fabric) Perform(task api.Task) api.TaskResult {
 	const train = 64
-	result := api.TaskResult{ID: task.ID, Vouched: true}
+	result := api.TaskResult{ID: task.ID, Vouched: true, Merged: train}
 	for _, burst := range task.Send {
 		sent := api.BurstCount{Probes: burst.Probes, Trains: burst.Probes / train}
 		result.Sent = append(result.Sent, sent)
