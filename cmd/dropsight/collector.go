@@ -16,6 +16,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector"
+	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/creds"
 	"dropsight/internal/plan"
@@ -93,7 +94,7 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 		Record:    cmd.String("record"),
 		TrustDisk: cmd.Bool("trust-disk"),
 		Log:       slog.Default(),
-		Options: collector.Options{
+		Options: fleet.Options{
 			Profile: cmd.String("profile"), MTU: cmd.Int("mtu"), Classes: cmd.IntSlice("classes"),
 			Port: cmd.Uint16("probe-port"), Tick: cmd.Duration("tick"), Train: cmd.Int("train"), MaxMbit: cmd.Float("max-mbit"),
 		},

@@ -7,6 +7,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/alert"
+	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/creds"
 )
@@ -19,14 +20,14 @@ func (c *Collector) addAlerts(alerts *alert.Alerter) {
 	c.Handle("GET "+alert.PathConfig, creds.Collector, alerts)
 	c.tasks = append(c.tasks, func(ctx context.Context) { alerts.FollowPeers(ctx, peers, c.node.Transport()) })
 	c.OnLead(func(ctx context.Context, l *Leader) { alerts.Run(ctx, alertStore{l}) })
-	c.alertNotices = alerts.Notices
+	c.fleet.Notices = alerts.Notices
 }
 
 // alertStore is a Leader as an alert.Store.
 type alertStore struct{ *Leader }
 
 func (s alertStore) Changes(ctx context.Context, after uint64) ([]api.Finding, error) {
-	return s.Findings(ctx, store.FindingQuery{After: after, Limit: defaultPage})
+	return s.Findings(ctx, store.FindingQuery{After: after, Limit: records.DefaultPage})
 }
 
 func (s alertStore) Open(ctx context.Context) ([]api.Finding, uint64, error) {

@@ -14,6 +14,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/creds"
 )
@@ -162,11 +163,11 @@ func TestListsSayWhereTheyGoOnAndWaitForChanges(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, twoHosts)
 	n, l := c.leader()
-	findings := make([]api.Finding, defaultPage+5)
+	findings := make([]api.Finding, records.DefaultPage+5)
 	for i := range findings {
 		findings[i] = api.Finding{ID: fmt.Sprint("f", i), State: api.Closed, Kind: api.Host}
 	}
-	c.must(l.change(store.Change{Findings: findings}))
+	c.must(l.Change(store.Change{Findings: findings}))
 	var listed []api.Finding
 	for path := api.PathFindings; path != ""; {
 		_, header, body := c.request(creds.Viewer, n, http.MethodGet, path, nil)

@@ -14,6 +14,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/collector/replica"
 	"dropsight/internal/creds"
 	"dropsight/internal/topology"
 )
@@ -146,15 +147,21 @@ func (c *cluster) leader() (n *testNode, l *Leader) {
 			if n, l = candidate, nil; n.running != nil {
 				l = n.running.Leader()
 			}
-			return l != nil && l.orders.Load() != nil
+			return l != nil && l.manager.Scope() != nil
 		})
 	})
 	return n, l
 }
 
 // failOver restarts the leader, so that another node takes over.
+// It waits for all nodes to be well first: one that has just started needs to hear from both others.
 func (c *cluster) failOver() {
-	old, _ := c.leader()
+	var old *testNode
+	c.eventually("all nodes are well", func() bool {
+		var l *Leader
+		old, l = c.leader()
+		return !slices.ContainsFunc(l.Raft.Members(), func(m replica.Member) bool { return !m.Leader && !m.Current })
+	})
 	c.stop(old)
 	c.leader()
 	c.start(old)

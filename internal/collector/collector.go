@@ -17,13 +17,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/ingest"
 	"dropsight/internal/collector/peer"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/timeline"
-	"dropsight/internal/collector/wake"
 	"dropsight/internal/creds"
 	"dropsight/internal/topology"
 )
@@ -37,10 +37,10 @@ type Config struct {
 	TrustDisk   bool // see replica.Config
 	Log         *slog.Logger
 
-	// The node offers these to the group when it starts: see offer.
+	// The node offers these to the group when it starts: see fleet.Offer.
 	Topology       *topology.Topology // nil to take the agents as they come
 	TopologyEdited time.Time          // when its file last changed; zero for just now
-	Options        Options
+	Options        fleet.Options
 
 	// ProbeNet chooses among an agent's addresses when there is no topology.
 	ProbeNet  netip.Prefix
@@ -67,7 +67,7 @@ type Collector struct {
 	timeline *timeline.Timeline
 	keeper   *timeline.Keeper
 	peers    peer.Client
-	offer    offer
+	fleet    fleet.Node
 	mux      *http.ServeMux
 	gate     *ingest.Gate
 	conns    *httpapi.Conns
@@ -76,13 +76,8 @@ type Collector struct {
 	duties   []func(context.Context, *Leader)
 	tasks    []func(context.Context) // run for as long as the node does
 
-	alertNotices func() []string // nil without OnCall
-
 	uploads    *ingest.Batcher[store.Records]
-	heartbeats *ingest.Batcher[*beat]
-
-	wakes       wake.Hub
-	directories directoryCache
+	heartbeats *ingest.Batcher[*fleet.Beat]
 
 	leader  atomic.Pointer[Leader]
 	leaders signal // fires when leader is set
@@ -93,7 +88,7 @@ type Collector struct {
 func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 	defer listener.Close()
 	c := &Collector{cfg: cfg, mux: http.NewServeMux(), gate: ingest.NewGate(), conns: httpapi.NewConns(), replies: httpapi.NewReplies()}
-	if c.offer, err = newOffer(cfg); err != nil {
+	if c.fleet.Offer, err = fleet.NewOffer(cfg.Address, cfg.Topology, cfg.Options); err != nil {
 		return err
 	}
 	c.node, err = replica.Open(replica.Config{
@@ -106,6 +101,7 @@ func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 	c.timeline = timeline.Open(filepath.Join(cfg.Dir, "timeline.db"))
 	c.keeper = &timeline.Keeper{Timeline: c.timeline, Node: c.node, Address: cfg.Address, Log: cfg.Log, Leading: func() bool { return c.Leader() != nil }}
 	c.peers = peer.Client{Node: c.node, Address: cfg.Address, Log: cfg.Log}
+	c.fleet.Peers, c.fleet.Conns, c.fleet.ProbeNet = c.peers, c.conns, cfg.ProbeNet
 	c.routes()
 	if cfg.Extend != nil {
 		cfg.Extend(c)
@@ -115,7 +111,7 @@ func Run(ctx context.Context, cfg Config, listener net.Listener) (err error) {
 	server := c.newServer()
 	group, ctx := errgroup.WithContext(ctx)
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
-	c.uploads, c.heartbeats = ingest.NewBatcher[store.Records](life), ingest.NewBatcher[*beat](life)
+	c.uploads, c.heartbeats = ingest.NewBatcher[store.Records](life), ingest.NewBatcher[*fleet.Beat](life)
 	group.Go(func() error {
 		defer stop(server)
 		defer end()
@@ -145,7 +141,7 @@ func Restore(dir string, backup io.Reader) error {
 
 // Leader returns nil unless this node leads.
 func (c *Collector) Leader() *Leader {
-	if l := c.leader.Load(); l != nil && l.ctx.Err() == nil {
+	if l := c.leader.Load(); l != nil && l.Ctx.Err() == nil {
 		return l
 	}
 	return nil

@@ -47,7 +47,7 @@ func (e *exporter) fleet(ctx context.Context, l *Leader, s *metrics.Scrape) erro
 	if err != nil {
 		return err
 	}
-	fabric, err := l.Fabric(ctx)
+	fabric, err := l.manager.Fabric(ctx)
 	if err != nil {
 		return err
 	}
@@ -57,9 +57,9 @@ func (e *exporter) fleet(ctx context.Context, l *Leader, s *metrics.Scrape) erro
 	}
 	s.Overview(overview)
 	s.Fabric(fabric)
-	s.Latency(l.RackLatency())
-	found := l.analysis.latest()
-	s.Analysis(found.failures, found.behind)
+	s.Latency(l.manager.RackLatency())
+	found := l.analysis.Latest()
+	s.Analysis(found.Failures, found.Behind)
 	s.Agents(&e.probes, status.Agents)
 	stored := s.Gauge("dropsight_stored_bytes", "What retention counts against its limits.", "data")
 	stored(float64(totals.ReportBytes), "reports")

@@ -1,7 +1,6 @@
 package collector
 
 import (
-	"math"
 	"net/http"
 	"net/netip"
 	"path/filepath"
@@ -184,34 +183,6 @@ func TestAHostsCredentialsSpeakOnlyForItUntilRevoked(t *testing.T) {
 	expect("a revoked report", upload(own, hitAt("a", 5, addrA)), http.StatusForbidden)
 	expect("the revoked shared file", beat(c.agent, "b", 1), http.StatusForbidden)
 	expect("the same report with new credentials", upload(issue(), hitAt("a", 5, addrA)), 0)
-}
-
-func TestANewLeaderKnowsWhoHoldsAName(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, twoHosts)
-	c.beat(api.Heartbeat{Name: "a", Run: 1})
-	c.eventually("every node knows", func() bool {
-		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.running.savedClaim("a").Run != 1 })
-	})
-	c.failOver()
-	_, l := c.leader()
-	l.fleet.forgive(math.MaxInt64 / 2) // however slow this test runs
-	if _, err := c.agent.Heartbeat(t.Context(), &api.Heartbeat{Name: "a", Run: 2}); client.StatusOf(err) != http.StatusConflict {
-		t.Errorf("an impostor got %v", err)
-	}
-	c.beat(api.Heartbeat{Name: "a", Run: 3, Previous: 1})
-}
-
-func TestTheFabricShowsMeasuredRatesAndUnwatchedLinks(t *testing.T) {
-	o, err := newOrders(settings{topology: (&cluster{TB: t}).parse(twoHosts), Keys: newKeyring()}, &orders{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	found := overview{rates: []float64{0, 500, 500, 500}}
-	rate, unwatched := measure(o, &found, 1)
-	if count, notices := noteUnwatched(o, &found, nil); count != 1 || len(notices) != 1 || rate != 500 || unwatched {
-		t.Errorf("%d are unwatched: %q; another has the rate %g", count, notices, rate)
-	}
 }
 
 func TestRoundTripsAreServedByRack(t *testing.T) {

@@ -6,21 +6,23 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+
+	"dropsight/internal/collector/httpapi"
 )
 
 func (l *Leader) serveAddMember(w http.ResponseWriter, r *http.Request) error {
 	address := r.PathValue("address")
 	if err := CheckAddress(address); err != nil {
-		return badRequest("%v", err)
+		return httpapi.BadRequest("%v", err)
 	}
 	if err := CheckAddress(l.cfg.Address); err != nil {
-		return refuse(http.StatusConflict, "others cannot reach this node: %v. Restart it with --advertise", err)
+		return httpapi.Refuse(http.StatusConflict, "others cannot reach this node: %v. Restart it with --advertise", err)
 	}
-	return done(w, l.raft.Add(r.Context(), address))
+	return httpapi.Done(w, l.Raft.Add(r.Context(), address))
 }
 
 func (l *Leader) serveRemoveMember(w http.ResponseWriter, r *http.Request) error {
-	return done(w, l.raft.Remove(r.Context(), r.PathValue("address")))
+	return httpapi.Done(w, l.Raft.Remove(r.Context(), r.PathValue("address")))
 }
 
 // CheckAddress returns an error unless address is one that another node could dial.

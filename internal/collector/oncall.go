@@ -26,8 +26,8 @@ func OnCall(alerts *alert.Alerter) func(*Collector) {
 		}))
 		c.HandleLeader("GET "+api.PathCoverage, creds.Viewer, (*Leader).serveCoverage)
 		c.HandleLeader("GET "+api.PathLoss, creds.Viewer, query(func(l *Leader, ctx context.Context) (loss api.Fabric, err error) {
-			loss.Racks, loss.Loss = l.RackLoss()
-			return loss, l.confirm(ctx)
+			loss.Racks, loss.Loss = l.manager.RackLoss()
+			return loss, l.Confirm(ctx)
 		}))
 		c.Handle("GET "+metrics.Path, creds.Viewer, newExporter(c, alerts))
 		c.addAlerts(alerts)

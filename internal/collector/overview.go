@@ -12,12 +12,13 @@ import (
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/web"
 )
 
 // overview also returns the full status that it was made from.
 func (l *Leader) overview(ctx context.Context) (*api.Overview, *api.Status, error) {
-	status, err := l.Status(ctx)
+	status, err := l.manager.Status(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -27,7 +28,7 @@ func (l *Leader) overview(ctx context.Context) (*api.Overview, *api.Status, erro
 		queries = append(queries, store.FindingQuery{Kind: kind, State: api.Closed, Since: now.Add(-24 * time.Hour), Newest: true, Limit: web.EndedListed})
 	}
 	// One read, so that a finding that closes meanwhile is not left out.
-	findings, err := read(ctx, l, func(tx *kv.Tx) ([]api.Finding, error) {
+	findings, err := term.Read(ctx, l.Term, func(tx *kv.Tx) ([]api.Finding, error) {
 		byID := map[string]api.Finding{}
 		for _, q := range queries {
 			page, _, err := store.Findings(tx, q)
@@ -53,9 +54,9 @@ func (l *Leader) serveCoverage(w http.ResponseWriter, r *http.Request) error {
 	if err := p.Err(); err != nil {
 		return err
 	}
-	fabric, err := l.Fabric(r.Context())
+	fabric, err := l.manager.Fabric(r.Context())
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, web.Cover(fabric, device, port))
+	return httpapi.WriteJSON(w, web.Cover(fabric, device, port))
 }

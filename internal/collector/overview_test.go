@@ -24,7 +24,7 @@ func TestOverviewCountsEveryFaultThatNobodyHasSeenTo(t *testing.T) {
 	add(1, api.Finding{Kind: api.Unknown, Cause: api.Unlocated, Severity: api.Critical, LastSeen: time.Now()})
 	add(2, api.Finding{Kind: api.Congestion, Severity: api.Warning, LastSeen: time.Now()})
 	add(250, api.Finding{Kind: api.Loss, LastSeen: time.Now()})
-	c.must(l.change(store.Change{Findings: findings}))
+	c.must(l.Change(store.Change{Findings: findings}))
 	for _, f := range findings[len(findings)-12:] {
 		c.must(c.operator.Acknowledge(t.Context(), f.ID, api.Acknowledgement{By: "kim"}))
 	}

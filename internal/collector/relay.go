@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 )
@@ -38,7 +39,7 @@ func (c *Collector) viaLeader(ctx context.Context, here func(*Leader) error, the
 		l, address, err := c.findLeader(ctx)
 		switch {
 		case err != nil:
-			return "", refuse(http.StatusServiceUnavailable, "%v", err)
+			return "", httpapi.Refuse(http.StatusServiceUnavailable, "%v", err)
 		case l != nil:
 			if address, err = c.cfg.Address, here(l); err != nil {
 				err = replica.ErrNotLeader
@@ -48,7 +49,7 @@ func (c *Collector) viaLeader(ctx context.Context, here func(*Leader) error, the
 				err = referral(address, err)
 			}
 		}
-		if err == nil || time.Since(began) > relayPatience || !pause(ctx, relayPause, nil) {
+		if err == nil || time.Since(began) > relayPatience || !clock.Sleep(ctx, relayPause) {
 			return address, err
 		}
 	}

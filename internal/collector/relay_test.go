@@ -9,6 +9,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/creds"
@@ -25,7 +26,7 @@ func TestEveryNodeGivesAgentsTheLeadersAnswers(t *testing.T) {
 			reply, timing, err := agent.TimedHeartbeat(t.Context(), &api.Heartbeat{Name: "a"})
 			c.must(err)
 			_, l := c.leader()
-			if want := l.orders.Load().plan.Roster(); !reflect.DeepEqual(reply.Roster, &want) || reply.Assignment.Roster != want.Version {
+			if want := l.manager.Scope().Plan.Roster(); !reflect.DeepEqual(reply.Roster, &want) || reply.Assignment.Roster != want.Version {
 				t.Errorf("node %d gave %+v, want the roster %+v", i, reply, want)
 			}
 			if timing.Node != l.cfg.Address {
@@ -86,19 +87,8 @@ func TestHeartbeatsThatWereHeldUpChangeNothing(t *testing.T) {
 	_, l := c.leader()
 	body, err := api.Marshal(api.Heartbeat{Name: "a", Run: 1, Goodbye: true})
 	c.must(err)
-	if a := l.answer(t.Context(), &beat{Body: body, At: l.timeline.Now().Add(-2 * staleAfter)}); a.Status != http.StatusTooManyRequests || c.status().Agents[0].State == "stopped" {
+	if a := l.manager.Answer(t.Context(), &fleet.Beat{Body: body, At: l.Timeline.Now().Add(-2 * time.Second)}); a.Status != http.StatusTooManyRequests || c.status().Agents[0].State == "stopped" {
 		t.Errorf("an old goodbye got %+v", a)
-	}
-
-	f := newFleet(0)
-	for i, step := range []struct {
-		run   uint64
-		at    time.Duration
-		heard bool
-	}{{1, time.Minute, true}, {2, time.Minute, true}, {1, time.Minute + staleAfter, false}, {1, 2 * time.Minute, true}} {
-		if f.note("a", &api.Heartbeat{Run: step.run}, true, false, step.at) != step.heard {
-			t.Errorf("heartbeat %d: want heard to be %v", i, step.heard)
-		}
 	}
 }
 
@@ -133,7 +123,7 @@ func TestTheLeaderSendsAgentsOnlyToFollowersThatCanShareThem(t *testing.T) {
 	})
 	well := replica.Member{Voter: true, Reachable: true, Current: true}
 	group := []replica.Member{{Leader: true}, well, {Voter: true}, well}
-	if len(takers(group, 200, 100)) != 2 || takers(group, 210, 100) != nil || takers(group[:3], 10, 100) != nil {
+	if len(followersFor(group, 200, 100)) != 2 || followersFor(group, 210, 100) != nil || followersFor(group[:3], 10, 100) != nil {
 		t.Error("want the two followers that are well, unless the fleet is too large for them or one is missing")
 	}
 }

@@ -20,8 +20,8 @@ func TestALeaderWhoseTimelineJumpsRemovesNothing(t *testing.T) {
 	c.start(c.nodes...)
 	_, l := c.leader()
 	c.must(c.agent.Upload(t.Context(), reportsOf(1, 10)))
-	c.must(l.change(store.Change{Findings: []api.Finding{{ID: "f", State: api.Closed}}}))
-	l.timeline.Lead(nil, l.timeline.Now().Add(2*365*24*time.Hour))
+	c.must(l.Change(store.Change{Findings: []api.Finding{{ID: "f", State: api.Closed}}}))
+	l.Timeline.Lead(nil, l.Timeline.Now().Add(2*365*24*time.Hour))
 	c.eventually("the leader has counted some time", func() bool {
 		totals, err := l.Totals(t.Context())
 		return err == nil && totals.Ran > 1500*time.Millisecond
@@ -51,7 +51,7 @@ func TestFollowingGoesOnAfterEachRestore(t *testing.T) {
 	}()
 	for _, id := range []string{"before", "after one restore", "after another"} {
 		_, l := c.leader()
-		c.must(l.change(store.Change{Findings: []api.Finding{{ID: id}}}))
+		c.must(l.Change(store.Change{Findings: []api.Finding{{ID: id}}}))
 		c.eventually("it shows the finding "+id, func() bool { return len(shown) > 0 && <-shown == id })
 		c.stop(n)
 		n.Dir = t.TempDir()

@@ -17,9 +17,8 @@ func TestOnlyAnUnlabelledRestartIsLabelledByTheNextLeader(t *testing.T) {
 				c.beat(api.Heartbeat{Name: name, Run: id, Previous: id % 10})
 			}
 			_, l := c.leader()
-			saved, _ := view(l, func(tx *kv.Tx) (*runs, error) { return readRuns(tx, l.orders.Load()), nil })
 			for name, id := range ids {
-				if saved == nil || saved.latest[name].id != id {
+				if note, _ := l.Note(t.Context(), "collector/run/"+name); note == nil || kv.Number(note) != id {
 					return false
 				}
 			}

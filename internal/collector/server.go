@@ -7,15 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/peer"
-	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/replica"
-	"dropsight/internal/collector/timeline"
 	"dropsight/internal/creds"
 )
 
@@ -33,42 +31,6 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	return (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
 }
 
-func (c *Collector) routes() {
-	c.handleAgent("POST "+api.PathHeartbeat, c.serveHeartbeat)
-	c.handleAgent("POST "+api.PathReports, c.serveUpload)
-	c.fleetRoutes()
-
-	c.HandleLeader("GET "+api.PathReports, creds.Viewer, onRecords((*records.Service).ServeReports))
-	c.HandleLeader("GET "+api.PathFindings, creds.Viewer, onRecords((*records.Service).ServeFindings))
-	c.HandleLeader("GET "+api.PathFindings+"/{id}", creds.Viewer, onRecords((*records.Service).ServeFinding))
-	c.HandleLeader("GET "+api.PathStatus, creds.Viewer, query((*Leader).Status))
-	c.HandleLeader("GET "+api.PathFabric, creds.Viewer, query((*Leader).Fabric))
-	c.HandleLeader("GET "+api.PathMutes, creds.Viewer, onRecords((*records.Service).ServeMutes))
-	c.HandleLeader("GET "+api.PathTopology, creds.Viewer, (*Leader).serveTopology)
-
-	c.HandleLeader("POST "+api.PathFindings+"/{id}/ack", creds.Operator, onRecords((*records.Service).ServeAck))
-	c.HandleLeader("POST "+api.PathMutes, creds.Operator, onRecords((*records.Service).ServeMute))
-	c.HandleLeader("PUT "+api.PathTopology, creds.Operator, (*Leader).serveLoadTopology)
-	c.HandleLeader("PUT "+api.PathMembers+"/{address}", creds.Operator, (*Leader).serveAddMember)
-	c.HandleLeader("DELETE "+api.PathMembers+"/{address}", creds.Operator, (*Leader).serveRemoveMember)
-	c.HandleLeader("GET "+api.PathKey, creds.Operator, query((*Leader).keyStatus))
-	c.HandleLeader("POST "+api.PathKey, creds.Operator, (*Leader).serveRotateKey)
-	c.HandleLeader("GET "+api.PathBackup, creds.Operator, onRecords((*records.Service).ServeBackup))
-
-	c.Handle("GET /debug/pprof/", creds.Operator, http.HandlerFunc(pprof.Index))
-	c.Handle("GET /debug/pprof/profile", creds.Operator, http.HandlerFunc(pprof.Profile))
-
-	c.Handle("POST "+replica.PathPrefix, creds.Collector, c.node)
-	c.Handle("GET "+timeline.Path, creds.Collector, c.keeper)
-	c.HandleLeader("POST "+pathOffer, creds.Collector, (*Leader).serveOffer)
-	c.HandleLeader("POST "+pathRelayHeartbeats, creds.Collector, (*Leader).serveRelayedHeartbeats)
-	c.HandleLeader("POST "+pathRelayReports, creds.Collector, (*Leader).serveRelayedReports)
-}
-
-func onRecords(h func(*records.Service, http.ResponseWriter, *http.Request) error) func(*Leader, http.ResponseWriter, *http.Request) error {
-	return func(l *Leader, w http.ResponseWriter, r *http.Request) error { return h(l.records, w, r) }
-}
-
 // Handle adds a route that any node answers, for those who can act as role.
 func (c *Collector) Handle(pattern string, role creds.Role, h http.Handler) {
 	if role == creds.Viewer {
@@ -78,9 +40,9 @@ func (c *Collector) Handle(pattern string, role creds.Role, h http.Handler) {
 		switch has := c.cfg.Credentials.PeerRole(r.TLS); {
 		case has == "":
 			w.Header().Set("Connection", "close")
-			writeError(w, refuse(http.StatusUnauthorized, "these credentials are not, or no longer, the fleet's"))
+			httpapi.WriteError(w, httpapi.Refuse(http.StatusUnauthorized, "these credentials are not, or no longer, the fleet's"))
 		case !has.Can(role):
-			writeError(w, refuse(http.StatusForbidden, "this needs the credentials in %s, not %s", role.File(), has.File()))
+			httpapi.WriteError(w, httpapi.Refuse(http.StatusForbidden, "this needs the credentials in %s, not %s", role.File(), has.File()))
 		default:
 			h.ServeHTTP(w, r)
 		}
@@ -99,7 +61,7 @@ func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *htt
 			l.shedding.advise(w)
 		}
 		if err := h(w, r); err != nil {
-			writeError(w, err)
+			httpapi.WriteError(w, err)
 		}
 	}))
 }
@@ -116,7 +78,7 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 		case l != nil:
 			err = h(l, w, r)
 		case err != nil:
-			err = refuse(http.StatusServiceUnavailable, "%v", err)
+			err = httpapi.Refuse(http.StatusServiceUnavailable, "%v", err)
 		case r.Header.Get(peer.ProxiedHeader) != "":
 			w.Header().Set(api.LeaderHeader, address)
 			err = replica.ErrNotLeader
@@ -124,7 +86,7 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			httpapi.Idle(w, func() { c.peers.Proxy(w, r, address) })
 		}
 		if err != nil {
-			writeError(w, err)
+			httpapi.WriteError(w, err)
 		}
 	}))
 }
@@ -141,7 +103,7 @@ func (c *Collector) findLeader(ctx context.Context) (*Leader, string, error) {
 		return nil, address, err
 	}
 	if c.Leader() == nil {
-		pause(ctx, takeoverWait, installed)
+		clock.Wait(ctx, takeoverWait, installed)
 	}
 	if l := c.Leader(); l != nil {
 		return l, "", nil
@@ -163,7 +125,7 @@ func (c *Collector) newServer() *http.Server {
 // dispatch is the mux, but with the API's error body for a route that does not exist.
 func (c *Collector) dispatch(w http.ResponseWriter, r *http.Request) {
 	if _, pattern := c.mux.Handler(r); pattern == "" {
-		writeError(w, refuse(http.StatusNotFound, "there is no route for %s %q", r.Method, r.URL.Path))
+		httpapi.WriteError(w, httpapi.Refuse(http.StatusNotFound, "there is no route for %s %q", r.Method, r.URL.Path))
 		return
 	}
 	c.mux.ServeHTTP(w, r)

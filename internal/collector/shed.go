@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/replica"
 )
 
@@ -35,17 +36,17 @@ func (s *shedding) advise(w http.ResponseWriter) {
 }
 
 func (l *Leader) shed() {
-	for pause(l.ctx, time.Second, nil) {
-		if o := l.orders.Load(); o != nil {
-			l.shedding.to.Store(new(takers(l.raft.Members(), len(o.hosts), l.conns.Capacity())))
+	for clock.Sleep(l.Ctx, time.Second) {
+		if o := l.manager.Scope(); o != nil {
+			l.shedding.to.Store(new(followersFor(l.Raft.Members(), len(o.Hosts), l.conns.Capacity())))
 		}
 	}
 }
 
-// takers returns the followers that are well, if they can share a fleet of so many hosts. One alone would be as busy as the leader.
-func takers(members []replica.Member, hosts, each int) (addresses []string) {
+// followersFor returns the followers that are well, if they can share a fleet of so many hosts. One alone would be as busy as the leader.
+func followersFor(members []replica.Member, hosts, each int) (addresses []string) {
 	for _, m := range members {
-		if roleOf(m) == "follower" {
+		if m.Role() == "follower" {
 			addresses = append(addresses, m.Address)
 		}
 	}

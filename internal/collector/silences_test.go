@@ -64,7 +64,7 @@ func TestAFindingKeepsItsRemarksAndPagesWhenItComesBack(t *testing.T) {
 	c := startCluster(t, 1, "")
 	_, l := c.leader()
 	save := func(state api.State) api.Finding {
-		c.must(l.change(store.Change{Findings: []api.Finding{{ID: "f", Kind: api.Congestion, State: state}}}))
+		c.must(l.Change(store.Change{Findings: []api.Finding{{ID: "f", Kind: api.Congestion, State: state}}}))
 		list, err := c.viewer.Findings(t.Context(), client.Filter{Kind: api.Congestion})
 		c.must(err)
 		return list[0]
@@ -72,7 +72,7 @@ func TestAFindingKeepsItsRemarksAndPagesWhenItComesBack(t *testing.T) {
 	save(api.Open)
 	c.must(c.operator.Acknowledge(t.Context(), "f", api.Acknowledgement{By: "kim", Note: "draining"}))
 	c.must(c.operator.Acknowledge(t.Context(), "f", api.Acknowledgement{By: "lee"}))
-	c.must(l.change(store.Change{Verified: []store.Verified{{Finding: "f", Verification: api.Verification{Outcome: api.Clean}}}}))
+	c.must(l.Change(store.Change{Verified: []store.Verified{{Finding: "f", Verification: api.Verification{Outcome: api.Clean}}}}))
 	if f := save(api.Closed); f.Acknowledged.Note != "draining" || len(f.Acknowledgements) != 2 || len(f.Verified) != 1 || f.Severity != api.Warning {
 		t.Errorf("once closed: %+v", f)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/ingest"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
@@ -22,13 +23,13 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 			c.stats.refused.Add(1)
 		}
 	}()
-	allow, err := c.reportCheck(r)
+	allow, err := c.fleet.ReportCheck(r)
 	if err != nil {
 		return err
 	}
 	var u ingest.Upload
 	release, err := c.gate.Admit(w, r, api.MaxUpload, func(body []byte) (err error) {
-		u, err = ingest.ParseUpload(body, isCBOR(r), allow)
+		u, err = ingest.ParseUpload(body, httpapi.IsCBOR(r), allow)
 		return err
 	})
 	if err != nil {
@@ -36,7 +37,7 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 	}
 	defer release()
 	if u.Count == 0 {
-		return done(w, nil)
+		return httpapi.Done(w, nil)
 	}
 	end, err := c.gate.Begin(u.Agent)
 	if err != nil {
@@ -49,7 +50,7 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 	}
 	w.Header().Set(api.LeaderHeader, leader)
 	c.stats.reports.Add(uint64(u.Count))
-	return done(w, nil)
+	return httpapi.Done(w, nil)
 }
 
 // commitUploads makes a batch ready for the log, so that the leader has only to date it.
@@ -63,18 +64,18 @@ func (c *Collector) commitUploads(ctx context.Context, uploads []store.Records) 
 }
 
 func (l *Leader) serveRelayedReports(w http.ResponseWriter, r *http.Request) error {
-	body, err := readBody(w, r, maxRelayed)
+	body, err := httpapi.ReadBody(w, r, maxRelayed)
 	if err != nil {
 		return err
 	}
 	// A command that cannot be applied would stop every node.
 	if err := store.Packed(body).Check(); err != nil {
-		return malformed(err)
+		return httpapi.Malformed(err)
 	}
-	return done(w, l.save(body))
+	return httpapi.Done(w, l.save(body))
 }
 
 func (l *Leader) save(packed store.Packed) error {
-	_, err := l.Commit(packed.Command(l.timeline.Now()))
+	_, err := l.Commit(packed.Command(l.Timeline.Now()))
 	return err
 }

@@ -141,6 +141,6 @@ func (c *cluster) fillYear() {
 			}
 			findings[i] = f
 		}
-		c.must(l.change(store.Change{Findings: findings, Located: 11_000_000}))
+		c.must(l.Change(store.Change{Findings: findings, Located: 11_000_000}))
 	}
 }

@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -132,6 +133,20 @@ func ReadMessage(w http.ResponseWriter, r *http.Request, limit int64, v any) err
 		unmarshal = api.Unmarshal
 	}
 	if err := unmarshal(body, v); err != nil {
+		return Malformed(err)
+	}
+	return nil
+}
+
+// ReadExactly reads JSON, and refuses unknown fields. With a misspelt one, an order for a host could apply to the fleet.
+func ReadExactly(w http.ResponseWriter, r *http.Request, v any) error {
+	body, err := ReadBody(w, r, api.MaxUpload)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(v); err != nil {
 		return Malformed(err)
 	}
 	return nil

@@ -166,3 +166,16 @@ func (s *session) transfer() bool {
 	s.raft.TransferLeader(idOf(best.Address))
 	return true
 }
+
+// Role is the word for the member in api.CollectorStatus.
+func (m Member) Role() string {
+	switch {
+	case m.Leader:
+		return "leader"
+	case !m.Reachable:
+		return "unreachable"
+	case m.Voter && m.Current:
+		return "follower"
+	}
+	return "catching-up"
+}

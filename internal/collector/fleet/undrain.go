@@ -1,4 +1,4 @@
-package collector
+package fleet
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/verify"
 	"dropsight/internal/topology"
@@ -29,15 +30,15 @@ type drained struct {
 }
 
 // testUndrained tests each drained link when it carries probes again.
-func (l *Leader) testUndrained() {
+func (m *Manager) testUndrained() {
 	watched, revisions := map[string]*drained{}, map[api.Kind]uint64{}
-	for pause(l.ctx, time.Second, nil) {
-		o := l.orders.Load()
+	for clock.Sleep(m.Ctx, time.Second) {
+		o := m.orders.Load()
 		if o.plan == nil || o.enrols() {
 			continue
 		}
 		for _, kind := range []api.Kind{api.Loss, api.Corruption, api.Delay, api.Congestion} {
-			page, _ := l.Findings(l.ctx, store.FindingQuery{Kind: kind, After: revisions[kind], Limit: defaultPage}) // only the term's end fails it
+			page, _ := m.Findings(m.Ctx, store.FindingQuery{Kind: kind, After: revisions[kind], Limit: records.DefaultPage}) // only the term's end fails it
 			for _, f := range page {
 				if revisions[kind] = f.Revision; f.State == api.Closed && f.Ending == api.Drained {
 					watched[f.ID] = &drained{finding: f}
@@ -49,7 +50,7 @@ func (l *Leader) testUndrained() {
 		for id, d := range watched {
 			if owed := owedTests(o.topology, &d.finding); len(owed) == 0 {
 				delete(watched, id)
-			} else if clock.Mono() >= d.due && l.testIfBack(o, d, owed) {
+			} else if clock.Mono() >= d.due && m.testIfBack(o, d, owed) {
 				break // the others may have changed meanwhile
 			}
 		}
@@ -69,8 +70,8 @@ func owedTests(t *topology.Topology, f *api.Finding) []topology.LinkID {
 }
 
 // testIfBack reports whether it ran a test.
-func (l *Leader) testIfBack(o *orders, d *drained, owed []topology.LinkID) bool {
-	found := l.analysis.latest()
+func (m *Manager) testIfBack(o *orders, d *drained, owed []topology.LinkID) bool {
+	found := m.analysis.Latest()
 	i := slices.IndexFunc(owed, func(link topology.LinkID) bool {
 		rate, unwatched := measure(o, &found, link)
 		return !unwatched && rate > backShare*o.plan.Load(link)
@@ -80,14 +81,14 @@ func (l *Leader) testIfBack(o *orders, d *drained, owed []topology.LinkID) bool 
 		return false
 	}
 	findings := []api.Finding{d.finding}
-	results, err := l.testCables(o, owed[i:i+1], findings)
+	results, err := m.testCables(o, owed[i:i+1], findings)
 	d.wait = min(max(2*d.wait, firstRetry), lastRetry)
 	d.due = clock.Mono() + d.wait
 	if err != nil || results[0].Outcome == api.Untested && verify.Drained(results[0]) {
 		return true
 	}
 	if d.unsettled++; results[0].Outcome != api.Untested || d.unsettled >= unsettledTests {
-		_ = l.record(results, "", findings) // if the term has ended, the next leader tests again
+		_ = m.record(results, "", findings) // if the term has ended, the next leader tests again
 	}
 	return true
 }

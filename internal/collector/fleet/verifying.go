@@ -1,4 +1,4 @@
-package collector
+package fleet
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/verify"
@@ -26,26 +27,27 @@ const (
 	relatedFor = 30 * 24 * time.Hour
 )
 
-func (l *Leader) serveVerify(w http.ResponseWriter, r *http.Request) error {
+// ServeVerify tests cables, and adds the results to their findings.
+func (m *Manager) ServeVerify(w http.ResponseWriter, r *http.Request) error {
 	var request api.VerifyRequest
-	if err := readExactly(w, r, &request); err != nil {
+	if err := httpapi.ReadExactly(w, r, &request); err != nil {
 		return err
 	}
 	if err := checkRemarks(request.By, ""); err != nil {
 		return err
 	}
-	o, err := l.confirmedOrders(r.Context())
+	o, err := m.confirmedOrders(r.Context())
 	if err != nil {
 		return err
 	}
 	if o.enrols() || o.plan == nil {
-		return refuse(http.StatusConflict, "the collectors have no topology, so they cannot aim probes at a link")
+		return httpapi.Refuse(http.StatusConflict, "the collectors have no topology, so they cannot aim probes at a link")
 	}
-	links, findings, err := l.targets(r.Context(), o, request)
+	links, findings, err := m.targets(r.Context(), o, request)
 	if err != nil {
 		return err
 	}
-	results, err := l.testCables(o, links[:min(len(links), verify.MostCables)], findings)
+	results, err := m.testCables(o, links[:min(len(links), verify.MostCables)], findings)
 	if err != nil {
 		return err
 	}
@@ -57,45 +59,45 @@ func (l *Leader) serveVerify(w http.ResponseWriter, r *http.Request) error {
 	if by == "" {
 		by = "operator" // an empty one stands for the collector
 	}
-	if err := l.record(results, by, findings); err != nil {
+	if err := m.record(results, by, findings); err != nil {
 		return err
 	}
-	return writeJSON(w, results)
+	return httpapi.WriteJSON(w, results)
 }
 
 // targets returns a link of each cable that a request names, and the findings that the results join.
-func (l *Leader) targets(ctx context.Context, o *orders, r api.VerifyRequest) ([]topology.LinkID, []api.Finding, error) {
+func (m *Manager) targets(ctx context.Context, o *orders, r api.VerifyRequest) ([]topology.LinkID, []api.Finding, error) {
 	switch {
 	case r.Finding != "" && r.Device+r.Port == "":
-		f, err := l.Finding(ctx, r.Finding)
+		f, err := m.Finding(ctx, r.Finding)
 		if err != nil {
 			return nil, nil, err
 		}
 		links := verify.CablesOf(o.topology, f)
 		if len(links) == 0 {
-			return nil, nil, refuse(http.StatusConflict, "%s names no link of the topology: give DEVICE:PORT", f.ID)
+			return nil, nil, httpapi.Refuse(http.StatusConflict, "%s names no link of the topology: give DEVICE:PORT", f.ID)
 		}
 		return links, []api.Finding{*f}, nil
 	case r.Finding != "" || r.Device == "" || r.Port == "":
-		return nil, nil, badRequest(`give either "device" and "port", or "finding"`)
+		return nil, nil, httpapi.BadRequest(`give either "device" and "port", or "finding"`)
 	}
 	device, ok := o.named(r.Device)
 	if !ok {
-		return nil, nil, refuse(http.StatusNotFound, "the topology has no device %.100q", r.Device)
+		return nil, nil, httpapi.Refuse(http.StatusNotFound, "the topology has no device %.100q", r.Device)
 	}
 	out := o.topology.Devices[device].Out
 	i := slices.IndexFunc(out, func(id topology.LinkID) bool { return strings.EqualFold(o.topology.Links[id].FromPort, r.Port) })
 	if i < 0 {
-		return nil, nil, refuse(http.StatusNotFound, "the topology has no cable at port %.100q of %s", r.Port, o.nameOf(device))
+		return nil, nil, httpapi.Refuse(http.StatusNotFound, "the topology has no cable at port %.100q of %s", r.Port, o.nameOf(device))
 	}
-	findings, err := l.findingsOn(ctx, o.topology, out[i])
+	findings, err := m.findingsOn(ctx, o.topology, out[i])
 	return out[i : i+1], findings, err
 }
 
 // findingsOn returns the open findings that name a cable, and the last that closed.
-func (l *Leader) findingsOn(ctx context.Context, t *topology.Topology, link topology.LinkID) ([]api.Finding, error) {
+func (m *Manager) findingsOn(ctx context.Context, t *topology.Topology, link topology.LinkID) ([]api.Finding, error) {
 	const recent = 200
-	findings, err := l.Findings(ctx, store.FindingQuery{Device: t.API(link).FromDevice, Since: clock.Wall().Add(-relatedFor), Newest: true, Limit: recent})
+	findings, err := m.Findings(ctx, store.FindingQuery{Device: t.API(link).FromDevice, Since: clock.Wall().Add(-relatedFor), Newest: true, Limit: recent})
 	cable, closed := []api.Link{t.API(link), t.API(t.Links[link].Reverse)}, 0
 	slices.SortStableFunc(findings, func(a, b api.Finding) int { return b.LastSeen.Compare(a.LastSeen) })
 	return slices.DeleteFunc(findings, func(f api.Finding) bool {
@@ -113,19 +115,19 @@ func (l *Leader) findingsOn(ctx context.Context, t *topology.Topology, link topo
 }
 
 // testCables tests some cables at once. It tries the five-tuples of the findings first.
-func (l *Leader) testCables(o *orders, links []topology.LinkID, findings []api.Finding) ([]api.Verification, error) {
+func (m *Manager) testCables(o *orders, links []topology.LinkID, findings []api.Finding) ([]api.Verification, error) {
 	var cables []string
 	for _, link := range links {
 		cables = append(cables, o.topology.API(min(link, o.topology.Links[link].Reverse)).String())
 	}
-	waiting, cancel := context.WithTimeout(l.ctx, turnWait)
+	waiting, cancel := context.WithTimeout(m.Ctx, turnWait)
 	defer cancel()
-	release, err := l.fleet.turns.Take(waiting, cables)
+	release, err := m.registry.turns.Take(waiting, cables)
 	if err != nil {
-		return nil, refuse(http.StatusConflict, "other tests are running; try again")
+		return nil, httpapi.Refuse(http.StatusConflict, "other tests are running; try again")
 	}
 	defer release()
-	fleet, err := l.testers(o, len(links))
+	fleet, err := m.testers(o, len(links))
 	if err != nil {
 		return nil, err
 	}
@@ -141,25 +143,25 @@ func (l *Leader) testCables(o *orders, links []topology.LinkID, findings []api.F
 			continue
 		}
 		go o.topology.Twins(link) // the first call is slow, and the verdict needs it
-		tests.Go(func() { results[i] = verify.Cable(l.ctx, fleet, link, harmed, rand.New(rand.NewPCG(rand.Uint64(), 0))) })
+		tests.Go(func() { results[i] = verify.Cable(m.Ctx, fleet, link, harmed, rand.New(rand.NewPCG(rand.Uint64(), 0))) })
 	}
-	if tests.Wait(); l.ctx.Err() != nil {
+	if tests.Wait(); m.Ctx.Err() != nil {
 		return nil, replica.ErrNotLeader
 	}
 	return results, nil
 }
 
 // testers returns the fleet as each of so many tests may use it.
-func (l *Leader) testers(o *orders, tests int) (*verify.Fleet, error) {
+func (m *Manager) testers(o *orders, tests int) (*verify.Fleet, error) {
 	const usable = 0.88 // of the limit; the rest is for traces and messages
 	fleet := &verify.Fleet{
-		Agents: &l.fleet.tasks, Now: clock.Mono, Topology: o.topology, Ports: rotation.Ports{First: o.plan.Options.Port}, Surveys: l.fleet.surveys.Latest(),
-		Background: l.analysis.latest().background, Spare: map[topology.DeviceID]float64{}, Faulty: map[topology.LinkID]bool{},
+		Agents: &m.registry.tasks, Now: clock.Mono, Topology: o.topology, Ports: rotation.Ports{First: o.plan.Options.Port}, Surveys: m.registry.surveys.Latest(),
+		Background: m.analysis.Latest().Background, Spare: map[topology.DeviceID]float64{}, Faulty: map[topology.LinkID]bool{},
 	}
 	limit, now, format := usable*o.plan.MaxProbes(), clock.Mono(), 0
-	l.fleet.each(o, func(name string, a *agent) {
+	m.registry.each(o, func(name string, a *agent) {
 		host, _ := o.named(name)
-		state := l.fleet.state(o, name, now)
+		state := m.registry.state(o, name, now)
 		if a == nil || a.version == "" || a.holds.keys == "" || o.paused[host] || state != "probing" && state != "starting" || a.format < format {
 			return
 		}
@@ -169,7 +171,7 @@ func (l *Leader) testers(o *orders, tests int) (*verify.Fleet, error) {
 		}
 		fleet.Spare[host] = max(limit-o.plan.Sends(host), limit/20) / float64(tests)
 	})
-	open, err := l.Findings(l.ctx, store.FindingQuery{State: api.Open})
+	open, err := m.Findings(m.Ctx, store.FindingQuery{State: api.Open})
 	for _, f := range open {
 		if f.Link != nil {
 			if link, ok := o.topology.Find(*f.Link); ok {
@@ -181,7 +183,7 @@ func (l *Leader) testers(o *orders, tests int) (*verify.Fleet, error) {
 }
 
 // record dates and signs results, and adds them to the findings.
-func (l *Leader) record(results []api.Verification, by string, findings []api.Finding) error {
+func (m *Manager) record(results []api.Verification, by string, findings []api.Finding) error {
 	var change store.Change
 	for i := range results {
 		results[i].At, results[i].By = clock.Wall().UTC(), by
@@ -192,5 +194,5 @@ func (l *Leader) record(results []api.Verification, by string, findings []api.Fi
 	if len(change.Verified) == 0 {
 		return nil
 	}
-	return l.change(change)
+	return m.Change(change)
 }

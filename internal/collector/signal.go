@@ -1,11 +1,7 @@
 package collector
 
 import (
-	"context"
 	"sync"
-	"time"
-
-	"dropsight/internal/clock"
 )
 
 // signal wakes all who wait on it. The zero value is ready.
@@ -30,18 +26,5 @@ func (s *signal) fire() {
 	if s.c != nil {
 		close(s.c)
 		s.c = nil
-	}
-}
-
-// pause waits for d, or until wake is ready. It returns false if ctx has ended.
-func pause(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
-	return clock.Wait(ctx, d, wake)
-}
-
-// nudge wakes a goroutine that receives from c, which has room for one.
-func nudge(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }

@@ -1,4 +1,4 @@
-package collector
+package fleet
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/httpapi"
 )
 
 // maxRemarks bounds the "by" and "note" of a pause or a revocation, in bytes.
@@ -13,32 +14,38 @@ const maxRemarks = 1000
 
 func checkRemarks(by, note string) error {
 	if len(by)+len(note) > maxRemarks {
-		return badRequest(`"by" and "note" may have %d bytes together`, maxRemarks)
+		return httpapi.BadRequest(`"by" and "note" may have %d bytes together`, maxRemarks)
 	}
 	return nil
 }
 
-func (l *Leader) servePause(w http.ResponseWriter, r *http.Request) error {
+// ServePause pauses or resumes hosts.
+func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 	var request api.PauseRequest
-	if err := readExactly(w, r, &request); err != nil {
+	if err := httpapi.ReadExactly(w, r, &request); err != nil {
 		return err
 	}
 	refusal := checkRemarks(request.By, request.Note)
 	if refusal != nil {
 		return refusal
 	}
-	err := l.amend(func(s *settings) { s.Pauses, refusal = s.Pauses.Apply(s.topology, request, clock.Wall().UTC()) })
+	err := m.amend(func(s *settings) { s.Pauses, refusal = s.Pauses.Apply(s.topology, request, clock.Wall().UTC()) })
 	if refusal != nil {
-		return refuse(http.StatusNotFound, "%v", refusal)
+		return httpapi.Refuse(http.StatusNotFound, "%v", refusal)
 	} else if err != nil {
 		return err
 	}
-	l.wake()
-	return query((*Leader).pauseStatus)(l, w, r)
+	m.wake()
+	status, err := m.PauseStatus(r.Context())
+	if err != nil {
+		return err
+	}
+	return httpapi.WriteJSON(w, status)
 }
 
-func (l *Leader) pauseStatus(ctx context.Context) (*api.PauseStatus, error) {
-	o, err := l.confirmedOrders(ctx)
+// PauseStatus returns the pauses, and how far agents have followed them.
+func (m *Manager) PauseStatus(ctx context.Context) (*api.PauseStatus, error) {
+	o, err := m.confirmedOrders(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -47,9 +54,9 @@ func (l *Leader) pauseStatus(ctx context.Context) (*api.PauseStatus, error) {
 		return s, nil
 	}
 	now := clock.Mono()
-	l.fleet.each(o, func(name string, a *agent) {
+	m.registry.each(o, func(name string, a *agent) {
 		host, _ := o.named(name)
-		state := l.fleet.state(o, name, now)
+		state := m.registry.state(o, name, now)
 		switch told := a != nil && a.holds.skips == o.skipsOf(host).tag; {
 		case told || state == "never-seen" || state == "stopped":
 		case state == "silent":

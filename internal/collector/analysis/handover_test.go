@@ -1,4 +1,4 @@
-package collector
+package analysis
 
 import (
 	"path/filepath"
@@ -11,25 +11,29 @@ import (
 )
 
 func TestANewLocatorRereadsLittleButSkipsNothingUnweighed(t *testing.T) {
-	c := &cluster{TB: t}
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 	db, err := kv.Open(filepath.Join(t.TempDir(), "state.db"))
-	c.must(err)
+	must(err)
 	defer db.Close()
-	apply := func(command []byte) { c.must(db.Update(func(tx *kv.Tx) error { return store.Apply(tx, command) })) }
+	apply := func(command []byte) { must(db.Update(func(tx *kv.Tx) error { return store.Apply(tx, command) })) }
 	now := api.Instant(1)
 	upload := func(run uint64, count int) {
 		var records store.Records
-		for _, r := range reportsOf(run, count) {
-			records = records.Append(r.ID, r.Agent, nil)
+		for n := range uint64(count) {
+			records = records.Append(api.ReportID{Run: run, N: n + 1}, "a", nil)
 		}
 		apply(store.Pack([]store.Records{records}).Command(now))
 	}
 	expect := func(what string, change store.Change, want uint64) {
 		t.Helper()
 		command, err := change.Command()
-		c.must(err)
+		must(err)
 		apply(command)
-		c.must(db.View(func(tx *kv.Tx) error {
+		must(db.View(func(tx *kv.Tx) error {
 			h, err := readHandover(tx, now)
 			if h.after != want {
 				t.Errorf("%s: it reads after report %d, want %d", what, h.after, want)

@@ -1,4 +1,4 @@
-package collector
+package fleet
 
 import (
 	"crypto/sha256"
@@ -8,10 +8,12 @@ import (
 	"reflect"
 	"time"
 
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/pauses"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -82,47 +84,47 @@ func readSettings(tx *kv.Tx) (s settings, err error) {
 }
 
 // resume takes up the last leader's orders, or gives the group its first.
-func (l *Leader) resume() error {
-	s, err := view(l, readSettings)
+func (m *Manager) resume() error {
+	s, err := term.View(m.Term, readSettings)
 	if err != nil {
 		return err
 	}
 	if len(s.Keys.Keys) == 0 {
 		s.Keys = newKeyring()
-		l.offer.applyTo(&s, l.timeline.Now())
-		return l.issue(&orders{}, s)
+		m.Offer.applyTo(&s, m.Timeline.Now())
+		return m.issue(&orders{}, s)
 	}
 	o, err := newOrders(s, &orders{})
 	if err != nil {
 		// Operators can still load another topology.
-		l.cfg.Log.Error("cannot plan with the saved settings", "error", err)
+		m.Log.Error("cannot plan with the saved settings", "error", err)
 	}
-	l.orders.Store(o)
+	m.orders.Store(o)
 	return nil
 }
 
 // amend changes the settings, and returns once the new orders are in force. Settings that yield no plan are refused.
-func (l *Leader) amend(edit func(*settings)) error {
+func (m *Manager) amend(edit func(*settings)) error {
 	select {
-	case <-l.planned:
-	case <-l.ctx.Done():
+	case <-m.planned:
+	case <-m.Ctx.Done():
 		return replica.ErrNotLeader
 	}
-	l.amending.Lock()
-	defer l.amending.Unlock()
-	current := l.orders.Load()
+	m.amending.Lock()
+	defer m.amending.Unlock()
+	current := m.orders.Load()
 	s := current.settings
 	s.Offers = maps.Clone(s.Offers)
 	if edit(&s); reflect.DeepEqual(s, current.settings) {
 		return nil
 	}
-	return l.issue(current, s)
+	return m.issue(current, s)
 }
 
-func (l *Leader) issue(current *orders, s settings) error {
+func (m *Manager) issue(current *orders, s settings) error {
 	next, err := newOrders(s, current)
 	if err != nil {
-		return badRequest("%v", err)
+		return httpapi.BadRequest("%v", err)
 	}
 	data, err := json.Marshal(s)
 	if err != nil {
@@ -132,9 +134,9 @@ func (l *Leader) issue(current *orders, s settings) error {
 	if s.topology != current.topology {
 		notes[topologyNote] = s.topology.CSV()
 	}
-	if err := l.change(store.Change{Notes: notes}); err != nil {
+	if err := m.Change(store.Change{Notes: notes}); err != nil {
 		return err
 	}
-	l.orders.Store(next)
+	m.orders.Store(next)
 	return nil
 }

@@ -1,4 +1,4 @@
-package collector
+package fleet
 
 import (
 	"context"
@@ -52,12 +52,12 @@ func (k keyring) next() keyring {
 }
 
 // laggards returns the hosts that the rotation waits for.
-func (f *fleet) laggards(o *orders, now time.Duration) (names []string) {
+func (r *registry) laggards(o *orders, now time.Duration) (names []string) {
 	if o.Keys.Phase == api.KeySteady || o.plan == nil {
 		return nil
 	}
-	f.each(o, func(name string, a *agent) {
-		state := f.state(o, name, now)
+	r.each(o, func(name string, a *agent) {
+		state := r.state(o, name, now)
 		reached := a != nil && a.holds.keys == o.keyTag && (o.Keys.Phase == api.KeyAccepting || now-a.keysSince > keyLinger)
 		excused := state == "never-seen" || state == "stopped" || state == "silent" && o.Keys.Forced
 		if !reached && !excused {
@@ -67,19 +67,21 @@ func (f *fleet) laggards(o *orders, now time.Duration) (names []string) {
 	return names
 }
 
-func (l *Leader) keyStatus(ctx context.Context) (api.KeyStatus, error) {
-	o, err := l.confirmedOrders(ctx)
+// KeyStatus says how far a rotation of the probe key has got.
+func (m *Manager) KeyStatus(ctx context.Context) (api.KeyStatus, error) {
+	o, err := m.confirmedOrders(ctx)
 	if err != nil {
 		return api.KeyStatus{}, err
 	}
-	return api.KeyStatus{Phase: o.Keys.Phase, Waiting: l.fleet.laggards(o, clock.Mono())}, nil
+	return api.KeyStatus{Phase: o.Keys.Phase, Waiting: m.registry.laggards(o, clock.Mono())}, nil
 }
 
-func (l *Leader) serveRotateKey(w http.ResponseWriter, r *http.Request) error {
+// ServeRotateKey starts a rotation of the probe key.
+func (m *Manager) ServeRotateKey(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.NewParams(r)
 	force := httpapi.Choice(p, "force", "true", "false") == "true"
 	if err := p.Err(); err != nil {
 		return err
 	}
-	return done(w, l.amend(func(s *settings) { s.Keys = s.Keys.rotate(force) }))
+	return httpapi.Done(w, m.amend(func(s *settings) { s.Keys = s.Keys.rotate(force) }))
 }

@@ -1,4 +1,4 @@
-package collector
+package fleet
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
@@ -29,7 +30,8 @@ const (
 	claimsAtOnce = 2000
 )
 
-func callerOf(r *http.Request) identity.Caller {
+// CallerOf returns who made a request.
+func CallerOf(r *http.Request) identity.Caller {
 	source, _ := netip.ParseAddrPort(r.RemoteAddr)
 	return identity.Caller{Holder: creds.HolderOf(r.TLS), Source: source.Addr().Unmap()}
 }
@@ -43,20 +45,20 @@ type directoryCache struct {
 }
 
 // directory returns what this node's own copy of the store says about agents.
-func (c *Collector) directory() (*identity.Directory, error) {
-	cache := &c.directories
+func (n *Node) directory() (*identity.Directory, error) {
+	cache := &n.directories
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if cache.current != nil && clock.Mono()-cache.read < directoryAge {
 		return cache.current, nil
 	}
 	var csv, revoked []byte
-	err := c.node.View(func(tx *kv.Tx) error {
+	err := n.Peers.Node.View(func(tx *kv.Tx) error {
 		csv, revoked = store.Note(tx, topologyNote), store.Note(tx, revokedNote)
 		return nil
 	})
 	if err != nil {
-		return nil, refuse(http.StatusServiceUnavailable, "this node cannot read its store: %v", err)
+		return nil, httpapi.Refuse(http.StatusServiceUnavailable, "this node cannot read its store: %v", err)
 	}
 	var d identity.Directory
 	if cache.current != nil {
@@ -85,106 +87,108 @@ func parseRevoked(note []byte) (revoked identity.Revoked, err error) {
 }
 
 // directoryFor also refuses a caller whose credentials are revoked.
-func (c *Collector) directoryFor(caller *identity.Caller) (*identity.Directory, error) {
-	d, err := c.directory()
+func (n *Node) directoryFor(caller *identity.Caller) (*identity.Directory, error) {
+	d, err := n.directory()
 	if err != nil {
 		return nil, err
 	}
 	if err := d.Revoked.Check(caller); err != nil {
-		return nil, refuse(http.StatusForbidden, "%v", err)
+		return nil, httpapi.Refuse(http.StatusForbidden, "%v", err)
 	}
 	return d, nil
 }
 
 // savedClaim takes a name for free if the store cannot be read. Nothing is then saved either.
-func (c *Collector) savedClaim(name string) (claim identity.Claim) {
-	_ = c.node.View(func(tx *kv.Tx) error {
+func (n *Node) savedClaim(name string) (claim identity.Claim) {
+	_ = n.Peers.Node.View(func(tx *kv.Tx) error {
 		claim = identity.ParseClaim(store.Note(tx, claimNote+name))
 		return nil
 	})
 	return claim
 }
 
-// reportCheck returns the check for each report of an upload. An agent keeps a report that fails it, and offers it again.
-func (c *Collector) reportCheck(r *http.Request) (func(*api.Report) error, error) {
-	caller := callerOf(r)
-	d, err := c.directoryFor(&caller)
+// ReportCheck returns the check for each report of an upload. An agent keeps a report that fails it, and offers it again.
+func (n *Node) ReportCheck(r *http.Request) (func(*api.Report) error, error) {
+	caller := CallerOf(r)
+	d, err := n.directoryFor(&caller)
 	if err != nil {
 		return nil, err
 	}
 	claims := map[string]identity.Claim{}
 	claim := func(name string) identity.Claim {
 		if _, read := claims[name]; !read {
-			claims[name] = c.savedClaim(name)
+			claims[name] = n.savedClaim(name)
 		}
 		return claims[name]
 	}
 	return func(report *api.Report) error {
 		if err := d.CheckReport(&caller, report, claim); err != nil {
-			return refuse(http.StatusUnprocessableEntity, "report %s: %v", report.ID, err)
+			return httpapi.Refuse(http.StatusUnprocessableEntity, "report %s: %v", report.ID, err)
 		}
 		return nil
 	}, nil
 }
 
 // claim refuses a heartbeat whose sender may not speak for the host.
-func (l *Leader) claim(o *orders, host topology.DeviceID, caller *identity.Caller, hb *api.Heartbeat) (own bool, err error) {
+func (m *Manager) claim(o *orders, host topology.DeviceID, caller *identity.Caller, hb *api.Heartbeat) (own bool, err error) {
 	d := identity.Directory{Topology: o.topology, Flat: o.Flat}
 	if own, err = d.Proves(caller, host); err != nil {
-		return false, refuse(http.StatusForbidden, "%v", err)
+		return false, httpapi.Refuse(http.StatusForbidden, "%v", err)
 	}
 	name := o.nameOf(host)
 	claimant := identity.Claimant{
 		Claim: identity.Claim{Run: hb.Run, Source: caller.Source, Own: own}, Previous: hb.Previous, Goodbye: hb.Goodbye,
 		Owns: func(a netip.Addr) bool { owner, ok := o.topology.Owner(a); return ok && owner == host },
 	}
-	patience := identity.Patience{SameSource: 2 * o.interval, Elsewhere: o.patience(), Since: l.fleet.listeningSince()}
-	if o.Hosts[name].absent() && !l.fleet.heard(name) { // an earlier leader has waited
+	patience := identity.Patience{SameSource: 2 * o.interval, Elsewhere: o.patience(), Since: m.registry.listeningSince()}
+	if o.Hosts[name].absent() && !m.registry.heard(name) { // an earlier leader has waited
 		patience.Elsewhere = 0
 	}
-	changed, err := l.fleet.claims.Admit(name, claimant, func() identity.Claim { return l.savedClaim(name) }, patience, clock.Mono())
+	changed, err := m.registry.claims.Admit(name, claimant, func() identity.Claim { return m.savedClaim(name) }, patience, clock.Mono())
 	if err != nil {
-		return false, refuse(http.StatusConflict, "%v", err)
+		return false, httpapi.Refuse(http.StatusConflict, "%v", err)
 	}
 	if changed {
-		nudge(l.fleet.claimed)
+		nudge(m.registry.claimed)
 	}
 	return own, nil
 }
 
 // saveClaims replicates who holds each name, for the other nodes and the next leader.
-func (l *Leader) saveClaims() {
+func (m *Manager) saveClaims() {
 	const gather = 20 * time.Millisecond
-	for pause(l.ctx, time.Hour, l.fleet.claimed) && pause(l.ctx, gather, nil) {
+	for clock.Wait(m.Ctx, time.Hour, m.registry.claimed) && clock.Sleep(m.Ctx, gather) {
 		notes := map[string][]byte{}
-		for name, claim := range l.fleet.claims.Unsaved(claimsAtOnce) {
+		for name, claim := range m.registry.claims.Unsaved(claimsAtOnce) {
 			notes[claimNote+name] = claim
 		}
-		if len(notes) > 0 && l.change(store.Change{Notes: notes}) == nil {
-			nudge(l.fleet.claimed)
+		if len(notes) > 0 && m.Change(store.Change{Notes: notes}) == nil {
+			nudge(m.registry.claimed)
 		}
 	}
 }
 
-func (l *Leader) readRevoked(ctx context.Context) (identity.Revoked, error) {
-	note, err := l.Note(ctx, revokedNote)
+func (m *Manager) readRevoked(ctx context.Context) (identity.Revoked, error) {
+	note, err := m.Note(ctx, revokedNote)
 	if err != nil {
 		return nil, err
 	}
 	return parseRevoked(note)
 }
 
-func (l *Leader) revocations(ctx context.Context) ([]api.Revocation, error) {
-	revoked, err := l.readRevoked(ctx)
+// Revocations returns those in force.
+func (m *Manager) Revocations(ctx context.Context) ([]api.Revocation, error) {
+	revoked, err := m.readRevoked(ctx)
 	return revoked.List(), err
 }
 
-func (l *Leader) serveRevoke(w http.ResponseWriter, r *http.Request) error {
+// ServeRevoke adds or lifts revocations.
+func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
 	var request api.RevokeRequest
-	if err := readExactly(w, r, &request); err != nil {
+	if err := httpapi.ReadExactly(w, r, &request); err != nil {
 		return err
 	}
-	o, err := l.currentOrders(r.Context())
+	o, err := m.currentOrders(r.Context())
 	if err != nil {
 		return err
 	}
@@ -194,26 +198,26 @@ func (l *Leader) serveRevoke(w http.ResponseWriter, r *http.Request) error {
 		}
 		// A misspelt name would revoke nothing, and nobody would know.
 		if d, ok := o.named(v.Host); v.Host != "" && !request.Lift && (!ok || !o.topology.Devices[d].Host) {
-			return refuse(http.StatusNotFound, "the topology has no host %.100q; for one that has left it, revoke its file", v.Host)
+			return httpapi.Refuse(http.StatusNotFound, "the topology has no host %.100q; for one that has left it, revoke its file", v.Host)
 		}
 	}
-	l.amending.Lock()
-	defer l.amending.Unlock()
-	revoked, err := l.readRevoked(r.Context())
+	m.amending.Lock()
+	defer m.amending.Unlock()
+	revoked, err := m.readRevoked(r.Context())
 	if err != nil {
 		return err
 	}
 	if err := revoked.Apply(request, clock.Wall().UTC()); err != nil {
-		return badRequest("%v", err)
+		return httpapi.BadRequest("%v", err)
 	}
 	note, err := json.Marshal(revoked)
 	if err == nil {
-		err = l.SetNote(revokedNote, note)
+		err = m.SetNote(revokedNote, note)
 	}
 	if err != nil {
 		return err
 	}
 	// Every node has it by then, and a certificate that is issued next bears a later second.
-	pause(r.Context(), time.Second, nil)
-	return writeJSON(w, revoked.List())
+	clock.Sleep(r.Context(), time.Second)
+	return httpapi.WriteJSON(w, revoked.List())
 }

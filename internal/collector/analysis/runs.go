@@ -1,4 +1,4 @@
-package collector
+package analysis
 
 import (
 	"dropsight/internal/api"
@@ -22,13 +22,13 @@ type run struct {
 	met bool   // this locator has heard the host
 }
 
-func readRuns(tx *kv.Tx, o *orders) *runs {
-	r := &runs{latest: make(map[string]run, len(o.hosts))}
-	for _, host := range o.hosts {
-		name := o.nameOf(host)
+func readRuns(tx *kv.Tx, s *Scope) *runs {
+	r := &runs{latest: make(map[string]run, len(s.Hosts))}
+	for _, host := range s.Hosts {
+		name := s.Topology.Devices[host].Name
 		if note := store.Note(tx, runNote+name); note != nil {
 			r.latest[name] = run{id: kv.Number(note[:8])}
-		} else if o.Hosts[name] == present {
+		} else if s.Running(name) {
 			r.latest[name] = run{}
 		}
 	}
@@ -53,14 +53,14 @@ func (r *runs) notes(findings []api.Finding) map[string][]byte {
 }
 
 // meet records a heartbeat's run. On a host's first, it tells the locator what former leaders knew.
-func (q *inquiry) meet(h heard) {
-	before, id := q.runs.latest[h.agent], h.heartbeat.Run
-	q.runs.latest[h.agent] = run{id: id, met: true}
+func (q *session) meet(h Heard) {
+	before, id := q.runs.latest[h.Agent], h.Heartbeat.Run
+	q.runs.latest[h.Agent] = run{id: id, met: true}
 	restarted := before.id != id
 	if restarted {
-		q.runs.unsaved = append(q.runs.unsaved, h.agent)
+		q.runs.unsaved = append(q.runs.unsaved, h.Agent)
 	}
 	if !before.met && before.id != 0 {
-		q.apply(locate.Input{Meet: &locate.Meeting{Agent: h.agent, Run: id, Restarted: restarted, At: h.at}})
+		q.apply(locate.Input{Meet: &locate.Meeting{Agent: h.Agent, Run: id, Restarted: restarted, At: h.At}})
 	}
 }

@@ -1,7 +1,8 @@
-package collector
+package fleet
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -10,8 +11,11 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/analysis"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
 	"dropsight/internal/collector/ingest"
+	"dropsight/internal/collector/replica"
 	"dropsight/internal/topology"
 )
 
@@ -28,38 +32,39 @@ const (
 
 func newOrderBudget() *rate.Limiter { return rate.NewLimiter(orderRate, orderBurst) }
 
-func (l *Leader) answer(ctx context.Context, b *beat) answer {
-	a, err := l.hear(ctx, b)
+// Answer takes in one heartbeat.
+func (m *Manager) Answer(ctx context.Context, b *Beat) Answer {
+	a, err := m.hear(ctx, b)
 	if err != nil {
 		err = repeatable(err)
-		return answer{Status: statusOf(err), Message: err.Error()}
+		return Answer{Status: httpapi.StatusOf(err), Message: err.Error()}
 	}
 	return a
 }
 
-func (l *Leader) hear(ctx context.Context, b *beat) (answer, error) {
+func (m *Manager) hear(ctx context.Context, b *Beat) (Answer, error) {
 	// The reply's time comes before the orders are read, so that any later news wakes the agent.
-	now := l.timeline.Now()
+	now := m.Timeline.Now()
 	if now.Sub(b.At) > staleAfter {
-		return answer{}, refuse(http.StatusTooManyRequests, "the heartbeat took too long to reach the leader")
+		return Answer{}, httpapi.Refuse(http.StatusTooManyRequests, "the heartbeat took too long to reach the leader")
 	}
-	o, err := l.currentOrders(ctx)
+	o, err := m.currentOrders(ctx)
 	if err != nil {
-		return answer{}, err
+		return Answer{}, err
 	}
 	var hb api.Heartbeat
 	if err := ingest.Decode(b.Body, &hb); err != nil {
-		return answer{}, malformed(err)
+		return Answer{}, httpapi.Malformed(err)
 	}
 	g := greeting{orders: o, hb: &hb, size: len(b.Body), now: now}
-	if err := l.admit(&g, &identity.Caller{Holder: b.Holder, Source: b.Source}); err != nil {
-		if status := statusOf(err); status == http.StatusForbidden || status == http.StatusNotFound || status == http.StatusConflict {
-			l.fleet.strangers.Refused(b.Source, &hb, err, clock.Mono(), clock.Wall())
+	if err := m.admit(&g, &identity.Caller{Holder: b.Holder, Source: b.Source}); err != nil {
+		if status := httpapi.StatusOf(err); status == http.StatusForbidden || status == http.StatusNotFound || status == http.StatusConflict {
+			m.registry.strangers.Refused(b.Source, &hb, err, clock.Mono(), clock.Wall())
 		}
-		return answer{}, err
+		return Answer{}, err
 	}
-	l.fleet.strangers.Admitted(b.Source, &hb)
-	return l.greet(&g)
+	m.registry.strangers.Admitted(b.Source, &hb)
+	return m.greet(&g)
 }
 
 // greeting is a heartbeat that the leader is answering.
@@ -73,25 +78,25 @@ type greeting struct {
 }
 
 // admit finds the heartbeat's host, and refuses a caller that may not speak for it.
-func (l *Leader) admit(g *greeting, caller *identity.Caller) error {
-	_, err := l.directoryFor(caller)
+func (m *Manager) admit(g *greeting, caller *identity.Caller) error {
+	_, err := m.directoryFor(caller)
 	if err == nil && len(g.hb.Addresses) > 0 && g.enrols() {
 		if !caller.Shared() {
 			g.hb.Hostname = caller.Names[0]
 		}
-		g.orders, err = l.enrol(caller.Source, g.hb)
+		g.orders, err = m.enrol(caller.Source, g.hb)
 	}
 	if err == nil {
 		g.host, err = g.identify(g.hb)
 	}
 	if err == nil {
-		g.own, err = l.claim(g.orders, g.host, caller, g.hb)
+		g.own, err = m.claim(g.orders, g.host, caller, g.hb)
 	}
 	return err
 }
 
 // greet takes note of a heartbeat, and gives the orders that its agent lacks.
-func (l *Leader) greet(g *greeting) (a answer, err error) {
+func (m *Manager) greet(g *greeting) (a Answer, err error) {
 	hb := g.hb
 	reply := api.HeartbeatReply{Now: g.now, Name: g.nameOf(g.host), Interval: g.interval}
 	current := false
@@ -99,36 +104,36 @@ func (l *Leader) greet(g *greeting) (a answer, err error) {
 	planned := g.Formats.of(reply.Name)
 	misfit := planned != 0 && planned != formatOf(hb)
 	if g.plan != nil && !hb.Goodbye && !misfit {
-		current = l.giveOrders(g, &reply, &a)
+		current = m.giveOrders(g, &reply, &a)
 	}
 	if (misfit || g.Hosts[reply.Name].absent()) && !hb.Goodbye {
 		reply.Interval = eagerInterval
-		defer nudge(l.replan)
+		defer nudge(m.replan)
 	}
 	identity.Confine(hb, g.topology, g.host)
-	reply.Tasks, hb.Results = l.fleet.tasks.Exchange(reply.Name, hb.Results), nil
-	if l.fleet.note(reply.Name, hb, current, g.own, clock.Mono()) {
+	reply.Tasks, hb.Results = m.registry.tasks.Exchange(reply.Name, hb.Results), nil
+	if m.registry.note(reply.Name, hb, current, g.own, clock.Mono()) {
 		if len(hb.RoundTrips) > 0 && g.plan != nil && hb.Roster == g.plan.Roster().Version {
-			l.fleet.roundTrips(g.orders).Add(g.host, hb.RoundTrips, clock.Mono())
+			m.registry.roundTrips(g.orders).Add(g.host, hb.RoundTrips, clock.Mono())
 		}
-		l.fleet.surveys.Add(hb.Surveys)
-		l.analysis.hear(heard{reply.Name, hb, reply.Now}, g.size)
+		m.registry.surveys.Add(hb.Surveys)
+		m.analysis.Hear(analysis.Heard{Agent: reply.Name, Heartbeat: hb, At: reply.Now}, g.size)
 	}
-	if a.Reply, err = api.Marshal(&reply); reply.Assignment != nil || reply.Amendment != nil || a.roster != nil {
+	if a.Reply, err = api.Marshal(&reply); reply.Assignment != nil || reply.Amendment != nil || a.RosterCBOR != nil {
 		// Every assignment comes from here, but a roster from the agent's own node.
-		l.orderBudget.ReserveN(time.Now(), len(a.Reply)+len(a.roster)/len(l.node.Members()))
+		m.orderBudget.ReserveN(time.Now(), len(a.Reply)+len(a.RosterCBOR)/len(m.Peers.Node.Members()))
 	}
 	return a, err
 }
 
 // giveOrders adds what the agent lacks, as far as the budget allows. It reports whether the agent's assignment is current.
-func (l *Leader) giveOrders(g *greeting, reply *api.HeartbeatReply, a *answer) (current bool) {
+func (m *Manager) giveOrders(g *greeting, reply *api.HeartbeatReply, a *Answer) (current bool) {
 	amendable := g.hb.Version != ""
 	held, wanted, skips := parseHolding(g.hb.Assignment), g.version(g.host, amendable), g.skipsOf(g.host)
 	amended := holding{held.plan, wanted.skips, held.keys}
 
 	// Agents that can go on probing leave half of the budget to those that are starting, pausing or resuming.
-	spare := l.orderBudget.Tokens()
+	spare := m.orderBudget.Tokens()
 	whole := spare > orderBurst/2 || spare > 0 && (held == holding{} || (held.skips == pausedTag) != g.paused[g.host])
 	amendable = amendable && held != holding{} && (spare > 0 || len(skips.addresses) <= freeSkips)
 	switch {
@@ -139,7 +144,7 @@ func (l *Leader) giveOrders(g *greeting, reply *api.HeartbeatReply, a *answer) (
 		reply.Assignment = g.assignment(g.host, g.hb.Version != "")
 	}
 	if version := g.plan.Roster().Version; whole && g.hb.Roster != version {
-		a.Roster, a.roster = version, g.roster
+		a.Roster, a.RosterCBOR = version, g.roster
 	}
 	return held == wanted
 }
@@ -150,7 +155,7 @@ func (o *orders) identify(hb *api.Heartbeat) (topology.DeviceID, error) {
 		if host, ok := o.named(hb.Name); ok && o.topology.Devices[host].Host {
 			return host, nil
 		}
-		return 0, refuse(http.StatusNotFound, "the topology has no host named %.100q", hb.Name)
+		return 0, httpapi.Refuse(http.StatusNotFound, "the topology has no host named %.100q", hb.Name)
 	}
 	owners := o.owners(hb.Addresses)
 	var names []string
@@ -162,7 +167,15 @@ func (o *orders) identify(hb *api.Heartbeat) (topology.DeviceID, error) {
 		names = append(names, o.nameOf(host))
 	}
 	if len(names) > 0 {
-		return 0, refuse(http.StatusNotFound, "the topology gives this host's addresses to several hosts: %.500s", strings.Join(names, ", "))
+		return 0, httpapi.Refuse(http.StatusNotFound, "the topology gives this host's addresses to several hosts: %.500s", strings.Join(names, ", "))
 	}
-	return 0, refuse(http.StatusNotFound, "no host in the topology has any of the addresses %v", hb.Addresses[:min(len(hb.Addresses), 16)])
+	return 0, httpapi.Refuse(http.StatusNotFound, "no host in the topology has any of the addresses %v", hb.Addresses[:min(len(hb.Addresses), 16)])
+}
+
+// repeatable is for an agent, which may repeat whatever it sends.
+func repeatable(err error) error {
+	if errors.Is(err, replica.ErrDeposed) {
+		return replica.ErrNotLeader
+	}
+	return err
 }

@@ -1,10 +1,11 @@
-package collector
+package analysis
 
 import (
 	"cmp"
 	"slices"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/locate"
@@ -37,7 +38,7 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 	needed := h.located - min(h.located, rememberedReports)
 
 	// The last finding about corruption says how far flips have been counted. While it is open, more may be waiting.
-	flips, _, err := store.Findings(tx, store.FindingQuery{Kind: api.Corruption, Newest: true, Limit: defaultPage})
+	flips, _, err := store.Findings(tx, store.FindingQuery{Kind: api.Corruption, Newest: true, Limit: records.DefaultPage})
 	if len(flips) > 0 {
 		last := slices.MaxFunc(flips, func(a, b api.Finding) int { return cmp.Compare(a.Through, b.Through) })
 		if !slices.ContainsFunc(h.known, func(f api.Finding) bool { return f.ID == last.ID }) {

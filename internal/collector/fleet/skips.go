@@ -1,4 +1,4 @@
-package collector
+package fleet
 
 import (
 	"cmp"
@@ -47,9 +47,9 @@ func formatOf(hb *api.Heartbeat) int { return max(hb.Format, 1) }
 func (f probeFormats) of(name string) int { return cmp.Or(f.Others[name], f.Usual) }
 
 // formats returns the formats as they now are. Hosts that nobody probes have none.
-func (f *fleet) formats(o *orders, hosts map[string]presence) (next probeFormats) {
+func (r *registry) formats(o *orders, hosts map[string]presence) (next probeFormats) {
 	known, counts := map[string]int{}, map[int]int{}
-	f.each(o, func(name string, a *agent) {
+	r.each(o, func(name string, a *agent) {
 		format := o.Formats.of(name)
 		if a != nil {
 			format = a.format

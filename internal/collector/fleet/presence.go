@@ -1,4 +1,4 @@
-package collector
+package fleet
 
 import (
 	"maps"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/ingest"
 	"dropsight/internal/plan"
 )
 
@@ -32,23 +33,21 @@ const (
 	startGrace = time.Minute
 
 	governPeriod = time.Second
-	// stall is how late the leader's own timers may be before it doubts that it was listening.
-	stall = time.Second
 	// lowerAfter is how long the background must stay low before rates fall again.
 	lowerAfter = 10 * time.Minute
 )
 
 // presences returns what each host now is. Unseen hosts are left out.
 // cutOff are the hosts that go on probing, as their peers say, although they cannot reach the collectors.
-func (f *fleet) presences(o *orders, cutOff map[string]bool, now time.Duration) map[string]presence {
+func (r *registry) presences(o *orders, cutOff map[string]bool, now time.Duration) map[string]presence {
 	next := make(map[string]presence, len(o.Hosts))
 	live := 0
 	var fallen []string
 	patience := o.patience()
-	f.each(o, func(name string, a *agent) {
-		p, quiet := o.Hosts[name], now-f.since
+	r.each(o, func(name string, a *agent) {
+		p, quiet := o.Hosts[name], now-r.since
 		if a != nil {
-			quiet = now - max(a.heard, f.since)
+			quiet = now - max(a.heard, r.since)
 		}
 		switch {
 		case a != nil && now-a.heard < patience && !a.goodbye:
@@ -65,7 +64,7 @@ func (f *fleet) presences(o *orders, cutOff map[string]bool, now time.Duration) 
 			fallen = append(fallen, name)
 		case p == silent && quiet > goneAfterSilence:
 			p = gone
-		case p == unseen && len(f.agents) > 1 && min(quiet, now-f.arrivals) > startGrace:
+		case p == unseen && len(r.agents) > 1 && min(quiet, now-r.arrivals) > startGrace:
 			p = missing
 		}
 		if p != unseen {
@@ -93,42 +92,42 @@ func (t *peakHold) follow(planned, measured float64, now time.Duration) float64 
 	return settled
 }
 
-// govern keeps the orders in step with the fleet.
-func (l *Leader) govern() {
-	l.fleet.tasks.Wake = l.wake
-	if err := l.resume(); err != nil {
-		if l.ctx.Err() == nil {
-			l.cfg.Log.Error("cannot give orders", "error", err)
+// Govern keeps the orders in step with the fleet.
+func (m *Manager) Govern() {
+	m.registry.tasks.Wake = m.wake
+	if err := m.resume(); err != nil {
+		if m.Ctx.Err() == nil {
+			m.Log.Error("cannot give orders", "error", err)
 		}
 		return
 	}
-	close(l.planned)
+	close(m.planned)
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
-	helpers.Go(l.saveClaims)
-	helpers.Go(l.testUndrained)
+	helpers.Go(m.saveClaims)
+	helpers.Go(m.testUndrained)
 	background := peakHold{clock.Mono()}
-	for before := clock.Mono(); pause(l.ctx, governPeriod, l.replan); before = clock.Mono() {
+	for before := clock.Mono(); clock.Wait(m.Ctx, governPeriod, m.replan); before = clock.Mono() {
 		now := clock.Mono()
-		if now-before > governPeriod+stall {
-			l.fleet.forgive(now)
+		if now-before > governPeriod+ingest.Stall {
+			m.registry.forgive(now)
 		}
-		err := l.amend(func(s *settings) {
-			o, found := l.orders.Load(), l.analysis.latest()
-			if hosts := l.fleet.presences(o, found.cutOff, now); !maps.Equal(hosts, s.Hosts) {
+		err := m.amend(func(s *settings) {
+			o, found := m.orders.Load(), m.analysis.Latest()
+			if hosts := m.registry.presences(o, found.CutOff, now); !maps.Equal(hosts, s.Hosts) {
 				s.Hosts = hosts
 			}
-			s.Formats = l.fleet.formats(o, s.Hosts)
-			if found.warm {
-				s.Background = background.follow(s.Background, found.background, now)
+			s.Formats = m.registry.formats(o, s.Hosts)
+			if found.Warm {
+				s.Background = background.follow(s.Background, found.Background, now)
 			}
-			if len(l.fleet.laggards(o, now)) == 0 {
+			if len(m.registry.laggards(o, now)) == 0 {
 				s.Keys = s.Keys.next()
 			}
 		})
-		if err != nil && l.ctx.Err() == nil {
-			l.cfg.Log.Warn("keeping the present plan", "error", err)
+		if err != nil && m.Ctx.Err() == nil {
+			m.Log.Warn("keeping the present plan", "error", err)
 		}
-		pause(l.ctx, max(eagerInterval/2, 2*(clock.Mono()-now)), nil) // lets arrivals gather
+		clock.Wait(m.Ctx, max(eagerInterval/2, 2*(clock.Mono()-now)), nil) // lets arrivals gather
 	}
 }

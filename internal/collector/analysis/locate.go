@@ -1,4 +1,4 @@
-package collector
+package analysis
 
 import (
 	"fmt"
@@ -8,8 +8,11 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/ingest"
+	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
 	"dropsight/internal/locate"
 	"dropsight/internal/locate/record"
 )
@@ -31,9 +34,10 @@ const (
 	failuresApart = time.Minute
 )
 
-// inquiry is one locator with its place in the saved reports.
-type inquiry struct {
-	*Leader
+// session is one locator with its place in the saved reports.
+type session struct {
+	*Analysis
+	latest func() *Scope
 	// plain makes it run without the topology. It then names no port, but every flip and loss still reaches a finding.
 	plain bool
 	// floor is the last report that it must not be reminded of, because an earlier locator failed on those.
@@ -41,7 +45,7 @@ type inquiry struct {
 
 	locator  *locate.Locator
 	recorder *record.Writer
-	orders   *orders
+	scope    *Scope
 	runs     *runs
 	seq      uint64      // of the last report that it was given
 	saved    api.Instant // of that report
@@ -50,19 +54,19 @@ type inquiry struct {
 	located  uint64      // the store's Totals.Located; until seq is there, the locator is only being reminded
 }
 
-// locate runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
+// Run runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
 // A locator that fails is replaced by one that reads the same reports again.
-func (l *Leader) locate() {
+func (a *Analysis) Run(scope func() *Scope) {
 	var floor uint64
 	var lastFailure time.Duration
-	for inRow := 0; pause(l.ctx, stepPeriod/5, nil); {
-		if o := l.orders.Load(); o == nil || o.plan == nil {
-			l.analysis.take()
+	for inRow := 0; clock.Sleep(a.Ctx, stepPeriod/5); {
+		if s := scope(); s == nil || s.Plan == nil {
+			a.take()
 			continue
 		}
-		q := &inquiry{Leader: l, orders: l.orders.Load(), plain: inRow >= plainAfter, floor: floor}
+		q := &session{Analysis: a, latest: scope, scope: scope(), plain: inRow >= plainAfter, floor: floor}
 		err := q.run()
-		if err == nil || l.ctx.Err() != nil {
+		if err == nil || a.Ctx.Err() != nil {
 			if q.plain {
 				floor, inRow = q.located, 0
 			}
@@ -79,14 +83,14 @@ func (l *Leader) locate() {
 		if q.plain && q.reading {
 			floor, outcome = q.seq, fmt.Sprintf("It cannot take in report %d, which `dropsight reports` still lists.", q.seq)
 		}
-		l.cfg.Log.Error("the locator failed", "error", err)
-		l.analysis.fail(fmt.Sprintf("The analysis failed at %s; the leader's log has the cause. %s", clock.Wall().UTC().Format(time.RFC3339), outcome))
-		pause(l.ctx, 10*stepPeriod, nil)
+		a.Log.Error("the locator failed", "error", err)
+		a.fail(fmt.Sprintf("The analysis failed at %s; the leader's log has the cause. %s", clock.Wall().UTC().Format(time.RFC3339), outcome))
+		clock.Sleep(a.Ctx, 10*stepPeriod)
 	}
 }
 
 // run goes on until the topology changes. A fault in the locator must not stop the saving of reports.
-func (q *inquiry) run() (err error) {
+func (q *session) run() (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%v\n%s", cause, debug.Stack())
@@ -98,17 +102,17 @@ func (q *inquiry) run() (err error) {
 	}
 	var publishAt, listening time.Duration
 	opened := clock.Mono()
-	for before := opened; pause(q.ctx, q.rest(), nil); before = clock.Mono() {
-		if now := clock.Mono(); now-before > stall {
-			listening = now + 2*q.orders.interval // agents are not silent just because this process was
+	for before := opened; clock.Sleep(q.Ctx, q.rest()); before = clock.Mono() {
+		if now := clock.Mono(); now-before > ingest.Stall {
+			listening = now + 2*q.scope.Interval // agents are not silent just because this process was
 		}
-		if o := q.Leader.orders.Load(); o.topology != q.orders.topology {
+		if s := q.latest(); s.Topology != q.scope.Topology {
 			return nil
-		} else if o.plan != q.orders.plan && o.plan != nil {
-			q.follow(o)
+		} else if s.Plan != q.scope.Plan && s.Plan != nil {
+			q.follow(s)
 		}
 		// Heartbeats are taken first, so that every report that they count on is in the store.
-		heard := q.analysis.take()
+		heard := q.Analysis.take()
 		if err := q.feed(); err != nil {
 			return err
 		}
@@ -129,59 +133,59 @@ func (q *inquiry) run() (err error) {
 }
 
 // open gives a new locator the findings and reports that its predecessor had in mind.
-func (q *inquiry) open() error {
-	h, err := view(q.Leader, func(tx *kv.Tx) (handover, error) {
-		q.runs = readRuns(tx, q.orders)
-		return readHandover(tx, q.timeline.Now())
+func (q *session) open() error {
+	h, err := term.View(q.Term, func(tx *kv.Tx) (handover, error) {
+		q.runs = readRuns(tx, q.scope)
+		return readHandover(tx, q.Timeline.Now())
 	})
 	if err != nil {
 		return err
 	}
-	t, options := q.orders.topology, locate.Options{Critical: q.cfg.CriticalLoss, MTU: q.orders.plan.Options.MTU}
+	t, options := q.scope.Topology, locate.Options{Critical: q.CriticalLoss, MTU: q.scope.Plan.Options.MTU}
 	if q.seq, q.located = max(h.after, q.floor), h.located; q.plain {
 		t, q.seq = nil, max(h.located, q.floor)
-	} else if q.cfg.Record != "" {
-		q.recorder, err = record.Create(q.cfg.Record, t, options, q.timeline.Now())
+	} else if q.Record != "" {
+		q.recorder, err = record.Create(q.Record, t, options, q.Timeline.Now())
 		q.recorded(err)
 	}
 	q.locator = locate.New(t, options, h.known)
-	q.follow(q.orders)
+	q.follow(q.scope)
 	for name := range q.runs.latest {
 		q.apply(locate.Input{Expect: name})
 	}
 	return nil
 }
 
-func (q *inquiry) follow(o *orders) {
-	q.orders = o
-	q.apply(locate.Input{Roster: new(o.plan.Roster())})
+func (q *session) follow(s *Scope) {
+	q.scope = s
+	q.apply(locate.Input{Roster: new(s.Plan.Roster())})
 }
 
-func (q *inquiry) apply(in locate.Input) {
+func (q *session) apply(in locate.Input) {
 	q.recorded(q.recorder.Add(in))
 	q.locator.Apply(in)
 }
 
 // recorded gives up on a recording that has failed.
-func (q *inquiry) recorded(err error) {
+func (q *session) recorded(err error) {
 	if err != nil {
-		q.cfg.Log.Error("the locator's inputs are no longer recorded", "error", err)
+		q.Log.Error("the locator's inputs are no longer recorded", "error", err)
 		_ = q.recorder.Close() // it has failed already
 		q.recorder = nil
 	}
 }
 
-func (q *inquiry) rest() time.Duration {
+func (q *session) rest() time.Duration {
 	if q.current {
 		return stepPeriod
 	}
 	return 0
 }
 
-func (q *inquiry) feed() error {
+func (q *session) feed() error {
 	for more, began := true, clock.Mono(); more && clock.Mono()-began < feedBudget; q.current = !more {
-		page, err := view(q.Leader, func(tx *kv.Tx) (page []api.SavedReport, err error) {
-			page, more, err = store.Reports(tx, store.ReportQuery{After: q.seq, Limit: feedPage, Bytes: reportBytes})
+		page, err := term.View(q.Term, func(tx *kv.Tx) (page []api.SavedReport, err error) {
+			page, more, err = store.Reports(tx, store.ReportQuery{After: q.seq, Limit: feedPage, Bytes: records.ReportBytes})
 			return page, err
 		})
 		if err != nil {
@@ -199,23 +203,23 @@ func (q *inquiry) feed() error {
 	return nil
 }
 
-func (q *inquiry) hear(heard []heard) {
+func (q *session) hear(heard []Heard) {
 	for _, h := range heard {
 		if !q.current {
-			h.heartbeat.Tallies = nil // they vouch for reports that the locator has yet to see
+			h.Heartbeat.Tallies = nil // they vouch for reports that the locator has yet to see
 		}
 		q.meet(h)
-		q.apply(locate.Input{Heartbeat: &locate.Heard{Agent: h.agent, Heartbeat: h.heartbeat, At: h.at}})
+		q.apply(locate.Input{Heartbeat: &locate.Heard{Agent: h.Agent, Heartbeat: h.Heartbeat, At: h.At}})
 	}
 }
 
 // step commits the findings that have changed. With mark, it saves its progress even if there are none.
-func (q *inquiry) step(mark bool) error {
-	in := locate.Input{Step: &locate.Moment{Now: q.timeline.Now(), Wall: clock.Wall()}}
+func (q *session) step(mark bool) error {
+	in := locate.Input{Step: &locate.Moment{Now: q.Timeline.Now(), Wall: clock.Wall()}}
 	findings := q.locator.Apply(in)
 	notes := q.runs.notes(findings)
 	if mark || len(findings)+len(notes) > 0 || q.seq-q.located >= markEvery {
-		if err := q.change(store.Change{Findings: findings, Notes: notes, Located: q.seq}); err != nil {
+		if err := q.Change(store.Change{Findings: findings, Notes: notes, Located: q.seq}); err != nil {
 			return err
 		}
 		q.located = q.seq
@@ -224,18 +228,18 @@ func (q *inquiry) step(mark bool) error {
 	return nil
 }
 
-func (q *inquiry) publish(warm bool) {
-	found := overview{warm: warm, background: q.locator.Background(), cutOff: q.locator.CutOff(), notices: q.locator.Notices()}
+func (q *session) publish(warm bool) {
+	found := Overview{Warm: warm, Background: q.locator.Background(), CutOff: q.locator.CutOff(), Notices: q.locator.Notices()}
 	if !warm { // it has yet to hear of them all
-		maps.Copy(found.cutOff, q.analysis.latest().cutOff)
+		maps.Copy(found.CutOff, q.Analysis.Latest().CutOff)
 	}
 	if !q.current {
-		found.behind = q.timeline.Now().Sub(q.saved)
+		found.Behind = q.Timeline.Now().Sub(q.saved)
 	}
-	if found.behind > notableLag {
-		found.notices = append(found.notices, fmt.Sprintf("Reports come faster than they can be weighed. Findings are %s behind.", found.behind.Round(time.Second)))
+	if found.Behind > notableLag {
+		found.Notices = append(found.Notices, fmt.Sprintf("Reports come faster than they can be weighed. Findings are %s behind.", found.Behind.Round(time.Second)))
 	}
-	found.rates = q.locator.Rates()
-	found.racks, found.loss = q.locator.RackLoss(q.timeline.Now())
-	q.analysis.publish(found)
+	found.Rates = q.locator.Rates()
+	found.Racks, found.Loss = q.locator.RackLoss(q.Timeline.Now())
+	q.Analysis.publish(found)
 }

@@ -1,4 +1,4 @@
-package collector
+package fleet
 
 import (
 	"maps"
@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/topology"
 )
 
@@ -43,30 +44,30 @@ func (n *newcomers) take() (hostnames map[netip.Addr]string) {
 }
 
 // enrol makes an agent a host of the flat fleet, unless it is one, and narrows its heartbeat to the address it goes by.
-func (l *Leader) enrol(source netip.Addr, hb *api.Heartbeat) (*orders, error) {
-	address, ok := chooseAddress(hb.Addresses, source, l.cfg.ProbeNet)
+func (m *Manager) enrol(source netip.Addr, hb *api.Heartbeat) (*orders, error) {
+	address, ok := chooseAddress(hb.Addresses, source, m.ProbeNet)
 	if !ok {
-		return nil, refuse(http.StatusNotFound, "the collectors have no topology, and none of this host's addresses will do: see their --probe-net")
+		return nil, httpapi.Refuse(http.StatusNotFound, "the collectors have no topology, and none of this host's addresses will do: see their --probe-net")
 	}
 	hb.Addresses = []netip.Addr{address}
-	o := l.orders.Load()
+	o := m.orders.Load()
 	if len(o.owners(hb.Addresses)) > 0 {
 		return o, nil
 	}
 	if len(o.hosts) >= maxFlatHosts {
-		return nil, refuse(http.StatusNotFound, "a fleet without a topology holds at most %d hosts", maxFlatHosts)
+		return nil, httpapi.Refuse(http.StatusNotFound, "a fleet without a topology holds at most %d hosts", maxFlatHosts)
 	}
-	l.newcomers.add(address, hb.Hostname)
-	err := l.amend(func(s *settings) {
-		if joining := l.newcomers.take(); len(joining) > 0 && (s.topology == nil || s.Flat) {
+	m.newcomers.add(address, hb.Hostname)
+	err := m.amend(func(s *settings) {
+		if joining := m.newcomers.take(); len(joining) > 0 && (s.topology == nil || s.Flat) {
 			if t, err := flatTopology(s.topology, joining); err != nil {
-				l.cfg.Log.Error("cannot add agents to the fleet", "error", err)
+				m.Log.Error("cannot add agents to the fleet", "error", err)
 			} else {
 				s.setTopology(t, true)
 			}
 		}
 	})
-	return l.orders.Load(), err
+	return m.orders.Load(), err
 }
 
 // chooseAddress prefers the address by which the agent reaches the collector.

@@ -1,4 +1,4 @@
-package collector
+package fleet
 
 import (
 	"cmp"
@@ -9,35 +9,35 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
-	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/analysis"
 	"dropsight/internal/topology"
 )
 
 // Status returns the health of collectors and agents.
-func (l *Leader) Status(ctx context.Context) (*api.Status, error) {
-	o, err := l.confirmedOrders(ctx)
+func (m *Manager) Status(ctx context.Context) (*api.Status, error) {
+	o, err := m.confirmedOrders(ctx)
 	if err != nil {
 		return nil, err
 	}
-	found := l.analysis.latest()
+	found := m.analysis.Latest()
 	s := &api.Status{
-		Leader: l.cfg.Address, Agents: make([]api.AgentStatus, 0, len(o.hosts)), Profile: o.Options.Profile,
-		Background: found.background, Notices: slices.Concat(l.notices(o), found.notices),
-		Pauses: o.Pauses, Versions: map[string]int{}, Strangers: l.fleet.strangers.List(clock.Mono()),
+		Leader: m.Peers.Address, Agents: make([]api.AgentStatus, 0, len(o.hosts)), Profile: o.Options.Profile,
+		Background: found.Background, Notices: slices.Concat(m.notices(o), found.Notices),
+		Pauses: o.Pauses, Versions: map[string]int{}, Strangers: m.registry.strangers.List(clock.Mono()),
 	}
-	if s.Stored, err = l.Stored(ctx); err != nil {
+	if s.Stored, err = m.Stored(ctx); err != nil {
 		return nil, err
 	}
 	if o.plan != nil {
 		s.Profile, s.MaxMbit = o.plan.Options.Profile, o.plan.MaxMbit
 		s.Unwatched, s.Notices = noteUnwatched(o, &found, s.Notices)
 	}
-	for _, m := range l.raft.Members() {
-		s.Collectors = append(s.Collectors, api.CollectorStatus{Address: m.Address, Role: roleOf(m), Index: m.Index})
+	for _, member := range m.Raft.Members() {
+		s.Collectors = append(s.Collectors, api.CollectorStatus{Address: member.Address, Role: member.Role(), Index: member.Index})
 	}
 	now, wall := clock.Mono(), clock.Wall()
-	l.fleet.each(o, func(name string, a *agent) {
-		status := api.AgentStatus{Name: name, State: l.fleet.state(o, name, now)}
+	m.registry.each(o, func(name string, a *agent) {
+		status := api.AgentStatus{Name: name, State: m.registry.state(o, name, now)}
 		if a != nil {
 			status.LastSeen, status.Counters, status.Spooled, status.DiskFull = wall.Add(a.heard-now), a.counters, a.spooled, a.diskFull
 			status.Version, status.Format, status.OwnCredentials = a.version, a.format, a.own
@@ -50,22 +50,10 @@ func (l *Leader) Status(ctx context.Context) (*api.Status, error) {
 	return s, nil
 }
 
-func roleOf(m replica.Member) string {
-	switch {
-	case m.Leader:
-		return "leader"
-	case !m.Reachable:
-		return "unreachable"
-	case m.Voter && m.Current:
-		return "follower"
-	}
-	return "catching-up"
-}
-
-func (l *Leader) notices(o *orders) []string {
-	notices := o.disagreements(l.node.Members())
-	if l.alertNotices != nil {
-		notices = append(notices, l.alertNotices()...)
+func (m *Manager) notices(o *orders) []string {
+	notices := o.disagreements(m.Peers.Node.Members())
+	if m.Notices != nil {
+		notices = append(notices, m.Notices()...)
 	}
 	if o.enrols() {
 		notices = append(notices, "there is no topology, so findings give five-tuples and hops but name no port")
@@ -74,7 +62,7 @@ func (l *Leader) notices(o *orders) []string {
 		notices = append(notices, fmt.Sprintf("agents with different probe formats do not probe each other, and %d differ from the usual format %d: finish the upgrade",
 			others, o.Formats.Usual))
 	}
-	if waiting := l.fleet.laggards(o, clock.Mono()); len(waiting) > 0 {
+	if waiting := m.registry.laggards(o, clock.Mono()); len(waiting) > 0 {
 		some := strings.Join(waiting[:min(len(waiting), 5)], ", ")
 		notices = append(notices, fmt.Sprintf("the rotation of the probe key waits for %d agents, such as %s", len(waiting), some))
 	}
@@ -82,17 +70,17 @@ func (l *Leader) notices(o *orders) []string {
 }
 
 // Fabric returns the switch graph with how well each port is watched.
-func (l *Leader) Fabric(ctx context.Context) (*api.Fabric, error) {
-	o, err := l.confirmedOrders(ctx)
+func (m *Manager) Fabric(ctx context.Context) (*api.Fabric, error) {
+	o, err := m.confirmedOrders(ctx)
 	if err != nil {
 		return nil, err
 	}
 	f := &api.Fabric{Devices: []api.FabricDevice{}, Ports: []api.FabricPort{}}
-	f.Racks, f.Loss = l.RackLoss()
+	f.Racks, f.Loss = m.RackLoss()
 	if o.plan == nil {
 		return f, nil
 	}
-	found := l.analysis.latest()
+	found := m.analysis.Latest()
 	f.Target = o.plan.Target
 	for _, d := range o.topology.Devices {
 		f.Devices = append(f.Devices, api.FabricDevice{Name: d.Name, Tier: d.Tier})
@@ -107,19 +95,19 @@ func (l *Leader) Fabric(ctx context.Context) (*api.Fabric, error) {
 }
 
 // measure returns the probes/s that cross a link, and whether it is known that none do. o must have a plan.
-func measure(o *orders, found *overview, link topology.LinkID) (rate float64, unwatched bool) {
+func measure(o *orders, found *analysis.Overview, link topology.LinkID) (rate float64, unwatched bool) {
 	const trickle = 0.01 // of the planned rate; a measured rate fades rather than ends
 	switch {
 	case len(o.paused) == len(o.hosts):
 		return 0, true
-	case len(found.rates) != len(o.topology.Links):
+	case len(found.Rates) != len(o.topology.Links):
 		return 0, o.plan.Load(link) == 0
 	}
-	return found.rates[link], found.rates[link] <= trickle*o.plan.Load(link)
+	return found.Rates[link], found.Rates[link] <= trickle*o.plan.Load(link)
 }
 
 // noteUnwatched counts the links that carry no probes although the plan sends some, and adds a notice if there are any.
-func noteUnwatched(o *orders, found *overview, notices []string) (int, []string) {
+func noteUnwatched(o *orders, found *analysis.Overview, notices []string) (int, []string) {
 	count, first := 0, topology.LinkID(0)
 	for id := range topology.LinkID(len(o.topology.Links)) {
 		if _, unwatched := measure(o, found, id); unwatched && o.plan.Load(id) > 0 && len(o.paused) < len(o.hosts) {
@@ -135,7 +123,7 @@ func noteUnwatched(o *orders, found *overview, notices []string) (int, []string)
 }
 
 // RackLoss returns the racks and the recent loss between them, as of about a second ago.
-func (l *Leader) RackLoss() (racks []string, loss []api.RackLoss) {
-	found := l.analysis.latest()
-	return append([]string{}, found.racks...), append([]api.RackLoss{}, found.loss...)
+func (m *Manager) RackLoss() (racks []string, loss []api.RackLoss) {
+	found := m.analysis.Latest()
+	return append([]string{}, found.Racks...), append([]api.RackLoss{}, found.Loss...)
 }

@@ -1,4 +1,4 @@
-package collector
+package fleet
 
 import (
 	"fmt"
@@ -14,8 +14,8 @@ import (
 	"dropsight/internal/topology"
 )
 
-// fleet is what one leader has heard from agents. Its times are on clock.Mono.
-type fleet struct {
+// registry is what one leader has heard from agents. Its times are on clock.Mono.
+type registry struct {
 	mu        sync.Mutex
 	agents    map[string]*agent
 	since     time.Duration // from when silence counts: the leader has been listening without a break
@@ -51,20 +51,20 @@ type agent struct {
 	pace      *rate.Limiter
 }
 
-func newFleet(now time.Duration) *fleet {
-	return &fleet{agents: map[string]*agent{}, since: now, arrivals: now, claimed: make(chan struct{}, 1)}
+func newRegistry(now time.Duration) *registry {
+	return &registry{agents: map[string]*agent{}, since: now, arrivals: now, claimed: make(chan struct{}, 1)}
 }
 
 // note records a heartbeat. It returns false for one that the locator should not see:
 // one that a goodbye or a new run has overtaken, or one of a flood.
-func (f *fleet) note(name string, hb *api.Heartbeat, current, own bool, now time.Duration) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	a := f.agents[name]
+func (r *registry) note(name string, hb *api.Heartbeat, current, own bool, now time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a := r.agents[name]
 	switch {
 	case a == nil:
 		a = &agent{pace: rate.NewLimiter(20, 40)}
-		f.agents[name], f.arrivals = a, now
+		r.agents[name], r.arrivals = a, now
 	case a.run == hb.Run:
 		if a.goodbye {
 			return false
@@ -89,43 +89,43 @@ func (f *fleet) note(name string, hb *api.Heartbeat, current, own bool, now time
 }
 
 // forgive stops counting the silence so far, which may have been the leader's own.
-func (f *fleet) forgive(now time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.since = now
+func (r *registry) forgive(now time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.since = now
 }
 
-func (f *fleet) listeningSince() time.Duration {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.since
+func (r *registry) listeningSince() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.since
 }
 
 // heard reports whether this leader has had a heartbeat from a host.
-func (f *fleet) heard(name string) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.agents[name] != nil
+func (r *registry) heard(name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.agents[name] != nil
 }
 
 // each calls visit for every host, with nil if it has not been heard. visit must not keep the agent.
-func (f *fleet) each(o *orders, visit func(name string, a *agent)) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+func (r *registry) each(o *orders, visit func(name string, a *agent)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	for _, host := range o.hosts {
 		name := o.nameOf(host)
-		visit(name, f.agents[name])
+		visit(name, r.agents[name])
 	}
 }
 
 // state is the word for a host in api.AgentStatus. It is for visitors of each.
-func (f *fleet) state(o *orders, name string, now time.Duration) string {
-	switch a, known := f.agents[name], o.Hosts[name]; {
+func (r *registry) state(o *orders, name string, now time.Duration) string {
+	switch a, known := r.agents[name], o.Hosts[name]; {
 	case a == nil && (known == unseen || known == missing):
 		return "never-seen"
 	case a == nil && known == stopped, a != nil && a.goodbye:
 		return "stopped"
-	case a == nil && known == present && now-f.since <= 3*o.interval:
+	case a == nil && known == present && now-r.since <= 3*o.interval:
 		return "starting" // it has yet to find the new leader
 	case a == nil || now-a.heard > 3*o.interval:
 		return "silent"

@@ -1,0 +1,108 @@
+// Package analysis feeds saved reports and heartbeats to the locator, and commits its findings.
+package analysis
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/term"
+	"dropsight/internal/plan"
+	"dropsight/internal/topology"
+)
+
+// maxUnread bounds the bytes of heartbeats that wait for the locator. Further ones are dropped: each agent soon sends another.
+const maxUnread = 128 << 20
+
+// Options are the operator's.
+type Options struct {
+	// CriticalLoss is the loss rate from which a finding is critical, not a warning. Zero is the default.
+	CriticalLoss float64
+	// Record, if set, is a folder for the locator's inputs: see package record.
+	Record string
+}
+
+// Scope is the fleet as it is planned at one moment.
+type Scope struct {
+	Topology *topology.Topology
+	Plan     *plan.Plan // nil while there is nobody to probe
+	Hosts    []topology.DeviceID
+	Interval time.Duration          // between heartbeats
+	Running  func(host string) bool // the plan takes its agent to be
+}
+
+// Analysis runs the locator for one term. It is where handlers and the locator's goroutine leave things for each other, so that neither ever waits.
+type Analysis struct {
+	*term.Term
+	Options
+
+	mu      sync.Mutex
+	unread  []Heard
+	bytes   int
+	found   Overview
+	failure string
+}
+
+// Heard is a heartbeat that the leader has accepted.
+type Heard struct {
+	Agent     string
+	Heartbeat *api.Heartbeat
+	At        api.Instant
+}
+
+// Overview is what the locator knows besides findings.
+type Overview struct {
+	Warm       bool // background rests on enough to plan by
+	Background float64
+	CutOff     map[string]bool // hosts that probe but cannot reach the collectors
+	Notices    []string
+	Racks      []string
+	Loss       []api.RackLoss
+	Rates      []float64 // measured probes/s by topology.LinkID; nil until known
+
+	Behind   time.Duration // how long the next report has waited to be weighed
+	Failures int           // of the locator, in this term
+}
+
+// Hear leaves a heartbeat of so many bytes for the locator.
+func (a *Analysis) Hear(h Heard, size int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.bytes < maxUnread {
+		a.unread, a.bytes = append(a.unread, h), a.bytes+size
+	}
+}
+
+func (a *Analysis) take() (unread []Heard) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	unread, a.unread, a.bytes = a.unread, nil, 0
+	return unread
+}
+
+func (a *Analysis) publish(found Overview) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	found.Failures = a.found.Failures
+	a.found = found
+}
+
+// fail counts a failure of the locator, and keeps it in the notices for the rest of the term.
+func (a *Analysis) fail(notice string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.found.Failures++
+	a.failure = notice
+}
+
+// Latest returns the overview as of about a second ago.
+func (a *Analysis) Latest() Overview {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	found := a.found
+	if a.failure != "" {
+		found.Notices = append(slices.Clip(found.Notices), a.failure)
+	}
+	return found
+}

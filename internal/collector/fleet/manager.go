@@ -1,0 +1,107 @@
+// Package fleet steers the agents: it answers their heartbeats, knows which are there, and turns the operator's settings into orders.
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"dropsight/internal/clock"
+	"dropsight/internal/collector/analysis"
+	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/peer"
+	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/term"
+	"dropsight/internal/collector/wake"
+	"dropsight/internal/topology"
+)
+
+// Node is the fleet's part of a collector, whether it leads or not.
+type Node struct {
+	Peers peer.Client
+	Conns *httpapi.Conns
+	Offer Offer
+	// ProbeNet chooses among an agent's addresses when there is no topology.
+	ProbeNet netip.Prefix
+	// Notices, if set, gives more for the status.
+	Notices func() []string
+
+	wakes       wake.Hub
+	directories directoryCache
+}
+
+// Manager gives the fleet its orders for one term. The next one rebuilds all that it holds, from the store and from heartbeats.
+// An error from a Serve method is to become the reply.
+type Manager struct {
+	*Node
+	*term.Term
+	analysis *analysis.Analysis
+
+	registry    *registry
+	newcomers   newcomers
+	orderBudget *rate.Limiter
+
+	amending sync.Mutex             // held while the settings change
+	orders   atomic.Pointer[orders] // nil until planned is closed
+	planned  chan struct{}
+	replan   chan struct{} // nudges Govern
+}
+
+// NewManager returns a Manager that passes heartbeats on to a. It has no orders until Govern runs.
+func NewManager(n *Node, t *term.Term, a *analysis.Analysis) *Manager {
+	return &Manager{
+		Node: n, Term: t, analysis: a, registry: newRegistry(clock.Mono()), orderBudget: newOrderBudget(),
+		planned: make(chan struct{}), replan: make(chan struct{}, 1),
+	}
+}
+
+// Scope returns what is to be analysed now, or nil until the first orders are made.
+func (m *Manager) Scope() *analysis.Scope {
+	o := m.orders.Load()
+	if o == nil {
+		return nil
+	}
+	running := func(name string) bool { return o.Hosts[name] == present }
+	return &analysis.Scope{Topology: o.topology, Plan: o.plan, Hosts: o.hosts, Interval: o.interval, Running: running}
+}
+
+// currentOrders waits a little for a new leader to have planned.
+func (m *Manager) currentOrders(ctx context.Context) (*orders, error) {
+	if m.orders.Load() == nil {
+		clock.Wait(ctx, 5*time.Second, m.planned)
+	}
+	if o := m.orders.Load(); o != nil {
+		return o, nil
+	}
+	return nil, fmt.Errorf("%w yet: it is still planning", replica.ErrNotLeader)
+}
+
+// confirmedOrders is currentOrders for those who must not be shown a deposed leader's.
+func (m *Manager) confirmedOrders(ctx context.Context) (*orders, error) {
+	if err := m.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	return m.currentOrders(ctx)
+}
+
+// Topology returns the one in use, or nil if there is none.
+func (m *Manager) Topology(ctx context.Context) (*topology.Topology, error) {
+	o, err := m.currentOrders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return o.topology, nil
+}
+
+// nudge wakes a goroutine that receives from c, which has room for one.
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

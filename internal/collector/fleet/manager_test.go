@@ -1,0 +1,115 @@
+package fleet
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/analysis"
+	"dropsight/internal/collector/peer"
+	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/term"
+	"dropsight/internal/collector/timeline"
+	"dropsight/internal/topology"
+)
+
+const twoHosts = `device,role,port,address,peer_device,peer_port
+a,host,eth0,198.18.0.2,tor,swp1
+b,host,eth0,198.18.0.4,tor,swp2
+tor,switch,swp1,198.18.0.3,,
+tor,switch,swp2,198.18.0.5,,
+`
+
+const threeHosts = twoHosts + "c,host,eth0,198.18.0.6,tor,swp3\ntor,switch,swp3,198.18.0.7,,\n"
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("never: %s", what)
+		}
+	}
+}
+
+func parse(t *testing.T, csv string) *topology.Topology {
+	parsed, err := topology.Parse([]byte(csv))
+	must(t, err)
+	return parsed
+}
+
+// startManager returns the Manager of a lone node, which needs no network.
+func startManager(t *testing.T, csv string) *Manager {
+	dir, log, started := t.TempDir(), slog.New(slog.DiscardHandler), make(chan *Manager, 1)
+	n := &Node{Peers: peer.Client{Address: "node:1", Log: log}}
+	var err error
+	n.Offer, err = NewOffer(n.Peers.Address, parse(t, csv), Options{})
+	must(t, err)
+	n.Peers.Node, err = replica.Open(replica.Config{
+		Address: n.Peers.Address, Dir: dir, Log: log, Formats: replica.Formats{Oldest: store.Format, Newest: store.Format}, Apply: store.Apply,
+		Lead: func(ctx context.Context, raft *replica.Leadership) {
+			started <- manage(t, n, &term.Term{Ctx: ctx, Raft: raft, Timeline: timeline.Open(filepath.Join(dir, "timeline.db")), Log: log})
+		},
+	})
+	must(t, err)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = n.Peers.Node.Run(t.Context()) })
+	return <-started
+}
+
+// manage starts a Manager with nothing but the store, as a new leader does.
+func manage(t *testing.T, n *Node, now *term.Term) *Manager {
+	a := &analysis.Analysis{Term: now}
+	m := NewManager(n, now, a)
+	var duties sync.WaitGroup
+	t.Cleanup(duties.Wait)
+	duties.Go(m.Govern)
+	duties.Go(func() { a.Run(m.Scope) })
+	return m
+}
+
+// checkIn returns the status with which a heartbeat is refused, or 0.
+func (m *Manager) checkIn(t *testing.T, hb api.Heartbeat) int {
+	body, err := api.Marshal(hb)
+	must(t, err)
+	return m.Answer(t.Context(), &Beat{Body: body, At: m.Timeline.Now()}).Status
+}
+
+func TestANewLeaderKnowsWhoHoldsAName(t *testing.T) {
+	t.Parallel()
+	first := startManager(t, twoHosts)
+	first.checkIn(t, api.Heartbeat{Name: "a", Run: 1})
+	eventually(t, "the claim is saved", func() bool { return first.savedClaim("a").Run == 1 })
+	m := manage(t, first.Node, first.Term)
+	m.registry.forgive(math.MaxInt64 / 2) // however slow this test runs
+	impostor, restarted := m.checkIn(t, api.Heartbeat{Name: "a", Run: 2}), m.checkIn(t, api.Heartbeat{Name: "a", Run: 3, Previous: 1})
+	if impostor != http.StatusConflict || restarted != 0 {
+		t.Errorf("an impostor got %d, and the restarted agent %d", impostor, restarted)
+	}
+}
+
+func TestTheFabricShowsMeasuredRatesAndUnwatchedLinks(t *testing.T) {
+	o, err := newOrders(settings{topology: parse(t, twoHosts), Keys: newKeyring()}, &orders{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	found := analysis.Overview{Rates: []float64{0, 500, 500, 500}}
+	rate, unwatched := measure(o, &found, 1)
+	if count, notices := noteUnwatched(o, &found, nil); count != 1 || len(notices) != 1 || rate != 500 || unwatched {
+		t.Errorf("%d are unwatched: %q; another has the rate %g", count, notices, rate)
+	}
+}
