@@ -163,15 +163,13 @@ func (a *agent) chatter(ctx context.Context, rng *rand.Rand) {
 }
 
 func (a *agent) anyLoss(rng *rand.Rand) []api.Hit {
-	return []api.Hit{a.hit(a.fabric.Flow(a.played.Peer(rng), a.host, rng), a.now().Add(-played.Grace))}
+	return []api.Hit{a.hit(a.fabric.Flow(a.played.Peer(rng), a.host, rng), a.now().Add(-played.Grace), rng)}
 }
 
-// hit is one lost probe, with a traced path.
-func (a *agent) hit(w played.Flow, at api.Instant) api.Hit {
-	return api.Hit{
-		Kind: api.Loss, Tuple: w.Tuple, Size: 140, Trains: 1, Sent: a.played.Assignment().Train, Harmed: 1,
-		At: at, Wall: time.Now().Add(at.Sub(a.now())), Path: a.fabric.Trace(w, at.Add(60*time.Millisecond)),
-	}
+func (a *agent) hit(w played.Flow, at api.Instant, rng *rand.Rand) api.Hit {
+	hit := a.played.Hit(api.Loss, w, at, rng)
+	hit.Wall = time.Now().Add(at.Sub(a.now()))
+	return hit
 }
 
 func (a *agent) queue(birth time.Duration, hits []api.Hit, tallies []api.Tally) {

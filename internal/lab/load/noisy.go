@@ -33,7 +33,7 @@ func (a *agent) sense(ctx context.Context, rng *rand.Rand) {
 		<-ticks.C
 		now, known := max(a.now(), last), len(waiting)
 		a.harm.lose(a, last, now, rng, func(w played.Flow, at api.Instant) {
-			hit := a.hit(w, at)
+			hit := a.hit(w, at, rng)
 			if !traces.AllowN(time.Now(), len(hit.Path.Hops)/2) { // the key hops are about half
 				hit.Path = nil
 			}

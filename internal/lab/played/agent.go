@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
 
@@ -17,6 +18,7 @@ const (
 	tallyLead = 10 * time.Second
 	// ratesEvery is how often a heartbeat says how the agent's trains are shared among the racks.
 	ratesEvery = 10 * time.Second
+	headers    = 28 // of IPv4 and UDP
 )
 
 // Agent is a host that follows its assignment exactly. It is safe for concurrent use.
@@ -65,10 +67,11 @@ func (a *Agent) Obey(reply *api.HeartbeatReply) bool {
 }
 
 func (a *Agent) assign(next api.Assignment, now api.Instant) {
+	train, _ := rotation.Means(next.Train, next.MTU-headers)
 	a.rates, a.cumulative = make([]float32, len(a.racks)), make([]float32, len(a.racks))
 	for _, source := range next.Sources[:min(len(next.Sources), 1)] {
 		for _, share := range source.Shares {
-			a.rates[share.Rack] = float32(share.Rate) / float32(next.Train)
+			a.rates[share.Rack] = float32(share.Rate / train)
 		}
 	}
 	sent := 0.0
@@ -77,13 +80,13 @@ func (a *Agent) assign(next api.Assignment, now api.Instant) {
 		if slices.Contains(rack, a.host) {
 			peers--
 		}
-		sent += float64(a.rates[i]) * float64(next.Train*peers)
+		sent += float64(a.rates[i]) * train * float64(peers)
 		a.cumulative[i] = float32(sent)
 	}
 	if a.periods == nil {
 		a.counted, a.surveyed = now, now
 	}
-	a.periods = append(a.periods, period{now, sent, next.Inbound, float64(next.Train)})
+	a.periods = append(a.periods, period{now, sent, next.Inbound, train})
 	next.Sources = nil
 	a.heartbeat.Assignment, a.assignment, a.rated = next.Version, next, 0
 }
@@ -93,6 +96,18 @@ func (a *Agent) Assignment() api.Assignment {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.assignment
+}
+
+// Hit returns the harm to one probe of a flow to this agent. Any probe is as likely as another, whatever its size.
+func (a *Agent) Hit(kind api.Kind, w Flow, at api.Instant, rng *rand.Rand) api.Hit {
+	orders := a.Assignment()
+	for {
+		slot := rotation.Ports{}.Slot(w.Src, w.Dst, rng.Uint32())
+		if count, size := slot.Shape(orders.Train, orders.MTU-headers); rng.IntN(orders.Train) < count {
+			path := a.fabric.Trace(w, at.Add(60*time.Millisecond))
+			return api.Hit{Kind: kind, Tuple: w.Tuple, Size: size + headers, Trains: 1, Sent: count, Harmed: 1, At: at, Path: path}
+		}
+	}
 }
 
 // Peer draws a host in proportion to the probes that the agent sends it.

@@ -74,12 +74,9 @@ func (r *Recorder) harm(link topology.LinkID, earlier []topology.LinkID, kind ap
 		if !slices.ContainsFunc(w.Links, func(l topology.LinkID) bool { return slices.Contains(earlier, l) }) {
 			own = append(own, w)
 		}
-		at := r.instant().Add(-age)
-		path := r.fabric.Trace(w, at.Add(60*time.Millisecond))
-		r.byHost[w.To].submit(&api.Report{Hits: []api.Hit{{
-			Kind: kind, Tuple: w.Tuple, Size: 140, Trains: 1, Sent: 64, Harmed: 1,
-			At: at, Wall: time.Now().Add(-age).UTC(), Flips: flips, Path: path,
-		}}}, rng)
+		hit := r.byHost[w.To].played.Hit(kind, w, r.instant().Add(-age), rng)
+		hit.Wall, hit.Flips = time.Now().Add(-age).UTC(), flips
+		r.byHost[w.To].submit(&api.Report{Hits: []api.Hit{hit}}, rng)
 		time.Sleep(troubleLasts / hitsEach)
 	}
 	t.End, t.Masked = r.Now()-age, !isolate(own)
