@@ -41,3 +41,24 @@ which overlaps those, is 16%, and comes in bursts. With 1,000 agents, p99 was 93
 ## A new leader's locator
 It first read the last 90 s of reports again. With leaders changing every second or two, no term got to the present, and the history check saw a finding come 20 s late.
 The store now marks how far reports have been weighed, and only 25,000 of those are read again (214004a). The slowest finding in that check then took 7 s.
+
+## Rounds of commands
+A light load was the dear one. At 220 reports/s nearly every report had a Raft round to itself, with a sync on each node, and five collectors took 3 cores from the lab's agents.
+The leader now gathers commands, and starts a round only some time after the last. Three collectors on one machine, one run of 25 s each:
+
+| Between rounds | CPU of all three at 220 reports/s | p99 there | p99 at 8,000 reports/s from 2,000 agents |
+|---|---|---|---|
+| Nothing | 1.35 cores | 19 ms | 43 ms (version 0.1.0) |
+| 20 ms, checked on Raft's 10 ms tick (b06913a) | 0.83 | 86 ms | 107 ms |
+| **15 ms, on a timer** | 1.05 | 44 ms | 71 ms |
+
+A report waits for its node's previous batch as well as its own round, which I had not counted on. The cheapest row broke the goal of 100 ms.
+Letting followers apply only every 100 ms was tried and dropped: they check agents' credentials against their own copy of the store, and a test caught it stale.
+
+## The agents' own HTTP server
+It saved 4 to 7%, and is gone. At 8,000 reports/s a follower took 1.07 cores with it in version 0.1.0, and 1.07 to 1.11 now, with every field checked against its limit.
+Two thirds of that is TLS, HTTP and system calls, about 120 µs a request whatever it holds. So agents on a noisy fabric now send 1.5 reports a second instead of 4.
+
+## Readers that stall
+600 readers that asked for 10,000 findings and stopped took a node past 3 GiB. Smaller pages would have cut short the lists of clients that take a short page for the last.
+A deadline alone bounds time, not memory. So four replies are built at once, 128 MiB may wait, and a reader that has stalled for a second loses its place to a new one. The same readers now peak at 730 MB.

@@ -22,5 +22,7 @@ leader with a guess or an old reading asks the others first, and never starts be
 Three processes on one machine, which share a monotonic clock, so any change of offset is error. Over 20 kills of the leader the step was 0.03 ms in the median
 and 0.07 ms at most. After killing all three it was 0.3 ms. Over a real network, add half the round trip's asymmetry.
 
-## Limit
-If every node reboots and the first leader's wall clock is far ahead, the timeline jumps ahead with it, and retention ages data by that much.
+## After every node reboots
+All readings are then guesses. At first the new leader went by its own, so one clock that was two years ahead moved the timeline, and retention erased everything.
+The leader now takes the middle guess, the lower of two. A lone node with a wrong clock still jumps ahead, but [retention](retention.md) no longer goes by the timeline.
+The time since boot used to be a floor on the time that had passed. It is not one: a disk that moves to a host with a year of uptime would gain that year.
