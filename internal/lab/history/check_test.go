@@ -109,7 +109,10 @@ func TestShortlistPassesOnlyIfTheLinkIsMaskedAndOnIt(t *testing.T) {
 	if h.Troubles[0].Masked = true; !Check(h).OK {
 		t.Error(Check(h).Examples)
 	}
-	if h.Troubles[0].Link = "y:1 -> z:1"; Check(h).Violations[Missed] != 1 {
+	if h.Troubles[0].Start = seconds(42); Check(h).Violations[Missed] != 1 {
+		t.Error("a shortlist from before the trouble passed")
+	}
+	if h.Troubles[0].Start, h.Troubles[0].Link = seconds(1), "y:1 -> z:1"; Check(h).Violations[Missed] != 1 {
 		t.Error("a shortlist without the link passed")
 	}
 }

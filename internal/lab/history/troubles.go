@@ -46,14 +46,15 @@ func (v *Verdict) checkTroubles(h *History, gaps []Span) {
 		troubled[t.Subject] = true
 		ids := map[string]time.Duration{}
 		for c, at := range sightings {
-			if first, seen := ids[c.id]; t.fits(c) && (!seen || at < first) {
+			earlier := c.Subject != t.Subject && at < t.Start // another trouble's shortlist
+			if first, seen := ids[c.id]; t.fits(c) && !earlier && (!seen || at < first) {
 				ids[c.id] = at
 			}
 		}
 		if len(ids) > 1 {
 			v.fail(Split, "%v (%s) has findings %v", t.Subject, t.Span, slices.Sorted(maps.Keys(ids)))
 		}
-		if !slices.ContainsFunc(final, func(f Finding) bool { return t.fits(f.claim()) && f.State != api.Withdrawn }) {
+		if len(ids) == 0 || !slices.ContainsFunc(final, func(f Finding) bool { return t.fits(f.claim()) && f.State != api.Withdrawn }) {
 			v.fail(Missed, "%v (%s) has no finding at the end", t.Subject, t.Span)
 			continue
 		}
