@@ -41,13 +41,17 @@ type Meter struct {
 	tallied     bool    // some agent sends tallies
 	began       api.Instant
 
-	slots     map[int64]*Load
+	slots     map[int64]*slot
+	lastSlot  *slot
+	touches   uint64
+	touched   []uint64    // by end: touches at its last
 	staleFrom api.Instant // the slots from here on are out of date; 0 if none is
 	latest    *Load       // the last presumed one whose trunks were worked out
 	confirmed map[interval.Interval]*Load
 }
 
 type end struct {
+	id          route.EndID
 	sent, heard spans
 	// implied are the times in which peers got its trains.
 	implied     spans
@@ -66,10 +70,14 @@ type end struct {
 
 // New returns a Meter that has heard of no traffic. It sets the fabric's weights from then on.
 func New(f *route.Fabric) *Meter {
-	return &Meter{
+	m := &Meter{
 		fabric: f, ends: make([]end, len(f.Ends)), mixes: make([][]float32, len(f.Racks)), shares: newShares(f),
-		trainLength: usualTrain, slots: map[int64]*Load{}, confirmed: map[interval.Interval]*Load{},
+		trainLength: usualTrain, slots: map[int64]*slot{}, confirmed: map[interval.Interval]*Load{}, touched: make([]uint64, len(f.Ends)),
 	}
+	for id := range m.ends {
+		m.ends[id].id = route.EndID(id)
+	}
+	return m
 }
 
 // SetRoster says how agents number the racks in their tallies.
@@ -115,7 +123,7 @@ func (m *Meter) Heartbeat(host topology.DeviceID, hb *api.Heartbeat, now api.Ins
 		}
 		// A heartbeat has the last word on the latest times, and may take some back.
 		if fresh := spansOf(t.Heard, heard); len(fresh) > 0 && fresh.end() < e.heard.end() {
-			m.outdate(fresh.end())
+			m.touch(e)
 			e.heard = e.heard.before(fresh.end())
 		}
 		if m.takeTally(e, &t, heard, now); len(t.Rates) > 0 && hb.Roster == m.roster.version {
@@ -148,7 +156,7 @@ func (m *Meter) Tallies(host topology.DeviceID, tallies []api.Tally, now api.Ins
 // takeTally believes a tally's spans up to the given times.
 func (m *Meter) takeTally(e *end, t *api.Tally, heard, sent api.Instant) {
 	e.tallied, m.tallied, e.told, e.late = true, true, max(e.told, sent), false
-	m.outdate(max(e.heard.end(), sent.Add(-2*presumeFor)))
+	m.touch(e)
 	m.takeSpans(e, spansOf(t.Sent, sent), spansOf(t.Heard, heard))
 	if n := len(t.Sent); n > 0 && t.Sent[n-1].Trains > 0 && t.Sent[n-1].Probes > 0 {
 		e.trainLength = float64(t.Sent[n-1].Probes) / float64(t.Sent[n-1].Trains)
@@ -186,7 +194,7 @@ func (m *Meter) takeSpans(e *end, sent, heard spans) {
 			first = min(first, s[0].From)
 		}
 	}
-	m.outdate(max(first, min(e.sent.end(), e.heard.end())))
+	m.touch(e)
 	e.sent, e.heard = e.sent.overwrite(sent), e.heard.overwrite(heard)
 	e.alive = max(e.alive, e.sent.end())
 	if m.began == 0 || first < m.began {
@@ -201,6 +209,7 @@ func (m *Meter) takeRates(from int32, rates []float32) {
 	weight := 1 / float32(min(len(m.fabric.Racks[from].Ends), 4))
 	if m.mixes[from] == nil {
 		m.mixes[from], weight = make([]float32, len(m.fabric.Racks)), 1
+		m.outdate(0)
 	}
 	for i, rate := range rates {
 		if to := m.roster.racks[i]; to >= 0 && rate >= 0 && rate < 1e6 {
@@ -213,7 +222,7 @@ func (m *Meter) takeRates(from int32, rates []float32) {
 func (m *Meter) Alive(id route.EndID, t api.Instant) {
 	e := &m.ends[id]
 	if t > e.alive.Add(presumeFor/2) || e.gone && t > e.alive {
-		m.outdate(e.alive)
+		m.touch(e)
 	}
 	e.alive = max(e.alive, t)
 }
@@ -226,7 +235,7 @@ func (m *Meter) Sending(id route.EndID, t api.Instant) {
 		around = around.Join(e.implied[i].Interval)
 	}
 	if e.implied = e.implied.overwrite(spans{{Interval: around}}); t < e.sent.end() && !e.sent.holds(t, 0) {
-		m.outdate(t.Add(-Slot))
+		m.touch(e)
 	}
 }
 
@@ -248,7 +257,7 @@ func (m *Meter) Advance(now api.Instant, period time.Duration) {
 	for i := range m.ends {
 		if e := &m.ends[i]; e.tallied && !e.late && now.Sub(e.told) > period+period/4+Slot/2 {
 			e.late = true
-			m.outdate(e.heard.end())
+			m.touch(e)
 		}
 	}
 }
@@ -277,31 +286,22 @@ func (m *Meter) TrainLength(id route.EndID) float64 {
 // Began returns the start of the earliest span, or 0 if there is none.
 func (m *Meter) Began() api.Instant { return m.began }
 
-// refresh forgets the loads that tallies and traces have changed.
+// refresh forgets the loads that the links' weights or the racks' mixes have changed.
 func (m *Meter) refresh() {
 	if m.staleFrom == 0 {
 		return
 	}
-	crowded := len(m.slots)*4*(len(m.fabric.Links)+4*len(m.fabric.Racks)) > cacheBytes || len(m.slots) > 1024
-	for slot, l := range m.slots {
-		if crowded || l.during.Until > m.staleFrom {
-			delete(m.slots, slot)
+	for number, s := range m.slots {
+		if s.during.Until > m.staleFrom {
+			delete(m.slots, number)
 		}
 	}
 	clear(m.confirmed)
-	m.staleFrom = 0
+	m.staleFrom, m.lastSlot = 0, nil
 }
 
 // PresumedAt returns the presumed load in the Slot that holds t.
-func (m *Meter) PresumedAt(t api.Instant) *Load {
-	m.refresh()
-	slot := int64(t) / Slot.Microseconds()
-	if m.slots[slot] == nil {
-		from := api.Instant(slot * Slot.Microseconds())
-		m.slots[slot] = m.load(interval.Of(from, from.Add(Slot)), false)
-	}
-	return m.slots[slot]
-}
+func (m *Meter) PresumedAt(t api.Instant) *Load { return m.slotAt(t).Load }
 
 // PresumedDuring returns the mean presumed load in v.
 func (m *Meter) PresumedDuring(v interval.Interval) *Load { return m.load(v, false) }
@@ -316,7 +316,7 @@ func (m *Meter) ConfirmedDuring(v interval.Interval) *Load {
 }
 
 // Presumed returns the trains/s through a site in the Slot that holds t.
-func (m *Meter) Presumed(s route.Site, t api.Instant) float64 { return m.PresumedAt(t).Through(s) }
+func (m *Meter) Presumed(s route.Site, t api.Instant) float64 { return m.slotAt(t).through(s) }
 
 // PresumedTrains returns the trains through a site during v.
 func (m *Meter) PresumedTrains(s route.Site, v interval.Interval) (trains float64) {
