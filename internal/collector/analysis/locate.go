@@ -112,7 +112,7 @@ func (q *session) run() (err error) {
 			q.follow(s)
 		}
 		// Heartbeats are taken first, so that every report that they count on is in the store.
-		heard := q.Analysis.take()
+		heard := q.take()
 		if err := q.feed(); err != nil {
 			return err
 		}

@@ -22,6 +22,8 @@ type Faults struct {
 	Named  Spread   `json:"named"`  // from a fault's start until a viewer saw its link named
 	Missed []string `json:"missed"`
 	False  []string `json:"false"` // findings that named a link or a switch without a fault, at any time
+	// Chronic counts the links that were named only in warnings, and do have the highest background.
+	Chronic int `json:"chronic"`
 }
 
 // sighting is a version of a finding that blames the fabric, and when a viewer got it.
@@ -44,15 +46,22 @@ func watch(ctx context.Context, viewer *client.Client, now func() api.Instant) (
 // judge compares the sightings with the faults between two moments.
 func (h *harm) judge(seen []sighting, from, until api.Instant) *Faults {
 	result := &Faults{Missed: []string{}, False: []string{}}
-	named, accused := map[api.Instant]time.Duration{}, map[string]bool{}
+	named, accused, chronic := map[api.Instant]time.Duration{}, map[string]bool{}, map[api.Link]bool{}
 	for _, s := range seen {
-		if start, ok := h.faultBehind(&s.Finding); !ok && !accused[s.ID] {
-			accused[s.ID] = true
-			result.False = append(result.False, fmt.Sprintf("%s, %s into the run: %s", s.ID, s.at.Sub(from).Round(time.Second), s.Why))
-		} else if _, known := named[start]; ok && !known {
+		start, faulty := h.faultBehind(&s.Finding)
+		switch _, known := named[start]; {
+		case faulty && !known:
 			named[start] = s.at.Sub(start)
+		case faulty || accused[s.ID]:
+		case s.Graded() == api.Warning && h.noisy(s.Link):
+			chronic[*s.Link] = true
+		default:
+			accused[s.ID] = true
+			result.False = append(result.False, fmt.Sprintf("%s, %s into the run: %s at %.2g on %v%s",
+				s.ID, s.at.Sub(from).Round(time.Second), s.Graded(), s.LossRate, s.Link, s.Device))
 		}
 	}
+	result.Chronic = len(chronic)
 	var waits []time.Duration
 	for at := from.Add(warmUp + faultEvery); ; at = at.Add(faultEvery) {
 		link, start, ok := h.fault(at)

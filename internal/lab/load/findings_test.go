@@ -22,7 +22,7 @@ func TestFindingsAreJudgedByLinkAndTime(t *testing.T) {
 	second := func(n time.Duration) api.Instant { return api.Instant(0).Add(n * time.Second) }
 	names := func(id string, fault, evidence, seen time.Duration) sighting {
 		link, _, _ := h.fault(second(fault))
-		return sighting{api.Finding{ID: id, Link: new(h.API(link)), From: second(evidence), Until: second(evidence + 1)}, second(seen)}
+		return sighting{api.Finding{ID: id, Kind: api.Loss, Link: new(h.API(link)), From: second(evidence), Until: second(evidence + 1)}, second(seen)}
 	}
 	got := h.judge([]sighting{
 		names("right", 40, 40, 43), names("right", 40, 40, 49), names("late", 50, 50, 66), names("wrong time", 60, 65, 67), names("wrong link", 10, 70, 72),

@@ -51,6 +51,15 @@ func newHarm(f *played.Fabric, background float64) *harm {
 	return h
 }
 
+// noisy reports whether a link, which may be nil, has the highest background.
+func (h *harm) noisy(link *api.Link) bool {
+	if link == nil {
+		return false
+	}
+	id, ok := h.Find(*link)
+	return ok && h.loss[id] > h.most/pathLinks/2
+}
+
 // fault returns the latest fault to have started by a moment.
 func (h *harm) fault(at api.Instant) (link topology.LinkID, start api.Instant, ok bool) {
 	every := api.Instant(faultEvery.Microseconds())

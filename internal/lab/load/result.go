@@ -130,7 +130,7 @@ listed        %d lost, %d duplicated, %d invented`,
 		r.Agents, r.Orders, r.Heartbeat, r.HeartbeatsFailed, r.Acknowledged, r.Made, r.PerSecond, r.HitsPerSecond, r.Uploads, r.Retries,
 		r.Latency, r.QuietLatency, r.LongestGapMS, r.Lost, r.Duplicated, r.Invented)
 	if f := r.Faults; f != nil {
-		text += fmt.Sprintf("\nfloor faults  %d of %d named: %v", f.Played-len(f.Missed), f.Played, f.Named)
+		text += fmt.Sprintf("\nfloor faults  %d of %d named: %v\nnoisy links   %d named in warnings", f.Played-len(f.Missed), f.Played, f.Named, f.Chronic)
 		for _, fault := range f.Missed {
 			text += "\n  missed      " + fault
 		}
