@@ -56,6 +56,10 @@ Peers under the same longest prefix share one lookup.
 A missing route is not trouble by itself, since BGP withdraws the routes to a dead peer on every host at once. It becomes `host_route` when an acknowledgement cannot be sent: that peer is alive.
 A gateway that answers no ARP is also what a dead cable looks like. It is the host's only if it has never answered, or another answers on that interface, and the host still hears its peers.
 
+Two wrong routes look right from the tables alone, and each got the host's cable named for 100% loss when I tried it. With a netmask that is too short, peers answer no ARP, as dead ones would not;
+but the host hears them with a lowered TTL. For an address on `lo`, no interface is the right one; but no probe ever arrives by a management port, and acknowledgements stop. A route that is merely asymmetric proves itself in 3 s.
+So the ring samples one arrival in each tick, for its interface and TTL.
+
 ## Cost
 
 The netlink library asks for every virtual function's counters with each link, and dumps the qdiscs of all interfaces. Asking for one link and its root qdisc takes 47 µs, and 51 µs beside 500 interfaces with 8,500 qdiscs.

@@ -69,7 +69,7 @@ func checkRoutes(monitor *hostnet.Monitor, addrs []netip.Addr, t *topology.Topol
 		}
 	}
 	monitor.SetPeers(peers)
-	host, err := monitor.Read(false, func() bool { return false })
+	host, err := monitor.Read(false, nil, func() bool { return false })
 	switch {
 	case err != nil:
 		return Result{check, Skipped, err.Error(), ""}

@@ -21,8 +21,8 @@ type host struct {
 	stray   api.Instant // the latest packet that could not be read
 
 	discards discards
-	short    uint64      // the ledger's count at the latest check
-	silent   api.Instant // since when a gateway has not answered, or 0
+	short    uint64 // the ledger's count at the latest check
+	routes   routes
 	unseen   string
 }
 
@@ -109,7 +109,7 @@ type Check struct {
 	// As in hostnet. Outbound is the departures that may have been probes.
 	Overruns, Discards, Backlog, Outbound, Outages uint64
 	Held                                           bool
-	Gateway, Unseen, Misdelivered                  string
+	Gateway, Detour, Misdelivered, Unseen          string
 	// Rerouted says that some peers have just lost their route.
 	Rerouted bool
 }
@@ -121,13 +121,7 @@ func (e *Engine) Checked(c Check) {
 	if c.Outages > 0 {
 		e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Cause: api.InterfaceDown, Detail: "it was set down or lost its carrier"})
 	}
-	if c.Rerouted {
-		e.sender.Drops.Add(unvouched.Span{From: c.From, Until: c.Until})
-	}
-	if c.Misdelivered != "" {
-		e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: c.Misdelivered})
-	}
-	e.watchGateway(c)
+	e.watchRoutes(c)
 
 	from := cmp.Or(c.Earlier, c.From)
 	inbound := c.Overruns
@@ -141,22 +135,6 @@ func (e *Engine) Checked(c Check) {
 		e.sender.Drops.Add(unvouched.Span{From: from, Until: c.Until, Cause: api.SendDrops, Detail: "a qdisc or the device dropped packets, or held them up"})
 	}
 	h.short, h.unseen = e.ledger.Short, c.Unseen
-}
-
-// watchGateway puts a silent gateway down to the host's routes, unless an address hears nobody: then it is the cable.
-func (e *Engine) watchGateway(c Check) {
-	const resolving = 500 * time.Millisecond // far more than a first answer takes
-	deaf := func(a *address) bool { return c.Until.Sub(a.heard) > time.Second }
-	if c.Gateway == "" || slices.ContainsFunc(e.local, deaf) {
-		e.host.silent = 0
-		return
-	}
-	e.host.silent = cmp.Or(e.host.silent, c.Until)
-	span := unvouched.Span{From: c.From, Until: c.Until, Detail: c.Gateway}
-	if c.Until.Sub(e.host.silent) > resolving {
-		span.Cause = api.HostRoute
-	}
-	e.vouchForNothing(span)
 }
 
 // Unseen names what on this host may have dropped probes that it has vouched for. It is usually empty.

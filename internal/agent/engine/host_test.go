@@ -99,11 +99,28 @@ func TestASilentGatewayIsTheHostsUnlessItIsDeaf(t *testing.T) {
 		}
 		n.run(2 * time.Second)
 		began := nd.Now()
-		nd.host.silent = began.Add(-time.Second)
+		nd.host.routes.suspect = began.Add(-time.Second)
 		nd.Checked(Check{From: began, Began: began, Until: began, Gateway: "silent"})
 		_, doubted := nd.sender.Drops.During(began, began)
 		if n.run(tick); doubted == deaf || slices.Contains(nd.causes(), api.HostRoute) == deaf {
 			t.Errorf("deaf %v: causes %v, vouches %v", deaf, nd.causes(), !doubted)
+		}
+	}
+}
+
+func TestADetourIsWrongOnlyWhileAcksAreMissed(t *testing.T) {
+	for _, lossy := range []bool{true, false} {
+		var r routes
+		var got string
+		for second := range api.Instant(20) {
+			now, missed := (second+1)*1e6, api.Instant(0)
+			if lossy || second > 10 { // by then it has proved itself
+				missed = now - 1e5
+			}
+			got += r.judgeDetour(Check{From: now - 1e6, Until: now, Detour: "x"}, missed)
+		}
+		if want := map[bool]int{true: 20}[lossy]; len(got) != want {
+			t.Errorf("lossy %v: wrong in %d checks, want %d", lossy, len(got), want)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func watch(t testing.TB, addrs ...netip.Addr) func() Reading {
 		t.Fatal(err)
 	}
 	t.Cleanup(m.Close)
-	return func() Reading { return must(m.Read(true, func() bool { return false })) }
+	return func() Reading { return must(m.Read(true, nil, func() bool { return false })) }
 }
 
 // Each link is "name kind", then "on PARENT" or "in MASTER". The first holds the address.
@@ -171,7 +171,7 @@ func TestEachAddressSendsByItsOwnPort(t *testing.T) {
 			must(0, err)
 			defer m.Close()
 			m.SetPeers(peers)
-			if r := must(m.Read(false, nil)); len(r.Wrong) > 0 || r.Gateway != "" {
+			if r := must(m.Read(false, nil, nil)); len(r.Wrong) > 0 || r.Gateway != "" {
 				t.Errorf("routes: %v, %s", r.Wrong, r.Gateway)
 			}
 			s := must(OpenSockets(first.Layout, ports))
@@ -191,21 +191,24 @@ func TestArrivalsByAnotherAddressesPort(t *testing.T) {
 	second := netip.MustParseAddr("198.18.0.3")
 	sh(t, oneNIC+"; ip link add eth1 up type veth peer swp1; ip addr add 198.18.0.3/24 dev eth1")
 	addrs := []netip.Addr{own, second}
-	ring := must(OpenRing(must(Interfaces(addrs)), addrs, ports, RingBytes(0)))
+	m, first, err := OpenMonitor(addrs)
+	must(0, err)
+	defer m.Close()
+	ring := must(OpenRing(first.Layout, addrs, ports, RingBytes(0)))
 	defer ring.Close()
 	fd := must(packetSocket())
 	defer unix.Close(fd)
 	to := &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_IP), Ifindex: must(netlink.LinkByName("swp0")).Attrs().Index, Halen: 6}
 	copy(to.Addr[:], must(netlink.LinkByName("eth0")).Attrs().HardwareAddr)
 	for _, dst := range addrs {
-		out := wire.Outgoing{Tuple: ports.Slot(netip.MustParseAddr("198.19.0.1"), dst, 0).Tuple, TTL: 9, Payload: make([]byte, 20*64), Segment: 64}
+		out := wire.Outgoing{Tuple: ports.Slot(netip.MustParseAddr("198.19.0.1"), dst, 0).Tuple, TTL: 9, Payload: make([]byte, 5*64), Segment: 64}
 		for packet := range out.Packets(new([]byte)) {
 			must(0, unix.Sendto(fd, packet, 0, to))
+			for seen, began := false, time.Now(); !seen && time.Since(began) < 5*time.Second; time.Sleep(RingLag) {
+				ring.Receive(func([]byte, int64, bool) { seen = true })
+			}
 		}
-		for seen, began := 0, time.Now(); seen < 20 && time.Since(began) < 5*time.Second; time.Sleep(RingLag) {
-			ring.Receive(func([]byte, int64, bool) { seen++ })
-		}
-		if got := ring.Misdelivered(); (got != "") != (dst == second) {
+		if got := must(m.Read(false, ring.Sightings(), nil)).Misdelivered; (got != "") != (dst == second) {
 			t.Errorf("to %s by eth0: %q", dst, got)
 		}
 	}
@@ -236,7 +239,7 @@ func TestAProbeInAQdiscIsHeld(t *testing.T) {
 		t.Error("held before any send")
 	}
 	must(0, s.Send(wire.Outgoing{Tuple: ports.Slot(own, netip.MustParseAddr("198.19.0.1"), 0).Tuple, TTL: wire.TTL, Payload: make([]byte, 20000), Segment: 1000}))
-	if r := must(m.Read(false, holding)); !r.Held || r.Queued > 0 {
+	if r := must(m.Read(false, nil, holding)); !r.Held || r.Queued > 0 {
 		t.Errorf("got %+v", r)
 	}
 }

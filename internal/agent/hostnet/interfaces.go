@@ -157,11 +157,17 @@ func (s stack) taps(bound map[netip.Addr]int) (taps map[netip.Addr][]int) {
 	}
 	taps = map[netip.Addr][]int{}
 	for addr, index := range bound {
-		var own Layout
-		s.descend(&own, s.links[index], 0, false)
-		taps[addr] = own.indexes(func(d Device) bool { return d.tapped })
+		taps[addr] = s.tapsUnder(index)
 	}
 	return taps
+}
+
+func (s stack) tapsUnder(index int) []int {
+	var l Layout
+	if link := s.links[index]; link != nil {
+		s.descend(&l, link, 0, false)
+	}
+	return l.indexes(func(d Device) bool { return d.tapped })
 }
 
 func virtualCable(kind string) bool { return kind == "veth" || kind == "tuntap" }

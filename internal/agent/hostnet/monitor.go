@@ -27,6 +27,10 @@ type Reading struct {
 	Wrong map[Pair]error
 	// Gateway describes a next hop that does not answer, if the host's routes are to blame.
 	Gateway string
+	// Detour describes a routed address's route out of an interface where no probe has arrived. That may be wrong, or just asymmetric.
+	Detour string
+	// Misdelivered describes an address whose probes arrive by another's port. Their losses would be put down to the wrong cable.
+	Misdelivered string
 	// Unseen names what could drop probes without a counter showing it.
 	Unseen string
 }
@@ -42,7 +46,8 @@ type Monitor struct {
 	uplinks    map[int]bool
 	layout     *Layout
 	devices    []*counters
-	wrong      map[Pair]error
+	routing    routing
+	heard      map[int]bool // taps
 	gateways   gateways
 	backlog    total
 	nextSurvey time.Time
@@ -50,7 +55,7 @@ type Monitor struct {
 
 // OpenMonitor starts to count from now.
 func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
-	m := &Monitor{addrs: addrs, uplinks: map[int]bool{}, gateways: gateways{answered: map[hop]bool{}}}
+	m := &Monitor{addrs: addrs, uplinks: map[int]bool{}, heard: map[int]bool{}, gateways: gateways{answered: map[hop]bool{}}}
 	defer func() {
 		if err != nil {
 			m.Close()
@@ -67,7 +72,7 @@ func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
 	}
 	m.SetPeers(nil)
 	m.backlog.rise(backlogDrops())
-	first, err = m.Read(true, func() bool { return false })
+	first, err = m.Read(true, nil, func() bool { return false })
 	m.nextSurvey = time.Time{}
 	return m, first, err
 }
@@ -82,7 +87,7 @@ func (m *Monitor) SetPeers(peers map[netip.Addr][]netip.Addr) {
 func (m *Monitor) Changed() bool { return m.changes.pending.Load() }
 
 // Read reads the drivers' own counters only if thorough. While a qdisc is not empty, it asks holding whether probes are in it.
-func (m *Monitor) Read(thorough bool, holding func() bool) (r Reading, err error) {
+func (m *Monitor) Read(thorough bool, sightings []Sighting, holding func() bool) (r Reading, err error) {
 	if began := time.Now(); began.After(m.nextSurvey) && m.changes.pending.Swap(false) {
 		if err := m.survey(); err != nil {
 			return r, err
@@ -90,7 +95,8 @@ func (m *Monitor) Read(thorough bool, holding func() bool) (r Reading, err error
 		// Where containers or BGP routes come and go all the time, this takes a hundredth of the time at most.
 		m.nextSurvey = began.Add(min(100*time.Since(began), 2*time.Second))
 	}
-	r.Layout, r.Wrong = m.layout, m.wrong
+	r.Layout, r.Wrong = m.layout, m.routing.wrong
+	m.compare(sightings, &r)
 	waiting, err := m.readQueues(&r)
 	if err == nil && waiting {
 		r.Held = holding()
@@ -120,8 +126,8 @@ func (m *Monitor) survey() error {
 	if m.layout, err = c.layout(m.addrs, m.uplinks); err != nil {
 		return err
 	}
-	routing := m.rtnl.routing(&c, m.layout, *m.peers.Load())
-	m.wrong, m.gateways.ways = routing.wrong, routing.ways
+	m.routing = m.rtnl.routing(&c, m.layout, *m.peers.Load())
+	m.gateways.ways = m.routing.ways
 
 	gone := map[int]*counters{}
 	for _, d := range m.devices {

@@ -2,7 +2,6 @@ package hostnet
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 	"unsafe"
 
@@ -22,13 +21,12 @@ const (
 // Ring receives probes, messages and switches' replies. A packet socket sees what a UDP socket
 // never would: packets with a bad checksum or a wrong port, and those that a firewall is about to drop.
 type Ring struct {
-	misdelivered map[netip.Addr]int
-	layout       *Layout
-	tap          *tap
-	ports        rotation.Ports
-	sinks        *sinks
-	stats        unix.TpacketStatsV3
-	optLen       uint32
+	sightings []Sighting
+	tap       *tap
+	ports     rotation.Ports
+	sinks     *sinks
+	stats     unix.TpacketStatsV3
+	optLen    uint32
 }
 
 // RingBytes returns the size of a ring for the given probes a second.
@@ -50,7 +48,7 @@ func OpenRing(l *Layout, addrs []netip.Addr, ports rotation.Ports, bytes int) (*
 	if err != nil {
 		return nil, err
 	}
-	r := &Ring{tap: t, ports: ports, misdelivered: map[netip.Addr]int{}}
+	r := &Ring{tap: t, ports: ports}
 	if r.sinks, err = openSinks(addrs, ports); err != nil {
 		t.close()
 		return nil, err
@@ -64,7 +62,6 @@ func OpenRing(l *Layout, addrs []netip.Addr, ports rotation.Ports, bytes int) (*
 
 // Follow moves to a new layout, and reports whether arrivals may have been missed meanwhile.
 func (r *Ring) Follow(l *Layout) (gap bool, err error) {
-	r.layout = l
 	return r.tap.listen(arrivalsFilter(l, r.ports, r.sinks.shared), l.indexes(func(d Device) bool { return d.tapped && !l.routed() }))
 }
 
@@ -72,12 +69,17 @@ func (r *Ring) Follow(l *Layout) (gap bool, err error) {
 // summed says that its UDP checksum was verified or never filled in. A packet is valid only during the call.
 // It returns how many packets the ring has dropped since the last call.
 func (r *Ring) Receive(each func(packet []byte, stamp int64, summed bool)) (dropped int) {
+	const mostSightings = 128
+	wanted := len(r.sightings) < mostSightings
 	for p, packet := range r.tap.packets {
 		if p.Snaplen < p.Len {
 			dropped++
 		}
-		if r.sinks.note(packet); r.layout.taps != nil {
-			r.checkPort(p, packet)
+		r.sinks.note(packet)
+		if wanted {
+			if s, ok := sight(p, packet); ok {
+				r.sightings, wanted = append(r.sightings, s), false
+			}
 		}
 		each(packet, int64(p.Sec)*1e9+int64(p.Nsec), p.Status&(unix.TP_STATUS_CSUMNOTREADY|unix.TP_STATUS_CSUM_VALID) != 0)
 	}
@@ -91,32 +93,11 @@ func (r *Ring) Receive(each func(packet []byte, stamp int64, summed bool)) (drop
 	return dropped
 }
 
-// Misdelivered describes an address whose packets have come in by another's port since the last call, if there is one.
-// Their losses would be put down to the wrong cable.
-func (r *Ring) Misdelivered() string {
-	const flipped = 8 // a flip can turn one of the host's addresses into another, but seldom
-	defer clear(r.misdelivered)
-	for addr, n := range r.misdelivered {
-		if n > flipped {
-			return "probes for " + addr.String() + " arrive by another interface than its own; if they share a subnet, set arp_ignore to 1 and arp_announce to 2"
-		}
-	}
-	return ""
-}
-
-func (r *Ring) checkPort(p *unix.Tpacket3Hdr, packet []byte) {
-	from := (*unix.RawSockaddrLinklayer)(unsafe.Add(unsafe.Pointer(p), unix.SizeofTpacket3Hdr))
-	var dst netip.Addr
-	switch {
-	case from.Pkttype != unix.PACKET_HOST: // flooded by a switch
-	case len(packet) >= 20 && packet[0]>>4 == 4 && packet[9] == unix.IPPROTO_UDP:
-		dst = netip.AddrFrom4([4]byte(packet[16:]))
-	case len(packet) >= 40 && packet[0]>>4 == 6 && packet[6] == unix.IPPROTO_UDP:
-		dst = netip.AddrFrom16([16]byte(packet[24:]))
-	}
-	if taps, own := r.layout.taps[dst]; own && !slices.Contains(taps, int(from.Ifindex)) {
-		r.misdelivered[dst]++
-	}
+// Sightings returns a sample of the arrivals since the last call: one from each Receive.
+func (r *Ring) Sightings() []Sighting {
+	taken := r.sightings
+	r.sightings = nil
+	return taken
 }
 
 // Close releases the ring and the ports.

@@ -88,8 +88,10 @@ type way struct {
 
 // routing is how the host reaches its peers.
 type routing struct {
-	wrong map[Pair]error
-	ways  []way
+	wrong   map[Pair]error
+	ways    []way
+	subnets []subnet
+	exits   []exit
 }
 
 // routing looks up the route that a socket bound to each address's interface would take.
@@ -112,11 +114,26 @@ func (r *rtnl) routing(c *config, l *Layout, peers map[netip.Addr][]netip.Addr) 
 				}
 				found.refuse(src, group, err)
 			}
+			to := prefix(route.Dst)
+			if bound == 0 && len(hops) > 0 && route.Type == unix.RTN_UNICAST {
+				e := exit{what: fmt.Sprintf("the route for %s leads out of %s", to, name(hops[0].index))}
+				for _, h := range hops {
+					e.taps = append(e.taps, s.tapsUnder(h.index)...)
+				}
+				if !slices.ContainsFunc(found.exits, func(old exit) bool { return slices.Equal(old.taps, e.taps) }) {
+					found.exits = append(found.exits, e)
+				}
+			}
 			for _, h := range hops {
-				switch to := prefix(route.Dst); {
+				switch link := s.links[h.index]; {
+				case link == nil || link.Attrs().RawFlags&unix.IFF_NOARP != 0:
 				case h.addr.IsValid():
 					found.add(way{h.index, []netip.Addr{h.addr}, true, fmt.Sprintf("the gateway %s on %s, for %s,", h.addr, name(h.index), to)})
-				case route.Type == unix.RTN_UNICAST && route.Protocol != unix.RTPROT_KERNEL: // in the host's own subnet, peers may just be down
+				case route.Type != unix.RTN_UNICAST:
+				case route.Protocol == unix.RTPROT_KERNEL:
+					peers := slices.SortedFunc(slices.Values(group), netip.Addr.Compare)
+					found.subnets = append(found.subnets, subnet{h.index, peers, fmt.Sprintf("the subnet %s on %s", to, name(h.index))})
+				default:
 					found.add(way{h.index, group, false, fmt.Sprintf("%s, which is routed to %s without a gateway,", to, name(h.index))})
 				}
 			}

@@ -25,11 +25,12 @@ type checker struct {
 	pending  bool          // a loss may not have shown in those counters yet
 }
 
-// reading goes to the checker's goroutine with sockets set, and comes back with the rest.
+// reading goes to the checker's goroutine with sockets and sightings set, and comes back with the rest.
 type reading struct {
 	hostnet.Reading
-	err     error
-	sockets *hostnet.Sockets
+	err       error
+	sockets   *hostnet.Sockets
+	sightings []hostnet.Sighting
 
 	from, began, until time.Duration
 	earlier            time.Duration // as in engine.Check; not zero for a thorough reading
@@ -39,7 +40,7 @@ func (r *reading) check() engine.Check {
 	return engine.Check{
 		From: instant(r.from), Began: instant(r.began), Until: instant(r.until), Earlier: instant(r.earlier),
 		Overruns: r.Overruns, Discards: r.Discards, Backlog: r.Backlog, Outbound: r.Outbound, Outages: r.Outages,
-		Held: r.Held, Gateway: r.Gateway, Unseen: r.Unseen,
+		Held: r.Held, Gateway: r.Gateway, Detour: r.Detour, Misdelivered: r.Misdelivered, Unseen: r.Unseen,
 	}
 }
 
@@ -58,14 +59,14 @@ func (c *checker) run() {
 	defer c.monitor.Close()
 	for r := range c.asks {
 		r.began = clock.Mono()
-		r.Reading, r.err = c.monitor.Read(r.earlier != 0, func() bool { return r.sockets.Holding(ledger.Slow) })
+		r.Reading, r.err = c.monitor.Read(r.earlier != 0, r.sightings, func() bool { return r.sockets.Holding(ledger.Slow) })
 		r.until = clock.Mono()
 		c.results <- r
 	}
 }
 
 // ask starts a reading if one is due.
-func (c *checker) ask(e *engine.Engine, now time.Duration, sockets *hostnet.Sockets) {
+func (c *checker) ask(e *engine.Engine, now time.Duration, sockets *hostnet.Sockets, ring *hostnet.Ring) {
 	const (
 		spacing = 35 * time.Millisecond
 		// A driver's own counters are dear to read, so unless probes go missing that is done seldom.
@@ -76,7 +77,7 @@ func (c *checker) ask(e *engine.Engine, now time.Duration, sockets *hostnet.Sock
 	if since := now - c.asked; c.busy || since < rest || since < engine.CheckEvery && !e.WantsCheck() && !c.monitor.Changed() {
 		return
 	}
-	r := reading{sockets: sockets, from: c.from}
+	r := reading{sockets: sockets, sightings: ring.Sightings(), from: c.from}
 	lossy := e.Short() != c.short || e.WantsCheck()
 	if since := now - c.thorough; since >= driversEvery || (lossy || c.pending) && since >= engine.CheckEvery-spacing {
 		r.earlier, c.thorough, c.short, c.pending = c.thorough, now, e.Short(), lossy

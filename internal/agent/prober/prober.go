@@ -170,7 +170,7 @@ func (p *Prober) tick() error {
 		return err
 	}
 	p.Finish(settled)
-	p.checker.ask(p.Engine, p.now.Mono, p.network.Sockets)
+	p.checker.ask(p.Engine, p.now.Mono, p.network.Sockets, p.ring)
 	return nil
 }
 
@@ -187,7 +187,6 @@ func (p *Prober) collect(now time.Duration) error {
 	c := r.check()
 	c.Outbound += p.network.dropped(r.Queued, r.from, now)
 	c.Rerouted = p.network.refuse(r.Wrong)
-	c.Misdelivered = p.ring.Misdelivered()
 	p.Checked(c)
 	return nil
 }

@@ -122,17 +122,22 @@ func TestTakenPortsAreProbedAllTheSame(t *testing.T) {
 }
 
 func TestAWrongRouteIsTheHosts(t *testing.T) {
-	for name, route := range map[string]string{
-		"a gateway that does not answer": "198.18.1.0/24 via 198.18.0.99",
-		"another interface":              "default via 192.0.2.1",
-		"no gateway":                     "198.18.1.2/32 dev eth0",
-		"a black hole":                   "blackhole 198.18.1.0/24",
+	const onLoopback = "ip addr add 198.19.0.2/32 dev lo; ip route add 198.18.1.0/24 via 198.18.0.1 src 198.19.0.2"
+	for name, c := range map[string]struct{ before, wrong string }{
+		"a gateway that does not answer":      {wrong: "route %s 198.18.1.0/24 via 198.18.0.99"},
+		"another interface":                   {wrong: "route %s default via 192.0.2.1"},
+		"another interface, for the loopback": {onLoopback, "route %s 198.18.1.2/32 via 192.0.2.1"},
+		"no gateway":                          {wrong: "route %s 198.18.1.2/32 dev eth0"},
+		"a black hole":                        {wrong: "route %s blackhole 198.18.1.0/24"},
+		"a netmask that is too short":         {wrong: "addr %s 198.18.0.3/16 dev eth0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			caller, _ := twoHosts(t)
-			caller.sh("ip link add mgmt0 up type veth peer far; ip link set far up; ip addr add 192.0.2.2/24 dev mgmt0")
-			caller.sh("(sleep 3; ip route replace %[1]s; sleep 2.5; ip route del %[1]s; ip route replace default via 198.18.0.1) >/dev/null 2>&1 &", route)
+			caller, router := twoHosts(t)
+			router.sh("ip route add 198.19.0.2 via 198.18.0.2")
+			caller.sh(`ip link add mgmt0 up type veth peer far; ip link set far up; ip addr add 192.0.2.2/24 dev mgmt0
+				ip neigh add 192.0.2.1 lladdr 2:0:0:0:0:1 dev mgmt0; %s`, c.before)
+			caller.sh("(sleep 3; ip "+c.wrong+"; sleep 3; ip "+c.wrong+"; ip route replace default via 198.18.0.1) >/dev/null 2>&1 &", "replace", "del")
 			r := call(t, caller, listenerAddr, Settings{Rate: 5000, MTU: 1500, Duration: 5 * time.Second})
 			if r.Out.Counters.Lost+r.In.Counters.Lost > 0 || !r.had(r.Out.From, api.HostRoute) {
 				t.Errorf("got %+v", r)
