@@ -111,3 +111,20 @@ The ring had 25 blocks of 128 KiB. The kernel closes a block every 12 ms, when w
 
 A profile with 4,000 peers is as flat as before: `sendmsg` 39%, half of that the benchmark's own router and receiver; waking 14%; checking and accounting 13%; emptying sinks 4%, which the packaged firewall rule removes.
 I found nothing at the socket layer worth more than the sixth that a packet socket would save.
+
+## With tallies, surveys and rotating lengths
+
+The goal became 1% of a core and 15 MB with 4,000 peers, and three times iperf3 without offloads. **All three are missed.** Old and new ran at the same time on the same four cores of a busy machine.
+
+| | e8b7d56 | now |
+|---|---|---|
+| 4,000 peers, two runs | 1.55% and 1.93%; 19.5 and 18.9 MB | 1.76% and 1.89%; 17.4 and 17.2 MB |
+| Times iperf3, with offloads | 27 | 25 |
+| Without | 2.8 | 2.7 |
+
+At 4,000 peers a tick has six trains and two acks, and each send takes about 20 µs on cold caches. `sendmsg` is 43% of the time, of which 18 points are the benchmark's own router and peer. Waking is 12%, and none of the agent's own functions has 4%.
+Doing without acks would save a sixth, but they are what shows a black hole. Only a longer tick or longer trains could halve the cost, and both cost onsets and coverage.
+
+Without offloads the agent's own code is 11.5% of the time, so removing all of it would only just reach three. The rest is the kernel cutting, routing and filtering single packets.
+
+Of the 17 MB, 3.2 are the ring, about 6.5 the heap and the runtime, and the rest the binary's pages, which are no longer unmapped.

@@ -30,6 +30,7 @@ func checkBooks(t *testing.T, n *testNet) (total api.Counters) {
 }
 
 func TestCleanFleetSaysNothing(t *testing.T) {
+	t.Parallel()
 	n := newNet(1, 5)
 	n.run(20 * time.Second)
 	n.drain()
@@ -49,6 +50,7 @@ func TestCleanFleetSaysNothing(t *testing.T) {
 // Whatever mix of loss, lost summaries, duplicates and delay up to 2 s hits probes and messages alike,
 // the loss reported is the loss that happened: same five-tuples, counts and times.
 func TestLossReportedIsLossInjected(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			n := newNet(seed, 3+int(seed%4))
@@ -98,6 +100,7 @@ func TestLossReportedIsLossInjected(t *testing.T) {
 }
 
 func TestOneLostProbeIsTracedAndReportedAfterGrace(t *testing.T) {
+	t.Parallel()
 	n := newNet(2, 4)
 	var tuple api.Tuple
 	n.fate = func(_, _ int, out *wire.Outgoing, _ []byte) []time.Duration {
@@ -119,6 +122,7 @@ func TestOneLostProbeIsTracedAndReportedAfterGrace(t *testing.T) {
 }
 
 func TestVeryLateProbesAreRecalled(t *testing.T) {
+	t.Parallel()
 	n := newNet(3, 4)
 	n.fate = func(_, _ int, out *wire.Outgoing, _ []byte) []time.Duration {
 		if isProbe(out) && n.random.IntN(500) == 0 {
@@ -141,6 +145,7 @@ func TestVeryLateProbesAreRecalled(t *testing.T) {
 }
 
 func TestHostTroubleIsNeverLoss(t *testing.T) {
+	t.Parallel()
 	troubles := map[string]struct {
 		set  func(nd *node, on bool)
 		want []api.Cause
@@ -197,6 +202,7 @@ func TestHostTroubleIsNeverLoss(t *testing.T) {
 }
 
 func TestFlipsAreCountedExactly(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		at, oneIn int
 		bit       uint8
@@ -231,6 +237,7 @@ func TestFlipsAreCountedExactly(t *testing.T) {
 }
 
 func TestDelayIsReportedAsDelay(t *testing.T) {
+	t.Parallel()
 	n := newNet(7, 4)
 	n.fate = func(from, _ int, out *wire.Outgoing, _ []byte) []time.Duration {
 		if from == 0 && out.Tuple.SrcPort%4 == 0 {
@@ -247,6 +254,7 @@ func TestDelayIsReportedAsDelay(t *testing.T) {
 }
 
 func TestTracesStayInBudget(t *testing.T) {
+	t.Parallel()
 	n := newNet(8, 4)
 	n.fate = func(int, int, *wire.Outgoing, []byte) []time.Duration {
 		if n.random.IntN(3) == 0 {
@@ -263,6 +271,7 @@ func TestTracesStayInBudget(t *testing.T) {
 }
 
 func TestAnOutageDoesNotMultiplyTheLoad(t *testing.T) {
+	t.Parallel()
 	n := newNet(9, 60)
 	trains, messages := 0, 0
 	n.fate = func(_, _ int, out *wire.Outgoing, packet []byte) []time.Duration {

@@ -23,6 +23,7 @@ func (n *testNet) cut(lost func(from, to int, out *wire.Outgoing) bool) {
 
 // Both ends of a one-way black hole go unanswered. Only the end that still hears the other says so, which gives the direction.
 func TestBlackHoleBetweenTwoHosts(t *testing.T) {
+	t.Parallel()
 	for _, hosts := range []int{4, 60} {
 		n := newNet(5, hosts)
 		a, b, start := n.nodes[0], n.nodes[1], n.now
@@ -51,6 +52,7 @@ func TestBlackHoleBetweenTwoHosts(t *testing.T) {
 }
 
 func TestAShortOutageIsCountedExactly(t *testing.T) {
+	t.Parallel()
 	for _, down := range []bool{false, true} {
 		n, lost := newNet(5, 6), 0
 		n.cut(func(from, to int, out *wire.Outgoing) bool {
@@ -70,6 +72,7 @@ func TestAShortOutageIsCountedExactly(t *testing.T) {
 }
 
 func TestAGrowingQueueLeavesNothingUnanswered(t *testing.T) {
+	t.Parallel()
 	n := newNet(5, 6)
 	start := n.now
 	n.fate = func(from, _ int, _ *wire.Outgoing, _ []byte) []time.Duration {
@@ -85,6 +88,7 @@ func TestAGrowingQueueLeavesNothingUnanswered(t *testing.T) {
 }
 
 func TestHeavyLossOnAHostLinkIsReportedInTime(t *testing.T) {
+	t.Parallel()
 	for _, share := range []float64{0.6, 0.95, 0.99} {
 		for _, down := range []bool{false, true} {
 			n := newNet(6, 6)
@@ -103,6 +107,7 @@ func TestHeavyLossOnAHostLinkIsReportedInTime(t *testing.T) {
 }
 
 func TestRetestsNameTheDeadMember(t *testing.T) {
+	t.Parallel()
 	n := newNet(7, 4)
 	reassign(func(a *api.Assignment) { a.SurveyRate = 2 }, n.nodes...)
 	n.run(15 * time.Second)
@@ -130,6 +135,7 @@ func TestRetestsNameTheDeadMember(t *testing.T) {
 }
 
 func TestMovedRoutesEmptyThePanel(t *testing.T) {
+	t.Parallel()
 	n := newNet(8, 3)
 	reassign(func(a *api.Assignment) { a.SurveyRate = 4 }, n.nodes...)
 	n.run(10 * time.Second)
@@ -149,6 +155,7 @@ func TestMovedRoutesEmptyThePanel(t *testing.T) {
 }
 
 func TestAnotherDistanceIsTracedHopByHop(t *testing.T) {
+	t.Parallel()
 	n := newNet(8, 3)
 	reassign(func(a *api.Assignment) { a.SurveyRate, a.Sources[0].Shares[0].Hops = 0.5, hops+2 }, n.nodes...)
 	n.run(6 * time.Second)
@@ -159,6 +166,7 @@ func TestAnotherDistanceIsTracedHopByHop(t *testing.T) {
 }
 
 func TestFollowUpsGrowOnAFaultyPathWithinTheirBudget(t *testing.T) {
+	t.Parallel()
 	n := newNet(9, 4)
 	reassign(func(a *api.Assignment) { a.FollowUp = 200 }, n.nodes...)
 	n.cut(func(from, _ int, out *wire.Outgoing) bool {
@@ -186,6 +194,7 @@ func TestFollowUpsGrowOnAFaultyPathWithinTheirBudget(t *testing.T) {
 
 // A fleet that loses everywhere is likely overloaded. It must not answer with much more traffic, and must still count exactly.
 func TestAStormIsAskedAboutInBatches(t *testing.T) {
+	t.Parallel()
 	for _, hosts := range []int{3, 12} {
 		n := newNet(10, hosts)
 		reassign(func(a *api.Assignment) {
@@ -217,6 +226,7 @@ func TestAStormIsAskedAboutInBatches(t *testing.T) {
 }
 
 func TestRewrittenHeadersAreNoCorruption(t *testing.T) {
+	t.Parallel()
 	for name, rewrite := range map[string]func(packet []byte){
 		"fixed id": func(p []byte) { p[4], p[5] = 0, 0 },
 		"NAT":      func(p []byte) { p[20], p[21] = 0xc3, p[21]*7; wiretest.Resum(p) },
@@ -235,6 +245,7 @@ func TestRewrittenHeadersAreNoCorruption(t *testing.T) {
 }
 
 func TestSwappedBlocksAreCorruption(t *testing.T) {
+	t.Parallel()
 	n := newNet(12, 3)
 	n.fate = func(_, _ int, _ *wire.Outgoing, packet []byte) []time.Duration {
 		if len(packet) >= 256 {
@@ -250,6 +261,7 @@ func TestSwappedBlocksAreCorruption(t *testing.T) {
 }
 
 func TestAStandingFaultGetsEverFewerFollowUps(t *testing.T) {
+	t.Parallel()
 	n := newNet(13, 4)
 	reassign(func(a *api.Assignment) { a.FollowUp = 400 }, n.nodes...)
 	n.cut(func(from, _ int, out *wire.Outgoing) bool {
@@ -264,6 +276,7 @@ func TestAStandingFaultGetsEverFewerFollowUps(t *testing.T) {
 }
 
 func TestRetestsAreSpreadOverTicks(t *testing.T) {
+	t.Parallel()
 	n := newNet(14, 4)
 	reassign(func(a *api.Assignment) { a.SurveyRate = 5 }, n.nodes...)
 	n.run(15 * time.Second)
@@ -282,6 +295,7 @@ func TestRetestsAreSpreadOverTicks(t *testing.T) {
 }
 
 func TestTracesFromAfterAnOutageAreSoonDropped(t *testing.T) {
+	t.Parallel()
 	n := newNet(15, 3)
 	reassign(func(a *api.Assignment) { a.SurveyRate = 1 }, n.nodes...)
 	n.cut(func(_, _ int, out *wire.Outgoing) bool { return out.Tuple.SrcPort%4 == 1 })

@@ -20,6 +20,7 @@ func covers(spans []api.Span, at api.Instant) bool {
 func probeRate(s api.Span) float64 { return float64(s.Probes) / s.Until.Sub(s.From).Seconds() }
 
 func TestASteadyFlowIsOneFreshSpan(t *testing.T) {
+	t.Parallel()
 	n := newNet(1, 5)
 	n.run(20 * time.Second)
 	for _, nd := range n.nodes {
@@ -36,6 +37,7 @@ func TestASteadyFlowIsOneFreshSpan(t *testing.T) {
 }
 
 func TestSuddenSilenceShowsAtOnce(t *testing.T) {
+	t.Parallel()
 	for silenced, want := range map[int]float64{2: 1000, 4: 0} {
 		n := newNet(2, 5)
 		n.run(20 * time.Second)
@@ -51,6 +53,7 @@ func TestSuddenSilenceShowsAtOnce(t *testing.T) {
 
 // Whatever has become of reports and warnings, the collector never has a Heard span with a lost probe that it does not know of.
 func TestHeardNeverPassesUntoldHarm(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		n := newNet(seed, 4)
 		nd := n.nodes[0]
@@ -94,6 +97,7 @@ func TestHeardNeverPassesUntoldHarm(t *testing.T) {
 }
 
 func TestTalliesLeaveOutHostTrouble(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		set         func(nd *node, on bool)
 		sent, heard bool
@@ -122,6 +126,7 @@ func TestTalliesLeaveOutHostTrouble(t *testing.T) {
 }
 
 func TestAPauseLeavesNoEvidence(t *testing.T) {
+	t.Parallel()
 	n := newNet(4, 5)
 	nd, others := n.nodes[0], n.nodes[1:]
 	reassign(func(a *api.Assignment) { a.Paused = true }, nd)
@@ -148,6 +153,7 @@ func TestAPauseLeavesNoEvidence(t *testing.T) {
 }
 
 func TestMaxMbitHoldsInAStorm(t *testing.T) {
+	t.Parallel()
 	for _, mbit := range []float64{0.2, 1, 2} {
 		n := newNet(5, 5)
 		reassign(func(a *api.Assignment) { a.MaxMbit, a.FollowUp, a.SurveyRate = mbit, 400, 2 }, n.nodes...)
@@ -163,6 +169,7 @@ func TestMaxMbitHoldsInAStorm(t *testing.T) {
 }
 
 func TestRoundTripsLeaveOutThePeersWait(t *testing.T) {
+	t.Parallel()
 	n := newNet(6, 3)
 	trips := n.nodes[0].RoundTrips()
 	if len(trips) != 1 || trips[0].Answered < 100 || trips[0].Unanswered > 0 || slices.Min(trips[0].Micros) < 198 || slices.Max(trips[0].Micros) > 202 {
@@ -171,6 +178,7 @@ func TestRoundTripsLeaveOutThePeersWait(t *testing.T) {
 }
 
 func TestAQueueThatHoldsUpMostTrainsStillShows(t *testing.T) {
+	t.Parallel()
 	n := newNet(8, 3)
 	n.fate = func(_, _ int, out *wire.Outgoing, _ []byte) []time.Duration {
 		if out.Tuple.SrcPort%4 == 0 {
@@ -192,6 +200,7 @@ func TestAQueueThatHoldsUpMostTrainsStillShows(t *testing.T) {
 }
 
 func TestLossInAQueueShowsItsDelay(t *testing.T) {
+	t.Parallel()
 	for _, queue := range []time.Duration{0, 80 * time.Microsecond} {
 		n := newNet(7, 30)
 		n.fate = func(from, _ int, out *wire.Outgoing, _ []byte) []time.Duration {
@@ -212,6 +221,26 @@ func TestLossInAQueueShowsItsDelay(t *testing.T) {
 		}
 		if right < 10 || right < len(hits)*8/10 {
 			t.Errorf("a queue of %v shows in %d of %d hits", queue, right, len(hits))
+		}
+	}
+}
+
+func TestALossThatNobodyVouchesForLeavesAHole(t *testing.T) {
+	t.Parallel()
+	n := newNet(9, 4)
+	nd := n.nodes[0]
+	var lost api.Instant
+	n.cut(func(from, to int, out *wire.Outgoing) bool {
+		if lost != 0 || from != 1 || to != 0 || !isProbe(out) {
+			return false
+		}
+		lost, n.nodes[1].paused = nd.Now(), true
+		return true
+	})
+	for _, wait := range []time.Duration{4 * time.Second, 10 * time.Second} {
+		n.run(wait)
+		if heard := nd.tally().Heard; covers(heard, lost) || !covers(heard, nd.Now().Add(-time.Second)) {
+			t.Errorf("lost at %v; at %v: %+v", lost, nd.Now(), heard)
 		}
 	}
 }
