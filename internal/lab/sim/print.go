@@ -42,6 +42,7 @@ func (r Row) cells() []any {
 		"faults due", r.Counts[Due], "excused", r.Counts[Excused],
 		"named", percent(r.Share(Named, Due)), "shortlisted", r.Counts[Shortlisted],
 		"p50", figure("%.2fs", r.Seconds(0.5)), "p99", figure("%.2fs", r.Seconds(0.99)),
+		"p99 until critical", figure("%.2fs", r.Page.Quantile(0.99, r.Counts[Due])/1000), "undergraded", r.Counts[Undergraded],
 		"findings per fault", figure("%.3f", r.Share(Findings, Named)), "loss in 95% range", percent(r.Share(InRange, Named)),
 		"first loss within 50 ms", percent(float64(r.FirstLossError.Total(50)) / float64(timed)),
 		"first loss, p99", figure("%.0fms", r.FirstLossError.Quantile(0.99, timed)),

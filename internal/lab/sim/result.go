@@ -12,6 +12,7 @@ type Result struct {
 	Counts map[Count]int `json:"counts"`
 	// Wait has an entry for every fault that was named in time, as do the errors unless its finding has no witness.
 	Wait           Histogram `json:"wait_ms"`
+	Page           Histogram `json:"page_ms"` // the wait until the finding was critical, if it ever was
 	FirstLossError Histogram `json:"first_loss_error_ms"`
 	OnsetError     Histogram `json:"onset_error_ms"`
 	Cost           Cost      `json:"cost"` // after the warm-up
@@ -27,9 +28,10 @@ const (
 	Due Count = "due"
 	// Excused faults were on a link that routes avoided, or whose host was in trouble. No other count has them.
 	Excused Count = "excused"
-	// Named by Deadline, and as critical if the loss is: the link, or just the links that nothing can tell from it.
+	// Named by Deadline: the link, or just the links that nothing can tell from it.
 	Named       Count = "named"
 	Shortlisted Count = "shortlisted" // not named, but among a finding's suspects
+	Undergraded Count = "undergraded" // named, but never as critical, although its loss is
 	Findings    Count = "findings"    // that named a due fault
 	InRange     Count = "in_range"    // named, and the finding's 95% range holds the true loss
 	Bounded     Count = "bounded"     // named, and onset_earliest is no later than the switch-on
@@ -65,6 +67,7 @@ type Note struct {
 func (r *Result) Add(other *Result) {
 	addUp(&r.Counts, other.Counts)
 	addUp(&r.Wait, other.Wait)
+	addUp(&r.Page, other.Page)
 	addUp(&r.FirstLossError, other.FirstLossError)
 	addUp(&r.OnsetError, other.OnsetError)
 	r.Cost.add(other.Cost)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,13 +24,14 @@ type scorer struct {
 	Result
 	byLink   map[topology.LinkID][]*Fault
 	reopened map[string]bool
+	opened   map[string]time.Duration
 
 	named, listed map[*Fault][]*Version
 }
 
 func score(f *Fleet, trials []trial) Result {
 	s := scorer{
-		Fleet: f, byLink: map[topology.LinkID][]*Fault{}, reopened: map[string]bool{},
+		Fleet: f, byLink: map[topology.LinkID][]*Fault{}, reopened: map[string]bool{}, opened: map[string]time.Duration{},
 		named: map[*Fault][]*Version{}, listed: map[*Fault][]*Version{},
 	}
 	s.Add(&Result{Cost: f.cost})
@@ -69,6 +71,7 @@ func (s *scorer) judgeFindings() map[Count][]*Version {
 	closed, worst := map[string]bool{}, map[string]verdict{}
 	for i := range s.Saved {
 		v := &s.Saved[i]
+		s.opened[v.ID] = cmp.Or(s.opened[v.ID], v.At)
 		closed[v.ID] = closed[v.ID] || v.State == api.Closed
 		s.reopened[v.ID] = s.reopened[v.ID] || closed[v.ID] && v.State == api.Open
 		if v.State == api.Withdrawn {
@@ -167,9 +170,11 @@ func (s *scorer) failed(v *Version) bool {
 	return cables > 1
 }
 
+func (fault *Fault) pages() bool { return fault.drops() && fault.Rate > critical }
+
 func (s *scorer) names(v *Version, fault *Fault) bool {
-	if fault.drops() && fault.Rate > critical && v.Graded() != api.Critical {
-		return false
+	if s.opened[v.ID] < fault.At && fault.pages() && v.Graded() != api.Critical {
+		return false // a warning that was there before says nothing of this fault
 	}
 	return v.Link != nil || v.Device != "" || len(v.Suspects) > 1 && len(v.Suspects) == len(s.network.Twins(fault.Link))
 }
@@ -234,7 +239,14 @@ func (s *scorer) judgeTrial(t trial) {
 	s.Counts[Named]++
 	s.Counts[Findings] += len(ids)
 	s.Wait.add(named[0].At - fault.At)
-	s.judgeDetails(t, named[len(named)-1])
+	last := named[len(named)-1]
+	if i := slices.IndexFunc(named, func(v *Version) bool { return v.Graded() == api.Critical }); i >= 0 {
+		s.Page.add(named[i].At - fault.At)
+	} else if fault.pages() {
+		s.Counts[Undergraded]++
+		s.note("undergraded: the fault at %.2f s: %s", fault.At.Seconds(), s.describe(last))
+	}
+	s.judgeDetails(t, last)
 }
 
 func (s *scorer) judgeDetails(t trial, v *Version) {

@@ -34,7 +34,8 @@ func TestScore(t *testing.T) {
 	}{
 		"right":              {open(faulty, api.Critical, 10, 12), named},
 		"too late":           {changed(func(v *Version) { v.At = 26 * time.Second }), map[Count]int{Shortlisted: 1}},
-		"only a warning":     {open(faulty, api.Warning, 10, 12), map[Count]int{Shortlisted: 1}},
+		"only a warning":     {open(faulty, api.Warning, 10, 12), map[Count]int{Named: 1, Findings: 1, InRange: 1, Undergraded: 1}},
+		"a standing warning": {append(open(faulty, api.Warning, 2, 4), open(faulty, api.Warning, 2, 12)...), map[Count]int{Shortlisted: 1, FalseBlames: 1}},
 		"wrong range":        {changed(func(v *Version) { v.LossRateHigh = 2e-4 }), map[Count]int{Named: 1, Findings: 1}},
 		"wrong link":         {open(healthy, api.Warning, 10, 12), map[Count]int{FalseBlames: 1}},
 		"before the fault":   {open(faulty, api.Critical, 5, 8), map[Count]int{FalseBlames: 1}},
