@@ -208,8 +208,10 @@ func (t *Tracker) reclaim(h *pool.Hit) bool {
 			f.past.trains < h.Count() || !f.past.holds(h) {
 			continue
 		}
-		p := float32(0.01)
-		if h.Mapped() && len(f.links) > 0 {
+		var p float32
+		if len(f.links) == 0 {
+			p = 0.01
+		} else if h.Mapped() {
 			p = max(t.crosses(&f.place, h.Route), t.crosses(&f.place, h.Route.Untraced())/100)
 		}
 		if p > most {
