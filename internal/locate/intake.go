@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
 )
@@ -70,7 +71,7 @@ func (l *Locator) survey(s *api.Survey) {
 	if s.Before != nil {
 		if earlier, _ := l.fabric.Trace(s.Tuple, s.Before); earlier.Traced() && t.Traced() {
 			at, forks := l.fabric.Fork(earlier.Route, t.Route)
-			l.traces.retraced(at, forks, min(s.Path.At, l.now))
+			l.traces.retraced(at, forks, interval.Of(s.Before.At, min(s.Path.At, l.now)))
 		}
 	}
 	l.meter.Survey(t, l.now)
@@ -144,31 +145,35 @@ func (l *Locator) lay(h *pool.Hit) {
 		return
 	}
 	h.Route, h.Earlier, h.Conflict = t.Route, t.Untraced(), t.Conflict != nil && !h.Whole() || t.Stranger.IsValid()
-	if h.Before != nil {
+	if h.Before != nil && 5*h.Harmed >= 4*h.Sent { // with less loss, fresh traces get through
 		l.remember(h)
 	}
 	l.meter.Sending(t.Src, h.At)
 	l.meter.Alive(t.Dst, h.At)
 }
 
-// remember adds what an earlier trace shows to a hit's routes, unless routes are known to have moved since.
+// remember adds what an earlier trace shows to a hit's routes.
 func (l *Locator) remember(h *pool.Hit) {
 	earlier, _ := l.fabric.Trace(h.Tuple, h.Before)
-	at, forks := l.fabric.Fork(earlier.Route, h.Route)
-	if forks && !h.Whole() { // a dead link's routes move after the hit
-		l.traces.noteMove(at, h.At.Add(-time.Second))
-	}
-	if earlier.Conflict != nil || l.traces.movedSince(l.fabric, earlier.Route, h.Before.At, h.At) {
+	if earlier.Conflict != nil {
 		return
 	}
-	h.Earlier, h.Retraced = earlier.Route, forks || len(h.Route.Way.Links) <= len(earlier.Way.Links)
-	if !h.Route.Traced() {
-		h.Route = earlier.Route
-	} else if both, agree := l.fabric.Combine(h.Path, h.Before); agree && !h.Retraced {
-		if t, _ := l.fabric.Trace(h.Tuple, both); t.Conflict == nil {
-			h.Route = t.Route
-		}
+	at, forks := l.fabric.Fork(earlier.Route, h.Route)
+	if forks && !h.Whole() { // a dead link's routes move after the hit
+		l.traces.noteMove(at, interval.Of(h.Before.At, h.At))
 	}
+	h.Earlier, h.Retraced = earlier.Route, forks || len(h.Route.Way.Links) <= len(earlier.Way.Links)
+}
+
+// outdated reports whether routes are known to have moved between a hit's earlier trace and the hit.
+func (l *Locator) outdated(h *pool.Hit) bool {
+	between := interval.Of(h.Before.At, h.At)
+	return slices.ContainsFunc(h.Earlier.Way.Links, func(c route.Crossing) bool {
+		return c.P >= route.Certain && slices.ContainsFunc(l.traces.moves[l.fabric.Links[c.Link].From], func(move interval.Interval) bool {
+			// A move that was seen only after a train was lost whole may be what ended the loss.
+			return move.Until > between.From && move.From < between.Until && (!h.Whole() || move.Until <= between.Until)
+		})
+	})
 }
 
 // recall takes back probes that have arrived after all.

@@ -2,7 +2,6 @@ package locate
 
 import (
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -24,7 +23,7 @@ type traces struct {
 	contradictions []*contradiction
 	misplaced      map[topology.DeviceID]bool // hosts that are under another switch
 
-	moved map[topology.DeviceID]api.Instant // when a switch was last seen to have changed its routes
+	moves map[topology.DeviceID][]interval.Interval // the latest times in which a switch changed its routes
 	// Counts that fade: of traces with several answers and those that mix paths, of second traces and those
 	// that took another path, and of all traces and those that skipped a switch.
 	whole, mixed, repeated, forked, all, skipping float64
@@ -112,26 +111,19 @@ func diagnose(f *route.Fabric, t route.Trace) *contradiction {
 }
 
 // retraced takes in a second trace of a five-tuple, which may have parted from the first at a switch.
-func (s *traces) retraced(at topology.DeviceID, forks bool, when api.Instant) {
+func (s *traces) retraced(at topology.DeviceID, forks bool, when interval.Interval) {
 	if s.repeated++; forks {
 		s.forked++
 		s.noteMove(at, when)
 	}
 }
 
-func (s *traces) noteMove(at topology.DeviceID, when api.Instant) {
-	if s.moved == nil {
-		s.moved = map[topology.DeviceID]api.Instant{}
+func (s *traces) noteMove(at topology.DeviceID, when interval.Interval) {
+	const kept = 32
+	if s.moves == nil {
+		s.moves = map[topology.DeviceID][]interval.Interval{}
 	}
-	s.moved[at] = max(s.moved[at], when)
-}
-
-// movedSince reports whether a switch on a route changed its routes between a trace and a later hit.
-func (s *traces) movedSince(f *route.Fabric, r route.Route, traced, hit api.Instant) bool {
-	return slices.ContainsFunc(r.Way.Links, func(c route.Crossing) bool {
-		moved := s.moved[f.Links[c.Link].From]
-		return c.P >= route.Certain && moved > traced && moved < hit
-	})
+	s.moves[at] = append(s.moves[at][max(0, len(s.moves[at])+1-kept):], when)
 }
 
 // review is called once a second.
@@ -159,7 +151,6 @@ func (s *traces) review(now api.Instant) {
 			s.misplaced[c.host] = true
 		}
 	}
-	maps.DeleteFunc(s.moved, func(_ topology.DeviceID, at api.Instant) bool { return now.Sub(at) > contradictionLasts })
 }
 
 // doubtful reports whether the topology is out of date on a hit's way.

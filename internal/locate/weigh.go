@@ -66,8 +66,13 @@ func (l *Locator) addUp(w *weighing) {
 }
 
 func (l *Locator) explain(w *weighing, hits []*pool.Hit, v interval.Interval) {
+	for _, h := range hits {
+		if h.Earlier.Traced() && l.outdated(h) {
+			h.Earlier = h.Earlier.Untraced()
+		}
+	}
 	evidence := infer.Evidence{
-		Fabric: l.fabric, Exposure: l.meter, Loss: w.Kind == api.Loss, Named: l.findings.Named(w.Kind, v),
+		Fabric: l.fabric, Exposure: l.meter, Loss: w.Kind == api.Loss, Known: l.findings.Known(w.Kind, v),
 		Hits: w.Sample(hits, l.traces.unstable, l.findings.MostBaseline(), l.now),
 	}
 	verdicts, work := infer.Explain(evidence, w.params)

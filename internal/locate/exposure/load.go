@@ -18,11 +18,12 @@ type Load struct {
 	seenOnly  bool // links that no trace has crossed since during began carry nothing
 	version   int  // of the weights
 
-	racks  []rackLoad
-	trunks []float32                   // by link; nil until needed
-	few    map[topology.LinkID]float32 // trunks that were worked out alone
-	scoped map[route.Site]float64
-	seen   *Load
+	racks   []rackLoad
+	trunks  []float32                   // by link; nil until needed
+	few     map[topology.LinkID]float32 // trunks that were worked out alone
+	scoped  map[route.Site]float64
+	seen    *Load
+	lengths float64 // see everywhere; 0 until needed
 }
 
 type rackLoad struct {
@@ -173,10 +174,7 @@ func (l *Load) Through(s route.Site) (rate float64) {
 	case s.Kind == route.Link:
 		return l.Link(s.Link)
 	case s.Kind == route.Everywhere:
-		for _, r := range l.racks {
-			rate += r.sent * r.reach
-		}
-		return rate
+		return l.everywhere()
 	}
 	for _, link := range f.Members(s) {
 		rate += l.Link(link)

@@ -101,7 +101,7 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 			t.Meter.Hold(l, v.Hull().Until.Add(CloseAfter))
 		}
 	}
-	if f.form == atHost {
+	if f.form == atHost && !v.Continues {
 		t.blameHost(f, v)
 	}
 	f.Urgent = f.Urgent || f.grade != was

@@ -41,19 +41,57 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			continue
 		}
 		e := t.estimateOf(p, v, own, now)
-		if v.Site.Kind == route.Everywhere && e.sustained < spreadLoss*t.Critical && p.Kind == api.Loss {
+		if p.Kind == api.Loss && t.background(v, e) {
 			continue
 		}
-		f := t.findingFor(p.Kind, t.placeOf(p.Kind, v, own), own, settled, now)
-		settled[f] = true
-		for _, h := range own {
-			t.give(h, f)
+		f := t.latest(p.Kind, func(f *finding) bool {
+			return slices.Contains(f.sites, v.Site) && f.total.during.Widen(ReopenWithin).Meets(v.Hull())
+		})
+		if !v.Continues {
+			f = t.findingFor(p.Kind, t.placeOf(p.Kind, v, own), own, settled, now)
+		} else if f == nil {
+			continue
 		}
+		settled[f] = true
+		t.take(f, own)
 		t.update(f, v, e, own)
-		if !f.named() && f.form != atHost && now.Sub(f.since) < narrowFor && !t.twins(&f.place) {
+		if !v.Continues && !f.named() && f.form != atHost && now.Sub(f.since) < narrowFor && !t.twins(&f.place) {
 			p.Touch(v.Hull())
 		}
 	}
+}
+
+// take gives hits to a finding. Another that loses nearly all of its hits to it loses the rest too.
+func (t *Tracker) take(f *finding, hits []*pool.Hit) {
+	const nearlyAll = 0.8
+	lost := map[*finding]int{}
+	var losers []*finding
+	for _, h := range hits {
+		if g := t.byNumber[h.Owner]; g != nil && g != f {
+			if lost[g] == 0 {
+				losers = append(losers, g)
+			}
+			lost[g] += h.Count()
+		}
+	}
+	for _, g := range losers {
+		if float64(lost[g]) >= nearlyAll*float64(g.recount().trains) {
+			hits = slices.Concat(hits, g.hits)
+		}
+	}
+	for _, h := range hits {
+		t.give(h, f)
+	}
+}
+
+// background reports whether a verdict is only the fabric's own loss, which the baseline has yet to learn.
+// That is loss below the critical rate on each of several links.
+func (t *Tracker) background(v *infer.Verdict, e estimate) bool {
+	everywhere := route.Site{Kind: route.Everywhere}
+	if v.Site == everywhere {
+		return e.sustained < spreadLoss*t.Critical
+	}
+	return e.perProbe < t.Critical && v.Rate[infer.Few] > v.Total()/2 && (v.Site.Kind != route.Link || slices.Contains(v.Rivals, everywhere))
 }
 
 // attribute returns, for each verdict that is proven, the hits that it explains best.

@@ -6,6 +6,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/exposure"
+	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
@@ -143,21 +144,23 @@ func (f *finding) reopenWithin() time.Duration {
 	return min(max(ReopenWithin, f.recount().during.Length()), 15*ReopenWithin)
 }
 
-// Named returns the sites that findings name, around v, each with the time until which its fault may have gone on.
-func (t *Tracker) Named(kind api.Kind, v interval.Interval) map[route.Site]api.Instant {
+// Known returns the sites that findings name or list, around v.
+func (t *Tracker) Known(kind api.Kind, v interval.Interval) map[route.Site]infer.Known {
 	const least, paces = time.Second, 8
-	named := map[route.Site]api.Instant{}
+	known := map[route.Site]infer.Known{}
 	for _, f := range t.all {
-		if f.kind != kind || !f.named() || f.state == api.Withdrawn || f.recount().trains == 0 {
+		if f.kind != kind || f.state == api.Withdrawn || f.recount().trains == 0 {
 			continue
 		}
 		if during := f.total.during.Widen(min(max(least, paces*f.pace()), ReopenWithin)); during.Meets(v) {
 			for _, s := range f.sites {
-				named[s] = max(named[s], during.Until)
+				if during.Until > known[s].During.Until {
+					known[s] = infer.Known{During: during, Named: f.named()}
+				}
 			}
 		}
 	}
-	return named
+	return known
 }
 
 // Faint reports whether a hit is no finding's, or belongs to one whose hits may be seconds apart.

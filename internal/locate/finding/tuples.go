@@ -45,7 +45,7 @@ func (t *Tracker) describeTuples(out *api.Finding, f *finding) {
 	choose := func(h *pool.Hit) {
 		if len(out.Tuples) < MaxTuples && !slices.Contains(out.Tuples, h.Tuple) {
 			path := h.Path
-			if h.Before != nil && h.Taken().Traced() {
+			if h.Earlier.Traced() && h.Taken() == h.Earlier {
 				path = h.Before
 			}
 			out.Tuples, out.Paths = append(out.Tuples, h.Tuple), append(out.Paths, t.describePath(h.Tuple, path, h.Taken(), false))

@@ -45,7 +45,7 @@ func (s *search) candidates() []route.Site {
 	if len(s.Hits) <= manyHits {
 		sites = append(sites, route.Site{Kind: route.Everywhere})
 	}
-	return distinct(append(sites, slices.Collect(maps.Keys(s.Named))...))
+	return distinct(append(sites, slices.Collect(maps.Keys(s.Known))...))
 }
 
 func distinct(sites []route.Site) []route.Site {
@@ -142,11 +142,11 @@ func (s *search) explainers(hits []int32, of *fault) (sites []route.Site) {
 	}
 	slices.SortFunc(votes, func(a, b vote) int { return cmp.Or(cmp.Compare(b.wide, a.wide), cmp.Compare(a.link, b.link)) })
 	for i, v := range votes {
-		tied := of != nil && i < mostTied && v.wide > votes[0].wide-min(tie, votes[0].wide/2)
+		tied := of != nil && i < mostTied && v.wide > votes[0].wide-min(tie+float64(len(hits))/2, votes[0].wide/2)
 		if i >= widest && !tied {
 			break
 		}
-		if sites = append(sites, route.LinkSite(v.link)); i < around {
+		if sites = append(sites, route.LinkSite(v.link)); i < around || tied && i < 4*around {
 			widen(v.link)
 		} else if holes && tied {
 			sites = append(sites, s.Fabric.CableSite(v.link))
@@ -159,7 +159,7 @@ func (s *search) explainers(hits []int32, of *fault) (sites []route.Site) {
 		}
 	}
 	if holes {
-		sites = append(sites, s.blackHoles(hits)...)
+		sites = append(sites, s.blackHoles(hits, of != nil && of.site.Scope.By != route.All)...)
 	}
 	if of != nil && of.site.Kind <= route.Cable {
 		for _, l := range s.Fabric.Members(of.site) {
@@ -221,8 +221,13 @@ func (s *search) vote(hits []int32) (votes []vote) {
 }
 
 // blackHoles returns switches that may discard the traffic for the racks or the hosts that most of the hits were meant for.
-func (s *search) blackHoles(hits []int32) (sites []route.Site) {
-	const scopes, switches = 2, 8
+// With all, it leaves out none that they may have passed.
+func (s *search) blackHoles(hits []int32, all bool) (sites []route.Site) {
+	const scopes = 2
+	switches := 12
+	if all {
+		switches = mostTied
+	}
 	for _, by := range [...]route.By{route.ToRack, route.ToEnd} {
 		for _, group := range s.commonest(hits, by, scopes) {
 			if 5*len(group) < len(hits) {

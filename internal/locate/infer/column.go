@@ -6,6 +6,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 // A column is the hits that may have crossed one site, in order of time.
@@ -54,6 +55,9 @@ func (s *search) column(site route.Site) *column {
 		if e.p == 0 && s.mayStray(h) {
 			e.p, e.stray = s.Stray*s.Fabric.Crosses(site, h.Untraced()), true
 		}
+		if site.Kind == route.Cable && h.Traced() && !h.Remembered && e.p < 1 {
+			e.p, e.stray = max(e.p, s.rerouted(site, h)), false
+		}
 		if e.p == 0 {
 			continue
 		}
@@ -68,6 +72,22 @@ func (s *search) column(site route.Site) *column {
 		c.least = s.Excess * baseline / weight
 	}
 	return c
+}
+
+// rerouted returns the chance that a train was lost on a cable, if its trace followed after routes had moved off that.
+// They move at one of the cable's ends, or further back.
+func (s *search) rerouted(cable route.Site, h *Hit) float32 {
+	const moved = 0.3
+	p, link := s.Fabric.Crosses(cable, h.Untraced()), &s.Fabric.Links[cable.Link]
+	if s.Fabric.HostLink(cable.Link) {
+		return moved * p
+	}
+	for _, end := range [...]topology.DeviceID{link.From, link.To} {
+		if at := (route.Site{Kind: route.Switch, Device: end}); p > 0 && s.Fabric.Crosses(at, h.Route) >= route.Certain {
+			return moved * p / s.Fabric.Crosses(at, h.Untraced())
+		}
+	}
+	return moved * p
 }
 
 // exposureClock adds up a site's presumed exposure.

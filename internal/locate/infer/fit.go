@@ -11,18 +11,18 @@ import (
 // A fault is a site with its rates and times. It never changes.
 type fault struct {
 	*column
-	on       []run
-	rate     [Classes]float64 // of the hits in the evidence, which may be a sample
-	raw      [Classes]float64 // of all the rotation's hits
-	hits     float64          // by weight
-	plain    float64          // those of the rotation, by number
-	weight   float64          // the mean of its hits. It scales its penalties, as a sample is that much noisier
-	exposure float64
-	rotation float64 // the part of the exposure that is not follow-ups
-	penalty  float64 // for its site, and for coming on more than once
-	cost     float64 // that, the hits that it should have caused, and what speaks against it
-	gain     float64 // in likelihood over the faults that it was fitted beside, less the cost
-	known    bool
+	on           []run
+	rate         [Classes]float64 // of the hits in the evidence, which may be a sample
+	raw          [Classes]float64 // of all the rotation's hits
+	hits         float64          // by weight
+	plain        float64          // those of the rotation, by number
+	weight       float64          // the mean of its hits. It scales its penalties, as a sample is that much noisier
+	exposure     float64
+	rotation     float64 // the part of the exposure that is not follow-ups
+	penalty      float64 // for its site, and for coming on more than once
+	cost         float64 // that, the hits that it should have caused, and what speaks against it
+	gain         float64 // in likelihood over the faults that it was fitted beside, less the cost
+	known, named bool
 }
 
 // A run is the entries, from lo to hi inclusive, during which a fault was on.
@@ -178,16 +178,16 @@ func (s *search) price(f *fault) {
 			f.raw[e.class] += own * float64(h.Trains) / f.rotation
 		}
 	})
-	until, named := s.Named[f.site]
-	switch f.known = named && s.hull(f).From <= until; {
-	case f.known:
-		f.penalty = s.Known
+	switch {
 	case f.site.Kind <= route.Cable:
 		f.penalty = s.Penalty
-	case f.site.Kind <= route.Everywhere:
+	case f.site.Kind == route.Everywhere || f.site.Kind == route.Switch && !s.Fabric.Devices[f.site.Device].Host:
 		f.penalty = s.Penalty + s.Wider
 	default:
 		f.penalty = 2 * s.Penalty
+	}
+	if k, ok := s.Known[f.site]; ok && slices.ContainsFunc(f.on, func(r run) bool { return s.times(f, r).Meets(k.During) }) {
+		f.known, f.named, f.penalty = true, k.Named, f.penalty-s.Continued
 	}
 	f.penalty = (f.penalty + s.Relapse*float64(len(f.on)-1)) * f.weight
 	f.cost = sum(f.rate)*f.exposure + f.penalty + (s.overcount(f)+s.survivors(f))*f.weight

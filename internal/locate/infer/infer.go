@@ -64,8 +64,14 @@ type Evidence struct {
 	Hits     []Hit // in order of time
 	// Loss says that the classes are those of loss. Only then can cables and black holes be at fault.
 	Loss bool
-	// Named gives the sites that findings name already, each with the time until which its fault may have gone on.
-	Named map[route.Site]api.Instant
+	// Known gives the sites that findings name or list already.
+	Known map[route.Site]Known
+}
+
+// Known is what a finding says of a site.
+type Known struct {
+	During interval.Interval // its fault may have been on
+	Named  bool              // and not only listed
 }
 
 // Params are the model's parameters. Scores and penalties are natural logs of odds.
@@ -74,14 +80,14 @@ type Params struct {
 	Threshold, Confirmed float64
 	// Margin is how much worse every other explanation must be, for a site to be named.
 	Margin float64
-	// Tolerance is how much of a difference between explanations, for each hit, is put down to errors in the counts.
+	// Tolerance is the log of the ratio between two explanations' chances for a hit that is put down to errors in the counts.
 	Tolerance float64
 	// Misfit is the odds at which a fault's hits are too lopsided for its site.
 	Misfit float64
 
 	// Penalty is the cost of a fault at a link. A switch costs Wider more, one side of it as much as two links,
-	// and a site that is named already costs Known.
-	Penalty, Wider, Known float64
+	// and a fault that has a finding already costs Continued less.
+	Penalty, Wider, Continued float64
 	// Relapse is the cost of each further time that a fault comes on.
 	Relapse float64
 
@@ -101,8 +107,8 @@ type Params struct {
 // Defaults returns the parameters for loss.
 func Defaults() Params {
 	return Params{
-		Threshold: 25, Confirmed: 8, Margin: 9, Tolerance: 0.08, Misfit: 14,
-		Penalty: 12, Wider: 3, Known: 3, Relapse: 11,
+		Threshold: 25, Confirmed: 8, Margin: 9, Tolerance: 0.12, Misfit: 14,
+		Penalty: 12, Wider: 3, Continued: 9, Relapse: 11,
 		Instant: 55 * time.Millisecond, InstantScore: 6, Excess: 2, Slack: 2, Converging: 1500 * time.Millisecond, Stray: 0.003,
 	}
 }
@@ -120,6 +126,8 @@ type Verdict struct {
 	Score float64
 	// Stands says that the score is enough. Proven says that this does not rest on pending hits alone.
 	Stands, Proven bool
+	// Continues says that it stands only as more of a known fault.
+	Continues bool
 	// Rivals are the sites of the explanations that are within the margin. They are sought only if the fault is proven.
 	Rivals []route.Site
 	// Misfit says that no fault in the catalogue accounts for how the hits are spread.

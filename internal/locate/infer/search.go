@@ -2,6 +2,7 @@ package infer
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -253,16 +254,29 @@ func (s *search) state() state { return state{slices.Clone(s.faults), s.likeliho
 // lead returns how much better one explanation is than another. They differ in the old and the fresh faults.
 // Counts are only so exact, so the hits' part of the difference is discounted; the penalties' part is not.
 func (s *search) lead(difference float64, old, fresh []*fault) float64 {
-	var penalties, hits, weight float64
-	for _, f := range old {
-		penalties, hits, weight = penalties-f.penalty, hits+f.plain, weight+f.plain*f.weight
+	var penalties, hits, weight, errors float64
+	chances := map[int32][2]float64{}
+	for side, faults := range [...][]*fault{old, fresh} {
+		for _, f := range faults {
+			penalties += float64(2*side-1) * f.penalty
+			hits, weight = hits+f.plain, weight+f.plain*f.weight
+			f.each(func(e *entry) {
+				if !s.Hits[e.hit].Retest {
+					both := chances[e.hit]
+					both[side] += f.harm(e)
+					chances[e.hit] = both
+				}
+			})
+			s.work += 10 * int(f.plain)
+		}
 	}
-	for _, f := range fresh {
-		penalties += f.penalty
+	for _, hit := range slices.Sorted(maps.Keys(chances)) {
+		h, both := &s.Hits[hit], chances[hit]
+		apart := math.Abs(math.Log((both[0] + float64(h.Baseline)) / (both[1] + float64(h.Baseline))))
+		errors += float64(h.Weight) * min(apart, s.Tolerance)
 	}
-	weight = max(weight/max(hits, 1e-9), 1)
-	data := (difference - penalties) / weight
-	return penalties/weight + math.Copysign(max(math.Abs(data)-s.Tolerance*hits, 0), data)
+	data := difference - penalties
+	return (penalties + math.Copysign(max(math.Abs(data)-errors, 0), data)) / max(weight/max(hits, 1e-9), 1)
 }
 
 // changed returns the faults whose sites have gone since an earlier state, with f among them, and those whose sites are new.

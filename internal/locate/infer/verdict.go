@@ -21,11 +21,12 @@ func (s *search) verdict(f *fault) Verdict {
 	}
 	otherwise := s.otherwise(f)
 	v.Score = s.score(f, otherwise, true)
-	if v.Stands = v.Score >= s.Threshold || f.known && v.Score >= s.Known; !v.Stands {
+	if v.Stands = v.Score >= s.Threshold || f.known && v.Score >= s.Penalty-s.Continued; !v.Stands {
 		return v
 	}
+	v.Continues = v.Score < s.Threshold
 	v.Proven = f.known || s.score(f, otherwise, false) >= s.Confirmed
-	if f.known || !v.Proven || f.site.Kind == route.Everywhere {
+	if f.named || v.Continues || !v.Proven || f.site.Kind == route.Everywhere {
 		return v
 	}
 	own := s.own(f)
@@ -128,17 +129,17 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 	sites, hull := s.explainers(own, f), s.hull(f).Widen(interval.Grain)
 	near := func(likelihood float64, old, fresh []*fault) bool {
 		difference := was.likelihood - likelihood
-		if s.lead(difference, old, fresh) < s.Margin {
-			return true
-		}
 		// The lead may rest on trains that nobody has vouched for.
+		confirmed := difference
 		for _, g := range old {
-			difference += s.credit(g, hull)
+			confirmed += s.credit(g, hull)
 		}
 		for _, g := range fresh {
-			difference -= s.credit(g, hull)
+			confirmed -= s.credit(g, hull)
 		}
-		return s.lead(difference, old, fresh) < s.Margin
+		difference = min(difference, confirmed)
+		beyond := difference > (s.Margin+2*s.Penalty)*f.weight+s.Tolerance*4*f.hits && len(old) == 1
+		return !beyond && s.lead(difference, old, fresh) < s.Margin
 	}
 	weigh := func() {
 		if old, fresh := s.changed(was, f); len(fresh) > 0 && near(s.likelihood, old, fresh) {

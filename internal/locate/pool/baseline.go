@@ -76,7 +76,7 @@ func (p *Pool) Measure(began, now api.Instant, most float64) {
 		return
 	}
 	load := p.meter.ConfirmedDuring(v)
-	crossings, trains := p.crossings(load)*v.Length().Seconds(), load.Through(route.Site{Kind: route.Everywhere})*v.Length().Seconds()
+	crossings, trains := p.crossings(load)*v.Length().Seconds(), load.Trains()*v.Length().Seconds()
 	if trains < 1 {
 		return
 	}

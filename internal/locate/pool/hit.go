@@ -20,9 +20,9 @@ type Hit struct {
 
 	// Route has no ways if the topology does not know the addresses.
 	Route route.Route
-	// Earlier is the route without the trace that followed the hit, for when routes may have moved in between.
+	// Earlier is the route by a trace from before the hit, if there is one that still holds.
 	Earlier route.Route
-	// Retraced says that the trace which followed it shows as much as any earlier one.
+	// Retraced says that the trace which followed it shows as much as the earlier one, or another path.
 	Retraced bool
 	// Conflict says that its trace contradicts the topology.
 	Conflict bool
@@ -67,13 +67,16 @@ func (h *Hit) Class() infer.Class { return h.class }
 
 // Taken returns the route that the hit is taken to have had.
 func (h *Hit) Taken() route.Route {
-	if h.trusted {
+	switch {
+	case h.remembered():
+		return h.Earlier
+	case h.trusted:
 		return h.Route
 	}
-	return h.Earlier
+	return h.Route.Untraced()
 }
 
-// remembered reports whether the route that the hit is taken to have had rests on a trace from before it.
+// remembered reports whether that is the route of a trace from before it.
 func (h *Hit) remembered() bool { return h.Earlier.Traced() && (!h.trusted || !h.Retraced) }
 
 func (h *Hit) classify() infer.Class {

@@ -17,6 +17,8 @@ const (
 	Horizon = 70 * time.Second
 	// maxHits cuts that short.
 	maxHits = 350_000
+	// A train that was lost whole is late if it is reported after lateWhole.
+	lateWhole = 3100 * time.Millisecond
 	// longestRun is the most time, in seconds, that Changed returns at once.
 	longestRun = 6
 )
@@ -49,7 +51,6 @@ type wholes struct {
 }
 
 func (p *Pool) countWhole(h *Hit) {
-	const late = 3500 * time.Millisecond
 	v := h.During()
 	for n := secondOf(max(v.From, v.Until.Add(-Horizon))); n <= secondOf(v.Until); n++ {
 		w := p.wholes[n]
@@ -57,7 +58,7 @@ func (p *Pool) countWhole(h *Hit) {
 			w = &wholes{}
 			p.wholes[n] = w
 		}
-		if w.all, w.arrived = w.all+1, h.Arrived; h.Arrived.Sub(max(h.At, timeOf(n).From)) > late {
+		if w.all, w.arrived = w.all+1, h.Arrived; h.Arrived.Sub(max(h.At, timeOf(n).From)) > lateWhole {
 			w.late, w.firstLate = w.late+1, cmp.Or(w.firstLate, h.Arrived)
 		}
 	}

@@ -67,7 +67,7 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 		e.Trains = float32(h.Count()) / float32(parts)
 		for i := range api.Instant(parts) {
 			e.At = h.At + (h.During().Until-h.At)*i/api.Instant(max(parts-1, 1))
-			if h.class == infer.Whole && p.Kind == api.Loss && p.gathering(secondOf(e.At)) {
+			if h.class == infer.Whole && p.Kind == api.Loss && p.gathering(e.At) {
 				p.changed[secondOf(h.At)] = true
 				continue
 			}
@@ -114,12 +114,12 @@ func (c *chain) next(h *Hit) (probes float64, ok bool) {
 	return float64(c.probes) / float64(c.hits) * float64(bit(c.kept < keptOfChain)), true
 }
 
-// gathering reports whether a second's lost trains are still coming in. A total loss shows only when it ends, or when
+// gathering reports whether the trains that were lost whole around t are still coming in. A total loss shows only when it ends, or when
 // senders give up waiting, and then at some hosts before others. The first of those would look like the only victims.
-func (p *Pool) gathering(second int64) bool {
+func (p *Pool) gathering(t api.Instant) bool {
 	const takes = 2800 * time.Millisecond
-	w := p.wholes[second]
-	return w != nil && 3*w.late > w.all && p.now.Sub(w.firstLate) < takes
+	w := p.wholes[secondOf(t)]
+	return p.now.Sub(t) < lateWhole || w != nil && 3*w.late > w.all && p.now.Sub(w.firstLate) < takes
 }
 
 // await has a hit weighed again, since its receiver's tallies should soon cover it.
@@ -175,11 +175,11 @@ func (p *Pool) thin(crowd []candidate) (sample []infer.Hit) {
 	return sample
 }
 
-// thinOutages lowers the chances of whole trains, until the typical outage of a pair on a path keeps wholePerOutage of them.
+// thinOutages lowers the chances of whole trains, until the typical outage of a pair keeps wholePerOutage of them.
 func thinOutages(crowd []candidate) {
 	type key struct {
-		src, dst route.EndID
-		path     uint64
+		src, dst      route.EndID
+		traced, fully bool
 	}
 	type outage struct {
 		interval.Interval
@@ -193,10 +193,7 @@ func thinOutages(crowd []candidate) {
 		if c.Class != infer.Whole {
 			continue
 		}
-		k := key{src: c.Src, dst: c.Dst}
-		for j := 0; c.Traced() && j < len(c.Way.Links); j++ {
-			k.path = rotation.Mix(k.path + uint64(c.Way.Links[j].Link))
-		}
+		k := key{c.Src, c.Dst, c.Traced(), len(c.Way.Links) < c.Way.Switches}
 		if o := latest[k]; o == nil || c.At.Sub(o.Until) > outageGap {
 			latest[k] = &outage{Interval: interval.At(c.At), traced: c.Traced()}
 			outages = append(outages, latest[k])
@@ -214,7 +211,7 @@ func thinOutages(crowd []candidate) {
 	for _, o := range outages {
 		keep := float32(wholePerOutage)
 		if !o.traced { // a busier pair keeps more, as its exposure is greater too
-			keep *= min(pace(o)/paces[len(paces)/2], 4)
+			keep *= min(pace(o)/paces[len(paces)/2], 2)
 		}
 		for _, c := range o.hits {
 			c.keep = min(1, keep/float32(len(o.hits)))
@@ -286,10 +283,9 @@ func (p *Pool) follow(hits []*Hit, most float64) func(api.Instant) float64 {
 		levels[slot(h.At)-first] += float64(bit(faint(h)) * h.Count())
 	}
 	latest := p.meter.PresumedAt(hits[len(hits)/2].At)
-	everywhere := route.Site{Kind: route.Everywhere}
-	length := p.crossings(latest) / max(latest.Through(everywhere), 1)
+	length := p.crossings(latest) / max(latest.Trains(), 1)
 	for i, n := range levels {
-		trains := p.meter.Presumed(everywhere, api.Instant((first+int64(i))*exposure.Slot.Microseconds())) * exposure.Slot.Seconds()
+		trains := p.meter.PresumedAt(api.Instant((first+int64(i))*exposure.Slot.Microseconds())).Trains() * exposure.Slot.Seconds()
 		levels[i] = min(n/max(trains, 1), most) / max(length, 1)
 	}
 	// The hits of the last second or so are still coming in.

@@ -40,6 +40,7 @@ type Fabric struct {
 	// Switches lists the devices that are not hosts.
 	Switches []topology.DeviceID
 
+	tiers        int // of switches
 	ends         map[netip.Addr]EndID
 	index        []int32   // by device: its place in Switches
 	weights      []float32 // by link: its part of its ECMP group, where 1 is an even part
@@ -63,6 +64,7 @@ func New(t *topology.Topology) *Fabric {
 	racks := map[string]int32{}
 	for id, d := range t.Devices {
 		if !d.Host {
+			f.tiers = max(f.tiers, d.Tier)
 			f.index[id], f.Switches = int32(len(f.Switches)), append(f.Switches, topology.DeviceID(id))
 			continue
 		}

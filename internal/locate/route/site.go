@@ -123,7 +123,7 @@ func (f *Fabric) Crosses(s Site, r Route) (p float32) {
 		return 0
 	}
 	if s.Kind == Everywhere {
-		return 1
+		return f.Length(r.Way.Switches)
 	}
 	p = f.trunkP(s, r.Way)
 	if s.Kind <= Cable && !f.HostLink(s.Link) {
@@ -136,6 +136,9 @@ func (f *Fabric) Crosses(s Site, r Route) (p float32) {
 	})
 	return min(p, 1)
 }
+
+// Length returns the length of a path over so many switches, as a share of the longest. Loss that is everywhere goes by that.
+func (f *Fabric) Length(switches int) float32 { return min(float32(switches+1)/float32(2*f.tiers), 1) }
 
 // MayCross reports whether any train that takes a way can cross a site.
 func (f *Fabric) MayCross(s Site, w *Way) bool {
