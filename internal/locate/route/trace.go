@@ -149,6 +149,23 @@ func (f *Fabric) unheard(w *Way, switches int) (n float32) {
 	return n
 }
 
+// Combine returns a trace with the answers of both, or false if they name different switches at some hop.
+func (f *Fabric) Combine(a, b *api.Path) (*api.Path, bool) {
+	both := &api.Path{At: a.At, Asked: a.Asked | b.Asked, Hops: make([]netip.Addr, max(len(a.Hops), len(b.Hops)))}
+	copy(both.Hops, a.Hops)
+	for i, hop := range b.Hops {
+		if !both.Hops[i].IsValid() {
+			both.Hops[i] = hop
+		} else if f.names(hop) && f.names(both.Hops[i]) {
+			d, _ := f.Owner(hop)
+			if e, _ := f.Owner(both.Hops[i]); d != e {
+				return nil, false
+			}
+		}
+	}
+	return both, true
+}
+
 // Fork returns the switch at which two routes of one five-tuple certainly part, if they do.
 func (f *Fabric) Fork(a, b Route) (at topology.DeviceID, forks bool) {
 	first := uint8(topology.Unreachable)
