@@ -1,6 +1,7 @@
 package locate
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -145,7 +146,10 @@ func (l *Locator) lay(h *pool.Hit) {
 		return
 	}
 	h.Route, h.Earlier, h.Conflict = t.Route, t.Untraced(), t.Conflict != nil && !h.Whole() || t.Stranger.IsValid()
-	if h.Before != nil && 5*h.Harmed >= 4*h.Sent { // with less loss, fresh traces get through
+	if h.Path != nil && t.Hidden == 0 {
+		h.Reached, h.Dark = uint8(t.Reached), uint8(bits.OnesCount16(h.Path.Asked>>t.Reached))
+	}
+	if h.Before != nil {
 		l.remember(h)
 	}
 	l.meter.Sending(t.Src, h.At)

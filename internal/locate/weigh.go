@@ -67,6 +67,10 @@ func (l *Locator) addUp(w *weighing) {
 
 func (l *Locator) explain(w *weighing, hits []*pool.Hit, v interval.Interval) {
 	for _, h := range hits {
+		if h.Mapped() && h.Route.Prior.Version != l.fabric.Version() {
+			h.Route = l.fabric.Reweigh(h.Route, h.Tuple, h.Path)
+			h.Earlier = l.fabric.Reweigh(h.Earlier, h.Tuple, h.Before)
+		}
 		if h.Earlier.Traced() && l.outdated(h) {
 			h.Earlier = h.Earlier.Untraced()
 		}

@@ -64,7 +64,16 @@ func (t *Tracker) placeOf(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) pla
 		return place{why: "The topology is out of date where they went, so they blame no link."}
 	}
 	p := place{sites: []route.Site{v.Site}, links: t.linksOf(v.Site, hits)}
-	for _, rival := range v.Rivals {
+	rivals := v.Rivals
+	if v.Site.Kind == route.Link {
+		// Links in series that carry the same traffic are rivals, whatever the counts say.
+		for _, twin := range f.Twins(v.Site.Link) {
+			if site := route.LinkSite(twin); site != v.Site && f.Links[twin].From != f.Links[v.Site.Link].From && !slices.Contains(rivals, site) {
+				rivals = append(slices.Clip(rivals), site)
+			}
+		}
+	}
+	for _, rival := range rivals {
 		links := t.linksOf(rival, hits)
 		if v.Site.Kind == route.Cable && (&place{links: links}).within(&p) {
 			continue // its two directions

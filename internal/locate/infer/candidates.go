@@ -159,7 +159,7 @@ func (s *search) explainers(hits []int32, of *fault) (sites []route.Site) {
 		}
 	}
 	if holes {
-		sites = append(sites, s.blackHoles(hits, of != nil && of.site.Scope.By != route.All)...)
+		sites = append(sites, s.blackHoles(hits, of != nil)...)
 	}
 	if of != nil && of.site.Kind <= route.Cable {
 		for _, l := range s.Fabric.Members(of.site) {
@@ -221,13 +221,9 @@ func (s *search) vote(hits []int32) (votes []vote) {
 }
 
 // blackHoles returns switches that may discard the traffic for the racks or the hosts that most of the hits were meant for.
-// With all, it leaves out none that they may have passed.
+// With all, it leaves out none that most of them may have passed.
 func (s *search) blackHoles(hits []int32, all bool) (sites []route.Site) {
-	const scopes = 2
-	switches := 12
-	if all {
-		switches = mostTied
-	}
+	const scopes, few = 2, 12
 	for _, by := range [...]route.By{route.ToRack, route.ToEnd} {
 		for _, group := range s.commonest(hits, by, scopes) {
 			if 5*len(group) < len(hits) {
@@ -246,7 +242,10 @@ func (s *search) blackHoles(hits []int32, all bool) (sites []route.Site) {
 				}
 				return s.Fabric.Left(d, rack) <= last
 			})
-			for _, d := range devices[:min(len(devices), switches)] {
+			if !all || 5*len(group) < 3*len(hits) {
+				devices = devices[:min(len(devices), few)]
+			}
+			for _, d := range devices[:min(len(devices), mostTied)] {
 				sites = append(sites, route.Site{Kind: route.Switch, Device: d, Scope: scope})
 			}
 		}

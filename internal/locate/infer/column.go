@@ -53,13 +53,16 @@ func (s *search) column(site route.Site) *column {
 		s.work++
 		e := entry{hit: i, p: s.Fabric.Crosses(site, h.Route), w: h.Weight, class: h.Class}
 		if e.p == 0 && s.mayStray(h) {
-			e.p, e.stray = s.Stray*s.Fabric.Crosses(site, h.Untraced()), true
+			e.p, e.stray = s.stray(h)*s.Fabric.Crosses(site, h.Untraced()), true
 		}
 		if site.Kind == route.Cable && h.Traced() && !h.Remembered && e.p < 1 {
 			e.p, e.stray = max(e.p, s.rerouted(site, h)), false
 		}
 		if e.p == 0 {
 			continue
+		}
+		if h.Class == Whole && s.Loss {
+			e.p *= s.dying(site, h)
 		}
 		e.before, e.extra, e.grain = clock.advance(h.At)+extra, float32(extra), float32(clock.rate*interval.Grain.Seconds())
 		extra += float64(e.p * e.w * h.FollowUp)
@@ -72,6 +75,36 @@ func (s *search) column(site route.Site) *column {
 		c.least = s.Excess * baseline / weight
 	}
 	return c
+}
+
+func (s *search) stray(h *Hit) float32 {
+	if h.Remembered {
+		return s.StrayMemory
+	}
+	return s.Stray
+}
+
+// dying returns how well the place where a lost train's trace died fits a site.
+// A trace dies at a black hole, and neither switches before it nor gets well past it.
+func (s *search) dying(site route.Site, h *Hit) float32 {
+	const odd = 0.3
+	at := site.Device
+	switch {
+	case h.Reached+h.Dark == 0 || site.Kind == route.Everywhere:
+		return 1
+	case site.Kind <= route.Cable:
+		at = s.Fabric.Links[site.Link].From
+	}
+	place := -1
+	if !s.Fabric.Devices[at].Host {
+		place = h.Prior.Switches - 1 - s.Fabric.Left(at, h.Prior.To)
+	} else if s.Fabric.Ends[h.Dst].Host == at {
+		place = h.Prior.Switches
+	}
+	if site.Scope.By != route.All && int(h.Reached) > place+1 || h.Dark >= 2 && place > int(h.Reached)+1 {
+		return odd
+	}
+	return 1
 }
 
 // rerouted returns the chance that a train was lost on a cable, if its trace followed after routes had moved off that.

@@ -41,6 +41,8 @@ type Hit struct {
 	Weight     float32
 	FollowUp   float32 // trains sent on its five-tuple just after it, besides the rotation's
 	Class      Class
+	// Reached is how many switches its trace got to while trains were still being lost, and Dark how many further ones were asked in vain.
+	Reached, Dark uint8
 	Retest     bool // it was not one of the rotation's trains
 	Remembered bool // its route is from an earlier trace, so it is wrong if routes have moved since
 	Patchy     bool // hits like it are reported in batches, seconds apart
@@ -51,8 +53,8 @@ type Hit struct {
 type Exposure interface {
 	// Presumed returns the trains/s around t, if hosts that have yet to say went on as they were.
 	Presumed(s route.Site, t api.Instant) float64
-	// Confirmed returns the trains during v that both hosts have vouched for.
-	Confirmed(s route.Site, v interval.Interval) float64
+	// ConfirmedRange returns bounds on the trains during v that both hosts have vouched for.
+	ConfirmedRange(s route.Site, v interval.Interval) (least, most float64)
 	// Crossed counts the traces that got across the site during v.
 	Crossed(s route.Site, v interval.Interval) int
 }
@@ -100,8 +102,8 @@ type Params struct {
 	// do not explain even so, and whole trains that are lost within Converging of another black hole are that one's.
 	Slack      float64
 	Converging time.Duration
-	// Stray is the chance that a trace shows another path than its train took.
-	Stray float32
+	// Stray is the chance that a trace shows another path than its train took, and StrayMemory that an earlier one does.
+	Stray, StrayMemory float32
 }
 
 // Defaults returns the parameters for loss.
@@ -109,7 +111,7 @@ func Defaults() Params {
 	return Params{
 		Threshold: 25, Confirmed: 8, Margin: 9, Tolerance: 0.12, Misfit: 14,
 		Penalty: 12, Wider: 3, Continued: 9, Relapse: 11,
-		Instant: 55 * time.Millisecond, InstantScore: 6, Excess: 2, Slack: 2, Converging: 1500 * time.Millisecond, Stray: 0.003,
+		Instant: 55 * time.Millisecond, InstantScore: 6, Excess: 2, Slack: 2, Converging: 1500 * time.Millisecond, Stray: 0.003, StrayMemory: 0.05,
 	}
 }
 

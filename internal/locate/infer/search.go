@@ -124,9 +124,20 @@ func (s *search) improve(f *fault) {
 			return
 		}
 	}
-	if s.replace(f, own, sites); !improved() {
-		s.grow(sites, nil)
+	for _, narrow := range ways(f) {
+		if s.replace(f, own, sites, narrow); improved() {
+			return
+		}
 	}
+	s.grow(sites, nil)
+}
+
+// ways says how to replace a fault. A wide one is tried with links alone too, or another wide one would always take its place.
+func ways(f *fault) (narrow []bool) {
+	if f.site.Kind <= route.Cable {
+		return []bool{false}
+	}
+	return []bool{false, true}
 }
 
 // merge puts a fault at a site in the place of f and of the others like it whose hits cross that site.
@@ -171,9 +182,12 @@ func (s *search) covers(site route.Site, f *fault) bool {
 }
 
 // replace takes a fault out, and explains its hits as well as the other sites can.
-func (s *search) replace(f *fault, own []int32, sites []route.Site) {
+func (s *search) replace(f *fault, own []int32, sites []route.Site, narrow bool) {
+	allowed := func() []route.Site {
+		return slices.DeleteFunc(slices.Clone(sites), func(site route.Site) bool { return narrow && site.Kind > route.Cable })
+	}
 	s.remove(f)
-	for round := 0; s.grow(sites, f) && round < rounds; round++ {
+	for round := 0; s.grow(allowed(), f) && round < rounds; round++ {
 		own = slices.DeleteFunc(slices.Clone(own), func(hit int32) bool { return !s.unexplained(hit) })
 		sites = s.explainers(own, nil)
 	}
@@ -214,9 +228,12 @@ func (s *search) grow(sites []route.Site, barred *fault) (grew bool) {
 
 // needed reports whether a fault pays for itself even if the others' rates are off by the slack. One that does not would only fit noise.
 func (s *search) needed(f *fault) bool {
-	doubted := s.doubtsMemory(f)
+	doubted, penalty := s.doubtsMemory(f), f.penalty
+	if f.known && slices.ContainsFunc(s.faults, func(g *fault) bool { return g.known && s.alike(f, g) && s.covers(g.site, f) }) {
+		penalty += s.Continued * f.weight // the finding's fault is that other one
+	}
 	for scale := 1.0; scale > 0.01; scale /= 4 {
-		gain := -scale*sum(f.rate)*f.exposure - f.penalty
+		gain := -scale*sum(f.rate)*f.exposure - penalty
 		f.each(func(e *entry) {
 			if h := &s.Hits[e.hit]; !doubted || !h.Remembered {
 				gain += float64(e.w) * math.Log1p(scale*f.harm(e)/(s.Slack*s.intensity[e.hit]-(s.Slack-1)*float64(h.Baseline)))
@@ -270,13 +287,23 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 			s.work += 10 * int(f.plain)
 		}
 	}
+	// A switch that discards some pairs' traffic hits some hosts and racks far more than others.
+	tolerance := s.Tolerance
+	if slices.ContainsFunc(slices.Concat(old, fresh), s.selective) && len(old) != len(fresh) {
+		tolerance = 1
+	}
 	for _, hit := range slices.Sorted(maps.Keys(chances)) {
 		h, both := &s.Hits[hit], chances[hit]
 		apart := math.Abs(math.Log((both[0] + float64(h.Baseline)) / (both[1] + float64(h.Baseline))))
-		errors += float64(h.Weight) * min(apart, s.Tolerance)
+		errors += float64(h.Weight) * min(apart, tolerance)
 	}
 	data := difference - penalties
 	return (penalties + math.Copysign(max(math.Abs(data)-errors, 0), data)) / max(weight/max(hits, 1e-9), 1)
+}
+
+// selective reports whether a fault is a switch that takes the whole of a few trains.
+func (s *search) selective(f *fault) bool {
+	return s.Loss && f.site.Kind == route.Switch && f.site.Scope.By == route.All && f.raw[Whole] > sum(f.raw)/2 && f.raw[Whole] < 0.25
 }
 
 // changed returns the faults whose sites have gone since an earlier state, with f among them, and those whose sites are new.

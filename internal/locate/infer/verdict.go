@@ -132,26 +132,24 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		// The lead may rest on trains that nobody has vouched for.
 		confirmed := difference
 		for _, g := range old {
-			confirmed += s.credit(g, hull)
+			_, most := s.Exposure.ConfirmedRange(g.site, hull)
+ confirmed += s.credit(g, hull, most)
 		}
 		for _, g := range fresh {
-			confirmed -= s.credit(g, hull)
+			least, _ := s.Exposure.ConfirmedRange(g.site, hull)
+ confirmed -= s.credit(g, hull, least)
 		}
 		difference = min(difference, confirmed)
 		beyond := difference > (s.Margin+2*s.Penalty)*f.weight+s.Tolerance*4*f.hits && len(old) == 1
 		return !beyond && s.lead(difference, old, fresh) < s.Margin
 	}
-	weigh := func() {
-		if old, fresh := s.changed(was, f); len(fresh) > 0 && near(s.likelihood, old, fresh) {
-			for _, g := range fresh {
-				rivals = append(rivals, g.site)
-			}
-		}
-		s.restore(was.faults)
-	}
 	for _, site := range sites {
 		if s.merge(f, site) {
-			weigh()
+			old := slices.DeleteFunc(slices.Clone(was.faults), func(g *fault) bool { return slices.Contains(s.faults, g) })
+			if near(s.likelihood, old, s.faults[len(s.faults)-1:]) {
+				rivals = append(rivals, site)
+			}
+			s.restore(was.faults)
 		}
 	}
 	s.remove(f)
@@ -164,17 +162,24 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		}
 	}
 	s.add(f)
-	s.replace(f, own, sites)
-	weigh()
+	for _, narrow := range ways(f) {
+		s.replace(f, own, sites, narrow)
+		if old, fresh := s.changed(was, f); len(fresh) > 0 && near(s.likelihood, old, fresh) {
+			for _, g := range fresh {
+				rivals = append(rivals, g.site)
+			}
+		}
+		s.restore(was.faults)
+	}
 	return distinct(rivals)
 }
 
 // credit is what a fault's likelihood gains if only confirmed trains count as its exposure during v. Its own hits are confirmed.
-func (s *search) credit(f *fault, v interval.Interval) float64 {
+func (s *search) credit(f *fault, v interval.Interval, confirmed float64) float64 {
 	clock := exposureClock{exposure: s.Exposure, site: f.site}
 	clock.advance(v.From)
 	presumed := clock.advance(v.Until)
-	confirmed := max(s.Exposure.Confirmed(f.site, v), min(sum(f.raw)*presumed, presumed))
+	confirmed = max(confirmed, min(sum(f.raw)*presumed, presumed))
 	return f.plain * f.weight * math.Log(presumed/confirmed)
 }
 
@@ -193,7 +198,7 @@ func (s *search) misfit(f *fault, own []int32) bool {
 	}
 	own = slices.DeleteFunc(slices.Clone(own), func(i int32) bool { return s.Hits[i].Retest })
 	hull := s.hull(f).Widen(interval.Grain)
-	all := s.Exposure.Confirmed(f.site, hull)
+	all, _ := s.Exposure.ConfirmedRange(f.site, hull)
 	for by := route.ToRack; by <= route.FromEnd && f.site.Scope.By == route.All && all > 0 && len(own) > 0; by++ {
 		group := s.commonest(own, by, 1)[0]
 		seen := float64(len(group)) / float64(len(own))
@@ -206,7 +211,8 @@ func (s *search) misfit(f *fault, own []int32) bool {
 		clock.advance(hull.From)
 		// The rest of its traffic counts only as far as it is confirmed, and may be less by the slack.
 		inside := clock.advance(hull.Until)
-		due := inside / (inside + max(all-s.Exposure.Confirmed(part, hull), 0)/s.Slack)
+		_, most := s.Exposure.ConfirmedRange(part, hull)
+		due := inside / (inside + max(all-most, 0)/s.Slack)
 		if seen > due && float64(len(own))*(seen*math.Log(seen/due)+(1-seen)*math.Log(max(1-seen, 1e-9)/(1-due))) > s.Misfit {
 			return true
 		}

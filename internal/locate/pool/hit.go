@@ -24,6 +24,8 @@ type Hit struct {
 	Earlier route.Route
 	// Retraced says that the trace which followed it shows as much as the earlier one, or another path.
 	Retraced bool
+	// Reached and Dark are as in infer.Hit, for the trace that followed it.
+	Reached, Dark uint8
 	// Conflict says that its trace contradicts the topology.
 	Conflict bool
 	// Unanswered says that it is a visit which its sender reported.

@@ -28,12 +28,14 @@ const (
 
 // Sample returns evidence for the hits, which are in order of time. With untraced, it takes no notice of any trace.
 func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant) []infer.Hit {
-	p.now = now
+	if p.now = now; len(hits) == 0 {
+ return nil
+}
 	p.trust(hits)
 	scale := p.follow(hits, most)
 	plain := count(hits, func(h *Hit) bool { return h.class == infer.Few && h.Owner == 0 }) > followFrom
 	sample := make([]infer.Hit, 0, len(hits))
-	chains := chainsOf(hits)
+	chains, gathered := chainsOf(hits), p.gathered(hits[0].At)
 	var crowd []candidate
 	for _, h := range hits {
 		if !h.Mapped() || h.Mixed {
@@ -44,7 +46,11 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 			continue
 		}
 		e := infer.Hit{Route: h.Taken(), At: h.At, Class: h.class, Pending: h.Pending(), Trains: 1, Weight: 1, Patchy: h.Unanswered, Remembered: h.remembered(), Baseline: float32(p.Baseline(h))}
-		if untraced {
+		if h.trusted {
+			e.Reached, e.Dark = h.Reached, h.Dark
+		}
+		if untraced || h.Unanswered { // a visit that no path could save says nothing by the path of its last train
+			e.Remembered = false
 			e.Route = e.Untraced()
 		}
 		if h.class == infer.Few {
@@ -67,7 +73,7 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 		e.Trains = float32(h.Count()) / float32(parts)
 		for i := range api.Instant(parts) {
 			e.At = h.At + (h.During().Until-h.At)*i/api.Instant(max(parts-1, 1))
-			if h.class == infer.Whole && p.Kind == api.Loss && p.gathering(e.At) {
+			if h.class == infer.Whole && p.Kind == api.Loss && e.At >= gathered {
 				p.changed[secondOf(h.At)] = true
 				continue
 			}
@@ -114,12 +120,18 @@ func (c *chain) next(h *Hit) (probes float64, ok bool) {
 	return float64(c.probes) / float64(c.hits) * float64(bit(c.kept < keptOfChain)), true
 }
 
-// gathering reports whether the trains that were lost whole around t are still coming in. A total loss shows only when it ends, or when
-// senders give up waiting, and then at some hosts before others. The first of those would look like the only victims.
-func (p *Pool) gathering(t api.Instant) bool {
-	const takes = 2800 * time.Millisecond
-	w := p.wholes[secondOf(t)]
-	return p.now.Sub(t) < lateWhole || w != nil && 3*w.late > w.all && p.now.Sub(w.firstLate) < takes
+// gathered returns the time up to which the trains that were lost whole have come in. A total loss shows only when it
+// ends, or when senders give up waiting, and then at some hosts before others. The first would look like the only victims.
+func (p *Pool) gathered(from api.Instant) api.Instant {
+	const atFirst, later = 2800 * time.Millisecond, 4300 * time.Millisecond // senders report less and less often
+	until := p.now.Add(-lateWhole)
+	late := func(w *wholes) bool { return w != nil && 3*w.late > w.all }
+	for n := secondOf(from); n <= secondOf(until); n++ {
+		if w := p.wholes[n]; late(w) && (p.now.Sub(w.firstLate) < atFirst || late(p.wholes[n-2]) && p.now.Sub(w.firstLate) < later) {
+			return timeOf(n).From
+		}
+	}
+	return until
 }
 
 // await has a hit weighed again, since its receiver's tallies should soon cover it.
@@ -194,7 +206,7 @@ func thinOutages(crowd []candidate) {
 			continue
 		}
 		k := key{c.Src, c.Dst, c.Traced(), len(c.Way.Links) < c.Way.Switches}
-		if o := latest[k]; o == nil || c.At.Sub(o.Until) > outageGap {
+		if o := latest[k]; o == nil || c.At.Sub(o.Until) > outageGap && !c.Patchy {
 			latest[k] = &outage{Interval: interval.At(c.At), traced: c.Traced()}
 			outages = append(outages, latest[k])
 		}
@@ -210,7 +222,7 @@ func thinOutages(crowd []candidate) {
 	slices.Sort(paces)
 	for _, o := range outages {
 		keep := float32(wholePerOutage)
-		if !o.traced { // a busier pair keeps more, as its exposure is greater too
+		if !o.traced && !o.hits[0].Patchy { // a busier pair keeps more, as its exposure is greater too
 			keep *= min(pace(o)/paces[len(paces)/2], 2)
 		}
 		for _, c := range o.hits {
