@@ -320,13 +320,18 @@ func (l *Load) propagate(only topology.LinkID) []float32 {
 	flow := make([]float64, len(f.Devices))
 	var entries []topology.DeviceID
 	var byDistance [][]topology.DeviceID
-	add := func(d topology.DeviceID, left int, rate float64) {
+	add := func(d topology.DeviceID, to int32, left int, rate float64) {
 		if flow[d] == 0 && left > 0 && rate > 0 {
 			byDistance = append(byDistance, make([][]topology.DeviceID, max(0, left+1-len(byDistance)))...)
 			byDistance[left] = append(byDistance[left], d)
 		}
 		if left > 0 {
 			flow[d] += rate
+			return
+		}
+		across := f.PeerLinks(d, to)
+		for _, link := range across {
+			rates[link] += float32(rate) / float32(len(across))
 		}
 	}
 	for to := range int32(len(f.Racks)) {
@@ -343,7 +348,7 @@ func (l *Load) propagate(only topology.LinkID) []float32 {
 			var left int
 			entries, left = f.Entries(entries[:0], from, to)
 			for _, d := range entries {
-				add(d, left, l.Between(from, to)/float64(len(entries)))
+				add(d, to, left, l.Between(from, to)/float64(len(entries)))
 			}
 		}
 		for left := len(byDistance) - 1; left > 0; left-- {
@@ -363,7 +368,7 @@ func (l *Load) propagate(only topology.LinkID) []float32 {
 					}
 					rate := flow[d] * l.weight(link) / total
 					rates[link] += float32(rate)
-					add(f.Links[link].To, left-1, rate)
+					add(f.Links[link].To, to, left-1, rate)
 				}
 				flow[d] = 0
 			}

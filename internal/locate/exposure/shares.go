@@ -140,6 +140,11 @@ func (s *share) weight(was float32) float32 {
 
 func (m *Meter) setWeight(l topology.LinkID, weight float32, at api.Instant) {
 	m.fabric.SetWeight(l, weight)
+	m.Rerouted(at)
+}
+
+// Rerouted says that the fabric's routes have changed.
+func (m *Meter) Rerouted(at api.Instant) {
 	m.version++
 	m.outdate(at.Add(-shareDelay))
 }

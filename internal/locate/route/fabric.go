@@ -28,7 +28,8 @@ type Rack struct {
 	Switches []topology.DeviceID
 	Ends     []EndID
 
-	distance []uint8 // to the nearest of Switches, by Fabric.index; nil until needed
+	peers    []peer  // as traces have shown
+	distance []uint8 // to the nearest of Switches and peers, by Fabric.index; nil until needed
 	groups   []int32 // likewise: see Fabric.group
 }
 
@@ -122,6 +123,9 @@ func (f *Fabric) Left(d topology.DeviceID, rack int32) int {
 			for _, to := range r.Switches {
 				r.distance[i] = min(r.distance[i], uint8(f.Distance(from, to)))
 			}
+			for _, p := range r.peers {
+				r.distance[i] = min(r.distance[i], uint8(f.Distance(from, p.device)))
+			}
 		}
 	}
 	return int(r.distance[f.index[d]])
@@ -144,6 +148,7 @@ func (f *Fabric) Next(d topology.DeviceID, rack int32) []topology.LinkID {
 func (f *Fabric) group(d topology.DeviceID, rack int32) int32 {
 	left := f.Left(d, rack)
 	links := slices.DeleteFunc(slices.Clone(f.Trunks(d)), func(l topology.LinkID) bool { return f.Left(f.Links[l].To, rack) != left-1 })
+	links = append(links, f.PeerLinks(d, rack)...)
 	key, _ := binary.Append(nil, binary.NativeEndian, links)
 	if f.groupNumbers[string(key)] == 0 {
 		f.groups = append(f.groups, slices.Clone(links))

@@ -129,7 +129,9 @@ func (f *Fabric) Sides(from, to []bool, trunks []topology.LinkID) (_, _ []bool) 
 	for rack := range int32(len(f.Racks)) {
 		for _, l := range trunks {
 			step := f.Left(f.Links[l].To, rack) - f.Left(f.Links[l].From, rack)
-			from[rack], to[rack] = from[rack] || step > 0, to[rack] || step < 0
+			// Distances do not show who sends over a peer link, or by which links a rack with a peer does.
+			from[rack] = from[rack] || step > 0 || f.sideways(l) || len(f.Racks[rack].peers) > 0
+			to[rack] = to[rack] || step < 0 || f.isPeer(f.Links[l].From, rack) && f.sideways(l)
 		}
 	}
 	return from, to

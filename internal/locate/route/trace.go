@@ -109,6 +109,9 @@ func (f *Fabric) align(t *Trace, answers []netip.Addr, asked uint16) bool {
 		}
 		d, _ := f.Owner(a)
 		place := len(hops) - 1 - f.Left(d, t.Prior.To)
+		if last := hops[len(hops)-1]; place == len(hops)-1 && last.answered && f.isPeer(last.device, t.Prior.To) {
+			break // the peer link is routed, and the rack's own switch answers too
+		}
 		if place < i+hidden {
 			return false
 		}
@@ -189,19 +192,26 @@ func (f *Fabric) BundleP(w *Way, l topology.LinkID) (p float32) {
 
 // Names lists the devices of a route from sender to receiver, with "" where it is not known which.
 func (f *Fabric) Names(r Route) []string {
-	names := make([]string, r.Way.Switches+2)
+	names := make([]string, r.Way.Switches+3) // with room for the switch beyond a peer link
 	names[0], names[len(names)-1] = f.Devices[f.Ends[r.Src].Host].Name, f.Devices[f.Ends[r.Dst].Host].Name
 	for i, d := range f.Racks[r.Way.From].Switches {
 		if r.Way.First[i] >= Certain {
 			names[1] = f.Devices[d].Name
 		}
 	}
-	into := map[topology.DeviceID]float32{}
+	type place struct {
+		device topology.DeviceID
+		into   uint8
+	}
+	into := map[place]float32{}
 	for _, c := range r.Way.Links {
 		to := f.Links[c.Link].To
-		if into[to] += c.P; into[to] >= Certain {
+		if into[place{to, c.Into}] += c.P; into[place{to, c.Into}] >= Certain {
 			names[c.Into+1] = f.Devices[to].Name
 		}
+	}
+	if beyond := r.Way.Switches + 1; names[beyond] == "" {
+		names = slices.Delete(names, beyond, beyond+1)
 	}
 	return names
 }

@@ -19,7 +19,7 @@ type Way struct {
 	Links    []Crossing // between switches, in order of id
 	// First and Last are the chances of each of the two racks' Switches.
 	First, Last []float32
-	Switches    int // on any one path
+	Switches    int // on any one path, but for the one beyond a peer link
 }
 
 // A Crossing is a link that a train may have crossed.
@@ -128,8 +128,9 @@ func (f *Fabric) walk(from, to int32, hops []hop) *Way {
 			w.Links = append(w.Links, Crossing{e.link, float32(k.forward[l.From] * e.p * k.backward[l.To] / total), e.into})
 		}
 	}
-	slices.SortFunc(w.Links, func(a, b Crossing) int { return cmp.Compare(a.Link, b.Link) })
 	w.First, w.Last = f.chances(from, to, left, total), f.chances(to, to, 0, total)
+	f.crossPeerLinks(w, total)
+	slices.SortFunc(w.Links, func(a, b Crossing) int { return cmp.Compare(a.Link, b.Link) })
 	return w
 }
 

@@ -1,0 +1,87 @@
+package route
+
+import (
+	"slices"
+
+	"dropsight/internal/topology"
+)
+
+// Both switches of an MLAG pair announce its subnets. Traffic for a host that hangs off only one of them can so
+// arrive at the other, and cross the peer link without losing a TTL. The topology cannot say so, since leaves that
+// route to each other are cabled alike. Traces can: they end at the peer.
+
+// peerLasts is how many traces in a row must end at a rack's own switch before its peer is forgotten.
+const peerLasts = 300
+
+// A peer is a switch that takes in a rack's traffic, and hands it over a peer link.
+type peer struct {
+	device topology.DeviceID
+	missed int // traces since one ended there
+}
+
+func (f *Fabric) isPeer(d topology.DeviceID, rack int32) bool {
+	return slices.ContainsFunc(f.Racks[rack].peers, func(p peer) bool { return p.device == d })
+}
+
+// PeerLinks returns the links by which a switch hands a rack's traffic to the rack's own switches, if it is their peer.
+func (f *Fabric) PeerLinks(d topology.DeviceID, rack int32) []topology.LinkID {
+	if !f.isPeer(d, rack) {
+		return nil
+	}
+	return f.across(d, rack)
+}
+
+// across returns the links from a switch to those of a rack's switches that are in its own tier.
+func (f *Fabric) across(d topology.DeviceID, rack int32) []topology.LinkID {
+	return slices.DeleteFunc(slices.Clone(f.Trunks(d)), func(l topology.LinkID) bool {
+		return !f.sideways(l) || !slices.Contains(f.Racks[rack].Switches, f.Links[l].To)
+	})
+}
+
+func (f *Fabric) sideways(l topology.LinkID) bool {
+	return f.Devices[f.Links[l].From].Tier == f.Devices[f.Links[l].To].Tier
+}
+
+// LearnPeer takes note of where a trace ended that cannot have straddled a route change.
+// It reports whether the routes have changed, in which case the trace must be laid again.
+func (f *Fabric) LearnPeer(t Trace) (changed bool) {
+	rack := t.Prior.To
+	r := &f.Racks[rack]
+	switch c := t.Conflict; {
+	case c != nil && c.Hop == t.Prior.Switches-1 && f.Left(c.Device, rack) == 1 && len(f.across(c.Device, rack)) > 0:
+		r.peers, changed = append(r.peers, peer{device: c.Device}), true
+	case c == nil && t.Reached == t.Prior.Switches && t.Prior.Switches > 1:
+		for i := range r.peers {
+			p := &r.peers[i]
+			if p.missed++; t.Way.P(f.across(p.device, rack)[0]) > 0 {
+				p.missed = 0
+			}
+			changed = changed || p.missed > peerLasts
+		}
+		r.peers = slices.DeleteFunc(r.peers, func(p peer) bool { return p.missed > peerLasts })
+	}
+	if changed {
+		r.distance, r.groups = nil, nil
+		f.forgetPriors()
+	}
+	return changed
+}
+
+// crossPeerLinks ends the walk's paths that have got to a peer. total is the weight of all its paths.
+func (f *Fabric) crossPeerLinks(w *Way, total float64) {
+	r := &f.Racks[w.To]
+	for _, p := range r.peers {
+		arrived := f.walker.forward[p.device] * f.walker.backward[p.device] / total
+		links := f.across(p.device, w.To)
+		for _, l := range links {
+			if arrived == 0 {
+				break
+			}
+			share := float32(arrived) / float32(len(links))
+			w.Links = append(w.Links, Crossing{l, share, uint8(w.Switches)})
+			if len(r.Switches) > 1 {
+				w.Last[slices.Index(r.Switches, f.Links[l].To)] += share
+			}
+		}
+	}
+}
