@@ -334,7 +334,9 @@ func (l *Load) propagate(only topology.LinkID) []float32 {
 			rates[link] += float32(rate) / float32(len(across))
 		}
 	}
+	detours := l.newDetours()
 	for to := range int32(len(f.Racks)) {
+		detours.towards(to)
 		nearest := 0
 		if only != everyLink {
 			if nearest = f.Left(f.Links[only].From, to); !receivers[to] {
@@ -360,13 +362,13 @@ func (l *Load) propagate(only topology.LinkID) []float32 {
 				next := f.Next(d, to)
 				total := 0.0
 				for _, link := range next {
-					total += l.weight(link)
+					total += detours.weight(link)
 				}
 				for _, link := range next {
 					if left == nearest && link != only {
 						continue
 					}
-					rate := flow[d] * l.weight(link) / total
+					rate := flow[d] * detours.weight(link) / total
 					rates[link] += float32(rate)
 					add(f.Links[link].To, to, left-1, rate)
 				}
@@ -376,18 +378,6 @@ func (l *Load) propagate(only topology.LinkID) []float32 {
 		}
 	}
 	return rates
-}
-
-func (l *Load) weight(link topology.LinkID) float64 {
-	const none = 1e-9 // keeps a group even if none of it counts
-	weight := float64(l.m.fabric.Weight(link))
-	switch {
-	case l.seenOnly && l.m.LastCrossed(link) < l.during.From:
-		return none * max(weight, none)
-	case l.confirmed:
-		return max(weight, none)
-	}
-	return max(weight, route.LeastWeight)
 }
 
 func (l *Load) withSeenLinks() *Load {

@@ -243,7 +243,7 @@ func (m *Meter) Sending(id route.EndID, t api.Instant) {
 // evidence yet: in a storm they come in patches, and beside them the hits that are still to come would pass for health.
 func (m *Meter) Counts(id route.EndID, t api.Instant) bool {
 	e := &m.ends[id]
-	return !e.tallied || t > e.heard.end() && !m.behind(e) || e.heard.holds(t, 2*interval.Grain)
+	return !e.tallied || t > e.heard.end() && !m.behind(e) || e.heard.holds(t, interval.Grain)
 }
 
 // behind reports whether an end is known to have yet to tell of some harm, or has missed a heartbeat.
@@ -326,11 +326,4 @@ func (m *Meter) PresumedTrains(s route.Site, v interval.Interval) (trains float6
 		trains += m.Presumed(s, v.From+(v.Until-v.From)*api.Instant(2*i+1)/api.Instant(2*steps))
 	}
 	return trains / float64(steps) * v.Length().Seconds()
-}
-
-// Confirmed returns the trains through a site during v that both hosts have vouched for. Where a sibling
-// of its links has not been seen in use since v began, the site is given that sibling's part too.
-func (m *Meter) Confirmed(s route.Site, v interval.Interval) float64 {
-	l := m.ConfirmedDuring(v)
-	return max(l.Through(s), l.withSeenLinks().Through(s)) * v.Length().Seconds()
 }

@@ -41,8 +41,8 @@ type share struct {
 }
 
 type survey struct {
-	way *route.Way
-	at  api.Instant // its arrival
+	way, prior *route.Way
+	at         api.Instant // its arrival
 }
 
 func newShares(f *route.Fabric) shares { return shares{links: make([]share, len(f.Links))} }
@@ -50,7 +50,7 @@ func newShares(f *route.Fabric) shares { return shares{links: make([]share, len(
 // Survey takes in the trace of a train that was drawn at random.
 func (m *Meter) Survey(t route.Trace, now api.Instant) {
 	if t.Traced() {
-		m.waiting = append(m.waiting, survey{t.Way, now})
+		m.waiting = append(m.waiting, survey{t.Way, t.Prior, now})
 	}
 }
 
@@ -68,7 +68,7 @@ func (m *Meter) Cross(t route.Trace, at api.Instant) {
 		}
 		if m.fabric.Weight(c.Link) == 0 && int(c.Into) < t.Reached {
 			s.crossed, s.expected = 0, 0
-			m.setWeight(c.Link, 1, at)
+			m.setWeight(c.Link, 1)
 		}
 	}
 }
@@ -112,9 +112,12 @@ func (m *Meter) Weigh(now api.Instant) {
 			m.links[c.Link].crossed += float64(c.P)
 			for _, l := range next {
 				part := float64(c.P) / float64(len(next))
-				if m.links[l].expected += part; m.links[l].last < s.at.Add(-time.Second) {
-					m.links[l].missed += part
-				}
+				m.links[l].expected += part
+			}
+		}
+		for _, c := range s.prior.Links {
+			if link := &m.links[c.Link]; link.last < s.at.Add(-time.Second) && link.held <= s.at && s.way.P(c.Link) == 0 {
+				link.missed += float64(c.P)
 			}
 		}
 	}
@@ -122,7 +125,7 @@ func (m *Meter) Weigh(now api.Instant) {
 		s, l := &m.links[id], topology.LinkID(id)
 		s.crossed, s.expected = s.crossed*fade, s.expected*fade
 		if was, is := f.Weight(l), s.weight(f.Weight(l)); is > 1.25*was || is < 0.8*was || is == 1 && was != 1 {
-			m.setWeight(l, is, now)
+			m.setWeight(l, is)
 		}
 	}
 }
@@ -138,13 +141,13 @@ func (s *share) weight(was float32) float32 {
 	return 1
 }
 
-func (m *Meter) setWeight(l topology.LinkID, weight float32, at api.Instant) {
+func (m *Meter) setWeight(l topology.LinkID, weight float32) {
 	m.fabric.SetWeight(l, weight)
-	m.Rerouted(at)
+	m.Rerouted()
 }
 
 // Rerouted says that the fabric's routes have changed.
-func (m *Meter) Rerouted(at api.Instant) {
+func (m *Meter) Rerouted() {
 	m.version++
-	m.outdate(at.Add(-shareDelay))
+	m.outdate(0)
 }

@@ -2,6 +2,7 @@ package exposure
 
 import (
 	"math"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
@@ -30,18 +31,27 @@ func (m *Meter) touch(e *end) {
 	clear(m.confirmed)
 }
 
+// slotLength is Slot, or less in a fabric so small that one host's coming and going matters.
+func (m *Meter) slotLength() time.Duration {
+	const small = 300
+	if len(m.ends) < small {
+		return Slot / 5
+	}
+	return Slot
+}
+
 func (m *Meter) slotAt(t api.Instant) *slot {
 	if s := m.lastSlot; s != nil && m.staleFrom == 0 && s.checked == m.touches && t >= s.during.From && t < s.during.Until {
 		return s
 	}
 	m.refresh()
-	number := int64(t) / Slot.Microseconds()
+	number := int64(t) / m.slotLength().Microseconds()
 	s := m.slots[number]
 	if s == nil || !s.update() {
 		if len(m.slots)*8*(len(m.fabric.Links)+len(m.ends)) > cacheBytes || len(m.slots) > 1024 {
 			clear(m.slots)
 		}
-		s = m.newSlot(api.Instant(number * Slot.Microseconds()))
+		s = m.newSlot(api.Instant(number * m.slotLength().Microseconds()))
 		m.slots[number] = s
 	}
 	m.lastSlot = s
@@ -50,7 +60,7 @@ func (m *Meter) slotAt(t api.Instant) *slot {
 
 func (m *Meter) newSlot(from api.Instant) *slot {
 	s := &slot{
-		Load: m.load(interval.Of(from, from.Add(Slot)), false), checked: m.touches,
+		Load: m.load(interval.Of(from, from.Add(m.slotLength())), false), checked: m.touches,
 		ends: make([]endLoad, len(m.ends)), drifted: make([]endLoad, len(m.fabric.Racks)), links: make([]float32, len(m.fabric.Links)),
 	}
 	for id := range s.ends {

@@ -130,7 +130,7 @@ func (t *Tracker) ending(f *finding) api.Ending {
 	crossed := func(l topology.LinkID) bool { return t.Meter.LastCrossed(l) > after }
 	switch {
 	case t.Fabric.HostLink(l):
-		if !t.hasDetour(route.LinkSite(l)) && t.Meter.Confirmed(route.LinkSite(l), interval.Of(after, after.Add(CloseAfter/2))) > 0 {
+		if !t.hasDetour(route.LinkSite(l)) && t.Meter.ConfirmedDuring(interval.Of(after, after.Add(CloseAfter/2))).Link(l) > 0 {
 			return api.UnderTraffic
 		}
 	case slices.ContainsFunc(f.links, crossed):

@@ -134,7 +134,7 @@ type exposureClock struct {
 }
 
 // step is the longest time for which a presumed rate is taken to hold.
-const step = 500 * time.Millisecond
+const step = 100 * time.Millisecond
 
 // leastRate stands in for the trains/s of a site that nothing is known to cross.
 const leastRate = 2

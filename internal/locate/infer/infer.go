@@ -38,15 +38,15 @@ type Hit struct {
 	Baseline float32 // the chance of such a hit on this route in a healthy fabric; above zero
 	Trains   float32 // how many hits it stands for, where the evidence is a sample
 	// Weight is its part in the likelihood. It is 1, unless the hits of its class were not all sampled alike.
-	Weight     float32
-	FollowUp   float32 // trains sent on its five-tuple just after it, besides the rotation's
-	Class      Class
+	Weight   float32
+	FollowUp float32 // trains sent on its five-tuple just after it, besides the rotation's
+	Class    Class
 	// Reached is how many switches its trace got to while trains were still being lost, and Dark how many further ones were asked in vain.
 	Reached, Dark uint8
-	Retest     bool // it was not one of the rotation's trains
-	Remembered bool // its route is from an earlier trace, so it is wrong if routes have moved since
-	Patchy     bool // hits like it are reported in batches, seconds apart
-	Pending    bool // its probes may yet come late
+	Retest        bool // it was not one of the rotation's trains
+	Remembered    bool // its route is from an earlier trace, so it is wrong if routes have moved since
+	Patchy        bool // hits like it are reported in batches, seconds apart
+	Pending       bool // its probes may yet come late
 }
 
 // Exposure says how many trains crossed a site.

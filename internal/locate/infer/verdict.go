@@ -133,11 +133,11 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		confirmed := difference
 		for _, g := range old {
 			_, most := s.Exposure.ConfirmedRange(g.site, hull)
- confirmed += s.credit(g, hull, most)
+			confirmed += s.credit(g, hull, most)
 		}
 		for _, g := range fresh {
 			least, _ := s.Exposure.ConfirmedRange(g.site, hull)
- confirmed -= s.credit(g, hull, least)
+			confirmed -= s.credit(g, hull, least)
 		}
 		difference = min(difference, confirmed)
 		beyond := difference > (s.Margin+2*s.Penalty)*f.weight+s.Tolerance*4*f.hits && len(old) == 1

@@ -29,8 +29,8 @@ const (
 // Sample returns evidence for the hits, which are in order of time. With untraced, it takes no notice of any trace.
 func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant) []infer.Hit {
 	if p.now = now; len(hits) == 0 {
- return nil
-}
+		return nil
+	}
 	p.trust(hits)
 	scale := p.follow(hits, most)
 	plain := count(hits, func(h *Hit) bool { return h.class == infer.Few && h.Owner == 0 }) > followFrom

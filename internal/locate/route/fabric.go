@@ -52,7 +52,8 @@ type Fabric struct {
 	endsOf       [][]EndID            // by device
 	soleLinks    [][2]topology.LinkID // by end: its link up and down, or -1 if it has several
 	replies      replies
-	walker       walker
+	weighing
+	walker walker
 }
 
 // New returns a Fabric in which every ECMP group is taken to be even.
@@ -169,18 +170,4 @@ func (f *Fabric) Entries(switches []topology.DeviceID, from, to int32) ([]topolo
 		}
 	}
 	return switches, least
-}
-
-// Weight returns a link's part of its ECMP group, where 1 is an even part and 0 is none.
-func (f *Fabric) Weight(l topology.LinkID) float32 { return f.weights[l] }
-
-// SetWeight changes the routes that are worked out from now on.
-func (f *Fabric) SetWeight(l topology.LinkID, weight float32) {
-	f.weights[l] = weight
-	f.forgetPriors()
-}
-
-func (f *Fabric) forgetPriors() {
-	clear(f.priors)
-	f.cached = 0
 }

@@ -15,6 +15,7 @@ const Certain = 0.95
 
 // A Way is where a train between two racks may have gone. It never changes.
 type Way struct {
+	Version  int        // of the fabric's weights
 	From, To int32      // racks
 	Links    []Crossing // between switches, in order of id
 	// First and Last are the chances of each of the two racks' Switches.
@@ -51,7 +52,8 @@ func (f *Fabric) Prior(from, to int32) *Way {
 	w, ok := f.priors[[2]int32{from, to}]
 	if !ok {
 		if f.cached > mostCached {
-			f.forgetPriors()
+			clear(f.priors)
+			f.cached = 0
 		}
 		if w = f.walk(from, to, nil); w != nil {
 			f.cached += len(w.Links)
@@ -122,7 +124,7 @@ func (f *Fabric) walk(from, to int32, hops []hop) *Way {
 			crossed++
 		}
 	}
-	w := &Way{From: from, To: to, Switches: left + 1, Links: make([]Crossing, 0, crossed)}
+	w := &Way{From: from, To: to, Version: f.version, Switches: left + 1, Links: make([]Crossing, 0, crossed)}
 	for _, e := range k.edges {
 		if l := &f.Links[e.link]; k.backward[l.To] > 0 {
 			w.Links = append(w.Links, Crossing{e.link, float32(k.forward[l.From] * e.p * k.backward[l.To] / total), e.into})
@@ -139,11 +141,11 @@ func (f *Fabric) stepFrom(d topology.DeviceID, rack int32, into int, hops []hop)
 	next := f.Next(d, rack)
 	sum := 0.0
 	for _, l := range next {
-		sum += float64(max(f.weights[l], LeastWeight))
+		sum += f.Share(l, rack)
 	}
 	for _, l := range next {
 		to := f.Links[l].To
-		p := f.fits(hops, into, to) * float64(max(f.weights[l], LeastWeight)) / sum
+		p := f.fits(hops, into, to) * f.Share(l, rack) / sum
 		if p == 0 || into < len(hops) && hops[into].hasPort && hops[into].port != l && f.Links[hops[into].port].From == d {
 			continue
 		}
