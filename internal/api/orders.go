@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -16,12 +17,33 @@ type HeartbeatReply struct {
 	Tasks      []Task        `json:"tasks,omitempty"`
 }
 
-// Amendment replaces these fields of the assignment that the agent holds. A pause thus needs no new assignments.
+// Amendment changes the assignment that the agent holds. A pause thus needs no new assignments, which are large.
 type Amendment struct {
-	Of      string       `json:"of"` // the version that it applies to
-	Version string       `json:"version"`
-	Paused  bool         `json:"paused,omitempty"`
-	Absent  []netip.Addr `json:"absent,omitempty"`
+	Of      string `json:"of"` // the version that it applies to
+	Version string `json:"version"`
+	Paused  bool   `json:"paused,omitempty"`
+	// Gone join Assignment.Absent, and Back leave it.
+	Gone []netip.Addr `json:"gone,omitempty"`
+	Back []netip.Addr `json:"back,omitempty"`
+}
+
+// Amended returns a copy of the assignment with the amendment applied. It is nil unless there is one, and it is for this version.
+func (a *Assignment) Amended(m *Amendment) *Assignment {
+	if a == nil || m == nil || a.Version != m.Of {
+		return nil
+	}
+	next := *a
+	next.Version, next.Paused, next.Absent = m.Version, m.Paused, append(Without(a.Absent, m.Back), m.Gone...)
+	return &next
+}
+
+// Without returns a copy of some addresses that lacks the others.
+func Without(addresses, others []netip.Addr) []netip.Addr {
+	unwanted := make(map[netip.Addr]bool, len(others))
+	for _, a := range others {
+		unwanted[a] = true
+	}
+	return slices.DeleteFunc(slices.Clone(addresses), func(a netip.Addr) bool { return unwanted[a] })
 }
 
 // PathWake holds an agent's GET until the collectors have news for it, and then gives 200: it should send a heartbeat.

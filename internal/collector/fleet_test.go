@@ -31,8 +31,8 @@ func (p *played) checkIn() *api.Assignment {
 	p.hb.Assignment = p.holds.Version
 	if p.last = p.beat(p.hb); p.last.Assignment != nil {
 		p.holds = *p.last.Assignment
-	} else if m := p.last.Amendment; m != nil && m.Of == p.holds.Version {
-		p.holds.Version, p.holds.Paused, p.holds.Absent = m.Version, m.Paused, m.Absent
+	} else if amended := p.holds.Amended(p.last.Amendment); amended != nil {
+		p.holds = *amended
 	}
 	if p.last.Roster != nil {
 		p.hb.Roster = p.last.Roster.Version
@@ -196,5 +196,17 @@ func TestRoundTripsAreServedByRack(t *testing.T) {
 	c.must(c.viewer.Do(t.Context(), http.MethodGet, api.PathLatency+"?rack=TOR", nil, &l))
 	if want := (api.RackLatency{P50MS: 0.2, P99MS: 0.9, Reached: 0.75, Samples: 3}); !slices.Equal(l.Pairs, []api.RackLatency{want}) {
 		t.Errorf("got %+v", l)
+	}
+}
+
+func TestAPauseTellsPeersOnlyWhatChanged(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts+"d,host,eth0,198.18.0.8,tor,swp4\ntor,switch,swp4,198.18.0.9,,\n")
+	a := c.play("a", "v2")
+	c.pause(api.PauseRequest{Devices: []string{"b"}})
+	c.eventually("a is probing", func() bool { a.checkIn(); return c.status().Agents[0].State == "probing" })
+	c.pause(api.PauseRequest{Devices: []string{"c"}})
+	if absent := a.checkIn().Absent; a.last.Amendment == nil || !slices.Equal(a.last.Amendment.Gone, []netip.Addr{addrC}) || len(absent) != 2 {
+		t.Errorf("a got %+v, and skips %v", a.last, absent)
 	}
 }

@@ -10,16 +10,6 @@ import (
 // dismissed is the version of an assignment that the agent has paused by itself. No collector takes it for current.
 const dismissed = "dismissed"
 
-// amended returns a copy of the assignment with the amendment applied, or nil if it is meant for another.
-func amended(a *api.Assignment, m *api.Amendment) *api.Assignment {
-	if a == nil || m == nil || a.Version != m.Of {
-		return nil
-	}
-	next := *a
-	next.Version, next.Paused, next.Absent = m.Version, m.Paused, m.Absent
-	return &next
-}
-
 // stopIfDismissed pauses an agent whose host has left the topology, or whose credentials are revoked.
 // The pause is cached like any orders, so it outlasts a restart.
 func (h *heart) stopIfDismissed(refusal error) {
@@ -28,7 +18,7 @@ func (h *heart) stopIfDismissed(refusal error) {
 		return
 	}
 	stop := api.Amendment{Of: orders.Assignment.Version, Version: dismissed, Paused: true}
-	h.latest = Orders{orders.Name, orders.Roster, amended(orders.Assignment, &stop)}
+	h.latest = Orders{orders.Name, orders.Roster, orders.Assignment.Amended(&stop)}
 	h.publish(new(h.latest))
 }
 

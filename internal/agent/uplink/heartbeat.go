@@ -134,7 +134,7 @@ func (h *heart) obey(reply *api.HeartbeatReply) {
 	h.mu.Lock()
 	h.tasks.add(reply.Tasks)
 	h.mu.Unlock()
-	reply.Assignment = cmp.Or(reply.Assignment, amended(h.latest.Assignment, reply.Amendment))
+	reply.Assignment = cmp.Or(reply.Assignment, h.latest.Assignment.Amended(reply.Amendment))
 	if reply.Name == h.latest.Name && reply.Roster == nil && reply.Assignment == nil {
 		return
 	}

@@ -129,19 +129,27 @@ func (m *Manager) greet(g *greeting) (a Answer, err error) {
 // giveOrders adds what the agent lacks, as far as the budget allows. It reports whether the agent's assignment is current.
 func (m *Manager) giveOrders(g *greeting, reply *api.HeartbeatReply, a *Answer) (current bool) {
 	amendable := g.hb.Version != ""
-	held, wanted, skips := parseHolding(g.hb.Assignment), g.version(g.host, amendable), g.skipsOf(g.host)
-	amended := holding{held.plan, wanted.skips, held.keys}
-
+	held, wanted := parseHolding(g.hb.Assignment), g.version(g.host, amendable)
 	// Agents that can go on probing leave half of the budget to those that are starting, pausing or resuming.
 	spare := m.orderBudget.Tokens()
-	whole := spare > orderBurst/2 || spare > 0 && (held == holding{} || (held.skips == pausedTag) != g.paused[g.host])
-	amendable = amendable && held != holding{} && (spare > 0 || len(skips.addresses) <= freeSkips)
+	whole := spare > orderBurst/2 || spare > 0 && (held == holding{} || held.paused != wanted.paused)
+
+	amended := held
+	amended.paused = wanted.paused
+	gone, back, known := g.skipsOf(g.host).since(held.skips)
+	if known && (spare > 0 || len(gone)+len(back) <= freeSkips) {
+		amended.skips = wanted.skips
+	} else {
+		gone, back = nil, nil
+	}
+	// The plan of a host that was paused by itself gives it no peers.
+	idle := held.paused && !wanted.paused && held.plan != wanted.plan
 	switch {
 	case held == wanted:
-	case amendable && held != amended && (amended == wanted || !whole):
-		reply.Amendment = &api.Amendment{Of: g.hb.Assignment, Version: amended.String(), Paused: g.paused[g.host], Absent: skips.addresses}
+	case amendable && held != holding{} && amended != held && (!idle || !whole):
+		reply.Amendment = &api.Amendment{Of: g.hb.Assignment, Version: amended.String(), Paused: amended.paused, Gone: gone, Back: back}
 	case whole:
-		reply.Assignment = g.assignment(g.host, g.hb.Version != "")
+		reply.Assignment = g.assignment(g.host, amendable)
 	}
 	if version := g.plan.Roster().Version; whole && g.hb.Roster != version {
 		a.Roster, a.RosterCBOR = version, g.roster

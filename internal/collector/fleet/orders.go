@@ -51,7 +51,7 @@ func newOrders(s settings, previous *orders) (o *orders, err error) {
 			o.inputs.Absent = append(o.inputs.Absent, host)
 		}
 	}
-	o.listSkips(unprobed)
+	o.listSkips(unprobed, previous)
 
 	if previous.plan != nil && s.topology == previous.topology && reflect.DeepEqual(o.inputs, previous.inputs) {
 		o.plan, o.roster = previous.plan, previous.roster
@@ -93,15 +93,16 @@ func (o *orders) patience() time.Duration { return max(absentAfterSilence, 5*o.i
 // version is that of a host's assignment. An agent that does not know of pauses is paused by a plan without peers.
 func (o *orders) version(host topology.DeviceID, knowsPauses bool) holding {
 	if o.paused[host] && !knowsPauses {
-		return holding{"none", pausedTag, o.keyTag}
+		return holding{"none", "none", o.keyTag, true}
 	}
-	return holding{o.plan.Version(host), o.skipsOf(host).tag, o.keyTag}
+	return holding{o.plan.Version(host), o.skipsOf(host).tag, o.keyTag, o.paused[host]}
 }
 
 func (o *orders) assignment(host topology.DeviceID, knowsPauses bool) *api.Assignment {
 	a := o.plan.Assignment(host)
 	a.Version, a.Keys, a.Absent, a.Paused = o.version(host, knowsPauses).String(), o.Keys.Keys, o.skipsOf(host).addresses, o.paused[host]
 	if a.Paused && !knowsPauses {
+		a.Absent = nil
 		for i := range a.Sources {
 			a.Sources[i].Shares = nil
 		}

@@ -57,7 +57,7 @@ func (m *Manager) PauseStatus(ctx context.Context) (*api.PauseStatus, error) {
 	m.registry.each(o, func(name string, a *agent) {
 		host, _ := o.named(name)
 		state := m.registry.state(o, name, now)
-		switch told := a != nil && a.holds.skips == o.skipsOf(host).tag; {
+		switch told := a != nil && a.holds.paused == o.paused[host] && (a.holds.paused || a.holds.skips == o.skipsOf(host).tag); {
 		case told || state == "never-seen" || state == "stopped":
 		case state == "silent":
 			s.Silent.Add(name)

@@ -129,7 +129,7 @@ func (r *registry) state(o *orders, name string, now time.Duration) string {
 		return "starting" // it has yet to find the new leader
 	case a == nil || now-a.heard > 3*o.interval:
 		return "silent"
-	case a.holds.skips == pausedTag:
+	case a.holds.paused:
 		return "paused"
 	case a.current && a.counters.Sent > 0:
 		return "probing"

@@ -6,6 +6,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/verify"
@@ -29,30 +30,47 @@ type drained struct {
 	unsettled int
 }
 
+// drainWatch is the drained findings by id, and the revision of each kind up to which the store has been read.
+type drainWatch struct {
+	findings  map[string]*drained
+	revisions map[api.Kind]uint64
+}
+
+func newDrainWatch() *drainWatch { return &drainWatch{map[string]*drained{}, map[api.Kind]uint64{}} }
+
 // testUndrained tests each drained link when it carries probes again.
 func (m *Manager) testUndrained() {
-	watched, revisions := map[string]*drained{}, map[api.Kind]uint64{}
-	for clock.Sleep(m.Ctx, time.Second) {
-		o := m.orders.Load()
-		if o.plan == nil || o.enrols() {
-			continue
+	for w := newDrainWatch(); clock.Sleep(m.Ctx, time.Second); {
+		if o := m.orders.Load(); m.followDrains(w) && o.plan != nil && !o.enrols() {
+			m.testReturned(w, o, new(m.analysis.Latest()))
 		}
-		for _, kind := range []api.Kind{api.Loss, api.Corruption, api.Delay, api.Congestion} {
-			page, _ := m.Findings(m.Ctx, store.FindingQuery{Kind: kind, After: revisions[kind], Limit: records.DefaultPage}) // only the term's end fails it
-			for _, f := range page {
-				if revisions[kind] = f.Revision; f.State == api.Closed && f.Ending == api.Drained {
-					watched[f.ID] = &drained{finding: f}
-				} else {
-					delete(watched, f.ID)
-				}
+	}
+}
+
+// followDrains reads on in the store. It reports whether it has caught up.
+func (m *Manager) followDrains(w *drainWatch) (current bool) {
+	current = true
+	for _, kind := range []api.Kind{api.Loss, api.Corruption, api.Delay, api.Congestion} {
+		page, err := m.Findings(m.Ctx, store.FindingQuery{Kind: kind, After: w.revisions[kind], Limit: records.DefaultPage})
+		current = current && err == nil && len(page) < records.DefaultPage
+		for _, f := range page {
+			if w.revisions[kind] = f.Revision; f.State == api.Closed && f.Ending == api.Drained {
+				w.findings[f.ID] = &drained{finding: f}
+			} else {
+				delete(w.findings, f.ID)
 			}
 		}
-		for id, d := range watched {
-			if owed := owedTests(o.topology, &d.finding); len(owed) == 0 {
-				delete(watched, id)
-			} else if clock.Mono() >= d.due && m.testIfBack(o, d, owed) {
-				break // the others may have changed meanwhile
-			}
+	}
+	return current
+}
+
+// testReturned runs at most one test, since the other findings may change meanwhile.
+func (m *Manager) testReturned(w *drainWatch, o *orders, found *analysis.Overview) {
+	for id, d := range w.findings {
+		if owed := owedTests(o.topology, &d.finding); len(owed) == 0 {
+			delete(w.findings, id)
+		} else if clock.Mono() >= d.due && m.testIfBack(o, found, d, owed) {
+			return
 		}
 	}
 }
@@ -70,10 +88,9 @@ func owedTests(t *topology.Topology, f *api.Finding) []topology.LinkID {
 }
 
 // testIfBack reports whether it ran a test.
-func (m *Manager) testIfBack(o *orders, d *drained, owed []topology.LinkID) bool {
-	found := m.analysis.Latest()
+func (m *Manager) testIfBack(o *orders, found *analysis.Overview, d *drained, owed []topology.LinkID) bool {
 	i := slices.IndexFunc(owed, func(link topology.LinkID) bool {
-		rate, unwatched := measure(o, &found, link)
+		rate, unwatched := measure(o, found, link)
 		return !unwatched && rate > backShare*o.plan.Load(link)
 	})
 	if i < 0 {

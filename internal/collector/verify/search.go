@@ -141,6 +141,9 @@ func (t *test) traceAll(ctx context.Context, flows []*flow, ask func(*flow) uint
 		task.Traces = append(task.Traces, api.TraceTask{Tuple: f.tuple, Ask: ask(f)})
 	}
 	t.run(ctx, &s, 2*template.TraceWait, func(f *flow, r *api.TaskResult, i int) {
+		if f.aim != nil && f.before.Asked == 0 {
+			f.aim.expected += t.chance(f.trace.Route, f.aim.link)
+		}
 		latest, _ := t.fabric.Trace(f.tuple, &r.Paths[i])
 		f.moved = f.moved || t.diverge(f.trace, latest)
 		if both, agree := t.fabric.Combine(&r.Paths[i], &f.before); agree {

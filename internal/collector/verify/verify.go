@@ -82,6 +82,8 @@ type test struct {
 type direction struct {
 	link     topology.LinkID
 	from, to []route.EndID
+	// expected is how many of the five-tuples that were traced should have crossed it, under even ECMP.
+	expected float64
 }
 
 // flow is one five-tuple.

@@ -26,6 +26,7 @@ type fabric struct {
 	sprays     map[topology.DeviceID]bool
 	holed      func(api.Tuple, topology.LinkID) bool
 	overloaded topology.DeviceID // it drops arrivals, and knows
+	mute       func(host string) bool
 	onBurst    func()
 	arrived    map[api.Tuple]api.BurstCount
 	spare      float64
@@ -179,7 +180,7 @@ func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Durat
 	results := map[string]api.TaskResult{}
 	for id, host := range f.Devices {
 		task := tasks[host.Name]
-		if task == nil {
+		if task == nil || f.mute != nil && f.mute(host.Name) {
 			continue
 		}
 		r, probes := api.TaskResult{Merged: 32, Vouched: len(task.Count) == 0 || topology.DeviceID(id) != f.overloaded}, 0
@@ -322,6 +323,21 @@ func TestACableThatTracesCannotTellFromItsParallelIsNotClean(t *testing.T) {
 	f.drain(f.link(cables[1]))
 	if v := f.verify(f.link(cables[1])); v.Outcome != api.Untested || !strings.Contains(v.Summary, "which of the cables") {
 		t.Errorf("got %+v", v)
+	}
+}
+
+func TestOnlyALinkThatManyTracesAvoidIsCalledDrained(t *testing.T) {
+	topo := newTopology(t, usual)
+	for seed := range uint64(20) {
+		f := newFabric(topo, seed)
+		f.mute = func(host string) bool { return host != "h0-0-1" && host != "h0-1-2" }
+		if v := f.verify(f.link(cables[1])); Drained(v) {
+			t.Errorf("with two agents that answer: %s", v.Summary)
+		}
+		f.mute = nil
+		if f.drain(f.link(cables[1])); !Drained(f.verify(f.link(cables[1]))) {
+			t.Error("a drained link is not called so")
+		}
 	}
 }
 

@@ -29,8 +29,10 @@ func (t *test) whyNone(d *direction) string {
 	switch {
 	case len(d.from) == 0 || len(d.to) == 0:
 		return "no pair of probing agents has a path across it"
-	case slices.ContainsFunc(aimed, t.across) || !slices.ContainsFunc(t.flows, t.usable):
-		return "the agents did not answer in time"
+	case slices.ContainsFunc(aimed, t.across) || d.expected < leastFlows || slices.ContainsFunc(t.flows, func(f *flow) bool {
+		return f.aim == d && f.trace.Traced() && t.chance(f.trace.Route, d.link) >= sure && !t.usable(f)
+	}):
+		return "too few agents answered in time"
 	case len(t.Topology.Parallel(d.link)) > 1 && slices.ContainsFunc(aimed, func(f *flow) bool {
 		return t.passed(f.trace, d.link) && t.chance(f.trace.Route, d.link) > 0
 	}):

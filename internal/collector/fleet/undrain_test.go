@@ -1,0 +1,74 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/analysis"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/topology"
+)
+
+// performTasks has every host check in, and answer its tasks as on a fabric that loses nothing.
+func performTasks(t *testing.T, m *Manager, o *orders) {
+	sent, results := map[api.Tuple]api.BurstCount{}, map[topology.DeviceID][]api.TaskResult{}
+	for ; t.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
+		for _, host := range o.hosts {
+			body, _ := api.Marshal(api.Heartbeat{Name: o.nameOf(host), Version: "v2", Assignment: o.version(host, true).String(), Results: results[host]})
+			var reply api.HeartbeatReply
+			_ = api.Unmarshal(m.Answer(t.Context(), &Beat{Body: body, At: m.Timeline.Now()}).Reply, &reply) // a refusal has no tasks
+			results[host] = nil
+			for _, task := range reply.Tasks {
+				r := api.TaskResult{ID: task.ID, Vouched: true, Paths: make([]api.Path, len(task.Traces))}
+				for _, b := range task.Send {
+					sent[b.Tuple] = api.BurstCount{Probes: b.Probes, Trains: 1}
+					r.Sent = append(r.Sent, sent[b.Tuple])
+				}
+				for _, tuple := range task.Count {
+					r.Counted = append(r.Counted, sent[tuple])
+				}
+				results[host] = append(results[host], r)
+			}
+		}
+	}
+}
+
+func TestADrainedLinkIsTestedOnceWhenItCarriesProbesAgain(t *testing.T) {
+	t.Parallel()
+	m := startManager(t, threeHosts)
+	o, err := m.currentOrders(t.Context())
+	must(t, err)
+	go performTasks(t, m, o)
+	eventually(t, "the agents are there", func() bool { return m.registry.heard("c") })
+
+	link, seen := o.topology.API(0), time.Now().Add(-time.Hour)
+	meanwhile := api.Verification{At: seen.Add(time.Minute), By: "kim", Outcome: api.Untested, Directions: []api.LinkTest{{Link: link}}}
+	must(t, m.Change(store.Change{Findings: []api.Finding{
+		{ID: "drained", Kind: api.Loss, State: api.Closed, Ending: api.Drained, Link: &link, LastSeen: seen},
+		{ID: "mended", Kind: api.Loss, State: api.Closed, Ending: api.UnderTraffic, Link: &link, LastSeen: seen},
+	}}))
+	must(t, m.Change(store.Change{Verified: []store.Verified{{Finding: "drained", Verification: meanwhile}}}))
+
+	// Each watch starts with nothing but the store, as after a failover.
+	testsAfter := func(rate float64) (drained, mended []api.Verification) {
+		found := analysis.Overview{Rates: make([]float64, len(o.topology.Links))}
+		found.Rates[0] = rate
+		w := newDrainWatch()
+		m.followDrains(w)
+		m.testReturned(w, o, &found)
+		a, err := m.Finding(t.Context(), "drained")
+		must(t, err)
+		b, err := m.Finding(t.Context(), "mended")
+		must(t, err)
+		return a.Verified[1:], b.Verified
+	}
+	if tests, _ := testsAfter(0); len(tests) > 0 {
+		t.Errorf("while it is drained: %+v", tests)
+	}
+	for range 2 {
+		if tests, others := testsAfter(o.plan.Load(0)); len(tests) != 1 || tests[0].Outcome != api.Clean || tests[0].By != "" || len(others) > 0 {
+			t.Errorf("once it is back: %+v, and another finding has %+v", tests, others)
+		}
+	}
+}
