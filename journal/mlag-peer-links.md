@@ -1,0 +1,21 @@
+# Traffic that arrives over an MLAG peer link
+
+## Problem
+Routes are taken to use the fewest hops. But both leaves of a pair announce its subnets, so half of the traffic for a host on one leaf arrives at the other,
+and crosses the peer link as a bridged frame. Its trace ends at the wrong leaf.
+
+On kernel routers and bridges (four leaves, two of them a pair, three spines, twelve agents), three faults were set in turn: on the peer link, a host's cable and a spine's link.
+The correct file was called stale, and four healthy links got critical findings.
+
+## Options
+- **Say so in the topology file.** One more thing to get wrong, and no import format has it.
+- **Assume it of any two leaves that are cabled together.** Wrong for leaves that route to each other, as in a ring or a mesh.
+- **Learn it from traces** was chosen. A switch becomes a rack's peer when a trace ends there, one sideways link short of the rack.
+  It then counts as the end of the way, with the peer link as one more crossing. It is forgotten after 300 traces that end elsewhere.
+
+## Result
+Two runs had no stale topology and named no healthy link. The peer link was listed both times, once alone and once with three others. The spine's link was named once and listed once.
+The host's cable was named in the second run. Before that its fault had been set behind the agent's capture point, where no probe could show it.
+
+## Not covered
+A bonded host with one leg down is reached over the peer link too, but its trace ends at one of its own rack's switches, and looks ordinary.
