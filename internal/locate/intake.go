@@ -83,6 +83,10 @@ func (l *Locator) survey(s *api.Survey) {
 func (l *Locator) trace(tuple api.Tuple, path *api.Path, calm bool) (route.Trace, bool) {
 	t, ok := l.fabric.Trace(tuple, path)
 	if ok && path != nil {
+		if calm && l.fabric.LearnPeer(t) {
+			l.meter.Rerouted()
+			t, _ = l.fabric.Trace(tuple, path)
+		}
 		l.traces.note(l.fabric, t, tuple, path, calm, l.now)
 		if t.Conflict == nil {
 			l.fabric.Learn(t, path)
