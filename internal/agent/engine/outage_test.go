@@ -309,3 +309,44 @@ func TestTracesFromAfterAnOutageAreSoonDropped(t *testing.T) {
 		t.Errorf("at %v the panel is %+v", nd.Now(), panel)
 	}
 }
+
+// void takes everything, and delivers nothing.
+type void struct {
+	*node
+	messages int
+}
+
+func (v *void) Send(out wire.Outgoing) error {
+	if !isProbe(&out) {
+		v.messages++
+	}
+	return nil
+}
+
+func TestAHostCutOffFromThousandsReportsSoonAndLittle(t *testing.T) {
+	t.Parallel()
+	n := newNet(16, 2)
+	nd := n.nodes[0]
+	n.nodes, n.roster.Racks = n.nodes[:1], make([][]netip.Addr, 200)
+	var shares []api.Share
+	for rack := range n.roster.Racks {
+		for host := range 20 {
+			n.roster.Racks[rack] = append(n.roster.Racks[rack], netip.AddrFrom4([4]byte{198, 19, byte(rack), byte(host)}))
+		}
+		shares = append(shares, api.Share{Rack: rack, Rate: 9, Hops: hops, KeyHops: 2})
+	}
+	out := &void{node: nd}
+	nd.Engine = New(out, nd.ports, 1, nd.Now())
+	nd.adjust = func(a *api.Assignment) { a.Train, a.Visit, a.Sources[0].Shares = 64, 2, shares }
+	nd.assign(0, api.ProbeKey{1})
+	n.run(5200 * time.Millisecond)
+	first := len(nd.found.Unanswered)
+	n.run(55 * time.Second)
+	entries, visits := len(nd.found.Unanswered), 0
+	for _, rack := range nd.RoundTrips() {
+		visits += rack.Unanswered
+	}
+	if t.Logf("%d entries in 5 s and %d in 60 s, for %d visits; %d messages", first, entries, visits, out.messages); first == 0 || entries > 1500 || visits < 15000 || out.messages > visits {
+		t.Fail()
+	}
+}
