@@ -74,7 +74,7 @@ func Where(f *api.Finding) string {
 		return Inert(f.Link.String())
 	case f.Host != "":
 		return Inert(f.Host)
-	case len(links) == 2 && links[1] == reverse(links[0]):
+	case isCable(f):
 		l := links[0]
 		return Inert(fmt.Sprintf("%s:%s <-> %s:%s", l.FromDevice, l.FromPort, l.ToDevice, l.ToPort))
 	case len(f.Suspects) == 1:
@@ -87,6 +87,11 @@ func Where(f *api.Finding) string {
 		return fmt.Sprintf("between %s and %s", f.Tuples[0].Src, f.Tuples[0].Dst)
 	}
 	return "-"
+}
+
+// isCable reports whether the suspects are the two directions of one cable.
+func isCable(f *api.Finding) bool {
+	return len(f.Suspects) == 2 && f.Suspects[1] == reverse(f.Suspects[0])
 }
 
 func reverse(l api.Link) api.Link {
@@ -110,7 +115,9 @@ func What(f *api.Finding) string {
 	if f.BySize {
 		parts = append(parts, "by packet size")
 	}
-	if n := len(f.Unreachable); n > 0 {
+	if n := len(f.Unreachable); n > 0 && isCable(f) && f.Graded() == api.Warning {
+		parts = append(parts, "until routes moved off it")
+	} else if n > 0 {
 		parts = append(parts, Inert(fmt.Sprintf("black hole from %s to %s", f.Unreachable[0].From, f.Unreachable[0].To))+andOthers(n-1, "other pair"))
 	}
 	return cmp.Or(strings.Join(parts, ", "), "-")

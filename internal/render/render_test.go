@@ -52,7 +52,7 @@ func everything(t *testing.T, name string) string {
 			Verified:         []api.Verification{{At: start, By: name, Outcome: api.Harmed, Summary: "9 of 2,000 lost from " + name}},
 			Acknowledgements: []api.Acknowledgement{{By: "kim", At: start}, {By: name, Note: "optic changed", At: start}},
 		},
-		{State: api.Open, Kind: api.Loss, Link: &link, Host: name},
+		{State: api.Open, Kind: api.Loss, Link: &link, Host: name, Unreachable: []api.Reach{{From: name, To: "tor9"}, {From: name, To: "db4"}}},
 	}
 	var out strings.Builder
 	feed, list := Feed{W: &out}, ReportList{W: &out}

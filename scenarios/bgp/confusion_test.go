@@ -12,14 +12,11 @@ import (
 
 var rounds = flag.Int("confusion", 0, "measure over this many `rounds` how often congestion and a silent fault are taken for each other")
 
-// A silent fault that drops runs of 20 packets, 0.05% in all, as a queue would.
-const bursty = "numgen inc mod 40000 < 20"
-
 func TestConfusionAt3200us(t *testing.T) { measureConfusion(t, "500mbit", "200kb") }
 func TestConfusionAt400us(t *testing.T)  { measureConfusion(t, "2gbit", "100kb") }
 func TestConfusionAt100us(t *testing.T)  { measureConfusion(t, "4gbit", "50kb") }
 
-// measureConfusion harms one uplink of each leaf at once, in three ways, and logs what each was called. Only a false blame fails it.
+// measureConfusion harms one uplink of each leaf at once, in several ways, and logs what each was called. Only a false blame fails it.
 func measureConfusion(t *testing.T, rate, depth string) {
 	if *rounds == 0 {
 		t.Skip("needs -confusion")
@@ -32,17 +29,22 @@ func measureConfusion(t *testing.T, rate, depth string) {
 				w, causes, guilty := f.watch(), map[api.Link]string{}, test(nothing)
 				var stops []func()
 				for i, leaf := range leaves {
-					agg := fmt.Sprintf("agg%c%d", leaf[len("leaf")], 1+(round+i)%f.aggs)
-					cause := []string{"a queue", "bursty loss", "a queue", "even loss", "a queue and even loss", "bursty loss"}[(i+round/f.aggs)%6]
+					agg := fmt.Sprintf("agg%c%d", leaf[len("leaf")], 1+round%f.aggs)
+					cause := []string{"a queue", "bursts", "a queue", "even loss", "a queue and even loss", "bursts on a slower link"}[(i+round)%6]
 					causes[f.link(leaf, agg)], guilty = cause, either(guilty, lists(f.link(leaf, agg)))
 					if strings.Contains(cause, "queue") {
 						f.queue(leaf, agg, rate, depth)
-						senders := f.devices("srv"+leaf[len("leaf"):])
 						f.steer(leaf, agg)
-						stops = append(stops, f.transfer("srv"+leaves[i^1][len("leaf"):]+"1", "-n 20M -P 2", time.Second/2, senders[:2]...))
+						senders, receiver := f.devices("srv"+leaf[len("leaf"):]), "srv"+leaves[i^1][len("leaf"):]+"1"
+						stops = append(stops, f.transfer(receiver, "-n 20M -P 2", time.Second/2, senders[:2]...))
 					}
-					if strings.Contains(cause, "loss") {
-						stops = append(stops, f.drop(leaf, agg, map[bool]string{true: floor, false: bursty}[strings.Contains(cause, "even")]))
+					switch cause {
+					case "even loss", "a queue and even loss":
+						stops = append(stops, f.drop(leaf, agg, floor))
+					case "bursts": // of one offloaded packet, which holds up to 64 probes
+						stops = append(stops, f.filter(agg, "netdev", "ingress device "+f.port(agg, leaf), "ip protocol udp numgen random mod 500 < 1 counter drop"))
+					case "bursts on a slower link": // packets that cross one by one take a millisecond longer
+						stops = append(stops, f.drop(leaf, agg, "numgen inc mod 20000 < 20"))
 					}
 				}
 				time.Sleep(12 * time.Second)

@@ -129,13 +129,13 @@ func (f *fleet) watched(a, b string) api.FabricPort {
 // pager takes the notifications of Alertmanager's critical route.
 type pager struct {
 	mu     sync.Mutex
-	status map[string]string // the latest, by finding: "firing" or "resolved"
+	firing map[string]int // notifications, by finding
 }
 
 func newPager(s *shell) (p *pager, address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	s.must(err)
-	p = &pager{status: map[string]string{}}
+	p = &pager{firing: map[string]int{}}
 	go http.Serve(listener, p) //nolint:errcheck // it ends with the sandbox
 	return p, listener.Addr().String()
 }
@@ -153,19 +153,17 @@ func (p *pager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, alert := range notification.Alerts {
-		if strings.HasPrefix(r.URL.Path, "/pager") {
-			p.status[alert.Labels["finding"]] = alert.Status
+		if strings.HasPrefix(r.URL.Path, "/pager") && alert.Status == "firing" {
+			p.firing[alert.Labels["finding"]]++
 		}
 	}
 }
 
-func (p *pager) latest(f api.Finding) string {
+func (p *pager) pages(f api.Finding) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.status[f.ID]
+	return p.firing[f.ID]
 }
 
 // paged reports whether a finding has ever woken anybody.
-func (p *pager) paged(f api.Finding) bool { return p.latest(f) != "" }
-
-func (p *pager) firing(f api.Finding) bool { return p.latest(f) == "firing" }
+func (p *pager) paged(f api.Finding) bool { return p.pages(f) > 0 }

@@ -43,13 +43,13 @@ func TestBlackHoles(t *testing.T) {
 func TestAHostsOwnRoute(t *testing.T) {
 	sandbox(t, func(s *shell) {
 		f := deploy(newFabric(s, threeTier))
-		for _, wrong := range []struct{ name, host, route string }{
-			{"to a gateway that answers no ARP", "srv121", "198.18.22.0/24 via 198.18.12.99"},
-			{"out of the management port", "srv221", "198.18.0.0/15 via " + management},
+		for _, wrong := range []struct{ name, host, do, undo string }{
+			{"to a gateway that answers no ARP", "srv121", "add 198.18.22.0/24 via 198.18.12.99", "del 198.18.22.0/24"},
+			{"out of the management port", "srv221", "replace 198.18.0.0/15 metric 100 via " + management, "replace 198.18.0.0/15 metric 100 via 198.18.22.1"},
 		} {
 			f.step(wrong.name, func() {
 				w := f.watch()
-				remove := f.route(wrong.host, "%s", wrong.route)
+				remove := f.change(wrong.host, "ip route "+wrong.do, "ip route "+wrong.undo)
 				w.await(20*time.Second, "the host is named", func(found api.Finding) bool { return found.Host == wrong.host })
 				time.Sleep(time.Until(w.began.Add(20 * time.Second)))
 				remove()
