@@ -18,6 +18,8 @@ func (t *test) burst(ctx context.Context) {
 	if !slices.ContainsFunc(flows, func(f *flow) bool { return !t.beside(f) }) {
 		return
 	}
+	// A switch may answer only a host's first few traces.
+	flows = slices.Concat(slices.DeleteFunc(slices.Clone(flows), t.beside), slices.DeleteFunc(flows, func(f *flow) bool { return !t.beside(f) }))
 	probes, length := t.share(flows)
 	var send, count step
 	for _, f := range flows {

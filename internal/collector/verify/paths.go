@@ -24,10 +24,18 @@ func (t *test) place(r route.Route, link topology.LinkID) int {
 	return r.Prior.Switches - 1 - t.fabric.Left(to, r.Prior.To)
 }
 
-// forced reports whether the link is the only cable of a host. Whatever that host sends or receives has crossed it.
+// forced reports whether the link is the only way to a host, or to a switch and its hosts. Whatever arrives has then crossed it.
 func (t *test) forced(link topology.LinkID) bool {
-	l := t.Topology.Links[link]
-	return t.isHost(l.From) && len(t.Topology.Devices[l.From].Out) == 1 || t.isHost(l.To) && len(t.Topology.Devices[l.To].Out) == 1
+	devices, l := t.Topology.Devices, t.Topology.Links[link]
+	hangsOnIt := func(d topology.DeviceID) bool {
+		if t.isHost(d) {
+			return len(devices[d].Out) == 1
+		}
+		return !t.Topology.HostLink(link) && len(t.Topology.Trunks(d)) == 1 && !slices.ContainsFunc(devices[d].Out, func(out topology.LinkID) bool {
+			return t.Topology.HostLink(out) && len(devices[t.Topology.Links[out].To].Out) > 1
+		})
+	}
+	return hangsOnIt(l.From) || hangsOnIt(l.To)
 }
 
 // crossed reports whether a trace proves that its five-tuple crosses a link: it fits no other way, and got to the link's end.

@@ -34,7 +34,7 @@ func (t *test) search(ctx context.Context, harmed []api.Tuple) {
 			if round == 0 {
 				t.tryAgain(d, harmed)
 			}
-			if len(t.promising(d)) < min(wantedFlows*3/4, max(2*len(d.from), leastFlows+1)) {
+			if t.likelyAcross(t.promising(d), d) < float64(min(wantedFlows*3/4, max(len(d.from)*3/2, leastFlows+1))) {
 				t.try(d, d.from, d.to)
 			}
 		}
@@ -180,6 +180,14 @@ func (t *test) promising(d *direction) (flows []*flow) {
 	return flows
 }
 
+// likelyAcross returns how many of the flows can be expected to cross a direction's link.
+func (t *test) likelyAcross(flows []*flow, d *direction) (n float64) {
+	for _, f := range flows {
+		n += t.chance(f.trace.Route, d.link)
+	}
+	return n
+}
+
 // choose takes flows across a link whose other sites differ, and can be covered by controls.
 // It adds a few whose traces got no answer, in case the link is dead.
 func (t *test) choose(d *direction, coverable map[site]float64) {
@@ -191,7 +199,10 @@ func (t *test) choose(d *direction, coverable map[site]float64) {
 		candidates = healthy
 	}
 	perSender := max(2, (leastFlows+len(d.from))/max(len(d.from), 1))
-	t.takeBest(candidates, wantedFlows, perSender, func(f *flow) (worth float64) {
+	// Where only the next trace tells parallel cables apart, some of the flows will turn out to take another.
+	const mostSpare = 3
+	spare := int(min(math.Round(float64(len(candidates))/max(t.likelyAcross(candidates, d), 1)), mostSpare))
+	t.takeBest(candidates, spare*wantedFlows, spare*perSender, func(f *flow) (worth float64) {
 		const uncovered = 10
 		for s := range t.sites(f) {
 			worth -= used[s] + uncovered*(1-coverable[s])

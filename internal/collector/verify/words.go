@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -34,11 +35,12 @@ func (t *test) whyNone(d *direction) string {
 	}):
 		return "too few agents answered in time"
 	case len(t.Topology.Parallel(d.link)) > 1 && slices.ContainsFunc(aimed, func(f *flow) bool {
-		return t.passed(f.trace, d.link) && t.chance(f.trace.Route, d.link) > 0
+		answered := slices.ContainsFunc(f.before.Hops, func(hop netip.Addr) bool { return slices.Contains(t.Topology.Devices[ends.To].Addrs, hop) })
+		return answered && t.chance(f.trace.Route, d.link) > 0
 	}):
 		return fmt.Sprintf("traces do not show which of the cables from %s to %s they take", t.name(ends.From), t.name(ends.To))
 	case slices.ContainsFunc(aimed, func(f *flow) bool { return f.counted }):
-		return fmt.Sprintf("no trace shows that traffic crosses it, but some got no answer from %s or its like", t.name(ends.To))
+		return fmt.Sprintf("no trace crossed it, but some from %s went unanswered; try again in a few seconds", t.name(ends.From))
 	}
 	return noTraffic
 }

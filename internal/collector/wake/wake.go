@@ -10,9 +10,9 @@ import (
 	"dropsight/internal/api"
 )
 
-// A call to the whole fleet is passed on to perSecond agents a second, but to all within longest.
+// A call to the whole fleet is passed on to perSecond of a node's agents a second, but to all within longest.
 const (
-	perSecond = 4000
+	perSecond = 2000
 	longest   = 3 * time.Second
 )
 

@@ -120,6 +120,7 @@ func (a *agent) sendHeartbeat(ctx context.Context, rng *rand.Rand) (ready bool, 
 		if ctx.Err() == nil {
 			a.missed++
 		}
+		a.interval = time.Second // as a real agent's after a failure
 		return false, err
 	}
 	a.beats, a.interval = append(a.beats, time.Since(began)), reply.Interval

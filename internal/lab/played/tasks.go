@@ -16,7 +16,7 @@ func (a *Agent) amend(m *api.Amendment, now api.Instant) {
 	a.periods = append(a.periods, next)
 }
 
-// Perform returns the result of a task on a fabric that loses nothing. Only this process's probes arrive.
+// Perform returns the result of a task on a fabric that loses nothing. It cannot vouch for the probes of another process.
 func (f *Fabric) Perform(task api.Task) api.TaskResult {
 	const train = 64
 	result := api.TaskResult{ID: task.ID, Vouched: true, Merged: train}
@@ -38,9 +38,9 @@ func (f *Fabric) Perform(task api.Task) api.TaskResult {
 		result.Paths = append(result.Paths, *path)
 	}
 	for _, tuple := range task.Count {
-		sent, _ := f.bursts.LoadAndDelete(tuple)
+		sent, known := f.bursts.LoadAndDelete(tuple)
 		count, _ := sent.(api.BurstCount)
-		result.Counted = append(result.Counted, count)
+		result.Counted, result.Vouched = append(result.Counted, count), result.Vouched && known
 	}
 	return result
 }
