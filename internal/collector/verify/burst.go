@@ -15,7 +15,7 @@ const darkProbes = 2000
 // burst sends on the flows that can tell anything, has the senders trace them again, and then asks the receivers.
 func (t *test) burst(ctx context.Context) {
 	flows := slices.DeleteFunc(t.chosen(), func(f *flow) bool { return !t.usable(f) || !t.beside(f) && !t.across(f) && !t.dark(f) })
-	if !slices.ContainsFunc(flows, func(f *flow) bool { return !t.beside(f) }) {
+	if !slices.ContainsFunc(flows, func(f *flow) bool { return !t.beside(f) }) || t.unstable() {
 		return
 	}
 	// A switch may answer only a host's first few traces.
@@ -44,6 +44,11 @@ func (t *test) burst(ctx context.Context) {
 	t.run(ctx, &count, linger, func(f *flow, r *api.TaskResult, i int) {
 		f.caught, f.vouched, f.counted = r.Counted[i], f.vouched && r.Vouched, true
 	})
+}
+
+// unstable reports whether traces cannot be relied on at the cable.
+func (t *test) unstable() bool {
+	return slices.ContainsFunc(t.flows, func(f *flow) bool { return f.moved })
 }
 
 // across reports whether a flow was traced across its link before the burst.
@@ -84,9 +89,9 @@ func (t *test) share(flows []*flow) (probes map[*flow]float64, length time.Durat
 		reads := mostReads * max(1, float64(t.merged[t.receiver(f)]))
 		return max(sends[t.sender(f)]/min(t.Spare[t.sender(f)], mostPerHost), receives[t.receiver(f)]/min(reads, mostPerHost))
 	}
-	seconds := leastBurst.Seconds()
+	seconds, most := leastBurst.Seconds(), max(sentBy-(t.Now()-t.began), leastBurst).Seconds()
 	for _, f := range flows {
-		seconds = min(max(seconds, needs(f)), mostBurst.Seconds())
+		seconds = min(max(seconds, needs(f)), most)
 	}
 	for _, f := range flows {
 		probes[f] *= min(1, seconds/needs(f))

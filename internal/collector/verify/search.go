@@ -27,8 +27,7 @@ const (
 
 // search chooses the flows, and traces those across the cable twice.
 func (t *test) search(ctx context.Context, harmed []api.Tuple) {
-	began := t.Now()
-	for round := 0; round < searchRounds && (round == 0 || t.Now()-began < searchFor); round++ {
+	for round := 0; round < searchRounds && (round == 0 || t.Now()-t.began < searchFor); round++ {
 		tried, lacksControls := len(t.flows), t.lacksControls()
 		for _, d := range t.directions {
 			if round == 0 {

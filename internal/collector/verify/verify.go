@@ -2,8 +2,10 @@
 //
 //	sides.go    chooses hosts on the two sides of the cable
 //	search.go   has them trace five-tuples, until some cross it and others pass beside it
+//	paths.go    says what a trace proves
 //	burst.go    sends on those, traces them again, and counts what arrived
 //	judge.go    says what that shows of each direction
+//	weigh.go    compares the harm across the cable with that beside it
 //	explain.go  finds the places that best explain the harm
 package verify
 
@@ -21,8 +23,8 @@ import (
 const (
 	// probesEachWay puts the loss of a clean link under 1.5e-6. Half as many again pass beside it.
 	probesEachWay = 2_000_000
-	// The probes take from leastBurst to mostBurst, as the hosts' limits allow.
-	leastBurst, mostBurst = time.Second, 3 * time.Second
+	// The probes take at least leastBurst. Within the hosts' limits, as many are sent as can be by sentBy into the test.
+	leastBurst, sentBy = time.Second, 3400 * time.Millisecond
 	// mostPerHost is the most probes/s that a host sends, and the most that it receives.
 	mostPerHost = 400_000
 	// mostReads is the most packets/s that a host receives. With offloads, a packet holds many probes.
@@ -66,6 +68,7 @@ type test struct {
 	fabric *route.Fabric
 	random *rand.Rand
 	number uint16
+	began  time.Duration
 	// hidden says that some switches take no TTL, so a hop's number does not tell its place.
 	hidden bool
 
@@ -110,7 +113,7 @@ func (f *flow) lost() int { return max(0, f.sent.Probes-f.caught.Probes) }
 // The result has no At and no By.
 func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api.Tuple, random *rand.Rand) api.Verification {
 	t := &test{
-		Fleet: fleet, fabric: route.New(fleet.Topology), random: random, number: uint16(random.Uint32()),
+		Fleet: fleet, began: fleet.Now(), fabric: route.New(fleet.Topology), random: random, number: uint16(random.Uint32()),
 		tried: map[api.Tuple]bool{}, seen: map[topology.LinkID]bool{}, absent: map[topology.DeviceID]bool{},
 		merged: map[topology.DeviceID]float32{}, widths: map[*route.Way][]int{},
 	}
