@@ -61,3 +61,12 @@ func (m *Meter) ConfirmedRange(s route.Site, v interval.Interval) (least, most f
 	}
 	return min(all, seen), max(all, seen)
 }
+
+// Understated returns how many times more a link would carry if its weight were even. Loads go by today's weights,
+// so they understate what a link that has since been drained carried.
+func (m *Meter) Understated(s route.Site) float64 {
+	if s.Kind != route.Link || m.fabric.HostLink(s.Link) {
+		return 1
+	}
+	return 1 / float64(min(max(m.fabric.Weight(s.Link), route.LeastWeight), 1))
+}

@@ -66,7 +66,7 @@ func (m *Meter) Cross(t route.Trace, at api.Instant) {
 		if int(c.Into) < t.Reached && c.P >= route.Certain {
 			s.crossings = append(s.crossings[max(0, len(s.crossings)+1-keptCrossings):], at)
 		}
-		if m.fabric.Weight(c.Link) == 0 && int(c.Into) < t.Reached {
+		if m.fabric.Weight(c.Link) == 0 {
 			s.crossed, s.expected = 0, 0
 			m.setWeight(c.Link, 1)
 		}

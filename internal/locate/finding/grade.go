@@ -25,6 +25,7 @@ const (
 type estimate struct {
 	perProbe, low, high float64 // the last two are a 95% range
 	sustained           float64 // perProbe, had the same harm taken at least floorTime
+	perTrain            float64
 	perSecond, usual    float64 // trains that it harms, and that the baseline does on its site
 	n                   float64 // the trains that it rests on
 	probes              float64 // that crossed the site meanwhile
@@ -57,7 +58,7 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, n
 	}
 	// Its times run from hit to hit, which leaves out about two gaps, less the grain that they were given.
 	exposure *= 1 + max(2/max(n, 1)-interval.Grain.Seconds()/seconds, 0)
-	e := estimate{n: n, at: now, during: v.Hull(), probes: exposure * length, perSecond: n / seconds, usual: baseline * exposure / seconds}
+	e := estimate{perTrain: v.Total(), n: n, at: now, during: v.Hull(), probes: exposure * length, perSecond: n / seconds, usual: baseline * exposure / seconds}
 	e.perProbe = min(n*harmed/trains/e.probes, 1)
 	spread := math.Sqrt((1+e.usual/max(e.perSecond, 1e-9))/max(n, 1) + exposureError*exposureError)
 	if share := harmed / sent; share >= dense && n/exposure >= everyTrain {

@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 const (
@@ -47,9 +48,18 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		f := t.latest(p.Kind, func(f *finding) bool {
 			return slices.Contains(f.sites, v.Site) && f.total.during.Widen(ReopenWithin).Meets(v.Hull())
 		})
+		if f == nil && !v.Continues {
+			if f = t.accounting(p.Kind, v, own); f != nil {
+				t.take(f, own)
+				continue
+			}
+		}
 		if !v.Continues {
 			f = t.findingFor(p.Kind, t.placeOf(p.Kind, v, own), own, settled, now)
 		} else if f == nil {
+			continue
+		}
+		if own = t.undisputed(f, v, own); len(own) == 0 {
 			continue
 		}
 		settled[f] = true
@@ -59,6 +69,66 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			p.Touch(v.Hull())
 		}
 	}
+}
+
+// accounting returns a named finding, of the same time, that would have harmed the verdict's trains about as often.
+// The hits are then that fault's. They look like another's only because some of its other hits are missing.
+func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) *finding {
+	const most, mostTraced, often = 0.8, 0.6, 0.3
+	hits = spread(hits, 200)
+	hole, reach := 2*count(hits, func(h *pool.Hit) bool { return h.Whole() }) > len(hits), time.Second
+	if hole {
+		reach = CloseAfter / 2
+	}
+	chances, best, bestSum := make([]float64, len(hits)), (*finding)(nil), 0.0
+	for _, f := range t.all {
+		if f.kind != kind || f.state == api.Withdrawn || !f.named() || f.recount().hole() != hole || !f.total.during.Widen(reach).Holds(v.Hull().From) {
+			continue
+		}
+		if !f.critical && hole || f.perTrain == 0 || slices.ContainsFunc(f.links, func(l topology.LinkID) bool {
+			return v.Site.Kind > route.Cable && v.Site.Scope.By == route.All && t.Fabric.Has(v.Site, l)
+		}) {
+			continue // routes have moved off it, or the verdict is the wider fault
+		}
+		rate, sum := f.perTrain, 0.0
+		if hole {
+			rate = 1
+		}
+		for i, h := range hits {
+			p := 0.0
+			for _, s := range f.sites {
+				p = max(p, float64(t.Fabric.Crosses(s, h.Taken())))
+			}
+			chances[i], sum = chances[i]+rate*p, sum+rate*p
+		}
+		if sum > bestSum {
+			best, bestSum = f, sum
+		}
+	}
+	var explained, all [2]float64 // without and with a trace
+	for i, h := range hits {
+		side := 0
+		if h.Taken().Traced() {
+			side = 1
+		}
+		if all[side]++; chances[i] > often*min(v.Total(), 1)*float64(t.Fabric.Crosses(v.Site, h.Taken())) {
+			explained[side]++
+		}
+	}
+	if explained[0]+explained[1] < most*(all[0]+all[1]) || explained[1] < mostTraced*all[1] {
+		return nil
+	}
+	return best
+}
+
+// undisputed leaves out the hits that another finding has, unless they are from the fault's main time.
+// A fault that is allowed to come on again would otherwise take the ends of its neighbours.
+func (t *Tracker) undisputed(f *finding, v *infer.Verdict, hits []*pool.Hit) []*pool.Hit {
+	main := slices.MaxFunc(v.On, func(a, b interval.Interval) int { return cmp.Compare(a.Length(), b.Length()) }).Widen(settling)
+	return filter(hits, func(h *pool.Hit) bool {
+		g := t.byNumber[h.Owner]
+		return g == nil || g == f || main.Holds(h.At) || g.form < shortlist || t.crosses(&g.place, h.Taken()) == 0 || g.overlaps(&f.place)
+	})
 }
 
 // take gives hits to a finding. Another that loses nearly all of its hits to it loses the rest too.

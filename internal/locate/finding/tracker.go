@@ -155,7 +155,7 @@ func (t *Tracker) Known(kind api.Kind, v interval.Interval) map[route.Site]infer
 		if during := f.total.during.Widen(min(max(least, paces*f.pace()), ReopenWithin)); during.Meets(v) {
 			for _, s := range f.sites {
 				if during.Until > known[s].During.Until {
-					known[s] = infer.Known{During: during, Named: f.named() || t.twins(&f.place)}
+					known[s] = infer.Known{During: during, Named: f.named()}
 				}
 			}
 		}

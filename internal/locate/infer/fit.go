@@ -198,7 +198,7 @@ func (s *search) price(f *fault) {
 func (s *search) overcount(f *fault) float64 {
 	const trusted = 25 // hits; a count of so many is 20% off
 	if over := sum(f.raw) / s.Slack; over > 1 {
-		return min(f.plain, trusted) * (over - 1 - math.Log(over))
+		return min(min(f.plain, trusted)*(over-1-math.Log(over)), s.Penalty)
 	}
 	return 0
 }

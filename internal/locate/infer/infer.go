@@ -55,6 +55,8 @@ type Exposure interface {
 	Presumed(s route.Site, t api.Instant) float64
 	// ConfirmedRange returns bounds on the trains during v that both hosts have vouched for.
 	ConfirmedRange(s route.Site, v interval.Interval) (least, most float64)
+	// Understated returns how many times more the site may have carried lately, before routes moved off it.
+	Understated(s route.Site) float64
 	// Crossed counts the traces that got across the site during v.
 	Crossed(s route.Site, v interval.Interval) int
 }

@@ -92,7 +92,10 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 	for c := range Classes {
 		rate[c] = max(f.raw[c], f.rate[c])
 	}
-	doubted := s.doubtsMemory(f)
+	doubted, understated := s.doubtsMemory(f), s.Exposure.Understated(f.site)
+	if f.raw[Few] > sum(f.raw)/2 && sum(rate)/understated < f.least {
+		return 0 // it is the baseline of the time when the link carried more
+	}
 	for scale := 1.0; scale >= 1.0/lowest && (scale == 1 || scale*sum(rate) >= f.least); scale /= lower {
 		score, total := 0.0, scale*sum(rate)
 		for _, r := range f.on {
@@ -126,11 +129,15 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 	was := s.state()
 	defer s.restore(was.faults)
-	sites, hull := s.explainers(own, f), s.hull(f).Widen(interval.Grain)
+	sites := s.explainers(own, f)
 	near := func(likelihood float64, old, fresh []*fault) bool {
 		difference := was.likelihood - likelihood
 		// The lead may rest on trains that nobody has vouched for.
-		confirmed := difference
+		confirmed, hull := difference, s.hull(f)
+		for _, g := range old {
+			hull = hull.Join(s.hull(g))
+		}
+		hull = hull.Widen(interval.Grain)
 		for _, g := range old {
 			_, most := s.Exposure.ConfirmedRange(g.site, hull)
 			confirmed += s.credit(g, hull, most)
