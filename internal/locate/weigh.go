@@ -71,7 +71,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, v interval.Interval) {
 			h.Route = l.fabric.Reweigh(h.Route, h.Tuple, h.Path)
 			h.Earlier = l.fabric.Reweigh(h.Earlier, h.Tuple, h.Before)
 		}
-		if h.Earlier.Traced() && l.outdated(h) {
+		if h.Earlier.Traced() && (l.outdated(h) || l.findings.Unsettled(h)) {
 			h.Earlier = h.Earlier.Untraced()
 		}
 	}

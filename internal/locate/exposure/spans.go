@@ -34,7 +34,7 @@ func (s spans) overwrite(fresh spans) spans {
 	if j < len(s) && s[j].From < until {
 		s[j].From = until
 	}
-	s = slices.Replace(s, i, j, fresh...)
+	s = slices.Replace(s, i, max(i, j), fresh...)
 	return s[max(0, len(s)-maxSpans):]
 }
 

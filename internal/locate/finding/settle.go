@@ -82,7 +82,7 @@ func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) 
 	}
 	chances, best, bestSum := make([]float64, len(hits)), (*finding)(nil), 0.0
 	for _, f := range t.all {
-		if f.kind != kind || f.state == api.Withdrawn || !f.named() || f.recount().hole() != hole || !f.total.during.Widen(reach).Holds(v.Hull().From) {
+		if f.kind != kind || f.state == api.Withdrawn || !f.named() && (!hole || f.form != shortlist) || f.recount().hole() != hole || !f.total.during.Widen(reach).Holds(v.Hull().From) {
 			continue
 		}
 		if !f.critical && hole || f.perTrain == 0 || slices.ContainsFunc(f.links, func(l topology.LinkID) bool {
@@ -90,13 +90,16 @@ func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) 
 		}) {
 			continue // routes have moved off it, or the verdict is the wider fault
 		}
+		if !f.named() && 2*count(hits, func(h *pool.Hit) bool { return h.Owner == f.number }) > len(hits) && f.total.during.From >= v.Hull().From.Add(-reach/2) {
+			continue // the verdict is about the same hits, and may narrow the list
+		}
 		rate, sum := f.perTrain, 0.0
 		if hole {
 			rate = 1
 		}
 		for i, h := range hits {
 			p := 0.0
-			for _, s := range f.sites {
+			for _, s := range f.sites[:min(len(f.sites), 4)] {
 				p = max(p, float64(t.Fabric.Crosses(s, h.Taken())))
 			}
 			chances[i], sum = chances[i]+rate*p, sum+rate*p

@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,7 +64,8 @@ type finding struct {
 	past     tally       // of the hits that have left the pool, or that a former leader counted
 	total    tally       // valid unless stale
 	stale    bool
-	recalled int // trains
+	recalled int         // trains
+	firstEnd api.Instant // of its first spell of harm, once there has been a second
 
 	estimate
 	grade
@@ -127,8 +129,10 @@ func (f *finding) recount() *tally {
 			return twice
 		})
 		f.total, f.stale = f.past.clone(), false
-		for _, h := range f.hits {
-			f.total.add(h, 1)
+		for i, h := range f.hits {
+			if f.total.add(h, 1); f.firstEnd == 0 && i > 0 && h.At.Sub(f.hits[i-1].At) > time.Second {
+				f.firstEnd = f.hits[i-1].At
+			}
 		}
 	}
 	return &f.total
@@ -161,6 +165,17 @@ func (t *Tracker) Known(kind api.Kind, v interval.Interval) map[route.Site]infer
 		}
 	}
 	return known
+}
+
+// Unsettled reports whether a cable on a hit's way went down shortly before it, or before its earlier trace.
+// Routes moved off the cable then, and move back without a sign.
+func (t *Tracker) Unsettled(h *pool.Hit) bool {
+	const downFor = 30 * time.Second
+	return slices.ContainsFunc(t.all, func(f *finding) bool {
+		during := f.recount().during
+		return f.total.hole() && !f.critical && f.state != api.Withdrawn && during.Until.Add(downFor) > h.Before.At &&
+			cmp.Or(f.firstEnd, during.Until.Add(settling)) < h.At && t.crosses(&f.place, h.Route.Untraced()) > 0
+	})
 }
 
 // Faint reports whether a hit is no finding's, or belongs to one whose hits may be seconds apart.

@@ -271,11 +271,16 @@ func (s *search) state() state { return state{slices.Clone(s.faults), s.likeliho
 // lead returns how much better one explanation is than another. They differ in the old and the fresh faults.
 // Counts are only so exact, so the hits' part of the difference is discounted; the penalties' part is not.
 func (s *search) lead(difference float64, old, fresh []*fault) float64 {
-	var penalties, hits, weight, errors float64
+	var penalties, priors, hits, weight, errors float64
 	chances := map[int32][2]float64{}
 	for side, faults := range [...][]*fault{old, fresh} {
 		for _, f := range faults {
-			penalties += float64(2*side-1) * f.penalty
+			// That a site was on a shortlist is no evidence against the sites that were not.
+			prior := f.penalty / f.weight
+			if f.known && !f.named {
+				prior += s.Continued
+			}
+			penalties, priors = penalties+float64(2*side-1)*f.penalty, priors+float64(2*side-1)*prior
 			hits, weight = hits+f.plain, weight+f.plain*f.weight
 			f.each(func(e *entry) {
 				if !s.Hits[e.hit].Retest {
@@ -289,7 +294,13 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 	}
 	// A switch that discards some pairs' traffic hits some hosts and racks far more than others.
 	tolerance := s.Tolerance
-	if slices.ContainsFunc(slices.Concat(old, fresh), s.selective) && len(old) != len(fresh) {
+	// And in a total outage, some racks' reports come before others', which would look like a black hole for each.
+	one, several := old, fresh
+	if len(one) > len(several) {
+		one, several = several, one
+	}
+	scoped := func(f *fault) bool { return f.site.Scope.By != route.All }
+	if len(one) < len(several) && (slices.ContainsFunc(one, s.selective) || slices.ContainsFunc(several, scoped)) {
 		tolerance = 1
 	}
 	for _, hit := range slices.Sorted(maps.Keys(chances)) {
@@ -298,7 +309,10 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 		errors += float64(h.Weight) * min(apart, tolerance)
 	}
 	data := difference - penalties
-	return (penalties + math.Copysign(max(math.Abs(data)-errors, 0), data)) / max(weight/max(hits, 1e-9), 1)
+	if data > 0 || len(old) != len(fresh) {
+		data = math.Copysign(max(math.Abs(data)-errors, 0), data)
+	}
+	return priors + data/max(weight/max(hits, 1e-9), 1)
 }
 
 // selective reports whether a fault is a switch that takes the whole of a few trains.

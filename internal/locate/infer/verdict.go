@@ -147,7 +147,7 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 			confirmed -= s.credit(g, hull, least)
 		}
 		difference = min(difference, confirmed)
-		beyond := difference > (s.Margin+2*s.Penalty)*f.weight+s.Tolerance*4*f.hits && len(old) == 1
+		beyond := difference > (s.Margin+2*s.Penalty)*f.weight+s.Tolerance*4*f.hits && len(old)+len(fresh) == 2
 		return !beyond && s.lead(difference, old, fresh) < s.Margin
 	}
 	for _, site := range sites {
@@ -190,7 +190,7 @@ func (s *search) credit(f *fault, v interval.Interval, confirmed float64) float6
 	return f.plain * f.weight * math.Log(presumed/confirmed)
 }
 
-// misfit reports whether a fault's hits contradict its site: their traces avoid it, or they are
+// misfit reports whether a fault's hits contradict its site: their traces avoid it, they are too few for a black hole, or they are
 // far more from or for one rack or host than its traffic is.
 func (s *search) misfit(f *fault, own []int32) bool {
 	const strays, lopsided = 0.25, 0.85
@@ -200,7 +200,8 @@ func (s *search) misfit(f *fault, own []int32) bool {
 			stray += float64(e.w) * f.harm(e) / s.intensity[e.hit]
 		}
 	})
-	if stray > strays*f.hits {
+	// A bad forwarding entry takes all of its traffic.
+	if stray > strays*f.hits || f.site.Scope.By != route.All && f.raw[Whole] < 1/s.Slack {
 		return true
 	}
 	own = slices.DeleteFunc(slices.Clone(own), func(i int32) bool { return s.Hits[i].Retest })

@@ -175,7 +175,7 @@ func (p *Pool) thin(crowd []candidate) (sample []infer.Hit) {
 	for i := range crowd {
 		c := &crowd[i]
 		if !spared(c) {
-			c.keep *= min(1, mostSampled/sizes[c.Class][bit(c.Traced())])
+			c.keep *= min(1, mostSampled*float32(1+3*bit(faint(c)))/sizes[c.Class][bit(c.Traced())])
 		}
 		if float32(c.draw>>40) < c.keep*(1<<24) {
 			if c.Trains /= c.keep; faint(c) {
