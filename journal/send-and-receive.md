@@ -128,3 +128,13 @@ Doing without acks would save a sixth, but they are what shows a black hole. Onl
 Without offloads the agent's own code is 11.5% of the time, so removing all of it would only just reach three. The rest is the kernel cutting, routing and filtering single packets.
 
 Of the 17 MB, 3.2 are the ring, about 6.5 the heap and the runtime, and the rest the binary's pages, which are no longer unmapped.
+
+Side by side on a busy machine, version 0.1.0 took 1.89% of a core and 20.6 MB, and this agent 2.03% and 17.3 MB. Of those, about 7 MB are pages of the binary, 3 the ring and 5 the heap.
+
+Without offloads, 85% is inside `sendmsg`, and 16% is the firewall rules. Dropping probes in prerouting after a `fib` lookup might save a tenth. I did not try it: a kernel without that module would then load no rule at all.
+
+## A tick that runs on
+
+Nothing bounded a tick. Without offloads, a burst of follow-ups made it last over 250 ms, so a healthy agent called itself paused, overflowed its ring, and then owed three ticks' worth of probes.
+Six agents on 4 cores did that under a fault of 0.1%. Trains now stop when the tick has used its 20 ms, and the same run has no host finding.
+With 120 agents on 4 cores and 150 busy loops for 10 s, agents are rightly labelled `paused`, none overflows, and the load is back to normal within seconds.
