@@ -31,7 +31,7 @@ func (t *test) burst(ctx context.Context) {
 	t.run(ctx, &send, length+confirmWait, func(f *flow, r *api.TaskResult, i int) {
 		f.sent, f.vouched = r.Sent[i], r.Vouched
 		f.after, _ = t.fabric.Trace(f.tuple, &r.Paths[i])
-		f.moved = f.moved || t.diverge(f.trace, f.after)
+		t.compare(f, f.after)
 		t.noteSeen(f.after)
 	})
 	back := t.Now() - began + linger + graceForMost

@@ -85,8 +85,8 @@ func (t *test) judge(d *direction) api.LinkTest {
 		return conclude(api.Untested, "%s, but some came with another TTL: routes moved, or a bit of it was flipped", counts(result))
 	case !cleared:
 		return conclude(api.Untested, "%s, but other five-tuples vanish after %s, on this link or another", counts(result), t.name(ends.From))
-	case len(e.across) < leastFlows && !t.forced(d.link):
-		return conclude(api.Untested, "%s, but on too few five-tuples; try again", counts(result))
+	case d.repeats < leastRepeats && slices.ContainsFunc(e.across, func(f *flow) bool { return t.chance(f.trace.Untraced(), d.link) < sure }):
+		return conclude(api.Untested, "%s, but too few traces were answered to be sure of the way; try again", counts(result))
 	case result.LossRateHigh > cleanBelow:
 		return conclude(api.Untested, "%s, which shows only that it loses under %s", counts(result), rate(result.LossRateHigh))
 	}

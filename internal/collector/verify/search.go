@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -19,8 +20,9 @@ const (
 	mostTried     = 768 // by a sender, for one direction in one round
 
 	wantedFlows = 8 // each way
-	// With fewer, five-tuples that are sprayed over several paths could seem to keep to one.
-	leastFlows   = 3
+	leastFlows  = 3
+	// A clean link needs so many traces that agree with an earlier one. Sprayed packets do so half of the time at most.
+	leastRepeats = 10
 	mostDark     = 4 // flows each way whose traces have yet to get as far as the link's end
 	mostControls = 32
 )
@@ -50,7 +52,35 @@ func (t *test) search(ctx context.Context, harmed []api.Tuple) {
 	}
 	aimed := t.chosen()
 	t.chooseControls(aimed, beside)
-	t.traceAll(ctx, aimed, t.hops, api.Task{TraceWait: confirmWait})
+	t.traceAll(ctx, slices.Concat(aimed, t.nearMisses(beside)), t.hops, api.Task{TraceWait: confirmWait})
+}
+
+// nearMisses returns a few flows of each sender that could have crossed the cable. Traced again, they show spraying at no cost to its switches.
+func (t *test) nearMisses(beside []*flow) (flows []*flow) {
+	const perSender = 3
+	taken := map[topology.DeviceID]int{}
+	for _, f := range beside {
+		if f.missed != nil && taken[t.sender(f)] < perSender {
+			taken[t.sender(f)]++
+			flows = append(flows, f)
+		}
+	}
+	return flows
+}
+
+// compare notes whether a new trace of a flow agrees with the earlier ones.
+func (t *test) compare(f *flow, latest route.Trace) {
+	if t.diverge(f.trace, latest) {
+		f.moved = true
+	} else if d := cmp.Or(f.aim, f.missed); d != nil && t.settles(f.trace, d) && t.settles(latest, d) {
+		d.repeats++
+	}
+}
+
+// settles reports whether a trace shows on which side of a direction's link its five-tuple goes.
+func (t *test) settles(trace route.Trace, d *direction) bool {
+	p := t.chance(trace.Route, d.link)
+	return p == 0 || p >= sure
 }
 
 // controls returns the flows that are known to keep off the cable, and the sites that they cross.
@@ -58,7 +88,7 @@ func (t *test) controls() (beside []*flow, sites map[site]float64) {
 	sites = map[site]float64{}
 	for _, f := range t.flows {
 		if t.beside(f) && t.usable(f) {
-			f.aim, beside = nil, append(beside, f)
+			f.aim, f.missed, beside = nil, cmp.Or(f.aim, f.missed), append(beside, f)
 			for s, p := range t.sites(f) {
 				sites[s] = max(sites[s], p)
 			}
@@ -144,7 +174,7 @@ func (t *test) traceAll(ctx context.Context, flows []*flow, ask func(*flow) uint
 			f.aim.expected += t.chance(f.trace.Route, f.aim.link)
 		}
 		latest, _ := t.fabric.Trace(f.tuple, &r.Paths[i])
-		f.moved = f.moved || t.diverge(f.trace, latest)
+		t.compare(f, latest)
 		if both, agree := t.fabric.Combine(&r.Paths[i], &f.before); agree {
 			f.before = *both
 		} else {

@@ -87,6 +87,7 @@ type direction struct {
 	from, to []route.EndID
 	// expected is how many of the five-tuples that were traced should have crossed it, under even ECMP.
 	expected float64
+	repeats  int // traces that went the same side of it as an earlier one
 }
 
 // flow is one five-tuple.
@@ -94,6 +95,7 @@ type flow struct {
 	tuple api.Tuple
 	// aim is the direction that it may cross, or nil for a control, which passes beside the cable.
 	aim    *direction
+	missed *direction // that a control was aimed at
 	before api.Path
 	trace  route.Trace      // of before
 	sites  map[site]float64 // of trace; nil until needed

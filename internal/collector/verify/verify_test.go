@@ -357,3 +357,14 @@ func BenchmarkOneTest(b *testing.B) {
 		f.verify(f.link("agg0-1>spine16"))
 	}
 }
+
+func TestSprayingBetweenTwoUplinksIsNeverClean(t *testing.T) {
+	topo := newTopology(t, shape{2, 2, 2, 2, 2, 1})
+	for seed := range uint64(200) {
+		f := newFabric(topo, seed)
+		link := f.link(cables[1])
+		if f.sprays[f.Links[link].From] = true; f.verify(link).Outcome != api.Untested {
+			t.Errorf("seed %d", seed)
+		}
+	}
+}
