@@ -61,27 +61,9 @@ func (t *test) dark(f *flow) bool {
 
 // share returns each flow's probes, and how long they take. A host that cannot keep up cuts all its flows alike.
 func (t *test) share(flows []*flow) (probes map[*flow]float64, length time.Duration) {
-	kind := func(f *flow) (aim *direction, dark bool) {
-		if t.beside(f) {
-			return nil, false
-		}
-		return f.aim, t.dark(f)
-	}
-	alike := map[*direction]float64{}
-	for _, f := range flows {
-		if aim, dark := kind(f); !dark {
-			alike[aim]++
-		}
-	}
-	probes = map[*flow]float64{}
+	probes = t.wanted(flows)
 	sends, receives := map[topology.DeviceID]float64{}, map[topology.DeviceID]float64{}
 	for _, f := range flows {
-		// The controls serve both directions, and get as many probes as one.
-		if aim, dark := kind(f); dark {
-			probes[f] = darkProbes
-		} else {
-			probes[f] = probesEachWay / alike[aim]
-		}
 		sends[t.sender(f)] += probes[f]
 		receives[t.receiver(f)] += probes[f]
 	}
@@ -97,4 +79,39 @@ func (t *test) share(flows []*flow) (probes map[*flow]float64, length time.Durat
 		probes[f] *= min(1, seconds/needs(f))
 	}
 	return probes, time.Duration(seconds * float64(time.Second))
+}
+
+// wanted returns the probes that each flow would get without limits. The controls together get as many as one direction,
+// and most of those go where many five-tuples across the cable rest on few controls.
+func (t *test) wanted(flows []*flow) map[*flow]float64 {
+	across, needed, covered := map[*direction]float64{}, map[site]float64{}, map[site]float64{}
+	for _, f := range flows {
+		counts := covered
+		if t.across(f) {
+			counts = needed
+			across[f.aim]++
+		}
+		for s, p := range t.sites(f) {
+			counts[s] += p
+		}
+	}
+	probes, weights, total := map[*flow]float64{}, map[*flow]float64{}, 0.0
+	for _, f := range flows {
+		switch {
+		case t.across(f):
+			probes[f] = probesEachWay / across[f.aim]
+		case t.dark(f):
+			probes[f] = darkProbes
+		default:
+			most := 1.0
+			for s := range t.sites(f) {
+				most = max(most, needed[s]/covered[s])
+			}
+			weights[f], total = most, total+most
+		}
+	}
+	for f, weight := range weights {
+		probes[f] = probesEachWay * weight / total
+	}
+	return probes
 }

@@ -3,8 +3,6 @@ package verify
 import (
 	"cmp"
 	"context"
-	"maps"
-	"math"
 	"slices"
 
 	"dropsight/internal/api"
@@ -36,12 +34,12 @@ func (t *test) search(ctx context.Context, harmed []api.Tuple) {
 				t.tryAgain(d, harmed)
 			}
 			if t.likelyAcross(t.promising(d), d) < float64(min(wantedFlows*3/4, max(len(d.from)*3/2, leastFlows+1))) {
-				t.try(d, d.from, d.to)
+				t.try(d)
 			}
 		}
 		for _, d := range t.directions {
 			if round == 0 || lacksControls {
-				t.try(nil, d.from, d.from)
+				t.tryControls(d.from)
 			}
 		}
 		t.traceAll(ctx, t.flows[tried:], func(f *flow) uint16 { return t.tellingHop(f.trace.Route) }, api.Task{TraceWait: searchWait})
@@ -137,29 +135,32 @@ func (t *test) tryAgain(d *direction, harmed []api.Tuple) {
 	}
 }
 
-// try adds random five-tuples from each sender, enough for a few to take any one path.
-func (t *test) try(aim *direction, from, to []route.EndID) {
-	for _, src := range from {
-		expected := foundPerRound
-		if aim == nil {
-			expected = 1
-		} else if len(from) < leastFlows {
-			expected = float64(leastFlows+1) / float64(len(from))
-		}
-		for i, first := 0, t.random.IntN(max(len(to), 1)); i < mostTried && expected > 0 && len(to) > 0; i++ {
-			dst := to[(first+i)%len(to)]
-			f := t.add(aim, t.Ports.Slot(t.fabric.Ends[src].Addr, t.fabric.Ends[dst].Addr, t.random.Uint32()).Tuple)
-			switch {
-			case f == nil:
-			case aim != nil:
-				expected -= t.chance(f.trace.Route, aim.link)
-			case t.tellingHop(f.trace.Route) == 0: // it costs no trace, so every peer gets one
-				expected -= 1 / float64(len(to))
-			default:
-				expected -= 1 / float64(slices.Max(t.choices(f.trace.Route)))
+// try adds random five-tuples from each sender, enough for a few to cross a direction's link.
+func (t *test) try(d *direction) {
+	for _, src := range d.from {
+		expected := max(foundPerRound, float64(leastFlows+1)/float64(len(d.from)))
+		for i, first := 0, t.random.IntN(max(len(d.to), 1)); i < mostTried && expected > 0 && len(d.to) > 0; i++ {
+			if f := t.add(d, t.anyTuple(src, d.to[(first+i)%len(d.to)])); f != nil {
+				expected -= t.chance(f.trace.Route, d.link)
 			}
 		}
 	}
+}
+
+// tryControls adds random five-tuples among the hosts of one side, about one from each sender for every path.
+func (t *test) tryControls(side []route.EndID) {
+	for _, src := range side {
+		for _, dst := range side {
+			first := t.add(nil, t.anyTuple(src, dst))
+			for i := 1; first != nil && i*len(side) < min(slices.Max(t.choices(first.trace.Route)), mostTried); i++ {
+				t.add(nil, t.anyTuple(src, dst))
+			}
+		}
+	}
+}
+
+func (t *test) anyTuple(src, dst route.EndID) api.Tuple {
+	return t.Ports.Slot(t.fabric.Ends[src].Addr, t.fabric.Ends[dst].Addr, t.random.Uint32()).Tuple
 }
 
 // traceAll traces flows, and adds the answers to what is known of them.
@@ -215,82 +216,4 @@ func (t *test) likelyAcross(flows []*flow, d *direction) (n float64) {
 		n += t.chance(f.trace.Route, d.link)
 	}
 	return n
-}
-
-// choose takes flows across a link whose other sites differ, and can be covered by controls.
-// It adds a few whose traces got no answer, in case the link is dead.
-func (t *test) choose(d *direction, coverable map[site]float64) {
-	candidates, used := t.promising(d), map[site]float64{}
-	healthy := slices.DeleteFunc(slices.Clone(candidates), func(f *flow) bool {
-		return slices.ContainsFunc(slices.Collect(maps.Keys(t.sites(f))), func(s site) bool { return s.link != d.link && t.Faulty[s.link] })
-	})
-	if len(healthy) >= leastFlows {
-		candidates = healthy
-	}
-	perSender := max(2, (leastFlows+len(d.from))/max(len(d.from), 1))
-	// Where only the next trace tells parallel cables apart, some of the flows will turn out to take another.
-	const mostSpare = 3
-	spare := int(min(math.Round(float64(len(candidates))/max(t.likelyAcross(candidates, d), 1)), mostSpare))
-	t.takeBest(candidates, spare*wantedFlows, spare*perSender, func(f *flow) (worth float64) {
-		const uncovered = 10
-		for s := range t.sites(f) {
-			worth -= used[s] + uncovered*(1-coverable[s])
-		}
-		return worth + 1e6*t.chance(f.trace.Route, d.link)
-	}, used)
-
-	dark := slices.DeleteFunc(slices.Clone(t.flows), func(f *flow) bool { return f.aim != d || f.answered() || !t.usable(f) })
-	t.takeBest(dark, mostDark, 2, func(*flow) float64 { return 1 }, used)
-}
-
-// chooseControls takes flows beside the cable that cross the same other links and switches as those across it.
-func (t *test) chooseControls(aimed, beside []*flow) {
-	needed, covered := map[site]float64{}, map[site]float64{}
-	for _, f := range aimed {
-		for s, p := range t.sites(f) {
-			needed[s] += p
-		}
-	}
-	t.takeBest(beside, mostControls, 5, func(f *flow) (worth float64) {
-		for s, p := range t.sites(f) {
-			if needed[s] == 0 {
-				continue
-			}
-			worth += p * math.Sqrt(needed[s]) / ((1 + covered[s]) * (1 + covered[s]))
-		}
-		return worth
-	}, covered)
-}
-
-// beside reports whether a flow is known to keep off the cable.
-func (t *test) beside(f *flow) bool {
-	return t.chance(f.trace.Route, t.directions[0].link)+t.chance(f.trace.Route, t.directions[1].link) == 0
-}
-
-// takeBest chooses up to n flows, one by one, as long as any is worth something. It adds their sites to crossed.
-func (t *test) takeBest(flows []*flow, n, perSender int, worth func(*flow) float64, crossed map[site]float64) {
-	sends := map[topology.DeviceID]int{}
-	for range n {
-		best, most := -1, 0.0
-		for i, f := range flows {
-			if f.chosen || sends[t.sender(f)] == perSender {
-				continue
-			}
-			if w := worth(f); w > most+1e-9 {
-				best, most = i, w
-			}
-		}
-		if best < 0 {
-			return
-		}
-		flows[best].chosen = true
-		sends[t.sender(flows[best])]++
-		for s, p := range t.sites(flows[best]) {
-			crossed[s] += p
-		}
-	}
-}
-
-func (t *test) chosen() []*flow {
-	return slices.DeleteFunc(slices.Clone(t.flows), func(f *flow) bool { return !f.chosen })
 }

@@ -2,6 +2,7 @@
 //
 //	sides.go    chooses hosts on the two sides of the cable
 //	search.go   has them trace five-tuples, until some cross it and others pass beside it
+//	choose.go   picks those that tell the most
 //	paths.go    says what a trace proves
 //	burst.go    sends on those, traces them again, and counts what arrived
 //	judge.go    says what that shows of each direction
