@@ -72,7 +72,9 @@ export const flipText = (flip) => `${flip.layer} byte ${flip.offset}, bit ${flip
 function flipped(flips) {
   if (!flips.length) return 'Corrupted packets';
   const [commonest, ...others] = flips.toSorted((a, b) => b.count - a.count);
-  return `Flips in ${flipText(commonest)}${others.length ? ', and more' : ''}`;
+  const elsewhere = others.filter((flip) => flipText({ ...flip, value: commonest.value }) !== flipText(commonest));
+  const back = elsewhere.length < others.length ? ` and ${commonest.value}→${1 - commonest.value}` : '';
+  return `Flips in ${flipText(commonest)}${back}${elsewhere.length ? ', and more' : ''}`;
 }
 
 function lost(f) {

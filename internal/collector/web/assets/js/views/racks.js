@@ -46,7 +46,7 @@ function latency({ racks, pairs, by_rack: byRack }, from) {
   const rack = (i) => h('a', { href: `#/latency?${new URLSearchParams({ rack: racks[i] })}` }, name(racks[i]));
   const times = (title, hint, list, limit) => card(title, hint, list?.length
     ? table(['From', 'To', '>p50', '>p99', '>Answered'], worst(list, latencyScale), (p) =>
-      [rack(p.from), p.to < 0 ? 'all others' : rack(p.to), ...[p.p50_ms, p.p99_ms].map((time) => (p.samples ? ms(time) : '–')), percent(p.reached)], { key, limit })
+      [rack(p.from), p.to < 0 ? 'all' : rack(p.to), ...[p.p50_ms, p.p99_ms].map((time) => (p.samples ? ms(time) : '–')), percent(p.reached)], { key, limit })
     : note('Nothing has been measured lately.'));
   if (from) return times(`Round trips from ${from}`, 'The slowest come first.', pairs, 500);
   const slowestRacks = times('Slowest racks', 'Click one for its round trips to each of the others.', byRack, pairs?.length ? 10 : 100);
