@@ -37,6 +37,13 @@ func TestBuildWithoutDeduplicationIsCaught(t *testing.T) {
 	}
 }
 
+func TestBuildThatTrustsTheFastestClockIsCaught(t *testing.T) {
+	fastest := mutation{"internal/collector/timeline/timeline.go", "guesses[(len(guesses)-1)/2]", "slices.Max(guesses)"}
+	if v := run(t, &fastest, "--faults", "4", "--kinds", "reboot_all"); v.Violations[history.Timeline] == 0 {
+		t.Errorf("no leap of the timeline was found: %v", v.Violations)
+	}
+}
+
 // run builds dropsight, and returns the verdict of its lab history command.
 func run(t *testing.T, m *mutation, args ...string) (v history.Verdict) {
 	if _, err := os.Stat("/dev/loop-control"); os.Geteuid() != 0 || err != nil || testing.Short() {
