@@ -141,9 +141,11 @@ func (l *Locator) lay(h *pool.Hit) {
 	if l.fabric == nil {
 		return
 	}
-	// A follow-up repeats its first hit's trace, which has been taken in already.
-	t, ok := l.fabric.Trace(h.Tuple, h.Path)
-	if !h.Retest || h.Before != nil {
+	var t route.Trace
+	var ok bool
+	if h.Retest && h.Before == nil { // a follow-up repeats its first hit's trace, which has been taken in already
+		t, ok = l.fabric.Trace(h.Tuple, h.Path)
+	} else {
 		t, ok = l.trace(h.Tuple, h.Path, !h.Whole())
 	}
 	if !ok {
@@ -212,45 +214,5 @@ func (l *Locator) lapse() {
 		if (*w)[0].Pending() {
 			l.drop((*w)[0])
 		}
-	}
-}
-
-// recent finds the losses that a report may confirm, or a recall take back.
-type recent struct {
-	byTuple  map[api.Tuple][]*pool.Hit
-	warnings []*pool.Hit // in order of arrival
-}
-
-// find returns the loss on a five-tuple that is nearest to t. Where a five-tuple is retested, its trains are a tick apart.
-func (r *recent) find(kind api.Kind, tuple api.Tuple, t api.Instant) (nearest *pool.Hit) {
-	within := 5 * time.Millisecond
-	for _, h := range r.byTuple[tuple] {
-		off := max(h.At.Sub(t), t.Sub(h.During().Until), 0)
-		if kind == api.Loss && (off < within || nearest == nil && !h.Retest && off < time.Second) {
-			nearest, within = h, min(off, within)
-		}
-	}
-	return nearest
-}
-
-func (r *recent) add(h *pool.Hit) {
-	const most = 256 // for one five-tuple
-	if h.Kind != api.Loss {
-		return
-	}
-	if r.byTuple == nil {
-		r.byTuple = map[api.Tuple][]*pool.Hit{}
-	}
-	list := r.byTuple[h.Tuple]
-	if r.byTuple[h.Tuple] = append(list[max(0, len(list)+1-most):], h); h.Pending() {
-		r.warnings = append(r.warnings, h)
-	}
-}
-
-func (r *recent) forget(h *pool.Hit) {
-	if list := slices.DeleteFunc(r.byTuple[h.Tuple], func(other *pool.Hit) bool { return other == h }); len(list) > 0 {
-		r.byTuple[h.Tuple] = list
-	} else {
-		delete(r.byTuple, h.Tuple)
 	}
 }

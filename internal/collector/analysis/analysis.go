@@ -8,6 +8,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/term"
+	"dropsight/internal/locate"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -42,6 +43,8 @@ type Analysis struct {
 	bytes   int
 	found   Overview
 	failure string
+
+	sabotage func(in locate.Input, plain bool) // lets a test fail the locator
 }
 
 // Heard is a heartbeat that the leader has accepted.

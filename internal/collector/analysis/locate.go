@@ -22,8 +22,11 @@ const (
 	overviewPeriod = time.Second
 	warmUp         = 5 * time.Second // until a new locator's measure of the background is planned for
 	feedPage       = 2000            // reports
-	// A locator that is behind reads for at most feedBudget between steps.
-	feedBudget = 500 * time.Millisecond
+	// A locator that is behind reads for feedBudget between steps, or feedPerStep times as long as the last step took,
+	// up to a heartbeat interval. Weighing less often only delays findings. Falling behind with the evidence would make them wrong.
+	feedBudget, feedPerStep = 500 * time.Millisecond, 4
+	// Once it is shedAfter behind, it passes over warnings. Their reports follow, and would find them lapsed.
+	shedAfter = 1500 * time.Millisecond
 	// Progress is saved with every finding, and otherwise after this many reports.
 	markEvery  = 5000
 	notableLag = 5 * time.Second
@@ -42,29 +45,33 @@ type session struct {
 	plain bool
 	// floor is the last report that it must not be reminded of, because an earlier locator failed on those.
 	floor uint64
+	// refused are the reports on which even a plain locator failed. It is given all the others.
+	refused map[uint64]bool
 
 	locator  *locate.Locator
 	recorder *record.Writer
 	scope    *Scope
 	runs     *runs
-	seq      uint64      // of the last report that it was given
-	saved    api.Instant // of that report
-	reading  bool        // it is taking in that report
-	current  bool        // it has been given every report
-	located  uint64      // the store's Totals.Located; until seq is there, the locator is only being reminded
+	seq      uint64        // of the last report that it was given
+	saved    api.Instant   // of that report
+	stepped  time.Duration // how long the last step took
+	reading  bool          // it is taking in that report
+	current  bool          // it has been given every report
+	located  uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
 }
 
 // Run runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
 // A locator that fails is replaced by one that reads the same reports again.
 func (a *Analysis) Run(scope func() *Scope) {
 	var floor uint64
+	refused := map[uint64]bool{}
 	var lastFailure time.Duration
 	for inRow := 0; clock.Sleep(a.Ctx, stepPeriod/5); {
 		if s := scope(); s == nil || s.Plan == nil {
 			a.take()
 			continue
 		}
-		q := &session{Analysis: a, latest: scope, scope: scope(), plain: inRow >= plainAfter, floor: floor}
+		q := &session{Analysis: a, latest: scope, scope: scope(), plain: inRow >= plainAfter, floor: floor, refused: refused}
 		err := q.run()
 		if err == nil || a.Ctx.Err() != nil {
 			if q.plain {
@@ -81,7 +88,7 @@ func (a *Analysis) Run(scope func() *Scope) {
 			outcome = "The findings for its reports name no port."
 		}
 		if q.plain && q.reading {
-			floor, outcome = q.seq, fmt.Sprintf("It cannot take in report %d, which `dropsight reports` still lists.", q.seq)
+			refused[q.seq], outcome = true, fmt.Sprintf("It cannot take in report %d, which `dropsight reports` still lists.", q.seq)
 		}
 		a.Log.Error("the locator failed", "error", err)
 		a.fail(fmt.Sprintf("The analysis failed at %s; the leader's log has the cause. %s", clock.Wall().UTC().Format(time.RFC3339), outcome))
@@ -163,7 +170,14 @@ func (q *session) follow(s *Scope) {
 
 func (q *session) apply(in locate.Input) {
 	q.recorded(q.recorder.Add(in))
-	q.locator.Apply(in)
+	q.call(in)
+}
+
+func (q *session) call(in locate.Input) []api.Finding {
+	if q.sabotage != nil {
+		q.sabotage(in, q.plain)
+	}
+	return q.locator.Apply(in)
 }
 
 // recorded gives up on a recording that has failed.
@@ -175,6 +189,14 @@ func (q *session) recorded(err error) {
 	}
 }
 
+// behind is how long the next report has waited.
+func (q *session) behind() time.Duration {
+	if q.current {
+		return 0
+	}
+	return q.Timeline.Now().Sub(q.saved)
+}
+
 func (q *session) rest() time.Duration {
 	if q.current {
 		return stepPeriod
@@ -183,7 +205,7 @@ func (q *session) rest() time.Duration {
 }
 
 func (q *session) feed() error {
-	for more, began := true, clock.Mono(); more && clock.Mono()-began < feedBudget; q.current = !more {
+	for more, began := true, clock.Mono(); more && clock.Mono()-began < max(feedBudget, min(feedPerStep*q.stepped, q.scope.Interval)); q.current = !more {
 		page, err := term.View(q.Term, func(tx *kv.Tx) (page []api.SavedReport, err error) {
 			page, more, err = store.Reports(tx, store.ReportQuery{After: q.seq, Limit: feedPage, Bytes: records.ReportBytes})
 			return page, err
@@ -193,7 +215,9 @@ func (q *session) feed() error {
 		}
 		for i := range page {
 			q.seq, q.saved, q.reading = page[i].Seq, page[i].Saved, true
-			q.apply(locate.Input{Report: &page[i]})
+			if !q.refused[q.seq] {
+				q.apply(locate.Input{Report: &page[i]})
+			}
 			q.reading = false
 		}
 		if !more {
@@ -204,7 +228,11 @@ func (q *session) feed() error {
 }
 
 func (q *session) hear(heard []Heard) {
+	shed := q.behind() > shedAfter
 	for _, h := range heard {
+		if shed {
+			h.Heartbeat.Warnings = nil
+		}
 		if !q.current {
 			h.Heartbeat.Tallies = nil // they vouch for reports that the locator has yet to see
 		}
@@ -216,7 +244,9 @@ func (q *session) hear(heard []Heard) {
 // step commits the findings that have changed. With mark, it saves its progress even if there are none.
 func (q *session) step(mark bool) error {
 	in := locate.Input{Step: &locate.Moment{Now: q.Timeline.Now(), Wall: clock.Wall()}}
-	findings := q.locator.Apply(in)
+	began := clock.Mono()
+	findings := q.call(in)
+	q.stepped = clock.Mono() - began
 	notes := q.runs.notes(findings)
 	if mark || len(findings)+len(notes) > 0 || q.seq-q.located >= markEvery {
 		if err := q.Change(store.Change{Findings: findings, Notes: notes, Located: q.seq}); err != nil {
@@ -233,10 +263,7 @@ func (q *session) publish(warm bool) {
 	if !warm { // it has yet to hear of them all
 		maps.Copy(found.CutOff, q.Analysis.Latest().CutOff)
 	}
-	if !q.current {
-		found.Behind = q.Timeline.Now().Sub(q.saved)
-	}
-	if found.Behind > notableLag {
+	if found.Behind = q.behind(); found.Behind > notableLag {
 		found.Notices = append(found.Notices, fmt.Sprintf("Reports come faster than they can be weighed. Findings are %s behind.", found.Behind.Round(time.Second)))
 	}
 	found.Rates = q.locator.Rates()

@@ -1,22 +1,16 @@
 package fleet
 
 import (
-	"context"
-	"log/slog"
 	"math"
 	"net/http"
-	"path/filepath"
 	"sync"
 	"testing"
-	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/peer"
-	"dropsight/internal/collector/replica"
-	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/term"
-	"dropsight/internal/collector/timeline"
+	"dropsight/internal/collector/term/termtest"
 	"dropsight/internal/topology"
 )
 
@@ -36,39 +30,18 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("never: %s", what)
-		}
-	}
-}
-
 func parse(t *testing.T, csv string) *topology.Topology {
 	parsed, err := topology.Parse([]byte(csv))
 	must(t, err)
 	return parsed
 }
 
-// startManager returns the Manager of a lone node, which needs no network.
+// startManager returns the Manager of a lone node.
 func startManager(t *testing.T, csv string) *Manager {
-	dir, log, started := t.TempDir(), slog.New(slog.DiscardHandler), make(chan *Manager, 1)
-	n := &Node{Peers: peer.Client{Address: "node:1", Log: log}}
-	var err error
-	n.Offer, err = NewOffer(n.Peers.Address, parse(t, csv), Options{})
+	node, now := termtest.Start(t)
+	offer, err := NewOffer(termtest.Address, parse(t, csv), Options{})
 	must(t, err)
-	n.Peers.Node, err = replica.Open(replica.Config{
-		Address: n.Peers.Address, Dir: dir, Log: log, Formats: replica.Formats{Oldest: store.Format, Newest: store.Format}, Apply: store.Apply,
-		Lead: func(ctx context.Context, raft *replica.Leadership) {
-			started <- manage(t, n, &term.Term{Ctx: ctx, Raft: raft, Timeline: timeline.Open(filepath.Join(dir, "timeline.db")), Log: log})
-		},
-	})
-	must(t, err)
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	running.Go(func() { _ = n.Peers.Node.Run(t.Context()) })
-	return <-started
+	return manage(t, &Node{Peers: peer.Client{Node: node, Address: termtest.Address, Log: now.Log}, Offer: offer}, now)
 }
 
 // manage starts a Manager with nothing but the store, as a new leader does.
@@ -93,7 +66,7 @@ func TestANewLeaderKnowsWhoHoldsAName(t *testing.T) {
 	t.Parallel()
 	first := startManager(t, twoHosts)
 	first.checkIn(t, api.Heartbeat{Name: "a", Run: 1})
-	eventually(t, "the claim is saved", func() bool { return first.savedClaim("a").Run == 1 })
+	termtest.Eventually(t, "the claim is saved", func() bool { return first.savedClaim("a").Run == 1 })
 	m := manage(t, first.Node, first.Term)
 	m.registry.forgive(math.MaxInt64 / 2) // however slow this test runs
 	impostor, restarted := m.checkIn(t, api.Heartbeat{Name: "a", Run: 2}), m.checkIn(t, api.Heartbeat{Name: "a", Run: 3, Previous: 1})

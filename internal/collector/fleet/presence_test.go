@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/term/termtest"
 )
 
 func TestAbsenceMustLast(t *testing.T) {
@@ -85,16 +86,16 @@ func TestAHostThatItsPeersHearReturnsToThePlan(t *testing.T) {
 	m := startManager(t, threeHosts)
 	m.checkIn(t, api.Heartbeat{Name: "b"})
 	planned := func() bool { return m.Scope().Running("b") }
-	eventually(t, "b is in the plan", planned)
+	termtest.Eventually(t, "b is in the plan", planned)
 	o := m.orders.Load()
 	m.registry.each(o, func(_ string, a *agent) {
 		if a != nil {
 			a.heard, m.registry.since = a.heard-time.Minute, a.heard-time.Minute
 		}
 	})
-	eventually(t, "b has left the plan", func() bool { m.checkIn(t, api.Heartbeat{Name: "a"}); return !planned() })
+	termtest.Eventually(t, "b has left the plan", func() bool { m.checkIn(t, api.Heartbeat{Name: "a"}); return !planned() })
 	b, _ := o.named("b")
-	eventually(t, "b is back", func() bool {
+	termtest.Eventually(t, "b is back", func() bool {
 		m.checkIn(t, api.Heartbeat{Name: "a", Heard: o.topology.Probed(b)})
 		return planned()
 	})

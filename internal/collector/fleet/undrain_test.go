@@ -7,6 +7,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/term/termtest"
 	"dropsight/internal/topology"
 )
 
@@ -40,7 +41,7 @@ func TestADrainedLinkIsTestedOnceWhenItCarriesProbesAgain(t *testing.T) {
 	o, err := m.currentOrders(t.Context())
 	must(t, err)
 	go performTasks(t, m, o)
-	eventually(t, "the agents are there", func() bool { return m.registry.heard("c") })
+	termtest.Eventually(t, "the agents are there", func() bool { return m.registry.heard("c") })
 
 	link, seen := o.topology.API(0), time.Now().Add(-time.Hour)
 	meanwhile := api.Verification{At: seen.Add(time.Minute), By: "kim", Outcome: api.Untested, Directions: []api.LinkTest{{Link: link}}}

@@ -47,17 +47,9 @@ func (s *search) column(site route.Site) *column {
 	var baseline, weight, extra float64
 	for _, i := range s.nearby {
 		h := &s.Hits[i]
-		if onlyWhole(site) && h.Class != Whole {
-			continue
-		}
 		s.work++
-		e := entry{hit: i, p: s.Fabric.Crosses(site, h.Route), w: h.Weight, class: h.Class}
-		if e.p == 0 && s.mayStray(h) {
-			e.p, e.stray = s.stray(h)*s.Fabric.Crosses(site, h.Untraced()), true
-		}
-		if site.Kind == route.Cable && h.Traced() && !h.Remembered && e.p < 1 {
-			e.p, e.stray = max(e.p, s.rerouted(site, h)), false
-		}
+		e := entry{hit: i, w: h.Weight, class: h.Class}
+		e.p, e.stray = s.crosses(site, h)
 		if e.p == 0 {
 			continue
 		}
@@ -75,6 +67,20 @@ func (s *search) column(site route.Site) *column {
 		c.least = s.Excess * baseline / weight
 	}
 	return c
+}
+
+// crosses returns the chance that a hit is one that a site could have caused, and whether that is against its trace.
+func (s *search) crosses(site route.Site, h *Hit) (p float32, stray bool) {
+	if onlyWhole(site) && h.Class != Whole {
+		return 0, false
+	}
+	if p = s.Fabric.Crosses(site, h.Route); p == 0 && s.mayStray(h) {
+		p, stray = s.stray(h)*s.Fabric.Crosses(site, h.Untraced()), true
+	}
+	if site.Kind == route.Cable && h.Traced() && !h.Remembered && p < 1 {
+		p, stray = max(p, s.rerouted(site, h)), false
+	}
+	return p, stray
 }
 
 func (s *search) stray(h *Hit) float32 {

@@ -143,13 +143,16 @@ func ways(f *fault) (narrow []bool) {
 // merge puts a fault at a site in the place of f and of the others like it whose hits cross that site.
 // If there are no such others, it changes nothing and returns false.
 func (s *search) merge(f *fault, site route.Site) bool {
+	if site == f.site || !s.covers(site, f) {
+		return false
+	}
 	var parts []*fault
 	for _, g := range s.faults {
 		if g == f || g.site.Kind != route.Everywhere && s.alike(f, g) && (g.site == site || s.covers(site, g)) {
 			parts = append(parts, g)
 		}
 	}
-	if len(parts) < 2 || site == f.site || !s.covers(site, f) {
+	if len(parts) < 2 {
 		return false
 	}
 	faults := slices.Clone(s.faults)
@@ -168,13 +171,11 @@ func (s *search) merge(f *fault, site route.Site) bool {
 // covers reports whether nearly all of a fault's hits may have crossed a site.
 func (s *search) covers(site route.Site, f *fault) bool {
 	const nearlyAll = 0.8
-	theirs, covered, all := s.column(site).entries, 0.0, 0.0
+	covered, all := 0.0, 0.0
 	f.each(func(e *entry) {
-		for len(theirs) > 0 && theirs[0].hit < e.hit {
-			theirs = theirs[1:]
-		}
 		own := f.harm(e) / s.intensity[e.hit]
-		if all += own; len(theirs) > 0 && theirs[0].hit == e.hit && !theirs[0].stray {
+		all += own
+		if p, stray := s.crosses(site, &s.Hits[e.hit]); p > 0 && !stray { // the site's column may be far longer
 			covered += own
 		}
 	})

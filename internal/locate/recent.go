@@ -1,0 +1,60 @@
+package locate
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/rotation"
+)
+
+// recent finds the losses that a report may confirm, or a recall take back.
+type recent struct {
+	byTuple  map[uint64][]*pool.Hit // by keyOf
+	warnings []*pool.Hit            // in order of arrival
+}
+
+// find returns the loss on a five-tuple that is nearest to t. Where a five-tuple is retested, its trains are a tick apart.
+func (r *recent) find(kind api.Kind, tuple api.Tuple, t api.Instant) (nearest *pool.Hit) {
+	within := 5 * time.Millisecond
+	for _, h := range r.byTuple[keyOf(tuple)] {
+		off := max(h.At.Sub(t), t.Sub(h.During().Until), 0)
+		if kind == api.Loss && h.Tuple == tuple && (off < within || nearest == nil && !h.Retest && off < time.Second) {
+			nearest, within = h, min(off, within)
+		}
+	}
+	return nearest
+}
+
+func (r *recent) add(h *pool.Hit) {
+	const most = 256 // for one five-tuple
+	if h.Kind != api.Loss {
+		return
+	}
+	if r.byTuple == nil {
+		r.byTuple = map[uint64][]*pool.Hit{}
+	}
+	key := keyOf(h.Tuple)
+	list := r.byTuple[key]
+	if r.byTuple[key] = append(list[max(0, len(list)+1-most):], h); h.Pending() {
+		r.warnings = append(r.warnings, h)
+	}
+}
+
+func (r *recent) forget(h *pool.Hit) {
+	key := keyOf(h.Tuple)
+	if list := slices.DeleteFunc(r.byTuple[key], func(other *pool.Hit) bool { return other == h }); len(list) > 0 {
+		r.byTuple[key] = list
+	} else {
+		delete(r.byTuple, key)
+	}
+}
+
+// keyOf stands for a five-tuple in an eighth of its size. Two may share one.
+func keyOf(t api.Tuple) uint64 {
+	low := func(a netip.Addr) uint64 { b := a.As16(); return binary.BigEndian.Uint64(b[8:]) }
+	return rotation.Mix(rotation.Mix(low(t.Src))^low(t.Dst)) ^ uint64(t.SrcPort)<<16 ^ uint64(t.DstPort)
+}
