@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
@@ -36,6 +37,7 @@ func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	m.wake()
+	go m.remind()
 	status, err := m.PauseStatus(r.Context())
 	if err != nil {
 		return err
@@ -50,8 +52,14 @@ func (m *Manager) PauseStatus(ctx context.Context) (*api.PauseStatus, error) {
 		return nil, err
 	}
 	s := &api.PauseStatus{Pauses: append([]api.Pause{}, o.Pauses...), Hosts: len(o.hosts), Paused: len(o.paused)}
+	m.eachUntold(o, s.Waiting.Add, s.Silent.Add)
+	return s, nil
+}
+
+// eachUntold calls one of the two functions for each agent that is not known to follow the pauses.
+func (m *Manager) eachUntold(o *orders, running, silent func(name string)) {
 	if o.plan == nil {
-		return s, nil
+		return
 	}
 	now := clock.Mono()
 	m.registry.each(o, func(name string, a *agent) {
@@ -60,10 +68,26 @@ func (m *Manager) PauseStatus(ctx context.Context) (*api.PauseStatus, error) {
 		switch told := a != nil && a.holds.paused == o.paused[host] && (a.holds.paused || a.holds.skips == o.skipsOf(host).tag); {
 		case told || state == "never-seen" || state == "stopped":
 		case state == "silent":
-			s.Silent.Add(name)
+			silent(name)
 		default:
-			s.Waiting.Add(name)
+			running(name)
 		}
 	})
-	return s, nil
+}
+
+// remind wakes again the last few agents to follow a pause. Their call may have been lost, or an older heartbeat may have overtaken their answer.
+func (m *Manager) remind() {
+	const every, times, few = 500 * time.Millisecond, 20, 1000
+	for range times {
+		var untold []string
+		if !clock.Sleep(m.Ctx, every) {
+			return
+		}
+		m.eachUntold(m.orders.Load(), func(name string) { untold = append(untold, name) }, func(string) {})
+		if len(untold) == 0 {
+			return
+		} else if len(untold) <= few {
+			m.wake(untold...)
+		}
+	}
 }
