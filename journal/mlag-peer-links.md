@@ -16,6 +16,7 @@ The correct file was called stale, and four healthy links got critical findings.
 ## Result
 Two runs had no stale topology and named no healthy link. The peer link was listed both times, once alone and once with three others. The spine's link was named once and listed once.
 The host's cable was named in the second run. Before that its fault had been set behind the agent's capture point, where no probe could show it.
+After other fixes to the locator's weights, two more runs named all three links, each alone.
 
 ## Not covered
 A bonded host with one leg down is reached over the peer link too, but its trace ends at one of its own rack's switches, and looks ordinary.
