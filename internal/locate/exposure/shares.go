@@ -16,12 +16,10 @@ const (
 	// A dead link looks unused too, and its losses have to be reported first.
 	shareDelay = 6 * time.Second
 	// shareMemory is the time in which surveys fade by 1/e.
-	shareMemory = 40 * time.Second
+	shareMemory = 2 * time.Minute
 	// A link is unused once unusedAfter surveys that should have crossed it have not.
-	unusedAfter = 14
-	// A weight departs from an even share on unevenOdds, as a natural log, and stays apart down to evenOdds.
-	unevenOdds, evenOdds = 8, 2
-	keptCrossings        = 64
+	unusedAfter   = 14
+	keptCrossings = 64
 )
 
 // shares is each link's part of its ECMP group, from the traces of trains that were drawn at random.
@@ -33,11 +31,11 @@ type shares struct {
 }
 
 type share struct {
-	crossed, expected float64 // fading counts
-	missed            float64 // expected since the last crossing
-	held              api.Instant
-	crossings         []api.Instant // the latest, in order of arrival
-	last              api.Instant
+	estimator
+	missed    float64 // expected since the last crossing
+	held      api.Instant
+	crossings []api.Instant // the latest, in order of arrival
+	last      api.Instant
 }
 
 type survey struct {
@@ -49,9 +47,7 @@ func newShares(f *route.Fabric) shares { return shares{links: make([]share, len(
 
 // Survey takes in the trace of a train that was drawn at random.
 func (m *Meter) Survey(t route.Trace, now api.Instant) {
-	if t.Traced() {
-		m.waiting = append(m.waiting, survey{t.Way, t.Prior, now})
-	}
+	m.waiting = append(m.waiting, survey{t.Way, t.Prior, now})
 }
 
 // Cross notes the links that any trace, made at the given time, is known to have got across.
@@ -67,7 +63,7 @@ func (m *Meter) Cross(t route.Trace, at api.Instant) {
 			s.crossings = append(s.crossings[max(0, len(s.crossings)+1-keptCrossings):], at)
 		}
 		if m.fabric.Weight(c.Link) == 0 {
-			s.crossed, s.expected = 0, 0
+			s.estimator = estimator{}
 			m.setWeight(c.Link, 1)
 		}
 	}
@@ -95,54 +91,90 @@ func (m *Meter) Hold(l topology.LinkID, until api.Instant) {
 
 // Weigh brings the fabric's weights up to date. Call it about once a second.
 func (m *Meter) Weigh(now api.Instant) {
-	f := m.fabric
 	fade := math.Exp(-now.Sub(m.weighed).Seconds() / shareMemory.Seconds())
 	m.weighed = now
 	for len(m.waiting) > 0 && now.Sub(m.waiting[0].at) >= shareDelay {
 		s := m.waiting[0]
 		m.waiting = m.waiting[1:]
-		for _, c := range s.way.Links {
-			if len(s.way.Links) > 4*s.way.Switches || f.BundleP(s.way, c.Link) < route.Certain {
-				continue
-			}
-			next := f.Next(f.Links[c.Link].From, s.way.To)
-			if slices.ContainsFunc(next, func(l topology.LinkID) bool { return m.links[l].held > s.at }) {
-				continue
-			}
-			m.links[c.Link].crossed += float64(c.P)
-			for _, l := range next {
-				part := float64(c.P) / float64(len(next))
-				m.links[l].expected += part
-			}
-		}
+		m.addDraws(s)
 		for _, c := range s.prior.Links {
 			if link := &m.links[c.Link]; link.last < s.at.Add(-time.Second) && link.held <= s.at && s.way.P(c.Link) == 0 {
 				link.missed += float64(c.P)
 			}
 		}
 	}
-	for id := range m.links {
-		s, l := &m.links[id], topology.LinkID(id)
-		s.crossed, s.expected = s.crossed*fade, s.expected*fade
-		if was, is := f.Weight(l), s.weight(f.Weight(l)); is > 1.25*was || is < 0.8*was || is == 1 && was != 1 {
-			m.setWeight(l, is)
+	threshold := math.Log(float64(len(m.links))) + changeMargin
+	// In a small group one link's step down is the others' step up. The first is taken for the cause.
+	for _, up := range [...]bool{false, true} {
+		for id := range topology.LinkID(len(m.links)) {
+			s, was := &m.links[id], m.fabric.Weight(id)
+			is := was
+			switch {
+			case was == 0:
+			case s.missed >= unusedAfter:
+				is = 0
+			case s.stepped(up, threshold), up && was != 1:
+				is = float32(s.weight(float64(was)))
+			}
+			if up {
+				s.fade(fade)
+			}
+			if is != was {
+				m.setWeight(id, is)
+			}
 		}
 	}
 }
 
-func (s *share) weight(was float32) float32 {
-	if s.missed >= unusedAfter || was == 0 {
-		return 0
+// addDraws takes in a survey's choice at each switch that it certainly passed.
+func (m *Meter) addDraws(s survey) {
+	f := m.fabric
+	for links := s.way.Links; len(links) > 0; {
+		from, n, passed, likeliest := f.Links[links[0].Link].From, 0, float32(0), float32(0)
+		for ; n < len(links) && f.Links[links[n].Link].From == from; n++ { // ids run by device
+			passed, likeliest = passed+links[n].P, max(likeliest, links[n].P)
+		}
+		to := f.Links[links[0].Link].To
+		answered := likeliest >= route.Certain || !slices.ContainsFunc(links[:n], func(c route.Crossing) bool { return f.Links[c.Link].To != to })
+		if links = links[n:]; passed < route.Certain {
+			continue
+		}
+		next, total := f.Next(from, s.way.To), 0.0
+		if len(next) < 2 || slices.ContainsFunc(next, func(l topology.LinkID) bool { return m.links[l].held > s.at }) {
+			continue
+		}
+		weight := func(l topology.LinkID) float64 { return float64(max(f.Weight(l), route.LeastWeight)) }
+		for _, l := range next {
+			total += weight(l)
+		}
+		for _, l := range next {
+			link, p := &m.links[l], float64(s.way.P(l))
+			d := draw{surely: p, perhaps: p, own: weight(l), others: total - weight(l)}
+			if !answered {
+				d.surely, d.perhaps = 0, p/float64(likeliest)
+				m.excuse(s.way, l, d.perhaps)
+			}
+			link.add(d)
+		}
 	}
-	crossed, expected := s.crossed+0.5, s.expected+0.5
-	if odds := crossed*math.Log(crossed/expected) - crossed + expected; odds > unevenOdds || was != 1 && odds > evenOdds {
-		return float32(crossed / expected)
+}
+
+// excuse takes back misses of a link whose switch may be the one that did not answer, and of the links onward from there.
+func (m *Meter) excuse(w *route.Way, l topology.LinkID, chance float64) {
+	const margin = 1.5 // so that a switch that never answers stays in use
+	for _, onward := range append([]topology.LinkID{l}, m.fabric.Next(m.fabric.Links[l].To, w.To)...) {
+		if p := w.P(onward); p > 0 {
+			m.links[onward].missed = max(0, m.links[onward].missed-margin*chance*float64(min(p/w.P(l), 1)))
+		}
 	}
-	return 1
 }
 
 func (m *Meter) setWeight(l topology.LinkID, weight float32) {
-	m.fabric.SetWeight(l, weight)
+	f := m.fabric
+	for _, sibling := range f.Trunks(f.Links[l].From) {
+		m.links[sibling].forget(weight < f.Weight(l))
+	}
+	f.SetWeight(l, weight)
 	m.Rerouted()
 }
 

@@ -1,0 +1,116 @@
+package exposure
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// uplinks plays surveys from a leaf over its spines to another leaf, one a second for each spine.
+type uplinks struct {
+	*Meter
+	rng      *rand.Rand
+	now      api.Instant
+	weights  []float64
+	answered float64 // the share of traces that spine 0 answers
+}
+
+func newUplinks(t *testing.T, spines int, seed uint64) *uplinks {
+	text := "device,role,port,address,peer_device,peer_port\n"
+	u := &uplinks{rng: rand.New(rand.NewPCG(seed, 0)), answered: 1}
+	for s := range spines {
+		text += fmt.Sprintf("a,switch,%d,,s%[1]d,a\ns%[1]d,switch,b,10.9.0.%d,b,%[1]d\n", s, s+1)
+		u.weights = append(u.weights, 1)
+	}
+	topo, err := topology.Parse([]byte(text + "b,switch,h,,y,0\nx,host,0,10.0.0.1,a,h\ny,host,0,10.0.0.2,,\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	u.Meter = New(route.New(topo))
+	return u
+}
+
+func (u *uplinks) run(seconds int) {
+	total := 0.0
+	for _, w := range u.weights {
+		total += w
+	}
+	for range seconds {
+		u.now = u.now.Add(time.Second)
+		for range u.weights {
+			spine := 0
+			for r := u.rng.Float64() * total; r >= u.weights[spine]; spine++ {
+				r -= u.weights[spine]
+			}
+			path := &api.Path{Asked: 0b10, Hops: make([]netip.Addr, 2)}
+			if spine > 0 || u.rng.Float64() < u.answered {
+				path.Hops[1] = netip.AddrFrom4([4]byte{10, 9, 0, byte(spine + 1)})
+			}
+			trace, _ := u.fabric.Trace(api.Tuple{Src: netip.MustParseAddr("10.0.0.1"), Dst: netip.MustParseAddr("10.0.0.2")}, path)
+			u.Cross(trace, u.now)
+			u.Survey(trace, u.now)
+		}
+		u.Weigh(u.now)
+	}
+}
+
+// off returns how many times too large or too small the share of the first uplink is taken to be.
+func (u *uplinks) off() float64 {
+	var real, taken float64
+	for l, w := range u.weights {
+		real, taken = real+w, taken+float64(max(u.fabric.Weight(topology.LinkID(l)), route.LeastWeight))
+	}
+	ratio := float64(max(u.fabric.Weight(0), route.LeastWeight)) / taken / (max(u.weights[0], route.LeastWeight) / real)
+	return max(ratio, 1/ratio)
+}
+
+func TestWeightsFollowAStep(t *testing.T) {
+	const runs = 100
+	for _, test := range []struct {
+		spines int
+		weight float64
+	}{{2, 0.125}, {3, 0.125}, {16, 0.125}, {3, 0}, {16, 0}, {16, 4}} {
+		var soon, later, back int
+		for seed := range uint64(runs) {
+			u := newUplinks(t, test.spines, seed)
+			count := func(seconds int, n *int) {
+				if u.run(seconds); u.off() < 2 {
+					*n++
+				}
+			}
+			u.run(120)
+			u.weights[0] = test.weight
+			count(30, &soon)
+			count(90, &later)
+			u.weights[0] = 1
+			count(40, &back)
+		}
+		t.Logf("%+v: within a factor of 2 in %d runs after 30 s, %d after 2 minutes, and %d at 40 s after the step back", test, soon, later, back)
+		if soon < 60 || later < 90 || back < 80 {
+			t.Errorf("%+v: too few", test)
+		}
+	}
+}
+
+func TestEvenWeightsStayEven(t *testing.T) {
+	for _, answered := range []float64{1, 0.3, 0.05, 0} {
+		for _, spines := range []int{2, 16} {
+			changes := 0
+			for seed := range uint64(5) {
+				u := newUplinks(t, spines, seed)
+				u.answered = answered
+				u.run(600)
+				changes += u.version
+			}
+			if t.Log(answered, spines, changes); changes > 3 { // one false step, and the way back
+				t.Errorf("%d spines, of which one answers %g of traces: %d changes in 50 minutes", spines, answered, changes)
+			}
+		}
+	}
+}
