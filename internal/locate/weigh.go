@@ -8,6 +8,7 @@ import (
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 	// That keeps the locator to about a third of a core.
 	leastRest, mostRest = 100 * time.Millisecond, 2 * time.Second
 	restPerWork         = 40 * time.Nanosecond
+	workPerHit          = 80 // to sample, index and attribute it
 	// Every longEvery, the faint hits of the whole horizon are added up, unless they are more than longMost.
 	longEvery = 3 * time.Second
 	longMost  = 100_000
@@ -40,7 +42,7 @@ func (l *Locator) weigh(w *weighing) {
 	if v, ok := w.Changed(w.turns%2 == 0); ok {
 		w.turns++
 		v = interval.Of(v.From.Add(-before), v.Until.Add(after))
-		l.explain(w, w.During(v), v)
+		l.explain(w, w.During(v), l.findings.Known(w.Kind, v, false))
 	}
 	if l.now >= w.nextLong && w.Kind != api.Delay {
 		w.nextLong = l.now.Add(longEvery)
@@ -55,17 +57,18 @@ func (l *Locator) addUp(w *weighing) {
 	l.findings.LodgePairs(hits, l.now)
 	if w.Kind == api.Loss {
 		hits = slices.DeleteFunc(hits, func(h *pool.Hit) bool {
-			return h.Class() != infer.Few && !h.Queued() || h.Pending() || !l.findings.Faint(h)
+			// A brief fault must have had its turn. Spread over a minute, it would pass for a trickle.
+			return h.Whole() || l.now.Sub(h.At) < before || h.Pending() || !l.findings.Faint(h)
 		})
 	}
 	if len(hits) >= least && len(hits) <= longMost && hits[len(hits)-1].At.Sub(hits[0].At) > before {
 		rested := w.next
-		l.explain(w, hits, v)
+		l.explain(w, hits, l.findings.Known(w.Kind, v, w.Kind == api.Loss))
 		w.nextLong, w.next = w.nextLong.Add(4*w.next.Sub(l.now)), rested
 	}
 }
 
-func (l *Locator) explain(w *weighing, hits []*pool.Hit, v interval.Interval) {
+func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]infer.Known) {
 	for _, h := range hits {
 		if h.Mapped() && h.Route.Prior.Version != l.fabric.Version() {
 			h.Route = l.fabric.Reweigh(h.Route, h.Tuple, h.Path)
@@ -76,10 +79,10 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, v interval.Interval) {
 		}
 	}
 	evidence := infer.Evidence{
-		Fabric: l.fabric, Exposure: l.meter, Loss: w.Kind == api.Loss, Known: l.findings.Known(w.Kind, v),
+		Fabric: l.fabric, Exposure: l.meter, Loss: w.Kind == api.Loss, Known: known,
 		Hits: w.Sample(hits, l.traces.unstable, l.findings.MostBaseline(), l.now),
 	}
 	verdicts, work := infer.Explain(evidence, w.params)
 	l.findings.Settle(w.Pool, hits, verdicts, l.now)
-	w.next = l.now.Add(min(max(leastRest, time.Duration(work+10*len(hits))*restPerWork), mostRest))
+	w.next = l.now.Add(min(max(leastRest, time.Duration(work+workPerHit*len(hits))*restPerWork), mostRest))
 }

@@ -148,15 +148,14 @@ func (f *finding) reopenWithin() time.Duration {
 	return min(max(ReopenWithin, f.recount().during.Length()), 15*ReopenWithin)
 }
 
-// Known returns the sites that findings name or list, around v.
-func (t *Tracker) Known(kind api.Kind, v interval.Interval) map[route.Site]infer.Known {
-	const least, paces = time.Second, 8
+// Known returns the sites that findings name or list, around v. With faint, it leaves out those whose hits are not Faint.
+func (t *Tracker) Known(kind api.Kind, v interval.Interval, faint bool) map[route.Site]infer.Known {
 	known := map[route.Site]infer.Known{}
 	for _, f := range t.all {
-		if f.kind != kind || f.state == api.Withdrawn || f.recount().trains == 0 {
+		if f.kind != kind || f.state == api.Withdrawn || f.recount().trains == 0 || faint && !t.faint(f) {
 			continue
 		}
-		if during := f.total.during.Widen(min(max(least, paces*f.pace()), ReopenWithin)); during.Meets(v) {
+		if during := f.total.during.Widen(f.reach()); during.Meets(v) {
 			for _, s := range f.sites {
 				if during.Until > known[s].During.Until {
 					known[s] = infer.Known{During: during, Named: f.named()}
@@ -178,10 +177,25 @@ func (t *Tracker) Unsettled(h *pool.Hit) bool {
 	})
 }
 
+// reach is how long before or after its hits a lone one is taken for more of a finding's fault.
+// The baseline must be unlikely to give one in that time, or the finding would creep from one such hit to the next.
+func (f *finding) reach() time.Duration {
+	const least, paces, byChance = time.Second, 8, 0.1
+	reach := min(max(least, paces*f.pace()), ReopenWithin)
+	if expected := f.usual * reach.Seconds(); expected > byChance && !f.total.hole() {
+		return time.Duration(float64(reach) * byChance / expected)
+	}
+	return reach
+}
+
 // Faint reports whether a hit is no finding's, or belongs to one whose hits may be seconds apart.
 func (t *Tracker) Faint(h *pool.Hit) bool {
 	f := t.byNumber[h.Owner]
-	return f == nil || !f.critical && (f.perProbe < t.Critical || f.congested)
+	return f == nil || t.faint(f)
+}
+
+func (t *Tracker) faint(f *finding) bool {
+	return !f.critical && (f.perProbe < t.Critical || f.congested)
 }
 
 // Restore takes over a finding from a former leader.

@@ -101,6 +101,9 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 		for _, r := range f.on {
 			var instant api.Instant
 			gain, upTo := 0.0, f.entries[r.lo].before
+			// On a busy link in a noisy fabric, an instant costs even a weak fault more than InstantScore. The cap is on the rest.
+			began, grain := upTo, float64(f.entries[r.lo].grain)
+			most := func(trains float64) float64 { return s.InstantScore + min(total, 2*f.least)*min(trains, 2*grain) }
 			for i := r.lo; i <= r.hi; i++ {
 				e := &f.entries[i]
 				h := &s.Hits[e.hit]
@@ -108,12 +111,12 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 					continue
 				}
 				if h.At >= instant {
-					score, gain, instant = score+min(gain, s.InstantScore), 0, h.At.Add(s.Instant)
+					score, gain, instant, began = score+min(gain, most(e.before-began)), 0, h.At.Add(s.Instant), e.before
 				}
 				gain += float64(h.Trains) * math.Log1p(scale*rate[e.class]*float64(e.p)/otherwise[i])
 				upTo = e.before
 			}
-			score += min(gain, s.InstantScore) - total*(upTo-f.entries[r.lo].before+float64(f.entries[r.lo].grain))
+			score += min(gain, most(upTo-began+grain)) - total*(upTo-f.entries[r.lo].before+grain)
 			s.work += r.hi - r.lo
 		}
 		// Its times were chosen to fit, which is worth half an instant for each relapse.

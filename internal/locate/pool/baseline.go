@@ -31,6 +31,7 @@ type baseline struct {
 
 	factors            []float32 // by link
 	observed, expected []float32
+	learnt             int64                  // the last second that those take in
 	lengths            map[*route.Way]float32 // of the trunks of untraced routes
 }
 
@@ -71,6 +72,10 @@ func (p *Pool) crossings(load *exposure.Load) (sum float64) {
 // Faint hits on more than a share of most of the trains are a fault, however widely they are spread.
 func (p *Pool) Measure(began, now api.Instant, most float64) {
 	clear(p.lengths)
+	for p.learnt = max(p.learnt, secondOf(max(began, now.Add(-Horizon)))); timeOf(p.learnt+1).Until < now.Add(-settled); {
+		p.learnt++
+		p.learn(p.During(timeOf(p.learnt)), timeOf(p.learnt))
+	}
 	v := interval.Of(max(began, p.kept, p.meter.Began(), now.Add(-Horizon)), now.Add(-settled))
 	if p.meter.Began() == 0 || v.Length() < exposure.Slot || p.size == 0 && p.perTrain == 0 && p.level == [infer.Classes]float64{} {
 		return
@@ -101,7 +106,7 @@ func (p *Pool) Baseline(h *Hit) float64 {
 }
 
 // learn shares out the hits of one second among the links, by one step of expectation maximisation.
-// It waits until they leave the pool, so that a faint fault is found before it can be learnt.
+// A fault that is learnt before it is found still shows, unless it is under about three times a path's baseline.
 func (p *Pool) learn(hits []*Hit, v interval.Interval) {
 	hits = slices.DeleteFunc(slices.Clone(hits), func(h *Hit) bool { return !ordinary(h) || h.class != infer.Few || h.Pending() })
 	if len(hits) == 0 || p.Kind != api.Loss {

@@ -170,7 +170,6 @@ func (p *Pool) Expire(now api.Instant, leaving func(*Hit)) {
 			continue
 		}
 		hits := p.During(timeOf(n))
-		p.learn(hits, timeOf(n))
 		for _, h := range hits {
 			leaving(h)
 			h.removed = true
