@@ -49,8 +49,9 @@ type Fabric struct {
 	cached       int // links in priors
 	groups       [][]topology.LinkID
 	groupNumbers map[string]int32
-	endsOf       [][]EndID            // by device
-	soleLinks    [][2]topology.LinkID // by end: its link up and down, or -1 if it has several
+	endsOf       [][]EndID              // by device
+	soleLinks    [][2]topology.LinkID   // by end: its link up and down, or -1 if it has several
+	joins        [][2]topology.DeviceID // by link: From and To, packed closer than in Links
 	replies      replies
 	weighing
 	walker walker
@@ -73,6 +74,9 @@ func New(t *topology.Topology) *Fabric {
 		for _, addr := range t.Probed(topology.DeviceID(id)) {
 			f.addEnd(End{Addr: addr, Host: topology.DeviceID(id), Up: t.Uplinks(addr)}, racks)
 		}
+	}
+	for _, l := range t.Links {
+		f.joins = append(f.joins, [2]topology.DeviceID{l.From, l.To})
 	}
 	f.replies = newReplies(t)
 	f.walker = walker{forward: make([]float64, len(t.Devices)), backward: make([]float64, len(t.Devices))}

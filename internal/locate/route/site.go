@@ -165,11 +165,15 @@ func (f *Fabric) trunkP(s Site, w *Way) (p float32) {
 	case Cable:
 		return w.P(s.Link) + w.P(f.Links[s.Link].Reverse)
 	}
+	if w.asked == s {
+		return w.answer
+	}
 	for _, c := range w.Links {
-		if l := &f.Links[c.Link]; (l.From == s.Device || l.To == s.Device) && f.Has(s, c.Link) {
+		if ends := f.joins[c.Link]; (ends[0] == s.Device || ends[1] == s.Device) && f.Has(s, c.Link) {
 			p += c.P
 		}
 	}
+	w.asked, w.answer = s, p
 	return p
 }
 

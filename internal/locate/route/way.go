@@ -13,7 +13,7 @@ const LeastWeight = 0.02
 // Certain is the probability from which a crossing is taken for a fact.
 const Certain = 0.95
 
-// A Way is where a train between two racks may have gone. It never changes.
+// A Way is where a train between two racks may have gone. Its chances never change.
 type Way struct {
 	Version  int        // of the fabric's weights
 	From, To int32      // racks
@@ -21,6 +21,10 @@ type Way struct {
 	// First and Last are the chances of each of the two racks' Switches.
 	First, Last []float32
 	Switches    int // on any one path, but for the one beyond a peer link
+
+	// The last switch site that trunkP was asked about. One is asked of many hits in a row, and untraced hits share their ways.
+	asked  Site
+	answer float32
 }
 
 // A Crossing is a link that a train may have crossed.
