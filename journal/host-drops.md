@@ -65,6 +65,11 @@ So the ring samples one arrival in each tick, for its interface and TTL.
 The netlink library asks for every virtual function's counters with each link, and dumps the qdiscs of all interfaces. Asking for one link and its root qdisc takes 47 µs, and 51 µs beside 500 interfaces with 8,500 qdiscs.
 The root's drops include its children's. Through a second netlink library the same reading took 740 µs in the benchmark, nearly all of it in the Go scheduler.
 
+## On Debian's kernel
+
+The first virtual machine passed every check, and one of its hosts had never got a probe out. Its ipvlan was in layer-3 mode, which routes each packet again on the parent, where there was no route. A later run named that host's cable.
+Such an ipvlan now counts as able to drop unseen, and the script checks that what is sent arrives.
+
 ## A taken port
 
 Skipping its windows would have left a gap in each pair's rotation, and a question from the receiver each time. The agent has `CAP_NET_RAW`, so it builds those packets itself and sends them from a raw socket.

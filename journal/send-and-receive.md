@@ -129,8 +129,6 @@ Without offloads the agent's own code is 11.5% of the time, so removing all of i
 
 Of the 17 MB, 3.2 are the ring, about 6.5 the heap and the runtime, and the rest the binary's pages, which are no longer unmapped.
 
-Side by side on a busy machine, version 0.1.0 took 1.89% of a core and 20.6 MB, and this agent 2.03% and 17.3 MB. Of those, about 7 MB are pages of the binary, 3 the ring and 5 the heap.
-
 Without offloads, 85% is inside `sendmsg`, and 16% is the firewall rules. Dropping probes in prerouting after a `fib` lookup might save a tenth. I did not try it: a kernel without that module would then load no rule at all.
 
 ## A tick that runs on

@@ -28,7 +28,7 @@ cable h4 eth0 swp4a && cable h4 eth1 swp4b && bond h4 bond0 active-backup eth0 e
 for n in 2 3 5; do cable h$n eth0 swp$n && vlan h$n eth0 10 && vlan sw swp$n 10; done
 vlan h1 bond0 10 && vlan sw swp1 10 && vlan h5 eth0.10 20 && vlan sw swp5.10 20
 printf '%s\n' "link add br0 up type bridge" "link set eth0.10 master br0" "link add guest up master br0 type veth peer inside" | cfg h2
-on h4 ip link add link bond0 name ipv up type ipvlan
+on h4 ip link add link bond0 name ipv up type ipvlan mode l2
 
 echo device,role,port,address,peer_device,peer_port >topology.csv
 # attach N HOST-INTERFACE SWITCH-INTERFACE [PROBED-ADDRESS]
@@ -73,6 +73,7 @@ host() { echo "any(.[]?; .host == \"$1\" and .cause == \"$2\") and $links == []"
 sleep 20
 expect "every agent probes, and sees each probe once" "dropsight status" \
 	'(.agents | length) == 6 and all(.agents[].counters; .received > 10000 and (.duplicate // 0) + (.lost // 0) + (.corrupt // 0) == 0)'
+expect "what is sent arrives" "dropsight status" '([.agents[].counters.received] | add) > 0.93 * ([.agents[].counters.sent] | add)'
 expect "a healthy fabric blames no link" "dropsight findings" "$links == []"
 expect "doctor finds no fault" "dropsight doctor --topology topology.csv h2" 'all(.verdict != "fail")'
 expect "doctor knows of the hypervisor's switch" "on h6 dropsight doctor --topology topology.csv" 'any(.detail | contains("hypervisor"))'

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/vishvananda/netlink"
 )
 
 // driver says where a NIC's driver counts the packets that it drops.
@@ -56,6 +58,18 @@ func (d driver) read(stats map[string]uint64) (inbound, outbound uint64, kind di
 
 // paravirtual are the drivers of NICs that hang off a hypervisor's switch.
 var paravirtual = []string{"ena", "gve", "hv_netvsc", "mana", "vif", "virtio_net", "vmxnet3"}
+
+// hiddenIn names what an interface is set to do that drops packets without a count.
+func hiddenIn(link netlink.Link) string {
+	a := link.Attrs()
+	if a.Xdp != nil && a.Xdp.Attached {
+		return "an XDP program on " + a.Name
+	}
+	if ipvlan, ok := link.(*netlink.IPVlan); ok && ipvlan.Mode != netlink.IPVLAN_MODE_L2 {
+		return "the second route lookup under the ipvlan " + a.Name
+	}
+	return ""
+}
 
 // hiddenUnder names what lies between a port and the wire, and drops packets without a count that the host can read.
 // pci is the device's folder in sysfs.

@@ -132,6 +132,12 @@ func TestEmbeddedSwitches(t *testing.T) {
 	}
 }
 
+func TestOnlyARoutedIPVlanIsUnseen(t *testing.T) {
+	if hiddenIn(&netlink.IPVlan{Mode: netlink.IPVLAN_MODE_L2}) != "" || hiddenIn(&netlink.IPVlan{Mode: netlink.IPVLAN_MODE_L3}) == "" {
+		t.Error("only in layer-3 mode does the parent route again")
+	}
+}
+
 func TestAnXDPProgramIsUnseen(t *testing.T) {
 	isolate(t)
 	sh(t, oneNIC)

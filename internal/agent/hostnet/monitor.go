@@ -174,9 +174,7 @@ func (m *Monitor) readDevices(thorough bool, r *Reading) error {
 		if !running(a.RawFlags) && slices.ContainsFunc(m.addrs, func(addr netip.Addr) bool { return m.layout.Bound[addr] == d.Index }) {
 			r.Outages++
 		}
-		if r.Unseen = cmp.Or(r.Unseen, d.hidden); a.Xdp != nil && a.Xdp.Attached {
-			r.Unseen = "an XDP program on " + d.Name
-		}
+		r.Unseen = cmp.Or(r.Unseen, hiddenIn(links[0]), d.hidden)
 	}
 	if discarded {
 		r.Backlog = m.backlog.rise(backlogDrops())
