@@ -27,10 +27,11 @@ type Fault struct {
 	Trains, Probes int
 	First          time.Duration // when the first probe was harmed
 
-	number int // in the order of injection
+	crossed map[topology.LinkID]int // by the first trains that it harmed
+	number  int                     // in the order of injection
 }
 
-const congestedShare = 0.5
+const congestedShare, notedTrains = 0.5, 200
 
 // Inject schedules a fault. One that starts within followUpTime misses the follow-ups that are under way.
 func (f *Fleet) Inject(fault Fault) *Fault {
@@ -81,9 +82,12 @@ func (fault *Fault) harm(random random, probes int) int {
 	return random.someOf(probes, fault.Rate)
 }
 
-func (fault *Fault) note(probes int, now time.Duration) {
+func (fault *Fault) note(t *train, probes int, now time.Duration) {
 	if fault.Trains == 0 {
-		fault.First = now
+		fault.First, fault.crossed = now, map[topology.LinkID]int{}
+	}
+	for i := 0; i < len(t.links) && fault.Trains < notedTrains && fault.Queue == 0; i++ {
+		fault.crossed[t.links[i]]++
 	}
 	fault.Trains, fault.Probes = fault.Trains+1, fault.Probes+probes
 }
@@ -122,7 +126,7 @@ func (f *Fleet) harmTrains(fault *Fault) {
 			}
 		} else if f.passes(t.links, t.hash) {
 			harmed := fault.harm(f.random, t.count)
-			fault.note(harmed, f.Now())
+			fault.note(t, harmed, f.Now())
 			t.arriveOtherwise(fault, harmed)
 		}
 	})
@@ -152,7 +156,7 @@ func (f *Fleet) lose(t *train, cause *Fault) bool {
 			lost := fault.harm(f.random, max(2, left))
 			lost = min(lost, left)
 			t.lost += lost
-			fault.note(lost, f.Now())
+			fault.note(t, lost, f.Now())
 		}
 	}
 	return len(harming) > 0

@@ -40,7 +40,7 @@ func (r Row) cells() []any {
 		"probes/s per port", figure("%.0f", cost.PerPort()), "of those, follow-ups", percent(cost.Retests / (cost.Probes + cost.Retests)),
 		"loss", fmt.Sprintf("%g%%", 100*c.Rate), "for", c.For,
 		"faults due", r.Counts[Due], "excused", r.Counts[Excused],
-		"named", percent(r.Share(Named, Due)), "shortlisted", r.Counts[Shortlisted],
+		"named", percent(r.Share(Named, Due)), "shortlisted", r.Counts[Shortlisted], "of those, inseparable", r.Counts[Inseparable],
 		"p50", figure("%.2fs", r.Seconds(0.5)), "p99", figure("%.2fs", r.Seconds(0.99)),
 		"p99 until critical", figure("%.2fs", r.Page.Quantile(0.99, r.Counts[Due])/1000), "undergraded", r.Counts[Undergraded],
 		"findings per fault", figure("%.3f", r.Share(Findings, Named)), "loss in 95% range", percent(r.Share(InRange, Named)),

@@ -31,6 +31,7 @@ const (
 	// Named by Deadline: the link, or just the links that nothing can tell from it.
 	Named       Count = "named"
 	Shortlisted Count = "shortlisted" // not named, but among a finding's suspects
+	Inseparable Count = "inseparable" // shortlisted, with only links that all but one of its trains crossed too
 	Undergraded Count = "undergraded" // named, but never as critical, although its loss is
 	Findings    Count = "findings"    // that named a due fault
 	InRange     Count = "in_range"    // named, and the finding's 95% range holds the true loss

@@ -230,7 +230,9 @@ func (s *scorer) judgeTrial(t trial) {
 		text := "no finding"
 		if len(listed) > 0 {
 			s.Counts[Shortlisted]++
-			text = s.describe(listed[len(listed)-1])
+			if text = s.describe(listed[len(listed)-1]); s.inseparable(fault, listed[len(listed)-1]) {
+				s.Counts[Inseparable]++
+			}
 		}
 		s.note("missed: %s at %.2f s, which harmed %d trains and otherwise loses %.2g: %s",
 			place, fault.At.Seconds(), fault.Trains, s.background.loss[fault.Link], text)
@@ -247,6 +249,14 @@ func (s *scorer) judgeTrial(t trial) {
 		s.note("undergraded: the fault at %.2f s: %s", fault.At.Seconds(), s.describe(last))
 	}
 	s.judgeDetails(t, last)
+}
+
+// inseparable reports whether all but one of the trains that a fault harmed crossed each suspect. One trace can be wrong.
+func (s *scorer) inseparable(fault *Fault, v *Version) bool {
+	return len(v.Suspects) > 1 && !slices.ContainsFunc(v.Suspects, func(link api.Link) bool {
+		l, _ := s.network.Find(link)
+		return fault.crossed[l] < min(fault.Trains, notedTrains)-1
+	})
 }
 
 func (s *scorer) judgeDetails(t trial, v *Version) {

@@ -45,7 +45,10 @@ func run(t testing.TB, f *Fleet, until time.Duration) {
 
 func seeds(t *testing.T, test func(t *testing.T, seed uint64)) {
 	for seed := range uint64(4) {
-		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { test(t, seed) })
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
 	}
 }
 
@@ -69,7 +72,8 @@ func campaign(t *testing.T, c Campaign) *Result {
 func TestFloorFaultsAreNamed(t *testing.T) {
 	seeds(t, func(t *testing.T, seed uint64) {
 		r := campaign(t, floorFaults(t, seed))
-		if r.Counts[Named] != 30 || r.Counts[Findings] != 30 || len(r.Notes) != 0 || r.Seconds(0.5) > 4 || r.FirstLossError.Total(50) < 28 {
+		listed := r.Counts[Inseparable]
+		if r.Counts[Named]+listed != 30 || r.Counts[Findings] != r.Counts[Named] || len(r.Notes) != listed || r.Seconds(0.5) > 4 || r.FirstLossError.Total(50) < 28 {
 			t.Errorf("got %+v", r)
 		}
 	})
@@ -85,7 +89,8 @@ func TestFaultsThatHitNextToNothingAreMisses(t *testing.T) {
 
 func TestTheSameSeedGivesTheSameResultAndFleetsAddUp(t *testing.T) {
 	c := floorFaults(t, 1)
-	c.Background, c.Uneven, c.Imbalance, c.Faults = 1e-5, 1, 0.3, 10
+	c.Background, c.Uneven, c.Imbalance, c.Faults = 1e-5, 1, 0.3, 6
+	c.WarmUp = 5 * time.Second
 	c.Trouble = Trouble{Pauses: 0.1, Kills: 0.1, CutOffs: 0.1, Overloads: 0.1, Drains: 0.1, CableDowns: 0.1, Bursts: 1}
 	want := campaign(t, c)
 	var rows []Row

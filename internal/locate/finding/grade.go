@@ -34,9 +34,11 @@ type estimate struct {
 }
 
 // estimateOf works out a verdict's rate. Short lulls count as part of the fault, so a bursty one gets its mean.
-func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, now api.Instant) estimate {
+// unlearnt is the chance of a faint hit on any path, beyond the baseline.
+func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, unlearnt float64, now api.Instant) estimate {
 	const (
 		exposureError = 0.12 // one standard deviation, as a share
+		baselineError = 0.35 // likewise, of a site's baseline. Its neighbours may lose more than has been learnt
 		dense         = 0.03 // of a train's probes
 		everyTrain    = 0.6
 	)
@@ -60,9 +62,10 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, n
 	n = max(min(n, n+n/infer.Defaults().Excess-baseline*v.Exposure), n/4)
 	// Its times run from hit to hit, which leaves out about two gaps, less the grain that they were given.
 	exposure *= 1 + max(2/max(n, 1)-interval.Grain.Seconds()/seconds, 0)
-	e := estimate{perTrain: v.Total(), n: n, at: now, during: v.Hull(), probes: exposure * length, perSecond: n / seconds, usual: baseline * exposure / seconds}
+	e := estimate{perTrain: v.Total(), n: n, at: now, during: v.Hull(), probes: exposure * length, perSecond: n / seconds, usual: (baseline + unlearnt) * exposure / seconds}
 	e.perProbe = min(n*harmed/trains/e.probes, 1)
-	spread := math.Sqrt((1+e.usual/max(e.perSecond, 1e-9))/max(n, 1) + exposureError*exposureError)
+	noise := e.usual / max(e.perSecond, 1e-9)
+	spread := math.Sqrt((1+noise)/max(n, 1) + exposureError*exposureError + baselineError*baselineError*min(noise*noise, 4))
 	if share := harmed / sent; share >= dense && n/exposure >= everyTrain {
 		// Where nearly every train is harmed, the trains themselves tell the rate.
 		e.perProbe, spread = share, math.Sqrt((1-share)/harmed+0.0004)
@@ -162,11 +165,12 @@ func (t *Tracker) regrade(f *finding, now api.Instant) {
 		f.critical = true
 	case f.recount().hole():
 		f.critical = !t.routedAround(f)
-	case f.sustained >= sure*t.Critical || f.low >= t.Critical:
+	case f.sustained >= sure*t.Critical && f.perSecond > 2*f.usual || f.low >= t.Critical:
 		f.critical = true
 	default:
 		// The rate is near the line. A trickle would have gone on, so harm that soon ended was a stronger fault's.
-		f.critical = f.sustained >= brief*t.Critical && f.estimate.during.Length() < 2*floorTime && now.Sub(f.total.during.Until) > 2*floorTime
+		f.critical = f.sustained >= brief*t.Critical && f.perSecond > 2*f.usual &&
+			f.estimate.during.Length() < 2*floorTime && now.Sub(f.total.during.Until) > 2*floorTime
 	}
 	f.Urgent = f.Urgent || f.critical != was
 }
@@ -193,4 +197,14 @@ func (t *Tracker) routedAround(f *finding) bool {
 func (t *Tracker) hasDetour(cable route.Site) bool {
 	link := &t.Fabric.Links[cable.Link]
 	return len(t.Fabric.Devices[link.From].Out) > 1 && len(t.Fabric.Devices[link.To].Out) > 1
+}
+
+// unlearnt returns the faint loss that the verdicts find all over the fabric, beside v.
+func unlearnt(all []infer.Verdict, v *infer.Verdict) (chance float64) {
+	for i := range all {
+		if w := &all[i]; w.Site.Kind == route.Everywhere && w.Site != v.Site && w.Hull().Meets(v.Hull()) {
+			chance = max(chance, w.Rate[infer.Few])
+		}
+	}
+	return chance
 }

@@ -41,7 +41,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		if len(own) == 0 {
 			continue
 		}
-		e := t.estimateOf(p, v, own, now)
+		e := t.estimateOf(p, v, own, unlearnt(all, v), now)
 		if p.Kind == api.Loss && t.background(v, e) {
 			continue
 		}
