@@ -32,14 +32,12 @@ type level struct {
 
 // The ranges end between round values, so that a fabric that sits on one does not hover at an edge.
 var levels = [...]level{
-	{0, 2e-7, 36_000, 0},
-	{1e-6, 1.5e-6, 42_000, 0},
-	{3e-6, 4e-6, 50_000, 4000},
-	{1e-5, 1.5e-5, 62_000, 4000},
-	{3e-5, 4e-5, 98_000, 4000},
-	{noisiest, 1.5e-4, 165_000, 3000},
-	{3e-4, 4e-4, 165_000, 1000},
-	{1e-3, 1, 165_000, 300},
+	{0, 1.5e-6, 36_000, 0},
+	{1e-5, 1.5e-5, 36_000, 4000},
+	{3e-5, 4e-5, 44_000, 4000},
+	{noisiest, 1.5e-4, 80_000, 2000},
+	{3e-4, 4e-4, 80_000, 1000},
+	{1e-3, 1, 80_000, 300},
 }
 
 // noisiest is the most background loss that rates are raised for. Beyond it, floors rise instead.
