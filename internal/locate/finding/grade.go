@@ -170,7 +170,7 @@ func (t *Tracker) regrade(f *finding, now api.Instant) {
 	default:
 		// The rate is near the line. A trickle would have gone on, so harm that soon ended was a stronger fault's.
 		f.critical = f.sustained >= brief*t.Critical && f.perSecond > 2*f.usual &&
-			f.estimate.during.Length() < 2*floorTime && now.Sub(f.total.during.Until) > 2*floorTime
+			f.during.Length() < 2*floorTime && now.Sub(f.total.during.Until) > 2*floorTime
 	}
 	f.Urgent = f.Urgent || f.critical != was
 }
