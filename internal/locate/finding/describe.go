@@ -69,7 +69,7 @@ func (t *Tracker) keep(out, was *api.Finding, f *finding) {
 	if f.past.trains == 0 {
 		return
 	}
-	if len(was.Witnesses) > 0 && was.From <= out.From && (f.surge == 0 || was.Severity == api.Critical) {
+	if len(was.Witnesses) > 0 && (len(out.Witnesses) == 0 || f.past.during.From <= out.From) && was.From.Sub(out.From).Abs() < interval.Grain/2 && (f.surge == 0 || was.Severity == api.Critical) {
 		out.Witnesses = was.Witnesses
 	}
 	if len(f.links) == 0 { // the topology may have lost its links

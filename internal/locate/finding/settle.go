@@ -35,8 +35,15 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		verdicts = append(verdicts, t.split(v)...)
 	}
 	slices.SortStableFunc(verdicts, func(a, b infer.Verdict) int { return cmp.Compare(b.Hits, a.Hits) })
-	settled := map[*finding]bool{}
-	for i, own := range t.attribute(p, hits, verdicts) {
+	owns := t.attribute(p, hits, verdicts)
+	// A finding whose own verdict stands is not swallowed by another, whichever comes first.
+	settled, upheld := map[*finding]bool{}, map[*finding]bool{}
+	for i, v := range verdicts {
+		if f := t.listing(p.Kind, &v); f != nil && f.sites[0] == v.Site && len(owns[i]) > 0 && !v.Continues {
+			upheld[f] = true
+		}
+	}
+	for i, own := range owns {
 		v := &verdicts[i]
 		if len(own) == 0 {
 			continue
@@ -45,17 +52,19 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		if p.Kind == api.Loss && t.background(v, e) {
 			continue
 		}
-		f := t.latest(p.Kind, func(f *finding) bool {
-			return slices.Contains(f.sites, v.Site) && f.total.during.Widen(ReopenWithin).Meets(v.Hull())
-		})
+		f := t.listing(p.Kind, v)
 		if f == nil && !v.Continues {
 			if f = t.accounting(p.Kind, v, own); f != nil {
-				t.take(f, own)
+				t.take(f, own, upheld)
 				continue
 			}
 		}
 		if !v.Continues {
-			f = t.findingFor(p.Kind, t.placeOf(p.Kind, v, own), own, settled, now)
+			at := t.placeOf(p.Kind, v, own)
+			if f = t.findingFor(p.Kind, at, own, settled, now); f.named() && !at.named() && !slices.Contains(f.sites, v.Site) {
+				t.take(f, t.unnamed(own, &at), upheld) // the rate is another site's
+				continue
+			}
 		} else if f == nil {
 			continue
 		}
@@ -63,12 +72,27 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			continue
 		}
 		settled[f] = true
-		t.take(f, own)
+		t.take(f, own, upheld)
 		t.update(f, v, e, own)
 		if !v.Continues && !f.named() && f.form != atHost && now.Sub(f.since) < narrowFor && !t.twins(&f.place) {
 			p.Touch(v.Hull())
 		}
 	}
+}
+
+// listing returns the finding of the same time that names or lists a verdict's site.
+func (t *Tracker) listing(kind api.Kind, v *infer.Verdict) *finding {
+	return t.latest(kind, func(f *finding) bool {
+		return slices.Contains(f.sites, v.Site) && f.total.during.Widen(ReopenWithin).Meets(v.Hull())
+	})
+}
+
+// unnamed leaves out the hits of findings that name one of a shortlist's links. A list does not speak against any of them.
+func (t *Tracker) unnamed(hits []*pool.Hit, list *place) []*pool.Hit {
+	return filter(hits, func(h *pool.Hit) bool {
+		g := t.byNumber[h.Owner]
+		return g == nil || !g.named() || !g.overlaps(list)
+	})
 }
 
 // accounting returns a named finding, of the same time, that would have harmed the verdict's trains about as often.
@@ -124,18 +148,18 @@ func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) 
 	return best
 }
 
-// undisputed leaves out the hits that another finding has, unless they are from the fault's main time.
+// undisputed leaves out the hits that another finding has, unless they are from the main time of a fault that stands by itself.
 // A fault that is allowed to come on again would otherwise take the ends of its neighbours.
 func (t *Tracker) undisputed(f *finding, v *infer.Verdict, hits []*pool.Hit) []*pool.Hit {
 	main := slices.MaxFunc(v.On, func(a, b interval.Interval) int { return cmp.Compare(a.Length(), b.Length()) }).Widen(settling)
 	return filter(hits, func(h *pool.Hit) bool {
 		g := t.byNumber[h.Owner]
-		return g == nil || g == f || main.Holds(h.At) || g.form < shortlist || t.crosses(&g.place, h.Taken()) == 0 || g.overlaps(&f.place)
+		return g == nil || g == f || main.Holds(h.At) && !v.Continues || g.form < shortlist || t.crosses(&g.place, h.Taken()) == 0 || g.overlaps(&f.place)
 	})
 }
 
-// take gives hits to a finding. Another that loses nearly all of its hits to it loses the rest too.
-func (t *Tracker) take(f *finding, hits []*pool.Hit) {
+// take gives hits to a finding. Another that loses nearly all of its hits to it loses the rest too, unless it is upheld.
+func (t *Tracker) take(f *finding, hits []*pool.Hit, upheld map[*finding]bool) {
 	const nearlyAll = 0.8
 	lost := map[*finding]int{}
 	var losers []*finding
@@ -148,7 +172,7 @@ func (t *Tracker) take(f *finding, hits []*pool.Hit) {
 		}
 	}
 	for _, g := range losers {
-		if float64(lost[g]) >= nearlyAll*float64(g.recount().trains) {
+		if !upheld[g] && float64(lost[g]) >= nearlyAll*float64(g.recount().trains) {
 			hits = slices.Concat(hits, g.hits)
 		}
 	}
@@ -165,80 +189,6 @@ func (t *Tracker) background(v *infer.Verdict, e estimate) bool {
 		return e.sustained < spreadLoss*t.Critical
 	}
 	return e.perProbe < t.Critical && v.Rate[infer.Few] > v.Total()/2 && (v.Site.Kind != route.Link || slices.Contains(v.Rivals, everywhere))
-}
-
-// attribute returns, for each verdict that is proven, the hits that it explains best.
-func (t *Tracker) attribute(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verdict) [][]*pool.Hit {
-	type claim struct {
-		verdict int
-		chance  float64
-	}
-	claims := map[*pool.Hit]claim{}
-	for _, proven := range [...]bool{true, false} {
-		for i := range verdicts {
-			if v := &verdicts[i]; v.Proven == proven {
-				t.eachDuring(hits, v, func(h *pool.Hit) {
-					was, claimed := claims[h]
-					if !claimed && !proven {
-						return
-					}
-					// Faults that explain a hit equally well take turns.
-					chance := t.chance(v, h) * (1 + float64((int(h.Tuple.SrcPort)+int(h.At)+i)%len(verdicts))*1e-4)
-					if chance > max(was.chance, p.Baseline(h)/2) {
-						claims[h] = claim{i, chance}
-					}
-				})
-			}
-		}
-	}
-	own := make([][]*pool.Hit, len(verdicts))
-	for _, h := range hits {
-		if c, ok := claims[h]; ok && verdicts[c.verdict].Proven {
-			own[c.verdict] = append(own[c.verdict], h)
-		}
-	}
-	return own
-}
-
-// eachDuring visits the hits of the times when a fault was on. If it was weighed on a sample, those times are a little longer.
-func (t *Tracker) eachDuring(hits []*pool.Hit, v *infer.Verdict, visit func(*pool.Hit)) {
-	const sampled, gaps = 1.2, 6
-	var slack time.Duration
-	if v.Total()*v.Exposure > sampled*v.Hits {
-		slack = min(max(settling, gaps*v.Hull().Length()/time.Duration(max(v.Hits, 1))), time.Second)
-	}
-	for _, on := range v.On {
-		on = on.Widen(slack)
-		first, _ := slices.BinarySearchFunc(hits, on.From, func(h *pool.Hit, t api.Instant) int { return cmp.Compare(h.At, t) })
-		for hits = hits[first:]; len(hits) > 0 && hits[0].At <= on.Until; hits = hits[1:] {
-			if hits[0].Mapped() {
-				visit(hits[0])
-			}
-		}
-	}
-}
-
-// chance returns how likely a fault was to give a train such a hit.
-func (t *Tracker) chance(v *infer.Verdict, h *pool.Hit) float64 {
-	const stray, nextClass = 0.003, 0.01
-	r := h.Taken()
-	if t.Untraced {
-		r = r.Untraced()
-	}
-	p := t.Fabric.Crosses(v.Site, r)
-	if p == 0 && r.Traced() && h.Class() != infer.Few {
-		p = stray * t.Fabric.Crosses(v.Site, r.Untraced())
-	}
-	rate := v.Rate[h.Class()]
-	if h.Retest { // the rates are the rotation's
-		rate += nextClass * v.Total()
-	}
-	for c, other := range v.Rate {
-		if h.Kind == api.Loss && max(c-int(h.Class()), int(h.Class())-c) == 1 && infer.Class(c) != infer.Whole {
-			rate += nextClass * other * other // a sample may have missed the tail of a dense fault
-		}
-	}
-	return rate * float64(p)
 }
 
 // findingFor returns the finding that a verdict's place and hits carry on, or a new one.
@@ -270,9 +220,9 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 	}
 	// Lasting or flapping trouble that cannot be named is one finding too.
 	if f := t.latest(kind, func(f *finding) bool {
-		alike := f.form == unlocated && p.form == unlocated || f.form >= shortlist && p.form >= shortlist && (f.form == oneCable || !f.named()) &&
+		similar := f.form == unlocated && p.form == unlocated || f.form >= shortlist && p.form >= shortlist && (f.form == oneCable || !f.named()) &&
 			(p.within(&f.place) || f.within(&p)) && f.recount().hole() == (2*count(hits, func(h *pool.Hit) bool { return h.Whole() }) > len(hits))
-		return alike && (!p.named() || p.form == oneCable) && f.recount().during.Widen(CloseAfter+reportLag).Meets(during)
+		return similar && (!p.named() || p.form == oneCable) && f.recount().during.Widen(CloseAfter+reportLag).Meets(during)
 	}); f != nil {
 		if p.named() {
 			f.move(p)

@@ -236,7 +236,7 @@ func (t *Tracker) reclaim(h *pool.Hit) bool {
 	var best *finding
 	var most float32
 	for _, f := range t.restored {
-		if h.Seq > f.through || f.kind != h.Kind || !interval.Of(f.shown.From, f.shown.Until).Holds(h.At) ||
+		if h.Seq > f.through || f.kind != h.Kind || !interval.Of(f.shown.From, f.shown.Until).Widen(interval.Grain).Holds(h.At) ||
 			f.past.trains < h.Count() || !f.past.holds(h) {
 			continue
 		}

@@ -1,0 +1,223 @@
+package finding
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/rotation"
+)
+
+const (
+	// contestWithin is how long before and after its own time a fault may be the cause of a hit that another claims.
+	contestWithin = time.Second
+	// Faults whose chances for a hit are within a factor of alike share such hits, in proportion.
+	alike = 3
+)
+
+// A claim is a verdict's chance of having caused a hit.
+type claim struct {
+	verdict int
+	chance  float64
+	during  bool // the hit is from the verdict's own time
+}
+
+// A claimant is what its hits show of a verdict's fault.
+type claimant struct {
+	trains, sent, harmed float64
+	// perProbe is set if it drops each probe by the same chance, whatever became of the one before.
+	perProbe float64
+	sure     []api.Instant // of the hits that no other fault could well have caused
+}
+
+// attribute returns, for each verdict that is proven, the hits that are taken to be its own.
+// Where several could have caused a hit, it weighs how many probes the train lost, and which fault was surely on at the time.
+func (t *Tracker) attribute(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verdict) [][]*pool.Hit {
+	claims, claimants := t.claims(p, hits, verdicts), make([]claimant, len(verdicts))
+	for i, h := range hits {
+		if len(claims[i]) > 0 && !h.Retest {
+			c := &claimants[likeliest(claims[i]).verdict]
+			c.trains, c.sent, c.harmed = c.trains+float64(h.Count()), c.sent+float64(h.Sent), c.harmed+float64(h.Harmed)
+		}
+	}
+	for i := range claimants {
+		claimants[i].fit(verdicts[i].Total(), t.Meter.TrainLength(-1))
+	}
+	for i, h := range hits {
+		if len(claims[i]) > 1 && h.Kind == api.Loss && h.Count() == 1 && !h.Whole() {
+			for k, c := range claims[i] {
+				claims[i][k].chance = claimants[c.verdict].sharpen(c.chance, float64(t.reach(&verdicts[c.verdict], h)), h)
+			}
+		}
+		if best := closest(claims[i]); len(best) == 1 && best[0].during {
+			claimants[best[0].verdict].sure = append(claimants[best[0].verdict].sure, h.At)
+		}
+	}
+	own := make([][]*pool.Hit, len(verdicts))
+	for i, h := range hits {
+		if len(claims[i]) == 0 {
+			continue
+		}
+		for k, c := range claims[i] {
+			claims[i][k].chance *= claimants[c.verdict].wasOn(h.At, c.during)
+		}
+		if v := draw(closest(claims[i]), h); verdicts[v].Proven {
+			own[v] = append(own[v], h)
+		}
+	}
+	return own
+}
+
+// claims returns, for each hit, the verdicts that explain it better than the baseline. It has none unless a proven one was on at its time.
+func (t *Tracker) claims(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verdict) [][]claim {
+	claims := make([][]claim, len(hits))
+	add := func(proven, during bool) {
+		for i := range verdicts {
+			v, slack := &verdicts[i], contestWithin
+			if during {
+				slack = slackOf(v)
+			}
+			if v.Proven != proven {
+				continue
+			}
+			eachDuring(hits, v.On, slack, func(k int) {
+				if len(claims[k]) == 0 && (!proven || !during) || slices.ContainsFunc(claims[k], func(c claim) bool { return c.verdict == i }) {
+					return
+				}
+				if chance := t.chance(v, hits[k]); chance > p.Baseline(hits[k])/2 {
+					claims[k] = append(claims[k], claim{i, chance, during})
+				}
+			})
+		}
+	}
+	add(true, true)
+	add(false, true)
+	add(true, false)
+	return claims
+}
+
+// slackOf returns how much longer a fault may have been on than its verdict says, if that was weighed on a sample.
+func slackOf(v *infer.Verdict) time.Duration {
+	const sampled, gaps = 1.2, 6
+	if v.Total()*v.Exposure <= sampled*v.Hits {
+		return 0
+	}
+	return min(max(settling, gaps*v.Hull().Length()/time.Duration(max(v.Hits, 1))), time.Second)
+}
+
+// eachDuring visits the indexes of the mapped hits that are within slack of the given times.
+func eachDuring(hits []*pool.Hit, times []interval.Interval, slack time.Duration, visit func(int)) {
+	next := 0
+	for _, on := range times {
+		on = on.Widen(slack)
+		first, _ := slices.BinarySearchFunc(hits, on.From, func(h *pool.Hit, t api.Instant) int { return cmp.Compare(h.At, t) })
+		for next = max(next, first); next < len(hits) && hits[next].At <= on.Until; next++ {
+			if hits[next].Mapped() {
+				visit(next)
+			}
+		}
+	}
+}
+
+// reach returns the chance that a hit's train crossed a verdict's site.
+func (t *Tracker) reach(v *infer.Verdict, h *pool.Hit) float32 {
+	const stray = 0.003
+	r := h.Taken()
+	if t.Untraced {
+		r = r.Untraced()
+	}
+	p := t.Fabric.Crosses(v.Site, r)
+	if p == 0 && r.Traced() && h.Class() != infer.Few {
+		p = stray * t.Fabric.Crosses(v.Site, r.Untraced())
+	}
+	return p
+}
+
+// chance returns how likely a fault was to give a train a hit of that class.
+func (t *Tracker) chance(v *infer.Verdict, h *pool.Hit) float64 {
+	const nextClass = 0.01
+	rate := v.Rate[h.Class()]
+	if h.Retest { // the rates are the rotation's
+		rate += nextClass * v.Total()
+	}
+	for c, other := range v.Rate {
+		if h.Kind == api.Loss && max(c-int(h.Class()), int(h.Class())-c) == 1 && infer.Class(c) != infer.Whole {
+			rate += nextClass * other * other // a sample may have missed the tail of a dense fault
+		}
+	}
+	return min(rate, 1) * float64(t.reach(v, h))
+}
+
+// fit sets perProbe, if such a fault would harm as many probes of a train as this one does.
+func (c *claimant) fit(perTrain, length float64) {
+	const within = 1.4
+	if c.trains == 0 {
+		return
+	}
+	perTrain = min(perTrain, 1)
+	rate := min(perTrain*c.harmed/c.trains/length, c.harmed/c.sent)
+	if rate < 1 && within*(1-math.Pow(1-rate, length)) >= perTrain {
+		c.perProbe = rate
+	}
+}
+
+// sharpen turns the chance of a hit's class into the chance of just that many lost probes.
+func (c *claimant) sharpen(ofClass, reach float64, h *pool.Hit) float64 {
+	const doubt = 0.05
+	n, k := float64(h.Sent), float64(h.Harmed)
+	even := ofClass / max([...]float64{2, n/4 - 2, 3 * n / 4, 1}[h.Class()], 1)
+	if c.perProbe == 0 {
+		return even
+	}
+	factorial := func(x float64) float64 { log, _ := math.Lgamma(x + 1); return log }
+	binomial := math.Exp(factorial(n) - factorial(k) - factorial(n-k) + k*math.Log(c.perProbe) + (n-k)*math.Log1p(-c.perProbe))
+	return doubt*even + (1-doubt)*reach*binomial
+}
+
+// wasOn returns the odds that a fault was on at a time. They fall with each sure hit that it should have caused since, or before, and did not.
+func (c *claimant) wasOn(at api.Instant, during bool) float64 {
+	const usualGaps, least = 2, 1e-9
+	n := len(c.sure)
+	if n < 2 {
+		if during {
+			return 1
+		}
+		return least
+	}
+	gap := max(c.sure[0].Sub(at), at.Sub(c.sure[n-1]))
+	pace := max(c.sure[n-1].Sub(c.sure[0])/time.Duration(n-1), interval.Grain/usualGaps)
+	return max(math.Exp(min(usualGaps-float64(gap)/float64(pace), 0)), least)
+}
+
+func likeliest(claims []claim) claim {
+	return slices.MaxFunc(claims, func(a, b claim) int { return cmp.Compare(a.chance, b.chance) })
+}
+
+// closest returns the claims that are about as good as the best.
+func closest(claims []claim) []claim {
+	if len(claims) < 2 {
+		return claims
+	}
+	best := likeliest(claims).chance
+	return slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return alike*c.chance < best })
+}
+
+// draw picks a verdict by its chance. A hit draws the same lot each time.
+func draw(claims []claim, h *pool.Hit) int {
+	total := 0.0
+	for _, c := range claims {
+		total += c.chance
+	}
+	lot := total * float64(rotation.Mix(uint64(h.At)<<16^uint64(h.Tuple.SrcPort))>>40) / (1 << 24)
+	for _, c := range claims {
+		if lot -= c.chance; lot < 0 {
+			return c.verdict
+		}
+	}
+	return claims[0].verdict
+}
