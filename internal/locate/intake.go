@@ -75,6 +75,7 @@ func (l *Locator) survey(s *api.Survey) {
 			l.traces.retraced(at, forks, interval.Of(s.Before.At, min(s.Path.At, l.now)))
 		}
 	}
+	l.fabric.Sampled(&s.Path)
 	l.meter.Survey(t, l.now)
 	l.findings.Surveyed(s, t.Route)
 }

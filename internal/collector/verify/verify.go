@@ -123,6 +123,7 @@ func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api
 	for _, s := range fleet.Surveys {
 		if trace, ok := t.fabric.Trace(s.Tuple, &s.Path); ok && trace.Conflict == nil {
 			t.fabric.Learn(trace, &s.Path)
+			t.fabric.Sampled(&s.Path)
 			t.hidden = t.hidden || trace.Hidden > 0
 		}
 	}

@@ -11,7 +11,7 @@ import (
 type replies struct {
 	devices []topology.Device
 	count   []int // by device
-	// By tier: the switches, and their answers.
+	// By tier: the switches, and their answers to surveys.
 	tierSize, tierCount []int
 	// Answers from the port by which the probe came in, and from another, where the switch had a choice.
 	ingress, other int
@@ -45,6 +45,16 @@ func (r *replies) fromIngress(d topology.DeviceID) bool {
 	return !r.wasOther[d] && r.ingress >= enough*(r.other+1)
 }
 
+// Sampled takes note of who answered a survey. Only those show that a switch has had its turn to answer:
+// the traces of harmed trains crowd on the faulty path.
+func (f *Fabric) Sampled(path *api.Path) {
+	for _, a := range path.Hops {
+		if d, _ := f.Owner(a); f.names(a) {
+			f.replies.tierCount[max(f.Devices[d].Tier, 0)]++
+		}
+	}
+}
+
 // Learn takes note of who answered a trace that fits the topology, and from which port.
 func (f *Fabric) Learn(t Trace, path *api.Path) {
 	for _, a := range path.Hops {
@@ -53,7 +63,6 @@ func (f *Fabric) Learn(t Trace, path *api.Path) {
 		}
 		d, _ := f.Owner(a)
 		f.replies.count[d]++
-		f.replies.tierCount[max(f.Devices[d].Tier, 0)]++
 		out, ok := f.PortLink(a)
 		if !ok || f.HostLink(out) {
 			continue
