@@ -18,6 +18,8 @@ const (
 	contestWithin = time.Second
 	// Faults whose chances for a hit are within a factor of alike share such hits, in proportion.
 	alike = 3
+	// A hit is surely a fault's if that is so many times likelier than any other.
+	surely = 10
 )
 
 // A claim is a verdict's chance of having caused a hit.
@@ -54,7 +56,7 @@ func (t *Tracker) attribute(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Ver
 				claims[i][k].chance = claimants[c.verdict].sharpen(c.chance, float64(t.reach(&verdicts[c.verdict], h)), h)
 			}
 		}
-		if best := closest(claims[i]); len(best) == 1 && best[0].during {
+		if best := closest(claims[i], surely); len(best) == 1 && best[0].during {
 			claimants[best[0].verdict].sure = append(claimants[best[0].verdict].sure, h.At)
 		}
 	}
@@ -63,10 +65,11 @@ func (t *Tracker) attribute(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Ver
 		if len(claims[i]) == 0 {
 			continue
 		}
+		standing := slices.ContainsFunc(claims[i], func(c claim) bool { return claimants[c.verdict].inTheMiddle(h.At) })
 		for k, c := range claims[i] {
-			claims[i][k].chance *= claimants[c.verdict].wasOn(h.At, c.during)
+			claims[i][k].chance *= claimants[c.verdict].wasOn(h.At, c.during, standing)
 		}
-		if v := draw(closest(claims[i]), h); verdicts[v].Proven {
+		if v := draw(closest(claims[i], alike), h); verdicts[v].Proven {
 			own[v] = append(own[v], h)
 		}
 	}
@@ -179,14 +182,23 @@ func (c *claimant) sharpen(ofClass, reach float64, h *pool.Hit) float64 {
 	return doubt*even + (1-doubt)*reach*binomial
 }
 
+// inTheMiddle reports whether a fault was surely on for some time before a hit, and still after it.
+func (c *claimant) inTheMiddle(at api.Instant) bool {
+	return len(c.sure) > 0 && at.Sub(c.sure[0]) > contestWithin/2 && at < c.sure[len(c.sure)-1]
+}
+
 // wasOn returns the odds that a fault was on at a time. They fall with each sure hit that it should have caused since, or before, and did not.
-func (c *claimant) wasOn(at api.Instant, during bool) float64 {
+// Beside a standing fault, it begins with its first sure hit.
+func (c *claimant) wasOn(at api.Instant, during, standing bool) float64 {
 	const usualGaps, least = 2, 1e-9
 	n := len(c.sure)
 	if n < 2 {
 		if during {
 			return 1
 		}
+		return least
+	}
+	if standing && at < c.sure[0] {
 		return least
 	}
 	gap := max(c.sure[0].Sub(at), at.Sub(c.sure[n-1]))
@@ -198,13 +210,13 @@ func likeliest(claims []claim) claim {
 	return slices.MaxFunc(claims, func(a, b claim) int { return cmp.Compare(a.chance, b.chance) })
 }
 
-// closest returns the claims that are about as good as the best.
-func closest(claims []claim) []claim {
+// closest returns the claims that are within a factor of the best.
+func closest(claims []claim, factor float64) []claim {
 	if len(claims) < 2 {
 		return claims
 	}
 	best := likeliest(claims).chance
-	return slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return alike*c.chance < best })
+	return slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return factor*c.chance < best })
 }
 
 // draw picks a verdict by its chance. A hit draws the same lot each time.

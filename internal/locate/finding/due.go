@@ -17,6 +17,7 @@ const (
 
 // Due returns the findings about the fabric that have changed.
 func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
+	t.dropJudged(p.Began)
 	t.lodgeLoose(p.Now.Add(-lodgeAfter), p.Now)
 	// Corruption findings go out together. Then every flip up to their Through is in one of them
 	// and no later flip is, which lets the next leader carry on the counts exactly.

@@ -102,10 +102,30 @@ func (t *Tracker) LodgePairs(hits []*pool.Hit, now api.Instant) {
 	}
 	for _, o := range order {
 		if o.moments >= moments && len(o.hits) >= 2 {
-			f := t.unlocated(o.hits[len(o.hits)-1], "They keep being lost between the same hosts, and no link or switch accounts for that.", now)
+			f := t.outageOf(o.hits)
+			if f == nil {
+				f = t.unlocated(o.hits[len(o.hits)-1], "They keep being lost between the same hosts, and no link or switch accounts for that.", now)
+			}
 			for _, h := range o.hits {
 				t.give(h, f)
 			}
 		}
 	}
+}
+
+// outageOf returns the black hole that a pair's lost trains are the rest of: it is on their way, they began while it was on,
+// and they ended by the time that routes had converged. Where traffic is dropped changes while they do.
+func (t *Tracker) outageOf(hits []*pool.Hit) *finding {
+	first, last := hits[0], hits[len(hits)-1].During().Until
+	return t.latest(first.Kind, func(f *finding) bool {
+		return f.form >= shortlist && f.total.hole() && f.total.during.Widen(time.Second).Holds(first.At) &&
+			last.Sub(f.total.during.Until) < converged && t.crosses(&f.place, first.Route.Untraced()) > 0
+	})
+}
+
+// dropJudged forgets the loose hits that a former leader had long enough to judge, and that the topology has lost the hosts of since.
+func (t *Tracker) dropJudged(began api.Instant) {
+	t.loose = slices.DeleteFunc(t.loose, func(h *pool.Hit) bool {
+		return t.Fabric != nil && !h.Mapped() && h.Kind != api.Corruption && began.Sub(h.Arrived) > CloseAfter
+	})
 }

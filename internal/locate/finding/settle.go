@@ -65,8 +65,8 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 				t.take(f, t.unnamed(own, &at), upheld) // the rate is another site's
 				continue
 			}
-		} else if f == nil {
-			continue
+		} else if f == nil || f.total.hole() != mostlyWhole(own) {
+			continue // it is not more of the same
 		}
 		if own = t.undisputed(f, v, own); len(own) == 0 {
 			continue
@@ -100,7 +100,7 @@ func (t *Tracker) unnamed(hits []*pool.Hit, list *place) []*pool.Hit {
 func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) *finding {
 	const most, mostTraced, often = 0.8, 0.6, 0.3
 	hits = spread(hits, 200)
-	hole, reach := 2*count(hits, func(h *pool.Hit) bool { return h.Whole() }) > len(hits), time.Second
+	hole, reach := mostlyWhole(hits), time.Second
 	if hole {
 		reach = CloseAfter / 2
 	}
@@ -173,7 +173,7 @@ func (t *Tracker) take(f *finding, hits []*pool.Hit, upheld map[*finding]bool) {
 	}
 	for _, g := range losers {
 		if !upheld[g] && float64(lost[g]) >= nearlyAll*float64(g.recount().trains) {
-			hits = slices.Concat(hits, g.hits)
+			hits = slices.Concat(hits, filter(g.hits, (*pool.Hit).Mapped))
 		}
 	}
 	for _, h := range hits {
@@ -221,7 +221,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 	// Lasting or flapping trouble that cannot be named is one finding too.
 	if f := t.latest(kind, func(f *finding) bool {
 		similar := f.form == unlocated && p.form == unlocated || f.form >= shortlist && p.form >= shortlist && (f.form == oneCable || !f.named()) &&
-			(p.within(&f.place) || f.within(&p)) && f.recount().hole() == (2*count(hits, func(h *pool.Hit) bool { return h.Whole() }) > len(hits))
+			(p.within(&f.place) || f.within(&p)) && f.recount().hole() == mostlyWhole(hits)
 		return similar && (!p.named() || p.form == oneCable) && f.recount().during.Widen(CloseAfter+reportLag).Meets(during)
 	}); f != nil {
 		if p.named() {
@@ -260,4 +260,8 @@ func (f *finding) move(p place) {
 		f.Changed, f.Urgent = true, f.Urgent || p.form != f.form
 	}
 	f.place = p
+}
+
+func mostlyWhole(hits []*pool.Hit) bool {
+	return 2*count(hits, func(h *pool.Hit) bool { return h.Whole() }) > len(hits)
 }

@@ -233,30 +233,34 @@ func (t *Tracker) Arrived(h *pool.Hit) {
 
 // reclaim gives a replayed hit back to the finding that has counted it, so that it does not count twice.
 func (t *Tracker) reclaim(h *pool.Hit) bool {
+	const unsure = 1e-4
 	var best *finding
-	var most float32
+	var most float64
 	for _, f := range t.restored {
 		if h.Seq > f.through || f.kind != h.Kind || !interval.Of(f.shown.From, f.shown.Until).Widen(interval.Grain).Holds(h.At) ||
 			f.past.trains < h.Count() || !f.past.holds(h) {
 			continue
 		}
-		var p float32
-		if len(f.links) == 0 {
-			p = 0.01
-		} else if h.Mapped() {
-			p = max(t.crosses(&f.place, h.Route), t.crosses(&f.place, h.Route.Untraced())/100)
+		if len(f.links) > 0 && !h.Mapped() {
+			h.Counted = true // the topology has lost one of its hosts since
+			continue
 		}
-		if p > most {
+		p := unsure
+		if len(f.links) > 0 {
+			p = max(float64(t.crosses(&f.place, h.Route)), unsure*float64(t.crosses(&f.place, h.Route.Untraced())))
+		}
+		if p *= max(f.perProbe, t.Critical); p > most {
 			best, most = f, p
 		}
 	}
 	if best != nil {
 		changed := best.Changed
+		h.Counted = false
 		best.past.add(h, -1)
 		t.give(h, best)
 		best.Changed = changed
 	}
-	return best != nil
+	return best != nil || h.Counted
 }
 
 // crosses returns the chance that a route crosses the likeliest of a place's links.
