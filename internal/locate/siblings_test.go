@@ -1,0 +1,100 @@
+package locate_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/sim"
+	"dropsight/internal/topology"
+)
+
+// fourWay has four members in each ToR's group, so several can fail and leave a healthy one.
+var fourWay = clos.Spec{Hosts: [][][]int{{{6, 4}, {5, 3}, {4, 2}}}, ECMP: 4, AggUplinks: 4}
+
+func numbered(format string, n int) (links []string) {
+	for i := range n {
+		links = append(links, fmt.Sprintf(format, i))
+	}
+	return links
+}
+
+func TestHeavyLossOnSeveralLinksAtOnce(t *testing.T) {
+	for _, c := range []struct {
+		rate  float64
+		links []string
+	}{
+		{1, numbered("tor-0-1-0>agg-0-1-%d", 2)},
+		{0.8, numbered("tor-0-1-0>agg-0-1-%d", 2)},
+		{1, numbered("agg-0-1-%d>tor-0-1-0", 3)},
+		{1, numbered("agg-0-1-%d>tor-0-1-0", 4)},
+		{1, numbered("agg-0-0-1>spine-0-1-%d", 4)},
+		{0.55, numbered("spine-0-1-%d>agg-0-0-1", 2)},
+		{1, numbered("tor-0-1-%d>agg-0-1-1", 2)},
+		{0.8, numbered("agg-0-%d-1>spine-0-1-0", 2)},
+	} {
+		t.Run(fmt.Sprint(c.rate, c.links), func(t *testing.T) {
+			t.Parallel()
+			eachSeed(t, on(t, fourWay), func(r rig) {
+				var faults []*sim.Fault
+				for _, link := range c.links {
+					faults = append(faults, r.drop(link, 8*sec, 2*sec, c.rate))
+				}
+				r.run(8*sec + deadline)
+				var links []topology.LinkID
+				for _, fault := range faults {
+					links = append(links, fault.Link)
+				}
+				if r.blamesOnly(links...); c.rate < 1 {
+					r.exactly(deadline, faults...)
+				}
+				for _, f := range r.count(len(faults)) {
+					if f.Link == nil {
+						r.Fatalf("a shortlist:%s", r.summary())
+					}
+					// Dead siblings have five-tuples only if a trace of a lost train got across.
+					link, _ := r.topo.Find(*f.Link)
+					if !slices.Contains(links, link) || len(f.Tuples) == 0 && c.rate < 1 ||
+						slices.ContainsFunc(f.Tuples, func(t api.Tuple) bool { return !slices.Contains(r.Path(t), link) }) {
+						r.Fatalf("%s is named twice, or has the five-tuples %v", f.Link, f.Tuples)
+					}
+					links = slices.DeleteFunc(links, func(l topology.LinkID) bool { return l == link })
+					if math.Abs(f.LossRate-c.rate) > 0.25 {
+						r.Errorf("%s has a loss rate of %.2f", f.Link, f.LossRate)
+					}
+				}
+			})
+		})
+	}
+}
+
+// Half of the group is dark and a third of its trains are lost.
+func TestDeadLinkBesideAWithdrawnSibling(t *testing.T) {
+	eachSeed(t, on(t, fourWay), func(r rig) {
+		r.LinkDown(r.link("tor-0-1-0>agg-0-1-3"), 7*sec, 0, time.Minute, false)
+		fault := r.drop("tor-0-1-0>agg-0-1-0", 8*sec, 2*sec, 1)
+		r.run(15 * sec)
+		r.blamesOnly(fault.Link)
+		if f, link := r.count(1)[0], r.topo.API(fault.Link); f.Device != "" || f.Link == nil && !slices.Contains(f.Suspects, link) {
+			r.Errorf("%s is not named or listed:%s", link, r.summary())
+		}
+	})
+}
+
+// The senders' answers cross the same link, so most losses are reported late.
+func TestLossRateOfAHostLinkThatDropsNearlyAll(t *testing.T) {
+	eachTier(t, on(t, narrow), tiers[:2], func(r rig, link string) {
+		fault := r.drop(link, 8*sec, 4*sec, 0.95)
+		r.run(8*sec + deadline)
+		r.exactly(deadline, fault)
+		for _, v := range r.Saved {
+			if v.LossRate < 0.8 {
+				r.Fatalf("a loss rate of %.2f at %v", v.LossRate, v.At)
+			}
+		}
+	})
+}
