@@ -70,9 +70,6 @@ func (s *search) fit(site route.Site, from []run) *fault {
 		f.on = on
 		s.fitRates(f)
 	}
-	if slices.ContainsFunc(s.faults, func(g *fault) bool { return g.site == site && s.alike(f, g) }) {
-		return nil // that is one fault, at another rate
-	}
 	s.price(f)
 	return f
 }

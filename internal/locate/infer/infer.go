@@ -159,7 +159,9 @@ func Explain(e Evidence, p Params) (verdicts []Verdict, work int) {
 	s := newSearch(e, p)
 	s.explain()
 	for _, f := range slices.Clone(s.faults) {
-		verdicts = append(verdicts, s.verdict(f))
+		if s.main(f) == f {
+			verdicts = append(verdicts, s.verdict(f))
+		}
 	}
 	return verdicts, s.work
 }

@@ -304,9 +304,14 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 	if len(one) < len(several) && (slices.ContainsFunc(one, s.selective) || slices.ContainsFunc(several, scoped)) {
 		tolerance = 1
 	}
+	added := len(fresh) > 0 && slices.Contains(s.faults, fresh[0])
 	for _, hit := range slices.Sorted(maps.Keys(chances)) {
 		h, both := &s.Hits[hit], chances[hit]
-		apart := math.Abs(math.Log((both[0] + float64(h.Baseline)) / (both[1] + float64(h.Baseline))))
+		rest := s.intensity[hit]
+		if added {
+			rest = max(rest-both[1], float64(h.Baseline))
+		}
+		apart := math.Abs(math.Log((both[0] + rest) / (both[1] + rest)))
 		errors += float64(h.Weight) * min(apart, tolerance)
 	}
 	data := difference - penalties

@@ -16,11 +16,25 @@ const batchesApart = 20 * time.Second
 // verdict puts a fault of the best set to its tests.
 func (s *search) verdict(f *fault) Verdict {
 	v := Verdict{Site: f.site, Rate: f.raw, Hits: f.plain, Exposure: f.rotation}
-	for _, r := range f.on {
-		v.On = append(v.On, s.times(f, r))
+	for _, g := range s.faults {
+		if s.main(g) == f {
+			for _, r := range g.on {
+				v.On = append(v.On, s.times(g, r))
+			}
+			if g != f {
+				v.Hits += g.plain
+				for c := range Classes {
+					v.Rate[c] += g.raw[c] * g.rotation / f.rotation
+				}
+			}
+		}
 	}
+	v.On = interval.Union(v.On)
 	otherwise := s.otherwise(f)
 	v.Score = s.score(f, otherwise, true)
+	if sum(f.raw) > 2*s.Slack {
+		return v // far more trains were harmed than crossed the site
+	}
 	if v.Stands = v.Score >= s.Threshold || f.known && v.Score >= s.Penalty-s.Continued; !v.Stands {
 		return v
 	}
@@ -34,6 +48,20 @@ func (s *search) verdict(f *fault) Verdict {
 	return v
 }
 
+// main returns the largest of the faults like f at its site. They are one fault, whose rate changes.
+func (s *search) main(f *fault) *fault {
+	main := f
+	for _, g := range s.faults {
+		if g.site == f.site && g.hits > main.hits && s.alike(f, g) {
+			main = g
+		}
+	}
+	if main != f {
+		return s.main(main)
+	}
+	return f
+}
+
 // otherwise returns, for each of f's entries, the most that the baseline and the other faults could account for.
 func (s *search) otherwise(f *fault) []float64 {
 	most := make([]float64, len(f.entries))
@@ -42,7 +70,7 @@ func (s *search) otherwise(f *fault) []float64 {
 		most[i] = float64(s.Hits[e.hit].Baseline)
 	}
 	for _, g := range s.faults {
-		if g == f || !s.hull(g).Widen(batchesApart).Meets(s.hull(f)) {
+		if s.main(g) == f || !s.hull(g).Widen(batchesApart).Meets(s.hull(f)) {
 			continue
 		}
 		var rate [Classes]float64
@@ -132,6 +160,17 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 	was := s.state()
 	defer s.restore(was.faults)
+	if parts := slices.DeleteFunc(slices.Clone(s.faults), func(g *fault) bool { return s.main(g) != f }); len(parts) > 1 {
+		// Sites are compared at one rate each.
+		for _, g := range parts {
+			s.remove(g)
+		}
+		if whole := s.fit(f.site, nil); whole != nil {
+			f = whole
+		}
+		s.add(f)
+		was = s.state()
+	}
 	sites := s.explainers(own, f)
 	near := func(likelihood float64, old, fresh []*fault) bool {
 		difference := was.likelihood - likelihood

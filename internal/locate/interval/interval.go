@@ -2,6 +2,8 @@
 package interval
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -43,3 +45,17 @@ func (v Interval) Widen(d time.Duration) Interval { return Interval{v.From.Add(-
 
 // Middle returns the instant halfway.
 func (v Interval) Middle() api.Instant { return v.From + (v.Until-v.From)/2 }
+
+// Union returns the times of the intervals, in order and with no two meeting. It reuses their memory.
+func Union(all []Interval) []Interval {
+	slices.SortFunc(all, func(a, b Interval) int { return cmp.Compare(a.From, b.From) })
+	union := all[:0]
+	for _, v := range all {
+		if last := len(union) - 1; last >= 0 && union[last].Meets(v) {
+			union[last] = union[last].Join(v)
+		} else {
+			union = append(union, v)
+		}
+	}
+	return union
+}
