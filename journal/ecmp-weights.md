@@ -30,3 +30,4 @@ On the BGP fabric, a minute after the step, the light link is now given 8,881 pr
 - A margin of 4.5 made 21 changes in 50 quiet minutes, and was hardly faster.
 - Lowering the weight of a link that got nothing slowed the count that calls it unused. Such a link is now left to that count.
 - Excusing only the link into a silent switch left the link out of it looking drained.
+- On a polarised fabric, one run gave an idle link a small weight and then blamed it for its sibling's fault. Unanswered surveys alone can give it such a weight, as a test now shows. A link that steps down with no known crossing now gets none.

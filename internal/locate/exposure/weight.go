@@ -100,6 +100,8 @@ func (e *estimator) weight(was float64) float64 {
 	switch is := t.weight(); {
 	case t.odds(1) < evenOdds:
 		return 1
+	case e.least.took == 0 && is < was: // no survey is known to have taken it
+		return 0
 	case t.odds(was) > refineOdds && (is > 1.25*was || is < 0.8*was):
 		return is
 	}

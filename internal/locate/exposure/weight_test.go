@@ -18,6 +18,7 @@ type uplinks struct {
 	rng      *rand.Rand
 	now      api.Instant
 	weights  []float64
+	silent   float64 // the share of all traces that get no answer
 	answered float64 // the share of traces that spine 0 answers
 }
 
@@ -49,7 +50,7 @@ func (u *uplinks) run(seconds int) {
 				r -= u.weights[spine]
 			}
 			path := &api.Path{Asked: 0b10, Hops: make([]netip.Addr, 2)}
-			if spine > 0 || u.rng.Float64() < u.answered {
+			if (spine > 0 || u.rng.Float64() < u.answered) && (u.silent == 0 || u.rng.Float64() > u.silent) {
 				path.Hops[1] = netip.AddrFrom4([4]byte{10, 9, 0, byte(spine + 1)})
 			}
 			trace, _ := u.fabric.Trace(api.Tuple{Src: netip.MustParseAddr("10.0.0.1"), Dst: netip.MustParseAddr("10.0.0.2")}, path)
@@ -94,6 +95,22 @@ func TestWeightsFollowAStep(t *testing.T) {
 		t.Logf("%+v: within a factor of 2 in %d runs after 30 s, %d after 2 minutes, and %d at 40 s after the step back", test, soon, later, back)
 		if soon < 60 || later < 90 || back < 80 {
 			t.Errorf("%+v: too few", test)
+		}
+	}
+}
+
+// A link with a small weight could be blamed for the untraced losses of its sibling.
+func TestUnusedLinkGetsNoWeightThoughSomeTracesFail(t *testing.T) {
+	for seed := range uint64(100) {
+		u := newUplinks(t, 2, seed)
+		u.weights[0], u.silent = 0, 0.1
+		for range 60 {
+			if u.run(1); u.fabric.Weight(0) > 0 && u.fabric.Weight(0) < 1 {
+				t.Fatalf("seed %d: its weight is %g", seed, u.fabric.Weight(0))
+			}
+		}
+		if w := u.fabric.Weight(0); w != 0 {
+			t.Errorf("seed %d: after a minute its weight is %g", seed, w)
 		}
 	}
 }
