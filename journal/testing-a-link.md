@@ -32,6 +32,8 @@ Rejected on paper:
 | 400,000 probes/s is safe for any receiver | Without offloads its ring overflowed, and a bad host link was `untested` 3 times of 3 | 80,000 packets/s, times the probes that it reads at once. `harmed` 3 of 3 |
 | Switches answer enough | Linux answers one asker 6 times, then once a second, and the controls took those answers | Controls ask one hop, and last. The first and last switch are asked only if needed |
 | No trace across the link means that it is drained | Said so when agents merely had not answered | It takes traces of which 3 should have crossed |
+| Three five-tuples, traced three times, rule out spraying | One sprayed link in 114 was `clean`, with two uplinks and two hosts | Ten traces must agree with earlier ones, and near misses are traced again too. None in 314 |
+| Controls can be drawn like the other five-tuples | At 3,840 hosts, nearby pairs used up the draws, and 5 faults in 40 were `untested` for want of a control through the spine | Each pair gets draws in proportion to its paths. None in 40 |
 | Comparing two traces is cheap | 3.4 s of CPU at 3,840 hosts, comparing first traces with no trace at all | Only second traces are compared |
 
 ## What is left

@@ -9,6 +9,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"dropsight/internal/api"
+	"dropsight/internal/client"
 	"dropsight/internal/creds"
 	"dropsight/internal/render"
 )
@@ -60,6 +61,10 @@ func runVerify(ctx context.Context, cmd *cli.Command) (api.Outcome, error) {
 	}
 	var results []api.Verification
 	err = c.Do(ctx, http.MethodPost, api.PathVerify, request, &results)
+	// A test is safe to repeat, should its collector fail in the middle of it.
+	if _, unreachable := errors.AsType[client.Unreachable](err); err != nil && !unreachable && client.StatusOf(err)/100 != 4 {
+		err = c.Do(ctx, http.MethodPost, api.PathVerify, request, &results)
+	}
 	if err := show(cmd, results, err, render.Verifications); err != nil || len(results) == 0 {
 		return api.Untested, err
 	}
