@@ -117,7 +117,7 @@ func noteUnwatched(o *orders, found *analysis.Overview, notices []string) (int, 
 		}
 	}
 	if count > 0 {
-		notices = append(notices, fmt.Sprintf("%d links are unwatched, because no probes cross them, such as %s", count, o.topology.API(first)))
+		notices = append(notices, fmt.Sprintf("unwatched links, which no probes cross: %d, such as %s", count, o.topology.API(first)))
 	}
 	return count, notices
 }

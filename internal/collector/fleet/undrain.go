@@ -54,9 +54,13 @@ func (m *Manager) followDrains(w *drainWatch) (current bool) {
 		page, err := m.Findings(m.Ctx, store.FindingQuery{Kind: kind, After: w.revisions[kind], Limit: records.DefaultPage})
 		current = current && err == nil && len(page) < records.DefaultPage
 		for _, f := range page {
-			if w.revisions[kind] = f.Revision; f.State == api.Closed && f.Ending == api.Drained {
+			w.revisions[kind] = f.Revision
+			switch d := w.findings[f.ID]; {
+			case f.State == api.Closed && f.Ending == api.Drained:
 				w.findings[f.ID] = &drained{finding: f}
-			} else {
+			case f.State == api.Open && d != nil: // its harm came back before the rates showed the link's return
+				d.finding.State, d.finding.Verified = f.State, f.Verified
+			default:
 				delete(w.findings, f.ID)
 			}
 		}
@@ -91,7 +95,7 @@ func owedTests(t *topology.Topology, f *api.Finding) []topology.LinkID {
 func (m *Manager) testIfBack(o *orders, found *analysis.Overview, d *drained, owed []topology.LinkID) bool {
 	i := slices.IndexFunc(owed, func(link topology.LinkID) bool {
 		rate, unwatched := measure(o, found, link)
-		return !unwatched && rate > backShare*o.plan.Load(link)
+		return d.finding.State == api.Open || !unwatched && rate > backShare*o.plan.Load(link)
 	})
 	if i < 0 {
 		d.wait = 0

@@ -72,4 +72,35 @@ func TestADrainedLinkIsTestedOnceWhenItCarriesProbesAgain(t *testing.T) {
 			t.Errorf("once it is back: %+v, and another finding has %+v", tests, others)
 		}
 	}
+
+	// The harm of another comes back before any rate has shown its link's return.
+	back := api.Finding{ID: "back", Kind: api.Loss, State: api.Closed, Ending: api.Drained, Link: &link, LastSeen: seen}
+	w := newDrainWatch()
+	for range 2 {
+		must(t, m.Change(store.Change{Findings: []api.Finding{back}}))
+		m.followDrains(w)
+		back.State, back.Ending, back.LastSeen = api.Open, "", time.Now()
+	}
+	m.testReturned(w, o, &analysis.Overview{})
+	if f, err := m.Finding(t.Context(), "back"); err != nil || len(f.Verified) != 1 {
+		t.Errorf("once reopened: %+v, %v", f, err)
+	}
+}
+
+func TestANewLeaderWaitsForAgentsBeforeATest(t *testing.T) {
+	t.Parallel()
+	first := startManager(t, threeHosts)
+	termtest.Eventually(t, "the agents are present", func() bool {
+		for _, name := range []string{"a", "b", "c"} {
+			first.checkIn(t, api.Heartbeat{Name: name})
+		}
+		return len(first.orders.Load().Hosts) == 3
+	})
+	m := manage(t, first.Node, first.Term)
+	o, err := m.currentOrders(t.Context())
+	must(t, err)
+	time.AfterFunc(100*time.Millisecond, func() { performTasks(t, m, o) })
+	if results, err := m.testCables(o, []topology.LinkID{0}, nil); err != nil || results[0].Outcome != api.Clean {
+		t.Errorf("got %+v, %v", results, err)
+	}
 }

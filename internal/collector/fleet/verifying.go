@@ -127,6 +127,7 @@ func (m *Manager) testCables(o *orders, links []topology.LinkID, findings []api.
 		return nil, httpapi.Refuse(http.StatusConflict, "other tests are running; try again")
 	}
 	defer release()
+	m.awaitAgents(o)
 	fleet, err := m.testers(o, len(links))
 	if err != nil {
 		return nil, err
@@ -149,6 +150,25 @@ func (m *Manager) testCables(o *orders, links []topology.LinkID, findings []api.
 		return nil, replica.ErrNotLeader
 	}
 	return results, nil
+}
+
+// awaitAgents gives a new leader's agents a moment to check in.
+func (m *Manager) awaitAgents(o *orders) {
+	const poll, most = 100 * time.Millisecond, 4 * time.Second
+	for woken := false; clock.Mono() < m.registry.listeningSince()+most; woken = true {
+		unheard := 0
+		m.registry.each(o, func(name string, a *agent) {
+			if a == nil && o.Hosts[name] == present {
+				unheard++
+			}
+		})
+		if unheard > 0 && !woken {
+			m.wake()
+		}
+		if unheard == 0 || !clock.Sleep(m.Ctx, poll) {
+			return
+		}
+	}
 }
 
 // testers returns the fleet as each of so many tests may use it.
