@@ -29,7 +29,7 @@ func measureConfusion(t *testing.T, rate, depth string) {
 				w, causes, guilty := f.watch(), map[api.Link]string{}, test(nothing)
 				var stops []func()
 				for i, leaf := range leaves {
-					agg := fmt.Sprintf("agg%c%d", leaf[len("leaf")], 1+round%f.aggs)
+					agg := fmt.Sprintf("agg%c%d", leaf[len("leaf")], 1+(round+i)%f.aggs)
 					cause := []string{"a queue", "bursts", "a queue", "even loss", "a queue and even loss", "bursts on a slower link"}[(i+round)%6]
 					causes[f.link(leaf, agg)], guilty = cause, either(guilty, lists(f.link(leaf, agg)))
 					if strings.Contains(cause, "queue") {
