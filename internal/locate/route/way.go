@@ -101,7 +101,7 @@ func (f *Fabric) walk(from, to int32, hops []hop) *Way {
 		}
 	}()
 	for _, d := range k.reached {
-		k.forward[d] = f.fits(hops, 0, d)
+		k.forward[d] = f.fits(hops, 0, d, true)
 	}
 	begin := 0
 	for into := 1; into <= left && begin < len(k.reached); into++ {
@@ -149,7 +149,7 @@ func (f *Fabric) stepFrom(d topology.DeviceID, rack int32, into int, hops []hop)
 	}
 	for _, l := range next {
 		to := f.Links[l].To
-		p := f.fits(hops, into, to) * f.Share(l, rack) / sum
+		p := f.fits(hops, into, to, f.InUse(l, rack)) * f.Share(l, rack) / sum
 		if p == 0 || into < len(hops) && hops[into].hasPort && hops[into].port != l && f.Links[hops[into].port].From == d {
 			continue
 		}
@@ -162,13 +162,14 @@ func (f *Fabric) stepFrom(d topology.DeviceID, rack int32, into int, hops []hop)
 }
 
 // fits returns how likely what the trace shows at a place is, if the switch there is d.
-func (f *Fabric) fits(hops []hop, place int, d topology.DeviceID) float64 {
+// A switch that no traffic reaches has never answered either, which does not make it the one that was silent.
+func (f *Fabric) fits(hops []hop, place int, d topology.DeviceID, inUse bool) float64 {
 	const unanswered = 0.05 // by a switch that does answer
 	switch {
 	case place >= len(hops):
 	case hops[place].answered && hops[place].device != d:
 		return 0
-	case hops[place].silent && !f.replies.mute(d):
+	case hops[place].silent && (!inUse || !f.replies.mute(d)):
 		return unanswered
 	}
 	return 1
