@@ -21,7 +21,17 @@ Under steady TCP a queue's own hits came to 95% and 17%. The rule now takes the 
 when the queue is full, so a hit that waited less than a third of that depth is another cause's, and few of those are needed. Single losses that did wait are allowed up to 30%.
 
 ## Figures
-FIGURES
+`go test ./scenarios/bgp -bgp -run Confusion -confusion 3 -parallel 1 -v`, on 4 cores of an AMD EPYC VM. Each round harms one uplink of each of six leaves for 12 s.
+The queues hold 3.2 ms, 400 µs and 100 µs, and there are three rounds with each.
+
+| truth | cases | paged | `congestion` | another warning | no finding |
+|---|---|---|---|---|---|
+| A queue of 3.2 ms under TCP | 6 | **1** | 5 | | |
+| A queue of 400 or 100 µs under TCP | 12 | | 12 | | |
+| 0.03% silent loss | 9 | 9 | | | |
+| The same on a congested port | 9 | 9 | | | |
+| Runs of 20 lost, on a link that also became 1 ms slower | 9 | 3 | **6** | | |
+| A whole train lost about once a second, with no delay | 9 | | | **2** | **7** |
 
 ## What cannot be told
 - A queue must about double the delay that hosts add by themselves. In the lab, whose forwarders add up to 2 ms, a queue of 10 ms is congestion and one of 2 ms pages.

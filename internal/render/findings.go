@@ -70,7 +70,7 @@ func Where(f *api.Finding) string {
 		return "switch " + Inert(f.Device)
 	case f.Host != "" && f.LinkFault() && len(links) > 0:
 		return Where(&api.Finding{Link: f.Link, Suspects: f.Suspects}) + " or inside " + Inert(f.Host)
-	case f.Link != nil:
+	case f.Link != nil && !isCable(f):
 		return Inert(f.Link.String())
 	case f.Host != "":
 		return Inert(f.Host)

@@ -9,9 +9,9 @@ export const isCritical = (f) => f.severity === 'critical';
 export const isFault = (f) => isLinkFault(f) || isCritical(f);
 
 // Whether the suspects are the two directions of one cable.
-export function isCable({ link, host, device, suspects = [] }) {
+export function isCable({ host, device, suspects = [] }) {
   const [a, b] = suspects;
-  return !link && !host && !device && suspects.length === 2 && linkText(a) === `${b.to_device}:${b.to_port} → ${b.from_device}:${b.from_port}`;
+  return !host && !device && suspects.length === 2 && linkText(a) === `${b.to_device}:${b.to_port} → ${b.from_device}:${b.from_port}`;
 }
 
 export const href = (f) => `#/findings/${encodeURIComponent(f.id)}`;
@@ -57,8 +57,8 @@ export function subject(f) {
   const [links, host] = [linksOf(f), f.host && name(h('b', {}, f.host))];
   if (f.device) return [name(h('b', {}, f.device)), ' as a whole'];
   if (host) return isLinkFault(f) && links.length ? [linkLine(links[0]), links.length > 1 && ', …', ' or inside ', host] : host;
-  if (f.link) return linkLine(f.link);
   if (isCable(f)) return linkLine(links[0], '↔');
+  if (f.link) return linkLine(f.link);
   if (links.length === 1) return ['Suspected: ', linkLine(links[0])];
   if (links.length) return [`One of ${links.length}: `, linkLine(links[0]), ', …'];
   const ends = f.unreachable?.[0] ?? (f.tuples?.length && { from: f.tuples[0].src, to: f.tuples[0].dst });

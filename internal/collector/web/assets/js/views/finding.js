@@ -18,7 +18,7 @@ import { cable, silenceTargets } from './link.js';
 function place(f) {
   const suspects = linksOf(f);
   const orHost = f.host && isLinkFault(f) && note('Or inside ', name(f.host), ', where a drop would leave no trace in its counters.');
-  if (f.link || isCable(f)) return [cable(suspects[0], !f.link), orHost];
+  if (f.link || isCable(f)) return [cable(suspects[0], isCable(f)), orHost];
   const list = h('ul', { class: 'suspects' }, suspects.map((l) => h('li', { 'data-key': linkText(l) }, linkAnchor(l))));
   if (f.device) return [h('h1', {}, subject(f)), suspects.length > 0 && h('details', {}, h('summary', {}, plural(suspects.length, 'link')), list)];
   if (f.host || !suspects.length) return [h('h1', {}, subject(f)), suspects.length > 0 && list];
