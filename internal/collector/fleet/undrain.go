@@ -20,14 +20,31 @@ const (
 	firstRetry, lastRetry = 5 * time.Second, 2 * time.Minute
 	// After so many, the last is saved as the result.
 	unsettledTests = 3
+	// A link is often drained only after its finding has closed. That counts for watchFor, once so many looks in a row find it unwatched.
+	watchFor, unwatchedLooks = 7 * 24 * time.Hour, 5
 )
 
-// drained is a closed finding whose link has not been tested since routes moved off it.
-// The store alone says which those are, so a new leader finds the same ones.
+// drained is a closed finding whose link is to be tested when routes that left it come back.
+// The store and the measured rates say which those are, so a new leader finds the same ones.
 type drained struct {
 	finding   api.Finding
 	due, wait time.Duration
 	unsettled int
+	unwatched int // looks in a row
+}
+
+func (d *drained) left() bool {
+	return d.finding.Ending == api.Drained || d.unwatched >= unwatchedLooks
+}
+
+// look notes whether routes have left any of the links.
+func (d *drained) look(o *orders, found *analysis.Overview, links []topology.LinkID) {
+	if d.unwatched++; !slices.ContainsFunc(links, func(link topology.LinkID) bool {
+		_, unwatched := measure(o, found, link)
+		return unwatched && o.plan.Load(link) > 0 && len(o.paused) < len(o.hosts)
+	}) {
+		d.unwatched = 0
+	}
 }
 
 // drainWatch is the drained findings by id, and the revision of each kind up to which the store has been read.
@@ -56,9 +73,12 @@ func (m *Manager) followDrains(w *drainWatch) (current bool) {
 		for _, f := range page {
 			w.revisions[kind] = f.Revision
 			switch d := w.findings[f.ID]; {
-			case f.State == api.Closed && f.Ending == api.Drained:
+			case f.State == api.Closed && (f.Ending == api.Drained || f.Graded() == api.Critical && clock.Wall().Sub(f.LastSeen) < watchFor):
 				w.findings[f.ID] = &drained{finding: f}
-			case f.State == api.Open && d != nil: // its harm came back before the rates showed the link's return
+				if d != nil && d.finding.State == api.Closed {
+					w.findings[f.ID].unwatched = d.unwatched
+				}
+			case f.State == api.Open && d != nil && d.left(): // its harm came back before the rates showed the link's return
 				d.finding.State, d.finding.Verified = f.State, f.Verified
 			default:
 				delete(w.findings, f.ID)
@@ -71,8 +91,10 @@ func (m *Manager) followDrains(w *drainWatch) (current bool) {
 // testReturned runs at most one test, since the other findings may change meanwhile.
 func (m *Manager) testReturned(w *drainWatch, o *orders, found *analysis.Overview) {
 	for id, d := range w.findings {
-		if owed := owedTests(o.topology, &d.finding); len(owed) == 0 {
+		if owed := owedTests(o.topology, &d.finding); len(owed) == 0 || !d.left() && clock.Wall().Sub(d.finding.LastSeen) > watchFor {
 			delete(w.findings, id)
+		} else if !d.left() {
+			d.look(o, found, owed)
 		} else if clock.Mono() >= d.due && m.testIfBack(o, found, d, owed) {
 			return
 		}

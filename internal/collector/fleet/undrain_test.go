@@ -85,6 +85,18 @@ func TestADrainedLinkIsTestedOnceWhenItCarriesProbesAgain(t *testing.T) {
 	if f, err := m.Finding(t.Context(), "back"); err != nil || len(f.Verified) != 1 {
 		t.Errorf("once reopened: %+v, %v", f, err)
 	}
+
+	// The link of the last is drained only after it has closed.
+	found := analysis.Overview{Rates: make([]float64, len(o.topology.Links))}
+	m.followDrains(w)
+	for range unwatchedLooks {
+		m.testReturned(w, o, &found)
+	}
+	found.Rates[0] = o.plan.Load(0)
+	m.testReturned(w, o, &found)
+	if f, err := m.Finding(t.Context(), "mended"); err != nil || len(f.Verified) != 1 {
+		t.Errorf("after a later drain: %+v, %v", f, err)
+	}
 }
 
 func TestANewLeaderWaitsForAgentsBeforeATest(t *testing.T) {
