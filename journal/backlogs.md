@@ -38,3 +38,12 @@ One lab run met a kernel whose routing lock was held for minutes. Agents could n
 One could. It reported its few hits from other faults, nobody else reported any, and its link was blamed. An overload of most of the fleet does the same.
 
 Heartbeats now say how far verdicts are behind, and the background leaves out every host's blind spells, as sender and as receiver. After 10 s the host gets a `blind` finding.
+
+## A locator that falls behind on a noisy fabric
+At 2,000 played hosts and 23,500 hits a second, the locator's goroutine was 94% busy and 12 s behind. It named no floor fault, and read twice the true background.
+Being behind fed itself: warnings still came at once, lapsed before their late reports were read, and were laid over the topology again. Each hit was also traced twice.
+It now reads for up to four times as long as its last step took, and passes over warnings once it is 1.5 s behind.
+
+I expected intake to be the cost. Replayed, 75 s of that run took 16 s of intake, 12 s after the fix, but 89 s of weighing, nearly all for some twenty links whose steady loss is just under the critical rate.
+Not building a wide site's column to test a merge only moved that work to the next step of the search. Remembering each shared way's last answer brought weighing to 74 s.
+At 1,000 hosts it keeps up. The larger run was not repeated.
