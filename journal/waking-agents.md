@@ -32,4 +32,6 @@ Pauses took 13 to 15 s. Three things were then changed together, so their shares
 - Played agents waited a whole interval after a failed heartbeat, where real ones wait 1 s.
 - The leader now wakes the last thousand agents again, since a call can be lost, or an older heartbeat can overtake a confirmation.
 
-They now take 2.3 to 4.0 s, with five collectors and the agents sharing 8 cores. 40,000 woken agents have not been run: that takes more open files than the test machine allows.
+They now take 2.3 to 4.0 s, with five collectors and the agents sharing 8 cores. With those agents in a topology of 40,000 hosts, the fleet pauses in 2.4 s, but one rack takes 8.6 s.
+That one needs a new plan before anybody is woken, and new assignments then compete with the amendments; which costs more was not measured.
+40,000 woken agents have not been run: that takes more open files than the test machine allows.
