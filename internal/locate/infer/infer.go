@@ -49,6 +49,9 @@ type Hit struct {
 	Pending       bool // its probes may yet come late
 }
 
+// floor is the baseline as the sample shows it.
+func (h *Hit) floor() float64 { return float64(h.Baseline * min(h.Weight/h.Trains, 1)) }
+
 // Exposure says how many trains crossed a site.
 type Exposure interface {
 	// Presumed returns the trains/s around t, if hosts that have yet to say went on as they were.
@@ -111,7 +114,7 @@ type Params struct {
 // Defaults returns the parameters for loss.
 func Defaults() Params {
 	return Params{
-		Threshold: 25, Confirmed: 8, Margin: 9, Tolerance: 0.12, Misfit: 14,
+		Threshold: 25, Confirmed: 8, Margin: 8, Tolerance: 0.12, Misfit: 14,
 		Penalty: 12, Wider: 3, Continued: 9, Relapse: 11,
 		Instant: 55 * time.Millisecond, InstantScore: 6, Excess: 2, Slack: 2, Converging: 1500 * time.Millisecond, Stray: 0.003, StrayMemory: 0.05,
 	}

@@ -39,7 +39,7 @@ func newSearch(e Evidence, p Params) *search {
 	}
 	s.index = e.Fabric.NewIndex(len(e.Hits), func(i int) route.Route {
 		h := &e.Hits[i]
-		if s.intensity[i] = float64(h.Baseline); s.mayStray(h) {
+		if s.intensity[i] = h.floor(); s.mayStray(h) {
 			return h.Untraced()
 		}
 		return h.Route
@@ -58,7 +58,7 @@ func (s *search) add(f *fault) {
 
 func (s *search) remove(f *fault) {
 	f.each(func(e *entry) {
-		s.intensity[e.hit] = max(s.intensity[e.hit]-f.harm(e), float64(s.Hits[e.hit].Baseline))
+		s.intensity[e.hit] = max(s.intensity[e.hit]-f.harm(e), s.Hits[e.hit].floor())
 		s.likelihood -= float64(e.w) * math.Log1p(f.harm(e)/s.intensity[e.hit])
 	})
 	s.likelihood += f.cost
@@ -237,7 +237,7 @@ func (s *search) needed(f *fault) bool {
 		gain := -scale*sum(f.rate)*f.exposure - penalty
 		f.each(func(e *entry) {
 			if h := &s.Hits[e.hit]; !doubted || !h.Remembered {
-				gain += float64(e.w) * math.Log1p(scale*f.harm(e)/(s.Slack*s.intensity[e.hit]-(s.Slack-1)*float64(h.Baseline)))
+				gain += float64(e.w) * math.Log1p(scale*f.harm(e)/(s.Slack*s.intensity[e.hit]-(s.Slack-1)*h.floor()))
 			}
 		})
 		if gain > 0 {
@@ -309,7 +309,7 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 		h, both := &s.Hits[hit], chances[hit]
 		rest := s.intensity[hit]
 		if added {
-			rest = max(rest-both[1], float64(h.Baseline))
+			rest = max(rest-both[1], h.floor())
 		}
 		apart := math.Abs(math.Log((both[0] + rest) / (both[1] + rest)))
 		errors += float64(h.Weight) * min(apart, tolerance)
@@ -400,5 +400,5 @@ func (s *search) own(f *fault) (hits []int32) {
 func (s *search) unexplained(hit int32) bool {
 	const faint = 0.02 // as from a stray trace
 	h := &s.Hits[hit]
-	return s.intensity[hit] < 2*float64(h.Baseline) || h.Traced() && s.intensity[hit] < float64(h.Baseline)+faint*float64(s.Stray)
+	return s.intensity[hit] < 2*h.floor() || h.Traced() && s.intensity[hit] < h.floor()+faint*float64(s.Stray)
 }

@@ -69,7 +69,7 @@ func (p *Pool) crossings(load *exposure.Load) (sum float64) {
 }
 
 // Measure sets the baseline's level from the hits since began that no finding has taken.
-// Faint hits on more than a share of most of the trains are a fault, however widely they are spread.
+// More than most harmed probes to a train are a fault, however widely they are spread and however late it is found.
 func (p *Pool) Measure(began, now api.Instant, most float64) {
 	clear(p.lengths)
 	for p.learnt = max(p.learnt, secondOf(max(began, now.Add(-Horizon)))); timeOf(p.learnt+1).Until < now.Add(-settled); {
@@ -85,14 +85,14 @@ func (p *Pool) Measure(began, now api.Instant, most float64) {
 	if trains < 1 {
 		return
 	}
-	var hits [infer.Classes]float64
+	var hits, harmed [infer.Classes]float64
 	for _, h := range p.During(v) {
 		if ordinary(h) && !h.Pending() {
-			hits[h.class] += float64(h.Count())
+			hits[h.class], harmed[h.class] = hits[h.class]+float64(h.Count()), harmed[h.class]+float64(h.Harmed)
 		}
 	}
 	for c, n := range hits {
-		p.level[c] = min(n, most*trains) / crossings
+		p.level[c] = n * min(1, most*trains/max(harmed[c], 1)) / crossings
 	}
 	p.perTrain = hits[infer.Few] / trains
 }
