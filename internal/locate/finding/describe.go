@@ -116,9 +116,28 @@ func (t *Tracker) describePlace(out *api.Finding, f *finding) {
 	case oneSwitch:
 		out.Device = t.Fabric.Devices[f.sites[0].Device].Name
 	}
-	for _, l := range f.links {
+	links := f.links
+	if cable, _, ok := t.soleCable(f); ok {
+		links = t.Fabric.Members(cable)
+	}
+	for _, l := range links {
 		out.Suspects = append(out.Suspects, t.Fabric.API(l))
 	}
+}
+
+// soleCable reports whether a finding that was routed around lists only a cable and a switch at its end,
+// or parts of those. All of that switch's traffic then took the cable, which is the likelier to have gone down.
+func (t *Tracker) soleCable(f *finding) (cable route.Site, end topology.DeviceID, ok bool) {
+	i := slices.IndexFunc(f.sites, func(s route.Site) bool { return s.Kind == route.Cable })
+	k := slices.IndexFunc(f.sites, func(s route.Site) bool { return s.Kind == route.Switch })
+	if f.form != shortlist || f.critical || !f.total.hole() || i < 0 || k < 0 {
+		return cable, 0, false
+	}
+	cable, end = f.sites[i], f.sites[k].Device
+	link := &t.Fabric.Links[cable.Link]
+	return cable, end, (link.From == end || link.To == end) && !slices.ContainsFunc(f.sites, func(s route.Site) bool {
+		return s.Kind > route.Cable && s.Device != end || s.Kind <= route.Cable && !t.Fabric.Has(cable, s.Link)
+	})
 }
 
 // ending says whether probes went on crossing a finding's link after its harm stopped.
@@ -250,6 +269,9 @@ func (t *Tracker) why(out *api.Finding, f *finding) string {
 	}
 	add(f.form == oneCable, "The cable lost everything in both directions.")
 	add(f.total.hole() && !f.critical, "It looks like a cable that went down, and that routing has moved off.")
+	if _, end, ok := t.soleCable(f); ok {
+		add(true, "%s carries no other traffic, so it may have gone down as a whole.", t.Fabric.Devices[end].Name)
+	}
 	if len(out.Rivals) > 0 {
 		next := out.Rivals[0]
 		add(next.Explains >= out.Hits, "They also crossed %s, but its other traffic came to no harm.", next.Link)

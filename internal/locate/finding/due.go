@@ -67,7 +67,7 @@ func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 	switch {
 	case f.form == atHost:
 		return false
-	case f.named() || f.form == shortlist && t.twins(&f.place):
+	case t.pinned(&f.place):
 		return true
 	case f.n == 0 && f.kind != api.Corruption && !f.total.hole():
 		moments, last := 0, api.Instant(0)

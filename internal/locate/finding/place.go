@@ -106,6 +106,9 @@ func (t *Tracker) placeOf(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) pla
 		p.links = slices.Compact(p.links)
 		p.form, p.why = shortlist, "They are spread over this group of links. Either all of it is at fault, or traces do not show which link a probe takes."
 	}
+	if p.form == shortlist && len(p.links) == 1 { // the rivals have no links of their own, so all of the way is suspect
+		p.links = slices.Compact(slices.Sorted(slices.Values(append(p.links, t.along(hits)...))))
+	}
 	p.links = p.links[:min(len(p.links), maxSuspects)]
 	return p
 }
@@ -141,6 +144,9 @@ func (t *Tracker) shared(hits []*pool.Hit) (links []topology.LinkID) {
 	return links
 }
 
+// along returns the links of one typical hit's way.
+func (t *Tracker) along(hits []*pool.Hit) []topology.LinkID { return t.shared(hits[len(hits)/2:][:1]) }
+
 // split returns a verdict for each link of a site, if each is known to be at fault: those of a switch's side
 // if so many trains were harmed that none can be spared, and those of a cable that is up, and loses only some trains.
 func (t *Tracker) split(v infer.Verdict) []infer.Verdict {
@@ -166,6 +172,9 @@ func (t *Tracker) split(v infer.Verdict) []infer.Verdict {
 func (t *Tracker) twins(p *place) bool {
 	return len(p.links) > 0 && p.within(&place{links: t.Fabric.Twins(p.links[0])})
 }
+
+// pinned reports whether a place is as narrow as any evidence could make it.
+func (t *Tracker) pinned(p *place) bool { return p.named() || p.form == shortlist && t.twins(p) }
 
 // placeIn finds a published finding's place in the topology, which may have changed since.
 func (t *Tracker) placeIn(f *api.Finding) (p place) {

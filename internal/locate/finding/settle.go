@@ -172,12 +172,36 @@ func (t *Tracker) take(f *finding, hits []*pool.Hit, upheld map[*finding]bool) {
 		}
 	}
 	for _, g := range losers {
-		if !upheld[g] && float64(lost[g]) >= nearlyAll*float64(g.recount().trains) {
-			hits = slices.Concat(hits, filter(g.hits, (*pool.Hit).Mapped))
+		if !upheld[g] && float64(lost[g]) >= nearlyAll*float64(g.recount().trains) && !t.standsApart(g, f) {
+			hits, f.moved = slices.Concat(hits, filter(g.hits, (*pool.Hit).Mapped)), true
 		}
 	}
 	for _, h := range hits {
 		t.give(h, f)
+	}
+	t.release(f)
+}
+
+// standsApart reports whether traces show that several of g's hits crossed the link that it names, and not f's place.
+func (t *Tracker) standsApart(g, f *finding) bool {
+	const several = 8
+	return t.pinned(&g.place) && !g.overlaps(&f.place) && several <= count(spread(g.hits, 256), func(h *pool.Hit) bool {
+		return h.Mapped() && !h.Whole() && t.crosses(&g.place, h.Taken()) >= route.Certain && t.crosses(&f.place, h.Taken()) == 0
+	})
+}
+
+// release lets go of the losses that came with a finding's former place, and that no route takes over its present one.
+// Whole trains stay, since routes move around a black hole.
+func (t *Tracker) release(f *finding) {
+	if !f.moved || f.kind != api.Loss || len(f.links) == 0 || len(f.links) == maxSuspects {
+		return
+	}
+	f.moved = false
+	for _, h := range f.recountHits() {
+		if h.Mapped() && !h.Whole() && t.crosses(&f.place, h.Route.Untraced()) == 0 {
+			t.Changed(h)
+			h.Owner = 0
+		}
 	}
 }
 
@@ -208,6 +232,8 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 	case f == nil || f.form == atHost && p.form != atHost:
 	case f.named() && !p.named() && f.overlaps(&p) && 2*shared > len(hits):
 		return f // a name is not given up for a tie
+	case t.pinned(&f.place) && !p.named() && f.within(&p) && 2*shared > len(hits) && !f.recount().hole():
+		return f // nor is the shortest list that there can be
 	case settled[f]:
 	case 5*shared >= 4*f.recount().trains && (!f.named() || f.overlaps(&p)):
 		f.move(p)
@@ -257,7 +283,7 @@ func (t *Tracker) formerOwner(hits []*pool.Hit) (owner *finding, trains int) {
 
 func (f *finding) move(p place) {
 	if f.form != p.form || !slices.Equal(f.links, p.links) {
-		f.Changed, f.Urgent = true, f.Urgent || p.form != f.form
+		f.moved, f.Changed, f.Urgent = true, true, f.Urgent || p.form != f.form
 	}
 	f.place = p
 }

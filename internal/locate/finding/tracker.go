@@ -64,6 +64,7 @@ type finding struct {
 	past     tally       // of the hits that have left the pool, or that a former leader counted
 	total    tally       // valid unless stale
 	stale    bool
+	moved    bool // it may have hits that only an earlier place accounted for
 	recalled int         // trains
 	firstEnd api.Instant // of its first spell of harm, once there has been a second
 
