@@ -69,6 +69,7 @@ func (t *Tracker) attribute(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Ver
 		for k, c := range claims[i] {
 			claims[i][k].chance *= claimants[c.verdict].wasOn(h.At, c.during, standing)
 		}
+		h.Contested = len(closest(claims[i], surely)) > 1
 		if v := draw(closest(claims[i], alike), h); verdicts[v].Proven {
 			own[v] = append(own[v], h)
 		}

@@ -187,6 +187,9 @@ func (t *Tracker) reaches(hits []*pool.Hit) (reaches []api.Reach) {
 	}
 	f := t.Fabric
 	hits = filter(hits, func(h *pool.Hit) bool { return h.Whole() && h.Mapped() })
+	if sure := uncontested(hits); 2*len(sure) > len(hits) {
+		hits = sure
+	}
 	var hit [2]map[int32]map[route.EndID]bool // as sender and as receiver, by rack
 	for side := range hit {
 		hit[side] = map[int32]map[route.EndID]bool{}

@@ -29,6 +29,9 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 	}
 	for _, f := range t.all {
 		state := t.stateOf(f, p)
+		if state == api.Open && !f.Changed && t.canClearMore(f) {
+			f.Changed = true
+		}
 		forced := flush && f.kind == api.Corruption && f.Changed && (state != "" || f.total.trains > 0)
 		if forced && state == "" {
 			state = api.Open

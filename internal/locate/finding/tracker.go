@@ -64,14 +64,15 @@ type finding struct {
 	past     tally       // of the hits that have left the pool, or that a former leader counted
 	total    tally       // valid unless stale
 	stale    bool
-	moved    bool // it may have hits that only an earlier place accounted for
+	moved    bool        // it may have hits that only an earlier place accounted for
 	recalled int         // trains
 	firstEnd api.Instant // of its first spell of harm, once there has been a second
 
 	estimate
 	grade
-	shown   *api.Finding // as last published
-	through uint64       // the last report that a former leader took into account
+	shown     *api.Finding      // as last published
+	uncleared []topology.LinkID // that all of its five-tuples cross, and no clean one
+	through   uint64            // the last report that a former leader took into account
 }
 
 func (t *Tracker) open(kind api.Kind, p place, now api.Instant) *finding {

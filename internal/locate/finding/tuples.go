@@ -12,7 +12,7 @@ import (
 // MaxTuples is how many harmed five-tuples a finding lists, and how many clean ones.
 const MaxTuples = 16
 
-// cleanTuples holds, by link, the latest surveys that are known to have crossed it.
+// cleanTuples holds, by link, the latest surveys that are known to have crossed it, each by another way.
 type cleanTuples map[topology.LinkID][]*surveyed
 
 type surveyed struct {
@@ -28,12 +28,19 @@ func (t *Tracker) Surveyed(s *api.Survey, r route.Route) {
 	}
 	entry := &surveyed{*s, r}
 	t.Fabric.Each(r, func(l topology.LinkID, p float32) {
-		if list := t.clean[l]; p >= route.Certain && len(list) < kept {
-			t.clean[l] = append(list, entry)
-		} else if p >= route.Certain {
-			copy(list, list[1:])
-			list[kept-1] = entry
+		if p < route.Certain {
+			return
 		}
+		list := t.clean[l]
+		// The one to go took the same way, or else shows the least of its own.
+		old := slices.IndexFunc(list, func(s *surveyed) bool { return slices.Equal(s.route.Way.Links, r.Way.Links) })
+		if old < 0 && len(list) == kept {
+			old = slices.Index(list, slices.MaxFunc(list, func(a, b *surveyed) int { return len(a.route.Way.Links) - len(b.route.Way.Links) }))
+		}
+		if old >= 0 {
+			list = slices.Delete(list, old, old+1)
+		}
+		t.clean[l] = append(list, entry)
 	})
 }
 
@@ -69,13 +76,39 @@ func (t *Tracker) describeTuples(out *api.Finding, f *finding) {
 			choose(h)
 		}
 	}
+	f.uncleared = nil
 	if f.form == oneLink || f.form == shortlist && t.twins(&f.place) {
+		shown := t.shownClean(f)
 		for _, l := range shared {
-			if !f.has(l) && len(out.CleanTuples) < MaxTuples {
-				t.clear(out, l, f)
+			if !f.has(l) && len(out.CleanTuples) < MaxTuples && !t.clear(out, l, f, slices.Concat(shown, t.clean[l])) {
+				f.uncleared = append(f.uncleared, l)
 			}
 		}
 	}
+}
+
+// shownClean returns the clean five-tuples that a finding was last published with, perhaps by a former leader.
+func (t *Tracker) shownClean(f *finding) (clean []*surveyed) {
+	if f.shown == nil {
+		return nil
+	}
+	for _, shown := range f.shown.Paths {
+		s := api.Survey{Tuple: shown.Tuple, Path: api.Path{Hops: shown.Hops}}
+		if !shown.Clean {
+			continue
+		}
+		if trace, ok := t.Fabric.Trace(s.Tuple, &s.Path); ok {
+			clean = append(clean, &surveyed{s, trace.Route})
+		}
+	}
+	return clean
+}
+
+// canClearMore reports whether a survey has come in that clears a link which a finding's five-tuples did not.
+func (t *Tracker) canClearMore(f *finding) bool {
+	return slices.ContainsFunc(f.uncleared, func(l topology.LinkID) bool {
+		return slices.ContainsFunc(t.clean[l], func(s *surveyed) bool { return t.crosses(&f.place, s.route) == 0 })
+	})
 }
 
 // surest returns the hits that come closest to having certainly crossed a finding's place, those that have been reported first.
@@ -83,6 +116,9 @@ func (t *Tracker) surest(f *finding) []*pool.Hit {
 	const enough = 2048
 	hits := spread(filter(f.hits, func(h *pool.Hit) bool { return h.Path != nil || h.Before != nil }), enough)
 	hits = slices.Concat(hits, spread(filter(f.hits, func(h *pool.Hit) bool { return h.Path == nil && h.Before == nil && !h.Mixed }), enough))
+	if sure := uncontested(hits); len(sure) >= MaxTuples {
+		hits = sure
+	}
 	if len(f.links) > 0 {
 		chances, best := map[*pool.Hit]float32{}, float32(0)
 		for _, h := range hits {
@@ -96,20 +132,22 @@ func (t *Tracker) surest(f *finding) []*pool.Hit {
 	return slices.Concat(filter(hits, func(h *pool.Hit) bool { return !h.Pending() }), filter(hits, (*pool.Hit).Pending))
 }
 
-// clear adds a clean five-tuple that crosses rival and avoids the finding's links, unless it has one.
-func (t *Tracker) clear(out *api.Finding, rival topology.LinkID, f *finding) {
-	var latest *surveyed
-	for _, s := range t.clean[rival] {
-		if slices.Contains(out.CleanTuples, s.Tuple) {
-			return
+func uncontested(hits []*pool.Hit) []*pool.Hit {
+	return filter(hits, func(h *pool.Hit) bool { return !h.Contested })
+}
+
+// clear adds the last of the clean five-tuples that crosses rival and avoids the finding's links, and reports whether there is one.
+func (t *Tracker) clear(out *api.Finding, rival topology.LinkID, f *finding, clean []*surveyed) bool {
+	for _, s := range slices.Backward(clean) {
+		if t.Fabric.Crosses(route.LinkSite(rival), s.route) < route.Certain || t.crosses(&f.place, s.route) > 0 || slices.Contains(out.Tuples, s.Tuple) {
+			continue
 		}
-		if t.crosses(&f.place, s.route) == 0 && !slices.Contains(out.Tuples, s.Tuple) {
-			latest = s
+		if !slices.Contains(out.CleanTuples, s.Tuple) {
+			out.CleanTuples, out.Paths = append(out.CleanTuples, s.Tuple), append(out.Paths, t.describePath(s.Tuple, &s.Path, s.route, true))
 		}
+		return true
 	}
-	if latest != nil {
-		out.CleanTuples, out.Paths = append(out.CleanTuples, latest.Tuple), append(out.Paths, t.describePath(latest.Tuple, &latest.Path, latest.route, true))
-	}
+	return false
 }
 
 func (t *Tracker) describePath(tuple api.Tuple, p *api.Path, r route.Route, clean bool) api.Route {

@@ -34,6 +34,8 @@ type Hit struct {
 	Counted bool
 	// Owner is the number of the finding that counts it, or 0.
 	Owner int
+	// Contested says that another fault than its owner's could well have caused it.
+	Contested bool
 
 	class   infer.Class
 	trusted bool    // the trace that followed it shows its path
