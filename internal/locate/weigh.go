@@ -22,6 +22,8 @@ const (
 	// Every longEvery, the faint hits of the whole horizon are added up, unless they are more than longMost.
 	longEvery = 3 * time.Second
 	longMost  = 100_000
+	// What the background gives by chance is nearly always a trickle. A real one goes on, so it can be asked for more.
+	trickleScore = 4
 )
 
 // weighing is a pool, with when it is next weighed.
@@ -83,6 +85,17 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 		Hits: w.Sample(hits, l.traces.unstable, l.findings.MostBaseline(), l.now),
 	}
 	verdicts, work := infer.Explain(evidence, w.params)
+	for i := range verdicts {
+		if v := &verdicts[i]; w.Kind == api.Loss && !known[v.Site].Named && v.Score < w.params.Threshold+trickleScore && l.trickles(v) {
+			v.Proven = false
+		}
+	}
 	l.findings.Settle(w.Pool, hits, verdicts, l.now)
 	w.next = l.now.Add(min(max(leastRest, time.Duration(work+workPerHit*len(hits))*restPerWork), mostRest))
+}
+
+// trickles reports whether a fault takes a probe here and there, at under the critical rate over 2 s or more.
+func (l *Locator) trickles(v *infer.Verdict) bool {
+	share := min((v.Hull().Length()+interval.Grain).Seconds()/2, 1)
+	return v.Rate[infer.Few] > v.Total()/2 && share*v.Total() < l.options.Critical*l.meter.TrainLength(-1)
 }

@@ -53,6 +53,7 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 	if plain := filter(hits, func(h *pool.Hit) bool { return !h.Retest }); len(plain) > 0 {
 		hits = plain
 	}
+	hits = withoutBursts(hits)
 	var trains, sent, harmed, baseline, length float64
 	for _, h := range hits {
 		trains, sent, harmed = trains+float64(h.Count()), sent+float64(h.Sent), harmed+float64(h.Harmed)
@@ -73,6 +74,21 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 	e.low, e.high = e.perProbe*math.Exp(-2*spread), min(e.perProbe*math.Exp(2*spread), 1)
 	e.sustained = e.perProbe * min(seconds/floorTime.Seconds(), 1)
 	return e
+}
+
+// withoutBursts leaves out the runs of loss of a moment or two, among mostly faint hits. Their probes would swamp the rate.
+func withoutBursts(hits []*pool.Hit) []*pool.Hit {
+	faint := filter(hits, func(h *pool.Hit) bool { return h.Class() == infer.Few })
+	moments, last := 0, api.Instant(0)
+	for _, h := range hits {
+		if h.Class() != infer.Few && h.At.Sub(last) > 2*interval.Grain {
+			moments, last = moments+1, h.At
+		}
+	}
+	if hits[0].Kind == api.Loss && moments < leastMoments && 2*len(faint) > len(hits) && hits[len(hits)-1].At.Sub(hits[0].At) > floorTime {
+		return faint
+	}
+	return hits
 }
 
 // A grade is what a finding asks of the on-call engineer. A finding that has been critical stays so.
