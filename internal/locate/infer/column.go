@@ -90,10 +90,12 @@ func (s *search) stray(h *Hit) float32 {
 	return s.Stray
 }
 
+// odd is the weight of a trace that died in the wrong place for a site.
+const odd = 0.3
+
 // dying returns how well the place where a lost train's trace died fits a site.
 // A trace dies at a black hole, and neither switches before it nor gets well past it.
 func (s *search) dying(site route.Site, h *Hit) float32 {
-	const odd = 0.3
 	at := site.Device
 	switch {
 	case h.Reached+h.Dark == 0 || site.Kind == route.Everywhere:

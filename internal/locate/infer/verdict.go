@@ -10,8 +10,12 @@ import (
 	"dropsight/internal/locate/route"
 )
 
-// batchesApart is the longest between two of an agent's reports of unanswered visits.
-const batchesApart = 20 * time.Second
+const (
+	// batchesApart is the longest between two of an agent's reports of unanswered visits.
+	batchesApart = 20 * time.Second
+	// traceLag is the longest from a hit to its trace.
+	traceLag = 700 * time.Millisecond
+)
 
 // verdict puts a fault of the best set to its tests.
 func (s *search) verdict(f *fault) Verdict {
@@ -69,6 +73,8 @@ func (s *search) otherwise(f *fault) []float64 {
 	for i, e := range f.entries {
 		most[i] = float64(s.Hits[e.hit].Baseline)
 	}
+	// When routes move, the hits of the last moment are traced along the new paths, and look like a brief fault there.
+	brief := !slices.ContainsFunc(f.on, func(r run) bool { return s.times(f, r).Length() > traceLag })
 	for _, g := range s.faults {
 		if s.main(g) == f || !s.hull(g).Widen(batchesApart).Meets(s.hull(f)) {
 			continue
@@ -102,7 +108,11 @@ func (s *search) otherwise(f *fault) []float64 {
 			for r < len(g.on)-1 && s.times(g, g.on[r]).Until.Add(reach) < at {
 				r++
 			}
-			if p := float64(theirs[0].p); s.times(g, g.on[r]).Widen(reach).Holds(at) {
+			p := float64(theirs[0].p)
+			if brief && theirs[0].stray && (g.hits > f.hits || g.named) {
+				p, reach = 1, max(reach, traceLag)
+			}
+			if s.times(g, g.on[r]).Widen(reach).Holds(at) {
 				// Two faults in series leave a class of harm that neither has alone.
 				most[i] += p*rate[e.class] + min(first[i], p)*min(sum(g.raw), 1)
 				first[i] = max(first[i], p*min(sum(g.raw), 1))
@@ -244,6 +254,11 @@ func (s *search) misfit(f *fault, own []int32) bool {
 	})
 	// A bad forwarding entry takes all of its traffic.
 	if stray > strays*f.hits || f.site.Scope.By != route.All && f.raw[Whole] < 1/s.Slack {
+		return true
+	}
+	// While routes converge, any switch may pass for a black hole. And a count that is far off cannot single out a site.
+	hole := f.site.Scope.By != route.All || s.selective(f)
+	if hole && s.hull(f).Length() < 2*s.Converging || f.site.Kind > route.Cable && sum(f.raw) > s.Slack {
 		return true
 	}
 	own = slices.DeleteFunc(slices.Clone(own), func(i int32) bool { return s.Hits[i].Retest })
