@@ -9,7 +9,7 @@ Nearly all had one shape. Two sites explained the same hits, and the wrong one w
 With 400 hits, a load that is 20% off is worth a margin of 80, where 9 convicts.
 
 Each failing run had recorded the locator's inputs, so a change could be tried on all of them in 15 s. Those runs were chosen for failing, so
-the figures that count are from [fresh ones](../docs/measurements.md#random-scenarios).
+the figures that count are from [fresh ones](measurements-0.1.md#random-scenarios).
 
 ## Hosts that had stopped
 

@@ -1,0 +1,82 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what went wrong. Figures are as of that decision.
+[docs/](../docs/measurements.md) has the current ones.
+
+## Probing
+
+| file | decision |
+|---|---|
+| [planner](planner.md) | How rates are set |
+| [train-and-tick](train-and-tick.md) | The length of a train, and the time between sends |
+| [send-and-receive](send-and-receive.md) | Sockets, the packet ring, and the agent's cost |
+| [probe-header](probe-header.md) | A header that survives the flips it reports |
+| [tracing](tracing.md) | What to trace, and when |
+| [follow-ups](follow-ups.md) | More probes on a suspect path, without feeding an overload |
+| [vouching](vouching.md) | Who vouches for a loss, and when |
+| [host-drops](host-drops.md) | Telling a host's drops from its cable's |
+| [tallies](tallies.md) | What an agent claims to have sent and heard |
+| [queue-delay](queue-delay.md) | The sign of a full queue |
+| [warnings](warnings.md) | Waiting for late probes, and not waiting to look |
+| [spool](spool.md) | A spool that stays small and forgets no count |
+| [timeline-offset](timeline-offset.md) | Placing an agent on the fleet timeline |
+| [client-failover](client-failover.md) | Leaving a lost leader, but not a slow one |
+
+## Locating
+
+| file | decision |
+|---|---|
+| [ecmp-weights](ecmp-weights.md) | Following a change of ECMP weights |
+| [congestion](congestion.md) | Telling congestion from a silent fault |
+| [mlag-peer-links](mlag-peer-links.md) | Traffic that arrives over an MLAG peer link |
+| [backlogs](backlogs.md) | Evidence that comes late, or not at all |
+| [testing-a-link](testing-a-link.md) | Testing a link from the fleet |
+
+## Collectors
+
+| file | decision |
+|---|---|
+| [raft-and-store](raft-and-store.md) | The Raft library and the store |
+| [rejoin](rejoin.md) | Rejoining with a disk that may be old |
+| [rolling-upgrade](rolling-upgrade.md) | Changing the store's format one node at a time |
+| [retention](retention.md) | What ages data, and what goes first |
+| [batching](batching.md), [storm-latency](storm-latency.md) | Saving 50,000 reports a second, and the slowest acknowledgements |
+| [sharing-the-agents](sharing-the-agents.md) | Sharing the agents among the nodes |
+| [waking-agents](waking-agents.md) | Reaching every agent within 5 s |
+| [agent-identity](agent-identity.md) | Binding an agent to its host |
+| [remembering-runs](remembering-runs.md) | Knowing that a host has run before |
+| [fleet-timeline](fleet-timeline.md) | One timeline across leaders |
+| [queries](queries.md) | Queries on a year of data |
+
+## Alerts, the page and imports
+
+| file | decision |
+|---|---|
+| [one-alert-across-failovers](one-alert-across-failovers.md) | One alert for each finding |
+| [grouping-host-alerts](grouping-host-alerts.md) | One alert for a rolling restart |
+| [browser-authentication](browser-authentication.md) | How a browser gets to the page |
+| [live-page](live-page.md), [fabric-picture](fabric-picture.md) | Keeping the page live; drawing the fabric |
+| [import-roles](import-roles.md) | Telling hosts from switches in other tools' files |
+
+## The lab
+
+| file | decision |
+|---|---|
+| [lab-fast-fabric](lab-fast-fabric.md), [lab-linux-fabric](lab-linux-fabric.md) | The two fabrics |
+| [lab-scale](lab-scale.md) | Fitting 1,000 agents on one machine |
+| [lab-overload](lab-overload.md), [lab-power-loss](lab-power-loss.md) | Real overloads, power loss and lost acknowledgements |
+| [lab-scoring](lab-scoring.md) | The scorer's rules |
+| [history-checker](history-checker.md) | Checking the collectors' promises from outside |
+
+## Version 0.1.0
+
+Its locator has been replaced. These record the cases that any locator must get right, and why rules for each case did not last.
+
+| file | subject |
+|---|---|
+| [measurements-0.1](measurements-0.1.md), [baseline](baseline.md) | Its figures and goals; the first commit that did the job |
+| [choosing-the-port](choosing-the-port.md), [size-of-a-trial](size-of-a-trial.md) | Comparing explanations, and on which hits |
+| [overlapping-faults](overlapping-faults.md), [sibling-faults](sibling-faults.md) | Several faults at once |
+| [reroutes-and-black-holes](reroutes-and-black-holes.md), [dead-tor](dead-tor.md) | Total loss and route changes |
+| [late-witnesses](late-witnesses.md), [trusting-the-loads](trusting-the-loads.md) | When "no report" does not mean "no harm" |
+| [shapes-of-routes](shapes-of-routes.md) | Keeping up with a lossy fabric |
