@@ -77,10 +77,15 @@ func (e *Engine) answer() {
 	if a := &e.answers; len(a.waiting) > 0 && a.waiting[len(a.waiting)-1].asked > e.host.checked && !e.WantsCheck() && a.checks.AllowN(e.now.Time(), 1) {
 		a.latest = e.now
 	}
+	sent, busy := 0, false
 	e.answers.waiting = slices.DeleteFunc(e.answers.waiting, func(q question) bool {
-		if q.asked > e.host.checked || q.trace != nil && !q.trace.Done {
+		if busy || q.asked > e.host.checked || q.trace != nil && !q.trace.Done {
 			return false
 		}
+		if busy = e.busy(sent, e.plan.Tick/2); busy {
+			return false
+		}
+		sent++
 		w := &q.window
 		answer, trouble := e.sender.Vouch(w, e.now)
 		if trouble.Cause != "" {

@@ -38,6 +38,7 @@ type Engine struct {
 
 	local    []*address
 	host     host
+	asks     []ledger.Ask // that wait for a tick with time for them
 	answers  answers
 	surveys  surveys
 	retests  retests
@@ -157,12 +158,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 // Finish judges what is due and sends. Everything that arrived before settled must have been read.
 func (e *Engine) Finish(settled api.Instant) {
 	out := e.ledger.Step(min(settled, e.host.known()))
-	for _, ask := range out.Asks {
-		e.message(ask.Stream.Dst, ask.Stream.Src, ask.Header(), ask.Ask)
-		if ask.Urgency == wire.Whole && !ask.Stream.Pinned {
-			e.surveys.alarm.raised = true
-		}
-	}
+	e.ask(out.Asks)
 	for _, span := range out.Excuses {
 		e.trouble(span)
 	}

@@ -48,6 +48,8 @@ type node struct {
 	traces  int
 	adjust  func(*api.Assignment)
 	bytes   int // sent
+	// Each message takes perMessage to send. The node has spent that long of its tick.
+	perMessage, spent, mostSpent time.Duration
 }
 
 type delivery struct {
@@ -73,7 +75,7 @@ func newNet(seed uint64, hosts int) *testNet {
 	return n
 }
 
-func (nd *node) Now() api.Instant { return nd.offset.Add(nd.net.now) }
+func (nd *node) Now() api.Instant { return nd.offset.Add(nd.net.now + nd.spent) }
 
 func (nd *node) start() {
 	nd.Engine = New(nd, rotation.Ports{First: api.DefaultPort}, nd.net.random.Uint32(), nd.Now())
@@ -110,6 +112,9 @@ func (nd *node) Send(out wire.Outgoing) error {
 	n := nd.net
 	if nd.refuse != nil {
 		return nd.refuse
+	}
+	if !isProbe(&out) {
+		nd.spent += nd.perMessage
 	}
 	nd.bytes += len(out.Payload) + wire.Overhead(nd.addr)*len(out.Payload)/cmp.Or(out.Segment, len(out.Payload))
 	if out.TTL <= hops {
@@ -172,7 +177,7 @@ func (nd *node) tick() {
 	}
 	nd.Finish(now)
 	r := nd.Evidence()
-	nd.dropped = 0
+	nd.dropped, nd.spent, nd.mostSpent = 0, 0, max(nd.mostSpent, nd.spent)
 	nd.found.Hits = append(nd.found.Hits, r.Hits...)
 	nd.found.Recalls = append(nd.found.Recalls, r.Recalls...)
 	nd.found.Unanswered = append(nd.found.Unanswered, r.Unanswered...)

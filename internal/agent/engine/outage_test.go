@@ -350,3 +350,25 @@ func TestAHostCutOffFromThousandsReportsSoonAndLittle(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestTheEndOfAnOutageDoesNotStallAHost(t *testing.T) {
+	t.Parallel()
+	n, lost := newNet(5, 12), 0
+	n.cut(func(from, to int, out *wire.Outgoing) bool {
+		cut := from == 0 || to == 0
+		if cut && isProbe(out) {
+			lost++
+		}
+		return cut
+	})
+	n.run(8 * time.Second)
+	nd := n.nodes[0]
+	nd.perMessage = 100 * time.Microsecond
+	n.drain()
+	if nd.mostSpent > tick {
+		t.Errorf("one tick took %v", nd.mostSpent)
+	}
+	if _, harmed := n.hits(api.Loss); harmed != lost {
+		t.Errorf("%d of %d reported", harmed, lost)
+	}
+}
