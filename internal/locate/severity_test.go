@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/sim"
 )
 
@@ -175,4 +176,56 @@ func TestUnevenNoiseAndTroubleAtOnce(t *testing.T) {
 			r.Errorf("%v\n%+v", n, got.Notes)
 		}
 	})
+}
+
+func TestAQueueIsEvidenceOfCongestion(t *testing.T) {
+	for queue, want := range map[time.Duration]api.Kind{2 * ms: api.Congestion, 0: api.Loss} {
+		t.Run(string(want), func(t *testing.T) {
+			eachSeed(t, on(t, narrow), func(r rig) {
+				for i := range time.Duration(12) {
+					r.Inject(sim.Fault{Link: r.link(tiers[1]), At: 5*sec + i*300*ms, For: 40 * ms, Rate: 0.2, Queue: queue})
+				}
+				r.run(20 * sec)
+				if r.blamesOnly(r.link(tiers[1])); len(r.Saved) == 0 || r.Saved[0].Kind != want {
+					r.Errorf("want %s:%s", want, r.summary())
+				}
+			})
+		})
+	}
+}
+
+// A receiver that hears nothing has no gap to count, so only the senders can show such a loss while it lasts.
+func TestATotalLossIsReportedWhileItLasts(t *testing.T) {
+	eachTier(t, on(t, narrow), tiers[:2], func(r rig, link string) {
+		fault := r.drop(link, 8*sec, 20*sec, 1)
+		r.run(8*sec + deadline)
+		r.blamesOnly(fault.Link)
+		if f := r.count(1)[0]; len(f.Unreachable) == 0 {
+			r.Errorf("nobody is unreachable:%s", r.summary())
+		}
+		r.run(45 * sec)
+		if f := r.count(1)[0]; f.Harmed > fault.Probes*11/10 {
+			r.Errorf("%d probes were lost, and the finding has %d", fault.Probes, f.Harmed)
+		}
+	})
+}
+
+// Links that nothing can tell apart are listed at once. Any other shortlist waits, in case it soon becomes a name.
+func TestOnlyAFinalShortlistIsPublishedAtOnce(t *testing.T) {
+	twoPods := clos.Spec{Hosts: [][][]int{{{4, 4}, {4, 4}}}}
+	mute := on(t, twoPods)
+	mute.Mute = numbered("agg-0-0-%d", 4)
+	for name, cfg := range map[string]sim.Config{"agg-0-0-1>spine-0-1-0": on(t, twoPods), "tor-0-0-0>agg-0-0-1": mute} {
+		t.Run(name, func(t *testing.T) {
+			cfg.Mute = slices.Concat(cfg.Mute, numbered("agg-0-1-%d", len(cfg.Mute)), numbered("spine-0-%d-0", len(cfg.Mute)), numbered("spine-0-%d-1", len(cfg.Mute)))
+			eachSeed(t, cfg, func(r rig) {
+				fault := r.drop(name, 5*sec, 2*sec, 4*floor)
+				r.run(15 * sec)
+				r.listed(fault, 4)
+				if waited := r.Saved[0].At > fault.First+3500*ms; waited != (len(cfg.Mute) > 0) {
+					r.Errorf("the first loss was at %v:%s", fault.First, r.summary())
+				}
+			})
+		})
+	}
 }
