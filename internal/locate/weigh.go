@@ -80,9 +80,13 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 			h.Earlier = h.Earlier.Untraced()
 		}
 	}
+	// Once a link is drained, its background of the time before would look like a fault on next to no traffic.
+	counted := slices.DeleteFunc(slices.Clone(hits), func(h *pool.Hit) bool {
+		return w.Kind == api.Loss && h.Mapped() && l.meter.Undercounts(h.Taken(), h.At) && w.Noisy(h) && l.findings.Faint(h)
+	})
 	evidence := infer.Evidence{
 		Fabric: l.fabric, Exposure: l.meter, Loss: w.Kind == api.Loss, Known: known,
-		Hits: w.Sample(hits, l.traces.unstable, l.findings.MostBaseline(), l.now),
+		Hits: w.Sample(counted, l.traces.unstable, l.findings.MostBaseline(), l.now),
 	}
 	verdicts, work := infer.Explain(evidence, w.params)
 	for i := range verdicts {

@@ -74,3 +74,14 @@ func TestRunsOfLossSecondsApartAddUp(t *testing.T) {
 		}
 	})
 }
+
+func TestADrainedLinkIsNotBlamedForItsEarlierBackground(t *testing.T) {
+	topo := build(t, threePods)
+	seeds(t, func(t *testing.T, seed uint64) {
+		f := fleet(t, Config{Topology: topo, Seed: seed, Background: 3e-5})
+		f.LinkDown(uplinks(topo)[seed], 20*time.Second, 0, time.Hour, seed%2 == 1)
+		if run(t, f, 60*time.Second); len(f.Saved) > 0 {
+			t.Errorf("got %s", (&scorer{Fleet: f}).describe(&f.Saved[0]))
+		}
+	})
+}

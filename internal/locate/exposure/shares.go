@@ -24,10 +24,11 @@ const (
 
 // shares is each link's part of its ECMP group, from the traces of trains that were drawn at random.
 type shares struct {
-	links   []share
-	waiting []survey
-	weighed api.Instant
-	version int
+	lastFall api.Instant // of any link
+	links    []share
+	waiting  []survey
+	weighed  api.Instant
+	version  int
 }
 
 type share struct {
@@ -36,6 +37,7 @@ type share struct {
 	held      api.Instant
 	crossings []api.Instant // the latest, in order of arrival
 	last      api.Instant
+	fell      api.Instant // when its share of its group last fell
 }
 
 type survey struct {
@@ -174,8 +176,33 @@ func (m *Meter) setWeight(l topology.LinkID, weight float32) {
 	for _, sibling := range f.Trunks(f.Links[l].From) {
 		m.links[sibling].forget(weight < f.Weight(l))
 	}
+	m.noteFalls(l, weight)
 	f.SetWeight(l, weight)
 	m.Rerouted()
+}
+
+// noteFalls marks the links whose share of their group is about to fall: l's if its weight does, or else its siblings'.
+func (m *Meter) noteFalls(l topology.LinkID, weight float32) {
+	const kept = 0.8
+	f := m.fabric
+	group := slices.DeleteFunc(slices.Clone(f.Trunks(f.Links[l].From)), func(sibling topology.LinkID) bool {
+		return f.Devices[f.Links[sibling].To].Tier != f.Devices[f.Links[l].To].Tier
+	})
+	var sum float32
+	for _, member := range group {
+		sum += f.Weight(member)
+	}
+	for _, member := range group {
+		if member == l && weight < kept*f.Weight(l) || member != l && sum < kept*(sum+weight-f.Weight(l)) {
+			m.links[member].fell, m.lastFall = m.weighed, m.weighed
+		}
+	}
+}
+
+// Undercounts reports whether the trains that took a route at t are no longer in the loads.
+// Those go by the present weights, and the share of one of its links has fallen since.
+func (m *Meter) Undercounts(r route.Route, t api.Instant) bool {
+	return t < m.lastFall && slices.ContainsFunc(r.Way.Links, func(c route.Crossing) bool { return c.P > 0.5 && t < m.links[c.Link].fell })
 }
 
 // Rerouted says that the fabric's routes have changed.

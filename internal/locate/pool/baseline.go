@@ -105,6 +105,9 @@ func (p *Pool) Baseline(h *Hit) float64 {
 	return max(p.level[h.class]*float64(h.length), leastBaseline)
 }
 
+// Noisy reports whether the healthy fabric gives hits like h.
+func (p *Pool) Noisy(h *Hit) bool { return !h.Whole() && p.Baseline(h) > leastBaseline }
+
 // learn shares out the hits of one second among the links, by one step of expectation maximisation.
 // A fault that is learnt before it is found still shows, unless it is under about three times a path's baseline.
 func (p *Pool) learn(hits []*Hit, v interval.Interval) {
