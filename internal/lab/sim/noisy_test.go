@@ -85,3 +85,15 @@ func TestADrainedLinkIsNotBlamedForItsEarlierBackground(t *testing.T) {
 		}
 	})
 }
+
+// Every sender follows up its losses on the link, which multiplies the link's traffic.
+func TestFollowUpsDoNotHideAFaultOnABusyLink(t *testing.T) {
+	topo := build(t, clos.Tessaloop())
+	spine, _ := topo.Named("spine-0-0-0")
+	f := fleet(t, Config{Topology: topo, Background: 3e-5, Target: 44_000, FollowUp: 4000})
+	fault := f.Inject(Fault{Link: topo.Trunks(spine)[0], At: 9 * time.Second, For: 2 * time.Second, Rate: 0.0003})
+	run(t, f, 13*time.Second)
+	if r := score(f, []trial{{faults: []*Fault{fault}}}); r.Counts[Named] != 1 || len(r.Notes) > 0 {
+		t.Errorf("got %+v", r.Notes)
+	}
+}

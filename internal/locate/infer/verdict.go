@@ -140,8 +140,10 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 			var instant api.Instant
 			gain, upTo := 0.0, f.entries[r.lo].before
 			// On a busy link in a noisy fabric, an instant costs even a weak fault more than InstantScore. The cap is on the rest.
-			began, grain := upTo, float64(f.entries[r.lo].grain)
-			most := func(trains float64) float64 { return s.InstantScore + min(total, 2*f.least)*min(trains, 2*grain) }
+			began, grain := &f.entries[r.lo], float64(f.entries[r.lo].grain)
+			most := func(trains float64, next *entry) float64 {
+				return s.InstantScore + min(total, 2*f.least)*min(trains, 2*grain+float64(next.extra-began.extra))
+			}
 			for i := r.lo; i <= r.hi; i++ {
 				e := &f.entries[i]
 				h := &s.Hits[e.hit]
@@ -149,12 +151,12 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 					continue
 				}
 				if h.At >= instant {
-					score, gain, instant, began = score+min(gain, most(e.before-began)), 0, h.At.Add(s.Instant), e.before
+					score, gain, instant, began = score+min(gain, most(e.before-began.before, e)), 0, h.At.Add(s.Instant), e
 				}
 				gain += float64(h.Trains) * math.Log1p(scale*rate[e.class]*float64(e.p)/otherwise[i])
 				upTo = e.before
 			}
-			score += min(gain, most(upTo-began+grain)) - total*(upTo-f.entries[r.lo].before+grain)
+			score += min(gain, most(upTo-began.before+grain, &f.entries[r.hi])) - total*(upTo-f.entries[r.lo].before+grain)
 			s.work += r.hi - r.lo
 		}
 		// Its times were chosen to fit, which is worth half an instant for each relapse.
