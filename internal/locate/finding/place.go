@@ -2,7 +2,6 @@ package finding
 
 import (
 	"slices"
-	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/infer"
@@ -146,27 +145,6 @@ func (t *Tracker) shared(hits []*pool.Hit) (links []topology.LinkID) {
 
 // along returns the links of one typical hit's way.
 func (t *Tracker) along(hits []*pool.Hit) []topology.LinkID { return t.shared(hits[len(hits)/2:][:1]) }
-
-// split returns a verdict for each link of a site, if each is known to be at fault: those of a switch's side
-// if so many trains were harmed that none can be spared, and those of a cable that is up, and loses only some trains.
-func (t *Tracker) split(v infer.Verdict) []infer.Verdict {
-	const up, enough = 0.25, 20
-	f := t.Fabric
-	members := slices.DeleteFunc(f.Members(v.Site), func(l topology.LinkID) bool { return f.Weight(l) == 0 })
-	n := float64(len(members))
-	outside := func(s route.Site) bool { return s.Kind != route.Link || !f.Has(v.Site, s.Link) }
-	each := v.Site.Kind == route.Cable && v.Total() < up && v.Hits >= enough && v.Hull().Length() > time.Second && len(v.Rivals) == 0 ||
-		v.Site.Kind > route.Everywhere && v.Total() >= 1-0.5/max(n, 1) && t.Meter.Crossed(v.Site, v.Hull().Widen(-settling)) == 0
-	if !each || n == 0 || !v.Stands || v.Misfit || slices.ContainsFunc(v.Rivals, outside) {
-		return []infer.Verdict{v}
-	}
-	v.Rivals, v.Hits, v.Exposure = nil, v.Hits/n, v.Exposure/n
-	parts := make([]infer.Verdict, len(members))
-	for i, l := range members {
-		parts[i], parts[i].Site = v, route.LinkSite(l)
-	}
-	return parts
-}
 
 // twins reports whether no traffic could tell the links of a shortlist apart.
 func (t *Tracker) twins(p *place) bool {

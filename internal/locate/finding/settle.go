@@ -31,8 +31,15 @@ func (t *Tracker) MostBaseline() float64 { return spreadLoss * t.Critical * t.Me
 // A hit that none explains stays where it is.
 func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, now api.Instant) {
 	var verdicts []infer.Verdict
+	parts := map[route.Site]bool{} // each has been shown to be at fault, although its hits look like its siblings'
 	for _, v := range all {
-		verdicts = append(verdicts, t.split(v)...)
+		links := t.split(v, now)
+		for _, part := range links {
+			parts[part.Site] = true
+		}
+		if verdicts = append(verdicts, links...); links == nil {
+			verdicts = append(verdicts, v)
+		}
 	}
 	slices.SortStableFunc(verdicts, func(a, b infer.Verdict) int { return cmp.Compare(b.Hits, a.Hits) })
 	owns := t.attribute(p, hits, verdicts)
@@ -53,7 +60,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			continue
 		}
 		f := t.listing(p.Kind, v)
-		if f == nil && !v.Continues {
+		if f == nil && !v.Continues && !parts[v.Site] {
 			if f = t.accounting(p.Kind, v, own); f != nil {
 				t.take(f, own, upheld)
 				continue

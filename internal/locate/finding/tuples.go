@@ -127,7 +127,10 @@ func (t *Tracker) surest(f *finding) []*pool.Hit {
 				best = max(best, chances[h])
 			}
 		}
-		hits = filter(hits, func(h *pool.Hit) bool { return chances[h] >= route.Certain*best })
+		hits = filter(hits, func(h *pool.Hit) bool {
+			// One that a faulty sibling may have harmed would send an engineer over the wrong link.
+			return chances[h] >= route.Certain*best && (!h.Contested || f.form != oneLink || chances[h] >= route.Certain)
+		})
 	}
 	return slices.Concat(filter(hits, func(h *pool.Hit) bool { return !h.Pending() }), filter(hits, (*pool.Hit).Pending))
 }
