@@ -72,6 +72,9 @@ func (t *Tracker) placeOf(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) pla
 			}
 		}
 	}
+	if mostlyWhole(hits) {
+		rivals = slices.Concat(rivals, t.inSeries(v.Site, v.Hull()))
+	}
 	for _, rival := range rivals {
 		links := t.linksOf(rival, hits)
 		if v.Site.Kind == route.Cable && (&place{links: links}).within(&p) {

@@ -68,6 +68,9 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		}
 		if !v.Continues {
 			at := t.placeOf(p.Kind, v, own)
+			if own = t.beyondNames(own, &at, upheld); len(own) == 0 {
+				continue
+			}
 			if f = t.findingFor(p.Kind, at, own, settled, now); f.named() && !at.named() && !slices.Contains(f.sites, v.Site) {
 				t.take(f, t.unnamed(own, &at), upheld) // the rate is another site's
 				continue
@@ -100,6 +103,22 @@ func (t *Tracker) unnamed(hits []*pool.Hit, list *place) []*pool.Hit {
 		g := t.byNumber[h.Owner]
 		return g == nil || !g.named() || !g.overlaps(list)
 	})
+}
+
+// beyondNames returns the hits for which a shortlist needs a finding. Named links keep theirs,
+// and if they have most of the hits, they get the new ones too. A black hole's list may widen, as its first trains mislead.
+func (t *Tracker) beyondNames(hits []*pool.Hit, list *place, upheld map[*finding]bool) []*pool.Hit {
+	if list.form != shortlist || mostlyWhole(hits) {
+		return hits
+	}
+	rest := t.unnamed(hits, list)
+	if f, _ := t.formerOwner(rest); 2*len(rest) >= len(hits) || f != nil && !f.named() {
+		return rest
+	}
+	if f, _ := t.formerOwner(hits); f != nil {
+		t.take(f, filter(rest, func(h *pool.Hit) bool { return h.Owner == 0 && t.crosses(&f.place, h.Taken()) > 0 }), upheld)
+	}
+	return nil
 }
 
 // accounting returns a named finding, of the same time, that would have harmed the verdict's trains about as often.

@@ -48,7 +48,7 @@ func (t *Tracker) allOf(v *infer.Verdict) []topology.LinkID {
 	outside := func(s route.Site) bool { return s.Kind != route.Link || !f.Has(v.Site, s.Link) }
 	each := v.Site.Kind == route.Cable && v.Total() < up && v.Hits >= enough && v.Hull().Length() > time.Second && len(v.Rivals) == 0 ||
 		v.Site.Kind > route.Everywhere && v.Total() >= 1-0.5/max(float64(len(links)), 1) && t.Meter.Crossed(v.Site, v.Hull().Widen(-settling)) == 0
-	if !each || len(links) == 0 || slices.ContainsFunc(v.Rivals, outside) {
+	if !each || len(links) == 0 || t.inSeries(v.Site, v.Hull()) != nil || slices.ContainsFunc(v.Rivals, outside) {
 		return nil
 	}
 	return links
@@ -79,7 +79,7 @@ func (t *Tracker) deadSiblings(v *infer.Verdict, now api.Instant) []topology.Lin
 		}
 		outside := func(s route.Site) bool { return s != side && (s.Kind != route.Link || !t.Fabric.Has(side, s.Link)) }
 		if len(dead) > 1 && (v.Site == side || slices.Contains(dead, v.Site.Link)) && !slices.ContainsFunc(v.Rivals, outside) &&
-			v.Rate[infer.Whole]*t.Meter.PresumedTrains(v.Site, during) > most*carried && t.stopped(dead, during, now) {
+			v.Rate[infer.Whole]*t.Meter.PresumedTrains(v.Site, during) > most*carried && t.stopped(dead, during, now) && t.inSeries(side, during) == nil {
 			return dead
 		}
 	}
@@ -93,6 +93,17 @@ func (t *Tracker) namedDead(links []topology.LinkID, v interval.Interval) []topo
 			return f.form == oneLink && f.has(l) && f.total.hole() && f.total.during.Widen(time.Second).Meets(v)
 		}) == nil
 	})
+}
+
+// inSeries returns the lower side of a switch whose upper side is blamed, unless traces show that it worked during v.
+// If it is dead, nothing crosses the upper side either. A rack's switch has many links below it, and traces do not count them.
+func (t *Tracker) inSeries(upper route.Site, v interval.Interval) []route.Site {
+	kind, ok := map[route.Kind]route.Kind{route.Upwards: route.FromBelow, route.FromAbove: route.Downwards}[upper.Kind]
+	lower := route.Site{Kind: kind, Device: upper.Device}
+	if !ok || slices.ContainsFunc(t.Fabric.Members(lower), t.Fabric.HostLink) || t.Meter.Crossed(lower, v.Widen(-settling)) > 0 {
+		return nil
+	}
+	return []route.Site{lower}
 }
 
 // stopped reports whether traces crossed each of the links just before v, so often that their absence since is no chance.
