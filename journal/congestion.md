@@ -20,6 +20,11 @@ The first rule counted, in each 2 s, the hits that failed the test above, and pa
 Under steady TCP a queue's own hits came to 95% and 17%. The rule now takes the queue's depth from the median delay of its queued hits. A tail drop happens only
 when the queue is full, so a hit that waited less than a third of that depth is another cause's, and few of those are needed. Single losses that did wait are allowed up to 30%.
 
+## Heavy loss
+In the lab, 30 to 60% silent loss on a host's link slowed its trains too, and was called congestion. So a site that loses a quarter of its probes, from most of its trains,
+for a second now pages whatever the delay. A limit on the rate alone made three recorded real queues page, since a short burst's rate is estimated high.
+Asking for only half of the runs to be queued, instead of 60%, took the page from two recorded silent faults. Such a finding can still read `congestion` for its first second.
+
 ## Figures
 `go test ./scenarios/bgp -bgp -run Confusion -confusion 3 -parallel 1 -v`, on 4 cores of an AMD EPYC VM. Each round harms one uplink of each of six leaves for 12 s.
 The queues hold 3.2 ms, 400 µs and 100 µs, and there are three rounds with each.

@@ -9,6 +9,13 @@ import (
 	"dropsight/internal/locate/pool"
 )
 
+// outage reports whether a site lost more than a queue does: a quarter of its probes, from most of its trains, for a second.
+// Senders back off long before that, so it pages whatever the delay.
+func (t *Tracker) outage(v *infer.Verdict, e estimate) bool {
+	const loss, trains = 0.25, 0.7
+	return e.during.Length() >= time.Second && e.perProbe >= loss && e.n >= trains*t.Meter.PresumedTrains(v.Site, e.during)
+}
+
 // congested reports whether a full queue accounts for the hits, which are in order of time. A queue takes
 // a run of a train's probes, and holds up the others. If it accounts for most such runs, but in some floorTime
 // there are more hits of other sorts than go with it, the port has a silent fault too, and silent is when that began.

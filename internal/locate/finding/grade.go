@@ -117,6 +117,7 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 		if f.congested = is || f.congested && silent == 0 && len(f.hits) < f.total.trains; silent != 0 && was.congested {
 			f.surge, f.critical = silent, true
 		}
+		f.congested = f.congested && !t.outage(v, e)
 	}
 	if f.recount().hole() {
 		for _, l := range f.links {
