@@ -37,7 +37,9 @@ type Record struct {
 }
 
 // RecordOf returns the record of a finding that a former leader published.
-func RecordOf(f *api.Finding) Record { return Record{id: f.ID, state: f.State, opened: f.Opened} }
+func RecordOf(f *api.Finding) Record {
+	return Record{id: f.ID, state: f.State, opened: f.Opened, born: f.Until}
+}
 
 // State is empty until the finding is first published.
 func (r *Record) State() api.State { return r.state }

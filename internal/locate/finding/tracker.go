@@ -249,7 +249,9 @@ func (t *Tracker) reclaim(h *pool.Hit) bool {
 		}
 		p := unsure
 		if len(f.links) > 0 {
-			p = max(float64(t.crosses(&f.place, h.Route)), unsure*float64(t.crosses(&f.place, h.Route.Untraced())))
+			if p = float64(t.crosses(&f.place, h.Route)); h.Class() != infer.Few || h.Kind != api.Loss { // routes may have moved before its trace
+				p = max(p, unsure*float64(t.crosses(&f.place, h.Route.Untraced())))
+			}
 		}
 		if p *= max(f.perProbe, t.Critical); p > most {
 			best, most = f, p
