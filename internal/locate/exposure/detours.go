@@ -54,6 +54,10 @@ func (d *detours) weight(link topology.LinkID) float64 {
 // ConfirmedRange returns bounds on the trains through a site during v that both hosts have vouched for.
 // They differ where a link has not been seen in use since v began: routes may have just moved off it.
 func (m *Meter) ConfirmedRange(s route.Site, v interval.Interval) (least, most float64) {
+	if m.began == 0 { // no agent counts its traffic, so there is nothing to wait for
+		presumed := m.PresumedTrains(s, v)
+		return presumed, presumed
+	}
 	l := m.ConfirmedDuring(v)
 	all, seen := l.Through(s)*v.Length().Seconds(), l.withSeenLinks().Through(s)*v.Length().Seconds()
 	if !slices.ContainsFunc(m.fabric.Members(s), func(l topology.LinkID) bool { return m.LastCrossed(l) >= v.From }) {

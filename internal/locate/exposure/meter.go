@@ -135,6 +135,7 @@ func (m *Meter) Heartbeat(host topology.DeviceID, hb *api.Heartbeat, now api.Ins
 		e := &m.ends[id]
 		if e.gone, e.beating = hb.Goodbye, true; !e.tallied && hb.Format == 0 {
 			m.takeCounters(e, hb, len(ends), now)
+			m.Alive(id, now)
 		}
 	}
 }

@@ -83,7 +83,7 @@ func (s spans) end() api.Instant {
 func spansOf(reported []api.Span, now api.Instant) (s spans) {
 	for _, r := range reported {
 		whole := interval.Of(r.From, r.Until)
-		if v := whole.Clip(interval.Of(s.end(), now)); v.Length() > 0 && r.Trains >= 0 {
+		if v := whole.Clip(interval.Of(s.end(), now)); v.Length() > 0 && whole.Length() >= v.Length() && r.Trains >= 0 {
 			s = append(s, span{v, float64(r.Trains) / whole.Length().Seconds()})
 		}
 	}

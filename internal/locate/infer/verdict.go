@@ -36,7 +36,7 @@ func (s *search) verdict(f *fault) Verdict {
 	v.On = interval.Union(v.On)
 	otherwise := s.otherwise(f)
 	v.Score = s.score(f, otherwise, true)
-	if sum(f.raw) > 2*s.Slack {
+	if sum(f.raw) > 2*s.Slack && f.site.Kind != route.Link {
 		return v // far more trains were harmed than crossed the site
 	}
 	if v.Stands = v.Score >= s.Threshold || f.known && v.Score >= s.Penalty-s.Continued; !v.Stands {
@@ -124,7 +124,15 @@ func (s *search) otherwise(f *fault) []float64 {
 
 // score returns the log of the odds for a fault, on hits that nothing else accounts for, and with no instant counting for much.
 // That is highest at a lower rate than the fault's own if its hits are dense, so it tries several.
-func (s *search) score(f *fault, otherwise []float64, pending bool) (best float64) {
+func (s *search) score(f *fault, otherwise []float64, pending bool) float64 {
+	best := s.scoreOn(f, f.on, otherwise, pending)
+	if len(f.on) > 1 && best < s.Threshold { // brief bursts may say more as one lasting fault, which pays for no relapse
+		best = max(best, s.scoreOn(f, []run{{f.on[0].lo, f.on[len(f.on)-1].hi}}, otherwise, pending))
+	}
+	return best
+}
+
+func (s *search) scoreOn(f *fault, on []run, otherwise []float64, pending bool) (best float64) {
 	const lower, lowest = 2, 1024
 	var rate [Classes]float64
 	for c := range Classes {
@@ -136,7 +144,7 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 	}
 	for scale := 1.0; scale >= 1.0/lowest && (scale == 1 || scale*sum(rate) >= f.least); scale /= lower {
 		score, total := 0.0, scale*sum(rate)
-		for _, r := range f.on {
+		for _, r := range on {
 			var instant api.Instant
 			gain, upTo := 0.0, f.entries[r.lo].before
 			// On a busy link in a noisy fabric, an instant costs even a weak fault more than InstantScore. The cap is on the rest.
@@ -160,7 +168,7 @@ func (s *search) score(f *fault, otherwise []float64, pending bool) (best float6
 			s.work += r.hi - r.lo
 		}
 		// Its times were chosen to fit, which is worth half an instant for each relapse.
-		if best = max(best, score-s.InstantScore/2*float64(len(f.on)-1)); best > 2*s.Threshold {
+		if best = max(best, score-s.InstantScore/2*float64(len(on)-1)); best > 2*s.Threshold {
 			break
 		}
 	}
