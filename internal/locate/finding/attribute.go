@@ -157,15 +157,15 @@ func (t *Tracker) chance(v *infer.Verdict, h *pool.Hit) float64 {
 	return min(rate, 1) * float64(t.reach(v, h))
 }
 
-// fit sets perProbe, if such a fault would harm as many probes of a train as this one does.
+// fit sets perProbe, if such a fault would harm no more trains than this one does. Bursts harm fewer.
 func (c *claimant) fit(perTrain, length float64) {
-	const within = 1.4
+	const within = 2
 	if c.trains == 0 {
 		return
 	}
 	perTrain = min(perTrain, 1)
 	rate := min(perTrain*c.harmed/c.trains/length, c.harmed/c.sent)
-	if rate < 1 && within*(1-math.Pow(1-rate, length)) >= perTrain {
+	if rate < 1 && 1-math.Pow(1-rate, length) <= within*perTrain {
 		c.perProbe = rate
 	}
 }

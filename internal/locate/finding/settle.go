@@ -75,8 +75,8 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 				t.take(f, t.unnamed(own, &at), upheld) // the rate is another site's
 				continue
 			}
-		} else if f == nil || f.total.hole() != mostlyWhole(own) {
-			continue // it is not more of the same
+		} else if f == nil || !f.resembles(own) {
+			continue
 		}
 		if own = t.undisputed(f, v, own); len(own) == 0 {
 			continue
@@ -177,7 +177,11 @@ func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) 
 // undisputed leaves out the hits that another finding has, unless they are from the main time of a fault that stands by itself.
 // A fault that is allowed to come on again would otherwise take the ends of its neighbours.
 func (t *Tracker) undisputed(f *finding, v *infer.Verdict, hits []*pool.Hit) []*pool.Hit {
-	main := slices.MaxFunc(v.On, func(a, b interval.Interval) int { return cmp.Compare(a.Length(), b.Length()) }).Widen(settling)
+	times := slices.DeleteFunc(slices.Clone(v.On), func(on interval.Interval) bool { return !f.recount().during.Widen(settling).Meets(on) })
+	if len(times) == 0 {
+		times = v.On
+	}
+	main := slices.MaxFunc(times, func(a, b interval.Interval) int { return cmp.Compare(a.Length(), b.Length()) }).Widen(settling)
 	return filter(hits, func(h *pool.Hit) bool {
 		g := t.byNumber[h.Owner]
 		return g == nil || g == f || main.Holds(h.At) && !v.Continues || g.form < shortlist || t.crosses(&g.place, h.Taken()) == 0 || g.overlaps(&f.place)
@@ -312,6 +316,16 @@ func (f *finding) move(p place) {
 		f.moved, f.Changed, f.Urgent = true, true, f.Urgent || p.form != f.form
 	}
 	f.place = p
+}
+
+// resembles reports whether hits could be more of a finding's own: as whole as those, and not much heavier.
+func (f *finding) resembles(hits []*pool.Hit) bool {
+	const heavier = 3
+	var more tally
+	for _, h := range hits {
+		more.add(h, 1)
+	}
+	return more.hole() == f.total.hole() && more.harmed*f.total.trains <= heavier*f.total.harmed*more.trains
 }
 
 func mostlyWhole(hits []*pool.Hit) bool {
