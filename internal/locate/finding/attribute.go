@@ -93,8 +93,14 @@ func (t *Tracker) claims(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verdic
 				if len(claims[k]) == 0 && (!proven || !during) || slices.ContainsFunc(claims[k], func(c claim) bool { return c.verdict == i }) {
 					return
 				}
-				if chance := t.chance(v, hits[k]); chance > p.Baseline(hits[k])/2 {
-					claims[k] = append(claims[k], claim{i, chance, during})
+				// A site does not contest its own hits.
+				same := slices.IndexFunc(claims[k], func(c claim) bool { return verdicts[c.verdict].Site == v.Site })
+				switch c := (claim{i, t.chance(v, hits[k]), during}); {
+				case c.chance <= p.Baseline(hits[k])/2:
+				case same < 0:
+					claims[k] = append(claims[k], c)
+				case proven && during && c.chance > claims[k][same].chance:
+					claims[k][same] = c
 				}
 			})
 		}

@@ -116,9 +116,6 @@ func (t *Tracker) surest(f *finding) []*pool.Hit {
 	const enough = 2048
 	hits := spread(filter(f.hits, func(h *pool.Hit) bool { return h.Path != nil || h.Before != nil }), enough)
 	hits = slices.Concat(hits, spread(filter(f.hits, func(h *pool.Hit) bool { return h.Path == nil && h.Before == nil && !h.Mixed }), enough))
-	if sure := uncontested(hits); len(sure) >= MaxTuples {
-		hits = sure
-	}
 	if len(f.links) > 0 {
 		chances, best := map[*pool.Hit]float32{}, float32(0)
 		for _, h := range hits {
@@ -131,6 +128,9 @@ func (t *Tracker) surest(f *finding) []*pool.Hit {
 			// One that a faulty sibling may have harmed would send an engineer over the wrong link.
 			return chances[h] >= route.Certain*best && (!h.Contested || f.form != oneLink || chances[h] >= route.Certain)
 		})
+	}
+	if sure := uncontested(hits); len(sure) >= MaxTuples {
+		hits = sure
 	}
 	return slices.Concat(filter(hits, func(h *pool.Hit) bool { return !h.Pending() }), filter(hits, (*pool.Hit).Pending))
 }
