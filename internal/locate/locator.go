@@ -191,5 +191,5 @@ func (l *Locator) CutOff() map[string]bool { return l.hosts.CutOff(l.now) }
 
 // Notices says what an operator should know that is not a finding.
 func (l *Locator) Notices() []string {
-	return slices.Concat(l.traces.notices(), l.hosts.Notices(l.now))
+	return slices.Concat(l.traces.notices(l.now), l.hosts.Notices(l.now))
 }

@@ -28,6 +28,7 @@ type traces struct {
 	// that took another path, and of all traces and those that skipped a switch.
 	whole, mixed, repeated, forked, all, skipping float64
 	unstable                                      bool
+	spread                                        spreadLoss
 }
 
 // A contradiction is an answer that does not fit the topology, however often it is seen.
@@ -175,11 +176,13 @@ func (s *traces) staleNotices() (notices []string) {
 	return notices
 }
 
-func (s *traces) notices() []string {
+func (s *traces) notices(now api.Instant) []string {
 	notices := s.staleNotices()
 	if s.unstable {
 		notices = append(notices, "A five-tuple does not keep to one path: switches spray packets, use flowlets or hash the TTL. "+
 			"Traces are set aside, so a fault between switches gives its ECMP group as a shortlist.")
+	} else {
+		notices = append(notices, s.spread.notices(now)...)
 	}
 	if s.skipping >= standsAfter {
 		notices = append(notices, fmt.Sprintf("%.0f%% of traces skip a switch, as they do across a layer-2 hop or inside a VXLAN overlay. "+

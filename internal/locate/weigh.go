@@ -94,6 +94,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 			v.Proven = false
 		}
 	}
+	l.noteSpread(verdicts)
 	l.findings.Settle(w.Pool, hits, verdicts, l.now)
 	w.next = l.now.Add(min(max(leastRest, time.Duration(work+workPerHit*len(hits))*restPerWork), mostRest))
 }

@@ -37,6 +37,8 @@ type Config struct {
 
 	// Mute are switches that never answer traces.
 	Mute []string `json:"-"`
+	// HashTTL has switches hash the TTL, so that traces do not take the paths that probes do.
+	HashTTL bool `json:"-"`
 	// Believed is the topology that the locator is given, if it is not the true one. It must have the same hosts.
 	Believed *topology.Topology `json:"-"`
 }

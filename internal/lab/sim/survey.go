@@ -7,6 +7,7 @@ import (
 	"dropsight/internal/agent/trace"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
+	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
 
@@ -151,6 +152,9 @@ func (a *agent) probe(out wire.Outgoing) error {
 	f.cost.Traces++
 	dst, _ := f.network.Owner(out.Tuple.Dst)
 	flow := flowOf(a.id, dst, out.Tuple.SrcPort, out.Tuple.DstPort)
+	if f.cfg.HashTTL {
+		flow = rotation.Mix(flow + uint64(out.TTL))
+	}
 	var buf [longestPath]topology.LinkID
 	path := f.network.route(buf[:0], a.id, dst, flow)
 	if int(out.TTL) >= len(path) || !f.passes(path[:out.TTL], flow) {
