@@ -13,40 +13,31 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"dropsight/internal/must"
 )
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 func fleet(t *testing.T) string {
 	dir := filepath.Join(t.TempDir(), "new")
-	check(Init(dir))
+	must.Do(Init(dir))
 	return dir
 }
 
-func load(dir string, role Role) *Credentials { return must(Load(filepath.Join(dir, role.File()))) }
+func load(dir string, role Role) *Credentials { return must.Get(Load(filepath.Join(dir, role.File()))) }
 
 // shake returns what the server learnt in a handshake, and the first side's objection.
 func shake(server, client *tls.Config) (*tls.ConnectionState, error) {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
 	dialled := make(chan error)
 	go func() {
-		conn := tls.Client(must(net.Dial("tcp", l.Addr().String())), client)
+		conn := tls.Client(must.Get(net.Dial("tcp", l.Addr().String())), client)
 		err := conn.Handshake()
 		_, _ = io.Copy(io.Discard, conn.NetConn())
 		conn.Close()
 		dialled <- err
 	}()
-	conn := tls.Server(must(l.Accept()), server)
+	conn := tls.Server(must.Get(l.Accept()), server)
 	err := conn.Handshake()
 	conn.Close()
 	return new(conn.ConnectionState()), cmp.Or(<-dialled, err)
@@ -61,7 +52,7 @@ func TestEachRoleProvesItself(t *testing.T) {
 		}
 	}
 	for _, name := range []string{AuthorityFile, Collector.File(), Agent.File(), Viewer.File(), Operator.File()} {
-		if mode := must(os.Stat(filepath.Join(dir, name))).Mode(); mode != 0o600 {
+		if mode := must.Get(os.Stat(filepath.Join(dir, name))).Mode(); mode != 0o600 {
 			t.Errorf("%s has mode %v", name, mode)
 		}
 	}
@@ -100,18 +91,18 @@ func TestStrangersAreRefused(t *testing.T) {
 func TestInitNeverOverwrites(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, Viewer.File())
-	check(os.WriteFile(path, []byte("precious"), 0o600))
+	must.Do(os.WriteFile(path, []byte("precious"), 0o600))
 	if err := Init(dir); err == nil || !strings.Contains(err.Error(), path) {
 		t.Errorf("error %v", err)
 	}
-	if string(must(os.ReadFile(path))) != "precious" || len(must(os.ReadDir(dir))) != 1 {
+	if string(must.Get(os.ReadFile(path))) != "precious" || len(must.Get(os.ReadDir(dir))) != 1 {
 		t.Error("the directory changed")
 	}
 }
 
 func TestLoad(t *testing.T) {
 	dir := fleet(t)
-	agent := must(os.ReadFile(filepath.Join(dir, Agent.File())))
+	agent := must.Get(os.ReadFile(filepath.Join(dir, Agent.File())))
 	blocks := bytes.SplitAfter(agent, []byte("-----END CERTIFICATE-----\n"))
 	for name, c := range map[string]struct {
 		content []byte
@@ -121,11 +112,11 @@ func TestLoad(t *testing.T) {
 		"empty":            {nil, "not a file from `dropsight init`"},
 		"cut short":        {agent[:len(agent)-60], "not a file from `dropsight init`"},
 		"no authority":     {append(bytes.Clone(blocks[0]), blocks[2]...), "copy the whole file"},
-		"the authority":    {must(os.ReadFile(filepath.Join(dir, AuthorityFile))), "names no role"},
-		"wrong role":       {must(os.ReadFile(filepath.Join(dir, Viewer.File()))), "use agent.pem"},
+		"the authority":    {must.Get(os.ReadFile(filepath.Join(dir, AuthorityFile))), "names no role"},
+		"wrong role":       {must.Get(os.ReadFile(filepath.Join(dir, Viewer.File()))), "use agent.pem"},
 	} {
 		path := filepath.Join(t.TempDir(), "file")
-		check(os.WriteFile(path, c.content, 0o600))
+		must.Do(os.WriteFile(path, c.content, 0o600))
 		if _, err := LoadAs(path, Agent); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: error %v, want %q", name, err, c.want)
 		}
@@ -136,9 +127,9 @@ func TestRotationLeavesNoGap(t *testing.T) {
 	dir := fleet(t)
 	var servers, clients []*tls.Config
 	for _, step := range []func(string) error{func(string) error { return nil }, Rotate, Retire} {
-		check(step(dir))
+		must.Do(step(dir))
 		frozen := t.TempDir()
-		check(os.CopyFS(frozen, os.DirFS(dir)))
+		must.Do(os.CopyFS(frozen, os.DirFS(dir)))
 		servers, clients = append(servers, load(frozen, Collector).ServerTLS()), append(clients, load(frozen, Agent).ClientTLS())
 	}
 	for s := range servers {
@@ -159,9 +150,9 @@ func TestReplacedFileIsFollowed(t *testing.T) {
 	dir := fleet(t)
 	server := load(dir, Collector)
 	config := server.ServerTLS()
-	old := must(shake(config, load(dir, Agent).ClientTLS()))
+	old := must.Get(shake(config, load(dir, Agent).ClientTLS()))
 	after := func(step func(string) error) Role {
-		check(step(dir))
+		must.Do(step(dir))
 		server.checked -= recheck
 		return server.PeerRole(old)
 	}
@@ -176,7 +167,7 @@ func TestReplacedFileIsFollowed(t *testing.T) {
 	if after(Retire) != "" {
 		t.Error("a connection outlived its authority")
 	}
-	must(shake(config, load(dir, Agent).ClientTLS()))
+	must.Get(shake(config, load(dir, Agent).ClientTLS()))
 }
 
 func TestCurlVerifies(t *testing.T) {
@@ -185,7 +176,7 @@ func TestCurlVerifies(t *testing.T) {
 	}
 	dir := fleet(t)
 	server := load(dir, Collector)
-	l := must(tls.Listen("tcp", "127.0.0.1:0", server.ServerTLS()))
+	l := must.Get(tls.Listen("tcp", "127.0.0.1:0", server.ServerTLS()))
 	defer l.Close()
 	go func() {
 		_ = http.Serve(l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, string(server.PeerRole(r.TLS))) }))
@@ -197,15 +188,15 @@ func TestCurlVerifies(t *testing.T) {
 		if err != nil || string(out) != "viewer" {
 			t.Errorf("%s: %v: %s", when, err, out)
 		}
-		check(Rotate(dir))
+		must.Do(Rotate(dir))
 	}
 }
 
 func BenchmarkHandshake(b *testing.B) {
 	dir := b.TempDir()
-	check(Init(dir))
+	must.Do(Init(dir))
 	server, client := load(dir, Collector).ServerTLS(), load(dir, Agent).ClientTLS()
 	for b.Loop() {
-		must(shake(server, client))
+		must.Get(shake(server, client))
 	}
 }

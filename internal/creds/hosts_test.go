@@ -10,50 +10,52 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"dropsight/internal/must"
 )
 
 func TestAHostsFileNamesItAndOutlastsARotation(t *testing.T) {
 	dir, host := fleet(t), "../web 17"
 	path := filepath.Join(dir, HostsDir, HostFile(host))
-	if must(Issue(dir, []string{host}, false)) != 1 || must(Issue(dir, []string{host, "db1"}, false)) != 1 {
+	if must.Get(Issue(dir, []string{host}, false)) != 1 || must.Get(Issue(dir, []string{host, "db1"}, false)) != 1 {
 		t.Error("a file that exists was replaced, or a new one left out")
 	}
 	for _, step := range []func(string) error{Rotate, Retire} {
-		check(step(dir))
-		holder := HolderOf(must(shake(load(dir, Collector).ServerTLS(), must(LoadAs(path, Agent)).ClientTLS())))
-		if !slices.Equal(holder.Names, []string{host}) || holder.Fingerprint != must(Fingerprint(path)) || time.Since(holder.Issued) > time.Minute {
+		must.Do(step(dir))
+		holder := HolderOf(must.Get(shake(load(dir, Collector).ServerTLS(), must.Get(LoadAs(path, Agent)).ClientTLS())))
+		if !slices.Equal(holder.Names, []string{host}) || holder.Fingerprint != must.Get(Fingerprint(path)) || time.Since(holder.Issued) > time.Minute {
 			t.Errorf("seen as %+v", holder)
 		}
 	}
-	if holder := HolderOf(must(shake(load(dir, Collector).ServerTLS(), load(dir, Agent).ClientTLS()))); !holder.Shared() {
+	if holder := HolderOf(must.Get(shake(load(dir, Collector).ServerTLS(), load(dir, Agent).ClientTLS()))); !holder.Shared() {
 		t.Errorf("the shared file is seen as %+v", holder)
 	}
 }
 
 func TestTheOperatorsAuthorityVouchesOnlyForHosts(t *testing.T) {
-	dir, caKey := fleet(t), must(newKey())
+	dir, caKey := fleet(t), must.Get(newKey())
 	ca := &x509.Certificate{Subject: pkix.Name{CommonName: "Example Root"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign}
-	ca = must(sign(ca, caKey.Public(), ca, caKey))
+	ca = must.Get(sign(ca, caKey.Public(), ca, caKey))
 	save := func(content []byte) string {
 		path := filepath.Join(t.TempDir(), "file")
-		check(os.WriteFile(path, content, 0o600))
+		must.Do(os.WriteFile(path, content, 0o600))
 		return path
 	}
 	issue := func(unit Role, life time.Duration) *Credentials {
-		key := must(newKey())
-		leaf := must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		key := must.Get(newKey())
+		leaf := must.Get(x509.ParseCertificate(must.Get(x509.CreateCertificate(rand.Reader, &x509.Certificate{
 			Subject: pkix.Name{OrganizationalUnit: []string{string(unit)}}, DNSNames: []string{"web17.example.net"},
 			NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(life),
 		}, ca, key.Public(), caKey))))
-		return must(LoadAs(save(append(must(encodePEM(key, []*x509.Certificate{leaf, ca})), must(os.ReadFile(filepath.Join(dir, PublicFile)))...)), Agent))
+		return must.Get(LoadAs(save(append(must.Get(encodePEM(key, []*x509.Certificate{leaf, ca})), must.Get(os.ReadFile(filepath.Join(dir, PublicFile)))...)), Agent))
 	}
 	server := load(dir, Collector)
 	if _, err := shake(server.ServerTLS(), issue("IT", time.Hour).ClientTLS()); !errors.Is(err, ErrForeign) {
 		t.Errorf("before the authority is trusted: %v", err)
 	}
-	check(server.TrustHosts(save(encodeCerts([]*x509.Certificate{ca}))))
+	must.Do(server.TrustHosts(save(encodeCerts([]*x509.Certificate{ca}))))
 	for _, unit := range []Role{"IT", Operator, Collector} {
-		state := must(shake(server.ServerTLS(), issue(unit, time.Hour).ClientTLS()))
+		state := must.Get(shake(server.ServerTLS(), issue(unit, time.Hour).ClientTLS()))
 		if role := server.PeerRole(state); role != Agent || HolderOf(state).Names[0] != "web17.example.net" {
 			t.Errorf("with the unit %s: a %s, %+v", unit, role, HolderOf(state))
 		}
@@ -66,5 +68,5 @@ func TestTheOperatorsAuthorityVouchesOnlyForHosts(t *testing.T) {
 			t.Errorf("a %s took the operator's authority for the fleet's: %v", client.Role(), err)
 		}
 	}
-	must(shake(server.ServerTLS(), load(dir, Viewer).ClientTLS()))
+	must.Get(shake(server.ServerTLS(), load(dir, Viewer).ClientTLS()))
 }

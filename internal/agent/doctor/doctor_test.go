@@ -16,24 +16,14 @@ import (
 
 	"dropsight/internal/agent/hostnet"
 	"dropsight/internal/api"
+	"dropsight/internal/must"
 	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
 
 var ports = rotation.Ports{First: api.DefaultPort}
 
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
-func set(name, value string) { check(os.WriteFile("/proc/sys/"+name, []byte(value), 0)) }
+func set(name, value string) { must.Do(os.WriteFile("/proc/sys/"+name, []byte(value), 0)) }
 
 // isolate moves the test into a new network namespace. Its thread ends with it.
 func isolate(t *testing.T) netns.NsHandle {
@@ -43,7 +33,7 @@ func isolate(t *testing.T) netns.NsHandle {
 		t.Skip("needs root, for network namespaces:", err)
 	}
 	t.Cleanup(func() { ns.Close() })
-	check(netlink.LinkSetUp(must(netlink.LinkByName("lo"))))
+	must.Do(netlink.LinkSetUp(must.Get(netlink.LinkByName("lo"))))
 	return ns
 }
 
@@ -51,30 +41,30 @@ func isolate(t *testing.T) netns.NsHandle {
 func chain(t *testing.T, address func(link, end int) string) {
 	nodes := []netns.NsHandle{isolate(t), isolate(t), isolate(t), isolate(t)}
 	for link := range 3 {
-		check(netns.Set(nodes[link]))
-		check(netlink.LinkAdd(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "right", MTU: 1500}, PeerName: "left", PeerNamespace: netlink.NsFd(nodes[link+1])}))
+		must.Do(netns.Set(nodes[link]))
+		must.Do(netlink.LinkAdd(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "right", MTU: 1500}, PeerName: "left", PeerNamespace: netlink.NsFd(nodes[link+1])}))
 	}
 	for i, node := range nodes {
-		check(netns.Set(node))
+		must.Do(netns.Set(node))
 		set("net/ipv4/ip_forward", "1")
 		set("net/ipv6/conf/all/forwarding", "1")
 		for end, name := range []string{"right", "left"} {
 			if link := i - end; link >= 0 && link < 3 {
 				set("net/ipv6/conf/"+name+"/accept_dad", "0")
-				dev := must(netlink.LinkByName(name))
-				check(netlink.AddrAdd(dev, must(netlink.ParseAddr(address(link, end)))))
-				check(netlink.LinkSetUp(dev))
-				route := &netlink.Route{Gw: must(netlink.ParseAddr(address(link, 1-end))).IP}
+				dev := must.Get(netlink.LinkByName(name))
+				must.Do(netlink.AddrAdd(dev, must.Get(netlink.ParseAddr(address(link, end)))))
+				must.Do(netlink.LinkSetUp(dev))
+				route := &netlink.Route{Gw: must.Get(netlink.ParseAddr(address(link, 1-end))).IP}
 				if end == 1 {
 					_, route.Dst, _ = net.ParseCIDR(address(0, 0))
 				}
 				if end == 0 || link > 0 {
-					check(netlink.RouteAdd(route))
+					must.Do(netlink.RouteAdd(route))
 				}
 			}
 		}
 	}
-	check(netns.Set(nodes[0]))
+	must.Do(netns.Set(nodes[0]))
 }
 
 func expect(t *testing.T, got Result, verdict Verdict, text string) {
@@ -93,11 +83,11 @@ func TestTracesThroughRouters(t *testing.T) {
 				"web1,host,right," + at(0, 0) + ",tor1,left\ntor1,switch,left," + at(0, 1) + ",web1,right\n" +
 				"tor1,switch,right," + at(1, 0) + ",tor2,left\ntor2,switch,left," + at(1, 1) + ",tor1,right\n" +
 				"tor2,switch,right," + at(2, 0) + ",web2,left\nweb2,host,left," + at(2, 1) + ",tor2,right\n"
-			o := Options{Port: ports.First, Peer: netip.MustParsePrefix(at(2, 1)).Addr(), Topology: must(topology.Parse([]byte(csv)))}
+			o := Options{Port: ports.First, Peer: netip.MustParsePrefix(at(2, 1)).Addr(), Topology: must.Get(topology.Parse([]byte(csv)))}
 			own := []netip.Addr{netip.MustParsePrefix(at(0, 0)).Addr()}
 			if family == "IPv6" { // beside a running agent
-				defer must(hostnet.OpenRing(must(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(0))).Close()
-				defer must(hostnet.OpenSockets(must(hostnet.Interfaces(own)), ports)).Close()
+				defer must.Get(hostnet.OpenRing(must.Get(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(0))).Close()
+				defer must.Get(hostnet.OpenSockets(must.Get(hostnet.Interfaces(own)), ports)).Close()
 			}
 			results := map[string]Result{}
 			for _, r := range Run(t.Context(), o) {
@@ -115,7 +105,7 @@ func TestTracesThroughRouters(t *testing.T) {
 
 func TestPortConflicts(t *testing.T) {
 	isolate(t)
-	defer must(net.ListenUDP("udp", &net.UDPAddr{Port: int(ports.Sinks().At(3))})).Close()
+	defer must.Get(net.ListenUDP("udp", &net.UDPAddr{Port: int(ports.Sinks().At(3))})).Close()
 	got, _ := checkPorts(ports)
 	expect(t, got, Warn, "28675")
 
@@ -129,7 +119,7 @@ func TestPortConflicts(t *testing.T) {
 
 func TestShippedRuleKeepsProbesOutOfConntrack(t *testing.T) {
 	const rules = "../../../deploy/notrack.nft"
-	if !strings.Contains(string(must(os.ReadFile(rules))), portRange(ports)) {
+	if !strings.Contains(string(must.Get(os.ReadFile(rules))), portRange(ports)) {
 		t.Errorf("%s does not cover %s", rules, portRange(ports))
 	}
 	isolate(t)
@@ -138,7 +128,7 @@ func TestShippedRuleKeepsProbesOutOfConntrack(t *testing.T) {
 	}
 	expect(t, checkConntrack(ports), Fail, "dropsight-notrack")
 	for range 2 {
-		must(exec.Command("nft", "-f", rules).Output())
+		must.Get(exec.Command("nft", "-f", rules).Output())
 	}
 	expect(t, checkConntrack(ports), OK, "not tracked")
 }
@@ -149,15 +139,15 @@ func TestShippedRuleDropsProbesOnlyAfterTheRing(t *testing.T) {
 		t.Skipf("needs nft: %v: %s", err, out)
 	}
 	own := []netip.Addr{netip.MustParseAddr("127.0.0.1")}
-	ring := must(hostnet.OpenRing(must(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(0)))
+	ring := must.Get(hostnet.OpenRing(must.Get(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(0)))
 	defer ring.Close()
-	conn := must(net.ListenUDP("udp4", &net.UDPAddr{Port: int(ports.Sources().First)}))
+	conn := must.Get(net.ListenUDP("udp4", &net.UDPAddr{Port: int(ports.Sources().First)}))
 	defer conn.Close()
 	for _, port := range []uint16{ports.Sinks().First, ports.Messages(), ports.Sources().First} {
-		must(conn.WriteToUDPAddrPort([]byte{0}, netip.AddrPortFrom(own[0], port)))
+		must.Get(conn.WriteToUDPAddrPort([]byte{0}, netip.AddrPortFrom(own[0], port)))
 	}
-	check(conn.SetReadDeadline(time.Now().Add(5 * time.Second)))
-	must(conn.Read(make([]byte, 1))) // other ports are left alone
+	must.Do(conn.SetReadDeadline(time.Now().Add(5 * time.Second)))
+	must.Get(conn.Read(make([]byte, 1))) // other ports are left alone
 
 	seen := 0
 	for began := time.Now(); seen < 2 && time.Since(began) < 5*time.Second; time.Sleep(hostnet.RingLag) {
@@ -166,7 +156,7 @@ func TestShippedRuleDropsProbesOnlyAfterTheRing(t *testing.T) {
 	if seen != 2 { // the third is no probe
 		t.Errorf("the ring saw %d of 2 probes", seen)
 	}
-	for line := range strings.Lines(string(must(os.ReadFile("/proc/thread-self/net/udp")))) {
+	for line := range strings.Lines(string(must.Get(os.ReadFile("/proc/thread-self/net/udp")))) {
 		if queues := strings.Fields(line)[4]; queues != "tx_queue" && queues != "00000000:00000000" {
 			t.Errorf("a socket holds a probe: %s", line)
 		}

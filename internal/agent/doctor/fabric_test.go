@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"dropsight/internal/must"
 	"dropsight/internal/topology"
 )
 
@@ -22,7 +23,7 @@ func testFabric() *topology.Topology {
 		a, b, _ := strings.Cut(cable, "-")
 		csv += fmt.Sprintf("%s,switch,%s,,%s,%s\n", a, b, b, a)
 	}
-	return must(topology.Parse([]byte(csv)))
+	return must.Get(topology.Parse([]byte(csv)))
 }
 
 func answers(text string) (addrs []netip.Addr) {

@@ -19,6 +19,7 @@ import (
 
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
+	"dropsight/internal/must"
 	"dropsight/internal/rotation"
 )
 
@@ -26,13 +27,6 @@ var (
 	ports = rotation.Ports{First: api.DefaultPort}
 	own   = netip.MustParseAddr("198.18.0.2")
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // isolate moves the test into a new network namespace. Its thread ends with it.
 func isolate(t testing.TB) {
@@ -57,7 +51,7 @@ func watch(t testing.TB, addrs ...netip.Addr) func() Reading {
 		t.Fatal(err)
 	}
 	t.Cleanup(m.Close)
-	return func() Reading { return must(m.Read(true, nil, func() bool { return false })) }
+	return func() Reading { return must.Get(m.Read(true, nil, func() bool { return false })) }
 }
 
 // Each link is "name kind", then "on PARENT" or "in MASTER". The first holds the address.
@@ -83,7 +77,7 @@ func TestStacksAreFollowedToTheirPorts(t *testing.T) {
 		}
 		cfg.addrs = []netlink.Addr{{IPNet: &net.IPNet{IP: own.AsSlice()}, LinkIndex: 1}}
 		var ports, taps []string
-		for _, d := range must(cfg.layout([]netip.Addr{own}, nil)).Devices {
+		for _, d := range must.Get(cfg.layout([]netip.Addr{own}, nil)).Devices {
 			if d.Port {
 				ports = append(ports, d.Name)
 			}
@@ -125,7 +119,7 @@ func TestEmbeddedSwitches(t *testing.T) {
 		{"virtio_net", "vendor", "", "hypervisor"},
 	} {
 		pci := t.TempDir()
-		must(0, os.WriteFile(filepath.Join(pci, c.file), []byte(c.text), 0o600))
+		must.Get(0, os.WriteFile(filepath.Join(pci, c.file), []byte(c.text), 0o600))
 		if got := hiddenUnder(Device{Name: "eth0", Kind: "device"}, c.driver, pci); !strings.Contains(got, c.want) || c.want == "" && got != "" {
 			t.Errorf("%+v: got %q", c, got)
 		}
@@ -155,7 +149,7 @@ func TestAnXDPProgramIsUnseen(t *testing.T) {
 		t.Skip("cannot load an XDP program:", errno)
 	}
 	defer unix.Close(int(fd))
-	must(0, netlink.LinkSetXdpFdWithFlags(must(netlink.LinkByName("eth0")), int(fd), unix.XDP_FLAGS_SKB_MODE))
+	must.Get(0, netlink.LinkSetXdpFdWithFlags(must.Get(netlink.LinkByName("eth0")), int(fd), unix.XDP_FLAGS_SKB_MODE))
 	if r := read(); r.Unseen != "an XDP program on eth0" {
 		t.Errorf("unseen: %q", r.Unseen)
 	}
@@ -174,18 +168,18 @@ func TestEachAddressSendsByItsOwnPort(t *testing.T) {
 				addrs, peers[addr] = append(addrs, addr), []netip.Addr{peer}
 			}
 			m, first, err := OpenMonitor(addrs)
-			must(0, err)
+			must.Get(0, err)
 			defer m.Close()
 			m.SetPeers(peers)
-			if r := must(m.Read(false, nil, nil)); len(r.Wrong) > 0 || r.Gateway != "" {
+			if r := must.Get(m.Read(false, nil, nil)); len(r.Wrong) > 0 || r.Gateway != "" {
 				t.Errorf("routes: %v, %s", r.Wrong, r.Gateway)
 			}
-			s := must(OpenSockets(first.Layout, ports))
+			s := must.Get(OpenSockets(first.Layout, ports))
 			defer s.Close()
 			for range 100 {
-				must(0, s.Send(wire.TraceProbe(ports.Slot(addrs[1], peer, 0).Tuple, 0, 1)))
+				must.Get(0, s.Send(wire.TraceProbe(ports.Slot(addrs[1], peer, 0).Tuple, 0, 1)))
 			}
-			if sent := must(netlink.LinkByName("eth1")).Attrs().Statistics.TxPackets; sent < 100 {
+			if sent := must.Get(netlink.LinkByName("eth1")).Attrs().Statistics.TxPackets; sent < 100 {
 				t.Errorf("eth1 sent %d of 100", sent)
 			}
 		})
@@ -198,23 +192,23 @@ func TestArrivalsByAnotherAddressesPort(t *testing.T) {
 	sh(t, oneNIC+"; ip link add eth1 up type veth peer swp1; ip addr add 198.18.0.3/24 dev eth1")
 	addrs := []netip.Addr{own, second}
 	m, first, err := OpenMonitor(addrs)
-	must(0, err)
+	must.Get(0, err)
 	defer m.Close()
-	ring := must(OpenRing(first.Layout, addrs, ports, RingBytes(0)))
+	ring := must.Get(OpenRing(first.Layout, addrs, ports, RingBytes(0)))
 	defer ring.Close()
-	fd := must(packetSocket())
+	fd := must.Get(packetSocket())
 	defer unix.Close(fd)
-	to := &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_IP), Ifindex: must(netlink.LinkByName("swp0")).Attrs().Index, Halen: 6}
-	copy(to.Addr[:], must(netlink.LinkByName("eth0")).Attrs().HardwareAddr)
+	to := &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_IP), Ifindex: must.Get(netlink.LinkByName("swp0")).Attrs().Index, Halen: 6}
+	copy(to.Addr[:], must.Get(netlink.LinkByName("eth0")).Attrs().HardwareAddr)
 	for _, dst := range addrs {
 		out := wire.Outgoing{Tuple: ports.Slot(netip.MustParseAddr("198.19.0.1"), dst, 0).Tuple, TTL: 9, Payload: make([]byte, 5*64), Segment: 64}
 		for packet := range out.Packets(new([]byte)) {
-			must(0, unix.Sendto(fd, packet, 0, to))
+			must.Get(0, unix.Sendto(fd, packet, 0, to))
 			for seen, began := false, time.Now(); !seen && time.Since(began) < 5*time.Second; time.Sleep(RingLag) {
 				ring.Receive(func([]byte, int64, bool) { seen = true })
 			}
 		}
-		if got := must(m.Read(false, ring.Sightings(), nil)).Misdelivered; (got != "") != (dst == second) {
+		if got := must.Get(m.Read(false, ring.Sightings(), nil)).Misdelivered; (got != "") != (dst == second) {
 			t.Errorf("to %s by eth0: %q", dst, got)
 		}
 	}
@@ -236,16 +230,16 @@ func TestAProbeInAQdiscIsHeld(t *testing.T) {
 	isolate(t)
 	sh(t, oneNIC+"; ip neigh add 198.18.0.1 lladdr 2:0:0:0:0:1 dev eth0; tc qdisc add dev eth0 root tbf rate 8kbit burst 2k limit 100k")
 	m, first, err := OpenMonitor([]netip.Addr{own})
-	must(0, err)
+	must.Get(0, err)
 	defer m.Close()
-	s := must(OpenSockets(first.Layout, ports))
+	s := must.Get(OpenSockets(first.Layout, ports))
 	defer s.Close()
 	holding := func() bool { return s.Holding(time.Millisecond) }
 	if holding() {
 		t.Error("held before any send")
 	}
-	must(0, s.Send(wire.Outgoing{Tuple: ports.Slot(own, netip.MustParseAddr("198.19.0.1"), 0).Tuple, TTL: wire.TTL, Payload: make([]byte, 20000), Segment: 1000}))
-	if r := must(m.Read(false, nil, holding)); !r.Held || r.Queued > 0 {
+	must.Get(0, s.Send(wire.Outgoing{Tuple: ports.Slot(own, netip.MustParseAddr("198.19.0.1"), 0).Tuple, TTL: wire.TTL, Payload: make([]byte, 20000), Segment: 1000}))
+	if r := must.Get(m.Read(false, nil, holding)); !r.Held || r.Queued > 0 {
 		t.Errorf("got %+v", r)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/must"
 )
 
 // powerDisk remembers how much of each file was synced.
@@ -20,14 +21,14 @@ func (p *powerDisk) sync(f *os.File) error {
 	if p.full {
 		return full(f)
 	}
-	p.synced = must(f.Stat()).Size()
+	p.synced = must.Get(f.Stat()).Size()
 	return nil
 }
 
 // cut loses a random part of what was not synced.
 func (p *powerDisk) cut(s *Spool, rng *rand.Rand) {
 	if info, err := os.Stat(s.disk.path(logFile)); err == nil && info.Size() > p.synced {
-		check(os.Truncate(s.disk.path(logFile), p.synced+rng.Int64N(info.Size()-p.synced+1)))
+		must.Do(os.Truncate(s.disk.path(logFile), p.synced+rng.Int64N(info.Size()-p.synced+1)))
 	}
 	crash(s)
 }
@@ -38,7 +39,7 @@ func TestRandomFaultsLoseAndRepeatNothing(t *testing.T) {
 	for seed := range uint64(6) {
 		rng, dir, power := rand.New(rand.NewPCG(seed, 0)), t.TempDir(), new(powerDisk)
 		open := func() *Spool {
-			s := must(Open(dir))
+			s := must.Get(Open(dir))
 			s.disk.sync, power.synced, power.full = power.sync, int64(s.disk.size), false
 			return s
 		}
@@ -48,7 +49,7 @@ func TestRandomFaultsLoseAndRepeatNothing(t *testing.T) {
 		send := func() []api.Report {
 			batch := s.Next()
 			for _, r := range batch {
-				data := must(api.Marshal(r))
+				data := must.Get(api.Marshal(r))
 				if before, ok := saved[r.ID]; ok && !bytes.Equal(before, data) {
 					t.Fatalf("seed %d: report %s changed", seed, r.ID)
 				} else if !ok {

@@ -14,22 +14,12 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/must"
 )
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	m.Run()
-}
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
 }
 
 // report has n traced hits of one lost probe each.
@@ -57,7 +47,7 @@ func harmed(reports ...api.Report) (n int) {
 
 func drain(s *Spool) (all []api.Report) {
 	for batch := s.Next(); len(batch) > 0; batch = s.Next() {
-		if size := len(must(api.Marshal(api.Upload{Reports: batch}))); size > api.MaxUpload {
+		if size := len(must.Get(api.Marshal(api.Upload{Reports: batch}))); size > api.MaxUpload {
 			panic("an upload is too large")
 		}
 		all = append(all, batch...)
@@ -76,7 +66,7 @@ func full(*os.File) error { return syscall.ENOSPC }
 
 func TestReportsOutliveTheProcess(t *testing.T) {
 	dir := t.TempDir()
-	s := must(Open(dir))
+	s := must.Get(Open(dir))
 	s.Add(report(1, 1), report(2, 2), report(3, 3))
 	sent := s.Next()
 	s.Acknowledged(sent[:1])
@@ -85,9 +75,9 @@ func TestReportsOutliveTheProcess(t *testing.T) {
 	}
 	crash(s)
 
-	next := must(Open(dir))
+	next := must.Get(Open(dir))
 	defer next.Close()
-	if got := next.Next(); !bytes.Equal(must(api.Marshal(got)), must(api.Marshal(sent[1:]))) || next.Len() != 2 {
+	if got := next.Next(); !bytes.Equal(must.Get(api.Marshal(got)), must.Get(api.Marshal(sent[1:]))) || next.Len() != 2 {
 		t.Errorf("got %+v", got)
 	}
 	if !next.Used() || next.Run() == s.Run() {
@@ -97,13 +87,13 @@ func TestReportsOutliveTheProcess(t *testing.T) {
 
 func TestDamageLosesOnlyWhatItTouches(t *testing.T) {
 	dir := t.TempDir()
-	s := must(Open(dir))
+	s := must.Get(Open(dir))
 	s.Add(report(1, 1), report(2, 1), report(3, 1))
 	crash(s)
-	log := must(os.ReadFile(filepath.Join(dir, logFile)))
+	log := must.Get(os.ReadFile(filepath.Join(dir, logFile)))
 	readable := func(data []byte) int {
 		records, _, err := parseRecords(data)
-		check(err)
+		must.Do(err)
 		sealed, _ := replay(records)
 		return len(sealed)
 	}
@@ -119,11 +109,11 @@ func TestDamageLosesOnlyWhatItTouches(t *testing.T) {
 	}
 
 	log[len(log)/2]++
-	check(os.WriteFile(filepath.Join(dir, logFile), log, 0o600))
-	s = must(Open(dir))
+	must.Do(os.WriteFile(filepath.Join(dir, logFile), log, 0o600))
+	s = must.Get(Open(dir))
 	defer s.Close()
 	s.Add(report(4, 1))
-	if n := len(drain(s)); n != 3 || !bytes.Equal(must(os.ReadFile(filepath.Join(dir, damagedFile))), log) {
+	if n := len(drain(s)); n != 3 || !bytes.Equal(must.Get(os.ReadFile(filepath.Join(dir, damagedFile))), log) {
 		t.Errorf("%d reports, or the damaged file was not kept", n)
 	}
 }
@@ -133,8 +123,8 @@ func TestNewerFormatIsLeftAlone(t *testing.T) {
 	log := appendRecord(nil, kindSealed, []byte("from the future"))
 	log[12]++
 	binary.BigEndian.PutUint32(log[4:], crc32.ChecksumIEEE(log[8:]))
-	check(os.WriteFile(path, log, 0o600))
-	if _, err := Open(filepath.Dir(path)); err == nil || !strings.Contains(err.Error(), "format 3") || !bytes.Equal(must(os.ReadFile(path)), log) {
+	must.Do(os.WriteFile(path, log, 0o600))
+	if _, err := Open(filepath.Dir(path)); err == nil || !strings.Contains(err.Error(), "format 3") || !bytes.Equal(must.Get(os.ReadFile(path)), log) {
 		t.Errorf("error %v, or the file changed", err)
 	}
 }
@@ -142,7 +132,7 @@ func TestNewerFormatIsLeftAlone(t *testing.T) {
 func TestAnHourCutOffStaysSmall(t *testing.T) {
 	for _, diskFull := range []bool{false, true} {
 		dir := t.TempDir()
-		s := must(Open(dir))
+		s := must.Get(Open(dir))
 		s.disk.sync = func(*os.File) error { return nil }
 		if diskFull {
 			s.disk.sync = full
@@ -168,7 +158,7 @@ func TestAnHourCutOffStaysSmall(t *testing.T) {
 
 func TestDiskRecovers(t *testing.T) {
 	dir := t.TempDir()
-	s := must(Open(dir))
+	s := must.Get(Open(dir))
 	s.disk.sync = full
 	s.Add(report(1, 1))
 	s.Add(report(2, 1))
@@ -178,7 +168,7 @@ func TestDiskRecovers(t *testing.T) {
 	}
 	crash(s)
 
-	s = must(Open(dir))
+	s = must.Get(Open(dir))
 	s.disk.sync = full
 	s.Add(report(3, 1))
 	if err := s.Close(); s.Len() != 3 || err == nil || !strings.Contains(err.Error(), "1 reports are neither") {
@@ -187,7 +177,7 @@ func TestDiskRecovers(t *testing.T) {
 }
 
 func TestHugeReportIsSplit(t *testing.T) {
-	s := must(Open(t.TempDir()))
+	s := must.Get(Open(t.TempDir()))
 	defer s.Close()
 	s.Add(report(1, 7000))
 	if got := drain(s); len(got) < 2 || harmed(got...) != 7000 {
@@ -197,14 +187,14 @@ func TestHugeReportIsSplit(t *testing.T) {
 
 func TestState(t *testing.T) {
 	dir := t.TempDir()
-	s := must(Open(dir))
+	s := must.Get(Open(dir))
 	defer s.Close()
 	var got string
-	check(s.SaveState("orders"))
-	if !s.LoadState(&got) || got != "orders" || must(os.Stat(s.disk.path(stateFile))).Mode() != 0o600 {
+	must.Do(s.SaveState("orders"))
+	if !s.LoadState(&got) || got != "orders" || must.Get(os.Stat(s.disk.path(stateFile))).Mode() != 0o600 {
 		t.Errorf("got %q, or the file is not private", got)
 	}
-	check(os.WriteFile(s.disk.path(stateFile), bytes.Replace(must(os.ReadFile(s.disk.path(stateFile))), []byte("ord"), []byte("odd"), 1), 0o600))
+	must.Do(os.WriteFile(s.disk.path(stateFile), bytes.Replace(must.Get(os.ReadFile(s.disk.path(stateFile))), []byte("ord"), []byte("odd"), 1), 0o600))
 	if s.LoadState(&got) {
 		t.Errorf("loaded the damaged %q", got)
 	}
@@ -218,11 +208,11 @@ func TestRanges(t *testing.T) {
 }
 
 func FuzzReplay(f *testing.F) {
-	f.Add(append(appendRecord(nil, kindHeld, must(api.Marshal(report(1, 1)))), idRecord(kindReleased, make([]api.ReportID, 1))...))
+	f.Add(append(appendRecord(nil, kindHeld, must.Get(api.Marshal(report(1, 1)))), idRecord(kindReleased, make([]api.ReportID, 1))...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// Whatever precedes an intact record, the record is found.
 		want := api.Report{ID: api.ReportID{Run: 77, N: 77}}
-		records, _, err := parseRecords(appendRecord(data, kindSealed, must(api.Marshal(want))))
+		records, _, err := parseRecords(appendRecord(data, kindSealed, must.Get(api.Marshal(want))))
 		if sealed, _ := replay(records); err == nil && (len(sealed) == 0 || sealed[len(sealed)-1].id != want.ID) {
 			t.Error("the last record was lost")
 		}
@@ -230,7 +220,7 @@ func FuzzReplay(f *testing.F) {
 }
 
 func BenchmarkReportThroughSpool(b *testing.B) {
-	s := must(Open(b.TempDir()))
+	s := must.Get(Open(b.TempDir()))
 	defer s.Close()
 	r := report(1, 1)
 	for b.Loop() {
@@ -241,32 +231,32 @@ func BenchmarkReportThroughSpool(b *testing.B) {
 
 func BenchmarkHourOfStorm(b *testing.B) {
 	for b.Loop() {
-		s := must(Open(b.TempDir()))
+		s := must.Get(Open(b.TempDir()))
 		raw, peak := 0, 0
 		for second := range time.Duration(3600) {
 			r := report(second*time.Second, 200)
-			raw += len(must(api.Marshal(r)))
+			raw += len(must.Get(api.Marshal(r)))
 			s.Add(r)
 			peak = max(peak, s.disk.size)
 		}
 		b.ReportMetric(float64(raw)/1e6, "MB-submitted")
 		b.ReportMetric(float64(peak)/1e6, "MB-peak")
-		check(s.Close())
+		must.Do(s.Close())
 	}
 }
 
 func TestFormat1OpensWhole(t *testing.T) {
 	old := report(time.Second, 3)
 	old.ID, old.Silences = api.ReportID{Run: 7, N: 1}, []api.Silence{{Deaf: true, At: 5, Until: 9}}
-	data := must(api.Marshal(old))
+	data := must.Get(api.Marshal(old))
 	log := appendRecord(nil, kindSealed, data)
 	log[12] = 1
 	binary.BigEndian.PutUint32(log[4:], crc32.ChecksumIEEE(log[8:]))
 	dir := t.TempDir()
-	check(os.WriteFile(filepath.Join(dir, logFile), log, 0o600))
-	s := must(Open(dir))
+	must.Do(os.WriteFile(filepath.Join(dir, logFile), log, 0o600))
+	s := must.Get(Open(dir))
 	defer s.Close()
-	if got := drain(s); len(got) != 1 || !bytes.Equal(must(api.Marshal(got[0])), data) {
+	if got := drain(s); len(got) != 1 || !bytes.Equal(must.Get(api.Marshal(got[0])), data) {
 		t.Errorf("got %+v", got)
 	}
 }

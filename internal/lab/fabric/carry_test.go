@@ -13,6 +13,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/fabric"
+	"dropsight/internal/must"
 )
 
 func TestCarriesAndCountsProbes(t *testing.T) {
@@ -114,7 +115,7 @@ func TestCarriesTCPThroughLoss(t *testing.T) {
 	onEachFabric(t, nil, func(t *testing.T, r *rig) {
 		l := r.listenTCP()
 		var conn net.Conn
-		check(fabric.Inside(r.from.Netns, func() (err error) {
+		must.Do(fabric.Inside(r.from.Netns, func() (err error) {
 			conn, err = net.DialTimeout("tcp", l.Addr().String(), 10*time.Second)
 			return err
 		}))
@@ -124,7 +125,7 @@ func TestCarriesTCPThroughLoss(t *testing.T) {
 			defer conn.Close()
 			_, _ = conn.Write(sent)
 		}()
-		if got := must(io.ReadAll(must(l.Accept()))); !bytes.Equal(got, sent) {
+		if got := must.Get(io.ReadAll(must.Get(l.Accept()))); !bytes.Equal(got, sent) {
 			t.Fatalf("received %d bytes, which differ from the %d sent", len(got), len(sent))
 		}
 		if harms, _ := r.finish(); len(harms) == 0 || harms[0].Tuple.Proto != "tcp" || harms[0].Probe {
@@ -142,7 +143,7 @@ func TestOverflowIsCounted(t *testing.T) {
 	defer unix.Close(fd)
 	r.mu.Lock()
 	for range sent {
-		check(unix.Sendto(fd, payload(0), 0, sockaddr(r.dst, api.DefaultPort)))
+		must.Do(unix.Sendto(fd, payload(0), 0, sockaddr(r.dst, api.DefaultPort)))
 	}
 	r.mu.Unlock()
 	counts := r.Counts()

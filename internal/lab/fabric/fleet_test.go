@@ -16,6 +16,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/fabric"
+	"dropsight/internal/must"
 )
 
 var (
@@ -27,7 +28,7 @@ const fleetTick = 20 * time.Millisecond
 
 func cpuTime(who int) time.Duration {
 	var u unix.Rusage
-	check(unix.Getrusage(who, &u))
+	must.Do(unix.Getrusage(who, &u))
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
 
@@ -36,7 +37,7 @@ func cpuTime(who int) time.Duration {
 func BenchmarkFleet(b *testing.B) {
 	spec := clos.Spec{Hosts: [][][]int{slices.Collect(slices.Chunk(slices.Repeat([]int{20}, *fleetRacks), 17))}, ECMP: 16, AggUplinks: 4}
 	r := newRig(b, kinds[0], spec, fabric.Config{})
-	must(r.Start(r.config.Background(1e-5, 0)))
+	must.Get(r.Start(r.config.Background(1e-5, 0)))
 	hosts := r.config.Hosts
 	var sockets []int
 	var peers []netip.Addr
@@ -45,11 +46,11 @@ func BenchmarkFleet(b *testing.B) {
 		if h.Name != r.to.Name {
 			sink = r.udp(h, api.DefaultPort)
 			defer unix.Close(sink)
-			check(unix.SetsockoptInt(sink, unix.SOL_SOCKET, unix.SO_RCVBUF, 0))
+			must.Do(unix.SetsockoptInt(sink, unix.SOL_SOCKET, unix.SO_RCVBUF, 0))
 		}
 		defer unix.Close(fd)
-		check(unix.SetsockoptInt(sink, unix.IPPROTO_UDP, unix.UDP_GRO, 1))
-		check(unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_SEGMENT, 140))
+		must.Do(unix.SetsockoptInt(sink, unix.IPPROTO_UDP, unix.UDP_GRO, 1))
+		must.Do(unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_SEGMENT, 140))
 		sockets, peers = append(sockets, fd), append(peers, r.addr(h))
 	}
 
@@ -60,7 +61,7 @@ func BenchmarkFleet(b *testing.B) {
 	b.ResetTimer()
 	running.Go(func() {
 		buf := make([]byte, 1<<16)
-		check(unix.SetsockoptTimeval(r.sink, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 100e3}))
+		must.Do(unix.SetsockoptTimeval(r.sink, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 100e3}))
 		for time.Since(began) < time.Duration(b.N)*fleetTick {
 			if n, _ := unix.Read(r.sink, buf); n > 140 && buf[8] == 1 { // the head of a train
 				delays = append(delays, time.Since(began)-time.Duration(binary.BigEndian.Uint64(buf)))
@@ -86,7 +87,7 @@ func BenchmarkFleet(b *testing.B) {
 							size = 60 // a message
 						}
 						binary.BigEndian.PutUint64(train, uint64(time.Since(began)))
-						check(unix.Sendto(sockets[i], train[:size], 0, sockaddr(peer, api.DefaultPort)))
+						must.Do(unix.Sendto(sockets[i], train[:size], 0, sockaddr(peer, api.DefaultPort)))
 					}
 				}
 			}

@@ -11,6 +11,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/lab/fabric"
 	"dropsight/internal/lab/fabric/packet"
+	"dropsight/internal/must"
 )
 
 func TestEveryDropIsLogged(t *testing.T) {
@@ -22,7 +23,7 @@ func TestEveryDropIsLogged(t *testing.T) {
 		r.start("large", "drop", fabric.Params{Rate: 1, MinBytes: 200}, links...)
 		r.sendTrains(trains)
 		arrived := len(readAll(r.sink, trains*trainLen/2))
-		check(r.Stop("a"))
+		must.Do(r.Stop("a"))
 		r.sendTrains(trains / 4)
 		if n := len(readAll(r.sink, trains/4*trainLen)); n != trains/4*trainLen {
 			t.Errorf("%d probes arrived after the repair", n)
@@ -126,7 +127,7 @@ func TestFlipsThatDieAreNotDelivered(t *testing.T) {
 		if got := arrivals(); survives != (len(got) == 1) || survives && got[0].DSCP() != 1 {
 			t.Errorf("%d packets arrived", len(got))
 		}
-		check(r.Stop("header"))
+		must.Do(r.Stop("header"))
 		r.start("payload", "flip", fabric.Params{Rate: 1, Offset: new(0)}, route[1])
 		r.start("hole", "drop", fabric.Params{Rate: 1}, route[4])
 		r.send(0, 1, 64)
@@ -153,7 +154,7 @@ func TestLinkDownMovesRoutesAndRestoresThem(t *testing.T) {
 		if n := len(readAll(r.sink, 0)); n != 0 {
 			t.Errorf("%d probes crossed a dead link", n)
 		}
-		check(r.Stop("slow"))
+		must.Do(r.Stop("slow"))
 
 		r.start("quick", "link_down", fabric.Params{ConvergeMS: 10}, dead)
 		for wait := time.Now().Add(10 * time.Second); slices.Contains(r.Route(r.tuple(0)), dead) && time.Now().Before(wait); {
@@ -163,7 +164,7 @@ func TestLinkDownMovesRoutesAndRestoresThem(t *testing.T) {
 		if n := len(readAll(r.sink, trains*trainLen)); n != trains*trainLen {
 			t.Errorf("%d probes arrived after routes moved", n)
 		}
-		check(r.Stop("quick"))
+		must.Do(r.Stop("quick"))
 		if after := r.Route(r.tuple(0)); !slices.Equal(after, before) {
 			t.Errorf("the route was %v and is %v", before, after)
 		}
@@ -191,7 +192,7 @@ func TestHeaderFlipsArriveAsLogged(t *testing.T) {
 				}
 				r.send(0, 1, 64)
 				started, got = append(started, id), append(got, arrivals()...)
-				check(r.Stop(id))
+				must.Do(r.Stop(id))
 			}
 		}
 		harms, _ := r.finish()

@@ -20,6 +20,7 @@ import (
 	"dropsight/internal/lab/fabric/fast"
 	"dropsight/internal/lab/fabric/linux"
 	"dropsight/internal/lab/fabric/packet"
+	"dropsight/internal/must"
 )
 
 const (
@@ -71,7 +72,7 @@ func onEachFabric(t *testing.T, adjust func(*clos.Spec, *fabric.Config), test fu
 }
 
 func newRig(t testing.TB, k kind, spec clos.Spec, config fabric.Config) *rig {
-	c := must(clos.New(spec))
+	c := must.Get(clos.New(spec))
 	r := &rig{t: t, kind: k}
 	config.Clos, config.NoOffloads = c, k.noOffloads
 	for _, d := range c.Agents {
@@ -103,27 +104,16 @@ func newNetns(t testing.TB) int {
 	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	home := must(netns.Get())
+	home := must.Get(netns.Get())
 	defer home.Close()
 	ns, err := netns.New()
 	if err != nil {
 		t.Skipf("needs the right to make network namespaces: %v", err)
 	}
-	check(netlink.LinkSetUp(must(netlink.LinkByName("lo"))))
-	check(netns.Set(home))
+	must.Do(netlink.LinkSetUp(must.Get(netlink.LinkByName("lo"))))
+	must.Do(netns.Set(home))
 	t.Cleanup(func() { ns.Close() })
 	return int(ns)
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
 }
 
 func sockaddr(a netip.Addr, port int) unix.Sockaddr {
@@ -139,7 +129,7 @@ func (r *rig) addr(h fabric.Host) netip.Addr {
 }
 
 func (r *rig) socket(h fabric.Host, domain, typ, proto int) (fd int) {
-	check(fabric.Inside(h.Netns, func() (err error) {
+	must.Do(fabric.Inside(h.Netns, func() (err error) {
 		fd, err = unix.Socket(domain, typ|unix.SOCK_CLOEXEC, proto)
 		return err
 	}))
@@ -156,16 +146,16 @@ func (r *rig) udp(h fabric.Host, port int) int {
 	}
 	fd := r.socket(h, domain, unix.SOCK_DGRAM, 0)
 	if r.src.Is6() {
-		check(unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_AUTOFLOWLABEL, 0))
+		must.Do(unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_AUTOFLOWLABEL, 0))
 	}
-	check(unix.Bind(fd, sockaddr(r.addr(h), port)))
+	must.Do(unix.Bind(fd, sockaddr(r.addr(h), port)))
 	return fd
 }
 
 // capture returns a function that takes the packets which have reached a host, whatever their checksums.
 func (r *rig) capture(h fabric.Host) func() []packet.Packet {
 	fd := r.socket(h, unix.AF_PACKET, unix.SOCK_DGRAM, int(binary.NativeEndian.Uint16([]byte{0, unix.ETH_P_ALL})))
-	check(unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1))
+	must.Do(unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1))
 	r.t.Cleanup(func() { unix.Close(fd) })
 	return func() (packets []packet.Packet) {
 		for _, ip := range readAll(fd, 0) {
@@ -211,16 +201,16 @@ func payload(n int) []byte {
 func (r *rig) send(i, count, ttl int) {
 	fd := r.udp(r.from, firstSrcPort+i)
 	defer unix.Close(fd)
-	check(unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL, ttl))
+	must.Do(unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL, ttl))
 	if r.src.Is6() {
-		check(unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, ttl))
+		must.Do(unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, ttl))
 	}
-	check(unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_SEGMENT, payloadLen))
+	must.Do(unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_SEGMENT, payloadLen))
 	var train []byte
 	for n := range count {
 		train = append(train, payload(i*trainLen+n)...)
 	}
-	check(unix.Sendto(fd, train, 0, sockaddr(r.dst, api.DefaultPort)))
+	must.Do(unix.Sendto(fd, train, 0, sockaddr(r.dst, api.DefaultPort)))
 }
 
 // sendTrains sends one train on each of the first tuples.
@@ -245,7 +235,7 @@ func (r *rig) finish() (harms []fabric.Harm, packets int) {
 	if drops := r.Counts().Drops; len(drops) > 0 {
 		r.t.Errorf("accidental drops: %v", drops)
 	}
-	check(r.Close())
+	must.Do(r.Close())
 	for _, h := range r.harms {
 		packets += h.Packets
 	}
@@ -253,7 +243,7 @@ func (r *rig) finish() (harms []fabric.Harm, packets int) {
 }
 
 func (r *rig) listenTCP() (l net.Listener) {
-	check(fabric.Inside(r.to.Netns, func() (err error) {
+	must.Do(fabric.Inside(r.to.Netns, func() (err error) {
 		l, err = net.Listen("tcp", netip.AddrPortFrom(r.dst, 7000).String())
 		return err
 	}))

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"dropsight/internal/must"
 )
 
 var unavailable error
@@ -28,17 +30,6 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 func needSandbox(t *testing.T) {
 	if unavailable != nil {
 		t.Skip(unavailable)
@@ -47,21 +38,21 @@ func needSandbox(t *testing.T) {
 
 func TestPowerLossDiscardsWhatWasNotSynced(t *testing.T) {
 	needSandbox(t)
-	disk := must(NewDisk(filepath.Join(Scratch, "power"), 64<<20))
+	disk := must.Get(NewDisk(filepath.Join(Scratch, "power"), 64<<20))
 	if err := disk.CanLosePower(); err != nil {
 		t.Skip(err)
 	}
 	path := func(name string) string { return filepath.Join(disk.Dir, name) }
 	for round := range 2 {
-		f := must(os.Create(path("kept")))
-		must(fmt.Fprint(f, "synced", round))
-		check(f.Sync())
-		must(f.WriteAt([]byte("overwritten and appended"), 0))
-		check(os.WriteFile(path("lost"), []byte("new"), 0o600))
-		check(disk.CutPower())
+		f := must.Get(os.Create(path("kept")))
+		must.Get(fmt.Fprint(f, "synced", round))
+		must.Do(f.Sync())
+		must.Get(f.WriteAt([]byte("overwritten and appended"), 0))
+		must.Do(os.WriteFile(path("lost"), []byte("new"), 0o600))
+		must.Do(disk.CutPower())
 		f.Close()
-		check(disk.RestorePower())
-		if got := string(must(os.ReadFile(path("kept")))); got != fmt.Sprint("synced", round) {
+		must.Do(disk.RestorePower())
+		if got := string(must.Get(os.ReadFile(path("kept")))); got != fmt.Sprint("synced", round) {
 			t.Errorf("the file holds %q", got)
 		}
 		if _, err := os.Stat(path("lost")); err == nil {
@@ -72,25 +63,25 @@ func TestPowerLossDiscardsWhatWasNotSynced(t *testing.T) {
 
 func TestFill(t *testing.T) {
 	needSandbox(t)
-	disk := must(NewDisk(filepath.Join(Scratch, "full"), 64<<20))
+	disk := must.Get(NewDisk(filepath.Join(Scratch, "full"), 64<<20))
 	write := func() error { return os.WriteFile(filepath.Join(disk.Dir, "file"), make([]byte, 64<<10), 0o600) }
-	free := must(disk.Fill())
+	free := must.Get(disk.Fill())
 	if write() == nil {
 		t.Error("a full disk took a write")
 	}
-	check(free())
-	check(write())
+	must.Do(free())
+	must.Do(write())
 }
 
 func TestServiceHasOnlyItsCapabilities(t *testing.T) {
 	needSandbox(t)
 	crashed := make(chan error, 1)
 	s := &Service{
-		Binary: "/bin/sh", Args: []string{"-c", "grep CapEff /proc/self/status"}, Netns: must(NewNetns()),
-		Caps: []uintptr{unix.CAP_NET_RAW}, Log: must(CreateLog(must(os.OpenRoot(Scratch)), "caps")),
+		Binary: "/bin/sh", Args: []string{"-c", "grep CapEff /proc/self/status"}, Netns: must.Get(NewNetns()),
+		Caps: []uintptr{unix.CAP_NET_RAW}, Log: must.Get(CreateLog(must.Get(os.OpenRoot(Scratch)), "caps")),
 		Crashed: func(err error) { crashed <- err },
 	}
-	check(s.Start())
+	must.Do(s.Start())
 	err := <-crashed
 	s.Stop(unix.SIGKILL)
 	if want := fmt.Sprintf("exit status 0: CapEff:\t%016x", 1<<unix.CAP_NET_RAW); err.Error() != want {
@@ -101,13 +92,13 @@ func TestServiceHasOnlyItsCapabilities(t *testing.T) {
 func TestFaultsOnAServiceNest(t *testing.T) {
 	needSandbox(t)
 	s := &Service{
-		Binary: "/bin/sh", Args: []string{"-c", "exec sleep 1000"}, Netns: must(NewNetns()),
-		Log: must(CreateLog(must(os.OpenRoot(Scratch)), "nest")), Crashed: func(err error) { t.Error(err) },
+		Binary: "/bin/sh", Args: []string{"-c", "exec sleep 1000"}, Netns: must.Get(NewNetns()),
+		Log: must.Get(CreateLog(must.Get(os.OpenRoot(Scratch)), "nest")), Crashed: func(err error) { t.Error(err) },
 	}
 	frozen := func() bool {
-		return bytes.Contains(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", s.process.Pid))), []byte("(stopped)"))
+		return bytes.Contains(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/status", s.process.Pid))), []byte("(stopped)"))
 	}
-	check(s.Start())
+	must.Do(s.Start())
 	first, second := s.Pause(), s.Pause()
 	if first(); !frozen() {
 		t.Error("it runs while a pause holds it")
@@ -118,7 +109,7 @@ func TestFaultsOnAServiceNest(t *testing.T) {
 	s.Stop(unix.SIGKILL)
 	s.Stop(unix.SIGKILL)
 	for i, want := range []bool{false, true} {
-		check(s.Start())
+		must.Do(s.Start())
 		if _, up := s.Usage(); up != want {
 			t.Errorf("after %d of 2 starts, up is %t", i+1, up)
 		}
@@ -128,7 +119,7 @@ func TestFaultsOnAServiceNest(t *testing.T) {
 
 func TestFilters(t *testing.T) {
 	needSandbox(t)
-	management := must(NewManagement())
+	management := must.Get(NewManagement())
 	type host struct {
 		ns   Netns
 		addr netip.Addr
@@ -136,9 +127,9 @@ func TestFilters(t *testing.T) {
 	}
 	var a, b, c host
 	for _, h := range []*host{&a, &b, &c} {
-		h.ns = must(NewNetns())
-		h.addr = must(management.Join(h.ns))
-		check(h.ns.Do(func() (err error) {
+		h.ns = must.Get(NewNetns())
+		h.addr = must.Get(management.Join(h.ns))
+		must.Do(h.ns.Do(func() (err error) {
 			h.conn, err = net.ListenUDP("udp4", &net.UDPAddr{Port: 9})
 			return err
 		}))
@@ -149,7 +140,7 @@ func TestFilters(t *testing.T) {
 			wait = 10 * time.Second
 		}
 		_, _ = from.conn.WriteToUDPAddrPort([]byte{1}, netip.AddrPortFrom(to.addr, 9)) // a filter may refuse it
-		check(to.conn.SetReadDeadline(time.Now().Add(wait)))
+		must.Do(to.conn.SetReadDeadline(time.Now().Add(wait)))
 		_, err := to.conn.Read(make([]byte, 1))
 		return err == nil
 	}
@@ -173,6 +164,6 @@ func TestFilters(t *testing.T) {
 				t.Errorf("%+v: %s reaches %s is not %t", test.filter, pair[0].addr, pair[1].addr, test.want[i])
 			}
 		}
-		check(undo())
+		must.Do(undo())
 	}
 }
