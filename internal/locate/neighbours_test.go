@@ -82,3 +82,11 @@ func TestOldLossesOfARemovedHostAreNotReportedAgain(t *testing.T) {
 	d.wait(15 * sec)
 	d.expect()
 }
+
+func TestALinkThatIsDeadOneWayIsNotTakenForACable(t *testing.T) {
+	eachTier(t, on(t, uneven), tiers[3:], func(r rig, link string) {
+		fault := r.drop(link, 8*sec, 10*sec, 1)
+		r.run(14 * sec)
+		r.pages(r.named(fault, 6*sec))
+	})
+}

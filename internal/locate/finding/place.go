@@ -115,6 +115,27 @@ func (t *Tracker) placeOf(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) pla
 	return p
 }
 
+// withoutLiveCable returns a link's rivals, less its own cable if trains are known to have got across that the other way.
+// A cable that is down loses both ways.
+func (t *Tracker) withoutLiveCable(v *infer.Verdict, hits []*pool.Hit) []route.Site {
+	const enough, few = 50, 0.1
+	if v.Site.Kind != route.Link || !slices.Contains(v.Rivals, t.Fabric.CableSite(v.Site.Link)) {
+		return v.Rivals
+	}
+	back, during := route.LinkSite(t.Fabric.Links[v.Site.Link].Reverse), v.Hull()
+	sent, _ := t.Meter.ConfirmedRange(back, during)
+	lost := 0
+	for _, h := range hits {
+		if h.Whole() && h.Mapped() && h.During().Meets(during) && t.Fabric.Crosses(back, h.Route.Untraced()) > 0 {
+			lost += h.Count()
+		}
+	}
+	if sent < enough || float64(lost) > few*sent {
+		return v.Rivals
+	}
+	return slices.DeleteFunc(slices.Clone(v.Rivals), func(s route.Site) bool { return s == t.Fabric.CableSite(v.Site.Link) })
+}
+
 // linksOf returns, in order, the links of a site that some hit may have crossed. Those of a black hole lead towards its victims.
 func (t *Tracker) linksOf(s route.Site, hits []*pool.Hit) []topology.LinkID {
 	f := t.Fabric
