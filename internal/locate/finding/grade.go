@@ -38,7 +38,7 @@ type estimate struct {
 func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, unlearnt float64, now api.Instant) estimate {
 	const (
 		exposureError = 0.12 // one standard deviation, as a share
-		baselineError = 0.35 // likewise, of a site's baseline. Its neighbours may lose more than has been learnt
+		baselineError = 0.6  // likewise, of the mean path's loss. A finding's hits teach the baseline nothing about its neighbours
 		dense         = 0.03 // of a train's probes
 		everyTrain    = 0.6
 	)
@@ -66,7 +66,8 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 	e := estimate{perTrain: v.Total(), n: n, at: now, during: v.Hull(), probes: exposure * length, perSecond: n / seconds, usual: (baseline + unlearnt) * exposure / seconds}
 	e.perProbe = min(n*harmed/trains/e.probes, 1)
 	noise := e.usual / max(e.perSecond, 1e-9)
-	spread := math.Sqrt((1+noise)/max(n, 1) + exposureError*exposureError + baselineError*baselineError*min(noise*noise, 4))
+	doubt := baselineError * min(max(noise, p.PerTrain()*exposure/max(n, 1e-9)), 2)
+	spread := math.Sqrt((1+noise)/max(n, 1) + exposureError*exposureError + doubt*doubt)
 	if share := harmed / sent; share >= dense && n/exposure >= everyTrain {
 		// Where nearly every train is harmed, the trains themselves tell the rate.
 		e.perProbe, spread = share, math.Sqrt((1-share)/harmed+0.0004)
