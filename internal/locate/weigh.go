@@ -62,6 +62,7 @@ func (l *Locator) addUp(w *weighing) {
 			// A brief fault must have had its turn. Spread over a minute, it would pass for a trickle.
 			return h.Whole() || l.now.Sub(h.At) < before || h.Pending() || !l.findings.Faint(h)
 		})
+		hits = l.findings.WithoutStrays(w.Kind, hits)
 	}
 	if len(hits) >= least && len(hits) <= longMost && hits[len(hits)-1].At.Sub(hits[0].At) > before {
 		rested := w.next

@@ -43,7 +43,7 @@ func (s *search) column(site route.Site) *column {
 	s.columns[site] = c
 	s.nearby = s.index.Near(s.nearby[:0], site)
 	s.work += 100 + len(s.Hits)/256
-	clock := exposureClock{exposure: s.Exposure, site: site}
+	clock := s.clock(site)
 	var baseline, weight, extra float64
 	for _, i := range s.nearby {
 		h := &s.Hits[i]
@@ -139,6 +139,17 @@ type exposureClock struct {
 	steady   api.Instant // rate holds until then
 	rate     float64
 	total    float64
+	unknown  float64 // stands in for the rate while nothing is known to cross the site
+}
+
+// clock starts counting a site's exposure. A host whose trains are hit is sending, even before it has said how much.
+func (s *search) clock(site route.Site) exposureClock {
+	c := exposureClock{exposure: s.Exposure, site: site, unknown: leastRate}
+	if site.Kind == route.Link && s.Fabric.Devices[s.Fabric.Links[site.Link].From].Host {
+		const links = 2 * 8 // twice the longest path, so the guess is low
+		c.unknown = max(leastRate, s.Exposure.Presumed(route.Site{Kind: route.Everywhere}, s.Hits[len(s.Hits)-1].At)/float64(links*len(s.Fabric.Ends)))
+	}
+	return c
 }
 
 // step is the longest time for which a presumed rate is taken to hold.
@@ -154,7 +165,9 @@ func (c *exposureClock) advance(to api.Instant) float64 {
 	for c.steady <= to {
 		c.total += c.rate * c.steady.Sub(c.now).Seconds()
 		c.now = c.steady
-		c.rate = max(c.exposure.Presumed(c.site, c.now), leastRate)
+		if c.rate = c.exposure.Presumed(c.site, c.now); c.rate < leastRate {
+			c.rate = c.unknown
+		}
 		c.steady = c.now.Add(step) - c.now%api.Instant(step.Microseconds())
 	}
 	c.total += c.rate * to.Sub(c.now).Seconds()

@@ -126,7 +126,7 @@ func (s *search) otherwise(f *fault) []float64 {
 // That is highest at a lower rate than the fault's own if its hits are dense, so it tries several.
 func (s *search) score(f *fault, otherwise []float64, pending bool) float64 {
 	best := s.scoreOn(f, f.on, otherwise, pending)
-	if len(f.on) > 1 && best < s.Threshold { // brief bursts may say more as one lasting fault, which pays for no relapse
+	if f.site.Kind == route.Link && len(f.on) > 1 && best < s.Threshold { // brief bursts may say more as one lasting fault, which pays for no relapse
 		best = max(best, s.scoreOn(f, []run{{f.on[0].lo, f.on[len(f.on)-1].hi}}, otherwise, pending))
 	}
 	return best
@@ -245,7 +245,7 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 
 // credit is what a fault's likelihood gains if only confirmed trains count as its exposure during v. Its own hits are confirmed.
 func (s *search) credit(f *fault, v interval.Interval, confirmed float64) float64 {
-	clock := exposureClock{exposure: s.Exposure, site: f.site}
+	clock := s.clock(f.site)
 	clock.advance(v.From)
 	presumed := clock.advance(v.Until)
 	confirmed = max(confirmed, min(sum(f.raw)*presumed, presumed))
@@ -282,7 +282,7 @@ func (s *search) misfit(f *fault, own []int32) bool {
 		}
 		part := f.site
 		part.Scope = s.Hits[group[0]].Scope(by)
-		clock := exposureClock{exposure: s.Exposure, site: part}
+		clock := s.clock(part)
 		clock.advance(hull.From)
 		// The rest of its traffic counts only as far as it is confirmed, and may be less by the slack.
 		inside := clock.advance(hull.Until)
