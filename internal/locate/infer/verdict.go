@@ -74,7 +74,7 @@ func (s *search) otherwise(f *fault) []float64 {
 		most[i] = float64(s.Hits[e.hit].Baseline)
 	}
 	// When routes move, the hits of the last moment are traced along the new paths, and look like a brief fault there.
-	brief := !slices.ContainsFunc(f.on, func(r run) bool { return s.times(f, r).Length() > traceLag })
+	brief := s.clustered(f) || !slices.ContainsFunc(f.on, func(r run) bool { return s.times(f, r).Length() > traceLag })
 	for _, g := range s.faults {
 		if s.main(g) == f || !s.hull(g).Widen(batchesApart).Meets(s.hull(f)) {
 			continue
@@ -120,6 +120,26 @@ func (s *search) otherwise(f *fault) []float64 {
 		}
 	}
 	return most
+}
+
+// clustered reports whether a fault's traced hits come in bunches: at a steady rate, the median gap is 0.7 of the mean.
+func (s *search) clustered(f *fault) bool {
+	const bunched = 0.15
+	var times []api.Instant
+	f.each(func(e *entry) {
+		if h := &s.Hits[e.hit]; !e.stray && !h.Retest && h.Traced() && 2*f.harm(e) > s.intensity[e.hit] {
+			times = append(times, h.At)
+		}
+	})
+	if len(times) < 2 {
+		return false
+	}
+	gaps := make([]api.Instant, len(times)-1)
+	for i := range gaps {
+		gaps[i] = times[i+1] - times[i]
+	}
+	slices.Sort(gaps)
+	return float64(gaps[len(gaps)/2]) < bunched*float64(times[len(gaps)]-times[0])/float64(len(gaps))
 }
 
 // score returns the log of the odds for a fault, on hits that nothing else accounts for, and with no instant counting for much.
