@@ -70,6 +70,8 @@ func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 	switch {
 	case f.form == atHost:
 		return false
+	case f.congested && !f.critical: // the first moment of a heavy silent fault can look like a queue
+		return now.Sub(f.since) >= shortlistWait
 	case t.pinned(&f.place):
 		return true
 	case f.n == 0 && f.kind != api.Corruption && !f.total.hole():
