@@ -265,8 +265,6 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 		return f // a name is not given up for a tie
 	case t.pinned(&f.place) && !p.named() && f.within(&p) && 2*shared > len(hits) && !f.recount().hole():
 		return f // nor is the shortest list that there can be
-	case f.form == oneCable && p.form == oneLink && p.within(&f.place) && 2*shared > len(hits) && 5*shared < 4*f.recount().trains:
-		return f // a part of the cable's outage
 	case settled[f]:
 	case 5*shared >= 4*f.recount().trains && (!f.named() || f.overlaps(&p)):
 		f.move(p)
