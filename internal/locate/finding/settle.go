@@ -183,8 +183,13 @@ func (t *Tracker) undisputed(f *finding, v *infer.Verdict, hits []*pool.Hit) []*
 		times = v.On
 	}
 	main := slices.MaxFunc(times, func(a, b interval.Interval) int { return cmp.Compare(a.Length(), b.Length()) }).Widen(settling)
+	// A fault that spares a good part of most trains does not account for a black hole's.
+	partial := 2*count(hits, func(h *pool.Hit) bool { return 4*h.Harmed < 3*h.Sent }) > len(hits)
 	return filter(hits, func(h *pool.Hit) bool {
 		g := t.byNumber[h.Owner]
+		if g != nil && g != f && partial && h.Whole() && g.total.hole() {
+			return false
+		}
 		return g == nil || g == f || main.Holds(h.At) && !v.Continues || g.form < shortlist || t.crosses(&g.place, h.Taken()) == 0 || g.overlaps(&f.place)
 	})
 }
@@ -203,7 +208,7 @@ func (t *Tracker) take(f *finding, hits []*pool.Hit, upheld map[*finding]bool) {
 		}
 	}
 	for _, g := range losers {
-		if !upheld[g] && float64(lost[g]) >= nearlyAll*float64(g.recount().trains) && !t.standsApart(g, f) {
+		if !upheld[g] && float64(lost[g]) >= nearlyAll*float64(g.recount().trains) && !t.standsApart(g, f) && g.resembles(hits) {
 			hits, f.moved = slices.Concat(hits, filter(g.hits, (*pool.Hit).Mapped)), true
 		}
 	}
@@ -260,13 +265,13 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 	}
 	f, shared := t.formerOwner(hits)
 	switch {
-	case f == nil || f.form == atHost && p.form != atHost:
+	case f == nil || f.form == atHost && p.form != atHost || !f.resembles(hits):
 	case f.named() && !p.named() && f.overlaps(&p) && 2*shared > len(hits):
 		return f // a name is not given up for a tie
 	case t.pinned(&f.place) && !p.named() && f.within(&p) && 2*shared > len(hits) && !f.recount().hole():
 		return f // nor is the shortest list that there can be
 	case settled[f]:
-	case 5*shared >= 4*f.recount().trains && (!f.named() || f.overlaps(&p)):
+	case 5*shared >= 4*f.recount().trains && (!t.pinned(&f.place) || f.overlaps(&p)):
 		f.move(p)
 		return f
 	case !f.named() && (f.overlaps(&p) || f.form == unlocated && p.form == unlocated) && 2*shared > len(hits):
@@ -278,7 +283,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 	// Lasting or flapping trouble that cannot be named is one finding too.
 	if f := t.latest(kind, func(f *finding) bool {
 		similar := f.form == unlocated && p.form == unlocated || f.form >= shortlist && p.form >= shortlist && (f.form == oneCable || !f.named()) &&
-			(p.within(&f.place) || f.within(&p)) && f.recount().hole() == mostlyWhole(hits)
+			(p.within(&f.place) || f.within(&p)) && f.resembles(hits)
 		return similar && (!p.named() || p.form == oneCable) && f.recount().during.Widen(CloseAfter+reportLag).Meets(during)
 	}); f != nil {
 		if p.named() {
@@ -319,14 +324,25 @@ func (f *finding) move(p place) {
 	f.place = p
 }
 
-// resembles reports whether hits could be more of a finding's own: as whole as those, and not much heavier.
+// resembles reports whether hits could be more of a finding's own: as often whole, and with about as many probes harmed.
 func (f *finding) resembles(hits []*pool.Hit) bool {
-	const heavier = 3
-	var more tally
-	for _, h := range hits {
-		more.add(h, 1)
+	const factor = 4
+	own, other := f.recount().harmed/max(f.total.trains, 1), typicalHarm(hits)
+	if len(f.hits) > 0 {
+		own = typicalHarm(f.hits)
 	}
-	return more.hole() == f.total.hole() && more.harmed*f.total.trains <= heavier*f.total.harmed*more.trains
+	// Flips are too few in a train to tell.
+	return f.kind != api.Loss || f.total.hole() == mostlyWhole(hits) && other <= factor*own && own <= factor*factor*other
+}
+
+// typicalHarm returns the median of the probes that a train lost.
+func typicalHarm(hits []*pool.Hit) int {
+	var harm []int
+	for _, h := range spread(hits, 63) {
+		harm = append(harm, h.Harmed/h.Count())
+	}
+	slices.Sort(harm)
+	return harm[len(harm)/2]
 }
 
 func mostlyWhole(hits []*pool.Hit) bool {
