@@ -36,7 +36,7 @@ func (s *search) verdict(f *fault) Verdict {
 	v.On = interval.Union(v.On)
 	otherwise := s.otherwise(f)
 	v.Score = s.score(f, otherwise, true)
-	if sum(f.raw) > 2*s.Slack && f.site.Kind != route.Link {
+	if sum(f.raw) > 2*s.Slack {
 		return v // far more trains were harmed than crossed the site
 	}
 	if v.Stands = v.Score >= s.Threshold || f.known && v.Score >= s.Penalty-s.Continued; !v.Stands {
@@ -90,15 +90,21 @@ func (s *search) otherwise(f *fault) []float64 {
 		case hole:
 			rate[Whole] = 1 // it may take all of some pairs or five-tuples
 		}
-		theirs, r := g.entries, 0
+		theirs, r, moved := g.entries, 0, brief && (g.hits > f.hits || g.named) && sum(g.raw) > sum(f.raw)/2
 		for i, e := range f.entries {
 			for len(theirs) > 0 && theirs[0].hit < e.hit {
 				theirs = theirs[1:]
 			}
-			if len(theirs) == 0 || theirs[0].hit != e.hit {
+			p, reach := 0.0, interval.Grain
+			if len(theirs) > 0 && theirs[0].hit == e.hit {
+				p = float64(theirs[0].p)
+			}
+			if h := &s.Hits[e.hit]; moved && s.Fabric.Crosses(g.site, h.Route) == 0 && s.Fabric.Crosses(g.site, h.Untraced()) > 0 {
+				p, reach = 1, traceLag
+			}
+			if p == 0 {
 				continue
 			}
-			reach := interval.Grain
 			if hole && e.class == Whole {
 				if reach = s.Converging; s.Hits[e.hit].Patchy {
 					reach = batchesApart
@@ -107,10 +113,6 @@ func (s *search) otherwise(f *fault) []float64 {
 			at := s.Hits[e.hit].At
 			for r < len(g.on)-1 && s.times(g, g.on[r]).Until.Add(reach) < at {
 				r++
-			}
-			p := float64(theirs[0].p)
-			if brief && theirs[0].stray && (g.hits > f.hits || g.named) {
-				p, reach = 1, max(reach, traceLag)
 			}
 			if s.times(g, g.on[r]).Widen(reach).Holds(at) {
 				// Two faults in series leave a class of harm that neither has alone.
