@@ -24,6 +24,7 @@ const (
 	longMost  = 100_000
 	// What the background gives by chance is nearly always a trickle. A real one goes on, so it can be asked for more.
 	trickleScore = 4
+	startUp      = 12 * time.Second
 )
 
 // weighing is a pool, with when it is next weighed.
@@ -91,7 +92,10 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 	}
 	verdicts, work := infer.Explain(evidence, w.params)
 	for i := range verdicts {
-		if v := &verdicts[i]; w.Kind == api.Loss && !known[v.Site].Named && v.Score < w.params.Threshold+trickleScore && l.trickles(v) {
+		v := &verdicts[i]
+		// A noisy fleet that has just started has neither baselines nor sure loads. What is real will show again.
+		early := l.now.Sub(l.meter.Began()) < startUp && float64(len(hits)) > 10*v.Hits && l.trickles(v, 2)
+		if w.Kind == api.Loss && !known[v.Site].Named && (early || v.Score < w.params.Threshold+trickleScore && l.trickles(v, 1)) {
 			v.Proven = false
 		}
 	}
@@ -100,8 +104,8 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 	w.next = l.now.Add(min(max(leastRest, time.Duration(work+workPerHit*len(hits))*restPerWork), mostRest))
 }
 
-// trickles reports whether a fault takes a probe here and there, at under the critical rate over 2 s or more.
-func (l *Locator) trickles(v *infer.Verdict) bool {
+// trickles reports whether a fault takes a probe here and there, at under so many times the critical rate over 2 s or more.
+func (l *Locator) trickles(v *infer.Verdict, times float64) bool {
 	share := min((v.Hull().Length()+interval.Grain).Seconds()/2, 1)
-	return v.Rate[infer.Few] > v.Total()/2 && share*v.Total() < l.options.Critical*l.meter.TrainLength(-1)
+	return v.Rate[infer.Few] > v.Total()/2 && share*v.Total() < times*l.options.Critical*l.meter.TrainLength(-1)
 }

@@ -97,3 +97,11 @@ func TestFollowUpsDoNotHideAFaultOnABusyLink(t *testing.T) {
 		t.Errorf("got %+v", r.Notes)
 	}
 }
+
+func TestANoisyFleetStartsWithoutAFinding(t *testing.T) {
+	t.Parallel()
+	f := fleet(t, Config{Topology: build(t, clos.Tessaloop()), Seed: 3<<16 + 2, Background: 3e-5, Uneven: 1.15})
+	if run(t, f, 8*time.Second); len(f.Saved) > 0 {
+		t.Errorf("got %s", (&scorer{Fleet: f}).describe(&f.Saved[0]))
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 const (
@@ -198,6 +199,10 @@ func (t *Tracker) routedAround(f *finding) bool {
 	const lull = time.Second
 	if !slices.ContainsFunc(f.sites, func(s route.Site) bool { return s.Kind == route.Cable && t.hasDetour(s) }) {
 		return false
+	}
+	sole := func(l topology.LinkID) bool { return t.Fabric.HostLink(l) && !t.hasDetour(route.LinkSite(l)) }
+	if s := f.sites[0]; s.Kind == route.Switch && slices.ContainsFunc(t.Fabric.Members(s), sole) {
+		return false // no route leads around a rack's only switch
 	}
 	var outage interval.Interval
 	for _, h := range f.hits {
