@@ -27,14 +27,16 @@ Floor faults, on 342 hosts unless a row says 4,000. Each was found by a run, and
 | At 3e-5, 20 findings per 300 faults reopened without a fault, and many began 50 s early | A known fault needs a score of only 3 to go on, and one background hit gives that. The minute-long weighing also took brief faults for trickles. | A finding reaches only as far as the baseline is unlikely to give a hit. The long weighing leaves out recent hits and strong findings. |
 | At 1e-4, 68 findings in 78 s on ports that always lose a little, 29 of them critical | Links' baselines were learnt after 70 s, so such ports were found first, and a finding's hits are never learnt. No fault is fitted below twice the baseline, which inflated their rates. | Learn after 5 s, and take the inflation out: 2 findings in 48 s |
 | With follow-ups, the 95% range held the truth for 7% of faults at 4,000 hosts | Most likely sampling, which dropped a hit's follow-up probes along with it | 96% or more, since a rate rests on the rotation's hits alone |
+| With a background, a drained link was blamed about 15 s later, in 3 of 8 runs on 64 hosts | Loads go by the present weights, so its earlier hits seemed to come from next to no traffic | Leave out hits from before a link's share fell |
 | Three quarters of the locator's time at 4,000 hosts | Each site was tested against every pair of racks | An index of hits by link |
 
 Learning early has a price. A standing fault that is learnt before it is found shows only from about three times a path's background.
 
 ## Wrong guesses
 
+- That the false blames on drained links came from bursts of congestion adding up over a minute. A rule against that changed nothing, and was dropped.
 - That a fault which never pages should count as missed. That hid two different things in one figure: naming took 2.8 s at p99 and paging 6 s, since a low
   estimate has to wait to see whether the harm stops. They are now counted apart.
-- That a noisy fabric's misses came from too few traces. They came from the cap above; 7 replies a second for each host were enough.
+- That a noisy fabric's misses came from too few traces. The ones looked at came from the cap above, and the trace budget stayed at 7 replies a second for each host.
 - That 120 of 120 floor faults can always be named. One had 20 of its 21 trains cross the same neighbour, which happens about 4 times in 10,000 on that link. A shortlist is then the right answer.
 - That reworking the presumed loads on every tally was most of what remained of the locator's time. Keeping them saved a quarter.
