@@ -31,6 +31,19 @@ Runs of `lab random` with a false blame. The last rows replay the same 504 recor
 
 The scorer and the draw are stricter than those behind 0.1.0's 15 of 240, so the two do not compare. The first version also failed 18 of about 50 small scenarios.
 
+## The margin
+
+The same 632 recordings (504 random, 128 small scenarios; 2,525 faults due), replayed at 022b1d4 with two constants changed.
+
+| margin | discount a hit | named | on a wider shortlist | runs with a false blame |
+|---|---|---|---|---|
+| **8** | **0.12** | 1,893 | 81 | 15 |
+| 6 | 0.12 | 1,911 | 68 | 18 |
+| 4.5 | 0.12 | 1,921 | 60 | 20 |
+| 6 | 0.06 | 1,916 | 58 | 24 |
+
+A margin of 6 would pass the scenario `overload`, whose fault leaves ten usable hits. It costs a false blame for every six more faults named, so I kept 8.
+
 ## Wrong guesses
 
 - **That the likelihood would need no guards.** With hundreds of hits, a 10% error in a count is worth more than any margin. Each hit's say is now discounted by 0.12, and a second fault scores only on what twice the first cannot explain.
