@@ -26,6 +26,11 @@ One file for each design decision: the problem, the options with their numbers, 
 
 | file | decision |
 |---|---|
+| [locator-model](locator-model.md) | One likelihood in place of a rule for each case |
+| [locator-exposure](locator-exposure.md) | Each link's traffic, from what agents measured |
+| [locator-sampling](locator-sampling.md) | Weighing a storm on a sample |
+| [locator-findings](locator-findings.md) | Which finding gets a hit |
+| [rates-under-noise](rates-under-noise.md) | Rates, follow-ups and the threshold on a noisy fabric |
 | [ecmp-weights](ecmp-weights.md) | Following a change of ECMP weights |
 | [congestion](congestion.md) | Telling congestion from a silent fault |
 | [mlag-peer-links](mlag-peer-links.md) | Traffic that arrives over an MLAG peer link |
@@ -66,6 +71,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [lab-scale](lab-scale.md) | Fitting 1,000 agents on one machine |
 | [lab-overload](lab-overload.md), [lab-power-loss](lab-power-loss.md) | Real overloads, power loss and lost acknowledgements |
 | [lab-scoring](lab-scoring.md) | The scorer's rules |
+| [honest-simulation](honest-simulation.md) | A simulation that can prove the locator wrong |
 | [history-checker](history-checker.md) | Checking the collectors' promises from outside |
 
 ## Version 0.1.0

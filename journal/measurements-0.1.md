@@ -325,3 +325,18 @@ Walking a train over Tessaloop's graph takes 0.42 µs and allocates nothing (`go
 ## The demo
 
 `go run ./cmd/dropsight demo` took 52 s on 2 cores with an empty build cache and the modules downloaded. About 40 s of that is the build.
+
+## Beside the rebuilt locator
+
+Alternating runs of e8b7d56 and a489e5a, each scored by its own lab, on a 32-core AMD EPYC (Zen 3) VM with Linux 6.18. The commands are in [docs/measurements.md](../docs/measurements.md).
+
+| three runs each | 0.1.0 | a489e5a | goal |
+|---|---|---|---|
+| `main-job`: named, of 64 | 64, 63, 64 | 62, 64, 63 | 64 |
+| Named in full | 64, 63, 63 | 61, 64, 63 | 64 |
+| Median time to the finding | 2.45, 2.49, 2.46 s | 2.59, 2.49, 2.54 s | |
+| The collectors' cores | 0.87, 0.84, 0.72 | 1.16, 1.08, 0.97 | |
+| An agent with 4,000 peers: share of a core | 1.76, 1.52, 1.47% | **1.73, 1.85, 1.76%** | 1% |
+| Its memory | 19.3, 19.2, 19.3 MB | **17.4 MB** | 15 MB |
+
+In one other run, probes per CPU-second against iperf3 went from 27 to 25 times with offloads (goal 20), and from 2.8 to **2.7** without (goal 3).
