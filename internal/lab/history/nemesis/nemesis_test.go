@@ -45,11 +45,11 @@ func TestBuildThatTrustsTheFastestClockIsCaught(t *testing.T) {
 }
 
 // run builds dropsight, and returns the verdict of its lab history command.
+// Runs take turns: each needs more than a core, and the verdict counts seconds.
 func run(t *testing.T, m *mutation, args ...string) (v history.Verdict) {
 	if _, err := os.Stat("/dev/loop-control"); os.Geteuid() != 0 || err != nil || testing.Short() {
-		t.Skip("needs root and loop devices, and half a minute")
+		t.Skip("needs root and loop devices, and a minute or two")
 	}
-	t.Parallel()
 	dir := t.TempDir()
 	output, err := exec.CommandContext(t.Context(), build(t, dir, m), append([]string{"lab", "history", "--out", dir}, args...)...).CombinedOutput()
 	t.Logf("%s", output)
