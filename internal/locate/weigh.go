@@ -91,10 +91,16 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 		Hits: w.Sample(counted, l.traces.unstable, l.findings.MostBaseline(), l.now),
 	}
 	verdicts, work := infer.Explain(evidence, w.params)
+	noise := 0.0
+	for _, h := range hits {
+		if h.Owner == 0 && h.Class() == infer.Few {
+			noise++
+		}
+	}
 	for i := range verdicts {
 		v := &verdicts[i]
 		// A noisy fleet that has just started has neither baselines nor sure loads. What is real will show again.
-		early := l.now.Sub(l.meter.Began()) < startUp && float64(len(hits)) > 10*v.Hits && l.trickles(v, 2)
+		early := l.now.Sub(l.meter.Began()) < startUp && noise > 10*v.Hits && l.trickles(v, 2)
 		if w.Kind == api.Loss && !known[v.Site].Named && (early || v.Score < w.params.Threshold+trickleScore && l.trickles(v, 1)) {
 			v.Proven = false
 		}

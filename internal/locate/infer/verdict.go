@@ -74,7 +74,7 @@ func (s *search) otherwise(f *fault) []float64 {
 		most[i] = float64(s.Hits[e.hit].Baseline)
 	}
 	// When routes move, the hits of the last moment are traced along the new paths, and look like a brief fault there.
-	brief := s.clustered(f) || !slices.ContainsFunc(f.on, func(r run) bool { return s.times(f, r).Length() > traceLag })
+	brief := !f.known && (s.clustered(f) || !slices.ContainsFunc(f.on, func(r run) bool { return s.times(f, r).Length() > traceLag }))
 	for _, g := range s.faults {
 		if s.main(g) == f || !s.hull(g).Widen(batchesApart).Meets(s.hull(f)) {
 			continue
