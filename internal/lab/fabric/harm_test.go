@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/fabric"
+	"dropsight/internal/lab/fabric/linux"
 	"dropsight/internal/lab/fabric/packet"
 	"dropsight/internal/must"
 )
@@ -66,6 +68,18 @@ func TestTupleShareIsFixed(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCloseWaitsForATruthLogThatIsBehind(t *testing.T) {
+	const trains = 10
+	r := newRig(t, kind{"linux", "ipv4", linux.New, false}, clos.Spec{Hosts: [][][]int{{{1}, {1}}}, ECMP: 1}, fabric.Config{})
+	r.start("a", "drop", fabric.Params{Rate: 1}, r.Route(r.tuple(0))[0])
+	r.mu.Lock() // holds the log's reader up
+	r.sendTrains(trains)
+	time.AfterFunc(time.Second, r.mu.Unlock)
+	if _, packets := r.finish(); packets != trains*trainLen {
+		t.Errorf("%d of %d drops are logged", packets, trains*trainLen)
+	}
 }
 
 // The receiving kernel judges the checksums: its UDP socket sees a flipped probe only if they hold.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/google/nftables/expr"
@@ -25,6 +26,9 @@ const (
 	// These stand in for a fault's number in the log: a probe that enters the fabric, and a tracer.
 	sample, tracer = 0, -1
 )
+
+// drainLimit bounds the reading of a log that keeps filling while the fabric closes.
+const drainLimit = 10 * time.Second
 
 // logged is a packet that a rule copied to us.
 type logged struct {
@@ -63,13 +67,19 @@ func logConfig() []byte {
 	return attrs
 }
 
-// readLog passes on a switch's log until its read deadline, and calls lost whenever some of it is missing.
+// readLog passes on a switch's log until its read deadline, and then what is still queued.
+// It calls lost whenever some of the log is missing.
 func readLog(c *netlink.Conn, take func(logged), lost func()) {
-	for {
+	for draining := false; !draining || queued(c); {
 		messages, err := c.Receive()
-		if errors.Is(err, unix.ENOBUFS) {
+		switch {
+		case errors.Is(err, unix.ENOBUFS):
 			lost()
-		} else if err != nil {
+		case errors.Is(err, os.ErrDeadlineExceeded) && !draining:
+			draining = true
+			_ = c.SetReadDeadline(time.Now().Add(drainLimit)) // if this fails, so does the next read
+		case err != nil:
+			lost()
 			return
 		}
 		for _, m := range messages {
@@ -80,6 +90,17 @@ func readLog(c *netlink.Conn, take func(logged), lost func()) {
 			}
 		}
 	}
+}
+
+// queued reports whether a message waits to be read.
+func queued(c *netlink.Conn) (ready bool) {
+	raw, err := c.SyscallConn()
+	return err == nil && raw.Control(func(fd uintptr) {
+		for again := true; again; {
+			n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			ready, again = n > 0, errors.Is(err, unix.EINTR)
+		}
+	}) == nil && ready
 }
 
 func parseLogged(message []byte) (logged, error) {
