@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"encoding/json"
 	"net/http"
 	"reflect"
 	"strings"
@@ -35,9 +36,13 @@ func TestEveryNodeGivesAgentsTheLeadersAnswers(t *testing.T) {
 			if _, err := agent.Heartbeat(t.Context(), &api.Heartbeat{Name: "z"}); client.StatusOf(err) != http.StatusNotFound {
 				t.Errorf("node %d told a stranger %v", i, err)
 			}
-			c.must(agent.Upload(t.Context(), reportsOf(1, 3*round+i+1)))
-			if got := len(c.reports()); got != 3*round+i+1 || n.running.Stats().Reports == 0 {
-				t.Errorf("%d reports are listed after node %d's acknowledgement", got, i)
+			// A client would also try the leader if this node were slow.
+			count, before := 3*round+i+1, n.running.Stats().Reports
+			upload, err := json.Marshal(api.Upload{Reports: reportsOf(1, count)})
+			c.must(err)
+			status, _, body := c.request(creds.Agent, n, http.MethodPost, api.PathReports, upload)
+			if listed, acked := len(c.reports()), n.running.Stats().Reports-before; status/100 != 2 || listed != count || acked != uint64(count) {
+				t.Errorf("node %d answered %d %s: of %d reports, it counts %d, and %d are listed", i, status, body, count, acked, listed)
 			}
 			// The history checker aims its faults by this header.
 			repeat := []byte(`{"reports":[{"id":"1-1"}]}`)
