@@ -20,7 +20,7 @@ tries to merge or replace each. A fault stands at a score of 25, and is named on
 
 ## How it went
 
-Runs of `lab random` with a false blame. The last rows replay the same 504 recordings, so they flatter the result: the figure on fresh seeds is in [measurements](../docs/measurements.md).
+Runs of `lab random` with a false blame. The fourth row replays 504 recordings which I had tuned on. The last row is a fresh seed: tuning had flattered 4.7% into 3.0%.
 
 | commit | runs | false blame |
 |---|---|---|
@@ -28,6 +28,7 @@ Runs of `lab random` with a false blame. The last rows replay the same 504 recor
 | 13552fa | 288 | 45 |
 | 1afcb83 | 336 | 30 |
 | 022b1d4 | 504 | 15 |
+| b95b9bf | 1,008 | 47 |
 
 The scorer and the draw are stricter than those behind 0.1.0's 15 of 240, so the two do not compare. The first version also failed 18 of about 50 small scenarios.
 
