@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 )
 
 // declinedPause is how long an agent leaves a node alone that has no room for its wait.
@@ -78,7 +79,7 @@ func (w *Waker) Run(ctx context.Context, wake func()) {
 			wake()
 		case status/100 > 2:
 			w.transport.CloseIdleConnections()
-			sleep(ctx, jitter(declinedPause))
+			clock.Sleep(ctx, jitter(declinedPause))
 		}
 	}
 }
@@ -89,7 +90,7 @@ func (w *Waker) wait(ctx context.Context, connected bool) (status int, moved boo
 	spread := w.last.Interval / 2
 	w.mu.Unlock()
 	if !connected {
-		sleep(ctx, rand.N(max(spread, 1))) // a fleet's handshakes must not come all at once
+		clock.Sleep(ctx, rand.N(max(spread, 1))) // a fleet's handshakes must not come all at once
 	}
 	ctx, cancel := context.WithTimeout(ctx, api.WakeWait+agentTimeout)
 	defer cancel()
@@ -110,11 +111,4 @@ func (w *Waker) wait(ctx context.Context, connected bool) (status int, moved boo
 	defer resp.Body.Close()
 	_, _ = io.Copy(io.Discard, resp.Body) // so that the connection can be used again
 	return resp.StatusCode, false
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }
