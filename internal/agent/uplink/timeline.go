@@ -56,16 +56,16 @@ func (t *timeline) observe(e exchange) (rough bool) {
 	half := (e.received - e.sent) / 2
 	middle := e.sent + half
 	predicted := t.at(middle)
-	doubt := t.Error + time.Duration(float64(middle-t.Mono)*ageing)
+	uncertainty := t.Error + time.Duration(float64(middle-t.Mono)*ageing)
 	// Even a slow exchange proves bounds. The prediction moves only as far as they demand.
 	bounded := min(max(predicted, e.now.Add(-half)), e.now.Add(half))
-	stepped := !t.anchored || bounded.Sub(predicted).Abs() > doubt+shortTrip
+	stepped := !t.anchored || bounded.Sub(predicted).Abs() > uncertainty+shortTrip
 
 	t.Mono, t.anchored = middle, true
-	if stepped || half <= max(shortTrip/2, doubt) {
+	if stepped || half <= max(shortTrip/2, uncertainty) {
 		t.Instant, t.Error = e.now, half
 	} else {
-		t.Instant, t.Error = bounded, doubt
+		t.Instant, t.Error = bounded, uncertainty
 	}
 	return stepped && half > shortTrip
 }

@@ -75,8 +75,8 @@ func (t *test) judge(d *direction) api.LinkTest {
 	switch {
 	case loss.harmed || flips.harmed || e.onlyItFlips():
 		return conclude(api.Harmed, "%s%s", counts(result), e.twinNote())
-	case loss.doubt != "" || flips.doubt != "":
-		return conclude(api.Untested, "%s, but the fault may as well be at %s", counts(result), max(loss.doubt, flips.doubt))
+	case loss.unconfirmed != "" || flips.unconfirmed != "":
+		return conclude(api.Untested, "%s, but the fault may as well be at %s", counts(result), max(loss.unconfirmed, flips.unconfirmed))
 	case ownSwitch >= 0:
 		return conclude(api.Untested, "%s, but %s harms probes on its other links too", counts(result), e.describe(causes[ownSwitch]))
 	case slices.ContainsFunc(e.across, func(f *flow) bool { return f.caught.Corrupt > 0 && !e.crossesAny(f, flips.causes) }):

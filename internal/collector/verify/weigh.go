@@ -21,9 +21,9 @@ func (e *evidence) samples(count func(*flow) int, background float64) []sample {
 
 // verdict is what one kind of harm shows.
 type verdict struct {
-	harmed bool
-	causes []site // that explain it without the link
-	doubt  string // one of those, which no control confirms
+	harmed      bool
+	causes      []site // that explain it without the link
+	unconfirmed string // one of those, which no control confirms
 }
 
 func (e *evidence) weigh(count func(*flow) int, background float64) (v verdict) {
@@ -40,11 +40,11 @@ func (e *evidence) weigh(count func(*flow) int, background float64) (v verdict) 
 	v.harmed, v.causes = with.score >= without.score+margin && with.rates[0] > background, without.causes
 	for i, cause := range without.causes {
 		if e.crossedBy(e.across, cause) && !e.Faulty[cause.link] && !e.confirmed(cause, without.rates[i], without.rates[len(without.causes)], count) {
-			v.doubt = e.describe(cause)
+			v.unconfirmed = e.describe(cause)
 		}
 	}
 	// An open finding is evidence too. It decides between the link and a rival that nothing speaks for.
-	v.harmed = v.harmed || v.doubt != "" && e.Faulty[e.link] && with.score > without.score-margin && with.rates[0] > background
+	v.harmed = v.harmed || v.unconfirmed != "" && e.Faulty[e.link] && with.score > without.score-margin && with.rates[0] > background
 	return v
 }
 

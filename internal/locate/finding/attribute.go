@@ -178,7 +178,7 @@ func (c *claimant) fit(perTrain, length float64) {
 
 // sharpen turns the chance of a hit's class into the chance of just that many lost probes.
 func (c *claimant) sharpen(ofClass, reach float64, h *pool.Hit) float64 {
-	const doubt = 0.05
+	const uneven = 0.05
 	n, k := float64(h.Sent), float64(h.Harmed)
 	even := ofClass / max([...]float64{2, n/4 - 2, 3 * n / 4, 1}[h.Class()], 1)
 	if c.perProbe == 0 {
@@ -186,7 +186,7 @@ func (c *claimant) sharpen(ofClass, reach float64, h *pool.Hit) float64 {
 	}
 	factorial := func(x float64) float64 { log, _ := math.Lgamma(x + 1); return log }
 	binomial := math.Exp(factorial(n) - factorial(k) - factorial(n-k) + k*math.Log(c.perProbe) + (n-k)*math.Log1p(-c.perProbe))
-	return doubt*even + (1-doubt)*reach*binomial
+	return uneven*even + (1-uneven)*reach*binomial
 }
 
 // inTheMiddle reports whether a fault was surely on for some time before a hit, and still after it.
