@@ -144,6 +144,7 @@ func (m *Manager) claim(o *orders, host topology.DeviceID, caller *identity.Call
 	if o.Hosts[name].absent() && !m.registry.heard(name) { // an earlier leader has waited
 		patience.Elsewhere = 0
 	}
+	claimant.Probing = m.analysis.Latest().CutOff[name]
 	changed, err := m.registry.claims.Admit(name, claimant, func() identity.Claim { return m.savedClaim(name) }, patience, clock.Mono())
 	if err != nil {
 		return false, httpapi.Refuse(http.StatusConflict, "%v", err)

@@ -131,8 +131,9 @@ func (m *Manager) giveOrders(g *greeting, reply *api.HeartbeatReply, a *Answer) 
 	amendable := g.hb.Version != ""
 	held, wanted := parseHolding(g.hb.Assignment), g.version(g.host, amendable)
 	// Agents that can go on probing leave half of the budget to those that are starting, pausing or resuming.
-	spare := m.orderBudget.Tokens()
-	whole := spare > orderBurst/2 || spare > 0 && (held == holding{} || held.paused != wanted.paused)
+	// In a large fleet they also wait while a pause spreads: their new plans would hold it up.
+	spare, busy := m.orderBudget.Tokens(), g.interval == maxInterval && g.spreadingPauses()
+	whole := spare > orderBurst/2 && !busy || spare > 0 && (held == holding{} || held.paused != wanted.paused)
 
 	amended := held
 	amended.paused = wanted.paused

@@ -30,6 +30,8 @@ type orders struct {
 	paused map[topology.DeviceID]bool
 	skips  map[int]skipList // by probe format
 	keyTag string
+
+	pausedAt time.Duration // when this leader last changed the pauses, or 0
 }
 
 // newOrders plans, unless the previous plan had the same inputs. If it fails, it returns orders without a plan.
@@ -42,12 +44,13 @@ func newOrders(s settings, previous *orders) (o *orders, err error) {
 	o.inputs.Background, o.inputs.Unmapped = s.Background, s.Flat
 	// A fleet that is paused as a whole keeps its plan, so that it can resume at once.
 	unprobed, partly := map[topology.DeviceID]bool{}, len(o.paused) < len(o.hosts)
+	settled := s.Settled.Hosts(s.topology)
 	for _, host := range o.hosts {
-		p := s.Hosts[o.nameOf(host)]
-		if p.absent() && p != silent || partly && o.paused[host] {
+		p, paused := s.Hosts[o.nameOf(host)], partly && o.paused[host]
+		if p.absent() && p != silent || paused {
 			unprobed[host] = true
 		}
-		if unprobed[host] || p == silent {
+		if p.absent() || paused && settled[host] {
 			o.inputs.Absent = append(o.inputs.Absent, host)
 		}
 	}

@@ -45,6 +45,12 @@ func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 	return httpapi.WriteJSON(w, status)
 }
 
+// spreadingPauses reports whether agents may still be hearing of a change in the pauses.
+func (o *orders) spreadingPauses() bool {
+	const within = 5 * time.Second
+	return o.pausedAt != 0 && clock.Mono()-o.pausedAt < within
+}
+
 // PauseStatus returns the pauses, and how far agents have followed them.
 func (m *Manager) PauseStatus(ctx context.Context) (*api.PauseStatus, error) {
 	o, err := m.confirmedOrders(ctx)

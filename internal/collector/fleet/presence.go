@@ -118,6 +118,9 @@ func (m *Manager) Govern() {
 				s.Hosts = hosts
 			}
 			s.Formats = m.registry.formats(o, s.Hosts)
+			if !o.spreadingPauses() {
+				s.Settled = s.Pauses
+			}
 			if found.Warm {
 				s.Background = background.follow(s.Background, found.Background, now)
 			}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"slices"
 	"time"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/pauses"
 	"dropsight/internal/collector/replica"
@@ -62,6 +64,8 @@ type settings struct {
 	Keys       keyring             `json:"keys"`
 	Pauses     pauses.Set          `json:"pauses,omitempty"`
 	Formats    probeFormats        `json:"formats,omitzero"`
+	// Settled are the pauses that the plan makes up for. A new one does not wait for a plan, which can take seconds.
+	Settled pauses.Set `json:"settled,omitempty"`
 }
 
 func (s *settings) setTopology(t *topology.Topology, flat bool) {
@@ -136,6 +140,9 @@ func (m *Manager) issue(current *orders, s settings) error {
 	}
 	if err := m.Change(store.Change{Notes: notes}); err != nil {
 		return err
+	}
+	if next.pausedAt = current.pausedAt; !slices.Equal(s.Pauses, current.Pauses) {
+		next.pausedAt = clock.Mono()
 	}
 	m.orders.Store(next)
 	return nil

@@ -127,7 +127,11 @@ func (m *Manager) testIfBack(o *orders, found *analysis.Overview, d *drained, ow
 	results, err := m.testCables(o, owed[i:i+1], findings)
 	d.wait = min(max(2*d.wait, firstRetry), lastRetry)
 	d.due = clock.Mono() + d.wait
-	if err != nil || results[0].Outcome == api.Untested && verify.Drained(results[0]) {
+	if err != nil {
+		return true
+	}
+	m.Log.Info("tested a link that was drained", "finding", d.finding.ID, "outcome", results[0].Outcome, "directions", results[0].Directions)
+	if results[0].Outcome == api.Untested && verify.Drained(results[0]) {
 		return true
 	}
 	if d.unsettled++; results[0].Outcome != api.Untested || d.unsettled >= unsettledTests {

@@ -21,6 +21,8 @@ type Claimant struct {
 	Claim
 	Previous uint64
 	Goodbye  bool
+	// Probing says that peers still get probes from the host, although its heartbeats have stopped.
+	Probing bool
 	// Owns reports whether the topology gives an address to the host.
 	Owns func(netip.Addr) bool
 }
@@ -72,7 +74,7 @@ func (cs *Claims) Admit(name string, c Claimant, saved func() Claim, p Patience,
 func (h Claim) yields(c Claimant, quiet time.Duration, p Patience) bool {
 	sameAgent := c.Run == h.Run || c.Previous != 0 && c.Previous == h.Run
 	switch {
-	case h == Claim{} || c.Own || quiet >= p.Elsewhere:
+	case h == Claim{} || c.Own || quiet >= p.Elsewhere && !c.Probing:
 		return true
 	case c.Source == h.Source:
 		return sameAgent || quiet >= p.SameSource

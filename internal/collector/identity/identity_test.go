@@ -28,6 +28,7 @@ func TestWhoMayTakeAName(t *testing.T) {
 		"a reimaged host":                    {shared, Claimant{Claim: Claim{Run: 2, Source: management}}, 3 * time.Second, true},
 		"one with a new address":             {own, Claimant{Claim: Claim{Run: 2, Source: elsewhere}}, time.Minute, true},
 		"the host, from its own address":     {shared, Claimant{Claim: Claim{Run: 2, Source: home}}, 0, true},
+		"one while the agent is cut off":     {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}, Probing: true}, time.Hour, false},
 		"the host, with its own credentials": {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere, Own: true}}, 0, true},
 		"the shared file, knowing the run":   {own, Claimant{Claim: Claim{Run: 1, Source: elsewhere}}, 0, false},
 	} {
