@@ -48,7 +48,9 @@ func (j *judge) justified(h *history, v *version) bool {
 		return j.switchFails(d, func(f *fault) bool { return f.Do != "blackhole" && explains(f) }) ||
 			slices.ContainsFunc(j.faults, func(f *fault) bool { return f.Do == "blackhole" && f.Switch == d && explains(f) })
 	}
-	return slices.ContainsFunc(j.culprits(v), explains)
+	return slices.ContainsFunc(j.culprits(v), func(f *fault) bool {
+		return explains(f) && (f.Do != "blackhole" || j.swallowedOn(f, blamed(&v.Finding)))
+	})
 }
 
 // culprits returns the faults at a version's time and place. One that blames no link could be about any place.
@@ -73,8 +75,18 @@ func slight(f *api.Finding) bool {
 }
 
 // couldBeBackground reports whether a version is a fair account of the scenario's background loss.
+// That is drawn for each port, so it never stands for a switch, and one of the ports must lose about what is claimed.
 func (j *judge) couldBeBackground(v *version) bool {
-	return j.Scenario.Background > 0 && slight(&v.Finding) && (v.Finding.Kind == api.Loss || v.Finding.Kind == api.Unknown)
+	const overstated = 4 // a port is singled out when its luck is bad
+	f := &v.Finding
+	if j.Scenario.Background == 0 || !slight(f) || f.Device != "" || f.Kind != api.Loss && f.Kind != api.Unknown {
+		return false
+	}
+	links, rate := blamed(f), 0.0
+	for _, l := range links {
+		rate += j.background[l]
+	}
+	return len(links) == 0 || f.LossRateLow <= overstated*rate
 }
 
 // explains reports whether the fault could rightly lead to a finding of that kind and weight.

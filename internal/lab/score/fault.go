@@ -169,7 +169,7 @@ func (j *judge) names(finding *api.Finding, f *fault) bool {
 	case finding.Kind != f.kind():
 		return false
 	case f.Do == "blackhole":
-		return finding.Device == f.Switch || finding.Device == "" && slices.ContainsFunc(links, f.lies)
+		return finding.Device == f.Switch || finding.Device == "" && len(finding.Unreachable) > 0 && slices.ContainsFunc(links, f.lies)
 	case finding.Device != "":
 		return touches(f.link, finding.Device) && j.switchFails(finding.Device, func(o *fault) bool { return o.kind() == f.kind() && o.active.overlaps(f.active) })
 	case f.Do == "link_down":

@@ -24,6 +24,13 @@ func (j *judge) holeIsDue(f *fault) bool {
 	})
 }
 
+// swallowedOn reports whether one of the links is a black hole's switch's, and on the way of a probe that f took.
+func (j *judge) swallowedOn(f *fault, links []api.Link) bool {
+	return slices.ContainsFunc(f.Early, func(h hit) bool {
+		return slices.ContainsFunc(slices.Concat(j.routes(h.Tuple, Span{h.At, h.At})...), func(l api.Link) bool { return f.lies(l) && slices.Contains(links, l) })
+	})
+}
+
 // checkUnreachable demands that a hole's finding says who cannot reach whom, and that what it says is so.
 func (j *judge) checkUnreachable(v *Fault, f *fault, finding *api.Finding) {
 	if len(finding.Unreachable) == 0 {

@@ -107,6 +107,8 @@ func TestABlackHole(t *testing.T) {
 			f.Device, f.Suspects = "", []api.Link{r.link("agg-0-0-0", "tor-0-0-1"), r.link("tor-0-1-0", witness)}
 		}},
 		change{"the victim's cable", "false blame", func(r *rig, f *api.Finding) { f.Device, f.Link = "", new(r.link("tor-0-1-0", witness)) }},
+		change{"a port that the lost probes do not take", "false blame", func(r *rig, f *api.Finding) { f.Device, f.Link = "", new(scenario.Reverse(r.uplink)) }},
+		change{"a port with another story", "not found", func(r *rig, f *api.Finding) { f.Device, f.Link, f.Unreachable = "", &r.uplink, nil }},
 		change{"the next switch", "false blame", func(_ *rig, f *api.Finding) { f.Device = "tor-0-0-0" }},
 		change{"nobody unreachable", "who is unreachable", func(_ *rig, f *api.Finding) { f.Unreachable = nil }},
 		change{"the wrong way", "lost nothing", func(_ *rig, f *api.Finding) { f.Unreachable[1] = api.Reach{From: witness, To: "tor-0-0-0"} }},
@@ -139,9 +141,29 @@ func TestFaintLossIsAWarning(t *testing.T) {
 			change{"critical", "false blame", func(_ *rig, f *api.Finding) { f.Severity = api.Critical }},
 			change{"said to be heavy", "false blame", func(_ *rig, f *api.Finding) { f.LossRateLow = 0.5 }},
 			change{"heavy, with no range", "false blame", func(_ *rig, f *api.Finding) { f.LossRate = 0.5 }},
+			change{"the switch", "false blame", func(r *rig, f *api.Finding) { f.Link, f.Device, f.Suspects = nil, "agg-0-0-0", []api.Link{r.uplink} }},
 			change{"an unlocated page", "pages for no fault", func(_ *rig, f *api.Finding) { f.Link, f.Severity = nil, api.Critical }},
 		)
 	}
+}
+
+func TestAWarningMustFitItsPortsBackground(t *testing.T) {
+	r := newRig(t, fleet+"background: 0.00001\n")
+	f := r.loss("f", 2, 19)
+	f.Severity, f.LossRateLow = api.Warning, 5e-5
+	r.show(20, f)
+	r.expect("false blame")
+}
+
+func TestAFindingClaimsOnlyItsOwnFaultsHarm(t *testing.T) {
+	tryChanges(t, func(t *testing.T) (*rig, api.Finding) {
+		r := floorRig(t, "")
+		return r, r.loss("f", 10.1, 11.8)
+	},
+		change{"a few stray trains", "", func(_ *rig, f *api.Finding) { f.Hits, f.Harmed, f.LastSeen = 10, 1000, at(17) }},
+		change{"another fault's trains", "overstates", func(_ *rig, f *api.Finding) { f.Hits, f.Harmed = 700, 70000 }},
+		change{"another fault's start", "overstates", func(_ *rig, f *api.Finding) { f.Started = at(5) }},
+	)
 }
 
 func TestCongestionNeverPages(t *testing.T) {
@@ -213,7 +235,7 @@ func TestAStoredRunScoresTheSame(t *testing.T) {
 func TestAFirstLossMustBeARealLossThatCouldBeTheFirst(t *testing.T) {
 	// The other fault shares the path of near. It dropped probes there, and ended just before this one began.
 	const other = "{id: o, at: 8, for: 1.9, do: drop, rate: 0.0003, port: {tier: tor-up, pod: 0, rack: 1, uplink: 0, direction: down}}"
-	for firstLoss, fair := range map[float64]bool{8.5: false, 9.2: true, 9.4: false, 9.6: true, 10.1: true, 10.3: false, 10.5: true, 10.9: false} {
+	for firstLoss, fair := range map[float64]bool{8.5: false, 9.2: false, 9.4: false, 9.6: true, 10.1: true, 10.3: false, 10.5: true, 10.9: false} {
 		r := floorRig(t, "", other)
 		for _, seconds := range []float64{8.5, 9.2, 9.6} {
 			r.Truth.Add(fabric.Harm{Event: "o", Time: at(seconds), Link: r.link("agg-0-0-0", "tor-0-0-1"), Tuple: r.near, Change: "drop", Probe: true})

@@ -129,6 +129,7 @@ func Judge(r *Run) *Score {
 	j.checkFaults()
 	j.checkBlames()
 	j.checkPages()
+	j.checkClaims()
 	j.checkCables()
 	j.checkHostEvents()
 	j.checkHealthyHosts()

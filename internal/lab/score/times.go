@@ -98,27 +98,18 @@ func (j *judge) crossesAnother(h hit, f *fault) bool {
 	})
 }
 
-// lookalikes returns the moments at which other faults dropped a probe whose path led over f's link too.
-// They end at until, and go back from f's switch-on as far as they follow each other closely, for a second at most.
+// lookalikes returns the moments, from just before f's switch-on to until, at which other faults dropped a probe whose path led over its link too.
 func (j *judge) lookalikes(f *fault, until time.Time) (moments []Span) {
-	var times []time.Time
+	before := Span{f.Start.Add(-confusable), until}
 	for _, o := range j.faults {
-		if o == f || !o.drops() || !o.active.overlaps(Span{f.Start.Add(-confusable), until}) {
+		if o == f || !o.drops() || !o.active.overlaps(before) {
 			continue
 		}
 		for _, h := range o.Early {
-			if !h.At.After(until) && slices.Contains(slices.Concat(j.routes(h.Tuple, Span{h.At, h.At})...), f.link) {
-				times = append(times, h.At)
+			if at := (Span{h.At, h.At}); before.holds(h.At) && slices.Contains(slices.Concat(j.routes(h.Tuple, at)...), f.link) {
+				moments = append(moments, at)
 			}
 		}
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	next := f.Start
-	for _, t := range slices.Backward(times) {
-		if next.Sub(t) > confusable || f.Start.Sub(t) > 2*confusable {
-			break
-		}
-		next, moments = earlier(next, t), append(moments, Span{t, t})
 	}
 	return moments
 }
