@@ -62,7 +62,7 @@ func (e *Engine) Overflowed(dropped int, until api.Instant) {
 
 // Deaf says that arrivals may have been missed between the last tick and the given time.
 func (e *Engine) Deaf(until api.Instant) {
-	e.ledger.Blind.Add(unvouched.Span{From: e.last, Until: until})
+	e.ledger.Blind.Add(unvouched.Span{From: e.last, Until: until, Exact: true})
 }
 
 // Mistimed says that arrivals up to the given time may come with wrong times.

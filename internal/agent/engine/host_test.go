@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 )
 
@@ -137,5 +138,46 @@ func TestOnlySomeRefusalsAreTrouble(t *testing.T) {
 	_, blind := nd.ledger.Blind.During(nd.now, nd.now)
 	if n.run(tick); !blind || !slices.Equal(nd.causes(), []api.Cause{api.HostRoute}) {
 		t.Errorf("blind %v, causes %v", blind, nd.causes())
+	}
+}
+
+// A receiver stalls for 3 s, and its ring overflows. Of 1,000 probes in the second before, one was lost or held up.
+func TestAStallKeepsTheLossesBeforeIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		fate   []time.Duration
+		before time.Duration // for which the fault has lasted
+		device bool          // it is the device that drops, and its counter may lag
+		kept   bool
+	}{
+		"loss":                 {kept: true, before: time.Second},
+		"reordering":           {fate: []time.Duration{1500 * time.Millisecond}, before: 2 * time.Second},
+		"a device's overflows": {before: time.Second, device: true},
+	} {
+		n, harmed := newNet(3, 4), 0
+		nd, began := n.nodes[0], n.nodes[0].Now()
+		n.fate = func(_, to int, out *wire.Outgoing, _ []byte) []time.Duration {
+			if to != 0 || !isProbe(out) || out.Segment == 0 || n.random.IntN(100) > 0 {
+				return onTime
+			}
+			harmed++
+			return c.fate
+		}
+		n.run(c.before)
+		n.fate = nil
+		n.run(200 * time.Millisecond)
+		stalled := nd.Now()
+		if c.device {
+			nd.Checked(Check{From: stalled, Began: stalled, Until: stalled, Overruns: 1})
+		}
+		nd.paused = true
+		n.run(3 * time.Second)
+		nd.paused, nd.inbox, nd.dropped = false, nil, 1
+		n.run(5 * time.Second)
+		heard := nd.Tallies(Delivered{Saved: nd.Now()}, false)[0].Heard
+		counted := slices.ContainsFunc(heard, func(s api.Span) bool { return s.From <= began && s.Until > began.Add(c.before/2) })
+		if _, lost := n.hits(api.Loss); harmed < 10 || c.kept && (lost != harmed || !counted) || !c.kept && lost > 0 {
+			t.Errorf("%s: %d of %d are reported lost; heard %v, from %v", name, lost, harmed, heard, began)
+		}
 	}
 }

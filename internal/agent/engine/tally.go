@@ -89,8 +89,8 @@ func (e *Engine) tallies(from, sentUntil, heardUntil, warnedSince api.Instant) (
 	for _, a := range e.local {
 		tallies = append(tallies, api.Tally{
 			Addr:  a.addr,
-			Sent:  e.sender.Spans(a.addr, from, sentUntil, e.gaps.Widened(nil, 0)),
-			Heard: e.ledger.Heard(a.addr, from, heardUntil, warnedSince, e.gaps.Widened(nil, 0)),
+			Sent:  e.sender.Spans(a.addr, from, sentUntil, e.gaps.Widened(nil, 0, 0)),
+			Heard: e.ledger.Heard(a.addr, from, heardUntil, warnedSince, e.gaps.Widened(nil, 0, 0)),
 		})
 	}
 	return tallies

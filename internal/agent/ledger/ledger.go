@@ -3,7 +3,7 @@
 //
 // It does no I/O and compares no clocks. Times are on one monotonic timeline, the receiver's.
 // A loss is reported only if the sender vouches that the probe left, the receiver vouches that
-// it was listening, and Grace has passed.
+// it was listening, and Grace has passed. See Ledger.listened for the one exception.
 package ledger
 
 import (
@@ -23,6 +23,8 @@ import (
 const (
 	// Grace is how long a missing probe may take: 2 s, and a margin for the way through the receiver.
 	Grace = 2100 * time.Millisecond
+	// leastGrace will do for a few probes of a train, if the ring then overflows and the fabric is not known to reorder.
+	leastGrace = 100 * time.Millisecond
 	// Slow is the extra one-way delay from which a probe counts as late.
 	Slow = 20 * time.Millisecond
 
@@ -58,6 +60,7 @@ type Ledger struct {
 	now, swept api.Instant
 	heard      map[netip.Addr]*tally.Series // by own address
 	usual      usualDelays
+	reordered  api.Instant // when part of a train last came well apart from the rest
 
 	windows map[windowKey]*window
 	queue   []*window // the same windows, oldest first

@@ -88,9 +88,8 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 	if w.answered || now.Sub(w.opened) > giveUp {
 		from = min(max(w.at.Add(-Grace), w.earliest), w.at)
 	}
-	_, blind := l.Blind.During(from, until)
 	switch {
-	case blind:
+	case !l.listened(w, from, until):
 		l.excuse(from, until)
 		w.stream.tally.Void(w.earliestHarm(), w.at)
 		l.close(w, &l.Counters.HostSide)
@@ -99,7 +98,7 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 			l.giveUp(w)
 		}
 	case now < until:
-		if !w.warned && w.vouch == wire.Left && w.gap == nil && w.missing() <= w.received() {
+		if !w.warned && w.vouch == wire.Left && w.mostlyArrived() {
 			w.warned = true
 			l.out.Warnings = append(l.out.Warnings, l.hit(w, api.Loss, w.missing(), w.at))
 		}
@@ -112,6 +111,24 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 		l.out.Harm.Add(w.at, w.warned)
 		l.out.Hits = append(l.out.Hits, l.hit(w, api.Loss, w.missing(), w.at))
 	}
+}
+
+// listened reports whether the receiver vouches that a window's missing probes did not come in the given time.
+//
+// A stall that overflows the ring cuts that time short. Probes of one train keep together, though, so those that were
+// missing for leastGrace before it are lost, unless the fabric has lately pulled any train apart.
+func (l *Ledger) listened(w *window, from, until api.Instant) bool {
+	if _, blind := l.Blind.During(from, until); !blind {
+		return true
+	}
+	return w.mostlyArrived() && l.Blind.Began(from, until, Grace).Sub(w.last.at) >= l.graceBeforeStall()
+}
+
+func (l *Ledger) graceBeforeStall() time.Duration {
+	if l.reordered != 0 && l.now.Sub(l.reordered) < unvouched.Memory {
+		return Grace
+	}
+	return leastGrace
 }
 
 func (l *Ledger) giveUp(w *window) {

@@ -75,6 +75,8 @@ func (w *window) received() int { return bits.OnesCount64(w.got[0]) + bits.OnesC
 
 func (w *window) missing() int { return max(0, int(w.count)-w.received()) }
 
+func (w *window) mostlyArrived() bool { return w.gap == nil && w.missing() <= w.received() }
+
 // bound works out when the window was sent at the earliest. The sender gave it this age, after it was first asked.
 func (w *window) bound(age time.Duration) {
 	const drift = 5 * time.Millisecond // between two poor clocks, while an answer is awaited
@@ -118,7 +120,8 @@ func (l *Ledger) reveal(s *stream, h *wire.Header, at api.Instant) {
 	// After its own trouble a receiver need not ask: it could not vouch anyway.
 	if _, blind := l.Blind.During(since, at); blind {
 		l.Counters.HostSide += uint64(g.probes)
-		s.tally.Void(since, at)
+		// What was lost well before the trouble has shown already.
+		s.tally.Void(max(since, l.Blind.Began(since, at, Grace).Add(-revealLag)), at)
 		l.excuse(since, at)
 		return
 	}
@@ -169,6 +172,9 @@ func (l *Ledger) fill(w *window, a *wire.Arrival, at api.Instant, delay time.Dur
 	added := w.received() - before
 	l.Counters.Duplicate += uint64(a.N - added)
 	if added > 0 {
+		if before > 0 && at.Sub(w.last.at) >= leastGrace {
+			l.reordered = at
+		}
 		l.timeArrival(w, anchor{at, a.Header.Sent}, delay, timed)
 	}
 

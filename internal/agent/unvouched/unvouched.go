@@ -17,6 +17,8 @@ type Span struct {
 	// Cause is set if the trouble is only worth reporting once it has cost a probe.
 	Cause  api.Cause
 	Detail string
+	// Exact says that the trouble cannot have begun before From. A device's counters, unlike the ring's, may lag.
+	Exact bool
 }
 
 // Log is a host's recent trouble. The zero value has none.
@@ -27,7 +29,7 @@ type Log struct {
 // Add records trouble that ended no earlier than any before it.
 func (l *Log) Add(s Span) {
 	l.spans = slices.DeleteFunc(l.spans, func(old Span) bool {
-		if old.Cause == s.Cause && old.Until >= s.From {
+		if old.Cause == s.Cause && old.Exact == s.Exact && old.Until >= s.From {
 			s.From, s.Until = min(s.From, old.From), max(s.Until, old.Until)
 			return true
 		}
@@ -46,6 +48,25 @@ func (l *Log) During(from, until api.Instant) (Span, bool) {
 	return Span{}, false
 }
 
+// Began returns when the earliest trouble that overlaps the given time began, or until if there is none.
+// It sets spans that are not Exact back by lag.
+func (l *Log) Began(from, until api.Instant, lag time.Duration) api.Instant {
+	began := until
+	for _, s := range l.spans {
+		if s.Until >= from {
+			began = min(began, s.earliest(0, lag))
+		}
+	}
+	return began
+}
+
+func (s *Span) earliest(exact, lag time.Duration) api.Instant {
+	if s.Exact {
+		return s.From.Add(-exact)
+	}
+	return s.From.Add(-lag)
+}
+
 // Last returns when the latest trouble ended.
 func (l *Log) Last() (last api.Instant) {
 	for _, s := range l.spans {
@@ -54,10 +75,10 @@ func (l *Log) Last() (last api.Instant) {
 	return last
 }
 
-// Widened appends the log's spans to spans, each beginning earlier by d.
-func (l *Log) Widened(spans []Span, d time.Duration) []Span {
+// Widened appends the log's spans to spans, each beginning earlier: by exact if it is Exact, or else by lag.
+func (l *Log) Widened(spans []Span, exact, lag time.Duration) []Span {
 	for _, s := range l.spans {
-		spans = append(spans, Span{From: s.From.Add(-d), Until: s.Until})
+		spans = append(spans, Span{From: s.earliest(exact, lag), Until: s.Until})
 	}
 	return spans
 }
