@@ -25,11 +25,20 @@ func TestOnlyAnUnlabelledRestartIsLabelledByTheNextLeader(t *testing.T) {
 			return true
 		})
 	}
+	labels := func() []api.Finding {
+		return slices.DeleteFunc(c.findings(), func(f api.Finding) bool { return f.Cause != api.Restarted })
+	}
 	checkIn(map[string]uint64{"a": 1, "b": 2, "c": 3})
+	checkIn(map[string]uint64{"c": 13})
+	before := labels()
+	if len(before) != 1 || before[0].Host != "c" {
+		t.Fatalf("want a label for c, got %+v", before)
+	}
+
 	c.failOver()
-	checkIn(map[string]uint64{"a": 11, "b": 2, "c": 3, "d": 4})
-	labels := slices.DeleteFunc(c.findings(), func(f api.Finding) bool { return f.Cause != api.Restarted })
-	if len(labels) != 1 || labels[0].Host != "a" {
-		t.Errorf("want a label for a alone, got %+v", labels)
+	checkIn(map[string]uint64{"a": 11, "b": 2, "c": 13, "d": 4})
+	fresh := slices.DeleteFunc(labels(), func(f api.Finding) bool { return f.ID == before[0].ID && f.Until == before[0].Until })
+	if len(fresh) != 1 || fresh[0].Host != "a" {
+		t.Errorf("want a new label for a alone, got %+v", fresh)
 	}
 }

@@ -182,7 +182,9 @@ func TestHostTroubleIsNeverLoss(t *testing.T) {
 	for name, trouble := range troubles {
 		t.Run(name, func(t *testing.T) {
 			n := newNet(4, 5)
+			var last time.Duration // when the long trouble began
 			for _, lasts := range []time.Duration{300 * time.Millisecond, 2 * time.Second, 7 * time.Second} {
+				last = n.now
 				trouble.set(n.nodes[0], true)
 				n.run(lasts)
 				trouble.set(n.nodes[0], false)
@@ -193,8 +195,13 @@ func TestHostTroubleIsNeverLoss(t *testing.T) {
 				t.Errorf("causes %v, want %v", got, trouble.want)
 			}
 			for i, nd := range n.nodes {
-				if len(nd.found.Hits) > 0 || i == 0 && len(nd.found.Unanswered) > 0 || i > 0 && len(nd.found.Host) > 0 {
-					t.Errorf("host %d reports %+v", i, nd.found)
+				// A peer cannot tell a host that is long away from a black hole, and says only that its visits went unanswered.
+				unanswered := slices.DeleteFunc(nd.found.Unanswered, func(u api.Unanswered) bool {
+					return i > 0 && u.Tuple.Dst == n.nodes[0].addr && u.At.Sub(nd.offset) > last-100*time.Millisecond
+				})
+				unheard := slices.DeleteFunc(nd.found.Unheard, func(u api.Unheard) bool { return i == 0 || u.Src == n.nodes[0].addr })
+				if len(nd.found.Hits)+len(unanswered)+len(unheard) > 0 || i > 0 && len(nd.found.Host) > 0 {
+					t.Errorf("host %d reports %+v, %+v, %+v and %+v", i, nd.found.Hits, unanswered, unheard, nd.found.Host)
 				}
 			}
 		})

@@ -73,7 +73,7 @@ func TestFloorFaultsAreNamed(t *testing.T) {
 	seeds(t, func(t *testing.T, seed uint64) {
 		r := campaign(t, floorFaults(t, seed))
 		listed := r.Counts[Inseparable]
-		if r.Counts[Named]+listed != 30 || r.Counts[Findings] != r.Counts[Named] || len(r.Notes) != listed || r.Seconds(0.5) > 4 || r.FirstLossError.Total(50) < 28 {
+		if r.Counts[Named]+listed != 30 || r.Counts[Findings] != r.Counts[Named] || len(r.Notes) != listed || r.Seconds(0.5) > 4 || float64(r.FirstLossError.Total(50)) < 0.95*float64(r.Counts[Named]) {
 			t.Errorf("got %+v", r)
 		}
 	})

@@ -76,7 +76,8 @@ func TestWeightsFollowAStep(t *testing.T) {
 	for _, test := range []struct {
 		spines int
 		weight float64
-	}{{2, 0.125}, {3, 0.125}, {16, 0.125}, {3, 0}, {16, 0}, {16, 4}} {
+		soon   int // at least. A thin link in a large group gets few surveys
+	}{{2, 0.125, 85}, {3, 0.125, 85}, {16, 0.125, 70}, {3, 0, 95}, {16, 0, 95}, {16, 4, 95}} {
 		var soon, later, back int
 		for seed := range uint64(runs) {
 			u := newUplinks(t, test.spines, seed)
@@ -93,7 +94,7 @@ func TestWeightsFollowAStep(t *testing.T) {
 			count(40, &back)
 		}
 		t.Logf("%+v: within a factor of 2 in %d runs after 30 s, %d after 2 minutes, and %d at 40 s after the step back", test, soon, later, back)
-		if soon < 60 || later < 90 || back < 80 {
+		if soon < test.soon || later < 92 || back < 92 {
 			t.Errorf("%+v: too few", test)
 		}
 	}
