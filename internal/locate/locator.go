@@ -163,7 +163,6 @@ func (l *Locator) tidy() {
 	}
 	l.meter.Weigh(l.now)
 	l.traces.review(l.now)
-	l.findings.Untraced = l.traces.unstable
 	for _, w := range l.pools {
 		w.Measure(l.began, l.now, l.findings.MostBaseline())
 	}

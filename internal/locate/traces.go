@@ -24,11 +24,11 @@ type traces struct {
 	misplaced      map[topology.DeviceID]bool // hosts that are under another switch
 
 	moves map[topology.DeviceID][]interval.Interval // the latest times in which a switch changed its routes
-	// Counts that fade: of traces with several answers and those that mix paths, of second traces and those
+	// Counts that fade: of traces with several answers and those that mix paths, of traces repeated at once and those
 	// that took another path, and of all traces and those that skipped a switch.
 	whole, mixed, repeated, forked, all, skipping float64
 	unstable                                      bool
-	spread                                        spreadLoss
+	following                                     following
 }
 
 // A contradiction is an answer that does not fit the topology, however often it is seen.
@@ -55,6 +55,8 @@ const (
 	contradictionLasts = 10 * time.Minute
 	// A contradiction stands once it has been seen so often, and for longer than a route change takes.
 	standsAfter, standsFor = 3, 2 * time.Second
+	// Paths are not stable once they have differed often, and until they do so seldom.
+	often, seldom = 0.4, 0.2
 )
 
 // note takes in a trace. One that straddles a route change joins two true paths into a false one, so only calm ones contradict.
@@ -112,12 +114,21 @@ func diagnose(f *route.Fabric, t route.Trace) *contradiction {
 }
 
 // retraced takes in a second trace of a five-tuple, which may have parted from the first at a switch.
+// One route change parts any two traces that straddle it, so only those made in quick succession show that paths are not stable.
 func (s *traces) retraced(at topology.DeviceID, forks bool, when interval.Interval) {
-	if s.repeated++; forks {
-		s.forked++
+	const atOnce = 300 * time.Millisecond
+	if forks {
 		s.noteMove(at, when)
 	}
+	if when.Length() < atOnce {
+		if s.repeated++; forks {
+			s.forked++
+		}
+	}
 }
+
+// consistent reports whether the later answers of long traces bear out their earlier ones.
+func (s *traces) consistent() bool { return s.whole >= 1 && s.mixed <= seldom*s.whole }
 
 func (s *traces) noteMove(at topology.DeviceID, when interval.Interval) {
 	const kept = 32
@@ -129,7 +140,7 @@ func (s *traces) noteMove(at topology.DeviceID, when interval.Interval) {
 
 // review is called once a second.
 func (s *traces) review(now api.Instant) {
-	const fade, enough, often, seldom = 0.97, 10, 0.4, 0.2
+	const fade, enough = 0.97, 10
 	for _, n := range [...]*float64{&s.whole, &s.mixed, &s.repeated, &s.forked, &s.all, &s.skipping} {
 		*n *= fade
 	}
@@ -182,7 +193,7 @@ func (s *traces) notices(now api.Instant) []string {
 		notices = append(notices, "A five-tuple does not keep to one path: switches spray packets, use flowlets or hash the TTL. "+
 			"Traces are set aside, so a fault between switches gives its ECMP group as a shortlist.")
 	} else {
-		notices = append(notices, s.spread.notices(now)...)
+		notices = append(notices, s.following.notices(now)...)
 	}
 	if s.skipping >= standsAfter {
 		notices = append(notices, fmt.Sprintf("%.0f%% of traces skip a switch, as they do across a layer-2 hop or inside a VXLAN overlay. "+

@@ -90,7 +90,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 		Fabric: l.fabric, Exposure: l.meter, Loss: w.Kind == api.Loss, Known: known,
 		Hits: w.Sample(counted, l.traces.unstable, l.findings.MostBaseline(), l.now),
 	}
-	verdicts, work := infer.Explain(evidence, w.params)
+	verdicts, work := l.infer(w, evidence)
 	noise := 0.0
 	for _, h := range hits {
 		if h.Owner == 0 && h.Class() == infer.Few {
@@ -105,7 +105,6 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 			v.Proven = false
 		}
 	}
-	l.noteSpread(verdicts)
 	l.findings.Settle(w.Pool, hits, verdicts, l.now)
 	w.next = l.now.Add(min(max(leastRest, time.Duration(work+workPerHit*len(hits))*restPerWork), mostRest))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"dropsight/internal/agent/trace"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 )
@@ -41,9 +42,12 @@ type traced struct {
 }
 
 // surveyed puts a routine survey in the panel if every hop answered at once.
+// One that took another path than before is repeated: if that differs too, paths are not stable.
 func (e *Engine) surveyed(s *runningSurvey) {
 	r := &e.retests
-	e.retraced(s.Tuple, s.Before, &s.Path)
+	if e.retraced(s.Tuple, s.Before, &s.Path) && s.repeats < trace.Repeats {
+		e.surveys.again = append(e.surveys.again, runningSurvey{Survey: api.Survey{Tuple: s.Tuple, Before: new(s.Path)}, dscp: s.dscp, repeats: s.repeats + 1})
+	}
 	if s.trace.Whole() && !s.Path.Pieced {
 		r.panel = slices.DeleteFunc(r.panel, func(t traced) bool { return t.tuple == s.Tuple })
 		size := min(max(int(e.surveyRate()*panelSpan.Seconds()), leastPanel), mostPanel)
@@ -53,26 +57,27 @@ func (e *Engine) surveyed(s *runningSurvey) {
 
 // retraced compares a trace with an earlier one of its five-tuple, or else with the panel's.
 // If they differ, routes have moved, and no earlier trace can be trusted.
-func (e *Engine) retraced(t api.Tuple, before, after *api.Path) {
+func (e *Engine) retraced(t api.Tuple, before, after *api.Path) (moved bool) {
 	r := &e.retests
 	if before == nil {
 		i := slices.IndexFunc(r.panel, func(old traced) bool { return old.tuple == t })
 		if i < 0 {
-			return
+			return false
 		}
 		before = &r.panel[i].path
 	}
-	moved := len(before.Hops) != len(after.Hops)
+	moved = len(before.Hops) != len(after.Hops)
 	for i := 0; i < len(after.Hops) && !moved; i++ {
 		moved = before.Hops[i].IsValid() && after.Hops[i].IsValid() && before.Hops[i] != after.Hops[i]
 	}
 	if !moved {
-		return
+		return false
 	}
 	r.upset, r.panel = e.now, slices.DeleteFunc(r.panel, func(t traced) bool { return t.path.At < after.At })
 	if e.now >= r.nextRefill {
 		e.surveys.round, r.nextRefill = e.plan.Survey, e.now.Add(refillEvery)
 	}
+	return true
 }
 
 func (r *retests) raise(size, dscp int) { r.alarm.raised, r.size, r.dscp = true, size, dscp }

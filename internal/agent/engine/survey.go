@@ -36,13 +36,15 @@ type surveys struct {
 	urgent int // still to start
 
 	running []runningSurvey
+	again   []runningSurvey // to start at once
 }
 
 type runningSurvey struct {
 	api.Survey
-	dscp   uint8
-	trace  *trace.Trace
-	urgent bool
+	dscp    uint8
+	trace   *trace.Trace
+	urgent  bool
+	repeats int // how many of its five-tuple came straight before it
 }
 
 func (e *Engine) random() uint64 {
@@ -89,6 +91,14 @@ func (e *Engine) survey() {
 		s.done = append(s.done[max(0, len(s.done)+1-api.MaxSurveys):], r.Survey)
 		return true
 	})
+	for _, r := range s.again {
+		if route, ok := e.sender.Route(r.Tuple.Src, r.Tuple.Dst); ok {
+			if r.trace = e.tracer.Sample(r.Tuple, r.dscp, route, e.now); e.runSurvey(r) {
+				s.credit--
+			}
+		}
+	}
+	s.again = nil
 }
 
 // drawTrain draws one of the latest trains. It prefers one whose path the topology does not fix.
@@ -102,7 +112,7 @@ func (e *Engine) drawTrain() (w sender.Window, ok bool) {
 
 func (e *Engine) surveyEveryHop(urgent bool) bool {
 	w, ok := e.drawTrain()
-	return ok && e.runSurvey(runningSurvey{api.Survey{Tuple: w.Tuple}, w.DSCP(), e.tracer.Survey(w.Tuple, w.DSCP(), w.Route, e.now), urgent})
+	return ok && e.runSurvey(runningSurvey{Survey: api.Survey{Tuple: w.Tuple}, dscp: w.DSCP(), trace: e.tracer.Survey(w.Tuple, w.DSCP(), w.Route, e.now), urgent: urgent})
 }
 
 // surveyRoutinely reports false if the budget does not allow it yet.

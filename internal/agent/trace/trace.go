@@ -19,6 +19,8 @@ const (
 	replyWait = 50 * time.Millisecond
 	// keep is how long a trace takes slow replies and serves repeated questions.
 	keep = 5 * time.Second
+	// Repeats is how often in a row a survey is repeated at once, while each takes another path than the last.
+	Repeats = 3
 )
 
 // Route is what the plan knows about the way to a rack.

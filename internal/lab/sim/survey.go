@@ -25,7 +25,8 @@ type surveys struct {
 // surveyed is a five-tuple with its latest trace, if it has one.
 type surveyed struct {
 	flow
-	path *api.Path
+	path    *api.Path
+	repeats int // how many surveys of it came straight before
 }
 
 const (
@@ -117,19 +118,22 @@ func (a *agent) survey(s surveyed, start func(api.Tuple, uint8, trace.Route, api
 			return
 		}
 		a.routine = append(a.routine[max(0, len(a.routine)+1-api.MaxSurveys):], done)
-		if a.retraced(s.path, path); whole && !path.Pieced {
+		if a.retraced(s.path, path) && s.repeats < trace.Repeats {
+			a.survey(surveyed{s.flow, path, s.repeats + 1}, a.tracer.Sample, false)
+		}
+		if whole && !path.Pieced {
 			a.panel = slices.DeleteFunc(a.panel, func(old surveyed) bool { return old.flow == s.flow })
 			size := min(max(int(a.plan.SurveyRate*panelSeconds), leastPanel), mostPanel)
-			a.panel = append(a.panel[max(0, len(a.panel)+1-size):], surveyed{s.flow, path})
+			a.panel = append(a.panel[max(0, len(a.panel)+1-size):], surveyed{flow: s.flow, path: path})
 		}
 	})
 	return true
 }
 
 // retraced forgets the panel if two traces of a five-tuple show that routes have moved. Either may be nil.
-func (a *agent) retraced(before, after *api.Path) {
+func (a *agent) retraced(before, after *api.Path) (moved bool) {
 	if before == nil || after == nil {
-		return
+		return false
 	}
 	for i, hop := range after.Hops {
 		if was := before.Hops[i]; hop.IsValid() && was.IsValid() && hop != was {
@@ -138,8 +142,10 @@ func (a *agent) retraced(before, after *api.Path) {
 				a.nextRefill = now.Add(refillEvery)
 				a.surveyRound(false)
 			}
+			return true
 		}
 	}
+	return false
 }
 
 func (a *agent) routeTo(peer *agent) trace.Route {

@@ -40,10 +40,16 @@ func (r *replies) mute(d topology.DeviceID) bool {
 
 // fromIngress reports whether a switch's answer shows which of several parallel cables the probe came by.
 // A switch that answers from the port by which its reply leaves would show a cable at random.
-func (r *replies) fromIngress(d topology.DeviceID) bool {
+func (r *replies) fromIngress(d topology.DeviceID) bool { return !r.wasOther[d] && r.confirm() }
+
+func (r *replies) confirm() bool {
 	const enough = 20
-	return !r.wasOther[d] && r.ingress >= enough*(r.other+1)
+	return r.ingress >= enough*(r.other+1)
 }
+
+// ConfirmsHops reports whether switches answer from the port that faces the switch which answered before them.
+// Probes with different TTLs then take one path.
+func (f *Fabric) ConfirmsHops() bool { return f.replies.confirm() }
 
 // Sampled takes note of who answered a survey. Only those show that a switch has had its turn to answer:
 // the traces of harmed trains crowd on the faulty path.

@@ -117,6 +117,28 @@ func (f *Fabric) Around(l topology.LinkID) (sites []Site) {
 	return sites
 }
 
+// Siblings returns the other links or cables in use between the lower switch of a link or cable and the tier above.
+func (f *Fabric) Siblings(s Site) (sites []Site) {
+	if s.Kind > Cable || f.HostLink(s.Link) || f.sideways(s.Link) {
+		return nil
+	}
+	link := &f.Links[s.Link]
+	side := Site{Kind: FromAbove, Device: link.To}
+	if f.rises(link) {
+		side = Site{Kind: Upwards, Device: link.From}
+	}
+	for _, l := range f.Members(side) {
+		switch {
+		case l == s.Link || f.weights[l] == 0 || f.sideways(l):
+		case s.Kind == Cable:
+			sites = append(sites, f.CableSite(l))
+		default:
+			sites = append(sites, LinkSite(l))
+		}
+	}
+	return sites
+}
+
 // Crosses returns the chance that a route crosses a site.
 func (f *Fabric) Crosses(s Site, r Route) (p float32) {
 	if s.Scope.By != All && r.Scope(s.Scope.By) != s.Scope {

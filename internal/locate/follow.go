@@ -1,0 +1,154 @@
+package locate
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+)
+
+// A switch that hashes the TTL sends a trace and its probes different ways. Where a later answer confirms an earlier one,
+// as with three tiers, traces give that away. Otherwise a trace names a spine at random, and only a fault can tell:
+// the traces of its five-tuples agree if they follow probes.
+
+const (
+	// agreeFrom is the log of the odds from which one fault's traces may pick a link out of its ECMP group.
+	agreeFrom = 7
+	// shownFrom is the sum, over faults, from which that holds for the fabric.
+	shownFrom = 2 * agreeFrom
+)
+
+// following is what faults have shown of whether traces follow probes.
+type following struct {
+	agreed map[route.Site]float64
+	// The latest fault that seemed to be on all of a leaf's cables to the spines.
+	spreadOver string
+	spreadAt   api.Instant
+}
+
+// followsProbes reports whether the fabric has shown that a trace takes its probes' path.
+func (l *Locator) followsProbes() bool {
+	sum := 0.0
+	for _, odds := range l.traces.following.agreed {
+		sum += odds
+	}
+	return sum >= shownFrom || l.traces.consistent() || l.fabric.ConfirmsHops()
+}
+
+// infer explains the evidence for some hits. Until traces are known to follow probes, it goes by them only if they bear
+// out the faults that they point to. Otherwise the counts alone decide, and a link has its ECMP group as rivals.
+func (l *Locator) infer(w *weighing, e infer.Evidence) (verdicts []infer.Verdict, work int) {
+	if l.findings.Untraced = l.traces.unstable; !l.traces.unstable {
+		verdicts, work = infer.Explain(e, w.params)
+		// Random traces can hide a faint fault, but so early the counts alone would take the background for one.
+		early := l.now.Sub(l.meter.Began()) < startUp && !slices.ContainsFunc(verdicts, func(v infer.Verdict) bool { return v.Stands && v.Site.Kind != route.Everywhere })
+		if l.followsProbes() || early || l.bearOut(w, verdicts) {
+			return verdicts, work
+		}
+	}
+	l.findings.Untraced = true
+	verdicts, more := infer.Explain(untraced(e), w.params)
+	for i := range verdicts {
+		if v := &verdicts[i]; v.Proven && !e.Known[v.Site].Named {
+			v.Rivals = l.withSiblings(v.Site, v.Rivals)
+		}
+	}
+	return verdicts, work + more
+}
+
+// withSiblings adds to a site's rivals the links that share its traffic, or theirs. Counts cannot tell those apart.
+func (l *Locator) withSiblings(site route.Site, rivals []route.Site) []route.Site {
+	for _, s := range append([]route.Site{site}, rivals...) {
+		for _, sibling := range l.fabric.Siblings(s) {
+			if sibling != site && !slices.Contains(rivals, sibling) {
+				rivals = append(rivals, sibling)
+			}
+		}
+	}
+	return rivals
+}
+
+// untraced returns the evidence less what traces say beyond the sender's own switch.
+func untraced(e infer.Evidence) infer.Evidence {
+	e.Hits = slices.Clone(e.Hits)
+	for i := range e.Hits {
+		h := &e.Hits[i]
+		if h.Route, h.Remembered = h.Untraced(), false; h.Reached > 1 {
+			h.Reached, h.Dark = 0, 0
+		}
+	}
+	return e
+}
+
+// bearOut reports whether the traces of some verdict's hits agree, or all verdicts are total losses that no traces contradict.
+// Those need no more, since a site that loses everything accounts for the counts too, and few of its traces get anywhere.
+func (l *Locator) bearOut(w *weighing, verdicts []infer.Verdict) bool {
+	const total = 0.8
+	s, agreed, standing, dead := &l.traces.following, false, 0, 0
+	for i := range verdicts {
+		v := &verdicts[i]
+		if !v.Stands {
+			continue
+		}
+		odds := l.agreement(w, v)
+		if odds >= agreeFrom {
+			if s.agreed == nil {
+				s.agreed = map[route.Site]float64{}
+			}
+			s.agreed[v.Site] = max(odds, s.agreed[v.Site])
+		}
+		agreed = agreed || s.agreed[v.Site] > 0
+		if standing++; w.Kind == api.Loss && v.Rate[infer.Whole] > total && odds > -agreeFrom {
+			dead++
+		}
+		group := v.Site.Kind == route.Upwards || v.Site.Kind == route.FromAbove
+		if d := &l.fabric.Devices[v.Site.Device]; group && d.Tier == 1 && v.Proven && !v.Continues && v.Rate[infer.Few] > v.Total()/2 {
+			s.spreadOver, s.spreadAt = d.Name, l.now
+		}
+	}
+	return agreed || dead > 0 && dead == standing
+}
+
+// agreement returns the log of the odds that the traces of a fault's time follow probes, and are not random.
+// A five-tuple counts once, however often it was hit, since its trace is the same each time.
+func (l *Locator) agreement(w *weighing, v *infer.Verdict) (odds float64) {
+	type tuple struct {
+		route route.Route
+		harm  float64 // the log of the odds that its probes cross the site, from their harm alone
+	}
+	var tuples []tuple
+	index := map[api.Tuple]int{}
+	for _, h := range w.During(v.Hull()) { // all of them, since which a finding has taken depends on their traces
+		if !h.Mapped() || h.Count() > 1 || !slices.ContainsFunc(v.On, func(on interval.Interval) bool { return on.Holds(h.At) }) {
+			continue
+		}
+		i, seen := index[h.Tuple]
+		if !seen {
+			i, index[h.Tuple], tuples = len(tuples), len(tuples), append(tuples, tuple{route: h.Taken()})
+		}
+		tuples[i].harm += math.Log1p(v.Rate[h.Class()]/w.Baseline(h)) - v.Total()*float64(h.FollowUp)/l.meter.TrainLength(h.Route.Src)
+	}
+	const surest = 7 // another fault may have hit it, and a trace can stray
+	for _, t := range tuples {
+		chance := func(r route.Route) float64 {
+			p, harm := float64(l.fabric.Crosses(v.Site, r)), math.Exp(min(max(t.harm, -surest), surest))
+			return 1 - p + p*harm
+		}
+		odds += math.Log(chance(t.route) / chance(t.route.Untraced()))
+	}
+	return odds
+}
+
+func (s following) notices(now api.Instant) []string {
+	const lasts = 10 * time.Minute
+	if s.spreadAt == 0 || now.Sub(s.spreadAt) > lasts {
+		return nil
+	}
+	return []string{fmt.Sprintf("Traces spread a fault over all of %s's cables to the spines. Unless all are bad, a five-tuple "+
+		"does not keep to one path: switches may hash the TTL, which traces cannot show with only two tiers.", s.spreadOver)}
+}

@@ -1,0 +1,23 @@
+package locate
+
+import (
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+)
+
+// When a modulo hash loses a member, most five-tuples move, but only once.
+func TestARehashIsNotUnstablePaths(t *testing.T) {
+	now := api.Instant(0).Add(time.Minute)
+	for apart, unstable := range map[time.Duration]bool{5 * time.Second: false, 40 * time.Millisecond: true} {
+		var s traces
+		for range 30 {
+			s.retraced(1, true, interval.Of(now.Add(-apart), now))
+		}
+		if s.review(now); s.unstable != unstable {
+			t.Errorf("traces %v apart differ: unstable is %v", apart, s.unstable)
+		}
+	}
+}
