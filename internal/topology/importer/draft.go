@@ -21,6 +21,7 @@ type draft struct {
 	clues     []clue
 	images    map[string][]string // the devices that run each
 	aliases   []alias
+	panels    panels
 	chassis   map[string]string // the device of each LLDP chassis id
 	described map[string]string // by format and key: the file that came from that device
 
@@ -31,11 +32,13 @@ type draft struct {
 func newDraft() *draft {
 	return &draft{
 		images: map[string][]string{}, verbatim: map[string]bool{}, chassis: map[string]string{}, described: map[string]string{},
-		named: map[string][]string{},
+		named: map[string][]string{}, panels: panels{map[end]position{}, map[end][]position{}, map[plug]string{}},
 	}
 }
 
-func (d *draft) size() int { return len(d.rows) + len(d.sightings) + len(d.observed) }
+func (d *draft) size() int {
+	return len(d.rows) + len(d.sightings) + len(d.observed) + len(d.panels.rears)
+}
 
 func key(name string) string { return strings.ToLower(name) }
 

@@ -119,7 +119,7 @@ web1,dcim.powerport,1,pdu1,dcim.poweroutlet,1,connected
 `
 	files{"a.csv": export}.want(t, Options{}, twoCables, "in line 5", "several terminations at one end, on web9:eth1,eth2")
 	panelled := files{"a.csv": export + "6,,swp11,Port 1,Connected,,leaf1,PP-R1\n"}
-	if _, _, err := panelled.run(Options{}); err == nil || !strings.Contains(err.Error(), "patch panels PP-R1") {
+	if _, _, err := panelled.run(Options{}); err == nil || !strings.Contains(err.Error(), "patch panel ports PP-R1:Port 1") {
 		t.Error(err)
 	}
 	panelled.want(t, Options{Exclude: regexp.MustCompile("^PP")}, twoCables, "took leaf1")

@@ -43,12 +43,12 @@ func Import(files []string, readFile func(string) ([]byte, error), o Options) (t
 	}
 	d.settleNames()
 	d.exclude(o.Exclude)
+	if err := d.passPanels(); err != nil {
+		return nil, nil, err
+	}
 	d.matchSightings()
 	d.leaveOutLoops()
 	d.leaveOutManagement()
-	if err := d.checkPanels(); err != nil {
-		return nil, nil, err
-	}
 	if len(d.rows) == 0 {
 		return nil, d.notes(), errors.New("the files list no cable between two devices")
 	}

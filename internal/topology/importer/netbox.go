@@ -29,6 +29,9 @@ var (
 )
 
 func (d *draft) readNetBox(text []byte) error {
+	if t, err := table.Find(text, frontPortColumns, frontPortColumns[3:]...); err == nil {
+		return t.Each(d.addFrontPort)
+	}
 	problem := errNotNetBox
 	for _, layout := range slices.Backward(netboxLayouts) {
 		if t, err := table.Find(text, slices.Concat(layout, netboxOptional), netboxOptional...); err == nil {
@@ -69,24 +72,9 @@ func (d *draft) addNetBoxCable(r table.Record) error {
 	for i, e := range ends {
 		if panelPort.MatchString(kinds[i]) || kinds[i] == "" && (panelPort.MatchString(e.port) || panelName.MatchString(e.device)) {
 			d.addClue(e.device, panel, stated)
+			d.panels.kinds[plug{e.key(), d.file, r.Line}] = key(kinds[i])
 		}
 	}
 	d.addCable(d.cable(ends[0], ends[1], r.Line))
 	return nil
-}
-
-// checkPanels refuses patch panels, since a list of cables does not say which of their ports are joined.
-func (d *draft) checkPanels() error {
-	panels := d.devicesWith(panel)
-	var names []string
-	for _, r := range d.rows {
-		if panels[key(r.Device)] {
-			names = append(names, r.Device)
-		}
-	}
-	if names == nil {
-		return nil
-	}
-	return fmt.Errorf("cables pass through the patch panels %s, and the list does not say which of their ports are joined; "+
-		"export the interfaces with the template deploy/netbox/interfaces.j2, or --exclude the panels if the fabric does not use them", someNames(names))
 }
