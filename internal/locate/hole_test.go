@@ -30,6 +30,7 @@ func TestTwoBlackHoles(t *testing.T) {
 		a, b := r.drop("spine-0-0-1>agg-0-2-0", 8*sec, 12*sec, 1), r.drop("agg-0-0-4>spine-0-4-0", 12*sec, 6*sec, 1)
 		r.run(28 * sec)
 		r.exactly(deadline, a, b)
+		r.soon(12*sec, a, b)
 	})
 }
 

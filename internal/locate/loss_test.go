@@ -32,7 +32,7 @@ func TestFloorFault(t *testing.T) {
 func TestAnyRate(t *testing.T) {
 	for _, rate := range []float64{0.003, 0.05, 0.5, 0.97} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
-			eachTier(t, on(t, narrow), tiers, func(r rig, link string) {
+			eachTier(t, on(t, uneven), tiers, func(r rig, link string) {
 				fault := r.drop(link, 5*sec, 3*sec, rate)
 				r.run(16 * sec)
 				r.exactly(8*sec, fault)
@@ -72,6 +72,7 @@ func TestWeakBesideHeavy(t *testing.T) {
 				strong, weak := r.drop("tor-0-0-0>agg-0-0-1", 5*sec, 12*sec, heavy), r.drop(link, 10*sec, 2*sec, floor)
 				r.run(22 * sec)
 				r.exactly(deadline, strong, weak)
+				r.soon(10*sec, strong, weak)
 			})
 		})
 	}
@@ -272,4 +273,20 @@ func TestDelay(t *testing.T) {
 			r.Errorf("%s of %g ms", f.Kind, f.DelayMS)
 		}
 	})
+}
+
+// Busy switches collect hundreds of background hits in a fault's 2 s. Those must not crowd its own out of the trial.
+func TestManyFaultsOnALargeNoisyFabric(t *testing.T) {
+	skipGap(t)
+	t.Parallel()
+	got, err := sim.Campaign{
+		Config: sim.Config{Topology: build(t, clos.Tessaloop()), Background: 1e-5, Seed: 1},
+		Fleets: 1, Faults: 100, Rate: floor, For: 2 * sec, Every: 100 * ms, WarmUp: 10 * sec,
+	}.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n := got.Counts; n[sim.Named] < 99 || n[sim.FalseBlames]+n[sim.FalseFindings] > 0 {
+		t.Errorf("%v\n%+v", n, got.Notes)
+	}
 }

@@ -3,6 +3,7 @@ package locate_test
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,11 +18,10 @@ import (
 )
 
 const (
-	floor = 0.0003
-	sec   = time.Second
-	ms    = time.Millisecond
-	// deadline is the promise. Heavy loss takes most of it, since its evidence waits for the peers' tallies.
-	deadline = sim.Deadline
+	floor    = 0.0003
+	sec      = time.Second
+	ms       = time.Millisecond
+	deadline = sim.Deadline // the promise
 )
 
 // uneven is 64 hosts in three pods, with 16-way ECMP.
@@ -57,13 +57,15 @@ func parse(t testing.TB, csv string) *topology.Topology {
 	return topo
 }
 
+var seedInName = regexp.MustCompile(`/seed\d+`)
+
 // skipGap skips a case that testdata/gaps.txt lists as failing, unless LOCATE_GAPS is set.
 func skipGap(t *testing.T) {
 	gaps, err := os.ReadFile("testdata/gaps.txt")
 	if err != nil {
 		t.Fatal(err)
 	}
-	if slices.Contains(strings.Split(string(gaps), "\n"), t.Name()) && os.Getenv("LOCATE_GAPS") == "" {
+	if slices.Contains(strings.Split(string(gaps), "\n"), seedInName.ReplaceAllString(t.Name(), "")) && os.Getenv("LOCATE_GAPS") == "" {
 		t.Skip("a known gap")
 	}
 }
@@ -78,13 +80,39 @@ func eachSeed(t *testing.T, cfg sim.Config, test func(r rig)) {
 			t.Parallel()
 			cfg := cfg
 			cfg.Seed = uint64(seed)
-			f, err := sim.New(cfg)
-			if err != nil {
-				t.Fatal(err)
-			}
-			test(rig{t, f, cfg.Topology, cfg.Seed, cfg.Background > 0})
+			test(newRig(t, cfg))
 		})
 	}
+}
+
+func newRig(t *testing.T, cfg sim.Config) rig {
+	t.Helper()
+	f, err := sim.New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rig{t, f, cfg.Topology, cfg.Seed, cfg.Background > 0}
+}
+
+// part runs a check that can be a known gap by itself, while the rest of its test counts.
+func (r rig) part(name string, check func(r rig)) {
+	r.T.Run(name, func(t *testing.T) {
+		skipGap(t)
+		r.T = t
+		check(r)
+	})
+}
+
+// soon checks that the faults were named well before the deadline.
+func (r rig) soon(within time.Duration, faults ...*sim.Fault) {
+	r.part("soon", func(r rig) {
+		for _, fault := range faults {
+			link := r.topo.API(fault.Link)
+			if !slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.Link != nil && *v.Link == link && v.At <= fault.At+within }) {
+				r.Errorf("%s was not named within %v:%s", link, within, r.summary())
+			}
+		}
+	})
 }
 
 func on(t *testing.T, spec clos.Spec) sim.Config { return sim.Config{Topology: build(t, spec)} }
@@ -160,7 +188,7 @@ func (r rig) blamesOnly(links ...topology.LinkID) {
 
 // background reports whether a finding is only a fair warning of the background loss.
 func (r rig) background(f *api.Finding) bool {
-	return r.noisy && f.Kind == api.Loss && f.Severity == api.Warning && f.LossRateLow < locate.DefaultCritical
+	return r.noisy && f.Kind == api.Loss && f.Device == "" && f.Severity == api.Warning && f.LossRateLow < locate.DefaultCritical
 }
 
 // named checks that exactly one finding named the fault's link, in time and with tuples that cross it, and returns its last version.

@@ -52,6 +52,7 @@ func TestHeavyLossOnSeveralLinksAtOnce(t *testing.T) {
 				if r.blamesOnly(links...); c.rate < 1 {
 					r.exactly(deadline, faults...)
 				}
+				r.soon(6*sec, faults...)
 				for _, f := range r.count(len(faults)) {
 					if f.Link == nil {
 						r.Fatalf("a shortlist:%s", r.summary())
@@ -70,6 +71,19 @@ func TestHeavyLossOnSeveralLinksAtOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The few trains that lose over half can point at a link before the three.
+func TestHeaviestTrainsOfSiblingsBlameNoOtherLink(t *testing.T) {
+	eachSeed(t, on(t, fourWay), func(r rig) {
+		var links []topology.LinkID
+		for _, link := range numbered("agg-0-0-1>spine-0-1-%d", 3) {
+			links = append(links, r.drop(link, 8*sec, 2*sec, 0.45).Link)
+		}
+		r.run(14 * sec)
+		r.blamesOnly(links...)
+		r.count(3)
+	})
 }
 
 // Half of the group is dark and a third of its trains are lost.
@@ -91,6 +105,7 @@ func TestLossRateOfAHostLinkThatDropsNearlyAll(t *testing.T) {
 		fault := r.drop(link, 8*sec, 4*sec, 0.95)
 		r.run(8*sec + deadline)
 		r.exactly(deadline, fault)
+		r.soon(5*sec, fault)
 		for _, v := range r.Saved {
 			if v.LossRate < 0.8 {
 				r.Fatalf("a loss rate of %.2f at %v", v.LossRate, v.At)
