@@ -40,9 +40,9 @@ func (f *Finding) LinkFault() bool { return f.Kind != Host && f.Kind != Unknown 
 // Fault reports whether the finding belongs among the faults: it blames the fabric, or it is critical wherever it lies.
 func (f *Finding) Fault() bool { return f.LinkFault() || f.Graded() == Critical }
 
-// Links returns the link that the finding names, or else its suspects.
+// Links returns the link that the finding names, or else its suspects. A cable that failed both ways gives both directions.
 func (f *Finding) Links() []Link {
-	if f.Link != nil {
+	if f.Link != nil && len(f.Suspects) == 0 {
 		return []Link{*f.Link}
 	}
 	return f.Suspects

@@ -101,9 +101,7 @@ func (m *Manager) findingsOn(ctx context.Context, t *topology.Topology, link top
 	cable, closed := []api.Link{t.API(link), t.API(t.Links[link].Reverse)}, 0
 	slices.SortStableFunc(findings, func(a, b api.Finding) int { return b.LastSeen.Compare(a.LastSeen) })
 	return slices.DeleteFunc(findings, func(f api.Finding) bool {
-		names := func(l api.Link) bool {
-			return f.Link != nil && *f.Link == l || f.Link == nil && slices.Contains(f.Suspects, l)
-		}
+		names := func(l api.Link) bool { return slices.Contains(f.Links(), l) }
 		if f.State == api.Withdrawn || !slices.ContainsFunc(cable, names) {
 			return true
 		}

@@ -21,11 +21,7 @@ const (
 // CablesOf returns one link of each cable that a finding names and the topology has.
 // It leaves out a cable that carries all the same traffic as an earlier one, since one test covers both.
 func CablesOf(t *topology.Topology, f *api.Finding) (links []topology.LinkID) {
-	named := f.Suspects
-	if f.Link != nil {
-		named = []api.Link{*f.Link}
-	}
-	for _, name := range named {
+	for _, name := range f.Links() {
 		link, ok := t.Find(name)
 		covers := func(l topology.LinkID) bool {
 			return SameCable(t, l, link) || len(t.Parallel(link)) == 1 && slices.Contains(t.Twins(l), link)

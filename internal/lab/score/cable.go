@@ -51,7 +51,7 @@ func (j *judge) checkCables() {
 			if !slices.Contains(ids[cable], h.final.ID) {
 				order, ids[cable] = append(order, cable), append(ids[cable], h.final.ID)
 			}
-			if links := listed(&v.Finding); i == len(h.versions)-1 && (len(links) == 0 || !subset(links, j.group(cable.link))) {
+			if links := v.Finding.Links(); i == len(h.versions)-1 && (len(links) == 0 || !subset(links, j.group(cable.link))) {
 				j.fail("finding %s is about the cable of %s, but gives %d links that are not its group", h.final.ID, cable.Of, len(links))
 			}
 		}

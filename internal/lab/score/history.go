@@ -76,15 +76,7 @@ func blamed(f *api.Finding) []api.Link {
 	if f.Link == nil && f.Kind == api.Unknown {
 		return nil
 	}
-	return listed(f)
-}
-
-// listed returns the links that a finding holds responsible or suspects.
-func listed(f *api.Finding) []api.Link {
-	if f.Link != nil {
-		return []api.Link{*f.Link}
-	}
-	return f.Suspects
+	return f.Links()
 }
 
 func touches(l api.Link, device string) bool { return l.FromDevice == device || l.ToDevice == device }

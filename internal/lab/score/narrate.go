@@ -79,7 +79,7 @@ func (e *Event) words() []string {
 // claims gives what a finding says about the fabric.
 func claims(f *api.Finding) (text string) {
 	const most = 6
-	links := listed(f)
+	links := f.Links()
 	if f.Device != "" {
 		text = "switch " + f.Device
 	} else if len(links) > 0 {

@@ -108,7 +108,7 @@ func (j *judge) missed(f *fault) Outcome {
 		last := h.last()
 		switch final := &h.final; {
 		case !h.stands() || !f.during(last) || final.Kind == api.Host || final.Kind == api.Delay && f.kind() != api.Delay:
-		case slices.ContainsFunc(listed(final), f.lies):
+		case slices.ContainsFunc(final.Links(), f.lies):
 			return OtherShortlist
 		case len(blamed(final)) > 0:
 		case final.Host != "" && touches(f.link, final.Host),

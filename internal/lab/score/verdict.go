@@ -130,7 +130,7 @@ func (j *judge) origin(f *fault, h *history) *fault {
 func (j *judge) nearMiss(f *fault) string {
 	for _, h := range slices.Backward(j.findings) {
 		for _, v := range slices.Backward(h.versions) {
-			if n := len(v.Finding.Suspects); f.during(&v) && slices.ContainsFunc(listed(&v.Finding), f.lies) {
+			if n := len(v.Finding.Suspects); f.during(&v) && slices.ContainsFunc(v.Finding.Links(), f.lies) {
 				return fmt.Sprintf(" (%s finding %s, %s in the end, has it among %d links)", v.Finding.Kind, h.final.ID, h.final.State, max(n, 1))
 			}
 		}

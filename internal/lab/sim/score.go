@@ -116,10 +116,7 @@ func (s *scorer) behind(v *Version, link api.Link) (faults []*Fault, congested b
 
 // judge notes the faults that v names or lists. If there are none, it returns what v is instead.
 func (s *scorer) judge(v *Version) Count {
-	links := v.Suspects
-	if v.Link != nil {
-		links = []api.Link{*v.Link}
-	}
+	links := v.Links()
 	if len(links) == 0 {
 		return s.judgePlaceless(v)
 	}

@@ -113,6 +113,8 @@ func (t *Tracker) describePlace(out *api.Finding, f *finding) {
 			}
 		}
 		return
+	case oneCable:
+		out.Link = t.worseDirection(f)
 	case oneSwitch:
 		out.Device = t.Fabric.Devices[f.sites[0].Device].Name
 	}
@@ -123,6 +125,20 @@ func (t *Tracker) describePlace(out *api.Finding, f *finding) {
 	for _, l := range links {
 		out.Suspects = append(out.Suspects, t.Fabric.API(l))
 	}
+}
+
+// worseDirection returns the direction of a cable that most of its first hits may have taken.
+func (t *Tracker) worseDirection(f *finding) *api.Link {
+	links := t.Fabric.Members(f.sites[0])
+	if was := f.shown; was != nil && was.Link != nil && slices.ContainsFunc(links, func(l topology.LinkID) bool { return t.Fabric.API(l) == *was.Link }) {
+		return was.Link
+	}
+	hits := func(l topology.LinkID) int {
+		return count(f.hits, func(h *pool.Hit) bool {
+			return h.Mapped() && t.Fabric.Crosses(route.LinkSite(l), h.Route.Untraced()) > 0
+		})
+	}
+	return new(t.Fabric.API(slices.MaxFunc(links, func(a, b topology.LinkID) int { return hits(a) - hits(b) })))
 }
 
 // soleCable reports whether a finding that was routed around lists only a cable and a switch at its end,

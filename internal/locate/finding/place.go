@@ -194,7 +194,7 @@ func (t *Tracker) placeIn(f *api.Finding) (p place) {
 	case isSwitch:
 		p.form, p.sites = oneSwitch, []route.Site{{Kind: route.Switch, Device: d}}
 	case len(p.links) == 0:
-	case f.Link != nil:
+	case f.Link != nil && len(f.Suspects) == 0:
 		p.form, p.sites = oneLink, []route.Site{route.LinkSite(p.links[0])}
 	case len(p.links) == 2 && t.Fabric.Links[p.links[0]].Reverse == p.links[1]:
 		p.form, p.sites = oneCable, []route.Site{t.Fabric.CableSite(p.links[0])}

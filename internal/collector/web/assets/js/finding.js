@@ -20,7 +20,7 @@ export const deviceHref = (device) => `#/history?${new URLSearchParams({ device 
 
 export const portHref = (device, port) => `#/link?${new URLSearchParams({ device, port })}`;
 
-export const linksOf = (f) => (f.link ? [f.link] : f.suspects ?? []);
+export const linksOf = (f) => f.suspects ?? (f.link ? [f.link] : []);
 
 export const linkText = (l, arrow = '→') => `${l.from_device}:${l.from_port} ${arrow} ${l.to_device}:${l.to_port}`;
 
