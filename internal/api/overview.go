@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 )
 
@@ -42,10 +43,14 @@ func (f *Finding) Fault() bool { return f.LinkFault() || f.Graded() == Critical 
 
 // Links returns the link that the finding names, or else its suspects. A cable that failed both ways gives both directions.
 func (f *Finding) Links() []Link {
-	if f.Link != nil && len(f.Suspects) == 0 {
-		return []Link{*f.Link}
+	if f.Link == nil {
+		return f.Suspects
 	}
-	return f.Suspects
+	back := Link{FromDevice: f.Link.ToDevice, FromPort: f.Link.ToPort, ToDevice: f.Link.FromDevice, ToPort: f.Link.FromPort}
+	if slices.Contains(f.Suspects, back) && len(f.Suspects) == 2 {
+		return f.Suspects
+	}
+	return []Link{*f.Link}
 }
 
 // Brief returns the finding with no more of its evidence than a line in a list needs.
