@@ -38,6 +38,7 @@ type question struct {
 	header   wire.Header
 	ask      wire.Ask
 	window   sender.Window
+	more     []sender.Window
 	asked    api.Instant
 	trace    *trace.Trace
 	followUp bool // if it is traced and vouched for
@@ -47,15 +48,16 @@ type question struct {
 func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 	self, peer, h := a.Tuple.Dst, a.Tuple.Src, &a.Header
 	header := h.About(wire.KindAnswer)
-	w, ok := e.sender.Window(a)
-	if !ok {
+	windows := e.sender.Windows(a, min(ask.More, wire.MaxMore))
+	if len(windows) == 0 {
 		e.message(self, peer, header, wire.Answer{Vouch: wire.Unsure})
 		return
 	}
 	if len(e.answers.waiting) == maxQuestions {
 		return
 	}
-	q := question{header: header, ask: ask, window: w, asked: e.now}
+	w := windows[0]
+	q := question{header: header, ask: ask, window: w, more: windows[1:], asked: e.now}
 	if !ask.Brief && w.Path == nil {
 		q.trace = e.tracer.Start(w.Tuple, w.DSCP(), w.Route, ask.Urgency, w.Sent, e.now)
 	}
@@ -87,9 +89,9 @@ func (e *Engine) answer() {
 		}
 		sent++
 		w := &q.window
-		answer, trouble := e.sender.Vouch(w, e.now)
-		if trouble.Cause != "" {
-			e.trouble(trouble)
+		answer := e.vouch(w)
+		for i := range q.more {
+			answer.More = append(answer.More, new(e.vouch(&q.more[i])).Untraced())
 		}
 		path, known := w.Path, w.Path != nil
 		if q.trace != nil {
@@ -105,4 +107,13 @@ func (e *Engine) answer() {
 		e.message(w.Tuple.Src, w.Tuple.Dst, q.header, answer)
 		return true
 	})
+}
+
+// vouch reports the trouble that has cost a window, if any has.
+func (e *Engine) vouch(w *sender.Window) wire.Answer {
+	answer, trouble := e.sender.Vouch(w, e.now)
+	if trouble.Cause != "" {
+		e.trouble(trouble)
+	}
+	return answer
 }

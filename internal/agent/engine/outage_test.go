@@ -372,3 +372,27 @@ func TestTheEndOfAnOutageDoesNotStallAHost(t *testing.T) {
 		t.Errorf("%d of %d reported", harmed, lost)
 	}
 }
+
+func TestTheEndOfAnOutageCostsFewMessages(t *testing.T) {
+	t.Parallel()
+	n, lost, trains := newNet(5, 4), 0, map[api.Tuple]bool{}
+	n.cut(func(_, to int, out *wire.Outgoing) bool {
+		if to == 0 && isProbe(out) {
+			lost, trains[out.Tuple] = lost+1, true
+		}
+		return to == 0
+	})
+	n.run(2 * time.Second)
+	messages := 0
+	n.cut(func(_, _ int, out *wire.Outgoing) bool {
+		if !isProbe(out) && len(out.Payload) > wire.MinSize {
+			messages++
+		}
+		return false
+	})
+	n.run(time.Second)
+	n.drain()
+	if _, harmed := n.hits(api.Loss); harmed != lost || messages > len(trains)/2 {
+		t.Errorf("%d of %d probes reported, with %d questions and answers for %d trains", harmed, lost, messages, len(trains))
+	}
+}

@@ -39,10 +39,9 @@ func (l *Ledger) ask(w *window, now api.Instant) {
 		}
 		l.out.Asks = append(l.out.Asks, Ask{w.stream.id, w.number, wire.Ask{
 			Urgency: w.urgency(), Brief: w.asks >= briefFrom, Missing: uint8(w.missing()), Queued: l.queued(w), FollowUp: w.welcome,
+			More: l.joinAsk(w, now),
 		}})
-		w.firstAsk = cmp.Or(w.firstAsk, now)
-		w.nextAsk = now.Add(firstWait << min(w.asks, 3))
-		w.asks++
+		w.asked(now)
 	}
 	w.wake = min(w.nextAsk, now.Add(firstWait)) // an answer about a later window may settle this one
 }
@@ -76,4 +75,62 @@ func (l *Ledger) postpone(w *window, now api.Instant) bool {
 	}
 	w.wake = now.Add(visitWait / 2)
 	return true
+}
+
+// joinAsk adds the windows that follow w in its gap to the question about w, and returns how many.
+// An outage then costs messages by the stream, not by the train. Those of a short gap each get their own trace.
+func (l *Ledger) joinAsk(w *window, now api.Instant) (more uint8) {
+	const longGap = 4 // windows
+	if w.gap == nil || w.gap.windows < longGap || w.asks >= briefFrom {
+		return 0
+	}
+	for ; more < wire.MaxMore; more++ {
+		next := l.windows[windowKey{w.stream, w.number + 1 + uint32(more)}]
+		if next == nil || next.gap != w.gap || next.answered || now < next.nextAsk {
+			break
+		}
+		next.asked(now)
+	}
+	return more
+}
+
+func (w *window) asked(now api.Instant) {
+	w.firstAsk = cmp.Or(w.firstAsk, now)
+	w.nextAsk = now.Add(firstWait << min(w.asks, 3))
+	w.asks++
+}
+
+// Answer takes a sender's answer to an Ask.
+func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.Instant) {
+	s := l.streams.find(id)
+	for i, more := range answer.More {
+		if w := l.windows[windowKey{s, h.Window + 1 + uint32(i)}]; w != nil {
+			l.answered(w, more, h.Sent)
+		}
+	}
+	w := l.windows[windowKey{s, h.Window}]
+	if w == nil {
+		return
+	}
+	l.answered(w, answer.Untraced(), h.Sent)
+	w.path, w.before = cmp.Or(answer.Path.Unpack(at), w.path), cmp.Or(answer.Before.Unpack(at), w.before)
+	w.followUp = max(w.followUp, answer.FollowUp)
+	if answer.Earlier > 0 {
+		s.left(h.Window-uint32(answer.Earlier), h.Window)
+	}
+}
+
+// answered takes the word that a window's sender gave at the given time, on its own clock.
+func (l *Ledger) answered(w *window, word wire.Untraced, given uint32) {
+	w.answered, w.vouch, w.wake = true, word.Vouch, 0
+	if word.Count > 0 {
+		w.bound(time.Duration(int32(given-word.Sent)) * time.Microsecond)
+	}
+	if w.gap != nil && word.Count > 0 && word.Count <= wire.MaxCount {
+		w.at = w.gap.anchor.due(word.Sent)
+		l.describe(w, word.Count, word.DSCP, word.Size)
+	}
+	if w.vouch == wire.Left && w.missing() > 0 {
+		w.stream.lost = max(w.stream.lost, w.at)
+	}
 }

@@ -7,7 +7,6 @@
 package ledger
 
 import (
-	"cmp"
 	"net/netip"
 	"time"
 
@@ -156,30 +155,6 @@ func (l *Ledger) Message(a *wire.Arrival, at api.Instant) {
 		Kind: api.Corruption, Tuple: a.Tuple, DSCP: a.Header.DSCP, Size: int(a.Header.Size) + wire.Overhead(a.Tuple.Src),
 		Trains: 1, Sent: a.N, Harmed: 1, At: at, Flips: append([]api.Flip(nil), flips...),
 	})
-}
-
-// Answer takes a sender's answer to an Ask.
-func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.Instant) {
-	w := l.windows[windowKey{l.streams.find(id), h.Window}]
-	if w == nil {
-		return
-	}
-	w.answered, w.vouch, w.wake = true, answer.Vouch, 0
-	if answer.Count > 0 {
-		w.bound(time.Duration(int32(h.Sent-answer.Sent)) * time.Microsecond)
-	}
-	w.path, w.before = cmp.Or(answer.Path.Unpack(at), w.path), cmp.Or(answer.Before.Unpack(at), w.before)
-	w.followUp = max(w.followUp, answer.FollowUp)
-	if answer.Earlier > 0 {
-		w.stream.left(h.Window-uint32(answer.Earlier), h.Window)
-	}
-	if w.gap != nil && answer.Count > 0 && answer.Count <= wire.MaxCount {
-		w.at = w.gap.anchor.due(answer.Sent)
-		l.describe(w, answer.Count, answer.DSCP, answer.Size)
-	}
-	if w.vouch == wire.Left && w.missing() > 0 {
-		w.stream.lost = max(w.stream.lost, w.at)
-	}
 }
 
 // stream returns nil if there are too many.

@@ -139,13 +139,14 @@ func (w *Window) Size() int { return int(w.size) }
 // Pinned reports whether the window was part of a burst.
 func (w *Window) Pinned() bool { return w.stream.burst != nil }
 
-// Window looks up the window that a peer asks about. It fails for one that is forgotten or from another run.
-func (s *Sender) Window(ask *wire.Arrival) (Window, bool) {
+// Windows looks up the window that a peer asks about, and up to more after it.
+// It returns none if the first is forgotten or from another run.
+func (s *Sender) Windows(ask *wire.Arrival, more uint8) (windows []Window) {
 	st := s.lookUp(ask)
-	if st == nil || st.find(ask.Header.Window) == nil {
-		return Window{}, false
+	for n := ask.Header.Window; st != nil && len(windows) <= int(more) && st.find(n) != nil; n++ {
+		windows = append(windows, s.window(st, n, *st.find(n)))
 	}
-	return s.window(st, ask.Header.Window, *st.find(ask.Header.Window)), true
+	return windows
 }
 
 func (s *Sender) window(st *stream, number uint32, r record) Window {

@@ -30,7 +30,12 @@ type Ask struct {
 	Queued bool
 	// FollowUp says that the receiver has room for more probes on this five-tuple.
 	FollowUp bool
+	// More is how many windows just after this one are missing too, up to MaxMore. They are not traced.
+	More uint8
 }
+
+// MaxMore keeps an answer within the least MTU.
+const MaxMore = 16
 
 // Vouch is what a sender knows about a window.
 type Vouch uint8
@@ -55,6 +60,22 @@ type Answer struct {
 	// Path, Before and FollowUp are as in api.Hit.
 	Path, Before *Path
 	FollowUp     uint32
+	// More answers Ask.More.
+	More []Untraced
+}
+
+// Untraced is the part of an Answer that describes a window.
+type Untraced struct {
+	_           struct{} `cbor:",toarray"`
+	Vouch       Vouch
+	Count, DSCP uint8
+	Size        uint16
+	Sent        uint32
+}
+
+// Untraced returns what the answer says of its own window.
+func (a *Answer) Untraced() Untraced {
+	return Untraced{Vouch: a.Vouch, Count: a.Count, DSCP: a.DSCP, Size: a.Size, Sent: a.Sent}
 }
 
 // Path is an api.Path between two hosts, which share no clock.
