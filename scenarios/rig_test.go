@@ -2,7 +2,9 @@
 package scenarios
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +12,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"dropsight/internal/lab"
+	"dropsight/internal/lab/cpus"
+	"dropsight/internal/lab/score"
+	"dropsight/scenarios/known"
 )
 
 var binDir string
@@ -43,6 +50,36 @@ func dropsight(t *testing.T, args ...string) *exec.Cmd {
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel)
 	return exec.CommandContext(ctx, filepath.Join(binDir, "dropsight"), args...)
+}
+
+var pool = sync.OnceValues(cpus.NewPool)
+
+func outputDir(t *testing.T) string { return cmp.Or(os.Getenv("DROPSIGHT_SCENARIOS_OUT"), t.TempDir()) }
+
+// runLab runs a command on cores of its own. If it fails, the test ends with the failures of the score that it left in dir.
+func runLab(t *testing.T, cores int, dir string, args ...string) {
+	t.Helper()
+	cmd := dropsight(t, args...)
+	scoreFile := filepath.Join(dir, lab.ScoreFile)
+	p, err := pool()
+	if err = cmp.Or(err, os.RemoveAll(scoreFile)); err != nil {
+		t.Fatal(err)
+	}
+	lease := p.Take(cores)
+	output, runErr := lease.CombinedOutput(cmd)
+	lease.Release()
+	if runErr == nil {
+		return
+	}
+	skipIfUnable(t, string(output))
+	var result score.Score
+	if text, err := os.ReadFile(scoreFile); err != nil || json.Unmarshal(text, &result) != nil {
+		t.Fatalf("%v, and no score\n%s", runErr, output)
+	}
+	if result.Spoilt() && result.ReportsLost+result.ReportsDuplicated == 0 {
+		result.Failures = []string{fmt.Sprintf("spoilt: the lab dropped %d packets, and stood still for %.1f s", result.LabDrops, result.LabStalledSeconds)}
+	}
+	known.Fail(t, fmt.Sprintf("%v\n%s", runErr, output), result.Failures...)
 }
 
 // skipIfUnable skips a test whose lab has said that this machine or user lacks something. Under CI it fails it.

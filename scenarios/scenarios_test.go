@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"dropsight/internal/api"
-	"dropsight/internal/lab/cpus"
 	"dropsight/internal/lab/fabric"
 	"dropsight/internal/lab/scenario"
 	"dropsight/internal/lab/score"
@@ -62,10 +61,6 @@ func TestScenarios(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	pool, err := cpus.NewPool()
-	if err != nil {
-		t.Fatal(err)
-	}
 	ran := 0
 	for path, s := range files(t) {
 		if !pattern.MatchString(path) {
@@ -74,16 +69,8 @@ func TestScenarios(t *testing.T) {
 		ran++
 		t.Run(strings.TrimSuffix(path, ".yaml"), func(t *testing.T) {
 			t.Parallel()
-			out := filepath.Join(cmp.Or(os.Getenv("DROPSIGHT_SCENARIOS_OUT"), t.TempDir()), s.Name)
-			cmd := dropsight(t, "lab", "run", path, "--out", out)
-			lease := pool.Take(coresFor(s))
-			output, err := lease.CombinedOutput(cmd)
-			lease.Release()
-			if err != nil {
-				skipIfUnable(t, string(output))
-				t.Fatalf("%v\n%s", err, output)
-			}
-			t.Logf("%s", output)
+			out := filepath.Join(outputDir(t), s.Name)
+			runLab(t, coresFor(s), out, "lab", "run", path, "--out", out)
 			checkOutput(t, out)
 		})
 	}

@@ -12,10 +12,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"dropsight/scenarios/known"
 )
 
 var (
@@ -69,9 +73,19 @@ func sandbox(t *testing.T, test func(*shell)) {
 	}
 	out, err := exec.CommandContext(t.Context(), "unshare", "--net", "--mount", "--uts", "--pid", "--fork", "--kill-child", "--mount-proc",
 		os.Args[0], "-test.v", "-test.run", pattern, "-dropsight", *binary, "-keep", *keep, "-confusion", fmt.Sprint(*rounds), "-sandbox", dir).CombinedOutput()
-	if t.Logf("in %s:\n%s", dir, out); err != nil {
-		t.Error(err)
+	report := fmt.Sprintf("in %s:\n%s", dir, out)
+	if err != nil {
+		known.Fail(t, fmt.Sprint(err, " ", report), failedSteps(string(out))...)
 	}
+	t.Log(report)
+}
+
+// failedSteps returns the names of the innermost tests that failed.
+func failedSteps(output string) (names []string) {
+	for _, m := range regexp.MustCompile(`(?m)^ *--- FAIL: (\S+)`).FindAllStringSubmatch(output, -1) {
+		names = append(slices.DeleteFunc(names, func(outer string) bool { return strings.HasPrefix(m[1], outer+"/") }), m[1])
+	}
+	return names
 }
 
 // shell runs commands on the devices of a sandbox. The device "" is the management network, where the collectors run.
