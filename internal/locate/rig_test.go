@@ -12,6 +12,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/clos/clostest"
 	"dropsight/internal/lab/sim"
 	"dropsight/internal/locate"
 	"dropsight/internal/topology"
@@ -39,14 +40,7 @@ type rig struct {
 	noisy bool // it has background loss
 }
 
-func build(t testing.TB, spec clos.Spec) *topology.Topology {
-	t.Helper()
-	c, err := clos.New(spec)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return parse(t, string(c.CSV()))
-}
+var build = clostest.Topology
 
 func parse(t testing.TB, csv string) *topology.Topology {
 	t.Helper()

@@ -6,22 +6,12 @@ import (
 	"testing"
 
 	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/clos/clostest"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
 
-func build(t testing.TB, spec clos.Spec) *topology.Topology {
-	t.Helper()
-	c, err := clos.New(spec)
-	if err != nil {
-		t.Fatal(err)
-	}
-	topo, err := topology.Parse(c.CSV())
-	if err != nil {
-		t.Fatal(err)
-	}
-	return topo
-}
+var build = clostest.Topology
 
 func mustPlan(t testing.TB, topo *topology.Topology, o plan.Options) *plan.Plan {
 	t.Helper()

@@ -14,14 +14,7 @@ import (
 	"dropsight/internal/topology"
 )
 
-const twoHosts = `device,role,port,address,peer_device,peer_port
-a,host,eth0,198.18.0.2,tor,swp1
-b,host,eth0,198.18.0.4,tor,swp2
-tor,switch,swp1,198.18.0.3,,
-tor,switch,swp2,198.18.0.5,,
-`
-
-const threeHosts = twoHosts + "c,host,eth0,198.18.0.6,tor,swp3\ntor,switch,swp3,198.18.0.7,,\n"
+const twoHosts, threeHosts = termtest.TwoHosts, termtest.ThreeHosts
 
 func must(t *testing.T, err error) {
 	t.Helper()

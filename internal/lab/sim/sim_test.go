@@ -9,23 +9,13 @@ import (
 	"time"
 
 	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/clos/clostest"
 	"dropsight/internal/topology"
 )
 
 var small = clos.Spec{Hosts: [][][]int{{{8, 6}, {8, 2}, {6, 4}}}, ECMP: 8}
 
-func build(t testing.TB, spec clos.Spec) *topology.Topology {
-	t.Helper()
-	c, err := clos.New(spec)
-	if err != nil {
-		t.Fatal(err)
-	}
-	topo, err := topology.Parse(c.CSV())
-	if err != nil {
-		t.Fatal(err)
-	}
-	return topo
-}
+var build = clostest.Topology
 
 func fleet(t testing.TB, cfg Config) *Fleet {
 	t.Helper()

@@ -7,6 +7,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/clos/clostest"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
@@ -28,14 +29,7 @@ func tell(m *Meter, id route.EndID, now api.Instant, times ...interval.Interval)
 }
 
 func steadyFleet(t *testing.T) *Meter {
-	c, err := clos.New(clos.Spec{Hosts: [][][]int{{{4, 3}, {4, 2}, {3, 3}}}, ECMP: 3, AggUplinks: 2})
-	if err != nil {
-		t.Fatal(err)
-	}
-	topo, err := topology.Parse(c.CSV())
-	if err != nil {
-		t.Fatal(err)
-	}
+	topo := clostest.Topology(t, clos.Spec{Hosts: [][][]int{{{4, 3}, {4, 2}, {3, 3}}}, ECMP: 3, AggUplinks: 2})
 	m := New(route.New(topo))
 	for range 2 {
 		for id := range route.EndID(len(m.ends)) {

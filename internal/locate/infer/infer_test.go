@@ -10,6 +10,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/clos/clostest"
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
@@ -47,14 +48,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
-	c, err := clos.New(clos.Spec{Hosts: [][][]int{{{4, 4}, {4, 4}, {4, 4}}}, ECMP: 2})
-	if err != nil {
-		t.Fatal(err)
-	}
-	topo, err := topology.Parse(c.CSV())
-	if err != nil {
-		t.Fatal(err)
-	}
+	topo := clostest.Topology(t, clos.Spec{Hosts: [][][]int{{{4, 4}, {4, 4}, {4, 4}}}, ECMP: 2})
 	w := &world{Fabric: route.New(topo), random: rand.New(rand.NewPCG(seed, 0)), baseline: 1e-5, rates: map[route.Site][2]float64{}}
 	for i, n := 0, seconds*perHost*len(w.Ends); i < n; i++ {
 		src := w.random.IntN(len(w.Ends))

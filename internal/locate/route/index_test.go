@@ -8,6 +8,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/clos/clostest"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
@@ -17,14 +18,7 @@ func TestIndexFindsEveryRouteThatMayCrossASite(t *testing.T) {
 		{Hosts: [][][]int{{{2, 3}, {2, 2}, {1, 2}}}, ECMP: 4, AggUplinks: 3},
 		{Hosts: [][][]int{{{2, 2}, {2}}, {{2, 2}}}, ECMP: 3, AggUplinks: 2, SpineUplinks: 2, DualHomed: true, Parallel: 2},
 	} {
-		c, err := clos.New(spec)
-		if err != nil {
-			t.Fatal(err)
-		}
-		topo, err := topology.Parse(c.CSV())
-		if err != nil {
-			t.Fatal(err)
-		}
+		topo := clostest.Topology(t, spec)
 		f, random := route.New(topo), rand.New(rand.NewPCG(1, 1))
 		var routes []route.Route
 		for len(routes) < 300 {
