@@ -44,6 +44,8 @@ type Heartbeat struct {
 	Results    []TaskResult `json:"results,omitempty"`
 	// Unseen names what on this host could drop probes without a counter showing it, such as "an XDP program on eth0".
 	Unseen string `json:"unseen,omitempty"`
+	// IdleLeg says that a port under one of the host's addresses is down, or is a bond's backup.
+	IdleLeg bool `json:"idle_leg,omitempty"`
 }
 
 // The most that one heartbeat carries.

@@ -47,13 +47,13 @@ func checkInterfaces(o Options) (results []Result) {
 			"make sure that it passes the probe ports and ICMP time exceeded"})
 	}
 	if o.Topology != nil {
-		results = append(results, checkRoutes(monitor, addrs, o.Topology))
+		results = append(results, checkRoutes(monitor, addrs, o.Port, o.Topology))
 	}
 	return results
 }
 
 // checkRoutes looks for a route from each address, over its own interface, to every host that the topology joins it to.
-func checkRoutes(monitor *hostnet.Monitor, addrs []netip.Addr, t *topology.Topology) Result {
+func checkRoutes(monitor *hostnet.Monitor, addrs []netip.Addr, port uint16, t *topology.Topology) Result {
 	const check, fix = "routes", "give each address a route to its peers over its own interface; a higher metric will do"
 	peers := map[netip.Addr][]netip.Addr{}
 	for id, d := range t.Devices {
@@ -68,7 +68,7 @@ func checkRoutes(monitor *hostnet.Monitor, addrs []netip.Addr, t *topology.Topol
 			}
 		}
 	}
-	monitor.SetPeers(peers)
+	monitor.SetTraffic(hostnet.Traffic{Peers: peers, Port: port})
 	host, err := monitor.Read(false, nil, func() bool { return false })
 	switch {
 	case err != nil:

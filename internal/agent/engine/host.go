@@ -24,6 +24,7 @@ type host struct {
 	short    uint64 // the ledger's count at the latest check
 	routes   routes
 	unseen   string
+	idleLeg  bool
 }
 
 // known is the time up to which verdicts may be given. They wait for the device's counters, should those be slow to come.
@@ -108,7 +109,7 @@ type Check struct {
 
 	// As in hostnet. Outbound is the departures that may have been probes.
 	Overruns, Discards, Backlog, Outbound, Outages uint64
-	Held                                           bool
+	Held, IdleLeg                                  bool
 	Gateway, Detour, Misdelivered, Unseen          string
 	// Rerouted says that some peers have just lost their route.
 	Rerouted bool
@@ -134,7 +135,7 @@ func (e *Engine) Checked(c Check) {
 	if c.Outbound > 0 || c.Held {
 		e.sender.Drops.Add(unvouched.Span{From: from, Until: c.Until, Cause: api.SendDrops, Detail: "a qdisc or the device dropped packets, or held them up"})
 	}
-	h.short, h.unseen = e.ledger.Short, c.Unseen
+	h.short, h.unseen, h.idleLeg = e.ledger.Short, c.Unseen, c.IdleLeg
 }
 
 // Unseen names what on this host may have dropped probes that it has vouched for. It is usually empty.
@@ -144,6 +145,9 @@ func (e *Engine) Unseen() string {
 	}
 	return e.host.unseen
 }
+
+// IdleLeg is as in the latest Check.
+func (e *Engine) IdleLeg() bool { return e.host.idleLeg }
 
 // Short counts the trains that have been found to lack probes.
 func (e *Engine) Short() uint64 { return e.ledger.Short }

@@ -170,7 +170,7 @@ func TestEachAddressSendsByItsOwnPort(t *testing.T) {
 			m, first, err := OpenMonitor(addrs)
 			must.Get(0, err)
 			defer m.Close()
-			m.SetPeers(peers)
+			m.SetTraffic(Traffic{Peers: peers})
 			if r := must.Get(m.Read(false, nil, nil)); len(r.Wrong) > 0 || r.Gateway != "" {
 				t.Errorf("routes: %v, %s", r.Wrong, r.Gateway)
 			}

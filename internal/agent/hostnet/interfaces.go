@@ -34,6 +34,8 @@ type Layout struct {
 	taps map[netip.Addr][]int
 	// repeats are the interfaces that only repeat the arrivals of those under them. It is set if an address is routed.
 	repeats []int
+	// subnets are those of the addresses.
+	subnets []netip.Prefix
 }
 
 func (l *Layout) routed() bool {
@@ -78,7 +80,7 @@ func (c *config) layout(addrs []netip.Addr, uplinks map[int]bool) (*Layout, erro
 		if i < 0 || s.links[c.addrs[i].LinkIndex] == nil {
 			return nil, fmt.Errorf("no interface has the address %s", addr)
 		}
-		l.Bound[addr] = 0
+		l.Bound[addr], l.subnets = 0, append(l.subnets, prefix(c.addrs[i].IPNet))
 		if link := s.links[c.addrs[i].LinkIndex]; !s.leadsNowhere(link) {
 			l.Bound[addr] = link.Attrs().Index
 			s.descend(l, link, 0, false)

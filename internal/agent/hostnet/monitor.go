@@ -33,6 +33,8 @@ type Reading struct {
 	Misdelivered string
 	// Unseen names what could drop probes without a counter showing it.
 	Unseen string
+	// IdleLeg says that a port under an address is down, or is a bond's backup.
+	IdleLeg bool
 }
 
 // Monitor follows the devices under some addresses, and their routes. Read and Close may block, and must not overlap.
@@ -41,7 +43,7 @@ type Monitor struct {
 	ethtool *ethtool.Ethtool
 	changes *changes
 	addrs   []netip.Addr
-	peers   atomic.Pointer[map[netip.Addr][]netip.Addr]
+	traffic atomic.Pointer[Traffic]
 
 	uplinks    map[int]bool
 	layout     *Layout
@@ -70,16 +72,16 @@ func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
 	if m.changes, err = watchChanges(); err != nil {
 		return nil, first, err
 	}
-	m.SetPeers(nil)
+	m.SetTraffic(Traffic{})
 	m.backlog.rise(backlogDrops())
 	first, err = m.Read(true, nil, func() bool { return false })
 	m.nextSurvey = time.Time{}
 	return m, first, err
 }
 
-// SetPeers says whom each address probes. It may be called during a Read.
-func (m *Monitor) SetPeers(peers map[netip.Addr][]netip.Addr) {
-	m.peers.Store(&peers)
+// SetTraffic says what the host sends. It may be called during a Read.
+func (m *Monitor) SetTraffic(t Traffic) {
+	m.traffic.Store(&t)
 	m.changes.pending.Store(true)
 }
 
@@ -126,7 +128,7 @@ func (m *Monitor) survey() error {
 	if m.layout, err = c.layout(m.addrs, m.uplinks); err != nil {
 		return err
 	}
-	m.routing = m.rtnl.routing(&c, m.layout, *m.peers.Load())
+	m.routing = m.rtnl.routing(&c, m.layout, m.traffic.Load())
 	m.gateways.ways = m.routing.ways
 
 	gone := map[int]*counters{}
@@ -175,11 +177,17 @@ func (m *Monitor) readDevices(thorough bool, r *Reading) error {
 			r.Outages++
 		}
 		r.Unseen = cmp.Or(r.Unseen, hiddenIn(links[0]), d.hidden)
+		r.IdleLeg = r.IdleLeg || d.Port && idle(a)
 	}
 	if discarded {
 		r.Backlog = m.backlog.rise(backlogDrops())
 	}
 	return nil
+}
+
+func idle(a *netlink.LinkAttrs) bool {
+	member, bonded := a.Slave.(*netlink.BondSlave)
+	return !running(a.RawFlags) || bonded && member.State == netlink.BondStateBackup
 }
 
 // Close releases the monitor.

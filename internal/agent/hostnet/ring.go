@@ -22,6 +22,7 @@ const (
 // never would: packets with a bad checksum or a wrong port, and those that a firewall is about to drop.
 type Ring struct {
 	sightings []Sighting
+	subnets   []netip.Prefix
 	tap       *tap
 	ports     rotation.Ports
 	sinks     *sinks
@@ -62,6 +63,7 @@ func OpenRing(l *Layout, addrs []netip.Addr, ports rotation.Ports, bytes int) (*
 
 // Follow moves to a new layout, and reports whether arrivals may have been missed meanwhile.
 func (r *Ring) Follow(l *Layout) (gap bool, err error) {
+	r.subnets = l.subnets
 	return r.tap.listen(arrivalsFilter(l, r.ports, r.sinks.shared), l.indexes(func(d Device) bool { return d.tapped && !l.routed() }))
 }
 
@@ -70,16 +72,16 @@ func (r *Ring) Follow(l *Layout) (gap bool, err error) {
 // It returns how many packets the ring has dropped since the last call.
 func (r *Ring) Receive(each func(packet []byte, stamp int64, summed bool)) (dropped int) {
 	const mostSightings = 128
-	wanted := len(r.sightings) < mostSightings
+	wanted, odd := len(r.sightings) < mostSightings, len(r.sightings) < 2*mostSightings
 	for p, packet := range r.tap.packets {
 		if p.Snaplen < p.Len {
 			dropped++
 		}
 		r.sinks.note(packet)
-		if wanted {
-			if s, ok := sight(p, packet); ok {
-				r.sightings, wanted = append(r.sightings, s), false
-			}
+		if s, ok := sight(p, packet); ok && wanted {
+			r.sightings, wanted = append(r.sightings, s), false
+		} else if ok && odd && s.routedWithin(r.subnets) {
+			r.sightings, odd = append(r.sightings, s), false
 		}
 		each(packet, int64(p.Sec)*1e9+int64(p.Nsec), p.Status&(unix.TP_STATUS_CSUMNOTREADY|unix.TP_STATUS_CSUM_VALID) != 0)
 	}
@@ -93,7 +95,8 @@ func (r *Ring) Receive(each func(packet []byte, stamp int64, summed bool)) (drop
 	return dropped
 }
 
-// Sightings returns a sample of the arrivals since the last call: one from each Receive.
+// Sightings returns a sample of the arrivals since the last call: one from each Receive,
+// and one more if it came through a router from inside the host's own subnet.
 func (r *Ring) Sightings() []Sighting {
 	taken := r.sightings
 	r.sightings = nil

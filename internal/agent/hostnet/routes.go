@@ -94,52 +94,62 @@ type routing struct {
 	exits   []exit
 }
 
-// routing looks up the route that a socket bound to each address's interface would take.
-func (r *rtnl) routing(c *config, l *Layout, peers map[netip.Addr][]netip.Addr) (found routing) {
-	s := newStack(c.links)
-	name := func(index int) string {
-		if link := s.links[index]; link != nil {
-			return link.Attrs().Name
-		}
-		return "another interface"
-	}
-	for _, src := range slices.SortedFunc(maps.Keys(peers), netip.Addr.Compare) {
+// routing looks up the routes that a socket bound to each address's interface would take.
+func (r *rtnl) routing(c *config, l *Layout, t *Traffic) (found routing) {
+	s, flows := newStack(c.links), c.flows(t)
+	for _, src := range slices.SortedFunc(maps.Keys(t.Peers), netip.Addr.Compare) {
 		bound := l.Bound[src]
-		for _, group := range c.groupPeers(peers[src]) {
-			route, hops := r.lookup(src, group[0], bound)
-			if len(hops) == 0 {
-				err := fmt.Errorf("%w from %s to %s", ErrNoRoute, src, group[0])
-				if _, others := r.lookup(src, group[0], 0); len(others) > 0 {
-					err = fmt.Errorf("%w by %s, only by %s", err, name(bound), name(others[0].index))
+		for _, group := range c.groupPeers(t.Peers[src]) {
+			for _, f := range flows {
+				route, hops := r.lookup(c, src, group[0], bound, f)
+				if len(hops) > 0 {
+					found.take(s, &route, hops, group, bound == 0)
+					continue
+				}
+				err := fmt.Errorf("%w from %s to %s%s", ErrNoRoute, src, group[0], f)
+				if _, others := r.lookup(c, src, group[0], 0, f); len(others) > 0 {
+					err = fmt.Errorf("%w by %s, only by %s", err, s.name(bound), s.name(others[0].index))
 				}
 				found.refuse(src, group, err)
-			}
-			to := prefix(route.Dst)
-			if bound == 0 && len(hops) > 0 && route.Type == unix.RTN_UNICAST {
-				e := exit{what: fmt.Sprintf("the route for %s leads out of %s", to, name(hops[0].index))}
-				for _, h := range hops {
-					e.taps = append(e.taps, s.tapsUnder(h.index)...)
-				}
-				if !slices.ContainsFunc(found.exits, func(old exit) bool { return slices.Equal(old.taps, e.taps) }) {
-					found.exits = append(found.exits, e)
-				}
-			}
-			for _, h := range hops {
-				switch link := s.links[h.index]; {
-				case link == nil || link.Attrs().RawFlags&unix.IFF_NOARP != 0:
-				case h.addr.IsValid():
-					found.add(way{h.index, []netip.Addr{h.addr}, true, fmt.Sprintf("the gateway %s on %s, for %s,", h.addr, name(h.index), to)})
-				case route.Type != unix.RTN_UNICAST:
-				case route.Protocol == unix.RTPROT_KERNEL:
-					peers := slices.SortedFunc(slices.Values(group), netip.Addr.Compare)
-					found.subnets = append(found.subnets, subnet{h.index, peers, fmt.Sprintf("the subnet %s on %s", to, name(h.index))})
-				default:
-					found.add(way{h.index, group, false, fmt.Sprintf("%s, which is routed to %s without a gateway,", to, name(h.index))})
-				}
+				break
 			}
 		}
 	}
 	return found
+}
+
+func (s stack) name(index int) string {
+	if link := s.links[index]; link != nil {
+		return link.Attrs().Name
+	}
+	return "another interface"
+}
+
+// take notes the route to a group of peers. routed says that the sender's address is on no interface of its own.
+func (r *routing) take(s stack, route *netlink.Route, hops []hop, group []netip.Addr, routed bool) {
+	to := prefix(route.Dst)
+	if routed && route.Type == unix.RTN_UNICAST {
+		e := exit{what: fmt.Sprintf("the route for %s leads out of %s", to, s.name(hops[0].index))}
+		for _, h := range hops {
+			e.taps = append(e.taps, s.tapsUnder(h.index)...)
+		}
+		if !slices.ContainsFunc(r.exits, func(old exit) bool { return slices.Equal(old.taps, e.taps) }) {
+			r.exits = append(r.exits, e)
+		}
+	}
+	for _, h := range hops {
+		switch link, name := s.links[h.index], s.name(h.index); {
+		case link == nil || link.Attrs().RawFlags&unix.IFF_NOARP != 0:
+		case h.addr.IsValid():
+			r.add(way{h.index, []netip.Addr{h.addr}, true, fmt.Sprintf("the gateway %s on %s, for %s,", h.addr, name, to)})
+		case route.Type != unix.RTN_UNICAST:
+		case route.Protocol == unix.RTPROT_KERNEL:
+			peers := slices.SortedFunc(slices.Values(group), netip.Addr.Compare)
+			r.subnets = append(r.subnets, subnet{h.index, peers, fmt.Sprintf("the subnet %s on %s", to, name)})
+		default:
+			r.add(way{h.index, group, false, fmt.Sprintf("%s, which is routed to %s without a gateway,", to, name)})
+		}
+	}
 }
 
 func (r *routing) refuse(src netip.Addr, peers []netip.Addr, err error) {
@@ -158,13 +168,13 @@ func (r *routing) add(w way) {
 }
 
 // lookup returns the route from src to dst, with its next hops on the given interface, or on any for 0.
-func (r *rtnl) lookup(src, dst netip.Addr, index int) (route netlink.Route, hops []hop) {
-	from := []net.IP{src.AsSlice()}
+func (r *rtnl) lookup(c *config, src, dst netip.Addr, index int, f flow) (route netlink.Route, hops []hop) {
+	from := []netip.Addr{src}
 	if src.Is6() && index != 0 {
-		from = append(from, nil) // only without a source does an IPv6 lookup keep to the interface, as a bound socket does
+		from = append(from, netip.Addr{}) // only without a source does an IPv6 lookup keep to the interface, as a bound socket does
 	}
 	for _, ip := range from {
-		routes, _ := r.RouteGetWithOptions(dst.AsSlice(), &netlink.RouteGetOptions{SrcAddr: ip, OifIndex: index, FIBMatch: true}) // an error is the kernel's "no"
+		routes := r.match(c, ip, dst, index, f)
 		if len(routes) == 0 {
 			continue
 		}

@@ -38,10 +38,10 @@ func (r *rtnl) close() {
 	r.own.Close()
 }
 
-func (r *rtnl) request(kind, flags int, body nl.NetlinkRequestData) ([][]byte, error) {
+func (r *rtnl) request(kind, flags int, body ...nl.NetlinkRequestData) ([][]byte, error) {
 	req := nl.NewNetlinkRequest(kind, flags)
 	req.Sockets = map[int]*nl.SocketHandle{unix.NETLINK_ROUTE: r.own}
-	req.AddData(body)
+	req.Data = body
 	return req.Execute(unix.NETLINK_ROUTE, 0)
 }
 

@@ -23,14 +23,21 @@ func sight(p *unix.Tpacket3Hdr, packet []byte) (s Sighting, ok bool) {
 	from := (*unix.RawSockaddrLinklayer)(unsafe.Add(unsafe.Pointer(p), unix.SizeofTpacket3Hdr))
 	switch {
 	case len(packet) >= 20 && packet[0]>>4 == 4 && packet[9] == unix.IPPROTO_UDP:
-		s = Sighting{src: netip.AddrFrom4([4]byte(packet[12:])), dst: netip.AddrFrom4([4]byte(packet[16:])), routed: packet[8] < wire.TTL}
+		s = Sighting{src: netip.AddrFrom4([4]byte(packet[12:])), dst: netip.AddrFrom4([4]byte(packet[16:])), routed: lowered(packet[8])}
 	case len(packet) >= 40 && packet[0]>>4 == 6 && packet[6] == unix.IPPROTO_UDP:
-		s = Sighting{src: netip.AddrFrom16([16]byte(packet[8:])), dst: netip.AddrFrom16([16]byte(packet[24:])), routed: packet[7] < wire.TTL}
+		s = Sighting{src: netip.AddrFrom16([16]byte(packet[8:])), dst: netip.AddrFrom16([16]byte(packet[24:])), routed: lowered(packet[7])}
 	default:
 		return s, false
 	}
 	s.tap, s.flooded = int(from.Ifindex), from.Pkttype != unix.PACKET_HOST
 	return s, true
+}
+
+// lowered is false for a trace, which starts low.
+func lowered(ttl uint8) bool { return ttl > wire.MaxDistance && ttl < wire.TTL }
+
+func (s *Sighting) routedWithin(subnets []netip.Prefix) bool {
+	return s.routed && slices.ContainsFunc(subnets, func(p netip.Prefix) bool { return p.Contains(s.src) })
 }
 
 // subnet is the peers that one of the host's own subnets takes for neighbours.

@@ -40,7 +40,7 @@ func (r *reading) check() engine.Check {
 	return engine.Check{
 		From: instant(r.from), Began: instant(r.began), Until: instant(r.until), Earlier: instant(r.earlier),
 		Overruns: r.Overruns, Discards: r.Discards, Backlog: r.Backlog, Outbound: r.Outbound, Outages: r.Outages,
-		Held: r.Held, Gateway: r.Gateway, Detour: r.Detour, Misdelivered: r.Misdelivered, Unseen: r.Unseen,
+		Held: r.Held, Gateway: r.Gateway, Detour: r.Detour, Misdelivered: r.Misdelivered, Unseen: r.Unseen, IdleLeg: r.IdleLeg,
 	}
 }
 

@@ -104,7 +104,7 @@ func (p *Prober) Assign(roster *api.Roster, a *api.Assignment) error {
 		p.Deaf(instant(clock.Mono()))
 	}
 	p.roster, p.plan = roster, a
-	p.checker.monitor.SetPeers(peers(roster, a))
+	p.checker.monitor.SetTraffic(hostnet.Traffic{Peers: peers(roster, a), Port: a.Port, Classes: a.Classes})
 	p.assign()
 	return nil
 }
