@@ -80,16 +80,6 @@ type Hit struct {
 	Queue *Queue `json:"queue,omitempty"`
 }
 
-// Queue is the sign of a full queue on a harmed train's way.
-type Queue struct {
-	// Delay is how much longer the slowest surviving probe took than the quickest recent ones between the two hosts.
-	Delay time.Duration `json:"delay" cbor:"1,keyasint"`
-	// Usual is the Delay that nine in ten of the receiver's recent clean trains of about this length stayed under.
-	Usual time.Duration `json:"usual" cbor:"2,keyasint"`
-	// Quiet is the lowest Usual of the last half hour or more. It shows a queue that holds up the clean trains too.
-	Quiet time.Duration `json:"quiet,omitempty" cbor:"4,keyasint,omitempty"`
-}
-
 // Whole reports whether nothing of the hit's trains arrived.
 func (h *Hit) Whole() bool { return h.Kind == Loss && h.Harmed == h.Sent }
 

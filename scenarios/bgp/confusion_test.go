@@ -3,6 +3,8 @@ package bgp
 import (
 	"flag"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,8 +15,15 @@ import (
 var rounds = flag.Int("confusion", 0, "measure over this many `rounds` how often congestion and a silent fault are taken for each other")
 
 func TestConfusionAt3200us(t *testing.T) { measureConfusion(t, "500mbit", "200kb") }
-func TestConfusionAt400us(t *testing.T)  { measureConfusion(t, "2gbit", "100kb") }
+func TestConfusionAt400us(t *testing.T)  { measureConfusion(t, "1gbit", "50kb") }
 func TestConfusionAt100us(t *testing.T)  { measureConfusion(t, "4gbit", "50kb") }
+
+// causes take turns. Each lists what is done to a link.
+var causes = []string{
+	"TCP in bursts", "whole trains", "steady TCP", "even loss",
+	"TCP in bursts, even loss", "whole trains", "TCP in bursts", "runs",
+	"steady TCP, even loss", "TCP in bursts, runs", "steady TCP", "steady TCP, runs",
+}
 
 // measureConfusion harms one uplink of each leaf at once, in several ways, and logs what each was called. Only a false blame fails it.
 func measureConfusion(t *testing.T, rate, depth string) {
@@ -26,25 +35,14 @@ func measureConfusion(t *testing.T, rate, depth string) {
 		leaves, outcomes := f.devices("leaf"), map[string]int{}
 		for round := range *rounds {
 			f.step(fmt.Sprint(round), func() {
-				w, causes, guilty := f.watch(), map[api.Link]string{}, test(nothing)
+				w, truth, guilty := f.watch(), map[api.Link]string{}, test(nothing)
 				var stops []func()
 				for i, leaf := range leaves {
 					agg := fmt.Sprintf("agg%c%d", leaf[len("leaf")], 1+(round+i)%f.aggs)
-					cause := []string{"a queue", "bursts", "a queue", "even loss", "a queue and even loss", "bursts on a slower link"}[(i+round)%6]
-					causes[f.link(leaf, agg)], guilty = cause, either(guilty, lists(f.link(leaf, agg)))
-					if strings.Contains(cause, "queue") {
-						f.queue(leaf, agg, rate, depth)
-						f.steer(leaf, agg)
-						senders, receiver := f.devices("srv"+leaf[len("leaf"):]), "srv"+leaves[i^1][len("leaf"):]+"1"
-						stops = append(stops, f.transfer(receiver, "-n 20M -P 2", time.Second/2, senders[:2]...))
-					}
-					switch cause {
-					case "even loss", "a queue and even loss":
-						stops = append(stops, f.drop(leaf, agg, floor))
-					case "bursts": // of one offloaded packet, which holds up to 64 probes
-						stops = append(stops, f.filter(agg, "netdev", "ingress device "+f.port(agg, leaf), "ip protocol udp numgen random mod 500 < 1 counter drop"))
-					case "bursts on a slower link": // packets that cross one by one take a millisecond longer
-						stops = append(stops, f.drop(leaf, agg, "numgen inc mod 20000 < 20"))
+					cause := causes[(round*len(leaves)+(i+round/2)%len(leaves))%len(causes)]
+					truth[f.link(leaf, agg)], guilty = cause, either(guilty, lists(f.link(leaf, agg)))
+					for _, part := range strings.Split(cause, ", ") {
+						stops = append(stops, f.cause(part, leaf, agg, leaves[i^1], rate, depth))
 					}
 				}
 				time.Sleep(12 * time.Second)
@@ -52,13 +50,39 @@ func measureConfusion(t *testing.T, rate, depth string) {
 					stop()
 				}
 				w.judge(guilty, len(leaves))
-				for link, cause := range causes {
+				for link, cause := range truth {
+					f.Logf("%s had %s: %s", link, cause, w.called(link))
 					outcomes[cause+": "+w.called(link)]++
 				}
 			})
+			// A link's next cause must not reopen the finding of its last.
+			if round%f.aggs == f.aggs-1 && round+1 < *rounds {
+				time.Sleep(15 * time.Second)
+			}
 		}
-		f.Logf("%s at %s: %v", depth, rate, outcomes)
+		for _, outcome := range slices.Sorted(maps.Keys(outcomes)) {
+			f.Logf("%s at %s: %d × %s", depth, rate, outcomes[outcome], outcome)
+		}
 	})
+}
+
+// cause harms the link from leaf to agg in one way. Transfers go to the rack of another leaf.
+func (f *fleet) cause(name, leaf, agg, other, rate, depth string) (stop func()) {
+	switch name {
+	case "even loss":
+		return f.drop(leaf, agg, floor)
+	case "whole trains": // each crosses as one offloaded packet
+		return f.filter(agg, "netdev", "ingress device "+f.port(agg, leaf), "ip protocol udp numgen random mod 500 < 1 counter drop")
+	case "runs": // packets that cross one by one also draw a train out by a millisecond
+		return f.drop(leaf, agg, "ip protocol udp numgen inc mod 10007 < 20")
+	}
+	f.queue(leaf, agg, rate, depth)
+	f.steer(leaf, agg)
+	senders, receiver := f.devices("srv" + leaf[len("leaf"):])[:2], "srv"+other[len("leaf"):]+"1"
+	if name == "steady TCP" {
+		return f.transfer(receiver, "-t 11 -P 2", time.Second, senders...)
+	}
+	return f.transfer(receiver, "-n 20M -P 2", time.Second/2, senders...)
 }
 
 // called says in a word what dropsight made of a link.

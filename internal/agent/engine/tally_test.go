@@ -215,7 +215,7 @@ func TestLossInAQueueShowsItsDelay(t *testing.T) {
 		hits, _ := n.hits(api.Loss)
 		right := 0
 		for _, h := range hits {
-			if q := h.Queue; q != nil && (q.Delay-queue).Abs() < 3*time.Microsecond && q.Usual < 10*time.Microsecond {
+			if q := h.Queue; q != nil && (q.Delay-queue).Abs() < 3*time.Microsecond && q.Quiet < 10*time.Microsecond {
 				right++
 			}
 		}

@@ -60,6 +60,7 @@ type Ledger struct {
 	heard      map[netip.Addr]*tally.Series // by own address
 	usual      usualDelays
 	reordered  api.Instant // when part of a train last came well apart from the rest
+	held       heldTrains
 
 	windows map[windowKey]*window
 	queue   []*window // the same windows, oldest first
@@ -120,7 +121,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 		if a.N == int(h.Count) && len(a.Flips) == 0 && a.TTL == s.ttl && delay < Slow {
 			l.Counters.Received += uint64(a.N)
 			if timed && !s.id.Pinned {
-				l.usual.of(h.Size).add(delay, at)
+				l.timeClean(s, h.Size, anchor{at, h.Sent}, delay)
 			}
 			return
 		}

@@ -52,8 +52,55 @@ func (u *usualDelay) quiet() time.Duration {
 	return time.Duration(min(u.micros, cmp.Or(u.lows[0], u.micros), cmp.Or(u.lows[1], u.micros))) * time.Microsecond
 }
 
-// timeArrival takes part of a window, and how it compared with its own stream. The slowest part counts:
-// a train that overflows a queue has filled it, whatever its first probe found there.
+// heldTrains are the latest clean trains that something held up. They are the controls for a harmed train that was:
+// a queue drops only at its fullest, and a silent fault at any time.
+type heldTrains struct {
+	ring [256]struct {
+		stream *stream
+		first  anchor
+	}
+	next uint8
+}
+
+func (h *heldTrains) add(s *stream, first anchor) {
+	h.ring[h.next].stream, h.ring[h.next].first = s, first
+	h.next++
+}
+
+// compare counts those between a window's hosts, at about its time, that waited from half to twice as long. Those are likely to have shared its path.
+func (h *heldTrains) compare(w *window) (shorter, longer int) {
+	const near = time.Second // beyond which clocks drift too far
+	for i := range h.ring {
+		if t := &h.ring[i]; t.stream == w.stream && t.first.at.Sub(w.first.at).Abs() < near {
+			switch more := t.first.at.Sub(w.first.due(t.first.sent)); {
+			case more < -w.wait/2 || more > w.wait:
+			case more > 0:
+				longer++
+			default:
+				shorter++
+			}
+		}
+	}
+	return shorter, longer
+}
+
+// timing is how long a window's probes took, beyond the quickest recent ones of its stream.
+type timing struct {
+	first, last     anchor        // its arrivals
+	wait, longest   time.Duration // of that, and of the slowest
+	timed           bool          // there was something to compare with
+	shorter, longer int           // as in api.Queue
+}
+
+// timeClean learns from a train that lost nothing.
+func (l *Ledger) timeClean(s *stream, size uint16, first anchor, wait time.Duration) {
+	u := l.usual.of(size)
+	if u.add(wait, first.at); wait > api.Held(u.quiet()) {
+		l.held.add(s, first)
+	}
+}
+
+// timeArrival takes part of a window, and how it compared with its own stream.
 // All of a pinned stream may stand in one queue, so it is compared with the rotation, which takes other paths.
 func (l *Ledger) timeArrival(w *window, arrival anchor, delay time.Duration, timed bool) {
 	if id := w.stream.id; id.Pinned {
@@ -62,35 +109,51 @@ func (l *Ledger) timeArrival(w *window, arrival anchor, delay time.Duration, tim
 			delay = max(delay, arrival.at.Sub(r.best.due(arrival.sent)))
 		}
 	}
-	if w.last.at == 0 {
-		w.timed = timed // later parts could be compared with the first
+	if w.first.at == 0 {
+		w.first, w.wait, w.timed = arrival, delay, timed
 	}
-	w.last, w.queued = arrival, max(w.queued, delay)
+	w.last, w.longest = arrival, max(w.longest, delay)
 }
 
-// timeQueue compares the first window of a visit with those just after it, since it had none before.
-// Others get no second look, which clean windows do not get either.
+// timeQueue compares a window that lacks probes with the trains that have come since.
+// Those before it may have waited in the same queue, and the first of a visit has none.
 func (l *Ledger) timeQueue(w *window) {
 	const soon = 300 * time.Millisecond
 	s := w.stream
-	if w.timed || s.id.Pinned || w.last.at <= l.Mistimed || s.next-w.number < 2 || s.best.at.Sub(w.last.at).Abs() > soon {
+	if s.id.Pinned || w.first.at <= l.Mistimed {
 		return
 	}
-	w.queued, w.timed = max(w.queued, w.last.at.Sub(s.best.due(w.last.sent))), true
+	if s.next-w.number >= 2 && s.best.at.Sub(w.first.at).Abs() <= soon {
+		more := max(w.first.at.Sub(s.best.due(w.first.sent))-w.wait, 0)
+		w.wait, w.longest, w.timed = w.wait+more, w.longest+more, true
+	}
+	if w.wait > api.Held(l.usual.of(w.size).quiet()) {
+		if shorter, longer := l.held.compare(w); shorter+longer > w.shorter+w.longer {
+			w.shorter, w.longer = shorter, longer
+		}
+	}
 }
 
 // queueSign returns nil unless the window's survivors could be timed.
 func (l *Ledger) queueSign(w *window) *api.Queue {
-	usual, known := l.usual.of(w.size).get()
-	if !w.timed || !known {
+	u := l.usual.of(w.size)
+	if _, known := u.get(); !w.timed || !known {
 		return nil
 	}
-	return &api.Queue{Delay: w.queued, Usual: usual, Quiet: l.usual.of(w.size).quiet()}
+	q := &api.Queue{Wait: w.wait, Delay: w.longest, Quiet: u.quiet(), Shorter: w.shorter, Longer: w.longer}
+	for i := range int(w.count) {
+		lost := w.got[i/64]>>(i%64)&1 == 0
+		if lost && !q.Tail {
+			q.Runs++
+		}
+		q.Tail = lost
+	}
+	return q
 }
 
 // queued reports whether the window was clearly slower than the clean ones.
 func (l *Ledger) queued(w *window) bool {
 	const margin = 20 * time.Microsecond
 	usual, known := l.usual.of(w.size).get()
-	return w.timed && known && w.queued > usual+usual/4+margin
+	return w.timed && known && w.wait > usual+usual/4+margin
 }

@@ -158,7 +158,7 @@ func (l *Ledger) excuse(from, until api.Instant) {
 func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 	if w.stage == waiting {
 		if w.timed && !w.stream.id.Pinned {
-			l.usual.of(w.size).add(w.queued, now)
+			l.timeClean(w.stream, w.size, w.first, w.wait)
 		}
 		if w.late == 0 || !l.delayHits.AllowN(now.Time(), 1) {
 			w.stage = judged

@@ -26,12 +26,10 @@ type window struct {
 	size        uint16
 	at          api.Instant // when it arrived, or should have
 
-	got     [wire.MaxCount / 64]uint64
-	late    int
-	delay   time.Duration
-	last    anchor        // its latest arrival
-	queued  time.Duration // how much slower it was than the stream's quickest, if timed
-	timed   bool
+	got   [wire.MaxCount / 64]uint64
+	late  int
+	delay time.Duration
+	timing
 	ttls    []ttlCount
 	corrupt int // probes whose flips are not yet reported
 	flipAt  api.Instant

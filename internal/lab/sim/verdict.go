@@ -136,7 +136,8 @@ func (t *train) judge() {
 	hit := t.hit(api.Loss, t.lost)
 	if t.lost < t.count {
 		usual := time.Duration(math.Round(math.Ln10 * float64(jitter)))
-		hit.Queue = &api.Queue{Delay: t.queue + time.Duration(f.random.ExpFloat64()*float64(jitter)), Usual: usual, Quiet: usual}
+		wait := t.queue + time.Duration(f.random.ExpFloat64()*float64(jitter))
+		hit.Queue = &api.Queue{Wait: wait, Delay: wait, Quiet: usual, Runs: t.lost}
 	}
 	wait := t.sent.Add(ledger.Grace).Sub(f.now)
 	if wait > 0 && 2*t.lost <= t.count {

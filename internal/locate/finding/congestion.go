@@ -1,11 +1,14 @@
 package finding
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 )
 
@@ -16,57 +19,188 @@ func (t *Tracker) outage(v *infer.Verdict, e estimate) bool {
 	return e.during.Length() >= time.Second && e.perProbe >= loss && e.n >= trains*t.Meter.PresumedTrains(v.Site, e.during)
 }
 
-// congested reports whether a full queue accounts for the hits, which are in order of time. A queue takes
-// a run of a train's probes, and holds up the others. If it accounts for most such runs, but in some floorTime
-// there are more hits of other sorts than go with it, the port has a silent fault too, and silent is when that began.
-// usual is the hits a second that the baseline gives the port.
-func congested(hits []*pool.Hit, usual float64) (is bool, silent api.Instant) {
-	const (
-		leastQueued, mostly, someTimed = 4, 0.6, 0.2
-		// A floor fault gives more than floorHits.
-		floorHits = 8
-		// For each queued hit, a queue gives up to so many single losses, single losses that seem not to have waited, and runs that seem not to have.
-		singlesEach, quickSinglesEach, quickRunsEach = 0.3, 0.05, 0.5
-	)
-	hits = filter(hits, func(h *pool.Hit) bool { return !h.Retest })
-	runs := filter(hits, func(h *pool.Hit) bool { return h.Class() != infer.Few })
-	queued, timed := filter(runs, (*pool.Hit).Queued), float64(count(runs, func(h *pool.Hit) bool { return h.Queue != nil }))
-	if len(queued) < leastQueued || float64(len(queued)) < mostly*timed || timed < someTimed*float64(len(runs)) {
-		return false, 0
-	}
-	// A queue drops only when it is full, so the survivors of its drops all wait for about its depth.
-	depth := medianDelay(queued)
-	var full, singles, quickSingles, quickRuns float64
-	add := func(h *pool.Hit, n float64) {
-		quick := h.Queue != nil && h.Queue.Delay < max(depth/3, h.Queue.Quiet*3/2)
-		switch {
-		case h.Class() == infer.Few && quick:
-			singles, quickSingles = singles+n, quickSingles+n
-		case h.Class() == infer.Few:
-			singles += n
-		case quick:
-			quickRuns += n
-		default:
-			full += n
-		}
-	}
-	chance, first := floorHits+2*usual*floorTime.Seconds(), 0
-	for _, h := range hits {
-		for add(h, 1); h.At.Sub(hits[first].At) > floorTime; first++ {
-			add(hits[first], -1)
-		}
-		if singles >= chance+singlesEach*full || quickSingles >= chance+quickSinglesEach*full || quickRuns >= floorHits+quickRunsEach*full {
-			return false, hits[first+max(0, slices.IndexFunc(hits[first:], func(h *pool.Hit) bool { return !h.Queued() }))].At
-		}
-	}
-	return true, 0
+// A shape is where in its train a hit's probes were lost.
+type shape int
+
+const (
+	single    shape = iota // one probe, but not the last
+	gap                    // one run, after which probes got through again
+	scattered              // several runs
+	tail                   // one run to the end
+	whole
+	shapes
+)
+
+// A wait is what a hit's survivors met.
+type wait int
+
+const (
+	quick    wait = iota // no queue, or one that was far from full
+	ordinary             // they were held up, but no more than clean trains
+	longest              // they were held up more than clean trains
+	held                 // they were held up, and no clean train was for about as long
+	unclear              // the queue is too shallow to show beside the hosts' own delays
+	waits
+)
+
+// A cause is how often it gives each shape and each wait.
+type cause struct {
+	shape [shapes]float64
+	wait  [waits]float64
 }
 
-func medianDelay(timed []*pool.Hit) time.Duration {
-	delays := make([]time.Duration, len(timed))
-	for i, h := range timed {
-		delays[i] = h.Queue.Delay
+var (
+	// Queues differ: some take only tails, and some scatter their drops. So these are the most that any gives, and add up to more than 1.
+	fullQueue = cause{[shapes]float64{0.2, 0.15, 0.9, 1, 0.9}, [waits]float64{0.1, 0.4, 0.8, 1, 0.5}}
+
+	// A silent fault takes single probes, runs, many at random, or whole trains.
+	silentShapes = [...][shapes]float64{{0.9, 0.01, 0.08, 0.01, 0.001}, {0.1, 0.6, 0.1, 0.15, 0.05}, {0.15, 0.02, 0.75, 0.03, 0.05}, {0.01, 0.01, 0.01, 0.01, 0.96}}
+	// Its losses owe nothing to the wait, whether its path is quick or slow.
+	quickPath, slowPath = [waits]float64{0.85, 0.1, 0.05, 0.15, 0.5}, [waits]float64{0.1, 0.55, 0.35, 0.9, 0.2}
+)
+
+const (
+	// slowPathOdds are those of a slow path with no queue, before any evidence.
+	slowPathOdds = 0.05
+	// silentOdds show a silent fault beside a queue. A queue alone reaches them less than once in so many hits.
+	silentOdds = 100_000
+	// leastHeld hits must have been held up before a queue is thought of.
+	leastHeld = 3
+)
+
+// A mark is what one hit says of its cause.
+type mark struct {
+	at api.Instant
+	shape
+	wait
+	trickle float64 // the chance that it is one of the port's usual single losses
+}
+
+// chance returns how likely the cause is to give a mark, unless the trickle did.
+func (c *cause) chance(m mark) float64 {
+	if m.shape == whole {
+		return c.shape[whole]
 	}
-	slices.Sort(delays)
-	return delays[len(delays)/2]
+	usual := silentShapes[0][m.shape] * max(quickPath[m.wait], slowPath[m.wait])
+	return (1-m.trickle)*c.shape[m.shape]*c.wait[m.wait] + m.trickle*usual
+}
+
+// marksOf returns the marks of the hits, which are in order of time. The port loses trickle single probes a second by itself.
+func marksOf(hits []*pool.Hit, trickle float64) []mark {
+	const around, mostTrickle = 2, 0.9
+	hits = filter(hits, func(h *pool.Hit) bool { return !h.Retest && (h.Whole() || h.Queue != nil) })
+	if sure := uncontested(hits); 2*len(sure) > len(hits) {
+		hits = sure
+	}
+	depth := depthOf(hits)
+	marks := make([]mark, len(hits))
+	for i, h := range hits {
+		from, to := max(i-around, 0), min(i+around, len(hits)-1)
+		apart := hits[to].At.Sub(hits[from].At).Seconds() / float64(max(to-from, 1))
+		marks[i] = mark{at: h.At, shape: shapeOf(h), trickle: min(trickle*apart, mostTrickle)}
+		if !h.Whole() {
+			marks[i].wait = waitOf(h, depth)
+		}
+	}
+	return marks
+}
+
+func shapeOf(h *pool.Hit) shape {
+	switch {
+	case h.Whole():
+		return whole
+	case h.Queue.Runs != 1:
+		return scattered
+	case h.Queue.Tail:
+		return tail
+	case h.Harmed == 1:
+		return single
+	}
+	return gap
+}
+
+// waited returns how long the queue was when a hit's train lost probes. One that lost its tail may have filled the queue itself.
+func waited(h *pool.Hit) time.Duration {
+	if shapeOf(h) == tail {
+		return h.Queue.Delay
+	}
+	return h.Queue.Wait
+}
+
+func waitOf(h *pool.Hit, depth time.Duration) wait {
+	switch q := h.Queue; {
+	case waited(h) <= cmp.Or(depth/3, api.Held(q.Quiet)):
+		return quick
+	case waited(h) <= api.Held(q.Quiet):
+		return unclear
+	case q.Shorter+q.Longer == 0:
+		return held
+	case 2*q.Longer <= q.Shorter:
+		return longest
+	}
+	return ordinary
+}
+
+// depthOf returns the median wait of the hits that look like a queue's. It drops only when full, so they all waited for about its depth.
+func depthOf(hits []*pool.Hit) time.Duration {
+	var depths []time.Duration
+	for _, h := range hits {
+		if s := shapeOf(h); (s == tail || s == scattered) && waitOf(h, 0) > ordinary {
+			depths = append(depths, waited(h))
+		}
+	}
+	if len(depths) < leastHeld {
+		return 0
+	}
+	slices.Sort(depths)
+	return depths[len(depths)/2]
+}
+
+// congested reports whether a full queue explains the marks better than any silent fault does.
+// If for some time a share of them is far likelier to be a silent fault's, the port has both, and silent is when that began.
+func congested(marks []mark) (is bool, silent api.Instant) {
+	queued := 0
+	for _, m := range marks {
+		if m.wait != quick && m.wait != unclear && m.shape != single {
+			queued++
+		}
+	}
+	is = queued >= leastHeld
+	ratios := make([]float64, len(marks))
+	for _, shapes := range silentShapes {
+		for path, waits := range [...][waits]float64{quickPath, slowPath} {
+			fault, score := cause{shapes, waits}, float64(path)*math.Log(slowPathOdds)
+			for i, m := range marks {
+				ratios[i] = fault.chance(m) / fullQueue.chance(m)
+				score += math.Log(ratios[i])
+			}
+			is = is && score < 0
+			if at := beginning(marks, ratios); at != 0 && (silent == 0 || at < silent) {
+				silent = at
+			}
+		}
+	}
+	return is && silent == 0, silent
+}
+
+// beginning runs a cumulative sum test on the marks' likelihood ratios, for several shares that a fault may have of them.
+// It returns when the fault began, or 0. The marks of one moment can all be mistimed together, so they count for little.
+func beginning(marks []mark, ratios []float64) api.Instant {
+	const mostAtOnce = 20
+	for _, share := range [...]float64{0.9, 0.4, 0.1} {
+		var began, moment api.Instant
+		odds, most := 1.0, 0.0
+		for i, m := range marks {
+			if odds <= 1 {
+				odds, began = 1, m.at
+			}
+			if m.at.Sub(moment) > interval.Grain {
+				moment, most = m.at, mostAtOnce*odds
+			}
+			if odds = min(odds*(1-share+share*ratios[i]), most); odds >= silentOdds {
+				return began
+			}
+		}
+	}
+	return 0
 }

@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -10,31 +11,63 @@ import (
 )
 
 func TestCongestionIsToldFromASilentFault(t *testing.T) {
-	const quiet, depth = 30 * time.Microsecond, 3 * time.Millisecond
-	// hits are n trains in 2 s, each of which lost so many probes while the others were delayed.
-	hits := func(n, lost int, delay time.Duration) (list []*pool.Hit) {
-		for i := range n {
-			h := &pool.Hit{Hit: api.Hit{Kind: api.Loss, Sent: 128, Harmed: lost, At: api.Instant(1).Add(time.Duration(i) * floorTime / time.Duration(n))}}
-			h.Queue = &api.Queue{Delay: delay, Usual: quiet, Quiet: quiet}
-			pool.New(api.Loss, nil, nil).Update(h)
+	const quiet, slow, depth = 30 * time.Microsecond, time.Millisecond, 8 * time.Millisecond
+	r := rand.New(rand.NewPCG(1, 2))
+	// Each of these draws the probes that a train lost, and their runs.
+	tails := func(*api.Queue) (int, int, bool) { return 1 + r.IntN(127), 1, true }
+	singles := func(*api.Queue) (int, int, bool) { return 1, 1, r.IntN(128) == 0 }
+	runs := func(*api.Queue) (int, int, bool) { return 20, 1, r.IntN(7) == 0 }
+	wholes := func(*api.Queue) (int, int, bool) { return 128, 1, true }
+	// As at a fluid queue in a noisy lab: some lose one probe, some are mistimed, and clean trains often seem slower.
+	drops := func(q *api.Queue) (int, int, bool) {
+		if r.IntN(20) == 0 {
+			q.Wait, q.Delay = quiet, quiet
+		}
+		if r.IntN(10) == 0 {
+			return 1, 1, false
+		}
+		return 20, 15, false
+	}
+	// hits are so many a second, at random times. Each of a hit's four controls waited longer with the given chance.
+	hits := func(perSecond float64, during time.Duration, lose func(*api.Queue) (int, int, bool), wait time.Duration, longer float64) (list []*pool.Hit) {
+		for range int(perSecond * during.Seconds()) {
+			q := &api.Queue{Wait: wait, Delay: wait, Quiet: quiet}
+			for range 4 {
+				if r.Float64() < longer {
+					q.Longer++
+				} else {
+					q.Shorter++
+				}
+			}
+			h := &pool.Hit{Hit: api.Hit{Kind: api.Loss, Sent: 128, Queue: q, At: api.Instant(1e9).Add(time.Duration(r.Int64N(int64(during))))}}
+			if h.Harmed, q.Runs, q.Tail = lose(q); h.Whole() {
+				h.Queue = nil
+			}
 			list = append(list, h)
 		}
 		return list
 	}
+	const long, short = 10 * time.Minute, 10 * time.Second
 	for _, c := range []struct {
-		name              string
-		hits              [][]*pool.Hit
-		congested, silent bool
+		name      string
+		hits      [][]*pool.Hit
+		congested bool
+		silent    bool // it must be shown beside a queue
 	}{
-		{"a full queue", [][]*pool.Hit{hits(200, 40, depth)}, true, false},
-		{"a full queue that also takes single probes", [][]*pool.Hit{hits(200, 40, depth), hits(40, 1, depth)}, true, false},
-		{"bursts with no queue", [][]*pool.Hit{hits(200, 40, quiet)}, false, false},
-		{"a floor fault on a slow path", [][]*pool.Hit{hits(22, 1, depth)}, false, false},
-		{"a floor fault while a busy queue is empty", [][]*pool.Hit{hits(200, 40, depth), hits(22, 1, quiet)}, false, true},
-		{"a floor fault behind a standing queue", [][]*pool.Hit{hits(30, 40, depth), hits(22, 1, depth)}, false, true},
+		{"a queue that takes tails", [][]*pool.Hit{hits(50, long, tails, depth, 0.4)}, true, false},
+		{"one that takes as many trains whole", [][]*pool.Hit{hits(5, long, tails, depth, 0.1), hits(5, long, wholes, 0, 0)}, true, false},
+		{"a queue that scatters its drops", [][]*pool.Hit{hits(50, long, drops, depth, 0.3)}, true, false},
+		{"a queue beside a trickle", [][]*pool.Hit{hits(2, long, tails, depth, 0.1), hits(0.5, long, singles, quiet, 0)}, true, false},
+		{"whole trains", [][]*pool.Hit{hits(2, short, wholes, 0, 0)}, false, false},
+		{"runs with no queue", [][]*pool.Hit{hits(2, short, runs, quiet, 0)}, false, false},
+		{"runs on a slow path", [][]*pool.Hit{hits(2, short, runs, slow, 0.5)}, false, true},
+		{"runs beside a queue", [][]*pool.Hit{hits(10, short, tails, depth, 0.1), hits(3, short, runs, slow, 0.5)}, false, true},
+		{"a floor fault on a slow path", [][]*pool.Hit{hits(11, floorTime, singles, slow, 0.5)}, false, true},
+		{"a floor fault while a busy queue is empty", [][]*pool.Hit{hits(20, short, drops, depth, 0.1), hits(11, floorTime, singles, quiet, 0)}, false, true},
+		{"a floor fault behind a standing queue", [][]*pool.Hit{hits(2, short, tails, depth, 0.1), hits(11, floorTime, singles, depth, 0.5)}, false, true},
 	} {
 		all := slices.SortedFunc(slices.Values(slices.Concat(c.hits...)), pool.ByTime)
-		if is, silent := congested(all, 0); is != c.congested || (silent != 0) != c.silent {
+		if is, silent := congested(marksOf(all, 1.8)); is != c.congested || c.silent && silent == 0 {
 			t.Errorf("%s: congested is %v, and silent since %v", c.name, is, silent)
 		}
 	}

@@ -115,8 +115,10 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 		f.estimate = e
 	}
 	if f.kind == api.Loss && !f.critical {
-		is, silent := congested(f.recountHits(), f.usual)
-		if f.congested = is || f.congested && silent == 0 && len(f.hits) < f.total.trains; silent != 0 && was.congested {
+		// Beside a queue, single losses at under half of the critical rate do not page.
+		trickle := 2*f.usual + t.Critical/2*f.probes/(f.during.Length()+interval.Grain).Seconds()
+		is, silent := congested(marksOf(f.recountHits(), trickle))
+		if f.congested = is || f.congested && silent == 0; silent != 0 && was.congested {
 			f.surge, f.critical = silent, true
 		}
 		f.congested = f.congested && !t.outage(v, e)

@@ -3,7 +3,6 @@ package pool
 
 import (
 	"cmp"
-	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/infer"
@@ -57,14 +56,6 @@ func (h *Hit) Count() int { return max(h.Trains, 1) }
 
 // During returns the time of the hit's trains.
 func (h *Hit) During() interval.Interval { return interval.Of(h.At, max(h.At, h.Until)) }
-
-// Queued reports whether the train met a full queue: it lost a run of probes, and the others were slower than the
-// receiver's trains are in quiet times, and about as slow as its slowest are now.
-func (h *Hit) Queued() bool {
-	const least = 20 * time.Microsecond
-	q := h.Queue
-	return q != nil && h.class != infer.Few && q.Delay > 2*q.Quiet+least && 10*q.Delay > 7*q.Usual
-}
 
 // Class returns how the hit is weighed.
 func (h *Hit) Class() infer.Class { return h.class }
