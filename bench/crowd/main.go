@@ -112,7 +112,7 @@ func main() {
 	// Peers take turns. Each has a rate until it begins a visit, which it then finishes with one train a tick.
 	visitsPerSecond, began, turns := plan.Inbound/rotation.MeanTrain/float64(plan.Train*plan.Visit), time.Now(), 0
 	sentBefore := map[netip.Addr]uint64{}
-	must(0, hostnet.Every(plan.Tick, func() bool {
+	must(0, hostnet.Every(plan.Tick, func() (time.Duration, bool) {
 		for addr, sent := range sentBefore {
 			if engines[addr].Counters().Sent > sent {
 				assign(addr, 0)
@@ -134,6 +134,6 @@ func main() {
 			e.Begin(now)
 			e.Finish(now)
 		}
-		return true
+		return plan.Tick, true
 	}))
 }

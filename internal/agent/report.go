@@ -25,6 +25,8 @@ const (
 	warningBurst = 4
 	// slowEvery holds for reports of nothing but host trouble, and while the collectors have yet to save the last one.
 	slowEvery = time.Second
+	// sheddingEvery holds for all reports while the host is short of CPU. Each costs it and three collectors an fsync.
+	sheddingEvery = 5 * time.Second
 
 	// These have an entry for each rack, so not every heartbeat carries them.
 	ratesEvery        = 10 * time.Second
@@ -51,7 +53,7 @@ func newReporter(link *uplink.Uplink) *reporter {
 // step ends a tick under the given orders. ready says that the prober has listened long enough to vouch.
 func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now time.Duration) {
 	at := time.Unix(0, int64(now))
-	if r.due(p.Found(), now) && r.reports.AllowN(at, 1) {
+	if (!p.Shedding() || now-r.reported >= sheddingEvery) && r.due(p.Found(), now) && r.reports.AllowN(at, 1) {
 		r.reported = now
 		r.report(p)
 	}
@@ -63,7 +65,7 @@ func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now
 	if changed {
 		r.orders, r.rates = orders, 0
 	}
-	if changed || r.uplink.Due(now) || p.Warns() && r.warnings.AllowN(at, 1) {
+	if changed || r.uplink.Due(now) || p.Warns() && !p.Shedding() && r.warnings.AllowN(at, 1) {
 		r.beat(p, now)
 	}
 }

@@ -31,7 +31,7 @@ func newAnswers() answers {
 // strained reports whether the host has lately stalled or overflowed. It then sends no more than it must.
 func (e *Engine) strained() bool {
 	const recovery = 2 * time.Second
-	return !e.listening(e.now.Add(-recovery))
+	return e.Shedding() || !e.listening(e.now.Add(-recovery))
 }
 
 type question struct {

@@ -38,6 +38,7 @@ type Engine struct {
 
 	local    []*address
 	host     host
+	pace     pace
 	asks     []ledger.Ask // that wait for a tick with time for them
 	answers  answers
 	surveys  surveys

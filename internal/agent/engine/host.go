@@ -41,7 +41,9 @@ func (e *Engine) trouble(s unvouched.Span) {
 		return
 	}
 	ev := &e.found.Host[i]
-	ev.At, ev.Until = min(ev.At, s.From), max(ev.Until, s.Until)
+	if ev.At, ev.Until = min(ev.At, s.From), max(ev.Until, s.Until); s.Cause == api.Paused {
+		ev.Detail = s.Detail
+	}
 }
 
 // A pause does not blind the receiver by itself: the kernel fills the ring meanwhile, and counts what does not fit.

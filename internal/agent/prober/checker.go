@@ -18,11 +18,12 @@ type checker struct {
 	busy    bool
 
 	asked    time.Duration
-	took     time.Duration // by the latest reading
-	from     time.Duration // when the latest reading began
-	thorough time.Duration // and the latest that read the drivers' counters
-	short    uint64        // the engine's count when that was asked for
-	pending  bool          // a loss may not have shown in those counters yet
+	ended    time.Duration    // the latest reading
+	took     [2]time.Duration // by the latest two
+	from     time.Duration    // when the latest reading began
+	thorough time.Duration    // and the latest that read the drivers' counters
+	short    uint64           // the engine's count when that was asked for
+	pending  bool             // a loss may not have shown in those counters yet
 }
 
 // reading goes to the checker's goroutine with sockets and sightings set, and comes back with the rest.
@@ -68,13 +69,13 @@ func (c *checker) run() {
 // ask starts a reading if one is due.
 func (c *checker) ask(e *engine.Engine, now time.Duration, sockets *hostnet.Sockets, ring *hostnet.Ring) {
 	const (
-		spacing = 35 * time.Millisecond
+		spacing, longestRest = 35 * time.Millisecond, 3 * time.Second
 		// A driver's own counters are dear to read, so unless probes go missing that is done seldom.
 		driversEvery = 5 * time.Second
 	)
 	// Readings share one kernel lock with all else that configures the network. When they are slow, fewer are made.
-	rest := min(max(spacing, 4*c.took), engine.CheckEvery/2)
-	if since := now - c.asked; c.busy || since < rest || since < engine.CheckEvery && !e.WantsCheck() && !c.monitor.Changed() {
+	rested := now-c.ended >= min(10*min(c.took[0], c.took[1]), longestRest)
+	if since := now - c.asked; c.busy || !rested || since < spacing || since < engine.CheckEvery && !e.WantsCheck() && !c.monitor.Changed() {
 		return
 	}
 	r := reading{sockets: sockets, sightings: ring.Sightings(), from: c.from}
@@ -90,7 +91,7 @@ func (c *checker) ask(e *engine.Engine, now time.Duration, sockets *hostnet.Sock
 func (c *checker) take() (r reading, ok bool) {
 	select {
 	case r = <-c.results:
-		c.busy, c.from, c.took = false, r.began, r.until-r.began
+		c.busy, c.from, c.ended, c.took = false, r.began, r.until, [2]time.Duration{r.until - r.began, c.took[0]}
 		return r, true
 	default:
 		return r, false

@@ -139,9 +139,9 @@ func peers(roster *api.Roster, a *api.Assignment) map[netip.Addr][]netip.Addr {
 
 // Run ticks, and calls after at the end of each tick until it returns false.
 func (p *Prober) Run(after func(now time.Duration) bool) (err error) {
-	if timerErr := hostnet.Every(p.interval, func() bool {
+	if timerErr := hostnet.Every(p.interval, func() (time.Duration, bool) {
 		err = p.tick()
-		return err == nil && after(p.now.Mono)
+		return p.Interval(), err == nil && after(p.now.Mono)
 	}); timerErr != nil {
 		return timerErr
 	}
@@ -154,6 +154,7 @@ func (p *Prober) tick() error {
 	p.next = instant(p.now.Mono)
 	settled := instant(p.now.Mono - 2*hostnet.RingLag)
 	p.Begin(p.next)
+	p.WatchPace(runDelay)
 	if step := p.wall.observe(p.now); step != 0 {
 		p.stepped(step)
 	}
@@ -165,6 +166,7 @@ func (p *Prober) tick() error {
 	}
 	if read-p.now.Mono > time.Millisecond {
 		p.Begin(instant(read)) // what is sent now must not carry a stale time
+		p.WatchPace(runDelay)
 	}
 	if err := p.collect(read); err != nil {
 		return err

@@ -54,7 +54,7 @@ func (s *Sender) sendClosers(trains int, now api.Instant) {
 		func(w *wait) bool { return w.stream.overdue(now) && w.stream.reminded <= w.stream.lastSent() },
 	}
 	a.turn ^= 1
-	budget := max(2, trains/trainsPerCloser)
+	budget := max(1+int(s.Pace), int(s.Pace*float64(trains))/trainsPerCloser)
 	for _, wanted := range [...]func(*wait) bool{urgent[a.turn], urgent[a.turn^1], nil} {
 		for i := len(a.waiting) - 1; i >= 0 && budget > 0; i-- {
 			w := &a.waiting[i]

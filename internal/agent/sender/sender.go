@@ -40,6 +40,8 @@ type Sender struct {
 	Size int
 	// Limit, if not zero, is the most probes to send.
 	Limit uint64
+	// Pace is the share of the planned rate to send.
+	Pace float64
 	// Meter is the way out for everything else that the host sends.
 	Meter Meter
 
@@ -78,7 +80,7 @@ type visit struct {
 // New returns a Sender with nobody to probe. The incarnation must differ from that of earlier runs.
 func New(net Network, ports rotation.Ports, incarnation uint32) *Sender {
 	return &Sender{
-		Meter: Meter{Network: net}, ports: ports, incarnation: incarnation,
+		Pace: 1, Meter: Meter{Network: net}, ports: ports, incarnation: incarnation,
 		streams: map[pair]*stream{}, sources: map[netip.Addr]*source{},
 		followUps: followUps{rests: map[string]rest{}},
 		bursts:    bursts{streams: map[uint32]*stream{}, serial: uint16(incarnation)},
@@ -88,8 +90,8 @@ func New(net Network, ports rotation.Ports, incarnation uint32) *Sender {
 // Tick sends what is due. It returns the last error, if the host refused anything.
 func (s *Sender) Tick(now api.Instant) error {
 	// After a stall the sender carries on. It does not make up for lost time in one burst.
-	most := s.rate * 3 * s.plan.Tick.Seconds()
-	s.credit = min(s.credit+s.rate*now.Sub(s.ticked).Seconds(), most)
+	rate := s.Pace * s.rate
+	s.credit = min(s.credit+rate*now.Sub(s.ticked).Seconds(), rate*3*s.plan.Tick.Seconds())
 	s.ticked = now
 
 	err := s.sendBursts(now)
