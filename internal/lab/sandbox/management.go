@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
+
+	"dropsight/internal/lab/veth"
 )
 
 // MaxManaged is how many namespaces the management network holds.
@@ -49,6 +51,9 @@ func (m *Management) Join(ns Netns) (netip.Addr, error) {
 	}
 	if err == nil {
 		err = ns.Do(func() error { return connect("mgmt0", mac, addr, router, netip.PrefixFrom(managementAddr(0), 20)) })
+	}
+	if err == nil {
+		err = veth.AwaitCarrier(&netlink.Handle{}, pair.Name)
 	}
 	if err != nil {
 		return netip.Addr{}, fmt.Errorf("management network: %w", err)

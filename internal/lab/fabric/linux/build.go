@@ -11,6 +11,7 @@ import (
 
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/fabric"
+	"dropsight/internal/lab/veth"
 )
 
 // build makes the namespaces, cables them, and installs counters and routes.
@@ -68,7 +69,10 @@ func (f *linuxFabric) cable(up int) error {
 	if err := f.bringUp(up); err != nil {
 		return err
 	}
-	return f.bringUp(up ^ 1)
+	if err := f.bringUp(up ^ 1); err != nil {
+		return err
+	}
+	return veth.AwaitCarrier(f.nodes[l.From].links, l.Port)
 }
 
 // bringUp configures the port that a link leaves by.
