@@ -30,7 +30,9 @@ type Heartbeat struct {
 	Behind time.Duration `json:"behind,omitempty"`
 	// DriftPPM is how much faster the host's clock runs than the fleet timeline; nil until measured.
 	DriftPPM *float64 `json:"drift_ppm,omitempty"`
-	Surveys  []Survey `json:"surveys,omitempty"`
+	// DriftUnder bounds DriftPPM either way while that is nil. It is 0 if there is no bound yet.
+	DriftUnder int      `json:"drift_under,omitempty"`
+	Surveys    []Survey `json:"surveys,omitempty"`
 	// Heard are a few peers whose probes have just arrived. They show which silent hosts are only cut off from the collectors.
 	Heard []netip.Addr `json:"heard,omitempty"`
 	// Warnings are trains that miss a few probes, which may yet come late. Those that do not will be in a report.

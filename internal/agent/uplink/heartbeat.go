@@ -117,6 +117,9 @@ func (h *heart) message() *api.Heartbeat {
 	h.mu.Unlock()
 	hb.Name, hb.Run, hb.Version, hb.Format = h.name, h.runID, version.String(), wire.Version
 	hb.Spooled, hb.DiskFull, hb.DriftPPM = h.spool.Len(), h.spool.Err() != nil, h.timeline.driftPPM
+	if hb.DriftPPM == nil {
+		hb.DriftUnder = h.timeline.driftUnder
+	}
 	if h.name == "" {
 		hb.Previous = h.former
 		hb.Hostname, _ = os.Hostname() // only a hint

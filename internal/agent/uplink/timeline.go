@@ -45,9 +45,10 @@ func (a anchor) at(mono time.Duration) api.Instant {
 // timeline follows the fleet timeline from exchanges with the leader. It does no I/O.
 type timeline struct {
 	anchor
-	anchored bool
-	recent   []exchange
-	driftPPM *float64
+	anchored   bool
+	recent     []exchange
+	driftPPM   *float64
+	driftUnder int // as in api.Heartbeat
 }
 
 // observe takes in an exchange. It reports whether the anchor is new and rough, so that another exchange would help.
@@ -84,6 +85,7 @@ func (t *timeline) measureDrift(e exchange) {
 	if n < 4 || e.sent-t.recent[0].received < leastSpan {
 		return
 	}
+	t.driftUnder = int(math.Ceil(max(-low, high) * 1e6))
 	gain, margin := (low+high)/2, (high-low)/2
 	if margin <= max(fineDrift, math.Abs(gain)/3) {
 		t.Gain, t.driftPPM = gain, new(-gain/(1+gain)*1e6)

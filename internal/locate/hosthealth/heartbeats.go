@@ -57,6 +57,7 @@ func (hs *Hosts) Heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 		hs.restart(h, now)
 	}
 	h.run, h.heard, h.alive, h.drift, h.unseen, hs.last = hb.Run, now, !hb.Goodbye, hb.DriftPPM, hb.Unseen, now
+	h.driftUnder = hb.DriftUnder
 	if hb.Behind > blindAfter {
 		hs.add(h, api.Blind, interval.Of(now.Add(-min(hb.Behind, finding.Memory)), now), "", 0)
 	}
@@ -122,26 +123,33 @@ func (hs *Hosts) check(now api.Instant) {
 	hs.checkDrift(now)
 }
 
-// checkDrift compares clocks with both the leader's and the fleet's median. Either alone may be off:
-// drifting clocks are measured sooner than true ones.
+// checkDrift compares clocks with both the leader's and the fleet's median. Either alone may be off.
+// On a busy network a true clock may never be measured, so its bounds stand in for it.
 func (hs *Hosts) checkDrift(now api.Instant) {
 	const inRow = 6
-	known := slices.DeleteFunc(slices.Clone(hs.all), func(h *host) bool { return h.drift == nil || now.Sub(h.heard) >= hs.silentAfter() })
-	if len(known) < 3 {
+	var known []*host
+	var lows, highs []float64
+	for _, h := range hs.all {
+		switch {
+		case now.Sub(h.heard) >= hs.silentAfter():
+		case h.drift != nil:
+			known, lows, highs = append(known, h), append(lows, *h.drift), append(highs, *h.drift)
+		case h.driftUnder > 0:
+			lows, highs = append(lows, -float64(h.driftUnder)), append(highs, float64(h.driftUnder))
+		}
+	}
+	if len(lows) < 3 {
 		return
 	}
-	drifts := make([]float64, len(known))
-	for i, h := range known {
-		drifts[i] = *h.drift
-	}
-	slices.Sort(drifts)
+	slices.Sort(lows)
+	slices.Sort(highs)
+	low, high := lows[len(lows)/2], highs[len(highs)/2]
 	for _, h := range known {
-		off := *h.drift - drifts[len(drifts)/2]
-		if h.drifting++; math.Abs(off) < maxDrift || math.Abs(*h.drift) < maxDrift {
+		if h.drifting++; *h.drift > low-maxDrift && *h.drift < high+maxDrift || math.Abs(*h.drift) < maxDrift {
 			h.drifting = 0
 		}
 		if h.drifting >= inRow {
-			hs.add(h, api.ClockDrift, interval.At(now), fmt.Sprintf("%+.0f ppm", off), 0)
+			hs.add(h, api.ClockDrift, interval.At(now), fmt.Sprintf("%+.0f ppm", *h.drift-(low+high)/2), 0)
 		}
 	}
 }

@@ -33,6 +33,7 @@ type host struct {
 	probing    api.Instant // when a peer last said that its probes arrive
 	unseen     string      // as its last heartbeat said
 	drift      *float64
+	driftUnder int // as in api.Heartbeat
 	drifting   int // checks in a row
 }
 
