@@ -114,6 +114,8 @@ type Finding struct {
 	Reports []uint64 `json:"reports,omitempty"`
 	// Through is the Seq of the last report that the counts take into account.
 	Through uint64 `json:"through,omitempty"`
+	// Checkpoint is what the locator keeps for the next leader. It is stored beside the finding, and never shown.
+	Checkpoint []byte `json:"-"`
 
 	// The store owns these. Revision grows with every change to any finding.
 	Revision      uint64 `json:"revision"`

@@ -20,7 +20,10 @@ const (
 // Report takes in a saved report. Reports must come in Seq order, and must not be changed afterwards.
 func (l *Locator) Report(r *api.SavedReport) {
 	l.advance(r.Saved)
-	l.publisher.Seq = r.Seq
+	if l.publisher.Seq == 0 {
+		l.findings.Reread(r.Seq)
+	}
+	l.publisher.Seq, l.publisher.Saved = r.Seq, r.Saved
 	l.hosts.Report(r)
 	if host, ok := l.host(r.Agent); ok {
 		l.meter.Tallies(host, r.Tallies, r.Saved)
@@ -41,6 +44,7 @@ func (l *Locator) Report(r *api.SavedReport) {
 func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 	l.advance(now)
 	l.hosts.Heartbeat(agent, hb, now)
+	l.roll.answer(agent, now)
 	host, ok := l.host(agent)
 	if !ok {
 		return

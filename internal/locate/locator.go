@@ -26,7 +26,7 @@ import (
 
 const (
 	// Replay is how much of the saved reports a new leader feeds to its Locator before the first Step.
-	Replay = 90 * time.Second
+	Replay = finding.Replay
 	// Memory is how long a closed finding can still take in late reports.
 	Memory = finding.Memory
 )
@@ -38,6 +38,7 @@ type Locator struct {
 	meter   *exposure.Meter
 	pools   []*weighing
 
+	roll       rollCall
 	recent     recent
 	unanswered unanswered
 	traces     traces
@@ -63,6 +64,9 @@ func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
 		l.pools = append(l.pools, &weighing{Pool: pool.New(kind, l.fabric, l.meter), params: l.options.params(kind)})
 	}
 	l.findings = finding.Tracker{Fabric: l.fabric, Meter: l.meter, Hosts: &l.hosts, Doubtful: l.doubtful, Critical: l.options.Critical, MTU: l.options.MTU}
+	if l.fabric != nil {
+		l.findings.Numbering = numbering(l.fabric)
+	}
 	for _, f := range known {
 		l.restore(t, &f)
 	}
@@ -104,6 +108,7 @@ func (l *Locator) Expect(agent string) {
 	l.hosts.Expect(agent)
 	if host, ok := l.host(agent); ok {
 		l.meter.Expect(host)
+		l.roll.expect(agent)
 	}
 }
 
@@ -129,6 +134,9 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 			l.meter.Start(l.now)
 		}
 	}
+	if !l.roll.over(p.Began, l.now) {
+		return l.hosts.Due(p)
+	}
 	l.lapse()
 	if l.now.Sub(l.tidied) >= time.Second {
 		l.tidy()
@@ -153,7 +161,7 @@ func (l *Locator) advance(now api.Instant) {
 func (l *Locator) tidy() {
 	l.tidied = l.now
 	for _, w := range l.pools {
-		w.Expire(l.now, func(h *pool.Hit) {
+		w.Expire(l.expiry(), func(h *pool.Hit) {
 			l.findings.Leaving(h, l.now)
 			l.recent.forget(h)
 		})

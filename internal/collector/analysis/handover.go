@@ -1,11 +1,9 @@
 package analysis
 
 import (
-	"cmp"
 	"slices"
 
 	"dropsight/internal/api"
-	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/locate"
@@ -16,6 +14,9 @@ const (
 	// So however busy the last minutes were, it reaches the present in about a second.
 	rememberedFindings = 100_000
 	rememberedReports  = 25_000
+
+	// flipsNote holds the last report whose flips are all in saved findings.
+	flipsNote = "collector/flips"
 )
 
 // handover is what a new locator starts from.
@@ -35,20 +36,15 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 		return h, err
 	}
 	h.located, h.last = totals.Located, totals.Seq
-	needed := h.located - min(h.located, rememberedReports)
-
-	// The last finding about corruption says how far flips have been counted. While it is open, more may be waiting.
-	flips, _, err := store.Findings(tx, store.FindingQuery{Kind: api.Corruption, Newest: true, Limit: records.DefaultPage})
-	if len(flips) > 0 {
-		last := slices.MaxFunc(flips, func(a, b api.Finding) int { return cmp.Compare(a.Through, b.Through) })
-		if !slices.ContainsFunc(h.known, func(f api.Finding) bool { return f.ID == last.ID }) {
-			h.known = append(h.known, last)
-		}
-		if slices.ContainsFunc(flips, func(f api.Finding) bool { return f.State == api.Open }) {
-			needed = min(needed, last.Through)
-		}
+	for i := range h.known {
+		h.known[i].Checkpoint = store.Checkpoint(tx, h.known[i].ID)
 	}
-
+	needed := h.located - min(h.located, rememberedReports)
+	if note := store.Note(tx, flipsNote); note != nil {
+		needed = min(needed, kv.Number(note))
+	} else if slices.ContainsFunc(h.known, func(f api.Finding) bool { return f.Kind == api.Corruption && f.State == api.Open }) {
+		needed = 0 // version 0.1 did not say which flips were still waiting
+	}
 	h.after = min(max(tail, needed), h.located) // no report is passed over that has not been weighed
-	return h, err
+	return h, nil
 }

@@ -63,6 +63,16 @@ func (w *writer) saveFinding(f *api.Finding) error {
 	return w.replace(old, f)
 }
 
+func checkpointNote(id string) string { return "finding/" + id }
+
+// Checkpoint returns the one that was saved with a finding's latest version, or nil.
+func Checkpoint(tx *kv.Tx, id string) []byte { return Note(tx, checkpointNote(id)) }
+
+func (w *writer) saveCheckpoint(id string, checkpoint []byte) {
+	w.FindingBytes += int64(len(checkpoint) - len(Checkpoint(w.Tx, id)))
+	w.saveNote(checkpointNote(id), checkpoint)
+}
+
 // acknowledgements returns them all. Format 2 kept only the one in force.
 func acknowledgements(f *api.Finding) []api.Acknowledgement {
 	if f.Acknowledgements == nil && f.Acknowledged != nil {

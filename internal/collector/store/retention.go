@@ -77,6 +77,7 @@ func (w *writer) prune(p Prune) error {
 			return err
 		}
 		w.unlist(f)
+		w.saveCheckpoint(id, nil)
 		w.repin(id, f.Reports, nil)
 	}
 	w.forgetMarks(min(p.ReportsBefore, p.FindingsBefore))

@@ -64,15 +64,17 @@ type Totals struct {
 
 // Change is any command that saves no reports. Its parts take effect together.
 type Change struct {
-	At       api.Instant       `json:"at"`
-	Findings []api.Finding     `json:"findings,omitempty"`
-	Located  uint64            `json:"located,omitempty"`
-	Ack      *Ack              `json:"ack,omitempty"`
-	Verified []Verified        `json:"verified,omitempty"`
-	Silence  *api.Mute         `json:"silence,omitempty"` // made at its Since
-	Notes    map[string][]byte `json:"notes,omitempty"`   // an empty value deletes
-	Ran      time.Duration     `json:"ran,omitempty"`     // running time by which all data ages
-	Prune    *Prune            `json:"prune,omitempty"`
+	At       api.Instant   `json:"at"`
+	Findings []api.Finding `json:"findings,omitempty"`
+	// Checkpoints are those of Findings, by id. Command fills them in.
+	Checkpoints map[string][]byte `json:"checkpoints,omitempty"`
+	Located     uint64            `json:"located,omitempty"`
+	Ack         *Ack              `json:"ack,omitempty"`
+	Verified    []Verified        `json:"verified,omitempty"`
+	Silence     *api.Mute         `json:"silence,omitempty"` // made at its Since
+	Notes       map[string][]byte `json:"notes,omitempty"`   // an empty value deletes
+	Ran         time.Duration     `json:"ran,omitempty"`     // running time by which all data ages
+	Prune       *Prune            `json:"prune,omitempty"`
 
 	// Only commands of format 2 have these.
 	Mutes  []api.Mute `json:"mutes,omitempty"`  // each replaces the device's
@@ -81,6 +83,12 @@ type Change struct {
 
 // Command encodes the change for Apply.
 func (c *Change) Command() ([]byte, error) {
+	c.Checkpoints = map[string][]byte{}
+	for i := range c.Findings {
+		if f := &c.Findings[i]; f.Checkpoint != nil {
+			c.Checkpoints[f.ID] = f.Checkpoint
+		}
+	}
 	data, err := json.Marshal(c)
 	return append([]byte{changeCommand}, data...), err
 }
@@ -139,6 +147,7 @@ func (w *writer) change(data []byte) error {
 	}
 	for i := range c.Findings {
 		err = errors.Join(err, w.saveFinding(&c.Findings[i]))
+		w.saveCheckpoint(c.Findings[i].ID, c.Checkpoints[c.Findings[i].ID])
 	}
 	if c.Ack != nil {
 		err = errors.Join(err, w.acknowledge(c.Ack))

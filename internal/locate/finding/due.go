@@ -15,33 +15,35 @@ const (
 	leastMoments = 4
 )
 
-// Due returns the findings about the fabric that have changed.
+// Due returns the findings about the fabric that have changed. They must be saved together.
 func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 	t.dropJudged(p.Began)
 	t.lodgeLoose(p.Now.Add(-lodgeAfter), p.Now)
-	// Corruption findings go out together. Then every flip up to their Through is in one of them
-	// and no later flip is, which lets the next leader carry on the counts exactly.
-	flush := slices.ContainsFunc(t.all, func(f *finding) bool {
-		return f.kind == api.Corruption && t.stateOf(f, p) != "" && p.Due(&f.Record, t.stateOf(f, p))
-	})
-	if flush {
-		t.lodgeLoose(p.Now, p.Now)
+	publish := func(f *finding, state api.State) {
+		f.trimDeparted(p.Saved)
+		f.shown, f.unsent, f.robbed = t.describe(f, state, p), 0, false
+		f.shown.Checkpoint = t.checkpoint(f)
+		findings = append(findings, *f.shown)
 	}
 	for _, f := range t.all {
+		if n := len(f.departed); n > 0 && f.departed[n-1].old(p.Saved) {
+			f.trimDeparted(p.Saved)
+		}
 		state := t.stateOf(f, p)
 		if state == api.Open && !f.Changed && t.canClearMore(f) {
 			f.Changed = true
 		}
-		forced := flush && f.kind == api.Corruption && f.Changed && (state != "" || f.total.trains > 0)
-		if forced && state == "" {
-			state = api.Open
-		}
 		if state == api.Open || state != f.state {
 			t.regrade(f, p.Now)
 		}
-		if state != "" && (forced || p.Due(&f.Record, state)) {
-			f.shown = t.describe(f, state, p)
-			findings = append(findings, *f.shown)
+		if state != "" && p.Due(&f.Record, state) {
+			publish(f, state)
+		}
+	}
+	// No hit may be in two published findings at once.
+	for _, f := range t.all {
+		if f.robbed && len(findings) > 0 {
+			publish(f, t.stateOf(f, p))
 		}
 	}
 	t.forget(p.Now)
@@ -68,7 +70,7 @@ func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 // ripe reports whether a finding is ready to be published for the first time.
 func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 	switch {
-	case f.form == atHost:
+	case f.form == atHost && f.kind != api.Corruption:
 		return false
 	case f.congested && !f.critical: // the first moment of a heavy silent fault can look like a queue
 		return now.Sub(f.since) >= shortlistWait
@@ -101,7 +103,7 @@ func (t *Tracker) forget(now api.Instant) {
 	gone := func(f *finding) bool {
 		return len(f.hits) == 0 && (f.state == "" || f.state == api.Withdrawn || f.state == api.Closed && now.Sub(f.total.during.Until) > Memory)
 	}
-	t.restored = slices.DeleteFunc(t.restored, func(f *finding) bool { return f.past.trains == 0 || gone(f) })
+	t.unlisted = slices.DeleteFunc(t.unlisted, func(f *finding) bool { return f.past.trains == 0 || gone(f) })
 	t.all = slices.DeleteFunc(t.all, func(f *finding) bool {
 		if gone(f) {
 			delete(t.byNumber, f.number)

@@ -5,16 +5,23 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 // Some hits must be in a finding although no verdict takes them: every flip, even the only one; all harm without
 // a topology; and a pair of hosts that keeps losing whole trains. They move if a verdict takes them later.
 
-// lodgeAfter is how long a flip waits for more that would name its port.
-const lodgeAfter = 1500 * time.Millisecond
+const (
+	// lodgeAfter is how long a flip waits for a verdict before it is lodged.
+	lodgeAfter = 1500 * time.Millisecond
+	// A finding that gives only a path is published once more flips and the tallies for them, which would name a port,
+	// have had pathWait to come in, and at least leastPathWait under this leader.
+	pathWait, leastPathWait = 5 * time.Second, time.Second
+)
 
 // lodgeLoose finds a finding for the loose hits that arrived by the given time.
 func (t *Tracker) lodgeLoose(arrived, now api.Instant) {
@@ -33,21 +40,37 @@ func (t *Tracker) lodge(h *pool.Hit, now api.Instant) {
 	}
 	f := t.latest(h.Kind, func(f *finding) bool {
 		if f.form == path {
-			return f.sameBit(h) && f.total.during.Widen(CloseAfter).Holds(h.At)
+			return f.sameBit(h) && f.total.during.Widen(CloseAfter).Holds(h.At) && t.crosses(&f.place, h.Taken()) > 0
 		}
 		// Routes may have moved before it was traced.
 		return f.sameBit(h) && f.total.during.Widen(lodgeAfter).Holds(h.At) && t.crosses(&f.place, h.Route.Untraced()) > 0
 	})
 	if f == nil {
-		f = t.open(h.Kind, place{form: path, why: "That shows their path, but is too little to name a port on it."}, now.Add(-shortlistWait))
+		ripens := max(h.Arrived.Add(pathWait), now.Add(leastPathWait))
+		f = t.open(h.Kind, place{form: path, why: "That shows their path, but is too little to name a port on it."}, ripens.Add(-shortlistWait))
 	}
-	if t.give(h, f); f.form == path && f.past.trains == 0 {
-		f.links = t.shared(f.recountHits())
-		if len(f.links) == 0 { // they have nothing in common
-			f.links = t.shared(f.hits[:1])
+	if t.give(h, f); f.form == path { // its links are those that all of its flips may have crossed
+		links := t.shared([]*pool.Hit{h})
+		if len(f.links) > 0 {
+			links = slices.DeleteFunc(links, func(l topology.LinkID) bool { return !f.has(l) })
 		}
-		slices.Sort(f.links)
+		slices.Sort(links)
+		f.links = links
 	}
+}
+
+// forerunner returns the finding that flips were lodged in while their fault had no verdict. That is often on only a part of them.
+func (t *Tracker) forerunner(p *place, hits []*pool.Hit) *finding {
+	return t.latest(api.Corruption, func(f *finding) bool {
+		own := func(h *pool.Hit) bool { return h.Owner == f.number }
+		return f.form == path && f.overlaps(p) && slices.ContainsFunc(hits, own)
+	})
+}
+
+// fewFlips reports whether a verdict only sums up flips all over the fabric that are few enough to be shown each with its path.
+func fewFlips(kind api.Kind, v *infer.Verdict) bool {
+	const few = 100
+	return kind == api.Corruption && v.Site.Kind == route.Everywhere && v.Hits < few
 }
 
 // sameBit reports whether a hit has a flip that the finding has, either way. A fault tends to flip the same bit.

@@ -49,6 +49,7 @@ type Publisher struct {
 	Now   api.Instant
 	Wall  time.Time
 	Seq   uint64      // of the last report
+	Saved api.Instant // of that report
 	Began api.Instant // this leader's first step
 
 	opened int

@@ -57,7 +57,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			continue
 		}
 		e := t.estimateOf(p, v, own, unlearnt(all, v), now)
-		if p.Kind == api.Loss && t.background(v, e) {
+		if p.Kind == api.Loss && t.background(v, e) || fewFlips(p.Kind, v) {
 			continue
 		}
 		f := t.listing(p.Kind, v)
@@ -263,6 +263,10 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 		}
 		return f
 	}
+	if f := t.forerunner(&p, hits); f != nil && !settled[f] {
+		f.move(p)
+		return f
+	}
 	f, shared := t.formerOwner(hits)
 	switch {
 	case f == nil || f.form == atHost && p.form != atHost || !f.resembles(hits):
@@ -275,7 +279,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 		f.move(p)
 		return f
 	case !f.named() && (f.overlaps(&p) || f.form == unlocated && p.form == unlocated) && 2*shared > len(hits):
-		if p.within(&f.place) && p.form >= f.form || f.form == path {
+		if p.within(&f.place) && p.form >= f.form {
 			f.move(p)
 		}
 		return f

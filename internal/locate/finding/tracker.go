@@ -37,16 +37,16 @@ type Tracker struct {
 	Untraced bool
 	// MTU is the IP length of full-size probes.
 	MTU int
+	// Numbering changes whenever the fabric's ids would mean something else.
+	Numbering uint64
 
 	all      []*finding
 	byNumber map[int]*finding
 	made     int
-	restored []*finding
-	// flipsThrough is the last report whose flips a former leader has put in findings.
-	flipsThrough uint64
-	loose        []*pool.Hit // hits that must get a finding, even if no verdict takes them
-	clean        cleanTuples
-	mix          sizeMix
+	inherited
+	loose []*pool.Hit // hits that must get a finding, even if no verdict takes them
+	clean cleanTuples
+	mix   sizeMix
 }
 
 // A finding is made of the hits that it owns. While those are in their pool, a later verdict may move them to another.
@@ -73,6 +73,12 @@ type finding struct {
 	shown     *api.Finding      // as last published
 	uncleared []topology.LinkID // that all of its five-tuples cross, and no clean one
 	through   uint64            // the last report that a former leader took into account
+
+	unsent    uint64    // the first report with a hit that it has got since it was published, or 0
+	robbed    bool      // as published, it counts a hit that another has got since
+	departed  []mention // the hits in past that a new leader may read again
+	reclaimed []hitKey  // those of them that this one has, until trimDeparted
+	unlisted  bool      // past may have more such hits
 }
 
 func (t *Tracker) open(kind api.Kind, p place, now api.Instant) *finding {
@@ -88,7 +94,10 @@ func (t *Tracker) open(kind api.Kind, p place, now api.Instant) *finding {
 // give makes a hit f's.
 func (t *Tracker) give(h *pool.Hit, f *finding) {
 	if h.Owner != f.number {
-		t.Changed(h)
+		if g := t.byNumber[h.Owner]; g != nil {
+			g.stale, g.Changed, g.robbed = true, true, g.state == api.Open || g.state == api.Closed
+		}
+		f.unsent = min(cmp.Or(f.unsent, h.Seq), h.Seq)
 		h.Owner, f.hits, f.stale, f.Changed = f.number, append(f.hits, h), true, true
 	}
 }
@@ -116,6 +125,9 @@ func (t *Tracker) Leaving(h *pool.Hit, now api.Instant) {
 	if f := t.byNumber[h.Owner]; f != nil {
 		if f.stale = true; !h.Pending() {
 			f.past.add(h, 1)
+			if !h.Counted {
+				f.departed = append(f.departed, mentionOf(h))
+			}
 		}
 	}
 }
@@ -200,29 +212,6 @@ func (t *Tracker) faint(f *finding) bool {
 	return !f.critical && (f.perProbe < t.Critical || f.congested)
 }
 
-// Restore takes over a finding from a former leader.
-func (t *Tracker) Restore(saved *api.Finding) {
-	if saved.Kind == api.Corruption {
-		t.flipsThrough = max(t.flipsThrough, saved.Through)
-	}
-	if saved.State == api.Withdrawn {
-		return
-	}
-	kind := saved.Kind
-	if kind == api.Unknown || kind == api.Congestion {
-		kind = api.Loss
-	}
-	f := t.open(kind, t.placeIn(saved), saved.Until)
-	f.Record, f.shown, f.through, f.past, f.stale = RecordOf(saved), saved, saved.Through, tallyOf(saved), true
-	f.past.trains = max(f.past.trains, 1-min(saved.Hits, 1)) // version 0.1 has findings without hits
-	f.estimate = estimate{perProbe: saved.LossRate, low: saved.LossRateLow, high: saved.LossRateHigh, n: float64(f.past.trains), at: saved.Until}
-	f.grade = grade{critical: saved.Graded() == api.Critical, congested: saved.Kind == api.Congestion}
-	if saved.Pending.Hits > 0 {
-		f.sent = saved.Until.Add(reportLag) // an update before those are reported would count too few
-	}
-	t.restored = append(t.restored, f)
-}
-
 // Arrived is called for each hit that is new to its pool.
 func (t *Tracker) Arrived(h *pool.Hit) {
 	if h.Pending() || t.reclaim(h) {
@@ -231,40 +220,6 @@ func (t *Tracker) Arrived(h *pool.Hit) {
 	if h.Counted = h.Kind == api.Corruption && h.Seq <= t.flipsThrough; !h.Counted && (h.Kind == api.Corruption || !h.Mapped()) {
 		t.loose = append(t.loose, h)
 	}
-}
-
-// reclaim gives a replayed hit back to the finding that has counted it, so that it does not count twice.
-func (t *Tracker) reclaim(h *pool.Hit) bool {
-	const unsure = 1e-4
-	var best *finding
-	var most float64
-	for _, f := range t.restored {
-		if h.Seq > f.through || f.kind != h.Kind || !interval.Of(f.shown.From, f.shown.Until).Widen(interval.Grain).Holds(h.At) ||
-			f.past.trains < h.Count() || !f.past.holds(h) {
-			continue
-		}
-		if len(f.links) > 0 && !h.Mapped() {
-			h.Counted = true // the topology has lost one of its hosts since
-			continue
-		}
-		p := unsure
-		if len(f.links) > 0 {
-			if p = float64(t.crosses(&f.place, h.Route)); h.Class() != infer.Few || h.Kind != api.Loss { // routes may have moved before its trace
-				p = max(p, unsure*float64(t.crosses(&f.place, h.Route.Untraced())))
-			}
-		}
-		if p *= max(f.perProbe, t.Critical); p > most {
-			best, most = f, p
-		}
-	}
-	if best != nil {
-		changed := best.Changed
-		h.Counted = false
-		best.past.add(h, -1)
-		t.give(h, best)
-		best.Changed = changed
-	}
-	return best != nil || h.Counted
 }
 
 // crosses returns the chance that a route crosses the likeliest of a place's links.

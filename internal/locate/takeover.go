@@ -1,0 +1,70 @@
+package locate
+
+import (
+	"fmt"
+	"hash/fnv"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+)
+
+// rollCall keeps a new leader from weighing anything until the agents have checked in. Before that it has only
+// the tallies of those that reported harm, and only a part of their reports, so it would judge worse than its predecessor did.
+type rollCall struct {
+	expected int
+	absent   map[string]bool
+	answered api.Instant // the latest first answer
+	done     bool
+}
+
+func (r *rollCall) expect(agent string) {
+	if r.absent == nil {
+		r.absent = map[string]bool{}
+	}
+	r.expected, r.absent[agent] = r.expected+1, true
+}
+
+func (r *rollCall) answer(agent string, now api.Instant) {
+	if r.absent[agent] {
+		r.answered = now
+		delete(r.absent, agent)
+	}
+}
+
+// over reports whether nearly all agents have answered, or the rest seem not to be coming.
+func (r *rollCall) over(began, now api.Instant) bool {
+	const oneIn, lull, longest = 50, 2 * time.Second, 5 * time.Second
+	if !r.done && (len(r.absent) <= r.expected/oneIn || now.Sub(max(began, r.answered)) > lull || now.Sub(began) > longest) {
+		*r = rollCall{done: true}
+	}
+	return r.done
+}
+
+// expiry returns the time by which hits age. Those that a new leader has read again stay until the agents' backlogs
+// have joined them, however long there was no leader.
+func (l *Locator) expiry() api.Instant {
+	const backlogs = 15 * time.Second
+	if l.now.Sub(l.publisher.Began) < backlogs {
+		return min(l.now, l.began.Add(pool.Horizon))
+	}
+	return l.now
+}
+
+// numbering returns a digest of how a fabric numbers its links, devices, ends and racks.
+func numbering(f *route.Fabric) uint64 {
+	hash := fnv.New64a()
+	for i := range f.Links {
+		l := &f.Links[i]
+		fmt.Fprintln(hash, l.From, f.Devices[l.From].Name, l.FromPort, l.To)
+	}
+	for _, e := range f.Ends {
+		fmt.Fprintln(hash, e.Addr, e.Rack)
+	}
+	return hash.Sum64()
+}
+
+// FlipsThrough returns the last report whose flips are all in the findings that Step has returned.
+// The next leader must read every later one.
+func (l *Locator) FlipsThrough() uint64 { return l.findings.FlipsThrough(l.publisher.Seq) }
