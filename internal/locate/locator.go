@@ -132,12 +132,14 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 	if p.Now, p.Wall = l.now, wall; p.Began == 0 {
 		if p.Began = l.now; l.fabric != nil {
 			l.meter.Start(l.now)
+			l.findings.Resume(l.now)
 		}
 	}
 	if !l.roll.over(p.Began, l.now) {
 		return l.hosts.Due(p)
 	}
 	l.lapse()
+	l.reweigh()
 	if l.now.Sub(l.tidied) >= time.Second {
 		l.tidy()
 	}

@@ -17,6 +17,7 @@ type rollCall struct {
 	absent   map[string]bool
 	answered api.Instant // the latest first answer
 	done     bool
+	again    api.Instant // when what was weighed at its end is weighed again, or 0
 }
 
 func (r *rollCall) expect(agent string) {
@@ -37,9 +38,22 @@ func (r *rollCall) answer(agent string, now api.Instant) {
 func (r *rollCall) over(began, now api.Instant) bool {
 	const oneIn, lull, longest = 50, 2 * time.Second, 5 * time.Second
 	if !r.done && (len(r.absent) <= r.expected/oneIn || now.Sub(max(began, r.answered)) > lull || now.Sub(began) > longest) {
-		*r = rollCall{done: true}
+		if r.absent, r.done = nil, true; r.expected > 0 {
+			r.again = now.Add(lull)
+		}
 	}
 	return r.done
+}
+
+// reweigh has all hits weighed once more, with the surveys and tallies that have come since the roll call.
+func (l *Locator) reweigh() {
+	if l.roll.again == 0 || l.now < l.roll.again {
+		return
+	}
+	l.roll.again = 0
+	for _, w := range l.pools {
+		w.TouchAll()
+	}
 }
 
 // expiry returns the time by which hits age. Those that a new leader has read again stay until the agents' backlogs

@@ -64,7 +64,9 @@ func (f *Fleet) Failover() {
 		f.locator.Report(r)
 	}
 	for _, a := range f.hosts {
-		a.ratesSent = 0
+		if a.ratesSent = 0; a.heartbeats > 0 {
+			f.Locator().Expect(a.name)
+		}
 	}
 }
 

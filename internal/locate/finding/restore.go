@@ -46,6 +46,13 @@ func (t *Tracker) Restore(saved *api.Finding) {
 	}
 }
 
+// Resume is called before anything is weighed. A shortlist gets as long to be narrowed as if it were new.
+func (t *Tracker) Resume(now api.Instant) {
+	for _, f := range t.all {
+		f.since = now
+	}
+}
+
 // Reread comes before the first report, and says which that is.
 func (t *Tracker) Reread(first uint64) {
 	t.owners = map[hitKey][]*finding{}
