@@ -32,6 +32,7 @@ type estimate struct {
 	probes              float64 // that crossed the site meanwhile
 	during              interval.Interval
 	at                  api.Instant
+	pool                *pool.Pool // that has its hits; nil if a former leader made it
 }
 
 // estimateOf works out a verdict's rate. Short lulls count as part of the fault, so a bursty one gets its mean.
@@ -64,7 +65,7 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 	n = max(min(n, n+n/infer.Defaults().Excess-baseline*v.Exposure), n/4)
 	// Its times run from hit to hit, which leaves out about two gaps, less the grain that they were given.
 	exposure *= 1 + max(2/max(n, 1)-interval.Grain.Seconds()/seconds, 0)
-	e := estimate{perTrain: v.Total(), n: n, at: now, during: v.Hull(), probes: exposure * length, perSecond: n / seconds, usual: (baseline + unlearnt) * exposure / seconds}
+	e := estimate{pool: p, perTrain: v.Total(), n: n, at: now, during: v.Hull(), probes: exposure * length, perSecond: n / seconds, usual: (baseline + unlearnt) * exposure / seconds}
 	e.perProbe = min(n*harmed/trains/e.probes, 1)
 	noise := e.usual / max(e.perSecond, 1e-9)
 	doubt := baselineError * min(max(noise, p.PerTrain()*exposure/max(n, 1e-9)), 2)
@@ -99,6 +100,8 @@ type grade struct {
 	congested bool
 	// surge is when a port with a standing trickle began to lose more, or 0.
 	surge api.Instant
+	// counted is when the hits after its end last were.
+	counted api.Instant
 }
 
 // update takes a verdict's rate and hits into its finding.
@@ -116,7 +119,7 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 	}
 	if f.kind == api.Loss && !f.critical {
 		// Beside a queue, single losses at under half of the critical rate do not page.
-		trickle := 2*f.usual + t.Critical/2*f.probes/(f.during.Length()+interval.Grain).Seconds()
+		trickle := 2*f.usual + t.Critical/2*f.probeRate()
 		is, silent := congested(marksOf(f.recountHits(), trickle))
 		if f.congested = is || f.congested && silent == 0; silent != 0 && was.congested {
 			f.surge, f.critical = silent, true
@@ -191,10 +194,33 @@ func (t *Tracker) regrade(f *finding, now api.Instant) {
 	default:
 		// The rate is near the line. A trickle would have gone on, so harm that soon ended was a stronger fault's.
 		f.critical = f.sustained >= brief*t.Critical && f.perSecond > 2*f.usual &&
-			f.during.Length() < 2*floorTime && now.Sub(f.total.during.Until) > 2*floorTime
+			f.during.Length() < 3*floorTime && t.ended(f, now)
 	}
 	f.Urgent = f.Urgent || f.critical != was
 }
+
+// ended reports whether the hits through a finding's place have fallen back to the baseline since its last. It counts them,
+// since on a noisy fabric the rest of a trickle is not given to its finding.
+func (t *Tracker) ended(f *finding, now api.Instant) bool {
+	const least, most, trickle = 3 * time.Second, 8 * time.Second, 0.25 // of the critical rate
+	since := interval.Of(f.total.during.Until.Add(interval.Grain), now.Add(-reportLag))
+	if since.Length() < least || now.Sub(f.counted) < time.Second {
+		return false
+	}
+	if f.counted, since.Until = now, min(since.Until, since.From.Add(most)); f.pool == nil {
+		return true
+	}
+	hits := 0.0
+	for _, h := range f.pool.During(since) {
+		if h.Owner == 0 && h.Mapped() && !h.Retest && h.Class() == infer.Few {
+			hits += float64(t.crosses(&f.place, h.Taken()))
+		}
+	}
+	return hits <= (f.usual+trickle*t.Critical*f.probeRate())*since.Length().Seconds()
+}
+
+// probeRate returns the probes a second that cross the fault's site.
+func (e *estimate) probeRate() float64 { return e.probes / (e.during.Length() + interval.Grain).Seconds() }
 
 // routedAround reports whether a black hole may be a cable between switches that went down, and that routing noticed.
 func (t *Tracker) routedAround(f *finding) bool {
