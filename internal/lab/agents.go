@@ -24,7 +24,11 @@ import (
 	"dropsight/internal/lab/scenario"
 )
 
-const agentsDiskSize = 16 << 30 // sparse, and shared by all
+const (
+	agentsDiskSize = 16 << 30 // sparse, and shared by all
+	// More than mostOnDisk agents keep their data in memory. They would queue for the one journal, as real hosts do not.
+	mostOnDisk = 200
+)
 
 // agent is one host of the fabric.
 type agent struct {
@@ -41,13 +45,20 @@ type agent struct {
 	acks, shaper, flood shared
 }
 
-func (l *lab) buildAgents(hosts []cluster.Host) error {
-	disk, err := sandbox.NewDisk(inside("agents"), agentsDiskSize)
-	if err != nil {
-		return err
+func (l *lab) mountAgents(n int) error {
+	if n > mostOnDisk {
+		return os.Mkdir(inside("agents"), 0o700)
 	}
-	if disk.Unreal != nil {
+	disk, err := sandbox.NewDisk(inside("agents"), agentsDiskSize)
+	if err == nil && disk.Unreal != nil {
 		l.sayf("Disks are in memory, since real ones need root, loop devices and mkfs.ext4 (%v).", disk.Unreal)
+	}
+	return err
+}
+
+func (l *lab) buildAgents(hosts []cluster.Host) (err error) {
+	if err := l.mountAgents(len(hosts)); err != nil {
+		return err
 	}
 	c, rng := l.scenario.Clos, rand.New(rand.NewPCG(l.scenario.Seed, 1<<32))
 	l.agents = map[string]*agent{}
@@ -124,7 +135,7 @@ func (l *lab) abandonAgents() {
 // startAfter returns when agent i starts. Starting costs far more than running, and must not starve
 // the agents that are probing already, so the busier they keep a core, the longer the gaps.
 func (l *lab) startAfter(i int) time.Duration {
-	const unit, longest = 0.012, 12 // seconds
+	const unit, longest = 0.024, 24 // seconds
 	load := float64(len(l.agents)) / float64(runtime.NumCPU())
 	if l.scenario.Profile == "precise" {
 		load *= 2
