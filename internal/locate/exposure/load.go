@@ -55,8 +55,8 @@ func (m *Meter) load(v interval.Interval, confirmed bool) *Load {
 			}
 		}
 	}
-	l.pairs(func(from, to int32, mix float64) { l.racks[from].spread += mix * l.peers(from, to, l.racks[to].probed) })
-	l.pairs(func(from, to int32, _ float64) {
+	l.pairs(func(from, to int32) { l.racks[from].spread += l.mix(from, to) * l.peers(from, to, l.racks[to].probed) })
+	l.pairs(func(from, to int32) {
 		l.racks[to].inbound += l.each(from, to) * l.peers(from, to, l.racks[to].probed)
 	})
 	for i, rack := range m.fabric.Racks {
@@ -66,17 +66,17 @@ func (m *Meter) load(v interval.Interval, confirmed bool) *Load {
 			r.listeners += l.listens(id)
 		}
 	}
-	l.pairs(func(from, to int32, _ float64) { l.racks[from].reach += l.Between(from, to) })
+	l.pairs(func(from, to int32) { l.racks[from].reach += l.Between(from, to) })
 	for i := range l.racks {
 		l.racks[i].reach /= max(l.racks[i].sent, 1e-9)
 	}
 	return l
 }
 
-func (l *Load) pairs(visit func(from, to int32, mix float64)) {
+func (l *Load) pairs(visit func(from, to int32)) {
 	for from := range int32(len(l.racks)) {
 		for to := range int32(len(l.racks)) {
-			visit(from, to, l.mix(from, to))
+			visit(from, to)
 		}
 	}
 }
@@ -293,21 +293,16 @@ func (l *Load) trunk(id topology.LinkID) float32 {
 
 // trunkRates works out the links between switches. A presumed load takes them from the last one, if that was much the same.
 func (l *Load) trunkRates() []float32 {
-	switch last := l.m.latest; {
+	switch {
 	case l.trunks != nil:
 	case l.confirmed:
 		l.trunks = l.propagate(everyLink)
-	case last != nil && last.version == l.version && slices.EqualFunc(l.racks, last.racks, rackLoad.like):
-		l.trunks = last.trunks
 	default:
-		l.trunks, l.m.latest = l.propagate(everyLink), l
+		if l.trunks = l.rescaled(l.m.latest); l.trunks == nil {
+			l.trunks, l.m.latest = l.propagate(everyLink), l
+		}
 	}
 	return l.trunks
-}
-
-func (r rackLoad) like(s rackLoad) bool {
-	near := func(a, b float64) bool { return math.Abs(a-b) <= 0.04*a }
-	return near(r.sent, s.sent) && near(r.listeners, s.listeners) && near(r.inbound, s.inbound)
 }
 
 const everyLink topology.LinkID = -1
@@ -323,6 +318,7 @@ func (l *Load) propagate(only topology.LinkID) []float32 {
 	rates := make([]float32, len(f.Links))
 	flow := make([]float64, len(f.Devices))
 	var entries []topology.DeviceID
+	var weights []float64
 	var byDistance [][]topology.DeviceID
 	add := func(d topology.DeviceID, to int32, left int, rate float64) {
 		if flow[d] == 0 && left > 0 && rate > 0 {
@@ -365,14 +361,16 @@ func (l *Load) propagate(only topology.LinkID) []float32 {
 				}
 				next := f.Next(d, to)
 				total := 0.0
-				for _, link := range next {
-					total += detours.weight(link)
+				weights = weights[:0]
+				for i, link := range next {
+					weights = append(weights, detours.weight(link))
+					total += weights[i]
 				}
-				for _, link := range next {
+				for i, link := range next {
 					if left == nearest && link != only {
 						continue
 					}
-					rate := flow[d] * detours.weight(link) / total
+					rate := flow[d] * weights[i] / total
 					rates[link] += float32(rate)
 					add(f.Links[link].To, to, left-1, rate)
 				}

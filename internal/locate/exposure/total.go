@@ -15,7 +15,7 @@ func (l *Load) everywhere() float64 {
 	if f := l.m.fabric; l.lengths == 0 {
 		var entries []topology.DeviceID
 		var left int
-		l.pairs(func(from, to int32, _ float64) {
+		l.pairs(func(from, to int32) {
 			entries, left = f.Entries(entries[:0], from, to)
 			l.lengths += l.Between(from, to) * float64(f.Length(left+1))
 		})

@@ -190,13 +190,36 @@ func (f *Fabric) trunkP(s Site, w *Way) (p float32) {
 	if w.asked == s {
 		return w.answer
 	}
-	for _, c := range w.Links {
+	links := w.Links
+	// A way that goes on from a switch says in a few links, which lie together, what it takes all of them to show otherwise.
+	if !w.Narrow() && !f.Devices[s.Device].Host && f.Left(s.Device, w.To) > 0 && f.Left(s.Device, w.From) > 0 {
+		if links = f.leaving(w, s.Device); s.Kind == Switch {
+			for _, c := range links {
+				p += c.P
+			}
+			return p
+		} else if len(links) > 0 && (s.Kind == FromBelow || s.Kind == FromAbove) {
+			links = w.Links
+		}
+	}
+	for _, c := range links {
 		if ends := f.joins[c.Link]; (ends[0] == s.Device || ends[1] == s.Device) && f.Has(s, c.Link) {
 			p += c.P
 		}
 	}
 	w.asked, w.answer = s, p
 	return p
+}
+
+// leaving returns a way's links out of a switch. Ids run by device.
+func (f *Fabric) leaving(w *Way, d topology.DeviceID) []Crossing {
+	out := f.Devices[d].Out
+	from, _ := slices.BinarySearchFunc(w.Links, out[0], func(c Crossing, l topology.LinkID) int { return int(c.Link - l) })
+	until := from
+	for until < len(w.Links) && w.Links[until].Link <= out[len(out)-1] {
+		until++
+	}
+	return w.Links[from:until]
 }
 
 // Each calls visit for every link that a route may cross, the hosts' own included.
