@@ -45,7 +45,8 @@ func (l *Locator) weigh(w *weighing) {
 	if v, ok := w.Changed(w.turns%2 == 0); ok {
 		w.turns++
 		v = interval.Of(v.From.Add(-before), v.Until.Add(after))
-		l.explain(w, w.During(v), l.findings.Known(w.Kind, v, false))
+		known := l.findings.Known(w.Kind, v, false)
+		l.explain(w, l.screen(w, v, known), known)
 	}
 	if l.now >= w.nextLong && w.Kind != api.Delay {
 		w.nextLong = l.now.Add(longEvery)
@@ -53,10 +54,15 @@ func (l *Locator) weigh(w *weighing) {
 	}
 }
 
+func (l *Locator) screen(w *weighing, v interval.Interval, known map[route.Site]infer.Known) []*pool.Hit {
+	return w.Screen(v, known, l.traces.unstable, l.findings.MostBaseline())
+}
+
 func (l *Locator) addUp(w *weighing) {
 	const least = 5
 	v := interval.Of(l.now.Add(-pool.Horizon), l.now)
-	hits := w.During(v)
+	known := l.findings.Known(w.Kind, v, w.Kind == api.Loss)
+	hits := l.screen(w, v, known)
 	l.findings.LodgePairs(hits, l.now)
 	if w.Kind == api.Loss {
 		hits = slices.DeleteFunc(hits, func(h *pool.Hit) bool {
@@ -67,7 +73,7 @@ func (l *Locator) addUp(w *weighing) {
 	}
 	if len(hits) >= least && len(hits) <= longMost && hits[len(hits)-1].At.Sub(hits[0].At) > before {
 		rested := w.next
-		l.explain(w, hits, l.findings.Known(w.Kind, v, w.Kind == api.Loss))
+		l.explain(w, hits, known)
 		w.nextLong, w.next = w.nextLong.Add(4*w.next.Sub(l.now)), rested
 	}
 }
@@ -91,7 +97,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 		Hits: w.Sample(counted, l.traces.unstable, l.findings.MostBaseline(), l.now),
 	}
 	verdicts, work := l.infer(w, evidence)
-	noise := 0.0
+	noise := w.Omitted()
 	for _, h := range hits {
 		if h.Owner == 0 && h.Class() == infer.Few {
 			noise++
@@ -104,6 +110,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 		if w.Kind == api.Loss && !known[v.Site].Named && (early || v.Score < w.params.Threshold+trickleScore && l.trickles(v, 1)) {
 			v.Proven = false
 		}
+		v.Proven = v.Proven && (known[v.Site].Named || w.BeyondDoubt(v, evidence.Hits))
 	}
 	l.findings.Settle(w.Pool, hits, verdicts, l.now)
 	w.next = l.now.Add(min(max(leastRest, time.Duration(work+workPerHit*len(hits))*restPerWork), mostRest))

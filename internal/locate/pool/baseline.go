@@ -17,39 +17,41 @@ const (
 	leastBaseline = 2e-5
 	// settled is the age at which a time's hits have come in, and its faults have been found.
 	settled = 5 * time.Second
-	// A link's factor rests on its last factorMemory hits' worth of exposure, and on factorPrior hits' worth of being average.
-	factorMemory, factorPrior = 30, 2
-	// A link that loses more than mostFactor average links do is a fault, and no part of the baseline.
-	mostFactor = 8
 )
 
 // baseline is the harm in a healthy fabric: a level for the fleet, and a factor for each link.
 type baseline struct {
 	level    [infer.Classes]float64 // the chance of a hit for each link of average loss that a train crosses
 	perTrain float64                // the chance of a faint hit on the average path
-	kept     api.Instant            // the pool has every hit since then
+	measured bool
+	// following is the level of faint hits from moment to moment, as of the last Sample. It is nil unless they were many.
+	following *levels
+	kept      api.Instant // the pool has every hit since then
 
-	factors            []float32 // by link
-	observed, expected []float32
-	learnt             int64                  // the last second that those take in
-	lengths            map[*route.Way]float32 // of the trunks of untraced routes
+	factors   []float32              // by link
+	precision []float32              // of each factor: one over its variance
+	learnt    int64                  // the last second that those take in
+	lengths   map[*route.Way]float32 // of the trunks of untraced routes
 }
 
 func newBaseline(f *route.Fabric) (b baseline) {
 	if f != nil {
 		n := len(f.Links)
-		b = baseline{factors: slices.Repeat([]float32{1}, n), observed: make([]float32, n), expected: make([]float32, n), lengths: map[*route.Way]float32{}}
+		b = baseline{factors: slices.Repeat([]float32{1}, n), precision: slices.Repeat([]float32{leastPrecision}, n), lengths: map[*route.Way]float32{}}
 	}
 	return b
 }
 
 func (p *Pool) lengthOf(r route.Route) (length float32) {
-	length, known := p.lengths[r.Way]
+	known := false
+	if !r.Way.Narrow() {
+		length, known = p.lengths[r.Way]
+	}
 	if !known {
 		for _, c := range r.Way.Links {
 			length += c.P * p.factors[c.Link]
 		}
-		if !r.Traced() {
+		if !r.Traced() && !r.Way.Narrow() {
 			p.lengths[r.Way] = length
 		}
 	}
@@ -76,6 +78,7 @@ func (p *Pool) Measure(began, now api.Instant, most float64) {
 		p.learnt++
 		p.learn(p.During(timeOf(p.learnt)), timeOf(p.learnt))
 	}
+	p.trains = 0 // the shares are out of date
 	v := interval.Of(max(began, p.kept, p.meter.Began(), now.Add(-Horizon)), now.Add(-settled))
 	if p.meter.Began() == 0 || v.Length() < exposure.Slot || p.size == 0 && p.perTrain == 0 && p.level == [infer.Classes]float64{} {
 		return
@@ -94,7 +97,7 @@ func (p *Pool) Measure(began, now api.Instant, most float64) {
 	for c, n := range hits {
 		p.level[c] = n * min(1, most*trains/max(harmed[c], 1)) / crossings
 	}
-	p.perTrain = hits[infer.Few] / trains
+	p.perTrain, p.measured = hits[infer.Few]/trains, true
 }
 
 // PerTrain returns the chance of a faint hit on the average path, faults left out.
@@ -102,48 +105,31 @@ func (p *Pool) PerTrain() float64 { return p.perTrain }
 
 // Baseline returns the chance of a hit like h on its route in a healthy fabric.
 func (p *Pool) Baseline(h *Hit) float64 {
-	return max(p.level[h.class]*float64(h.length), leastBaseline)
+	if h.Mapped() && (h.length == 0 || h.lengthAsOf != p.learnt) {
+		h.length, h.lengthAsOf = p.lengthOf(h.Taken()), p.learnt
+	}
+	return max(p.levelAt(h.class, h.At)*float64(h.length), leastBaseline)
+}
+
+func (p *Pool) levelAt(class infer.Class, t api.Instant) float64 {
+	if class != infer.Few {
+		return p.level[class]
+	}
+	return max(p.level[class], p.following.at(t))
+}
+
+// levels are by exposure.Slot.
+type levels struct {
+	first  int64
+	bySlot []float64
+}
+
+func (l *levels) at(t api.Instant) float64 {
+	if l == nil {
+		return 0
+	}
+	return l.bySlot[min(max(slotOf(t)-l.first, 0), int64(len(l.bySlot)-1))]
 }
 
 // Noisy reports whether the healthy fabric gives hits like h.
 func (p *Pool) Noisy(h *Hit) bool { return !h.Whole() && p.Baseline(h) > leastBaseline }
-
-// learn shares out the hits of one second among the links, by one step of expectation maximisation.
-// A fault that is learnt before it is found still shows, unless it is under about three times a path's baseline.
-func (p *Pool) learn(hits []*Hit, v interval.Interval) {
-	hits = slices.DeleteFunc(slices.Clone(hits), func(h *Hit) bool { return !ordinary(h) || h.class != infer.Few || h.Pending() })
-	if len(hits) == 0 || p.Kind != api.Loss {
-		return
-	}
-	load := p.meter.PresumedAt(v.Middle())
-	level := float64(len(hits)) / max(p.crossings(load), 1)
-	untraced := map[*route.Way]float32{}
-	var ways []*route.Way
-	for _, h := range hits {
-		part := 1 / max(p.lengthOf(h.Route), 1e-3)
-		blame := func(l topology.LinkID, q float32) { p.observed[l] += part * q * p.factors[l] }
-		if h.Route.Traced() {
-			p.fabric.Each(h.Route, blame)
-			continue
-		}
-		p.fabric.HostLinks(h.Route, blame)
-		if untraced[h.Route.Way] == 0 {
-			ways = append(ways, h.Route.Way)
-		}
-		untraced[h.Route.Way] += part
-	}
-	for _, w := range ways {
-		part := untraced[w]
-		for _, c := range w.Links {
-			p.observed[c.Link] += part * c.P * p.factors[c.Link]
-		}
-	}
-	for l := range p.factors {
-		p.expected[l] += float32(level * load.Link(topology.LinkID(l)))
-		if fade := factorMemory / p.expected[l]; fade < 1 {
-			p.observed[l], p.expected[l] = p.observed[l]*fade, factorMemory
-		}
-		p.factors[l] = min((p.observed[l]+factorPrior)/(p.expected[l]+factorPrior), mostFactor)
-	}
-	clear(p.lengths)
-}

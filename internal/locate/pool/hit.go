@@ -36,10 +36,13 @@ type Hit struct {
 	// Contested says that another fault than its owner's could well have caused it.
 	Contested bool
 
-	class   infer.Class
-	trusted bool    // the trace that followed it shows its path
-	length  float32 // of its path, in links of average loss
-	removed bool
+	class      infer.Class
+	trusted    bool    // the trace that followed it shows its path
+	length     float32 // of its path, in links of average loss
+	lengthAsOf int64   // baseline.learnt, when length was worked out
+	removed    bool
+	counted    counted
+	number     uint64 // in order of arrival
 }
 
 // Pending reports whether the hit is only a warning.
@@ -89,6 +92,9 @@ func (h *Hit) classify() infer.Class {
 	}
 	return infer.Most
 }
+
+// inOrder orders hits by time, and then by arrival.
+func inOrder(a, b *Hit) int { return cmp.Or(ByTime(a, b), cmp.Compare(a.number, b.number)) }
 
 // ByTime orders hits.
 func ByTime(a, b *Hit) int { return cmp.Compare(a.At, b.At) }

@@ -33,15 +33,20 @@ type Pool struct {
 	changed map[int64]bool
 	wholes  map[int64]*wholes
 	size    int
+	added   uint64
 	now     api.Instant // of the last Sample
 	baseline
+	screen
 }
 
 // second holds the hits of one second of the timeline.
 type second struct {
+	number  int64
 	hits    []*Hit
 	sorted  bool
 	arrived api.Instant // the latest
+	counts  *counts     // nil until it is screened
+	fresh   []*Hit      // that have come or changed since then
 }
 
 // wholes counts the reports of trains that were lost whole in one second.
@@ -73,7 +78,10 @@ func timeOf(second int64) interval.Interval {
 
 // New returns an empty pool. Without a topology, f and m are nil, and it only keeps hits.
 func New(kind api.Kind, f *route.Fabric, m *exposure.Meter) *Pool {
-	return &Pool{Kind: kind, fabric: f, meter: m, seconds: map[int64]*second{}, changed: map[int64]bool{}, wholes: map[int64]*wholes{}, baseline: newBaseline(f)}
+	return &Pool{
+		Kind: kind, fabric: f, meter: m, seconds: map[int64]*second{}, changed: map[int64]bool{}, wholes: map[int64]*wholes{},
+		baseline: newBaseline(f), screen: screen{scan: newScan(f)},
+	}
 }
 
 // Add takes in a hit.
@@ -81,10 +89,12 @@ func (p *Pool) Add(h *Hit) {
 	n := secondOf(h.At)
 	s := p.seconds[n]
 	if s == nil {
-		s = &second{}
+		s = &second{number: n}
 		p.seconds[n] = s
 	}
 	s.hits, s.sorted, s.arrived = append(s.hits, h), false, max(s.arrived, h.Arrived)
+	p.added++
+	h.number = p.added
 	if p.size++; h.Whole() {
 		p.countWhole(h)
 	}
@@ -94,9 +104,8 @@ func (p *Pool) Add(h *Hit) {
 // Update is called after a hit has been changed in anything but its time.
 func (p *Pool) Update(h *Hit) {
 	h.class, p.changed[secondOf(h.At)] = h.classify(), true
-	if h.trusted = !h.Whole(); h.Mapped() {
-		h.length = p.lengthOf(h.Taken())
-	}
+	h.trusted, h.length = !h.Whole(), 0
+	p.recount(h)
 }
 
 // Remove takes out a hit that turned out to be none.
@@ -104,6 +113,13 @@ func (p *Pool) Remove(h *Hit) {
 	if s := p.seconds[secondOf(h.At)]; s != nil && !h.removed {
 		h.removed, s.sorted = true, false
 		p.size--
+		p.recount(h)
+	}
+}
+
+func (p *Pool) recount(h *Hit) {
+	if s := p.seconds[secondOf(h.At)]; s != nil && s.counts != nil {
+		s.fresh = append(s.fresh, h)
 	}
 }
 
@@ -116,7 +132,7 @@ func (p *Pool) During(v interval.Interval) (hits []*Hit) {
 		}
 		if !s.sorted {
 			s.hits, s.sorted = slices.DeleteFunc(s.hits, (*Hit).Removed), true
-			slices.SortStableFunc(s.hits, ByTime)
+			slices.SortFunc(s.hits, inOrder)
 		}
 		search := func(t api.Instant) int {
 			i, _ := slices.BinarySearchFunc(s.hits, t, func(h *Hit, t api.Instant) int { return cmp.Compare(h.At, t) })

@@ -32,7 +32,7 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 		return nil
 	}
 	p.trust(hits)
-	scale := p.follow(hits, most)
+	p.following = p.follow(hits, most)
 	plain := count(hits, func(h *Hit) bool { return h.class == infer.Few && h.Owner == 0 }) > followFrom
 	sample := make([]infer.Hit, 0, len(hits))
 	chains, gathered := chainsOf(hits), p.gathered(hits[0].At)
@@ -52,9 +52,6 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 		if untraced || h.Unanswered { // a visit that no path could save says nothing by the path of its last train
 			e.Remembered = false
 			e.Route = e.Untraced()
-		}
-		if h.class == infer.Few {
-			e.Baseline = max(e.Baseline, float32(scale(h.At))*h.length)
 		}
 		if e.Retest = h.Retest; h.FollowUp > 0 || h.Retest && h.Before == nil {
 			probes, ok := chains[h.Tuple].next(h)
@@ -282,27 +279,26 @@ func (p *Pool) trust(hits []*Hit) {
 	}
 }
 
-// follow returns the level of faint hits at each time, where there are enough of them to tell, and otherwise 0.
-func (p *Pool) follow(hits []*Hit, most float64) func(api.Instant) float64 {
-	slot := func(t api.Instant) int64 { return int64(t) / exposure.Slot.Microseconds() }
+// follow returns the level of faint hits at each time, where there are enough of them to tell, and otherwise nil.
+func (p *Pool) follow(hits []*Hit, most float64) *levels {
 	faint := func(h *Hit) bool { return ordinary(h) && h.class == infer.Few }
-	if count(hits, faint) < followFrom {
-		return func(api.Instant) float64 { return 0 }
+	if p.omitted == nil && count(hits, faint) < followFrom {
+		return nil
 	}
-	first := slot(hits[0].At)
-	levels := make([]float64, slot(hits[len(hits)-1].At)-first+1)
+	first := slotOf(hits[0].At)
+	bySlot := make([]float64, slotOf(hits[len(hits)-1].At)-first+1)
 	for _, h := range hits {
-		levels[slot(h.At)-first] += float64(bit(faint(h)) * h.Count())
+		bySlot[slotOf(h.At)-first] += float64(bit(faint(h)) * h.Count())
 	}
 	latest := p.meter.PresumedAt(hits[len(hits)/2].At)
 	length := p.crossings(latest) / max(latest.Trains(), 1)
-	for i, n := range levels {
+	for i, n := range bySlot {
 		trains := p.meter.PresumedAt(api.Instant((first+int64(i))*exposure.Slot.Microseconds())).Trains() * exposure.Slot.Seconds()
-		levels[i] = min(n/max(trains, 1), most) / max(length, 1)
+		bySlot[i] = min((n+p.omitted[first+int64(i)])/max(trains, 1), most) / max(length, 1)
 	}
 	// The hits of the last second or so are still coming in.
-	for i := max(len(levels)-4, 1); i < len(levels); i++ {
-		levels[i] = max(levels[i], levels[i-1])
+	for i := max(len(bySlot)-4, 1); i < len(bySlot); i++ {
+		bySlot[i] = max(bySlot[i], bySlot[i-1])
 	}
-	return func(t api.Instant) float64 { return levels[slot(t)-first] }
+	return &levels{first, bySlot}
 }

@@ -40,28 +40,38 @@ func (l *lists) each(key int32, visit func(route int32)) {
 	}
 }
 
+// Narrow reports whether a way has few links, as it has once a trace has shown its key hops.
+func (w *Way) Narrow() bool { return len(w.Links) <= fewLinks }
+
 // NewIndex numbers n routes from 0.
 func (f *Fabric) NewIndex(n int, route func(i int) Route) *Index {
 	x := &Index{
-		fabric: f, racks: make([][2]int32, n), marks: make([]uint64, (n+63)/64),
+		fabric: f, racks: make([][2]int32, 0, n),
 		bySrc: newLists(len(f.Ends), n), byDst: newLists(len(f.Ends), n), byLink: newLists(len(f.Links), 4*n),
 		byFrom: newLists(len(f.Racks), 0), byTo: newLists(len(f.Racks), 0),
 	}
-	for i := range int32(n) {
-		r := route(int(i))
-		x.bySrc.add(int32(r.Src), i)
-		x.byDst.add(int32(r.Dst), i)
-		if len(r.Way.Links) > fewLinks {
-			x.racks[i] = [2]int32{r.Way.From, r.Way.To}
-			x.byFrom.add(r.Way.From, i)
-			x.byTo.add(r.Way.To, i)
-			continue
-		}
-		for _, c := range r.Way.Links {
-			x.byLink.add(int32(c.Link), i)
-		}
+	for i := range n {
+		x.Add(route(i))
 	}
 	return x
+}
+
+// Add gives a route the next number.
+func (x *Index) Add(r Route) {
+	i := int32(len(x.racks))
+	if x.racks = append(x.racks, [2]int32{r.Way.From, r.Way.To}); i%64 == 0 {
+		x.marks = append(x.marks, 0)
+	}
+	x.bySrc.add(int32(r.Src), i)
+	x.byDst.add(int32(r.Dst), i)
+	if !r.Way.Narrow() {
+		x.byFrom.add(r.Way.From, i)
+		x.byTo.add(r.Way.To, i)
+		return
+	}
+	for _, c := range r.Way.Links {
+		x.byLink.add(int32(c.Link), i)
+	}
 }
 
 // Near appends, in order, the numbers of all the routes that may cross a site, and perhaps of some others.
