@@ -7,6 +7,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 // drift is the share by which a rack's sending or listening may change before a slot is worked out again.
@@ -105,12 +106,22 @@ func (s *slot) update() bool {
 	return true
 }
 
-func (s *slot) through(site route.Site) float64 {
-	if site.Kind != route.Link || site.Scope.By != route.All {
+func (s *slot) through(site route.Site) (rate float64) {
+	switch {
+	case site.Kind == route.Everywhere || site.Scope.By != route.All:
 		return s.Through(site)
+	case site.Kind == route.Link:
+		return s.link(site.Link)
 	}
-	if s.links[site.Link] < 0 {
-		s.links[site.Link] = float32(s.Link(site.Link))
+	for _, l := range s.m.fabric.Members(site) {
+		rate += s.link(l)
 	}
-	return float64(s.links[site.Link])
+	return rate
+}
+
+func (s *slot) link(l topology.LinkID) float64 {
+	if s.links[l] < 0 {
+		s.links[l] = float32(s.Link(l))
+	}
+	return float64(s.links[l])
 }

@@ -220,7 +220,9 @@ func (t *Tracker) ended(f *finding, now api.Instant) bool {
 }
 
 // probeRate returns the probes a second that cross the fault's site.
-func (e *estimate) probeRate() float64 { return e.probes / (e.during.Length() + interval.Grain).Seconds() }
+func (e *estimate) probeRate() float64 {
+	return e.probes / (e.during.Length() + interval.Grain).Seconds()
+}
 
 // routedAround reports whether a black hole may be a cable between switches that went down, and that routing noticed.
 func (t *Tracker) routedAround(f *finding) bool {

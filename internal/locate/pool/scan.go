@@ -89,12 +89,14 @@ func (p *Pool) standOut(seconds []*second, follow bool) (sites []route.Site) {
 		most = mostRise * p.perTrain * p.trains * bin.Seconds()
 	}
 	var levels []float32
+	weights := 0.0
 	for _, s := range seconds {
-		for b, n := range s.counts.all {
-			levels = append(levels, n*float32(min(most/max(float64(s.counts.rotation[b]), 1), 1)))
+		for b, n := range s.counts.rotation {
+			levels = append(levels, min(n, float32(most)))
+			weights += float64(s.counts.all[b] * levels[len(levels)-1] / max(n, 1))
 		}
 	}
-	tiers := p.byTier(seconds, sum(levels))
+	tiers := p.byTier(seconds, weights)
 	for i := max(len(levels)-stillComing, 1); i < len(levels); i++ {
 		levels[i] = max(levels[i], levels[i-1])
 	}
@@ -120,12 +122,12 @@ func (p *Pool) standOut(seconds []*second, follow bool) (sites []route.Site) {
 	return sites
 }
 
-// byTier returns how many times their shares of so many hits the links of each tier have counted.
+// byTier returns how many times their shares of so much weight the links of each tier have counted.
 // Higher tiers are on longer paths, but count only the hits that were traced.
-func (p *Pool) byTier(seconds []*second, hits float64) (ratios [math.MaxUint8 + 1]float32) {
+func (p *Pool) byTier(seconds []*second, weight float64) (ratios [math.MaxUint8 + 1]float32) {
 	var due [len(ratios)]float32
 	for c := len(p.sides) + 1; c < len(p.sites); c++ { // the sides of switches add up their links
-		due[p.tiers[c]] += p.shares[c] * float32(hits)
+		due[p.tiers[c]] += p.shares[c] * float32(weight)
 		for _, s := range seconds {
 			for _, crossed := range s.counts.crossed {
 				ratios[p.tiers[c]] += crossed[c]

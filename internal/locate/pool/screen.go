@@ -29,7 +29,7 @@ type counts struct {
 	indexed []*Hit                   // by their number in index; one whose route has changed is there twice
 	others  []*Hit                   // that are not faint. They are always weighed
 	crossed [binsPerSecond][]float32 // by counter
-	// Hits that no finding is known to have: all, and those of the rotation.
+	// Hits that no finding is known to have: the weight of all, and the number of the rotation's.
 	all, rotation [binsPerSecond]float32
 }
 
@@ -37,6 +37,7 @@ type counts struct {
 type counted struct {
 	way      *route.Way // nil if nothing
 	indexed  *route.Way
+	weight   float32 // on each of its links
 	ordinary bool
 	other    bool
 	screened uint32 // the last screening that took it
@@ -69,7 +70,9 @@ func (p *Pool) Screen(v interval.Interval, known map[route.Site]infer.Known, unt
 		return p.During(v)
 	}
 	if p.trains == 0 {
-		if p.share(p.meter.PresumedAt(seconds[len(seconds)-1].hits[0].At.Add(-exposure.Slot))); p.trains == 0 {
+		// The latest load lacks the hosts whose tallies are still to come.
+		const lag = 4
+		if p.share(p.meter.PresumedAt(seconds[max(len(seconds)-lag, 0)].hits[0].At)); p.trains == 0 {
 			return p.During(v)
 		}
 	}
@@ -177,14 +180,23 @@ func (p *Pool) count(c *counts, h *Hit, onLinks bool) {
 		way = h.Taken().Way
 	}
 	if was, ordinary := &h.counted, way != nil && h.Owner == 0; was.way != way || was.ordinary != ordinary {
-		p.tally(c, h, -float32(h.Count()))
-		was.way, was.ordinary = way, ordinary
-		p.tally(c, h, float32(h.Count()))
+		p.tally(c, h, -1)
+		was.way, was.ordinary, was.weight = way, ordinary, p.weight(h)
+		p.tally(c, h, 1)
 	}
 }
 
-func (p *Pool) tally(c *counts, h *Hit, n float32) {
-	r, b := h.Route, binOf(h.At)
+// weight returns what a hit counts for. Its follow-ups are exposure that no load has, so it pays for them itself.
+func (p *Pool) weight(h *Hit) float32 {
+	const perExpected = leastExcess / 1.1 // 1.1 is ln(1+leastExcess), which a hit gains
+	if h.FollowUp == 0 {
+		return float32(h.Count())
+	}
+	return float32(h.Count()) - float32(min(perExpected*p.Baseline(h)*float64(h.FollowUp)/p.meter.TrainLength(-1), 0.5))
+}
+
+func (p *Pool) tally(c *counts, h *Hit, sign float32) {
+	r, b, n := h.Route, binOf(h.At), sign*h.counted.weight
 	if r.Way = h.counted.way; r.Way == nil {
 		return
 	}
@@ -202,7 +214,7 @@ func (p *Pool) tally(c *counts, h *Hit, n float32) {
 		return
 	}
 	if c.all[b] += n; !h.Retest {
-		c.rotation[b] += n
+		c.rotation[b] += sign * float32(h.Count())
 	}
 }
 

@@ -16,7 +16,6 @@ type Index struct {
 
 	bySrc, byDst, byLink, byFrom, byTo lists
 	marks                              []uint64 // by route; zero between calls
-	from, to                           []bool   // by rack
 }
 
 // lists hold routes' numbers by some key, each list from the last to the first.
@@ -95,7 +94,7 @@ func (x *Index) Near(routes []int32, s Site) []int32 {
 		}
 	}
 	if len(trunks) > 0 && len(x.byFrom.items) > 0 {
-		x.markWide(trunks, mark)
+		x.markWide(f.sidesOf(s, trunks), mark)
 	}
 	for word, marks := range x.marks {
 		for ; marks != 0; marks &= marks - 1 {
@@ -106,9 +105,22 @@ func (x *Index) Near(routes []int32, s Site) []int32 {
 	return routes
 }
 
-func (x *Index) markWide(trunks []topology.LinkID, mark func(route int32)) {
-	x.from, x.to = x.fabric.Sides(x.from, x.to, trunks)
-	near, far, by, end := x.from, x.to, &x.byFrom, 1
+// sidesOf remembers the Sides of a site's trunks.
+func (f *Fabric) sidesOf(s Site, trunks []topology.LinkID) [2][]bool {
+	const mostKept = 4096
+	sides, known := f.sides[s]
+	if !known {
+		if f.sides == nil || len(f.sides) >= mostKept {
+			f.sides = map[Site][2][]bool{}
+		}
+		sides[0], sides[1] = f.Sides(nil, nil, trunks)
+		f.sides[s] = sides
+	}
+	return sides
+}
+
+func (x *Index) markWide(sides [2][]bool, mark func(route int32)) {
+	near, far, by, end := sides[0], sides[1], &x.byFrom, 1
 	if countTrue(far) < countTrue(near) {
 		near, far, by, end = far, near, &x.byTo, 0
 	}

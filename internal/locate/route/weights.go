@@ -12,7 +12,8 @@ type weighing struct {
 	version int
 	unused  int // links
 	// open holds, by rack and then by Fabric.index, 1 for a switch that has a way to the rack, -1 for one that has none, and 0 until known.
-	open [][]int8
+	open  [][]int8
+	sides map[Site][2][]bool // see sidesOf
 }
 
 // Weight returns a link's part of its ECMP group, where 1 is an even part and 0 is none.
@@ -32,6 +33,7 @@ func (f *Fabric) SetWeight(l topology.LinkID, weight float32) {
 func (f *Fabric) forgetPriors() {
 	clear(f.priors)
 	f.cached, f.open = 0, make([][]int8, len(f.Racks))
+	f.sides = nil
 	f.version++
 }
 
