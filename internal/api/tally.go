@@ -44,11 +44,17 @@ type Unanswered struct {
 	Until  Instant   `json:"until,omitempty"`  // set if later visits to the peer were merged into this one
 }
 
-// UnansweredAfter is longer than a round trip with the most delay both ways that is not loss.
-const UnansweredAfter = 4500 * time.Millisecond
+const (
+	// UnansweredAfter is longer than a round trip with the most delay one way that is not loss.
+	UnansweredAfter = 2400 * time.Millisecond
+	// HeardWithin is how soon after an Unanswered visit began its peer has an Unheard to report, if the way there works at all.
+	HeardWithin = 3 * time.Second
+	// UnansweredAtLast holds if the sender could not remind the peer in time for that. It allows for the most delay both ways.
+	UnansweredAtLast = 4500 * time.Millisecond
+)
 
-// Unheard says that Src kept asking the reporting agent to acknowledge a visit, which it had.
-// So the way from Src works, and Src's Unanswered visits of that time lost only their acknowledgements.
+// Unheard says that Src reminded the reporting agent of an acknowledgement that it lacks. So the way from Src works:
+// Src's Unanswered visits of that time lost only their acknowledgements, or else the reporting agent counts them itself.
 // It is reported before any Tally.Heard passes At.
 type Unheard struct {
 	Src   netip.Addr `json:"src"`

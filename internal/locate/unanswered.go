@@ -82,14 +82,13 @@ func (l *Locator) judgeUnanswered() {
 		if !ok {
 			return true
 		}
-		// The peer has heard of the visit within UnansweredAfter if it ever will, however slow the fabric.
-		asking := interval.Of(v.At, v.during().Until.Add(api.UnansweredAfter-time.Second))
+		asking := interval.Of(v.At, v.during().Until.Add(api.HeardWithin))
 		listened, known := l.meter.Listened(peer, asking)
 		p := pair{v.Tuple.Src, v.Tuple.Dst}
 		if listened && !slices.ContainsFunc(u.heard[p], asking.Widen(interval.Grain).Meets) {
 			note(u.lost, p, v.during())
-			// Its first trains may have left before the loss began. The last of the visit did not.
-			lost := time.Duration(min(v.Trains, longestVisit)-1) * tick
+			// Its first trains may have left before the loss began. Even the last may have, if the loss took its ack a tick later.
+			lost := time.Duration(min(v.Trains, longestVisit)) * tick
 			l.receive(&pool.Hit{Agent: v.report.Agent, Seq: v.report.Seq, Arrived: l.now, Unanswered: true, Hit: api.Hit{
 				Kind: api.Loss, Tuple: v.Tuple, Size: v.Size, Trains: v.Trains, Sent: v.Sent, Harmed: v.Sent,
 				At: v.At.Add(lost), Until: v.Until, Wall: v.Wall.Add(lost), Path: v.Path, Before: v.Before,

@@ -28,7 +28,7 @@ func TestBlackHoleBetweenTwoHosts(t *testing.T) {
 		n := newNet(5, hosts)
 		a, b, start := n.nodes[0], n.nodes[1], n.now
 		n.cut(func(from, to int, _ *wire.Outgoing) bool { return from == 0 && to == 1 })
-		wait := 5*time.Second + time.Duration(hosts)*16*time.Millisecond // and the wait for a visit
+		wait := 3*time.Second + time.Duration(hosts)*16*time.Millisecond // and the wait for a visit
 		n.run(wait)
 		for _, nd := range []*node{a, b} {
 			got := nd.found.Unanswered
@@ -394,5 +394,36 @@ func TestTheEndOfAnOutageCostsFewMessages(t *testing.T) {
 	n.drain()
 	if _, harmed := n.hits(api.Loss); harmed != lost || messages > len(trains)/2 {
 		t.Errorf("%d of %d probes reported, with %d questions and answers for %d trains", harmed, lost, messages, len(trains))
+	}
+}
+
+// With 2 s of delay both ways, a sender gives up before the ack comes. By then its peer must have said that it hears it.
+func TestASlowPathIsToldFromADeadOneInTime(t *testing.T) {
+	t.Parallel()
+	for _, hosts := range []int{4, 60} {
+		n := newNet(5, hosts)
+		n.fate = func(from, to int, _ *wire.Outgoing, _ []byte) []time.Duration {
+			if from != 0 && to != 0 {
+				return onTime
+			}
+			return []time.Duration{2 * time.Second}
+		}
+		n.run(10 * time.Second)
+		visits := 0
+		for _, nd := range n.nodes {
+			for _, u := range nd.found.Unanswered {
+				visits++
+				peer := n.nodes[slices.Index(n.roster.Racks[0], u.Tuple.Dst)]
+				from := u.At - nd.offset + peer.offset
+				if by := from.Add(api.HeardWithin); by < peer.Now() && !slices.ContainsFunc(append(peer.Unheard(), peer.found.Unheard...), func(h api.Unheard) bool {
+					return h.Src == nd.addr && h.At <= by && h.Until >= from
+				}) {
+					t.Errorf("%d hosts: host %d has no word for %+v", hosts, peer.index, u)
+				}
+			}
+		}
+		if visits == 0 {
+			t.Errorf("%d hosts: no visit was given up on", hosts)
+		}
 	}
 }

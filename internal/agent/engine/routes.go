@@ -37,7 +37,7 @@ func (e *Engine) watchRoutes(c Check) {
 	span := unvouched.Span{From: c.From, Until: c.Until, Detail: wrong}
 	if c.Until.Sub(r.suspect) > resolving {
 		// It may have taken a while to show, and the visits of that time are not yet reported.
-		e.vouchForNothing(unvouched.Span{From: r.suspect.Add(-api.UnansweredAfter), Until: c.Until})
+		e.vouchForNothing(unvouched.Span{From: r.suspect.Add(-api.UnansweredAtLast), Until: c.Until})
 		span.Cause = api.HostRoute
 	}
 	e.vouchForNothing(span)

@@ -98,6 +98,10 @@ func (e *Engine) flushUnheard() {
 }
 
 func (e *Engine) noteUnheard(u api.Unheard) {
+	const leastOverdue = 500 * time.Millisecond
+	if !e.listening(u.At.Add(-leastOverdue)) {
+		return // the host's own trouble held the ack up, and its tallies show that
+	}
 	o := &e.outages
 	switch i := slices.IndexFunc(o.unheard, func(old api.Unheard) bool { return old.Src == u.Src && old.Dst == u.Dst }); {
 	case i >= 0:

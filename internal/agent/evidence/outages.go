@@ -18,9 +18,10 @@ func SamePeer(a, b *api.Unanswered) bool {
 	return a.Tuple.Src == b.Tuple.Src && a.Tuple.Dst == b.Tuple.Dst
 }
 
-// AddVisits merges later visits into u.
+// AddVisits merges other visits, mostly later ones, into u.
 func AddVisits(u, later *api.Unanswered) {
-	u.Trains, u.Sent, u.Until = u.Trains+later.Trains, u.Sent+later.Sent, max(u.Until, later.At, later.Until)
+	u.Trains, u.Sent = u.Trains+later.Trains, u.Sent+later.Sent
+	u.At, u.Until = min(u.At, later.At), max(u.At, u.Until, later.At, later.Until)
 }
 
 // mergeUnanswered joins the visits to a peer that belong to one outage, and keeps a sample of what remains.

@@ -90,17 +90,3 @@ func (w *window) earliestHarm() api.Instant {
 func (w *window) hidesHarm() bool {
 	return !w.stream.id.Pinned && w.at.Sub(w.stream.lost).Abs() > Grace
 }
-
-// noteAck takes a window or a closer that is about to be acknowledged, and finds out whether earlier acks were lost.
-func (l *Ledger) noteAck(s *stream, h *wire.Header, at api.Instant) {
-	const roundTrip = 500 * time.Millisecond
-	// After a gap, what the sender is waiting for may be the ack of a visit that never came.
-	gap := h.Window != s.next && (!s.overdue || at.Sub(s.heard) > 2*roundTrip)
-	switch {
-	case !h.Overdue || gap || s.acked <= l.Blind.Last():
-		s.acked = at
-	case at.Sub(s.acked) > roundTrip:
-		l.out.Unheard = append(l.out.Unheard, api.Unheard{Src: s.id.Src, Dst: s.id.Dst, At: at, Until: at})
-	}
-	s.overdue = h.Overdue
-}

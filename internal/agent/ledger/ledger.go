@@ -93,6 +93,9 @@ func New(ports rotation.Ports, now api.Instant) *Ledger {
 // Probes accounts for probes, or a closer, that arrived at the given time.
 func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 	h := &a.Header
+	if h.Overdue {
+		l.out.Unheard = append(l.out.Unheard, api.Unheard{Src: a.Tuple.Src, Dst: a.Tuple.Dst, At: at, Until: at})
+	}
 	s := l.stream(StreamOf(a.Tuple.Src, a.Tuple.Dst, h), h)
 	if s == nil {
 		l.Message(a, at)
@@ -101,9 +104,6 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 	delay, timed := s.clock(h.Sent, at, l.Mistimed)
 	fresh := int32(h.Window-s.next) >= 0
 	if fresh {
-		if h.Kind == wire.KindCloser || h.Closing {
-			l.noteAck(s, h, at)
-		}
 		if h.Window != s.next {
 			l.reveal(s, h, at)
 		}

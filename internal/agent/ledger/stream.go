@@ -38,12 +38,10 @@ type stream struct {
 	// Windows from leftFrom up to leftEnd are known to have left their sender whole.
 	leftFrom, leftEnd uint32
 	lost              api.Instant // the latest loss that its sender vouched for
-	acked             api.Instant // the first ack that its sender may not have had
 	postponed         api.Instant // since when a question has been put off, or zero
 	lossy             uint32      // the newest window whose question was
 
-	overdue bool  // the latest window or closer that wanted an ack said so
-	ttl     uint8 // a copy of the sender's usual TTL
+	ttl uint8 // a copy of the sender's usual TTL
 }
 
 // anchor ties the sender's clock to the receiver's, for a moment.

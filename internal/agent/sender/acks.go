@@ -12,10 +12,12 @@ import (
 
 // acks follows visits from their end until they are acknowledged or given up on.
 type acks struct {
-	ended   []visit // whose ack is not yet due, oldest first
-	late    []visit // whose ack did not come in time, likewise
-	waiting []wait
-	turn    int
+	ended []visit // whose ack is not yet due, oldest first
+	late  []visit // whose ack did not come in time, likewise
+	// Late visits move on to one of these, by whether the peer was reminded within remindBy.
+	reminded, unreminded []visit
+	waiting              []wait
+	turn                 int
 
 	missed api.Instant
 	racks  []api.RoundTrips
@@ -75,7 +77,7 @@ func (a *acks) collect(by api.Instant) {
 
 // forget stops waiting for the peers that gone picks.
 func (a *acks) forget(gone func(*stream) bool) {
-	for _, visits := range []*[]visit{&a.ended, &a.late} {
+	for _, visits := range []*[]visit{&a.ended, &a.late, &a.reminded, &a.unreminded} {
 		*visits = slices.DeleteFunc(*visits, func(v visit) bool {
 			if gone(v.stream) {
 				v.stream.owed = 0
@@ -96,22 +98,47 @@ type Unanswered struct {
 	Route trace.Route
 }
 
+// remindBy leaves a reminder the 2.1 s that it may take to arrive within api.HeardWithin.
+const remindBy = api.HeardWithin - 2100*time.Millisecond
+
+// sortLate tells the visits whose peers have been reminded in time from the others.
+func (a *acks) sortLate(now api.Instant) {
+	for ; len(a.late) > 0 && now.Sub(a.late[0].first) >= remindBy; a.late = a.late[1:] {
+		if v := a.late[0]; v.stream.reminded >= v.first && v.stream.reminded.Sub(v.first) <= remindBy {
+			a.reminded = append(a.reminded, v)
+		} else {
+			a.unreminded = append(a.unreminded, v)
+		}
+	}
+}
+
+// overdue takes the visits that have waited long enough for their acks.
+func (a *acks) overdue(now api.Instant) (visits []visit) {
+	take := func(queue *[]visit, wait time.Duration) {
+		for ; len(*queue) > 0 && now.Sub((*queue)[0].last) >= wait; *queue = (*queue)[1:] {
+			visits = append(visits, (*queue)[0])
+		}
+	}
+	take(&a.unreminded, api.UnansweredAtLast)
+	take(&a.reminded, api.UnansweredAfter)
+	return visits
+}
+
 // Unanswered returns the visits that have had no ack for api.UnansweredAfter, and that left the host whole.
 // All acks and Drops up to now must be known. listening says whether the host has been, since a given time.
 func (s *Sender) Unanswered(now api.Instant, listening func(since api.Instant) bool) (out []Unanswered) {
 	a := &s.acks
-	for ; len(a.late) > 0 && now.Sub(a.late[0].last) >= api.UnansweredAfter; a.late = a.late[1:] {
-		v := &a.late[0]
+	for _, v := range a.overdue(now) {
 		st, peer := v.stream, s.streams[v.stream.pair]
 		// While acks keep coming, however old, probes are held up and not lost.
 		if st.covers(v.window) || peer.answered.Sub(v.last) > overdueAfter {
-			a.count(v, true)
+			a.count(&v, true)
 			continue
 		}
 		if v.doubtful || v.first <= max(s.rekeyed, s.Drops.Last()) || !peer.planned || !listening(v.first) {
 			continue
 		}
-		a.count(v, false)
+		a.count(&v, false)
 		if st.reminded <= v.last || st.burst != nil && st.burst.before == nil {
 			continue
 		}

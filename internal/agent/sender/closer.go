@@ -14,7 +14,7 @@ const (
 	// Closers are at most this share of a tick's trains, so that an outage cannot multiply the load.
 	trainsPerCloser = 3
 	// overdueAfter is when the peer is told that its ack has not come.
-	overdueAfter = time.Second
+	overdueAfter = 600 * time.Millisecond
 )
 
 // closing is what a stream's peer has yet to acknowledge.
@@ -44,6 +44,7 @@ type wait struct {
 func (s *Sender) sendClosers(trains int, now api.Instant) {
 	a := &s.acks
 	a.collect(now.Add(-s.AckWait()))
+	a.sortLate(now)
 	a.waiting = slices.DeleteFunc(a.waiting, func(w wait) bool {
 		w.stream.waiting = w.stream.owed != 0 && now.Sub(w.stream.lastSent()) <= closeFor
 		return !w.stream.waiting

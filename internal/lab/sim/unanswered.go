@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A receiver that is asked for an acknowledgement for this long concludes that its own are lost.
-	unheardAfter = 500 * time.Millisecond
+	// A receiver says so if it is still asked for an acknowledgement after this long.
+	unheardAfter = 600 * time.Millisecond
 	// Unanswered visits and lost acks are reported in batches, with waits that grow with the fleet.
 	maxBatch, firstBatchWait = 64, 500 * time.Millisecond
 )
@@ -31,11 +31,11 @@ func (a *agent) awaitAck(t *train) {
 	var closer func()
 	closer = func() {
 		if peer.running() && f.reaches(a.id, peer.id) {
-			if f.reaches(peer.id, a.id) {
-				return
-			}
 			if f.now.Sub(t.sent) > unheardAfter && !peer.wasBlind(span{t.sent.Sub(origin), f.Now()}) {
 				peer.noteUnheard(a)
+			}
+			if f.reaches(peer.id, a.id) {
+				return
 			}
 		}
 		if f.now.Sub(t.sent) < api.UnansweredAfter {
@@ -66,10 +66,11 @@ func (a *agent) noteUnanswered(t *train) {
 	if a.silent[t.dst.rack] = f.now; len(a.unanswered) >= maxBatch && !news {
 		return
 	}
+	began := t.sent.Add(-time.Duration(a.plan.Visit-1) * a.plan.Tick)
 	a.await(a.tracer.Start(t.tuple(), 0, a.routeTo(t.dst), wire.Whole, t.sent, f.now), func(path *api.Path, _ bool) {
 		a.unanswered = append(a.unanswered, api.Unanswered{
 			Tuple: t.tuple(), Size: t.size, Trains: a.plan.Visit, Sent: a.plan.Visit * t.count,
-			At: t.sent.Add(a.offset), Wall: a.wall(t.sent), Path: path, Before: t.before,
+			At: began.Add(a.offset), Wall: a.wall(began), Path: path, Before: t.before,
 		})
 		a.reportOutages(news)
 	})

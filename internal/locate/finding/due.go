@@ -93,7 +93,7 @@ func (f *finding) quietToClose() time.Duration {
 	const paces = 15
 	quiet := max(CloseAfter, paces*f.total.during.Length()/time.Duration(max(f.total.trains, paces)))
 	if len(f.hits) > 0 && f.hits[len(f.hits)-1].Unanswered {
-		quiet += api.UnansweredAfter // those are reported that much later
+		quiet += api.UnansweredAtLast // those are reported that much later
 	}
 	return min(quiet, f.reopenWithin())
 }

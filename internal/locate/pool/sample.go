@@ -120,7 +120,7 @@ func (c *chain) next(h *Hit) (probes float64, ok bool) {
 // gathered returns the time up to which the trains that were lost whole have come in. A total loss shows only when it
 // ends, or when senders give up waiting, and then at some hosts before others. The first would look like the only victims.
 func (p *Pool) gathered(from api.Instant) api.Instant {
-	const atFirst, later = 2800 * time.Millisecond, 4300 * time.Millisecond // senders report less and less often
+	const atFirst, later = 1800 * time.Millisecond, 3300 * time.Millisecond // senders report less and less often
 	until := p.now.Add(-lateWhole)
 	late := func(w *wholes) bool { return w != nil && 3*w.late > w.all }
 	for n := secondOf(from); n <= secondOf(until); n++ {
