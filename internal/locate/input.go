@@ -21,6 +21,7 @@ type Heard struct {
 	Agent     string
 	Heartbeat *api.Heartbeat
 	At        api.Instant
+	Behind    bool `cbor:",omitempty"` // as in Moment
 }
 
 // Meeting holds the arguments of Locator.Meet.
@@ -33,8 +34,9 @@ type Meeting struct {
 
 // Moment holds the arguments of Locator.Step.
 type Moment struct {
-	Now  api.Instant
-	Wall time.Time
+	Now    api.Instant
+	Wall   time.Time
+	Behind bool `cbor:",omitempty"` // there are saved reports that the Locator has yet to be given
 }
 
 // Apply makes the call. Only a step returns findings.
@@ -45,13 +47,13 @@ func (l *Locator) Apply(in Input) []api.Finding {
 	case in.Report != nil:
 		l.Report(in.Report)
 	case in.Heartbeat != nil:
-		l.Heartbeat(in.Heartbeat.Agent, in.Heartbeat.Heartbeat, in.Heartbeat.At)
+		l.hear(in.Heartbeat)
 	case in.Expect != "":
 		l.Expect(in.Expect)
 	case in.Meet != nil:
 		l.Meet(in.Meet.Agent, in.Meet.Run, in.Meet.Restarted, in.Meet.At)
 	case in.Step != nil:
-		return l.Step(in.Step.Now, in.Step.Wall)
+		return l.stepAt(in.Step)
 	}
 	return nil
 }

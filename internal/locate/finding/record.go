@@ -48,9 +48,10 @@ func (r *Record) State() api.State { return r.state }
 type Publisher struct {
 	Now   api.Instant
 	Wall  time.Time
-	Seq   uint64      // of the last report
-	Saved api.Instant // of that report
-	Began api.Instant // this leader's first step
+	Lag   time.Duration // of those two behind the present
+	Seq   uint64        // of the last report
+	Saved api.Instant   // of that report
+	Began api.Instant   // this leader's first step
 
 	opened int
 }
@@ -74,7 +75,7 @@ func (p *Publisher) Publish(r *Record, state api.State, v interval.Interval, abo
 		p.opened++
 		hash := fnv.New64a()
 		fmt.Fprintln(hash, about, v.From, p.Wall.UnixNano(), p.opened)
-		r.id, r.opened = fmt.Sprintf("%012x", hash.Sum64()>>16), p.Wall
+		r.id, r.opened = fmt.Sprintf("%012x", hash.Sum64()>>16), p.Wall.Add(p.Lag)
 	}
 	if r.state != state || p.Now.Sub(r.sent) > 2*slowest {
 		r.born = p.Now

@@ -1,0 +1,26 @@
+package locate
+
+import (
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// While saved reports wait for a Locator, its time is that of the last one that it has read. It then finds the same, only later.
+// By the real time it would take the unread seconds for quiet ones: faults would seem to end, and no baseline would be learnt.
+
+func (l *Locator) hear(h *Heard) {
+	if was := l.now; h.Behind && was != 0 {
+		defer func() { l.now = was }()
+	}
+	l.Heartbeat(h.Agent, h.Heartbeat, h.At)
+}
+
+func (l *Locator) stepAt(m *Moment) []api.Finding {
+	var lag time.Duration
+	if m.Behind && l.now != 0 {
+		lag = max(m.Now.Sub(l.now), 0)
+	}
+	l.publisher.Lag = lag
+	return l.Step(m.Now.Add(-lag), m.Wall.Add(-lag))
+}
