@@ -77,20 +77,29 @@ func (h *harm) lose(a *agent, from, until api.Instant, rng *rand.Rand, lost func
 		if at += api.Instant(math.Round(rng.ExpFloat64() / rate * 1e6)); at >= until {
 			return
 		}
-		faulty, start, ok := h.fault(at)
-		ok = ok && at.Sub(start) < faultLasts
 		draw := rng.Float64() * most
-		if !ok && draw > h.most {
+		if _, faulty := h.faulty(at); !faulty && draw > h.most {
 			continue
 		}
-		w := h.Flow(a.played.Peer(rng), a.host, rng)
-		for _, l := range w.Links {
-			if draw -= h.loss[l]; ok && l == faulty {
-				draw -= floorLoss
-			}
-		}
-		if draw < 0 {
+		if w := h.Flow(a.played.Peer(rng), a.host, rng); draw < h.on(w, at) {
 			lost(w, at)
 		}
 	}
+}
+
+// faulty returns the link that has a fault at a moment, if one has.
+func (h *harm) faulty(at api.Instant) (topology.LinkID, bool) {
+	link, start, ok := h.fault(at)
+	return link, ok && at.Sub(start) < faultLasts
+}
+
+// on returns a flow's loss at a moment.
+func (h *harm) on(w played.Flow, at api.Instant) (loss float64) {
+	faulty, ok := h.faulty(at)
+	for _, l := range w.Links {
+		if loss += h.loss[l]; ok && l == faulty {
+			loss += floorLoss
+		}
+	}
+	return loss
 }

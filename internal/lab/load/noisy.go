@@ -1,7 +1,9 @@
 package load
 
 import (
+	"cmp"
 	"context"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -22,33 +24,71 @@ const (
 
 // sense plays an agent on a noisy fabric: it warns of each lost probe, and reports it once its grace has passed.
 func (a *agent) sense(ctx context.Context, rng *rand.Rand) {
-	orders := a.played.Assignment()
-	traces := rate.NewLimiter(rate.Limit(orders.TraceRate), orders.TraceBurst)
+	traces := rate.NewLimiter(0, 0)
 	reports := rate.NewLimiter(reportRate, reportBurst)
-	var waiting []api.Hit
+	var coming, waiting []api.Hit
 	clock.Sleep(ctx, rand.N(tick))
 	ticks := time.NewTicker(tick)
 	defer ticks.Stop()
 	for turn, last := 0, a.now(); time.Since(a.start) < a.Duration && ctx.Err() == nil; turn++ {
 		<-ticks.C
-		now, known := max(a.now(), last), len(waiting)
+		now, orders := max(a.now(), last), a.played.Assignment()
+		traces.SetLimit(rate.Limit(orders.TraceRate))
+		traces.SetBurst(orders.TraceBurst)
 		a.harm.lose(a, last, now, rng, func(w played.Flow, at api.Instant) {
-			hit := a.hit(w, at, rng)
-			if !traces.AllowN(time.Now(), len(hit.Path.Hops)/2) { // the key hops are about half
+			if hit := a.hit(w, at, rng); traces.AllowN(time.Now(), keyHops(&orders, len(hit.Path.Hops))) {
+				coming = append(coming, a.followUp(w, hit, orders.FollowUp, rng)...)
+			} else {
 				hit.Path = nil
+				coming = append(coming, hit)
 			}
-			waiting = append(waiting, hit)
 		})
-		a.warn(waiting[known:], now, turn%2 == 0)
+		slices.SortFunc(coming, func(g, h api.Hit) int { return cmp.Compare(g.At, h.At) })
+		lost := before(coming, now)
+		a.warn(coming[:lost], now, turn%2 == 0)
+		waiting, coming = append(waiting, coming[:lost]...), coming[lost:]
 		last = now
 
 		judged := now.Add(-played.Grace)
-		due, _ := slices.BinarySearchFunc(waiting, judged, func(h api.Hit, t api.Instant) int { return int(h.At - t) })
-		if due > 0 && reports.Allow() {
+		if due := before(waiting, judged); due > 0 && reports.Allow() {
 			a.queue(time.Since(a.start), waiting[:due:due], a.played.Tallies(waiting[0].At, now, judged))
 			waiting = waiting[due:]
 		}
 	}
+}
+
+// before counts the hits up to a moment.
+func before(hits []api.Hit, t api.Instant) int {
+	n, _ := slices.BinarySearchFunc(hits, t, func(h api.Hit, t api.Instant) int { return cmp.Compare(h.At, t) })
+	return n
+}
+
+// keyHops returns how many replies the trace of a path over so many switches takes.
+func keyHops(orders *api.Assignment, switches int) int {
+	for _, source := range orders.Sources {
+		if i := slices.IndexFunc(source.Shares, func(s api.Share) bool { return s.Hops == switches }); i >= 0 {
+			return bits.OnesCount16(source.Shares[i].KeyHops)
+		}
+	}
+	return switches
+}
+
+// followUp returns a traced hit with the losses in the follow-ups that it sets off. Each of those earns another, as in package sender.
+func (a *agent) followUp(w played.Flow, first api.Hit, probes int, rng *rand.Rand) []api.Hit {
+	const begins, lasts, provenLosses = 100 * time.Millisecond, 200 * time.Millisecond, 8
+	chain := []api.Hit{first}
+	for i := 0; i < len(chain) && len(chain) <= provenLosses && probes > 0; i++ {
+		chain[i].FollowUp = probes
+		from := chain[i].At.Add(begins)
+		expected := float64(probes) * a.harm.on(w, from.Add(lasts/2))
+		for part := rng.ExpFloat64() / expected; part < 1; part += rng.ExpFloat64() / expected {
+			hit := first
+			hit.At, hit.Retest = from.Add(time.Duration(part*float64(lasts))), true
+			hit.Wall = first.Wall.Add(hit.At.Sub(first.At))
+			chain = append(chain, hit)
+		}
+	}
+	return chain
 }
 
 // warn leaves hits for the next heartbeat. They are all the harm up to a moment.
