@@ -55,7 +55,9 @@ func (l *Locator) weigh(w *weighing) {
 }
 
 func (l *Locator) screen(w *weighing, v interval.Interval, known map[route.Site]infer.Known) []*pool.Hit {
-	return w.Screen(v, known, l.traces.unstable, l.findings.MostBaseline())
+	hits := w.Screen(v, known, l.traces.unstable, l.findings.MostBaseline())
+	l.markLone(hits)
+	return hits
 }
 
 func (l *Locator) addUp(w *weighing) {
@@ -67,7 +69,7 @@ func (l *Locator) addUp(w *weighing) {
 	if w.Kind == api.Loss {
 		hits = slices.DeleteFunc(hits, func(h *pool.Hit) bool {
 			// A brief fault must have had its turn. Spread over a minute, it would pass for a trickle.
-			return h.Whole() || l.now.Sub(h.At) < before || h.Pending() || !l.findings.Faint(h)
+			return h.Whole() && !h.Lone || l.now.Sub(h.At) < before || h.Pending() || !l.findings.Faint(h)
 		})
 		hits = l.findings.WithoutStrays(w.Kind, hits)
 	}

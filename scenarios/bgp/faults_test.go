@@ -135,7 +135,9 @@ func (f *fabric) transfer(server, iperfFlags string, rest time.Duration, clients
 			}
 			var round sync.WaitGroup
 			for client, port := range ports {
-				round.Go(func() { f.try(client, "timeout 15 iperf3 -c %s -p %d -C cubic %s", f.address(server), port, iperfFlags) })
+				round.Go(func() {
+					f.try(client, "timeout 15 iperf3 -c %s -p %d -C cubic %s", f.address(server), port, iperfFlags)
+				})
 			}
 			round.Wait()
 		}

@@ -43,7 +43,7 @@ func (t *Tracker) describe(f *finding, state api.State, p *Publisher) *api.Findi
 	t.describePlace(&out, f)
 	t.describeTuples(&out, f)
 	t.describeSizes(&out, f)
-	if total.hole() && !out.BySize {
+	if total.hole() && !out.BySize && !f.nowAndThen() {
 		out.Unreachable = t.reaches(f.hits)
 	}
 	if state == api.Closed {
@@ -194,6 +194,11 @@ func (t *Tracker) rivals(f *finding) (rivals []api.Rival) {
 		rivals = append(rivals, api.Rival{Link: t.Fabric.API(l), Explains: counts[l] * f.total.trains / len(some)})
 	}
 	return rivals
+}
+
+// nowAndThen reports whether a link loses a whole train here and there, which cuts nobody off.
+func (f *finding) nowAndThen() bool {
+	return f.form == oneLink && 2*count(f.hits, func(h *pool.Hit) bool { return h.Lone }) > len(f.hits)
 }
 
 // reaches says between whom whole trains were lost. A rack stands for its hosts if every one of them was hit, or if the list would be too long.

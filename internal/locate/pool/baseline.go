@@ -89,7 +89,7 @@ func (p *Pool) Measure(began, now api.Instant, most float64) {
 		return
 	}
 	var hits, harmed [infer.Classes]float64
-	for _, h := range p.During(v) {
+	for _, h := range p.withoutHotSpots(p.During(v)) {
 		if ordinary(h) && !h.Pending() {
 			hits[h.class], harmed[h.class] = hits[h.class]+float64(h.Count()), harmed[h.class]+float64(h.Harmed)
 		}

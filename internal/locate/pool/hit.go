@@ -29,6 +29,8 @@ type Hit struct {
 	Conflict bool
 	// Unanswered says that it is a visit which its sender reported.
 	Unanswered bool
+	// Lone says that it was lost whole while the trains beside it got through, and routes stayed as they were.
+	Lone bool
 	// Counted says that a former leader has counted it, in a finding that is not known.
 	Counted bool
 	// Owner is the number of the finding that counts it, or 0.
@@ -68,7 +70,7 @@ func (h *Hit) Taken() route.Route {
 	switch {
 	case h.remembered():
 		return h.Earlier
-	case h.trusted:
+	case h.trusted || h.Lone:
 		return h.Route
 	}
 	return h.Route.Untraced()
