@@ -39,7 +39,7 @@ type series struct {
 	down     api.Instant // there is none until then
 	busy     api.Instant // it takes no step until then
 	reread   api.Instant // a new one reads the reports since then
-	flips    uint64      // and after this one
+	settled  uint64      // and after this one
 	log      []*api.SavedReport
 	findings []api.Finding
 	versions []api.Finding
@@ -194,7 +194,7 @@ func (s *series) elect() {
 		s.reread = max(s.reread, s.log[n-1].Saved.Add(-[]time.Duration{locate.Replay, 25 * sec}[s.chaos.IntN(2)]))
 	}
 	for _, r := range s.log {
-		if r.Saved >= s.reread || r.Seq > s.flips {
+		if r.Saved >= s.reread || r.Seq > s.settled && s.log[len(s.log)-1].Saved.Sub(r.Saved) < locate.Replay {
 			s.leader.Report(r)
 		}
 	}
@@ -210,7 +210,7 @@ func (s *series) step() {
 		if i < 0 {
 			i, s.findings = len(s.findings), append(s.findings, f)
 		}
-		if s.findings[i], s.flips = f, s.leader.FlipsThrough(); f.Host == "" {
+		if s.findings[i], s.settled = f, s.leader.Settled(); f.Host == "" {
 			s.versions = append(s.versions, f)
 			fmt.Fprintf(&s.story, "\n  %v %s %s %s %s %v suspects=%d hits=%d, %v to %v", s.now.Sub(origin), f.ID, f.State, f.Severity, f.Kind,
 				f.Link, len(f.Suspects), f.Hits, f.From.Sub(origin), f.Until.Sub(origin))

@@ -20,7 +20,8 @@ const (
 // Report takes in a saved report. Reports must come in Seq order, and must not be changed afterwards.
 func (l *Locator) Report(r *api.SavedReport) {
 	l.advance(r.Saved)
-	if l.publisher.Seq == 0 {
+	if l.first == 0 {
+		l.first = r.Seq
 		l.findings.Reread(r.Seq)
 	}
 	l.publisher.Seq, l.publisher.Saved = r.Seq, r.Saved

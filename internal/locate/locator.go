@@ -47,6 +47,7 @@ type Locator struct {
 	findings   finding.Tracker
 	publisher  finding.Publisher
 
+	first  uint64 // report
 	now    api.Instant
 	began  api.Instant // it has every hit since then
 	tidied api.Instant

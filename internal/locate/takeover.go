@@ -10,6 +10,9 @@ import (
 	"dropsight/internal/locate/route"
 )
 
+// backlogs is how long a new leader takes to get what agents have spooled, and to weigh that with what it has read again.
+const backlogs = 15 * time.Second
+
 // rollCall keeps a new leader from weighing anything until the agents have checked in. Before that it has only
 // the tallies of those that reported harm, and only a part of their reports, so it would judge worse than its predecessor did.
 type rollCall struct {
@@ -59,7 +62,6 @@ func (l *Locator) reweigh() {
 // expiry returns the time by which hits age. Those that a new leader has read again stay until the agents' backlogs
 // have joined them, however long there was no leader.
 func (l *Locator) expiry() api.Instant {
-	const backlogs = 15 * time.Second
 	if l.now.Sub(l.publisher.Began) < backlogs {
 		return min(l.now, l.began.Add(pool.Horizon))
 	}
@@ -79,6 +81,11 @@ func numbering(f *route.Fabric) uint64 {
 	return hash.Sum64()
 }
 
-// FlipsThrough returns the last report whose flips are all in the findings that Step has returned.
-// The next leader must read every later one.
-func (l *Locator) FlipsThrough() uint64 { return l.findings.FlipsThrough(l.publisher.Seq) }
+// Settled returns the last report that the next leader can do without, once the findings that Step has returned are saved.
+// It must read every flip that is in none of them, and all that this one has read if it has had no time to weigh it.
+func (l *Locator) Settled() uint64 {
+	if began := l.publisher.Began; began == 0 || l.now.Sub(began) < backlogs {
+		return max(l.first, 1) - 1
+	}
+	return l.findings.FlipsThrough(l.publisher.Seq)
+}

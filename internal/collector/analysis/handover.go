@@ -15,8 +15,8 @@ const (
 	rememberedFindings = 100_000
 	rememberedReports  = 25_000
 
-	// flipsNote holds the last report whose flips are all in saved findings.
-	flipsNote = "collector/flips"
+	// settledNote holds Locator.Settled.
+	settledNote = "collector/settled"
 )
 
 // handover is what a new locator starts from.
@@ -40,7 +40,7 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 		h.known[i].Checkpoint = store.Checkpoint(tx, h.known[i].ID)
 	}
 	needed := h.located - min(h.located, rememberedReports)
-	if note := store.Note(tx, flipsNote); note != nil {
+	if note := store.Note(tx, settledNote); note != nil {
 		needed = min(needed, kv.Number(note))
 	} else if slices.ContainsFunc(h.known, func(f api.Finding) bool { return f.Kind == api.Corruption && f.State == api.Open }) {
 		needed = 0 // version 0.1 did not say which flips were still waiting

@@ -249,7 +249,7 @@ func (q *session) step(mark bool) error {
 	q.stepped = clock.Mono() - began
 	notes := q.runs.notes(findings)
 	if mark || len(findings)+len(notes) > 0 || q.seq-q.located >= markEvery {
-		notes[flipsNote] = kv.Key("", q.locator.FlipsThrough())
+		notes[settledNote] = kv.Key("", q.locator.Settled())
 		if err := q.Change(store.Change{Findings: findings, Notes: notes, Located: q.seq}); err != nil {
 			return err
 		}
