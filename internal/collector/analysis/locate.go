@@ -237,13 +237,13 @@ func (q *session) hear(heard []Heard) {
 			h.Heartbeat.Tallies = nil // they vouch for reports that the locator has yet to see
 		}
 		q.meet(h)
-		q.apply(locate.Input{Heartbeat: &locate.Heard{Agent: h.Agent, Heartbeat: h.Heartbeat, At: h.At}})
+		q.apply(locate.Input{Heartbeat: &locate.Heard{Agent: h.Agent, Heartbeat: h.Heartbeat, At: h.At, Behind: !q.current}})
 	}
 }
 
 // step commits the findings that have changed. With mark, it saves its progress even if there are none.
 func (q *session) step(mark bool) error {
-	in := locate.Input{Step: &locate.Moment{Now: q.Timeline.Now(), Wall: clock.Wall()}}
+	in := locate.Input{Step: &locate.Moment{Now: q.Timeline.Now(), Wall: clock.Wall(), Behind: !q.current}}
 	began := clock.Mono()
 	findings := q.call(in)
 	q.stepped = clock.Mono() - began
