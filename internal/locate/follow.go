@@ -40,9 +40,20 @@ func (l *Locator) followsProbes() bool {
 	return sum >= shownFrom || l.traces.consistent() || l.fabric.ConfirmsHops()
 }
 
-// infer explains the evidence for some hits. Until traces are known to follow probes, it goes by them only if they bear
+// infer explains the evidence, and adds the rivals that traces cannot show.
+func (l *Locator) infer(w *weighing, e infer.Evidence) ([]infer.Verdict, int) {
+	verdicts, work := l.inferByTraces(w, e)
+	for i := range verdicts {
+		if !e.Known[verdicts[i].Site].Named {
+			l.addDetours(&verdicts[i])
+		}
+	}
+	return verdicts, work
+}
+
+// inferByTraces explains the evidence. Until traces are known to follow probes, it goes by them only if they bear
 // out the faults that they point to. Otherwise the counts alone decide, and a link has its ECMP group as rivals.
-func (l *Locator) infer(w *weighing, e infer.Evidence) (verdicts []infer.Verdict, work int) {
+func (l *Locator) inferByTraces(w *weighing, e infer.Evidence) (verdicts []infer.Verdict, work int) {
 	if l.findings.Untraced = l.traces.unstable; !l.traces.unstable {
 		verdicts, work = infer.Explain(e, w.params)
 		// Random traces can hide a faint fault, but so early the counts alone would take the background for one.

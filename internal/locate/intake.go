@@ -51,6 +51,7 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 		return
 	}
 	l.meter.Heartbeat(host, hb, now)
+	l.traces.legs.note(host, hb.IdleLeg, now)
 	l.unanswered.unheard(hb.Unheard)
 	for i := range hb.Surveys {
 		l.survey(&hb.Surveys[i])
@@ -89,7 +90,7 @@ func (l *Locator) survey(s *api.Survey) {
 func (l *Locator) trace(tuple api.Tuple, path *api.Path, calm bool) (route.Trace, bool) {
 	t, ok := l.fabric.Trace(tuple, path)
 	if ok && path != nil {
-		if calm && l.fabric.LearnPeer(t) {
+		if calm && l.fabric.LearnDetour(t) {
 			l.meter.Rerouted()
 			t, _ = l.fabric.Trace(tuple, path)
 		}

@@ -28,6 +28,7 @@ type traces struct {
 	// that took another path, and of all traces and those that skipped a switch.
 	whole, mixed, repeated, forked, all, skipping float64
 	unstable                                      bool
+	legs                                          idleLegs
 	following                                     following
 }
 

@@ -337,6 +337,9 @@ func (l *Load) propagate(only topology.LinkID) []float32 {
 	detours := l.newDetours()
 	for to := range int32(len(f.Racks)) {
 		detours.towards(to)
+		for _, c := range f.Hairpin(to) {
+			rates[c.Link] += c.P * float32(l.Between(to, to))
+		}
 		nearest := 0
 		if only != everyLink {
 			if nearest = f.Left(f.Links[only].From, to); !receivers[to] {

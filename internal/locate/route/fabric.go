@@ -28,9 +28,10 @@ type Rack struct {
 	Switches []topology.DeviceID
 	Ends     []EndID
 
-	peers    []peer  // as traces have shown
-	distance []uint8 // to the nearest of Switches and peers, by Fabric.index; nil until needed
-	groups   []int32 // likewise: see Fabric.group
+	peers    []peer              // as traces have shown
+	gateways []topology.DeviceID // likewise: see Hairpin
+	distance []uint8             // to the nearest of Switches and peers, by Fabric.index; nil until needed
+	groups   []int32             // likewise: see Fabric.group
 }
 
 // Fabric is a topology with what traces have shown of it. It is not safe for concurrent use.

@@ -42,9 +42,9 @@ func (f *Fabric) sideways(l topology.LinkID) bool {
 	return f.Devices[f.Links[l].From].Tier == f.Devices[f.Links[l].To].Tier
 }
 
-// LearnPeer takes note of where a trace ended that cannot have straddled a route change.
+// LearnDetour takes note of the peer or the gateway shown by a trace that cannot have straddled a route change.
 // It reports whether the routes have changed, in which case the trace must be laid again.
-func (f *Fabric) LearnPeer(t Trace) (changed bool) {
+func (f *Fabric) LearnDetour(t Trace) (changed bool) {
 	rack := t.Prior.To
 	r := &f.Racks[rack]
 	switch c := t.Conflict; {
@@ -60,11 +60,24 @@ func (f *Fabric) LearnPeer(t Trace) (changed bool) {
 		}
 		r.peers = slices.DeleteFunc(r.peers, func(p peer) bool { return p.missed > peerLasts })
 	}
-	if changed {
+	if changed = f.learnGateways(t) || changed; changed {
 		r.distance, r.groups = nil, nil
 		f.forgetPriors()
 	}
 	return changed
+}
+
+// AroundLeg returns the links by which traffic gets from a switch to a host, if the given link between them carries nothing:
+// the peer links to the host's other switches, and its links from those.
+func (f *Fabric) AroundLeg(leg topology.LinkID) (links []topology.LinkID) {
+	for _, other := range f.Devices[f.Links[leg].To].In {
+		for _, l := range f.Trunks(f.Links[leg].From) {
+			if f.Links[l].To == f.Links[other].From {
+				links = append(links, l, other)
+			}
+		}
+	}
+	return links
 }
 
 // crossPeerLinks ends the walk's paths that have got to a peer. total is the weight of all its paths.

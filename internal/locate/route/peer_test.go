@@ -38,10 +38,10 @@ func TestTrafficArrivesOverAPeerLink(t *testing.T) {
 		laid, _ := f.Trace(api.Tuple{Src: netip.MustParseAddr("10.0.1.1"), Dst: netip.MustParseAddr("10.0.0.1")}, path)
 		return laid
 	}
-	if direct := trace("c s b"); f.LearnPeer(direct) || direct.Prior.P(peerLink) != 0 {
+	if direct := trace("c s b"); f.LearnDetour(direct) || direct.Prior.P(peerLink) != 0 {
 		t.Fatal("leaves that route to each other were taken for a pair")
 	}
-	if f.LearnPeer(trace("c s c")) || !f.LearnPeer(trace("c s a")) {
+	if f.LearnDetour(trace("c s c")) || !f.LearnDetour(trace("c s a")) {
 		t.Fatal("only a switch across a peer link is a peer")
 	}
 	for switches, want := range map[string]struct {
@@ -58,7 +58,7 @@ func TestTrafficArrivesOverAPeerLink(t *testing.T) {
 		t.Errorf("the peer link is not on the way: %v, %v", from, to)
 	}
 	for range peerLasts + 1 {
-		f.LearnPeer(trace("c s b"))
+		f.LearnDetour(trace("c s b"))
 	}
 	if p := trace("c s b").Prior.P(peerLink); p != 0 {
 		t.Errorf("once traces no longer end at the peer, its chance is %g", p)

@@ -36,6 +36,8 @@ type Trace struct {
 	Stranger netip.Addr
 	// Conflict is the first answer that fits no path. It and all later ones are left out.
 	Conflict *Conflict
+
+	gateways []topology.DeviceID // that may have answered between two hosts of one rack
 }
 
 // A Conflict is an answer that the topology cannot explain.
@@ -60,6 +62,11 @@ func (f *Fabric) Trace(tuple api.Tuple, path *api.Path) (t Trace, ok bool) {
 	t.Route = Route{Way: prior, Prior: prior, Src: src, Dst: dst}
 	if prior == nil || path == nil {
 		return t, prior != nil
+	}
+	if prior.From == prior.To && len(path.Hops) > 0 {
+		if t.gateways = f.gateways(prior.To, path.Hops[0]); t.gateways != nil {
+			return t, true
+		}
 	}
 	const mostHops = 16 // as in Path.Asked
 	for answers := path.Hops[:min(len(path.Hops), mostHops)]; !f.align(&t, answers, path.Asked); {

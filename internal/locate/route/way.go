@@ -136,6 +136,9 @@ func (f *Fabric) walk(from, to int32, hops []hop) *Way {
 	}
 	w.First, w.Last = f.chances(from, to, left, total), f.chances(to, to, 0, total)
 	f.crossPeerLinks(w, total)
+	if from == to {
+		w.Links = append(w.Links, f.Hairpin(to)...)
+	}
 	slices.SortFunc(w.Links, func(a, b Crossing) int { return cmp.Compare(a.Link, b.Link) })
 	return w
 }
