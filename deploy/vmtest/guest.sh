@@ -100,6 +100,9 @@ expect "fq_codel under a VLAN on a bond is the host's" "dropsight findings" "$(h
 on h3 ip route add 198.18.5.0/24 via 198.18.3.99 && sleep 10 && on h3 ip route del 198.18.5.0/24 && sleep 8
 expect "a gateway that does not answer is the host's" "dropsight findings" "$(host h3 host_route)"
 
+on h5 ip rule add dport 28672-28675 blackhole && sleep 8 && on h5 ip rule del dport 28672-28675 && sleep 8
+expect "a rule for some ports is the host's" "dropsight findings" "$(host h5 host_route)"
+
 # A class for other traffic drops all the time, while h2's cable loses 1%.
 on h2 tc -batch - <<END
 qdisc add dev eth0.10 root handle 1: htb default 1

@@ -2,17 +2,18 @@
 # Tries the packages on Debian's own kernel and systemd, in a virtual machine with no network to the outside.
 # guest.sh has the checks. Needs root, mmdebstrap, e2fsprogs and qemu-system-x86.
 #
-# usage: make release ARCHES=amd64 && deploy/vmtest/run.sh [KERNEL-PACKAGE]
+# usage: make release ARCHES=amd64 && deploy/vmtest/run.sh [KERNEL-PACKAGE [DEBIAN-RELEASE]]
 # ACCEL=kvm is faster than the default, which is emulation.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 kernel=${1:-linux-image-amd64}
-image=bin/vm/$kernel
+release=${2:-bookworm}
+image=bin/vm/$release-$kernel
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
 if [ ! -e "$image/disk" ]; then
-	mmdebstrap --quiet --variant=apt --include="$kernel,systemd-sysv,udev,init-system-helpers,procps,iproute2,nftables,ethtool,jq,iperf3" bookworm "$work/root"
+	mmdebstrap --quiet --variant=apt --include="$kernel,systemd-sysv,udev,init-system-helpers,procps,iproute2,nftables,ethtool,jq,iperf3" "$release" "$work/root"
 	cat >"$work/root/etc/systemd/system/vmtest.service" <<-END
 		[Unit]
 		SuccessAction=poweroff-force

@@ -42,6 +42,10 @@ func (l *Locator) followsProbes() bool {
 
 // infer explains the evidence, and adds the rivals that traces cannot show.
 func (l *Locator) infer(w *weighing, e infer.Evidence) ([]infer.Verdict, int) {
+	// A flapping cable moves five-tuples again and again too, but loses trains each time.
+	if e.Loss && !l.traces.unstable && slices.ContainsFunc(e.Hits, func(h infer.Hit) bool { return h.Class == infer.Whole }) {
+		l.traces.drift.changes = 0
+	}
 	verdicts, work := l.inferByTraces(w, e)
 	for i := range verdicts {
 		if !e.Known[verdicts[i].Site].Named {

@@ -29,6 +29,7 @@ type traces struct {
 	whole, mixed, repeated, forked, all, skipping float64
 	unstable                                      bool
 	legs                                          idleLegs
+	drift                                         drift
 	following                                     following
 }
 
@@ -115,16 +116,16 @@ func diagnose(f *route.Fabric, t route.Trace) *contradiction {
 }
 
 // retraced takes in a second trace of a five-tuple, which may have parted from the first at a switch.
-// One route change parts any two traces that straddle it, so only those made in quick succession show that paths are not stable.
+// One route change parts any two traces that straddle it, so only those made in quick succession show by themselves that paths are not stable.
 func (s *traces) retraced(at topology.DeviceID, forks bool, when interval.Interval) {
 	const atOnce = 300 * time.Millisecond
 	if forks {
 		s.noteMove(at, when)
 	}
-	if when.Length() < atOnce {
-		if s.repeated++; forks {
-			s.forked++
-		}
+	if when.Length() >= atOnce {
+		s.drift.note(forks, when)
+	} else if s.repeated++; forks {
+		s.forked++
 	}
 }
 
@@ -142,14 +143,14 @@ func (s *traces) noteMove(at topology.DeviceID, when interval.Interval) {
 // review is called once a second.
 func (s *traces) review(now api.Instant) {
 	const fade, enough = 0.97, 10
-	for _, n := range [...]*float64{&s.whole, &s.mixed, &s.repeated, &s.forked, &s.all, &s.skipping} {
+	for _, n := range [...]*float64{&s.whole, &s.mixed, &s.repeated, &s.forked, &s.all, &s.skipping, &s.drift.repeated, &s.drift.forked, &s.drift.changes} {
 		*n *= fade
 	}
 	line := often
 	if s.unstable {
 		line = seldom
 	}
-	s.unstable = s.repeated > enough && s.forked > line*s.repeated || s.whole > enough && s.mixed > line*s.whole
+	s.unstable = s.repeated > enough && s.forked > line*s.repeated || s.whole > enough && s.mixed > line*s.whole || s.drift.over(line)
 
 	s.contradictions = slices.DeleteFunc(s.contradictions, func(c *contradiction) bool {
 		return now.Sub(c.Until) > contradictionLasts || !c.standing && now.Sub(c.Until) > finding.ReopenWithin || c.level && s.unstable

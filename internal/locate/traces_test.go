@@ -21,3 +21,16 @@ func TestARehashIsNotUnstablePaths(t *testing.T) {
 		}
 	}
 }
+
+func TestFiveTuplesThatKeepMovingAreUnstable(t *testing.T) {
+	var s traces
+	for second := range time.Duration(20) {
+		now := api.Instant(0).Add(time.Minute + second*time.Second)
+		s.retraced(1, true, interval.Of(now.Add(-2*time.Second), now))
+		s.retraced(1, false, interval.Of(now, now.Add(40*time.Millisecond)))
+		s.review(now)
+	}
+	if !s.unstable {
+		t.Errorf("%+v", s.drift)
+	}
+}
