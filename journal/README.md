@@ -12,6 +12,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [send-and-receive](send-and-receive.md) | Sockets, the packet ring, and the agent's cost |
 | [probe-header](probe-header.md) | A header that survives the flips it reports |
 | [tracing](tracing.md) | What to trace, and when |
+| [trusting-traces](trusting-traces.md) | When a trace shows a probe's path |
 | [follow-ups](follow-ups.md) | More probes on a suspect path, without feeding an overload |
 | [vouching](vouching.md) | Who vouches for a loss, and when |
 | [host-drops](host-drops.md) | Telling a host's drops from its cable's |

@@ -18,5 +18,14 @@ Two runs had no stale topology and named no healthy link. The peer link was list
 The host's cable was named in the second run. Before that its fault had been set behind the agent's capture point, where no probe could show it.
 After other fixes to the locator's weights, two more runs named all three links, each alone.
 
-## Not covered
-A bonded host with one leg down is reached over the peer link too, but its trace ends at one of its own rack's switches, and looks ordinary.
+## A bond's idle leg
+A bonded host with one leg down is reached over the peer link too, but its trace ends at one of its own rack's switches, and looks ordinary. Only the host knows, so its heartbeat says that a leg is down or a backup.
+A verdict on one of its downlinks then lists the peer link and the other leg. On kernel bridges, faults on the peer link and on the live leg each way were all named or listed.
+
+Moving the host to a rack of one switch would be exact, and was not built: every count is kept by rack, and the heartbeat would have to name the port as the topology does.
+The price is a `loss_rate` of twice the truth on the live leg, and a second finding, a shortlist, for a fault on the peer link.
+
+## Subnets on a layer-2 leaf
+Hosts in two subnets of a leaf that does not route talk by way of their gateway. Its answer to their traces made the topology look stale. The file has no subnets, so this is learnt too:
+a router answers between two hosts of a rack whose own switches never have. Half of that rack's own traffic is then taken to cross its uplinks each way.
+The true share is not measured, since such pairs are seldom traced unless they are hit.
