@@ -29,9 +29,9 @@ A router image that stands in for a PC is counted as a switch, since it could no
 
 ## Wrong guesses
 - A containerlab `group` was taken as a stated role. In four files of the second set it was a row of the drawing, and put switches among the servers.
-  The node's own name now offsets it. The file that is still wrong has a router named `edge` in such a group.
+  The node's own name now offsets it. So does forwarding, for a router named `edge` in such a group.
 - An image says little when the same one runs routers and servers, as plain Linux images do. It now counts only if no device of the other role has it.
-- Leaving out a cable that makes no sense is safe for a loop, and not for a patch panel: the fabric would lose paths. Panels stop the import.
+- Leaving out a cable that makes no sense is safe for a loop, and not for a patch panel: the fabric would lose paths. Cables are followed through panels, or the import stops.
 
 ## Port names
 LLDP gives each cable twice, and only a device's name for its own port is sure. So the two sightings are matched, and each end names itself.

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -47,7 +48,9 @@ func (e *clabEnd) UnmarshalYAML(n *yaml.Node) error {
 
 func (d *draft) readContainerlab(text []byte) error {
 	var file struct{ Topology clabTopology }
-	if err := yaml.Unmarshal(text, &file); err != nil {
+	if err := yaml.Unmarshal(text, &file); err != nil && bytes.Contains(text, []byte("{{")) {
+		return fmt.Errorf("%w; if this is a template, import the file that containerlab renders from it", err)
+	} else if err != nil {
 		return err
 	}
 	lab := file.Topology
@@ -88,8 +91,8 @@ func (d *draft) addClabNode(lab clabTopology, name string) {
 		settings += fmt.Sprintln(layer.Exec, layer.Binds, layer.Sysctls)
 	}
 	d.describe(name, role)
-	// A group may be a role, but also a rack, as leaf1 is, or a row of the drawing. So the node's own name can offset it.
-	if strings.ContainsAny(node.Group, "0123456789") {
+	// A group may be a role, but also a rack, as leaf1 is, or a row of the drawing. So the node's own name can offset it, as can forwarding.
+	if strings.ContainsAny(node.Group, "0123456789") || forwards.MatchString(settings) {
 		d.addWords(name, node.Group, setup)
 	} else if hostWord.MatchString(node.Group) || switchWord.MatchString(node.Group) {
 		d.addWords(name, node.Group+" "+name, platform)

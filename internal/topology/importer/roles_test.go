@@ -73,3 +73,12 @@ func TestRolesInContainerlab(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterInAGroupOfHostsIsNoHost(t *testing.T) {
+	csv, _, err := files{"a.yml": `topology:
+  nodes: {pc1: {group: hosts}, inet: {group: hosts}, edge: {group: hosts, exec: [sysctl -w net.ipv4.ip_forward=1]}}
+  links: [{endpoints: ["pc1:eth1", "edge:eth1"]}, {endpoints: ["inet:eth1", "edge:eth2"]}]`}.run(Options{})
+	if err != nil || !strings.Contains(csv, "edge,switch") {
+		t.Errorf("%v: %s", err, csv)
+	}
+}
