@@ -88,10 +88,7 @@ func (c *cause) chance(m mark) float64 {
 // marksOf returns the marks of the hits, which are in order of time. The port loses trickle single probes a second by itself.
 func marksOf(hits []*pool.Hit, trickle float64) []mark {
 	const around, mostTrickle = 2, 0.9
-	hits = filter(hits, func(h *pool.Hit) bool { return !h.Retest && (h.Whole() || h.Queue != nil) })
-	if sure := uncontested(hits); 2*len(sure) > len(hits) {
-		hits = sure
-	}
+	hits = mostlySure(filter(hits, func(h *pool.Hit) bool { return !h.Retest && (h.Whole() || h.Queue != nil) }))
 	depth := depthOf(hits)
 	marks := make([]mark, len(hits))
 	for i, h := range hits {

@@ -41,6 +41,7 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 	const (
 		exposureError = 0.12 // one standard deviation, as a share
 		baselineError = 0.6  // likewise, of the mean path's loss. A finding's hits teach the baseline nothing about its neighbours
+		shareError    = 0.06 // likewise, of the share of probes that are harmed: other faults add to it
 		dense         = 0.03 // of a train's probes
 		everyTrain    = 0.6
 	)
@@ -55,7 +56,7 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 	if plain := filter(hits, func(h *pool.Hit) bool { return !h.Retest }); len(plain) > 0 {
 		hits = plain
 	}
-	hits = withoutBursts(hits)
+	hits = withoutBursts(mostlySure(hits))
 	var trains, sent, harmed, baseline, length float64
 	for _, h := range hits {
 		trains, sent, harmed = trains+float64(h.Count()), sent+float64(h.Sent), harmed+float64(h.Harmed)
@@ -72,11 +73,33 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 	spread := math.Sqrt((1+noise)/max(n, 1) + exposureError*exposureError + doubt*doubt)
 	if share := harmed / sent; share >= dense && n/exposure >= everyTrain {
 		// Where nearly every train is harmed, the trains themselves tell the rate.
-		e.perProbe, spread = share, math.Sqrt((1-share)/harmed+0.0004)
+		e.perProbe, spread = shareHarmed(hits), math.Sqrt((1-share)/harmed+shareError*shareError)
 	}
 	e.low, e.high = e.perProbe*math.Exp(-2*spread), min(e.perProbe*math.Exp(2*spread), 1)
 	e.sustained = e.perProbe * min(seconds/floorTime.Seconds(), 1)
 	return e
+}
+
+// mostlySure leaves out the hits that another fault may have had a part in, unless few would be left.
+func mostlySure(hits []*pool.Hit) []*pool.Hit {
+	const enough = 30
+	if sure := uncontested(hits); 2*len(sure) > len(hits) || len(sure) >= enough {
+		return sure
+	}
+	return hits
+}
+
+// shareHarmed returns the share of probes that are harmed, counting the trains that were spared by chance.
+func shareHarmed(hits []*pool.Hit) float64 {
+	share := 1.0
+	for range 4 {
+		var harmed, sent float64
+		for _, h := range hits {
+			harmed, sent = harmed+float64(h.Harmed), sent+float64(h.Sent)/(1-math.Pow(1-share, float64(h.Sent)/float64(h.Count())))
+		}
+		share = harmed / sent
+	}
+	return share
 }
 
 // withoutBursts leaves out the runs of loss of a moment or two, among mostly faint hits. Their probes would swamp the rate.
@@ -114,7 +137,8 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 		}
 	}
 	// A verdict on a part of the fault's time does not replace one on more of it, and one on the trickle does not hide the surge.
-	if fresh := e.at.Sub(f.at) > ReopenWithin; fresh || e.n >= 0.8*f.n && (f.surge == 0 || e.sustained > t.Critical) || e.low > f.high && f.critical {
+	// The hits that the earlier one rests on may have gone to another finding since.
+	if fresh := e.at.Sub(f.at) > ReopenWithin; fresh || e.n >= 0.8*min(f.n, float64(f.recount().trains)) && (f.surge == 0 || e.sustained > t.Critical) || e.low > f.high && f.critical {
 		f.estimate = e
 	}
 	if f.kind == api.Loss && !f.critical {
