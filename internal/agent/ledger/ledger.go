@@ -66,10 +66,11 @@ type Ledger struct {
 	queue   []*window // the same windows, oldest first
 	spare   []*window
 
-	firstAsks                                 [wire.Whole]*rate.Limiter // by urgency
-	retries, followUps, flipTraces, delayHits *rate.Limiter
-	loose                                     []api.Hit // corruption outside any window
-	out                                       Output
+	firstAsks                      [wire.Whole]*rate.Limiter // by urgency
+	retries, followUps, flipTraces *rate.Limiter
+	delayHits                      *LateSample
+	loose                          []api.Hit // corruption outside any window
+	out                            Output
 }
 
 // New returns the ledger of a receiver that began to listen at now.
@@ -84,7 +85,7 @@ func New(ports rotation.Ports, now api.Instant) *Ledger {
 		firstAsks:  [...]*rate.Limiter{wire.Faint: rate.NewLimiter(60, 60), wire.Heavy: rate.NewLimiter(30, 30)},
 		followUps:  rate.NewLimiter(6, 24), // so that a fault on its own link cannot flood the host
 		flipTraces: rate.NewLimiter(20, 20),
-		delayHits:  rate.NewLimiter(0.5, 4),
+		delayHits:  NewLateSample(),
 	}
 	l.Blind.Add(unvouched.Span{From: now.Add(-unvouched.Memory), Until: now})
 	return l

@@ -160,7 +160,7 @@ func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 		if w.timed && !w.stream.id.Pinned {
 			l.timeClean(w.stream, w.size, w.first, w.wait)
 		}
-		if w.late == 0 || !l.delayHits.AllowN(now.Time(), 1) {
+		if w.late == 0 || !l.delayHits.Take(now.Time()) {
 			w.stage = judged
 			return
 		}

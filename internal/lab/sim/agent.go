@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"dropsight/internal/agent/ledger"
 	"dropsight/internal/agent/trace"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
@@ -43,7 +44,8 @@ type process struct {
 	followUps *rate.Limiter
 	rests     map[way]rest
 	// These bound the hits for delay, the follow-ups that it invites as a receiver, and the losses that it follows up as a sender.
-	delays, invitations, losses *rate.Limiter
+	invitations, losses *rate.Limiter
+	delays              *ledger.LateSample
 	surveys
 	outages
 	uplink
@@ -66,7 +68,7 @@ func (f *Fleet) newAgent(id topology.DeviceID) *agent {
 func (a *agent) newProcess() {
 	a.process = process{
 		run: a.run + 1, tracer: trace.New(a.probe), rests: map[way]rest{}, uplink: newUplink(),
-		delays: rate.NewLimiter(0.5, 4), invitations: rate.NewLimiter(6, 24), losses: rate.NewLimiter(50, 50),
+		delays: ledger.NewLateSample(), invitations: rate.NewLimiter(6, 24), losses: rate.NewLimiter(50, 50),
 	}
 	a.silent = map[int]api.Instant{}
 }

@@ -175,7 +175,7 @@ func (t *train) arriveOtherwise(fault *Fault, harmed int) {
 			t.dst.unsent.Recalls = append(t.dst.unsent.Recalls, api.Recall{Tuple: t.tuple(), At: t.sent.Add(t.dst.offset), Count: harmed})
 			t.dst.flush()
 		})
-	case fault.Delay >= ledger.Slow && t.dst.delays.AllowN(f.now.Time(), 1):
+	case fault.Delay >= ledger.Slow && t.dst.delays.Take(f.now.Time()):
 		t.dst.atTick(fault.Delay, func() {
 			t.ask(0, f.now, func() {
 				hit := t.hit(api.Delay, harmed)
