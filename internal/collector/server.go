@@ -75,6 +75,12 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			httpapi.Idle(w, func() { l, address, err = c.findLeader(r.Context()) })
 		}
 		switch {
+		case l != nil && role == creds.Viewer:
+			// Only a few replies are built at once, so a query waits for the other nodes before it takes its turn.
+			var ctx context.Context
+			if httpapi.Idle(w, func() { ctx, err = l.Confirmed(r.Context()) }); err == nil {
+				err = h(l, w, r.WithContext(ctx))
+			}
 		case l != nil:
 			err = h(l, w, r)
 		case err != nil:

@@ -52,9 +52,24 @@ func (t *Term) Commit(command []byte) (uint64, error) {
 	}
 }
 
+type confirmedKey struct{}
+
+// Confirmed waits until the store includes all that any node had acknowledged or shown before the call.
+// Under the context that it returns, Read and Confirm need be no fresher, so they never wait.
+func (t *Term) Confirmed(ctx context.Context) (context.Context, error) {
+	return context.WithValue(ctx, confirmedKey{}, t), t.Confirm(ctx)
+}
+
+func (t *Term) read(ctx context.Context, read func(*kv.Tx) error) error {
+	if ctx.Value(confirmedKey{}) == t && t.Ctx.Err() == nil && ctx.Err() == nil {
+		return t.Raft.View(read)
+	}
+	return t.Raft.Read(ctx, read)
+}
+
 // Read returns what get finds in a state that includes all that any node has acknowledged or shown.
 func Read[T any](ctx context.Context, t *Term, get func(*kv.Tx) (T, error)) (result T, err error) {
-	err = t.Raft.Read(ctx, func(tx *kv.Tx) error {
+	err = t.read(ctx, func(tx *kv.Tx) error {
 		result, err = get(tx)
 		return err
 	})
@@ -82,5 +97,5 @@ func (t *Term) SetNote(name string, value []byte) error {
 
 // Confirm returns nil if this node led at some moment during the call.
 func (t *Term) Confirm(ctx context.Context) error {
-	return t.Raft.Read(ctx, func(*kv.Tx) error { return nil })
+	return t.read(ctx, func(*kv.Tx) error { return nil })
 }
