@@ -3,7 +3,7 @@
 # in private namespaces. Needs root, iproute2, ethtool, nftables, jq, iperf3 and iperf.
 set -euo pipefail
 if [ $$ != 1 ]; then exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"; fi
-dropsight=$(realpath "$1") offloads=$2 seconds=${3:-20} rules=$(realpath "$(dirname "$0")/../deploy/notrack.nft")
+dropsight=$(realpath "$1") offloads=$2 seconds=${3:-20} rules=$(realpath "$(dirname "$0")/../deploy")
 agent=("$dropsight-agent") # as servers run it, if it is built
 [ -x "${agent[0]}" ] || agent=("$dropsight" agent)
 mount -t tmpfs none /run && mkdir /run/netns && cd /run
@@ -39,7 +39,7 @@ start_agents() {
 }
 
 # install_rules loads what the package does.
-install_rules() { for i in 1 2; do ip netns exec h$i nft -f "$rules"; done; }
+install_rules() { for i in 1 2; do ip netns exec h$i nft -I "$rules" -f "$rules/earlydrop.nft"; done; }
 
 # stop PID... kills those processes.
 stop() { kill -9 "$@" && { wait "$@" || true; } 2>/dev/null; }
