@@ -33,6 +33,7 @@ type Engine struct {
 	ticks     uint64
 	arrived   api.Instant // the packet being read
 	onArrival func(*wire.Arrival)
+	pieces    pieces
 	strays    uint64
 	buf       []byte
 
@@ -120,6 +121,10 @@ func (e *Engine) Packet(packet []byte, at api.Instant, summed bool) {
 }
 
 func (e *Engine) arrival(a *wire.Arrival) {
+	if e.pieces.join(a, e.arrived) {
+		return
+	}
+	e.flushPieces()
 	h, peer := &a.Header, a.Tuple.Src
 	self := e.address(a.Tuple.Dst)
 	if self == nil { // a flip sent it to the wrong host
@@ -130,7 +135,9 @@ func (e *Engine) arrival(a *wire.Arrival) {
 	switch h.Kind {
 	case wire.KindProbe, wire.KindCloser:
 		e.ledger.Probes(a, e.arrived)
-		e.tester.Read(a.N)
+		if e.tester.Read(a.N); h.Kind == wire.KindProbe {
+			e.pieces.expect(a, e.arrived)
+		}
 		if h.Kind == wire.KindCloser || h.Closing && !self.acked(acked{peer, h.Incarnation, h.Window}) {
 			e.message(self.addr, peer, h.Ack(e.net.Now().Sub(e.arrived)), nil)
 		}
@@ -158,6 +165,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 
 // Finish judges what is due and sends. Everything that arrived before settled must have been read.
 func (e *Engine) Finish(settled api.Instant) {
+	e.flushPieces()
 	out := e.ledger.Step(min(settled, e.host.known()))
 	e.ask(out.Asks)
 	for _, span := range out.Excuses {

@@ -199,7 +199,7 @@ func TestHostTroubleIsNeverLoss(t *testing.T) {
 				unanswered := slices.DeleteFunc(nd.found.Unanswered, func(u api.Unanswered) bool {
 					return i > 0 && u.Tuple.Dst == n.nodes[0].addr && u.At.Sub(nd.offset) > last-100*time.Millisecond
 				})
-				unheard := slices.DeleteFunc(nd.found.Unheard, func(u api.Unheard) bool { return i == 0 || u.Src == n.nodes[0].addr })
+				unheard := slices.DeleteFunc(nd.found.Unheard, func(u api.Unheard) bool { return u.Src == n.nodes[0].addr || i == 0 && name != "pause" })
 				if len(nd.found.Hits)+len(unanswered)+len(unheard) > 0 || i > 0 && len(nd.found.Host) > 0 {
 					t.Errorf("host %d reports %+v, %+v, %+v and %+v", i, nd.found.Hits, unanswered, unheard, nd.found.Host)
 				}
