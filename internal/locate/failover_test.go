@@ -40,6 +40,7 @@ type series struct {
 	busy     api.Instant // it takes no step until then
 	reread   api.Instant // a new one reads the reports since then
 	settled  uint64      // and after this one
+	learnt   []byte
 	log      []*api.SavedReport
 	findings []api.Finding
 	versions []api.Finding
@@ -184,6 +185,7 @@ func (s *series) deliver(a *playedAgent) {
 func (s *series) elect() {
 	s.leader = locate.New(s.Topology, locate.Options{}, slices.Clone(s.findings))
 	s.leader.SetRoster(&s.roster)
+	s.leader.Inherit(s.learnt)
 	for _, a := range s.agents {
 		if s.now > origin {
 			s.leader.Expect(a.name)
@@ -215,6 +217,9 @@ func (s *series) step() {
 			fmt.Fprintf(&s.story, "\n  %v %s %s %s %s %v suspects=%d hits=%d, %v to %v", s.now.Sub(origin), f.ID, f.State, f.Severity, f.Kind,
 				f.Link, len(f.Suspects), f.Hits, f.From.Sub(origin), f.Until.Sub(origin))
 		}
+	}
+	if learnt := s.leader.Learnt(); learnt != nil {
+		s.learnt, s.settled = learnt, s.leader.Settled()
 	}
 }
 

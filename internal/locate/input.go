@@ -9,6 +9,7 @@ import (
 // Input is one call of a Locator, in a form that can be recorded. One of its fields is set.
 type Input struct {
 	Roster    *api.Roster      `cbor:",omitempty"`
+	Learnt    []byte           `cbor:",omitempty"`
 	Report    *api.SavedReport `cbor:",omitempty"`
 	Heartbeat *Heard           `cbor:",omitempty"`
 	Expect    string           `cbor:",omitempty"`
@@ -44,6 +45,8 @@ func (l *Locator) Apply(in Input) []api.Finding {
 	switch {
 	case in.Roster != nil:
 		l.SetRoster(in.Roster)
+	case in.Learnt != nil:
+		l.Inherit(in.Learnt)
 	case in.Report != nil:
 		l.Report(in.Report)
 	case in.Heartbeat != nil:

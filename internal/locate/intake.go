@@ -72,6 +72,7 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 // survey takes in the trace of a five-tuple that was not known to be harmed.
 func (l *Locator) survey(s *api.Survey) {
 	t, ok := l.trace(s.Tuple, &s.Path, !s.Path.Pieced)
+	l.lessons.surveys = keepLatest(l.lessons.surveys, *s, keptSurveys)
 	if !ok || t.Conflict != nil {
 		return
 	}
@@ -91,6 +92,7 @@ func (l *Locator) trace(tuple api.Tuple, path *api.Path, calm bool) (route.Trace
 	t, ok := l.fabric.Trace(tuple, path)
 	if ok && path != nil {
 		if calm && l.fabric.LearnDetour(t) {
+			l.lessons.detours = keepLatest(l.lessons.detours, api.Survey{Tuple: tuple, Path: *path}, keptDetours)
 			l.meter.Rerouted()
 			t, _ = l.fabric.Trace(tuple, path)
 		}
@@ -125,6 +127,7 @@ func (l *Locator) receive(h *pool.Hit) {
 	}
 	l.lay(h)
 	l.pools[i].Add(h)
+	l.lessons.harmed = true
 	l.recent.add(h)
 	l.findings.Arrived(h)
 	l.racks.add(h)

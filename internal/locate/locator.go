@@ -39,6 +39,7 @@ type Locator struct {
 	pools   []*weighing
 
 	roll       rollCall
+	lessons    lessons
 	recent     recent
 	unanswered unanswered
 	traces     traces
@@ -132,6 +133,7 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 	p := &l.publisher
 	if p.Now, p.Wall = l.now, wall; p.Began == 0 {
 		if p.Began = l.now; l.fabric != nil {
+			l.inheritShares()
 			l.meter.Start(l.now)
 			l.findings.Resume(l.now)
 		}

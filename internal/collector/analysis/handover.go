@@ -15,13 +15,14 @@ const (
 	rememberedFindings = 100_000
 	rememberedReports  = 25_000
 
-	// settledNote holds Locator.Settled.
-	settledNote = "collector/settled"
+	// These notes hold the Locator's Settled and Learnt.
+	settledNote, learntNote = "collector/settled", "collector/learnt"
 )
 
 // handover is what a new locator starts from.
 type handover struct {
-	known []api.Finding
+	known  []api.Finding
+	learnt []byte
 	// It reads the reports that follow after. Those up to located were weighed before, and last is the newest.
 	after, located, last uint64
 }
@@ -35,7 +36,7 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 	if h.known, err = store.ChangedSince(tx, min(now, began).Add(-locate.Memory), rememberedFindings); err != nil {
 		return h, err
 	}
-	h.located, h.last = totals.Located, totals.Seq
+	h.located, h.last, h.learnt = totals.Located, totals.Seq, store.Note(tx, learntNote)
 	for i := range h.known {
 		h.known[i].Checkpoint = store.Checkpoint(tx, h.known[i].ID)
 	}

@@ -43,6 +43,8 @@ type session struct {
 	latest func() *Scope
 	// plain makes it run without the topology. It then names no port, but every flip and loss still reaches a finding.
 	plain bool
+	// afresh leaves out what has been learnt, in case that made the last locator fail.
+	afresh bool
 	// floor is the last report that it must not be reminded of, because an earlier locator failed on those.
 	floor uint64
 	// refused are the reports on which even a plain locator failed. It is given all the others.
@@ -71,7 +73,7 @@ func (a *Analysis) Run(scope func() *Scope) {
 			a.take()
 			continue
 		}
-		q := &session{Analysis: a, latest: scope, scope: scope(), plain: inRow >= plainAfter, floor: floor, refused: refused}
+		q := &session{Analysis: a, latest: scope, scope: scope(), plain: inRow >= plainAfter, afresh: inRow > 0, floor: floor, refused: refused}
 		err := q.run()
 		if err == nil || a.Ctx.Err() != nil {
 			if q.plain {
@@ -157,6 +159,9 @@ func (q *session) open() error {
 	}
 	q.locator = locate.New(t, options, h.known)
 	q.follow(q.scope)
+	if !q.afresh {
+		q.apply(locate.Input{Learnt: h.learnt})
+	}
 	for name := range q.runs.latest {
 		q.apply(locate.Input{Expect: name})
 	}
@@ -248,6 +253,9 @@ func (q *session) step(mark bool) error {
 	findings := q.call(in)
 	q.stepped = clock.Mono() - began
 	notes := q.runs.notes(findings)
+	if learnt := q.locator.Learnt(); learnt != nil {
+		notes[learntNote] = learnt
+	}
 	if mark || len(findings)+len(notes) > 0 || q.seq-q.located >= markEvery {
 		notes[settledNote] = kv.Key("", q.locator.Settled())
 		if err := q.Change(store.Change{Findings: findings, Notes: notes, Located: q.seq}); err != nil {

@@ -27,6 +27,7 @@ type collector struct {
 	locator  locator
 	seq      uint64
 	log      []*api.SavedReport // the latest, for the next leader
+	learnt   []byte             // likewise
 	noisy    time.Duration      // when the planned background was last called for
 }
 
@@ -60,6 +61,7 @@ func (f *Fleet) startCollector() {
 func (f *Fleet) Failover() {
 	f.locator = locate.New(cmp.Or(f.cfg.Believed, f.cfg.Topology), locate.Options{Threshold: f.cfg.Threshold}, f.Findings())
 	f.Locator().SetRoster(new(f.Plan().Roster()))
+	f.Locator().Inherit(f.learnt)
 	for _, r := range f.log {
 		f.locator.Report(r)
 	}
@@ -90,6 +92,11 @@ func (f *Fleet) step() {
 	f.cost.time(func() {
 		for _, finding := range f.locator.Step(f.now, wallOrigin.Add(f.Now())) {
 			f.Saved = append(f.Saved, Version{finding, f.Now() + commitTime})
+		}
+		if l, ok := f.locator.(*locate.Locator); ok {
+			if learnt := l.Learnt(); learnt != nil {
+				f.learnt = learnt
+			}
 		}
 	})
 }
