@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -152,7 +153,7 @@ func (q *session) open() error {
 	}
 	t, options := q.scope.Topology, locate.Options{Critical: q.CriticalLoss, MTU: q.scope.Plan.Options.MTU}
 	if q.seq, q.located = max(h.after, q.floor), h.located; q.plain {
-		t, q.seq = nil, max(h.located, q.floor)
+		t = nil
 	} else if q.Record != "" {
 		q.recorder, err = record.Create(q.Record, t, options, q.Timeline.Now())
 		q.recorded(err)
@@ -220,6 +221,9 @@ func (q *session) feed() error {
 		}
 		for i := range page {
 			q.seq, q.saved, q.reading = page[i].Seq, page[i].Saved, true
+			if q.plain && q.seq <= q.located { // flips may still be waiting for a finding, but it would take all background loss for a fault
+				page[i].Hits = slices.DeleteFunc(page[i].Hits, func(h api.Hit) bool { return h.Kind != api.Corruption })
+			}
 			if !q.refused[q.seq] {
 				q.apply(locate.Input{Report: &page[i]})
 			}
