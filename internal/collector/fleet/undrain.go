@@ -73,13 +73,17 @@ func (m *Manager) followDrains(w *drainWatch) (current bool) {
 		for _, f := range page {
 			w.revisions[kind] = f.Revision
 			switch d := w.findings[f.ID]; {
+			case d != nil && d.left() && f.State != api.Withdrawn && f.Ending != api.Drained:
+				// The test is owed whatever becomes of the finding. Its harm may come back, and even end, before the rates show the link's return.
+				if f.State != d.finding.State {
+					d.wait, d.due = 0, 0
+				}
+				d.finding.State, d.finding.Verified = f.State, f.Verified
 			case f.State == api.Closed && (f.Ending == api.Drained || f.Graded() == api.Critical && clock.Wall().Sub(f.LastSeen) < watchFor):
 				w.findings[f.ID] = &drained{finding: f}
-				if d != nil && d.finding.State == api.Closed {
+				if d != nil {
 					w.findings[f.ID].unwatched = d.unwatched
 				}
-			case f.State == api.Open && d != nil && d.left(): // its harm came back before the rates showed the link's return
-				d.finding.State, d.finding.Verified = f.State, f.Verified
 			default:
 				delete(w.findings, f.ID)
 			}
@@ -95,7 +99,7 @@ func (m *Manager) testReturned(w *drainWatch, o *orders, found *analysis.Overvie
 			delete(w.findings, id)
 		} else if !d.left() {
 			d.look(o, found, owed)
-		} else if clock.Mono() >= d.due && m.testIfBack(o, found, d, owed) {
+		} else if m.testIfBack(o, found, d, owed) {
 			return
 		}
 	}
@@ -120,7 +124,9 @@ func (m *Manager) testIfBack(o *orders, found *analysis.Overview, d *drained, ow
 		return d.finding.State == api.Open || !unwatched && rate > backShare*o.plan.Load(link)
 	})
 	if i < 0 {
-		d.wait = 0
+		d.wait, d.due = 0, 0 // tests that were made while its rate faded must not delay the one on its return
+	}
+	if i < 0 || clock.Mono() < d.due {
 		return false
 	}
 	findings := []api.Finding{d.finding}
@@ -130,7 +136,7 @@ func (m *Manager) testIfBack(o *orders, found *analysis.Overview, d *drained, ow
 	if err != nil {
 		return true
 	}
-	m.Log.Info("tested a link that was drained", "finding", d.finding.ID, "outcome", results[0].Outcome, "directions", results[0].Directions)
+	m.Log.Info("tested a link that was drained", "finding", d.finding.ID, "outcome", results[0].Outcome, "summary", results[0].Summary)
 	if results[0].Outcome == api.Untested && verify.Drained(results[0]) {
 		return true
 	}

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,6 +86,20 @@ func TestADrainedLinkIsTestedOnceWhenItCarriesProbesAgain(t *testing.T) {
 	m.testReturned(w, o, &analysis.Overview{})
 	if f, err := m.Finding(t.Context(), "back"); err != nil || len(f.Verified) != 1 {
 		t.Errorf("once reopened: %+v, %v", f, err)
+	}
+
+	// A later version of another no longer says that it was drained.
+	revised := api.Finding{ID: "revised", Kind: api.Loss, State: api.Closed, Ending: api.Drained, Link: &link, LastSeen: seen}
+	for range 2 {
+		must(t, m.Change(store.Change{Findings: []api.Finding{revised}}))
+		m.followDrains(w)
+		revised.Ending = api.UnderTraffic
+	}
+	w.findings["revised"].due = math.MaxInt64 // after tests that found it still drained
+	m.testReturned(w, o, &analysis.Overview{Rates: make([]float64, len(o.topology.Links))})
+	m.testReturned(w, o, &analysis.Overview{Rates: slices.Repeat([]float64{o.plan.Load(0)}, len(o.topology.Links))})
+	if f, err := m.Finding(t.Context(), "revised"); err != nil || len(f.Verified) != 1 {
+		t.Errorf("once revised: %+v, %v", f, err)
 	}
 
 	// The link of the last is drained only after it has closed.

@@ -47,7 +47,10 @@ func (t *Tracker) describe(f *finding, state api.State, p *Publisher) *api.Findi
 		out.Unreachable = t.reaches(f.hits)
 	}
 	if state == api.Closed {
-		out.Ending = t.ending(f)
+		// Traffic that returns after a drain does not change why the harm stopped.
+		if out.Ending = t.ending(f); was != nil && was.Ending == api.Drained && out.Until.Sub(was.Until) < time.Second {
+			out.Ending = api.Drained
+		}
 	}
 	out.Witnesses, out.Rivals = t.witnesses(f), t.rivals(f)
 	out.Why = t.why(&out, f)
