@@ -13,6 +13,9 @@ Only the last was built.
 4. **A name is held by a run and a source address while its heartbeats go on.** A restart names its previous run, from the disk, and is let in at once. Anyone else waits for
    silence: two heartbeats from the same address, and 30 s or more from another, so that a short pause loses no name. The host's own address and its own certificate win at once.
 
+An agent that is cut off from the collectors is still running, so its name does not lapse while peers get its probes.
+That a host which is really down can be posed as is the price of letting a reimaged one back.
+
 Holders are replicated, one small note for each host. Otherwise every failover would be a race that an impostor can retry faster. Followers read the same notes to check
 uploads, which they batch before the leader sees them.
 

@@ -2,47 +2,61 @@
 
 ## The problem
 A congested, healthy port loses probes, and used to page as a bad optic. Calling a silent fault congestion is worse: it pages nobody.
-The agent gives each hit three times: `delay`, how much later its slowest survivor came than the quickest recent probes between the two hosts;
-`usual`, the 90th percentile of that for the receiver's clean trains; and `quiet`, the lowest `usual` of the last half hour.
-All figures are from Linux routers with a `tbf` queue and CUBIC transfers.
+Figures are from Linux routers with a `tbf` queue and CUBIC transfers, and from the lab's `congest`, a fluid queue.
 
-## What was tried
+## Rules on delay alone
+The agent first gave each hit three times: `delay`, how much later its slowest survivor came than the quickest recent probes between the two hosts;
+`usual`, the 90th percentile of that for the receiver's clean trains; and `quiet`, the lowest `usual` of the last half hour.
+
 | rule for a queued hit | result |
 |---|---|
 | `delay` over 4 × `usual` (9cc5d21) | Nearly every plain 0.03% fault on the BGP fabric was called congestion. A fault there turns its link's offloads off, which makes every train on it 1 ms slower. Any path that becomes slower would do the same |
 | Against `usual` alone | Under steady TCP on a host's own link the clean trains wait too. Only 14 to 28% of the hits were slower than `usual`, and 15% of a silent fault's |
-| A run of lost probes, `delay` over 2 × `quiet` and 0.7 × `usual` (9d1c1bf) | Chosen. Of a floor fault's hits 94 to 100% are single losses, and of a queue's 3 to 12% lose one or two. So single losses can acquit a queue, although long runs cannot convict one |
-| The same with a third of `usual` | Three recorded bursty faults that had paged became congestion, and in 13 recorded lab runs 36 faults were placed instead of 39 |
-| Also any `delay` over 1.1 × `usual` | No recorded run changed |
+| A run of lost probes, `delay` over 2 × `quiet` and 0.7 × `usual` (9d1c1bf) | Of a floor fault's hits 94 to 100% are single losses, and of a queue's 3 to 12% lose one or two. But runs of 20 on a slower link were congestion in 6 of 9 cases |
+| The same with a third of `usual` | Three recorded bursty faults that had paged became congestion |
 
-## A silent fault on a congested port
-The first rule counted, in each 2 s, the hits that failed the test above, and paged when they were over half of the queued ones, or single losses over 15%.
-Under steady TCP a queue's own hits came to 95% and 17%. The rule now takes the queue's depth from the median delay of its queued hits. A tail drop happens only
-when the queue is full, so a hit that waited less than a third of that depth is another cause's, and few of those are needed. Single losses that did wait are allowed up to 30%.
+A fault beside a queue was found by fixed shares in any 2 s: single losses over 30% of the queued hits, and so on. A queue that lasts gets many such looks, and paged by chance in 1 of 6 cases.
+
+## What the evidence lacked
+My guess was that a slow link only draws a train out, so that its *first* survivor would show no wait. That was wrong: the kernel forwards a train hop by hop as a batch.
+I recorded several signs at once instead (10th, 50th and 90th percentiles, a 3.2 ms queue):
+
+| | first survivor's wait | held-up clean trains that waited longer | lost the train's tail and no more |
+|---|---|---|---|
+| The queue | 4.5, 7, 10 ms | 0, 0, 6% | all |
+| Runs of 20, on a slower link | 0.5, 0.9, 1.2 ms | 15, 56, 78% | 15% |
+| 0.03%, on a slower link | 0.7, 1.1, 1.6 ms | 12, 40, 62% | 1% |
+
+So two signs were missing.
+- **The rank among trains that also waited.** A queue drops only at its fullest, and a fault at any time. The 90th percentile of all trains had been the wrong control, since most take other paths.
+  The controls are now the same pair's clean trains that waited half to twice as long, within a second. They need no trace, and a deeper queue elsewhere does not count.
+- **Where in the train the probes were lost.** `tbf` takes the tail, and a fluid queue scatters its drops. Neither leaves one gap, and they seldom take one probe.
+
+## One likelihood ratio
+Each hit is reduced to a shape and a wait. A table gives their chances under four kinds of fault, on a quick path or a slow one, and the *most* that any queue gives.
+One average queue would not do: each real one would look like a fault beside it. The chances are round figures chosen from the recordings, not fitted.
+
+A finding is `congestion` if the queue beats every fault. A cumulative sum test looks for a fault that has a share of the hits, and pages at odds of 100,000.
+Its first version paged for a 15 ms queue in the lab. Two things were then changed together: hits that another fault may have caused are left out, and one moment counts for odds of 20 at most.
+Single losses at under half of the critical rate are allowed for, or a trickle would page as soon as its port was congested.
+
+## Loss that comes only now and then
+A whole train lost once a second gave no finding in 7 of 9 cases, and never paged. There were three causes.
+- A lost train's trace was believed only while the loss went on, since routes may have moved. But a link that dies takes all of its trains. One that is lost alone, where no route was seen to move, is now believed.
+- The count over the last minute left out whole trains.
+- In a small fleet the port's own runs became the fleet's baseline for runs. The links that have a third of them are now left out of it. A recorded incast was then named after 49 s, not 66.
+
+Scoring such a fault over the whole minute, rather than the times that were fitted, changed nothing in two recordings. It still takes five separate moments.
 
 ## Heavy loss
 In the lab, 30 to 60% silent loss on a host's link slowed its trains too, and was called congestion. So a site that loses a quarter of its probes, from most of its trains,
-for a second now pages whatever the delay. A limit on the rate alone made three recorded real queues page, since a short burst's rate is estimated high.
-Asking for only half of the runs to be queued, instead of 60%, took the page from two recorded silent faults. Such a finding can still read `congestion` for its first second.
-
-## Figures
-`go test ./scenarios/bgp -bgp -run Confusion -confusion 3 -parallel 1 -v`, on 4 cores of an AMD EPYC VM. Each round harms one uplink of each of six leaves for 12 s.
-The queues hold 3.2 ms, 400 µs and 100 µs, and there are three rounds with each.
-
-| truth | cases | paged | `congestion` | another warning | no finding |
-|---|---|---|---|---|---|
-| A queue of 3.2 ms under TCP | 6 | **1** | 5 | | |
-| A queue of 400 or 100 µs under TCP | 12 | | 12 | | |
-| 0.03% silent loss | 9 | 9 | | | |
-| The same on a congested port | 9 | 9 | | | |
-| Runs of 20 lost, on a link that also became 1 ms slower | 9 | 3 | **6** | | |
-| A whole train lost about once a second, with no delay | 9 | | | **2** | **7** |
+for a second pages whatever the delay. A limit on the rate alone made three recorded real queues page, since a short burst's rate is estimated high.
 
 ## What cannot be told
-- A queue must about double the delay that hosts add by themselves. In the lab, whose forwarders add up to 2 ms, a queue of 10 ms is congestion and one of 2 ms pages.
-- A bursty silent fault on a path that has also become slower looks just like a standing queue. Dropping the test against `quiet` would make it page where the slow path carries
-  a tenth of the receiver's trains, and would also page for every host link under steady TCP. That is far commoner, so the test stays.
-- With offloads off everywhere and every probe through one 300 Mbit/s queue, four of six runs (0.4, 1 and 3.2 ms, steady and in bursts) were congestion. Both at 1 ms paged:
-  a train of long probes is larger than that queue, and loses one or two probes with no other traffic.
+- A queue must about double the delay that hosts add by themselves.
+- Bursts of *scattered* loss on a path with a constant extra delay. With 3 ms added in the lab, 38% of the controls waited longer. So did 31% at a queue of 2 ms, and 26% at a standing one.
+- In a large fleet a pair seldom has a second train on the same uplink within a second. The shape then decides alone.
 
-`tbf` is no switch. It splits large offloaded packets, which adds about 1 ms by itself, and drops small ones whole. The shallow depths above are easier than a switch's would be.
+ECN marks were not built: see [the sign of a full queue](queue-delay.md). Nor was a burst through the suspect port, which would add load where there is too much.
+
+`tbf` is no switch. It splits large offloaded packets, which adds about 1 ms by itself, and drops small ones whole. Its shallow depths are easier than a switch's would be.

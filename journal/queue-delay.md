@@ -7,7 +7,7 @@ What should it be compared with?
 
 ## Options
 
-`bench/queue.sh bin/dropsight off 6`: two hosts, a `tbf` queue, and four TCP streams. All probes cross the queue, as on a host's own link. The figures are the share of lossy trains that count as queued.
+`bench/queue.sh bin/dropsight off 6`, at 533f887: two hosts, a `tbf` queue, and four TCP streams. All probes cross the queue, as on a host's own link. The figures are the share of lossy trains that count as queued.
 
 | cause | first survivor, over recent p90 (bb3daa1) | slowest survivor, over recent p90 | **slowest, over twice the quiet p90** |
 |---|---|---|---|
@@ -20,7 +20,7 @@ What should it be compared with?
 | 0.4 ms, steady | 23% | 14% | 96% |
 
 I expected the recent clean trains to be the right control, and in the lab's model of a queue they are: 87 to 100% against 10%. Real TCP keeps the queue nearly full, so the clean trains wait as long as the lossy ones.
-My first threshold, four times the recent p90, would have found almost no congestion. Hits now carry both the recent p90 and its lowest value of the last 30 to 60 minutes.
+My first threshold, four times the recent p90, would have found almost no congestion. Hits now carry the p90's lowest value of the last 30 to 60 minutes, and [a better control](congestion.md) than the recent one.
 
 The quiet p90 of these software hosts is 350 µs, so shallower queues were not measured. A queue that never drains in an hour becomes the quiet level.
 

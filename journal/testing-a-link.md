@@ -34,6 +34,8 @@ Rejected on paper:
 | No trace across the link means that it is drained | Said so when agents merely had not answered | It takes traces of which 3 should have crossed |
 | Three five-tuples, traced three times, rule out spraying | One sprayed link in 114 was `clean`, with two uplinks and two hosts | Ten traces must agree with earlier ones, and near misses are traced again too. None in 314 |
 | Controls can be drawn like the other five-tuples | At 3,840 hosts, nearby pairs used up the draws, and 5 faults in 40 were `untested` for want of a control through the spine | Each pair gets draws in proportion to its paths. None in 40 |
+| The test cannot harm its own probes | An idle, healthy 500 Mbit/s port with a 200 kB queue was `harmed`: 16,923 of 315,008 lost | If the loss came in long runs, again and again, 80,000 probes follow over 2.5 s. They decide if they lose under a tenth of that share. Fewer probes from the start would weaken every answer, and one outage must not earn a second try |
+| A link is back when its measured rate says so | The rate fades for 20 s after a drain. Tests in that time found no traffic and backed off, which can delay the real one by over a minute. One missed test is probably explained by this | The wait is forgotten once the rate has gone, or the finding reopens |
 | Comparing two traces is cheap | 3.4 s of CPU at 3,840 hosts, comparing first traces with no trace at all | Only second traces are compared |
 
 ## What is left

@@ -48,6 +48,8 @@ type BurstCount struct {
 	Trains  int    `json:"trains"` // sent, or received whole
 	Corrupt int    `json:"corrupt,omitempty"`
 	Flips   []Flip `json:"flips,omitempty"` // some of them
+	// Spells counts the stretches of trains that did not arrive whole, up to the last that did.
+	Spells int `json:"spells,omitempty"`
 	// Detoured says that the probes did not all arrive with one TTL.
 	Detoured bool `json:"detoured,omitempty"`
 }

@@ -45,6 +45,8 @@ func TestFromRollOutToRepair(t *testing.T) {
 			w.await(30*time.Second, "congestion", names(f.link("leaf11", "agg12")), isCongestion)
 			stop()
 			w.judge(nothing, 0)
+			f.dropsight(0, "verify leaf11:%s", f.port("leaf11", "agg12")) // although its burst overflows the queue
+			w.judge(nothing, 0)
 		})
 
 		w := f.watch()

@@ -32,6 +32,7 @@ type counts struct {
 type stream struct {
 	api.BurstCount
 	got   [][wire.MaxCount / 64]uint64 // by window
+	next  uint32                       // the window after the last that arrived whole
 	ttl   uint8
 	heard api.Instant
 }
@@ -61,6 +62,12 @@ func (c *counts) add(a *wire.Arrival, now api.Instant) {
 	after := received()
 	if s.Probes += after - before; after > before && after == int(a.Header.Count) {
 		s.Trains++
+		if window := a.Header.Window; window >= s.next {
+			if window > s.next {
+				s.Spells++
+			}
+			s.next = window + 1
+		}
 	}
 	if len(a.Flips) > 0 {
 		if s.Corrupt++; len(s.Flips) < maxFlips {

@@ -12,15 +12,21 @@ import (
 // darkProbes are enough to show whether anything gets through on a five-tuple.
 const darkProbes = 2000
 
+// A pace gives each flow its probes, and says how long they take.
+type pace func([]*flow) (probes map[*flow]float64, length time.Duration)
+
 // burst sends on the flows that can tell anything, has the senders trace them again, and then asks the receivers.
-func (t *test) burst(ctx context.Context) {
+func (t *test) burst(ctx context.Context, pace pace) {
 	flows := slices.DeleteFunc(t.chosen(), func(f *flow) bool { return !t.usable(f) || !t.beside(f) && !t.across(f) && !t.dark(f) })
 	if !slices.ContainsFunc(flows, func(f *flow) bool { return !t.beside(f) }) || t.unstable() {
 		return
 	}
 	// A switch may answer only a host's first few traces.
 	flows = slices.Concat(slices.DeleteFunc(slices.Clone(flows), t.beside), slices.DeleteFunc(flows, func(f *flow) bool { return !t.beside(f) }))
-	probes, length := t.share(flows)
+	probes, length := pace(flows)
+	for _, f := range t.flows {
+		f.counted, f.sent = false, api.BurstCount{}
+	}
 	var send, count step
 	for _, f := range flows {
 		task := t.task(&send, t.sender(f), f, api.Task{For: length, TraceWait: confirmWait})

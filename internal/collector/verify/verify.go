@@ -6,6 +6,7 @@
 //	paths.go    says what a trace proves
 //	burst.go    sends on those, traces them again, and counts what arrived
 //	judge.go    says what that shows of each direction
+//	overflow.go asks whether the burst itself overflowed a queue
 //	weigh.go    compares the harm across the cable with that beside it
 //	explain.go  finds the places that best explain the harm
 package verify
@@ -130,8 +131,10 @@ func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api
 	near, far := t.sides(link)
 	t.directions = [2]*direction{{link: link, from: near, to: far}, {link: t.Topology.Links[link].Reverse, from: far, to: near}}
 	t.search(ctx, harmed)
-	t.burst(ctx)
-	return summarize(t.judge(t.directions[0]), t.judge(t.directions[1]))
+	t.burst(ctx, t.share)
+	results := [...]api.LinkTest{t.judge(t.directions[0]), t.judge(t.directions[1])}
+	t.ruleOutOverflow(ctx, &results)
+	return summarize(results[0], results[1])
 }
 
 func (t *test) name(d topology.DeviceID) string { return t.Topology.Devices[d].Name }

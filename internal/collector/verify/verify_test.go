@@ -29,8 +29,10 @@ type fabric struct {
 	mute       func(host string) bool
 	onBurst    func()
 	arrived    map[api.Tuple]api.BurstCount
-	spare      float64
-	harmed     []api.Tuple // as a finding would give them
+	// runs gives the share of trains that a link loses whole, from a burst of so many probes, and in how many spells.
+	runs   func(l topology.LinkID, probes int) (share float64, spells int)
+	spare  float64
+	harmed []api.Tuple // as a finding would give them
 }
 
 type shape struct{ pods, racks, hosts, aggs, spines, cables int }
@@ -173,7 +175,28 @@ func (f *fabric) send(b api.Burst) (sent api.BurstCount) {
 		Probes: b.Probes - lost, Corrupt: f.draw(b.Probes-lost, flips),
 		Trains: int(math.Round(float64(sent.Trains) * math.Exp(-float64(lost)/float64(sent.Trains+1)))),
 	}
+	for _, l := range f.path(b.Tuple) {
+		if got := f.arrived[b.Tuple]; f.runs != nil {
+			share, spells := f.runs(l, b.Probes)
+			gone := f.draw(got.Trains, share)
+			got.Probes, got.Trains, got.Spells = got.Probes-gone*train, got.Trains-gone, got.Spells+min(gone, spells)
+			f.arrived[b.Tuple] = got
+		}
+	}
 	return sent
+}
+
+// losesRuns has a link lose 5% of the trains of each burst with over so many probes.
+func losesRuns(over, spells int, loss float64) func(*fabric, topology.LinkID) {
+	return func(f *fabric, link topology.LinkID) {
+		f.loss[link] = loss
+		f.runs = func(l topology.LinkID, probes int) (float64, int) {
+			if l == link && probes > over {
+				return 0.05, spells
+			}
+			return 0, 0
+		}
+	}
 }
 
 func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Duration) map[string]api.TaskResult {
@@ -248,6 +271,10 @@ var (
 		{"0.03%, with slow hosts", false, func(f *fabric, l topology.LinkID) { f.loss[l], f.spare = 3e-4, 40_000 }, harmed},
 		{"30%", false, func(f *fabric, l topology.LinkID) { f.loss[l] = 0.3 }, harmed},
 		{"dead", false, func(f *fabric, l topology.LinkID) { f.loss[l] = 1 }, harmed},
+		{"a queue that the test overflows", false, losesRuns(50_000, 50, 0), clean},
+		{"0.03% behind such a queue", false, losesRuns(50_000, 50, 3e-4), harmed},
+		{"whole trains lost at any rate", false, losesRuns(0, 50, 0), harmed},
+		{"one outage during the test", false, losesRuns(50_000, 1, 0), harmed},
 		{"flips 2e-5", false, func(f *fabric, l topology.LinkID) { f.flip[l] = 2e-5 }, harmed},
 		{"a hole for half the five-tuples", true, func(f *fabric, l topology.LinkID) {
 			f.holed = func(t api.Tuple, at topology.LinkID) bool { return at == l && t.SrcPort%2 == 0 }

@@ -1,0 +1,61 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+const (
+	// A gentle burst adds about as much to a link as the rotation does, and can still show that it loses under cleanBelow.
+	gentleProbes, gentleFor = 80_000, 2500 * time.Millisecond
+	// It tells something only if a fault like the full burst's would harm so many of its trains.
+	leastExpected = 10
+)
+
+// ruleOutOverflow sends again, gently, if the test's own burst may have overflowed a slow port's queue.
+// A fault harms the same share of probes at any rate, and a queue does not.
+func (t *test) ruleOutOverflow(ctx context.Context, results *[2]api.LinkTest) {
+	var doubted [2]bool
+	scale := 0.0
+	for i, d := range t.directions {
+		if doubted[i] = results[i].Outcome == api.Harmed && results[i].Corrupt == 0 && t.likeOverflow(d); doubted[i] {
+			scale = max(scale, gentleProbes/float64(results[i].Sent))
+		}
+	}
+	if scale == 0 {
+		return
+	}
+	t.number++
+	t.burst(ctx, func(flows []*flow) (map[*flow]float64, time.Duration) {
+		probes := map[*flow]float64{}
+		for _, f := range flows {
+			probes[f] = min(scale*float64(f.sent.Probes), gentleProbes/2)
+		}
+		return probes, gentleFor
+	})
+	for i, d := range t.directions {
+		if gentle := t.judge(d); doubted[i] && 10*gentle.Lost*results[i].Sent < results[i].Lost*gentle.Sent {
+			gentle.Summary += fmt.Sprintf("; at the full rate %s, as at a queue that overflows", counts(results[i]))
+			results[i] = gentle
+		}
+	}
+}
+
+// likeOverflow reports whether a direction lost its probes in long runs, and often enough for a gentle burst to tell.
+func (t *test) likeOverflow(d *direction) bool {
+	var probes, lost, trains, harmed float64
+	spells := 0
+	for _, f := range t.chosen() {
+		if f.aim == d && f.counted && t.across(f) {
+			probes, lost = probes+float64(f.sent.Probes), lost+float64(f.lost())
+			spells = max(spells, f.caught.Spells)
+			trains, harmed = trains+float64(f.sent.Trains), harmed+float64(f.sent.Trains-f.caught.Trains)
+		}
+	}
+	loss := lost / probes
+	return probes > 2*gentleProbes && loss < 0.9 && harmed/trains < min(4*loss, (1+loss)/2) &&
+		harmed*gentleProbes/probes >= leastExpected && spells >= leastExpected/2
+}
