@@ -71,9 +71,9 @@ links='[.[]? | select(.kind != "host" and .kind != "unknown")]'
 host() { echo "any(.[]?; .host == \"$1\" and .cause == \"$2\") and $links == []"; }
 
 sleep 20
-expect "every agent probes, and sees each probe once" "dropsight status" \
+expect "every agent probes, and sees each probe once" "dropsight status --all" \
 	'(.agents | length) == 6 and all(.agents[].counters; .received > 10000 and (.duplicate // 0) + (.lost // 0) + (.corrupt // 0) == 0)'
-expect "what is sent arrives" "dropsight status" '([.agents[].counters.received] | add) > 0.93 * ([.agents[].counters.sent] | add)'
+expect "what is sent arrives" "dropsight status --all" '([.agents[].counters.received] | add) > 0.93 * ([.agents[].counters.sent] | add)'
 expect "a healthy fabric blames no link" "dropsight findings" "$links == []"
 expect "doctor finds no fault" "dropsight doctor --topology topology.csv h2" 'all(.verdict != "fail")'
 expect "doctor knows of the hypervisor's switch" "on h6 dropsight doctor --topology topology.csv" 'any(.detail | contains("hypervisor"))'
