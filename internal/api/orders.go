@@ -116,4 +116,6 @@ type Share struct {
 	Hops int     `json:"hops" cbor:"3,keyasint"` // switches on the way
 	// KeyHops has bit i set if TTL i+1 is among the fewest whose answers fix the whole path.
 	KeyHops uint16 `json:"key_hops,omitempty" cbor:"4,keyasint,omitempty"`
+	// Bundled has bit i set if parallel cables lead into that switch. It is a key hop too where answers name their ports.
+	Bundled uint16 `json:"bundled,omitempty" cbor:"5,keyasint,omitempty"`
 }

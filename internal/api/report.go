@@ -99,6 +99,8 @@ type Path struct {
 	Asked uint16 `json:"asked"`
 	// Hops[i] answered TTL i+1. It is the zero address if there was no answer.
 	Hops []netip.Addr `json:"hops"`
+	// Ports[i] is the port that Hops[i] says the probe came in by (RFC 5837). It ends at the last that is known.
+	Ports []PortTag `json:"ports,omitempty"`
 	// Pieced says of a survey that its answers came from more than one round, so routes may have moved between them.
 	Pieced bool `json:"pieced,omitempty"`
 }

@@ -75,7 +75,7 @@ func (p *Plan) groupAssignment(g *group) api.Assignment {
 			if f := p.flowBetween(from, to); f != nil {
 				share := api.Share{Rack: to.number, Rate: p.pairRate(from, to)}
 				if !o.Unmapped { // else the agent measures the distance
-					share.Hops, share.KeyHops = f.route.hops, f.route.keyHops
+					share.Hops, share.KeyHops, share.Bundled = f.route.hops, f.route.keyHops, f.route.bundled
 				}
 				shares, hops = append(shares, share), max(hops, share.Hops)
 				widest = max(widest, f.route.widest)
@@ -96,7 +96,7 @@ func (p *Plan) groupDigest(g *group) digest {
 		content = fmt.Appendln(content, len(source.Shares))
 		for _, s := range source.Shares {
 			content = binary.BigEndian.AppendUint64(content, uint64(s.Rack)<<32|uint64(s.Hops)<<16|uint64(s.KeyHops))
-			content = binary.BigEndian.AppendUint64(content, math.Float64bits(s.Rate))
+			content = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(content, math.Float64bits(s.Rate)), s.Bundled)
 		}
 	}
 	return digestOf(content)

@@ -10,6 +10,7 @@ import (
 type route struct {
 	hops    int     // switches on the way
 	keyHops uint16  // as in api.Share
+	bundled uint16  // likewise
 	paths   float64 // as sequences of switches
 	rarest  float64 // the share of five-tuples on the least likely one
 	widest  float64 // the largest share through one switch, other than the first and the last
@@ -39,7 +40,7 @@ func newRoute(t *topology.Topology, stages [][]topology.Crossing, numbered numbe
 	type reach struct{ paths, rarest, share float64 }
 	at := map[topology.DeviceID]reach{t.Links[stages[0][0].Link].From: {1, 1, 1}}
 	steps := make([][]step, len(stages))
-	widest, telling := 0.0, uint16(0)
+	widest, telling, bundled := 0.0, uint16(0), uint16(0)
 	for i, stage := range stages {
 		steps[i] = stepsOf(t, stage)
 		next := map[topology.DeviceID]reach{}
@@ -52,6 +53,9 @@ func newRoute(t *topology.Topology, stages [][]topology.Crossing, numbered numbe
 			if s.cables > 1 && numbered[[2]int{t.Devices[s.from].Tier, t.Devices[s.to].Tier}] {
 				telling |= 1 << i
 			}
+			if s.cables > 1 && i > 0 && i < len(stages)-1 {
+				bundled |= 1 << i
+			}
 			if i > 0 && i < len(stages)-2 {
 				widest = max(widest, next[s.to].share)
 			}
@@ -59,7 +63,7 @@ func newRoute(t *topology.Topology, stages [][]topology.Crossing, numbered numbe
 		at = next
 	}
 	end := at[steps[len(steps)-1][0].to]
-	return &route{hops: len(stages) - 1, keyHops: keyHops(steps, telling), paths: end.paths, rarest: end.rarest, widest: widest}
+	return &route{hops: len(stages) - 1, keyHops: keyHops(steps, telling), bundled: bundled, paths: end.paths, rarest: end.rarest, widest: widest}
 }
 
 // step is the crossings from one device to another. Parallel links are one way to a path.

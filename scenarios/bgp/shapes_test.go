@@ -2,6 +2,7 @@ package bgp
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -112,5 +113,22 @@ func testUnstablePaths(t *testing.T, choice string) {
 		if !strings.Contains(fleet.dropsight(0, "status"), "does not keep to one path") {
 			f.Error("status does not say that paths are unstable")
 		}
+	})
+}
+
+// Unnumbered ports give their names in each reply.
+func TestParallelCablesThatNameThemselves(t *testing.T) {
+	const setting = "/proc/sys/net/ipv4/icmp_errors_extension_mask"
+	if _, err := os.Stat(setting); err != nil {
+		t.Skip("this kernel's replies have no RFC 5837 data")
+	}
+	sandbox(t, func(s *shell) {
+		l := twoTier
+		l.parallel = true
+		f := newFabric(s, l)
+		for d := range f.asn {
+			f.run(d, "echo 1 > %s", setting)
+		}
+		deploy(f).faults(floor, 10*time.Second, names, [2]string{"leaf11", "agg12"}, [2]string{"agg11", "leaf13"})
 	})
 }

@@ -152,7 +152,7 @@ func (t *Tester) Reply(r wire.Reply) {
 	for _, k := range t.running {
 		if i, ok := k.traceOf[r.Tuple]; ok {
 			if path := &k.result.Paths[i]; path.Asked&(1<<(r.Distance-1)) != 0 && !path.Hops[r.Distance-1].IsValid() {
-				path.Hops[r.Distance-1] = r.From
+				path.Answer(r.Distance-1, r.From, r.Port)
 				k.missing--
 			}
 		}

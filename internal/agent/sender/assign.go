@@ -59,7 +59,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 			if a.Paused || share.Rate <= 0 || share.Rack < 0 || share.Rack >= len(roster.Racks) {
 				continue
 			}
-			way := &route{trace.Route{Rack: share.Rack, Hops: share.Hops, KeyHops: share.KeyHops}, from}
+			way := &route{trace.Route{Rack: share.Rack, Hops: share.Hops, KeyHops: share.KeyHops, Bundled: share.Bundled}, from}
 			for _, dst := range roster.Racks[share.Rack] {
 				if absent[dst] {
 					continue

@@ -28,6 +28,7 @@ type Route struct {
 	Rack    int
 	Hops    int
 	KeyHops uint16
+	Bundled uint16
 }
 
 func (r Route) all() uint16 { return uint16(1<<min(r.Hops, wire.MaxDistance) - 1) }
@@ -49,7 +50,7 @@ type Trace struct {
 // Path returns what is known so far.
 func (t *Trace) Path() api.Path {
 	path := t.path
-	path.Hops = slices.Clone(path.Hops)
+	path.Hops, path.Ports = slices.Clone(path.Hops), slices.Clone(path.Ports)
 	return path
 }
 
@@ -74,6 +75,7 @@ type Tracer struct {
 	budget budget
 	traces map[api.Tuple]*Trace
 	queue  []*Trace // the same traces, oldest first
+	named  bool     // some switch has named the port that a probe came in by
 }
 
 // New returns a Tracer with no budget yet.
@@ -106,6 +108,9 @@ func (tr *Tracer) Sample(tuple api.Tuple, dscp uint8, route Route, now api.Insta
 }
 
 func (tr *Tracer) start(t *Trace, hops uint16, now api.Instant) *Trace {
+	if tr.named {
+		t.route.KeyHops, hops = t.route.KeyHops|t.route.Bundled, hops|t.route.Bundled
+	}
 	t.path = api.Path{At: now, Hops: make([]netip.Addr, bits.Len16(t.route.all()))}
 	if !tr.ask(t, hops, now) {
 		return nil
@@ -136,7 +141,8 @@ func (tr *Tracer) Reply(r wire.Reply) {
 		return
 	}
 	t.path.Pieced = t.path.Pieced || t.path.At != t.sent && t.answered() != 0
-	t.path.Hops[r.Distance-1], t.path.At = r.From, t.sent
+	t.path.Answer(r.Distance-1, r.From, r.Port)
+	t.path.At, tr.named = t.sent, tr.named || r.Port != 0
 	t.Done = t.Done || t.answered() == t.path.Asked
 }
 

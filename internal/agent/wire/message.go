@@ -83,6 +83,7 @@ type Path struct {
 	_     struct{} `cbor:",toarray"`
 	Asked uint16
 	Hops  []netip.Addr
+	Ports []api.PortTag
 	Age   uint32 // microseconds from its At to the answer's sending
 }
 
@@ -91,7 +92,7 @@ func PackPath(p *api.Path, now api.Instant) *Path {
 	if p == nil {
 		return nil
 	}
-	return &Path{Asked: p.Asked, Hops: p.Hops, Age: uint32(min(now-p.At, math.MaxUint32))}
+	return &Path{Asked: p.Asked, Hops: p.Hops, Ports: p.Ports, Age: uint32(min(now-p.At, math.MaxUint32))}
 }
 
 // Unpack returns the path on the clock of a host that got it at the given time.
@@ -99,7 +100,7 @@ func (p *Path) Unpack(arrived api.Instant) *api.Path {
 	if p == nil {
 		return nil
 	}
-	return &api.Path{At: arrived - api.Instant(p.Age), Asked: p.Asked, Hops: p.Hops}
+	return &api.Path{At: arrived - api.Instant(p.Age), Asked: p.Asked, Hops: p.Hops, Ports: p.Ports}
 }
 
 const bodyCheckSize = 8

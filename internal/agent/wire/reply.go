@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"net/netip"
 
 	"dropsight/internal/api"
@@ -19,7 +20,8 @@ var traceFill [MaxDistance]byte
 
 // Reply is a switch's answer to a TraceProbe.
 type Reply struct {
-	From     netip.Addr // the incoming interface if the reply names it, or else the reply's source
+	From     netip.Addr  // the incoming interface if the reply names it, or else the reply's source
+	Port     api.PortTag // that interface, or the member of it, if the reply gives a name
 	Tuple    api.Tuple
 	Distance int
 }
@@ -43,18 +45,17 @@ func ParseReply(b []byte) (r Reply, ok bool) {
 		Tuple:    api.Tuple{Src: quoted.src, Dst: quoted.dst, Proto: "udp", SrcPort: be.Uint16(quoted.rest), DstPort: be.Uint16(quoted.rest[2:])},
 		Distance: int(be.Uint16(quoted.rest[4:])) - udpSize,
 	}
-	if addr, ok := incomingInterface(&p); ok {
-		r.From = addr
-	}
+	r.readInterfaces(&p)
 	return r, r.Distance >= 1 && r.Distance <= MaxDistance
 }
 
-// incomingInterface returns the address that an RFC 5837 object gives for the interface on which the probe came in.
-func incomingInterface(p *packet) (netip.Addr, bool) {
+// readInterfaces takes what RFC 5837 objects say of the interface on which the probe came in, and of its LAG member.
+func (r *Reply) readInterfaces(p *packet) {
 	const (
 		leastQuote, extensionVersion = 128, 2 // RFC 4884
 		interfaceClass               = 2
-		roleBits, hasIndex, hasAddr  = 0xc0, 0x08, 0x04
+		incoming, member             = 0, 1 // roles
+		hasIndex, hasAddr, hasName   = 0x08, 0x04, 0x02
 	)
 	quote := int(p.rest[4]) * 8
 	if p.isIPv4() {
@@ -62,25 +63,43 @@ func incomingInterface(p *packet) (netip.Addr, bool) {
 	}
 	ext := p.rest[min(icmpSize+max(quote, leastQuote), len(p.rest)):]
 	if len(ext) < 4 || ext[0]>>4 != extensionVersion || be.Uint16(ext[2:]) != 0 && fold(sum(ext)) != 0xffff {
-		return netip.Addr{}, false
+		return
 	}
 	for ext = ext[4:]; len(ext) >= 4; {
-		length, class, has := int(be.Uint16(ext)), ext[2], ext[3]
+		length, class, role, has := int(be.Uint16(ext)), ext[2], ext[3]>>6, ext[3]
 		if length < 4 || length > len(ext) {
-			break
+			return
 		}
 		body := ext[4:length]
-		if ext = ext[length:]; class != interfaceClass || has&(roleBits|hasAddr) != hasAddr {
+		if ext = ext[length:]; class != interfaceClass || role > member {
 			continue
 		}
 		if has&hasIndex != 0 {
 			body = body[min(4, len(body)):]
 		}
-		// The address follows its family and two reserved bytes, and has the probe's own family.
-		if end := 4 + p.src.BitLen()/8; len(body) >= end && (be.Uint16(body) == 1) == p.isIPv4() {
-			addr, _ := netip.AddrFromSlice(body[4:end])
-			return addr, addr.IsGlobalUnicast()
+		if has&hasAddr != 0 {
+			var addr netip.Addr
+			if addr, body = cutAddress(body); role == incoming && addr.Is4() == p.isIPv4() && addr.IsGlobalUnicast() {
+				r.From = addr
+			}
+		}
+		// A name follows its length, which counts itself, and is padded with zeros.
+		if has&hasName != 0 && len(body) > 0 && body[0] > 0 && int(body[0]) <= len(body) && (role == member || r.Port == 0) {
+			r.Port = api.TagOf(string(bytes.TrimRight(body[1:body[0]], "\x00")))
 		}
 	}
-	return netip.Addr{}, false
+}
+
+// cutAddress reads an address that follows its family and two reserved bytes.
+func cutAddress(b []byte) (addr netip.Addr, rest []byte) {
+	const ipv4 = 1
+	end := 4 + 16
+	if len(b) >= 2 && be.Uint16(b) == ipv4 {
+		end = 4 + 4
+	}
+	if len(b) < end {
+		return addr, nil
+	}
+	addr, _ = netip.AddrFromSlice(b[4:end])
+	return addr, b[end:]
 }

@@ -69,7 +69,7 @@ func (f *Fabric) Trace(tuple api.Tuple, path *api.Path) (t Trace, ok bool) {
 		}
 	}
 	const mostHops = 16 // as in Path.Asked
-	for answers := path.Hops[:min(len(path.Hops), mostHops)]; !f.align(&t, answers, path.Asked); {
+	for answers := path.Hops[:min(len(path.Hops), mostHops)]; !f.align(&t, answers, path); {
 		last := len(answers) - 1
 		for !f.names(answers[last]) {
 			last--
@@ -99,7 +99,7 @@ func (f *Fabric) conflict(t *Trace, answers []netip.Addr, i int) *Conflict {
 }
 
 // align gives t the way that fits the answers, if one does. A switch's place follows from its distance to the receiver.
-func (f *Fabric) align(t *Trace, answers []netip.Addr, asked uint16) bool {
+func (f *Fabric) align(t *Trace, answers []netip.Addr, path *api.Path) bool {
 	var space [16]hop
 	hops := append(space[:0], make([]hop, t.Prior.Switches)...)
 	reached, hidden, named, stranger := 0, 0, false, netip.Addr{}
@@ -124,12 +124,14 @@ func (f *Fabric) align(t *Trace, answers []netip.Addr, asked uint16) bool {
 		}
 		reached, hidden, named = place+1, place-i, true
 		hops[place] = hop{answered: true, device: d}
-		if out, ok := f.PortLink(a); ok && f.replies.fromIngress(d) {
+		if in, ok := f.tagged(d, path.Port(i)); ok {
+			hops[place].port, hops[place].hasPort = in, true
+		} else if out, ok := f.PortLink(a); ok && f.replies.fromIngress(d) {
 			hops[place].port, hops[place].hasPort = f.Links[out].Reverse, true
 		}
 	}
 	for i := 0; i < reached && hidden == 0; i++ {
-		hops[i].silent = asked&(1<<i) != 0 && !answers[i].IsValid()
+		hops[i].silent = path.Asked&(1<<i) != 0 && !answers[i].IsValid()
 	}
 	way := t.Prior
 	if named {
@@ -142,6 +144,20 @@ func (f *Fabric) align(t *Trace, answers []netip.Addr, asked uint16) bool {
 	}
 	t.Reached, t.Hidden, t.Stranger = reached, hidden, stranger
 	return true
+}
+
+// tagged returns the link into a switch's port, if just one of its cabled ports has that tag.
+func (f *Fabric) tagged(d topology.DeviceID, tag api.PortTag) (in topology.LinkID, ok bool) {
+	if tag == 0 {
+		return 0, false
+	}
+	found := 0
+	for _, l := range f.Devices[d].In {
+		if f.tags[l] == tag {
+			in, found = l, found+1
+		}
+	}
+	return in, found == 1
 }
 
 // unheard returns how many of the first switches of a way can be expected never to have answered.
@@ -163,9 +179,10 @@ func (f *Fabric) unheard(w *Way, switches int) (n float32) {
 func (f *Fabric) Combine(a, b *api.Path) (*api.Path, bool) {
 	both := &api.Path{At: a.At, Asked: a.Asked | b.Asked, Hops: make([]netip.Addr, max(len(a.Hops), len(b.Hops)))}
 	copy(both.Hops, a.Hops)
+	both.Ports = slices.Clone(a.Ports)
 	for i, hop := range b.Hops {
 		if !both.Hops[i].IsValid() {
-			both.Hops[i] = hop
+			both.Answer(i, hop, b.Port(i))
 		} else if f.names(hop) && f.names(both.Hops[i]) {
 			d, _ := f.Owner(hop)
 			if e, _ := f.Owner(both.Hops[i]); d != e {
