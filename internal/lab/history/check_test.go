@@ -115,6 +115,22 @@ func TestShortlistPassesOnlyIfTheLinkIsMaskedAndOnIt(t *testing.T) {
 	if h.Troubles[0].Start, h.Troubles[0].Link = seconds(1), "y:1 -> z:1"; Check(h).Violations[Missed] != 1 {
 		t.Error("a shortlist without the link passed")
 	}
+	if Check(h).Violations[Invented] != 1 {
+		t.Error("a shortlist of healthy links passed")
+	}
+	h = good()
+	h.Troubles[0].Masked = true
+	shortlist(h)
+	for _, s := range h.Final {
+		for i := range s.Findings {
+			if f := &s.Findings[i]; f.Suspects != "" {
+				f.Suspects = strings.Repeat("x:2 -> a:3\n", longestPath) + f.Suspects
+			}
+		}
+	}
+	if Check(h).Violations[Missed] != 1 {
+		t.Error("a shortlist that is longer than any path passed")
+	}
 }
 
 func atTheEnd(change func(*State)) func(*History) {

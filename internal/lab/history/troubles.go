@@ -13,6 +13,9 @@ import (
 // outage is the shortest gap in acknowledgements that does not count against a finding's deadline.
 const outage = 2 * time.Second
 
+// longestPath is the most links that a flow crosses, and so the most that a masked trouble's flows can share.
+const longestPath = 8
+
 // claim is what one version of a finding says is wrong.
 type claim struct {
 	id string
@@ -23,8 +26,10 @@ type claim struct {
 func (f Finding) claim() claim { return claim{f.ID, f.Subject, f.Suspects} }
 
 func (t Trouble) fits(c claim) bool {
-	return c.Subject == t.Subject || t.Masked && c.Kind == t.Kind && slices.Contains(strings.Split(c.suspects, "\n"), t.Link)
+	return c.Subject == t.Subject || t.Masked && c.Kind == t.Kind && slices.Contains(c.list(), t.Link)
 }
+
+func (c claim) list() []string { return strings.Split(strings.TrimSpace(c.suspects), "\n") }
 
 func (s Subject) String() string {
 	if s.Link != "" {
@@ -54,7 +59,10 @@ func (v *Verdict) checkTroubles(h *History, gaps []Span) {
 		if len(ids) > 1 {
 			v.fail(Split, "%v (%s) has findings %v", t.Subject, t.Span, slices.Sorted(maps.Keys(ids)))
 		}
-		if len(ids) == 0 || !slices.ContainsFunc(final, func(f Finding) bool { return t.fits(f.claim()) && f.State != api.Withdrawn }) {
+		stands := func(f Finding) bool {
+			return t.fits(f.claim()) && f.State != api.Withdrawn && len(f.claim().list()) <= longestPath
+		}
+		if len(ids) == 0 || !slices.ContainsFunc(final, stands) {
 			v.fail(Missed, "%v (%s) has no finding at the end", t.Subject, t.Span)
 			continue
 		}
@@ -72,6 +80,10 @@ func (v *Verdict) checkTroubles(h *History, gaps []Span) {
 	for c := range sightings {
 		if c.Link != "" && !troubled[c.Subject] {
 			v.fail(Invented, "%v had no trouble, and has finding %s", c.Subject, c.id)
+		}
+		listed := func(link string) bool { return troubled[Subject{Kind: c.Kind, Link: link}] }
+		if c.Link == "" && c.suspects != "" && !slices.ContainsFunc(c.list(), listed) {
+			v.fail(Invented, "finding %s lists only links that had no %s", c.id, c.Kind)
 		}
 	}
 	v.checkCounts(h.Troubles, final)
