@@ -3,6 +3,7 @@ package locate_test
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -34,6 +35,8 @@ type series struct {
 	agents  map[topology.DeviceID]*playedAgent
 	faults  []*seriesFault
 	now     api.Instant
+	// untallied says that hosts without harm have told nothing of their traffic, so a link may have its switch for a rival.
+	untallied bool
 
 	leader   *locate.Locator
 	down     api.Instant // there is none until then
@@ -117,10 +120,16 @@ func (s *series) draw(link topology.LinkID) {
 
 // play runs the series, with a new leader about every so often.
 func (s *series) play(every time.Duration) {
+	s.run(s.faults[len(s.faults)-1].from.Add(5*sec), every)
+	s.run(s.now.Add(15*sec), never)
+}
+
+const never = time.Duration(math.MaxInt64)
+
+func (s *series) run(until api.Instant, every time.Duration) {
 	const tick = 10 * ms
-	end := s.faults[len(s.faults)-1].from.Add(5 * sec)
-	for ; s.now < end.Add(15*sec); s.now = s.now.Add(tick) {
-		if s.now < end && within(s.chaos, every) < tick {
+	for ; s.now < until; s.now = s.now.Add(tick) {
+		if within(s.chaos, every) < tick {
 			s.leader, s.down = nil, s.now.Add(200*ms+within(s.chaos, []time.Duration{sec, 4 * sec, 12 * sec}[s.chaos.IntN(3)]))
 			for _, host := range s.Hosts {
 				s.agents[host].back = s.down.Add(within(s.chaos, 600*ms))
@@ -233,7 +242,7 @@ func (s *series) wrong() (problems []string) {
 		}
 		var ids []string
 		for _, v := range s.versions {
-			same := v.Kind == fault.kind && (v.Link != nil && *v.Link == link || fault.masked && slices.Contains(v.Suspects, link) && v.Until > fault.from.Add(-played.Grace))
+			same := v.Kind == fault.kind && (v.Link != nil && *v.Link == link || (fault.masked || s.untallied) && slices.Contains(v.Suspects, link) && v.Until > fault.from.Add(-played.Grace))
 			if same && !slices.Contains(ids, v.ID) {
 				ids, accounted[v.ID] = append(ids, v.ID), true
 			}
@@ -243,7 +252,7 @@ func (s *series) wrong() (problems []string) {
 			continue
 		}
 		switch f := s.findings[slices.IndexFunc(s.findings, func(f api.Finding) bool { return f.ID == ids[0] })]; {
-		case f.State == api.Withdrawn || !slices.Contains(f.Links(), link):
+		case f.State == api.Withdrawn || !slices.Contains(f.Links(), link) || f.Link == nil && !s.untallied:
 			fail("given up %s", f.ID)
 		case f.Severity != api.Critical:
 			fail("not critical %s", f.ID)
@@ -260,16 +269,44 @@ func (s *series) wrong() (problems []string) {
 	return problems
 }
 
-func TestOneFindingForEachFaultWheneverTheLeaderChanges(t *testing.T) {
+func seriesFabric(t *testing.T) (*topology.Topology, *plan.Plan) {
 	topo := build(t, clos.Spec{Hosts: [][][]int{{{4, 4, 4}, {4, 4, 4}, {4, 4, 4}}}, ECMP: 8, AggUplinks: 3})
 	p, err := plan.New(topo, plan.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return topo, p
+}
+
+// The agents are cut off throughout the faults, and are upgraded before they come back.
+func TestASpoolWithoutTalliesShowsItsFaults(t *testing.T) {
+	topo, p := seriesFabric(t)
+	for seed := range uint64(4) {
+		s := newSeries(topo, p, seed)
+		s.faults, s.down, s.untallied = s.faults[:3], origin.Add(30*sec), true
+		s.run(s.down, never)
+		for _, host := range s.Hosts {
+			a := s.agents[host]
+			a.Agent = s.NewAgent(host, 2)
+			a.Obey(&api.HeartbeatReply{Name: a.name, Now: s.now, Roster: &s.roster, Assignment: new(p.Assignment(host))})
+			for i := range a.unsent {
+				a.unsent[i].Tallies = nil
+			}
+			a.back = s.now.Add(within(s.chaos, sec))
+		}
+		s.run(s.now.Add(15*sec), never)
+		if problems := s.wrong(); len(problems) > 0 {
+			t.Errorf("seed %d:\n! %s%s", seed, strings.Join(problems, "\n! "), &s.story)
+		}
+	}
+}
+
+func TestOneFindingForEachFaultWheneverTheLeaderChanges(t *testing.T) {
+	topo, p := seriesFabric(t)
 	seeds, _ := strconv.Atoi(os.Getenv("LOCATE_SEEDS"))
-	for _, every := range []time.Duration{time.Hour, 10 * sec, 3 * sec} {
+	for _, every := range []time.Duration{never, 10 * sec, 3 * sec} {
 		for seed := range uint64(cmp.Or(seeds, 2)) {
-			t.Run(fmt.Sprint(every, "/seed", seed), func(t *testing.T) {
+			t.Run(fmt.Sprint(min(every, time.Hour), "/seed", seed), func(t *testing.T) {
 				t.Parallel()
 				s := newSeries(topo, p, seed)
 				s.play(every)

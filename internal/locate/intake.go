@@ -34,7 +34,10 @@ func (l *Locator) Report(r *api.SavedReport) {
 		l.unanswered.report(r)
 	}
 	for i := range r.Hits {
-		l.receive(&pool.Hit{Hit: r.Hits[i], Agent: r.Agent, Seq: r.Seq, Arrived: r.Saved})
+		h := &pool.Hit{Hit: r.Hits[i], Agent: r.Agent, Seq: r.Seq, Arrived: r.Saved}
+		if l.receive(h); len(r.Tallies) == 0 && h.Mapped() && h.Arrived.Sub(h.At) > 2*warningLasts { // it has waited in a spool
+			l.untallied.Hit(l.meter, h.Route, h.During())
+		}
 	}
 	for _, recall := range r.Recalls {
 		l.recall(recall)
@@ -50,7 +53,9 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 	if !ok {
 		return
 	}
-	l.meter.Heartbeat(host, hb, now)
+	if l.meter.Heartbeat(host, hb, now); hb.Spooled == 0 && len(hb.Tallies) > 0 {
+		l.untallied.Delivered(l.meter, host)
+	}
 	l.traces.legs.note(host, hb.IdleLeg, now)
 	l.unanswered.unheard(hb.Unheard)
 	for i := range hb.Surveys {

@@ -40,6 +40,7 @@ type Locator struct {
 
 	roll       rollCall
 	lessons    lessons
+	untallied  exposure.Untallied
 	recent     recent
 	unanswered unanswered
 	traces     traces
