@@ -21,7 +21,7 @@ func TestConfusionAt100us(t *testing.T)  { measureConfusion(t, "4gbit", "50kb") 
 // causes take turns. Each lists what is done to a link.
 var causes = []string{
 	"TCP in bursts", "whole trains", "steady TCP", "even loss",
-	"TCP in bursts, even loss", "whole trains", "TCP in bursts", "runs",
+	"TCP in bursts, even loss", "scattered bursts", "TCP in bursts", "runs",
 	"steady TCP, even loss", "TCP in bursts, runs", "steady TCP", "steady TCP, runs",
 }
 
@@ -57,7 +57,7 @@ func measureConfusion(t *testing.T, rate, depth string) {
 			})
 			// A link's next cause must not reopen the finding of its last.
 			if round%f.aggs == f.aggs-1 && round+1 < *rounds {
-				time.Sleep(15 * time.Second)
+				time.Sleep(45 * time.Second)
 			}
 		}
 		for _, outcome := range slices.Sorted(maps.Keys(outcomes)) {
@@ -75,6 +75,8 @@ func (f *fleet) cause(name, leaf, agg, other, rate, depth string) (stop func()) 
 		return f.filter(agg, "netdev", "ingress device "+f.port(agg, leaf), "ip protocol udp numgen random mod 500 < 1 counter drop")
 	case "runs": // packets that cross one by one also draw a train out by a millisecond
 		return f.drop(leaf, agg, "ip protocol udp numgen inc mod 10007 < 20")
+	case "scattered bursts":
+		return f.drop(leaf, agg, "ip protocol udp numgen inc mod 10007 < 128 numgen random mod 5 < 1")
 	}
 	f.queue(leaf, agg, rate, depth)
 	f.steer(leaf, agg)

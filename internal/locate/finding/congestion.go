@@ -38,7 +38,7 @@ const (
 	quick    wait = iota // no queue, or one that was far from full
 	ordinary             // they were held up, but no more than clean trains
 	longest              // they were held up more than clean trains
-	held                 // they were held up, and no clean train was for about as long
+	held                 // they were held up, and cannot be ranked among clean trains
 	unclear              // the queue is too shallow to show beside the hosts' own delays
 	waits
 )
@@ -51,17 +51,17 @@ type cause struct {
 
 var (
 	// Queues differ: some take only tails, and some scatter their drops. So these are the most that any gives, and add up to more than 1.
-	fullQueue = cause{[shapes]float64{0.2, 0.15, 0.9, 1, 0.9}, [waits]float64{0.1, 0.4, 0.8, 1, 0.5}}
+	fullQueue = cause{[shapes]float64{0.2, 0.15, 0.9, 1, 0.9}, [waits]float64{0.1, 0.3, 0.7, 1, 0.5}}
 
 	// A silent fault takes single probes, runs, many at random, or whole trains.
-	silentShapes = [...][shapes]float64{{0.9, 0.01, 0.08, 0.01, 0.001}, {0.1, 0.6, 0.1, 0.15, 0.05}, {0.15, 0.02, 0.75, 0.03, 0.05}, {0.01, 0.01, 0.01, 0.01, 0.96}}
+	silentShapes = [...][shapes]float64{{0.9, 0.01, 0.08, 0.01, 0.001}, {0.1, 0.6, 0.1, 0.15, 0.05}, {0.08, 0.02, 0.85, 0.03, 0.02}, {0.01, 0.01, 0.01, 0.01, 0.96}}
 	// Its losses owe nothing to the wait, whether its path is quick or slow.
-	quickPath, slowPath = [waits]float64{0.85, 0.1, 0.05, 0.15, 0.5}, [waits]float64{0.1, 0.55, 0.35, 0.9, 0.2}
+	quickPath, slowPath = [waits]float64{0.85, 0.1, 0.05, 0.15, 0.5}, [waits]float64{0.05, 0.6, 0.35, 0.95, 0.2}
 )
 
 const (
 	// slowPathOdds are those of a slow path with no queue, before any evidence.
-	slowPathOdds = 0.05
+	slowPathOdds = 0.01
 	// silentOdds show a silent fault beside a queue. A queue alone reaches them less than once in so many hits.
 	silentOdds = 100_000
 	// leastHeld hits must have been held up before a queue is thought of.
@@ -125,12 +125,13 @@ func waited(h *pool.Hit) time.Duration {
 }
 
 func waitOf(h *pool.Hit, depth time.Duration) wait {
+	const ranked = 8 // shorter waits are shuffled by the hosts' own delays
 	switch q := h.Queue; {
 	case waited(h) <= cmp.Or(depth/3, api.Held(q.Quiet)):
 		return quick
 	case waited(h) <= api.Held(q.Quiet):
 		return unclear
-	case q.Shorter+q.Longer == 0:
+	case q.Shorter+q.Longer == 0 || q.Wait < ranked*q.Quiet:
 		return held
 	case 2*q.Longer <= q.Shorter:
 		return longest

@@ -61,6 +61,7 @@ func TestCongestionIsToldFromASilentFault(t *testing.T) {
 		{"whole trains", [][]*pool.Hit{hits(2, short, wholes, 0, 0)}, false, false},
 		{"runs with no queue", [][]*pool.Hit{hits(2, short, runs, quiet, 0)}, false, false},
 		{"runs on a slow path", [][]*pool.Hit{hits(2, short, runs, slow, 0.5)}, false, true},
+		{"scattered bursts on a slow path", [][]*pool.Hit{hits(10, 2*short, drops, slow, 0.5)}, false, true},
 		{"runs beside a queue", [][]*pool.Hit{hits(10, short, tails, depth, 0.1), hits(3, short, runs, slow, 0.5)}, false, true},
 		{"a floor fault on a slow path", [][]*pool.Hit{hits(11, floorTime, singles, slow, 0.5)}, false, true},
 		{"a floor fault while a busy queue is empty", [][]*pool.Hit{hits(20, short, drops, depth, 0.1), hits(11, floorTime, singles, quiet, 0)}, false, true},
