@@ -23,6 +23,7 @@ const (
 // learn takes the hits of one second into the links' factors, by one step of Newton's method on their likelihood.
 // A fault that is learnt before it is found still shows, unless it is under about three times a path's baseline.
 func (p *Pool) learn(hits []*Hit, v interval.Interval) {
+	taken, _ := p.observe(slices.DeleteFunc(slices.Clone(hits), func(h *Hit) bool { return h.Owner == 0 || !h.faint() || !h.Route.Way.Narrow() || h.Retest }))
 	hits = slices.DeleteFunc(hits, func(h *Hit) bool { return !ordinary(h) || h.class != infer.Few || h.Pending() })
 	if len(hits) == 0 || p.Kind != api.Loss {
 		return
@@ -33,6 +34,9 @@ func (p *Pool) learn(hits []*Hit, v interval.Interval) {
 	observed, narrow := p.observe(hits)
 	for l, factor := range p.factors {
 		expected := level * load.Link(topology.LinkID(l))
+		if taken[l] > expected/2 {
+			continue // a finding has taken its background too, so it would seem to lose nothing
+		}
 		information := expected / (others + float64(factor))
 		if !p.fabric.HostLink(topology.LinkID(l)) {
 			information *= narrow
@@ -69,7 +73,7 @@ func (p *Pool) observe(hits []*Hit) (observed []float64, narrow float64) {
 			observed[c.Link] += part * float64(c.P)
 		}
 	}
-	return observed, narrow / float64(len(hits))
+	return observed, narrow / float64(max(len(hits), 1))
 }
 
 // BeyondDoubt reports whether a verdict on a sample holds even if its link is as lossy as a healthy one can be, for all that has been learnt.

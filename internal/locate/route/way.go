@@ -123,15 +123,15 @@ func (f *Fabric) walk(from, to int32, hops []hop) *Way {
 	}
 	crossed := 0
 	for _, e := range slices.Backward(k.edges) {
-		if l := &f.Links[e.link]; k.backward[l.To] > 0 {
-			k.backward[l.From] += e.p * k.backward[l.To]
+		if ends := f.joins[e.link]; k.backward[ends[1]] > 0 {
+			k.backward[ends[0]] += e.p * k.backward[ends[1]]
 			crossed++
 		}
 	}
 	w := &Way{From: from, To: to, Version: f.version, Switches: left + 1, Links: make([]Crossing, 0, crossed)}
 	for _, e := range k.edges {
-		if l := &f.Links[e.link]; k.backward[l.To] > 0 {
-			w.Links = append(w.Links, Crossing{e.link, float32(k.forward[l.From] * e.p * k.backward[l.To] / total), e.into})
+		if ends := f.joins[e.link]; k.backward[ends[1]] > 0 {
+			w.Links = append(w.Links, Crossing{e.link, float32(k.forward[ends[0]] * e.p * k.backward[ends[1]] / total), e.into})
 		}
 	}
 	w.First, w.Last = f.chances(from, to, left, total), f.chances(to, to, 0, total)
@@ -151,7 +151,10 @@ func (f *Fabric) stepFrom(d topology.DeviceID, rack int32, into int, hops []hop)
 		sum += f.Share(l, rack)
 	}
 	for _, l := range next {
-		to := f.Links[l].To
+		to := f.joins[l][1]
+		if into < len(hops) && hops[into].answered && hops[into].device != to {
+			continue
+		}
 		p := f.fits(hops, into, to, f.InUse(l, rack)) * f.Share(l, rack) / sum
 		if p == 0 || into < len(hops) && hops[into].hasPort && hops[into].port != l && f.Links[hops[into].port].From == d {
 			continue
