@@ -83,6 +83,7 @@ func (e *Engine) Assign(roster *api.Roster, a *api.Assignment) {
 	e.plan, e.reader.Keys = a, a.Keys
 	e.sender.Assign(roster, a, e.now)
 	e.tracer.SetBudget(a.TraceRate, a.TraceBurst)
+	e.ledger.Invitations.Assign(a, e.now)
 	for _, src := range a.Sources {
 		if e.address(src.Addr) == nil {
 			e.local = append(e.local, &address{addr: src.Addr, heard: e.now})

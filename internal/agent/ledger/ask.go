@@ -35,7 +35,7 @@ func (l *Ledger) ask(w *window, now api.Instant) {
 	}
 	if now >= w.nextAsk && (w.asks == 0 || l.retries.AllowN(now.Time(), 1)) {
 		if w.firstAsk == 0 {
-			w.welcome = w.urgency() == wire.Faint && w.missing() > 0 && !l.queued(w) && l.followUps.AllowN(now.Time(), 1)
+			w.welcome = w.urgency() == wire.Faint && w.missing() > 0 && !l.queued(w) && l.Invitations.Allow(now)
 		}
 		l.out.Asks = append(l.out.Asks, Ask{w.stream.id, w.number, wire.Ask{
 			Urgency: w.urgency(), Brief: w.asks >= briefFrom, Missing: uint8(w.missing()), Queued: l.queued(w), FollowUp: w.welcome,

@@ -66,26 +66,27 @@ type Ledger struct {
 	queue   []*window // the same windows, oldest first
 	spare   []*window
 
-	firstAsks                      [wire.Whole]*rate.Limiter // by urgency
-	retries, followUps, flipTraces *rate.Limiter
-	delayHits                      *LateSample
-	loose                          []api.Hit // corruption outside any window
-	out                            Output
+	firstAsks           [wire.Whole]*rate.Limiter // by urgency
+	Invitations         Invitations
+	retries, flipTraces *rate.Limiter
+	delayHits           *LateSample
+	loose               []api.Hit // corruption outside any window
+	out                 Output
 }
 
 // New returns the ledger of a receiver that began to listen at now.
 func New(ports rotation.Ports, now api.Instant) *Ledger {
 	l := &Ledger{
-		ports:      ports,
-		peers:      map[netip.Addr]peer{},
-		windows:    map[windowKey]*window{},
-		swept:      now,
-		heard:      map[netip.Addr]*tally.Series{},
-		retries:    rate.NewLimiter(200, 200), // so that an outage cannot multiply the load
-		firstAsks:  [...]*rate.Limiter{wire.Faint: rate.NewLimiter(60, 60), wire.Heavy: rate.NewLimiter(30, 30)},
-		followUps:  rate.NewLimiter(6, 24), // so that a fault on its own link cannot flood the host
-		flipTraces: rate.NewLimiter(20, 20),
-		delayHits:  NewLateSample(),
+		ports:       ports,
+		peers:       map[netip.Addr]peer{},
+		windows:     map[windowKey]*window{},
+		swept:       now,
+		heard:       map[netip.Addr]*tally.Series{},
+		retries:     rate.NewLimiter(200, 200), // so that an outage cannot multiply the load
+		firstAsks:   [...]*rate.Limiter{wire.Faint: rate.NewLimiter(60, 60), wire.Heavy: rate.NewLimiter(30, 30)},
+		Invitations: NewInvitations(),
+		flipTraces:  rate.NewLimiter(20, 20),
+		delayHits:   NewLateSample(),
 	}
 	l.Blind.Add(unvouched.Span{From: now.Add(-unvouched.Memory), Until: now})
 	return l

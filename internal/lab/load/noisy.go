@@ -3,13 +3,13 @@ package load
 import (
 	"cmp"
 	"context"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"dropsight/internal/agent/ledger"
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/lab/played"
@@ -24,7 +24,7 @@ const (
 
 // sense plays an agent on a noisy fabric: it warns of each lost probe, and reports it once its grace has passed.
 func (a *agent) sense(ctx context.Context, rng *rand.Rand) {
-	traces := rate.NewLimiter(0, 0)
+	traces, invitations := rate.NewLimiter(0, 0), ledger.NewInvitations()
 	reports := rate.NewLimiter(reportRate, reportBurst)
 	var coming, waiting []api.Hit
 	clock.Sleep(ctx, rand.N(tick))
@@ -35,9 +35,10 @@ func (a *agent) sense(ctx context.Context, rng *rand.Rand) {
 		now, orders := max(a.now(), last), a.played.Assignment()
 		traces.SetLimit(rate.Limit(orders.TraceRate))
 		traces.SetBurst(orders.TraceBurst)
+		invitations.Assign(&orders, now)
 		a.harm.lose(a, last, now, rng, func(w played.Flow, at api.Instant) {
-			if hit := a.hit(w, at, rng); traces.AllowN(time.Now(), keyHops(&orders, len(hit.Path.Hops))) {
-				coming = append(coming, a.followUp(w, hit, orders.FollowUp, rng)...)
+			if hit := a.hit(w, at, rng); traces.AllowN(time.Now(), a.played.KeyHops(len(hit.Path.Hops))) {
+				coming = append(coming, a.followUp(w, hit, orders.FollowUp, invitations, rng)...)
 			} else {
 				hit.Path = nil
 				coming = append(coming, hit)
@@ -63,21 +64,11 @@ func before(hits []api.Hit, t api.Instant) int {
 	return n
 }
 
-// keyHops returns how many replies the trace of a path over so many switches takes.
-func keyHops(orders *api.Assignment, switches int) int {
-	for _, source := range orders.Sources {
-		if i := slices.IndexFunc(source.Shares, func(s api.Share) bool { return s.Hops == switches }); i >= 0 {
-			return bits.OnesCount16(source.Shares[i].KeyHops)
-		}
-	}
-	return switches
-}
-
 // followUp returns a traced hit with the losses in the follow-ups that it sets off. Each of those earns another, as in package sender.
-func (a *agent) followUp(w played.Flow, first api.Hit, probes int, rng *rand.Rand) []api.Hit {
+func (a *agent) followUp(w played.Flow, first api.Hit, probes int, invitations ledger.Invitations, rng *rand.Rand) []api.Hit {
 	const begins, lasts, provenLosses = 100 * time.Millisecond, 200 * time.Millisecond, 8
 	chain := []api.Hit{first}
-	for i := 0; i < len(chain) && len(chain) <= provenLosses && probes > 0; i++ {
+	for i := 0; i < len(chain) && len(chain) <= provenLosses && probes > 0 && invitations.Allow(first.At); i++ {
 		chain[i].FollowUp = probes
 		from := chain[i].At.Add(begins)
 		expected := float64(probes) * a.harm.on(w, from.Add(lasts/2))

@@ -1,6 +1,7 @@
 package played
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -31,6 +32,7 @@ type Agent struct {
 	racks      [][]topology.DeviceID
 	assignment api.Assignment // without its Sources
 	rates      []float32      // trains/s to each peer, by rack
+	keyHops    map[int]int    // by the switches on a path
 	cumulative []float32      // probes/s to the racks up to each
 	periods    []period
 
@@ -68,10 +70,11 @@ func (a *Agent) Obey(reply *api.HeartbeatReply) bool {
 
 func (a *Agent) assign(next api.Assignment, now api.Instant) {
 	train, _ := rotation.Means(next.Train, next.MTU-headers)
+	a.keyHops = map[int]int{}
 	a.rates, a.cumulative = make([]float32, len(a.racks)), make([]float32, len(a.racks))
 	for _, source := range next.Sources[:min(len(next.Sources), 1)] {
 		for _, share := range source.Shares {
-			a.rates[share.Rack] = float32(share.Rate / train)
+			a.rates[share.Rack], a.keyHops[share.Hops] = float32(share.Rate/train), bits.OnesCount16(share.KeyHops)
 		}
 	}
 	sent := 0.0
@@ -96,6 +99,13 @@ func (a *Agent) Assignment() api.Assignment {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.assignment
+}
+
+// KeyHops returns how many replies the trace of a path over so many switches takes.
+func (a *Agent) KeyHops(switches int) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.keyHops[switches]
 }
 
 // Hit returns the harm to one probe of a flow to this agent. Any probe is as likely as another, whatever its size.

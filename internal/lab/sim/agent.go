@@ -44,8 +44,9 @@ type process struct {
 	followUps *rate.Limiter
 	rests     map[way]rest
 	// These bound the hits for delay, the follow-ups that it invites as a receiver, and the losses that it follows up as a sender.
-	invitations, losses *rate.Limiter
-	delays              *ledger.LateSample
+	invitations ledger.Invitations
+	losses      *rate.Limiter
+	delays      *ledger.LateSample
 	surveys
 	outages
 	uplink
@@ -68,13 +69,14 @@ func (f *Fleet) newAgent(id topology.DeviceID) *agent {
 func (a *agent) newProcess() {
 	a.process = process{
 		run: a.run + 1, tracer: trace.New(a.probe), rests: map[way]rest{}, uplink: newUplink(),
-		delays: ledger.NewLateSample(), invitations: rate.NewLimiter(6, 24), losses: rate.NewLimiter(50, 50),
+		delays: ledger.NewLateSample(), invitations: ledger.NewInvitations(), losses: rate.NewLimiter(50, 50),
 	}
 	a.silent = map[int]api.Instant{}
 }
 
 func (a *agent) assign(plan *api.Assignment) {
 	a.plan = plan
+	a.invitations.Assign(plan, a.fleet.now)
 	a.tracer.SetBudget(plan.TraceRate, plan.TraceBurst)
 	_, probes := a.fleet.traffic.sends(a)
 	a.followUps = rate.NewLimiter(rate.Limit(followUpShare*probes), int(probes*followUpBurst.Seconds()))

@@ -100,7 +100,7 @@ func (a *agent) answer(t *train, brief bool, done func()) {
 	}
 	if !t.asked {
 		now := a.fleet.now.Time()
-		t.asked, t.welcome = true, urgency == wire.Faint && !queued && t.dst.invitations.AllowN(now, 1)
+		t.asked, t.welcome = true, urgency == wire.Faint && !queued && t.dst.invitations.Allow(a.fleet.now)
 		t.welcome = a.losses.AllowN(now, 1) && t.welcome && !a.strained()
 		a.countLoss(t)
 	}
