@@ -13,6 +13,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/lab/sim"
 	"dropsight/internal/locate"
+	"dropsight/internal/topology"
 )
 
 func TestStaleTopology(t *testing.T) {
@@ -49,9 +50,16 @@ func TestStaleTopology(t *testing.T) {
 	}
 }
 
-func TestWithoutATopology(t *testing.T) {
+func TestWithoutATopology(t *testing.T) { harmIsUnlocated(t, nil) }
+
+// The collector makes such a topology of the agents that check in. Its links are not real.
+func TestWithOnlyAListOfHosts(t *testing.T) {
+	harmIsUnlocated(t, parse(t, "device,role,port,address,peer_device,peer_port\na,host,0,198.18.0.1,net,a\n"+victim+",host,0,198.18.0.2,net,b\nnet,switch,a,,,\n"))
+}
+
+func harmIsUnlocated(t *testing.T, believed *topology.Topology) {
 	d := newDesk(t, build(t, narrow))
-	d.locator = locate.New(nil, locate.Options{}, nil)
+	d.locator = locate.New(believed, locate.Options{}, nil)
 	hops := []netip.Addr{netip.MustParseAddr("198.19.0.1")}
 	for i := range uint16(10) {
 		tuple := api.Tuple{Src: netip.MustParseAddr("198.18.0.1"), Dst: netip.MustParseAddr("198.18.0.2"), SrcPort: i}

@@ -172,7 +172,7 @@ func TestDeadToR(t *testing.T) {
 			links := r.killToR("tor-0-1-0", 2*sec)
 			r.run(cutAt + deadline)
 			r.blamesOnly(links...)
-			r.losses("tor-0-1-0")
+			r.pages(r.losses("tor-0-1-0")[0])
 		},
 		"one host reports long before the others": func(r rig) {
 			for i, host := range numbered("host-0-1-0-%d", 4)[1:] {

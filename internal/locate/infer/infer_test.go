@@ -209,6 +209,21 @@ func TestExplain(t *testing.T) {
 			w.crossed = map[string]int{sibling: 30}
 		}},
 		{"a black hole for a rack", "spine-0-0-0 for some", func(w *world) { w.harm(infer.Whole, 1, 1, 5, "spine-0-0-0", ">tor-0-1-0>host") }},
+		{"light loss for one rack only, at a spine", "shortlist", func(w *world) { w.harm(infer.Few, 0.2, 1, 5, "spine-0-0-0", ">tor-0-1-0>host") }},
+		{"far more lost than the link carried", "", func(w *world) {
+			for i := range w.harm(infer.Whole, 1, 2, 3, uplink) {
+				w.hits[i].Trains, w.hits[i].Weight = 6, 6
+			}
+		}},
+		{"old traces over a link that fresh ones cross, beside a dead one", uplink, func(w *world) {
+			const healthy = "agg-0-1-1>tor-0-1-0"
+			w.harm(infer.Whole, 1, 2, 3, uplink)
+			stale := w.harm(infer.Whole, 0.3, 2, 3, healthy)
+			for i := range stale {
+				stale[i].Remembered = true
+			}
+			w.crossed = map[string]int{healthy: 300}
+		}},
 		{"gap: loss for one host only, at a spine", "shortlist", func(w *world) { w.harm(infer.Some, 1, 0, 6, "spine-0-0-0", ">host-0-1-0-0") }},
 		{"one receiver of a rack, with the others vouching", "tor-0-1-0>host-0-1-0-0", func(w *world) {
 			untrace(w.harm(infer.Few, 0.1, 2, 4, ">host-0-1-0-0"))
