@@ -132,7 +132,7 @@ func (m *Manager) giveOrders(g *greeting, reply *api.HeartbeatReply, a *Answer) 
 	held, wanted := parseHolding(g.hb.Assignment), g.version(g.host, amendable)
 	// Agents that can go on probing leave half of the budget to those that are starting, pausing or resuming.
 	// In a large fleet they also wait while a pause spreads: their new plans would hold it up.
-	spare, busy := m.orderBudget.Tokens(), g.interval == maxInterval && g.spreadingPauses()
+	spare, busy := m.orderBudget.Tokens(), g.interval == maxInterval && m.spreading.Load() > 0
 	whole := spare > orderBurst/2 && !busy || spare > 0 && (held == holding{} || held.paused != wanted.paused)
 
 	amended := held

@@ -50,6 +50,8 @@ type Manager struct {
 	orders   atomic.Pointer[orders] // nil until planned is closed
 	planned  chan struct{}
 	replan   chan struct{} // nudges Govern
+
+	spreading atomic.Int32 // changes to the pauses that agents are still hearing of
 }
 
 // NewManager returns a Manager that passes heartbeats on to a. It has no orders until Govern runs.

@@ -30,8 +30,6 @@ type orders struct {
 	paused map[topology.DeviceID]bool
 	skips  map[int]skipList // by probe format
 	keyTag string
-
-	pausedAt time.Duration // when this leader last changed the pauses, or 0
 }
 
 // newOrders plans, unless the previous plan had the same inputs. If it fails, it returns orders without a plan.

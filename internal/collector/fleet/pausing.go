@@ -30,25 +30,25 @@ func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 	if refusal != nil {
 		return refusal
 	}
+	m.spreading.Add(1)
 	err := m.amend(func(s *settings) { s.Pauses, refusal = s.Pauses.Apply(s.topology, request, clock.Wall().UTC()) })
+	go func() {
+		defer m.spreading.Add(-1)
+		if err == nil && refusal == nil {
+			m.wake()
+			m.remind()
+		}
+	}()
 	if refusal != nil {
 		return httpapi.Refuse(http.StatusNotFound, "%v", refusal)
 	} else if err != nil {
 		return err
 	}
-	m.wake()
-	go m.remind()
-	status, err := m.PauseStatus(r.Context())
-	if err != nil {
-		return err
+	status, failure := m.PauseStatus(r.Context())
+	if failure != nil {
+		return failure
 	}
 	return httpapi.WriteJSON(w, status)
-}
-
-// spreadingPauses reports whether agents may still be hearing of a change in the pauses.
-func (o *orders) spreadingPauses() bool {
-	const within = 5 * time.Second
-	return o.pausedAt != 0 && clock.Mono()-o.pausedAt < within
 }
 
 // PauseStatus returns the pauses, and how far agents have followed them.

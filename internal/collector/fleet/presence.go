@@ -118,7 +118,7 @@ func (m *Manager) Govern() {
 				s.Hosts = hosts
 			}
 			s.Formats = m.registry.formats(o, s.Hosts)
-			if !o.spreadingPauses() {
+			if m.spreading.Load() == 0 {
 				s.Settled = s.Pauses
 			}
 			if found.Warm {

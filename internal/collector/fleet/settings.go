@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
-	"slices"
 	"time"
 
-	"dropsight/internal/clock"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/pauses"
 	"dropsight/internal/collector/replica"
@@ -140,9 +138,6 @@ func (m *Manager) issue(current *orders, s settings) error {
 	}
 	if err := m.Change(store.Change{Notes: notes}); err != nil {
 		return err
-	}
-	if next.pausedAt = current.pausedAt; !slices.Equal(s.Pauses, current.Pauses) {
-		next.pausedAt = clock.Mono()
 	}
 	m.orders.Store(next)
 	return nil
