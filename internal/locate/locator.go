@@ -175,6 +175,7 @@ func (l *Locator) tidy() {
 	if l.fabric == nil {
 		return
 	}
+	l.overhear()
 	l.meter.Weigh(l.now)
 	l.traces.review(l.now)
 	for _, w := range l.pools {
