@@ -67,7 +67,7 @@ func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
 		l.pools = append(l.pools, &weighing{Pool: pool.New(kind, l.fabric, l.meter), params: l.options.params(kind)})
 	}
 	l.findings = finding.Tracker{Fabric: l.fabric, Meter: l.meter, Hosts: &l.hosts, Doubtful: l.doubtful, Critical: l.options.Critical, MTU: l.options.MTU}
-	if l.fabric != nil {
+	if l.findings.Unweighed = l.pools[1].Unweighed; l.fabric != nil {
 		l.findings.Numbering = numbering(l.fabric)
 	}
 	for _, f := range known {

@@ -18,7 +18,7 @@ const (
 // Due returns the findings about the fabric that have changed. They must be saved together.
 func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 	t.dropJudged(p.Began)
-	t.lodgeLoose(p.Now.Add(-lodgeAfter), p.Now)
+	t.lodgeLoose(p.Now)
 	publish := func(f *finding, state api.State) {
 		f.trimDeparted(p.Saved)
 		f.shown, f.unsent, f.robbed = t.describe(f, state, p), 0, false

@@ -16,21 +16,41 @@ import (
 // a topology; and a pair of hosts that keeps losing whole trains. They move if a verdict takes them later.
 
 const (
-	// lodgeAfter is how long a flip waits for a verdict before it is lodged.
-	lodgeAfter = 1500 * time.Millisecond
+	// lodgeAfter is how long a flip waits for a verdict before it is lodged, and lodgeBy how long if it has yet to be weighed.
+	lodgeAfter, lodgeBy = 1500 * time.Millisecond, 10 * time.Second
 	// A finding that gives only a path is published once more flips and the tallies for them, which would name a port,
 	// have had pathWait to come in, and at least leastPathWait under this leader.
 	pathWait, leastPathWait = 5 * time.Second, time.Second
 )
 
-// lodgeLoose finds a finding for the loose hits that arrived by the given time.
-func (t *Tracker) lodgeLoose(arrived, now api.Instant) {
+// lodgeLoose finds a finding for the loose hits that have had their turn to be weighed.
+func (t *Tracker) lodgeLoose(now api.Instant) {
+	for _, f := range t.all {
+		if f.kind == api.Corruption && len(t.loose) > 0 {
+			f.recount()
+		}
+	}
 	t.loose = slices.DeleteFunc(t.loose, func(h *pool.Hit) bool {
-		if h.Owner == 0 && !h.Removed() && (h.Arrived <= arrived || !h.Mapped()) {
+		waited := now.Sub(h.Arrived)
+		if h.Owner == 0 && !h.Removed() && (!h.Mapped() || waited >= lodgeAfter && (!t.Unweighed(h) || waited >= lodgeBy)) {
 			t.lodge(h, now)
 		}
 		return h.Owner != 0 || h.Removed()
 	})
+}
+
+// lodging returns the last finding that a flip is taken to be more of. It counts nothing again, since a backlog has thousands.
+func (t *Tracker) lodging(h *pool.Hit) *finding {
+	for _, f := range slices.Backward(t.all) {
+		within, r := lodgeAfter, h.Route.Untraced() // routes may have moved before it was traced
+		if f.form == path {
+			within, r = CloseAfter, h.Taken()
+		}
+		if f.kind == h.Kind && f.state != api.Withdrawn && f.total.during.Widen(within).Holds(h.At) && f.sameBit(h) && t.crosses(&f.place, r) > 0 {
+			return f
+		}
+	}
+	return nil
 }
 
 func (t *Tracker) lodge(h *pool.Hit, now api.Instant) {
@@ -38,18 +58,13 @@ func (t *Tracker) lodge(h *pool.Hit, now api.Instant) {
 		t.give(h, t.unlocated(h, "No topology accounts for them, so only their five-tuples and hops are known.", now))
 		return
 	}
-	f := t.latest(h.Kind, func(f *finding) bool {
-		if f.form == path {
-			return f.sameBit(h) && f.total.during.Widen(CloseAfter).Holds(h.At) && t.crosses(&f.place, h.Taken()) > 0
-		}
-		// Routes may have moved before it was traced.
-		return f.sameBit(h) && f.total.during.Widen(lodgeAfter).Holds(h.At) && t.crosses(&f.place, h.Route.Untraced()) > 0
-	})
+	f := t.lodging(h)
 	if f == nil {
 		ripens := max(h.Arrived.Add(pathWait), now.Add(leastPathWait))
 		f = t.open(h.Kind, place{form: path, why: "That shows their path, but is too little to name a port on it."}, ripens.Add(-shortlistWait))
 	}
-	if t.give(h, f); f.form == path { // its links are those that all of its flips may have crossed
+	t.give(h, f)
+	if f.total.add(h, 1); f.form == path { // its links are those that all of its flips may have crossed
 		links := t.shared([]*pool.Hit{h})
 		if len(f.links) > 0 {
 			links = slices.DeleteFunc(links, func(l topology.LinkID) bool { return !f.has(l) })

@@ -31,6 +31,8 @@ type Tracker struct {
 	Hosts  Hosts
 	// Doubtful reports whether the topology is out of date on a hit's way.
 	Doubtful func(*pool.Hit) bool
+	// Unweighed reports whether the hits of a flip's time are waiting to be weighed.
+	Unweighed func(*pool.Hit) bool
 	// Critical is the loss rate from which a finding is critical.
 	Critical float64
 	// Untraced says that traces do not show the paths that probes take.

@@ -13,6 +13,9 @@ func (p *Pool) TouchAll() {
 	}
 }
 
+// Unweighed reports whether the hits of h's time are waiting to be weighed.
+func (p *Pool) Unweighed(h *Hit) bool { return p.changed[secondOf(h.At)] }
+
 // Learnt is a baseline, as one leader leaves it for the next.
 type Learnt struct {
 	Level              [infer.Classes]float64
