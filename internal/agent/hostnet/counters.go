@@ -51,6 +51,7 @@ type counters struct {
 	driver    driver
 	rxDropped discardKind
 	hidden    string
+	plain     bool // it has no qdisc and no counters of its driver's own
 
 	overruns, discards, outbound, qdisc, filters, driverIn, driverOut total
 }
@@ -105,7 +106,7 @@ func (c *counters) readQueues(r *rtnl, bridged bool, d *Drops) (waiting bool, er
 		return false, err
 	}
 	d.Queued += c.qdisc.rise(uint64(root.drops))
-	if bridged {
+	if c.plain = root.none && !bridged && len(c.driver.inbound) == 0; bridged {
 		clsact, err := r.qdisc(c.Index, netlink.HANDLE_CLSACT)
 		if err != nil {
 			return false, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,11 +40,12 @@ type Reading struct {
 
 // Monitor follows the devices under some addresses, and their routes. Read and Close may block, and must not overlap.
 type Monitor struct {
-	rtnl    *rtnl
-	ethtool *ethtool.Ethtool
-	changes *changes
-	addrs   []netip.Addr
-	traffic atomic.Pointer[Traffic]
+	rtnl     *rtnl
+	ethtool  *ethtool.Ethtool
+	changes  *changes
+	lockless lockless
+	addrs    []netip.Addr
+	traffic  atomic.Pointer[Traffic]
 
 	uplinks    map[int]bool
 	layout     *Layout
@@ -52,6 +54,7 @@ type Monitor struct {
 	heard      map[int]bool // taps
 	gateways   gateways
 	backlog    total
+	standing   Reading // the lasting part of the latest reading of the devices
 	nextSurvey time.Time
 }
 
@@ -81,8 +84,9 @@ func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
 
 // SetTraffic says what the host sends. It may be called during a Read.
 func (m *Monitor) SetTraffic(t Traffic) {
-	m.traffic.Store(&t)
-	m.changes.pending.Store(true)
+	if !reflect.DeepEqual(m.traffic.Swap(&t), &t) {
+		m.changes.pending.Store(true)
+	}
 }
 
 // Changed reports whether the host's configuration has changed since it was read. It may be called during a Read.
@@ -99,13 +103,10 @@ func (m *Monitor) Read(thorough bool, sightings []Sighting, holding func() bool)
 	}
 	r.Layout, r.Wrong = m.layout, m.routing.wrong
 	m.compare(sightings, &r)
-	waiting, err := m.readQueues(&r)
-	if err == nil && waiting {
-		r.Held = holding()
-		_, err = m.readQueues(&r) // what has left the queue meanwhile may have been dropped
-	}
-	if err == nil {
-		err = m.readDevices(thorough, &r)
+	if !slices.ContainsFunc(m.devices, func(d *counters) bool { return !d.plain }) && m.lockless.unchanged(m.devices) && m.standing.Outages == 0 {
+		r.Unseen, r.IdleLeg = m.standing.Unseen, m.standing.IdleLeg
+	} else {
+		err = m.readCounters(thorough, holding, &r)
 	}
 	if errors.Is(err, unix.ENODEV) { // one has gone, and the next survey will find that
 		r.Outages, err = 1, nil
@@ -146,6 +147,19 @@ func (m *Monitor) survey() error {
 		m.changes.forget(index)
 	}
 	return nil
+}
+
+func (m *Monitor) readCounters(thorough bool, holding func() bool, r *Reading) error {
+	waiting, err := m.readQueues(r)
+	if err == nil && waiting {
+		r.Held = holding()
+		_, err = m.readQueues(r) // what has left the queue meanwhile may have been dropped
+	}
+	if err == nil {
+		err = m.readDevices(thorough, r)
+	}
+	m.standing = Reading{Outages: r.Outages, Unseen: r.Unseen, IdleLeg: r.IdleLeg}
+	return err
 }
 
 func (m *Monitor) readQueues(r *Reading) (waiting bool, err error) {
@@ -195,6 +209,7 @@ func (m *Monitor) Close() {
 	if m.changes != nil {
 		m.changes.conn.Close()
 	}
+	m.lockless.close()
 	if m.ethtool != nil {
 		m.ethtool.Close()
 	}

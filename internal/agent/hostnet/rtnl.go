@@ -66,7 +66,10 @@ func (r *rtnl) links(index int) (links []netlink.Link, err error) {
 }
 
 // queue is a qdisc's state, which includes its children's.
-type queue struct{ packets, drops uint32 }
+type queue struct {
+	packets, drops uint32
+	none           bool // it is "noqueue"
+}
 
 // qdisc returns the zero queue if the interface has no qdisc at that parent.
 func (r *rtnl) qdisc(index int, parent uint32) (q queue, err error) {
@@ -85,8 +88,9 @@ func parseQueue(attributes []byte) (q queue) {
 	outer, _ := nl.ParseRouteAttrAsMap(attributes)
 	inner, _ := nl.ParseRouteAttrAsMap(outer[nl.TCA_STATS2].Value)
 	if stats := inner[nl.TCA_STATS_QUEUE].Value; len(stats) >= 12 { // struct gnet_stats_queue
-		q = queue{binary.NativeEndian.Uint32(stats), binary.NativeEndian.Uint32(stats[8:])}
+		q.packets, q.drops = binary.NativeEndian.Uint32(stats), binary.NativeEndian.Uint32(stats[8:])
 	}
+	q.none = string(outer[nl.TCA_KIND].Value) == "noqueue\x00"
 	return q
 }
 
