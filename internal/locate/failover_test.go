@@ -59,11 +59,12 @@ type playedAgent struct {
 }
 
 type seriesFault struct {
-	link  topology.LinkID
-	kind  api.Kind
-	flips []api.Flip
-	from  api.Instant
-	flows []played.Flow
+	link   topology.LinkID
+	kind   api.Kind
+	flips  []api.Flip
+	anyBit bool // each packet has another one flipped
+	from   api.Instant
+	flows  []played.Flow
 	// masked says that the flows which avoid the last minute's other faults have more than this link in common.
 	masked bool
 }
@@ -95,6 +96,7 @@ func (s *series) draw(link topology.LinkID) {
 	f := &seriesFault{link: link, kind: api.Loss, from: origin.Add(time.Duration(n+1) * 3 * sec)}
 	if n%3 == 1 {
 		f.kind, f.flips = api.Corruption, []api.Flip{{Layer: "payload", Offset: s.traffic.IntN(4), Bit: uint8(s.traffic.IntN(2)), Value: 1, Count: 1}}
+		f.anyBit = n%4 == 0
 	}
 	crossings, clear := map[topology.LinkID]int{}, 0
 	for len(f.flows) < seriesHits {
@@ -159,6 +161,9 @@ func (s *series) harm(tick time.Duration) {
 				a := s.agents[w.To]
 				hit := a.Hit(f.kind, w, due.Add(-age), s.traffic)
 				hit.Wall, hit.Flips = wallAt(hit.At), f.flips
+				if f.anyBit {
+					hit.Flips = []api.Flip{{Layer: "payload", Offset: s.traffic.IntN(1000), Bit: uint8(s.traffic.IntN(8)), Count: 1}}
+				}
 				a.unsent = append(a.unsent, api.Report{Agent: a.name, At: s.now, Hits: []api.Hit{hit}})
 				a.unsent[len(a.unsent)-1].Tallies = a.Tallies(hit.At, s.now, s.heard(a))
 				if s.traffic.IntN(100) == 0 {
