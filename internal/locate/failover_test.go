@@ -41,8 +41,8 @@ type series struct {
 	leader   *locate.Locator
 	down     api.Instant // there is none until then
 	busy     api.Instant // it takes no step until then
-	reread   api.Instant // a new one reads the reports since then
-	settled  uint64      // and after this one
+	chatter  uint64      // reports a second that hold no harm, and only take up numbers
+	settled  uint64      // a new one reads the reports after it
 	learnt   []byte
 	log      []*api.SavedReport
 	findings []api.Finding
@@ -74,6 +74,7 @@ func newSeries(topo *topology.Topology, p *plan.Plan, seed uint64) *series {
 		Fabric: played.NewFabric(topo), roster: p.Roster(), agents: map[topology.DeviceID]*playedAgent{}, now: origin,
 		traffic: rand.New(rand.NewPCG(seed, 0)), chaos: rand.New(rand.NewPCG(seed, 1)),
 	}
+	s.chatter = []uint64{1000, 10_000, 0}[seed%3]
 	for _, host := range s.Hosts {
 		a := &playedAgent{Agent: s.NewAgent(host, 1), name: s.Devices[host].Name, beat: origin.Add(within(s.traffic, sec))}
 		a.Obey(&api.HeartbeatReply{Name: a.name, Now: origin, Roster: &s.roster, Assignment: new(p.Assignment(host))})
@@ -187,7 +188,7 @@ func (s *series) heard(a *playedAgent) api.Instant {
 
 func (s *series) deliver(a *playedAgent) {
 	for _, r := range a.unsent {
-		s.log = append(s.log, &api.SavedReport{Report: r, Seq: uint64(len(s.log) + 1), Saved: s.now})
+		s.log = append(s.log, &api.SavedReport{Report: r, Seq: uint64(len(s.log)+1) + s.chatter*uint64(s.now.Sub(origin)/ms)/1000, Saved: s.now})
 		s.leader.Report(s.log[len(s.log)-1])
 	}
 	if a.unsent = nil; s.now >= a.beat {
@@ -206,11 +207,10 @@ func (s *series) elect() {
 		}
 	}
 	// A busy collector reminds its locator of less.
-	if n := len(s.log); n > 0 {
-		s.reread = max(s.reread, s.log[n-1].Saved.Add(-[]time.Duration{locate.Replay, 25 * sec}[s.chaos.IntN(2)]))
-	}
 	for _, r := range s.log {
-		if r.Saved >= s.reread || r.Seq > s.settled && s.log[len(s.log)-1].Saved.Sub(r.Saved) < locate.Replay {
+		last := s.log[len(s.log)-1]
+		age := last.Saved.Sub(r.Saved)
+		if age < locate.Replay && (r.Seq > s.settled || r.Seq+locate.ReplayReports > last.Seq || age < locate.ReplayLeast) {
 			s.leader.Report(r)
 		}
 	}

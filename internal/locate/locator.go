@@ -27,6 +27,8 @@ import (
 const (
 	// Replay is how much of the saved reports a new leader feeds to its Locator before the first Step.
 	Replay = finding.Replay
+	// ReplayReports and ReplayLeast shorten it on a busy collector.
+	ReplayReports, ReplayLeast = finding.ReplayReports, finding.ReplayLeast
 	// Memory is how long a closed finding can still take in late reports.
 	Memory = finding.Memory
 )

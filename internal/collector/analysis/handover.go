@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	// A new locator is reminded of at most this many closed findings, and reports that its predecessor had weighed.
-	// So however busy the last minutes were, it reaches the present in about a second.
+	// A new locator is reminded of at most this many closed findings.
 	rememberedFindings = 100_000
-	rememberedReports  = 25_000
 
 	// These notes hold the Locator's Settled and Learnt.
 	settledNote, learntNote = "collector/settled", "collector/learnt"
@@ -40,7 +38,8 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 	for i := range h.known {
 		h.known[i].Checkpoint = store.Checkpoint(tx, h.known[i].ID)
 	}
-	needed := h.located - min(h.located, rememberedReports)
+	needed, _ := store.Tail(tx, locate.ReplayLeast)
+	needed = min(needed, h.located-min(h.located, locate.ReplayReports))
 	if note := store.Note(tx, settledNote); note != nil {
 		needed = min(needed, kv.Number(note))
 	} else if slices.ContainsFunc(h.known, func(f api.Finding) bool { return f.Kind == api.Corruption && f.State == api.Open }) {

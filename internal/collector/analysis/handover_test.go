@@ -8,6 +8,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/locate"
 )
 
 func TestANewLocatorRereadsLittleButSkipsNothingUnweighed(t *testing.T) {
@@ -43,14 +44,21 @@ func TestANewLocatorRereadsLittleButSkipsNothingUnweighed(t *testing.T) {
 	}
 	upload(1, 20_000)
 	now = now.Add(time.Hour)
-	upload(2, 40_000)
+	upload(2, 10_000)
+	for run := range uint64(30) {
+		now = now.Add(time.Second)
+		upload(10+run, 1000)
+	}
 	expect("a backlog from long ago", store.Change{Located: 100}, 100)
-	expect("a storm that was kept up with", store.Change{Located: 59_000}, 59_000-rememberedReports)
+	expect("a storm that was kept up with", store.Change{Located: 59_000}, 59_000-locate.ReplayReports)
 	expect("flips of version 0.1", store.Change{Findings: []api.Finding{{ID: "f", Kind: api.Corruption, State: api.Open, Through: 21_000}}}, 20_000)
 	expect("flips not yet counted", store.Change{Notes: map[string][]byte{settledNote: kv.Key("", 21_000)}}, 21_000)
-	expect("flips counted", store.Change{Notes: map[string][]byte{settledNote: kv.Key("", 59_000)}}, 59_000-rememberedReports)
+	expect("flips counted", store.Change{Notes: map[string][]byte{settledNote: kv.Key("", 59_000)}}, 59_000-locate.ReplayReports)
 	now = now.Add(time.Hour)
 	upload(3, 10)
 	expect("an hour without a leader", store.Change{}, 59_000)
 	expect("a quiet hour", store.Change{Located: 60_000}, 60_000)
+	now = now.Add(time.Minute)
+	upload(4, 40_000)
+	expect("a burst", store.Change{Located: 100_010, Notes: map[string][]byte{settledNote: kv.Key("", 100_010)}}, 60_010)
 }

@@ -17,6 +17,9 @@ import (
 const (
 	// Replay is the most of the saved reports, back from the newest, that a new leader reads again.
 	Replay = 90 * time.Second
+	// On a busy collector it reads only the last ReplayReports, or those of the last ReplayLeast if they are more.
+	// By then a brief fault has its finding.
+	ReplayReports, ReplayLeast = 25_000, 5 * time.Second
 	// A checkpoint lists up to maxListed hits, at about 4 bytes each. Those of a larger storm are known by their paths.
 	maxListed = 50_000
 	// hashBits tell apart the hits of one report.

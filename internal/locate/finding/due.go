@@ -36,7 +36,7 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 		if state == api.Open || state != f.state {
 			t.regrade(f, p.Now)
 		}
-		if state != "" && p.Due(&f.Record, state) {
+		if state != "" && (p.Due(&f.Record, state) || f.slipping(p)) {
 			publish(f, state)
 		}
 	}

@@ -80,6 +80,13 @@ func (t *Tracker) FlipsThrough(seq uint64) uint64 {
 	return seq
 }
 
+// slipping reports whether a finding has unpublished hits that a new leader would soon not read again.
+// A storm's finding waits all the same, since it is costly to publish.
+func (f *finding) slipping(p *Publisher) bool {
+	const storm = 1000
+	return f.Changed && f.shown != nil && p.Seq > f.shown.Through+ReplayReports/2 && len(f.hits) < storm
+}
+
 // reclaim gives a hit that is read again back to the finding that has counted it, so that it does not count twice.
 func (t *Tracker) reclaim(h *pool.Hit) bool {
 	f := t.listedOwner(h)
