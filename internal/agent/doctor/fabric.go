@@ -164,7 +164,7 @@ func (f *fabric) judgeUnrouted() (results []Result) {
 		list, unrouted := brief(slices.Compact(names)), (stage-stage0)-(d-d0)
 		switch {
 		case unrouted <= 0:
-		case d0 >= 0 && d < len(f.places) || d0 < 0 && d == len(f.places) && d > 1: // between two routers
+		case d0 >= 0 && d < len(f.places) || d0 < 0 && d == len(f.places) && (d > 1 || d == 0 && unrouted > 2): // between two routers, or two leaves
 			results = append(results, Result{"overlay", Warn, fmt.Sprintf("traces do not see %s, as inside a VXLAN overlay or across a layer-2 core: "+
 				"faults there get a shortlist from the counts alone", list), "to have ports named, probe from addresses in the underlay"})
 		default:

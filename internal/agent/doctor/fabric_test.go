@@ -55,6 +55,7 @@ func TestKindsOfFabric(t *testing.T) {
 		"layer 2 first":         {path: "tor1 agg1a spinea agg2a tor2", check: "layer 2", verdict: OK, text: "at acc:"},
 		"layer 2 last":          {path: "acc tor1 agg1a spinea agg2a", check: "layer 2", verdict: OK, text: "at tor2:"},
 		"an overlay":            {path: "acc tor1 tor2", check: "overlay", verdict: Warn, text: "agg1a, agg1b, agg2a, agg2b and 2 more"},
+		"a bridged overlay":     {check: "overlay", verdict: Warn, text: "VXLAN"},
 		"listed anycast":        {path: "198.18.9.1 agg1a spinea agg2a 198.18.9.1", check: "gateway", verdict: OK, text: "anycast address of 2"},
 		"unlisted anycast":      {path: "198.18.0.1 agg1a spinea agg2a tor2", check: "gateway", verdict: OK, text: "198.18.0.1 is not in the topology"},
 		"stable":                {path: routed, burst: steady, spaced: steady, check: "hashing", verdict: OK, text: "keeps to one path"},

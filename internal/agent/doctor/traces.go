@@ -90,7 +90,8 @@ func trace(ctx context.Context, src, peer netip.Addr, ports rotation.Ports, rout
 		return nil, err
 	}
 	length := len(t.paths[0])
-	t.complete = traceroute.Reaches(src, netip.AddrPortFrom(peer, ports.Messages()+1), length+1)
+	reaches := func() bool { return traceroute.Reaches(src, netip.AddrPortFrom(peer, ports.Messages()+1), length+1) }
+	t.complete = reaches() || clock.Sleep(ctx, time.Second) && reaches() // traces that got to the peer may have used up its answers
 
 	// Switches choose on the way up: the first half of the path, after the host's own switch.
 	var once []traceroute.Hop

@@ -30,12 +30,20 @@ type habits struct {
 	// remarked rises for each packet of a class that came with another DSCP, and falls for each that did not.
 	remarked [64]int16
 	own      map[netip.Addr]Field
+	ports    [2]uint32 // the latest that were changed: as sent, and as they came
 }
 
 const habitLimit = 1000
 
 // fewBits tells a flip in a field from a field that was written anew.
 func fewBits(diff uint32) bool { return bits.OnesCount32(diff) <= 2 }
+
+// again reports whether the latest change of ports was this one too.
+func (h *habits) again(sent, got uint32) bool {
+	was := h.ports
+	h.ports = [2]uint32{sent, got}
+	return was == h.ports
+}
 
 // sentDSCP returns the DSCP to expect: got, if the change is a policy and not a flip.
 func (h *habits) sentDSCP(sent, got uint8) uint8 {

@@ -1,6 +1,9 @@
 package wire
 
-import "cmp"
+import (
+	"cmp"
+	"math/bits"
+)
 
 const dontFrag = 0x4000
 
@@ -49,14 +52,17 @@ func (r *Reader) checkHeaders(p *packet, summed bool) {
 		return cmp.Or(^fold(total), 0xffff)
 	}
 	ports, gotPorts, gotSum := uint32(a.Tuple.SrcPort)<<16|uint32(a.Tuple.DstPort), be.Uint32(p.rest), be.Uint16(p.rest[6:])
-	// A host that rewrites ports mends the checksum.
-	ports = r.habits.sent(a, FieldPorts, ports, gotPorts, !fewBits(ports^gotPorts) && (summed || checksum(gotPorts) == gotSum))
+	// A host that rewrites ports does so for a whole train. It mends the checksum too, unless it segments in software.
+	changed := ports != gotPorts
+	anew := bits.OnesCount32(ports^gotPorts) > 1 && r.habits.again(ports, gotPorts) ||
+		!fewBits(ports^gotPorts) && (summed || a.Header.Count <= 1 || checksum(gotPorts) == gotSum)
+	ports = r.habits.sent(a, FieldPorts, ports, gotPorts, anew)
 	be.PutUint32(udp[0:], ports)
 	be.PutUint16(udp[4:], uint16(length))
 	a.compare("udp", 0, udp[:6], p.rest[:6])
 
 	// Any other flip accounts for a bad checksum.
-	if !summed && len(a.Flips) == 0 {
+	if !summed && !changed && len(a.Flips) == 0 {
 		if want := checksum(ports); fewBits(uint32(want ^ gotSum)) {
 			be.PutUint16(udp[6:], want)
 			a.compare("udp", 6, udp[6:], p.rest[6:udpSize])
