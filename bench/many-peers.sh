@@ -26,7 +26,8 @@ start_collector
 ip netns exec h2 "$(dirname "$dropsight")/crowd" "$DROPSIGHT_COLLECTORS" keys/agent.pem 198.18.1.2 198.18.2.2 &
 sleep 10
 start_agents 1
-sleep 20 # until every peer has been visited
+install_rules
+sleep 45 # until every peer has been visited
 counters() { "$dropsight" status --json | jq -r '.agents[] | select(.name == "h1") | .counters | "\(.sent) \(.received) \(.lost // 0)"'; }
 first=$(counters) spent=$(spend "${agents[@]}")
 echo "$first $(counters) $spent $(awk '/VmRSS/ {print $2}' /proc/"${agents[0]}"/status)" | awk -v s="$seconds" '{

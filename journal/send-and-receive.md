@@ -131,6 +131,30 @@ Of the 17 MB, 3.2 are the ring, about 6.5 the heap and the runtime, and the rest
 
 Without offloads, 85% is inside `sendmsg`, and 16% is the firewall rules. Dropping probes in prerouting after a `fib` lookup might save a tenth. I did not try it: a kernel without that module would then load no rule at all.
 
+## Once more, without offloads and with 4,000 peers
+
+**Without offloads,** the firewall's two chains were 18% of the time, and the receiver's route lookup came between them. Two agents ran while the rules changed every half second, 14 times each:
+
+| rules | median CPU in 0.5 s |
+|---|---|
+| No tracking in prerouting, drop in input | 168 ms |
+| **Drop in prerouting if `fib` says that the address is local** | 145 ms |
+| The same, with the ports as one masked word | 156 ms |
+| The same with no `fib`, which would drop forwarded probes | 151 ms |
+
+The last three differ by no more than the noise. The rule is in a file of its own, so a kernel without `fib` keeps the others.
+The ledger took 4% for probes that come one by one, and now takes a train in two steps.
+
+On a quiet machine both together gave less: 291,000 to 313,000 probes a CPU-second against 278,000 to 296,000, in three alternating runs. iperf3 itself varied by more than that, so the ratio was 3.0 to 3.45 against 2.8 to 3.4.
+
+**With 4,000 peers** the benchmark now waits for a whole round of visits, and loads the packaged rules. Before, about a twelfth of what it measured was meeting new peers.
+Sends are 39% of the time, reading arrivals 20% and waking 12%, nearly all of it cache misses.
+
+Reading the ring only in every second tick saved 15% and 6% in two runs side by side, from 2.12% and 1.70% of a core. It makes each question, trace and ack up to 20 ms later, so more traces would follow a route change, and it would not reach 1%. I did not keep or commit it.
+No design that keeps a send every 20 ms, and an ack for each visit, comes near that goal on this machine.
+
+Of 17.5 MB, 7.8 are the binary's pages, 3.1 the ring and 4.3 the heap. Tighter maps might save 1 MB. Unmapping pages would lower the figure and give the host nothing, and evicting them would make the first fault wait for the disk.
+
 ## A tick that runs on
 
 Nothing bounded a tick. Without offloads, a burst of follow-ups made it last over 250 ms, so a healthy agent called itself paused, overflowed its ring, and then owed three ticks' worth of probes.

@@ -27,6 +27,9 @@ on to an old timeline for ten heartbeats after a step. Least squares would call 
 
 **The price.** A drift of 100 ppm is known in 10 s only on a quiet network. With 1 ms of queueing it takes 18 s, and until then the agent says nothing.
 
+On a busy machine, healthy hosts said nothing for a whole run, and the collectors wanted three figures before they judged one. So a clock 2,000 ppm off went unlabelled in two runs of two.
+An agent without a figure now sends its bound, and the fleet's median is a range.
+
 **Cut off.** The last rate carries on: at 500 ppm an hour adds under 50 ms in the test, against 1.8 s uncorrected. The anchor is saved with the boot
 id, but only when the saved one is 5 ms off, or the orders change, and then at most every 5 to 10 s at a random moment, so that a new
 plan does not make a fleet sync its disks at once. After a reboot only the wall clock is left, and the first exchange overrides it.

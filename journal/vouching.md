@@ -36,6 +36,32 @@ Part of a train may come 2 s before the rest, so a receiver excused every loss f
 But nothing arrives before it is sent. The sender's answer carries two of its own stamps, which give the train's age, and it answered after it was asked. That bounds the sending time
 on the receiver's clock, so the blind spell now ends with the trouble.
 
+## Losses just before a stall
+
+A probe that is missing may yet come, into a ring that has overflowed by then. So an overflow excused the 2.1 s before it, which is all of a brief fault.
+`scenarios/hosts/stall-after-fault.yaml` has two such faults.
+
+Strictly the host cannot know. But the probes of one train take one path within microseconds, so a few that are missing for 100 ms are lost, unless the fabric pulls trains apart,
+and a receiver sees that when it does. Those now count, if it has seen none of that for a minute. The price: reordering by over 100 ms that begins just before all of its receivers stall, and ends before they wake, passes for loss on its own link.
+
+Two cases keep the full margin. A train that is missing whole may stand in a queue. And some drivers' counters lag by seconds, so only the ring's overflow has an exact start.
+A receiver that is killed still takes its last 2.1 s with it.
+
+## Total loss, sooner
+
+A dead link took 7.6 s: 4.5 s for an ack that may be delayed by 2 s each way, and then 2.8 s in the locator, for the other senders' reports.
+I first meant to add a provisional warning. It would have needed a second channel, and a way to take it back. An unanswered visit already claims nothing until the peer has spoken, so it can simply be reported earlier.
+
+- After 0.6 s a sender marks its closers as overdue, and the peer reports any such that reaches it. That takes 3 s at most, however slow the way back.
+- A sender that got such a closer out in time gives up after 2.4 s, and any other after 4.5 s as before. The limit on closers makes that necessary.
+- Most senders' reports are now in before the peers' word, so the locator waits 1.8 s.
+
+Dead links and switches take 5.2 to 5.5 s in the lab. The rest is the peer's next heartbeat and that wait.
+
+The peer used to report a reminder only if its own ack was 0.5 s old. With one visit to a peer in 40 s, and 2 s of delay both ways, that could come after the locator had decided, so the ack had been the only guard.
+
+Where both directions die, the first visit without an ack may have arrived, and `first_loss` was up to 67 ms early. It is now put a tick later.
+
 ## Healthy counters
 
 `rx_dropped` rises on healthy servers, and some drivers put real overflows there too. Ignoring it risks a false blame, and trusting it blinds the host. The agent learns how fast it rises
