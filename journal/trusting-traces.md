@@ -27,6 +27,7 @@ With 8 spines, or a background of 6e-6 or less, nearly all of those are named.
 
 ## Not solved
 If only the tier below the top hashes the TTL, long traces fit and are trusted. A healthy place was blamed for 23 of 96 simulated faults on that tier's uplinks, with the loss rates above.
+On kernel routers, two faults of 0.1% for 10 s both got their group: it is brief, faint or total loss that misleads.
 Such a fault looks the same as equal faults on every uplink, or every downlink, of one switch. Those are the likelier, and doubting them would cost their names.
 
 ## Unstable paths, or a rehash
@@ -34,3 +35,7 @@ Paths were called unstable when 40% of second traces differed from the first. On
 
 Now an agent repeats a trace at once when it has differed, and those repeats decide. That alone missed leaves that chose anew about every 100 to 500 ms: 1 repeat in 20 differed, and 60% of older pairs.
 So older pairs count too, once five separate route changes would be needed to explain them, with no train lost whole in between. That fabric was noticed after 30 s, and spraying within 6 s.
+
+## LAG members
+RFC 5837 data was read only for its address, and members of a LAG have none. Now its name is kept too, as a 16-bit tag, since the path travels in a probe-sized answer and only the collector has the topology.
+The hop after parallel cables is asked only once some switch has given a name, so other fabrics spend no replies on it.

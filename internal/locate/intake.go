@@ -56,7 +56,7 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 	if l.meter.Heartbeat(host, hb, now); hb.Spooled == 0 && len(hb.Tallies) > 0 {
 		l.untallied.Delivered(l.meter, host)
 	}
-	l.traces.legs.note(host, hb.IdleLeg, now)
+	l.traces.heartbeat(l.fabric, host, hb, now)
 	l.unanswered.unheard(hb.Unheard)
 	for i := range hb.Surveys {
 		l.survey(&hb.Surveys[i])

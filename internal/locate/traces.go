@@ -23,6 +23,9 @@ type traces struct {
 	contradictions []*contradiction
 	misplaced      map[topology.DeviceID]bool // hosts that are under another switch
 
+	answered bool        // some switch has, ever
+	probing  api.Instant // since when agents have sent probes that could be traced
+
 	moves map[topology.DeviceID][]interval.Interval // the latest times in which a switch changed its routes
 	// Counts that fade: of traces with several answers and those that mix paths, of traces repeated at once and those
 	// that took another path, and of all traces and those that skipped a switch.
@@ -63,6 +66,7 @@ const (
 
 // note takes in a trace. One that straddles a route change joins two true paths into a false one, so only calm ones contradict.
 func (s *traces) note(f *route.Fabric, t route.Trace, tuple api.Tuple, p *api.Path, calm bool, now api.Instant) {
+	s.answered = s.answered || answers(p) > 0
 	if s.all++; t.Hidden > 0 {
 		s.skipping++
 	}
@@ -83,6 +87,12 @@ func (s *traces) note(f *route.Fabric, t route.Trace, tuple api.Tuple, p *api.Pa
 	} else if len(s.contradictions) < maxContradictions {
 		found.Interval, found.example, found.seen = interval.At(at), api.Route{Tuple: tuple, Hops: p.Hops}, 1
 		s.contradictions = append(s.contradictions, found)
+	}
+}
+
+func (s *traces) heartbeat(f *route.Fabric, host topology.DeviceID, hb *api.Heartbeat, now api.Instant) {
+	if s.legs.note(host, hb.IdleLeg, now); s.probing == 0 && hb.Counters.Received > 0 && len(f.Switches) > 1 {
+		s.probing = now
 	}
 }
 
@@ -196,6 +206,10 @@ func (s *traces) notices(now api.Instant) []string {
 			"Traces are set aside, so a fault between switches gives its ECMP group as a shortlist.")
 	} else {
 		notices = append(notices, s.following.notices(now)...)
+	}
+	if !s.answered && s.probing != 0 && now.Sub(s.probing) > startUp {
+		notices = append(notices, "No switch answers traces: hosts may be bridged to each other, as inside a VXLAN overlay, or ICMP time exceeded is filtered. "+
+			"A fault between switches gives a shortlist from the counts alone.")
 	}
 	if s.skipping >= standsAfter {
 		notices = append(notices, fmt.Sprintf("%.0f%% of traces skip a switch, as they do across a layer-2 hop or inside a VXLAN overlay. "+

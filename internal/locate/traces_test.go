@@ -1,11 +1,14 @@
 package locate
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 // When a modulo hash loses a member, most five-tuples move, but only once.
@@ -32,5 +35,18 @@ func TestFiveTuplesThatKeepMovingAreUnstable(t *testing.T) {
 	}
 	if !s.unstable {
 		t.Errorf("%+v", s.drift)
+	}
+}
+
+func TestANoticeSaysThatNoSwitchAnswers(t *testing.T) {
+	var s traces
+	f, began := &route.Fabric{Switches: []topology.DeviceID{1, 2}}, api.Instant(0).Add(time.Minute)
+	s.heartbeat(f, 0, &api.Heartbeat{Counters: api.Counters{Received: 1}}, began)
+	if early, late := s.notices(began), s.notices(began.Add(time.Minute)); len(early) > 0 || len(late) != 1 {
+		t.Errorf("at first %q, then %q", early, late)
+	}
+	s.note(f, route.Trace{}, api.Tuple{}, &api.Path{Hops: []netip.Addr{netip.IPv6Loopback()}}, false, began)
+	if got := s.notices(began.Add(time.Minute)); len(got) > 0 {
+		t.Errorf("after an answer: %q", got)
 	}
 }
