@@ -36,6 +36,8 @@ So two signs were missing.
 Each hit is reduced to a shape and a wait. A table gives their chances under four kinds of fault, on a quick path or a slow one, and the *most* that any queue gives.
 One average queue would not do: each real one would look like a fault beside it. The chances are round figures chosen from the recordings, not fitted.
 
+Waits under 8 times the hosts' own delay are not ranked. With them, the table had to allow a queue so many ordinary ranks that scattered bursts on a slow link could never page.
+
 A finding is `congestion` if the queue beats every fault. A cumulative sum test looks for a fault that has a share of the hits, and pages at odds of 100,000.
 Its first version paged for a 15 ms queue in the lab. Two things were then changed together: hits that another fault may have caused are left out, and one moment counts for odds of 20 at most.
 Single losses at under half of the critical rate are allowed for, or a trickle would page as soon as its port was congested.
@@ -46,7 +48,8 @@ A whole train lost once a second gave no finding in 7 of 9 cases, and never page
 - The count over the last minute left out whole trains.
 - In a small fleet the port's own runs became the fleet's baseline for runs. The links that have a third of them are now left out of it. A recorded incast was then named after 49 s, not 66.
 
-Scoring such a fault over the whole minute, rather than the times that were fitted, changed nothing in two recordings. It still takes five separate moments.
+TCP bursts every 3 s still took a minute to name. Scoring them over the whole minute, rather than the times that were fitted, changed nothing in two recordings.
+The limit was the least baseline, 2e-5, which made a hit worth only 2.4. A train that is held up and loses its tail now gets a fiftieth of that. Four recorded ports were then named in 32 to 44 s.
 
 ## Heavy loss
 In the lab, 30 to 60% silent loss on a host's link slowed its trains too, and was called congestion. So a site that loses a quarter of its probes, from most of its trains,
@@ -54,7 +57,7 @@ for a second pages whatever the delay. A limit on the rate alone made three reco
 
 ## What cannot be told
 - A queue must about double the delay that hosts add by themselves.
-- Bursts of *scattered* loss on a path with a constant extra delay. With 3 ms added in the lab, 38% of the controls waited longer. So did 31% at a queue of 2 ms, and 26% at a standing one.
+- Bursts of *scattered* loss on a path with a constant extra delay have only their rank against them, and need about 75 hits. Under noise they never page: with 3 ms added in the lab, 38% of the controls waited longer. So did 31% at a queue of 2 ms, and 26% at a standing one.
 - In a large fleet a pair seldom has a second train on the same uplink within a second. The shape then decides alone.
 
 ECN marks were not built: see [the sign of a full queue](queue-delay.md). Nor was a burst through the suspect port, which would add load where there is too much.
