@@ -86,9 +86,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 			h.Route = l.fabric.Reweigh(h.Route, h.Tuple, h.Path)
 			h.Earlier = l.fabric.Reweigh(h.Earlier, h.Tuple, h.Before)
 		}
-		if h.Earlier.Traced() && (l.outdated(h) || l.findings.Unsettled(h)) {
-			h.Earlier = h.Earlier.Untraced()
-		}
+		h.Outdated = h.Earlier.Traced() && (l.outdated(h) || l.findings.Unsettled(h))
 	}
 	// Once a link is drained, its background of the time before would look like a fault on next to no traffic.
 	counted := slices.DeleteFunc(slices.Clone(hits), func(h *pool.Hit) bool {

@@ -30,7 +30,7 @@ func (d *detours) towards(rack int32) {
 
 func (d *detours) seen(link topology.LinkID) bool {
 	f := d.m.fabric
-	if d.m.LastCrossed(link) < d.during.From {
+	if !d.m.inUse(link, d.during) {
 		return false
 	}
 	to := f.Links[link].To
@@ -52,7 +52,7 @@ func (d *detours) weight(link topology.LinkID) float64 {
 }
 
 // ConfirmedRange returns bounds on the trains through a site during v that both hosts have vouched for.
-// They differ where a link has not been seen in use since v began: routes may have just moved off it.
+// They differ where a link has not been seen in use: routes may have just moved off it.
 func (m *Meter) ConfirmedRange(s route.Site, v interval.Interval) (least, most float64) {
 	if m.began == 0 { // no agent counts its traffic, so there is nothing to wait for
 		presumed := m.PresumedTrains(s, v)
@@ -60,17 +60,8 @@ func (m *Meter) ConfirmedRange(s route.Site, v interval.Interval) (least, most f
 	}
 	l := m.ConfirmedDuring(v)
 	all, seen := l.Through(s)*v.Length().Seconds(), l.withSeenLinks().Through(s)*v.Length().Seconds()
-	if !slices.ContainsFunc(m.fabric.Members(s), func(l topology.LinkID) bool { return m.LastCrossed(l) >= v.From }) {
+	if !slices.ContainsFunc(m.fabric.Members(s), func(l topology.LinkID) bool { return m.inUse(l, v) }) {
 		return all, max(all, seen) // it is in use if it is at fault
 	}
 	return min(all, seen), max(all, seen)
-}
-
-// Understated returns how many times more a link would carry if its weight were even. Loads go by today's weights,
-// so they understate what a link that has since been drained carried.
-func (m *Meter) Understated(s route.Site) float64 {
-	if s.Kind != route.Link || m.fabric.HostLink(s.Link) {
-		return 1
-	}
-	return 1 / float64(min(max(m.fabric.Weight(s.Link), route.LeastWeight), 1))
 }

@@ -138,6 +138,9 @@ func (l *Load) listens(id route.EndID) float64 {
 	const slack = 1.25
 	e := &l.m.ends[id]
 	covered, rate := e.heard.mean(l.during)
+	if witnessed, _ := e.witnessed.mean(l.during.Clip(interval.Of(0, e.heard.end()))); !l.confirmed && l.during.From < e.heard.end() {
+		covered = max(covered, witnessed*min(1, float64(e.heard.end()-l.during.From)/float64(max(l.during.Until-l.during.From, 1))))
+	}
 	switch {
 	case l.confirmed:
 	case l.m.behind(e):

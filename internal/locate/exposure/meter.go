@@ -53,16 +53,17 @@ type Meter struct {
 type end struct {
 	id          route.EndID
 	sent, heard spans
-	// implied are the times in which peers got its trains.
-	implied     spans
-	trainLength float64
-	alive       api.Instant // the last sign that it probes
-	gone        bool        // it said goodbye after that
-	tallied     bool
-	expected    bool
-	beating     bool        // it has sent this leader a heartbeat
-	told        api.Instant // its latest tally
-	late        bool        // the next is overdue
+	// implied are the times in which peers got its trains, and witnessed those in which it reported hits, outside its spans.
+	// delivered are those in which its peers got its trains, although it did not get their acknowledgements.
+	implied, witnessed, delivered spans
+	trainLength                   float64
+	alive                         api.Instant // the last sign that it probes
+	gone                          bool        // it said goodbye after that
+	tallied                       bool
+	expected                      bool
+	beating                       bool        // it has sent this leader a heartbeat
+	told                          api.Instant // its latest tally
+	late                          bool        // the next is overdue
 	// The last heartbeat of an agent that sends no tallies.
 	counted   api.Counters
 	countedAt api.Instant
@@ -231,13 +232,40 @@ func (m *Meter) Alive(id route.EndID, t api.Instant) {
 // Sending notes that an end sent a train at t, whatever its tallies say.
 func (m *Meter) Sending(id route.EndID, t api.Instant) {
 	m.Alive(id, t)
-	e, around := &m.ends[id], interval.At(t).Widen(Slot)
-	if i := e.implied.search(around.From); i < len(e.implied) && e.implied[i].From <= around.Until {
-		around = around.Join(e.implied[i].Interval)
-	}
-	if e.implied = e.implied.overwrite(spans{{Interval: around}}); t < e.sent.end() && !e.sent.holds(t, 0) {
+	e := &m.ends[id]
+	if e.implied = e.implied.with(interval.At(t).Widen(Slot)); t < e.sent.end() && !e.sent.holds(t, 0) {
 		m.touch(e)
 	}
+}
+
+// Deliver notes that a peer got what an end sent during v, although the end never heard so.
+func (m *Meter) Deliver(id route.EndID, v interval.Interval) {
+	m.ends[id].delivered = m.ends[id].delivered.with(v.Widen(interval.Grain))
+}
+
+// Delivered returns the trains of that sort that crossed a host's only uplink during v.
+func (m *Meter) Delivered(l topology.LinkID, v interval.Interval) (trains float64) {
+	for _, id := range m.fabric.EndsOf(m.fabric.Links[l].From) {
+		if up := m.fabric.Ends[id].Up; len(up) == 1 && up[0] == l && v.Length() > 0 {
+			covered, _ := m.ends[id].delivered.mean(v)
+			trains += covered * m.PresumedTrains(route.LinkSite(l), v)
+		}
+	}
+	return trains
+}
+
+// Listening takes in that an end reported a hit at a time which its tallies leave out. It reports whether they have passed
+// that time. The end is then presumed to have listened around it, since both hosts have vouched for the hit.
+func (m *Meter) Listening(id route.EndID, v interval.Interval) bool {
+	e := &m.ends[id]
+	if v.From > e.heard.end() {
+		return false
+	}
+	if covered, _ := e.witnessed.mean(v.Widen(Slot / 2)); covered < 0.999 {
+		e.witnessed = e.witnessed.with(v.Widen(Slot))
+		m.touch(e)
+	}
+	return true
 }
 
 // Counts reports whether an end's arrivals at t are part of the presumed load. If not, its hits of that time are no

@@ -38,6 +38,14 @@ func (s spans) overwrite(fresh spans) spans {
 	return s[max(0, len(s)-maxSpans):]
 }
 
+// with adds a time to spans that have no rates.
+func (s spans) with(v interval.Interval) spans {
+	if i := s.search(v.From); i < len(s) && s[i].From <= v.Until {
+		v = v.Join(s[i].Interval)
+	}
+	return s.overwrite(spans{{Interval: v}})
+}
+
 // before drops everything from t on.
 func (s spans) before(t api.Instant) spans {
 	i := s.search(t)

@@ -45,7 +45,7 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 		dense         = 0.03 // of a train's probes
 		everyTrain    = 0.6
 	)
-	n, exposure, seconds := v.Total()*v.Exposure, v.Exposure, 0.0
+	n, exposure, seconds := v.Total()*v.Exposure, v.Exposure*v.Spared, 0.0
 	for i, on := range v.On {
 		seconds += on.Length().Seconds() + interval.Grain.Seconds()
 		if i > 0 && on.From.Sub(v.On[i-1].Until) < floorTime {
@@ -63,7 +63,7 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 		baseline, length = baseline+p.Baseline(h)/float64(len(hits)), length+t.Meter.TrainLength(h.Route.Src)/float64(len(hits))
 	}
 	// No fault is fitted below Excess times the baseline, so a weaker one has been given some of the baseline's hits.
-	n = max(min(n, n+n/infer.Defaults().Excess-baseline*v.Exposure), n/4)
+	n = max(min(n, n+n/infer.Defaults().Excess-baseline*v.Exposure*v.Spared), n/4)
 	// Its times run from hit to hit, which leaves out about two gaps, less the grain that they were given.
 	exposure *= 1 + max(2/max(n, 1)-interval.Grain.Seconds()/seconds, 0)
 	e := estimate{pool: p, perTrain: v.Total(), n: n, at: now, during: v.Hull(), probes: exposure * length, perSecond: n / seconds, usual: (baseline + unlearnt) * exposure / seconds}
@@ -76,6 +76,8 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 		e.perProbe, spread = shareHarmed(hits), math.Sqrt((1-share)/harmed+shareError*shareError)
 	}
 	e.low, e.high = e.perProbe*math.Exp(-2*spread), min(e.perProbe*math.Exp(2*spread), 1)
+	// Beside a heavier fault, its count includes a share of that one's untraced hits, which may be none of its own.
+	e.low *= min(1, trains/max(n, 1))
 	e.sustained = e.perProbe * min(seconds/floorTime.Seconds(), 1)
 	return e
 }
@@ -200,7 +202,7 @@ func (t *Tracker) surgeIn(f *finding, hits []*pool.Hit) (e estimate, ok bool) {
 	e.perSecond, e.at = n/floorTime.Seconds()-f.usual, densest[len(densest)-1].Arrived
 	e.perProbe = f.perProbe * e.perSecond / f.perSecond
 	e.low, e.high, e.sustained = e.perProbe*math.Exp(-2.4/math.Sqrt(n)), e.perProbe*math.Exp(2.4/math.Sqrt(n)), e.perProbe
-	return e, e.perProbe >= t.Critical
+	return e, e.low >= t.Critical
 }
 
 // regrade makes a finding critical once it is known to be.

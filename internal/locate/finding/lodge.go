@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -157,7 +158,7 @@ func (t *Tracker) outageOf(hits []*pool.Hit) *finding {
 	first, last := hits[0], hits[len(hits)-1].During().Until
 	return t.latest(first.Kind, func(f *finding) bool {
 		return f.form >= shortlist && f.total.hole() && f.total.during.Widen(time.Second).Holds(first.At) &&
-			last.Sub(f.total.during.Until) < converged && t.crosses(&f.place, first.Route.Untraced()) > 0
+			last.Sub(cmp.Or(f.upheld, f.total.during.Until)) < converged && t.crosses(&f.place, first.Route.Untraced()) > 0
 	})
 }
 

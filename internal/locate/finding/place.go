@@ -126,11 +126,14 @@ func (t *Tracker) withoutLiveCable(v *infer.Verdict, hits []*pool.Hit) []route.S
 	sent, _ := t.Meter.ConfirmedRange(back, during)
 	lost := 0
 	for _, h := range hits {
+		if g := t.byNumber[h.Owner]; g != nil && g.named() && !g.has(back.Link) && !g.has(v.Site.Link) {
+			continue
+		}
 		if h.Whole() && h.Mapped() && h.During().Meets(during) && t.Fabric.Crosses(back, h.Route.Untraced()) > 0 {
 			lost += h.Count()
 		}
 	}
-	if sent < enough || float64(lost) > few*sent {
+	if sent = max(sent, t.Meter.Delivered(back.Link, during.Widen(-settling))); sent < enough || float64(lost) > few*sent {
 		return v.Rivals
 	}
 	return slices.DeleteFunc(slices.Clone(v.Rivals), func(s route.Site) bool { return s == t.Fabric.CableSite(v.Site.Link) })

@@ -34,7 +34,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 	parts := map[route.Site]bool{} // each has been shown to be at fault, although its hits look like its siblings'
 	for _, v := range all {
 		v.Rivals = t.withoutLiveCable(&v, hits)
-		links := t.split(v, now)
+		links := t.split(v, hits, now)
 		for _, part := range links {
 			parts[part.Site] = true
 		}
@@ -44,6 +44,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 	}
 	slices.SortStableFunc(verdicts, func(a, b infer.Verdict) int { return cmp.Compare(b.Hits, a.Hits) })
 	owns := t.attribute(p, hits, verdicts)
+	t.noteVerdicts(p.Kind, verdicts, now)
 	// A finding whose own verdict stands is not swallowed by another, whichever comes first.
 	settled, upheld := map[*finding]bool{}, map[*finding]bool{}
 	for i, v := range verdicts {
@@ -61,6 +62,16 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			continue
 		}
 		f := t.listing(p.Kind, v)
+		if f == nil && t.remnant(v, own, hits[0].At) {
+			continue
+		}
+		since, fresh := now, now.Sub(own[len(own)-1].Arrived) < narrowFor
+		if t.needsTrial(f, v, own, verdicts) {
+			if since = t.try(v, own, now); fresh && now.Sub(since) < trialFor {
+				p.Touch(v.Hull())
+				continue
+			}
+		}
 		if f == nil && !v.Continues && !parts[v.Site] {
 			if f = t.accounting(p.Kind, v, own); f != nil {
 				t.take(f, own, upheld)
@@ -72,11 +83,11 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			if own = t.beyondNames(own, &at, upheld); len(own) == 0 {
 				continue
 			}
-			if f = t.findingFor(p.Kind, at, own, settled, now); f.named() && !at.named() && !slices.Contains(f.sites, v.Site) {
+			if f = t.findingFor(p.Kind, at, own, settled, since); f.named() && !at.named() && !slices.Contains(f.sites, v.Site) {
 				t.take(f, t.unnamed(own, &at), upheld) // the rate is another site's
 				continue
 			}
-		} else if f == nil || !f.resembles(own) {
+		} else if f == nil || !f.resembles(own) || v.Hole() && f.perTrain > 0.5 && v.Hits < leastMoments { // a dead link takes more than that
 			continue
 		}
 		if own = t.undisputed(f, v, own); len(own) == 0 {
@@ -84,11 +95,43 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		}
 		settled[f] = true
 		t.take(f, own, upheld)
-		t.update(f, v, e, own)
-		if !v.Continues && !f.named() && f.form != atHost && now.Sub(f.since) < narrowFor && !t.twins(&f.place) {
+		if t.update(f, v, e, own); !v.Continues {
+			f.upheld = max(f.upheld, lastSpell(v).Until)
+		}
+		if !v.Continues && !f.named() && f.form != atHost && fresh && now.Sub(f.since) < narrowFor && !t.twins(&f.place) {
 			p.Touch(v.Hull())
 		}
 	}
+}
+
+// remnant reports whether a verdict is only the last moment of a finding's harm, which the evidence from the given time on has cut off.
+// Earlier weighings saw more of it.
+func (t *Tracker) remnant(v *infer.Verdict, hits []*pool.Hit, from api.Instant) bool {
+	g, shared := t.formerOwner(hits)
+	return 2*shared > len(hits) && g != nil && from.Sub(g.recount().during.From) > time.Second && v.Hull().Until.Sub(from) < time.Second
+}
+
+// lastSpell returns the last of a verdict's times that is not far shorter than the longest.
+func lastSpell(v *infer.Verdict) (last interval.Interval) {
+	for _, on := range v.On {
+		if 4*on.Length() >= min(last.Length(), time.Second) {
+			last = on
+		}
+	}
+	return last
+}
+
+// outlasted reports whether whole trains, lost during v, are too late to be the rest of a finding's fault:
+// routes have converged since its own verdict last stood. Unanswered visits may come in a batch long before the rest.
+func (f *finding) outlasted(v interval.Interval, hits []*pool.Hit) bool {
+	converging := infer.Defaults().Converging
+	if f.upheld == 0 || !mostlyWhole(hits) {
+		return false
+	}
+	if hits[len(hits)-1].Unanswered && v.From.Sub(f.upheld) <= converging {
+		return v.Until.Sub(f.upheld) > CloseAfter/2
+	}
+	return v.Until.Sub(f.upheld) > converging
 }
 
 // listing returns the finding of the same time that names or lists a verdict's site.
@@ -134,6 +177,9 @@ func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) 
 	chances, best, bestSum := make([]float64, len(hits)), (*finding)(nil), 0.0
 	for _, f := range t.all {
 		if f.kind != kind || f.state == api.Withdrawn || !f.named() && (!hole || f.form != shortlist) || f.recount().hole() != hole || !f.total.during.Widen(reach).Holds(v.Hull().From) {
+			continue
+		}
+		if f.outlasted(v.Hull(), hits) {
 			continue
 		}
 		if !f.critical && hole || f.perTrain == 0 || slices.ContainsFunc(f.links, func(l topology.LinkID) bool {
@@ -252,7 +298,7 @@ func (t *Tracker) background(v *infer.Verdict, e estimate) bool {
 }
 
 // findingFor returns the finding that a verdict's place and hits carry on, or a new one.
-func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled map[*finding]bool, now api.Instant) *finding {
+func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled map[*finding]bool, since api.Instant) *finding {
 	during := interval.Of(hits[0].At, hits[len(hits)-1].At)
 	if f := t.latest(kind, func(f *finding) bool { return f.same(&p) && f.recount().during.Widen(f.reopenWithin()).Meets(during) }); f != nil {
 		if !slices.Contains(f.sites, p.sites[0]) {
@@ -270,10 +316,13 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 	f, shared := t.formerOwner(hits)
 	switch {
 	case f == nil || f.form == atHost && p.form != atHost || !f.resembles(hits):
+	case f.named() && !slices.Contains(p.sites, f.sites[0]) && f.outlasted(during, hits) && 5*shared < 4*f.recount().trains:
 	case f.named() && !p.named() && f.overlaps(&p) && 2*shared > len(hits):
 		return f // a name is not given up for a tie
 	case t.pinned(&f.place) && !p.named() && f.within(&p) && 2*shared > len(hits) && !f.recount().hole():
 		return f // nor is the shortest list that there can be
+	case f.form == shortlist && p.form == unlocated && f.recount().hole() && !t.Doubtful(hits[0]):
+		return f // nor is a list for no place at all
 	case settled[f]:
 	case 5*shared >= 4*f.recount().trains && (!t.pinned(&f.place) || f.overlaps(&p)):
 		f.move(p)
@@ -286,7 +335,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 	}
 	// Lasting or flapping trouble that cannot be named is one finding too.
 	if f := t.latest(kind, func(f *finding) bool {
-		similar := f.form == unlocated && p.form == unlocated || f.form >= shortlist && p.form >= shortlist && (f.form == oneCable || !f.named()) &&
+		similar := f.form == unlocated && p.form == unlocated || f.form >= shortlist && p.form >= shortlist && (f.form == oneCable && slices.Contains(p.sites, f.sites[0]) || !f.named()) &&
 			(p.within(&f.place) || f.within(&p)) && f.resembles(hits)
 		return similar && (!p.named() || p.form == oneCable) && f.recount().during.Widen(CloseAfter+reportLag).Meets(during)
 	}); f != nil {
@@ -295,7 +344,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 		}
 		return f
 	}
-	return t.open(kind, p, now)
+	return t.open(kind, p, since)
 }
 
 // latest returns the last finding of a kind that matches, and still counts.

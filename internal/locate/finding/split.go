@@ -7,12 +7,13 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
 
 // split returns a verdict for each of several links that one verdict shows to be at fault, or nil.
-func (t *Tracker) split(v infer.Verdict, now api.Instant) (parts []infer.Verdict) {
+func (t *Tracker) split(v infer.Verdict, hits []*pool.Hit, now api.Instant) (parts []infer.Verdict) {
 	// A link does not stand if it would have lost far more than it carried, but its group may.
 	if !v.Stands && v.Rate[infer.Whole] > 1 && v.Score >= infer.Defaults().Threshold {
 		v.Stands, v.Proven = true, true
@@ -20,7 +21,7 @@ func (t *Tracker) split(v infer.Verdict, now api.Instant) (parts []infer.Verdict
 	if !v.Stands || v.Misfit {
 		return nil
 	}
-	links := t.allOf(&v)
+	links := t.allOf(&v, hits)
 	if links == nil {
 		links = t.deadSiblings(&v, now)
 	}
@@ -40,18 +41,36 @@ func (t *Tracker) split(v infer.Verdict, now api.Instant) (parts []infer.Verdict
 }
 
 // allOf returns the links of a verdict's site if each is at fault: those of a switch's side if so many trains were harmed
-// that none can be spared, and those of a cable that is up, and loses only some trains.
-func (t *Tracker) allOf(v *infer.Verdict) []topology.LinkID {
+// that none can be spared or if traces show each, and those of a cable that is up, and loses only some trains.
+func (t *Tracker) allOf(v *infer.Verdict, hits []*pool.Hit) []topology.LinkID {
 	const up, enough = 0.25, 20
 	f := t.Fabric
 	links := t.inUse(v.Site)
 	outside := func(s route.Site) bool { return s.Kind != route.Link || !f.Has(v.Site, s.Link) }
 	each := v.Site.Kind == route.Cable && v.Total() < up && v.Hits >= enough && v.Hull().Length() > time.Second && len(v.Rivals) == 0 ||
-		v.Site.Kind > route.Everywhere && v.Total() >= 1-0.5/max(float64(len(links)), 1) && t.Meter.Crossed(v.Site, v.Hull().Widen(-settling)) == 0
+		v.Site.Kind > route.Everywhere && v.Total() >= 1-0.5/max(float64(len(links)), 1) && t.Meter.Crossed(v.Site, v.Hull().Widen(-settling)) == 0 ||
+		v.Site.Kind > route.Everywhere && t.tracedOverEach(v, links, hits)
 	if !each || len(links) == 0 || t.inSeries(v.Site, v.Hull()) != nil || slices.ContainsFunc(v.Rivals, outside) {
 		return nil
 	}
 	return links
+}
+
+// tracedOverEach reports whether there are so few links that each can have a finding, and each has its part of the verdict's traced hits.
+func (t *Tracker) tracedOverEach(v *infer.Verdict, links []topology.LinkID, hits []*pool.Hit) bool {
+	const few, enough, faint = 2, 12, 0.25 // routes move off a link that loses more, and its traces then show the other
+	if len(links) > few || t.Untraced || v.Rate[infer.Few] < v.Total()/2 || v.Total() > faint {
+		return false
+	}
+	counts, all := make([]int, len(links)), 0
+	eachDuring(hits, v.On, 0, func(k int) {
+		for i, l := range links {
+			if h := hits[k]; !h.Retest && v.Rate[h.Class()] > 0 && t.Fabric.Crosses(route.LinkSite(l), h.Taken()) >= route.Certain {
+				counts[i], all = counts[i]+1, all+1
+			}
+		}
+	})
+	return len(links) > 0 && slices.Min(counts) >= max(enough, all/(2*len(links)))
 }
 
 // deadSiblings returns the members of an ECMP group that traces have stopped crossing, if the verdict's

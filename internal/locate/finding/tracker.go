@@ -46,9 +46,10 @@ type Tracker struct {
 	byNumber map[int]*finding
 	made     int
 	inherited
-	loose []*pool.Hit // hits that must get a finding, even if no verdict takes them
-	clean cleanTuples
-	mix   sizeMix
+	loose  []*pool.Hit // hits that must get a finding, even if no verdict takes them
+	clean  cleanTuples
+	mix    sizeMix
+	trials []*trial
 }
 
 // A finding is made of the hits that it owns. While those are in their pool, a later verdict may move them to another.
@@ -68,6 +69,7 @@ type finding struct {
 	stale    bool
 	moved    bool        // it may have hits that only an earlier place accounted for
 	recalled int         // trains
+	upheld   api.Instant // the end of the harm for which its own verdict has stood, under this leader
 	firstEnd api.Instant // of its first spell of harm, once there has been a second
 
 	estimate
@@ -174,23 +176,12 @@ func (t *Tracker) Known(kind api.Kind, v interval.Interval, faint bool) map[rout
 		if during := f.total.during.Widen(f.reach()); during.Meets(v) {
 			for _, s := range f.sites {
 				if during.Until > known[s].During.Until {
-					known[s] = infer.Known{During: during, Named: f.named()}
+					known[s] = infer.Known{During: during, Named: f.named(), Hole: f.total.hole()}
 				}
 			}
 		}
 	}
 	return known
-}
-
-// Unsettled reports whether a cable on a hit's way went down shortly before it, or before its earlier trace.
-// Routes moved off the cable then, and move back without a sign.
-func (t *Tracker) Unsettled(h *pool.Hit) bool {
-	const downFor = 30 * time.Second
-	return slices.ContainsFunc(t.all, func(f *finding) bool {
-		during := f.recount().during
-		return f.total.hole() && !f.critical && f.state != api.Withdrawn && during.Until.Add(downFor) > h.Before.At &&
-			cmp.Or(f.firstEnd, during.Until.Add(settling)) < h.At && t.crosses(&f.place, h.Route.Untraced()) > 0
-	})
 }
 
 // reach is how long before or after its hits a lone one is taken for more of a finding's fault.

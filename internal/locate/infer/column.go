@@ -84,7 +84,7 @@ func (s *search) crosses(site route.Site, h *Hit) (p float32, stray bool) {
 }
 
 func (s *search) stray(h *Hit) float32 {
-	if h.Remembered {
+	if h.Remembered || s.Loss && h.Class == Whole {
 		return s.StrayMemory
 	}
 	return s.Stray

@@ -124,8 +124,25 @@ func (s *search) fitRates(f *fault) {
 			f.rate[c] = own[c] / f.exposure
 		}
 	}
+	if s.Loss {
+		oneCause(&f.rate)
+	}
 	if sum(f.rate) < f.least {
 		f.rate[Few] = f.least
+	}
+}
+
+// oneCause keeps the classes of loss that adjoin the commonest. No fault takes a probe or two
+// of some trains and most of others, and never anything between.
+func oneCause(rate *[Classes]float64) {
+	const gap = 0.05
+	commonest := slices.Index(rate[:], slices.Max(rate[:]))
+	for _, step := range [...]int{-1, 1} {
+		for c := commonest + 2*step; c >= 0 && c < len(rate); c += step {
+			if rate[c-step] < gap*rate[c] {
+				rate[c] = 0
+			}
+		}
 	}
 }
 
@@ -167,6 +184,7 @@ func (s *search) fitTimes(f *fault) (on []run) {
 
 // price works out a fault's cost and gain.
 func (s *search) price(f *fault) {
+	const partly = 0.2
 	f.each(func(e *entry) {
 		h, own := &s.Hits[e.hit], f.harm(e)/(s.intensity[e.hit]+f.harm(e))
 		f.hits, f.gain = f.hits+own*float64(e.w), f.gain-float64(e.w)*math.Log1p(-own)
@@ -178,12 +196,14 @@ func (s *search) price(f *fault) {
 	switch {
 	case f.site.Kind <= route.Cable:
 		f.penalty = s.Penalty
-	case f.site.Kind == route.Everywhere || f.site.Kind == route.Switch && !s.Fabric.Devices[f.site.Device].Host:
+	case f.site.Kind == route.Everywhere && !s.hole(f) || f.site.Kind == route.Switch && !s.Fabric.Devices[f.site.Device].Host:
 		f.penalty = s.Penalty + s.Wider
 	default:
 		f.penalty = 2 * s.Penalty
 	}
-	if k, ok := s.Known[f.site]; ok && slices.ContainsFunc(f.on, func(r run) bool { return s.times(f, r).Meets(k.During) }) {
+	if f.site.Kind == route.Cable && f.raw[Whole] < partly {
+		f.penalty += s.Penalty // a cable that is down loses everything, so these are two faults
+	} else if k, ok := s.Known[f.site]; ok && k.Hole == s.hole(f) && slices.ContainsFunc(f.on, func(r run) bool { return s.times(f, r).Meets(k.During) }) {
 		f.known, f.named, f.penalty = true, k.Named, f.penalty-s.Continued
 	}
 	f.penalty = (f.penalty + s.Relapse*float64(len(f.on)-1)) * f.weight
@@ -191,21 +211,36 @@ func (s *search) price(f *fault) {
 	f.gain -= f.cost
 }
 
-// overcount is the cost of harming more trains than crossed the site. Counts are trusted only so far.
+// hole reports whether most of a fault's hits are trains that were lost whole.
+func (s *search) hole(f *fault) bool { return s.Loss && f.raw[Whole] > sum(f.raw)/2 }
+
+// overcount is the cost of harming more trains than crossed the site. Up to the slack, routes may have moved onto it unnoticed.
 func (s *search) overcount(f *fault) float64 {
-	const trusted = 25 // hits; a count of so many is 20% off
-	if over := sum(f.raw) / s.Slack; over > 1 {
-		return min(min(f.plain, trusted)*(over-1-math.Log(over)), s.Penalty)
+	const (
+		trusted = 25 // hits; a count of so many is 20% off
+		off     = 0.15
+		moved   = 6 // the log of the odds against that
+	)
+	over := sum(f.raw)
+	if over <= 1 {
+		return 0
 	}
-	return 0
+	cost := min(math.Pow(math.Log(over), 2)/2/(off*off+1/max(f.plain, 1)), moved)
+	if over /= s.Slack; over > 1 {
+		cost += min(f.plain, trusted) * (over - 1 - math.Log(over))
+	}
+	return min(cost, s.Penalty)
 }
 
-// survivors is the cost of the traces that got across links which are said to lose whole trains.
+// survivors is the cost of the traces that got across a site which is said to lose whole trains.
 // It singles out the dead member of an ECMP group, since the traces of its lost trains die before they can show it.
 func (s *search) survivors(f *fault) (cost float64) {
 	const surest = 0.9
-	if !s.Loss || f.site.Kind == route.Switch || f.site.Kind == route.Everywhere || f.raw[Whole] == 0 {
+	if !s.Loss || f.site.Kind == route.Everywhere || f.raw[Whole] == 0 {
 		return 0
+	}
+	if f.site.Kind == route.Switch && f.site.Scope.By == route.All && !s.dead(f) {
+		return 0 // it may discard just the traffic that traces do not follow beyond it
 	}
 	for _, r := range f.on {
 		cost -= float64(s.Exposure.Crossed(f.site, s.times(f, r).Widen(-interval.Grain))) * math.Log1p(-min(f.raw[Whole], surest))

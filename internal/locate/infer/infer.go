@@ -58,8 +58,6 @@ type Exposure interface {
 	Presumed(s route.Site, t api.Instant) float64
 	// ConfirmedRange returns bounds on the trains during v that both hosts have vouched for.
 	ConfirmedRange(s route.Site, v interval.Interval) (least, most float64)
-	// Understated returns how many times more the site may have carried lately, before routes moved off it.
-	Understated(s route.Site) float64
 	// Crossed counts the traces that got across the site during v.
 	Crossed(s route.Site, v interval.Interval) int
 }
@@ -79,14 +77,20 @@ type Evidence struct {
 type Known struct {
 	During interval.Interval // its fault may have been on
 	Named  bool              // and not only listed
+	Hole   bool              // it takes whole trains. A fault of the other sort at the same site is news
 }
 
 // Params are the model's parameters. Scores and penalties are natural logs of odds.
 type Params struct {
 	// Threshold is the score that a fault needs, and Confirmed the score from hits that are not pending.
 	Threshold, Confirmed float64
+	// Beside is the score that it needs over the faint faults on its paths, if it has the Threshold over the baseline.
+	// Only a few links share so many hits with them, and only while they last, so chance has far fewer tries.
+	Beside float64
 	// Margin is how much worse every other explanation must be, for a site to be named.
-	Margin float64
+	// FaintMargin takes its place for a fault that harms a probe here and there: each hit is then a draw of its own,
+	// and its trace took the same path, so the odds are what they seem.
+	Margin, FaintMargin float64
 	// Tolerance is the log of the ratio between two explanations' chances for a hit that is put down to errors in the counts.
 	Tolerance float64
 	// Misfit is the odds at which a fault's hits are too lopsided for its site.
@@ -107,14 +111,15 @@ type Params struct {
 	// do not explain even so, and whole trains that are lost within Converging of another black hole are that one's.
 	Slack      float64
 	Converging time.Duration
-	// Stray is the chance that a trace shows another path than its train took, and StrayMemory that an earlier one does.
+	// Stray is the chance that a trace shows another path than its train took, and StrayMemory that an earlier one does,
+	// or one after a total loss, when routes move.
 	Stray, StrayMemory float32
 }
 
 // Defaults returns the parameters for loss.
 func Defaults() Params {
 	return Params{
-		Threshold: 25, Confirmed: 8, Margin: 8, Tolerance: 0.12, Misfit: 14,
+		Threshold: 25, Confirmed: 8, Beside: 16, Margin: 8, FaintMargin: 5, Tolerance: 0.12, Misfit: 14,
 		Penalty: 12, Wider: 3, Continued: 9, Relapse: 11,
 		Instant: 55 * time.Millisecond, InstantScore: 6, Excess: 2, Slack: 2, Converging: 1500 * time.Millisecond, Stray: 0.003, StrayMemory: 0.05,
 	}
@@ -129,6 +134,8 @@ type Verdict struct {
 	Hits float64 // of the rotation's in the evidence, that are its
 	// Exposure is the rotation's trains that crossed the site while the fault was on.
 	Exposure float64
+	// Spared is the share of those that could show its harm, since no heavier fault took them.
+	Spared float64
 
 	Score float64
 	// Stands says that the score is enough. Proven says that this does not rest on pending hits alone.
@@ -146,6 +153,9 @@ func (v *Verdict) Hull() interval.Interval { return v.On[0].Join(v.On[len(v.On)-
 
 // Total returns the chance that the fault harms a train.
 func (v *Verdict) Total() float64 { return sum(v.Rate) }
+
+// Hole reports whether most of a verdict's losses are whole trains.
+func (v *Verdict) Hole() bool { return v.Rate[Whole] > v.Total()/2 }
 
 func sum(rate [Classes]float64) (total float64) {
 	for _, r := range rate {

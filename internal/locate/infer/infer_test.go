@@ -105,8 +105,6 @@ func (w *world) rate(s route.Site) [2]float64 {
 
 func (w *world) Presumed(s route.Site, _ api.Instant) float64 { return w.rate(s)[0] }
 
-func (w *world) Understated(route.Site) float64 { return 1 }
-
 func (w *world) ConfirmedRange(s route.Site, v interval.Interval) (least, most float64) {
 	n := w.rate(s)[1] * v.Length().Seconds()
 	return n, n

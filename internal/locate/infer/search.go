@@ -188,11 +188,27 @@ func (s *search) replace(f *fault, own []int32, sites []route.Site, narrow bool)
 		return slices.DeleteFunc(slices.Clone(sites), func(site route.Site) bool { return narrow && site.Kind > route.Cable })
 	}
 	s.remove(f)
+	others := slices.Clone(s.faults)
+	first := allowed()
 	for round := 0; s.grow(allowed(), f) && round < rounds; round++ {
 		own = slices.DeleteFunc(slices.Clone(own), func(hit int32) bool { return !s.unexplained(hit) })
 		sites = s.explainers(own, nil)
 	}
+	// The first choice had to explain all of the hits, which favours the sites that explain any hit a little.
+	if _, fresh := s.changed(state{faults: others}, nil); len(fresh) > 1 {
+		s.swap(fresh, first, f)
+	}
 	s.refit(s.near(f))
+}
+
+// swap moves the widest of some faults to the best of the sites, given the rest.
+func (s *search) swap(faults []*fault, sites []route.Site, barred *fault) {
+	g := slices.MaxFunc(faults, func(a, b *fault) int { return cmp.Compare(a.exposure, b.exposure) })
+	was := s.state()
+	s.remove(g)
+	if s.grow(sites, barred); s.likelihood < was.likelihood {
+		s.restore(was.faults)
+	}
 }
 
 // grow adds the best of the sites, other than the barred fault's, for as long as that pays. It reports whether it added any.
@@ -296,12 +312,12 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 	// A switch that discards some pairs' traffic hits some hosts and racks far more than others.
 	tolerance := s.Tolerance
 	// And in a total outage, some racks' reports come before others', which would look like a black hole for each.
-	one, several := old, fresh
+	one, several := major(old), major(fresh)
 	if len(one) > len(several) {
 		one, several = several, one
 	}
 	scoped := func(f *fault) bool { return f.site.Scope.By != route.All }
-	if len(one) < len(several) && (slices.ContainsFunc(one, s.selective) || slices.ContainsFunc(several, scoped)) {
+	if len(one) < len(several) && (slices.ContainsFunc(one, s.selective) || slices.ContainsFunc(several, scoped) || len(several) > 2 && slices.ContainsFunc(one, s.dead)) {
 		tolerance = 1
 	}
 	holes := slices.ContainsFunc(old, scoped) && slices.ContainsFunc(fresh, scoped)
@@ -327,9 +343,25 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 	return priors + data/max(weight/max(hits, 1e-9), 1)
 }
 
+// major leaves out the faults that have next to none of the hits.
+func major(faults []*fault) []*fault {
+	const little = 0.05
+	most := 0.0
+	for _, f := range faults {
+		most = max(most, f.hits)
+	}
+	return slices.DeleteFunc(slices.Clone(faults), func(f *fault) bool { return f.hits < little*most })
+}
+
 // selective reports whether a fault is a switch that takes the whole of a few trains.
 func (s *search) selective(f *fault) bool {
-	return s.Loss && f.site.Kind == route.Switch && f.site.Scope.By == route.All && f.raw[Whole] > sum(f.raw)/2 && f.raw[Whole] < 0.25
+	return s.hole(f) && f.site.Kind == route.Switch && f.site.Scope.By == route.All && f.raw[Whole] < 0.25
+}
+
+// dead reports whether a fault is a switch that takes all of its trains.
+func (s *search) dead(f *fault) bool {
+	const all = 0.75
+	return s.Loss && f.site.Kind == route.Switch && f.site.Scope.By == route.All && f.raw[Whole] >= all
 }
 
 // changed returns the faults whose sites have gone since an earlier state, with f among them, and those whose sites are new.

@@ -34,8 +34,11 @@ func (s *search) verdict(f *fault) Verdict {
 		}
 	}
 	v.On = interval.Union(v.On)
+	v.Spared = s.spared(f)
 	otherwise := s.otherwise(f)
-	v.Score = s.score(f, otherwise, true)
+	if v.Score = s.score(f, otherwise, true); v.Score < s.Threshold && v.Score >= s.Beside && f.site.Kind == route.Link && s.amongFaint(f) {
+		v.Score = max(v.Score, min(s.score(f, s.baselines(f), true), s.Threshold+v.Score-s.Beside))
+	}
 	if sum(f.raw) > 2*s.Slack {
 		return v // far more trains were harmed than crossed the site
 	}
@@ -66,13 +69,24 @@ func (s *search) main(f *fault) *fault {
 	return f
 }
 
+// amongFaint reports whether a fault and those that share its hits are all faint, and each at one link.
+func (s *search) amongFaint(f *fault) bool {
+	return !slices.ContainsFunc(append(s.near(f), f), func(g *fault) bool { return !s.faint(g) || g.site.Kind != route.Link })
+}
+
+// baselines returns the baseline for each of f's entries.
+func (s *search) baselines(f *fault) []float64 {
+	chances := make([]float64, len(f.entries))
+	for i, e := range f.entries {
+		chances[i] = float64(s.Hits[e.hit].Baseline)
+	}
+	return chances
+}
+
 // otherwise returns, for each of f's entries, the most that the baseline and the other faults could account for.
 func (s *search) otherwise(f *fault) []float64 {
-	most := make([]float64, len(f.entries))
+	most := s.baselines(f)
 	first := make([]float64, len(f.entries)) // the chance that the train met one other fault
-	for i, e := range f.entries {
-		most[i] = float64(s.Hits[e.hit].Baseline)
-	}
 	// When routes move, the hits of the last moment are traced along the new paths, and look like a brief fault there.
 	brief := !f.known && (s.clustered(f) || !slices.ContainsFunc(f.on, func(r run) bool { return s.times(f, r).Length() > traceLag }))
 	for _, g := range s.faults {
@@ -83,7 +97,7 @@ func (s *search) otherwise(f *fault) []float64 {
 		for c := range Classes {
 			rate[c] = min(s.Slack*g.raw[c], 1)
 		}
-		hole := s.Loss && g.raw[Whole] > sum(g.raw)/2 && g.site.Kind != route.Everywhere && (g.hits > f.hits || g.known)
+		hole := s.hole(g) && g.site.Kind != route.Everywhere && (g.hits > f.hits || g.known)
 		switch {
 		case g.site.Kind == route.Everywhere:
 			rate = g.raw
@@ -106,7 +120,7 @@ func (s *search) otherwise(f *fault) []float64 {
 				continue
 			}
 			if hole && e.class == Whole {
-				if reach = s.Converging; s.Hits[e.hit].Patchy {
+				if reach = s.Converging; s.Hits[e.hit].Patchy && p >= route.Certain { // no path saved the visit
 					reach = batchesApart
 				}
 			}
@@ -160,10 +174,7 @@ func (s *search) scoreOn(f *fault, on []run, otherwise []float64, pending bool) 
 	for c := range Classes {
 		rate[c] = max(f.raw[c], f.rate[c])
 	}
-	doubted, understated := s.doubtsMemory(f), s.Exposure.Understated(f.site)
-	if f.raw[Few] > sum(f.raw)/2 && sum(rate)/understated < f.least {
-		return 0 // it is the baseline of the time when the link carried more
-	}
+	doubted := s.doubtsMemory(f)
 	for scale := 1.0; scale >= 1.0/lowest && (scale == 1 || scale*sum(rate) >= f.least); scale /= lower {
 		score, total := 0.0, scale*sum(rate)
 		for _, r := range on {
@@ -213,7 +224,10 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		s.add(f)
 		was = s.state()
 	}
-	sites := s.explainers(own, f)
+	sites, margin := s.explainers(own, f), s.Margin
+	if s.faint(f) {
+		margin = s.FaintMargin
+	}
 	near := func(likelihood float64, old, fresh []*fault) bool {
 		difference := was.likelihood - likelihood
 		// The lead may rest on trains that nobody has vouched for.
@@ -230,9 +244,18 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 			least, _ := s.Exposure.ConfirmedRange(g.site, hull)
 			confirmed -= s.credit(g, hull, least)
 		}
+		// Or on trains that a heavier fault took.
+		masked := 0.0
+		for _, g := range old {
+			masked -= g.plain * g.weight * math.Log(s.spared(g))
+		}
+		for _, g := range fresh {
+			masked += g.plain * g.weight * math.Log(s.spared(g))
+		}
 		difference = min(difference, confirmed)
+		difference += min(masked, 0)
 		beyond := difference > (s.Margin+2*s.Penalty)*f.weight+s.Tolerance*4*f.hits && len(old)+len(fresh) == 2
-		return !beyond && s.lead(difference, old, fresh) < s.Margin
+		return !beyond && s.lead(difference, old, fresh) < margin
 	}
 	for _, site := range sites {
 		if s.merge(f, site) {
@@ -263,6 +286,27 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		s.restore(was.faults)
 	}
 	return distinct(rivals)
+}
+
+// faint reports whether a fault harms few of its site's trains, and few probes of those.
+func (s *search) faint(f *fault) bool {
+	const few = 0.25
+	return sum(f.raw) < few && (!s.Loss || f.raw[Few] > sum(f.raw)/2)
+}
+
+// spared returns the share of a faint fault's exposure that lost no run of probes to another. Only such a train can show a faint loss.
+func (s *search) spared(f *fault) float64 {
+	const least = 0.1 // counts are too rough to tell a smaller share from none
+	if !s.Loss || !s.faint(f) {
+		return 1
+	}
+	taken := 0.0
+	f.each(func(e *entry) {
+		if h := &s.Hits[e.hit]; h.Class != Few && !h.Retest && !e.stray {
+			taken += float64(e.p*h.Trains) * (1 - f.harm(e)/max(s.intensity[e.hit], f.harm(e)))
+		}
+	})
+	return max(1-taken/f.rotation, least)
 }
 
 // credit is what a fault's likelihood gains if only confirmed trains count as its exposure during v. Its own hits are confirmed.

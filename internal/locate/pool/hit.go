@@ -21,6 +21,8 @@ type Hit struct {
 	Route route.Route
 	// Earlier is the route by a trace from before the hit, if there is one that still holds.
 	Earlier route.Route
+	// Outdated says that routes may have moved between that trace and the hit.
+	Outdated bool
 	// Retraced says that the trace which followed it shows as much as the earlier one, or another path.
 	Retraced bool
 	// Reached and Dark are as in infer.Hit, for the trace that followed it.
@@ -77,7 +79,9 @@ func (h *Hit) Taken() route.Route {
 }
 
 // remembered reports whether that is the route of a trace from before it.
-func (h *Hit) remembered() bool { return h.Earlier.Traced() && (!h.trusted || !h.Retraced) }
+func (h *Hit) remembered() bool {
+	return h.Earlier.Traced() && !h.Outdated && (!h.trusted || !h.Retraced)
+}
 
 func (h *Hit) classify() infer.Class {
 	switch {

@@ -41,7 +41,7 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 		if !h.Mapped() || h.Mixed {
 			continue
 		}
-		if !h.Unanswered && !p.meter.Counts(h.Route.Dst, h.At) {
+		if !h.Unanswered && !p.meter.Counts(h.Route.Dst, h.At) && (h.Pending() || !p.meter.Listening(h.Route.Dst, h.During())) {
 			p.await(h)
 			continue
 		}
