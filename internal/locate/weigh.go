@@ -23,8 +23,9 @@ const (
 	longEvery = 3 * time.Second
 	longMost  = 100_000
 	// What the background gives by chance is nearly always a trickle. A real one goes on, so it can be asked for more.
-	trickleScore = 4
-	startUp      = 12 * time.Second
+	trickleScore   = 4
+	enoughCritical = 2
+	startUp        = 12 * time.Second
 )
 
 // weighing is a pool, with when it is next weighed.
@@ -95,6 +96,9 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 	evidence := infer.Evidence{
 		Fabric: l.fabric, Exposure: l.meter, Loss: w.Kind == api.Loss, Known: known,
 		Hits: w.Sample(counted, l.traces.unstable, l.findings.MostBaseline(), l.now),
+	}
+	if w.Kind == api.Loss { // or the promised fault could not be fitted on the lossier links of a noisy fabric
+		w.params.Enough = enoughCritical * l.options.Critical * l.meter.TrainLength(-1)
 	}
 	verdicts, work := l.infer(w, evidence)
 	noise := w.Omitted()

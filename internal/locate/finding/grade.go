@@ -62,8 +62,8 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 		trains, sent, harmed = trains+float64(h.Count()), sent+float64(h.Sent), harmed+float64(h.Harmed)
 		baseline, length = baseline+p.Baseline(h)/float64(len(hits)), length+t.Meter.TrainLength(h.Route.Src)/float64(len(hits))
 	}
-	// No fault is fitted below Excess times the baseline, so a weaker one has been given some of the baseline's hits.
-	n = max(min(n, n+n/infer.Defaults().Excess-baseline*v.Exposure*v.Spared), n/4)
+	// No fault is fitted below a least rate, so a weaker one has been given some of the baseline's hits.
+	n = max(min(n, n+n*baseline/max(v.Least, baseline)-baseline*v.Exposure*v.Spared), n/4)
 	// Its times run from hit to hit, which leaves out about two gaps, less the grain that they were given.
 	exposure *= 1 + max(2/max(n, 1)-interval.Grain.Seconds()/seconds, 0)
 	e := estimate{pool: p, perTrain: v.Total(), n: n, at: now, during: v.Hull(), probes: exposure * length, perSecond: n / seconds, usual: (baseline + unlearnt) * exposure / seconds}
@@ -215,11 +215,11 @@ func (t *Tracker) regrade(f *finding, now api.Instant) {
 		f.critical = true
 	case f.recount().hole():
 		f.critical = !t.routedAround(f)
-	case f.sustained >= sure*t.Critical && f.perSecond > 2*f.usual || f.low >= t.Critical:
+	case f.sustained >= sure*t.Critical && f.perSecond > f.usual || f.low >= t.Critical:
 		f.critical = true
 	default:
 		// The rate is near the line. A trickle would have gone on, so harm that soon ended was a stronger fault's.
-		f.critical = f.sustained >= brief*t.Critical && f.perSecond > 2*f.usual &&
+		f.critical = f.sustained >= brief*t.Critical && f.perSecond > f.usual &&
 			f.during.Length() < 3*floorTime && t.ended(f, now)
 	}
 	f.Urgent = f.Urgent || f.critical != was

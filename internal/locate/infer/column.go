@@ -64,7 +64,9 @@ func (s *search) column(site route.Site) *column {
 		}
 	}
 	if weight > 0 && site.Kind != route.Everywhere {
-		c.least = s.Excess * baseline / weight
+		if c.least = s.Excess * baseline / weight; s.Enough > 0 {
+			c.least = max(min(c.least, s.Enough), baseline/weight)
+		}
 	}
 	return c
 }

@@ -107,6 +107,8 @@ type Params struct {
 	InstantScore float64
 	// Excess is the least that a fault adds to the baseline, as a multiple of it.
 	Excess float64
+	// Enough is a rate that need not be so far above the baseline, as long as it doubles it. Zero is none.
+	Enough float64
 	// Slack is the factor by which rates and exposure may be off. A fault scores only on hits that the others
 	// do not explain even so, and whole trains that are lost within Converging of another black hole are that one's.
 	Slack      float64
@@ -130,8 +132,9 @@ type Verdict struct {
 	Site route.Site
 	On   []interval.Interval
 	// Rate is the chance that the fault harms a train which crosses its site, by class.
-	Rate [Classes]float64
-	Hits float64 // of the rotation's in the evidence, that are its
+	Rate  [Classes]float64
+	Least float64 // the lowest rate that was tried
+	Hits  float64 // of the rotation's in the evidence, that are its
 	// Exposure is the rotation's trains that crossed the site while the fault was on.
 	Exposure float64
 	// Spared is the share of those that could show its harm, since no heavier fault took them.

@@ -27,6 +27,7 @@ type scan struct {
 	tiers []uint8      // by counter: the lower end of its links, where hosts are 0
 
 	shares []float32 // by counter: its part of the baseline's hits
+	least  []float32 // by counter: the least excess, which is lower where the baseline is high
 	trains float64   // a second, in the whole fleet; 0 until shares are known
 }
 
@@ -60,7 +61,7 @@ func newScan(f *route.Fabric) (s scan) {
 	for _, l := range f.Links {
 		s.sides = append(s.sides, [2]int32{counter(l.From, l.To, false), counter(l.To, l.From, true)})
 	}
-	s.shares = make([]float32, len(s.sites))
+	s.shares, s.least = make([]float32, len(s.sites)), slices.Repeat([]float32{leastExcess}, len(s.sites))
 	return s
 }
 
@@ -75,7 +76,7 @@ func (p *Pool) share(load *exposure.Load) {
 	others := max(crossings/p.trains-1, 0) // on the average path
 	for l, factor := range p.factors {
 		share := float32(load.Link(topology.LinkID(l)) * (others + float64(factor)) / crossings)
-		p.shares[l] = share
+		p.shares[l], p.least[l] = share, float32(leastExcess*(others+1)/(others+float64(max(factor, 1))))
 		p.shares[p.sides[l][0]] += share
 		p.shares[p.sides[l][1]] += share
 	}
@@ -104,7 +105,7 @@ func (p *Pool) standOut(seconds []*second, follow bool) (sites []route.Site) {
 	tests, level := make([]test, len(p.sites)), sum(levels)
 	for c, share := range p.shares {
 		share *= tiers[p.tiers[c]]
-		excess := min(max(enoughHits/(float64(share)*level), leastExcess), mostExcess)
+		excess := min(max(enoughHits/(float64(share)*level), float64(p.least[c])), mostExcess)
 		tests[c] = test{gain: float32(math.Log1p(excess)), cost: float32(excess) * share}
 	}
 	for i, level := range levels {
