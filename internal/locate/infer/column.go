@@ -73,7 +73,7 @@ func (s *search) column(site route.Site) *column {
 
 // crosses returns the chance that a hit is one that a site could have caused, and whether that is against its trace.
 func (s *search) crosses(site route.Site, h *Hit) (p float32, stray bool) {
-	if onlyWhole(site) && h.Class != Whole {
+	if onlyWhole(site) && h.Class != Whole || site.Kind == route.Cable && h.Lone {
 		return 0, false
 	}
 	if p = s.Fabric.Crosses(site, h.Route); p == 0 && s.mayStray(h) {

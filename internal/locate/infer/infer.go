@@ -46,6 +46,7 @@ type Hit struct {
 	Retest        bool // it was not one of the rotation's trains
 	Remembered    bool // its route is from an earlier trace, so it is wrong if routes have moved since
 	Patchy        bool // hits like it are reported in batches, seconds apart
+	Lone          bool // the train was lost whole, and those beside it were not
 	Pending       bool // its probes may yet come late
 }
 

@@ -108,7 +108,7 @@ func (p *Pool) Baseline(h *Hit) float64 {
 	if h.Mapped() && (h.length == 0 || h.lengthAsOf != p.learnt) {
 		h.length, h.lengthAsOf = p.lengthOf(h.Taken()), p.learnt
 	}
-	return max(p.levelAt(h.class, h.At)*float64(h.length), leastBaseline)
+	return max(p.levelAt(h.class, h.At)*float64(h.length), h.leastBaseline())
 }
 
 func (p *Pool) levelAt(class infer.Class, t api.Instant) float64 {

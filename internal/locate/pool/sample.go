@@ -45,7 +45,7 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 			p.await(h)
 			continue
 		}
-		e := infer.Hit{Route: h.Taken(), At: h.At, Class: h.class, Pending: h.Pending(), Trains: 1, Weight: 1, Patchy: h.Unanswered, Remembered: h.remembered(), Baseline: float32(p.Baseline(h))}
+		e := infer.Hit{Route: h.Taken(), At: h.At, Class: h.class, Pending: h.Pending(), Trains: 1, Weight: 1, Patchy: h.Unanswered, Lone: h.Lone, Remembered: h.remembered(), Baseline: float32(p.Baseline(h))}
 		if h.trusted {
 			e.Reached, e.Dark = h.Reached, h.Dark
 		}

@@ -3,6 +3,7 @@ package pool
 import (
 	"slices"
 
+	"dropsight/internal/api"
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
@@ -32,4 +33,14 @@ func (p *Pool) withoutHotSpots(hits []*Hit) []*Hit {
 		hits = slices.DeleteFunc(hits, func(h *Hit) bool { return isRun(h) && p.fabric.Crosses(route.LinkSite(hottest), h.Taken()) > 0 })
 	}
 	return hits
+}
+
+// leastBaseline returns the chance that is allowed for a hit like h, even in a fabric that has shown none.
+// Little but a full queue both holds a train up and takes its tail.
+func (h *Hit) leastBaseline() float64 {
+	const rarer = 50
+	if q := h.Queue; q != nil && h.class != infer.Few && q.Tail && q.Runs == 1 && q.Delay > api.Held(q.Quiet) {
+		return leastBaseline / rarer
+	}
+	return leastBaseline
 }
