@@ -43,16 +43,14 @@ func newUnanswered() unanswered {
 	return unanswered{heard: map[pair][]interval.Interval{}, lost: map[pair][]interval.Interval{}}
 }
 
-func (l *Locator) unheard(list []api.Unheard) {
+func (u *unanswered) unheard(list []api.Unheard) {
 	for _, h := range list {
-		if src, ok := l.fabric.End(h.Src); ok {
-			l.meter.Deliver(src, interval.Of(h.At, min(max(h.At, h.Until), l.now)))
-		}
-		note(l.unanswered.heard, pair{h.Src, h.Dst}, interval.Of(h.At.Add(-time.Second), max(h.At, h.Until)))
+		note(u.heard, pair{h.Src, h.Dst}, interval.Of(h.At.Add(-time.Second), max(h.At, h.Until)))
 	}
 }
 
 func (u *unanswered) report(r *api.SavedReport) {
+	u.unheard(r.Unheard)
 	for i := range r.Unanswered {
 		u.waiting = append(u.waiting[max(0, len(u.waiting)+1-maxWaiting):], visit{&r.Unanswered[i], r})
 	}

@@ -116,8 +116,9 @@ func (l *Load) sends(id route.EndID) float64 {
 	e := &l.m.ends[id]
 	covered, rate := e.sent.mean(l.during)
 	if l.confirmed {
-		// One that hears nothing is never asked about its losses, so they are never reported.
-		if listening, heard := e.heard.mean(l.during); listening > 0 && heard/listening < rate/covered/10 {
+		// One that hears nothing is never asked about its losses, so only its peers can show that its way out works.
+		reached, _ := e.implied.mean(l.during)
+		if listening, heard := e.heard.mean(l.during); listening > 0 && heard/listening < rate/covered/10 && reached < 0.8 {
 			return 0
 		}
 		return rate * l.trusted(e)

@@ -54,8 +54,7 @@ type end struct {
 	id          route.EndID
 	sent, heard spans
 	// implied are the times in which peers got its trains, and witnessed those in which it reported hits, outside its spans.
-	// delivered are those in which its peers got its trains, although it did not get their acknowledgements.
-	implied, witnessed, delivered spans
+	implied, witnessed spans
 	trainLength                   float64
 	alive                         api.Instant // the last sign that it probes
 	gone                          bool        // it said goodbye after that
@@ -236,22 +235,6 @@ func (m *Meter) Sending(id route.EndID, t api.Instant) {
 	if e.implied = e.implied.with(interval.At(t).Widen(Slot)); t < e.sent.end() && !e.sent.holds(t, 0) {
 		m.touch(e)
 	}
-}
-
-// Deliver notes that a peer got what an end sent during v, although the end never heard so.
-func (m *Meter) Deliver(id route.EndID, v interval.Interval) {
-	m.ends[id].delivered = m.ends[id].delivered.with(v.Widen(interval.Grain))
-}
-
-// Delivered returns the trains of that sort that crossed a host's only uplink during v.
-func (m *Meter) Delivered(l topology.LinkID, v interval.Interval) (trains float64) {
-	for _, id := range m.fabric.EndsOf(m.fabric.Links[l].From) {
-		if up := m.fabric.Ends[id].Up; len(up) == 1 && up[0] == l && v.Length() > 0 {
-			covered, _ := m.ends[id].delivered.mean(v)
-			trains += covered * m.PresumedTrains(route.LinkSite(l), v)
-		}
-	}
-	return trains
 }
 
 // Listening takes in that an end reported a hit at a time which its tallies leave out. It reports whether they have passed

@@ -133,7 +133,7 @@ func (t *Tracker) withoutLiveCable(v *infer.Verdict, hits []*pool.Hit) []route.S
 			lost += h.Count()
 		}
 	}
-	if sent = max(sent, t.Meter.Delivered(back.Link, during.Widen(-settling))); sent < enough || float64(lost) > few*sent {
+	if sent < enough || float64(lost) > few*sent {
 		return v.Rivals
 	}
 	return slices.DeleteFunc(slices.Clone(v.Rivals), func(s route.Site) bool { return s == t.Fabric.CableSite(v.Site.Link) })

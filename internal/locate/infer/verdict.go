@@ -174,7 +174,10 @@ func (s *search) scoreOn(f *fault, on []run, otherwise []float64, pending bool) 
 	for c := range Classes {
 		rate[c] = max(f.raw[c], f.rate[c])
 	}
-	doubted := s.doubtsMemory(f)
+	doubted, instantScore := s.doubtsMemory(f), s.InstantScore
+	if f.site.Kind == route.Cable { // it takes a burst on each of its links
+		instantScore *= 2
+	}
 	for scale := 1.0; scale >= 1.0/lowest && (scale == 1 || scale*sum(rate) >= f.least); scale /= lower {
 		score, total := 0.0, scale*sum(rate)
 		for _, r := range on {
@@ -183,7 +186,7 @@ func (s *search) scoreOn(f *fault, on []run, otherwise []float64, pending bool) 
 			// On a busy link in a noisy fabric, an instant costs even a weak fault more than InstantScore. The cap is on the rest.
 			began, grain := &f.entries[r.lo], float64(f.entries[r.lo].grain)
 			most := func(trains float64, next *entry) float64 {
-				return s.InstantScore + min(total, 2*f.least)*min(trains, 2*grain+float64(next.extra-began.extra))
+				return instantScore + min(total, 2*f.least)*min(trains, 2*grain+float64(next.extra-began.extra))
 			}
 			for i := r.lo; i <= r.hi; i++ {
 				e := &f.entries[i]
