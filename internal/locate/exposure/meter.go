@@ -55,14 +55,14 @@ type end struct {
 	sent, heard spans
 	// implied are the times in which peers got its trains, and witnessed those in which it reported hits, outside its spans.
 	implied, witnessed spans
-	trainLength                   float64
-	alive                         api.Instant // the last sign that it probes
-	gone                          bool        // it said goodbye after that
-	tallied                       bool
-	expected                      bool
-	beating                       bool        // it has sent this leader a heartbeat
-	told                          api.Instant // its latest tally
-	late                          bool        // the next is overdue
+	trainLength        float64
+	alive              api.Instant // the last sign that it probes
+	gone               bool        // it said goodbye after that
+	tallied            bool
+	expected           bool
+	beating            bool        // it has sent this leader a heartbeat
+	told               api.Instant // its latest tally
+	late               bool        // the next is overdue
 	// The last heartbeat of an agent that sends no tallies.
 	counted   api.Counters
 	countedAt api.Instant

@@ -51,6 +51,9 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 		if i > 0 && on.From.Sub(v.On[i-1].Until) < floorTime {
 			lull := interval.Of(v.On[i-1].Until, on.From)
 			exposure, seconds = exposure+t.Meter.PresumedTrains(v.Site, lull), seconds+lull.Length().Seconds()
+			if v.Hole() {
+				n += t.lostAcross(p.During(lull), v.Site)
+			}
 		}
 	}
 	if plain := filter(hits, func(h *pool.Hit) bool { return !h.Retest }); len(plain) > 0 {
@@ -102,6 +105,17 @@ func shareHarmed(hits []*pool.Hit) float64 {
 		share = harmed / sent
 	}
 	return share
+}
+
+// lostAcross returns how many of the trains that were lost whole can be expected to have crossed a site.
+// Dead siblings share the untraced ones by chance, so each seems to have lulls.
+func (t *Tracker) lostAcross(hits []*pool.Hit, s route.Site) (trains float64) {
+	for _, h := range hits {
+		if h.Whole() && h.Mapped() && !h.Retest {
+			trains += float64(h.Count()) * float64(t.Fabric.Crosses(s, h.Taken()))
+		}
+	}
+	return trains
 }
 
 // withoutBursts leaves out the runs of loss of a moment or two, among mostly faint hits. Their probes would swamp the rate.
