@@ -1,0 +1,79 @@
+package finding
+
+import (
+	"slices"
+	"testing"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+)
+
+// verdict returns one that stands, for a link that gives that share of its trains a hit during the first two seconds.
+func (d *desk) verdict(link string, class infer.Class, share float64) infer.Verdict {
+	v := infer.Verdict{Site: route.LinkSite(d.link(link)), On: []interval.Interval{interval.Of(at(0), at(2))}, Stands: true, Proven: true}
+	v.Rate[class] = share
+	return v
+}
+
+func TestOnlyTotalOrOverlappingLossWaitsForMoreReports(t *testing.T) {
+	d := newDesk(t)
+	faint, dead, hits := d.verdict(uplink, infer.Few, 0.04), d.verdict(uplink, infer.Whole, 1), d.hits(overUplink, 20, 1, 0)
+	for name, c := range map[string]struct {
+		all   []infer.Verdict // the first is tried
+		waits bool
+	}{
+		"a faint fault":                  {[]infer.Verdict{faint}, false},
+		"a dead link":                    {[]infer.Verdict{dead}, true},
+		"a faint one before a heavy one": {[]infer.Verdict{faint, d.verdict(downlink, infer.Most, 1)}, true},
+		"and before a faint one":         {[]infer.Verdict{faint, d.verdict(downlink, infer.Few, 0.04)}, false},
+		"and far from a heavy one":       {[]infer.Verdict{faint, d.verdict("agg-0-1-0>tor-0-1-0", infer.Most, 1)}, false},
+	} {
+		if d.needsTrial(nil, &c.all[0], hits, c.all) != c.waits {
+			t.Errorf("%s: want %t", name, c.waits)
+		}
+	}
+}
+
+func TestASiteThatWasJustDisplacedIsARival(t *testing.T) {
+	for later, rival := range map[float64]bool{0.5: true, 3: false} {
+		d := newDesk(t)
+		before, v := d.verdict(downlink, infer.Whole, 1), d.verdict(uplink, infer.Whole, 1)
+		d.noteVerdicts(api.Loss, []infer.Verdict{before}, at(4))
+		d.noteVerdicts(api.Loss, []infer.Verdict{v}, at(4+later))
+		if since := d.try(&v, d.hits(overUplink, 20, 128, 0), at(4+later)); slices.Contains(v.Rivals, before.Site) != rival || (since == at(4)) != rival {
+			t.Errorf("%g s later, its rivals are %v, and it has been tried since %v", later, v.Rivals, since.Sub(at(0)))
+		}
+	}
+}
+
+func TestTheCutOffEndOfAFindingIsNoNewFault(t *testing.T) {
+	d := newDesk(t)
+	hits := d.hits(overUplink, 20, 1, 0)
+	d.finding(d.place(uplink), hits)
+	v := d.verdict(downlink, infer.Few, 0.04)
+	if !d.remnant(&v, hits[15:], at(1.5)) || d.remnant(&v, hits, at(0)) || d.remnant(&v, d.hits(overUplink, 5, 1, 1.5), at(1.5)) {
+		t.Error("only a verdict on the last moment of a finding's own hits is a remnant")
+	}
+}
+
+func TestACableDoesNotTakeTheTrainsOfALaterBlackHole(t *testing.T) {
+	d := newDesk(t)
+	f := d.finding(d.place(uplink), d.hits(overUplink, 20, 128, 0))
+	f.upheld = at(2)
+	for from, late := range map[float64]bool{1: false, 8: true} {
+		if f.outlasted(interval.Of(at(from), at(from+2)), d.hits(overUplink, 20, 128, from)) != late {
+			t.Errorf("from %g s: want %t", from, late)
+		}
+	}
+}
+
+func TestABlackHolesListIsNotGivenUpForNoPlace(t *testing.T) {
+	d := newDesk(t)
+	hits := d.hits(overUplink, 20, 128, 0)
+	f := d.finding(d.place(uplink, downlink), hits)
+	if got := d.findingFor(api.Loss, place{}, hits, nil, at(5)); got != f || f.form != shortlist {
+		t.Errorf("it became finding %d, of form %d", got.number, got.form)
+	}
+}
