@@ -66,8 +66,12 @@ func (t *Tracker) attribute(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Ver
 			continue
 		}
 		standing := slices.ContainsFunc(claims[i], func(c claim) bool { return claimants[c.verdict].inTheMiddle(h.At) })
+		at := h.At
+		if h.Whole() { // those show their paths only in rounds of retests, so it says nothing that none did before the first round
+			at = max(at, firstSure(claims[i], claimants))
+		}
 		for k, c := range claims[i] {
-			claims[i][k].chance *= claimants[c.verdict].wasOn(h.At, c.during, standing)
+			claims[i][k].chance *= claimants[c.verdict].wasOn(at, c.during, standing)
 		}
 		h.Contested = len(closest(claims[i], surely)) > 1
 		if v := draw(closest(claims[i], alike), h); verdicts[v].Proven {
@@ -211,6 +215,19 @@ func (c *claimant) wasOn(at api.Instant, during, standing bool) float64 {
 	gap := max(c.sure[0].Sub(at), at.Sub(c.sure[n-1]))
 	pace := max(c.sure[n-1].Sub(c.sure[0])/time.Duration(n-1), interval.Grain/usualGaps)
 	return max(math.Exp(min(usualGaps-float64(gap)/float64(pace), 0)), least)
+}
+
+// firstSure returns the earliest sure hit of the claims' faults, or 0 if one of them has none.
+func firstSure(claims []claim, claimants []claimant) api.Instant {
+	first := api.Instant(math.MaxInt64)
+	for _, c := range claims {
+		sure := claimants[c.verdict].sure
+		if len(sure) == 0 || !c.during {
+			return 0
+		}
+		first = min(first, sure[0])
+	}
+	return first
 }
 
 func likeliest(claims []claim) claim {
