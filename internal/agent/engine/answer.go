@@ -79,6 +79,9 @@ func (e *Engine) answer() {
 	if a := &e.answers; len(a.waiting) > 0 && a.waiting[len(a.waiting)-1].asked > e.host.checked && !e.WantsCheck() && a.checks.AllowN(e.now.Time(), 1) {
 		a.latest = e.now
 	}
+	if len(e.answers.waiting) == 0 || e.answers.waiting[0].asked > e.host.checked {
+		return
+	}
 	sent, busy := 0, false
 	e.answers.waiting = slices.DeleteFunc(e.answers.waiting, func(q question) bool {
 		if busy || q.asked > e.host.checked || q.trace != nil && !q.trace.Done {

@@ -34,7 +34,19 @@ type Output struct {
 
 // Step moves every open window on. All that arrived before now must have been passed in.
 func (l *Ledger) Step(now api.Instant) Output {
-	l.now = now
+	// Time stands still while the host's counters are awaited. Windows then pile up, and must not cost more with each tick.
+	if now != l.now {
+		l.now = now
+		l.stepWindows(now)
+		l.forgetIdleStreams(now)
+	}
+	out := l.out
+	out.Hits = append(out.Hits, l.loose...)
+	l.out, l.loose = Output{}, nil
+	return out
+}
+
+func (l *Ledger) stepWindows(now api.Instant) {
 	crowded := len(l.queue) > maxWindows/2
 	l.queue = slices.DeleteFunc(l.queue, func(w *window) bool {
 		if now < w.wake && (!crowded || w.stage != judged) {
@@ -54,11 +66,6 @@ func (l *Ledger) Step(now api.Instant) Output {
 		}
 		return false
 	})
-	l.forgetIdleStreams(now)
-	out := l.out
-	out.Hits = append(out.Hits, l.loose...)
-	l.out, l.loose = Output{}, nil
-	return out
 }
 
 // Idle reports whether no window is waiting for a verdict.
