@@ -295,6 +295,9 @@ func (l *Load) trunk(id topology.LinkID) float32 {
 	return l.few[id]
 }
 
+// Complete works out every link at once, which is quicker if all will be asked about.
+func (l *Load) Complete() { l.trunkRates() }
+
 // trunkRates works out the links between switches. A presumed load takes them from the last one, if that was much the same.
 func (l *Load) trunkRates() []float32 {
 	switch {

@@ -64,6 +64,7 @@ func ordinary(h *Hit) bool { return h.Owner == 0 && h.Mapped() && !h.Retest && !
 
 // crossings returns how many times a second trains cross a link of average loss.
 func (p *Pool) crossings(load *exposure.Load) (sum float64) {
+	load.Complete()
 	for l, factor := range p.factors {
 		sum += load.Link(topology.LinkID(l)) * float64(factor)
 	}

@@ -64,10 +64,10 @@ func (f *Fabric) Sampled(path *api.Path) {
 // Learn takes note of who answered a trace that fits the topology, and from which port.
 func (f *Fabric) Learn(t Trace, path *api.Path) {
 	for _, a := range path.Hops {
-		if !f.names(a) {
+		d, known := f.Owner(a)
+		if !known || f.Devices[d].Host {
 			continue
 		}
-		d, _ := f.Owner(a)
 		f.replies.count[d]++
 		out, ok := f.PortLink(a)
 		if !ok || f.HostLink(out) {

@@ -107,14 +107,14 @@ func (f *Fabric) align(t *Trace, answers []netip.Addr, path *api.Path) bool {
 		if !a.IsValid() {
 			continue
 		}
-		if !f.names(a) {
+		d, known := f.Owner(a)
+		if !known || f.Devices[d].Host {
 			reached = min(i+hidden+1, len(hops))
 			if i > 0 && reached < len(hops) && f.Owners(a) == nil {
 				stranger = a
 			}
 			continue
 		}
-		d, _ := f.Owner(a)
 		place := len(hops) - 1 - f.Left(d, t.Prior.To)
 		if last := hops[len(hops)-1]; place == len(hops)-1 && last.answered && f.isPeer(last.device, t.Prior.To) {
 			break // the peer link is routed, and the rack's own switch answers too
