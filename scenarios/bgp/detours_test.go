@@ -39,7 +39,8 @@ func TestMLAGWithALegDown(t *testing.T) {
 		f.step("the peer link", func() {
 			w, peerLink := fleet.watch(), f.link("leaf12", "leaf11")
 			repair := f.drop("leaf12", "leaf11", light)
-			w.await(promised, "the peer link is named", names(peerLink))
+			time.Sleep(5 * time.Second)
+			w.await(promised, "the peer link is listed", lists(peerLink), fleet.pager.paged)
 			repair()
 			w.judge(lists(peerLink), 2) // srv111's losses have a shortlist of their own
 		})
