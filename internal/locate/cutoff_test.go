@@ -23,3 +23,16 @@ func TestAFaultOnTheWayOutOfACutOffPodIsNamedMeanwhile(t *testing.T) {
 		r.named(fault, deadline)
 	})
 }
+
+func TestALongStormsBacklogLeavesAWeakFaultItsOwnRate(t *testing.T) {
+	eachSeed(t, on(t, middling), func(r rig) {
+		storm := r.drop("agg-0-0-0>tor-0-0-0", 2*sec, 60*sec, 0.05)
+		weak := r.drop("agg-0-0-1>tor-0-0-0", 30*sec, 2*sec, 2*floor)
+		r.At(sec, func() { r.cutOffAll(65 * sec) })
+		r.run(80 * sec)
+		r.exactly(75*sec, storm, weak)
+		if f := r.named(weak, 75*sec); f.LossRate > 3*weak.Rate {
+			r.Errorf("the weak fault's rate is %g:%s", f.LossRate, r.summary())
+		}
+	})
+}

@@ -70,7 +70,7 @@ func (l *Locator) addUp(w *weighing) {
 	if w.Kind == api.Loss {
 		hits = slices.DeleteFunc(hits, func(h *pool.Hit) bool {
 			// A brief fault must have had its turn. Spread over a minute, it would pass for a trickle.
-			return h.Whole() && !h.Lone || l.now.Sub(h.At) < before || h.Pending() || !l.findings.Faint(h)
+			return h.Whole() && !h.Lone || l.now.Sub(h.At) < before || w.Unweighed(h) && l.now.Sub(h.Arrived) < backlogs || h.Pending() || !l.findings.Faint(h)
 		})
 		hits = l.findings.WithoutStrays(w.Kind, hits)
 	}

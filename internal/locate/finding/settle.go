@@ -254,7 +254,8 @@ func (t *Tracker) take(f *finding, hits []*pool.Hit, upheld map[*finding]bool) {
 		}
 	}
 	for _, g := range losers {
-		if !upheld[g] && float64(lost[g]) >= nearlyAll*float64(g.recount().trains) && !t.standsApart(g, f) && g.resembles(hits) {
+		answered := f.named() && g.form == shortlist && slices.Contains(f.sites, g.sites[0]) // the verdict that upholds it now has a name
+		if (!upheld[g] || answered) && float64(lost[g]) >= nearlyAll*float64(g.recount().trains) && !t.standsApart(g, f) && g.resembles(hits) {
 			hits, f.moved = slices.Concat(hits, filter(g.hits, (*pool.Hit).Mapped)), true
 		}
 	}
@@ -373,6 +374,9 @@ func (t *Tracker) formerOwner(hits []*pool.Hit) (owner *finding, trains int) {
 func (f *finding) move(p place) {
 	if f.form != p.form || !slices.Equal(f.links, p.links) {
 		f.moved, f.Changed, f.Urgent = true, true, f.Urgent || p.form != f.form
+	}
+	if p.named() && !f.named() {
+		f.n = min(f.n, 1) // its rate may be another suspect's, so the next verdict's replaces it
 	}
 	f.place = p
 }

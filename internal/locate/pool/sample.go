@@ -36,6 +36,7 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 	plain := count(hits, func(h *Hit) bool { return h.class == infer.Few && h.Owner == 0 }) > followFrom
 	sample := make([]infer.Hit, 0, len(hits))
 	chains, gathered := chainsOf(hits), p.gathered(hits[0].At)
+	cut := p.nextAfter(hits[len(hits)-1].At) // from then on the sample would have only the trains of a few merged hits
 	var crowd []candidate
 	for _, h := range hits {
 		if !h.Mapped() || h.Mixed {
@@ -70,6 +71,9 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 		e.Trains = float32(h.Count()) / float32(parts)
 		for i := range api.Instant(parts) {
 			e.At = h.At + (h.During().Until-h.At)*i/api.Instant(max(parts-1, 1))
+			if h.class != infer.Whole && e.At >= cut {
+				break
+			}
 			if h.class == infer.Whole && p.Kind == api.Loss && e.At >= gathered {
 				p.changed[secondOf(h.At)] = true
 				continue
