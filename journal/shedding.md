@@ -26,6 +26,8 @@ It halves again at each gap of 100 ms, and regains an eighth for each second wit
 
 Nearly every host is labelled `paused` in both, which is true. With 130 agents, 39 were labelled in one spell of 6 s, and the stalls then ended.
 
+100 agents beside 60 busy loops for 10 s: 69 were labelled, the last stall came within 6 s of the loops' end, and four floor faults that began 13 s after it were named in 2.5 s.
+
 **When to begin.** Beginning at a gap of 100 ms would keep more labels away. But a busy server would then probe its own uplink less, and nothing would say so.
 So only a pause, which is a finding anyway, begins it.
 

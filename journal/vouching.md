@@ -56,7 +56,7 @@ I first meant to add a provisional warning. It would have needed a second channe
 - A sender that got such a closer out in time gives up after 2.4 s, and any other after 4.5 s as before. The limit on closers makes that necessary.
 - Most senders' reports are now in before the peers' word, so the locator waits 1.8 s.
 
-Dead links and switches take 5.2 to 5.5 s in the lab. The rest is the peer's next heartbeat and that wait.
+Dead links and switches then took 5.2 to 5.5 s in the lab. The rest is the peer's next heartbeat and that wait. The locator's later trial of such verdicts adds 1.2 s.
 
 The peer used to report a reminder only if its own ack was 0.5 s old. With one visit to a peer in 40 s, and 2 s of delay both ways, that could come after the locator had decided, so the ack had been the only guard.
 
