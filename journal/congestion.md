@@ -36,6 +36,7 @@ So two signs were missing.
 Each hit is reduced to a shape and a wait. A table gives their chances under four kinds of fault, on a quick path or a slow one, and the *most* that any queue gives.
 One average queue would not do: each real one would look like a fault beside it. The chances are round figures chosen from the recordings, not fitted.
 
+That bound was too lenient for single losses: 90 of them among 240 lost tails stayed congestion. A queue is now allowed them only as far as it also scatters its drops.
 Waits under 8 times the hosts' own delay are not ranked. With them, the table had to allow a queue so many ordinary ranks that scattered bursts on a slow link could never page.
 
 A finding is `congestion` if the queue beats every fault. A cumulative sum test looks for a fault that has a share of the hits, and pages at odds of 100,000.

@@ -35,10 +35,10 @@ Pauses took 13 to 15 s. Three things were then changed together, so their shares
 They now take 2.3 to 4.0 s, with five collectors and the agents sharing 8 cores. With those agents in a topology of 40,000 hosts, the fleet pauses in 2.4 s, but one rack takes 8.6 s.
 That one needed a new plan before anybody was woken, which takes 0.9 to 5 s at that size, and new assignments then competed with the amendments.
 
-A pause now keeps the old plan until every agent has heard of it, and in a large fleet new assignments wait as long. One rack then paused in 2.2 and 2.5 s.
+A pause now keeps the old plan until every agent has heard of it, and in a large fleet new assignments wait as long. One rack then paused in 2.2 to 3.3 s.
 Never planning for a small pause would be simpler, but the other hosts of a rack must make up for a paused one. A resume still waits for its plan.
 
 Twice a resume was confirmed only after 15 s. I blamed the new assignments, and lengthened their wait, to no effect. The runs seem to have met the moment, a minute after the start,
-when 24,000 hosts are declared missing: that list of 120 kB goes to every agent, and an agent has not confirmed until it has it.
+when 24,000 hosts are declared missing: that list of 120 kB goes to every agent, and an agent has not confirmed until it has it. In a run that waited for that to pass, the rack resumed in 2.6 s.
 
 40,000 woken agents have not been run: that takes more open files than the test machine allows.

@@ -154,6 +154,18 @@ func depthOf(hits []*pool.Hit) time.Duration {
 	return depths[len(depths)/2]
 }
 
+// queueLike returns what a queue with these marks may give. One takes single probes only as far as it scatters its drops.
+func queueLike(marks []mark) cause {
+	const prior, least = 3, 0.03
+	var n [shapes]float64
+	for _, m := range marks {
+		n[m.shape]++
+	}
+	queue := fullQueue
+	queue.shape[single] = max(least, queue.shape[single]*(n[scattered]+prior)/(n[scattered]+n[tail]+prior))
+	return queue
+}
+
 // congested reports whether a full queue explains the marks better than any silent fault does.
 // If for some time a share of them is far likelier to be a silent fault's, the port has both, and silent is when that began.
 func congested(marks []mark) (is bool, silent api.Instant) {
@@ -164,12 +176,12 @@ func congested(marks []mark) (is bool, silent api.Instant) {
 		}
 	}
 	is = queued >= leastHeld
-	ratios := make([]float64, len(marks))
+	queue, ratios := queueLike(marks), make([]float64, len(marks))
 	for _, shapes := range silentShapes {
 		for path, waits := range [...][waits]float64{quickPath, slowPath} {
 			fault, score := cause{shapes, waits}, float64(path)*math.Log(slowPathOdds)
 			for i, m := range marks {
-				ratios[i] = fault.chance(m) / fullQueue.chance(m)
+				ratios[i] = fault.chance(m) / queue.chance(m)
 				score += math.Log(ratios[i])
 			}
 			is = is && score < 0

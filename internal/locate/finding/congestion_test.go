@@ -65,6 +65,7 @@ func TestCongestionIsToldFromASilentFault(t *testing.T) {
 		{"runs beside a queue", [][]*pool.Hit{hits(10, short, tails, depth, 0.1), hits(3, short, runs, slow, 0.5)}, false, true},
 		{"a floor fault on a slow path", [][]*pool.Hit{hits(11, floorTime, singles, slow, 0.5)}, false, true},
 		{"a floor fault while a busy queue is empty", [][]*pool.Hit{hits(20, short, drops, depth, 0.1), hits(11, floorTime, singles, quiet, 0)}, false, true},
+		{"a floor fault behind a busy queue that takes tails", [][]*pool.Hit{hits(35, short, tails, depth, 0.2), hits(10, short, singles, depth, 0.4)}, false, true},
 		{"a floor fault behind a standing queue", [][]*pool.Hit{hits(2, short, tails, depth, 0.1), hits(11, floorTime, singles, depth, 0.5)}, false, true},
 	} {
 		all := slices.SortedFunc(slices.Values(slices.Concat(c.hits...)), pool.ByTime)
