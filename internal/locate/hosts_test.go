@@ -3,6 +3,7 @@ package locate_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -170,8 +171,10 @@ func TestHostTrouble(t *testing.T) {
 				d.down[name] = true
 			}
 			d.wait(30 * sec)
-			if len(d.locator.Notices()) != 1 {
-				d.Errorf("notices: %q", d.locator.Notices())
+			// A desk's hosts send no traces, which has a notice of its own.
+			notices := slices.DeleteFunc(d.locator.Notices(), func(n string) bool { return strings.HasPrefix(n, "No switch answers traces") })
+			if len(notices) != 1 {
+				d.Errorf("notices: %q", notices)
 			}
 			clear(d.down)
 			d.away(4 * sec)
