@@ -38,7 +38,7 @@ type checkpoint struct {
 
 	Sustained, PerTrain, PerSecond, Usual, N, Probes float64
 	During                                           interval.Interval
-	At, Surge, FirstEnd                              api.Instant
+	At, Surge, FirstEnd, Upheld                      api.Instant
 	Whole, Recalled                                  int
 
 	// Hits are those of the counts that a new leader may read again, if they are Listed.
@@ -96,7 +96,7 @@ func (t *Tracker) checkpoint(f *finding) []byte {
 	c := checkpoint{
 		Numbering: t.Numbering, Form: f.form, Sites: f.sites, Links: f.links, Why: f.why,
 		Sustained: f.sustained, PerTrain: f.perTrain, PerSecond: f.perSecond, Usual: f.usual, N: f.n, Probes: f.probes,
-		During: f.during, At: f.at, Surge: f.surge, FirstEnd: f.firstEnd, Whole: f.recount().whole, Recalled: f.recalled,
+		During: f.during, At: f.at, Surge: f.surge, FirstEnd: f.firstEnd, Upheld: f.upheld, Whole: f.recount().whole, Recalled: f.recalled,
 	}
 	if c.Listed = !f.unlisted && len(f.hits)+len(f.departed) <= maxListed; c.Listed {
 		mentions := slices.Clone(f.departed)
@@ -124,5 +124,5 @@ func (t *Tracker) resume(f *finding, data []byte) {
 	}
 	f.sustained, f.perTrain, f.perSecond, f.usual, f.n, f.probes = c.Sustained, c.PerTrain, c.PerSecond, c.Usual, c.N, c.Probes
 	f.during, f.at, f.surge, f.firstEnd, f.past.whole, f.recalled = c.During, c.At, c.Surge, c.FirstEnd, c.Whole, c.Recalled
-	f.unlisted, f.departed = !c.Listed, unpack(c.Hits)
+	f.upheld, f.unlisted, f.departed = c.Upheld, !c.Listed, unpack(c.Hits)
 }

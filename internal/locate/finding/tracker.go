@@ -69,7 +69,7 @@ type finding struct {
 	stale    bool
 	moved    bool        // it may have hits that only an earlier place accounted for
 	recalled int         // trains
-	upheld   api.Instant // the end of the harm for which its own verdict has stood, under this leader
+	upheld   api.Instant // the end of the harm for which its own verdict has stood
 	firstEnd api.Instant // of its first spell of harm, once there has been a second
 
 	estimate
