@@ -16,6 +16,8 @@ const (
 	leastFactor, mostFactor = 0.2, 8
 	// A factor's precision is leastPrecision before any train has crossed its link. It stops at mostPrecision, so that the past fades.
 	leastPrecision, mostPrecision = 0.6, 6
+	// A second with fewer than trustedFrom hits teaches that much less. They may all be one faint fault's, which takes a minute to find.
+	trustedFrom = 40
 	// A factor may be too low by doubtedBy standard deviations, and a fault must score beyondDoubt even then.
 	doubtedBy, beyondDoubt = 4, 12
 )
@@ -32,18 +34,19 @@ func (p *Pool) learn(hits []*Hit, v interval.Interval) {
 	crossings := max(p.crossings(load), 1)
 	level, others := float64(len(hits))/crossings, max(crossings/max(load.Trains(), 1)-1, 1)
 	observed, narrow := p.observe(hits)
+	trust := min(float64(len(hits))/trustedFrom, 1)
 	for l, factor := range p.factors {
 		expected := level * load.Link(topology.LinkID(l))
 		if taken[l] > expected/2 {
 			continue // a finding has taken its background too, so it would seem to lose nothing
 		}
-		information := expected / (others + float64(factor))
+		information := trust * expected / (others + float64(factor))
 		if !p.fabric.HostLink(topology.LinkID(l)) {
 			information *= narrow
 		}
 		p.precision[l] = min(p.precision[l]+float32(information), mostPrecision)
 		// The links of a path all step at once, so none may go more than half of the way.
-		step := (observed[l] - expected) / max(float64(p.precision[l]), 2*expected/(others+float64(factor)))
+		step := trust * (observed[l] - expected) / max(float64(p.precision[l]), 2*expected/(others+float64(factor)))
 		p.factors[l] = min(max(factor+float32(step), leastFactor), mostFactor)
 	}
 	clear(p.lengths)
