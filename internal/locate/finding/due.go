@@ -53,7 +53,8 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 // stateOf says what a finding should be now. It is empty while there should be none.
 func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 	total := f.recount()
-	empty := total.trains == 0 || f.recalled >= 9*total.trains && f.recalled > 0
+	const leftover = 20 // a finding that is left with one in so many of its verdict's hits has lost its grounds
+	empty := total.trains == 0 || f.kind == api.Loss && leftover*float64(total.trains) < f.n && !f.named() || f.recalled >= 9*total.trains && f.recalled > 0
 	switch {
 	case f.state == api.Withdrawn:
 		return f.state

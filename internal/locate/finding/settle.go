@@ -65,12 +65,11 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		if f == nil && t.remnant(v, own, hits[0].At) {
 			continue
 		}
-		since, fresh := now, now.Sub(own[len(own)-1].Arrived) < narrowFor
-		if t.needsTrial(f, v, own, verdicts) {
-			if since = t.try(v, own, now); fresh && now.Sub(since) < trialFor {
-				p.Touch(v.Hull())
-				continue
-			}
+		fresh := now.Sub(own[len(own)-1].Arrived) < narrowFor
+		since, onTrial := t.try(f, v, own, verdicts, now)
+		if fresh && (onTrial && now.Sub(since) < trialFor || f == nil && t.besideOutage(v, own, hits)) {
+			p.Touch(v.Hull())
+			continue
 		}
 		if f == nil && !v.Continues && !parts[v.Site] {
 			if f = t.accounting(p.Kind, v, own); f != nil {

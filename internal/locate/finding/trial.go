@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 // A verdict takes the reports so far for all that there are. Total loss is reported by some hosts seconds before others,
@@ -18,6 +19,8 @@ import (
 
 const (
 	trialFor = 1200 * time.Millisecond
+	// trialWeighings is the least that it takes to displace a site, however far apart they are.
+	trialWeighings = 4
 	// downFor is how long after a cable went down routes may move back to it without a sign.
 	downFor = 30 * time.Second
 )
@@ -28,6 +31,7 @@ type trial struct {
 	during      interval.Interval
 	hole        bool
 	first, last api.Instant
+	missed      int         // weighings of its time since the last
 	ended       api.Instant // its first spell of harm
 }
 
@@ -55,8 +59,24 @@ func (t *Tracker) noteVerdicts(kind api.Kind, verdicts []infer.Verdict, now api.
 		if r.hole && r.site.Kind == route.Cable {
 			t.Meter.Down(r.site.Link, r.ended)
 		}
-		r.during, r.last = r.during.Join(v.Hull()), now
+		r.during, r.last, r.missed = r.during.Join(v.Hull()), now, 0
 	}
+	for _, r := range t.trials {
+		if r.last < now && slices.ContainsFunc(verdicts, func(v infer.Verdict) bool { return v.Stands && r.about(&v) }) {
+			r.missed++
+		}
+	}
+}
+
+// firstAbout returns when any site was first proposed for such harm at a verdict's time.
+func (t *Tracker) firstAbout(v *infer.Verdict) api.Instant {
+	first := t.trialOf(v).first
+	for _, r := range t.trials {
+		if r.about(v) {
+			first = min(first, r.first)
+		}
+	}
+	return first
 }
 
 func (t *Tracker) trialOf(v *infer.Verdict) *trial {
@@ -66,40 +86,66 @@ func (t *Tracker) trialOf(v *infer.Verdict) *trial {
 	return nil
 }
 
-// needsTrial reports whether the reports still to come may change a verdict's place. f is the finding that lists its site, if any.
-func (t *Tracker) needsTrial(f *finding, v *infer.Verdict, hits []*pool.Hit, all []infer.Verdict) bool {
+// try returns since when a verdict's hits have been weighed with the other faults that they may have crossed, and adds the sites
+// that it has displaced to its rivals. It returns false if no report still to come should change its place.
+// f is the finding that lists its site, if any.
+func (t *Tracker) try(f *finding, v *infer.Verdict, hits []*pool.Hit, all []infer.Verdict, now api.Instant) (since api.Instant, needed bool) {
 	const heavy, shared = 0.1, 0.1 // of another site's trains, and of the verdict's hits
 	if hits[0].Kind != api.Loss || v.Continues || v.Site.Kind == route.Everywhere || f != nil && f.named() && f.recount().hole() == v.Hole() {
-		return false
+		return now, false
 	}
 	hits = spread(hits, 32)
-	return v.Hole() || slices.ContainsFunc(all, func(w infer.Verdict) bool {
+	neighbours := slices.DeleteFunc(slices.Clone(all), func(w infer.Verdict) bool {
 		if w.Site == v.Site || w.Total() < heavy || !w.Stands || !w.Hull().Meets(v.Hull()) {
-			return false
+			return true
 		}
 		crossing := 0.0
 		for _, h := range hits {
 			crossing += float64(t.Fabric.Crosses(w.Site, h.Route.Untraced()))
 		}
-		return crossing > shared*float64(len(hits))
+		return crossing <= shared*float64(len(hits))
+	})
+	if !v.Hole() && len(neighbours) == 0 {
+		return now, false
+	}
+	since, displaced := t.history(v, hits, now)
+	for _, site := range displaced {
+		if !slices.Contains(v.Rivals, site) {
+			v.Rivals = append(slices.Clip(v.Rivals), site)
+		}
+	}
+	for i := range neighbours {
+		if w := &neighbours[i]; w.Hole() && !v.Hole() { // it may have moved routes
+			since = max(since, t.firstAbout(w))
+		}
+	}
+	return since, true
+}
+
+// besideOutage reports whether a good part of the trains that shared a link with a verdict's hits were lost whole, and have yet to be weighed.
+// Until they are, nothing says that those trains could not show its harm, or that routes have moved.
+func (t *Tracker) besideOutage(v *infer.Verdict, own, hits []*pool.Hit) bool {
+	const part = 0.05
+	if v.Hole() || v.Continues {
+		return false
+	}
+	withheld := filter(hits, func(h *pool.Hit) bool { return h.Withheld && h.Owner == 0 && h.During().Meets(v.Hull()) })
+	return len(withheld) > 0 && slices.ContainsFunc(t.shared(own), func(l topology.LinkID) bool {
+		return t.lostAcross(withheld, route.LinkSite(l)) > part*v.Exposure
 	})
 }
 
-// try returns since when a verdict's hits have been weighed, and adds the sites that it has displaced to its rivals.
-func (t *Tracker) try(v *infer.Verdict, hits []*pool.Hit, now api.Instant) api.Instant {
-	first, rivals := t.trialOf(v).first, slices.Clone(v.Rivals)
-	hits = spread(hits, 32)
+// history returns the sites that a verdict has lately displaced, and when the first of them all was proposed.
+func (t *Tracker) history(v *infer.Verdict, hits []*pool.Hit, now api.Instant) (since api.Instant, displaced []route.Site) {
+	since = t.trialOf(v).first
 	for _, r := range t.trials {
-		displaced := r.last < now && r.about(v) && r.site.Kind != route.Everywhere &&
-			2*count(hits, func(h *pool.Hit) bool { return t.Fabric.Crosses(r.site, h.Taken()) > 0 }) > len(hits)
-		if displaced && now.Sub(r.last) < trialFor {
-			if first = min(first, r.first); !slices.Contains(rivals, r.site) {
-				rivals = append(rivals, r.site)
-			}
+		lately := r.last < now && (now.Sub(r.last) < trialFor || r.missed < trialWeighings)
+		if lately && r.about(v) && r.site.Kind != route.Everywhere &&
+			2*count(hits, func(h *pool.Hit) bool { return t.Fabric.Crosses(r.site, h.Taken()) > 0 }) > len(hits) {
+			since, displaced = min(since, r.first), append(displaced, r.site)
 		}
 	}
-	v.Rivals = rivals
-	return first
+	return since, displaced
 }
 
 // Unsettled reports whether a cable on a hit's way went down shortly before it, or before its earlier trace.

@@ -146,7 +146,7 @@ func (s *search) explainers(hits []int32, of *fault) (sites []route.Site) {
 		if i >= widest && !tied {
 			break
 		}
-		if sites = append(sites, route.LinkSite(v.link)); i < around || tied && i < 4*around {
+		if sites = append(sites, route.LinkSite(v.link)); i < around || tied && (i < 4*around || of.site.Kind > route.Cable) {
 			widen(v.link)
 		} else if holes && tied {
 			sites = append(sites, s.Fabric.CableSite(v.link))

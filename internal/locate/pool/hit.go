@@ -21,6 +21,8 @@ type Hit struct {
 	Route route.Route
 	// Earlier is the route by a trace from before the hit, if there is one that still holds.
 	Earlier route.Route
+	// Withheld says that the last sample left it out, until other trains that were lost whole at its time have been reported.
+	Withheld bool
 	// Outdated says that routes may have moved between that trace and the hit.
 	Outdated bool
 	// Retraced says that the trace which followed it shows as much as the earlier one, or another path.

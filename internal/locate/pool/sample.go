@@ -39,7 +39,7 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 	cut := p.nextAfter(hits[len(hits)-1].At) // from then on the sample would have only the trains of a few merged hits
 	var crowd []candidate
 	for _, h := range hits {
-		if !h.Mapped() || h.Mixed {
+		if h.Withheld = false; !h.Mapped() || h.Mixed {
 			continue
 		}
 		if !h.Unanswered && !p.meter.Counts(h.Route.Dst, h.At) && (h.Pending() || !p.meter.Listening(h.Route.Dst, h.During())) {
@@ -75,7 +75,7 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 				break
 			}
 			if h.class == infer.Whole && p.Kind == api.Loss && e.At >= gathered {
-				p.changed[secondOf(h.At)] = true
+				p.changed[secondOf(h.At)], h.Withheld = true, true
 				continue
 			}
 			crowd = append(crowd, candidate{Hit: e, owner: h.Owner, draw: draw(h, e.At), keep: 1})
