@@ -162,7 +162,9 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 		trickle := 2*f.usual + t.Critical/2*f.probeRate()
 		is, silent := congested(marksOf(f.recountHits(), trickle))
 		if f.congested = is || f.congested && silent == 0; silent != 0 && was.congested {
-			f.surge, f.critical = silent, true
+			if f.critical = true; f.state != "" { // otherwise it only looked like a queue at first
+				f.surge = silent
+			}
 		}
 		f.congested = f.congested && !t.outage(v, e)
 	}

@@ -22,6 +22,7 @@ type entry struct {
 	p     float32 // that it crossed the site
 	w     float32 // its weight
 	class Class
+	odd   bool // its trace died in the wrong place
 	stray bool // its trace says that it did not
 	// before is the site's exposure from the start of the evidence up to the hit, and grain its exposure in one instant.
 	before float64
@@ -54,7 +55,9 @@ func (s *search) column(site route.Site) *column {
 			continue
 		}
 		if h.Class == Whole && s.Loss {
-			e.p *= s.dying(site, h)
+			if e.odd = s.diedElsewhere(site, h); e.odd {
+				e.p *= odd
+			}
 		}
 		e.before, e.extra, e.grain = clock.advance(h.At)+extra, float32(extra), float32(clock.rate*interval.Grain.Seconds())
 		extra += float64(e.p * e.w * h.FollowUp)
@@ -95,13 +98,13 @@ func (s *search) stray(h *Hit) float32 {
 // odd is the weight of a trace that died in the wrong place for a site.
 const odd = 0.3
 
-// dying returns how well the place where a lost train's trace died fits a site.
+// diedElsewhere reports whether the place where a lost train's trace died speaks against a site.
 // A trace dies at a black hole, and neither switches before it nor gets well past it.
-func (s *search) dying(site route.Site, h *Hit) float32 {
+func (s *search) diedElsewhere(site route.Site, h *Hit) bool {
 	at := site.Device
 	switch {
 	case h.Reached+h.Dark == 0 || site.Kind == route.Everywhere:
-		return 1
+		return false
 	case site.Kind <= route.Cable:
 		at = s.Fabric.Links[site.Link].From
 	}
@@ -111,10 +114,7 @@ func (s *search) dying(site route.Site, h *Hit) float32 {
 	} else if s.Fabric.Ends[h.Dst].Host == at {
 		place = h.Prior.Switches
 	}
-	if site.Scope.By != route.All && int(h.Reached) > place+1 || h.Dark >= 2 && place > int(h.Reached)+1 {
-		return odd
-	}
-	return 1
+	return site.Scope.By != route.All && int(h.Reached) > place+1 || h.Dark >= 2 && place > int(h.Reached)+1
 }
 
 // rerouted returns the chance that a train was lost on a cable, if its trace followed after routes had moved off that.

@@ -288,8 +288,8 @@ func (s *search) state() state { return state{slices.Clone(s.faults), s.likeliho
 // lead returns how much better one explanation is than another. They differ in the old and the fresh faults.
 // Counts are only so exact, so the hits' part of the difference is discounted; the penalties' part is not.
 func (s *search) lead(difference float64, old, fresh []*fault) float64 {
-	var penalties, priors, hits, weight, errors float64
-	chances, crossed := map[int32][2]float64{}, map[int32][2]float64{}
+	var penalties, priors, hits, weight, errors, silence float64
+	chances := map[int32][2]float64{}
 	for side, faults := range [...][]*fault{old, fresh} {
 		for _, f := range faults {
 			// That a site was on a shortlist is no evidence against the sites that were not.
@@ -301,9 +301,12 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 			hits, weight = hits+f.plain, weight+f.plain*f.weight
 			f.each(func(e *entry) {
 				if !s.Hits[e.hit].Retest {
-					both, p := chances[e.hit], crossed[e.hit]
-					both[side], p[side] = both[side]+f.harm(e), p[side]+float64(e.p)
-					chances[e.hit], crossed[e.hit] = both, p
+					both := chances[e.hit]
+					both[side] += f.harm(e)
+					chances[e.hit] = both
+				}
+				if e.odd {
+					silence -= float64(2*side-1) * float64(e.w) * math.Log(odd)
 				}
 			})
 			s.work += 10 * int(f.plain)
@@ -320,7 +323,6 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 	if len(one) < len(several) && (slices.ContainsFunc(one, s.selective) || slices.ContainsFunc(several, scoped) || len(several) > 2 && slices.ContainsFunc(one, s.dead)) {
 		tolerance = 1
 	}
-	holes := slices.ContainsFunc(old, scoped) && slices.ContainsFunc(fresh, scoped)
 	added := len(fresh) > 0 && slices.Contains(s.faults, fresh[0])
 	for _, hit := range slices.Sorted(maps.Keys(chances)) {
 		h, both := &s.Hits[hit], chances[hit]
@@ -329,14 +331,10 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 			rest = max(rest-both[1], h.floor())
 		}
 		apart := math.Abs(math.Log((both[0] + rest) / (both[1] + rest)))
-		guessed := 0.0
-		// Where traces fall silent is a hint that errs the same way each time, so it cannot tell black holes apart.
-		if p := crossed[hit]; holes && p[0]*p[1] > 0 {
-			guessed = min(math.Abs(math.Log(p[0]/p[1])), -math.Log(odd))
-		}
-		errors += float64(h.Weight) * min(apart, tolerance+guessed)
+		errors += float64(h.Weight) * min(apart, tolerance)
 	}
-	data := difference - penalties
+	// Switches that limit their replies silence all traces the same way, so where those died counts only for so much.
+	data := difference - penalties - silence + min(max(silence, -s.Margin/2), s.Margin/2)
 	if data > 0 || len(old) != len(fresh) {
 		data = math.Copysign(max(math.Abs(data)-errors, 0), data)
 	}
