@@ -285,7 +285,10 @@ func (t *Tracker) routedAround(f *finding) bool {
 			return false
 		}
 	}
-	return true
+	// Loss that went on for so long, and ended with every suspect cable still in use, was not noticed by routing.
+	const soon = 400 * time.Millisecond
+	after := interval.Of(outage.Until.Add(interval.Grain), outage.Until.Add(soon))
+	return outage.Length() < lull || slices.ContainsFunc(f.sites, func(s route.Site) bool { return s.Kind == route.Cable && t.Meter.Crossed(s, after) == 0 })
 }
 
 // hasDetour reports whether a cable is not a host's only one.
