@@ -104,7 +104,7 @@ func (l *Locator) trace(tuple api.Tuple, path *api.Path, calm bool) (route.Trace
 		l.traces.note(l.fabric, t, tuple, path, calm, l.now)
 		if t.Conflict == nil {
 			l.fabric.Learn(t, path)
-			l.meter.Cross(t, min(path.At, l.now))
+			l.meter.Cross(t, min(path.At, l.now), path.Pieced)
 		}
 	}
 	return t, ok

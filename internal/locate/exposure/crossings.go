@@ -32,7 +32,8 @@ func (s *share) cross(c crossing) {
 }
 
 // Cross notes the links that any trace, made at the given time, is known to have got across.
-func (m *Meter) Cross(t route.Trace, at api.Instant) {
+// One that was pieced together may have got its later answers by another path.
+func (m *Meter) Cross(t route.Trace, at api.Instant, pieced bool) {
 	for _, c := range t.Way.Links {
 		if c.P < route.Certain && (len(t.Way.Links) > 4*t.Way.Switches || m.fabric.BundleP(t.Way, c.Link) < route.Certain) {
 			continue
@@ -40,7 +41,7 @@ func (m *Meter) Cross(t route.Trace, at api.Instant) {
 		s := &m.links[c.Link]
 		// Beyond the last answer the path is only inferred, which shows that it is in use but not that it works.
 		s.last, s.missed = max(s.last, at), 0
-		if int(c.Into) < t.Reached && c.P >= route.Certain {
+		if int(c.Into) < t.Reached && c.P >= route.Certain && !pieced {
 			s.cross(crossing{at, t.Dst})
 		}
 		if m.fabric.Weight(c.Link) == 0 {

@@ -54,7 +54,7 @@ func (u *uplinks) run(seconds int) {
 				path.Hops[1] = netip.AddrFrom4([4]byte{10, 9, 0, byte(spine + 1)})
 			}
 			trace, _ := u.fabric.Trace(api.Tuple{Src: netip.MustParseAddr("10.0.0.1"), Dst: netip.MustParseAddr("10.0.0.2")}, path)
-			u.Cross(trace, u.now)
+			u.Cross(trace, u.now, false)
 			u.Survey(trace, u.now)
 		}
 		u.Weigh(u.now)

@@ -286,9 +286,9 @@ func (t *Tracker) routedAround(f *finding) bool {
 		}
 	}
 	// Loss that went on for so long, and ended with every suspect cable still in use, was not noticed by routing.
-	const soon = 400 * time.Millisecond
+	const soon, several = 400 * time.Millisecond, 2
 	after := interval.Of(outage.Until.Add(interval.Grain), outage.Until.Add(soon))
-	return outage.Length() < lull || slices.ContainsFunc(f.sites, func(s route.Site) bool { return s.Kind == route.Cable && t.Meter.Crossed(s, after) == 0 })
+	return outage.Length() < lull || slices.ContainsFunc(f.sites, func(s route.Site) bool { return s.Kind == route.Cable && t.Meter.Crossed(s, after) < several })
 }
 
 // hasDetour reports whether a cable is not a host's only one.

@@ -127,13 +127,16 @@ func (t *Tracker) inSeries(upper route.Site, v interval.Interval) []route.Site {
 
 // stopped reports whether traces crossed each of the links just before v, so often that their absence since is no chance.
 func (t *Tracker) stopped(links []topology.LinkID, v interval.Interval, now api.Instant) bool {
-	const earlier, several = 4 * time.Second, 5
-	before, silence := interval.Of(v.From.Add(-earlier), v.From.Add(settling)), v.Widen(-settling)
+	const several = 5
+	silence := v.Widen(-settling)
 	for silence.Until.Add(reportLag) < now && t.crossed(interval.Of(silence.Until, silence.Until.Add(time.Second)), links...) == 0 {
 		silence.Until = silence.Until.Add(time.Second) // the fault has outlasted the hits that have come in
 	}
-	return time.Duration(t.crossed(before, links...))*silence.Length() >= several*earlier*time.Duration(len(links)) &&
-		!slices.ContainsFunc(links, func(l topology.LinkID) bool { return t.crossed(before, l) == 0 })
+	return slices.ContainsFunc([]time.Duration{4 * time.Second, 12 * time.Second}, func(earlier time.Duration) bool { // surveys come in rounds
+		before := interval.Of(v.From.Add(-earlier), v.From.Add(settling))
+		return time.Duration(t.crossed(before, links...))*silence.Length() >= several*earlier*time.Duration(len(links)) &&
+			!slices.ContainsFunc(links, func(l topology.LinkID) bool { return t.crossed(before, l) == 0 })
+	})
 }
 
 func (t *Tracker) crossed(v interval.Interval, links ...topology.LinkID) (traces int) {

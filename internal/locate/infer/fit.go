@@ -196,7 +196,7 @@ func (s *search) price(f *fault) {
 	switch {
 	case f.site.Kind <= route.Cable:
 		f.penalty = s.Penalty
-	case f.site.Kind == route.Everywhere && !s.hole(f) || f.site.Kind == route.Switch && !s.Fabric.Devices[f.site.Device].Host:
+	case f.site.Kind == route.Everywhere && (!s.hole(f) || f.raw[Whole] >= partly) || f.site.Kind == route.Switch && !s.Fabric.Devices[f.site.Device].Host:
 		f.penalty = s.Penalty + s.Wider
 	default:
 		f.penalty = 2 * s.Penalty

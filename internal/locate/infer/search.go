@@ -289,7 +289,8 @@ func (s *search) state() state { return state{slices.Clone(s.faults), s.likeliho
 // Counts are only so exact, so the hits' part of the difference is discounted; the penalties' part is not.
 func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 	var penalties, priors, hits, weight, errors, silence float64
-	chances := map[int32][2]float64{}
+	type chance struct{ all, odd float64 } // odd is the part for which the hit's trace died in the wrong place
+	chances := map[int32][2]chance{}
 	for side, faults := range [...][]*fault{old, fresh} {
 		for _, f := range faults {
 			// That a site was on a shortlist is no evidence against the sites that were not.
@@ -302,11 +303,10 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 			f.each(func(e *entry) {
 				if !s.Hits[e.hit].Retest {
 					both := chances[e.hit]
-					both[side] += f.harm(e)
+					if both[side].all += f.harm(e); e.odd {
+						both[side].odd += f.harm(e)
+					}
 					chances[e.hit] = both
-				}
-				if e.odd {
-					silence -= float64(2*side-1) * float64(e.w) * math.Log(odd)
 				}
 			})
 			s.work += 10 * int(f.plain)
@@ -328,9 +328,12 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 		h, both := &s.Hits[hit], chances[hit]
 		rest := s.intensity[hit]
 		if added {
-			rest = max(rest-both[1], h.floor())
+			rest = max(rest-both[1].all, h.floor())
 		}
-		apart := math.Abs(math.Log((both[0] + rest) / (both[1] + rest)))
+		apart := math.Abs(math.Log((both[0].all + rest) / (both[1].all + rest)))
+		for side, c := range both {
+			silence += float64(2*side-1) * float64(h.Weight) * math.Log1p((1/odd-1)*c.odd/(c.all+rest))
+		}
 		errors += float64(h.Weight) * min(apart, tolerance)
 	}
 	// Switches that limit their replies silence all traces the same way, so where those died counts only for so much.
@@ -356,10 +359,10 @@ func (s *search) selective(f *fault) bool {
 	return s.hole(f) && f.site.Kind == route.Switch && f.site.Scope.By == route.All && f.raw[Whole] < 0.25
 }
 
-// dead reports whether a fault is a switch that takes all of its trains.
+// dead reports whether a fault is a switch, or the whole fabric, that takes all of its trains.
 func (s *search) dead(f *fault) bool {
 	const all = 0.75
-	return s.Loss && f.site.Kind == route.Switch && f.site.Scope.By == route.All && f.raw[Whole] >= all
+	return s.Loss && (f.site.Kind == route.Switch || f.site.Kind == route.Everywhere) && f.site.Scope.By == route.All && f.raw[Whole] >= all
 }
 
 // changed returns the faults whose sites have gone since an earlier state, with f among them, and those whose sites are new.
