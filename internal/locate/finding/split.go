@@ -132,11 +132,13 @@ func (t *Tracker) stopped(links []topology.LinkID, v interval.Interval, now api.
 	for silence.Until.Add(reportLag) < now && t.crossed(interval.Of(silence.Until, silence.Until.Add(time.Second)), links...) == 0 {
 		silence.Until = silence.Until.Add(time.Second) // the fault has outlasted the hits that have come in
 	}
-	return slices.ContainsFunc([]time.Duration{4 * time.Second, 12 * time.Second}, func(earlier time.Duration) bool { // surveys come in rounds
-		before := interval.Of(v.From.Add(-earlier), v.From.Add(settling))
-		return time.Duration(t.crossed(before, links...))*silence.Length() >= several*earlier*time.Duration(len(links)) &&
-			!slices.ContainsFunc(links, func(l topology.LinkID) bool { return t.crossed(before, l) == 0 })
-	})
+	earlier := 4 * time.Second
+	if t.crossed(interval.Of(v.From.Add(-earlier), v.From), links...) < several*len(links) { // too few to tell, between two rounds of surveys
+		earlier *= 3
+	}
+	before := interval.Of(v.From.Add(-earlier), v.From.Add(settling))
+	return time.Duration(t.crossed(before, links...))*silence.Length() >= several*earlier*time.Duration(len(links)) &&
+		!slices.ContainsFunc(links, func(l topology.LinkID) bool { return t.crossed(before, l) == 0 })
 }
 
 func (t *Tracker) crossed(v interval.Interval, links ...topology.LinkID) (traces int) {

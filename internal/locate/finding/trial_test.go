@@ -30,20 +30,41 @@ func TestOnlyTotalOrOverlappingLossWaitsForMoreReports(t *testing.T) {
 		"and before a faint one":         {[]infer.Verdict{faint, d.verdict(downlink, infer.Few, 0.04)}, false},
 		"and far from a heavy one":       {[]infer.Verdict{faint, d.verdict("agg-0-1-0>tor-0-1-0", infer.Most, 1)}, false},
 	} {
-		if d.needsTrial(nil, &c.all[0], hits, c.all) != c.waits {
+		d.noteVerdicts(api.Loss, c.all, at(4))
+		if _, waits := d.try(nil, &c.all[0], hits, c.all, at(4)); waits != c.waits {
 			t.Errorf("%s: want %t", name, c.waits)
 		}
 	}
 }
 
 func TestASiteThatWasJustDisplacedIsARival(t *testing.T) {
-	for later, rival := range map[float64]bool{0.5: true, 3: false} {
+	for _, c := range []struct {
+		weighings int
+		apart     float64
+		rival     bool
+	}{{1, 0.5, true}, {6, 0.1, true}, {2, 2, true}, {6, 0.5, false}} {
 		d := newDesk(t)
-		before, v := d.verdict(downlink, infer.Whole, 1), d.verdict(uplink, infer.Whole, 1)
-		d.noteVerdicts(api.Loss, []infer.Verdict{before}, at(4))
-		d.noteVerdicts(api.Loss, []infer.Verdict{v}, at(4+later))
-		if since := d.try(&v, d.hits(overUplink, 20, 128, 0), at(4+later)); slices.Contains(v.Rivals, before.Site) != rival || (since == at(4)) != rival {
-			t.Errorf("%g s later, its rivals are %v, and it has been tried since %v", later, v.Rivals, since.Sub(at(0)))
+		before, v, now := d.verdict(downlink, infer.Whole, 1), d.verdict(uplink, infer.Whole, 1), at(4)
+		d.noteVerdicts(api.Loss, []infer.Verdict{before}, now)
+		for i := range c.weighings {
+			now = at(4 + float64(i+1)*c.apart)
+			d.noteVerdicts(api.Loss, []infer.Verdict{v}, now)
+		}
+		if since, _ := d.try(nil, &v, d.hits(overUplink, 20, 128, 0), nil, now); slices.Contains(v.Rivals, before.Site) != c.rival || (since == at(4)) != c.rival {
+			t.Errorf("%+v: its rivals are %v, and it has been tried since %v", c, v.Rivals, since.Sub(at(0)))
+		}
+	}
+}
+
+func TestAFaintFaultWaitsForTheOutageBesideIt(t *testing.T) {
+	for withheld, waits := range map[bool]bool{true: true, false: false} {
+		d := newDesk(t)
+		v, own, lost := d.verdict(uplink, infer.Few, 0.04), d.hits(overUplink, 20, 1, 0), d.hits(overUplink, 100, 128, 0)
+		for _, h := range lost {
+			h.Withheld = withheld
+		}
+		if v.Exposure = 500; d.besideOutage(&v, own, slices.Concat(own, lost)) != waits {
+			t.Errorf("withheld %t: want %t", withheld, waits)
 		}
 	}
 }
