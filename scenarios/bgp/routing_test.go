@@ -76,6 +76,11 @@ func TestReroutes(t *testing.T) {
 				if w.judge(pulled, 0); len(w.findings(pulled)) > 1 {
 					f.Error("more than one finding for the cable")
 				}
+				for _, found := range w.findings(pulled) {
+					if s := found.Suspects; len(s) == 2 && s[0].FromDevice == s[1].ToDevice && found.Link == nil {
+						f.Errorf("a cable without a link: %s", describe(found))
+					}
+				}
 			})
 		}
 		for _, leaf := range []string{"leaf21", "leaf31"} {

@@ -117,13 +117,13 @@ func (t *Tracker) describePlace(out *api.Finding, f *finding) {
 		}
 		return
 	case oneCable:
-		out.Link = t.worseDirection(f)
+		out.Link = t.worseDirection(f, f.sites[0])
 	case oneSwitch:
 		out.Device = t.Fabric.Devices[f.sites[0].Device].Name
 	}
 	links := f.links
 	if cable, _, ok := t.soleCable(f); ok {
-		links = t.Fabric.Members(cable)
+		out.Link, links = t.worseDirection(f, cable), t.Fabric.Members(cable)
 	}
 	for _, l := range links {
 		out.Suspects = append(out.Suspects, t.Fabric.API(l))
@@ -131,8 +131,8 @@ func (t *Tracker) describePlace(out *api.Finding, f *finding) {
 }
 
 // worseDirection returns the direction of a cable that most of its first hits may have taken.
-func (t *Tracker) worseDirection(f *finding) *api.Link {
-	links := t.Fabric.Members(f.sites[0])
+func (t *Tracker) worseDirection(f *finding, cable route.Site) *api.Link {
+	links := t.Fabric.Members(cable)
 	if was := f.shown; was != nil && was.Link != nil && slices.ContainsFunc(links, func(l topology.LinkID) bool { return t.Fabric.API(l) == *was.Link }) {
 		return was.Link
 	}
