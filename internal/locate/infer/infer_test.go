@@ -3,7 +3,6 @@ package infer_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -193,6 +192,11 @@ func TestExplain(t *testing.T) {
 			w.harm(infer.Most, 1, 2, 4, uplink)
 			w.harm(infer.Few, 0.06, 2, 4, "agg-0-1-0>tor-0-1-0")
 		}},
+		{"a faint fault beside a dead sibling that no trace shows", uplink + " " + sibling, func(w *world) {
+			w.harm(infer.Few, 0.2, 2, 4, sibling)
+			untrace(w.harm(infer.Whole, 1, 2, 4, uplink))
+			w.crossed = map[string]int{sibling: 3}
+		}},
 		{"a fault that comes back", uplink, func(w *world) {
 			for _, from := range []float64{0, 2.5, 5} {
 				w.harm(infer.Some, 0.5, from, from+0.2, uplink)
@@ -222,7 +226,7 @@ func TestExplain(t *testing.T) {
 			}
 			w.crossed = map[string]int{healthy: 300}
 		}},
-		{"gap: loss for one host only, at a spine", "shortlist", func(w *world) { w.harm(infer.Some, 1, 0, 6, "spine-0-0-0", ">host-0-1-0-0") }},
+		{"loss for one host only, at a spine", "shortlist", func(w *world) { w.harm(infer.Some, 1, 0, 6, "spine-0-0-0", ">host-0-1-0-0") }},
 		{"one receiver of a rack, with the others vouching", "tor-0-1-0>host-0-1-0-0", func(w *world) {
 			untrace(w.harm(infer.Few, 0.1, 2, 4, ">host-0-1-0-0"))
 		}},
@@ -235,9 +239,6 @@ func TestExplain(t *testing.T) {
 	} {
 		for seed := range uint64(2) {
 			t.Run(fmt.Sprint(c.name, " ", seed), func(t *testing.T) {
-				if strings.HasPrefix(c.name, "gap:") && os.Getenv("LOCATE_GAPS") == "" {
-					t.Skip("a known gap")
-				}
 				t.Parallel()
 				w := newWorld(t, seed)
 				c.harm(w)

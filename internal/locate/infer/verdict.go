@@ -8,11 +8,16 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 const (
 	// batchesApart is the longest between two of an agent's reports of unanswered visits.
 	batchesApart = 20 * time.Second
+	// A fault is weighed again at each hit, so it gets the FaintMargin only from manyDraws on. A few may agree by luck.
+	manyDraws = 12
+	// Hits are lopsided if this share of them have something in common.
+	lopsided = 0.85
 	// traceLag is the longest from a hit to its trace.
 	traceLag = 700 * time.Millisecond
 )
@@ -228,7 +233,7 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		was = s.state()
 	}
 	sites, margin := s.explainers(own, f), s.Margin
-	if s.faint(f) {
+	if s.faint(f) && f.plain >= manyDraws {
 		margin = s.FaintMargin
 	}
 	near := func(likelihood float64, old, fresh []*fault) bool {
@@ -324,7 +329,7 @@ func (s *search) credit(f *fault, v interval.Interval, confirmed float64) float6
 // misfit reports whether a fault's hits contradict its site: their traces avoid it, they are too few for a black hole, or they are
 // far more from or for one rack or host than its traffic is.
 func (s *search) misfit(f *fault, own []int32) bool {
-	const strays, lopsided = 0.25, 0.85
+	const strays = 0.25
 	stray := 0.0
 	f.each(func(e *entry) {
 		if e.stray {
@@ -357,9 +362,38 @@ func (s *search) misfit(f *fault, own []int32) bool {
 		inside := clock.advance(hull.Until)
 		_, most := s.Exposure.ConfirmedRange(part, hull)
 		due := inside / (inside + max(all-most, 0)/s.Slack)
-		if seen > due && float64(len(own))*(seen*math.Log(seen/due)+(1-seen)*math.Log(max(1-seen, 1e-9)/(1-due))) > s.Misfit {
+		if surprise(len(own), seen, due) > s.Misfit {
+			return true
+		}
+	}
+	return f.site.Kind == route.Link && s.Fabric.HostLink(f.site.Link) && s.funnelled(own)
+}
+
+// funnelled reports whether nearly all of the traced hits passed one switch, which most such trains do not.
+// A host's link would harm them whichever way they came.
+func (s *search) funnelled(hits []int32) bool {
+	hits = slices.DeleteFunc(slices.Clone(hits), func(i int32) bool { return !s.Hits[i].Traced() })
+	seen, due := map[topology.DeviceID]float64{}, map[topology.DeviceID]float64{}
+	for _, i := range hits {
+		for _, c := range s.Hits[i].Way.Links {
+			seen[s.Fabric.Links[c.Link].To] += float64(c.P) / float64(len(hits))
+		}
+		for _, c := range s.Hits[i].Prior.Links {
+			due[s.Fabric.Links[c.Link].To] += float64(c.P) / float64(len(hits))
+		}
+	}
+	for d, share := range seen {
+		if share >= lopsided && surprise(len(hits), min(share, 1), s.Slack*due[d]) > s.Misfit {
 			return true
 		}
 	}
 	return false
+}
+
+// surprise returns the log of the odds against so high a share of n draws, where a lower one is due.
+func surprise(n int, seen, due float64) float64 {
+	if seen <= due {
+		return 0
+	}
+	return float64(n) * (seen*math.Log(seen/due) + (1-seen)*math.Log(max(1-seen, 1e-9)/(1-due)))
 }
