@@ -195,7 +195,7 @@ func TestExplain(t *testing.T) {
 		{"a faint fault beside a dead sibling that no trace shows", uplink + " " + sibling, func(w *world) {
 			w.harm(infer.Few, 0.2, 2, 4, sibling)
 			untrace(w.harm(infer.Whole, 1, 2, 4, uplink))
-			w.crossed = map[string]int{sibling: 3}
+			w.crossed = map[string]int{sibling: 30}
 		}},
 		{"a fault that comes back", uplink, func(w *world) {
 			for _, from := range []float64{0, 2.5, 5} {
