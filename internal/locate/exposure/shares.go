@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
@@ -18,8 +17,7 @@ const (
 	// shareMemory is the time in which surveys fade by 1/e.
 	shareMemory = 2 * time.Minute
 	// A link is unused once unusedAfter surveys that should have crossed it have not.
-	unusedAfter   = 14
-	keptCrossings = 64
+	unusedAfter = 14
 )
 
 // shares is each link's part of its ECMP group, from the traces of trains that were drawn at random.
@@ -35,7 +33,7 @@ type share struct {
 	estimator
 	missed    float64 // expected since the last crossing
 	held      api.Instant
-	crossings []api.Instant // the latest, in order of arrival
+	crossings []crossing // the latest, in order of time
 	last      api.Instant
 	fell      api.Instant // when its share of its group last fell
 }
@@ -50,40 +48,6 @@ func newShares(f *route.Fabric) shares { return shares{links: make([]share, len(
 // Survey takes in the trace of a train that was drawn at random.
 func (m *Meter) Survey(t route.Trace, now api.Instant) {
 	m.waiting = append(m.waiting, survey{t.Way, t.Prior, now})
-}
-
-// Cross notes the links that any trace, made at the given time, is known to have got across.
-func (m *Meter) Cross(t route.Trace, at api.Instant) {
-	for _, c := range t.Way.Links {
-		if c.P < route.Certain && (len(t.Way.Links) > 4*t.Way.Switches || m.fabric.BundleP(t.Way, c.Link) < route.Certain) {
-			continue
-		}
-		s := &m.links[c.Link]
-		// Beyond the last answer the path is only inferred, which shows that it is in use but not that it works.
-		s.last, s.missed = max(s.last, at), 0
-		if int(c.Into) < t.Reached && c.P >= route.Certain {
-			s.crossings = append(s.crossings[max(0, len(s.crossings)+1-keptCrossings):], at)
-		}
-		if m.fabric.Weight(c.Link) == 0 {
-			s.estimator = estimator{}
-			m.setWeight(c.Link, 1)
-		}
-	}
-}
-
-// LastCrossed returns the time of the latest trace whose path took a link.
-func (m *Meter) LastCrossed(l topology.LinkID) api.Instant { return m.links[l].last }
-
-// Crossed counts the traces that got across a site's links during v.
-func (m *Meter) Crossed(s route.Site, v interval.Interval) (n int) {
-	for _, l := range m.fabric.Members(s) {
-		for _, at := range m.links[l].crossings {
-			if v.Holds(at) {
-				n++
-			}
-		}
-	}
-	return n
 }
 
 // Hold keeps the weight of a link that loses trains. Traces that die on it do not mean that it is unused.

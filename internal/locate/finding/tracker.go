@@ -160,7 +160,7 @@ func (t *Tracker) Known(kind api.Kind, v interval.Interval, faint bool) map[rout
 		if during := f.total.during.Widen(f.reach()); during.Meets(v) {
 			for _, s := range f.sites {
 				if during.Until > known[s].During.Until {
-					known[s] = infer.Known{During: during, Named: f.named()}
+					known[s] = infer.Known{During: during, Named: f.named(), Hole: f.total.hole()}
 				}
 			}
 		}

@@ -79,6 +79,7 @@ type Evidence struct {
 type Known struct {
 	During interval.Interval // its fault may have been on
 	Named  bool              // and not only listed
+	Hole   bool              // it takes whole trains. A fault of the other sort at the same site is news
 }
 
 // Params are the model's parameters. Scores and penalties are natural logs of odds.
@@ -86,7 +87,9 @@ type Params struct {
 	// Threshold is the score that a fault needs, and Confirmed the score from hits that are not pending.
 	Threshold, Confirmed float64
 	// Margin is how much worse every other explanation must be, for a site to be named.
-	Margin float64
+	// FaintMargin takes its place for a fault that harms a probe here and there: each hit is then a draw of its own,
+	// and its trace took the same path, so the odds are what they seem.
+	Margin, FaintMargin float64
 	// Tolerance is the log of the ratio between two explanations' chances for a hit that is put down to errors in the counts.
 	Tolerance float64
 	// Misfit is the odds at which a fault's hits are too lopsided for its site.
@@ -114,7 +117,7 @@ type Params struct {
 // Defaults returns the parameters for loss.
 func Defaults() Params {
 	return Params{
-		Threshold: 25, Confirmed: 8, Margin: 8, Tolerance: 0.12, Misfit: 14,
+		Threshold: 25, Confirmed: 8, Margin: 8, FaintMargin: 5, Tolerance: 0.12, Misfit: 14,
 		Penalty: 12, Wider: 3, Continued: 9, Relapse: 11,
 		Instant: 55 * time.Millisecond, InstantScore: 6, Excess: 2, Slack: 2, Converging: 1500 * time.Millisecond, Stray: 0.003, StrayMemory: 0.05,
 	}

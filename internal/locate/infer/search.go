@@ -329,7 +329,7 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 
 // selective reports whether a fault is a switch that takes the whole of a few trains.
 func (s *search) selective(f *fault) bool {
-	return s.Loss && f.site.Kind == route.Switch && f.site.Scope.By == route.All && f.raw[Whole] > sum(f.raw)/2 && f.raw[Whole] < 0.25
+	return s.hole(f) && f.site.Kind == route.Switch && f.site.Scope.By == route.All && f.raw[Whole] < 0.25
 }
 
 // changed returns the faults whose sites have gone since an earlier state, with f among them, and those whose sites are new.

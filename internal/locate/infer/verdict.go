@@ -83,7 +83,7 @@ func (s *search) otherwise(f *fault) []float64 {
 		for c := range Classes {
 			rate[c] = min(s.Slack*g.raw[c], 1)
 		}
-		hole := s.Loss && g.raw[Whole] > sum(g.raw)/2 && g.site.Kind != route.Everywhere && (g.hits > f.hits || g.known)
+		hole := s.hole(g) && g.site.Kind != route.Everywhere && (g.hits > f.hits || g.known)
 		switch {
 		case g.site.Kind == route.Everywhere:
 			rate = g.raw
@@ -168,7 +168,7 @@ func (s *search) scoreOn(f *fault, on []run, otherwise []float64, pending bool) 
 		score, total := 0.0, scale*sum(rate)
 		for _, r := range on {
 			var instant api.Instant
-			gain, upTo := 0.0, f.entries[r.lo].before
+			gain, upTo := 0.0, f.before(&f.entries[r.lo])
 			// On a busy link in a noisy fabric, an instant costs even a weak fault more than InstantScore. The cap is on the rest.
 			began, grain := &f.entries[r.lo], float64(f.entries[r.lo].grain)
 			most := func(trains float64, next *entry) float64 {
@@ -181,12 +181,12 @@ func (s *search) scoreOn(f *fault, on []run, otherwise []float64, pending bool) 
 					continue
 				}
 				if h.At >= instant {
-					score, gain, instant, began = score+min(gain, most(e.before-began.before, e)), 0, h.At.Add(s.Instant), e
+					score, gain, instant, began = score+min(gain, most(f.before(e)-f.before(began), e)), 0, h.At.Add(s.Instant), e
 				}
 				gain += float64(h.Trains) * math.Log1p(scale*rate[e.class]*float64(e.p)/otherwise[i])
-				upTo = e.before
+				upTo = f.before(e)
 			}
-			score += min(gain, most(upTo-began.before+grain, &f.entries[r.hi])) - total*(upTo-f.entries[r.lo].before+grain)
+			score += min(gain, most(upTo-f.before(began)+grain, &f.entries[r.hi])) - total*(upTo-f.before(&f.entries[r.lo])+grain)
 			s.work += r.hi - r.lo
 		}
 		// Its times were chosen to fit, which is worth half an instant for each relapse.
@@ -213,7 +213,10 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		s.add(f)
 		was = s.state()
 	}
-	sites := s.explainers(own, f)
+	sites, margin := s.explainers(own, f), s.Margin
+	if s.faint(f) {
+		margin = s.FaintMargin
+	}
 	near := func(likelihood float64, old, fresh []*fault) bool {
 		difference := was.likelihood - likelihood
 		// The lead may rest on trains that nobody has vouched for.
@@ -232,7 +235,7 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		}
 		difference = min(difference, confirmed)
 		beyond := difference > (s.Margin+2*s.Penalty)*f.weight+s.Tolerance*4*f.hits && len(old)+len(fresh) == 2
-		return !beyond && s.lead(difference, old, fresh) < s.Margin
+		return !beyond && s.lead(difference, old, fresh) < margin
 	}
 	for _, site := range sites {
 		if s.merge(f, site) {
@@ -263,6 +266,12 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		s.restore(was.faults)
 	}
 	return distinct(rivals)
+}
+
+// faint reports whether a fault harms few of its site's trains, and few probes of those.
+func (s *search) faint(f *fault) bool {
+	const few = 0.25
+	return sum(f.raw) < few && (!s.Loss || f.raw[Few] > sum(f.raw)/2)
 }
 
 // credit is what a fault's likelihood gains if only confirmed trains count as its exposure during v. Its own hits are confirmed.

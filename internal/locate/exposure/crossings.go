@@ -1,0 +1,75 @@
+package exposure
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// A link keeps its crossings for as long as a fault may be weighed again, up to a number.
+const crossingsLast, mostCrossings = 30 * time.Second, 1024
+
+// A crossing is a trace that got across a link.
+type crossing struct {
+	at  api.Instant
+	dst route.EndID
+}
+
+// since returns the index of the first crossing at or after t.
+func (s *share) since(t api.Instant) int {
+	i, _ := slices.BinarySearchFunc(s.crossings, t, func(c crossing, t api.Instant) int { return cmp.Compare(c.at, t) })
+	return i
+}
+
+func (s *share) cross(c crossing) {
+	s.crossings = slices.Insert(s.crossings, s.since(c.at), c)
+	s.crossings = s.crossings[max(s.since(c.at.Add(-crossingsLast)), len(s.crossings)-mostCrossings):]
+}
+
+// Cross notes the links that any trace, made at the given time, is known to have got across.
+func (m *Meter) Cross(t route.Trace, at api.Instant) {
+	for _, c := range t.Way.Links {
+		if c.P < route.Certain && (len(t.Way.Links) > 4*t.Way.Switches || m.fabric.BundleP(t.Way, c.Link) < route.Certain) {
+			continue
+		}
+		s := &m.links[c.Link]
+		// Beyond the last answer the path is only inferred, which shows that it is in use but not that it works.
+		s.last, s.missed = max(s.last, at), 0
+		if int(c.Into) < t.Reached && c.P >= route.Certain {
+			s.cross(crossing{at, t.Dst})
+		}
+		if m.fabric.Weight(c.Link) == 0 {
+			s.estimator = estimator{}
+			m.setWeight(c.Link, 1)
+		}
+	}
+}
+
+// LastCrossed returns the time of the latest trace whose path took a link.
+func (m *Meter) LastCrossed(l topology.LinkID) api.Instant { return m.links[l].last }
+
+// Crossed counts the traces that got across a site during v. A switch that discards traffic may still answer
+// the traces that end at it, so only those that got beyond it count.
+func (m *Meter) Crossed(s route.Site, v interval.Interval) (n int) {
+	f := m.fabric
+	links := f.Members(s)
+	if s.Kind == route.Switch {
+		links = f.Devices[s.Device].Out
+	}
+	for _, l := range links {
+		link := &m.links[l]
+		first := link.since(v.From)
+		for _, c := range link.crossings[first:max(first, link.since(v.Until+1))] {
+			if s.Scope.By == route.All || s.Scope == (route.Scope{By: route.ToEnd, ID: int32(c.dst)}) ||
+				s.Scope == (route.Scope{By: route.ToRack, ID: f.Ends[c.dst].Rack}) {
+				n++
+			}
+		}
+	}
+	return n
+}
