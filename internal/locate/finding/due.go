@@ -44,6 +44,7 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 			findings = append(findings, *f.shown)
 		}
 	}
+	t.acquit(p.Now)
 	t.forget(p.Now)
 	return findings
 }
@@ -68,7 +69,7 @@ func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 // ripe reports whether a finding is ready to be published for the first time.
 func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 	switch {
-	case f.form == atHost:
+	case f.form == atHost || f.trial:
 		return false
 	case f.congested && !f.critical: // the first moment of a heavy silent fault can look like a queue
 		return now.Sub(f.since) >= shortlistWait

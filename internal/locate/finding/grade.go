@@ -43,7 +43,7 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 		dense         = 0.03 // of a train's probes
 		everyTrain    = 0.6
 	)
-	n, exposure, seconds := v.Total()*v.Exposure, v.Exposure, 0.0
+	n, exposure, seconds := v.Total()*v.Exposure, v.Exposure*v.Spared, 0.0
 	for i, on := range v.On {
 		seconds += on.Length().Seconds() + interval.Grain.Seconds()
 		if i > 0 && on.From.Sub(v.On[i-1].Until) < floorTime {
@@ -61,7 +61,7 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 		baseline, length = baseline+p.Baseline(h)/float64(len(hits)), length+t.Meter.TrainLength(h.Route.Src)/float64(len(hits))
 	}
 	// No fault is fitted below Excess times the baseline, so a weaker one has been given some of the baseline's hits.
-	n = max(min(n, n+n/infer.Defaults().Excess-baseline*v.Exposure), n/4)
+	n = max(min(n, n+n/infer.Defaults().Excess-baseline*v.Exposure*v.Spared), n/4)
 	// Its times run from hit to hit, which leaves out about two gaps, less the grain that they were given.
 	exposure *= 1 + max(2/max(n, 1)-interval.Grain.Seconds()/seconds, 0)
 	e := estimate{perTrain: v.Total(), n: n, at: now, during: v.Hull(), probes: exposure * length, perSecond: n / seconds, usual: (baseline + unlearnt) * exposure / seconds}

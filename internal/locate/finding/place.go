@@ -30,6 +30,7 @@ type place struct {
 	sites []route.Site      // a named one, or a black hole's scopes; or those of a shortlist, the likeliest first
 	links []topology.LinkID // in order
 	why   string            // if it is not named
+	trial bool              // it is too early to say even this much
 }
 
 const maxSuspects = 512
@@ -172,7 +173,7 @@ func (t *Tracker) along(hits []*pool.Hit) []topology.LinkID { return t.shared(hi
 
 // twins reports whether no traffic could tell the links of a shortlist apart.
 func (t *Tracker) twins(p *place) bool {
-	return len(p.links) > 0 && p.within(&place{links: t.Fabric.Twins(p.links[0])})
+	return !p.trial && len(p.links) > 0 && p.within(&place{links: t.Fabric.Twins(p.links[0])})
 }
 
 // pinned reports whether a place is as narrow as any evidence could make it.

@@ -68,11 +68,15 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			}
 		}
 		if !v.Continues {
-			at := t.placeOf(p.Kind, v, own)
+			at, proposals := t.try(t.placeOf(p.Kind, v, own), own, t.needsTrial(p.Kind, v, own, all), now)
 			if own = t.beyondNames(own, &at, upheld); len(own) == 0 {
 				continue
 			}
-			if f = t.findingFor(p.Kind, at, own, settled, now); f.named() && !at.named() && !slices.Contains(f.sites, v.Site) {
+			f = t.findingFor(p.Kind, at, own, settled, now)
+			if f.proposals, f.proposed = proposals, now; len(proposals) > 1 || at.trial {
+				p.Touch(v.Hull())
+			}
+			if f.named() && !at.named() && !slices.Contains(f.sites, v.Site) {
 				t.take(f, t.unnamed(own, &at), upheld) // the rate is another site's
 				continue
 			}

@@ -60,6 +60,9 @@ type finding struct {
 	kind   api.Kind    // of its hits
 	since  api.Instant // when it was made
 
+	proposals []proposal // while its verdicts need a trial
+	proposed  api.Instant
+
 	hits     []*pool.Hit // may hold some that it has lost, until recount
 	past     tally       // of the hits that have left the pool, or that a former leader counted
 	total    tally       // valid unless stale

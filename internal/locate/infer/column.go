@@ -15,8 +15,6 @@ type column struct {
 	entries []entry
 	// least is the lowest rate that a fault here can have.
 	least float64
-	// masked says that some of the site's trains lost runs of probes.
-	masked bool
 }
 
 type entry struct {
@@ -26,10 +24,9 @@ type entry struct {
 	class Class
 	stray bool // its trace says that it did not
 	// before is the site's exposure from the start of the evidence up to the hit, and grain its exposure in one instant.
-	// spared is the part of before that lost no run of probes: only such a train can show a faint loss.
-	before, spared float64
-	extra          float32 // the part of before that is follow-ups
-	grain          float32
+	before float64
+	extra  float32 // the part of before that is follow-ups
+	grain  float32
 }
 
 // onlyWhole reports whether a fault at the site loses everything or nothing.
@@ -48,7 +45,6 @@ func (s *search) column(site route.Site) *column {
 	s.work += 100 + len(s.Hits)/256
 	clock := s.clock(site)
 	var baseline, weight, extra float64
-	var mask mask
 	for _, i := range s.nearby {
 		h := &s.Hits[i]
 		s.work++
@@ -62,10 +58,6 @@ func (s *search) column(site route.Site) *column {
 		}
 		e.before, e.extra, e.grain = clock.advance(h.At)+extra, float32(extra), float32(clock.rate*interval.Grain.Seconds())
 		extra += float64(e.p * e.w * h.FollowUp)
-		if e.spared = mask.spare(e.before); s.Loss && h.Class != Few && !h.Retest && !e.stray {
-			mask.hide(float64(e.p*h.Trains), clock.rate)
-			c.masked = true
-		}
 		c.entries = append(c.entries, e)
 		if h.Class == Few {
 			baseline, weight = baseline+float64(e.p*h.Baseline), weight+float64(e.p)
@@ -137,23 +129,6 @@ func (s *search) rerouted(cable route.Site, h *Hit) float32 {
 		}
 	}
 	return moved * p
-}
-
-// A mask takes the trains that lost runs of probes out of a site's exposure.
-// A sampled hit stands for many, so each is paid off from the exposure that follows it.
-type mask struct{ owed, counted, spared float64 }
-
-func (m *mask) hide(trains, perSecond float64) {
-	const longest = 0.5 // seconds
-	m.owed = min(m.owed+trains, longest*perSecond)
-}
-
-// spare returns how much of the exposure so far is left.
-func (m *mask) spare(exposure float64) float64 {
-	const most = 0.9 // counts are too rough to tell a smaller remainder from none
-	paid := min(m.owed, most*(exposure-m.counted))
-	m.owed, m.spared, m.counted = m.owed-paid, m.spared+exposure-m.counted-paid, exposure
-	return m.spared
 }
 
 // exposureClock adds up a site's presumed exposure.

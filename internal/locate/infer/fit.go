@@ -23,15 +23,6 @@ type fault struct {
 	cost         float64 // that, the hits that it should have caused, and what speaks against it
 	gain         float64 // in likelihood over the faults that it was fitted beside, less the cost
 	known, named bool
-	light        bool // it gives faint hits, so its exposure is that of the trains which heavier faults spared
-}
-
-// before returns the fault's exposure from the start of the evidence up to an entry.
-func (f *fault) before(e *entry) float64 {
-	if f.light {
-		return e.spared
-	}
-	return e.before
 }
 
 // A run is the entries, from lo to hi inclusive, during which a fault was on.
@@ -59,7 +50,7 @@ func (s *search) hull(f *fault) interval.Interval {
 // fit returns the fault at a site that adds most to the faults so far, or nil if none adds anything.
 // It takes turns at choosing the rates and the times, starting from the given runs, or else from all of the time.
 func (s *search) fit(site route.Site, from []run) *fault {
-	const turns, light = 5, 0.9
+	const turns = 5
 	f := &fault{column: s.column(site), on: from}
 	if len(f.entries) == 0 {
 		return nil
@@ -67,10 +58,7 @@ func (s *search) fit(site route.Site, from []run) *fault {
 	if from == nil {
 		f.on = []run{{0, len(f.entries) - 1}}
 	}
-	if s.fitRates(f); f.masked && f.rate[Few] > light*sum(f.rate) {
-		f.light = true
-		s.fitRates(f)
-	}
+	s.fitRates(f)
 	for range turns {
 		on := s.fitTimes(f)
 		if on == nil {
@@ -103,7 +91,7 @@ func (s *search) fitRates(f *fault) {
 	f.exposure, f.rotation = 0, 0
 	for _, r := range f.on {
 		lo, hi := &f.entries[r.lo], &f.entries[r.hi]
-		trains := f.before(hi) - f.before(lo) + float64(lo.grain)
+		trains := hi.before - lo.before + float64(lo.grain)
 		f.exposure, f.rotation = f.exposure+trains, f.rotation+max(trains-float64(hi.extra-lo.extra), float64(lo.grain))
 	}
 	f.rate = [Classes]float64{}
@@ -159,7 +147,7 @@ func (s *search) fitTimes(f *fault) (on []run) {
 			afresh, fresh.before = afresh+best-relapse, bestEnd
 		}
 		if i > 0 {
-			going -= total * (f.before(e) - f.before(&f.entries[i-1]))
+			going -= total * (e.before - f.entries[i-1].before)
 		}
 		if going >= afresh {
 			cells[i] = cells[i-1]
@@ -218,9 +206,12 @@ func (s *search) overcount(f *fault) float64 {
 // survivors is the cost of the traces that got across a site which is said to lose whole trains.
 // It singles out the dead member of an ECMP group, since the traces of its lost trains die before they can show it.
 func (s *search) survivors(f *fault) (cost float64) {
-	const surest = 0.9
+	const surest, all = 0.9, 0.75
 	if !s.Loss || f.site.Kind == route.Everywhere || f.raw[Whole] == 0 {
 		return 0
+	}
+	if f.site.Kind == route.Switch && f.site.Scope.By == route.All && f.raw[Whole] < all {
+		return 0 // it may discard just the traffic that traces do not follow beyond it
 	}
 	for _, r := range f.on {
 		cost -= float64(s.Exposure.Crossed(f.site, s.times(f, r).Widen(-interval.Grain))) * math.Log1p(-min(f.raw[Whole], surest))

@@ -132,6 +132,8 @@ type Verdict struct {
 	Hits float64 // of the rotation's in the evidence, that are its
 	// Exposure is the rotation's trains that crossed the site while the fault was on.
 	Exposure float64
+	// Spared is the share of those that could show its harm, since no heavier fault took them.
+	Spared float64
 
 	Score float64
 	// Stands says that the score is enough. Proven says that this does not rest on pending hits alone.

@@ -34,6 +34,7 @@ func (s *search) verdict(f *fault) Verdict {
 		}
 	}
 	v.On = interval.Union(v.On)
+	v.Spared = s.spared(f)
 	otherwise := s.otherwise(f)
 	v.Score = s.score(f, otherwise, true)
 	if sum(f.raw) > 2*s.Slack {
@@ -168,7 +169,7 @@ func (s *search) scoreOn(f *fault, on []run, otherwise []float64, pending bool) 
 		score, total := 0.0, scale*sum(rate)
 		for _, r := range on {
 			var instant api.Instant
-			gain, upTo := 0.0, f.before(&f.entries[r.lo])
+			gain, upTo := 0.0, f.entries[r.lo].before
 			// On a busy link in a noisy fabric, an instant costs even a weak fault more than InstantScore. The cap is on the rest.
 			began, grain := &f.entries[r.lo], float64(f.entries[r.lo].grain)
 			most := func(trains float64, next *entry) float64 {
@@ -181,12 +182,12 @@ func (s *search) scoreOn(f *fault, on []run, otherwise []float64, pending bool) 
 					continue
 				}
 				if h.At >= instant {
-					score, gain, instant, began = score+min(gain, most(f.before(e)-f.before(began), e)), 0, h.At.Add(s.Instant), e
+					score, gain, instant, began = score+min(gain, most(e.before-began.before, e)), 0, h.At.Add(s.Instant), e
 				}
 				gain += float64(h.Trains) * math.Log1p(scale*rate[e.class]*float64(e.p)/otherwise[i])
-				upTo = f.before(e)
+				upTo = e.before
 			}
-			score += min(gain, most(upTo-f.before(began)+grain, &f.entries[r.hi])) - total*(upTo-f.before(&f.entries[r.lo])+grain)
+			score += min(gain, most(upTo-began.before+grain, &f.entries[r.hi])) - total*(upTo-f.entries[r.lo].before+grain)
 			s.work += r.hi - r.lo
 		}
 		// Its times were chosen to fit, which is worth half an instant for each relapse.
@@ -233,6 +234,15 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 			least, _ := s.Exposure.ConfirmedRange(g.site, hull)
 			confirmed -= s.credit(g, hull, least)
 		}
+		// Or on trains that a heavier fault took.
+		masked := difference
+		for _, g := range old {
+			masked -= g.plain * g.weight * math.Log(s.spared(g))
+		}
+		for _, g := range fresh {
+			masked += g.plain * g.weight * math.Log(s.spared(g))
+		}
+		confirmed = min(confirmed, masked)
 		difference = min(difference, confirmed)
 		beyond := difference > (s.Margin+2*s.Penalty)*f.weight+s.Tolerance*4*f.hits && len(old)+len(fresh) == 2
 		return !beyond && s.lead(difference, old, fresh) < margin
@@ -272,6 +282,21 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 func (s *search) faint(f *fault) bool {
 	const few = 0.25
 	return sum(f.raw) < few && (!s.Loss || f.raw[Few] > sum(f.raw)/2)
+}
+
+// spared returns the share of a faint fault's exposure that lost no run of probes to another. Only such a train can show a faint loss.
+func (s *search) spared(f *fault) float64 {
+	const least = 0.1 // counts are too rough to tell a smaller share from none
+	if !s.Loss || !s.faint(f) {
+		return 1
+	}
+	taken := 0.0
+	f.each(func(e *entry) {
+		if h := &s.Hits[e.hit]; h.Class != Few && !h.Retest && !e.stray {
+			taken += float64(e.p*h.Trains) * (1 - f.harm(e)/max(s.intensity[e.hit], f.harm(e)))
+		}
+	})
+	return max(1-taken/f.rotation, least)
 }
 
 // credit is what a fault's likelihood gains if only confirmed trains count as its exposure during v. Its own hits are confirmed.
