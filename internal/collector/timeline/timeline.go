@@ -64,7 +64,7 @@ func (t *Timeline) Follow(s Sample) {
 }
 
 // Lead fixes the offset for a term. It goes by whichever node was last tied to a leader.
-// If all can only guess, it takes the middle guess, which one wrong clock cannot move. It never starts before floor, the latest moment on record.
+// If all can only guess, it takes one that no single clock can move. It never starts before floor, the latest moment on record.
 func (t *Timeline) Lead(others []Sample, floor api.Instant) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -76,12 +76,23 @@ func (t *Timeline) Lead(others []Sample, floor api.Instant) {
 		}
 	}
 	if t.tied == 0 {
-		slices.Sort(guesses)
-		t.offset = guesses[(len(guesses)-1)/2]
+		t.offset = corroborated(guesses)
 	}
 	mono := clock.Mono()
 	t.offset = max(t.offset, floor.Add(-mono))
 	t.tied, t.margin = t.offset.Add(mono), 0
+}
+
+// corroborated returns the middle guess if another agrees with it, or else the next lower one that does, or else the lowest.
+// The middle one alone may be a second wrong clock, and to fall behind does less harm than to leap ahead.
+func corroborated(guesses []api.Instant) api.Instant {
+	const agree = 2 * time.Second
+	slices.Sort(guesses)
+	i := (len(guesses) - 1) / 2
+	for i > 0 && guesses[i].Sub(guesses[i-1]) > agree && guesses[i+1].Sub(guesses[i]) > agree {
+		i--
+	}
+	return guesses[i]
 }
 
 // Tie notes that this node still leads.
