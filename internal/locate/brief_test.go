@@ -1,0 +1,22 @@
+package locate_test
+
+import (
+	"testing"
+	"time"
+)
+
+// On a noisy fabric a trickle is first found where its hits happen to be dense, and the rest of it passes for background.
+func TestATrickleIsNotTakenForABriefFault(t *testing.T) {
+	for _, c := range []struct {
+		seed uint64
+		at   time.Duration
+		rate float64
+	}{{16, 1, 5e-5}, {17, 15*sec + 1, 8e-5}} {
+		cfg := on(t, narrow)
+		cfg.Background, cfg.Seed = 3e-5, c.seed
+		r := newRig(t, cfg)
+		r.drop(tiers[2], c.at, time.Hour, c.rate)
+		r.run(c.at + 20*sec)
+		r.neverPages()
+	}
+}
