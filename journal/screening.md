@@ -42,6 +42,25 @@ A link at six times the mean has 1.83 times the usual path's loss. Against an un
 **Wrong guess: a better baseline can only help.** It broke three things that had leant on the poor one. A finding takes its link's background too, so the factor fell and the finding crept on; it is now held meanwhile.
 No fault was fitted under twice the baseline, which on a learnt lossy link is more than a floor fault. And `critical` asked for twice the baseline as well.
 
+It also learnt a fault. On a clean fabric, one link at 0.001% gave all of the fleet's hits, and was the baseline before a minute of them had been added up. A second with under 40 hits now teaches in proportion.
+
+## Follow-ups at 1e-4
+
+A receiver invited six follow-ups a second, and the background used them all, so a fault on its own link got none. They may now add 65% to what it receives.
+Floor faults at an uneven 1e-4, one seed for each size of fleet:
+
+| hosts | target, follow-up, invitations a second | probes/s per port | named | p99 |
+|---|---|---|---|---|
+| 399 | 80,000, 2,000, 6 | 94,000 | 400 of 400 | 3.5 s |
+| 399 | **80,000, 2,000, 26** | 101,600 | 400 of 400 | 3.3 s |
+| 399 | 80,000, 1,200, 43 | 93,000 | 400 of 400 | 3.6 s |
+| 399 | 66,000, 2,200, 20 | 86,100 | 399 of 400 | 3.7 s |
+| 4,000 | **80,000, 2,000, 26** | 97,500 | 240 of 240 | 4.9 s |
+| 4,000 | 80,000, 1,200, 43 | 90,600 | 239 of 240 | 5.0 s |
+
+Both misses were on a host's link with the highest background. The samples are too small to separate the rows, and I chose on the ground that a miss costs more than probes.
+None reaches 3 s. A conviction needs some confirmed hits, and those come in reports that an agent sends 1.5 times a second.
+
 ## Behind, but not wrong
 
 A lagging locator was stepped by the real time. It took the unread seconds for quiet ones: trickles seemed to have ended, which makes them `critical`, and each second was learnt before its hits came.
