@@ -30,6 +30,8 @@ A new leader had the public findings and the last reports, and worked out the re
 ## Options not taken
 
 - **Save the whole locator.** The pool can hold 350,000 hits that the store has anyway, and every field would become a stored format.
+- **Wait for only two thirds of the agents.** The wait costs time where leaders last a second: the slowest fault of a 200-fault history check took 10 to 12 s, against 4.9 s before.
+  But 2 of 260 series then went wrong, and 3 of 16 runs with weak flips blamed a healthy place.
 - **Save the tallies.** Heartbeats repeat two minutes of them. With half of the agents restarted during the failover, 40 of 40 floor faults were still named.
 - **Save what surveys teach** (mute switches, gateways, whether paths are stable) field by field. Feeding the surveys themselves to the new leader needs no format for any of it.
 
