@@ -128,7 +128,17 @@ func (d *Disk) Fill() (free func() error, err error) {
 			return nil, fmt.Errorf("fill %s: %w", filepath.Base(d.Dir), err)
 		}
 	}
-	return func() error { return os.RemoveAll(ballast.Name()) }, nil
+	return func() error { return errors.Join(os.RemoveAll(ballast.Name()), d.syncDir()) }, nil
+}
+
+// syncDir keeps a power loss from bringing back what has been removed.
+func (d *Disk) syncDir() error {
+	dir, err := os.Open(d.Dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
 }
 
 // retryBusy repeats f for a while: a process that is being started holds a copy of every open file.
