@@ -51,7 +51,7 @@ Each of these was found by asking why one true site had lost, and each is about 
 - **That masked trains belong in the exposure.** It is the right likelihood, but sampled counts are lumpy. A site whose exposure seemed nearly gone then explained any faint hit at a wonderful rate.
 - **That two like faults on one switch should need more evidence than the switch.** A discount of 0.45 a hit cured one run, and named 1 of the 10 faults of `ten-at-once`.
 - **That a link is in use only if a trace crossed it in the second half of the fault.** It is the cure for a drain that begins with the fault. At a survey a second it put 50 more faults on shortlists.
-- **That a margin of 5 is safe for any faint fault.** Seven hits once all came by one spine, and a fault is weighed again at every hit. It now takes 12.
+- **That a margin of 5 is safe for any faint fault.** Seven hits once all came by one spine, and a fault is weighed again at every hit. It now takes 9.
 - **That a trial keeps a finding from being published late.** It added its wait to that of a shortlist, and the 2% black hole came after its test had ended.
 
 ## What is still wrong

@@ -3,6 +3,8 @@ package locate_test
 import (
 	"testing"
 	"time"
+
+	"dropsight/internal/lab/sim"
 )
 
 // On a noisy fabric a trickle is first found where its hits happen to be dense, and the rest of it passes for background.
@@ -14,7 +16,11 @@ func TestATrickleIsNotTakenForABriefFault(t *testing.T) {
 	}{{16, 1, 5e-5}, {17, 15*sec + 1, 8e-5}} {
 		cfg := on(t, narrow)
 		cfg.Background, cfg.Seed = 3e-5, c.seed
-		r := newRig(t, cfg)
+		fleet, err := sim.New(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := rig{T: t, Fleet: fleet, topo: cfg.Topology}
 		r.drop(tiers[2], c.at, time.Hour, c.rate)
 		r.run(c.at + 20*sec)
 		r.neverPages()

@@ -14,7 +14,7 @@ const (
 	// batchesApart is the longest between two of an agent's reports of unanswered visits.
 	batchesApart = 20 * time.Second
 	// A fault is weighed again at each hit, so it gets the FaintMargin only from manyDraws on. A few may agree by luck.
-	manyDraws = 12
+	manyDraws = 9
 	// Hits are lopsided if this share of them have something in common.
 	lopsided = 0.85
 	// traceLag is the longest from a hit to its trace.
