@@ -109,10 +109,12 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 	}
 	for i := range verdicts {
 		v := &verdicts[i]
-		// A noisy fleet that has just started has neither baselines nor sure loads. What is real will show again.
+		// A noisy fleet that has just started has neither baselines nor sure loads. So such a verdict is weighed again until it has.
 		early := l.now.Sub(l.meter.Began()) < startUp && noise > 10*v.Hits && l.trickles(v, 2)
 		if w.Kind == api.Loss && !known[v.Site].Named && (early || v.Score < w.params.Threshold+trickleScore && l.trickles(v, 1)) {
-			v.Proven = false
+			if v.Proven = false; early && v.Stands {
+				w.Touch(v.Hull())
+			}
 		}
 		v.Proven = v.Proven && (known[v.Site].Named || w.BeyondDoubt(v, evidence.Hits))
 	}

@@ -202,7 +202,8 @@ func (t *Tracker) rivals(f *finding) (rivals []api.Rival) {
 // nowAndThen reports whether a link loses a whole train here and there, which cuts nobody off:
 // the traces on those five-tuples get through.
 func (f *finding) nowAndThen() bool {
-	return f.form == oneLink && 2*count(f.hits, func(h *pool.Hit) bool { return h.Lone && int(h.Reached) >= h.Route.Way.Switches }) > len(f.hits)
+	traced := filter(f.hits, func(h *pool.Hit) bool { return h.Path != nil })
+	return f.form == oneLink && 2*count(traced, func(h *pool.Hit) bool { return h.Lone && int(h.Reached) >= h.Route.Way.Switches }) > len(traced)
 }
 
 // reaches says between whom whole trains were lost. A rack stands for its hosts if every one of them was hit, or if the list would be too long.
