@@ -57,4 +57,9 @@ Each of these was found by asking why one true site had lost, and each is about 
 ## What is still wrong
 
 Link weights have no history. After a drain or a dead cable, every count beside it is off by up to a factor of two until surveys notice, and then the counts from before are.
-Most false blames that remain are a second heavy fault in those seconds, in groups of two. The cure is weights by time, for routes and exposure alike.
+Most false blames that remain are a second heavy fault in those seconds, in groups of two.
+
+Laying routes and loads around a cable from the moment that its total loss ends looked like the cure. It is built in 96e9594, and lost:
+on 603 recordings, 16 runs had a false blame against 14, and 431 passed against 443. It also blamed a healthy link when routes moved within 150 ms.
+The moment is only inferred, and a wrong one is worse than a stale weight. What is left to try is measurement: the collector asks
+for a retest on known paths before it names a link within seconds of a route change.
