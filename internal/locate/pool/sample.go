@@ -274,12 +274,17 @@ func (p *Pool) trust(hits []*Hit) {
 			}
 		}
 	}
-	goesOn := func(times []api.Instant, t api.Instant) bool {
-		i, _ := slices.BinarySearch(times, t)
-		return i < len(times) && times[i].Sub(t) <= outlasts
+	during := func(times []api.Instant, from api.Instant) int {
+		first, _ := slices.BinarySearch(times, from)
+		last, _ := slices.BinarySearch(times, from.Add(outlasts)+1)
+		return last - first
+	}
+	const fewer = 8 // times: another fault's few are no sign that this one goes on
+	goesOn := func(times []api.Instant, h *Hit) bool {
+		return fewer*during(times, h.Path.At) >= during(times, h.At.Add(-outlasts/2))
 	}
 	for _, h := range traced {
-		h.trusted = h.trusted || goesOn(from[h.Route.Way.From], h.Path.At) && goesOn(to[h.Route.Way.To], h.Path.At)
+		h.trusted = h.trusted || goesOn(from[h.Route.Way.From], h) && goesOn(to[h.Route.Way.To], h)
 	}
 }
 
