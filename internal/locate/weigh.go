@@ -83,9 +83,8 @@ func (l *Locator) addUp(w *weighing) {
 
 func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]infer.Known) {
 	for _, h := range hits {
-		if h.Mapped() && h.Route.Prior.Version != l.fabric.Version() {
-			h.Route = l.fabric.Reweigh(h.Route, h.Tuple, h.Path)
-			h.Earlier = l.fabric.Reweigh(h.Earlier, h.Tuple, h.Before)
+		if f := l.meter.FabricAt(h.At); h.Mapped() && h.Route.Prior.Version != f.Version() {
+			h.Route, h.Earlier = f.Reweigh(h.Route, h.Tuple, h.Path), f.Reweigh(h.Earlier, h.Tuple, h.Before)
 		}
 		h.Outdated = h.Earlier.Traced() && (l.outdated(h) || l.findings.Unsettled(h))
 	}

@@ -43,6 +43,7 @@ func (m *Meter) Cross(t route.Trace, at api.Instant, pieced bool) {
 		s.last, s.missed = max(s.last, at), 0
 		if int(c.Into) < t.Reached && c.P >= route.Certain && !pieced {
 			s.cross(crossing{at, t.Dst})
+			m.returned(c.Link, at)
 		}
 		if m.fabric.Weight(c.Link) == 0 {
 			s.estimator = estimator{}
@@ -53,19 +54,6 @@ func (m *Meter) Cross(t route.Trace, at api.Instant, pieced bool) {
 
 // LastCrossed returns the time of the latest trace whose path took a link.
 func (m *Meter) LastCrossed(l topology.LinkID) api.Instant { return m.links[l].last }
-
-// Down notes that a cable lost everything until the given time. Routes have moved off it then, unless it works again.
-func (m *Meter) Down(l topology.LinkID, until api.Instant) {
-	m.links[l].down, m.links[m.fabric.Links[l].Reverse].down = until, until
-}
-
-// inUse reports whether a link carried traffic during v, as far as traces show.
-// A cable that went down in its first half did not, unless it has been crossed since.
-func (m *Meter) inUse(l topology.LinkID, v interval.Interval) bool {
-	s, middle := &m.links[l], v.Middle()
-	since := interval.Of(s.down.Add(2*interval.Grain), v.Until)
-	return s.last >= v.From && (s.down == 0 || s.down > middle || since.Length() > crossingsLast/2 || m.Crossed(m.fabric.CableSite(l), since) > 0)
-}
 
 // Crossed counts the traces that got across a site during v. A switch that discards traffic may still answer
 // the traces that end at it, so only those that got beyond it count.

@@ -20,7 +20,7 @@ func (l *Load) newDetours() detours {
 	if !l.seenOnly {
 		return detours{Load: l}
 	}
-	return detours{Load: l, open: make([]int8, len(l.m.fabric.Devices))}
+	return detours{Load: l, open: make([]int8, len(l.fabric.Devices))}
 }
 
 func (d *detours) towards(rack int32) {
@@ -29,8 +29,8 @@ func (d *detours) towards(rack int32) {
 }
 
 func (d *detours) seen(link topology.LinkID) bool {
-	f := d.m.fabric
-	if !d.m.inUse(link, d.during) {
+	f := d.fabric
+	if d.m.LastCrossed(link) < d.during.From {
 		return false
 	}
 	to := f.Links[link].To
@@ -44,8 +44,8 @@ func (d *detours) seen(link topology.LinkID) bool {
 
 func (d *detours) weight(link topology.LinkID) float64 {
 	const none = 1e-9 // keeps a group's shares if none of it counts
-	share := d.m.fabric.Share(link, d.rack)
-	if d.seenOnly && !d.seen(link) || d.confirmed && !d.m.fabric.InUse(link, d.rack) {
+	share := d.fabric.Share(link, d.rack)
+	if d.seenOnly && !d.seen(link) || d.confirmed && !d.fabric.InUse(link, d.rack) {
 		return none * share
 	}
 	return share
@@ -60,7 +60,7 @@ func (m *Meter) ConfirmedRange(s route.Site, v interval.Interval) (least, most f
 	}
 	l := m.ConfirmedDuring(v)
 	all, seen := l.Through(s)*v.Length().Seconds(), l.withSeenLinks().Through(s)*v.Length().Seconds()
-	if !slices.ContainsFunc(m.fabric.Members(s), func(l topology.LinkID) bool { return m.inUse(l, v) }) {
+	if !slices.ContainsFunc(m.fabric.Members(s), func(l topology.LinkID) bool { return m.LastCrossed(l) >= v.From }) {
 		return all, max(all, seen) // it is in use if it is at fault
 	}
 	return min(all, seen), max(all, seen)

@@ -13,6 +13,7 @@ import (
 // A Load is the mean traffic during some time, in trains/s.
 type Load struct {
 	m         *Meter
+	fabric    *route.Fabric // as of its time
 	during    interval.Interval
 	confirmed bool
 	seenOnly  bool // links that no trace has crossed since during began carry nothing
@@ -37,7 +38,7 @@ type rackLoad struct {
 }
 
 func (m *Meter) load(v interval.Interval, confirmed bool) *Load {
-	l := &Load{m: m, during: v, confirmed: confirmed, version: m.version, racks: make([]rackLoad, len(m.fabric.Racks))}
+	l := &Load{m: m, fabric: m.FabricAt(v.Middle()), during: v, confirmed: confirmed, version: m.version, racks: make([]rackLoad, len(m.fabric.Racks))}
 	for i, rack := range m.fabric.Racks {
 		r, known := &l.racks[i], 0.0
 		for _, id := range rack.Ends {
@@ -86,7 +87,7 @@ func (l *Load) mix(from, to int32) float64 {
 	if mix := l.m.mixes[from]; mix != nil {
 		return float64(mix[to])
 	}
-	f := l.m.fabric
+	f := l.fabric
 	if f.Ends[f.Racks[from].Ends[0]].Addr.Is4() != f.Ends[f.Racks[to].Ends[0]].Addr.Is4() {
 		return 0
 	}
@@ -123,7 +124,7 @@ func (l *Load) sends(id route.EndID) float64 {
 		}
 		return rate * l.trusted(e)
 	}
-	usual := l.racks[l.m.fabric.Ends[id].Rack].usual
+	usual := l.racks[l.fabric.Ends[id].Rack].usual
 	if len(e.sent) > 0 {
 		usual = e.sent[len(e.sent)-1].rate
 	}
@@ -152,7 +153,7 @@ func (l *Load) listens(id route.EndID) float64 {
 		return covered + l.presumed(e, e.heard)
 	}
 	// One that hears less than its rack-mates is not being probed, or is cut off.
-	return min(covered, slack*rate/max(l.racks[l.m.fabric.Ends[id].Rack].inbound, 1e-9)) * l.trusted(e)
+	return min(covered, slack*rate/max(l.racks[l.fabric.Ends[id].Rack].inbound, 1e-9)) * l.trusted(e)
 }
 
 // trusted is 0 for an agent without tallies in a fleet that has them: the two do not probe each other.
@@ -175,7 +176,7 @@ func (l *Load) presumed(e *end, s spans) float64 {
 
 // Through returns the trains/s that cross a site.
 func (l *Load) Through(s route.Site) (rate float64) {
-	f := l.m.fabric
+	f := l.fabric
 	switch {
 	case s.Scope.By != route.All:
 		return l.throughScoped(s)
@@ -192,7 +193,7 @@ func (l *Load) Through(s route.Site) (rate float64) {
 
 // Link returns the trains/s that cross a link.
 func (l *Load) Link(id topology.LinkID) (rate float64) {
-	f := l.m.fabric
+	f := l.fabric
 	if !f.HostLink(id) {
 		return float64(l.trunk(id))
 	}
@@ -220,7 +221,7 @@ func (l *Load) throughScoped(s route.Site) (rate float64) {
 	if rate, ok := l.scoped[s]; ok {
 		return rate
 	}
-	f := l.m.fabric
+	f := l.fabric
 	rack, part := s.Scope.ID, 1.0
 	switch id := route.EndID(s.Scope.ID); s.Scope.By {
 	case route.ToEnd:
@@ -317,7 +318,7 @@ const everyLink topology.LinkID = -1
 // propagate sends each rack's inbound traffic down the shortest paths, by the links' weights.
 // Given one link, it leaves out what cannot cross that, so the other rates are wrong.
 func (l *Load) propagate(only topology.LinkID) []float32 {
-	f := l.m.fabric
+	f := l.fabric
 	var senders, receivers []bool
 	if only != everyLink {
 		senders, receivers = f.Sides(nil, nil, []topology.LinkID{only})
@@ -394,7 +395,7 @@ func (l *Load) propagate(only topology.LinkID) []float32 {
 
 func (l *Load) withSeenLinks() *Load {
 	if l.seen == nil {
-		l.seen = &Load{m: l.m, during: l.during, confirmed: true, seenOnly: true, racks: l.racks}
+		l.seen = &Load{m: l.m, fabric: l.fabric, during: l.during, confirmed: true, seenOnly: true, racks: l.racks}
 	}
 	return l.seen
 }

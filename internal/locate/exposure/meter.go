@@ -37,6 +37,9 @@ type Meter struct {
 		racks   []int32
 	}
 	shares
+	outages     []outage
+	views       map[string]*route.Fabric // see FabricAt
+	viewed      int
 	trainLength float64 // the fleet's mean
 	tallied     bool    // some agent sends tallies
 	began       api.Instant

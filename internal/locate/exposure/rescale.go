@@ -42,7 +42,7 @@ func (l *Load) volumes() (bySwitch, byPod map[topology.DeviceID]volume) {
 func (l *Load) rescaled(last *Load) []float32 {
 	const fewRacks = 32 // are quick to work out in full
 	switch {
-	case last == nil || last.version != l.version:
+	case last == nil || last.fabric != l.fabric || last.version != l.version:
 		return nil
 	case slices.EqualFunc(l.racks, last.racks, rackLoad.like):
 		return last.trunks

@@ -33,8 +33,7 @@ type share struct {
 	estimator
 	missed    float64 // expected since the last crossing
 	held      api.Instant
-	crossings []crossing  // the latest, in order of time
-	down      api.Instant // see Meter.Down
+	crossings []crossing // the latest, in order of time
 	last      api.Instant
 	fell      api.Instant // when its share of its group last fell
 }

@@ -31,6 +31,7 @@ type trial struct {
 	during      interval.Interval
 	hole        bool
 	first, last api.Instant
+	stood       bool
 	missed      int         // weighings of its time since the last
 	ended       api.Instant // its first spell of harm
 }
@@ -45,7 +46,7 @@ func (t *Tracker) noteVerdicts(kind api.Kind, verdicts []infer.Verdict, now api.
 	t.trials = slices.DeleteFunc(t.trials, func(r *trial) bool { return now.Sub(r.last) > downFor })
 	for i := range verdicts {
 		v := &verdicts[i]
-		if !v.Stands {
+		if !v.Stands && !cableDown(v) {
 			continue
 		}
 		r := t.trialOf(v)
@@ -56,14 +57,37 @@ func (t *Tracker) noteVerdicts(kind api.Kind, verdicts []infer.Verdict, now api.
 		if v.Hull().From.Sub(r.during.From) < settling || v.On[0].Holds(r.ended) {
 			r.ended = v.On[0].Until
 		}
-		if r.hole && r.site.Kind == route.Cable {
-			t.Meter.Down(r.site.Link, r.ended)
-		}
 		r.during, r.last, r.missed = r.during.Join(v.Hull()), now, 0
+		r.stood = r.stood || v.Stands
 	}
 	for _, r := range t.trials {
 		if r.last < now && slices.ContainsFunc(verdicts, func(v infer.Verdict) bool { return v.Stands && r.about(&v) }) {
 			r.missed++
+		}
+	}
+}
+
+// cableDown reports whether a verdict is of a cable that lost about everything, however briefly. Routes may then have moved.
+func cableDown(v *infer.Verdict) bool {
+	const enough, about = 20, 0.25
+	return v.Site.Kind == route.Cable && v.Hits >= enough && v.Total() >= about
+}
+
+// noteOutages tells the meter of the cables whose total loss has ended.
+func (t *Tracker) noteOutages(p *pool.Pool, verdicts []infer.Verdict, now api.Instant) {
+	const after, reported, few = 500 * time.Millisecond, 3500 * time.Millisecond, 0.3
+	for i := range verdicts {
+		v := &verdicts[i]
+		if !v.Stands || !cableDown(v) || t.Fabric.HostLink(v.Site.Link) {
+			continue
+		}
+		for _, on := range v.On {
+			last, next := interval.Of(on.Until.Add(-after), on.Until).Clip(on), interval.Of(on.Until.Add(settling), on.Until.Add(settling+after))
+			if now.Sub(next.From) < reported {
+				p.Touch(interval.At(on.Until))
+			} else if last.Length() > 0 && t.lostAcross(p.During(next), v.Site)/after.Seconds() < few*t.lostAcross(p.During(last), v.Site)/last.Length().Seconds() {
+				t.Meter.Avoided(v.Site, on.Until)
+			}
 		}
 	}
 }
@@ -140,7 +164,7 @@ func (t *Tracker) history(v *infer.Verdict, hits []*pool.Hit, now api.Instant) (
 	since = t.trialOf(v).first
 	for _, r := range t.trials {
 		lately := r.last < now && (now.Sub(r.last) < trialFor || r.missed < trialWeighings)
-		if lately && r.about(v) && r.site.Kind != route.Everywhere &&
+		if lately && r.stood && r.about(v) && r.site.Kind != route.Everywhere &&
 			2*count(hits, func(h *pool.Hit) bool { return t.Fabric.Crosses(r.site, h.Taken()) > 0 }) > len(hits) {
 			since, displaced = min(since, r.first), append(displaced, r.site)
 		}

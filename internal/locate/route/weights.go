@@ -30,6 +30,17 @@ func (f *Fabric) SetWeight(l topology.LinkID, weight float32) {
 	f.forgetPriors()
 }
 
+// Without returns a view of the fabric as it is now, but with some links unused. Its version must be no other's.
+func (f *Fabric) Without(links []topology.LinkID, version int) *Fabric {
+	view := *f
+	view.weights, view.priors = slices.Clone(f.weights), map[[2]int32]*Way{}
+	for _, l := range links {
+		view.SetWeight(l, 0)
+	}
+	view.version = version
+	return &view
+}
+
 func (f *Fabric) forgetPriors() {
 	clear(f.priors)
 	f.cached, f.open = 0, make([][]int8, len(f.Racks))
