@@ -19,6 +19,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [tallies](tallies.md) | What an agent claims to have sent and heard |
 | [queue-delay](queue-delay.md) | The sign of a full queue |
 | [warnings](warnings.md) | Waiting for late probes, and not waiting to look |
+| [shedding](shedding.md) | An agent that is short of CPU |
 | [spool](spool.md) | A spool that stays small and forgets no count |
 | [timeline-offset](timeline-offset.md) | Placing an agent on the fleet timeline |
 | [client-failover](client-failover.md) | Leaving a lost leader, but not a slow one |
@@ -31,6 +32,10 @@ One file for each design decision: the problem, the options with their numbers, 
 | [locator-exposure](locator-exposure.md) | Each link's traffic, from what agents measured |
 | [locator-sampling](locator-sampling.md) | Weighing a storm on a sample |
 | [locator-findings](locator-findings.md) | Which finding gets a hit |
+| [trying-verdicts](trying-verdicts.md) | Trying a verdict before it is published |
+| [grading](grading.md) | A brief fault or a trickle, and how sure the rate is |
+| [screening](screening.md) | Screening faint hits on a noisy fleet |
+| [handing-over](handing-over.md) | What one leader leaves the next |
 | [rates-under-noise](rates-under-noise.md) | Rates, follow-ups and the threshold on a noisy fabric |
 | [ecmp-weights](ecmp-weights.md) | Following a change of ECMP weights |
 | [congestion](congestion.md) | Telling congestion from a silent fault |
@@ -72,6 +77,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [lab-scale](lab-scale.md) | Fitting 1,000 agents on one machine |
 | [lab-overload](lab-overload.md), [lab-power-loss](lab-power-loss.md) | Real overloads, power loss and lost acknowledgements |
 | [lab-scoring](lab-scoring.md) | The scorer's rules |
+| [checks-that-count](checks-that-count.md) | A gate for a product that is sometimes wrong |
 | [honest-simulation](honest-simulation.md) | A simulation that can prove the locator wrong |
 | [history-checker](history-checker.md) | Checking the collectors' promises from outside |
 
