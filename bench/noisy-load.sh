@@ -8,7 +8,7 @@ set -u
 bin=$(realpath "$1") agents=$2 background=$3 seconds=$4 each=${CORES:-4}
 dir=$(mktemp -d -p /var/tmp) && cd "$dir" || exit 1
 pids=()
-trap 'kill "${pids[@]}" 2>/dev/null; wait; rm -rf "$dir"' EXIT
+trap 'kill $(jobs -rp) 2>/dev/null; wait; rm -rf "$dir"' EXIT
 mapfile -t cpus < <(awk '/^Cpus_allowed_list/ {print $2}' /proc/self/status | tr , '\n' | while IFS=- read -r a b; do seq "$a" "${b:-$a}"; done)
 on() { local IFS=,; if ((each)); then echo "${cpus[*]:$1:$2}"; else echo "${cpus[*]}"; fi; }
 

@@ -64,5 +64,6 @@ The collapse did not come back on two cores, with the old code or the new. The s
 
 ## Limits
 
+- Two history checks that shared 4 cores found 16 of 164 faults late, up to 24.6 s; on 8 cores of their own, none. The wait for the agents is the suspect, since leaders there last about 3 s. That is not shown.
 - A finding with over 50,000 hits in 100 s is not listed, and neither is one of version 0.1.0. Their hits are still known by their paths.
 - Above about 400 reports/s, a finding with over 1,000 recent hits can lose the hits that it had yet to publish.
