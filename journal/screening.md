@@ -70,3 +70,12 @@ It now keeps the time of the last report that it has read.
 
 Played agents sent no follow-ups, paid two replies for a trace that takes one, and kept their first trace budget when the plan rose. With five replies a trace, by a slip of mine, the new locator named 1 of 5 faults.
 So the earlier 7 of 36 was partly the generator's.
+
+## No room for a failover
+
+One run at 0b91474 named 6 of 6 faults at 1e-4 within 6.1 s, with the leader killed. That was a good run. The same commit took up to 14.2 s when run again, with 5.9 GB.
+Three runs of later commits named 13 of 18 within 15 s, with 7.6 to 8.3 GB, so they may be worse still.
+
+A profile of 22 s shows the locator's goroutine busy for 19.8 s. Weighing is only 1.6 s of that. Laying traces on the fabric takes 8 s, most of it for surveys.
+A new leader must read the last reports again with the tenth of a core that is left. Searching each link's crossings (2.3 s) from the end of the list changed nothing that one run could show, so it was not kept.
+The design to try is to lay traces on other cores before they reach the locator.
