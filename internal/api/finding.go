@@ -15,12 +15,13 @@ const (
 	Corruption Kind = "corruption"
 	Delay      Kind = "delay"
 	Congestion Kind = "congestion" // loss with evidence of a full queue
+	Harm       Kind = "harm"       // loss or a long delay, and too soon to say which; it sends no alert
 	Host       Kind = "host"
 	Unknown    Kind = "unknown"
 )
 
 // Kinds returns every kind.
-func Kinds() []Kind { return []Kind{Loss, Corruption, Delay, Congestion, Host, Unknown} }
+func Kinds() []Kind { return []Kind{Loss, Corruption, Delay, Congestion, Harm, Host, Unknown} }
 
 // Severity says whether a finding should wake somebody.
 type Severity string

@@ -24,7 +24,7 @@ func (l *Leader) overview(ctx context.Context) (*api.Overview, *api.Status, erro
 	}
 	now := clock.Wall().UTC()
 	queries := []store.FindingQuery{{State: api.Open}, {State: api.Closed, Since: now.Add(-api.MissedFor)}}
-	for _, kind := range []api.Kind{api.Loss, api.Corruption, api.Delay, api.Congestion} {
+	for _, kind := range []api.Kind{api.Loss, api.Corruption, api.Delay, api.Congestion, api.Harm} {
 		queries = append(queries, store.FindingQuery{Kind: kind, State: api.Closed, Since: now.Add(-24 * time.Hour), Newest: true, Limit: web.EndedListed})
 	}
 	// One read, so that a finding that closes meanwhile is not left out.

@@ -107,6 +107,8 @@ func What(f *api.Finding) string {
 	switch {
 	case len(f.Flips) > 0:
 		parts = append(parts, flips(f.Flips))
+	case f.Kind == api.Harm:
+		parts = append(parts, "lost or very late")
 	case f.Kind == api.Delay:
 		parts = append(parts, fmt.Sprintf("%.0f ms late", f.DelayMS))
 	case f.LossRate > 0:

@@ -80,6 +80,13 @@ func (e *entry) view(mutes []api.Mute, now time.Time) view {
 		place = fmt.Append(place, f.BySize, len(f.Unreachable) > 0)
 	}
 	v.Place = crc32.ChecksumIEEE(place)
+	if f.Kind == api.Harm && e.Events > 0 { // the alert of its earlier harm stays as it is
+		v = view{Severity: e.Told.Severity, Place: e.Told.Place, Name: e.Told.name(), Recurrence: e.Told.Recurrence}
+		if e.Recurrence != v.Recurrence {
+			v.Quiet = e.Told.Quiet
+			return v
+		}
+	}
 	if f.Acknowledged != nil {
 		v.Quiet = Acknowledged
 	} else if f.SilencedBy(mutes, now) && e.Group.silencedBy(mutes, now) {
@@ -127,11 +134,11 @@ func (e *entry) due(v view, now time.Time, hold time.Duration) Change {
 	switch {
 	case e.Resolving != 0:
 		return Resolved
-	case !e.standing() && v.Quiet != "":
+	case !e.standing() && v.Quiet != "", e.Events == 0 && e.finding.Kind == api.Harm && (!e.standing() || state == api.Open):
 		return ""
-	case e.Events == 0 && v.Quiet == "" && state != api.Withdrawn:
+	case e.Events == 0 && v.Quiet == "" && state != api.Withdrawn && e.finding.Kind != api.Harm:
 		return Firing
-	case state == api.Withdrawn, state == api.Closed && !held && (v == told || v.Quiet != ""):
+	case state == api.Withdrawn, e.Events == 0 && e.finding.Kind == api.Harm, state == api.Closed && !held && (v == told || v.Quiet != ""):
 		return Resolved
 	case v == told:
 		return ""

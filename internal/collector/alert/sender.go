@@ -95,7 +95,7 @@ func (s *sender) events(mutes []api.Mute) (due []Event) {
 		change := e.due(v, now, hold)
 		switch stale := e.stale(now); {
 		case (stale || e.spent(v, now)) && !s.outbox.busy[id]:
-			if l.remove(e); stale {
+			if l.remove(e); stale && e.finding.Kind != api.Harm {
 				s.skipped.Add(1)
 			}
 		case change != "":

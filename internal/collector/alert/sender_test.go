@@ -307,3 +307,34 @@ func TestOneAlertPerFindingUnderRandomFailures(t *testing.T) {
 		}
 	}
 }
+
+func TestHarmIsSilentUntilItIsSomethingElse(t *testing.T) {
+	type changes = []func(*api.Finding)
+	for name, steps := range map[string][]struct {
+		changes changes
+		want    string
+	}{
+		"becomes loss":         {{changes{undecided}, ""}, {changes{grown}, ""}, {changes{lost}, "a firing"}},
+		"becomes congestion":   {{changes{undecided}, ""}, {changes{congested}, "a firing"}},
+		"closes as loss":       {{changes{undecided}, ""}, {changes{lost, closed}, "a firing, a resolved"}},
+		"loss after it closed": {{changes{undecided, closed}, ""}, {changes{lost}, "a firing, a resolved"}},
+		"withdrawn":            {{changes{undecided}, ""}, {changes{withdrawn}, ""}},
+		"tested":               {{changes{undecided}, ""}, {changes{tested(api.Clean)}, ""}, {changes{closed}, ""}},
+		"loss returns as harm": {{nil, "a firing"}, {changes{undecided}, ""}, {changes{closed}, "a resolved"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.fail = func(e Event) error {
+				if e.Labels["recurrence"] != "" {
+					t.Errorf("labels %v are not those of a new finding", e.Labels)
+				}
+				return nil
+			}
+			for _, step := range steps {
+				r.put("a", step.changes...)
+				r.failover()
+				r.expect(step.want)
+			}
+		})
+	}
+}

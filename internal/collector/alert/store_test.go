@@ -63,6 +63,8 @@ func shortlist(f *api.Finding) { f.Link, f.Suspects = nil, []api.Link{uplink("sw
 func critical(f *api.Finding)  { f.Severity = api.Critical }
 func warning(f *api.Finding)   { f.Severity = api.Warning }
 func congested(f *api.Finding) { f.Kind, f.Severity = api.Congestion, api.Warning }
+func undecided(f *api.Finding) { f.Kind, f.Severity = api.Harm, api.Warning }
+func lost(f *api.Finding)      { f.Kind, f.Severity = api.Loss, api.Critical }
 
 func unlocated(f *api.Finding) {
 	f.Kind, f.Cause, f.Link, f.Severity = api.Unknown, api.Unlocated, nil, api.Critical

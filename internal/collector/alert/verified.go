@@ -24,7 +24,7 @@ func lastVerified(f *api.Finding) time.Time { return f.Verified[len(f.Verified)-
 
 // admitVerified takes in a finding that has changed.
 func (l *ledger) admitVerified(f *api.Finding, now time.Time) {
-	if len(f.Verified) == 0 || now.Sub(lastVerified(f)) > staleFault {
+	if len(f.Verified) == 0 || f.Kind == api.Harm || now.Sub(lastVerified(f)) > staleFault {
 		return
 	}
 	latest := &verification{Finding: f.ID, At: lastVerified(f).UnixNano(), finding: f}

@@ -88,6 +88,7 @@ export function harm(f) {
   switch (f.kind) {
     case 'loss': return lost(f);
     case 'congestion': return `Congestion, ${lost(f)}`;
+    case 'harm': return 'Probes lost or very late';
     case 'corruption': return flipped(f.flips ?? []);
     case 'delay': return `${Math.round(f.delay_ms ?? 0)} ms delay`;
     default: return causes[f.cause] ?? f.cause ?? 'Cause unknown';
@@ -107,6 +108,7 @@ const endings = {
 export function caveat(f) {
   if (f.state === 'withdrawn') return 'Later evidence took this back. Do not act on it.';
   if (!isLinkFault(f)) return 'No link is blamed for this.';
+  if (f.kind === 'harm') return f.state === 'open' ? 'It is too soon to say whether the probes are lost or late. No alert has been sent yet.' : 'It ended before anything showed whether the probes were lost or late.';
   if (f.state === 'closed') return endings[f.ending] ?? 'The harm has stopped. That does not show that anything was repaired.';
   return f.kind === 'congestion' && 'A full queue dropped these. Draining the link would add to the load on the others.';
 }

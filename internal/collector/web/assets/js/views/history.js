@@ -23,7 +23,7 @@ export function historyView(query) {
   const form = h('form', { class: 'filters', onchange: apply, onsubmit: apply },
     field('Find', input('q', 'search', { placeholder: 'device:port, part of a name, or an id' })),
     query.get('device') && field('Device', input('device', 'search')),
-    field('Kind', select('kind', choices('loss', 'corruption', 'congestion', 'delay', 'host', 'unknown'))),
+    field('Kind', select('kind', choices('loss', 'corruption', 'congestion', 'delay', 'harm', 'host', 'unknown'))),
     field('State', select('state', choices('open', 'closed', 'withdrawn'))),
     field('Period', select('hours', periods)),
     field('From (UTC)', input('since', 'datetime-local', time)), field('To (UTC)', input('until', 'datetime-local', time)),
