@@ -1,20 +1,27 @@
 # Upgrading the store one node at a time
 
 ## Problem
-Format 3 adds commands, and changes what two old ones do. Every node must apply the log in the same way. Version 0.1.0 ignores fields that it does not know,
-so it would silently drop a finding's new fields and count revisions differently. It stops on an unknown command.
+A new format adds commands, or changes what old ones do. Every node must apply the log in the same way. An old version ignores fields that it does not know,
+and stops on an unknown command or format.
 
-| Option | Why not |
+| Option | Result |
 |---|---|
-| Only add fields | The replicas drift apart, and a later failover changes answers |
-| New commands at once | When a new node is first elected, the old ones stop. A restarted node waits to hear from both others, so an operator who upgrades one at a time is stuck |
-| A new leader writes old commands until all are upgraded, as etcd does | Every new feature needs a switched-off form, which stays in the code |
-| **An old node leads while there is one** | New features arrive only with the last node |
+| Only add fields | Not built. The replicas drift apart, and a later failover changes answers |
+| New commands at once | Not built. When a new node is first elected, the old ones stop |
+| An old node leads while there is one | Released in 0.2.0 (7a03455), and wrong: see below |
+| **A new leader writes the old format until every member reads the new, as etcd does** | Chosen. Each new feature needs a test of the format in force |
 
-Only the last was built. A new leader whose data is in an old format asks the voters what they run, and hands over to an old one. If there is none, it commits one entry that
-raises the format. New nodes keep the old meaning of old commands, which they need anyway for the log on disk. A node that is down at that moment, or that cannot take the lead
-for 5 s, is left behind, and says so when it meets the entry.
+## Why handing over failed
+A new leader that cannot write the old format has nothing to offer while no old node can lead. So 0.2.0 gave up after 5 s and raised the format. It also tried only the first
+old node by address. With one node of three upgraded, and that first one fetching a snapshot at 2 MB/s, both old nodes met the entry and exited, for good.
+Waiting without a limit would instead stop the group whenever the last old node is down, which is a step of every upgrade.
+
+The guess that writing old formats would spread through the code was wrong. Format 2 takes one function of 15 lines, and format 3 none.
+
+## The rule
+While the data is older than its program, the leader asks every member twice a second what it reads, learners too, and commits the lowest answer. Silence holds the format back,
+and no answer is remembered, since a node may be put back to the old version. A new group starts at the lowest too. A node that reads less than the format in force is not added.
 
 ## Measured
-Three collectors of version 0.1.0 on one machine, at 200 reports/s, were restarted one by one with a fault after each: once leader first, once leader last. All were well 0.1 s after each restart, the longest
-time without an acknowledgement was 0.2 s, every fault was named and paged, and each of 1,700 reports was listed once.
+Three collectors of 0.1.0, and again of 0.2.0, went through six stages: all old; one new, which leads; an old one wiped, and then leading; two new with the old one down for 7 s;
+the old one back and leading; all new. In each a fault was named and a silence saved. No node exited, the format rose only at the last, and each of 180 reports was listed once.

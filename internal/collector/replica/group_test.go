@@ -267,3 +267,5 @@ func (g *group) corrupt(n *testNode, name string) {
 	g.must(err)
 	g.must(os.WriteFile(path, bytes.ReplaceAll(data, []byte("key"), []byte("kez")), 0o600))
 }
+
+func (g *group) wipe(n *testNode) { g.must(os.RemoveAll(n.dir)) }

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -24,6 +25,8 @@ type Leadership struct {
 	term   uint64
 	ctx    context.Context
 	depose context.CancelFunc
+
+	admitting sync.Mutex // keeps a node from being added while the format rises
 
 	// These belong to the loop.
 	gathered []proposal
@@ -80,7 +83,8 @@ func (s *session) beginLeadership(term uint64) {
 	s.leadership = l
 	opening := s.last.Index // of the entry with which Raft opens a term
 	s.workers.Go(func() {
-		if l.WaitApplied(l.ctx, opening) == nil && l.upgrade() == nil {
+		if l.WaitApplied(l.ctx, opening) == nil {
+			s.workers.Go(l.upgrade)
 			s.workers.Go(l.promoteLearners)
 			s.cfg.Lead(l.ctx, l)
 		}

@@ -54,6 +54,8 @@ func (l *Leadership) Add(ctx context.Context, address string) error {
 	if slices.Contains(l.s.Members(), address) {
 		return nil
 	}
+	l.admitting.Lock()
+	defer l.admitting.Unlock()
 	asking, cancel := context.WithTimeout(ctx, 2*askTimeout)
 	defer cancel()
 	theirs, err := l.s.askStanding(asking, address, question{})
@@ -64,8 +66,10 @@ func (l *Leadership) Add(ctx context.Context, address string) error {
 		return fmt.Errorf("%w: %s: %w; start it on an empty directory, with --peers", ErrRefused, address, errForeign)
 	case !slices.Contains(theirs.Peers, address):
 		return fmt.Errorf("%w: that node does not go by the address %s; use one from its --peers", ErrRefused, address)
+	case l.s.cfg.Formats.shared(map[string]standing{address: theirs}) < l.Format():
+		return fmt.Errorf("%w: %s runs a version of dropsight that cannot read the data, which is in format %d; upgrade it first", ErrRefused, address, l.Format())
 	}
-	return l.change(ctx, raftpb.ConfChangeAddLearnerNode, address)
+	return l.change(l.ctx, raftpb.ConfChangeAddLearnerNode, address)
 }
 
 // Remove takes a node out of the group. A leader that is to go hands over and returns ErrNotLeader.

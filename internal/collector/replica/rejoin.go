@@ -176,7 +176,7 @@ func (s *session) found(c *census) error {
 	if len(s.cfg.Peers) > 1 && s.disk.has(stateFile+corruptSuffix) && !s.trusting {
 		return fmt.Errorf("no node has a sound copy of the data: restore a backup, or remove %s to start afresh", s.disk.path(stateFile+corruptSuffix))
 	}
-	first := meta{Format: s.cfg.Formats.Newest, Group: rand.Text(), Applied: position{1, 1}, Members: members{Voters: s.cfg.Peers}}
+	first := meta{Format: s.cfg.Formats.shared(c.answers), Group: rand.Text(), Applied: position{1, 1}, Members: members{Voters: s.cfg.Peers}}
 	s.cfg.Log.Info("starting a new group", "nodes", s.cfg.Peers)
 	s.fail(reopen{func() error { return s.state.Update(first.write) }})
 	return errReopen

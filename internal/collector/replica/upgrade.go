@@ -1,22 +1,20 @@
 package replica
 
 import (
-	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/store/kv"
 )
 
-// formatCommand starts the one command that is not Config.Apply's: it raises the format of the state file.
+// formatCommand starts the command that raises the format of the state file. It is not Config.Apply's.
 const formatCommand = "#"
 
-// upgradePatience is how long a leader tries to hand over to a node of an older version, before it leaves that node behind.
-const upgradePatience = 5 * time.Second
+// upgradePoll is how often a leader asks the members what they read, while the data is in an older format than its own.
+const upgradePoll = 500 * time.Millisecond
 
-// Formats are the layouts of a state file that a program can take. It writes only commands of the Newest.
+// Formats are the layouts of a state file, and of the commands that change it, which a program reads and writes.
 type Formats struct{ Oldest, Newest int }
 
 func (f Formats) check(format int) error {
@@ -26,40 +24,39 @@ func (f Formats) check(format int) error {
 	return nil
 }
 
-// upgrade returns once the group's data is in the newest format, or the term has ended.
-//
-// New nodes can apply old commands, but not the reverse. So while a voter runs an older version, it is given the lead.
-// That lets nodes be upgraded one by one in any order, with the same state on all.
-func (l *Leadership) upgrade() error {
-	s, newest := l.s, l.s.cfg.Formats.Newest
-	if s.applied.get().Format == newest {
-		return nil
+// shared returns the newest format that this program and all that answered read. The oldest programs do not say theirs.
+func (f Formats) shared(answers map[string]standing) int {
+	format := f.Newest
+	for _, a := range answers {
+		format = min(format, max(a.Newest, f.Oldest))
 	}
-	// The pause lets a predecessor that is stopping finish.
-	for began := time.Now(); clock.Sleep(l.ctx, askPause); {
-		older := s.olderVoters()
-		if len(older) == 0 || time.Since(began) > upgradePatience {
-			s.cfg.Log.Info("upgrading the data; older versions can no longer read it", "format", newest, "left_behind", older)
-			index, err := l.Commit(l.ctx, kv.Key(formatCommand, uint64(newest)))
-			if err != nil {
-				continue
-			}
-			return l.WaitApplied(l.ctx, index)
-		}
-		s.post(func() { s.raft.TransferLeader(idOf(older[0])) })
-	}
-	return context.Cause(l.ctx)
+	return format
 }
 
-// olderVoters returns the voters that answer and lack the newest format.
-func (s *session) olderVoters() (older []string) {
-	c := &census{answers: map[string]standing{}, failures: map[string]error{}}
-	s.askAll(c, without(s.applied.get().Members.Voters, s.cfg.Address), question{})
-	for address, a := range c.answers {
-		if a.Newest < s.cfg.Formats.Newest {
-			older = append(older, address)
+// Format returns the format in force, which every member reads. Commands must keep to it.
+// It may rise during a term, and never falls.
+func (l *Leadership) Format() int { return l.s.applied.get().Format }
+
+// upgrade raises the format as far as every member, voter or not, says that it reads. A silent one holds it back.
+func (l *Leadership) upgrade() {
+	for l.Format() < l.s.cfg.Formats.Newest {
+		if l.raiseFormat(); !clock.Sleep(l.ctx, upgradePoll) {
+			return
 		}
 	}
-	slices.Sort(older)
-	return older
+}
+
+func (l *Leadership) raiseFormat() {
+	l.admitting.Lock()
+	defer l.admitting.Unlock()
+	s, c := l.s, &census{answers: map[string]standing{}, failures: map[string]error{}}
+	s.askAll(c, without(s.applied.get().Members.all(), s.cfg.Address), question{})
+	format := s.cfg.Formats.shared(c.answers)
+	if len(c.failures) > 0 || format <= l.Format() {
+		return
+	}
+	s.cfg.Log.Info("upgrading the data, as every member reads the new format; older versions cannot", "format", format)
+	if index, err := l.Commit(l.ctx, kv.Key(formatCommand, uint64(format))); err == nil {
+		_ = l.WaitApplied(l.ctx, index) // fails only if the term has ended
+	}
 }

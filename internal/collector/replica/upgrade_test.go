@@ -1,33 +1,83 @@
 package replica
 
-import "testing"
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func (n *testNode) format() int {
+	if s := n.node.Load().current.Load(); s != nil {
+		return s.applied.get().Format
+	}
+	return 0
+}
+
+// startReading starts nodes whose program reads formats up to newest.
+func (g *group) startReading(newest int, peers []*testNode, nodes ...*testNode) {
+	for _, n := range nodes {
+		cfg := g.config(n, peers)
+		cfg.Formats.Newest = newest
+		g.launch(n, cfg)
+	}
+}
+
+func (g *group) wantFormat(format int, nodes ...*testNode) {
+	g.Helper()
+	for _, n := range nodes {
+		g.eventually("a node has the format that all read", func() bool { return n.format() == format })
+	}
+}
 
 func TestTheFormatRisesOnlyWithTheLastNode(t *testing.T) {
 	t.Parallel()
 	g := running(t, 3)
-	format := func(n *testNode) int {
-		if s := n.node.Load().current.Load(); s != nil {
-			return s.applied.get().Format
-		}
-		return 0
-	}
-	upgraded := map[*testNode]bool{}
-	for range g.nodes {
-		n := g.leader()
-		if upgraded[n] || format(n) != 1 {
-			t.Fatalf("%s leads, with data of format %d, while an old node is up", n.address, format(n))
-		}
-		g.must(n.halt()) // it hands over, perhaps to a new node
-		n.leadership.Store(nil)
-		cfg := g.config(n, g.nodes)
-		cfg.Formats.Newest, upgraded[n] = 2, true
-		g.launch(n, cfg)
+	upgrade := func(newest int, n *testNode) {
+		g.stop(n)
+		g.startReading(newest, g.nodes, n)
 		g.write(3)
 		g.converge(g.nodes...)
 	}
-	for _, n := range g.nodes {
-		if format(n) != 2 {
-			t.Errorf("%s has data of format %d", n.address, format(n))
-		}
+	upgrade(3, g.nodes[0])
+	upgrade(3, g.nodes[1])
+
+	// The old node is away, so a new one leads, and serves in the old format.
+	old := g.nodes[2]
+	g.stop(old)
+	g.write(3)
+	time.Sleep(2*upgradePoll + askTimeout)
+	g.wantFormat(1, g.nodes[:2]...)
+	g.wipe(old)
+	g.start(g.nodes, old)
+	g.converge(g.nodes...)
+	time.Sleep(2 * upgradePoll)
+	g.wantFormat(1, g.nodes...)
+
+	upgrade(2, old)
+	g.wantFormat(2, g.nodes...)
+	upgrade(3, old)
+	g.wantFormat(3, g.nodes...)
+}
+
+func TestANewGroupTakesTheFormatThatAllRead(t *testing.T) {
+	t.Parallel()
+	for old := range 3 {
+		g := newGroup(t, 3)
+		g.startReading(2, g.nodes, g.nodes[old])
+		g.startReading(3, g.nodes, g.others(g.nodes[old])...)
+		g.write(1)
+		g.wantFormat(2, g.nodes...)
+		g.stop(g.nodes...)
+	}
+}
+
+func TestANodeThatCannotReadTheDataIsNotAdded(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 2)
+	g.startReading(2, g.nodes[:1], g.nodes[0])
+	g.start(g.nodes, g.nodes[1])
+	g.waiting(g.nodes[1], "members add")
+	if err := g.leader().leadership.Load().Add(t.Context(), g.nodes[1].address); !errors.Is(err, ErrRefused) {
+		t.Fatal(err)
 	}
 }

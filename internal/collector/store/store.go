@@ -13,9 +13,10 @@ import (
 	"dropsight/internal/collector/store/kv"
 )
 
-// Format is the version of the tables and commands below. Those back to OldestFormat are read as they are.
+// Format is the newest version of the tables and commands below. Those back to OldestFormat are read as they are,
+// and written for as long as a member of the group reads no newer: see term.Term.Format.
 const (
-	Format       = 3
+	Format       = 4
 	OldestFormat = 2
 )
 
@@ -65,6 +66,7 @@ type Totals struct {
 // Change is any command that saves no reports. Its parts take effect together.
 type Change struct {
 	At       api.Instant   `json:"at"`
+	Format   int           `json:"format,omitempty"` // in force when it was made; programs before format 4 do not say
 	Findings []api.Finding `json:"findings,omitempty"`
 	// Checkpoints are those of Findings, by id. Command fills them in.
 	Checkpoints map[string][]byte `json:"checkpoints,omitempty"`
@@ -83,6 +85,9 @@ type Change struct {
 
 // Command encodes the change for Apply.
 func (c *Change) Command() ([]byte, error) {
+	if c.Format == 2 {
+		return c.inFormat2()
+	}
 	c.Checkpoints = map[string][]byte{}
 	for i := range c.Findings {
 		if f := &c.Findings[i]; f.Checkpoint != nil {
@@ -91,6 +96,22 @@ func (c *Change) Command() ([]byte, error) {
 	}
 	data, err := json.Marshal(c)
 	return append([]byte{changeCommand}, data...), err
+}
+
+// inFormat2 leaves out what that format has no place for. It keeps one silence for each device.
+func (c *Change) inFormat2() ([]byte, error) {
+	old := Change{At: c.At, Findings: c.Findings, Ack: c.Ack, Notes: c.Notes, Prune: c.Prune}
+	switch s := c.Silence; {
+	case s == nil:
+	case s.Port != "":
+		return nil, errors.New("one port cannot be silenced until every collector has been upgraded")
+	case s.Until.After(s.Since):
+		old.Mutes = []api.Mute{*s}
+	default:
+		old.Unmute = []string{s.Device}
+	}
+	data, err := json.Marshal(old)
+	return append([]byte{format2Command}, data...), err
 }
 
 // writer is a transaction with its totals at hand.

@@ -25,10 +25,14 @@ type Term struct {
 // Changed returns a channel that is closed when the store may have changed.
 func (t *Term) Changed() <-chan struct{} { return t.Raft.Changed() }
 
+// Format returns the store's format in force, which every member reads. It may rise during a term, and never falls.
+// Whatever a member of an older version would misread, or apply differently, must wait for store.Format.
+func (t *Term) Format() int { return t.Raft.Format() }
+
 // Change returns once a change is committed and can be read. Only the end of the term cuts it short,
 // so a caller that goes on always knows what the store holds.
 func (t *Term) Change(c store.Change) error {
-	c.At = t.Timeline.Now()
+	c.At, c.Format = t.Timeline.Now(), t.Format()
 	command, err := c.Command()
 	if err != nil {
 		return err
