@@ -172,7 +172,7 @@ func (s *Scenario) resolve() (err error) {
 	if s.Clos, err = clos.New(s.Topology); err != nil {
 		return err
 	}
-	s.twins = sync.OnceValue(func() map[api.Link][]api.Link { return findTwins(s.Clos) })
+	s.twins = sync.OnceValue(func() map[api.Link][]api.Link { return s.TwinsWithout(nil, nil) })
 	if n := len(s.Clos.Agents); n > maxAgents {
 		return fmt.Errorf("the topology has %d agents; the lab runs %d at most", n, maxAgents)
 	}
