@@ -1,27 +1,34 @@
 package score
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/scenario"
-	"dropsight/internal/render"
 )
 
-// checkBlames counts the links that any version of a finding held responsible for harm that they did not do, or not then.
-// A shortlist is honest if one of its links did.
+// checkBlames judges the place and the kind that every version of every finding gives.
 func (j *judge) checkBlames() {
 	s := j.score
 	for _, h := range j.findings {
 		if h.gone {
 			j.fail("finding %s was shown, and later gone", h.final.ID)
 		}
-		told := false
-		for _, v := range h.versions {
-			links := blamed(&v.Finding)
-			if len(links) == 0 || j.justified(h, &v) {
+		var place, kind *version // the first that are wrong
+		for i := range h.versions {
+			v := &h.versions[i]
+			links := v.Finding.Links()
+			switch {
+			case len(links) == 0 && v.Finding.Device == "":
+				continue
+			case j.healthy(v):
+				place = cmp.Or(place, v)
+			case !j.couldBeBackground(v) && !j.behind(v, func(f *fault) bool { return j.explains(f, h, &v.Finding) }):
+				kind = cmp.Or(kind, v)
+			default:
 				continue
 			}
 			for _, l := range links {
@@ -29,44 +36,97 @@ func (j *judge) checkBlames() {
 					s.FalselyBlamed = append(s.FalselyBlamed, l)
 				}
 			}
-			if !told {
-				j.fail("false blame: at %s, %s finding %s named %s for %s to %s", j.clock(v.At), v.Finding.Kind, v.Finding.ID, render.Where(&v.Finding), j.clock(v.evidence.Start), j.clock(v.evidence.End))
-			}
-			told, h.falseBlame = true, true
+		}
+		h.falseBlame = place != nil || kind != nil
+		if place != nil {
+			s.WrongPlaces = append(s.WrongPlaces, j.account(place)+"; "+j.meanwhile(place))
+			j.failGravely("false blame, wrong place: %s", s.WrongPlaces[len(s.WrongPlaces)-1])
+		} else if kind != nil {
+			s.WrongKinds++
+			j.fail("false blame, wrong kind or weight: %s; %s", j.account(kind), j.meanwhile(kind))
 		}
 	}
 	s.FalseBlames = len(s.FalselyBlamed)
 }
 
-// justified reports whether one of the links did such harm at the time that the version gives.
-func (j *judge) justified(h *history, v *version) bool {
-	if j.couldBeBackground(v) {
-		return true
+// healthy reports whether a version names a healthy link or switch, or lists only healthy links.
+// A link that loses next to nothing counts as healthy for a finding that is harm or critical.
+func (j *judge) healthy(v *version) bool {
+	f := &v.Finding
+	urgent := f.Kind == api.Harm || f.Graded() == api.Critical
+	if !urgent && f.Device == "" && slices.ContainsFunc(f.Links(), j.noisy) {
+		return false
 	}
-	explains := func(f *fault) bool { return f.during(v) && j.explains(f, h, &v.Finding) }
-	if d := v.Finding.Device; d != "" {
-		return j.switchFails(d, func(f *fault) bool { return f.Do != "blackhole" && explains(f) }) ||
-			slices.ContainsFunc(j.faults, func(f *fault) bool { return f.Do == "blackhole" && f.Switch == d && explains(f) })
+	return !j.behind(v, func(o *fault) bool { return !urgent || o.Do != "drop" || j.portRate(o) > quietRate })
+}
+
+// noisy reports whether a link's background loss is twice the mean.
+func (j *judge) noisy(l api.Link) bool {
+	return j.background[l] > 0 && j.background[l] >= 2*j.meanBackground
+}
+
+// behind reports whether faults that count were at a version's place, at the time that it gives.
+// A black hole is in its switch. It stands behind a list that has one of the links by which its victims enter or leave, but behind no link that is named.
+func (j *judge) behind(v *version, counts func(*fault) bool) bool {
+	links, device := v.Finding.Links(), v.Finding.Device
+	then := func(f *fault) bool { return f.during(v) && counts(f) }
+	if device != "" {
+		return j.switchFails(device, func(f *fault) bool { return f.Do != "blackhole" && then(f) }) ||
+			slices.ContainsFunc(j.faults, func(f *fault) bool { return f.Do == "blackhole" && f.Switch == device && then(f) })
 	}
-	return slices.ContainsFunc(j.culprits(v), func(f *fault) bool {
-		return explains(f) && (f.Do != "blackhole" || j.swallowedOn(f, blamed(&v.Finding)))
+	return slices.ContainsFunc(j.faults, func(f *fault) bool {
+		return then(f) && slices.ContainsFunc(links, f.lies) && (f.Do != "blackhole" || !single(links) && j.swallowedOn(f, links))
 	})
 }
 
-// culprits returns the faults at a version's time and place. One that blames no link could be about any place.
+// account says in a line what a version claims.
+func (j *judge) account(v *version) string {
+	f := &v.Finding
+	return fmt.Sprintf("at %s, %s %s finding %s gave %s for %s to %s", j.clock(v.At), f.Graded(), f.Kind, f.ID, where(f), j.clock(v.evidence.Start), j.clock(v.evidence.End))
+}
+
+// meanwhile says in a line which events were on at a version's time.
+func (j *judge) meanwhile(v *version) string {
+	const most = 6
+	var events []string
+	for i := range j.Events {
+		if e := &j.Events[i]; !e.steady() && e.Start.Before(v.At) && e.widened(timeSlack, timeSlack).overlaps(v.evidence) {
+			place := e.Switch
+			if len(e.Links) == 1 {
+				place = e.Links[0].FromDevice + "->" + e.Links[0].ToDevice
+			}
+			events = append(events, e.ID+" ("+strings.TrimSpace(e.Do+" "+place)+")")
+		}
+	}
+	if len(events) == 0 {
+		return "nothing was on"
+	}
+	return "on then: " + strings.Join(events[:min(len(events), most)], ", ")
+}
+
+// culprits returns the faults at a version's time and place. One that gives no link could be about any place.
 func (j *judge) culprits(v *version) (faults []*fault) {
-	links := blamed(&v.Finding)
+	links := v.Finding.Links()
 	for _, f := range j.faults {
-		if f.during(v) && (len(links) == 0 || slices.ContainsFunc(links, f.lies)) && (!j.faint(f) || slight(&v.Finding)) {
+		if f.during(v) && (len(links) == 0 || slices.ContainsFunc(links, f.lies)) && j.warrants(f, &v.Finding) {
 			faults = append(faults, f)
 		}
 	}
 	return faults
 }
 
+// portRate is the most that a drop's port loses, with its background.
+func (j *judge) portRate(f *fault) float64 { return j.worstRate(f) + j.background[f.link] }
+
 // faint reports whether the fault leaves its port's loss under the line between a warning and a page.
-func (j *judge) faint(f *fault) bool {
-	return f.Do == "drop" && j.worstRate(f)+j.background[f.link] < pageRate
+func (j *judge) faint(f *fault) bool { return f.Do == "drop" && j.portRate(f) < pageRate }
+
+// warrants reports whether the fault is heavy enough for what the finding makes of it.
+func (j *judge) warrants(f *fault, finding *api.Finding) bool {
+	if finding.Kind == api.Harm {
+		return f.Do != "drop" || j.portRate(f) > quietRate
+	}
+	return !j.faint(f) || slight(finding)
 }
 
 // slight reports whether a finding claims no more than a faint loss.
@@ -75,36 +135,36 @@ func slight(f *api.Finding) bool {
 }
 
 // couldBeBackground reports whether a version is a fair account of the scenario's background loss.
-// That is drawn for each port, so it never stands for a switch, and one of the ports must lose about what is claimed.
+// That is drawn for each port, so it never stands for a switch. One of the ports must be noisy, and they must lose about what is claimed.
 func (j *judge) couldBeBackground(v *version) bool {
 	const overstated = 4 // a port is singled out when its luck is bad
 	f := &v.Finding
 	if j.Scenario.Background == 0 || !slight(f) || f.Device != "" || f.Kind != api.Loss && f.Kind != api.Unknown {
 		return false
 	}
-	links, rate := blamed(f), 0.0
+	links, rate := f.Links(), 0.0
 	for _, l := range links {
 		rate += j.background[l]
 	}
-	return len(links) == 0 || f.LossRateLow <= overstated*rate
+	return len(links) == 0 || slices.ContainsFunc(links, j.noisy) && f.LossRateLow <= overstated*rate
 }
 
 // explains reports whether the fault could rightly lead to a finding of that kind and weight.
 func (j *judge) explains(f *fault, h *history, finding *api.Finding) bool {
 	switch kind := finding.Kind; {
-	case f.Expect == scenario.ExpectNothing || j.faint(f) && !slight(finding):
+	case f.Expect == scenario.ExpectNothing || !j.warrants(f, finding):
 		return false
-	case kind == f.kind() || kind == api.Unknown && f.kind() != "":
+	case f.shownAs(kind) || kind == api.Unknown && f.kind() != "":
 		return true
 	case f.Do == "congest":
 		return kind != api.Corruption // checkPages objects to any other kind
-	case kind != api.Loss:
+	case kind != api.Loss && kind != api.Harm:
 		return false
 	case f.Do == "flip":
 		return f.Vanished
 	}
 	// A probe that is over 2 s late may pass for lost, until it comes.
-	return f.lateness() > 2*time.Second && !h.stands()
+	return f.lateness() > lossWait && !h.stands()
 }
 
 // checkStaleTopology demands that a wrong topology file is noticed, and a right one is not doubted.

@@ -15,8 +15,8 @@ func (j *judge) checkClaims() {
 	const overstated, strays, tooEarly = 3, 20, 2 * time.Second
 	for _, h := range j.findings {
 		v := h.last()
-		claim, links := &v.Finding, blamed(&v.Finding)
-		if !h.stands() || h.falseBlame || len(links) == 0 || claim.Kind == api.Delay || j.couldBeBackground(v) {
+		claim, links := &v.Finding, v.Finding.Links()
+		if !h.stands() || h.falseBlame || len(links) == 0 || claim.Kind == api.Delay || claim.Kind == api.Unknown && claim.Link == nil || j.couldBeBackground(v) {
 			continue
 		}
 		noise := 0.0

@@ -19,6 +19,7 @@ type fault struct {
 	active Span // when it did harm
 	// rerouted: it is a cable that went down, and routes moved around it in good time.
 	rerouted bool
+	twins    []map[api.Link][]api.Link // of twinsDuring, once it is asked
 }
 
 func (j *judge) addFaults(e *Event) {
@@ -27,12 +28,7 @@ func (j *judge) addFaults(e *Event) {
 	}
 	links := e.Links
 	if e.Do == "link_down" {
-		links = slices.Clone(links)
-		for _, l := range e.Links {
-			if !slices.Contains(links, scenario.Reverse(l)) {
-				links = append(links, scenario.Reverse(l))
-			}
-		}
+		links = bothWays(links)
 	}
 	for i, l := range links {
 		f := &fault{Event: e, id: e.ID, link: l, active: Span{later(e.Start, j.Zero), e.End}}
@@ -66,9 +62,17 @@ func (f *fault) kind() api.Kind {
 
 func (f *fault) drops() bool { return f.kind() == api.Loss || f.kind() == api.Congestion }
 
+// wholeSwitch reports whether the fault is one link's part in the failure of a switch.
+func (f *fault) wholeSwitch() bool { return f.Switch != "" && f.Pick == 0 }
+
+// shownAs reports whether a finding of that kind can stand for the fault. Harm has yet to become loss, delay or congestion.
+func (f *fault) shownAs(kind api.Kind) bool {
+	return kind == f.kind() || kind == api.Harm && (f.drops() || f.kind() == api.Delay)
+}
+
 // plain reports whether the fault drops each packet with the same chance.
 func (f *fault) plain() bool {
-	return f.Do == "drop" && f.Burst == nil && f.MinBytes == 0 && f.TupleShare == 0 && f.DSCP == nil && f.PerBit == 0
+	return f.Do == "drop" && f.Burst == nil && f.MinBytes == 0 && f.TupleShare == 0 && f.PairShare == 0 && f.DSCP == nil && f.PerBit == 0
 }
 
 // worstRate is the chance that a drop takes the longest packet that it applies to.
@@ -127,18 +131,18 @@ func (f *fault) watched(witnessed func(time.Time) bool) bool {
 	return watched >= floorTime-slack
 }
 
-// find returns the finding that names the fault, and the first version of it that did.
+// find returns the finding that places the fault, and the first version of it that did.
 func (j *judge) find(f *fault) (*history, *version) {
 	var best *history
 	var first *version
 	turn := j.turn(f)
 	for _, h := range j.findings {
-		if !h.stands() || !j.names(&h.final, f) || !f.during(h.last()) {
+		if !h.stands() || !j.places(&h.final, f) || !f.during(h.last()) {
 			continue
 		}
 		for i := range h.versions {
 			v := &h.versions[i]
-			if v.At.After(f.Start) && v.evidence.overlaps(turn) && f.during(v) && v.Finding.State != api.Withdrawn && j.names(&v.Finding, f) {
+			if v.At.After(f.Start) && v.evidence.overlaps(turn) && f.during(v) && v.Finding.State != api.Withdrawn && j.places(&v.Finding, f) {
 				if first == nil || f.fitsBetter(h, v, best, first) {
 					best, first = h, v
 				}
@@ -150,7 +154,7 @@ func (j *judge) find(f *fault) (*history, *version) {
 }
 
 // fitsBetter reports whether one finding and version suits a fault better than another. Mostly that is the earlier.
-// Any link of its switch names a black hole, so there the switch itself comes first, and then a finding that says who is unreachable.
+// For a black hole the switch itself comes first, and then a finding that says who is unreachable.
 func (f *fault) fitsBetter(h *history, v *version, rival *history, its *version) bool {
 	if a, b := h.final.Device != "", rival.final.Device != ""; f.Do == "blackhole" && a != b {
 		return a
@@ -161,33 +165,23 @@ func (f *fault) fitsBetter(h *history, v *version, rival *history, its *version)
 	return v.At.Before(its.At)
 }
 
-// names reports whether a finding gives the fault's link alone, the shortlist that the
-// topology allows, or the switch that failed as a whole.
-func (j *judge) names(finding *api.Finding, f *fault) bool {
-	links := blamed(finding)
+// places reports whether a finding names the fault's link, cable or switch, or lists it with only what no five-tuple could tell from it.
+// A black hole is in its switch, so no one link names it.
+func (j *judge) places(finding *api.Finding, f *fault) bool {
+	links := finding.Links()
 	switch {
-	case finding.Kind != f.kind():
+	case !f.shownAs(finding.Kind):
 		return false
-	case f.Do == "blackhole":
-		return finding.Device == f.Switch || finding.Device == "" && len(finding.Unreachable) > 0 && slices.ContainsFunc(links, f.lies)
+	case f.Do == "blackhole" && finding.Device != "":
+		return finding.Device == f.Switch
+	case f.Do == "blackhole" && (single(links) || len(finding.Unreachable) == 0 && finding.Kind != api.Harm):
+		return false
 	case finding.Device != "":
 		return touches(f.link, finding.Device) && j.switchFails(finding.Device, func(o *fault) bool { return o.kind() == f.kind() && o.active.overlaps(f.active) })
-	case f.Do == "link_down":
-		return slices.ContainsFunc(links, f.lies) && (subset(links, j.group(f.link)) || f.Expect == scenario.ExpectShortlist)
-	case f.Probes == 0 || !slices.Contains(links, f.link):
+	case !slices.ContainsFunc(links, f.lies) || f.Probes == 0 && f.Do != "link_down" && f.Do != "blackhole":
 		return false
 	}
-	return len(links) == 1 || j.exact(f, links) || f.Expect == scenario.ExpectShortlist
-}
-
-// exact reports whether links, which hold the fault's, are just those that no traffic can tell from it, or from its failed switch.
-func (j *judge) exact(f *fault, links []api.Link) bool {
-	if f.Switch == "" || f.Pick > 0 {
-		return sameLinks(links, j.twins[f.link])
-	}
-	return !slices.ContainsFunc(links, func(l api.Link) bool {
-		return !slices.ContainsFunc(j.twins[l], func(twin api.Link) bool { return touches(twin, f.Switch) })
-	})
+	return f.Expect == scenario.ExpectShortlist || j.exact(f, links)
 }
 
 // lies reports whether a finding that lists l points at the fault.

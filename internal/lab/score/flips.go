@@ -53,8 +53,12 @@ func (j *judge) checkFlips() {
 		s.FlipsDelivered += max(c.certain, genuine)
 		s.FlipsReported += genuine
 		s.FlipsInvented += c.reported - genuine
+		fail := j.fail
+		if c.reported > genuine {
+			fail = j.failGravely
+		}
 		if c.reported < c.certain || c.reported > genuine {
-			j.fail("flips of %s byte %d bit %d to %d: %d reported, %d delivered", f.Layer, f.Offset, f.Bit, f.Value, c.reported, max(c.certain, genuine))
+			fail("flips of %s byte %d bit %d to %d: %d reported, %d delivered", f.Layer, f.Offset, f.Bit, f.Value, c.reported, max(c.certain, genuine))
 		}
 	}
 }

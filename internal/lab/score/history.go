@@ -2,9 +2,9 @@ package score
 
 import (
 	"slices"
-	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/scenario"
 )
 
 // history is every version of one finding that the lab saw.
@@ -65,23 +65,35 @@ func (h *history) last() *version { return &h.versions[len(h.versions)-1] }
 // stands reports whether the finding is still there, and has not been taken back.
 func (h *history) stands() bool { return !h.gone && h.final.State != api.Withdrawn }
 
-// pagedBy reports whether the finding was critical by then, and still is.
-func (h *history) pagedBy(deadline time.Time) bool {
-	return h.final.Graded() == api.Critical &&
-		slices.ContainsFunc(h.versions, func(v version) bool { return v.Finding.Graded() == api.Critical && !v.At.After(deadline) })
+// paged returns the first version, from a given one on, that wakes somebody. It is nil unless the last one does too.
+func (h *history) paged(from *version) *version {
+	for i := range h.versions {
+		if v := &h.versions[i]; pages(&h.final) && pages(&v.Finding) && !v.At.Before(from.At) {
+			return v
+		}
+	}
+	return nil
 }
 
-// blamed returns the links that a finding holds responsible. An unknown one merely lists its suspects.
-func blamed(f *api.Finding) []api.Link {
-	if f.Link == nil && f.Kind == api.Unknown {
-		return nil
+func pages(f *api.Finding) bool { return f.Graded() == api.Critical && f.Kind != api.Harm }
+
+// single reports whether links are one link, or the two directions of one cable. A finding that gives no more names it.
+func single(links []api.Link) bool {
+	return len(links) == 1 || len(links) == 2 && links[0] == scenario.Reverse(links[1])
+}
+
+// bothWays returns the links, and then the other directions that they lack.
+func bothWays(links []api.Link) []api.Link {
+	both := slices.Clone(links)
+	for _, l := range links {
+		if !slices.Contains(links, scenario.Reverse(l)) {
+			both = append(both, scenario.Reverse(l))
+		}
 	}
-	return f.Links()
+	return both
 }
 
 func touches(l api.Link, device string) bool { return l.FromDevice == device || l.ToDevice == device }
-
-func sameLinks(a, b []api.Link) bool { return subset(a, b) && subset(b, a) }
 
 func subset(a, b []api.Link) bool {
 	return !slices.ContainsFunc(a, func(l api.Link) bool { return !slices.Contains(b, l) })

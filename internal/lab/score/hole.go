@@ -14,7 +14,12 @@ const leastTrains = 8
 
 // isHole reports whether the fault drops everything for some hosts, address pairs or five-tuples.
 func (f *fault) isHole() bool {
-	return f.Do == "blackhole" || f.Do == "drop" && f.Rate == 1 && f.TupleShare > 0 && f.MinBytes == 0 && f.Burst == nil
+	return f.Do == "blackhole" || f.Do == "drop" && f.Rate == 1 && f.TupleShare+f.PairShare > 0 && f.MinBytes == 0 && f.Burst == nil
+}
+
+// cutsOff reports whether the fault takes every packet of some five-tuple, for a while at least.
+func (f *fault) cutsOff() bool {
+	return f.Do == "blackhole" || f.Do == "link_down" || f.Do == "drop" && f.Rate == 1 && f.MinBytes == 0
 }
 
 // holeIsDue reports whether a blackhole kept two healthy hosts apart for 2 s.

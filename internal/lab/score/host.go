@@ -133,8 +133,7 @@ func (j *judge) troubled(v *version) bool {
 		return s.Start.Before(v.At) && s.widened(labelSlack, labelSlack).overlaps(v.evidence)
 	}
 	for _, e := range j.onHost[f.Host] {
-		steady := e.SetsClock() && e.BeforeStart && e.DriftPPM == 0 && e.Lasts()
-		if e.Do == "agent_join" && v.At.Before(e.End.Add(labelSlack)) || !steady && near(e.Span) && (!e.SetsClock() || aboutClock(f.Cause)) {
+		if e.Do == "agent_join" && v.At.Before(e.End.Add(labelSlack)) || !e.steady() && near(e.Span) && (!e.SetsClock() || aboutClock(f.Cause)) {
 			return true
 		}
 	}

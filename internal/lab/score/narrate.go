@@ -76,17 +76,25 @@ func (e *Event) words() []string {
 	return words
 }
 
+// where gives the switch or the first links of a finding.
+func where(f *api.Finding) string {
+	const most = 6
+	switch links := f.Links(); {
+	case f.Device != "":
+		return "switch " + f.Device
+	case len(links) > most:
+		return fmt.Sprintf("%v (%d links)", links[:most], len(links))
+	case len(links) > 0:
+		return fmt.Sprint(links)
+	}
+	return "no place"
+}
+
 // claims gives what a finding says about the fabric.
 func claims(f *api.Finding) (text string) {
 	const most = 6
-	links := f.Links()
-	if f.Device != "" {
-		text = "switch " + f.Device
-	} else if len(links) > 0 {
-		text = fmt.Sprint(links[:min(len(links), most)])
-	}
-	if len(links) > most {
-		text += fmt.Sprintf(" (%d links)", len(links))
+	if f.Device != "" || len(f.Links()) > 0 {
+		text = where(f)
 	}
 	if f.Harmed > 0 {
 		text += fmt.Sprintf(" %d probes in %d trains, rate %.2g (%.2g..%.2g)", f.Harmed, f.Hits, f.LossRate, f.LossRateLow, f.LossRateHigh)

@@ -31,10 +31,10 @@ func (j *judge) checkReports() {
 	}
 	s.ReportsLost, s.ReportsDuplicated = len(lost), len(repeated)
 	if len(lost) > 0 {
-		j.fail("%d reports are lost, such as %s (acknowledged: %t)", len(lost), lost[0], slices.Contains(j.Acked, lost[0]))
+		j.failGravely("%d reports are lost, such as %s (acknowledged: %t)", len(lost), lost[0], slices.Contains(j.Acked, lost[0]))
 	}
 	if len(repeated) > 0 {
-		j.fail("%d reports are saved more than once, such as %s", len(repeated), repeated[0])
+		j.failGravely("%d reports are saved more than once, such as %s", len(repeated), repeated[0])
 	}
 	if len(saved) > 0 && s.ReportsAcked == 0 {
 		j.fail("%d reports are saved, but no agent's log shows an acknowledgement, so loss could not be checked", len(saved))

@@ -35,6 +35,16 @@ type rig struct {
 
 func newRig(t *testing.T, header string, events ...string) *rig {
 	t.Helper()
+	r := newFabricRig(t, header, events...)
+	r.near = r.tuple("host-0-0-0-0", "tor-0-0-0", "agg-0-0-0", "tor-0-0-1", "host-0-0-1-0")
+	r.far = r.tuple("host-0-0-0-1", "tor-0-0-0", "agg-0-0-0", "spine-0-0-0", "agg-0-1-0", "tor-0-1-0", witness)
+	r.beside = r.tuple("host-0-0-0-0", "tor-0-0-0", "agg-0-0-1", "tor-0-0-1", "host-0-0-1-0")
+	return r
+}
+
+// newFabricRig has no five-tuples, and so takes any fabric with two racks.
+func newFabricRig(t *testing.T, header string, events ...string) *rig {
+	t.Helper()
 	s, err := scenario.Parse([]byte(header + "events: [" + strings.Join(events, ", ") + "]"))
 	if err != nil {
 		t.Fatal(err)
@@ -51,9 +61,6 @@ func newRig(t *testing.T, header string, events ...string) *rig {
 		r.Counts.PerLink[s.Clos.API(id)] = 100 * 30000
 	}
 	r.uplink = r.link("tor-0-0-0", "agg-0-0-0")
-	r.near = r.tuple("host-0-0-0-0", "tor-0-0-0", "agg-0-0-0", "tor-0-0-1", "host-0-0-1-0")
-	r.far = r.tuple("host-0-0-0-1", "tor-0-0-0", "agg-0-0-0", "spine-0-0-0", "agg-0-1-0", "tor-0-1-0", witness)
-	r.beside = r.tuple("host-0-0-0-0", "tor-0-0-0", "agg-0-0-1", "tor-0-0-1", "host-0-0-1-0")
 	return r
 }
 
@@ -108,7 +115,8 @@ func (r *rig) loss(id string, from, until float64) api.Finding {
 func (r *rig) show(seconds float64, f api.Finding) {
 	f.Revision, f.Opened = uint64(len(r.Sightings)+1), at(seconds)
 	if i := slices.IndexFunc(r.Findings, func(old api.Finding) bool { return old.ID == f.ID }); i >= 0 {
-		f.Opened, r.Findings = r.Findings[i].Opened, slices.Delete(r.Findings, i, i+1)
+		f.Opened = r.Findings[i].Opened
+		r.Findings = slices.Delete(r.Findings, i, i+1)
 	}
 	r.Sightings, r.Findings = append(r.Sightings, Sighting{at(seconds), f}), append(r.Findings, f)
 }

@@ -103,7 +103,11 @@ func TestABlackHole(t *testing.T) {
 		f.Unreachable = []api.Reach{{From: "tor-0-0-0", To: "tor-0-0-1"}, {From: "host-0-0-0-1", To: witness}}
 		return r, f
 	},
-		change{"listed", "", func(r *rig, f *api.Finding) {
+		change{"the links of its switch", "", func(r *rig, f *api.Finding) {
+			f.Device, f.Suspects = "", []api.Link{r.uplink, r.link("agg-0-0-0", "tor-0-0-1")}
+		}},
+		change{"a link of its switch", "wrong place", func(r *rig, f *api.Finding) { f.Device, f.Link = "", &r.uplink }},
+		change{"a longer list", "not found (listed)", func(r *rig, f *api.Finding) {
 			f.Device, f.Suspects = "", []api.Link{r.link("agg-0-0-0", "tor-0-0-1"), r.link("tor-0-1-0", witness)}
 		}},
 		change{"the victim's cable", "false blame", func(r *rig, f *api.Finding) { f.Device, f.Link = "", new(r.link("tor-0-1-0", witness)) }},
@@ -130,15 +134,19 @@ func TestABlackHoleIsJudgedByItsSwitchsFinding(t *testing.T) {
 	r.expect("")
 }
 
+// noisyUplink is a background in which the uplink loses over twice the mean, and its other direction less.
+const noisyUplink = "background: 0.00001\nbackground_spread: 1.2\nseed: 22\n"
+
 func TestFaintLossIsAWarning(t *testing.T) {
-	for _, c := range [][]string{{"background: 0.00001\n"}, {"", "{at: 1, do: drop, rate: 0.00005, " + uplink + "}"}} {
+	for _, c := range [][]string{{noisyUplink}, {"", "{at: 1, do: drop, rate: 0.00005, " + uplink + "}"}} {
 		tryChanges(t, func(t *testing.T) (*rig, api.Finding) {
 			r := newRig(t, fleet+c[0], c[1:]...)
 			f := r.loss("f", 2, 19)
 			f.Severity, f.LossRateLow = api.Warning, 1e-6
 			return r, f
 		},
-			change{"critical", "false blame", func(_ *rig, f *api.Finding) { f.Severity = api.Critical }},
+			change{"critical", "wrong place", func(_ *rig, f *api.Finding) { f.Severity = api.Critical }},
+			change{"harm", "wrong place", func(_ *rig, f *api.Finding) { f.Kind = api.Harm }},
 			change{"said to be heavy", "false blame", func(_ *rig, f *api.Finding) { f.LossRateLow = 0.5 }},
 			change{"heavy, with no range", "false blame", func(_ *rig, f *api.Finding) { f.LossRate = 0.5 }},
 			change{"the switch", "false blame", func(r *rig, f *api.Finding) { f.Link, f.Device, f.Suspects = nil, "agg-0-0-0", []api.Link{r.uplink} }},
@@ -148,11 +156,15 @@ func TestFaintLossIsAWarning(t *testing.T) {
 }
 
 func TestAWarningMustFitItsPortsBackground(t *testing.T) {
-	r := newRig(t, fleet+"background: 0.00001\n")
-	f := r.loss("f", 2, 19)
-	f.Severity, f.LossRateLow = api.Warning, 5e-5
-	r.show(20, f)
-	r.expect("false blame")
+	tryChanges(t, func(t *testing.T) (*rig, api.Finding) {
+		r := newRig(t, fleet+noisyUplink)
+		f := r.loss("f", 2, 19)
+		f.Severity, f.LossRateLow = api.Warning, 1e-7
+		return r, f
+	},
+		change{"overstated", "wrong kind or weight", func(_ *rig, f *api.Finding) { f.LossRateLow = 5e-5 }},
+		change{"an ordinary port", "wrong place", func(r *rig, f *api.Finding) { f.Link = new(scenario.Reverse(r.uplink)) }},
+	)
 }
 
 func TestAFindingClaimsOnlyItsOwnFaultsHarm(t *testing.T) {
@@ -206,6 +218,7 @@ func TestOutcomes(t *testing.T) {
 		f := r.loss("f", 10.1, 11.8)
 		apply(r, &f)
 		r.show(13, f)
+		want.Alone, want.InTime, want.AloneInTime = 1, want.Named, want.Named
 		if got := Judge(r.Run).Tally; got != want {
 			t.Errorf("got %#v; want %#v", got, want)
 		}

@@ -68,6 +68,9 @@ type Event struct {
 // Converged returns when routes moved off the cables of a link_down or a drain, or would have.
 func (e *Event) Converged() time.Time { return e.Start.Add(fabric.Millis(e.ConvergeMS)) }
 
+// steady reports whether the event is a clock that is off by the same amount throughout.
+func (e *Event) steady() bool { return e.SetsClock() && e.BeforeStart && e.DriftPPM == 0 && e.Lasts() }
+
 // Sighting is one version of a finding, and when the API first showed it.
 type Sighting struct {
 	At      time.Time

@@ -14,6 +14,9 @@ const (
 	Deadline  = 15 * time.Second
 	floorRate = 0.0003
 	pageRate  = 0.0001 // a port that loses less gets a warning
+	// quietRate is the most that a port can lose and still count as healthy for a finding that is harm or critical.
+	quietRate = 0.00005
+	lossWait  = 2 * time.Second // a probe that is no later than this is not lost
 	// timeSlack is how far a finding's own times may be from its fault's.
 	timeSlack  = 500 * time.Millisecond
 	floorTime  = 2 * time.Second
@@ -26,6 +29,9 @@ type Score struct {
 	Name     string   `json:"name"`
 	OK       bool     `json:"ok"`
 	Failures []string `json:"failures"` // why it is not OK
+	// Grave are the Failures that nothing excuses, not even a spoilt run: a wrong place, a page without a fault,
+	// a silent fault left as congestion, a crash, a lost or repeated report, or an invented flip.
+	Grave []string `json:"grave"`
 
 	Faults []Fault `json:"faults"`
 	Tally  Tally   `json:"tally"`
@@ -41,6 +47,13 @@ type Score struct {
 	// Of the timed faults, the share whose onset_earliest was no later than the switch-on.
 	OnsetEarliestHeld *float64 `json:"onset_earliest_held"`
 
+	// These three have a line for each finding or fault.
+	WrongPlaces         []string `json:"wrong_places"`
+	FalsePages          []string `json:"false_pages"`
+	UnpagedAsCongestion []string `json:"unpaged_as_congestion"`
+	// WrongKinds counts the findings that give a faulty place, but harm of a kind or weight that it did not do.
+	WrongKinds int `json:"wrong_kinds"`
+	// FalseBlames counts the links of wrong places and wrong kinds.
 	FalseBlames   int        `json:"false_blames"`
 	FalselyBlamed []api.Link `json:"falsely_blamed"`
 	// Misgraded counts the other findings with a wrong severity, or with nothing behind them.
@@ -93,23 +106,29 @@ func (s *Score) Spoilt() bool { return s.LabDrops > 0 || s.LabStalledSeconds >= 
 // judge holds a run, arranged for the rules.
 type judge struct {
 	*Run
-	score      *Score
-	findings   []*history
-	faults     []*fault
-	onLink     map[api.Link][]*fault
-	onHost     map[string][]*Event
-	twins      map[api.Link][]api.Link
-	background map[api.Link]float64
+	score    *Score
+	findings []*history
+	faults   []*fault
+	onLink   map[api.Link][]*fault
+	onHost   map[string][]*Event
+	twins    map[api.Link][]api.Link
+	twinsIn  map[string]map[api.Link][]api.Link // by what is withdrawn and absent
+
+	background     map[api.Link]float64
+	meanBackground float64
 }
 
 func newJudge(r *Run) *judge {
 	j := &judge{Run: r, findings: histories(r), onLink: map[api.Link][]*fault{}, onHost: map[string][]*Event{}, twins: r.Scenario.Twins()}
 	j.score = &Score{Name: r.Scenario.Name, Failures: []string{}, Faults: []Fault{}, FalselyBlamed: []api.Link{}, HostEventsOneByOne: []HostEvent{}}
+	j.score.Grave, j.score.WrongPlaces, j.score.FalsePages, j.score.UnpagedAsCongestion = []string{}, []string{}, []string{}, []string{}
+	j.twinsIn = map[string]map[api.Link][]api.Link{}
 	if r.Scenario.Background > 0 {
 		j.background = map[api.Link]float64{}
 		b := r.Scenario.BackgroundFault()
 		for i, l := range b.Links {
 			j.background[l] = b.Rate * b.Weight(i)
+			j.meanBackground += j.background[l] / float64(len(b.Links))
 		}
 	}
 	for i := range r.Events {
@@ -125,10 +144,13 @@ func newJudge(r *Run) *judge {
 // Judge scores a finished run.
 func Judge(r *Run) *Score {
 	j := newJudge(r)
-	j.score.Failures = append(j.score.Failures, r.Problems...)
+	for _, p := range r.Problems {
+		j.failGravely("%s", p)
+	}
 	j.checkFaults()
 	j.checkBlames()
 	j.checkPages()
+	j.checkUnpaged()
 	j.checkClaims()
 	j.checkCables()
 	j.checkHostEvents()
@@ -149,12 +171,17 @@ func Waiting(r *Run) bool {
 	j.checkFlips()
 	return len(j.score.Failures) > 0 || slices.ContainsFunc(j.faults, func(f *fault) bool {
 		h, _ := j.find(f)
-		return h == nil && j.binds(f) && f.Probes > 0 || h != nil && h.final.Graded() != api.Critical && j.mustPage(f) || h != nil && f.Closes && h.final.State != api.Closed
-	})
+		return h == nil && j.binds(f) && f.Probes > 0 || h != nil && !pages(&h.final) && j.mustPage(f) || h != nil && f.Closes && h.final.State != api.Closed
+	}) || slices.ContainsFunc(j.findings, func(h *history) bool { return h.final.Kind == api.Harm && h.final.State == api.Open })
 }
 
 func (j *judge) fail(format string, args ...any) {
 	j.score.Failures = append(j.score.Failures, fmt.Sprintf(format, args...))
+}
+
+func (j *judge) failGravely(format string, args ...any) {
+	j.fail(format, args...)
+	j.score.Grave = append(j.score.Grave, j.score.Failures[len(j.score.Failures)-1])
 }
 
 // clock gives a time as the scenario counts it.

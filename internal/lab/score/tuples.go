@@ -36,7 +36,7 @@ func (j *judge) checkTuples(v *Fault, f *fault, during Span, finding *api.Findin
 		}
 		shared = slices.DeleteFunc(shared, func(l api.Link) bool { return !slices.Contains(routes[k], l) })
 	}
-	if finding.Device != "" || f.Switch != "" && f.Pick == 0 || f.Do == "link_down" {
+	if finding.Device != "" || f.wholeSwitch() || f.Do == "link_down" {
 		return
 	}
 	for _, t := range finding.CleanTuples {
@@ -48,7 +48,7 @@ func (j *judge) checkTuples(v *Fault, f *fault, during Span, finding *api.Findin
 		}
 		shared = slices.DeleteFunc(shared, func(l api.Link) bool { return slices.Contains(routes[k], l) })
 	}
-	shared = slices.DeleteFunc(shared, func(l api.Link) bool { return slices.Contains(j.twins[f.link], l) })
+	shared = slices.DeleteFunc(shared, func(l api.Link) bool { return j.inseparable(f, f.link, l) })
 	if len(shared) > 0 {
 		v.problem("its five-tuples do not clear %s", shared[0])
 	}

@@ -16,13 +16,25 @@ const flapGap = 10 * time.Second
 
 // Fault is the verdict on one port fault. A figure that does not apply is null.
 type Fault struct {
-	ID      string   `json:"id"`
-	Hits    int      `json:"hits"`
-	Found   bool     `json:"found"`
+	ID    string `json:"id"`
+	Hits  int    `json:"hits"`
+	Found bool   `json:"found"`
+	// Seconds run from the switch-on until a saved finding places it, as harm too.
 	Seconds *float64 `json:"seconds"`
 	// The errors are those of the worst witness.
 	FirstLossErrorMS *float64 `json:"first_loss_error_ms"`
 	OnsetErrorMS     *float64 `json:"onset_error_ms"`
+
+	// PagedSeconds run until that finding is critical.
+	PagedSeconds *float64 `json:"paged_seconds"`
+	// InTime: it was placed, with the right kind and severity, within its deadline.
+	InTime bool `json:"in_time"`
+	// Overlaps: another event was on at some time while it was.
+	Overlaps bool `json:"overlaps"`
+	// Floor: it dropped 0.03% for 2 s, and no more.
+	Floor bool `json:"floor"`
+	// Chance is the proof that luck alone made it a miss, which then does not fail the run.
+	Chance string `json:"chance,omitempty"`
 
 	Do               string   `json:"do"`
 	Link             api.Link `json:"link"`
@@ -63,7 +75,7 @@ func (j *judge) checkFaults() {
 				held++
 			}
 		}
-		if len(v.Problems) > 0 {
+		if len(v.Problems) > 0 && v.Chance == "" {
 			missed = append(missed, fmt.Sprintf("fault %s (%s on %s at %s): %s", v.ID, v.Do, v.Link, j.clock(f.Start), strings.Join(v.Problems, "; ")))
 		}
 	}
@@ -81,6 +93,7 @@ func (j *judge) checkFaults() {
 
 func (j *judge) verdict(f *fault) Fault {
 	v := Fault{ID: f.id, Hits: f.Probes, Do: f.Do, Link: f.link, At: *rounded(f.Start.Sub(j.Zero).Seconds()), Binding: j.binds(f)}
+	v.Overlaps, v.Floor = j.overlapsAnother(f), f.plain() && f.Rate == floorRate && f.For.Duration() == floorTime
 	h, first := j.find(f)
 	if h == nil {
 		if v.Outcome = j.missed(f); v.Binding {
@@ -88,12 +101,22 @@ func (j *judge) verdict(f *fault) Fault {
 		}
 		return v
 	}
-	v.Found, v.Finding, v.Seconds = true, h.final.ID, rounded(max(first.At.Sub(f.active.Start).Seconds(), 0))
+	since := func(v *version) *float64 { return rounded(max(v.At.Sub(f.active.Start).Seconds(), 0)) }
+	v.Found, v.Finding, v.Seconds = true, h.final.ID, since(first)
 	v.Outcome, v.RangeHeld = j.placed(f, &h.final), j.rangeHeld(f, h)
-	if first.At.After(j.deadline(f)) {
+	paged := h.paged(first)
+	if paged != nil {
+		v.PagedSeconds = since(paged)
+	}
+	switch deadline := j.deadline(f); {
+	case first.At.After(deadline):
 		v.problem("saved only after %.1f s", *v.Seconds)
-	} else if j.mustPage(f) && !h.pagedBy(j.deadline(f)) {
+	case (j.mustPage(f) || f.Do == "flip") && (paged == nil || paged.At.After(deadline)):
 		v.problem("it is not critical, or not in time")
+	case h.final.Kind == api.Harm:
+		v.problem("it is still harm at the end")
+	default:
+		v.InTime = v.Outcome == Named || v.Outcome == ExactShortlist
 	}
 	if f.isHole() {
 		j.checkUnreachable(&v, f, &h.final)
@@ -112,6 +135,16 @@ func (j *judge) verdict(f *fault) Fault {
 		j.checkTimes(&v, origin, &h.final)
 	}
 	return v
+}
+
+// overlapsAnother reports whether any other event, or another port of the fault's own, was on while it was.
+func (j *judge) overlapsAnother(f *fault) bool {
+	for i := range j.Events {
+		if e := &j.Events[i]; e != f.Event && !e.steady() && e.overlaps(f.active) {
+			return true
+		}
+	}
+	return len(f.Links) > 1 && !f.wholeSwitch()
 }
 
 // origin returns the fault with which a finding began: f, or an earlier one on its link or a twin.
@@ -162,7 +195,7 @@ func (j *judge) checkOneFindingEach() {
 		turn := j.turn(f)
 		for _, h := range j.findings {
 			last := h.last()
-			if h.stands() && j.names(&h.final, f) && last.evidence.overlaps(turn) && f.during(last) && !j.aboutAnother(f, last) && !slices.Contains(ids[episode], h.final.ID) {
+			if h.stands() && j.places(&h.final, f) && last.evidence.overlaps(turn) && f.during(last) && !j.aboutAnother(f, last) && !slices.Contains(ids[episode], h.final.ID) {
 				ids[episode] = append(ids[episode], h.final.ID)
 			}
 		}
