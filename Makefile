@@ -1,5 +1,6 @@
 # make           dropsight and dropsight-agent for this machine, in bin/
 # make install   the same into $(PREFIX)/bin
+# make virtual   the lab in virtual time, as bin/dropsight-virtual
 # make release   static binaries and Debian packages for amd64 and arm64, in dist/
 
 PREFIX ?= /usr/local
@@ -16,13 +17,16 @@ tags.dropsight-agent := -tags urfave_cli_no_template,nethttpomithttp2
 names := dropsight dropsight-agent
 nfpm := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.45.2
 
-.PHONY: binary install release
+.PHONY: binary install virtual release
 
 binary:
 	$(foreach name,$(names),$(build) $(tags.$(name)) -o bin/ ./cmd/$(name) &&) true
 
 install: binary
 	install -D -t $(DESTDIR)$(PREFIX)/bin bin/dropsight bin/dropsight-agent
+
+virtual:
+	internal/lab/virtual/build.sh bin/dropsight-virtual
 
 release: binary
 	rm -rf dist

@@ -39,7 +39,7 @@ func writeScenario(t *testing.T, text string) string {
 	return path
 }
 
-func TestABrokenPromiseFailsTheRunAndItsReplay(t *testing.T) {
+func TestABrokenPromiseFailsTheRunAndShowsInItsStory(t *testing.T) {
 	out := t.TempDir()
 	cmd := dropsight(t, "lab", "run", "--out", out, writeScenario(t, "events: [{for: 2, do: drop, rate: 0.01, expect: nothing, ports: all, pick: 1}]"))
 	output, _ := cmd.CombinedOutput()
@@ -47,10 +47,9 @@ func TestABrokenPromiseFailsTheRunAndItsReplay(t *testing.T) {
 	if cmd.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "false blame") {
 		t.Fatalf("%s\n%s", cmd.ProcessState, output)
 	}
-	cmd = dropsight(t, "lab", "replay", "--verbose", out)
-	output, _ = cmd.CombinedOutput()
-	if !regexp.MustCompile(`(?s)EVENT e1 drop.* open critical loss .*- false blame`).Match(output) || cmd.ProcessState.ExitCode() != 1 {
-		t.Errorf("the replay: %s\n%s", cmd.ProcessState, output)
+	story, err := os.ReadFile(filepath.Join(out, "story.txt"))
+	if !regexp.MustCompile(`(?s)EVENT e1 drop.* open critical loss .*- false blame`).Match(story) {
+		t.Errorf("the story: %v\n%s", err, story)
 	}
 }
 

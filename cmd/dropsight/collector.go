@@ -41,7 +41,6 @@ func nodeFlags() []cli.Flag {
 		credentialsFlag(),
 		&cli.StringFlag{Name: "agent-ca", Usage: "also admit agents with hosts' certificates from the authorities in `FILE`", TakesFile: true, Sources: env("agent-ca")},
 		&cli.BoolFlag{Name: "trust-disk", Usage: "go on although too few other nodes answer; saved reports are lost if this disk is out of date", Sources: env("trust-disk")},
-		&cli.StringFlag{Name: "record", Usage: "for debugging, write all that the locator is given to `DIR`, which grows without limit", TakesFile: true, Sources: env("record")},
 		&cli.BoolFlag{Name: "debug", Usage: "log elections and refused connections in detail", Sources: env("debug")},
 	}
 }
@@ -91,7 +90,6 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 		Address:   cmp.Or(cmd.String("advertise"), cmd.String("listen")),
 		Peers:     strings.Fields(strings.Join(cmd.StringSlice("peers"), " ")),
 		Dir:       cmd.String("data"),
-		Record:    cmd.String("record"),
 		TrustDisk: cmd.Bool("trust-disk"),
 		Log:       slog.Default(),
 		Options: fleet.Options{

@@ -27,7 +27,7 @@ type Leader struct {
 // lead runs one term. Uploads are taken from the first moment; planning and locating catch up behind them.
 func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 	l := &Leader{Collector: c, Term: &term.Term{Ctx: ctx, Raft: raft, Timeline: c.timeline, Log: c.cfg.Log}, shedding: newShedding()}
-	l.analysis = &analysis.Analysis{Term: l.Term, Options: analysis.Options{CriticalLoss: c.cfg.CriticalLoss, Record: c.cfg.Record}}
+	l.analysis = &analysis.Analysis{Term: l.Term, Options: analysis.Options{CriticalLoss: c.cfg.CriticalLoss}}
 	l.manager = fleet.NewManager(&c.fleet, l.Term, l.analysis)
 	l.records = &records.Service{Term: l.Term, Address: c.cfg.Address, Dir: c.cfg.Dir, Topology: l.manager.Topology}
 	totals, err := term.View(l.Term, store.ReadTotals)

@@ -8,13 +8,19 @@ import (
 	"dropsight/internal/api"
 )
 
-// reportIDs returns the reports that the agent saw acknowledged, and those that it wrote to the disk it has now.
-// Its own log is the source, so that the collectors' word counts for nothing.
-func (a *agent) reportIDs() (acked, spooled []api.ReportID, err error) {
-	log, err := a.ReadLog()
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return loggedIDs(log, "acked"), loggedIDs(log[min(a.emptied, len(log)):], "spooled"), err
+// reportIDs returns what all agents saw acknowledged, and what the running ones have written to the disks that they have now.
+// Their own logs are the source, so that the collectors' word counts for nothing.
+func (l *lab) reportIDs() (acked, owed []api.ReportID) {
+	for _, d := range l.scenario.Clos.Agents {
+		log, err := l.stage.AgentLog(l.scenario.Clos.Devices[d].Name)
+		if err != nil {
+			l.record.problem(err)
+		}
+		if acked = append(acked, loggedIDs(log.Text, "acked")...); !log.Absent {
+			owed = append(owed, loggedIDs(log.Text[min(log.Emptied, len(log.Text)):], "spooled")...)
+		}
+	}
+	return acked, owed
 }
 
 // loggedIDs reads every attribute of the form key=RUN-1..3,RUN-7.

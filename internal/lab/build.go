@@ -45,15 +45,20 @@ func (l *lab) build() (err error) {
 	if l.fabric, err = newFabric(config); err != nil {
 		return err
 	}
-	if s.Background > 0 {
-		if _, err := l.fabric.Start(s.BackgroundFault()); err != nil {
-			return err
-		}
+	if err := l.startBackground(); err != nil {
+		return err
 	}
 	if err := l.buildCollectors(collectorHosts); err != nil {
 		return err
 	}
 	return l.buildAgents(agentHosts)
+}
+
+func (l *lab) startBackground() (err error) {
+	if l.scenario.Background > 0 {
+		_, err = l.fabric.Start(l.scenario.BackgroundFault())
+	}
+	return err
 }
 
 func (l *lab) buildCollectors(hosts []cluster.Host) error {
@@ -62,9 +67,6 @@ func (l *lab) buildCollectors(hosts []cluster.Host) error {
 		return err
 	}
 	flags := append(scenarioFlags(l.scenario), l.CollectorFlags...)
-	if l.recordLocator {
-		flags = append(flags, "--record", inside(RecordDir))
-	}
 	l.collectors, err = cluster.New(cluster.Config{
 		Binary: sandbox.Self, Dir: inside(), Logs: l.logs, Hosts: hosts, Seed: l.scenario.Seed,
 		Topology: inside("topology.csv"), Credentials: credentialsFile(creds.Collector), Viewer: viewer.ClientTLS(),

@@ -36,16 +36,9 @@ func (a *agent) overload(pps, share float64) (cluster.Undo, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
-	size, starved := sizeOverload(a.RingBytes(), pps)
+	size, starved := SizeOverload(a.RingBytes(), pps)
 	wg.Go(func() { flood(ctx, conn, netip.AddrPortFrom(a.addr, floodPort), pps, size) })
-	wg.Go(func() {
-		for ctx.Err() == nil {
-			resume := a.Pause()
-			clock.Sleep(ctx, starved)
-			resume()
-			clock.Sleep(ctx, max(served, time.Duration(float64(starved)*(1-share)/share)))
-		}
-	})
+	wg.Go(func() { Starve(ctx, a.Pause, starved, share) })
 	return func() error {
 		cancel()
 		wg.Wait()
@@ -53,9 +46,19 @@ func (a *agent) overload(pps, share float64) (cluster.Undo, error) {
 	}, nil
 }
 
-// sizeOverload returns a datagram size and a wait with which the flood alone overfills a ring by a third.
+// Starve pauses an agent again and again until ctx ends, so long at a time, for that share of the time.
+func Starve(ctx context.Context, pause func() (resume func()), each time.Duration, share float64) {
+	for ctx.Err() == nil {
+		resume := pause()
+		clock.Sleep(ctx, each)
+		resume()
+		clock.Sleep(ctx, max(served, time.Duration(float64(each)*(1-share)/share)))
+	}
+}
+
+// SizeOverload returns a datagram size and a wait with which the flood alone overfills a ring by a third.
 // It prefers larger datagrams to a longer wait, which would be a pause rather than an overload.
-func sizeOverload(ringBytes int, pps float64) (size int, starved time.Duration) {
+func SizeOverload(ringBytes int, pps float64) (size int, starved time.Duration) {
 	if ringBytes == 0 {
 		return leastSize, mostStarved
 	}

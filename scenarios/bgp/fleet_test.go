@@ -61,9 +61,6 @@ func install(f *fabric) *fleet {
 	collectors := []string{management + ":7001", management + ":7002", management + ":7003"}
 	f.Setenv("DROPSIGHT_COLLECTORS", strings.Join(collectors, ","))
 	f.Setenv("DROPSIGHT_CREDENTIALS", f.path("keys/operator.pem"))
-	if *keep != "" {
-		f.Setenv("DROPSIGHT_RECORD", f.path("record"))
-	}
 	for i, address := range collectors {
 		f.start(fmt.Sprint("collector", i), "", "%s collector --listen %s --peers $DROPSIGHT_COLLECTORS --data /run/collector%d --credentials %s --topology %s --alertmanager http://127.0.0.1:9093",
 			*binary, address, i, f.path("keys/collector.pem"), f.path("topology.csv"))

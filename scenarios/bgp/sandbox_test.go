@@ -25,7 +25,7 @@ import (
 var (
 	enabled   = flag.Bool("bgp", false, "run the tests on the BGP fabric")
 	binary    = flag.String("dropsight", "", "test this `binary`, instead of building one")
-	keep      = flag.String("keep", "", "keep each test's logs, findings and recording under this `directory`")
+	keep      = flag.String("keep", "", "keep each test's logs and findings under this `directory`")
 	sandboxed = flag.String("sandbox", "", "set by the tests: this process has namespaces of its own, and this working `directory`")
 )
 

@@ -20,8 +20,6 @@ const maxUnread = 128 << 20
 type Options struct {
 	// CriticalLoss is the loss rate from which a finding is critical, not a warning. Zero is the default.
 	CriticalLoss float64
-	// Record, if set, is a folder for the locator's inputs: see package record.
-	Record string
 }
 
 // Scope is the fleet as it is planned at one moment.

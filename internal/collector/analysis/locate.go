@@ -15,7 +15,6 @@ import (
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/locate"
-	"dropsight/internal/locate/record"
 )
 
 const (
@@ -51,16 +50,15 @@ type session struct {
 	// refused are the reports on which even a plain locator failed. It is given all the others.
 	refused map[uint64]bool
 
-	locator  *locate.Locator
-	recorder *record.Writer
-	scope    *Scope
-	runs     *runs
-	seq      uint64        // of the last report that it was given
-	saved    api.Instant   // of that report
-	stepped  time.Duration // how long the last step took
-	reading  bool          // it is taking in that report
-	current  bool          // it has been given every report
-	located  uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
+	locator *locate.Locator
+	scope   *Scope
+	runs    *runs
+	seq     uint64        // of the last report that it was given
+	saved   api.Instant   // of that report
+	stepped time.Duration // how long the last step took
+	reading bool          // it is taking in that report
+	current bool          // it has been given every report
+	located uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
 }
 
 // Run runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
@@ -105,7 +103,6 @@ func (q *session) run() (err error) {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%v\n%s", cause, debug.Stack())
 		}
-		q.recorded(q.recorder.Close())
 	}()
 	if err := q.open(); err != nil {
 		return err
@@ -154,9 +151,6 @@ func (q *session) open() error {
 	t, options := q.scope.Topology, locate.Options{Critical: q.CriticalLoss, MTU: q.scope.Plan.Options.MTU}
 	if q.seq, q.located = max(h.after, q.floor), h.located; q.plain {
 		t = nil
-	} else if q.Record != "" {
-		q.recorder, err = record.Create(q.Record, t, options, q.Timeline.Now())
-		q.recorded(err)
 	}
 	q.locator = locate.New(t, options, h.known)
 	q.follow(q.scope)
@@ -174,25 +168,11 @@ func (q *session) follow(s *Scope) {
 	q.apply(locate.Input{Roster: new(s.Plan.Roster())})
 }
 
-func (q *session) apply(in locate.Input) {
-	q.recorded(q.recorder.Add(in))
-	q.call(in)
-}
-
-func (q *session) call(in locate.Input) []api.Finding {
+func (q *session) apply(in locate.Input) []api.Finding {
 	if q.sabotage != nil {
 		q.sabotage(in, q.plain)
 	}
 	return q.locator.Apply(in)
-}
-
-// recorded gives up on a recording that has failed.
-func (q *session) recorded(err error) {
-	if err != nil {
-		q.Log.Error("the locator's inputs are no longer recorded", "error", err)
-		_ = q.recorder.Close() // it has failed already
-		q.recorder = nil
-	}
 }
 
 // behind is how long the next report has waited.
@@ -254,7 +234,7 @@ func (q *session) hear(heard []Heard) {
 func (q *session) step(mark bool) error {
 	in := locate.Input{Step: &locate.Moment{Now: q.Timeline.Now(), Wall: clock.Wall(), Behind: !q.current}}
 	began := clock.Mono()
-	findings := q.call(in)
+	findings := q.apply(in)
 	q.stepped = clock.Mono() - began
 	notes := q.runs.notes(findings)
 	if learnt := q.locator.Learnt(); learnt != nil {
@@ -267,7 +247,6 @@ func (q *session) step(mark bool) error {
 		}
 		q.located = q.seq
 	}
-	q.recorded(q.recorder.Add(in))
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -31,6 +32,7 @@ type Random struct {
 	Cores       int    // for a small lab; a middling one gets twice as many
 	Out         string // gets a folder for each run that is kept
 	KeepAll     bool
+	Player      []string // the arguments with which this binary plays a scenario
 }
 
 // Run runs the scenarios, and prints a line for each and their totals. The end of ctx cuts it short.
@@ -51,7 +53,7 @@ func (r Random) Run(ctx context.Context, out io.Writer) (*Totals, error) {
 			continue
 		}
 		cores := r.Cores
-		if random.Middling(s) {
+		if random.Middling(s) && cores > 1 {
 			cores *= 2
 		}
 		lease := pool.Take(cores)
@@ -73,7 +75,7 @@ func (r Random) runOne(ctx context.Context, s *scenario.Scenario, lease cpus.Lea
 	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o755), os.WriteFile(file, s.Text, 0o644)); err != nil {
 		return nil, err
 	}
-	cmd := exec.CommandContext(ctx, sandbox.Self, "lab", "run", file, "--out", dir, "--no-truth-log")
+	cmd := exec.CommandContext(ctx, sandbox.Self, slices.Concat(r.Player, []string{file, "--out", dir, "--no-truth-log"})...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	output, runErr := lease.CombinedOutput(cmd)

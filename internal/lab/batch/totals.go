@@ -1,4 +1,4 @@
-// Package batch runs or replays many labs side by side, and adds up their scores.
+// Package batch runs many labs side by side, and adds up their scores.
 package batch
 
 import (

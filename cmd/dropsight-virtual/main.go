@@ -1,0 +1,78 @@
+// Command dropsight-virtual is `dropsight lab run` and `dropsight lab random` in virtual time.
+// Build it with internal/lab/virtual/build.sh.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/urfave/cli/v3"
+
+	"dropsight/internal/lab"
+	"dropsight/internal/lab/batch"
+	"dropsight/internal/lab/scenario"
+	"dropsight/internal/lab/score"
+	"dropsight/internal/lab/virtual"
+)
+
+func main() {
+	if !testing.Testing() {
+		exit(nil, errors.New("build it with internal/lab/virtual/build.sh, or `make virtual`"))
+	}
+	random := batch.Command(1, func(cmd *cli.Command) []string {
+		return []string{"run", "--variant", fmt.Sprint(cmd.Uint64("variant")), "--stalls", fmt.Sprint(cmd.Float("stalls")), "--debug=" + strconv.FormatBool(cmd.Bool("debug"))}
+	})
+	root := &cli.Command{
+		Name: "dropsight-virtual", Usage: "run real agents and collectors on the lab's fabric, in virtual time",
+		Flags: []cli.Flag{
+			&cli.Uint64Flag{Name: "variant", Usage: "play the same scenario with other timing"},
+			&cli.FloatFlag{Name: "stalls", Value: 2, Usage: "hold each agent up so many times a second, for up to 20 ms"},
+			&cli.BoolFlag{Name: "debug", Usage: "log more, and write a CPU profile"},
+		},
+		Commands: []*cli.Command{runCommand(), random},
+	}
+	if err := root.Run(context.Background(), os.Args); err != nil {
+		exit(nil, err)
+	}
+}
+
+func runCommand() *cli.Command {
+	return &cli.Command{
+		Name: "run", Usage: "run a scenario and score it; exits 0 only if every promise held", ArgsUsage: "SCENARIO",
+		Flags: []cli.Flag{
+			&cli.StringFlag{Name: "out", Required: true, Usage: "keep the truth log, findings, score and logs in `DIR`"},
+			&cli.BoolFlag{Name: "no-truth-log", Usage: "leave truth.jsonl out"},
+		},
+		Action: func(_ context.Context, cmd *cli.Command) error {
+			if cmd.NArg() != 1 {
+				return errors.New("give one scenario file")
+			}
+			s, err := scenario.Load(cmd.Args().First())
+			if err != nil {
+				return err
+			}
+			virtual.Run(s, virtual.Options{
+				Options: lab.Options{Out: cmd.String("out"), NoTruthLog: cmd.Bool("no-truth-log"), Stdout: cmd.Root().Writer, Stderr: cmd.Root().ErrWriter},
+				Variant: cmd.Uint64("variant"), Stalls: cmd.Float("stalls"), Debug: cmd.Bool("debug"),
+			}, exit)
+			return nil
+		},
+	}
+}
+
+// exit gives 1 for a broken promise, and 2 if there is no score.
+func exit(result *score.Score, err error) {
+	switch {
+	case err != nil:
+		fmt.Fprintln(os.Stderr, "dropsight-virtual:", err)
+		os.Exit(2)
+	case !result.OK:
+		os.Exit(1)
+	}
+	syscall.Exit(0) // os.Exit(0) is an error in a test
+}
