@@ -24,7 +24,7 @@ func OnCall(alerts *alert.Alerter) func(*Collector) {
 			overview, _, err := l.overview(ctx)
 			return overview, err
 		}))
-		c.HandleLeader("GET "+api.PathCoverage, creds.Viewer, (*Leader).serveCoverage)
+		c.HandleLeader("GET "+api.PathCoverage+withQuery, creds.Viewer, (*Leader).serveCoverage)
 		c.HandleLeader("GET "+api.PathLoss, creds.Viewer, query(func(l *Leader, ctx context.Context) (loss api.Fabric, err error) {
 			loss.Racks, loss.Loss = l.manager.RackLoss()
 			return loss, l.Confirm(ctx)

@@ -21,18 +21,18 @@ func (c *Collector) routes() {
 	c.Handle("POST "+fleet.PathRelayWake, creds.Collector, answering(c.fleet.ServeRelayedWake))
 
 	c.HandleLeader("GET "+api.PathPause, creds.Viewer, onFleet(query((*fleet.Manager).PauseStatus)))
-	c.HandleLeader("GET "+api.PathLatency, creds.Viewer, onFleet((*fleet.Manager).ServeLatency))
+	c.HandleLeader("GET "+api.PathLatency+withQuery, creds.Viewer, onFleet((*fleet.Manager).ServeLatency))
 	c.HandleLeader("POST "+api.PathVerify, creds.Operator, onFleet((*fleet.Manager).ServeVerify))
 	c.HandleLeader("POST "+api.PathPause, creds.Operator, onFleet((*fleet.Manager).ServePause))
 	c.HandleLeader("GET "+api.PathRevocations, creds.Operator, onFleet(query((*fleet.Manager).Revocations)))
 	c.HandleLeader("POST "+api.PathRevocations, creds.Operator, onFleet((*fleet.Manager).ServeRevoke))
 
-	c.HandleLeader("GET "+api.PathReports, creds.Viewer, onRecords((*records.Service).ServeReports))
-	c.HandleLeader("GET "+api.PathFindings, creds.Viewer, onRecords((*records.Service).ServeFindings))
+	c.HandleLeader("GET "+api.PathReports+withQuery, creds.Viewer, onRecords((*records.Service).ServeReports))
+	c.HandleLeader("GET "+api.PathFindings+withQuery, creds.Viewer, onRecords((*records.Service).ServeFindings))
 	c.HandleLeader("GET "+api.PathFindings+"/{id}", creds.Viewer, onRecords((*records.Service).ServeFinding))
 	c.HandleLeader("GET "+api.PathStatus, creds.Viewer, onFleet(query((*fleet.Manager).Status)))
 	c.HandleLeader("GET "+api.PathFabric, creds.Viewer, onFleet(query((*fleet.Manager).Fabric)))
-	c.HandleLeader("GET "+api.PathMutes, creds.Viewer, onRecords((*records.Service).ServeMutes))
+	c.HandleLeader("GET "+api.PathMutes+withQuery, creds.Viewer, onRecords((*records.Service).ServeMutes))
 	c.HandleLeader("GET "+api.PathTopology, creds.Viewer, onFleet((*fleet.Manager).ServeTopology))
 
 	c.HandleLeader("POST "+api.PathFindings+"/{id}/ack", creds.Operator, onRecords((*records.Service).ServeAck))
@@ -41,7 +41,7 @@ func (c *Collector) routes() {
 	c.HandleLeader("PUT "+api.PathMembers+"/{address}", creds.Operator, (*Leader).serveAddMember)
 	c.HandleLeader("DELETE "+api.PathMembers+"/{address}", creds.Operator, (*Leader).serveRemoveMember)
 	c.HandleLeader("GET "+api.PathKey, creds.Operator, onFleet(query((*fleet.Manager).KeyStatus)))
-	c.HandleLeader("POST "+api.PathKey, creds.Operator, onFleet((*fleet.Manager).ServeRotateKey))
+	c.HandleLeader("POST "+api.PathKey+withQuery, creds.Operator, onFleet((*fleet.Manager).ServeRotateKey))
 	c.HandleLeader("GET "+api.PathBackup, creds.Operator, onRecords((*records.Service).ServeBackup))
 
 	c.Handle("GET /debug/pprof/", creds.Operator, http.HandlerFunc(pprof.Index))

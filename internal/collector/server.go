@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"dropsight/internal/api"
@@ -66,10 +67,18 @@ func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *htt
 	}))
 }
 
+// withQuery ends the pattern of a route whose handler reads its query with httpapi.Params.
+const withQuery = "?"
+
 // HandleLeader adds a route that only the leader answers. Another node asks it on the caller's behalf.
-// An error from h becomes the reply.
+// It refuses a user's query parameters unless the pattern ends in withQuery. An error from h becomes the reply.
 func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader, http.ResponseWriter, *http.Request) error) {
+	pattern, readsQuery := strings.CutSuffix(pattern, withQuery)
 	c.Handle(pattern, role, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := httpapi.NewParams(r).Err(); err != nil && !readsQuery && role != creds.Collector {
+			httpapi.WriteError(w, err)
+			return
+		}
 		l, address, err := c.Leader(), "", error(nil)
 		if l == nil {
 			httpapi.Idle(w, func() { l, address, err = c.findLeader(r.Context()) })

@@ -34,7 +34,9 @@ func (p *Params) fail(format string, args ...any) {
 // Err returns the first fault. Call it once all parameters have been read.
 func (p *Params) Err() error {
 	for name, values := range p.values {
-		if !slices.Contains(p.known, name) {
+		if len(p.known) == 0 {
+			p.fail("unknown parameter %q; this route takes none", name)
+		} else if !slices.Contains(p.known, name) {
 			p.fail("unknown parameter %q; known are %v", name, p.known)
 		} else if len(values) > 1 {
 			p.fail("%s is given more than once", name)
