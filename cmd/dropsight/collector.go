@@ -51,6 +51,7 @@ func fleetFlags() []cli.Flag {
 		&cli.StringFlag{Name: "probe-net", Usage: "without a topology, probe each agent's address in this `PREFIX`", DefaultText: "the address it connects from", Sources: env("probe-net")},
 		&cli.StringFlag{Name: "profile", Usage: "standard or precise", Value: plan.Standard, Sources: env("profile")},
 		&cli.FloatFlag{Name: "max-mbit", Usage: "the most `MBIT`/s that any host sends, tests included", DefaultText: "as the profile needs", Sources: env("max-mbit")},
+		traceRateFlag(),
 		&cli.FloatFlag{Name: "critical-loss", Usage: "loss from this `FRACTION` of packets is critical, and less is a warning", Value: 0.0001, Sources: env("critical-loss")},
 		&cli.IntFlag{Name: "mtu", Usage: "the IP length of full-size probes, in `BYTES`", DefaultText: "1500", Sources: env("mtu")},
 		&cli.IntSliceFlag{Name: "classes", Usage: "the `DSCP` values to probe", DefaultText: "0", Sources: env("classes")},
@@ -95,6 +96,7 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 		Options: fleet.Options{
 			Profile: cmd.String("profile"), MTU: cmd.Int("mtu"), Classes: cmd.IntSlice("classes"),
 			Port: cmd.Uint16("probe-port"), Tick: cmd.Duration("tick"), Train: cmd.Int("train"), MaxMbit: cmd.Float("max-mbit"),
+			TraceRate: cmd.Float("trace-rate"),
 		},
 		Retention: store.Retention{
 			ReportAge: cmd.Duration("report-age"), ReportBytes: int64(cmd.Uint32("report-mib")) << 20,

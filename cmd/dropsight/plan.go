@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/urfave/cli/v3"
 
@@ -11,6 +12,19 @@ import (
 	"dropsight/internal/render"
 	"dropsight/internal/topology"
 )
+
+// traceRateFlag is zero unless it is given, so that a collector's saved options stay as they were without it.
+func traceRateFlag() cli.Flag {
+	return &cli.FloatFlag{
+		Name: "trace-rate", Usage: "a switch can give `N` replies a second to traces", DefaultText: strconv.Itoa(plan.DefaultTraceRate), Sources: env("trace-rate"),
+		Validator: func(rate float64) error {
+			if rate == 0 {
+				return errors.New("it must be above zero: no port can be named without traces")
+			}
+			return nil
+		},
+	}
+}
 
 func planCommand() *cli.Command {
 	return &cli.Command{
@@ -23,6 +37,7 @@ func planCommand() *cli.Command {
 			&cli.FloatFlag{Name: "background", Usage: "loss per path on the healthy fabric, as a `FRACTION` such as 1e-5", Sources: env("background")},
 			&cli.IntFlag{Name: "mtu", Value: 1500, Usage: "IP length of full-size probes", Sources: env("mtu")},
 			&cli.FloatFlag{Name: "max-mbit", Usage: "the most `MBIT`/s that any host sends, tests included", DefaultText: "what the profile needs", Sources: env("max-mbit")},
+			traceRateFlag(),
 		},
 		Action: func(_ context.Context, cmd *cli.Command) error {
 			if cmd.NArg() != 1 {
@@ -34,6 +49,7 @@ func planCommand() *cli.Command {
 			}
 			p, err := plan.New(t, plan.Options{
 				Profile: cmd.String("profile"), Background: cmd.Float("background"), MTU: cmd.Int("mtu"), MaxMbit: cmd.Float("max-mbit"),
+				TraceRate: cmd.Float("trace-rate"),
 			})
 			if err != nil {
 				return err

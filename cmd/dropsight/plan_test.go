@@ -17,6 +17,12 @@ func TestPlanFailsIfItLeavesAHostOut(t *testing.T) {
 		}
 	}
 	o.run("plan --max-mbit 10 whole.csv", "no host ever sends over 10 Mbit/s")
+	o.run("plan --trace-rate 50 whole.csv", "for switches that give 50 replies/s")
+	for _, rate := range []string{"0", "-1", "NaN"} {
+		if _, err := o.try(t.Context(), "plan --trace-rate "+rate+" whole.csv"); err == nil {
+			t.Errorf("a trace rate of %s was taken", rate)
+		}
+	}
 	o.run("plan --json whole.csv", "\"uncrossed_switches\": [\n    \"border\"")
 	for _, args := range []string{"plan part.csv", "plan --json part.csv"} {
 		if out, err := o.try(t.Context(), args); err == nil || !strings.Contains(err.Error(), "leaves out 1 of 3 hosts, such as c: it has no address") || out == "" {

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
@@ -55,12 +56,11 @@ func TestAbsentHostSendsNothing(t *testing.T) {
 	}
 }
 
-func TestTracing(t *testing.T) {
-	topo := build(t, clos.Spec{Hosts: racks(1, 16, 3, 40), ECMP: 16})
-	p := mustPlan(t, topo, plan.Options{})
+// traceLoad returns the replies/s of the busiest switch, and each link's surveys in a round and in a second.
+func traceLoad(t *testing.T, topo *topology.Topology, p *plan.Plan) (busiest float64, surveys, perSecond []float64) {
 	racks := p.Roster().Racks
 	replies := map[topology.DeviceID]float64{} // if every agent spends all that its surveys leave on key hops
-	surveys, perSecond := make([]float64, len(topo.Links)), make([]float64, len(topo.Links))
+	surveys, perSecond = make([]float64, len(topo.Links)), make([]float64, len(topo.Links))
 	for _, h := range hostsOf(topo) {
 		a := p.Assignment(h)
 		for _, share := range a.Sources[0].Shares {
@@ -86,10 +86,31 @@ func TestTracing(t *testing.T) {
 			}
 		}
 	}
-	busiest := 0.0
 	for _, n := range replies {
 		busiest = max(busiest, n)
 	}
+	return busiest, surveys, perSecond
+}
+
+func TestBudgetsFollowTheTraceRate(t *testing.T) {
+	topo := build(t, clos.Spec{Hosts: racks(1, 16, 3, 40), ECMP: 16})
+	var before api.Assignment
+	for _, rate := range []float64{10, 50, 5000} {
+		p := mustPlan(t, topo, plan.Options{TraceRate: rate})
+		if busiest, _, _ := traceLoad(t, topo, p); busiest > 0.81*rate || busiest < rate/10 {
+			t.Errorf("the busiest switch gives %.0f of its %g replies/s", busiest, rate)
+		}
+		a := p.Assignment(hostsOf(topo)[0])
+		if a.TraceRate <= before.TraceRate || a.SurveyRate <= before.SurveyRate || a.TraceBurst < max(15, before.TraceBurst) || a.Version == before.Version {
+			t.Errorf("at %g replies/s: %g and %g a second, %d at once; before: %g and %g", rate, a.TraceRate, a.SurveyRate, a.TraceBurst, before.TraceRate, before.SurveyRate)
+		}
+		before = a
+	}
+}
+
+func TestTracing(t *testing.T) {
+	topo := build(t, clos.Spec{Hosts: racks(1, 16, 3, 40), ECMP: 16})
+	busiest, surveys, perSecond := traceLoad(t, topo, mustPlan(t, topo, plan.Options{}))
 	if busiest > 401 || busiest < 50 {
 		t.Errorf("the busiest switch gives %.0f replies/s", busiest)
 	}

@@ -37,6 +37,8 @@ type Options struct {
 	Unmapped bool
 	// MaxMbit is the most that any host sends, follow-ups and tests included. By default it follows from the profile.
 	MaxMbit float64
+	// TraceRate is the replies a second that a switch can give. The budgets for traces and surveys are shares of it.
+	TraceRate float64
 
 	// These replace what Background calls for, so that simulations can try other values. A negative FollowUp is none.
 	Target   float64
@@ -47,6 +49,7 @@ type Options struct {
 func (o Options) resolved() (Options, error) {
 	o.Profile = cmp.Or(o.Profile, Standard)
 	o.MTU = cmp.Or(o.MTU, 1500)
+	o.TraceRate = cmp.Or(o.TraceRate, DefaultTraceRate)
 	o.Port = cmp.Or(o.Port, api.DefaultPort)
 	o.Tick = cmp.Or(o.Tick, 20*time.Millisecond)
 	if o.Classes = slices.Compact(slices.Sorted(slices.Values(o.Classes))); len(o.Classes) == 0 {
@@ -70,6 +73,8 @@ func (o Options) resolved() (Options, error) {
 		return o, fmt.Errorf("the train length is %d; it must be 1 to %d", o.Train, longTrain)
 	case o.MaxMbit != 0 && !(o.MaxMbit >= leastMbit && o.MaxMbit <= mostMbit):
 		return o, fmt.Errorf("the limit is %g Mbit/s; it must be %g to %d", o.MaxMbit, leastMbit, mostMbit)
+	case !(o.TraceRate >= leastTraceRate && o.TraceRate <= mostTraceRate):
+		return o, fmt.Errorf("the trace rate is %g replies/s; it must be %d to %d", o.TraceRate, leastTraceRate, mostTraceRate)
 	case !(o.Target >= 0 && o.Target <= preciseTarget*capInTargets):
 		return o, fmt.Errorf("the target is %g probes/s; it must be 0 to %.0f", o.Target, preciseTarget*capInTargets)
 	}

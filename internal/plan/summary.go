@@ -21,6 +21,10 @@ type Summary struct {
 	MaxMbit float64 `json:"max_mbit"`
 	// MostMbit is the most that a host sends but for those tests: at any background, with any hosts absent, and with follow-ups.
 	MostMbit float64 `json:"most_mbit"`
+	// TraceRate is the replies a second that a switch is taken to give.
+	TraceRate float64 `json:"trace_rate"`
+	// SurveySeconds is the least mean time between two surveys of a link at the target.
+	SurveySeconds float64 `json:"survey_seconds"`
 	// Floor is the smallest loss that every port with probes shows, if it lasts 2 s.
 	Floor float64 `json:"floor"`
 
@@ -81,6 +85,7 @@ type PortSummary struct {
 func (p *Plan) Summary() Summary {
 	s := Summary{
 		Profile: p.Options.Profile, Background: p.Options.Background, Target: p.Target, Cap: p.Cap, MaxMbit: p.MaxMbit, MostMbit: p.mostMbit(),
+		TraceRate: p.Options.TraceRate, SurveySeconds: p.surveySeconds(),
 		Ports: len(p.topo.Links), Paths: p.paths(), Racks: []RackSummary{}, Unprobed: []string{}, Uncrossed: []string{}, WhyUnprobed: map[string]string{},
 	}
 	for id, d := range p.topo.Devices {

@@ -7,19 +7,21 @@ import (
 	"dropsight/internal/topology"
 )
 
+// DefaultTraceRate is what common switches answer in a second, at most.
+const DefaultTraceRate = 500
+
 const (
-	// switchReplies is what common switches answer in a second, at most.
-	switchReplies = 500
-	// Traces of hits may take hitReplies of those, and surveys surveyReplies.
-	hitReplies, surveyReplies = 250, 150
+	leastTraceRate, mostTraceRate = 1, 1_000_000
+	// Traces of hits may take hitShare of a switch's replies, and surveys surveyShare.
+	hitShare, surveyShare = 0.5, 0.3
 	// askerReplies is half of what a Linux router answers any one host in a second. Surveys leave the rest for hits.
 	askerReplies = 0.5
-	// maxTraceRate is more than any agent needs, where switches have replies to spare.
-	maxTraceRate = 50
+	// agentShare of a switch's replies is the most that one agent asks for its hits.
+	agentShare = 0.1
 	// surveysPerLink is how many surveys of one round each link at the target can expect, which misses one link in 3,000.
 	surveysPerLink = 8
-	// unmappedBurst is six whole traces across four tiers.
-	unmappedBurst = 6 * 7
+	// Without a topology, an agent may ask at once for six whole traces across four tiers.
+	mostHops, unmappedBurst = 7, 6 * mostHops
 )
 
 // tracing is what a host may do, per probe that it sends.
@@ -30,7 +32,7 @@ type tracing struct {
 
 // setTracing shares out the switches' replies among the agents, in proportion to their probes, as their hits are.
 func (p *Plan) setTracing() {
-	hops, top := 1.0, 0
+	hops, top, switchReplies := 1.0, 0, p.Options.TraceRate
 	for _, f := range p.flows {
 		hops = max(hops, float64(f.route.hops))
 	}
@@ -57,8 +59,8 @@ func (p *Plan) setTracing() {
 		// A switch gets every question about hits on paths that turn at it, and its part of full traces of the others.
 		turning = max(0, turning)
 		if through > 0 {
-			p.tracing.replies = min(p.tracing.replies, hitReplies/(turning+(through-turning)/hops))
-			p.tracing.surveys = min(p.tracing.surveys, surveyReplies/through)
+			p.tracing.replies = min(p.tracing.replies, hitShare*switchReplies/(turning+(through-turning)/hops))
+			p.tracing.surveys = min(p.tracing.surveys, surveyShare*switchReplies/through)
 		}
 		// When the switch above it dies, every agent below traces through this one alone.
 		if through > 0 && d.Tier < top {
@@ -92,13 +94,22 @@ func (p *Plan) assignTracing(a *api.Assignment, sends float64, hops int, widest 
 	if sends == 0 {
 		return
 	}
-	forHits := min(p.tracing.replies*sends, maxTraceRate)
+	forHits := min(p.tracing.replies*sends, agentShare*p.Options.TraceRate)
 	if p.Options.Unmapped { // surveys measure links, and there are none
-		a.TraceRate, a.TraceBurst = significant(forHits), max(unmappedBurst, int(forHits))
+		a.TraceRate, a.TraceBurst = significant(forHits), p.burst(unmappedBurst, mostHops, forHits)
 		return
 	}
 	a.SurveyRate = significant(min(p.tracing.surveys*sends, askerReplies/widest))
 	a.Survey = max(surveysPerLink, int(math.Round(surveysPerLink*sends/p.Target)))
 	a.TraceRate = significant(forHits + a.SurveyRate*float64(hops))
-	a.TraceBurst = max(a.Survey*hops, int(a.TraceRate))
+	a.TraceBurst = p.burst(a.Survey*hops, hops, a.TraceRate)
 }
+
+// burst returns the replies that an agent may ask for at once. Slow switches get less than is wanted,
+// but three whole traces always fit, since agents keep part of the burst back for faint losses.
+func (p *Plan) burst(wanted, hops int, rate float64) int {
+	return max(int(float64(wanted)*min(1, p.Options.TraceRate/DefaultTraceRate)), 3*hops, int(rate))
+}
+
+// surveySeconds is Summary.SurveySeconds.
+func (p *Plan) surveySeconds() float64 { return 1 / (p.tracing.surveys * p.Target) }

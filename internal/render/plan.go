@@ -20,6 +20,7 @@ func Plan(w io.Writer, s plan.Summary) error {
 	p.row("Target", fmt.Sprintf("%s probes/s through every port, and at most %s per host", si(s.Target), si(s.Cap)))
 	p.row("Sensitivity", fmt.Sprintf("every probed port shows a loss of %s that lasts 2 s", percent(s.Floor)))
 	p.row("Limit", fmt.Sprintf("no host ever sends over %s Mbit/s, or over %s Mbit/s outside a test of a link", digits(s.MaxMbit), digits(s.MostMbit)))
+	p.row("Traces", fmt.Sprintf("for switches that give %g replies/s; each link is traced at most every %s s", s.TraceRate, digits(s.SurveySeconds)))
 
 	costs := [][]any{
 		{"mean host", cost(s.Plan.Mean), cost(s.Naive.Mean)},
