@@ -75,7 +75,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 		}
 	}
 	s.order.Set(peers)
-	if most := rotationShare * s.Meter.limit; most > 0 && bytes > most {
+	if most := rotationShare / sustained * s.Meter.all.rate; most > 0 && bytes > most {
 		s.slowDown(most / bytes)
 	}
 	s.followUps.budget.rate, s.followUps.budget.burst = followUpShare*s.rate, followUpBurst.Seconds()*s.rate

@@ -26,7 +26,7 @@ type bursts struct {
 // Retest sends one train on a five-tuple whose path was traced before. It does nothing if the peer is not being probed.
 func (s *Sender) Retest(t api.Tuple, before *api.Path, dscp uint8, size int) {
 	size = min(size, s.largest(t.Src))
-	count := s.fit(rotation.Count(s.train(), size, size >= rotation.LongFrom))
+	count := s.Meter.shorten(t, s.fit(rotation.Count(s.train(), size, size >= rotation.LongFrom)), size)
 	s.pin(t, &burst{size: size, count: count, dscp: dscp, perTick: 1, before: before}, 1)
 }
 

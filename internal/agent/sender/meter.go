@@ -14,6 +14,8 @@ const (
 	rotationShare = 0.9
 	controlShare  = 0.5
 	controlBurst  = 30 * time.Millisecond
+	trainShare    = 0.01 // of a second's bytes, in one train
+	longMessage   = 700  // bytes
 
 	ethernetHeader = 14
 )
@@ -30,6 +32,7 @@ type Meter struct {
 	paused       bool
 	tick         time.Duration
 	limit        float64 // bytes a second; zero is none
+	longest      float64 // bytes in a train
 	all, control bucket
 }
 
@@ -48,8 +51,20 @@ func (b *bucket) level(now api.Instant) float64 {
 
 func (m *Meter) assign(a *api.Assignment) {
 	m.paused, m.tick, m.limit = a.Paused, a.Tick, a.MaxMbit*1e6/8
-	m.all.rate, m.all.burst = sustained*m.limit, sustained*m.limit*2*a.Tick.Seconds()
-	m.control.rate, m.control.burst = controlShare*m.limit, m.limit*controlBurst.Seconds()
+	m.all.burst, m.control.burst = sustained*m.limit*2*a.Tick.Seconds(), m.limit*controlBurst.Seconds()
+	// A second may begin with full buckets, and end with a train and a message in debt. Under a low limit, one frame is much of it.
+	m.longest = max(trainShare*m.limit, float64(ethernetHeader+a.MTU))
+	spare := m.limit - m.all.burst - m.control.burst - m.longest - longMessage
+	m.all.rate = min(sustained*m.limit, max(spare, m.limit/10))
+	m.control.rate = m.all.rate * controlShare / sustained
+}
+
+// shorten cuts a train of payloads of one size down to what the limit allows at once.
+func (m *Meter) shorten(t api.Tuple, count, size int) int {
+	if m.limit == 0 {
+		return count
+	}
+	return max(1, min(count, int(m.longest/frameSize(t, size))))
 }
 
 // Send sends a message or a trace probe.

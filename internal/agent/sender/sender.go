@@ -148,7 +148,7 @@ func (s *Sender) shape(slot *rotation.Slot) (count, size int) {
 		size = min(s.Size, largest)
 		count = rotation.Count(s.train(), size, false)
 	}
-	return s.fit(count), size
+	return s.Meter.shorten(slot.Tuple, s.fit(count), size), size
 }
 
 func (s *Sender) train() int { return min(s.plan.Train, wire.MaxCount) }
