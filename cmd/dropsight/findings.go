@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -23,10 +24,11 @@ func findingsCommand() *cli.Command {
 		ArgsUsage: "[ID]",
 		Flags: connectFlags(
 			jsonFlag(),
+			&cli.BoolFlag{Name: "csv", Usage: "print CSV, with one row for each finding", Sources: env("csv")},
 			&cli.StringFlag{Name: "since", Usage: "only those seen after `WHEN`: an age (1h, 7d) or a time", Sources: env("since")},
 			&cli.StringFlag{Name: "until", Usage: "only those that started before `WHEN`", Sources: env("until")},
-			&cli.StringFlag{Name: "device", Usage: "only those that involve the switch or host `NAME`", Sources: env("device")},
-			&cli.StringFlag{Name: "search", Usage: "only those that fit `TEXT`: DEVICE:PORT, or part of a name or an id", Sources: env("search")},
+			&cli.StringFlag{Name: "device", Usage: "only those that involve the switch or host `NAME`, or list that host's traffic as harmed", Sources: env("device")},
+			&cli.StringFlag{Name: "search", Usage: "only those that fit `TEXT`: DEVICE:PORT, a port, an address, or part of a name or an id", Sources: env("search")},
 			&cli.StringFlag{Name: "kind", Usage: "only one `KIND`: " + strings.Join(findingChoices()["kind"], ", "), Sources: env("kind")},
 			&cli.StringFlag{Name: "state", Usage: "only one `STATE`: open, closed or withdrawn", Sources: env("state")},
 			&cli.IntFlag{Name: "limit", Usage: "only the `N` that changed last", DefaultText: "all", Sources: env("limit")},
@@ -49,6 +51,14 @@ func runFindings(ctx context.Context, cmd *cli.Command) error {
 	if cmd.IsSet("limit") && (limit < 1 || limit > client.MaxLatest || cmd.Bool("follow")) {
 		return fmt.Errorf("--limit takes a number from 1 to %d, and does not go with --follow", client.MaxLatest)
 	}
+	one, list := render.Finding, render.Findings
+	if cmd.Bool("csv") {
+		if cmd.Bool("json") || cmd.Bool("follow") {
+			return errors.New("--csv goes with neither --json nor --follow")
+		}
+		list = render.FindingsCSV
+		one = func(w io.Writer, f *api.Finding) error { return list(w, []api.Finding{*f}) }
+	}
 	c, err := connect(cmd, creds.Viewer)
 	if err != nil {
 		return err
@@ -56,15 +66,15 @@ func runFindings(ctx context.Context, cmd *cli.Command) error {
 	switch {
 	case cmd.NArg() == 1:
 		finding, err := c.Finding(ctx, cmd.Args().First())
-		return show(cmd, finding, err, render.Finding)
+		return show(cmd, finding, err, one)
 	case cmd.Bool("follow"):
 		return followFindings(ctx, cmd, c, filter)
 	case limit > 0:
 		findings, err := c.Latest(ctx, filter, limit)
-		return show(cmd, findings, err, render.Findings)
+		return show(cmd, findings, err, list)
 	}
 	findings, err := c.Findings(ctx, filter)
-	return show(cmd, findings, err, render.Findings)
+	return show(cmd, findings, err, list)
 }
 
 func followFindings(ctx context.Context, cmd *cli.Command, c *client.Client, filter client.Filter) error {
@@ -86,16 +96,9 @@ func followFindings(ctx context.Context, cmd *cli.Command, c *client.Client, fil
 }
 
 func findingsFilter(cmd *cli.Command) (f client.Filter, err error) {
-	now := clock.Wall()
 	f.Device, f.Search = cmd.String("device"), cmd.String("search")
-	if f.Since, err = parseMoment(cmd.String("since"), now); err != nil {
-		return f, fmt.Errorf("--since: %w", err)
-	}
-	if f.Until, err = parseMoment(cmd.String("until"), now); err != nil {
-		return f, fmt.Errorf("--until: %w", err)
-	}
-	if !f.Until.IsZero() && f.Until.Before(f.Since) {
-		return f, errors.New("--until is before --since")
+	if f.Since, f.Until, err = parseRange(cmd.String("since"), cmd.String("until"), clock.Wall()); err != nil {
+		return f, err
 	}
 	for flag, choices := range findingChoices() {
 		if value := cmd.String(flag); value != "" && !slices.Contains(choices, strings.ToLower(value)) {

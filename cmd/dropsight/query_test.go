@@ -31,6 +31,8 @@ func TestQueryCommands(t *testing.T) {
 		"findings --kind congestion --search tor3:swp1":                   "kind=congestion&limit=1000&q=tor3%3Aswp1",
 		"findings --limit 0":                                              "from 1 to 10000",
 		"findings --limit 5 -f":                                           "does not go with --follow",
+		"findings --csv":                                                  "id,state,",
+		"findings --csv --json":                                           "neither --json",
 		"findings a/b":                                                    "GET /v1/findings/a%2Fb",
 		"reports F1 --after 7":                                            "after=7&finding=F1",
 		"ack F1 --by kim --note hi":                                       `POST /v1/findings/F1/ack {"by":"kim","note":"hi"`,
@@ -73,6 +75,22 @@ func TestParseMoment(t *testing.T) {
 		got, err := parseMoment(text, now)
 		if (err != nil) != (want == "") || err == nil && got.UTC().Format("01-02 15:04") != want {
 			t.Errorf("%q: %v, error %v", text, got, err)
+		}
+	}
+}
+
+func TestParseRange(t *testing.T) {
+	now := time.Date(2027, 1, 15, 14, 4, 0, 0, time.UTC)
+	for text, want := range map[string]string{
+		"14:02,14:03": "15 14:02:00,15 14:03:00", "14:02,14:05": "15 14:02:00,15 14:05:00", "23:58,00:03": "14 23:58:00,15 00:03:00",
+		"22:00,23:00": "14 22:00:00,14 23:00:00", "14:02,14:02": "15 14:02:00,15 14:03:00", "9:02:10,9:02:10": "15 09:02:10,15 09:02:10",
+		"2027-01-05 09:30,2027-01-05 09:30": "05 09:30:00,05 09:31:00", "2027-01-05,2027-01-05": "05 00:00:00,06 00:00:00",
+		"14:03,14:02": "", "25:00,": "",
+	} {
+		from, to, _ := strings.Cut(text, ",")
+		since, until, err := parseRange(from, to, now)
+		if got := since.Format("02 15:04:05,") + until.Format("02 15:04:05"); (err != nil) != (want == "") || err == nil && got != want {
+			t.Errorf("%s: %s, error %v", text, got, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -22,13 +23,51 @@ func parseSpan(text string) (time.Duration, error) {
 	return d, nil
 }
 
-// parseMoment reads a time, or a duration before now. Without a zone, a time is in now's. "" gives the zero time.
+// parseRange reads --since and --until. The same minute or day for both stands for all of it.
+func parseRange(sinceText, untilText string, now time.Time) (since, until time.Time, err error) {
+	if since, err = parseMoment(sinceText, now); err != nil {
+		return since, until, fmt.Errorf("--since: %w", err)
+	}
+	if until, err = parseMoment(untilText, now); err != nil {
+		return since, until, fmt.Errorf("--until: %w", err)
+	}
+	if today, ok := onDayOf(untilText, now); ok && until.Before(since) && today.After(now) {
+		until = today // it is still to come
+	}
+	if !until.IsZero() && until.Before(since) {
+		return since, until, errors.New("--until is before --since")
+	}
+	if _, notADate := time.Parse(time.DateOnly, untilText); until.Equal(since) && notADate == nil {
+		until = until.AddDate(0, 0, 1)
+	} else if until.Equal(since) && strings.Count(untilText, ":") == 1 {
+		until = until.Add(time.Minute)
+	}
+	return since, until, nil
+}
+
+// onDayOf reads a time of day.
+func onDayOf(text string, day time.Time) (time.Time, bool) {
+	for _, layout := range []string{"15:04", time.TimeOnly} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return time.Date(day.Year(), day.Month(), day.Day(), t.Hour(), t.Minute(), t.Second(), t.Nanosecond(), day.Location()), true
+		}
+	}
+	return time.Time{}, false
+}
+
+// parseMoment reads a time, the latest such time of day, or a duration before now. Without a zone, a time is in now's. "" gives the zero time.
 func parseMoment(text string, now time.Time) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, nil
 	}
 	if ago, err := parseSpan(text); err == nil {
 		return now.Add(-ago), nil
+	}
+	if t, ok := onDayOf(text, now); ok {
+		if t.After(now) {
+			t = t.AddDate(0, 0, -1)
+		}
+		return t, nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateTime + " MST", time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly} {
 		t, err := time.ParseInLocation(layout, text, now.Location())
@@ -37,5 +76,5 @@ func parseMoment(text string, now time.Time) (time.Time, error) {
 			return t, nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("%q is neither an age such as 1h or 7d, nor a time such as 2027-01-05 or 2027-01-05T09:30:00Z", text)
+	return time.Time{}, fmt.Errorf("%q is neither an age such as 1h or 7d, nor a time such as 14:02, 2027-01-05 or 2027-01-05T09:30:00Z", text)
 }

@@ -2,10 +2,16 @@ package collector
 
 import (
 	"net/http"
+	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
+	"dropsight/internal/api"
+	"dropsight/internal/client"
 	"dropsight/internal/collector/alert"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/term/termtest"
 	"dropsight/internal/creds"
 )
 
@@ -34,5 +40,43 @@ func TestEveryRouteRefusesAParameterThatItDoesNotKnow(t *testing.T) {
 		if status, _, body := c.request(creds.Viewer, c.nodes[0], http.MethodGet, "/v1/"+path, nil); status != want {
 			t.Errorf("%s: %d %.100s", path, status, body)
 		}
+	}
+}
+
+func TestAQueryForAHostOrATimeMissesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, termtest.ThreeHosts)
+	tuple := func(src, dst string) api.Tuple {
+		return api.Tuple{Src: netip.MustParseAddr(src), Dst: netip.MustParseAddr(dst)}
+	}
+	ab, cb := tuple("198.18.0.2", "198.18.0.4"), tuple("198.18.0.6", "198.18.0.4")
+	then, link := time.Now().Add(-48*time.Hour), &api.Link{FromDevice: "old-tor", ToDevice: "old-spine"}
+	_, l := c.leader()
+	c.must(l.Change(store.Change{Findings: []api.Finding{
+		{ID: "by-address", Kind: api.Loss, State: api.Closed, Link: link, Tuples: []api.Tuple{ab}, CleanTuples: []api.Tuple{cb}, Started: then, LastSeen: then},
+		{ID: "by-path", Kind: api.Loss, State: api.Closed, Link: link, Tuples: []api.Tuple{cb}, Paths: []api.Route{{Tuple: cb, Devices: []string{"former", "old-tor", "b"}}}, Started: then, LastSeen: then},
+		{ID: "outage", Kind: api.Host, State: api.Open, Host: "c", Cause: api.Stopped, Started: then, LastSeen: then},
+	}}))
+	for _, q := range []struct {
+		client.Filter
+		want string
+	}{
+		{client.Filter{Device: "A"}, "by-address"}, {client.Filter{Device: "198.18.0.2"}, "by-address"},
+		{client.Filter{Device: "b"}, "by-address by-path"}, {client.Filter{Device: "c"}, "outage"},
+		{client.Filter{Device: "former"}, "by-path"}, {client.Filter{Device: "former", Kind: api.Delay}, ""},
+		{client.Filter{Device: "old-tor", Kind: api.Delay}, ""}, {client.Filter{Device: "tor"}, ""},
+		{client.Filter{Since: then.Add(time.Hour), Until: then.Add(2 * time.Hour)}, "outage"}, {client.Filter{Until: then.Add(-time.Hour)}, ""},
+	} {
+		found, err := c.viewer.Findings(t.Context(), q.Filter)
+		var ids []string
+		for _, f := range found {
+			ids = append(ids, f.ID)
+		}
+		if got := strings.Join(ids, " "); got != q.want || err != nil {
+			t.Errorf("%+v finds %q, want %q: %v", q.Filter, got, q.want, err)
+		}
+	}
+	if _, err := c.viewer.Findings(t.Context(), client.Filter{Device: "toor"}); client.StatusOf(err) != http.StatusNotFound {
+		t.Errorf("a misspelt name gives the error %v", err)
 	}
 }

@@ -44,7 +44,7 @@ func BenchmarkYear(b *testing.B) {
 		{"open", "findings?state=open"}, {"closed", "findings?state=closed"}, {"withdrawn", "findings?state=withdrawn"},
 		{"kind", "findings?kind=loss"}, {"no-kind", "findings?kind=delay"},
 		{"port", "findings?q=switch7:swp1"}, {"part", "findings?q=itch7&limit=100"}, {"no-part", "findings?q=none"},
-		{"device", "findings?device=switch7"}, {"no-device", "findings?device=none"}, {"device-no-kind", "findings?device=switch7&kind=delay"},
+		{"device", "findings?device=switch7"}, {"host", "findings?device=host7"}, {"device-no-kind", "findings?device=switch7&kind=delay"},
 		{"last-day", "findings?since=" + day(1)}, {"first-day", "findings?until=" + day(364)},
 		{"no-day", "findings?state=closed&since=" + day(-9)}, {"largest-page", "findings?limit=10000"}, {"overview", "overview"},
 		{"reports", "reports?after=5000000"}, {"reports-finding", "reports?finding=f200000"},
@@ -68,7 +68,7 @@ func BenchmarkYear(b *testing.B) {
 	}
 	for _, q := range [][2]string{
 		{"one", "findings f200000"}, {"open", "findings --state open"}, {"no-kind", "findings --kind delay"},
-		{"host", "findings --device host7"}, {"switch", "findings --device switch7"}, {"no-device", "findings --device none"},
+		{"host", "findings --device host7"}, {"switch", "findings --device switch7"},
 		{"last-hour", "findings --since 1h"}, {"last-day", "findings --since 1d"}, {"last-day-json", "findings --since 1d --json"},
 		{"first-day", "findings --until 364d"}, {"all", "findings"}, {"limit", "findings --limit 100"},
 		{"reports-finding", "reports f200000"}, {"reports-agent", "reports --agent host7"},

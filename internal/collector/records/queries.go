@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -52,7 +54,7 @@ func (s *Service) ServeFindings(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.NewParams(r)
 	q := store.FindingQuery{
 		Newest: !r.URL.Query().Has("after"), After: p.Number("after"), Before: p.Number("before"), Limit: p.Limit(DefaultPage, maxPage),
-		Since: p.Time("since"), Until: p.Time("until"), Device: p.Text("device"), Search: p.Text("q"),
+		Since: p.Time("since"), Until: p.Time("until"), Involving: strings.TrimSpace(p.Text("device")), Search: p.Text("q"),
 		Kind:  httpapi.Choice(p, "kind", api.Kinds()...),
 		State: httpapi.Choice(p, "state", api.Open, api.Closed, api.Withdrawn),
 	}
@@ -61,12 +63,18 @@ func (s *Service) ServeFindings(w http.ResponseWriter, r *http.Request) error {
 	if err := p.Err(); err != nil {
 		return err
 	}
+	if err := s.resolveQuery(r.Context(), &q); err != nil {
+		return err
+	}
 	var array []byte
 	var last uint64
 	var more bool
 	for again := true; again; {
 		totals, err := term.Read(r.Context(), s.Term, func(tx *kv.Tx) (store.Totals, error) {
 			array, last, more = store.FindingsJSON(tx, q)
+			if last == 0 && q.Involving != "" && !store.Knows(tx, q.Topology, q.Involving) {
+				return store.Totals{}, httpapi.Refuse(http.StatusNotFound, "neither the topology nor any finding has a device %.200q", q.Involving)
+			}
 			return store.ReadTotals(tx)
 		})
 		if err != nil {
@@ -83,6 +91,23 @@ func (s *Service) ServeFindings(w http.ResponseWriter, r *http.Request) error {
 	}
 	httpapi.WriteBody(w, http.StatusOK, httpapi.ContentJSON, append(array, '\n'))
 	return nil
+}
+
+// resolveQuery checks a query's span, gives it the topology if it needs one, and turns a device's address into its name.
+func (s *Service) resolveQuery(ctx context.Context, q *store.FindingQuery) (err error) {
+	if !q.Until.IsZero() && q.Until.Before(q.Since) {
+		return httpapi.BadRequest("until is before since")
+	}
+	if q.Involving == "" && q.Search == "" {
+		return nil
+	}
+	q.Topology, err = s.Topology(ctx)
+	if a, malformed := netip.ParseAddr(q.Involving); malformed == nil && q.Topology != nil {
+		if d, ok := q.Topology.Owner(a); ok {
+			q.Involving = q.Topology.Devices[d].Name
+		}
+	}
+	return err
 }
 
 // awaitRevision reports whether it is worth reading again: a finding has changed since revision, or the term has ended.

@@ -12,6 +12,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/topology"
 )
 
 // The index lists each finding by Revision under several terms: one for all, its kind, its state and its devices.
@@ -70,11 +71,13 @@ func (s summary) graded(finding []byte) []byte {
 
 // FindingQuery selects findings. Zero fields select all.
 type FindingQuery struct {
-	Since, Until time.Time // the finding's evidence overlaps this span
+	Since, Until time.Time // the finding's evidence overlaps this span; an open finding has no end
 	Device       string    // either end of its link or suspects, its switch or its host; in any letter case
-	Search       string    // DEVICE:PORT, or part of a device's name or of an id
+	Involving    string    // as Device, or a host whose traffic it lists as harmed
+	Search       string    // see search
 	Kind         api.Kind
 	State        api.State
+	Topology     *topology.Topology // if set, it tells Involving and Search of names and addresses
 
 	After, Before uint64 // Revision lies between
 	Newest        bool   // latest change first, instead of last
@@ -115,12 +118,18 @@ func FindingsJSON(tx *kv.Tx, q FindingQuery) (array []byte, last uint64, more bo
 // matches walks the term that is likely to be rarest, and tests the rest of the query on the summaries.
 func (q FindingQuery) matches(tx *kv.Tx) iter.Seq2[uint64, summary] {
 	term, kind, state := allTerm(), kindTerm(q.Kind), stateTerm(q.State)
-	sought := newSearch(q.Search)
+	sought, open := newSearch(tx, q.Search, q.Topology), stateTerm(api.Open)
+	var host *victim
+	if q.Involving != "" {
+		if host = newVictim(q.Involving, q.Topology); host == nil {
+			q.Device = q.Involving
+		}
+	}
 	switch {
 	case q.Device != "":
 		term = deviceTerm(q.Device)
-	case sought.device != "":
-		term = deviceTerm(sought.device)
+	case sought.device() != "":
+		term = deviceTerm(sought.device())
 	case q.State != "" && q.State != api.Closed:
 		term = state
 	case q.Kind != "":
@@ -147,8 +156,8 @@ func (q FindingQuery) matches(tx *kv.Tx) iter.Seq2[uint64, summary] {
 			if revision <= q.After || revision >= q.Before {
 				return
 			}
-			fits := (q.Kind == "" || s.kind() == kind) && (q.State == "" || s.state() == state) && s.lastSeen() >= since && s.started() <= until
-			if fits && (q.Search == "" || sought.finds(tx.Get(findingKey(s.id())))) && !yield(revision, s) {
+			fits := (q.Kind == "" || s.kind() == kind) && (q.State == "" || s.state() == state) && (s.lastSeen() >= since || s.state() == open) && s.started() <= until
+			if fits && (host == nil || host.listedBy(tx, revision, s)) && (sought.text == "" || sought.finds(tx.Get(findingKey(s.id())))) && !yield(revision, s) {
 				return
 			}
 		}

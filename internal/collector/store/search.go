@@ -3,46 +3,168 @@ package store
 import (
 	"bytes"
 	"encoding/json"
+	"net/netip"
 	"slices"
 	"strings"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/topology"
 )
 
-// search is what someone looks for, in any letter case: DEVICE:PORT in full, or part of a device's name or of an id.
+// search is what someone looks for, in any letter case. A finding must fit each word, or else the text as one.
+//
+// A word is part of a name or of an id, a port in full, DEVICE:PORT, or an address. "DEVICE PORT" is DEVICE:PORT.
+// There, DEVICE may be just the end of a name, unless it is a device's whole name.
 type search struct {
-	text   string
-	device string // set if the text names a port
-	quoted []byte // the part of text that a stored finding must hold
+	text     string
+	words    []string
+	devices  map[string]bool // the whole names that come before a port
+	needles  [][]byte        // a stored finding that fits holds all of these
+	topology *topology.Topology
+	tuples   bool // a word is an address
 }
 
-func newSearch(text string) search {
-	s := search{text: strings.ToLower(text)}
-	name, _, isPort := strings.Cut(s.text, ":")
-	if isPort {
-		s.device = name
+func newSearch(tx *kv.Tx, text string, t *topology.Topology) *search {
+	s := &search{text: strings.ToLower(strings.TrimSpace(text)), devices: map[string]bool{}, topology: t}
+	s.words = strings.Fields(strings.NewReplacer("<->", " ", "->", " ", "→", " ", "↔", " ").Replace(s.text))
+	for _, word := range s.words {
+		if _, ok := parseAddress(word); ok {
+			s.tuples = true
+			continue
+		}
+		for part := range strings.SplitSeq(word, ":") {
+			s.needles = append(s.needles, bytes.Trim(quote(part), `"`))
+		}
+		for i, c := range word + ":" {
+			if c == ':' && isDevice(tx, t, word[:i]) {
+				s.devices[word[:i]] = true
+			}
+		}
 	}
-	quoted, _ := json.Marshal(name) // a string always encodes
-	s.quoted = quoted[1 : len(quoted)-1]
 	return s
 }
 
-// finds reports whether a stored finding fits. It decodes only the fields before the loss rate, which say where the finding is.
-func (s search) finds(stored []byte) bool {
-	head, _, _ := bytes.Cut(stored, []byte(`,"loss_rate":`))
-	head = bytes.ToLower(head)
-	var f api.Finding
-	if !bytes.Contains(head, s.quoted) || json.Unmarshal(append(head, '}'), &f) != nil {
+// quote returns text as a stored finding has it.
+func quote(text string) []byte {
+	quoted, _ := json.Marshal(text) // a string always encodes
+	return quoted
+}
+
+// parseAddress reads an address, alone or with its UDP port.
+func parseAddress(word string) (netip.Addr, bool) {
+	if end, err := netip.ParseAddrPort(word); err == nil {
+		return end.Addr(), true
+	}
+	a, err := netip.ParseAddr(word)
+	return a, err == nil
+}
+
+// isDevice reports whether a topology, which may be nil, or the place of any finding has a name.
+func isDevice(tx *kv.Tx, t *topology.Topology, name string) bool {
+	if t != nil {
+		if _, ok := t.Named(name); ok {
+			return true
+		}
+	}
+	prefix := kv.Key(indexTable, deviceTerm(name))
+	for range tx.Ascend(prefix, prefix) {
+		return true
+	}
+	return false
+}
+
+// device returns one under which the index lists all that fit, or "".
+func (s *search) device() string {
+	if name, _, isPort := strings.Cut(s.text, ":"); isPort && s.devices[name] {
+		return name
+	}
+	return ""
+}
+
+// decodeBefore decodes a stored finding up to the first of some fields that it has, which is far quicker than all of it.
+func decodeBefore(stored []byte, fields ...string) (f api.Finding) {
+	_ = json.Unmarshal(append(slices.Clip(before(stored, fields...)), '}'), &f) // the store encoded it
+	return f
+}
+
+func before(stored []byte, fields ...string) []byte {
+	for _, field := range fields {
+		if head, _, ok := bytes.Cut(stored, []byte(`,"`+field+`":`)); ok {
+			return head
+		}
+	}
+	return bytes.TrimSuffix(stored, []byte("}"))
+}
+
+// finds reports whether a stored finding fits.
+func (s *search) finds(stored []byte) bool {
+	end := "loss_rate" // the fields before it say where most findings are
+	if s.tuples || bytes.Contains(stored, []byte(`"unreachable":`)) {
+		end = "started"
+	}
+	head := bytes.ToLower(before(stored, end))
+	if slices.ContainsFunc(s.needles, func(needle []byte) bool { return !bytes.Contains(head, needle) }) {
 		return false
 	}
-	if s.device != "" {
-		return slices.ContainsFunc(f.Links(), func(l api.Link) bool {
-			return l.FromDevice+":"+l.FromPort == s.text || l.ToDevice+":"+l.ToPort == s.text
-		})
+	f := decodeBefore(stored, end)
+	return s.fits(&f, s.text) || s.fitsAll(&f)
+}
+
+func (s *search) fitsAll(f *api.Finding) bool {
+	for i := 0; i < len(s.words); i++ {
+		switch word := s.words[i]; {
+		case i+1 < len(s.words) && s.hasPort(f, word+":"+s.words[i+1]):
+			i++
+		case i > 0 && !s.hasName(f, word) && !strings.Contains(word, ":") && s.hasPort(f, ":"+word):
+			return false // the port is another device's
+		case !s.fits(f, word):
+			return false
+		}
 	}
-	names := []string{f.ID, f.Device, f.Host}
+	return len(s.words) > 0
+}
+
+func (s *search) fits(f *api.Finding, word string) bool {
+	if a, ok := parseAddress(word); ok {
+		return s.hasAddress(f, a)
+	}
+	return s.hasName(f, word) || s.hasPort(f, word) || s.hasPort(f, ":"+word)
+}
+
+// names returns those that a finding's row can show.
+func names(f *api.Finding) []string {
+	all := []string{f.ID, f.Device, f.Host}
 	for _, l := range f.Links() {
-		names = append(names, l.FromDevice, l.ToDevice)
+		all = append(all, l.FromDevice, l.ToDevice)
 	}
-	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, s.text) })
+	for _, r := range f.Unreachable {
+		all = append(all, r.From, r.To)
+	}
+	return all
+}
+
+func (s *search) hasName(f *api.Finding, part string) bool {
+	return slices.ContainsFunc(names(f), func(name string) bool { return strings.Contains(strings.ToLower(name), part) })
+}
+
+// hasPort takes DEVICE:PORT. Either name may itself hold a colon.
+func (s *search) hasPort(f *api.Finding, text string) bool {
+	fits := func(device, port string) bool {
+		name, ok := strings.CutSuffix(text, ":"+strings.ToLower(port))
+		device = strings.ToLower(device)
+		return ok && (device == name || !s.devices[name] && strings.HasSuffix(device, name))
+	}
+	return slices.ContainsFunc(f.Links(), func(l api.Link) bool { return fits(l.FromDevice, l.FromPort) || fits(l.ToDevice, l.ToPort) })
+}
+
+// hasAddress looks among the harmed five-tuples, and for the device that has the address or goes by it.
+func (s *search) hasAddress(f *api.Finding, a netip.Addr) bool {
+	name := a.String()
+	if s.topology != nil {
+		if d, ok := s.topology.Owner(a); ok {
+			name = s.topology.Devices[d].Name
+		}
+	}
+	return slices.ContainsFunc(f.Tuples, func(t api.Tuple) bool { return t.Src == a || t.Dst == a }) || slices.Contains(names(f), name)
 }

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/topology"
+)
+
+// victim is a host whose traffic findings may list as harmed. The index knows only their places, so each must be read.
+type victim struct {
+	name     string
+	topology *topology.Topology
+	needles  [][]byte // a stored finding that lists it holds one of these
+}
+
+// newVictim returns nil for a switch. A name that is not in the topology, which may be nil, can be a former host's.
+func newVictim(name string, t *topology.Topology) *victim {
+	v := &victim{name: name, topology: t}
+	if t != nil {
+		if id, ok := t.Named(name); ok {
+			if !t.Devices[id].Host {
+				return nil
+			}
+			v.name = t.Devices[id].Name
+			for _, a := range t.Devices[id].Addrs {
+				v.needles = append(v.needles, quote(a.String()))
+			}
+		}
+	}
+	v.needles = append(v.needles, quote(v.name))
+	return v
+}
+
+// listedBy reports whether a stored finding has the host as its place, as unreachable, or at an end of a harmed five-tuple.
+func (v *victim) listedBy(tx *kv.Tx, revision uint64, s summary) bool {
+	if tx.Get(kv.Key(indexTable, deviceTerm(v.name), revision)) != nil {
+		return true
+	}
+	stored := tx.Get(findingKey(s.id()))
+	if !slices.ContainsFunc(v.needles, func(needle []byte) bool { return bytes.Contains(stored, needle) }) {
+		return false
+	}
+	f := decodeBefore(stored, "started")
+	return slices.ContainsFunc(HarmedPairs(&f, v.topology), func(r api.Reach) bool {
+		return strings.EqualFold(r.From, v.name) || strings.EqualFold(r.To, v.name)
+	})
+}
+
+// HarmedPairs returns who a finding says cannot reach whom, and the hosts of its harmed five-tuples.
+// Those go by their traced paths, since addresses move, and otherwise by the topology, which may be nil.
+func HarmedPairs(f *api.Finding, t *topology.Topology) []api.Reach {
+	pairs := slices.Clone(f.Unreachable)
+	for _, tuple := range f.Tuples {
+		var r api.Reach
+		if i := slices.IndexFunc(f.Paths, func(p api.Route) bool { return p.Tuple == tuple && len(p.Devices) > 0 }); i >= 0 {
+			devices := f.Paths[i].Devices
+			r = api.Reach{From: devices[0], To: devices[len(devices)-1]}
+		}
+		if t != nil {
+			if d, ok := t.Owner(tuple.Src); ok && r.From == "" {
+				r.From = t.Devices[d].Name
+			}
+			if d, ok := t.Owner(tuple.Dst); ok && r.To == "" {
+				r.To = t.Devices[d].Name
+			}
+		}
+		pairs = append(pairs, r)
+	}
+	return pairs
+}
+
+// Knows reports whether a topology, which may be nil, or any finding has a device.
+func Knows(tx *kv.Tx, t *topology.Topology, name string) bool {
+	if isDevice(tx, t, name) {
+		return true
+	}
+	for range (FindingQuery{Involving: name, Topology: t}).matches(tx) {
+		return true
+	}
+	return false
+}
