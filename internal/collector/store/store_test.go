@@ -367,7 +367,7 @@ func TestQueriesAgreeWithAScan(t *testing.T) {
 		for _, x := range all {
 			on := q.Device == "" || strings.EqualFold(x.Host, q.Device) ||
 				x.Link != nil && (strings.EqualFold(x.Link.FromDevice, q.Device) || strings.EqualFold(x.Link.ToDevice, q.Device))
-			during := q.Since.IsZero() || !x.LastSeen.Before(q.Since) && !x.Started.After(q.Until)
+			during := q.Since.IsZero() || (x.State == api.Open || !x.LastSeen.Before(q.Since)) && !x.Started.After(q.Until)
 			if on && during && (q.Kind == "" || x.Kind == q.Kind) && (q.State == "" || x.State == q.State) {
 				want = append(want, x.ID)
 			}
