@@ -98,14 +98,18 @@ type Counts struct {
 	Bytes   uint64              // their IP lengths
 	Sends   uint64              // trains or single packets, as they entered
 	PerLink map[api.Link]uint64 // probes
-	Drops   map[string]uint64   // packets that the lab lost by accident, by where; no count is 0
+	// Exposed has, by the ID of each drop on one link, the probes that met it. The Linux fabric leaves it empty.
+	Exposed map[string]uint64
+	Drops   map[string]uint64 // packets that the lab lost by accident, by where; no count is 0
 	// Per switch: TTL replies that were sent, and that its rate limits held back.
 	Replies, Limited map[string]uint64
 }
 
 // NewCounts returns zero counts whose maps can be written.
 func NewCounts() Counts {
-	return Counts{PerLink: map[api.Link]uint64{}, Drops: map[string]uint64{}, Replies: map[string]uint64{}, Limited: map[string]uint64{}}
+	return Counts{
+		PerLink: map[api.Link]uint64{}, Exposed: map[string]uint64{}, Drops: map[string]uint64{}, Replies: map[string]uint64{}, Limited: map[string]uint64{},
+	}
 }
 
 // Dropped returns the sum of Drops.

@@ -135,3 +135,22 @@ func TestAPoolKeepsTheGraveFailuresOfSpoiltRuns(t *testing.T) {
 		t.Error(text.String())
 	}
 }
+
+func TestAMissByChanceNeedsProof(t *testing.T) {
+	for _, c := range []struct {
+		met     uint64
+		more    []float64
+		failure string
+	}{
+		{60000, []float64{11}, ""},
+		{60000, []float64{11, 11.1}, "not found"},
+		{49000, nil, "not found"},
+	} {
+		r := floorRig(t, "")
+		r.drop("a", r.near, c.more...)
+		r.Counts.Exposed["a"] = c.met
+		if s := r.expect(c.failure); s.Tally.ByChance != count(s.OK) || s.Tally.Unreported != 1 || s.Tally.InTime != 0 {
+			t.Errorf("%+v: the tally is %#v", c, s.Tally)
+		}
+	}
+}

@@ -98,6 +98,7 @@ func (j *judge) verdict(f *fault) Fault {
 	if h == nil {
 		if v.Outcome = j.missed(f); v.Binding {
 			v.problem("not found (%s), with %d probes hit%s", v.Outcome, f.Probes, j.nearMiss(f))
+			v.Chance = j.chance(f)
 		}
 		return v
 	}
@@ -113,6 +114,7 @@ func (j *judge) verdict(f *fault) Fault {
 		v.problem("saved only after %.1f s", *v.Seconds)
 	case (j.mustPage(f) || f.Do == "flip") && (paged == nil || paged.At.After(deadline)):
 		v.problem("it is not critical, or not in time")
+		v.Chance = j.chance(f)
 	case h.final.Kind == api.Harm:
 		v.problem("it is still harm at the end")
 	default:

@@ -172,3 +172,18 @@ func BenchmarkLossyWalk(b *testing.B) {
 		})
 	}
 }
+
+func TestADropCountsTheProbesThatMeetIt(t *testing.T) {
+	b := newBench(t, twoPods, fabric.Config{})
+	tuple := b.tuple(0, 1, 0)
+	b.send(tuple)
+	id := b.start("drop", fabric.Params{Rate: 0.5}, b.Route(tuple)[0])
+	b.send(tuple)
+	b.send(b.tuple(1, 0, 0))
+	if err := b.Stop(id); err != nil {
+		t.Fatal(err)
+	}
+	if b.send(tuple); b.Counts().Exposed[id] != 64 {
+		t.Errorf("the counts are %v", b.Counts().Exposed)
+	}
+}

@@ -16,9 +16,10 @@ import (
 type fault struct {
 	fabric.Fault
 	links   []int
-	salt    uint64       // picks the five-tuples of TupleShare, or the pairs of PairShare
-	victims map[int]bool // Victims, by device
-	unspent atomic.Int64 // of Count
+	salt    uint64         // picks the five-tuples of TupleShare, or the pairs of PairShare
+	victims map[int]bool   // Victims, by device
+	unspent atomic.Int64   // of Count
+	exposed *atomic.Uint64 // of a drop on one link: the probes that met it
 
 	converge  *time.Timer // of a fault that moves routes
 	converged bool

@@ -3,6 +3,7 @@ package fast
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"dropsight/internal/lab/fabric"
@@ -30,6 +31,10 @@ func (n *network) Start(spec fabric.Fault) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("fault %s is already in force", f.ID)
 	}
 	n.faults[f.ID] = f
+	if f.Do == "drop" && len(links) == 1 {
+		f.exposed = &atomic.Uint64{}
+		n.exposed[f.ID] = f.exposed
+	}
 	now := time.Now()
 	if f.Do != "drain" {
 		n.addSites(f, now)

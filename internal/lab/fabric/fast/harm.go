@@ -10,6 +10,9 @@ import (
 func (w *walker) suffer(f *flight, link int, sites []site) {
 	for i := range sites {
 		s, rest := &sites[i], sites[i+1:]
+		if s.exposed != nil && f.probe {
+			s.exposed.Add(uint64(f.Count))
+		}
 		switch {
 		case s.queue != nil:
 			w.enqueue(f, link, s, rest)

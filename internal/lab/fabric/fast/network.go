@@ -29,8 +29,9 @@ type network struct {
 	deliver func(host int, frame []byte) bool
 	log     func(fabric.Harm)
 
-	mu     sync.Mutex
-	faults map[string]*fault
+	mu      sync.Mutex
+	faults  map[string]*fault
+	exposed map[string]*atomic.Uint64 // of faults that have ended too
 
 	dropsMu sync.Mutex
 	drops   map[string]uint64
@@ -49,6 +50,7 @@ func newNetwork(config fabric.Config, deliver func(int, []byte) bool, log func(f
 		deliver:    deliver,
 		log:        log,
 		faults:     map[string]*fault{},
+		exposed:    map[string]*atomic.Uint64{},
 		drops:      map[string]uint64{},
 	}
 	for link := range c.Links {
@@ -99,6 +101,11 @@ func (n *network) Counts() fabric.Counts {
 	n.dropsMu.Lock()
 	maps.Copy(counts.Drops, n.drops)
 	n.dropsMu.Unlock()
+	n.mu.Lock()
+	for id, probes := range n.exposed {
+		counts.Exposed[id] = probes.Load()
+	}
+	n.mu.Unlock()
 	perLink := make([]uint64, len(n.clos.Links))
 	for _, w := range n.walkers {
 		counts.Probes += w.probes.Load()
