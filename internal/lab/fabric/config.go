@@ -8,6 +8,7 @@ import (
 
 	"github.com/dchest/siphash"
 
+	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
 )
 
@@ -22,6 +23,8 @@ type Config struct {
 	ReplyAddress string   // "egress" (the default), "ingress" or "loopback"
 	Silent       []string // switches that never answer a trace
 	NoOffloads   bool     // hosts segment trains and compute checksums themselves, as always on the Linux fabric
+	// Weights are links' shares of their ECMP groups, where the others have 1.
+	Weights map[api.Link]float64
 	// Harm is called for every harmed packet, by one goroutine at a time, roughly in order of time.
 	// The last call returns before Close does.
 	Harm func(Harm)

@@ -71,8 +71,9 @@ type Params struct {
 
 // Burst switches a drop on and off, for exponentially distributed times with these means.
 type Burst struct {
-	OnMS  float64 `yaml:"on_ms"`
-	OffMS float64 `yaml:"off_ms"`
+	OnMS    float64 `yaml:"on_ms"`
+	OffMS   float64 `yaml:"off_ms"`
+	Regular bool    `yaml:"regular"` // the times are exact, as on a timer
 }
 
 // Harm is one line of the truth log.

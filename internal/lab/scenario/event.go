@@ -94,7 +94,7 @@ func (e *Event) resolve(written *yaml.Node, s *Scenario) error {
 	if _, stated := fields["for"]; stated && e.For == 0 && !k.instant {
 		e.For = 1e-9 // over at once, as opposed to never
 	}
-	if _, stated := fields["rate"]; !stated && e.Do == "drop" && e.TupleShare > 0 && e.PerBit == 0 {
+	if _, stated := fields["rate"]; !stated && e.Do == "drop" && e.TupleShare+e.PairShare > 0 && e.PerBit == 0 {
 		e.Rate = 1
 	}
 	e.PPS, e.Share, e.Mbit = cmp.Or(e.PPS, 20000), cmp.Or(e.Share, 1), cmp.Or(e.Mbit, 10)

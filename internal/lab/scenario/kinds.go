@@ -29,7 +29,7 @@ var targetFields = map[Target]string{
 }
 
 var kinds = map[string]kind{
-	"drop":      {target: Ports, fields: "rate per_bit burst min_bytes tuple_share dscp"},
+	"drop":      {target: Ports, fields: "rate per_bit burst min_bytes tuple_share pair_share dscp"},
 	"delay":     {target: Ports, fields: "ms jitter_ms rate min_bytes tuple_share dscp"},
 	"reorder":   {target: Ports, fields: "rate hold_ms min_bytes tuple_share dscp"},
 	"duplicate": {target: Ports, fields: "rate min_bytes tuple_share dscp"},

@@ -52,6 +52,7 @@ type Scenario struct {
 	BackgroundSpread float64           `yaml:"background_spread"` // how much it differs from link to link
 	NoOffloads       bool              `yaml:"no_offloads"`
 	SilentSwitches   clos.List[string] `yaml:"silent_switches"`
+	Weights          []Weight          `yaml:"weights"`
 	Stale            *Stale            `yaml:"stale_topology"`
 	Classes          clos.List[int]    `yaml:"classes"`
 	TickMS           float64           `yaml:"tick_ms"`
@@ -62,7 +63,8 @@ type Scenario struct {
 	TopologyFile []byte     `yaml:"-"` // what the collectors are told
 	Timeline     []Action   `yaml:"-"` // in order of At
 
-	twins func() map[api.Link][]api.Link
+	weights map[api.Link]float64
+	twins   func() map[api.Link][]api.Link
 }
 
 // Tolerance is how far a run may fall short and still pass.
@@ -83,7 +85,7 @@ func (s *Scenario) InBand() bool { return s.Control == "in-band" }
 func (s *Scenario) FabricConfig() fabric.Config {
 	return fabric.Config{
 		Clos: s.Clos, Seed: s.Seed, Hash: s.Hash, ReplyAddress: s.ReplyAddress,
-		Silent: s.SilentSwitches, NoOffloads: s.NoOffloads,
+		Silent: s.SilentSwitches, NoOffloads: s.NoOffloads, Weights: s.weights,
 	}
 }
 
@@ -175,6 +177,9 @@ func (s *Scenario) resolve() (err error) {
 	s.twins = sync.OnceValue(func() map[api.Link][]api.Link { return s.TwinsWithout(nil, nil) })
 	if n := len(s.Clos.Agents); n > maxAgents {
 		return fmt.Errorf("the topology has %d agents; the lab runs %d at most", n, maxAgents)
+	}
+	if s.weights, err = resolveWeights(s.Weights, s.Clos); err != nil {
+		return fmt.Errorf("weights: %w", err)
 	}
 	if _, err := s.FabricConfig().Resolved(); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"dropsight/internal/api"
 	"dropsight/internal/lab/fabric"
 	"dropsight/internal/lab/fabric/packet"
 )
@@ -185,5 +186,33 @@ func TestADropCountsTheProbesThatMeetIt(t *testing.T) {
 	}
 	if b.send(tuple); b.Counts().Exposed[id] != 64 {
 		t.Errorf("the counts are %v", b.Counts().Exposed)
+	}
+}
+
+func TestUnequalWeights(t *testing.T) {
+	light := newBench(t, twoPods, fabric.Config{}).uplink()
+	for _, hash := range []string{"crc", "xor", "strong"} {
+		b := newBench(t, twoPods, fabric.Config{Hash: hash, Weights: map[api.Link]float64{light: 0.2}})
+		const tuples = 4096
+		n := 0
+		for i := range tuples {
+			if slices.Contains(b.Route(b.tuple(0, 3, i)), light) {
+				n++
+			}
+		}
+		if want := tuples * 0.2 / 3.2; math.Abs(float64(n)-want) > 4*math.Sqrt(want) {
+			t.Errorf("%s: the light link has %d five-tuples, not about %.0f", hash, n, want)
+		}
+	}
+}
+
+func (b *bench) uplink() api.Link { return b.Route(b.tuple(0, 3, 0))[1] }
+
+func TestARegularBurst(t *testing.T) {
+	b := burst{Burst: fabric.Burst{OnMS: 20, OffMS: 980, Regular: true}, seen: time.Now()}
+	for ms, want := range map[float64]bool{0: true, 19: true, 21: false, 999: false, 5010: true} {
+		if b.on(b.seen.Add(fabric.Millis(ms)), nil) != want {
+			t.Errorf("after %v ms, on is %t", ms, !want)
+		}
 	}
 }

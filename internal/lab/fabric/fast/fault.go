@@ -103,11 +103,14 @@ type burst struct {
 	fabric.Burst
 	mu   sync.Mutex
 	off  bool
-	seen time.Time
+	seen time.Time // if it is regular, when it began
 }
 
 // on draws the state at now from the state when it was last seen.
 func (b *burst) on(now time.Time, rng *rand.Rand) bool {
+	if b.Regular {
+		return now.Sub(b.seen)%fabric.Millis(b.OnMS+b.OffMS) < fabric.Millis(b.OnMS)
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if ms := now.Sub(b.seen).Seconds() * 1e3; ms > 0 {

@@ -2,7 +2,6 @@ package fast
 
 import (
 	"maps"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -43,7 +42,7 @@ func newNetwork(config fabric.Config, deliver func(int, []byte) bool, log func(f
 		Visits:     fabric.NewVisits(config),
 		config:     config,
 		clos:       c,
-		router:     newRouter(c, config.Hash, rand.New(rand.NewPCG(config.Seed, 0))),
+		router:     newRouter(config),
 		pathTerms:  make([]int, len(c.Links)),
 		sites:      make([]atomic.Pointer[[]site], len(c.Links)),
 		responders: newResponders(config),

@@ -1,12 +1,13 @@
 package fast
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/dchest/siphash"
 
-	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/fabric"
 )
 
@@ -14,11 +15,18 @@ import (
 type router struct {
 	*fabric.Routes
 	hashUp, hashDown []hashFunc // by device
+	weights          []float64  // by link; nil if all are 1
 }
 
-func newRouter(c *clos.Clos, hash string, rng *rand.Rand) *router {
+func newRouter(config fabric.Config) *router {
+	c := config.Clos
 	r := &router{Routes: fabric.NewRoutes(c)}
-	r.hashUp, r.hashDown = newHashes(c, hash, rng)
+	r.hashUp, r.hashDown = newHashes(c, config.Hash, rand.New(rand.NewPCG(config.Seed, 0)))
+	if config.Weights != nil {
+		for link := range c.Links {
+			r.weights = append(r.weights, cmp.Or(config.Weights[c.API(link)], 1))
+		}
+	}
 	return r
 }
 
@@ -37,6 +45,8 @@ func (r *router) next(d, host int, key []byte) int {
 	live, style := r.Live(group, host, buf[:])
 	link := group[h%uint32(len(group))]
 	switch {
+	case r.weights != nil && slices.ContainsFunc(group, func(member int) bool { return r.weights[member] != 1 }):
+		link = r.weighted(live, key, style)
 	case style == fabric.Modulo:
 		link = live[h%uint32(len(live))]
 	case style == fabric.Resilient && !slices.Contains(live, link):
@@ -46,6 +56,20 @@ func (r *router) next(d, host int, key []byte) int {
 			if score := siphash.Hash(uint64(member), uint64(h), nil); score >= best {
 				link, best = member, score
 			}
+		}
+	}
+	return link
+}
+
+// weighted picks a member by weighted rendezvous hashing. Under Modulo, every flow is hashed again.
+func (r *router) weighted(live []int, key []byte, style fabric.Rehash) (link int) {
+	salt, best := uint64(0), math.Inf(1)
+	if style == fabric.Modulo {
+		salt = uint64(len(live))
+	}
+	for _, member := range live {
+		if score := -math.Log(float64(siphash.Hash(uint64(member), salt, key)|1)/(1<<64)) / r.weights[member]; score < best {
+			link, best = member, score
 		}
 	}
 	return link

@@ -53,6 +53,8 @@ func New(config fabric.Config) (fabric.Fabric, error) {
 		return nil, errors.New("the Linux fabric needs hosts")
 	case len(c.Devices) > maxDevices:
 		return nil, fmt.Errorf("the Linux fabric holds %d hosts and switches, not %d; use the fast one", maxDevices, len(c.Devices))
+	case config.Weights != nil:
+		return nil, cannot("unequal weights")
 	case config.ReplyAddress == "ingress" && c.Spec.Family != "ipv4":
 		return nil, fmt.Errorf("the Linux fabric cannot answer IPv6 traces from the ingress address; use the fast one: %w", errors.ErrUnsupported)
 	}

@@ -24,6 +24,8 @@ func Check(f fabric.Fault) error {
 		what = "bursts"
 	case f.PerBit > 0:
 		what = "per_bit"
+	case f.PairShare > 0:
+		what = "pair_share"
 	case f.Weights != nil:
 		what = "an uneven background"
 	case f.Rehash == "resilient":
