@@ -36,7 +36,7 @@ func (j *judge) group(l api.Link) (links []api.Link) {
 	return links
 }
 
-// checkCables allows a cable that was routed around one finding, for it or its group, however often it flapped.
+// checkCables allows a cable or switch that was routed around one finding, for it or its group, however often it flapped.
 // checkPages sees to it that the finding is a warning.
 func (j *judge) checkCables() {
 	var order []*fault
@@ -51,7 +51,7 @@ func (j *judge) checkCables() {
 			if !slices.Contains(ids[cable], h.final.ID) {
 				order, ids[cable] = append(order, cable), append(ids[cable], h.final.ID)
 			}
-			if links := v.Finding.Links(); i == len(h.versions)-1 && (len(links) == 0 || !subset(links, j.group(cable.link))) {
+			if links := v.Finding.Links(); i == len(h.versions)-1 && (len(links) == 0 || !j.withinGroup(cable, links)) {
 				j.fail("finding %s is about the cable of %s, but gives %d links that are not its group", h.final.ID, cable.Of, len(links))
 			}
 		}
@@ -62,6 +62,13 @@ func (j *judge) checkCables() {
 			delete(ids, cable)
 		}
 	}
+}
+
+func (j *judge) withinGroup(cable *fault, links []api.Link) bool {
+	if cable.wholeSwitch() {
+		return j.exact(cable, links)
+	}
+	return subset(links, j.group(cable.link))
 }
 
 // onlyCable returns the first outage of the rerouted cable that a version is about, unless other faults could be behind it.
@@ -78,11 +85,11 @@ func (j *judge) onlyCable(v *version) (cable *fault) {
 	return cable
 }
 
-// firstFlap returns the same fault for both directions and all flaps of a cable.
+// firstFlap returns the same fault for both directions and all flaps of a cable, and for all cables of a switch that rebooted.
 func (j *judge) firstFlap(f *fault) *fault {
 	first := f
 	for _, o := range slices.Backward(j.faults) {
-		if o.Of == f.Of && f.lies(o.link) && !o.Start.After(first.Start) && first.Start.Sub(o.End) <= flapGap {
+		if o.Of == f.Of && (f.lies(o.link) || f.wholeSwitch()) && !o.Start.After(first.Start) && first.Start.Sub(o.End) <= flapGap {
 			first = o
 		}
 	}

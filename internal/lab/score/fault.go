@@ -154,9 +154,9 @@ func (j *judge) find(f *fault) (*history, *version) {
 }
 
 // fitsBetter reports whether one finding and version suits a fault better than another. Mostly that is the earlier.
-// For a black hole the switch itself comes first, and then a finding that says who is unreachable.
+// For a failed switch the switch itself comes first, and for a black hole then a finding that says who is unreachable.
 func (f *fault) fitsBetter(h *history, v *version, rival *history, its *version) bool {
-	if a, b := h.final.Device != "", rival.final.Device != ""; f.Do == "blackhole" && a != b {
+	if a, b := h.final.Device != "", rival.final.Device != ""; f.wholeSwitch() && a != b {
 		return a
 	}
 	if a, b := len(h.final.Unreachable) > 0, len(rival.final.Unreachable) > 0; f.Do == "blackhole" && a != b {
@@ -166,7 +166,7 @@ func (f *fault) fitsBetter(h *history, v *version, rival *history, its *version)
 }
 
 // places reports whether a finding names the fault's link, cable or switch, or lists it with only what no five-tuple could tell from it.
-// A black hole is in its switch, so no one link names it.
+// A black hole is in its switch, so no one link names it. A port that fails in a way of its own is not placed by its failing switch.
 func (j *judge) places(finding *api.Finding, f *fault) bool {
 	links := finding.Links()
 	switch {
@@ -177,7 +177,8 @@ func (j *judge) places(finding *api.Finding, f *fault) bool {
 	case f.Do == "blackhole" && (single(links) || len(finding.Unreachable) == 0 && finding.Kind != api.Harm):
 		return false
 	case finding.Device != "":
-		return touches(f.link, finding.Device) && j.switchFails(finding.Device, func(o *fault) bool { return o.kind() == f.kind() && o.active.overlaps(f.active) })
+		alike := func(o *fault) bool { return o.Do == f.Do && o.Rate == f.Rate && o.active.overlaps(f.active) }
+		return touches(f.link, finding.Device) && j.switchFails(finding.Device, alike)
 	case !slices.ContainsFunc(links, f.lies) || f.Probes == 0 && f.Do != "link_down" && f.Do != "blackhole":
 		return false
 	}

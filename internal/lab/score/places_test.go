@@ -154,3 +154,33 @@ func TestAMissByChanceNeedsProof(t *testing.T) {
 		}
 	}
 }
+
+func TestAPortBesideAFainterSwitchNeedsItsOwnFinding(t *testing.T) {
+	r := newRig(t, fleet, "{id: s, at: 10, for: 2, do: drop, rate: 0.002, switch: agg-0-0-0}", "{id: a, at: 10, for: 2, do: drop, rate: 0.6, "+uplink+"}")
+	r.drop("s", r.near, 10.1)
+	r.drop("a", r.near, 10.1)
+	whole := r.loss("f", 10.1, 11.8)
+	whole.Link, whole.Device, whole.Suspects = nil, "agg-0-0-0", r.Events[0].Links
+	r.show(14, whole)
+	r.expect("fault a (drop")
+	r.show(13, r.loss("g", 10.1, 11.8))
+	r.expect("")
+}
+
+func TestARebootIsOneFindingForItsSwitch(t *testing.T) {
+	tryChanges(t, func(t *testing.T) (*rig, api.Finding) {
+		r := newRig(t, fleet, "{id: a, at: 10, for: 8, do: link_down, converge_ms: 500, switch: agg-0-0-0}")
+		r.drop("a", r.near, 10.1, 10.4)
+		f := r.loss("f", 10.1, 10.4)
+		f.Link, f.Device, f.Suspects, f.Severity = nil, "agg-0-0-0", r.Events[0].Links, api.Warning
+		return r, f
+	},
+		change{"critical", "pages for a", func(_ *rig, f *api.Finding) { f.Severity = api.Critical }},
+		change{"the next switch", "wrong place", func(_ *rig, f *api.Finding) { f.Device = "tor-0-0-0" }},
+		change{"a cable beside it", "has 2 findings", func(r *rig, _ *api.Finding) {
+			cable := r.loss("g", 10.1, 10.4)
+			cable.Severity = api.Warning
+			r.show(13, cable)
+		}},
+	)
+}

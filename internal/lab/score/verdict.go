@@ -210,7 +210,7 @@ func (j *judge) checkOneFindingEach() {
 	}
 }
 
-// aboutAnother reports whether a version that lists a link of a black hole's switch may be about another event there.
+// aboutAnother reports whether a version that lists a link of a failed switch may be about another event there.
 func (j *judge) aboutAnother(f *fault, v *version) bool {
-	return f.Do == "blackhole" && (j.couldBeBackground(v) || slices.ContainsFunc(j.culprits(v), func(o *fault) bool { return o.Of != f.Of }))
+	return (f.Do == "blackhole" || f.wholeSwitch() && v.Finding.Device == "") && (j.couldBeBackground(v) || slices.ContainsFunc(j.culprits(v), func(o *fault) bool { return o.Of != f.Of }))
 }
