@@ -39,3 +39,6 @@ func (f Fault) MovesRoutes() bool { return f.Do == "link_down" || f.Do == "drain
 func (p Params) DropChance(bytes float64) float64 {
 	return p.Rate + (1-p.Rate)*(1-math.Pow(1-p.PerBit, 8*bytes))
 }
+
+// LongestWaitMS returns how long a fault can hold a packet.
+func (p Params) LongestWaitMS() float64 { return p.MS + p.JitterMS + p.HoldMS + p.QueueMS }

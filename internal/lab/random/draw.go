@@ -18,11 +18,10 @@ const (
 	earliest, latest, duration = 2, 21, 30
 )
 
-// Draw returns scenario i of a seed. It depends on nothing else.
+// Draw returns scenario i of a seed, with trouble of every kind. It depends on nothing else.
 func Draw(seed uint64, i int) (*scenario.Scenario, error) {
 	d := newDraw(seed, i)
-	d.header = fmt.Sprintf("name: %s\npurpose: Drawn at random.\nseed: %d\n%sduration: %d\n", Name(seed, i), d.Uint32(), d.fabric(), duration)
-	if err := d.samplePaths(); err != nil {
+	if err := d.begin(Name(seed, i)); err != nil {
 		return nil, err
 	}
 	d.hostTrouble()
@@ -31,8 +30,25 @@ func Draw(seed uint64, i int) (*scenario.Scenario, error) {
 	return d.parse(d.events...)
 }
 
-// Name returns the name of scenario i of a seed.
+// DrawFloors is Draw for floor faults alone, two or three at a time, on two or three tiers without background loss.
+func DrawFloors(seed uint64, i int) (*scenario.Scenario, error) {
+	d := newDraw(seed, i)
+	d.plain = true
+	if err := d.begin(fmt.Sprintf("floors-%d-%d", seed, i)); err != nil {
+		return nil, err
+	}
+	d.floorRounds()
+	return d.parse(d.events...)
+}
+
+// Name returns the name of Draw's scenario i of a seed.
 func Name(seed uint64, i int) string { return fmt.Sprintf("random-%d-%d", seed, i) }
+
+// begin draws the fabric.
+func (d *draw) begin(name string) error {
+	d.header = fmt.Sprintf("name: %s\npurpose: Drawn at random.\nseed: %d\n%sduration: %d\n", name, d.Uint32(), d.fabric(), duration)
+	return d.samplePaths()
+}
 
 // Middling reports whether a drawn scenario needs twice the cores of a small one.
 func Middling(s *scenario.Scenario) bool {
@@ -43,6 +59,7 @@ func Middling(s *scenario.Scenario) bool {
 type draw struct {
 	*rand.Rand
 	shape
+	plain  bool // one cluster, equal weights and no background loss
 	clos   *clos.Clos
 	header string
 	events []string // in YAML
@@ -87,7 +104,7 @@ func (d *draw) fabric() string {
 	}
 	// These two are drawn once, since the limit on traffic would make their higher values rare.
 	d.ecmp, d.parallel = one(d, 2, 2, 3, 4, 4, 4, 6, 8, 8, 16), 1
-	if d.ecmp < 16 && d.chance(0.25) {
+	if !d.plain && (d.chance(0.25) || d.ecmp == 16 && d.chance(0.4)) { // wide and noisy is what large fleets are
 		d.background = one(d, 1e-6, 1e-5, 1e-5, 3e-5)
 	}
 	for d.racks(); d.traffic() <= least || d.traffic() > most; {
@@ -102,12 +119,16 @@ func (d *draw) fabric() string {
 	if d.background > 0 {
 		text += fmt.Sprintf("background: %g\nbackground_spread: %g\n", d.background, one(d, 0, 1.2))
 	}
+	if !d.plain && d.chance(0.12) {
+		text += fmt.Sprintf("weights: [{ports: {tier: tor-up, %s, uplink: %d, direction: up}, weight: %g}]\n",
+			one(d, d.rack(), "cluster: 0"), d.IntN(d.ecmp), one(d, 0.125, 0.25, 0.5, 2))
+	}
 	return text
 }
 
 func (d *draw) racks() {
 	clusters, pods := 1, one(d, 1, 2, 2, 3, 3, 3, 3, 3, 4, 4)
-	if d.chance(0.1) {
+	if !d.plain && d.chance(0.1) {
 		clusters, pods = 2, 2
 	}
 	d.aggUplinks, d.parallel = one(d, 1, 2, 2, 4), 1

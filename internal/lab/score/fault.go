@@ -196,9 +196,7 @@ func (f *fault) during(v *version) bool {
 }
 
 // lateness is the longest that the fault holds a packet.
-func (f *fault) lateness() time.Duration {
-	return fabric.Millis(f.MS + f.JitterMS + f.HoldMS + f.QueueMS)
-}
+func (f *fault) lateness() time.Duration { return fabric.Millis(f.LongestWaitMS()) }
 
 // turn is the time around a fault that is nearer to it than to the link's previous and next ones.
 func (j *judge) turn(f *fault) Span {
