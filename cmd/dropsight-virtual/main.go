@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -24,9 +26,7 @@ func main() {
 	if !testing.Testing() {
 		exit(nil, errors.New("build it with internal/lab/virtual/build.sh, or `make virtual`"))
 	}
-	random := batch.Command(1, func(cmd *cli.Command) []string {
-		return []string{"run", "--variant", fmt.Sprint(cmd.Uint64("variant")), "--stalls", fmt.Sprint(cmd.Float("stalls")), "--debug=" + strconv.FormatBool(cmd.Bool("debug"))}
-	})
+	random := batch.Command(1, func(cmd *cli.Command) []string { return player(cmd, cmd.Uint64("variant")) })
 	root := &cli.Command{
 		Name: "dropsight-virtual", Usage: "run real agents and collectors on the lab's fabric, in virtual time",
 		Flags: []cli.Flag{
@@ -34,10 +34,39 @@ func main() {
 			&cli.FloatFlag{Name: "stalls", Value: 2, Usage: "hold each agent up so many times a second, for up to 20 ms"},
 			&cli.BoolFlag{Name: "debug", Usage: "log more, and write a CPU profile"},
 		},
-		Commands: []*cli.Command{runCommand(), random},
+		Commands: []*cli.Command{runCommand(), random, filesCommand()},
 	}
 	if err := root.Run(context.Background(), os.Args); err != nil {
 		exit(nil, err)
+	}
+}
+
+// player returns the arguments that play one scenario of a batch.
+func player(cmd *cli.Command, variant uint64) []string {
+	return []string{"run", "--variant", fmt.Sprint(variant), "--stalls", fmt.Sprint(cmd.Float("stalls")), "--debug=" + strconv.FormatBool(cmd.Bool("debug"))}
+}
+
+func filesCommand() *cli.Command {
+	return &cli.Command{
+		Name: "files", Usage: "run scenarios side by side, each in several timings, and keep each run that fails", ArgsUsage: "SCENARIO...",
+		Flags: append(batch.Flags(1, "dropsight-files"), &cli.Uint64Flag{Name: "variants", Value: 1, Usage: "how many timings, from --variant on"}),
+		Action: func(ctx context.Context, cmd *cli.Command) error {
+			if cmd.NArg() == 0 {
+				return errors.New("give scenario files")
+			}
+			return batch.Action(ctx, cmd, func(yield func(batch.Play, error) bool) {
+				for _, path := range cmd.Args().Slice() {
+					s, err := scenario.Load(path)
+					for i := range cmd.Uint64("variants") {
+						variant := cmd.Uint64("variant") + i
+						name := fmt.Sprintf("%s@%d", strings.TrimSuffix(filepath.Base(path), ".yaml"), variant)
+						if !yield(batch.Play{Name: name, Scenario: s, Player: player(cmd, variant)}, err) {
+							return
+						}
+					}
+				}
+			})
+		},
 	}
 }
 

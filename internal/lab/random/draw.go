@@ -21,7 +21,7 @@ const (
 // Draw returns scenario i of a seed, with trouble of every kind. It depends on nothing else.
 func Draw(seed uint64, i int) (*scenario.Scenario, error) {
 	d := newDraw(seed, i)
-	if err := d.begin(Name(seed, i)); err != nil {
+	if err := d.begin(fmt.Sprintf("random-%d-%d", seed, i)); err != nil {
 		return nil, err
 	}
 	d.hostTrouble()
@@ -40,9 +40,6 @@ func DrawFloors(seed uint64, i int) (*scenario.Scenario, error) {
 	d.floorRounds()
 	return d.parse(d.events...)
 }
-
-// Name returns the name of Draw's scenario i of a seed.
-func Name(seed uint64, i int) string { return fmt.Sprintf("random-%d-%d", seed, i) }
 
 // begin draws the fabric.
 func (d *draw) begin(name string) error {

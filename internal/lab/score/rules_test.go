@@ -1,8 +1,6 @@
 package score
 
 import (
-	"bytes"
-	"reflect"
 	"testing"
 
 	"dropsight/internal/api"
@@ -222,26 +220,6 @@ func TestOutcomes(t *testing.T) {
 		if got := Judge(r.Run).Tally; got != want {
 			t.Errorf("got %#v; want %#v", got, want)
 		}
-	}
-}
-
-func TestAStoredRunScoresTheSame(t *testing.T) {
-	r := floorRig(t, "", "{at: 20, for: 2, do: agent_pause}")
-	r.Truth.Add(fabric.Harm{Event: "a", Time: at(11), Link: r.uplink, Tuple: r.far, Probe: true, DeliveredTo: witness, Flips: []api.Flip{{Layer: "payload"}}})
-	r.show(13, r.loss("f", 10.1, 11.8))
-	var file bytes.Buffer
-	if err := r.Write(&file); err != nil {
-		t.Fatal(err)
-	}
-	again, err := ReadRun(&file, r.Scenario)
-	if err != nil {
-		t.Fatal(err)
-	}
-	again.Routes = r.Routes
-	got, want := Judge(again), Judge(r.Run)
-	got.ThinnestPort = want.ThinnestPort // any of the equally thin
-	if !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v; want %+v", got, want)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,42 +26,49 @@ import (
 	"dropsight/internal/lab/score"
 )
 
-// Random says which scenarios to draw, and how to run them.
-type Random struct {
-	Seed        uint64
-	First, Runs int
-	Cores       int    // for a small lab; a middling one gets twice as many
-	Out         string // gets a folder for each run that is kept
-	KeepAll     bool
-	Player      []string // the arguments with which this binary plays a scenario
+// Batch says how to play scenarios side by side.
+type Batch struct {
+	Cores   int    // for a small lab; a middling real one gets twice as many
+	Out     string // gets a folder for each run that is kept
+	KeepAll bool
 }
 
-// Run runs the scenarios, and prints a line for each and their totals. The end of ctx cuts it short.
-func (r Random) Run(ctx context.Context, out io.Writer) (*Totals, error) {
+// Play is one run of a batch.
+type Play struct {
+	Name     string
+	Scenario *scenario.Scenario
+	Player   []string // the arguments with which this binary plays a scenario
+}
+
+// Run plays them, and prints a line for each and for each of its shortcomings, and then their totals.
+// A play that comes with an error counts as broken. The end of ctx cuts the batch short.
+func (b Batch) Run(ctx context.Context, plays iter.Seq2[Play, error], out io.Writer) (*Totals, error) {
 	pool, err := cpus.NewPool()
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(r.Out, 0o755); err != nil {
+	if err := os.MkdirAll(b.Out, 0o755); err != nil {
 		return nil, err
 	}
 	totals := &Totals{out: out}
 	var running sync.WaitGroup
-	for i := r.First; i < r.First+r.Runs && ctx.Err() == nil; i++ {
-		s, err := random.Draw(r.Seed, i)
+	for p, err := range plays {
+		if ctx.Err() != nil {
+			break
+		}
 		if err != nil {
-			totals.add(random.Name(r.Seed, i), nil, err, "")
+			totals.add(p.Name, nil, err)
 			continue
 		}
-		cores := r.Cores
-		if random.Middling(s) && cores > 1 {
+		cores := b.Cores
+		if random.Middling(p.Scenario) && cores > 1 {
 			cores *= 2
 		}
 		lease := pool.Take(cores)
 		running.Go(func() {
 			defer lease.Release()
-			if result, err := r.runOne(ctx, s, lease); ctx.Err() == nil {
-				totals.add(s.Name, result, err, "")
+			if result, err := b.runOne(ctx, p, lease); ctx.Err() == nil {
+				totals.add(p.Name, result, err)
 			}
 		})
 	}
@@ -69,13 +77,13 @@ func (r Random) Run(ctx context.Context, out io.Writer) (*Totals, error) {
 	return totals, ctx.Err()
 }
 
-func (r Random) runOne(ctx context.Context, s *scenario.Scenario, lease cpus.Lease) (*score.Score, error) {
-	dir := filepath.Join(r.Out, s.Name)
+func (b Batch) runOne(ctx context.Context, p Play, lease cpus.Lease) (*score.Score, error) {
+	dir := filepath.Join(b.Out, p.Name)
 	file := filepath.Join(dir, lab.ScenarioFile)
-	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o755), os.WriteFile(file, s.Text, 0o644)); err != nil {
+	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o755), os.WriteFile(file, p.Scenario.Text, 0o644)); err != nil {
 		return nil, err
 	}
-	cmd := exec.CommandContext(ctx, sandbox.Self, slices.Concat(r.Player, []string{file, "--out", dir, "--no-truth-log"})...)
+	cmd := exec.CommandContext(ctx, sandbox.Self, slices.Concat(p.Player, []string{file, "--out", dir, "--no-truth-log"})...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	output, runErr := lease.CombinedOutput(cmd)
@@ -87,7 +95,7 @@ func (r Random) runOne(ctx context.Context, s *scenario.Scenario, lease cpus.Lea
 	} else {
 		err = json.Unmarshal(text, result)
 	}
-	if ctx.Err() != nil || err == nil && result.OK && !r.KeepAll {
+	if ctx.Err() != nil || err == nil && result.OK && !b.KeepAll {
 		return result, os.RemoveAll(dir)
 	}
 	return result, errors.Join(err, os.WriteFile(filepath.Join(dir, "output.txt"), output, 0o644), pack(filepath.Join(dir, "logs")))
