@@ -35,8 +35,28 @@ Its random name keeps out disks of other groups, such as survivors of a restore.
 
 **The disk may predate the members.** The newest list among the answers counts, and `--peers` if the disk says that the node stands alone.
 
+## Two old disks of five
+0.2.0 took any three of the other four. A write is on L, X and Y; X and Y come back old while L hangs. Each counted the other, and with the two that never had the write
+they elected a leader: 1,977 of 18,451 acknowledged reports were lost on separate machines. The argument on paper had assumed that only the asker forgets.
+
+A node is now a *witness* once it has its promise and its log has reached it. Every quorum that the asker was in has two other members. It is safe unless both could be silent or forgetful,
+and only one other disk may be old. So it needs all four answers, or three witnesses.
+
+| Option | Why not |
+|---|---|
+| Always hear everyone | Safe, but with one node of five dead no other could restart |
+| A node that is still behind passes its promise on | It would count sooner. But a promise can name entries that no disk has, and nodes would hand that bound round for ever |
+| Let four of five start cold | Not safe under any rule: the four cannot tell it from the case above |
+
+`TestNoOrderOfRestartsAndOldDisksLosesAWrite` searches every order of confirmations, restarts, old and empty disks, censuses among any nodes, and elections, for one write, using the real census and promise.
+That is 2,317 states for three nodes and 436,835 for five, in 6 s. No state loses an acknowledged write, and from each a leader is elected once all are up. With 0.2.0's rule, or without the move to a new term, it finds a loss.
+It does not model changes of members, or two votes in one term.
+
+Its first run found a loss in the new rule too. It had counted a disk as mended while the term that the node had learnt was only in memory, and then harmed two more. A node that `status` calls a follower has saved that term, so the model was wrong.
+Saving a fence before answering it would also close that, but then one slow disk would time every census out.
+
 ## The price
-With one node of three down, a second that restarts waits for it. `--trust-disk` overrides that for one start.
+With one node of three down, a second that restarts waits for it. Of five, with one down, so do two that restart together. `--trust-disk` overrides that for one start.
 
 ## Timeouts
 Elections take 350 to 700 ms, counted in ticks of a loop that never waits for a disk. Over 20 kills of an idle leader, another answered after 331 to 647 ms (median 461).

@@ -58,16 +58,21 @@ func (c *census) unheard() []string {
 
 func (c *census) complete() bool { return len(c.unheard()) == 0 }
 
-// enough reports whether the answers include a member of every quorum that this node was part of.
-// A blank node has forgotten its quorums, so it does not count towards a mere majority.
+// enough reports whether every quorum that this node was part of has a member that answers and remembers.
+//
+// That matters only if this node's disk is old, and then one fewer of the others' can be than the group survives.
+// Any node that is no witness may be among those. A blank one has surely forgotten, so it is no better than a silent one.
 func (c *census) enough() bool {
-	others, witnesses := c.others(), 0
+	others, silent, doubtful := c.others(), 0, 0
 	for _, address := range others {
-		if !c.answers[address].Meta.blank() {
-			witnesses++
+		if a := c.answers[address]; a.Meta.blank() {
+			silent++
+		} else if !a.Witness {
+			doubtful++
 		}
 	}
-	return c.complete() || witnesses > len(others)/2
+	partners, oldDisks := (len(others)+1)/2, len(others)/2 // the rest of a quorum; what the group survives
+	return c.complete() || silent+min(doubtful, max(oldDisks-1, 0)) < partners
 }
 
 // check sets aside answers from other groups. A blank node that hears of two cannot tell which is its own.
@@ -95,6 +100,23 @@ func (c *census) promise() promise {
 		}
 	}
 	return p
+}
+
+// secure returns the promise that follows from a census that is enough. If all have answered, whoever holds a vote
+// or a confirmation from this node is among them. Otherwise a silent node may yet complete a quorum with one.
+// So again first moves the others to a new term, in which they refuse whatever is still on its way from the old ones.
+func (c *census) secure(again func(question) (*census, error)) (promise, error) {
+	if c.complete() {
+		return c.promise(), nil
+	}
+	fence := c.promise().Term + 1
+	c, err := again(question{c.newest().Group, fence})
+	if err != nil {
+		return promise{}, err
+	}
+	p := c.promise()
+	p.Term = max(p.Term, fence)
+	return p, nil
 }
 
 func (c *census) shortfall() error {

@@ -12,9 +12,12 @@ type promise struct {
 	Log  position
 }
 
+// keptBy reports whether a log that ends at last holds all that the node may have confirmed.
+func (p *promise) keptBy(last position) bool { return p != nil && !last.before(p.Log) }
+
 // allowsVote reports whether the node may back a candidate, itself included, whose log ends at last.
 func (p *promise) allowsVote(term uint64, last position) bool {
-	return p != nil && term > p.Term && !last.before(p.Log)
+	return p.keptBy(last) && term > p.Term
 }
 
 // allows applies allowsVote to requests for votes. A pre-vote binds nobody to a term, so only the log matters.
@@ -22,7 +25,7 @@ func (p *promise) allows(m *raftpb.Message) bool {
 	last := position{m.GetLogTerm(), m.GetIndex()}
 	switch m.GetType() {
 	case raftpb.MsgPreVote:
-		return p != nil && !last.before(p.Log)
+		return p.keptBy(last)
 	case raftpb.MsgVote:
 		return p.allowsVote(m.GetTerm(), last)
 	}

@@ -35,6 +35,8 @@ type standing struct {
 	Log    position `json:"log"`
 	Peers  []string `json:"peers"`
 	Newest int      `json:"newest"` // of its program's Formats
+	// Witness says that Term and Log cover all that the node has ever told others, whatever became of its disk.
+	Witness bool `json:"witness"`
 }
 
 // answer runs in the loop.
@@ -46,7 +48,7 @@ func (s *session) answer(q question) standing {
 			s.standAgain()
 		}
 	}
-	return standing{m, s.raft.BasicStatus().GetTerm(), s.last, s.cfg.Peers, s.cfg.Formats.Newest}
+	return standing{m, s.raft.BasicStatus().GetTerm(), s.last, s.cfg.Peers, s.cfg.Formats.Newest, s.promise.keptBy(s.last)}
 }
 
 // rejoin learns the node's promise, without which it neither sends nor takes any Raft message.
@@ -55,7 +57,7 @@ func (s *session) answer(q question) standing {
 func (s *session) rejoin(settled bool) {
 	for began := time.Now(); s.ctx.Err() == nil; clock.Sleep(s.ctx, askPause) {
 		if settled {
-			caughtUp, _ := ask(s, func() bool { return s.raft.BasicStatus().Lead != raft.None && !s.last.before(s.promise.Log) })
+			caughtUp, _ := ask(s, func() bool { return s.raft.BasicStatus().Lead != raft.None && s.promise.keptBy(s.last) })
 			if time.Since(began) > quietStart || !s.meta.blank() {
 				s.noteMembership(s.applied.get().Members)
 			}
@@ -91,30 +93,18 @@ func (s *session) settle(p promise) {
 	}
 }
 
-// learnPromise asks the others. If all answer, whoever holds a vote or a confirmation from this node is among them.
-// If only a majority does, a silent node may yet complete a quorum with one. So that majority is first moved
-// to a new term, in which it refuses whatever is still on its way from the old ones.
+// learnPromise asks the others.
 func (s *session) learnPromise(mayFence bool) (promise, error) {
 	c, err := s.takeCensus(question{})
-	if err != nil {
+	switch {
+	case err != nil:
 		return promise{}, err
-	}
-	if c.newest().blank() {
+	case c.newest().blank():
 		return promise{}, s.found(c)
-	}
-	if c.complete() {
-		return c.promise(), nil
-	}
-	if !mayFence {
+	case !mayFence && !c.complete():
 		return promise{}, c.shortfall()
 	}
-	fence := c.promise().Term + 1
-	if c, err = s.takeCensus(question{c.newest().Group, fence}); err != nil {
-		return promise{}, err
-	}
-	p := c.promise()
-	p.Term = max(p.Term, fence)
-	return p, nil
+	return c.secure(s.takeCensus)
 }
 
 // takeCensus fails unless enough nodes answer.
@@ -134,7 +124,7 @@ func (s *session) takeCensus(q question) (*census, error) {
 		if !s.trusting {
 			return nil, c.shortfall()
 		}
-		s.cfg.Log.Warn("going on without a majority of the other nodes, as --trust-disk allows", "unheard", c.unheard())
+		s.cfg.Log.Warn("going on without enough of the other nodes, as --trust-disk allows", "unheard", c.unheard())
 	}
 	return c, nil
 }

@@ -85,15 +85,57 @@ func TestAFollowerThatLostItsDiskCatchesUp(t *testing.T) {
 	}
 }
 
-func TestColdStartWithAMajorityOfTheOthers(t *testing.T) {
+// The write is on three disks of five, and two are rolled back. Neither may take the other's word.
+func TestTwoOldDisksOfFiveWaitForTheThird(t *testing.T) {
+	t.Parallel()
+	g := running(t, 5)
+	forgetful, witness, ignorant := g.nodes[:2], g.nodes[2], g.nodes[3:]
+	g.stop(forgetful...)
+	rollBacks := []func(){g.remember(forgetful[0]), g.remember(forgetful[1])}
+	g.start(g.nodes, forgetful...)
+	g.converge(g.nodes...)
+	for _, n := range ignorant {
+		n.cut.Store(true)
+	}
+	g.write(5)
+	g.stop(g.nodes[:3]...)
+	for i, n := range ignorant {
+		rollBacks[i]()
+		n.cut.Store(false)
+	}
+	g.start(g.nodes, forgetful...)
+	for _, n := range forgetful {
+		g.waiting(n, witness.address)
+	}
+	if n := g.leading(); n != nil {
+		t.Fatalf("%s leads without the write", n.address)
+	}
+	g.start(g.nodes, witness)
+	g.converge(g.nodes...)
+}
+
+func TestFourOfFiveRestartOneByOne(t *testing.T) {
+	t.Parallel()
+	g := running(t, 5)
+	g.stop(g.nodes[4])
+	for _, n := range g.nodes[:4] {
+		g.stop(n)
+		g.start(g.nodes, n)
+		g.write(1)
+		g.converge(g.nodes[:4]...)
+	}
+}
+
+// Four nodes cannot tell a plain cold start from the case of TestTwoOldDisksOfFiveWaitForTheThird.
+func TestAColdStartWaitsForEveryNode(t *testing.T) {
 	t.Parallel()
 	g := running(t, 5)
 	g.stop(g.nodes...)
-	g.start(g.nodes, g.nodes[:3]...)
+	g.start(g.nodes, g.nodes[:4]...)
 	g.waiting(g.nodes[0], "--trust-disk")
-	g.start(g.nodes, g.nodes[3])
+	g.start(g.nodes, g.nodes[4])
 	g.write(1)
-	g.converge(g.nodes[:4]...)
+	g.converge(g.nodes...)
 }
 
 func TestTwoWipedNodesDoNotStartANewGroup(t *testing.T) {
@@ -234,8 +276,9 @@ func TestPromiseForbidsWhatAForgottenSelfMayHaveRuledOut(t *testing.T) {
 
 func TestCensusCountsOnlyNodesThatRemember(t *testing.T) {
 	five := []string{"a", "b", "c", "d", "e"}
-	old := standing{Meta: meta{Group: "g", Applied: position{1, 1}, Members: members{Voters: five[:3]}}, Peers: five[:3]}
-	grown := standing{Meta: meta{Group: "g", Applied: position{2, 9}, Members: members{Voters: five}}}
+	old := standing{Meta: meta{Group: "g", Applied: position{1, 1}, Members: members{Voters: five[:3]}}, Peers: five[:3], Witness: true}
+	grown := standing{Meta: meta{Group: "g", Applied: position{2, 9}, Members: members{Voters: five}}, Witness: true}
+	starting := standing{Meta: grown.Meta}
 	for name, c := range map[string]struct {
 		answers map[string]standing
 		want    bool
@@ -244,6 +287,8 @@ func TestCensusCountsOnlyNodesThatRemember(t *testing.T) {
 		"one of two":                    {map[string]standing{"b": old}, false},
 		"both, but the group has grown": {map[string]standing{"b": old, "c": grown}, false},
 		"three of four":                 {map[string]standing{"b": old, "c": grown, "e": grown}, true},
+		"three of four, one starting":   {map[string]standing{"b": starting, "c": grown, "e": grown}, false},
+		"four of four, all starting":    {map[string]standing{"b": starting, "c": starting, "d": starting, "e": starting}, true},
 		"three of four, one blank":      {map[string]standing{"b": {}, "c": grown, "e": grown}, false},
 	} {
 		if got := (&census{self: "a", own: old, answers: c.answers}).enough(); got != c.want {
