@@ -107,6 +107,9 @@ func (e *Engine) answer() {
 		if now := e.net.Now(); !q.ask.Brief {
 			answer.Path, answer.Before = wire.PackPath(path, now), wire.PackPath(w.Before, now)
 		}
+		if answer.Vouch == wire.Left {
+			e.giveWord(w, &q.header)
+		}
 		e.message(w.Tuple.Src, w.Tuple.Dst, q.header, answer)
 		return true
 	})

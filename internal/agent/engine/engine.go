@@ -42,6 +42,7 @@ type Engine struct {
 	pace     pace
 	asks     []ledger.Ask // that wait for a tick with time for them
 	answers  answers
+	word     word
 	surveys  surveys
 	retests  retests
 	outages  outages
@@ -58,7 +59,7 @@ func New(net sender.Network, ports rotation.Ports, incarnation uint32, now api.I
 		reader:  wire.Reader{Ports: ports},
 		ledger:  ledger.New(ports, now),
 		sender:  sender.New(net, ports, incarnation),
-		host:    host{checked: now},
+		host:    host{checked: now, cover: cover{until: now}},
 		surveys: surveys{drawn: uint64(incarnation) << 32, ticked: now, nextEveryHop: now.Add(everyHopEvery)},
 		answers: newAnswers(),
 		outages: outages{racks: map[int]api.Instant{}},
@@ -167,7 +168,12 @@ func (e *Engine) arrival(a *wire.Arrival) {
 // Finish judges what is due and sends. Everything that arrived before settled must have been read.
 func (e *Engine) Finish(settled api.Instant) {
 	e.flushPieces()
+	short := e.ledger.Short
+	e.ledger.Covered = e.host.cover.until
 	out := e.ledger.Step(min(settled, e.host.known()))
+	if e.ledger.Short > short {
+		e.host.cover.want(e.now)
+	}
 	e.ask(out.Asks)
 	for _, span := range out.Excuses {
 		e.trouble(span)
@@ -184,6 +190,7 @@ func (e *Engine) Finish(settled api.Instant) {
 
 	e.tracer.Step(e.now)
 	e.answer()
+	e.retract()
 	e.survey()
 	e.retest()
 	e.watchSend(e.sender.Tick(e.now))

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,10 +15,11 @@ const pause = 250 * time.Millisecond
 
 // host is what the engine knows about its own host's health.
 type host struct {
-	checked api.Instant // the device's counters are known up to here
+	checked api.Instant // when the latest reading of the counters began
 	woke    api.Instant // the end of the latest pause
 	stray   api.Instant // the latest packet that could not be read
 
+	cover    cover
 	discards discards
 	short    uint64 // the ledger's count at the latest check
 	routes   routes
@@ -30,8 +30,8 @@ type host struct {
 // known is the time up to which verdicts may be given. They wait for the device's counters, should those be slow to come.
 func (h *host) known() api.Instant { return h.checked.Add(CheckEvery * 3 / 2) }
 
-// Behind returns how long verdicts have been waiting for the device's counters.
-func (e *Engine) Behind() time.Duration { return max(e.now.Sub(e.host.known()), 0) }
+// Behind returns how long verdicts have been waiting for the device's counters, since the agent last stood still.
+func (e *Engine) Behind() time.Duration { return max(e.now.Sub(max(e.host.known(), e.host.woke)), 0) }
 
 // trouble reports a span, as part of one not yet taken if it can.
 func (e *Engine) trouble(s unvouched.Span) {
@@ -106,8 +106,9 @@ type Check struct {
 	From  api.Instant // when the reading before began
 	Began api.Instant
 	Until api.Instant // when this one ended
-	// Earlier, if set, is when the drivers' own counters were last read. Overruns and Outbound reach back to then.
-	Earlier api.Instant
+	// Age is how old the drop counters may be. Partial says that the drivers' own were not read.
+	Age     time.Duration
+	Partial bool
 
 	// As in hostnet. Outbound is the departures that may have been probes.
 	Overruns, Discards, Backlog, Outbound, Outages uint64
@@ -126,7 +127,8 @@ func (e *Engine) Checked(c Check) {
 	}
 	e.watchRoutes(c)
 
-	from := cmp.Or(c.Earlier, c.From)
+	from := min(h.cover.until, c.From) // drops that show now may be as old as that
+	h.cover.checked(c)
 	inbound := c.Overruns
 	if h.discards.add(c, e.ledger.Short-h.short) || c.Backlog > 0 {
 		inbound += max(c.Discards, c.Backlog, 1)
@@ -138,6 +140,7 @@ func (e *Engine) Checked(c Check) {
 		e.sender.Drops.Add(unvouched.Span{From: from, Until: c.Until, Cause: api.SendDrops, Detail: "a qdisc or the device dropped packets, or held them up"})
 	}
 	h.short, h.unseen, h.idleLeg = e.ledger.Short, c.Unseen, c.IdleLeg
+	e.reviewWord()
 }
 
 // Unseen names what on this host may have dropped probes that it has vouched for. It is usually empty.
@@ -151,8 +154,7 @@ func (e *Engine) Unseen() string {
 // IdleLeg is as in the latest Check.
 func (e *Engine) IdleLeg() bool { return e.host.idleLeg }
 
-// Short counts the trains that have been found to lack probes.
-func (e *Engine) Short() uint64 { return e.ledger.Short }
-
-// WantsCheck reports whether an answer is waiting for a fresh reading of the counters.
-func (e *Engine) WantsCheck() bool { return e.answers.latest > e.host.checked }
+// WantsCheck reports whether an answer or a verdict is waiting for a reading of the counters.
+func (e *Engine) WantsCheck() bool {
+	return e.answers.latest > e.host.checked || e.host.cover.due(e.now, e.host.checked)
+}

@@ -44,10 +44,12 @@ type node struct {
 	dropped int   // since the last tick
 	refuse  error // of sends
 	leaks   uint64
-	checked api.Instant
-	traces  int
-	adjust  func(*api.Assignment)
-	bytes   int // sent
+	// counters, if set, fills in each reading.
+	counters func(*Check)
+	checked  api.Instant
+	traces   int
+	adjust   func(*api.Assignment)
+	bytes    int // sent
 	// Each message takes perMessage to send. The node has spent that long of its tick.
 	perMessage, spent, mostSpent time.Duration
 }
@@ -172,7 +174,11 @@ func (nd *node) tick() {
 		nd.Overflowed(nd.dropped, now)
 	}
 	if nd.WantsCheck() || now.Sub(nd.checked) >= CheckEvery {
-		nd.Checked(Check{From: nd.checked, Began: now, Until: now, Outbound: nd.leaks})
+		c := Check{From: nd.checked, Began: now, Until: now, Outbound: nd.leaks}
+		if nd.counters != nil {
+			nd.counters(&c)
+		}
+		nd.Checked(c)
 		nd.checked, nd.leaks = now, 0
 	}
 	nd.Finish(now)

@@ -56,6 +56,9 @@ func (e *Engine) watchGaps() {
 	if e.sender.Missed() > e.host.checked.Add(-e.sender.AckWait()) && e.now.Sub(e.host.checked) >= checkWhileMissing {
 		e.answers.latest = e.now
 	}
+	if missed := e.sender.Missed(); missed != 0 {
+		e.host.cover.want(missed.Add(e.sender.AckWait()))
+	}
 }
 
 // vouchedUntil is as far as spans can go. A train that is lost whole shows only after its visit and a closer.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/safchain/ethtool"
 	"github.com/vishvananda/netlink"
@@ -51,6 +52,8 @@ type counters struct {
 	driver    driver
 	rxDropped discardKind
 	hidden    string
+	virtual   bool // it is neither hardware nor has a driver's statistics, so the kernel counts its drops as they happen
+	refreshed bool // the latest thorough reading made the driver fetch its counters
 	plain     bool // it has no qdisc and no counters of its driver's own
 
 	overruns, discards, outbound, qdisc, filters, driverIn, driverOut total
@@ -60,16 +63,28 @@ func (c *counters) identify(d Device, tool *ethtool.Ethtool) {
 	if c.Device = d; c.Port {
 		info, _ := tool.DriverInfo(c.Name) // a driver need not say
 		c.driver, c.hidden = drivers[info.Driver], hiddenUnder(c.Device, info.Driver, filepath.Join("/sys/bus/pci/devices", info.BusInfo))
+		c.virtual = c.Kind != "device" && info.NStats == 0
 	}
+}
+
+// staleCounters is how old a driver's counters are taken to be. bnxt's firmware writes them each second, and a timer adds them up each second.
+const staleCounters = 2 * time.Second
+
+func (c *counters) age() time.Duration {
+	if !c.Port || c.virtual || c.refreshed {
+		return 0
+	}
+	return staleCounters
 }
 
 // readDriver can take milliseconds, since a driver may ask its firmware.
 func (c *counters) readDriver(tool *ethtool.Ethtool, d *Drops) {
 	var stats map[string]uint64
-	if len(c.driver.inbound) > 0 {
+	if c.driver.counts() {
 		stats, _ = tool.Stats(c.Name) // without them rx_dropped is taken as mixed
 	}
 	in, out, kind := c.driver.read(stats)
+	c.refreshed = c.driver.live && (stats != nil || !c.driver.counts())
 	if c.rxDropped = kind; stats != nil {
 		d.Overruns += c.driverIn.rise(in)
 		d.Outbound += c.driverOut.rise(out)
@@ -106,7 +121,7 @@ func (c *counters) readQueues(r *rtnl, bridged bool, d *Drops) (waiting bool, er
 		return false, err
 	}
 	d.Queued += c.qdisc.rise(uint64(root.drops))
-	if c.plain = root.none && !bridged && len(c.driver.inbound) == 0; bridged {
+	if c.plain = root.none && !bridged && !c.driver.counts(); bridged {
 		clsact, err := r.qdisc(c.Index, netlink.HANDLE_CLSACT)
 		if err != nil {
 			return false, err

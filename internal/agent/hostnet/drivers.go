@@ -17,7 +17,11 @@ type driver struct {
 	// inbound and outbound are counters of `ethtool -S`.
 	inbound, outbound []string
 	rxDropped         discardKind
+	// live says that a reading makes the driver fetch its counters from the NIC.
+	live bool
 }
+
+func (d driver) counts() bool { return len(d.inbound) > 0 }
 
 type discardKind uint8
 
@@ -29,16 +33,16 @@ const (
 
 // drivers is checked against Linux 6.1 and 6.12.
 var drivers = map[string]driver{
-	"e1000e":    {rxDropped: harmless},
+	"e1000e":    {rxDropped: harmless, live: true},
 	"ena":       {inbound: []string{"bw_in_allowance_exceeded", "pps_allowance_exceeded"}, outbound: []string{"bw_out_allowance_exceeded", "pps_allowance_exceeded"}, rxDropped: overruns},
-	"i40e":      {inbound: []string{"port.rx_discards"}},
+	"i40e":      {inbound: []string{"port.rx_discards"}, live: true},
 	"iavf":      {inbound: []string{"rx_discards"}, rxDropped: harmless},
-	"ice":       {inbound: []string{"rx_dropped", "rx_dropped.nic"}, outbound: []string{"tx_errors"}, rxDropped: harmless},
-	"igb":       {rxDropped: harmless},
-	"igc":       {rxDropped: harmless},
-	"ixgbe":     {inbound: []string{"rx_no_dma_resources", "rx_missed_errors"}, rxDropped: harmless},
+	"ice":       {inbound: []string{"rx_dropped", "rx_dropped.nic"}, outbound: []string{"tx_errors"}, rxDropped: harmless, live: true},
+	"igb":       {rxDropped: harmless, live: true},
+	"igc":       {rxDropped: harmless, live: true},
+	"ixgbe":     {inbound: []string{"rx_no_dma_resources", "rx_missed_errors"}, rxDropped: harmless, live: true},
 	"mlx4_en":   {inbound: []string{"rx_dropped"}, rxDropped: harmless},
-	"mlx5_core": {inbound: []string{"rx_out_of_buffer", "rx_discards_phy"}, outbound: []string{"tx_discards_phy"}, rxDropped: harmless},
+	"mlx5_core": {inbound: []string{"rx_out_of_buffer", "rx_discards_phy"}, outbound: []string{"tx_discards_phy"}, rxDropped: harmless, live: true},
 }
 
 // read adds up the driver's counters. It returns how to take rx_dropped, given those that this version of the driver has.

@@ -260,3 +260,21 @@ func BenchmarkRead(b *testing.B) {
 		})
 	}
 }
+
+func TestCountersAreOldUnlessKnownToBeFresh(t *testing.T) {
+	for kind, c := range map[string]struct {
+		setUp string
+		age   time.Duration
+	}{
+		"with a driver's statistics": {oneNIC, staleCounters},
+		"without":                    {"ip tuntap add eth0 mode tun; ip link set eth0 up; ip addr add 198.18.0.2/24 dev eth0", 0},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			isolate(t)
+			sh(t, c.setUp)
+			if r := watch(t, own)(); r.Age != c.age || r.Partial {
+				t.Errorf("age %v, partial %v", r.Age, r.Partial)
+			}
+		})
+	}
+}

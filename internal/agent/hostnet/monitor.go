@@ -18,6 +18,10 @@ import (
 // Reading is what happened on the host since the reading before, and how it stands.
 type Reading struct {
 	Drops
+	// Age is how old the drop counters may be. It is 0 only where they are known to be fresh.
+	Age time.Duration
+	// Partial says that some counters were left out, since the reading was not thorough.
+	Partial bool
 	// Outages is how often a device went down or came back. It is not zero while one that holds an address is down.
 	Outages uint64
 	// Held says that probes are waiting in a qdisc, which may yet drop them.
@@ -112,6 +116,9 @@ func (m *Monitor) Read(thorough bool, sightings []Sighting, holding func() bool)
 		r.Outages, err = 1, nil
 	}
 	r.Outages += m.changes.takeOutages()
+	for _, d := range m.devices {
+		r.Age, r.Partial = max(r.Age, d.age()), r.Partial || !thorough && d.driver.counts()
+	}
 	if err == nil && m.gateways.inDoubt() {
 		var table []netlink.Neigh
 		table, err = whole(func() ([]netlink.Neigh, error) { return m.rtnl.NeighList(0, netlink.FAMILY_ALL) })

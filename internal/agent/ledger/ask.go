@@ -103,6 +103,9 @@ func (w *window) asked(now api.Instant) {
 // Answer takes a sender's answer to an Ask.
 func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.Instant) {
 	s := l.streams.find(id)
+	if l.takeTerms(s, h) {
+		return
+	}
 	for i, more := range answer.More {
 		if w := l.windows[windowKey{s, h.Window + 1 + uint32(i)}]; w != nil {
 			l.answered(w, more, h.Sent)

@@ -7,6 +7,7 @@
 package ledger
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -50,6 +51,8 @@ type Ledger struct {
 	Short uint64
 	// Blind is when the receiver may have missed arrivals. The caller adds to it before Step.
 	Blind unvouched.Log
+	// Covered is the time up to which Blind is complete. No later loss is reported. A caller whose counters lag sets it before Step.
+	Covered api.Instant
 	// Mistimed is the latest time at which arrivals may have been given wrong times. Those show no delay.
 	Mistimed api.Instant
 
@@ -77,6 +80,7 @@ type Ledger struct {
 // New returns the ledger of a receiver that began to listen at now.
 func New(ports rotation.Ports, now api.Instant) *Ledger {
 	l := &Ledger{
+		Covered:     math.MaxInt64,
 		ports:       ports,
 		peers:       map[netip.Addr]peer{},
 		windows:     map[windowKey]*window{},

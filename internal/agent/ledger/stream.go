@@ -37,9 +37,10 @@ type stream struct {
 
 	// Windows from leftFrom up to leftEnd are known to have left their sender whole.
 	leftFrom, leftEnd uint32
-	lost              api.Instant // the latest loss that its sender vouched for
-	postponed         api.Instant // since when a question has been put off, or zero
-	lossy             uint32      // the newest window whose question was
+	lost              api.Instant   // the latest loss that its sender vouched for
+	postponed         api.Instant   // since when a question has been put off, or zero
+	lossy             uint32        // the newest window whose question was
+	hold              time.Duration // as in its sender's latest answer
 
 	ttl uint8 // a copy of the sender's usual TTL
 }

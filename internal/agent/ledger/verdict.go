@@ -104,7 +104,7 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 		if now.Sub(w.opened) > giveUp {
 			l.giveUp(w)
 		}
-	case now < until:
+	case now < until || now < w.at.Add(w.stream.hold) || l.Covered < w.at:
 		if !w.warned && w.vouch == wire.Left && w.mostlyArrived() {
 			w.warned = true
 			l.out.Warnings = append(l.out.Warnings, l.hit(w, api.Loss, w.missing(), w.at))
