@@ -34,12 +34,12 @@ func (m Mute) Target() string {
 	return m.Device + ":" + m.Port
 }
 
-// SilencedBy reports whether maintenance on the muted devices and ports explains the finding at time now.
+// SilencedBy reports whether maintenance on the muted devices and ports explains the finding. The silences must be in force.
 // A shortlist is silenced only if every link on it is.
-func (f *Finding) SilencedBy(mutes []Mute, now time.Time) bool {
+func (f *Finding) SilencedBy(mutes []Mute) bool {
 	muted := func(device, port string) bool {
 		return slices.ContainsFunc(mutes, func(m Mute) bool {
-			return strings.EqualFold(m.Device, device) && (m.Port == "" || strings.EqualFold(m.Port, port)) && m.Until.After(now)
+			return strings.EqualFold(m.Device, device) && (m.Port == "" || strings.EqualFold(m.Port, port))
 		})
 	}
 	audible := func(l Link) bool { return !muted(l.FromDevice, l.FromPort) && !muted(l.ToDevice, l.ToPort) }

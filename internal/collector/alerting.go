@@ -9,6 +9,8 @@ import (
 	"dropsight/internal/collector/alert"
 	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
 	"dropsight/internal/creds"
 )
 
@@ -26,8 +28,18 @@ func (c *Collector) addAlerts(alerts *alert.Alerter) {
 // alertStore is a Leader as an alert.Store.
 type alertStore struct{ *Leader }
 
-func (s alertStore) Changes(ctx context.Context, after uint64) ([]api.Finding, error) {
-	return s.Findings(ctx, store.FindingQuery{After: after, Limit: records.DefaultPage})
+func (s alertStore) Now() api.Instant { return s.Timeline.Now() }
+
+func (s alertStore) Revision() uint64 {
+	totals, _ := term.View(s.Term, store.ReadTotals) // the next round meets the same error
+	return totals.Revision
+}
+
+func (s alertStore) Changes(_ context.Context, after uint64) ([]api.Finding, error) {
+	return term.View(s.Term, func(tx *kv.Tx) ([]api.Finding, error) {
+		page, _, err := store.Findings(tx, store.FindingQuery{After: after, Limit: records.DefaultPage})
+		return page, err
+	})
 }
 
 func (s alertStore) Open(ctx context.Context) ([]api.Finding, uint64, error) {

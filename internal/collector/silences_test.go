@@ -53,7 +53,7 @@ func TestSilencesAddUpAndALiftIsOnRecord(t *testing.T) {
 	}
 	for port, want := range map[string]bool{"swp1": false, "swp2": true} {
 		out, in := api.Finding{Link: &api.Link{FromDevice: "tor", FromPort: port}}, api.Finding{Link: &api.Link{ToDevice: "tor", ToPort: port}}
-		if whole := (api.Finding{Device: "tor"}); out.SilencedBy(left, now) != want || in.SilencedBy(left, now) != want || whole.SilencedBy(left, now) {
+		if whole := (api.Finding{Device: "tor"}); out.SilencedBy(left) != want || in.SilencedBy(left) != want || whole.SilencedBy(left) {
 			t.Errorf("the silence of swp2 is wrong about %s or the switch", port)
 		}
 	}

@@ -23,12 +23,19 @@ const noReceiver = "findings page nobody: an earlier leader sent alerts, but no 
 
 // Store is the leader's view of the replicated state. Its methods fail once it has lost the lead.
 type Store interface {
+	// Now is on the fleet timeline, which times alerts. No wall clock does.
+	Now() api.Instant
+	// Changed returns a channel that is closed when the store may have changed.
+	Changed() <-chan struct{}
+	// Revision is that of the newest change to a finding. It waits for nothing.
+	Revision() uint64
 	// Changes returns a page of the findings whose Revision is above after, in Revision order.
 	Changes(ctx context.Context, after uint64) ([]api.Finding, error)
 	// Open returns the open findings, and a Revision that was the newest before they were read.
 	Open(ctx context.Context) ([]api.Finding, uint64, error)
 	// Finding returns nil if there is none with that id.
 	Finding(ctx context.Context, id string) (*api.Finding, error)
+	// Mutes returns the silences in force, once a majority has confirmed the lead.
 	Mutes(ctx context.Context) ([]api.Mute, error)
 	Note(ctx context.Context, key string) ([]byte, error)
 	SetNote(key string, value []byte) error

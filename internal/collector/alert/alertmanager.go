@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,7 +34,7 @@ func alertmanagerReceiver(base *url.URL) *receiver {
 	base = new(*base)
 	base.Path, base.RawPath = strings.TrimSuffix(strings.TrimRight(base.Path, "/"), "/api/v2/alerts"), ""
 	a := &alertmanager{api: base.JoinPath("api/v2")}
-	return &receiver{send: a.send, batch: 500, parallel: 1, hold: a.hold, repeat: 30 * time.Second}
+	return &receiver{send: a.send, batch: 200, parallel: 1, hold: a.hold, repeat: 30 * time.Second}
 }
 
 type postedAlert struct {
@@ -44,63 +45,136 @@ type postedAlert struct {
 	GeneratorURL string            `json:"generatorURL"`
 }
 
-func (a *alertmanager) call(ctx context.Context, method, path string, in, out any) (http.Header, error) {
-	return call(ctx, receiverClient, method, a.api.JoinPath(path).String(), nil, in, out)
+func (a *alertmanager) call(ctx context.Context, method, path string, in, out any, filters ...string) (http.Header, error) {
+	u := a.api.JoinPath(path)
+	u.RawQuery = url.Values{"filter": filters}.Encode()
+	return call(ctx, receiverClient, method, u.String(), nil, in, out)
 }
 
+// clocks are the earlier and the later of two readings of Alertmanager's clock, by which it judges what has ended.
+// One is this node's, and the other the Date of a reply, which a proxy may have written. Either may be wrong.
+type clocks struct{ early, late time.Time }
+
+func readClocks(reply http.Header) clocks {
+	own := clock.Wall()
+	date, err := http.ParseTime(reply.Get("Date"))
+	switch {
+	case err != nil:
+		return clocks{own, own}
+	case date.Before(own):
+		return clocks{date, own}
+	}
+	return clocks{own, date}
+}
+
+// send posts first what does not depend on a silence, so that no page waits for one.
 func (a *alertmanager) send(ctx context.Context, events []Event) error {
-	var silences []silence
-	header, listErr := a.call(ctx, http.MethodGet, "silences", nil, &silences)
-	if listErr != nil && !errors.Is(listErr, errRejected) {
-		return listErr
+	reply, err := a.readRoutes(ctx)
+	if err != nil && !errors.Is(err, errRejected) {
+		return err
 	}
-	// Alertmanager judges what has ended by its own clock, so times are put on that.
-	now, err := http.ParseTime(header.Get("Date"))
-	if err != nil {
-		now = clock.Wall()
-	}
-	silences = slices.DeleteFunc(silences, func(s silence) bool { return s.CreatedBy != author || s.Status.State == "expired" })
-	var alerts []postedAlert
-	var refused error
+	now := readClocks(reply)
+	var first, later []postedAlert
 	for _, event := range events {
-		if event.replaces != nil {
-			alerts = append(alerts, posted(event, event.replaces, true, now))
+		for _, labels := range event.replaces {
+			first = append(first, posted(event, labels, true, now))
+		}
+		if ended := event.Change == Resolved; ended || !event.Quiet && !event.wasQuiet {
+			first = append(first, posted(event, event.Labels, ended, now))
+		}
+	}
+	if err := a.post(ctx, first, now); err != nil {
+		return err
+	}
+	var failed, refused error
+	for _, event := range events {
+		if !event.quiet() && !event.wasQuiet {
+			continue
+		}
+		err := failed
+		if err == nil {
+			err = a.matchSilence(ctx, event, now)
+		}
+		if errors.Is(err, errRejected) { // a proxy may forbid silences
+			refused = err
+		} else {
+			failed = err
 		}
 		// A quiet alert is sent only once its silence stands. Alertmanager may have restarted and lost both.
-		if err = listErr; event.quiet() && err == nil {
-			err = a.silence(ctx, event, silences, now)
-		}
-		switch {
-		case !event.quiet(), err == nil:
-			alerts = append(alerts, posted(event, event.Labels, event.Change == Resolved, now))
-		case errors.Is(err, errRejected): // a proxy may forbid silences
-			refused = err
-		default:
-			return err
+		if event.Change != Resolved && (err == nil || !event.Quiet) {
+			later = append(later, posted(event, event.Labels, false, now))
 		}
 	}
 	if refused != nil {
 		slog.Warn("Alertmanager's silences are out of reach, so an acknowledged or silenced alert may page again", "err", refused)
 	}
-	if len(alerts) > 0 {
-		if _, err := a.call(ctx, http.MethodPost, "alerts", alerts, nil); err != nil {
-			return err
-		}
-	}
-	a.readRoutes(ctx)
-	return a.endSilences(ctx, events, silences)
+	return errors.Join(a.post(ctx, later, now), failed)
 }
 
-func posted(event Event, labels map[string]string, ended bool, now time.Time) postedAlert {
-	past := now.Add(-time.Second)
-	alert := postedAlert{labels, annotations(event), event.Finding.Started, now.Add(lease), event.URL}
-	if alert.StartsAt.After(past) {
-		alert.StartsAt = past
+// post sends alerts, and makes sure that those which end have ended.
+// Alertmanager ignores an end that lies in its future, so one that it still lists is ended again at a time that it has itself given.
+func (a *alertmanager) post(ctx context.Context, alerts []postedAlert, now clocks) error {
+	if len(alerts) == 0 {
+		return nil
 	}
+	if _, err := a.call(ctx, http.MethodPost, "alerts", alerts, nil); err != nil {
+		return err
+	}
+	ended := slices.DeleteFunc(alerts, func(alert postedAlert) bool { return alert.EndsAt.After(now.late) })
+	if len(ended) == 0 {
+		return nil
+	}
+	var ids []string
+	for _, alert := range ended {
+		ids = append(ids, regexp.QuoteMeta(alert.Labels["finding"]))
+	}
+	listed, err := a.list(ctx, fmt.Sprintf("finding=~%q", strings.Join(slices.Compact(ids), "|")))
+	if errors.Is(err, errRejected) { // a proxy may allow only posting
+		return nil
+	}
+	return errors.Join(err, a.end(ctx, slices.DeleteFunc(listed, func(l listedAlert) bool {
+		return !slices.ContainsFunc(ended, func(alert postedAlert) bool { return maps.Equal(alert.Labels, l.Labels) })
+	})))
+}
+
+// listedAlert is one that Alertmanager holds as firing.
+type listedAlert struct {
+	postedAlert
+	UpdatedAt time.Time `json:"updatedAt"` // on Alertmanager's own clock
+}
+
+func (a *alertmanager) list(ctx context.Context, filters ...string) (listed []listedAlert, err error) {
+	_, err = a.call(ctx, http.MethodGet, "alerts", nil, &listed, filters...)
+	return listed, err
+}
+
+func (a *alertmanager) end(ctx context.Context, listed []listedAlert) error {
+	if len(listed) == 0 {
+		return nil
+	}
+	var alerts []postedAlert
+	for _, l := range listed {
+		alerts = append(alerts, l.lasting(l.UpdatedAt, l.UpdatedAt))
+	}
+	_, err := a.call(ctx, http.MethodPost, "alerts", alerts, nil)
+	return err
+}
+
+// lasting returns the alert as one that began before now, and ends at end.
+func (p postedAlert) lasting(now, end time.Time) postedAlert {
+	if past := now.Add(-time.Second); p.StartsAt.After(past) {
+		p.StartsAt = past
+	}
+	p.EndsAt = end
+	return p
+}
+
+func posted(event Event, labels map[string]string, ended bool, now clocks) postedAlert {
+	alert := postedAlert{Labels: labels, Annotations: annotations(event), StartsAt: event.Finding.Started, GeneratorURL: event.URL}
 	if ended {
-		alert.EndsAt = now
+		return alert.lasting(now.early, now.early)
 	}
-	return alert
+	return alert.lasting(now.early, now.late.Add(lease))
 }
 
 func annotations(event Event) map[string]string {

@@ -22,18 +22,22 @@ const (
 type entry struct {
 	Admitted uint64 `cbor:"1,keyasint"`           // the finding's Revision then; tells a reopening from the first time
 	Events   int    `cbor:"2,keyasint,omitempty"` // how many the receiver has taken
-	Fired    int64  `cbor:"3,keyasint,omitempty"` // Unix milliseconds
+	Fired    int64  `cbor:"3,keyasint,omitempty"` // milliseconds on the timeline, as are Joined and Resolving
 	Told     view   `cbor:"4,keyasint"`
 	Pages    int    `cbor:"5,keyasint,omitempty"` // how often it has fired as critical
 	// Recurrence is the Revision at which the finding came back after being dealt with, if it did.
 	Recurrence uint64 `cbor:"6,keyasint,omitempty"`
-	Joined     int64  `cbor:"7,keyasint,omitempty"` // when it became due, or its group last grew; Unix milliseconds
+	Joined     int64  `cbor:"7,keyasint,omitempty"` // when it became due, or its group last grew
 	Lasting    bool   `cbor:"8,keyasint,omitempty"` // it has left another group
 	Group      *group `cbor:"9,keyasint,omitempty"`
 	Unpaged    bool   `cbor:"10,keyasint,omitempty"` // Told has not been sent as a page
-	// Resolving is the finding's LastSeen when Resolved became due, in Unix milliseconds. That event may have arrived
+	// Resolving is the finding's Until when Resolved became due. That event may have arrived
 	// unrecorded, so there is no way back: harm that returns is a new alert.
 	Resolving int64 `cbor:"11,keyasint,omitempty"`
+	// Attempt is the event on its way. Any try may have arrived, so another event takes another key: Replaced counts those.
+	Attempt  *attempt `cbor:"12,keyasint,omitempty"`
+	Replaced int      `cbor:"13,keyasint,omitempty"`
+	Doubtful []view   `cbor:"14,keyasint,omitempty"` // what the receiver may hold in place of Told, without the Place
 
 	finding *api.Finding
 }
@@ -61,12 +65,13 @@ func (v view) name() string {
 // update takes in the finding's latest state.
 func (e *entry) update(f *api.Finding) {
 	e.finding = f
-	if e.Told.Quiet == Acknowledged && f.Acknowledged == nil && e.Recurrence == e.Told.Recurrence {
+	acknowledged := func(v view) bool { return v.Quiet == Acknowledged && v.Recurrence == e.Recurrence }
+	if f.Acknowledged == nil && (acknowledged(e.Told) || e.Attempt != nil && acknowledged(e.Attempt.View)) {
 		e.Recurrence = f.Revision // the store ends an acknowledgement when the fault comes back or gets worse
 	}
 }
 
-func (e *entry) view(mutes []api.Mute, now time.Time) view {
+func (e *entry) view(mutes []api.Mute) view {
 	f := e.finding
 	v := view{Severity: f.Graded(), Name: alertName(f), Recurrence: e.Recurrence}
 	if e.Told.Severity == api.Critical && v.Recurrence == e.Told.Recurrence && e.Pages >= maxPages {
@@ -89,7 +94,7 @@ func (e *entry) view(mutes []api.Mute, now time.Time) view {
 	}
 	if f.Acknowledged != nil {
 		v.Quiet = Acknowledged
-	} else if f.SilencedBy(mutes, now) && e.Group.silencedBy(mutes, now) {
+	} else if f.SilencedBy(mutes) && e.Group.silencedBy(mutes) {
 		v.Quiet = Silenced
 	}
 	return v
@@ -118,10 +123,8 @@ func (e *entry) stale(now time.Time) bool {
 	if alertName(e.finding) == hostTrouble {
 		limit = staleHost
 	}
-	news := e.finding.LastSeen
-	if e.finding.Opened.After(news) { // the evidence came late
-		news = e.finding.Opened
-	}
+	late := max(0, e.finding.Opened.Sub(e.finding.LastSeen)) // how long the evidence took to come
+	news := e.finding.Until.Time().Add(late)
 	return e.Events == 0 && e.finding.State == api.Closed && (e.Group == nil || len(e.Group.Open) == 0) && now.Sub(news) > limit
 }
 
@@ -129,8 +132,8 @@ func (e *entry) stale(now time.Time) bool {
 func (e *entry) due(v view, now time.Time, hold time.Duration) Change {
 	state, told := e.state(now), e.Told
 	told.Name = told.name()
-	// A clock that has stepped back must not hold the alert for longer.
-	held := v.Quiet == "" && (now.Sub(time.UnixMilli(e.Fired)).Abs() < hold || now.Sub(e.finding.LastSeen).Abs() < settle)
+	// Earlier versions saved Fired on their wall clock, which may be ahead.
+	held := v.Quiet == "" && (now.Sub(time.UnixMilli(e.Fired)).Abs() < hold || now.Sub(e.finding.Until.Time()).Abs() < settle)
 	switch {
 	case e.Resolving != 0:
 		return Resolved
@@ -158,7 +161,7 @@ func (e *entry) paged() bool { return e.Told.Severity == api.Critical && !e.Unpa
 func (e *entry) told(change Change, v view, now time.Time) {
 	e.Unpaged = change != Firing && (!e.paged() || v.Recurrence != e.Told.Recurrence)
 	e.Events++
-	e.Told = v
+	e.Told, e.Attempt, e.Doubtful = v, nil, nil
 	if change == Firing {
 		if e.Fired = now.UnixMilli(); v.Severity == api.Critical {
 			e.Pages++

@@ -45,7 +45,8 @@ type Event struct {
 	Group    *Group            `json:"group,omitempty"` // if the alert stands for other findings too
 
 	view     view
-	replaces map[string]string // the labels that it had before, if they differ
+	replaces []map[string]string // other labels under which the receiver may hold the alert
+	wasQuiet bool                // the receiver may hold a silence for it
 }
 
 // alertName calls unlocated harm a link fault, so that finding the link later does not page again.
@@ -79,14 +80,17 @@ func (r *receiver) newEvent(key string, change Change, f *api.Finding, v view) E
 }
 
 func (r *receiver) alertEvent(change Change, e *entry, v view) Event {
-	event := r.newEvent(fmt.Sprintf("%d/%d", e.Admitted, e.Events), change, e.finding, v)
+	event := r.newEvent(fmt.Sprintf("%d/%d", e.Admitted, e.Events+e.Replaced), change, e.finding, v)
 	if event.Group = e.tally(); event.Group != nil {
 		event.Summary = event.Group.summary()
 	} else {
 		event.Summary = summary(e.finding)
 	}
-	if before := identity(e.finding.ID, e.Told, r.labels); e.Events > 0 && !maps.Equal(before, event.Labels) {
-		event.replaces = before
+	for _, held := range e.held() {
+		if before := identity(e.finding.ID, held, r.labels); !maps.Equal(before, event.Labels) {
+			event.replaces = append(event.replaces, before)
+		}
+		event.wasQuiet = event.wasQuiet || held.Quiet != ""
 	}
 	return event
 }

@@ -77,8 +77,8 @@ func (g *group) add(m *member) {
 }
 
 // silencedBy is true of a nil group.
-func (g *group) silencedBy(mutes []api.Mute, now time.Time) bool {
-	return g == nil || !slices.ContainsFunc(g.members, func(m *member) bool { return !m.finding.SilencedBy(mutes, now) })
+func (g *group) silencedBy(mutes []api.Mute) bool {
+	return g == nil || !slices.ContainsFunc(g.members, func(m *member) bool { return !m.finding.SilencedBy(mutes) })
 }
 
 // tally returns nil unless the entry has a group.
@@ -120,7 +120,7 @@ func (l *ledger) regroup(mutes []api.Mute, now time.Time) {
 	}
 	entries, latest := l.oldestFirst(), map[string]*entry{}
 	candidate := func(e *entry) bool {
-		return e.class() != "" && e.Resolving == 0 && !e.finding.SilencedBy(mutes, now) && (e.finding.State != api.Withdrawn || e.Group != nil) && !e.stale(now)
+		return e.class() != "" && e.Resolving == 0 && !e.finding.SilencedBy(mutes) && (e.finding.State != api.Withdrawn || e.Group != nil) && !e.stale(now)
 	}
 	for _, e := range entries {
 		if first := latest[e.class()]; e.standing() && candidate(e) && (first == nil || e.Joined > first.Joined) {
@@ -157,7 +157,7 @@ func (l *ledger) review(first *entry, now time.Time) {
 	for _, m := range members {
 		f := m.finding
 		lasts := !first.Lasting && !m.stays && now.Sub(m.since) > lasting && len(l.Entries) < maxAlerts
-		if lasts && first.finding.State == api.Open && f.Started.Sub(first.finding.Started).Abs() < groupGap {
+		if lasts && first.finding.State == api.Open && f.From.Sub(first.finding.From).Abs() < groupGap {
 			m.stays, lasts = true, false
 		}
 		switch {

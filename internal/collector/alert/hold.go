@@ -39,10 +39,13 @@ func (a *alertmanager) hold() time.Duration {
 }
 
 // readRoutes keeps the routes that it knows, at first the default ones, if Alertmanager does not show its own.
-func (a *alertmanager) readRoutes(ctx context.Context) {
+// It returns the reply's header.
+func (a *alertmanager) readRoutes(ctx context.Context) (http.Header, error) {
 	var status struct{ Config struct{ Original string } }
 	var config struct{ Route route }
-	if _, err := a.call(ctx, http.MethodGet, "status", nil, &status); err == nil && yaml.Unmarshal([]byte(status.Config.Original), &config) == nil {
+	header, err := a.call(ctx, http.MethodGet, "status", nil, &status)
+	if err == nil && yaml.Unmarshal([]byte(status.Config.Original), &config) == nil {
 		a.routes.Store(&config.Route)
 	}
+	return header, err
 }

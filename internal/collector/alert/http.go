@@ -8,25 +8,41 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"time"
+
+	"dropsight/internal/client"
 )
 
 const (
 	requestTimeout = 10 * time.Second
-	maxReply       = 16 << 20
+	// linkTimeout ends a connection that does not open, or whose peer has stopped acknowledging.
+	linkTimeout = 3 * time.Second
+	maxReply    = 16 << 20
 )
 
 // receiverClient follows no redirect: that would turn a POST into a GET, whose success would lose the alert.
-var receiverClient = &http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+// It speaks HTTP/1, where a request that fails takes its connection with it. HTTP/2 would send every retry down the same dead one.
+var receiverClient = &http.Client{
+	Timeout:       requestTimeout,
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	Transport: &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: requestTimeout, ControlContext: client.LimitUnacked(linkTimeout)}).DialContext,
+		ForceAttemptHTTP2:   false,
+		MaxIdleConnsPerHost: 1,
+		IdleConnTimeout:     20 * time.Second,
+	},
+}
 
 // errRejected marks a refusal that may be about the one request, and not about the receiver's health.
 var errRejected = errors.New("rejected")
 
 // call sends in as JSON, decodes the reply into out unless that is nil, and returns the reply's header.
 // Its errors never hold the URL, which may be a secret.
-func call(ctx context.Context, client *http.Client, method, address string, header http.Header, in, out any) (http.Header, error) {
+func call(ctx context.Context, via *http.Client, method, address string, header http.Header, in, out any) (http.Header, error) {
 	var body bytes.Buffer
 	if in != nil {
 		if err := json.NewEncoder(&body).Encode(in); err != nil {
@@ -39,7 +55,7 @@ func call(ctx context.Context, client *http.Client, method, address string, head
 	}
 	req.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {"dropsight"}}
 	maps.Copy(req.Header, header)
-	resp, err := client.Do(req)
+	resp, err := via.Do(req)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return nil, failure.Err
 	}
@@ -49,11 +65,14 @@ func call(ctx context.Context, client *http.Client, method, address string, head
 	case code == http.StatusTooManyRequests, code > http.StatusInternalServerError:
 		return nil, errors.New(resp.Status)
 	case code/100 != 2:
-		return nil, fmt.Errorf("%w with %s: %.200q", errRejected, resp.Status, reply)
+		return resp.Header, fmt.Errorf("%w with %s: %.200q", errRejected, resp.Status, reply)
 	case out == nil:
 		return resp.Header, nil
 	case err != nil:
 		return nil, err
 	}
-	return resp.Header, json.Unmarshal(reply, out)
+	if err := json.Unmarshal(reply, out); err != nil {
+		return resp.Header, fmt.Errorf("%w: the reply is not what was asked for: %w", errRejected, err)
+	}
+	return resp.Header, nil
 }

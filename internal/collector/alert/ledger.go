@@ -65,6 +65,20 @@ func (l *ledger) oldestFirst() []*entry {
 	return slices.SortedFunc(maps.Values(l.Entries), func(a, b *entry) int { return cmp.Compare(a.finding.FirstRevision, b.finding.FirstRevision) })
 }
 
+// try records that an event is about to be sent.
+func (l *ledger) try(e *entry, a *attempt, now time.Time) {
+	if a == e.Attempt {
+		return
+	}
+	if e.try(a); !e.standing() {
+		e.Joined = now.UnixMilli()
+	}
+	if a.Change == Resolved && e.Resolving == 0 {
+		e.Resolving = e.finding.Until.Time().UnixMilli()
+	}
+	l.dirty = true
+}
+
 // told records that the receiver has taken an event.
 func (l *ledger) told(event Event, now time.Time) {
 	l.dirty = true
@@ -73,7 +87,7 @@ func (l *ledger) told(event Event, now time.Time) {
 		l.toldVerified(event.Finding)
 	case Resolved:
 		l.remove(e)
-		if f := e.finding; f.State == api.Open || f.State == api.Closed && f.LastSeen.Sub(time.UnixMilli(e.Resolving)) > settle {
+		if f := e.finding; f.State == api.Open || f.State == api.Closed && f.Until.Time().Sub(time.UnixMilli(e.Resolving)) > settle {
 			l.addAgain(f)
 		}
 	default:

@@ -65,7 +65,7 @@ func (s *sender) enqueue(due []Event) {
 		if failed {
 			retries[event.Key], lane = r, retryCritical
 		}
-		if event.Severity != api.Critical || event.Change == repeated {
+		if event.Severity != api.Critical || event.Change != Firing {
 			lane++
 		}
 		if event.Change != repeated {
@@ -74,7 +74,7 @@ func (s *sender) enqueue(due []Event) {
 		if r.failures >= overdueAfter {
 			overdue++
 		}
-		if !o.busy[event.Finding.ID] && r.at <= s.mono() {
+		if !o.busy[event.Finding.ID] && (!failed || r.at <= s.mono()) {
 			o.queues[lane] = append(o.queues[lane], event)
 		}
 	}
@@ -121,7 +121,7 @@ func (s *sender) finish(ctx context.Context, d delivery) {
 		delete(s.standing, event.Finding.ID)
 		delete(o.retries, event.Key)
 		if event.Change != repeated {
-			s.ledger.told(event, s.wall())
+			s.ledger.told(event, s.now())
 			s.sent.Add(1)
 		}
 	}

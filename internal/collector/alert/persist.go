@@ -16,18 +16,18 @@ func (s *sender) catchUp(ctx context.Context) error {
 		}
 	}
 	// After moves only once every page is in, since admit judges what is new by it.
-	for after := s.ledger.After; ; {
+	for after, newest := s.ledger.After, s.store.Revision(); ; {
 		page, err := s.store.Changes(ctx, after)
 		if err != nil {
 			return err
 		}
 		if len(page) == 0 {
-			s.ledger.After = after
+			s.ledger.After = max(after, newest)
 			return nil
 		}
 		for _, f := range page {
 			if s.ledger.admit(&f); s.verifications {
-				s.ledger.admitVerified(&f, s.wall())
+				s.ledger.admitVerified(&f, s.now(), s.wall())
 			}
 		}
 		after = page[len(page)-1].Revision
@@ -96,7 +96,7 @@ func (s *sender) attach(ctx context.Context, l *ledger, open []api.Finding) (err
 		e.Group.Open = nil
 		for _, id := range ids {
 			if f := find(id); f != nil {
-				l.members[id] = &member{finding: f, since: s.wall()}
+				l.members[id] = &member{finding: f, since: s.now()}
 				e.Group.add(l.members[id])
 			}
 		}

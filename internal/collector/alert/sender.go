@@ -9,6 +9,7 @@ import (
 	"dropsight/internal/clock"
 )
 
+// roundEvery is how soon a retry, a silence or the end of a hold is noticed. A changed finding starts a round at once.
 const roundEvery = 250 * time.Millisecond
 
 // sender feeds one receiver for one leadership. Only its sends run on other goroutines.
@@ -27,6 +28,8 @@ func newSender(r *receiver, store Store) *sender {
 	return &sender{receiver: r, store: store, wall: clock.Wall, mono: clock.Mono, outbox: newOutbox(r.parallel)}
 }
 
+func (s *sender) now() time.Time { return s.store.Now().Time() }
+
 func (s *sender) run(ctx context.Context) {
 	defer s.waiting.Store(0)
 	defer s.overdue.Store(0)
@@ -34,21 +37,14 @@ func (s *sender) run(ctx context.Context) {
 	defer ticker.Stop()
 	var logged string
 	for ctx.Err() == nil {
-		if err := s.round(ctx); err == nil {
+		err := s.round(ctx)
+		if err == nil {
 			logged = ""
 		} else if ctx.Err() == nil && err.Error() != logged {
 			logged = err.Error()
 			slog.Warn("alerts wait for the store", "receiver", s.name, "err", err)
 		}
-		for ticked := false; !ticked && ctx.Err() == nil; {
-			select {
-			case <-ctx.Done():
-			case <-ticker.C:
-				ticked = true
-			case d := <-s.outbox.done:
-				s.finish(ctx, d)
-			}
-		}
+		s.wait(ctx, ticker.C, err == nil)
 	}
 	for len(s.outbox.busy) > 0 {
 		s.finish(ctx, <-s.outbox.done)
@@ -58,14 +54,35 @@ func (s *sender) run(ctx context.Context) {
 	}
 }
 
+// wait records deliveries until the next round is due: at a tick, or if prompt, as soon as there may be more to send.
+func (s *sender) wait(ctx context.Context, tick <-chan time.Time, prompt bool) {
+	for {
+		changed := s.store.Changed()
+		if prompt && s.store.Revision() > s.ledger.After {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+			return
+		case <-changed:
+		case d := <-s.outbox.done:
+			if s.finish(ctx, d); prompt && d.err == nil && s.outbox.sending[d.lane] == 0 {
+				return
+			}
+		}
+	}
+}
+
 // round returns the store's errors. The receiver's are retried by later rounds.
 func (s *sender) round(ctx context.Context) error {
 	s.outbox.clear()
-	if err := s.catchUp(ctx); err != nil {
-		return err
-	}
 	mutes, err := s.store.Mutes(ctx)
 	if err != nil {
+		return err
+	}
+	if err := s.catchUp(ctx); err != nil {
 		return err
 	}
 	due := s.events(mutes)
@@ -80,7 +97,7 @@ func (s *sender) round(ctx context.Context) error {
 
 // events returns the next event of each finding that has one, oldest first.
 func (s *sender) events(mutes []api.Mute) (due []Event) {
-	l, now, hold := s.ledger, s.wall(), s.hold()
+	l, now, hold := s.ledger, s.now(), s.hold()
 	l.regroup(mutes, now)
 	repeat := s.repeat > 0 && s.mono() >= s.repeatAt
 	if repeat { // Alertmanager forgets its alerts when it restarts
@@ -88,24 +105,22 @@ func (s *sender) events(mutes []api.Mute) (due []Event) {
 	}
 	hasEvent := map[string]bool{}
 	for _, e := range l.oldestFirst() {
-		id, v := e.finding.ID, e.view(mutes, now)
+		id, v := e.finding.ID, e.view(mutes)
 		if repeat && e.Events > 0 {
 			s.standing[id] = true
 		}
-		change := e.due(v, now, hold)
+		next := e.Attempt
+		if next == nil || !s.outbox.busy[id] {
+			next = e.next(e.due(v, now, hold), v)
+		}
 		switch stale := e.stale(now); {
 		case (stale || e.spent(v, now)) && !s.outbox.busy[id]:
 			if l.remove(e); stale && e.finding.Kind != api.Harm {
 				s.skipped.Add(1)
 			}
-		case change != "":
-			if !e.standing() {
-				e.Joined, l.dirty = now.UnixMilli(), true
-			}
-			if change == Resolved && e.Resolving == 0 {
-				e.Resolving, l.dirty = e.finding.LastSeen.UnixMilli(), true
-			}
-			due, hasEvent[id] = append(due, s.alertEvent(change, e, v)), true
+		case next != nil:
+			l.try(e, next, now)
+			due, hasEvent[id] = append(due, s.alertEvent(next.Change, e, next.View)), true
 		case s.standing[id] && e.Events > 0:
 			due = append(due, s.alertEvent(repeated, e, v))
 		}

@@ -37,6 +37,7 @@ func newRig(t *testing.T) *rig {
 		}
 		return err
 	}}
+	r.now = func() time.Time { return r.began.Add(r.elapsed) }
 	r.failover()
 	r.expect("")
 	return r
@@ -44,7 +45,7 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) failover() {
 	r.sender = newSender(r.receiver, r.memory)
-	r.sender.wall, r.sender.mono = func() time.Time { return r.began.Add(r.elapsed) }, func() time.Duration { return r.elapsed }
+	r.sender.wall, r.sender.mono = r.now, func() time.Duration { return r.elapsed }
 	r.sender.outbox.start = func(send func()) { send() }
 }
 

@@ -1,8 +1,8 @@
 package alert
 
 import (
-	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -43,30 +43,33 @@ func matchers(event Event) (all []matcher) {
 	return all
 }
 
-// silence makes sure that the event's alert has a silence that will last.
-func (a *alertmanager) silence(ctx context.Context, event Event, ours []silence, now time.Time) error {
-	wanted := silence{Matchers: matchers(event), StartsAt: now, CreatedBy: author}
-	if i := slices.IndexFunc(ours, func(s silence) bool { return slices.Equal(s.Matchers, wanted.Matchers) }); i >= 0 {
-		wanted = ours[i]
+// matchSilence makes sure that the event's alert has a silence that will last if it is quiet, and none of dropsight's if not.
+// It asks only for that finding's, since a shared Alertmanager may hold any number of others.
+func (a *alertmanager) matchSilence(ctx context.Context, event Event, now clocks) error {
+	// Alertmanager moves a start in its past to its present.
+	wanted := silence{Matchers: matchers(event), StartsAt: now.early.Add(-lease), CreatedBy: author}
+	var ours []silence
+	if _, err := a.call(ctx, http.MethodGet, "silences", nil, &ours, fmt.Sprintf("finding=%q", event.Finding.ID)); err != nil {
+		return err
 	}
-	if wanted.EndsAt.Sub(now) >= lease/2 {
-		return nil
-	}
-	wanted.EndsAt, wanted.Comment = now.Add(lease), string(event.view.Quiet)+" in dropsight: "+event.URL
-	_, err := a.call(ctx, http.MethodPost, "silences", wanted, nil)
-	return err
-}
-
-// endSilences ends those of the alerts that are no longer quiet.
-func (a *alertmanager) endSilences(ctx context.Context, events []Event, ours []silence) (err error) {
-	for _, event := range events {
-		selecting := matchers(event)
+	ours = slices.DeleteFunc(ours, func(s silence) bool {
+		return s.CreatedBy != author || s.Status.State == "expired" || !slices.Equal(s.Matchers, wanted.Matchers)
+	})
+	if !event.quiet() {
 		for _, s := range ours {
-			if !event.quiet() && slices.Equal(s.Matchers, selecting) {
-				_, failure := a.call(ctx, http.MethodDelete, "silence/"+s.ID, nil, nil)
-				err = cmp.Or(err, failure)
+			if _, err := a.call(ctx, http.MethodDelete, "silence/"+s.ID, nil, nil); err != nil {
+				return err
 			}
 		}
+		return nil
 	}
+	if len(ours) > 0 {
+		wanted = ours[0]
+	}
+	if wanted.EndsAt.Sub(now.late) >= lease/2 {
+		return nil
+	}
+	wanted.EndsAt, wanted.Comment = now.late.Add(lease), string(event.view.Quiet)+" in dropsight: "+event.URL
+	_, err := a.call(ctx, http.MethodPost, "silences", wanted, nil)
 	return err
 }

@@ -24,10 +24,12 @@ type memory struct {
 	notes    map[string][]byte
 	writes   int
 	refuse   func() bool // decides whether a write fails
+	now      func() time.Time
+	changed  chan struct{}
 }
 
 func newMemory() *memory {
-	return &memory{findings: map[string]api.Finding{}, notes: map[string][]byte{}, refuse: func() bool { return false }}
+	return &memory{findings: map[string]api.Finding{}, notes: map[string][]byte{}, refuse: func() bool { return false }, now: time.Now, changed: make(chan struct{})}
 }
 
 func uplink(port string) api.Link {
@@ -50,8 +52,10 @@ func (m *memory) put(id string, changes ...func(*api.Finding)) {
 	for _, change := range changes {
 		change(&f)
 	}
-	f.Revision = m.revision
+	f.Revision, f.From, f.Until = m.revision, api.Instant(f.Started.UnixMicro()), api.Instant(f.LastSeen.UnixMicro())
 	m.findings[id] = f
+	close(m.changed)
+	m.changed = make(chan struct{})
 }
 
 func closed(f *api.Finding)    { f.State = api.Closed }
@@ -105,6 +109,20 @@ func (m *memory) all(keep func(api.Finding) bool) []api.Finding {
 	kept := slices.DeleteFunc(slices.Collect(maps.Values(m.findings)), func(f api.Finding) bool { return !keep(f) })
 	slices.SortFunc(kept, func(a, b api.Finding) int { return cmp.Compare(a.Revision, b.Revision) })
 	return kept
+}
+
+func (m *memory) Now() api.Instant { return api.Instant(m.now().UnixMicro()) }
+
+func (m *memory) Changed() <-chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.changed
+}
+
+func (m *memory) Revision() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.revision
 }
 
 func (m *memory) Changes(_ context.Context, after uint64) ([]api.Finding, error) {

@@ -22,9 +22,15 @@ type verification struct {
 
 func lastVerified(f *api.Finding) time.Time { return f.Verified[len(f.Verified)-1].At }
 
+// testedLongAgo needs two readings to agree, since a test is dated by the wall clock of whoever led then.
+func testedLongAgo(f *api.Finding, now, wall time.Time) bool {
+	at := f.Until.Time().Add(max(0, lastVerified(f).Sub(f.LastSeen)))
+	return now.Sub(at) > staleFault && wall.Sub(lastVerified(f)) > staleFault
+}
+
 // admitVerified takes in a finding that has changed.
-func (l *ledger) admitVerified(f *api.Finding, now time.Time) {
-	if len(f.Verified) == 0 || f.Kind == api.Harm || now.Sub(lastVerified(f)) > staleFault {
+func (l *ledger) admitVerified(f *api.Finding, now, wall time.Time) {
+	if len(f.Verified) == 0 || f.Kind == api.Harm || testedLongAgo(f, now, wall) {
 		return
 	}
 	latest := &verification{Finding: f.ID, At: lastVerified(f).UnixNano(), finding: f}

@@ -165,7 +165,10 @@ func (f *fleet) answer(u *url.URL, body []byte) (any, error) {
 func (f *fleet) mute(body []byte) error {
 	var mute api.Mute
 	err := json.Unmarshal(body, &mute)
-	if mute.Until.After(time.Now()) {
+	if mute.Port != "" {
+		return errors.New("a leader of version 0.1 would silence the whole device")
+	}
+	if mute.Device, mute.Port, _ = strings.Cut(mute.Device, ":"); mute.Until.After(time.Now()) {
 		f.mutes = append(f.mutes, mute)
 		return err
 	}

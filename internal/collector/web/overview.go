@@ -34,7 +34,7 @@ func Summarize(status api.Status, findings []api.Finding, mutes []api.Mute, now 
 		return cmp.Or(cmp.Compare(b.From, a.From), cmp.Compare(a.ID, b.ID))
 	})
 	for _, f := range newestFirst {
-		silenced := f.SilencedBy(mutes, now)
+		silenced := f.SilencedBy(mutes)
 		switch {
 		case f.State == api.Open:
 			if o.OpenKinds[f.Kind]++; !f.Fault() && o.OpenKinds[f.Kind] > listed {

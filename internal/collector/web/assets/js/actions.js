@@ -22,7 +22,8 @@ export const acknowledgeButton = (id, session) => askButton('Acknowledge', sessi
 // A target is { device, port }, where no port means the whole device.
 export const targetText = ({ device, port }) => (port ? `${device}:${port}` : device);
 
-const mute = ({ device, port }, ms, by, note) => request('silences', { body: { device, port: port || undefined, by, note, until: new Date(now() + ms) } });
+// The port goes in the device's name. A leader of version 0.1 refuses that, where it would ignore a field and silence the whole switch.
+const mute = (target, ms, by, note) => request('silences', { body: { device: targetText(target), by, note, until: new Date(now() + ms) } });
 
 const targetFields = (targets) => (targets.length
   ? field('What', h('select', { name: 'target' }, targets.map((t, i) => h('option', { value: i }, t.port ? targetText(t) : `All of ${t.device}`))))
