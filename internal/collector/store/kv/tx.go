@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
 	"io"
 	"iter"
@@ -17,16 +16,17 @@ const sumSize = 4
 // A method that meets damage does not return: the transaction fails with ErrCorrupt.
 type Tx struct {
 	bucket *bolt.Bucket
+	scout  scout
 	sum    uint64 // of all records' checksums
-	table  *crc32.Table
 }
 
-func newTx(tx *bolt.Tx) *Tx {
-	bucket := tx.Bucket(bucketName)
-	if bucket == nil {
+func newTx(inner *bolt.Tx, t tree) *Tx {
+	tx := &Tx{scout: scout{t, map[uint64]page{}, map[uint64]bool{}}}
+	_, _, tx.sum = tx.scout.page(t.root).bucket()
+	if tx.bucket = inner.Bucket(bucketName); tx.bucket == nil {
 		panic(damage("it has no root"))
 	}
-	return &Tx{bucket, bucket.Sequence(), crc32.MakeTable(crc32.Castagnoli)}
+	return tx
 }
 
 // Key joins a prefix and numbers into a key that sorts by those numbers.
@@ -43,24 +43,27 @@ func Number(b []byte) uint64 { return binary.BigEndian.Uint64(b[len(b)-8:]) }
 
 // Get returns nil if there is no such key.
 func (tx *Tx) Get(key []byte) []byte {
+	tx.scout.reach(key)
 	stored := tx.bucket.Get(key)
 	if stored == nil {
 		return nil
 	}
-	return tx.checked(key, stored)
+	return unseal(key, stored)
 }
 
 // Put sets a key to the concatenation of parts.
 func (tx *Tx) Put(key []byte, parts ...[]byte) {
 	stored := bytes.Join(append([][]byte{make([]byte, sumSize)}, parts...), nil)
-	sum := tx.checksum(key, stored[sumSize:])
+	sum := checksum(key, stored[sumSize:])
 	binary.BigEndian.PutUint32(stored, sum)
+	tx.scout.reach(key)
 	tx.sum += uint64(sum) - storedSum(tx.bucket.Get(key))
 	must(tx.bucket.Put(key, stored))
 }
 
 // Delete removes a key if it is there. It must not be called from inside an iteration.
 func (tx *Tx) Delete(key []byte) {
+	tx.scout.thin(key)
 	tx.sum -= storedSum(tx.bucket.Get(key))
 	must(tx.bucket.Delete(key))
 }
@@ -68,9 +71,12 @@ func (tx *Tx) Delete(key []byte) {
 // Ascend yields the records whose keys have the prefix, starting at the first key that is not below from.
 func (tx *Tx) Ascend(prefix, from []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		c := tx.bucket.Cursor()
+		c, limit := tx.bucket.Cursor(), tx.scout.after(from)
 		key, stored := c.Seek(from)
-		for key != nil && tx.offer(yield, prefix, key, stored) {
+		for key != nil && offer(yield, prefix, key, stored) {
+			if limit != nil && bytes.Compare(key, limit) >= 0 {
+				limit = tx.scout.after(key)
+			}
 			key, stored = c.Next()
 		}
 	}
@@ -80,55 +86,48 @@ func (tx *Tx) Ascend(prefix, from []byte) iter.Seq2[[]byte, []byte] {
 // It is for transactions that have deleted nothing.
 func (tx *Tx) Descend(prefix, before []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		c := tx.bucket.Cursor()
+		tx.scout.after(before)
+		c, limit := tx.bucket.Cursor(), tx.scout.before(before)
 		start := c.Prev
 		if key, _ := c.Seek(before); key == nil {
 			start = c.Last
 		}
 		key, stored := start()
-		for key != nil && tx.offer(yield, prefix, key, stored) {
+		for key != nil && offer(yield, prefix, key, stored) {
+			if bytes.Compare(key, limit) < 0 {
+				limit = tx.scout.before(key)
+			}
 			key, stored = c.Prev()
 		}
 	}
 }
 
-// offer checks a record before it looks at the prefix, so that a damaged key cannot end a scan quietly.
-func (tx *Tx) offer(yield func(key, value []byte) bool, prefix, key, stored []byte) bool {
-	value := tx.checked(key, stored)
-	return bytes.HasPrefix(key, prefix) && yield(key, value)
+func offer(yield func(key, value []byte) bool, prefix, key, stored []byte) bool {
+	return bytes.HasPrefix(key, prefix) && yield(key, unseal(key, stored))
 }
+
+// Sum is a digest of the records, with the transaction's changes so far. Files that hold the same records have the same Sum.
+func (tx *Tx) Sum() uint64 { return tx.sum }
+
+// Verify reads every page and record that the transaction began with.
+func (tx *Tx) Verify() { tx.scout.verify() }
 
 // Size is how many bytes WriteTo writes.
 func (tx *Tx) Size() int64 { return tx.bucket.Tx().Size() }
 
-// WriteTo writes a copy of the file as the transaction sees it.
+// WriteTo writes a copy of the file as the transaction sees it, with any damage: check the copy.
 func (tx *Tx) WriteTo(w io.Writer) (int64, error) { return tx.bucket.Tx().WriteTo(w) }
 
-func (tx *Tx) verify() error {
-	var sum uint64
-	var previous []byte
-	for key := range tx.Ascend(nil, nil) {
-		stored := tx.bucket.Get(key)
-		if stored == nil || bytes.Compare(previous, key) >= 0 {
-			return fmt.Errorf("%w: a record is out of place", ErrCorrupt)
-		}
-		sum, previous = sum+storedSum(stored), key
-	}
-	if sum != tx.sum {
-		return fmt.Errorf("%w: its records do not add up", ErrCorrupt)
-	}
-	return nil
-}
-
-func (tx *Tx) checked(key, stored []byte) []byte {
-	if len(stored) < sumSize || storedSum(stored) != uint64(tx.checksum(key, stored[sumSize:])) {
+// unseal returns the value of a sound record.
+func unseal(key, stored []byte) []byte {
+	if len(stored) < sumSize || storedSum(stored) != uint64(checksum(key, stored[sumSize:])) {
 		panic(damage("a record fails its checksum"))
 	}
 	return stored[sumSize:]
 }
 
-func (tx *Tx) checksum(key, value []byte) uint32 {
-	return crc32.Update(crc32.Update(uint32(len(key)), tx.table, key), tx.table, value)
+func checksum(key, value []byte) uint32 {
+	return crc32.Update(crc32.Update(uint32(len(key)), castagnoli, key), castagnoli, value)
 }
 
 func storedSum(stored []byte) uint64 {
