@@ -51,7 +51,7 @@ func (m *Manager) Status(ctx context.Context) (*api.Status, error) {
 }
 
 func (m *Manager) notices(o *orders) []string {
-	notices := o.disagreements(m.Peers.Node.Members())
+	notices := append(o.disagreements(m.Peers.Node.Members()), m.Peers.Node.Damaged()...)
 	if m.Notices != nil {
 		notices = append(notices, m.Notices()...)
 	}

@@ -38,6 +38,7 @@ type session struct {
 	*Node
 	*files
 	applied  watched
+	digests  digests
 	leader   atomic.Pointer[string]
 	election atomic.Pointer[chan struct{}] // set while the leader is silent and an election may settle it
 
@@ -88,6 +89,7 @@ func (s *session) run(ctx context.Context) error {
 	s.workers.Go(func() { s.work(s.saves, s.save, 0) })
 	s.workers.Go(func() { s.work(s.applies, s.apply, applyRest) })
 	s.workers.Go(s.scrub)
+	s.workers.Go(s.compare)
 	settled := s.promise != nil
 	s.workers.Go(func() { s.rejoin(settled) })
 	s.workers.Go(func() {

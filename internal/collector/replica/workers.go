@@ -53,6 +53,7 @@ func (s *session) apply(batch []*raftpb.Message) error {
 	m := s.applied.get()
 	var changes []*raftpb.ConfChange
 	err := s.state.Update(func(tx *kv.Tx) error {
+		tx.Delete(kv.Key(metaKey)) // until the end, so that digests do not depend on how entries were batched
 		for _, message := range batch {
 			for _, e := range message.Entries {
 				m.Applied = positionOf(e)
@@ -74,6 +75,7 @@ func (s *session) apply(batch []*raftpb.Message) error {
 						return fatalError{fmt.Errorf("log entry %d: %w", e.GetIndex(), err)}
 					}
 				}
+				s.digests.note(e.GetIndex(), tx)
 			}
 		}
 		return m.write(tx)
