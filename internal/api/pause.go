@@ -26,10 +26,13 @@ type Pause struct {
 type PauseStatus struct {
 	Pauses []Pause `json:"pauses"`
 	Hosts  int     `json:"hosts"`
-	Paused int     `json:"paused"` // of Hosts
+	Paused int     `json:"paused"` // of Hosts: those that the orders cover
+	Untold int     `json:"untold"` // of Paused: those whose agents are not known to have stopped
 	// Waiting are the running agents that have yet to follow. Silent agents may be running, and cannot be told.
 	Waiting Hosts `json:"waiting"`
 	Silent  Hosts `json:"silent"`
+	// Stopped are the paused hosts whose agents were not running to be told.
+	Stopped Hosts `json:"stopped"`
 }
 
 // Hosts counts hosts, and names the first few.

@@ -12,6 +12,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/creds"
+	"dropsight/internal/render"
 )
 
 // played is an agent that follows its orders.
@@ -208,5 +209,22 @@ func TestAPauseTellsPeersOnlyWhatChanged(t *testing.T) {
 	c.pause(api.PauseRequest{Devices: []string{"c"}})
 	if absent := a.checkIn().Absent; a.last.Amendment == nil || !slices.Equal(a.last.Amendment.Gone, []netip.Addr{addrC}) || len(absent) != 2 {
 		t.Errorf("a got %+v, and skips %v", a.last, absent)
+	}
+}
+
+func TestAPauseCountsOnlyTheAgentsThatItTold(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	a, b := c.play("a", "v2"), c.play("b", "v2")
+	for _, p := range []*played{a, b, a, b} {
+		p.checkIn()
+	}
+	b.hb.Goodbye = true
+	b.checkIn()
+	c.eventually("a has followed", func() bool { a.checkIn(); a.checkIn(); return c.pause(api.PauseRequest{}).Untold < 3 })
+	var text strings.Builder
+	c.must(render.Pauses(&text, new(c.pause(api.PauseRequest{}))))
+	if got := text.String(); !strings.HasPrefix(got, "1 of 3 hosts paused.") || !strings.Contains(got, "not told until they start: b, c.") {
+		t.Error(got)
 	}
 }

@@ -12,12 +12,15 @@ import (
 // Pauses writes which hosts are paused, and which agents do not know it yet.
 func Pauses(w io.Writer, s *api.PauseStatus) error {
 	p := newPage()
-	p.row(fmt.Sprintf("%d of %s paused.", s.Paused, count(s.Hosts, "host")))
+	p.row(fmt.Sprintf("%d of %s paused.", s.Paused-s.Untold, count(s.Hosts, "host")))
 	if s.Waiting.Count > 0 {
 		p.row("Yet to follow: " + someOf(s.Waiting.Some, s.Waiting.Count) + ".")
 	}
 	if s.Silent.Count > 0 {
 		p.row("Silent, and unchanged until they check in: " + someOf(s.Silent.Some, s.Silent.Count) + ".")
+	}
+	if s.Stopped.Count > 0 {
+		p.row("Not running, so not told until they start: " + someOf(s.Stopped.Some, s.Stopped.Count) + ".")
 	}
 	p.pauses(s.Pauses)
 	return p.writeTo(w)

@@ -17,9 +17,25 @@ func (h *heart) stopIfDismissed(refusal error) {
 	if status != http.StatusNotFound && status != http.StatusForbidden || orders == nil || orders.Assignment.Version == dismissed {
 		return
 	}
-	stop := api.Amendment{Of: orders.Assignment.Version, Version: dismissed, Paused: true}
-	h.latest = Orders{orders.Name, orders.Roster, orders.Assignment.Amended(&stop)}
+	h.latest = orders.stoodDown()
 	h.publish(new(h.latest))
+}
+
+// leave follows a goodbye that the collectors have heard. They now take the host to send nothing, and cannot tell it of a pause.
+// So the next run must wait for their word.
+func (h *heart) leave() {
+	if h.Orders() == nil {
+		return
+	}
+	s, failing := h.snapshot(), trouble{what: "caching the orders"}
+	s.Orders = new(s.Orders.stoodDown())
+	failing.note(h.spool.SaveState(s))
+}
+
+// stoodDown returns orders that pause the agent until it gets new ones.
+func (o *Orders) stoodDown() Orders {
+	stop := api.Amendment{Of: o.Assignment.Version, Version: dismissed, Paused: true}
+	return Orders{o.Name, o.Roster, o.Assignment.Amended(&stop)}
 }
 
 // publish hands new orders to the probe loop. A pause, or its end, goes to the disk at once.

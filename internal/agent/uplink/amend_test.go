@@ -70,3 +70,16 @@ func TestAWakeFetchesAmendmentsAndTasks(t *testing.T) {
 		t.Errorf("got the tasks %+v and %+v", tasks, u.Orders().Assignment)
 	}
 }
+
+func TestAfterAGoodbyeTheNextRunWaitsForTheCollectors(t *testing.T) {
+	c, dir := newCollector(t), t.TempDir()
+	_, stop := c.start(dir)
+	stop()
+	c.set(func() { c.cutOff = true })
+	next, _ := c.start(dir)
+	if !next.Orders().Assignment.Paused {
+		t.Error("it probes, although it may have missed a pause")
+	}
+	c.set(func() { c.cutOff = false })
+	c.await("its orders", func() bool { return !next.Orders().Assignment.Paused })
+}

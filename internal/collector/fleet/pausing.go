@@ -58,12 +58,33 @@ func (m *Manager) PauseStatus(ctx context.Context) (*api.PauseStatus, error) {
 		return nil, err
 	}
 	s := &api.PauseStatus{Pauses: append([]api.Pause{}, o.Pauses...), Hosts: len(o.hosts), Paused: len(o.paused)}
-	m.eachUntold(o, s.Waiting.Add, s.Silent.Add)
+	m.eachUntold(o, func(name string, paused bool, reach reach) {
+		if paused {
+			s.Untold++
+		}
+		switch {
+		case reach == running:
+			s.Waiting.Add(name)
+		case reach == unheard:
+			s.Silent.Add(name)
+		case paused:
+			s.Stopped.Add(name)
+		}
+	})
 	return s, nil
 }
 
-// eachUntold calls one of the two functions for each agent that is not known to follow the pauses.
-func (m *Manager) eachUntold(o *orders, running, silent func(name string)) {
+// reach is whether an agent can be told anything.
+type reach int
+
+const (
+	running reach = iota
+	unheard
+	notRunning
+)
+
+// eachUntold visits each agent that is not known to follow the pauses.
+func (m *Manager) eachUntold(o *orders, visit func(name string, paused bool, reach reach)) {
 	if o.plan == nil {
 		return
 	}
@@ -72,11 +93,13 @@ func (m *Manager) eachUntold(o *orders, running, silent func(name string)) {
 		host, _ := o.named(name)
 		state := m.registry.state(o, name, now)
 		switch told := a != nil && a.holds.paused == o.paused[host] && (a.holds.paused || a.holds.skips == o.skipsOf(host).tag); {
-		case told || state == "never-seen" || state == "stopped":
+		case told:
+		case state == "never-seen" || state == "stopped":
+			visit(name, o.paused[host], notRunning)
 		case state == "silent":
-			silent(name)
+			visit(name, o.paused[host], unheard)
 		default:
-			running(name)
+			visit(name, o.paused[host], running)
 		}
 	})
 }
@@ -89,7 +112,11 @@ func (m *Manager) remind() {
 		if !clock.Sleep(m.Ctx, every) {
 			return
 		}
-		m.eachUntold(m.orders.Load(), func(name string) { untold = append(untold, name) }, func(string) {})
+		m.eachUntold(m.orders.Load(), func(name string, _ bool, reach reach) {
+			if reach == running {
+				untold = append(untold, name)
+			}
+		})
 		if len(untold) == 0 {
 			return
 		} else if len(untold) <= few {
