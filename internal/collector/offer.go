@@ -11,6 +11,8 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/topology"
 )
 
 const (
@@ -27,24 +29,54 @@ func LastChange(path string) time.Time {
 	return time.Unix(info.Ctim.Unix())
 }
 
-// makeOffer tries until a leader has considered this node's offer.
-func (c *Collector) makeOffer(ctx context.Context) {
+// keepOffering makes this node's offer, and then keeps the group's record of it true.
+func (c *Collector) keepOffering(ctx context.Context) {
+	c.makeOffer(ctx, c.currentOffer)
+	var file string // the digest of the topology file, as of its change at read
+	var read time.Time
+	var told, toldOf string // the leader that heard the last correction, and the file in that
+	for clock.Sleep(ctx, time.Second) {
+		var record *fleet.Record
+		_ = c.node.View(func(tx *kv.Tx) error { record = fleet.ReadRecord(tx, c.cfg.Address); return nil }) // without it there is no record
+		if record == nil {
+			continue
+		}
+		if changed := LastChange(c.cfg.TopologyFile); record.FileUnused() && !changed.Equal(read) {
+			read, file = changed, ""
+			if t, err := topology.Load(c.cfg.TopologyFile); err == nil {
+				file = fleet.Digest(t)
+			}
+		}
+		// A leader that cannot take a correction is told only once.
+		leader, _ := c.node.Leader()
+		if correction := record.Correction(c.fleet.Offer, file); correction == nil {
+			told = ""
+		} else if leader != told || correction.File != toldOf {
+			told, toldOf = c.makeOffer(ctx, func() fleet.Offer { return *correction }), correction.File
+		}
+	}
+}
+
+// makeOffer tries until a leader has considered an offer, and returns that leader.
+func (c *Collector) makeOffer(ctx context.Context, offer func() fleet.Offer) string {
 	for clock.Sleep(ctx, 100*time.Millisecond) {
-		var err error
-		if l := c.Leader(); l != nil {
-			err = l.manager.Consider(c.currentOffer())
-		} else if leader, none := c.node.Leader(); none == nil && leader != c.cfg.Address {
-			err = c.sendOffer(ctx, leader)
-		} else {
+		leader, err := c.node.Leader()
+		switch l := c.Leader(); {
+		case l != nil:
+			err = l.manager.Consider(offer())
+		case err == nil && leader != c.cfg.Address:
+			err = c.sendOffer(ctx, leader, offer())
+		default:
 			continue
 		}
 		if err == nil {
-			return
+			return leader
 		} else if httpapi.StatusOf(err) == http.StatusBadRequest {
 			c.cfg.Log.Error("the group keeps its topology and planning flags instead of this node's", "error", err)
-			return
+			return leader
 		}
 	}
+	return ""
 }
 
 func (c *Collector) currentOffer() fleet.Offer {
@@ -55,8 +87,8 @@ func (c *Collector) currentOffer() fleet.Offer {
 	return o
 }
 
-func (c *Collector) sendOffer(ctx context.Context, leader string) error {
-	body, err := api.Marshal(c.currentOffer())
+func (c *Collector) sendOffer(ctx context.Context, leader string, offer fleet.Offer) error {
+	body, err := api.Marshal(offer)
 	if err != nil {
 		return err
 	}

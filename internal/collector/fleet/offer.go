@@ -23,6 +23,9 @@ type Offer struct {
 	Options  Options `json:"options"`
 	// Age is how long ago the topology file last changed.
 	Age time.Duration `json:"age,omitempty"`
+	// Corrects marks one that only puts the node's Record right. It has no Topology, but may give the Digest of its File.
+	Corrects bool   `json:"corrects,omitempty"`
+	File     string `json:"file,omitempty"`
 
 	parsed *topology.Topology
 }
@@ -31,6 +34,7 @@ type Offer struct {
 type offered struct {
 	Topology string `json:"topology"`
 	Options  string `json:"options"`
+	Meaning  string `json:"meaning,omitempty"` // see Options.meaning
 
 	Replaced []string    `json:"replaced,omitempty"` // digests of the latest topologies and options that went out of use
 	Loaded   api.Instant `json:"loaded,omitempty"`   // when an operator last loaded a topology
@@ -53,11 +57,25 @@ func NewOffer(node string, t *topology.Topology, options Options) (o Offer, err 
 	o = Offer{Node: node, Options: options, parsed: t}
 	if t != nil {
 		o.Topology = t.CSV()
-	} else if t, err = flatTopology(nil, map[netip.Addr]string{netip.MustParseAddr("192.0.2.1"): "", netip.MustParseAddr("192.0.2.2"): ""}); err != nil {
-		return o, err
+	} else {
+		t = anyTopology()
 	}
 	_, err = plan.New(t, o.Options.plan())
 	return o, err
+}
+
+func anyTopology() *topology.Topology {
+	t, _ := flatTopology(nil, map[netip.Addr]string{netip.MustParseAddr("192.0.2.1"): "", netip.MustParseAddr("192.0.2.2"): ""}) // these are valid
+	return t
+}
+
+// meaning is a digest that is the same whether defaults are spelt out or left out.
+func (o Options) meaning() string {
+	p, err := plan.New(anyTopology(), o.plan())
+	if err != nil {
+		return o.digest()
+	}
+	return digest(fmt.Append(nil, p.Options))
 }
 
 func (o *Offer) parse() (err error) {
@@ -72,9 +90,15 @@ func (o *Offer) parse() (err error) {
 func (o *Offer) applyTo(s *settings, at api.Instant) {
 	before, known := s.Offers[o.Node]
 	edited := func(was, is string) bool { return known && is != was && !slices.Contains(before.Replaced, is) }
-	now := offered{Topology: before.Topology, Options: o.Options.digest()}
+	now := offered{Topology: before.Topology, Options: o.Options.digest(), Meaning: o.Options.meaning()}
+	if o.Corrects {
+		now.Replaced, now.Loaded = before.Replaced, before.Loaded
+		if o.File != "" && o.File == s.Topology {
+			now.Topology = o.File
+		}
+	}
 	if o.parsed != nil {
-		now.Topology = digest(o.parsed.CSV())
+		now.Topology = Digest(o.parsed)
 		if s.topology == nil || s.Flat || edited(before.Topology, now.Topology) && at.Add(-o.Age) >= before.Loaded {
 			s.retire(s.Topology, 0)
 			s.setTopology(o.parsed, false)
@@ -97,7 +121,7 @@ func (s *settings) disagreements(members []string) (notices []string) {
 		if ok && o.Topology != "" && o.Topology != s.Topology {
 			notices = append(notices, fmt.Sprintf("the --topology file of %s is not the topology in use", node))
 		}
-		if ok && o.Options != s.Options.digest() {
+		if ok && o.Options != s.Options.digest() && o.Meaning != s.Options.meaning() {
 			notices = append(notices, fmt.Sprintf("the planning flags of %s are not the ones in use", node))
 		}
 	}

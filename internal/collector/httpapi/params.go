@@ -34,11 +34,12 @@ func (p *Params) fail(format string, args ...any) {
 // Err returns the first fault. Call it once all parameters have been read.
 func (p *Params) Err() error {
 	for name, values := range p.values {
-		if len(p.known) == 0 {
+		switch {
+		case len(p.known) == 0:
 			p.fail("unknown parameter %q; this route takes none", name)
-		} else if !slices.Contains(p.known, name) {
+		case !slices.Contains(p.known, name):
 			p.fail("unknown parameter %q; known are %v", name, p.known)
-		} else if len(values) > 1 {
+		case len(values) > 1:
 			p.fail("%s is given more than once", name)
 		}
 	}

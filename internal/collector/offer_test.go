@@ -1,0 +1,49 @@
+package collector
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/fleet"
+	"dropsight/internal/creds"
+)
+
+func TestOnlyFlagsAndFilesThatAreNotInUseGetANotice(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, twoHosts)
+	for _, n := range c.nodes {
+		n.TopologyFile, n.Options = filepath.Join(t.TempDir(), "topology.csv"), fleet.Options{MaxMbit: 10}
+		c.must(os.WriteFile(n.TopologyFile, []byte(twoHosts), 0o600))
+	}
+	c.nodes[2].Options = fleet.Options{MaxMbit: 10, Profile: "standard", MTU: 1500} // the defaults
+	c.start(c.nodes...)
+	unused := func(what string) (count int) {
+		for _, notice := range c.status().Notices {
+			count += strings.Count(notice, what)
+		}
+		return count
+	}
+	c.leader()
+	c.eventually("the topology is loaded after all offers", func() bool {
+		c.request(creds.Operator, c.nodes[0], http.MethodPut, api.PathTopology, []byte(threeHosts))
+		return unused("--topology") == 3
+	})
+	if n := unused("flags"); n != 0 {
+		t.Errorf("%d nodes' flags are called unused", n)
+	}
+	for _, n := range c.nodes[:2] {
+		c.must(os.WriteFile(n.TopologyFile, []byte(threeHosts), 0o600))
+	}
+	c.eventually("only the file that was not edited is unused", func() bool { return unused("--topology") == 1 && unused(c.nodes[2].Address) == 1 })
+
+	// This is what a leader that does not know the flag makes of an offer.
+	c.eventually("a leader takes the offer", func() bool {
+		_, l := c.leader()
+		return l.manager.Consider(fleet.Offer{Node: c.nodes[0].Address}) == nil
+	})
+	c.eventually("the flag is in force, and none is unused", func() bool { return c.status().MaxMbit == 10 && unused("flags") == 0 })
+}
