@@ -39,10 +39,9 @@ func TestMLAGWithALegDown(t *testing.T) {
 		f.step("the peer link", func() {
 			w, peerLink := fleet.watch(), f.link("leaf12", "leaf11")
 			repair := f.drop("leaf12", "leaf11", light)
-			time.Sleep(5 * time.Second)
-			w.await(promised, "the peer link is listed", lists(peerLink), fleet.pager.paged)
+			w.await(promised, "the peer link is named", names(peerLink), fleet.pager.paged)
 			repair()
-			w.judge(lists(peerLink), 2) // srv111's losses have a shortlist of their own
+			w.judge(lists(peerLink), 1)
 		})
 		fleet.faults(light, 5*time.Second, lists, [2]string{"leaf11", "srv111"}, [2]string{"srv111", "leaf11"}, [2]string{"leaf11", "srv113"})
 	})
