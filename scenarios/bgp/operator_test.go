@@ -68,9 +68,9 @@ func TestFromRollOutToRepair(t *testing.T) {
 				return slices.ContainsFunc(now.Verified, func(v api.Verification) bool { return v.By == "" && v.Outcome == api.Harmed })
 			})
 			f.dropsight(1, "verify %s", fault.ID)
-			const groupInterval = 30 * time.Second // Alertmanager's
-			f.within(promised+groupInterval, "it pages again", func() bool {
-				return f.pager.pages(fault) > 1 || len(w.findings(names(f.link(a, b)), f.pager.paged)) > 1
+			f.within(promised, "it pages again, and is not acknowledged", func() bool {
+				again := func(now api.Finding) bool { return now.ID != fault.ID || f.pager.pages(now) > 1 }
+				return len(w.findings(names(f.link(a, b)), f.pager.paged, again, func(now api.Finding) bool { return now.Acknowledged == nil })) > 0
 			})
 		})
 		f.step("a good repair is proven", func() {
