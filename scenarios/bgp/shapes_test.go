@@ -100,7 +100,7 @@ func TestTTLInTheHash(t *testing.T) {
 // testUnstablePaths has each leaf choose its uplink by an nftables expression.
 func testUnstablePaths(t *testing.T, choice string) {
 	sandbox(t, func(s *shell) {
-		f := newFabric(s, layout{pods: 1, racks: 3, hosts: 2, aggs: 3}) // few hosts, since every packet goes alone
+		f := newFabric(s, twoTier)
 		for _, leaf := range f.devices("leaf") {
 			f.segment(leaf, f.devices("srv")...)
 			for i, agg := range f.devices("agg") {
