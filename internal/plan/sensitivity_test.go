@@ -22,9 +22,9 @@ func TestSettleRisesAtOnceAndFallsLate(t *testing.T) {
 func TestBackgroundRaisesRatesAndThenFloors(t *testing.T) {
 	topo := build(t, clos.Spec{Hosts: [][][]int{{{20}}}})
 	last := 0.0
-	for _, background := range []float64{1e-5, 3e-5, 1e-4} {
+	for _, background := range []float64{0, 1e-6, 1e-5, 3e-5, 1e-4} {
 		p := mustPlan(t, topo, plan.Options{Background: background})
-		if floor := p.Floor(0); p.Target <= last || math.Abs(floor/plan.PromisedLoss-0.975) > 0.01 {
+		if floor := p.Floor(0); p.Target < last || p.Target == last && background > 1e-5 || math.Abs(floor/plan.PromisedLoss-0.975) > 0.01 {
 			t.Errorf("at %g the target is %.0f and the floor %g", background, p.Target, floor)
 		}
 		last = p.Target
