@@ -22,8 +22,9 @@ const warmUp = 15 * time.Second
 // fleet is dropsight, installed on a fabric as the docs describe.
 type fleet struct {
 	*fabric
-	viewer *client.Client
-	pager  *pager
+	viewer   *client.Client
+	pager    *pager
+	versions *versions
 }
 
 // deploy installs dropsight with an agent on every host.
@@ -73,7 +74,9 @@ func install(f *fabric) *fleet {
 			f.Error("a correct topology is called stale, or the analysis failed")
 		}
 	})
-	return &fleet{f, client.New(collectors, viewer), p}
+	seen := &versions{}
+	go seen.follow(f.Context(), client.New(collectors, viewer))
+	return &fleet{f, client.New(collectors, viewer), p, seen}
 }
 
 // rollOut starts agents on the hosts, or on all that have none, and waits for them to settle.

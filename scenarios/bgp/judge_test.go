@@ -1,12 +1,15 @@
 package bgp
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/clock"
 	"dropsight/internal/render"
 )
 
@@ -43,10 +46,11 @@ type watch struct {
 	*fleet
 	began  time.Time
 	before []api.Finding
+	seen   int // of the fleet's versions
 }
 
 func (f *fleet) watch() *watch {
-	w := &watch{fleet: f, began: time.Now()}
+	w := &watch{fleet: f, began: time.Now(), seen: len(f.versions.since(0))}
 	w.before = w.findings()
 	return w
 }
@@ -56,9 +60,37 @@ func (w *watch) findings(tests ...test) []api.Finding {
 	all, err := w.viewer.Findings(w.Context(), client.Filter{})
 	w.must(err)
 	return slices.DeleteFunc(all, func(f api.Finding) bool {
-		return slices.ContainsFunc(w.before, func(old api.Finding) bool { return old.ID == f.ID && old.Graded() == f.Graded() }) ||
-			slices.ContainsFunc(tests, func(fits test) bool { return !fits(f) })
+		return w.old(f) || slices.ContainsFunc(tests, func(fits test) bool { return !fits(f) })
 	})
+}
+
+func (w *watch) old(f api.Finding) bool {
+	return slices.ContainsFunc(w.before, func(old api.Finding) bool { return old.ID == f.ID && old.Graded() == f.Graded() })
+}
+
+// versions is every version of every finding that the collectors have shown. It is safe for concurrent use.
+type versions struct {
+	mu  sync.Mutex
+	all []api.Finding
+}
+
+// follow goes on until ctx ends.
+func (v *versions) follow(ctx context.Context, viewer *client.Client) {
+	add := func(f *api.Finding) error {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.all = append(v.all, *f)
+		return nil
+	}
+	for clock.Sleep(ctx, 100*time.Millisecond) {
+		_ = viewer.Follow(ctx, client.Filter{}, add, func(error) {}) // it fails until there is a leader
+	}
+}
+
+func (v *versions) since(n int) []api.Finding {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.all[n:]
 }
 
 // await returns the first finding that fits all the tests. Without one in time, the test fails but goes on.
@@ -74,16 +106,31 @@ func (w *watch) await(limit time.Duration, what string, tests ...test) api.Findi
 	return api.Finding{}
 }
 
-// judge waits out the aftermath. It fails the test if the fabric is blamed for anything but what is guilty, or there are too many pages.
+// judge waits out the aftermath. It fails the test if any version of a finding blames the fabric for anything but what is guilty,
+// or there are too many pages. An early version may be a list that has one of the links of a right last one.
 func (w *watch) judge(guilty test, mostPages int) {
 	w.Helper()
 	time.Sleep(aftermath)
+	wrong := func(f api.Finding) bool {
+		queued := (isCongestion(f) || f.Kind == api.Harm) && w.congested(f)
+		return (f.LinkFault() || len(f.Links()) > 0) && !guilty(f) && !queued
+	}
+	last := map[string]api.Finding{}
 	for _, f := range w.findings() {
-		right := guilty(f) || isCongestion(f) && w.congested(f)
-		if f.LinkFault() && f.State != api.Withdrawn && !right {
+		if last[f.ID] = f; wrong(f) && f.State != api.Withdrawn {
 			w.Errorf("false blame: %s", describe(f))
 		} else {
 			w.Log(describe(f))
+		}
+	}
+	for _, f := range w.versions.since(w.seen) {
+		final, isNew := last[f.ID]
+		if !isNew || w.old(f) || f.Revision == final.Revision || len(f.Links()) == 0 || !wrong(f) {
+			continue
+		}
+		narrowed := f.Link == nil && f.Device == "" && !wrong(final) && slices.ContainsFunc(final.Links(), func(l api.Link) bool { return slices.Contains(f.Suspects, l) })
+		if !narrowed {
+			w.Errorf("false blame, in an earlier version: %s", describe(f))
 		}
 	}
 	if pages := len(w.findings(w.pager.paged)); pages > mostPages {
