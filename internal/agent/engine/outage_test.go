@@ -187,7 +187,7 @@ func TestFollowUpsGrowOnAFaultyPathWithinTheirBudget(t *testing.T) {
 			}
 		}
 	}
-	if retests < 10 || again == 0 || extra > 8*1000 || granted < extra-50 || granted > extra+500 {
+	if retests < 19 || again == 0 || extra > 8*1000 || granted < extra-50 || granted > extra+500 {
 		t.Errorf("%d extra probes, %d granted, of which %d for the %d losses in follow-ups", extra, granted, again, retests)
 	}
 }
