@@ -124,7 +124,7 @@ func TestFollowUpsLoseTheirShareAndKeepToTheirBudget(t *testing.T) {
 	seeds(t, func(t *testing.T, seed uint64) {
 		f := bareFleet(t, Config{Topology: topo, Seed: seed, Target: 36_000, FollowUp: 4000})
 		sender := f.hosts[0]
-		f.Inject(Fault{Link: topo.Devices[sender.id].Out[0], At: 2 * time.Second, For: 20 * time.Second, Rate: 0.0005})
+		f.Inject(Fault{Link: topo.Devices[sender.id].Out[0], At: 2 * time.Second, For: 20 * time.Second, Rate: 0.001})
 		run(t, f, 26*time.Second)
 		promised, lost := 0.0, 0.0
 		for _, r := range f.log {
@@ -134,7 +134,7 @@ func TestFollowUpsLoseTheirShareAndKeepToTheirBudget(t *testing.T) {
 				}
 			}
 		}
-		if _, sends := f.traffic.sends(sender); !within(promised, (20*0.35+0.6)*sends, 0.15) || !within(lost, 0.0005*promised, 0.2) {
+		if _, sends := f.traffic.sends(sender); !within(promised, (20*0.35+0.6)*sends, 0.15) || !within(lost, 0.001*promised, 0.2) {
 			t.Errorf("%.0f of %.0f follow-up probes were lost, at a host that sends %.0f a second", lost, promised, sends)
 		}
 	})
