@@ -61,9 +61,10 @@ func campaign(t *testing.T, c Campaign) *Result {
 
 func TestFloorFaultsAreNamed(t *testing.T) {
 	seeds(t, func(t *testing.T, seed uint64) {
-		r := campaign(t, floorFaults(t, seed))
-		listed := r.Counts[Inseparable]
-		if r.Counts[Named]+listed != 30 || r.Counts[Findings] != r.Counts[Named] || len(r.Notes) != listed || r.Seconds(0.5) > 4 || float64(r.FirstLossError.Total(50)) < 0.95*float64(r.Counts[Named]) {
+		c := floorFaults(t, seed)
+		c.Faults = 60
+		r := campaign(t, c)
+		if r.Counts[Named] != 60 || r.Counts[Findings] != 60 || len(r.Notes) != 0 || r.Seconds(0.5) > 4 || float64(r.FirstLossError.Total(50)) < 0.95*float64(r.Counts[Named]) {
 			t.Errorf("got %+v", r)
 		}
 	})
@@ -79,8 +80,7 @@ func TestFaultsThatHitNextToNothingAreMisses(t *testing.T) {
 
 func TestTheSameSeedGivesTheSameResultAndFleetsAddUp(t *testing.T) {
 	c := floorFaults(t, 1)
-	c.Background, c.Uneven, c.Imbalance, c.Faults = 1e-5, 1, 0.3, 6
-	c.WarmUp = 5 * time.Second
+	c.Background, c.Uneven, c.Imbalance, c.Faults = 1e-5, 1, 0.3, 10
 	c.Trouble = Trouble{Pauses: 0.1, Kills: 0.1, CutOffs: 0.1, Overloads: 0.1, Drains: 0.1, CableDowns: 0.1, Bursts: 1}
 	want := campaign(t, c)
 	var rows []Row
