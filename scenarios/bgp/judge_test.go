@@ -30,10 +30,10 @@ func lists(l api.Link) test {
 	return func(f api.Finding) bool { return f.Device == "" && slices.Contains(f.Links(), l) }
 }
 
-// involves accepts a switch as a whole, one of its links, or a shortlist that has one.
+// involves accepts a switch as a whole, or a shortlist that has one of its links. A link that is named is healthy.
 func involves(d string) test {
 	return func(f api.Finding) bool {
-		return f.Device == d || f.Device == "" && slices.ContainsFunc(f.Links(), func(l api.Link) bool { return l.FromDevice == d || l.ToDevice == d })
+		return f.Device == d || f.Device == "" && f.Link == nil && slices.ContainsFunc(f.Suspects, func(l api.Link) bool { return l.FromDevice == d || l.ToDevice == d })
 	}
 }
 
