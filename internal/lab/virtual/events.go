@@ -45,9 +45,11 @@ func (s *set) HarmAgent(e *scenario.Action, name string) (cluster.Undo, error) {
 		}
 		return m.hold(&m.nic.refused, e.Share), nil
 	case "partition":
-		if e.Lose != "acks" {
-			return s.partition(func(from, _ *machine) bool { return from == m }), nil
+		if e.Lose == "acks" {
+			m.locked(func() { m.unanswered++ })
+			return undoing(func() { m.locked(func() { m.unanswered-- }) }), nil
 		}
+		return s.partition(func(from, _ *machine) bool { return from == m }), nil
 	}
 	return nil, errors.ErrUnsupported
 }
@@ -61,6 +63,9 @@ func (s *set) HarmCollector(e *scenario.Action, n *cluster.Node) (cluster.Undo, 
 		return m.start, m.stop(false, m.emptyDir())
 	case "collector_rollback":
 		return m.start, m.stop(false, m.savedDir())
+	case "collector_power_loss": // its writes count as synced, since they take no time
+		heal := s.partition(func(from, _ *machine) bool { return from == m })
+		return func() error { return errors.Join(heal(), m.start()) }, m.stop(false, "")
 	case "collector_pause":
 		return undoing(m.pause()), nil
 	case "collector_partition":

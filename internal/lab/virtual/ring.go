@@ -37,6 +37,9 @@ type arrival struct {
 func (w *world) deliver(device int, frame []byte) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.inBand && w.takeSegment(frame) {
+		return true
+	}
 	m := w.devices[device]
 	if m != nil && m.nic.ring != nil {
 		m.nic.ring.add(frame, time.Now().Add(transit+w.draw(jitter)))

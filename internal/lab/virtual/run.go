@@ -32,8 +32,8 @@ type Options struct {
 // Run plays a scenario and passes the result to exit, which must end the process: the product's goroutines cannot leave their bubble.
 // The same scenario and options give the same run.
 func Run(s *scenario.Scenario, o Options, exit func(*score.Score, error)) {
-	if s.Fabric != "fast" || s.InBand() {
-		exit(nil, fmt.Errorf("the Linux fabric and in-band control need the real lab: %w", errors.ErrUnsupported))
+	if s.Fabric != "fast" {
+		exit(nil, fmt.Errorf("the Linux fabric needs the real lab: %w", errors.ErrUnsupported))
 	}
 	disks, err := os.MkdirTemp("/dev/shm", "dropsight-")
 	if err != nil {
@@ -85,6 +85,7 @@ func play(ctx context.Context, s *scenario.Scenario, o Options, disks string) (*
 		level = slog.LevelDebug
 	}
 	w := newWorld(s.Seed+o.Variant, o.Stalls, level)
+	w.inBand = s.InBand()
 	result, err := lab.RunOn(ctx, &set{world: w, scenario: s, disks: disks}, s, o.Options)
 	logs := filepath.Join(o.Out, "logs")
 	err = errors.Join(err, os.MkdirAll(logs, 0o755))

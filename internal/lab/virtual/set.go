@@ -47,18 +47,24 @@ func (s *set) Build(harm func(fabric.Harm), crashed func(string, error)) (fabric
 	if err != nil {
 		return nil, nil, err
 	}
+	config, c := s.scenario.FabricConfig(), s.scenario.Clos
+	config.Harm = harm
 	var nodes []*cluster.Node
 	for i := range s.scenario.Collectors {
 		m := s.add(fmt.Sprintf("collector-%d", i), s.disks, s.runCollector)
+		if s.inBand {
+			m.nic.device, m.addr = c.Services[i], c.Devices[c.Services[i]].Addrs[0]
+		}
 		nodes = append(nodes, &cluster.Node{Name: m.name, Address: netip.AddrPortFrom(m.addr, cluster.Port).String()})
 	}
 	s.collectors = cluster.Attach(nodes, &http.Transport{TLSClientConfig: viewer.ClientTLS(), DialContext: dialer{world: s.world, timeout: time.Second}.dial})
 
-	config, c := s.scenario.FabricConfig(), s.scenario.Clos
-	config.Harm = harm
 	for _, d := range c.Agents {
 		m := s.add(c.Devices[d].Name, s.disks, s.runAgent)
 		m.nic = nic{device: d, addrs: c.Devices[d].Addrs, phase: s.draw(time.Second)}
+		if s.inBand {
+			m.addr = m.nic.addrs[0]
+		}
 		s.devices[d], s.agents, config.Hosts = m, append(s.agents, m), append(config.Hosts, fabric.Host{Name: m.name})
 	}
 	direct, err := fast.NewDirect(config, s.deliver)

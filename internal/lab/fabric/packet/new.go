@@ -64,3 +64,18 @@ func Offloaded(buf []byte, t api.Tuple, tos, ttl uint8, payload []byte, segment 
 
 // Unsummed reports whether a frame's checksum was left to a device, so that its receiver takes it for good.
 func Unsummed(frame []byte) bool { return frame[offFlags]&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0 }
+
+// NewTCP makes a segment with so many zeros, of whose header only the ports and the sequence number are filled in.
+func NewTCP(t api.Tuple, seq uint32, bytes int) Packet {
+	const rest = 12
+	header := be.AppendUint32(be.AppendUint16(be.AppendUint16(nil, t.SrcPort), t.DstPort), seq)
+	return newIP(t.Src, t.Dst, unix.IPPROTO_TCP, 0, header, make([]byte, rest+bytes))
+}
+
+// Seq returns the sequence number of a TCP segment.
+func (p *Packet) Seq() (seq uint32, isTCP bool) {
+	if !p.ports || p.Proto != unix.IPPROTO_TCP {
+		return 0, false
+	}
+	return be.Uint32(p.ip[p.l4+4:]), true
+}
