@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -31,12 +32,14 @@ func TestMain(m *testing.M) {
 	os.Exit(code)
 }
 
-var build = sync.OnceValue(func() error {
-	if out, err := exec.Command("go", "build", "-o", binDir, "../cmd/dropsight").CombinedOutput(); err != nil {
+func build(command ...string) error {
+	if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, out)
 	}
 	return nil
-})
+}
+
+var buildReal = sync.OnceValue(func() error { return build("go", "build", "-o", binDir, "../cmd/dropsight") })
 
 // dropsight returns a command of the binary. It is killed when the test ends.
 func dropsight(t *testing.T, args ...string) *exec.Cmd {
@@ -44,7 +47,7 @@ func dropsight(t *testing.T, args ...string) *exec.Cmd {
 	if testing.Short() {
 		t.Skip("labs take a while")
 	}
-	if err := build(); err != nil {
+	if err := buildReal(); err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -57,9 +60,8 @@ var pool = sync.OnceValues(cpus.NewPool)
 func outputDir(t *testing.T) string { return cmp.Or(os.Getenv("DROPSIGHT_SCENARIOS_OUT"), t.TempDir()) }
 
 // runLab runs a command on cores of its own. If it fails, the test ends with the failures of the score that it left in dir.
-func runLab(t *testing.T, cores int, dir string, args ...string) {
+func runLab(t *testing.T, cores int, dir string, cmd *exec.Cmd) {
 	t.Helper()
-	cmd := dropsight(t, args...)
 	scoreFile := filepath.Join(dir, lab.ScoreFile)
 	p, err := pool()
 	if err = cmp.Or(err, os.RemoveAll(scoreFile)); err != nil {
@@ -76,10 +78,14 @@ func runLab(t *testing.T, cores int, dir string, args ...string) {
 	if text, err := os.ReadFile(scoreFile); err != nil || json.Unmarshal(text, &result) != nil {
 		t.Fatalf("%v, and no score\n%s", runErr, output)
 	}
-	if result.Spoilt() && result.ReportsLost+result.ReportsDuplicated == 0 {
-		result.Failures = []string{fmt.Sprintf("spoilt: the lab dropped %d packets, and stood still for %.1f s", result.LabDrops, result.LabStalledSeconds)}
+	failures := slices.DeleteFunc(result.Failures, func(f string) bool { return slices.Contains(result.Grave, f) })
+	if result.Spoilt() {
+		failures = []string{fmt.Sprintf("spoilt: the lab dropped %d packets, and stood still for %.1f s", result.LabDrops, result.LabStalledSeconds)}
 	}
-	known.Fail(t, fmt.Sprintf("%v\n%s", runErr, output), result.Failures...)
+	for _, f := range result.Grave {
+		failures = append(failures, "grave: "+f)
+	}
+	known.Fail(t, fmt.Sprintf("%v\n%s", runErr, output), failures...)
 }
 
 // skipIfUnable skips a test whose lab has said that this machine or user lacks something. Under CI it fails it.

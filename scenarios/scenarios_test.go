@@ -56,6 +56,15 @@ func coresFor(s *scenario.Scenario) int {
 }
 
 func TestScenarios(t *testing.T) {
+	eachScenario(t, func(t *testing.T, path string, s *scenario.Scenario) {
+		out := filepath.Join(outputDir(t), s.Name)
+		runLab(t, coresFor(s), out, dropsight(t, "lab", "run", path, "--out", out))
+		checkOutput(t, out)
+	})
+}
+
+// eachScenario runs a parallel subtest for each file that DROPSIGHT_SCENARIOS chooses.
+func eachScenario(t *testing.T, test func(t *testing.T, path string, s *scenario.Scenario)) {
 	set := cmp.Or(os.Getenv("DROPSIGHT_SCENARIOS"), "quick")
 	pattern, err := regexp.Compile(cmp.Or(sets[set], set))
 	if err != nil {
@@ -69,9 +78,7 @@ func TestScenarios(t *testing.T) {
 		ran++
 		t.Run(strings.TrimSuffix(path, ".yaml"), func(t *testing.T) {
 			t.Parallel()
-			out := filepath.Join(outputDir(t), s.Name)
-			runLab(t, coresFor(s), out, "lab", "run", path, "--out", out)
-			checkOutput(t, out)
+			test(t, path, s)
 		})
 	}
 	if ran == 0 {

@@ -71,13 +71,30 @@ func (t *Totals) print() {
 	fmt.Fprintf(t.out, "Runs          %d: %d ok, %d failed, %d spoilt by lab overload, %d broken\n", t.Runs+t.Broken, t.Runs-t.Failed-t.Spoilt, t.Failed, t.Spoilt, t.Broken)
 }
 
-// sound reports whether every run gave a score, none failed gravely, and at most a tenth were spoilt.
-func (t *Totals) sound() bool { return t.Broken+len(t.Grave) == 0 && 10*t.Spoilt <= t.Runs }
+// unsound says why no batch could pass with these runs, beside their grave failures.
+func (t *Totals) unsound() (reasons []string) {
+	if t.Broken > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d runs gave no score", t.Broken))
+	}
+	if 10*t.Spoilt > t.Runs {
+		reasons = append(reasons, "over a tenth of the runs were spoilt")
+	}
+	return reasons
+}
 
 // Passed reports whether nothing went wrong but that at most so many reported faults fell short.
 func (t *Totals) Passed(misses int) bool {
-	return t.sound() && t.Otherwise+t.Unseen == 0 && t.Misses <= misses
+	return len(t.unsound())+len(t.Grave)+t.Otherwise+t.Unseen == 0 && t.Misses <= misses
 }
 
-// Reached reports whether nothing grave went wrong, and that percentage of the due faults was placed in time.
-func (t *Totals) Reached(percent float64) bool { return t.sound() && 100*t.Share() >= percent }
+// Reached reports whether nothing grave went wrong, and that percentage of the due faults was placed in time. It prints what else it holds against the batch.
+func (t *Totals) Reached(percent float64) bool {
+	reasons := t.unsound()
+	if 100*t.Share() < percent {
+		reasons = append(reasons, fmt.Sprintf("under %g%% of the due faults were placed in time", percent))
+	}
+	for _, reason := range reasons {
+		fmt.Fprintln(t.out, "FAILED:", reason)
+	}
+	return len(reasons)+len(t.Grave) == 0
+}
