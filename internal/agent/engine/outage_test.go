@@ -228,7 +228,7 @@ func TestAStormIsAskedAboutInBatches(t *testing.T) {
 func TestRewrittenHeadersAreNoCorruption(t *testing.T) {
 	t.Parallel()
 	for name, rewrite := range map[string]func(packet []byte){
-		"fixed id":                     func(p []byte) { p[4], p[5] = 0, 0 },
+		"fixed id":                     func(p []byte) { p[4], p[5] = 0, 0; wiretest.ResumIP(p) },
 		"NAT":                          func(p []byte) { p[20], p[21] = 0xc3, p[21]*7; wiretest.Resum(p) },
 		"NAT that spoils the checksum": func(p []byte) { p[20], p[21] = 0xc3, p[21]*7 },
 	} {

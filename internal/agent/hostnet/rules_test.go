@@ -63,6 +63,7 @@ func TestANetmaskThatIsTooShortForOnePeerAmongMany(t *testing.T) {
 	fd := must.Get(packetSocket())
 	defer unix.Close(fd)
 	to := &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_IP), Ifindex: must.Get(netlink.LinkByName("swp0")).Attrs().Index, Halen: 6}
+	copy(to.Addr[:], must.Get(netlink.LinkByName("eth0")).Attrs().HardwareAddr)
 	for _, src := range []netip.Addr{far, far, beyond, far} {
 		out := wire.Outgoing{Tuple: ports.Slot(src, own, 0).Tuple, TTL: wire.TTL - 3, Payload: make([]byte, 64), Segment: 64}
 		for packet := range out.Packets(new([]byte)) {

@@ -45,8 +45,14 @@ func ip(src, dst netip.Addr, proto, dscp, ttl uint8, id int, rest []byte) []byte
 	}
 	head := be.AppendUint16(be.AppendUint16([]byte{0x45, dscp << 2}, uint16(20+len(rest))), uint16(id))
 	p := slices.Concat(head, []byte{0x40, 0, ttl, proto, 0, 0}, src.AsSlice(), dst.AsSlice(), rest)
-	be.PutUint16(p[10:], checksum(p[:20]))
+	ResumIP(p)
 	return p
+}
+
+// ResumIP recomputes an IPv4 header's checksum.
+func ResumIP(p []byte) {
+	be.PutUint16(p[10:], 0)
+	be.PutUint16(p[10:], checksum(p[:20]))
 }
 
 // Resum recomputes a packet's UDP checksum.
