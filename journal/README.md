@@ -11,6 +11,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [train-and-tick](train-and-tick.md) | The length of a train, and the time between sends |
 | [send-and-receive](send-and-receive.md) | Sockets, the packet ring, and the agent's cost |
 | [probe-header](probe-header.md) | A header that survives the flips it reports |
+| [damaged-probes](damaged-probes.md) | Which changes to a probe are harm |
 | [tracing](tracing.md) | What to trace, and when |
 | [trusting-traces](trusting-traces.md) | When a trace shows a probe's path |
 | [follow-ups](follow-ups.md) | More probes on a suspect path, without feeding an overload |

@@ -18,7 +18,7 @@ type pieces struct {
 func (p *pieces) join(a *wire.Arrival, at api.Instant) bool {
 	const together = time.Millisecond
 	r := &p.rest
-	if a.First != r.First+r.N || a.Header != r.Header || a.Tuple != r.Tuple || a.TTL != r.TTL || len(a.Flips) > 0 || a.Own != 0 || at.Sub(p.first) > together {
+	if a.First != r.First+r.N || a.Header != r.Header || a.Tuple != r.Tuple || a.TTL != r.TTL || a.TOS != r.TOS || len(a.Flips) > 0 || a.Own != 0 || at.Sub(p.first) > together {
 		return false
 	}
 	r.N, p.last = r.N+a.N, at
@@ -27,7 +27,7 @@ func (p *pieces) join(a *wire.Arrival, at api.Instant) bool {
 
 // expect takes probes that have been accounted for. Nothing must be held.
 func (p *pieces) expect(a *wire.Arrival, at api.Instant) {
-	p.rest, p.first = wire.Arrival{Tuple: a.Tuple, Header: a.Header, First: a.First + a.N, TTL: a.TTL}, at
+	p.rest, p.first = wire.Arrival{Tuple: a.Tuple, Header: a.Header, First: a.First + a.N, TTL: a.TTL, TOS: a.TOS}, at
 }
 
 func (e *Engine) flushPieces() {

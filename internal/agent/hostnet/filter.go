@@ -1,6 +1,8 @@
 package hostnet
 
 import (
+	"encoding/binary"
+	"net"
 	"slices"
 	"unsafe"
 
@@ -59,6 +61,25 @@ func only(indexes []int) program {
 	return append(p, reject...)
 }
 
+// ownFrames rejects a frame for another host's MAC address, as the kernel is about to. A port takes frames
+// for the bridges, VLANs and macvlans on it to be another host's too, so their addresses are given.
+func ownFrames(macs []net.HardwareAddr) program {
+	const (
+		linkLayer = 1<<32 - 0x200000 // SKF_LL_OFF
+		most      = 48               // what a jump can pass
+	)
+	if len(macs) > most {
+		return nil
+	}
+	var check program
+	for i, mac := range macs {
+		check = append(check,
+			bpf.LoadAbsolute{Off: linkLayer, Size: 4}, bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: binary.BigEndian.Uint32(mac), SkipTrue: 2},
+			bpf.LoadAbsolute{Off: linkLayer + 4, Size: 2}, bpf.JumpIf{Val: uint32(binary.BigEndian.Uint16(mac[4:])), SkipTrue: uint8(4*(len(macs)-i) - 3)})
+	}
+	return when(extension(bpf.ExtType), bpf.JumpEqual, unix.PACKET_OTHERHOST, check, reject)
+}
+
 // arrivalsFilter accepts UDP to our ports, and "time exceeded" messages about UDP from them. A destination port may have been
 // flipped, but then the payload must look like ours: tunnels such as Geneve draw their source ports from everywhere.
 // So must that of a stranger's datagram to our ports, if they are shared with another program.
@@ -88,7 +109,7 @@ func arrivalsFilter(l *Layout, ports rotation.Ports, shared bool) program {
 			p[i] = bpf.Jump{Skip: uint32(len(p) - i)}
 		}
 	}
-	p = append(p, reject...)
+	p = slices.Concat(p, reject, ownFrames(l.macs))
 	if !l.routed() {
 		return slices.Concat(p, only(l.indexes(func(d Device) bool { return d.tapped })), accept)
 	}

@@ -36,6 +36,8 @@ type Layout struct {
 	repeats []int
 	// subnets are those of the addresses.
 	subnets []netip.Prefix
+	// macs are the Ethernet addresses of the interfaces that lie on others, and of the NICs under those.
+	macs []net.HardwareAddr
 }
 
 func (l *Layout) routed() bool {
@@ -74,7 +76,7 @@ func Interfaces(addrs []netip.Addr) (*Layout, error) {
 // Those are added to uplinks, since probes may still arrive by one whose routes have gone.
 func (c *config) layout(addrs []netip.Addr, uplinks map[int]bool) (*Layout, error) {
 	s := newStack(c.links)
-	l := &Layout{Bound: map[netip.Addr]int{}}
+	l := &Layout{Bound: map[netip.Addr]int{}, macs: s.macs(c.links)}
 	for _, addr := range addrs {
 		i := slices.IndexFunc(c.addrs, func(a netlink.Addr) bool { return a.IP.Equal(addr.AsSlice()) })
 		if i < 0 || s.links[c.addrs[i].LinkIndex] == nil {
@@ -151,6 +153,22 @@ func (s stack) under(link netlink.Link) []netlink.Link {
 		return s.members[a.Index]
 	}
 	return nil
+}
+
+func (s stack) macs(links []netlink.Link) (macs []net.HardwareAddr) {
+	for _, upper := range links {
+		under := s.under(upper)
+		if len(under) == 0 {
+			continue
+		}
+		for _, link := range append([]netlink.Link{upper}, under...) {
+			mac := link.Attrs().HardwareAddr
+			if len(mac) == 6 && (link == upper || !virtualCable(link.Type())) && !slices.ContainsFunc(macs, func(m net.HardwareAddr) bool { return slices.Equal(m, mac) }) {
+				macs = append(macs, mac)
+			}
+		}
+	}
+	return macs
 }
 
 func (s stack) taps(bound map[netip.Addr]int) (taps map[netip.Addr][]int) {

@@ -73,7 +73,9 @@ type Ledger struct {
 	Invitations         Invitations
 	retries, flipTraces *rate.Limiter
 	delayHits           *LateSample
-	loose               []api.Hit // corruption outside any window
+	loose               []api.Hit  // corruption outside any window
+	markFlips           []api.Flip // the latest in a train's TOS bytes
+	markFlipped         api.Instant
 	out                 Output
 }
 
@@ -146,22 +148,6 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 		return
 	}
 	l.fill(w, a, at, delay, timed)
-}
-
-// Message notes the flips in a datagram that no window accounts for.
-func (l *Ledger) Message(a *wire.Arrival, at api.Instant) {
-	flips := a.Flips
-	if flip, ok := loneTTLFlip(a.Tuple.Src, l.peers[a.Tuple.Src].ttl, a.TTL); ok {
-		flips = append(flips, flip)
-	}
-	if len(flips) == 0 {
-		return
-	}
-	l.Counters.Corrupt++
-	l.loose = append(l.loose, api.Hit{
-		Kind: api.Corruption, Tuple: a.Tuple, DSCP: a.Header.DSCP, Size: int(a.Header.Size) + wire.Overhead(a.Tuple.Src),
-		Trains: 1, Sent: a.N, Harmed: 1, At: at, Flips: append([]api.Flip(nil), flips...),
-	})
 }
 
 // stream returns nil if there are too many.

@@ -12,17 +12,33 @@ import (
 // A flip of TTL bit k moves the value on arrival by 2^k, wherever it happened. So does a route
 // that is 2^k hops longer. The probes of a train share a route, which tells the two apart.
 
+const longestDetour = 7 // hops
+
 type ttlCount struct {
 	ttl uint8
 	n   int
+	// A bad IPv4 checksum is the checksum's own flips, unless it is the TTL that was flipped.
+	badSums  int
+	sumFlips []api.Flip
 }
 
-func (w *window) tallyTTL(ttl uint8, n int) {
-	if i := slices.IndexFunc(w.ttls, func(c ttlCount) bool { return c.ttl == ttl }); i >= 0 {
-		w.ttls[i].n += n
-	} else {
-		w.ttls = append(w.ttls, ttlCount{ttl, n})
+// tallyTTL counts an arrival, and returns the flips that need not wait for judgeTTLs.
+func (w *window) tallyTTL(a *wire.Arrival) []api.Flip {
+	i := slices.IndexFunc(w.ttls, func(c ttlCount) bool { return c.ttl == a.TTL })
+	if i < 0 {
+		i, w.ttls = len(w.ttls), append(w.ttls, ttlCount{ttl: a.TTL})
 	}
+	c := &w.ttls[i]
+	c.n += a.N
+	if !onlyBadSum(a) {
+		return a.Flips
+	}
+	c.badSums, c.sumFlips = c.badSums+1, append(c.sumFlips, a.Flips...)
+	return nil
+}
+
+func onlyBadSum(a *wire.Arrival) bool {
+	return len(a.Flips) > 0 && !slices.ContainsFunc(a.Flips, func(f api.Flip) bool { return !wire.InIPChecksum(a.Tuple.Src, f) })
 }
 
 // judgeTTLs turns a window's odd TTLs into flips, and learns the sender's usual one.
@@ -42,9 +58,13 @@ func (l *Ledger) judgeTTLs(w *window) {
 		if flip, ok := ttlFlip(s.id.Src, normal.ttl, c.ttl); ok {
 			flip.Count = c.n
 			l.addFlips(w, c.n, w.at, flip)
+		} else if c.n == 1 && normal.n > 1 && max(c.ttl, normal.ttl)-min(c.ttl, normal.ttl) > longestDetour {
+			l.addFlips(w, 1, w.at, garbledTTL(s.id.Src, normal.ttl, c.ttl)...)
+		} else if c.badSums > 0 {
+			l.addFlips(w, c.badSums, w.at, c.sumFlips...)
 		}
 	}
-	w.ttls = append(w.ttls[:0], normal)
+	w.ttls = append(w.ttls[:0], ttlCount{ttl: normal.ttl, n: normal.n})
 	if normal.ttl <= wire.TTL {
 		s.ttl, l.peers[s.id.Src] = normal.ttl, peer{from.rotation, normal.ttl}
 	}
@@ -52,7 +72,6 @@ func (l *Ledger) judgeTTLs(w *window) {
 
 // loneTTLFlip judges a TTL with nothing beside it. Only a change that no detour explains is a flip.
 func loneTTLFlip(src netip.Addr, usual, got uint8) (api.Flip, bool) {
-	const longestDetour = 7
 	if usual == 0 || got <= wire.TTL && int(got) >= int(usual)-longestDetour {
 		return api.Flip{}, false
 	}
@@ -60,14 +79,28 @@ func loneTTLFlip(src netip.Addr, usual, got uint8) (api.Flip, bool) {
 }
 
 func ttlFlip(src netip.Addr, normal, got uint8) (api.Flip, bool) {
-	flip := api.Flip{Layer: "ip", Offset: 7, Count: 1}
-	if src.Is4() {
-		flip.Offset = 8
-	}
+	flip := api.Flip{Layer: "ip", Offset: ttlOffset(src), Count: 1}
 	change := normal - got
 	if got > normal {
 		change, flip.Value = got-normal, 1
 	}
 	flip.Bit = uint8(bits.TrailingZeros8(change))
 	return flip, bits.OnesCount8(change) == 1
+}
+
+// garbledTTL returns the bits that differ on arrival. Routers since the damage may have changed the low ones.
+func garbledTTL(src netip.Addr, normal, got uint8) (flips []api.Flip) {
+	for bit := range uint8(8) {
+		if (normal^got)>>bit&1 == 1 {
+			flips = append(flips, api.Flip{Layer: "ip", Offset: ttlOffset(src), Bit: bit, Value: got >> bit & 1, Count: 1})
+		}
+	}
+	return flips
+}
+
+func ttlOffset(src netip.Addr) int {
+	if src.Is4() {
+		return 8
+	}
+	return 7
 }

@@ -53,6 +53,7 @@ func (l *Ledger) stepWindows(now api.Instant) {
 			return false
 		}
 		l.judgeTTLs(w)
+		l.judgeMarks(w)
 		l.judgeLoss(w, now)
 		l.judgeFlips(w, now)
 		switch {

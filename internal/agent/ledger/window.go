@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"dropsight/internal/agent/wire"
@@ -31,6 +30,7 @@ type window struct {
 	delay time.Duration
 	timing
 	ttls    []ttlCount
+	marks   wire.Marks
 	corrupt int // probes whose flips are not yet reported
 	flipAt  api.Instant
 	flips   []api.Flip
@@ -94,7 +94,8 @@ func (l *Ledger) open(s *stream, number uint32, at api.Instant) *window {
 	} else {
 		w = new(window)
 	}
-	*w = window{windowKey: windowKey{s, number}, opened: at, at: at, wake: at.Add(settle), ttls: w.ttls[:0]}
+	*w = window{windowKey: windowKey{s, number}, opened: at, at: at, wake: at.Add(settle), ttls: w.ttls[:0], marks: w.marks}
+	w.marks.Reset()
 	l.windows[w.windowKey] = w
 	l.queue = append(l.queue, w)
 	return w
@@ -191,29 +192,6 @@ func (l *Ledger) fill(w *window, a *wire.Arrival, at api.Instant, delay time.Dur
 		l.Counters.Received += uint64(added)
 	}
 
-	w.tallyTTL(a.TTL, a.N)
-	if a.Own != 0 {
-		l.dropFlips(w, a.Own)
-	}
-	if len(a.Flips) > 0 {
-		l.addFlips(w, 1, at, a.Flips...)
-	}
+	l.noteFlips(w, a, at)
 	w.wake = min(w.wake, at.Add(settle))
-}
-
-func (l *Ledger) addFlips(w *window, probes int, at api.Instant, flips ...api.Flip) {
-	if w.corrupt == 0 {
-		w.flipAt = at
-	}
-	w.corrupt += probes
-	l.Counters.Corrupt += uint64(probes)
-	w.flips = append(w.flips, flips...)
-}
-
-// dropFlips takes back the flips in fields that the sender turns out to set its own way.
-func (l *Ledger) dropFlips(w *window, own wire.Field) {
-	w.flips = slices.DeleteFunc(w.flips, func(f api.Flip) bool { return own.Holds(w.stream.id.Src, f.Layer, f.Offset) })
-	kept := min(w.corrupt, len(w.flips))
-	l.Counters.Corrupt -= uint64(w.corrupt - kept)
-	w.corrupt = kept
 }

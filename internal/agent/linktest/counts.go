@@ -34,6 +34,8 @@ type stream struct {
 	got   [][wire.MaxCount / 64]uint64 // by window
 	next  uint32                       // the window after the last that arrived whole
 	ttl   uint8
+	train wire.Header // the latest
+	marks wire.Marks  // of that
 	heard api.Instant
 }
 
@@ -69,17 +71,34 @@ func (c *counts) add(a *wire.Arrival, now api.Instant) {
 			s.next = window + 1
 		}
 	}
-	if len(a.Flips) > 0 {
-		if s.Corrupt++; len(s.Flips) < maxFlips {
-			s.Flips = append(s.Flips, a.Flips...)
-		}
+	if a.Header != s.train {
+		s.judgeMarks(key)
+		s.train = a.Header
 	}
+	if s.marks.Add(a); a.Own != 0 {
+		s.Flips = a.Own.Without(a.Tuple.Src, s.Flips)
+		s.Corrupt = min(s.Corrupt, len(s.Flips))
+	}
+	s.addFlips(a.Flips, min(1, len(a.Flips)))
 	s.Detoured, s.heard = s.Detoured || a.TTL != s.ttl, now
+}
+
+func (s *stream) addFlips(flips []api.Flip, probes int) {
+	if s.Corrupt += probes; len(s.Flips) < maxFlips {
+		s.Flips = append(s.Flips, flips...)
+	}
+}
+
+// judgeMarks ends a train.
+func (s *stream) judgeMarks(key streamKey) {
+	s.addFlips(s.marks.Take(key.tuple.Src, s.train.DSCP))
+	s.marks.Reset()
 }
 
 // take returns a stream's counts, and forgets it.
 func (c *counts) take(key streamKey) (count api.BurstCount) {
 	if s := c.streams[key]; s != nil {
+		s.judgeMarks(key)
 		count = s.BurstCount
 		count.Flips = evidence.SumFlips(count.Flips)
 		delete(c.streams, key)

@@ -3,6 +3,9 @@ package wire
 import (
 	"math/bits"
 	"net/netip"
+	"slices"
+
+	"dropsight/internal/api"
 )
 
 // Field is a header field that a sender's host or NIC may set its own way.
@@ -14,76 +17,92 @@ const (
 	FieldPorts                   // rewritten by NAT
 )
 
-// Holds reports whether a byte of a layer lies in one of the fields.
-func (f Field) Holds(src netip.Addr, layer string, offset int) bool {
-	switch {
-	case layer == "udp":
-		return f&FieldPorts != 0 && offset < 4
-	case layer == "ip" && src.Is4():
-		return f&FieldID != 0 && offset/2 == 2
-	}
-	return f&FieldID != 0 && layer == "ip" && offset >= 1 && offset < 4
+// Without deletes the flips that lie in the fields, in packets from src.
+func (f Field) Without(src netip.Addr, flips []api.Flip) []api.Flip {
+	return slices.DeleteFunc(flips, func(flip api.Flip) bool {
+		switch {
+		case flip.Layer == "udp":
+			return f&FieldPorts != 0 && flip.Offset < 4
+		case flip.Layer != "ip" || f&FieldID == 0:
+			return false
+		case src.Is4():
+			return flip.Offset/2 == 2
+		}
+		return flip.Offset >= 1 && flip.Offset < 4
+	})
 }
 
-// habits are changes to headers that turn out to be the network's or a sender's normal way.
-type habits struct {
-	// remarked rises for each packet of a class that came with another DSCP, and falls for each that did not.
-	remarked [64]int16
-	own      map[netip.Addr]Field
-	ports    [2]uint32 // the latest that were changed: as sent, and as they came
+// habit is what a sender's host does to the fields. One changed probe may be damage, so it takes several in one train to tell.
+type habit struct {
+	own  Field // it sets these its own way
+	lone Field // and perhaps these, to judge by datagrams that came alone
+
+	// The latest train in which a field was changed.
+	incarnation, window uint32
+	changed             [FieldPorts + 1]int // probes, by field
+	rewritten           Field               // in some probe, by more than a flip would
 }
 
-const habitLimit = 1000
+// habits holds only the senders of packets with a changed field.
+type habits map[netip.Addr]*habit
 
 // fewBits tells a flip in a field from a field that was written anew.
 func fewBits(diff uint32) bool { return bits.OnesCount32(diff) <= 2 }
 
-// again reports whether the latest change of ports was this one too.
-func (h *habits) again(sent, got uint32) bool {
-	was := h.ports
-	h.ports = [2]uint32{sent, got}
-	return was == h.ports
+// change is a field that did not arrive as it was sent, in the headers of so many probes.
+type change struct {
+	field     Field
+	sent, got uint32
+	probes    int
 }
 
-// sentDSCP returns the DSCP to expect: got, if the change is a policy and not a flip.
-func (h *habits) sentDSCP(sent, got uint8) uint8 {
-	score := &h.remarked[sent]
-	if sent == got {
-		*score = max(*score-1, -habitLimit)
-		return sent
+// expect returns what the field should hold: c.got, if the sender sets it its own way.
+func (all *habits) expect(a *Arrival, c change) uint32 {
+	if c.sent == c.got {
+		return c.sent
 	}
-	*score = min(*score+1, habitLimit)
-	if *score > 0 || bits.OnesCount8(sent^got) > 1 {
-		return got
-	}
-	return sent
-}
-
-// sent returns the value to expect in a field: got, if the sender sets it its own way. anew says that no flip explains got.
-func (h *habits) sent(a *Arrival, f Field, sent, got uint32, anew bool) uint32 {
-	if sent == got {
-		return sent
-	}
-	src := a.Tuple.Src
-	if h.own[src]&f == 0 {
-		if !anew {
-			return sent
+	h := (*all)[a.Tuple.Src]
+	if h == nil {
+		if *all == nil {
+			*all = habits{}
 		}
-		if h.own == nil {
-			h.own = map[netip.Addr]Field{}
-		}
-		h.own[src] |= f
-		a.Own |= f
+		h = new(habit)
+		(*all)[a.Tuple.Src] = h
 	}
-	return got
+	if h.own&c.field != 0 || h.learn(a, c) {
+		return c.got
+	}
+	return c.sent
 }
 
-// sentID returns the IPv4 id or flow label to expect.
-func (h *habits) sentID(a *Arrival, sent, got uint32) uint32 {
-	// A NIC that repeats the first id gives itself away at index 3, or 5. A shorter train cannot tell that from a flip.
-	const telling = 8
-	if got == 0 && a.Header.Count < telling {
-		return got
+// learn reports whether the change is the sender's own.
+func (h *habit) learn(a *Arrival, c change) bool {
+	const (
+		inTrain = 3
+		// A NIC that repeats the first id gives itself away at index 3, or 5. A shorter train cannot tell that from a flip.
+		telling = 8
+	)
+	count, diff := int(a.Header.Count), c.sent^c.got
+	repeatedID := c.field == FieldID && c.got == 0
+	if repeatedID && count < telling {
+		return true
 	}
-	return h.sent(a, FieldID, sent, got, !fewBits(sent^got) || got == 0 && bits.OnesCount32(sent) > 1)
+	if count <= 1 {
+		if !fewBits(diff) {
+			h.lone |= c.field
+		}
+		return h.lone&c.field != 0
+	}
+	if h.incarnation != a.Header.Incarnation || h.window != a.Header.Window {
+		*h = habit{own: h.own, lone: h.lone, incarnation: a.Header.Incarnation, window: a.Header.Window}
+	}
+	if !fewBits(diff) || bits.OnesCount32(diff) > 1 && (repeatedID || c.field == FieldPorts) {
+		h.rewritten |= c.field
+	}
+	if h.changed[c.field] += c.probes; h.changed[c.field] < min(inTrain, count) || h.rewritten&c.field == 0 {
+		return false
+	}
+	h.own |= c.field
+	a.Own |= c.field
+	return true
 }

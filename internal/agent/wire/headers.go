@@ -2,70 +2,86 @@ package wire
 
 import (
 	"cmp"
-	"math/bits"
+	"net/netip"
+
+	"dropsight/internal/api"
 )
 
-const dontFrag = 0x4000
+const (
+	dontFrag     = 0x4000
+	ipChecksumAt = 10
+)
 
-// checkHeaders adds the flips in a packet's IP and UDP headers to the arrival that leads it.
-// The TTL takes more than one packet to judge, and is left to the ledger.
-func (r *Reader) checkHeaders(p *packet, summed bool) {
-	a := &r.arrival
-	// Lengths are only known for a packet that holds just this arrival.
-	length := int(be.Uint16(p.rest[4:]))
-	if len(p.rest)-udpSize-len(r.expected) < MinSize {
-		length = udpSize + len(r.expected)
+// InIPChecksum reports whether a flip in a packet from src lies in the IPv4 header's checksum.
+func InIPChecksum(src netip.Addr, f api.Flip) bool {
+	return src.Is4() && f.Layer == "ip" && f.Offset&^1 == ipChecksumAt
+}
+
+// checkHeaders adds the flips in a packet's IP and UDP headers to the arrival that leads it. The packet holds so many datagrams.
+// The TTL and the TOS byte take more than one packet to judge, and are left to the caller.
+func (r *Reader) checkHeaders(p *packet, datagrams int, summed bool) {
+	length := udpSize + int(r.arrival.Header.Size)
+	if datagrams > 1 { // the kernel wrote the lengths, and has no checksum for the whole
+		length, summed = int(be.Uint16(p.rest[4:])), true
 	}
-
-	var ipBuf [ipv6Size]byte
-	ip := ipBuf[:copy(ipBuf[:], p.ip)]
-	src, dst := a.Tuple.Src.As16(), a.Tuple.Dst.As16()
-	dscp := r.habits.sentDSCP(a.Header.DSCP%64, p.dscp)
 	if p.isIPv4() {
-		ip[1] = dscp<<2 | ip[1]&3 // switches may mark congestion
-		be.PutUint16(ip[2:], uint16(ipv4Size+length))
-		id := uint32(a.First) // Linux gives id 0 to an unconnected send that may not be fragmented, and its segments count up
-		if a.Header.Unsegmented {
-			id = 0
-		}
-		be.PutUint16(ip[4:], uint16(r.habits.sentID(a, id, uint32(be.Uint16(ip[4:])))))
-		be.PutUint16(ip[6:], dontFrag)
-		copy(ip[12:], src[12:])
-		copy(ip[16:], dst[12:])
+		r.checkIPv4(p, length, datagrams)
 	} else {
-		label := r.habits.sentID(a, 0, be.Uint32(ip)&(1<<20-1))
-		be.PutUint32(ip, 6<<28|uint32(dscp)<<22|be.Uint32(ip)&(3<<20)|label)
-		be.PutUint16(ip[4:], uint16(length))
-		copy(ip[8:], src[:])
-		copy(ip[24:], dst[:])
+		r.checkIPv6(p, length, datagrams)
 	}
-	a.compare("ip", 0, ip, p.ip)
+	r.checkUDP(p, length, datagrams, summed)
+}
 
-	addrs := ip[8:]
-	if p.isIPv4() {
-		addrs = ip[12:]
+func (r *Reader) checkIPv4(p *packet, length, datagrams int) {
+	a, ip := &r.arrival, [ipv4Size]byte(p.ip)
+	before, valid := len(a.Flips), fold(sum(p.ip)) == 0xffff
+	// No policy leaves the checksum as it was.
+	if ip[1] = a.Header.DSCP << 2; valid || fold(sum(ip[:])) != 0xffff {
+		ip[1] = p.tos
 	}
+	ip[0], a.TOS = 0x45, ip[1]
+	be.PutUint16(ip[2:], uint16(ipv4Size+length))
+	id := uint32(a.First) // Linux gives id 0 to an unconnected send that may not be fragmented, and its segments count up
+	if a.Header.Unsegmented {
+		id = 0
+	}
+	be.PutUint16(ip[4:], uint16(r.habits.expect(a, change{FieldID, id, uint32(be.Uint16(ip[4:])), datagrams})))
+	be.PutUint16(ip[6:], dontFrag)
+	*(*[4]byte)(ip[12:]), *(*[4]byte)(ip[16:]) = a.Tuple.Src.As4(), a.Tuple.Dst.As4()
+	a.compare("ip", 0, ip[:], p.ip)
+
+	if !valid && len(a.Flips) == before { // any other flip accounts for a bad checksum
+		be.PutUint16(ip[ipChecksumAt:], 0)
+		be.PutUint16(ip[ipChecksumAt:], ^fold(sum(ip[:])))
+		a.compare("ip", 0, ip[:], p.ip)
+	}
+}
+
+func (r *Reader) checkIPv6(p *packet, length, datagrams int) {
+	a, ip := &r.arrival, [ipv6Size]byte(p.ip)
+	label := r.habits.expect(a, change{FieldID, 0, be.Uint32(p.ip) & (1<<20 - 1), datagrams})
+	be.PutUint32(ip[:], 6<<28|uint32(p.tos)<<20|label)
+	be.PutUint16(ip[4:], uint16(length))
+	*(*[16]byte)(ip[8:]), *(*[16]byte)(ip[24:]) = a.Tuple.Src.As16(), a.Tuple.Dst.As16()
+	a.compare("ip", 0, ip[:], p.ip)
+}
+
+func (r *Reader) checkUDP(p *packet, length, datagrams int, summed bool) {
+	a := &r.arrival
 	var udp [udpSize]byte
-	// checksum returns the UDP checksum of the arrival as it was sent, with the given ports.
-	checksum := func(ports uint32) uint16 {
-		total := sum(addrs) + protoUDP + 2*uint64(length) + uint64(ports) + sum(r.expected)
-		return cmp.Or(^fold(total), 0xffff)
-	}
-	ports, gotPorts, gotSum := uint32(a.Tuple.SrcPort)<<16|uint32(a.Tuple.DstPort), be.Uint32(p.rest), be.Uint16(p.rest[6:])
-	// A host that rewrites ports does so for a whole train. It mends the checksum too, unless it segments in software.
-	changed := ports != gotPorts
-	anew := bits.OnesCount32(ports^gotPorts) > 1 && r.habits.again(ports, gotPorts) ||
-		!fewBits(ports^gotPorts) && (summed || a.Header.Count <= 1 || checksum(gotPorts) == gotSum)
-	ports = r.habits.sent(a, FieldPorts, ports, gotPorts, anew)
-	be.PutUint32(udp[0:], ports)
+	ports, gotPorts := uint32(a.Tuple.SrcPort)<<16|uint32(a.Tuple.DstPort), be.Uint32(p.rest)
+	be.PutUint32(udp[0:], r.habits.expect(a, change{FieldPorts, ports, gotPorts, datagrams}))
 	be.PutUint16(udp[4:], uint16(length))
 	a.compare("udp", 0, udp[:6], p.rest[:6])
 
-	// Any other flip accounts for a bad checksum.
-	if !summed && !changed && len(a.Flips) == 0 {
-		if want := checksum(ports); fewBits(uint32(want ^ gotSum)) {
-			be.PutUint16(udp[6:], want)
-			a.compare("udp", 6, udp[6:], p.rest[6:udpSize])
-		}
+	// A flip in what the checksum covers accounts for a bad one. So does a host that rewrites ports and then segments in software.
+	if summed || ports != gotPorts || len(a.Flips) > 0 {
+		return
+	}
+	want := cmp.Or(^fold(sum(p.addrs())+protoUDP+2*uint64(length)+uint64(ports)+sum(r.expected)), 0xffff)
+	// IPv4 lets a middlebox leave the checksum out.
+	if omitted := p.isIPv4() && be.Uint16(p.rest[6:]) == 0 && !fewBits(uint32(want)); !omitted {
+		be.PutUint16(udp[6:], want)
+		a.compare("udp", 6, udp[6:], p.rest[6:udpSize])
 	}
 }

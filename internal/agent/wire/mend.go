@@ -2,17 +2,26 @@ package wire
 
 import "dropsight/internal/api"
 
-// maxMend is the most bits in which two copies may differ and still be mended.
+// maxMend is the most bits in which two damaged copies may differ and still be mended.
 const maxMend = 8
 
-// mend turns a into the text that was sent, given b, which was sent as its complement.
-// valid checks a as it stands. mend tries every choice between the copies where they disagree.
+// mend turns a into the text that was sent, given b, which was sent as its complement. It may change b too.
+// valid checks a as it stands. mend tries each copy whole, and then every choice between the copies where they disagree.
 // If they nearly agree, it also tries each bit as having flipped in both.
 // Unless it is thorough, it gives up on anything that would take more than a few tries.
 func mend(a, b []byte, thorough bool, valid func() bool) bool {
 	if valid() {
 		return true
 	}
+	swap := func() { // each becomes the other's complement
+		for i := range a {
+			a[i], b[i] = ^b[i], ^a[i]
+		}
+	}
+	if swap(); valid() {
+		return true
+	}
+	swap()
 	var differ [maxMend]int
 	n := 0
 	for i := range a {

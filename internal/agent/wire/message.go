@@ -145,7 +145,8 @@ func openBody(datagram []byte, o *opened, thorough bool) (text []byte, ok bool) 
 	if len(rest)%2 != 0 || len(rest) < 2*bodyCheckSize {
 		return nil, false
 	}
-	text = slices.Clone(rest[:len(rest)/2])
+	rest = slices.Clone(rest)
+	text = rest[:len(rest)/2]
 	return text, mend(text, rest[len(text):], thorough, func() bool {
 		return le.Uint64(text[len(text)-bodyCheckSize:]) == signBody(text, &o.block, o.key)
 	})

@@ -32,25 +32,36 @@ type packet struct {
 	src, dst netip.Addr
 	proto    uint8
 	ttl      uint8
-	dscp     uint8
+	tos      uint8
 }
 
-// parsePacket needs eight bytes after the IP header, as UDP and ICMP both have.
+// parsePacket takes only what a host would.
 func parsePacket(b []byte) (p packet, ok bool) {
+	if len(b) == 0 || b[0] != 0x45 && b[0]>>4 != 6 {
+		return p, false
+	}
+	return parseAs(b, b[0]>>4 == 6)
+}
+
+// parseAs does not look at the version or the header's length. It needs eight bytes after the IP header, as UDP and ICMP both have.
+func parseAs(b []byte, ipv6 bool) (p packet, ok bool) {
 	switch {
-	case len(b) >= ipv4Size+udpSize && b[0] == 0x45:
+	case !ipv6 && len(b) >= ipv4Size+udpSize:
 		return packet{
-			ip: b[:ipv4Size], rest: b[ipv4Size:], proto: b[9], ttl: b[8], dscp: b[1] >> 2,
+			ip: b[:ipv4Size], rest: b[ipv4Size:], proto: b[9], ttl: b[8], tos: b[1],
 			src: netip.AddrFrom4([4]byte(b[12:])), dst: netip.AddrFrom4([4]byte(b[16:])),
 		}, true
-	case len(b) >= ipv6Size+udpSize && b[0]>>4 == 6:
+	case ipv6 && len(b) >= ipv6Size+udpSize:
 		return packet{
-			ip: b[:ipv6Size], rest: b[ipv6Size:], proto: b[6], ttl: b[7], dscp: uint8(be.Uint16(b) >> 6 & 0x3f),
+			ip: b[:ipv6Size], rest: b[ipv6Size:], proto: b[6], ttl: b[7], tos: uint8(be.Uint16(b) >> 4),
 			src: netip.AddrFrom16([16]byte(b[8:])), dst: netip.AddrFrom16([16]byte(b[24:])),
 		}, true
 	}
 	return p, false
 }
+
+// addrs returns the source and the destination, as they lie in the header.
+func (p *packet) addrs() []byte { return p.ip[len(p.ip)-p.src.BitLen()/4:] }
 
 func (p *packet) isIPv4() bool { return len(p.ip) == ipv4Size }
 

@@ -13,7 +13,7 @@ type Arrival struct {
 	Tuple    api.Tuple // as it was sent
 	Header   Header
 	First, N int   // the probes' indexes
-	TTL      uint8 // as it arrived
+	TTL, TOS uint8 // as they arrived; see Marks
 	// Flips are the changed bits, with Count 1. An arrival that has any is a single datagram,
 	// unless they are in IP or UDP headers that the kernel merged.
 	Flips []api.Flip
@@ -47,56 +47,89 @@ func (r *Reader) Rest() { r.failures = 0 }
 // An Arrival is valid only during the call. Read returns false if some of the packet was a stray.
 // summed says that the UDP checksum was verified or never filled in, so that it is not worth a look.
 func (r *Reader) Read(b []byte, summed bool, each func(*Arrival)) bool {
-	p, ok := parsePacket(b)
-	if !ok || p.proto != protoUDP {
+	p, ok := r.lead(b)
+	if !ok {
+		r.failures++
 		return false
 	}
-	whole := p.rest[udpSize:]
-	rest, a := whole, &r.arrival
-	size, found := 0, false
-	for len(rest) >= MinSize {
-		if !r.decode(rest, p.src, p.dst) {
-			if r.failures++; size == 0 {
-				return false
-			}
-			// The kernel only merges datagrams of one size, so the next one can be found.
-			rest, ok = rest[min(size, len(rest)):], false
+	a, rest := &r.arrival, p.rest[udpSize:]
+	size := int(a.Header.Size)
+	a.TTL, a.TOS = p.ttl, p.tos
+	datagrams := r.datagrams(rest, summed)
+	if r.checkHeaders(&p, datagrams, summed); size > len(rest) && len(a.Flips) == 0 {
+		return false // cut short, with no bit to show for it
+	}
+	each(a)
+	if datagrams == 1 {
+		return true
+	}
+	for rest = rest[len(r.expected):]; len(rest) >= MinSize; {
+		if r.decode(rest, p.src, p.dst) && len(r.expected) <= len(rest) {
+			each(a)
+			rest = rest[len(r.expected):]
 			continue
 		}
-		size = int(a.Header.Size)
-		a.TTL = p.ttl
-		if !found {
-			r.checkHeaders(&p, summed || len(whole) != size)
-		}
-		each(a)
-		rest, found = rest[len(r.expected):], true
+		// The kernel only merges datagrams of one size, so the next one can be found.
+		r.failures++
+		rest, ok = rest[min(size, len(rest)):], false
 	}
-	return ok && found
+	return ok
 }
 
-// decode sets r.arrival and r.expected from the start of payload.
+// lead decodes a packet's first datagram. The IP version may be what was damaged.
+func (r *Reader) lead(b []byte) (p packet, ok bool) {
+	if len(b) == 0 {
+		return p, false
+	}
+	for _, ipv6 := range [...]bool{b[0]>>4 == 6, b[0]>>4 != 6} {
+		if p, ok = parseAs(b, ipv6); ok && p.proto == protoUDP && len(p.rest) >= udpSize+MinSize && r.decode(p.rest[udpSize:], p.src, p.dst) {
+			return p, true
+		}
+	}
+	return p, false
+}
+
+// datagrams returns how many of them the kernel merged into a payload whose start has been decoded.
+// What follows a lone one is a trailer of the frame, or else damage, which the lengths then show.
+func (r *Reader) datagrams(payload []byte, summed bool) int {
+	size := int(r.arrival.Header.Size)
+	merged := r.arrival.N > 1 || summed && len(payload)%size == 0
+	for at := size; !merged && at+MinSize <= len(payload); at += size {
+		_, merged = openMended(payload[at:], r.opened.pair, r.slot.Tuple.Src.BitLen()/8, r.Keys, false)
+	}
+	if !merged {
+		return 1
+	}
+	return (len(payload) + size - MinSize) / size
+}
+
+// decode sets r.arrival and r.expected from the start of payload, which may be shorter than a probe that was cut.
 func (r *Reader) decode(payload []byte, src, dst netip.Addr) bool {
 	if !r.open(payload, src, dst) {
 		return false
 	}
 	a, o, slot := &r.arrival, &r.opened, &r.slot
+	next := a.First + a.N
 	a.Tuple, a.First, a.N, a.Flips, a.Own, a.Body = slot.Tuple, 0, 1, a.Flips[:0], 0, nil
 	h, size := &a.Header, int(a.Header.Size)
-	if size < MinSize || size > len(payload) {
+	if size < MinSize || h.Count > MaxCount {
 		return false
 	}
 	if h.Kind.inTrains() {
-		var ok bool
-		a.First, ok = readIndex(payload, &o.block, o.odd)
-		if !ok || a.First >= int(h.Count) || h.Count > MaxCount || (a.First%2 == 1) != o.odd {
-			return false
-		}
+		a.First = copyIndex(payload, &o.block, false)
 		if n := intact(payload, &o.block, r.fills, size, a.First, min(len(payload)/size, int(h.Count)-a.First)); n > 0 {
 			a.N, r.expected = n, payload[:n*size]
 			return true
 		}
+		var ok bool
+		if a.First, ok = mendIndex(payload, &o.block, o.odd, int(h.Count), next); !ok {
+			return false
+		}
 		r.buf = fill(r.buf, &o.block, slot.Pattern, size, a.First, 1)
 	} else {
+		if size > len(payload) {
+			return false
+		}
 		text, ok := openBody(payload[:size], o, r.failures < maxFailures)
 		if !ok || o.odd {
 			return false
@@ -104,15 +137,15 @@ func (r *Reader) decode(payload []byte, src, dst netip.Addr) bool {
 		a.Body = text[:max(0, len(text)-bodyCheckSize)]
 		r.buf = putMessage(r.buf, &o.block, text)
 	}
-	r.expected = r.buf
-	a.compare("payload", 0, r.expected, payload[:size])
+	r.expected, size = r.buf, min(size, len(payload))
+	a.compare("payload", 0, r.expected[:size], payload[:size])
 	return true
 }
 
-// open sets r.opened, r.slot and the arrival's header. Without receive offload
-// most probes have the header of the one before, and it is not checked again.
+// open sets r.opened, r.slot and the arrival's header. Without receive offload most probes have the header
+// of the one before. It is not checked again, and it tells what their addresses were, however garbled they are now.
 func (r *Reader) open(payload []byte, src, dst netip.Addr) bool {
-	if t := &r.slot.Tuple; t.Src == src && t.Dst == dst {
+	if r.slot.Tuple.Src.BitLen() == src.BitLen() {
 		first := [indexAt]byte(payload)
 		if r.opened.odd = first[0] != Version; r.opened.odd {
 			complement(first[:], first[:])
@@ -125,6 +158,9 @@ func (r *Reader) open(payload []byte, src, dst netip.Addr) bool {
 	if !ok {
 		return false
 	}
+	if o.block != r.opened.block {
+		r.arrival.First, r.arrival.N = 0, 0 // a new train
+	}
 	r.opened, r.arrival.Header = o, o.block.header()
 	src, dst = o.pair.addrs()
 	if h := &r.arrival.Header; h.Kind.inTrains() {
@@ -136,8 +172,8 @@ func (r *Reader) open(payload []byte, src, dst netip.Addr) bool {
 	return true
 }
 
-// maxFlips is the most flips listed for one datagram. Beyond that it is garbled, not flipped.
-const maxFlips = 64
+// maxFlips is the most flips listed for one datagram: all of one block. Beyond that it is garbled, not flipped.
+const maxFlips = 8 * blockSize
 
 // compare notes the bits in which got differs from sent. Both start at offset in the layer.
 func (a *Arrival) compare(layer string, offset int, sent, got []byte) {

@@ -99,9 +99,46 @@ func repeat(buf []byte, n int) {
 	}
 }
 
-// readIndex returns the index that most of a probe's six copies agree on, bit by bit.
+// copyIndex returns the index in the first or the second copy of a probe's block, taken on its word.
+func copyIndex(probe []byte, b *block, second bool) (index int) {
+	if second {
+		probe = probe[blockSize:]
+	}
+	return int(probe[0] ^ b[0] ^ probe[indexAt] ^ b[indexAt]) // both bytes are complemented, or neither
+}
+
+// wholeCopy reports whether that copy is just as the probe with the given index carries it.
+func wholeCopy(probe []byte, b *block, second bool, index int) bool {
+	want := *b
+	for i := indexAt; i < blockSize; i++ {
+		want[i] ^= byte(index)
+	}
+	if second {
+		probe = probe[blockSize:]
+	}
+	if second != (index%2 == 1) {
+		complement(want[:], want[:])
+	}
+	return want == block(probe)
+}
+
+// mendIndex returns the index of a damaged probe from a train of count. Of two whole copies that disagree, one that says next is believed.
+func mendIndex(probe []byte, b *block, odd bool, count, next int) (index int, ok bool) {
+	for _, second := range [...]bool{false, true} {
+		if i := copyIndex(probe, b, second); i < count && wholeCopy(probe, b, second, i) && (!ok || i == next) {
+			index, ok = i, true
+		}
+	}
+	if ok {
+		return index, true
+	}
+	index, ok = voteIndex(probe, b, odd)
+	return index, ok && index < count && (index%2 == 1) == odd
+}
+
+// voteIndex returns the index that most of a probe's six copies agree on, bit by bit.
 // ok is false on a tie.
-func readIndex(probe []byte, b *block, odd bool) (index int, ok bool) {
+func voteIndex(probe []byte, b *block, odd bool) (index int, ok bool) {
 	var copies [6]byte
 	for i := range 3 {
 		copies[i] = probe[indexAt+i] ^ b[indexAt+i]
@@ -109,9 +146,6 @@ func readIndex(probe []byte, b *block, odd bool) (index int, ok bool) {
 	}
 	if odd {
 		complement(copies[:], copies[:])
-	}
-	if c := copies[0]; copies == [6]byte{c, c, c, c, c, c} {
-		return int(c), true
 	}
 	for bit := range 8 {
 		ones := 0

@@ -1,0 +1,48 @@
+package hostnet
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/must"
+)
+
+func TestAFrameForAnotherHostDoesNotArrive(t *testing.T) {
+	const port = "ip link add eth0 up address 2:0:0:0:0:1 type veth peer swp0; ip link set swp0 up; "
+	for name, stack := range map[string]string{
+		"a plain NIC": "ip link set eth0 address 2:0:0:0:0:2; ip addr add 198.18.0.2/24 dev eth0",
+		"a bridge":    "ip link add br0 up address 2:0:0:0:0:2 type bridge; ip link set eth0 master br0; ip addr add 198.18.0.2/24 dev br0",
+	} {
+		t.Run(name, func(t *testing.T) {
+			isolate(t)
+			sh(t, port+stack)
+			ring := must.Get(OpenRing(must.Get(Interfaces([]netip.Addr{own})), []netip.Addr{own}, ports, RingBytes(0)))
+			defer ring.Close()
+			fd := must.Get(packetSocket())
+			defer unix.Close(fd)
+			to := &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_IP), Ifindex: must.Get(netlink.LinkByName("swp0")).Attrs().Index, Halen: 6}
+			macs := []net.HardwareAddr{{2, 0, 0, 0, 0, 6}, {2, 4, 0, 0, 0, 2}, {2, 0, 0, 0, 0, 2}}
+			for i, mac := range macs {
+				copy(to.Addr[:], mac)
+				out := wire.Outgoing{Tuple: ports.Slot(netip.MustParseAddr("198.19.0.1"), own, 0).Tuple, TTL: uint8(i), Payload: make([]byte, 64)}
+				for packet := range out.Packets(new([]byte)) {
+					must.Get(0, unix.Sendto(fd, packet, 0, to))
+				}
+			}
+			var got []uint8
+			for began := time.Now(); !slices.Contains(got, 2) && time.Since(began) < 5*time.Second; time.Sleep(RingLag) {
+				ring.Receive(func(packet []byte, _ int64, _ bool) { got = append(got, packet[8]) })
+			}
+			if !slices.Equal(got, []uint8{2}) {
+				t.Errorf("frames %v arrived; only the last is for this host", got)
+			}
+		})
+	}
+}

@@ -1,0 +1,93 @@
+package wire
+
+import (
+	"math/bits"
+	"net/netip"
+	"slices"
+
+	"dropsight/internal/api"
+)
+
+// Marks tallies the TOS bytes, or traffic classes, with which the probes of one train arrive.
+//
+// Healthy switches rewrite that byte, for some hosts and paths and not for others. But a train has one five-tuple,
+// and is over in microseconds, so a policy treats its probes alike. A mark that stands out from the rest is a flip.
+type Marks struct{ seen []mark }
+
+type mark struct {
+	tos         uint8
+	n           int
+	first, last int // indexes
+}
+
+const congestionExperienced = 3
+
+// Add counts an arrival.
+func (m *Marks) Add(a *Arrival) {
+	last := a.First + a.N - 1
+	if i := slices.IndexFunc(m.seen, func(k mark) bool { return k.tos == a.TOS }); i >= 0 {
+		k := &m.seen[i]
+		k.n, k.first, k.last = k.n+a.N, min(k.first, a.First), max(k.last, last)
+	} else {
+		m.seen = append(m.seen, mark{a.TOS, a.N, a.First, last})
+	}
+}
+
+// Reset makes way for another train.
+func (m *Marks) Reset() { m.seen = m.seen[:0] }
+
+// Take returns the flips since the last call, and how many probes had them. The train was sent from src with the given DSCP.
+func (m *Marks) Take(src netip.Addr, dscp uint8) (flips []api.Flip, probes int) {
+	if len(m.seen) < 2 {
+		return nil, 0
+	}
+	sent := dscp << 2
+	normal := slices.MaxFunc(m.seen, func(a, b mark) int { return a.n - b.n })
+	if i := slices.IndexFunc(m.seen, func(k mark) bool { return k.tos == sent }); i >= 0 && m.seen[i].n >= min(2, normal.n) {
+		normal = m.seen[i]
+	}
+	// A policer, or a policy that is just being set, marks one stretch of the train.
+	const stretch = 4
+	for _, k := range m.seen {
+		if k.tos != sent && (k.n < stretch || k.n <= k.last-k.first) {
+			if changed := MarkFlips(src, normal.tos, k.tos, k.n); len(changed) > 0 {
+				flips, probes = append(flips, changed...), probes+k.n
+			}
+		}
+	}
+	m.seen = append(m.seen[:0], normal)
+	return flips, probes
+}
+
+// MarkFlips returns the bits that differ between two marks, less the changes that a healthy switch makes to single packets.
+func MarkFlips(src netip.Addr, normal, got uint8, count int) (flips []api.Flip) {
+	diff := normal ^ got
+	if got&congestionExperienced == congestionExperienced {
+		diff &^= congestionExperienced
+	}
+	if demoted(normal>>2, got>>2) {
+		diff &= congestionExperienced
+	}
+	for bit := range uint8(8) {
+		if diff>>bit&1 == 0 {
+			continue
+		}
+		flip := api.Flip{Layer: "ip", Offset: 1, Bit: bit, Value: got >> bit & 1, Count: count}
+		if src.Is6() { // the class straddles the first two bytes
+			flip.Offset, flip.Bit = int(1-bit/4), (bit+4)%8
+		}
+		flips = append(flips, flip)
+	}
+	return flips
+}
+
+// demoted reports whether a change of DSCP looks like a policer's: to a higher drop precedence (RFC 2597),
+// or in several bits to a standard code point.
+func demoted(from, to uint8) bool {
+	const lowerEffort, voiceAdmit, expedited = 1, 44, 46
+	assured := func(dscp uint8) bool { return dscp >= 10 && dscp <= 38 && dscp%2 == 0 && dscp%8 != 0 }
+	if assured(from) && assured(to) && from/8 == to/8 && to > from {
+		return true
+	}
+	return bits.OnesCount8(from^to) > 1 && (to%8 == 0 || assured(to) || to == lowerEffort || to == voiceAdmit || to == expedited)
+}
