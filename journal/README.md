@@ -78,6 +78,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [lab-fast-fabric](lab-fast-fabric.md), [lab-linux-fabric](lab-linux-fabric.md) | The two fabrics |
 | [lab-scale](lab-scale.md) | Fitting 1,000 agents on one machine |
 | [lab-overload](lab-overload.md), [lab-power-loss](lab-power-loss.md) | Real overloads, power loss and lost acknowledgements |
+| [lab-virtual](lab-virtual.md) | Real agents and collectors in virtual time |
 | [lab-scoring](lab-scoring.md) | The scorer's rules |
 | [checks-that-count](checks-that-count.md) | A gate for a product that is sometimes wrong |
 | [honest-simulation](honest-simulation.md) | A simulation that can prove the locator wrong |

@@ -68,6 +68,31 @@ Totals count a cable, a switch or a black hole once, by its worst link. Counting
 really crossed, but then a product that sent too few would excuse itself. So the scorer stays blind, and the draw samples 4,000 routes and rejects a fault if over 70% of its own cross heavier harm or end at a host in trouble.
 Floor faults may overlap each other freely, except on links that cannot be told apart.
 
+It was meant to compare rates, and did not: 60% on a port beside a switch that loses 0.2% was rejected too, and 39 of 297 heavier faults were drawn again.
+Now one fault hides another only if its mean loss is above the other's worst, or total. Drawing that case showed a hole in the scorer: a finding for a switch placed every
+fault on any of its ports. It now places only those that are alike.
+
+## A wrong place, and a wrong kind
+
+An audit found four ways in which a finding could point at healthy links and pass: the suspects of an `unknown` finding, one healthy link as the name of its switch's
+black hole, a warning on any link under background loss, and a dead cable's whole ECMP group counted as placed. All four are closed.
+The old count of false blames also mixed two things that cost differently: 7 of 31 were the right link under the wrong kind. They are counted apart now, and only a wrong place is grave.
+
+A black hole is in no link, and a finding cannot put a switch among its suspects. So a list stands for the switch if it has a link by which the lost probes enter or leave it. That is no wrong place, and no placing either, unless the list has only that switch's links.
+
+## Twins of the time
+
+A drain can leave two links with the same traffic. The scorer took its twins from the topology, so it demanded a name there, and a locator could pass only by guessing.
+The sums of path weights are now taken over the routes and the live hosts of each moment of the fault, and two links are twins only if they were so throughout.
+The other choice was the moments at which the fault hit a probe. It is kinder when routes return 100 ms before a fault ends, but a link that carries traffic unharmed is evidence too, so it lost.
+The sums are worked out only for a list that the topology alone does not explain, once for each state.
+
+## Chance
+
+At the floor a fault hits 18 probes on average, and 5 or fewer once in 3,000 times. My first rule compared the hits with the port's mean rate over the run.
+The scorer's own tests showed what is wrong with that: a fault with one hit where 60 were due passed as bad luck, and that is a starved port. A product's tests of a suspect raise the mean, too.
+So the fabric counts the probes that meet each drop, and the rule needs 15 expected hits among those. It excuses a single run, and no share.
+
 ## A starved lab
 
 Labs that share cores spoil each other. With an 80-agent and a 72-agent lab on the same 8 cores, the forwarders dropped 1,973
