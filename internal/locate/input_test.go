@@ -92,7 +92,7 @@ func TestSenselessReports(t *testing.T) {
 		instant := func() api.Instant {
 			return at(d.now) + api.Instant(pick(0, -2e6, -2e6, -2e6, -5e8, -1e10, 1<<60, -1<<60))
 		}
-		for range 300 {
+		for range 3000 {
 			h := api.Hit{
 				Kind: []api.Kind{api.Loss, api.Loss, api.Corruption, api.Delay, "other"}[random.IntN(5)], Tuple: api.Tuple{Src: address(true), Dst: address(true)},
 				Trains: pick(1, 1, 1, 0, -1, 1e9), Sent: pick(64, 64, 0, -1), Harmed: pick(1, 1, 64, 0, -5, 1e9), At: instant(), Until: instant(),

@@ -2,11 +2,13 @@
 package analysis
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/locate"
 	"dropsight/internal/plan"
@@ -39,6 +41,7 @@ type Analysis struct {
 	mu      sync.Mutex
 	unread  []Heard
 	bytes   int
+	taken   time.Duration // on clock.Mono, when the locator last came for them; 0 before that
 	found   Overview
 	failure string
 
@@ -78,7 +81,7 @@ func (a *Analysis) Hear(h Heard, size int) {
 func (a *Analysis) take() (unread []Heard) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	unread, a.unread, a.bytes = a.unread, nil, 0
+	unread, a.unread, a.bytes, a.taken = a.unread, nil, 0, clock.Mono()
 	return unread
 }
 
@@ -97,13 +100,20 @@ func (a *Analysis) fail(notice string) {
 	a.failure = notice
 }
 
-// Latest returns the overview as of about a second ago.
+// Latest returns the overview as of about a second ago. A locator that is stuck cannot say so, so its lag is worked out here.
 func (a *Analysis) Latest() Overview {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	found := a.found
+	found.Notices = slices.Clip(found.Notices)
+	if away := clock.Mono() - a.taken; a.taken != 0 && away > overviewPeriod {
+		found.Behind += away
+	}
+	if found.Behind > notableLag {
+		found.Notices = append(found.Notices, fmt.Sprintf("The analysis is not keeping up. Findings are %s behind.", found.Behind.Round(time.Second)))
+	}
 	if a.failure != "" {
-		found.Notices = append(slices.Clip(found.Notices), a.failure)
+		found.Notices = append(found.Notices, a.failure)
 	}
 	return found
 }

@@ -255,10 +255,7 @@ func (q *session) publish(warm bool) {
 	if !warm { // it has yet to hear of them all
 		maps.Copy(found.CutOff, q.Analysis.Latest().CutOff)
 	}
-	if found.Behind = q.behind(); found.Behind > notableLag {
-		found.Notices = append(found.Notices, fmt.Sprintf("Reports come faster than they can be weighed. Findings are %s behind.", found.Behind.Round(time.Second)))
-	}
-	found.Rates = q.locator.Rates()
+	found.Behind, found.Rates = q.behind(), q.locator.Rates()
 	found.Racks, found.Loss = q.locator.RackLoss(q.Timeline.Now())
 	q.Analysis.publish(found)
 }

@@ -132,3 +132,23 @@ func TestARetiredHostsFindingEnds(t *testing.T) {
 		return len(open) == 1 && open[0].Host == "b"
 	})
 }
+
+func TestALocatorThatIsStuckShows(t *testing.T) {
+	t.Parallel()
+	free := make(chan struct{})
+	release := sync.OnceFunc(func() { close(free) })
+	defer release()
+	r := start(t, oneRack, func(in locate.Input, _ bool) {
+		if in.Report != nil {
+			<-free
+		}
+	})
+	late := func() bool {
+		found := r.Latest()
+		return found.Behind > notableLag && strings.Contains(strings.Join(found.Notices, ""), "behind")
+	}
+	r.flip(1)
+	termtest.Eventually(t, "the overview says that findings are late", late)
+	release()
+	termtest.Eventually(t, "it no longer does", func() bool { return !late() })
+}

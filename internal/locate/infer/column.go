@@ -137,6 +137,7 @@ func (s *search) rerouted(cable route.Site, h *Hit) float32 {
 type exposureClock struct {
 	exposure Exposure
 	site     route.Site
+	evidence interval.Interval
 	now      api.Instant
 	steady   api.Instant // rate holds until then
 	rate     float64
@@ -146,7 +147,7 @@ type exposureClock struct {
 
 // clock starts counting a site's exposure. A host whose trains are hit is sending, even before it has said how much.
 func (s *search) clock(site route.Site) exposureClock {
-	c := exposureClock{exposure: s.Exposure, site: site, unknown: leastRate}
+	c := exposureClock{exposure: s.Exposure, site: site, evidence: interval.Of(s.Hits[0].At, s.Hits[len(s.Hits)-1].At), unknown: leastRate}
 	if site.Kind == route.Link && s.Fabric.Devices[s.Fabric.Links[site.Link].From].Host {
 		const links = 2 * 8 // twice the longest path, so the guess is low
 		c.unknown = max(leastRate, s.Exposure.Presumed(route.Site{Kind: route.Everywhere}, s.Hits[len(s.Hits)-1].At)/float64(links*len(s.Fabric.Ends)))
@@ -154,8 +155,17 @@ func (s *search) clock(site route.Site) exposureClock {
 	return c
 }
 
-// step is the longest time for which a presumed rate is taken to hold.
-const step = 100 * time.Millisecond
+// step returns the time around now for which a presumed rate is taken to hold. Only merged hits make the evidence
+// longer than a minute or so. The steps then grow with the distance from its start, so that a year takes no more of them.
+func (c *exposureClock) step() interval.Interval {
+	const long, perDoubling = 80 * time.Second, 4
+	length := 100 * time.Millisecond
+	for c.evidence.Length() > long && 2*perDoubling*length < c.now.Sub(c.evidence.From) {
+		length *= 2
+	}
+	from := c.now - c.now%api.Instant(length.Microseconds())
+	return interval.Of(from, from.Add(length))
+}
 
 // leastRate stands in for the trains/s of a site that nothing is known to cross.
 const leastRate = 2
@@ -167,10 +177,11 @@ func (c *exposureClock) advance(to api.Instant) float64 {
 	for c.steady <= to {
 		c.total += c.rate * c.steady.Sub(c.now).Seconds()
 		c.now = c.steady
-		if c.rate = c.exposure.Presumed(c.site, c.now); c.rate < leastRate {
+		step := c.step()
+		if c.rate = c.exposure.Presumed(c.site, step.From); c.rate < leastRate {
 			c.rate = c.unknown
 		}
-		c.steady = c.now.Add(step) - c.now%api.Instant(step.Microseconds())
+		c.steady = step.Until
 	}
 	c.total += c.rate * to.Sub(c.now).Seconds()
 	c.now = to

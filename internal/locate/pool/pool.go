@@ -76,6 +76,20 @@ func timeOf(second int64) interval.Interval {
 	return interval.Of(from, from.Add(time.Second)-1)
 }
 
+// within returns, in order, the seconds of v that a map has. It takes no longer for a year than for the seconds that there are.
+func within[T any](bySecond map[int64]*T, v interval.Interval) (seconds []int64) {
+	first, last := secondOf(v.From), secondOf(v.Until)
+	if last-first > int64(len(bySecond)) {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(bySecond)), func(n int64) bool { return n < first || n > last })
+	}
+	for n := first; n <= last; n++ {
+		if bySecond[n] != nil {
+			seconds = append(seconds, n)
+		}
+	}
+	return seconds
+}
+
 // New returns an empty pool. Without a topology, f and m are nil, and it only keeps hits.
 func New(kind api.Kind, f *route.Fabric, m *exposure.Meter) *Pool {
 	return &Pool{
@@ -125,11 +139,8 @@ func (p *Pool) recount(h *Hit) {
 
 // During returns the hits that begin in v, in order of time.
 func (p *Pool) During(v interval.Interval) (hits []*Hit) {
-	for n := secondOf(v.From); n <= secondOf(v.Until); n++ {
+	for _, n := range within(p.seconds, v) {
 		s := p.seconds[n]
-		if s == nil {
-			continue
-		}
 		if !s.sorted {
 			s.hits, s.sorted = slices.DeleteFunc(s.hits, (*Hit).Removed), true
 			slices.SortFunc(s.hits, inOrder)
@@ -145,10 +156,8 @@ func (p *Pool) During(v interval.Interval) (hits []*Hit) {
 
 // Touch asks for the hits of v to be weighed again.
 func (p *Pool) Touch(v interval.Interval) {
-	for n := secondOf(v.From); n <= secondOf(v.Until); n++ {
-		if p.seconds[n] != nil {
-			p.changed[n] = true
-		}
+	for _, n := range within(p.seconds, v) {
+		p.changed[n] = true
 	}
 }
 

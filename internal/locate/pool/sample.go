@@ -127,7 +127,7 @@ func (p *Pool) gathered(from api.Instant) api.Instant {
 	const atFirst, later = 1800 * time.Millisecond, 3300 * time.Millisecond // senders report less and less often
 	until := p.now.Add(-lateWhole)
 	late := func(w *wholes) bool { return w != nil && 3*w.late > w.all }
-	for n := secondOf(from); n <= secondOf(until); n++ {
+	for _, n := range within(p.wholes, interval.Of(from, until)) {
 		if w := p.wholes[n]; late(w) && (p.now.Sub(w.firstLate) < atFirst || late(p.wholes[n-2]) && p.now.Sub(w.firstLate) < later) {
 			return timeOf(n).From
 		}
