@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -41,6 +42,9 @@ func checkInterfaces(o Options) (results []Result) {
 		if d.Port {
 			results = append(results, checkOffloads(d.Name, host.Layout.MTU))
 		}
+	}
+	if egress := host.Layout.Egress; !egress.Whole {
+		host.Unseen = cmp.Or(host.Unseen, egress.Silent)
 	}
 	if host.Unseen != "" {
 		results = append(results, Result{"unseen drops", Warn, host.Unseen + " can drop probes without a count, so findings list this host beside its link",

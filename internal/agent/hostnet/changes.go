@@ -3,8 +3,10 @@ package hostnet
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -13,7 +15,7 @@ import (
 // changes listens to the kernel's announcements, since an interface or a route can go and come back between two readings.
 type changes struct {
 	conn *nl.NetlinkSocket
-	// pending is set by any change to interfaces, addresses, routes or rules.
+	// pending is set by any change to interfaces, addresses, routes, rules, qdiscs or their filters.
 	pending atomic.Bool
 
 	mu      sync.Mutex
@@ -21,18 +23,23 @@ type changes struct {
 	outages uint64
 }
 
-func watchChanges() (*changes, error) {
-	conn, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK,
+func watchChanges(reader *rtnl) (*changes, error) {
+	own, err := reader.own.Socket.GetPid()
+	if err != nil {
+		return nil, fmt.Errorf("watch interfaces: %w", err)
+	}
+	conn, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_TC,
 		unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE)
 	if err != nil {
 		return nil, fmt.Errorf("watch interfaces: %w", err)
 	}
 	c := &changes{conn: conn, running: map[int]bool{}}
-	go c.listen()
+	go c.listen(own)
 	return c, nil
 }
 
-func (c *changes) listen() {
+// listen skips what is announced for the given port: the kernel announces its answers about qdiscs too.
+func (c *changes) listen(own uint32) {
 	for {
 		messages, _, err := c.conn.Receive()
 		if err != nil && !errors.Is(err, unix.ENOBUFS) { // which says that some were lost
@@ -44,7 +51,9 @@ func (c *changes) listen() {
 				c.note(int(link.Index), running(link.Flags), false)
 			}
 		}
-		c.pending.Store(true)
+		if err != nil || slices.ContainsFunc(messages, func(m syscall.NetlinkMessage) bool { return m.Header.Pid != own }) {
+			c.pending.Store(true)
+		}
 	}
 }
 

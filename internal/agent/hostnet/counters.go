@@ -121,7 +121,7 @@ func (c *counters) readQueues(r *rtnl, bridged bool, d *Drops) (waiting bool, er
 		return false, err
 	}
 	d.Queued += c.qdisc.rise(uint64(root.drops))
-	if c.plain = root.none && !bridged && !c.driver.counts(); bridged {
+	if c.plain = root.none() && !bridged && !c.driver.counts(); bridged {
 		clsact, err := r.qdisc(c.Index, netlink.HANDLE_CLSACT)
 		if err != nil {
 			return false, err

@@ -1,99 +1,117 @@
 package hostnet
 
 import (
-	"encoding/binary"
-	"net/netip"
+	"errors"
 	"slices"
 	"time"
+	"unsafe"
 
-	"dropsight/internal/agent/wire"
-	"dropsight/internal/rotation"
+	"golang.org/x/sys/unix"
 )
 
-// Departures checks that each send reaches a port, past every qdisc. That tells whether a qdisc's drops were probes.
-// It makes the kernel clone every packet that the host sends, so it is opened only while a qdisc drops.
+// Departures checks that each send reaches a port's driver, past every qdisc and firewall. The kernel stamps a send
+// when it enters a device, and again when a driver takes it. That touches no other program's packets, as a tap would.
+//
+// A stamp stands for a whole train only if the layout's Egress is Whole. A send that waits for ARP gets none, and does not count.
 type Departures struct {
-	tap   *tap
-	ports rotation.Ports
-	sends []send           // not yet judged, oldest first
-	owed  map[identity]int // payload bytes not yet seen
-}
+	sockets *Sockets
+	pending []departure // entered a device, and not yet left; oldest first
+	stamped bool        // some send has left
 
-type send struct {
-	identity
-	at time.Duration
-}
-
-// identity is the same for all datagrams of one send.
-type identity struct {
-	ports uint32
-	head  uint64
-}
-
-// identityBytes of the payload are the same in every probe of a train, or their complement.
-const identityBytes = 24
-
-func identify(ports uint32, payload []byte) identity {
-	if len(payload) < identityBytes {
-		return identity{ports, uint64(len(payload))}
+	msgs [16]struct {
+		hdr unix.Msghdr
+		_   uint32
 	}
-	le := binary.LittleEndian
-	head := le.Uint64(payload) ^ le.Uint64(payload[8:]) ^ le.Uint64(payload[16:])
-	return identity{ports, min(head, ^head)}
+	notes [16]struct {
+		unix.Cmsghdr
+		unix.SockExtendedErr
+		_ [64]byte // for an address
+	}
 }
 
-// OpenDepartures starts to watch the layout's ports.
-func OpenDepartures(l *Layout, ports rotation.Ports) (*Departures, error) {
-	t, err := openTap(blockSize, 32)
-	if err != nil {
-		return nil, err
-	}
-	d := &Departures{tap: t, ports: ports, owed: map[identity]int{}}
-	if err := d.Follow(l); err != nil {
-		d.Close()
-		return nil, err
+type departure struct {
+	fd  int
+	key uint32
+	at  time.Duration
+}
+
+// WatchDepartures starts to stamp sends.
+func (s *Sockets) WatchDepartures() (*Departures, error) {
+	const stamps = unix.SOF_TIMESTAMPING_TX_SCHED | unix.SOF_TIMESTAMPING_TX_SOFTWARE | unix.SOF_TIMESTAMPING_OPT_ID | unix.SOF_TIMESTAMPING_OPT_TSONLY
+	d := &Departures{sockets: s}
+	for fd := range s.udp {
+		// Stamps share the receive buffer, so strangers' datagrams must stay out of it.
+		if err := errors.Join(reject.attach(fd), setOptions(fd, stamping(stamps, 128<<10))); err != nil {
+			d.Close()
+			return nil, err
+		}
 	}
 	return d, nil
 }
 
-// Follow moves to a new layout.
-func (d *Departures) Follow(l *Layout) error {
-	_, err := d.tap.listen(departuresFilter(l, d.ports), l.indexes(func(d Device) bool { return d.Port }))
-	return err
+func stamping(flags, room int) []option {
+	return []option{{unix.SOL_SOCKET, unix.SO_RCVBUF, room}, {unix.SOL_SOCKET, unix.SO_TIMESTAMPING, flags}}
 }
 
-// Sent takes a send that the host has accepted.
-func (d *Departures) Sent(out *wire.Outgoing, now time.Duration) {
-	id := identify(uint32(out.Tuple.SrcPort)<<16|uint32(out.Tuple.DstPort), out.Payload)
-	d.owed[id] += len(out.Payload)
-	d.sends = append(d.sends, send{id, now})
+// Sent follows each Send that the host has accepted.
+func (d *Departures) Sent(now time.Duration) { d.read(d.sockets.last, now) }
+
+// Missing returns how many sends have failed to leave within patience, since the last call. Call it every tick.
+func (d *Departures) Missing(patience, now time.Duration) (missing uint64) {
+	var fds []int
+	for _, p := range d.pending {
+		fds = append(fds, p.fd)
+	}
+	slices.Sort(fds)
+	for _, fd := range slices.Compact(fds) {
+		d.read(fd, now)
+	}
+	before := len(d.pending)
+	if d.pending = slices.DeleteFunc(d.pending, func(p departure) bool { return now-p.at >= patience }); !d.stamped {
+		return 0
+	}
+	return uint64(before - len(d.pending))
 }
 
-// Missing returns how many sends have not left whole in time, since the last call. Call it every tick.
-func (d *Departures) Missing(now time.Duration) (missing uint64) {
-	const patience = 2*RingLag + 6*time.Millisecond
-	for p, packet := range d.tap.packets {
-		headers := wire.Overhead(netip.IPv4Unspecified())
-		if packet[0]>>4 == 6 {
-			headers = wire.Overhead(netip.IPv6Unspecified())
+// Works reports whether Missing counts every send. A driver need not stamp, and the raw socket for taken ports does not.
+func (d *Departures) Works() bool {
+	return d.stamped && !slices.ContainsFunc(d.sockets.sources, func(src source) bool { return src.raw >= 0 })
+}
+
+// read empties a socket's queue of errors, which also holds switches' replies to traces.
+func (d *Departures) read(fd int, now time.Duration) {
+	for n := len(d.msgs); n == len(d.msgs); {
+		for i := range d.msgs {
+			d.msgs[i].hdr.Control = (*byte)(unsafe.Pointer(&d.notes[i]))
+			d.msgs[i].hdr.SetControllen(int(unsafe.Sizeof(d.notes[i])))
 		}
-		if len(packet) < headers {
-			continue
+		got, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&d.msgs)), uintptr(len(d.msgs)), unix.MSG_ERRQUEUE, 0, 0)
+		if errno != 0 {
+			return
 		}
-		if id := identify(binary.BigEndian.Uint32(packet[headers-8:]), packet[headers:]); d.owed[id] > 0 {
-			d.owed[id] -= int(p.Len) - headers
+		n = int(got)
+		for i := range d.notes[:n] {
+			if note := &d.notes[i].SockExtendedErr; note.Origin == unix.SO_EE_ORIGIN_TIMESTAMPING {
+				d.stamp(departure{fd, note.Data, now}, note.Info == unix.SCM_TSTAMP_SND)
+			}
 		}
 	}
-	due := 0
-	for ; due < len(d.sends) && now-d.sends[due].at >= patience; due++ {
-		if d.owed[d.sends[due].identity] > 0 {
-			missing++
-		}
-		delete(d.owed, d.sends[due].identity)
-	}
-	d.sends = slices.Delete(d.sends, 0, due)
-	return missing
 }
 
-// Close stops watching.
-func (d *Departures) Close() { d.tap.close() }
+// stamp takes a send's entry into a device, which repeats for each in a stack, or its departure.
+func (d *Departures) stamp(send departure, left bool) {
+	switch i := slices.IndexFunc(d.pending, func(p departure) bool { return p.fd == send.fd && p.key == send.key }); {
+	case left && i >= 0:
+		d.pending, d.stamped = slices.Delete(d.pending, i, i+1), true
+	case !left && i < 0:
+		d.pending = append(d.pending, send)
+	}
+}
+
+// Close stops the stamps.
+func (d *Departures) Close() {
+	for fd := range d.sockets.udp {
+		_ = setOptions(fd, stamping(0, 0)) // a socket that refuses this has refused the stamps
+		d.read(fd, 0)
+	}
+}

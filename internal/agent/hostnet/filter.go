@@ -121,18 +121,6 @@ func arrivalsFilter(l *Layout, ports rotation.Ports, shared bool) program {
 	return append(p, accept...)
 }
 
-// departuresFilter accepts the headers of UDP that leaves a port from our source ports.
-func departuresFilter(l *Layout, ports rotation.Ports) program {
-	p := slices.Concat(when(extension(bpf.ExtType), bpf.JumpNotEqual, unix.PACKET_OUTGOING, reject), only(l.indexes(func(d Device) bool { return d.Port })))
-	for _, f := range families {
-		version := append(byteAt(0), bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 4}) // the frame's type may be a VLAN's
-		keep := program{bpf.RetConstant{Val: f.size + 8 + identityBytes}}
-		p = append(p, when(version, bpf.JumpEqual, f.version, when(byteAt(f.protoAt), bpf.JumpEqual, unix.IPPROTO_UDP,
-			portIn(f.size, ports.Sources(), portIn(f.size+2, ports.Sinks(), keep), portIn(f.size+2, rotation.Range{First: ports.Messages(), Count: 1}, keep))))...)
-	}
-	return append(p, reject...)
-}
-
 func (p program) attach(fd int) error {
 	raw, err := bpf.Assemble(p)
 	if err != nil {

@@ -29,6 +29,8 @@ type Layout struct {
 	// one on a loopback or a dummy, which may be reached through any interface.
 	Bound map[netip.Addr]int
 	MTU   int // the least on the way; zero if none is known
+	// Egress is set by a Monitor.
+	Egress Egress
 
 	// taps are the tapped devices under each address, if the addresses are on several interfaces.
 	taps map[netip.Addr][]int

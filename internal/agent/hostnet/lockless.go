@@ -46,7 +46,7 @@ func (l *lockless) announced() (some bool) {
 			return some || !errors.Is(err, unix.EAGAIN)
 		}
 		// The kernel announces its answers to readings too.
-		some = some || n < attributes || binary.NativeEndian.Uint16(l.buf[4:]) != unix.RTM_NEWQDISC || !parseQueue(l.buf[attributes:n]).none
+		some = some || n < attributes || binary.NativeEndian.Uint16(l.buf[4:]) != unix.RTM_NEWQDISC || !parseQueue(l.buf[attributes:n]).none()
 	}
 }
 

@@ -76,7 +76,7 @@ func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
 	if m.ethtool, err = ethtool.NewEthtool(); err != nil {
 		return nil, first, fmt.Errorf("open ethtool: %w", err)
 	}
-	if m.changes, err = watchChanges(); err != nil {
+	if m.changes, err = watchChanges(m.rtnl); err != nil {
 		return nil, first, err
 	}
 	m.SetTraffic(Traffic{})
@@ -134,6 +134,9 @@ func (m *Monitor) survey() error {
 		return err
 	}
 	if m.layout, err = c.layout(m.addrs, m.uplinks); err != nil {
+		return err
+	}
+	if err = m.surveyEgress(m.layout, c.links); err != nil {
 		return err
 	}
 	m.routing = m.rtnl.routing(&c, m.layout, m.traffic.Load())

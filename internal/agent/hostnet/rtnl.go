@@ -67,9 +67,11 @@ func (r *rtnl) links(index int) (links []netlink.Link, err error) {
 
 // queue is a qdisc's state, which includes its children's.
 type queue struct {
+	kind           string
 	packets, drops uint32
-	none           bool // it is "noqueue"
 }
+
+func (q queue) none() bool { return q.kind == "noqueue" }
 
 // qdisc returns the zero queue if the interface has no qdisc at that parent.
 func (r *rtnl) qdisc(index int, parent uint32) (q queue, err error) {
@@ -90,7 +92,7 @@ func parseQueue(attributes []byte) (q queue) {
 	if stats := inner[nl.TCA_STATS_QUEUE].Value; len(stats) >= 12 { // struct gnet_stats_queue
 		q.packets, q.drops = binary.NativeEndian.Uint32(stats), binary.NativeEndian.Uint32(stats[8:])
 	}
-	q.none = string(outer[nl.TCA_KIND].Value) == "noqueue\x00"
+	q.kind = unix.ByteSliceToString(outer[nl.TCA_KIND].Value)
 	return q
 }
 

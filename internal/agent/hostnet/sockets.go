@@ -24,6 +24,7 @@ type Sockets struct {
 	sources     []source
 	ports       rotation.Range
 	maxSegments int
+	last        int // the socket of the latest send
 
 	// One send's arguments, kept here so that they are not allocated each time.
 	msg     unix.Msghdr
@@ -180,7 +181,7 @@ func (s *Sockets) Send(out wire.Outgoing) error {
 		return unix.EADDRNOTAVAIL
 	}
 	fd := s.sources[from].fds[i]
-	if fd == s.sources[from].raw {
+	if s.last = fd; fd == s.sources[from].raw {
 		return s.sendRaw(fd, out)
 	}
 	s.prepare(&out)
@@ -274,14 +275,23 @@ func (s *Sockets) Holding(patience time.Duration) bool {
 	}
 }
 
-// Close releases the ports.
-func (s *Sockets) Close() {
+// udp yields every socket but the raw ones.
+func (s *Sockets) udp(yield func(fd int) bool) {
 	for _, src := range s.sources {
 		for _, fd := range src.fds {
-			if fd != src.raw {
-				unix.Close(fd)
+			if fd != src.raw && !yield(fd) {
+				return
 			}
 		}
+	}
+}
+
+// Close releases the ports.
+func (s *Sockets) Close() {
+	for fd := range s.udp {
+		unix.Close(fd)
+	}
+	for _, src := range s.sources {
 		unix.Close(src.raw)
 	}
 }

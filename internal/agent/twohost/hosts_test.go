@@ -72,12 +72,15 @@ func flood(t *testing.T, h *host, from int, to string) {
 	}()
 }
 
+// busyClass is a qdisc that drops most of what goes to port 9.
+const busyClass = `tc qdisc add dev eth0 root handle 1: htb default 1; tc class add dev eth0 parent 1: classid 1:1 htb rate 10gbit quantum 60000
+	tc class add dev eth0 parent 1: classid 1:2 htb rate 100kbit; tc qdisc add dev eth0 parent 1:2 pfifo limit 5
+	tc filter add dev eth0 parent 1: protocol ip u32 match ip dport 9 0xffff flowid 1:2`
+
 func TestABusyClassForOtherTrafficHidesNoLoss(t *testing.T) {
 	t.Parallel()
 	caller, router := twoHosts(t)
-	caller.sh(`tc qdisc add dev eth0 root handle 1: htb default 1; tc class add dev eth0 parent 1: classid 1:1 htb rate 10gbit quantum 60000
-		tc class add dev eth0 parent 1: classid 1:2 htb rate 100kbit; tc qdisc add dev eth0 parent 1:2 pfifo limit 5
-		tc filter add dev eth0 parent 1: protocol ip u32 match ip dport 9 0xffff flowid 1:2`)
+	caller.sh(busyClass)
 	flood(t, caller, 0, "198.18.0.1:9")
 	router.sh(dropFrom, "swp0")
 	if c := call(t, caller, listenerAddr, Settings{Rate: 5000, MTU: 1500, Duration: 4 * time.Second}).Out.Counters; c.Lost < 100 {
