@@ -38,8 +38,8 @@ start_agents() {
 	done
 }
 
-# install_rules loads what the package does.
-install_rules() { for i in 1 2; do ip netns exec h$i nft -I "$rules" -f "$rules/earlydrop.nft"; done; }
+# install_rules loads what the package does on a host that tracks connections.
+install_rules() { for i in 1 2; do ip netns exec h$i nft -f "$rules/notrack.nft"; done; }
 
 # stop PID... kills those processes.
 stop() { kill -9 "$@" && { wait "$@" || true; } 2>/dev/null; }

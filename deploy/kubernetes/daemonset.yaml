@@ -31,17 +31,9 @@ spec:
       securityContext:
         runAsUser: 0 # Kubernetes grants capabilities to no other user
         seccompProfile: {type: RuntimeDefault}
-      initContainers:
-        - name: notrack
-          image: &image registry.example.com/dropsight-agent:latest
-          command: [nft, -f, /etc/dropsight/notrack.nft]
-          securityContext:
-            capabilities: {drop: [ALL], add: [NET_ADMIN]}
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
       containers:
         - name: agent
-          image: *image
+          image: &image registry.example.com/dropsight-agent:latest
           args: [--data=/data, --credentials=/credentials/agent.pem]
           env:
             - name: DROPSIGHT_COLLECTORS
@@ -56,6 +48,16 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: credentials, mountPath: /credentials, readOnly: true}
+        - name: notrack
+          image: *image
+          command: [/usr/lib/dropsight/notrack.sh, /etc/dropsight/notrack.nft]
+          resources:
+            requests: {cpu: 1m, memory: 8Mi}
+            limits: {memory: 128Mi}
+          securityContext:
+            capabilities: {drop: [ALL], add: [NET_ADMIN]}
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
       volumes:
         - name: data # on the node, so that unsent reports outlive the pod
           hostPath: {path: /var/lib/dropsight-agent, type: DirectoryOrCreate}

@@ -19,7 +19,7 @@ contents:
   - {src: deploy/systemd/dropsight-agent.sysusers, dst: /usr/lib/sysusers.d/dropsight-agent.conf}
   - {src: deploy/systemd/agent.env, dst: /etc/dropsight/agent.env, type: config|noreplace}
   - {src: deploy/notrack.nft, dst: /etc/dropsight/notrack.nft, type: config|noreplace}
-  - {src: deploy/earlydrop.nft, dst: /etc/dropsight/earlydrop.nft, type: config|noreplace}
+  - {src: deploy/notrack.sh, dst: /usr/lib/dropsight/notrack.sh}
   - {src: LICENSE, dst: /usr/share/doc/dropsight-agent/copyright}
   - {src: docs/deploy.md, dst: /usr/share/doc/dropsight-agent/deploy.md}
 umask: 0o022

@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
@@ -118,12 +117,12 @@ func TestPortConflicts(t *testing.T) {
 }
 
 func TestShippedRuleKeepsProbesOutOfConntrack(t *testing.T) {
-	const rules = "../../../deploy/notrack.nft"
+	const rules = notrackRules
 	if !strings.Contains(string(must.Get(os.ReadFile(rules))), portRange(ports)) {
 		t.Errorf("%s does not cover %s", rules, portRange(ports))
 	}
 	isolate(t)
-	if out, err := exec.Command("nft", "add table inet f; add chain inet f c { type filter hook input priority 0; }; add rule inet f c ct state established accept").CombinedOutput(); err != nil {
+	if out, err := exec.Command("nft", statefulRule).CombinedOutput(); err != nil {
 		t.Skipf("needs nft and conntrack: %v: %s", err, out)
 	}
 	expect(t, checkConntrack(ports), Fail, "dropsight-notrack")
@@ -131,34 +130,4 @@ func TestShippedRuleKeepsProbesOutOfConntrack(t *testing.T) {
 		must.Get(exec.Command("nft", "-f", rules).Output())
 	}
 	expect(t, checkConntrack(ports), OK, "not tracked")
-}
-
-func TestShippedRuleDropsProbesOnlyAfterTheRing(t *testing.T) {
-	isolate(t)
-	if out, err := exec.Command("nft", "-f", "../../../deploy/notrack.nft").CombinedOutput(); err != nil {
-		t.Skipf("needs nft: %v: %s", err, out)
-	}
-	own := []netip.Addr{netip.MustParseAddr("127.0.0.1")}
-	ring := must.Get(hostnet.OpenRing(must.Get(hostnet.Interfaces(own)), own, ports, hostnet.RingBytes(0)))
-	defer ring.Close()
-	conn := must.Get(net.ListenUDP("udp4", &net.UDPAddr{Port: int(ports.Sources().First)}))
-	defer conn.Close()
-	for _, port := range []uint16{ports.Sinks().First, ports.Messages(), ports.Sources().First} {
-		must.Get(conn.WriteToUDPAddrPort([]byte{0}, netip.AddrPortFrom(own[0], port)))
-	}
-	must.Do(conn.SetReadDeadline(time.Now().Add(5 * time.Second)))
-	must.Get(conn.Read(make([]byte, 1))) // other ports are left alone
-
-	seen := 0
-	for began := time.Now(); seen < 2 && time.Since(began) < 5*time.Second; time.Sleep(hostnet.RingLag) {
-		ring.Receive(func([]byte, int64, bool) { seen++ })
-	}
-	if seen != 2 { // the third is no probe
-		t.Errorf("the ring saw %d of 2 probes", seen)
-	}
-	for line := range strings.Lines(string(must.Get(os.ReadFile("/proc/thread-self/net/udp")))) {
-		if queues := strings.Fields(line)[4]; queues != "tx_queue" && queues != "00000000:00000000" {
-			t.Errorf("a socket holds a probe: %s", line)
-		}
-	}
 }

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
 	"dropsight/internal/rotation"
 )
 
@@ -65,9 +67,10 @@ func checkConntrack(ports rotation.Ports) Result {
 		return Result{check, Skipped, err.Error(), ""}
 	}
 	defer conn.Close()
+	payload := wire.Message(nil, wire.Header{}, netip.IPv4Unspecified(), netip.IPv4Unspecified(), new(api.ProbeKey), nil)
 	before, subnet := sysctlInt(count), byte(1+rand.N(250))
 	for i := range byte(tuples) {
-		if _, err := conn.WriteToUDPAddrPort([]byte{0}, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 77, subnet, 1 + i}), port)); err != nil {
+		if _, err := conn.WriteToUDPAddrPort(payload, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 77, subnet, 1 + i}), port)); err != nil {
 			return Result{check, Skipped, err.Error(), ""}
 		}
 	}
