@@ -37,19 +37,21 @@ func referral(leader string, cause error) error {
 func (c *Collector) viaLeader(ctx context.Context, here func(*Leader) error, there func(leader string) error) (leader string, err error) {
 	for began := time.Now(); ; {
 		l, address, err := c.findLeader(ctx)
+		var failure error
 		switch {
 		case err != nil:
 			return "", httpapi.Refuse(http.StatusServiceUnavailable, "%v", err)
 		case l != nil:
-			if address, err = c.cfg.Address, here(l); err != nil {
+			if address, failure = c.cfg.Address, here(l); failure != nil {
 				err = replica.ErrNotLeader
 			}
 		default:
-			if err = there(address); err != nil {
-				err = referral(address, err)
+			if failure = there(address); failure != nil {
+				err = referral(address, failure)
 			}
 		}
-		if err == nil || time.Since(began) > relayPatience || !clock.Sleep(ctx, relayPause) {
+		// A batch that is out of date stays so.
+		if err == nil || httpapi.StatusOf(failure) == http.StatusPreconditionFailed || time.Since(began) > relayPatience || !clock.Sleep(ctx, relayPause) {
 			return address, err
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -16,6 +18,14 @@ import (
 // batchPeriod is the least time between one node's batches of uploads.
 const batchPeriod = 10 * time.Millisecond
 
+// revocationsParam tells the leader by which revocations a batch was checked, since a follower's may be out of date.
+const revocationsParam = "revocations"
+
+type checkedUpload struct {
+	records     store.Records
+	revocations string // see fleet.Node.RevocationsTag
+}
+
 // serveUpload acknowledges reports once a majority has them on disk. Repeats are dropped later, when the log is applied.
 func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
 	defer func() {
@@ -23,6 +33,10 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 			c.stats.refused.Add(1)
 		}
 	}()
+	revocations, err := c.fleet.RevocationsTag()
+	if err != nil {
+		return err
+	}
 	allow, err := c.fleet.ReportCheck(r)
 	if err != nil {
 		return err
@@ -44,7 +58,7 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 		return err
 	}
 	defer end()
-	leader, err := c.uploads.Submit(u.Records, len(u.Records))
+	leader, err := c.uploads.Submit(checkedUpload{u.Records, revocations}, len(u.Records))
 	if err != nil {
 		return err
 	}
@@ -54,11 +68,15 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 }
 
 // commitUploads makes a batch ready for the log, so that the leader has only to date it.
-func (c *Collector) commitUploads(ctx context.Context, uploads []store.Records) (leader string, err error) {
-	packed := store.Pack(uploads)
+func (c *Collector) commitUploads(ctx context.Context, uploads []checkedUpload) (leader string, err error) {
+	records, tags := make([]store.Records, len(uploads)), make([]string, len(uploads))
+	for i, u := range uploads {
+		records[i], tags[i] = u.records, u.revocations
+	}
+	packed, tags := store.Pack(records), slices.Compact(tags)
 	c.stats.batches.Add(1)
-	return c.viaLeader(ctx, func(l *Leader) error { return l.save(packed) }, func(leader string) error {
-		_, err := c.relay(ctx, leader, pathRelayReports, packed)
+	return c.viaLeader(ctx, func(l *Leader) error { return l.save(packed, tags) }, func(leader string) error {
+		_, err := c.relay(ctx, leader, pathRelayReports+"?"+url.Values{revocationsParam: tags}.Encode(), packed)
 		return err
 	})
 }
@@ -72,10 +90,13 @@ func (l *Leader) serveRelayedReports(w http.ResponseWriter, r *http.Request) err
 	if err := store.Packed(body).Check(); err != nil {
 		return httpapi.Malformed(err)
 	}
-	return httpapi.Done(w, l.save(body))
+	return httpapi.Done(w, l.save(body, r.URL.Query()[revocationsParam]))
 }
 
-func (l *Leader) save(packed store.Packed) error {
+func (l *Leader) save(packed store.Packed, revocations []string) error {
+	if err := l.manager.CheckRevocationsTags(revocations); err != nil {
+		return err
+	}
 	_, err := l.Commit(packed.Command(l.Timeline.Now()))
 	return err
 }

@@ -36,17 +36,19 @@ type Answer struct {
 	Message string `cbor:",omitempty"`
 
 	RosterCBOR []byte `cbor:"-"` // that roster
+	hasOrders  bool
 }
 
 // AnswerAll takes a batch in turn, unless its agents may be waiting to be enrolled, which is done for all at once.
 func (m *Manager) AnswerAll(ctx context.Context, batch []*Beat) {
 	var enrolling sync.WaitGroup
+	defer m.withholdIfDeposed(ctx, batch)
 	defer enrolling.Wait()
 	for _, b := range batch {
 		if o := m.orders.Load(); o == nil || o.enrols() {
-			enrolling.Go(func() { b.Answer = m.Answer(ctx, b) })
+			enrolling.Go(func() { b.Answer = m.answer(ctx, b) })
 		} else {
-			b.Answer = m.Answer(ctx, b)
+			b.Answer = m.answer(ctx, b)
 		}
 	}
 }

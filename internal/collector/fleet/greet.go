@@ -32,8 +32,7 @@ const (
 
 func newOrderBudget() *rate.Limiter { return rate.NewLimiter(orderRate, orderBurst) }
 
-// Answer takes in one heartbeat.
-func (m *Manager) Answer(ctx context.Context, b *Beat) Answer {
+func (m *Manager) answer(ctx context.Context, b *Beat) Answer {
 	a, err := m.hear(ctx, b)
 	if err != nil {
 		err = repeatable(err)
@@ -120,6 +119,7 @@ func (m *Manager) greet(g *greeting) (a Answer, err error) {
 		m.analysis.Hear(analysis.Heard{Agent: reply.Name, Heartbeat: hb, At: reply.Now}, g.size)
 	}
 	if a.Reply, err = api.Marshal(&reply); reply.Assignment != nil || reply.Amendment != nil || a.RosterCBOR != nil {
+		a.hasOrders = true
 		// Every assignment comes from here, but a roster from the agent's own node.
 		m.orderBudget.ReserveN(time.Now(), len(a.Reply)+len(a.RosterCBOR)/len(m.Peers.Node.Members()))
 	}

@@ -1,13 +1,11 @@
 package records
 
 import (
+	"errors"
 	"io"
 	"net/http"
-	"os"
 	"strconv"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/store/kv"
@@ -16,9 +14,7 @@ import (
 
 const (
 	backupStall = 30 * time.Second
-	// backupHeadroom is the free space that a backup's copy must leave to the node.
-	backupHeadroom = 64 << 20
-	maxBackups     = 2 // under way at once
+	maxBackups  = 2 // under way at once
 )
 
 // ServeBackup sends a copy of the store that holds all that was acknowledged before the request.
@@ -28,31 +24,18 @@ func (s *Service) ServeBackup(w http.ResponseWriter, r *http.Request) error {
 	if s.backups.Add(1) > maxBackups {
 		return httpapi.Refuse(http.StatusTooManyRequests, "%d backups are under way, which is the limit", maxBackups)
 	}
-	file, err := os.CreateTemp(s.Dir, "backup")
-	if err != nil {
+	file, err := term.Read(r.Context(), s.Term, func(tx *kv.Tx) (*kv.Copy, error) { return tx.Copy(r.Context(), s.Dir) })
+	if errors.Is(err, kv.ErrNoRoom) {
+		return httpapi.Refuse(http.StatusInsufficientStorage, "%v on %s", err, s.Address)
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := os.Remove(file.Name()); err != nil {
-		return err
-	}
-	size, err := term.Read(r.Context(), s.Term, func(tx *kv.Tx) (int64, error) {
-		var space unix.Statfs_t
-		need := uint64(tx.Size()) + min(uint64(tx.Size()), backupHeadroom)
-		if unix.Statfs(s.Dir, &space) == nil && space.Blocks > 0 && space.Bavail*uint64(space.Bsize) < need {
-			return 0, httpapi.Refuse(http.StatusInsufficientStorage, "a backup needs %d MiB free in %s on %s", need>>20+1, s.Dir, s.Address)
-		}
-		return tx.WriteTo(file)
-	})
-	if err != nil {
-		return err
-	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
-	control := http.NewResponseController(w)
-	for rest := io.NewSectionReader(file, 0, size); err == nil; {
+	w.Header().Set("Content-Length", strconv.FormatInt(file.Size(), 10))
+	for control := http.NewResponseController(w); err == nil; {
 		_ = control.SetWriteDeadline(time.Now().Add(backupStall)) // supported by the server
-		_, err = io.CopyN(w, rest, 64<<10)
+		_, err = io.CopyN(w, file, 64<<10)
 	}
 	return nil // a reply that falls short of its length tells the caller
 }

@@ -113,7 +113,7 @@ func (s *session) gatherComparisons(members []string, index uint64) map[string]c
 	for _, address := range without(members, s.cfg.Address) {
 		asking.Go(func() {
 			var c comparison
-			if body, err := s.request(ctx, address, pathCompare, bytes.NewReader(kv.Key("", index))); err == nil && api.Unmarshal(body, &c) == nil {
+			if body, err := s.request(ctx, s.calling, address, pathCompare, bytes.NewReader(kv.Key("", index))); err == nil && api.Unmarshal(body, &c) == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				all[address] = c

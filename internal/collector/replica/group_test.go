@@ -31,6 +31,7 @@ type group struct {
 	delay time.Duration // of every request
 	creds *creds.Credentials
 	nodes []*testNode
+	hook  atomic.Pointer[hook]
 
 	mu    sync.Mutex
 	acked []string
@@ -81,9 +82,17 @@ func (g *group) must(err error) {
 	}
 }
 
+// hook sees each request before its node does.
+type hook func(to *testNode, w http.ResponseWriter, r *http.Request)
+
+func (g *group) intercept(h hook) { g.hook.Store(&h) }
+
 func (g *group) handler(n *testNode) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(g.delay)
+		if hook := g.hook.Load(); hook != nil {
+			(*hook)(n, w, r)
+		}
 		node := n.node.Load()
 		for _, other := range g.nodes {
 			if other.cut.Load() && (other == n || other.address == r.Header.Get(fromHeader)) {

@@ -4,16 +4,13 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
-	"dropsight/internal/clock"
 	"dropsight/internal/collector/store/kv"
 )
-
-// handOverTimeout bounds how long a leader that is stopping waits for a successor.
-const handOverTimeout = 500 * time.Millisecond
 
 // commitGap is the least time between rounds of commands. A round costs every node a sync and some requests, however little it holds.
 const commitGap = 15 * time.Millisecond
@@ -26,14 +23,16 @@ type Leadership struct {
 	ctx    context.Context
 	depose context.CancelFunc
 
-	admitting sync.Mutex // keeps a node from being added while the format rises
+	assured   atomic.Pointer[time.Time] // when a majority last found that this node still led, at the earliest
+	admitting sync.Mutex                // keeps a node from being added while the format rises
 
 	// These belong to the loop.
 	gathered []proposal
 	proposed time.Time // when the last were handed to Raft
 	commits  []waiter  // by index
-	reads    map[uint64]chan<- outcome
-	lastRead uint64
+	polls    map[uint64]poll
+	lastPoll uint64
+	polled   time.Time // when that began
 }
 
 type outcome struct {
@@ -69,21 +68,19 @@ func (s *session) trackLeadership(status raft.BasicStatus, reads []raft.ReadStat
 		l.commits = l.commits[1:]
 	}
 	for _, read := range reads {
-		id := kv.Number(read.RequestCtx)
-		if done, ok := l.reads[id]; ok {
-			done <- outcome{index: read.Index}
-			delete(l.reads, id)
-		}
+		l.endPoll(read)
 	}
 }
 
 func (s *session) beginLeadership(term uint64) {
-	l := &Leadership{s: s, term: term, reads: map[uint64]chan<- outcome{}}
+	l := &Leadership{s: s, term: term, polls: map[uint64]poll{}}
 	l.ctx, l.depose = context.WithCancel(s.ctx)
 	s.leadership = l
+	s.workers.Go(l.watchDisk)
 	opening := s.last.Index // of the entry with which Raft opens a term
 	s.workers.Go(func() {
 		if l.WaitApplied(l.ctx, opening) == nil {
+			s.caughtUp.Store(true)
 			s.workers.Go(l.upgrade)
 			s.workers.Go(l.promoteLearners)
 			s.cfg.Lead(l.ctx, l)
@@ -95,25 +92,6 @@ func (s *session) endLeadership() {
 	if s.leadership != nil {
 		s.leadership.depose()
 		s.leadership = nil
-	}
-}
-
-// handOver passes leadership to the follower that is furthest on, which spares the group a timeout.
-func (s *session) handOver() {
-	l, _ := ask(s, func() *Leadership {
-		if s.leadership == nil || !s.transfer() {
-			return nil
-		}
-		return s.leadership
-	})
-	if l == nil {
-		return
-	}
-	// The successor needs this node's vote, so wait until it has won.
-	for deadline := time.Now().Add(handOverTimeout); time.Now().Before(deadline); clock.Sleep(s.ctx, tick) {
-		if l.ctx.Err() != nil && s.leader.Load() != nil {
-			return
-		}
 	}
 }
 
@@ -165,11 +143,7 @@ func (l *Leadership) await(err error, index uint64, done chan<- outcome) bool {
 
 // Read runs read on a state that includes all that was committed before the call, under any leader.
 func (l *Leadership) Read(ctx context.Context, read func(*kv.Tx) error) error {
-	index, err := l.call(ctx, ErrNotLeader, func(done chan<- outcome) {
-		l.lastRead++
-		l.reads[l.lastRead] = done
-		l.s.raft.ReadIndex(kv.Key("", l.term, l.lastRead))
-	})
+	index, err := l.call(ctx, ErrNotLeader, l.beginPoll)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"dropsight/internal/clock"
 	"dropsight/internal/collector/store/kv"
 )
 
@@ -19,19 +18,20 @@ const (
 )
 
 // Applied entries are kept within these limits, so that a node that was briefly away needs no snapshot.
-// Around a snapshot the limits are stretched, or under load the log would have moved on by the time it is installed.
+// Around a snapshot only a stretched limit on memory applies, or under load the log would have moved on by the time it is installed.
 const (
 	stretch     = 8
-	stretchFor  = time.Minute
+	stretchFor  = time.Minute // after a snapshot, at least
 	keepBytes   = 128 << 20
 	keepEntries = 20_000
+	entryBytes  = 200 // of memory, beside the data
 )
 
 // raftLog is the tail of the log. Raft reads it from memory; the file is read only at start.
 type raftLog struct {
 	*raft.MemoryStorage
-	db        *kv.DB
-	stretched atomic.Int64 // until when, on clock.Mono
+	db    *kv.DB
+	holds atomic.Int32 // of snapshots
 
 	// The rest belongs to whoever calls save.
 	hard  *raftpb.HardState
@@ -148,15 +148,19 @@ func (l *raftLog) save(batch []*raftpb.Message, applied uint64) error {
 	return nil
 }
 
-// holdOn keeps more entries for a while. Any goroutine may call it.
-func (l *raftLog) holdOn() { l.stretched.Store(int64(clock.Mono() + stretchFor)) }
+// hold keeps more entries until release, and then for as long again, in which the receiver opens the file and catches up.
+// Any goroutine may call it.
+func (l *raftLog) hold() (release func()) {
+	began := time.Now()
+	l.holds.Add(1)
+	return func() { time.AfterFunc(stretchFor+time.Since(began), func() { l.holds.Add(-1) }) }
+}
 
 func (l *raftLog) overfull() bool {
-	factor := 1
-	if int64(clock.Mono()) < l.stretched.Load() {
-		factor = stretch
+	if l.holds.Load() > 0 {
+		return l.bytes+entryBytes*len(l.sizes) > stretch*keepBytes
 	}
-	return l.bytes > factor*keepBytes || len(l.sizes) > factor*keepEntries
+	return l.bytes > keepBytes || len(l.sizes) > keepEntries
 }
 
 // write puts entries in place of any from the same index on.

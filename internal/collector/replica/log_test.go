@@ -29,12 +29,12 @@ func TestLogIsTrimmedOverwrittenAndMatchedToTheState(t *testing.T) {
 	}
 	const end = keepEntries + 5000
 	l := load(1, 1)
-	l.holdOn()
+	l.hold()
 	g.must(l.save(appendMessage(2, 2, end-1), 3000))
 	if first, _ := l.FirstIndex(); first != 2 {
 		t.Errorf("around a snapshot the log starts at %d", first)
 	}
-	l.stretched.Store(0)
+	l.holds.Store(0)
 	g.must(l.save(appendMessage(2, end, end), 3000))
 	if first, _ := l.FirstIndex(); first != 3000 {
 		t.Errorf("the log starts at %d, want the last applied entry", first)

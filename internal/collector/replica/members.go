@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -90,7 +89,7 @@ func (l *Leadership) Remove(ctx context.Context, address string) error {
 		return fmt.Errorf("%w: without %s, no majority of the members would be up", ErrRefused, address)
 	}
 	if address == l.s.cfg.Address {
-		l.s.handOver()
+		l.handOverToAny(ctx)
 		return ErrNotLeader
 	}
 	return l.change(ctx, raftpb.ConfChangeRemoveNode, address)
@@ -154,21 +153,6 @@ func (s *session) noteMembership(now members) {
 	} else {
 		s.setTrouble("no leader has sent it the data yet. If it is not a member, run: dropsight members add " + s.cfg.Address)
 	}
-}
-
-// transfer starts to pass leadership on, and reports whether anyone can take it. It runs in the loop.
-func (s *session) transfer() bool {
-	var best Member
-	for _, m := range s.members() {
-		if m.Voter && m.Current && !m.Leader && m.Index > best.Index {
-			best = m
-		}
-	}
-	if best.Address == "" || s.raft.BasicStatus().RaftState != raft.StateLeader {
-		return false
-	}
-	s.raft.TransferLeader(idOf(best.Address))
-	return true
 }
 
 // Role is the word for the member in api.CollectorStatus.

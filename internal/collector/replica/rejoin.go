@@ -36,7 +36,9 @@ type standing struct {
 	Peers  []string `json:"peers"`
 	Newest int      `json:"newest"` // of its program's Formats
 	// Witness says that Term and Log cover all that the node has ever told others, whatever became of its disk.
-	Witness bool `json:"witness"`
+	Witness   bool    `json:"witness"`
+	Strain    float64 `json:"strain"`    // of its disk: see trackStrain
+	Receiving bool    `json:"receiving"` // a snapshot
 }
 
 // answer runs in the loop.
@@ -48,7 +50,10 @@ func (s *session) answer(q question) standing {
 			s.standAgain()
 		}
 	}
-	return standing{m, s.raft.BasicStatus().GetTerm(), s.last, s.cfg.Peers, s.cfg.Formats.Newest, s.promise.keptBy(s.last)}
+	return standing{
+		Meta: m, Term: s.raft.BasicStatus().GetTerm(), Log: s.last, Peers: s.cfg.Peers, Newest: s.cfg.Formats.Newest,
+		Witness: s.promise.keptBy(s.last), Strain: s.strain, Receiving: s.receiving.Load(),
+	}
 }
 
 // rejoin learns the node's promise, without which it neither sends nor takes any Raft message.
@@ -115,7 +120,9 @@ func (s *session) takeCensus(q question) (*census, error) {
 	}
 	c := &census{self: s.cfg.Address, own: own, answers: map[string]standing{}, failures: map[string]error{}}
 	for unasked := c.unasked(); len(unasked) > 0; unasked = c.unasked() {
-		s.askAll(c, unasked, q)
+		answers, failures := s.askAll(unasked, q)
+		maps.Copy(c.answers, answers)
+		maps.Copy(c.failures, failures)
 	}
 	if err := c.check(); err != nil {
 		return nil, err
@@ -129,7 +136,8 @@ func (s *session) takeCensus(q question) (*census, error) {
 	return c, nil
 }
 
-func (s *session) askAll(c *census, addresses []string, q question) {
+func (s *session) askAll(addresses []string, q question) (answers map[string]standing, failures map[string]error) {
+	answers, failures = map[string]standing{}, map[string]error{}
 	ctx, cancel := context.WithTimeout(s.ctx, askTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -140,13 +148,14 @@ func (s *session) askAll(c *census, addresses []string, q question) {
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
-				c.failures[address] = err
+				failures[address] = err
 			} else {
-				c.answers[address] = answer
+				answers[address] = answer
 			}
 		})
 	}
 	wg.Wait()
+	return answers, failures
 }
 
 // found starts a new group if every node is blank. One node does so, and the others get its first snapshot.

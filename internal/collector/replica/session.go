@@ -21,9 +21,6 @@ const (
 	electionTicks  = 35
 )
 
-// diskStall is how long a leader waits for its own disk before it hands over.
-const diskStall = 10 * time.Second
-
 const (
 	maxMessage   = 1 << 20  // bytes of entries in one append
 	maxInflight  = 16 << 20 // bytes on their way to one follower
@@ -39,6 +36,7 @@ type session struct {
 	*files
 	applied  watched
 	digests  digests
+	caughtUp atomic.Bool // the state has all that was committed before the node started
 	leader   atomic.Pointer[string]
 	election atomic.Pointer[chan struct{}] // set while the leader is silent and an election may settle it
 
@@ -57,7 +55,8 @@ type session struct {
 	addresses  map[uint64]string
 	heard      map[uint64]time.Time
 	led        time.Time // when any leader was last heard
-	senders    map[uint64]*queue
+	strain     float64   // see trackStrain
+	senders    map[uint64]*sender
 	leadership *Leadership // nil unless leading
 }
 
@@ -65,7 +64,7 @@ func newSession(n *Node, f *files) (*session, error) {
 	s := &session{
 		Node: n, files: f, calls: make(chan func(), 256), saves: newQueue(), applies: newQueue(),
 		last: f.log.last(), ended: make(chan struct{}),
-		addresses: map[uint64]string{}, heard: map[uint64]time.Time{}, senders: map[uint64]*queue{},
+		addresses: map[uint64]string{}, heard: map[uint64]time.Time{}, senders: map[uint64]*sender{},
 	}
 	s.applied.set(f.meta)
 	s.know(n.cfg.Address)
@@ -95,7 +94,9 @@ func (s *session) run(ctx context.Context) error {
 	s.workers.Go(func() {
 		select {
 		case <-ctx.Done():
-			s.handOver()
+			if l, _ := ask(s, func() *Leadership { return s.leadership }); l != nil {
+				l.handOverToAny(s.ctx)
+			}
 			s.fail(nil)
 		case <-s.ctx.Done():
 		}
@@ -140,13 +141,17 @@ func (s *session) loop() {
 
 func (s *session) tick() {
 	s.trackElection()
+	s.trackStrain()
+	if s.promise.keptBy(s.applied.get().Applied) {
+		s.caughtUp.Store(true)
+	}
 	// An election waits for disks, so while a vote is being saved, time stands still.
 	if s.promise == nil || s.leader.Load() == nil && s.saves.busyFor() > 0 {
 		return
 	}
 	s.raft.Tick()
-	if s.leadership != nil && max(s.saves.busyFor(), s.applies.busyFor()) > diskStall {
-		s.transfer()
+	if s.leadership != nil {
+		s.leadership.renewLease()
 	}
 }
 

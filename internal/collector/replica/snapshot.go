@@ -17,63 +17,105 @@ import (
 	"dropsight/internal/collector/store/kv"
 )
 
-// stallTimeout ends a transfer that makes no progress. It also covers the receiver's check of the file.
 const (
-	stallTimeout  = 3 * time.Second
-	slowestCheck  = 20 << 20 // bytes a second
+	stallTimeout  = 10 * time.Second // ends a transfer that makes no progress
+	slowestCheck  = 20 << 20         // bytes a second, at which the receiver checks the file
+	drainTime     = 20 * time.Second
 	snapshotPause = 200 * time.Millisecond
 )
 
-// sendSnapshot streams the state file to a node that the log no longer reaches back to.
+var errReceiving = errors.New("another snapshot is on its way")
+
+// sendSnapshot brings up to date a node that the log no longer reaches back to.
 func (s *session) sendSnapshot(address string) {
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(stallTimeout, cancel)
-	defer watchdog.Stop()
-
-	r, w := io.Pipe()
-	s.workers.Go(func() {
-		w.CloseWithError(s.view(func(tx *kv.Tx) error {
-			size, err := tx.WriteTo(progress{w, func() {
-				watchdog.Reset(stallTimeout)
-				s.log.holdOn()
-			}})
-			watchdog.Reset(stallTimeout + time.Duration(size/slowestCheck)*time.Second)
-			return err
-		}))
-	})
-	_, err := s.request(ctx, address, pathSnapshot, r)
-	r.Close()
-	s.log.holdOn()
-
 	status := raft.SnapshotFinish
+	rest, err := s.offerSnapshot(address)
 	if err != nil {
 		s.cfg.Log.Warn("could not send a snapshot", "to", address, "error", err)
 		if strings.Contains(err.Error(), kv.ErrCorrupt.Error()) {
 			s.verify()
 		}
 		status = raft.SnapshotFailure
-		clock.Sleep(s.ctx, snapshotPause)
+		clock.Sleep(s.ctx, snapshotPause+rest)
 	}
 	s.post(func() { s.raft.ReportSnapshot(idOf(address), status) })
+}
+
+// offerSnapshot sends a copy of the state file, because the file itself cannot reuse its space while it is being read.
+// It also returns how long the copy took to make.
+func (s *session) offerSnapshot(address string) (copying time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*askTimeout)
+	defer cancel()
+	if theirs, err := s.askStanding(ctx, address, question{}); err != nil {
+		return 0, err
+	} else if theirs.Receiving {
+		return 0, errReceiving
+	}
+	defer s.log.hold()()
+	began := time.Now()
+	var file *kv.Copy
+	s.copying.Lock()
+	err = s.view(func(tx *kv.Tx) (err error) {
+		file, err = tx.Copy(s.ctx, s.cfg.Dir)
+		return err
+	})
+	s.copying.Unlock()
+	switch copying = time.Since(began); {
+	case errors.Is(err, kv.ErrNoRoom):
+		s.cfg.Log.Warn("sending the state file itself, which grows meanwhile", "to", address, "because", err)
+		return copying, s.streamOriginal(address)
+	case err != nil:
+		return copying, err
+	}
+	defer file.Close()
+	return copying, s.stream(address, file)
+}
+
+func (s *session) streamOriginal(address string) error {
+	r, w := io.Pipe()
+	defer r.Close()
+	s.workers.Go(func() {
+		w.CloseWithError(s.view(func(tx *kv.Tx) error {
+			_, err := tx.WriteTo(w)
+			return err
+		}))
+	})
+	return s.stream(address, r)
+}
+
+func (s *session) stream(address string, file io.Reader) error {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(stallTimeout, cancel)
+	defer watchdog.Stop()
+	var sent int64
+	_, err := s.request(ctx, s.calling, address, pathSnapshot, watchedReader{file, func(n int, err error) {
+		if sent += int64(n); err == nil {
+			watchdog.Reset(stallTimeout)
+		} else { // the network still holds some, and the receiver has yet to check it all
+			watchdog.Reset(stallTimeout + drainTime + time.Duration(sent/slowestCheck)*time.Second)
+		}
+	}})
+	return err
 }
 
 // receiveSnapshot puts another node's state file in place of this one's.
 // It holds only committed entries, so it is safe to take from any node that is ahead.
 func (s *session) receiveSnapshot(w http.ResponseWriter, r *http.Request) error {
-	if !s.receiving.TryLock() {
-		return errors.New("another snapshot is on its way")
+	if !s.receiving.CompareAndSwap(false, true) {
+		return errReceiving
 	}
-	defer s.receiving.Unlock()
+	defer s.receiving.Store(false)
 	if s.ctx.Err() != nil {
 		return context.Cause(s.ctx)
 	}
 	path := s.disk.path(incomingFile)
 	defer os.Remove(path)
 	control := http.NewResponseController(w)
-	alive := func() { _ = control.SetReadDeadline(time.Now().Add(stallTimeout)) }
-	alive()
-	theirs, err := receiveState(path, io.TeeReader(r.Body, progress{io.Discard, alive}), s.cfg.Formats)
+	_ = control.SetWriteDeadline(time.Time{}) // the reply is due only after all of the file
+	alive := func(int, error) { _ = control.SetReadDeadline(time.Now().Add(stallTimeout)) }
+	alive(0, nil)
+	theirs, err := receiveState(path, watchedReader{r.Body, alive}, s.cfg.Formats)
 	if err != nil {
 		return err
 	}
@@ -150,13 +192,14 @@ func Restore(dir string, backup io.Reader, formats Formats, prepare func(*kv.Tx)
 	return kv.Rename(path, d.path(stateFile))
 }
 
-// progress calls note at each write.
-type progress struct {
-	io.Writer
-	note func()
+// watchedReader tells note the outcome of each read.
+type watchedReader struct {
+	from io.Reader
+	note func(n int, err error)
 }
 
-func (p progress) Write(b []byte) (int, error) {
-	p.note()
-	return p.Writer.Write(b)
+func (r watchedReader) Read(b []byte) (int, error) {
+	n, err := r.from.Read(b)
+	r.note(n, err)
+	return n, err
 }

@@ -49,10 +49,10 @@ func (l *Leadership) upgrade() {
 func (l *Leadership) raiseFormat() {
 	l.admitting.Lock()
 	defer l.admitting.Unlock()
-	s, c := l.s, &census{answers: map[string]standing{}, failures: map[string]error{}}
-	s.askAll(c, without(s.applied.get().Members.all(), s.cfg.Address), question{})
-	format := s.cfg.Formats.shared(c.answers)
-	if len(c.failures) > 0 || format <= l.Format() {
+	s := l.s
+	answers, failures := s.askAll(without(s.applied.get().Members.all(), s.cfg.Address), question{})
+	format := s.cfg.Formats.shared(answers)
+	if len(failures) > 0 || format <= l.Format() {
 		return
 	}
 	s.cfg.Log.Info("upgrading the data, as every member reads the new format; older versions cannot", "format", format)

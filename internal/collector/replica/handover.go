@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"dropsight/internal/clock"
+)
+
+// handOverTimeout bounds how long a leader waits for a successor. Raft gives a transfer up after one election timeout.
+const handOverTimeout = 500 * time.Millisecond
+
+// A disk's strain is the share of the last few seconds that it spent on writes to the log beyond their first slowWrite.
+const (
+	slowWrite    = 100 * time.Millisecond
+	strainMemory = 3 * time.Second
+	// A leader above tooStrained gives way to a follower below atEase. Under a load that strains all alike, it stays.
+	tooStrained, atEase = 0.4, 0.1
+	// applyStall is how long a leader waits for its state file before it hands over.
+	applyStall = 10 * time.Second
+)
+
+// trackStrain runs in the loop, at every tick.
+func (s *session) trackStrain() {
+	const weight = float64(tick) / float64(strainMemory)
+	if s.strain *= 1 - weight; s.saves.busyFor() > slowWrite || s.applies.busyFor() > applyStall {
+		s.strain += weight
+	}
+}
+
+// watchDisk hands over once this node's disk is slow and another's is not. Every answer waits for the leader's.
+func (l *Leadership) watchDisk() {
+	for s := l.s; clock.Sleep(l.ctx, handOverTimeout); {
+		if strain, _ := ask(s, func() float64 { return s.strain }); strain < tooStrained {
+			continue
+		}
+		successors := l.successors()
+		answers, _ := s.askAll(successors, question{})
+		for _, address := range successors {
+			if a, answered := answers[address]; answered && a.Strain < atEase {
+				s.cfg.Log.Warn("handing over, because this node's disk is slow", "to", address)
+				_ = l.HandOver(l.ctx, address) // tried again on the next round
+				break
+			}
+		}
+	}
+}
+
+// successors returns the followers that could take over at once, those that are furthest on first.
+func (l *Leadership) successors() (addresses []string) {
+	list := l.Members()
+	slices.SortStableFunc(list, func(a, b Member) int { return cmp.Compare(b.Index, a.Index) })
+	for _, m := range list {
+		if m.Voter && m.Current && !m.Leader {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	return addresses
+}
+
+// HandOver passes the lead to the follower at address, which spares the group a timeout. It returns nil once the term has ended.
+// Commands are refused meanwhile, for half a second at most.
+func (l *Leadership) HandOver(ctx context.Context, address string) error {
+	s := l.s
+	if !slices.Contains(l.successors(), address) {
+		return fmt.Errorf("%w: %s is not a follower that is up to date", ErrRefused, address)
+	}
+	s.post(func() {
+		if s.leadership == l {
+			s.raft.TransferLeader(idOf(address))
+		}
+	})
+	// The successor may need this node's vote, so wait until it has won. ctx may end with the term.
+	for began := time.Now(); time.Since(began) < handOverTimeout && clock.Sleep(s.ctx, tick); {
+		if ended := l.ctx.Err() != nil; ended && s.leader.Load() != nil || !ended && ctx.Err() != nil {
+			break
+		}
+	}
+	if l.ctx.Err() == nil {
+		return fmt.Errorf("%s did not take over", address)
+	}
+	return nil
+}
+
+func (l *Leadership) handOverToAny(ctx context.Context) {
+	if successors := l.successors(); len(successors) > 0 {
+		_ = l.HandOver(ctx, successors[0]) // otherwise an election follows, or the caller asks again
+	}
+}

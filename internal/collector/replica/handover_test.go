@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"dropsight/internal/clock"
+	"dropsight/internal/collector/store/kv"
+)
+
+// slowDisks makes each write to the nodes' logs wait about half a second, and keeps writing, until the test ends.
+func (g *group) slowDisks(nodes ...*testNode) {
+	ctx, cancel := context.WithCancel(g.Context())
+	var running sync.WaitGroup
+	g.Cleanup(func() { cancel(); running.Wait() })
+	for _, n := range nodes {
+		running.Go(func() {
+			for db := n.node.Load().current.Load().log.db; ctx.Err() == nil; {
+				_ = db.Update(func(*kv.Tx) error { clock.Sleep(ctx, 500*time.Millisecond); return errors.ErrUnsupported })
+			}
+		})
+	}
+	running.Go(func() {
+		for clock.Sleep(ctx, 2*tick) {
+			if n := g.leading(); n != nil {
+				g.tryWrite(n)
+			}
+		}
+	})
+}
+
+func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	slow := g.leader()
+	term := slow.leadership.Load()
+	g.slowDisks(slow)
+	g.eventually("another leads", func() bool { return term.ctx.Err() != nil && g.leader() != slow })
+}
+
+func TestALeaderStaysWhileAllDisksAreSlow(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	term := g.leader().leadership.Load()
+	g.slowDisks(g.nodes...)
+	g.eventually("the leader's disk counts as slow", func() bool {
+		strain, _ := ask(term.s, func() float64 { return term.s.strain })
+		return strain > tooStrained
+	})
+	if !clock.Sleep(term.ctx, 3*handOverTimeout) {
+		t.Error("it handed over")
+	}
+}
+
+func TestALeaderHandsOverToTheNodeItNames(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	for _, n := range g.nodes {
+		g.eventually(n.address+" leads", func() bool {
+			old := g.leader()
+			return old == n || old.leadership.Load().HandOver(t.Context(), n.address) == nil && g.leader() == n
+		})
+	}
+	if err := g.leader().leadership.Load().HandOver(t.Context(), "stranger:1"); !errors.Is(err, ErrRefused) {
+		t.Error(err)
+	}
+}

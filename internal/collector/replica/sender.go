@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"dropsight/internal/clock"
+)
+
+const (
+	// urgentLanes is enough for a heartbeat to find a free one throughout an election timeout.
+	urgentLanes = electionTicks/heartbeatTicks + 1
+	// sendTimeout ends an urgent request. It ends one with entries only if no urgent one has got through for as long.
+	sendTimeout = time.Second
+	// stuckAfter ends a connection for entries that alone has stopped, as on a faulty path among many.
+	stuckAfter = 3 * time.Second
+)
+
+// sender carries messages to one node. Raft makes up for those that are lost.
+//
+// Entries go in order, on one connection. Heartbeats and votes take whichever of several is free: a lost packet stalls
+// its connection for longer than an election timeout, and must not hold up the next heartbeat.
+type sender struct {
+	*session
+	address         string
+	entries, urgent *queue
+	reached         atomic.Int64 // when an urgent request last got through, on clock.Mono
+}
+
+// send queues a message for another node. It runs in the loop.
+func (s *session) send(m *raftpb.Message) {
+	id := m.GetTo()
+	address, known := s.addresses[id]
+	if !known {
+		return
+	}
+	if s.senders[id] == nil {
+		s.senders[id] = newSender(s, address)
+	}
+	switch m.GetType() {
+	case raftpb.MsgSnap:
+		s.workers.Go(func() { s.sendSnapshot(address) })
+	case raftpb.MsgApp:
+		s.senders[id].entries.push(m)
+	default:
+		s.senders[id].urgent.push(m)
+	}
+}
+
+func newSender(s *session, address string) *sender {
+	to := &sender{session: s, address: address, entries: newQueue(), urgent: newQueue()}
+	s.workers.Go(func() { to.drain(to.entries, to.sendEntries) })
+	for range urgentLanes {
+		s.workers.Go(func() { to.drain(to.urgent, to.sendUrgent) })
+	}
+	return to
+}
+
+func (to *sender) drain(q *queue, send func([]*raftpb.Message) error) {
+	for batch := q.take(to.ctx); batch != nil; batch = q.take(to.ctx) {
+		if send(batch) != nil {
+			clock.Sleep(to.ctx, 2*tick)
+		}
+	}
+}
+
+func (to *sender) sendUrgent(batch []*raftpb.Message) error {
+	ctx, cancel := context.WithTimeout(to.ctx, sendTimeout)
+	defer cancel()
+	err := to.deliver(ctx, to.calling, batch)
+	if err == nil {
+		to.reached.Store(int64(clock.Mono()))
+	}
+	return err
+}
+
+// sendEntries takes as long as the link needs. One that was cut is dialled afresh.
+func (to *sender) sendEntries(batch []*raftpb.Message) error {
+	ctx, cancel := context.WithCancel(to.ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(sendTimeout, func() {
+		for clock.Mono()-time.Duration(to.reached.Load()) < sendTimeout && clock.Sleep(ctx, sendTimeout/10) {
+		}
+		cancel()
+	})
+	defer watchdog.Stop()
+	err := to.deliver(ctx, to.shipping, batch)
+	if err != nil {
+		to.post(func() { to.raft.ReportUnreachable(idOf(to.address)) })
+	}
+	return err
+}
+
+func (to *sender) deliver(ctx context.Context, via *http.Transport, batch []*raftpb.Message) error {
+	body, err := proto.Marshal(&raftpb.Message{Responses: batch}) // the envelope is only a list
+	if err == nil {
+		_, err = to.request(ctx, via, to.address, pathMessages, bytes.NewReader(body))
+	}
+	return err
+}
