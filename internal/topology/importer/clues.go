@@ -14,6 +14,7 @@ import (
 const (
 	outside = "outside" // of the fabric
 	panel   = "panel"   // it passes cables through
+	routing = "routing" // it speaks BGP, so its one known cable may not be its only one
 )
 
 // weight ranks clues. The heaviest that agree decide.

@@ -21,6 +21,7 @@ type draft struct {
 	clues     []clue
 	images    map[string][]string // the devices that run each
 	aliases   []alias
+	netbox    netbox
 	panels    panels
 	chassis   map[string]string // the device of each LLDP chassis id
 	described map[string]string // by format and key: the file that came from that device
@@ -37,7 +38,7 @@ func newDraft() *draft {
 }
 
 func (d *draft) size() int {
-	return len(d.rows) + len(d.sightings) + len(d.observed) + len(d.panels.rears)
+	return len(d.rows) + len(d.sightings) + len(d.observed) + len(d.netbox.cables) + len(d.netbox.fronts)
 }
 
 func key(name string) string { return strings.ToLower(name) }

@@ -102,6 +102,25 @@ func TestSONiC(t *testing.T) {
 		t1,switch,Ethernet32,,t0,Ethernet8  t1,switch,Loopback0,fc00:1::32,,`, "t0:Ethernet4, which are shut down")
 }
 
+func TestASONiCSwitchsBGPPeerIsNotTakenForAHost(t *testing.T) {
+	for _, session := range []string{
+		`"BGP_NEIGHBOR": {"10.7.0.1": {"name": "X1"}}`,
+		`"BGP_NEIGHBOR": {"Ethernet0": {}}`,
+		`"BGP_NEIGHBOR": {"default|10.1.0.1": {}}, "INTERFACE": {"Ethernet0": {}, "Ethernet0|10.1.0.0/31": {}}`,
+		`"BGP_NEIGHBOR": {"10.1.0.1": {}}, "PORTCHANNEL_MEMBER": {"PortChannel1|Ethernet0": {}}, "PORTCHANNEL_INTERFACE": {"PortChannel1|10.1.0.0/31": {}}`,
+	} {
+		for port, want := range map[string]string{"Ethernet1": "x1,switch,", "enp1s0": "x1,host,", "eth1": "hosts or switches: x1;"} {
+			got, _, err := files{"t1.json": `{"DEVICE_METADATA": {}, "DEVICE_NEIGHBOR": {"Ethernet0": {"name": "x1", "port": "` + port + `"}}, ` + session + `}`}.run(Options{})
+			if err != nil {
+				got = err.Error()
+			}
+			if !strings.Contains(got, want) {
+				t.Errorf("%s on %s: got %s", session, port, got)
+			}
+		}
+	}
+}
+
 func TestNetBox(t *testing.T) {
 	files{"a.csv": `side_a_device,side_a_type,side_a_name,side_b_device,side_b_type,side_b_name,status
 web1,dcim.interface,eth0,leaf1,dcim.interface,swp1,connected

@@ -41,6 +41,9 @@ func Import(files []string, readFile func(string) ([]byte, error), o Options) (t
 			d.note("no cables or addresses in %s", d.file)
 		}
 	}
+	if err := d.addNetBox(); err != nil {
+		return nil, nil, err
+	}
 	d.settleNames()
 	d.exclude(o.Exclude)
 	if err := d.passPanels(); err != nil {

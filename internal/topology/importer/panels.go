@@ -1,14 +1,12 @@
 package importer
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 
 	"dropsight/internal/topology"
-	"dropsight/internal/topology/table"
 )
 
 // panels is what NetBox says of patch panels. A rear port with several positions carries that many front ports over one trunk.
@@ -32,20 +30,13 @@ type plug struct {
 
 func nearPlug(r topology.Row) plug { return plug{near(r).key(), r.File, r.Line} }
 
-var (
-	frontPortColumns = []string{"device", "name", "rear_port", "position", "rear_port_position"}
-	// sideWords are what tells "Front 01" from "Rear 1", or F1 from R1.
-	sideWords = regexp.MustCompile(`(?i)front|rear|port|^[fr]p?|[fr]$|[^\pL\d]+`)
-)
+// sideWords are what tells "Front 01" from "Rear 1", or F1 from R1.
+var sideWords = regexp.MustCompile(`(?i)front|rear|port|^[fr]p?|[fr]$|[^\pL\d]+`)
 
-// addFrontPort takes a line of NetBox's list of front ports.
-func (d *draft) addFrontPort(r table.Record) error {
-	front, rear := end{r.Cells[0], r.Cells[1]}.key(), end{r.Cells[0], r.Cells[2]}.key()
-	if _, known := d.panels.rears[front]; !known && r.Excess == nil && rear.port != "" {
-		number := cmp.Or(r.Cells[3], r.Cells[4], "1")
-		d.panels.rears[front], d.panels.fronts[rear] = position{rear, number}, append(d.panels.fronts[rear], position{front, number})
+func (p *panels) join(front, rear end, number string) {
+	if _, known := p.rears[front]; !known {
+		p.rears[front], p.fronts[rear] = position{rear, number}, append(p.fronts[rear], position{front, number})
 	}
-	return r.Excess
 }
 
 func (p *panels) listed(e end) bool {

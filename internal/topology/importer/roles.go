@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -15,6 +14,7 @@ type node struct {
 	name       string
 	role       string // empty while unknown
 	sure       bool
+	routes     bool
 	neighbours map[*node]bool
 }
 
@@ -27,6 +27,11 @@ func (d *draft) setRoles(hosts *regexp.Regexp) error {
 	for id, c := range d.roleClues() {
 		if n := nodes[id]; n != nil {
 			n.role, n.sure = c.role, c.weight >= platform
+		}
+	}
+	for id := range d.devicesWith(routing) {
+		if n := nodes[id]; n != nil {
+			n.routes = true
 		}
 	}
 	if hosts != nil {
@@ -72,8 +77,12 @@ func (d *draft) graph() map[string]*node {
 // A device that is cabled only to several switches is among them: a spine and a multi-homed server look alike.
 func inferRoles(nodes []*node) (unknown []string) {
 	for _, n := range nodes {
-		if len(n.neighbours) <= 1 { // nothing passes through it
-			n.role = cmp.Or(n.role, topology.RoleHost)
+		switch {
+		case len(n.neighbours) > 1 || n.role != "":
+		case n.routes:
+			unknown = append(unknown, n.name)
+		default: // nothing passes through it
+			n.role = topology.RoleHost
 		}
 	}
 	settled := map[*node]string{}

@@ -20,6 +20,8 @@ type sonicConfig struct {
 	Ports      map[string]sonicPort                 `json:"PORT"`
 	Neighbours map[string]sonicNeighbour            `json:"DEVICE_NEIGHBOR"` // by local port
 	Peers      map[string]sonicPeer                 `json:"DEVICE_NEIGHBOR_METADATA"`
+	BGP        map[string]struct{ Name string }     `json:"BGP_NEIGHBOR"`       // by [VRF|]ADDRESS, or by port if unnumbered
+	Members    map[string]any                       `json:"PORTCHANNEL_MEMBER"` // LAG|PORT
 
 	// The keys of these are NAME or NAME|PREFIX.
 	Routed    map[string]any `json:"INTERFACE"`
@@ -79,6 +81,12 @@ func (d *draft) readSONiC(text []byte) error {
 		}
 		d.sightings = append(d.sightings, d.cable(local, peer, 0))
 		d.addSONiCPeer(peer.device, c.Peers[peer.device])
+		if c.speaksBGP(local.port, peer.device) {
+			d.addClue(peer.device, routing, stated)
+			if strings.HasPrefix(peer.port, "Ethernet") {
+				d.addClue(peer.device, topology.RoleSwitch, naming)
+			}
+		}
 	}
 	for _, table := range []map[string]any{c.Loopbacks, c.Routed, c.Subports, c.LAGs, c.VLANs} {
 		for _, id := range slices.Sorted(maps.Keys(table)) {
@@ -88,6 +96,32 @@ func (d *draft) readSONiC(text []byte) error {
 		}
 	}
 	return nil
+}
+
+// speaksBGP reports whether the switch has a session with the neighbour on a port.
+func (c *sonicConfig) speaksBGP(port, neighbour string) bool {
+	for id := range c.Members {
+		if lag, member, _ := strings.Cut(id, "|"); member == port {
+			port = lag
+		}
+	}
+	var subnets []netip.Prefix
+	for _, table := range []map[string]any{c.Routed, c.LAGs} {
+		for id := range table {
+			if name, text, _ := strings.Cut(id, "|"); name == port {
+				subnet, _ := netip.ParsePrefix(text) // an invalid one contains nothing
+				subnets = append(subnets, subnet)
+			}
+		}
+	}
+	for id, session := range c.BGP {
+		peer := id[strings.LastIndex(id, "|")+1:]
+		addr, _ := netip.ParseAddr(peer)
+		if key(session.Name) == key(neighbour) || peer == port || slices.ContainsFunc(subnets, func(p netip.Prefix) bool { return p.Contains(addr) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // sonicFileName finds leaf1 in leaf1.json, leaf1_config_db.json and leaf1/config_db.json.
