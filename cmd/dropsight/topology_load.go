@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,10 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"dropsight/internal/api"
+	"dropsight/internal/client"
 	"dropsight/internal/creds"
+	"dropsight/internal/plan"
+	"dropsight/internal/render"
 	"dropsight/internal/topology"
 )
 
@@ -18,31 +22,68 @@ func topologyLoadCommand() *cli.Command {
 		Name:      "load",
 		Usage:     "make running collectors use a topology file",
 		ArgsUsage: "FILE",
-		Flags:     connectFlags(),
-		Action: func(ctx context.Context, cmd *cli.Command) error {
-			if cmd.NArg() != 1 {
-				return errors.New("topology load takes one FILE")
-			}
-			t, err := topology.Load(cmd.Args().First())
-			if err != nil {
-				return err
-			}
-			c, err := connect(cmd, creds.Operator)
-			if err != nil {
-				return err
-			}
-			var loaded api.TopologyLoaded
-			if err := c.Do(ctx, http.MethodPut, api.PathTopology, t.CSV(), &loaded); err != nil {
-				return err
-			}
-			when := "already"
-			if loaded.Changed {
-				when = "now"
-			}
-			fmt.Fprintf(cmd.Writer, "The collectors %s use this topology: %d hosts and %d switches.\n", when, loaded.Hosts, loaded.Switches)
-			return nil
-		},
+		Flags: append(connectFlags(),
+			&cli.BoolFlag{Name: "dry-run", Usage: "list all that would change, and change nothing"},
+			&cli.BoolFlag{Name: "force", Usage: "load a file even if it removes much of the fleet"}),
+		Action: loadTopology,
 	}
+}
+
+func loadTopology(ctx context.Context, cmd *cli.Command) error {
+	if cmd.NArg() != 1 {
+		return errors.New("topology load takes one FILE")
+	}
+	t, err := topology.Load(cmd.Args().First())
+	if err != nil {
+		return err
+	}
+	c, err := connect(cmd, creds.Operator)
+	if err != nil {
+		return err
+	}
+	inUse, err := topologyInUse(ctx, c)
+	if err != nil {
+		return err
+	}
+	effect, err := plan.EffectOf(inUse, t)
+	if err != nil {
+		return err
+	}
+	if err := render.TopologyChange(cmd.Writer, effect, cmd.Bool("dry-run")); err != nil {
+		return err
+	}
+	switch drastic := effect.Drastic(); {
+	case cmd.Bool("dry-run") && drastic != "":
+		fmt.Fprintf(cmd.Writer, "Nothing was loaded. This file needs --force: %s.\n", drastic)
+		return nil
+	case cmd.Bool("dry-run"):
+		fmt.Fprintln(cmd.Writer, "Nothing was loaded.")
+		return nil
+	case drastic != "" && !cmd.Bool("force"):
+		return fmt.Errorf("nothing was loaded: %s; if that is meant, give --force", drastic)
+	}
+	var loaded api.TopologyLoaded
+	if err := c.Do(ctx, http.MethodPut, api.PathTopology, t.CSV(), &loaded); err != nil {
+		return err
+	}
+	when := "already"
+	if loaded.Changed {
+		when = "now"
+	}
+	fmt.Fprintf(cmd.Writer, "The collectors %s use this topology: %d hosts and %d switches.\n", when, loaded.Hosts, loaded.Switches)
+	return nil
+}
+
+// topologyInUse returns one with no devices if the collectors have none.
+func topologyInUse(ctx context.Context, c *client.Client) (*topology.Topology, error) {
+	var csv bytes.Buffer
+	err := c.Do(ctx, http.MethodGet, api.PathTopology, nil, &csv)
+	if client.StatusOf(err) == http.StatusNotFound {
+		return new(topology.Topology), nil
+	} else if err != nil {
+		return nil, err
+	}
+	return topology.Parse(csv.Bytes())
 }
 
 func topologyShowCommand() *cli.Command {

@@ -80,7 +80,7 @@ func (p *Plan) addFlows(from, to *group, rackPairs int, routes map[[7]int]*route
 	}
 	for i, src := range p.topo.Probed(from.live[0]) {
 		for j, dst := range p.topo.Probed(to.live[len(to.live)-1]) {
-			if src.Is4() != dst.Is4() {
+			if p.topo.Network(src) != p.topo.Network(dst) {
 				continue
 			}
 			key := [7]int{from.cohort.class.wiring, from.cohort.index, i, to.cohort.class.wiring, to.cohort.index, j, local}

@@ -116,7 +116,7 @@ func (f *fleet) addHost(t *topology.Topology, c *cell, h topology.DeviceID, abse
 		shape = fmt.Append(shape, c.place(t.Links[l].To), " ")
 	}
 	for _, a := range addrs {
-		shape = fmt.Append(shape, "/", a.BitLen())
+		shape = fmt.Append(shape, "/", t.Network(a))
 		for _, l := range t.Uplinks(a) {
 			shape = fmt.Append(shape, " ", slices.Index(links, l))
 		}

@@ -115,8 +115,13 @@ func (p *Plan) whyUnprobed(host topology.DeviceID) string {
 		return "it has no cable"
 	}
 	for addr, peer := range p.members {
-		if peer.host != host && slices.ContainsFunc(own, func(a netip.Addr) bool { return a.Is4() == addr.Is4() }) {
+		if peer.host != host && slices.ContainsFunc(own, func(a netip.Addr) bool { return p.topo.Network(a) == p.topo.Network(addr) }) {
 			return "no path leads to another host of its address family"
+		}
+	}
+	for addr := range p.members {
+		if p.topo.Network(addr).VRF != "" {
+			return "no other host has an address of its family in its VRF"
 		}
 	}
 	return "no other host has an address of its family"

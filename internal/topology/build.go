@@ -19,6 +19,7 @@ func New(rows []Row) (*Topology, error) {
 		ports:    make(map[portKey]*port, len(rows)),
 		owned:    map[netip.Addr][]*port{},
 		firstRow: map[netip.Addr]*Row{},
+		vrfs:     map[netip.Addr]string{},
 	}
 	// Peers come second, since a row may name one that is described further down.
 	for _, pass := range []func(*Row) error{b.addInterface, b.addCable} {
@@ -47,6 +48,9 @@ type builder struct {
 	byDevice [][]*port
 	owned    map[netip.Addr][]*port
 	firstRow map[netip.Addr]*Row
+	vrfs     map[netip.Addr]string
+	cables   []int // by device
+	switches int
 }
 
 type portKey struct {
@@ -88,7 +92,13 @@ func (b *builder) addInterface(r *Row) error {
 		name := strings.Clone(r.Device)
 		b.t.named[fold(name)] = d
 		b.t.Devices = append(b.t.Devices, Device{Name: name, Host: host})
-		b.byDevice = append(b.byDevice, nil)
+		b.byDevice, b.cables = append(b.byDevice, nil), append(b.cables, 0)
+		if !host {
+			b.switches++
+		}
+		if b.switches > maxSwitches {
+			return r.errorf("there are more switches than the limit of %d", maxSwitches)
+		}
 	} else if b.t.Devices[d].Host != host {
 		return r.errorf("%s is a %s here, but not in %s", r.Device, fold(r.Role), b.byDevice[d][0].row.where())
 	}
@@ -104,8 +114,12 @@ func (b *builder) addInterface(r *Row) error {
 	} else if first := owners[0]; first.device != d && (host || b.t.Devices[first.device].Host) {
 		return r.errorf("duplicate address %s: %s gives it to %s", a, b.firstRow[a].where(), b.label(first))
 	}
-	if !slices.Contains(p.addrs, a) {
-		p.addrs, b.owned[a] = append(p.addrs, a), append(owners, p)
+	p.addrs, b.owned[a] = append(p.addrs, a), append(owners, p)
+	if vrf := fold(r.VRF); host && vrf != "" && vrf != "default" {
+		if other := cmp.Or(b.vrfs[a], vrf); other != vrf {
+			return r.errorf("%s is in the VRF %s here, and in %s further up; an address can be in only one", a, vrf, other)
+		}
+		b.vrfs[a] = strings.Clone(vrf)
 	}
 	return nil
 }
@@ -127,6 +141,9 @@ func (b *builder) addCable(r *Row) error {
 		if end.peer != nil {
 			return r.errorf("%s is cabled to %s here, but %s cables %s to %s",
 				b.label(near), b.label(far), end.peerRow.where(), b.label(end), b.label(end.peer))
+		}
+		if b.cables[end.device]++; b.cables[end.device] > maxHostCables && b.t.Devices[end.device].Host {
+			return r.errorf("the host %s has more cables than the limit of %d", b.t.Devices[end.device].Name, maxHostCables)
 		}
 	}
 	near.peer, far.peer = far, near
@@ -162,6 +179,7 @@ func (b *builder) attachAddresses() {
 		for _, p := range ports {
 			if p.addrs != nil {
 				slices.SortFunc(p.addrs, netip.Addr.Compare)
+				p.addrs = slices.Compact(p.addrs)
 				b.t.portAddrs[id][p.name], d.Addrs = p.addrs, append(d.Addrs, p.addrs...)
 			}
 		}
@@ -169,7 +187,7 @@ func (b *builder) attachAddresses() {
 		d.Addrs = slices.Compact(d.Addrs)
 	}
 	for a, ports := range b.owned {
-		var entry address
+		entry := address{vrf: b.vrfs[a]}
 		for _, p := range ports {
 			entry.owners = append(entry.owners, p.device)
 			if parent, _, tagged := strings.Cut(p.name, "."); tagged && p.peer == nil { // a VLAN, as in eth1.100

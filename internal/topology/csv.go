@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	utf "golang.org/x/text/encoding/unicode"
@@ -13,13 +14,17 @@ import (
 	"dropsight/internal/topology/table"
 )
 
-// MaxSize is the largest topology file, in bytes. 40,000 servers take about 10 MB.
-const MaxSize = 64 << 20
+const (
+	// MaxSize is the largest topology file, in bytes. 40,000 servers take about 10 MB.
+	MaxSize = 64 << 20
+	// These bound the tables that grow with their squares.
+	maxSwitches, maxHostCables = 16_384, 256
+)
 
 // ErrTooLarge refuses input beyond MaxSize.
 var ErrTooLarge = fmt.Errorf("the file is larger than the limit of %d MiB", MaxSize>>20)
 
-var columns = []string{"device", "role", "port", "address", "peer_device", "peer_port"}
+var columns = []string{"device", "role", "port", "address", "peer_device", "peer_port", "vrf"}
 
 // ReadFile reads a file of at most MaxSize bytes.
 func ReadFile(path string) ([]byte, error) {
@@ -64,11 +69,11 @@ func Parse(data []byte) (*Topology, error) {
 }
 
 // ParseRows is the first half of Parse.
-func ParseRows(data []byte) ([]Row, error) { return parseRows(data) }
+func ParseRows(data []byte) ([]Row, error) { return parseRows(data, "vrf") }
 
 // ParsePartialRows reads a file that is to be merged with others. It needs only the columns device and port, and roles may be empty.
 func ParsePartialRows(data []byte) ([]Row, error) {
-	return parseRows(data, "role", "address", "peer_device", "peer_port")
+	return parseRows(data, "role", "address", "peer_device", "peer_port", "vrf")
 }
 
 // parseRows checks each row, but not that they agree.
@@ -86,9 +91,9 @@ func parseRows(data []byte, optional ...string) (rows []Row, err error) {
 	}
 	err = t.Each(func(r table.Record) error {
 		c := r.Cells
-		row := Row{Device: c[0], Role: c[1], Port: c[2], Address: c[3], PeerDevice: c[4], PeerPort: c[5], Line: r.Line}
+		row := Row{Device: c[0], Role: c[1], Port: c[2], Address: c[3], PeerDevice: c[4], PeerPort: c[5], VRF: c[6], Line: r.Line}
 		complete := row
-		if optional != nil {
+		if slices.Contains(optional, "role") {
 			complete.Role = cmp.Or(row.Role, RoleSwitch)
 		}
 		wrong := complete.check()

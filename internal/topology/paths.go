@@ -44,10 +44,10 @@ func (t *Topology) distancesTo(goal DeviceID) []uint8 {
 }
 
 // Stages lists, for each hop from src to dst, the links on shortest paths. Host links are included,
-// and each stage's shares add up to 1. It is nil unless the addresses are of two hosts that a path joins.
+// and each stage's shares add up to 1. It is nil unless the addresses are of two hosts in one VRF that a path joins.
 func (t *Topology) Stages(src, dst netip.Addr) [][]Crossing {
 	up, down := t.Uplinks(src), t.Uplinks(dst)
-	if len(up) == 0 || len(down) == 0 || t.Links[up[0]].From == t.Links[down[0]].From {
+	if len(up) == 0 || len(down) == 0 || t.Links[up[0]].From == t.Links[down[0]].From || t.Network(src).VRF != t.Network(dst).VRF {
 		return nil
 	}
 	var first []LinkID

@@ -19,6 +19,8 @@ const maxName = 255
 // Row is one line of a topology file: an interface, with at most one of its addresses.
 type Row struct {
 	Device, Role, Port, Address, PeerDevice, PeerPort string
+	// VRF names the hosts' addresses that can reach each other. Those with none form one more such set. A switch's is ignored.
+	VRF string
 	// Line and File are for error messages, and either may be left out. Without both, rows are counted from 1.
 	Line int
 	File string
@@ -40,7 +42,7 @@ func (r *Row) errorf(format string, args ...any) error {
 
 // check finds what is wrong with a row on its own.
 func (r *Row) check() error {
-	for _, name := range []string{r.Device, r.Role, r.Port, r.Address, r.PeerDevice, r.PeerPort} {
+	for _, name := range []string{r.Device, r.Role, r.Port, r.Address, r.PeerDevice, r.PeerPort, r.VRF} {
 		if len(name) > maxName {
 			return r.errorf("a field is longer than %d bytes", maxName)
 		}

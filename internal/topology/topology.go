@@ -54,6 +54,7 @@ type Topology struct {
 
 type address struct {
 	owners  []DeviceID // sorted; only switches share an address
+	vrf     string     // of a host's address, in lower case
 	virtual bool       // on a bond or loopback
 	links   []LinkID   // out of the cabled ports that have it; all of a host's links if it is virtual
 }
@@ -96,7 +97,19 @@ func (t *Topology) Uplinks(a netip.Addr) []LinkID {
 	return nil
 }
 
-// Probed returns the addresses of a host that carry probes. Of each family that is the address of its only link,
+// Network is the addresses of one family in one VRF. No probe passes from one network to another.
+type Network struct {
+	IPv6 bool
+	VRF  string
+}
+
+// Network returns the network of a host's address.
+func (t *Topology) Network(a netip.Addr) Network {
+	a = a.Unmap()
+	return Network{a.Is6(), t.addresses[a].vrf}
+}
+
+// Probed returns the addresses of a host that carry probes. In each network that is the address of its only link,
 // or else its bond or loopback, or else one address for each port.
 func (t *Topology) Probed(host DeviceID) []netip.Addr {
 	d := &t.Devices[host]
@@ -109,12 +122,11 @@ func (t *Topology) Probed(host DeviceID) []netip.Addr {
 	candidates := slices.Clone(d.Addrs)
 	slices.SortStableFunc(candidates, func(a, b netip.Addr) int { return rank(b) - rank(a) })
 	var chosen []netip.Addr
+	covered := map[Network][]LinkID{}
 	for _, a := range candidates {
-		covered := func(b netip.Addr) bool {
-			return a.Is4() == b.Is4() && slices.ContainsFunc(t.Uplinks(a), func(l LinkID) bool { return slices.Contains(t.Uplinks(b), l) })
-		}
-		if len(t.Uplinks(a)) > 0 && !slices.ContainsFunc(chosen, covered) {
-			chosen = append(chosen, a)
+		network, uplinks := t.Network(a), t.Uplinks(a)
+		if len(uplinks) > 0 && !slices.ContainsFunc(uplinks, func(l LinkID) bool { return slices.Contains(covered[network], l) }) {
+			chosen, covered[network] = append(chosen, a), append(covered[network], uplinks...)
 		}
 	}
 	slices.SortFunc(chosen, netip.Addr.Compare)

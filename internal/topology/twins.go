@@ -49,10 +49,10 @@ func (t *Topology) findTwins() map[LinkID][]LinkID {
 	return twins
 }
 
-// site is the probed addresses of one family that hang off the same switches.
+// site is the probed addresses of one network that hang off the same switches.
 // Its slices of weights have one entry for each of those switches.
 type site struct {
-	is4      bool
+	network  Network
 	switches []int32    // by switch index
 	ends     [][]LinkID // the uplinks of each address
 	up, down []uint64   // of all host links to and from the switch
@@ -73,11 +73,11 @@ func (t *Topology) sites() []*site {
 			for _, bundle := range bundles {
 				switches = append(switches, t.switchIndex[t.Links[bundle[0]].To])
 			}
-			key := fmt.Sprint(a.Is4(), switches)
+			key := fmt.Sprint(t.Network(a), switches)
 			s := known[key]
 			if s == nil {
 				zeros := func() []uint64 { return make([]uint64, len(switches)) }
-				s = &site{is4: a.Is4(), switches: switches, up: zeros(), down: zeros(), onward: zeros(), inward: zeros()}
+				s = &site{network: t.Network(a), switches: switches, up: zeros(), down: zeros(), onward: zeros(), inward: zeros()}
 				known[key], sites = s, append(sites, s)
 			}
 			s.ends = append(s.ends, t.Uplinks(a))
@@ -149,7 +149,7 @@ func (w *weigher) weighPathsTo(dst *site, sites []*site) {
 			nearest = min(nearest, distance[s])
 		}
 		for i, s := range src.switches {
-			if distance[s] == nearest && src.is4 == dst.is4 {
+			if distance[s] == nearest && src.network == dst.network {
 				behind[s] += src.up[i]
 				src.onward[i] += ahead[s]
 			}

@@ -42,7 +42,8 @@ func checkTraces(ctx context.Context, o Options, agentRuns bool) []Result {
 	if t := o.Topology; t != nil {
 		// The kernel's choice need not be an address that probes.
 		_, probed := checkName(o)
-		if i := slices.IndexFunc(probed, func(a netip.Addr) bool { return a.Is4() == src.Is4() }); i >= 0 && !slices.Contains(probed, src) {
+		if i := slices.IndexFunc(probed, func(a netip.Addr) bool { return t.Network(a) == t.Network(o.Peer) }); i >= 0 &&
+			(!slices.Contains(probed, src) || t.Network(src) != t.Network(o.Peer)) {
 			src = probed[i]
 		}
 		if routers = len(t.Stages(src, o.Peer)) - 1; routers < 1 {

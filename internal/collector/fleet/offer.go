@@ -60,7 +60,9 @@ func NewOffer(node string, t *topology.Topology, options Options) (o Offer, err 
 	} else {
 		t = anyTopology()
 	}
-	_, err = plan.New(t, o.Options.plan())
+	if err = t.CheckSize(); err == nil {
+		_, err = plan.New(t, o.Options.plan())
+	}
 	return o, err
 }
 
@@ -152,6 +154,9 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 		return err
 	}
 	t, err := topology.Parse(body)
+	if err == nil {
+		err = t.CheckSize()
+	}
 	if err != nil {
 		return httpapi.BadRequest("%v", err)
 	}

@@ -12,8 +12,19 @@ import (
 	"unicode"
 )
 
-// The header must lie this close to the top.
-const maxTitleLines = 50
+const (
+	// The header must lie this close to the top.
+	maxTitleLines = 50
+	// A field costs 40 bytes of memory however short it is, so rows have a limit of their own.
+	maxRowBytes = 256 << 10
+	// MaxRows is the most rows in a table, blank ones aside.
+	MaxRows = 1_000_000
+)
+
+var errLongRow = fmt.Errorf("a row is longer than the limit of %d KiB; look for a missing quote", maxRowBytes>>10)
+
+// ErrTooManyRows refuses a table beyond MaxRows.
+var ErrTooManyRows = fmt.Errorf("there are more rows than the limit of %d", MaxRows)
 
 // ErrLacks is Find's error for a header that has some of the columns.
 var ErrLacks = errors.New("the header lacks")
@@ -35,8 +46,29 @@ type Record struct {
 	Excess error    // it has more fields than the header
 }
 
-func newReader(text []byte, comma rune) *csv.Reader {
-	r := csv.NewReader(bytes.NewReader(text))
+// rows feeds a csv.Reader, and fails once that has read far beyond the start of a row.
+type rows struct {
+	text        []byte
+	start, next int
+}
+
+func (r *rows) Read(p []byte) (int, error) {
+	for r.start < r.next && (r.text[r.start] == '\n' || r.text[r.start] == '\r') {
+		r.start++
+	}
+	switch {
+	case r.next == len(r.text):
+		return 0, io.EOF
+	case r.next-r.start > maxRowBytes:
+		return 0, errLongRow
+	}
+	n := copy(p, r.text[r.next:])
+	r.next += n
+	return n, nil
+}
+
+func newReader(text *rows, comma rune) *csv.Reader {
+	r := csv.NewReader(text)
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord = comma, -1, true
 	r.TrimLeadingSpace = comma != '\t'
 	return r
@@ -53,13 +85,14 @@ func Find(text []byte, columns []string, optional ...string) (*Table, error) {
 	if !bytes.Contains(text, []byte("\n")) { // Excel's "CSV (Macintosh)"
 		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
 	}
-	problem := fmt.Errorf("no header line; want the columns %s", strings.Join(columns, ","))
+	required := slices.DeleteFunc(slices.Clone(columns), func(c string) bool { return slices.Contains(optional, c) })
+	problem := fmt.Errorf("no header line; want the columns %s", strings.Join(required, ","))
 	mostFound := 1
 	for n := 1; n <= maxTitleLines && len(text) > 0; n++ {
 		var line []byte
 		line, text, _ = bytes.Cut(text, []byte("\n"))
 		for _, comma := range ",;\t|" {
-			names, _ := newReader(line, comma).Read() // a title need not be CSV
+			names, _ := newReader(&rows{text: line}, comma).Read() // a title need not be CSV
 			for i := range names {
 				names[i] = columnName(names[i])
 			}
@@ -92,8 +125,10 @@ func Find(text []byte, columns []string, optional ...string) (*Table, error) {
 
 // Each calls take for each line, but for blank ones and repeats of the header. An error names its line unless it is take's.
 func (t *Table) Each(take func(Record) error) error {
-	r, record := newReader(t.body, t.comma), Record{Cells: make([]string, len(t.places))}
-	for {
+	body := &rows{text: t.body}
+	r, record := newReader(body, t.comma), Record{Cells: make([]string, len(t.places))}
+	for taken := 0; ; {
+		body.start = int(r.InputOffset())
 		cells, err := r.Read()
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -101,7 +136,7 @@ func (t *Table) Each(take func(Record) error) error {
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			return fmt.Errorf("line %d: %w", t.line+bad.StartLine, bad.Err)
 		} else if err != nil {
-			return err
+			return fmt.Errorf("line %d: %w", t.line+1+bytes.Count(t.body[:body.start], []byte("\n")), err)
 		}
 		blank, header := true, true
 		for i, place := range t.places {
@@ -113,6 +148,9 @@ func (t *Table) Each(take func(Record) error) error {
 		}
 		if blank || header {
 			continue
+		}
+		if taken++; taken > MaxRows {
+			return ErrTooManyRows
 		}
 		line, _ := r.FieldPos(0)
 		record.Line, record.Hashed, record.Excess = t.line+line, strings.HasPrefix(cells[0], "#"), nil
