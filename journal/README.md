@@ -59,6 +59,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [agent-identity](agent-identity.md) | Binding an agent to its host |
 | [remembering-runs](remembering-runs.md) | Knowing that a host has run before |
 | [fleet-timeline](fleet-timeline.md) | One timeline across leaders |
+| [group-clock](group-clock.md) | A wall clock that no one node sets |
 | [queries](queries.md) | Queries on a year of data |
 
 ## Alerts, the page and imports

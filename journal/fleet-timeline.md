@@ -26,5 +26,5 @@ and 0.07 ms at most. After killing all three it was 0.3 ms. Over a real network,
 All readings are then guesses. At first the new leader went by its own, so one clock that was two years ahead moved the timeline, and retention erased everything.
 The leader now takes the middle guess, the lower of two. A lone node with a wrong clock still jumps ahead, but [retention](retention.md) no longer goes by the timeline.
 The middle guess counts only if another is within 2 s of it; otherwise the next lower one does. The history check had put one clock right just before a second
-reboot, too late to be saved, and set another wrong, so the middle guess was 30 s ahead. Two of three clocks that are wrong by the same amount still move the timeline.
+reboot, too late to be saved, and set another wrong, so the middle guess was 30 s ahead. For two of three clocks that are wrong by the same amount, see [group-clock](group-clock.md).
 The time since boot used to be a floor on the time that had passed. It is not one: a disk that moves to a host with a year of uptime would gain that year.

@@ -47,11 +47,11 @@ func runSilence(ctx context.Context, cmd *cli.Command) error {
 	if err != nil {
 		return err
 	}
-	until := clock.Wall().Add(length)
+	m := api.Mute{Until: clock.Wall().Add(length), Seconds: length.Seconds()} // older collectors go by Until
 	if cmd.Bool("lift") {
-		until = time.Unix(0, 0) // past, whatever the collector's clock says
+		m = api.Mute{Until: time.Unix(0, 0)} // past, whatever the collector's clock says
 	}
-	if err := mute(ctx, cmd, c, until); err != nil {
+	if err := mute(ctx, cmd, c, m); err != nil {
 		return err
 	}
 	path := api.PathMutes
@@ -63,9 +63,9 @@ func runSilence(ctx context.Context, cmd *cli.Command) error {
 	return show(cmd, append([]api.Mute{}, mutes...), err, render.Silences)
 }
 
-func mute(ctx context.Context, cmd *cli.Command, c *client.Client, until time.Time) error {
+func mute(ctx context.Context, cmd *cli.Command, c *client.Client, m api.Mute) error {
 	for _, device := range cmd.Args().Slice() {
-		m := api.Mute{Device: device, Until: until, By: author(cmd), Note: cmd.String("note")}
+		m.Device, m.By, m.Note = device, author(cmd), cmd.String("note")
 		if err := c.Do(ctx, http.MethodPost, api.PathMutes, m, nil); err != nil {
 			return fmt.Errorf("silence %s: %w", render.Inert(device), err)
 		}

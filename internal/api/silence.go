@@ -22,6 +22,8 @@ type Mute struct {
 	Until  time.Time `json:"until"`
 	By     string    `json:"by,omitempty"`
 	Note   string    `json:"note,omitempty"`
+	// Seconds, in a request, stands in for Until, so that the caller's clock does not matter.
+	Seconds float64 `json:"seconds,omitempty"`
 	// Lifted says who ended it early. Until is then that moment.
 	Lifted *Acknowledgement `json:"lifted,omitempty"`
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 )
 
 // An agent waits this long for one node's reply to begin. A large upload gets time to cross a slow link.
@@ -35,7 +37,17 @@ func (c *Client) TimedHeartbeat(ctx context.Context, hb *api.Heartbeat) (*api.He
 	if err := api.Unmarshal(r.body, &reply); err != nil {
 		return nil, Timing{}, err
 	}
+	c.timeline.Store(int64(reply.Now.Add(-r.timing.Received)))
 	return &reply, r.timing, nil
+}
+
+// witness tells collectors that have no leader where the timeline stands. They may all have rebooted.
+func (c *Client) witness(header http.Header) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if origin := api.Instant(c.timeline.Load()); origin != 0 && c.failingSince != 0 {
+		header.Set(api.TimelineHeader, strconv.FormatInt(int64(origin.Add(clock.Mono())), 10))
+	}
 }
 
 // Upload returns nil once all the reports are saved. Their encoding must fit in api.MaxUpload.

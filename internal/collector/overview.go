@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/clock"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
@@ -22,7 +21,7 @@ func (l *Leader) overview(ctx context.Context) (*api.Overview, *api.Status, erro
 	if err != nil {
 		return nil, nil, err
 	}
-	now := clock.Wall().UTC()
+	now := l.Wall()
 	queries := []store.FindingQuery{{State: api.Open}, {State: api.Closed, Since: now.Add(-api.MissedFor)}}
 	for _, kind := range []api.Kind{api.Loss, api.Corruption, api.Delay, api.Congestion, api.Harm} {
 		queries = append(queries, store.FindingQuery{Kind: kind, State: api.Closed, Since: now.Add(-24 * time.Hour), Newest: true, Limit: web.EndedListed})

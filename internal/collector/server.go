@@ -8,10 +8,12 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"strconv"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/peer"
 	"dropsight/internal/collector/replica"
@@ -54,6 +56,9 @@ func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *htt
 	c.Handle(pattern, creds.Agent, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if httpapi.Expired(r) {
 			w.Header().Set("Connection", "close")
+		}
+		if now, err := strconv.ParseInt(r.Header.Get(api.TimelineHeader), 10, 64); err == nil {
+			c.timeline.Witness(fleet.CallerOf(r).Source, api.Instant(now))
 		}
 		if spread := c.conns.Spread(); spread > 0 {
 			w.Header().Set(api.SpreadHeader, spread.String())

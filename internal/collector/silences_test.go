@@ -80,3 +80,16 @@ func TestAFindingKeepsItsRemarksAndPagesWhenItComesBack(t *testing.T) {
 		t.Errorf("once open again: %+v", f)
 	}
 }
+
+func TestALengthMakesTheCallersClockIrrelevant(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, twoHosts)
+	for _, by := range []string{"kim", "lee"} {
+		c.must(c.operator.Do(t.Context(), http.MethodPost, api.PathMutes, api.Mute{Device: "tor", By: by, Until: time.Unix(3600, 0), Seconds: 3600}, nil))
+	}
+	var mutes []api.Mute
+	c.must(c.viewer.Do(t.Context(), http.MethodGet, api.PathMutes, nil, &mutes))
+	if len(mutes) != 2 || mutes[0].Until.Sub(mutes[0].Since) != time.Hour || mutes[0].Seconds != 0 {
+		t.Errorf("the silences are %+v", mutes)
+	}
+}

@@ -31,7 +31,7 @@ func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 		return refusal
 	}
 	m.spreading.Add(1)
-	err := m.amend(func(s *settings) { s.Pauses, refusal = s.Pauses.Apply(s.topology, request, clock.Wall().UTC()) })
+	err := m.amend(func(s *settings) { s.Pauses, refusal = s.Pauses.Apply(s.topology, request, m.Wall()) })
 	go func() {
 		defer m.spreading.Add(-1)
 		if err == nil && refusal == nil {

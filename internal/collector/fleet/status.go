@@ -35,7 +35,7 @@ func (m *Manager) Status(ctx context.Context) (*api.Status, error) {
 	for _, member := range m.Raft.Members() {
 		s.Collectors = append(s.Collectors, api.CollectorStatus{Address: member.Address, Role: member.Role(), Index: member.Index})
 	}
-	now, wall := clock.Mono(), clock.Wall()
+	now, wall := clock.Mono(), m.Wall()
 	m.registry.each(o, func(name string, a *agent) {
 		status := api.AgentStatus{Name: name, State: m.registry.state(o, name, now)}
 		if a != nil {

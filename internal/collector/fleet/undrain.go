@@ -79,7 +79,7 @@ func (m *Manager) followDrains(w *drainWatch) (current bool) {
 					d.wait, d.due = 0, 0
 				}
 				d.finding.State, d.finding.Verified = f.State, f.Verified
-			case f.State == api.Closed && (f.Ending == api.Drained || f.Graded() == api.Critical && clock.Wall().Sub(f.LastSeen) < watchFor):
+			case f.State == api.Closed && (f.Ending == api.Drained || f.Graded() == api.Critical && m.Wall().Sub(f.LastSeen) < watchFor):
 				w.findings[f.ID] = &drained{finding: f}
 				if d != nil {
 					w.findings[f.ID].unwatched = d.unwatched
@@ -95,7 +95,7 @@ func (m *Manager) followDrains(w *drainWatch) (current bool) {
 // testReturned runs at most one test, since the other findings may change meanwhile.
 func (m *Manager) testReturned(w *drainWatch, o *orders, found *analysis.Overview) {
 	for id, d := range w.findings {
-		if owed := owedTests(o.topology, &d.finding); len(owed) == 0 || !d.left() && clock.Wall().Sub(d.finding.LastSeen) > watchFor {
+		if owed := owedTests(o.topology, &d.finding); len(owed) == 0 || !d.left() && m.Wall().Sub(d.finding.LastSeen) > watchFor {
 			delete(w.findings, id)
 		} else if !d.left() {
 			d.look(o, found, owed)

@@ -97,7 +97,7 @@ func (m *Manager) targets(ctx context.Context, o *orders, r api.VerifyRequest) (
 // findingsOn returns the open findings that name a cable, and the last that closed.
 func (m *Manager) findingsOn(ctx context.Context, t *topology.Topology, link topology.LinkID) ([]api.Finding, error) {
 	const recent = 200
-	findings, err := m.Findings(ctx, store.FindingQuery{Device: t.API(link).FromDevice, Since: clock.Wall().Add(-relatedFor), Newest: true, Limit: recent})
+	findings, err := m.Findings(ctx, store.FindingQuery{Device: t.API(link).FromDevice, Since: m.Wall().Add(-relatedFor), Newest: true, Limit: recent})
 	cable, closed := []api.Link{t.API(link), t.API(t.Links[link].Reverse)}, 0
 	slices.SortStableFunc(findings, func(a, b api.Finding) int { return b.LastSeen.Compare(a.LastSeen) })
 	return slices.DeleteFunc(findings, func(f api.Finding) bool {
@@ -204,7 +204,7 @@ func (m *Manager) testers(o *orders, tests int) (*verify.Fleet, error) {
 func (m *Manager) record(results []api.Verification, by string, findings []api.Finding) error {
 	var change store.Change
 	for i := range results {
-		results[i].At, results[i].By = clock.Wall().UTC(), by
+		results[i].At, results[i].By = m.Wall(), by
 		for _, f := range findings {
 			change.Verified = append(change.Verified, store.Verified{Finding: f.ID, Verification: results[i]})
 		}

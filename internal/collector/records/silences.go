@@ -4,9 +4,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/clock"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
@@ -18,6 +18,7 @@ const (
 	maxRemark = 16 << 10 // bytes in an acknowledgement or a silence
 	// maxSilences bounds those in force for one device or port.
 	maxSilences = 32
+	maxSilence  = 290 * 365 * 24 * time.Hour // what a Duration holds
 )
 
 // ServeAck acknowledges a finding.
@@ -32,18 +33,18 @@ func (s *Service) ServeAck(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.Finding(r.Context(), ack.Finding); err != nil {
 		return err
 	}
-	ack.At = clock.Wall().UTC()
+	ack.At = s.Wall()
 	return httpapi.Done(w, s.Change(store.Change{Ack: &ack}))
 }
 
 // endedMutes returns the silences that have run out or were lifted, the latest first.
-func endedMutes(tx *kv.Tx) ([]api.Mute, error) {
+func (s *Service) endedMutes(tx *kv.Tx) ([]api.Mute, error) {
 	mutes, err := store.Mutes(tx)
 	if err != nil {
 		return nil, err
 	}
 	older, err := store.EndedMutes(tx)
-	mutes = append(slices.DeleteFunc(mutes, func(m api.Mute) bool { return !term.Ended(m) }), older...)
+	mutes = append(slices.DeleteFunc(mutes, func(m api.Mute) bool { return !s.Ended(m) }), older...)
 	slices.SortStableFunc(mutes, func(a, b api.Mute) int { return b.Until.Compare(a.Until) })
 	return mutes, err
 }
@@ -57,7 +58,7 @@ func (s *Service) ServeMutes(w http.ResponseWriter, r *http.Request) (err error)
 	}
 	var mutes []api.Mute
 	if past {
-		mutes, err = term.Read(r.Context(), s.Term, endedMutes)
+		mutes, err = term.Read(r.Context(), s.Term, s.endedMutes)
 	} else {
 		mutes, err = s.Mutes(r.Context())
 	}
@@ -76,7 +77,10 @@ func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 	if mute.Device == "" {
 		return httpapi.BadRequest(`name the device, in "device"`)
 	}
-	if mute.Until.IsZero() {
+	if mute.Seconds < 0 || mute.Seconds > maxSilence.Seconds() {
+		return httpapi.BadRequest(`"seconds" must be from 0 to %.0f`, maxSilence.Seconds())
+	}
+	if mute.Until.IsZero() && mute.Seconds == 0 {
 		return httpapi.BadRequest(`say when the silence ends, in "until"; a time in the past lifts it`)
 	}
 	inForce, err := s.Mutes(r.Context())
@@ -84,7 +88,10 @@ func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	inForce = slices.DeleteFunc(inForce, func(m api.Mute) bool { return !strings.EqualFold(m.Target(), mute.Target()) })
-	mute.Since, mute.Lifted = clock.Wall().UTC(), nil
+	mute.Since, mute.Lifted = s.Wall(), nil
+	if mute.Seconds > 0 {
+		mute.Until, mute.Seconds = mute.Since.Add(time.Duration(mute.Seconds*float64(time.Second))), 0
+	}
 	switch lift := !mute.Until.After(mute.Since); {
 	case lift && len(inForce) > 0: // its device may have left the topology
 		mute.Device, mute.Port = inForce[0].Device, inForce[0].Port

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"dropsight/internal/api"
-	"dropsight/internal/clock"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 )
@@ -31,8 +30,8 @@ func (t *Term) Totals(ctx context.Context) (store.Totals, error) {
 // Mutes returns the silences in force.
 func (t *Term) Mutes(ctx context.Context) ([]api.Mute, error) {
 	mutes, err := Read(ctx, t, store.Mutes)
-	return slices.DeleteFunc(mutes, Ended), err
+	return slices.DeleteFunc(mutes, t.Ended), err
 }
 
 // Ended reports whether a silence has run out or was lifted.
-func Ended(m api.Mute) bool { return !m.Until.After(clock.Wall()) }
+func (t *Term) Ended(m api.Mute) bool { return m.Lifted != nil || !m.Until.After(t.Wall()) }

@@ -39,7 +39,7 @@ func elapsed(from, to clock.Reading) time.Duration {
 // Stored says how far back the saved reports reach.
 func (t *Term) Stored(ctx context.Context) (api.Stored, error) {
 	reach, err := Read(ctx, t, store.ReadReach)
-	now, wall := t.Timeline.Now(), clock.Wall().UTC()
+	now, wall := t.Timeline.Now(), t.Wall()
 	onWall := func(at api.Instant) time.Time {
 		if at == 0 {
 			return time.Time{}

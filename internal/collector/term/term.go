@@ -22,6 +22,9 @@ type Term struct {
 	Log      *slog.Logger
 }
 
+// Wall returns the group's wall clock, in UTC. One node's wrong clock does not move it.
+func (t *Term) Wall() time.Time { return t.Timeline.Wall() }
+
 // Changed returns a channel that is closed when the store may have changed.
 func (t *Term) Changed() <-chan struct{} { return t.Raft.Changed() }
 

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"errors"
+	"math"
 	"os"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 )
 
 const recordKey = "timeline"
+
+// unsaid stays as the Skew in what an older version wrote. This host's wall clock then stands for the group's.
+const unsaid = math.MinInt64
 
 // The file is rewritten when it would mislead a restart by more than these, or has grown old.
 const (
@@ -31,12 +35,15 @@ type record struct {
 func Open(path string) *Timeline {
 	var last record
 	if db, err := kv.OpenReadOnly(path); err == nil {
+		last.Skew = unsaid
 		if db.View(func(tx *kv.Tx) error { return api.Unmarshal(tx.Get(kv.Key(recordKey)), &last) }) != nil {
 			last = record{}
+		} else if last.Skew == unsaid {
+			last.Skew = last.Wall.Sub(time.UnixMicro(int64(last.Now)))
 		}
 		db.Close()
 	}
-	t := &Timeline{path: path}
+	t := &Timeline{path: path, wall: groupClock{skew: last.Skew}}
 	t.offset, t.tied = last.resume(clock.Boot(), clock.Mono(), clock.Wall())
 	return t
 }
@@ -58,11 +65,11 @@ func (r record) resume(boot string, mono time.Duration, wall time.Time) (offset,
 func (t *Timeline) Save() error {
 	t.mu.Lock()
 	mono, last := clock.Mono(), t.saved
-	now := record{Reading: Reading{t.offset.Add(mono), t.tied}, Mono: mono, Wall: clock.Wall()}
+	now := record{Reading: Reading{t.offset.Add(mono), t.tied, t.wall.skew}, Mono: mono, Wall: clock.Wall()}
 	t.mu.Unlock()
 	elapsed := now.Mono - last.Mono
 	current := elapsed < saveEvery && (now.Now.Sub(last.Now)-elapsed).Abs() < offsetSlack && (now.Wall.Sub(last.Wall)-elapsed).Abs() < wallSlack
-	if now.Tied == 0 || current {
+	if now.Tied == 0 || current && (now.Skew-last.Skew).Abs() < agree {
 		return nil
 	}
 	now.Boot = clock.Boot()

@@ -1,9 +1,11 @@
 package timeline
 
 import (
+	"net/netip"
 	"testing"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 )
 
 func TestAGuessNeedsAnotherToBearItOut(t *testing.T) {
@@ -20,5 +22,19 @@ func TestAGuessNeedsAnotherToBearItOut(t *testing.T) {
 		if got := corroborated(guesses); got != right {
 			t.Errorf("%s: off by %v", name, got.Sub(right))
 		}
+	}
+}
+
+func TestAgentsOutvoteTwoClocksThatAreWrongAlike(t *testing.T) {
+	const right, wrong = api.Instant(1e15), api.Instant(2e15)
+	line, others := &Timeline{offset: wrong}, []Sample{{Reading: Reading{Now: wrong}}, {Reading: Reading{Now: right}}}
+	if !line.Disputed(others) {
+		t.Error("it would not wait for an agent")
+	}
+	for i, offset := range []api.Instant{right + 5e6, 3 * wrong, right - 1e6} {
+		line.Witness(netip.AddrFrom4([4]byte{3: byte(i)}), offset.Add(clock.Mono()))
+	}
+	if line.Lead(others, 0); line.offset != right {
+		t.Errorf("it is off by %v", line.offset.Sub(right))
 	}
 }

@@ -26,6 +26,10 @@ const (
 	// A new leader whose reading is older than staleReading asks the other nodes for theirs, for up to pollTimeout.
 	staleReading = 10 * time.Second
 	pollTimeout  = 300 * time.Millisecond
+	// If they can only guess, and differ, it waits this long for an agent. Each calls at least every 2.5 s.
+	witnessWait = 3 * time.Second
+	// A leader compares the nodes' wall clocks this often.
+	wallPeriod = time.Second
 )
 
 // Keeper keeps a node's Timeline in step with the other nodes'.
@@ -39,17 +43,27 @@ type Keeper struct {
 
 type timeReply struct {
 	Reading
-	Leading bool `json:"leading"`
+	Leading bool      `json:"leading"`
+	Wall    time.Time `json:"wall"`
 }
 
 // ServeHTTP gives the node's reading.
 func (k *Keeper) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	leading := k.Leading()
-	_ = httpapi.WriteJSON(w, timeReply{k.Timeline.Read(), leading}) // numbers always encode
+	_ = httpapi.WriteJSON(w, timeReply{k.Timeline.Read(), leading, clock.Wall().UTC()}) // fails only for a wall clock beyond the year 9999
 }
 
 // Run follows the leader's timeline, and keeps it on disk.
 func (k *Keeper) Run(ctx context.Context) {
+	var comparing sync.WaitGroup
+	defer comparing.Wait()
+	comparing.Go(func() {
+		for clock.Sleep(ctx, wallPeriod) {
+			if k.Leading() {
+				k.Timeline.SetWall(k.poll(ctx, wallPeriod))
+			}
+		}
+	})
 	for wait := time.Duration(0); clock.Sleep(ctx, wait); {
 		wait = followPeriod / 10
 		if k.Leading() {
@@ -82,22 +96,38 @@ func (k *Keeper) follow(s Sample, from string) bool {
 func (k *Keeper) Lead(ctx context.Context, floor api.Instant) {
 	var samples []Sample
 	if own := k.Timeline.Read(); own.Now.Sub(own.Tied) > staleReading {
-		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-		defer cancel()
-		var asking sync.WaitGroup
-		var mu sync.Mutex
-		for _, address := range k.Node.Members() {
-			asking.Go(func() {
-				if s, _, err := k.sample(ctx, address); err == nil && address != k.Address {
-					mu.Lock()
-					defer mu.Unlock()
-					samples = append(samples, s)
-				}
-			})
-		}
-		asking.Wait()
+		samples = k.poll(ctx, pollTimeout)
 	}
-	k.Timeline.Lead(samples, floor)
+	for until := clock.Mono() + witnessWait; floor > 0 && k.Timeline.Disputed(samples) && clock.Mono() < until; {
+		if !clock.Sleep(ctx, followPeriod) {
+			return
+		}
+	}
+	if k.Timeline.Lead(samples, floor); len(samples) > 0 {
+		k.Timeline.SetWall(samples)
+	}
+}
+
+// poll samples the other nodes that answer in time.
+func (k *Keeper) poll(ctx context.Context, timeout time.Duration) (samples []Sample) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	for _, address := range k.Node.Members() {
+		if address == k.Address {
+			continue
+		}
+		asking.Go(func() {
+			if s, _, err := k.sample(ctx, address); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				samples = append(samples, s)
+			}
+		})
+	}
+	asking.Wait()
+	return samples
 }
 
 func (k *Keeper) sample(ctx context.Context, address string) (s Sample, leading bool, err error) {
@@ -113,9 +143,12 @@ func (k *Keeper) sample(ctx context.Context, address string) (s Sample, leading 
 	}
 	received := clock.Mono()
 	defer resp.Body.Close()
-	var reply timeReply
+	reply := timeReply{Reading: Reading{Skew: unsaid}}
 	if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil || resp.StatusCode != http.StatusOK {
 		return s, false, fmt.Errorf("%s gave no time", address)
 	}
-	return Sample{Reading: reply.Reading, Sent: time.Duration(sent.Load()), Received: received}, reply.Leading, nil
+	if reply.Skew == unsaid {
+		reply.Skew = clock.Wall().Sub(time.UnixMicro(int64(reply.Now)))
+	}
+	return Sample{reply.Reading, time.Duration(sent.Load()), received, reply.Wall}, reply.Leading, nil
 }

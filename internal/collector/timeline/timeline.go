@@ -5,7 +5,7 @@
 package timeline
 
 import (
-	"slices"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -21,12 +21,15 @@ type Reading struct {
 	Now api.Instant `json:"now"`
 	// Tied is when the node last knew the leader's reading. It is 0 if Now is a guess from the wall clock.
 	Tied api.Instant `json:"tied"`
+	// Skew is how far the group's wall clock is ahead of Now.
+	Skew time.Duration `json:"skew"`
 }
 
 // Sample is another node's Reading, taken between two moments of clock.Mono.
 type Sample struct {
 	Reading
 	Sent, Received time.Duration
+	Wall           time.Time // that node's own; zero from an older version
 }
 
 func (s Sample) margin() time.Duration { return (s.Received - s.Sent) / 2 }
@@ -41,6 +44,9 @@ type Timeline struct {
 	tied   api.Instant
 	margin time.Duration // how far off the offset may have been at tied; 0 if that is not known
 	saved  record
+
+	wall      groupClock
+	witnesses map[netip.Addr]api.Instant // agents' offsets
 }
 
 // Now returns the present moment.
@@ -50,13 +56,14 @@ func (t *Timeline) Now() api.Instant { return t.Read().Now }
 func (t *Timeline) Read() Reading {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return Reading{t.offset.Add(clock.Mono()), t.tied}
+	return Reading{t.offset.Add(clock.Mono()), t.tied, t.wall.skew}
 }
 
 // Follow takes a sample of the leader. A slow exchange is ignored while an earlier one is still the better, unless it contradicts it.
 func (t *Timeline) Follow(s Sample) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.wall = groupClock{skew: s.Skew}
 	margin := t.margin + time.Duration(float64(s.Now.Sub(t.tied).Abs())*drift)
 	if t.margin == 0 || s.margin() <= margin || s.offset().Sub(t.offset).Abs() > s.margin()+margin {
 		t.offset, t.tied, t.margin = s.offset(), s.Now, max(s.margin(), 1)
@@ -64,7 +71,8 @@ func (t *Timeline) Follow(s Sample) {
 }
 
 // Lead fixes the offset for a term. It goes by whichever node was last tied to a leader.
-// If all can only guess, it takes one that no single clock can move. It never starts before floor, the latest moment on record.
+// If all can only guess, it takes the one that agents bear out, or else one that no single clock can move.
+// It never starts before floor, the latest moment on record.
 func (t *Timeline) Lead(others []Sample, floor api.Instant) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -72,27 +80,15 @@ func (t *Timeline) Lead(others []Sample, floor api.Instant) {
 	for _, s := range others {
 		guesses = append(guesses, s.offset())
 		if s.Tied > t.tied.Add(time.Duration(float64(s.margin())/drift)) {
-			t.offset, t.tied = s.offset(), s.Tied
+			t.offset, t.tied, t.wall.skew = s.offset(), s.Tied, s.Skew
 		}
 	}
 	if t.tied == 0 {
-		t.offset = corroborated(guesses)
+		t.offset = t.choose(guesses)
 	}
 	mono := clock.Mono()
 	t.offset = max(t.offset, floor.Add(-mono))
 	t.tied, t.margin = t.offset.Add(mono), 0
-}
-
-// corroborated returns the middle guess if another agrees with it, or else the next lower one that does, or else the lowest.
-// The middle one alone may be a second wrong clock, and to fall behind does less harm than to leap ahead.
-func corroborated(guesses []api.Instant) api.Instant {
-	const agree = 2 * time.Second
-	slices.Sort(guesses)
-	i := (len(guesses) - 1) / 2
-	for i > 0 && guesses[i].Sub(guesses[i-1]) > agree && guesses[i+1].Sub(guesses[i]) > agree {
-		i--
-	}
-	return guesses[i]
 }
 
 // Tie notes that this node still leads.

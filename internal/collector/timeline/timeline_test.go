@@ -15,7 +15,7 @@ const ms = time.Millisecond
 // exchange is a sample of a leader whose offset is 1e9, read at the very start of a round trip.
 func exchange(at, trip time.Duration) Sample {
 	now := api.Instant(1e9).Add(at)
-	return Sample{Reading{now, now}, at, at + trip}
+	return Sample{Reading: Reading{Now: now, Tied: now}, Sent: at, Received: at + trip}
 }
 
 func TestFollowPrefersShortExchanges(t *testing.T) {
@@ -37,7 +37,7 @@ func TestFollowPrefersShortExchanges(t *testing.T) {
 
 func TestResumeIgnoresTheWallClockWithinABoot(t *testing.T) {
 	wall := time.Unix(1e9, 0)
-	last := record{Reading{5e9, 4e9}, "boot", time.Hour, wall}
+	last := record{Reading{Now: 5e9, Tied: 4e9}, "boot", time.Hour, wall}
 	for name, c := range map[string]struct {
 		boot                string
 		mono, wall, elapsed time.Duration
