@@ -1,6 +1,7 @@
 package creds
 
 import (
+	"cmp"
 	"crypto"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"dropsight/internal/durable"
 )
 
 // Besides one file per role, a credentials directory holds these.
@@ -29,7 +32,7 @@ func Init(dir string) error {
 			return fmt.Errorf("%s exists, and credentials are never overwritten: choose an empty directory, or use --rotate", path)
 		}
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
 	a, err := newAuthority()
@@ -101,7 +104,7 @@ func (a *authority) writeOwn(dir string) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(dir, AuthorityFile, content, 0o600)
+	return cmp.Or(writeFile(dir, AuthorityFile, content, 0o600), durable.SyncDir(dir))
 }
 
 func (a *authority) writeIssued(dir string) error {
@@ -117,9 +120,10 @@ func (a *authority) writeIssued(dir string) error {
 	if err := a.reissueHosts(dir); err != nil {
 		return err
 	}
-	return writeFile(dir, PublicFile, encodeCerts(a.certs[:1]), 0o644)
+	return cmp.Or(writeFile(dir, PublicFile, encodeCerts(a.certs[:1]), 0o644), durable.SyncDir(dir))
 }
 
+// writeFile replaces a file whole. The caller syncs dir.
 func writeFile(dir, name string, content []byte, mode fs.FileMode) error {
 	return renameio.WriteFile(filepath.Join(dir, name), content, mode, renameio.WithTempDir(dir))
 }

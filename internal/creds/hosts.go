@@ -1,6 +1,7 @@
 package creds
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -11,6 +12,8 @@ import (
 	"unicode"
 
 	"golang.org/x/sync/errgroup"
+
+	"dropsight/internal/durable"
 )
 
 // HostsDir is where a credentials directory keeps the files of single hosts.
@@ -40,7 +43,7 @@ func Issue(dir string, hosts []string, replace bool) (int, error) {
 
 func (a *authority) writeHosts(dir string, hosts []string) error {
 	dir = filepath.Join(dir, HostsDir)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
 	var writers errgroup.Group
@@ -54,7 +57,7 @@ func (a *authority) writeHosts(dir string, hosts []string) error {
 			return writeFile(dir, HostFile(host), content, 0o600)
 		})
 	}
-	return writers.Wait()
+	return cmp.Or(writers.Wait(), durable.SyncDir(dir))
 }
 
 // reissueHosts replaces every host's file in dir.

@@ -7,12 +7,14 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"dropsight/internal/durable"
 )
 
 // Take creates the directory if need be, and locks it until the result is closed. That needs no room on the disk.
 // user says what kind of process would hold it, for the error.
 func Take(path, user string) (*os.File, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.MkdirAll(path); err != nil {
 		return nil, err
 	}
 	dir, err := os.Open(path)

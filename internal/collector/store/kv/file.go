@@ -4,20 +4,12 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
+
+	"dropsight/internal/durable"
 )
 
 // Rename moves a file within its directory, and returns once the move is on disk.
-func Rename(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(to))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func Rename(from, to string) error { return durable.Rename(from, to) }
 
 // Receive saves what Tx.WriteTo wrote as a new file at path, and checks it. On failure it leaves no file.
 func Receive(path string, r io.Reader) error {
