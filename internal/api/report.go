@@ -154,6 +154,7 @@ const (
 	SendDrops     Cause = "send_drops"     // the stack, a firewall, a qdisc or the device dropped probes on the way out
 	InterfaceDown Cause = "interface_down" // an interface was set down or lost its carrier, which is no silent fault
 	DiskFull      Cause = "disk_full"      // the spool cannot be written
+	SpoolDamaged  Cause = "spool_damaged"  // part of the spool was unreadable, so reports may be lost
 )
 
 // Causes that the collector works out.

@@ -5,13 +5,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"dropsight/internal/durable"
 )
 
 // The files in an agent's data directory.
 const (
 	logFile     = "spool"
 	staleFile   = "spool.stale"   // the log, renamed once a write to it failed
-	damagedFile = "spool.damaged" // the last log that had unreadable parts
+	damagedFile = "spool.damaged" // the last file that had unreadable parts
+	damageFile  = "damage"        // see Spool.Damage
 	stateFile   = "state"
 	refusedDir  = "refused"
 )
@@ -85,19 +88,7 @@ func (d *disk) replace(name string, data []byte) error {
 	if err := d.sync(f); err != nil {
 		return err
 	}
-	if err := os.Rename(temp, d.path(name)); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(temp))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return durable.Rename(temp, d.path(name))
 }
 
 // abandon marks the log as behind the times, by a rename, which a full disk still allows.

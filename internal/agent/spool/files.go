@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"dropsight/internal/api"
+	"dropsight/internal/durable"
 )
 
 // SaveState durably replaces the one value that the directory keeps beside the reports.
@@ -24,7 +25,7 @@ func (s *Spool) SetAside(r api.Report) error {
 	if i < 0 {
 		return nil
 	}
-	_ = os.Mkdir(s.disk.path(refusedDir), 0o700) // saveValue reports what matters
+	_ = durable.MkdirAll(s.disk.path(refusedDir)) // saveValue reports what matters
 	if err := s.saveValue(refusedName(r.ID), kindSealed, r); err != nil {
 		e := s.sealed[i]
 		s.sealed = append(slices.Delete(s.sealed, i, i+1), e)
@@ -77,6 +78,6 @@ func (s *Spool) saveValue(name string, k kind, v any) error {
 
 func (s *Spool) loadValue(name string, v any) bool {
 	data, _ := os.ReadFile(s.disk.path(name))
-	records, _, _ := parseRecords(data)
+	records, _, _, _ := parseRecords(data)
 	return len(records) == 1 && api.Unmarshal(records[0].body, v) == nil
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // Open locks dir and loads the reports that earlier processes left in it.
-// Damage and a full disk are logged, and do not fail it.
+// Damage and a full disk do not fail it: see Damage and Err.
 func Open(dir string) (*Spool, error) {
 	locked, err := dirlock.Take(dir, "agent")
 	if err != nil {
@@ -35,16 +35,18 @@ func (s *Spool) load() error {
 	if errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	records, damaged, formatErr := parseRecords(data)
+	records, damaged, torn, formatErr := parseRecords(data)
 	if formatErr != nil {
 		return fmt.Errorf("%s: %w", name, formatErr)
 	}
-	intact := err == nil && damaged == 0
-	if !intact {
-		s.keepDamaged(name)
-		slog.Warn("part of the spool is unreadable, which is harmless if a crash cut the last write short",
-			"bytes", damaged, "copy", s.disk.path(damagedFile), "error", err)
+	s.loadValue(damageFile, &s.damage)
+	s.dropDamagedRefused()
+	if err != nil {
+		s.noteDamage(name, "it is unreadable: "+err.Error())
+	} else if damaged > 0 {
+		s.noteDamage(name, fmt.Sprintf("%d of its %d bytes are unreadable", damaged, len(data)))
 	}
+	intact := err == nil && damaged == 0 && !torn
 	s.used = name != ""
 	s.refused.Store(int64(len(s.refusedNames())))
 	s.sealed, s.held = replay(records)
@@ -61,11 +63,6 @@ func (s *Spool) load() error {
 	}
 	s.settle(err)
 	return nil
-}
-
-func (s *Spool) keepDamaged(name string) {
-	_ = os.Remove(s.disk.path(damagedFile))
-	_ = os.Link(s.disk.path(name), s.disk.path(damagedFile)) // only for a post-mortem
 }
 
 // replay returns the reports that records leave unacknowledged.

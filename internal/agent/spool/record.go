@@ -43,22 +43,38 @@ func appendRecord(out []byte, k kind, body []byte) []byte {
 }
 
 // parseRecords returns the intact records in data, and how many bytes belong to none.
-func parseRecords(data []byte) (records []record, damaged int, err error) {
+// Those leave out a last record that is torn: a crash cut its write short, before anything relied on it.
+func parseRecords(data []byte) (records []record, damaged int, torn bool, err error) {
 	for len(data) > 0 {
 		size := intactSize(data)
 		if size == 0 {
 			if size = 1 + bytes.Index(data[1:], []byte(magic)); size == 0 {
-				size = len(data)
+				if size = len(data); isTorn(data) {
+					return records, damaged, true, nil
+				}
 			}
 			damaged += size
 		} else if v := data[12]; v == 0 || v > version {
-			return nil, 0, fmt.Errorf("it has format %d and this build reads up to format %d: run the version that wrote it", v, version)
+			return nil, 0, false, fmt.Errorf("it has format %d and this build reads up to format %d: run the version that wrote it", v, version)
 		} else {
 			records = append(records, record{kind(data[13]), bytes.Clone(data[headerSize:size])})
 		}
 		data = data[size:]
 	}
-	return records, damaged, nil
+	return records, damaged, false, nil
+}
+
+// isTorn reports whether data is the start of a record, and not a whole one with a damaged length.
+func isTorn(data []byte) bool {
+	if n := min(len(data), len(magic)); string(data[:n]) != magic[:n] {
+		return false
+	}
+	if len(data) < headerSize {
+		return true
+	}
+	mended := bytes.Clone(data)
+	binary.BigEndian.PutUint32(mended[8:], uint32(len(data)-headerSize))
+	return int(binary.BigEndian.Uint32(data[8:])) > len(data)-headerSize && intactSize(mended) == 0
 }
 
 // intactSize returns the size of the record that data starts with, or 0 if there is none.

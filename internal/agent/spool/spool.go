@@ -35,6 +35,7 @@ type Spool struct {
 	disk         *disk
 	ids          issuer
 	sealed, held []entry
+	damage       string
 	mergeAbove   int           // bytes of held reports
 	retryAt      time.Duration // on clock.Mono: when a failed disk is next tried
 }

@@ -92,7 +92,7 @@ func TestDamageLosesOnlyWhatItTouches(t *testing.T) {
 	crash(s)
 	log := must.Get(os.ReadFile(filepath.Join(dir, logFile)))
 	readable := func(data []byte) int {
-		records, _, err := parseRecords(data)
+		records, _, _, err := parseRecords(data)
 		must.Do(err)
 		sealed, _ := replay(records)
 		return len(sealed)

@@ -29,6 +29,7 @@ func (u *Uplink) keepSpooling(ctx context.Context) {
 	var reported time.Duration // when a full disk was last reported; 0 if it has room
 	for {
 		u.spool.Add(u.takeQueue()...)
+		u.reportDamage()
 		u.spooled.raise()
 
 		var retry time.Duration
@@ -40,6 +41,16 @@ func (u *Uplink) keepSpooling(ctx context.Context) {
 		if !u.submitted.wait(ctx, retry) {
 			return
 		}
+	}
+}
+
+// reportDamage tells the collectors that reports may be lost, as soon as there are orders.
+func (u *Uplink) reportDamage() {
+	if damage := u.spool.Damage(); damage != "" && u.Orders() != nil {
+		now := u.Instant(clock.Mono())
+		u.Submit(api.Report{Host: []api.HostEvent{{Cause: api.SpoolDamaged, At: now, Until: now, Wall: clock.Wall(), Detail: damage}}})
+		u.spool.Add(u.takeQueue()...)
+		u.spool.DamageReported()
 	}
 }
 

@@ -216,6 +216,16 @@ func TestFailedDiskIsSaidAndDeliveryGoesOn(t *testing.T) {
 	})
 }
 
+func TestADamagedSpoolIsSaid(t *testing.T) {
+	c, dir := newCollector(t), t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "spool"), []byte("not what was written"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	u, _ := c.start(dir)
+	u.Submit(event("restarted"))
+	c.await("the complaint", func() bool { return len(c.saved) == 2 && c.saved[1].Host[0].Cause == api.SpoolDamaged })
+}
+
 func TestTalliesNeverRestOnALostHeartbeat(t *testing.T) {
 	c := newCollector(t)
 	u, _ := c.start(t.TempDir())

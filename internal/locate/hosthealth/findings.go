@@ -42,6 +42,7 @@ var explanations = map[api.Cause]string{
 	api.HostRoute:     "The host's routes keep probes from reaching some peers",
 	api.Unlocated:     "Probes are held up in the host or on its link",
 	api.DiskFull:      "The agent cannot write its reports to disk",
+	api.SpoolDamaged:  "Part of the agent's spool was damaged, so reports may be lost",
 	api.Silent:        "The agent's heartbeats stopped: it crashed, is paused or is cut off from the collectors",
 	api.Blind:         "The agent cannot read the host's drop counters, so it vouches for no probe",
 	api.Stopped:       "The agent was stopped",
