@@ -180,6 +180,21 @@ func TestWritesReachOneNode(t *testing.T) {
 	}
 }
 
+func TestADownloadIsAskedOfOneNodeAtATime(t *testing.T) {
+	f := clienttest.NewFleet(t)
+	var asked atomic.Int32
+	slow := func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		time.Sleep(3 * queryHedge)
+		_, _ = io.WriteString(w, "copy")
+	}
+	broken := f.Serve(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	var got strings.Builder
+	if err := believing(f, broken, f.Serve(slow), f.Serve(slow)).Do(t.Context(), http.MethodGet, api.PathBackup, nil, &got); err != nil || got.String() != "copy" || asked.Load() != 1 {
+		t.Errorf("%d nodes made a copy, and it gave %q, %v", asked.Load(), got.String(), err)
+	}
+}
+
 func TestErrorsNameTheCause(t *testing.T) {
 	t.Parallel()
 	f := clienttest.NewFleet(t)

@@ -13,10 +13,13 @@ const (
 	queryHedge   = 700 * time.Millisecond
 	queryPause   = 100 * time.Millisecond
 	queryTimeout = 15 * time.Second
-	longTimeout  = 2 * time.Minute // for changes and downloads
+	longTimeout  = 2 * time.Minute // for changes
+	// A download begins once the leader has made its copy: 12 GiB at 20 MB/s.
+	downloadTimeout = 11 * time.Minute
 )
 
-// Do makes any call. path may carry a query. A request other than GET reaches a second node only if the first declined it.
+// Do makes any call. path may carry a query. A request other than GET reaches a second node only if the first declined it,
+// and a download only if the first declined it or failed.
 //
 // in is sent as JSON, or as it is if it is a []byte. The reply is decoded as JSON into out,
 // copied if out is a *[]byte, or streamed if it is an io.Writer. Either may be nil.
@@ -40,7 +43,9 @@ func (c *Client) do(ctx context.Context, method, path string, in, out any, wait 
 			return err
 		}
 	}
-	if r.sink, _ = out.(io.Writer); r.once || r.sink != nil {
+	if r.sink, _ = out.(io.Writer); r.sink != nil {
+		r.once, r.timeout = true, downloadTimeout
+	} else if r.once {
 		r.timeout = longTimeout
 	}
 	reply, err := c.call(ctx, r)

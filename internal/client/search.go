@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,7 +23,7 @@ type request struct {
 	body                []byte
 	sink                io.Writer // if set, a good reply is streamed to it
 
-	once    bool          // not safe to repeat once a node may have acted on it
+	once    bool          // only one node may have it at a time; unless it is a GET, no other once that may have acted on it
 	hedge   time.Duration // the silence after which other nodes are asked as well
 	pause   time.Duration // the least time from a failure to the next attempt
 	timeout time.Duration // for one node's reply to begin
@@ -96,7 +97,7 @@ func (s *search) run(ctx context.Context) (reply, error) {
 			}
 			s.failures[o.node] = o.err
 			refusal, refused := errors.AsType[*Refusal](o.err)
-			if s.release(o.node) && !refused {
+			if s.release(o.node) && !refused && s.method != http.MethodGet {
 				return reply{}, fmt.Errorf("%s did not answer, and may or may not have carried the request out: %w", o.node, o.err)
 			}
 			if len(s.failures) == len(s.queue) && s.failures.Mistrusted() {
