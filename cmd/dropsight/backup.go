@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 	"github.com/urfave/cli/v3"
@@ -14,6 +16,7 @@ import (
 	"dropsight/internal/collector"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/creds"
+	"dropsight/internal/durable"
 )
 
 func backupCommand() *cli.Command {
@@ -30,7 +33,8 @@ func backupCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			file, err := renameio.NewPendingFile(cmd.Args().First(), renameio.WithStaticPermissions(0o600))
+			dir := filepath.Dir(cmd.Args().First())
+			file, err := renameio.NewPendingFile(cmd.Args().First(), renameio.WithStaticPermissions(0o600), renameio.WithTempDir(dir))
 			if err != nil {
 				return err
 			}
@@ -41,7 +45,7 @@ func backupCommand() *cli.Command {
 			if err := kv.Check(file.Name()); err != nil {
 				return fmt.Errorf("the copy is not sound, and was not kept: %w", err)
 			}
-			if err := file.CloseAtomicallyReplace(); err != nil {
+			if err := cmp.Or(file.CloseAtomicallyReplace(), durable.SyncDir(dir)); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.Writer, "Saved and checked %s. It holds the probe key: keep it private.\n", cmd.Args().First())
@@ -65,10 +69,12 @@ func restoreCommand() *cli.Command {
 				return err
 			}
 			defer file.Close()
-			if err := collector.Restore(cmd.String("data"), file); err != nil {
+			reach, err := collector.Restore(cmd.String("data"), file)
+			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.Writer, "Restored into %s. Start this node, and its peers on empty directories.\n", cmd.String("data"))
+			fmt.Fprintf(cmd.Writer, "Restored into %s. Start this node with that as its --data, and its peers on empty directories.\n%s.\n",
+				cmd.String("data"), api.RestoreAdvice(reach))
 			return nil
 		},
 	}

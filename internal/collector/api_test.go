@@ -217,7 +217,7 @@ func TestABackupRestoresReportsAndTheKey(t *testing.T) {
 	}
 	_, err = backup.Seek(0, 0)
 	c.must(err)
-	c.must(Restore(c.nodes[2].Dir, backup))
+	c.restore(c.nodes[2].Dir, backup)
 	c.start(c.nodes...)
 	c.must(c.agent.Upload(t.Context(), reportsOf(1, 51)))
 	if got := c.reports(); len(got) != 51 || c.beat(api.Heartbeat{Name: "a"}).Assignment.Keys[0] != key {

@@ -57,7 +57,7 @@ func TestFollowingGoesOnAfterEachRestore(t *testing.T) {
 		n.Dir = t.TempDir()
 		_, err = backup.Seek(0, 0)
 		c.must(err)
-		c.must(Restore(n.Dir, backup))
+		c.restore(n.Dir, backup)
 		c.start(n)
 	}
 }

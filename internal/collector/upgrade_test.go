@@ -35,7 +35,7 @@ func TestTheDataOfAReleaseOpensWhole(t *testing.T) {
 				c.must(os.WriteFile(filepath.Join(dir, name), c.released(name), 0o600))
 			}
 		},
-		"as a backup": func(c *cluster, dir string) { c.must(Restore(dir, strings.NewReader(string(c.released("state.db"))))) },
+		"as a backup": func(c *cluster, dir string) { c.restore(dir, strings.NewReader(string(c.released("state.db")))) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, "")

@@ -38,6 +38,9 @@ func Status(w io.Writer, s *api.Status, all bool) error {
 	if kept := s.Stored; !kept.AllSince.IsZero() {
 		p.row("Reports kept", fmt.Sprintf("all since %s; flips and hosts' events since %s", seconds(kept.AllSince), seconds(kept.RareSince)))
 	}
+	for _, gap := range s.Stored.Gaps {
+		p.row("Lost in a restore", fmt.Sprintf("%s to %s", seconds(gap.From), seconds(gap.To)))
+	}
 	p.section("Notices", len(s.Notices), func(i int) []any { return []any{s.Notices[i]} })
 	p.pauses(s.Pauses)
 	p.section("Agents that are refused", len(s.Strangers), func(i int) []any {

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/analysis"
 	"dropsight/internal/topology"
 )
+
+// restoreNotice is how long a restore is among the notices. It outlasts a weekend.
+const restoreNotice = 72 * time.Hour
 
 // Status returns the health of collectors and agents.
 func (m *Manager) Status(ctx context.Context) (*api.Status, error) {
@@ -27,6 +31,9 @@ func (m *Manager) Status(ctx context.Context) (*api.Status, error) {
 	}
 	if s.Stored, err = m.Stored(ctx); err != nil {
 		return nil, err
+	}
+	if gaps := s.Stored.Gaps; len(gaps) > 0 && m.Wall().Sub(gaps[len(gaps)-1].To) < restoreNotice {
+		s.Notices = append(s.Notices, "the collectors were restored from a backup. "+api.RestoreAdvice(gaps[len(gaps)-1].From))
 	}
 	if o.plan != nil {
 		s.Profile, s.MaxMbit = o.plan.Options.Profile, o.plan.MaxMbit

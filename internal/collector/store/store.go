@@ -148,13 +148,6 @@ func (t Totals) write(tx *kv.Tx) error {
 	return err
 }
 
-// MarkRestored makes the next Revision higher than any that the lost group gave out, so those who follow changes miss none.
-func MarkRestored(tx *kv.Tx) error {
-	t, err := ReadTotals(tx)
-	t.Restored = true
-	return errors.Join(err, t.write(tx))
-}
-
 func (w *writer) change(data []byte) error {
 	var c Change
 	err := json.Unmarshal(data, &c)

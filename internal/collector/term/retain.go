@@ -1,6 +1,7 @@
 package term
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,6 +21,7 @@ func (t *Term) Retain(limits store.Retention) {
 	step := min(limits.ReportAge/64, limits.FindingAge/64, maxAgeStep)
 	var ran time.Duration
 	for last, wait := clock.Read(), retainPeriod; clock.Sleep(t.Ctx, wait); {
+		t.dateGaps()
 		now := clock.Read()
 		ran, last, wait = ran+elapsed(last, now), now, retainPeriod
 		if ran > step && t.Change(store.Change{Ran: ran}) == nil {
@@ -39,12 +41,17 @@ func elapsed(from, to clock.Reading) time.Duration {
 // Stored says how far back the saved reports reach.
 func (t *Term) Stored(ctx context.Context) (api.Stored, error) {
 	reach, err := Read(ctx, t, store.ReadReach)
+	gaps, gapsErr := t.Gaps(ctx)
 	now, wall := t.Timeline.Now(), t.Wall()
 	onWall := func(at api.Instant) time.Time {
 		if at == 0 {
 			return time.Time{}
 		}
-		return wall.Add(at.Sub(now)).Truncate(time.Second)
+		since := wall.Add(at.Sub(now)).Truncate(time.Second)
+		if len(gaps) > 0 && since.Before(gaps[len(gaps)-1].To) {
+			return gaps[len(gaps)-1].To
+		}
+		return since
 	}
-	return api.Stored{AllSince: onWall(reach.All), RareSince: onWall(reach.Rare)}, err
+	return api.Stored{AllSince: onWall(reach.All), RareSince: onWall(reach.Rare), Gaps: gaps}, cmp.Or(err, gapsErr)
 }

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/store/kv"
+)
+
+// The notes that a restore needs.
+const (
+	GapsNote = "collector/gaps" // JSON: what Gaps returns
+	SkewNote = "collector/skew" // a number: how far the group's wall clock is ahead of the timeline
+)
+
+// Gaps returns the spans that restores lost, oldest first. The last has no To until the restored group has a leader.
+func Gaps(tx *kv.Tx) (gaps []api.Gap, err error) {
+	if note := Note(tx, GapsNote); note != nil {
+		err = json.Unmarshal(note, &gaps)
+	}
+	return gaps, err
+}
+
+// Skew returns what SkewNote holds.
+func Skew(tx *kv.Tx) time.Duration {
+	if note := Note(tx, SkewNote); note != nil {
+		return time.Duration(kv.Number(note))
+	}
+	return 0
+}
+
+// MarkRestored opens a gap where a backup ends, and returns that moment. It reads no clock, so it does the same on every node.
+// It makes the next Revision higher than any that the lost group gave out, so those who follow changes miss none.
+func MarkRestored(tx *kv.Tx) (time.Time, error) {
+	t, err := ReadTotals(tx)
+	gaps, gapsErr := Gaps(tx)
+	if len(gaps) == 0 || !gaps[len(gaps)-1].To.IsZero() {
+		gaps = append(gaps, api.Gap{From: time.UnixMicro(int64(t.Latest)).Add(Skew(tx)).UTC().Truncate(time.Second)})
+	}
+	note, noteErr := json.Marshal(gaps)
+	(&writer{Tx: tx}).saveNote(GapsNote, note)
+	t.Restored = true
+	return gaps[len(gaps)-1].From, errors.Join(err, gapsErr, noteErr, t.write(tx))
+}
