@@ -212,7 +212,7 @@ func FuzzReplay(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// Whatever precedes an intact record, the record is found.
 		want := api.Report{ID: api.ReportID{Run: 77, N: 77}}
-		records, _, err := parseRecords(appendRecord(data, kindSealed, must.Get(api.Marshal(want))))
+		records, _, _, err := parseRecords(appendRecord(data, kindSealed, must.Get(api.Marshal(want))))
 		if sealed, _ := replay(records); err == nil && (len(sealed) == 0 || sealed[len(sealed)-1].id != want.ID) {
 			t.Error("the last record was lost")
 		}

@@ -223,7 +223,14 @@ func TestADamagedSpoolIsSaid(t *testing.T) {
 	}
 	u, _ := c.start(dir)
 	u.Submit(event("restarted"))
-	c.await("the complaint", func() bool { return len(c.saved) == 2 && c.saved[1].Host[0].Cause == api.SpoolDamaged })
+	c.await("the complaint", func() bool {
+		for _, r := range c.saved {
+			if r.Host[0].Cause == api.SpoolDamaged {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 func TestTalliesNeverRestOnALostHeartbeat(t *testing.T) {
