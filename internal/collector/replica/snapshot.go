@@ -2,9 +2,7 @@ package replica
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -159,37 +157,6 @@ func receiveState(path string, r io.Reader, formats Formats) (meta, error) {
 		return m, errors.New("the file holds no collector's data")
 	}
 	return m, formats.check(m.Format)
-}
-
-// Restore fills an empty data directory from a backup: a copy of the state file, as kv.Tx.WriteTo writes it.
-// The data then belongs to a new group, which nodes of the old one cannot join.
-// Its members are the peers with which the node next starts. prepare may change the data first.
-func Restore(dir string, backup io.Reader, formats Formats, prepare func(*kv.Tx) error) error {
-	d, err := lockDisk(dir)
-	if err != nil {
-		return err
-	}
-	defer d.unlock()
-	if d.has(stateFile) || d.has(logFile) {
-		return fmt.Errorf("%s already holds a collector's data; restore into an empty directory", dir)
-	}
-	path := d.path(incomingFile)
-	defer os.Remove(path)
-	m, err := receiveState(path, backup, formats)
-	if err != nil {
-		return fmt.Errorf("not a sound backup: %w", err)
-	}
-	// Nodes that are restored from one backup agree on the new group's name.
-	name := sha256.Sum256(fmt.Append(nil, m.Group, m.Applied))
-	m.Group, m.Members = fmt.Sprintf("%x", name[:16]), members{}
-	db, err := kv.Open(path)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(db.Update(m.write), db.Update(prepare), db.Close()); err != nil {
-		return err
-	}
-	return kv.Rename(path, d.path(stateFile))
 }
 
 // watchedReader tells note the outcome of each read.
