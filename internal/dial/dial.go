@@ -25,11 +25,17 @@ type Func = func(ctx context.Context, network, address string) (net.Conn, error)
 // Named returns d's DialContext, but with look-ups outside its Timeout, and with their results remembered.
 // It is for a few names.
 func Named(d *net.Dialer) Func {
-	return (&dialer{connect: d.DialContext, resolve: net.DefaultResolver.LookupHost}).dial
+	return (&dialer{d.DialContext, system}).dial
 }
 
 type dialer struct {
 	connect Func
+	*resolver
+}
+
+var system = &resolver{resolve: net.DefaultResolver.LookupHost}
+
+type resolver struct {
 	resolve func(ctx context.Context, host string) ([]string, error)
 
 	mu    sync.Mutex
@@ -54,8 +60,8 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 	return d.race(ctx, network, addresses, port)
 }
 
-func (d *dialer) lookup(ctx context.Context, host string) ([]string, error) {
-	n, done, known := d.refresh(ctx, host)
+func (r *resolver) lookup(ctx context.Context, host string) ([]string, error) {
+	n, done, known := r.refresh(ctx, host)
 	var enough <-chan time.Time
 	if known {
 		enough = time.After(freshWait)
@@ -66,8 +72,8 @@ func (d *dialer) lookup(ctx context.Context, host string) ([]string, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if n.addresses == nil {
 		return nil, n.err
 	}
@@ -75,21 +81,21 @@ func (d *dialer) lookup(ctx context.Context, host string) ([]string, error) {
 }
 
 // refresh starts a look-up unless one is under way.
-func (d *dialer) refresh(ctx context.Context, host string) (n *name, done <-chan struct{}, known bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.names == nil {
-		d.names = map[string]*name{}
+func (r *resolver) refresh(ctx context.Context, host string) (n *name, done <-chan struct{}, known bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.names == nil {
+		r.names = map[string]*name{}
 	}
-	n = cmp.Or(d.names[host], &name{})
-	if d.names[host] = n; n.looking == nil {
+	n = cmp.Or(r.names[host], &name{})
+	if r.names[host] = n; n.looking == nil {
 		n.looking = make(chan struct{})
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookupTimeout)
 			defer cancel()
-			addresses, err := d.resolve(ctx, host)
-			d.mu.Lock()
-			defer d.mu.Unlock()
+			addresses, err := r.resolve(ctx, host)
+			r.mu.Lock()
+			defer r.mu.Unlock()
 			if n.err = err; err == nil {
 				n.addresses = addresses
 			}

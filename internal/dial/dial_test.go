@@ -19,12 +19,12 @@ func TestDialing(t *testing.T) {
 		var delay time.Duration
 		var answer []string
 		d := &dialer{
-			resolve: func(context.Context, string) ([]string, error) {
+			resolver: &resolver{resolve: func(context.Context, string) ([]string, error) {
 				if time.Sleep(delay); answer == nil {
 					return nil, errors.New("no such host")
 				}
 				return answer, nil
-			},
+			}},
 			connect: func(ctx context.Context, _, address string) (net.Conn, error) {
 				switch address {
 				case "silent:1":
