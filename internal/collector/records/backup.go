@@ -24,7 +24,10 @@ func (s *Service) ServeBackup(w http.ResponseWriter, r *http.Request) error {
 	if s.backups.Add(1) > maxBackups {
 		return httpapi.Refuse(http.StatusTooManyRequests, "%d backups are under way, which is the limit", maxBackups)
 	}
-	file, err := term.Read(r.Context(), s.Term, func(tx *kv.Tx) (*kv.Copy, error) { return tx.Copy(r.Context(), s.Dir) })
+	file, err := term.Read(r.Context(), s.Term, func(tx *kv.Tx) (*kv.Copy, error) {
+		tx.Verify() // or only the caller would learn of damage
+		return tx.Copy(r.Context(), s.Dir)
+	})
 	if errors.Is(err, kv.ErrNoRoom) {
 		return httpapi.Refuse(http.StatusInsufficientStorage, "%v on %s", err, s.Address)
 	} else if err != nil {
