@@ -35,6 +35,7 @@ func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 		return
 	}
 	c.keeper.Lead(ctx, totals.Latest)
+	l.DateGaps()
 	c.stats.terms.Add(1)
 	c.leader.Store(l)
 	defer c.leader.CompareAndSwap(l, nil)

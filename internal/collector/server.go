@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"strconv"
+	"strings"
 	"time"
 
 	"dropsight/internal/api"

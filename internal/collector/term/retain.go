@@ -21,7 +21,7 @@ func (t *Term) Retain(limits store.Retention) {
 	step := min(limits.ReportAge/64, limits.FindingAge/64, maxAgeStep)
 	var ran time.Duration
 	for last, wait := clock.Read(), retainPeriod; clock.Sleep(t.Ctx, wait); {
-		t.dateGaps()
+		t.DateGaps()
 		now := clock.Read()
 		ran, last, wait = ran+elapsed(last, now), now, retainPeriod
 		if ran > step && t.Change(store.Change{Ran: ran}) == nil {
