@@ -37,7 +37,7 @@ func (j *judge) checkBlames() {
 				}
 			}
 		}
-		h.falseBlame = place != nil || kind != nil
+		h.falseBlame, h.wrongPlace = place != nil || kind != nil, place != nil
 		if place != nil {
 			s.WrongPlaces = append(s.WrongPlaces, j.account(place)+"; "+j.meanwhile(place))
 			j.failGravely("false blame, wrong place: %s", s.WrongPlaces[len(s.WrongPlaces)-1])

@@ -11,7 +11,8 @@ import (
 type history struct {
 	versions   []version
 	final      api.Finding
-	falseBlame bool
+	falseBlame bool // it has a wrong place or a wrong kind
+	wrongPlace bool
 	gone       bool // it was seen, but is missing at the end
 }
 

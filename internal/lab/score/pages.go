@@ -10,7 +10,7 @@ import (
 // checkPages checks the severity of every version of every finding about the fabric, and that something lay behind it.
 func (j *judge) checkPages() {
 	for _, h := range j.findings {
-		if h.falseBlame {
+		if h.wrongPlace {
 			continue
 		}
 		var first string
@@ -21,12 +21,12 @@ func (j *judge) checkPages() {
 			if f.State == api.Withdrawn || elsewhere && !pages(f) {
 				continue
 			}
-			if pages(f) && len(j.culprits(v)) == 0 {
+			if pages(f) && !slices.ContainsFunc(j.culprits(v), func(o *fault) bool { return !o.onlyLate() }) {
 				j.score.FalsePages, first = append(j.score.FalsePages, j.account(v)+"; "+j.meanwhile(v)), ""
 				j.failGravely("at %s, %s finding %s pages for no fault", j.clock(v.At), f.Kind, f.ID)
 				break
 			}
-			if wrong := j.misgraded(h, i); wrong != "" && first == "" {
+			if wrong := j.misgraded(h, i); wrong != "" && first == "" && !h.falseBlame {
 				first = fmt.Sprintf("at %s, %s %s finding %s %s", j.clock(v.At), f.Graded(), f.Kind, f.ID, wrong)
 			}
 		}

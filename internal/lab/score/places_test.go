@@ -80,12 +80,17 @@ func TestAPageWithoutAFault(t *testing.T) {
 }
 
 func TestLateProbesAreNoLoss(t *testing.T) {
-	for severity, failure := range map[api.Severity]string{api.Warning: "came within 2 s", api.Critical: "pages for a (reorder)"} {
+	for severity, failure := range map[api.Severity]string{api.Warning: "came within 2 s", api.Critical: "pages for no fault"} {
 		r := newRig(t, fleet, "{id: a, at: 10, for: 2, do: reorder, rate: 0.1, hold_ms: 2000, "+uplink+"}")
 		f := finding("f", api.Loss, 10, 12)
 		f.Severity = severity
 		r.show(13, f)
 		r.expect(failure)
+		f.Link = &r.uplink
+		r.show(14, f)
+		if s := r.expect("wrong kind"); len(s.Grave) != count(severity == api.Critical) {
+			t.Errorf("as a %s on the link, grave are %q", severity, s.Grave)
+		}
 	}
 }
 
