@@ -73,9 +73,11 @@ func (t *test) racksNear(d topology.DeviceID, fit func(rack int32) bool) (racks 
 
 // joins reports whether probes go from one rack to another, some of them by the link, unless that is -1.
 func (t *test) joins(from, to int32, link topology.LinkID) bool {
-	is4 := func(rack int32) bool { return t.fabric.Ends[t.fabric.Racks[rack].Ends[0]].Addr.Is4() }
+	network := func(rack int32) topology.Network {
+		return t.fabric.Network(t.fabric.Ends[t.fabric.Racks[rack].Ends[0]].Addr)
+	}
 	way := t.fabric.Prior(from, to)
-	return is4(from) == is4(to) && way != nil && (link < 0 || way.P(link) > 0)
+	return network(from) == network(to) && way != nil && (link < 0 || way.P(link) > 0)
 }
 
 // endsIn takes ends from the racks in turn, other than one host's. Those with a faulty cable come last.

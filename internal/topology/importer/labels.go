@@ -13,7 +13,7 @@ import (
 // NetBox shows a device as "NAME (ASSET TAG)" and a port as "NAME (LABEL)". But a name may end in brackets
 // itself, and a device without one is "MODEL (ID)". So brackets go only if what is left still tells it from all others.
 
-const label = ` \((?:[^()]|\([^()]*\))*\)`
+const label = `\p{Zs}\((?:[^()]|\([^()]*\))*\)`
 
 var anyLabel, lastLabel = regexp.MustCompile(label), regexp.MustCompile(label + `$`)
 
