@@ -16,6 +16,7 @@ import (
 	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/peer"
+	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/creds"
 )
@@ -103,7 +104,12 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			w.Header().Set(api.LeaderHeader, address)
 			err = replica.ErrNotLeader
 		default:
-			httpapi.Idle(w, func() { c.peers.Proxy(w, r, address) })
+			if pattern == "POST "+api.PathMutes {
+				err = records.JoinTarget(w, r)
+			}
+			if err == nil {
+				httpapi.Idle(w, func() { c.peers.Proxy(w, r, address) })
+			}
 		}
 		if err != nil {
 			httpapi.WriteError(w, err)

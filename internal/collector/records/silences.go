@@ -1,6 +1,9 @@
 package records
 
 import (
+	"bytes"
+	"encoding/json"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -107,6 +110,22 @@ func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return httpapi.Done(w, s.Change(store.Change{Silence: &mute}))
+}
+
+// JoinTarget rewrites a request for a silence before it is passed on, with the port as part of the device.
+// A leader that knows no ports then refuses it, where it would have silenced the whole switch.
+func JoinTarget(w http.ResponseWriter, r *http.Request) error {
+	var mute api.Mute
+	if err := httpapi.ReadMessage(w, r, maxRemark, &mute); err != nil {
+		return err
+	}
+	if mute.Device != "" {
+		mute.Device, mute.Port = mute.Target(), ""
+	}
+	body, err := json.Marshal(mute)
+	r.Body, r.ContentLength, r.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
+	r.Header.Set("Content-Type", httpapi.ContentJSON)
+	return err
 }
 
 // resolve spells DEVICE or DEVICE:PORT as the topology does. Either name may itself hold a colon.
