@@ -59,6 +59,7 @@ func commands() []*cli.Command {
 
 		// Look.
 		findingsCommand(),
+		betweenCommand(),
 		reportsCommand(),
 		statusCommand(),
 		uiCommand(),

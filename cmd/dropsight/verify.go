@@ -14,33 +14,38 @@ import (
 	"dropsight/internal/render"
 )
 
-// The exit statuses of verify, besides 0. Any failure is exitUntested, so that a script never takes it for harm.
+// The exit statuses of verify and between, besides 0. Any failure is exitUntested, so that a script never takes it for harm.
 const (
 	exitHarmed   = 1
 	exitUntested = 2
 )
 
 func verifyCommand() *cli.Command {
-	return &cli.Command{
+	return judging(runVerify, &cli.Command{
 		Name:  "verify",
 		Usage: "have the fleet test a link now, each way",
 		Description: "It exits with 0 only if probes were traced across the link and came through clean,\n" +
 			"with 1 if they were harmed, and with 2 if the link could not be tested.",
-		ArgsUsage:    "DEVICE:PORT | FINDING",
-		Flags:        connectFlags(authorFlags()[0], jsonFlag()),
-		OnUsageError: func(_ context.Context, _ *cli.Command, err error, _ bool) error { return untested(err) },
-		Action: func(ctx context.Context, cmd *cli.Command) error {
-			switch outcome, err := runVerify(ctx, cmd); {
-			case err != nil:
-				return untested(err)
-			case outcome == api.Clean:
-				return nil
-			case outcome == api.Harmed:
-				return cli.Exit("", exitHarmed)
-			}
-			return cli.Exit("", exitUntested)
-		},
+		ArgsUsage: "DEVICE:PORT | FINDING",
+		Flags:     connectFlags(authorFlags()[0], jsonFlag()),
+	})
+}
+
+// judging has a command exit by the outcome that run returns.
+func judging(run func(context.Context, *cli.Command) (api.Outcome, error), command *cli.Command) *cli.Command {
+	command.OnUsageError = func(_ context.Context, _ *cli.Command, err error, _ bool) error { return untested(err) }
+	command.Action = func(ctx context.Context, cmd *cli.Command) error {
+		switch outcome, err := run(ctx, cmd); {
+		case err != nil:
+			return untested(err)
+		case outcome == api.Clean:
+			return nil
+		case outcome == api.Harmed:
+			return cli.Exit("", exitHarmed)
+		}
+		return cli.Exit("", exitUntested)
 	}
+	return command
 }
 
 func untested(err error) error {

@@ -36,14 +36,22 @@ func TestVerifyExitsWithZeroOnlyIfEveryCableIsClean(t *testing.T) {
 		"tor3:clean:clean": 0, "tor3:clean:harmed:untested": 1, "tor3:untested:harmed": 1, "tor3:untested:clean": 2,
 		"tor3:": 2, "tor4:clean": 2, "": 2, "tor3:clean --soon": 2,
 	} {
-		root, got := rootCommand(), 0
-		root.Writer, root.ExitErrHandler = io.Discard, func(context.Context, *cli.Command, error) {}
-		err := root.Run(t.Context(), strings.Fields("dropsight verify "+args))
-		if exit, ok := errors.AsType[cli.ExitCoder](err); ok {
-			got = exit.ExitCode()
-		}
-		if got != want || (err == nil) != (want == 0) {
-			t.Errorf("verify %s: exit %d, want %d: %v", args, got, want, err)
+		if got, _ := exitOf(t, "verify "+args); got != want {
+			t.Errorf("verify %s: exit %d, want %d", args, got, want)
 		}
 	}
+}
+
+// exitOf runs a command, whose every failure must have an exit status of its own. It also returns the output.
+func exitOf(t *testing.T, args string) (int, string) {
+	var out strings.Builder
+	root := rootCommand()
+	root.Writer, root.ErrWriter, root.ExitErrHandler = &out, io.Discard, func(context.Context, *cli.Command, error) {}
+	err := root.Run(t.Context(), strings.Fields("dropsight "+args))
+	if exit, ok := errors.AsType[cli.ExitCoder](err); ok && exit.ExitCode() != 0 {
+		return exit.ExitCode(), out.String()
+	} else if err != nil {
+		t.Errorf("%s: %v", args, err)
+	}
+	return 0, out.String()
 }

@@ -3,6 +3,7 @@ package collector
 import (
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -78,5 +79,41 @@ func TestAQueryForAHostOrATimeMissesNothing(t *testing.T) {
 	}
 	if _, err := c.viewer.Findings(t.Context(), client.Filter{Device: "toor"}); client.StatusOf(err) != http.StatusNotFound {
 		t.Errorf("a misspelt name gives the error %v", err)
+	}
+}
+
+func TestBetweenGoesByWhatAgentsVouchFor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	began := c.beat(api.Heartbeat{Name: "a", Run: 1}).Now.Add(-time.Minute)
+	var answer api.Between
+	ask := func(query string) error {
+		answer = api.Between{}
+		return c.viewer.Do(t.Context(), http.MethodGet, api.PathBetween+"?"+query, nil, &answer)
+	}
+	now := began.Add(time.Minute)
+	c.eventually("the pair that probes is clean", func() bool {
+		for name, addr := range map[string]netip.Addr{"a": addrA, "b": addrB} {
+			trains := int64(now-began) / 1000
+			spans := []api.Span{{From: began, Until: now, Trains: trains, Probes: 100 * trains}}
+			now = c.beat(api.Heartbeat{Name: name, Run: 1, Format: 2, Tallies: []api.Tally{{Addr: addr, Sent: spans, Heard: spans}}}).Now
+		}
+		time.Sleep(200 * time.Millisecond)
+		return ask("a=a&b=b") == nil && answer.Outcome == api.Clean
+	})
+	if answer.Links != 4 || answer.Floor == 0 {
+		t.Errorf("%+v", answer)
+	}
+	c.must(ask("a=a&b=c"))
+	if u := answer.Unwatched; answer.Outcome != api.CannotSay || !slices.ContainsFunc(u, func(u api.Unwatched) bool { return u.What == "c" && u.Reason == "never_seen" }) {
+		t.Errorf("with a host that has no agent: %+v", answer)
+	}
+	for query, want := range map[string]int{
+		"a=a&b=d": 404, "a=a&b=tor": 400, "a=a": 400, "a=a&b=b&from=1": 400, "a=a&b=b&since=2999-01-01T00:00:00Z": 400,
+		"a=a&b=b&since=2020-01-02T00:00:00Z&until=2020-01-01T00:00:00Z": 400,
+	} {
+		if err := ask(query); client.StatusOf(err) != want {
+			t.Errorf("%s: %v", query, err)
+		}
 	}
 }

@@ -30,6 +30,7 @@ func (c *Collector) routes() {
 	c.HandleLeader("GET "+api.PathReports+withQuery, creds.Viewer, onRecords((*records.Service).ServeReports))
 	c.HandleLeader("GET "+api.PathFindings+withQuery, creds.Viewer, onRecords((*records.Service).ServeFindings))
 	c.HandleLeader("GET "+api.PathFindings+"/{id}", creds.Viewer, onRecords((*records.Service).ServeFinding))
+	c.HandleLeader("GET "+api.PathBetween+withQuery, creds.Viewer, onFleet((*fleet.Manager).ServeBetween))
 	c.HandleLeader("GET "+api.PathStatus, creds.Viewer, onFleet(query((*fleet.Manager).Status)))
 	c.HandleLeader("GET "+api.PathFabric, creds.Viewer, onFleet(query((*fleet.Manager).Fabric)))
 	c.HandleLeader("GET "+api.PathMutes+withQuery, creds.Viewer, onRecords((*records.Service).ServeMutes))

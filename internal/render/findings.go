@@ -16,13 +16,20 @@ func Findings(w io.Writer, findings []api.Finding) error {
 	if len(findings) == 0 {
 		p.row("No findings.")
 	} else {
-		p.row("ID", "STATE", "SEVERITY", "KIND", "STARTED", "FOR", "WHERE", "WHAT")
+		p.row(findingHeader()...)
 	}
 	for i := range findings {
-		f := &findings[i]
-		p.row(f.ID, state(f), f.Graded(), f.Kind, seconds(f.Started), span(f.LastSeen.Sub(f.Started)), Where(f), What(f))
+		p.row(findingRow(&findings[i])...)
 	}
 	return p.writeTo(w)
+}
+
+func findingHeader() []any {
+	return []any{"ID", "STATE", "SEVERITY", "KIND", "STARTED", "FOR", "WHERE", "WHAT"}
+}
+
+func findingRow(f *api.Finding) []any {
+	return []any{f.ID, state(f), f.Graded(), f.Kind, seconds(f.Started), span(f.LastSeen.Sub(f.Started)), Where(f), What(f)}
 }
 
 // Feed writes one line whenever a finding appears, or changes in a way that matters to a reader.

@@ -116,6 +116,7 @@ func (m *Manager) greet(g *greeting) (a Answer, err error) {
 			m.registry.roundTrips(g.orders).Add(g.host, hb.RoundTrips, clock.Mono())
 		}
 		m.registry.surveys.Add(hb.Surveys)
+		m.vouched.Hear(&g.topology.Devices[g.host], hb.Tallies)
 		m.analysis.Hear(analysis.Heard{Agent: reply.Name, Heartbeat: hb, At: reply.Now}, g.size)
 	}
 	if a.Reply, err = api.Marshal(&reply); reply.Assignment != nil || reply.Amendment != nil || a.RosterCBOR != nil {

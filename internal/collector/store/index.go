@@ -74,10 +74,11 @@ type FindingQuery struct {
 	Since, Until time.Time // the finding's evidence overlaps this span; an open finding has no end
 	Device       string    // either end of its link or suspects, its switch or its host; in any letter case
 	Involving    string    // as Device, or a host whose traffic it lists as harmed
-	Search       string    // see search
+	Near         *Near
+	Search       string // see search
 	Kind         api.Kind
 	State        api.State
-	Topology     *topology.Topology // if set, it tells Involving and Search of names and addresses
+	Topology     *topology.Topology // if set, it tells Involving, Near and Search of names and addresses
 
 	After, Before uint64 // Revision lies between
 	Newest        bool   // latest change first, instead of last
@@ -90,6 +91,17 @@ func Findings(tx *kv.Tx, q FindingQuery) ([]api.Finding, bool, error) {
 	var page []api.Finding
 	err := json.Unmarshal(array, &page)
 	return page, more, err
+}
+
+// EachFinding yields the findings that fit, whatever the Limit.
+func EachFinding(tx *kv.Tx, q FindingQuery) iter.Seq2[*api.Finding, error] {
+	return func(yield func(*api.Finding, error) bool) {
+		for _, s := range q.matches(tx) {
+			if !yield(Finding(tx, s.id())) {
+				return
+			}
+		}
+	}
 }
 
 // FindingsJSON is Findings as a JSON array with one on each line. last is the Revision that it ends with.
@@ -125,6 +137,7 @@ func (q FindingQuery) matches(tx *kv.Tx) iter.Seq2[uint64, summary] {
 			q.Device = q.Involving
 		}
 	}
+	near := q.Near.filter(tx, q.Topology)
 	switch {
 	case q.Device != "":
 		term = deviceTerm(q.Device)
@@ -157,7 +170,7 @@ func (q FindingQuery) matches(tx *kv.Tx) iter.Seq2[uint64, summary] {
 				return
 			}
 			fits := (q.Kind == "" || s.kind() == kind) && (q.State == "" || s.state() == state) && (s.lastSeen() >= since || s.state() == open) && s.started() <= until
-			if fits && (host == nil || host.listedBy(tx, revision, s)) && (sought.text == "" || sought.finds(tx.Get(findingKey(s.id())))) && !yield(revision, s) {
+			if fits && near(revision, s) && (host == nil || host.listedBy(tx, revision, s)) && (sought.text == "" || sought.finds(tx.Get(findingKey(s.id())))) && !yield(revision, s) {
 				return
 			}
 		}

@@ -35,13 +35,17 @@ func newVictim(name string, t *topology.Topology) *victim {
 	return v
 }
 
+func (v *victim) mentioned(stored []byte) bool {
+	return slices.ContainsFunc(v.needles, func(needle []byte) bool { return bytes.Contains(stored, needle) })
+}
+
 // listedBy reports whether a stored finding has the host as its place, as unreachable, or at an end of a harmed five-tuple.
 func (v *victim) listedBy(tx *kv.Tx, revision uint64, s summary) bool {
 	if tx.Get(kv.Key(indexTable, deviceTerm(v.name), revision)) != nil {
 		return true
 	}
 	stored := tx.Get(findingKey(s.id()))
-	if !slices.ContainsFunc(v.needles, func(needle []byte) bool { return bytes.Contains(stored, needle) }) {
+	if !v.mentioned(stored) {
 		return false
 	}
 	f := decodeBefore(stored, "started")
@@ -82,4 +86,35 @@ func Knows(tx *kv.Tx, t *topology.Topology, name string) bool {
 		return true
 	}
 	return false
+}
+
+// Near selects the findings that may bear on the traffic between two hosts:
+// those at any of some devices, those without a place, and those that mention both hosts or a black hole.
+type Near struct {
+	Hosts   [2]string
+	Devices []string
+}
+
+// filter returns a test for the entries of the index. A nil Near passes all.
+func (n *Near) filter(tx *kv.Tx, t *topology.Topology) func(revision uint64, s summary) bool {
+	if n == nil {
+		return func(uint64, summary) bool { return true }
+	}
+	at := map[uint64]bool{}
+	for _, name := range n.Devices {
+		prefix := kv.Key(indexTable, deviceTerm(name))
+		for key := range tx.Ascend(prefix, prefix) {
+			at[kv.Number(key)] = true
+		}
+	}
+	a, b, ofHost := newVictim(n.Hosts[0], t), newVictim(n.Hosts[1], t), kindTerm(api.Host)
+	return func(revision uint64, s summary) bool {
+		if at[revision] || s.kind() == ofHost {
+			return at[revision]
+		}
+		stored := tx.Get(findingKey(s.id()))
+		head := before(stored, "why", "loss_rate")
+		placed := bytes.Contains(head, []byte(`"from_device":`)) || bytes.Contains(head, []byte(`"host":`))
+		return !placed || bytes.Contains(stored, []byte(`"unreachable":`)) || a != nil && b != nil && a.mentioned(stored) && b.mentioned(stored)
+	}
 }

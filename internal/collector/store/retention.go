@@ -33,6 +33,16 @@ type Prune struct {
 	FindingsBefore api.Instant `json:"findings_before"`
 }
 
+const prunedNote = "findings/pruned"
+
+// PrunedUntil returns the latest evidence of any finding that was pruned under format 4, or 0.
+func PrunedUntil(tx *kv.Tx) api.Instant {
+	if data := Note(tx, prunedNote); data != nil {
+		return api.Instant(kv.Number(data))
+	}
+	return 0
+}
+
 // Due returns the Prune to make now, or nil if it would remove nothing.
 func (r Retention) Due(tx *kv.Tx) (*Prune, error) {
 	t, err := ReadTotals(tx)
@@ -43,7 +53,7 @@ func (r Retention) Due(tx *kv.Tx) (*Prune, error) {
 	return p, err
 }
 
-func (w *writer) prune(p Prune) error {
+func (w *writer) prune(p Prune, format int) error {
 	chunks := pruneChunks
 	if w.format2 {
 		p.ReportsBefore, p.FindingsBefore, chunks = w.Latest.Add(-p.ReportAge), w.Latest.Add(-p.FindingAge), 4096
@@ -75,6 +85,9 @@ func (w *writer) prune(p Prune) error {
 		f, err := Finding(w.Tx, id)
 		if err != nil {
 			return err
+		}
+		if format >= 4 && f.Until > PrunedUntil(w.Tx) {
+			w.saveNote(prunedNote, kv.Key("", uint64(f.Until)))
 		}
 		w.unlist(f)
 		w.saveCheckpoint(id, nil)

@@ -182,7 +182,7 @@ func (w *writer) change(data []byte) error {
 		w.saveNote(name, value)
 	}
 	if c.Prune != nil {
-		err = errors.Join(err, w.prune(*c.Prune))
+		err = errors.Join(err, w.prune(*c.Prune, c.Format))
 	}
 	return err
 }

@@ -1,0 +1,95 @@
+package watch
+
+import (
+	"slices"
+	"strings"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/topology"
+)
+
+// A fault outlasts its evidence at both ends: by up to blurGaps of the mean time between its hits, within these bounds.
+const (
+	blurGaps            = 8
+	leastBlur, mostBlur = second / 2, 60 * second
+)
+
+// bearing returns what a finding means for the pair, or "" if nothing.
+func (q *question) bearing(f *api.Finding) api.Bearing {
+	seen := span{momentOf(f.Started), momentOf(f.LastSeen)}
+	blur := leastBlur
+	if f.Hits > 0 {
+		blur = min(max(blurGaps*(seen.until-seen.from)/moment(f.Hits), leastBlur), mostBlur)
+	}
+	possible := span{seen.from - blur, seen.until + blur}
+	if f.State == api.Open {
+		seen.until, possible.until = max(seen.until, q.book.Judged), max(possible.until, q.sought.until)
+	}
+	if f.State == api.Withdrawn || !possible.meets(q.sought) {
+		return ""
+	}
+	switch place := q.place(f, possible.within(q.sought)); {
+	case seen.meets(q.sought) || place == "":
+		return place
+	case place == api.OnHost:
+		return ""
+	}
+	return api.Perhaps
+}
+
+// place is the bearing of a finding that is sure to fall in the span.
+func (q *question) place(f *api.Finding, during span) api.Bearing {
+	own := slices.ContainsFunc(q.hosts[:], func(name string) bool { return strings.EqualFold(name, f.Host) })
+	links, on := f.Links(), 0
+	for _, l := range links {
+		if q.paths.links[linkSubject(l)].meets(during) {
+			on++
+		}
+	}
+	switch {
+	case f.Kind != api.Host && f.Cause != api.StaleTopology && q.listsPair(f),
+		f.LinkFault() && on > 0 && (on == len(links) || f.Device != ""):
+		return api.OnPath
+	case on > 0, q.paths.devices[strings.ToLower(f.Device)]:
+		return api.Perhaps
+	case own:
+		return q.hostBearing(f)
+	case f.Host == "" && len(links) == 0 && f.Device == "" && q.mayShareALink(f, during):
+		return api.Perhaps
+	}
+	return ""
+}
+
+// listsPair reports whether a finding lists traffic between the two hosts, or their racks, as harmed.
+func (q *question) listsPair(f *api.Finding) bool {
+	a, b := q.paths.racks[0], q.paths.racks[1]
+	return slices.ContainsFunc(store.HarmedPairs(f, q.Topology), func(r api.Reach) bool {
+		from, to := strings.ToLower(r.From), strings.ToLower(r.To)
+		return a[from] && b[to] || b[from] && a[to]
+	})
+}
+
+// hostBearing is for a finding about one of the two. Whether its agent watched meanwhile is for the history to say.
+func (q *question) hostBearing(f *api.Finding) api.Bearing {
+	switch f.Cause {
+	case api.Paused, api.Restarted, api.Stopped, api.Silent, api.ClockJump, api.ClockDrift, api.DiskFull:
+		return api.OnHost
+	case api.InterfaceDown:
+		if d, ok := q.Topology.Named(f.Host); ok && len(q.Topology.Devices[d].Out) == 1 {
+			return api.OnPath
+		}
+	}
+	return api.Perhaps
+}
+
+// mayShareALink is false only if each harmed five-tuple of a finding without a place is known to keep off the paths.
+func (q *question) mayShareALink(f *api.Finding, during span) bool {
+	shared := func(c topology.Crossing) bool {
+		return q.paths.links[linkSubject(q.Topology.API(c.Link))].meets(during)
+	}
+	return len(f.Tuples) == 0 || slices.ContainsFunc(f.Tuples, func(t api.Tuple) bool {
+		stages := q.Topology.Stages(t.Src, t.Dst)
+		return stages == nil || slices.ContainsFunc(slices.Concat(stages...), shared)
+	})
+}

@@ -1,0 +1,268 @@
+package watch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/topology"
+)
+
+const (
+	// usualSpan is how far back a question without Since goes.
+	usualSpan = 300 * second
+	// startUp is how long after the history began a host may take to be watched, without spoiling such a question.
+	startUp = 60 * second
+	// maxListed bounds an answer's findings, and its gaps.
+	maxListed = 200
+)
+
+// The faults of a Question.
+var (
+	ErrNoSuchHost = errors.New("the topology has no host")
+	ErrNoPair     = errors.New("it takes two different hosts")
+)
+
+// Question asks whether the network harmed traffic between two hosts.
+type Question struct {
+	A, B string // names or addresses
+	// Without Until, the span ends as late as can be judged. Without Since, it is the last few minutes of that.
+	Since, Until time.Time
+
+	Now      api.Instant
+	Wall     time.Time
+	Topology *topology.Topology // in use
+	Digest   string             // of that
+}
+
+// question is one that is being answered.
+type question struct {
+	Question
+	book  *book
+	hosts [2]string
+	known [2]bool // some topology has the host
+	span  span    // that the answer speaks of
+	// sought is that in which findings count. Without Until it goes on to the present.
+	sought span
+	paths  *paths
+	gaps   map[gapOf][]span
+	floor  float64
+}
+
+// Answer reads the history and the findings.
+func (asked Question) Answer(tx *kv.Tx) (*api.Between, error) {
+	b, err := openBook(func(name string) []byte { return store.Note(tx, name) })
+	if err != nil {
+		return nil, err
+	}
+	q := &question{Question: asked, book: b, hosts: [2]string{asked.A, asked.B}, gaps: map[gapOf][]span{}}
+	if err := q.nameHosts(); err != nil {
+		return nil, err
+	}
+	q.setSpan()
+	if err := errors.Join(q.readHistory(), q.readLosses(tx)); err != nil {
+		return nil, err
+	}
+	if i := slices.Index(q.known[:], false); i >= 0 {
+		return nil, fmt.Errorf("%w %.200q, and had none then", ErrNoSuchHost, q.hosts[i])
+	}
+	answer := &api.Between{A: q.hosts[0], B: q.hosts[1], Since: q.span.from.time(), Until: q.span.until.time(), Floor: rounded(q.floor), Unwatched: q.unwatched()}
+	answer.Pending = q.gaps[gapOf{why: tooRecent}] != nil
+	for _, l := range q.paths.links {
+		if !l.spare && l.meets(q.span) {
+			answer.Links++
+		}
+	}
+	counts, err := q.readFindings(tx, answer)
+	if counts[api.OnPath]+counts[api.Perhaps] > 0 {
+		answer.Until = q.sought.until.time()
+	}
+	answer.Outcome, answer.Summary = verdict(answer, counts)
+	if len(answer.Unwatched) > maxListed {
+		answer.Unwatched, answer.More = answer.Unwatched[:maxListed], true
+	}
+	return answer, err
+}
+
+func (q *question) nameHosts() error {
+	for i, name := range q.hosts {
+		d, ok := q.Topology.Named(name)
+		if a, err := netip.ParseAddr(name); err == nil && !ok {
+			d, ok = q.Topology.Owner(a)
+		}
+		if ok && !q.Topology.Devices[d].Host {
+			return fmt.Errorf("%w, and %s is a switch", ErrNoPair, q.Topology.Devices[d].Name)
+		} else if ok {
+			q.hosts[i] = q.Topology.Devices[d].Name
+		}
+	}
+	if strings.EqualFold(q.hosts[0], q.hosts[1]) || q.hosts[0] == "" || q.hosts[1] == "" {
+		return ErrNoPair
+	}
+	q.meet(q.Topology)
+	return nil
+}
+
+// meet notes which of the hosts a topology has.
+func (q *question) meet(t *topology.Topology) {
+	for i, name := range q.hosts {
+		d, ok := t.Named(name)
+		q.known[i] = q.known[i] || ok && t.Devices[d].Host
+	}
+}
+
+func (q *question) setSpan() {
+	now, judged := momentOf(q.Wall), q.book.Judged
+	q.span.until = now
+	if !q.Until.IsZero() {
+		q.span.until = min(momentOf(q.Until), now)
+	}
+	if q.span.from = momentOf(q.Since); q.Since.IsZero() {
+		q.span.from = q.span.until - usualSpan
+		if first := q.firstWatched(); first < q.span.until {
+			q.span.from = max(q.span.from, first)
+		}
+	}
+	q.span.from = min(q.span.from, q.span.until-1) // even an instant must have been watched
+	if q.sought = q.span; q.Until.IsZero() && judged > max(q.span.from, now-startUp) {
+		q.span.until = min(judged, now)
+	}
+}
+
+// firstWatched returns when the history began, or when the two hosts joined it if that was soon after.
+func (q *question) firstWatched() moment {
+	first := q.book.Began
+	for _, name := range q.hosts {
+		who, away := subjectOf(name), []span(nil)
+		q.book.each(span{q.book.Began, q.book.Began + startUp}, func(r record) {
+			if r.subject == who && r.kind >= paused {
+				away = append(away, r.span)
+			}
+		})
+		if away = merged(away, blink); len(away) > 0 && away[0].from <= q.book.Began && away[0].until < min(q.book.Began+startUp, q.book.wall(q.book.Through)) {
+			first = max(first, away[0].until)
+		}
+	}
+	return first
+}
+
+// readHistory finds the paths, their gaps and their floor.
+func (q *question) readHistory() error {
+	var uses []record
+	var changes []moment
+	var complete []span
+	a, b := subjectOf(q.hosts[0]), subjectOf(q.hosts[1])
+	names := map[subject]string{fleet: "", a: q.hosts[0], b: q.hosts[1]}
+	q.book.each(q.sought, func(r record) {
+		switch {
+		case r.subject != fleet && r.subject != a && r.subject != b:
+		case r.kind == kept:
+			complete = append(complete, r.span)
+		case r.kind == cabled:
+			uses = append(uses, r)
+		case r.kind == recabled:
+			changes = append(changes, r.from)
+		default:
+			q.take(names[r.subject], r)
+		}
+	})
+	judged := q.span
+	if recent := momentOf(q.Wall) - 2*moment(bridge.Microseconds()); q.span.until > max(q.book.Judged, recent) {
+		judged.until = max(q.book.Judged, recent)
+		q.gap("", tooRecent, span{judged.until, q.span.until})
+	} else if q.book.Judged != 0 {
+		q.gap("", tooRecent, span{q.book.Judged, q.book.wall(q.book.Through)}) // the locator is far behind
+	}
+	for _, s := range holes(merged(complete, blink), judged) {
+		q.gap("", unrecorded, s)
+	}
+	if err := q.trace(uses, changes); err != nil {
+		return err
+	}
+	q.book.each(q.span, func(r record) {
+		if l := q.paths.links[r.subject]; l != nil && !l.spare {
+			for _, s := range l.during {
+				q.take(l.String(), record{r.fact, r.within(s)})
+			}
+		}
+	})
+	return nil
+}
+
+// take notes a floor or a gap.
+func (q *question) take(what string, r record) {
+	if r.kind != floored {
+		q.gap(what, r.kind, r.span)
+	} else if !r.within(q.span).empty() {
+		q.floor = max(q.floor, math.Float64frombits(r.value))
+	}
+}
+
+// readLosses notes the times whose findings the store may lack.
+func (q *question) readLosses(tx *kv.Tx) error {
+	now := momentOf(q.Wall)
+	if until := store.PrunedUntil(tx); until != 0 {
+		q.gap("", pruned, span{q.span.from, now + moment(until-q.Now) + mostBlur})
+	}
+	lost, err := store.Gaps(tx)
+	for _, g := range lost {
+		// The reports of the backup's last moments came after it.
+		q.gap("", restored, span{momentOf(g.From.Add(-foundWithin)), momentOf(cmp.Or(g.To, q.Wall))})
+	}
+	return err
+}
+
+// readFindings lists those that bear on the pair, and counts them. It stops early only once harm is sure.
+func (q *question) readFindings(tx *kv.Tx, answer *api.Between) (map[api.Bearing]int, error) {
+	counts := map[api.Bearing]int{}
+	answer.Findings = []api.Relevant{}
+	near := store.FindingQuery{
+		Since: (q.sought.from - mostBlur).time(), Until: (q.sought.until + mostBlur).time(), Newest: true, Topology: q.Topology,
+		Near: &store.Near{Hosts: q.hosts, Devices: slices.Collect(maps.Keys(q.paths.devices))},
+	}
+	for f, err := range store.EachFinding(tx, near) {
+		if err != nil {
+			return counts, err
+		}
+		bearing := q.bearing(f)
+		if bearing == "" {
+			continue
+		}
+		counts[bearing]++
+		if len(answer.Findings) < maxListed || bearing == api.OnPath && counts[bearing] == 1 {
+			answer.Findings = append(answer.Findings, api.Relevant{Finding: f.Brief(), Bearing: bearing})
+		} else if answer.More = true; counts[api.OnPath] > 0 {
+			break
+		}
+	}
+	slices.SortFunc(answer.Findings, func(a, b api.Relevant) int { return cmp.Or(a.Started.Compare(b.Started), cmp.Compare(a.ID, b.ID)) })
+	return counts, nil
+}
+
+func verdict(answer *api.Between, counts map[api.Bearing]int) (api.Outcome, string) {
+	switch {
+	case counts[api.OnPath] > 0:
+		return api.Harmed, "Packets were harmed on a path between the two."
+	case counts[api.Perhaps] > 0:
+		return api.CannotSay, "Packets were harmed, perhaps on a path between the two and in this span."
+	case len(answer.Unwatched) > 0:
+		return api.CannotSay, "No harm was found, but not everything was watched."
+	}
+	return api.Clean, fmt.Sprintf("All %d links between the two were watched throughout. A loss of %g%% for 2 s would have shown.", answer.Links, rounded(100*answer.Floor))
+}
+
+// rounded keeps three digits.
+func rounded(n float64) float64 {
+	n, _ = strconv.ParseFloat(fmt.Sprintf("%.3g", n), 64) // that is a number
+	return n
+}
