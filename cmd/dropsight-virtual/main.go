@@ -32,6 +32,7 @@ func main() {
 		Flags: []cli.Flag{
 			&cli.Uint64Flag{Name: "variant", Usage: "play the same scenario with other timing"},
 			&cli.FloatFlag{Name: "stalls", Value: 2, Usage: "hold each agent up so many times a second, for up to 20 ms"},
+			&cli.IntFlag{Name: "pairs", Usage: "at the end, ask about `N` random pairs of hosts and spans, and judge the answers"},
 			&cli.BoolFlag{Name: "debug", Usage: "log more, and write a CPU profile"},
 		},
 		Commands: []*cli.Command{runCommand(), random, filesCommand()},
@@ -43,7 +44,7 @@ func main() {
 
 // player returns the arguments that play one scenario of a batch.
 func player(cmd *cli.Command, variant uint64) []string {
-	return []string{"run", "--variant", fmt.Sprint(variant), "--stalls", fmt.Sprint(cmd.Float("stalls")), "--debug=" + strconv.FormatBool(cmd.Bool("debug"))}
+	return []string{"run", "--variant", fmt.Sprint(variant), "--stalls", fmt.Sprint(cmd.Float("stalls")), "--pairs", fmt.Sprint(cmd.Int("pairs")), "--debug=" + strconv.FormatBool(cmd.Bool("debug"))}
 }
 
 func filesCommand() *cli.Command {
@@ -86,7 +87,7 @@ func runCommand() *cli.Command {
 				return err
 			}
 			virtual.Run(s, virtual.Options{
-				Options: lab.Options{Out: cmd.String("out"), NoTruthLog: cmd.Bool("no-truth-log"), Stdout: cmd.Root().Writer, Stderr: cmd.Root().ErrWriter},
+				Options: lab.Options{Out: cmd.String("out"), NoTruthLog: cmd.Bool("no-truth-log"), Pairs: cmd.Int("pairs"), Stdout: cmd.Root().Writer, Stderr: cmd.Root().ErrWriter},
 				Variant: cmd.Uint64("variant"), Stalls: cmd.Float("stalls"), Debug: cmd.Bool("debug"),
 			}, exit)
 			return nil

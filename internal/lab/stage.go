@@ -59,8 +59,11 @@ func RunOn(ctx context.Context, set Set, s *scenario.Scenario, o Options) (_ *sc
 		return nil, err
 	}
 	l.record.setZero(began)
-	run, err := l.play(ctx, afterglow)
+	run, err := l.play(ctx, l.linger())
 	if err != nil {
+		return nil, err
+	}
+	if l.answers, err = l.askPairs(ctx, run); err != nil {
 		return nil, err
 	}
 	if err := l.stopFabric(run); err != nil {

@@ -19,6 +19,7 @@ type Pool struct {
 	WrongPlaces, FalsePages, UnpagedAsCongestion, WrongKinds, Misgraded int
 
 	floor floors
+	pairs PairTally
 }
 
 // floors are the figures of the due faults of 0.03% for 2 s. A miss takes for ever.
@@ -44,6 +45,7 @@ func (p *Pool) Add(s *Score) {
 		return
 	}
 	p.Tally.Add(s.Tally)
+	p.pairs.Add(s.Pairs)
 	for _, f := range s.Faults {
 		if f.Binding && f.Floor {
 			p.floor.add(&f)
@@ -95,6 +97,9 @@ func (p *Pool) Print(w io.Writer) {
 		fmt.Fprintf(w, "              first_loss within 50 ms in %s\n", of(f.firstLossRight, f.timed))
 	}
 	fmt.Fprintf(w, "Loss ranges   %s held the true rate\n", of(p.RangesHeld, p.Ranges))
+	if p.pairs != (PairTally{}) {
+		fmt.Fprintln(w, "Pairs        ", p.pairs)
+	}
 }
 
 // spread gives the median and the slowest 10% and 1%.

@@ -47,6 +47,8 @@ type Score struct {
 	// Of the timed faults, the share whose onset_earliest was no later than the switch-on.
 	OnsetEarliestHeld *float64 `json:"onset_earliest_held"`
 
+	Pairs PairTally `json:"pairs,omitzero"` // if the lab asked about any
+
 	// These three have a line for each finding or fault.
 	WrongPlaces         []string `json:"wrong_places"`
 	FalsePages          []string `json:"false_pages"`
