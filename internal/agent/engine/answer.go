@@ -63,6 +63,9 @@ func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 	}
 	lost := ask.Missing > 0 || ask.Urgency == wire.Whole
 	q.followUp = lost && e.answers.losses.AllowN(e.now.Time(), 1) && ask.FollowUp && !e.strained()
+	if lost {
+		e.host.asked++
+	}
 	e.sender.Lost(&w, int(ask.Missing), e.now)
 	e.answers.waiting = append(e.answers.waiting, q)
 	if lost && ask.Urgency != wire.Faint && !w.Pinned() {

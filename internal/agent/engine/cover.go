@@ -14,7 +14,7 @@ type cover struct {
 	until     api.Instant // every drop before then has been counted
 	age       time.Duration
 	dear      bool        // only a reading in each CheckEvery is whole
-	discarded api.Instant // the end of the latest reading in which rx_dropped rose, for whatever reason
+	discarded api.Instant // the end of the latest reading with drops that may be harmless
 
 	first, last api.Instant // of the moments beyond until that are waited for
 }
@@ -24,7 +24,7 @@ func (c *cover) checked(r Check) {
 		c.until = max(c.until, r.Began.Add(-r.Age))
 		c.first = max(c.first, c.until)
 	}
-	if r.Discards > 0 {
+	if r.Discards+r.Throttled > 0 {
 		c.discarded = r.Until
 	}
 }

@@ -19,12 +19,14 @@ type host struct {
 	woke    api.Instant // the end of the latest pause
 	stray   api.Instant // the latest packet that could not be read
 
-	cover    cover
-	discards discards
-	short    uint64 // the ledger's count at the latest check
-	routes   routes
-	unseen   string
-	idleLeg  bool
+	cover     cover
+	discards  discards
+	short     uint64   // the ledger's count at the latest check
+	throttled discards // on the way out
+	asked     uint64   // questions about missing probes since that check
+	routes    routes
+	unseen    string
+	idleLeg   bool
 }
 
 // known is the time up to which verdicts may be given. They wait for the device's counters, should those be slow to come.
@@ -52,6 +54,11 @@ func (e *Engine) watchStall() {
 		e.host.woke = e.now
 		e.trouble(unvouched.Span{From: e.last, Until: e.now, Cause: api.Paused, Detail: fmt.Sprintf("the agent did not run for %v", gap.Round(time.Millisecond))})
 	}
+}
+
+// StoodStill says that the kernel may not have run either, so that nothing counted what was sent to the host.
+func (e *Engine) StoodStill(from, until api.Instant) {
+	e.ledger.Blind.Add(unvouched.Span{From: from, Until: until, Exact: true, Cause: api.Paused, Detail: "the host stood still, and nothing arrived meanwhile"})
 }
 
 // Overflowed says that the ring has dropped packets between the last tick and the given time.
@@ -112,6 +119,7 @@ type Check struct {
 
 	// As in hostnet. Outbound is the departures that may have been probes.
 	Overruns, Discards, Backlog, Outbound, Outages uint64
+	Throttled                                      uint64
 	Held, IdleLeg                                  bool
 	Gateway, Detour, Misdelivered, Unseen          string
 	// Rerouted says that some peers have just lost their route.
@@ -136,10 +144,12 @@ func (e *Engine) Checked(c Check) {
 	if inbound > 0 {
 		e.ledger.Blind.Add(unvouched.Span{From: from, Until: c.Until, Cause: api.Overload, Detail: fmt.Sprintf("the device dropped %d arrivals", inbound)})
 	}
-	if c.Outbound > 0 || c.Held {
-		e.sender.Drops.Add(unvouched.Span{From: from, Until: c.Until, Cause: api.SendDrops, Detail: "a qdisc or the device dropped packets, or held them up"})
+	departures := c
+	departures.Discards = c.Throttled
+	if throttled := h.throttled.add(departures, h.asked); throttled || c.Outbound > 0 || c.Held {
+		e.sender.Drops.Add(unvouched.Span{From: from, Until: c.Until, Cause: api.SendDrops, Detail: "a qdisc, a firewall or the device dropped packets, or held them up"})
 	}
-	h.short, h.unseen, h.idleLeg = e.ledger.Short, c.Unseen, c.IdleLeg
+	h.short, h.asked, h.unseen, h.idleLeg = e.ledger.Short, 0, c.Unseen, c.IdleLeg
 	e.reviewWord()
 }
 

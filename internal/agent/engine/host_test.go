@@ -181,3 +181,50 @@ func TestAStallKeepsTheLossesBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+// Everything that is sent to a host for a second is gone.
+func TestWhatAStandstillCostsIsNotLoss(t *testing.T) {
+	t.Parallel()
+	n := newNet(4, 4)
+	nd, from := n.nodes[0], n.nodes[0].Now()
+	nd.paused = true
+	n.run(time.Second)
+	nd.paused, nd.inbox = false, nil
+	nd.StoodStill(from, nd.Now())
+	n.run(6 * time.Second)
+	if _, lost := n.hits(api.Loss); lost > 0 || nd.Counters().HostSide < 1000 || !slices.Equal(nd.causes(), []api.Cause{api.Paused}) {
+		t.Errorf("%d are lost; %+v, causes %v", lost, nd.Counters(), nd.causes())
+	}
+}
+
+// A cloud's limit holds some packets up all the time. Then 2% of the host's probes go missing, because it drops them or beside it.
+func TestThrottlingExcusesOnlyTheLossThatItCanExplain(t *testing.T) {
+	t.Parallel()
+	for _, drops := range []bool{true, false} {
+		n := newNet(7, 4)
+		nd := n.nodes[0]
+		var harmed, counted uint64
+		second := nd.Now()
+		nd.counters = func(c *Check) {
+			for ; c.Began.Sub(second) >= time.Second; second = second.Add(time.Second) {
+				c.Throttled += 2
+			}
+			if drops {
+				c.Throttled, counted = c.Throttled+50*(harmed-counted), harmed // other traffic suffers too
+			}
+		}
+		n.run(5 * time.Second)
+		n.fate = func(from, _ int, out *wire.Outgoing, _ []byte) []time.Duration {
+			if from != 0 || !isProbe(out) || out.Segment == 0 || n.random.IntN(50) > 0 {
+				return onTime
+			}
+			harmed++
+			return nil
+		}
+		n.run(2 * time.Second)
+		n.drain()
+		if _, lost := n.hits(api.Loss); harmed < 20 || drops && lost > 0 || !drops && lost != int(harmed) {
+			t.Errorf("the limit drops: %v; %d of %d are reported lost", drops, lost, harmed)
+		}
+	}
+}

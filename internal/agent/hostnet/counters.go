@@ -1,6 +1,7 @@
 package hostnet
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -25,6 +26,8 @@ type Drops struct {
 	Queued uint64
 	// Outbound are departures that a port dropped.
 	Outbound uint64
+	// Throttled are departures that a cloud's limit held up or dropped; it does not say which. Such arrivals are among Discards.
+	Throttled uint64
 }
 
 // total follows one of the kernel's counters.
@@ -63,6 +66,7 @@ func (c *counters) identify(d Device, tool *ethtool.Ethtool) {
 	if c.Device = d; c.Port {
 		info, _ := tool.DriverInfo(c.Name) // a driver need not say
 		c.driver, c.hidden = drivers[info.Driver], hiddenUnder(c.Device, info.Driver, filepath.Join("/sys/bus/pci/devices", info.BusInfo))
+		c.hidden = cmp.Or(c.hidden, passedThrough(c.Device, info.Driver, inGuest()))
 		c.virtual = c.Kind != "device" && info.NStats == 0
 	}
 }
@@ -86,8 +90,7 @@ func (c *counters) readDriver(tool *ethtool.Ethtool, d *Drops) {
 	in, out, kind := c.driver.read(stats)
 	c.refreshed = c.driver.live && (stats != nil || !c.driver.counts())
 	if c.rxDropped = kind; stats != nil {
-		d.Overruns += c.driverIn.rise(in)
-		d.Outbound += c.driverOut.rise(out)
+		c.driver.add(d, c.driverIn.rise(in), c.driverOut.rise(out))
 	}
 }
 

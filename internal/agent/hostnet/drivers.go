@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/vishvananda/netlink"
 )
@@ -19,6 +20,8 @@ type driver struct {
 	rxDropped         discardKind
 	// live says that a reading makes the driver fetch its counters from the NIC.
 	live bool
+	// limits says that inbound and outbound count packets that were merely held up too, as they are all the time.
+	limits bool
 }
 
 func (d driver) counts() bool { return len(d.inbound) > 0 }
@@ -33,9 +36,10 @@ const (
 
 // drivers is checked against Linux 6.1 and 6.12.
 var drivers = map[string]driver{
+	"bnxt_en":   {inbound: []string{"rx_stat_discard", "rx_total_discard_pkts"}, outbound: []string{"tx_stat_discard", "tx_total_discard_pkts"}},
 	"e1000e":    {rxDropped: harmless, live: true},
-	"ena":       {inbound: []string{"bw_in_allowance_exceeded", "pps_allowance_exceeded"}, outbound: []string{"bw_out_allowance_exceeded", "pps_allowance_exceeded"}, rxDropped: overruns},
-	"i40e":      {inbound: []string{"port.rx_discards"}, live: true},
+	"ena":       {inbound: []string{"bw_in_allowance_exceeded", "pps_allowance_exceeded"}, outbound: []string{"bw_out_allowance_exceeded", "pps_allowance_exceeded"}, rxDropped: overruns, limits: true},
+	"i40e":      {inbound: []string{"port.rx_discards", "port.rx_dropped"}, live: true},
 	"iavf":      {inbound: []string{"rx_discards"}, rxDropped: harmless},
 	"ice":       {inbound: []string{"rx_dropped", "rx_dropped.nic"}, outbound: []string{"tx_errors"}, rxDropped: harmless, live: true},
 	"igb":       {rxDropped: harmless, live: true},
@@ -58,6 +62,15 @@ func (d driver) read(stats map[string]uint64) (inbound, outbound uint64, kind di
 		outbound += stats[name]
 	}
 	return inbound, outbound, kind
+}
+
+// add takes the rises of the driver's counters.
+func (d driver) add(drops *Drops, inbound, outbound uint64) {
+	if d.limits {
+		drops.Discards, drops.Throttled = drops.Discards+inbound, drops.Throttled+outbound
+	} else {
+		drops.Overruns, drops.Outbound = drops.Overruns+inbound, drops.Outbound+outbound
+	}
 }
 
 // paravirtual are the drivers of NICs that hang off a hypervisor's switch.
@@ -92,3 +105,21 @@ func hiddenUnder(d Device, driver, pci string) string {
 	}
 	return ""
 }
+
+// virtualFunctions are drivers that serve only a slice of a NIC. mlx5 and bnxt serve both slices and whole ones.
+var virtualFunctions = []string{"i40evf", "iavf", "igbvf", "ixgbevf"}
+
+// passedThrough names what lies under a NIC that a virtual machine was given. A guest cannot see that it is a virtual function.
+func passedThrough(d Device, driver string, guest bool) string {
+	if d.Kind == "device" && (guest || slices.Contains(virtualFunctions, driver)) {
+		return "the embedded switch behind " + d.Name
+	}
+	return ""
+}
+
+// inGuest reports whether the CPU says that it is a virtual machine's. Only x86 does.
+var inGuest = sync.OnceValue(func() bool {
+	info, _ := os.ReadFile("/proc/cpuinfo")
+	first, _, _ := strings.Cut(string(info), "\n\n")
+	return slices.Contains(strings.Fields(first), "hypervisor")
+})

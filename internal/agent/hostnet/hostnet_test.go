@@ -101,6 +101,9 @@ func TestDriversOwnCounters(t *testing.T) {
 		{"ixgbe", map[string]uint64{"rx_no_dma_resources": 7, "rx_missed_errors": 0, "rx_crc_errors": 100}, 7, harmless},
 		{"mlx5_core", map[string]uint64{"rx_discards_phy": 3, "rx_out_of_buffer": 4, "rx_steer_missed_packets": 100}, 7, harmless},
 		{"ice", map[string]uint64{"rx_dropped": 7, "rx_dropped.nic": 0}, 7, harmless},
+		{"i40e", map[string]uint64{"port.rx_dropped": 7}, 7, mixed},
+		{"i40e", map[string]uint64{"port.rx_discards": 7}, 7, mixed},
+		{"bnxt_en", map[string]uint64{"rx_stat_discard": 3, "rx_total_discard_pkts": 4, "rx_fcs_err_frames": 100}, 7, mixed},
 		{"ice", nil, 0, mixed},
 		{"ena", nil, 0, overruns},
 		{"veth", nil, 0, mixed},
@@ -126,9 +129,59 @@ func TestEmbeddedSwitches(t *testing.T) {
 	}
 }
 
+func TestACloudsLimitsAreNotSureDrops(t *testing.T) {
+	var d Drops
+	if drivers["ena"].add(&d, 3, 4); d != (Drops{Discards: 3, Throttled: 4}) {
+		t.Errorf("got %+v", d)
+	}
+}
+
+func TestANICThatWasPassedThroughIsUnseen(t *testing.T) {
+	nic, cable := Device{Name: "eth0", Kind: "device"}, Device{Name: "eth0", Kind: "veth"}
+	if passedThrough(nic, "mlx5_core", true) == "" || passedThrough(nic, "iavf", false) == "" || passedThrough(nic, "mlx5_core", false)+passedThrough(cable, "veth", true) != "" {
+		t.Error("only a guest's NIC or a virtual function has a switch behind it")
+	}
+}
+
 func TestOnlyARoutedIPVlanIsUnseen(t *testing.T) {
 	if hiddenIn(&netlink.IPVlan{Mode: netlink.IPVLAN_MODE_L2}) != "" || hiddenIn(&netlink.IPVlan{Mode: netlink.IPVLAN_MODE_L3}) == "" {
 		t.Error("only in layer-3 mode does the parent route again")
+	}
+}
+
+// loadXDP returns a program that passes everything.
+func loadXDP(t *testing.T) uintptr {
+	pass, license := [2]uint64{2<<32 | 0xb7, 0x95}, [1]byte{}
+	attr := struct {
+		kind, count   uint32
+		code, license unsafe.Pointer
+	}{unix.BPF_PROG_TYPE_XDP, 2, unsafe.Pointer(&pass), unsafe.Pointer(&license)}
+	fd, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_PROG_LOAD, uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr))
+	if errno != 0 {
+		t.Skip("cannot load an XDP program:", errno)
+	}
+	t.Cleanup(func() { unix.Close(int(fd)) })
+	return fd
+}
+
+func TestAnXDPProgramThatIsNotAnnouncedIsUnseen(t *testing.T) {
+	isolate(t)
+	sh(t, oneNIC)
+	read := watch(t, own)
+	for range 10 { // until the new interfaces have settled
+		time.Sleep(120 * time.Millisecond)
+		read()
+	}
+	attr := struct{ program, index, kind, flags uint32 }{uint32(loadXDP(t)), uint32(must.Get(netlink.LinkByName("eth0")).Attrs().Index), unix.BPF_XDP, unix.XDP_FLAGS_SKB_MODE}
+	link, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_LINK_CREATE, uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr))
+	if errno != 0 {
+		t.Skip("cannot link an XDP program:", errno)
+	}
+	defer unix.Close(int(link))
+	for began := time.Now(); read().Unseen != "an XDP program on eth0"; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatal("it goes unnoticed")
+		}
 	}
 }
 
@@ -139,16 +192,7 @@ func TestAnXDPProgramIsUnseen(t *testing.T) {
 	if r := read(); r.Unseen != "" {
 		t.Fatalf("unseen: %s", r.Unseen)
 	}
-	pass, license := [2]uint64{2<<32 | 0xb7, 0x95}, [1]byte{}
-	attr := struct {
-		kind, count   uint32
-		code, license unsafe.Pointer
-	}{unix.BPF_PROG_TYPE_XDP, 2, unsafe.Pointer(&pass), unsafe.Pointer(&license)}
-	fd, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_PROG_LOAD, uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr))
-	if errno != 0 {
-		t.Skip("cannot load an XDP program:", errno)
-	}
-	defer unix.Close(int(fd))
+	fd := loadXDP(t)
 	must.Get(0, netlink.LinkSetXdpFdWithFlags(must.Get(netlink.LinkByName("eth0")), int(fd), unix.XDP_FLAGS_SKB_MODE))
 	if r := read(); r.Unseen != "an XDP program on eth0" {
 		t.Errorf("unseen: %q", r.Unseen)

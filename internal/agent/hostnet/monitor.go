@@ -58,7 +58,8 @@ type Monitor struct {
 	heard      map[int]bool // taps
 	gateways   gateways
 	backlog    total
-	standing   Reading // the lasting part of the latest reading of the devices
+	standing   Reading   // the lasting part of the latest reading of the devices
+	read       time.Time // of that
 	nextSurvey time.Time
 }
 
@@ -107,7 +108,7 @@ func (m *Monitor) Read(thorough bool, sightings []Sighting, holding func() bool)
 	}
 	r.Layout, r.Wrong = m.layout, m.routing.wrong
 	m.compare(sightings, &r)
-	if !slices.ContainsFunc(m.devices, func(d *counters) bool { return !d.plain }) && m.lockless.unchanged(m.devices) && m.standing.Outages == 0 {
+	if m.unchanged(thorough) {
 		r.Unseen, r.IdleLeg = m.standing.Unseen, m.standing.IdleLeg
 	} else {
 		err = m.readCounters(thorough, holding, &r)
@@ -125,6 +126,14 @@ func (m *Monitor) Read(thorough bool, sightings []Sighting, holding func() bool)
 		r.Gateway = m.gateways.judge(table)
 	}
 	return r, err
+}
+
+// unchanged reports whether a reading of the devices can be done without.
+func (m *Monitor) unchanged(thorough bool) bool {
+	// The kernel does not announce an XDP program that is attached by a BPF link.
+	const unannouncedFor = 4 * time.Second
+	return !slices.ContainsFunc(m.devices, func(d *counters) bool { return !d.plain }) && m.lockless.unchanged(m.devices) &&
+		m.standing.Outages == 0 && (!thorough || time.Since(m.read) < unannouncedFor)
 }
 
 // survey reads the host's configuration.
@@ -168,7 +177,7 @@ func (m *Monitor) readCounters(thorough bool, holding func() bool, r *Reading) e
 	if err == nil {
 		err = m.readDevices(thorough, r)
 	}
-	m.standing = Reading{Outages: r.Outages, Unseen: r.Unseen, IdleLeg: r.IdleLeg}
+	m.read, m.standing = time.Now(), Reading{Outages: r.Outages, Unseen: r.Unseen, IdleLeg: r.IdleLeg}
 	return err
 }
 
