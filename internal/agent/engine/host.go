@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -122,6 +123,8 @@ type Check struct {
 	Throttled                                      uint64
 	Held, IdleLeg                                  bool
 	Gateway, Detour, Misdelivered, Unseen          string
+	// Missing are the addresses in its orders that the host does not have.
+	Missing []netip.Addr
 	// Rerouted says that some peers have just lost their route.
 	Rerouted bool
 }

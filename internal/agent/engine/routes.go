@@ -25,6 +25,9 @@ func (e *Engine) watchRoutes(c Check) {
 	if c.Rerouted {
 		e.sender.Drops.Add(unvouched.Span{From: c.From, Until: c.Until})
 	}
+	if len(c.Missing) > 0 { // the others go on vouching
+		e.trouble(unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: "no interface has the address " + c.Missing[0].String()})
+	}
 	if c.Misdelivered != "" {
 		e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: c.Misdelivered})
 	}

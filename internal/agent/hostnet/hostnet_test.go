@@ -322,3 +322,25 @@ func TestCountersAreOldUnlessKnownToBeFresh(t *testing.T) {
 		})
 	}
 }
+
+func TestAMissingAddressLeavesTheOthersInUse(t *testing.T) {
+	isolate(t)
+	sh(t, oneNIC)
+	six := netip.MustParseAddr("fd00::2")
+	read := watch(t, own, six)
+	for _, step := range []struct {
+		change  string
+		missing []netip.Addr
+	}{{"", []netip.Addr{six}}, {"ip addr add fd00::2/64 dev eth0 nodad", nil}, {"ip link set eth0 down; ip link set eth0 up", []netip.Addr{six}}} {
+		sh(t, step.change)
+		for began := time.Now(); !slices.Equal(read().Layout.Missing, step.missing); time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > 5*time.Second {
+				t.Fatalf("after %q, missing: %v", step.change, read().Layout.Missing)
+			}
+		}
+		must.Get(OpenSockets(read().Layout, ports)).Close()
+	}
+	if _, _, err := OpenMonitor([]netip.Addr{six}); err == nil || !strings.Contains(err.Error(), "fd00::2") {
+		t.Errorf("with no address at all: %v", err)
+	}
+}

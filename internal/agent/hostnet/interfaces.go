@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 )
 
 // Device is a network interface that probes pass.
@@ -28,7 +29,9 @@ type Layout struct {
 	// Bound is the interface that holds each address and sends its probes. It is 0 for a routed address:
 	// one on a loopback or a dummy, which may be reached through any interface.
 	Bound map[netip.Addr]int
-	MTU   int // the least on the way; zero if none is known
+	// Missing are the addresses that no interface has, or not yet for use. They are not in Bound.
+	Missing []netip.Addr
+	MTU     int // the least on the way; zero if none is known
 	// Egress is set by a Monitor.
 	Egress Egress
 
@@ -40,6 +43,11 @@ type Layout struct {
 	subnets []netip.Prefix
 	// macs are the Ethernet addresses of the interfaces that lie on others, and of the NICs under those.
 	macs []net.HardwareAddr
+}
+
+// Present returns those of the addresses that are not missing.
+func (l *Layout) Present(addrs []netip.Addr) []netip.Addr {
+	return slices.DeleteFunc(slices.Clone(addrs), func(a netip.Addr) bool { return slices.Contains(l.Missing, a) })
 }
 
 func (l *Layout) routed() bool {
@@ -80,9 +88,12 @@ func (c *config) layout(addrs []netip.Addr, uplinks map[int]bool) (*Layout, erro
 	s := newStack(c.links)
 	l := &Layout{Bound: map[netip.Addr]int{}, macs: s.macs(c.links)}
 	for _, addr := range addrs {
-		i := slices.IndexFunc(c.addrs, func(a netlink.Addr) bool { return a.IP.Equal(addr.AsSlice()) })
+		i := slices.IndexFunc(c.addrs, func(a netlink.Addr) bool { return a.IP.Equal(addr.AsSlice()) && a.Flags&unix.IFA_F_TENTATIVE == 0 })
 		if i < 0 || s.links[c.addrs[i].LinkIndex] == nil {
-			return nil, fmt.Errorf("no interface has the address %s", addr)
+			if l.Missing = append(l.Missing, addr); len(l.Missing) == len(addrs) {
+				return nil, fmt.Errorf("no interface has the address %s", addr)
+			}
+			continue
 		}
 		l.Bound[addr], l.subnets = 0, append(l.subnets, prefix(c.addrs[i].IPNet))
 		if link := s.links[c.addrs[i].LinkIndex]; !s.leadsNowhere(link) {

@@ -97,7 +97,7 @@ type routing struct {
 // routing looks up the routes that a socket bound to each address's interface would take.
 func (r *rtnl) routing(c *config, l *Layout, t *Traffic) (found routing) {
 	s, flows := newStack(c.links), c.flows(t)
-	for _, src := range slices.SortedFunc(maps.Keys(t.Peers), netip.Addr.Compare) {
+	for _, src := range l.Present(slices.SortedFunc(maps.Keys(t.Peers), netip.Addr.Compare)) {
 		bound := l.Bound[src]
 		for _, group := range c.groupPeers(t.Peers[src]) {
 			for _, f := range flows {

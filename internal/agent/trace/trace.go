@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// replyWait covers a switch's slow path, and the wait for the asker's next tick.
-	replyWait = 50 * time.Millisecond
 	// keep is how long a trace takes slow replies and serves repeated questions.
 	keep = 5 * time.Second
 	// Repeats is how often in a row a survey is repeated at once, while each takes another path than the last.
@@ -71,11 +69,13 @@ func (t *Trace) answered() (mask uint16) {
 
 // Tracer is not safe for concurrent use.
 type Tracer struct {
-	send   func(wire.Outgoing) error
-	budget budget
-	traces map[api.Tuple]*Trace
-	queue  []*Trace // the same traces, oldest first
-	named  bool     // some switch has named the port that a probe came in by
+	send     func(wire.Outgoing) error
+	budget   budget
+	patience patience
+	stepped  api.Instant
+	traces   map[api.Tuple]*Trace
+	queue    []*Trace // the same traces, oldest first
+	named    bool     // some switch has named the port that a probe came in by
 }
 
 // New returns a Tracer with no budget yet.
@@ -140,6 +140,7 @@ func (tr *Tracer) Reply(r wire.Reply) {
 	if t == nil || t.path.Asked&(1<<(r.Distance-1)) == 0 || t.path.Hops[r.Distance-1].IsValid() {
 		return
 	}
+	tr.patience.replied(tr.stepped.Sub(t.sent))
 	t.path.Pieced = t.path.Pieced || t.path.At != t.sent && t.answered() != 0
 	t.path.Answer(r.Distance-1, r.From, r.Port)
 	t.path.At, tr.named = t.sent, tr.named || r.Port != 0
@@ -148,9 +149,10 @@ func (tr *Tracer) Reply(r wire.Reply) {
 
 // Step gives unanswered hops a second round, and ends traces that have had theirs.
 func (tr *Tracer) Step(now api.Instant) {
+	tr.stepped = now
 	tr.queue = slices.DeleteFunc(tr.queue, func(t *Trace) bool {
 		waited := now.Sub(t.sent)
-		if !t.Done && waited >= replyWait {
+		if !t.Done && waited >= tr.patience.wait() {
 			// The hops beside a silent one may stand in for it. In a storm, though, a switch is silent because
 			// it has been asked too much, and the budget is better spent on first rounds for other five-tuples.
 			storm := t.urgency <= wire.Heavy && tr.budget.replies.TokensAt(now.Time()) < float64(tr.budget.replies.Burst())/2
