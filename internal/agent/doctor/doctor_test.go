@@ -131,3 +131,28 @@ func TestShippedRuleKeepsProbesOutOfConntrack(t *testing.T) {
 	}
 	expect(t, checkConntrack(ports), OK, "not tracked")
 }
+
+func TestRailsAndAMissingAddress(t *testing.T) {
+	csv := "device,role,port,address,peer_device,peer_port\nrail0,switch,up,,rail1,up\nrail1,switch,up,,rail0,up\n"
+	for rail := range 2 {
+		csv += fmt.Sprintf("web,host,eth%[1]d,198.18.%[1]d.2,rail%[1]d,a\ndb,host,eth%[1]d,198.18.%[1]d.200,rail%[1]d,b\n", rail)
+	}
+	o := Options{Port: ports.First, Topology: must.Get(topology.Parse([]byte(csv)))}
+	isolate(t)
+	for _, step := range []struct {
+		change, check string
+		verdict       Verdict
+		text          string
+	}{
+		{"for i in 0 1; do ip link add eth$i up type veth peer swp$i; ip link set swp$i up; done; ip addr add 198.18.0.2/24 dev eth0", "interfaces", Fail, "198.18.1.2, so only the others"},
+		{"ip addr add 198.18.1.2/25 dev eth1", "routes", Fail, "no route from"},
+		{"ip route add 198.18.1.0/24 via 198.18.1.1", "routes", OK, "routed apart"},
+	} {
+		must.Get(exec.Command("sh", "-ec", step.change).Output())
+		results := map[string]Result{}
+		for _, r := range checkInterfaces(o) {
+			results[r.Check] = r
+		}
+		expect(t, results[step.check], step.verdict, step.text)
+	}
+}

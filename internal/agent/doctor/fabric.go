@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"dropsight/internal/topology"
 )
@@ -31,7 +32,16 @@ func judgeTraces(found *traces, t *topology.Topology) []Result {
 	if t != nil && results[0].Verdict != Fail {
 		results = slices.Concat(results, f.judgeGateways(), f.judgeUnrouted())
 	}
-	return append(results, f.judgeHashing()...)
+	return slices.Concat(results, f.judgeHashing(), f.judgeSpeed())
+}
+
+func (f *fabric) judgeSpeed() []Result {
+	const notable = 100 * time.Millisecond
+	if f.slowest < notable {
+		return nil
+	}
+	detail := fmt.Sprintf("a switch took %v to answer a trace: agents wait for that, so findings come as much later", f.slowest.Round(10*time.Millisecond))
+	return []Result{{"trace replies", Warn, detail, "look at the switches' CPU load, and at the queue that they give packets whose TTL expires"}}
 }
 
 func (f *fabric) switches() int { return len(f.stages) - 1 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"dropsight/internal/must"
 	"dropsight/internal/topology"
@@ -87,4 +88,10 @@ func TestKindsOfFabric(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlowRepliesAreAWarning(t *testing.T) {
+	found := &traces{paths: [][]netip.Addr{answers("acc tor1")}, slowest: 203 * time.Millisecond}
+	results := judgeTraces(found, nil)
+	expect(t, results[len(results)-1], Warn, "took 200ms")
 }

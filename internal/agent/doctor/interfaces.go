@@ -38,6 +38,9 @@ func checkInterfaces(o Options) (results []Result) {
 		return append(results, Result{check, Fail, err.Error(), "make the topology file agree with this host"})
 	}
 	defer monitor.Close()
+	for _, addr := range host.Layout.Missing {
+		results = append(results, Result{check, Fail, "no interface has the address " + addr.String() + ", so only the others probe", "bring it up, or make the topology file agree with this host"})
+	}
 	for _, d := range host.Layout.Devices {
 		if d.Port {
 			results = append(results, checkOffloads(d.Name, host.Layout.MTU))
@@ -51,7 +54,7 @@ func checkInterfaces(o Options) (results []Result) {
 			"make sure that it passes the probe ports and ICMP time exceeded"})
 	}
 	if o.Topology != nil {
-		results = append(results, checkRoutes(monitor, addrs, o.Port, o.Topology))
+		results = append(results, checkRoutes(monitor, host.Layout.Present(addrs), o.Port, o.Topology))
 	}
 	return results
 }
@@ -77,13 +80,28 @@ func checkRoutes(monitor *hostnet.Monitor, addrs []netip.Addr, port uint16, t *t
 	switch {
 	case err != nil:
 		return Result{check, Skipped, err.Error(), ""}
-	case len(host.Wrong) > 0:
+	case len(host.Wrong) > 0 && !routedApart(peers, host.Wrong):
 		first := slices.MinFunc(slices.Collect(maps.Values(host.Wrong)), func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
 		return Result{check, Fail, fmt.Sprintf("%v (%d pairs of addresses in all)", first, len(host.Wrong)), fix}
 	case host.Gateway != "":
 		return Result{check, Fail, host.Gateway, "correct that route, or check the cable"}
 	}
+	if len(host.Wrong) > 0 {
+		return Result{check, OK, "each address reaches some of the peers, as on rails that are routed apart, and probes those at a higher rate", ""}
+	}
 	return Result{check, OK, "each address reaches its peers over its own interface", ""}
+}
+
+// routedApart reports whether every address has a route to some peer, and every peer a route from some address.
+func routedApart(peers map[netip.Addr][]netip.Addr, wrong map[hostnet.Pair]error) bool {
+	routed := map[netip.Addr]bool{}
+	for src, all := range peers {
+		for _, dst := range all {
+			ok := wrong[hostnet.Pair{Src: src, Dst: dst}] == nil
+			routed[src], routed[dst] = routed[src] || ok, routed[dst] || ok
+		}
+	}
+	return !slices.Contains(slices.Collect(maps.Values(routed)), false)
 }
 
 // checkName finds this host in the topology, and returns the addresses that it would probe from.

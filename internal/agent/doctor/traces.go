@@ -20,6 +20,7 @@ type traces struct {
 	paths     [][]netip.Addr // of a few five-tuples, all of one length
 	complete  bool           // the peer itself comes next
 	repeats   []repeats
+	slowest   time.Duration // of the replies
 }
 
 // repeats are the answers at one distance to probes of one five-tuple.
@@ -86,10 +87,12 @@ func trace(ctx context.Context, src, peer netip.Addr, ports rotation.Ports, rout
 	for i := range uint32(tuples) {
 		all = append(all, ports.Slot(src, peer, i).Tuple)
 	}
-	t := &traces{src: src, peer: peer}
+	t, usual := &traces{src: src, peer: peer}, tracer.Wait
+	tracer.Wait = time.Second
 	if t.paths, err = tracer.Paths(ctx, all, routers); err != nil {
 		return nil, err
 	}
+	t.slowest, tracer.Wait = tracer.Slowest, max(usual, 2*tracer.Slowest)
 	length := len(t.paths[0])
 	reaches := func() bool { return traceroute.Reaches(src, netip.AddrPortFrom(peer, ports.Messages()+1), length+1) }
 	t.complete = reaches() || clock.Sleep(ctx, time.Second) && reaches() // traces that got to the peer may have used up its answers

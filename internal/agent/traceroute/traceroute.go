@@ -33,6 +33,8 @@ const (
 // Tracer sends from one address.
 type Tracer struct {
 	DSCP uint8
+	// Wait is how long replies may take, and Slowest the longest that one has.
+	Wait, Slowest time.Duration
 
 	ring    *hostnet.Ring
 	sockets *hostnet.Sockets
@@ -45,7 +47,7 @@ func Open(src netip.Addr, ports rotation.Ports) (*Tracer, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tracer{}
+	t := &Tracer{Wait: replyWait}
 	if t.ring, err = hostnet.OpenRing(layout, own, ports, hostnet.RingBytes(0)); err != nil {
 		return nil, err
 	}
@@ -76,11 +78,11 @@ func (t *Tracer) Ask(ctx context.Context, hops []Hop) (map[Hop][]netip.Addr, err
 		}
 	}
 	answers, missing := map[Hop][]netip.Addr{}, len(hops)
-	for end := clock.Mono() + replyWait; missing > 0 && clock.Mono() < end && clock.Sleep(ctx, hostnet.RingLag); {
+	for sent := clock.Mono(); missing > 0 && clock.Mono()-sent < t.Wait && clock.Sleep(ctx, hostnet.RingLag); {
 		t.ring.Receive(func(packet []byte, _ int64, _ bool) {
 			r, ok := wire.ParseReply(packet)
 			if h := (Hop{r.Tuple, r.Distance}); ok && slices.Contains(hops, h) {
-				answers[h], missing = append(answers[h], r.From), missing-1
+				answers[h], missing, t.Slowest = append(answers[h], r.From), missing-1, max(t.Slowest, clock.Mono()-sent)
 			}
 		})
 	}
