@@ -57,6 +57,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [sharing-the-agents](sharing-the-agents.md) | Sharing the agents among the nodes |
 | [waking-agents](waking-agents.md) | Reaching every agent within 5 s |
 | [agent-identity](agent-identity.md) | Binding an agent to its host |
+| [revoking](revoking.md) | Revoking a host without trusting a clock |
 | [remembering-runs](remembering-runs.md) | Knowing that a host has run before |
 | [fleet-timeline](fleet-timeline.md) | One timeline across leaders |
 | [group-clock](group-clock.md) | A wall clock that no one node sets |

@@ -19,6 +19,13 @@ That a host which is really down can be posed as is the price of letting a reima
 Holders are replicated, one small note for each host. Otherwise every failover would be a race that an impostor can retry faster. Followers read the same notes to check
 uploads, which they batch before the leader sees them.
 
+## A run is no secret
+A run from another address was let in, for hosts with several interfaces. But every report's id shows the run, so a viewer with the shared file could take any name.
+Hiding runs from viewers would change the ids, which are the API. Instead the agent makes a secret of its own, keeps it in its data directory, and sends it with each request; the claim holds its digest.
+Unlike option 1 it needs no operator, since a name still lapses. An older agent has none, so from another address its run now counts only after two missed heartbeats,
+and its uploads get 409 meanwhile, which keeps them in the queue.
+Knowing a run also let any agent upload under another's next ids, whose own reports were then dropped as repeats. So a run now belongs to the first agent with a secret that used it, at one small note for each start.
+
 ## Reports
 A report's run proves nothing, since a spool holds earlier runs. So uploads are matched by source address, and their five-tuples against the topology.
 Honest reports that a plain rule would have refused:
@@ -29,5 +36,4 @@ A refusal is 422, which makes the agent set that report aside and go on. With 40
 
 ## Revoking
 By fingerprint alone, an operator needs the file of a host that may be lost. So a host's certificate carries its time of issue, and `revoke HOST` refuses all until now.
-That time has whole seconds, so the command takes one second, and a file issued after it always works. An authority that backdates its certificates makes new ones look revoked
-until that much time has passed; `revoke --file` is exact.
+That time has whole seconds, so the command takes one second, and a file issued after it always works. [revoking](revoking.md) has what wrong clocks and backdating did to this.

@@ -3,11 +3,14 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/urfave/cli/v3"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/creds"
 	"dropsight/internal/render"
 )
@@ -16,7 +19,7 @@ func revokeCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "revoke",
 		Usage: "shut out agents' credentials",
-		Description: "For a HOST, it revokes all that were issued to it until now; new ones work. Without arguments, it lists the revocations.\n" +
+		Description: "For a HOST, it revokes all that were issued to it until now, and its use of agent.pem; new ones work. Without arguments, it lists the revocations.\n" +
 			"A revoked agent still knows the probe key, so follow with `dropsight rotate-key --force`.",
 		ArgsUsage: "[HOST...]",
 		// These never come from the environment, where one left over would revoke unasked.
@@ -33,7 +36,7 @@ func revokeCommand() *cli.Command {
 func runRevoke(ctx context.Context, cmd *cli.Command) error {
 	request := api.RevokeRequest{Lift: cmd.Bool("lift")}
 	add := func(r api.Revocation) {
-		r.By, r.Note = author(cmd), cmd.String("note")
+		r.By, r.Note, r.At = author(cmd), cmd.String("note"), clock.Wall().UTC()
 		request.Revocations = append(request.Revocations, r)
 	}
 	for _, host := range cmd.Args().Slice() {
@@ -61,6 +64,9 @@ func runRevoke(ctx context.Context, cmd *cli.Command) error {
 		err = c.Do(ctx, http.MethodGet, api.PathRevocations, nil, &list)
 	} else {
 		err = c.Do(ctx, http.MethodPost, api.PathRevocations, request, &list)
+	}
+	if err == nil && cmd.NArg() > 0 && !request.Lift && !slices.ContainsFunc(list, func(r api.Revocation) bool { return r.Shared }) {
+		fmt.Fprintln(cmd.ErrWriter, "If such a host has the shared agent.pem, that no longer works under its name, but still does under others'. Only --shared ends that.")
 	}
 	return show(cmd, list, err, render.Revocations)
 }

@@ -7,12 +7,15 @@ const PathRevocations = "/v1/revocations"
 
 // Revocation shuts out agents' credentials. It has one of Host, Certificate and Shared.
 type Revocation struct {
-	Host        string    `json:"host,omitempty"`        // all that were issued to this host until At
-	Certificate string    `json:"certificate,omitempty"` // the one with this SHA-256 fingerprint, in hex
-	Shared      bool      `json:"shared,omitempty"`      // every agent.pem
-	By          string    `json:"by,omitempty"`
-	Note        string    `json:"note,omitempty"`
-	At          time.Time `json:"at"`
+	Host        string `json:"host,omitempty"`        // all that were issued to this host until At, and its use of agent.pem
+	Certificate string `json:"certificate,omitempty"` // the one with this SHA-256 fingerprint, in hex
+	Shared      bool   `json:"shared,omitempty"`      // every agent.pem
+	By          string `json:"by,omitempty"`
+	Note        string `json:"note,omitempty"`
+	// At, in a request, is the clock of whoever issues hosts' files. If it is zero, the collectors' stands in.
+	At time.Time `json:"at"`
+	// Backdated stands in for At for a certificate from the operator's own authority, which may start before it was issued.
+	Backdated time.Time `json:"backdated,omitzero"`
 }
 
 // RevokeRequest adds revocations, or lifts them.

@@ -29,6 +29,8 @@ const (
 	MoveHeader = "Dropsight-Move"
 	// SpreadHeader holds a duration. A node that has many agents asks each to wait a random part of it longer before it asks a second node.
 	SpreadHeader = "Dropsight-Spread"
+	// SecretHeader is any text that only one agent knows, and keeps across restarts. It lets nobody else pass for that agent.
+	SecretHeader = "Dropsight-Secret"
 	// TimelineHeader is an agent's reading of the fleet timeline, in a request while it finds no leader.
 	TimelineHeader = "Dropsight-Timeline"
 	// ContentCBOR is the media type of agents' requests and replies.

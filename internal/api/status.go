@@ -52,6 +52,8 @@ type AgentStatus struct {
 	Format   int       `json:"format,omitempty"` // of its probes
 	// OwnCredentials says that it does not use the shared agent.pem.
 	OwnCredentials bool `json:"own_credentials,omitempty"`
+	// CertificateExpires is set if they are from the operator's own authority.
+	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 }
 
 // Fabric is the switch graph with how well each port is watched.

@@ -66,6 +66,9 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 		return nil, err
 	}
 	req.Header = http.Header{"Content-Type": {s.media}, "Accept": {s.media}, "User-Agent": nil}
+	if s.client.secret != "" {
+		req.Header.Set(api.SecretHeader, s.client.secret)
+	}
 	s.client.witness(req.Header)
 	if !s.once {
 		req.Header["Idempotency-Key"] = nil // not sent; lets the transport redial if an idle connection was closed

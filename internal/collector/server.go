@@ -55,6 +55,7 @@ func (c *Collector) Handle(pattern string, role creds.Role, h http.Handler) {
 
 func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *http.Request) error) {
 	c.Handle(pattern, creds.Agent, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r = fleet.WithCaller(r, c.cfg.Credentials, c.timeline.Wall())
 		if httpapi.Expired(r) {
 			w.Header().Set("Connection", "close")
 		}

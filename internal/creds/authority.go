@@ -12,12 +12,13 @@ import (
 	"net"
 	"strings"
 	"time"
-
-	"dropsight/internal/clock"
 )
 
 // authorityPrefix starts the name of every authority that Init makes.
 const authorityPrefix = "dropsight authority "
+
+// forever is RFC 5280's "no expiry".
+var forever = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
 
 func fleetIssued(cert *x509.Certificate) bool {
 	return strings.HasPrefix(cert.Issuer.CommonName, authorityPrefix)
@@ -57,19 +58,24 @@ func (a *authority) successor() (*authority, error) {
 	return next, err
 }
 
-// issue returns the content of a new credentials file. An agent's may name a host.
-func (a *authority) issue(role Role, host string) ([]byte, error) {
+// grant is what a host's certificate says, by which it can be revoked. The zero value is for a role's shared file.
+type grant struct {
+	host     string
+	issued   time.Time // compared only with revocations
+	original string    // see Holder
+}
+
+// issue returns the content of a new credentials file.
+func (a *authority) issue(role Role, g grant) ([]byte, error) {
 	key, err := newKey()
 	if err != nil {
 		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: cmp.Or(host, commonName(role)), OrganizationalUnit: []string{string(role)}},
+		Subject:     pkix.Name{CommonName: cmp.Or(g.host, commonName(role)), OrganizationalUnit: []string{string(role)}, SerialNumber: g.original},
+		NotBefore:   g.issued,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	}
-	if host != "" {
-		template.NotBefore = clock.Wall() // tells it from those that were revoked, and is compared with no host's clock
 	}
 	if role == Collector {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
@@ -99,7 +105,7 @@ func newKey() (crypto.Signer, error) { return ecdsa.GenerateKey(elliptic.P256(),
 
 func sign(template *x509.Certificate, key crypto.PublicKey, parent *x509.Certificate, signer crypto.Signer) (*x509.Certificate, error) {
 	template.NotBefore = cmp.Or(template.NotBefore, time.Unix(0, 0))
-	template.NotAfter = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC) // RFC 5280's "no expiry"
+	template.NotAfter = forever
 	der, err := x509.CreateCertificate(rand.Reader, template, parent, key, signer)
 	if err != nil {
 		return nil, err

@@ -1,27 +1,14 @@
 package creds
 
 import (
-	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
-	"os"
-	"sync"
-	"time"
-
-	"dropsight/internal/clock"
 )
 
-const (
-	// ServerName is the name in every collector's certificate, whatever its address.
-	ServerName = "dropsight"
-
-	// The file is read again when it is used, at most this often.
-	recheck = 5 * time.Second
-	maxFile = 1 << 20
-)
+// ServerName is the name in every collector's certificate, whatever its address.
+const ServerName = "dropsight"
 
 // ErrNotCollector means that a server belongs to the fleet but has another role.
 var ErrNotCollector = errors.New("it does not hold a collector's credentials")
@@ -29,28 +16,27 @@ var ErrNotCollector = errors.New("it does not hold a collector's credentials")
 // Credentials follow a file: a replacement with the same role takes effect within seconds.
 // They are safe for concurrent use.
 type Credentials struct {
-	path  string
+	*followed[*bundle]
 	role  Role
-	hosts *bundle // the operator's own authorities, or nil
-
-	mu      sync.Mutex
-	bundle  *bundle
-	content []byte // as last read, valid or not
-	checked time.Duration
-	version int
+	hosts *followed[*site] // nil unless TrustHosts was called
 }
 
 // Load reads a credentials file.
-func Load(path string) (*Credentials, error) {
-	content, err := readFile(path)
-	if err != nil {
+func Load(path string) (_ *Credentials, err error) {
+	c := &Credentials{}
+	if c.followed, err = follow(path, c.parse); err != nil {
 		return nil, fmt.Errorf("credentials: %w", err)
 	}
+	c.role = c.value.role
+	return c, nil
+}
+
+func (c *Credentials) parse(content []byte) (*bundle, error) {
 	b, err := parseBundle(content)
-	if err != nil {
-		return nil, fmt.Errorf("credentials %s: %w", path, err)
+	if err == nil && c.role != "" && b.role != c.role {
+		return nil, fmt.Errorf("the new file has the role %s, not %s", b.role, c.role)
 	}
-	return &Credentials{path: path, role: b.role, bundle: b, content: content, checked: clock.Mono()}, nil
+	return b, err
 }
 
 // LoadAs is Load for a file that must be able to act as need.
@@ -65,15 +51,6 @@ func LoadAs(path string, need Role) (*Credentials, error) {
 	return c, nil
 }
 
-func readFile(path string) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	return io.ReadAll(io.LimitReader(f, maxFile))
-}
-
 // Role returns the holder's role.
 func (c *Credentials) Role() Role { return c.role }
 
@@ -83,43 +60,9 @@ func (c *Credentials) Version() int {
 	return version
 }
 
-func (c *Credentials) current() (*bundle, int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if now := clock.Mono(); now-c.checked >= recheck {
-		c.checked = now
-		if err := c.reload(); err != nil {
-			slog.Warn("keeping the credentials in use", "file", c.path, "error", err)
-		}
-	}
-	return c.bundle, c.version
-}
-
-// reload complains once about each content that it cannot use.
-func (c *Credentials) reload() error {
-	content, err := readFile(c.path)
-	if bytes.Equal(content, c.content) {
-		return nil
-	}
-	c.content = content
-	if err != nil {
-		return err
-	}
-	b, err := parseBundle(content)
-	if err != nil {
-		return err
-	}
-	if b.role != c.role {
-		return fmt.Errorf("the new file has the role %s, not %s", b.role, c.role)
-	}
-	c.bundle = b
-	c.version++
-	slog.Info("loaded new credentials", "file", c.path)
-	return nil
-}
-
 // PeerRole returns the role that the peer of a connection from ServerTLS has proved, or "" if it has none, or none any more.
 // It is cheap enough to call on every request, which shuts out connections that outlive a rotation.
+// An agent must pass a further check: see Holder.Invalid.
 func (c *Credentials) PeerRole(state *tls.ConnectionState) Role {
 	if state == nil || len(state.PeerCertificates) == 0 {
 		return ""
@@ -129,6 +72,15 @@ func (c *Credentials) PeerRole(state *tls.ConnectionState) Role {
 		return ""
 	}
 	return role
+}
+
+// admit returns the role that a peer's certificates prove.
+func (c *Credentials) admit(shown []*x509.Certificate) (Role, error) {
+	if c.siteChains(shown) != nil {
+		return Agent, nil
+	}
+	b, _ := c.current()
+	return roleOf(shown[0]), b.verify(shown)
 }
 
 func (c *Credentials) certificate() (*tls.Certificate, error) {

@@ -109,7 +109,7 @@ func (a *authority) writeOwn(dir string) error {
 
 func (a *authority) writeIssued(dir string) error {
 	for _, role := range roles {
-		content, err := a.issue(role, "")
+		content, err := a.issue(role, grant{})
 		if err != nil {
 			return err
 		}

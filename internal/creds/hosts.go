@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"time"
 	"unicode"
 
 	"golang.org/x/sync/errgroup"
 
+	"dropsight/internal/clock"
 	"dropsight/internal/durable"
 )
 
@@ -29,38 +31,43 @@ func Issue(dir string, hosts []string, replace bool) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	var wanted []string
+	var wanted []grant
 	for _, host := range hosts {
 		if host == "" || host == commonName(Agent) || strings.ContainsFunc(host, unicode.IsControl) {
 			return 0, fmt.Errorf("%q cannot be the name of a host", host)
 		}
 		if _, err := os.Stat(filepath.Join(dir, HostsDir, HostFile(host))); replace || err != nil {
-			wanted = append(wanted, host)
+			g := grant{host: host, issued: clock.Wall()}
+			// Whatever this clock says, it must come after the one that it replaces, which may be revoked.
+			if old, err := readGrant(dir, host); err == nil && old.issued.After(g.issued) {
+				g.issued = old.issued.Add(time.Second)
+			}
+			wanted = append(wanted, g)
 		}
 	}
 	return len(wanted), a.writeHosts(dir, wanted)
 }
 
-func (a *authority) writeHosts(dir string, hosts []string) error {
+func (a *authority) writeHosts(dir string, grants []grant) error {
 	dir = filepath.Join(dir, HostsDir)
 	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
 	var writers errgroup.Group
 	writers.SetLimit(8 * runtime.GOMAXPROCS(0)) // most of their time goes on fsync
-	for _, host := range hosts {
+	for _, g := range grants {
 		writers.Go(func() error {
-			content, err := a.issue(Agent, host)
+			content, err := a.issue(Agent, g)
 			if err != nil {
 				return err
 			}
-			return writeFile(dir, HostFile(host), content, 0o600)
+			return writeFile(dir, HostFile(g.host), content, 0o600)
 		})
 	}
 	return cmp.Or(writers.Wait(), durable.SyncDir(dir))
 }
 
-// reissueHosts replaces every host's file in dir.
+// reissueHosts replaces every host's file in dir with one that the same revocations cover.
 func (a *authority) reissueHosts(dir string) error {
 	files, err := os.ReadDir(filepath.Join(dir, HostsDir))
 	if errors.Is(err, os.ErrNotExist) {
@@ -68,11 +75,23 @@ func (a *authority) reissueHosts(dir string) error {
 	} else if err != nil {
 		return err
 	}
-	var hosts []string
+	var grants []grant
 	for _, file := range files {
 		if host, err := url.PathUnescape(strings.TrimSuffix(file.Name(), ".pem")); err == nil && HostFile(host) == file.Name() {
-			hosts = append(hosts, host)
+			g, err := readGrant(dir, host)
+			if err != nil {
+				return fmt.Errorf("%w. Remove that file or issue it anew, and run this again", err)
+			}
+			grants = append(grants, g)
 		}
 	}
-	return a.writeHosts(dir, hosts)
+	return a.writeHosts(dir, grants)
+}
+
+func readGrant(dir, host string) (grant, error) {
+	certs, err := readCertificates(filepath.Join(dir, HostsDir, HostFile(host)))
+	if err != nil {
+		return grant{}, err
+	}
+	return grant{host, certs[0].NotBefore, cmp.Or(original(certs[0]), fingerprint(certs[0]))}, nil
 }

@@ -16,6 +16,7 @@ const (
 	damagedFile = "spool.damaged" // the last file that had unreadable parts
 	damageFile  = "damage"        // see Spool.Damage
 	stateFile   = "state"
+	secretFile  = "secret"
 	refusedDir  = "refused"
 )
 

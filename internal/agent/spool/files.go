@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"crypto/rand"
 	"iter"
 	"os"
 	"path/filepath"
@@ -15,6 +16,15 @@ func (s *Spool) SaveState(v any) error { return s.saveValue(stateFile, kindState
 
 // LoadState reads what SaveState wrote into v. It reports false if that is missing or damaged.
 func (s *Spool) LoadState(v any) bool { return s.loadValue(stateFile, v) }
+
+// Secret returns random text that stays the same for as long as the directory does. If that cannot be written, each call gives another.
+func (s *Spool) Secret() (secret string) {
+	if !s.loadValue(secretFile, &secret) {
+		secret = rand.Text()
+		_ = s.saveValue(secretFile, kindState, secret) // the next run must then wait for its name
+	}
+	return secret
+}
 
 // SetAside moves a report that the collectors refuse to a file of its own, out of the others' way.
 // If that fails, the report goes to the back of the queue.

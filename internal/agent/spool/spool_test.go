@@ -200,6 +200,18 @@ func TestState(t *testing.T) {
 	}
 }
 
+func TestTheSecretOutlastsTheProcess(t *testing.T) {
+	secret := func(dir string) string {
+		s := must.Get(Open(dir))
+		defer s.Close()
+		return s.Secret()
+	}
+	dir := t.TempDir()
+	if first := secret(dir); secret(dir) != first || secret(t.TempDir()) == first {
+		t.Error("it changes, or another directory has the same")
+	}
+}
+
 func TestRanges(t *testing.T) {
 	got := ranges([]api.ReportID{{Run: 10, N: 1}, {Run: 10, N: 2}, {Run: 10, N: 3}, {Run: 11, N: 4}})
 	if want := "000000000000000a-1..3,000000000000000b-4"; got != want {

@@ -57,8 +57,8 @@ func (m *Manager) hear(ctx context.Context, b *Beat) (Answer, error) {
 	}
 	g := greeting{orders: o, hb: &hb, size: len(b.Body), now: now}
 	if err := m.admit(&g, &identity.Caller{Holder: b.Holder, Source: b.Source}); err != nil {
-		if status := httpapi.StatusOf(err); status == http.StatusForbidden || status == http.StatusNotFound || status == http.StatusConflict {
-			m.registry.strangers.Refused(b.Source, &hb, err, clock.Mono(), clock.Wall())
+		if status := httpapi.StatusOf(err); status == http.StatusUnauthorized || status == http.StatusForbidden || status == http.StatusNotFound || status == http.StatusConflict {
+			m.registry.strangers.Refused(b.Source, &hb, err, clock.Mono(), m.Wall())
 		}
 		return Answer{}, err
 	}

@@ -24,12 +24,13 @@ type registry struct {
 	latencyOf *topology.Topology
 
 	// These have locks of their own.
-	claims    identity.Claims
-	claimed   chan struct{} // nudges saveClaims
-	strangers identity.Strangers
-	tasks     verify.Board
-	turns     verify.Turns
-	surveys   verify.Surveys
+	claims       identity.Claims
+	claimed      chan struct{} // nudges saveClaims
+	certificates identity.Certificates
+	strangers    identity.Strangers
+	tasks        verify.Board
+	turns        verify.Turns
+	surveys      verify.Surveys
 }
 
 // agent is a host's last heartbeat.

@@ -71,15 +71,16 @@ type Directory struct {
 	Revoked  Revoked
 }
 
-// Proves reports whether the caller's credentials are the host's own. It is an error if they are another host's.
+// Proves reports whether the caller's credentials are the host's own. It is an error if they are another host's,
+// or the shared ones and the host is revoked.
 func (d *Directory) Proves(c *Caller, host topology.DeviceID) (bool, error) {
+	name := d.Topology.Devices[host].Name
 	if c.Shared() {
-		return false, nil
+		return false, d.Revoked.CheckHost(c, name)
 	}
 	if named, ok := c.Host(d.Topology); ok && named == host {
 		return true, nil
 	}
-	name := d.Topology.Devices[host].Name
 	if _, err := netip.ParseAddr(name); d.Flat && err == nil {
 		return false, nil // its name was taken when it checked in, so no credentials can have it
 	}

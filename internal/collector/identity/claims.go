@@ -14,6 +14,7 @@ type Claim struct {
 	Run    uint64     `cbor:"1,keyasint"`
 	Source netip.Addr `cbor:"2,keyasint"`
 	Own    bool       `cbor:"3,keyasint,omitempty"` // it has credentials for that host
+	Secret uint64     `cbor:"4,keyasint,omitempty"` // see creds.Holder; 0 for an agent that has none
 }
 
 // Claimant is an agent that sends a heartbeat under a name.
@@ -72,34 +73,44 @@ func (cs *Claims) Admit(name string, c Claimant, saved func() Claim, p Patience,
 }
 
 func (h Claim) yields(c Claimant, quiet time.Duration, p Patience) bool {
-	sameAgent := c.Run == h.Run || c.Previous != 0 && c.Previous == h.Run
+	// Any viewer can read a run in a report's id, so only a secret is proof.
+	proved := h.Secret != 0 && c.Secret == h.Secret
+	likely := h.Secret == 0 && (c.Run == h.Run || c.Previous != 0 && c.Previous == h.Run)
 	switch {
 	case h == Claim{} || c.Own || quiet >= p.Elsewhere && !c.Probing:
 		return true
 	case c.Source == h.Source:
-		return sameAgent || quiet >= p.SameSource
+		return proved || likely || quiet >= p.SameSource
 	case h.Own:
 		return false
 	}
 	// A host with several interfaces can reach each collector from another address.
-	return sameAgent || c.Owns(c.Source) && !c.Owns(h.Source)
+	return proved || likely && (quiet >= p.SameSource || c.Owns(c.Source)) || c.Owns(c.Source) && !c.Owns(h.Source)
 }
 
 // Unsaved returns up to limit claims that have changed, encoded, and nil for those that have ended.
 func (cs *Claims) Unsaved(limit int) map[string][]byte {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	changed := map[string][]byte{}
-	for name := range cs.unsaved {
-		if len(changed) == limit {
+	return drain(cs.unsaved, limit, func(name string) (data []byte) {
+		if claim := cs.held[name].Claim; claim != (Claim{}) {
+			data, _ = api.Marshal(claim) // it always encodes
+		}
+		return data
+	})
+}
+
+// drain takes up to limit names out of a set, and returns what encode gives for each.
+func drain(names map[string]bool, limit int, encode func(name string) []byte) map[string][]byte {
+	taken := map[string][]byte{}
+	for name := range names {
+		if len(taken) == limit {
 			break
 		}
-		if changed[name] = nil; cs.held[name].Claim != (Claim{}) {
-			changed[name], _ = api.Marshal(cs.held[name].Claim) // it always encodes
-		}
-		delete(cs.unsaved, name)
+		taken[name] = encode(name)
+		delete(names, name)
 	}
-	return changed
+	return taken
 }
 
 // ParseClaim reads what Unsaved returned. Anything else is nobody.

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -95,11 +96,17 @@ func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string
 		return err
 	}
 	name := t.Devices[host].Name
-	if held := claim(name); held != (Claim{}) && (held.Own || held.Source != c.Source && held.Run != r.ID.Run) {
-		return fmt.Errorf("another agent is running as %s", name)
+	switch held := claim(name); {
+	case held == Claim{}, !held.Own && (held.Source == c.Source || held.Secret != 0 && held.Secret == c.Secret):
+		return nil
+	case !held.Own && held.Secret == 0 && held.Run == r.ID.Run:
+		return ErrMoved
 	}
-	return nil
+	return fmt.Errorf("another agent is running as %s", name)
 }
+
+// ErrMoved means that an agent without a secret may have changed its address. Its heartbeats will show that.
+var ErrMoved = errors.New("this host's heartbeats come from another address")
 
 // Confine drops from a heartbeat the evidence whose own end is at another host.
 func Confine(hb *api.Heartbeat, t *topology.Topology, host topology.DeviceID) {

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -35,14 +36,39 @@ func keyOf(r api.Revocation) (string, error) {
 	return "", errors.New(`a revocation has one of "host", "shared" and "certificate", which is a SHA-256 fingerprint in hex`)
 }
 
+// Moment is what a leader knows when it revokes.
+type Moment struct {
+	Now          time.Time // by the group's wall clock
+	Corroborated bool      // several nodes' clocks agree on it
+	// Newest returns the latest start of any certificate that a host has shown.
+	Newest func(host string) time.Time
+}
+
+// backdating is the most by which an authority is taken to start a certificate before it issues it.
+const backdating = time.Hour
+
+// date fixes which certificates a revocation covers: all that the host has shown or an earlier revocation covered,
+// whatever any clock says, and those that start before now. See journal/revoking.md.
+func (m Moment) date(r *api.Revocation, earlier api.Revocation) {
+	if r.At.IsZero() || r.Host == "" || m.Corroborated && m.Now.After(r.At) {
+		r.At = m.Now
+	}
+	if r.Backdated = (time.Time{}); r.Host != "" {
+		latest := func(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare).UTC() }
+		shown := m.Newest(r.Host)
+		r.At, r.Backdated = latest(r.At, shown, earlier.At), latest(r.At.Add(-backdating), shown, cmp.Or(earlier.Backdated, earlier.At))
+	}
+}
+
 // Apply carries out a request. After an error the map may be half changed.
-func (v Revoked) Apply(request api.RevokeRequest, now time.Time) error {
+func (v Revoked) Apply(request api.RevokeRequest, m Moment) error {
 	for _, r := range request.Revocations {
 		key, err := keyOf(r)
 		if err != nil {
 			return err
 		}
-		if r.At = now; !request.Lift {
+		if !request.Lift {
+			m.date(&r, v[key])
 			v[key] = r
 		} else if _, ok := v[key]; !ok {
 			return fmt.Errorf("there is no revocation to lift for %.100s", key)
@@ -80,12 +106,28 @@ func (v Revoked) Check(c *Caller) error {
 		return errors.New("the shared agent.pem is revoked: give this host its own credentials with `dropsight issue`")
 	}
 	_, revoked := v[certificateKey(c.Fingerprint)]
+	if _, original := v[certificateKey(c.Original)]; revoked || original {
+		return errors.New("these credentials are revoked: issue new ones")
+	}
 	for _, name := range c.aliases() {
 		r, ok := v[hostKey(name)]
-		revoked = revoked || ok && !c.Issued.After(r.At)
+		if !c.Expires.IsZero() {
+			r.At = cmp.Or(r.Backdated, r.At)
+		}
+		if ok && !c.Issued.After(r.At) {
+			return fmt.Errorf("these credentials are revoked: issue new ones, which start after %s", r.At.UTC().Format(time.RFC3339))
+		}
 	}
-	if revoked {
-		return errors.New("these credentials are revoked: issue new ones")
+	return nil
+}
+
+// ErrHostRevoked means that a host may no longer use the shared file.
+var ErrHostRevoked = errors.New("this host is revoked: give it its own credentials with `dropsight issue`, or run `dropsight revoke --lift`")
+
+// CheckHost returns an error if a caller that passed Check may still not speak for a host.
+func (v Revoked) CheckHost(c *Caller, host string) error {
+	if _, ok := v[hostKey(host)]; ok && c.Shared() {
+		return ErrHostRevoked
 	}
 	return nil
 }

@@ -1,0 +1,72 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/identity"
+)
+
+func (m *Manager) readRevoked(ctx context.Context) (identity.Revoked, error) {
+	note, err := m.Note(ctx, revokedNote)
+	if err != nil {
+		return nil, err
+	}
+	return parseRevoked(note)
+}
+
+// Revocations returns those in force.
+func (m *Manager) Revocations(ctx context.Context) ([]api.Revocation, error) {
+	revoked, err := m.readRevoked(ctx)
+	return revoked.List(), err
+}
+
+// ServeRevoke adds or lifts revocations.
+func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
+	var request api.RevokeRequest
+	if err := httpapi.ReadExactly(w, r, &request); err != nil {
+		return err
+	}
+	o, err := m.currentOrders(r.Context())
+	if err != nil {
+		return err
+	}
+	for _, v := range request.Revocations {
+		if err := checkRemarks(v.By, v.Note); err != nil {
+			return err
+		}
+		// A misspelt name would revoke nothing, and nobody would know.
+		if d, ok := o.named(v.Host); v.Host != "" && !request.Lift && (!ok || !o.topology.Devices[d].Host) {
+			return httpapi.Refuse(http.StatusNotFound, "the topology has no host %.100q; for one that has left it, revoke its file", v.Host)
+		}
+	}
+	m.amending.Lock()
+	defer m.amending.Unlock()
+	revoked, err := m.readRevoked(r.Context())
+	if err != nil {
+		return err
+	}
+	newest := func(host string) time.Time {
+		d, _ := o.named(host) // checked above
+		name := o.nameOf(d)
+		return m.registry.certificates.Newest(name, func() []byte { return m.savedNote(shownNote + name) })
+	}
+	if err := revoked.Apply(request, identity.Moment{Now: m.Wall(), Corroborated: m.Timeline.Corroborated(), Newest: newest}); err != nil {
+		return httpapi.BadRequest("%v", err)
+	}
+	note, err := json.Marshal(revoked)
+	if err == nil {
+		err = m.SetNote(revokedNote, note)
+	}
+	if err != nil {
+		return err
+	}
+	// Every node has it by then, and a certificate that is issued next bears a later second.
+	clock.Sleep(r.Context(), time.Second)
+	return httpapi.WriteJSON(w, revoked.List())
+}
