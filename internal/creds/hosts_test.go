@@ -20,14 +20,22 @@ func TestAHostsFileNamesItAndOutlastsARotation(t *testing.T) {
 	if must.Get(Issue(dir, []string{host}, false)) != 1 || must.Get(Issue(dir, []string{host, "db1"}, false)) != 1 {
 		t.Error("a file that exists was replaced, or a new one left out")
 	}
+	seen := func(c *Credentials) Holder {
+		server := load(dir, Collector)
+		return server.HolderOf(must.Get(shake(server.ServerTLS(), c.ClientTLS())), time.Now())
+	}
+	first := seen(must.Get(LoadAs(path, Agent)))
+	if first.Fingerprint != must.Get(Fingerprint(path)) || time.Since(first.Issued) > time.Minute {
+		t.Errorf("at first seen as %+v", first)
+	}
 	for _, step := range []func(string) error{Rotate, Retire} {
 		must.Do(step(dir))
-		holder := HolderOf(must.Get(shake(load(dir, Collector).ServerTLS(), must.Get(LoadAs(path, Agent)).ClientTLS())))
-		if !slices.Equal(holder.Names, []string{host}) || holder.Fingerprint != must.Get(Fingerprint(path)) || time.Since(holder.Issued) > time.Minute {
+		holder := seen(must.Get(LoadAs(path, Agent)))
+		if !slices.Equal(holder.Names, []string{host}) || holder.Original != first.Fingerprint || holder.Original != must.Get(Fingerprint(path)) || !holder.Issued.Equal(first.Issued) {
 			t.Errorf("seen as %+v", holder)
 		}
 	}
-	if holder := HolderOf(must.Get(shake(load(dir, Collector).ServerTLS(), load(dir, Agent).ClientTLS()))); !holder.Shared() {
+	if holder := seen(load(dir, Agent)); !holder.Shared() {
 		t.Errorf("the shared file is seen as %+v", holder)
 	}
 }
@@ -56,12 +64,12 @@ func TestTheOperatorsAuthorityVouchesOnlyForHosts(t *testing.T) {
 	must.Do(server.TrustHosts(save(encodeCerts([]*x509.Certificate{ca}))))
 	for _, unit := range []Role{"IT", Operator, Collector} {
 		state := must.Get(shake(server.ServerTLS(), issue(unit, time.Hour).ClientTLS()))
-		if role := server.PeerRole(state); role != Agent || HolderOf(state).Names[0] != "web17.example.net" {
-			t.Errorf("with the unit %s: a %s, %+v", unit, role, HolderOf(state))
+		if role, holder := server.PeerRole(state), server.HolderOf(state, time.Now()); role != Agent || holder.Invalid != "" || holder.Names[0] != "web17.example.net" {
+			t.Errorf("with the unit %s: a %s, %+v", unit, role, holder)
 		}
 	}
-	if _, err := shake(server.ServerTLS(), issue("IT", -time.Minute).ClientTLS()); !errors.Is(err, ErrExpired) {
-		t.Errorf("an expired certificate: %v", err)
+	if holder := server.HolderOf(must.Get(shake(server.ServerTLS(), issue("IT", -time.Minute).ClientTLS())), time.Now()); holder.Invalid == "" {
+		t.Errorf("an expired certificate is seen as %+v", holder)
 	}
 	for _, client := range []*Credentials{server, issue("IT", time.Hour)} {
 		if _, err := shake(issue(Collector, time.Hour).ServerTLS(), client.ClientTLS()); !errors.Is(err, ErrForeign) {

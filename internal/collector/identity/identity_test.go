@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -14,23 +15,28 @@ var home, management, elsewhere = netip.MustParseAddr("198.18.0.2"), netip.MustP
 
 func TestWhoMayTakeAName(t *testing.T) {
 	shared, own := Claim{Run: 1, Source: management}, Claim{Run: 1, Source: management, Own: true}
+	secret := Claim{Run: 1, Source: management, Secret: 7}
 	for name, c := range map[string]struct {
 		held  Claim
 		next  Claimant
 		quiet time.Duration
 		want  bool
 	}{
-		"an impostor":                        {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}}, 20 * time.Second, false},
-		"one behind the same address":        {shared, Claimant{Claim: Claim{Run: 2, Source: management}}, time.Second, false},
-		"one that says goodbye":              {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}, Goodbye: true}, 0, false},
-		"the agent, by another interface":    {shared, Claimant{Claim: Claim{Run: 1, Source: elsewhere}}, 0, true},
-		"a restart":                          {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}, Previous: 1}, 0, true},
-		"a reimaged host":                    {shared, Claimant{Claim: Claim{Run: 2, Source: management}}, 3 * time.Second, true},
-		"one with a new address":             {own, Claimant{Claim: Claim{Run: 2, Source: elsewhere}}, time.Minute, true},
-		"the host, from its own address":     {shared, Claimant{Claim: Claim{Run: 2, Source: home}}, 0, true},
-		"one while the agent is cut off":     {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}, Probing: true}, time.Hour, false},
-		"the host, with its own credentials": {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere, Own: true}}, 0, true},
-		"the shared file, knowing the run":   {own, Claimant{Claim: Claim{Run: 1, Source: elsewhere}}, 0, false},
+		"an impostor":                         {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}}, 20 * time.Second, false},
+		"one behind the same address":         {shared, Claimant{Claim: Claim{Run: 2, Source: management}}, time.Second, false},
+		"one that says goodbye":               {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}, Goodbye: true}, 0, false},
+		"the agent, by another interface":     {secret, Claimant{Claim: Claim{Run: 1, Source: elsewhere, Secret: 7}}, 0, true},
+		"a viewer, knowing the run":           {secret, Claimant{Claim: Claim{Run: 1, Source: elsewhere}, Previous: 1}, 20 * time.Second, false},
+		"one that knows an older agent's run": {shared, Claimant{Claim: Claim{Run: 1, Source: elsewhere}, Previous: 1}, time.Second, false},
+		"that agent, by another interface":    {shared, Claimant{Claim: Claim{Run: 1, Source: elsewhere}, Probing: true}, 3 * time.Second, true},
+		"that agent, upgraded":                {shared, Claimant{Claim: Claim{Run: 2, Source: management, Secret: 7}, Previous: 1}, 0, true},
+		"a restart":                           {secret, Claimant{Claim: Claim{Run: 2, Source: elsewhere, Secret: 7}, Previous: 1}, 0, true},
+		"a reimaged host":                     {shared, Claimant{Claim: Claim{Run: 2, Source: management}}, 3 * time.Second, true},
+		"one with a new address":              {own, Claimant{Claim: Claim{Run: 2, Source: elsewhere}}, time.Minute, true},
+		"the host, from its own address":      {shared, Claimant{Claim: Claim{Run: 2, Source: home}}, 0, true},
+		"one while the agent is cut off":      {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}, Probing: true}, time.Hour, false},
+		"the host, with its own credentials":  {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere, Own: true}}, 0, true},
+		"the shared file, knowing the run":    {own, Claimant{Claim: Claim{Run: 1, Source: elsewhere}}, 0, false},
 	} {
 		var claims Claims
 		c.next.Owns = func(a netip.Addr) bool { return a == home }
@@ -56,7 +62,8 @@ func TestWhoMayUploadAReport(t *testing.T) {
 		want   bool
 	}{
 		"an earlier run's spool":     {Caller{Source: management}, api.Report{ID: api.ReportID{Run: 9}}, true},
-		"from another address":       {Caller{Source: elsewhere}, api.Report{ID: api.ReportID{Run: 1}}, true},
+		"from another address":       {Caller{Holder: creds.Holder{Secret: 7}, Source: elsewhere}, api.Report{ID: api.ReportID{Run: 1}}, true},
+		"a viewer, knowing the run":  {Caller{Source: elsewhere}, api.Report{ID: api.ReportID{Run: 1}}, false},
 		"an impostor":                {Caller{Source: elsewhere}, api.Report{ID: api.ReportID{Run: 9}}, false},
 		"an address that has gone":   {named("A.example.net"), api.Report{Surveys: []api.Survey{{Tuple: api.Tuple{Src: elsewhere}}}}, true},
 		"another's trace":            {named("a"), api.Report{Surveys: []api.Survey{{Tuple: api.Tuple{Src: neighbour}}}}, false},
@@ -65,9 +72,13 @@ func TestWhoMayUploadAReport(t *testing.T) {
 		"a host with a longer name":  {named("a.dc2"), api.Report{}, false},
 	} {
 		c.report.Agent = "a"
-		if err := d.CheckReport(&c.caller, &c.report, func(string) Claim { return Claim{Run: 1, Source: management} }); (err == nil) != c.want {
+		if err := d.CheckReport(&c.caller, &c.report, func(string) Claim { return Claim{Run: 1, Source: management, Secret: 7} }); (err == nil) != c.want {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+	older := func(string) Claim { return Claim{Run: 1, Source: management} }
+	if err := d.CheckReport(&Caller{Source: elsewhere}, &api.Report{Agent: "a", ID: api.ReportID{Run: 1}}, older); !errors.Is(err, ErrMoved) {
+		t.Errorf("the run of an agent without a secret, from another address: %v", err)
 	}
 	hb := api.Heartbeat{Warnings: []api.Hit{{Tuple: api.Tuple{Dst: neighbour}}, {Tuple: api.Tuple{Dst: home}}}}
 	host, _ := topo.Named("a")
