@@ -24,7 +24,7 @@ func (m *Meter) Overhear(until api.Instant, deaf func(route.EndID) bool) {
 			continue
 		}
 		for _, gap := range e.sent.gaps(v) {
-			m.takeSpans(e, spans{gap}, nil)
+			m.fill(e, spans{gap}, nil)
 		}
 	}
 }

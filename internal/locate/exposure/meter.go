@@ -185,21 +185,22 @@ func (m *Meter) takeCounters(e *end, hb *api.Heartbeat, ends int, now api.Instan
 	m.takeSpans(e, spans{{since, rate(hb.Counters.Sent - was.Sent)}}, heard)
 }
 
+// takeSpans takes in what an end has measured.
 func (m *Meter) takeSpans(e *end, sent, heard spans) {
-	if len(sent)+len(heard) == 0 {
-		return
-	}
-	first := max(sent.end(), heard.end())
 	for _, s := range [...]spans{sent, heard} {
-		if len(s) > 0 {
-			first = min(first, s[0].From)
+		if len(s) > 0 && (m.began == 0 || s[0].From < m.began) {
+			m.began = s[0].From
 		}
 	}
-	m.touch(e)
-	e.sent, e.heard = e.sent.overwrite(sent), e.heard.overwrite(heard)
-	e.alive = max(e.alive, e.sent.end())
-	if m.began == 0 || first < m.began {
-		m.began = first
+	m.fill(e, sent, heard)
+}
+
+// fill sets an end's spans, measured or inferred.
+func (m *Meter) fill(e *end, sent, heard spans) {
+	if len(sent)+len(heard) > 0 {
+		m.touch(e)
+		e.sent, e.heard = e.sent.overwrite(sent), e.heard.overwrite(heard)
+		e.alive = max(e.alive, e.sent.end())
 	}
 }
 
@@ -295,7 +296,7 @@ func (m *Meter) TrainLength(id route.EndID) float64 {
 	return m.trainLength
 }
 
-// Began returns the start of the earliest span, or 0 if there is none.
+// Began returns the start of the earliest span that a host has measured, or 0 if there is none.
 func (m *Meter) Began() api.Instant { return m.began }
 
 // refresh forgets the loads that the links' weights or the racks' mixes have changed.

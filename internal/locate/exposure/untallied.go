@@ -24,7 +24,7 @@ func (u *Untallied) Hit(m *Meter, r route.Route, hit interval.Interval) {
 	v := interval.Of(hit.From.Add(-vouchedBefore), hit.Until.Add(interval.Grain))
 	sender := &m.ends[r.Src]
 	for _, gap := range sender.sent.gaps(v) {
-		m.takeSpans(sender, spans{gap}, nil)
+		m.fill(sender, spans{gap}, nil)
 	}
 	m.listened(r.Dst, v)
 	if was, ok := u.senders[r.Src]; ok {
@@ -51,7 +51,7 @@ func (u *Untallied) Delivered(m *Meter, host topology.DeviceID) {
 
 func (m *Meter) listened(id route.EndID, v interval.Interval) {
 	for _, gap := range m.ends[id].heard.gaps(v) {
-		m.takeSpans(&m.ends[id], nil, spans{gap})
+		m.fill(&m.ends[id], nil, spans{gap})
 	}
 }
 
