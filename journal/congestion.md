@@ -56,9 +56,30 @@ The limit was the least baseline, 2e-5, which made a hit worth only 2.4. A train
 In the lab, 30 to 60% silent loss on a host's link slowed its trains too, and was called congestion. So a site that loses a quarter of its probes, from most of its trains,
 for a second pages whatever the delay. A limit on the rate alone made three recorded real queues page, since a short burst's rate is estimated high.
 
+## Bursts that delay cannot tell from a queue
+Bursts of 5% loss on a host's link were called congestion, in the lab and in virtual time, and so were bursts on a path with 3 or 10 ms added. There were two causes.
+
+**Three late hits made a queue for 1,700.** Once any three were held up, every wait over a third of theirs counted as "too shallow to show", which speaks for neither side, and the shape then favoured the queue.
+A wait that nine in ten clean trains stay under now always counts as none. That alone mended the host's link in virtual time, 10 variants of 10, and neither slow path.
+
+**Delay was the wrong witness for the rest.** I had meant to count the controls that waited *clearly* less, since on a slow path they all wait alike. Recorded on three busy cores, that separates nothing:
+
+| real lab | median wait, over `quiet` | controls clearly shorter | hits within 2σ of the median share lost |
+|---|---|---|---|
+| Queues of 2, 5 and 15 ms, and a standing one | 3 to 10 | 50 to 76% | **36 to 43%** |
+| 20% bursts, 3 ms added | 3.9 | 49% | **80%** |
+| 5% bursts, 10 ms added | 7.6 | 48% | **88%** |
+| 5% bursts on a host's link, nothing added | 2.5 | 49% | **95%** |
+
+The last row's trains really were late, as software that drops a part of a train is slower with it. But a queue drops what exceeds the line's rate, which changes from moment to moment, and a bad link drops by one chance.
+So a finding pages if over two thirds of its scattered losses agree, and that is 2.5σ over a half with each 50 ms counted as one toss. While over half agree, `congestion` waits up to 6 s.
+A χ² over pooled moments, tried first, missed both slow paths: a tenth of their trains had crossed a real queue too.
+
+Virtual time, with all of these in one run: no queue paged and all bursts did, in 6 variants. The price is that a queue under a perfectly steady overload pages.
+
 ## What cannot be told
 - A queue must about double the delay that hosts add by themselves.
-- Bursts of *scattered* loss on a path with a constant extra delay have only their rank against them, and need about 75 hits. Under noise they never page: with 3 ms added in the lab, 38% of the controls waited longer. So did 31% at a queue of 2 ms, and 26% at a standing one.
+- Bursts of *scattered* loss at a changing rate, on a path with a constant extra delay, have only their rank against them, and need about 75 hits. Under noise they never page: with 3 ms added in the lab, 38% of the controls waited longer. So did 31% at a queue of 2 ms, and 26% at a standing one.
 - In a large fleet a pair seldom has a second train on the same uplink within a second. The shape then decides alone.
 
 ECN marks were not built: see [the sign of a full queue](queue-delay.md). Nor was a burst through the suspect port, which would add load where there is too much.

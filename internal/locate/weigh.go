@@ -110,7 +110,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 	for i := range verdicts {
 		v := &verdicts[i]
 		// A noisy fleet that has just started has neither baselines nor sure loads. So such a verdict is weighed again until it has.
-		early := l.now.Sub(l.meter.Began()) < startUp && noise > 10*v.Hits && l.trickles(v, 2)
+		early := l.now.Sub(l.meter.Began()) < startUp && (noise > 10*v.Hits && l.trickles(v, 2) || l.mayBeBackground(v))
 		if w.Kind == api.Loss && !known[v.Site].Named && (early || v.Score < w.params.Threshold+trickleScore && l.trickles(v, 1)) {
 			if v.Proven = false; early && v.Stands {
 				w.Touch(v.Hull())
@@ -120,6 +120,19 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 	}
 	l.findings.Settle(w.Pool, hits, verdicts, l.now)
 	w.next = l.now.Add(min(max(leastRest, time.Duration(work+workPerHit*len(hits))*restPerWork), mostRest))
+}
+
+// mayBeBackground reports whether a verdict on a switch or an ECMP group could be the healthy fabric's loss: it and its rivals carry
+// so much of the traffic that little is left to compare with, and spread over that, it loses no more than a baseline may.
+func (l *Locator) mayBeBackground(v *infer.Verdict) bool {
+	load := l.meter.PresumedAt(v.Hull().Middle())
+	own, others := load.Through(v.Site), 0.0
+	for _, rival := range v.Rivals {
+		others += load.Through(rival)
+	}
+	all := min(own+others, load.Trains())
+	wide := v.Site.Kind > route.Cable && v.Site.Kind != route.Everywhere || l.findings.Untraced && len(v.Rivals) > 0
+	return wide && v.Rate[infer.Few] > v.Total()/2 && 3*all > load.Trains() && v.Total()*own < l.findings.MostBaseline()*all
 }
 
 // trickles reports whether a fault takes a probe here and there, at under so many times the critical rate over 2 s or more.

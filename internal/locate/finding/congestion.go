@@ -1,7 +1,6 @@
 package finding
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -17,6 +16,51 @@ import (
 func (t *Tracker) outage(v *infer.Verdict, e estimate) bool {
 	const loss, trains = 0.25, 0.7
 	return e.during.Length() >= time.Second && e.perProbe >= loss && e.n >= trains*t.Meter.PresumedTrains(v.Site, e.during)
+}
+
+// steadiness returns the share of the trains with scattered losses that lost alike, but for chance, and its standard error.
+// A queue drops what exceeds the line's rate, which keeps changing, so under half of its trains agree. The hits are in order of time.
+func steadiness(hits []*pool.Hit) (share, sigma float64) {
+	hits = filter(mostlySure(hits), func(h *pool.Hit) bool { return h.Queue != nil && shapeOf(h) == scattered })
+	if len(hits) == 0 {
+		return 0, 0
+	}
+	shares := make([]float64, len(hits))
+	for i, h := range hits {
+		shares[i] = float64(h.Harmed) / float64(h.Sent)
+	}
+	slices.Sort(shares)
+	median, n := shares[len(shares)/2], float64(len(hits))
+	agree := float64(count(hits, func(h *pool.Hit) bool {
+		due := median * float64(h.Sent)
+		return math.Abs(float64(h.Harmed)-due) <= 2*math.Sqrt(due*(1-median))
+	}))
+	// The trains of one moment agree at a queue too, so each moment is one toss of a coin.
+	variance := 0.0
+	for first, i := 0, 1; i <= len(hits); i++ {
+		if i == len(hits) || hits[i].At.Sub(hits[first].At) > interval.Grain {
+			variance, first = variance+float64((i-first)*(i-first))/4, i
+		}
+	}
+	return agree / n, math.Sqrt(variance) / n
+}
+
+// steady reports whether each probe was lost by one fixed chance. That pages whatever the delay, which a busy host or a slow path gives too.
+func steady(hits []*pool.Hit) bool {
+	const most, sigmas = 2. / 3, 2.5
+	share, sigma := steadiness(hits)
+	return share > max(most, 0.5+sigmas*sigma)
+}
+
+// queueShown reports whether a finding has looked like congestion for long enough to be saved as that.
+// The first moments of a silent fault can look like a queue.
+func (f *finding) queueShown(now api.Instant) bool {
+	const longest = 6 * time.Second
+	if age := now.Sub(f.since); age < shortlistWait || age >= longest {
+		return age >= longest
+	}
+	share, _ := steadiness(f.hits)
+	return share <= 0.5
 }
 
 // A shape is where in its train a hit's probes were lost.
@@ -127,7 +171,7 @@ func waited(h *pool.Hit) time.Duration {
 func waitOf(h *pool.Hit, depth time.Duration) wait {
 	const ranked = 8 // shorter waits are shuffled by the hosts' own delays
 	switch q := h.Queue; {
-	case waited(h) <= cmp.Or(depth/3, api.Held(q.Quiet)):
+	case waited(h) <= max(depth/3, q.Quiet) || depth == 0 && waited(h) <= api.Held(q.Quiet):
 		return quick
 	case waited(h) <= api.Held(q.Quiet):
 		return unclear

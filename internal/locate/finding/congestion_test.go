@@ -74,3 +74,52 @@ func TestCongestionIsToldFromASilentFault(t *testing.T) {
 		}
 	}
 }
+
+func TestASteadyShareOfLossIsNoQueue(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	// bursts returns the hits of so many moments, in each of which five trains lose each probe by the moment's chance.
+	bursts := func(moments int, chance func() float64) (hits []*pool.Hit) {
+		for moment := range moments {
+			p := chance()
+			for range 5 {
+				h := &pool.Hit{Hit: api.Hit{Sent: 128, Queue: &api.Queue{Runs: 2}, At: api.Instant(1e9).Add(time.Duration(moment) * 300 * time.Millisecond)}}
+				for range h.Sent {
+					if r.Float64() < p {
+						h.Harmed++
+					}
+				}
+				hits = append(hits, h)
+			}
+		}
+		return hits
+	}
+	overload := func() float64 { return 1 - 1/(1+r.ExpFloat64()/2) }
+	paged := 0
+	for range 200 {
+		if hits := bursts(20, func() float64 { return 0.05 }); !steady(hits) {
+			t.Fatal("a fixed chance of 5% passes for a queue")
+		}
+		if steady(bursts(3+r.IntN(40), overload)) {
+			paged++
+		}
+	}
+	if paged > 0 {
+		t.Errorf("%d of 200 queues pass for a fixed chance", paged)
+	}
+}
+
+// Among thousands of hits a few are always late, and those must not make the rest look like a shallow queue's.
+func TestAFewLateHitsShowNoQueue(t *testing.T) {
+	const quiet = 1500 * time.Microsecond
+	var hits []*pool.Hit
+	for i := range 1000 {
+		wait := 9 * quiet / 10
+		if i%100 == 0 {
+			wait = 5 * quiet / 2
+		}
+		hits = append(hits, &pool.Hit{Hit: api.Hit{Sent: 128, Harmed: 6, At: api.Instant(1e9 + i*3000), Queue: &api.Queue{Wait: wait, Delay: wait, Quiet: quiet, Runs: 6}}})
+	}
+	if is, _ := congested(marksOf(hits, 0)); is {
+		t.Error("it is congestion")
+	}
+}

@@ -75,8 +75,8 @@ func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 		return false
 	case f.kind == api.Loss && 4*float64(f.total.trains) < f.n: // its verdict rests on hits that other faults explain better
 		return false
-	case f.congested && !f.critical: // the first moment of a heavy silent fault can look like a queue
-		return now.Sub(f.since) >= shortlistWait
+	case f.congested && !f.critical:
+		return f.queueShown(now)
 	case t.pinned(&f.place):
 		return true
 	case f.n == 0 && f.kind != api.Corruption && !f.total.hole():

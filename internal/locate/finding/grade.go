@@ -166,7 +166,7 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 				f.surge = silent
 			}
 		}
-		f.congested = f.congested && !t.outage(v, e)
+		f.congested = f.congested && !t.outage(v, e) && !steady(f.hits)
 	}
 	if f.recount().hole() {
 		for _, l := range f.links {
