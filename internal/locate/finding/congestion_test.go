@@ -52,14 +52,15 @@ func TestCongestionIsToldFromASilentFault(t *testing.T) {
 		name      string
 		hits      [][]*pool.Hit
 		congested bool
-		silent    bool // it must be shown beside a queue
+		silent    bool // a silent fault is shown, whatever queue there was before
 	}{
 		{"a queue that takes tails", [][]*pool.Hit{hits(50, long, tails, depth, 0.4)}, true, false},
 		{"one that takes as many trains whole", [][]*pool.Hit{hits(5, long, tails, depth, 0.1), hits(5, long, wholes, 0, 0)}, true, false},
 		{"a queue that scatters its drops", [][]*pool.Hit{hits(50, long, drops, depth, 0.3)}, true, false},
+		{"one that also takes a sixth of its hits as single probes", [][]*pool.Hit{hits(100, floorTime, drops, depth, 0.3), hits(20, floorTime, singles, depth, 0.3)}, true, false},
 		{"a queue beside a trickle", [][]*pool.Hit{hits(2, long, tails, depth, 0.1), hits(0.5, long, singles, quiet, 0)}, true, false},
 		{"whole trains", [][]*pool.Hit{hits(2, short, wholes, 0, 0)}, false, false},
-		{"runs with no queue", [][]*pool.Hit{hits(2, short, runs, quiet, 0)}, false, false},
+		{"runs with no queue", [][]*pool.Hit{hits(2, short, runs, quiet, 0)}, false, true},
 		{"runs on a slow path", [][]*pool.Hit{hits(2, short, runs, slow, 0.5)}, false, true},
 		{"scattered bursts on a slow path", [][]*pool.Hit{hits(10, 2*short, drops, slow, 0.5)}, false, true},
 		{"runs beside a queue", [][]*pool.Hit{hits(10, short, tails, depth, 0.1), hits(3, short, runs, slow, 0.5)}, false, true},
@@ -69,7 +70,7 @@ func TestCongestionIsToldFromASilentFault(t *testing.T) {
 		{"a floor fault behind a standing queue", [][]*pool.Hit{hits(2, short, tails, depth, 0.1), hits(11, floorTime, singles, depth, 0.5)}, false, true},
 	} {
 		all := slices.SortedFunc(slices.Values(slices.Concat(c.hits...)), pool.ByTime)
-		if is, silent := congested(marksOf(all, 1.8)); is != c.congested || c.silent && silent == 0 {
+		if is, silent := congested(marksOf(all, 1.8)); is != c.congested || c.silent != (silent != 0) {
 			t.Errorf("%s: congested is %v, and silent since %v", c.name, is, silent)
 		}
 	}
