@@ -75,7 +75,7 @@ The last row's trains really were late, as software that drops a part of a train
 So a finding pages if over two thirds of its scattered losses agree, and that is 2.5σ over a half with each 50 ms counted as one toss. While over half agree, `congestion` waits up to 6 s.
 A χ² over pooled moments, tried first, missed both slow paths: a tenth of their trains had crossed a real queue too.
 
-Virtual time, with all of these in one run: no queue paged and all bursts did, in 6 variants. The price is that a queue under a perfectly steady overload pages.
+Virtual time, with all of these in one run: in 6 variants all bursts paged, and so did 1 of the 24 queues that had no fault of their own. The price is that a queue under a perfectly steady overload pages.
 
 ## What cannot be told
 - A queue must about double the delay that hosts add by themselves.
