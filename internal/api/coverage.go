@@ -13,6 +13,8 @@ type Coverage struct {
 	Switches []string `json:"switches"`
 	// Ports are some of the thin ones, or of all if none is. The lowest rate comes first.
 	Ports []FabricPort `json:"ports"`
+	// Tests are the latest of the cable that was asked for, oldest first.
+	Tests []Verification `json:"tests,omitempty"`
 }
 
 // Thin reports whether the port gets too few probes to keep the promise. It allows for the noise in a measured rate.

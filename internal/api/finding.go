@@ -63,6 +63,11 @@ func (l Link) String() string {
 	return fmt.Sprintf("%s:%s -> %s:%s", l.FromDevice, l.FromPort, l.ToDevice, l.ToPort)
 }
 
+// Reverse returns the other direction.
+func (l Link) Reverse() Link {
+	return Link{FromDevice: l.ToDevice, FromPort: l.ToPort, ToDevice: l.FromDevice, ToPort: l.FromPort}
+}
+
 // Finding is one episode of one fault.
 type Finding struct {
 	ID    string `json:"id"`

@@ -30,9 +30,12 @@ type Overview struct {
 	// MissedCount counts them all.
 	Missed      []Finding `json:"missed"`
 	MissedCount int       `json:"missed_count"`
-	Ended       []Finding `json:"ended"`    // in brief, the latest of the other faults that closed in the last day
-	Silenced    []string  `json:"silenced"` // the ids in Open and Ended that Mutes cover
-	Mutes       []Mute    `json:"silences"`
+	// Unrepaired holds the newest of the closed faults whose links have carried no probes since, or failed a test. UnrepairedCount counts them all.
+	Unrepaired      []Finding `json:"unrepaired"`
+	UnrepairedCount int       `json:"unrepaired_count"`
+	Ended           []Finding `json:"ended"`    // in brief, the latest of the other faults that closed in the last day
+	Silenced        []string  `json:"silenced"` // the ids in Open and Ended that Mutes cover
+	Mutes           []Mute    `json:"silences"`
 }
 
 // LinkFault reports whether the finding blames the fabric, as opposed to a host or nobody.
@@ -46,8 +49,7 @@ func (f *Finding) Links() []Link {
 	if f.Link == nil {
 		return f.Suspects
 	}
-	back := Link{FromDevice: f.Link.ToDevice, FromPort: f.Link.ToPort, ToDevice: f.Link.FromDevice, ToPort: f.Link.FromPort}
-	if slices.Contains(f.Suspects, back) && len(f.Suspects) == 2 {
+	if slices.Contains(f.Suspects, f.Link.Reverse()) && len(f.Suspects) == 2 {
 		return f.Suspects
 	}
 	return []Link{*f.Link}
@@ -57,7 +59,7 @@ func (f *Finding) Links() []Link {
 func (f *Finding) Brief() Finding {
 	b := *f
 	b.CleanTuples, b.Paths, b.Witnesses, b.Rivals, b.Timeline, b.Reports = nil, nil, nil, nil, nil, nil
-	b.Severity, b.Verified = f.Graded(), b.Verified[max(len(b.Verified)-1, 0):]
+	b.Severity, b.Verified = f.Graded(), f.LatestTests()
 	b.Tuples, b.Flips, b.Unreachable = b.Tuples[:min(len(b.Tuples), 1)], b.Flips[:min(len(b.Flips), 3)], b.Unreachable[:min(len(b.Unreachable), 3)]
 	return b
 }

@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // PathVerify takes a POST of a VerifyRequest from an operator, and answers with a []Verification, one for each cable.
 const PathVerify = "/v1/verify"
@@ -50,4 +53,41 @@ type LinkTest struct {
 	LossRateHigh float64 `json:"loss_rate_high"`  // the 95% bound
 	Flips        []Flip  `json:"flips,omitempty"` // some of them
 	Summary      string  `json:"summary"`
+}
+
+// covers reports whether the test was of a link's cable.
+func (v Verification) covers(l Link) bool {
+	return slices.ContainsFunc(v.Directions, func(d LinkTest) bool { return d.Link == l || d.Link == l.Reverse() })
+}
+
+// LatestTests returns the latest test of each cable, oldest first. One that settled nothing does not replace one that did.
+func (f *Finding) LatestTests() (latest []Verification) {
+	for _, v := range f.Verified {
+		same := func(old Verification) bool {
+			return len(v.Directions) == 0 && len(old.Directions) == 0 || len(v.Directions) > 0 && old.covers(v.Directions[0].Link)
+		}
+		settled := func(old Verification) bool { return same(old) && old.Outcome != Untested && old.At.After(f.LastSeen) }
+		if v.Outcome != Untested || !slices.ContainsFunc(latest, settled) {
+			latest = append(slices.DeleteFunc(latest, same), v)
+		}
+	}
+	return latest
+}
+
+// Proof returns what tests have shown since the harm was last seen, or "" if there was none. It is Clean only if every link was.
+func (f *Finding) Proof() Outcome {
+	since := slices.DeleteFunc(f.LatestTests(), func(v Verification) bool { return !v.At.After(f.LastSeen) })
+	if len(since) == 0 {
+		return ""
+	}
+	proof := Clean
+	for _, v := range since {
+		proof = Worst(proof, v.Outcome)
+	}
+	for _, l := range f.Links() {
+		if !slices.ContainsFunc(since, func(v Verification) bool { return v.covers(l) }) {
+			proof = Worst(proof, Untested)
+		}
+	}
+	return proof
 }

@@ -22,6 +22,7 @@ type Leader struct {
 	analysis *analysis.Analysis
 	records  *records.Service
 	shedding *shedding
+	repairs  repairs
 }
 
 // lead runs one term. Uploads are taken from the first moment; planning and locating catch up behind them.

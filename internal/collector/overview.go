@@ -5,10 +5,12 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
@@ -43,8 +45,56 @@ func (l *Leader) overview(ctx context.Context) (*api.Overview, *api.Status, erro
 	if err != nil {
 		return nil, nil, err
 	}
+	unrepaired, err := l.unrepaired(ctx, now)
+	if err != nil {
+		return nil, nil, err
+	}
 	mutes, err := l.Mutes(ctx)
-	return new(web.Summarize(*status, findings, mutes, now)), status, err
+	return new(web.Summarize(*status, findings, unrepaired, mutes, now)), status, err
+}
+
+// repairs are the faults of links, as far as the store has been read.
+type repairs struct {
+	sync.Mutex
+	web.Repairs
+	revision uint64
+}
+
+// unrepaired reads on in the store, so a page that asks every second costs only the findings that have changed.
+func (l *Leader) unrepaired(ctx context.Context, now time.Time) ([]api.Finding, error) {
+	watched, err := l.manager.Watched(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := &l.repairs
+	r.Lock()
+	defer r.Unlock()
+	queries := []store.FindingQuery{{After: r.revision}}
+	if r.revision == 0 { // most findings are of hosts
+		since := now.Add(-web.RepairsFor)
+		r.Repairs, queries = web.Repairs{}, []store.FindingQuery{{Kind: api.Loss, Since: since}, {Kind: api.Corruption, Since: since}, {Kind: api.Delay, Since: since}}
+	}
+	totals, err := term.View(l.Term, store.ReadTotals)
+	if err != nil {
+		return nil, err
+	}
+	for _, q := range queries {
+		for q.Limit = records.DefaultPage; ; {
+			page, err := l.Findings(ctx, q)
+			if err != nil {
+				return nil, err
+			}
+			for _, f := range page {
+				r.Note(&f)
+				q.After = f.Revision
+			}
+			if len(page) == 0 {
+				break
+			}
+		}
+	}
+	r.revision = totals.Revision
+	return r.Unrepaired(watched, now), nil
 }
 
 func (l *Leader) serveCoverage(w http.ResponseWriter, r *http.Request) error {
@@ -57,5 +107,11 @@ func (l *Leader) serveCoverage(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return httpapi.WriteJSON(w, web.Cover(fabric, device, port))
+	coverage := web.Cover(fabric, device, port)
+	if device != "" && len(coverage.Ports) > 0 {
+		if coverage.Tests, err = l.Tests(coverage.Ports[0].Link); err != nil {
+			return err
+		}
+	}
+	return httpapi.WriteJSON(w, coverage)
 }

@@ -21,10 +21,7 @@ func Finding(w io.Writer, f *api.Finding) error {
 		p.row("95% range", percent(f.LossRateLow)+" to "+percent(f.LossRateHigh))
 	}
 	p.field("Why", f.Why)
-	p.field("Ending", map[api.Ending]string{
-		api.UnderTraffic: "The harm stopped while probes still crossed the link.",
-		api.Drained:      "Routes moved off the link, which is no repair.",
-	}[f.Ending])
+	p.field("Ending", ending(f))
 	if f.Hits > 0 {
 		p.row("Harmed", count(f.Harmed, "probe")+" in "+count(f.Hits, "train"))
 	}
@@ -55,10 +52,14 @@ func Finding(w io.Writer, f *api.Finding) error {
 	p.section("Unreachable, on some paths or on all", len(f.Unreachable), func(i int) []any {
 		return []any{f.Unreachable[i].From, f.Unreachable[i].To}
 	}, "FROM", "TO")
-	p.section("Loss by packet size", len(f.Sizes), func(i int) []any {
+	title, harmed, share := "Loss by packet size", "LOST", "LOSS"
+	if f.Kind != api.Loss && f.Kind != api.Congestion && f.LinkFault() {
+		title, harmed, share = "Harm by packet size", "HARMED", "SHARE"
+	}
+	p.section(title, len(f.Sizes), func(i int) []any {
 		s := f.Sizes[i]
 		return []any{fmt.Sprintf("%d to %d", s.MinBytes, s.MaxBytes), s.Harmed, percent(s.LossRate)}
-	}, "IP BYTES", "LOST", "LOSS")
+	}, "IP BYTES", harmed, share)
 	p.section("Flips", len(f.Flips), func(i int) []any {
 		flip := f.Flips[i]
 		return []any{flip.Layer, flip.Offset, flip.Bit, flip.Value, flip.Count}
@@ -73,6 +74,23 @@ func Finding(w io.Writer, f *api.Finding) error {
 		return []any{w.Receiver, millis(w.FirstLoss), millis(w.Onset), millis(w.OnsetEarliest)}
 	}, "RECEIVER", "FIRST LOSS", "ONSET", "ONSET AT THE EARLIEST")
 	return p.writeTo(w)
+}
+
+// ending says how a closed finding's harm stopped, and what tests have shown since.
+func ending(f *api.Finding) string {
+	if f.State != api.Closed {
+		return ""
+	}
+	switch f.Proof() {
+	case api.Clean:
+		return "It has tested clean since."
+	case api.Harmed:
+		return "It has failed a test since, so it is not repaired."
+	}
+	return map[api.Ending]string{
+		api.UnderTraffic: "The harm stopped while probes still crossed the link.",
+		api.Drained:      "Routes moved off the link, which is no repair.",
+	}[f.Ending]
 }
 
 func tuples(p *page, title string, tuples []api.Tuple, routes []api.Route) {

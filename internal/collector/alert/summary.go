@@ -56,6 +56,9 @@ func ending(f *api.Finding) string {
 	if f.State != api.Closed {
 		return ""
 	}
+	if proof := f.Proof(); proof == api.Clean || proof == api.Harmed {
+		return "a test since was " + string(proof)
+	}
 	return map[api.Ending]string{
 		api.UnderTraffic: "it stopped under traffic",
 		api.Drained:      "routes moved off the link, which is no sign of a repair",
@@ -64,20 +67,15 @@ func ending(f *api.Finding) string {
 
 // verifiedSummary gives the latest test of each cable.
 func verifiedSummary(f *api.Finding) string {
-	var latest []api.Verification
-	seen := map[api.Link]bool{}
-	for _, v := range slices.Backward(f.Verified) {
-		if !slices.ContainsFunc(v.Directions, func(d api.LinkTest) bool { return seen[d.Link] }) {
-			latest = append(latest, v)
-		}
-		for _, d := range v.Directions {
-			seen[d.Link] = true
-		}
-	}
+	latest := f.LatestTests()
+	slices.Reverse(latest)
 	return some(latest, 4, func(v api.Verification) string {
 		where := render.Where(f)
 		if len(v.Directions) > 0 {
 			where = v.Directions[0].Link.String()
+		}
+		if v.Outcome == api.Clean && !v.At.After(f.LastSeen) {
+			return render.Inert(where + " tested clean, and has been harmed since")
 		}
 		return render.Inert(fmt.Sprintf("%s is %s (%s)", where, v.Outcome, v.Summary))
 	})

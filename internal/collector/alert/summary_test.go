@@ -1,7 +1,9 @@
 package alert
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"dropsight/internal/api"
 )
@@ -54,5 +56,17 @@ func TestNoticeWhenReceiversHaveGone(t *testing.T) {
 		if notices := a.Notices(); len(notices) > 0 != step.notice {
 			t.Errorf("step %d: %q", i, notices)
 		}
+	}
+}
+
+func TestNoCleanTestOutlivesLaterHarm(t *testing.T) {
+	store := newMemory()
+	store.put("a", tested(api.Harmed), tested(api.Clean), closed, func(f *api.Finding) { f.Ending = api.Drained })
+	if got := summary(new(store.findings["a"])); !strings.HasSuffix(got, "; a test since was clean") {
+		t.Error(got)
+	}
+	store.put("a", reopened, func(f *api.Finding) { f.LastSeen = f.LastSeen.Add(time.Minute) })
+	if got := verifiedSummary(new(store.findings["a"])); !strings.HasSuffix(got, "has been harmed since") {
+		t.Error(got)
 	}
 }

@@ -200,7 +200,7 @@ func (m *Manager) testers(o *orders, tests int) (*verify.Fleet, error) {
 	return fleet, err
 }
 
-// record dates and signs results, and adds them to the findings.
+// record dates and signs results, and adds them to their cables and to the findings.
 func (m *Manager) record(results []api.Verification, by string, findings []api.Finding) error {
 	var change store.Change
 	for i := range results {
@@ -209,8 +209,9 @@ func (m *Manager) record(results []api.Verification, by string, findings []api.F
 			change.Verified = append(change.Verified, store.Verified{Finding: f.ID, Verification: results[i]})
 		}
 	}
-	if len(change.Verified) == 0 {
-		return nil
+	var err error
+	if change.Notes, err = m.TestNotes(results); err != nil {
+		return err
 	}
 	return m.Change(change)
 }

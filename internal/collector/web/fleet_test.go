@@ -31,10 +31,12 @@ type fleet struct {
 	findings []api.Finding
 	mutes    []api.Mute
 	latency  api.Latency
-	outcome  api.Outcome   // of any test
-	held     chan struct{} // if set, writes wait for it
-	down     bool          // refuses connections
-	hung     bool          // never answers
+	drained  []api.Link
+	tests    []api.Verification // of any cable
+	outcome  api.Outcome        // of any test
+	held     chan struct{}      // if set, writes wait for it
+	down     bool               // refuses connections
+	hung     bool               // never answers
 	calls    int
 }
 
@@ -132,11 +134,18 @@ func (f *fleet) answer(u *url.URL, body []byte) (any, error) {
 	inForce := slices.DeleteFunc(slices.Clone(f.mutes), func(m api.Mute) bool { return m.Lifted != nil })
 	switch query := u.Query(); u.Path {
 	case api.PathOverview:
-		return Summarize(f.status, f.findings, inForce, time.Now()), nil
+		repairs := Repairs{}
+		for _, finding := range f.findings {
+			repairs.Note(&finding)
+		}
+		unrepaired := repairs.Unrepaired(func(l api.Link) (crossed, known bool) { return !slices.Contains(f.drained, l), true }, time.Now())
+		return Summarize(f.status, f.findings, unrepaired, inForce, time.Now()), nil
 	case api.PathFabric:
 		return f.fabric, nil
 	case api.PathCoverage:
-		return Cover(&f.fabric, query.Get("device"), query.Get("port")), nil
+		coverage := Cover(&f.fabric, query.Get("device"), query.Get("port"))
+		coverage.Tests = f.tests
+		return coverage, nil
 	case api.PathLoss:
 		return api.Fabric{Racks: f.fabric.Racks, Loss: f.fabric.Loss}, nil
 	case api.PathLatency:

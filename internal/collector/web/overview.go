@@ -16,13 +16,14 @@ const (
 )
 
 // Summarize makes the overview at time now from the full status, the silences,
-// and findings: all that are open or closed within api.MissedFor, and some that closed before.
-func Summarize(status api.Status, findings []api.Finding, mutes []api.Mute, now time.Time) api.Overview {
+// the Unrepaired faults, and findings: all that are open or closed within api.MissedFor, and some that closed before.
+func Summarize(status api.Status, findings, unrepaired []api.Finding, mutes []api.Mute, now time.Time) api.Overview {
 	o := api.Overview{
 		Now: now, Status: status, Mutes: append([]api.Mute{}, mutes...),
 		AgentStates: map[string]int{}, OpenKinds: map[api.Kind]int{},
 		Open: []api.Finding{}, Missed: []api.Finding{}, Ended: []api.Finding{}, Silenced: []string{},
 	}
+	o.Unrepaired, o.UnrepairedCount = append([]api.Finding{}, unrepaired[:min(len(unrepaired), listed)]...), len(unrepaired)
 	o.Status.Agents = []api.AgentStatus{}
 	for _, agent := range status.Agents {
 		o.AgentStates[agent.State]++
@@ -30,10 +31,10 @@ func Summarize(status api.Status, findings []api.Finding, mutes []api.Mute, now 
 			o.Status.Agents = append(o.Status.Agents, agent)
 		}
 	}
-	newestFirst := slices.SortedFunc(slices.Values(findings), func(a, b api.Finding) int {
+	byOnset := slices.SortedFunc(slices.Values(findings), func(a, b api.Finding) int {
 		return cmp.Or(cmp.Compare(b.From, a.From), cmp.Compare(a.ID, b.ID))
 	})
-	for _, f := range newestFirst {
+	for _, f := range byOnset {
 		silenced := f.SilencedBy(mutes)
 		switch {
 		case f.State == api.Open:
@@ -45,7 +46,7 @@ func Summarize(status api.Status, findings []api.Finding, mutes []api.Mute, now 
 			if o.MissedCount++; o.MissedCount <= listed {
 				o.Missed = append(o.Missed, f.Brief())
 			}
-		case f.Fault() && len(o.Ended) < EndedListed:
+		case f.Fault() && len(o.Ended) < EndedListed && !slices.ContainsFunc(o.Unrepaired, func(u api.Finding) bool { return u.ID == f.ID }):
 			o.Ended = append(o.Ended, f.Brief())
 		default:
 			continue

@@ -2,9 +2,10 @@
 import { showDialog } from './dialog.js';
 import { h, note } from './dom.js';
 import {
-  acknowledgementsOf, caveat, flipText, harm, href, linksOf, linkText, rangeText, remark, sizeText, subjectText, tupleText,
+  acknowledgementsOf, flipText, harm, href, linksOf, linkText, rangeText, remark, sizeText, subjectText, tupleText, wordsOf,
 } from './finding.js';
 import { percent, plural, utc } from './format.js';
+import { caveat } from './standing.js';
 
 // Browsers keep the clipboard from a page on plain HTTP. The text is then offered for copying by hand.
 async function copy(button, text) {
@@ -24,24 +25,24 @@ export const copyButton = (label, text) =>
 
 const listedInTicket = 16;
 
-export function ticket(f) {
+export function ticket(f, around) {
   const list = (title, items, toText) => items?.length > 0 && ['', `${title}:`,
     items.slice(0, listedInTicket).map((item) => `  ${toText(item)}`), items.length > listedInTicket && `  and ${items.length - listedInTicket} more`];
   const witness = f.witnesses?.[0];
   return [
     `${subjectText(f)}: ${harm(f)}`,
     `Finding ${f.id}: ${f.severity}, ${f.kind}, ${f.state}`,
-    caveat(f),
+    caveat(f, around),
     `Began ${utc(f.started, 3)} UTC, last seen ${utc(f.last_seen, 3)} UTC`,
     witness && `Onset ${utc(witness.onset, 3)} UTC on the clock of ${witness.receiver}`,
     f.harmed > 0 && `Harmed ${plural(f.harmed, 'probe')}`,
-    rangeText(f) && `95% range of the loss: ${rangeText(f)}`,
+    rangeText(f) && `95% range of the ${wordsOf(f).share.toLowerCase()}: ${rangeText(f)}`,
     f.classes?.length > 0 && `DSCP ${f.classes.join(', ')}`,
     f.why,
     acknowledgementsOf(f).map((ack) => `Acknowledged ${remark(ack)}`),
     !f.link && list('Links', linksOf(f), (l) => linkText(l)),
     list('Unreachable', f.unreachable, (r) => `${r.from} → ${r.to}`),
-    f.by_size && list('Loss by packet size', f.sizes, (s) => `${sizeText(s)}: ${percent(s.loss_rate)}`),
+    f.by_size && list(`${wordsOf(f).share} by packet size`, f.sizes, (s) => `${sizeText(s)}: ${percent(s.loss_rate)}`),
     list('Flipped bits', f.flips, (flip) => `${flipText(flip)}, ${plural(flip.count, 'time')}`),
     list('Five-tuples that were hit', f.tuples, tupleText),
     list('Tests', f.verified, (test) => `${utc(test.at)} UTC, ${test.outcome}: ${test.summary}`),

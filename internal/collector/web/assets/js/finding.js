@@ -95,23 +95,14 @@ export function harm(f) {
   }
 }
 
+// What a finding's counts and rates are of, as { harmed, share }. Flipped or late packets are not lost.
+export const wordsOf = (f) => ({
+  corruption: { harmed: 'Corrupt', share: 'Corruption' }, delay: { harmed: 'Late', share: 'Delay' }, harm: { harmed: 'Lost or late', share: 'Harm' },
+}[f.kind] ?? { harmed: 'Lost', share: 'Loss' });
+
 export const rangeText = (f) => f.loss_rate_high > 0 && `${percent(f.loss_rate_low)} to ${percent(f.loss_rate_high)}`;
 
 export const sizeText = (s) => `${count(s.min_bytes)}${s.max_bytes > s.min_bytes ? ` to ${count(s.max_bytes)}` : ''} bytes`;
-
-const endings = {
-  under_traffic: 'The harm stopped while probes still crossed the link. Verify it before you call it repaired.',
-  drained: 'The harm stopped because routes moved off the link. That is no repair. The link is tested when traffic returns.',
-};
-
-// What the finding's state does and does not mean.
-export function caveat(f) {
-  if (f.state === 'withdrawn') return 'Later evidence took this back. Do not act on it.';
-  if (!isLinkFault(f)) return 'No link is blamed for this.';
-  if (f.kind === 'harm') return f.state === 'open' ? 'It is too soon to say whether the probes are lost or late. No alert has been sent yet.' : 'It ended before anything showed whether the probes were lost or late.';
-  if (f.state === 'closed') return endings[f.ending] ?? 'The harm has stopped. That does not show that anything was repaired.';
-  return f.kind === 'congestion' && 'A full queue dropped these. Draining the link would add to the load on the others.';
-}
 
 // Only a critical finding is red, or purple if it is corruption.
 export function tone(f) {
@@ -125,13 +116,3 @@ export const remark = ({ by, note }) => `by ${by || 'someone'}${note ? `: ${note
 
 export const outcomeTag = (outcome, text = outcome) => tag(text, { clean: 'good', harmed: 'loss' }[outcome] ?? 'warn');
 
-export function tags(f, silenced) {
-  const test = f.verified?.at(-1);
-  return [
-    tag(f.state, f.state === 'open' ? tone(f) : ''),
-    f.ending === 'drained' && tag('drained', 'warn'),
-    test && outcomeTag(test.outcome, `last test: ${test.outcome}`),
-    f.acknowledged && tag(`acknowledged by ${f.acknowledged.by}`, 'taken'),
-    silenced && tag('silenced'),
-  ];
-}

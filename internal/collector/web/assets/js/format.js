@@ -18,6 +18,11 @@ export function duration(ms) {
 // Times are in UTC, like the switch logs that they get compared with.
 export const utc = (time, digits = 0) => new Date(time).toISOString().slice(0, digits ? 20 + digits : 19).replace('T', ' ');
 
+// The first and last moments of the UTC minute that a datetime-local field holds. They are '' if it is empty.
+export const minuteStart = (text) => text && new Date(`${text}Z`).toISOString();
+
+export const minuteEnd = (text) => text && new Date(Date.parse(`${text}Z`) + 59999).toISOString();
+
 export const naturally = new Intl.Collator('en', { numeric: true }).compare;
 
 // Ages count on the collector's clock, since the browser's may be wrong.

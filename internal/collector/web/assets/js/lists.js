@@ -1,24 +1,25 @@
 // Tables of findings.
 import { h, table, tag } from './dom.js';
 import { ago, duration, utc } from './format.js';
-import { harm, href, subject, tags, tone } from './finding.js';
+import { harm, href, subject, tone } from './finding.js';
+import { tags } from './standing.js';
 
 const key = (f) => f.id;
 
 const open = (f) => h('a', { href: href(f), class: 'row-link', draggable: 'false' }, subject(f));
 
 // The numbers, which go on from first, are those of the fabric picture.
-export const faultTable = (faults, silenced, first) =>
+export const faultTable = (faults, around, first) =>
   table(['', 'Link, in the direction of travel', 'Harm', 'Began', 'Last seen', ''], faults, (f, i) => [
     h('span', { class: `badge ${tone(f)} ${f.state}` }, first + i), open(f), h('b', { class: `harm ${tone(f)}` }, harm(f)),
-    ago(f.started), ago(f.last_seen), tags(f, silenced.includes(f.id)),
+    ago(f.started), ago(f.last_seen), tags(f, around),
   ], { key, limit: 300 });
 
-export const troubleTable = (findings, silenced) =>
-  table(['Where', 'Trouble', 'Began', ''], findings, (f) => [open(f), harm(f), ago(f.started), tags(f, silenced.includes(f.id))], { key, limit: Infinity });
+export const troubleTable = (findings, around) =>
+  table(['Where', 'Trouble', 'Began', ''], findings, (f) => [open(f), harm(f), ago(f.started), tags(f, around)], { key, limit: Infinity });
 
-export const pastTable = (findings, silenced) =>
+export const pastTable = (findings, around) =>
   table(['Where', 'What', 'Kind', 'Began (UTC)', '>Lasted', ''], findings.toSorted((a, b) => b.from - a.from), (f) => [
     open(f), harm(f), tag(f.kind, tone(f)), utc(f.started),
-    duration(Date.parse(f.last_seen) - Date.parse(f.started)), tags(f, silenced.includes(f.id)),
+    duration(Date.parse(f.last_seen) - Date.parse(f.started)), tags(f, around),
   ], { key, limit: Infinity });

@@ -5,7 +5,7 @@ import { latest, refresh } from './live.js';
 
 const pageSize = 100;
 
-// Returns { node, show(filters, silenced) }. show returns the findings in view.
+// Returns { node, show(filters, around) }. show returns the findings in view.
 export function pager() {
   let cursors = []; // the revision before which each page after the first begins
   let asked;
@@ -17,22 +17,22 @@ export function pager() {
       refresh();
     },
   }, label);
-  const list = loaded('The findings', (findings, silenced, pages) => {
+  const list = loaded('The findings', (findings, around, pages) => {
     const more = findings.length > pageSize;
     return [
-      findings.length ? pastTable(findings.slice(0, pageSize), silenced) : note('No finding fits.'),
+      findings.length ? pastTable(findings.slice(0, pageSize), around) : note('No finding fits.'),
       (more || pages.length > 0) && h('div', { class: 'buttons pages' },
         turn('Newer', pages.length > 0 && pages.slice(0, -1)), turn('Older', more && [...pages, findings[pageSize - 1].revision]),
         note(`Page ${pages.length + 1}`)),
     ];
   });
 
-  function show(filters, silenced) {
+  function show(filters, around) {
     const query = new URLSearchParams(Object.entries(filters).filter(([, value]) => value)).toString();
     if (query !== asked) [asked, cursors] = [query, []];
     const maxAge = filters.q && !filters.q.includes(':') ? 30000 : 5000; // no index finds part of a name
     const reply = latest(`findings?${query}&limit=${pageSize + 1}${cursors.length ? `&before=${cursors.at(-1)}` : ''}`, maxAge);
-    list.show(reply, silenced, cursors);
+    list.show(reply, around, cursors);
     return reply.value ?? [];
   }
   return { node: list.node, show };

@@ -30,6 +30,7 @@ export function verdict({ overview, stale }) {
   if (probing < 2) return say('warn', paused ? 'Probing is paused' : 'The fabric is not being watched');
   if (overview.open.some((f) => f.cause === 'unlocated')) return say('warn', 'Harm that no port explains yet');
   if (unseen.length) return say('warn', `No faults open, but ${plural(warnings.length, 'warning')}`);
+  if (overview.unrepaired_count) return say('warn', `No faults open, but ${plural(overview.unrepaired_count, 'link is', 'links are')} not repaired`);
   if (probing < hosts / 2) return say('warn', 'No faults seen, but most hosts are not probing');
   return say('good', 'No faults open');
 }

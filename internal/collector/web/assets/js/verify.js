@@ -3,16 +3,17 @@ import { operatorButton } from './actions.js';
 import { request } from './api.js';
 import { userName } from './dialog.js';
 import { card, h, note, region, table } from './dom.js';
-import { linkLine, linkText, outcomeTag } from './finding.js';
+import { linkLine, linkText } from './finding.js';
 import { ago, count, percent } from './format.js';
 import { refresh } from './live.js';
+import { isOutdated, testTag } from './standing.js';
 
 const shownInFull = 4;
 
 const identity = (test) => `${Date.parse(test.at)} ${test.directions?.[0] && linkText(test.directions[0].link)}`;
 
 const result = (test, i) => h('div', { class: 'test', 'data-key': identity(test) },
-  h('p', {}, outcomeTag(test.outcome), ' ', test.summary, ' ', h('span', { class: 'muted' }, ago(test.at), test.by && `, by ${test.by}`)),
+  h('p', {}, testTag(test.outdated ? 'outdated' : test.outcome), ' ', test.summary, ' ', h('span', { class: 'muted' }, ago(test.at), test.by && `, by ${test.by}`)),
   i < shownInFull && table(['Direction', '>Sent', '>Lost', '>Corrupt', '>Loss is under (95%)'], test.directions ?? [], (d) =>
     [linkLine(d.link), count(d.sent), count(d.lost), count(d.corrupt), d.outcome === 'untested' ? 'not tested' : percent(d.loss_rate_high)]));
 
@@ -22,7 +23,7 @@ function results(tests, busy, problem) {
     busy && note('Testing…'), problem && h('p', { class: 'problem', role: 'alert' }, `No result: ${problem}`), distinct.map(result));
 }
 
-// target is { finding } or { device, port }. show takes the tests that are saved in findings.
+// target is { finding } or { device, port }. show takes the saved tests, and the findings whose harm may have followed them.
 export function verifier(target) {
   const { node, show } = region(results);
   const fresh = [];
@@ -43,6 +44,7 @@ export function verifier(target) {
   return {
     node,
     button: (session) => operatorButton('Verify', session, { title: 'Test the link now, each way', onclick: () => run(session) }),
-    show: (saved) => show([...saved, ...fresh], busy, problem),
+    show: (saved, findings) =>
+      show([...saved, ...fresh].map((test) => ({ ...test, outdated: test.outcome === 'clean' && isOutdated(test, findings) })), busy, problem),
   };
 }

@@ -8,10 +8,11 @@ import { timeline } from '../charts/timeline.js';
 import { copyButton, ticket } from '../copy.js';
 import { card, h, name, note, region, table, tag } from '../dom.js';
 import {
-  acknowledgementsOf, caveat, harm, isCable, isLinkFault, linkAnchor, linksOf, linkText, rangeText, remark, sizeText, subject, tags, tone,
+  acknowledgementsOf, harm, isCable, isLinkFault, linkAnchor, linksOf, linkText, rangeText, remark, sizeText, subject, tone, wordsOf,
 } from '../finding.js';
 import { ago, count, duration, percent, plural, utc } from '../format.js';
 import { latest } from '../live.js';
+import { caveat, surroundings, tags } from '../standing.js';
 import { verifier } from '../verify.js';
 import { cable, silenceTargets } from './link.js';
 
@@ -26,14 +27,14 @@ function place(f) {
   return [h('h1', {}, `One of these ${suspects.length} links`), note('The evidence cannot tell them apart.'), list];
 }
 
-function buttons(f, session, tests) {
+function buttons(f, around, session, tests) {
   const whole = f.device ?? (!isLinkFault(f) && f.host);
   const targets = whole ? [{ device: whole }] : silenceTargets(linksOf(f));
   return h('div', { class: 'buttons' },
     !f.acknowledged && acknowledgeButton(f.id, session),
     linksOf(f).length > 0 && tests.button(session),
     targets.length > 0 && silenceButton(targets, session),
-    copyButton('Copy for a ticket', ticket(f)));
+    copyButton('Copy for a ticket', ticket(f, around)));
 }
 
 function facts(f) {
@@ -42,18 +43,18 @@ function facts(f) {
     fact('Began', `${utc(f.started, 2)} UTC`),
     fact('Last seen', ago(f.last_seen)),
     fact('Lasted', duration(Date.parse(f.last_seen) - Date.parse(f.started))),
-    rangeText(f) && fact('Loss, 95% range', rangeText(f)),
-    f.harmed > 0 && fact('Harmed', `${plural(f.harmed, 'probe')} in ${plural(f.hits ?? 0, 'train')}`),
+    rangeText(f) && fact(`${wordsOf(f).share}, 95% range`, rangeText(f)),
+    f.harmed > 0 && fact('Harmed', `${plural(f.harmed, 'probe')}, in ${plural(f.hits ?? 0, 'hit')}`),
     f.classes?.length > 0 && fact('DSCP', f.classes.join(', ')),
     fact('Finding', name(f.id)),
     acknowledgementsOf(f).map((ack) => fact('Acknowledged', ago(ack.at), ` ${remark(ack)}`)));
 }
 
-const hero = (f, silenced, session, tests) => h('section', { class: `card hero ${tone(f)}` },
+const hero = (f, around, session, tests) => h('section', { class: `card hero ${tone(f)}` },
   h('div', { class: 'hero-head' },
-    h('p', { class: 'status' }, h('b', { class: `harm ${tone(f)}` }, harm(f)), tag(f.severity, tone(f)), tags(f, silenced)),
-    buttons(f, session, tests)),
-  place(f), caveat(f) && h('p', { class: 'caveat' }, caveat(f)), facts(f));
+    h('p', { class: 'status' }, h('b', { class: `harm ${tone(f)}` }, harm(f)), tag(f.severity, tone(f)), tags(f, around)),
+    buttons(f, around, session, tests)),
+  place(f), caveat(f, around) && h('p', { class: 'caveat' }, caveat(f, around)), facts(f));
 
 const why = (f) => (f.why || f.rivals?.length > 0) &&
   card(f.link ? 'Why this port' : 'Why', null, f.why && h('p', {}, f.why), f.rivals?.length > 0 && rivalBars(f));
@@ -61,8 +62,9 @@ const why = (f) => (f.why || f.rivals?.length > 0) &&
 const unreachable = (list) => list?.length > 0 && card('Who cannot reach whom', 'On some paths or on all. A rack goes by its switch’s name.',
   table(['From', 'To'], list, (r) => [name(r.from), name(r.to)], { key: (r) => `${r.from} ${r.to}`, limit: 32 }));
 
-const sizes = (f) => f.sizes?.length > 0 && card('Loss by packet size', f.by_size && 'Size decides what is lost. Check the MTU at both ends, and the error counters.',
-  table(['IP length', '>Lost', '>Loss'], f.sizes, (s) => [sizeText(s), count(s.harmed), percent(s.loss_rate)], { key: sizeText }));
+const sizes = (f) => f.sizes?.length > 0 && card(`${wordsOf(f).share} by packet size`,
+  f.by_size && (f.kind === 'loss' ? 'Size decides what is lost. Check the MTU at both ends, and the error counters.' : 'Size decides what is harmed.'),
+  table(['IP length', `>${wordsOf(f).harmed}`, '>Share'], f.sizes, (s) => [sizeText(s), count(s.harmed), percent(s.loss_rate)], { key: sizeText }));
 
 const evidence = (f) => [
   h('div', { class: 'beside even' }, why(f), f.timeline?.length > 0 && card('Timeline', `${count(f.harmed)} harmed probes, UTC`, timeline(f))),
@@ -70,7 +72,7 @@ const evidence = (f) => [
   f.flips?.length > 0 && card('Flipped bits', 'Each column is a byte. Bit 0 is the lowest.', flipMap(f.flips)),
   f.tuples?.length > 0 && card('Five-tuples and their paths', null, pathTable(f)),
   f.witnesses?.length > 0 && card('Onset', 'On each receiver’s own clock, to compare with its logs. UTC.',
-    table(['Receiver', 'First loss', 'Likely switch-on', 'No earlier than (99%)'], f.witnesses,
+    table(['Receiver', 'First harm', 'Likely switch-on', 'No earlier than (99%)'], f.witnesses,
       (w) => [name(w.receiver), utc(w.first_loss, 3), utc(w.onset, 3), utc(w.onset_earliest, 3)], { key: (w) => w.receiver, limit: 20 })),
 ];
 
@@ -85,8 +87,9 @@ export function findingView(_, id) {
     problem.show(error && (error.status === 404 ? 'There is no such finding. It may be older than the collector keeps.' : `This finding could not be brought up to date: ${error.message}`));
     body.hidden = !f;
     if (!f) return;
-    top.show(f, overview.silenced.includes(f.id), session);
-    tests.show(f.verified ?? []);
+    const around = surroundings(overview);
+    top.show(f, around, session);
+    tests.show(f.verified ?? [], [f, ...around.faults.filter((other) => other.id !== f.id)]);
     rest.show(f);
     picture.node.hidden = !linksOf(f).length;
     if (!picture.node.hidden) picture.show([f]);

@@ -1,18 +1,18 @@
 // Past and present findings, by time, kind, state and place.
 import { field } from '../dialog.js';
 import { card, h } from '../dom.js';
-import { now } from '../format.js';
+import { minuteEnd, minuteStart, now } from '../format.js';
 import { refresh } from '../live.js';
 import { pager } from '../pager.js';
+import { surroundings } from '../standing.js';
 
 const periods = [['', 'Any time'], ['1', 'Last hour'], ['24', 'Last day'], ['168', 'Last week'], ['720', 'Last 30 days'], ['8784', 'Last year']];
 const choices = (...values) => [['', 'Any'], ...values.map((value) => [value, value])];
 
 // The collector's filters for what the form holds. A pasted link is looked up by its first end.
 function filtersOf({ q, hours, since, until, ...rest }) {
-  const moment = (text) => text && new Date(`${text}Z`).toISOString();
   const recent = hours && new Date(now() - hours * 3600000).toISOString();
-  return { ...rest, q: q.split(/<?->|[→↔]/)[0].trim(), since: moment(since) || recent, until: moment(until) };
+  return { ...rest, q: q.split(/<?->|[→↔]/)[0].trim(), since: minuteStart(since) || recent, until: minuteEnd(until) };
 }
 
 export function historyView(query) {
@@ -42,5 +42,5 @@ export function historyView(query) {
     filters = filtersOf(Object.fromEntries(values));
     refresh();
   }
-  return { node: card('History', null, form, list.node), update: ({ overview }) => list.show(filters, overview.silenced) };
+  return { node: card('History', null, form, list.node), update: ({ overview }) => list.show(filters, surroundings(overview)) };
 }

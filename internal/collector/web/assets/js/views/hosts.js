@@ -3,11 +3,12 @@ import { card, h, name, note, region, table, tag } from '../dom.js';
 import { deviceHref } from '../finding.js';
 import { ago, count } from '../format.js';
 import { troubleTable } from '../lists.js';
+import { surroundings } from '../standing.js';
 import { troubleOf } from '../verdict.js';
 
-function findingsCard(findings, silenced, total) {
+function findingsCard(findings, around, total) {
   return card('Host trouble and unknowns', 'Probes that went missing here count against no link.',
-    findings.length ? troubleTable(findings, silenced) : note('None open.'),
+    findings.length ? troubleTable(findings, around) : note('None open.'),
     total > findings.length && note(`These are the newest of ${count(total)}.`));
 }
 
@@ -33,9 +34,9 @@ const collectorsCard = (collectors) => card('Collectors', null, table(['Address'
 export function hostsView() {
   const [pauses, findings, agents, collectors] = [pausesCard, findingsCard, agentsCard, collectorsCard].map((render) => region(render));
   function update({ overview }) {
-    const { silenced, agent_states: states, status } = overview;
+    const { agent_states: states, status } = overview;
     const { findings: listed, total } = troubleOf(overview);
-    findings.show(listed, silenced, total);
+    findings.show(listed, surroundings(overview), total);
     pauses.show(status.pauses);
     agents.show(states, status.agents, status.versions);
     collectors.show(status.collectors ?? []);

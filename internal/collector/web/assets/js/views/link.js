@@ -4,6 +4,7 @@ import { card, h, loaded, name, note, region } from '../dom.js';
 import { deviceHref, portHref } from '../finding.js';
 import { latest } from '../live.js';
 import { pager } from '../pager.js';
+import { surroundings } from '../standing.js';
 import { verifier } from '../verify.js';
 import { rateTable } from './coverage.js';
 import { silenceTable } from './silences.js';
@@ -39,8 +40,10 @@ export function linkView(query) {
     const isHere = (t) => ends.some((e) => e.device === t.device && (!t.port || e.port === t.port));
     head.show(reply, session);
     silences.show(overview.silences.filter(isHere), session);
-    const saved = findings.show({ q: `${device}:${port}` }, overview.silenced).flatMap((f) => f.verified ?? []);
-    tests.show(saved.filter((test) => test.directions?.some((d) => endsOf(d.link).some(isHere))));
+    const around = surroundings(overview);
+    const listed = findings.show({ q: `${device}:${port}` }, around);
+    const saved = listed.flatMap((f) => f.verified ?? []).filter((test) => test.directions?.some((d) => endsOf(d.link).some(isHere)));
+    tests.show([...saved, ...reply.value?.tests ?? []], [...listed, ...around.faults.filter((f) => !listed.some(({ id }) => id === f.id))]);
   }
   return { node: h('div', { class: 'stack' }, h('section', { class: 'card hero' }, head.node), silences.node, tests.node, card('History', null, findings.node)), update };
 }

@@ -5,6 +5,7 @@ import { isCritical, remark } from '../finding.js';
 import { ago, count, percent, plural } from '../format.js';
 import { faultTable, pastTable, troubleTable } from '../lists.js';
 import { coverage } from '../live.js';
+import { surroundings } from '../standing.js';
 import { troubleOf, verdict, warningsOf } from '../verdict.js';
 
 const figure = (value, label, href, tone) => h('a', { class: `figure ${tone ?? ''}`, href }, h('b', {}, value), label);
@@ -28,19 +29,23 @@ function pauseNotice(pauses) {
 export function nowView() {
   const head = region(headline);
   const notices = region((texts, pauses) => [pauses?.length > 0 && pauseNotice(pauses), texts?.map((text) => h('p', { class: 'notice', 'data-key': text }, text))]);
-  const faults = region((list, silenced, unlisted) => list.length > 0 && card('Faults',
-    list.some((f) => f.state !== 'open') && 'Closed ones stay for an hour, or until acknowledged.', faultTable(list, silenced, 1),
+  const faults = region((list, around, unlisted) => list.length > 0 && card('Faults',
+    list.some((f) => f.state !== 'open') && 'Closed ones stay for an hour, or until acknowledged.', faultTable(list, around, 1),
     unlisted > 0 && h('a', { href: '#/history?hours=1&state=closed' }, `And ${count(unlisted)} more that closed`)));
-  const warnings = region((list, silenced, first) => list.length > 0 && card('Warnings', 'These page nobody.', faultTable(list, silenced, first)));
+  const warnings = region((list, around, first) => list.length > 0 && card('Warnings', 'These page nobody.', faultTable(list, around, first)));
+  const waiting = region((list, around, first, unlisted) => list.length > 0 && card('Not repaired',
+    'These links are drained, or failed a test. Repair each, undrain it, and verify it.', faultTable(list, around, first),
+    unlisted > 0 && note(`And ${count(unlisted)} more.`)));
   const picture = fabricPicture();
-  const trouble = region((list, silenced, total) => card('Host trouble and unknowns', 'No link is blamed for these.',
-    list.length ? troubleTable(list, silenced) : note('None open.'),
+  const trouble = region((list, around, total) => card('Host trouble and unknowns', 'No link is blamed for these.',
+    list.length ? troubleTable(list, around) : note('None open.'),
     total > list.length && h('a', { href: '#/hosts' }, `All ${plural(total, 'finding')}`)));
-  const earlier = region((list, silenced) => list.length > 0 && card('Others that closed in the last day', null, pastTable(list, silenced)));
+  const earlier = region((list, around) => list.length > 0 && card('Others that closed in the last day', null, pastTable(list, around)));
 
   function update(state) {
     const { overview } = state;
-    const { missed, silenced, status } = overview;
+    const { missed, unrepaired = [], status } = overview;
+    const around = surroundings(overview);
     const troubled = troubleOf(overview);
     const collectors = status.collectors ?? [];
     const up = collectors.filter((c) => c.role === 'leader' || c.role === 'follower').length;
@@ -49,11 +54,13 @@ export function nowView() {
     // Open faults come oldest first, so that each keeps its number when another appears.
     const critical = [...overview.open.filter(isCritical).toReversed(), ...missed];
     const mild = warningsOf(overview).toReversed();
-    faults.show(critical, silenced, overview.missed_count - missed.length);
-    warnings.show(mild, silenced, critical.length + 1);
-    picture.show([...critical, ...mild]);
-    trouble.show(troubled.findings.slice(0, 6), silenced, troubled.total);
-    earlier.show(overview.ended, silenced);
+    faults.show(critical, around, overview.missed_count - missed.length);
+    warnings.show(mild, around, critical.length + 1);
+    const left = unrepaired.filter((f) => !missed.some((m) => m.id === f.id));
+    waiting.show(left, around, critical.length + mild.length + 1, overview.unrepaired_count - unrepaired.length);
+    picture.show([...critical, ...mild, ...left]);
+    trouble.show(troubled.findings.slice(0, 6), around, troubled.total);
+    earlier.show(overview.ended, around);
   }
-  return { node: h('div', { class: 'stack' }, [head, notices, faults, warnings, picture, trouble, earlier].map((part) => part.node)), update };
+  return { node: h('div', { class: 'stack' }, [head, notices, faults, warnings, waiting, picture, trouble, earlier].map((part) => part.node)), update };
 }

@@ -15,7 +15,7 @@ const lossScale = {
   blank: 'no loss reported',
 };
 
-// Visits go unanswered now and then, as when an agent restarts. A pair below this share is shown as the slowest.
+// Probes go unanswered now and then, as when an agent restarts. A pair below this share is shown as the slowest.
 const wellReached = 0.9;
 
 const latencyScale = {
@@ -52,7 +52,7 @@ function latency({ racks, pairs, by_rack: byRack }, from) {
   const slowestRacks = times('Slowest racks', 'Click one for its round trips to each of the others.', byRack, pairs?.length ? 10 : 100);
   return !pairs?.length ? slowestRacks : h('div', { class: 'beside' },
     card('Round trips between racks, 99th percentile', null, rackMap(racks, pairs, latencyScale),
-      note('From the sending of a train of probes to the arrival of its acknowledgement, less the peer’s wait.')),
+      note('From the sending of probes to the arrival of their acknowledgement, less the peer’s wait.')),
     h('div', { class: 'stack' }, times('Slowest pairs', null, pairs, 10), slowestRacks));
 }
 

@@ -1,0 +1,93 @@
+// What has happened to a finding since: silences, tests, drains and later harm.
+import { tag } from './dom.js';
+import { isCable, isLinkFault, linksOf, outcomeTag, tone } from './finding.js';
+
+const named = (f) => (f.link && !isCable(f) ? [f.link] : linksOf(f));
+
+const cableOf = (l) => JSON.stringify([[l.from_device, l.from_port], [l.to_device, l.to_port]].sort());
+
+const cableTested = (test) => test.directions?.length && cableOf(test.directions[0].link);
+
+const isAfter = (a, b) => Date.parse(a) > Date.parse(b);
+
+// The part of the overview that says anything about other findings. It stays the same while only counts grow.
+export const surroundings = ({ silences, open, missed, unrepaired = [], ended }) => ({
+  silences: silences.map(({ device, port }) => ({ device, port })),
+  unrepaired: unrepaired.map((f) => f.id),
+  faults: [...open, ...missed, ...unrepaired, ...ended].filter(blames).map(({ id, link, suspects, state, last_seen: seen }) =>
+    ({ id, link, suspects, last_seen: state === 'open' ? undefined : seen })),
+});
+
+const blames = (f) => isLinkFault(f) && f.state !== 'withdrawn' && f.kind !== 'congestion';
+
+// As the collector decides it: a shortlist is silenced only if every link on it is.
+export function isSilenced(f, { silences }) {
+  const same = (a, b) => a.toLowerCase() === b.toLowerCase();
+  const muted = (device, port = '') => silences.some((m) => same(m.device, device) && (!m.port || same(m.port, port)));
+  const whole = !f.link && (f.device || f.host);
+  const links = f.link ? [f.link] : linksOf(f);
+  return whole ? muted(whole) : links.length > 0 && links.every((l) => muted(l.from_device, l.from_port) || muted(l.to_device, l.to_port));
+}
+
+// Whether any of the findings shows harm on a test's cable after it.
+export const isOutdated = (test, findings) => findings.some((f) => blames(f) && named(f).some((l) => cableOf(l) === cableTested(test)) &&
+  (!f.last_seen || !isAfter(test.at, f.last_seen)));
+
+// What a finding's tests show now: 'clean', 'harmed', 'partly' if only some cables are clean, 'outdated' if harm followed a clean test,
+// 'untested', or undefined without any test.
+function proofOf(f, { faults }) {
+  const latest = new Map();
+  for (const test of f.verified ?? []) {
+    if (test.outcome !== 'untested' || !isAfter(latest.get(cableTested(test))?.at, f.last_seen)) latest.set(cableTested(test), test);
+  }
+  const tests = [...latest.values()];
+  const clean = tests.filter((test) => test.outcome === 'clean');
+  if (tests.some((test) => test.outcome === 'harmed')) return 'harmed';
+  if (clean.some((test) => isOutdated(test, [f, ...faults.filter((other) => other.id !== f.id)]))) return 'outdated';
+  if (!clean.length) return tests.length ? 'untested' : undefined;
+  return named(f).every((l) => latest.get(cableOf(l))?.outcome === 'clean') ? 'clean' : 'partly';
+}
+
+export const testTag = (outcome, prefix = '') => outcomeTag(outcome, {
+  outdated: 'harmed since a clean test', partly: 'only some links tested clean',
+}[outcome] ?? prefix + outcome);
+
+const isDrained = (f, around, proof) => f.state === 'closed' && proof !== 'harmed' && around.unrepaired.includes(f.id);
+
+const afterTests = {
+  clean: 'A test since the harm found no fault, so the repair is proven.',
+  outdated: 'It tested clean, and has been harmed again since. See the link’s history.',
+  partly: 'Some of these links tested clean. Nothing is proven for the others.',
+};
+
+const endings = {
+  under_traffic: 'The harm stopped while probes still crossed the link. Verify it before you call it repaired.',
+  drained: 'The harm stopped because routes moved off the link. That is no repair. The link is tested when traffic returns.',
+};
+
+// What the finding's state does and does not mean.
+export function caveat(f, around) {
+  const [open, proof] = [f.state === 'open', proofOf(f, around)];
+  if (f.state === 'withdrawn') return 'Later evidence took this back. Do not act on it.';
+  if (!isLinkFault(f)) return 'No link is blamed for this.';
+  if (f.kind === 'congestion') return `A full queue dropped these.${open ? ' Draining the link would add to the load on the others.' : ''}`;
+  if (f.kind === 'harm') {
+    return open ? 'It is too soon to say whether the probes are lost or late. It alerts once that is known.' : 'It ended before anything showed whether the probes were lost or late.';
+  }
+  if (open) return proof === 'outdated' && 'The fault has shown since the link tested clean, so it is not repaired.';
+  if (proof === 'harmed') return 'The last test found the fault. Repair the link, and verify it again.';
+  if (isDrained(f, around, proof) && f.ending !== 'drained') return 'No probes cross the link now, as when it is drained. That is no repair. Verify it once traffic returns.';
+  if (f.ending === 'drained' && proof === 'untested' && !isDrained(f, around, proof)) return 'The link was drained, and no test has settled whether it is repaired. Verify it.';
+  return afterTests[proof] ?? endings[f.ending] ?? 'The harm has stopped. That does not show that anything was repaired.';
+}
+
+export function tags(f, around) {
+  const proof = proofOf(f, around);
+  return [
+    tag(f.state, f.state === 'open' ? tone(f) : ''),
+    isDrained(f, around, proof) ? tag('drained', 'warn') : f.ending === 'drained' && tag('was drained'),
+    proof && testTag(proof, 'last test: '),
+    f.acknowledged && tag(`acknowledged by ${f.acknowledged.by}`, 'taken'),
+    isSilenced(f, around) && tag('silenced'),
+  ];
+}

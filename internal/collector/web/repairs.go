@@ -1,0 +1,53 @@
+package web
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// RepairsFor is how long a closed fault can count as unrepaired.
+const RepairsFor = 90 * 24 * time.Hour
+
+// Repairs follows the faults of links, by id, to tell which have closed without being repaired.
+type Repairs map[string]*api.Finding
+
+// Note takes in a finding that has changed.
+func (r Repairs) Note(f *api.Finding) {
+	if delete(r, f.ID); f.State != api.Withdrawn && f.LinkFault() && f.Kind != api.Congestion && (f.Graded() == api.Critical || f.Ending == api.Drained) {
+		r[f.ID] = new(f.Brief())
+	}
+}
+
+// Unrepaired returns, newest first, each cable's latest fault if that has closed and either failed a test since, or is drained and has passed none.
+// watched says whether probes cross a link, and whether the topology has it.
+func (r Repairs) Unrepaired(watched func(api.Link) (crossed, known bool), now time.Time) (unrepaired []api.Finding) {
+	latest := map[api.Link]*api.Finding{}
+	for _, f := range r {
+		for _, l := range f.Links() {
+			if old := latest[l]; old == nil || newestFirst(f, old) < 0 {
+				latest[l], latest[l.Reverse()] = f, f
+			}
+		}
+	}
+	for _, f := range r {
+		if f.State != api.Closed || now.Sub(f.LastSeen) > RepairsFor {
+			continue
+		}
+		proof := f.Proof()
+		if proof != api.Clean && slices.ContainsFunc(f.Links(), func(l api.Link) bool {
+			crossed, known := watched(l)
+			return known && latest[l] == f && (!crossed || proof == api.Harmed || proof == "" && f.Ending == api.Drained)
+		}) {
+			unrepaired = append(unrepaired, *f)
+		}
+	}
+	slices.SortFunc(unrepaired, func(a, b api.Finding) int { return newestFirst(&a, &b) })
+	return unrepaired
+}
+
+func newestFirst(a, b *api.Finding) int {
+	return cmp.Or(cmp.Compare(b.Until, a.Until), cmp.Compare(a.ID, b.ID))
+}
