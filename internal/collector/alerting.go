@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 
 	"dropsight/internal/api"
@@ -16,12 +17,14 @@ import (
 
 // addAlerts has this node send alerts whenever it leads.
 func (c *Collector) addAlerts(alerts *alert.Alerter) {
-	peers := func() []string {
+	peers := alert.Peers{Transport: c.node.Transport(), Addresses: func() []string {
 		return slices.DeleteFunc(slices.Clone(c.node.Members()), func(address string) bool { return address == c.cfg.Address })
-	}
+	}}
 	c.Handle("GET "+alert.PathConfig, creds.Collector, alerts)
-	c.tasks = append(c.tasks, func(ctx context.Context) { alerts.FollowPeers(ctx, peers, c.node.Transport()) })
+	c.Handle("GET "+alert.PathReach, creds.Collector, http.HandlerFunc(alerts.ServeReach))
+	c.tasks = append(c.tasks, func(ctx context.Context) { alerts.FollowPeers(ctx, peers) })
 	c.OnLead(func(ctx context.Context, l *Leader) { alerts.Run(ctx, alertStore{l}) })
+	c.OnLead(func(ctx context.Context, l *Leader) { alerts.GiveWay(ctx, peers, l.Raft.HandOver) })
 	c.fleet.Notices = alerts.Notices
 }
 

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"dropsight/internal/api"
 )
@@ -43,10 +44,11 @@ type Store interface {
 
 // Alerter holds a collector's receivers: its own, and those that it has taken from its peers.
 type Alerter struct {
-	own     Config
-	current atomic.Pointer[setup]
-	missing atomic.Bool // this node leads without receivers, and the group has had some
-	running sync.Mutex
+	own        Config
+	current    atomic.Pointer[setup]
+	missing    atomic.Bool // this node leads without receivers, and the group has had some
+	running    sync.Mutex
+	handedOver atomic.Pointer[time.Duration] // when GiveWay last did, on clock.Mono
 }
 
 // setup is a Config in use.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,7 +37,7 @@ type cluster struct {
 	reports         uint64
 }
 
-func startCluster(t *testing.T, flags func(node int) []string) *cluster {
+func startCluster(t *testing.T, flags func(node int) []string, env ...func(node int) string) *cluster {
 	g := &cluster{T: t, dir: t.TempDir(), addresses: []string{freeAddress(t), freeAddress(t), freeAddress(t)}, kill: map[string]func(){}}
 	in := func(name string) string { return filepath.Join(g.dir, name) }
 	if out, err := exec.Command("go", "build", "-o", in("dropsight"), "dropsight/cmd/dropsight").CombinedOutput(); err != nil {
@@ -48,10 +49,14 @@ func startCluster(t *testing.T, flags func(node int) []string) *cluster {
 	check(t, os.WriteFile(in("fabric.csv"), g.fabric.CSV(), 0o600))
 	check(t, creds.Init(g.dir))
 	for i, address := range g.addresses {
-		g.kill[address] = start(t, in("dropsight"), append([]string{
-			"collector", "--listen", address, "--peers", strings.Join(g.addresses, ","), "--data", in(address),
+		var settings []string
+		for _, setting := range env {
+			settings = append(settings, setting(i))
+		}
+		g.kill[address] = start(t, "env", slices.Concat(settings, []string{
+			in("dropsight"), "collector", "--listen", address, "--peers", strings.Join(g.addresses, ","), "--data", in(address),
 			"--topology", in("fabric.csv"), "--credentials", in("collector.pem"),
-		}, flags(i)...)...)
+		}, flags(i))...)
 	}
 	connect := func(role creds.Role) *client.Client {
 		c, err := creds.Load(in(role.File()))

@@ -24,8 +24,9 @@ type Config struct {
 
 // receiver is one destination, and how it is to be fed.
 type receiver struct {
-	name string // safe to show: a URL may hold a secret
-	key  string // of its ledger
+	name   string // safe to show: a URL may hold a secret
+	key    string // of its ledger
+	origin string // the root of its server
 	// send may run several times at once, but never for the same finding.
 	send func(context.Context, []Event) error
 
@@ -85,6 +86,7 @@ func (c Config) receivers() (receivers []*receiver, err error) {
 		anonymous := *u
 		anonymous.User = nil // a new password is the same receiver
 		r.name, r.key = name, fmt.Sprintf("alert/%.12x", sha256.Sum256([]byte(anonymous.String())))
+		r.origin = (&url.URL{Scheme: u.Scheme, Host: u.Host, Path: "/"}).String()
 		r.page, r.labels = strings.TrimRight(c.PageURL, "/"), labels
 		if !slices.ContainsFunc(receivers, func(other *receiver) bool { return other.key == r.key }) {
 			receivers = append(receivers, r)

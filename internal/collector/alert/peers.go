@@ -23,19 +23,18 @@ func (a *Alerter) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 
 // FollowPeers gives a node that was started without Alertmanagers or without webhooks those of its peers, until ctx ends.
 // A peer that stops answering keeps its say: its death may be why this node leads.
-func (a *Alerter) FollowPeers(ctx context.Context, peers func() []string, transport http.RoundTripper) {
+func (a *Alerter) FollowPeers(ctx context.Context, peers Peers) {
 	if a.own.Off || len(a.own.Alertmanagers) > 0 && len(a.own.Webhooks) > 0 {
 		return
 	}
-	client := &http.Client{Transport: transport, Timeout: 2 * askPeersEvery}
 	known := map[string]Config{}
 	ticker := time.NewTicker(askPeersEvery)
 	defer ticker.Stop()
 	for {
-		addresses := peers()
+		addresses := peers.Addresses()
 		for _, address := range addresses {
 			var c Config
-			if _, err := call(ctx, client, http.MethodGet, "https://"+address+PathConfig, nil, nil, &c); err == nil {
+			if peers.get(ctx, address, PathConfig, 2*askPeersEvery, &c) == nil {
 				known[address] = c
 			}
 		}

@@ -1,0 +1,127 @@
+package alert
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"dropsight/internal/clock"
+)
+
+// PathReach tells another collector on GET which receivers this one can reach now, by their keys.
+const PathReach = "/v1/peer/alerts/reach"
+
+const (
+	// stuckFor is how long a receiver takes none of its waiting events before the collectors compare what they can reach.
+	stuckFor     = time.Second
+	reachTimeout = 2 * time.Second
+	compareEvery = 5 * time.Second
+	// handOverEvery keeps two nodes that each have a flaw from passing the lead to and fro.
+	handOverEvery = 30 * time.Second
+)
+
+// Peers are the other collectors.
+type Peers struct {
+	Addresses func() []string
+	Transport http.RoundTripper
+}
+
+func (p Peers) get(ctx context.Context, address, path string, timeout time.Duration, out any) error {
+	_, err := call(ctx, &http.Client{Transport: p.Transport, Timeout: timeout}, http.MethodGet, "https://"+address+path, nil, nil, out)
+	return err
+}
+
+// reachable reports whether the receiver's server answers, other than through a gateway that cannot reach it. It sends no event and no secret.
+func (r *receiver) reachable(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodHead, r.origin, nil)
+	if err != nil {
+		return false
+	}
+	req.Close = true
+	resp, err := receiverClient.Do(req)
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	return resp.StatusCode < http.StatusBadGateway || resp.StatusCode > http.StatusGatewayTimeout
+}
+
+func (a *Alerter) reached(ctx context.Context) []string {
+	receivers := a.current.Load().receivers
+	keys := make([]string, len(receivers))
+	var asking sync.WaitGroup
+	for i, r := range receivers {
+		asking.Go(func() {
+			if r.reachable(ctx) {
+				keys[i] = r.key
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(keys, func(key string) bool { return key == "" })
+}
+
+// ServeReach answers PathReach.
+func (a *Alerter) ServeReach(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(a.reached(r.Context())) // the peer asks again
+}
+
+// GiveWay hands the lead to a peer that reaches a receiver which this leader cannot, and all that it can. It returns when ctx ends.
+func (a *Alerter) GiveWay(ctx context.Context, peers Peers, handOver func(ctx context.Context, address string) error) {
+	waited := map[*receiver]int64{} // how many events each had taken, if others waited at the last look
+	for pause := stuckFor; clock.Sleep(ctx, pause); {
+		pause = stuckFor
+		var stuck []*receiver
+		before := waited
+		waited = map[*receiver]int64{}
+		for _, r := range a.current.Load().receivers {
+			if r.waiting.Load() == 0 {
+				continue
+			}
+			waited[r] = r.sent.Load()
+			if sent, was := before[r]; was && sent == waited[r] {
+				stuck = append(stuck, r)
+			}
+		}
+		if last := a.handedOver.Load(); len(stuck) == 0 || last != nil && clock.Mono()-*last < handOverEvery {
+			continue
+		}
+		pause = compareEvery
+		for _, address := range a.betterPlaced(ctx, peers, stuck) {
+			slog.Warn("handing over, because this node cannot reach an alert receiver that another can", "to", address)
+			if handOver(ctx, address) == nil {
+				a.handedOver.Store(new(clock.Mono()))
+				return
+			}
+		}
+	}
+}
+
+// betterPlaced returns the peers that reach one of the stuck receivers that this node does not, and all that it does.
+func (a *Alerter) betterPlaced(ctx context.Context, peers Peers, stuck []*receiver) (better []string) {
+	addresses := peers.Addresses()
+	if len(addresses) == 0 {
+		return nil
+	}
+	theirs := make([][]string, len(addresses))
+	var asking sync.WaitGroup
+	for i, address := range addresses {
+		asking.Go(func() { _ = peers.get(ctx, address, PathReach, reachTimeout+time.Second, &theirs[i]) }) // one that is away reaches nothing
+	}
+	own := a.reached(ctx)
+	asking.Wait()
+	for i, reached := range theirs {
+		gains := slices.ContainsFunc(stuck, func(r *receiver) bool { return slices.Contains(reached, r.key) && !slices.Contains(own, r.key) })
+		if gains && !slices.ContainsFunc(own, func(key string) bool { return !slices.Contains(reached, key) }) {
+			better = append(better, addresses[i])
+		}
+	}
+	return better
+}

@@ -1,0 +1,64 @@
+package alert
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+// Each collector has a proxy of its own, which is the only way to the pager. The first leader's drops everything.
+func TestLeaderThatCannotReachThePagerHandsOver(t *testing.T) {
+	t.Parallel()
+	hook := newInbox[Event](t)
+	var cut atomic.Int32
+	cut.Store(-1)
+	g := startCluster(t, func(int) []string { return []string{"--webhook", "http://pager.invalid/page"} }, func(node int) string {
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if int(cut.Load()) != node {
+				hook.Config.Handler.ServeHTTP(w, r)
+				return
+			}
+			_, _ = io.Copy(io.Discard, r.Body)
+			<-r.Context().Done()
+		}))
+		t.Cleanup(proxy.Close)
+		return "HTTP_PROXY=" + proxy.URL
+	})
+	status, err := g.operator.Status(t.Context())
+	check(t, err)
+	cut.Store(int32(slices.Index(g.addresses, status.Leader)))
+	g.lose(0, 1)
+	eventually(t, "the page", func() bool {
+		return len(hook.matching(func(e Event) bool { return e.Change == Firing && e.Finding.Link != nil })) > 0
+	})
+}
+
+func TestOnlyAPeerThatReachesMoreTakesOver(t *testing.T) {
+	up := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(up.Close)
+	a, err := New(Config{PageURL: "http://127.0.0.1:8460", Webhooks: []string{up.URL + "/hook", "http://" + freeAddress(t)}})
+	check(t, err)
+	reached, lost := a.current.Load().receivers[0], a.current.Load().receivers[1]
+	for name, test := range map[string]struct {
+		theirs []string
+		stuck  *receiver
+		better bool
+	}{
+		"it reaches both":           {[]string{reached.key, lost.key}, lost, true},
+		"the pager is down for all": {[]string{reached.key}, lost, false},
+		"it would lose the other":   {[]string{lost.key}, lost, false},
+		"the pager only refuses":    {[]string{reached.key, lost.key}, reached, false},
+	} {
+		peer := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(test.theirs) }))
+		peers := Peers{func() []string { return []string{strings.TrimPrefix(peer.URL, "https://")} }, peer.Client().Transport}
+		if got := a.betterPlaced(t.Context(), peers, []*receiver{test.stuck}); len(got) > 0 != test.better {
+			t.Errorf("%s: %q", name, got)
+		}
+		peer.Close()
+	}
+}
