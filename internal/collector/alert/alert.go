@@ -26,6 +26,10 @@ const noReceiver = "findings page nobody: an earlier leader sent alerts, but no 
 type Store interface {
 	// Now is on the fleet timeline, which times alerts. No wall clock does.
 	Now() api.Instant
+	// Wall is the wall clock that the collectors agree on.
+	Wall() time.Time
+	// Gaps returns the spans that restores lost, oldest first.
+	Gaps(ctx context.Context) ([]api.Gap, error)
 	// Changed returns a channel that is closed when the store may have changed.
 	Changed() <-chan struct{}
 	// Revision is that of the newest change to a finding. It waits for nothing.
@@ -92,6 +96,9 @@ func (a *Alerter) Run(ctx context.Context, store Store) {
 		var senders sync.WaitGroup
 		for _, r := range current.receivers {
 			senders.Go(func() { newSender(r, store).run(sending) })
+			if r.tidy != nil {
+				senders.Go(func() { r.tidy(sending, r, store) })
+			}
 		}
 		if err := a.checkExpected(ctx, store, len(current.receivers) > 0); err != nil && ctx.Err() == nil {
 			slog.Warn("could not check whether the collectors have had alert receivers", "err", err)

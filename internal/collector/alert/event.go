@@ -20,6 +20,7 @@ const (
 	Silenced     Change = "silenced"
 	Resolved     Change = "resolved"
 	Verified     Change = "verified" // the finding's links were tested; the alert, if any, stays as it is
+	Restored     Change = "restored" // findings have been forgotten, and will never resolve
 
 	repeated Change = "repeated" // nothing has changed
 )

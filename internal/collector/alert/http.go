@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"dropsight/internal/client"
+	"dropsight/internal/dial"
 )
 
 const (
@@ -30,7 +31,7 @@ var receiverClient = &http.Client{
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	Transport: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: requestTimeout, ControlContext: client.LimitUnacked(linkTimeout)}).DialContext,
+		DialContext:         dial.Named(&net.Dialer{Timeout: requestTimeout, ControlContext: client.LimitUnacked(linkTimeout)}),
 		ForceAttemptHTTP2:   false,
 		MaxIdleConnsPerHost: 1,
 		IdleConnTimeout:     20 * time.Second,

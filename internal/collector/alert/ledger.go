@@ -16,10 +16,12 @@ const ledgerVersion = 1
 //
 // After may lag behind in the saved copy: reading the same changes again leads to the same entries.
 type ledger struct {
-	Version  int               `json:"version"`
-	After    uint64            `json:"after"` // the Revision up to which findings have been considered
-	Entries  map[string]*entry `json:"entries"`
-	Verified []*verification   `json:"verified,omitempty"` // oldest first
+	Version   int               `json:"version"`
+	After     uint64            `json:"after"` // the Revision up to which findings have been considered
+	Entries   map[string]*entry `json:"entries"`
+	Verified  []*verification   `json:"verified,omitempty"` // oldest first
+	Gap       api.Gap           `json:"gap,omitzero"`       // the latest that a restore left
+	GapUntold bool              `json:"gap_untold,omitempty"`
 
 	members map[string]*member // of all groups, by finding; none has an entry
 	dirty   bool               // it differs from the saved copy in more than After
@@ -85,6 +87,8 @@ func (l *ledger) told(event Event, now time.Time) {
 	switch e := l.Entries[event.Finding.ID]; event.Change {
 	case Verified:
 		l.toldVerified(event.Finding)
+	case Restored:
+		l.GapUntold = false
 	case Resolved:
 		l.remove(e)
 		if f := e.finding; f.State == api.Open || f.State == api.Closed && f.Until.Time().Sub(time.UnixMilli(e.Resolving)) > settle {

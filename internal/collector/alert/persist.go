@@ -44,12 +44,20 @@ func (s *sender) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	gaps, err := s.store.Gaps(ctx)
+	if err != nil {
+		return err
+	}
+	var gap api.Gap
+	if len(gaps) > 0 {
+		gap = gaps[len(gaps)-1]
+	}
 	l := &ledger{members: map[string]*member{}}
 	if api.Unmarshal(saved, l) != nil || l.Version != ledgerVersion || l.Entries == nil {
 		if len(saved) > 0 { // alerting twice is better than never again
 			slog.Warn("the record of sent alerts is not in this build's format, so open findings fire again", "receiver", s.name)
 		}
-		s.ledger = &ledger{Version: ledgerVersion, After: revision, Entries: map[string]*entry{}, members: l.members, dirty: true}
+		s.ledger = &ledger{Version: ledgerVersion, After: revision, Gap: gap, Entries: map[string]*entry{}, members: l.members, dirty: true}
 		for _, f := range open {
 			s.ledger.add(&f)
 		}
@@ -64,6 +72,7 @@ func (s *sender) load(ctx context.Context) error {
 			l.add(&f)
 		}
 	}
+	l.admitGap(gap, s.tidy == nil)
 	s.ledger = l
 	return nil
 }

@@ -25,7 +25,7 @@ type sender struct {
 }
 
 func newSender(r *receiver, store Store) *sender {
-	return &sender{receiver: r, store: store, wall: clock.Wall, mono: clock.Mono, outbox: newOutbox(r.parallel)}
+	return &sender{receiver: r, store: store, wall: store.Wall, mono: clock.Mono, outbox: newOutbox(r.parallel)}
 }
 
 func (s *sender) now() time.Time { return s.store.Now().Time() }
@@ -129,6 +129,9 @@ func (s *sender) events(mutes []api.Mute) (due []Event) {
 		if !v.Told && !hasEvent[v.Finding] {
 			due = append(due, s.verifiedEvent(v))
 		}
+	}
+	if l.GapUntold {
+		due = append(due, s.restoredEvent(l.Gap))
 	}
 	return due
 }

@@ -22,6 +22,7 @@ type memory struct {
 	revision uint64
 	mutes    []api.Mute
 	notes    map[string][]byte
+	gaps     []api.Gap
 	writes   int
 	refuse   func() bool // decides whether a write fails
 	now      func() time.Time
@@ -113,6 +114,10 @@ func (m *memory) all(keep func(api.Finding) bool) []api.Finding {
 
 func (m *memory) Now() api.Instant { return api.Instant(m.now().UnixMicro()) }
 
+func (m *memory) Wall() time.Time { return m.now() }
+
+func (m *memory) Gaps(context.Context) ([]api.Gap, error) { return m.gaps, nil }
+
 func (m *memory) Changed() <-chan struct{} {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -140,7 +145,10 @@ func (m *memory) Open(context.Context) ([]api.Finding, uint64, error) {
 func (m *memory) Finding(_ context.Context, id string) (*api.Finding, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return new(m.findings[id]), nil
+	if f, ok := m.findings[id]; ok {
+		return &f, nil
+	}
+	return nil, nil
 }
 
 func (m *memory) Mutes(context.Context) ([]api.Mute, error) {

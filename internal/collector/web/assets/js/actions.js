@@ -23,7 +23,9 @@ export const acknowledgeButton = (id, session) => askButton('Acknowledge', sessi
 export const targetText = ({ device, port }) => (port ? `${device}:${port}` : device);
 
 // The port goes in the device's name. A leader of version 0.1 refuses that, where it would ignore a field and silence the whole switch.
-const mute = (target, ms, by, note) => request('silences', { body: { device: targetText(target), by, note, until: new Date(now() + ms) } });
+// A length of 0 lifts. Older collectors go by until.
+const mute = (target, ms, by, note) =>
+  request('silences', { body: { device: targetText(target), by, note, seconds: ms / 1000, until: new Date(ms && now() + ms) } });
 
 const targetFields = (targets) => (targets.length
   ? field('What', h('select', { name: 'target' }, targets.map((t, i) => h('option', { value: i }, t.port ? targetText(t) : `All of ${t.device}`))))
@@ -41,5 +43,5 @@ export const silenceButton = (targets, session) => askButton('Silence', session,
 
 export const liftButton = (target, session) => askButton('Lift', session, () => ({
   hint: `Lifts every silence of ${targetText(target)}. Its alerts resume, starting with its open findings.`,
-  submit: ({ by, note }) => mute(target, -hour, by, note),
+  submit: ({ by, note }) => mute(target, 0, by, note),
 }));

@@ -37,6 +37,7 @@ export const tupleText = (t) => `${t.proto} ${endpoint(t.src, t.src_port)} → $
 
 const causes = {
   paused: 'The agent did not run for a while',
+  spool_damaged: 'The agent’s spool was damaged, so reports may be lost',
   restarted: 'The agent restarted',
   clock_jump: 'The wall clock was stepped',
   overload: 'The host dropped arriving packets',
