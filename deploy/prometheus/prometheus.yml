@@ -1,4 +1,5 @@
 # Scrapes every collector. Put viewer.pem and rules.yml beside this file, and list your collectors.
+# Give each site a job of its own: the rules and the dashboard tell them apart by it.
 rule_files:
   - rules.yml
 

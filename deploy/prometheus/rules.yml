@@ -1,14 +1,18 @@
 # These rules watch dropsight itself. Findings go straight to Alertmanager: give the collectors --alertmanager.
-# Only the leader reports on the fleet, so each rule drops `instance` and rides out a failover.
+# Only the leader reports on the fleet, so each rule drops `instance` and rides out a failover. Give each group of collectors a job of its own.
 groups:
   - name: dropsight
     rules:
       - alert: DropsightNoLeader
-        expr: absent(dropsight_leader == 1)
+        # A job that has had collectors is expected to have a leader while it has targets, and for an hour after.
+        expr: |
+          (group by (job) (up and on (job) last_over_time(dropsight_leader[15d]) or last_over_time(dropsight_leader[1h]))
+            unless on (job) dropsight_leader == 1)
+          or on () absent(dropsight_leader == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No dropsight collector leads, so faults raise no findings or alerts
+          summary: No dropsight collector leads{{ with $labels.job }} in {{ . }}{{ end }}, so faults raise no findings or alerts
           description: Agents keep their reports until a majority of collectors is back.
 
       - alert: DropsightCollectorDown
@@ -66,6 +70,15 @@ groups:
           summary: dropsight's findings come {{ $value | humanizeDuration }} late
           description: Look at the leader's CPU and log.
 
+      - alert: DropsightAnalysisStuck
+        # The lag of a locator that does nothing grows with the clock. A new leader's is high for a moment, as it reads old reports.
+        expr: max by (job) (last_over_time(dropsight_analysis_lag_seconds[30s])) > 60
+        for: 45s
+        labels: {severity: critical}
+        annotations:
+          summary: dropsight has not analysed what it saved {{ $value | humanizeDuration }} ago, so faults raise no findings
+          description: Run `dropsight status`, and look at the leader's log. The reports are kept.
+
       - alert: DropsightPortsUnwatched
         expr: max by (job) (max_over_time(dropsight_ports_unwatched[1m])) > 0
         for: 1h
@@ -91,11 +104,11 @@ groups:
           description: Run `dropsight status`.
 
       - alert: DropsightReportsDelayed
-        expr: max by (job) (min_over_time(dropsight_reports_spooled[1m])) > 0
-        for: 10m
+        expr: max by (job) (max_over_time(dropsight_agents_delayed[3m])) > 0
+        for: 8m
         labels: {severity: warning}
         annotations:
-          summary: Agents hold reports that the collectors have not taken, so findings come late
+          summary: "{{ $value }} agents hold reports that the collectors have not taken, so findings come late"
           description: Run `dropsight status`.
 
       - alert: DropsightNoAlertReceiver

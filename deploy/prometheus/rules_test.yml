@@ -7,6 +7,7 @@ tests:
     input_series:
       - {series: 'dropsight_leader{job="dropsight",instance="a"}', values: 1x20 stale}
       - {series: 'dropsight_leader{job="dropsight",instance="b"}', values: 0x21 1x60}
+      - {series: 'dropsight_analysis_lag_seconds{job="dropsight",instance="b"}', values: _x22 900 0x59}
       - {series: 'dropsight_agents{job="dropsight",instance="a",state="probing"}', values: 100x20 stale}
       - {series: 'dropsight_agents{job="dropsight",instance="b",state="probing"}', values: _x22 0 100x59}
       - {series: 'dropsight_agents{job="dropsight",instance="b",state="never-seen"}', values: _x22 100 0x59}
@@ -23,6 +24,44 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{alertname="DropsightNoLeader"}', value: 1}]
+
+  - name: one of two sites loses every collector, and another its targets
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ams",instance="a"}', values: 1x200}
+      - {series: 'dropsight_leader{job="ams",instance="a"}', values: 1x200}
+      - {series: 'up{job="fra",instance="b"}', values: 1x5 0x195}
+      - {series: 'dropsight_leader{job="fra",instance="b"}', values: 1x5 stale}
+      - {series: 'up{job="lon",instance="c"}', values: 1x5 stale}
+      - {series: 'dropsight_leader{job="lon",instance="c"}', values: 1x5 stale}
+      - {series: 'up{job="node",instance="d"}', values: 0x200}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - expr: count by (job) (ALERTS{alertname="DropsightNoLeader",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{job="fra"}', value: 1}, {labels: '{job="lon"}', value: 1}]
+      - expr: count by (job) (ALERTS{alertstate="firing"})
+        eval_time: 3h
+        exp_samples: [{labels: '{job="fra"}', value: 1}]
+
+  - name: no collector was ever scraped
+    interval: 15s
+    input_series:
+      - {series: 'up{job="dropsight",instance="a"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="DropsightNoLeader"}', value: 1}]
+
+  - name: a stuck locator
+    interval: 15s
+    input_series:
+      - {series: 'dropsight_leader{job="dropsight",instance="a"}', values: 1x20}
+      - {series: 'dropsight_analysis_lag_seconds{job="dropsight",instance="a"}', values: 0+15x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="DropsightAnalysisStuck"}', value: 1}]
 
   - name: a pause raises only its own alert, and late
     interval: 15s
@@ -51,7 +90,7 @@ tests:
       - {series: 'dropsight_analysis_lag_seconds{job="dropsight",instance="a"}', values: 40x260}
       - {series: 'dropsight_alert_receivers_missing{job="dropsight",instance="a"}', values: 1x260}
       - {series: 'dropsight_notices{job="dropsight",instance="a"}', values: 1x260}
-      - {series: 'dropsight_reports_spooled{job="dropsight",instance="a"}', values: 9x260}
+      - {series: 'dropsight_agents_delayed{job="dropsight",instance="a"}', values: 9x260}
       - {series: 'dropsight_alert_events_waiting{job="dropsight",instance="a",receiver="webhook-1"}', values: 1x260}
       - {series: 'dropsight_alert_failures_total{job="dropsight",instance="a",receiver="webhook-1"}', values: 0+1x260}
     promql_expr_test:

@@ -57,10 +57,11 @@ func (e *exporter) fleet(ctx context.Context, l *Leader, s *metrics.Scrape) erro
 	}
 	s.Overview(overview)
 	s.Fabric(fabric)
-	s.Latency(l.manager.RackLatency())
+	latency := l.manager.RackLatency()
+	s.Latency(latency)
 	found := l.analysis.Latest()
 	s.Analysis(found.Failures, found.Behind)
-	s.Agents(&e.probes, status.Agents)
+	s.Agents(&e.probes, status.Agents, latency.UnansweredProbes)
 	stored := s.Gauge("dropsight_stored_bytes", "What retention counts against its limits.", "data")
 	stored(float64(totals.ReportBytes), "reports")
 	stored(float64(totals.FindingBytes), "findings")

@@ -165,6 +165,7 @@ func (a *acks) count(v *visit, answered bool) {
 		rack.Answered++
 	default:
 		rack.Unanswered++
+		rack.UnansweredProbes += v.probes
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/latency"
+	"dropsight/internal/topology"
 )
 
 // roundTrips returns the matrix for the roster of o, which must have a plan.
@@ -19,13 +20,22 @@ func (r *registry) roundTrips(o *orders) *latency.Matrix {
 	return r.latency
 }
 
+func (r *registry) states(o *orders) map[topology.DeviceID]string {
+	states, now := make(map[topology.DeviceID]string, len(o.hosts)), clock.Mono()
+	r.each(o, func(name string, _ *agent) {
+		host, _ := o.named(name)
+		states[host] = r.state(o, name, now)
+	})
+	return states
+}
+
 // RackLatency returns the recent round trips from each rack to all the others. It has no Pairs.
 func (m *Manager) RackLatency() api.Latency {
 	o := m.orders.Load()
 	if o == nil || o.plan == nil {
-		return api.Latency{Racks: []string{}, Pairs: []api.RackLatency{}, ByRack: []api.RackLatency{}}
+		return api.Latency{Racks: []string{}, Pairs: []api.RackLatency{}, ByRack: []api.RackLatency{}, Reach: []api.RackReach{}}
 	}
-	return m.registry.roundTrips(o).Latency(func(int) bool { return false }, clock.Mono())
+	return m.registry.roundTrips(o).Latency(func(int) bool { return false }, m.registry.states(o), clock.Mono())
 }
 
 // ServeLatency gives the round trips between racks.
@@ -51,5 +61,5 @@ func (m *Manager) ServeLatency(w http.ResponseWriter, r *http.Request) error {
 		}
 		rows = func(from int) bool { return from == rack }
 	}
-	return httpapi.WriteJSON(w, matrix.Latency(rows, clock.Mono()))
+	return httpapi.WriteJSON(w, matrix.Latency(rows, m.registry.states(o), clock.Mono()))
 }

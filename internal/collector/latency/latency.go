@@ -32,8 +32,9 @@ type Matrix struct {
 	byHost   map[topology.DeviceID]int
 	depth    int // samples for each pair
 
-	mu   sync.Mutex
-	rows []*row // nil until a rack's agents have measured anything
+	mu         sync.Mutex
+	unanswered uint64 // probes
+	rows       []*row // nil until a rack's agents have measured anything
 }
 
 // row is what one rack measured.
@@ -87,10 +88,11 @@ func (m *Matrix) Add(host topology.DeviceID, trips []api.RoundTrips, now time.Du
 	}
 	r := m.rows[from]
 	for _, trip := range trips {
-		if trip.Rack < 0 || trip.Rack >= len(m.byNumber) || trip.Answered < 0 || trip.Unanswered < 0 {
+		if trip.Rack < 0 || trip.Rack >= len(m.byNumber) || trip.Answered < 0 || trip.Unanswered < 0 || trip.UnansweredProbes < 0 {
 			continue
 		}
 		to := m.byNumber[trip.Rack]
+		m.unanswered += uint64(trip.UnansweredProbes)
 		r.pairs[to].add(r.samples[to*m.depth:][:m.depth], trip, now)
 		if to != from {
 			r.all.add(r.pooled[:], trip, now)
@@ -120,13 +122,11 @@ func (s *series) add(ring []uint16, trip api.RoundTrips, now time.Duration) {
 
 // summary returns false if nothing was lately measured.
 func (s *series) summary(ring []uint16, now time.Duration) (l api.RackLatency, ok bool) {
-	s.advance(now)
-	answered := float64(s.answered[0] + s.answered[1])
-	visits := answered + float64(s.unanswered[0]+s.unanswered[1])
-	if visits == 0 {
+	v := s.visits(now)
+	if v.all == 0 {
 		return l, false
 	}
-	l.Reached, l.Samples = answered/visits, min(int(s.fresh[0]+s.fresh[1]), len(ring))
+	l.Reached, l.Samples = 1-v.failing(), min(int(s.fresh[0]+s.fresh[1]), len(ring))
 	if l.Samples > 0 {
 		recent := slices.Concat(ring[s.next:], ring[:s.next])[len(ring)-l.Samples:]
 		slices.Sort(recent)
@@ -150,11 +150,16 @@ func (m *Matrix) Rack(name string) (int, bool) {
 func (m *Matrix) Racks() int { return len(m.names) }
 
 // Latency returns each rack's figures, and the pairs from the racks that rows chooses.
-func (m *Matrix) Latency(rows func(from int) bool, now time.Duration) api.Latency {
+// states are those of api.AgentStatus, by host.
+func (m *Matrix) Latency(rows func(from int) bool, states map[topology.DeviceID]string, now time.Duration) api.Latency {
 	l := api.Latency{Racks: append([]string{}, m.names...), Pairs: []api.RackLatency{}, ByRack: []api.RackLatency{}}
 	for from := range m.rows {
 		m.addRow(&l, from, rows(from), now)
 	}
+	l.Reach = m.reach(states, now)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l.UnansweredProbes = m.unanswered
 	return l
 }
 

@@ -39,14 +39,45 @@ func TestFiguresAreRecent(t *testing.T) {
 	for micros := range uint32(1000) {
 		m.Add(hosts[0], []api.RoundTrips{{Rack: 1, Micros: []uint32{10 * (micros + 1)}, Answered: 1}, {Rack: 2, Unanswered: 1}, {Rack: 3}}, time.Hour)
 	}
-	l := m.Latency(every, time.Hour+period)
+	l := m.Latency(every, nil, time.Hour+period)
 	near, dark, all := l.Pairs[0], l.Pairs[1], l.ByRack[0]
 	if math.Abs(near.P50MS-5) > 0.01 || math.Abs(near.P99MS-9.9) > 0.01 || near.Reached != 1 || dark.Reached != 0 || dark.Samples != 0 || all.Reached != 0.5 {
 		t.Errorf("got %+v", l)
 	}
 	m.Add(hosts[0], []api.RoundTrips{{Rack: 1, Micros: []uint32{50}, Answered: 1}}, time.Hour+2*period)
-	if l := m.Latency(every, time.Hour+2*period); len(l.Pairs) != 1 || l.Pairs[0].P99MS != 0.05 {
+	if l := m.Latency(every, nil, time.Hour+2*period); len(l.Pairs) != 1 || l.Pairs[0].P99MS != 0.05 {
 		t.Errorf("a minute later: %+v", l)
+	}
+}
+
+func TestOnlyTheRackThatIsDownReadsAsUnreached(t *testing.T) {
+	for name, test := range map[string]struct {
+		trip  func(from, to int) (sends, answered bool)
+		state string // of rack 0
+		want  string
+	}{
+		"dead":                  {func(from, to int) (bool, bool) { return from != 0, to != 0 }, "silent", "[{0 0} {1 1} {2 1}]"},
+		"cut off":               {func(from, to int) (bool, bool) { return true, from != 0 && to != 0 }, "probing", "[{0 0} {1 1} {2 1}]"},
+		"dead, and given up":    {func(from, to int) (bool, bool) { return from != 0 && to != 0, true }, "silent", "[{0 0} {1 1} {2 1}]"},
+		"stopped on purpose":    {func(from, to int) (bool, bool) { return from != 0 && to != 0, true }, "stopped", "[{1 1} {2 1}]"},
+		"silent, yet answering": {func(from, _ int) (bool, bool) { return from != 0, true }, "silent", "[{0 1} {1 1} {2 1}]"},
+		"a hole between two":    {func(from, to int) (bool, bool) { return true, from+to != 1 }, "probing", "[{0 0.5} {1 0.5} {2 1}]"},
+	} {
+		m, hosts := racks(t, 3)
+		var unanswered uint64
+		for i := range 9 {
+			switch sends, answered := test.trip(i/3, i%3); {
+			case sends && answered:
+				m.Add(hosts[i/3], []api.RoundTrips{{Rack: i % 3, Answered: 10}}, time.Hour)
+			case sends:
+				m.Add(hosts[i/3], []api.RoundTrips{{Rack: i % 3, Unanswered: 10, UnansweredProbes: 640}}, time.Hour)
+				unanswered += 640
+			}
+		}
+		l := m.Latency(every, map[topology.DeviceID]string{hosts[0]: test.state, hosts[1]: "probing", hosts[2]: "probing"}, time.Hour)
+		if fmt.Sprint(l.Reach) != test.want || l.UnansweredProbes != unanswered {
+			t.Errorf("%s: %v and %d probes, want %s and %d", name, l.Reach, l.UnansweredProbes, test.want, unanswered)
+		}
 	}
 }
 
@@ -63,7 +94,7 @@ func BenchmarkAThousandRacks(b *testing.B) {
 	}
 	runtime.ReadMemStats(&after)
 	for b.Loop() {
-		m.Latency(func(from int) bool { return from == 0 }, 0)
+		m.Latency(func(from int) bool { return from == 0 }, nil, 0)
 	}
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/(1<<20), "MiB-held")
 }

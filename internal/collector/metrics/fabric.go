@@ -13,13 +13,16 @@ const maxUnwatched = 100
 
 // Fabric adds how well the ports are watched, and each rack's worst loss.
 func (s *Scrape) Fabric(f *api.Fabric) {
-	s.coverage(f)
-	s.tierRates(f)
+	if !unmeasured(f) {
+		s.coverage(f)
+		s.tierRates(f)
+	}
 	out, in := make([]float64, len(f.Racks)), make([]float64, len(f.Racks))
 	for _, pair := range f.Loss {
-		out[pair.From], in[pair.To] = max(out[pair.From], pair.Rate), max(in[pair.To], pair.Rate)
+		rate := atLeast(pair)
+		out[pair.From], in[pair.To] = max(out[pair.From], rate), max(in[pair.To], rate)
 	}
-	worst := s.Gauge("dropsight_rack_worst_loss_ratio", "Recent loss between a rack and its worst peer rack. Absent without loss.", "rack", "direction")
+	worst := s.Gauge("dropsight_rack_worst_loss_ratio", "The last minute's loss between a rack and its worst peer rack, at the low end of its 95% range. Absent without loss.", "rack", "direction")
 	for i, rack := range f.Racks {
 		if out[i] > 0 {
 			worst(out[i], rack, "out")
@@ -28,6 +31,25 @@ func (s *Scrape) Fabric(f *api.Fabric) {
 			worst(in[i], rack, "in")
 		}
 	}
+}
+
+// unmeasured reports whether the leader is too new to have rates. That is not to say that no port is watched.
+func unmeasured(f *api.Fabric) bool {
+	planned := false
+	for _, port := range f.Ports {
+		if port.Rate > 0 || port.Unwatched && port.PlannedRate > 0 {
+			return false
+		}
+		planned = planned || port.PlannedRate > 0
+	}
+	return planned
+}
+
+// atLeast returns the low end of a pair's 95% range, by Wilson and Hilferty's approximation.
+// Some pairs exchange a few hundred probes a minute, and one lost probe would make such a pair the worst by far.
+func atLeast(pair api.RackLoss) float64 {
+	n := float64(max(pair.Lost, 1))
+	return pair.Rate * math.Pow(1-1/(9*n)-1.96/(3*math.Sqrt(n)), 3)
 }
 
 func (s *Scrape) coverage(f *api.Fabric) {
@@ -80,13 +102,16 @@ func (s *Scrape) tierRates(f *api.Fabric) {
 	add("dropsight_tier_planned_probes_per_second", "Planned probes through the ports from one tier to another. Hosts are tier 0.", planned)
 }
 
-// Latency adds the round trips from each rack to all the others.
+// Latency adds the round trips from each rack to all the others, and how well they reach it.
 func (s *Scrape) Latency(l api.Latency) {
 	median := s.Gauge("dropsight_rack_round_trip_p50_seconds", "Median recent round trip from a rack to the others.", "rack")
 	tail := s.Gauge("dropsight_rack_round_trip_p99_seconds", "99th percentile of the recent round trips from a rack to the others.", "rack")
-	reached := s.Gauge("dropsight_rack_reached_ratio", "Share of a rack's recent visits to the others that were acknowledged.", "rack")
+	reached := s.Gauge("dropsight_rack_reached_ratio", "Share of the other racks' recent attempts to reach a rack that it answered. 0 once all its agents are silent.", "rack")
+	for _, r := range l.Reach {
+		reached(r.Reached, l.Racks[r.Rack])
+	}
 	for _, r := range l.ByRack {
-		if reached(r.Reached, l.Racks[r.From]); r.Samples > 0 {
+		if r.Samples > 0 {
 			median(r.P50MS/1000, l.Racks[r.From])
 			tail(r.P99MS/1000, l.Racks[r.From])
 		}

@@ -42,14 +42,19 @@ function loss({ racks, loss: pairs }) {
 }
 
 // A large fleet's reply has no pairs, unless it is for one rack.
-function latency({ racks, pairs, by_rack: byRack }, from) {
+function latency({ racks, pairs, by_rack: byRack, reach }, from) {
   const rack = (i) => h('a', { href: `#/latency?${new URLSearchParams({ rack: racks[i] })}` }, name(racks[i]));
   const times = (title, hint, list, limit) => card(title, hint, list?.length
     ? table(['From', 'To', '>p50', '>p99', '>Answered'], worst(list, latencyScale), (p) =>
       [rack(p.from), p.to < 0 ? 'all' : rack(p.to), ...[p.p50_ms, p.p99_ms].map((time) => (p.samples ? ms(time) : '–')), percent(p.reached)], { key, limit })
     : note('Nothing has been measured lately.'));
   if (from) return times(`Round trips from ${from}`, 'The slowest come first.', pairs, 500);
-  const slowestRacks = times('Slowest racks', 'Click one for its round trips to each of the others.', byRack, pairs?.length ? 10 : 100);
+  const unreached = (reach ?? []).filter((r) => r.reached < wellReached).sort((a, b) => a.reached - b.reached);
+  const slowestRacks = [
+    unreached.length > 0 && card('Racks that others do not reach', null,
+      table(['Rack', '>Answered'], unreached, (r) => [rack(r.rack), percent(r.reached)], { key: (r) => r.rack })),
+    times('Slowest racks', 'Click one for its round trips to each of the others.', byRack, pairs?.length ? 10 : 100),
+  ];
   return !pairs?.length ? slowestRacks : h('div', { class: 'beside' },
     card('Round trips between racks, 99th percentile', null, rackMap(racks, pairs, latencyScale),
       note('From the sending of probes to the arrival of their acknowledgement, less the peer’s wait.')),
