@@ -1,11 +1,8 @@
 package peer
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -32,12 +29,6 @@ func (c Client) Proxy(w http.ResponseWriter, r *http.Request, leader string) {
 	if r.URL.Path == api.PathBackup {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // the leader times it
 	}
-	if r.URL.Path == api.PathMutes && r.Method == http.MethodPost {
-		if err := foldPort(w, r); err != nil {
-			httpapi.WriteError(w, err)
-			return
-		}
-	}
 	proxy := httputil.ReverseProxy{
 		Transport: c.Node.Transport(),
 		ErrorLog:  slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
@@ -55,20 +46,4 @@ func (c Client) Proxy(w http.ResponseWriter, r *http.Request, leader string) {
 		},
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))
-}
-
-// foldPort rewrites a silence as one of DEVICE:PORT, which means the same.
-// A leader of version 0.1 refuses that, where it would ignore the field port and silence the whole switch.
-func foldPort(w http.ResponseWriter, r *http.Request) error {
-	var mute api.Mute
-	if err := httpapi.ReadMessage(w, r, api.MaxUpload, &mute); err != nil {
-		return err
-	}
-	if mute.Device != "" {
-		mute.Device, mute.Port = mute.Target(), ""
-	}
-	body, err := json.Marshal(mute)
-	r.Header.Set("Content-Type", "application/json")
-	r.Body, r.ContentLength, r.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
-	return err
 }
