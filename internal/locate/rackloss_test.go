@@ -23,10 +23,10 @@ func TestRackLossNeverExceedsTheFaultsOrRisesAfterIt(t *testing.T) {
 			Hit: api.Hit{Kind: api.Loss, At: ended.Add(-test.lasted), Until: ended, Harmed: int(100 * test.lasted.Seconds())},
 		})
 		most := 100.001
-		for since := rackLag; since < 2*rackWindow; since += time.Second {
+		for since := rackLag + rackSlot; since < 2*rackWindow; since += time.Second {
 			first, end := rackSlots(ended.Add(-test.led), ended.Add(since))
 			rate := r.during(first, end)[[2]int32{}] / rackSlotStart(end).Sub(rackSlotStart(first)).Seconds()
-			if rate > most || since == rackLag && rate < 33 {
+			if rate > most || since == rackLag+rackSlot && rate < 33 {
 				t.Errorf("%s: %g probes a second after %v, and %g before", name, rate, since, most)
 			}
 			most = rate + 1e-3

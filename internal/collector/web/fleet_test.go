@@ -31,6 +31,7 @@ type fleet struct {
 	findings []api.Finding
 	mutes    []api.Mute
 	latency  api.Latency
+	between  func(url.Values) (any, error)
 	drained  []api.Link
 	tests    []api.Verification // of any cable
 	outcome  api.Outcome        // of any test
@@ -152,6 +153,8 @@ func (f *fleet) answer(u *url.URL, body []byte) (any, error) {
 		return f.latency, nil
 	case api.PathFindings:
 		return f.matching(query), nil
+	case api.PathBetween:
+		return f.between(query)
 	case api.PathVerify:
 		return f.verify(body)
 	case api.PathMutes:

@@ -66,7 +66,7 @@ func (g *Gateway) handler() http.Handler {
 	// Only what the page needs: the token is worth less than the credentials.
 	for _, route := range []string{
 		"GET " + api.PathOverview, "GET " + api.PathFabric, "GET " + api.PathLoss, "GET " + api.PathCoverage, "GET " + api.PathLatency,
-		"GET " + api.PathFindings, "GET " + api.PathFindings + "/{id}", "GET " + api.PathMutes,
+		"GET " + api.PathFindings, "GET " + api.PathFindings + "/{id}", "GET " + api.PathMutes, "GET " + api.PathBetween,
 		"POST " + api.PathFindings + "/{id}/ack", "POST " + api.PathMutes, "POST " + api.PathVerify,
 	} {
 		mux.Handle(route, g.withToken(g.forward))

@@ -169,7 +169,7 @@ func TestNothingIsOutOfViewOnAPhone(t *testing.T) {
 	b.do(chromedp.EmulateViewport(375, 740), chromedp.Func(darkMode))
 	b.open(f.serve(t, creds.Operator).URL())
 	for _, view := range [][2]string{
-		{"", ".callout"}, {"findings/flips-2", ".tuple"}, {"silences", "td button"}, {"history", "td .tag"}, {"link?device=agg-0-1-7&port=swp41", "td button"},
+		{"", ".callout"}, {"findings/flips-2", ".tuple"}, {"silences", "td button"}, {"history", "td .tag"}, {"between", "form button"}, {"link?device=agg-0-1-7&port=swp41", "td button"},
 	} {
 		b.visit("#/" + view[0])
 		b.until("$(%q) && $$('nav a, button, .tag, .tuple, .stop, .end').every((e) => e.getBoundingClientRect().right <= 375)", view[1])

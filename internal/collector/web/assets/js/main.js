@@ -6,6 +6,7 @@ import { h, note, region, replace } from './dom.js';
 import { duration, tickAges } from './format.js';
 import { state, watch } from './live.js';
 import { verdict } from './verdict.js';
+import { betweenView } from './views/between.js';
 import { coverageView } from './views/coverage.js';
 import { findingView } from './views/finding.js';
 import { historyView } from './views/history.js';
@@ -17,7 +18,7 @@ import { silencesView } from './views/silences.js';
 
 const views = new Map(Object.entries({
   findings: findingView, link: linkView, history: historyView, loss: lossView, latency: latencyView,
-  hosts: hostsView, coverage: coverageView, silences: silencesView,
+  between: betweenView, hosts: hostsView, coverage: coverageView, silences: silencesView,
 }));
 const main = document.querySelector('main');
 let view;
