@@ -85,6 +85,12 @@ func TestTheHistoryOutlastsItsLeaderButShowsALongOutageOrAWrongClock(t *testing.
 	r.down["b3"] = "stopped"
 	r.runTo(100)
 	r.elect(10 * time.Second)
+	r.runTo(170)
+	r.rates[link("leaf3", "s1")] = 0
+	r.runTo(180)
+	clear(r.rates)
+	r.runTo(184)
+	r.elect(0)
 	r.runTo(200)
 	r.elect(200 * time.Second)
 	r.runTo(500)
@@ -93,6 +99,7 @@ func TestTheHistoryOutlastsItsLeaderButShowsALongOutageOrAWrongClock(t *testing.
 	r.Wall = r.Wall.Add(-48 * time.Hour)
 	r.runTo(700)
 	r.want("a1 b3", 0, 150, "unknown; b3 stopped 50-150")
+	r.want("a1 a3", 0, 185, "unknown; leaf3:s1 -> s1:leaf3 no_probes 158-180")
 	r.want("a1 a2", 0, 600, "unknown; no_history 188-330; no_history 488-508")
 }
 

@@ -27,8 +27,8 @@ const (
 	pageSize = 484 * recordSize // just under four pages of the store's file
 	// maxBytes bounds the history. The days that were written first go first.
 	maxBytes = 512 << 20
-	// ongoing is the end of an open record that held at the last look.
-	ongoing moment = 0
+	// These stand for the end of an open record that the last look carried on: to mark.Through, or to the look itself.
+	toMark, toLook moment = 0, 1
 )
 
 // Notes returns a note of the store, or nil.
@@ -37,6 +37,7 @@ type Notes func(name string) []byte
 // mark is how far the history goes.
 type mark struct {
 	Through api.Instant `json:"through"`
+	Looked  api.Instant `json:"looked"`
 	Offset  moment      `json:"offset"` // from the fleet timeline to the wall clock
 	Began   moment      `json:"began"`
 	Judged  moment      `json:"judged"` // harm up to then is in the findings
@@ -122,8 +123,11 @@ func (b *book) each(during span, visit func(record)) {
 func (b *book) open() []record {
 	all := slices.Collect(records(b.note(openNote)))
 	for i := range all {
-		if all[i].until == ongoing {
+		switch all[i].until {
+		case toMark:
 			all[i].until = b.wall(b.Through)
+		case toLook:
+			all[i].until = b.wall(b.Looked)
 		}
 	}
 	return all

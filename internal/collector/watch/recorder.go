@@ -102,7 +102,7 @@ func (r *Recorder) Record(l *Look) map[string][]byte {
 		r.observeTopology(l, slice)
 		r.observeLinks(l, slice, r.observeHosts(l, slice))
 	}
-	r.Through, r.Began = through, cmp.Or(r.Began, slice.from)
+	r.Through, r.Looked, r.Began = through, l.Now, cmp.Or(r.Began, slice.from)
 	r.Judged = r.wall(min(through, l.Now.Add(-foundWithin-l.Behind)))
 	r.saveGrowing(slice.until)
 	r.prune(r.keepDays)
@@ -110,18 +110,18 @@ func (r *Recorder) Record(l *Look) map[string][]byte {
 }
 
 // patience is how long a record waits to be carried on. It keeps what flickers from filling the history.
-func (k kind) patience() moment {
-	switch k {
-	case kept, cabled:
+func (f fact) patience() moment {
+	switch {
+	case f.subject == fleet:
 		return 0
-	case floored:
-		return 300 * second
+	case f.kind == floored:
+		return 60 * second
 	}
 	return 2 * blink
 }
 
 func (r *Recorder) observe(f fact, s span) {
-	if old, ok := r.growing[f]; ok && s.from <= old.until+f.kind.patience() {
+	if old, ok := r.growing[f]; ok && s.from <= old.until+f.patience() {
 		s = span{old.from, max(old.until, s.until)}
 	} else if ok {
 		r.add(record{f, old})
@@ -146,7 +146,7 @@ func (r *Recorder) closeWhere(ended func(record) bool) {
 
 // saveGrowing closes what has ended by now, cuts the rest at midnight, and notes it in a form that time alone does not change.
 func (r *Recorder) saveGrowing(now moment) {
-	r.closeWhere(func(rec record) bool { return rec.until+rec.kind.patience() < now })
+	r.closeWhere(func(rec record) bool { return rec.until+rec.patience() < now })
 	var note []byte
 	for _, f := range r.sorted() {
 		s := r.growing[f]
@@ -155,8 +155,11 @@ func (r *Recorder) saveGrowing(now moment) {
 			s.from = midnight
 			r.growing[f] = s
 		}
-		if s.until >= now {
-			s.until = ongoing
+		switch s.until {
+		case now:
+			s.until = toMark
+		case r.wall(r.Looked):
+			s.until = toLook
 		}
 		note = record{f, s}.appendTo(note)
 	}
@@ -276,7 +279,7 @@ func (r *Recorder) observeLinks(l *Look, slice span, away map[topology.DeviceID]
 			}
 		}
 	}
-	halvings := map[subject]int{} // of the target rate, for the links that are thin
+	steps := map[subject]int{} // for each thin link, how far it is below the target rate, at two steps to a halving
 	probed := 0
 	for id, link := range r.inUse.Links {
 		if idle[link.From] || idle[link.To] {
@@ -287,16 +290,16 @@ func (r *Recorder) observeLinks(l *Look, slice span, away map[topology.DeviceID]
 			// A link's return raises its rate for the recent past too.
 			r.observe(fact{r.links[id], unprobed, 0}, span{slice.from, r.wall(l.Now)})
 		} else if probed++; port.Thin(l.Target) {
-			halvings[r.links[id]] = int(math.Ceil(math.Log2(l.Target / port.Rate)))
+			steps[r.links[id]] = int(math.Ceil(2 * math.Log2(l.Target/port.Rate)))
 		}
 	}
 	usual := 0
-	if thin := slices.Sorted(maps.Values(halvings)); len(thin) > probed/10 {
+	if thin := slices.Sorted(maps.Values(steps)); len(thin) > probed/10 {
 		usual = thin[len(thin)-1-probed/10]
 	}
-	floor := func(n int) uint64 { return math.Float64bits(l.FloorAt(math.Ldexp(l.Target, -n))) }
+	floor := func(n int) uint64 { return math.Float64bits(l.FloorAt(l.Target / math.Exp2(float64(n)/2))) }
 	r.observe(fact{fleet, floored, floor(usual)}, slice)
-	for link, n := range halvings {
+	for link, n := range steps {
 		if n > usual {
 			r.observe(fact{link, floored, floor(n)}, slice)
 		}
