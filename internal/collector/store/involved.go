@@ -88,11 +88,13 @@ func Knows(tx *kv.Tx, t *topology.Topology, name string) bool {
 	return false
 }
 
-// Near selects the findings that may bear on the traffic between two hosts:
-// those at any of some devices, those without a place, and those that mention both hosts or a black hole.
+// Near selects the findings that may bear on the traffic between two hosts: those at either host or at two of some devices,
+// and of the rest those that name a switch, no place, a black hole or both hosts.
 type Near struct {
 	Hosts   [2]string
 	Devices []string
+	// Skip is asked before each of the rest is read, with how many that would make.
+	Skip func(read int) bool
 }
 
 // filter returns a test for the entries of the index. A nil Near passes all.
@@ -100,21 +102,25 @@ func (n *Near) filter(tx *kv.Tx, t *topology.Topology) func(revision uint64, s s
 	if n == nil {
 		return func(uint64, summary) bool { return true }
 	}
-	at := map[uint64]bool{}
-	for _, name := range n.Devices {
+	at := map[uint64]int{} // by revision: at how many of the devices, which include the hosts
+	for _, name := range slices.Concat(n.Devices, n.Hosts[:]) {
 		prefix := kv.Key(indexTable, deviceTerm(name))
 		for key := range tx.Ascend(prefix, prefix) {
-			at[kv.Number(key)] = true
+			at[kv.Number(key)]++
 		}
 	}
-	a, b, ofHost := newVictim(n.Hosts[0], t), newVictim(n.Hosts[1], t), kindTerm(api.Host)
+	a, b, ofHost, read := newVictim(n.Hosts[0], t), newVictim(n.Hosts[1], t), kindTerm(api.Host), 0
 	return func(revision uint64, s summary) bool {
-		if at[revision] || s.kind() == ofHost {
-			return at[revision]
+		if at[revision] > 1 || s.kind() == ofHost {
+			return at[revision] > 1
+		}
+		if read++; n.Skip(read) {
+			return false
 		}
 		stored := tx.Get(findingKey(s.id()))
+		has := func(part []byte, field string) bool { return bytes.Contains(part, []byte(field+`":`)) }
 		head := before(stored, "why", "loss_rate")
-		placed := bytes.Contains(head, []byte(`"from_device":`)) || bytes.Contains(head, []byte(`"host":`))
-		return !placed || bytes.Contains(stored, []byte(`"unreachable":`)) || a != nil && b != nil && a.mentioned(stored) && b.mentioned(stored)
+		return !has(head, "from_device") && !has(head, "host") || has(head, `"device`) || has(stored, "unreachable") ||
+			a != nil && b != nil && a.mentioned(stored) && b.mentioned(stored)
 	}
 }

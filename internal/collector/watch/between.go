@@ -25,6 +25,8 @@ const (
 	startUp = 60 * second
 	// maxListed bounds an answer's findings, and its gaps.
 	maxListed = 200
+	// maxRead bounds the findings elsewhere that are read to see if they list the pair.
+	maxRead = 20_000
 )
 
 // The faults of a Question.
@@ -109,16 +111,7 @@ func (q *question) nameHosts() error {
 	if strings.EqualFold(q.hosts[0], q.hosts[1]) || q.hosts[0] == "" || q.hosts[1] == "" {
 		return ErrNoPair
 	}
-	q.meet(q.Topology)
 	return nil
-}
-
-// meet notes which of the hosts a topology has.
-func (q *question) meet(t *topology.Topology) {
-	for i, name := range q.hosts {
-		d, ok := t.Named(name)
-		q.known[i] = q.known[i] || ok && t.Devices[d].Host
-	}
 }
 
 func (q *question) setSpan() {
@@ -144,7 +137,7 @@ func (q *question) firstWatched() moment {
 	first := q.book.Began
 	for _, name := range q.hosts {
 		who, away := subjectOf(name), []span(nil)
-		q.book.each(span{q.book.Began, q.book.Began + startUp}, func(r record) {
+		q.book.each(ofHosts, span{q.book.Began, q.book.Began + startUp}, func(r record) {
 			if r.subject == who && r.kind >= paused {
 				away = append(away, r.span)
 			}
@@ -163,7 +156,7 @@ func (q *question) readHistory() error {
 	var complete []span
 	a, b := subjectOf(q.hosts[0]), subjectOf(q.hosts[1])
 	names := map[subject]string{fleet: "", a: q.hosts[0], b: q.hosts[1]}
-	q.book.each(q.sought, func(r record) {
+	q.book.each(ofHosts, q.sought, func(r record) {
 		switch {
 		case r.subject != fleet && r.subject != a && r.subject != b:
 		case r.kind == kept:
@@ -189,7 +182,7 @@ func (q *question) readHistory() error {
 	if err := q.trace(uses, changes); err != nil {
 		return err
 	}
-	q.book.each(q.span, func(r record) {
+	q.book.each(ofLinks, q.span, func(r record) {
 		if l := q.paths.links[r.subject]; l != nil && !l.spare {
 			for _, s := range l.during {
 				q.take(l.String(), record{r.fact, r.within(s)})
@@ -229,6 +222,12 @@ func (q *question) readFindings(tx *kv.Tx, answer *api.Between) (map[api.Bearing
 	near := store.FindingQuery{
 		Since: (q.sought.from - mostBlur).time(), Until: (q.sought.until + mostBlur).time(), Newest: true, Topology: q.Topology,
 		Near: &store.Near{Hosts: q.hosts, Devices: slices.Collect(maps.Keys(q.paths.devices))},
+	}
+	// Once harm is sure, a long span is not worth reading through.
+	near.Near.Skip = func(read int) bool {
+		skip := read > maxRead && counts[api.OnPath] > 0
+		answer.More = answer.More || skip
+		return skip
 	}
 	for f, err := range store.EachFinding(tx, near) {
 		if err != nil {

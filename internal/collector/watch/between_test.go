@@ -191,14 +191,14 @@ func TestTheHistoryHoldsChangesAndKeepsOnlyItsDays(t *testing.T) {
 	if written := r.runTo(600); written > 100*len(r.note(markNote)) {
 		t.Errorf("100 looks at a steady fleet wrote %d bytes", written)
 	}
-	first := topologyNote(subjectOf(r.Digest))
+	first := layoutNote(subjectOf(r.Digest))
 	r.load(leafSpine("c1,host,eth0,198.18.1.3,leaf1,c"))
 	for day := 1.0; day <= 5; day++ {
 		r.elect(24 * time.Hour)
 		r.recorder.keepDays = 3
 		r.runTo(day*86400 + 600 + day*100)
 	}
-	if r.note(first) != nil || r.note(pageNote(momentOf(zero)/day, 0)) != nil || len(r.recorder.days) != 3 {
+	if r.note(first) != nil || r.note(pageNote(momentOf(zero)/day, ofHosts, 0)) != nil || len(r.recorder.days) != 3 {
 		t.Errorf("it still has the first day, or %d days", len(r.recorder.days))
 	}
 	r.want("a1 b1", 100, 110, "unknown; no_history 100-110")

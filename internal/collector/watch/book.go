@@ -2,11 +2,9 @@ package watch
 
 import (
 	"bytes"
-	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"dropsight/internal/api"
@@ -20,8 +18,10 @@ const (
 	daysNote = "watch/days"
 )
 
-func pageNote(day moment, n int) string { return fmt.Sprintf("watch/page/%d/%d", day, n) }
-func topologyNote(s subject) string     { return fmt.Sprintf("watch/topology/%x", s) }
+func pageNote(day moment, s shelf, n int) string {
+	return fmt.Sprintf("watch/page/%d/%d/%d", day, s, n)
+}
+func layoutNote(s subject) string { return fmt.Sprintf("watch/layout/%x", s) }
 
 const (
 	pageSize = 484 * recordSize // just under four pages of the store's file
@@ -47,8 +47,8 @@ func (m mark) wall(at api.Instant) moment { return moment(at) + m.Offset }
 
 // volume is the closed records of one day. Those that last longer are cut at midnight.
 type volume struct {
-	Day        moment          `json:"day"` // since 1970
-	Pages      int             `json:"pages"`
+	Day        moment          `json:"day"`                  // since 1970
+	Pages      [2]int          `json:"pages"`                // by shelf
 	Topologies map[subject]int `json:"topologies,omitempty"` // in use that day, with their sizes
 }
 
@@ -93,20 +93,21 @@ func (b *book) volume(day moment) *volume {
 // add saves a record that has ended.
 func (b *book) add(r record) {
 	for d := r.from / day; d == r.from/day || d*day < r.until; d++ {
-		v := b.volume(d)
-		page := b.note(pageNote(d, v.Pages-1))
-		if v.Pages == 0 || len(page) >= pageSize {
-			v.Pages, page = v.Pages+1, nil
+		s := r.subject.shelf()
+		pages := &b.volume(d).Pages[s]
+		page := b.note(pageNote(d, s, *pages-1))
+		if *pages == 0 || len(page) >= pageSize {
+			*pages, page = *pages+1, nil
 		}
-		b.changes[pageNote(d, v.Pages-1)] = record{r.fact, r.within(span{d * day, (d + 1) * day})}.appendTo(page)
+		b.changes[pageNote(d, s, *pages-1)] = record{r.fact, r.within(span{d * day, (d + 1) * day})}.appendTo(page)
 	}
 }
 
-// each visits the records that meet a span.
-func (b *book) each(during span, visit func(record)) {
+// each visits a shelf's records that meet a span.
+func (b *book) each(s shelf, during span, visit func(record)) {
 	for _, v := range b.days {
-		for n := 0; n < v.Pages && during.meets(span{v.Day * day, (v.Day + 1) * day}); n++ {
-			for r := range records(b.note(pageNote(v.Day, n))) {
+		for n := 0; n < v.Pages[s] && during.meets(span{v.Day * day, (v.Day + 1) * day}); n++ {
+			for r := range records(b.note(pageNote(v.Day, s, n))) {
 				if r.meets(during) {
 					visit(r)
 				}
@@ -114,7 +115,7 @@ func (b *book) each(during span, visit func(record)) {
 		}
 	}
 	for _, r := range b.open() {
-		if r.meets(during) {
+		if r.subject.shelf() == s && r.meets(during) {
 			visit(r)
 		}
 	}
@@ -139,14 +140,10 @@ func (b *book) keepTopology(on moment, id subject, t *topology.Topology) {
 	if v.Topologies[id] > 0 {
 		return
 	}
-	data := b.note(topologyNote(id))
+	data := b.note(layoutNote(id))
 	if data == nil {
-		var packed bytes.Buffer
-		w := gzip.NewWriter(&packed)
-		_, _ = w.Write(t.CSV()) // a buffer takes anything
-		_ = w.Close()
-		data = packed.Bytes()
-		b.changes[topologyNote(id)] = data
+		data = layoutOf(t).encode()
+		b.changes[layoutNote(id)] = data
 	}
 	if v.Topologies == nil {
 		v.Topologies = map[subject]int{}
@@ -154,22 +151,10 @@ func (b *book) keepTopology(on moment, id subject, t *topology.Topology) {
 	v.Topologies[id] = len(data)
 }
 
-func (b *book) topology(id subject) (*topology.Topology, error) {
-	r, err := gzip.NewReader(bytes.NewReader(b.note(topologyNote(id))))
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(r)
-	if err != nil {
-		return nil, err
-	}
-	return topology.Parse(data)
-}
-
 func (b *book) size() (total int) {
 	counted := map[subject]bool{}
 	for _, v := range b.days {
-		total += v.Pages * pageSize
+		total += (v.Pages[ofHosts] + v.Pages[ofLinks]) * pageSize
 		for id, size := range v.Topologies {
 			if !counted[id] {
 				total, counted[id] = total+size, true
@@ -186,12 +171,14 @@ func (b *book) prune(days int) {
 	}
 	oldest := b.days[0]
 	b.days = b.days[1:]
-	for n := range oldest.Pages {
-		b.changes[pageNote(oldest.Day, n)] = nil
+	for s, pages := range oldest.Pages {
+		for n := range pages {
+			b.changes[pageNote(oldest.Day, shelf(s), n)] = nil
+		}
 	}
 	for id := range oldest.Topologies {
 		if !slices.ContainsFunc(b.days, func(v volume) bool { return v.Topologies[id] > 0 }) {
-			b.changes[topologyNote(id)] = nil
+			b.changes[layoutNote(id)] = nil
 		}
 	}
 }

@@ -6,11 +6,10 @@ import (
 	"strings"
 
 	"dropsight/internal/api"
-	"dropsight/internal/topology"
 )
 
 // maxTopologies bounds those that one question reads.
-const maxTopologies = 64
+const maxTopologies = 100
 
 // paths is all the shortest paths between two hosts, either way, in the topologies of a span.
 type paths struct {
@@ -27,44 +26,14 @@ type pathLink struct {
 
 func (l *pathLink) meets(s span) bool { return l != nil && slices.ContainsFunc(l.during, s.meets) }
 
-// route returns the links between two hosts in one topology, or none if it lacks a host or a path.
-func route(t *topology.Topology, names [2]string) (links []pathLink) {
-	var hosts [2]topology.DeviceID
-	for i, name := range names {
-		var ok bool
-		if hosts[i], ok = t.Named(name); !ok || !t.Devices[hosts[i]].Host {
-			return nil
-		}
+// route returns the links between the two hosts in a layout, and notes which of them it has.
+func (q *question) route(l *layout) []pathLink {
+	var ends [2][]end
+	for i, name := range q.hosts {
+		ends[i] = l.ends(name)
+		q.known[i] = q.known[i] || ends[i] != nil
 	}
-	taken := map[topology.LinkID]bool{}
-	take := func(id topology.LinkID, spare bool) {
-		if !taken[id] {
-			links, taken[id] = append(links, pathLink{Link: t.API(id), spare: spare}), true
-		}
-	}
-	for _, a := range t.Probed(hosts[0]) {
-		for _, b := range t.Probed(hosts[1]) {
-			if a.Is4() == b.Is4() {
-				for _, c := range slices.Concat(slices.Concat(t.Stages(a, b), t.Stages(b, a))...) {
-					take(c.Link, false)
-				}
-			}
-		}
-	}
-	if links == nil {
-		return nil
-	}
-	for _, host := range hosts {
-		legs := t.Devices[host].Out
-		for _, leg := range legs {
-			for _, trunk := range t.Trunks(t.Links[leg].To) {
-				if slices.ContainsFunc(legs, func(other topology.LinkID) bool { return t.Links[other].To == t.Links[trunk].To }) {
-					take(trunk, true)
-				}
-			}
-		}
-	}
-	return links
+	return l.route(ends)
 }
 
 func newPaths(hosts [2]string) *paths {
@@ -102,7 +71,7 @@ func (q *question) trace(uses []record, changes []moment) error {
 			epochs = append(epochs, use)
 		}
 	}
-	present := route(q.Topology, q.hosts)
+	present := q.route(layoutOf(q.Topology))
 	routes := map[subject][]pathLink{subjectOf(q.Digest): present}
 	var known []span
 	for _, e := range epochs {
@@ -111,12 +80,11 @@ func (q *question) trace(uses []record, changes []moment) error {
 			q.gap("", tooManyChanges, e.span)
 			continue
 		} else if !ok {
-			t, err := q.book.topology(subject(e.value))
+			l, err := decodeLayout(q.book.note(layoutNote(subject(e.value))))
 			if err != nil {
 				return err
 			}
-			q.meet(t)
-			links = route(t, q.hosts)
+			links = q.route(l)
 			routes[subject(e.value)] = links
 		}
 		if links == nil {

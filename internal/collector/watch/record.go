@@ -87,10 +87,20 @@ const fleet subject = 0
 
 func subjectOf(name string) subject {
 	sum := sha256.Sum256([]byte(strings.ToLower(name)))
-	return subject(binary.BigEndian.Uint64(sum[:]))
+	return subject(binary.BigEndian.Uint64(sum[:]) &^ 1)
 }
 
-func linkSubject(l api.Link) subject { return subjectOf(l.String()) }
+func linkSubject(l api.Link) subject { return subjectOf(l.String()) | 1 }
+
+// A question needs the records of the fleet and the hosts to know which links' to read, so the two are kept apart.
+type shelf int
+
+const (
+	ofHosts shelf = iota
+	ofLinks
+)
+
+func (s subject) shelf() shelf { return shelf(s & 1) }
 
 type fact struct {
 	subject subject

@@ -1,0 +1,173 @@
+package watch
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/gob"
+	"slices"
+	"strings"
+
+	"dropsight/internal/api"
+	"dropsight/internal/topology"
+)
+
+// layout is as much of a topology as decides its paths. It is saved, and loads some thirty times as fast as a topology file.
+type layout struct {
+	Names []string // of devices
+	Host  []bool   // by device
+
+	// By link.
+	From, To, Reverse []int32
+	Port              []string // at From
+
+	// For each link by which a probed address sends: the address's number in its host, and its network.
+	Uplink, Address []int32
+	Network         []string
+}
+
+func layoutOf(t *topology.Topology) *layout {
+	l := &layout{}
+	for id, d := range t.Devices {
+		if l.Names, l.Host = append(l.Names, d.Name), append(l.Host, d.Host); !d.Host {
+			continue
+		}
+		for n, a := range t.Probed(topology.DeviceID(id)) {
+			for _, link := range t.Uplinks(a) {
+				l.Uplink, l.Address, l.Network = append(l.Uplink, int32(link)), append(l.Address, int32(n)), append(l.Network, networkName(t.Network(a)))
+			}
+		}
+	}
+	for _, link := range t.Links {
+		l.From, l.To, l.Reverse, l.Port = append(l.From, int32(link.From)), append(l.To, int32(link.To)), append(l.Reverse, int32(link.Reverse)), append(l.Port, link.FromPort)
+	}
+	return l
+}
+
+func networkName(n topology.Network) string {
+	if n.IPv6 {
+		return "6" + n.VRF
+	}
+	return "4" + n.VRF
+}
+
+func (l *layout) encode() []byte {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_ = gob.NewEncoder(w).Encode(l) // it always encodes, and a buffer takes anything
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+func decodeLayout(data []byte) (*layout, error) {
+	r, err := gzip.NewReader(bytes.NewReader(data))
+	if err != nil {
+		return nil, err
+	}
+	l := &layout{}
+	return l, gob.NewDecoder(r).Decode(l)
+}
+
+func (l *layout) link(id int32) api.Link {
+	return api.Link{FromDevice: l.Names[l.From[id]], FromPort: l.Port[id], ToDevice: l.Names[l.To[id]], ToPort: l.Port[l.Reverse[id]]}
+}
+
+// end is a probed address.
+type end struct {
+	network string
+	uplinks []int32
+}
+
+// ends returns those of a host. It is nil if there is no such host.
+func (l *layout) ends(name string) (ends []end) {
+	host := slices.IndexFunc(l.Names, func(n string) bool { return strings.EqualFold(n, name) })
+	if host < 0 || !l.Host[host] {
+		return nil
+	}
+	ends = []end{}
+	for i, link := range l.Uplink {
+		if int(l.From[link]) == host {
+			if int(l.Address[i]) == len(ends) {
+				ends = append(ends, end{network: l.Network[i]})
+			}
+			ends[len(ends)-1].uplinks = append(ends[len(ends)-1].uplinks, link)
+		}
+	}
+	return ends
+}
+
+// hops returns how many links each device is from an end, or 0 if no path leads there. Hosts forward nothing.
+func (l *layout) hops(from end) []int {
+	hops := make([]int, len(l.Names))
+	for _, link := range from.uplinks {
+		hops[l.To[link]] = 1
+	}
+	for n, more := 1, true; more; n++ {
+		more = false
+		for link, d := range l.From {
+			if to := l.To[link]; hops[d] == n && hops[to] == 0 && !l.Host[d] && !l.Host[to] {
+				hops[to], more = n+1, true
+			}
+		}
+	}
+	return hops
+}
+
+// shortest returns the links of the shortest paths from one end to another.
+func (l *layout) shortest(a, b end) (links []int32) {
+	if direct := slices.DeleteFunc(slices.Clone(a.uplinks), func(up int32) bool { return !slices.Contains(b.uplinks, l.Reverse[up]) }); len(direct) > 0 {
+		return direct
+	}
+	fromA, fromB, least := l.hops(a), l.hops(b), len(l.Names)
+	through := func(d int32) int { // the length of the shortest path by a switch
+		if l.Host[d] || fromA[d] == 0 || fromB[d] == 0 {
+			return len(l.Names) + 1
+		}
+		return fromA[d] + fromB[d]
+	}
+	for _, up := range a.uplinks {
+		least = min(least, through(l.To[up]))
+	}
+	for _, up := range slices.Concat(a.uplinks, b.uplinks) {
+		if through(l.To[up]) == least {
+			links = append(links, up)
+		}
+	}
+	for link, d := range l.From {
+		if to := l.To[link]; through(d) == least && through(to) == least && fromA[to] == fromA[d]+1 {
+			links = append(links, int32(link))
+		}
+	}
+	return links
+}
+
+// route returns the links between two hosts' ends, both ways. It is nil if no path joins them.
+func (l *layout) route(ends [2][]end) (links []pathLink) {
+	taken := map[int32]bool{}
+	take := func(id int32, spare bool) {
+		for _, id := range [...]int32{id, l.Reverse[id]} {
+			if !taken[id] {
+				links, taken[id] = append(links, pathLink{Link: l.link(id), spare: spare}), true
+			}
+		}
+	}
+	for _, a := range ends[0] {
+		for _, b := range ends[1] {
+			if a.network == b.network {
+				for _, id := range l.shortest(a, b) {
+					take(id, false)
+				}
+			}
+		}
+	}
+	for _, e := range slices.Concat(ends[0], ends[1]) {
+		leadsTo := func(d int32) bool {
+			return slices.ContainsFunc(e.uplinks, func(up int32) bool { return l.To[up] == d })
+		}
+		for id, d := range l.From {
+			if links != nil && len(e.uplinks) > 1 && leadsTo(d) && leadsTo(l.To[id]) {
+				take(int32(id), true)
+			}
+		}
+	}
+	return links
+}
