@@ -5,9 +5,10 @@
 
 PREFIX ?= /usr/local
 ARCHES ?= amd64 arm64
-# A tag such as v1.2.0, or else 0.0.0 with the commit's date and hash.
+# A tag such as v1.2.0, or else the changelog's latest release with the commit's date and hash.
 ifndef VERSION
-VERSION := $(shell git describe --tags --match 'v[0-9]*' 2>/dev/null || git log -1 --date=format:%Y%m%d%H%M --format=0.0.0+%cd.%h 2>/dev/null || echo 0.0.0)
+latest := $(shell sed -n 's/^.. \([0-9][0-9.]*\)$$/\1/p' CHANGELOG.md | head -n 1)
+VERSION := $(shell git describe --tags --match 'v[0-9]*' 2>/dev/null || git log -1 --date=format:%Y%m%d%H%M --format=$(latest)+%cd.%h 2>/dev/null || echo $(latest)+source)
 endif
 version := $(VERSION:v%=%)
 
@@ -31,6 +32,7 @@ virtual:
 release: binary
 	rm -rf dist
 	mkdir -p dist bin/package
+	deploy/package/stage-docs.sh bin/package/doc
 	for shell in bash zsh fish; do bin/dropsight completion $$shell >bin/package/completion.$$shell || exit; done
 	set -e; for arch in $(ARCHES); do $(foreach name,$(names), \
 		GOOS=linux GOARCH=$$arch $(build) $(tags.$(name)) -o bin/package/$(name) ./cmd/$(name); \

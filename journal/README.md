@@ -7,6 +7,8 @@ One file for each design decision: the problem, the options with their numbers, 
 
 | file | decision |
 |---|---|
+| [loading-a-topology](loading-a-topology.md) | Limits, VRFs, and files that are cut short |
+| [readiness](readiness.md) | When a roll-out may go on |
 | [planner](planner.md) | How rates are set |
 | [train-and-tick](train-and-tick.md) | The length of a train, and the time between sends |
 | [send-and-receive](send-and-receive.md) | Sockets, the packet ring, and the agent's cost |

@@ -20,6 +20,7 @@ import (
 	"dropsight/internal/collector/store"
 	"dropsight/internal/creds"
 	"dropsight/internal/plan"
+	"dropsight/internal/systemd"
 	"dropsight/internal/topology"
 )
 
@@ -141,7 +142,10 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 	if err != nil {
 		return cfg, err
 	}
-	cfg.Extend = collector.OnCall(alerts)
+	cfg.Extend = func(c *collector.Collector) {
+		collector.OnCall(alerts)(c)
+		c.Announce(systemd.Notify)
+	}
 	cfg.Credentials, err = credentials(cmd, creds.Collector)
 	if path := cmd.String("agent-ca"); path != "" && err == nil {
 		if err := cfg.Credentials.TrustHosts(path); err != nil {

@@ -31,13 +31,27 @@ spec:
       securityContext:
         runAsUser: 0 # Kubernetes grants capabilities to no other user
         seccompProfile: {type: RuntimeDefault}
+      initContainers:
+        - name: take-over # the package leaves its unsent reports under its own user. The lock fails while its agent runs.
+          image: &image registry.example.com/dropsight-agent:latest
+          command: [flock, --nonblock, --verbose, /data, chown, -hR, "0:0", /data]
+          securityContext:
+            capabilities: {drop: [ALL], add: [CHOWN, DAC_OVERRIDE]}
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+          volumeMounts:
+            - {name: data, mountPath: /data}
       containers:
         - name: agent
-          image: &image registry.example.com/dropsight-agent:latest
+          image: *image
           args: [--data=/data, --credentials=/credentials/agent.pem]
           env:
             - name: DROPSIGHT_COLLECTORS
               value: 192.0.2.1:7000,192.0.2.2:7000,192.0.2.3:7000
+          readinessProbe: # halts a roll-out with wrong credentials or collectors. There is no liveness probe: one that is cut off goes on probing.
+            exec: {command: [/usr/bin/dropsight-agent, ready, --data=/data]}
+            periodSeconds: 15
+            timeoutSeconds: 5
           resources: # no CPU limit: a throttled agent is a paused one
             requests: {cpu: 50m, memory: 48Mi}
             limits: {memory: 256Mi}

@@ -78,6 +78,20 @@ expect "a healthy fabric blames no link" "dropsight findings" "$links == []"
 expect "doctor finds no fault" "dropsight doctor --topology topology.csv h2" 'all(.verdict != "fail")'
 expect "doctor knows of the hypervisor's switch" "on h6 dropsight doctor --topology topology.csv" 'any(.detail | contains("hypervisor"))'
 
+# succeeds COMMAND...: for expect.
+succeeds() { if "${@:1:$#-1}" >/dev/null 2>&1; then echo true; else echo false; fi; }
+ready="dropsight-agent ready --data /var/lib/dropsight-agent"
+expect "the agent is ready" "succeeds $ready" .
+dropsight init other >/dev/null
+install -m 600 -o dropsight-agent other/agent.pem /etc/dropsight/
+expect "a restart with another fleet's credentials fails" "succeeds systemctl restart dropsight-agent" not
+expect "that agent is not ready" "succeeds $ready" not
+install -m 600 -o dropsight-agent fleet/agent.pem /etc/dropsight/
+systemctl stop dropsight-collector
+expect "an agent restarts while the collectors are down" "succeeds systemctl restart dropsight-agent" .
+systemctl start dropsight-collector
+expect "and is ready once they are back" "succeeds $ready --wait 30s" .
+
 cpu() { cat /proc/"$(systemctl show -P MainPID dropsight-agent)"/task/*/schedstat | awk '{ns += $1} END {printf "%.0f", ns}'; }
 cost() { before=$(cpu) && sleep 10 && echo "      h1's agent $1: $((($(cpu) - before) / 10000)) µs of CPU a second"; }
 cost "as it is"
@@ -118,5 +132,21 @@ sleep 6
 on sw nft 'add table ip f; add chain ip f c {type filter hook forward priority 0;}; add rule ip f c iifname swp2.10 numgen random mod 100 0 drop'
 sleep 12
 expect "a busy class for other traffic does not hide the cable" "dropsight findings" "$links | length == 1 and .[0].link.from_device == \"h2\""
+
+# Receive offload joins a train's probes under the first one's headers. It must not join one whose header differs.
+on sw nft delete table ip f
+corrupt='.agents[] | select(.name == "h6") | .counters.corrupt // 0'
+for change in "ttl set 47" "dscp set 1" "id set 0x4000"; do
+	before=$(dropsight status --all --json | jq "$corrupt")
+	on h6 nstat -n && frames=$(on h6 cat /sys/class/net/eth0/statistics/rx_packets)
+	on sw nft "add table ip f; add chain ip f c {type filter hook forward priority 0;}
+		add rule ip f c oifname swp6 udp dport 28672-28687 ip ttl > 16 numgen random mod 200 0 counter ip $change"
+	sleep 8
+	changed=$(on sw nft list table ip f | grep -oP 'packets \K\d+') && on sw nft delete table ip f
+	echo "      $(($(on h6 cat /sys/class/net/eth0/statistics/rx_packets) - frames)) frames came in as $(on h6 nstat IpInReceives | awk '/Ip/ {print $2}') packets"
+	sleep 4
+	echo "      $changed changed, $(($(dropsight status --all --json | jq "$corrupt") - before)) reported"
+	expect "receive offload does not hide ip $change" "dropsight status --all" "($corrupt) - $before > 0.9 * $changed"
+done
 
 echo "$passed passed, $failed failed"

@@ -7,18 +7,29 @@ import (
 )
 
 // latest is the newest release in CHANGELOG.md.
-const latest = "0.1.0"
+const latest = "0.2.0"
 
 // release is set by the Makefile, so that a binary and its package agree.
 var release string
 
-// String returns a release's number, or for another build its commit's date and hash.
+// String returns a release's number. For another build that is the latest one's, with the commit's date and hash.
 func String() string {
 	if release != "" {
 		return release
 	}
-	if info, ok := debug.ReadBuildInfo(); ok && strings.HasPrefix(info.Main.Version, "v") {
-		return info.Main.Version[1:]
+	var module string
+	if info, ok := debug.ReadBuildInfo(); ok {
+		module = info.Main.Version
+	}
+	return fromModule(module)
+}
+
+func fromModule(version string) string {
+	if commit, untagged := strings.CutPrefix(version, "v0.0.0-"); untagged {
+		return latest + "+" + strings.NewReplacer("-", ".", "+", ".").Replace(commit)
+	}
+	if tag, ok := strings.CutPrefix(version, "v"); ok {
+		return tag
 	}
 	return latest + "+source" // Go recorded no commit, as with `go run` or a tarball
 }

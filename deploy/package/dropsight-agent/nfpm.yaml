@@ -21,7 +21,7 @@ contents:
   - {src: deploy/notrack.nft, dst: /etc/dropsight/notrack.nft, type: config|noreplace}
   - {src: deploy/notrack.sh, dst: /usr/lib/dropsight/notrack.sh}
   - {src: LICENSE, dst: /usr/share/doc/dropsight-agent/copyright}
-  - {src: docs/deploy.md, dst: /usr/share/doc/dropsight-agent/deploy.md}
+  - {src: bin/package/doc, dst: /usr/share/doc/dropsight-agent, type: tree}
 umask: 0o022
 scripts:
   postinstall: deploy/package/dropsight-agent/postinst

@@ -21,10 +21,7 @@ contents:
   - {src: bin/package/completion.zsh, dst: /usr/share/zsh/vendor-completions/_dropsight}
   - {src: bin/package/completion.fish, dst: /usr/share/fish/vendor_completions.d/dropsight.fish}
   - {src: LICENSE, dst: /usr/share/doc/dropsight/copyright}
-  # Laid out as in the repository, so that the pages' links work.
-  - {src: docs/*, dst: /usr/share/doc/dropsight/docs/}
-  - {src: deploy/prometheus/*, dst: /usr/share/doc/dropsight/deploy/prometheus/}
-  - {src: deploy/grafana/*, dst: /usr/share/doc/dropsight/deploy/grafana/}
+  - {src: bin/package/doc, dst: /usr/share/doc/dropsight, type: tree}
 umask: 0o022
 scripts:
   postinstall: deploy/package/dropsight/postinst
