@@ -52,6 +52,8 @@ One file for each design decision: the problem, the options with their numbers, 
 |---|---|
 | [raft-and-store](raft-and-store.md) | The Raft library and the store |
 | [flipped-bits](flipped-bits.md) | Flipped bits in a running node's store, and nodes that differ |
+| [answering-when-current](answering-when-current.md) | No orders from a deposed leader, and no uploads past a stale follower |
+| [failing-slowly](failing-slowly.md) | Collectors with lossy links, slow disks and long snapshots |
 | [rejoin](rejoin.md) | Rejoining with a disk that may be old |
 | [rolling-upgrade](rolling-upgrade.md) | Changing the store's format one node at a time |
 | [retention](retention.md) | What ages data, and what goes first |

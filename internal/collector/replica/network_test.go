@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,6 +45,28 @@ func TestEntriesTakeAsLongAsTheLinkNeeds(t *testing.T) {
 		}
 	})
 	g.write(1)
+}
+
+func TestProbesDoNotPileUpBehindASlowRequest(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	n := g.others(g.leader())[0]
+	g.stop(n)
+	g.write(1)
+	key := []byte(g.ackedSoFar()[3])
+	var stall sync.Once
+	g.intercept(func(_ *testNode, _ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if copies := bytes.Count(body, key); copies > 1 {
+			t.Errorf("a request holds an entry %d times", copies)
+		} else if copies == 1 && n.node.Load() != nil {
+			stall.Do(func() { time.Sleep(time.Second) })
+		}
+	})
+	g.start(g.nodes, n)
+	g.converge(n)
+	time.Sleep(10 * tick)
 }
 
 func TestALongSnapshotEndsAndDoesNotGrowTheLeadersFile(t *testing.T) {

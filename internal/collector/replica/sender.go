@@ -90,11 +90,23 @@ func (to *sender) sendEntries(batch []*raftpb.Message) error {
 		cancel()
 	})
 	defer watchdog.Stop()
-	err := to.deliver(ctx, to.shipping, batch)
+	err := to.deliver(ctx, to.shipping, withoutRepeats(batch))
 	if err != nil {
 		to.post(func() { to.raft.ReportUnreachable(idOf(to.address)) })
 	}
 	return err
+}
+
+// withoutRepeats drops the appends that a later one starts over from. While Raft probes a follower, it repeats
+// up to maxMessage at every heartbeat, and heartbeats do not wait for entries.
+func withoutRepeats(batch []*raftpb.Message) (kept []*raftpb.Message) {
+	for _, m := range batch {
+		for len(kept) > 0 && kept[len(kept)-1].GetIndex() >= m.GetIndex() {
+			kept = kept[:len(kept)-1]
+		}
+		kept = append(kept, m)
+	}
+	return kept
 }
 
 func (to *sender) deliver(ctx context.Context, via *http.Transport, batch []*raftpb.Message) error {
