@@ -22,6 +22,8 @@ const (
 	unsettledTests = 3
 	// A link is often drained only after its finding has closed. That counts for watchFor, once so many looks in a row find it unwatched.
 	watchFor, unwatchedLooks = 7 * 24 * time.Hour, 5
+	// After a pause, the measured rates take so many looks to come back.
+	resumeLooks = 30
 )
 
 // drained is a closed finding whose link is to be tested when routes that left it come back.
@@ -30,20 +32,26 @@ type drained struct {
 	finding   api.Finding
 	due, wait time.Duration
 	unsettled int
-	unwatched int // looks in a row
+	unwatched int // looks in a row; negative after a pause
 }
 
 func (d *drained) left() bool {
 	return d.finding.Ending == api.Drained || d.unwatched >= unwatchedLooks
 }
 
-// look notes whether routes have left any of the links.
+// look notes whether routes have left any of the links. One that is planned to carry nothing, as in a pause, shows nothing until its rate is back.
 func (d *drained) look(o *orders, found *analysis.Overview, links []topology.LinkID) {
-	if d.unwatched++; !slices.ContainsFunc(links, func(link topology.LinkID) bool {
+	planned := func(link topology.LinkID) bool { return o.plan.Load(link) > 0 && len(o.paused) < len(o.hosts) }
+	switch {
+	case !slices.ContainsFunc(links, planned):
+		d.unwatched = -resumeLooks
+	case slices.ContainsFunc(links, func(link topology.LinkID) bool {
 		_, unwatched := measure(o, found, link)
-		return unwatched && o.plan.Load(link) > 0 && len(o.paused) < len(o.hosts)
-	}) {
-		d.unwatched = 0
+		return unwatched && planned(link)
+	}):
+		d.unwatched++
+	default:
+		d.unwatched = min(d.unwatched+1, 0)
 	}
 }
 

@@ -132,3 +132,23 @@ func TestANewLeaderWaitsForAgentsBeforeATest(t *testing.T) {
 		t.Errorf("got %+v, %v", results, err)
 	}
 }
+
+func TestResumingIsNoUndrain(t *testing.T) {
+	t.Parallel()
+	o, err := startManager(t, threeHosts).currentOrders(t.Context())
+	must(t, err)
+	idle, link := &analysis.Overview{Rates: make([]float64, len(o.topology.Links))}, o.topology.Devices[o.hosts[0]].Out[0]
+	paused := *o
+	paused.paused = map[topology.DeviceID]bool{}
+	for _, host := range o.hosts {
+		paused.paused[host] = true
+	}
+	var d drained
+	for _, o := range [...]*orders{&paused, o} { // the rates lag behind the resume
+		for range 15 {
+			if d.look(o, idle, []topology.LinkID{link}); d.left() {
+				t.Fatal("routes seem to have left the link")
+			}
+		}
+	}
+}

@@ -93,6 +93,18 @@ func (m *Meter) Weigh(now api.Instant) {
 	}
 }
 
+// Avoided reports whether routes have left a link: since it was last crossed, too many surveys have taken other ways for that to be chance.
+func (m *Meter) Avoided(l topology.LinkID) bool {
+	const expected = 10
+	missed := m.links[l].missed
+	for _, s := range m.waiting {
+		if m.links[l].last < s.at && s.way.P(l) == 0 {
+			missed += float64(s.prior.P(l))
+		}
+	}
+	return missed >= expected || m.fabric.Weight(l) == 0
+}
+
 // addDraws takes in a survey's choice at each switch that it certainly passed.
 func (m *Meter) addDraws(s survey) {
 	f := m.fabric

@@ -47,10 +47,7 @@ func (t *Tracker) describe(f *finding, state api.State, p *Publisher) *api.Findi
 		out.Unreachable = t.reaches(f.hits)
 	}
 	if state == api.Closed {
-		// Traffic that returns after a drain does not change why the harm stopped.
-		if out.Ending = t.ending(f); was != nil && was.Ending == api.Drained && out.Until.Sub(was.Until) < time.Second {
-			out.Ending = api.Drained
-		}
+		out.Ending = t.ending(f)
 	}
 	out.Witnesses, out.Rivals = t.witnesses(f), t.rivals(f)
 	out.Why = t.why(&out, f)
@@ -157,26 +154,6 @@ func (t *Tracker) soleCable(f *finding) (cable route.Site, end topology.DeviceID
 	return cable, end, (link.From == end || link.To == end) && !slices.ContainsFunc(f.sites, func(s route.Site) bool {
 		return s.Kind > route.Cable && s.Device != end || s.Kind <= route.Cable && !t.Fabric.Has(cable, s.Link)
 	})
-}
-
-// ending says whether probes went on crossing a finding's link after its harm stopped.
-func (t *Tracker) ending(f *finding) api.Ending {
-	if f.form != oneLink && f.form != oneCable {
-		return ""
-	}
-	l, after := f.links[0], f.total.during.Until.Add(time.Second)
-	crossed := func(l topology.LinkID) bool { return t.Meter.LastCrossed(l) > after }
-	switch {
-	case t.Fabric.HostLink(l):
-		if !t.hasDetour(route.LinkSite(l)) && t.Meter.ConfirmedDuring(interval.Of(after, after.Add(CloseAfter/2))).Link(l) > 0 {
-			return api.UnderTraffic
-		}
-	case slices.ContainsFunc(f.links, crossed):
-		return api.UnderTraffic
-	case slices.ContainsFunc(t.Fabric.Trunks(t.Fabric.Links[l].From), crossed):
-		return api.Drained
-	}
-	return ""
 }
 
 // rivals lists the other links that most of a named link's hits crossed.

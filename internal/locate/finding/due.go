@@ -62,7 +62,7 @@ func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 		return ""
 	case empty:
 		return api.Withdrawn
-	case p.Quiet(&f.Record, total.during.Until, f.quietToClose()):
+	case p.Quiet(&f.Record, total.during.Until, f.quietToClose()) && t.watched(f):
 		return api.Closed
 	}
 	return api.Open

@@ -58,6 +58,7 @@ func (hs *Hosts) Heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 	}
 	h.run, h.heard, h.alive, h.drift, h.unseen, hs.last = hb.Run, now, !hb.Goodbye, hb.DriftPPM, hb.Unseen, now
 	h.driftUnder = hb.DriftUnder
+	hs.noteRoundTrips(h, hb.RoundTrips, now)
 	if hb.Behind > blindAfter {
 		hs.add(h, api.Blind, interval.Of(now.Add(-min(hb.Behind, finding.Memory)), now), "", 0)
 	}

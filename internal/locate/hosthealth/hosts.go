@@ -25,13 +25,14 @@ type host struct {
 	events   []api.HostEvent // the latest
 
 	run        uint64
-	heard      api.Instant // its last heartbeat to this leader
-	alive      bool        // it is known to have run, and has not said goodbye
-	away       *episode    // while it is silent or stopped
-	retired    bool        // it has left the topology
-	lastReport api.Instant // when its latest report was made
-	probing    api.Instant // when a peer last said that its probes arrive
-	unseen     string      // as its last heartbeat said
+	heard      api.Instant   // its last heartbeat to this leader
+	alive      bool          // it is known to have run, and has not said goodbye
+	away       *episode      // while it is silent or stopped
+	retired    bool          // it has left the topology
+	lastReport api.Instant   // when its latest report was made
+	probing    api.Instant   // when a peer last said that its probes arrive
+	unseen     string        // as its last heartbeat said
+	quickest   time.Duration // of its latest round trips; 0 if it has told of none
 	drift      *float64
 	driftUnder int // as in api.Heartbeat
 	drifting   int // checks in a row

@@ -1,0 +1,36 @@
+package hosthealth
+
+import (
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/finding"
+	"dropsight/internal/locate/interval"
+)
+
+func TestADelayOnAHostsLinkStaysOpenWhileItLasts(t *testing.T) {
+	var hs Hosts
+	var states []api.State
+	now := api.Instant(1e9)
+	run := func(length time.Duration, micros uint32) {
+		for end := now.Add(length); now < end; now = now.Add(time.Second) {
+			for name, trip := range map[string]uint32{"slow": micros, "b": 200, "c": 200} {
+				hs.Heartbeat(name, &api.Heartbeat{Run: 1, RoundTrips: []api.RoundTrips{{Micros: []uint32{trip, trip + 50_000}}}}, now)
+			}
+			for _, f := range hs.Due(&finding.Publisher{Now: now}) {
+				if len(states) == 0 || states[len(states)-1] != f.State {
+					states = append(states, f.State)
+				}
+			}
+		}
+	}
+	run(5*time.Second, 200)
+	hs.Trouble("slow", api.Unlocated, interval.At(now), "")
+	if run(5*time.Minute, 300_000); len(states) != 1 || states[0] != api.Open {
+		t.Fatalf("while it lasts: %v", states)
+	}
+	if run(15*time.Second, 200); len(states) != 2 || states[1] != api.Closed {
+		t.Errorf("afterwards: %v", states)
+	}
+}
