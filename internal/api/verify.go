@@ -41,6 +41,8 @@ type Verification struct {
 	Outcome    Outcome    `json:"outcome"`
 	Summary    string     `json:"summary"` // for people
 	Directions []LinkTest `json:"directions"`
+	// Assumes says what the outcome takes on trust, for people.
+	Assumes string `json:"assumes,omitempty"`
 }
 
 // LinkTest is one direction of a Verification.

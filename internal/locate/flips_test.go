@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,5 +88,29 @@ func TestFlipsAreCountedOnceAcrossFailovers(t *testing.T) {
 		r.blamesOnly(faults[0].Link, faults[1].Link, faults[2].Link)
 		r.named(faults[0], 5*sec)
 		r.named(faults[1], 35*sec)
+	})
+}
+
+// The two bits fall in one class, so only their places tell whose each is.
+func TestPortsInSeriesKeepTheirOwnBits(t *testing.T) {
+	eachSeed(t, on(t, narrow), func(r rig) {
+		faults := []*sim.Fault{r.flip(r.link("tor-0-0-0>agg-0-0-1"), 5*sec, 4*sec, 0.005, 20), r.flip(r.link("agg-0-0-1>spine-0-1-0"), 5*sec, 4*sec, 0.001, 44)}
+		r.run(20 * sec)
+		r.counted(faults...)
+		for _, fault := range faults {
+			if f := r.named(fault, deadline); len(f.Flips) != 1 || f.Host != "" {
+				r.Errorf("%s has the host %q and the flips %v", f.Link, f.Host, f.Flips)
+			}
+		}
+	})
+}
+
+func TestFlipsOnAHostsLinkMayBeTheHosts(t *testing.T) {
+	eachSeed(t, on(t, narrow), func(r rig) {
+		fault := r.flip(r.link(victim+">tor-0-1-0"), 5*sec, 2*sec, 0.003, 30)
+		r.run(12 * sec)
+		if f := r.named(fault, deadline); f.Host != victim || !strings.Contains(f.Why, "memory") {
+			r.Errorf("it has the host %q, and says %s", f.Host, f.Why)
+		}
 	})
 }

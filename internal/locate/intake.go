@@ -33,10 +33,12 @@ func (l *Locator) Report(r *api.SavedReport) {
 		}
 		l.unanswered.report(r)
 	}
-	for i := range r.Hits {
-		h := &pool.Hit{Hit: r.Hits[i], Agent: r.Agent, Seq: r.Seq, Arrived: r.Saved}
-		if l.receive(h); len(r.Tallies) == 0 && h.Mapped() && h.Arrived.Sub(h.At) > 2*warningLasts { // it has waited in a spool
-			l.untallied.Hit(l.meter, h.Route, h.During())
+	for _, reported := range r.Hits {
+		for _, hit := range byCause(reported) {
+			h := &pool.Hit{Hit: hit, Agent: r.Agent, Seq: r.Seq, Arrived: r.Saved}
+			if l.receive(h); len(r.Tallies) == 0 && h.Mapped() && h.Arrived.Sub(h.At) > 2*warningLasts { // it has waited in a spool
+				l.untallied.Hit(l.meter, h.Route, h.During())
+			}
 		}
 	}
 	for _, recall := range r.Recalls {

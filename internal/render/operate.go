@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"dropsight/internal/api"
@@ -77,6 +78,9 @@ func Verifications(w io.Writer, results []api.Verification) error {
 		for _, d := range v.Directions {
 			p.row(d.Link, d.Outcome, d.Summary)
 		}
+	}
+	if i := slices.IndexFunc(results, func(v api.Verification) bool { return v.Assumes != "" }); i >= 0 {
+		p.row(results[i].Assumes)
 	}
 	for _, v := range results {
 		for _, d := range v.Directions {

@@ -18,9 +18,12 @@ const MaxDistance = 16
 
 var traceFill [MaxDistance]byte
 
+// noAddress is the source of a switch that has no IPv4 address (RFC 7600).
+var noAddress = netip.AddrFrom4([4]byte{192, 0, 0, 8})
+
 // Reply is a switch's answer to a TraceProbe.
 type Reply struct {
-	From     netip.Addr  // the incoming interface if the reply names it, or else the reply's source
+	From     netip.Addr  // the reply's source, or the incoming interface if the reply gives only its address
 	Port     api.PortTag // that interface, or the member of it, if the reply gives a name
 	Tuple    api.Tuple
 	Distance int
@@ -45,7 +48,10 @@ func ParseReply(b []byte) (r Reply, ok bool) {
 		Tuple:    api.Tuple{Src: quoted.src, Dst: quoted.dst, Proto: "udp", SrcPort: be.Uint16(quoted.rest), DstPort: be.Uint16(quoted.rest[2:])},
 		Distance: int(be.Uint16(quoted.rest[4:])) - udpSize,
 	}
-	r.readInterfaces(&p)
+	// A topology may list only the addresses that switches answer from, so the interface's is not used where its name will do.
+	if r.readInterfaces(&p); r.Port != 0 && p.src.IsGlobalUnicast() && p.src != noAddress {
+		r.From = p.src
+	}
 	return r, r.Distance >= 1 && r.Distance <= MaxDistance
 }
 

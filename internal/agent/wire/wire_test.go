@@ -292,6 +292,11 @@ func TestAReplyMayNameItsIncomingInterface(t *testing.T) {
 				t.Errorf("got %+v, want %v", got, want)
 			}
 		}
+		named := append(object(incoming), 8, 's', 'w', 'p', '1', 0, 0, 0)
+		named[1], named[3] = named[1]+8, named[3]|0x02
+		if got, _ := wire.ParseReply(slices.Concat(reply, []byte{0x20, 0, 0, 0}, named)); got.From != router || got.Port != api.TagOf("swp1") {
+			t.Errorf("with a name too: got %+v", got)
+		}
 	}
 }
 

@@ -174,7 +174,7 @@ func (m *Manager) testers(o *orders, tests int) (*verify.Fleet, error) {
 	const usable = 0.88 // of the limit; the rest is for traces and messages
 	fleet := &verify.Fleet{
 		Agents: &m.registry.tasks, Now: clock.Mono, Topology: o.topology, Ports: rotation.Ports{First: o.plan.Options.Port}, Surveys: m.registry.surveys.Latest(),
-		Background: m.analysis.Latest().Background, Spare: map[topology.DeviceID]float64{}, Faulty: map[topology.LinkID]bool{},
+		Background: m.analysis.Latest().Background, Spare: map[topology.DeviceID]float64{}, Faulty: map[topology.LinkID]bool{}, Queued: map[topology.LinkID]api.Kind{},
 	}
 	limit, now, format := usable*o.plan.MaxProbes(), clock.Mono(), 0
 	m.registry.each(o, func(name string, a *agent) {
@@ -191,11 +191,7 @@ func (m *Manager) testers(o *orders, tests int) (*verify.Fleet, error) {
 	})
 	open, err := m.Findings(m.Ctx, store.FindingQuery{State: api.Open})
 	for _, f := range open {
-		if f.Link != nil {
-			if link, ok := o.topology.Find(*f.Link); ok {
-				fleet.Faulty[link] = true
-			}
-		}
+		fleet.Heed(&f)
 	}
 	return fleet, err
 }

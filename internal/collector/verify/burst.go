@@ -78,8 +78,14 @@ func (t *test) share(flows []*flow) (probes map[*flow]float64, length time.Durat
 		return max(sends[t.sender(f)]/min(t.Spare[t.sender(f)], mostPerHost), receives[t.receiver(f)]/min(reads, mostPerHost))
 	}
 	seconds, most := leastBurst.Seconds(), max(sentBy-(t.Now()-t.began), leastBurst).Seconds()
+	fewest := 0.0
 	for _, f := range flows {
-		seconds = min(max(seconds, needs(f)), most)
+		if seconds = min(max(seconds, needs(f)), most); t.across(f) {
+			fewest = max(fewest, needs(f)*fewestEachWay/probesEachWay)
+		}
+	}
+	if t.limited = fewest > longestBurst.Seconds(); !t.limited {
+		seconds = max(seconds, fewest)
 	}
 	for _, f := range flows {
 		probes[f] *= min(1, seconds/needs(f))

@@ -73,6 +73,8 @@ func (t *test) judge(d *direction) api.LinkTest {
 	causes := slices.Concat(loss.causes, flips.causes)
 	ownSwitch := slices.IndexFunc(causes, func(s site) bool { return s.device == ends.From || s.device == ends.To })
 	switch {
+	case result.Lost > 0 && result.Lost < result.Sent/4 && result.Corrupt == 0 && t.Queued[d.link] == api.Congestion:
+		return conclude(api.Untested, "%s, but it has congestion, and a full queue drops probes too; test it when that finding has closed", counts(result))
 	case loss.harmed || flips.harmed || e.onlyItFlips():
 		return conclude(api.Harmed, "%s%s", counts(result), e.twinNote())
 	case loss.unconfirmed != "" || flips.unconfirmed != "":
@@ -87,6 +89,10 @@ func (t *test) judge(d *direction) api.LinkTest {
 		return conclude(api.Untested, "%s, but other five-tuples vanish after %s, on this link or another", counts(result), t.name(ends.From))
 	case d.repeats < leastRepeats && slices.ContainsFunc(e.across, func(f *flow) bool { return t.chance(f.trace.Untraced(), d.link) < sure }):
 		return conclude(api.Untested, "%s, but too few traces were answered to be sure of the way; try again", counts(result))
+	case t.Queued[d.link] == api.Delay:
+		return conclude(api.Untested, "%s, but probes come late there; test it when that finding has closed", counts(result))
+	case result.LossRateHigh > cleanBelow && t.limited:
+		return conclude(api.Untested, "%s, which shows only that it loses under %s: the limit of --max-mbit leaves too few probes", counts(result), rate(result.LossRateHigh))
 	case result.LossRateHigh > cleanBelow:
 		return conclude(api.Untested, "%s, which shows only that it loses under %s", counts(result), rate(result.LossRateHigh))
 	}

@@ -14,6 +14,7 @@ package verify
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -27,6 +28,8 @@ const (
 	probesEachWay = 2_000_000
 	// The probes take at least leastBurst. Within the hosts' limits, as many are sent as can be by sentBy into the test.
 	leastBurst, sentBy = time.Second, 3400 * time.Millisecond
+	// Where the limits allow no more, a burst goes on for up to longestBurst, if that gives it fewestEachWay.
+	fewestEachWay, longestBurst = 50_000, 45 * time.Second
 	// mostPerHost is the most probes/s that a host sends, and the most that it receives.
 	mostPerHost = 400_000
 	// mostReads is the most packets/s that a host receives. With offloads, a packet holds many probes.
@@ -60,8 +63,29 @@ type Fleet struct {
 	Background float64
 	// Faulty links are kept off the five-tuples' paths where possible.
 	Faulty map[topology.LinkID]bool
+	// Queued holds the links of open findings of congestion or delay, with that kind. A burst cannot judge those.
+	Queued map[topology.LinkID]api.Kind
 	// Surveys are recent traces. They show how the switches answer.
 	Surveys []api.Survey
+}
+
+// Heed takes in an open finding.
+func (fleet *Fleet) Heed(f *api.Finding) {
+	t := fleet.Topology
+	for _, name := range f.Links() {
+		link, ok := t.Find(name)
+		if ok && f.Link != nil && name == *f.Link {
+			fleet.Faulty[link] = true
+		}
+		if ok && (f.Kind == api.Congestion || f.Kind == api.Delay) {
+			fleet.Queued[link] = f.Kind
+		}
+	}
+	if host, ok := t.Named(f.Host); ok && f.Cause == api.Unlocated { // probes are held up in it or on its link
+		for _, link := range slices.Concat(t.Devices[host].In, t.Devices[host].Out) {
+			fleet.Queued[link] = api.Delay
+		}
+	}
 }
 
 // test is the test of one cable.
@@ -73,6 +97,8 @@ type test struct {
 	began  time.Duration
 	// hidden says that some switches take no TTL, so a hop's number does not tell its place.
 	hidden bool
+	// limited says that the hosts' limits leave too few probes, however long it sends.
+	limited bool
 
 	directions [2]*direction
 	flows      []*flow // all that were tried
@@ -134,7 +160,11 @@ func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api
 	t.burst(ctx, t.share)
 	results := [...]api.LinkTest{t.judge(t.directions[0]), t.judge(t.directions[1])}
 	t.ruleOutOverflow(ctx, &results)
-	return summarize(results[0], results[1])
+	v := summarize(results[0], results[1])
+	if v.Outcome != api.Untested {
+		v.Assumes = t.fabric.Assumption(link)
+	}
+	return v
 }
 
 func (t *test) name(d topology.DeviceID) string { return t.Topology.Devices[d].Name }

@@ -32,6 +32,7 @@ type fabric struct {
 	// runs gives the share of trains that a link loses whole, from a burst of so many probes, and in how many spells.
 	runs   func(l topology.LinkID, probes int) (share float64, spells int)
 	spare  float64
+	open   []api.Finding
 	harmed []api.Tuple // as a finding would give them
 }
 
@@ -229,6 +230,10 @@ func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Durat
 
 func (f *fabric) verify(link topology.LinkID) api.Verification {
 	fleet := &Fleet{Agents: f, Topology: f.Topology, Ports: rotation.Ports{First: api.DefaultPort}, Spare: map[topology.DeviceID]float64{}, Background: 5 * f.background}
+	fleet.Faulty, fleet.Queued = map[topology.LinkID]bool{}, map[topology.LinkID]api.Kind{}
+	for i := range f.open {
+		fleet.Heed(&f.open[i])
+	}
 	fleet.Now = func() time.Duration { return 0 }
 	for id, d := range f.Devices {
 		if d.Host {
@@ -392,6 +397,37 @@ func TestSprayingBetweenTwoUplinksIsNeverClean(t *testing.T) {
 		link := f.link(cables[1])
 		if f.sprays[f.Links[link].From] = true; f.verify(link).Outcome != api.Untested {
 			t.Errorf("seed %d", seed)
+		}
+	}
+}
+
+func TestWhatATestCannotJudgeIsSaid(t *testing.T) {
+	topo := newTopology(t, usual)
+	finding := func(kind api.Kind, loss float64) func(*fabric, topology.LinkID) {
+		return func(f *fabric, l topology.LinkID) {
+			f.loss[l], f.open = loss, []api.Finding{{Kind: kind, Link: new(f.API(l))}}
+		}
+	}
+	for name, c := range map[string]struct {
+		cable   string
+		set     func(*fabric, topology.LinkID)
+		outcome api.Outcome
+		says    string
+	}{
+		"a low limit":           {cables[1], func(f *fabric, _ topology.LinkID) { f.spare = 1500 }, api.Clean, "as the topology says"},
+		"0.03% at a low limit":  {cables[1], func(f *fabric, l topology.LinkID) { f.spare, f.loss[l] = 1500, 3e-4 }, api.Harmed, "lost"},
+		"a limit far too low":   {cables[0], func(f *fabric, _ topology.LinkID) { f.spare = 300 }, api.Untested, "--max-mbit"},
+		"congestion":            {cables[1], finding(api.Congestion, 0.01), api.Untested, "congestion"},
+		"congestion, then dead": {cables[1], finding(api.Congestion, 1), api.Harmed, "drops everything"},
+		"delay":                 {cables[1], finding(api.Delay, 0), api.Untested, "late"},
+		"a slow host": {cables[0], func(f *fabric, _ topology.LinkID) {
+			f.open = []api.Finding{{Kind: api.Unknown, Cause: api.Unlocated, Host: "h0-0-0"}}
+		}, api.Untested, "late"},
+	} {
+		f := newFabric(topo, 1)
+		c.set(f, f.link(c.cable))
+		if v := f.verify(f.link(c.cable)); v.Outcome != c.outcome || !strings.Contains(v.Summary+v.Assumes, c.says) {
+			t.Errorf("%s: %s: %s", name, v.Outcome, v.Summary)
 		}
 	}
 }

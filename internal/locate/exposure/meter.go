@@ -206,7 +206,10 @@ func (m *Meter) takeSpans(e *end, sent, heard spans) {
 }
 
 // Probing returns the latest time in which the fleet sent without a break. It ends when the fleet is paused.
-func (m *Meter) Probing() interval.Interval { return m.probing }
+// It is not known until some host has told of its traffic.
+func (m *Meter) Probing() (v interval.Interval, known bool) {
+	return m.probing, m.tallied || m.began != 0
+}
 
 // fill sets an end's spans, measured or inferred.
 func (m *Meter) fill(e *end, sent, heard spans) {

@@ -43,7 +43,7 @@ func (t *Tracker) describe(f *finding, state api.State, p *Publisher) *api.Findi
 	t.describePlace(&out, f)
 	t.describeTuples(&out, f)
 	t.describeSizes(&out, f)
-	if total.hole() && !out.BySize && !f.nowAndThen() {
+	if total.hole() && !out.BySize && !f.nowAndThen() && !f.brief() {
 		out.Unreachable = t.reaches(f.hits)
 	}
 	if state == api.Closed {
@@ -108,7 +108,7 @@ func (t *Tracker) describePlace(out *api.Finding, f *finding) {
 	case oneLink:
 		out.Link = new(t.Fabric.API(f.links[0]))
 		for _, end := range [...]string{out.Link.FromDevice, out.Link.ToDevice} {
-			if f.kind == api.Loss && t.Hosts.Unseen(end) != "" {
+			if d, _ := t.Fabric.Named(end); f.kind == api.Loss && t.Hosts.Unseen(end) != "" || f.kind == api.Corruption && t.Fabric.Devices[d].Host {
 				out.Host = end
 			}
 		}
@@ -181,6 +181,21 @@ func (t *Tracker) rivals(f *finding) (rivals []api.Rival) {
 func (f *finding) nowAndThen() bool {
 	traced := filter(f.hits, func(h *pool.Hit) bool { return h.Path != nil })
 	return f.form == oneLink && 2*count(traced, func(h *pool.Hit) bool { return h.Lone && int(h.Reached) >= h.Route.Way.Switches }) > len(traced)
+}
+
+// brief reports whether a fault that routes did not move off loses everything only for moments, which cuts nobody off either.
+func (f *finding) brief() bool {
+	const moment = 250 * time.Millisecond
+	var spell interval.Interval
+	for _, h := range f.hits {
+		if h.At.Sub(spell.Until) > moment {
+			spell = h.During()
+		}
+		if spell = spell.Join(h.During()); h.Unanswered || spell.Length() > moment {
+			return false
+		}
+	}
+	return f.critical
 }
 
 // reaches says between whom whole trains were lost. A rack stands for its hosts if every one of them was hit, or if the list would be too long.
@@ -286,7 +301,12 @@ func (t *Tracker) why(out *api.Finding, f *finding) string {
 	add(out.Kind == api.Congestion, "The probes that survived beside them were held up, so a full queue dropped them.")
 	add(out.BySize, "Packet size decides which are harmed: %s.", sizesHarmed(f.hits))
 	add(f.surge != 0, "The port had a trickle of loss or congestion before; the onset is that of the rise.")
-	add(out.Host != "", "The host itself may have dropped them: it has %s, whose drops no counter shows.", t.Hosts.Unseen(out.Host))
+	add(out.Host != "" && f.kind == api.Corruption, "It may as well be the memory or the NIC of %s, which nothing tells from its cable.", out.Host)
+	add(out.Host != "" && f.kind != api.Corruption, "The host itself may have dropped them: it has %s, whose drops no counter shows.", t.Hosts.Unseen(out.Host))
+	if out.Link != nil {
+		assumption := t.Fabric.Assumption(f.links[0])
+		add(assumption != "", "%s", assumption)
+	}
 	return text
 }
 

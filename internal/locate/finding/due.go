@@ -30,7 +30,7 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 			f.trimDeparted(p.Saved)
 		}
 		state := t.stateOf(f, p)
-		if state == api.Open && !f.Changed && t.canClearMore(f) {
+		if !f.Changed && (state == api.Open && t.canClearMore(f) || t.drainedSince(f)) {
 			f.Changed = true
 		}
 		if state == api.Open || state != f.state {

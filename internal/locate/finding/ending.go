@@ -15,9 +15,9 @@ func (t *Tracker) watched(f *finding) bool {
 	if t.Meter == nil || f.state != api.Open {
 		return true
 	}
-	since := t.Meter.Probing()
+	since, known := t.Meter.Probing()
 	since.From = max(since.From, f.total.during.Until)
-	return since.Length() > CloseAfter/2
+	return !known || since.Length() > CloseAfter/2
 }
 
 // ending says whether probes went on crossing a finding's link after its harm stopped. It is empty unless that was measured.
@@ -30,20 +30,26 @@ func (t *Tracker) ending(f *finding) api.Ending {
 		return ""
 	}
 	// The losses just before a host stops are never reported, so what crossed the link then shows nothing.
-	l, after := f.links[0], max(last.Add(reportLag), t.Meter.Probing().From)
-	carried := t.Meter.ConfirmedDuring(interval.Of(after, after.Add(CloseAfter/2))).Link(l) > 0
+	probing, _ := t.Meter.Probing()
+	l, after := f.links[0], max(last.Add(reportLag), probing.From)
+	carried := func() bool { return t.Meter.ConfirmedDuring(interval.Of(after, after.Add(CloseAfter/2))).Link(l) > 0 }
 	crossed := func(l topology.LinkID) bool { return t.Meter.LastCrossed(l) > after }
 	switch {
 	case t.Fabric.HostLink(l):
-		if carried && !t.hasDetour(route.LinkSite(l)) {
+		if carried() && !t.hasDetour(route.LinkSite(l)) {
 			return api.UnderTraffic
 		}
 	case slices.ContainsFunc(f.links, crossed):
-		if carried {
+		if carried() {
 			return api.UnderTraffic
 		}
 	case t.Meter.Avoided(l):
 		return api.Drained
 	}
 	return ""
+}
+
+// drainedSince reports whether a closed finding that lacks an ending can now have one. Surveys may take longer to show a drain than it takes to close.
+func (t *Tracker) drainedSince(f *finding) bool {
+	return f.state == api.Closed && f.shown.Ending == "" && (f.form == oneLink || f.form == oneCable) && t.Fabric.Weight(f.links[0]) == 0 && t.ending(f) == api.Drained
 }

@@ -18,6 +18,7 @@ var bandStarts = []int{0, 128, 300, 600, 1000, 1501}
 type sizeMix struct {
 	starts         []int
 	trains, probes []float64
+	lengths        []float64 // the greater of those two shares, for each length
 }
 
 func (m *sizeMix) band(size int) int {
@@ -31,13 +32,14 @@ func (m *sizeMix) band(size int) int {
 func newSizeMix(mtu int) sizeMix {
 	const windows, train, headers = 8192, 128, 28
 	starts := append(slices.DeleteFunc(slices.Clone(bandStarts), func(start int) bool { return start >= mtu }), mtu)
-	m := sizeMix{starts, make([]float64, len(starts)), make([]float64, len(starts))}
+	m := sizeMix{starts, make([]float64, len(starts)), make([]float64, len(starts)), make([]float64, mtu+1)}
 	mean, _ := rotation.Means(train, mtu-headers)
 	for window := range uint32(windows) {
 		slot := rotation.Ports{}.Slot(netip.IPv4Unspecified(), netip.IPv4Unspecified(), window)
 		count, size := slot.Shape(train, mtu-headers)
 		m.trains[m.band(size+headers)] += 1.0 / windows
 		m.probes[m.band(size+headers)] += float64(count) / mean / windows
+		m.lengths[min(size+headers, mtu)] += max(1, float64(count)/mean) / windows
 	}
 	return m
 }
@@ -78,7 +80,26 @@ func (t *Tracker) describeSizes(out *api.Finding, f *finding) {
 		}
 		byTrains, byProbes = byTrains+excess(m.trains[i]), byProbes+excess(m.probes[i])
 	}
-	out.BySize = min(byTrains, byProbes) > odds || len(hits) >= leastHits && parity(hits) != ""
+	out.BySize = min(byTrains, byProbes) > odds || m.narrowness(hits) > odds || len(hits) >= leastHits && parity(hits) != ""
+}
+
+// narrowness returns the log of the odds against the hits' lengths lying so close together by chance. It finds a few lengths within one band.
+func (m *sizeMix) narrowness(hits []*pool.Hit) float64 {
+	const ipv6More, slack = 20, 1.5
+	if hits = filter(hits, func(h *pool.Hit) bool { return !h.Retest }); len(hits) < 3 {
+		return 0
+	}
+	shortest, longest := usualLengths(hits)
+	if hits[0].Tuple.Src.Is6() {
+		shortest -= ipv6More
+	}
+	share := 0.0
+	for size, p := range m.lengths {
+		if size >= shortest && size <= longest {
+			share += p
+		}
+	}
+	return -float64(len(hits)-2) * math.Log(slack*max(share, 1e-3))
 }
 
 // parity says if all of the hits' lengths are odd, or all even although they are many different ones.
@@ -107,6 +128,13 @@ func sizesHarmed(hits []*pool.Hit) string {
 	if word := parity(hits); word != "" {
 		return "all had " + word + " lengths"
 	}
-	slices.SortFunc(hits, func(a, b *pool.Hit) int { return a.Size - b.Size })
-	return fmt.Sprintf("nearly all were %d to %d bytes long", hits[len(hits)/50].Size, hits[len(hits)-1].Size)
+	shortest, longest := usualLengths(hits)
+	return fmt.Sprintf("nearly all were %d to %d bytes long", shortest, longest)
+}
+
+// usualLengths returns the range of the hits' lengths, less a few strays.
+func usualLengths(hits []*pool.Hit) (shortest, longest int) {
+	hits = slices.SortedFunc(slices.Values(hits), func(a, b *pool.Hit) int { return a.Size - b.Size })
+	strays := len(hits) / 50
+	return hits[strays].Size, hits[len(hits)-1-strays].Size
 }

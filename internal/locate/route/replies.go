@@ -51,6 +51,14 @@ func (r *replies) confirm() bool {
 // Probes with different TTLs then take one path.
 func (f *Fabric) ConfirmsHops() bool { return f.replies.confirm() }
 
+// Assumption says what naming a link by its ports takes on trust. It is empty if switches' answers would show a swapped cable.
+func (f *Fabric) Assumption(l topology.LinkID) string {
+	if f.ConfirmsHops() && !f.HostLink(l) {
+		return ""
+	}
+	return "This assumes that the ports are cabled as the topology says, since traces cannot show two cables swapped at one switch."
+}
+
 // Sampled takes note of who answered a survey. Only those show that a switch has had its turn to answer:
 // the traces of harmed trains crowd on the faulty path.
 func (f *Fabric) Sampled(path *api.Path) {
