@@ -42,6 +42,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [rates-under-noise](rates-under-noise.md) | Rates, follow-ups and the threshold on a noisy fabric |
 | [ecmp-weights](ecmp-weights.md) | Following a change of ECMP weights |
 | [congestion](congestion.md) | Telling congestion from a silent fault |
+| [endings](endings.md) | Saying how a fault ended; lasting delay; two stuck bits on one path |
 | [mlag-peer-links](mlag-peer-links.md) | Traffic that arrives over an MLAG peer link |
 | [backlogs](backlogs.md) | Evidence that comes late, or not at all |
 | [testing-a-link](testing-a-link.md) | Testing a link from the fleet |
