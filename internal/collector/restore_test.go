@@ -58,7 +58,7 @@ func TestARestoreAsRootLeavesTheFileToTheDirectorysOwner(t *testing.T) {
 	if err := os.Chown(dir, owner, owner); err != nil {
 		t.Skip("it needs root: ", err)
 	}
-	c.restore(dir, bytes.NewReader(c.released("state.db")))
+	c.restore(dir, bytes.NewReader(c.released("v0.2.0", "state.db")))
 	info, err := os.Stat(filepath.Join(dir, "state.db"))
 	c.must(err)
 	if stat := info.Sys().(*syscall.Stat_t); stat.Uid != owner || stat.Gid != owner {

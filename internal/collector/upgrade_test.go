@@ -15,9 +15,9 @@ import (
 	"dropsight/internal/creds"
 )
 
-// released unpacks a file that a collector of version 0.1.0 left when it was killed, or its last answers by route.
-func (c *cluster) released(name string) []byte {
-	file, err := os.Open(filepath.Join("testdata", "v0.1.0", name+".gz"))
+// released unpacks a file that a collector of a released version left when it was killed, or its last answers by route.
+func (c *cluster) released(version, name string) []byte {
+	file, err := os.Open(filepath.Join("testdata", version, name+".gz"))
 	c.must(err)
 	defer file.Close()
 	unpacked, err := gzip.NewReader(file)
@@ -29,13 +29,20 @@ func (c *cluster) released(name string) []byte {
 
 func TestTheDataOfAReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
+	for _, version := range []string{"v0.1.0", "v0.2.0"} {
+		t.Run(version, func(t *testing.T) { opensWhole(t, version) })
+	}
+}
+
+func opensWhole(t *testing.T, version string) {
+	t.Parallel()
 	for name, install := range map[string]func(c *cluster, dir string){
 		"in place": func(c *cluster, dir string) {
 			for _, name := range []string{"state.db", "log.db", "timeline.db"} {
-				c.must(os.WriteFile(filepath.Join(dir, name), c.released(name), 0o600))
+				c.must(os.WriteFile(filepath.Join(dir, name), c.released(version, name), 0o600))
 			}
 		},
-		"as a backup": func(c *cluster, dir string) { c.restore(dir, strings.NewReader(string(c.released("state.db")))) },
+		"as a backup": func(c *cluster, dir string) { c.restore(dir, strings.NewReader(string(c.released(version, "state.db")))) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, "")
@@ -45,10 +52,10 @@ func TestTheDataOfAReleaseOpensWhole(t *testing.T) {
 			c.leader()
 			time.Sleep(time.Second) // retention gets its turn
 			var answers map[string][]any
-			c.must(json.Unmarshal(c.released("answers.json"), &answers))
+			c.must(json.Unmarshal(c.released(version, "answers.json"), &answers))
 			for route, rows := range answers {
 				var got []any
-				_, _, body := c.request(creds.Viewer, n, http.MethodGet, route, nil)
+				_, _, body := c.request(creds.Operator, n, http.MethodGet, route, nil)
 				c.must(json.Unmarshal([]byte(body), &got))
 				if len(rows) == 0 || !holds(got, rows) {
 					t.Errorf("%s gave %v\nand now gives %s", route, rows, body)

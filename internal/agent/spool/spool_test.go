@@ -272,3 +272,22 @@ func TestFormat1OpensWhole(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// Each file is the spool of an agent that was restarted three times without a collector.
+func TestTheSpoolOfAReleaseOpensWhole(t *testing.T) {
+	for _, version := range []string{"v0.1.0", "v0.2.0"} {
+		dir, log := t.TempDir(), must.Get(os.ReadFile(filepath.Join("testdata", version)))
+		must.Do(os.WriteFile(filepath.Join(dir, logFile), log, 0o600))
+		s := must.Get(Open(dir))
+		restarts := 0
+		for _, r := range drain(s) {
+			if r.Agent == "h0-0-0" && len(r.Host) > 0 && r.Host[0].Cause == api.Restarted {
+				restarts++
+			}
+		}
+		if restarts != 3 || s.Damage() != "" {
+			t.Errorf("%s: %d restarts, and the damage is %q", version, restarts, s.Damage())
+		}
+		must.Do(s.Close())
+	}
+}
