@@ -42,7 +42,9 @@ func opensWhole(t *testing.T, version string) {
 				c.must(os.WriteFile(filepath.Join(dir, name), c.released(version, name), 0o600))
 			}
 		},
-		"as a backup": func(c *cluster, dir string) { c.restore(dir, strings.NewReader(string(c.released(version, "state.db")))) },
+		"as a backup": func(c *cluster, dir string) {
+			c.restore(dir, strings.NewReader(string(c.released(version, "state.db"))))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, "")
