@@ -44,3 +44,6 @@ The file's sum of checksums is a digest of its records that costs nothing. Each 
 Having the leader send its digest through the log would be less code, but a damaged leader would then overwrite the sound majority. So the majority decides.
 Without one, the leader's copy is taken by one follower at a time, and only while all answer. Nodes of different versions do not compare,
 or a newer node would fetch the older ones' copy again after every finding.
+
+The first real upgrade from 0.1.0 ended with a notice to check a sound node's disk: it had saved findings with a severity while the others had not.
+So a difference counts as damage only if the node has agreed with the others since it started. Otherwise it is mended the same way, without a notice.

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"dropsight/internal/api"
@@ -24,6 +27,8 @@ const (
 	pathCompare   = PathPrefix + "compare"
 	comparePeriod = time.Second
 	keptDigests   = 1 << 14 // many periods' entries
+
+	replacedSuffix = ".replaced" // of a state file that is kept until its successor agrees with the others
 )
 
 var errDiffers = errors.New("its data differs from the other nodes'")
@@ -43,6 +48,8 @@ type comparison struct {
 
 // digests are a session's latest, and what it last heard of the members. The zero value is ready.
 type digests struct {
+	agreed atomic.Bool // with a majority, at some time
+
 	mu    sync.Mutex
 	ring  [keptDigests]digest
 	heard map[string]comparison
@@ -96,12 +103,23 @@ func (s *session) compare() {
 				sums[address] = c.Digest.Sum
 			}
 		}
+		if agrees(s.cfg.Address, members.Voters, sums) && !s.digests.agreed.Swap(true) {
+			_ = os.Remove(s.disk.path(stateFile + replacedSuffix)) // there is seldom one
+		}
 		if leader := s.leader.Load(); leader != nil && mustRefetch(s.cfg.Address, *leader, members.Voters, sums) {
-			path := s.disk.path(stateFile)
-			s.cfg.Log.Error("setting a file aside; the other nodes will supply what it held", "error", errDiffers, "index", index, "as", path+corruptSuffix)
-			s.fail(reopen{func() error { return errors.Join(errDiffers, kv.Rename(path, path+corruptSuffix)) }})
+			s.refetch()
 		}
 	}
+}
+
+// refetch sets the state file aside. One that has never agreed is no sign of damage: versions that ran side by side may have saved a finding differently.
+func (s *session) refetch() {
+	path, suffix, level := s.disk.path(stateFile), replacedSuffix, slog.LevelInfo
+	if s.digests.agreed.Load() {
+		suffix, level = corruptSuffix, slog.LevelError
+	}
+	s.cfg.Log.Log(s.ctx, level, "setting a file aside; the other nodes will supply what it held", "because", errDiffers, "as", path+suffix)
+	s.fail(reopen{func() error { return errors.Join(errDiffers, kv.Rename(path, path+suffix)) }})
 }
 
 func (s *session) gatherComparisons(members []string, index uint64) map[string]comparison {
@@ -124,6 +142,18 @@ func (s *session) gatherComparisons(members []string, index uint64) map[string]c
 	return all
 }
 
+// agrees reports whether a majority of the voters has a node's sum.
+func agrees(node string, voters []string, sums map[string]uint64) bool {
+	own, known := sums[node]
+	alike := 0
+	for _, voter := range voters {
+		if sum, ok := sums[voter]; ok && sum == own {
+			alike++
+		}
+	}
+	return known && alike > len(voters)/2
+}
+
 // mustRefetch reports whether a node's sum differs from that of a majority of the voters.
 // If all gave one and no majority agrees, the leader's counts, and the others give theirs up one at a time.
 func mustRefetch(self, leader string, voters []string, sums map[string]uint64) bool {
@@ -131,18 +161,14 @@ func mustRefetch(self, leader string, voters []string, sums map[string]uint64) b
 	if !known {
 		return false
 	}
-	holders := map[uint64]int{}
 	var odd []string
 	for _, voter := range voters {
-		sum, ok := sums[voter]
-		if !ok {
-			leader = ""
-			continue
-		}
-		if holders[sum]++; holders[sum] > len(voters)/2 {
+		switch sum, ok := sums[voter]; {
+		case agrees(voter, voters, sums):
 			return own != sum
-		}
-		if sum != sums[leader] {
+		case !ok:
+			leader = ""
+		case sum != sums[leader]:
 			odd = append(odd, voter)
 		}
 	}
@@ -159,7 +185,7 @@ func (n *Node) Damaged() (notices []string) {
 	defer s.digests.mu.Unlock()
 	for _, address := range slices.Sorted(maps.Keys(s.digests.heard)) {
 		for _, path := range s.digests.heard[address].Aside {
-			notices = append(notices, fmt.Sprintf("the collector %s found a file damaged, or unlike the others': check its disk and memory, and remove %s", address, path))
+			notices = append(notices, fmt.Sprintf("the collector %s found a file damaged: check its disk and memory, and remove %s", address, path))
 		}
 	}
 	return notices

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -32,12 +33,35 @@ func TestWhoRefetches(t *testing.T) {
 	}
 }
 
+func (g *group) loseAKey(tx *kv.Tx) error {
+	tx.Delete([]byte(g.ackedSoFar()[0]))
+	return nil
+}
+
+func TestADifferenceFromBeforeAStartIsMendedQuietly(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	odd := g.others(g.leader())[0]
+	g.stop(odd)
+	db, err := kv.Open(filepath.Join(odd.dir, stateFile))
+	g.must(err)
+	g.must(errors.Join(db.Update(g.loseAKey), db.Close()))
+	g.start(g.nodes, odd)
+	g.write(1)
+	g.converge(g.nodes...)
+	g.eventually("no file is left aside", func() bool {
+		g.write(1)
+		aside, err := filepath.Glob(filepath.Join(odd.dir, stateFile+".*"))
+		return err == nil && len(aside) == 0
+	})
+}
+
 func TestALeaderThatDiffersTakesTheMajoritysCopy(t *testing.T) {
 	t.Parallel()
 	g := running(t, 3)
 	odd := g.leader()
-	lost := []byte(g.ackedSoFar()[0])
-	g.must(odd.node.Load().current.Load().state.Update(func(tx *kv.Tx) error { tx.Delete(lost); return nil }))
+	g.eventually("it agrees with the others", func() bool { return odd.node.Load().current.Load().digests.agreed.Load() })
+	g.must(odd.node.Load().current.Load().state.Update(g.loseAKey))
 	g.write(1)
 	g.converge(g.nodes...)
 	g.eventually("the leader names the node", func() bool {
