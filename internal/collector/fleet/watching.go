@@ -42,12 +42,14 @@ func (m *Manager) KeepHistory(keep time.Duration) {
 }
 
 func (m *Manager) look(o *orders, found *analysis.Overview) *watch.Look {
+	before := *o
+	before.paused = nil // a look is about some seconds ago, so it goes by the rates alone
 	return &watch.Look{
 		Now: m.Timeline.Now(), Wall: m.Wall(), Interval: o.interval, Behind: found.Behind,
 		Topology: o.topology, Digest: o.Topology, Flat: o.Flat, States: m.notProbing(o), Vouched: &m.vouched,
 		Target: o.plan.Target, FloorAt: o.plan.FloorAt,
 		Port: func(link topology.LinkID) api.FabricPort {
-			rate, unwatched := measure(o, found, link)
+			rate, unwatched := measure(&before, found, link)
 			return api.FabricPort{Rate: rate, PlannedRate: o.plan.Load(link), Unwatched: unwatched}
 		},
 	}
