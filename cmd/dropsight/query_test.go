@@ -34,6 +34,7 @@ func TestQueryCommands(t *testing.T) {
 		"findings --csv":                                                  "id,state,",
 		"findings --csv --json":                                           "neither --json",
 		"findings a/b":                                                    "GET /v1/findings/a%2Fb",
+		"reports --agent typo":                                            "findings?device=typo",
 		"reports F1 --after 7":                                            "after=7&finding=F1",
 		"ack F1 --by kim --note hi":                                       `POST /v1/findings/F1/ack {"by":"kim","note":"hi"`,
 		"silence h --lift":                                                `{"device":"h","until":"19`,

@@ -34,10 +34,14 @@ func reportsCommand() *cli.Command {
 			filter := client.ReportFilter{After: cmd.Uint64("after"), Agent: cmd.String("agent"), Finding: cmd.Args().First()}
 			list := render.ReportList{W: cmd.Writer, AsJSON: cmd.Bool("json")}
 			var writeErr error
+			none := true
 			err = c.EachReport(ctx, filter, func(r *api.SavedReport) bool {
-				writeErr = list.Add(r)
+				writeErr, none = list.Add(r), false
 				return writeErr == nil
 			})
+			if err == nil && none && filter.Agent != "" {
+				_, err = c.Latest(ctx, client.Filter{Device: filter.Agent}, 1) // it fails for a misspelt name
+			}
 			if err := cmp.Or(err, writeErr); err != nil {
 				return err
 			}

@@ -72,7 +72,7 @@ func BenchmarkYear(b *testing.B) {
 		{"last-hour", "findings --since 1h"}, {"last-day", "findings --since 1d"}, {"last-day-json", "findings --since 1d --json"},
 		{"first-day", "findings --until 364d"}, {"all", "findings"}, {"limit", "findings --limit 100"},
 		{"reports-finding", "reports f200000"}, {"reports-agent", "reports --agent host7"},
-		{"reports-rare-agent", "reports --agent rare"}, {"reports-no-agent", "reports --agent none"},
+		{"reports-rare-agent", "reports --agent rare"},
 	} {
 		b.Run("command/"+q[0], func(b *testing.B) {
 			args := slices.Concat(strings.Fields(q[1]), []string{"--collectors", n.Address, "--credentials", filepath.Join(c.dir, creds.Viewer.File())})

@@ -98,11 +98,7 @@ func Where(f *api.Finding) string {
 
 // isCable reports whether the suspects are the two directions of one cable.
 func isCable(f *api.Finding) bool {
-	return len(f.Suspects) == 2 && f.Suspects[1] == reverse(f.Suspects[0])
-}
-
-func reverse(l api.Link) api.Link {
-	return api.Link{FromDevice: l.ToDevice, FromPort: l.ToPort, ToDevice: l.FromDevice, ToPort: l.FromPort}
+	return len(f.Suspects) == 2 && f.Suspects[1] == f.Suspects[0].Reverse()
 }
 
 // What says in a few words what happened.
@@ -116,6 +112,8 @@ func What(f *api.Finding) string {
 		parts = append(parts, flips(f.Flips))
 	case f.Kind == api.Harm:
 		parts = append(parts, "lost or very late")
+	case f.Kind == api.Corruption:
+		parts = append(parts, "corrupted packets")
 	case f.Kind == api.Delay:
 		parts = append(parts, fmt.Sprintf("%.0f ms late", f.DelayMS))
 	case f.LossRate > 0:

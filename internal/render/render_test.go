@@ -46,7 +46,7 @@ func everything(t *testing.T, name string) string {
 		{State: api.Open, Kind: api.Delay, Device: name, DelayMS: 2500},
 		{State: api.Withdrawn, Kind: api.Host, Host: name, Cause: api.Paused},
 		{
-			State: api.Closed, Kind: api.Loss, Severity: api.Warning, Ending: api.Drained, Suspects: []api.Link{link, reverse(link)},
+			State: api.Closed, Kind: api.Loss, Severity: api.Warning, Ending: api.Drained, Suspects: []api.Link{link, link.Reverse()},
 			LossRate: 0.015, LossRateLow: 0.012, LossRateHigh: 0.019, BySize: true, Sizes: []api.SizeLoss{{MinBytes: 1401, MaxBytes: 1500, Harmed: 80, LossRate: 1}},
 			Unreachable:      []api.Reach{{From: name, To: "tor9"}, {From: name, To: "db4"}},
 			Verified:         []api.Verification{{At: start, By: name, Outcome: api.Harmed, Summary: "9 of 2,000 lost from " + name}},
@@ -127,5 +127,11 @@ func TestJSONListsAreArraysAndInert(t *testing.T) {
 			n > 0 && got[0].Agent != hostile || strings.ContainsFunc(out.String(), active) {
 			t.Errorf("%d reports: %q", n, out.String())
 		}
+	}
+}
+
+func TestCorruptionIsNotCalledLoss(t *testing.T) {
+	if got := What(&api.Finding{Kind: api.Corruption, LossRate: 0.01}); got != "corrupted packets" {
+		t.Error(got)
 	}
 }
