@@ -23,6 +23,9 @@ func (q *question) bearing(f *api.Finding) api.Bearing {
 		blur = min(max(blurGaps*(seen.until-seen.from)/moment(f.Hits), leastBlur), mostBlur)
 	}
 	possible := span{seen.from - blur, seen.until + blur}
+	if f.Host != "" && f.Cause == api.Unlocated { // a host notices when its probes become late, but not how long they stay so
+		possible.until = seen.until + mostBlur
+	}
 	if f.State == api.Open {
 		seen.until, possible.until = max(seen.until, q.book.Judged), max(possible.until, q.sought.until)
 	}

@@ -72,7 +72,7 @@ func TestHostsAndLinksThatWereNotWatchedAreNamed(t *testing.T) {
 	r.want("a1 b1", 50, 350, "unknown; a1 paused 100-104")
 	r.want("a1 b1", 105, 800, "clean")
 	r.want("b1 a2", 50, 800, "unknown; a2 stopped 104-400")
-	r.want("b2 a3", 350, 800, "unknown; b2 silent 350-400; leaf3:s1 -> s1:leaf3 + no_probes 388-450")
+	r.want("b2 a3", 350, 800, "unknown; b2 silent 350-400; leaf3:s1 -> s1:leaf3 + no_probes 383-450")
 	r.want("b1 a3", 0, 380, "clean")
 	if thin, usual := r.want("b1 a2", 410, 420, "clean").Floor, r.want("b1 a2", 500, 600, "clean").Floor; thin != 0.0012 || usual != 0.0003 {
 		t.Errorf("the floor is %g with a thin link, and %g without", thin, usual)
@@ -99,7 +99,7 @@ func TestTheHistoryOutlastsItsLeaderButShowsALongOutageOrAWrongClock(t *testing.
 	r.Wall = r.Wall.Add(-48 * time.Hour)
 	r.runTo(700)
 	r.want("a1 b3", 0, 150, "unknown; b3 stopped 50-150")
-	r.want("a1 a3", 0, 185, "unknown; leaf3:s1 -> s1:leaf3 no_probes 158-180")
+	r.want("a1 a3", 0, 185, "unknown; leaf3:s1 -> s1:leaf3 no_probes 153-180")
 	r.want("a1 a2", 0, 600, "unknown; no_history 188-330; no_history 488-508")
 }
 
@@ -153,6 +153,7 @@ func TestWhatEachFindingMeansForAPair(t *testing.T) {
 		"a host's clock":           {api.Finding{Kind: api.Host, Host: "a2", Cause: api.ClockJump}, "clean; f host"},
 		"a host's drops":           {api.Finding{Kind: api.Host, Host: "a2", Cause: api.SendDrops}, maybe},
 		"a host's interface":       {api.Finding{Kind: api.Host, Host: "a1", Cause: api.InterfaceDown}, harmed},
+		"a host's delay, earlier":  {api.Finding{Kind: api.Unknown, Host: "a1", Cause: api.Unlocated, Started: at(20), LastSeen: at(22)}, maybe},
 		"another host":             {api.Finding{Kind: api.Host, Host: "b1", Cause: api.InterfaceDown}, "clean"},
 		"still open":               {api.Finding{Link: &on, State: api.Open, Started: at(10), LastSeen: at(11)}, harmed},
 		"ended shortly before":     {api.Finding{Link: &on, Hits: 1000, Started: at(20), LastSeen: at(38)}, "clean"},

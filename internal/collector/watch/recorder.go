@@ -21,6 +21,8 @@ const (
 	lag = 12 * time.Second
 	// bridge is the most time that one look records, as after a failover. What is older is left out of the history.
 	bridge = time.Minute
+	// drainLag is how much longer than lag the rates take to show that routes have left a link.
+	drainLag = 5 * second
 	// maxSlip is how far the wall clock may move against the timeline before the history follows it.
 	maxSlip = second / 2
 )
@@ -288,7 +290,7 @@ func (r *Recorder) observeLinks(l *Look, slice span, away map[topology.DeviceID]
 		port := l.Port(topology.LinkID(id))
 		if port.Unwatched || port.Rate <= 0 {
 			// A link's return raises its rate for the recent past too.
-			r.observe(fact{r.links[id], unprobed, 0}, span{slice.from, r.wall(l.Now)})
+			r.observe(fact{r.links[id], unprobed, 0}, span{slice.from - drainLag, r.wall(l.Now)})
 		} else if probed++; port.Thin(l.Target) {
 			steps[r.links[id]] = int(math.Ceil(2 * math.Log2(l.Target/port.Rate)))
 		}
