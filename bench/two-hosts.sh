@@ -2,27 +2,34 @@
 # Sourced by the benchmarks. It builds two hosts, h1 and h2, joined by a Linux router over veth links,
 # in private namespaces. Needs root, iproute2, ethtool, nftables, jq, iperf3 and iperf.
 set -euo pipefail
-if [ $$ != 1 ]; then exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"; fi
-dropsight=$(realpath "$1") offloads=$2 seconds=${3:-20} rules=$(realpath "$(dirname "$0")/../deploy")
+if [ -z "${ISOLATED:-}" ]; then ISOLATED=1 exec unshare --net --mount "$0" "$@"; fi
+trap 'kill -9 $(jobs -p) 2>/dev/null || true' EXIT
+dropsight=$(realpath "$1") offloads=$2 seconds=${3:-20} rules=$(realpath "${RULES:-$(dirname "$0")/../deploy}") nic=eth$$
 agent=("$dropsight-agent") # as servers run it, if it is built
 [ -x "${agent[0]}" ] || agent=("$dropsight" agent)
-mount -t tmpfs none /run && mkdir /run/netns && cd /run
+mount -t tmpfs none /run && mkdir /run/netns && mount -t sysfs none /sys && cd /run
 ip link set lo up
 sysctl -qw net.ipv4.ip_forward=1
 
 echo device,role,port,address,peer_device,peer_port >topology.csv
 for i in 1 2; do
 	ip netns add h$i
-	ip link add swp$i type veth peer eth0 netns h$i
+	ip link add swp$i type veth peer $nic netns h$i
 	ip addr add 198.18.$i.1/24 dev swp$i && ip link set swp$i up
-	ip -n h$i addr add 198.18.$i.2/24 dev eth0 && ip -n h$i link set eth0 up
+	ip -n h$i addr add 198.18.$i.2/24 dev $nic && ip -n h$i link set $nic up
 	ip -n h$i route add default via 198.18.$i.1
 	if [ "$offloads" = off ]; then
 		ethtool -K swp$i tx off rx off gso off gro off tx-udp-segmentation off >/dev/null
-		ip netns exec h$i ethtool -K eth0 tx off rx off gso off gro off tx-udp-segmentation off >/dev/null
+		ip netns exec h$i ethtool -K $nic tx off rx off gso off gro off tx-udp-segmentation off >/dev/null
 	fi
 	printf '%s\n' h$i,host,eth0,198.18.$i.2,sw,swp$i sw,switch,swp$i,198.18.$i.1,h$i,eth0 >>topology.csv
 done
+
+# keep_a_core sets own_core to the first core, and moves all that is started from now on to the others.
+keep_a_core() {
+	mapfile -t cores < <(taskset -cp $$ | sed 's/.*: //; s/,/\n/g' | while IFS=- read -r a b; do seq "$a" "${b:-$a}"; done)
+	own_core=${cores[0]} && taskset -cp "$(IFS=, && echo "${cores[*]:1}")" $$ >/dev/null
+}
 
 export DROPSIGHT_COLLECTORS=198.18.1.1:7000 DROPSIGHT_CREDENTIALS=keys/viewer.pem
 "$dropsight" init keys >/dev/null
