@@ -153,6 +153,7 @@ const (
 	Overload      Cause = "overload"       // the ring or the device dropped arrivals
 	SendDrops     Cause = "send_drops"     // the stack, a firewall, a qdisc or the device dropped probes on the way out
 	InterfaceDown Cause = "interface_down" // an interface was set down or lost its carrier, which is no silent fault
+	SmallMTU      Cause = "small_mtu"      // the host cannot take the fleet's longest probes
 	DiskFull      Cause = "disk_full"      // the spool cannot be written
 	SpoolDamaged  Cause = "spool_damaged"  // part of the spool was unreadable, so reports may be lost
 )

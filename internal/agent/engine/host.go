@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -123,6 +124,8 @@ type Check struct {
 	Throttled                                      uint64
 	Held, IdleLeg                                  bool
 	Gateway, Detour, Misdelivered, Unseen          string
+	// MTU is the least of the host's, if that is below the fleet's.
+	MTU int
 	// Missing are the addresses in its orders that the host does not have.
 	Missing []netip.Addr
 	// Rerouted says that some peers have just lost their route.
@@ -137,6 +140,9 @@ func (e *Engine) Checked(c Check) {
 		e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Cause: api.InterfaceDown, Detail: "it was set down or lost its carrier"})
 	}
 	e.watchRoutes(c)
+	if e.ledger.MTU = c.MTU; c.MTU > 0 {
+		c.Unseen = cmp.Or(c.Unseen, fmt.Sprint("an MTU of only ", c.MTU))
+	}
 
 	from := min(h.cover.until, c.From) // drops that show now may be as old as that
 	h.cover.checked(c)

@@ -228,3 +228,25 @@ func TestThrottlingExcusesOnlyTheLossThatItCanExplain(t *testing.T) {
 		}
 	}
 }
+
+func TestProbesBeyondTheHostsMTUAreItsOwnLoss(t *testing.T) {
+	t.Parallel()
+	for limit, own := range map[int]bool{400: true, 200: false} { // a cable may take shorter ones too
+		n := newNet(8, 4)
+		nd := n.nodes[0]
+		nd.counters = func(c *Check) { c.MTU = 400 }
+		n.run(CheckEvery)
+		n.fate = func(_, to int, _ *wire.Outgoing, packet []byte) []time.Duration {
+			if to == 0 && len(packet) > limit {
+				return nil
+			}
+			return onTime
+		}
+		n.run(10 * time.Second)
+		n.drain()
+		hits, _ := n.hits(api.Loss)
+		if (len(hits) == 0) != own || slices.ContainsFunc(hits, func(h api.Hit) bool { return h.Size > 400 }) || !slices.Equal(nd.causes(), []api.Cause{api.SmallMTU}) {
+			t.Errorf("nothing over %d arrives: %d hits, causes %v", limit, len(hits), nd.causes())
+		}
+	}
+}

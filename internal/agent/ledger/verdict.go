@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -100,6 +101,9 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 	case !l.listened(w, from, until):
 		l.excuse(from, until)
 		w.stream.tally.Void(w.earliestHarm(), w.at)
+		l.close(w, &l.Counters.HostSide)
+	case l.MTU > 0 && w.received() == 0 && int(w.size)+wire.Overhead(w.stream.id.Src) > l.MTU:
+		l.out.Excuses = append(l.out.Excuses, unvouched.Span{From: w.at, Until: w.at, Cause: api.SmallMTU, Detail: fmt.Sprintf("it is %d", l.MTU)})
 		l.close(w, &l.Counters.HostSide)
 	case !w.answered:
 		if now.Sub(w.opened) > giveUp {
