@@ -19,9 +19,10 @@ type cover struct {
 	first, last api.Instant // of the moments beyond until that are waited for
 }
 
-func (c *cover) checked(r Check) {
+// checked takes a reading whose meaning is clear up to the given time.
+func (c *cover) checked(r Check, decided api.Instant) {
 	if c.age, c.dear = r.Age, c.dear || r.Partial; !r.Partial {
-		c.until = max(c.until, r.Began.Add(-r.Age))
+		c.until = max(c.until, min(r.Began.Add(-r.Age), decided))
 		c.first = max(c.first, c.until)
 	}
 	if r.Discards+r.Throttled > 0 {

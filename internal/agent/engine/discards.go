@@ -59,11 +59,27 @@ func (d *discards) unsure(now api.Instant) bool {
 	return d.doubting || d.doubted != 0 && now.Sub(d.doubted) < doubtFor
 }
 
-func (d *discards) judge(now api.Instant) (blamed, unsure bool) {
+// all adds up the present episode.
+func (d *discards) all() sample {
 	all := d.open
 	for _, s := range slices.Backward(d.episode) {
 		all = sample{all.seconds + s.seconds, all.discards + s.discards, all.short + s.short, s.firstShort}
 	}
+	return all
+}
+
+// decidedUntil holds verdicts back at the start of an episode in which the counter rose. Whether it keeps up with the
+// loss shows only once it has covered a few seconds of that. A probe or two name no link, and do not wait.
+func (d *discards) decidedUntil(c Check) api.Instant {
+	const few, trial = 3, 3 * time.Second
+	if all := d.all(); all.discards > 0 && all.short > few && c.Began.Sub(all.firstShort) < c.Age+trial {
+		return all.firstShort
+	}
+	return c.Began
+}
+
+func (d *discards) judge(now api.Instant) (blamed, unsure bool) {
+	all := d.all()
 	const enough = 0.8 // of the short trains: a counter may lag
 	excess, noise := d.excess(all)
 	burst, burstNoise := d.excess(d.open)

@@ -145,9 +145,8 @@ func (e *Engine) Checked(c Check) {
 	}
 
 	from := min(h.cover.until, c.From) // drops that show now may be as old as that
-	h.cover.checked(c)
 	inbound := c.Overruns
-	if h.discards.add(c, e.ledger.Short-h.short) || c.Backlog > 0 {
+	if h.weigh(c, e.ledger.Short-h.short) || c.Backlog > 0 {
 		inbound += max(c.Discards, c.Backlog, 1)
 	}
 	if inbound > 0 {
@@ -176,4 +175,11 @@ func (e *Engine) IdleLeg() bool { return e.host.idleLeg }
 // WantsCheck reports whether an answer or a verdict is waiting for a reading of the counters.
 func (e *Engine) WantsCheck() bool {
 	return e.answers.latest > e.host.checked || e.host.cover.due(e.now, e.host.checked)
+}
+
+// weigh takes a reading, and the trains found short since the one before. It reports whether rx_dropped accounts for those.
+func (h *host) weigh(c Check, short uint64) (blamed bool) {
+	blamed = h.discards.add(c, short)
+	h.cover.checked(c, h.discards.decidedUntil(c))
+	return blamed
 }
