@@ -19,6 +19,9 @@ One file for each design decision: the problem, the options with their numbers, 
 | [follow-ups](follow-ups.md) | More probes on a suspect path, without feeding an overload |
 | [vouching](vouching.md) | Who vouches for a loss, and when |
 | [host-drops](host-drops.md) | Telling a host's drops from its cable's |
+| [late-counters](late-counters.md) | Counters that are seconds old, and hosts that stand still |
+| [harmless-to-the-server](harmless-to-the-server.md) | Checking departures without a tap, the firewall rules, and the cost on a wire |
+| [what-the-host-can-send](what-the-host-can-send.md) | Missing addresses, rails, and slow replies to traces |
 | [tallies](tallies.md) | What an agent claims to have sent and heard |
 | [queue-delay](queue-delay.md) | The sign of a full queue |
 | [warnings](warnings.md) | Waiting for late probes, and not waiting to look |

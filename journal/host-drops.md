@@ -45,7 +45,7 @@ And with 500 random discards a second, 5 of 200 simulated hosts underestimated t
 
 fq_codel drops at the head, after the send has returned and perhaps after the sender has vouched. While a qdisc is not empty, the agent asks its sockets (`SIOCOUTQ`) whether any holds a packet for 20 ms, and does not vouch if so.
 
-Any qdisc drop used to silence the sender for 2 s, so a host with a busy bulk class never vouched. Transmit timestamps would mark only a train's first segment. Instead a second tap, on outgoing packets at the port,
+[The tap described next has been replaced.](harmless-to-the-server.md) Any qdisc drop used to silence the sender for 2 s, so a host with a busy bulk class never vouched. Transmit timestamps would mark only a train's first segment. Instead a second tap, on outgoing packets at the port,
 checks that every byte of each send got past the qdiscs. A tap makes the kernel clone all that the host sends, so it is open only from a qdisc's drop until a minute after the last.
 
 ## Routes
