@@ -1,0 +1,95 @@
+package prober
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"dropsight/internal/agent/hostnet"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+	"dropsight/internal/must"
+	"dropsight/internal/rotation"
+)
+
+var (
+	four, six         = netip.MustParseAddr("198.18.0.2"), netip.MustParseAddr("fd00::2")
+	peerFour, peerSix = netip.MustParseAddr("198.18.1.2"), netip.MustParseAddr("fd01::2")
+)
+
+// fakeHost is its own Monitor, Ring and Sockets. One packet arrives in each tick.
+type fakeHost struct {
+	Linux
+	layout atomic.Pointer[hostnet.Layout]
+	sent   map[netip.Addr]int // by source
+}
+
+func (h *fakeHost) OpenMonitor([]netip.Addr) (Monitor, hostnet.Reading, error) {
+	return h, hostnet.Reading{Layout: h.layout.Load()}, nil
+}
+
+func (h *fakeHost) Read(bool, []hostnet.Sighting, func() bool) (hostnet.Reading, error) {
+	return hostnet.Reading{Layout: h.layout.Load()}, nil
+}
+
+func (h *fakeHost) OpenRing(*hostnet.Layout, []netip.Addr, rotation.Ports, int) (Ring, error) {
+	return h, nil
+}
+
+func (*fakeHost) Receive(each func([]byte, int64, bool)) int {
+	each(make([]byte, 100), time.Now().UnixNano(), true)
+	return 0
+}
+
+func (h *fakeHost) OpenSockets(*hostnet.Layout, rotation.Ports) (Sockets, error) { return h, nil }
+func (h *fakeHost) Send(out wire.Outgoing) error                                 { h.sent[out.Tuple.Src]++; return nil }
+func (*fakeHost) Changed() bool                                                  { return true }
+func (*fakeHost) SetTraffic(hostnet.Traffic)                                     {}
+func (*fakeHost) Sightings() []hostnet.Sighting                                  { return nil }
+func (*fakeHost) Follow(*hostnet.Layout) (bool, error)                           { return false, nil }
+func (*fakeHost) MaxSegments() int                                               { return wire.MaxCount }
+func (*fakeHost) Holding(time.Duration) bool                                     { return false }
+func (*fakeHost) Close()                                                         {}
+
+// openFake returns a prober with orders for two addresses, on a host that lacks the second.
+func openFake(t *testing.T) (*fakeHost, *Prober) {
+	h := &fakeHost{sent: map[netip.Addr]int{}}
+	h.layout.Store(&hostnet.Layout{Bound: map[netip.Addr]int{four: 1}, Missing: []netip.Addr{six}})
+	p := must.Get(Open(h, &api.Roster{Racks: [][]netip.Addr{{peerFour}, {peerSix}}}, &api.Assignment{
+		Keys: []api.ProbeKey{{1}}, Port: api.DefaultPort, MTU: 1500, Tick: 20 * time.Millisecond, Train: 8, Visit: 4,
+		Sources: []api.Source{{Addr: four, Shares: []api.Share{{Rack: 0, Rate: 1000}}}, {Addr: six, Shares: []api.Share{{Rack: 1, Rate: 1000}}}},
+	}, rotation.Range{}, rotation.Range{}))
+	t.Cleanup(p.Close)
+	return h, p
+}
+
+func TestAMissingAddressStopsOnlyItsOwnProbes(t *testing.T) {
+	h, p := openFake(t)
+	end := clock.Mono() + 10*time.Second
+	told := func() bool {
+		return slices.ContainsFunc(p.Found().Host, func(ev api.HostEvent) bool { return ev.Cause == api.HostRoute })
+	}
+	must.Do(p.Run(func(now time.Duration) bool { return now < end && (h.sent[four] < 10 || !told()) }))
+	if h.sent[four] < 10 || h.sent[six] > 0 || !told() {
+		t.Errorf("sent %v; events %v", h.sent, p.Found().Host)
+	}
+	h.layout.Store(&hostnet.Layout{Bound: map[netip.Addr]int{four: 1, six: 1}})
+	if err := p.Run(func(now time.Duration) bool { return now < end }); !errors.Is(err, ErrReaddressed) {
+		t.Errorf("once the address is back: %v", err)
+	}
+}
+
+func TestAStandstillEndsTheCleanSpan(t *testing.T) {
+	_, p := openFake(t)
+	must.Do(p.tick())
+	time.Sleep(100 * time.Millisecond) // too short for a pause
+	woke := instant(clock.Mono())
+	must.Do(p.tick())
+	if since, _ := p.Clean(); since < woke {
+		t.Errorf("clean since %v before waking", woke.Sub(since))
+	}
+}
