@@ -43,6 +43,7 @@ const causes = {
   overload: 'The host dropped arriving packets',
   send_drops: 'The host dropped packets on the way out',
   interface_down: 'An interface of the host was down',
+  small_mtu: 'The host’s MTU is below the fleet’s',
   disk_full: 'The agent cannot write to its disk',
   silent: 'Heartbeats stopped: a crash, a pause or a partition',
   stopped: 'The agent was stopped',
