@@ -28,7 +28,7 @@ func TestAPodThatStopsClearsNoLink(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			eachTier(t, on(t, clos.Spec{Hosts: [][][]int{pods}}), []string{"spine-0-1-0>agg-0-1-1", "agg-0-0-1>spine-0-1-0"}, func(r rig, link string) {
 				r.stop(r.Kill, "host-0-2-", 8*sec, time.Hour)
-				fault := r.drop(link, 8*sec, 2*sec, 2*floor)
+				fault := r.drop(link, 8*sec, 2*sec, floor)
 				r.run(18 * sec)
 				r.holds(fault)
 			})
@@ -69,8 +69,8 @@ func TestOneFaultBeatsAWholeGroup(t *testing.T) {
 	}
 }
 
-// The plan's rates follow the background.
-func TestThePlanDoesNotFollowAHeavyFault(t *testing.T) {
+// The plan's rates follow the background. Hosts that are cut off would not hear of a new plan.
+func TestThePlanDoesNotFollowAHeavyFaultOrAPartition(t *testing.T) {
 	follows := func(rate float64, want bool) func(r rig) {
 		return func(r rig) {
 			for i := range 16 {
@@ -87,6 +87,10 @@ func TestThePlanDoesNotFollowAHeavyFault(t *testing.T) {
 	}
 	eachCase(t, on(t, clos.Spec{Hosts: [][][]int{{{4, 4}, {4, 4}}}}), map[string]func(r rig){
 		"background": follows(3e-5, true), "heavy": follows(0.3, false),
+		"partition": func(r rig) {
+			r.stop(r.CutOff, "host-0-0-", 4*sec, time.Hour)
+			follows(3e-5, false)(r)
+		},
 	})
 }
 
@@ -125,15 +129,43 @@ func TestAHeavyFaultIsNotSplitAmongItsReceivers(t *testing.T) {
 func TestTheLastWitnessIsNotBlamedForTheBackground(t *testing.T) {
 	cfg := on(t, clos.Spec{Hosts: [][][]int{{{16, 16, 16}}}})
 	cfg.Background = 1e-5
-	eachSeed(t, cfg, func(r rig) {
-		for _, d := range r.topo.Devices {
-			if d.Host && d.Name != "host-0-0-0-0" {
-				for at := 20 * sec; at < 120*sec; at += sec {
-					r.At(at, func() { r.Overload(r.device(d.Name), at+sec) })
+	const witness = "host-0-0-0-0"
+	t.Run("none", func(t *testing.T) {
+		eachSeed(t, sim.Config{Topology: cfg.Topology}, func(r rig) {
+			fault := r.drop("tor-0-0-0>"+witness, 20*sec, 100*sec, 3e-5)
+			r.run(120 * sec)
+			r.named(fault, 100*sec)
+		})
+	})
+	eachCase(t, cfg, map[string]func(r rig){
+		"overload": func(r rig) {
+			for _, d := range r.topo.Devices {
+				if d.Host && d.Name != witness {
+					for at := 20 * sec; at < 120*sec; at += sec {
+						r.At(at, func() { r.Overload(r.device(d.Name), at+sec) })
+					}
 				}
 			}
+			r.run(120 * sec)
+			r.losses()
+		},
+	})
+	t.Run("counters", func(t *testing.T) {
+		d := newDesk(t, cfg.Topology)
+		self, _ := d.topo.Named(witness)
+		for i := range 100 {
+			for host, hb := range d.beats {
+				if host != witness {
+					hb.Behind += sec
+				}
+			}
+			peer, _ := d.topo.Named(fmt.Sprint("host-0-0-0-", 1+i%15))
+			tuple := api.Tuple{Src: d.topo.Devices[peer].Addrs[0], Dst: d.topo.Devices[self].Addrs[0], SrcPort: uint16(i)}
+			d.report(witness, api.Report{Hits: []api.Hit{{Kind: api.Loss, Tuple: tuple, Trains: 1, Sent: 128, Harmed: 1, At: at(d.now - 2100*ms)}}})
+			d.wait(sec)
 		}
-		r.run(120 * sec)
-		r.losses()
+		if len(d.findings) != len(d.beats)-1 || slices.ContainsFunc(d.findings, func(f api.Finding) bool { return f.Cause != api.Blind }) {
+			t.Errorf("want %d blind hosts, and got %d findings, the last of kind %s", len(d.beats)-1, len(d.findings), d.findings[len(d.findings)-1].Kind)
+		}
 	})
 }

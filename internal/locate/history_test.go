@@ -52,6 +52,11 @@ func (r rig) linkFindings() (n int) {
 	return n
 }
 
+// fabricFindings counts warnings of the background too.
+func (r rig) fabricFindings() int {
+	return len(slices.DeleteFunc(r.Findings(), func(f api.Finding) bool { return f.Host != "" }))
+}
+
 func TestLateReportsJoinTheirFinding(t *testing.T) {
 	eachSeed(t, on(t, narrow), func(r rig) {
 		fault := r.drop(tiers[2], 5*sec, 4*sec, 2*floor)
@@ -117,7 +122,7 @@ func TestBacklogWithOldFaults(t *testing.T) {
 		r.At(15*sec, func() { r.cutOffAll(400 * sec) })
 		r.run(420 * sec)
 		r.blamesOnly(first.Link)
-		if r.linkFindings() != 2 {
+		if r.fabricFindings() != 2 {
 			r.Errorf("want two:%s", r.summary())
 		}
 		for _, fault := range []*sim.Fault{first, second} {
@@ -143,7 +148,7 @@ func TestBackgroundWithMostHostsCutOff(t *testing.T) {
 		})
 		r.At(150*sec, r.Failover)
 		r.run(240 * sec)
-		if r.linkFindings() != 0 {
+		if r.fabricFindings() != 0 {
 			r.Errorf("want none:%s", r.summary())
 		}
 	})

@@ -210,6 +210,9 @@ func TestWholeSwitch(t *testing.T) {
 				other := r.drop("agg-0-2-3>tor-0-2-0", 6*sec, 3*sec, floor)
 				r.run(18 * sec)
 				r.blamesOnly(append(slices.Clone(r.topo.Devices[r.device(name)].In), other.Link)...)
+				if slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.Link != nil && *v.Link != r.topo.API(other.Link) }) {
+					r.Errorf("one of its ports was named alone:%s", r.summary())
+				}
 				r.named(other, 10*sec)
 				if !slices.ContainsFunc(r.count(2), func(f api.Finding) bool { return f.Device == name }) {
 					r.Errorf("the switch was not named:%s", r.summary())

@@ -75,7 +75,7 @@ func TestHeavyLossOnSeveralLinksAtOnce(t *testing.T) {
 
 // The few trains that lose over half can point at a link before the three.
 func TestHeaviestTrainsOfSiblingsBlameNoOtherLink(t *testing.T) {
-	eachSeed(t, on(t, fourWay), func(r rig) {
+	test := func(r rig) {
 		var links []topology.LinkID
 		for _, link := range numbered("agg-0-0-1>spine-0-1-%d", 3) {
 			links = append(links, r.drop(link, 8*sec, 2*sec, 0.45).Link)
@@ -83,7 +83,11 @@ func TestHeaviestTrainsOfSiblingsBlameNoOtherLink(t *testing.T) {
 		r.run(14 * sec)
 		r.blamesOnly(links...)
 		r.count(3)
-	})
+	}
+	cfg := on(t, fourWay)
+	eachSeed(t, cfg, test)
+	cfg.Seed = 2083906767713930145 // on which they once did
+	test(newRig(t, cfg))
 }
 
 // Half of the group is dark and a third of its trains are lost.

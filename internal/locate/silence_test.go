@@ -123,15 +123,20 @@ func TestSilence(t *testing.T) {
 				}
 			}
 			r.run(cutAt + deadline)
-			if slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.Link != nil || v.Device != "" }) {
+			if slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.Link != nil || v.Device != "" || len(v.Suspects) > 0 }) {
 				r.Errorf("a place was singled out:%s", r.summary())
+			}
+			if f := r.count(1)[0]; f.Cause != api.Unlocated || f.Severity != api.Critical {
+				r.Errorf("want one page without a place:%s", r.summary())
 			}
 		},
 		"a host that drops its own probes": func(r rig) {
 			r.stop(r.Overload, victim, cutAt, cutAt+8*sec)
 			r.drop("tor-0-1-0>"+victim, cutAt, 8*sec, 1)
 			r.run(cutAt + deadline)
-			r.blamesOnly()
+			if r.blamesOnly(); r.count(1)[0].Host != victim || r.count(1)[0].Cause != api.Overload {
+				r.Errorf("want only the host's label:%s", r.summary())
+			}
 		},
 	})
 }
@@ -154,6 +159,15 @@ func TestDeadToR(t *testing.T) {
 		}),
 		"the whole rack was paused":       dies("tor-0-1-0", func(r rig) { r.stop(r.Pause, "host-0-1-0-", cutAt-sec, cutAt) }),
 		"the only rack-mate returns deaf": dies("tor-0-2-1", func(r rig) { r.stop(r.Kill, mate, 4*sec, cutAt+5*sec) }),
+		"a shortlist until the only rack-mate returns": func(r rig) {
+			r.stop(r.Kill, mate, 4*sec, cutAt+12*sec)
+			links := r.killToR("tor-0-2-1", time.Hour)
+			r.run(cutAt + 12*sec)
+			r.losses("shortlist")
+			r.run(cutAt + 12*sec + deadline)
+			r.blamesOnly(links...)
+			r.losses("tor-0-2-1")
+		},
 		"the only rack-mate returns in touch": func(r rig) {
 			r.stop(r.Kill, mate, 4*sec, cutAt+8*sec)
 			fault := r.cut("tor-0-2-1>" + other)[0]
@@ -180,7 +194,9 @@ func TestDeadToR(t *testing.T) {
 			}
 			links := r.killToR("tor-0-1-0", 4500*ms)
 			r.run(cutAt + 20*sec)
-			r.blamesOnly(links...)
+			if r.blamesOnly(links...); slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.Link != nil }) {
+				r.Errorf("one host's link was named:%s", r.summary())
+			}
 			r.places("tor-0-1-0")
 		},
 	})
@@ -196,9 +212,20 @@ func TestIsolatedRack(t *testing.T) {
 			r.places(links...)
 		}
 	}
+	withHost := func(format, own string) func(r rig) {
+		return func(r rig) {
+			links := append(numbered(format, 2), own)
+			faults := r.cut(links...)
+			r.run(cutAt + deadline)
+			r.blamesOnly(faults[0].Link, faults[1].Link, faults[2].Link)
+			r.places(links...)
+		}
+	}
 	eachCase(t, on(t, narrow), map[string]func(r rig){
-		"inwards":  isolated("agg-0-1-%d>tor-0-1-0"),
-		"outwards": isolated("tor-0-1-0>agg-0-1-%d"),
+		"inwards, one host deaf": withHost("agg-0-1-%d>tor-0-1-0", "tor-0-1-0>"+victim),
+		"outwards, one unheard":  withHost("tor-0-1-0>agg-0-1-%d", victim+">tor-0-1-0"),
+		"inwards":                isolated("agg-0-1-%d>tor-0-1-0"),
+		"outwards":               isolated("tor-0-1-0>agg-0-1-%d"),
 		"its whole pod is unheard": func(r rig) {
 			var links []topology.LinkID
 			for _, fault := range r.cut(slices.Concat(numbered("agg-0-1-0>spine-0-0-%d", 2), numbered("agg-0-1-1>spine-0-1-%d", 2))...) {
