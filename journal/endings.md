@@ -21,7 +21,8 @@ For a single host or rack that stops, the finding does close, since a host may n
 ## A delay that lasts
 A train is late only beside quicker ones between the same two hosts, so 300 ms on a host's own link was seen for 0.9 s. A longer memory of the quickest train was not built:
 clocks may drift by 500 ppm, which forgives 300 ms in ten minutes, and a paused virtual machine would look slow to every peer. Round trips need no second clock, and heartbeats carry them already.
-They only keep a finding open. Opening one would blame every host under a slow switch.
+At first they only kept the host's finding open, against the fleet's median. In the lab the first second gave a shortlist instead, which left nothing to keep.
+They now open it, against the host's rack-mates, so a slow switch blames none of its hosts.
 
 ## Two stuck bits on one path
 A hit is a train, and a train that crossed both ports carried both bits to whichever finding won it. Moving single flips between findings would have broken the rule that a hit has one owner, on which failover rests.

@@ -155,8 +155,12 @@ func TestTheLastWitnessIsNotBlamedForTheBackground(t *testing.T) {
 		self, _ := d.topo.Named(witness)
 		for i := range 100 {
 			for host, hb := range d.beats {
-				if host != witness {
-					hb.Behind += sec
+				// A blind agent vouches for nothing that it should have heard.
+				id, _ := d.topo.Named(host)
+				trains := int64(330 * d.now.Seconds())
+				spans := []api.Span{{From: at(0), Until: at(d.now), Trains: trains, Probes: 128 * trains}}
+				if hb.Tallies = []api.Tally{{Addr: d.topo.Devices[id].Addrs[0], Sent: spans, Heard: spans}}; host != witness {
+					hb.Behind, hb.Tallies[0].Heard = hb.Behind+sec, nil
 				}
 			}
 			peer, _ := d.topo.Named(fmt.Sprint("host-0-0-0-", 1+i%15))

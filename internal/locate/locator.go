@@ -63,7 +63,7 @@ func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
 	l := &Locator{options: o.resolved(), unanswered: newUnanswered()}
 	if t != nil && !flat(t) {
 		l.fabric = route.New(t)
-		l.meter = exposure.New(l.fabric)
+		l.meter, l.hosts.Mates = exposure.New(l.fabric), l.fabric.Mates
 	}
 	for _, kind := range [...]api.Kind{api.Loss, api.Corruption, api.Delay} {
 		l.pools = append(l.pools, &weighing{Pool: pool.New(kind, l.fabric, l.meter), params: l.options.params(kind)})

@@ -84,8 +84,8 @@ func (t *test) share(flows []*flow) (probes map[*flow]float64, length time.Durat
 			fewest = max(fewest, needs(f)*fewestEachWay/probesEachWay)
 		}
 	}
-	if t.limited = fewest > longestBurst.Seconds(); !t.limited {
-		seconds = max(seconds, fewest)
+	if t.limited = fewest > seconds; t.limited && fewest < 2*longestBurst.Seconds() {
+		seconds = min(fewest, longestBurst.Seconds())
 	}
 	for _, f := range flows {
 		probes[f] *= min(1, seconds/needs(f))

@@ -28,8 +28,8 @@ const (
 	probesEachWay = 2_000_000
 	// The probes take at least leastBurst. Within the hosts' limits, as many are sent as can be by sentBy into the test.
 	leastBurst, sentBy = time.Second, 3400 * time.Millisecond
-	// Where the limits allow no more, a burst goes on for up to longestBurst, if that gives it fewestEachWay.
-	fewestEachWay, longestBurst = 50_000, 45 * time.Second
+	// Where the limits allow no more, a burst goes on for up to longestBurst to send fewestEachWay, if it can send half of those.
+	fewestEachWay, longestBurst = 100_000, 45 * time.Second
 	// mostPerHost is the most probes/s that a host sends, and the most that it receives.
 	mostPerHost = 400_000
 	// mostReads is the most packets/s that a host receives. With offloads, a packet holds many probes.
@@ -97,7 +97,7 @@ type test struct {
 	began  time.Duration
 	// hidden says that some switches take no TTL, so a hop's number does not tell its place.
 	hidden bool
-	// limited says that the hosts' limits leave too few probes, however long it sends.
+	// limited says that the hosts' limits leave few probes.
 	limited bool
 
 	directions [2]*direction

@@ -180,7 +180,7 @@ func (m *Meter) takeCounters(e *end, hb *api.Heartbeat, ends int, now api.Instan
 		return float64(probes) / usualTrain / float64(ends) / since.Length().Seconds()
 	}
 	var heard spans
-	if hb.Spooled == 0 && hb.Behind < reportLag && hb.Counters.HostSide == was.HostSide {
+	if hb.Spooled == 0 && hb.Counters.HostSide == was.HostSide {
 		heard = spans{{interval.Of(since.From.Add(-reportLag), now.Add(-reportLag)), rate(hb.Counters.Received - was.Received)}}
 	}
 	m.takeSpans(e, spans{{since, rate(hb.Counters.Sent - was.Sent)}}, heard)

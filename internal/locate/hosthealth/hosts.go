@@ -13,6 +13,9 @@ import (
 
 // Hosts is not safe for concurrent use. The zero value knows of no host.
 type Hosts struct {
+	// Mates returns the hosts of a host's rack. It is nil without a topology.
+	Mates func(host string) []string
+
 	byName map[string]*host
 	all    []*host
 	active []*episode // that may need publishing
@@ -32,7 +35,9 @@ type host struct {
 	lastReport api.Instant   // when its latest report was made
 	probing    api.Instant   // when a peer last said that its probes arrive
 	unseen     string        // as its last heartbeat said
-	quickest   time.Duration // of its latest round trips; 0 if it has told of none
+	quickest   time.Duration // of its latest round trips
+	timed      api.Instant   // when it told of those
+	slow       int           // heartbeats in a row
 	drift      *float64
 	driftUnder int // as in api.Heartbeat
 	drifting   int // checks in a row

@@ -3,18 +3,16 @@ package hosthealth
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/finding"
 	"dropsight/internal/locate/interval"
 )
 
-// stillSlow is half of the delay that makes a probe late.
-const stillSlow = 10 * time.Millisecond
+// slowBy is the delay that makes a probe late. A host is slow once so many heartbeats in a row show it.
+const slowBy, slowInRow = 20 * time.Millisecond, 3
 
-// noteRoundTrips carries on the finding of a host whose probes are held up, while even its quickest round trip is slow.
+// noteRoundTrips labels a host while even its quickest round trip is slower than those of its rack-mates.
 // Trains are late only beside quicker ones between the same hosts, so a lasting delay on a host's own link soon gives no more hits.
 func (hs *Hosts) noteRoundTrips(h *host, trips []api.RoundTrips, now api.Instant) {
 	var quickest time.Duration
@@ -24,18 +22,21 @@ func (hs *Hosts) noteRoundTrips(h *host, trips []api.RoundTrips, now api.Instant
 			quickest = min(cmp.Or(quickest, trip), trip)
 		}
 	}
-	h.quickest = cmp.Or(quickest, h.quickest)
-	if quickest < stillSlow || h.episode(func(e *episode) bool { return e.cause == api.Unlocated && now.Sub(e.Until) < finding.ReopenWithin }) == nil {
+	if quickest == 0 {
 		return
 	}
-	var all []time.Duration
-	for _, other := range hs.all {
-		if other.quickest != 0 {
-			all = append(all, other.quickest)
+	usual := quickest
+	if h.quickest, h.timed = quickest, now; quickest >= slowBy && hs.Mates != nil {
+		for _, name := range hs.Mates(h.name) {
+			if mate := hs.byName[name]; mate != nil && mate.timed != 0 && now.Sub(mate.timed) < hs.silentAfter() {
+				usual = min(usual, mate.quickest)
+			}
 		}
 	}
-	slices.Sort(all)
-	if more := quickest - all[len(all)/2]; more >= stillSlow {
-		hs.add(h, api.Unlocated, interval.Of(now.Add(-hs.Period()), now), fmt.Sprintf("round trips take %v more than other hosts'", more.Round(time.Millisecond)), 0)
+	if h.slow++; quickest-usual < slowBy {
+		h.slow = 0
+	}
+	if h.slow >= slowInRow {
+		hs.add(h, api.Unlocated, interval.Of(now.Add(-slowInRow*hs.Period()), now), fmt.Sprintf("round trips take %v more than its rack-mates'", (quickest-usual).Round(time.Millisecond)), 0)
 	}
 }

@@ -6,11 +6,10 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/finding"
-	"dropsight/internal/locate/interval"
 )
 
 func TestADelayOnAHostsLinkStaysOpenWhileItLasts(t *testing.T) {
-	var hs Hosts
+	hs := Hosts{Mates: func(string) []string { return []string{"slow", "b", "c"} }}
 	var states []api.State
 	now := api.Instant(1e9)
 	run := func(length time.Duration, micros uint32) {
@@ -26,7 +25,6 @@ func TestADelayOnAHostsLinkStaysOpenWhileItLasts(t *testing.T) {
 		}
 	}
 	run(5*time.Second, 200)
-	hs.Trouble("slow", api.Unlocated, interval.At(now), "")
 	if run(5*time.Minute, 300_000); len(states) != 1 || states[0] != api.Open {
 		t.Fatalf("while it lasts: %v", states)
 	}

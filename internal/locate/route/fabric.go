@@ -179,3 +179,15 @@ func (f *Fabric) Entries(switches []topology.DeviceID, from, to int32) ([]topolo
 	}
 	return switches, least
 }
+
+// Mates returns the hosts in the named host's racks.
+func (f *Fabric) Mates(host string) (names []string) {
+	if id, ok := f.Named(host); ok {
+		for _, own := range f.EndsOf(id) {
+			for _, end := range f.Racks[f.Ends[own].Rack].Ends {
+				names = append(names, f.Devices[f.Ends[end].Host].Name)
+			}
+		}
+	}
+	return names
+}
