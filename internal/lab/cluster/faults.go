@@ -2,12 +2,14 @@ package cluster
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"dropsight/internal/lab/sandbox"
 )
@@ -65,33 +67,76 @@ func (n *Node) Rot() (Undo, error) {
 	})
 }
 
+// Flip changes bits of one of the running node's files, in the heads and keys that start its pages.
+// Undo restarts the node, so that damage that it has not met does not lie in wait for the next fault.
+func (n *Node) Flip() (Undo, error) {
+	const flips, page, head = 16, 4096, 128
+	n.damaged.Store(true)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	defer n.Service.Pause()()
+	restart := func() error {
+		start, err := n.Kill()
+		return errors.Join(err, start())
+	}
+	return restart, n.edit(func(content []byte, file io.WriterAt) (err error) {
+		for range flips {
+			if i := n.rng.IntN(len(content))/page*page + n.rng.IntN(head); i < len(content) && err == nil {
+				_, err = file.WriteAt([]byte{content[i] ^ 1<<n.rng.IntN(8)}, int64(i))
+			}
+		}
+		return err
+	})
+}
+
 func (n *Node) damage(change func(content []byte)) (Undo, error) {
 	n.damaged.Store(true)
 	return n.offline(func() error {
-		var files []string
-		err := filepath.WalkDir(n.data, func(path string, d fs.DirEntry, err error) error {
-			if err != nil {
-				return err
-			}
-			info, err := d.Info()
-			if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-				files = append(files, path)
-			}
+		return n.edit(func(content []byte, file io.WriterAt) error {
+			change(content)
+			_, err := file.WriteAt(content, 0)
 			return err
 		})
-		if errors.Is(err, fs.ErrNotExist) { // a Wipe that overlaps has left nothing to damage
-			return nil
-		} else if err != nil || len(files) == 0 {
-			return err
-		}
-		path := files[n.rng.IntN(len(files))]
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		change(content)
-		return os.WriteFile(path, content, 0o600)
 	})
+}
+
+// edit picks one of the files that the node has not set aside. A Wipe that overlaps leaves none.
+func (n *Node) edit(change func(content []byte, file io.WriterAt) error) error {
+	entries, err := os.ReadDir(n.data)
+	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool {
+		info, err := e.Info()
+		return err != nil || !info.Mode().IsRegular() || info.Size() == 0 || filepath.Ext(e.Name()) == ".corrupt"
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if len(entries) == 0 {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(n.data, entries[n.rng.IntN(len(entries))].Name()), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	return change(content, file)
+}
+
+// SlowDisk makes each of the node's syncs take half a second longer. It needs Config.SlowDisks.
+func (n *Node) SlowDisk() (Undo, error) {
+	undo := n.Service.Syncs.Slow(500 * time.Millisecond)
+	return func() error { undo(); return nil }, nil
+}
+
+// Upgrade stops the node in good order. Undo starts another binary on its disk.
+func (n *Node) Upgrade(binary string) (Undo, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.Service.Stop(syscall.SIGTERM)
+	n.Service.Binary = binary
+	return n.Service.Start, nil
 }
 
 // FillDisk leaves the running node no free space.
@@ -126,11 +171,12 @@ func (n *Node) PowerLoss() (Undo, error) {
 type Cut struct {
 	In, Out            bool
 	Collectors, Agents bool
+	Share              float64 // of those, at random; 0 for all
 }
 
 // Partition cuts the node off. Queries through Dial still reach it.
 func (c *Cluster) Partition(n *Node, cut Cut) (Undo, error) {
-	filter := sandbox.Filter{In: cut.In, Out: cut.Out}
+	filter := sandbox.Filter{In: cut.In, Out: cut.Out, Share: cut.Share}
 	switch {
 	case !cut.Agents:
 		filter.Peers = c.Addrs()

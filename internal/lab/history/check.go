@@ -19,6 +19,7 @@ const (
 	Misordered  Violation = "misordered"  // numbered against the order of events
 	Split       Violation = "split"       // one trouble with several findings
 	Missed      Violation = "missed"      // a trouble without a finding in time, or with too few flips
+	Disobeyed   Violation = "disobeyed"   // an answer went against a pause or a revocation that had been confirmed
 	Timeline    Violation = "timeline"    // the fleet timeline went back, or leapt
 	Unavailable Violation = "unavailable" // no service with a healthy majority, or no recovery
 	Untested    Violation = "untested"    // the history is too empty to show anything
@@ -41,6 +42,7 @@ func Check(h *History) *Verdict {
 	v.measure(h, gaps)
 	v.checkService(h)
 	v.checkTimeline(h.Readings)
+	v.checkOrders(h)
 	if len(h.Final) > 0 {
 		v.checkReports(h)
 		v.checkFindings(h)

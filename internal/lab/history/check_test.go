@@ -196,6 +196,7 @@ func TestEachBadHistoryIsCaught(t *testing.T) {
 		"timeline goes back":        {func(h *History) { h.Readings[1].Now = 0.9e6 }, Timeline, ""},
 		"timeline follows a clock":  {func(h *History) { h.Readings[1].Now = 35e6 }, Timeline, ""},
 		"majority does not serve":   {func(h *History) { h.Rounds[0].End = seconds(5.5) }, Unavailable, ""},
+		"slow leader stays":         {func(h *History) { h.Rounds[0].Faults[0].Overstayed = true }, Unavailable, ""},
 		"nodes do not recover":      {func(h *History) { h.Rounds[0].Well = 0 }, Unavailable, ""},
 		"node is silent at the end": {func(h *History) { h.Final = h.Final[:1] }, Unavailable, ""},
 		"no node answers":           {func(h *History) { h.Final = nil }, Unavailable, ""},

@@ -19,6 +19,8 @@ type Figures struct {
 	Resends        int            `json:"resends"`         // of single reports
 	Answers        int            `json:"answers"`         // to queries
 	Troubles       int            `json:"troubles"`
+	Orders         int            `json:"orders"`     // to pause, resume or revoke
+	Treatments     int            `json:"treatments"` // answers that were held against those
 
 	// FailoverMS holds, by kind, the longest time without an acknowledgement in each survivable fault of the leader.
 	FailoverMS map[string][]int64 `json:"failover_ms"`
@@ -85,6 +87,7 @@ func (v *Verdict) Print(w io.Writer) error {
 	fmt.Fprintf(t, "reports\t%d acknowledged in %.0f s, with %d resends; retention removed %d\n", v.ReportsAcked, v.Seconds, v.Resends, v.ReportsRemoved)
 	fmt.Fprintf(t, "queries\t%d answered\n", v.Answers)
 	fmt.Fprintf(t, "troubles\t%d, the slowest found after %d ms of service\n", v.Troubles, v.SlowestFindingMS)
+	fmt.Fprintf(t, "pauses and revocations\t%d, with %d answers held against them\n", v.Orders, v.Treatments)
 	fmt.Fprintf(t, "fleet timeline\tstepped by up to %d ms\n", v.TimelineErrorMS)
 	fmt.Fprintf(t, "longest gap\t%d ms without an acknowledgement\n", v.LongestGapMS)
 	for _, kind := range slices.Sorted(maps.Keys(v.FailoverMS)) {

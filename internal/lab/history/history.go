@@ -16,10 +16,15 @@ type History struct {
 	Acks         []Ack
 	Readings     []Reading
 	Troubles     []Trouble
+	Backlogs     []Trouble // that had gone on for a day when they were reported, after a partition. They may have findings
+	Orders       []Order
+	Treatments   []Treatment
 	Rounds       []Round // empty if the faults came from elsewhere
 	// Restores each run from before a backup until the group that gave it was gone. No upload was under way.
 	Restores  []Span
 	Retention Retention
+	// Upgraded is when the last node of an older version stopped. That promised less about orders.
+	Upgraded time.Duration
 
 	// Load is when all clients were at work.
 	Load Span
@@ -137,6 +142,8 @@ type Fault struct {
 	Kind   string
 	Nodes  []int
 	Leader bool // it hit the node that had last acknowledged a report
+	// Overstayed means that it should have made the node hand over, and had not after Patience.
+	Overstayed bool `json:",omitempty"`
 }
 
 // The limits that Check applies.

@@ -38,6 +38,9 @@ func (v *Verdict) checkService(h *History) {
 		if r.Survivable && !slices.ContainsFunc(h.Uploads, served) {
 			v.fail(Unavailable, "nothing was saved during round %d, %v", i, r.Faults)
 		}
+		if slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.Overstayed }) {
+			v.fail(Unavailable, "the leader did not hand over in round %d, %v", i, r.Faults)
+		}
 		if r.Well == 0 {
 			v.fail(Unavailable, "the nodes were not all well %s after round %d, %v", Patience, i, r.Faults)
 		}

@@ -77,6 +77,9 @@ func (v *Verdict) checkTroubles(h *History, gaps []Span) {
 			v.fail(Missed, "%v (%s) was found after %s of service", t.Subject, t.Span, took)
 		}
 	}
+	for _, t := range h.Backlogs {
+		troubled[t.Subject] = true
+	}
 	for c := range sightings {
 		if c.Link != "" && !troubled[c.Subject] {
 			v.fail(Invented, "%v had no trouble, and has finding %s", c.Subject, c.id)
@@ -86,7 +89,7 @@ func (v *Verdict) checkTroubles(h *History, gaps []Span) {
 			v.fail(Invented, "finding %s lists only links that had no %s", c.id, c.Kind)
 		}
 	}
-	v.checkCounts(h.Troubles, final)
+	v.checkCounts(slices.Concat(h.Troubles, h.Backlogs), final)
 }
 
 // checkCounts checks that no failover counted evidence twice, or dropped a flip.

@@ -24,6 +24,7 @@ type Service struct {
 	Netns   Netns
 	Caps    []uintptr // the only capabilities that it gets
 	Nice    int       // its priority, where the user may set it
+	Syncs   *Syncs    // if set, it can slow the service's syncs
 	Log     *os.File
 	Crashed func(error) // called when it ends by itself
 
@@ -108,6 +109,11 @@ func (s *Service) spawn() error {
 		prefer(s.Nice)
 		if err := limitCapabilities(s.Caps); err != nil {
 			return err
+		}
+		if s.Syncs != nil {
+			if err := s.Syncs.intercept(); err != nil {
+				return err
+			}
 		}
 		return cmd.Start()
 	})

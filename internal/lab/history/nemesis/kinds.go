@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"dropsight/internal/lab/cluster"
+	"dropsight/internal/lab/history/recorder"
 	"dropsight/internal/lab/sandbox"
 )
 
@@ -18,15 +19,18 @@ type kind struct {
 	erases, fills bool
 	power         bool // it needs a disk that can lose power
 	alone         bool // no other fault overlaps it
+	slows         bool // its node must give up the lead
+	recent        bool // older versions do not survive it
 	apply         func(victim) (cluster.Undo, error)
 }
 
 // victim is a node that is about to be hit.
 type victim struct {
 	*cluster.Node
-	cluster *cluster.Cluster
-	other   *cluster.Node
-	chosen  bool // for a fault of all nodes, this is the one that differs
+	cluster  *cluster.Cluster
+	recorder *recorder.Recorder
+	other    *cluster.Node
+	chosen   bool // for a fault of all nodes, this is the one that differs
 	// afterwards adds to what is done once the nodes have been well for a while.
 	afterwards func(func())
 	fault      fault
@@ -48,10 +52,17 @@ var kinds = []kind{
 		return v.Netns.Drop(sandbox.Filter{In: true, Out: true, Peers: []netip.Addr{v.other.Addr}})
 	}},
 	{name: "lose_acks", weight: 2, apply: cut(cluster.Cut{Out: true, Agents: true})},
+	{name: "lossy_links", weight: 2, apply: cut(cluster.Cut{In: true, Out: true, Collectors: true, Share: 0.1})},
+	{name: "day_apart", weight: 1, all: true, recent: true, apply: func(v victim) (cluster.Undo, error) {
+		undo, err := v.cluster.Partition(v.Node, cluster.Cut{In: true, Out: true, Agents: true})
+		return func() error { v.recorder.OweBacklog(); return undo() }, err
+	}},
 	{name: "wipe", weight: 3, erases: true, apply: victim.Wipe},
 	{name: "rollback", weight: 4, erases: true, apply: victim.Rollback},
 	{name: "corrupt", weight: 2, erases: true, apply: victim.Corrupt},
 	{name: "bit_rot", weight: 2, erases: true, apply: victim.Rot},
+	{name: "bit_flip", weight: 3, erases: true, recent: true, apply: victim.Flip},
+	{name: "slow_disk", weight: 2, slows: true, recent: true, apply: victim.SlowDisk},
 	{name: "disk_full", weight: 3, fills: true, apply: victim.FillDisk},
 	{name: "clock_jump", weight: 2, apply: func(v victim) (cluster.Undo, error) {
 		v.Clock.Adjust(v.fault.step, 0)
@@ -61,13 +72,16 @@ var kinds = []kind{
 	{name: "power_loss_all", weight: 2, all: true, power: true, apply: victim.PowerLoss},
 	{name: "reboot", weight: 1, apply: victim.reboot},
 	{name: "reboot_all", weight: 3, all: true, alone: true, apply: victim.reboot},
-	{name: restore, weight: 1, all: true, alone: true, apply: func(v victim) (cluster.Undo, error) {
+	{name: restore, weight: 1, all: true, alone: true, recent: true, apply: func(v victim) (cluster.Undo, error) {
 		if v.chosen {
 			return v.Restore(backupFile)
 		}
 		return v.Wipe()
 	}},
 }
+
+// upgrade moves the next node that runs an older version to this one. It is not dealt from the deck.
+var upgrade = &kind{name: "upgrade", apply: func(v victim) (cluster.Undo, error) { return v.Upgrade(sandbox.Self) }}
 
 const restore = "restore"
 

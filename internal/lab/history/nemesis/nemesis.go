@@ -2,12 +2,14 @@
 package nemesis
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"dropsight/internal/creds"
@@ -30,6 +32,7 @@ var errInterrupted = errors.New("interrupted")
 type Options struct {
 	Nodes, Faults int
 	Kinds         []string // of faults; empty for all
+	From          string   // an older binary, which the nodes run until they are upgraded one by one
 	Rate          float64  // reports a second
 	Seed          uint64
 	Out           *os.Root // for the topology and the nodes' logs; nil to keep none
@@ -44,7 +47,7 @@ func (o Options) retention() history.Retention {
 // Run plays the faults and returns what the clients saw. It stops early if the nodes do not recover.
 // It must be called inside a sandbox: see sandbox.Launch.
 func Run(ctx context.Context, o Options) (*history.History, error) {
-	rounds, err := plan(o.Seed, o.Nodes, o.Faults, o.Kinds)
+	rounds, err := plan(o)
 	if err != nil {
 		return nil, err
 	}
@@ -53,18 +56,22 @@ func Run(ctx context.Context, o Options) (*history.History, error) {
 		return nil, err
 	}
 	var played []history.Round
+	var upgraded time.Duration
 	for i, r := range rounds {
 		round, err := p.play(ctx, r)
 		if err != nil {
 			return nil, err
 		}
 		fmt.Fprintf(o.Progress, "Round %d of %d: %v\n", i+1, len(rounds), round.Faults)
+		if r.faults[0].kind == upgrade {
+			upgraded = round.End
+		}
 		if played = append(played, round); round.Well == 0 {
 			break
 		}
 	}
 	h := p.recorder.Stop(ctx)
-	if h.Rounds, h.Retention = played, o.retention(); ctx.Err() != nil {
+	if h.Rounds, h.Retention, h.Upgraded = played, o.retention(), upgraded; ctx.Err() != nil {
 		return nil, errInterrupted
 	}
 	return h, nil
@@ -83,15 +90,11 @@ func start(ctx context.Context, o Options, rounds []round) (p player, err error)
 	if err != nil {
 		return p, err
 	}
-	if p.cluster, err = newCluster(o, hosts[1:], filepath.Join(credentials, creds.Collector.File())); err != nil {
+	if p.cluster, err = newCluster(o, rounds, hosts[1:], filepath.Join(credentials, creds.Collector.File())); err != nil {
 		return p, err
 	}
-	for _, r := range rounds {
-		for _, f := range r.faults {
-			if err := p.cluster.Nodes[0].Disk.CanLosePower(); f.power && err != nil {
-				return p, fmt.Errorf("%w; choose other faults with --kinds", err)
-			}
-		}
+	if err := p.cluster.Nodes[0].Disk.CanLosePower(); err != nil && deals(rounds, func(f fault) bool { return f.power }) {
+		return p, fmt.Errorf("%w; choose other faults with --kinds", err)
 	}
 	if err := p.cluster.Start(); err != nil {
 		return p, err
@@ -106,6 +109,10 @@ func start(ctx context.Context, o Options, rounds []round) (p player, err error)
 	return p, errors.New("the collectors are not well before the first fault")
 }
 
+func deals(rounds []round, such func(fault) bool) bool {
+	return slices.ContainsFunc(rounds, func(r round) bool { return slices.ContainsFunc(r.faults, such) })
+}
+
 func newHosts(n int) ([]cluster.Host, error) {
 	network, err := sandbox.NewManagement()
 	hosts := make([]cluster.Host, n)
@@ -117,7 +124,7 @@ func newHosts(n int) ([]cluster.Host, error) {
 	return hosts, err
 }
 
-func newCluster(o Options, hosts []cluster.Host, credentials string) (*cluster.Cluster, error) {
+func newCluster(o Options, rounds []round, hosts []cluster.Host, credentials string) (*cluster.Cluster, error) {
 	topology := filepath.Join(sandbox.Scratch, "topology.csv")
 	c, err := clos.New(fabric)
 	if err != nil {
@@ -132,8 +139,8 @@ func newCluster(o Options, hosts []cluster.Host, credentials string) (*cluster.C
 		return nil, err
 	}
 	nodes, err := cluster.New(cluster.Config{
-		Binary: sandbox.Self, Dir: sandbox.Scratch, Logs: o.Out, Hosts: hosts, Seed: o.Seed,
-		Topology: topology, Credentials: credentials,
+		Binary: cmp.Or(o.From, sandbox.Self), Dir: sandbox.Scratch, Logs: o.Out, Hosts: hosts, Seed: o.Seed,
+		Topology: topology, Credentials: credentials, SlowDisks: deals(rounds, func(f fault) bool { return f.slows }),
 		Flags:   []string{"--report-age", o.retention().Age.String(), "--report-mib", fmt.Sprint(o.retention().Bytes >> 20)},
 		Crashed: func(node string, err error) { fmt.Fprintf(o.Progress, "%s ended by itself: %v\n", node, err) },
 	})

@@ -23,6 +23,15 @@ func TestCollectorsKeepTheirPromises(t *testing.T) {
 	}
 }
 
+// A release serves better as --from, but need not be at hand.
+func TestAnUpgradeAmidFaultsKeepsThePromises(t *testing.T) {
+	needLab(t)
+	older := build(t, t.TempDir(), &mutation{"internal/collector/store/store.go", "Format       = 4", "Format       = 3"})
+	if v := run(t, nil, "--faults", "4", "--kinds", "wipe", "--rate", "200", "--from", older); !v.OK || v.Faults["upgrade"] != 3 {
+		t.Errorf("faults %v, violations %v", v.Faults, v.Violations)
+	}
+}
+
 func TestBuildWithoutFsyncIsCaught(t *testing.T) {
 	noFsync := mutation{"internal/collector/store/kv/db.go", "&bolt.Options{", "&bolt.Options{NoSync: true,"}
 	if v := run(t, &noFsync, "--faults", "2", "--kinds", "power_loss_all"); v.Violations[history.Lost] == 0 {
@@ -44,12 +53,16 @@ func TestBuildThatTrustsTheFastestClockIsCaught(t *testing.T) {
 	}
 }
 
-// run builds dropsight, and returns the verdict of its lab history command.
-// Runs take turns: each needs more than a core, and the verdict counts seconds.
-func run(t *testing.T, m *mutation, args ...string) (v history.Verdict) {
+func needLab(t *testing.T) {
 	if _, err := os.Stat("/dev/loop-control"); os.Geteuid() != 0 || err != nil || testing.Short() {
 		t.Skip("needs root and loop devices, and a minute or two")
 	}
+}
+
+// run builds dropsight, and returns the verdict of its lab history command.
+// Runs take turns: each needs more than a core, and the verdict counts seconds.
+func run(t *testing.T, m *mutation, args ...string) (v history.Verdict) {
+	needLab(t)
 	dir := t.TempDir()
 	output, err := exec.CommandContext(t.Context(), build(t, dir, m), append([]string{"lab", "history", "--out", dir}, args...)...).CombinedOutput()
 	t.Logf("%s", output)

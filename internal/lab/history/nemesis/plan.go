@@ -1,6 +1,7 @@
 package nemesis
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -40,24 +41,50 @@ func (r round) survivable(nodes int) bool {
 type dealer struct {
 	*rand.Rand
 	nodes       int
+	disks       int // that a round may erase
+	ambushes    int
 	cards, hand []*kind
 }
 
-// plan draws that many faults.
-func plan(seed uint64, nodes, faults int, names []string) (rounds []round, err error) {
-	d := &dealer{Rand: rand.New(rand.NewPCG(seed, 0)), nodes: nodes}
-	if d.cards, err = deck(names, nodes); err != nil {
+// plan draws a run's faults. If it has upgrades, they are spread over the first half.
+func plan(o Options) (rounds []round, err error) {
+	d := &dealer{Rand: rand.New(rand.NewPCG(o.Seed, 0)), nodes: o.Nodes}
+	all, err := deck(o.Kinds, o.Nodes)
+	if err != nil {
 		return nil, err
 	}
-	partition := slices.IndexFunc(d.cards, func(k *kind) bool { return k.name == "partition" })
+	faults := o.Faults
+	if o.From != "" {
+		// Older versions survive only one old disk of five.
+		d.cards, d.disks = slices.DeleteFunc(slices.Clone(all), func(k *kind) bool { return k.recent }), min(1, (o.Nodes-1)/2)
+		for i := range o.Nodes {
+			if each := o.Faults / 2 / max(o.Nodes-1, 1); i > 0 && len(d.cards) > 0 {
+				rounds, faults = append(rounds, d.deal(each)...), faults-each
+			}
+			rounds = append(rounds, round{faults: []fault{{kind: upgrade, victim: d.IntN(o.Nodes), lasts: d.within(4 * longest)}}})
+		}
+	}
+	d.cards, d.hand, d.disks = all, nil, (o.Nodes-1)/2
+	return append(rounds, d.deal(faults)...), nil
+}
+
+func (d *dealer) deal(faults int) (rounds []round) {
 	for faults > 0 {
-		r := d.round(min(faults, []int{1, 1, 2, 3, nodes + 1}[d.IntN(5)]))
-		if len(r.faults) == 1 && r.faults[0].erases && partition >= 0 && faults >= nodes && d.IntN(2) == 0 {
-			r.faults = ambush(r.faults[0].kind, d.cards[partition], nodes)
+		r := d.round(min(faults, []int{1, 1, 2, 3, d.nodes + 1}[d.IntN(5)]))
+		if len(r.faults) == 1 && r.faults[0].erases && d.card("partition") != nil && faults >= d.nodes && d.IntN(2) == 0 {
+			r.faults = d.ambush(r.faults[0].kind)
 		}
 		rounds, faults = append(rounds, r), faults-len(r.faults)
 	}
-	return rounds, nil
+	return rounds
+}
+
+// card returns nil if the deck lacks that kind.
+func (d *dealer) card(name string) *kind {
+	if i := slices.IndexFunc(d.cards, func(k *kind) bool { return k.name == name }); i >= 0 {
+		return d.cards[i]
+	}
+	return nil
 }
 
 // round draws up to size faults.
@@ -68,7 +95,7 @@ func (d *dealer) round(size int) round {
 			d.hand = slices.Clone(d.cards)
 			d.Shuffle(len(d.hand), func(i, j int) { d.hand[i], d.hand[j] = d.hand[j], d.hand[i] })
 		}
-		if !r.admits(d.hand[0], d.nodes) {
+		if !r.admits(d.hand[0], d.disks) {
 			break
 		}
 		f := fault{
@@ -89,19 +116,26 @@ func (d *dealer) within(limit time.Duration) time.Duration {
 }
 
 // ambush is the order of faults in which a bad disk loses reports, and which chance seldom deals. While a minority is
-// cut off, a bare majority saves reports. Then one of that majority loses its disk, and can hear only the laggards.
-func ambush(erase, partition *kind, nodes int) (faults []fault) {
+// cut off, a bare majority saves reports. Then some of that majority lose their disks, and can hear only each other
+// and the laggards. Ambushes take turns in how many that is, from the most down.
+func (d *dealer) ambush(erase *kind) (faults []fault) {
 	const lag = 400 * time.Millisecond
-	minority := (nodes - 1) / 2
+	minority, erased, partition := (d.nodes-1)/2, d.disks-d.ambushes%d.disks, d.card("partition")
+	d.ambushes++
 	for i := range minority {
-		faults = append(faults,
-			fault{kind: partition, victim: nodes - 1 - i, lasts: lag + 2*shortest},
-			fault{kind: partition, victim: i, at: lag, lasts: lag + longest})
+		faults = append(faults, fault{kind: partition, victim: d.nodes - 1 - i, lasts: lag + 2*shortest})
 	}
-	return append(faults, fault{kind: erase, victim: minority, at: lag + shortest/2, lasts: shortest})
+	for i := range minority + 1 - erased { // long enough for each of the erased to give up asking for them
+		faults = append(faults, fault{kind: partition, victim: i, at: lag, lasts: lag + time.Duration(erased)*longest})
+	}
+	for i := range erased {
+		faults = append(faults, fault{kind: erase, victim: minority - i, at: lag + shortest/2, lasts: shortest})
+		erase = cmp.Or(d.card("rollback"), erase)
+	}
+	return faults
 }
 
-func (r round) admits(k *kind, nodes int) bool {
+func (r round) admits(k *kind, disks int) bool {
 	erased := 0
 	for _, f := range r.faults {
 		if f.erases {
@@ -111,7 +145,7 @@ func (r round) admits(k *kind, nodes int) bool {
 			return false
 		}
 	}
-	return !k.erases || erased < (nodes-1)/2
+	return !k.erases || erased < disks
 }
 
 // deck holds each named kind, or every kind that so many nodes can survive, as often as its weight says.
@@ -122,7 +156,7 @@ func deck(names []string, nodes int) (cards []*kind, err error) {
 		}
 	}
 	for i, k := range kinds {
-		if (len(names) == 0 || slices.Contains(names, k.name)) && (round{}).admits(&kinds[i], nodes) {
+		if (len(names) == 0 || slices.Contains(names, k.name)) && (round{}).admits(&kinds[i], (nodes-1)/2) {
 			cards = append(cards, slices.Repeat([]*kind{&kinds[i]}, k.weight)...)
 		}
 	}

@@ -8,8 +8,8 @@ import (
 func TestPlanIsSeededAndHasEveryKind(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
 		for seed := range uint64(50) {
-			rounds, err := plan(seed, nodes, 100, nil)
-			if again, _ := plan(seed, nodes, 100, nil); err != nil || !reflect.DeepEqual(rounds, again) {
+			rounds, err := plan(Options{Seed: seed, Nodes: nodes, Faults: 100})
+			if again, _ := plan(Options{Seed: seed, Nodes: nodes, Faults: 100}); err != nil || !reflect.DeepEqual(rounds, again) {
 				t.Fatalf("seed %d gives two plans, or %v", seed, err)
 			}
 			drawn, total := map[string]bool{}, 0
@@ -31,11 +31,35 @@ func TestPlanIsSeededAndHasEveryKind(t *testing.T) {
 	}
 }
 
+func TestUpgradesComeBeforeWhatOldVersionsDoNotSurvive(t *testing.T) {
+	for seed := range uint64(50) {
+		rounds, err := plan(Options{Seed: seed, Nodes: 5, Faults: 200, From: "old"})
+		old, twoDisks := 5, false
+		for _, r := range rounds {
+			erased := 0
+			for _, f := range r.faults {
+				if f.erases {
+					erased++
+				}
+				if f.kind == upgrade {
+					old--
+				} else if old == 5 || old > 0 && (f.recent || erased > 1) {
+					t.Fatalf("seed %d: %s with %d old nodes", seed, f.name, old)
+				}
+			}
+			twoDisks = twoDisks || erased == 2
+		}
+		if err != nil || old != 0 || !twoDisks {
+			t.Fatalf("seed %d: %d nodes stay old; two disks are erased at once: %t; %v", seed, old, twoDisks, err)
+		}
+	}
+}
+
 func TestPlanRefusesWhatCannotBeDrawn(t *testing.T) {
-	if _, err := plan(1, 3, 10, []string{"meteor"}); err == nil {
+	if _, err := plan(Options{Nodes: 3, Faults: 10, Kinds: []string{"meteor"}}); err == nil {
 		t.Error("an unknown kind was accepted")
 	}
-	if _, err := plan(1, 1, 10, []string{"wipe"}); err == nil {
+	if _, err := plan(Options{Nodes: 1, Faults: 10, Kinds: []string{"wipe"}}); err == nil {
 		t.Error("a lone node's disk would be wiped")
 	}
 }

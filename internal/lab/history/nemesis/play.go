@@ -13,6 +13,7 @@ import (
 	"dropsight/internal/lab/cluster"
 	"dropsight/internal/lab/history"
 	"dropsight/internal/lab/history/recorder"
+	"dropsight/internal/lab/sandbox"
 )
 
 // player applies rounds to a cluster under load.
@@ -49,6 +50,7 @@ func (p *player) play(ctx context.Context, r round) (played history.Round, err e
 		if c.ends {
 			if played.Survivable {
 				p.recorder.AwaitService(ctx) // the history shows whether it came
+				note.Overstayed = f.slows && !p.recorder.AwaitSuccessor(ctx, note.Nodes[0])
 			}
 			note.End = p.recorder.Now()
 			played.End, err = note.End, undos[c.fault]()
@@ -96,10 +98,16 @@ func (p *player) begin(ctx context.Context, f fault, note *history.Fault) (clust
 		clock.Sleep(ctx, f.lasts) // the findings go on changing
 	}
 	afterwards := func(mend func()) { p.later = append(p.later, mend) }
+	target := (leader + f.victim) % len(nodes)
+	if f.kind == upgrade {
+		for nodes[target].Service.Binary == sandbox.Self {
+			target = (target + 1) % len(nodes)
+		}
+	}
 	var victims []victim
 	for i, n := range nodes {
-		if chosen := i == (leader+f.victim)%len(nodes); chosen || f.all {
-			victims = append(victims, victim{n, p.cluster, nodes[(i+f.other)%len(nodes)], chosen, afterwards, f})
+		if chosen := i == target; chosen || f.all {
+			victims = append(victims, victim{n, p.cluster, p.recorder, nodes[(i+f.other)%len(nodes)], chosen, afterwards, f})
 			note.Nodes = append(note.Nodes, i)
 		}
 	}

@@ -16,6 +16,11 @@ func (r *Recorder) AwaitService(ctx context.Context) bool {
 	return await(ctx, func() bool { return time.Duration(r.served.Load()) > since })
 }
 
+// AwaitSuccessor reports whether, in time, another node commits uploads.
+func (r *Recorder) AwaitSuccessor(ctx context.Context, of int) bool {
+	return await(ctx, func() bool { return r.Leader() != of })
+}
+
 // AwaitHealth reports whether, in time, every node shows every node as the leader or a follower.
 func (r *Recorder) AwaitHealth(ctx context.Context) bool {
 	return await(ctx, func() bool {

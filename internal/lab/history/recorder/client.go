@@ -30,6 +30,7 @@ type client struct {
 	host   topology.DeviceID
 	name   string
 	played *played.Agent
+	paused bool // now and then: see pausedClients
 	wake   chan struct{}
 
 	mu      sync.Mutex

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -34,7 +35,14 @@ type outcome struct {
 	history.Call
 	more   bool   // the answer leads to a next page
 	leader string // whom the answer names as that
+	status int    // of a refusal
 	err    error
+}
+
+// refusal is an answer that is no success.
+type refusal struct {
+	error
+	status int
 }
 
 func (r *Recorder) endpoint(config *tls.Config, dial Dial) endpoint {
@@ -69,7 +77,8 @@ func (e endpoint) do(ctx context.Context, node int, method, path, media string, 
 	default:
 		err = json.Unmarshal(answer, out)
 	}
-	return outcome{call, header.Get("Link") != "", header.Get(api.LeaderHeader), err}
+	refused, _ := errors.AsType[refusal](err)
+	return outcome{call, header.Get("Link") != "", header.Get(api.LeaderHeader), refused.status, err}
 }
 
 func (e endpoint) exchange(ctx context.Context, method, url, media string, body []byte) ([]byte, http.Header, error) {
@@ -87,7 +96,7 @@ func (e endpoint) exchange(ctx context.Context, method, url, media string, body 
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode/100 != 2 {
-		err = fmt.Errorf("%s: %s: %q", url, response.Status, answer)
+		err = refusal{fmt.Errorf("%s: %s: %q", url, response.Status, answer), response.StatusCode}
 	}
 	return answer, response.Header, err
 }

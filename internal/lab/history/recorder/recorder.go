@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -46,11 +47,13 @@ type Recorder struct {
 	fabric                  *played.Fabric
 	clients                 []*client // one for each host
 	byHost                  map[topology.DeviceID]*client
+	scratch                 string // for the credentials that it issues
 	streams                 uint64
 
 	leader   atomic.Int64 // the node that last committed an upload
 	served   atomic.Int64 // when the latest acknowledged upload began
 	owed     atomic.Int64 // reports that are made and not acknowledged
+	backlog  atomic.Bool  // the next trouble is to be one
 	timeline atomic.Int64 // the fleet timeline at began
 
 	uploading sync.RWMutex // held by each upload until it is acknowledged, and by Backup
@@ -64,7 +67,7 @@ type Recorder struct {
 
 // Start waits for the collectors and starts the load. What it sends is made up,
 // so it refuses collectors that hold a report or have heard from an agent.
-func Start(ctx context.Context, cfg Config) (*Recorder, error) {
+func Start(ctx context.Context, cfg Config) (_ *Recorder, err error) {
 	r := &Recorder{cfg: cfg, began: time.Now(), byHost: map[topology.DeviceID]*client{}, history: history.History{Nodes: len(cfg.Nodes)}}
 	for _, e := range []struct {
 		*endpoint
@@ -77,6 +80,14 @@ func Start(ctx context.Context, cfg Config) (*Recorder, error) {
 		}
 		*e.endpoint = r.endpoint(c.ClientTLS(), e.dial)
 	}
+	if r.scratch, err = os.MkdirTemp("", "dropsight-history"); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			os.RemoveAll(r.scratch)
+		}
+	}()
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
@@ -93,6 +104,7 @@ func Start(ctx context.Context, cfg Config) (*Recorder, error) {
 	r.startClients(ctx, making)
 	r.startViewers(ctx)
 	r.spawn(&r.making, func(rng *rand.Rand) { r.actOut(making, rng) })
+	r.startOrders(ctx, making)
 	return r, nil
 }
 
@@ -127,11 +139,16 @@ func (r *Recorder) prepare(ctx context.Context) (err error) {
 		r.byHost[host] = newClient(r, host)
 		r.clients = append(r.clients, r.byHost[host])
 	}
-	return nil
+	for i := range min(pausedClients, len(r.clients)/4) { // far apart, and so in different racks
+		r.clients[len(r.clients)-1-i*len(r.clients)/(pausedClients+1)].paused = true
+	}
+	_, _, err = r.issue(r.clients[0].name)
+	return err
 }
 
 // Stop ends the load, waits for what is owed to be saved, asks every node for everything, and returns the history.
 func (r *Recorder) Stop(ctx context.Context) *history.History {
+	defer os.RemoveAll(r.scratch)
 	r.record(func(h *history.History) { h.Load.End = r.Now() })
 	r.stopMaking()
 	r.making.Wait()

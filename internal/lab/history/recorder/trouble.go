@@ -29,14 +29,30 @@ func (r *Recorder) actOut(ctx context.Context, rng *rand.Rand) {
 			r.jumpClock(r.clients[hosts[0]], rng)
 			hosts = hosts[1:]
 		}
+		if r.backlog.Swap(false) {
+			r.unspool(links[turn], rng)
+			continue
+		}
 		r.harm(links[turn], links[max(0, turn-recent):turn], []api.Kind{api.Loss, api.Corruption, api.Loss}[turn%3], rng)
 	}
 }
 
 // flow draws a five-tuple as the plan would.
 func (r *Recorder) flow(rng *rand.Rand) played.Flow {
-	c := r.clients[rng.IntN(len(r.clients))]
-	return r.fabric.Flow(c.host, c.played.Peer(rng), rng)
+	for {
+		c := r.clients[rng.IntN(len(r.clients))]
+		if peer := c.played.Peer(rng); !c.paused && !r.byHost[peer].paused {
+			return r.fabric.Flow(c.host, peer, rng)
+		}
+	}
+}
+
+// crossing draws a flow across a link.
+func (r *Recorder) crossing(link topology.LinkID, rng *rand.Rand) (w played.Flow) {
+	for !slices.Contains(w.Links, link) {
+		w = r.flow(rng)
+	}
+	return w
 }
 
 // trunks returns the links between switches that carry traffic and that evidence can isolate, in random order.
@@ -67,10 +83,7 @@ func (r *Recorder) harm(link topology.LinkID, earlier []topology.LinkID, kind ap
 	t.Start = r.Now() - age
 	var own []played.Flow // that cross no earlier link
 	for range hitsEach {
-		var w played.Flow
-		for !slices.Contains(w.Links, link) {
-			w = r.flow(rng)
-		}
+		w := r.crossing(link, rng)
 		if !slices.ContainsFunc(w.Links, func(l topology.LinkID) bool { return slices.Contains(earlier, l) }) {
 			own = append(own, w)
 		}
@@ -81,6 +94,26 @@ func (r *Recorder) harm(link topology.LinkID, earlier []topology.LinkID, kind ap
 	}
 	t.End, t.Masked = r.Now()-age, !isolate(own)
 	r.record(func(h *history.History) { h.Troubles = append(h.Troubles, t) })
+}
+
+// OweBacklog has the clients soon send what they would after a day without collectors.
+func (r *Recorder) OweBacklog() { r.backlog.Store(true) }
+
+// unspool reports a day of faint loss on a link, merged as agents' spools do it. It ended a while ago.
+func (r *Recorder) unspool(link topology.LinkID, rng *rand.Rand) {
+	const day, ago, trains = 24 * time.Hour, time.Minute, 50
+	now := r.Now()
+	for range hitsEach {
+		w := r.crossing(link, rng)
+		age := day - time.Duration(rng.Int64N(int64(time.Hour)))
+		hit := r.byHost[w.To].played.Hit(api.Loss, w, r.instant().Add(-age), rng)
+		hit.Wall, hit.Until = time.Now().Add(-age).UTC(), r.instant().Add(-ago)
+		hit.Trains, hit.Sent, hit.Harmed = trains, trains*hit.Sent, trains
+		r.byHost[w.To].submit(&api.Report{Hits: []api.Hit{hit}}, rng)
+	}
+	t := history.Trouble{Span: history.Span{Start: now - day, End: now - ago}, Harmed: hitsEach * trains}
+	t.Subject = history.Subject{Kind: api.Loss, Link: r.fabric.API(link).String()}
+	r.record(func(h *history.History) { h.Backlogs = append(h.Backlogs, t) })
 }
 
 // isolate reports whether the flows have only one link in common.
