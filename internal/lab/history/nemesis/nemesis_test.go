@@ -47,7 +47,7 @@ func TestBuildWithoutDeduplicationIsCaught(t *testing.T) {
 }
 
 func TestBuildThatTrustsTheFastestClockIsCaught(t *testing.T) {
-	fastest := mutation{"internal/collector/timeline/timeline.go", "return guesses[i]", "return slices.Max(guesses)"}
+	fastest := mutation{"internal/collector/timeline/timeline.go", "t.offset = t.choose(guesses)", "for _, guess := range guesses { t.offset = max(t.offset, guess) }"}
 	if v := run(t, &fastest, "--faults", "4", "--kinds", "reboot_all"); v.Violations[history.Timeline] == 0 {
 		t.Errorf("no leap of the timeline was found: %v", v.Violations)
 	}
