@@ -44,6 +44,8 @@ type Heartbeat struct {
 	// RoundTrips are in every heartbeat of a small fleet, and in one every few seconds of a large one.
 	RoundTrips []RoundTrips `json:"round_trips,omitempty"`
 	Results    []TaskResult `json:"results,omitempty"`
+	// Spare is the probes/s that the host can send for tests, and receive.
+	Spare float64 `json:"spare,omitempty"`
 	// Unseen names what on this host could drop probes without a counter showing it, such as "an XDP program on eth0".
 	Unseen string `json:"unseen,omitempty"`
 	// IdleLeg says that a port under one of the host's addresses is down, or is a bond's backup.

@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Task is an agent's part in one step of a link test. It is repeated in every HeartbeatReply until its result is in.
 type Task struct {
@@ -40,6 +43,17 @@ type TaskResult struct {
 	Merged float32 `json:"merged,omitempty"`
 	// Vouched says that the host dropped none of what it sent or counted.
 	Vouched bool `json:"vouched,omitempty"`
+	// Covered says that its drop counters are fresh enough to have shown it.
+	Covered bool `json:"covered,omitempty"`
+}
+
+// Fits reports whether a result has an entry for each of a task's, and counts that can be.
+func (r *TaskResult) Fits(t *Task) bool {
+	impossible := func(c BurstCount) bool {
+		return min(c.Probes, c.Trains, c.Corrupt, c.Short, c.Due-c.Short, c.Missing-c.Short, c.FirstShort, c.Due-c.FirstShort) < 0
+	}
+	return len(r.Sent) == len(t.Send) && len(r.Paths) == len(t.Traces) && len(r.Counted) == len(t.Count) &&
+		!slices.ContainsFunc(slices.Concat(r.Sent, r.Counted), impossible)
 }
 
 // BurstCount is what one end saw of a Burst.
@@ -50,6 +64,12 @@ type BurstCount struct {
 	Flips   []Flip `json:"flips,omitempty"` // some of them
 	// Spells counts the stretches of trains that did not arrive whole, up to the last that did.
 	Spells int `json:"spells,omitempty"`
+	// Due counts the trains that have had their turn to arrive. Short are those of them that lack any probe, and Missing is how many.
+	Due     int `json:"due,omitempty"`
+	Short   int `json:"short,omitempty"`
+	Missing int `json:"missing,omitempty"`
+	// FirstShort is the number of trains that came before the first short one.
+	FirstShort int `json:"first_short,omitempty"`
 	// Detoured says that the probes did not all arrive with one TTL.
 	Detoured bool `json:"detoured,omitempty"`
 }

@@ -21,6 +21,6 @@ func (l *Locator) stepAt(m *Moment) []api.Finding {
 	if m.Behind && l.now != 0 {
 		lag = max(m.Now.Sub(l.now), 0)
 	}
-	l.publisher.Lag = lag
+	l.publisher.Lag, l.publisher.NoHarm = lag, m.NoHarm
 	return l.Step(m.Now.Add(-lag), m.Wall.Add(-lag))
 }

@@ -31,6 +31,17 @@ type following struct {
 	spreadAt   api.Instant
 }
 
+// agree takes the odds that one fault gives.
+func (s *following) agree(site route.Site, odds float64) {
+	if odds < agreeFrom {
+		return
+	}
+	if s.agreed == nil {
+		s.agreed = map[route.Site]float64{}
+	}
+	s.agreed[site] = max(odds, s.agreed[site])
+}
+
 // followsProbes reports whether the fabric has shown that a trace takes its probes' path.
 func (l *Locator) followsProbes() bool {
 	sum := 0.0
@@ -111,12 +122,7 @@ func (l *Locator) bearOut(w *weighing, verdicts []infer.Verdict) bool {
 			continue
 		}
 		odds := l.agreement(w, v)
-		if odds >= agreeFrom {
-			if s.agreed == nil {
-				s.agreed = map[route.Site]float64{}
-			}
-			s.agreed[v.Site] = max(odds, s.agreed[v.Site])
-		}
+		s.agree(v.Site, odds)
 		agreed = agreed || s.agreed[v.Site] > 0
 		if standing++; w.Kind == api.Loss && v.Rate[infer.Whole] > total && odds > -agreeFrom {
 			dead++

@@ -35,8 +35,10 @@ type Meeting struct {
 
 // Moment holds the arguments of Locator.Step.
 type Moment struct {
-	Now    api.Instant
-	Wall   time.Time
+	Now  api.Instant
+	Wall time.Time
+	// NoHarm says that some collector cannot yet read findings of that kind, so they wait until they are more.
+	NoHarm bool
 	Behind bool `cbor:",omitempty"` // there are saved reports that the Locator has yet to be given
 }
 

@@ -9,6 +9,7 @@ import (
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
 )
 
 const (
@@ -59,6 +60,7 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 		l.untallied.Delivered(l.meter, host)
 	}
 	l.traces.heartbeat(l.fabric, host, hb, now)
+	l.offer(host, hb, now)
 	l.unanswered.unheard(hb.Unheard)
 	for i := range hb.Surveys {
 		l.survey(&hb.Surveys[i])
@@ -91,7 +93,7 @@ func (l *Locator) survey(s *api.Survey) {
 	}
 	l.fabric.Sampled(&s.Path)
 	l.meter.Survey(t, l.now)
-	l.findings.Surveyed(s, t.Route)
+	l.surveys.Add(&survey.Path{Tuple: s.Tuple, Trace: s.Path, Route: t.Route})
 }
 
 // trace lays a trace over the topology, and learns what it shows. A calm one cannot have straddled a route change.
@@ -136,6 +138,7 @@ func (l *Locator) receive(h *pool.Hit) {
 	l.pools[i].Add(h)
 	l.lessons.harmed = true
 	l.recent.add(h)
+	l.count(h)
 	l.findings.Arrived(h)
 	l.racks.add(h)
 }

@@ -19,8 +19,10 @@ import (
 	"dropsight/internal/locate/exposure"
 	"dropsight/internal/locate/finding"
 	"dropsight/internal/locate/hosthealth"
+	"dropsight/internal/locate/loop"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
 	"dropsight/internal/topology"
 )
 
@@ -36,8 +38,10 @@ const (
 // Locator is not safe for concurrent use.
 type Locator struct {
 	options Options
-	fabric  *route.Fabric // nil without a topology, and so is meter
+	fabric  *route.Fabric // nil without a topology, and so are the next three
 	meter   *exposure.Meter
+	surveys *survey.Book
+	loop    *loop.Loop // nil until the first step
 	pools   []*weighing
 
 	roll       rollCall
@@ -63,12 +67,12 @@ func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
 	l := &Locator{options: o.resolved(), unanswered: newUnanswered()}
 	if t != nil && !flat(t) {
 		l.fabric = route.New(t)
-		l.meter, l.hosts.Mates = exposure.New(l.fabric), l.fabric.Mates
+		l.meter, l.surveys, l.hosts.Mates = exposure.New(l.fabric), survey.NewBook(l.fabric), l.fabric.Mates
 	}
 	for _, kind := range [...]api.Kind{api.Loss, api.Corruption, api.Delay} {
 		l.pools = append(l.pools, &weighing{Pool: pool.New(kind, l.fabric, l.meter), params: l.options.params(kind)})
 	}
-	l.findings = finding.Tracker{Fabric: l.fabric, Meter: l.meter, Hosts: &l.hosts, Doubtful: l.doubtful, Critical: l.options.Critical, MTU: l.options.MTU}
+	l.findings = finding.Tracker{Fabric: l.fabric, Meter: l.meter, Surveys: l.surveys, Hosts: &l.hosts, Doubtful: l.doubtful, Critical: l.options.Critical, MTU: l.options.MTU}
 	if l.findings.Unweighed = l.pools[1].Unweighed; l.fabric != nil {
 		l.findings.Numbering = numbering(l.fabric)
 	}
@@ -139,6 +143,7 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 			l.inheritShares()
 			l.meter.Start(l.now)
 			l.findings.Resume(l.now)
+			l.startLoop()
 		}
 	}
 	if !l.roll.over(p.Began, l.now) {
@@ -152,6 +157,7 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 	if l.fabric != nil {
 		l.meter.Advance(l.now, l.hosts.Period())
 		l.judgeUnanswered()
+		l.test()
 		for _, w := range l.pools {
 			l.weigh(w)
 		}

@@ -18,10 +18,12 @@ type Options struct {
 	Critical float64
 	// MTU is the IP length of full-size probes.
 	MTU int
+	// Port is the first that probes use.
+	Port uint16
 }
 
 func (o Options) resolved() Options {
-	return Options{cmp.Or(o.Threshold, infer.Defaults().Threshold), cmp.Or(o.Critical, DefaultCritical), cmp.Or(o.MTU, 1500)}
+	return Options{cmp.Or(o.Threshold, infer.Defaults().Threshold), cmp.Or(o.Critical, DefaultCritical), cmp.Or(o.MTU, 1500), cmp.Or(o.Port, api.DefaultPort)}
 }
 
 // params returns the model's parameters for one kind of harm.

@@ -146,6 +146,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 		return
 	case wire.KindTest:
 		e.tester.Arrival(a, e.arrived)
+		e.ledger.Tested(a, e.arrived)
 		return
 	}
 	e.ledger.Message(a, e.arrived)

@@ -50,3 +50,16 @@ func (h testHost) Checked(since api.Instant) bool {
 func (h testHost) SentAll(since api.Instant) bool { return since > h.sender.Drops.Last() }
 
 func (h testHost) HeardAll(since api.Instant) bool { return h.listening(since) }
+
+func (h testHost) Covered(from, until api.Instant) bool {
+	since, through := h.Clean()
+	return since < from && through >= until
+}
+
+// Spare returns the probes/s that the host can send for tests within its orders, and receive.
+func (e *Engine) Spare() float64 {
+	if e.plan.Paused || e.strained() {
+		return 0
+	}
+	return min(e.tester.Spare(), e.sender.Spare())
+}

@@ -77,3 +77,11 @@ func (l *Ledger) Message(a *wire.Arrival, at api.Instant) {
 		Trains: 1, Sent: a.N, Harmed: 1, At: at, Flips: flips,
 	})
 }
+
+// Tested notes the flips in a test's probes.
+func (l *Ledger) Tested(a *wire.Arrival, at api.Instant) {
+	if len(a.Flips) > 0 {
+		l.Message(a, at)
+		l.loose[len(l.loose)-1].Retest = true
+	}
+}

@@ -1,6 +1,7 @@
 package linktest
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"time"
@@ -32,6 +33,7 @@ type counts struct {
 type stream struct {
 	api.BurstCount
 	got   [][wire.MaxCount / 64]uint64 // by window
+	sent  []uint8                      // likewise; 0 until something of it has arrived
 	next  uint32                       // the window after the last that arrived whole
 	ttl   uint8
 	train wire.Header // the latest
@@ -53,15 +55,14 @@ func (c *counts) add(a *wire.Arrival, now api.Instant) {
 		c.streams[key] = s
 	}
 	for len(s.got) <= int(a.Header.Window) {
-		s.got = append(s.got, [wire.MaxCount / 64]uint64{})
+		s.got, s.sent = append(s.got, [wire.MaxCount / 64]uint64{}), append(s.sent, 0)
 	}
-	got := &s.got[a.Header.Window]
-	received := func() int { return bits.OnesCount64(got[0]) + bits.OnesCount64(got[1]) }
-	before := received()
+	got, before := &s.got[a.Header.Window], s.received(a.Header.Window)
+	s.sent[a.Header.Window] = a.Header.Count
 	for i := a.First; i < a.First+a.N; i++ {
 		got[i/64] |= 1 << (i % 64)
 	}
-	after := received()
+	after := s.received(a.Header.Window)
 	if s.Probes += after - before; after > before && after == int(a.Header.Count) {
 		s.Trains++
 		if window := a.Header.Window; window >= s.next {
@@ -95,12 +96,26 @@ func (s *stream) judgeMarks(key streamKey) {
 	s.marks.Reset()
 }
 
+func (s *stream) received(window uint32) int {
+	return bits.OnesCount64(s.got[window][0]) + bits.OnesCount64(s.got[window][1])
+}
+
 // take returns a stream's counts, and forgets it.
 func (c *counts) take(key streamKey) (count api.BurstCount) {
 	if s := c.streams[key]; s != nil {
 		s.judgeMarks(key)
 		count = s.BurstCount
 		count.Flips = evidence.SumFlips(count.Flips)
+		last := uint32(len(s.got) - 1)
+		for window := range max(s.next, last) { // the rest of the last may still be on its way
+			sent := int(cmp.Or(s.sent[window], s.sent[last])) // a train that was lost whole is taken to be like the last
+			if count.Due++; s.received(window) < sent {
+				if count.Short == 0 {
+					count.FirstShort = int(window)
+				}
+				count.Short, count.Missing = count.Short+1, count.Missing+sent-s.received(window)
+			}
+		}
 		delete(c.streams, key)
 	}
 	return count

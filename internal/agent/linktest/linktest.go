@@ -3,8 +3,6 @@
 package linktest
 
 import (
-	"math/bits"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -13,11 +11,6 @@ import (
 )
 
 const (
-	// A hop that has not answered is asked again after traceAgain, and traceRounds times in all.
-	traceAgain  = 90 * time.Millisecond
-	traceRounds = 3
-	// tracesPerTick keeps a search for five-tuples from reaching the switches all at once.
-	tracesPerTick = 128
 	// sendFor is the most of a tick that goes on sending. A slow host sends fewer probes, rather than stop reading.
 	sendFor = 6 * time.Millisecond
 	// checkWait is how long a task waits for a reading of the host's drop counters. Without one it does not vouch.
@@ -35,6 +28,8 @@ type Host interface {
 	// SentAll and HeardAll report whether the host has dropped nothing since the given time.
 	SentAll(since api.Instant) bool
 	HeardAll(since api.Instant) bool
+	// Covered reports whether the counters speak for all of that time, and show nothing at all.
+	Covered(from, until api.Instant) bool
 }
 
 // Tester is not safe for concurrent use. The zero value is ready.
@@ -53,23 +48,13 @@ type task struct {
 	refused bool        // the host did not take a train
 	sent    api.Instant // when the sending ended; 0 until then
 
-	traceOf map[api.Tuple]int
-	next    int // the trace to ask for next
-	rounds  int
-	first   api.Instant // the end of the first round of traces
-	asked   api.Instant // and of the latest
-	missing int         // answers
+	after tracing
 }
 
 // Start begins a task with the next Step.
 func (t *Tester) Start(order api.Task, now api.Instant) {
-	k := &task{Task: order, began: now, traceOf: map[api.Tuple]int{}}
-	k.result = api.TaskResult{ID: order.ID, Sent: make([]api.BurstCount, len(order.Send))}
-	for i, trace := range order.Traces {
-		k.traceOf[trace.Tuple] = i
-		k.result.Paths = append(k.result.Paths, api.Path{Hops: make([]netip.Addr, bits.Len16(trace.Ask))})
-		k.missing += bits.OnesCount16(trace.Ask)
-	}
+	k := &task{Task: order, began: now, after: newTracing(order.Traces, order.TraceWait)}
+	k.result = api.TaskResult{ID: order.ID, Sent: make([]api.BurstCount, len(order.Send)), Paths: k.after.paths}
 	t.running = append(t.running, k)
 }
 
@@ -85,14 +70,14 @@ func (t *Tester) Step(h Host, now api.Instant) {
 			return false
 		}
 		checked := len(k.Send)+len(k.Count) == 0 || h.Checked(k.sent)
-		if !k.trace(h, now) || !checked && now.Sub(k.sent) < checkWait {
+		if !k.after.step(h, now) || !checked && now.Sub(k.sent) < checkWait {
 			return false
 		}
 		for _, tuple := range k.Count {
 			k.result.Counted = append(k.result.Counted, t.counts.take(streamKey{tuple, k.Test}))
 		}
 		k.result.Vouched = checked && (len(k.Send) == 0 || !k.refused && h.SentAll(k.began)) && (len(k.Count) == 0 || h.HeardAll(k.began.Add(-k.Back)))
-		k.result.Merged = t.merged
+		k.result.Merged, k.result.Covered = t.merged, h.Covered(k.began.Add(-k.Back), k.sent)
 		t.results = append(t.results, k.result)
 		return true
 	})
@@ -121,41 +106,10 @@ func (k *task) send(h Host, now, until api.Instant) bool {
 	return k.sent != 0
 }
 
-// trace asks the hops that have not answered. It reports whether the tracing has ended.
-func (k *task) trace(h Host, now api.Instant) bool {
-	if k.missing == 0 || k.rounds > 0 && now.Sub(k.first) >= k.TraceWait {
-		return true
-	}
-	if k.next == 0 && k.rounds > 0 && (k.rounds == traceRounds || now.Sub(k.asked) < traceAgain) {
-		return false
-	}
-	for budget := tracesPerTick; k.next < len(k.Traces); k.next++ {
-		if budget <= 0 {
-			return false
-		}
-		path := &k.result.Paths[k.next]
-		for i, hop := range path.Hops {
-			if k.Traces[k.next].Ask&(1<<i) != 0 && !hop.IsValid() && h.SendTrace(k.Traces[k.next].Tuple, uint8(i+1)) == nil {
-				path.Asked |= 1 << i
-				budget--
-			}
-		}
-	}
-	if k.next, k.rounds, k.asked = 0, k.rounds+1, now; k.rounds == 1 {
-		k.first = now
-	}
-	return false
-}
-
 // Reply takes a switch's answer.
 func (t *Tester) Reply(r wire.Reply) {
 	for _, k := range t.running {
-		if i, ok := k.traceOf[r.Tuple]; ok {
-			if path := &k.result.Paths[i]; path.Asked&(1<<(r.Distance-1)) != 0 && !path.Hops[r.Distance-1].IsValid() {
-				path.Answer(r.Distance-1, r.From, r.Port)
-				k.missing--
-			}
-		}
+		k.after.reply(r)
 	}
 }
 
@@ -166,6 +120,12 @@ func (t *Tester) Arrival(a *wire.Arrival, now api.Instant) { t.counts.add(a, now
 func (t *Tester) Read(probes int) {
 	const weight = 1.0 / 256
 	t.merged += weight * (float32(probes) - t.merged)
+}
+
+// Spare returns the probes/s that the host can take for tests. Without offloads it reads each by itself.
+func (t *Tester) Spare() float64 {
+	const mostProbes, mostReads = 400_000, 80_000
+	return min(mostProbes, mostReads*float64(t.merged))
 }
 
 // Results returns those of the tasks that have ended since the last call.

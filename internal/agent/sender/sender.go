@@ -7,6 +7,7 @@
 package sender
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -190,6 +191,16 @@ func (s *Sender) sendTrain(h *wire.Header, slot *rotation.Slot) error {
 		s.Sent += uint64(h.Count)
 	}
 	return err
+}
+
+// Spare returns the probes/s that the limit on bandwidth leaves beside the rotation.
+func (s *Sender) Spare() float64 {
+	if s.Meter.limit == 0 {
+		return math.Inf(1)
+	}
+	ipv6 := api.Tuple{Src: netip.IPv6Unspecified()}
+	_, payload := rotation.Means(s.train(), s.largest(ipv6.Src))
+	return max(rotationShare*s.Meter.all.rate/frameSize(ipv6, int(payload))-s.rate, 0)
 }
 
 // SendTest sends one train of a link test on one of the rotation's five-tuples, in its mix of lengths and classes.

@@ -38,7 +38,12 @@ type Analysis struct {
 	*term.Term
 	Options
 
+	// Wake has the hosts' agents send a heartbeat at once. It must be set before Run.
+	Wake func(hosts ...string)
+
 	mu      sync.Mutex
+	tasks   map[string][]task // by host
+	news    chan struct{}     // holds one if a heartbeat has warnings or results
 	unread  []Heard
 	bytes   int
 	taken   time.Duration // on clock.Mono, when the locator last came for them; 0 before that
@@ -75,6 +80,12 @@ func (a *Analysis) Hear(h Heard, size int) {
 	defer a.mu.Unlock()
 	if a.bytes < maxUnread {
 		a.unread, a.bytes = append(a.unread, h), a.bytes+size
+	}
+	if len(h.Heartbeat.Warnings)+len(h.Heartbeat.Results) > 0 {
+		select {
+		case a.news <- struct{}{}:
+		default:
+		}
 	}
 }
 

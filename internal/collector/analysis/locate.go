@@ -19,6 +19,7 @@ import (
 
 const (
 	stepPeriod     = 50 * time.Millisecond
+	leastRest      = 5 * time.Millisecond
 	overviewPeriod = time.Second
 	warmUp         = 5 * time.Second // until a new locator's measure of the background is planned for
 	feedPage       = 2000            // reports
@@ -35,6 +36,8 @@ const (
 	plainFor   = 5 * time.Second
 	// A failure this long after the last starts a new row.
 	failuresApart = time.Minute
+	// harmFormat is the first store format with findings of the kind harm.
+	harmFormat = 4
 )
 
 // session is one locator with its place in the saved reports.
@@ -64,6 +67,9 @@ type session struct {
 // Run runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
 // A locator that fails is replaced by one that reads the same reports again.
 func (a *Analysis) Run(scope func() *Scope) {
+	a.mu.Lock()
+	a.news = make(chan struct{}, 1)
+	a.mu.Unlock()
 	var floor uint64
 	refused := map[uint64]bool{}
 	var lastFailure time.Duration
@@ -92,7 +98,7 @@ func (a *Analysis) Run(scope func() *Scope) {
 			refused[q.seq], outcome = true, fmt.Sprintf("It cannot take in report %d, which `dropsight reports` still lists.", q.seq)
 		}
 		a.Log.Error("the locator failed", "error", err)
-		a.fail(fmt.Sprintf("The analysis failed at %s; the leader's log has the cause. %s", clock.Wall().UTC().Format(time.RFC3339), outcome))
+		a.fail(fmt.Sprintf("The analysis failed at %s; the leader's log has the cause. %s", q.Wall().UTC().Format(time.RFC3339), outcome))
 		clock.Sleep(a.Ctx, 10*stepPeriod)
 	}
 }
@@ -109,7 +115,7 @@ func (q *session) run() (err error) {
 	}
 	var publishAt, listening time.Duration
 	opened := clock.Mono()
-	for before := opened; clock.Sleep(q.Ctx, q.rest()); before = clock.Mono() {
+	for before := opened; q.rest(); before = clock.Mono() {
 		if now := clock.Mono(); now-before > ingest.Stall {
 			listening = now + 2*q.scope.Interval // agents are not silent just because this process was
 		}
@@ -148,7 +154,7 @@ func (q *session) open() error {
 	if err != nil {
 		return err
 	}
-	t, options := q.scope.Topology, locate.Options{Critical: q.CriticalLoss, MTU: q.scope.Plan.Options.MTU}
+	t, options := q.scope.Topology, locate.Options{Critical: q.CriticalLoss, MTU: q.scope.Plan.Options.MTU, Port: q.scope.Plan.Options.Port}
 	if q.seq, q.located = max(h.after, q.floor), h.located; q.plain {
 		t = nil
 	}
@@ -183,11 +189,12 @@ func (q *session) behind() time.Duration {
 	return q.Timeline.Now().Sub(q.saved)
 }
 
-func (q *session) rest() time.Duration {
-	if q.current {
-		return stepPeriod
+// rest waits for the next step, and reports false if the term has ended. News cuts it short.
+func (q *session) rest() bool {
+	if !q.current {
+		return q.Ctx.Err() == nil
 	}
-	return 0
+	return clock.Sleep(q.Ctx, leastRest) && clock.Wait(q.Ctx, stepPeriod-leastRest, q.news)
 }
 
 func (q *session) feed() error {
@@ -232,10 +239,11 @@ func (q *session) hear(heard []Heard) {
 
 // step commits the findings that have changed. With mark, it saves its progress even if there are none.
 func (q *session) step(mark bool) error {
-	in := locate.Input{Step: &locate.Moment{Now: q.Timeline.Now(), Wall: clock.Wall(), Behind: !q.current}}
+	in := locate.Input{Step: &locate.Moment{Now: q.Timeline.Now(), Wall: q.Wall(), Behind: !q.current, NoHarm: q.Format() < harmFormat}}
 	began := clock.Mono()
 	findings := q.apply(in)
 	q.stepped = clock.Mono() - began
+	q.post(q.locator.Orders())
 	notes := q.runs.notes(findings)
 	if learnt := q.locator.Learnt(); learnt != nil {
 		notes[learntNote] = learnt

@@ -94,7 +94,6 @@ func (t *peakHold) follow(planned, measured float64, now time.Duration) float64 
 
 // Govern keeps the orders in step with the fleet.
 func (m *Manager) Govern() {
-	m.registry.tasks.Wake = m.wake
 	if err := m.resume(); err != nil {
 		if m.Ctx.Err() == nil {
 			m.Log.Error("cannot give orders", "error", err)

@@ -35,7 +35,7 @@ func (b *Board) Exchange(host string, results []api.TaskResult) (tasks []api.Tas
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, r := range results {
-		if p, ok := b.remove(host, r.ID); ok && fits(&r, &p.task) {
+		if p, ok := b.remove(host, r.ID); ok && r.Fits(&p.task) {
 			p.results <- answer{host, r}
 		}
 	}
@@ -43,12 +43,6 @@ func (b *Board) Exchange(host string, results []api.TaskResult) (tasks []api.Tas
 		tasks = append(tasks, p.task)
 	}
 	return tasks
-}
-
-func fits(r *api.TaskResult, t *api.Task) bool {
-	negative := func(c api.BurstCount) bool { return min(c.Probes, c.Trains, c.Corrupt) < 0 }
-	return len(r.Sent) == len(t.Send) && len(r.Paths) == len(t.Traces) && len(r.Counted) == len(t.Count) &&
-		!slices.ContainsFunc(slices.Concat(r.Sent, r.Counted), negative)
 }
 
 func (b *Board) remove(host string, id uint64) (p posting, ok bool) {

@@ -27,7 +27,7 @@ func (t *Tracker) describe(f *finding, state api.State, p *Publisher) *api.Findi
 	if state == api.Withdrawn {
 		return withdrawn(f, p)
 	}
-	out := p.Publish(&f.Record, state, total.during, fmt.Sprint(f.kind, f.links))
+	out := p.Publish(&f.Record, state, interval.Of(t.began(f), total.during.Until), fmt.Sprint(f.kind, f.links))
 	out.Kind, out.Severity = f.kind, api.Warning
 	if f.critical {
 		out.Severity = api.Critical
@@ -239,7 +239,7 @@ func (t *Tracker) reaches(hits []*pool.Hit) (reaches []api.Reach) {
 // witnesses times a finding's start on the clocks of the first agents that saw its harm.
 func (t *Tracker) witnesses(f *finding) (witnesses []api.Witness) {
 	const drifted = 20 * time.Second // by then a poor clock is 10 ms off
-	first := max(f.total.during.From, f.surge)
+	first := max(t.began(f), f.surge)
 	likely, most := f.leadTimes()
 	for _, h := range f.hits {
 		between := interval.Of(first, h.At)

@@ -12,6 +12,7 @@ import (
 	"dropsight/internal/locate/exposure"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
 	"dropsight/internal/topology"
 )
 
@@ -39,7 +40,7 @@ func (healthyHosts) Unseen(string) string { return "" }
 func newDesk(t *testing.T) *desk {
 	fabric := route.New(clostest.Topology(t, clos.Spec{Hosts: [][][]int{{{2, 2}, {2, 2}}}, ECMP: 2}))
 	return &desk{t: t, Tracker: &Tracker{
-		Fabric: fabric, Meter: exposure.New(fabric), Hosts: healthyHosts{}, Critical: 1e-4, MTU: 1500,
+		Fabric: fabric, Meter: exposure.New(fabric), Surveys: survey.NewBook(fabric), Hosts: healthyHosts{}, Critical: 1e-4, MTU: 1500,
 		Doubtful: func(*pool.Hit) bool { return false },
 	}}
 }

@@ -21,7 +21,15 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 	t.lodgeLoose(p.Now)
 	publish := func(f *finding, state api.State) {
 		f.trimDeparted(p.Saved)
+		proposed := f.place
+		f.place = f.vetting.public
 		f.shown, f.unsent, f.robbed = t.describe(f, state, p), 0, false
+		if f.place = proposed; f.early {
+			f.shown.Kind = api.Harm
+		}
+		if state != api.Withdrawn && f.vetting.tested != "" {
+			f.shown.Why += " " + f.vetting.tested
+		}
 		f.shown.Checkpoint = t.checkpoint(f)
 		findings = append(findings, *f.shown)
 	}
@@ -29,11 +37,16 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 		if n := len(f.departed); n > 0 && f.departed[n-1].old(p.Saved) {
 			f.trimDeparted(p.Saved)
 		}
+		t.conclude(f, p.Now)
+		t.vet(f, p.Now)
 		state := t.stateOf(f, p)
 		if !f.Changed && (state == api.Open && t.canClearMore(f) || t.drainedSince(f)) {
 			f.Changed = true
 		}
-		if state == api.Open || state != f.state {
+		if state == api.Open {
+			t.inheritHarm(f)
+		}
+		if !f.early && (state == api.Open || state != f.state) {
 			t.regrade(f, p.Now)
 		}
 		if state != "" && (p.Due(&f.Record, state) || f.slipping(p)) {
@@ -54,11 +67,11 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 	total := f.recount()
 	const leftover = 20 // a finding that is left with one in so many of its verdict's hits has lost its grounds
-	empty := total.trains == 0 || f.kind == api.Loss && leftover*float64(total.trains) < f.n && !f.named() || f.recalled >= 9*total.trains && f.recalled > 0
+	empty := total.trains == 0 && (!f.early || f.state == "") || f.early && p.Now.Sub(f.since) > harmFor || f.kind == api.Loss && leftover*float64(total.trains) < f.n && !f.named() || f.recalled >= 9*total.trains && f.recalled > 0
 	switch {
 	case f.state == api.Withdrawn:
 		return f.state
-	case f.state == "" && (empty || !t.ripe(f, p.Now)):
+	case f.state == "" && (empty || !t.ripe(f, p.Now) || f.early && p.NoHarm):
 		return ""
 	case empty:
 		return api.Withdrawn
@@ -71,13 +84,13 @@ func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 // ripe reports whether a finding is ready to be published for the first time.
 func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 	switch {
-	case f.form == atHost && f.kind != api.Corruption:
+	case f.kind != api.Corruption && (f.form == atHost || f.vetting.covered):
 		return false
 	case f.kind == api.Loss && 4*float64(f.total.trains) < f.n: // its verdict rests on hits that other faults explain better
 		return false
 	case f.congested && !f.critical:
 		return f.queueShown(now)
-	case t.pinned(&f.place):
+	case t.pinned(&f.vetting.public):
 		return true
 	case f.n == 0 && f.kind != api.Corruption && !f.total.hole():
 		moments, last := 0, api.Instant(0)

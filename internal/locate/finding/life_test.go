@@ -8,6 +8,7 @@ import (
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
 )
 
 func TestCongestionWaitsInCaseItIsTheStartOfASilentFault(t *testing.T) {
@@ -92,7 +93,7 @@ func TestACleanFiveTupleThatComesLaterClearsTheOtherLinks(t *testing.T) {
 		t.Fatalf("with no survey, %d links are not cleared, and clearing more is %t", len(f.uncleared), d.canClearMore(f))
 	}
 	clean := d.hits(overSibling, 1, 0, 3)[0]
-	if d.Surveyed(&api.Survey{Tuple: clean.Tuple, Path: *clean.Path}, clean.Route); !d.canClearMore(f) {
+	if d.Surveys.Add(&survey.Path{Tuple: clean.Tuple, Trace: *clean.Path, Route: clean.Route}); !d.canClearMore(f) {
 		t.Fatal("a survey beside the link clears nothing")
 	}
 	out = api.Finding{}

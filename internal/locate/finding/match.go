@@ -22,13 +22,13 @@ func (t *Tracker) listing(kind api.Kind, v *infer.Verdict) *finding {
 // findingFor returns the finding that a verdict's place and hits carry on, or a new one.
 func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled map[*finding]bool, since api.Instant) *finding {
 	during := interval.Of(hits[0].At, hits[len(hits)-1].At)
-	if f := t.latest(kind, func(f *finding) bool { return f.same(&p) && f.recount().during.Widen(f.reopenWithin()).Meets(during) }); f != nil {
+	if f := t.latest(kind, func(f *finding) bool {
+		return (f.same(&p) || t.stands(f) && f.equal(&p)) && f.recount().during.Widen(f.reopenWithin()).Meets(during)
+	}); f != nil {
 		if !slices.Contains(f.sites, p.sites[0]) {
 			f.sites = append(f.sites, p.sites[0])
 		}
-		if !p.within(&f.place) {
-			f.links = slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.links, p.links))))
-		}
+		f.add(p.links...)
 		return f
 	}
 	if f := t.forerunner(&p, hits); f != nil && !settled[f] {
@@ -38,6 +38,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 	f, shared := t.formerOwner(hits)
 	switch {
 	case f == nil || f.form == atHost && p.form != atHost || !f.resembles(hits):
+	case t.stands(f) && !t.partOf(&f.place, &p) && !p.within(&f.place) && !f.within(&p):
 	case f.named() && !slices.Contains(p.sites, f.sites[0]) && f.outlasted(during, hits) && 5*shared < 4*f.recount().trains:
 	case f.named() && !p.named() && f.overlaps(&p) && 2*shared > len(hits):
 		return f // a name is not given up for a tie
@@ -72,7 +73,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 // latest returns the last finding of a kind that matches, and still counts.
 func (t *Tracker) latest(kind api.Kind, match func(*finding) bool) *finding {
 	for _, f := range slices.Backward(t.all) {
-		if f.kind == kind && f.state != api.Withdrawn && f.recount().trains > 0 && match(f) {
+		if f.kind == kind && f.state != api.Withdrawn && !f.empty() && match(f) {
 			return f
 		}
 	}

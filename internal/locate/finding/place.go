@@ -41,6 +41,13 @@ func (p *place) same(q *place) bool {
 	return p.named() && p.form == q.form && (p.sites[0] == q.sites[0] || p.form == oneSwitch && p.sites[0].Device == q.sites[0].Device)
 }
 
+func (p *place) equal(q *place) bool { return p.form == q.form && slices.Equal(p.links, q.links) }
+
+// add keeps the links in order.
+func (p *place) add(links ...topology.LinkID) {
+	p.links = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.links, links))))
+}
+
 func (p *place) overlaps(q *place) bool { return slices.ContainsFunc(p.links, q.has) }
 
 func (p *place) within(q *place) bool {
@@ -80,16 +87,13 @@ func (t *Tracker) placeOf(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) pla
 		if v.Site.Kind == route.Cable && (&place{links: links}).within(&p) {
 			continue // its two directions
 		}
-		p.sites, p.links = append(p.sites, rival), append(p.links, links...)
-		slices.Sort(p.links)
-		p.links = slices.Compact(p.links)
+		p.sites = append(p.sites, rival)
+		p.add(links...)
 	}
 	switch {
 	case v.Misfit:
 		p.form, p.why = shortlist, "No one link or switch accounts for which hosts they were between. The suspects are what their paths share."
-		p.links = append(p.links, t.shared(hits)...)
-		slices.Sort(p.links)
-		p.links = slices.Compact(p.links)
+		p.add(t.shared(hits)...)
 	case len(p.sites) > 1:
 		p.form, p.why = shortlist, "Each of the suspects would explain them about as well."
 	case v.Site.Kind == route.Link && kind == api.Delay && f.HostLink(v.Site.Link), v.Site.Kind == route.Switch && f.Devices[v.Site.Device].Host:
@@ -102,14 +106,12 @@ func (t *Tracker) placeOf(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) pla
 		p.form = oneSwitch
 	default:
 		for _, l := range p.links {
-			p.links = append(p.links, f.Twins(l)...)
+			p.add(f.Twins(l)...)
 		}
-		slices.Sort(p.links)
-		p.links = slices.Compact(p.links)
 		p.form, p.why = shortlist, "They are spread over this group of links. Either all of it is at fault, or traces do not show which link a probe takes."
 	}
 	if p.form == shortlist && len(p.links) == 1 { // the rivals have no links of their own, so all of the way is suspect
-		p.links = slices.Compact(slices.Sorted(slices.Values(append(p.links, t.along(hits)...))))
+		p.add(t.along(hits)...)
 	}
 	p.links = p.links[:min(len(p.links), maxSuspects)]
 	return p
@@ -221,17 +223,7 @@ func count(hits []*pool.Hit, test func(*pool.Hit) bool) (n int) {
 	return n
 }
 
-// spread returns up to n of the hits, evenly spaced from the first on.
-func spread(hits []*pool.Hit, n int) []*pool.Hit {
-	if len(hits) <= n {
-		return hits
-	}
-	some := make([]*pool.Hit, n)
-	for i := range some {
-		some[i] = hits[i*len(hits)/n]
-	}
-	return some
-}
+func spread(hits []*pool.Hit, n int) []*pool.Hit { return pool.Spread(hits, n) }
 
 func filter(hits []*pool.Hit, keep func(*pool.Hit) bool) []*pool.Hit {
 	return slices.DeleteFunc(slices.Clone(hits), func(h *pool.Hit) bool { return !keep(h) })

@@ -30,7 +30,7 @@ func (t *Tracker) Restore(saved *api.Finding) {
 		return
 	}
 	kind := saved.Kind
-	if kind == api.Unknown || kind == api.Congestion {
+	if kind == api.Unknown || kind == api.Congestion || kind == api.Harm {
 		kind = api.Loss
 	}
 	f := t.open(kind, t.placeIn(saved), saved.Until)
@@ -38,11 +38,16 @@ func (t *Tracker) Restore(saved *api.Finding) {
 	f.past.trains = max(f.past.trains, 1-min(saved.Hits, 1)) // version 0.1 has findings without hits
 	f.estimate = estimate{perProbe: saved.LossRate, low: saved.LossRateLow, high: saved.LossRateHigh, n: float64(f.past.trains), at: saved.Until}
 	f.grade = grade{critical: saved.Graded() == api.Critical, congested: saved.Kind == api.Congestion}
-	if saved.Pending.Hits > 0 {
+	if f.early = saved.Kind == api.Harm; saved.Pending.Hits > 0 {
 		f.sent = saved.Until.Add(reportLag) // an update before those are reported would count too few
 	}
 	if t.resume(f, saved.Checkpoint); f.unlisted {
 		t.unlisted = append(t.unlisted, f)
+	}
+	f.tested = interval.Of(saved.From, saved.Until)
+	f.vetting = vetting{proposed: f.place, public: t.placeIn(saved)}
+	if f.within(&f.vetting.public) && f.vetting.public.within(&f.place) {
+		f.vetting.public, f.vetting.proven = f.place, t.Fabric == nil || t.pinned(&f.place)
 	}
 }
 

@@ -78,6 +78,13 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		}
 		if !v.Continues {
 			at := t.placeOf(p.Kind, v, own)
+			if f != nil && t.stands(f) && f.sites[0] == v.Site {
+				at = f.place
+			} else if rest := t.sparing(own, &at, upheld); 2*len(rest) < len(own) {
+				continue
+			} else {
+				own = rest
+			}
 			if own = t.beyondNames(own, &at, upheld); len(own) == 0 {
 				continue
 			}
@@ -91,7 +98,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		if own = t.undisputed(f, v, own); len(own) == 0 {
 			continue
 		}
-		settled[f] = true
+		settled[f], f.early, f.Urgent = true, false, f.Urgent || f.early
 		t.take(f, own, upheld)
 		if t.update(f, v, e, own); !v.Continues {
 			f.upheld = max(f.upheld, lastSpell(v).Until)
@@ -160,7 +167,7 @@ func (t *Tracker) take(f *finding, hits []*pool.Hit, upheld map[*finding]bool) {
 	}
 	for _, g := range losers {
 		answered := f.named() && g.form == shortlist && slices.Contains(f.sites, g.sites[0]) // the verdict that upholds it now has a name
-		if (!upheld[g] || answered) && float64(lost[g]) >= nearlyAll*float64(g.recount().trains) && !t.standsApart(g, f) && g.resembles(hits) {
+		if (!upheld[g] || answered) && (!t.stands(g) || t.partOf(&g.place, &f.place)) && float64(lost[g]) >= nearlyAll*float64(g.recount().trains) && !t.standsApart(g, f) && g.resembles(hits) {
 			hits, f.moved = slices.Concat(hits, filter(g.hits, (*pool.Hit).Mapped)), true
 		}
 	}
@@ -204,7 +211,7 @@ func (t *Tracker) background(v *infer.Verdict, e estimate) bool {
 }
 
 func (f *finding) move(p place) {
-	if f.form != p.form || !slices.Equal(f.links, p.links) {
+	if !f.equal(&p) {
 		f.moved, f.Changed, f.Urgent = true, true, f.Urgent || p.form != f.form
 	}
 	if p.named() && !f.named() {

@@ -9,8 +9,10 @@ import (
 	"dropsight/internal/locate/exposure"
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/loop"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
 	"dropsight/internal/topology"
 )
 
@@ -26,9 +28,10 @@ type Hosts interface {
 
 // Tracker holds the findings about the fabric. It is not safe for concurrent use.
 type Tracker struct {
-	Fabric *route.Fabric // nil without a topology, and so is Meter
-	Meter  *exposure.Meter
-	Hosts  Hosts
+	Fabric  *route.Fabric // nil without a topology, and so are Meter and Surveys
+	Meter   *exposure.Meter
+	Surveys *survey.Book
+	Hosts   Hosts
 	// Doubtful reports whether the topology is out of date on a hit's way.
 	Doubtful func(*pool.Hit) bool
 	// Unweighed reports whether the hits of a flip's time are waiting to be weighed.
@@ -46,10 +49,10 @@ type Tracker struct {
 	byNumber map[int]*finding
 	made     int
 	inherited
-	loose  []*pool.Hit // hits that must get a finding, even if no verdict takes them
-	clean  cleanTuples
-	mix    sizeMix
-	trials []*trial
+	loose      []*pool.Hit // hits that must get a finding, even if no verdict takes them
+	mix        sizeMix
+	trials     []*trial
+	testLosses []loop.Loss
 }
 
 // A finding is made of the hits that it owns. While those are in their pool, a later verdict may move them to another.
@@ -74,6 +77,11 @@ type finding struct {
 
 	estimate
 	grade
+	vetting   vetting
+	early     bool              // it is harm
+	tested    interval.Interval // when it lost probes, as far as tests know
+	warnings  []*pool.Hit       // that led to its test
+	testLost  api.Instant       // the first probe that it took from a test, if that was before its first hit
 	shown     *api.Finding      // as last published
 	uncleared []topology.LinkID // that all of its five-tuples cross, and no clean one
 	through   uint64            // the last report that a former leader took into account
@@ -152,9 +160,15 @@ func (f *finding) recount() *tally {
 				f.firstEnd = f.hits[i-1].At
 			}
 		}
+		if f.early && f.total.trains == 0 {
+			f.total.during = f.tested
+		}
 	}
 	return &f.total
 }
+
+// empty reports whether a finding has nothing left to rest on.
+func (f *finding) empty() bool { return f.recount().trains == 0 && !f.early }
 
 // pace returns the mean time between a finding's hits.
 func (f *finding) pace() time.Duration {
@@ -170,13 +184,13 @@ func (f *finding) reopenWithin() time.Duration {
 func (t *Tracker) Known(kind api.Kind, v interval.Interval, faint bool) map[route.Site]infer.Known {
 	known := map[route.Site]infer.Known{}
 	for _, f := range t.all {
-		if f.kind != kind || f.state == api.Withdrawn || f.recount().trains == 0 || faint && !t.faint(f) {
+		if f.kind != kind || f.state == api.Withdrawn || f.empty() || faint && !t.faint(f) {
 			continue
 		}
 		if during := f.total.during.Widen(f.reach()); during.Meets(v) {
 			for _, s := range f.sites {
 				if during.Until > known[s].During.Until {
-					known[s] = infer.Known{During: during, Named: f.named(), Hole: f.total.hole()}
+					known[s] = infer.Known{During: during, Named: f.named(), Hole: f.total.hole(), Early: f.early}
 				}
 			}
 		}

@@ -6,43 +6,12 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
 	"dropsight/internal/topology"
 )
 
 // MaxTuples is how many harmed five-tuples a finding lists, and how many clean ones.
 const MaxTuples = 16
-
-// cleanTuples holds, by link, the latest surveys that are known to have crossed it, each by another way.
-type cleanTuples map[topology.LinkID][]*surveyed
-
-type surveyed struct {
-	api.Survey
-	route route.Route
-}
-
-// Surveyed takes in the trace of a five-tuple that was not harmed.
-func (t *Tracker) Surveyed(s *api.Survey, r route.Route) {
-	const kept = 4
-	if t.clean == nil {
-		t.clean = cleanTuples{}
-	}
-	entry := &surveyed{*s, r}
-	t.Fabric.Each(r, func(l topology.LinkID, p float32) {
-		if p < route.Certain {
-			return
-		}
-		list := t.clean[l]
-		// The one to go took the same way, or else shows the least of its own.
-		old := slices.IndexFunc(list, func(s *surveyed) bool { return slices.Equal(s.route.Way.Links, r.Way.Links) })
-		if old < 0 && len(list) == kept {
-			old = slices.Index(list, slices.MaxFunc(list, func(a, b *surveyed) int { return len(a.route.Way.Links) - len(b.route.Way.Links) }))
-		}
-		if old >= 0 {
-			list = slices.Delete(list, old, old+1)
-		}
-		t.clean[l] = append(list, entry)
-	})
-}
 
 // describeTuples picks five-tuples that let an engineer see the fault again: some that
 // were hit, and clean ones that clear any other link which those all share.
@@ -51,11 +20,7 @@ func (t *Tracker) describeTuples(out *api.Finding, f *finding) {
 	var shared []topology.LinkID // the links that every chosen five-tuple may have crossed
 	choose := func(h *pool.Hit) {
 		if len(out.Tuples) < MaxTuples && !slices.Contains(out.Tuples, h.Tuple) {
-			path := h.Path
-			if h.Earlier.Traced() && h.Taken() == h.Earlier {
-				path = h.Before
-			}
-			out.Tuples, out.Paths = append(out.Tuples, h.Tuple), append(out.Paths, t.describePath(h.Tuple, path, h.Taken(), false))
+			out.Tuples, out.Paths = append(out.Tuples, h.Tuple), append(out.Paths, t.describePath(h.Tuple, h.TakenBy(), h.Taken(), false))
 		}
 	}
 	for i, h := range hits { // first those that rule out another link
@@ -80,7 +45,7 @@ func (t *Tracker) describeTuples(out *api.Finding, f *finding) {
 	if f.form == oneLink || f.form == shortlist && t.twins(&f.place) {
 		shown := t.shownClean(f)
 		for _, l := range shared {
-			if !f.has(l) && len(out.CleanTuples) < MaxTuples && !t.clear(out, l, f, slices.Concat(shown, t.clean[l])) {
+			if !f.has(l) && len(out.CleanTuples) < MaxTuples && !t.clear(out, l, f, slices.Concat(shown, t.Surveys.Across(l))) {
 				f.uncleared = append(f.uncleared, l)
 			}
 		}
@@ -88,7 +53,7 @@ func (t *Tracker) describeTuples(out *api.Finding, f *finding) {
 }
 
 // shownClean returns the clean five-tuples that a finding was last published with, perhaps by a former leader.
-func (t *Tracker) shownClean(f *finding) (clean []*surveyed) {
+func (t *Tracker) shownClean(f *finding) (clean []*survey.Path) {
 	if f.shown == nil {
 		return nil
 	}
@@ -98,7 +63,7 @@ func (t *Tracker) shownClean(f *finding) (clean []*surveyed) {
 			continue
 		}
 		if trace, ok := t.Fabric.Trace(s.Tuple, &s.Path); ok {
-			clean = append(clean, &surveyed{s, trace.Route})
+			clean = append(clean, &survey.Path{Tuple: s.Tuple, Trace: s.Path, Route: trace.Route})
 		}
 	}
 	return clean
@@ -107,7 +72,7 @@ func (t *Tracker) shownClean(f *finding) (clean []*surveyed) {
 // canClearMore reports whether a survey has come in that clears a link which a finding's five-tuples did not.
 func (t *Tracker) canClearMore(f *finding) bool {
 	return slices.ContainsFunc(f.uncleared, func(l topology.LinkID) bool {
-		return slices.ContainsFunc(t.clean[l], func(s *surveyed) bool { return t.crosses(&f.place, s.route) == 0 })
+		return slices.ContainsFunc(t.Surveys.Across(l), func(s *survey.Path) bool { return t.crosses(&f.place, s.Route) == 0 })
 	})
 }
 
@@ -140,13 +105,13 @@ func uncontested(hits []*pool.Hit) []*pool.Hit {
 }
 
 // clear adds the last of the clean five-tuples that crosses rival and avoids the finding's links, and reports whether there is one.
-func (t *Tracker) clear(out *api.Finding, rival topology.LinkID, f *finding, clean []*surveyed) bool {
+func (t *Tracker) clear(out *api.Finding, rival topology.LinkID, f *finding, clean []*survey.Path) bool {
 	for _, s := range slices.Backward(clean) {
-		if t.Fabric.Crosses(route.LinkSite(rival), s.route) < route.Certain || t.crosses(&f.place, s.route) > 0 || slices.Contains(out.Tuples, s.Tuple) {
+		if t.Fabric.Crosses(route.LinkSite(rival), s.Route) < route.Certain || t.crosses(&f.place, s.Route) > 0 || slices.Contains(out.Tuples, s.Tuple) {
 			continue
 		}
 		if !slices.Contains(out.CleanTuples, s.Tuple) {
-			out.CleanTuples, out.Paths = append(out.CleanTuples, s.Tuple), append(out.Paths, t.describePath(s.Tuple, &s.Path, s.route, true))
+			out.CleanTuples, out.Paths = append(out.CleanTuples, s.Tuple), append(out.Paths, t.describePath(s.Tuple, &s.Trace, s.Route, true))
 		}
 		return true
 	}

@@ -49,10 +49,7 @@ func (s *search) candidates() []route.Site {
 }
 
 func distinct(sites []route.Site) []route.Site {
-	slices.SortFunc(sites, func(a, b route.Site) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Link, b.Link), cmp.Compare(a.Device, b.Device),
-			cmp.Compare(a.Scope.By, b.Scope.By), cmp.Compare(a.Scope.ID, b.Scope.ID))
-	})
+	slices.SortFunc(sites, route.Compare)
 	return slices.Compact(sites)
 }
 

@@ -78,6 +78,7 @@ type Evidence struct {
 type Known struct {
 	During interval.Interval // its fault may have been on
 	Named  bool              // and not only listed
+	Early  bool              // none of its losses is final yet
 	Hole   bool              // it takes whole trains. A fault of the other sort at the same site is news
 }
 

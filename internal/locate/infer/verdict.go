@@ -50,7 +50,7 @@ func (s *search) verdict(f *fault) Verdict {
 		return v
 	}
 	v.Continues = v.Score < s.Threshold
-	v.Proven = f.known || s.score(f, otherwise, false) >= s.Confirmed
+	v.Proven = f.known && !s.Known[f.site].Early || s.score(f, otherwise, false) >= s.Confirmed
 	if f.named || v.Continues || !v.Proven || f.site.Kind == route.Everywhere {
 		return v
 	}

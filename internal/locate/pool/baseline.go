@@ -112,6 +112,11 @@ func (p *Pool) Baseline(h *Hit) float64 {
 	return max(p.levelAt(h.class, h.At)*float64(h.length), h.leastBaseline())
 }
 
+// FaintBaseline returns the chance that a healthy fabric costs a train on a route a probe or two.
+func (p *Pool) FaintBaseline(r route.Route) float64 {
+	return max(p.level[infer.Few]*float64(p.lengthOf(r)), leastBaseline)
+}
+
 func (p *Pool) levelAt(class infer.Class, t api.Instant) float64 {
 	if class != infer.Few {
 		return p.level[class]

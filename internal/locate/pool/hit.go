@@ -80,6 +80,14 @@ func (h *Hit) Taken() route.Route {
 	return h.Route.Untraced()
 }
 
+// TakenBy returns the trace that Taken rests on, if that is traced.
+func (h *Hit) TakenBy() *api.Path {
+	if h.remembered() {
+		return h.Before
+	}
+	return h.Path
+}
+
 // remembered reports whether that is the route of a trace from before it.
 func (h *Hit) remembered() bool {
 	return h.Earlier.Traced() && !h.Outdated && (!h.trusted || !h.Retraced)
@@ -106,3 +114,15 @@ func inOrder(a, b *Hit) int { return cmp.Or(ByTime(a, b), cmp.Compare(a.number, 
 
 // ByTime orders hits.
 func ByTime(a, b *Hit) int { return cmp.Compare(a.At, b.At) }
+
+// Spread returns up to n of some items, evenly spaced from the first on.
+func Spread[T any](items []T, n int) []T {
+	if len(items) <= n {
+		return items
+	}
+	some := make([]T, n)
+	for i := range some {
+		some[i] = items[i*len(items)/n]
+	}
+	return some
+}

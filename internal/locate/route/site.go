@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 
 	"dropsight/internal/topology"
@@ -50,6 +51,12 @@ const (
 // Scope returns the scope of a sort that holds the route.
 func (r Route) Scope(by By) Scope {
 	return Scope{by, [...]int32{0, r.Way.To, int32(r.Dst), r.Way.From, int32(r.Src)}[by]}
+}
+
+// Compare orders sites.
+func Compare(a, b Site) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Link, b.Link), cmp.Compare(a.Device, b.Device),
+		cmp.Compare(a.Scope.By, b.Scope.By), cmp.Compare(a.Scope.ID, b.Scope.ID))
 }
 
 // LinkSite returns the site of one link.

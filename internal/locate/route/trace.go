@@ -19,6 +19,12 @@ type Route struct {
 // Traced reports whether a trace has narrowed the route.
 func (r Route) Traced() bool { return r.Way != r.Prior }
 
+// Between returns the route from one end to another, without a trace. Its ways are nil if there is none.
+func (f *Fabric) Between(src, dst EndID) Route {
+	prior := f.Prior(f.Ends[src].Rack, f.Ends[dst].Rack)
+	return Route{Way: prior, Prior: prior, Src: src, Dst: dst}
+}
+
 // Untraced returns the route as the topology alone gives it.
 func (r Route) Untraced() Route {
 	r.Way = r.Prior
@@ -58,8 +64,8 @@ func (f *Fabric) Trace(tuple api.Tuple, path *api.Path) (t Trace, ok bool) {
 	if !srcOK || !dstOK || f.Ends[src].Host == f.Ends[dst].Host {
 		return t, false
 	}
-	prior := f.Prior(f.Ends[src].Rack, f.Ends[dst].Rack)
-	t.Route = Route{Way: prior, Prior: prior, Src: src, Dst: dst}
+	t.Route = f.Between(src, dst)
+	prior := t.Prior
 	if prior == nil || path == nil {
 		return t, prior != nil
 	}

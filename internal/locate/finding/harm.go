@@ -1,0 +1,140 @@
+package finding
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/loop"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// A test names a link before its probes can be called lost. The finding is then harm, until a verdict
+// on reported hits says which sort. Failing that, reports of its hits do so from verdictWithin on. After harmFor, it is withdrawn.
+const verdictWithin, harmFor = 3500 * time.Millisecond, 8 * time.Second
+
+// spellGap parts two spells of a floor fault's harm.
+const spellGap = 700 * time.Millisecond
+
+// Prove takes in a place that a test has named.
+func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
+	p := place{form: oneLink, sites: []route.Site{route.LinkSite(proof.Link)}, links: proof.Links}
+	if len(p.links) > 1 {
+		p.form, p.why = shortlist, "No five-tuple tells the suspects apart."
+		for _, twin := range p.links {
+			if twin != proof.Link {
+				p.sites = append(p.sites, route.LinkSite(twin))
+			}
+		}
+	}
+	lately := func(f *finding) bool { return now.Sub(f.total.during.Until) < f.reopenWithin() }
+	f := t.latest(api.Loss, func(f *finding) bool { return f.equal(&p) && lately(f) })
+	if owner, _ := t.formerOwner(proof.Hits); f == nil && owner != nil && owner.form == shortlist && !t.pinned(&owner.place) && owner.has(proof.Link) && owner.resembles(proof.Hits) {
+		f = owner
+	}
+	if f == nil {
+		f = t.open(api.Loss, p, now)
+		rate, spread := float64(proof.Missing)/float64(proof.Probes), math.Exp(2/math.Sqrt(float64(proof.Short)))
+		f.early, f.warnings, f.tested, f.stale = true, proof.Hits, interval.Of(proof.Hits[0].At, now), true
+		f.estimate = estimate{perProbe: rate, low: rate / spread, high: min(rate*spread, 1), perTrain: float64(proof.Short) / float64(proof.Trains), n: 1, at: now, pool: losses}
+		for _, h := range proof.Hits {
+			if g := t.byNumber[h.Owner]; g == nil || !t.stands(g) {
+				t.give(h, f)
+			}
+		}
+	}
+	f.move(p)
+	if f.state != "" && !p.equal(&f.vetting.public) {
+		f.Changed, f.Urgent = true, true
+	}
+	f.vetting = vetting{proposed: p, public: p, proven: true, tested: fmt.Sprintf(
+		"A test lost %d of %d probes on %d five-tuples across it, and %d probes beside it rule out the other links of their paths.",
+		proof.Missing, proof.Probes, proof.Tuples, proof.Controls)}
+}
+
+// Faulty returns the links of the findings that are placed as well as can be, and that have lately lost probes.
+func (t *Tracker) Faulty(now api.Instant) map[topology.LinkID]bool {
+	faulty := map[topology.LinkID]bool{}
+	for _, f := range t.all {
+		if f.kind == api.Loss && f.state != api.Closed && t.stands(f) && now.Sub(f.total.during.Until) < CloseAfter/2 {
+			for _, l := range f.links {
+				faulty[l] = true
+			}
+		}
+	}
+	return faulty
+}
+
+// conclude turns harm into loss without a verdict. The test has placed it and given its rate, so it takes only
+// that most of its warnings have become final.
+func (t *Tracker) conclude(f *finding, now api.Instant) {
+	if !f.early || now.Sub(f.since) < verdictWithin || 2*count(f.warnings, reported) <= len(f.warnings) {
+		return
+	}
+	var hits []*pool.Hit
+	for _, h := range f.pool.During(interval.Of(f.tested.From, now)) {
+		g, last := t.byNumber[h.Owner], f.tested.Until
+		if len(hits) > 0 {
+			last = max(last, hits[len(hits)-1].At)
+		}
+		if reported(h) && h.Mapped() && !h.Whole() && h.At.Sub(last) < spellGap && t.crosses(&f.place, h.Taken()) >= 0.5 && (g == nil || g == f || !t.stands(g)) {
+			hits = append(hits, h)
+		}
+	}
+	if len(hits) < leastMoments {
+		return
+	}
+	t.take(f, hits, nil)
+	e := f.estimate
+	e.during, e.n, e.at = f.recount().during, float64(len(hits)), now
+	seconds := (e.during.Length() + interval.Grain).Seconds()
+	e.perSecond, e.probes, e.sustained = e.n/seconds, e.n/e.perProbe, e.perProbe*min(seconds/floorTime.Seconds(), 1)
+	f.early, f.Urgent = false, true
+	t.update(f, &infer.Verdict{Site: f.sites[0], On: []interval.Interval{e.during}}, e, hits)
+}
+
+// TestsLost takes in probes that tests have lost.
+func (t *Tracker) TestsLost(losses []loop.Loss, now api.Instant) {
+	t.testLosses = append(slices.DeleteFunc(t.testLosses, func(l loop.Loss) bool { return now.Sub(l.At) > harmFor }), losses...)
+}
+
+// began returns when a finding's fault took its first probe. That may have been a test's, shortly before the first hit.
+func (t *Tracker) began(f *finding) api.Instant {
+	first := f.recount().during.From
+	if f.kind != api.Loss || f.perSecond == 0 {
+		return first
+	}
+	for _, l := range t.testLosses {
+		on := func(g *finding) bool {
+			return g != f && g.kind == api.Loss && !g.empty() && g.total.during.Widen(settling).Holds(l.At) && t.crosses(&g.place, l.Route) > 0
+		}
+		// The fault must be likelier than the baseline, although no routine train met it in between.
+		if gap := first.Sub(l.At); gap > 0 && gap < spellGap && t.crosses(&f.place, l.Route) >= 0.5 && f.perTrain*math.Exp(-f.perSecond*gap.Seconds()) > l.Baseline && !slices.ContainsFunc(t.all, on) {
+			f.testLost = min(cmp.Or(f.testLost, l.At), l.At)
+		}
+	}
+	if first.Sub(f.testLost) < spellGap {
+		return min(first, f.testLost)
+	}
+	return first
+}
+
+// inheritHarm gives a finding of delay the id of the harm that it turns out to be.
+func (t *Tracker) inheritHarm(f *finding) {
+	for _, g := range t.all {
+		if f.kind == api.Delay && f.state == "" && g.early && g.state == api.Open && g.overlaps(&f.place) && !slices.ContainsFunc(g.hits, reported) {
+			f.Record, g.Record, g.since = g.Record, Record{}, 0
+			g.warnings = nil
+			f.Urgent = true
+		}
+	}
+}
+
+func reported(h *pool.Hit) bool { return !h.Pending() && !h.Removed() }

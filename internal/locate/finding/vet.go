@@ -1,0 +1,146 @@
+package finding
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/veto"
+	"dropsight/internal/topology"
+)
+
+// vetEvery is how often a place is checked again, while measurements that could narrow it may still come.
+const vetEvery = 200 * time.Millisecond
+
+// A vetting is what the veto has made of a finding's place. Nothing else is ever published.
+type vetting struct {
+	proposed, public place
+	covered          bool   // other findings may have caused all of its hits
+	proven           bool   // the proposed place stands for good
+	tested           string // what a test showed, if one has named the place
+	at               api.Instant
+}
+
+// vet brings a finding's vetting up to date.
+func (t *Tracker) vet(f *finding, now api.Instant) {
+	v := &f.vetting
+	if hits := f.recountHits(); f.equal(&v.proposed) && (v.proven || now.Sub(v.at) < vetEvery || len(hits) == 0 || !f.Changed && now.Sub(hits[len(hits)-1].Arrived) > narrowFor) {
+		return
+	}
+	was := v.public
+	*v = vetting{proposed: f.place, public: f.place, at: now, proven: t.Fabric == nil || len(f.sites) == 0 || f.form < shortlist || f.form == atHost}
+	if !v.proven {
+		others, peers := t.contemporaries(f)
+		claim := f.claim()
+		if f.pool != nil {
+			claim.Nearby = f.pool.During(claim.During)
+		}
+		ruling := t.measurements(f).Check(claim, claims(others), claims(peers))
+		// The search needs a peer's site as well as this one, so it is no alternative.
+		ruling.Suspects = slices.DeleteFunc(ruling.Suspects, func(s route.Site) bool {
+			return slices.ContainsFunc(peers, func(g *finding) bool {
+				return g.named() && t.partOf(&g.place, &place{form: oneCable, links: t.Fabric.Members(s)}) && s.Kind <= route.Cable
+			})
+		})
+		if v.covered = ruling.Covered; v.covered {
+			for _, g := range others {
+				ruling.Suspects = append(ruling.Suspects, g.vetting.public.sites...)
+			}
+		}
+		v.public = t.widened(f, ruling.Suspects)
+		// The search takes a fault that picks pairs of hosts for many, at those hosts. One finding is enough.
+		v.covered = v.covered || ruling.Selective && len(ruling.Suspects) > 0 && slices.ContainsFunc(slices.Concat(others, peers), func(g *finding) bool {
+			return (g.state == api.Open || g.total.trains > f.total.trains) && !g.vetting.covered && !g.vetting.public.named() && g.vetting.public.overlaps(&v.public)
+		})
+		v.proven = !v.covered && len(ruling.Suspects) == 0 && t.pinned(&f.place)
+	}
+	if !v.public.equal(&was) && f.state != "" && f.state != api.Withdrawn {
+		f.Changed, f.Urgent = true, true
+	}
+}
+
+// contemporaries returns the other findings of f's kind and time: those that are far larger, and those of about its size.
+func (t *Tracker) contemporaries(f *finding) (larger, peers []*finding) {
+	const far = 3
+	for _, g := range t.all {
+		switch {
+		case g == f || g.kind != f.kind || g.state == api.Withdrawn || len(g.sites) == 0 || !g.recount().during.Widen(time.Second).Meets(f.total.during):
+		case g.total.trains > far*f.total.trains:
+			larger = append(larger, g)
+		case far*g.total.trains >= f.total.trains:
+			peers = append(peers, g)
+		}
+	}
+	return larger, peers
+}
+
+func (t *Tracker) measurements(f *finding) veto.Measurements {
+	down := slices.DeleteFunc(slices.Clone(t.all), func(g *finding) bool {
+		return g == f || g.state == api.Withdrawn || !g.recount().hole() || g.total.during.From > f.total.during.Until || g.total.during.Until.Add(downFor) < f.total.during.From
+	})
+	return veto.Measurements{Fabric: t.Fabric, Meter: t.Meter, Surveys: t.Surveys, Untraced: t.Untraced, Unsettled: func(r route.Route) bool {
+		return slices.ContainsFunc(down, func(g *finding) bool { return len(g.sites) > 0 && t.Fabric.Crosses(g.sites[0], r) >= route.Certain })
+	}}
+}
+
+func claims(findings []*finding) (claims []veto.Claim) {
+	for _, f := range findings {
+		claims = append(claims, f.claim())
+	}
+	return claims
+}
+
+func (f *finding) claim() veto.Claim {
+	return veto.Claim{
+		Sites: f.sites, Links: f.links, Switch: f.form == oneSwitch, Hits: f.hits, During: f.total.during,
+		Whole: f.total.hole(), Rate: f.perTrain, Noise: f.usual / max(f.usual+f.perSecond, 1e-9),
+	}
+}
+
+// widened returns a finding's place with the suspects that some hit may have crossed.
+func (t *Tracker) widened(f *finding, suspects []route.Site) place {
+	if len(suspects) == 0 {
+		return f.place
+	}
+	p := place{form: shortlist, sites: slices.Concat(f.sites, suspects), links: slices.Clone(f.links), why: "No measurement clears any of the suspects."}
+	some := pool.Spread(f.hits, 256)
+	for _, s := range suspects {
+		links := t.Fabric.Members(s)
+		if s.Kind == route.Switch && f.total.hole() {
+			links = slices.Concat(links, t.Fabric.Devices[s.Device].Out)
+		}
+		p.add(slices.DeleteFunc(links, func(l topology.LinkID) bool {
+			return s.Kind > route.Cable && !slices.ContainsFunc(some, func(h *pool.Hit) bool {
+				return h.Mapped() && t.Fabric.Crosses(route.LinkSite(l), h.Route.Untraced()) > 0
+			})
+		})...)
+	}
+	return p
+}
+
+// stands reports whether a finding is placed as well as can be, by a test or past the veto. A likelihood does not undo that.
+func (t *Tracker) stands(f *finding) bool {
+	return f.vetting.proven && f.equal(&f.vetting.proposed) && t.pinned(&f.place) && f.state != api.Withdrawn
+}
+
+// sparing leaves out the hits of a finding that stands, if another place would take most of them. Its switch may.
+func (t *Tracker) sparing(hits []*pool.Hit, at *place, upheld map[*finding]bool) []*pool.Hit {
+	taken := map[int]int{}
+	for _, h := range hits {
+		taken[h.Owner] += h.Count()
+	}
+	return filter(hits, func(h *pool.Hit) bool {
+		g := t.byNumber[h.Owner]
+		return g == nil || !t.stands(g) || upheld[g] || g.same(at) || g.overlaps(at) || 2*taken[h.Owner] < g.recount().trains || at.form >= oneCable && t.partOf(&g.place, at)
+	})
+}
+
+// partOf reports whether a place is one direction of a cable, or a link or cable of a switch.
+func (t *Tracker) partOf(p, whole *place) bool {
+	return p.form < whole.form && slices.ContainsFunc(p.links, func(l topology.LinkID) bool {
+		link := &t.Fabric.Links[l]
+		return whole.has(l) || whole.form == oneSwitch && (link.From == whole.sites[0].Device || link.To == whole.sites[0].Device)
+	})
+}

@@ -1,0 +1,177 @@
+package loop
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// A counter is a cumulative sum of the odds for a floor fault on one link. Hits raise it, and the link's traffic wears it down.
+type counter struct {
+	odds float64
+	at   api.Instant
+	hits []*pool.Hit // the latest since it was last at zero
+
+	rest      time.Duration
+	restUntil api.Instant
+}
+
+type counters struct {
+	links  []counter
+	alarms []*pool.Hit // that took a counter past the bar
+
+	bar         float64
+	owed        float64 // false alarms that the budget has yet to pay for
+	testCost    float64 // the mean probes of a test that names nothing
+	loads       []float32
+	trainLength float64
+	fleetRate   float64 // probes/s
+	refreshed   api.Instant
+	counted     bool // there has been a hit since
+}
+
+func newCounters(links int) counters {
+	return counters{links: make([]counter, links), bar: leastBar, testCost: roundProbes}
+}
+
+// refresh lets the bar fall, and follows the loads while there are hits.
+func (l *Loop) refresh() {
+	since := l.now.Sub(l.refreshed)
+	if since < time.Second || !l.counted {
+		return
+	}
+	l.loads, l.trainLength = l.Loads()
+	l.faulty, l.fleetRate, l.refreshed, l.counted = l.Faulty(), 0, l.now, false
+	for link, load := range l.loads {
+		if l.Fabric.Devices[l.Fabric.Links[link].From].Host {
+			l.fleetRate += float64(load) * l.trainLength
+		}
+	}
+	l.owe(-budgetShare * l.fleetRate * since.Seconds() / l.testCost)
+}
+
+func (l *Loop) owe(alarms float64) {
+	l.owed = min(max(l.owed+alarms, 0), freeAlarms+(mostBar-leastBar)/barStep)
+	l.bar = leastBar + barStep*max(l.owed-freeAlarms, 0)
+}
+
+// Count takes a warning, with the chance of such a hit in a healthy fabric.
+func (l *Loop) Count(h *pool.Hit, baseline float64, now api.Instant) {
+	l.now, l.counted = now, true
+	if l.refresh(); h.Conflict || h.Route.Way.Narrow() && !l.avoidsFaults(h.Route) {
+		return
+	}
+	ratio, alarm := floorRate*l.trainLength/baseline, false
+	count := func(link topology.LinkID, p float32) {
+		c := &l.links[link]
+		if c.odds, c.at = l.oddsAt(link, h.At), max(c.at, h.At); c.odds == 0 {
+			c.hits = c.hits[:0]
+		}
+		gain := math.Log1p(ratio * float64(p))
+		if h.Retest { // a repeat that stays clean costs nothing, since it may have fallen between a fault's bursts
+			gain = max(gain-floorRate*float64(h.FollowUp), gain/2)
+		}
+		c.odds, c.hits = min(c.odds+gain, 2*overBaseline), append(c.hits[max(0, len(c.hits)+1-keptHits):], h)
+		alarm = alarm || c.odds >= l.bar && now >= c.restUntil
+	}
+	if h.Route.Way.Narrow() {
+		l.Fabric.Each(h.Route, count)
+	} else {
+		l.Fabric.HostLinks(h.Route, count)
+	}
+	if alarm && !queued(h) {
+		l.alarms = append(l.alarms, h)
+	}
+}
+
+// queued reports whether a hit shows a full queue, which a test would only feed.
+func queued(h *pool.Hit) bool {
+	q := h.Queue
+	return q != nil && (q.Tail || q.Runs > 1) && h.Class() != infer.Few && q.Wait > api.Held(q.Quiet)
+}
+
+func (l *Loop) oddsAt(link topology.LinkID, t api.Instant) float64 {
+	c := &l.links[link]
+	return max(c.odds-floorRate*l.trainLength*max(float64(l.loads[link]), 1)*max(t.Sub(c.at).Seconds(), 0), 0)
+}
+
+// takeAlarms returns the latest first.
+func (l *Loop) takeAlarms() (alarms []*pool.Hit) {
+	alarms, l.alarms = l.alarms, nil
+	slices.Reverse(alarms)
+	return alarms[:min(len(alarms), 4*mostTests)]
+}
+
+// suspect returns a test of the links on a hit's path that explain it best, or nil if those are being tested or must rest.
+func (l *Loop) suspect(h *pool.Hit) *test {
+	if h.Removed() || h.Route.Way.Narrow() && !l.avoidsFaults(h.Route) {
+		return nil
+	}
+	var links []topology.LinkID
+	l.Fabric.Each(h.Route, func(link topology.LinkID, _ float32) {
+		if slices.Contains(l.links[link].hits, h) {
+			links = append(links, link)
+		}
+	})
+	odds := func(link topology.LinkID) float64 { return l.oddsAt(link, h.At) }
+	slices.SortStableFunc(links, func(a, b topology.LinkID) int { return cmp.Compare(odds(b), odds(a)) })
+	if len(links) == 0 || odds(links[0]) < l.bar {
+		return nil
+	}
+	best := odds(links[0])
+	links = slices.DeleteFunc(links, func(link topology.LinkID) bool { return odds(link) < best-closeBehind || l.faulty[link] })
+	if slices.ContainsFunc(links, l.underTest) {
+		return nil
+	}
+	links = slices.DeleteFunc(links, func(link topology.LinkID) bool { return l.now < l.links[link].restUntil })
+	if links = links[:min(len(links), mostSuspects)]; len(links) == 0 {
+		return nil
+	}
+	return &test{suspects: links, tested: slices.Clone(links), heavy: h.Class() != infer.Few}
+}
+
+// explained takes the hits of a named place back from the other counters on their paths.
+func (l *Loop) explained(place []topology.LinkID) {
+	for _, link := range place {
+		l.faulty[link] = true
+	}
+	for _, h := range slices.Clone(l.links[place[0]].hits) {
+		l.Fabric.Each(h.Route, func(link topology.LinkID, _ float32) {
+			c := &l.links[link]
+			if i := slices.Index(c.hits, h); i >= 0 {
+				c.odds -= c.odds / float64(len(c.hits))
+				c.hits = slices.Delete(c.hits, i, i+1)
+			}
+		})
+	}
+}
+
+// inVain charges a test that named nothing to the budget, and to its links.
+func (l *Loop) inVain(t *test) {
+	const weight = 1.0 / 8
+	l.testCost += weight * (t.sent - l.testCost)
+	l.owe(1)
+	for _, link := range t.tested {
+		c := &l.links[link]
+		if c.rest = min(2*c.rest, lastRest); c.rest == 0 || l.now.Sub(c.restUntil) > 2*c.rest {
+			c.rest = firstRest
+		}
+		c.restUntil = l.now.Add(c.rest)
+	}
+}
+
+// routine returns the hits that a link's counter rests on, and that are still hits.
+func (l *Loop) routine(link topology.LinkID) []*pool.Hit {
+	hits := slices.DeleteFunc(slices.Clone(l.links[link].hits), func(h *pool.Hit) bool {
+		return h.Removed() || l.Fabric.Crosses(route.LinkSite(link), h.Route) == 0
+	})
+	slices.SortStableFunc(hits, pool.ByTime)
+	return hits
+}

@@ -1,0 +1,287 @@
+package loop
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// A sample is a row as the likelihood takes it.
+type sample struct {
+	*row
+	trains, short float64
+	baseline      float64 // for each train
+}
+
+// A trial is the measured rows as they bear on one place.
+type trial struct {
+	*Loop
+	link                topology.LinkID
+	place               []topology.LinkID
+	witnesses, controls []sample
+	ways                float64 // the parallel links that share the witnesses
+}
+
+// judge returns the proof of a test's likeliest suspect, if there is one. It drops the suspects that the rows have cleared.
+func (l *Loop) judge(t *test) (Proof, bool) {
+	t.rows = slices.DeleteFunc(t.rows, func(r *row) bool { return !l.avoidsFaults(r.Route) })
+	odds := map[topology.LinkID]float64{}
+	var trials []*trial
+	for _, link := range t.suspects {
+		if tr := l.newTrial(link, t.rows); !l.faulty[link] {
+			trials, odds[link] = append(trials, tr), tr.floorOdds(0)
+		}
+	}
+	slices.SortStableFunc(trials, func(a, b *trial) int { return cmp.Compare(odds[b.link], odds[a.link]) })
+	t.suspects = nil
+	for _, tr := range trials {
+		if tr.proven() {
+			return tr.proof(), true
+		}
+		if odds[tr.link] > max(clearedAt, min(odds[trials[0].link]-overBaseline, overBaseline)) && (len(tr.witnesses) > 0 || t.rounds == 1) {
+			t.suspects = append(t.suspects, tr.link)
+		}
+	}
+	t.heavy = t.heavy && len(trials) > 0 && odds[trials[0].link] > overBaseline
+	return Proof{}, false
+}
+
+// newTrial takes a link together with those in series that carry the same traffic, and with those parallel to it unless traces tell them apart.
+func (l *Loop) newTrial(link topology.LinkID, rows []*row) *trial {
+	f := l.Fabric
+	tr := &trial{Loop: l, link: link, place: f.Twins(link)}
+	if !slices.ContainsFunc(rows, func(r *row) bool { p := f.Crosses(route.LinkSite(link), r.Route); return p > 0 && p < route.Certain }) {
+		tr.place = slices.DeleteFunc(slices.Clone(tr.place), func(twin topology.LinkID) bool { return twin != link && f.Links[twin].From == f.Links[link].From })
+	}
+	for _, parallel := range f.Parallel(link) {
+		if slices.Contains(tr.place, parallel) {
+			tr.ways++
+		}
+	}
+	for _, r := range rows {
+		s := sample{row: r, trains: float64(r.count().Due), short: float64(r.count().Short), baseline: l.Baseline(r.Route)}
+		crosses := float32(0)
+		for _, parallel := range f.Parallel(link) {
+			if slices.Contains(tr.place, parallel) {
+				crosses += f.Crosses(route.LinkSite(parallel), r.Route)
+			}
+		}
+		if crosses >= route.Certain {
+			tr.witnesses = append(tr.witnesses, s)
+		} else if crosses == 0 {
+			tr.controls = append(tr.controls, s)
+		}
+	}
+	return tr
+}
+
+// floorOdds returns the odds for a floor fault, against a link that loses so much beyond the baseline.
+// Where the controls lose more than the baseline has learnt, they are believed.
+func (tr *trial) floorOdds(beyond float64) (odds float64) {
+	var short, due, trains float64
+	for _, s := range tr.controls {
+		short, due, trains = short+min(s.short, 2), due+s.baseline*s.trains, trains+s.trains
+	}
+	unlearnt, fault := max(short-due-1, 0)/max(trains, 1), (floorRate-beyond)*tr.trainLength/tr.ways
+	for _, s := range tr.witnesses {
+		odds += s.short*math.Log1p(fault/(s.baseline+unlearnt+beyond*tr.trainLength/tr.ways)) - fault*s.trains
+	}
+	return odds
+}
+
+func (tr *trial) proven() bool {
+	routine := tr.routine(tr.link)
+	if len(routine) == 0 || tr.floorOdds(harmlessRate) < overHarmless || tr.floorOdds(0)+min(tr.oddsAt(tr.link, routine[len(routine)-1].At), overBaseline/2) < overBaseline {
+		return false
+	}
+	all := scaled(slices.Concat(tr.witnesses, tr.controls), tr.witnesses)
+	return tr.widelySeen() && !sparesSome(tr.worst(tr.witnesses)) && even(tr.worst(all[:len(tr.witnesses)])) && tr.lead(all) >= overRivals
+}
+
+// widelySeen reports whether enough five-tuples were harmed that neither a few hosts nor stray traces can have faked it.
+func (tr *trial) widelySeen() bool {
+	var covered, confirmed, harmed int
+	senders, receivers := map[route.EndID]bool{}, map[route.EndID]bool{}
+	for _, s := range tr.witnesses {
+		if s.short == 0 {
+			continue
+		}
+		if harmed++; s.covered() {
+			covered++
+		}
+		if s.confirmed {
+			confirmed++
+		}
+		senders[s.Route.Src], receivers[s.Route.Dst] = true, true
+	}
+	hostsCleared := covered == harmed || min(len(senders), len(receivers)) >= leastHarmed
+	chosen := tr.chosen()
+	return harmed >= leastHarmed && confirmed >= leastConfirmed && hostsCleared && (chosen == 0 || chosen >= followFrom || tr.Followed())
+}
+
+// chosen returns the odds against the harmed five-tuples' all taking the link, if their traces said nothing about their paths.
+func (tr *trial) chosen() (odds float64) {
+	counted := map[api.Tuple]bool{}
+	for _, s := range tr.witnesses {
+		if s.short > 0 && !counted[s.Tuple] {
+			counted[s.Tuple], odds = true, odds-math.Log(float64(tr.Fabric.Crosses(route.LinkSite(tr.link), s.Route.Untraced())))
+		}
+	}
+	return odds
+}
+
+// scaled cuts the counts of all samples alike, so that the witnesses have at most mostCounted short trains.
+func scaled(all, witnesses []sample) []sample {
+	short := 0.0
+	for _, s := range witnesses {
+		short += s.short
+	}
+	for i := range all {
+		by := min(mostCounted/short, 1)
+		all[i].trains, all[i].short = by*all[i].trains, by*all[i].short
+	}
+	return all
+}
+
+// worst returns as many of the witnesses as should have taken the faulty one of parallel links, those that lost most.
+func (tr *trial) worst(witnesses []sample) []sample {
+	byLoss := slices.SortedStableFunc(slices.Values(witnesses), func(a, b sample) int { return cmp.Compare(b.short/b.trains, a.short/a.trains) })
+	return byLoss[:int(math.Ceil(float64(len(byLoss))/tr.ways))]
+}
+
+// sparesSome reports whether a sample lost nothing, although at the others' rate it was sure to.
+func sparesSome(samples []sample) bool {
+	var short, trains float64
+	for _, s := range samples {
+		short, trains = short+s.short, trains+s.trains
+	}
+	return slices.ContainsFunc(samples, func(s sample) bool { return s.short == 0 && s.trains*short/trains > sureToLose })
+}
+
+// even reports whether samples lose at one rate, as far as can be told.
+func even(samples []sample) bool {
+	var short, trains, odds float64
+	for _, s := range samples {
+		short, trains = short+s.short, trains+s.trains
+	}
+	for _, s := range samples {
+		if s.short > 0 {
+			odds += s.short * math.Log(s.short/s.trains/(short/trains))
+		}
+	}
+	return odds < float64(len(samples))/2+unevenFrom
+}
+
+// A cause is a site with the chance that each sample crossed it.
+type cause struct {
+	crossed []float64
+	cost    float64
+}
+
+// lead returns the odds by which the best explanation with the place beats the best without it. The witnesses come first in all.
+func (tr *trial) lead(all []sample) float64 {
+	sites := []route.Site{{Kind: route.Everywhere}}
+	for _, s := range all {
+		if s.short > 0 {
+			sites = append(sites, s.sites...)
+		}
+	}
+	slices.SortFunc(sites, route.Compare)
+	var rivals []cause
+	for _, site := range slices.Compact(sites) {
+		rival := cause{cost: penalty + wider}
+		if site.Kind == route.Link {
+			rival.cost = penalty
+		}
+		for _, s := range all {
+			rival.crossed = append(rival.crossed, float64(tr.Fabric.Crosses(site, s.Route)))
+		}
+		if site.Kind != route.Link || !slices.Contains(tr.place, site.Link) {
+			rivals = append(rivals, rival)
+		}
+	}
+	own := cause{crossed: append(slices.Repeat([]float64{1}, len(tr.witnesses)), make([]float64, len(tr.controls))...), cost: penalty}
+	without := math.Inf(-1)
+	for _, first := range rivals {
+		if slices.ContainsFunc(first.crossed[:len(tr.witnesses)], func(p float64) bool { return p > 0 }) {
+			without = max(without, best(all, []cause{first}, rivals))
+		}
+	}
+	return best(all, []cause{own}, rivals) - without
+}
+
+// best returns the likelihood of some causes, together with whichever others add to it.
+func best(all []sample, causes, others []cause) float64 {
+	const most = 4
+	for likelihood := fit(all, causes); ; {
+		var next []cause
+		for _, other := range others {
+			with := append(slices.Clip(causes), other)
+			if l := fit(all, with); l > likelihood {
+				likelihood, next = l, with
+			}
+		}
+		if causes = next; next == nil || len(next) == most {
+			return likelihood
+		}
+	}
+}
+
+// fit returns the likelihood of some causes at their best rates, over the baseline's and less their costs.
+func fit(all []sample, causes []cause) (likelihood float64) {
+	const steps = 6
+	var space [3][8]float64
+	rates, exposure, own := space[0][:len(causes)], space[1][:len(causes)], space[2][:len(causes)]
+	for k, c := range causes {
+		for i, s := range all {
+			rates[k], exposure[k] = rates[k]+c.crossed[i]*s.short, exposure[k]+c.crossed[i]*s.trains
+		}
+		rates[k] /= max(exposure[k], 1e-9)
+	}
+	chance := func(i int) float64 {
+		sum := all[i].baseline
+		for k, c := range causes {
+			sum += rates[k] * c.crossed[i]
+		}
+		return sum
+	}
+	for range steps {
+		clear(own)
+		for i, s := range all {
+			if s.short > 0 {
+				part := s.short / chance(i)
+				for k, c := range causes {
+					own[k] += part * rates[k] * c.crossed[i]
+				}
+			}
+		}
+		for k := range rates {
+			rates[k] = own[k] / max(exposure[k], 1e-9)
+		}
+	}
+	for i, s := range all {
+		if s.short > 0 {
+			likelihood += s.short * math.Log(chance(i)/s.baseline)
+		}
+	}
+	for k, c := range causes {
+		likelihood -= rates[k]*exposure[k] + c.cost
+	}
+	return likelihood
+}
+
+func (tr *trial) proof() Proof {
+	p := Proof{Link: tr.link, Links: tr.place, Hits: tr.routine(tr.link), Tuples: len(tr.witnesses), Followed: tr.chosen()}
+	for _, s := range tr.witnesses {
+		c := s.count()
+		p.Trains, p.Short, p.Probes, p.Missing = p.Trains+c.Due, p.Short+c.Short, p.Probes+c.Probes+c.Missing, p.Missing+c.Missing
+	}
+	for _, s := range tr.controls {
+		p.Controls += s.count().Probes
+	}
+	return p
+}

@@ -1,0 +1,167 @@
+// Package loop names a lossy link while it is still losing probes, by measuring it. It does no I/O and reads no clock.
+//
+//	counters.go  each warning adds to a counter on every link of its path; the links that lead become suspects
+//	choose.go    witnesses are five-tuples across a suspect, and controls cross the witnesses' other links but not the suspect
+//	round.go     agents send on those for a moment, and then trace each again
+//	judge.go     a link is named if no other sites explain what was lost
+//
+// A test rests on its own counts and traces. It needs no tallies, and no weights of links.
+package loop
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
+	"dropsight/internal/rotation"
+	"dropsight/internal/topology"
+)
+
+// Fleet is what a Loop has to work with.
+type Fleet struct {
+	Fabric  *route.Fabric
+	Surveys *survey.Book
+	Ports   rotation.Ports
+	// Baseline returns the chance that a healthy fabric costs a train on a route a probe.
+	Baseline func(route.Route) float64
+	// Loads returns the trains/s of each link, and the probes in a train.
+	Loads func() (byLink []float32, trainLength float64)
+	// Faulty returns the links that findings name now.
+	Faulty func() map[topology.LinkID]bool
+	// Followed reports whether traces are known to take their probes' paths.
+	Followed func() bool
+}
+
+// A Loop is not safe for concurrent use.
+type Loop struct {
+	Fleet
+	counters
+	faulty map[topology.LinkID]bool
+	hosts  []host // by device
+	tests  []*test
+	posted map[uint64]*posting
+	orders []Order
+	losses []Loss
+	random *rand.Rand
+	now    api.Instant
+}
+
+// host is an agent as a tester.
+type host struct {
+	spare           float64 // probes in a round, either way
+	heard           api.Instant
+	sends, receives float64 // in the rounds under way
+}
+
+// An Order is a task for a host. It is of no use unless it gets there at once.
+type Order struct {
+	Host string
+	Task api.Task
+}
+
+// A Proof is a place that a test has named.
+type Proof struct {
+	// Links has the link, and any that no five-tuple can tell from it.
+	Links []topology.LinkID
+	Link  topology.LinkID
+	Hits  []*pool.Hit // the routine ones that led to the test
+	// The counts are of the witnesses.
+	Tuples, Trains, Short, Probes, Missing int
+	Controls                               int // probes
+	// Followed is the odds that it gives for traces taking their probes' paths.
+	Followed float64
+}
+
+// A Loss is the first probe that a test lost on one five-tuple. It is no hit, but may be the first that a fault took.
+type Loss struct {
+	Route    route.Route
+	At       api.Instant
+	Baseline float64
+}
+
+// A test goes on in rounds, until it names a link or has no suspect left.
+type test struct {
+	suspects []topology.LinkID
+	tested   []topology.LinkID // the suspects that it began with
+	heavy    bool
+	rounds   int
+	round    *round
+	rows     []*row // that earlier rounds have measured
+	sent     float64
+}
+
+// New returns a Loop. The seed should differ from its predecessor's.
+func New(f Fleet, seed uint64) *Loop {
+	return &Loop{
+		Fleet: f, counters: newCounters(len(f.Fabric.Links)), hosts: make([]host, len(f.Fabric.Devices)),
+		posted: map[uint64]*posting{}, random: rand.New(rand.NewPCG(seed, 0)),
+	}
+}
+
+// Heard takes a heartbeat: how many probes/s its host can spare for tests, and its results.
+func (l *Loop) Heard(id topology.DeviceID, spare float64, results []api.TaskResult, now api.Instant) {
+	h := &l.hosts[id]
+	h.spare, h.heard = spare*roundLength.Seconds(), now
+	for i := range results {
+		l.take(id, &results[i])
+	}
+}
+
+// Step moves the tests on and starts new ones. A host that has not been heard for so long takes no part.
+func (l *Loop) Step(now api.Instant, silence time.Duration) (proofs []Proof) {
+	l.now = now
+	if l.refresh(); len(l.tests)+len(l.alarms) == 0 {
+		return nil
+	}
+	l.faulty = l.Faulty()
+	l.tests = slices.DeleteFunc(l.tests, func(t *test) bool {
+		if !t.round.over(now) {
+			return false
+		}
+		t.rows = append(t.rows, l.close(t.round)...)
+		proof, named := l.judge(t)
+		if named {
+			proofs = append(proofs, proof)
+			l.explained(proof.Links)
+			return true
+		}
+		if len(t.suspects) > 0 && t.rounds < mostRounds && l.begin(t, silence) {
+			return false
+		}
+		l.inVain(t)
+		return true
+	})
+	for _, h := range l.takeAlarms() {
+		if t := l.suspect(h); t != nil && len(l.tests) < mostTests && l.begin(t, silence) {
+			l.tests = append(l.tests, t)
+		}
+	}
+	return proofs
+}
+
+// Orders returns the tasks since the last call.
+func (l *Loop) Orders() (orders []Order) {
+	orders, l.orders = l.orders, nil
+	return orders
+}
+
+// Losses returns those since the last call.
+func (l *Loop) Losses() (losses []Loss) {
+	losses, l.losses = l.losses, nil
+	return losses
+}
+
+func (l *Loop) underTest(link topology.LinkID) bool {
+	return slices.ContainsFunc(l.tests, func(t *test) bool { return slices.Contains(t.suspects, link) })
+}
+
+// avoidsFaults reports whether a route keeps off the links that are known to lose probes.
+func (l *Loop) avoidsFaults(r route.Route) bool {
+	avoids := true
+	l.Fabric.Each(r, func(link topology.LinkID, _ float32) { avoids = avoids && !l.faulty[link] })
+	return avoids
+}

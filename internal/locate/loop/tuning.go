@@ -1,0 +1,53 @@
+package loop
+
+import "time"
+
+// Odds are natural logs. Rates are for each probe, unless they say otherwise.
+const (
+	// floorRate is the promised fault's. harmlessRate is the most that a link may lose and still be called healthy.
+	floorRate, harmlessRate = 3e-4, 5e-5
+
+	// A link is tested once its counter passes the bar, which is never under leastBar.
+	// Each false alarm beyond the first freeAlarms raises it by barStep. It falls at the pace at which the budget pays for them.
+	leastBar, barStep, mostBar, freeAlarms = 5, 0.5, 24, 8
+	// budgetShare is the part of the fleet's routine probes that such tests may add.
+	budgetShare = 0.02
+	// Links whose odds are within closeBehind of the best are tested with it, up to mostSuspects.
+	closeBehind, mostSuspects = 3, 6
+	keptHits                  = 32 // by a counter
+	// A link that was tested in vain rests, twice as long each time.
+	firstRest, lastRest = 500 * time.Millisecond, 64 * time.Second
+	mostTests           = 16 // at once
+
+	// A round sends for roundLength. Receivers count for linger more, and results are awaited for patience after that.
+	roundLength, linger, patience = 120 * time.Millisecond, 40 * time.Millisecond, 200 * time.Millisecond
+	traceWait                     = 50 * time.Millisecond
+	mostRounds                    = 5
+	// A suspect gets witnessProbes in a round, which is its cap, on so many five-tuples.
+	witnessProbes, witnesses = 56_000, 6
+	// Heavy loss needs only a part of that, and a round has no more than roundProbes in all.
+	heavyPart, roundProbes = 1.0 / 8, 300_000
+	// A site that sharedFrom of a suspect's witnesses cross gets controlTimes their probes on five-tuples that avoid the suspect.
+	sharedFrom, controlTimes = 0.3, 2
+	// Linux answers one asker six times in a row, and hits need those answers too.
+	tracedPerSender = 3
+
+	// A link is named at odds of overBaseline against the healthy fabric, overHarmless against its being healthy itself,
+	// and overRivals against any other sites. One false name a month on 15,000 links takes 26.
+	overBaseline, overHarmless, overRivals = 26, 6, 11
+	// Each fault in an explanation costs penalty, and one that is not at a link wider more.
+	penalty, wider = 12, 3
+	// It takes leastHarmed five-tuples. Where counters may be old, those must have as many senders and receivers.
+	// The paths of leastConfirmed must have been traced again.
+	leastHarmed, leastConfirmed = 3, 2
+	// Counts are scaled down to mostCounted harmed trains, since many more say nothing about a fault that is not even.
+	mostCounted = 30
+	// unevenFrom is the odds, beyond those due by chance, at which the witnesses' losses differ too much for a fault on their link.
+	unevenFrom = 4.5
+	// So do those of one that lost nothing, where sureToLose trains were due.
+	sureToLose = 8
+	// followFrom is the odds from which a test shows by itself that traces follow probes.
+	followFrom = 7
+	// A suspect is dropped at clearedAt.
+	clearedAt = -8
+)

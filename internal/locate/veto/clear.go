@@ -1,0 +1,187 @@
+package veto
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
+	"dropsight/internal/topology"
+)
+
+// cleared reports whether a measurement shows that the fault is not at a site.
+func (c *check) cleared(s route.Site) bool {
+	switch {
+	case c.Whole && c.diedBefore(s), s.Scope.By != route.All && c.hasRoute(s), s.Scope.By == route.All && c.Whole && c.Rate >= total && c.alive(s):
+		return true
+	case c.Whole && c.Switch && s.Kind <= route.Cable && c.Rate >= total && !c.answered(c.Sites[0].Device):
+		return true // one dead cable would have left the switch answering over its others
+	case c.selective:
+		return (c.Rate >= total || c.pairs() >= leastPairs) && c.bypassed(s) && !c.harmsOthers(s)
+	}
+	return c.bypassed(s)
+}
+
+// alive reports whether a trace got across a site while trains were being lost, or just after, if the claim's cable had gone out of use.
+func (c *check) alive(s route.Site) bool {
+	at := c.Sites[0]
+	return slices.ContainsFunc(c.spells, func(spell interval.Interval) bool {
+		v := spell.Widen(-interval.Grain)
+		if after := interval.Of(spell.Until, spell.Until.Add(aftermath)); at.Kind == route.Cable && !c.Fabric.HostLink(at.Link) && c.Meter.Crossed(at, after) == 0 {
+			v.Until = after.Until
+		}
+		return v.Length() > 0 && c.crossed(s, v)
+	})
+}
+
+func (c *check) crossed(s route.Site, v interval.Interval) bool {
+	f := c.Fabric
+	if s.Kind > route.Cable || !f.HostLink(s.Link) {
+		return c.Meter.Crossed(s, v) > 0
+	}
+	up := s.Link
+	if !f.Devices[f.Links[up].From].Host {
+		up = f.Links[up].Reverse
+	}
+	// The host's own trace has left by it, and the answer has come back.
+	return slices.ContainsFunc(c.Surveys.During(up, v), func(p *survey.Path) bool { return slices.ContainsFunc(p.Trace.Hops, netip.Addr.IsValid) })
+}
+
+// answered reports whether a trace got to a switch while trains were being lost.
+func (c *check) answered(d topology.DeviceID) bool {
+	return slices.ContainsFunc(c.Fabric.Devices[d].In, func(l topology.LinkID) bool {
+		return c.crossed(route.LinkSite(l), c.During.Widen(-interval.Grain))
+	})
+}
+
+// firstTraced returns the hits that may have crossed a site, with the first traces since the fault began. Later ones may have found it gone.
+func (c *check) firstTraced(s route.Site) []*pool.Hit {
+	hits := slices.DeleteFunc(slices.Clone(c.Hits), func(h *pool.Hit) bool {
+		return h.Reached+h.Dark == 0 || h.Path.At < c.During.From || c.Fabric.Crosses(s, h.Route) == 0
+	})
+	slices.SortStableFunc(hits, func(a, b *pool.Hit) int { return cmp.Compare(a.Path.At, b.Path.At) })
+	return hits
+}
+
+// placeOn returns how many switches come before d on a hit's way.
+func (c *check) placeOn(h *pool.Hit, d topology.DeviceID) int {
+	switch {
+	case d == c.Fabric.Ends[h.Route.Src].Host:
+		return -1
+	case c.Fabric.Devices[d].Host:
+		return h.Route.Way.Switches
+	}
+	return h.Route.Way.Switches - 1 - c.Fabric.Left(d, h.Route.Way.To)
+}
+
+// hasRoute reports whether a switch answered most of the first traces that came its way in a scope.
+// One that has no route for a packet does not answer its trace either.
+func (c *check) hasRoute(s route.Site) bool {
+	var answered, dark int
+	for _, h := range c.firstTraced(s) {
+		if place := c.placeOn(h, s.Device); int(h.Reached) > place && c.Fabric.Crosses(s, h.Route) >= route.Certain {
+			answered++
+		} else if int(h.Reached) == place && h.Dark > 0 {
+			dark++
+		}
+		if answered+dark == firstTraces {
+			break
+		}
+	}
+	return answered > dark || answered+dark == 0 && c.Meter.Crossed(s, c.During) > 0
+}
+
+// diedBefore reports whether most of the first traces went dark, for two hops or more, before they could get to a site.
+func (c *check) diedBefore(s route.Site) bool {
+	hits := c.firstTraced(s)
+	hits = hits[:min(len(hits), firstTraces)]
+	died := 0
+	for _, h := range hits {
+		place := c.placeOn(h, s.Device) // of the first switch that a fault there would silence
+		if link := &c.Fabric.Links[s.Link]; s.Kind <= route.Cable {
+			place = max(c.placeOn(h, link.From), c.placeOn(h, link.To))
+		}
+		if h.Dark >= 2 && int(h.Reached) < place {
+			died++
+		}
+	}
+	return died >= leastAvoiding && 2*died > len(hits)
+}
+
+// bypassed reports whether a site had traffic between live hosts, while the fault was on, that kept off the claim's likeliest site.
+// The search counts on such traffic: a fault at the suspect would have harmed it, and the hits would show that.
+func (c *check) bypassed(s route.Site) bool {
+	f, traced := c.Fabric, 0
+	for _, w := range c.witnesses {
+		if w.route.Traced() {
+			traced++
+		}
+	}
+	bypasses := func(r route.Route) bool {
+		crosses := f.Crosses(s, r) >= total || s.Kind <= route.Cable && c.passes(r, s)
+		if !crosses || !c.Whole && c.masked(r) {
+			return false
+		}
+		if float64(traced) < avoidingShare*float64(len(c.witnesses)) || traced < leastAvoiding {
+			r = r.Untraced() // its hits would look like the claim's
+		}
+		return f.Crosses(c.Sites[0], r) == 0
+	}
+	if slices.ContainsFunc(c.withinRack(s), func(r route.Route) bool { return bypasses(r) && c.live(r) }) ||
+		!c.Whole && slices.ContainsFunc(pool.Spread(c.Nearby, mostNearby), func(h *pool.Hit) bool { return h.Mapped() && !h.Whole() && !h.Conflict && bypasses(h.Route) }) {
+		return true
+	}
+	around := c.Surveys.Around(c.During, bracket)
+	before, after := around.From == 0, false
+	links := f.Members(s)
+	if link := &f.Links[s.Link]; s.Kind <= route.Cable && !f.HostLink(s.Link) {
+		links = slices.Concat(f.Devices[link.From].In, f.Devices[link.To].In)
+	}
+	for _, l := range links {
+		for _, p := range c.Surveys.During(l, around) {
+			if bypasses(p.Route) && c.live(p.Route) && (c.During.Holds(p.Trace.At) || !c.Unsettled(p.Route)) {
+				if before, after = before || p.Trace.At <= c.During.Until, after || p.Trace.At >= c.During.From; before && after {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// passes reports whether a route that could not have crossed the claim goes through a switch at either end of a link, and could have taken it.
+// If the link was in use, such traffic did.
+func (c *check) passes(r route.Route, s route.Site) bool {
+	f, link := c.Fabric, &c.Fabric.Links[s.Link]
+	through := func(d topology.DeviceID) bool {
+		return f.Crosses(route.Site{Kind: route.Switch, Device: d}, r) >= route.Certain
+	}
+	return !f.HostLink(s.Link) && f.Crosses(s, r.Untraced()) > 0 && f.Crosses(c.Sites[0], r.Untraced()) == 0 && (through(link.From) || through(link.To))
+}
+
+// withinRack returns routes between the hosts under a site's switch. Those need no survey.
+func (c *check) withinRack(s route.Site) (routes []route.Route) {
+	const some = 8
+	f := c.Fabric
+	for _, l := range f.Members(s) {
+		for _, own := range slices.Concat(f.EndsOf(f.Links[l].From), f.EndsOf(f.Links[l].To)) {
+			for _, mate := range f.Racks[f.Ends[own].Rack].Ends {
+				if f.Ends[mate].Host != f.Ends[own].Host && f.Between(own, mate).Way != nil && len(routes) < 2*some*some {
+					routes = append(routes, f.Between(own, mate), f.Between(mate, own))
+				}
+			}
+		}
+	}
+	return routes
+}
+
+// live reports whether the hosts of a route vouch for the middle of the fault.
+func (c *check) live(r route.Route) bool {
+	middle := interval.At(c.During.Middle()).Widen(interval.Grain)
+	sender, _ := c.Meter.Listened(r.Src, middle)
+	receiver, _ := c.Meter.Listened(r.Dst, middle)
+	return sender && receiver
+}

@@ -1,0 +1,100 @@
+package veto
+
+import (
+	"math"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+)
+
+// The search takes a fault to harm all traffic across its site alike. These tests show that one does not.
+
+type pair struct{ src, dst route.EndID }
+
+func pairOf(r route.Route) pair { return pair{r.Src, r.Dst} }
+
+func (c *check) pairs() int {
+	pairs := map[pair]bool{}
+	for _, w := range c.witnesses {
+		pairs[pairOf(w.route)] = true
+	}
+	return len(pairs)
+}
+
+// picksPairs reports whether the fault harms only some pairs of hosts: those that were hit were hit again and again,
+// and yet they have little of the site's traffic.
+func (c *check) picksPairs() bool {
+	type visits struct {
+		n    int
+		last api.Instant
+	}
+	f, load := c.Fabric, c.Meter.PresumedAt(c.During.Middle())
+	hit, all, once, traffic := map[pair]visits{}, 0.0, 0.0, 0.0
+	for _, h := range c.Hits {
+		if !h.Mapped() || h.Retest || h.Mixed {
+			continue
+		}
+		v := hit[pairOf(h.Route)]
+		switch w := h.Route.Way; {
+		case h.At.Sub(v.last) < spellGap:
+			continue
+		case v.n == 0:
+			once++
+			traffic += load.Between(w.From, w.To) / float64(len(f.Racks[w.From].Ends)*len(f.Racks[w.To].Ends)) * float64(f.Crosses(c.Sites[0], h.Route.Untraced()))
+		case v.n == 1:
+			once--
+		}
+		hit[pairOf(h.Route)], all = visits{v.n + 1, h.At}, all+1
+	}
+	due := 1 - (once+2)/(all+2) // the share of an even fault's traffic that is between those pairs (Good and Turing)
+	return due > 0.5 && traffic < due*load.Through(c.Sites[0])/2
+}
+
+// concentrated reports whether too few of the surveys across the claim cross a site, for its witnesses all to have done so by chance.
+func (c *check) concentrated(s suspect) bool {
+	surveyed, crossing := 1.0, 1.0
+	for _, l := range c.Fabric.Members(c.Sites[0]) {
+		for _, p := range c.Surveys.Across(l) {
+			if c.Fabric.Crosses(c.Sites[0], p.Route) > 0 && !slices.ContainsFunc(c.larger, func(o Claim) bool { return o.reach(c.Fabric, p.Route) > 0 }) {
+				surveyed, crossing = surveyed+1, crossing+float64(c.Fabric.Crosses(s.site, p.Route))
+			}
+		}
+	}
+	var known, crossed float64
+	for _, w := range c.witnesses {
+		if p := c.Fabric.Crosses(s.site, w.route); p == 0 || p >= route.Certain {
+			known, crossed = known+1, crossed+float64(p)
+		}
+	}
+	n := known * surveyed / (known + surveyed) // both shares are drawn
+	return crossed >= (1-avoidingShare)*known && crossing < surveyed/2 && -n*math.Log(crossing/surveyed) > concentratedFrom
+}
+
+// harmsOthers reports whether trains that crossed a site and kept off the claim came to harm like the claim's.
+func (c *check) harmsOthers(s route.Site) bool {
+	rates, pairs := c.rates(), map[pair]bool{}
+	for _, h := range pool.Spread(c.Nearby, mostNearby) {
+		if !h.Mapped() || h.Retest || rates[h.Class()] <= avoidingShare*min(c.Rate, 1) {
+			continue
+		}
+		r := h.Taken()
+		if c.reach(c.Fabric, r) == 0 && c.Fabric.Crosses(s, r) >= total && !(c.Whole && c.Rate >= total && c.masked(r)) {
+			pairs[pairOf(r)] = true
+		}
+	}
+	return len(pairs) >= leastAvoiding
+}
+
+// masked reports whether a route probably crosses another fault, which is too heavy for it to show the claim's.
+func (c *check) masked(r route.Route) bool {
+	for _, others := range [...][]Claim{c.larger, c.peers} {
+		for i := range others {
+			if o := &others[i]; o.Rate > min(c.Rate, 1)/2 && c.Fabric.Crosses(o.Sites[0], r) >= total {
+				return true
+			}
+		}
+	}
+	return false
+}

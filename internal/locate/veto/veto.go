@@ -1,0 +1,143 @@
+// Package veto checks a proposed place against direct measurements, before anything is published.
+//
+// The search that proposes a place trusts its model: that a trace shows the path that a train had, and that links
+// carried what their weights say. Both fail when routes move. So every site that the harmed five-tuples may have
+// crossed stays a suspect until one of these clears it:
+//
+//	witness.go   enough of those five-tuples went round it, at more moments than a route change could fake
+//	clear.go     a trace got across it while the loss was total; or
+//	             traffic between live hosts crossed it while the fault was on, and kept off the proposed place
+//
+// It does no I/O, and has no exemptions.
+package veto
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"dropsight/internal/locate/exposure"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
+	"dropsight/internal/topology"
+)
+
+// A Claim is what the search makes of some hits.
+type Claim struct {
+	Sites  []route.Site      // the likeliest first
+	Links  []topology.LinkID // in order
+	Switch bool              // it names the switch of its first site, and none of that switch's links
+	Hits   []*pool.Hit       // in order of time
+	Nearby []*pool.Hit       // all of its kind and time, whoever has them
+	During interval.Interval
+	Whole  bool    // it is about trains that were lost whole
+	Rate   float64 // the chance that it harms a train
+	Noise  float64 // the share of its hits that the baseline would have given
+}
+
+// Measurements are what can clear a suspect.
+type Measurements struct {
+	Fabric  *route.Fabric
+	Meter   *exposure.Meter
+	Surveys *survey.Book
+	// Untraced says that traces do not show the paths that probes take.
+	Untraced bool
+	// Unsettled reports whether a route crosses a cable or switch that has lately been down, so that it may have been out of use.
+	Unsettled func(route.Route) bool
+}
+
+// A Ruling says what keeps a claim from standing as it is.
+type Ruling struct {
+	// Suspects are the sites outside the claim that may be at fault in its place.
+	Suspects []route.Site
+	// Covered says that the other claims may have caused all of its hits.
+	Covered bool
+	// Selective says that the fault spares most pairs of hosts, or most five-tuples, altogether.
+	Selective bool
+}
+
+// check is one claim under examination.
+type check struct {
+	Measurements
+	Claim
+	larger, peers []Claim
+	witnesses     []witness
+	spells        []interval.Interval // in which it did harm
+	selective     bool                // it spares most pairs of hosts, or most five-tuples, altogether
+}
+
+// Check examines a claim, which must have a site. Beside it are the faults of the same time that are far larger, and those of about its size.
+func (m Measurements) Check(claim Claim, larger, peers []Claim) Ruling {
+	c := &check{Measurements: m, Claim: claim, larger: larger, peers: peers}
+	all := c.callWitnesses()
+	if c.witnesses = c.independent(all, larger); c.witnesses == nil {
+		return Ruling{Covered: len(all) > 0}
+	}
+	c.selective = c.Whole || c.picksPairs()
+	ruling := Ruling{Selective: c.selective && c.Rate < total}
+	var partial []suspect
+	for _, site := range c.suspects() {
+		s := c.weigh(site)
+		switch alone := !c.refuted(s); {
+		case alone && (!c.cleared(site) || c.concentrated(s)):
+			ruling.Suspects = append(ruling.Suspects, site)
+		case !alone && c.Switch && !c.Whole && s.total >= leastPart*float64(len(c.witnesses)) && !c.cleared(site):
+			partial = append(partial, s)
+		}
+	}
+	ruling.Suspects = append(ruling.Suspects, c.accomplices(partial)...)
+	return ruling
+}
+
+// suspects returns the sites outside the claim that a good part of the witnesses may have crossed, whatever their traces say.
+func (c *check) suspects() []route.Site {
+	f, crossed := c.Fabric, map[route.Site]int{}
+	for _, w := range c.witnesses {
+		on := map[route.Site]bool{}
+		f.Each(w.route.Untraced(), func(l topology.LinkID, _ float32) {
+			if on[route.LinkSite(l)] = true; c.Whole {
+				on[f.CableSite(l)] = true
+			}
+			if to := f.Links[l].To; !f.Devices[to].Host {
+				if on[route.Site{Kind: route.Switch, Device: to}] = true; c.Whole { // or only its route to their receivers
+					on[route.Site{Kind: route.Switch, Device: to, Scope: w.route.Scope(route.ToRack)}] = true
+					on[route.Site{Kind: route.Switch, Device: to, Scope: w.route.Scope(route.ToEnd)}] = true
+				}
+			}
+		})
+		for site := range on {
+			crossed[site]++
+		}
+	}
+	maps.DeleteFunc(crossed, func(s route.Site, n int) bool { return float64(n) < leastPart*float64(len(c.witnesses)) || c.holds(s) })
+	return slices.SortedFunc(maps.Keys(crossed), route.Compare)
+}
+
+// holds reports whether the claim is true if the fault is at s.
+func (c *check) holds(s route.Site) bool {
+	if c.Switch {
+		return s.Kind == route.Switch && s.Device == c.Sites[0].Device
+	}
+	listed := func(l topology.LinkID) bool { _, found := slices.BinarySearch(c.Links, l); return found }
+	if s.Kind == route.Switch && c.Whole && !slices.ContainsFunc(c.Sites, func(own route.Site) bool { return own.Kind > route.Cable && own.Device == s.Device }) {
+		return false // a switch that discards traffic has healthy links
+	}
+	return slices.ContainsFunc(c.Fabric.Members(s), listed)
+}
+
+// accomplices returns the suspects that account for the witnesses in twos, although none does alone.
+func (c *check) accomplices(partial []suspect) (sites []route.Site) {
+	slices.SortStableFunc(partial, func(a, b suspect) int { return cmp.Compare(b.total, a.total) })
+	partial = partial[:min(len(partial), mostPaired)]
+	for i, a := range partial {
+		for _, b := range partial[:i] {
+			if !c.refuted(a, b) {
+				sites = append(sites, a.site, b.site)
+			}
+		}
+	}
+	slices.SortFunc(sites, route.Compare)
+	return slices.Compact(sites)
+}
