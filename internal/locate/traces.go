@@ -180,7 +180,26 @@ func (s *traces) review(now api.Instant) {
 // doubtful reports whether the topology is out of date on a hit's way.
 func (l *Locator) doubtful(h *pool.Hit) bool {
 	s, ends := &l.traces, l.fabric.Ends
-	return h.Conflict && !s.unstable || s.misplaced[ends[h.Route.Src].Host] || s.misplaced[ends[h.Route.Dst].Host]
+	return h.Conflict && !s.unstable || s.misplaced[ends[h.Route.Src].Host] || s.misplaced[ends[h.Route.Dst].Host] ||
+		slices.ContainsFunc(s.contradictions, func(c *contradiction) bool { return c.standing && c.level && l.restsOn(h, c) })
+}
+
+// restsOn reports whether a hit's path was inferred across the tiers at which a switch is miscabled: it passes one of
+// the contradiction's switches, and its trace has no answer from the other one's tier.
+func (l *Locator) restsOn(h *pool.Hit, c *contradiction) bool {
+	f := l.fabric
+	return h.Path != nil && slices.ContainsFunc(h.Route.Way.Links, func(x route.Crossing) bool {
+		link := &f.Links[x.Link]
+		from, to := link.From, link.To
+		if f.Devices[from].Tier != f.Devices[c.after].Tier {
+			from, to = to, from
+		}
+		answered := func(d topology.DeviceID) bool {
+			return slices.ContainsFunc(h.Path.Hops, func(hop netip.Addr) bool { return slices.Contains(f.Devices[d].Addrs, hop) })
+		}
+		return x.P >= route.Certain && (from == c.after || to == c.device) && f.Devices[from].Tier == f.Devices[c.after].Tier &&
+			f.Devices[to].Tier == f.Devices[c.device].Tier && (!answered(from) || !answered(to))
+	})
 }
 
 func (s *traces) standing() []*contradiction {

@@ -100,6 +100,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 	if w.Kind == api.Loss { // or the promised fault could not be fitted on the lossier links of a noisy fabric
 		w.params.Enough = enoughCritical * l.options.Critical * l.meter.TrainLength(-1)
 	}
+	l.narrowToFamily(&evidence)
 	verdicts, work := l.infer(w, evidence)
 	noise := w.Omitted()
 	for _, h := range hits {

@@ -122,7 +122,7 @@ func What(f *api.Finding) string {
 	if f.BySize {
 		parts = append(parts, "by packet size")
 	}
-	if n := len(f.Unreachable); n > 0 && isCable(f) && f.Graded() == api.Warning {
+	if n := len(f.Unreachable); n > 0 && (isCable(f) || f.Device != "") && f.Graded() == api.Warning {
 		parts = append(parts, "until routes moved off it")
 	} else if n > 0 {
 		parts = append(parts, Inert(fmt.Sprintf("black hole from %s to %s", f.Unreachable[0].From, f.Unreachable[0].To))+andOthers(n-1, "other pair"))

@@ -69,7 +69,33 @@ func (m *Meter) inUse(l topology.LinkID, v interval.Interval) bool {
 
 // Crossed counts the traces that got across a site during v. A switch that discards traffic may still answer
 // the traces that end at it, so only those that got beyond it count.
-func (m *Meter) Crossed(s route.Site, v interval.Interval) (n int) {
+func (m *Meter) Crossed(s route.Site, v interval.Interval) int {
+	return m.crossed(s, v, func(route.EndID) bool { return true })
+}
+
+// A Family is a Meter that counts only the traces of one address family. A link can be dead for one, and pass the other.
+type Family struct {
+	*Meter
+	IPv4 bool
+}
+
+// Spared returns the share of the fleet's trains around t that are of the other family.
+func (m Family) Spared(t api.Instant) float64 {
+	var other, all float64
+	for i, r := range m.PresumedAt(t).racks {
+		if all += r.sent; m.fabric.Ends[m.fabric.Racks[i].Ends[0]].Addr.Is4() != m.IPv4 {
+			other += r.sent
+		}
+	}
+	return other / max(all, 1)
+}
+
+// Crossed is as Meter.Crossed.
+func (m Family) Crossed(s route.Site, v interval.Interval) int {
+	return m.crossed(s, v, func(dst route.EndID) bool { return m.fabric.Ends[dst].Addr.Is4() == m.IPv4 })
+}
+
+func (m *Meter) crossed(s route.Site, v interval.Interval, counts func(dst route.EndID) bool) (n int) {
 	f := m.fabric
 	links := f.Members(s)
 	if s.Kind == route.Switch {
@@ -79,8 +105,8 @@ func (m *Meter) Crossed(s route.Site, v interval.Interval) (n int) {
 		link := &m.links[l]
 		first := link.since(v.From)
 		for _, c := range link.crossings[first:max(first, link.since(v.Until+1))] {
-			if s.Scope.By == route.All || s.Scope == (route.Scope{By: route.ToEnd, ID: int32(c.dst)}) ||
-				s.Scope == (route.Scope{By: route.ToRack, ID: f.Ends[c.dst].Rack}) {
+			if counts(c.dst) && (s.Scope.By == route.All || s.Scope == (route.Scope{By: route.ToEnd, ID: int32(c.dst)}) ||
+				s.Scope == (route.Scope{By: route.ToRack, ID: f.Ends[c.dst].Rack})) {
 				n++
 			}
 		}

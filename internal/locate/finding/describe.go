@@ -289,7 +289,8 @@ func (t *Tracker) why(out *api.Finding, f *finding) string {
 		add(f.sites[0].Scope.By != route.All, "%s discards the traffic for these destinations, and forwards the rest.", out.Device)
 	}
 	add(f.form == oneCable, "The cable lost everything in both directions.")
-	add(f.total.hole() && !f.critical, "It looks like a cable that went down, and that routing has moved off.")
+	add(f.total.hole() && !f.critical && f.form != oneSwitch, "It looks like a cable that went down, and that routing has moved off.")
+	add(f.total.hole() && !f.critical && f.form == oneSwitch, "It looks like a switch that went down, and that routing has moved off.")
 	if _, end, ok := t.soleCable(f); ok {
 		add(true, "%s carries no other traffic, so it may have gone down as a whole.", t.Fabric.Devices[end].Name)
 	}

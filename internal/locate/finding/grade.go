@@ -266,15 +266,21 @@ func (e *estimate) probeRate() float64 {
 	return e.probes / (e.during.Length() + interval.Grain).Seconds()
 }
 
-// routedAround reports whether a black hole may be a cable between switches that went down, and that routing noticed.
+// routedAround reports whether a black hole may be a cable between switches, or a switch, that went down, and that routing noticed.
 func (t *Tracker) routedAround(f *finding) bool {
 	const lull = time.Second
-	if !slices.ContainsFunc(f.sites, func(s route.Site) bool { return s.Kind == route.Cable && t.hasDetour(s) }) {
-		return false
+	down := slices.DeleteFunc(slices.Clone(f.sites), func(s route.Site) bool { return s.Kind != route.Cable || !t.hasDetour(s) })
+	if len(f.sites) > 0 && f.sites[0].Kind == route.Switch {
+		s := f.sites[0]
+		if slices.ContainsFunc(t.Fabric.Members(s), func(l topology.LinkID) bool { return t.Fabric.HostLink(l) && !t.hasDetour(route.LinkSite(l)) }) {
+			return false // no route leads around a rack's only switch
+		}
+		if s.Scope.By == route.All && !t.Fabric.Devices[s.Device].Host {
+			down = append(down, s)
+		}
 	}
-	sole := func(l topology.LinkID) bool { return t.Fabric.HostLink(l) && !t.hasDetour(route.LinkSite(l)) }
-	if s := f.sites[0]; s.Kind == route.Switch && slices.ContainsFunc(t.Fabric.Members(s), sole) {
-		return false // no route leads around a rack's only switch
+	if len(down) == 0 {
+		return false
 	}
 	var outage interval.Interval
 	for _, h := range f.hits {
@@ -285,10 +291,15 @@ func (t *Tracker) routedAround(f *finding) bool {
 			return false
 		}
 	}
-	// Loss that went on for so long, and ended with every suspect cable still in use, was not noticed by routing.
-	const soon, several = 400 * time.Millisecond, 2
-	after := interval.Of(outage.Until.Add(interval.Grain), outage.Until.Add(soon))
-	return outage.Length() < lull || slices.ContainsFunc(f.sites, func(s route.Site) bool { return s.Kind == route.Cable && t.Meter.Crossed(s, after) < several })
+	// Loss that went on for so long, and ended with every suspect still in use, was not noticed by routing.
+	return outage.Length() < lull || slices.ContainsFunc(down, func(s route.Site) bool {
+		const several = 2
+		back := 400 * time.Millisecond // at the soonest
+		if s.Kind == route.Switch {
+			back = 3 * time.Second
+		}
+		return t.Meter.Crossed(s, interval.Of(outage.Until.Add(interval.Grain), outage.Until.Add(back))) < several
+	})
 }
 
 // hasDetour reports whether a cable is not a host's only one.

@@ -31,6 +31,9 @@ func (s *search) misfit(f *fault, own []int32) bool {
 	own = slices.DeleteFunc(slices.Clone(own), func(i int32) bool { return s.Hits[i].Retest })
 	hull := s.hull(f).Widen(interval.Grain)
 	all, _ := s.Exposure.ConfirmedRange(f.site, hull)
+	if s.hole(f) {
+		all *= 1 - s.OtherFamily
+	}
 	for by := route.ToRack; by <= route.FromEnd && f.site.Scope.By == route.All && all > 0 && len(own) > 0; by++ {
 		group := s.commonest(own, by, 1)[0]
 		seen := float64(len(group)) / float64(len(own))

@@ -80,7 +80,7 @@ function flipped(flips) {
 }
 
 function lost(f) {
-  if (f.unreachable?.length && isCable(f) && !isCritical(f)) return 'Down, and routed around';
+  if (f.unreachable?.length && (isCable(f) || f.device) && !isCritical(f)) return 'Down, and routed around';
   const amount = f.loss_rate ? `${percent(f.loss_rate)} loss` : `${plural(f.harmed ?? 0, 'probe')} lost`;
   return `${f.unreachable?.length ? 'Black hole, ' : ''}${amount}${f.by_size ? ', by packet size' : ''}`;
 }
