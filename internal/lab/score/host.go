@@ -117,7 +117,10 @@ func (e *Event) label(host string, labels []*history) HostEvent {
 func (j *judge) checkHealthyHosts() {
 	for _, h := range j.findings {
 		i := slices.IndexFunc(h.versions, func(v version) bool {
-			return v.Finding.Host != "" && v.Finding.Cause != api.StaleTopology && !j.troubled(&v)
+			f := &v.Finding
+			// Flips on a host's link may as well be in its memory, so they give both. The link is judged as any other.
+			ownLink := f.Kind == api.Corruption && f.Link != nil && (f.Link.FromDevice == f.Host || f.Link.ToDevice == f.Host)
+			return f.Host != "" && !ownLink && f.Cause != api.StaleTopology && !j.troubled(&v)
 		})
 		if i >= 0 {
 			v := h.versions[i]
