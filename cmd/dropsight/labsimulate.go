@@ -39,6 +39,8 @@ func labSimulateCommand() *cli.Command {
 			list("target", 0, "probes/s per port before follow-ups; 0 is the planner's"),
 			list("follow-up", 0, "probes in a follow-up; 0 is the planner's, and -1 none"),
 			list("threshold", 0, "score that a finding needs; 0 is the locator's"),
+			&cli.BoolFlag{Name: "tests", Value: true, Usage: "let the agents take part in the leader's tests", Sources: env("tests")},
+			&cli.BoolFlag{Name: "charge", Usage: "let the locator's calls take as long as they really do; no run then repeats", Sources: env("charge")},
 			&cli.BoolFlag{Name: "switches", Usage: "put each fault on every link of a switch", Sources: env("switches")},
 			&cli.FloatFlag{Name: "imbalance", Usage: "most by which a link's ECMP weight is off 1, such as 0.3", Sources: env("imbalance")},
 			&cli.FloatFlag{Name: "step-up", Usage: "`FACTOR` by which the background grows halfway through", Sources: env("step-up")},
@@ -54,6 +56,7 @@ func labSimulateCommand() *cli.Command {
 			&cli.DurationFlag{Name: "quiet", Usage: "time without faults to add to each fleet, to count false findings", Sources: env("quiet")},
 			&cli.IntFlag{Name: "fleets", Value: 8, Usage: "independent fleets to run in parallel", Sources: env("fleets")},
 			&cli.IntFlag{Name: "only", Usage: "run just the fleet of this `NUMBER`, to see a miss again", Sources: env("only")},
+			&cli.DurationFlag{Name: "watch", Usage: "with --only, print that fleet's debug log for 5 s from this `TIME` on, and stop", Sources: env("watch")},
 			&cli.StringFlag{Name: "profile", Value: plan.Standard, Usage: "standard or precise", Sources: env("profile")},
 			&cli.Uint64Flag{Name: "seed", Value: 1, Usage: "the same seed gives the same figures", Sources: env("seed")},
 			&cli.BoolFlag{Name: "coverage", Usage: "instead, count the paths and pairs of hosts that a minute of the rotation misses", Sources: env("coverage")},
@@ -98,14 +101,14 @@ func labSimulate(ctx context.Context, cmd *cli.Command) error {
 func simulatedCampaigns(cmd *cli.Command, t *topology.Topology) []sim.Campaign {
 	all := []sim.Campaign{{
 		Config: sim.Config{
-			Topology: t, Profile: cmd.String("profile"), Seed: cmd.Uint64("seed"), Imbalance: cmd.Float("imbalance"),
+			Topology: t, Profile: cmd.String("profile"), Seed: cmd.Uint64("seed"), Imbalance: cmd.Float("imbalance"), Tests: cmd.Bool("tests"), Charge: cmd.Bool("charge"),
 			Trouble: sim.Trouble{
 				Pauses: cmd.Float("pauses"), Kills: cmd.Float("kills"), CutOffs: cmd.Float("cut-offs"), Overloads: cmd.Float("overloads"),
 				Drains: cmd.Float("drains"), CableDowns: cmd.Float("cable-downs"), Bursts: cmd.Float("bursts"),
 			},
 		},
 		Fleets: cmd.Int("fleets"), Only: cmd.Int("only"), Faults: cmd.Int("faults"), Switches: cmd.Bool("switches"), StepUp: cmd.Float("step-up"),
-		WarmUp: cmd.Duration("warm-up"), Every: cmd.Duration("every"), Quiet: cmd.Duration("quiet"),
+		WarmUp: cmd.Duration("warm-up"), Every: cmd.Duration("every"), Quiet: cmd.Duration("quiet"), Watch: cmd.Duration("watch"), Log: cmd.Root().ErrWriter,
 	}}
 	vary := func(flag string, set func(*sim.Campaign, float64)) {
 		var varied []sim.Campaign

@@ -50,6 +50,7 @@ type process struct {
 	surveys
 	outages
 	uplink
+	testPart
 
 	sent, heard flows
 	unsettled   []*train // harmed trains that it has received
@@ -68,7 +69,7 @@ func (f *Fleet) newAgent(id topology.DeviceID) *agent {
 
 func (a *agent) newProcess() {
 	a.process = process{
-		run: a.run + 1, tracer: trace.New(a.probe), rests: map[way]rest{}, uplink: newUplink(),
+		run: a.run + 1, tracer: trace.New(a.probe), rests: map[way]rest{}, uplink: newUplink(), testPart: testPart{tester: withOffloads},
 		delays: ledger.NewLateSample(), invitations: ledger.NewInvitations(), losses: rate.NewLimiter(50, 50),
 	}
 	a.silent = map[int]api.Instant{}

@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"log/slog"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,13 +31,17 @@ type Campaign struct {
 	Faults int           `json:"-"`
 	Quiet  time.Duration `json:"-"` // without faults in each fleet, after the last
 	Only   int           `json:"-"` // if set, the one fleet to run, from 1
+	// Watch, if set, is a time in that fleet. For watchFor from then on it writes its debug log to Log, and then ends.
+	Watch time.Duration `json:"-"`
+	Log   io.Writer     `json:"-"`
 }
 
 const (
 	// Deadline is how soon a fault must be named: after its start or, if it lasts longer than 2 s, 13 s after its end.
 	Deadline = 15 * time.Second
 	// apart keeps two faults on one link from being one episode.
-	apart = 80 * time.Second
+	apart    = 80 * time.Second
+	watchFor = 5 * time.Second
 )
 
 // Run runs the campaign.
@@ -43,6 +51,8 @@ func (c Campaign) Run(ctx context.Context) (*Result, error) {
 		return nil, errors.New("a campaign needs a fleet, a loss between 0 and 1, a duration, and at least 1 ms between faults")
 	case c.WarmUp < 0 || c.Quiet < 0 || c.Only < 0 || c.Only > c.Fleets:
 		return nil, errors.New("the warm-up and the quiet time cannot be negative, and the one fleet to run must be among the fleets")
+	case c.Watch > 0 && c.Only == 0:
+		return nil, errors.New("only one fleet can be watched")
 	case !(c.StepUp >= 0 && c.StepUp*c.Background <= 0.01):
 		return nil, errors.New("the background must still be between 0 and 0.01 after its step")
 	}
@@ -76,20 +86,48 @@ func (c Campaign) runFleet(ctx context.Context, number int, r *Result) error {
 		f.At((c.WarmUp+last+c.Quiet)/2, func() { f.ScaleBackground(c.StepUp) })
 	}
 	f.At(c.WarmUp, func() { f.cost = Cost{} })
-	for end := last + c.For + Deadline + c.Quiet; f.Now() < end && err == nil; {
+	end := last + c.For + Deadline + c.Quiet
+	if c.Watch > 0 {
+		end = c.Watch + watchFor
+		trials = slices.DeleteFunc(trials, func(t trial) bool { return t.faults[0].At > c.Watch })
+		f.At(c.Watch-tick, func() { f.logTo(c.Log) })
+	}
+	for f.Now() < end && err == nil {
 		err = cmp.Or(ctx.Err(), f.Run(min(f.Now()+stepEvery, end)))
 	}
 	*r = score(f, trials)
-	for i := range r.Notes {
-		r.Notes[i].Seed, r.Notes[i].Fleet = c.Seed, number+1
+	for _, notes := range [][]Note{r.Notes, r.Slowest} {
+		for i := range notes {
+			notes[i].Seed, notes[i].Fleet = c.Seed, number+1
+		}
 	}
 	return err
+}
+
+// logTo sends the process's debug log to w, with the fleet's time on each line.
+func (f *Fleet) logTo(w io.Writer) {
+	slog.SetDefault(slog.New(slog.NewTextHandler(w, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.String(a.Key, fmt.Sprintf("%.3f", f.Now().Seconds()))
+		}
+		return a
+	}})))
 }
 
 // trial is a fault of a campaign: on one link, or on all of a switch's.
 type trial struct {
 	faults []*Fault
 	device string // if it is a switch
+}
+
+func (t trial) firstLoss() time.Duration {
+	first := t.faults[0].At + t.faults[0].For
+	for _, fault := range t.faults {
+		if fault.Trains > 0 {
+			first = min(first, fault.First)
+		}
+	}
+	return first
 }
 
 // inject draws from a source of its own, so that a seed gives the same faults whatever the agents do.

@@ -2,16 +2,19 @@ package sim
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate"
+	"dropsight/internal/locate/loop"
 	"dropsight/internal/plan"
 )
 
 const (
-	stepEvery = 50 * time.Millisecond
+	// The locator steps this often, and after leastRest if a heartbeat has warnings or results.
+	stepEvery, leastRest = 50 * time.Millisecond, 5 * time.Millisecond
 	// lowerAfter is how long the background must stay low before rates fall again.
 	lowerAfter = 10 * time.Minute
 	// maxLog bounds the reports kept for a failover, which only small fleets try.
@@ -23,12 +26,14 @@ type collector struct {
 	// Saved is every version of every finding, in order.
 	Saved []Version
 
-	interval time.Duration // between an agent's heartbeats
-	locator  locator
-	seq      uint64
-	log      []*api.SavedReport // the latest, for the next leader
-	learnt   []byte             // likewise
-	noisy    time.Duration      // when the planned background was last called for
+	interval          time.Duration // between an agent's heartbeats
+	locator           locator
+	seq               uint64
+	log               []*api.SavedReport // the latest, for the next leader
+	learnt            []byte             // likewise
+	busyUntil         time.Duration      // when the locator has done all that it was given
+	stepped, nextStep time.Duration
+	noisy             time.Duration // when the planned background was last called for
 }
 
 // locator is a locate.Locator, but for tests of the simulation itself.
@@ -51,7 +56,7 @@ func (c *collector) Locator() *locate.Locator { return c.locator.(*locate.Locato
 func (f *Fleet) startCollector() {
 	f.interval = min(max(time.Duration(len(f.hosts))*time.Millisecond, time.Second), 10*time.Second) // a thousand a second in all
 	f.Failover()
-	f.every(stepEvery, f.step)
+	f.stepAt(stepEvery)
 	f.every(time.Second, f.followBackground)
 	f.every(time.Second, f.countProbes)
 	f.every(2*time.Second, func() { f.network.forgetAskers(f.now) })
@@ -74,7 +79,29 @@ func (f *Fleet) Failover() {
 
 func (f *Fleet) takeHeartbeat(name string, hb *api.Heartbeat) {
 	f.cost.Heartbeats++
-	f.cost.time(func() { f.locator.Heartbeat(name, hb, f.now) })
+	f.call(func() { f.locator.Heartbeat(name, hb, f.now) })
+	if soon := max(f.stepped+leastRest, f.Now()); f.cfg.Tests && len(hb.Warnings)+len(hb.Results) > 0 && soon < f.nextStep {
+		f.stepAt(soon)
+	}
+}
+
+// call runs a call of the locator, and returns when it is over.
+func (f *Fleet) call(locator func()) time.Duration {
+	took := f.cost.time(locator)
+	if f.busyUntil = max(f.busyUntil, f.Now()); f.cfg.Charge {
+		f.busyUntil += took
+	}
+	return f.busyUntil
+}
+
+// stepAt replaces the next step.
+func (f *Fleet) stepAt(t time.Duration) {
+	f.nextStep = t
+	f.At(t, func() {
+		if f.nextStep == t {
+			f.step()
+		}
+	})
 }
 
 func (f *Fleet) save(r api.Report) {
@@ -85,20 +112,29 @@ func (f *Fleet) save(r api.Report) {
 		f.log[0], f.log = nil, f.log[1:]
 	}
 	f.log = append(f.log, saved)
-	f.cost.time(func() { f.locator.Report(saved) })
+	f.call(func() { f.locator.Report(saved) })
 }
 
 func (f *Fleet) step() {
-	f.cost.time(func() {
-		for _, finding := range f.locator.Step(f.now, wallOrigin.Add(f.Now())) {
-			f.Saved = append(f.Saved, Version{finding, f.Now() + commitTime})
-		}
+	var findings []api.Finding
+	var orders []loop.Order
+	f.stepped = f.call(func() {
+		findings = f.locator.Step(f.now, wallOrigin.Add(f.Now()))
 		if l, ok := f.locator.(*locate.Locator); ok {
+			orders = l.Orders()
 			if learnt := l.Learnt(); learnt != nil {
 				f.learnt = learnt
 			}
 		}
 	})
+	for _, finding := range findings {
+		f.Saved = append(f.Saved, Version{finding, f.stepped + commitTime})
+		slog.Debug("saved", "id", finding.ID, "state", finding.State, "severity", finding.Graded(), "kind", finding.Kind, "link", finding.Link, "suspects", len(finding.Suspects))
+	}
+	if len(orders) > 0 {
+		f.At(f.stepped, func() { f.post(orders) })
+	}
+	f.stepAt(f.stepped + stepEvery)
 }
 
 // Findings returns the latest version of each finding, oldest first.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"context"
+	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -88,6 +90,9 @@ func (fault *Fault) note(t *train, probes int, now time.Duration) {
 	}
 	for i := 0; i < len(t.links) && fault.Trains < notedTrains && fault.Queue == 0; i++ {
 		fault.crossed[t.links[i]]++
+	}
+	if slog.Default().Enabled(context.Background(), slog.LevelDebug) {
+		slog.Debug("harmed", "link", t.src.fleet.network.API(fault.Link), "from", t.src.name, "to", t.dst.name, "probes", probes, "routine", !t.retest)
 	}
 	fault.Trains, fault.Probes = fault.Trains+1, fault.Probes+probes
 }

@@ -27,6 +27,13 @@ type Config struct {
 	// Threshold is the locator's. Zero is its default.
 	Threshold float64 `json:"threshold"`
 
+	// Tests has the agents take part in the leader's tests. Without it, the locator has only their routine probes and follow-ups.
+	Tests bool `json:"tests"`
+
+	// Charge has the locator's calls take as long as they really do. That shows a leader that cannot keep up, and is off by default
+	// since no run then repeats. Turn it on for figures of speed, on an idle machine. See journal/honest-simulation.md.
+	Charge bool `json:"charge"`
+
 	// Background is the mean loss on the longest paths.
 	Background float64 `json:"background"`
 	// Uneven is the standard deviation of the logarithm of the links' parts of it.

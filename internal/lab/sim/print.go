@@ -34,15 +34,19 @@ func Sum(rows []Row) (sums []Row) {
 func (r Row) cells() []any {
 	c, cost := r.Campaign, &r.Cost
 	timed := r.OnsetError.Total(math.MaxInt)
+	seconds := func(h Histogram, q float64) string { return figure("%.2fs", h.Quantile(q, r.Counts[Due])/1000) }
 	cells := []any{
 		"background", c.Background, "measured", figure("%.2g", cost.Background/cost.Seconds),
 		"uneven", c.Uneven, "threshold", orDefault(c.Threshold), "follow-up", orDefault(float64(c.FollowUp)),
-		"probes/s per port", figure("%.0f", cost.PerPort()), "of those, follow-ups", percent(cost.Retests / (cost.Probes + cost.Retests)),
+		"probes/s per port", figure("%.0f", cost.PerPort()), "of those, follow-ups", percent(cost.Retests / (cost.Probes + cost.Retests + cost.Tests)),
+		"tests, of routine probes", percent(cost.Tests / cost.Probes),
 		"loss", fmt.Sprintf("%g%%", 100*c.Rate), "for", c.For,
 		"faults due", r.Counts[Due], "excused", r.Counts[Excused],
 		"named", percent(r.Share(Named, Due)), "shortlisted", r.Counts[Shortlisted], "of those, inseparable", r.Counts[Inseparable],
-		"p50", figure("%.2fs", r.Seconds(0.5)), "p99", figure("%.2fs", r.Seconds(0.99)),
-		"p99 until critical", figure("%.2fs", r.Page.Quantile(0.99, r.Counts[Due])/1000), "undergraded", r.Counts[Undergraded],
+		"never named", r.Counts[Due] - r.Counts[Named],
+		"p50", figure("%.2fs", r.Seconds(0.5)), "p90", figure("%.2fs", r.Seconds(0.9)), "p99", figure("%.2fs", r.Seconds(0.99)),
+		"p50 since first loss", seconds(r.SinceLoss, 0.5), "p90 since first loss", seconds(r.SinceLoss, 0.9), "p99 since first loss", seconds(r.SinceLoss, 0.99),
+		"p50 until critical", seconds(r.Page, 0.5), "p99 until critical", seconds(r.Page, 0.99), "undergraded", r.Counts[Undergraded],
 		"findings per fault", figure("%.3f", r.Share(Findings, Named)), "loss in 95% range", percent(r.Share(InRange, Named)),
 		"first loss within 50 ms", percent(float64(r.FirstLossError.Total(50)) / float64(timed)),
 		"first loss, p99", figure("%.0fms", r.FirstLossError.Quantile(0.99, timed)),
@@ -69,7 +73,7 @@ func Print(w io.Writer, rows []Row) error {
 		}
 	}
 	for i, r := range rows {
-		for _, n := range r.Notes {
+		for _, n := range slices.Concat(r.Notes, r.Slowest) {
 			lines = append(lines, fmt.Sprintf("column %d, --seed %d --only %d: %s", i+1, n.Seed, n.Fleet, n.Text))
 		}
 	}

@@ -12,12 +12,15 @@ type Result struct {
 	Counts map[Count]int `json:"counts"`
 	// Wait has an entry for every fault that was named in time, as do the errors unless its finding has no witness.
 	Wait           Histogram `json:"wait_ms"`
-	Page           Histogram `json:"page_ms"` // the wait until the finding was critical, if it ever was
+	SinceLoss      Histogram `json:"since_loss_ms"` // the same, from the fault's first lost probe
+	Page           Histogram `json:"page_ms"`       // the wait until the finding was critical, if it ever was
 	FirstLossError Histogram `json:"first_loss_error_ms"`
 	OnsetError     Histogram `json:"onset_error_ms"`
 	Cost           Cost      `json:"cost"` // after the warm-up
 	// Notes describe the first misses and wrong findings of each fleet.
 	Notes []Note `json:"notes"`
+	// Slowest describes the fault of each fleet that took longest to be named.
+	Slowest []Note `json:"slowest"`
 }
 
 // Count is something that a Result counts.
@@ -68,11 +71,13 @@ type Note struct {
 func (r *Result) Add(other *Result) {
 	addUp(&r.Counts, other.Counts)
 	addUp(&r.Wait, other.Wait)
+	addUp(&r.SinceLoss, other.SinceLoss)
 	addUp(&r.Page, other.Page)
 	addUp(&r.FirstLossError, other.FirstLossError)
 	addUp(&r.OnsetError, other.OnsetError)
 	r.Cost.add(other.Cost)
 	r.Notes = append(r.Notes, other.Notes...)
+	r.Slowest = append(r.Slowest, other.Slowest...)
 }
 
 func addUp[M ~map[K]int, K comparable](sum *M, more M) {

@@ -27,6 +27,7 @@ type scorer struct {
 	opened   map[string]time.Duration
 
 	named, listed map[*Fault][]*Version
+	slowest       time.Duration
 }
 
 func score(f *Fleet, trials []trial) Result {
@@ -141,7 +142,7 @@ func (s *scorer) judge(v *Version) Count {
 		return BurstsPaged
 	case congested:
 		return Warnings
-	case loss == 0 || paged && loss < critical/2:
+	case loss == 0 || (paged || v.Kind == api.Harm) && loss < critical/2:
 		if blames {
 			return FalseBlames
 		}
@@ -237,7 +238,13 @@ func (s *scorer) judgeTrial(t trial) {
 	}
 	s.Counts[Named]++
 	s.Counts[Findings] += len(ids)
-	s.Wait.add(named[0].At - fault.At)
+	wait := named[0].At - fault.At
+	s.Wait.add(wait)
+	s.SinceLoss.add(named[0].At - t.firstLoss())
+	if wait > s.slowest {
+		s.slowest = wait
+		s.Slowest = []Note{{Text: fmt.Sprintf("slowest: %s at %.2f s took %.2f s, %.2f s of it until its first loss", place, fault.At.Seconds(), wait.Seconds(), (t.firstLoss() - fault.At).Seconds())}}
+	}
 	last := named[len(named)-1]
 	if i := slices.IndexFunc(named, func(v *Version) bool { return v.Graded() == api.Critical }); i >= 0 {
 		s.Page.add(named[i].At - fault.At)
@@ -264,14 +271,8 @@ func (s *scorer) judgeDetails(t trial, v *Version) {
 	if len(v.Witnesses) == 0 {
 		return
 	}
-	first := fault.At + fault.For
-	for _, fault := range t.faults {
-		if fault.Trains > 0 {
-			first = min(first, fault.First)
-		}
-	}
 	w := v.Witnesses[0]
-	s.FirstLossError.add((s.TrueTime(w.Receiver, w.FirstLoss) - first).Abs())
+	s.FirstLossError.add((s.TrueTime(w.Receiver, w.FirstLoss) - t.firstLoss()).Abs())
 	s.OnsetError.add((s.TrueTime(w.Receiver, w.Onset) - fault.At).Abs())
 	if s.TrueTime(w.Receiver, w.OnsetEarliest) <= fault.At {
 		s.Counts[Bounded]++

@@ -174,6 +174,14 @@ func (a *agent) probe(out wire.Outgoing) error {
 	return nil
 }
 
+func (a *agent) readReplies() {
+	for _, r := range a.replies {
+		a.tracer.Reply(r)
+		a.tester.Reply(r)
+	}
+	a.replies = a.replies[:0]
+}
+
 // await calls done when t has ended. If the budget did not allow t, both it and the path are nil.
 func (a *agent) await(t *trace.Trace, done func(path *api.Path, whole bool)) {
 	if t == nil {
@@ -181,10 +189,7 @@ func (a *agent) await(t *trace.Trace, done func(path *api.Path, whole bool)) {
 		return
 	}
 	a.atTick(0, func() {
-		for _, r := range a.replies {
-			a.tracer.Reply(r)
-		}
-		a.replies = a.replies[:0]
+		a.readReplies()
 		if a.tracer.Step(a.fleet.now); !t.Done {
 			a.await(t, done)
 			return

@@ -52,7 +52,7 @@ func (a *agent) heartbeat(warnings ...api.Hit) {
 	if a.heartbeats++; f.Now() >= a.cutUntil {
 		pause = f.interval
 		hb := &api.Heartbeat{
-			Run: a.run, Roster: a.plan.Roster, Counters: api.Counters{Sent: a.heartbeats, Received: a.heartbeats},
+			Run: a.run, Roster: a.plan.Roster, Counters: a.counters(), Spare: a.spare(),
 			Surveys: a.routine, Warnings: warnings, Heard: a.peersHeard(), Unheard: slices.Clone(a.unheard),
 			Tallies: a.tally(f.now.Add(-api.TallyMemory), func(t *train) bool { return t.told }),
 		}
@@ -68,6 +68,10 @@ func (a *agent) heartbeat(warnings ...api.Hit) {
 			a.heartbeat()
 		}
 	})
+}
+
+func (a *agent) counters() api.Counters {
+	return api.Counters{Sent: a.heartbeats, Received: a.heartbeats}
 }
 
 func (a *agent) peersHeard() (peers []netip.Addr) {

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"time"
+
+	"dropsight/internal/agent/linktest"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+	"dropsight/internal/locate/loop"
+)
+
+// orderTime is from the leader's order until the agent has it: a relayed wake-up, and then a heartbeat and its reply.
+const orderTime = 3 * time.Millisecond
+
+// testPart is an agent's part in the leader's tests. It runs the real one's code, and sends every train.
+type testPart struct {
+	tester linktest.Tester
+	tasks  int // that have no result yet
+}
+
+// withOffloads is a tester that has long been reading whole trains.
+var withOffloads = func() (t linktest.Tester) {
+	for range 2000 {
+		t.Read(longestTrain / 2)
+	}
+	return t
+}()
+
+// spare is the probes/s that the agent offers for tests.
+func (a *agent) spare() float64 {
+	if !a.fleet.cfg.Tests || a.strained() {
+		return 0
+	}
+	return a.tester.Spare()
+}
+
+// post hands orders to the agents that can take them at once.
+func (f *Fleet) post(orders []loop.Order) {
+	for _, o := range orders {
+		id, _ := f.network.Named(o.Host)
+		if a := f.agents[id]; a.running() && f.Now() >= a.cutUntil {
+			a.atTick(orderTime, func() {
+				a.tester.Start(o.Task, f.now)
+				if a.tasks++; a.tasks == 1 {
+					a.stepTasks()
+				}
+			})
+		}
+	}
+}
+
+// stepTasks goes on each tick while there are tasks. Results leave at once, in a heartbeat that has nothing else.
+func (a *agent) stepTasks() {
+	f := a.fleet
+	a.readReplies()
+	a.tester.Step(testHost{a}, f.now)
+	results := a.tester.Results()
+	if len(results) > 0 && f.Now() >= a.cutUntil {
+		f.takeHeartbeat(a.name, &api.Heartbeat{Run: a.run, Roster: a.plan.Roster, Counters: a.counters(), Spare: a.spare(), Results: results})
+	}
+	if a.tasks -= len(results); a.tasks > 0 {
+		a.atTick(0, a.stepTasks)
+	}
+}
+
+// testHost is an agent as a linktest.Host. Its drop counters are fresh.
+type testHost struct{ *agent }
+
+func (h testHost) Now() api.Instant                { return h.fleet.now }
+func (h testHost) Checked(since api.Instant) bool  { return h.fleet.now > since }
+func (h testHost) SentAll(api.Instant) bool        { return true }
+func (h testHost) HeardAll(since api.Instant) bool { return h.Covered(since, h.fleet.now) }
+
+func (h testHost) Covered(from, until api.Instant) bool {
+	return !h.wasBlind(span{from.Sub(origin), until.Sub(origin)})
+}
+
+func (h testHost) SendTrace(t api.Tuple, ttl uint8) error { return h.probe(wire.TraceProbe(t, 0, ttl)) }
+
+func (h testHost) SendTrain(tuple api.Tuple, test uint16, window uint32) (int, error) {
+	f := h.fleet
+	dst, _ := f.network.Owner(tuple.Dst)
+	t := f.newTrain(flow{h.agent, f.agents[dst], tuple.SrcPort, tuple.DstPort, flowOf(h.id, dst, tuple.SrcPort, tuple.DstPort)})
+	t.retest = true
+	t.send()
+	t.lost = f.random.binomial(t.count, f.background.on(t.links))
+	f.lose(t, nil)
+	f.cost.Tests += float64(t.count)
+	if f.network.members[t.links[len(t.links)-1]].to != dst {
+		return t.count, nil
+	}
+	deliver := func(first, n int) {
+		if n > 0 && t.dst.running() {
+			header := wire.Header{Kind: wire.KindTest, Pinned: true, Count: uint8(t.count), Incarnation: uint32(test) << 16, Window: window}
+			t.dst.tester.Arrival(&wire.Arrival{Tuple: tuple, Header: header, First: first, N: n, TTL: uint8(64 - len(t.links))}, f.now)
+		}
+	}
+	late, delay := f.holdBack(t)
+	if deliver(0, t.count-t.lost-late); late > 0 {
+		f.after(delay, func() { deliver(t.count-late, late) })
+	}
+	return t.count, nil
+}
+
+// holdBack draws how many of a train's surviving probes the faults on its way delay, and by how much.
+func (f *Fleet) holdBack(t *train) (late int, delay time.Duration) {
+	for _, l := range t.links {
+		for _, fault := range f.faults[l] {
+			if fault.Delay > 0 && fault.touches(t.hash, t.large, f.Now()) {
+				late, delay = max(late, f.random.binomial(t.count-t.lost, fault.Rate)), delay+fault.Delay
+			}
+		}
+	}
+	return late, delay
+}
