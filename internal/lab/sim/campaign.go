@@ -123,7 +123,7 @@ type trial struct {
 func (t trial) firstLoss() time.Duration {
 	first := t.faults[0].At + t.faults[0].For
 	for _, fault := range t.faults {
-		if fault.Trains > 0 {
+		if fault.crossed != nil {
 			first = min(first, fault.First)
 		}
 	}

@@ -26,8 +26,8 @@ type Fault struct {
 	Queue time.Duration
 
 	// The run fills in these.
-	Trains, Probes int
-	First          time.Duration // when the first probe was harmed
+	Trains, Probes int           // that it harmed, but for those of tests, which no report has
+	First          time.Duration // when the first probe of any kind was harmed
 
 	crossed map[topology.LinkID]int // by the first trains that it harmed
 	number  int                     // in the order of injection
@@ -85,14 +85,17 @@ func (fault *Fault) harm(random random, probes int) int {
 }
 
 func (fault *Fault) note(t *train, probes int, now time.Duration) {
-	if fault.Trains == 0 {
+	if slog.Default().Enabled(context.Background(), slog.LevelDebug) {
+		slog.Debug("harmed", "link", t.src.fleet.network.API(fault.Link), "from", t.src.name, "to", t.dst.name, "probes", probes, "retest", t.retest, "test", t.test)
+	}
+	if fault.crossed == nil {
 		fault.First, fault.crossed = now, map[topology.LinkID]int{}
+	}
+	if t.test {
+		return
 	}
 	for i := 0; i < len(t.links) && fault.Trains < notedTrains && fault.Queue == 0; i++ {
 		fault.crossed[t.links[i]]++
-	}
-	if slog.Default().Enabled(context.Background(), slog.LevelDebug) {
-		slog.Debug("harmed", "link", t.src.fleet.network.API(fault.Link), "from", t.src.name, "to", t.dst.name, "probes", probes, "routine", !t.retest)
 	}
 	fault.Trains, fault.Probes = fault.Trains+1, fault.Probes+probes
 }

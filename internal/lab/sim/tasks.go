@@ -81,7 +81,7 @@ func (h testHost) SendTrain(tuple api.Tuple, test uint16, window uint32) (int, e
 	f := h.fleet
 	dst, _ := f.network.Owner(tuple.Dst)
 	t := f.newTrain(flow{h.agent, f.agents[dst], tuple.SrcPort, tuple.DstPort, flowOf(h.id, dst, tuple.SrcPort, tuple.DstPort)})
-	t.retest = true
+	t.retest, t.test = true, true
 	t.send()
 	t.lost = f.random.binomial(t.count, f.background.on(t.links))
 	f.lose(t, nil)

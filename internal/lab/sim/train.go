@@ -48,7 +48,7 @@ type train struct {
 	lost  int
 	queue time.Duration // that it waited in congested switches
 
-	retest       bool
+	retest, test bool // it is outside the rotation; it is of the leader's test too
 	path, before *api.Path
 	followUp     int    // probes
 	chain        *chain // if the train is part of a follow-up
