@@ -17,6 +17,7 @@ import (
 
 const (
 	maxBatch    = 1000 // reports in an upload
+	spare = 400_000 // probes/s for tests, as a real agent with offloads offers
 	warningHits = 3    // in a heartbeat, with Config.Warnings
 )
 
@@ -113,7 +114,9 @@ func (a *agent) sendHeartbeat(ctx context.Context, rng *rand.Rand) (ready bool, 
 		heard = a.now().Add(-played.Grace)
 	}
 	hb := a.played.Heartbeat(a.now(), heard, rng)
-	hb.Warnings, hb.Results = warnings, results
+	if hb.Warnings, hb.Results = warnings, results; a.harm != nil {
+		hb.Spare = spare
+	}
 	began := time.Now()
 	reply, timing, err := a.client.TimedHeartbeat(ctx, hb)
 	if err != nil {
@@ -143,10 +146,12 @@ func (a *agent) startTasks(tasks []api.Task) {
 			continue
 		}
 		a.tasks = append(a.tasks, task.ID)
+		a.fabric.Begin(task, a.now().Add(ticks/4))
 		time.AfterFunc(task.For+ticks, func() {
+			result := a.fabric.Finish(task, a.harm.on, newRand())
 			a.mu.Lock()
 			defer a.mu.Unlock()
-			a.results = append(a.results, a.fabric.Perform(task))
+			a.results = append(a.results, result)
 			nudge(a.beatNow)
 		})
 	}

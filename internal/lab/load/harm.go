@@ -93,8 +93,11 @@ func (h *harm) faulty(at api.Instant) (topology.LinkID, bool) {
 	return link, ok && at.Sub(start) < faultLasts
 }
 
-// on returns a flow's loss at a moment.
+// on returns a flow's loss at a moment. A nil harm loses nothing.
 func (h *harm) on(w played.Flow, at api.Instant) (loss float64) {
+	if h == nil {
+		return 0
+	}
 	faulty, ok := h.faulty(at)
 	for _, l := range w.Links {
 		if loss += h.loss[l]; ok && l == faulty {
