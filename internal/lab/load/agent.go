@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	maxBatch    = 1000 // reports in an upload
-	spare = 400_000 // probes/s for tests, as a real agent with offloads offers
-	warningHits = 3    // in a heartbeat, with Config.Warnings
+	maxBatch    = 1000    // reports in an upload
+	spare       = 400_000 // probes/s for tests, as a real agent with offloads offers
+	warningHits = 3       // in a heartbeat, with Config.Warnings
 )
 
 // agent is one simulated agent.

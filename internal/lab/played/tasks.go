@@ -50,7 +50,7 @@ func (f *Fabric) Finish(task api.Task, loss Loss, rng *rand.Rand) api.TaskResult
 		result.Sent = append(result.Sent, api.BurstCount{Probes: trains * testTrain, Trains: trains})
 	}
 	for _, trace := range task.Traces {
-		path := f.Trace(f.flowOf(trace.Tuple), 0)
+		path := f.Trace(f.FlowOf(trace.Tuple), 0)
 		for i := range path.Hops {
 			if trace.Ask&(1<<i) == 0 {
 				path.Hops[i] = netip.Addr{}
@@ -62,12 +62,13 @@ func (f *Fabric) Finish(task api.Task, loss Loss, rng *rand.Rand) api.TaskResult
 	for _, tuple := range task.Count {
 		sent, known := f.bursts.LoadAndDelete(burstKey{tuple, task.Test})
 		b, _ := sent.(burst)
-		result.Counted, result.Vouched = append(result.Counted, b.count(f.flowOf(tuple), loss, rng)), result.Vouched && known
+		result.Counted, result.Vouched = append(result.Counted, b.count(f.FlowOf(tuple), loss, rng)), result.Vouched && known
 	}
 	return result
 }
 
-func (f *Fabric) flowOf(t api.Tuple) Flow {
+// FlowOf returns the route of a five-tuple between two hosts.
+func (f *Fabric) FlowOf(t api.Tuple) Flow {
 	from, _ := f.Owner(t.Src)
 	to, _ := f.Owner(t.Dst)
 	return f.route(Flow{Tuple: t, From: from, To: to})
