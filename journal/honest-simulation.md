@@ -32,6 +32,16 @@ Floor faults, on 342 hosts unless a row says 4,000. Each was found by a run, and
 
 Learning early has a price. A standing fault that is learnt before it is found shows only from about three times a path's background.
 
+## Tests, and the locator's own time
+
+Only harmed trains are simulated, which works for the rotation because its traffic is known in advance. A test's is not, and its counts are the evidence, so every train of a test is sent.
+The choice was between a formula for a round's counts and the agent's own `linktest.Tester` behind a modelled host. The formula is a second copy of the rules for what is due, short and vouched for, so it was not built.
+A round has under 3,000 trains, and the sending did not show in a profile.
+
+The first figures with tests, at 4,000 hosts and 1e-5 (uneven, five faults a second), were 0.74 s at the median and 1.74 s at p99, from 150 faults. They flattered: the locator used 2.7 cores' worth of time, in calls of up to 1.7 s, and none of it was on the clock.
+With `--charge`, 50 faults took 2.8 s and 8.0 s. The loop itself was 3% of the locator's time. It waited behind the search, which was half.
+Charging is off by default since it reads the real clock, so that a seed no longer gives the same run.
+
 ## Wrong guesses
 
 - That the false blames on drained links came from bursts of congestion adding up over a minute. A rule against that changed nothing, and was dropped.

@@ -14,7 +14,7 @@ func TestAFindingOnANoisyFabricKeepsToItsFault(t *testing.T) {
 	topo := build(t, threePods)
 	seeds(t, func(t *testing.T, seed uint64) {
 		c := Campaign{
-			Config: Config{Topology: topo, Seed: seed, Background: 3e-5, Uneven: 1.15},
+			Config: Config{Topology: topo, Seed: seed, Background: 3e-5, Uneven: 1.15, Tests: true},
 			Rate:   0.0003, For: 2 * time.Second, Every: 3 * time.Second, WarmUp: 15 * time.Second,
 		}
 		f := fleet(t, c.Config)

@@ -44,7 +44,7 @@ func seeds(t *testing.T, test func(t *testing.T, seed uint64)) {
 
 func floorFaults(t *testing.T, seed uint64) Campaign {
 	return Campaign{
-		Config: Config{Topology: build(t, small), Seed: seed},
+		Config: Config{Topology: build(t, small), Seed: seed, Tests: true},
 		Fleets: 2, Faults: 30, Rate: 0.0003, For: 2 * time.Second, Every: 2 * time.Second, WarmUp: 20 * time.Second,
 	}
 }
@@ -59,13 +59,23 @@ func campaign(t *testing.T, c Campaign) *Result {
 	return r
 }
 
+// A test is never a condition for naming.
 func TestFloorFaultsAreNamed(t *testing.T) {
+	for _, tests := range []bool{false, true} {
+		t.Run(fmt.Sprint("tests=", tests), func(t *testing.T) { testFloorFaults(t, tests) })
+	}
+}
+
+func testFloorFaults(t *testing.T, tests bool) {
 	seeds(t, func(t *testing.T, seed uint64) {
 		c := floorFaults(t, seed)
-		c.Faults = 60
+		c.Faults, c.Tests = 60, tests
 		r := campaign(t, c)
 		if r.Counts[Named] != 60 || r.Counts[Findings] != 60 || len(r.Notes) != 0 || r.Seconds(0.5) > 4 || float64(r.FirstLossError.Total(50)) < 0.95*float64(r.Counts[Named]) {
 			t.Errorf("got %+v", r)
+		}
+		if whileOn := r.Seconds(0.9) < c.For.Seconds(); whileOn != tests || tests != (r.Cost.Tests > 0) {
+			t.Errorf("nine in ten are named after %.2f s, with %.0f probes of tests", r.Seconds(0.9), r.Cost.Tests)
 		}
 	})
 }
