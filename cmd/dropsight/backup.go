@@ -1,15 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"github.com/urfave/cli/v3"
 
 	"dropsight/internal/api"
@@ -33,19 +30,16 @@ func backupCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			dir := filepath.Dir(cmd.Args().First())
-			file, err := renameio.NewPendingFile(cmd.Args().First(), renameio.WithStaticPermissions(0o600), renameio.WithTempDir(dir))
+			err = durable.Replace(cmd.Args().First(), func(file *os.File) error {
+				if err := c.Do(ctx, http.MethodGet, api.PathBackup, nil, file); err != nil {
+					return err
+				}
+				if err := kv.Check(file.Name()); err != nil {
+					return fmt.Errorf("the copy is not sound, and was not kept: %w", err)
+				}
+				return nil
+			})
 			if err != nil {
-				return err
-			}
-			defer func() { _ = file.Cleanup() }()
-			if err := c.Do(ctx, http.MethodGet, api.PathBackup, nil, file); err != nil {
-				return err
-			}
-			if err := kv.Check(file.Name()); err != nil {
-				return fmt.Errorf("the copy is not sound, and was not kept: %w", err)
-			}
-			if err := cmp.Or(file.CloseAtomicallyReplace(), durable.SyncDir(dir)); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.Writer, "Saved and checked %s. It holds the probe key: keep it private.\n", cmd.Args().First())

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/google/renameio/v2"
 )
 
 // SyncDir returns once the names in a directory are on disk.
@@ -38,4 +40,18 @@ func MkdirAll(path string) error {
 		return err
 	}
 	return SyncDir(parent)
+}
+
+// Replace has write fill a new private file, which takes the place of any at path only if that succeeds.
+func Replace(path string, write func(*os.File) error) error {
+	dir := filepath.Dir(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(dir))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := write(file.File); err != nil {
+		return err
+	}
+	return errors.Join(file.CloseAtomicallyReplace(), SyncDir(dir))
 }
