@@ -137,7 +137,7 @@ func (q FindingQuery) matches(tx *kv.Tx) iter.Seq2[uint64, summary] {
 			q.Device = q.Involving
 		}
 	}
-	near := q.Near.filter(tx, q.Topology)
+	near, involved := q.Near.filter(tx, q.Topology), host.filter(tx)
 	switch {
 	case q.Device != "":
 		term = deviceTerm(q.Device)
@@ -170,7 +170,7 @@ func (q FindingQuery) matches(tx *kv.Tx) iter.Seq2[uint64, summary] {
 				return
 			}
 			fits := (q.Kind == "" || s.kind() == kind) && (q.State == "" || s.state() == state) && (s.lastSeen() >= since || s.state() == open) && s.started() <= until
-			if fits && near(revision, s) && (host == nil || host.listedBy(tx, revision, s)) && (sought.text == "" || sought.finds(tx.Get(findingKey(s.id())))) && !yield(revision, s) {
+			if fits && near(revision, s) && involved(revision, s) && (sought.text == "" || sought.finds(tx.Get(findingKey(s.id())))) && !yield(revision, s) {
 				return
 			}
 		}

@@ -10,6 +10,11 @@ import (
 	"dropsight/internal/topology"
 )
 
+// A filter tests an entry of the index.
+type filter func(revision uint64, s summary) bool
+
+func passAll(uint64, summary) bool { return true }
+
 // victim is a host whose traffic findings may list as harmed. The index knows only their places, so each must be read.
 type victim struct {
 	name     string
@@ -39,19 +44,35 @@ func (v *victim) mentioned(stored []byte) bool {
 	return slices.ContainsFunc(v.needles, func(needle []byte) bool { return bytes.Contains(stored, needle) })
 }
 
-// listedBy reports whether a stored finding has the host as its place, as unreachable, or at an end of a harmed five-tuple.
-func (v *victim) listedBy(tx *kv.Tx, revision uint64, s summary) bool {
-	if tx.Get(kv.Key(indexTable, deviceTerm(v.name), revision)) != nil {
-		return true
+// countAt adds one for each finding, by revision, that has a device as its place.
+func countAt(tx *kv.Tx, name string, counts map[uint64]int) {
+	prefix := kv.Key(indexTable, deviceTerm(name))
+	for key := range tx.Ascend(prefix, prefix) {
+		counts[kv.Number(key)]++
 	}
-	stored := tx.Get(findingKey(s.id()))
-	if !v.mentioned(stored) {
-		return false
+}
+
+// filter passes the findings that have the host as their place, as unreachable, or at an end of a harmed five-tuple.
+// A nil victim passes all.
+func (v *victim) filter(tx *kv.Tx) filter {
+	if v == nil {
+		return passAll
 	}
-	f := decodeBefore(stored, "started")
-	return slices.ContainsFunc(HarmedPairs(&f, v.topology), func(r api.Reach) bool {
-		return strings.EqualFold(r.From, v.name) || strings.EqualFold(r.To, v.name)
-	})
+	at, ofHost := map[uint64]int{}, kindTerm(api.Host)
+	countAt(tx, v.name, at)
+	return func(revision uint64, s summary) bool {
+		if at[revision] > 0 || s.kind() == ofHost {
+			return at[revision] > 0
+		}
+		stored := tx.Get(findingKey(s.id()))
+		if !v.mentioned(stored) {
+			return false
+		}
+		f := decodeBefore(stored, "started")
+		return slices.ContainsFunc(HarmedPairs(&f, v.topology), func(r api.Reach) bool {
+			return strings.EqualFold(r.From, v.name) || strings.EqualFold(r.To, v.name)
+		})
+	}
 }
 
 // HarmedPairs returns who a finding says cannot reach whom, and the hosts of its harmed five-tuples.
@@ -97,17 +118,14 @@ type Near struct {
 	Skip func(read int) bool
 }
 
-// filter returns a test for the entries of the index. A nil Near passes all.
-func (n *Near) filter(tx *kv.Tx, t *topology.Topology) func(revision uint64, s summary) bool {
+// filter passes all if n is nil.
+func (n *Near) filter(tx *kv.Tx, t *topology.Topology) filter {
 	if n == nil {
-		return func(uint64, summary) bool { return true }
+		return passAll
 	}
 	at := map[uint64]int{} // by revision: at how many of the devices, which include the hosts
 	for _, name := range slices.Concat(n.Devices, n.Hosts[:]) {
-		prefix := kv.Key(indexTable, deviceTerm(name))
-		for key := range tx.Ascend(prefix, prefix) {
-			at[kv.Number(key)]++
-		}
+		countAt(tx, name, at)
 	}
 	a, b, ofHost, read := newVictim(n.Hosts[0], t), newVictim(n.Hosts[1], t), kindTerm(api.Host), 0
 	return func(revision uint64, s summary) bool {
