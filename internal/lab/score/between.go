@@ -103,7 +103,7 @@ func (j *judge) truthOf(a *api.Between, reported map[*fault]bool) string {
 	for _, f := range j.faults {
 		switch {
 		case !links[f.link] || !f.active.overlaps(during):
-		case f.kind() == "" || f.Do == "blackhole" && len(f.Pairs) == 0: // it harms nothing here
+		case f.kind() == "" || f.Do == "blackhole" && !f.swallows(a.A, a.B) && !f.swallows(a.B, a.A): // it does them no harm
 			is["troubled"] = true
 		case f.Do == "congest" && (f.Probes == 0 || !(Span{f.First, f.Last}).overlaps(during)): // its queue overflows only in bursts
 			is["troubled"] = true
@@ -136,6 +136,16 @@ func (j *judge) truthOf(a *api.Between, reported map[*fault]bool) string {
 		}
 	}
 	return "quiet"
+}
+
+// swallows reports whether a black hole discards what one host sends to another.
+func (f *fault) swallows(from, to string) bool {
+	for p := range f.Pairs {
+		if p.Receiver == to && (p.Sender == from || f.PairShare == 0) {
+			return true
+		}
+	}
+	return false
 }
 
 // linksBetween returns the links of the shortest paths between two hosts, both ways.
