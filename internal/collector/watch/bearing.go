@@ -13,6 +13,8 @@ import (
 const (
 	blurGaps            = 8
 	leastBlur, mostBlur = second / 2, 60 * second
+	// A lasting delay is reported only every so often. One that is seen for less may have lasted, as a steady one can show only as it begins.
+	delayBlur = 3 * second
 )
 
 // bearing returns what a finding means for the pair, or "" if nothing.
@@ -23,8 +25,10 @@ func (q *question) bearing(f *api.Finding) api.Bearing {
 		blur = min(max(blurGaps*(seen.until-seen.from)/moment(f.Hits), leastBlur), mostBlur)
 	}
 	possible := span{seen.from - blur, seen.until + blur}
-	if f.Host != "" && f.Cause == api.Unlocated { // a host notices when its probes become late, but not how long they stay so
-		possible.until = seen.until + mostBlur
+	if f.Kind == api.Delay || f.Host != "" && f.Cause == api.Unlocated {
+		if possible.until = max(possible.until, seen.until+delayBlur); seen.until-seen.from < delayBlur {
+			possible.until = seen.until + mostBlur
+		}
 	}
 	if f.State == api.Open {
 		seen.until, possible.until = max(seen.until, q.book.Judged), max(possible.until, q.sought.until)
@@ -66,9 +70,13 @@ func (q *question) place(f *api.Finding, during span) api.Bearing {
 	return ""
 }
 
-// listsPair reports whether a finding lists traffic between the two hosts, or their racks, as harmed.
+// listsPair reports whether a finding lists traffic between the two hosts as harmed.
+// Their racks stand for them only if it names no link: one host's dead cable is listed under its rack too.
 func (q *question) listsPair(f *api.Finding) bool {
 	a, b := q.paths.racks[0], q.paths.racks[1]
+	if f.Link != nil {
+		a, b = map[string]bool{strings.ToLower(q.hosts[0]): true}, map[string]bool{strings.ToLower(q.hosts[1]): true}
+	}
 	return slices.ContainsFunc(store.HarmedPairs(f, q.Topology), func(r api.Reach) bool {
 		from, to := strings.ToLower(r.From), strings.ToLower(r.To)
 		return a[from] && b[to] || b[from] && a[to]
