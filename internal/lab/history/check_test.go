@@ -133,6 +133,24 @@ func TestShortlistPassesOnlyIfTheLinkIsMaskedAndOnIt(t *testing.T) {
 	}
 }
 
+func TestAShortlistBelongsToTheLinkThatItNarrowsDownTo(t *testing.T) {
+	for narrowsTo, splits := range map[string]int{"b:3 -> d:1": 0, lossy.Link: 1, "": 1} {
+		h, later := good(), Subject{Kind: api.Loss, Link: "b:3 -> d:1"}
+		h.Troubles[0].Masked = true
+		h.Troubles = append(h.Troubles, Trouble{Span{seconds(6), seconds(8)}, later, 30, true})
+		listed := finding("f3", 4, 4, Subject{Kind: api.Loss})
+		listed.Suspects = lossy.Link + "\n" + later.Link
+		showFindings(call(0, 8, 9), 3, listed)(h)
+		if narrowsTo != "" {
+			listed = finding("f3", 4, 5, Subject{Kind: api.Loss, Link: narrowsTo})
+		}
+		atTheEnd(func(s *State) { s.Findings = append(s.Findings, listed) })(h)
+		if v := Check(h); v.Violations[Split] != splits || v.OK != (splits == 0) {
+			t.Errorf("narrowed down to %q: %v", narrowsTo, v.Examples)
+		}
+	}
+}
+
 func atTheEnd(change func(*State)) func(*History) {
 	return func(h *History) {
 		for i := range h.Final {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,13 +47,18 @@ func (v *Verdict) checkTroubles(h *History, gaps []Span) {
 			sightings[f.claim()] = p.End
 		}
 	}
+	named := map[string]string{} // the link of each finding that has come to name one
+	for c := range sightings {
+		named[c.id] = cmp.Or(c.Link, named[c.id])
+	}
 	final, troubled := h.Final[len(h.Final)-1].Findings, map[Subject]bool{}
 	for _, t := range h.Troubles {
 		troubled[t.Subject] = true
 		ids := map[string]time.Duration{}
 		for c, at := range sightings {
-			earlier := c.Subject != t.Subject && at < t.Start // another trouble's shortlist
-			if first, seen := ids[c.id]; t.fits(c) && !earlier && (!seen || at < first) {
+			// Another trouble's shortlist came before this one began, or narrowed down to another link.
+			others := c.Subject != t.Subject && (at < t.Start || cmp.Or(named[c.id], t.Link) != t.Link)
+			if first, seen := ids[c.id]; t.fits(c) && !others && (!seen || at < first) {
 				ids[c.id] = at
 			}
 		}
