@@ -44,14 +44,15 @@ func (s *Sender) Ack(ack *wire.Arrival, at api.Instant) {
 	if st == nil {
 		return
 	}
+	// One that later acks have overtaken is timed too, or the slowest paths would never show.
+	if micros := int32(uint32(at) - ack.Header.Echo()); micros >= 0 {
+		s.acks.sample(st, uint32(micros))
+	}
 	if s.streams[st.pair].answered = at; st.covers(ack.Header.Window) {
 		return
 	}
 	if st.acked, st.owed = ack.Header.Window+1, at; st.covers(st.end - 1) {
 		st.owed = 0
-	}
-	if micros := int32(uint32(at) - ack.Header.Echo()); micros >= 0 {
-		s.acks.sample(st, uint32(micros))
 	}
 }
 

@@ -188,7 +188,7 @@ func annotations(event Event) map[string]string {
 	if l := f.Link; l != nil {
 		notes["from_device"], notes["from_port"], notes["to_device"], notes["to_port"] = l.FromDevice, l.FromPort, l.ToDevice, l.ToPort
 	}
-	if f.LossRate > 0 {
+	if f.LossRate > 0 && f.Kind != api.Delay {
 		notes["loss_rate"] = strconv.FormatFloat(f.LossRate, 'g', 3, 64)
 	}
 	if g := event.Group; g != nil {

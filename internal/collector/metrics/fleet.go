@@ -3,6 +3,7 @@ package metrics
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -47,7 +48,7 @@ func (s *Scrape) Overview(o *api.Overview) {
 func (s *Scrape) faults(o *api.Overview) {
 	info := s.Gauge("dropsight_link_fault_info", "1 for each open fault. quiet is true once it is acknowledged or silenced.",
 		"finding", "kind", "severity", "from_device", "from_port", "to_device", "to_port", "quiet")
-	loss := s.Gauge("dropsight_link_fault_loss_ratio", "Estimated share of packets that an open fault harms.", "finding")
+	loss := s.Gauge("dropsight_link_fault_loss_ratio", "Estimated share of packets that an open fault harms. NaN for delay, of which agents report only a sample.", "finding")
 	faults := slices.DeleteFunc(slices.Clone(o.Open), func(f api.Finding) bool { return !f.Fault() })
 	slices.SortStableFunc(faults, func(a, b api.Finding) int { return cmp.Compare(a.Graded(), b.Graded()) }) // critical first
 	for _, f := range faults[:min(len(faults), maxFaults)] {
@@ -57,6 +58,9 @@ func (s *Scrape) faults(o *api.Overview) {
 		}
 		quiet := f.Acknowledged != nil || slices.Contains(o.Silenced, f.ID)
 		info(1, f.ID, string(f.Kind), string(f.Graded()), link.FromDevice, link.FromPort, link.ToDevice, link.ToPort, strconv.FormatBool(quiet))
+		if f.Kind == api.Delay {
+			f.LossRate = math.NaN()
+		}
 		loss(f.LossRate, f.ID)
 	}
 }

@@ -44,7 +44,7 @@ func worstCase(racks int) func(*Scrape) {
 	}
 	return func(s *Scrape) {
 		s.Overview(&api.Overview{
-			Open:        []api.Finding{{ID: "a", Kind: api.Loss, LossRate: 0.0003, Link: &api.Link{FromDevice: "t\"o\\r\n3"}}, {ID: "b", Kind: api.Host}},
+			Open:        []api.Finding{{ID: "a", Kind: api.Loss, LossRate: 0.0003, Link: &api.Link{FromDevice: "t\"o\\r\n3"}}, {ID: "b", Kind: api.Host}, {ID: "c", Kind: api.Delay, LossRate: 0.03}},
 			AgentStates: map[string]int{"paused": 7}, Status: api.Status{Versions: versions, Unwatched: 60},
 			OpenKinds: map[api.Kind]int{api.Loss: 1, api.Host: 1}, Silenced: []string{"a"},
 		})
@@ -61,7 +61,7 @@ func TestValues(t *testing.T) {
 	for _, want := range []string{
 		`dropsight_findings_open{kind="loss"} 1`, `dropsight_findings_open{kind="delay"} 0`,
 		`dropsight_link_fault_info{finding="a",from_device="t\"o\\r\n3",from_port="",kind="loss",quiet="true",severity="critical",to_device="",to_port=""} 1`,
-		`dropsight_link_fault_loss_ratio{finding="a"} 0.0003`,
+		`dropsight_link_fault_loss_ratio{finding="a"} 0.0003`, `dropsight_link_fault_loss_ratio{finding="c"} NaN`,
 		`dropsight_ports_poorly_watched 61`, `dropsight_port_lowest_probes_per_second 9000`, `dropsight_alert_events_waiting{receiver="webhook-1"} 4`,
 		`dropsight_port_lowest_planned_probes_per_second 31000`, `dropsight_ports_unwatched 60`,
 		`dropsight_port_unwatched_info{from_device="d0",from_port="",to_device="",to_port=""} 1`,

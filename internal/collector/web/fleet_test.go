@@ -36,6 +36,7 @@ type fleet struct {
 	tests    []api.Verification // of any cable
 	outcome  api.Outcome        // of any test
 	held     chan struct{}      // if set, writes wait for it
+	unlisted bool               // the overview has no findings
 	down     bool               // refuses connections
 	hung     bool               // never answers
 	calls    int
@@ -135,6 +136,9 @@ func (f *fleet) answer(u *url.URL, body []byte) (any, error) {
 	inForce := slices.DeleteFunc(slices.Clone(f.mutes), func(m api.Mute) bool { return m.Lifted != nil })
 	switch query := u.Query(); u.Path {
 	case api.PathOverview:
+		if f.unlisted {
+			return Summarize(f.status, nil, nil, inForce, time.Now()), nil
+		}
 		repairs := Repairs{}
 		for _, finding := range f.findings {
 			repairs.Note(&finding)

@@ -55,6 +55,14 @@ func TestThePageFollowsARepair(t *testing.T) {
 	b.until(noGreen)
 	b.click(".port-name")
 	b.until("$$('.test').length === 2 && " + noGreen)
+
+	f.change(func() { f.findings[1].State, f.unlisted = api.Closed, true }) // as when all that is long ago
+	b.visit("#/")
+	b.sees(green, "")
+	for route, shown := range map[string]string{"findings/f0": ".status", "history": "[data-key=f0]"} {
+		b.visit("#/" + route)
+		b.sees(shown, "harmed since a clean test")
+	}
 }
 
 func TestOlderFindingsAndTestsShowAsTheyAre(t *testing.T) {

@@ -102,7 +102,8 @@ export const wordsOf = (f) => ({
   corruption: { harmed: 'Corrupt', share: 'Corruption' }, delay: { harmed: 'Late', share: 'Delay' }, harm: { harmed: 'Lost or late', share: 'Harm' },
 }[f.kind] ?? { harmed: 'Lost', share: 'Loss' });
 
-export const rangeText = (f) => f.loss_rate_high > 0 && `${percent(f.loss_rate_low)} to ${percent(f.loss_rate_high)}`;
+// Agents report only a sample of late probes, so their share is not known.
+export const rangeText = (f) => f.kind !== 'delay' && f.loss_rate_high > 0 && `${percent(f.loss_rate_low)} to ${percent(f.loss_rate_high)}`;
 
 export const sizeText = (s) => `${count(s.min_bytes)}${s.max_bytes > s.min_bytes ? ` to ${count(s.max_bytes)}` : ''} bytes`;
 

@@ -2,7 +2,7 @@
 import { h, table, tag } from './dom.js';
 import { ago, duration, utc } from './format.js';
 import { harm, href, subject, tone } from './finding.js';
-import { tags } from './standing.js';
+import { alongside, tags } from './standing.js';
 
 const key = (f) => f.id;
 
@@ -18,8 +18,10 @@ export const faultTable = (faults, around, first) =>
 export const troubleTable = (findings, around) =>
   table(['Where', 'Trouble', 'Began', ''], findings, (f) => [open(f), harm(f), ago(f.started), tags(f, around)], { key, limit: Infinity });
 
-export const pastTable = (findings, around) =>
-  table(['Where', 'What', 'Kind', 'Began (UTC)', '>Lasted', ''], findings.toSorted((a, b) => b.from - a.from), (f) => [
+export function pastTable(findings, around) {
+  const all = alongside(around, findings);
+  return table(['Where', 'What', 'Kind', 'Began (UTC)', '>Lasted', ''], findings.toSorted((a, b) => b.from - a.from), (f) => [
     open(f), harm(f), tag(f.kind, tone(f)), utc(f.started),
-    duration(Date.parse(f.last_seen) - Date.parse(f.started)), tags(f, around),
+    duration(Date.parse(f.last_seen) - Date.parse(f.started)), tags(f, all),
   ], { key, limit: Infinity });
+}

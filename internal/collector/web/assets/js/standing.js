@@ -10,15 +10,17 @@ const cableTested = (test) => test.directions?.length && cableOf(test.directions
 
 const isAfter = (a, b) => Date.parse(a) > Date.parse(b);
 
-// The part of the overview that says anything about other findings. It stays the same while only counts grow.
-export const surroundings = ({ silences, open, missed, unrepaired = [], ended }) => ({
-  silences: silences.map(({ device, port }) => ({ device, port })),
-  unrepaired: unrepaired.map((f) => f.id),
-  faults: [...open, ...missed, ...unrepaired, ...ended].filter(blames).map(({ id, link, suspects, state, last_seen: seen }) =>
-    ({ id, link, suspects, last_seen: state === 'open' ? undefined : seen })),
-});
-
 const blames = (f) => isLinkFault(f) && f.state !== 'withdrawn' && f.kind !== 'congestion';
+
+const gist = ({ id, link, suspects, state, last_seen: seen }) => ({ id, link, suspects, last_seen: state === 'open' ? undefined : seen });
+
+// The part of the overview that says anything about other findings. It stays the same while only counts grow.
+export const surroundings = ({ silences, open, missed, unrepaired = [], ended }) => alongside({
+  silences: silences.map(({ device, port }) => ({ device, port })), unrepaired: unrepaired.map((f) => f.id), faults: [],
+}, [...open, ...missed, ...unrepaired, ...ended]);
+
+// Adds findings that the overview may be too recent to have.
+export const alongside = (around, findings) => ({ ...around, faults: [...around.faults, ...findings.filter(blames).map(gist)] });
 
 // As the collector decides it: a shortlist is silenced only if every link on it is.
 export function isSilenced(f, { silences }) {
