@@ -76,6 +76,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | file | decision |
 |---|---|
 | [one-alert-across-failovers](one-alert-across-failovers.md) | One alert for each finding |
+| [a-page-always-arrives](a-page-always-arrives.md) | Lost replies, dead connections, wrong clocks and a leader that cannot reach the pager |
+| [true-dashboards](true-dashboards.md) | Every panel against the lab's truth; where a finding stands |
 | [grouping-host-alerts](grouping-host-alerts.md) | One alert for a rolling restart |
 | [browser-authentication](browser-authentication.md) | How a browser gets to the page |
 | [live-page](live-page.md), [fabric-picture](fabric-picture.md) | Keeping the page live; drawing the fabric |

@@ -27,7 +27,7 @@ Each receiver has a ledger in the replicated store: a cursor over findings' revi
 - An entry is saved before its first send, and an event's key comes from the entry. So a leader that dies after a POST causes a repeat with the same key.
   Recording before sending would avoid the repeat and risk losing the page, which is worse.
 - Acknowledging makes an Alertmanager silence. Resolving the alert would stop repeats too, but tells the pager that a port which still drops is fixed.
-- Ends are put on Alertmanager's clock, from its `Date` header. An end 30 s in its future would be merged away, as in the last row above.
+- Ends are put on Alertmanager's clock, from its `Date` header. An end 30 s in its future would be merged away, as in the last row above. That was [not enough](a-page-always-arrives.md).
 
 In 200 seeded runs with failing writes, failing receivers and leaders replaced at random, each finding fires under exactly one key and ends resolved.
 In a lab of 60 agents, four findings reached a webhook 107 to 207 ms after they were made, one of them 3 s after the leader was killed.
