@@ -48,3 +48,9 @@ The old rule kept one score for each class: a one-bit change was a policy if mos
 A train has one five-tuple and is over in microseconds, so a policy treats it alike, and nothing needs learning. I built only this one. The old rule failed four of the ten healthy changes in
 `TestWhatAHealthyPathDoesIsNoFlip`, in both families. A policer that flips one bit of single probes, other than within an AF class, still pages: nothing tells it from a fault.
 A message has no train, so its mark counts only while trains show flips in the same bits.
+
+## Receive offload on older kernels
+
+By the source, UDP receive offload before 6.9 joins packets whose TTL, TOS or id differ, under the first one's header. I ran Debian's two oldest kernels under QEMU, with a virtio NIC that joined about nine frames into each packet,
+and changed each field in 1 probe of 200. On 6.1.197, 18, 23 and 52 were changed and 19, 25 and 55 reported; on 5.10.262, 17, 20 and 62 against 18, 21 and 66. The counter was read just before the rule went, hence the excess.
+So neither is affected, and I had no kernel that is. The agent could leave offload off on old kernels, but a version number does not say which have the fix.

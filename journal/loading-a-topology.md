@@ -12,6 +12,12 @@ Collectors store a topology with each cable stated from both ends. So a file und
 `topology load` plans for both topologies and counts the hosts that stop probing. Counting removed rows would miss a file that has every host but no addresses, and would refuse one that only renames them.
 The check is in the command, not the API, so that programs that call `PUT /v1/topology` keep working, as does the command against older collectors. The bar of a quarter is a judgement: one rack of six passes.
 
+## Loads in a row
+
+Each load starts a new locator, which reads the recent reports again before its first step. With little to read that costs little: a fault was named in 1.0 s with no loads, 3.1 s under 180 loads in a row,
+and 2.1 s under loads of 4,000 hosts, one run each with played agents. But once a start takes longer than the gap between loads, no locator ever steps. A test with a start of 0.2 s got no finding in 30 s.
+The cure is to let a locator work for as long as it took to start, and at least 2 s, before the next replaces it. Refusing loads that come too soon would only move the trouble into scripts.
+
 ## Hosts that must not reach each other
 
 Two VRFs on one fabric left a critical finding open for ever. Learning that from the probes would take a black hole for a policy, so the file has to say it.
