@@ -45,8 +45,11 @@ The old rule kept one score for each class: a one-bit change was a policy if mos
 | Never judge the DSCP | Gives up a byte that the lab flips, and a flipped class moves storage traffic out of its lossless queue |
 | Judge each train by itself (chosen) | A stuck bit that changes every packet passes for a policy. It did before, too |
 
-A train has one five-tuple and is over in microseconds, so a policy treats it alike, and nothing needs learning. I built only this one. The old rule failed four of the ten healthy changes in
-`TestWhatAHealthyPathDoesIsNoFlip`, in both families. A policer that flips one bit of single probes, other than within an AF class, still pages: nothing tells it from a fault.
+A train has one five-tuple and is over in microseconds, so a policy treats it alike. I built only this one. The old rule failed four of the first ten healthy changes in
+`TestWhatAHealthyPathDoesIsNoFlip`, in both families.
+
+A policer does not treat a train alike, and one that turns 26 into 24 in scattered probes still paged. So one thing is learnt after all: a standard code point that took a stretch of a train, or lowered four of its probes,
+is a policer's from then on. The price is a bit that sticks at 0 in over about 5% of packets and happens to give such a code point.
 A message has no train, so its mark counts only while trains show flips in the same bits.
 
 ## Receive offload on older kernels

@@ -297,11 +297,16 @@ func TestWhatAHealthyPathDoesIsNoFlip(t *testing.T) {
 		"re-marked from now on":  func(s shape, p []byte, window, i int) { s.setTOS(p, s.tos(p)^uint8(min(1, (16*window+i)/169))<<3) },
 		"policed to best effort": func(s shape, p []byte, _, i int) { s.setTOS(p, s.tos(p)*uint8(min(1, (i+1)%5))) },
 		"policed to AF33":        func(s shape, p []byte, _, i int) { s.setTOS(p, s.tos(p)|uint8(i%5/4)<<4) },
-		"made ECN-capable":       func(s shape, p []byte, _, _ int) { s.setTOS(p, s.tos(p)|2) },
-		"marked as congested":    func(s shape, p []byte, _, i int) { s.setTOS(p, s.tos(p)|uint8(i%3/2*3)) },
-		"a detour":               func(s shape, p []byte, window, _ int) { p[s.ttl] -= uint8(window % 3); s.resum(p) },
-		"ids of its own":         func(s shape, p []byte, window, i int) { p[5-s.ip/40*2] = byte(77 + 16*window + i); s.resum(p) },
-		"no UDP checksum":        func(s shape, p []byte, _, _ int) { clear(p[s.ip+6:][:2-s.ip/40*2]) },
+		"policed by one bit": func(s shape, p []byte, window, i int) {
+			if s.tos(p) != 0 && i%(2+window) == 1 {
+				s.setTOS(p, 24<<2)
+			}
+		},
+		"made ECN-capable":    func(s shape, p []byte, _, _ int) { s.setTOS(p, s.tos(p)|2) },
+		"marked as congested": func(s shape, p []byte, _, i int) { s.setTOS(p, s.tos(p)|uint8(i%3/2*3)) },
+		"a detour":            func(s shape, p []byte, window, _ int) { p[s.ttl] -= uint8(window % 3); s.resum(p) },
+		"ids of its own":      func(s shape, p []byte, window, i int) { p[5-s.ip/40*2] = byte(77 + 16*window + i); s.resum(p) },
+		"no UDP checksum":     func(s shape, p []byte, _, _ int) { clear(p[s.ip+6:][:2-s.ip/40*2]) },
 	} {
 		for _, addrs := range families {
 			r, s := newReceiver(), shapeOf(addrs[0])

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"math/bits"
 	"net/netip"
 	"slices"
@@ -12,7 +13,14 @@ import (
 //
 // Healthy switches rewrite that byte, for some hosts and paths and not for others. But a train has one five-tuple,
 // and is over in microseconds, so a policy treats its probes alike. A mark that stands out from the rest is a flip.
-type Marks struct{ seen []mark }
+type Marks struct {
+	seen     []mark
+	policers *policers // of the Reader that the probes came through
+}
+
+// policers holds, for each DSCP, a bit for each that a policer has been seen to make of it.
+// A policer marks much of some trains, which gives it away, and only a probe or two of others.
+type policers [64]uint64
 
 type mark struct {
 	tos         uint8
@@ -24,6 +32,7 @@ const congestionExperienced = 3
 
 // Add counts an arrival.
 func (m *Marks) Add(a *Arrival) {
+	m.policers = cmp.Or(a.policers, m.policers)
 	last := a.First + a.N - 1
 	if i := slices.IndexFunc(m.seen, func(k mark) bool { return k.tos == a.TOS }); i >= 0 {
 		k := &m.seen[i]
@@ -46,10 +55,8 @@ func (m *Marks) Take(src netip.Addr, dscp uint8) (flips []api.Flip, probes int) 
 	if i := slices.IndexFunc(m.seen, func(k mark) bool { return k.tos == sent }); i >= 0 && m.seen[i].n >= min(2, normal.n) {
 		normal = m.seen[i]
 	}
-	// A policer, or a policy that is just being set, marks one stretch of the train.
-	const stretch = 4
 	for _, k := range m.seen {
-		if k.tos != sent && (k.n < stretch || k.n <= k.last-k.first) {
+		if k.tos != sent && k.tos != normal.tos && !m.policed(normal.tos, k) {
 			if changed := MarkFlips(src, normal.tos, k.tos, k.n); len(changed) > 0 {
 				flips, probes = append(flips, changed...), probes+k.n
 			}
@@ -57,6 +64,20 @@ func (m *Marks) Take(src netip.Addr, dscp uint8) (flips []api.Flip, probes int) 
 	}
 	m.seen = append(m.seen[:0], normal)
 	return flips, probes
+}
+
+// policed reports whether a mark on part of a train is a policer's, or that of a policy that is just being set.
+func (m *Marks) policed(normal uint8, k mark) bool {
+	const several = 4
+	from, to := normal>>2, k.tos>>2
+	stretch := k.n >= several && k.n > k.last-k.first
+	if m.policers == nil || (normal^k.tos)&congestionExperienced != 0 {
+		return stretch
+	}
+	if standard(to) && (stretch || k.n >= several && to < from) {
+		m.policers[from] |= 1 << to
+	}
+	return stretch || m.policers[from]>>to&1 == 1
 }
 
 // MarkFlips returns the bits that differ between two marks, less the changes that a healthy switch makes to single packets.
@@ -84,10 +105,12 @@ func MarkFlips(src netip.Addr, normal, got uint8, count int) (flips []api.Flip) 
 // demoted reports whether a change of DSCP looks like a policer's: to a higher drop precedence (RFC 2597),
 // or in several bits to a standard code point.
 func demoted(from, to uint8) bool {
+	return assured(from) && assured(to) && from/8 == to/8 && to > from || bits.OnesCount8(from^to) > 1 && standard(to)
+}
+
+func assured(dscp uint8) bool { return dscp >= 10 && dscp <= 38 && dscp%2 == 0 && dscp%8 != 0 }
+
+func standard(dscp uint8) bool {
 	const lowerEffort, voiceAdmit, expedited = 1, 44, 46
-	assured := func(dscp uint8) bool { return dscp >= 10 && dscp <= 38 && dscp%2 == 0 && dscp%8 != 0 }
-	if assured(from) && assured(to) && from/8 == to/8 && to > from {
-		return true
-	}
-	return bits.OnesCount8(from^to) > 1 && (to%8 == 0 || assured(to) || to == lowerEffort || to == voiceAdmit || to == expedited)
+	return dscp%8 == 0 || assured(dscp) || dscp == lowerEffort || dscp == voiceAdmit || dscp == expedited
 }

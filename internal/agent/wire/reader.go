@@ -20,6 +20,8 @@ type Arrival struct {
 	// Own are the fields that this arrival shows its sender to set its own way. Earlier changes in them were no flips.
 	Own  Field
 	Body []byte // of a message
+
+	policers *policers
 }
 
 // Reader checks packets against what their senders must have sent.
@@ -34,6 +36,7 @@ type Reader struct {
 	expected []byte // the arrival as it was sent
 	buf      []byte
 	habits   habits
+	policers policers
 	failures int
 }
 
@@ -54,7 +57,7 @@ func (r *Reader) Read(b []byte, summed bool, each func(*Arrival)) bool {
 	}
 	a, rest := &r.arrival, p.rest[udpSize:]
 	size := int(a.Header.Size)
-	a.TTL, a.TOS = p.ttl, p.tos
+	a.TTL, a.TOS, a.policers = p.ttl, p.tos, &r.policers
 	datagrams := r.datagrams(rest, summed)
 	if r.checkHeaders(&p, datagrams, summed); size > len(rest) && len(a.Flips) == 0 {
 		return false // cut short, with no bit to show for it
