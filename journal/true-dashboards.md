@@ -12,7 +12,7 @@ and every panel's query was read beside what had been injected. There is no roof
 | Worst loss 10 to 30 s after a repair | Level | 0.225, 0.228, 0.259, 0.227 | Level, then falling |
 | 2% on one of a rack's two hosts for 20 s | 0.33% over a minute | | 0.335%, and 0.47% for a pair with few probes, before the bound below |
 | 1e-4 of packets flipped | 7.2 a second | | 7.22 |
-| One port holds probes for 1.5 s: round trip, p99 | 1.5 s | 5 ms | Such acknowledgements are timed now; shown in the engine's test |
+| One port holds probes for 1.5 s: round trip, p99 | 1.5 s | 5 ms | 1.5 s, once acknowledgements that others have overtaken are timed |
 | The same: share harmed | 100% | 3.2% | Not given |
 | The leader hangs with one fault open | 1 | 2, in `promtool` | 1 |
 
