@@ -9,19 +9,13 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/loop"
 	"dropsight/internal/locate/route"
 )
 
 // A switch that hashes the TTL sends a trace and its probes different ways. Where a later answer confirms an earlier one,
 // as with three tiers, traces give that away. Otherwise a trace names a spine at random, and only a fault can tell:
 // the traces of its five-tuples agree if they follow probes.
-
-const (
-	// agreeFrom is the log of the odds from which one fault's traces may pick a link out of its ECMP group.
-	agreeFrom = 7
-	// shownFrom is the sum, over faults, from which that holds for the fabric.
-	shownFrom = 2 * agreeFrom
-)
 
 // following is what faults have shown of whether traces follow probes.
 type following struct {
@@ -33,7 +27,7 @@ type following struct {
 
 // agree takes the odds that one fault gives.
 func (s *following) agree(site route.Site, odds float64) {
-	if odds < agreeFrom {
+	if odds < loop.FollowFrom {
 		return
 	}
 	if s.agreed == nil {
@@ -48,7 +42,7 @@ func (l *Locator) followsProbes() bool {
 	for _, odds := range l.traces.following.agreed {
 		sum += odds
 	}
-	return sum >= shownFrom || l.traces.consistent() || l.fabric.ConfirmsHops()
+	return sum >= loop.ShownFrom || l.traces.consistent() || l.fabric.ConfirmsHops()
 }
 
 // infer explains the evidence, and adds the rivals that traces cannot show.
@@ -124,7 +118,7 @@ func (l *Locator) bearOut(w *weighing, verdicts []infer.Verdict) bool {
 		odds := l.agreement(w, v)
 		s.agree(v.Site, odds)
 		agreed = agreed || s.agreed[v.Site] > 0
-		if standing++; w.Kind == api.Loss && v.Rate[infer.Whole] > total && odds > -agreeFrom {
+		if standing++; w.Kind == api.Loss && v.Rate[infer.Whole] > total && odds > -loop.FollowFrom {
 			dead++
 		}
 		group := v.Site.Kind == route.Upwards || v.Site.Kind == route.FromAbove

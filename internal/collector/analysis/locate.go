@@ -22,6 +22,7 @@ const (
 	leastRest      = 5 * time.Millisecond
 	overviewPeriod = time.Second
 	warmUp         = 5 * time.Second // until a new locator's measure of the background is planned for
+	leastWork      = 2 * time.Second // of a locator, before another topology replaces it
 	feedPage       = 2000            // reports
 	// A locator that is behind reads for feedBudget between steps, or feedPerStep times as long as the last step took,
 	// up to a heartbeat interval. Weighing less often only delays findings. Falling behind with the evidence would make them wrong.
@@ -110,17 +111,21 @@ func (q *session) run() (err error) {
 			err = fmt.Errorf("%v\n%s", cause, debug.Stack())
 		}
 	}()
+	began := clock.Mono()
 	if err := q.open(); err != nil {
 		return err
 	}
-	var publishAt, listening time.Duration
+	// A locator works for as long as it took to start before another topology replaces it. Otherwise a run of loads would leave none working.
+	var publishAt, listening, replaceable time.Duration
 	opened := clock.Mono()
 	for before := opened; q.rest(); before = clock.Mono() {
 		if now := clock.Mono(); now-before > ingest.Stall {
 			listening = now + 2*q.scope.Interval // agents are not silent just because this process was
 		}
 		if s := q.latest(); s.Topology != q.scope.Topology {
-			return nil
+			if replaceable != 0 && clock.Mono() > replaceable {
+				return nil
+			}
 		} else if s.Plan != q.scope.Plan && s.Plan != nil {
 			q.follow(s)
 		}
@@ -136,6 +141,9 @@ func (q *session) run() (err error) {
 		last := q.plain && q.current && clock.Mono()-opened > plainFor
 		if err := q.step(last); err != nil || last {
 			return err
+		}
+		if now := clock.Mono(); replaceable == 0 {
+			replaceable = now + max(now-began, leastWork)
 		}
 		if now := clock.Mono(); now > publishAt {
 			q.publish(now-opened > warmUp && !q.plain)

@@ -87,7 +87,7 @@ func (l *Load) mix(from, to int32) float64 {
 		return float64(mix[to])
 	}
 	f := l.m.fabric
-	if f.Ends[f.Racks[from].Ends[0]].Addr.Is4() != f.Ends[f.Racks[to].Ends[0]].Addr.Is4() {
+	if f.Network(f.Ends[f.Racks[from].Ends[0]].Addr) != f.Network(f.Ends[f.Racks[to].Ends[0]].Addr) {
 		return 0
 	}
 	return 1

@@ -304,6 +304,12 @@ func (m *Meter) Listened(id route.EndID, v interval.Interval) (listened, known b
 	return e.tallied && covered > 0.999, e.heard.end() >= v.Until
 }
 
+// Live reports whether an end would have told of any harm during v. One that sends heartbeats without tallies is presumed to.
+func (m *Meter) Live(id route.EndID, v interval.Interval) bool {
+	listened, _ := m.Listened(id, v)
+	return listened || m.ends[id].beating && !m.ends[id].tallied
+}
+
 // TrainLength returns the mean number of probes in the trains that an end sends, or in the fleet's if id is negative.
 func (m *Meter) TrainLength(id route.EndID) float64 {
 	if id >= 0 && m.ends[id].trainLength > 0 {

@@ -68,7 +68,9 @@ func (f *finding) queueShown(now api.Instant) bool {
 // The others may be the first of another fault, which has yet to be found.
 func (t *Tracker) across(f *finding) []*pool.Hit {
 	const enough = 20
-	sure := filter(f.recountHits(), func(h *pool.Hit) bool { return h.Mapped() && !h.Retest && t.crosses(&f.place, h.Taken()) >= route.Certain })
+	sure := filter(f.recountHits(), func(h *pool.Hit) bool {
+		return h.Mapped() && !h.Retest && t.crosses(&f.place, h.Taken()) >= route.Certain
+	})
 	if len(sure) < enough {
 		return f.hits
 	}

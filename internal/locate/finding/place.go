@@ -110,11 +110,20 @@ func (t *Tracker) placeOf(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) pla
 		}
 		p.form, p.why = shortlist, "They are spread over this group of links. Either all of it is at fault, or traces do not show which link a probe takes."
 	}
-	if p.form == shortlist && len(p.links) == 1 { // the rivals have no links of their own, so all of the way is suspect
+	if p.form == shortlist && p.within(&place{links: t.wholeCable(p)}) { // the rivals have no links of their own, so all of the way is suspect
 		p.add(t.along(hits)...)
 	}
 	p.links = p.links[:min(len(p.links), maxSuspects)]
 	return p
+}
+
+// wholeCable returns the links that a shortlist must go beyond, or it would be read as naming them: its first,
+// and the way back too if a switch is among its sites.
+func (t *Tracker) wholeCable(p place) []topology.LinkID {
+	if len(p.links) == 0 || !slices.ContainsFunc(p.sites, func(s route.Site) bool { return s.Scope.By != route.All }) {
+		return p.links[:min(len(p.links), 1)]
+	}
+	return t.Fabric.Members(t.Fabric.CableSite(p.links[0]))
 }
 
 // withoutLiveCable returns a link's rivals, less its own cable if trains are known to have got across that the other way.

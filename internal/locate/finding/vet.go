@@ -14,6 +14,9 @@ import (
 // vetEvery is how often a place is checked again, while measurements that could narrow it may still come.
 const vetEvery = 200 * time.Millisecond
 
+// A finding with far times the hits of another may be the cause of those.
+const far = 3
+
 // A vetting is what the veto has made of a finding's place. Nothing else is ever published.
 type vetting struct {
 	proposed, public place
@@ -41,7 +44,7 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 		// The search needs a peer's site as well as this one, so it is no alternative.
 		ruling.Suspects = slices.DeleteFunc(ruling.Suspects, func(s route.Site) bool {
 			return slices.ContainsFunc(peers, func(g *finding) bool {
-				return g.named() && t.partOf(&g.place, &place{form: oneCable, links: t.Fabric.Members(s)}) && s.Kind <= route.Cable
+				return far*g.total.trains >= f.total.trains && g.named() && t.partOf(&g.place, &place{form: oneCable, links: t.Fabric.Members(s)}) && s.Kind <= route.Cable
 			})
 		})
 		if v.covered = ruling.Covered; v.covered {
@@ -61,15 +64,14 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 	}
 }
 
-// contemporaries returns the other findings of f's kind and time: those that are far larger, and those of about its size.
+// contemporaries returns the other findings of f's kind and time: those that are far larger, and the rest.
 func (t *Tracker) contemporaries(f *finding) (larger, peers []*finding) {
-	const far = 3
 	for _, g := range t.all {
 		switch {
 		case g == f || g.kind != f.kind || g.state == api.Withdrawn || len(g.sites) == 0 || !g.recount().during.Widen(time.Second).Meets(f.total.during):
 		case g.total.trains > far*f.total.trains:
 			larger = append(larger, g)
-		case far*g.total.trains >= f.total.trains:
+		case g.total.trains > 0:
 			peers = append(peers, g)
 		}
 	}

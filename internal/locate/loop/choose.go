@@ -19,7 +19,9 @@ type row struct {
 	sites       []route.Site // the links and switches of that route
 	probes      float64      // to send
 	confirmed   bool         // by a trace after the round
-	ask         uint16       // the hops to trace
+	round       int          // of its test, from 1
+	firstLoss   api.Instant
+	ask         uint16 // the hops to trace
 
 	sent, counted *api.TaskResult
 	sentAt        int // its index in each
@@ -43,7 +45,10 @@ func (l *Loop) choose(t *test, silence time.Duration) []*row {
 	if t.heavy {
 		each *= heavyPart
 	}
-	c.addControls(t.suspects[0]) // for earlier rounds' witnesses, before new ones take all that the hosts can send
+	if t.rounds > 0 { // the hosts may not be able to send both in full
+		c.addWitnesses(t.suspects[0], each/2)
+		c.addControls(t.suspects[0])
+	}
 	for _, suspect := range t.suspects {
 		c.addWitnesses(suspect, each)
 	}
@@ -107,16 +112,10 @@ func (c *chooser) addControls(suspect topology.LinkID) {
 	})
 	var candidates []*row
 	for _, s := range slices.SortedFunc(maps.Keys(shared), route.Compare) {
-		if s.Kind == route.Link {
-			candidates = append(candidates, c.candidates(s.Link)...)
-		}
-	}
-	// The way back crosses both of the suspect's switches. So do their other links, should that be faulty too.
-	link := &c.Fabric.Links[suspect]
-	candidates = append(candidates, c.candidates(link.Reverse)...)
-	for _, d := range [...]topology.DeviceID{link.From, link.To} {
-		if in := c.Fabric.Devices[d].In; !c.Fabric.Devices[d].Host {
-			candidates = append(candidates, c.candidates(in[c.random.IntN(len(in))])...)
+		links := slices.DeleteFunc(c.Fabric.Members(s), func(l topology.LinkID) bool { return l == suspect })
+		c.random.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+		for _, link := range links[:min(len(links), controlLinks)] {
+			candidates = append(candidates, c.candidates(link)...)
 		}
 	}
 	candidates = slices.DeleteFunc(candidates, func(r *row) bool { return c.Fabric.Crosses(route.LinkSite(suspect), r.Route) > 0 })
@@ -160,6 +159,7 @@ func (c *chooser) addBest(candidates []*row, probes float64, worth func(*row) fl
 		return false
 	}
 	sender, receiver := c.endsOf(best)
+	best.round = c.test.rounds + 1
 	best.probes, best.ask = min(probes, c.room(best)), c.hopsToAsk(&best.Path)
 	c.hosts[sender].sends += best.probes
 	c.hosts[receiver].receives += best.probes
@@ -216,15 +216,24 @@ func (c *chooser) withinRack(link topology.LinkID) (paths []*survey.Path) {
 	return paths
 }
 
-// sitesOn returns the links that a route may cross, and the switches that those lead to.
+// sitesOn returns the links that a route may cross, with their switches and the sides of those.
 func (l *Loop) sitesOn(r route.Route) (sites []route.Site) {
 	l.Fabric.Each(r, func(link topology.LinkID, _ float32) {
 		sites = append(sites, route.LinkSite(link))
-		if s := (route.Site{Kind: route.Switch, Device: l.Fabric.Links[link].To}); !l.Fabric.Devices[s.Device].Host && !slices.Contains(sites, s) {
-			sites = append(sites, s)
+		for _, s := range l.around(link) {
+			if !slices.Contains(sites, s) {
+				sites = append(sites, s)
+			}
 		}
 	})
 	return sites
+}
+
+func (l *Loop) around(link topology.LinkID) []route.Site {
+	if l.wider[link] == nil {
+		l.wider[link] = l.Fabric.Around(link)
+	}
+	return l.wider[link]
 }
 
 // hopsToAsk returns the fewest hops of a trace whose answers show as much as it did.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/route"
@@ -39,7 +40,7 @@ func (l *Loop) judge(t *test) (Proof, bool) {
 	slices.SortStableFunc(trials, func(a, b *trial) int { return cmp.Compare(odds[b.link], odds[a.link]) })
 	t.suspects = nil
 	for _, tr := range trials {
-		if tr.proven() {
+		if tr.proven() && tr.traced() {
 			return tr.proof(), true
 		}
 		if odds[tr.link] > max(clearedAt, min(odds[trials[0].link]-overBaseline, overBaseline)) && (len(tr.witnesses) > 0 || t.rounds == 1) {
@@ -76,7 +77,23 @@ func (l *Loop) newTrial(link topology.LinkID, rows []*row) *trial {
 			tr.controls = append(tr.controls, s)
 		}
 	}
+	tr.discountControls()
 	return tr
+}
+
+// discountControls counts a control only as far as the witnesses of its round show that the fault was on.
+func (tr *trial) discountControls() {
+	var short, trains [mostRounds + 1]float64 // by round, and of all at 0
+	for _, s := range tr.witnesses {
+		for _, i := range [...]int{0, s.round} {
+			short[i], trains[i] = short[i]+s.short, trains[i]+s.trains
+		}
+	}
+	for i := range tr.controls {
+		if s := &tr.controls[i]; short[0] > 0 && s.short == 0 {
+			s.trains *= min(short[s.round]/max(trains[s.round], 1)/(short[0]/trains[0]), 1)
+		}
+	}
 }
 
 // floorOdds returns the odds for a floor fault, against a link that loses so much beyond the baseline.
@@ -99,7 +116,10 @@ func (tr *trial) proven() bool {
 		return false
 	}
 	all := scaled(slices.Concat(tr.witnesses, tr.controls), tr.witnesses)
-	return tr.widelySeen() && !sparesSome(tr.worst(tr.witnesses)) && even(tr.worst(all[:len(tr.witnesses)])) && tr.lead(all) >= overRivals
+	lasts := slices.ContainsFunc(tr.witnesses, func(s sample) bool {
+		return s.short > 0 && s.firstLoss.Sub(routine[0].At)+time.Duration(s.short/s.trains*float64(roundLength)) > longestBurst
+	})
+	return lasts && tr.widelySeen() && !sparesSome(tr.worst(tr.witnesses)) && even(tr.worst(all[:len(tr.witnesses)])) && tr.lead(all) >= overRivals
 }
 
 // widelySeen reports whether enough five-tuples were harmed that neither a few hosts nor stray traces can have faked it.
@@ -119,16 +139,38 @@ func (tr *trial) widelySeen() bool {
 		senders[s.Route.Src], receivers[s.Route.Dst] = true, true
 	}
 	hostsCleared := covered == harmed || min(len(senders), len(receivers)) >= leastHarmed
-	chosen := tr.chosen()
-	return harmed >= leastHarmed && confirmed >= leastConfirmed && hostsCleared && (chosen == 0 || chosen >= followFrom || tr.Followed())
+	return harmed >= leastHarmed && confirmed >= leastConfirmed && hostsCleared
 }
 
-// chosen returns the odds against the harmed five-tuples' all taking the link, if their traces said nothing about their paths.
-func (tr *trial) chosen() (odds float64) {
-	counted := map[api.Tuple]bool{}
+// traced reports whether traces can be believed about the place.
+func (tr *trial) traced() bool {
+	sure := !slices.ContainsFunc(tr.witnesses, func(s sample) bool {
+		return tr.Fabric.Crosses(route.LinkSite(tr.link), s.Route.Untraced()) < route.Certain
+	})
+	return sure || tr.Followed() || tr.followed() >= FollowFrom
+}
+
+// followed returns the odds for traces taking their probes' paths, against their naming one at random: harm went by the traces.
+// A five-tuple counts once, since its trace is the same each time.
+func (tr *trial) followed() (odds float64) {
+	const surest = 7 // another fault may have hit it
+	var short, trains float64
 	for _, s := range tr.witnesses {
-		if s.short > 0 && !counted[s.Tuple] {
-			counted[s.Tuple], odds = true, odds-math.Log(float64(tr.Fabric.Crosses(route.LinkSite(tr.link), s.Route.Untraced())))
+		short, trains = short+s.short, trains+s.trains
+	}
+	harm := map[api.Tuple]float64{} // the odds that its probes cross the place
+	all := slices.Concat(tr.witnesses, tr.controls)
+	for _, s := range all {
+		harm[s.Tuple] += s.short*math.Log1p(short/trains/s.baseline) - short/trains*s.trains
+	}
+	for i, s := range all {
+		h, fresh := harm[s.Tuple]
+		if delete(harm, s.Tuple); !fresh {
+			continue
+		}
+		p, crossed := min(float64(tr.Fabric.Crosses(route.LinkSite(tr.link), s.Route.Untraced()))*tr.ways, 1), math.Exp(min(max(h, -surest), surest))
+		if odds -= math.Log(1 - p + p*crossed); i < len(tr.witnesses) {
+			odds += math.Log(crossed)
 		}
 	}
 	return odds
@@ -179,7 +221,18 @@ func even(samples []sample) bool {
 // A cause is a site with the chance that each sample crossed it.
 type cause struct {
 	crossed []float64
-	cost    float64
+	link    *topology.Link // nil if the site is wider
+}
+
+// cost returns the odds against a cause, beside some others. Ports of one switch often fail together.
+func (c *cause) cost(others []cause) float64 {
+	switch {
+	case c.link == nil:
+		return penalty + wider
+	case slices.ContainsFunc(others, func(o cause) bool { return o.link != nil && (o.link.From == c.link.From || o.link.To == c.link.To) }):
+		return kindred
+	}
+	return penalty
 }
 
 // lead returns the odds by which the best explanation with the place beats the best without it. The witnesses come first in all.
@@ -193,9 +246,9 @@ func (tr *trial) lead(all []sample) float64 {
 	slices.SortFunc(sites, route.Compare)
 	var rivals []cause
 	for _, site := range slices.Compact(sites) {
-		rival := cause{cost: penalty + wider}
+		var rival cause
 		if site.Kind == route.Link {
-			rival.cost = penalty
+			rival.link = &tr.Fabric.Links[site.Link]
 		}
 		for _, s := range all {
 			rival.crossed = append(rival.crossed, float64(tr.Fabric.Crosses(site, s.Route)))
@@ -204,7 +257,7 @@ func (tr *trial) lead(all []sample) float64 {
 			rivals = append(rivals, rival)
 		}
 	}
-	own := cause{crossed: append(slices.Repeat([]float64{1}, len(tr.witnesses)), make([]float64, len(tr.controls))...), cost: penalty}
+	own := cause{crossed: append(slices.Repeat([]float64{1}, len(tr.witnesses)), make([]float64, len(tr.controls))...), link: &tr.Fabric.Links[tr.link]}
 	without := math.Inf(-1)
 	for _, first := range rivals {
 		if slices.ContainsFunc(first.crossed[:len(tr.witnesses)], func(p float64) bool { return p > 0 }) {
@@ -269,13 +322,13 @@ func fit(all []sample, causes []cause) (likelihood float64) {
 		}
 	}
 	for k, c := range causes {
-		likelihood -= rates[k]*exposure[k] + c.cost
+		likelihood -= rates[k]*exposure[k] + c.cost(causes[:k])
 	}
 	return likelihood
 }
 
 func (tr *trial) proof() Proof {
-	p := Proof{Link: tr.link, Links: tr.place, Hits: tr.routine(tr.link), Tuples: len(tr.witnesses), Followed: tr.chosen()}
+	p := Proof{Link: tr.link, Links: tr.place, Hits: tr.routine(tr.link), Tuples: len(tr.witnesses), Followed: tr.followed()}
 	for _, s := range tr.witnesses {
 		c := s.count()
 		p.Trains, p.Short, p.Probes, p.Missing = p.Trains+c.Due, p.Short+c.Short, p.Probes+c.Probes+c.Missing, p.Missing+c.Missing

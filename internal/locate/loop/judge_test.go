@@ -50,6 +50,7 @@ func TestASuspectIsNotNamedForItsNeighbours(t *testing.T) {
 		"nothing":           nil,
 		"its switch":        {"agg-0-0-1"},
 		"the switch before": {"tor-0-0-0"},
+		"every link after":  {"agg-0-0-1>spine-0-1-0", "agg-0-0-1>spine-0-1-1", "agg-0-0-1>tor-0-0-1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			seeds(t, pods, func(r *rig) {

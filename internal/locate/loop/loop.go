@@ -41,7 +41,8 @@ type Loop struct {
 	Fleet
 	counters
 	faulty map[topology.LinkID]bool
-	hosts  []host // by device
+	hosts  []host         // by device
+	wider  [][]route.Site // by link, as needed
 	tests  []*test
 	posted map[uint64]*posting
 	orders []Order
@@ -88,6 +89,7 @@ type test struct {
 	suspects []topology.LinkID
 	tested   []topology.LinkID // the suspects that it began with
 	heavy    bool
+	named    []topology.LinkID // the place, once it goes on only to show that traces follow probes
 	rounds   int
 	round    *round
 	rows     []*row // that earlier rounds have measured
@@ -98,7 +100,7 @@ type test struct {
 func New(f Fleet, seed uint64) *Loop {
 	return &Loop{
 		Fleet: f, counters: newCounters(len(f.Fabric.Links)), hosts: make([]host, len(f.Fabric.Devices)),
-		posted: map[uint64]*posting{}, random: rand.New(rand.NewPCG(seed, 0)),
+		wider: make([][]route.Site, len(f.Fabric.Links)), posted: map[uint64]*posting{}, random: rand.New(rand.NewPCG(seed, 0)),
 	}
 }
 
@@ -118,6 +120,11 @@ func (l *Loop) Step(now api.Instant, silence time.Duration) (proofs []Proof) {
 		return nil
 	}
 	l.faulty = l.Faulty()
+	for _, t := range l.tests {
+		for _, link := range t.named {
+			delete(l.faulty, link)
+		}
+	}
 	l.tests = slices.DeleteFunc(l.tests, func(t *test) bool {
 		if !t.round.over(now) {
 			return false
@@ -125,9 +132,14 @@ func (l *Loop) Step(now api.Instant, silence time.Duration) (proofs []Proof) {
 		t.rows = append(t.rows, l.close(t.round)...)
 		proof, named := l.judge(t)
 		if named {
-			proofs = append(proofs, proof)
-			l.explained(proof.Links)
-			return true
+			proofs, t.suspects, t.named = append(proofs, proof), []topology.LinkID{proof.Link}, proof.Links
+		}
+		if t.named != nil {
+			goesOn := named && proof.Followed > 0 && proof.Followed < ShownFrom && !l.Followed() && t.rounds < mostRounds && l.begin(t, silence)
+			if !goesOn {
+				l.explained(t.named)
+			}
+			return !goesOn
 		}
 		if len(t.suspects) > 0 && t.rounds < mostRounds && l.begin(t, silence) {
 			return false

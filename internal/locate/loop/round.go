@@ -108,8 +108,8 @@ func (l *Loop) close(r *round) (measured []*row) {
 			continue
 		}
 		if measured = append(measured, row); row.count().Short > 0 {
-			at := r.began.Add(roundLength * time.Duration(row.count().FirstShort) / time.Duration(row.count().Due))
-			l.losses = append(l.losses, Loss{Route: row.Route, At: at, Baseline: l.Baseline(row.Route)})
+			row.firstLoss = r.began.Add(roundLength * time.Duration(row.count().FirstShort) / time.Duration(row.count().Due))
+			l.losses = append(l.losses, Loss{Route: row.Route, At: row.firstLoss, Baseline: l.Baseline(row.Route)})
 		}
 	}
 	return slices.DeleteFunc(measured, func(r *row) bool { return moved && !r.confirmed })

@@ -29,14 +29,18 @@ const (
 	heavyPart, roundProbes = 1.0 / 8, 300_000
 	// A site that sharedFrom of a suspect's witnesses cross gets controlTimes their probes on five-tuples that avoid the suspect.
 	sharedFrom, controlTimes = 0.3, 2
+	// For a switch or its side, those are sought on controlLinks of its links.
+	controlLinks = 3
 	// Linux answers one asker six times in a row, and hits need those answers too.
 	tracedPerSender = 3
 
 	// A link is named at odds of overBaseline against the healthy fabric, overHarmless against its being healthy itself,
 	// and overRivals against any other sites. One false name a month on 15,000 links takes 26.
 	overBaseline, overHarmless, overRivals = 26, 6, 11
-	// Each fault in an explanation costs penalty, and one that is not at a link wider more.
-	penalty, wider = 12, 3
+	// Each fault in an explanation costs penalty, and one that is not at a link wider more. Another port of the same switch costs kindred.
+	penalty, wider, kindred = 12, 3, 3
+	// Loss must go on for more than longestBurst. A route change takes a few probes too.
+	longestBurst = 60 * time.Millisecond
 	// It takes leastHarmed five-tuples. Where counters may be old, those must have as many senders and receivers.
 	// The paths of leastConfirmed must have been traced again.
 	leastHarmed, leastConfirmed = 3, 2
@@ -46,8 +50,10 @@ const (
 	unevenFrom = 4.5
 	// So do those of one that lost nothing, where sureToLose trains were due.
 	sureToLose = 8
-	// followFrom is the odds from which a test shows by itself that traces follow probes.
-	followFrom = 7
+	// FollowFrom is the odds from which one fault's traces may pick a link out of its ECMP group.
+	FollowFrom = 7
+	// ShownFrom is the sum, over faults, from which that holds for the fabric.
+	ShownFrom = 2 * FollowFrom
 	// A suspect is dropped at clearedAt.
 	clearedAt = -8
 )

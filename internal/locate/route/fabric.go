@@ -99,7 +99,7 @@ func (f *Fabric) addEnd(e End, racks map[string]int32) {
 	}
 	slices.Sort(switches)
 	switches = slices.Compact(switches)
-	key := fmt.Sprint(e.Addr.Is4(), switches)
+	key := fmt.Sprint(f.Network(e.Addr), switches)
 	rack, ok := racks[key]
 	if !ok {
 		rack = int32(len(f.Racks))

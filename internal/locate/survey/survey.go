@@ -90,6 +90,9 @@ func (b *Book) Around(v interval.Interval, by time.Duration) interval.Interval {
 	return around
 }
 
+// Empty reports whether there has never been a path.
+func (b *Book) Empty() bool { return b.latest == 0 }
+
 // Across returns the paths over a link, oldest first. Callers must not change them.
 func (b *Book) Across(l topology.LinkID) []*Path { return b.byLink[l] }
 

@@ -20,7 +20,7 @@ func (c *check) cleared(s route.Site) bool {
 	case c.Whole && c.Switch && s.Kind <= route.Cable && c.Rate >= total && !c.answered(c.Sites[0].Device):
 		return true // one dead cable would have left the switch answering over its others
 	case c.selective:
-		return (c.Rate >= total || c.pairs() >= leastPairs) && c.bypassed(s) && !c.harmsOthers(s)
+		return (c.Rate >= total || c.pairs >= leastPairs) && c.bypassed(s) && !c.harmsOthers(s)
 	}
 	return c.bypassed(s)
 }
@@ -57,13 +57,29 @@ func (c *check) answered(d topology.DeviceID) bool {
 	})
 }
 
-// firstTraced returns the hits that may have crossed a site, with the first traces since the fault began. Later ones may have found it gone.
-func (c *check) firstTraced(s route.Site) []*pool.Hit {
+// darkened reports whether more than a share of the traces went dark, as judge has it. It counts those of the hits that may have crossed
+// a site: the first few, since the fault may have come and gone; and all that were made while it was on, since those may be another's.
+func (c *check) darkened(s route.Site, share float64, judge func(*pool.Hit) (dark, answered bool)) (darkened, judged bool) {
 	hits := slices.DeleteFunc(slices.Clone(c.Hits), func(h *pool.Hit) bool {
 		return h.Reached+h.Dark == 0 || h.Path.At < c.During.From || c.Fabric.Crosses(s, h.Route) == 0
 	})
 	slices.SortStableFunc(hits, func(a, b *pool.Hit) int { return cmp.Compare(a.Path.At, b.Path.At) })
-	return hits
+	var darks, all float64
+	for _, h := range hits {
+		if all >= firstTraces && h.Path.At > c.During.Until {
+			break
+		}
+		dark, answered := judge(h)
+		if dark = dark && !c.behindOutage(h.Route); dark {
+			darks++
+		}
+		if dark || answered {
+			if all++; all == firstTraces && darks > share*all {
+				break
+			}
+		}
+	}
+	return darks > share*all, all > 0
 }
 
 // placeOn returns how many switches come before d on a hit's way.
@@ -80,40 +96,33 @@ func (c *check) placeOn(h *pool.Hit, d topology.DeviceID) int {
 // hasRoute reports whether a switch answered most of the first traces that came its way in a scope.
 // One that has no route for a packet does not answer its trace either.
 func (c *check) hasRoute(s route.Site) bool {
-	var answered, dark int
-	for _, h := range c.firstTraced(s) {
-		if place := c.placeOn(h, s.Device); int(h.Reached) > place && c.Fabric.Crosses(s, h.Route) >= route.Certain {
-			answered++
-		} else if int(h.Reached) == place && h.Dark > 0 {
-			dark++
-		}
-		if answered+dark == firstTraces {
-			break
-		}
-	}
-	return answered > dark || answered+dark == 0 && c.Meter.Crossed(s, c.During) > 0
+	darkened, judged := c.darkened(s, 0.5, func(h *pool.Hit) (dark, answered bool) {
+		place := c.placeOn(h, s.Device)
+		return int(h.Reached) == place && h.Dark > 0, int(h.Reached) > place && c.Fabric.Crosses(s, h.Route) >= route.Certain
+	})
+	return !darkened && (judged || c.Meter.Crossed(s, c.During) > 0)
 }
 
-// diedBefore reports whether most of the first traces went dark, for two hops or more, before they could get to a site.
+// diedBefore reports whether nearly all traces went dark, for two hops or more, before they could get to a site.
+// Switches that limit their answers leave only some so.
 func (c *check) diedBefore(s route.Site) bool {
-	hits := c.firstTraced(s)
-	hits = hits[:min(len(hits), firstTraces)]
-	died := 0
-	for _, h := range hits {
+	darkened, judged := c.darkened(s, 1-avoidingShare, func(h *pool.Hit) (dark, answered bool) {
 		place := c.placeOn(h, s.Device) // of the first switch that a fault there would silence
 		if link := &c.Fabric.Links[s.Link]; s.Kind <= route.Cable {
 			place = max(c.placeOn(h, link.From), c.placeOn(h, link.To))
 		}
-		if h.Dark >= 2 && int(h.Reached) < place {
-			died++
-		}
-	}
-	return died >= leastAvoiding && 2*died > len(hits)
+		dark = h.Dark >= 2 && int(h.Reached) < place
+		return dark && h.Reached > 0, !dark
+	})
+	return darkened && judged
 }
 
 // bypassed reports whether a site had traffic between live hosts, while the fault was on, that kept off the claim's likeliest site.
 // The search counts on such traffic: a fault at the suspect would have harmed it, and the hits would show that.
 func (c *check) bypassed(s route.Site) bool {
+	if c.Surveys.Empty() { // no agent makes any, so there is nothing to wait for
+		return true
+	}
 	f, traced := c.Fabric, 0
 	for _, w := range c.witnesses {
 		if w.route.Traced() {
@@ -121,7 +130,7 @@ func (c *check) bypassed(s route.Site) bool {
 		}
 	}
 	bypasses := func(r route.Route) bool {
-		crosses := f.Crosses(s, r) >= total || s.Kind <= route.Cable && c.passes(r, s)
+		crosses := f.Crosses(s, r) >= total || c.passes(r, s)
 		if !crosses || !c.Whole && c.masked(r) {
 			return false
 		}
@@ -137,7 +146,7 @@ func (c *check) bypassed(s route.Site) bool {
 	around := c.Surveys.Around(c.During, bracket)
 	before, after := around.From == 0, false
 	links := f.Members(s)
-	if link := &f.Links[s.Link]; s.Kind <= route.Cable && !f.HostLink(s.Link) {
+	if link := &f.Links[s.Link]; s.Kind == route.Link && !f.HostLink(s.Link) {
 		links = slices.Concat(f.Devices[link.From].In, f.Devices[link.To].In)
 	}
 	for _, l := range links {
@@ -152,14 +161,17 @@ func (c *check) bypassed(s route.Site) bool {
 	return false
 }
 
-// passes reports whether a route that could not have crossed the claim goes through a switch at either end of a link, and could have taken it.
-// If the link was in use, such traffic did.
+// passes reports whether traffic like a route's, which cannot cross the claim, took a link if the witnesses did:
+// it came to the switch where the link begins, or went from a witness's rack to the one where it ends.
 func (c *check) passes(r route.Route, s route.Site) bool {
 	f, link := c.Fabric, &c.Fabric.Links[s.Link]
+	if s.Kind != route.Link || f.HostLink(s.Link) || f.Crosses(s, r.Untraced()) == 0 || f.Crosses(c.Sites[0], r.Untraced()) > 0 {
+		return false
+	}
 	through := func(d topology.DeviceID) bool {
 		return f.Crosses(route.Site{Kind: route.Switch, Device: d}, r) >= route.Certain
 	}
-	return !f.HostLink(s.Link) && f.Crosses(s, r.Untraced()) > 0 && f.Crosses(c.Sites[0], r.Untraced()) == 0 && (through(link.From) || through(link.To))
+	return through(link.From) || through(link.To) && slices.ContainsFunc(c.witnesses, func(w witness) bool { return w.route.Way.From == r.Way.From })
 }
 
 // withinRack returns routes between the hosts under a site's switch. Those need no survey.
@@ -181,7 +193,5 @@ func (c *check) withinRack(s route.Site) (routes []route.Route) {
 // live reports whether the hosts of a route vouch for the middle of the fault.
 func (c *check) live(r route.Route) bool {
 	middle := interval.At(c.During.Middle()).Widen(interval.Grain)
-	sender, _ := c.Meter.Listened(r.Src, middle)
-	receiver, _ := c.Meter.Listened(r.Dst, middle)
-	return sender && receiver
+	return c.Meter.Live(r.Src, middle) && c.Meter.Live(r.Dst, middle)
 }

@@ -15,9 +15,9 @@ type pair struct{ src, dst route.EndID }
 
 func pairOf(r route.Route) pair { return pair{r.Src, r.Dst} }
 
-func (c *check) pairs() int {
+func pairsOf(witnesses []witness) int {
 	pairs := map[pair]bool{}
-	for _, w := range c.witnesses {
+	for _, w := range witnesses {
 		pairs[pairOf(w.route)] = true
 	}
 	return len(pairs)
@@ -68,8 +68,8 @@ func (c *check) concentrated(s suspect) bool {
 			known, crossed = known+1, crossed+float64(p)
 		}
 	}
-	n := known * surveyed / (known + surveyed) // both shares are drawn
-	return crossed >= (1-avoidingShare)*known && crossing < surveyed/2 && -n*math.Log(crossing/surveyed) > concentratedFrom
+	n := (2*crossed - known) * surveyed / (known + surveyed) // both shares are drawn
+	return crossing < surveyed/2 && -n*math.Log(crossing/surveyed) > concentratedFrom
 }
 
 // harmsOthers reports whether trains that crossed a site and kept off the claim came to harm like the claim's.
@@ -80,7 +80,7 @@ func (c *check) harmsOthers(s route.Site) bool {
 			continue
 		}
 		r := h.Taken()
-		if c.reach(c.Fabric, r) == 0 && c.Fabric.Crosses(s, r) >= total && !(c.Whole && c.Rate >= total && c.masked(r)) {
+		if c.reach(c.Fabric, r) == 0 && c.Fabric.Crosses(s, r) >= total && !c.behindOutage(r) {
 			pairs[pairOf(r)] = true
 		}
 	}
@@ -89,12 +89,15 @@ func (c *check) harmsOthers(s route.Site) bool {
 
 // masked reports whether a route probably crosses another fault, which is too heavy for it to show the claim's.
 func (c *check) masked(r route.Route) bool {
-	for _, others := range [...][]Claim{c.larger, c.peers} {
-		for i := range others {
-			if o := &others[i]; o.Rate > min(c.Rate, 1)/2 && c.Fabric.Crosses(o.Sites[0], r) >= total {
-				return true
-			}
-		}
-	}
-	return false
+	return c.crossesOther(r, func(o *Claim) bool { return o.Rate > min(c.Rate, 1)/2 })
+}
+
+// behindOutage reports whether a route probably crosses another fault that takes whole trains, and it or the claim's takes nearly all.
+func (c *check) behindOutage(r route.Route) bool {
+	return c.Whole && c.crossesOther(r, func(o *Claim) bool { return o.Whole && max(o.Rate, c.Rate) >= total })
+}
+
+func (c *check) crossesOther(r route.Route, counts func(*Claim) bool) bool {
+	crosses := func(o Claim) bool { return counts(&o) && c.Fabric.Crosses(o.Sites[0], r) >= total }
+	return slices.ContainsFunc(c.larger, crosses) || slices.ContainsFunc(c.peers, crosses)
 }

@@ -64,26 +64,30 @@ type check struct {
 	Claim
 	larger, peers []Claim
 	witnesses     []witness
+	pairs         int                 // of hosts that it has hit
 	spells        []interval.Interval // in which it did harm
 	selective     bool                // it spares most pairs of hosts, or most five-tuples, altogether
 }
 
-// Check examines a claim, which must have a site. Beside it are the faults of the same time that are far larger, and those of about its size.
+// Check examines a claim, which must have a site. Beside it are the faults of the same time that are far larger, and the rest.
 func (m Measurements) Check(claim Claim, larger, peers []Claim) Ruling {
 	c := &check{Measurements: m, Claim: claim, larger: larger, peers: peers}
 	all := c.callWitnesses()
+	c.pairs = pairsOf(all)
 	if c.witnesses = c.independent(all, larger); c.witnesses == nil {
 		return Ruling{Covered: len(all) > 0}
 	}
 	c.selective = c.Whole || c.picksPairs()
 	ruling := Ruling{Selective: c.selective && c.Rate < total}
+	// Two faults are tried in place of a switch, which is the wider blame, or of a site that the traces never got to.
+	paired := c.Switch && !c.Whole || c.Whole && c.diedBefore(c.Sites[0])
 	var partial []suspect
 	for _, site := range c.suspects() {
 		s := c.weigh(site)
 		switch alone := !c.refuted(s); {
 		case alone && (!c.cleared(site) || c.concentrated(s)):
 			ruling.Suspects = append(ruling.Suspects, site)
-		case !alone && c.Switch && !c.Whole && s.total >= leastPart*float64(len(c.witnesses)) && !c.cleared(site):
+		case !alone && paired && s.total >= leastPart*float64(len(c.witnesses)) && !c.cleared(site):
 			partial = append(partial, s)
 		}
 	}

@@ -204,6 +204,14 @@ func TestTrafficClearsALinkOnlyIfItFlowedDuringTheFault(t *testing.T) {
 	}
 }
 
+// The third rack's cable to the switch is drained, so the downlink carries the uplink's traffic and no other.
+func TestTrafficThatWentRoundALinkDoesNotClearIt(t *testing.T) {
+	r := newRig(t)
+	r.surveys(25, "!tor-0-0-2>agg-0-0-1", "!agg-0-0-1>tor-0-0-2")
+	r.hits(20, nil, uplink, downlink)
+	r.stays(downlink, true)
+}
+
 func TestASendersLinkIsClearedByItsRackMates(t *testing.T) {
 	const own = "host-0-0-0-0>tor-0-0-0"
 	for _, deaf := range [][]string{nil, {"host-0-0-0-0"}} {

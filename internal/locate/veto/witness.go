@@ -124,6 +124,9 @@ func (c *check) weigh(site route.Site) suspect {
 	s := suspect{site: site}
 	part := func(r route.Route) float64 {
 		const least = 1e-6
+		if c.reach(c.Fabric, r) == 0 {
+			return 1 // it speaks no more against the suspect than against the claim
+		}
 		return min(slack*float64(c.Fabric.Crosses(site, r))/max(min(c.Rate, 1)*float64(c.Fabric.Crosses(c.Sites[0], r)), least), 1)
 	}
 	for i, w := range c.witnesses {
@@ -153,5 +156,5 @@ func (c *check) refuted(suspects ...suspect) bool {
 		byTrace = 0
 	}
 	const mostNeeded = 0.6
-	return byTopology+byTrace >= leastAvoiding && byTopology/float64(len(c.witnesses))+byTrace/max(traced, 1) >= min(avoidingShare+c.Noise, mostNeeded)
+	return byTopology+byTrace >= leastAvoiding+min(c.Noise, mostNeeded)*float64(len(c.witnesses)) && byTopology/float64(len(c.witnesses))+byTrace/max(traced, 1) >= min(avoidingShare+c.Noise, mostNeeded)
 }
