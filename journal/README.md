@@ -70,6 +70,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [fleet-timeline](fleet-timeline.md) | One timeline across leaders |
 | [group-clock](group-clock.md) | A wall clock that no one node sets |
 | [queries](queries.md) | Queries on a year of data |
+| [was-it-the-network](was-it-the-network.md) | A history of what was watched, and when a pair is clean |
+| [stopped-agents-and-pauses](stopped-agents-and-pauses.md) | An agent that was stopped during a pause |
 
 ## Alerts, the page and imports
 

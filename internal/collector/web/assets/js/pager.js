@@ -30,7 +30,7 @@ export function pager() {
   function show(filters, around) {
     const query = new URLSearchParams(Object.entries(filters).filter(([, value]) => value)).toString();
     if (query !== asked) [asked, cursors] = [query, []];
-    const maxAge = filters.q && !filters.q.includes(':') ? 30000 : 5000; // no index finds part of a name
+    const maxAge = filters.device || (filters.q && !filters.q.includes(':')) ? 30000 : 5000; // no index finds a host's traffic, or part of a name
     const reply = latest(`findings?${query}&limit=${pageSize + 1}${cursors.length ? `&before=${cursors.at(-1)}` : ''}`, maxAge);
     list.show(reply, around, cursors);
     return reply.value ?? [];
