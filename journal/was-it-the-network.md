@@ -31,14 +31,14 @@ The price is a second search for shortest paths, on the saved graph. A test hold
 `findings --device HOST` must also find the findings that list the host among their five-tuples. Index terms for 64 addresses would multiply each finding's writes and need a migration, so it reads them: 0.9 s for a year, and in proportion for a range.
 
 ## Wrong answers on the way
-`dropsight-virtual --pairs 200 random` judges 200 random pairs and spans of each run against the lab's truth, with paths of the lab's own. I tuned on 15 runs, then on 76, then on 49 more.
+`dropsight-virtual --pairs 200 random` judges 200 random pairs and spans of each run against the lab's truth, with paths of the lab's own. I tuned on 15 runs, then on 76, then on 49 and 60 more.
 
 | seen | cause | now |
 |---|---|---|
 | `clean` during a steady delay of 100 ms on a host's link | The finding covers only its first 2 s | A delay that was seen for under 3 s is `maybe` for a minute more |
 | `clean` for the last second of a delay | Its hits come in clumps up to 2 s apart | Any delay is `maybe` for 3 s more |
 | `harmed` for 41 pairs beside a dead host cable | Its finding lists the whole rack as unreachable | A rack stands for its hosts only if no link is named |
-| 50 pairs `clean` in ToRs with a black hole | The check was wrong: the holes took other pairs' packets | It goes by pair. Before I saw that, I made any switch on a black hole's shortlist `maybe`. That stays, since a large fleet probes few of the pairs in time |
+| 50 pairs `clean` in ToRs with a black hole | The check was wrong: the holes took other pairs' packets | It goes by pair. Before I saw that, I made any switch on the shortlist of a total loss `maybe` (0502ec8). With it, shortlists spoilt 16% of the quiet pairs in 60 runs, against 1.6% in 76 runs without, so it is gone |
 | A drain's record ended 4 s early | Open records were taken to end at the mark, and all collectors died | They keep their own end |
 | A drain's record began 2 to 4 s late | The rates wait for surveys that fail to cross it | It begins 5 s earlier |
 | Twice the true floor in 72 of 188 clean answers | Thin moments were joined over 5 minutes, in steps of two | 1 minute for a link, none for the fleet, and steps of 1.4 |

@@ -48,9 +48,8 @@ func (q *question) bearing(f *api.Finding) api.Bearing {
 // place is the bearing of a finding that is sure to fall in the span.
 func (q *question) place(f *api.Finding, during span) api.Bearing {
 	own := slices.ContainsFunc(q.hosts[:], func(name string) bool { return strings.EqualFold(name, f.Host) })
-	links, on, beside := f.Links(), 0, false
+	links, on := f.Links(), 0
 	for _, l := range links {
-		beside = beside || q.paths.devices[strings.ToLower(l.FromDevice)] || q.paths.devices[strings.ToLower(l.ToDevice)]
 		if q.paths.links[linkSubject(l)].meets(during) {
 			on++
 		}
@@ -59,8 +58,7 @@ func (q *question) place(f *api.Finding, during span) api.Bearing {
 	case f.Kind != api.Host && f.Cause != api.StaleTopology && q.listsPair(f),
 		f.LinkFault() && on > 0 && (on == len(links) || f.Device != ""):
 		return api.OnPath
-	case on > 0, q.paths.devices[strings.ToLower(f.Device)],
-		beside && f.Link == nil && len(f.Unreachable) > 0: // a black hole may lie in any switch of its shortlist
+	case on > 0, q.paths.devices[strings.ToLower(f.Device)]:
 		return api.Perhaps
 	case own:
 		return q.hostBearing(f)

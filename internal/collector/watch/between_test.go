@@ -148,7 +148,6 @@ func TestWhatEachFindingMeansForAPair(t *testing.T) {
 		"one that is partly":       {api.Finding{Suspects: []api.Link{on, off}}, maybe},
 		"a switch":                 {api.Finding{Device: "s1", Suspects: []api.Link{on, off}}, harmed},
 		"a black hole":             {api.Finding{Suspects: []api.Link{off}, Unreachable: []api.Reach{{From: "leaf2", To: "a1"}}}, harmed},
-		"one for other hosts":      {api.Finding{Suspects: []api.Link{off}, Unreachable: []api.Reach{{From: "a3", To: "b1"}}}, maybe},
 		"unlocated, and apart":     {api.Finding{Kind: api.Unknown, Tuples: tuples("3.1", "3.2")}, "clean"},
 		"unlocated, and near":      {api.Finding{Kind: api.Unknown, Tuples: tuples("3.1", "1.2")}, maybe},
 		"a host's clock":           {api.Finding{Kind: api.Host, Host: "a2", Cause: api.ClockJump}, "clean; f host"},
