@@ -49,6 +49,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [mlag-peer-links](mlag-peer-links.md) | Traffic that arrives over an MLAG peer link |
 | [backlogs](backlogs.md) | Evidence that comes late, or not at all |
 | [testing-a-link](testing-a-link.md) | Testing a link from the fleet |
+| [two-lanes](two-lanes.md) | Testing while the locator weighs |
 
 ## Collectors
 

@@ -9,11 +9,13 @@ import (
 // While saved reports wait for a Locator, its time is that of the last one that it has read. It then finds the same, only later.
 // By the real time it would take the unread seconds for quiet ones: faults would seem to end, and no baseline would be learnt.
 
-func (l *Locator) hear(h *Heard) {
+// asOf does something at the time of a heartbeat.
+func (l *Locator) asOf(h *Heard, do func()) {
 	if was := l.now; h.Behind && was != 0 {
 		defer func() { l.now = was }()
 	}
-	l.Heartbeat(h.Agent, h.Heartbeat, h.At)
+	l.advance(h.At)
+	do()
 }
 
 func (l *Locator) stepAt(m *Moment) []api.Finding {

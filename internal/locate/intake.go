@@ -19,7 +19,9 @@ const (
 )
 
 // Report takes in a saved report. Reports must come in Seq order, and must not be changed afterwards.
-func (l *Locator) Report(r *api.SavedReport) {
+func (l *Locator) Report(r *api.SavedReport) { l.inTurn(func() { l.report(r) }) }
+
+func (l *Locator) report(r *api.SavedReport) {
 	l.advance(r.Saved)
 	if l.first == 0 {
 		l.first = r.Seq
@@ -37,7 +39,7 @@ func (l *Locator) Report(r *api.SavedReport) {
 	for _, reported := range r.Hits {
 		for _, hit := range byCause(reported) {
 			h := &pool.Hit{Hit: hit, Agent: r.Agent, Seq: r.Seq, Arrived: r.Saved}
-			if l.receive(h); len(r.Tallies) == 0 && h.Mapped() && h.Arrived.Sub(h.At) > 2*warningLasts { // it has waited in a spool
+			if l.receive(h, l.lay); len(r.Tallies) == 0 && h.Mapped() && h.Arrived.Sub(h.At) > 2*warningLasts { // it has waited in a spool
 				l.untallied.Hit(l.meter, h.Route, h.During())
 			}
 		}
@@ -49,7 +51,46 @@ func (l *Locator) Report(r *api.SavedReport) {
 
 // Heartbeat takes in a heartbeat of the named agent.
 func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
-	l.advance(now)
+	l.hear(&Heard{Agent: agent, Heartbeat: hb, At: now})
+}
+
+// hear takes in at once what tests need, and the rest in its turn.
+func (l *Locator) hear(h *Heard) {
+	l.inTurn(func() { l.asOf(h, func() { l.account(h.Agent, h.Heartbeat, h.At) }) })
+	host, ok := l.host(h.Agent)
+	if !ok {
+		return
+	}
+	l.offer(host, h.Heartbeat, h.At)
+	for _, w := range h.Heartbeat.Warnings[:min(len(h.Heartbeat.Warnings), api.MaxWarnings)] {
+		if w.Kind == api.Loss && h.At.Sub(w.At) < warningLasts {
+			l.warn(h, &pool.Hit{Hit: w, Agent: h.Agent, Arrived: h.At})
+		}
+	}
+}
+
+// warn takes in a warning. During a weighing it gets its route at once, and teaches the fabric and the meter afterwards.
+func (l *Locator) warn(in *Heard, h *pool.Hit) {
+	if !l.Busy() {
+		l.asOf(in, func() { l.receive(h, l.lay) })
+		return
+	}
+	l.receive(h, func(h *pool.Hit) {
+		if t, ok := l.fabric.Trace(h.Tuple, h.Path); ok {
+			h.Route, h.Earlier, h.Conflict = t.Route, t.Untraced(), t.Conflict != nil || t.Stranger.IsValid()
+		}
+		l.inTurn(func() {
+			if !h.Removed() {
+				l.asOf(in, func() { l.lay(h) })
+				l.pools[0].Update(h)
+				l.findings.Changed(h)
+			}
+		})
+	})
+}
+
+// account takes in what a heartbeat says of its host and its traffic.
+func (l *Locator) account(agent string, hb *api.Heartbeat, now api.Instant) {
 	l.hosts.Heartbeat(agent, hb, now)
 	l.roll.answer(agent, now)
 	host, ok := l.host(agent)
@@ -60,7 +101,6 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 		l.untallied.Delivered(l.meter, host)
 	}
 	l.traces.heartbeat(l.fabric, host, hb, now)
-	l.offer(host, hb, now)
 	l.unanswered.unheard(hb.Unheard)
 	for i := range hb.Surveys {
 		l.survey(&hb.Surveys[i])
@@ -69,11 +109,6 @@ func (l *Locator) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) {
 		if id, ok := l.fabric.End(peer); ok {
 			l.meter.Sending(id, now.Add(-time.Second))
 			l.hosts.Probing(l.fabric.Devices[l.fabric.Ends[id].Host].Name, now)
-		}
-	}
-	for _, w := range hb.Warnings[:min(len(hb.Warnings), api.MaxWarnings)] {
-		if w.Kind == api.Loss && now.Sub(w.At) < warningLasts {
-			l.receive(&pool.Hit{Hit: w, Agent: agent, Arrived: now})
 		}
 	}
 }
@@ -114,7 +149,8 @@ func (l *Locator) trace(tuple api.Tuple, path *api.Path, calm bool) (route.Trace
 	return t, ok
 }
 
-func (l *Locator) receive(h *pool.Hit) {
+// receive takes in a hit, and has lay give it its routes if it is new.
+func (l *Locator) receive(h *pool.Hit, lay func(*pool.Hit)) {
 	i := slices.IndexFunc(l.pools, func(w *weighing) bool { return w.Kind == h.Kind })
 	if i < 0 || h.Harmed <= 0 || h.Kind == api.Corruption && len(h.Flips) == 0 {
 		return
@@ -134,7 +170,7 @@ func (l *Locator) receive(h *pool.Hit) {
 		l.confirm(warning, h)
 		return
 	}
-	l.lay(h)
+	lay(h)
 	l.pools[i].Add(h)
 	l.lessons.harmed = true
 	l.recent.add(h)

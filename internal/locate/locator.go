@@ -55,8 +55,11 @@ type Locator struct {
 	findings   finding.Tracker
 	publisher  finding.Publisher
 
+	slow slowLane
+
 	first  uint64 // report
 	now    api.Instant
+	latest api.Instant // the fast lane's time
 	began  api.Instant // it has every hit since then
 	tidied api.Instant
 }
@@ -108,7 +111,7 @@ func (l *Locator) restore(t *topology.Topology, f *api.Finding) {
 // SetRoster tells the Locator how agents number the racks.
 func (l *Locator) SetRoster(r *api.Roster) {
 	if l.fabric != nil {
-		l.meter.SetRoster(r)
+		l.inTurn(func() { l.meter.SetRoster(r) })
 	}
 }
 
@@ -123,7 +126,7 @@ func (l *Locator) Expect(agent string) {
 
 // Meet comes before an agent's first Heartbeat, if it is known whether that run is new to the collectors.
 func (l *Locator) Meet(agent string, run uint64, restarted bool, now api.Instant) {
-	l.hosts.Meet(agent, run, restarted, now)
+	l.inTurn(func() { l.hosts.Meet(agent, run, restarted, now) })
 }
 
 func (l *Locator) host(agent string) (topology.DeviceID, bool) {
@@ -134,10 +137,14 @@ func (l *Locator) host(agent string) (topology.DeviceID, bool) {
 }
 
 // Step returns the findings that are new or have changed. Call it about every 50 ms,
-// and commit what it returns, all or nothing, before the next call.
+// or at once while it is Busy, and commit what it returns, all or nothing, before the next call.
 func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
-	l.advance(now)
 	p := &l.publisher
+	if l.Busy() {
+		l.test(now)
+		return l.weighOn(l.latest, wall.Add(l.latest.Sub(now)))
+	}
+	l.advance(now)
 	if p.Now, p.Wall = l.now, wall; p.Began == 0 {
 		if p.Began = l.now; l.fabric != nil {
 			l.inheritShares()
@@ -151,17 +158,31 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 	}
 	l.lapse()
 	l.reweigh()
-	if l.now.Sub(l.tidied) >= time.Second {
-		l.tidy()
-	}
-	if l.fabric != nil {
-		l.meter.Advance(l.now, l.hosts.Period())
-		l.judgeUnanswered()
-		l.test()
-		for _, w := range l.pools {
-			l.weigh(w)
+	l.begin(func() {
+		if l.now.Sub(l.tidied) >= time.Second {
+			l.tidy()
 		}
+		if l.fabric != nil {
+			l.meter.Advance(l.now, l.hosts.Period())
+			l.judgeUnanswered()
+			l.test(l.now)
+			for _, w := range l.pools {
+				l.weigh(w)
+			}
+		}
+	})
+	return l.weighOn(l.now, wall)
+}
+
+// weighOn goes on with the weighing, and returns the findings that are due. Until it is over, those are only the ones that tests have opened.
+func (l *Locator) weighOn(now api.Instant, wall time.Time) []api.Finding {
+	p := &l.publisher
+	if !l.resume() {
+		p.Now, p.Wall = now, wall
+		return l.findings.Early(p)
 	}
+	l.advance(now)
+	p.Now, p.Wall = l.now, wall.Add(l.now.Sub(now))
 	return slices.Concat(l.findings.Due(p), l.hosts.Due(p), l.traces.due(p))
 }
 
@@ -185,9 +206,11 @@ func (l *Locator) tidy() {
 	}
 	l.overhear()
 	l.meter.Weigh(l.now)
+	l.pause()
 	l.traces.review(l.now)
 	for _, w := range l.pools {
 		w.Measure(l.began, l.now, l.findings.MostBaseline())
+		l.pause()
 	}
 }
 

@@ -20,10 +20,12 @@ type Options struct {
 	MTU int
 	// Port is the first that probes use.
 	Port uint16
+	// Tired reports whether a Step has gone on for long enough, and should leave the rest of its weighing to the next. Nil is never.
+	Tired func() bool
 }
 
 func (o Options) resolved() Options {
-	return Options{cmp.Or(o.Threshold, infer.Defaults().Threshold), cmp.Or(o.Critical, DefaultCritical), cmp.Or(o.MTU, 1500), cmp.Or(o.Port, api.DefaultPort)}
+	return Options{cmp.Or(o.Threshold, infer.Defaults().Threshold), cmp.Or(o.Critical, DefaultCritical), cmp.Or(o.MTU, 1500), cmp.Or(o.Port, api.DefaultPort), o.Tired}
 }
 
 // params returns the model's parameters for one kind of harm.

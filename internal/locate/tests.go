@@ -45,19 +45,19 @@ func (l *Locator) offer(host topology.DeviceID, hb *api.Heartbeat, now api.Insta
 // count passes a fresh warning to the loop.
 func (l *Locator) count(h *pool.Hit) {
 	if l.loop != nil && h.Pending() && h.Mapped() && !l.traces.unstable && h.Arrived.Sub(h.At) < testWithin {
-		l.loop.Count(h, l.pools[0].Baseline(h), l.now)
+		l.loop.Count(h, l.pools[0].Baseline(h), max(l.now, l.latest, h.Arrived))
 	}
 }
 
-func (l *Locator) test() {
-	if l.loop == nil {
+func (l *Locator) test(now api.Instant) {
+	if l.latest = max(l.latest, now); l.loop == nil {
 		return
 	}
-	for _, proof := range l.loop.Step(l.now, l.hosts.Period()+time.Second) {
+	for _, proof := range l.loop.Step(l.latest, l.hosts.Period()+time.Second) {
 		l.traces.following.agree(route.LinkSite(proof.Link), proof.Followed)
-		l.findings.Prove(l.pools[0].Pool, proof, l.now)
+		l.findings.Prove(l.pools[0].Pool, proof, l.latest)
 	}
-	l.findings.TestsLost(l.loop.Losses(), l.now)
+	l.findings.TestsLost(l.loop.Losses(), l.latest)
 }
 
 // Orders returns the tasks that the last Step has for agents. Their results come in heartbeats.

@@ -92,7 +92,7 @@ func (l *Locator) judgeUnanswered() {
 			l.receive(&pool.Hit{Agent: v.report.Agent, Seq: v.report.Seq, Arrived: l.now, Unanswered: true, Hit: api.Hit{
 				Kind: api.Loss, Tuple: v.Tuple, Size: v.Size, Trains: v.Trains, Sent: v.Sent, Harmed: v.Sent,
 				At: v.At.Add(lost), Until: v.Until, Wall: v.Wall.Add(lost), Path: v.Path, Before: v.Before,
-			}})
+			}}, l.lay)
 		}
 		return known || l.now.Sub(v.report.Saved) > waitForPeer
 	})

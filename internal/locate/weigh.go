@@ -58,6 +58,7 @@ func (l *Locator) weigh(w *weighing) {
 func (l *Locator) screen(w *weighing, v interval.Interval, known map[route.Site]infer.Known) []*pool.Hit {
 	hits := w.Screen(v, known, l.traces.unstable, l.findings.MostBaseline())
 	l.markLone(hits)
+	l.pause()
 	return hits
 }
 
@@ -94,13 +95,14 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 		return w.Kind == api.Loss && h.Mapped() && l.meter.Undercounts(h.Taken(), h.At) && w.Noisy(h) && l.findings.Faint(h)
 	})
 	evidence := infer.Evidence{
-		Fabric: l.fabric, Exposure: l.meter, Loss: w.Kind == api.Loss, Known: known,
+		Fabric: l.fabric, Exposure: pacedMeter{l.meter, l}, Loss: w.Kind == api.Loss, Known: known,
 		Hits: w.Sample(counted, l.traces.unstable, l.findings.MostBaseline(), l.now),
 	}
 	if w.Kind == api.Loss { // or the promised fault could not be fitted on the lossier links of a noisy fabric
 		w.params.Enough = enoughCritical * l.options.Critical * l.meter.TrainLength(-1)
 	}
 	l.narrowToFamily(&evidence)
+	l.pause()
 	verdicts, work := l.infer(w, evidence)
 	noise := w.Omitted()
 	for _, h := range hits {

@@ -19,6 +19,7 @@ import (
 
 const (
 	stepPeriod     = 50 * time.Millisecond
+	longestStep    = 10 * time.Millisecond // a weighing that takes longer goes on in the next
 	leastRest      = 5 * time.Millisecond
 	overviewPeriod = time.Second
 	warmUp         = 5 * time.Second // until a new locator's measure of the background is planned for
@@ -54,15 +55,16 @@ type session struct {
 	// refused are the reports on which even a plain locator failed. It is given all the others.
 	refused map[uint64]bool
 
-	locator *locate.Locator
-	scope   *Scope
-	runs    *runs
-	seq     uint64        // of the last report that it was given
-	saved   api.Instant   // of that report
-	stepped time.Duration // how long the last step took
-	reading bool          // it is taking in that report
-	current bool          // it has been given every report
-	located uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
+	locator  *locate.Locator
+	scope    *Scope
+	runs     *runs
+	seq      uint64        // of the last report that it was given
+	saved    api.Instant   // of that report
+	stepping time.Duration // when the last step began
+	stepped  time.Duration // how long the last weighing took
+	reading  bool          // it is taking in that report
+	current  bool          // it has been given every report
+	located  uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
 }
 
 // Run runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
@@ -115,6 +117,7 @@ func (q *session) run() (err error) {
 	if err := q.open(); err != nil {
 		return err
 	}
+	defer q.locator.Close()
 	// A locator works for as long as it took to start before another topology replaces it. Otherwise a run of loads would leave none working.
 	var publishAt, listening, replaceable time.Duration
 	opened := clock.Mono()
@@ -145,7 +148,7 @@ func (q *session) run() (err error) {
 		if now := clock.Mono(); replaceable == 0 {
 			replaceable = now + max(now-began, leastWork)
 		}
-		if now := clock.Mono(); now > publishAt {
+		if now := clock.Mono(); now > publishAt && !q.locator.Busy() {
 			q.publish(now-opened > warmUp && !q.plain)
 			publishAt = now + max(overviewPeriod, 50*(clock.Mono()-now))
 		}
@@ -165,6 +168,9 @@ func (q *session) open() error {
 	t, options := q.scope.Topology, locate.Options{Critical: q.CriticalLoss, MTU: q.scope.Plan.Options.MTU, Port: q.scope.Plan.Options.Port}
 	if q.seq, q.located = max(h.after, q.floor), h.located; q.plain {
 		t = nil
+	} else {
+		// One that is behind has no tests to attend to, and would be handed its whole backlog meanwhile.
+		options.Tired = func() bool { return q.current && clock.Mono()-q.stepping > longestStep }
 	}
 	q.locator = locate.New(t, options, h.known)
 	q.follow(q.scope)
@@ -199,7 +205,7 @@ func (q *session) behind() time.Duration {
 
 // rest waits for the next step, and reports false if the term has ended. News cuts it short.
 func (q *session) rest() bool {
-	if !q.current {
+	if !q.current || q.locator.Busy() {
 		return q.Ctx.Err() == nil
 	}
 	return clock.Sleep(q.Ctx, leastRest) && clock.Wait(q.Ctx, stepPeriod-leastRest, q.news)
@@ -248,10 +254,18 @@ func (q *session) hear(heard []Heard) {
 // step commits the findings that have changed. With mark, it saves its progress even if there are none.
 func (q *session) step(mark bool) error {
 	in := locate.Input{Step: &locate.Moment{Now: q.Timeline.Now(), Wall: q.Wall(), Behind: !q.current, NoHarm: q.Format() < harmFormat}}
-	began := clock.Mono()
+	if !q.locator.Busy() {
+		q.stepped = 0
+	}
+	q.stepping = clock.Mono()
 	findings := q.apply(in)
-	q.stepped = clock.Mono() - began
-	q.post(q.locator.Orders())
+	q.stepped += clock.Mono() - q.stepping
+	if q.post(q.locator.Orders()); q.locator.Busy() { // what it was given meanwhile is not yet progress
+		if len(findings) == 0 {
+			return nil
+		}
+		return q.Change(store.Change{Findings: findings, Located: q.located})
+	}
 	notes := q.runs.notes(findings)
 	if learnt := q.locator.Learnt(); learnt != nil {
 		notes[learntNote] = learnt

@@ -15,6 +15,7 @@ import (
 const (
 	// The locator steps this often, and after leastRest if a heartbeat has warnings or results.
 	stepEvery, leastRest = 50 * time.Millisecond, 5 * time.Millisecond
+	longestStep          = 10 * time.Millisecond
 	// lowerAfter is how long the background must stay low before rates fall again.
 	lowerAfter = 10 * time.Minute
 	// maxLog bounds the reports kept for a failover, which only small fleets try.
@@ -33,6 +34,8 @@ type collector struct {
 	learnt            []byte             // likewise
 	busyUntil         time.Duration      // when the locator has done all that it was given
 	stepped, nextStep time.Duration
+	stepping          time.Time // when the last step really began
+	pauses            random
 	noisy             time.Duration // when the planned background was last called for
 }
 
@@ -55,6 +58,7 @@ func (c *collector) Locator() *locate.Locator { return c.locator.(*locate.Locato
 
 func (f *Fleet) startCollector() {
 	f.interval = min(max(time.Duration(len(f.hosts))*time.Millisecond, time.Second), 10*time.Second) // a thousand a second in all
+	f.pauses = newRandom(f.cfg.Seed, 3)
 	f.Failover()
 	f.stepAt(stepEvery)
 	f.every(time.Second, f.followBackground)
@@ -64,7 +68,10 @@ func (f *Fleet) startCollector() {
 
 // Failover replaces the locator by one that has only the saved findings and reports.
 func (f *Fleet) Failover() {
-	f.locator = locate.New(cmp.Or(f.cfg.Believed, f.cfg.Topology), locate.Options{Threshold: f.cfg.Threshold}, f.Findings())
+	if l, ok := f.locator.(*locate.Locator); ok {
+		l.Close()
+	}
+	f.locator = locate.New(cmp.Or(f.cfg.Believed, f.cfg.Topology), locate.Options{Threshold: f.cfg.Threshold, Tired: f.tired}, f.Findings())
 	f.Locator().SetRoster(new(f.Plan().Roster()))
 	f.Locator().Inherit(f.learnt)
 	for _, r := range f.log {
@@ -80,7 +87,7 @@ func (f *Fleet) Failover() {
 func (f *Fleet) takeHeartbeat(name string, hb *api.Heartbeat) {
 	f.cost.Heartbeats++
 	f.call(func() { f.locator.Heartbeat(name, hb, f.now) })
-	if soon := max(f.stepped+leastRest, f.Now()); f.cfg.Tests && len(hb.Warnings)+len(hb.Results) > 0 && soon < f.nextStep {
+	if soon := max(f.stepped+leastRest, f.Now()); f.cfg.Tests && len(hb.Warnings)+len(hb.Results) > 0 && soon < f.nextStep && !f.Locator().Busy() {
 		f.stepAt(soon)
 	}
 }
@@ -118,10 +125,14 @@ func (f *Fleet) save(r api.Report) {
 func (f *Fleet) step() {
 	var findings []api.Finding
 	var orders []loop.Order
+	busy := false
+	f.stepping = time.Now()
 	f.stepped = f.call(func() {
 		findings = f.locator.Step(f.now, wallOrigin.Add(f.Now()))
 		if l, ok := f.locator.(*locate.Locator); ok {
-			orders = l.Orders()
+			if orders, busy = l.Orders(), l.Busy(); busy {
+				return
+			}
 			if learnt := l.Learnt(); learnt != nil {
 				f.learnt = learnt
 			}
@@ -134,7 +145,16 @@ func (f *Fleet) step() {
 	if len(orders) > 0 {
 		f.At(f.stepped, func() { f.post(orders) })
 	}
-	f.stepAt(f.stepped + stepEvery)
+	if busy {
+		f.stepAt(max(f.stepped, f.Now()+longestStep))
+	} else {
+		f.stepAt(f.stepped + stepEvery)
+	}
+}
+
+// tired ends a step: after as long as the collector gives it if its time is charged, and otherwise at random if Config asks for that.
+func (f *Fleet) tired() bool {
+	return f.cfg.Charge && time.Since(f.stepping) > longestStep || f.cfg.Pauses > 0 && f.pauses.chance(f.cfg.Pauses)
 }
 
 // Findings returns the latest version of each finding, oldest first.

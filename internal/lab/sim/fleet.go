@@ -42,6 +42,8 @@ type Config struct {
 	Imbalance float64 `json:"imbalance"`
 	Trouble   Trouble `json:"trouble"`
 
+	// Pauses is the chance that the locator leaves off a weighing at each place where it can, as a slow leader would.
+	Pauses float64 `json:"-"`
 	// Mute are switches that never answer traces.
 	Mute []string `json:"-"`
 	// HashTTL has switches hash the TTL, so that traces do not take the paths that probes do.

@@ -19,20 +19,7 @@ const (
 func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 	t.dropJudged(p.Began)
 	t.lodgeLoose(p.Now)
-	publish := func(f *finding, state api.State) {
-		f.trimDeparted(p.Saved)
-		proposed := f.place
-		f.place = f.vetting.public
-		f.shown, f.unsent, f.robbed = t.describe(f, state, p), 0, false
-		if f.place = proposed; f.early {
-			f.shown.Kind = api.Harm
-		}
-		if state != api.Withdrawn && f.vetting.tested != "" {
-			f.shown.Why += " " + f.vetting.tested
-		}
-		f.shown.Checkpoint = t.checkpoint(f)
-		findings = append(findings, *f.shown)
-	}
+	publish := func(f *finding, state api.State) { findings = append(findings, t.publish(f, state, p)) }
 	for _, f := range t.all {
 		if n := len(f.departed); n > 0 && f.departed[n-1].old(p.Saved) {
 			f.trimDeparted(p.Saved)
@@ -61,6 +48,31 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 	}
 	t.forget(p.Now)
 	return findings
+}
+
+// Early returns the findings that tests have opened since the last call or Due. It may come in the middle of a weighing.
+func (t *Tracker) Early(p *Publisher) (findings []api.Finding) {
+	for _, f := range t.all {
+		if f.early && f.state == "" && t.stateOf(f, p) == api.Open && p.Due(&f.Record, api.Open) {
+			findings = append(findings, t.publish(f, api.Open, p))
+		}
+	}
+	return findings
+}
+
+func (t *Tracker) publish(f *finding, state api.State, p *Publisher) api.Finding {
+	f.trimDeparted(p.Saved)
+	proposed := f.place
+	f.place = f.vetting.public
+	f.shown, f.unsent, f.robbed = t.describe(f, state, p), 0, false
+	if f.place = proposed; f.early {
+		f.shown.Kind = api.Harm
+	}
+	if state != api.Withdrawn && f.vetting.tested != "" {
+		f.shown.Why += " " + f.vetting.tested
+	}
+	f.shown.Checkpoint = t.checkpoint(f)
+	return *f.shown
 }
 
 // stateOf says what a finding should be now. It is empty while there should be none.
