@@ -2,7 +2,7 @@
 
 ## Problem
 A write is on A and B. A's disk is rolled back, and B is down. A and C elect a leader, and the write is gone, though only one disk failed.
-A cannot tell that anything happened. `TestAnOldDiskWaitsForTheNodeThatKnowsBetter` is this case.
+A cannot tell that anything happened. `TestOldDisksWaitForTheNodeThatKnowsBetter` is this case.
 
 ## The rule
 At every start a node asks the others for their term and the end of their log, and takes no Raft message until enough have answered. It then acts as if it

@@ -17,28 +17,43 @@ import (
 	"dropsight/internal/clock"
 )
 
-// The write is on two disks. One is then rolled back and the other is down: plain Raft would elect a leader without it.
-func TestAnOldDiskWaitsForTheNodeThatKnowsBetter(t *testing.T) {
+// The write is on a bare majority. All of those disks but one are then rolled back, and that one is down.
+// Plain Raft would elect a leader without the write, and so would nodes that took each other's word.
+func TestOldDisksWaitForTheNodeThatKnowsBetter(t *testing.T) {
 	t.Parallel()
-	g := running(t, 3)
-	g.stop(g.nodes[0])
-	rollBack := g.remember(g.nodes[0])
-	g.start(g.nodes, g.nodes[0])
-	g.converge(g.nodes...)
-	forgetful, witness, ignorant := g.nodes[0], g.nodes[1], g.nodes[2]
-	ignorant.cut.Store(true)
-	g.write(5)
-	g.stop(forgetful, witness)
-	rollBack()
-	ignorant.cut.Store(false)
-	g.start(g.nodes, forgetful)
+	for _, size := range []int{3, 5} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			t.Parallel()
+			g := running(t, size)
+			forgetful, witness, ignorant := g.nodes[:size/2], g.nodes[size/2], g.nodes[size/2+1:]
+			g.stop(forgetful...)
+			var rollBacks []func()
+			for _, n := range forgetful {
+				rollBacks = append(rollBacks, g.remember(n))
+			}
+			g.start(g.nodes, forgetful...)
+			g.converge(g.nodes...)
+			for _, n := range ignorant {
+				n.cut.Store(true)
+			}
+			g.write(5)
+			g.stop(g.nodes[:size/2+1]...)
+			for i, n := range ignorant {
+				rollBacks[i]()
+				n.cut.Store(false)
+			}
+			g.start(g.nodes, forgetful...)
 
-	g.waiting(forgetful, witness.address)
-	if n := g.leading(); n != nil {
-		t.Fatalf("%s leads without the write", n.address)
+			for _, n := range forgetful {
+				g.waiting(n, witness.address)
+			}
+			if n := g.leading(); n != nil {
+				t.Fatalf("%s leads without the write", n.address)
+			}
+			g.start(g.nodes, witness)
+			g.converge(g.nodes...)
+		})
 	}
-	g.start(g.nodes, witness)
-	g.converge(g.nodes...)
 }
 
 func TestTrustDiskGoesOnWithLess(t *testing.T) {
@@ -85,35 +100,6 @@ func TestAFollowerThatLostItsDiskCatchesUp(t *testing.T) {
 	}
 }
 
-// The write is on three disks of five, and two are rolled back. Neither may take the other's word.
-func TestTwoOldDisksOfFiveWaitForTheThird(t *testing.T) {
-	t.Parallel()
-	g := running(t, 5)
-	forgetful, witness, ignorant := g.nodes[:2], g.nodes[2], g.nodes[3:]
-	g.stop(forgetful...)
-	rollBacks := []func(){g.remember(forgetful[0]), g.remember(forgetful[1])}
-	g.start(g.nodes, forgetful...)
-	g.converge(g.nodes...)
-	for _, n := range ignorant {
-		n.cut.Store(true)
-	}
-	g.write(5)
-	g.stop(g.nodes[:3]...)
-	for i, n := range ignorant {
-		rollBacks[i]()
-		n.cut.Store(false)
-	}
-	g.start(g.nodes, forgetful...)
-	for _, n := range forgetful {
-		g.waiting(n, witness.address)
-	}
-	if n := g.leading(); n != nil {
-		t.Fatalf("%s leads without the write", n.address)
-	}
-	g.start(g.nodes, witness)
-	g.converge(g.nodes...)
-}
-
 func TestFourOfFiveRestartOneByOne(t *testing.T) {
 	t.Parallel()
 	g := running(t, 5)
@@ -126,7 +112,7 @@ func TestFourOfFiveRestartOneByOne(t *testing.T) {
 	}
 }
 
-// Four nodes cannot tell a plain cold start from the case of TestTwoOldDisksOfFiveWaitForTheThird.
+// Four nodes cannot tell a plain cold start from the case of TestOldDisksWaitForTheNodeThatKnowsBetter.
 func TestAColdStartWaitsForEveryNode(t *testing.T) {
 	t.Parallel()
 	g := running(t, 5)
