@@ -182,6 +182,16 @@ func (a *Agent) Tallies(first, now, heard api.Instant) []api.Tally {
 	return a.tallies(first.Add(-tallyLead), now, heard)
 }
 
+// Past returns the tallies of a time before the agent began, as if it had had its first orders then.
+func (a *Agent) Past(from, until api.Instant) []api.Tally {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	earlier := &Agent{fabric: a.fabric, host: a.host, periods: []period{a.periods[0]}}
+	earlier.periods[0].from = from
+	until = min(until, a.periods[0].from)
+	return earlier.tallies(from, until, until)
+}
+
 func (a *Agent) tallies(from, sent, heard api.Instant) []api.Tally {
 	return []api.Tally{{
 		Addr:  a.fabric.Devices[a.host].Addrs[0],

@@ -86,7 +86,7 @@ func (c *client) submit(r *api.Report, rng *rand.Rand) {
 	}
 	c.mu.Unlock()
 	r.Agent, r.At, r.Mono, r.Wall = c.name, c.instant(), c.Now(), time.Now().UTC()
-	if len(r.Hits) > 0 {
+	if len(r.Hits) > 0 && r.Tallies == nil {
 		r.Tallies = c.played.Tallies(r.Hits[0].At, r.At, c.heard())
 	}
 	c.owed.Add(1)

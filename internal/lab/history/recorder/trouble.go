@@ -99,17 +99,21 @@ func (r *Recorder) harm(link topology.LinkID, earlier []topology.LinkID, kind ap
 // OweBacklog has the clients soon send what they would after a day without collectors.
 func (r *Recorder) OweBacklog() { r.backlog.Store(true) }
 
-// unspool reports a day of faint loss on a link, merged as agents' spools do it. It ended a while ago.
+// unspool reports a day of faint loss on a link, which ended a while ago. As from agents' spools, each client
+// sends one report, with the day's tallies and with hits that have lost their paths in merging.
 func (r *Recorder) unspool(link topology.LinkID, rng *rand.Rand) {
 	const day, ago, trains = 24 * time.Hour, time.Minute, 50
-	now := r.Now()
+	now, from, until := r.Now(), r.instant().Add(-day), r.instant().Add(-ago)
+	hits := map[topology.DeviceID][]api.Hit{}
 	for range hitsEach {
-		w := r.crossing(link, rng)
-		age := day - time.Duration(rng.Int64N(int64(time.Hour)))
-		hit := r.byHost[w.To].played.Hit(api.Loss, w, r.instant().Add(-age), rng)
-		hit.Wall, hit.Until = time.Now().Add(-age).UTC(), r.instant().Add(-ago)
+		w, late := r.crossing(link, rng), time.Duration(rng.Int64N(int64(day/trains)))
+		hit := r.byHost[w.To].played.Hit(api.Loss, w, from.Add(late), rng)
+		hit.Wall, hit.Until, hit.Path = time.Now().Add(late-day).UTC(), until, nil
 		hit.Trains, hit.Sent, hit.Harmed = trains, trains*hit.Sent, trains
-		r.byHost[w.To].submit(&api.Report{Hits: []api.Hit{hit}}, rng)
+		hits[w.To] = append(hits[w.To], hit)
+	}
+	for _, c := range r.clients {
+		c.submit(&api.Report{Hits: hits[c.host], Tallies: c.played.Past(from, until)}, rng)
 	}
 	t := history.Trouble{Span: history.Span{Start: now - day, End: now - ago}, Harmed: hitsEach * trains}
 	t.Subject = history.Subject{Kind: api.Loss, Link: r.fabric.API(link).String()}
