@@ -2,14 +2,44 @@ package analysis
 
 import (
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term/termtest"
 	"dropsight/internal/locate"
 )
+
+// Leaders that last only seconds leave ever more to read again, and each must still get through it.
+func TestANewLocatorIsSparedOldSurveys(t *testing.T) {
+	const saved = 2 * locate.ReplayReports
+	_, now := termtest.Start(t)
+	var reports, surveys atomic.Int64
+	r := &rig{T: t, Analysis: &Analysis{Term: now, sabotage: func(in locate.Input, _ bool) {
+		if in.Report != nil {
+			surveys.Add(int64(len(in.Report.Surveys)))
+			reports.Add(1)
+		}
+	}}}
+	var batch store.Records
+	for n := range uint64(saved) {
+		report := api.Report{ID: api.ReportID{Run: 1, N: n + 1}, Agent: "b", Surveys: []api.Survey{{}}}
+		body, err := api.Marshal(report)
+		r.must(err)
+		batch = batch.Append(report.ID, report.Agent, body)
+	}
+	_, err := r.Commit(store.Pack([]store.Records{batch}).Command(r.Timeline.Now()))
+	r.must(err)
+	r.must(r.Change(store.Change{Located: saved, Notes: map[string][]byte{settledNote: kv.Key("", 0)}}))
+	r.run(oneRack)
+	termtest.Eventually(t, "it has read all again", func() bool { return reports.Load() == saved })
+	if got := surveys.Load(); got != locate.ReplayReports+1 {
+		t.Errorf("it was given %d surveys", got)
+	}
+}
 
 func TestANewLocatorRereadsLittleButSkipsNothingUnweighed(t *testing.T) {
 	must := func(err error) {

@@ -225,6 +225,9 @@ func (q *session) feed() error {
 			if q.plain && q.seq <= q.located { // flips may still be waiting for a finding, but it would take all background loss for a fault
 				page[i].Hits = slices.DeleteFunc(page[i].Hits, func(h api.Hit) bool { return h.Kind != api.Corruption })
 			}
+			if q.seq+locate.ReplayReports < q.located && len(page[i].Hits) == 0 {
+				page[i].Surveys = nil // it reads so far back only for the harm, and these would take most of the time
+			}
 			if !q.refused[q.seq] {
 				q.apply(locate.Input{Report: &page[i]})
 			}

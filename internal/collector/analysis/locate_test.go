@@ -35,11 +35,15 @@ type rig struct {
 func start(t *testing.T, csv string, sabotage func(locate.Input, bool)) *rig {
 	_, now := termtest.Start(t)
 	r := &rig{T: t, Analysis: &Analysis{Term: now, sabotage: sabotage}}
+	r.run(csv)
+	return r
+}
+
+func (r *rig) run(csv string) {
 	r.load(csv)
 	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
+	r.Cleanup(running.Wait)
 	running.Go(func() { r.Analysis.Run(r.scope.Load) })
-	return r
 }
 
 func (r *rig) must(err error) {
