@@ -23,7 +23,15 @@ A bonded host with one leg down is reached over the peer link too, but its trace
 A verdict on one of its downlinks then lists the peer link and the other leg. On kernel bridges, faults on the peer link and on the live leg each way were all named or listed.
 
 Moving the host to a rack of one switch would be exact, and was not built: every count is kept by rack, and the heartbeat would have to name the port as the topology does.
-The price is a `loss_rate` of twice the truth on the live leg, and a second finding, a shortlist, for a fault on the peer link.
+
+Rivals alone left a second page for a fault on the peer link, since the host's hits crossed nothing that the first finding had. Three cures were run on kernel bridges:
+
+| cure | result |
+|---|---|
+| Drop the second verdict while the first stands | Its hits were left over, and made a finding with the next fault's |
+| Drop those hits too | What remained of them blamed other links |
+| Put the peer link on the host's routes, but not in its load | One page for the peer link, but not named within 15 s; two for the live leg |
+| **Put it in both, and let each leg carry all of the host's traffic** | One page for each of four faults |
 
 ## Subnets on a layer-2 leaf
 Hosts in two subnets of a leaf that does not route talk by way of their gateway. Its answer to their traces made the topology look stale. The file has no subnets, so this is learnt too:

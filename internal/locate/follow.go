@@ -54,7 +54,7 @@ func (l *Locator) infer(w *weighing, e infer.Evidence) ([]infer.Verdict, int) {
 	verdicts, work := l.inferByTraces(w, e)
 	for i := range verdicts {
 		if cutOff(l.fabric, &verdicts[i]); !e.Known[verdicts[i].Site].Named {
-			l.addDetours(&verdicts[i], verdicts)
+			l.addDetours(&verdicts[i])
 		}
 	}
 	return verdicts, work

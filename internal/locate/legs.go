@@ -34,8 +34,7 @@ func (s *idleLegs) note(host topology.DeviceID, idle bool, now api.Instant) {
 }
 
 // addDetours gives a verdict on such a host's downlink the rest of that way as rivals.
-// If another of the verdicts is on that way, and harms as much, it accounts for the host's hits too.
-func (l *Locator) addDetours(v *infer.Verdict, all []infer.Verdict) {
+func (l *Locator) addDetours(v *infer.Verdict) {
 	if len(l.traces.legs) == 0 || !v.Proven || v.Site.Kind == route.Switch {
 		return
 	}
@@ -47,13 +46,7 @@ func (l *Locator) addDetours(v *infer.Verdict, all []infer.Verdict) {
 			continue
 		}
 		for _, detour := range l.fabric.AroundLeg(link) {
-			site := route.LinkSite(detour)
-			if slices.ContainsFunc(all, func(w infer.Verdict) bool {
-				return w.Site == site && w.Stands && !l.fabric.HostLink(detour) && w.Hull().Widen(time.Second).Meets(v.Hull()) && v.Total() < 3*w.Total()
-			}) {
-				v.Proven = false
-			}
-			if !slices.Contains(v.Rivals, site) {
+			if site := route.LinkSite(detour); !slices.Contains(v.Rivals, site) {
 				v.Rivals = append(v.Rivals, site)
 			}
 		}

@@ -194,7 +194,10 @@ func (l *Load) Through(s route.Site) (rate float64) {
 func (l *Load) Link(id topology.LinkID) (rate float64) {
 	f := l.m.fabric
 	if !f.HostLink(id) {
-		return float64(l.trunk(id))
+		for _, end := range f.IdleBeyond(id) {
+			rate += l.listens(end) * l.racks[f.Ends[end].Rack].inbound / float64(len(f.Ends[end].Up))
+		}
+		return rate + float64(l.trunk(id))
 	}
 	link := &f.Links[id]
 	host, up := link.From, id
@@ -208,6 +211,8 @@ func (l *Load) Link(id topology.LinkID) (rate float64) {
 		}
 		if r := &l.racks[e.Rack]; up == id {
 			rate += l.sends(end) * r.reach / float64(len(e.Up))
+		} else if f.HasIdleLeg(end) {
+			rate += l.listens(end) * r.inbound
 		} else {
 			rate += l.listens(end) * r.inbound / float64(len(e.Up))
 		}

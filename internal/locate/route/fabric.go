@@ -55,6 +55,7 @@ type Fabric struct {
 	soleLinks    [][2]topology.LinkID   // by end: its link up and down, or -1 if it has several
 	joins        [][2]topology.DeviceID // by link: From and To, packed closer than in Links
 	tags         []api.PortTag          // by link: of the port that it leads into
+	idle         []EndID                // bonded ends that have a leg which carries nothing
 	replies      replies
 	weighing
 	walker walker

@@ -80,6 +80,49 @@ func (f *Fabric) AroundLeg(leg topology.LinkID) (links []topology.LinkID) {
 	return links
 }
 
+// SetIdleLeg says whether a bonded host has a leg that carries nothing.
+func (f *Fabric) SetIdleLeg(host topology.DeviceID, idle bool) {
+	for _, end := range f.EndsOf(host) {
+		switch i := slices.Index(f.idle, end); {
+		case idle && i < 0 && len(f.Ends[end].Up) > 1:
+			f.idle = append(f.idle, end)
+		case !idle && i >= 0:
+			f.idle = slices.Delete(f.idle, i, i+1)
+		}
+	}
+}
+
+// HasIdleLeg reports whether an end is bonded, and has a leg that carries nothing.
+func (f *Fabric) HasIdleLeg(end EndID) bool { return slices.Contains(f.idle, end) }
+
+// IdleBeyond returns the ends with an idle leg whose traffic a link may carry as their peer link.
+func (f *Fabric) IdleBeyond(l topology.LinkID) []EndID {
+	if len(f.idle) == 0 || !f.sideways(l) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(f.idle), func(end EndID) bool {
+		switches := f.Racks[f.Ends[end].Rack].Switches
+		return !slices.Contains(switches, f.Links[l].From) || !slices.Contains(switches, f.Links[l].To)
+	})
+}
+
+// aroundIdleLeg calls visit for the last links of a route to an end with an idle leg. It is not known which leg that is,
+// so any may carry all of its traffic, and either switch may hand its part over the peer link.
+func (f *Fabric) aroundIdleLeg(r Route, visit func(l topology.LinkID, p float32)) {
+	for _, l := range f.Ends[r.Dst].Up {
+		visit(f.Links[l].Reverse, 1)
+	}
+	switches := f.Racks[r.Way.To].Switches
+	for i, d := range switches {
+		links := f.across(d, r.Way.To)
+		for _, l := range links {
+			if p := r.Way.Last[i] / float32(len(links)); p > 0 {
+				visit(l, p)
+			}
+		}
+	}
+}
+
 // crossPeerLinks ends the walk's paths that have got to a peer. total is the weight of all its paths.
 func (f *Fabric) crossPeerLinks(w *Way, total float64) {
 	r := &f.Racks[w.To]

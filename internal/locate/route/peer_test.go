@@ -64,3 +64,26 @@ func TestTrafficArrivesOverAPeerLink(t *testing.T) {
 		t.Errorf("once traces no longer end at the peer, its chance is %g", p)
 	}
 }
+
+func TestTrafficForAHostWithAnIdleLegMayCrossThePeerLink(t *testing.T) {
+	topo, err := topology.Parse([]byte(mlag + "z,host,eth0,10.0.0.3,a,2\nz,host,eth1,10.0.0.3,b,2\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := New(topo)
+	peerLink, _ := topo.Find(api.Link{FromDevice: "a", FromPort: "peer", ToDevice: "b", ToPort: "peer"})
+	otherLeg, _ := topo.Find(api.Link{FromDevice: "b", FromPort: "2", ToDevice: "z", ToPort: "eth1"})
+	z, _ := topo.Named("z")
+	path := &api.Path{Asked: 0b111, Hops: []netip.Addr{netip.MustParseAddr("10.9.0.3"), netip.MustParseAddr("10.9.0.4"), netip.MustParseAddr("10.9.0.1")}}
+	overA, _ := f.Trace(api.Tuple{Src: netip.MustParseAddr("10.0.1.1"), Dst: netip.MustParseAddr("10.0.0.3")}, path)
+	for _, idle := range [...]bool{true, false} {
+		f.SetIdleLeg(z, idle)
+		for _, l := range [...]topology.LinkID{peerLink, otherLeg} {
+			near := f.NewIndex(0, nil)
+			near.Add(overA.Route)
+			if crosses := f.Crosses(LinkSite(l), overA.Route) > 0 && len(near.Near(nil, LinkSite(l))) > 0; crosses != idle {
+				t.Errorf("with an idle leg %v, it crosses %s: %v", idle, topo.API(l), crosses)
+			}
+		}
+	}
+}

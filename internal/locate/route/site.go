@@ -155,7 +155,7 @@ func (f *Fabric) Crosses(s Site, r Route) (p float32) {
 		return f.Length(r.Way.Switches)
 	}
 	p = f.trunkP(s, r.Way)
-	if s.Kind <= Cable && !f.HostLink(s.Link) {
+	if s.Kind <= Cable && !f.HostLink(s.Link) && (len(f.idle) == 0 || !f.sideways(s.Link)) {
 		return p
 	}
 	f.HostLinks(r, func(l topology.LinkID, q float32) {
@@ -177,7 +177,7 @@ func (f *Fabric) MayCross(s Site, w *Way) bool {
 	switch {
 	case s.Scope.By == ToRack && s.Scope.ID != w.To, s.Scope.By == ToEnd && f.Ends[s.Scope.ID].Rack != w.To:
 		return false
-	case s.Kind == Everywhere:
+	case s.Kind == Everywhere, s.Kind <= Cable && len(f.idle) > 0 && f.sideways(s.Link) && near(f.Links[s.Link].From):
 		return true
 	case s.Kind <= Cable && f.HostLink(s.Link):
 		return near(f.Links[s.Link].From) || near(f.Links[s.Link].To)
@@ -237,7 +237,7 @@ func (f *Fabric) Each(r Route, visit func(l topology.LinkID, p float32)) {
 	}
 }
 
-// HostLinks calls visit for the links at the two ends of a route.
+// HostLinks calls visit for the links at the two ends of a route, and those that lead around an idle one.
 func (f *Fabric) HostLinks(r Route, visit func(l topology.LinkID, p float32)) {
 	if up, down := f.soleLinks[r.Src][0], f.soleLinks[r.Dst][1]; up >= 0 && down >= 0 {
 		visit(up, 1)
@@ -249,6 +249,10 @@ func (f *Fabric) HostLinks(r Route, visit func(l topology.LinkID, p float32)) {
 		if p := f.hostP(src, l, r.Way.First); p > 0 {
 			visit(l, p)
 		}
+	}
+	if f.HasIdleLeg(r.Dst) {
+		f.aroundIdleLeg(r, visit)
+		return
 	}
 	for _, l := range dst.Up {
 		if p := f.hostP(dst, l, r.Way.Last); p > 0 {
