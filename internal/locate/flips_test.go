@@ -91,7 +91,7 @@ func TestFlipsAreCountedOnceAcrossFailovers(t *testing.T) {
 	})
 }
 
-// The two bits fall in one class, so only their places tell whose each is.
+// Most of the faint fault's trains cross the heavy one too, so only their bits tell whose each is.
 func TestPortsInSeriesKeepTheirOwnBits(t *testing.T) {
 	eachSeed(t, on(t, narrow), func(r rig) {
 		faults := []*sim.Fault{r.flip(r.link("tor-0-0-0>agg-0-0-1"), 5*sec, 4*sec, 0.005, 20), r.flip(r.link("agg-0-0-1>spine-0-1-0"), 5*sec, 4*sec, 0.001, 44)}

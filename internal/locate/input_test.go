@@ -175,3 +175,23 @@ func BenchmarkStorm(b *testing.B) {
 		b.Errorf("%d findings", len(findings))
 	}
 }
+
+// A trace that asks only the spine fits the topology, and would put the fault on a link that does not exist.
+func TestCablesSwappedBetweenPlanesNameNoLink(t *testing.T) {
+	truth := build(t, narrow)
+	rows := strings.Split(string(truth.CSV()), "\n")
+	for i, row := range rows {
+		if strings.Contains(row, "agg-0-0-0,") && strings.Contains(row, "spine-0-0-0,") || strings.Contains(row, "agg-0-0-1,") && strings.Contains(row, "spine-0-1-0,") {
+			rows[i] = strings.NewReplacer("spine-0-0-0,", "spine-0-1-0,", "spine-0-1-0,", "spine-0-0-0,").Replace(row)
+		}
+	}
+	cfg := sim.Config{Topology: truth, Believed: parse(t, strings.Join(rows, "\n"))}
+	eachTier(t, cfg, []string{"agg-0-0-0>spine-0-0-0", "spine-0-1-0>agg-0-0-1"}, func(r rig, link string) {
+		r.drop(link, 25*sec, 5*sec, floor)
+		r.run(40 * sec)
+		if slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.Link != nil || v.Device != "" }) ||
+			!slices.ContainsFunc(r.Findings(), func(f api.Finding) bool { return f.Severity == api.Critical }) {
+			r.Errorf("want a page that names no link:%s", r.summary())
+		}
+	})
+}

@@ -34,10 +34,7 @@ type claimant struct {
 	trains, sent, harmed float64
 	// perProbe is set if it drops each probe by the same chance, whatever became of the one before.
 	perProbe float64
-	// bits counts the flips at each place, in the hits that no other fault could have caused.
-	bits  map[api.Flip]float64
-	flips float64
-	sure  []api.Instant // of the hits that no other fault could well have caused
+	sure     []api.Instant // of the hits that no other fault could well have caused
 }
 
 // attribute returns, for each verdict that is proven, the hits that are taken to be its own.
@@ -48,9 +45,6 @@ func (t *Tracker) attribute(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Ver
 		if len(claims[i]) > 0 && !h.Retest {
 			c := &claimants[likeliest(claims[i]).verdict]
 			c.trains, c.sent, c.harmed = c.trains+float64(h.Count()), c.sent+float64(h.Sent), c.harmed+float64(h.Harmed)
-			if len(claims[i]) == 1 && h.Kind == api.Corruption {
-				c.learnBit(h)
-			}
 		}
 	}
 	for i := range claimants {
@@ -60,11 +54,6 @@ func (t *Tracker) attribute(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Ver
 		if len(claims[i]) > 1 && h.Kind == api.Loss && h.Count() == 1 && !h.Whole() {
 			for k, c := range claims[i] {
 				claims[i][k].chance = claimants[c.verdict].sharpen(c.chance, float64(t.reach(&verdicts[c.verdict], h)), h)
-			}
-		}
-		if len(claims[i]) > 1 && h.Kind == api.Corruption {
-			for k, c := range claims[i] {
-				claims[i][k].chance *= claimants[c.verdict].bitChance(h)
 			}
 		}
 		if best := closest(claims[i], surely); len(best) == 1 && best[0].during {
@@ -202,25 +191,6 @@ func (c *claimant) sharpen(ofClass, reach float64, h *pool.Hit) float64 {
 	factorial := func(x float64) float64 { log, _ := math.Lgamma(x + 1); return log }
 	binomial := math.Exp(factorial(n) - factorial(k) - factorial(n-k) + k*math.Log(c.perProbe) + (n-k)*math.Log1p(-c.perProbe))
 	return uneven*even + (1-uneven)*reach*binomial
-}
-
-// bitOf returns the place of a hit's first flip.
-func bitOf(h *pool.Hit) api.Flip {
-	return api.Flip{Layer: h.Flips[0].Layer, Offset: h.Flips[0].Offset, Bit: h.Flips[0].Bit}
-}
-
-func (c *claimant) learnBit(h *pool.Hit) {
-	if c.bits == nil {
-		c.bits = map[api.Flip]float64{}
-	}
-	c.bits[bitOf(h)]++
-	c.flips++
-}
-
-// bitChance returns how likely a flip of the fault's is to be where a hit's is. One that has flipped many places is likely to flip a new one.
-func (c *claimant) bitChance(h *pool.Hit) float64 {
-	const places = 1000
-	return (c.bits[bitOf(h)] + float64(1+len(c.bits))/places) / (c.flips + 1 + float64(len(c.bits)))
 }
 
 // inTheMiddle reports whether a fault was surely on for some time before a hit, and still after it.

@@ -95,8 +95,6 @@ func (h *Hit) remembered() bool {
 
 func (h *Hit) classify() infer.Class {
 	switch {
-	case h.Kind == api.Corruption && len(h.Flips) > 0:
-		return infer.Class(uint(h.Flips[0].Offset+int(h.Flips[0].Bit)) % uint(infer.Classes))
 	case h.Kind != api.Loss:
 		return infer.Few
 	case h.Harmed >= h.Sent:

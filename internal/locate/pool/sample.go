@@ -31,6 +31,9 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 	if p.now = now; len(hits) == 0 {
 		return nil
 	}
+	if p.Kind == api.Corruption {
+		classifyByBit(hits)
+	}
 	p.trust(hits)
 	p.following = p.follow(hits, most)
 	plain := count(hits, func(h *Hit) bool { return h.class == infer.Few && h.Owner == 0 }) > followFrom
