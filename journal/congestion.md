@@ -77,6 +77,9 @@ A χ² over pooled moments, tried first, missed both slow paths: a tenth of thei
 
 Virtual time, with all of these in one run: in 6 variants all bursts paged, and so did 1 of the 24 queues that had no fault of their own. The price is that a queue under a perfectly steady overload pages.
 
+In random runs most queues that paged had been given the first hits of another fault, before that was found. So only hits that are known to have crossed the port now count, if there are 20.
+Of six such runs, two still page: one for a loss rate that was overestimated after a reboot, and one for a 5 ms queue amid five faults.
+
 ## What cannot be told
 - A queue must about double the delay that hosts add by themselves.
 - Bursts of *scattered* loss at a changing rate, on a path with a constant extra delay, have only their rank against them, and need about 75 hits. Under noise they never page: with 3 ms added in the lab, 38% of the controls waited longer. So did 31% at a queue of 2 ms, and 26% at a standing one.

@@ -26,6 +26,7 @@ They now open it, against the host's rack-mates, so a slow switch blames none of
 
 ## Two stuck bits on one path
 A hit is a train, and a train that crossed both ports carried both bits to whichever finding won it. Moving single flips between findings would have broken the rule that a hit has one owner, on which failover rests.
-So a train is split on arrival, by a rule without state, and the bits are dealt out over the search's four classes, the commonest first.
+So a train is split on arrival, and the bits are dealt out over the search's four classes, the commonest first.
 Classes used to be the bit's place modulo 4. Weighing bits only when hits were shared out mended the lists, but where two bits shared a class the faint port stayed a shortlist in 3 of 6 seeds.
 One shared class for all the rare bits made unrelated single flips convict a switch. Trains with over three places stay whole, or a port that flips at random would count each train many times.
+Two flips in one probe look like a pair that keeps the checksum, so they stayed together, and 1 flip in 206 went to the wrong port. They are now parted if either bit often comes alone.

@@ -37,7 +37,7 @@ func (l *Locator) report(r *api.SavedReport) {
 		l.unanswered.report(r)
 	}
 	for _, reported := range r.Hits {
-		for _, hit := range byCause(reported) {
+		for _, hit := range l.stuck.byCause(reported) {
 			h := &pool.Hit{Hit: hit, Agent: r.Agent, Seq: r.Seq, Arrived: r.Saved}
 			if l.receive(h, l.lay); len(r.Tallies) == 0 && h.Mapped() && h.Arrived.Sub(h.At) > 2*warningLasts { // it has waited in a spool
 				l.untallied.Hit(l.meter, h.Route, h.During())

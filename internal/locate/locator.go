@@ -47,6 +47,7 @@ type Locator struct {
 	roll       rollCall
 	lessons    lessons
 	untallied  exposure.Untallied
+	stuck      stuckBits
 	recent     recent
 	unanswered unanswered
 	traces     traces
@@ -67,7 +68,7 @@ type Locator struct {
 // New returns a Locator that carries on the known findings: the open ones, and those closed within Memory.
 // Without a topology, t is nil or flat, and findings give only five-tuples and hops.
 func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
-	l := &Locator{options: o.resolved(), unanswered: newUnanswered()}
+	l := &Locator{options: o.resolved(), unanswered: newUnanswered(), stuck: stuckBits{}}
 	if t != nil && !flat(t) {
 		l.fabric = route.New(t)
 		l.meter, l.surveys, l.hosts.Mates = exposure.New(l.fabric), survey.NewBook(l.fabric), l.fabric.Mates
