@@ -89,11 +89,13 @@ func withdrawn(f *finding, p *Publisher) *api.Finding {
 	out := *f.shown
 	out.State, out.Through = api.Withdrawn, p.Publish(&f.Record, api.Withdrawn, interval.Of(out.From, out.Until), "").Through
 	out.Hits, out.Harmed, out.Pending, out.Flips, out.Ending = f.total.trains, f.total.harmed, api.Pending{}, nil, ""
-	switch out.Why = "Another finding explains its hits better."; {
+	switch out.Why = "Another finding explains the harm better."; {
 	case f.kind == api.Corruption:
 		out.Why = "Its flips are now counted in the finding that names their port."
 	case f.recalled > 0:
 		out.Why = "The probes were late, not lost: they have arrived since."
+	case f.early:
+		out.Why = "No loss was confirmed here: the probes came late, a host dropped them, or another finding explains them."
 	}
 	return &out
 }
@@ -270,14 +272,14 @@ func (e *estimate) leadTimes() (likely, most time.Duration) {
 	return likely, max(seconds(waits/max(drift, e.perSecond/8)), likely) + interval.Grain/2
 }
 
-// why tells people what a finding rests on.
+// why tells people what a finding rests on, in words that need no glossary.
 func (t *Tracker) why(out *api.Finding, f *finding) string {
 	senders, receivers := map[[16]byte]bool{}, map[[16]byte]bool{}
 	for _, h := range f.hits {
 		senders[h.Tuple.Src.As16()], receivers[h.Tuple.Dst.As16()] = true, true
 	}
-	harm := map[api.Kind]string{api.Loss: "lost probes", api.Corruption: "had bits flipped", api.Delay: "came late"}[f.kind]
-	text := fmt.Sprintf("%s from %s to %s %s.", plural(out.Hits, "train"), plural(len(senders), "sender"), plural(len(receivers), "receiver"), harm)
+	harm := map[api.Kind]string{api.Loss: "went missing", api.Corruption: "had bits flipped", api.Delay: "came late"}[f.kind]
+	text := fmt.Sprintf("%s from %s to %s %s.", plural(out.Harmed, "probe"), plural(len(senders), "sender"), plural(len(receivers), "receiver"), harm)
 	add := func(when bool, format string, args ...any) {
 		if when {
 			text += " " + fmt.Sprintf(format, args...)
@@ -297,13 +299,14 @@ func (t *Tracker) why(out *api.Finding, f *finding) string {
 	if len(out.Rivals) > 0 {
 		next := out.Rivals[0]
 		add(next.Explains >= out.Hits, "They also crossed %s, but its other traffic came to no harm.", next.Link)
-		add(next.Explains < out.Hits, "This link explains them all; the next best, %s, explains %d.", next.Link, next.Explains)
+		add(next.Explains < out.Hits, "This link explains them all; the next best, %s, explains %d%% of the harm.", next.Link, 100*next.Explains/max(out.Hits, 1))
 	}
 	add(out.Kind == api.Congestion, "The probes that survived beside them were held up, so a full queue dropped them.")
 	add(out.BySize, "Packet size decides which are harmed: %s.", sizesHarmed(f.hits))
 	add(f.surge != 0, "The port had a trickle of loss or congestion before; the onset is that of the rise.")
 	add(out.Host != "" && f.kind == api.Corruption, "It may as well be the memory or the NIC of %s, which nothing tells from its cable.", out.Host)
 	add(out.Host != "" && f.kind != api.Corruption, "The host itself may have dropped them: it has %s, whose drops no counter shows.", t.Hosts.Unseen(out.Host))
+	add(f.vetting.tested != "", "%s", f.vetting.tested)
 	if out.Link != nil {
 		assumption := t.Fabric.Assumption(f.links[0])
 		add(assumption != "", "%s", assumption)

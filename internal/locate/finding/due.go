@@ -68,9 +68,6 @@ func (t *Tracker) publish(f *finding, state api.State, p *Publisher) api.Finding
 	if f.place = proposed; f.early {
 		f.shown.Kind = api.Harm
 	}
-	if state != api.Withdrawn && f.vetting.tested != "" {
-		f.shown.Why += " " + f.vetting.tested
-	}
 	f.shown.Checkpoint = t.checkpoint(f)
 	return *f.shown
 }
