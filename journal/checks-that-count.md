@@ -15,6 +15,18 @@ but about 1 run in 20 of the others fails too, mostly over a `first_loss` or a s
 These were argued, not built. The list's weakness is its lines for rare failures: one scenario that begins to miss a fault every time hides in their count, and is only printed.
 Those counts are estimates from few passes, set so that chance seldom exceeds them.
 
+## Gates that chance does not decide
+
+The real lab's runs differ from one time to the next, so its random batch had budgets for misses and even for false blames. They hid what they were meant to show.
+A virtual run follows from its scenario and seed, so it needs none:
+
+- A grave failure (a wrong place, a crash, a lost report, an invented flip) matches no wildcard, and counts in a spoilt run too.
+- The random batch is 360 virtual runs on fixed seeds. It fails on any grave failure, or if it places under 93% of its faults. The seeds and the bound were fixed
+  before the locator was tried on them. The locator of that time had a wrong place in 8 of 100 runs of another seed, and placed 90.7%.
+- Every small scenario runs in virtual time as well, where a failure is listed by its exact name.
+
+Any change to the code reshuffles the virtual runs, so a pass is one sample of the rate, and does not show that it is zero.
+
 ## What the scorer let through
 
 I read the replays of 280 recorded runs for findings that passed. I had expected right answers that were failed, and found none among the ten false blames that I read.
