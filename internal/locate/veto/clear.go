@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"time"
 
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
@@ -94,13 +95,21 @@ func (c *check) placeOn(h *pool.Hit, d topology.DeviceID) int {
 }
 
 // hasRoute reports whether a switch answered most of the first traces that came its way in a scope.
-// One that has no route for a packet does not answer its trace either.
+// One that has no route for a packet does not answer its trace either. One that only limits its answers is never silent for long.
 func (c *check) hasRoute(s route.Site) bool {
+	answers, last, silence := 0, c.During.From, time.Duration(0)
 	darkened, judged := c.darkened(s, 0.5, func(h *pool.Hit) (dark, answered bool) {
 		place := c.placeOn(h, s.Device)
-		return int(h.Reached) == place && h.Dark > 0, int(h.Reached) > place && c.Fabric.Crosses(s, h.Route) >= route.Certain
+		dark, answered = int(h.Reached) == place && h.Dark > 0, int(h.Reached) > place && c.Fabric.Crosses(s, h.Route) >= route.Certain
+		if dark {
+			silence = max(silence, h.Path.At.Sub(last))
+		} else if answered {
+			answers, last = answers+1, h.Path.At
+		}
+		return dark, answered
 	})
-	return !darkened && (judged || c.Meter.Crossed(s, c.During) > 0)
+	limited := answers >= firstTraces && silence < longestLimit
+	return limited || !darkened && (judged || c.Meter.Crossed(s, c.During) > 0)
 }
 
 // diedBefore reports whether nearly all traces went dark, for two hops or more, before they could get to a site.

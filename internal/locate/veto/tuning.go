@@ -24,6 +24,8 @@ const (
 	leastPairs = 6
 	// firstTraces of a total loss say where it is.
 	firstTraces = 7
+	// longestLimit is the longest that a switch which limits its answers is taken to give none.
+	longestLimit = 500 * time.Millisecond
 	// spellGap parts two spells of harm.
 	spellGap = 300 * time.Millisecond
 	// Routes are taken to have held during a fault if surveys found them the same within bracket before it and after.

@@ -303,6 +303,29 @@ func TestTheFirstTracesSayWhereTheLossIs(t *testing.T) {
 	r.stays(downlink, false)
 }
 
+// A switch without a route answers no trace at all. One that limits its answers gives some throughout.
+func TestASwitchThatLimitsItsAnswersHasARoute(t *testing.T) {
+	for _, c := range []struct {
+		answers func(i int) bool
+		stays   bool
+	}{{func(i int) bool { return i < 8 || i%5 == 0 }, false}, {func(i int) bool { return i < 8 }, true}} {
+		r, i := newRig(t), 0
+		r.surveys(10)
+		r.claim = r.claimOf(downlink, 1)
+		r.claim.Whole = true
+		r.trace(21, "agg-0-0-1>tor-0-0-2")
+		r.hits(40, func(h *pool.Hit) {
+			if c.answers(i) {
+				lostWhole(2)(h)
+			} else {
+				lostWhole(1)(h)
+			}
+			i++
+		}, downlink)
+		r.stays("agg-0-0-1", c.stays)
+	}
+}
+
 // The loss ended because routes left the dead cable, and not because whatever was dead came back.
 func TestATraceJustAfterTheLossClearsALinkIfTheCableWentOutOfUse(t *testing.T) {
 	for _, inUse := range []bool{false, true} {
