@@ -101,6 +101,7 @@ func (l *Locator) account(agent string, hb *api.Heartbeat, now api.Instant) {
 		l.untallied.Delivered(l.meter, host)
 	}
 	l.traces.heartbeat(l.fabric, host, hb, now)
+	l.fabric.SetIdleLeg(host, hb.IdleLeg)
 	l.unanswered.unheard(hb.Unheard)
 	for i := range hb.Surveys {
 		l.survey(&hb.Surveys[i])

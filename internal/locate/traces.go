@@ -91,7 +91,6 @@ func (s *traces) note(f *route.Fabric, t route.Trace, tuple api.Tuple, p *api.Pa
 }
 
 func (s *traces) heartbeat(f *route.Fabric, host topology.DeviceID, hb *api.Heartbeat, now api.Instant) {
-	f.SetIdleLeg(host, hb.IdleLeg)
 	if s.legs.note(host, hb.IdleLeg, now); s.probing == 0 && hb.Counters.Received > 0 && len(f.Switches) > 1 {
 		s.probing = now
 	}
