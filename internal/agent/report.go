@@ -20,9 +20,6 @@ const (
 	// A collector pays for each request, so a steady background of losses waits a little longer.
 	backgroundRate  = 1.5
 	backgroundBurst = 4
-	// A warning is needed only once the fault's first hits are reported, so it can wait a little longer.
-	warningRate  = 2
-	warningBurst = 4
 	// slowEvery holds for reports of nothing but host trouble, and while the collectors have yet to save the last one.
 	slowEvery = time.Second
 	// sheddingEvery holds for all reports while the host is short of CPU. Each costs it and three collectors an fsync.
@@ -37,6 +34,7 @@ const (
 type reporter struct {
 	uplink                        *uplink.Uplink
 	reports, background, warnings *rate.Limiter
+	warned                        time.Time
 	// When each was last sent.
 	reported, rates, roundTrips time.Duration
 	orders                      *uplink.Orders // that the last heartbeat was about
@@ -46,7 +44,7 @@ type reporter struct {
 func newReporter(link *uplink.Uplink) *reporter {
 	return &reporter{
 		uplink: link, reports: rate.NewLimiter(reportRate, reportBurst),
-		background: rate.NewLimiter(backgroundRate, backgroundBurst), warnings: rate.NewLimiter(warningRate, warningBurst),
+		background: rate.NewLimiter(backgroundRate, backgroundBurst), warnings: rate.NewLimiter(api.WarningRate, api.WarningBurst),
 	}
 }
 
@@ -65,7 +63,10 @@ func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now
 	if changed {
 		r.orders, r.rates = orders, 0
 	}
-	if changed || r.uplink.Due(now) || p.Warns() && !p.Shedding() && r.warnings.AllowN(at, 1) {
+	if changed || r.uplink.Due(now) || p.Warns() && !p.Shedding() && at.Sub(r.warned) >= api.WarningGap && r.warnings.AllowN(at, 1) {
+		if p.Warns() {
+			r.warned = at
+		}
 		r.beat(p, now)
 	}
 }

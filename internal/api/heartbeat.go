@@ -55,7 +55,10 @@ type Heartbeat struct {
 // The most that one heartbeat carries.
 const (
 	MaxWarnings = 64
-	MaxSurveys  = 256
+	// Warnings bring a heartbeat forward, up to WarningRate times a second and WarningGap apart.
+	// WarningBurst lasts until a fault on the host's own link has been named.
+	WarningRate, WarningBurst, WarningGap = 2, 16, 40 * time.Millisecond
+	MaxSurveys                            = 256
 )
 
 // Counters count probes since the agent started.

@@ -19,28 +19,31 @@ import (
 
 // following is what faults have shown of whether traces follow probes.
 type following struct {
-	agreed map[route.Site]float64
+	// What the routine hits of each site have shown, and its tests. Those are on other five-tuples, so the two add up.
+	agreed, tested map[route.Site]float64
 	// The latest fault that seemed to be on all of a leaf's cables to the spines.
 	spreadOver string
 	spreadAt   api.Instant
 }
 
 // agree takes the odds that one fault gives.
-func (s *following) agree(site route.Site, odds float64) {
+func agree(shown *map[route.Site]float64, site route.Site, odds float64) {
 	if odds < loop.FollowFrom {
 		return
 	}
-	if s.agreed == nil {
-		s.agreed = map[route.Site]float64{}
+	if *shown == nil {
+		*shown = map[route.Site]float64{}
 	}
-	s.agreed[site] = max(odds, s.agreed[site])
+	(*shown)[site] = max(odds, (*shown)[site])
 }
 
 // followsProbes reports whether the fabric has shown that a trace takes its probes' path.
 func (l *Locator) followsProbes() bool {
 	sum := 0.0
-	for _, odds := range l.traces.following.agreed {
-		sum += odds
+	for _, shown := range [...]map[route.Site]float64{l.traces.following.agreed, l.traces.following.tested} {
+		for _, odds := range shown {
+			sum += odds
+		}
 	}
 	return sum >= loop.ShownFrom || l.traces.consistent() || l.fabric.ConfirmsHops()
 }
@@ -116,8 +119,8 @@ func (l *Locator) bearOut(w *weighing, verdicts []infer.Verdict) bool {
 			continue
 		}
 		odds := l.agreement(w, v)
-		s.agree(v.Site, odds)
-		agreed = agreed || s.agreed[v.Site] > 0
+		agree(&s.agreed, v.Site, odds)
+		agreed = agreed || s.agreed[v.Site]+s.tested[v.Site] > 0
 		if standing++; w.Kind == api.Loss && v.Rate[infer.Whole] > total && odds > -loop.FollowFrom {
 			dead++
 		}

@@ -54,7 +54,7 @@ func (l *Locator) test(now api.Instant) {
 		return
 	}
 	for _, proof := range l.loop.Step(l.latest, l.hosts.Period()+time.Second) {
-		l.traces.following.agree(route.LinkSite(proof.Link), proof.Followed)
+		agree(&l.traces.following.tested, route.LinkSite(proof.Link), proof.Followed)
 		l.findings.Prove(l.pools[0].Pool, proof, l.latest)
 	}
 	l.findings.TestsLost(l.loop.Losses(), l.latest)

@@ -15,7 +15,6 @@ import (
 const (
 	reportRate, reportBurst         = 4, 8
 	backgroundRate, backgroundBurst = 1.5, 4 // for reports of nothing but a steady background of losses
-	warningRate, warningBurst       = 2, 4
 	detailedHits                    = 64
 	ratesEvery                      = 10 * time.Second
 	tallyLead                       = 10 * time.Second // of a report, before its evidence
@@ -35,6 +34,7 @@ type uplink struct {
 	warnings   []api.Hit
 	warned     []*train // the same
 	warnLimit  *rate.Limiter
+	warnGap    *rate.Limiter
 	heartbeats uint64
 	ratesSent  api.Instant
 }
@@ -42,7 +42,7 @@ type uplink struct {
 func newUplink() uplink {
 	return uplink{
 		reports: rate.NewLimiter(reportRate, reportBurst), background: rate.NewLimiter(backgroundRate, backgroundBurst),
-		warnLimit: rate.NewLimiter(warningRate, warningBurst),
+		warnLimit: rate.NewLimiter(api.WarningRate, api.WarningBurst), warnGap: rate.NewLimiter(rate.Every(api.WarningGap), 1),
 	}
 }
 
@@ -102,14 +102,15 @@ func (a *agent) warn(t *train, hit api.Hit) {
 	if a.warnings, a.warned = append(a.warnings, hit), append(a.warned, t); len(a.warnings) > 1 {
 		return
 	}
-	a.whenAllowed(a.warnLimit, func() {
+	send := func() {
 		n := min(len(a.warnings), api.MaxWarnings)
 		for _, t := range a.warned[:n] {
 			t.told = t.told || a.fleet.Now() >= a.cutUntil
 		}
 		a.heartbeat(a.warnings[:n]...)
 		a.warnings, a.warned = nil, nil
-	})
+	}
+	a.whenAllowed(a.warnLimit, func() { a.whenAllowed(a.warnGap, send) })
 }
 
 // flush reports the unsent evidence. A report waits in the spool while the agent is cut off, and outlives a kill.

@@ -304,6 +304,12 @@ func (m *Meter) Listened(id route.EndID, v interval.Interval) (listened, known b
 	return e.tallied && covered > 0.999, e.heard.end() >= v.Until
 }
 
+// Awaited reports whether an end has yet to report on a time. Its spool may hold harm of then.
+func (m *Meter) Awaited(id route.EndID, t api.Instant) bool {
+	e := &m.ends[id]
+	return e.heard.end() < t || e.late || m.behind(e)
+}
+
 // Live reports whether an end would have told of any harm during v. One that sends heartbeats without tallies is presumed to.
 func (m *Meter) Live(id route.EndID, v interval.Interval) bool {
 	listened, _ := m.Listened(id, v)

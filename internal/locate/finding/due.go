@@ -24,13 +24,14 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 		if n := len(f.departed); n > 0 && f.departed[n-1].old(p.Saved) {
 			f.trimDeparted(p.Saved)
 		}
+		t.await(f, p.Now)
 		t.conclude(f, p.Now)
 		t.vet(f, p.Now)
 		state := t.stateOf(f, p)
 		if !f.Changed && (state == api.Open && t.canClearMore(f) || t.drainedSince(f)) {
 			f.Changed = true
 		}
-		if state == api.Open {
+		if state != "" {
 			t.inheritHarm(f)
 		}
 		if !f.early && (state == api.Open || state != f.state) {
@@ -84,7 +85,7 @@ func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 		return ""
 	case empty:
 		return api.Withdrawn
-	case p.Quiet(&f.Record, total.during.Until, f.quietToClose()) && t.watched(f):
+	case !f.early && p.Quiet(&f.Record, total.during.Until, f.quietToClose()) && t.watched(f):
 		return api.Closed
 	}
 	return api.Open

@@ -232,7 +232,8 @@ func (t *Tracker) regrade(f *finding, now api.Instant) {
 		f.critical = true
 	case f.recount().hole():
 		f.critical = !t.routedAround(f)
-	case f.sustained >= sure*t.Critical && f.perSecond > f.usual || f.low >= t.Critical:
+	case f.sustained >= sure*t.Critical && f.perSecond > f.usual || f.low >= t.Critical,
+		f.testedRate*min(f.total.during.Length().Seconds()/floorTime.Seconds(), 1) >= t.Critical:
 		f.critical = true
 	default:
 		// The rate is near the line. A trickle would have gone on, so harm that soon ended was a stronger fault's.

@@ -18,10 +18,8 @@ import (
 
 // A test names a link before its probes can be called lost. The finding is then harm, until a verdict
 // on reported hits says which sort. Failing that, reports of its hits do so from verdictWithin on. After harmFor, it is withdrawn.
-const verdictWithin, harmFor = 3500 * time.Millisecond, 8 * time.Second
-
-// spellGap parts two spells of a floor fault's harm.
-const spellGap = 700 * time.Millisecond
+// Hosts that cannot report put that off, up to longestHarm.
+const verdictWithin, harmFor, longestHarm = 3500 * time.Millisecond, 8 * time.Second, 15 * time.Minute
 
 // Prove takes in a place that a test has named.
 func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
@@ -42,7 +40,7 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 	if f == nil {
 		f = t.open(api.Loss, p, now)
 		rate, spread := float64(proof.Missing)/float64(proof.Probes), math.Exp(2/math.Sqrt(float64(proof.Short)))
-		f.early, f.warnings, f.tested, f.stale = true, proof.Hits, interval.Of(proof.Hits[0].At, now), true
+		f.early, f.warnings, f.tested, f.stale = true, proof.Hits, interval.At(proof.Hits[0].At).Join(interval.At(proof.Until)), true
 		f.estimate = estimate{perProbe: rate, low: rate / spread, high: min(rate*spread, 1), perTrain: float64(proof.Short) / float64(proof.Trains), n: 1, at: now, pool: losses}
 		for _, h := range proof.Hits {
 			if g := t.byNumber[h.Owner]; g == nil || !t.stands(g) {
@@ -50,6 +48,7 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 			}
 		}
 	}
+	f.testedRate = float64(proof.Missing) / float64(proof.Probes) * math.Exp(-2/math.Sqrt(float64(proof.Short)))
 	f.move(p)
 	if f.state != "" && !p.equal(&f.vetting.public) {
 		f.Changed, f.Urgent = true, true
@@ -72,6 +71,22 @@ func (t *Tracker) Faulty(now api.Instant) map[topology.LinkID]bool {
 	return faulty
 }
 
+// await restarts the clock of a harm while most of its receivers have yet to report on its time.
+func (t *Tracker) await(f *finding, now api.Instant) {
+	if !f.early || f.shown == nil || t.Fabric == nil || now.Sub(f.since) < verdictWithin || now.Sub(f.tested.Until) > longestHarm {
+		return
+	}
+	awaited := 0
+	for _, tuple := range f.shown.Tuples {
+		if receiver, ok := t.Fabric.End(tuple.Dst); ok && t.Meter.Awaited(receiver, f.tested.From) {
+			awaited++
+		}
+	}
+	if 2*awaited > len(f.shown.Tuples) {
+		f.since = now.Add(-verdictWithin)
+	}
+}
+
 // conclude turns harm into loss without a verdict. The test has placed it and given its rate, so it takes only
 // that most of its warnings have become final.
 func (t *Tracker) conclude(f *finding, now api.Instant) {
@@ -79,12 +94,18 @@ func (t *Tracker) conclude(f *finding, now api.Instant) {
 		return
 	}
 	var hits []*pool.Hit
+	shared := 0 // with another fault that stands
 	for _, h := range f.pool.During(interval.Of(f.tested.From, now)) {
 		g, last := t.byNumber[h.Owner], f.tested.Until
 		if len(hits) > 0 {
 			last = max(last, hits[len(hits)-1].At)
 		}
-		if reported(h) && h.Mapped() && !h.Whole() && h.At.Sub(last) < spellGap && t.crosses(&f.place, h.Taken()) >= 0.5 && (g == nil || g == f || !t.stands(g)) {
+		if reported(h) && h.Mapped() && !h.Whole() && h.At.Sub(last) < loop.SpellGap && t.crosses(&f.place, h.Taken()) >= 0.5 {
+			if g != nil && g != f && t.stands(g) {
+				if shared++; shared%2 == 1 || g.perProbe > 2*f.high {
+					continue
+				}
+			}
 			hits = append(hits, h)
 		}
 	}
@@ -116,11 +137,11 @@ func (t *Tracker) began(f *finding) api.Instant {
 			return g != f && g.kind == api.Loss && !g.empty() && g.total.during.Widen(settling).Holds(l.At) && t.crosses(&g.place, l.Route) > 0
 		}
 		// The fault must be likelier than the baseline, although no routine train met it in between.
-		if gap := first.Sub(l.At); gap > 0 && gap < spellGap && t.crosses(&f.place, l.Route) >= 0.5 && f.perTrain*math.Exp(-f.perSecond*gap.Seconds()) > l.Baseline && !slices.ContainsFunc(t.all, on) {
+		if gap := first.Sub(l.At); gap > 0 && gap < loop.SpellGap && t.crosses(&f.place, l.Route) >= 0.5 && f.perTrain*math.Exp(-f.perSecond*gap.Seconds()) > l.Baseline && !slices.ContainsFunc(t.all, on) {
 			f.testLost = min(cmp.Or(f.testLost, l.At), l.At)
 		}
 	}
-	if first.Sub(f.testLost) < spellGap {
+	if first.Sub(f.testLost) < loop.SpellGap {
 		return min(first, f.testLost)
 	}
 	return first

@@ -77,14 +77,15 @@ type finding struct {
 
 	estimate
 	grade
-	vetting   vetting
-	early     bool              // it is harm
-	tested    interval.Interval // when it lost probes, as far as tests know
-	warnings  []*pool.Hit       // that led to its test
-	testLost  api.Instant       // the first probe that it took from a test, if that was before its first hit
-	shown     *api.Finding      // as last published
-	uncleared []topology.LinkID // that all of its five-tuples cross, and no clean one
-	through   uint64            // the last report that a former leader took into account
+	vetting    vetting
+	early      bool              // it is harm
+	tested     interval.Interval // when it lost probes, as far as tests know
+	warnings   []*pool.Hit       // that led to its test
+	testedRate float64           // the low end of what a test measured
+	testLost   api.Instant       // the first probe that it took from a test, if that was before its first hit
+	shown      *api.Finding      // as last published
+	uncleared  []topology.LinkID // that all of its five-tuples cross, and no clean one
+	through    uint64            // the last report that a former leader took into account
 
 	unsent    uint64    // the first report with a hit that it has got since it was published, or 0
 	robbed    bool      // as published, it counts a hit that another has got since
@@ -162,6 +163,8 @@ func (f *finding) recount() *tally {
 		}
 		if f.early && f.total.trains == 0 {
 			f.total.during = f.tested
+		} else if f.early {
+			f.total.during.Until = max(f.total.during.Until, f.tested.Until)
 		}
 	}
 	return &f.total

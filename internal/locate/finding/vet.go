@@ -127,15 +127,12 @@ func (t *Tracker) stands(f *finding) bool {
 	return f.vetting.proven && f.equal(&f.vetting.proposed) && t.pinned(&f.place) && f.state != api.Withdrawn
 }
 
-// sparing leaves out the hits of a finding that stands, if another place would take most of them. Its switch may.
+// sparing leaves out the hits that may have crossed the place of a finding that stands, although this weighing has no verdict for it.
+// Its cable or its switch may take them.
 func (t *Tracker) sparing(hits []*pool.Hit, at *place, upheld map[*finding]bool) []*pool.Hit {
-	taken := map[int]int{}
-	for _, h := range hits {
-		taken[h.Owner] += h.Count()
-	}
 	return filter(hits, func(h *pool.Hit) bool {
 		g := t.byNumber[h.Owner]
-		return g == nil || !t.stands(g) || upheld[g] || g.same(at) || g.overlaps(at) || 2*taken[h.Owner] < g.recount().trains || at.form >= oneCable && t.partOf(&g.place, at)
+		return g == nil || !t.stands(g) || upheld[g] || g.overlaps(at) || t.crosses(&g.place, h.Taken()) == 0 || h.Whole() != g.total.hole() || at.form >= oneCable && t.partOf(&g.place, at)
 	})
 }
 

@@ -106,9 +106,11 @@ func (c *chooser) addWitnesses(suspect topology.LinkID, probes float64) {
 // addControls takes five-tuples that avoid a suspect, and cross the sites that many of its witnesses do.
 func (c *chooser) addControls(suspect topology.LinkID) {
 	shared := shared(slices.Concat(c.test.rows, c.rows), suspect)
-	all := shared[route.LinkSite(suspect)]
+	all, link := shared[route.LinkSite(suspect)], &c.Fabric.Links[suspect]
 	maps.DeleteFunc(shared, func(s route.Site, probes float64) bool {
-		return probes < sharedFrom*all || s == route.LinkSite(suspect)
+		// The links next to it are ports of one switch, which may fail together.
+		next := s.Kind == route.Link && (c.Fabric.Links[s.Link].To == link.From || c.Fabric.Links[s.Link].From == link.To)
+		return probes < sharedFrom*all && !next || s == route.LinkSite(suspect)
 	})
 	var candidates []*row
 	for _, s := range slices.SortedFunc(maps.Keys(shared), route.Compare) {

@@ -167,11 +167,17 @@ func (l *Loop) inVain(t *test) {
 	}
 }
 
-// routine returns the hits that a link's counter rests on, and that are still hits.
-func (l *Loop) routine(link topology.LinkID) []*pool.Hit {
+// routine returns the hits that a link's counter rests on, that are still hits, and that go on until the given time without a pause.
+func (l *Loop) routine(link topology.LinkID, until api.Instant) []*pool.Hit {
 	hits := slices.DeleteFunc(slices.Clone(l.links[link].hits), func(h *pool.Hit) bool {
 		return h.Removed() || l.Fabric.Crosses(route.LinkSite(link), h.Route) == 0
 	})
 	slices.SortStableFunc(hits, pool.ByTime)
+	for i, h := range slices.Backward(hits) {
+		if until.Sub(h.At) > SpellGap {
+			return hits[i+1:]
+		}
+		until = min(until, h.At)
+	}
 	return hits
 }

@@ -43,12 +43,30 @@ func (l *Loop) judge(t *test) (Proof, bool) {
 		if tr.proven() && tr.traced() {
 			return tr.proof(), true
 		}
-		if odds[tr.link] > max(clearedAt, min(odds[trials[0].link]-overBaseline, overBaseline)) && (len(tr.witnesses) > 0 || t.rounds == 1) {
-			t.suspects = append(t.suspects, tr.link)
+		if odds[tr.link] < clearedAt || len(tr.witnesses) == 0 && t.rounds > 1 {
+			continue
+		}
+		// A link whose traffic is harmed by others gives way to those.
+		if lead, rivals := tr.lead(); lead > clearedAt || odds[tr.link] < overBaseline && odds[tr.link] > odds[trials[0].link]-overBaseline {
+			t.keep(l, tr.link)
+		} else if odds[tr.link] >= overBaseline {
+			t.keep(l, rivals...)
 		}
 	}
 	t.heavy = t.heavy && len(trials) > 0 && odds[trials[0].link] > overBaseline
 	return Proof{}, false
+}
+
+// keep makes links suspects of the next round, unless their twins are, or another test has them.
+func (t *test) keep(l *Loop, links ...topology.LinkID) {
+	for _, link := range links {
+		taken := func(twin topology.LinkID) bool {
+			return l.underTest(twin) && (twin == link || l.Fabric.Links[twin].From != l.Fabric.Links[link].From)
+		}
+		if len(t.suspects) < mostSuspects && !l.faulty[link] && !slices.ContainsFunc(l.Fabric.Twins(link), taken) {
+			t.suspects = append(t.suspects, link)
+		}
+	}
 }
 
 // newTrial takes a link together with those in series that carry the same traffic, and with those parallel to it unless traces tell them apart.
@@ -110,16 +128,31 @@ func (tr *trial) floorOdds(beyond float64) (odds float64) {
 	return odds
 }
 
+// firstLoss returns the earliest that a witness lost a probe.
+func (tr *trial) firstLoss() api.Instant {
+	first := tr.now
+	for _, s := range tr.witnesses {
+		if s.short > 0 {
+			first = min(first, s.firstLoss)
+		}
+	}
+	return first
+}
+
 func (tr *trial) proven() bool {
-	routine := tr.routine(tr.link)
+	routine := tr.routine(tr.link, tr.firstLoss())
 	if len(routine) == 0 || tr.floorOdds(harmlessRate) < overHarmless || tr.floorOdds(0)+min(tr.oddsAt(tr.link, routine[len(routine)-1].At), overBaseline/2) < overBaseline {
 		return false
 	}
-	all := scaled(slices.Concat(tr.witnesses, tr.controls), tr.witnesses)
+	all := scaled(slices.Clone(tr.witnesses), tr.witnesses)
 	lasts := slices.ContainsFunc(tr.witnesses, func(s sample) bool {
 		return s.short > 0 && s.firstLoss.Sub(routine[0].At)+time.Duration(s.short/s.trains*float64(roundLength)) > longestBurst
 	})
-	return lasts && tr.widelySeen() && !sparesSome(tr.worst(tr.witnesses)) && even(tr.worst(all[:len(tr.witnesses)])) && tr.lead(all) >= overRivals
+	if !lasts || !tr.widelySeen() || sparesSome(tr.worst(tr.witnesses)) || !even(tr.worst(all)) || tr.mayPickPairs() {
+		return false
+	}
+	lead, _ := tr.lead()
+	return lead >= overRivals
 }
 
 // widelySeen reports whether enough five-tuples were harmed that neither a few hosts nor stray traces can have faked it.
@@ -218,119 +251,11 @@ func even(samples []sample) bool {
 	return odds < float64(len(samples))/2+unevenFrom
 }
 
-// A cause is a site with the chance that each sample crossed it.
-type cause struct {
-	crossed []float64
-	link    *topology.Link // nil if the site is wider
-}
-
-// cost returns the odds against a cause, beside some others. Ports of one switch often fail together.
-func (c *cause) cost(others []cause) float64 {
-	switch {
-	case c.link == nil:
-		return penalty + wider
-	case slices.ContainsFunc(others, func(o cause) bool { return o.link != nil && (o.link.From == c.link.From || o.link.To == c.link.To) }):
-		return kindred
-	}
-	return penalty
-}
-
-// lead returns the odds by which the best explanation with the place beats the best without it. The witnesses come first in all.
-func (tr *trial) lead(all []sample) float64 {
-	sites := []route.Site{{Kind: route.Everywhere}}
-	for _, s := range all {
-		if s.short > 0 {
-			sites = append(sites, s.sites...)
-		}
-	}
-	slices.SortFunc(sites, route.Compare)
-	var rivals []cause
-	for _, site := range slices.Compact(sites) {
-		var rival cause
-		if site.Kind == route.Link {
-			rival.link = &tr.Fabric.Links[site.Link]
-		}
-		for _, s := range all {
-			rival.crossed = append(rival.crossed, float64(tr.Fabric.Crosses(site, s.Route)))
-		}
-		if site.Kind != route.Link || !slices.Contains(tr.place, site.Link) {
-			rivals = append(rivals, rival)
-		}
-	}
-	own := cause{crossed: append(slices.Repeat([]float64{1}, len(tr.witnesses)), make([]float64, len(tr.controls))...), link: &tr.Fabric.Links[tr.link]}
-	without := math.Inf(-1)
-	for _, first := range rivals {
-		if slices.ContainsFunc(first.crossed[:len(tr.witnesses)], func(p float64) bool { return p > 0 }) {
-			without = max(without, best(all, []cause{first}, rivals))
-		}
-	}
-	return best(all, []cause{own}, rivals) - without
-}
-
-// best returns the likelihood of some causes, together with whichever others add to it.
-func best(all []sample, causes, others []cause) float64 {
-	const most = 4
-	for likelihood := fit(all, causes); ; {
-		var next []cause
-		for _, other := range others {
-			with := append(slices.Clip(causes), other)
-			if l := fit(all, with); l > likelihood {
-				likelihood, next = l, with
-			}
-		}
-		if causes = next; next == nil || len(next) == most {
-			return likelihood
-		}
-	}
-}
-
-// fit returns the likelihood of some causes at their best rates, over the baseline's and less their costs.
-func fit(all []sample, causes []cause) (likelihood float64) {
-	const steps = 6
-	var space [3][8]float64
-	rates, exposure, own := space[0][:len(causes)], space[1][:len(causes)], space[2][:len(causes)]
-	for k, c := range causes {
-		for i, s := range all {
-			rates[k], exposure[k] = rates[k]+c.crossed[i]*s.short, exposure[k]+c.crossed[i]*s.trains
-		}
-		rates[k] /= max(exposure[k], 1e-9)
-	}
-	chance := func(i int) float64 {
-		sum := all[i].baseline
-		for k, c := range causes {
-			sum += rates[k] * c.crossed[i]
-		}
-		return sum
-	}
-	for range steps {
-		clear(own)
-		for i, s := range all {
-			if s.short > 0 {
-				part := s.short / chance(i)
-				for k, c := range causes {
-					own[k] += part * rates[k] * c.crossed[i]
-				}
-			}
-		}
-		for k := range rates {
-			rates[k] = own[k] / max(exposure[k], 1e-9)
-		}
-	}
-	for i, s := range all {
-		if s.short > 0 {
-			likelihood += s.short * math.Log(chance(i)/s.baseline)
-		}
-	}
-	for k, c := range causes {
-		likelihood -= rates[k]*exposure[k] + c.cost(causes[:k])
-	}
-	return likelihood
-}
-
 func (tr *trial) proof() Proof {
-	p := Proof{Link: tr.link, Links: tr.place, Hits: tr.routine(tr.link), Tuples: len(tr.witnesses), Followed: tr.followed()}
+	p := Proof{Link: tr.link, Links: tr.place, Hits: tr.routine(tr.link, tr.firstLoss()), Tuples: len(tr.witnesses), Followed: tr.followed()}
 	for _, s := range tr.witnesses {
 		c := s.count()
+		p.Until = max(p.Until, s.firstLoss)
 		p.Trains, p.Short, p.Probes, p.Missing = p.Trains+c.Due, p.Short+c.Short, p.Probes+c.Probes+c.Missing, p.Missing+c.Missing
 	}
 	for _, s := range tr.controls {

@@ -70,6 +70,7 @@ type Proof struct {
 	Links []topology.LinkID
 	Link  topology.LinkID
 	Hits  []*pool.Hit // the routine ones that led to the test
+	Until api.Instant // the latest that it is known to have lost a probe
 	// The counts are of the witnesses.
 	Tuples, Trains, Short, Probes, Missing int
 	Controls                               int // probes

@@ -39,13 +39,17 @@ const (
 	overBaseline, overHarmless, overRivals = 26, 6, 11
 	// Each fault in an explanation costs penalty, and one that is not at a link wider more. Another port of the same switch costs kindred.
 	penalty, wider, kindred = 12, 3, 3
+	// SpellGap parts two spells of a floor fault's harm.
+	SpellGap = 700 * time.Millisecond
 	// Loss must go on for more than longestBurst. A route change takes a few probes too.
 	longestBurst = 60 * time.Millisecond
+	// Loss of heavyFrom times the floor's also needs overPairs against a switch that picks pairs of hosts.
+	heavyFrom, overPairs = 4, 11
 	// It takes leastHarmed five-tuples. Where counters may be old, those must have as many senders and receivers.
 	// The paths of leastConfirmed must have been traced again.
 	leastHarmed, leastConfirmed = 3, 2
 	// Counts are scaled down to mostCounted harmed trains, since many more say nothing about a fault that is not even.
-	mostCounted = 30
+	mostCounted = 60
 	// unevenFrom is the odds, beyond those due by chance, at which the witnesses' losses differ too much for a fault on their link.
 	unevenFrom = 4.5
 	// So do those of one that lost nothing, where sureToLose trains were due.
