@@ -77,8 +77,8 @@ A χ² over pooled moments, tried first, missed both slow paths: a tenth of thei
 
 Virtual time, with all of these in one run: in 6 variants all bursts paged, and so did 1 of the 24 queues that had no fault of their own. The price is that a queue under a perfectly steady overload pages.
 
-In random runs most queues that paged had been given the first hits of another fault, before that was found. So only hits that are known to have crossed the port now count, if there are 20.
-Of six such runs, two still page: one for a loss rate that was overestimated after a reboot, and one for a 5 ms queue amid five faults.
+In random runs most queues that paged had been given the first hits of another fault, before that was found. Counting only the hits that were traced across the port (aaa1bf3) mended four of six such runs.
+But a congested port uses up the traces, so a silent fault on it then went unpaged in 8 of 16 simulations, against none. It was taken out: a needless page costs less.
 
 ## What cannot be told
 - A queue must about double the delay that hosts add by themselves.

@@ -9,7 +9,6 @@ import (
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
-	"dropsight/internal/locate/route"
 )
 
 // outage reports whether a site lost more than a queue does: a quarter of its probes, from most of its trains, for a second.
@@ -62,19 +61,6 @@ func (f *finding) queueShown(now api.Instant) bool {
 	}
 	share, _ := steadiness(f.hits)
 	return share <= 0.5
-}
-
-// across returns the hits of a finding that are known to have crossed its place, unless those are too few to judge by.
-// The others may be the first of another fault, which has yet to be found.
-func (t *Tracker) across(f *finding) []*pool.Hit {
-	const enough = 20
-	sure := filter(f.recountHits(), func(h *pool.Hit) bool {
-		return h.Mapped() && !h.Retest && t.crosses(&f.place, h.Taken()) >= route.Certain
-	})
-	if len(sure) < enough {
-		return f.hits
-	}
-	return sure
 }
 
 // A shape is where in its train a hit's probes were lost.

@@ -160,7 +160,7 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 	if f.kind == api.Loss && !f.critical {
 		// Beside a queue, single losses at under half of the critical rate do not page.
 		trickle := 2*f.usual + t.Critical/2*f.probeRate()
-		own := t.across(f)
+		own := f.recountHits()
 		is, silent := congested(marksOf(own, trickle))
 		if f.congested = is || f.congested && silent == 0; silent != 0 && was.congested {
 			if f.critical = true; f.state != "" { // otherwise it only looked like a queue at first

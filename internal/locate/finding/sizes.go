@@ -46,7 +46,7 @@ func newSizeMix(mtu int) sizeMix {
 
 // describeSizes gives the harm by packet size, and says whether size decides it.
 func (t *Tracker) describeSizes(out *api.Finding, f *finding) {
-	const odds, factor, leastHits = 14, 3, 20
+	const odds, factor, leastHits, nearlyAll = 14, 3, 20, 0.8
 	hits := filter(f.hits, func(h *pool.Hit) bool { return h.Count() == 1 })
 	if len(hits) == 0 || f.perProbe == 0 || f.kind == api.Delay {
 		return
@@ -80,13 +80,14 @@ func (t *Tracker) describeSizes(out *api.Finding, f *finding) {
 		}
 		byTrains, byProbes = byTrains+excess(m.trains[i]), byProbes+excess(m.probes[i])
 	}
-	out.BySize = min(byTrains, byProbes) > odds || m.narrowness(hits) > odds || len(hits) >= leastHits && parity(hits) != ""
+	// A fault that takes nearly every probe takes every length.
+	out.BySize = f.perProbe < nearlyAll && (min(byTrains, byProbes) > odds || m.narrowness(hits) > odds || len(hits) >= leastHits && parity(hits) != "")
 }
 
 // narrowness returns the log of the odds against the hits' lengths lying so close together by chance. It finds a few lengths within one band.
 func (m *sizeMix) narrowness(hits []*pool.Hit) float64 {
 	const ipv6More, slack = 20, 1.5
-	if hits = filter(hits, func(h *pool.Hit) bool { return !h.Retest }); len(hits) < 3 {
+	if hits = filter(hits, func(h *pool.Hit) bool { return !h.Retest && !h.Unanswered }); len(hits) < 3 {
 		return 0
 	}
 	shortest, longest := usualLengths(hits)

@@ -27,6 +27,10 @@ func TestAFewLengthsWithinABandAreFound(t *testing.T) {
 		if tracker.describeSizes(&out, f); out.BySize != (name != "any length") {
 			t.Errorf("%s: by size is %v", name, out.BySize)
 		}
+		f.perProbe = 1
+		if tracker.describeSizes(&out, f); out.BySize {
+			t.Errorf("%s: a total loss is by size", name)
+		}
 	}
 }
 
