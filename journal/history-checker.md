@@ -72,6 +72,38 @@ and the other 12 all shared two links, so the locator gave a finding without a s
 Keeping troubles apart would have hidden the case. Instead the recorder works out whether a trouble's own hits isolate its link, and only if they do not may a
 shortlist with that link pass. That rule did not excuse the shortlist above.
 
+## Orders, upgrades and slow failures
+
+| To cover | How | Not chosen |
+|---|---|---|
+| Revocation | A new certificate every few seconds, never lifted, sends one saved report again to random nodes | Lifting: a lost request can arrive late, and then nothing is known |
+| Pauses | Two hosts are paused and resumed, and send 25 heartbeats a second. An unanswered order leaves 15 s unjudged | |
+| A slow disk | seccomp hands each sync to the lab, which holds it for 0.5 s | Freezing the file system, which stays frozen if the lab is killed; a cgroup, which changes the machine |
+| Flips in an open file | The node is restarted when the fault ends | Leaving them: damage that nobody has met would add up to a majority of disks |
+| A day apart | Clients send merged hits and tallies of a day | The first version kept the hits' paths and had no tallies, as no agent does. The locator made some 20 shortlists of one such backlog |
+
+Broken builds, one run each at 100 reports/s:
+
+| Build | Faults | Verdict |
+|---|---|---|
+| A starting node counts as a witness | 20 on five nodes, with an ambush of two disks | 27 lost. A seed that dealt no such ambush passed |
+| A leader gives orders without asking | 24 pauses | 3 disobeyed |
+| A slow disk never hands over | 1 | unavailable |
+| The leader ignores by which revocations a batch was checked | 16 slow disks and partitions | **Not caught.** Only the collector's own test shows it |
+
+### Findings that come late
+With all nodes and the recorder on three cores of a busy machine, no run of 200 faults harmed a report or went against an order. Findings were late wherever leaders changed every 2 or 3 s.
+A term under 15 s never moves the mark from which the next leader reads, so each read 90 s again. Surveys were 85% of that work, and are now left out beyond the last 25,000 reports.
+
+| Three nodes, 1,000 reports/s, seed 1 | Late | Slowest |
+|---|---|---|
+| 06a0a91, with the first version of the backlog | 48 of 125 | 41.9 s |
+| Without the old surveys, and with the mended backlog | 2 of 126 | 16.4 s |
+| The same at 369f3e8, after further changes to the locator | 16 of 126 | 29.6 s |
+
+These are single runs, so the last two may differ by chance or by the machine's load. Reading again and then waiting for the agents still takes about as long as such a term.
+A leader that only moves to a new term, as when a follower returns with an old disk, could keep its locator. That was not built.
+
 ## Two runs on two cores
 
 CI has two cores, and a three-node and a five-node run side by side take 2.5 minutes there. Of four such runs, one failed: nodes took 7 and 18 s to recover,
