@@ -22,14 +22,17 @@ func TestRackLossNeverExceedsTheFaultsOrRisesAfterIt(t *testing.T) {
 			Seq: 1, Route: route.Route{Way: &route.Way{}},
 			Hit: api.Hit{Kind: api.Loss, At: ended.Add(-test.lasted), Until: ended, Harmed: int(100 * test.lasted.Seconds())},
 		})
+		const counted = rackLag + rackSlot // until then the window may lack the fault's last slot, so the rate may rise towards the fault's
 		most := 100.001
-		for since := rackLag + rackSlot; since < 2*rackWindow; since += time.Second {
+		for since := time.Duration(0); since < 2*rackWindow; since += time.Second {
 			first, end := rackSlots(ended.Add(-test.led), ended.Add(since))
 			rate := r.during(first, end)[[2]int32{}] / rackSlotStart(end).Sub(rackSlotStart(first)).Seconds()
-			if rate > most || since == rackLag+rackSlot && rate < 33 {
+			if rate > most || since == counted && rate < 33 {
 				t.Errorf("%s: %g probes a second after %v, and %g before", name, rate, since, most)
 			}
-			most = rate + 1e-3
+			if since >= counted {
+				most = rate + 1e-3
+			}
 		}
 		if most > 1e-3 {
 			t.Errorf("%s: %g are left", name, most)
