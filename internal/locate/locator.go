@@ -1,12 +1,20 @@
 // Package locate turns agents' reports into findings. It does no I/O and reads no clock.
 //
-// A hit is a harmed train. Its way through the packages is:
+// A hit is a harmed train, and a warning is one whose probes may yet come. docs/glossary.md has the other terms.
+// A hit's way through the packages is:
 //
 //	route       lays it and its trace over the topology
 //	pool        keeps it, and learns the baseline from the hits that no finding takes
 //	exposure    says how many trains crossed each link meanwhile, from agents' tallies and surveys
-//	infer       finds the faults that explain the hits of a few seconds, and tests them
+//	infer       searches for the faults that explain the hits of a few seconds
+//	veto        adds to a fault's place every site that no measurement clears
 //	finding     gives the hits to findings, and decides what those say and when
+//
+// A warning also takes a shorter way, which goes on while the search is busy (lanes.go):
+//
+//	survey      has five-tuples that are known to cross each link
+//	loop        counts warnings by link, and has agents test the suspects on those five-tuples
+//	finding     opens harm for a link that a test has named
 //
 // Trouble on hosts goes through hosthealth instead. No planned rate enters any of it.
 package locate
