@@ -62,11 +62,13 @@ func (t *Tracker) Early(p *Publisher) (findings []api.Finding) {
 }
 
 func (t *Tracker) publish(f *finding, state api.State, p *Publisher) api.Finding {
+	// Harm waits to become congestion as long as a new finding would.
+	undecided := state == api.Open && f.shown != nil && f.shown.Kind == api.Harm && f.congested && !f.critical && !f.queueShown(p.Now)
 	f.trimDeparted(p.Saved)
 	proposed := f.place
 	f.place = f.vetting.public
 	f.shown, f.unsent, f.robbed = t.describe(f, state, p), 0, false
-	if f.place = proposed; f.early {
+	if f.place, f.Changed = proposed, undecided; f.early || undecided {
 		f.shown.Kind = api.Harm
 	}
 	f.shown.Checkpoint = t.checkpoint(f)
