@@ -26,22 +26,26 @@ type following struct {
 	spreadAt   api.Instant
 }
 
-// agree takes the odds that one fault gives.
+// agree takes the odds that one fault gives. Its most telling weighing counts.
 func agree(shown *map[route.Site]float64, site route.Site, odds float64) {
-	if odds < loop.FollowFrom {
+	if math.Abs(odds) <= math.Abs((*shown)[site]) {
 		return
 	}
 	if *shown == nil {
 		*shown = map[route.Site]float64{}
 	}
-	(*shown)[site] = max(odds, (*shown)[site])
+	(*shown)[site] = odds
 }
 
 // followsProbes reports whether the fabric has shown that a trace takes its probes' path.
 func (l *Locator) followsProbes() bool {
+	const picked = 2 // traces have chosen the site that they then agree with
 	sum := 0.0
 	for _, shown := range [...]map[route.Site]float64{l.traces.following.agreed, l.traces.following.tested} {
 		for _, odds := range shown {
+			if odds < loop.FollowFrom {
+				odds = max(odds-min(max(odds, 0), picked), -picked)
+			}
 			sum += odds
 		}
 	}
@@ -120,7 +124,7 @@ func (l *Locator) bearOut(w *weighing, verdicts []infer.Verdict) bool {
 		}
 		odds := l.agreement(w, v)
 		agree(&s.agreed, v.Site, odds)
-		agreed = agreed || s.agreed[v.Site]+s.tested[v.Site] > 0
+		agreed = agreed || max(s.agreed[v.Site], s.tested[v.Site]) >= loop.FollowFrom
 		if standing++; w.Kind == api.Loss && v.Rate[infer.Whole] > total && odds > -loop.FollowFrom {
 			dead++
 		}

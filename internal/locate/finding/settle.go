@@ -72,7 +72,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		}
 		if f == nil && !v.Continues && !parts[v.Site] {
 			if f = t.accounting(p.Kind, v, own); f != nil {
-				t.take(f, own, upheld)
+				t.take(f, t.sparing(own, &f.place, nil), upheld)
 				continue
 			}
 		}
@@ -89,7 +89,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 				continue
 			}
 			if f = t.findingFor(p.Kind, at, own, settled, since); f.named() && !at.named() && !slices.Contains(f.sites, v.Site) {
-				t.take(f, t.unnamed(own, &at), upheld) // the rate is another site's
+				t.take(f, t.sparing(t.unnamed(own, &at), &f.place, nil), upheld) // the rate is another site's
 				continue
 			}
 		} else if f == nil || !f.resembles(own) || v.Hole() && f.perTrain > 0.5 && v.Hits < leastMoments { // a dead link takes more than that

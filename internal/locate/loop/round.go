@@ -102,7 +102,7 @@ func (l *Loop) close(r *round) (measured []*row) {
 		kept := after.Conflict == nil && !forks && !slices.ContainsFunc(row.Route.Way.Links, func(c route.Crossing) bool { return after.Way.P(c.Link) == 0 })
 		row.confirmed, moved = kept && len(after.Way.Links) <= len(row.Route.Way.Links), moved || !kept
 		if trace.At = l.now.Add(-linger); after.Conflict == nil && (row.confirmed || !kept) {
-			l.Surveys.Add(&survey.Path{Tuple: row.Tuple, Trace: trace, Route: after.Route})
+			l.Surveys.Add(&survey.Path{Tuple: row.Tuple, Trace: trace, Route: after.Route, Chosen: true})
 		}
 		if !kept || row.counted == nil || !row.sent.Vouched || !row.counted.Vouched || row.count().Due == 0 || row.count().Detoured {
 			continue

@@ -22,9 +22,10 @@ const (
 
 // A Path is a five-tuple with its trace.
 type Path struct {
-	Tuple api.Tuple
-	Trace api.Path
-	Route route.Route
+	Tuple  api.Tuple
+	Trace  api.Path
+	Route  route.Route
+	Chosen bool // by a test, so it says nothing of how traffic is shared
 }
 
 // A Book is not safe for concurrent use.

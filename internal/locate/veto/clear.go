@@ -23,7 +23,7 @@ func (c *check) cleared(s route.Site) bool {
 	case c.selective:
 		return (c.Rate >= total || c.pairs >= leastPairs) && c.bypassed(s) && !c.harmsOthers(s)
 	}
-	return c.bypassed(s)
+	return c.bypassed(s) && (c.pairs >= leastPairs || !c.harmsOthers(s))
 }
 
 // alive reports whether a trace got across a site while trains were being lost, or just after, if the claim's cable had gone out of use.

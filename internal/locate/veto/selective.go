@@ -52,24 +52,31 @@ func (c *check) picksPairs() bool {
 	return due > 0.5 && traffic < due*load.Through(c.Sites[0])/2
 }
 
-// concentrated reports whether too few of the surveys across the claim cross a site, for its witnesses all to have done so by chance.
-func (c *check) concentrated(s suspect) bool {
-	surveyed, crossing := 1.0, 1.0
-	for _, l := range c.Fabric.Members(c.Sites[0]) {
+// concentrated reports whether most witnesses crossed a site, and far more than the claim's traffic does.
+// That share is the larger of what the topology allows and what surveys have seen, since hashes may be polarized.
+func (c *check) concentrated(s route.Site) bool {
+	f, surveyed, crossing := c.Fabric, 1.0, 0.5
+	for _, l := range f.Members(c.Sites[0]) {
 		for _, p := range c.Surveys.Across(l) {
-			if c.Fabric.Crosses(c.Sites[0], p.Route) > 0 && !slices.ContainsFunc(c.larger, func(o Claim) bool { return o.reach(c.Fabric, p.Route) > 0 }) {
-				surveyed, crossing = surveyed+1, crossing+float64(c.Fabric.Crosses(s.site, p.Route))
+			if !p.Chosen && f.Crosses(c.Sites[0], p.Route) > 0 && !slices.ContainsFunc(c.larger, func(o Claim) bool { return o.reach(f, p.Route) > 0 }) {
+				surveyed, crossing = surveyed+1, crossing+float64(f.Crosses(s, p.Route))
 			}
 		}
 	}
-	var known, crossed float64
+	var known, crossed, allowed float64
 	for _, w := range c.witnesses {
-		if p := c.Fabric.Crosses(s.site, w.route); p == 0 || p >= route.Certain {
+		if p, r := f.Crosses(s, w.route), w.route.Untraced(); w.route.Traced() || p == 0 || p >= route.Certain {
 			known, crossed = known+1, crossed+float64(p)
+			allowed += min(float64(f.Crosses(s, r)/max(f.Crosses(c.Sites[0], r), 1e-6)), 1)
 		}
 	}
-	n := (2*crossed - known) * surveyed / (known + surveyed) // both shares are drawn
-	return crossing < surveyed/2 && -n*math.Log(crossing/surveyed) > concentratedFrom
+	seen, due := crossed/(known+1), crossing/surveyed
+	if allowed < route.Certain*known {
+		due = max(due, allowed/known)
+	} else {
+		known *= surveyed / (known + surveyed) // the topology does not say, so both shares are drawn
+	}
+	return seen > max(mostWitnessesFrom, due) && known*(seen*math.Log(seen/due)+(1-seen)*math.Log((1-seen)/(1-due))) > concentratedFrom
 }
 
 // harmsOthers reports whether trains that crossed a site and kept off the claim came to harm like the claim's.

@@ -7,6 +7,8 @@ const (
 	mostWitnesses, mostNearby = 96, 1536
 	// A suspect is refuted if this share of the witnesses went round it, and at least so many.
 	avoidingShare, leastAvoiding = 0.1, 2
+	// Their traces must be from as many moments, and from avoidingMoments of all: each flap of a route makes a few traces wrong.
+	avoidingMoments = 0.2
 	// shadowMoments is how often traces must have led round another fault, for hits not to be its own.
 	// Routes move because of faults, and move back, at each switch in its own time.
 	shadowMoments = 6
@@ -16,7 +18,8 @@ const (
 	slack = 1.4
 
 	// concentratedFrom is the odds, as a natural log, from which witnesses share a suspect more than the claim can explain.
-	concentratedFrom = 7
+	// They must be mostWitnessesFrom of them.
+	concentratedFrom, mostWitnessesFrom = 7, 0.7
 
 	// total is the rate from which a site is taken to lose everything.
 	total = 0.5

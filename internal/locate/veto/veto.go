@@ -84,8 +84,11 @@ func (m Measurements) Check(claim Claim, larger, peers []Claim) Ruling {
 	var partial []suspect
 	for _, site := range c.suspects() {
 		s := c.weigh(site)
-		switch alone := !c.refuted(s); {
-		case alone && (!c.cleared(site) || c.concentrated(s)):
+		// Routes that flap make some traces wrong at many moments, and a fault that picks pairs spares the traffic that would clear it.
+		alone := !c.refuted(s)
+		concentrated := !(c.Whole && c.Rate >= total) && (alone || s.total > mostWitnessesFrom*float64(len(c.witnesses))) && c.concentrated(site)
+		switch {
+		case alone && concentrated, (alone || concentrated) && !c.cleared(site):
 			ruling.Suspects = append(ruling.Suspects, site)
 		case !alone && paired && s.total >= leastPart*float64(len(c.witnesses)) && !c.cleared(site):
 			partial = append(partial, s)

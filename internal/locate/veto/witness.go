@@ -80,6 +80,8 @@ func (c *check) independent(all []witness, others []Claim) (own []witness) {
 	var led moments
 	for i := range all {
 		switch w := &all[i]; {
+		case c.Whole && c.Rate >= total && !w.route.Traced() && !c.surelyTheirs(w, others):
+			apart++ // dead siblings share such trains, and only the counts show that it takes both
 		case theirs(w, w.route):
 			continue
 		case theirs(w, w.route.Untraced()):
@@ -93,6 +95,10 @@ func (c *check) independent(all []witness, others []Claim) (own []witness) {
 		return nil
 	}
 	return own
+}
+
+func (c *check) surelyTheirs(w *witness, others []Claim) bool {
+	return slices.ContainsFunc(others, func(o Claim) bool { return o.Whole && o.reach(c.Fabric, w.route) >= route.Certain })
 }
 
 // rates returns the chance that a claim's fault gives a train a hit of each class.
@@ -139,7 +145,7 @@ func (c *check) weigh(site route.Site) suspect {
 // refuted reports whether too many of the witnesses went round all of some suspects for those to be the cause.
 func (c *check) refuted(suspects ...suspect) bool {
 	var byTopology, byTrace, traced float64
-	var led moments
+	var led, all moments
 	for i := range c.witnesses {
 		w, anyways, asTraced := &c.witnesses[i], 1.0, 1.0
 		for _, s := range suspects {
@@ -150,9 +156,10 @@ func (c *check) refuted(suspects ...suspect) bool {
 				byTrace += asTraced - anyways
 				led.add(w)
 			}
+			all.add(w)
 		}
 	}
-	if led.n < leastAvoiding {
+	if float64(led.n) < max(leastAvoiding, avoidingMoments*float64(all.n)) {
 		byTrace = 0
 	}
 	const mostNeeded = 0.6
