@@ -28,6 +28,9 @@ func (h testHost) SendTrain(t api.Tuple, test uint16, window uint32) (int, error
 	if h.address(t.Src) == nil || !h.ports.Has(t) {
 		return 0, errNotOwn
 	}
+	if h.heldUp() {
+		return 0, nil
+	}
 	return h.sender.SendTest(t, test, window)
 }
 
@@ -58,7 +61,7 @@ func (h testHost) Covered(from, until api.Instant) bool {
 
 // Spare returns the probes/s that the host can send for tests within its orders, and receive.
 func (e *Engine) Spare() float64 {
-	if e.plan.Paused || e.strained() {
+	if e.plan.Paused || e.strained() || e.heldUp() {
 		return 0
 	}
 	return min(e.tester.Spare(), e.sender.Spare())

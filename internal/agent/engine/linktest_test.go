@@ -81,3 +81,31 @@ func TestPeersLeaveAPausedHostAloneAtOnce(t *testing.T) {
 	}
 	n.run(10 * time.Second)
 }
+
+func TestAHostThatWasJustHeldUpSendsNoTestAndOffersNone(t *testing.T) {
+	n := newNet(1, 4)
+	from, to := n.nodes[0], n.nodes[1]
+	run := func(d time.Duration) {
+		for range d / tick {
+			n.run(tick)
+			from.WatchPace(func() time.Duration { return 0 })
+		}
+	}
+	test := func() (spare float64, probes int) {
+		spare = from.Spare()
+		from.StartTasks([]api.Task{{Send: []api.Burst{{Tuple: from.ports.Slot(from.addr, to.addr, 1<<20).Tuple, Probes: 1000}}, For: 5 * tick}})
+		run(time.Second)
+		return spare, from.TaskResults()[0].Sent[0].Probes
+	}
+	run(3 * time.Second)
+	from.paused = true
+	n.run(3 * tick)
+	from.paused = false
+	run(tick)
+	if spare, probes := test(); spare != 0 || probes != 0 {
+		t.Errorf("it offers %g probes/s, and sent %d", spare, probes)
+	}
+	if spare, probes := test(); spare == 0 || probes < 1000 {
+		t.Errorf("a second later it offers %g probes/s, and sent %d", spare, probes)
+	}
+}

@@ -15,11 +15,14 @@ const (
 	leastPace = 1.0 / 8
 	cutEvery  = 500 * time.Millisecond
 	calmFor   = time.Second
+	// A tick that is overdue by so much keeps the host out of tests for heldFor.
+	overdue, heldFor = 30 * time.Millisecond, 250 * time.Millisecond
 )
 
 // pace is the state of an agent that sends less than planned, since its host is short of CPU.
 type pace struct {
 	cut, changed api.Instant
+	heldUntil    api.Instant
 	read         api.Instant
 	runDelay     time.Duration // as read then
 }
@@ -28,6 +31,9 @@ type pace struct {
 // Only a pause makes the agent begin to shed work, so it never does that without saying so.
 func (e *Engine) WatchPace(runDelay func() time.Duration) {
 	p, late := &e.pace, e.now.Sub(e.last) >= lateTick
+	if e.now.Sub(e.last) >= e.Interval()+overdue {
+		p.heldUntil = e.now.Add(heldFor)
+	}
 	switch {
 	case late && (e.Shedding() || e.starved(runDelay)):
 		if p.changed = e.now; e.now.Sub(p.cut) < cutEvery {
@@ -53,6 +59,9 @@ func (e *Engine) starved(runDelay func() time.Duration) bool {
 	p.read, p.runDelay = e.now, runDelay()
 	return paused && age < series && p.runDelay-before > e.now.Sub(e.last)/2
 }
+
+// heldUp reports whether the agent has just had to wait for a CPU. A test would then cost it a pause, or overflow its ring.
+func (e *Engine) heldUp() bool { return e.now < e.pace.heldUntil }
 
 // Shedding reports whether the agent is doing less than planned, for want of CPU.
 func (e *Engine) Shedding() bool { return e.sender.Pace < 1 }
