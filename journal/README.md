@@ -35,6 +35,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | file | decision |
 |---|---|
 | [locator-model](locator-model.md) | One likelihood in place of a rule for each case |
+| [directed-tests](directed-tests.md) | Naming a link by testing it, while the fault is on |
+| [veto](veto.md) | A place stays listed until a measurement clears it |
 | [locator-exposure](locator-exposure.md) | Each link's traffic, from what agents measured |
 | [locator-sampling](locator-sampling.md) | Weighing a storm on a sample |
 | [locator-findings](locator-findings.md) | Which finding gets a hit |
