@@ -10,7 +10,7 @@ import (
 	"dropsight/internal/lab/random"
 )
 
-// TestRealRandom plays as many runs of lab random as DROPSIGHT_RANDOM_RUNS says, and each must keep every promise.
+// TestRealRandom plays as many runs of lab random as DROPSIGHT_RANDOM_RUNS says, and judges each by itself.
 func TestRealRandom(t *testing.T) {
 	const seed = 1
 	runs, _ := strconv.Atoi(os.Getenv("DROPSIGHT_RANDOM_RUNS"))
