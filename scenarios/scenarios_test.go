@@ -16,11 +16,14 @@ import (
 	"dropsight/internal/lab/score"
 )
 
+const small = `^(main-job|example|hosts/|accounting/|flips/|ports/|mixed/|fabrics/|collectors/)`
+
 // DROPSIGHT_SCENARIOS holds the name of one of these sets, or a pattern for paths.
 var sets = map[string]string{
-	"quick": `^(hosts/kill-pause|flips/payload|collectors/agent-partitions)\.`,
-	"small": `^(main-job|example|hosts/|accounting/|flips/|ports/|mixed/|fabrics/|collectors/|hard/)`,
-	"large": `^large/(300|256|twelve|uneven|one-at-a-time|host-trouble-dense)`,
+	"quick":   `^(hosts/kill-pause|flips/payload|collectors/agent-partitions)\.`,
+	"small":   small,
+	"virtual": small + `|^hard/`,
+	"large":   `^large/(300|256|twelve|uneven|one-at-a-time|host-trouble-dense)`,
 }
 
 func files(t *testing.T) map[string]*scenario.Scenario {
