@@ -34,7 +34,7 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 		if state != "" {
 			t.inheritHarm(f)
 		}
-		if !f.early && (state == api.Open || state != f.state) {
+		if !f.early && (state == api.Open || state != f.state || state == api.Closed && f.Changed) {
 			t.regrade(f, p.Now)
 		}
 		if state != "" && (p.Due(&f.Record, state) || f.slipping(p)) {

@@ -37,6 +37,11 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 	if owner, _ := t.formerOwner(proof.Hits); f == nil && owner != nil && owner.form == shortlist && !t.pinned(&owner.place) && owner.has(proof.Link) && owner.resembles(proof.Hits) {
 		f = owner
 	}
+	if f == nil && t.latest(api.Delay, func(g *finding) bool {
+		return g.state == api.Open && g.overlaps(&p) && now.Sub(g.total.during.Until) < CloseAfter/2
+	}) != nil {
+		return // a test cannot tell late probes from lost ones
+	}
 	if f == nil {
 		f = t.open(api.Loss, p, now)
 		rate, spread := float64(proof.Missing)/float64(proof.Probes), math.Exp(2/math.Sqrt(float64(proof.Short)))
@@ -58,11 +63,11 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 		proof.Missing, proof.Probes, proof.Tuples, proof.Controls)}
 }
 
-// Faulty returns the links of the findings that are placed as well as can be, and that have lately lost probes.
+// Faulty returns the links of the findings that are placed as well as can be, and that have lately lost or delayed probes.
 func (t *Tracker) Faulty(now api.Instant) map[topology.LinkID]bool {
 	faulty := map[topology.LinkID]bool{}
 	for _, f := range t.all {
-		if f.kind == api.Loss && f.state != api.Closed && t.stands(f) && now.Sub(f.total.during.Until) < CloseAfter/2 {
+		if f.kind != api.Corruption && f.state != api.Closed && t.stands(f) && now.Sub(f.total.during.Until) < CloseAfter/2 {
 			for _, l := range f.links {
 				faulty[l] = true
 			}
@@ -152,7 +157,7 @@ func (t *Tracker) inheritHarm(f *finding) {
 	for _, g := range t.all {
 		if f.kind == api.Delay && f.state == "" && g.early && g.state == api.Open && g.overlaps(&f.place) && !slices.ContainsFunc(g.hits, reported) {
 			f.Record, g.Record, g.since = g.Record, Record{}, 0
-			g.warnings = nil
+			g.warnings, g.shown = nil, nil
 			f.Urgent = true
 		}
 	}

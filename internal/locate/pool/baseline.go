@@ -91,7 +91,7 @@ func (p *Pool) Measure(began, now api.Instant, most float64) {
 	}
 	var hits, harmed [infer.Classes]float64
 	for _, h := range p.withoutHotSpots(p.During(v)) {
-		if ordinary(h) && !h.Pending() && (!h.Whole() || now.Sub(h.Arrived) > settled) {
+		if ordinary(h) && !h.Pending() && (!h.Whole() && h.Arrived.Sub(h.At) < settled || now.Sub(h.Arrived) > settled) {
 			hits[h.class], harmed[h.class] = hits[h.class]+float64(h.Count()), harmed[h.class]+float64(h.Harmed)
 		}
 	}
