@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime/debug"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/exposure"
@@ -22,12 +23,17 @@ import (
 // so that a leader which cannot keep up still publishes.
 const catchUps = 4
 
+// Two lanes cost more than one. If over manyWaiting inputs come in while twice as many are taken, the Locator is short of time.
+// It then keeps to one lane and orders no tests for oneLaneFor, since only a weighing pages.
+const manyWaiting, oneLaneFor = 2000, time.Minute
+
 type slowLane struct {
 	resume  func() (struct{}, bool) // nil unless it has begun and not finished
 	stop    func()
 	yield   func(struct{}) bool // nil unless it is running, and may pause
 	waiting []func()
 	calls   int
+	alone   api.Instant // until then there is no fast lane
 }
 
 // stopped unwinds a slow lane that will not be resumed.
@@ -36,6 +42,8 @@ type stopped struct{}
 // Busy reports whether a weighing is under way. The next Step should then come at once.
 // Until it is over, findings and Settled take no account of what the Locator has been given since it began.
 func (l *Locator) Busy() bool { return l.slow.resume != nil }
+
+func (l *Locator) overloaded() bool { return l.latest < l.slow.alone }
 
 // Close drops a weighing that is under way. The Locator cannot be used afterwards.
 func (l *Locator) Close() {
@@ -72,7 +80,9 @@ func (l *Locator) begin(work func()) {
 			s.waiting = nil
 			for _, do := range waiting {
 				do()
-				l.pauseAtTimes()
+				if l.pauseAtTimes(); len(s.waiting) > max(len(waiting)/2, manyWaiting) {
+					s.alone = l.latest.Add(oneLaneFor)
+				}
 			}
 		}
 		s.yield = nil
@@ -90,7 +100,7 @@ func (l *Locator) resume() bool {
 // pause lets the fast lane run, if it is time. Hits may be added and findings opened meanwhile, and nothing else changes.
 func (l *Locator) pause() {
 	s := &l.slow
-	if yield := s.yield; yield != nil && l.options.Tired != nil && l.options.Tired() {
+	if yield := s.yield; yield != nil && !l.overloaded() && l.options.Tired != nil && l.options.Tired() {
 		if s.yield = nil; !yield(struct{}{}) {
 			panic(stopped{})
 		}

@@ -44,13 +44,13 @@ func (l *Locator) offer(host topology.DeviceID, hb *api.Heartbeat, now api.Insta
 
 // count passes a fresh warning to the loop.
 func (l *Locator) count(h *pool.Hit) {
-	if l.loop != nil && h.Pending() && h.Mapped() && !l.traces.unstable && h.Arrived.Sub(h.At) < testWithin {
+	if l.loop != nil && !l.overloaded() && h.Pending() && h.Mapped() && !l.traces.unstable && h.Arrived.Sub(h.At) < testWithin {
 		l.loop.Count(h, l.pools[0].Baseline(h), max(l.now, l.latest, h.Arrived))
 	}
 }
 
 func (l *Locator) test(now api.Instant) {
-	if l.latest = max(l.latest, now); l.loop == nil {
+	if l.latest = max(l.latest, now); l.loop == nil || l.overloaded() {
 		return
 	}
 	for _, proof := range l.loop.Step(l.latest, l.hosts.Period()+time.Second) {

@@ -64,18 +64,24 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 	}
 }
 
-// contemporaries returns the other findings of f's kind and time: those that are far larger, and the rest.
+// contemporaries returns the other findings of f's kind and time: those that are far larger or shadow it, and the rest.
 func (t *Tracker) contemporaries(f *finding) (larger, peers []*finding) {
 	for _, g := range t.all {
 		switch {
 		case g == f || g.kind != f.kind || g.state == api.Withdrawn || len(g.sites) == 0 || !g.recount().during.Widen(time.Second).Meets(f.total.during):
-		case g.total.trains > far*f.total.trains:
+		case g.total.trains > far*f.total.trains, f.state == "" && g.state != "" && t.stands(g) && t.shadows(g, f):
 			larger = append(larger, g)
 		case g.total.trains > 0:
 			peers = append(peers, g)
 		}
 	}
 	return larger, peers
+}
+
+// shadows reports whether all of f's hits that were traced crossed g's place.
+func (t *Tracker) shadows(g, f *finding) bool {
+	traced := filter(spread(f.hits, 64), func(h *pool.Hit) bool { return h.Mapped() && h.Taken().Traced() })
+	return len(traced) > 0 && count(traced, func(h *pool.Hit) bool { return t.crosses(&g.place, h.Taken()) >= route.Certain }) == len(traced)
 }
 
 func (t *Tracker) measurements(f *finding) veto.Measurements {

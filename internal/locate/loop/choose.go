@@ -189,7 +189,10 @@ func (c *chooser) candidates(link topology.LinkID) (rows []*row) {
 	paths := slices.Concat(c.Surveys.Across(link), c.withinRack(link))
 	for _, p := range slices.Backward(paths) {
 		if p.Route.Way.Narrow() && c.avoidsFaults(p.Route) && !slices.ContainsFunc(rows, func(r *row) bool { return r.Tuple == p.Tuple }) {
-			rows = append(rows, &row{Path: *p, sites: c.sitesOn(p.Route)})
+			if p.Sites == nil {
+				p.Sites = c.sitesOn(p.Route)
+			}
+			rows = append(rows, &row{Path: *p, sites: p.Sites})
 		}
 	}
 	used := func(r *row) int {

@@ -54,7 +54,7 @@ func (l *Loop) refresh() {
 			l.fleetRate += float64(load) * l.trainLength
 		}
 	}
-	l.owe(-budgetShare * l.fleetRate * since.Seconds() / l.testCost)
+	l.owe(-min(budgetShare*l.fleetRate/l.testCost, mostInVain) * since.Seconds())
 }
 
 func (l *Loop) owe(alarms float64) {
@@ -96,6 +96,9 @@ func queued(h *pool.Hit) bool {
 	q := h.Queue
 	return q != nil && (q.Tail || q.Runs > 1) && h.Class() != infer.Few && q.Wait > api.Held(q.Quiet)
 }
+
+// spent reports whether tests in vain have used up the budget, although the bar is at its highest.
+func (l *Loop) spent() bool { return l.bar >= mostBar }
 
 func (l *Loop) oddsAt(link topology.LinkID, t api.Instant) float64 {
 	c := &l.links[link]

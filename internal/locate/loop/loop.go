@@ -149,7 +149,10 @@ func (l *Loop) Step(now api.Instant, silence time.Duration) (proofs []Proof) {
 		return true
 	})
 	for _, h := range l.takeAlarms() {
-		if t := l.suspect(h); t != nil && len(l.tests) < mostTests && l.begin(t, silence) {
+		if len(l.tests) == mostTests || l.spent() && len(l.tests) > 0 {
+			break
+		}
+		if t := l.suspect(h); t != nil && l.begin(t, silence) {
 			l.tests = append(l.tests, t)
 		}
 	}
@@ -174,6 +177,9 @@ func (l *Loop) underTest(link topology.LinkID) bool {
 
 // avoidsFaults reports whether a route keeps off the links that are known to lose probes.
 func (l *Loop) avoidsFaults(r route.Route) bool {
+	if len(l.faulty) == 0 {
+		return true
+	}
 	avoids := true
 	l.Fabric.Each(r, func(link topology.LinkID, _ float32) { avoids = avoids && !l.faulty[link] })
 	return avoids

@@ -11,7 +11,8 @@ const (
 	// Each false alarm beyond the first freeAlarms raises it by barStep. It falls at the pace at which the budget pays for them.
 	leastBar, barStep, mostBar, freeAlarms = 5, 0.5, 24, 8
 	// budgetShare is the part of the fleet's routine probes that such tests may add.
-	budgetShare = 0.02
+	// They cost the leader time too, so it pays for at most mostInVain a second.
+	budgetShare, mostInVain = 0.02, 4
 	// Links whose odds are within closeBehind of the best are tested with it, up to mostSuspects.
 	closeBehind, mostSuspects = 3, 6
 	keptHits                  = 32 // by a counter

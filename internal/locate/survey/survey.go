@@ -25,7 +25,8 @@ type Path struct {
 	Tuple  api.Tuple
 	Trace  api.Path
 	Route  route.Route
-	Chosen bool // by a test, so it says nothing of how traffic is shared
+	Sites  []route.Site // that the route may cross, once a test has worked them out
+	Chosen bool         // by a test, so it says nothing of how traffic is shared
 }
 
 // A Book is not safe for concurrent use.
