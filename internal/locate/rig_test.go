@@ -59,7 +59,8 @@ func skipGap(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if slices.Contains(strings.Split(string(gaps), "\n"), seedInName.ReplaceAllString(t.Name(), "")) && os.Getenv("LOCATE_GAPS") == "" {
+	names := strings.Split(string(gaps), "\n")
+	if (slices.Contains(names, t.Name()) || slices.Contains(names, seedInName.ReplaceAllString(t.Name(), ""))) && os.Getenv("LOCATE_GAPS") == "" {
 		t.Skip("a known gap")
 	}
 }
@@ -71,6 +72,7 @@ func eachSeed(t *testing.T, cfg sim.Config, test func(r rig)) {
 	seeds, _ := strconv.Atoi(os.Getenv("LOCATE_SEEDS"))
 	for seed := range max(seeds, 1) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			skipGap(t)
 			t.Parallel()
 			cfg := cfg
 			cfg.Seed = uint64(seed)
