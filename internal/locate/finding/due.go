@@ -6,6 +6,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
 )
 
 const (
@@ -98,6 +99,8 @@ func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 	switch {
 	case f.kind != api.Corruption && (f.form == atHost || f.vetting.covered):
 		return false
+	case now.Sub(f.since) < shortlistWait && t.beganEarlier(f):
+		return false
 	case f.kind == api.Loss && 4*float64(f.total.trains) < f.n: // its verdict rests on hits that other faults explain better
 		return false
 	case f.congested && !f.critical:
@@ -114,6 +117,15 @@ func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 		return moments >= leastMoments
 	}
 	return now.Sub(f.since) >= shortlistWait
+}
+
+// beganEarlier reports whether a backlog has hits over a finding's place, just before its own, that have yet to be weighed.
+// A long backlog is weighed in parts, the latest first.
+func (t *Tracker) beganEarlier(f *finding) bool {
+	from := f.total.during.From
+	return f.pool != nil && !f.early && slices.ContainsFunc(f.pool.During(interval.Of(from.Add(-time.Second), from)), func(h *pool.Hit) bool {
+		return h.Owner == 0 && h.Arrived.Sub(h.At) > 2*reportLag && h.Mapped() && f.pool.Unweighed(h) && t.crosses(&f.place, h.Taken()) > 0
+	})
 }
 
 // quietToClose is the time without harm that shows a fault to be gone. A weak one needs longer.
