@@ -28,6 +28,10 @@ The slowest faults were all on hosts' own links. All their warnings come from on
 What remains is the bar. Under noise the budget of 2% holds it at 12 to 16, which is five hits. A cheaper first round would lower it by only 0.7 for each halving.
 [two-lanes](two-lanes.md) has what it took for a real collector to keep these times.
 
+At 1e-4, tests in vain took 11 of every 15 s of a real leader, so it never weighed, never learnt its baselines, and named nothing.
+Now the budget is hard, and a leader whose inputs pile up keeps to one lane and orders no tests for a minute.
+That switch seems to be too quick: on a slower machine at 1e-5, it came with a p90 of 2.6 s in place of 1.6 s, though with a p99 of 3.5 s in place of 5.9 s.
+
 ## Wrong places that the loop made
 
 | cause | cure |
