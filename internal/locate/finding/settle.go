@@ -2,6 +2,8 @@ package finding
 
 import (
 	"cmp"
+	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -56,6 +58,8 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		if len(own) == 0 {
 			continue
 		}
+		slog.Debug("verdict", "site", t.Fabric.Label(v.Site), "kind", p.Kind, "continues", v.Continues, "misfit", v.Misfit, "rivals", t.Fabric.Label(v.Rivals...),
+			"hits", len(own), "rate", fmt.Sprintf("%.2g", v.Total()), "score", int(v.Score), "for", v.Hull().Length())
 		e := t.estimateOf(p, v, own, unlearnt(all, v), now)
 		if p.Kind == api.Loss && t.background(v, e) || fewFlips(p.Kind, v) {
 			continue

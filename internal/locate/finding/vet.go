@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -41,6 +42,8 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 			claim.Nearby = f.pool.During(claim.During)
 		}
 		ruling := t.measurements(f).Check(claim, claims(others), claims(peers))
+		slog.Debug("veto", "finding", f.number, "sites", t.Fabric.Label(f.sites...), "whole", claim.Whole, "covered", ruling.Covered,
+			"selective", ruling.Selective, "uncleared", t.Fabric.Label(ruling.Suspects...), "hits", f.total.trains)
 		// The search needs a peer's site as well as this one, so it is no alternative.
 		ruling.Suspects = slices.DeleteFunc(ruling.Suspects, func(s route.Site) bool {
 			return slices.ContainsFunc(peers, func(g *finding) bool {

@@ -2,8 +2,11 @@ package loop
 
 import (
 	"cmp"
+	"fmt"
+	"log/slog"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"dropsight/internal/api"
@@ -16,6 +19,17 @@ type sample struct {
 	*row
 	trains, short float64
 	baseline      float64 // for each train
+}
+
+// counts shows samples in a debug log, as the short and all trains of each.
+type counts []sample
+
+func (c counts) LogValue() slog.Value {
+	var each []string
+	for _, s := range c {
+		each = append(each, fmt.Sprintf("%.0f/%.0f", s.short, s.trains))
+	}
+	return slog.StringValue(strings.Join(each, ","))
 }
 
 // A trial is the measured rows as they bear on one place.
@@ -40,7 +54,10 @@ func (l *Loop) judge(t *test) (Proof, bool) {
 	slices.SortStableFunc(trials, func(a, b *trial) int { return cmp.Compare(odds[b.link], odds[a.link]) })
 	t.suspects = nil
 	for _, tr := range trials {
-		if tr.proven() && tr.traced() {
+		proven := tr.proven() && tr.traced()
+		slog.Debug("test", "link", l.Fabric.Label(route.LinkSite(tr.link)), "round", t.rounds, "proven", proven, "odds", int(odds[tr.link]),
+			"witnesses", counts(tr.witnesses), "controls", counts(tr.controls))
+		if proven {
 			return tr.proof(), true
 		}
 		if odds[tr.link] < clearedAt || len(tr.witnesses) == 0 && t.rounds > 1 {
