@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
 
@@ -25,7 +26,7 @@ func (t *test) burst(ctx context.Context, pace pace) {
 	flows = slices.Concat(slices.DeleteFunc(slices.Clone(flows), t.beside), slices.DeleteFunc(flows, func(f *flow) bool { return !t.beside(f) }))
 	probes, length := pace(flows)
 	for _, f := range t.flows {
-		f.counted, f.sent = false, api.BurstCount{}
+		f.counted, f.sent, f.afterPath, f.after = false, api.BurstCount{}, api.Path{}, route.Trace{}
 	}
 	var send, count step
 	for _, f := range flows {
@@ -36,9 +37,7 @@ func (t *test) burst(ctx context.Context, pace pace) {
 	began := t.Now()
 	t.run(ctx, &send, length+confirmWait, func(f *flow, r *api.TaskResult, i int) {
 		f.sent, f.vouched = r.Sent[i], r.Vouched
-		f.after, _ = t.fabric.Trace(f.tuple, &r.Paths[i])
-		t.compare(f, f.after)
-		t.noteSeen(f.after)
+		t.retraced(f, &r.Paths[i])
 	})
 	back := t.Now() - began + linger + graceForMost
 	for _, f := range flows {
@@ -50,6 +49,7 @@ func (t *test) burst(ctx context.Context, pace pace) {
 	t.run(ctx, &count, linger, func(f *flow, r *api.TaskResult, i int) {
 		f.caught, f.vouched, f.counted = r.Counted[i], f.vouched && r.Vouched, true
 	})
+	insist(t.unconfirmed, func(flows []*flow) { t.confirm(ctx, flows) })
 }
 
 // unstable reports whether traces cannot be relied on at the cable.

@@ -9,7 +9,7 @@ import (
 )
 
 // choose takes flows across a link whose other sites differ, and can be covered by controls.
-// It adds a few whose traces got no answer, in case the link is dead.
+// It adds a few whose traces got no answer, in case the link is dead or its switches limit their answers.
 func (t *test) choose(d *direction, coverable map[site]float64) {
 	candidates, used := t.promising(d), map[site]float64{}
 	healthy := slices.DeleteFunc(slices.Clone(candidates), func(f *flow) bool {
@@ -31,7 +31,7 @@ func (t *test) choose(d *direction, coverable map[site]float64) {
 	}, used)
 
 	dark := slices.DeleteFunc(slices.Clone(t.flows), func(f *flow) bool { return f.aim != d || f.answered() || !t.usable(f) })
-	t.takeBest(dark, mostDark, 2, func(*flow) float64 { return 1 }, used)
+	t.takeBest(dark, max(mostDark, wantedFlows-len(candidates)), 2, func(*flow) float64 { return 1 }, used)
 }
 
 // chooseControls takes flows beside the cable that cross the same other links and switches as those across it.

@@ -73,7 +73,7 @@ func (t *test) judge(d *direction) api.LinkTest {
 	causes := slices.Concat(loss.causes, flips.causes)
 	ownSwitch := slices.IndexFunc(causes, func(s site) bool { return s.device == ends.From || s.device == ends.To })
 	switch {
-	case result.Lost > 0 && result.Lost < result.Sent/4 && result.Corrupt == 0 && t.Queued[d.link] == api.Congestion:
+	case t.congested(d, result):
 		return conclude(api.Untested, "%s, but it has congestion, and a full queue drops probes too; test it when that finding has closed", counts(result))
 	case loss.harmed || flips.harmed || e.onlyItFlips():
 		return conclude(api.Harmed, "%s%s", counts(result), e.twinNote())

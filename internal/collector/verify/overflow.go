@@ -21,8 +21,9 @@ func (t *test) ruleOutOverflow(ctx context.Context, results *[2]api.LinkTest) {
 	var doubted [2]bool
 	scale := 0.0
 	for i, d := range t.directions {
-		if doubted[i] = results[i].Outcome == api.Harmed && results[i].Corrupt == 0 && t.likeOverflow(d); doubted[i] {
-			scale = max(scale, gentleProbes/float64(results[i].Sent))
+		r := results[i]
+		if doubted[i] = r.Outcome == api.Harmed && r.Corrupt == 0 && t.likeOverflow(d) || t.congested(d, r) && r.Sent > gentleProbes && !t.limited; doubted[i] {
+			scale = max(scale, gentleProbes/float64(r.Sent))
 		}
 	}
 	if scale == 0 {
@@ -34,14 +35,19 @@ func (t *test) ruleOutOverflow(ctx context.Context, results *[2]api.LinkTest) {
 		for _, f := range flows {
 			probes[f] = min(scale*float64(f.sent.Probes), gentleProbes/2)
 		}
-		return probes, gentleFor
+		return probes, max(gentleFor, time.Duration(scale*float64(sentBy)))
 	})
 	for i, d := range t.directions {
-		if gentle := t.judge(d); doubted[i] && 10*gentle.Lost*results[i].Sent < results[i].Lost*gentle.Sent {
+		if gentle := t.judge(d); doubted[i] && (10*gentle.Lost*results[i].Sent < results[i].Lost*gentle.Sent || t.congested(d, gentle)) {
 			gentle.Summary += fmt.Sprintf("; at the full rate %s, as at a queue that overflows", counts(results[i]))
 			results[i] = gentle
 		}
 	}
+}
+
+// congested reports whether the queue of an open finding may have taken what a direction lost.
+func (t *test) congested(d *direction, r api.LinkTest) bool {
+	return t.Queued[d.link] == api.Congestion && r.Lost > 0 && r.Lost < r.Sent/4 && r.Corrupt == 0
 }
 
 // likeOverflow reports whether a direction lost its probes in long runs, and often enough for a gentle burst to tell.

@@ -51,6 +51,7 @@ func (t *test) search(ctx context.Context, harmed []api.Tuple) {
 	aimed := t.chosen()
 	t.chooseControls(aimed, beside)
 	t.traceAll(ctx, slices.Concat(aimed, t.nearMisses(beside)), t.hops, api.Task{TraceWait: confirmWait})
+	insist(t.unproven, func(flows []*flow) { t.traceAll(ctx, flows, t.silentHops, api.Task{TraceWait: confirmWait}) })
 }
 
 // nearMisses returns a few flows of each sender that could have crossed the cable. Traced again, they show spraying at no cost to its switches.

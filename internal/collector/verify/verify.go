@@ -4,6 +4,7 @@
 //	search.go   has them trace five-tuples, until some cross it and others pass beside it
 //	choose.go   picks those that tell the most
 //	paths.go    says what a trace proves
+//	patience.go asks again where switches limit their answers
 //	burst.go    sends on those, traces them again, and counts what arrived
 //	judge.go    says what that shows of each direction
 //	overflow.go asks whether the burst itself overflowed a queue
@@ -63,7 +64,7 @@ type Fleet struct {
 	Background float64
 	// Faulty links are kept off the five-tuples' paths where possible.
 	Faulty map[topology.LinkID]bool
-	// Queued holds the links of open findings of congestion or delay, with that kind. A burst cannot judge those.
+	// Queued holds the links of open findings of congestion or delay, with that kind. A burst cannot convict those.
 	Queued map[topology.LinkID]api.Kind
 	// Surveys are recent traces. They show how the switches answer.
 	Surveys []api.Survey
@@ -131,8 +132,9 @@ type flow struct {
 	// moved says that its traces disagree on whether, or how, it passes the cable's ends.
 	moved bool
 
-	after        route.Trace
-	counted      bool // both ends have answered
+	afterPath    api.Path
+	after        route.Trace // of afterPath
+	counted      bool        // both ends have answered
 	vouched      bool
 	sent, caught api.BurstCount
 }

@@ -34,6 +34,23 @@ type fabric struct {
 	spare  float64
 	open   []api.Finding
 	harmed []api.Tuple // as a finding would give them
+	// spent switches have no answers left at first, and then one a second for each asker.
+	spent    map[topology.DeviceID]bool
+	answered map[asking]int
+	elapsed  time.Duration
+}
+
+type asking struct {
+	asker netip.Addr
+	asked topology.DeviceID
+}
+
+func (f *fabric) answers(a asking) bool {
+	if f.spent[a.asked] && f.answered[a] >= int(f.elapsed.Seconds()) {
+		return false
+	}
+	f.answered[a]++
+	return true
 }
 
 type shape struct{ pods, racks, hosts, aggs, spines, cables int }
@@ -85,7 +102,7 @@ func newTopology(t testing.TB, s shape) *topology.Topology {
 
 func newFabric(topo *topology.Topology, seed uint64) *fabric {
 	return &fabric{
-		Topology: topo, random: rand.New(rand.NewPCG(seed, 1)), overloaded: -1, spare: 300_000,
+		Topology: topo, random: rand.New(rand.NewPCG(seed, 1)), overloaded: -1, spare: 300_000, answered: map[asking]int{},
 		loss: map[topology.LinkID]float64{}, flip: map[topology.LinkID]float64{}, drained: map[topology.LinkID]bool{},
 		sprays: map[topology.DeviceID]bool{}, arrived: map[api.Tuple]api.BurstCount{}, holed: func(api.Tuple, topology.LinkID) bool { return false },
 	}
@@ -141,7 +158,8 @@ func (f *fabric) trace(task api.TraceTask) api.Path {
 			continue
 		}
 		path := f.path(task.Tuple)
-		if hop < len(path)-1 && !slices.ContainsFunc(path[:hop+1], func(l topology.LinkID) bool { return f.random.Float64() < f.lossOn(task.Tuple, l) }) {
+		if hop < len(path)-1 && !slices.ContainsFunc(path[:hop+1], func(l topology.LinkID) bool { return f.random.Float64() < f.lossOn(task.Tuple, l) }) &&
+			f.answers(asking{task.Tuple.Src, f.Links[path[hop]].To}) {
 			p.Hops[hop] = f.Devices[f.Links[path[hop]].To].Addrs[0]
 		}
 	}
@@ -202,6 +220,9 @@ func losesRuns(over, spells int, loss float64) func(*fabric, topology.LinkID) {
 
 func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Duration) map[string]api.TaskResult {
 	results := map[string]api.TaskResult{}
+	for _, task := range tasks {
+		f.elapsed += (task.For + task.TraceWait) / time.Duration(len(tasks))
+	}
 	for id, host := range f.Devices {
 		task := tasks[host.Name]
 		if task == nil || f.mute != nil && f.mute(host.Name) {
@@ -373,6 +394,34 @@ func TestOnlyALinkThatManyTracesAvoidIsCalledDrained(t *testing.T) {
 	}
 }
 
+func TestASwitchThatHasSpentItsAnswersIsWaitedFor(t *testing.T) {
+	topo := newTopology(t, shape{3, 2, 3, 3, 2, 1})
+	for _, cable := range cables[1:] {
+		for loss, want := range map[float64]api.Outcome{0: api.Clean, 3e-4: api.Harmed} {
+			for seed := range uint64(10) {
+				f := newFabric(topo, seed)
+				link := f.link(cable)
+				f.loss[link], f.spent = loss, map[topology.DeviceID]bool{f.Links[link].To: true}
+				if loss > 0 {
+					f.open = []api.Finding{{Kind: api.Loss, Link: new(f.API(link))}}
+				}
+				if v := f.verify(link); v.Outcome != want {
+					t.Errorf("%s, seed %d: %s, want %s: %s", cable, seed, v.Outcome, want, v.Summary)
+				}
+			}
+		}
+	}
+}
+
+func TestALinkToASilentSwitchIsNotCalledDrained(t *testing.T) {
+	f := newFabric(newTopology(t, usual), 1)
+	link := f.link(cables[2])
+	f.spent, f.elapsed = map[topology.DeviceID]bool{f.Links[link].To: true}, -time.Hour
+	if v := f.verify(link); v.Outcome != api.Untested || Drained(v) {
+		t.Errorf("%s: %s", v.Outcome, v.Summary)
+	}
+}
+
 // BenchmarkOutcomes prints how often each situation gets its right outcome.
 func BenchmarkOutcomes(b *testing.B) {
 	for name, s := range map[string]shape{"8 hosts": {2, 2, 2, 2, 2, 1}, "18 hosts": {3, 2, 3, 3, 2, 1}, "3840 hosts": {3, 32, 40, 16, 16, 1}} {
@@ -419,7 +468,15 @@ func TestWhatATestCannotJudgeIsSaid(t *testing.T) {
 		"a limit far too low":   {cables[0], func(f *fabric, _ topology.LinkID) { f.spare = 300 }, api.Untested, "--max-mbit"},
 		"congestion":            {cables[1], finding(api.Congestion, 0.01), api.Untested, "congestion"},
 		"congestion, then dead": {cables[1], finding(api.Congestion, 1), api.Harmed, "drops everything"},
-		"delay":                 {cables[1], finding(api.Delay, 0), api.Untested, "late"},
+		"congestion that has passed": {cables[1], func(f *fabric, l topology.LinkID) {
+			finding(api.Congestion, 0)(f, l)
+			losesRuns(50_000, 50, 0)(f, l)
+		}, api.Clean, "queue that overflows"},
+		"0.03% behind that": {cables[1], func(f *fabric, l topology.LinkID) {
+			finding(api.Congestion, 0)(f, l)
+			losesRuns(50_000, 50, 3e-4)(f, l)
+		}, api.Untested, "congestion"},
+		"delay": {cables[1], finding(api.Delay, 0), api.Untested, "late"},
 		"a slow host": {cables[0], func(f *fabric, _ topology.LinkID) {
 			f.open = []api.Finding{{Kind: api.Unknown, Cause: api.Unlocated, Host: "h0-0-0"}}
 		}, api.Untested, "late"},

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -39,10 +40,25 @@ func (t *test) whyNone(d *direction) string {
 		return answered && t.chance(f.trace.Route, d.link) > 0
 	}):
 		return fmt.Sprintf("traces do not show which of the cables from %s to %s they take", t.name(ends.From), t.name(ends.To))
-	case slices.ContainsFunc(aimed, func(f *flow) bool { return f.counted }):
+	case slices.ContainsFunc(aimed, func(f *flow) bool { return f.counted }) || t.unanswered(d):
 		return fmt.Sprintf("no trace crossed it, but some from %s went unanswered; try again in a few seconds", t.name(ends.From))
 	}
 	return noTraffic
+}
+
+// unanswered reports whether the flows across a direction's link may all be among those whose traces got no answer.
+// Those that were asked again, and turned out to pass beside it, speak for the others unless those are most.
+func (t *test) unanswered(d *direction) bool {
+	aimed, open, chosen := 0, 0, false
+	for _, f := range t.flows {
+		if f.aim == d && t.usable(f) && !t.settles(f.trace, d) {
+			open, chosen = open+1, chosen || f.chosen
+		}
+		if cmp.Or(f.aim, f.missed) == d {
+			aimed++
+		}
+	}
+	return 2*float64(open) > d.expected && (chosen || 2*open > aimed)
 }
 
 const noTraffic = "no traffic crosses it"
