@@ -87,7 +87,7 @@ func (c *check) harmsOthers(s route.Site) bool {
 			continue
 		}
 		r := h.Taken()
-		if c.reach(c.Fabric, r) == 0 && c.Fabric.Crosses(s, r) >= total && !c.behindOutage(r) {
+		if c.reach(c.Fabric, r) == 0 && c.Fabric.Crosses(s, r) >= total && !c.behindOutage(r) && !c.onWayBack(r, s) {
 			pairs[pairOf(r)] = true
 		}
 	}

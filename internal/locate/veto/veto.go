@@ -95,6 +95,7 @@ func (m Measurements) Check(claim Claim, larger, peers []Claim) Ruling {
 		}
 	}
 	ruling.Suspects = append(ruling.Suspects, c.accomplices(partial)...)
+	ruling.Suspects = append(ruling.Suspects, c.filtering()...)
 	return ruling
 }
 
