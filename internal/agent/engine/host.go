@@ -59,15 +59,16 @@ func (e *Engine) watchStall() {
 }
 
 // StoodStill says that the kernel may not have run either, so that nothing counted what was sent to the host.
+// One that lasts is a pause, and is reported as such. A brief one does not show that it cost any probe.
 func (e *Engine) StoodStill(from, until api.Instant) {
-	e.ledger.Blind.Add(unvouched.Span{From: from, Until: until, Exact: true, Cause: api.Paused, Detail: "the host stood still, and nothing arrived meanwhile"})
+	e.ledger.Blind.Add(unvouched.Span{From: from, Until: until, Exact: true, Whole: true})
 }
 
 // Overflowed says that the ring has dropped packets between the last tick and the given time.
 func (e *Engine) Overflowed(dropped int, until api.Instant) {
 	e.Deaf(until)
-	if e.ticks == 1 {
-		return // the agent was still starting
+	if e.ticks == 1 || e.tester.Crowded(e.last) {
+		return // the agent was still starting, or a test filled the ring: neither is the host's trouble
 	}
 	e.trouble(unvouched.Span{From: e.last, Until: until, Cause: api.Overload, Detail: fmt.Sprintf("the receive ring overflowed by %d packets", dropped)})
 }

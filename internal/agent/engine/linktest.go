@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 
+	"dropsight/internal/agent/linktest"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 )
@@ -59,10 +60,11 @@ func (h testHost) Covered(from, until api.Instant) bool {
 	return since < from && through >= until
 }
 
-// Spare returns the probes/s that the host can send for tests within its orders, and receive.
+// Spare returns the probes/s that the host can send for tests within its orders and its time, and that its ring can hold.
 func (e *Engine) Spare() float64 {
 	if e.plan.Paused || e.strained() || e.heldUp() {
 		return 0
 	}
-	return min(e.tester.Spare(), e.sender.Spare())
+	inTime := linktest.SendFor.Seconds() / e.plan.Tick.Seconds() * e.net.Speed()
+	return min(e.tester.Spare(), e.sender.Spare(), inTime, linktest.MostBytes/e.sender.MeanPayload())
 }

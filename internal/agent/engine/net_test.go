@@ -50,8 +50,8 @@ type node struct {
 	traces   int
 	adjust   func(*api.Assignment)
 	bytes    int // sent
-	// Each message takes perMessage to send. The node has spent that long of its tick.
-	perMessage, spent, mostSpent time.Duration
+	// Each message takes perMessage to send, and each train perTrain. The node has spent that long of its tick.
+	perMessage, perTrain, spent, mostSpent time.Duration
 }
 
 type delivery struct {
@@ -115,7 +115,9 @@ func (nd *node) Send(out wire.Outgoing) error {
 	if nd.refuse != nil {
 		return nd.refuse
 	}
-	if !isProbe(&out) {
+	if isProbe(&out) {
+		nd.spent += nd.perTrain
+	} else {
 		nd.spent += nd.perMessage
 	}
 	nd.bytes += len(out.Payload) + wire.Overhead(nd.addr)*len(out.Payload)/cmp.Or(out.Segment, len(out.Payload))

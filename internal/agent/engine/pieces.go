@@ -33,7 +33,6 @@ func (p *pieces) expect(a *wire.Arrival, at api.Instant) {
 func (e *Engine) flushPieces() {
 	if r := &e.pieces.rest; r.N > 0 {
 		e.ledger.Probes(r, e.pieces.last)
-		e.tester.Read(r.N)
 		r.First, r.N = r.First+r.N, 0
 	}
 }

@@ -22,8 +22,9 @@ const (
 // never would: packets with a bad checksum or a wrong port, and those that a firewall is about to drop.
 type Ring struct {
 	sightings []Sighting
-	subnets   []netip.Prefix
+	layout    *Layout
 	tap       *tap
+	next      *tap // a larger one that is being set up, or nil
 	ports     rotation.Ports
 	sinks     *sinks
 	stats     unix.TpacketStatsV3
@@ -45,7 +46,7 @@ func OpenRing(l *Layout, addrs []netip.Addr, ports rotation.Ports, bytes int) (*
 	if ports.Src.Count == 1 { // receive offload may then join trains, up to 64 KiB without the block's headers
 		size *= 2
 	}
-	t, err := openTap(size, bytes/size, option{unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1})
+	t, err := openTap(size, bytes/size)
 	if err != nil {
 		return nil, err
 	}
@@ -63,8 +64,26 @@ func OpenRing(l *Layout, addrs []netip.Addr, ports rotation.Ports, bytes int) (*
 
 // Follow moves to a new layout, and reports whether arrivals may have been missed meanwhile.
 func (r *Ring) Follow(l *Layout) (gap bool, err error) {
-	r.subnets = l.subnets
+	r.layout = l
 	return r.tap.listen(arrivalsFilter(l, r.ports, r.sinks.shared), l.indexes(func(d Device) bool { return d.tapped && !l.routed() }))
+}
+
+// Grow moves to a ring of the given size without blocking, and must be called until it is done.
+// Arrivals that the old one still held then are lost.
+func (r *Ring) Grow(bytes int) (done bool, err error) {
+	if r.next == nil {
+		r.next, err = openTap(r.tap.blockSize, bytes/r.tap.blockSize)
+		return false, err
+	}
+	select {
+	case <-r.next.ready:
+	default:
+		return false, nil
+	}
+	go r.tap.close()
+	r.tap, r.next = r.next, nil
+	_, err = r.Follow(r.layout)
+	return true, err
 }
 
 // Receive passes each waiting IP packet to each, with its kernel timestamp in Unix nanoseconds.
@@ -80,7 +99,7 @@ func (r *Ring) Receive(each func(packet []byte, stamp int64, summed bool)) (drop
 		r.sinks.note(packet)
 		if s, ok := sight(p, packet); ok && wanted {
 			r.sightings, wanted = append(r.sightings, s), false
-		} else if ok && odd && s.routedWithin(r.subnets) {
+		} else if ok && odd && s.routedWithin(r.layout.subnets) {
 			r.sightings, odd = append(r.sightings, s), false
 		}
 		each(packet, int64(p.Sec)*1e9+int64(p.Nsec), p.Status&(unix.TP_STATUS_CSUMNOTREADY|unix.TP_STATUS_CSUM_VALID) != 0)
@@ -106,5 +125,7 @@ func (r *Ring) Sightings() []Sighting {
 // Close releases the ring and the ports.
 func (r *Ring) Close() {
 	r.sinks.close()
-	r.tap.close()
+	if r.tap.close(); r.next != nil {
+		r.next.close()
+	}
 }

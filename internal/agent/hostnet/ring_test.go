@@ -46,3 +46,33 @@ func TestAFrameForAnotherHostDoesNotArrive(t *testing.T) {
 		})
 	}
 }
+
+func TestARingListensWhileItGrows(t *testing.T) {
+	isolate(t)
+	sh(t, oneNIC)
+	ring := must.Get(OpenRing(must.Get(Interfaces([]netip.Addr{own})), []netip.Addr{own}, ports, RingBytes(0)))
+	defer ring.Close()
+	fd := must.Get(packetSocket())
+	defer unix.Close(fd)
+	to := &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_IP), Ifindex: must.Get(netlink.LinkByName("swp0")).Attrs().Index, Halen: 6}
+	copy(to.Addr[:], must.Get(netlink.LinkByName("eth0")).Attrs().HardwareAddr)
+	hears := func() (seen bool) {
+		out := wire.Outgoing{Tuple: ports.Slot(netip.MustParseAddr("198.19.0.1"), own, 0).Tuple, TTL: 9, Payload: make([]byte, 64)}
+		for packet := range out.Packets(new([]byte)) {
+			must.Get(0, unix.Sendto(fd, packet, 0, to))
+		}
+		for began := time.Now(); !seen && time.Since(began) < 5*time.Second; time.Sleep(RingLag) {
+			ring.Receive(func([]byte, int64, bool) { seen = true })
+		}
+		return seen
+	}
+	const size = 3 * leastRing
+	for !must.Get(ring.Grow(size)) {
+		if !hears() {
+			t.Fatal("it is deaf meanwhile")
+		}
+	}
+	if heard := hears(); !heard || len(ring.tap.mem) != size {
+		t.Errorf("it has %d bytes, and hears: %v", len(ring.tap.mem), heard)
+	}
+}

@@ -20,6 +20,9 @@ type tap struct {
 	blockSize int
 	next      int // offset of a block
 	bound     int // the interface, 0 for all, or -1 for none yet
+
+	ready chan struct{} // closed once mem or err is set
+	err   error
 }
 
 func packetSocket() (int, error) {
@@ -41,33 +44,41 @@ func CheckRaw() error {
 	return unix.Close(fd)
 }
 
-// openTap returns a tap that gets nothing until listen is called.
-func openTap(blockSize, blocks int, options ...option) (*tap, error) {
+// openTap returns a tap that gets nothing until it is ready, and listen is called.
+func openTap(blockSize, blocks int) (*tap, error) {
 	fd, err := packetSocket()
 	if err != nil {
 		return nil, err
 	}
-	t := &tap{fd: fd, blockSize: blockSize, bound: -1}
-	err = setOptions(fd, append(options, option{unix.SOL_PACKET, unix.PACKET_VERSION, unix.TPACKET_V3}))
+	t := &tap{fd: fd, blockSize: blockSize, bound: -1, ready: make(chan struct{})}
+	go t.setUp(blocks)
+	return t, nil
+}
+
+// setUp and close wait for every CPU of the host, which can take half a second.
+func (t *tap) setUp(blocks int) {
+	defer close(t.ready)
+	err := setOptions(t.fd, []option{{unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1}, {unix.SOL_PACKET, unix.PACKET_VERSION, unix.TPACKET_V3}})
 	if err == nil {
-		size, count := uint32(blockSize), uint32(blocks)
-		err = unix.SetsockoptTpacketReq3(fd, unix.SOL_PACKET, unix.PACKET_RX_RING, &unix.TpacketReq3{
+		size, count := uint32(t.blockSize), uint32(blocks)
+		err = unix.SetsockoptTpacketReq3(t.fd, unix.SOL_PACKET, unix.PACKET_RX_RING, &unix.TpacketReq3{
 			Block_size: size, Block_nr: count, Frame_size: size, Frame_nr: count, Retire_blk_tov: uint32(RingLag.Milliseconds()),
 		})
 	}
 	if err == nil {
-		t.mem, err = unix.Mmap(fd, 0, blockSize*blocks, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		t.mem, err = unix.Mmap(t.fd, 0, t.blockSize*blocks, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
 	if err != nil {
-		t.close()
-		return nil, fmt.Errorf("set up the packet ring: %w", err)
+		t.err = fmt.Errorf("set up the packet ring: %w", err)
 	}
-	return t, nil
 }
 
 // listen takes what filter accepts. If that is from just one interface, the others are spared the filter.
 // It reports whether packets may have been missed during the call.
 func (t *tap) listen(filter program, indexes []int) (gap bool, err error) {
+	if <-t.ready; t.err != nil {
+		return false, t.err
+	}
 	bound := 0
 	if len(indexes) == 1 {
 		bound = indexes[0]
@@ -104,7 +115,7 @@ func (t *tap) packets(yield func(*unix.Tpacket3Hdr, []byte) bool) {
 }
 
 func (t *tap) close() {
-	if t.mem != nil {
+	if <-t.ready; t.mem != nil {
 		_ = unix.Munmap(t.mem) // fails only for a range that is not mapped
 	}
 	unix.Close(t.fd)

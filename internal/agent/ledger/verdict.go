@@ -133,6 +133,9 @@ func (l *Ledger) listened(w *window, from, until api.Instant) bool {
 	if _, blind := l.Blind.During(from, until); !blind {
 		return true
 	}
+	if w.mostlyArrived() && l.graceBeforeStall() < Grace && l.Blind.Spares(from, until, w.first.at, w.last.at) {
+		return true
+	}
 	return w.mostlyArrived() && l.Blind.Began(from, until, Grace).Sub(w.last.at) >= l.graceBeforeStall()
 }
 

@@ -10,12 +10,8 @@ import (
 	"dropsight/internal/api"
 )
 
-const (
-	// sendFor is the most of a tick that goes on sending. A slow host sends fewer probes, rather than stop reading.
-	sendFor = 6 * time.Millisecond
-	// checkWait is how long a task waits for a reading of the host's drop counters. Without one it does not vouch.
-	checkWait = 500 * time.Millisecond
-)
+// checkWait is how long a task waits for a reading of the host's drop counters. Without one it does not vouch.
+const checkWait = 500 * time.Millisecond
 
 // Host is what tasks need of the agent.
 type Host interface {
@@ -38,6 +34,7 @@ type Tester struct {
 	results []api.TaskResult
 	counts  counts
 	merged  float32
+	intake  intake
 }
 
 type task struct {
@@ -64,7 +61,7 @@ func (t *Tester) Step(h Host, now api.Instant) {
 	if len(t.running) == 0 {
 		return
 	}
-	turn := sendFor / time.Duration(len(t.running))
+	turn := SendFor / time.Duration(len(t.running))
 	t.running = slices.DeleteFunc(t.running, func(k *task) bool {
 		if !k.send(h, now, h.Now().Add(turn)) {
 			return false
@@ -114,18 +111,9 @@ func (t *Tester) Reply(r wire.Reply) {
 }
 
 // Arrival counts probes of a test. That needs no task, so the sender never has to wait for the receiver.
-func (t *Tester) Arrival(a *wire.Arrival, now api.Instant) { t.counts.add(a, now) }
-
-// Read takes note of how many of the rotation's probes came at once.
-func (t *Tester) Read(probes int) {
-	const weight = 1.0 / 256
-	t.merged += weight * (float32(probes) - t.merged)
-}
-
-// Spare returns the probes/s that the host can take for tests. Without offloads it reads each by itself.
-func (t *Tester) Spare() float64 {
-	const mostProbes, mostReads = 400_000, 80_000
-	return min(mostProbes, mostReads*float64(t.merged))
+func (t *Tester) Arrival(a *wire.Arrival, now api.Instant) {
+	t.counts.add(a, now)
+	t.intake.add(a.N*int(a.Header.Size), now)
 }
 
 // Results returns those of the tasks that have ended since the last call.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"dropsight/internal/agent/hostnet"
@@ -51,6 +52,7 @@ func (*fakeHost) Changed() bool                                                 
 func (*fakeHost) SetTraffic(hostnet.Traffic)                                     {}
 func (*fakeHost) Sightings() []hostnet.Sighting                                  { return nil }
 func (*fakeHost) Follow(*hostnet.Layout) (bool, error)                           { return false, nil }
+func (*fakeHost) Grow(int) (bool, error)                                         { return true, nil }
 func (*fakeHost) MaxSegments() int                                               { return wire.MaxCount }
 func (*fakeHost) Holding(time.Duration) bool                                     { return false }
 func (*fakeHost) Close()                                                         {}
@@ -92,4 +94,35 @@ func TestAStandstillEndsTheCleanSpan(t *testing.T) {
 	if since, _ := p.Clean(); since < woke {
 		t.Errorf("clean since %v before waking", woke.Sub(since))
 	}
+}
+
+// busyHost gets a packet each millisecond. After a look at the ring, its agent may have to wait for a CPU.
+type busyHost struct {
+	*fakeHost
+	next time.Time
+	wait time.Duration
+}
+
+func (h *busyHost) Receive(each func([]byte, int64, bool)) int {
+	for ; h.next.Before(time.Now()); h.next = h.next.Add(time.Millisecond) {
+		each(make([]byte, 100), h.next.UnixNano(), true)
+	}
+	time.Sleep(h.wait)
+	return 0
+}
+
+func TestAWaitAfterReadingTheRingIsNoStandstill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, p := openFake(t)
+		ring := &busyHost{fakeHost: h, next: time.Now()}
+		p.ring = ring
+		before, _ := p.Clean()
+		for _, ring.wait = range []time.Duration{0, 100 * time.Millisecond, 0} {
+			time.Sleep(p.Interval())
+			must.Do(p.tick())
+		}
+		if since, _ := p.Clean(); since != before {
+			t.Errorf("it vouches for %v less", since.Sub(before))
+		}
+	})
 }

@@ -2,6 +2,7 @@ package sender
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"dropsight/internal/agent/wire"
@@ -34,6 +35,8 @@ type Meter struct {
 	limit        float64 // bytes a second; zero is none
 	longest      float64 // bytes in a train
 	all, control bucket
+
+	probes, seconds float64 // of the latest trains
 }
 
 // bucket is a token bucket that can go into debt.
@@ -93,6 +96,7 @@ func (m *Meter) room(now api.Instant) bool {
 // sendTrain sends probes of one size that lie back to back in the payload.
 func (m *Meter) sendTrain(out wire.Outgoing, size int, unsegmented bool) (err error) {
 	probes := out.Payload
+	defer m.time(len(probes)/size, m.Now())
 	if m.limit > 0 {
 		m.all.tokens -= float64(len(probes)/size) * frameSize(out.Tuple, size)
 	}
@@ -105,6 +109,20 @@ func (m *Meter) sendTrain(out wire.Outgoing, size int, unsegmented bool) (err er
 		err = m.Network.Send(out)
 	}
 	return err
+}
+
+func (m *Meter) time(probes int, began api.Instant) {
+	const kept = 1 - 1.0/1024 // about a second of the rotation
+	m.probes, m.seconds = kept*m.probes+float64(probes), kept*m.seconds+m.Now().Sub(began).Seconds()
+}
+
+// Speed returns the probes that the host has lately taken in a second of sending.
+// It is low without offloads, and falls at once when a send has had to wait for a CPU.
+func (m *Meter) Speed() float64 {
+	if m.seconds == 0 {
+		return math.Inf(1)
+	}
+	return m.probes / m.seconds
 }
 
 func frameSize(t api.Tuple, payload int) float64 {

@@ -199,8 +199,13 @@ func (s *Sender) Spare() float64 {
 		return math.Inf(1)
 	}
 	ipv6 := api.Tuple{Src: netip.IPv6Unspecified()}
-	_, payload := rotation.Means(s.train(), s.largest(ipv6.Src))
-	return max(rotationShare*s.Meter.all.rate/frameSize(ipv6, int(payload))-s.rate, 0)
+	return max(rotationShare*s.Meter.all.rate/frameSize(ipv6, int(s.MeanPayload()))-s.rate, 0)
+}
+
+// MeanPayload returns the mean length of a probe's payload.
+func (s *Sender) MeanPayload() float64 {
+	_, payload := rotation.Means(s.train(), s.largest(netip.IPv6Unspecified()))
+	return payload
 }
 
 // SendTest sends one train of a link test on one of the rotation's five-tuples, in its mix of lengths and classes.

@@ -19,6 +19,8 @@ type Span struct {
 	Detail string
 	// Exact says that the trouble cannot have begun before From. A device's counters, unlike the ring's, may lag.
 	Exact bool
+	// Whole says that the trouble took all that came in its time, and so no probe of a train that came before or after.
+	Whole bool
 }
 
 // Log is a host's recent trouble. The zero value has none.
@@ -29,7 +31,7 @@ type Log struct {
 // Add records trouble that ended no earlier than any before it.
 func (l *Log) Add(s Span) {
 	l.spans = slices.DeleteFunc(l.spans, func(old Span) bool {
-		if old.Cause == s.Cause && old.Exact == s.Exact && old.Until >= s.From {
+		if old.Cause == s.Cause && old.Exact == s.Exact && old.Whole == s.Whole && old.Until >= s.From {
 			s.From, s.Until = min(s.From, old.From), max(s.Until, old.Until)
 			return true
 		}
@@ -46,6 +48,14 @@ func (l *Log) During(from, until api.Instant) (Span, bool) {
 		}
 	}
 	return Span{}, false
+}
+
+// Spares reports whether all trouble in the given time is Whole, and clear of a train that arrived from first to last.
+func (l *Log) Spares(from, until, first, last api.Instant) bool {
+	const edge = 2 * time.Millisecond // a train that was cut is the last or the first to arrive
+	return !slices.ContainsFunc(l.spans, func(s Span) bool {
+		return s.Until >= from && s.From <= until && (!s.Whole || s.Until.Add(edge) >= first && s.From.Add(-edge) <= last)
+	})
 }
 
 // Began returns when the earliest trouble that overlaps the given time began, or until if there is none.

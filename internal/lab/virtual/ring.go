@@ -89,6 +89,11 @@ func (r *ring) Receive(each func(packet []byte, stamp int64, summed bool)) (drop
 	return dropped
 }
 
+func (r *ring) Grow(bytes int) (bool, error) {
+	r.locked(func() { r.blocks, r.queue = bytes/blockSize, nil })
+	return true, nil
+}
+
 func (*ring) Sightings() []hostnet.Sighting        { return nil }
 func (*ring) Follow(*hostnet.Layout) (bool, error) { return false, nil }
 func (*ring) Close()                               {}

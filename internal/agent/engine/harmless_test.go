@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"dropsight/internal/agent/linktest"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+func TestABriefStandstillTakesNoneOfTheFabricsLossOnItself(t *testing.T) {
+	t.Parallel()
+	n := newNet(1, 4)
+	nd := n.nodes[0]
+	var seen, dropped uint64
+	n.fate = func(_, to int, out *wire.Outgoing, _ []byte) []time.Duration {
+		if to != 0 || out.Segment == 0 || nd.paused || len(out.Payload) < 4*out.Segment {
+			return onTime
+		}
+		if seen++; seen%20 == 0 {
+			dropped++
+			return nil
+		}
+		return onTime
+	}
+	n.run(time.Second)
+	from := nd.Now().Add(tick / 2)
+	nd.tick()
+	nd.paused = true
+	n.run(4 * tick)
+	nd.paused, nd.inbox = false, nil
+	nd.StoodStill(from, nd.Now().Add(-tick/2))
+	n.run(time.Second)
+	n.drain()
+	if c := nd.Counters(); c.HostSide == 0 || c.Lost != dropped || len(nd.causes()) > 0 {
+		t.Errorf("the fabric dropped %d; %+v, causes %v", dropped, c, nd.causes())
+	}
+}
+
+func TestAnOverflowThatATestCausedIsNotTheHostsTrouble(t *testing.T) {
+	t.Parallel()
+	for probes, want := range map[int][]api.Cause{100: {api.Overload}, 40_000: nil} {
+		n := newNet(1, 3)
+		from, to := n.nodes[0], n.nodes[1]
+		tuple := from.ports.Slot(from.addr, to.addr, 1<<20).Tuple
+		from.StartTasks([]api.Task{{Send: []api.Burst{{Tuple: tuple, Probes: probes}}, For: 10 * tick}})
+		to.StartTasks([]api.Task{{Count: []api.Tuple{tuple}, For: 12 * tick}})
+		n.run(6 * tick)
+		to.full = true
+		n.run(tick)
+		to.full = false
+		n.drain()
+		if _, lost := n.hits(api.Loss); lost > 0 || to.TaskResults()[0].Vouched || !slices.Equal(to.causes(), want) {
+			t.Errorf("beside a test of %d probes, %d are lost, with causes %v", probes, lost, to.causes())
+		}
+	}
+}
+
+func TestAHostOffersWhatItCanAfford(t *testing.T) {
+	t.Parallel()
+	n := newNet(1, 3) // its probes arrive one by one
+	nd := n.nodes[0]
+	n.run(10 * time.Second)
+	if spare := nd.Spare(); spare < 30_000 || spare > 40_000 {
+		t.Errorf("without offloads it offers %.0f probes/s", spare)
+	}
+	offer := func() float64 {
+		for range 2000 {
+			nd.tester.Read(32)
+		}
+		return nd.Spare()
+	}
+	if spare := offer(); spare != 400_000 {
+		t.Errorf("with offloads it offers %.0f", spare)
+	}
+	reassign(func(a *api.Assignment) { a.MTU = 9000 }, nd)
+	if bytes := offer() * nd.sender.MeanPayload(); bytes > 1.001*linktest.MostBytes || bytes < linktest.MostBytes/2 {
+		t.Errorf("with jumbo frames it offers %.0f bytes/s", bytes)
+	}
+	reassign(nil, nd)
+	nd.perTrain = 70 * time.Microsecond // 10 µs a probe
+	n.run(20 * time.Second)
+	if spare := offer(); spare < 20_000 || spare > 30_000 {
+		t.Errorf("with slow sends it offers %.0f", spare)
+	}
+}
