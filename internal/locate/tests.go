@@ -20,6 +20,7 @@ func (l *Locator) startLoop() {
 		Fabric: l.fabric, Surveys: l.surveys, Ports: rotation.Ports{First: l.options.Port},
 		Baseline: l.pools[0].FaintBaseline, Followed: l.followsProbes,
 		Faulty: func() map[topology.LinkID]bool { return l.findings.Faulty(l.now) },
+		Losing: func() []loop.Belief { return l.findings.Losing(l.now) },
 		Loads: func() ([]float32, float64) {
 			loads, load := make([]float32, len(l.fabric.Links)), l.meter.PresumedAt(l.now)
 			for link := range loads {

@@ -37,7 +37,7 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 		f = owner
 	}
 	if f == nil && t.latest(api.Delay, func(g *finding) bool {
-		return g.state == api.Open && g.overlaps(&p) && now.Sub(g.total.during.Until) < CloseAfter/2
+		return (g.state == api.Open || g.form == atHost) && g.overlaps(&p) && now.Sub(g.total.during.Until) < CloseAfter/2
 	}) != nil {
 		return // a test cannot tell late probes from lost ones
 	}
@@ -70,9 +70,29 @@ func (t *Tracker) Faulty(now api.Instant) map[topology.LinkID]bool {
 			for _, l := range f.links {
 				faulty[l] = true
 			}
+			if f.form == oneSwitch {
+				for _, l := range t.Fabric.Devices[f.sites[0].Device].In {
+					faulty[l] = true
+				}
+			}
 		}
 	}
 	return faulty
+}
+
+// Losing returns the likeliest site of each finding that has just lost or delayed probes. A queue or a delay counts as total, so that tests keep off it.
+func (t *Tracker) Losing(now api.Instant) (beliefs []loop.Belief) {
+	for _, f := range t.all {
+		if f.kind == api.Corruption || f.state != api.Open || len(f.sites) == 0 || f.sites[0].Kind == route.Everywhere || f.total.hole() || now.Sub(f.total.during.Until) > CloseAfter/2 {
+			continue
+		}
+		if b := (loop.Belief{Site: f.sites[0], Rate: f.perTrain}); f.congested || f.kind == api.Delay {
+			beliefs = append(beliefs, loop.Belief{Site: b.Site, Rate: 1})
+		} else if t.stands(f) {
+			beliefs = append(beliefs, b)
+		}
+	}
+	return beliefs
 }
 
 // await restarts the clock of a harm while most of its receivers have yet to report on its time.

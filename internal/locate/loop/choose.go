@@ -2,7 +2,6 @@ package loop
 
 import (
 	"maps"
-	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -18,8 +17,11 @@ type row struct {
 	survey.Path              // as a survey found it
 	sites       []route.Site // the links and switches of that route
 	probes      float64      // to send
+	astray      bool         // its path during the round is not known
 	confirmed   bool         // by a trace after the round
-	round       int          // of its test, from 1
+	test        *test
+	survey      *survey.Path // that it is a copy of
+	at          api.Instant  // when its round began
 	firstLoss   api.Instant
 	ask         uint16 // the hops to trace
 
@@ -34,6 +36,7 @@ type chooser struct {
 	test    *test
 	silence time.Duration
 	rows    []*row
+	earlier []*row                    // of the test
 	traced  map[topology.DeviceID]int // rows of each sender
 }
 
@@ -41,6 +44,7 @@ type chooser struct {
 // never one that was hit: a fault may harm just some, wherever they go.
 func (l *Loop) choose(t *test, silence time.Duration) []*row {
 	c := &chooser{Loop: l, test: t, silence: silence, traced: map[topology.DeviceID]int{}}
+	c.earlier = slices.DeleteFunc(slices.Clone(l.rows), func(r *row) bool { return r.test != t })
 	each := min(witnessProbes, roundProbes/float64(len(t.suspects)+1))
 	if t.heavy {
 		each *= heavyPart
@@ -58,9 +62,17 @@ func (l *Loop) choose(t *test, silence time.Duration) []*row {
 	return c.rows
 }
 
+// counting returns the rows that count towards a suspect's controls. If it has rivals, the earlier ones were not enough.
+func (c *chooser) counting(suspect topology.LinkID) []*row {
+	if len(c.test.rivals[suspect]) > 0 {
+		return c.rows
+	}
+	return slices.Concat(c.earlier, c.rows)
+}
+
 // beside returns the probes of the test's rows that cross a site, and do not cross a suspect.
 func (c *chooser) beside(site route.Site, suspect topology.LinkID) (probes float64) {
-	for _, r := range slices.Concat(c.test.rows, c.rows) {
+	for _, r := range c.counting(suspect) {
 		if slices.Contains(r.sites, site) && !slices.Contains(r.sites, route.LinkSite(suspect)) {
 			probes += r.probes
 		}
@@ -90,10 +102,19 @@ func (c *chooser) addWitnesses(suspect topology.LinkID, probes float64) {
 			return
 		}
 		if !c.addBest(candidates, min(probes/witnesses, probes-shared[site]), func(r *row) (worth float64) {
+			if worth -= min(c.believed(r.Route)/floorRate/c.trainLength, 1.5); !c.mayAsk(r) {
+				worth -= 0.5
+			}
+			if c.stale(&r.Path) {
+				worth -= 2
+			}
 			for _, s := range r.sites {
 				worth -= shared[s]/probes + 0.01
 				if s.Kind == route.Link && (slices.Contains(c.test.suspects, s.Link) || c.underTest(s.Link)) {
 					worth--
+				}
+				if slices.Contains(c.test.rivals[suspect], s) {
+					worth -= 2
 				}
 			}
 			return worth
@@ -105,9 +126,15 @@ func (c *chooser) addWitnesses(suspect topology.LinkID, probes float64) {
 
 // addControls takes five-tuples that avoid a suspect, and cross the sites that many of its witnesses do.
 func (c *chooser) addControls(suspect topology.LinkID) {
-	shared := shared(slices.Concat(c.test.rows, c.rows), suspect)
+	shared, rivals := shared(c.counting(suspect), suspect), c.test.rivals[suspect]
 	all, link := shared[route.LinkSite(suspect)], &c.Fabric.Links[suspect]
+	for _, s := range rivals {
+		shared[s] = max(shared[s], all/2)
+	}
 	maps.DeleteFunc(shared, func(s route.Site, probes float64) bool {
+		if len(rivals) > 0 {
+			return !slices.Contains(rivals, s)
+		}
 		// The links next to it are ports of one switch, which may fail together.
 		next := s.Kind == route.Link && (c.Fabric.Links[s.Link].To == link.From || c.Fabric.Links[s.Link].From == link.To)
 		return probes < sharedFrom*all && !next || s == route.LinkSite(suspect)
@@ -121,6 +148,10 @@ func (c *chooser) addControls(suspect topology.LinkID) {
 		}
 	}
 	candidates = slices.DeleteFunc(candidates, func(r *row) bool { return c.Fabric.Crosses(route.LinkSite(suspect), r.Route) > 0 })
+	each := witnessProbes / 2.0
+	if !c.Followed() { // that takes many five-tuples
+		each = witnessProbes / witnesses
+	}
 	for range 2 * witnesses {
 		lacking, most, total := map[route.Site]float64{}, 0.0, 0.0
 		for s, probes := range shared {
@@ -134,11 +165,14 @@ func (c *chooser) addControls(suspect topology.LinkID) {
 		candidates = slices.DeleteFunc(candidates, func(r *row) bool {
 			return !slices.ContainsFunc(r.sites, func(s route.Site) bool { return lacking[s] > 0 })
 		})
-		if total >= roundProbes || !c.addBest(candidates, min(most, witnessProbes/2), func(r *row) (worth float64) {
+		if total >= roundProbes || !c.addBest(candidates, min(most, each), func(r *row) (worth float64) {
 			for _, s := range r.sites {
 				worth += lacking[s]
 			}
-			return worth
+			if !c.mayAsk(r) || c.stale(&r.Path) {
+				worth *= 0.7
+			}
+			return worth / (1 + c.believed(r.Route)/floorRate/c.trainLength)
 		}) {
 			return
 		}
@@ -161,11 +195,14 @@ func (c *chooser) addBest(candidates []*row, probes float64, worth func(*row) fl
 		return false
 	}
 	sender, receiver := c.endsOf(best)
-	best.round = c.test.rounds + 1
-	best.probes, best.ask = min(probes, c.room(best)), c.hopsToAsk(&best.Path)
+	best.test, best.probes, best.ask = c.test, min(probes, c.room(best)), c.hopsToAsk(&best.Path)
+	if !c.mayAsk(best) {
+		best.ask = 0
+	}
+	c.asked.pay(c.Loop, best)
 	c.hosts[sender].sends += best.probes
 	c.hosts[receiver].receives += best.probes
-	c.traced[sender] += min(bits.OnesCount16(best.ask), 1)
+	c.traced[sender] += min(int(best.ask), 1)
 	c.rows = append(c.rows, best)
 	return true
 }
@@ -174,11 +211,17 @@ func (l *Loop) endsOf(r *row) (sender, receiver topology.DeviceID) {
 	return l.Fabric.Ends[r.Route.Src].Host, l.Fabric.Ends[r.Route.Dst].Host
 }
 
+// mayAsk reports whether a row can be traced again. One that is not counts only if no other has moved.
+func (c *chooser) mayAsk(r *row) bool {
+	sender, _ := c.endsOf(r)
+	return c.traced[sender] < askerBurst && c.asked.allow(c.Loop, r)
+}
+
 // room returns the probes that a row's hosts can still take.
 func (c *chooser) room(r *row) float64 {
 	sender, receiver := c.endsOf(r)
 	from, to := &c.hosts[sender], &c.hosts[receiver]
-	if c.now.Sub(min(from.heard, to.heard)) > c.silence || r.Route.Traced() && c.traced[sender] >= tracedPerSender && !c.Fabric.HostLink(c.test.suspects[0]) {
+	if c.now.Sub(min(from.heard, to.heard)) > c.silence || c.now < max(from.absent, to.absent) || c.stale(&r.Path) && !c.mayAsk(r) {
 		return 0
 	}
 	return min(from.spare-from.sends, to.spare-to.receives)
@@ -188,18 +231,27 @@ func (c *chooser) room(r *row) float64 {
 func (c *chooser) candidates(link topology.LinkID) (rows []*row) {
 	paths := slices.Concat(c.Surveys.Across(link), c.withinRack(link))
 	for _, p := range slices.Backward(paths) {
-		if p.Route.Way.Narrow() && c.avoidsFaults(p.Route) && !slices.ContainsFunc(rows, func(r *row) bool { return r.Tuple == p.Tuple }) {
+		if p.Route.Way.Narrow() && !p.Moved && c.passable(p.Route) && !slices.ContainsFunc(rows, func(r *row) bool { return r.Tuple == p.Tuple }) {
 			if p.Sites == nil {
 				p.Sites = c.sitesOn(p.Route)
 			}
-			rows = append(rows, &row{Path: *p, sites: p.Sites})
+			rows = append(rows, &row{Path: *p, sites: p.Sites, survey: p})
 		}
 	}
 	used := func(r *row) int {
-		return min(slices.IndexFunc(c.test.rows, func(old *row) bool { return old.Tuple == r.Tuple })+1, 1)
+		return min(slices.IndexFunc(c.earlier, func(old *row) bool { return old.Tuple == r.Tuple })+1, 1)
 	}
 	slices.SortStableFunc(rows, func(a, b *row) int { return used(a) - used(b) })
 	return rows
+}
+
+// passable reports whether a route keeps off the sites that lose so much that they would hide a floor fault, or that a test would feed.
+func (c *chooser) passable(r route.Route) bool {
+	passable := c.believed(r) < 2*heavyFrom*floorRate*c.trainLength || c.test.heavy || c.test.again != nil
+	c.Fabric.Each(r, func(link topology.LinkID, _ float32) {
+		passable = passable && (!c.faulty[link] || c.faint(link) || slices.Contains(c.test.again, link))
+	})
+	return passable
 }
 
 // withinRack returns five-tuples over a host's link to or from the hosts beside it. Those need no trace.

@@ -27,6 +27,10 @@ type counters struct {
 	links  []counter
 	alarms []*pool.Hit // that took a counter past the bar
 
+	beliefs     []belief // the loop's own
+	losing      []Belief // those and the findings'
+	unexplained float64  // warnings that led to false alarms, fading over recently
+
 	bar         float64
 	owed        float64 // false alarms that the budget has yet to pay for
 	testCost    float64 // the mean probes of a test that names nothing
@@ -35,6 +39,48 @@ type counters struct {
 	fleetRate   float64 // probes/s
 	refreshed   api.Instant
 	counted     bool // there has been a hit since
+}
+
+// A Belief is that a site harms so many of its trains. Hits across it say that much less about other sites.
+type Belief struct {
+	Site route.Site
+	Rate float64
+}
+
+type belief struct {
+	Belief
+	until api.Instant
+}
+
+func (l *Loop) believe(b Belief, lasts time.Duration) {
+	l.beliefs, l.losing = append(l.beliefs, belief{b, l.now.Add(lasts)}), append(l.losing, b)
+}
+
+// lookUp brings up to date what is known to be at fault.
+func (l *Loop) lookUp() {
+	l.beliefs = slices.DeleteFunc(l.beliefs, func(b belief) bool { return l.now > b.until })
+	if l.faulty, l.losing = l.Faulty(), nil; l.Losing != nil {
+		l.losing = l.Losing()
+	}
+	for _, b := range l.beliefs {
+		l.losing = append(l.losing, b.Belief)
+	}
+}
+
+// believed returns the chance that those sites harm a train on a route.
+func (l *Loop) believed(r route.Route) (chance float64) {
+	for _, b := range l.losing {
+		chance += b.Rate * float64(l.Fabric.Crosses(b.Site, r))
+	}
+	return chance
+}
+
+// faint reports whether a faulty link is known to lose so little that a test may cross it.
+func (l *Loop) faint(link topology.LinkID) bool {
+	i := slices.IndexFunc(l.losing, func(b Belief) bool {
+		return b.Site.Kind == route.Link && slices.Contains(l.Fabric.Twins(b.Site.Link), link)
+	})
+	return i >= 0 && l.losing[i].Rate < heavyFrom*floorRate*l.trainLength
 }
 
 func newCounters(links int) counters {
@@ -48,7 +94,9 @@ func (l *Loop) refresh() {
 		return
 	}
 	l.loads, l.trainLength = l.Loads()
-	l.faulty, l.fleetRate, l.refreshed, l.counted = l.Faulty(), 0, l.now, false
+	l.lookUp()
+	l.fleetRate, l.refreshed, l.counted = 0, l.now, false
+	l.unexplained *= math.Exp(-since.Seconds() / recently.Seconds())
 	for link, load := range l.loads {
 		if l.Fabric.Devices[l.Fabric.Links[link].From].Host {
 			l.fleetRate += float64(load) * l.trainLength
@@ -65,10 +113,13 @@ func (l *Loop) owe(alarms float64) {
 // Count takes a warning, with the chance of such a hit in a healthy fabric.
 func (l *Loop) Count(h *pool.Hit, baseline float64, now api.Instant) {
 	l.now, l.counted = now, true
-	if l.refresh(); h.Conflict || h.Route.Way.Narrow() && !l.avoidsFaults(h.Route) {
+	if l.refresh(); h.Conflict || l.accounted(h) {
 		return
 	}
-	ratio, alarm := floorRate*l.trainLength/baseline, false
+	believed := l.believed(h.Route)
+	// A baseline takes seconds to learn. Meanwhile the false alarms stand in for it.
+	lately := min(l.unexplained/recently.Seconds()/max(l.fleetRate, 1), floorRate/10) * l.trainLength
+	ratio, alarm := floorRate*l.trainLength/(max(baseline, lately)+believed), false
 	count := func(link topology.LinkID, p float32) {
 		c := &l.links[link]
 		if c.odds, c.at = l.oddsAt(link, h.At), max(c.at, h.At); c.odds == 0 {
@@ -86,9 +137,19 @@ func (l *Loop) Count(h *pool.Hit, baseline float64, now api.Instant) {
 	} else {
 		l.Fabric.HostLinks(h.Route, count)
 	}
-	if alarm && !queued(h) {
+	if alarm && !queued(h) && believed < floorRate*l.trainLength/2 {
 		l.alarms = append(l.alarms, h)
 	}
+}
+
+// accounted reports whether a hit crossed a link that a finding names.
+func (l *Loop) accounted(h *pool.Hit) (crossed bool) {
+	if len(l.faulty) > 0 && h.Route.Way.Narrow() {
+		l.Fabric.Each(h.Route, func(link topology.LinkID, p float32) {
+			crossed = crossed || l.faulty[link] && (p >= 0.5 || !l.faint(link))
+		})
+	}
+	return crossed
 }
 
 // queued reports whether a hit shows a full queue, which a test would only feed.
@@ -114,7 +175,7 @@ func (l *Loop) takeAlarms() (alarms []*pool.Hit) {
 
 // suspect returns a test of the links on a hit's path that explain it best, or nil if those are being tested or must rest.
 func (l *Loop) suspect(h *pool.Hit) *test {
-	if h.Removed() || h.Route.Way.Narrow() && !l.avoidsFaults(h.Route) {
+	if h.Removed() || l.accounted(h) || slices.ContainsFunc(l.tests, func(t *test) bool { return t.accounts(l, h) }) || l.believed(h.Route) >= floorRate*l.trainLength/2 {
 		return nil
 	}
 	var links []topology.LinkID
@@ -137,18 +198,32 @@ func (l *Loop) suspect(h *pool.Hit) *test {
 	if links = links[:min(len(links), mostSuspects)]; len(links) == 0 {
 		return nil
 	}
-	return &test{suspects: links, tested: slices.Clone(links), heavy: h.Class() != infer.Few}
+	return &test{suspects: links, tested: slices.Clone(links), alarm: h.Route, heavy: h.Class() != infer.Few}
 }
 
-// explained takes the hits of a named place back from the other counters on their paths.
+// accounts reports whether a test under way has found a fault on a hit's path.
+func (t *test) accounts(l *Loop, h *pool.Hit) bool {
+	return slices.ContainsFunc(t.causes, func(b Belief) bool {
+		return float64(l.Fabric.Crosses(b.Site, h.Route))*b.Rate >= floorRate*l.trainLength/2
+	})
+}
+
+// explained takes note of a named place.
 func (l *Loop) explained(place []topology.LinkID) {
 	for _, link := range place {
 		l.faulty[link] = true
 	}
-	for _, h := range slices.Clone(l.links[place[0]].hits) {
-		l.Fabric.Each(h.Route, func(link topology.LinkID, _ float32) {
-			c := &l.links[link]
-			if i := slices.Index(c.hits, h); i >= 0 {
+	if len(place) > 0 {
+		l.takeBack(place[0])
+	}
+}
+
+// takeBack takes a link's hits from all the counters on their paths.
+func (l *Loop) takeBack(link topology.LinkID) {
+	for _, h := range slices.Clone(l.links[link].hits) {
+		l.Fabric.Each(h.Route, func(other topology.LinkID, _ float32) {
+			c := &l.links[other]
+			if i := slices.Index(c.hits, h); i >= 0 && other != link {
 				c.odds -= c.odds / float64(len(c.hits))
 				c.hits = slices.Delete(c.hits, i, i+1)
 			}
@@ -156,18 +231,38 @@ func (l *Loop) explained(place []topology.LinkID) {
 	}
 }
 
-// inVain charges a test that named nothing to the budget, and to its links.
-func (l *Loop) inVain(t *test) {
+// end takes back the charge for a test that found a fault, and rests the links of one that named none. What it found is believed while they rest,
+// so that one fault which it cannot name does not have every link around it tested.
+func (l *Loop) end(t *test) {
 	const weight = 1.0 / 8
-	l.testCost += weight * (t.sent - l.testCost)
-	l.owe(1)
-	for _, link := range t.tested {
-		c := &l.links[link]
+	if t.named != nil || t.causes != nil {
+		l.owe(-1)
+	} else {
+		l.testCost += weight * (t.sent - l.testCost)
+		l.unexplained += float64(min(len(l.links[t.tested[0]].hits), 3))
+	}
+	if t.named == nil {
+		for _, link := range t.tested {
+			l.rest(link)
+		}
+	}
+	for _, b := range t.causes {
+		if links := l.Fabric.Members(b.Site); len(links) > 0 {
+			l.believe(b, l.rest(links[0]))
+		}
+	}
+}
+
+// rest keeps a link from being tested, for twice as long as the last time.
+func (l *Loop) rest(link topology.LinkID) time.Duration {
+	c := &l.links[link]
+	if l.now >= c.restUntil {
 		if c.rest = min(2*c.rest, lastRest); c.rest == 0 || l.now.Sub(c.restUntil) > 2*c.rest {
 			c.rest = firstRest
 		}
 		c.restUntil = l.now.Add(c.rest)
 	}
+	return c.rest
 }
 
 // routine returns the hits that a link's counter rests on, that are still hits, and that go on until the given time without a pause.

@@ -10,16 +10,10 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
-
-// A sample is a row as the likelihood takes it.
-type sample struct {
-	*row
-	trains, short float64
-	baseline      float64 // for each train
-}
 
 // counts shows samples in a debug log, as the short and all trains of each.
 type counts []sample
@@ -37,106 +31,165 @@ type trial struct {
 	*Loop
 	link                topology.LinkID
 	place               []topology.LinkID
-	witnesses, controls []sample
-	ways                float64 // the parallel links that share the witnesses
+	causes              []*cause // of the place, the link's first
+	witnesses, controls []sample // their baselines take in the other faults
+	ways                float64  // the parallel links that share the witnesses
 }
 
-// judge returns the proof of a test's likeliest suspect, if there is one. It drops the suspects that the rows have cleared.
-func (l *Loop) judge(t *test) (Proof, bool) {
-	t.rows = slices.DeleteFunc(t.rows, func(r *row) bool { return !l.avoidsFaults(r.Route) })
-	odds := map[topology.LinkID]float64{}
-	var trials []*trial
-	for _, link := range t.suspects {
-		if tr := l.newTrial(link, t.rows); !l.faulty[link] {
-			trials, odds[link] = append(trials, tr), tr.floorOdds(0)
-		}
+// judge explains all that has lately been measured around a test's losses. It returns the places that this proves,
+// and leaves the test with the suspects that need another round.
+func (l *Loop) judge(t *test) (proofs []Proof) {
+	m := l.newModel(l.bearingOn(t))
+	if len(m.samples) == 0 {
+		t.suspects = t.suspects[:min(len(t.suspects), mostSuspects*max(2-t.rounds, 0))]
+		return nil
 	}
-	slices.SortStableFunc(trials, func(a, b *trial) int { return cmp.Compare(odds[b.link], odds[a.link]) })
-	t.suspects = nil
-	for _, tr := range trials {
-		proven := tr.proven() && tr.traced()
-		slog.Debug("test", "link", l.Fabric.Label(route.LinkSite(tr.link)), "round", t.rounds, "proven", proven, "odds", int(odds[tr.link]),
-			"witnesses", counts(tr.witnesses), "controls", counts(tr.controls))
-		if proven {
-			return tr.proof(), true
-		}
-		if odds[tr.link] < clearedAt || len(tr.witnesses) == 0 && t.rounds > 1 {
+	best, was := m.explain(), t.suspects
+	t.suspects, t.rivals, t.causes = nil, map[topology.LinkID][]route.Site{}, nil
+	explained := false
+	for _, f := range best.faults {
+		if f.known || !m.harms(f, t) {
+			explained = explained || f.known && l.Fabric.Crosses(f.site, t.alarm) >= route.Certain
 			continue
 		}
-		// A link whose traffic is harmed by others gives way to those.
-		if lead, rivals := tr.lead(); lead > clearedAt || odds[tr.link] < overBaseline && odds[tr.link] > odds[trials[0].link]-overBaseline {
-			t.keep(l, tr.link)
-		} else if odds[tr.link] >= overBaseline {
-			t.keep(l, rivals...)
+		t.causes, explained = append(t.causes, Belief{f.site, f.rate}), explained || l.Fabric.Crosses(f.site, t.alarm) > 0
+		if f.link == nil {
+			lead, rivals := l.lead(m, best, []*cause{f.cause})
+			slog.Debug("test", "site", l.Fabric.Label(f.site), "round", t.rounds, "lead", int(lead), "rivals", l.Fabric.Label(rivals...))
+			for _, rival := range rivals {
+				if lead < overRivals && rival.Kind == route.Link {
+					t.keep(l, rival.Link, append(slices.Clip(rivals), f.site))
+				}
+			}
+			continue
+		}
+		tr := l.newTrial(f.site.Link, m, best)
+		lead, rivals := l.lead(m, best, tr.causes)
+		doubt := tr.doubt(lead)
+		slog.Debug("test", "link", l.Fabric.Label(f.site), "round", t.rounds, "doubt", doubt, "odds", int(tr.floorOdds(0)), "lead", int(lead),
+			"rivals", l.Fabric.Label(rivals...), "witnesses", counts(tr.witnesses), "controls", len(tr.controls))
+		if doubt == "" {
+			proofs, t.causes = append(proofs, tr.proof()), t.causes[:len(t.causes)-1]
+			continue
+		}
+		if !tr.traced() { // clean five-tuples over its siblings show as much as harmed ones over it
+			rivals = append(rivals, l.Fabric.Siblings(f.site)...)
+		}
+		t.keep(l, tr.link, rivals)
+	}
+	// A few losses do not yet pay for a fault, and a suspect may have had no witness.
+	for _, link := range was {
+		if tr := l.newTrial(link, m, best); !explained && (tr.floorOdds(0) > 0 || tr.floorOdds(0) > clearedAt && t.rounds < undecidedRounds) {
+			t.keep(l, link, nil)
 		}
 	}
-	t.heavy = t.heavy && len(trials) > 0 && odds[trials[0].link] > overBaseline
-	return Proof{}, false
+	t.heavy = t.heavy && len(t.causes) > 0 && !slices.ContainsFunc(t.causes, func(b Belief) bool { return b.Rate < 2*heavyFrom*floorRate*l.trainLength })
+	return proofs
 }
 
-// keep makes links suspects of the next round, unless their twins are, or another test has them.
-func (t *test) keep(l *Loop, links ...topology.LinkID) {
-	for _, link := range links {
-		taken := func(twin topology.LinkID) bool {
-			return l.underTest(twin) && (twin == link || l.Fabric.Links[twin].From != l.Fabric.Links[link].From)
+// bearingOn returns a test's rows, and the others that crossed a switch with its harmed ones, in order of time.
+func (l *Loop) bearingOn(t *test) (rows []*row) {
+	near := map[route.Site]bool{}
+	for _, r := range l.rows {
+		for _, s := range r.sites {
+			if r.test == t && r.count().Short > 0 {
+				near[s] = true
+			}
 		}
-		if len(t.suspects) < mostSuspects && !l.faulty[link] && !slices.ContainsFunc(l.Fabric.Twins(link), taken) {
-			t.suspects = append(t.suspects, link)
+	}
+	for _, r := range slices.Backward(l.rows) {
+		if r.test == t || len(rows) < mostRows && slices.ContainsFunc(r.sites, func(s route.Site) bool { return near[s] }) {
+			rows = append(rows, r)
 		}
+	}
+	slices.SortStableFunc(rows, func(a, b *row) int { return cmp.Compare(a.at, b.at) })
+	return rows
+}
+
+// harms reports whether a fault may have harmed a test's own rows.
+func (m *model) harms(f fault, t *test) bool {
+	return slices.ContainsFunc(m.during(f), func(x crossing) bool { return m.samples[x.sample].test == t && m.samples[x.sample].short > 0 })
+}
+
+// pairsHarmed counts the pairs of hosts that a fault may have harmed. One that has only a pair or two may be any fault that picks them.
+func (m *model) pairsHarmed(f fault) int {
+	pairs := map[[2]route.EndID]bool{}
+	for _, x := range m.during(f) {
+		if s := &m.samples[x.sample]; s.short > 0 {
+			pairs[[2]route.EndID{s.Route.Src, s.Route.Dst}] = true
+		}
+	}
+	return len(pairs)
+}
+
+// keep makes a link a suspect of the next round, unless its twins are, or another test has it.
+func (t *test) keep(l *Loop, link topology.LinkID, rivals []route.Site) {
+	taken := func(twin topology.LinkID) bool {
+		return l.underTest(twin) && (twin == link || l.Fabric.Links[twin].From != l.Fabric.Links[link].From)
+	}
+	if len(t.suspects) < mostSuspects && !l.faulty[link] && !slices.ContainsFunc(l.Fabric.Twins(link), taken) {
+		t.suspects = append(t.suspects, link)
+		t.rivals[link] = slices.DeleteFunc(slices.Clone(rivals), func(s route.Site) bool { return s == route.LinkSite(link) })
 	}
 }
 
 // newTrial takes a link together with those in series that carry the same traffic, and with those parallel to it unless traces tell them apart.
-func (l *Loop) newTrial(link topology.LinkID, rows []*row) *trial {
+func (l *Loop) newTrial(link topology.LinkID, m *model, best explanation) *trial {
 	f := l.Fabric
 	tr := &trial{Loop: l, link: link, place: f.Twins(link)}
-	if !slices.ContainsFunc(rows, func(r *row) bool { p := f.Crosses(route.LinkSite(link), r.Route); return p > 0 && p < route.Certain }) {
+	if slices.ContainsFunc(m.samples, func(s sample) bool { return f.Crosses(route.LinkSite(link), s.Route) >= route.Certain }) {
 		tr.place = slices.DeleteFunc(slices.Clone(tr.place), func(twin topology.LinkID) bool { return twin != link && f.Links[twin].From == f.Links[link].From })
 	}
-	for _, parallel := range f.Parallel(link) {
-		if slices.Contains(tr.place, parallel) {
-			tr.ways++
+	parallel := slices.DeleteFunc(slices.Clone(f.Parallel(link)), func(p topology.LinkID) bool { return !slices.Contains(tr.place, p) })
+	tr.ways = float64(len(parallel))
+	for _, c := range m.causes {
+		if c.link != nil && c.site.Link == link {
+			tr.causes = slices.Insert(tr.causes, 0, c)
+		} else if c.link != nil && slices.Contains(tr.place, c.site.Link) {
+			tr.causes = append(tr.causes, c)
 		}
 	}
-	for _, r := range rows {
-		s := sample{row: r, trains: float64(r.count().Due), short: float64(r.count().Short), baseline: l.Baseline(r.Route)}
-		crosses := float32(0)
-		for _, parallel := range f.Parallel(link) {
-			if slices.Contains(tr.place, parallel) {
-				crosses += f.Crosses(route.LinkSite(parallel), r.Route)
-			}
+	own, others := m.always(nil), slices.Clone(best.faults)
+	others = slices.DeleteFunc(others, func(g fault) bool {
+		if g.link != nil && g.site.Link == link {
+			own = g
 		}
-		if crosses >= route.Certain {
+		return slices.Contains(tr.causes, g.cause) || !g.known && m.pairsHarmed(g) < leastHarmed
+	})
+	// The fault may have come on after some rounds and gone off before others, but not while the link had warnings.
+	from, until := l.now, api.Instant(0)
+	for _, s := range m.samples {
+		if s.step >= own.first && s.step <= own.last {
+			from, until = min(from, s.at), max(until, s.at)
+		}
+	}
+	for _, h := range l.routine(link, from) {
+		from, until = min(from, h.At), max(until, h.At.Add(-roundLength))
+	}
+	for i, chance := range m.chances(others) {
+		s, crosses := m.samples[i], float32(0)
+		for _, p := range parallel {
+			crosses += f.Crosses(route.LinkSite(p), s.Route)
+		}
+		switch s.baseline = chance; {
+		case s.at < from || s.at > until:
+		case crosses >= route.Certain:
 			tr.witnesses = append(tr.witnesses, s)
-		} else if crosses == 0 {
+		case crosses == 0:
 			tr.controls = append(tr.controls, s)
 		}
 	}
-	tr.discountControls()
 	return tr
 }
 
-// discountControls counts a control only as far as the witnesses of its round show that the fault was on.
-func (tr *trial) discountControls() {
-	var short, trains [mostRounds + 1]float64 // by round, and of all at 0
-	for _, s := range tr.witnesses {
-		for _, i := range [...]int{0, s.round} {
-			short[i], trains[i] = short[i]+s.short, trains[i]+s.trains
-		}
-	}
-	for i := range tr.controls {
-		if s := &tr.controls[i]; short[0] > 0 && s.short == 0 {
-			s.trains *= min(short[s.round]/max(trains[s.round], 1)/(short[0]/trains[0]), 1)
-		}
-	}
-}
-
 // floorOdds returns the odds for a floor fault, against a link that loses so much beyond the baseline.
-// Where the controls lose more than the baseline has learnt, they are believed.
+// Where the controls lose more than is explained, they are believed.
 func (tr *trial) floorOdds(beyond float64) (odds float64) {
 	var short, due, trains float64
 	for _, s := range tr.controls {
-		short, due, trains = short+min(s.short, 2), due+s.baseline*s.trains, trains+s.trains
+		if s.baseline < floorRate*tr.trainLength {
+			short, due, trains = short+min(s.short, 2), due+s.baseline*s.trains, trains+s.trains
+		}
 	}
 	unlearnt, fault := max(short-due-1, 0)/max(trains, 1), (floorRate-beyond)*tr.trainLength/tr.ways
 	for _, s := range tr.witnesses {
@@ -156,27 +209,62 @@ func (tr *trial) firstLoss() api.Instant {
 	return first
 }
 
-func (tr *trial) proven() bool {
+// doubt says why the place cannot be named yet, or is empty.
+func (tr *trial) doubt(lead float64) string {
 	routine := tr.routine(tr.link, tr.firstLoss())
-	if len(routine) == 0 || tr.floorOdds(harmlessRate) < overHarmless || tr.floorOdds(0)+min(tr.oddsAt(tr.link, routine[len(routine)-1].At), overBaseline/2) < overBaseline {
-		return false
+	if len(routine) == 0 {
+		return "no warning"
 	}
-	all := scaled(slices.Clone(tr.witnesses), tr.witnesses)
 	lasts := slices.ContainsFunc(tr.witnesses, func(s sample) bool {
 		return s.short > 0 && s.firstLoss.Sub(routine[0].At)+time.Duration(s.short/s.trains*float64(roundLength)) > longestBurst
 	})
-	if !lasts || !tr.widelySeen() || sparesSome(tr.worst(tr.witnesses)) || !even(tr.worst(all)) || tr.mayPickPairs() {
-		return false
+	switch {
+	case tr.floorOdds(harmlessRate) < overHarmless || tr.floorOdds(0)+min(tr.oddsAt(tr.link, routine[len(routine)-1].At), overBaseline/2) < overBaseline:
+		return "too faint"
+	case !lasts:
+		return "one burst"
+	case !tr.widelySeen(routine):
+		return "few witnesses"
+	case !even(tr.worst(tr.plain())):
+		return "uneven"
+	case tr.mayPickPairs():
+		return "may pick pairs"
+	case lead < overRivals:
+		return "rivals"
+	case !tr.traced():
+		return "traces may stray"
 	}
-	lead, _ := tr.lead()
-	return lead >= overRivals
+	return ""
+}
+
+// plain returns the witnesses whose losses are not mostly another fault's.
+func (tr *trial) plain() []sample {
+	rate := ownRate(tr.witnesses)
+	return slices.DeleteFunc(slices.Clone(tr.witnesses), func(s sample) bool { return s.baseline > 2*rate })
+}
+
+// ownRate returns the chance that a train of some samples was harmed by one more fault than their baselines have.
+func ownRate(samples []sample) (rate float64) {
+	const steps = 8
+	for step := range steps {
+		var own, trains float64
+		for _, s := range samples {
+			if trains += s.trains; step == 0 {
+				own += s.short
+			} else {
+				own += s.short * rate / (rate + s.baseline)
+			}
+		}
+		rate = own / max(trains, 1)
+	}
+	return rate
 }
 
 // widelySeen reports whether enough five-tuples were harmed that neither a few hosts nor stray traces can have faked it.
-func (tr *trial) widelySeen() bool {
+func (tr *trial) widelySeen(routine []*pool.Hit) bool {
 	var covered, confirmed, harmed int
 	senders, receivers := map[route.EndID]bool{}, map[route.EndID]bool{}
-	for _, s := range tr.witnesses {
+	for _, s := range tr.plain() {
 		if s.short == 0 {
 			continue
 		}
@@ -187,6 +275,12 @@ func (tr *trial) widelySeen() bool {
 			confirmed++
 		}
 		senders[s.Route.Src], receivers[s.Route.Dst] = true, true
+	}
+	// Switches answer few traces, and those of warnings may have had the answers. They show as well that the link is in use.
+	for _, h := range routine {
+		if !h.Retest && float64(tr.Fabric.Crosses(route.LinkSite(tr.link), h.Route))*tr.ways >= route.Certain && h.Route.Traced() && h.Path.At > tr.witnesses[0].at.Add(roundLength) {
+			confirmed++
+		}
 	}
 	hostsCleared := covered == harmed || min(len(senders), len(receivers)) >= leastHarmed
 	return harmed >= leastHarmed && confirmed >= leastConfirmed && hostsCleared
@@ -226,53 +320,32 @@ func (tr *trial) followed() (odds float64) {
 	return odds
 }
 
-// scaled cuts the counts of all samples alike, so that the witnesses have at most mostCounted short trains.
-func scaled(all, witnesses []sample) []sample {
-	short := 0.0
-	for _, s := range witnesses {
-		short += s.short
-	}
-	for i := range all {
-		by := min(mostCounted/short, 1)
-		all[i].trains, all[i].short = by*all[i].trains, by*all[i].short
-	}
-	return all
-}
-
 // worst returns as many of the witnesses as should have taken the faulty one of parallel links, those that lost most.
 func (tr *trial) worst(witnesses []sample) []sample {
 	byLoss := slices.SortedStableFunc(slices.Values(witnesses), func(a, b sample) int { return cmp.Compare(b.short/b.trains, a.short/a.trains) })
 	return byLoss[:int(math.Ceil(float64(len(byLoss))/tr.ways))]
 }
 
-// sparesSome reports whether a sample lost nothing, although at the others' rate it was sure to.
-func sparesSome(samples []sample) bool {
-	var short, trains float64
-	for _, s := range samples {
-		short, trains = short+s.short, trains+s.trains
-	}
-	return slices.ContainsFunc(samples, func(s sample) bool { return s.short == 0 && s.trains*short/trains > sureToLose })
-}
-
-// even reports whether samples lose at one rate, as far as can be told.
+// even reports whether samples lose at one rate beyond their baselines, as far as can be told.
 func even(samples []sample) bool {
-	var short, trains, odds float64
+	rate, odds, n := ownRate(samples), 0.0, float64(len(samples))
 	for _, s := range samples {
-		short, trains = short+s.short, trains+s.trains
-	}
-	for _, s := range samples {
-		if s.short > 0 {
-			odds += s.short * math.Log(s.short/s.trains/(short/trains))
+		due := (rate + s.baseline) * s.trains
+		if s.short == 0 && due > sureToLose {
+			return false
+		}
+		if odds += due - s.short; s.short > 0 {
+			odds += s.short * math.Log(s.short/due)
 		}
 	}
-	return odds < float64(len(samples))/2+unevenFrom
+	return odds < n/2+math.Sqrt(n)+unevenFrom
 }
 
 func (tr *trial) proof() Proof {
-	p := Proof{Link: tr.link, Links: tr.place, Hits: tr.routine(tr.link, tr.firstLoss()), Tuples: len(tr.witnesses), Followed: tr.followed()}
-	for _, s := range tr.witnesses {
+	p := Proof{Link: tr.link, Links: tr.place, Hits: tr.routine(tr.link, tr.firstLoss()), Followed: tr.followed()}
+	for _, s := range tr.plain() {
 		c := s.count()
-		p.Until = max(p.Until, s.firstLoss)
+		p.Until, p.Tuples = max(p.Until, s.firstLoss), p.Tuples+1
 		p.Trains, p.Short, p.Probes, p.Missing = p.Trains+c.Due, p.Short+c.Short, p.Probes+c.Probes+c.Missing, p.Missing+c.Missing
 	}
 	for _, s := range tr.controls {

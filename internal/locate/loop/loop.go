@@ -3,7 +3,8 @@
 //	counters.go  each warning adds to a counter on every link of its path; the links that lead become suspects
 //	choose.go    witnesses are five-tuples across a suspect, and controls cross the witnesses' other links but not the suspect
 //	round.go     agents send on those for a moment, and then trace each again
-//	judge.go     a link is named if no other sites explain what was lost
+//	explain.go   a few faults explain what all tests nearby have lost
+//	judge.go     a link among those is named if no other sites would do (rivals.go), or is tested again
 //
 // A test rests on its own counts and traces. It needs no tallies, and no weights of links.
 package loop
@@ -32,6 +33,8 @@ type Fleet struct {
 	Loads func() (byLink []float32, trainLength float64)
 	// Faulty returns the links that findings name now.
 	Faulty func() map[topology.LinkID]bool
+	// Losing returns the likeliest site of each finding that has lately had hits. It may be nil.
+	Losing func() []Belief
 	// Followed reports whether traces are known to take their probes' paths.
 	Followed func() bool
 }
@@ -44,6 +47,9 @@ type Loop struct {
 	hosts  []host         // by device
 	wider  [][]route.Site // by link, as needed
 	tests  []*test
+	rows   []*row // that any test has lately measured
+	asked  askers
+	moved  moves
 	posted map[uint64]*posting
 	orders []Order
 	losses []Loss
@@ -53,9 +59,9 @@ type Loop struct {
 
 // host is an agent as a tester.
 type host struct {
-	spare           float64 // probes in a round, either way
-	heard           api.Instant
-	sends, receives float64 // in the rounds under way
+	spare           float64     // probes in a round, either way
+	heard, absent   api.Instant // it takes no part until the latter
+	sends, receives float64     // in the rounds under way
 }
 
 // An Order is a task for a host. It is of no use unless it gets there at once.
@@ -88,12 +94,15 @@ type Loss struct {
 // A test goes on in rounds, until it names a link or has no suspect left.
 type test struct {
 	suspects []topology.LinkID
-	tested   []topology.LinkID // the suspects that it began with
+	tested   []topology.LinkID                // the suspects that it began with
+	alarm    route.Route                      // of the warning that began it
+	rivals   map[topology.LinkID][]route.Site // of its suspects, as far as it knows them
+	causes   []Belief                         // of its losses, that it has not named
 	heavy    bool
-	named    []topology.LinkID // the place, once it goes on only to show that traces follow probes
+	named    []topology.LinkID // the places that it has named
+	again    []topology.LinkID // one of them, while it goes on to show that traces follow probes
 	rounds   int
 	round    *round
-	rows     []*row // that earlier rounds have measured
 	sent     float64
 }
 
@@ -101,7 +110,7 @@ type test struct {
 func New(f Fleet, seed uint64) *Loop {
 	return &Loop{
 		Fleet: f, counters: newCounters(len(f.Fabric.Links)), hosts: make([]host, len(f.Fabric.Devices)),
-		wider: make([][]route.Site, len(f.Fabric.Links)), posted: map[uint64]*posting{}, random: rand.New(rand.NewPCG(seed, 0)),
+		wider: make([][]route.Site, len(f.Fabric.Links)), asked: askers{}, moved: moves{}, posted: map[uint64]*posting{}, random: rand.New(rand.NewPCG(seed, 0)),
 	}
 }
 
@@ -120,40 +129,45 @@ func (l *Loop) Step(now api.Instant, silence time.Duration) (proofs []Proof) {
 	if l.refresh(); len(l.tests)+len(l.alarms) == 0 {
 		return nil
 	}
-	l.faulty = l.Faulty()
-	for _, t := range l.tests {
-		for _, link := range t.named {
-			delete(l.faulty, link)
+	l.lookUp()
+	l.rows = slices.DeleteFunc(l.rows, func(r *row) bool { return now.Sub(r.at) > rowsLast })
+	over := slices.DeleteFunc(slices.Clone(l.tests), func(t *test) bool { return !t.round.over(now) })
+	for _, t := range over {
+		l.rows = append(l.rows, l.measured(t.round)...)
+	}
+	for _, t := range over {
+		proofs = append(proofs, l.conclude(t)...)
+		if len(t.suspects) == 0 || t.rounds == mostRounds || !l.begin(t, silence) {
+			l.tests = slices.DeleteFunc(l.tests, func(other *test) bool { return other == t })
+			l.end(t)
 		}
 	}
-	l.tests = slices.DeleteFunc(l.tests, func(t *test) bool {
-		if !t.round.over(now) {
-			return false
-		}
-		t.rows = append(t.rows, l.close(t.round)...)
-		proof, named := l.judge(t)
-		if named {
-			proofs, t.suspects, t.named = append(proofs, proof), []topology.LinkID{proof.Link}, proof.Links
-		}
-		if t.named != nil {
-			goesOn := named && proof.Followed > 0 && proof.Followed < ShownFrom && !l.Followed() && t.rounds < mostRounds && l.begin(t, silence)
-			if !goesOn {
-				l.explained(t.named)
-			}
-			return !goesOn
-		}
-		if len(t.suspects) > 0 && t.rounds < mostRounds && l.begin(t, silence) {
-			return false
-		}
-		l.inVain(t)
-		return true
-	})
 	for _, h := range l.takeAlarms() {
 		if len(l.tests) == mostTests || l.spent() && len(l.tests) > 0 {
 			break
 		}
-		if t := l.suspect(h); t != nil && l.begin(t, silence) {
+		if t := l.suspect(h); t != nil && !l.crowded(t) && l.begin(t, silence) {
+			l.owe(1)
 			l.tests = append(l.tests, t)
+		}
+	}
+	return proofs
+}
+
+// conclude judges a test whose round is over, and takes note of the places that it names.
+func (l *Loop) conclude(t *test) []Proof {
+	for _, link := range t.again {
+		delete(l.faulty, link)
+	}
+	proofs := l.judge(t)
+	l.explained(t.again)
+	t.suspects, t.again = slices.DeleteFunc(t.suspects, func(link topology.LinkID) bool { return l.faulty[link] }), nil
+	for _, p := range proofs {
+		t.named = append(t.named, p.Links...)
+		l.explained(p.Links)
+		l.believe(Belief{route.LinkSite(p.Link), float64(p.Short) / float64(p.Trains)}, firstRest)
+		if p.Followed > 0 && p.Followed < ShownFrom && !l.Followed() && t.again == nil {
+			t.suspects, t.again = append(t.suspects, p.Link), p.Links
 		}
 	}
 	return proofs
@@ -171,16 +185,21 @@ func (l *Loop) Losses() (losses []Loss) {
 	return losses
 }
 
-func (l *Loop) underTest(link topology.LinkID) bool {
-	return slices.ContainsFunc(l.tests, func(t *test) bool { return slices.Contains(t.suspects, link) })
+// crowded reports whether several tests are under way around a new one's suspects. Those would share its hosts, and their rows bear on it.
+func (l *Loop) crowded(t *test) bool {
+	near, sending := 0, 0.0
+	for _, other := range l.tests {
+		if sending += other.sent / float64(other.rounds); slices.ContainsFunc(other.suspects, func(link topology.LinkID) bool {
+			return slices.ContainsFunc(l.around(link), func(s route.Site) bool {
+				return s.Kind == route.Switch && !l.Fabric.HostLink(link) && l.Fabric.Crosses(s, t.alarm) >= route.Certain
+			})
+		}) {
+			near++
+		}
+	}
+	return near >= mostNear || len(l.tests) >= mostNear && sending > mostSending*l.fleetRate*2*roundLength.Seconds()
 }
 
-// avoidsFaults reports whether a route keeps off the links that are known to lose probes.
-func (l *Loop) avoidsFaults(r route.Route) bool {
-	if len(l.faulty) == 0 {
-		return true
-	}
-	avoids := true
-	l.Fabric.Each(r, func(link topology.LinkID, _ float32) { avoids = avoids && !l.faulty[link] })
-	return avoids
+func (l *Loop) underTest(link topology.LinkID) bool {
+	return slices.ContainsFunc(l.tests, func(t *test) bool { return slices.Contains(t.suspects, link) })
 }

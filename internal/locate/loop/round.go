@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/route"
-	"dropsight/internal/locate/survey"
 	"dropsight/internal/topology"
 )
 
@@ -34,7 +32,7 @@ type posting struct {
 func (l *Loop) begin(t *test, silence time.Duration) bool {
 	r := &round{rows: l.choose(t, silence), began: l.now}
 	if len(r.rows) < leastHarmed {
-		l.close(r)
+		l.release(r)
 		return false
 	}
 	number := uint16(l.random.Uint32())
@@ -81,41 +79,3 @@ func (l *Loop) take(host topology.DeviceID, result *api.TaskResult) {
 		}
 	}
 }
-
-// close frees a round's hosts, and returns the rows that both vouch for, and that have kept the paths of their surveys.
-// Switches may leave a trace unanswered. Such a row is taken to have kept its path if no other has moved.
-func (l *Loop) close(r *round) (measured []*row) {
-	for _, id := range r.tasks {
-		delete(l.posted, id)
-	}
-	moved := false
-	for _, row := range r.rows {
-		sender, receiver := l.endsOf(row)
-		l.hosts[sender].sends -= row.probes
-		l.hosts[receiver].receives -= row.probes
-		if row.sent == nil {
-			continue
-		}
-		trace := row.sent.Paths[row.sentAt]
-		after, _ := l.Fabric.Trace(row.Tuple, &trace)
-		_, forks := l.Fabric.Fork(row.Route, after.Route)
-		kept := after.Conflict == nil && !forks && !slices.ContainsFunc(row.Route.Way.Links, func(c route.Crossing) bool { return after.Way.P(c.Link) == 0 })
-		row.confirmed, moved = kept && len(after.Way.Links) <= len(row.Route.Way.Links), moved || !kept
-		if trace.At = l.now.Add(-linger); after.Conflict == nil && (row.confirmed || !kept) {
-			l.Surveys.Add(&survey.Path{Tuple: row.Tuple, Trace: trace, Route: after.Route, Chosen: true})
-		}
-		if !kept || row.counted == nil || !row.sent.Vouched || !row.counted.Vouched || row.count().Due == 0 || row.count().Detoured {
-			continue
-		}
-		if measured = append(measured, row); row.count().Short > 0 {
-			row.firstLoss = r.began.Add(roundLength * time.Duration(row.count().FirstShort) / time.Duration(row.count().Due))
-			l.losses = append(l.losses, Loss{Route: row.Route, At: row.firstLoss, Baseline: l.Baseline(row.Route)})
-		}
-	}
-	return slices.DeleteFunc(measured, func(r *row) bool { return moved && !r.confirmed })
-}
-
-func (r *row) count() *api.BurstCount { return &r.counted.Counted[r.countedAt] }
-
-// covered reports whether both hosts' drop counters were fresh enough to speak for the round.
-func (r *row) covered() bool { return r.sent.Covered && r.counted.Covered }

@@ -26,6 +26,7 @@ type Path struct {
 	Trace  api.Path
 	Route  route.Route
 	Sites  []route.Site // that the route may cross, once a test has worked them out
+	Moved  bool         // a test has found it on another path since
 	Chosen bool         // by a test, so it says nothing of how traffic is shared
 }
 
@@ -34,6 +35,7 @@ type Book struct {
 	fabric *route.Fabric
 	byLink [][]*Path // in order of time
 	latest api.Instant
+	counts []Count
 	gaps   []interval.Interval // without any survey, as when there is no leader
 }
 

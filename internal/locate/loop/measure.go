@@ -1,0 +1,93 @@
+package loop
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
+	"dropsight/internal/topology"
+)
+
+// measured ends a round. It returns the rows that both hosts vouch for, and whose paths are known.
+func (l *Loop) measured(r *round) (rows []*row) {
+	l.release(r)
+	for _, row := range r.rows {
+		if row.at = r.began; row.sent != nil {
+			l.retrace(row)
+		}
+	}
+	for _, row := range r.rows {
+		if row.sent == nil || row.counted == nil || !row.sent.Vouched || !row.counted.Vouched || row.count().Due == 0 || row.count().Detoured || row.astray || !row.confirmed && l.stale(&row.Path) {
+			continue
+		}
+		l.Surveys.Counted(survey.Count{
+			Route: row.Route, During: interval.Of(r.began, r.began.Add(roundLength)),
+			Trains: float64(row.count().Due), Short: float64(row.count().Short), Baseline: l.Baseline(row.Route),
+		})
+		if rows = append(rows, row); row.count().Short > 0 {
+			row.firstLoss = r.began.Add(roundLength * time.Duration(row.count().FirstShort) / time.Duration(row.count().Due))
+			l.losses = append(l.losses, Loss{Route: row.Route, At: row.firstLoss, Baseline: l.Baseline(row.Route)})
+		}
+	}
+	return rows
+}
+
+// release frees a round's hosts. One that has given no result is left out for a while.
+func (l *Loop) release(r *round) {
+	for _, id := range r.tasks {
+		if p := l.posted[id]; p != nil {
+			l.hosts[p.host].absent = l.now.Add(absentFor)
+		}
+		delete(l.posted, id)
+	}
+	for _, row := range r.rows {
+		sender, receiver := l.endsOf(row)
+		l.hosts[sender].sends -= row.probes
+		l.hosts[receiver].receives -= row.probes
+	}
+}
+
+// retrace compares the trace that followed a row with its survey. A row that has moved takes the new path,
+// if the move was known before the round. Otherwise it may have come in the middle of it.
+func (l *Loop) retrace(r *row) {
+	trace := r.sent.Paths[r.sentAt]
+	trace.At = l.now.Add(-linger)
+	after, _ := l.Fabric.Trace(r.Tuple, &trace)
+	if r.astray = after.Conflict != nil; r.astray {
+		return
+	}
+	fresh := &survey.Path{Tuple: r.Tuple, Trace: trace, Route: after.Route, Chosen: true}
+	at, moved := l.Fabric.Fork(r.Route, after.Route)
+	if i := slices.IndexFunc(r.Route.Way.Links, func(c route.Crossing) bool { return after.Way.P(c.Link) == 0 }); i >= 0 && !moved {
+		at, moved = l.Fabric.Links[r.Route.Way.Links[i].Link].From, true
+	}
+	complete := len(after.Way.Links) <= len(r.Route.Way.Links)
+	if r.confirmed = complete && !moved; r.ask != 0 && (complete || moved) {
+		l.Surveys.Add(fresh)
+	}
+	if !moved {
+		return
+	}
+	if r.survey.Moved = true; r.Trace.At >= l.moved[at] {
+		l.moved[at] = l.now.Add(-linger)
+	}
+	if r.astray = !complete || l.moved[at] > r.at; !r.astray {
+		r.Path, r.sites, r.confirmed = *fresh, l.sitesOn(after.Route), true
+	}
+}
+
+// stale reports whether a switch on a path has moved five-tuples since it was traced.
+func (l *Loop) stale(p *survey.Path) bool {
+	return p.Route.Traced() && slices.ContainsFunc(p.Route.Way.Links, func(c route.Crossing) bool { return p.Trace.At < l.moved[l.Fabric.Links[c.Link].From] })
+}
+
+// moves holds, for each switch that has moved five-tuples, a time by which it last had.
+type moves map[topology.DeviceID]api.Instant
+
+func (r *row) count() *api.BurstCount { return &r.counted.Counted[r.countedAt] }
+
+// covered reports whether both hosts' drop counters were fresh enough to speak for the round.
+func (r *row) covered() bool { return r.sent.Covered && r.counted.Covered }
