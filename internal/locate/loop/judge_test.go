@@ -145,7 +145,8 @@ func TestALinkBetweenSwitchesNeedsNoFreshCounters(t *testing.T) {
 
 func TestPathsMustBeConfirmedAfterTheRound(t *testing.T) {
 	for name, change := range map[string]func(r *rig, result *api.TaskResult){
-		"no switch answers": func(_ *rig, result *api.TaskResult) {
+		"no switch answers": func(r *rig, result *api.TaskResult) {
+			r.mute = true
 			for i := range result.Paths {
 				clear(result.Paths[i].Hops)
 			}

@@ -41,6 +41,7 @@ type rig struct {
 	spare    func(host topology.DeviceID) (probes float64, heard bool)
 	tamper   func(task api.Task, result *api.TaskResult)
 	followed bool
+	mute     bool // no switch answers the traces of warnings
 	faulty   map[topology.LinkID]bool
 
 	running []order
@@ -110,6 +111,9 @@ func (r *rig) warn(n int, places ...string) {
 
 func (r *rig) hit(places ...string) *pool.Hit {
 	p := r.Path(r.Draw(places...), r.now)
+	if r.mute {
+		p.Route, p.Trace.Hops = p.Route.Untraced(), nil
+	}
 	return &pool.Hit{Hit: api.Hit{Kind: api.Loss, Tuple: p.Tuple, Trains: 1, Sent: train, Harmed: 1, At: r.now, Path: &p.Trace}, Route: p.Route, Arrived: r.now}
 }
 
