@@ -177,12 +177,16 @@ func (j *judge) places(finding *api.Finding, f *fault) bool {
 	case f.Do == "blackhole" && (single(links) || len(finding.Unreachable) == 0 && finding.Kind != api.Harm):
 		return false
 	case finding.Device != "":
-		alike := func(o *fault) bool { return o.Do == f.Do && o.Rate == f.Rate && o.active.overlaps(f.active) }
-		return touches(f.link, finding.Device) && j.switchFails(finding.Device, alike)
+		return touches(f.link, finding.Device) && j.switchFails(finding.Device, f.alike)
 	case !slices.ContainsFunc(links, f.lies) || f.Probes == 0 && f.Do != "link_down" && f.Do != "blackhole":
 		return false
 	}
 	return f.Expect == scenario.ExpectShortlist || j.exact(f, links)
+}
+
+// alike reports whether two faults may be parts of one switch's failure.
+func (f *fault) alike(o *fault) bool {
+	return o.Do == f.Do && o.Rate == f.Rate && o.active.overlaps(f.active)
 }
 
 // lies reports whether a finding that lists l points at the fault.

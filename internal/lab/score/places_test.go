@@ -172,6 +172,19 @@ func TestAPortBesideAFainterSwitchNeedsItsOwnFinding(t *testing.T) {
 	r.expect("")
 }
 
+func TestASwitchIsNotDatedFromAPortThatHasItsOwnFinding(t *testing.T) {
+	for from, failure := range map[float64]string{10.1: "", 9.1: "first_loss is 1000 ms off"} {
+		r := newRig(t, fleet, "{id: s, at: 10, for: 2, do: drop, rate: 0.002, switch: agg-0-0-0}", "{id: a, at: 9, for: 2, do: drop, rate: 0.6, "+uplink+"}")
+		r.drop("s", r.near, 10.1)
+		r.drop("a", r.near, 9.1)
+		whole := r.loss("f", from, 11.8)
+		whole.Link, whole.Device, whole.Suspects = nil, "agg-0-0-0", r.Events[0].Links
+		r.show(14, whole)
+		r.show(13, r.loss("g", 9.1, 10.8))
+		r.expect(failure)
+	}
+}
+
 func TestARebootIsOneFindingForItsSwitch(t *testing.T) {
 	tryChanges(t, func(t *testing.T) (*rig, api.Finding) {
 		r := newRig(t, fleet, "{id: a, at: 10, for: 8, do: link_down, converge_ms: 500, switch: agg-0-0-0}")

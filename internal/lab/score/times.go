@@ -58,12 +58,13 @@ func (j *judge) checkTimes(v *Fault, f *fault, finding *api.Finding) {
 
 // firstLosses returns when the fault, or the switch that it is part of, first harmed a probe, and the moments that
 // no host could tell from that: its losses up to the first plain one, and their lookalikes.
+// A port of the switch that fails in a way of its own has its own finding, and does not date the switch's.
 // A plain loss is between two healthy hosts, on a path with no other fault.
 func (j *judge) firstLosses(f *fault, device string) (first time.Time, fair []Span) {
 	first, plain := f.End, f.End
 	var own []hit
 	for _, o := range j.faults {
-		if o.Probes == 0 || !f.sameCause(o) && (!touches(o.link, device) || o.kind() != f.kind() || !o.active.overlaps(f.active)) {
+		if o.Probes == 0 || !f.sameCause(o) && (!touches(o.link, device) || !f.alike(o)) {
 			continue
 		}
 		first, own = earlier(first, o.First), append(own, o.Early...)
