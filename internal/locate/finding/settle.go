@@ -114,10 +114,15 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 }
 
 // unnamed leaves out the hits of findings that name one of a shortlist's links. A list does not speak against any of them.
+// A switch does not keep hits that are unlike its own, since one of its ports may be worse.
 func (t *Tracker) unnamed(hits []*pool.Hit, list *place) []*pool.Hit {
+	keeps := map[*finding]bool{}
 	return filter(hits, func(h *pool.Hit) bool {
 		g := t.byNumber[h.Owner]
-		return g == nil || !g.named() || !g.overlaps(list)
+		if _, known := keeps[g]; !known {
+			keeps[g] = g != nil && g.named() && g.overlaps(list) && (g.form != oneSwitch || g.resembles(hits))
+		}
+		return !keeps[g]
 	})
 }
 
