@@ -20,7 +20,7 @@ const (
 	// A collector pays for each request, so a steady background of losses waits a little longer.
 	backgroundRate  = 1.5
 	backgroundBurst = 4
-	// slowEvery holds for reports of nothing but host trouble, and while the collectors have yet to save the last one.
+	// slowEvery holds for reports of nothing but host trouble or tests' losses, and while the collectors have yet to save the last one.
 	slowEvery = time.Second
 	// sheddingEvery holds for all reports while the host is short of CPU. Each costs it and three collectors an fsync.
 	sheddingEvery = 5 * time.Second
@@ -77,8 +77,10 @@ func (r *reporter) due(found *api.Report, now time.Duration) bool {
 			return !evidence.Background(found) || r.background.AllowN(time.Unix(0, int64(now)), 1)
 		}
 	}
-	return fabricEvidence(found)+len(found.Host) > 0 && now-r.reported >= slowEvery
+	return anyEvidence(found) && now-r.reported >= slowEvery
 }
+
+func anyEvidence(r *api.Report) bool { return fabricEvidence(r)+len(r.Host)+len(r.TestLosses) > 0 }
 
 func fabricEvidence(r *api.Report) int {
 	return len(r.Hits) + len(r.Recalls) + len(r.Surveys) + len(r.Unanswered) + len(r.Unheard)
@@ -86,7 +88,7 @@ func fabricEvidence(r *api.Report) int {
 
 func (r *reporter) report(p *prober.Prober) {
 	found := p.Evidence()
-	if fabricEvidence(&found)+len(found.Host) == 0 {
+	if !anyEvidence(&found) {
 		return
 	}
 	found.Hits = evidence.MergeHits(found.Hits, detailedHits)

@@ -24,6 +24,7 @@ type Report struct {
 
 	Unanswered []Unanswered `json:"unanswered,omitempty"`
 	Unheard    []Unheard    `json:"unheard,omitempty"`
+	TestLosses []TestLoss   `json:"test_losses,omitempty"`
 	Tallies    []Tally      `json:"tallies,omitempty"` // for the time of the evidence above
 }
 
@@ -82,6 +83,18 @@ type Hit struct {
 
 // Whole reports whether nothing of the hit's trains arrived.
 func (h *Hit) Whole() bool { return h.Kind == Loss && h.Harmed == h.Sent }
+
+// MaxTestLosses is the most that a report has.
+const MaxTestLosses = 64
+
+// TestLoss is a train of a test that arrived short. It is no hit, since nobody has waited for the rest, but it may time a fault's start.
+type TestLoss struct {
+	Tuple  Tuple   `json:"tuple"`
+	Sent   int     `json:"sent"`
+	Harmed int     `json:"harmed"`
+	At     Instant `json:"at"`
+	Path   *Path   `json:"path,omitempty"` // as the task gave it, without At
+}
 
 // Flip counts arrivals with one bit changed.
 type Flip struct {

@@ -19,6 +19,8 @@ type Task struct {
 	// Count asks what has arrived on these five-tuples. The agent must vouch for the time from Back before now.
 	Count []Tuple       `json:"count,omitempty"`
 	Back  time.Duration `json:"back,omitempty"`
+	// With Paths, one for each of Count, the first short trains are reported too, since this leader may not live to get the result.
+	Paths []Path `json:"paths,omitempty"`
 }
 
 // TraceTask asks for a trace of one five-tuple.

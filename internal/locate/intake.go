@@ -35,6 +35,7 @@ func (l *Locator) report(r *api.SavedReport) {
 			l.survey(&r.Surveys[i])
 		}
 		l.unanswered.report(r)
+		l.testsLost(r)
 	}
 	for _, reported := range r.Hits {
 		for _, hit := range l.stuck.byCause(reported) {

@@ -58,7 +58,6 @@ func (l *Locator) test(now api.Instant) {
 		agree(&l.traces.following.tested, route.LinkSite(proof.Link), proof.Followed)
 		l.findings.Prove(l.pools[0].Pool, proof, l.latest)
 	}
-	l.findings.TestsLost(l.loop.Losses(), l.latest)
 }
 
 // Orders returns the tasks that the last Step has for agents. Their results come in heartbeats.

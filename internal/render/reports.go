@@ -79,6 +79,7 @@ func contents(r *api.Report) string {
 	note(len(r.Recalls), count(len(r.Recalls), "recall"))
 	note(len(r.Silences), "total loss")
 	note(len(r.Unanswered)+len(r.Unheard), "unanswered peers")
+	note(len(r.TestLosses), "lost in tests")
 	note(len(r.Tallies), "counts")
 	note(len(r.Surveys), count(len(r.Surveys), "survey"))
 	for _, e := range r.Host {

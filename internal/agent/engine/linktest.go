@@ -23,6 +23,10 @@ var errNotOwn = errors.New("the five-tuple is not this host's")
 // testHost is an Engine as a linktest.Host.
 type testHost struct{ *Engine }
 
+func (h testHost) Lost(losses []api.TestLoss) {
+	h.found.TestLosses = append(h.found.TestLosses, losses[:min(len(losses), api.MaxTestLosses-len(h.found.TestLosses))]...)
+}
+
 func (h testHost) Now() api.Instant { return h.net.Now() }
 
 func (h testHost) SendTrain(t api.Tuple, test uint16, window uint32) (int, error) {

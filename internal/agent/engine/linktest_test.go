@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"net/netip"
 	"testing"
 	"time"
@@ -107,5 +108,34 @@ func TestAHostThatWasJustHeldUpSendsNoTestAndOffersNone(t *testing.T) {
 	}
 	if spare, probes := test(); spare == 0 || probes < 1000 {
 		t.Errorf("a second later it offers %g probes/s, and sent %d", spare, probes)
+	}
+}
+
+func TestAReceiverReportsWhenATestFirstLostAProbe(t *testing.T) {
+	t.Run("many", func(t *testing.T) { losesInATest(t, 5500, 3) })
+	t.Run("only in the last train", func(t *testing.T) { losesInATest(t, 10_000, 1) })
+}
+
+// losesInATest has a test of 10,000 probes lose every 500th, from the given one on.
+func losesInATest(t *testing.T, firstLost, want int) {
+	n := newNet(1, 3)
+	from, to := n.nodes[0], n.nodes[1]
+	n.run(time.Second)
+	tuple, path := from.ports.Slot(from.addr, to.addr, 1<<20).Tuple, api.Path{Asked: 6}
+	seen, first := 0, api.Instant(0)
+	n.fate = func(_, _ int, out *wire.Outgoing, _ []byte) []time.Duration {
+		if out.Tuple == tuple {
+			if seen++; seen >= firstLost && seen%500 == 0 {
+				first = cmp.Or(first, to.Now())
+				return nil
+			}
+		}
+		return onTime
+	}
+	from.StartTasks([]api.Task{{Test: 7, Send: []api.Burst{{Tuple: tuple, Probes: 10_000}}, For: 500 * time.Millisecond}})
+	to.StartTasks([]api.Task{{Test: 7, Count: []api.Tuple{tuple}, Paths: []api.Path{path}, For: 600 * time.Millisecond}})
+	n.run(time.Second)
+	if losses := to.found.TestLosses; len(losses) != want || losses[0].At.Sub(first).Abs() > tick || losses[0].Harmed != 1 || losses[0].Path.Asked != path.Asked {
+		t.Errorf("the first loss was at %d, and the report has %+v", first, losses)
 	}
 }

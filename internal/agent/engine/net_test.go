@@ -187,6 +187,7 @@ func (nd *node) tick() {
 	r := nd.Evidence()
 	nd.dropped, nd.spent, nd.mostSpent = 0, 0, max(nd.mostSpent, nd.spent)
 	nd.found.Hits = append(nd.found.Hits, r.Hits...)
+	nd.found.TestLosses = append(nd.found.TestLosses, r.TestLosses...)
 	nd.found.Recalls = append(nd.found.Recalls, r.Recalls...)
 	nd.found.Unanswered = append(nd.found.Unanswered, r.Unanswered...)
 	nd.found.Unheard = append(nd.found.Unheard, r.Unheard...)

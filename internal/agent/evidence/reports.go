@@ -27,12 +27,13 @@ func Merge(reports []api.Report) api.Report {
 		all.Host = append(all.Host, r.Host...)
 		all.Unanswered = append(all.Unanswered, r.Unanswered...)
 		all.Unheard = append(all.Unheard, r.Unheard...)
+		all.TestLosses = append(all.TestLosses, r.TestLosses...)
 		all.Tallies = append(all.Tallies, r.Tallies...)
 	}
 	out := reports[len(reports)-1]
 	out.Hits, out.Recalls = applyRecalls(all.Hits, all.Recalls)
 	out.Hits = MergeHits(out.Hits, keptHits)
-	out.Surveys = sample(all.Surveys, keptSurveys)
+	out.Surveys, out.TestLosses = sample(all.Surveys, keptSurveys), sample(all.TestLosses, api.MaxTestLosses)
 	out.Host = coalesce(all.Host, func(e *api.HostEvent) (any, api.Instant, *api.Instant) { return e.Cause, e.At, &e.Until })
 	out.Silences = coalesce(all.Silences, func(s *api.Silence) (any, api.Instant, *api.Instant) {
 		return [2]any{s.Addr, s.Deaf}, s.At, &s.Until
@@ -93,7 +94,7 @@ func coalesce[T any](spans []T, of func(*T) (sort any, at api.Instant, until *ap
 // It reports false if the report holds only one piece.
 func Halve(r api.Report) (a, b api.Report, ok bool) {
 	a, b = r, r
-	pieces := len(r.Hits) + len(r.Recalls) + len(r.Silences) + len(r.Surveys) + len(r.Host) + len(r.Unanswered) + len(r.Unheard)
+	pieces := len(r.Hits) + len(r.Recalls) + len(r.Silences) + len(r.Surveys) + len(r.Host) + len(r.Unanswered) + len(r.Unheard) + len(r.TestLosses)
 	a.Tallies = nil // they claim that all harm of their time has been reported
 	if pieces == 1 && len(r.Hits) == 1 && len(r.Hits[0].Flips) > 1 {
 		first, rest := r.Hits[0], r.Hits[0]
@@ -111,6 +112,7 @@ func Halve(r api.Report) (a, b api.Report, ok bool) {
 	a.Host, b.Host = cut(r.Host, &n)
 	a.Unanswered, b.Unanswered = cut(r.Unanswered, &n)
 	a.Unheard, b.Unheard = cut(r.Unheard, &n)
+	a.TestLosses, b.TestLosses = cut(r.TestLosses, &n)
 	return a, b, pieces > 1
 }
 

@@ -29,6 +29,11 @@ func Retime(r *api.Report, to func(api.Instant) api.Instant) {
 	for i := range r.Recalls {
 		move(&r.Recalls[i].At)
 	}
+	for i := range r.TestLosses {
+		l := &r.TestLosses[i]
+		move(&l.At)
+		l.Path = moved(l.Path)
+	}
 	for i := range r.Surveys {
 		s := &r.Surveys[i]
 		move(&s.Path.At)

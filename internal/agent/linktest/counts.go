@@ -18,6 +18,10 @@ const (
 	maxStreams = 256
 	maxWindows = 1 << 16 // in each
 	maxFlips   = 64
+	// maxShort trains of a stream are timed. The first may be another fault's.
+	maxShort = 3
+	// A train is over after so long a silence.
+	trainLasts = 10 * time.Millisecond
 )
 
 type streamKey struct {
@@ -34,6 +38,7 @@ type stream struct {
 	api.BurstCount
 	got   [][wire.MaxCount / 64]uint64 // by window
 	sent  []uint8                      // likewise; 0 until something of it has arrived
+	at    []api.Instant                // likewise: when that was, or when a later one was first heard of
 	next  uint32                       // the window after the last that arrived whole
 	ttl   uint8
 	train wire.Header // the latest
@@ -55,7 +60,7 @@ func (c *counts) add(a *wire.Arrival, now api.Instant) {
 		c.streams[key] = s
 	}
 	for len(s.got) <= int(a.Header.Window) {
-		s.got, s.sent = append(s.got, [wire.MaxCount / 64]uint64{}), append(s.sent, 0)
+		s.got, s.sent, s.at = append(s.got, [wire.MaxCount / 64]uint64{}), append(s.sent, 0), append(s.at, now)
 	}
 	got, before := &s.got[a.Header.Window], s.received(a.Header.Window)
 	s.sent[a.Header.Window] = a.Header.Count
@@ -100,8 +105,8 @@ func (s *stream) received(window uint32) int {
 	return bits.OnesCount64(s.got[window][0]) + bits.OnesCount64(s.got[window][1])
 }
 
-// take returns a stream's counts, and forgets it.
-func (c *counts) take(key streamKey) (count api.BurstCount) {
+// take returns a stream's counts and its first short trains, and forgets it.
+func (c *counts) take(key streamKey, now api.Instant) (count api.BurstCount, short []api.TestLoss) {
 	if s := c.streams[key]; s != nil {
 		s.judgeMarks(key)
 		count = s.BurstCount
@@ -116,9 +121,21 @@ func (c *counts) take(key streamKey) (count api.BurstCount) {
 				count.Short, count.Missing = count.Short+1, count.Missing+sent-s.received(window)
 			}
 		}
+		short = s.short(key.tuple, now)
 		delete(c.streams, key)
 	}
-	return count
+	return count, short
+}
+
+// short returns the first trains that lack probes. The last train counts once the stream has fallen silent.
+func (s *stream) short(tuple api.Tuple, now api.Instant) (losses []api.TestLoss) {
+	last := len(s.got) - 1
+	for window := 0; len(losses) < maxShort && (window < last || window == last && now.Sub(s.heard) >= trainLasts); window++ {
+		if sent, got := int(cmp.Or(s.sent[window], s.sent[last])), s.received(uint32(window)); got < sent {
+			losses = append(losses, api.TestLoss{Tuple: tuple, Sent: sent, Harmed: sent - got, At: s.at[window]})
+		}
+	}
+	return losses
 }
 
 func (c *counts) expire(now api.Instant) {

@@ -26,6 +26,8 @@ type Host interface {
 	HeardAll(since api.Instant) bool
 	// Covered reports whether the counters speak for all of that time, and show nothing at all.
 	Covered(from, until api.Instant) bool
+	// Lost takes trains that arrived short, for the next report.
+	Lost([]api.TestLoss)
 }
 
 // Tester is not safe for concurrent use. The zero value is ready.
@@ -70,10 +72,18 @@ func (t *Tester) Step(h Host, now api.Instant) {
 		if !k.after.step(h, now) || !checked && now.Sub(k.sent) < checkWait {
 			return false
 		}
-		for _, tuple := range k.Count {
-			k.result.Counted = append(k.result.Counted, t.counts.take(streamKey{tuple, k.Test}))
-		}
 		k.result.Vouched = checked && (len(k.Send) == 0 || !k.refused && h.SentAll(k.began)) && (len(k.Count) == 0 || h.HeardAll(k.began.Add(-k.Back)))
+		for i, tuple := range k.Count {
+			count, short := t.counts.take(streamKey{tuple, k.Test}, now)
+			if k.result.Counted = append(k.result.Counted, count); k.result.Vouched && i < len(k.Paths) {
+				path := k.Paths[i]
+				path.At = 0 // it is not on the host's clock
+				for n := range short {
+					short[n].Path = &path
+				}
+				h.Lost(short)
+			}
+		}
 		k.result.Merged, k.result.Covered = t.merged, h.Covered(k.began.Add(-k.Back), k.sent)
 		t.results = append(t.results, k.result)
 		return true

@@ -29,6 +29,9 @@ func ownEnds(r *api.Report) (ends []end) {
 	for _, recall := range r.Recalls {
 		add(end{address: recall.Tuple.Dst})
 	}
+	for _, loss := range r.TestLosses {
+		add(end{address: loss.Tuple.Dst})
+	}
 	for _, silence := range r.Silences {
 		add(end{address: silence.Addr})
 		for _, tuple := range silence.Tuples {

@@ -75,6 +75,14 @@ func (h testHost) Covered(from, until api.Instant) bool {
 	return !h.wasBlind(span{from.Sub(origin), until.Sub(origin)})
 }
 
+// Lost leaves them for the next report.
+func (h testHost) Lost(losses []api.TestLoss) {
+	for _, loss := range losses {
+		loss.At = loss.At.Add(h.offset)
+		h.unsent.TestLosses = append(h.unsent.TestLosses, loss)
+	}
+}
+
 func (h testHost) SendTrace(t api.Tuple, ttl uint8) error { return h.probe(wire.TraceProbe(t, 0, ttl)) }
 
 func (h testHost) SendTrain(tuple api.Tuple, test uint16, window uint32) (int, error) {

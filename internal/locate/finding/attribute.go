@@ -188,9 +188,13 @@ func (c *claimant) sharpen(ofClass, reach float64, h *pool.Hit) float64 {
 	if c.perProbe == 0 {
 		return even
 	}
+	return uneven*even + (1-uneven)*reach*binomial(n, k, c.perProbe)
+}
+
+// binomial returns the chance that k of n are taken, each by chance p.
+func binomial(n, k, p float64) float64 {
 	factorial := func(x float64) float64 { log, _ := math.Lgamma(x + 1); return log }
-	binomial := math.Exp(factorial(n) - factorial(k) - factorial(n-k) + k*math.Log(c.perProbe) + (n-k)*math.Log1p(-c.perProbe))
-	return uneven*even + (1-uneven)*reach*binomial
+	return math.Exp(factorial(n) - factorial(k) - factorial(n-k) + k*math.Log(p) + (n-k)*math.Log1p(-p))
 }
 
 // inTheMiddle reports whether a fault was surely on for some time before a hit, and still after it.

@@ -4,33 +4,258 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/loop"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
 )
 
-// TestsLost takes in probes that tests have lost.
-func (t *Tracker) TestsLost(losses []loop.Loss, now api.Instant) {
-	t.testLosses = append(slices.DeleteFunc(t.testLosses, func(l loop.Loss) bool { return now.Sub(l.At) > harmFor }), losses...)
+// A finding's first hit need not be its fault's first loss. That may have been a test's, or have gone to another finding,
+// and the first hit may be another fault's. So the start is found afresh, as the change point of all loss across the place.
+
+const (
+	// The start is sought from so long before the first hit to so long after.
+	seekBefore, seekAfter = time.Second, 15 * time.Second
+	// A fault is on once the odds for that, as a natural log, reach onFrom. One that comes and goes needs only backFrom.
+	onFrom, backFrom = 14, 6
+	// These are the chances that a cause without a finding took a train, as shares of the fault's own:
+	// if the train is the finding's or surely crossed its place, and otherwise.
+	unknownSure, unknownElse = 5e-6, 1e-3
+	// bunch is the time in which trains are sent at once.
+	bunch = 20 * time.Millisecond
+
+	keptTestLosses = 1 << 14
+)
+
+// TestLost takes in a train that a test has lost probes of. It is no hit, and counts nowhere.
+func (t *Tracker) TestLost(h *pool.Hit) {
+	old := 0
+	for old < len(t.testLosses) && (h.Arrived.Sub(t.testLosses[old].Arrived) > pool.Horizon || len(t.testLosses)-old >= keptTestLosses) {
+		old++
+	}
+	t.testLosses = append(t.testLosses[old:], h)
+	for _, f := range t.all {
+		if f.kind == api.Loss && f.shown != nil && interval.Of(f.shown.From.Add(-seekBefore), f.shown.From).Holds(h.At) && t.crosses(&f.place, h.Route) > 0 {
+			f.Changed = true
+		}
+	}
 }
 
-// began returns when a finding's fault took its first probe. That may have been a test's, shortly before the first hit.
+// began returns when a finding's fault took its first probe.
 func (t *Tracker) began(f *finding) api.Instant {
-	first := f.recount().during.From
-	if f.kind != api.Loss || f.perSecond == 0 {
-		return first
+	during := f.recount().during
+	switch {
+	case f.past.trains > 0 && f.shown != nil && (len(f.hits) == 0 || f.past.during.From <= f.hits[0].At):
+		return f.shown.From // the hits that it went by are gone
+	case f.kind != api.Loss || f.perSecond == 0 || f.congested || f.surge != 0 || len(f.hits) == 0 || len(f.sites) == 0:
+		return during.From
 	}
-	for _, l := range t.testLosses {
-		on := func(g *finding) bool {
-			return g != f && g.kind == api.Loss && !g.empty() && g.total.during.Widen(settling).Holds(l.At) && t.crosses(&g.place, l.Route) > 0
+	s := onset{Tracker: t, own: newSource(f)}
+	v := interval.Of(during.From.Add(-seekBefore), min(during.Until, during.From.Add(seekAfter)))
+	if blips := s.blips(); blips > 0 {
+		during.From, v.From = f.hits[blips].At, max(f.hits[blips].At.Add(-seekBefore), f.hits[blips-1].At.Add(settling))
+	}
+	for _, g := range t.all {
+		// Dense faults that begin together are timed together, whichever of them has the first hit.
+		if g.recount().during.From.Sub(during.From).Abs() < settling && min(f.perSecond, g.perSecond)*settling.Seconds() > surely {
+			continue
 		}
-		// The fault must be likelier than the baseline, although no routine train met it in between.
-		if gap := first.Sub(l.At); gap > 0 && gap < loop.SpellGap && t.crosses(&f.place, l.Route) >= 0.5 && f.perTrain*math.Exp(-f.perSecond*gap.Seconds()) > l.Baseline && !slices.ContainsFunc(t.all, on) {
-			f.testLost = min(cmp.Or(f.testLost, l.At), l.At)
+		if g != f && g.kind != api.Corruption && g.state != api.Withdrawn && g.perTrain > 0 && !g.empty() && len(g.hits) > 0 && g.total.during.Widen(time.Second).Meets(v) {
+			s.others = append(s.others, newSource(g))
 		}
 	}
-	if first.Sub(f.testLost) < loop.SpellGap {
-		return min(first, f.testLost)
+	at := cmp.Or(s.changePoint(v), during.From)
+	return cmp.Or(s.earlierFault(at), at)
+}
+
+// An onset is the search for the start of one finding's fault.
+type onset struct {
+	*Tracker
+	own    source
+	others []source
+}
+
+// changePoint returns the likeliest first loss of the fault's first spell in v, or 0 if none stands out.
+// Each loss raises the odds by how much likelier the fault makes it, and they fall at the pace at which losses were due.
+func (s *onset) changePoint(v interval.Interval) (first api.Instant) {
+	f := s.own.finding
+	pace := f.perSecond * min(float64(len(f.hits))/float64(max(f.total.trains-f.past.trains, 1)), 1) // merged trains count once
+	enough := onFrom + pace*bunch.Seconds()
+	if f.comesAndGoes(pace) {
+		enough -= onFrom - backFrom
 	}
-	return first
+	odds, last := math.Inf(-1), v.From
+	for from := v.From; from <= v.Until; from = from.Add(time.Second) {
+		for _, h := range s.lossesDuring(interval.Of(from, min(from.Add(time.Second)-1, v.Until))) {
+			// The pace counts neither tests nor retests, and other findings' rates are rough. So such losses must leave no doubt.
+			ratio := s.ratio(h)
+			if ratio == 0 || ratio < surely && (h.Retest || h.Owner != f.number && h.At < f.hits[0].At) {
+				continue
+			}
+			if odds, last = odds-pace*h.At.Sub(last).Seconds()+math.Log1p(ratio), h.At; odds < math.Log(ratio) {
+				odds, first = math.Log(ratio), h.At
+			}
+			if odds >= enough {
+				return first
+			}
+		}
+	}
+	return 0
+}
+
+// blips returns how many of the finding's first hits may be any passing trouble's: they are from spells that are far shorter
+// than the next, and that nothing ties to its place.
+func (s *onset) blips() (n int) {
+	const lull, shorter, ties = 300 * time.Millisecond, 8, 2
+	hits, longest := s.own.hits, time.Duration(0)
+	for n < len(hits) {
+		spell, next, tied := hits[n].During(), n, 0
+		for ; next < len(hits) && hits[next].At.Sub(spell.Until) < lull; next++ {
+			if spell = spell.Join(hits[next].During()); tied < ties && s.own.reach(s.Fabric, hits[next]) >= route.Certain {
+				tied++
+			}
+		}
+		if length := spell.Length() + interval.Grain; length > shorter*longest && n > 0 {
+			return n
+		} else if longest = max(longest, length); tied == ties || s.own.perSecond*lull.Seconds() < onFrom {
+			return 0
+		}
+		n = next
+	}
+	return 0
+}
+
+// lossesDuring returns the hits and the tests' losses, in order of time.
+func (s *onset) lossesDuring(v interval.Interval) []*pool.Hit {
+	hits := s.Losses.During(v)
+	for _, h := range s.testLosses {
+		if v.Holds(h.At) {
+			hits = append(hits, h)
+		}
+	}
+	slices.SortStableFunc(hits, pool.ByTime)
+	return hits
+}
+
+// ratio returns the odds that a loss is the fault's, if that was on.
+func (s *onset) ratio(h *pool.Hit) float64 {
+	f, reach := s.own.finding, s.own.reach(s.Fabric, h)
+	if reach == 0 {
+		return 0
+	}
+	otherwise := s.rivalChance(h)
+	if h.Owner == f.number || reach >= route.Certain {
+		otherwise += unknownSure * f.perTrain
+	} else {
+		otherwise += unknownElse * f.perTrain
+	}
+	if h.Owner != f.number && s.Losses.Noisy(h) { // the search has weighed its own against the baseline
+		otherwise += s.Losses.Baseline(h)
+	}
+	return reach * s.own.chance(h) / otherwise
+}
+
+// rivalChance returns the chance that the other findings' faults gave a train such a loss.
+func (s *onset) rivalChance(h *pool.Hit) (chance float64) {
+	for _, c := range s.others {
+		reach := c.reach(s.Fabric, h)
+		if reach == 0 || c.kind == api.Delay && !h.Pending() { // until it is reported, a late probe looks lost
+			continue
+		}
+		outside := max(c.total.during.From.Sub(h.At), h.At.Sub(c.total.during.Until), bunch) - bunch
+		chance += reach * c.chance(h) * math.Exp(-max(c.perSecond, 1)*outside.Seconds())
+	}
+	return chance
+}
+
+// earlierFault returns the first of the finding's hits before a time, if those can only be its place's, and go on for a while.
+// Its rate is then that of a later, heavier fault there.
+func (s *onset) earlierFault(before api.Instant) (first api.Instant) {
+	moments, last := 0, api.Instant(0)
+	for _, h := range s.own.hits {
+		if h.At >= before {
+			break
+		}
+		if h.At.Sub(last) > interval.Grain && s.own.reach(s.Fabric, h) >= route.Certain && s.rivalChance(h) < unknownElse*s.Critical*float64(h.Sent) {
+			if first, moments, last = cmp.Or(first, h.At), moments+1, h.At; moments == leastMoments {
+				return first
+			}
+		}
+	}
+	return 0
+}
+
+// comesAndGoes reports whether a finding's hits have more long gaps than a steady fault with that pace leaves.
+func (f *finding) comesAndGoes(pace float64) bool {
+	const long, rarely = 7, 200 // such a gap is due once in e⁷
+	lulls := 0
+	for i, h := range f.hits[1:] {
+		if gap := h.At.Sub(f.hits[i].At); f.hits[i].At >= f.during.From && gap > settling && pace*gap.Seconds() > long {
+			lulls++
+		}
+	}
+	return lulls >= 2+len(f.hits)/rarely
+}
+
+// A source is a finding's fault, as far as it tells which losses are its own.
+type source struct {
+	*finding
+	typical []*pool.Hit
+	chances map[trainHarm]float64
+}
+
+// trainHarm is the probes that one train lost, and had.
+type trainHarm struct{ lost, sent int }
+
+func harmOf(h *pool.Hit) trainHarm {
+	return trainHarm{max(h.Harmed/h.Count(), 1), max(h.Sent/h.Count(), 1)}
+}
+
+func newSource(f *finding) source {
+	const some = 31
+	return source{f, spread(f.hits[len(f.hits)/(some+1):], some), map[trainHarm]float64{}}
+}
+
+// reach returns the chance that a loss's train crossed the likeliest of the sites.
+func (c source) reach(fabric *route.Fabric, h *pool.Hit) (p float64) {
+	const mostSites = 4
+	if !h.Mapped() {
+		return 0
+	}
+	if len(c.sites) == 0 {
+		return 1
+	}
+	for _, site := range c.sites[:min(len(c.sites), mostSites)] {
+		p = max(p, float64(fabric.Crosses(site, h.Taken())))
+	}
+	return p
+}
+
+// chance returns how likely the fault is to take as many probes of a train that crosses it.
+func (c source) chance(h *pool.Hit) float64 {
+	const odd = 1e-3 // the share of its hits that are like no others
+	harm := harmOf(h)
+	chance, known := c.chances[harm]
+	if !known {
+		var alike, length float64
+		for _, like := range c.typical {
+			alike, length = alike+harm.given(harmOf(like))/float64(len(c.typical)), length+float64(harmOf(like).sent)/float64(len(c.typical))
+		}
+		if chance = min(c.perTrain, 1); !c.total.hole() { // a short train is spared more often
+			chance = 1 - math.Pow(1-chance, float64(harm.sent)/length)
+		}
+		chance *= alike + odd/float64(harm.sent)
+		c.chances[harm] = chance
+	}
+	return chance
+}
+
+// given returns the chance of this harm from a fault that has done another: after the first probe, each is lost at that one's rate.
+func (h trainHarm) given(other trainHarm) float64 {
+	const prior = 0.1
+	rate := (float64(other.lost-1) + prior) / (float64(other.sent-1) + 2*prior)
+	n, k := float64(h.sent-1), float64(min(h.lost, h.sent)-1)
+	return binomial(n, k, rate)
 }

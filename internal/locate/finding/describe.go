@@ -35,7 +35,7 @@ func (t *Tracker) describe(f *finding, state api.State, p *Publisher) *api.Findi
 		out.Kind = api.Congestion
 	}
 	out.Hits, out.Harmed, out.Pending = total.trains, total.harmed, total.pending
-	out.Classes, out.Flips, out.Timeline = total.classList(), total.flipList(), total.timeline()
+	out.Classes, out.Flips, out.Timeline = total.classList(), total.flipList(), total.timeline(out.From)
 	out.LossRate, out.LossRateLow, out.LossRateHigh = f.perProbe, f.low, f.high
 	if f.kind == api.Delay {
 		out.DelayMS = float64(total.delay) / float64(total.trains) / float64(time.Millisecond)
@@ -49,7 +49,7 @@ func (t *Tracker) describe(f *finding, state api.State, p *Publisher) *api.Findi
 	if state == api.Closed {
 		out.Ending = t.ending(f)
 	}
-	out.Witnesses, out.Rivals = t.witnesses(f), t.rivals(f)
+	out.Witnesses, out.Rivals = t.witnesses(f, max(out.From, f.surge)), t.rivals(f)
 	out.Why = t.why(&out, f)
 	if was != nil {
 		t.keep(&out, was, f)
@@ -239,9 +239,8 @@ func (t *Tracker) reaches(hits []*pool.Hit) (reaches []api.Reach) {
 }
 
 // witnesses times a finding's start on the clocks of the first agents that saw its harm.
-func (t *Tracker) witnesses(f *finding) (witnesses []api.Witness) {
+func (t *Tracker) witnesses(f *finding, first api.Instant) (witnesses []api.Witness) {
 	const drifted = 20 * time.Second // by then a poor clock is 10 ms off
-	first := max(t.began(f), f.surge)
 	likely, most := f.leadTimes()
 	for _, h := range f.hits {
 		between := interval.Of(first, h.At)

@@ -96,13 +96,17 @@ func (t *tally) chart(at api.Instant, harmed int) {
 	t.bars[int64(at)/t.barWidth.Microseconds()] += harmed
 }
 
-func (t *tally) timeline() (bars []api.Moment) {
+func (t *tally) timeline(from api.Instant) (bars []api.Moment) {
 	if t.bars == nil {
 		return nil
 	}
 	width := t.barWidth.Microseconds()
 	for i := int64(t.during.From) / width; i <= int64(t.during.Until)/width && len(bars) <= maxBars; i++ {
-		bars = append(bars, api.Moment{OffsetMS: max(i*width-int64(t.during.From), 0) / 1000, Harmed: max(t.bars[i], 0)})
+		if len(bars) > 0 && i*width <= int64(from) { // hits from before the fault's start go into its first bar
+			bars[0].Harmed += max(t.bars[i], 0)
+			continue
+		}
+		bars = append(bars, api.Moment{OffsetMS: max(i*width-int64(from), 0) / 1000, Harmed: max(t.bars[i], 0)})
 	}
 	return bars
 }

@@ -9,7 +9,6 @@ import (
 	"dropsight/internal/locate/exposure"
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
-	"dropsight/internal/locate/loop"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/locate/survey"
@@ -31,6 +30,7 @@ type Tracker struct {
 	Fabric  *route.Fabric // nil without a topology, and so are Meter and Surveys
 	Meter   *exposure.Meter
 	Surveys *survey.Book
+	Losses  *pool.Pool
 	Hosts   Hosts
 	// Doubtful reports whether the topology is out of date on a hit's way.
 	Doubtful func(*pool.Hit) bool
@@ -52,7 +52,7 @@ type Tracker struct {
 	loose      []*pool.Hit // hits that must get a finding, even if no verdict takes them
 	mix        sizeMix
 	trials     []*trial
-	testLosses []loop.Loss
+	testLosses []*pool.Hit // in order of arrival
 }
 
 // A finding is made of the hits that it owns. While those are in their pool, a later verdict may move them to another.
@@ -82,7 +82,6 @@ type finding struct {
 	tested     interval.Interval // when it lost probes, as far as tests know
 	warnings   []*pool.Hit       // that led to its test
 	testedRate float64           // the low end of what a test measured
-	testLost   api.Instant       // the first probe that it took from a test, if that was before its first hit
 	shown      *api.Finding      // as last published
 	uncleared  []topology.LinkID // that all of its five-tuples cross, and no clean one
 	through    uint64            // the last report that a former leader took into account

@@ -214,27 +214,6 @@ func TestLinksThatNoFiveTupleSeparatesAreNamedTogether(t *testing.T) {
 	})
 }
 
-func TestATestTellsWhenItFirstLostAProbe(t *testing.T) {
-	r := newRig(t, pods, 1)
-	r.tamper = func(_ api.Task, result *api.TaskResult) {
-		for i := range result.Counted {
-			c := &result.Counted[i]
-			c.Short, c.Missing, c.FirstShort = 1, 1, c.Due/2
-		}
-	}
-	r.warn(3, uplink)
-	r.run(220 * ms)
-	losses, task := r.loop.Losses(), r.rounds[0].orders[0].Task
-	for _, l := range losses {
-		if off := l.At.Sub(r.rounds[0].at.Add(task.For / 2)); off.Abs() > 5*ms {
-			t.Errorf("a loss is %v from the middle of its round", off)
-		}
-	}
-	if len(losses) == 0 || r.loop.Losses() != nil {
-		t.Errorf("it tells of %d losses, and must do so once", len(losses))
-	}
-}
-
 func TestAHeavyFaultThatSparesOneFiveTupleIsNotNamed(t *testing.T) {
 	seeds(t, pods, func(r *rig) {
 		var spared api.Tuple

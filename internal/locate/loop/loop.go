@@ -52,7 +52,6 @@ type Loop struct {
 	moved  moves
 	posted map[uint64]*posting
 	orders []Order
-	losses []Loss
 	random *rand.Rand
 	now    api.Instant
 }
@@ -82,13 +81,6 @@ type Proof struct {
 	Controls                               int // probes
 	// Followed is the odds that it gives for traces taking their probes' paths.
 	Followed float64
-}
-
-// A Loss is the first probe that a test lost on one five-tuple. It is no hit, but may be the first that a fault took.
-type Loss struct {
-	Route    route.Route
-	At       api.Instant
-	Baseline float64
 }
 
 // A test goes on in rounds, until it names a link or has no suspect left.
@@ -177,12 +169,6 @@ func (l *Loop) conclude(t *test) []Proof {
 func (l *Loop) Orders() (orders []Order) {
 	orders, l.orders = l.orders, nil
 	return orders
-}
-
-// Losses returns those since the last call.
-func (l *Loop) Losses() (losses []Loss) {
-	losses, l.losses = l.losses, nil
-	return losses
 }
 
 // crowded reports whether several tests are under way around a new one's suspects. Those would share its hosts, and their rows bear on it.

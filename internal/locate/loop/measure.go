@@ -29,7 +29,6 @@ func (l *Loop) measured(r *round) (rows []*row) {
 		})
 		if rows = append(rows, row); row.count().Short > 0 {
 			row.firstLoss = r.began.Add(roundLength * time.Duration(row.count().FirstShort) / time.Duration(row.count().Due))
-			l.losses = append(l.losses, Loss{Route: row.Route, At: row.firstLoss, Baseline: l.Baseline(row.Route)})
 		}
 	}
 	return rows

@@ -52,7 +52,7 @@ func (l *Loop) begin(t *test, silence time.Duration) bool {
 		send.Send = append(send.Send, api.Burst{Tuple: row.Tuple, Probes: int(row.probes)})
 		send.Traces = append(send.Traces, api.TraceTask{Tuple: row.Tuple, Ask: row.ask})
 		count := taskOf(receiver, api.Task{For: roundLength + linger, Back: patience}, row)
-		count.Count = append(count.Count, row.Tuple)
+		count.Count, count.Paths = append(count.Count, row.Tuple), append(count.Paths, row.Trace)
 		t.sent += row.probes
 	}
 	for _, p := range postings {

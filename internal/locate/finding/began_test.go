@@ -1,0 +1,84 @@
+package finding
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/pool"
+)
+
+// fault opens a finding whose hits are in the pool, with the rate of a fault that harms so many trains a second.
+func (d *desk) fault(link string, perSecond float64, hits ...[]*pool.Hit) *finding {
+	const trainsPerSecond = 500
+	all := slices.Concat(hits...)
+	for _, h := range all {
+		d.Losses.Add(h)
+	}
+	f := d.finding(d.place(link), all)
+	f.perSecond, f.perTrain, f.during = perSecond, perSecond/trainsPerSecond, f.total.during
+	return f
+}
+
+func TestAFindingBeginsWithItsFaultsFirstLoss(t *testing.T) {
+	const overOtherHost = "host-0-0-0-1>tor-0-0-0>agg-0-0-0>tor-0-0-1>host-0-0-1-0"
+	floor := func(d *desk) *finding { return d.fault(uplink, 15, d.hits(overUplink, 30, 1, 10)) }
+	for name, c := range map[string]struct {
+		want  float64
+		setUp func(*desk) *finding
+	}{
+		"a test lost it": {9.8, func(d *desk) *finding {
+			d.TestLost(d.hits(overUplink, 1, 1, 9.8)[0])
+			return floor(d)
+		}},
+		"a test lost one elsewhere": {10, func(d *desk) *finding {
+			d.TestLost(d.hits(overSibling, 1, 1, 9.8)[0])
+			return floor(d)
+		}},
+		"a test lost one to another fault on the path": {10, func(d *desk) *finding {
+			d.fault(hostLink, 15, d.hits(overSibling, 30, 1, 9))
+			d.TestLost(d.hits(overUplink, 1, 1, 9.8)[0])
+			return d.fault(uplink, 15, d.hits(overOtherHost, 30, 1, 10))
+		}},
+		"it went to a finding whose place it did not cross": {9.7, func(d *desk) *finding {
+			d.fault(sibling, 15, d.hits(overSibling, 30, 1, 9), d.hits(overUplink, 1, 1, 9.7))
+			return floor(d)
+		}},
+		"chance left a long gap after it": {9.4, func(d *desk) *finding {
+			return d.fault(uplink, 15, d.hits(overUplink, 1, 1, 9.4), d.hits(overUplink, 30, 1, 10))
+		}},
+		"it has hits of a fainter fault on its way": {10, func(d *desk) *finding {
+			d.fault(hostLink, 15, d.hits(overSibling, 30, 1, 8), d.hits(overSibling, 30, 1, 10))
+			return d.fault(uplink, 400, d.hits(overUplink, 10, 1, 8), d.hits(overUplink, 800, 40, 10))
+		}},
+		"it has a blip that any link of its group may have had": {10, func(d *desk) *finding {
+			blip := d.hits(overUplink, 20, 128, 5)
+			for i, h := range blip {
+				h.At, h.Outdated = at(5+0.002*float64(i)), true
+			}
+			return d.fault(uplink, 500, blip, d.hits(overUplink, 1000, 128, 10))
+		}},
+		"its port got worse": {8, func(d *desk) *finding {
+			return d.fault(uplink, 400, d.hits(overUplink, 30, 1, 8), d.hits(overUplink, 800, 40, 10))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			if off := d.began(c.setUp(d)).Sub(at(c.want)); off != 0 {
+				t.Errorf("the start is %v off", off)
+			}
+		})
+	}
+}
+
+func TestALateWordOfATestsLossUpdatesItsFinding(t *testing.T) {
+	d := newDesk(t)
+	f := d.fault(uplink, 15, d.hits(overUplink, 30, 1, 10))
+	f.shown, f.Changed = &api.Finding{From: d.began(f)}, false
+	loss := d.hits(overUplink, 1, 1, 9.8)[0]
+	loss.Arrived = loss.At.Add(30 * time.Second)
+	if d.TestLost(loss); !f.Changed {
+		t.Error("the finding keeps its start")
+	}
+}
