@@ -38,16 +38,16 @@ type series struct {
 	// untallied says that hosts without harm have told nothing of their traffic, so a link may have its switch for a rival.
 	untallied bool
 
-	leader   *locate.Locator
-	down     api.Instant // there is none until then
-	busy     api.Instant // it takes no step until then
-	chatter  uint64      // reports a second that hold no harm, and only take up numbers
-	settled  uint64      // a new one reads the reports after it
-	learnt   []byte
-	log      []*api.SavedReport
-	findings []api.Finding
-	versions []api.Finding
-	story    strings.Builder
+	leader             *locate.Locator
+	down               api.Instant // there is none until then
+	busy               api.Instant // it takes no step until then
+	chatter            uint64      // reports a second that hold no harm, and only take up numbers
+	settled, inherited uint64      // a new one reads the reports after it
+	learnt             []byte
+	log                []*api.SavedReport
+	findings           []api.Finding
+	versions           []api.Finding
+	story              strings.Builder
 }
 
 type playedAgent struct {
@@ -199,6 +199,7 @@ func (s *series) deliver(a *playedAgent) {
 
 func (s *series) elect() {
 	s.leader = locate.New(s.Topology, locate.Options{}, slices.Clone(s.findings))
+	s.inherited = s.settled
 	s.leader.SetRoster(&s.roster)
 	s.leader.Inherit(s.learnt)
 	for _, a := range s.agents {
@@ -226,14 +227,14 @@ func (s *series) step() {
 		if i < 0 {
 			i, s.findings = len(s.findings), append(s.findings, f)
 		}
-		if s.findings[i], s.settled = f, s.leader.Settled(); f.Host == "" {
+		if s.findings[i], s.settled = f, s.leader.Settled(s.inherited); f.Host == "" {
 			s.versions = append(s.versions, f)
 			fmt.Fprintf(&s.story, "\n  %v %s %s %s %s %v suspects=%d hits=%d, %v to %v", s.now.Sub(origin), f.ID, f.State, f.Severity, f.Kind,
 				f.Link, len(f.Suspects), f.Hits, f.From.Sub(origin), f.Until.Sub(origin))
 		}
 	}
 	if learnt := s.leader.Learnt(); learnt != nil {
-		s.learnt, s.settled = learnt, s.leader.Settled()
+		s.learnt, s.settled = learnt, s.leader.Settled(s.inherited)
 	}
 }
 

@@ -82,10 +82,12 @@ func numbering(f *route.Fabric) uint64 {
 }
 
 // Settled returns the last report that the next leader can do without, once the findings that Step has returned are saved.
-// It must read every flip that is in none of them, and all that this one has read if it has had no time to weigh it.
-func (l *Locator) Settled() uint64 {
+// It must read every flip that is in none of them. Until this one has had time to weigh all, it must also read those
+// after inherited, which is what the last leader had Settled.
+func (l *Locator) Settled(inherited uint64) uint64 {
+	settled := l.findings.FlipsThrough(l.publisher.Seq)
 	if began := l.publisher.Began; began == 0 || l.now.Sub(began) < backlogs {
-		return max(l.first, 1) - 1
+		return min(settled, inherited)
 	}
-	return l.findings.FlipsThrough(l.publisher.Seq)
+	return settled
 }

@@ -23,6 +23,7 @@ type handover struct {
 	learnt []byte
 	// It reads the reports that follow after. Those up to located were weighed before, and last is the newest.
 	after, located, last uint64
+	settled              uint64 // as its predecessor had it
 }
 
 func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
@@ -41,10 +42,12 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 	needed, _ := store.Tail(tx, locate.ReplayLeast)
 	needed = min(needed, h.located-min(h.located, locate.ReplayReports))
 	if note := store.Note(tx, settledNote); note != nil {
-		needed = min(needed, kv.Number(note))
+		h.settled = kv.Number(note)
+		needed = min(needed, h.settled)
 	} else if slices.ContainsFunc(h.known, func(f api.Finding) bool { return f.Kind == api.Corruption && f.State == api.Open }) {
 		needed = 0 // version 0.1 did not say which flips were still waiting
 	}
+	h.settled = max(h.settled, needed)
 	h.after = min(max(tail, needed), h.located) // no report is passed over that has not been weighed
 	return h, nil
 }

@@ -9,6 +9,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/term/termtest"
 	"dropsight/internal/locate"
 )
@@ -38,6 +39,32 @@ func TestANewLocatorIsSparedOldSurveys(t *testing.T) {
 	termtest.Eventually(t, "it has read all again", func() bool { return reports.Load() == saved })
 	if got := surveys.Load(); got != locate.ReplayReports+1 {
 		t.Errorf("it was given %d surveys", got)
+	}
+}
+
+// Otherwise each of a row of brief leaders would read more than the one before, until none gets through it.
+func TestABriefLeaderLeavesNoMoreToReadThanItFound(t *testing.T) {
+	const saved, settled = 1000, 900
+	_, now := termtest.Start(t)
+	r := &rig{T: t, Analysis: &Analysis{Term: now}}
+	var batch store.Records
+	for n := range uint64(saved) {
+		report := api.Report{ID: api.ReportID{Run: 1, N: n + 1}, Agent: "b"}
+		body, err := api.Marshal(report)
+		r.must(err)
+		batch = batch.Append(report.ID, report.Agent, body)
+	}
+	_, err := r.Commit(store.Pack([]store.Records{batch}).Command(r.Timeline.Now()))
+	r.must(err)
+	r.must(r.Change(store.Change{Located: settled, Notes: map[string][]byte{settledNote: kv.Key("", settled)}}))
+	r.run(oneRack)
+	var h handover
+	termtest.Eventually(t, "it has saved its progress", func() bool {
+		h, err = term.View(r.Term, func(tx *kv.Tx) (handover, error) { return readHandover(tx, r.Timeline.Now()) })
+		return err == nil && h.located == saved
+	})
+	if h.settled != settled {
+		t.Errorf("it leaves all after report %d to be read", h.settled)
 	}
 }
 

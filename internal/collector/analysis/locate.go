@@ -65,6 +65,7 @@ type session struct {
 	reading  bool          // it is taking in that report
 	current  bool          // it has been given every report
 	located  uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
+	settled  uint64        // the last locator's
 }
 
 // Run runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
@@ -166,7 +167,7 @@ func (q *session) open() error {
 		return err
 	}
 	t, options := q.scope.Topology, locate.Options{Critical: q.CriticalLoss, MTU: q.scope.Plan.Options.MTU, Port: q.scope.Plan.Options.Port}
-	if q.seq, q.located = max(h.after, q.floor), h.located; q.plain {
+	if q.seq, q.located, q.settled = max(h.after, q.floor), h.located, h.settled; q.plain {
 		t = nil
 	} else {
 		// One that is behind has no tests to attend to, and would be handed its whole backlog meanwhile.
@@ -274,7 +275,7 @@ func (q *session) step(mark bool) error {
 		notes[learntNote] = learnt
 	}
 	if mark || len(findings)+len(notes) > 0 || q.seq-q.located >= markEvery {
-		notes[settledNote] = kv.Key("", q.locator.Settled())
+		notes[settledNote] = kv.Key("", q.locator.Settled(q.settled))
 		if err := q.Change(store.Change{Findings: findings, Notes: notes, Located: q.seq}); err != nil {
 			return err
 		}
