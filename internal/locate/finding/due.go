@@ -97,7 +97,7 @@ func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 // ripe reports whether a finding is ready to be published for the first time.
 func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 	switch {
-	case f.kind != api.Corruption && (f.form == atHost || f.vetting.covered):
+	case f.kind != api.Corruption && (f.form == atHost || f.vetting.covered), t.mayBeSlowHosts(f):
 		return false
 	case now.Sub(f.since) < shortlistWait && t.beganEarlier(f):
 		return false
