@@ -40,13 +40,23 @@ func Distort(d Distortion) { distortion = d }
 
 // Read reads the clocks.
 func Read() Reading {
-	now := time.Now()
+	now := together(time.Now)
 	r := Reading{Mono: startMono + now.Sub(start), Wall: now.Round(0), kernel: now.UnixNano()}
 	if distortion != nil {
 		mono, wall, steps := distortion.Offsets(r.Mono)
 		r.Mono, r.Wall, r.steps = r.Mono+mono, r.Wall.Add(wall), steps
 	}
 	return r
+}
+
+// together returns a time whose wall and monotonic parts are of one moment. A wait for a CPU between the two would pass for a step.
+func together(read func() time.Time) time.Time {
+	for {
+		before := time.Since(start)
+		if now := read(); now.Sub(start)-before < time.Millisecond {
+			return now
+		}
+	}
 }
 
 // Age returns how long before the reading the kernel made a timestamp, given in Unix nanoseconds.
