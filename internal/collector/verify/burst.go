@@ -25,6 +25,7 @@ func (t *test) burst(ctx context.Context, pace pace) {
 	// A switch may answer only a host's first few traces.
 	flows = slices.Concat(slices.DeleteFunc(slices.Clone(flows), t.beside), slices.DeleteFunc(flows, func(f *flow) bool { return !t.beside(f) }))
 	probes, length := pace(flows)
+	t.length = length
 	for _, f := range t.flows {
 		f.counted, f.sent, f.afterPath, f.after = false, api.BurstCount{}, api.Path{}, route.Trace{}
 	}

@@ -89,7 +89,7 @@ func (t *test) judge(d *direction) api.LinkTest {
 		return conclude(api.Untested, "%s, but other five-tuples vanish after %s, on this link or another", counts(result), t.name(ends.From))
 	case d.repeats < leastRepeats && slices.ContainsFunc(e.across, func(f *flow) bool { return t.chance(f.trace.Untraced(), d.link) < sure }):
 		return conclude(api.Untested, "%s, but too few traces were answered to be sure of the way; try again", counts(result))
-	case t.Queued[d.link] == api.Delay:
+	case t.Slow[d.link]:
 		return conclude(api.Untested, "%s, but probes come late there; test it when that finding has closed", counts(result))
 	case result.LossRateHigh > cleanBelow && t.limited:
 		return conclude(api.Untested, "%s, which shows only that it loses under %s: the limit of --max-mbit leaves too few probes", counts(result), rate(result.LossRateHigh))

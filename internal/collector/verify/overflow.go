@@ -47,7 +47,7 @@ func (t *test) ruleOutOverflow(ctx context.Context, results *[2]api.LinkTest) {
 
 // congested reports whether the queue of an open finding may have taken what a direction lost.
 func (t *test) congested(d *direction, r api.LinkTest) bool {
-	return t.Queued[d.link] == api.Congestion && r.Lost > 0 && r.Lost < r.Sent/4 && r.Corrupt == 0
+	return t.Congested[d.link] && r.Lost > 0 && r.Lost < r.Sent/4 && r.Corrupt == 0
 }
 
 // likeOverflow reports whether a direction lost its probes in long runs, and often enough for a gentle burst to tell.

@@ -7,6 +7,7 @@
 //	patience.go asks again where switches limit their answers
 //	burst.go    sends on those, traces them again, and counts what arrived
 //	judge.go    says what that shows of each direction
+//	relief.go   sends again, more slowly, if the hosts could not keep up
 //	overflow.go asks whether the burst itself overflowed a queue
 //	weigh.go    compares the harm across the cable with that beside it
 //	explain.go  finds the places that best explain the harm
@@ -64,8 +65,8 @@ type Fleet struct {
 	Background float64
 	// Faulty links are kept off the five-tuples' paths where possible.
 	Faulty map[topology.LinkID]bool
-	// Queued holds the links of open findings of congestion or delay, with that kind. A burst cannot convict those.
-	Queued map[topology.LinkID]api.Kind
+	// Congested and Slow hold the links of open findings of congestion and of delay. A burst cannot convict the first, nor clear the second.
+	Congested, Slow map[topology.LinkID]bool
 	// Surveys are recent traces. They show how the switches answer.
 	Surveys []api.Survey
 }
@@ -78,13 +79,16 @@ func (fleet *Fleet) Heed(f *api.Finding) {
 		if ok && f.Link != nil && name == *f.Link {
 			fleet.Faulty[link] = true
 		}
-		if ok && (f.Kind == api.Congestion || f.Kind == api.Delay) {
-			fleet.Queued[link] = f.Kind
+		if ok && f.Kind == api.Congestion {
+			fleet.Congested[link] = true
+		}
+		if ok && f.Kind == api.Delay {
+			fleet.Slow[link] = true
 		}
 	}
 	if host, ok := t.Named(f.Host); ok && f.Cause == api.Unlocated { // probes are held up in it or on its link
 		for _, link := range slices.Concat(t.Devices[host].In, t.Devices[host].Out) {
-			fleet.Queued[link] = api.Delay
+			fleet.Slow[link] = true
 		}
 	}
 }
@@ -100,6 +104,7 @@ type test struct {
 	hidden bool
 	// limited says that the hosts' limits leave few probes.
 	limited bool
+	length  time.Duration // of the latest burst
 
 	directions [2]*direction
 	flows      []*flow // all that were tried
@@ -161,6 +166,7 @@ func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api
 	t.search(ctx, harmed)
 	t.burst(ctx, t.share)
 	results := [...]api.LinkTest{t.judge(t.directions[0]), t.judge(t.directions[1])}
+	t.relieveHosts(ctx, &results)
 	t.ruleOutOverflow(ctx, &results)
 	v := summarize(results[0], results[1])
 	if v.Outcome != api.Untested {

@@ -26,6 +26,8 @@ type fabric struct {
 	sprays     map[topology.DeviceID]bool
 	holed      func(api.Tuple, topology.LinkID) bool
 	overloaded topology.DeviceID // it drops arrivals, and knows
+	strained   int               // every receiver does so, in this many bursts
+	slow       float64           // the probes/s that a five-tuple gets at most, if not 0
 	mute       func(host string) bool
 	onBurst    func()
 	arrived    map[api.Tuple]api.BurstCount
@@ -185,7 +187,7 @@ func (f *fabric) send(b api.Burst) (sent api.BurstCount) {
 	for _, l := range f.path(b.Tuple) {
 		survives, flips = survives*(1-f.lossOn(b.Tuple, l)), flips+f.flip[l]
 	}
-	if host, _ := f.Owner(b.Tuple.Dst); host == f.overloaded {
+	if host, _ := f.Owner(b.Tuple.Dst); host == f.overloaded || f.strained > 0 {
 		survives *= 0.99
 	}
 	sent = api.BurstCount{Probes: b.Probes, Trains: b.Probes / train}
@@ -219,7 +221,7 @@ func losesRuns(over, spells int, loss float64) func(*fabric, topology.LinkID) {
 }
 
 func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Duration) map[string]api.TaskResult {
-	results := map[string]api.TaskResult{}
+	results, counted := map[string]api.TaskResult{}, false
 	for _, task := range tasks {
 		f.elapsed += (task.For + task.TraceWait) / time.Duration(len(tasks))
 	}
@@ -228,10 +230,13 @@ func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Durat
 		if task == nil || f.mute != nil && f.mute(host.Name) {
 			continue
 		}
-		r, probes := api.TaskResult{Merged: 32, Vouched: len(task.Count) == 0 || topology.DeviceID(id) != f.overloaded}, 0
+		r, probes := api.TaskResult{Merged: 32, Vouched: len(task.Count) == 0 || topology.DeviceID(id) != f.overloaded && f.strained == 0}, 0
 		for _, b := range task.Send {
 			if f.onBurst != nil {
 				f.onBurst()
+			}
+			if f.slow > 0 {
+				b.Probes = min(b.Probes, int(f.slow*task.For.Seconds()))
 			}
 			r.Sent, probes = append(r.Sent, f.send(b)), probes+b.Probes
 		}
@@ -244,14 +249,17 @@ func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Durat
 		for _, tuple := range task.Count {
 			r.Counted = append(r.Counted, f.arrived[tuple])
 		}
-		results[host.Name] = r
+		results[host.Name], counted = r, counted || len(task.Count) > 0
+	}
+	if counted && f.strained > 0 {
+		f.strained--
 	}
 	return results
 }
 
 func (f *fabric) verify(link topology.LinkID) api.Verification {
 	fleet := &Fleet{Agents: f, Topology: f.Topology, Ports: rotation.Ports{First: api.DefaultPort}, Spare: map[topology.DeviceID]float64{}, Background: 5 * f.background}
-	fleet.Faulty, fleet.Queued = map[topology.LinkID]bool{}, map[topology.LinkID]api.Kind{}
+	fleet.Faulty, fleet.Congested, fleet.Slow = map[topology.LinkID]bool{}, map[topology.LinkID]bool{}, map[topology.LinkID]bool{}
 	for i := range f.open {
 		fleet.Heed(&f.open[i])
 	}
@@ -477,6 +485,14 @@ func TestWhatATestCannotJudgeIsSaid(t *testing.T) {
 			losesRuns(50_000, 50, 3e-4)(f, l)
 		}, api.Untested, "congestion"},
 		"delay": {cables[1], finding(api.Delay, 0), api.Untested, "late"},
+		"congestion and delay": {cables[1], func(f *fabric, l topology.LinkID) {
+			finding(api.Congestion, 0.01)(f, l)
+			f.open = append(f.open, api.Finding{Kind: api.Delay, Link: f.open[0].Link})
+		}, api.Untested, "congestion"},
+		"hosts that cannot keep up at first": {cables[1], func(f *fabric, _ topology.LinkID) { f.strained = 2 }, api.Clean, "0 of"},
+		"0.03% between such hosts":           {cables[1], func(f *fabric, l topology.LinkID) { f.strained, f.loss[l] = 1, 3e-4 }, api.Harmed, "lost"},
+		"hosts that send few":                {cables[1], func(f *fabric, _ topology.LinkID) { f.slow = 800 }, api.Clean, "0 of"},
+		"hosts that never can":               {cables[1], func(f *fabric, _ topology.LinkID) { f.strained = 9 }, api.Untested, "themselves"},
 		"a slow host": {cables[0], func(f *fabric, _ topology.LinkID) {
 			f.open = []api.Finding{{Kind: api.Unknown, Cause: api.Unlocated, Host: "h0-0-0"}}
 		}, api.Untested, "late"},
