@@ -82,7 +82,12 @@ func (l *Locator) inferByTraces(w *weighing, e infer.Evidence) (verdicts []infer
 		}
 	}
 	l.findings.Untraced = true
-	verdicts, more := infer.Explain(untraced(e), w.params)
+	counted := untraced(e)
+	for i := 0; i < len(counted.Hits) && !l.traces.unstable; i++ {
+		// Traces that may well be right have shown no fault. A group of links that loses a little more than was learnt must not pass for one.
+		counted.Hits[i].Baseline *= float32(w.params.Slack)
+	}
+	verdicts, more := infer.Explain(counted, w.params)
 	for i := range verdicts {
 		if v := &verdicts[i]; v.Proven && !e.Known[v.Site].Named {
 			v.Rivals = l.withSiblings(v.Site, v.Rivals)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/loop"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
@@ -21,6 +22,7 @@ func (l *Locator) startLoop() {
 		Baseline: l.pools[0].FaintBaseline, Followed: l.followsProbes,
 		Faulty: func() map[topology.LinkID]bool { return l.findings.Faulty(l.now) },
 		Losing: func() []loop.Belief { return l.findings.Losing(l.now) },
+		Moves:  func() map[topology.DeviceID][]interval.Interval { return l.traces.moves },
 		Loads: func() ([]float32, float64) {
 			loads, load := make([]float32, len(l.fabric.Links)), l.meter.PresumedAt(l.now)
 			for link := range loads {

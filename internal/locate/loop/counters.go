@@ -56,11 +56,18 @@ func (l *Loop) believe(b Belief, lasts time.Duration) {
 	l.beliefs, l.losing = append(l.beliefs, belief{b, l.now.Add(lasts)}), append(l.losing, b)
 }
 
-// lookUp brings up to date what is known to be at fault.
+// lookUp brings up to date what is known to be at fault, and to have moved.
 func (l *Loop) lookUp() {
 	l.beliefs = slices.DeleteFunc(l.beliefs, func(b belief) bool { return l.now > b.until })
 	if l.faulty, l.losing = l.Faulty(), nil; l.Losing != nil {
 		l.losing = l.Losing()
+	}
+	if l.Moves != nil {
+		for at, spans := range l.Moves() {
+			for _, during := range spans {
+				l.moved.note(at, during)
+			}
+		}
 	}
 	for _, b := range l.beliefs {
 		l.losing = append(l.losing, b.Belief)

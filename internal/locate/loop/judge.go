@@ -276,9 +276,11 @@ func (tr *trial) widelySeen(routine []*pool.Hit) bool {
 		}
 		senders[s.Route.Src], receivers[s.Route.Dst] = true, true
 	}
+	faint := ownRate(tr.witnesses) < heavyFrom*floorRate*tr.trainLength
 	// Switches answer few traces, and those of warnings may have had the answers. They show as well that the link is in use.
+	// Heavy loss may be a switch's, which rows with stale paths would hide.
 	for _, h := range routine {
-		if !h.Retest && float64(tr.Fabric.Crosses(route.LinkSite(tr.link), h.Route))*tr.ways >= route.Certain && h.Route.Traced() && h.Path.At > tr.witnesses[0].at.Add(roundLength) {
+		if faint && !h.Retest && float64(tr.Fabric.Crosses(route.LinkSite(tr.link), h.Route))*tr.ways >= route.Certain && h.Route.Traced() && h.Path.At > tr.witnesses[0].at.Add(roundLength) {
 			confirmed++
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/locate/survey"
@@ -35,6 +36,8 @@ type Fleet struct {
 	Faulty func() map[topology.LinkID]bool
 	// Losing returns the likeliest site of each finding that has lately had hits. It may be nil.
 	Losing func() []Belief
+	// Moves returns, for each switch, the spans in which surveys have seen it move a five-tuple. It may be nil.
+	Moves func() map[topology.DeviceID][]interval.Interval
 	// Followed reports whether traces are known to take their probes' paths.
 	Followed func() bool
 }

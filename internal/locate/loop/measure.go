@@ -70,11 +70,17 @@ func (l *Loop) retrace(r *row) {
 	if !moved {
 		return
 	}
-	if r.survey.Moved = true; r.Trace.At >= l.moved[at] {
-		l.moved[at] = l.now.Add(-linger)
-	}
+	r.survey.Moved = true
+	l.moved.note(at, interval.Of(r.Trace.At, trace.At))
 	if r.astray = !complete || l.moved[at] > r.at; !r.astray {
 		r.Path, r.sites, r.confirmed = *fresh, l.sitesOn(after.Route), true
+	}
+}
+
+// note takes in that a switch has moved a five-tuple at some time in a span. One move accounts for all spans that hold it.
+func (m moves) note(at topology.DeviceID, during interval.Interval) {
+	if during.From >= m[at] {
+		m[at] = during.Until
 	}
 }
 
