@@ -132,7 +132,7 @@ func (l *Locator) bearOut(w *weighing, verdicts []infer.Verdict) bool {
 		}
 		odds := l.agreement(w, v)
 		agree(&s.agreed, v.Site, odds)
-		agreed = agreed || max(s.agreed[v.Site], s.tested[v.Site]) >= loop.FollowFrom
+		agreed = agreed || s.agreed[v.Site]+s.tested[v.Site] >= loop.FollowFrom
 		if standing++; w.Kind == api.Loss && v.Rate[infer.Whole] > total && odds > -loop.FollowFrom {
 			dead++
 		}

@@ -22,7 +22,10 @@ func (l *Locator) startLoop() {
 		Baseline: l.pools[0].FaintBaseline, Followed: l.followsProbes,
 		Faulty: func() map[topology.LinkID]bool { return l.findings.Faulty(l.now) },
 		Losing: func() []loop.Belief { return l.findings.Losing(l.now) },
-		Moves:  func() map[topology.DeviceID][]interval.Interval { return l.traces.moves },
+		Agreed: func(link topology.LinkID, odds float64) {
+			agree(&l.traces.following.tested, route.LinkSite(link), odds)
+		},
+		Moves: func() map[topology.DeviceID][]interval.Interval { return l.traces.moves },
 		Loads: func() ([]float32, float64) {
 			loads, load := make([]float32, len(l.fabric.Links)), l.meter.PresumedAt(l.now)
 			for link := range loads {
@@ -57,7 +60,6 @@ func (l *Locator) test(now api.Instant) {
 		return
 	}
 	for _, proof := range l.loop.Step(l.latest, l.hosts.Period()+time.Second) {
-		agree(&l.traces.following.tested, route.LinkSite(proof.Link), proof.Followed)
 		l.findings.Prove(l.pools[0].Pool, proof, l.latest)
 	}
 }

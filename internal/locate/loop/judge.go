@@ -65,12 +65,18 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 		}
 		tr := l.newTrial(f.site.Link, m, best)
 		lead, rivals := l.lead(m, best, tr.causes)
+		if t.rounds == mostRounds || f.last < m.always(nil).last { // nothing more will be measured, so this is the one look that counts
+			lead += lastLook
+		}
 		doubt := tr.doubt(lead)
 		slog.Debug("test", "link", l.Fabric.Label(f.site), "round", t.rounds, "doubt", doubt, "odds", int(tr.floorOdds(0)), "lead", int(lead),
 			"rivals", l.Fabric.Label(rivals...), "witnesses", counts(tr.witnesses), "controls", len(tr.controls))
 		if doubt == "" {
 			proofs, t.causes = append(proofs, tr.proof()), t.causes[:len(t.causes)-1]
 			continue
+		}
+		if doubt == mayStray {
+			l.Agreed(tr.link, tr.followed())
 		}
 		if !tr.traced() { // clean five-tuples over its siblings show as much as harmed ones over it
 			rivals = append(rivals, l.Fabric.Siblings(f.site)...)
@@ -111,7 +117,7 @@ func (m *model) harms(f fault, t *test) bool {
 	return slices.ContainsFunc(m.during(f), func(x crossing) bool { return m.samples[x.sample].test == t && m.samples[x.sample].short > 0 })
 }
 
-// pairsHarmed counts the pairs of hosts that a fault may have harmed. One that has only a pair or two may be any fault that picks them.
+// pairsHarmed counts the pairs of hosts that a fault may have harmed.
 func (m *model) pairsHarmed(f fault) int {
 	pairs := map[[2]route.EndID]bool{}
 	for _, x := range m.during(f) {
@@ -154,7 +160,7 @@ func (l *Loop) newTrial(link topology.LinkID, m *model, best explanation) *trial
 		if g.link != nil && g.site.Link == link {
 			own = g
 		}
-		return slices.Contains(tr.causes, g.cause) || !g.known && m.pairsHarmed(g) < leastHarmed
+		return slices.Contains(tr.causes, g.cause)
 	})
 	// The fault may have come on after some rounds and gone off before others, but not while the link had warnings.
 	from, until := l.now, api.Instant(0)
@@ -166,18 +172,26 @@ func (l *Loop) newTrial(link topology.LinkID, m *model, best explanation) *trial
 	for _, h := range l.routine(link, from) {
 		from, until = min(from, h.At), max(until, h.At.Add(-roundLength))
 	}
-	for i, chance := range m.chances(others) {
-		s, crosses := m.samples[i], float32(0)
-		for _, p := range parallel {
-			crosses += f.Crosses(route.LinkSite(p), s.Route)
+	sortOut := func() {
+		tr.witnesses, tr.controls = nil, nil
+		for i, chance := range m.chances(others) {
+			s, crosses := m.samples[i], float32(0)
+			for _, p := range parallel {
+				crosses += f.Crosses(route.LinkSite(p), s.Route)
+			}
+			switch s.baseline = chance; {
+			case s.at < from || s.at > until:
+			case crosses >= route.Certain:
+				tr.witnesses = append(tr.witnesses, s)
+			case crosses == 0:
+				tr.controls = append(tr.controls, s)
+			}
 		}
-		switch s.baseline = chance; {
-		case s.at < from || s.at > until:
-		case crosses >= route.Certain:
-			tr.witnesses = append(tr.witnesses, s)
-		case crosses == 0:
-			tr.controls = append(tr.controls, s)
-		}
+	}
+	// A fault that has harmed only a pair of hosts or two may be any that picks them. Such faults may excuse a few witnesses, but not many.
+	if sortOut(); 4*len(tr.plain()) < 3*len(tr.witnesses) {
+		others = slices.DeleteFunc(others, func(g fault) bool { return !g.known && m.pairsHarmed(g) < leastHarmed })
+		sortOut()
 	}
 	return tr
 }
@@ -209,6 +223,8 @@ func (tr *trial) firstLoss() api.Instant {
 	return first
 }
 
+const mayStray = "traces may stray"
+
 // doubt says why the place cannot be named yet, or is empty.
 func (tr *trial) doubt(lead float64) string {
 	routine := tr.routine(tr.link, tr.firstLoss())
@@ -232,7 +248,7 @@ func (tr *trial) doubt(lead float64) string {
 	case lead < overRivals:
 		return "rivals"
 	case !tr.traced():
-		return "traces may stray"
+		return mayStray
 	}
 	return ""
 }

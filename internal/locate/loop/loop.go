@@ -40,6 +40,8 @@ type Fleet struct {
 	Moves func() map[topology.DeviceID][]interval.Interval
 	// Followed reports whether traces are known to take their probes' paths.
 	Followed func() bool
+	// Agreed takes the odds for that which the test of a link gives.
+	Agreed func(link topology.LinkID, odds float64)
 }
 
 // A Loop is not safe for concurrent use.
@@ -160,6 +162,7 @@ func (l *Loop) conclude(t *test) []Proof {
 	for _, p := range proofs {
 		t.named = append(t.named, p.Links...)
 		l.explained(p.Links)
+		l.Agreed(p.Link, p.Followed)
 		l.believe(Belief{route.LinkSite(p.Link), float64(p.Short) / float64(p.Trains)}, firstRest)
 		if p.Followed > 0 && p.Followed < ShownFrom && !l.Followed() && t.again == nil {
 			t.suspects, t.again = append(t.suspects, p.Link), p.Links

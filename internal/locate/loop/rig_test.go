@@ -71,6 +71,7 @@ func newRig(t *testing.T, spec clos.Spec, seed uint64) *rig {
 		Fabric: r.Fabric, Surveys: r.Book,
 		Baseline: func(route.Route) float64 { return r.baseline },
 		Followed: func() bool { return r.followed },
+		Agreed:   func(topology.LinkID, float64) {},
 		Faulty:   func() map[topology.LinkID]bool { return maps.Clone(r.faulty) },
 		Loads: func() ([]float32, float64) {
 			return slices.Repeat([]float32{36_000 / train}, len(r.Fabric.Links)), train

@@ -26,7 +26,7 @@ const (
 	roundLength, linger, patience = 120 * time.Millisecond, 40 * time.Millisecond, 200 * time.Millisecond
 	traceWait                     = 50 * time.Millisecond
 	// A test has up to mostRounds. A suspect that has lost nothing, but is not cleared, gets undecidedRounds.
-	mostRounds, undecidedRounds = 7, 2
+	mostRounds, undecidedRounds = 8, 2
 	// Every test goes by all that was measured nearby in the last rowsLast, up to mostRows.
 	rowsLast, mostRows = 2500 * time.Millisecond, 400
 	// A host that leaves a task unanswered gets none for absentFor.
@@ -47,6 +47,8 @@ const (
 	// A link is named at odds of overBaseline against the healthy fabric, overHarmless against its being healthy itself,
 	// and overRivals against any other sites. One false name a month on 15,000 links takes 26.
 	overBaseline, overHarmless, overRivals = 26, 6, 8
+	// At a test's last look, lastLook less will do against rivals.
+	lastLook = 2
 	// Each fault in an explanation costs penalty, and one that is not at a link wider more. Another port of the same switch costs kindred.
 	penalty, wider, kindred = 12, 3, 3
 	// One that a finding names costs standing. Each that comes on or goes off between two rounds costs switching more.
