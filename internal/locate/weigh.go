@@ -127,6 +127,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 
 // mayBeBackground reports whether a verdict on a switch or an ECMP group could be the healthy fabric's loss: it and its rivals carry
 // so much of the traffic that little is left to compare with, and spread over that, it loses no more than a baseline may.
+// Tests that lost nothing elsewhere show that it is not.
 func (l *Locator) mayBeBackground(v *infer.Verdict) bool {
 	load := l.meter.PresumedAt(v.Hull().Middle())
 	own, others := load.Through(v.Site), 0.0
@@ -135,7 +136,8 @@ func (l *Locator) mayBeBackground(v *infer.Verdict) bool {
 	}
 	all := min(own+others, load.Trains())
 	wide := v.Site.Kind > route.Cable && v.Site.Kind != route.Everywhere || l.findings.Untraced && len(v.Rivals) > 0
-	return wide && v.Rate[infer.Few] > v.Total()/2 && 3*all > load.Trains() && v.Total()*own < l.findings.MostBaseline()*all
+	return wide && v.Rate[infer.Few] > v.Total()/2 && 3*all > load.Trains() && v.Total()*own < l.findings.MostBaseline()*all &&
+		!l.surveys.Clears(route.Site{Kind: route.Everywhere}, v.Site, v.Total()*own/all, v.On...)
 }
 
 // trickles reports whether a fault takes a probe here and there, at under so many times the critical rate over 2 s or more.

@@ -75,7 +75,7 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 			proofs, t.causes = append(proofs, tr.proof()), t.causes[:len(t.causes)-1]
 			continue
 		}
-		if doubt == mayStray {
+		if tr.floorOdds(harmlessRate) >= overBaseline && even(tr.worst(tr.plain())) {
 			l.Agreed(tr.link, tr.followed())
 		}
 		if !tr.traced() { // clean five-tuples over its siblings show as much as harmed ones over it
@@ -223,8 +223,6 @@ func (tr *trial) firstLoss() api.Instant {
 	return first
 }
 
-const mayStray = "traces may stray"
-
 // doubt says why the place cannot be named yet, or is empty.
 func (tr *trial) doubt(lead float64) string {
 	routine := tr.routine(tr.link, tr.firstLoss())
@@ -248,7 +246,7 @@ func (tr *trial) doubt(lead float64) string {
 	case lead < overRivals:
 		return "rivals"
 	case !tr.traced():
-		return mayStray
+		return "traces may stray"
 	}
 	return ""
 }

@@ -1,0 +1,43 @@
+# All tests share one explanation
+
+Floor faults were the largest group of misses: 77 of 237 in 593 random runs. The loop had tested nearly all of them. Its debug log showed why it gave up.
+
+| what the log showed | cause |
+|---|---|
+| Five rounds with odds over 400, and the same rival each time | Controls were chosen by a fixed rule, and not against the rival |
+| `uneven` or `too faint`, with witnesses such as 3/81, 79/80, 5/81 | A second fault on one witness. Each suspect was judged as if it were alone |
+| Up to 16 tests in vain at once, and a bar of 24 | A lossy switch has every link around it tested, and each test was charged as a false alarm |
+| 0 to 9 of 30 rows kept | One moved five-tuple threw out every row that had not been traced again. A paused host got tasks for 2 s |
+
+A round across a floor fault loses about 17 probes, and a clean control of the same size is worth 17 · ln 2 = 12 against a rival that has both. So one round can name a lone fault, and two a contested one.
+Two explanations that differ only in a rate, as when a fault starts in series with a known one, need about 150 lost probes for odds of e⁷. That is all that 2 s can give.
+
+## What each step gained
+
+On the 70 runs that had missed a floor fault, so some of the first gain is only another draw.
+
+| step | placed |
+|---|---|
+| Each test by itself | 64.3% |
+| One table of rows, one explanation, controls aimed at rivals, and what is found but not named is believed | 71.4% (58 of the runs) |
+| Moved rows count on their new paths; absent hosts are left out; clean controls clear the search's rivals; a lead of 8 in place of 11 | 75.0% |
+
+On 191 runs that were not picked, the share went from 91.9% to 94.1%.
+
+## What failed
+
+| guess | what happened |
+|---|---|
+| Warnings that nothing explains can stand in for a baseline that is not yet learnt | In a storm they hid every floor fault elsewhere. Now only the warnings of false alarms do |
+| A fault may come and go with any round | With 13 tests at once, rounds are 20 ms apart. A link shed its clean witnesses that way, and was named for a switch that picks pairs. Overlapping rounds are one step, and a fault is on while it has warnings |
+| Any other fault may excuse a witness | A fault that picks five-tuples is then explained as one fault for each. One with under three pairs of hosts may excuse a quarter of the witnesses |
+| A warning that is traced across the link confirms stale rows | After a rehash, the stale rows hid a lossy switch, and a link out of it was named. That holds now only for faint loss |
+| Sibling ports always fail together cheaply | Then the one uplink before them can never be named. They are cheap only where a control could rule them out |
+
+The per-test judge is in 9f59859.
+
+## What is left
+
+- A link with no survey across it has no witness.
+- In a storm, receivers send few warnings, and a link without one is not named.
+- Both directions of a rack's only path through a switch are that switch.
