@@ -59,7 +59,7 @@ func (l *Loop) separable(site, place route.Site) bool {
 	return site.Kind == route.Everywhere || place.Kind != route.Link || slices.ContainsFunc(l.Fabric.Members(site), func(link topology.LinkID) bool {
 		return link != place.Link && (l.Fabric.HostLink(link) || slices.ContainsFunc(l.Surveys.Across(link), func(p *survey.Path) bool {
 			// If the site has the place among its links, naming that is true either way.
-			return !p.Moved && l.Fabric.Crosses(place, p.Route) == 0 && !(l.Fabric.Has(site, place.Link) && (l.faulty[link] || l.stale(p)))
+			return !p.Moved && l.Fabric.Crosses(place, p.Route) == 0 && (!l.Fabric.Has(site, place.Link) || !l.faulty[link] && !l.stale(p))
 		}))
 	})
 }
