@@ -84,7 +84,7 @@ func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
 	for _, kind := range [...]api.Kind{api.Loss, api.Corruption, api.Delay} {
 		l.pools = append(l.pools, &weighing{Pool: pool.New(kind, l.fabric, l.meter), params: l.options.params(kind)})
 	}
-	l.findings = finding.Tracker{Fabric: l.fabric, Meter: l.meter, Surveys: l.surveys, Losses: l.pools[0].Pool, Hosts: &l.hosts, Doubtful: l.doubtful, Critical: l.options.Critical, MTU: l.options.MTU}
+	l.findings = finding.Tracker{Fabric: l.fabric, Meter: l.meter, Surveys: l.surveys, Losses: l.pools[0].Pool, Delays: l.pools[2].Pool, Hosts: &l.hosts, Doubtful: l.doubtful, Critical: l.options.Critical, MTU: l.options.MTU}
 	if l.findings.Unweighed = l.pools[1].Unweighed; l.fabric != nil {
 		l.findings.Numbering = numbering(l.fabric)
 	}

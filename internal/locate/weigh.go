@@ -103,7 +103,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 	}
 	l.narrowToFamily(&evidence)
 	l.pause()
-	verdicts, work := l.infer(w, evidence)
+	verdicts, work, hits := l.inferLost(w, &evidence, hits)
 	noise := w.Omitted()
 	for _, h := range hits {
 		if h.Owner == 0 && h.Class() == infer.Few {

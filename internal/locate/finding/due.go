@@ -63,14 +63,17 @@ func (t *Tracker) Early(p *Publisher) (findings []api.Finding) {
 }
 
 func (t *Tracker) publish(f *finding, state api.State, p *Publisher) api.Finding {
-	// Harm waits to become congestion as long as a new finding would.
-	undecided := state == api.Open && f.shown != nil && f.shown.Kind == api.Harm && f.congested && !f.critical && !f.queueShown(p.Now)
+	// Harm waits to become loss or congestion as long as a new finding would.
+	_, echoes := t.echo(f, p.Now)
+	undecided := f.shown != nil && f.shown.Kind == api.Harm && (echoes || state == api.Open && f.congested && !f.critical && !f.queueShown(p.Now))
 	f.trimDeparted(p.Saved)
 	proposed := f.place
-	f.place = f.vetting.public
+	if f.place = f.vetting.public; f.kind == api.Delay {
+		f.place = t.withUncleared(f.place, f.hits)
+	}
 	f.shown, f.unsent, f.robbed = t.describe(f, state, p), 0, false
 	if f.place, f.Changed = proposed, undecided; f.early || undecided {
-		f.shown.Kind = api.Harm
+		f.shown.Kind, f.shown.Severity = api.Harm, api.Warning
 	}
 	f.shown.Checkpoint = t.checkpoint(f)
 	return *f.shown
@@ -80,13 +83,14 @@ func (t *Tracker) publish(f *finding, state api.State, p *Publisher) api.Finding
 func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 	total := f.recount()
 	const leftover = 20 // a finding that is left with one in so many of its verdict's hits has lost its grounds
-	empty := total.trains == 0 && (!f.early || f.state == "") || f.early && p.Now.Sub(f.since) > harmFor || f.kind == api.Loss && leftover*float64(total.trains) < f.n && !f.named() || f.recalled >= 9*total.trains && f.recalled > 0
+	empty := total.trains == 0 && (!f.early || f.state == "") || f.early && (p.Now.Sub(f.since) > harmFor || t.onlyLate(f, p.Now)) || f.kind == api.Loss && leftover*float64(total.trains) < f.n && !f.named() || f.recalled >= 9*total.trains && f.recalled > 0
+	echo, mayEcho := t.echo(f, p.Now)
 	switch {
 	case f.state == api.Withdrawn:
 		return f.state
-	case f.state == "" && (empty || !t.ripe(f, p.Now) || f.early && p.NoHarm):
+	case f.state == "" && (empty || mayEcho || !t.ripe(f, p.Now) || f.early && p.NoHarm):
 		return ""
-	case empty:
+	case empty || echo:
 		return api.Withdrawn
 	case !f.early && p.Quiet(&f.Record, total.during.Until, f.quietToClose()) && t.watched(f):
 		return api.Closed
@@ -97,7 +101,7 @@ func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 // ripe reports whether a finding is ready to be published for the first time.
 func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 	switch {
-	case f.kind != api.Corruption && (f.form == atHost || f.vetting.covered), t.mayBeSlowHosts(f):
+	case f.kind != api.Corruption && (f.form == atHost || f.vetting.covered), t.mayBeSlowHosts(f), t.retraced(f):
 		return false
 	case now.Sub(f.since) < shortlistWait && t.beganEarlier(f):
 		return false

@@ -141,6 +141,8 @@ type grade struct {
 	surge api.Instant
 	// counted is when the hits after its end last were.
 	counted api.Instant
+	// unsaved is since when it could have been saved as loss.
+	unsaved api.Instant
 }
 
 // update takes a verdict's rate and hits into its finding.
@@ -174,7 +176,7 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 			t.Meter.Hold(l, v.Hull().Until.Add(CloseAfter))
 		}
 	}
-	if f.form == atHost && !v.Continues {
+	if f.form == atHost && !v.Continues && (f.kind != api.Delay || t.withUncleared(f.place, hits).form == atHost) {
 		t.blameHost(f, v)
 	}
 	f.Urgent = f.Urgent || f.grade != was

@@ -32,6 +32,7 @@ type Tracker struct {
 	Surveys *survey.Book
 	Losses  *pool.Pool
 	Hosts   Hosts
+	Delays  *pool.Pool // the hits of that kind
 	// Doubtful reports whether the topology is out of date on a hit's way.
 	Doubtful func(*pool.Hit) bool
 	// Unweighed reports whether the hits of a flip's time are waiting to be weighed.

@@ -1,0 +1,73 @@
+package finding
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+)
+
+// A probe that one link holds up meets another's fault that much before or after the time that its receiver gives it.
+// So the fault has an echo: hits from just before it began or after it ended, which all crossed the slow link.
+
+// echoWait is how much longer than an echo its fault may take to get a finding, beyond the delay. Whole trains are slow to show.
+const echoWait = 3 * time.Second
+
+// heldUp returns for how long f's place has held probes up at about its time, or 0 if that is less than times are off by anyway.
+// The place must be on the way of most late trains to or from the hosts of its hits.
+func (t *Tracker) heldUp(f *finding, hits []*pool.Hit) (delay time.Duration) {
+	const most, few = 512, 2
+	senders, receivers := map[route.EndID]bool{}, map[route.EndID]bool{}
+	for _, h := range hits {
+		senders[h.Route.Src], receivers[h.Route.Dst] = true, true
+	}
+	// A delay is measured against the pair's quickest trains, so on a host's link only its beginning shows.
+	late := filter(spread(t.Delays.During(f.total.during.Widen(CloseAfter)), most), func(h *pool.Hit) bool {
+		return h.Mapped() && h.Delay > settling && (senders[h.Route.Src] || receivers[h.Route.Dst])
+	})
+	over := filter(late, func(h *pool.Hit) bool { return t.crosses(&f.place, h.Taken()) > 0 })
+	if len(over) < few || 2*len(over) <= len(late) {
+		return 0
+	}
+	for _, h := range over {
+		delay = max(delay, h.Delay)
+	}
+	return min(delay, reportLag)
+}
+
+// echo reports whether a finding that has yet to be saved as loss is an echo, and whether it is or may still turn out to be one.
+func (t *Tracker) echo(f *finding, now api.Instant) (is, may bool) {
+	const most = 0.7
+	if f.kind != api.Loss || f.early || f.state != "" && (f.shown == nil || f.shown.Kind != api.Harm) || len(f.links) == 0 {
+		return false, false
+	}
+	f.unsaved = cmp.Or(f.unsaved, now)
+	hits := spread(filter(f.hits, func(h *pool.Hit) bool { return h.Mapped() && reported(h) }), 64)
+	delay := t.heldUp(f, hits)
+	if delay == 0 {
+		return false, false
+	}
+	causes := slices.DeleteFunc(slices.Clone(t.all), func(g *finding) bool {
+		return g.kind != api.Loss || g.early || g.state == api.Withdrawn || g.recount().trains <= f.total.trains || !g.total.hole() && 2*g.perProbe < f.perProbe
+	})
+	is = float64(count(hits, func(h *pool.Hit) bool {
+		// A receiver that stalls gives up on a probe early, and cannot know whether it came.
+		listened, known := t.Meter.Listened(h.Route.Dst, interval.Of(h.At, h.At.Add(delay)))
+		return known && !listened || slices.ContainsFunc(causes, func(g *finding) bool {
+			return g.total.during.Widen(delay+2*interval.Grain).Holds(h.At) && t.crosses(&g.place, h.Taken()) > 0
+		})
+	})) >= most*float64(len(hits))
+	return is, is || now.Sub(f.unsaved) < delay+echoWait
+}
+
+// onlyLate reports whether harm has had its time to become loss, and its place has a finding of delay.
+// It must not stay, or a later fault near it would be given the place that its test has named.
+func (t *Tracker) onlyLate(f *finding, now api.Instant) bool {
+	return now.Sub(f.tested.Until) > verdictWithin+time.Second && t.latest(api.Delay, func(g *finding) bool {
+		return (g.state != "" || g.form == atHost) && g.overlaps(&f.place) && g.total.during.Widen(time.Second).Meets(f.tested)
+	}) != nil
+}
