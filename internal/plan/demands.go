@@ -15,7 +15,7 @@ const (
 	headroom = 1.02
 
 	// How hard each kind of bound may pull. Where they conflict, the cap wins, then a port's load.
-	capPull, loadPull, rivalPull = math.MaxFloat64, 60, 30
+	capPull, loadPull, rivalPull, insidePull = math.MaxFloat64, 60, 30, 12
 
 	maxRounds = 40
 )
@@ -37,7 +37,23 @@ func (p *Plan) newSolver() *solver {
 		s.atMost(sent[co], p.limit(co), capPull)
 		s.atMost(received[co], p.limit(co), capPull)
 	}
+	p.tellRacksApart(s)
 	return s
+}
+
+// tellRacksApart gives traffic within each rack to a fleet of two. All the rest crosses both of their switches, and cannot show which is at fault.
+func (p *Plan) tellRacksApart(s *solver) {
+	cells := 0
+	for _, c := range p.cells {
+		if c.class != nil {
+			cells++
+		}
+	}
+	for i, f := range p.flows {
+		if cells == 2 && p.members[f.src].rack.group.cell == p.members[f.dst].rack.group.cell {
+			s.atLeast([]term{{int32(i), 1}}, p.Target*f.rackPairs, insidePull)
+		}
+	}
 }
 
 // limit is the most probes/s that a whole cohort may send, and receive.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -133,6 +134,17 @@ func TestBadOptions(t *testing.T) {
 	} {
 		if _, err := plan.New(topo, o); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want an error about %q", o, err, want)
+		}
+	}
+}
+
+// With so many uplinks, the ports need no traffic within a rack. But nothing else tells the two racks' switches apart.
+func TestTwoRacksProbeWithinThemselves(t *testing.T) {
+	topo := build(t, clos.Spec{Hosts: [][][]int{{{4, 4}}}, ECMP: 16})
+	p, hosts := mustPlan(t, topo, plan.Options{}), hostsOf(topo)
+	for rack := range slices.Chunk(hosts, 4) {
+		if within := 4 * 3 * p.Rate(topo.Probed(rack[0])[0], topo.Probed(rack[1])[0]); within < 0.99*p.Target {
+			t.Errorf("%.0f probes/s stay in the rack of %s, want %.0f", within, topo.Devices[rack[0]].Name, p.Target)
 		}
 	}
 }
