@@ -57,8 +57,12 @@ func (h *Hit) floor() float64 { return float64(h.Baseline * min(h.Weight/h.Train
 type Exposure interface {
 	// Presumed returns the trains/s around t, if hosts that have yet to say went on as they were.
 	Presumed(s route.Site, t api.Instant) float64
+	// PresumedBetween does so for one pair of ends.
+	PresumedBetween(src, dst route.EndID, t api.Instant) float64
 	// ConfirmedRange returns bounds on the trains during v that both hosts have vouched for.
 	ConfirmedRange(s route.Site, v interval.Interval) (least, most float64)
+	// ConfirmedBetween returns the trains/s of one pair of ends that they have vouched for.
+	ConfirmedBetween(src, dst route.EndID, v interval.Interval) float64
 	// Crossed counts the traces that got across the site during v.
 	Crossed(s route.Site, v interval.Interval) int
 }
@@ -143,6 +147,8 @@ type Verdict struct {
 	Exposure float64
 	// Spared is the share of those that could show its harm, since no heavier fault took them.
 	Spared float64
+	// Picks says that it harms only some pairs of hosts. Rate is the mean over all.
+	Picks bool
 
 	Score float64
 	// Stands says that the score is enough. Proven says that this does not rest on pending hits alone.

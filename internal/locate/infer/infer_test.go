@@ -110,6 +110,17 @@ func (w *world) ConfirmedRange(s route.Site, v interval.Interval) (least, most f
 	return n, n
 }
 
+func (w *world) PresumedBetween(_, _ route.EndID, _ api.Instant) float64 {
+	return perHost / float64(len(w.Ends)-1)
+}
+
+func (w *world) ConfirmedBetween(src, dst route.EndID, v interval.Interval) float64 {
+	if w.vouched != nil && !w.vouched(train{path: w.Devices[w.Ends[src].Host].Name + ">" + w.Devices[w.Ends[dst].Host].Name}) {
+		return 0
+	}
+	return w.PresumedBetween(src, dst, v.From)
+}
+
 func (w *world) Crossed(s route.Site, _ interval.Interval) (n int) {
 	for _, l := range w.Members(s) {
 		n += w.crossed[w.name(route.LinkSite(l))]

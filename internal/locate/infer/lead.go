@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 // lead returns how much better one explanation is than another. They differ in the old and the fresh faults.
@@ -46,6 +47,9 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 	if len(one) < len(several) && (slices.ContainsFunc(one, s.selective) || slices.ContainsFunc(several, scoped) || len(several) > 2 && slices.ContainsFunc(one, s.dead)) {
 		tolerance = 1
 	}
+	if len(one) == 1 && s.spanned(one[0], several) {
+		tolerance = 1
+	}
 	added := len(fresh) > 0 && slices.Contains(s.faults, fresh[0])
 	for _, hit := range slices.Sorted(maps.Keys(chances)) {
 		h, both := &s.Hits[hit], chances[hit]
@@ -57,7 +61,9 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 		for side, c := range both {
 			silence += float64(2*side-1) * float64(h.Weight) * math.Log1p((1/odd-1)*c.odd/(c.all+rest))
 		}
-		errors += float64(h.Weight) * min(apart, tolerance)
+		// A hit that is mostly a third fault's adds little to the counts that are in question.
+		own := max(both[0].all, both[1].all)
+		errors += float64(h.Weight) * min(apart, tolerance*min(own/(own+rest)+apart, 1))
 	}
 	// Switches that limit their replies silence all traces the same way, so where those died counts only for so much.
 	data := difference - penalties - silence + min(max(silence, -s.Margin/2), s.Margin/2)
@@ -75,6 +81,31 @@ func major(faults []*fault) []*fault {
 		most = max(most, f.hits)
 	}
 	return slices.DeleteFunc(slices.Clone(faults), func(f *fault) bool { return f.hits < little*most })
+}
+
+// spanned reports whether a fault is at a switch whose traffic nearly all crosses some others. Only their rates could then
+// show that it is healthy, and those are as far off as the loads, which a polarized hash skews several times over.
+func (s *search) spanned(f *fault, others []*fault) bool {
+	const nearlyAll = 0.8
+	if f.site.Kind != route.Switch || s.hole(f) || len(others) < 2 {
+		return false
+	}
+	trains := 0.0
+	for _, g := range others {
+		if s.alike(f, g) && s.within(g.site, f.site.Device) {
+			trains += g.rotation
+		}
+	}
+	return trains >= nearlyAll*f.rotation*s.spared(f)
+}
+
+// within reports whether all of a site's traffic passes a switch.
+func (s *search) within(site route.Site, d topology.DeviceID) bool {
+	if site.Kind != route.Link {
+		return site.Kind > route.Cable && site.Kind != route.Everywhere && site.Device == d
+	}
+	at := func(l topology.LinkID) bool { return s.Fabric.Links[l].From == d || s.Fabric.Links[l].To == d }
+	return at(site.Link) || slices.ContainsFunc(s.Fabric.Twins(site.Link), at)
 }
 
 // selective reports whether a fault is a switch that takes the whole of a few trains.

@@ -6,6 +6,7 @@ import (
 
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 // rivals returns the sites of the explanations without f that are within the margin of the best:
@@ -18,7 +19,7 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		for _, g := range parts {
 			s.remove(g)
 		}
-		if whole := s.fit(f.site, nil); whole != nil {
+		if whole := s.fitBest(f.site, nil); whole != nil {
 			f = whole
 		}
 		s.add(f)
@@ -58,11 +59,14 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		return !beyond && s.lead(difference, old, fresh) < margin
 	}
 	for _, site := range sites {
-		if s.merge(f, site) {
+		// Counts by which it harms more trains than there were cannot clear a switch that its hits passed.
+		if site.Kind == route.Switch && site != f.site && sum(f.raw) > s.Slack && !s.hole(f) && s.covers(site, f) {
+			rivals = append(rivals, site)
+		} else if s.merge(f, site, func() bool {
 			old := slices.DeleteFunc(slices.Clone(was.faults), func(g *fault) bool { return slices.Contains(s.faults, g) })
-			if near(s.likelihood, old, s.faults[len(s.faults)-1:]) {
-				rivals = append(rivals, site)
-			}
+			return near(s.likelihood, old, s.faults[len(s.faults)-1:])
+		}) {
+			rivals = append(rivals, site)
 			s.restore(was.faults)
 		}
 	}
@@ -71,12 +75,12 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		if site == f.site {
 			continue
 		}
-		if g := s.fit(site, nil); g != nil && g.hits > f.hits/2 && near(s.likelihood+g.gain, []*fault{f}, []*fault{g}) {
+		if g := s.fitBest(site, nil); g != nil && g.hits > f.hits/2 && near(s.likelihood+g.gain, []*fault{f}, []*fault{g}) {
 			rivals = append(rivals, site)
 		}
 	}
 	s.add(f)
-	for _, narrow := range ways(f) {
+	for _, narrow := range s.ways(f) {
 		s.replace(f, own, sites, narrow)
 		if old, fresh := s.changed(was, f); len(fresh) > 0 && near(s.likelihood, old, fresh) {
 			for _, g := range fresh {
@@ -84,6 +88,13 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 			}
 		}
 		s.restore(was.faults)
+	}
+	if link := &s.Fabric.Links[f.site.Link]; f.site.Kind == route.Link && s.Fabric.HostLink(f.site.Link) && s.picking(f) {
+		for _, d := range [...]topology.DeviceID{link.From, link.To} { // a cable cannot tell addresses apart, but its switch can
+			if !s.Fabric.Devices[d].Host {
+				rivals = append(rivals, route.Site{Kind: route.Switch, Device: d})
+			}
+		}
 	}
 	return distinct(rivals)
 }
@@ -108,6 +119,9 @@ func (s *search) credit(f *fault, v interval.Interval, confirmed float64) float6
 	clock := s.clock(f.site)
 	clock.advance(v.From)
 	presumed := clock.advance(v.Until)
+	if p, ok := s.picks[f.column]; ok {
+		return s.pickedCredit(f, p, v, confirmed/presumed)
+	}
 	confirmed = max(confirmed, min(sum(f.raw)*presumed, presumed))
 	return f.plain * f.weight * math.Log(presumed/confirmed)
 }

@@ -24,6 +24,9 @@ type search struct {
 	index   *route.Index
 	nearby  []int32 // scratch
 	columns map[route.Site]*column
+	picks   map[*column]pick // of the faults that pick pairs
+
+	evenOnly bool // no fault may pick pairs for now
 
 	faults     []*fault
 	intensity  []float64 // by hit: its chance under the baseline and the faults
@@ -33,7 +36,7 @@ type search struct {
 
 func newSearch(e Evidence, p Params) *search {
 	s := &search{
-		Evidence: e, Params: p, columns: map[route.Site]*column{},
+		Evidence: e, Params: p, columns: map[route.Site]*column{}, picks: map[*column]pick{},
 		intensity: make([]float64, len(e.Hits)), work: 2 * len(e.Hits),
 	}
 	s.index = e.Fabric.NewIndex(len(e.Hits), func(i int) route.Route {
@@ -119,11 +122,11 @@ func (s *search) improve(f *fault) {
 		return false
 	}
 	for _, site := range sites {
-		if s.merge(f, site) && improved() {
+		if s.merge(f, site, improved) {
 			return
 		}
 	}
-	for _, narrow := range ways(f) {
+	for _, narrow := range s.ways(f) {
 		if s.replace(f, own, sites, narrow); improved() {
 			return
 		}
@@ -131,17 +134,17 @@ func (s *search) improve(f *fault) {
 	s.grow(sites, nil)
 }
 
-// ways says how to replace a fault. A wide one is tried with links alone too, or another wide one would always take its place.
-func ways(f *fault) (narrow []bool) {
-	if f.site.Kind <= route.Cable {
+// ways says how to replace a fault. One that is wide or picks pairs is tried with even links alone too, or another such would always take its place.
+func (s *search) ways(f *fault) (narrow []bool) {
+	if f.site.Kind <= route.Cable && !s.picking(f) {
 		return []bool{false}
 	}
 	return []bool{false, true}
 }
 
 // merge puts a fault at a site in the place of f and of the others like it whose hits cross that site.
-// If there are no such others, it changes nothing and returns false.
-func (s *search) merge(f *fault, site route.Site) bool {
+// It reports whether there are such others, and the result was accepted. If not, it changes nothing.
+func (s *search) merge(f *fault, site route.Site, accept func() bool) bool {
 	if site == f.site || !s.covers(site, f) {
 		return false
 	}
@@ -155,16 +158,21 @@ func (s *search) merge(f *fault, site route.Site) bool {
 		return false
 	}
 	faults := slices.Clone(s.faults)
-	for _, g := range parts {
-		s.remove(g)
+	for _, fit := range [...]func(route.Site, []run) *fault{s.fitBest, s.fit} {
+		for _, g := range parts {
+			s.remove(g)
+		}
+		merged := fit(site, nil)
+		if merged != nil {
+			if s.add(merged); accept() {
+				return true
+			}
+		}
+		if s.restore(faults); merged == nil || !s.picking(merged) {
+			break
+		}
 	}
-	merged := s.fit(site, nil)
-	if merged == nil {
-		s.restore(faults)
-		return false
-	}
-	s.add(merged)
-	return true
+	return false
 }
 
 // covers reports whether nearly all of a fault's hits may have crossed a site.
@@ -186,6 +194,7 @@ func (s *search) replace(f *fault, own []int32, sites []route.Site, narrow bool)
 	allowed := func() []route.Site {
 		return slices.DeleteFunc(slices.Clone(sites), func(site route.Site) bool { return narrow && site.Kind > route.Cable })
 	}
+	s.evenOnly = narrow
 	s.remove(f)
 	others := slices.Clone(s.faults)
 	first := allowed()
@@ -197,6 +206,7 @@ func (s *search) replace(f *fault, own []int32, sites []route.Site, narrow bool)
 	if _, fresh := s.changed(state{faults: others}, nil); len(fresh) > 1 {
 		s.swap(fresh, first, f)
 	}
+	s.evenOnly = false
 	s.refit(s.near(f))
 }
 
@@ -222,13 +232,13 @@ func (s *search) grow(sites []route.Site, barred *fault) (grew bool) {
 	}
 	for _, site := range sites {
 		if barred == nil || site != barred.site {
-			enqueue(s.fit(site, nil))
+			enqueue(s.fitBest(site, nil))
 		}
 	}
 	for len(queue) > 0 && len(s.faults) < maxFaults {
 		f := queue[len(queue)-1]
 		if queue = queue[:len(queue)-1]; grew {
-			if f = s.fit(f.site, nil); f == nil || f.gain <= 0 || !s.needed(f) || len(queue) > 0 && f.gain < queue[len(queue)-1].gain-better {
+			if f = s.fitBest(f.site, nil); f == nil || f.gain <= 0 || !s.needed(f) || len(queue) > 0 && f.gain < queue[len(queue)-1].gain-better {
 				enqueue(f)
 				continue
 			}
@@ -244,6 +254,9 @@ func (s *search) grow(sites []route.Site, barred *fault) (grew bool) {
 
 // needed reports whether a fault pays for itself even if the others' rates are off by the slack. One that does not would only fit noise.
 func (s *search) needed(f *fault) bool {
+	if s.echoes(f) {
+		return false
+	}
 	doubted, penalty := s.doubtsMemory(f), f.penalty
 	if f.known && slices.ContainsFunc(s.faults, func(g *fault) bool { return g.known && s.alike(f, g) && s.covers(g.site, f) }) {
 		penalty += s.Continued * f.weight // the finding's fault is that other one
@@ -327,7 +340,7 @@ func (s *search) refit(faults []*fault) {
 			}
 			before := s.likelihood
 			s.remove(f)
-			g := s.fit(f.site, f.on)
+			g := s.fitBest(f.site, f.on)
 			if was := before - s.likelihood; g == nil || g.gain < was {
 				g = f
 				if was <= 0 {
