@@ -106,7 +106,7 @@ func (t *Tracker) try(f *finding, v *infer.Verdict, hits []*pool.Hit, all []infe
 		return crossing <= shared*float64(len(hits))
 	})
 	if !v.Hole() && len(neighbours) == 0 {
-		return now, false
+		return now, t.tooFresh(v, now)
 	}
 	since, displaced := t.history(v, hits, now)
 	for _, site := range displaced {
