@@ -8,7 +8,7 @@ import (
 	"dropsight/internal/locate/route"
 )
 
-// mayPickPairs reports whether the fault could as well be in a switch, and harm only some pairs of hosts.
+// mayPickPairs reports whether the fault could as well be in a switch, and harm all pairs of hosts there or only some.
 // A few witnesses may all be such pairs by chance. That takes other hits through the switch, and shows only in heavy loss.
 func (tr *trial) mayPickPairs() bool {
 	var short, trains float64
@@ -20,8 +20,15 @@ func (tr *trial) mayPickPairs() bool {
 		return false
 	}
 	return slices.ContainsFunc(harmed[0].sites, func(site route.Site) bool {
-		return site.Kind == route.Switch && !slices.ContainsFunc(harmed, func(s sample) bool { return !slices.Contains(s.sites, site) }) &&
-			tr.harmsOthers(site) && tr.againstPairs(site, short/trains) < overPairs
+		if site.Kind != route.Switch || slices.ContainsFunc(harmed, func(s sample) bool { return !slices.Contains(s.sites, site) }) {
+			return false
+		}
+		own, _ := pairsAt(harmed, site, 0)
+		others, spared := pairsAt(tr.controls, site, short/trains)
+		if others >= leastHarmed && others >= spared/2 { // the switch is at fault, whatever else is
+			return true
+		}
+		return (others > 0 || tr.harmsOthers(site)) && luck(own+others, spared)-luck(others, spared) < overPairs
 	})
 }
 
@@ -38,21 +45,29 @@ func (tr *trial) harmsOthers(site route.Site) bool {
 	return len(others) >= leastHarmed
 }
 
-// againstPairs returns the odds against the witnesses' pairs being harmed, and the controls' spared, by the luck of the draw.
-func (tr *trial) againstPairs(site route.Site, rate float64) (odds float64) {
+// pairsAt counts the pairs of hosts whose samples through a switch lost at about a rate, and those that were sure to and did not.
+func pairsAt(samples []sample, site route.Site, rate float64) (harmed, spared float64) {
 	const sure = 3 // trains that were due to be harmed
-	var pairs [2]map[[2]route.EndID]bool
-	for i, samples := range [...][]sample{tr.witnesses, tr.controls} {
-		pairs[i] = map[[2]route.EndID]bool{}
-		for _, s := range samples {
-			if slices.Contains(s.sites, site) && (i == 0 && s.short > 0 || i == 1 && s.short == 0 && rate*s.trains >= sure) {
-				pairs[i][[2]route.EndID{s.Route.Src, s.Route.Dst}] = true
-			}
+	pairs := map[[2]route.EndID]bool{}
+	for _, s := range samples {
+		pair, due := [2]route.EndID{s.Route.Src, s.Route.Dst}, rate*s.trains
+		if alike := s.short > 0 && s.short >= due/2; slices.Contains(s.sites, site) && (alike || due >= sure) {
+			pairs[pair] = pairs[pair] || alike
 		}
 	}
-	for _, some := range pairs {
-		if n := float64(len(some)); n > 0 {
-			odds -= n * math.Log(n/float64(len(pairs[0])+len(pairs[1])))
+	for _, alike := range pairs {
+		if alike {
+			harmed++
+		}
+	}
+	return harmed, float64(len(pairs)) - harmed
+}
+
+// luck returns the odds against a switch's picking just these pairs, at the share that suits it best.
+func luck(picked, spared float64) (odds float64) {
+	for _, n := range [...]float64{picked, spared} {
+		if n > 0 {
+			odds -= n * math.Log(n/(picked+spared))
 		}
 	}
 	return odds
