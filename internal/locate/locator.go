@@ -60,6 +60,7 @@ type Locator struct {
 	unanswered unanswered
 	traces     traces
 	racks      rackLosses
+	holes      holeHunt
 	hosts      hosthealth.Hosts
 	findings   finding.Tracker
 	publisher  finding.Publisher
@@ -151,6 +152,7 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 	p := &l.publisher
 	if l.Busy() {
 		l.test(now)
+		l.hunt()
 		return l.weighOn(l.latest, wall.Add(l.latest.Sub(now)))
 	}
 	l.advance(now)
@@ -175,6 +177,7 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 			l.meter.Advance(l.now, l.hosts.Period())
 			l.judgeUnanswered()
 			l.test(l.now)
+			l.hunt()
 			for _, w := range l.pools {
 				l.weigh(w)
 			}

@@ -102,6 +102,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 		w.params.Enough = enoughCritical * l.options.Critical * l.meter.TrainLength(-1)
 	}
 	l.narrowToFamily(&evidence)
+	l.findings.Discount(&evidence)
 	l.pause()
 	verdicts, work, hits := l.inferLost(w, &evidence, hits)
 	noise := w.Omitted()

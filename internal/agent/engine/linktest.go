@@ -29,14 +29,14 @@ func (h testHost) Lost(losses []api.TestLoss) {
 
 func (h testHost) Now() api.Instant { return h.net.Now() }
 
-func (h testHost) SendTrain(t api.Tuple, test uint16, window uint32) (int, error) {
+func (h testHost) SendTrain(t api.Tuple, test uint16, window uint32, most int) (int, error) {
 	if h.address(t.Src) == nil || !h.ports.Has(t) {
 		return 0, errNotOwn
 	}
 	if h.heldUp() {
 		return 0, nil
 	}
-	return h.sender.SendTest(t, test, window)
+	return h.sender.SendTest(t, test, window, most)
 }
 
 func (h testHost) SendTrace(t api.Tuple, ttl uint8) error {

@@ -85,11 +85,11 @@ func (h testHost) Lost(losses []api.TestLoss) {
 
 func (h testHost) SendTrace(t api.Tuple, ttl uint8) error { return h.probe(wire.TraceProbe(t, 0, ttl)) }
 
-func (h testHost) SendTrain(tuple api.Tuple, test uint16, window uint32) (int, error) {
+func (h testHost) SendTrain(tuple api.Tuple, test uint16, window uint32, most int) (int, error) {
 	f := h.fleet
 	dst, _ := f.network.Owner(tuple.Dst)
 	t := f.newTrain(flow{h.agent, f.agents[dst], tuple.SrcPort, tuple.DstPort, flowOf(h.id, dst, tuple.SrcPort, tuple.DstPort)})
-	t.retest, t.test = true, true
+	t.retest, t.test, t.count = true, true, min(t.count, most)
 	t.send()
 	t.lost = f.random.binomial(t.count, f.background.on(t.links))
 	f.lose(t, nil)

@@ -45,6 +45,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 	}
 	slices.SortStableFunc(verdicts, func(a, b infer.Verdict) int { return cmp.Compare(b.Hits, a.Hits) })
 	owns := t.attribute(p, hits, verdicts)
+	t.overrule(p, hits, verdicts, owns, now)
 	t.noteVerdicts(p.Kind, verdicts, now)
 	// A finding whose own verdict stands is not swallowed by another, whichever comes first.
 	settled, upheld := map[*finding]bool{}, map[*finding]bool{}

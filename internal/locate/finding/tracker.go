@@ -54,6 +54,7 @@ type Tracker struct {
 	mix        sizeMix
 	trials     []*trial
 	testLosses []*pool.Hit // in order of arrival
+	measured   measured
 }
 
 // A finding is made of the hits that it owns. While those are in their pool, a later verdict may move them to another.
@@ -83,6 +84,7 @@ type finding struct {
 	tested     interval.Interval // when it lost probes, as far as tests know
 	warnings   []*pool.Hit       // that led to its test
 	testedRate float64           // the low end of what a test measured
+	lostUntil  api.Instant       // when a volley last met its total loss
 	shown      *api.Finding      // as last published
 	uncleared  []topology.LinkID // that all of its five-tuples cross, and no clean one
 	through    uint64            // the last report that a former leader took into account
@@ -166,6 +168,7 @@ func (f *finding) recount() *tally {
 		} else if f.early {
 			f.total.during.Until = max(f.total.during.Until, f.tested.Until)
 		}
+		f.total.during.Until = max(f.total.during.Until, f.lostUntil)
 	}
 	return &f.total
 }

@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -14,6 +13,7 @@ type round struct {
 	tasks   []uint64
 	awaited int
 	began   api.Instant
+	timed   bool // receivers report when they lost its probes
 }
 
 func (r *round) over(now api.Instant) bool {
@@ -30,37 +30,54 @@ type posting struct {
 
 // begin orders a test's next round. It reports false if there are too few five-tuples for one.
 func (l *Loop) begin(t *test, silence time.Duration) bool {
-	r := &round{rows: l.choose(t, silence), began: l.now}
+	r := &round{rows: l.choose(t, silence), began: l.now, timed: true}
 	if len(r.rows) < leastHarmed {
 		l.release(r)
 		return false
 	}
-	number := uint16(l.random.Uint32())
+	l.post(r, api.Task{For: roundLength, TraceWait: traceWait}, api.Task{For: roundLength + linger, Back: patience}, uint16(l.random.Uint32()))
+	for _, row := range r.rows {
+		t.sent += row.probes
+	}
+	t.round, t.rounds = r, t.rounds+1
+	return true
+}
+
+// post orders a round: one task like send for each sender, and one like count for each receiver. A row without probes is only counted.
+func (l *Loop) post(r *round, send, count api.Task, number uint16) {
+	type part struct {
+		host  topology.DeviceID
+		sends bool
+	}
 	var postings []*posting
-	taskOf := func(host topology.DeviceID, template api.Task, row *row) *api.Task {
-		i := slices.IndexFunc(postings, func(p *posting) bool { return p.host == host && p.task.For == template.For })
-		if i < 0 {
+	parts := map[part]*posting{}
+	taskOf := func(of part, template api.Task, row *row) *api.Task {
+		p := parts[of]
+		if p == nil {
 			template.ID, template.Test = l.random.Uint64()>>11, number // exact in any JSON
-			i, postings = len(postings), append(postings, &posting{round: r, host: host, task: template})
+			p = &posting{round: r, host: of.host, task: template}
+			parts[of], postings = p, append(postings, p)
 		}
-		postings[i].rows = append(postings[i].rows, row)
-		return &postings[i].task
+		p.rows = append(p.rows, row)
+		return &p.task
 	}
 	for _, row := range r.rows {
 		sender, receiver := l.endsOf(row)
-		send := taskOf(sender, api.Task{For: roundLength, TraceWait: traceWait}, row)
-		send.Send = append(send.Send, api.Burst{Tuple: row.Tuple, Probes: int(row.probes)})
-		send.Traces = append(send.Traces, api.TraceTask{Tuple: row.Tuple, Ask: row.ask})
-		count := taskOf(receiver, api.Task{For: roundLength + linger, Back: patience}, row)
-		count.Count, count.Paths = append(count.Count, row.Tuple), append(count.Paths, row.Trace)
-		t.sent += row.probes
+		if row.probes > 0 {
+			task := taskOf(part{sender, true}, send, row)
+			task.Send = append(task.Send, api.Burst{Tuple: row.Tuple, Probes: int(row.probes)})
+			task.Traces = append(task.Traces, api.TraceTask{Tuple: row.Tuple, Ask: row.ask})
+		}
+		task := taskOf(part{receiver, false}, count, row)
+		if task.Count = append(task.Count, row.Tuple); r.timed {
+			task.Paths = append(task.Paths, row.Trace)
+		}
 	}
 	for _, p := range postings {
 		l.posted[p.task.ID], r.tasks = p, append(r.tasks, p.task.ID)
 		l.orders = append(l.orders, Order{l.Fabric.Devices[p.host].Name, p.task})
 	}
-	t.round, t.rounds, r.awaited = r, t.rounds+1, len(postings)
-	return true
+	r.awaited = len(postings)
 }
 
 // take files a host's result with its rows.

@@ -1,0 +1,309 @@
+package finding
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/deduce"
+	"dropsight/internal/locate/hole"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// A total loss that has been measured overrules the search. It takes the whole trains that it accounts for,
+// and a verdict that rested on those comes to nothing.
+
+const (
+	// awaitInquiry is the longest that a verdict on whole trains waits for an inquiry.
+	awaitInquiry = 3 * time.Second
+	// An outage may have begun up to lookBack before it was first measured, or before its earliest hit.
+	lookBack = api.UnansweredAtLast + reportLag
+	// Its hits from the time that it was measured are awaited for awaitHits.
+	awaitHits = 10 * time.Second
+)
+
+// measurements of total loss, as a Tracker has them.
+type measured struct {
+	outages []*outage
+	asking  api.Instant // since when an inquiry has been under way, or 0
+}
+
+type outage struct {
+	*hole.Outage
+	confirmed bool
+	from      api.Instant // its first hit, or 0 until one has come from the time that it was measured
+	first     api.Instant // when it was first measured
+	sure      api.Instant // the first that no other outage could well have caused, or 0
+	finding   *finding
+}
+
+// Measured takes the outages that inquiries have found, and since when one has been under way.
+func (t *Tracker) Measured(losses *pool.Pool, outages []*hole.Outage, asking api.Instant) {
+	m := &t.measured
+	m.asking, m.outages = asking, slices.DeleteFunc(m.outages, func(o *outage) bool { return !slices.Contains(outages, o.Outage) })
+	for _, found := range outages {
+		i := slices.IndexFunc(m.outages, func(o *outage) bool { return o.Outage == found })
+		if i < 0 {
+			i, m.outages = len(m.outages), append(m.outages, &outage{Outage: found, first: found.On.From})
+		}
+		if o := m.outages[i]; o.Confirmed && !o.confirmed {
+			o.confirmed = true
+			losses.Touch(o.span())
+		}
+	}
+}
+
+// span returns the time that its hits may be from.
+func (o *outage) span() interval.Interval {
+	if o.from == 0 {
+		return interval.Of(o.first.Add(-lookBack), o.On.Until)
+	}
+	return interval.Of(o.from, o.On.Until)
+}
+
+// trace finds the outage's first hit. It takes all that comes its way, so it goes back only as far as its hits follow each other closely.
+func (o *outage) trace(losses *pool.Pool, others func(*pool.Hit) bool, now api.Instant) {
+	const leastLull, mostLull, paces = 300 * time.Millisecond, time.Second, 8
+	if now.Sub(o.first) > pool.Horizon/2 {
+		return
+	}
+	hits := filter(losses.During(interval.Of(cmp.Or(o.from, o.first).Add(-lookBack), min(o.On.Until, o.first.Add(awaitHits)))), func(h *pool.Hit) bool {
+		return o.accounts(h) > 0 && (h.At >= o.first || !others(h))
+	})
+	// Unanswered visits are reported late and seldom. One that led to the outage needs no others after it.
+	anchors := filter(hits, func(h *pool.Hit) bool { return h.During().Until >= o.first || h.Unanswered && o.Led(h.Route) })
+	if len(anchors) == 0 {
+		if now.Sub(o.first) > awaitHits {
+			o.from = o.first
+		}
+		return
+	}
+	slices.SortStableFunc(hits, func(a, b *pool.Hit) int { return cmp.Compare(b.During().Until, a.During().Until) })
+	lull := min(max(leastLull, paces*hits[0].During().Until.Sub(hits[len(hits)-1].At)/time.Duration(len(hits))), mostLull)
+	o.from = min(o.first, anchors[0].At)
+	for _, h := range hits {
+		if o.from.Sub(h.During().Until) <= lull {
+			o.from = min(o.from, h.At)
+		}
+	}
+}
+
+// takes is as Takes, for a route that may have moved since it was traced.
+func (o *outage) takes(r route.Route) float64 {
+	const stale = 0.05
+	return (1-stale)*o.Takes(r) + stale*o.Takes(r.Untraced())
+}
+
+// accounts returns how likely an outage was to take a hit's train, if it was on.
+func (o *outage) accounts(h *pool.Hit) float64 {
+	switch {
+	case !h.Whole() || !h.Mapped():
+		return 0
+	case h.Unanswered:
+		return o.Takes(h.Route.Untraced())
+	}
+	return o.takes(h.Taken())
+}
+
+func (o *outage) chance(h *pool.Hit) float64 {
+	if !o.span().Meets(h.During()) {
+		return 0
+	}
+	return o.accounts(h)
+}
+
+// Discount tells the search of the black holes that have been measured, as a part of the baseline.
+// It has no site for one that picks pairs of hosts, and would take that for many other faults.
+func (t *Tracker) Discount(e *infer.Evidence) {
+	for _, o := range t.measured.outages {
+		if !e.Loss || o.Site.Kind != route.Switch || o.Grain == deduce.All {
+			continue
+		}
+		for i := range e.Hits {
+			if h := &e.Hits[i]; h.Class == infer.Whole && o.span().Holds(h.At) {
+				h.Baseline = min(h.Baseline+float32(o.takes(h.Route)), 1)
+			}
+		}
+	}
+}
+
+// overrule gives the outages their hits, and takes those from the verdicts. owns has each verdict's hits.
+// A verdict keeps those that it explains far better, if they are most of its own.
+func (t *Tracker) overrule(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verdict, owns [][]*pool.Hit, now api.Instant) {
+	if p.Kind != api.Loss {
+		return
+	}
+	for _, o := range t.measured.outages {
+		o.trace(p, func(h *pool.Hit) bool {
+			g := t.byNumber[h.Owner]
+			return g != nil && g != o.finding && t.stands(g) && !slices.ContainsFunc(g.sites, o.at) && !t.ofOutage(g)
+		}, now)
+	}
+	kept, contested := map[*pool.Hit]bool{}, map[*pool.Hit]bool{}
+	for i := range verdicts {
+		v := &verdicts[i]
+		// A former leader's measurements are gone, but for the place that they gave.
+		if g, shared := t.formerOwner(owns[i]); g != nil && g.through != 0 && g.form == oneSwitch && t.stands(g) && g.total.hole() && v.Hole() && 2*shared > len(owns[i]) && !t.ofOutage(g) {
+			t.take(g, filter(owns[i], func(h *pool.Hit) bool { return h.Owner == 0 && h.Whole() && t.crosses(&g.place, h.Taken()) > 0 }), nil)
+			owns[i] = nil
+		}
+		rest := filter(owns[i], func(h *pool.Hit) bool {
+			return !slices.ContainsFunc(t.measured.outages, func(o *outage) bool { return o.chance(h) > 0 && (o.at(v.Site) || alike*o.chance(h) >= t.chance(v, h)) })
+		})
+		if trial := t.trialOf(v); v.Hole() && t.measured.asking != 0 && len(rest) > 0 && (trial == nil || now.Sub(trial.first) < awaitInquiry) {
+			p.Touch(v.Hull())
+			rest = nil
+		}
+		if 2*len(rest) < len(owns[i]) {
+			owns[i], rest = nil, nil
+		}
+		if len(rest) < len(owns[i]) {
+			for _, h := range owns[i] {
+				contested[h] = true
+			}
+		}
+		if owns[i] = rest; len(t.measured.outages) > 0 {
+			for _, h := range rest {
+				kept[h] = true
+			}
+		}
+	}
+	if len(t.measured.outages) == 0 {
+		return
+	}
+	for k, own := range t.share(filter(hits, func(h *pool.Hit) bool { return h.Whole() && !kept[h] })) {
+		for _, h := range own {
+			h.Contested = h.Contested || contested[h]
+		}
+		if o := t.measured.outages[k]; len(own) > 0 && o.confirmed && o.from != 0 {
+			t.uphold(p, o, own, now)
+		} else if len(own) > 0 {
+			p.Touch(interval.Of(own[0].At, own[len(own)-1].At))
+		}
+	}
+	for _, h := range hits { // or the outage's finding, which stands, would keep them from the verdict's
+		if kept[h] && slices.ContainsFunc(t.measured.outages, func(o *outage) bool { return o.finding != nil && o.finding.number == h.Owner }) {
+			t.Changed(h)
+			h.Owner = 0
+		}
+	}
+}
+
+// at reports whether a site is the outage's, with any scope.
+func (o *outage) at(s route.Site) bool {
+	s.Scope = route.Scope{}
+	return s == o.Site || slices.Contains(o.Rivals, s)
+}
+
+// share returns the hits of each outage. One that several may have caused goes to one that is known to have begun.
+func (t *Tracker) share(hits []*pool.Hit) [][]*pool.Hit {
+	outages := t.measured.outages
+	claims := make([][]claim, len(hits))
+	for i, h := range slices.Backward(hits) {
+		for k, o := range outages {
+			if chance := o.chance(h); chance > 0 {
+				claims[i] = append(claims[i], claim{verdict: k, chance: chance})
+			}
+		}
+		if best := closest(claims[i], surely); len(best) == 1 {
+			o := outages[best[0].verdict]
+			o.sure = max(min(cmp.Or(o.sure, h.At), h.At), o.from)
+		}
+	}
+	own := make([][]*pool.Hit, len(outages))
+	for i, h := range hits {
+		if begun := slices.DeleteFunc(slices.Clone(claims[i]), func(c claim) bool { return outages[c.verdict].sure > h.At }); len(begun) > 0 {
+			claims[i] = begun
+		}
+		if len(claims[i]) > 0 {
+			k := draw(closest(claims[i], alike), h)
+			own[k], h.Contested = append(own[k], h), len(closest(claims[i], surely)) > 1
+		}
+	}
+	return own
+}
+
+// uphold gives hits to an outage's finding, and puts that in the outage's place.
+func (t *Tracker) uphold(p *pool.Pool, o *outage, hits []*pool.Hit, now api.Instant) {
+	at := t.placeOfOutage(o.Outage, hits)
+	f := o.finding
+	if f == nil || f.state == api.Withdrawn || t.byNumber[f.number] == nil {
+		f = t.findingOfOutage(&at, hits, now)
+	}
+	// A finding that stands elsewhere keeps the hits from before the outage was seen.
+	hits = filter(hits, func(h *pool.Hit) bool {
+		g := t.byNumber[h.Owner]
+		return g == nil || g == f || !t.stands(g) || g.overlaps(&at) || h.At >= o.On.From || t.ofOutage(g)
+	})
+	if o.finding = f; f.same(&at) || f.form == shortlist && at.form == shortlist && f.vetting.tested != "" && at.within(&f.place) {
+		at.add(f.links...)
+	} else if t.stands(f) && !t.pinned(&at) {
+		at = f.place
+	}
+	f.move(at)
+	if f.state != "" && !at.equal(&f.vetting.public) {
+		f.Changed, f.Urgent = true, true
+	}
+	f.vetting = vetting{proposed: at, public: at, proven: true, tested: fmt.Sprintf("A test sent on %d five-tuples, and lost %d of them there again and again.", o.Tried, o.Lost)}
+	f.early, f.Urgent, f.lostUntil, f.stale = false, f.Urgent || f.early, max(f.lostUntil, o.Last), true
+	if t.take(f, hits, nil); f.empty() {
+		return
+	}
+	total := f.recount()
+	e := estimate{perProbe: 1, low: 0.9, high: 1, sustained: 1, perTrain: 1, n: float64(total.trains), probes: float64(total.harmed), during: total.during, at: now, pool: p}
+	e.perSecond = e.n / (e.during.Length() + interval.Grain).Seconds()
+	f.estimate, f.upheld, f.congested = e, total.during.Until, false
+	for _, l := range f.links {
+		t.Meter.Hold(l, total.during.Until.Add(CloseAfter))
+	}
+}
+
+func (t *Tracker) ofOutage(f *finding) bool {
+	return slices.ContainsFunc(t.measured.outages, func(o *outage) bool { return o.finding == f })
+}
+
+// findingOfOutage returns the finding that has the place already, or else the guess that has the hits, or else a new one.
+func (t *Tracker) findingOfOutage(at *place, hits []*pool.Hit, now api.Instant) *finding {
+	during := interval.Of(hits[0].At, hits[len(hits)-1].At)
+	if f := t.latest(api.Loss, func(f *finding) bool {
+		return (f.same(at) || f.equal(at) || t.ofOutage(f) && f.total.during.Widen(CloseAfter).Meets(during) && (at.within(&f.place) || f.within(at))) &&
+			f.total.hole() && f.total.during.Widen(f.reopenWithin()).Meets(during)
+	}); f != nil {
+		return f
+	}
+	if f, shared := t.formerOwner(hits); f != nil && 2*shared > f.recount().trains && (!t.stands(f) || f.state == "" || f.overlaps(at)) && (!t.ofOutage(f) || f.overlaps(at)) {
+		return f
+	}
+	return t.open(api.Loss, *at, now.Add(-shortlistWait))
+}
+
+// placeOfOutage names an outage's site, or lists it with its rivals.
+func (t *Tracker) placeOfOutage(o *hole.Outage, hits []*pool.Hit) place {
+	p := place{form: shortlist, sites: slices.Concat(o.Sites(), o.Rivals)}
+	if len(o.Rivals) == 0 {
+		p.form = map[route.Kind]form{route.Link: oneLink, route.Cable: oneCable, route.Switch: oneSwitch}[o.Site.Kind]
+	} else {
+		p.why = "No five-tuple has told the suspects apart."
+	}
+	some := spread(hits, 256)
+	for _, s := range append([]route.Site{o.Site}, o.Rivals...) {
+		links := t.Fabric.Members(s)
+		if s == o.Site && o.Answers && len(o.Rivals) > 0 {
+			links = nil
+		}
+		if s.Kind == route.Switch && (o.Sites()[0].Scope.By != route.All || len(o.Rivals) > 0) {
+			links = slices.Concat(links, t.Fabric.Devices[s.Device].Out)
+		}
+		p.add(slices.DeleteFunc(links, func(l topology.LinkID) bool {
+			return s.Kind > route.Cable && !slices.ContainsFunc(some, func(h *pool.Hit) bool { return t.Fabric.Crosses(route.LinkSite(l), h.Route.Untraced()) > 0 })
+		})...)
+	}
+	p.links = p.links[:min(len(p.links), maxSuspects)]
+	return p
+}
