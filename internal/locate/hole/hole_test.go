@@ -58,10 +58,11 @@ type rig struct {
 	hunter *hole.Hunter
 	now    api.Instant
 
-	faults []fault
-	silent string        // a switch that never answers
-	down   string        // the prefix of hosts that do nothing
-	late   time.Duration // if set, faults hold packets for so long, and lose none
+	faults        []fault
+	sparesAnswers bool
+	silent        string        // a switch that never answers
+	down          string        // the prefix of hosts that do nothing
+	late          time.Duration // if set, faults hold packets for so long, and lose none
 
 	arrivals map[stream]api.Instant
 	answers  map[[2]topology.DeviceID]int // by asker and switch
@@ -137,7 +138,7 @@ func (r *rig) play(task api.Task) api.TaskResult {
 		for hop := range path.Hops {
 			// Linux answers one asker six times in a row.
 			asking := [2]topology.DeviceID{w.From, r.Fabric.Links[w.Links[hop]].To}
-			if path.Asked&(1<<hop) == 0 || hop >= dies || r.Fabric.Devices[asking[1]].Name == r.silent || r.answers[asking] == 6 {
+			if path.Asked&(1<<hop) == 0 || hop >= dies || !r.answerReturns(w, hop) || r.Fabric.Devices[asking[1]].Name == r.silent || r.answers[asking] == 6 {
 				path.Hops[hop] = netip.Addr{}
 			} else {
 				r.answers[asking]++
@@ -153,6 +154,15 @@ func (r *rig) play(task api.Task) api.TaskResult {
 		result.Counted = append(result.Counted, count)
 	}
 	return result
+}
+
+// answerReturns reports whether a switch's answer gets back, taking the flow's own links.
+func (r *rig) answerReturns(w played.Flow, hop int) bool {
+	back := played.Flow{From: w.To, To: w.From}
+	for _, l := range slices.Backward(w.Links[:hop+1]) {
+		back.Links = append(back.Links, r.Fabric.Links[l].Reverse)
+	}
+	return r.sparesAnswers || r.dies(back) == len(back.Links)
 }
 
 // places returns the confirmed outages, each as its site and its rivals.
@@ -194,6 +204,10 @@ func TestPlaces(t *testing.T) {
 			spec: clos.Spec{Hosts: pods.Hosts, ECMP: 2, AggUplinks: 1}, faults: []fault{at("tor-0-1-0>agg-0-1-1", nil), at("agg-0-0-0>tor-0-0-0", nil)},
 			want: []string{"agg-0-0-0>tor-0-0-0", "tor-0-1-0>agg-0-1-1"},
 		},
+		"a switch filters a rack, and its own answers get there": {
+			faults: []fault{at(downlink, nil)}, setUp: func(r *rig) { r.sparesAnswers = true }, want: []string{downlink + ",agg-0-0-1"},
+		},
+		"a dead link to a rack":                               {faults: []fault{at(downlink, nil)}, want: []string{downlink}},
 		"a link that picks five-tuples is left to the search": {faults: []fault{at(uplink, someTuples)}},
 		"a rack whose agents are down":                        {setUp: func(r *rig) { r.down = "host-0-1-0" }},
 		"a link that only holds packets back":                 {faults: []fault{at(uplink, nil)}, setUp: func(r *rig) { r.late = 1900 * time.Millisecond }},

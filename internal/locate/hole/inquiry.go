@@ -28,6 +28,8 @@ type inquiry struct {
 	volleys []*loop.Volley
 	flying  []*row // in the last of them
 	answers map[asking]int
+	// answeredOver has the volleys in which a switch's own answers must have left it by a link.
+	answeredOver map[topology.LinkID][]int
 	// Surveyed five-tuples that have kept their paths, and that have not.
 	kept, moved int
 	found       []*Outage // by the last deduction
@@ -51,7 +53,7 @@ type row struct {
 }
 
 func newInquiry(h *Hunter) *inquiry {
-	return &inquiry{Hunter: h, fabric: h.loop.Fabric, tried: map[api.Tuple]bool{}, answers: map[asking]int{}}
+	return &inquiry{Hunter: h, fabric: h.loop.Fabric, tried: map[api.Tuple]bool{}, answers: map[asking]int{}, answeredOver: map[topology.LinkID][]int{}}
 }
 
 // next takes the outcomes of a volley, and orders another if that can tell more.
@@ -85,6 +87,9 @@ func (q *inquiry) take(outcomes []loop.Outcome) {
 		for ttl, a := range o.Trace.Hops {
 			if d, known := q.fabric.Owner(a); known {
 				q.answers[asking{host, d}]++
+				if back := q.fabric.Next(d, r.Route.Way.From); len(back) == 1 {
+					q.answeredOver[back[0]] = append(q.answeredOver[back[0]], len(q.volleys)-1)
+				}
 				later[hop{host, ttl}] = append(later[hop{host, ttl}], d)
 			} else if !a.IsValid() && o.Trace.Asked&(1<<ttl) != 0 {
 				mum = append(mum, later[hop{host, ttl}]...)
@@ -180,6 +185,10 @@ func (q *inquiry) deduce() {
 			o.rows, o.groups[o.Grain.Of(q.fabric, rows[i].Route)] = append(o.rows, rows[i]), true
 		}
 		o.addRivals(fault.Rivals)
+		// A link that carries its switch's answers is not dead. The switch may filter what it forwards.
+		if meanwhile := func(v int) bool { return o.rows[0].first < v && v < last }; o.Site.Kind == route.Link && slices.ContainsFunc(q.answeredOver[o.Site.Link], meanwhile) {
+			o.addRivals([]deduce.Cause{{Site: route.Site{Kind: route.Switch, Device: q.fabric.Links[o.Site.Link].From}}})
+		}
 		o.Lost, o.On = len(o.rows), interval.Of(q.volleys[o.rows[0].first].Began(), q.now)
 		if drawn := slices.DeleteFunc(slices.Clone(o.rows), func(r *row) bool { return r.Reported }); len(drawn) >= leastDrawn {
 			o.unconfirmed = q.volleys[drawn[leastDrawn-1].first]
