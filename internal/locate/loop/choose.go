@@ -102,7 +102,7 @@ func (c *chooser) addWitnesses(suspect topology.LinkID, probes float64) {
 			return
 		}
 		if !c.addBest(candidates, min(probes/witnesses, probes-shared[site]), func(r *row) (worth float64) {
-			if worth -= min(c.believed(r.Route)/floorRate/c.trainLength, 1.5); !c.mayAsk(r) {
+			if worth -= min(c.masked(r, suspect), 1.5); !c.mayAsk(r) {
 				worth -= 0.5
 			}
 			if c.stale(&r.Path) {
@@ -172,11 +172,22 @@ func (c *chooser) addControls(suspect topology.LinkID) {
 			if !c.mayAsk(r) || c.stale(&r.Path) {
 				worth *= 0.7
 			}
-			return worth / (1 + c.believed(r.Route)/floorRate/c.trainLength)
+			return worth / (1 + 2*c.masked(r, suspect))
 		}) {
 			return
 		}
 	}
+}
+
+// masked returns what a row would lose to other faults than a suspect and its rivals, in multiples of the floor's rate.
+func (c *chooser) masked(r *row, suspect topology.LinkID) float64 {
+	chance := c.believed(r.Route)
+	for _, b := range c.test.around {
+		if b.Site != route.LinkSite(suspect) && !slices.Contains(c.test.rivals[suspect], b.Site) {
+			chance += b.Rate * float64(c.Fabric.Crosses(b.Site, r.Route))
+		}
+	}
+	return chance / floorRate / c.trainLength
 }
 
 // addBest adds the candidate that is worth most, with up to so many probes. It reports whether any could be added.

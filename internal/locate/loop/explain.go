@@ -54,6 +54,11 @@ func (e *explanation) has(c *cause) bool {
 // A price returns the odds against some faults being on together.
 type price func([]fault) float64
 
+func (c *cause) crossedBy(sample int) bool {
+	_, crossed := slices.BinarySearchFunc(c.crossings, sample, func(x crossing, sample int) int { return x.sample - sample })
+	return crossed
+}
+
 func (c *cause) cost() float64 {
 	switch {
 	case c.known:
@@ -289,18 +294,36 @@ func (s search) prune(e explanation) explanation {
 }
 
 func (m *model) share(f, g fault) bool {
-	return f.rate == 0 || slices.ContainsFunc(m.during(f), func(x crossing) bool {
-		_, both := slices.BinarySearchFunc(g.crossings, x.sample, func(y crossing, sample int) int { return y.sample - sample })
-		return both && m.samples[x.sample].short > 0
-	})
+	return f.rate == 0 || slices.ContainsFunc(m.during(f), func(x crossing) bool { return m.samples[x.sample].short > 0 && g.crossedBy(x.sample) })
 }
 
-// instead returns explanations that do without the barred causes: one with nothing in their place, and one for each of the likeliest others.
+// covers reports whether nearly all of the samples that a fault may have harmed crossed a cause.
+func (m *model) covers(c *cause, f fault) bool {
+	const nearlyAll = 0.8
+	var covered, all float64
+	for _, x := range m.during(f) {
+		if all += m.samples[x.sample].short; c.crossedBy(x.sample) {
+			covered += m.samples[x.sample].short
+		}
+	}
+	return covered >= nearlyAll*all
+}
+
+// instead returns explanations that do without the barred causes: one with nothing in their place, one for each of the likeliest others,
+// and one for each wider site in the place of all that it covers.
 func (s search) instead(of explanation) (others []explanation) {
 	rest := slices.DeleteFunc(slices.Clone(of.faults), func(f fault) bool { return slices.Contains(s.barred, f.cause) })
 	others = append(others, s.grow(s.refit(rest)))
 	for _, f := range s.additions(rest, mostRivals) {
 		others = append(others, s.grow(s.refit(append(slices.Clip(rest), f))))
+	}
+	for _, c := range s.causes {
+		if c.link != nil || slices.Contains(s.barred, c) || !slices.ContainsFunc(of.faults, func(f fault) bool { return slices.Contains(s.barred, f.cause) && s.covers(c, f) }) {
+			continue
+		}
+		if apart := slices.DeleteFunc(slices.Clone(rest), func(f fault) bool { return !f.known && s.covers(c, f) }); len(apart) < len(rest) {
+			others = append(others, s.grow(s.refit(append(apart, s.always(c)))))
+		}
 	}
 	return others
 }

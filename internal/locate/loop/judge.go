@@ -46,8 +46,12 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 	}
 	best, was := m.explain(), t.suspects
 	t.suspects, t.rivals, t.causes = nil, map[topology.LinkID][]route.Site{}, nil
+	t.around = nil
 	explained := false
 	for _, f := range best.faults {
+		if !f.known {
+			t.around = append(t.around, Belief{f.site, f.rate})
+		}
 		if f.known || !m.harms(f, t) {
 			explained = explained || f.known && l.Fabric.Crosses(f.site, t.alarm) >= route.Certain
 			continue

@@ -38,6 +38,8 @@ type Fleet struct {
 	Losing func() []Belief
 	// Moves returns, for each switch, the spans in which surveys have seen it move a five-tuple. It may be nil.
 	Moves func() map[topology.DeviceID][]interval.Interval
+	// Unsettled reports whether there are other signs that routes through a switch have lately changed. It may be nil.
+	Unsettled func(topology.DeviceID) bool
 	// Followed reports whether traces are known to take their probes' paths.
 	Followed func() bool
 	// Agreed takes the odds for that which the test of a link gives.
@@ -95,6 +97,7 @@ type test struct {
 	alarm    route.Route                      // of the warning that began it
 	rivals   map[topology.LinkID][]route.Site // of its suspects, as far as it knows them
 	causes   []Belief                         // of its losses, that it has not named
+	around   []Belief                         // the whole of its last explanation, but for what findings name
 	heavy    bool
 	named    []topology.LinkID // the places that it has named
 	again    []topology.LinkID // one of them, while it goes on to show that traces follow probes

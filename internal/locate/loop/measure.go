@@ -84,9 +84,17 @@ func (m moves) note(at topology.DeviceID, during interval.Interval) {
 	}
 }
 
-// stale reports whether a switch on a path has moved five-tuples since it was traced.
+// stale reports whether a switch on a path has moved five-tuples since it was traced, or may have.
 func (l *Loop) stale(p *survey.Path) bool {
-	return p.Route.Traced() && slices.ContainsFunc(p.Route.Way.Links, func(c route.Crossing) bool { return p.Trace.At < l.moved[l.Fabric.Links[c.Link].From] })
+	return p.Route.Traced() && slices.ContainsFunc(p.Route.Way.Links, func(c route.Crossing) bool {
+		at := l.Fabric.Links[c.Link].From
+		return p.Trace.At < l.moved[at] || l.now.Sub(p.Trace.At) > freshFor && l.unsettled(at)
+	})
+}
+
+// unsettled reports whether a switch has lately moved five-tuples. It may move them back without a sign.
+func (l *Loop) unsettled(at topology.DeviceID) bool {
+	return l.moved[at] != 0 && l.now.Sub(l.moved[at]) < movesBack || l.Unsettled != nil && l.Unsettled(at)
 }
 
 // moves holds, for each switch that has moved five-tuples, a time by which it last had.

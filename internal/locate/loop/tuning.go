@@ -29,6 +29,8 @@ const (
 	mostRounds, undecidedRounds = 8, 2
 	// Every test goes by all that was measured nearby in the last rowsLast, up to mostRows.
 	rowsLast, mostRows = 2500 * time.Millisecond, 400
+	// For movesBack after a switch has moved five-tuples, a trace through it is believed only for freshFor.
+	movesBack, freshFor = 30 * time.Second, time.Second
 	// A host that leaves a task unanswered gets none for absentFor.
 	absentFor = 1500 * time.Millisecond
 	// No test begins beside mostNear others, nor while as many send mostSending times the fleet's routine probes.
