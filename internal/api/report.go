@@ -132,6 +132,8 @@ type Survey struct {
 	Path  Path  `json:"path"`
 	// Before is an earlier trace of the same five-tuple. If the two differ, routes have moved or paths are not stable.
 	Before *Path `json:"before,omitempty"`
+	// Lost is a five-tuple of the same hosts that lost a whole train earlier, and was traced at the same time. Its Path has no At.
+	Lost *Survey `json:"lost,omitempty"`
 }
 
 // Silence is a lasting total loss at a running agent, which leaves no gaps to count.

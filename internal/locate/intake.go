@@ -131,6 +131,7 @@ func (l *Locator) survey(s *api.Survey) {
 	l.fabric.Sampled(&s.Path)
 	l.meter.Survey(t, l.now)
 	l.surveys.Add(&survey.Path{Tuple: s.Tuple, Trace: s.Path, Route: t.Route})
+	l.retraced(s, t.Route)
 }
 
 // trace lays a trace over the topology, and learns what it shows. A calm one cannot have straddled a route change.

@@ -20,6 +20,7 @@
 package locate
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -59,6 +60,7 @@ type Locator struct {
 	recent     recent
 	unanswered unanswered
 	traces     traces
+	retraces   map[api.Tuple]*retrace
 	racks      rackLosses
 	holes      holeHunt
 	hosts      hosthealth.Hosts
@@ -216,6 +218,7 @@ func (l *Locator) tidy() {
 	if l.fabric == nil {
 		return
 	}
+	maps.DeleteFunc(l.retraces, func(_ api.Tuple, r *retrace) bool { return l.now.Sub(r.path.At) > pool.Horizon })
 	l.overhear()
 	l.meter.Weigh(l.now)
 	l.pause()

@@ -20,6 +20,7 @@ func (l *Locator) markLone(hits []*pool.Hit) {
 		gathered        = 2500 * time.Millisecond // by then the trains lost beside it have been reported
 	)
 	wholes := slices.DeleteFunc(slices.Clone(hits), func(h *pool.Hit) bool { return !h.Whole() || !h.Mapped() })
+	l.believeRetraces(wholes)
 	from, to := 0, 0
 	for _, h := range wholes {
 		for h.At.Sub(wholes[from].At) > near {

@@ -88,7 +88,7 @@ func (e *Engine) survey() {
 			s.credit = min(s.credit, 1-e.surveyRate()*surveyRest.Seconds())
 		}
 		e.surveyed(&r)
-		s.done = append(s.done[max(0, len(s.done)+1-api.MaxSurveys):], r.Survey)
+		s.tell(r.Survey)
 		return true
 	})
 	for _, r := range s.again {
@@ -99,6 +99,19 @@ func (e *Engine) survey() {
 		}
 	}
 	s.again = nil
+	for _, control := range e.tracer.Retrace(e.now, e.drawLike) {
+		s.tell(control)
+	}
+}
+
+// drawLike draws a five-tuple between the hosts of another.
+func (e *Engine) drawLike(t api.Tuple) api.Tuple {
+	return e.ports.Slot(t.Src, t.Dst, uint32(e.random())).Tuple
+}
+
+// tell keeps a survey for the next heartbeat.
+func (s *surveys) tell(done api.Survey) {
+	s.done = append(s.done[max(0, len(s.done)+1-api.MaxSurveys):], done)
 }
 
 // drawTrain draws one of the latest trains. It prefers one whose path the topology does not fix.

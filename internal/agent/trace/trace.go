@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 )
@@ -72,6 +74,7 @@ type Tracer struct {
 	send     func(wire.Outgoing) error
 	budget   budget
 	patience patience
+	retraces retraces
 	stepped  api.Instant
 	traces   map[api.Tuple]*Trace
 	queue    []*Trace // the same traces, oldest first
@@ -80,7 +83,7 @@ type Tracer struct {
 
 // New returns a Tracer with no budget yet.
 func New(send func(wire.Outgoing) error) *Tracer {
-	return &Tracer{send: send, budget: newBudget(), traces: map[api.Tuple]*Trace{}}
+	return &Tracer{send: send, budget: newBudget(), retraces: retraces{reports: rate.NewLimiter(retraceRate, 2*mostLost)}, traces: map[api.Tuple]*Trace{}}
 }
 
 // Start traces a five-tuple that was harmed. It returns nil if the budget does not allow it.

@@ -83,6 +83,31 @@ func (a *agent) surveyUrgently() {
 	})
 }
 
+// retrace has the five-tuple of a train that was lost whole traced again, until that gets through.
+func (a *agent) retrace(t *train) {
+	f, running := a.fleet, a.tracer.Retracing()
+	a.tracer.Lost(t.tuple(), 0, a.routeTo(t.dst), t.sent)
+	draw := func(like api.Tuple) api.Tuple {
+		like.SrcPort = ports.Sources().At(f.random.Uint32())
+		return like
+	}
+	var step func()
+	step = func() {
+		a.readReplies()
+		a.tracer.Step(f.now)
+		for _, control := range a.tracer.Retrace(f.now, draw) {
+			control.Path.At = control.Path.At.Add(a.offset)
+			a.routine = append(a.routine[max(0, len(a.routine)+1-api.MaxSurveys):], control)
+		}
+		if a.tracer.Retracing() {
+			a.atTick(0, step)
+		}
+	}
+	if !running {
+		a.atTick(0, step)
+	}
+}
+
 // surveyRound traces every hop of some five-tuples, a few in each tick and as the budget allows.
 func (a *agent) surveyRound(urgent bool) {
 	a.round++

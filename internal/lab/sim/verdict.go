@@ -96,6 +96,7 @@ func (a *agent) answer(t *train, brief bool, done func()) {
 	if urgency != wire.Faint && t.lost > 0 && !t.retest && !queued {
 		if a.retestPanel(t); urgency == wire.Whole {
 			a.surveyUrgently()
+			defer a.retrace(t) // once its first trace has started
 		}
 	}
 	if !t.asked {

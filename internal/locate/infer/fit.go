@@ -201,6 +201,9 @@ func (s *search) price(f *fault) {
 	default:
 		f.penalty = 2 * s.Penalty
 	}
+	if f.site.Scope.By != route.All && s.comesAndGoes(f) {
+		f.penalty += s.Penalty // a bad forwarding entry takes everything until it is mended
+	}
 	if f.site.Kind == route.Cable && f.raw[Whole] < partly {
 		f.penalty += s.Penalty // a cable that is down loses everything, so these are two faults
 	} else if k, ok := s.Known[f.site]; ok && k.Hole == s.hole(f) && slices.ContainsFunc(f.on, func(r run) bool { return s.times(f, r).Meets(k.During) }) {
@@ -208,6 +211,9 @@ func (s *search) price(f *fault) {
 	}
 	f.penalty = (f.penalty + s.Relapse*float64(len(f.on)-1)) * f.weight
 	f.cost = sum(f.rate)*f.exposure + f.penalty + (s.overcount(f)+s.survivors(f))*f.weight
+	for _, r := range f.on {
+		f.cost += s.aftermath(f, r) * f.weight
+	}
 	f.gain -= f.cost
 }
 

@@ -40,6 +40,7 @@ type Hit struct {
 	// Weight is its part in the likelihood. It is 1, unless the hits of its class were not all sampled alike.
 	Weight   float32
 	FollowUp float32 // trains sent on its five-tuple just after it, besides the rotation's
+	Retrace  *Retrace
 	Class    Class
 	// Reached is how many switches its trace got to while trains were still being lost, and Dark how many further ones were asked in vain.
 	Reached, Dark uint8

@@ -126,6 +126,9 @@ func (s *search) improve(f *fault) {
 			return
 		}
 	}
+	if s.shed(f, sites) && improved() {
+		return
+	}
 	for _, narrow := range s.ways(f) {
 		if s.replace(f, own, sites, narrow); improved() {
 			return

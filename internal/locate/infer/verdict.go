@@ -179,7 +179,7 @@ func (s *search) scoreOn(f *fault, on []run, otherwise []float64, pending bool) 
 		rate[c] = max(f.raw[c], f.rate[c])
 	}
 	doubted, instantScore := s.doubtsMemory(f), s.InstantScore
-	if f.site.Kind == route.Cable { // it takes a burst on each of its links
+	if s.goesDown(f) || s.blacksOut(f) {
 		instantScore *= 2
 	}
 	for scale := 1.0; scale >= 1.0/lowest && (scale == 1 || scale*sum(rate) >= f.least); scale /= lower {

@@ -21,6 +21,10 @@ type Hit struct {
 	Route route.Route
 	// Earlier is the route by a trace from before the hit, if there is one that still holds.
 	Earlier route.Route
+	// Retrace is where its five-tuple went after the loss, if that has been traced.
+	Retrace *infer.Retrace
+	// Later is its path by a trace from after the loss, if routes are known not to have moved it.
+	Later *Later
 	// Withheld says that the last sample left it out, until other trains that were lost whole at its time have been reported.
 	Withheld bool
 	// Outdated says that routes may have moved between that trace and the hit.
@@ -51,6 +55,12 @@ type Hit struct {
 	number     uint64 // in order of arrival
 }
 
+// Later is a trace that is as good as one from the time of its hit, and is dated so.
+type Later struct {
+	Path  api.Path
+	Route route.Route
+}
+
 // Pending reports whether the hit is only a warning.
 func (h *Hit) Pending() bool { return h.Seq == 0 }
 
@@ -72,6 +82,8 @@ func (h *Hit) Class() infer.Class { return h.class }
 // Taken returns the route that the hit is taken to have had.
 func (h *Hit) Taken() route.Route {
 	switch {
+	case h.Later != nil:
+		return h.Later.Route
 	case h.remembered():
 		return h.Earlier
 	case h.trusted || h.Lone:
@@ -82,7 +94,10 @@ func (h *Hit) Taken() route.Route {
 
 // TakenBy returns the trace that Taken rests on, if that is traced.
 func (h *Hit) TakenBy() *api.Path {
-	if h.remembered() {
+	switch {
+	case h.Later != nil:
+		return &h.Later.Path
+	case h.remembered():
 		return h.Before
 	}
 	return h.Path
@@ -90,7 +105,7 @@ func (h *Hit) TakenBy() *api.Path {
 
 // remembered reports whether that is the route of a trace from before it.
 func (h *Hit) remembered() bool {
-	return h.Earlier.Traced() && !h.Outdated && (!h.trusted || !h.Retraced)
+	return h.Later == nil && h.Earlier.Traced() && !h.Outdated && (!h.trusted || !h.Retraced)
 }
 
 func (h *Hit) classify() infer.Class {

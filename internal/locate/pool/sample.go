@@ -50,6 +50,9 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 			continue
 		}
 		e := infer.Hit{Route: h.Taken(), At: h.At, Class: h.class, Pending: h.Pending(), Trains: 1, Weight: 1, Patchy: h.Unanswered, Lone: h.Lone, Remembered: h.remembered(), Baseline: float32(p.Baseline(h))}
+		if !untraced {
+			e.Retrace = h.Retrace
+		}
 		if h.trusted {
 			e.Reached, e.Dark = h.Reached, h.Dark
 		}
@@ -282,8 +285,11 @@ func (p *Pool) trust(hits []*Hit) {
 		last, _ := slices.BinarySearch(times, from.Add(outlasts)+1)
 		return last - first
 	}
-	const fewer = 8 // times: another fault's few are no sign that this one goes on
 	goesOn := func(times []api.Instant, h *Hit) bool {
+		fewer := 8       // times: another fault's few are no sign that this one goes on
+		if h.Dark == 0 { // and it shows nothing wrong itself
+			fewer = 2
+		}
 		return fewer*during(times, h.Path.At) >= during(times, h.At.Add(-outlasts/2))
 	}
 	for _, h := range traced {

@@ -81,9 +81,9 @@ func (c *check) concentrated(s route.Site) bool {
 
 // harmsOthers reports whether trains that crossed a site and kept off the claim came to harm like the claim's.
 func (c *check) harmsOthers(s route.Site) bool {
-	rates, pairs := c.rates(), map[pair]bool{}
+	rates, pairs, apart := c.rates(), map[pair]bool{}, c.apartFrom(s)
 	for _, h := range pool.Spread(c.Nearby, mostNearby) {
-		if !h.Mapped() || h.Retest || rates[h.Class()] <= avoidingShare*min(c.Rate, 1) {
+		if !h.Mapped() || h.Retest || apart[h.Owner] || rates[h.Class()] <= avoidingShare*min(c.Rate, 1) {
 			continue
 		}
 		r := h.Taken()
