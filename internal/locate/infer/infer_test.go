@@ -185,6 +185,15 @@ func TestExplain(t *testing.T) {
 			}
 		}},
 		{"no traces", "shortlist", func(w *world) { untrace(w.harm(infer.Few, 0.1, 2, 4, uplink)) }},
+		{"a faint fault in a storm", "agg-0-0-0 host-0-0-1-0>tor-0-0-1", func(w *world) {
+			hits := w.harm(infer.Few, 0.2, 0, 6, ">agg-0-0-0>")
+			for i := range hits {
+				if i%50 > 0 {
+					untrace(hits[i : i+1])
+				}
+			}
+			w.harm(infer.Few, 0.06, 2, 4, "host-0-0-1-0>")
+		}},
 		{"a trace that strays", uplink, func(w *world) {
 			w.harm(infer.Some, 0.2, 2, 4, uplink)
 			w.harm(infer.Some, 0.003, 2, 4, sibling)

@@ -51,12 +51,14 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 		tolerance = 1
 	}
 	added := len(fresh) > 0 && slices.Contains(s.faults, fresh[0])
-	for _, hit := range slices.Sorted(maps.Keys(chances)) {
-		h, both := &s.Hits[hit], chances[hit]
-		rest := s.intensity[hit]
+	rest := func(hit int32) float64 {
 		if added {
-			rest = max(rest-both[1].all, h.floor())
+			return max(s.intensity[hit]-chances[hit][1].all, s.Hits[hit].floor())
 		}
+		return s.intensity[hit]
+	}
+	for _, hit := range slices.Sorted(maps.Keys(chances)) {
+		h, both, rest := &s.Hits[hit], chances[hit], rest(hit)
 		apart := math.Abs(math.Log((both[0].all + rest) / (both[1].all + rest)))
 		for side, c := range both {
 			silence += float64(2*side-1) * float64(h.Weight) * math.Log1p((1/odd-1)*c.odd/(c.all+rest))
@@ -67,8 +69,8 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 	}
 	// Switches that limit their replies silence all traces the same way, so where those died counts only for so much.
 	data := difference - penalties - silence + min(max(silence, -s.Margin/2), s.Margin/2)
-	if data > 0 || len(old) != len(fresh) {
-		data = math.Copysign(max(math.Abs(data)-errors, 0), data)
+	if data > 0 || len(old) != len(fresh) || math.Abs(priors) > s.Margin && !s.hole(old[0]) {
+		data = math.Copysign(max(math.Abs(data)-errors, s.byTraces(data, old, fresh, rest)), data)
 	}
 	return priors + data/max(weight/max(hits, 1e-9), 1)
 }
