@@ -8,7 +8,6 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/infer"
-	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/loop"
 	"dropsight/internal/locate/route"
 )
@@ -142,36 +141,6 @@ func (l *Locator) bearOut(w *weighing, verdicts []infer.Verdict) bool {
 		}
 	}
 	return agreed || dead > 0 && dead == standing
-}
-
-// agreement returns the log of the odds that the traces of a fault's time follow probes, and are not random.
-// A five-tuple counts once, however often it was hit, since its trace is the same each time.
-func (l *Locator) agreement(w *weighing, v *infer.Verdict) (odds float64) {
-	type tuple struct {
-		route route.Route
-		harm  float64 // the log of the odds that its probes cross the site, from their harm alone
-	}
-	var tuples []tuple
-	index := map[api.Tuple]int{}
-	for _, h := range w.During(v.Hull()) { // all of them, since which a finding has taken depends on their traces
-		if !h.Mapped() || h.Count() > 1 || !slices.ContainsFunc(v.On, func(on interval.Interval) bool { return on.Holds(h.At) }) {
-			continue
-		}
-		i, seen := index[h.Tuple]
-		if !seen {
-			i, index[h.Tuple], tuples = len(tuples), len(tuples), append(tuples, tuple{route: h.Taken()})
-		}
-		tuples[i].harm += math.Log1p(v.Rate[h.Class()]/w.Baseline(h)) - v.Total()*float64(h.FollowUp)/l.meter.TrainLength(h.Route.Src)
-	}
-	const surest = 7 // another fault may have hit it, and a trace can stray
-	for _, t := range tuples {
-		chance := func(r route.Route) float64 {
-			p, harm := float64(l.fabric.Crosses(v.Site, r)), math.Exp(min(max(t.harm, -surest), surest))
-			return 1 - p + p*harm
-		}
-		odds += math.Log(chance(t.route) / chance(t.route.Untraced()))
-	}
-	return odds
 }
 
 func (s following) notices(now api.Instant) []string {
