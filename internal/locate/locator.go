@@ -83,6 +83,7 @@ func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
 	if t != nil && !flat(t) {
 		l.fabric = route.New(t)
 		l.meter, l.surveys, l.hosts.Mates = exposure.New(l.fabric), survey.NewBook(l.fabric), l.fabric.Mates
+		l.traces.moved = l.meter.Changed
 	}
 	for _, kind := range [...]api.Kind{api.Loss, api.Corruption, api.Delay} {
 		l.pools = append(l.pools, &weighing{Pool: pool.New(kind, l.fabric, l.meter), params: l.options.params(kind)})

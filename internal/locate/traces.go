@@ -26,7 +26,8 @@ type traces struct {
 	answered bool        // some switch has, ever
 	probing  api.Instant // since when agents have sent probes that could be traced
 
-	moves map[topology.DeviceID][]interval.Interval // the latest times in which a switch changed its routes
+	moves map[topology.DeviceID][]interval.Interval  // the latest times in which a switch changed its routes
+	moved func(topology.DeviceID, interval.Interval) // hears of each, if set
 	// Counts that fade: of traces with several answers and those that mix paths, of traces repeated at once and those
 	// that took another path, and of all traces and those that skipped a switch.
 	whole, mixed, repeated, forked, all, skipping float64
@@ -148,6 +149,9 @@ func (s *traces) noteMove(at topology.DeviceID, when interval.Interval) {
 		s.moves = map[topology.DeviceID][]interval.Interval{}
 	}
 	s.moves[at] = append(s.moves[at][max(0, len(s.moves[at])+1-kept):], when)
+	if s.moved != nil {
+		s.moved(at, when)
+	}
 }
 
 // review is called once a second.

@@ -57,6 +57,7 @@ func (m *Meter) LastCrossed(l topology.LinkID) api.Instant { return m.links[l].l
 // Down notes that a cable lost everything until the given time. Routes have moved off it then, unless it works again.
 func (m *Meter) Down(l topology.LinkID, until api.Instant) {
 	m.links[l].down, m.links[m.fabric.Links[l].Reverse].down = until, until
+	m.linkChanged(l, interval.At(until))
 }
 
 // inUse reports whether a link carried traffic during v, as far as traces show.

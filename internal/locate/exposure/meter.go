@@ -316,6 +316,13 @@ func (m *Meter) Live(id route.EndID, v interval.Interval) bool {
 	return listened || m.ends[id].beating && !m.ends[id].tallied
 }
 
+// Sent reports whether an end vouches that its trains left during v. One that sends heartbeats without tallies is presumed to.
+func (m *Meter) Sent(id route.EndID, v interval.Interval) bool {
+	e := &m.ends[id]
+	covered, rate := e.sent.mean(v)
+	return e.tallied && covered > 0.999 && rate > 0 || e.beating && !e.tallied
+}
+
 // TrainLength returns the mean number of probes in the trains that an end sends, or in the fleet's if id is negative.
 func (m *Meter) TrainLength(id route.EndID) float64 {
 	if id >= 0 && m.ends[id].trainLength > 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
@@ -27,6 +28,7 @@ type shares struct {
 	waiting  []survey
 	weighed  api.Instant
 	version  int
+	changes  [][]interval.Interval // by device
 }
 
 type share struct {
@@ -44,7 +46,9 @@ type survey struct {
 	at         api.Instant // its arrival
 }
 
-func newShares(f *route.Fabric) shares { return shares{links: make([]share, len(f.Links))} }
+func newShares(f *route.Fabric) shares {
+	return shares{links: make([]share, len(f.Links)), changes: make([][]interval.Interval, len(f.Devices))}
+}
 
 // Survey takes in the trace of a train that was drawn at random.
 func (m *Meter) Survey(t route.Trace, now api.Instant) {
@@ -63,7 +67,11 @@ func (m *Meter) Weigh(now api.Instant) {
 	for len(m.waiting) > 0 && now.Sub(m.waiting[0].at) >= shareDelay {
 		s := m.waiting[0]
 		m.waiting = m.waiting[1:]
-		m.addDraws(s)
+		m.eachDraw(s, func(l topology.LinkID, d draw) {
+			if m.links[l].add(d); d.perhaps > d.surely {
+				m.excuse(s.way, l, d.perhaps)
+			}
+		})
 		for _, c := range s.prior.Links {
 			if link := &m.links[c.Link]; link.last < s.at.Add(-time.Second) && link.held <= s.at && s.way.P(c.Link) == 0 {
 				link.missed += float64(c.P)
@@ -86,7 +94,10 @@ func (m *Meter) Weigh(now api.Instant) {
 			if up {
 				s.fade(fade)
 			}
-			if is != was {
+			if is != was && m.undone(id, is/was) {
+				s.estimator, s.missed = estimator{}, 0
+				m.reweighed(id, now)
+			} else if is != was {
 				m.setWeight(id, is)
 			}
 		}
@@ -105,8 +116,26 @@ func (m *Meter) Avoided(l topology.LinkID) bool {
 	return missed >= expected || m.fabric.Weight(l) == 0
 }
 
-// addDraws takes in a survey's choice at each switch that it certainly passed.
-func (m *Meter) addDraws(s survey) {
+// undone reports whether the surveys that still wait speak against changing a link's weight by a factor.
+// Routes have then moved back already, as they do after a cable was down for a moment.
+func (m *Meter) undone(l topology.LinkID, factor float32) bool {
+	odds := 0.0 // against it, from the best time on
+	for _, s := range m.waiting {
+		if s.prior.P(l) == 0 {
+			continue
+		}
+		m.eachDraw(s, func(k topology.LinkID, d draw) {
+			if k == l {
+				d.surely, d.perhaps = d.perhaps, d.surely // the doubt now goes to the change
+				odds = max(odds-d.odds(max(float64(factor), route.LeastWeight)), 0)
+			}
+		})
+	}
+	return odds > undoneOdds
+}
+
+// eachDraw visits a survey's choice at each switch that it certainly passed.
+func (m *Meter) eachDraw(s survey, visit func(topology.LinkID, draw)) {
 	f := m.fabric
 	for links := s.way.Links; len(links) > 0; {
 		from, n, passed, likeliest := f.Links[links[0].Link].From, 0, float32(0), float32(0)
@@ -127,13 +156,12 @@ func (m *Meter) addDraws(s survey) {
 			total += weight(l)
 		}
 		for _, l := range next {
-			link, p := &m.links[l], float64(s.way.P(l))
+			p := float64(s.way.P(l))
 			d := draw{surely: p, perhaps: p, own: weight(l), others: total - weight(l)}
 			if !answered {
 				d.surely, d.perhaps = 0, p/float64(likeliest)
-				m.excuse(s.way, l, d.perhaps)
 			}
-			link.add(d)
+			visit(l, d)
 		}
 	}
 }
@@ -154,6 +182,7 @@ func (m *Meter) setWeight(l topology.LinkID, weight float32) {
 		m.links[sibling].forget(weight < f.Weight(l))
 	}
 	m.noteFalls(l, weight)
+	m.reweighed(l, m.weighed)
 	f.SetWeight(l, weight)
 	m.Rerouted()
 }

@@ -7,6 +7,8 @@ const (
 	refineOdds, evenOdds = 2.5, 2
 	// A change needs odds of changeMargin more than the log of the number of links, so that false ones are as rare in any fabric.
 	changeMargin = 7
+	// undoneOdds against it, from the latest surveys, show that it is over.
+	undoneOdds = 5
 )
 
 // factors are the changes of a weight that are watched for. The estimate that follows is not limited to them.
@@ -18,6 +20,15 @@ type draw struct {
 	// must not look lightly used, nor its siblings heavily.
 	surely, perhaps float64
 	own, others     float64 // the weights of the link and of the rest of the group
+}
+
+// odds returns the log of how much likelier the draw is if the link's weight has changed by a factor.
+func (d draw) odds(factor float64) float64 {
+	took := d.surely
+	if factor < 1 {
+		took = d.perhaps
+	}
+	return took*math.Log(factor) - math.Log1p((factor-1)*d.own/(d.own+d.others))
 }
 
 // A tally of draws estimates a link's weight against the rest of its group as took/passed.
@@ -52,11 +63,8 @@ func (e *estimator) add(d draw) {
 	e.least.add(d.surely, d.others)
 	e.most.add(d.perhaps, d.others)
 	for i, factor := range factors {
-		c, took := &e.tests[i], d.surely
-		if factor < 1 {
-			took = d.perhaps
-		}
-		if c.odds += took*math.Log(factor) - math.Log1p((factor-1)*d.own/(d.own+d.others)); c.odds <= 0 {
+		c := &e.tests[i]
+		if c.odds += d.odds(factor); c.odds <= 0 {
 			*c = cusum{}
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
@@ -18,13 +19,14 @@ type uplinks struct {
 	rng      *rand.Rand
 	now      api.Instant
 	weights  []float64
+	pace     int     // times the usual number of surveys
 	silent   float64 // the share of all traces that get no answer
 	answered float64 // the share of traces that spine 0 answers
 }
 
 func newUplinks(t *testing.T, spines int, seed uint64) *uplinks {
 	text := "device,role,port,address,peer_device,peer_port\n"
-	u := &uplinks{rng: rand.New(rand.NewPCG(seed, 0)), answered: 1}
+	u := &uplinks{rng: rand.New(rand.NewPCG(seed, 0)), answered: 1, pace: 1}
 	for s := range spines {
 		text += fmt.Sprintf("a,switch,%d,,s%[1]d,a\ns%[1]d,switch,b,10.9.0.%d,b,%[1]d\n", s, s+1)
 		u.weights = append(u.weights, 1)
@@ -44,7 +46,7 @@ func (u *uplinks) run(seconds int) {
 	}
 	for range seconds {
 		u.now = u.now.Add(time.Second)
-		for range u.weights {
+		for range u.pace * len(u.weights) {
 			spine := 0
 			for r := u.rng.Float64() * total; r >= u.weights[spine]; spine++ {
 				r -= u.weights[spine]
@@ -130,5 +132,37 @@ func TestEvenWeightsStayEven(t *testing.T) {
 				t.Errorf("%d spines, of which one answers %g of traces: %d changes in 50 minutes", spines, answered, changes)
 			}
 		}
+	}
+}
+
+// Surveys count 6 s late. By then a cable that was down for a moment is long back.
+func TestAnOutageThatIsOverChangesNoWeight(t *testing.T) {
+	for seed := range uint64(20) {
+		u := newUplinks(t, 2, seed)
+		u.pace = 20
+		u.run(20)
+		u.weights[0] = 0
+		u.run(2)
+		u.weights[0] = 1
+		for second := range 15 {
+			if u.run(1); u.off() > 1.5 {
+				t.Fatalf("seed %d: %d s later the link's share is off by a factor of %.1f", seed, second+1, u.off())
+			}
+		}
+	}
+}
+
+func TestLoadsAreUnsettledAroundALinkThatWasDrained(t *testing.T) {
+	u := newUplinks(t, 3, 1)
+	u.run(60)
+	drained := interval.At(u.now)
+	spine, other := u.fabric.Links[0].To, u.fabric.Links[1].To
+	if u.Unsettled(spine, drained) {
+		t.Error("the loads are unsettled before any change")
+	}
+	u.weights[0] = 0
+	u.run(120)
+	if !u.Unsettled(spine, drained) || u.Unsettled(other, drained) || u.Unsettled(spine, interval.At(u.now)) {
+		t.Errorf("the changes are %v", u.changes)
 	}
 }

@@ -36,17 +36,19 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 	was := v.public
 	*v = vetting{proposed: f.place, public: f.place, at: now, proven: t.Fabric == nil || len(f.sites) == 0 || f.form < shortlist || f.form == atHost}
 	if !v.proven {
-		others, peers := t.contemporaries(f)
 		claim := f.claim()
+		claim.Rerouted = !claim.Whole && t.unsettled(f)
+		others, peers := t.contemporaries(f, claim.Rerouted)
 		if f.pool != nil {
 			claim.Nearby = f.pool.During(claim.During)
+			claim.Background = f.pool.PerTrain() * t.Meter.PresumedAt(claim.During.Middle()).Trains() * claim.During.Length().Seconds()
 		}
 		ruling := t.measurements(f).Check(claim, claims(others), claims(peers))
 		slog.Debug("veto", "finding", f.number, "sites", t.Fabric.Label(f.sites...), "whole", claim.Whole, "covered", ruling.Covered,
 			"selective", ruling.Selective, "uncleared", t.Fabric.Label(ruling.Suspects...), "hits", f.total.trains)
 		// The search needs a peer's site as well as this one, so it is no alternative.
 		ruling.Suspects = slices.DeleteFunc(ruling.Suspects, func(s route.Site) bool {
-			return slices.ContainsFunc(peers, func(g *finding) bool {
+			return !claim.Rerouted && slices.ContainsFunc(peers, func(g *finding) bool {
 				return far*g.total.trains >= f.total.trains && g.named() && t.partOf(&g.place, &place{form: oneCable, links: t.Fabric.Members(s)}) && s.Kind <= route.Cable
 			})
 		})
@@ -68,17 +70,32 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 }
 
 // contemporaries returns the other findings of f's kind and time: those that are far larger or shadow it, and the rest.
-func (t *Tracker) contemporaries(f *finding) (larger, peers []*finding) {
+// Only loads show that a finding is needed beside a somewhat larger or an earlier one, so those count as larger too while routes are unsettled.
+func (t *Tracker) contemporaries(f *finding, unsettled bool) (larger, peers []*finding) {
 	for _, g := range t.all {
-		switch {
+		switch earlier := f.state == "" && g.state != ""; {
 		case g == f || g.kind != f.kind || g.state == api.Withdrawn || len(g.sites) == 0 || !g.recount().during.Widen(time.Second).Meets(f.total.during):
-		case g.total.trains > far*f.total.trains, f.state == "" && g.state != "" && t.stands(g) && t.shadows(g, f):
+		case g.total.trains > far*f.total.trains, earlier && t.stands(g) && t.shadows(g, f),
+			unsettled && (earlier || g.total.trains > f.total.trains):
 			larger = append(larger, g)
 		case g.total.trains > 0:
 			peers = append(peers, g)
 		}
 	}
 	return larger, peers
+}
+
+// unsettled reports whether routes have lately changed at a switch of a finding's place, or at one that most of its hits passed.
+func (t *Tracker) unsettled(f *finding) bool {
+	return slices.ContainsFunc(slices.Concat(t.Fabric.Members(f.sites[0]), t.traversed(f.hits)), func(l topology.LinkID) bool {
+		link := &t.Fabric.Links[l]
+		return !t.Fabric.HostLink(l) && (t.Meter.Unsettled(link.From, f.total.during) || t.Meter.Unsettled(link.To, f.total.during))
+	})
+}
+
+// traversed returns the links that most of the traced hits crossed.
+func (t *Tracker) traversed(hits []*pool.Hit) []topology.LinkID {
+	return t.shared(filter(spread(hits, 256), func(h *pool.Hit) bool { return h.Mapped() && h.Taken().Traced() }))
 }
 
 // shadows reports whether all of f's hits that were traced crossed g's place.
@@ -107,6 +124,7 @@ func (f *finding) claim() veto.Claim {
 	return veto.Claim{
 		Sites: f.sites, Links: f.links, Switch: f.form == oneSwitch, Hits: f.hits, During: f.total.during,
 		Whole: f.total.hole(), Rate: f.perTrain, Noise: f.usual / max(f.usual+f.perSecond, 1e-9),
+		Usual: f.usual * f.total.during.Length().Seconds(),
 	}
 }
 

@@ -1,7 +1,6 @@
 package veto
 
 import (
-	"math"
 	"slices"
 
 	"dropsight/internal/api"
@@ -52,46 +51,46 @@ func (c *check) picksPairs() bool {
 	return due > 0.5 && traffic < due*load.Through(c.Sites[0])/2
 }
 
-// concentrated reports whether most witnesses crossed a site, and far more than the claim's traffic does.
-// That share is the larger of what the topology allows and what surveys have seen, since hashes may be polarized.
-func (c *check) concentrated(s route.Site) bool {
-	f, surveyed, crossing := c.Fabric, 1.0, 0.5
-	for _, l := range f.Members(c.Sites[0]) {
-		for _, p := range c.Surveys.Across(l) {
-			if !p.Chosen && f.Crosses(c.Sites[0], p.Route) > 0 && !slices.ContainsFunc(c.larger, func(o Claim) bool { return o.reach(f, p.Route) > 0 }) {
-				surveyed, crossing = surveyed+1, crossing+float64(f.Crosses(s, p.Route))
-			}
-		}
-	}
-	var known, crossed, allowed float64
-	for _, w := range c.witnesses {
-		if p, r := f.Crosses(s, w.route), w.route.Untraced(); w.route.Traced() || p == 0 || p >= route.Certain {
-			known, crossed = known+1, crossed+float64(p)
-			allowed += min(float64(f.Crosses(s, r)/max(f.Crosses(c.Sites[0], r), 1e-6)), 1)
-		}
-	}
-	seen, due := crossed/(known+1), crossing/surveyed
-	if allowed < route.Certain*known {
-		due = max(due, allowed/known)
-	} else {
-		known *= surveyed / (known + surveyed) // the topology does not say, so both shares are drawn
-	}
-	return seen > max(mostWitnessesFrom, due) && known*(seen*math.Log(seen/due)+(1-seen)*math.Log((1-seen)/(1-due))) > concentratedFrom
-}
-
-// harmsOthers reports whether trains that crossed a site and kept off the claim came to harm like the claim's.
-func (c *check) harmsOthers(s route.Site) bool {
-	rates, pairs, apart := c.rates(), map[pair]bool{}, c.apartFrom(s)
-	for _, h := range pool.Spread(c.Nearby, mostNearby) {
+// othersHarmed counts, by pair of hosts, the hits like the claim's that crossed a site and kept off the claim, but for those that are accounted for.
+func (c *check) othersHarmed(s route.Site, accounted func(*pool.Hit) bool) map[pair]float64 {
+	nearby, rates, apart, hits := pool.Spread(c.Nearby, mostNearby), c.rates(), c.apartFrom(s), map[pair]float64{}
+	for _, h := range nearby {
 		if !h.Mapped() || h.Retest || apart[h.Owner] || rates[h.Class()] <= avoidingShare*min(c.Rate, 1) {
 			continue
 		}
 		r := h.Taken()
-		if c.reach(c.Fabric, r) == 0 && c.Fabric.Crosses(s, r) >= total && !c.behindOutage(r) && !c.onWayBack(r, s) {
-			pairs[pairOf(r)] = true
+		if c.Fabric.Crosses(s, r) >= total && c.reach(c.Fabric, r) == 0 && !c.behindOutage(r) && !c.onWayBack(r, s) && !accounted(h) {
+			hits[pairOf(r)] += float64(len(c.Nearby)) / float64(len(nearby))
 		}
 	}
-	return len(pairs) >= leastAvoiding
+	return hits
+}
+
+// harmsOthers reports whether other pairs of hosts came to harm across a site, as the claim's did.
+func (c *check) harmsOthers(s route.Site) bool {
+	const part = 0.25 // of the hits that each of the claim's pairs has; the baseline gives a pair one at most
+	pairs := 0
+	for _, hits := range c.othersHarmed(s, c.accounted) {
+		if c.Whole || hits >= part*float64(len(c.Hits))/float64(c.pairs) {
+			pairs++
+		}
+	}
+	return pairs >= leastAvoiding
+}
+
+// harmedBeside reports whether the traffic that would clear a site came to so much harm that it cannot.
+func (c *check) harmedBeside(s route.Site) bool {
+	const least = 8
+	if c.Whole {
+		return false
+	}
+	all := 0.0
+	for _, hits := range c.othersHarmed(s, func(h *pool.Hit) bool { // by another finding, or by a trace that is out of date
+		return h.Owner != 0 && h.Owner != c.witnesses[0].Owner || c.reach(c.Fabric, h.Route.Untraced()) > 0 || c.accounted(h)
+	}) {
+		all += hits
+	}
+	return all >= least+avoidingShare*float64(len(c.Hits))+c.Background
 }
 
 // masked reports whether a route probably crosses another fault, which is too heavy for it to show the claim's.

@@ -9,17 +9,25 @@ const (
 	avoidingShare, leastAvoiding = 0.1, 2
 	// Their traces must be from as many moments, and from avoidingMoments of all: each flap of a route makes a few traces wrong.
 	avoidingMoments = 0.2
+	// A trace is fresh within so long of its hit. Older ones refute nothing once there are enoughFresh: one route change makes them all wrong.
+	freshWithin, enoughFresh = 300 * time.Millisecond, 8
 	// shadowMoments is how often traces must have led round another fault, for hits not to be its own.
 	// Routes move because of faults, and move back, at each switch in its own time.
 	shadowMoments = 6
 	// A suspect may be one of two faults if it accounts for leastPart of the witnesses. Only the mostPaired largest are tried so.
 	leastPart, mostPaired = 0.25, 24
+	// A class of harm is usual for a fault from this share of its hits.
+	usualShare = 0.05
 	// slack is the factor by which a rate may be off.
 	slack = 1.4
+	// doubled is that for a link whose sibling may have gone out of use unnoticed.
+	doubled = 2.4
 
-	// concentratedFrom is the odds, as a natural log, from which witnesses share a suspect more than the claim can explain.
-	// They must be mostWitnessesFrom of them.
-	concentratedFrom, mostWitnessesFrom = 7, 0.7
+	// lopsidedFrom is the odds, as a natural log, from which witnesses share a suspect more than the claim can explain.
+	// They must be mostWitnessesFrom of them, or bothWitnessesFrom for two suspects.
+	lopsidedFrom, mostWitnessesFrom, bothWitnessesFrom = 7, 0.65, 0.75
+	// A bunch is so many witnesses, and such a share of all, whose traces one route change could have made wrong. Up to mostBunches are set aside.
+	leastBunch, bunchShare, mostBunches = 5, 0.25, 8
 
 	// total is the rate from which a site is taken to lose everything.
 	total = 0.5

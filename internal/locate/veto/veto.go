@@ -5,8 +5,10 @@
 // crossed stays a suspect until one of these clears it:
 //
 //	witness.go   enough of those five-tuples went round it, at more moments than a route change could fake
-//	clear.go     a trace got across it while the loss was total; or
-//	             traffic between live hosts crossed it while the fault was on, and kept off the proposed place
+//	bypass.go    traffic between live hosts crossed it while the fault was on, and kept off the proposed place
+//	clear.go     a trace got across it while the loss was total
+//
+// A site that most of those five-tuples keep to stays all the same (lopsided.go), and other faults' hits do not count (others.go).
 //
 // It does no I/O, and has no exemptions.
 package veto
@@ -35,6 +37,10 @@ type Claim struct {
 	Whole  bool    // it is about trains that were lost whole
 	Rate   float64 // the chance that it harms a train
 	Noise  float64 // the share of its hits that the baseline would have given
+	// Usual is the hits that the baseline would have given its site during its time, and Background those of the whole fleet.
+	Usual, Background float64
+	// Rerouted says that it is a partial loss, and that routes have lately changed on its way. Its Rate may then be far off.
+	Rerouted bool
 }
 
 // Measurements are what can clear a suspect.
@@ -62,35 +68,52 @@ type Ruling struct {
 type check struct {
 	Measurements
 	Claim
-	larger, peers []Claim
-	witnesses     []witness
-	pairs         int                 // of hosts that it has hit
-	spells        []interval.Interval // in which it did harm
-	selective     bool                // it spares most pairs of hosts, or most five-tuples, altogether
+	larger, peers  []Claim
+	witnesses      []witness
+	pairs          int                 // of hosts that it has hit
+	heard          float64             // the share of the traced five-tuples that are witnesses
+	spells         []interval.Interval // in which it did harm
+	middle, around interval.Interval   // see middleHalf; and the time of the surveys that speak for the claim's
+	cutOff         map[[2]int32]bool   // see racksCutOff
+	selective      bool                // it spares most pairs of hosts, or most five-tuples, altogether
 }
 
 // Check examines a claim, which must have a site. Beside it are the faults of the same time that are far larger, and the rest.
 func (m Measurements) Check(claim Claim, larger, peers []Claim) Ruling {
 	c := &check{Measurements: m, Claim: claim, larger: larger, peers: peers}
+	c.Untraced = c.Untraced || c.Rerouted && !c.seenInUse()
 	all := c.callWitnesses()
 	c.pairs = pairsOf(all)
 	if c.witnesses = c.independent(all, larger); c.witnesses == nil {
 		return Ruling{Covered: len(all) > 0}
 	}
+	if !c.Whole { // a hit that a peer may have caused refutes nothing
+		if own := c.independent(c.witnesses, peers); own != nil {
+			c.witnesses = own
+		}
+	}
+	c.middle, c.around = c.middleHalf(), c.Surveys.Around(c.During, bracket)
+	c.cutOff = c.racksCutOff()
 	c.selective = c.Whole || c.picksPairs()
 	ruling := Ruling{Selective: c.selective && c.Rate < total}
 	// Two faults are tried in place of a switch, which is the wider blame, or of a site that the traces never got to.
 	paired := c.Switch && !c.Whole || c.Whole && c.diedBefore(c.Sites[0])
-	var partial []suspect
+	var suspects, partial []suspect
 	for _, site := range c.suspects() {
-		s := c.weigh(site)
+		suspects = append(suspects, c.weigh(site))
+	}
+	var lopsided []route.Site
+	if !c.Whole || c.Rate < total {
+		lopsided = c.lopsided(suspects)
+	}
+	for _, s := range suspects {
 		// Routes that flap make some traces wrong at many moments, and a fault that picks pairs spares the traffic that would clear it.
-		alone := !c.refuted(s)
-		concentrated := !(c.Whole && c.Rate >= total) && (alone || s.total > mostWitnessesFrom*float64(len(c.witnesses))) && c.concentrated(site)
+		alone, keptTo := !c.refuted(s), slices.Contains(lopsided, s.site)
 		switch {
-		case alone && concentrated, (alone || concentrated) && !c.cleared(site):
-			ruling.Suspects = append(ruling.Suspects, site)
-		case !alone && paired && s.total >= leastPart*float64(len(c.witnesses)) && !c.cleared(site):
+		case (alone || keptTo) && c.tested(s.site):
+		case keptTo && (alone || !c.Whole), (alone || keptTo) && !c.cleared(s.site), alone && c.harmedBeside(s.site):
+			ruling.Suspects = append(ruling.Suspects, s.site)
+		case !alone && paired && s.total >= leastPart*float64(len(c.witnesses)) && !c.cleared(s.site):
 			partial = append(partial, s)
 		}
 	}

@@ -43,8 +43,10 @@ type rig struct {
 }
 
 // newRig has every host vouch for all of the time, but for the deaf ones.
-func newRig(t *testing.T, deaf ...string) *rig {
-	f := surveytest.New(t, racks, 1)
+func newRig(t *testing.T, deaf ...string) *rig { return newRigOn(t, racks, deaf...) }
+
+func newRigOn(t *testing.T, spec clos.Spec, deaf ...string) *rig {
+	f := surveytest.New(t, spec, 1)
 	r := &rig{Fleet: f, Measurements: veto.Measurements{Fabric: f.Fabric, Meter: exposure.New(f.Fabric), Surveys: f.Book}}
 	r.Unsettled = func(route.Route) bool { return false }
 	r.pool, r.claim = pool.New(api.Loss, f.Fabric, r.Meter), r.claimOf(uplink, floor)

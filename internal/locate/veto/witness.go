@@ -3,13 +3,13 @@ package veto
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 // A witness is a harmed five-tuple.
@@ -18,6 +18,20 @@ type witness struct {
 	route route.Route
 	// doubt is the time between the hit and its trace. If routes moved in it, the trace is wrong.
 	doubt interval.Interval
+}
+
+// seenInUse reports whether a trace crossed the claim's likeliest site while it did most of its harm.
+// If none did, it may have been out of use, and have got the hits that were traced just after routes came back to it.
+func (c *check) seenInUse() bool {
+	n := len(c.Hits)
+	if n == 0 {
+		return false
+	}
+	site, most := c.Sites[0], interval.Of(c.Hits[n/8].At, c.Hits[n-1-n/8].At)
+	return slices.ContainsFunc(c.Fabric.Members(site), func(l topology.LinkID) bool { return len(c.Surveys.During(l, most)) > 0 }) ||
+		slices.ContainsFunc(c.Hits, func(h *pool.Hit) bool {
+			return h.Mapped() && h.Taken().Traced() && most.Holds(h.TakenBy().At) && c.took(h.Taken(), site)
+		})
 }
 
 // callWitnesses takes one hit of each five-tuple, the traced ones first, in the order in which their doubts end.
@@ -43,6 +57,7 @@ func (c *check) callWitnesses() []witness {
 			untraced = append(untraced, witness{Hit: h, route: r.Untraced()})
 		}
 	}
+	c.heard = min(mostWitnesses/float64(max(len(traced), 1)), 1)
 	traced = pool.Spread(traced, mostWitnesses)
 	slices.SortFunc(traced, func(a, b witness) int { return cmp.Compare(a.doubt.Until, b.doubt.Until) })
 	return append(traced, pool.Spread(untraced, mostWitnesses)...)
@@ -58,47 +73,6 @@ func (m *moments) add(w *witness) {
 	if w.doubt.From > m.until {
 		m.n, m.until = m.n+1, w.doubt.Until
 	}
-}
-
-// independent leaves out the witnesses that another fault may have harmed. It returns nil if the rest could be that fault's too,
-// with traces that were made after routes had moved.
-func (c *check) independent(all []witness, others []Claim) (own []witness) {
-	rates := make([][infer.Classes]float64, len(others))
-	for i := range others {
-		rates[i] = others[i].rates()
-	}
-	theirs := func(w *witness, r route.Route) bool {
-		chance := 0.0
-		for i := range others {
-			if o := &others[i]; o.During.Widen(time.Second).Meets(w.During()) {
-				chance += rates[i][w.Class()] * o.reach(c.Fabric, r)
-			}
-		}
-		return chance > 0 && slack*chance >= min(c.Rate, 1)*c.reach(c.Fabric, r)/2
-	}
-	var apart int
-	var led moments
-	for i := range all {
-		switch w := &all[i]; {
-		case c.Whole && c.Rate >= total && !w.route.Traced() && !c.surelyTheirs(w, others):
-			apart++ // dead siblings share such trains, and only the counts show that it takes both
-		case theirs(w, w.route):
-			continue
-		case theirs(w, w.route.Untraced()):
-			led.add(w)
-		default:
-			apart++
-		}
-		own = append(own, all[i])
-	}
-	if apart < len(all) && led.n < shadowMoments && (apart < leastAvoiding || float64(apart) < avoidingShare*float64(len(all))) {
-		return nil
-	}
-	return own
-}
-
-func (c *check) surelyTheirs(w *witness, others []Claim) bool {
-	return slices.ContainsFunc(others, func(o Claim) bool { return o.Whole && o.reach(c.Fabric, w.route) >= route.Certain })
 }
 
 // rates returns the chance that a claim's fault gives a train a hit of each class.
@@ -127,13 +101,16 @@ type suspect struct {
 
 // weigh allows a site to lose everything. One that few of a pair's trains cross still cannot account for losing most of them.
 func (c *check) weigh(site route.Site) suspect {
-	s := suspect{site: site}
+	s, off := suspect{site: site}, slack
+	if !c.Whole {
+		off = doubled
+	}
 	part := func(r route.Route) float64 {
 		const least = 1e-6
 		if c.reach(c.Fabric, r) == 0 {
 			return 1 // it speaks no more against the suspect than against the claim
 		}
-		return min(slack*float64(c.Fabric.Crosses(site, r))/max(min(c.Rate, 1)*float64(c.Fabric.Crosses(c.Sites[0], r)), least), 1)
+		return min(off*float64(c.Fabric.Crosses(site, r))/max(min(c.Rate, 1)*float64(c.Fabric.Crosses(c.Sites[0], r)), least), 1)
 	}
 	for i, w := range c.witnesses {
 		s.traced, s.anyways = append(s.traced, part(w.route)), append(s.anyways, part(w.route.Untraced()))
@@ -142,16 +119,35 @@ func (c *check) weigh(site route.Site) suspect {
 	return s
 }
 
+// fresh reports whether a witness was traced just after its hit.
+func (w *witness) fresh() bool { return w.route.Traced() && w.doubt.Length() < freshWithin }
+
+// freshlyTraced counts the witnesses whose fresh traces show whether they crossed a site.
+func (c *check) freshlyTraced(site route.Site) (n int) {
+	for i := range c.witnesses {
+		w := &c.witnesses[i]
+		if p := c.Fabric.Crosses(site, w.route); w.fresh() && (p == 0 || p >= route.Certain) {
+			n++
+		}
+	}
+	return n
+}
+
 // refuted reports whether too many of the witnesses went round all of some suspects for those to be the cause.
 func (c *check) refuted(suspects ...suspect) bool {
 	var byTopology, byTrace, traced float64
 	var led, all moments
+	anyTrace := c.Whole || c.freshlyTraced(suspects[0].site) < enoughFresh
 	for i := range c.witnesses {
 		w, anyways, asTraced := &c.witnesses[i], 1.0, 1.0
 		for _, s := range suspects {
 			anyways, asTraced = max(anyways-s.anyways[i], 0), max(asTraced-s.traced[i], 0)
 		}
-		if byTopology += min(anyways, asTraced); w.route.Traced() {
+		byTopology += min(anyways, asTraced)
+		if !c.Whole && !w.route.Traced() && w.Path != nil && w.Path.Asked != 0 {
+			traced++ // a switch that has many hits stops answering, so traces lean to the others
+		}
+		if w.route.Traced() && (anyTrace || w.fresh()) {
 			if traced++; asTraced > anyways {
 				byTrace += asTraced - anyways
 				led.add(w)
@@ -163,5 +159,7 @@ func (c *check) refuted(suspects ...suspect) bool {
 		byTrace = 0
 	}
 	const mostNeeded = 0.6
-	return byTopology+byTrace >= leastAvoiding+min(c.Noise, mostNeeded)*float64(len(c.witnesses)) && byTopology/float64(len(c.witnesses))+byTrace/max(traced, 1) >= min(avoidingShare+c.Noise, mostNeeded)
+	// The baseline's hits are few to a switch, so all of them get their traces, where the fault's do not.
+	noise := max(min(c.Noise, mostNeeded)*float64(len(c.witnesses)), mostNeeded*min(c.Usual*c.heard, traced))
+	return byTopology+byTrace >= leastAvoiding+noise && byTopology/float64(len(c.witnesses))+byTrace/max(traced, 1) >= min(avoidingShare+c.Noise, mostNeeded)
 }
