@@ -69,7 +69,8 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 	}
 	// Switches that limit their replies silence all traces the same way, so where those died counts only for so much.
 	data := difference - penalties - silence + min(max(silence, -s.Margin/2), s.Margin/2)
-	if data > 0 || len(old) != len(fresh) || math.Abs(priors) > s.Margin && !s.hole(old[0]) {
+	// With many hits, errors alone would pay for the costlier of two explanations.
+	if data > 0 || len(old) != len(fresh) || errors > s.Penalty && math.Abs(priors) > s.Margin && !s.hole(old[0]) {
 		data = math.Copysign(max(math.Abs(data)-errors, s.byTraces(data, old, fresh, rest)), data)
 	}
 	return priors + data/max(weight/max(hits, 1e-9), 1)
