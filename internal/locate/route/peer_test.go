@@ -87,3 +87,20 @@ func TestTrafficForAHostWithAnIdleLegMayCrossThePeerLink(t *testing.T) {
 		}
 	}
 }
+
+// Its traffic is not shared with the uplinks', so a fault on it is no fault of their group.
+func TestAPeerLinkIsOnNoSideOfItsSwitches(t *testing.T) {
+	topo, err := topology.Parse([]byte(mlag))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := New(topo)
+	peerLink, _ := topo.Find(api.Link{FromDevice: "a", FromPort: "peer", ToDevice: "b", ToPort: "peer"})
+	a, b := topo.Links[peerLink].From, topo.Links[peerLink].To
+	if f.Has(Site{Kind: FromAbove, Device: b}, peerLink) || f.Has(Site{Kind: Downwards, Device: a}, peerLink) {
+		t.Error("a side has it")
+	}
+	if got := f.Around(peerLink); !slices.Equal(got, []Site{{Kind: Switch, Device: a}, {Kind: Switch, Device: b}}) {
+		t.Errorf("around it are %v", got)
+	}
+}

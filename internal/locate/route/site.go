@@ -10,7 +10,7 @@ import (
 // Kind is the sort of a Site.
 type Kind uint8
 
-// The kinds of site. The last four are the sides of a switch.
+// The kinds of site. The last four are the sides of a switch. A link within a tier, such as a peer link, is on none.
 const (
 	Link       Kind = iota // one direction of a cable
 	Cable                  // both
@@ -95,9 +95,9 @@ func (f *Fabric) Has(s Site, l topology.LinkID) bool {
 		}
 		return link.To == s.Device
 	case FromBelow, FromAbove:
-		return link.To == s.Device && f.rises(link) == (s.Kind == FromBelow)
+		return link.To == s.Device && f.rises(link) == (s.Kind == FromBelow) && !f.sideways(l)
 	case Upwards, Downwards:
-		return link.From == s.Device && f.rises(link) == (s.Kind == Upwards)
+		return link.From == s.Device && f.rises(link) == (s.Kind == Upwards) && !f.sideways(l)
 	}
 	return false
 }
@@ -117,7 +117,7 @@ func (f *Fabric) Around(l topology.LinkID) (sites []Site) {
 		}
 		sites = append(sites, Site{Kind: Switch, Device: side.Device})
 		// A side of one link is that link, and a switch with only one side is that switch.
-		if n := len(f.Members(side)); n > 1 && n < len(f.Devices[side.Device].In) {
+		if n := len(f.Members(side)); n > 1 && n < len(f.Devices[side.Device].In) && !f.sideways(l) {
 			sites = append(sites, side)
 		}
 	}
