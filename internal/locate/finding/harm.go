@@ -86,7 +86,7 @@ func (t *Tracker) Losing(now api.Instant) (beliefs []loop.Belief) {
 		if f.kind == api.Corruption || f.state != api.Open || len(f.sites) == 0 || f.sites[0].Kind == route.Everywhere || f.total.hole() || now.Sub(f.total.during.Until) > CloseAfter/2 {
 			continue
 		}
-		if b := (loop.Belief{Site: f.sites[0], Rate: f.perTrain}); f.congested || f.kind == api.Delay {
+		if b := (loop.Belief{Site: f.sites[0], Rate: f.perTrain}); f.congested || f.kind == api.Delay && t.pinned(&f.place) {
 			beliefs = append(beliefs, loop.Belief{Site: b.Site, Rate: 1})
 		} else if t.stands(f) {
 			beliefs = append(beliefs, b)
@@ -112,7 +112,7 @@ func (t *Tracker) await(f *finding, now api.Instant) {
 }
 
 // conclude turns harm into loss without a verdict. The test has placed it and given its rate, so it takes only
-// that most of its warnings have become final.
+// that most of its warnings have become final, or all of them if they are few.
 func (t *Tracker) conclude(f *finding, now api.Instant) {
 	if !f.early || now.Sub(f.since) < verdictWithin || 2*count(f.warnings, reported) <= len(f.warnings) {
 		return
@@ -133,7 +133,7 @@ func (t *Tracker) conclude(f *finding, now api.Instant) {
 			hits = append(hits, h)
 		}
 	}
-	if len(hits) < leastMoments {
+	if len(hits) < leastMoments && (len(hits) < 2 || count(f.warnings, reported) < len(f.warnings)) {
 		return
 	}
 	t.take(f, hits, nil)
