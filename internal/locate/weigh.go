@@ -114,7 +114,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 	for i := range verdicts {
 		v := &verdicts[i]
 		// A noisy fleet that has just started has neither baselines nor sure loads. So such a verdict is weighed again until it has.
-		early := l.now.Sub(l.meter.Began()) < startUp && (noise > 10*v.Hits && l.trickles(v, 2) || l.mayBeBackground(v))
+		early := l.now.Sub(l.meter.Began()) < startUp && (l.trickles(v, 0.5) || noise > 10*v.Hits && l.trickles(v, 2) || l.mayBeBackground(v))
 		if w.Kind == api.Loss && !known[v.Site].Named && (early || v.Score < w.params.Threshold+trickleScore && l.trickles(v, 1)) {
 			if v.Proven = false; early && v.Stands {
 				w.Touch(v.Hull())
