@@ -42,6 +42,8 @@ type Unanswered struct {
 	Path   *Path     `json:"path,omitempty"`   // every hop, traced after the visit
 	Before *Path     `json:"before,omitempty"` // as in Hit
 	Until  Instant   `json:"until,omitempty"`  // set if later visits to the peer were merged into this one
+	// Lasted is from the first train of its first visit to the last of that one. Version 0.2 does not say.
+	Lasted time.Duration `json:"lasted,omitempty"`
 }
 
 const (

@@ -89,6 +89,9 @@ func (l *Locator) judgeUnanswered() {
 			note(u.lost, p, v.during())
 			// Its first trains may have left before the loss began. Even the last may have, if the loss took its ack a tick later.
 			lost := time.Duration(min(v.Trains, longestVisit)) * tick
+			if v.Lasted > 0 {
+				lost = min(v.Lasted, time.Second) + tick/2
+			}
 			l.receive(&pool.Hit{Agent: v.report.Agent, Seq: v.report.Seq, Arrived: l.now, Unanswered: true, Hit: api.Hit{
 				Kind: api.Loss, Tuple: v.Tuple, Size: v.Size, Trains: v.Trains, Sent: v.Sent, Harmed: v.Sent,
 				At: v.At.Add(lost), Until: v.Until, Wall: v.Wall.Add(lost), Path: v.Path, Before: v.Before,

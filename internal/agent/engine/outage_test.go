@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"testing"
@@ -426,5 +427,22 @@ func TestASlowPathIsToldFromADeadOneInTime(t *testing.T) {
 		if visits == 0 {
 			t.Errorf("%d hosts: no visit was given up on", hosts)
 		}
+	}
+}
+
+// A visit skips ticks where the rate has no room for it, so its count of trains does not say when the last one left.
+func TestAnUnansweredVisitSaysWhenItEnded(t *testing.T) {
+	t.Parallel()
+	n := newNet(5, 4)
+	from, sent := n.nodes[0], map[api.Tuple]api.Instant{}
+	n.cut(func(src, dst int, out *wire.Outgoing) bool {
+		if src == 0 && isProbe(out) {
+			sent[out.Tuple] = cmp.Or(sent[out.Tuple], from.Now())
+		}
+		return src == 0 && dst == 1
+	})
+	n.run(4 * time.Second)
+	if u := from.found.Unanswered[0]; u.At.Add(u.Lasted).Sub(sent[u.Tuple]).Abs() > time.Millisecond {
+		t.Errorf("the last train left at %d, but the visit is %+v", sent[u.Tuple], u)
 	}
 }

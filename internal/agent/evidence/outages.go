@@ -21,6 +21,9 @@ func SamePeer(a, b *api.Unanswered) bool {
 // AddVisits merges other visits, mostly later ones, into u.
 func AddVisits(u, later *api.Unanswered) {
 	u.Trains, u.Sent = u.Trains+later.Trains, u.Sent+later.Sent
+	if later.At < u.At {
+		u.Lasted = later.Lasted
+	}
 	u.At, u.Until = min(u.At, later.At), max(u.At, u.Until, later.At, later.Until)
 }
 
