@@ -81,17 +81,18 @@ type onset struct {
 // Each loss raises the odds by how much likelier the fault makes it, and they fall at the pace at which losses were due.
 func (s *onset) changePoint(v interval.Interval) (first api.Instant) {
 	f := s.own.finding
-	pace := f.perSecond * min(float64(len(f.hits))/float64(max(f.total.trains-f.past.trains, 1)), 1) // merged trains count once
+	pace := s.own.pace
 	enough := onFrom + pace*bunch.Seconds()
 	if f.comesAndGoes(pace) {
 		enough -= onFrom - backFrom
 	}
+	mostlyHeld := 2*count(s.own.typical, heldUp) > len(s.own.typical)
 	odds, last := math.Inf(-1), v.From
 	for from := v.From; from <= v.Until; from = from.Add(time.Second) {
 		for _, h := range s.lossesDuring(interval.Of(from, min(from.Add(time.Second)-1, v.Until))) {
 			// The pace counts neither tests nor retests, and other findings' rates are rough. So such losses must leave no doubt.
 			ratio := s.ratio(h)
-			if ratio == 0 || ratio < surely && (h.Retest || h.Owner != f.number && h.At < f.hits[0].At) {
+			if ratio == 0 || heldUp(h) && !mostlyHeld || ratio < surely && (h.Retest || h.Owner != f.number && h.At < f.hits[0].At) {
 				continue
 			}
 			if odds, last = odds-pace*h.At.Sub(last).Seconds()+math.Log1p(ratio), h.At; odds < math.Log(ratio) {
@@ -104,6 +105,9 @@ func (s *onset) changePoint(v interval.Interval) (first api.Instant) {
 	}
 	return 0
 }
+
+// heldUp reports whether a loss's train was delayed. Its time is when it left, which may be long before it met the fault.
+func heldUp(h *pool.Hit) bool { return h.Queue != nil && h.Queue.Wait > settling }
 
 // blips returns how many of the finding's first hits may be any passing trouble's: they are from spells that are far shorter
 // than the next, and that nothing ties to its place.
@@ -164,8 +168,7 @@ func (s *onset) rivalChance(h *pool.Hit) (chance float64) {
 		if reach == 0 || c.kind == api.Delay && !h.Pending() { // until it is reported, a late probe looks lost
 			continue
 		}
-		outside := max(c.total.during.From.Sub(h.At), h.At.Sub(c.total.during.Until), bunch) - bunch
-		chance += reach * c.chance(h) * math.Exp(-max(c.perSecond, 1)*outside.Seconds())
+		chance += reach * c.chance(h) * c.on(h)
 	}
 	return chance
 }
@@ -202,6 +205,7 @@ func (f *finding) comesAndGoes(pace float64) bool {
 // A source is a finding's fault, as far as it tells which losses are its own.
 type source struct {
 	*finding
+	pace    float64 // hits a second. Merged trains count once
 	typical []*pool.Hit
 	chances map[trainHarm]float64
 }
@@ -215,7 +219,8 @@ func harmOf(h *pool.Hit) trainHarm {
 
 func newSource(f *finding) source {
 	const some = 31
-	return source{f, spread(f.hits[len(f.hits)/(some+1):], some), map[trainHarm]float64{}}
+	pace := f.perSecond * min(float64(len(f.hits))/float64(max(f.total.trains-f.past.trains, 1)), 1)
+	return source{f, pace, spread(f.hits[len(f.hits)/(some+1):], some), map[trainHarm]float64{}}
 }
 
 // reach returns the chance that a loss's train crossed the likeliest of the sites.
@@ -231,6 +236,21 @@ func (c source) reach(fabric *route.Fabric, h *pool.Hit) (p float64) {
 		p = max(p, float64(fabric.Crosses(site, h.Taken())))
 	}
 	return p
+}
+
+// on returns the chance that the fault was on at the time of a loss. It goes by the other hits around then, and half as many as are due will do.
+func (c source) on(h *pool.Hit) float64 {
+	const due = 4 // on either side
+	near := interval.At(h.At).Widen(max(time.Duration(due/max(c.pace, 1)*float64(time.Second)), settling))
+	index := func(at api.Instant) int {
+		i, _ := slices.BinarySearchFunc(c.hits, at, func(h *pool.Hit, at api.Instant) int { return cmp.Compare(h.At, at) })
+		return i
+	}
+	others := index(near.Until) - index(near.From)
+	if h.Owner == c.number {
+		others--
+	}
+	return min(float64(others)/(max(c.pace, 1)*near.Length().Seconds()/2), 1)
 }
 
 // chance returns how likely the fault is to take as many probes of a train that crosses it.

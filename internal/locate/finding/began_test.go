@@ -59,6 +59,11 @@ func TestAFindingBeginsWithItsFaultsFirstLoss(t *testing.T) {
 			}
 			return d.fault(uplink, 500, blip, d.hits(overUplink, 1000, 128, 10))
 		}},
+		"a train that left before it was held up on the way to it": {10, func(d *desk) *finding {
+			held := d.hits(overUplink, 1, 1, 9.7)
+			held[0].Queue = &api.Queue{Wait: time.Second}
+			return d.fault(uplink, 15, held, d.hits(overUplink, 30, 1, 10))
+		}},
 		"its port got worse": {8, func(d *desk) *finding {
 			return d.fault(uplink, 400, d.hits(overUplink, 30, 1, 8), d.hits(overUplink, 800, 40, 10))
 		}},
