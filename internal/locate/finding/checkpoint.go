@@ -40,6 +40,9 @@ type checkpoint struct {
 	During                                           interval.Interval
 	At, Surge, FirstEnd, Upheld                      api.Instant
 	Whole, Recalled                                  int
+	// Tested is what a test has shown, if one has named the place.
+	Tested     string  `cbor:",omitempty"`
+	TestedRate float64 `cbor:",omitempty"`
 
 	// Hits are those of the counts that a new leader may read again, if they are Listed.
 	Listed bool
@@ -97,6 +100,7 @@ func (t *Tracker) checkpoint(f *finding) []byte {
 		Numbering: t.Numbering, Form: f.form, Sites: f.sites, Links: f.links, Why: f.why,
 		Sustained: f.sustained, PerTrain: f.perTrain, PerSecond: f.perSecond, Usual: f.usual, N: f.n, Probes: f.probes,
 		During: f.during, At: f.at, Surge: f.surge, FirstEnd: f.firstEnd, Upheld: f.upheld, Whole: f.recount().whole, Recalled: f.recalled,
+		Tested: f.vetting.tested, TestedRate: f.testedRate,
 	}
 	if c.Listed = !f.unlisted && len(f.hits)+len(f.departed) <= maxListed; c.Listed {
 		mentions := slices.Clone(f.departed)
@@ -121,6 +125,7 @@ func (t *Tracker) resume(f *finding, data []byte) {
 	}
 	if c.Numbering == t.Numbering {
 		f.place = place{form: c.Form, sites: c.Sites, links: c.Links, why: c.Why}
+		f.vetting.tested, f.testedRate = c.Tested, c.TestedRate
 	}
 	f.sustained, f.perTrain, f.perSecond, f.usual, f.n, f.probes = c.Sustained, c.PerTrain, c.PerSecond, c.Usual, c.N, c.Probes
 	f.during, f.at, f.surge, f.firstEnd, f.past.whole, f.recalled = c.During, c.At, c.Surge, c.FirstEnd, c.Whole, c.Recalled

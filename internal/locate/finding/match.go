@@ -118,6 +118,7 @@ func typicalHarm(hits []*pool.Hit) int {
 // The hits are then that fault's. They look like another's only because some of its other hits are missing.
 func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) *finding {
 	const most, mostTraced, often = 0.8, 0.6, 0.3
+	const moments, strays = 5, 0.1 // more than route changes account for
 	hits = spread(hits, 200)
 	hole, reach := mostlyWhole(hits), time.Second
 	if hole {
@@ -144,6 +145,9 @@ func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) 
 			rate = 1
 		}
 		for i, h := range hits {
+			if !hole && !f.total.during.Widen(reach).Holds(h.At) {
+				continue
+			}
 			p := 0.0
 			for _, s := range f.sites[:min(len(f.sites), 4)] {
 				p = max(p, float64(t.Fabric.Crosses(s, h.Taken())))
@@ -154,8 +158,12 @@ func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) 
 			best, bestSum = f, sum
 		}
 	}
-	var explained, all [2]float64 // without and with a trace
+	var explained, all [2]float64    // without and with a trace
+	apart, last := 0, api.Instant(0) // moments at which a trace led round them
 	for i, h := range hits {
+		if chances[i] == 0 && h.Taken().Traced() && h.At.Sub(last) > interval.Grain {
+			apart, last = apart+1, h.At
+		}
 		side := 0
 		if h.Taken().Traced() {
 			side = 1
@@ -164,7 +172,7 @@ func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) 
 			explained[side]++
 		}
 	}
-	if explained[0]+explained[1] < most*(all[0]+all[1]) || explained[1] < mostTraced*all[1] {
+	if explained[0]+explained[1] < most*(all[0]+all[1]) || explained[1] < mostTraced*all[1] || !hole && apart >= max(moments, int(strays*all[1])) {
 		return nil
 	}
 	return best

@@ -45,7 +45,7 @@ func (t *Tracker) Restore(saved *api.Finding) {
 		t.unlisted = append(t.unlisted, f)
 	}
 	f.tested = interval.Of(saved.From, saved.Until)
-	f.vetting = vetting{proposed: f.place, public: t.placeIn(saved)}
+	f.vetting = vetting{proposed: f.place, public: t.placeIn(saved), tested: f.vetting.tested}
 	if f.within(&f.vetting.public) && f.vetting.public.within(&f.place) {
 		f.vetting.public, f.vetting.proven = f.place, t.Fabric == nil || t.pinned(&f.place)
 	}

@@ -75,6 +75,12 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			p.Touch(v.Hull())
 			continue
 		}
+		if !v.Continues {
+			t.releaseLater(v, own)
+			if rest, later := t.afterwards(p, v, own, upheld); f == nil && rest != nil {
+				v, own, e = rest, later, t.estimateOf(p, rest, later, unlearnt(all, rest), now)
+			}
+		}
 		if f == nil && !v.Continues && !parts[v.Site] {
 			if f = t.accounting(p.Kind, v, own); f != nil {
 				t.take(f, t.sparing(own, &f.place, nil), upheld)
@@ -84,7 +90,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		if !v.Continues {
 			at := t.placeOf(p.Kind, v, own)
 			if f != nil && t.stands(f) && f.sites[0] == v.Site {
-				at = f.place
+				at, own = f.place, t.sparingOthers(own, f, upheld)
 			} else if rest := t.sparing(own, &at, upheld); 2*len(rest) < len(own) {
 				continue
 			} else {

@@ -1,7 +1,9 @@
 package finding
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/pool"
@@ -53,12 +55,13 @@ func (t *Tracker) describeTuples(out *api.Finding, f *finding) {
 }
 
 // shownClean returns the clean five-tuples that a finding was last published with, perhaps by a former leader.
+// Their traces count as from just before it.
 func (t *Tracker) shownClean(f *finding) (clean []*survey.Path) {
 	if f.shown == nil {
 		return nil
 	}
 	for _, shown := range f.shown.Paths {
-		s := api.Survey{Tuple: shown.Tuple, Path: api.Path{Hops: shown.Hops}}
+		s := api.Survey{Tuple: shown.Tuple, Path: api.Path{Hops: shown.Hops, At: f.shown.From.Add(-time.Second)}}
 		if !shown.Clean {
 			continue
 		}
@@ -104,9 +107,15 @@ func uncontested(hits []*pool.Hit) []*pool.Hit {
 	return filter(hits, func(h *pool.Hit) bool { return !h.Contested })
 }
 
-// clear adds the last of the clean five-tuples that crosses rival and avoids the finding's links, and reports whether there is one.
+// clear adds a clean five-tuple that crosses rival and avoids the finding's links, and reports whether there is one.
+// It takes the one that was traced nearest to the fault's time, since routes may have been others before and after.
 func (t *Tracker) clear(out *api.Finding, rival topology.LinkID, f *finding, clean []*survey.Path) bool {
-	for _, s := range slices.Backward(clean) {
+	during := f.total.during
+	off := func(s *survey.Path) time.Duration {
+		return max(during.From.Sub(s.Trace.At), s.Trace.At.Sub(during.Until), 0)
+	}
+	slices.SortStableFunc(clean, func(a, b *survey.Path) int { return cmp.Compare(off(a), off(b)) })
+	for _, s := range clean {
 		if t.Fabric.Crosses(route.LinkSite(rival), s.Route) < route.Certain || t.crosses(&f.place, s.Route) > 0 || slices.Contains(out.Tuples, s.Tuple) {
 			continue
 		}

@@ -1,0 +1,90 @@
+package finding
+
+import (
+	"slices"
+	"testing"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
+)
+
+// standing opens a finding that has passed the veto.
+func (d *desk) standing(link string, hits []*pool.Hit) *finding {
+	f := d.fault(link, 15, hits)
+	f.vetting, f.upheld = vetting{proposed: f.place, public: f.place, proven: true}, f.total.during.Until
+	return f
+}
+
+// settle gives hits to a verdict that has a floor fault on a link for all of their time, and returns that link's finding.
+func (d *desk) settle(link string, hits ...[]*pool.Hit) *finding {
+	all := slices.SortedFunc(slices.Values(slices.Concat(hits...)), pool.ByTime)
+	v := infer.Verdict{
+		Site: route.LinkSite(d.link(link)), On: []interval.Interval{interval.Of(all[0].At, all[len(all)-1].At)},
+		Hits: float64(len(all)), Exposure: float64(len(all)) / 0.03, Spared: 1, Score: 100, Stands: true, Proven: true,
+	}
+	v.Rate[infer.Few] = 0.03
+	d.Settle(d.Losses, all, []infer.Verdict{v}, at(20))
+	return d.listing(api.Loss, &v)
+}
+
+func TestTheNextFaultOnAPathIsNotTakenForTheLastOnesReturn(t *testing.T) {
+	d := newDesk(t)
+	first, next := d.hits(overUplink, 90, 1, 0), d.hits(overUplink, 30, 1, 5)
+	g := d.standing(uplink, first)
+	for _, h := range next[:20] {
+		d.give(h, g)
+	}
+	for range 2 {
+		if f := d.settle(downlink, first, next); f == nil || f.recount().trains != 30 || g.recount().trains != 90 {
+			t.Fatalf("the first fault has %d hits, and the next is %+v", g.recount().trains, f)
+		} else {
+			f.vetting = vetting{proposed: f.place, public: f.place, proven: true}
+		}
+	}
+}
+
+func TestALinkThatATestNamedKeepsItsHitsBesideAnotherInSeries(t *testing.T) {
+	d := newDesk(t)
+	tested, other := d.hits(overUplink, 10, 1, 0), d.hits(overUplink, 60, 1, 0.5)
+	g := d.standing(downlink, tested)
+	g.vetting.tested = "A test lost probes."
+	d.standing(uplink, other)
+	g.shown = &api.Finding{Kind: api.Loss, State: api.Open, Link: new(d.Fabric.API(g.links[0])), Checkpoint: d.checkpoint(g)}
+	if d.settle(uplink, tested, other); g.recount().trains != 10 {
+		t.Errorf("it keeps %d hits", g.total.trains)
+	}
+	next := newDesk(t)
+	if next.Restore(g.shown); !next.stands(next.all[0]) || next.all[0].vetting.tested == "" {
+		t.Error("the next leader does not know of the test")
+	}
+}
+
+func TestANamedLinkDoesNotAccountForHitsThatKeepGoingRoundIt(t *testing.T) {
+	for round, accounted := range map[int]bool{2: true, 10: false} {
+		d := newDesk(t)
+		g := d.standing(uplink, d.hits(overUplink, 10, 1, 0))
+		hits := slices.SortedFunc(slices.Values(slices.Concat(d.hits(overUplink, 50, 1, 0), d.hits(overSibling, round, 1, 0))), pool.ByTime)
+		v := &infer.Verdict{Site: route.LinkSite(d.link(hostLink)), On: []interval.Interval{interval.Of(at(0), at(2))}}
+		if v.Rate[infer.Few] = 0.03; (d.accounting(api.Loss, v, hits) == g) != accounted {
+			t.Errorf("with %d that go round it, accounted is %t", round, !accounted)
+		}
+	}
+}
+
+func TestCleanFiveTuplesAreFromTheFaultsOwnTime(t *testing.T) {
+	d := newDesk(t)
+	f := d.standing(uplink, d.hits(overUplink, 10, 1, 10))
+	var clean []*survey.Path
+	for _, when := range []float64{0, 11, 20} {
+		h := d.hits(overSibling, 1, 1, when)[0]
+		clean = append(clean, &survey.Path{Tuple: h.Tuple, Trace: api.Path{At: h.At}, Route: h.Route})
+	}
+	var out api.Finding
+	if want := clean[1].Tuple; !d.clear(&out, d.link(hostLink), f, clean) || out.CleanTuples[0] != want {
+		t.Errorf("it gives %v, not %v", out.CleanTuples, want)
+	}
+}
