@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A stream that the collector does not ask about is forgotten.
-	streamIdle = 20 * time.Second
+	// A stream that the collector does not ask about is forgotten; sooner if its room is needed.
+	streamIdle, crowdedIdle = 20 * time.Second, 4 * time.Second
 	// These are far more than the tests that run at once need.
 	maxStreams = 256
 	maxWindows = 1 << 16 // in each
@@ -32,6 +32,7 @@ type streamKey struct {
 // counts are the test probes that have arrived. Each counts once, however often it came.
 type counts struct {
 	streams map[streamKey]*stream
+	full    api.Instant // when probes last went uncounted for lack of room
 }
 
 type stream struct {
@@ -49,7 +50,13 @@ type stream struct {
 func (c *counts) add(a *wire.Arrival, now api.Instant) {
 	key := streamKey{a.Tuple, uint16(a.Header.Incarnation >> 16)}
 	s := c.streams[key]
-	if a.Header.Window >= maxWindows || s == nil && len(c.streams) == maxStreams {
+	if s == nil && len(c.streams) == maxStreams {
+		if c.expire(now, crowdedIdle); len(c.streams) == maxStreams {
+			c.full = now
+			return
+		}
+	}
+	if a.Header.Window >= maxWindows {
 		return
 	}
 	if s == nil {
@@ -138,6 +145,6 @@ func (s *stream) short(tuple api.Tuple, now api.Instant) (losses []api.TestLoss)
 	return losses
 }
 
-func (c *counts) expire(now api.Instant) {
-	maps.DeleteFunc(c.streams, func(_ streamKey, s *stream) bool { return now.Sub(s.heard) > streamIdle })
+func (c *counts) expire(now api.Instant, idle time.Duration) {
+	maps.DeleteFunc(c.streams, func(_ streamKey, s *stream) bool { return now.Sub(s.heard) > idle })
 }

@@ -59,7 +59,7 @@ func (t *Tester) Start(order api.Task, now api.Instant) {
 
 // Step does what is due.
 func (t *Tester) Step(h Host, now api.Instant) {
-	t.counts.expire(now)
+	t.counts.expire(now, streamIdle)
 	if len(t.running) == 0 {
 		return
 	}
@@ -72,7 +72,7 @@ func (t *Tester) Step(h Host, now api.Instant) {
 		if !k.after.step(h, now) || !checked && now.Sub(k.sent) < checkWait {
 			return false
 		}
-		k.result.Vouched = checked && (len(k.Send) == 0 || !k.refused && h.SentAll(k.began)) && (len(k.Count) == 0 || h.HeardAll(k.began.Add(-k.Back)))
+		k.result.Vouched = checked && (len(k.Send) == 0 || !k.refused && h.SentAll(k.began)) && (len(k.Count) == 0 || h.HeardAll(k.began.Add(-k.Back)) && t.counts.full < k.began.Add(-k.Back))
 		for i, tuple := range k.Count {
 			count, short := t.counts.take(streamKey{tuple, k.Test}, now)
 			if k.result.Counted = append(k.result.Counted, count); k.result.Vouched && i < len(k.Paths) {
