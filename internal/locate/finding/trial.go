@@ -63,7 +63,9 @@ func (t *Tracker) noteVerdicts(kind api.Kind, verdicts []infer.Verdict, now api.
 	}
 	for _, r := range t.trials {
 		if r.last < now && slices.ContainsFunc(verdicts, func(v infer.Verdict) bool { return v.Stands && r.about(&v) }) {
-			r.missed++
+			if r.missed++; r.missed == trialWeighings && r.hole && r.site.Kind == route.Cable && t.listing(kind, &infer.Verdict{Site: r.site, On: []interval.Interval{r.during}}) == nil {
+				t.Meter.Down(r.site.Link, 0) // it was a wrong guess
+			}
 		}
 	}
 }

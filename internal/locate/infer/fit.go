@@ -201,7 +201,7 @@ func (s *search) price(f *fault) {
 	default:
 		f.penalty = 2 * s.Penalty
 	}
-	if f.site.Scope.By != route.All && s.comesAndGoes(f) {
+	if f.site.Scope.By != route.All && s.spares(f) {
 		f.penalty += s.Penalty // a bad forwarding entry takes everything until it is mended
 	}
 	if f.site.Kind == route.Cable && f.raw[Whole] < partly {

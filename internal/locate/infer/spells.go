@@ -52,9 +52,10 @@ func (s *search) blacksOut(f *fault) bool {
 	return spells >= several
 }
 
-// comesAndGoes reports whether a fault's hits fall in brief spells, with silence between them.
-func (s *search) comesAndGoes(f *fault) bool {
-	const brief = 0.25 // of all its time
+// spares reports whether a fault lets most trains through, or its hits fall in brief spells with silence between them.
+// Unanswered visits are reported too seldom to tell.
+func (s *search) spares(f *fault) bool {
+	const little = 0.2 // of its trains, or of its time
 	var last api.Instant
 	var on time.Duration
 	patchy := false
@@ -65,5 +66,5 @@ func (s *search) comesAndGoes(f *fault) bool {
 		}
 		last, patchy = h.At, patchy || h.Patchy
 	})
-	return !patchy && on.Seconds() < brief*s.hull(f).Length().Seconds()
+	return !patchy && (f.raw[Whole] < little || on.Seconds() < little*s.hull(f).Length().Seconds())
 }

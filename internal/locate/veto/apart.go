@@ -2,14 +2,16 @@ package veto
 
 import (
 	"slices"
+	"time"
 
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
 )
 
-// apartFrom returns the owners of the other claims that cannot be at a site, since a good part of their hits had no way across it.
-// Those of their hits that did cross it say nothing against it.
+// apartFrom returns the owners of the other claims that cannot be a part of one selective fault at a site: a good part of their hits had no way
+// across it, they take all trains between switches, or they began at another time. Their hits say nothing against the site.
 func (c *check) apartFrom(s route.Site) map[int]bool {
+	const manyHits, sameStart = 20, 1500 * time.Millisecond
 	apart := map[int]bool{}
 	for _, other := range slices.Concat(c.larger, c.peers) {
 		hits, round := pool.Spread(other.Hits, mostWitnesses), 0
@@ -18,7 +20,10 @@ func (c *check) apartFrom(s route.Site) map[int]bool {
 				round++
 			}
 		}
-		if round >= leastAvoiding && float64(round) >= leastPart*float64(len(hits)) {
+		elsewhere := round >= leastAvoiding && float64(round) >= leastPart*float64(len(hits))
+		dead := other.Whole && other.Rate >= total && (other.Sites[0].Kind > route.Cable || !c.Fabric.HostLink(other.Sites[0].Link))
+		otherTime := min(len(hits), len(c.Hits)) >= manyHits && other.During.From.Sub(c.During.From).Abs() > sameStart
+		if len(hits) > 0 && (elsewhere || dead || otherTime) {
 			apart[hits[0].Owner] = true
 		}
 	}
