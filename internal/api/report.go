@@ -132,8 +132,16 @@ type Survey struct {
 	Path  Path  `json:"path"`
 	// Before is an earlier trace of the same five-tuple. If the two differ, routes have moved or paths are not stable.
 	Before *Path `json:"before,omitempty"`
-	// Lost is a five-tuple of the same hosts that lost a whole train earlier, and was traced at the same time. Its Path has no At.
-	Lost *Survey `json:"lost,omitempty"`
+	// Lost is a five-tuple of the same hosts that lost a whole train earlier, and was traced at the same time.
+	Lost *Retrace `json:"lost,omitempty"`
+}
+
+// Retrace is a five-tuple with what its trace drew. The fields are as in Path.
+type Retrace struct {
+	Tuple Tuple        `json:"tuple"`
+	Asked uint16       `json:"asked"`
+	Hops  []netip.Addr `json:"hops"`
+	Ports []PortTag    `json:"ports,omitempty"`
 }
 
 // Silence is a lasting total loss at a running agent, which leaves no gaps to count.

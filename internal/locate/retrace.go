@@ -42,8 +42,7 @@ func (l *Locator) retraced(s *api.Survey, control route.Route) {
 	if s.Lost == nil || s.Lost.Tuple.Src != s.Tuple.Src || s.Lost.Tuple.Dst != s.Tuple.Dst || len(l.retraces) >= mostRetraces {
 		return
 	}
-	r := &retrace{path: s.Lost.Path}
-	r.path.At = min(s.Path.At, l.now)
+	r := &retrace{path: api.Path{At: min(s.Path.At, l.now), Asked: s.Lost.Asked, Hops: s.Lost.Hops, Ports: s.Lost.Ports}}
 	t, ok := l.fabric.Trace(s.Lost.Tuple, &r.path)
 	if !ok || t.Conflict != nil || !t.Traced() {
 		return

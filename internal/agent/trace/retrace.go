@@ -111,8 +111,8 @@ func (tr *Tracer) compare(l *lost, now api.Instant, draw func(api.Tuple) api.Tup
 
 // surveys returns the controls that were answered.
 func (l *lost) surveys() (surveys []api.Survey) {
-	lost := &api.Survey{Tuple: l.tuple, Path: l.trace.Path()}
-	lost.Path.At = 0
+	path := l.trace.Path()
+	lost := &api.Retrace{Tuple: l.tuple, Asked: path.Asked, Hops: path.Hops, Ports: path.Ports}
 	for _, c := range l.controls {
 		if c.Whole() {
 			surveys = append(surveys, api.Survey{Tuple: c.tuple, Path: c.Path(), Lost: lost})

@@ -34,7 +34,7 @@ func TestLostFiveTuplesAreTracedOnceTheLossEnds(t *testing.T) {
 		replies = nil
 		tr.Step(now)
 		for _, s := range tr.Retrace(now, draw) {
-			if controls[s.Lost.Tuple.SrcPort]++; s.Lost.Path.Hops[1].As4()[3] != byte(s.Lost.Tuple.SrcPort) || s.Path.Hops[1].As4()[3] != byte(s.Tuple.SrcPort) {
+			if controls[s.Lost.Tuple.SrcPort]++; s.Lost.Hops[1].As4()[3] != byte(s.Lost.Tuple.SrcPort) || s.Path.Hops[1].As4()[3] != byte(s.Tuple.SrcPort) {
 				t.Errorf("paths are mixed up: %+v, lost %+v", s, s.Lost)
 			}
 		}
