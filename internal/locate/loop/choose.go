@@ -17,6 +17,7 @@ type row struct {
 	survey.Path              // as a survey found it
 	sites       []route.Site // the links and switches of that route
 	probes      float64      // to send
+	held        float64      // of those, that its hosts have yet to send
 	astray      bool         // its path during the round is not known
 	confirmed   bool         // by a trace after the round
 	test        *test
@@ -60,6 +61,21 @@ func (l *Loop) choose(t *test, silence time.Duration) []*row {
 		c.addControls(suspect)
 	}
 	return c.rows
+}
+
+// waits reports whether other rounds are about to free the hosts that a test needs for its first suspect.
+func (l *Loop) waits(t *test, silence time.Duration) bool {
+	if l.now.Sub(t.waiting) > 2*roundLength || !slices.ContainsFunc(l.tests, func(other *test) bool { return other.round != nil && l.now.Sub(other.round.began) < roundLength }) {
+		return false
+	}
+	c := &chooser{Loop: l, test: t, silence: silence}
+	var room, spare float64
+	for _, r := range c.candidates(t.suspects[0]) {
+		sender, receiver := l.endsOf(r)
+		from, to := &l.hosts[sender], &l.hosts[receiver]
+		room, spare = room+max(min(from.spare-from.sends, to.spare-to.receives), 0), spare+min(from.spare, to.spare)
+	}
+	return room < spare/2
 }
 
 // counting returns the rows that count towards a suspect's controls. If it has rivals, the earlier ones were not enough.
@@ -211,6 +227,7 @@ func (c *chooser) addBest(candidates []*row, probes float64, worth func(*row) fl
 		best.ask = 0
 	}
 	c.asked.pay(c.Loop, best)
+	best.held = best.probes
 	c.hosts[sender].sends += best.probes
 	c.hosts[receiver].receives += best.probes
 	c.traced[sender] += min(int(best.ask), 1)

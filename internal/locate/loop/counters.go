@@ -205,7 +205,7 @@ func (l *Loop) suspect(h *pool.Hit) *test {
 	if links = links[:min(len(links), mostSuspects)]; len(links) == 0 {
 		return nil
 	}
-	return &test{suspects: links, tested: slices.Clone(links), alarm: h.Route, heavy: h.Class() != infer.Few}
+	return &test{suspects: links, tested: slices.Clone(links), alarm: h.Route, waiting: l.now, heavy: h.Class() != infer.Few}
 }
 
 // accounts reports whether a test under way has found a fault on a hit's path.
@@ -245,7 +245,7 @@ func (l *Loop) end(t *test) {
 	if t.named != nil || t.causes != nil {
 		l.owe(-1)
 	} else {
-		l.testCost += weight * (t.sent - l.testCost)
+		l.testCost += weight * (max(t.sent, witnessProbes) - l.testCost)
 		l.unexplained += float64(min(len(l.links[t.tested[0]].hits), 3))
 	}
 	if t.named == nil {

@@ -10,6 +10,7 @@
 package loop
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -102,7 +103,8 @@ type test struct {
 	named    []topology.LinkID // the places that it has named
 	again    []topology.LinkID // one of them, while it goes on to show that traces follow probes
 	rounds   int
-	round    *round
+	round    *round      // nil while it waits for hosts
+	waiting  api.Instant // since then
 	sent     float64
 }
 
@@ -131,13 +133,22 @@ func (l *Loop) Step(now api.Instant, silence time.Duration) (proofs []Proof) {
 	}
 	l.lookUp()
 	l.rows = slices.DeleteFunc(l.rows, func(r *row) bool { return now.Sub(r.at) > rowsLast })
-	over := slices.DeleteFunc(slices.Clone(l.tests), func(t *test) bool { return !t.round.over(now) })
-	for _, t := range over {
-		l.rows = append(l.rows, l.measured(t.round)...)
+	var over []*test
+	for _, t := range l.tests {
+		if t.round != nil && now.Sub(t.round.began) >= roundLength {
+			l.free(t.round)
+		}
+		if t.round != nil && t.round.over(now) {
+			l.rows, over = append(l.rows, l.measured(t.round)...), append(over, t)
+		}
 	}
 	for _, t := range over {
-		proofs = append(proofs, l.conclude(t)...)
-		if len(t.suspects) == 0 || t.rounds == mostRounds || !l.begin(t, silence) {
+		proofs, t.round, t.waiting = append(proofs, l.conclude(t)...), nil, now
+	}
+	// Those that have waited longest have the first pick of the hosts.
+	for _, t := range slices.SortedStableFunc(slices.Values(l.tests), func(a, b *test) int { return cmp.Compare(a.waiting, b.waiting) }) {
+		goesOn := len(t.suspects) > 0 && t.rounds < mostRounds
+		if t.round == nil && (!goesOn || !l.waits(t, silence) && !l.begin(t, silence)) {
 			l.tests = slices.DeleteFunc(l.tests, func(other *test) bool { return other == t })
 			l.end(t)
 		}
@@ -146,7 +157,7 @@ func (l *Loop) Step(now api.Instant, silence time.Duration) (proofs []Proof) {
 		if len(l.tests) == mostTests || l.spent() && len(l.tests) > 0 {
 			break
 		}
-		if t := l.suspect(h); t != nil && !l.crowded(t) && l.begin(t, silence) {
+		if t := l.suspect(h); t != nil && !l.crowded(t) && (l.waits(t, silence) || l.begin(t, silence)) {
 			l.owe(1)
 			l.tests = append(l.tests, t)
 		}
@@ -184,7 +195,7 @@ func (l *Loop) Orders() (orders []Order) {
 func (l *Loop) crowded(t *test) bool {
 	near, sending := 0, 0.0
 	for _, other := range l.tests {
-		if sending += other.sent / float64(other.rounds); slices.ContainsFunc(other.suspects, func(link topology.LinkID) bool {
+		if sending += other.sent / float64(max(other.rounds, 1)); slices.ContainsFunc(other.suspects, func(link topology.LinkID) bool {
 			return slices.ContainsFunc(l.around(link), func(s route.Site) bool {
 				return s.Kind == route.Switch && !l.Fabric.HostLink(link) && l.Fabric.Crosses(s, t.alarm) >= route.Certain
 			})

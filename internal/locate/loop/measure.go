@@ -34,7 +34,7 @@ func (l *Loop) measured(r *round) (rows []*row) {
 	return rows
 }
 
-// release frees a round's hosts. One that has given no result is left out for a while.
+// release ends a round's tasks. A host that has given no result is left out for a while.
 func (l *Loop) release(r *round) {
 	for _, id := range r.tasks {
 		if p := l.posted[id]; p != nil {
@@ -42,10 +42,16 @@ func (l *Loop) release(r *round) {
 		}
 		delete(l.posted, id)
 	}
+	l.free(r)
+}
+
+// free lets other rounds have a round's hosts, once it has sent.
+func (l *Loop) free(r *round) {
 	for _, row := range r.rows {
 		sender, receiver := l.endsOf(row)
-		l.hosts[sender].sends -= row.probes
-		l.hosts[receiver].receives -= row.probes
+		l.hosts[sender].sends -= row.held
+		l.hosts[receiver].receives -= row.held
+		row.held = 0
 	}
 }
 
