@@ -120,7 +120,7 @@ func (t *Tracker) describePlace(out *api.Finding, f *finding) {
 	case oneSwitch:
 		out.Device = t.Fabric.Devices[f.sites[0].Device].Name
 	}
-	links := f.links
+	links := t.suspects(f)
 	if cable, _, ok := t.soleCable(f); ok {
 		out.Link, links = t.worseDirection(f, cable), t.Fabric.Members(cable)
 	}
