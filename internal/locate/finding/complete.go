@@ -21,10 +21,18 @@ const shortList = 4
 // suspects returns the links to publish for a finding.
 func (t *Tracker) suspects(f *finding) []topology.LinkID {
 	const often = 0.2
-	if f.form != shortlist || len(f.links) <= shortList || t.twins(&f.place) || f.total.hole() && !f.critical || !t.troubled(f) {
+	if f.form != shortlist || t.twins(&f.place) || f.total.hole() && !f.critical {
 		return f.links
 	}
 	all := place{links: slices.Clone(f.links)}
+	for _, l := range f.links { // only traces that die tell twins apart
+		if !f.total.hole() || f.perTrain < 0.5 {
+			all.add(t.Fabric.Twins(l)...)
+		}
+	}
+	if len(f.links) <= shortList || !t.troubled(f) {
+		return all.links[:min(len(all.links), maxSuspects)]
+	}
 	hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64)
 	if len(hits) == 0 && f.shown != nil {
 		all.add(t.placeIn(f.shown).links...)

@@ -17,6 +17,7 @@ type row struct {
 	survey.Path              // as a survey found it
 	sites       []route.Site // the links and switches of that route
 	probes      float64      // to send
+	clarity     float64      // as a control, up to 1
 	held        float64      // of those, that its hosts have yet to send
 	astray      bool         // its path during the round is not known
 	confirmed   bool         // by a trace after the round
@@ -84,16 +85,6 @@ func (c *chooser) counting(suspect topology.LinkID) []*row {
 		return c.rows
 	}
 	return slices.Concat(c.earlier, c.rows)
-}
-
-// beside returns the probes of the test's rows that cross a site, and do not cross a suspect.
-func (c *chooser) beside(site route.Site, suspect topology.LinkID) (probes float64) {
-	for _, r := range c.counting(suspect) {
-		if slices.Contains(r.sites, site) && !slices.Contains(r.sites, route.LinkSite(suspect)) {
-			probes += r.probes
-		}
-	}
-	return probes
 }
 
 // shared returns the probes that a suspect's witnesses among some rows send across each site.
@@ -164,6 +155,25 @@ func (c *chooser) addControls(suspect topology.LinkID) {
 		}
 	}
 	candidates = slices.DeleteFunc(candidates, func(r *row) bool { return c.Fabric.Crosses(route.LinkSite(suspect), r.Route) > 0 })
+	beside, offered := map[route.Site]float64{}, map[route.Site]bool{} // the probes across a site that avoid the suspect, and whether there can be more
+	control := func(r *row) {
+		for _, s := range r.sites {
+			beside[s] += r.probes
+		}
+	}
+	for _, r := range c.counting(suspect) {
+		if !slices.Contains(r.sites, route.LinkSite(suspect)) {
+			control(r)
+		}
+	}
+	for _, r := range candidates {
+		for _, s := range r.sites {
+			offered[s] = true
+		}
+		if r.clarity = 1 / (1 + 2*c.masked(r, suspect)); !c.mayAsk(r) || c.stale(&r.Path) {
+			r.clarity *= 0.7
+		}
+	}
 	each := witnessProbes / 2.0
 	if !c.Followed() { // that takes many five-tuples
 		each = witnessProbes / witnesses
@@ -171,7 +181,7 @@ func (c *chooser) addControls(suspect topology.LinkID) {
 	for range 2 * witnesses {
 		lacking, most, total := map[route.Site]float64{}, 0.0, 0.0
 		for s, probes := range shared {
-			if need := controlTimes*probes - c.beside(s, suspect); need > probes/4 && slices.ContainsFunc(candidates, func(r *row) bool { return slices.Contains(r.sites, s) }) {
+			if need := controlTimes*probes - beside[s]; need > probes/4 && offered[s] {
 				lacking[s], most = need, max(most, need)
 			}
 		}
@@ -185,13 +195,11 @@ func (c *chooser) addControls(suspect topology.LinkID) {
 			for _, s := range r.sites {
 				worth += lacking[s]
 			}
-			if !c.mayAsk(r) || c.stale(&r.Path) {
-				worth *= 0.7
-			}
-			return worth / (1 + 2*c.masked(r, suspect))
+			return worth * r.clarity
 		}) {
 			return
 		}
+		control(c.rows[len(c.rows)-1])
 	}
 }
 
@@ -211,10 +219,7 @@ func (c *chooser) addBest(candidates []*row, probes float64, worth func(*row) fl
 	var best *row
 	var most float64
 	for _, r := range candidates {
-		if c.room(r) < min(probes, witnessProbes/witnesses)/4 || slices.ContainsFunc(c.rows, func(taken *row) bool { return taken.Tuple == r.Tuple }) {
-			continue
-		}
-		if w := worth(r); best == nil || w > most {
+		if w := worth(r); (best == nil || w > most) && c.room(r) >= min(probes, witnessProbes/witnesses)/4 && !slices.ContainsFunc(c.rows, func(taken *row) bool { return taken.Tuple == r.Tuple }) {
 			best, most = r, w
 		}
 	}

@@ -39,6 +39,7 @@ type fault struct {
 	*cause
 	rate        float64
 	first, last int
+	during      []crossing // those of the cause in that time
 }
 
 // An explanation has its likelihood over the baseline's, before the costs of its faults.
@@ -79,6 +80,7 @@ func independent(faults []fault) (cost float64) {
 type model struct {
 	samples []sample // in order of time
 	causes  []*cause // that a harmed sample crossed
+	work    int
 }
 
 // newModel takes rows in order of time.
@@ -133,29 +135,23 @@ func (m *model) chances(faults []fault) []float64 {
 }
 
 func (m *model) add(chances []float64, f fault, sign float64) {
-	for _, x := range m.during(f) {
+	for _, x := range f.during {
 		chances[x.sample] = max(chances[x.sample]+sign*f.rate*x.p, m.samples[x.sample].baseline)
 	}
 }
 
-// during returns the crossings of a fault's time.
-func (m *model) during(f fault) []crossing {
-	from := func(step int) int {
-		i, _ := slices.BinarySearchFunc(f.crossings, step, func(x crossing, step int) int { return m.samples[x.sample].step - step })
-		return i
-	}
-	return f.crossings[from(f.first):from(f.last+1)]
-}
+func (m *model) lastStep() int { return m.samples[len(m.samples)-1].step }
 
 func (m *model) always(c *cause) fault {
-	return fault{cause: c, last: m.samples[len(m.samples)-1].step}
+	return fault{cause: c, last: m.lastStep(), during: c.crossings}
 }
 
 // fit takes turns at a fault's rate and times, beside the chances that all else gives. It returns what the fault adds to the likelihood.
 func (m *model) fit(f fault, chances []float64, turns int) (fitted fault, gain float64) {
 	for range turns {
 		var short, own, trains float64
-		for _, x := range m.during(f) {
+		m.work += len(f.crossings) + len(f.during)
+		for _, x := range f.during {
 			s := &m.samples[x.sample]
 			short, trains = short+s.short*x.p, trains+s.trains*x.p
 			own += s.short * f.rate * x.p / (chances[x.sample] + f.rate*x.p)
@@ -174,23 +170,23 @@ func (m *model) fit(f fault, chances []float64, turns int) (fitted fault, gain f
 
 // time gives a fault the steps in a row that suit its rate best.
 func (m *model) time(f fault, chances []float64) (timed fault, gain float64) {
-	going, first, gain := 0.0, 0, math.Inf(-1)
+	going, first, from, gain := 0.0, 0, 0, math.Inf(-1)
 	for i := 0; i < len(f.crossings); {
 		step := m.samples[f.crossings[i].sample].step
 		if going < -switching {
-			going, first = -switching, step
+			going, first, from = -switching, step, i
 		}
 		for ; i < len(f.crossings) && m.samples[f.crossings[i].sample].step == step; i++ {
 			x := f.crossings[i]
 			s := &m.samples[x.sample]
 			if going -= f.rate * x.p * s.trains; s.short > 0 {
-				going += s.short * math.Log1p(f.rate*x.p/chances[x.sample])
+				going += s.short * math.Log(1+f.rate*x.p/chances[x.sample])
 			}
 		}
 		if i == len(f.crossings) && going > gain {
-			gain, f.first, f.last = going, first, m.always(nil).last
+			gain, f.first, f.last, f.during = going, first, m.lastStep(), f.crossings[from:i]
 		} else if going-switching > gain {
-			gain, f.first, f.last = going-switching, first, step
+			gain, f.first, f.last, f.during = going-switching, first, step, f.crossings[from:i]
 		}
 	}
 	return f, gain
@@ -214,9 +210,10 @@ func (m *model) refit(faults []fault) explanation {
 		}
 		return s.short*math.Log(chance/s.baseline) - (chance-s.baseline)*s.trains
 	}
-	unsure := map[int]bool{}
+	var unsure []int
+	m.work += 2 * len(chances)
 	for _, f := range e.faults {
-		during := m.during(f)
+		during := f.during
 		if len(during) > 0 && during[0] != f.crossings[0] {
 			e.likelihood -= switching
 		}
@@ -225,11 +222,11 @@ func (m *model) refit(faults []fault) explanation {
 		}
 		// A five-tuple keeps to one of parallel links, so it meets all of a fault on one or none of it.
 		for _, x := range during {
-			if f.link != nil && x.p < route.Certain && !unsure[x.sample] {
+			if f.link != nil && x.p < route.Certain && !slices.Contains(unsure, x.sample) {
 				missed := max(chances[x.sample]-x.p*f.rate, m.samples[x.sample].baseline)
 				met, spared := counts(x.sample, missed+f.rate), counts(x.sample, missed)
 				e.likelihood += max(met, spared) + math.Log(x.p*math.Exp(min(met-spared, 0))+(1-x.p)*math.Exp(min(spared-met, 0))) - counts(x.sample, chances[x.sample])
-				unsure[x.sample] = true
+				unsure = append(unsure, x.sample)
 			}
 		}
 	}
@@ -248,27 +245,49 @@ type search struct {
 
 func (s search) score(e explanation) float64 { return e.likelihood - s.price(e.faults) }
 
-// additions returns up to n faults that add most to some others, the best first.
-func (s search) additions(to []fault, n int) (best []fault) {
-	const turns = 4
-	chances, gains, e := s.chances(to), map[*cause]float64{}, explanation{faults: to}
+// additions returns up to n faults that add most to some others, the best first. They add at least a part of their price.
+func (s search) additions(to []fault, n int, part float64) (best []fault) {
+	const turns = 3
+	type addition struct {
+		fault
+		gain float64
+	}
+	var ranked []addition
+	chances, e := s.chances(to), explanation{faults: to}
+	base := s.price(to)
+	most := make([]float64, len(chances)) // that a fault could gain by each sample
+	for i, sample := range s.samples {
+		if due := chances[i] * sample.trains; sample.short > due {
+			most[i] = sample.short*math.Log(sample.short/due) - sample.short + due
+		}
+	}
 	for _, c := range s.causes {
-		if !e.has(c) && !slices.Contains(s.barred, c) {
-			if f, gain := s.fit(s.always(c), chances, turns); gain > 1 {
-				best, gains[c] = append(best, f), gain-s.price(append(slices.Clip(to), f))
+		bound := 0.0
+		for _, x := range c.crossings {
+			bound += most[x.sample]
+		}
+		if bound < 1 || e.has(c) || slices.Contains(s.barred, c) {
+			continue
+		}
+		if cost := s.price(append(slices.Clip(to), s.always(c))) - base; bound > part*cost {
+			if f, gain := s.fit(s.always(c), chances, turns); gain > max(part*cost, 1) {
+				ranked = append(ranked, addition{f, gain - cost})
 			}
 		}
 	}
-	slices.SortStableFunc(best, func(a, b fault) int { return cmp.Compare(gains[b.cause], gains[a.cause]) })
-	return best[:min(len(best), n)]
+	for len(best) < n && len(ranked) > 0 {
+		top := slices.MaxFunc(ranked, func(a, b addition) int { return cmp.Compare(a.gain, b.gain) })
+		best, ranked = append(best, top.fault), slices.DeleteFunc(ranked, func(a addition) bool { return a.cause == top.cause })
+	}
+	return best
 }
 
 // grow adds faults, and drops those that they make needless, for as long as that pays.
 func (s search) grow(e explanation) explanation {
-	const tried = 2
-	for e = s.prune(e); len(e.faults) < mostFaults; {
+	const tried, worthTrying = 2, 0.4 // the others are fitted again, and may make room
+	for e = s.prune(e); len(e.faults) < mostFaults && s.work < mostWork; {
 		best := e
-		for _, f := range s.additions(e.faults, tried) {
+		for _, f := range s.additions(e.faults, tried, worthTrying) {
 			if next := s.prune(s.refit(append(slices.Clip(e.faults), f))); s.score(next) > s.score(best)+better {
 				best = next
 			}
@@ -294,14 +313,14 @@ func (s search) prune(e explanation) explanation {
 }
 
 func (m *model) share(f, g fault) bool {
-	return f.rate == 0 || slices.ContainsFunc(m.during(f), func(x crossing) bool { return m.samples[x.sample].short > 0 && g.crossedBy(x.sample) })
+	return f.rate == 0 || slices.ContainsFunc(f.during, func(x crossing) bool { return m.samples[x.sample].short > 0 && g.crossedBy(x.sample) })
 }
 
 // covers reports whether nearly all of the samples that a fault may have harmed crossed a cause.
 func (m *model) covers(c *cause, f fault) bool {
 	const nearlyAll = 0.8
 	var covered, all float64
-	for _, x := range m.during(f) {
+	for _, x := range f.during {
 		if all += m.samples[x.sample].short; c.crossedBy(x.sample) {
 			covered += m.samples[x.sample].short
 		}
@@ -314,7 +333,7 @@ func (m *model) covers(c *cause, f fault) bool {
 func (s search) instead(of explanation) (others []explanation) {
 	rest := slices.DeleteFunc(slices.Clone(of.faults), func(f fault) bool { return slices.Contains(s.barred, f.cause) })
 	others = append(others, s.grow(s.refit(rest)))
-	for _, f := range s.additions(rest, mostRivals) {
+	for _, f := range s.additions(rest, mostRivals, 0) {
 		others = append(others, s.grow(s.refit(append(slices.Clip(rest), f))))
 	}
 	for _, c := range s.causes {
@@ -332,8 +351,10 @@ func (s search) instead(of explanation) (others []explanation) {
 func (m *model) explain() explanation {
 	s := search{model: m, price: independent}
 	best, tried := s.grow(m.refit(nil)), map[*cause]bool{}
-	for len(tried) < 2*mostFaults {
-		i := slices.IndexFunc(best.faults, func(f fault) bool { return !tried[f.cause] && !f.known })
+	for len(tried) < 2*mostFaults && m.work < mostWork/2 {
+		i := slices.IndexFunc(best.faults, func(f fault) bool {
+			return !tried[f.cause] && !f.known && (len(best.faults) <= fewFaults || m.pairsHarmed(f) > 1)
+		})
 		if i < 0 {
 			break
 		}

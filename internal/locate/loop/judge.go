@@ -68,13 +68,16 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 			continue
 		}
 		tr := l.newTrial(f.site.Link, m, best)
-		lead, rivals := l.lead(m, best, tr.causes)
-		if t.rounds == mostRounds || f.last < m.always(nil).last { // nothing more will be measured, so this is the one look that counts
+		lead, rivals := 0.0, []route.Site(nil)
+		if len(best.faults) <= fewFaults || tr.doubt(overRivals) == "" || m.pairsHarmed(f) >= leastHarmed && even(tr.worst(tr.plain())) {
+			lead, rivals = l.lead(m, best, tr.causes)
+		}
+		if t.rounds == mostRounds || f.last < m.lastStep() { // nothing more will be measured, so this is the one look that counts
 			lead += lastLook
 		}
 		doubt := tr.doubt(lead)
 		slog.Debug("test", "link", l.Fabric.Label(f.site), "round", t.rounds, "doubt", doubt, "odds", int(tr.floorOdds(0)), "lead", int(lead),
-			"rivals", l.Fabric.Label(rivals...), "witnesses", counts(tr.witnesses), "controls", len(tr.controls))
+			"rivals", l.Fabric.Label(rivals...), "work", m.work, "witnesses", counts(tr.witnesses), "controls", len(tr.controls))
 		if doubt == "" {
 			proofs, t.causes = append(proofs, tr.proof()), t.causes[:len(t.causes)-1]
 			continue
@@ -118,13 +121,13 @@ func (l *Loop) bearingOn(t *test) (rows []*row) {
 
 // harms reports whether a fault may have harmed a test's own rows.
 func (m *model) harms(f fault, t *test) bool {
-	return slices.ContainsFunc(m.during(f), func(x crossing) bool { return m.samples[x.sample].test == t && m.samples[x.sample].short > 0 })
+	return slices.ContainsFunc(f.during, func(x crossing) bool { return m.samples[x.sample].test == t && m.samples[x.sample].short > 0 })
 }
 
 // pairsHarmed counts the pairs of hosts that a fault may have harmed.
 func (m *model) pairsHarmed(f fault) int {
 	pairs := map[[2]route.EndID]bool{}
-	for _, x := range m.during(f) {
+	for _, x := range f.during {
 		if s := &m.samples[x.sample]; s.short > 0 {
 			pairs[[2]route.EndID{s.Route.Src, s.Route.Dst}] = true
 		}
@@ -159,7 +162,7 @@ func (l *Loop) newTrial(link topology.LinkID, m *model, best explanation) *trial
 			tr.causes = append(tr.causes, c)
 		}
 	}
-	own, others := m.always(nil), slices.Clone(best.faults)
+	own, others := fault{last: m.lastStep()}, slices.Clone(best.faults)
 	others = slices.DeleteFunc(others, func(g fault) bool {
 		if g.link != nil && g.site.Link == link {
 			own = g

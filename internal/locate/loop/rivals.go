@@ -51,6 +51,9 @@ func (l *Loop) lead(m *model, best explanation, place []*cause) (odds float64, r
 		}
 		odds = min(odds, lead)
 	}
+	if m.work >= mostWork { // some rival may not have been tried
+		odds = min(odds, 0)
+	}
 	return odds, rivals
 }
 

@@ -57,6 +57,10 @@ const (
 	standing, switching = 1, 2
 	// An explanation has up to mostFaults. So many sites are tried in the place of one, and must be better by so much.
 	mostFaults, mostRivals, better = 12, 8, 0.5
+	// Among more than fewFaults, rivals are sought only for those that look like one link's.
+	fewFaults = 3
+	// One judgement looks at up to mostWork crossings, which takes about 0.1 s. The search for the best explanation gets half.
+	mostWork = 12_000_000
 	// SpellGap parts two spells of a floor fault's harm.
 	SpellGap = 700 * time.Millisecond
 	// Loss must go on for more than longestBurst. A route change takes a few probes too.
