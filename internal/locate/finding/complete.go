@@ -15,7 +15,7 @@ import (
 // or while routes move, several may be wrong at once, and leave a list of healthy links. A long list sends nobody to a port anyway.
 // So at such times it also has the rest of the way that its hits took, which cannot be without the fault.
 
-// shortList is the most links that twins are likely to be.
+// shortList is the most links that twins are likely to be, or the most sites for a total loss.
 const shortList = 4
 
 // suspects returns the links to publish for a finding.
@@ -30,10 +30,10 @@ func (t *Tracker) suspects(f *finding) []topology.LinkID {
 			all.add(t.Fabric.Twins(l)...)
 		}
 	}
-	if len(f.links) <= shortList || !t.troubled(f) {
+	hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64)
+	if len(f.links) <= shortList && t.inLine(f.links, hits) || f.total.hole() && len(f.sites) <= shortList && !slices.ContainsFunc(f.sites, scoped) || !t.troubled(f) {
 		return all.links[:min(len(all.links), maxSuspects)]
 	}
-	hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64)
 	if len(hits) == 0 && f.shown != nil {
 		all.add(t.placeIn(f.shown).links...)
 	}
@@ -53,6 +53,15 @@ func (t *Tracker) suspects(f *finding) []topology.LinkID {
 	rest := slices.Sorted(maps.Keys(shares))
 	all.add(rest[:min(len(rest), max(maxSuspects-len(all.links), 0))]...)
 	return all.links
+}
+
+func scoped(s route.Site) bool { return s.Scope.By != route.All }
+
+// inLine reports whether nearly all hits may have crossed each of some links, as they do twins.
+func (t *Tracker) inLine(links []topology.LinkID, hits []*pool.Hit) bool {
+	return !slices.ContainsFunc(links, func(l topology.LinkID) bool {
+		return 5*count(hits, func(h *pool.Hit) bool { return t.Fabric.Crosses(route.LinkSite(l), h.Taken()) > 0 }) < 4*len(hits)
+	})
 }
 
 // troubled reports whether routes were unsettled around a finding's place, or another fault was on.

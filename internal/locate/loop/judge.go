@@ -32,6 +32,7 @@ type trial struct {
 	link                topology.LinkID
 	place               []topology.LinkID
 	causes              []*cause // of the place, the link's first
+	others              []fault  // of the explanation
 	witnesses, controls []sample // their baselines take in the other faults
 	ways                float64  // the parallel links that share the witnesses
 }
@@ -180,6 +181,7 @@ func (l *Loop) newTrial(link topology.LinkID, m *model, best explanation) *trial
 		from, until = min(from, h.At), max(until, h.At.Add(-roundLength))
 	}
 	sortOut := func() {
+		tr.others = others
 		tr.witnesses, tr.controls = nil, nil
 		for i, chance := range m.chances(others) {
 			s, crosses := m.samples[i], float32(0)
@@ -366,6 +368,13 @@ func even(samples []sample) bool {
 
 func (tr *trial) proof() Proof {
 	p := Proof{Link: tr.link, Links: tr.place, Hits: tr.routine(tr.link, tr.firstLoss()), Followed: tr.followed()}
+	if own := slices.DeleteFunc(slices.Clone(p.Hits), func(h *pool.Hit) bool {
+		return slices.ContainsFunc(tr.others, func(f fault) bool {
+			return tr.Fabric.Crosses(f.site, h.Route) >= route.Certain && f.site.Kind != route.Everywhere
+		})
+	}); 2*len(own) >= len(p.Hits) {
+		p.Hits = own
+	}
 	for _, s := range tr.plain() {
 		c := s.count()
 		p.Until, p.Tuples = max(p.Until, s.firstLoss), p.Tuples+1
