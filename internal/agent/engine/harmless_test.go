@@ -63,7 +63,7 @@ func TestAHostOffersWhatItCanAfford(t *testing.T) {
 	n := newNet(1, 3) // its probes arrive one by one
 	nd := n.nodes[0]
 	n.run(10 * time.Second)
-	if spare := nd.Spare(); spare < 30_000 || spare > 40_000 {
+	if spare := nd.Spare(); spare != 10_000 {
 		t.Errorf("without offloads it offers %.0f probes/s", spare)
 	}
 	offer := func() float64 {

@@ -14,8 +14,10 @@ const (
 	MostBytes = 46e6
 	// SendFor is the most of a tick that goes on sending. A slow host sends fewer probes, rather than stop reading.
 	SendFor = 5 * time.Millisecond
-	// Each packet that the receiver reads by itself has also crossed both hosts' stacks by itself.
-	mostProbes, mostReads = 400_000, 40_000
+	mostProbes = 400_000
+	// A host that reads fewer than leastMerged probes at a time has no offloads. It offers only what heavy loss takes:
+	// a test of a faint fault that it could afford would not be worth the traces that it takes from hits.
+	leastMerged, mostUnmerged = 4, 10_000
 )
 
 // Read takes note of how many of the rotation's probes came at once.
@@ -24,8 +26,13 @@ func (t *Tester) Read(probes int) {
 	t.merged += weight * (float32(probes) - t.merged)
 }
 
-// Spare returns the probes/s that the host can read for tests. Without offloads it reads each by itself.
-func (t *Tester) Spare() float64 { return min(mostProbes, mostReads*float64(t.merged)) }
+// Spare returns the probes/s that the host can read for tests.
+func (t *Tester) Spare() float64 {
+	if t.merged < leastMerged {
+		return mostUnmerged
+	}
+	return mostProbes
+}
 
 // Crowded reports whether tests have taken much of the ring, in a spell that went on after the given time.
 func (t *Tester) Crowded(since api.Instant) bool {
