@@ -84,7 +84,10 @@ func (f *fastFabric) startForwarders() {
 	}
 	for i := range forwarders {
 		forwarders[i].walker = f.newWalker()
-		f.forwarding.Go(func() { forwarders[i].run(&f.stop) })
+		f.forwarding.Go(func() {
+			keepApart(i, len(forwarders))
+			forwarders[i].run(&f.stop)
+		})
 	}
 }
 

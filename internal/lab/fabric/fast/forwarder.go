@@ -2,6 +2,7 @@ package fast
 
 import (
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,23 @@ const (
 type forwarder struct {
 	*walker
 	tuns []*tun
+}
+
+// keepApart gives the i-th of n forwarders cores that no other uses. Linux would wake one on a core where another runs, and leave it waiting.
+func keepApart(i, n int) {
+	runtime.LockOSThread() // for good, so that the thread ends with the forwarder
+	var all, own unix.CPUSet
+	if unix.SchedGetaffinity(0, &all) != nil {
+		return
+	}
+	for cpu, seen := 0, 0; seen < all.Count(); cpu++ {
+		if all.IsSet(cpu) {
+			if seen++; seen%n == i {
+				own.Set(cpu)
+			}
+		}
+	}
+	_ = unix.SchedSetaffinity(0, &own) // it works without
 }
 
 func (f *forwarder) run(stop *atomic.Bool) {
