@@ -37,7 +37,7 @@ type host struct {
 	unseen     string        // as its last heartbeat said
 	quickest   time.Duration // of its latest round trips
 	timed      api.Instant   // when it told of those
-	slow       int           // heartbeats in a row
+	slowSince  api.Instant   // or 0
 	drift      *float64
 	driftUnder int // as in api.Heartbeat
 	drifting   int // checks in a row

@@ -9,8 +9,8 @@ import (
 	"dropsight/internal/locate/interval"
 )
 
-// slowBy is the delay that makes a probe late. A host is slow once so many heartbeats in a row show it.
-const slowBy, slowInRow = 20 * time.Millisecond, 3
+// slowBy is the delay that makes a probe late.
+const slowBy = 20 * time.Millisecond
 
 // noteRoundTrips labels a host while even its quickest round trip is slower than those of its rack-mates.
 // Trains are late only beside quicker ones between the same hosts, so a lasting delay on a host's own link soon gives no more hits.
@@ -33,10 +33,11 @@ func (hs *Hosts) noteRoundTrips(h *host, trips []api.RoundTrips, now api.Instant
 			}
 		}
 	}
-	if h.slow++; quickest-usual < slowBy {
-		h.slow = 0
+	if h.slowSince = cmp.Or(h.slowSince, now); quickest-usual < slowBy {
+		h.slowSince = 0
 	}
-	if h.slow >= slowInRow {
-		hs.add(h, api.Unlocated, interval.Of(now.Add(-slowInRow*hs.Period()), now), fmt.Sprintf("round trips take %v more than its rack-mates'", (quickest-usual).Round(time.Millisecond)), 0)
+	// That is three heartbeats in a row, unless warnings hurry them.
+	if period := hs.Period(); h.slowSince != 0 && now.Sub(h.slowSince) >= period*3/2 {
+		hs.add(h, api.Unlocated, interval.Of(now.Add(-3*period), now), fmt.Sprintf("round trips take %v more than its rack-mates'", (quickest-usual).Round(time.Millisecond)), 0)
 	}
 }

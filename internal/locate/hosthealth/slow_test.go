@@ -32,3 +32,16 @@ func TestADelayOnAHostsLinkStaysOpenWhileItLasts(t *testing.T) {
 		t.Errorf("afterwards: %v", states)
 	}
 }
+
+func TestABriefDelayLabelsNoHostHoweverManyHeartbeatsShowIt(t *testing.T) {
+	hs := Hosts{Mates: func(string) []string { return []string{"slow", "b"} }}
+	now := api.Instant(1e9)
+	for range 10 {
+		now = now.Add(api.WarningGap)
+		hs.Heartbeat("b", &api.Heartbeat{Run: 1, RoundTrips: []api.RoundTrips{{Micros: []uint32{200}}}}, now)
+		hs.Heartbeat("slow", &api.Heartbeat{Run: 1, RoundTrips: []api.RoundTrips{{Micros: []uint32{30_000}}}}, now)
+	}
+	if found := hs.Due(&finding.Publisher{Now: now}); len(found) > 0 {
+		t.Errorf("got %+v", found)
+	}
+}
