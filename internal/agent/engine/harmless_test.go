@@ -86,3 +86,37 @@ func TestAHostOffersWhatItCanAfford(t *testing.T) {
 		t.Errorf("with slow sends it offers %.0f", spare)
 	}
 }
+
+func TestOneShortWaitForACPUIsNoTrouble(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		times            int
+		length, waited   time.Duration
+		resumedAfter     int // ticks
+		reported, slower bool
+	}{
+		"one wait":                {times: 1, length: 400 * time.Millisecond, waited: 400 * time.Millisecond},
+		"two":                     {times: 2, length: 400 * time.Millisecond, waited: 400 * time.Millisecond, reported: true, slower: true},
+		"a long one":              {times: 1, length: 2 * time.Second, waited: 2 * time.Second, reported: true, slower: true},
+		"frozen":                  {times: 1, length: 400 * time.Millisecond, reported: true},
+		"stopped, on a busy host": {times: 1, length: 400 * time.Millisecond, waited: 400 * time.Millisecond, resumedAfter: 1, reported: true},
+		"and the signal is late":  {times: 1, length: 400 * time.Millisecond, waited: 400 * time.Millisecond, resumedAfter: 3, reported: true},
+	} {
+		n, waited := newNet(1, 4), time.Duration(0)
+		nd := n.nodes[0]
+		for range c.times {
+			nd.paused = true
+			n.run(c.length)
+			nd.paused, waited = false, waited+c.waited
+			for i := range 5 {
+				if n.run(tick); i+1 == c.resumedAfter {
+					nd.Resumed()
+				}
+				nd.WatchPace(func() time.Duration { return waited })
+			}
+		}
+		if slices.Contains(nd.causes(), api.Paused) != c.reported || nd.Shedding() != c.slower {
+			t.Errorf("%s: causes %v, shedding %v", name, nd.causes(), nd.Shedding())
+		}
+	}
+}

@@ -17,9 +17,10 @@ const pause = 250 * time.Millisecond
 
 // host is what the engine knows about its own host's health.
 type host struct {
-	checked api.Instant // when the latest reading of the counters began
-	woke    api.Instant // the end of the latest pause
-	stray   api.Instant // the latest packet that could not be read
+	checked api.Instant    // when the latest reading of the counters began
+	woke    api.Instant    // the end of the latest pause
+	pause   unvouched.Span // that one, until it has been reported
+	stray   api.Instant    // the latest packet that could not be read
 
 	cover     cover
 	discards  discards
@@ -52,9 +53,19 @@ func (e *Engine) trouble(s unvouched.Span) {
 
 // A pause does not blind the receiver by itself: the kernel fills the ring meanwhile, and counts what does not fit.
 func (e *Engine) watchStall() {
+	if !e.pace.excused {
+		e.reportPause()
+	}
 	if gap := e.now.Sub(e.last); gap > pause+e.plan.Tick && e.ticks > 1 {
-		e.host.woke = e.now
-		e.trouble(unvouched.Span{From: e.last, Until: e.now, Cause: api.Paused, Detail: fmt.Sprintf("the agent did not run for %v", gap.Round(time.Millisecond))})
+		e.host.woke, e.pace.excused = e.now, false
+		e.host.pause = unvouched.Span{From: e.last, Until: e.now, Cause: api.Paused, Detail: fmt.Sprintf("the agent did not run for %v", gap.Round(time.Millisecond))}
+	}
+}
+
+func (e *Engine) reportPause() {
+	if e.host.pause.Cause != "" {
+		e.trouble(e.host.pause)
+		e.host.pause = unvouched.Span{}
 	}
 }
 

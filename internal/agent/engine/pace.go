@@ -17,6 +17,9 @@ const (
 	calmFor   = time.Second
 	// A tick that is overdue by so much keeps the host out of tests for heldFor.
 	overdue, heldFor = 30 * time.Millisecond, 250 * time.Millisecond
+	// A busy server keeps any process waiting now and then, and the ring holds what comes meanwhile.
+	// That is trouble only from longWait on, or if it happens again within series.
+	longWait, series = time.Second, 3 * time.Second
 )
 
 // pace is the state of an agent that sends less than planned, since its host is short of CPU.
@@ -25,17 +28,27 @@ type pace struct {
 	heldUntil    api.Instant
 	read         api.Instant
 	runDelay     time.Duration // as read then
+	waited       api.Instant   // the end of the latest pause that was a wait for a CPU
+	excused      bool          // the latest pause was one that is no trouble
+	resumed      api.Instant
 }
 
 // WatchPace follows Begin. runDelay returns how long the process has waited for a CPU in all, and is called seldom.
-// Only a pause makes the agent begin to shed work, so it never does that without saying so.
+// Only a pause that is reported makes the agent begin to shed work, so it never does that without saying so.
 func (e *Engine) WatchPace(runDelay func() time.Duration) {
 	p, late := &e.pace, e.now.Sub(e.last) >= lateTick
 	if e.now.Sub(e.last) >= e.Interval()+overdue {
 		p.heldUntil = e.now.Add(heldFor)
 	}
+	starved := e.starved(runDelay)
+	if starved {
+		p.excused, p.waited = e.now.Sub(e.last) < longWait && e.now.Sub(p.waited) > series && !e.Shedding(), e.now
+	}
+	if !p.excused {
+		e.reportPause()
+	}
 	switch {
-	case late && (e.Shedding() || e.starved(runDelay)):
+	case late && (e.Shedding() || starved && !p.excused):
 		if p.changed = e.now; e.now.Sub(p.cut) < cutEvery {
 			return
 		}
@@ -47,17 +60,24 @@ func (e *Engine) WatchPace(runDelay func() time.Duration) {
 	}
 }
 
-// starved reports whether a late tick ends a pause that was spent waiting for a CPU. Sending less would not help a
-// process that was stopped. The first late tick of a series only gives a reading to compare with.
+// starved reports whether a tick ends a pause that was spent waiting for a CPU. Sending less would not help a process that was stopped.
 func (e *Engine) starved(runDelay func() time.Duration) bool {
-	const series = 3 * time.Second
+	const readEvery = 2 * time.Second
 	p, paused := &e.pace, e.host.woke == e.now
-	age, before := e.last.Sub(p.read), p.runDelay
-	if !paused && age < series/2 {
+	if !paused && e.now.Sub(p.read) < readEvery {
 		return false
 	}
+	before := p.runDelay
 	p.read, p.runDelay = e.now, runDelay()
-	return paused && age < series && p.runDelay-before > e.now.Sub(e.last)/2
+	return paused && p.resumed < e.last && p.runDelay-before > e.now.Sub(e.last)/2
+}
+
+// Resumed says that the process has just been stopped and continued. On a busy host that would pass for a wait.
+// It comes before WatchPace, in the tick that ends the pause or in one soon after.
+func (e *Engine) Resumed() {
+	if e.pace.resumed = e.now; e.now.Sub(e.host.woke) < longWait {
+		e.pace.excused = false
+	}
 }
 
 // heldUp reports whether the agent has just had to wait for a CPU. A test would then cost it a pause, or overflow its ring.

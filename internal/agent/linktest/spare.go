@@ -13,7 +13,7 @@ const (
 	// MostBytes is the payload a second that fits into that.
 	MostBytes = 46e6
 	// SendFor is the most of a tick that goes on sending. A slow host sends fewer probes, rather than stop reading.
-	SendFor = 5 * time.Millisecond
+	SendFor    = 5 * time.Millisecond
 	mostProbes = 400_000
 	// A host that reads fewer than leastMerged probes at a time has no offloads. It offers only what heavy loss takes:
 	// a test of a faint fault that it could afford would not be worth the traces that it takes from hits.

@@ -53,6 +53,7 @@ func (*fakeHost) SetTraffic(hostnet.Traffic)                                    
 func (*fakeHost) Sightings() []hostnet.Sighting                                  { return nil }
 func (*fakeHost) Follow(*hostnet.Layout) (bool, error)                           { return false, nil }
 func (*fakeHost) Grow(int) (bool, error)                                         { return true, nil }
+func (*fakeHost) Continued() bool                                                { return false }
 func (*fakeHost) MaxSegments() int                                               { return wire.MaxCount }
 func (*fakeHost) Holding(time.Duration) bool                                     { return false }
 func (*fakeHost) Close()                                                         {}

@@ -3,7 +3,10 @@ package prober
 import (
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"sync"
+	"syscall"
 	"time"
 )
 
@@ -17,4 +20,19 @@ func runDelay() (total time.Duration) {
 		total += waited
 	}
 	return total
+}
+
+var continues = sync.OnceValue(func() <-chan os.Signal {
+	c := make(chan os.Signal, 1)
+	signal.Notify(c, syscall.SIGCONT)
+	return c
+})
+
+func continued() bool {
+	select {
+	case <-continues():
+		return true
+	default:
+		return false
+	}
 }

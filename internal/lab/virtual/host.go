@@ -40,6 +40,7 @@ type host struct {
 
 func (h *host) OwnAddresses() ([]netip.Addr, error) { return h.nic.addrs, nil }
 func (h *host) RunDelay() time.Duration             { return 0 }
+func (h *host) Continued() bool                     { return false }
 func (h *host) MaxSegments() int                    { return wire.MaxCount }
 func (h *host) Holding(time.Duration) bool          { return false }
 func (h *host) Changed() bool                       { return false }
