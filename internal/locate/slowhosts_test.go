@@ -5,11 +5,18 @@ import (
 	"testing"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/sim"
 )
 
 func TestHostsThatAreHeldUpTogetherNameNoSwitch(t *testing.T) {
-	eachSeed(t, on(t, uneven), func(r rig) {
+	for name, spec := range map[string]clos.Spec{"uneven": uneven, "two racks": {Hosts: [][][]int{{{6, 2}}}, ECMP: 2}} {
+		t.Run(name, func(t *testing.T) { holdUpHosts(t, spec) })
+	}
+}
+
+func holdUpHosts(t *testing.T, spec clos.Spec) {
+	eachSeed(t, on(t, spec), func(r rig) {
 		hosts := 0
 		for _, d := range r.topo.Devices {
 			if !d.Host {

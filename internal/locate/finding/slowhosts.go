@@ -2,7 +2,7 @@ package finding
 
 import (
 	"dropsight/internal/api"
-	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
 )
 
 // mayBeSlowHosts reports whether a finding of delay could as well come from hosts that were held up together, as by a job
@@ -19,9 +19,19 @@ func (t *Tracker) mayBeSlowHosts(f *finding) bool {
 	if p.form != oneSwitch || f.pool == nil {
 		return true
 	}
-	late := filter(spread(f.pool.During(f.total.during), sample), func(h *pool.Hit) bool {
-		g := t.byNumber[h.Owner]
-		return h.Mapped() && (g == nil || !t.stands(g) || !ownLink(&g.place))
-	})
-	return float64(count(late, func(h *pool.Hit) bool { return t.Fabric.Crosses(p.sites[0], h.Taken()) == 0 })) > elsewhere*float64(len(late))
+	if load := t.Meter.PresumedAt(f.total.during.Middle()); 2*load.Through(p.sites[0]) > load.Trains() {
+		return true // too little avoids it to compare with
+	}
+	var across, beside float64
+	for _, h := range spread(f.pool.During(f.total.during), sample) {
+		if g := t.byNumber[h.Owner]; !h.Mapped() || g != nil && t.stands(g) && ownLink(&g.place) {
+			continue
+		}
+		if crosses := t.Fabric.Crosses(p.sites[0], h.Taken()); crosses == 0 {
+			beside++
+		} else if crosses >= route.Certain {
+			across++
+		}
+	}
+	return beside >= elsewhere*(across+beside)
 }
