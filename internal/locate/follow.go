@@ -16,6 +16,9 @@ import (
 // as with three tiers, traces give that away. Otherwise a trace names a spine at random, and only a fault can tell:
 // the traces of its five-tuples agree if they follow probes.
 
+// picked is taken off a fault's odds when they are added to another's: traces have chosen the site that they then agree with.
+const picked = 2
+
 // following is what faults have shown of whether traces follow probes.
 type following struct {
 	// What the routine hits of each site have shown, and its tests. Those are on other five-tuples, so the two add up.
@@ -36,9 +39,17 @@ func agree(shown *map[route.Site]float64, site route.Site, odds float64) {
 	(*shown)[site] = odds
 }
 
+// shownFor returns the odds for the traces of a site. One hash chooses between it and its siblings, so a fault on one of those speaks for it too.
+func (s *following) shownFor(site route.Site, siblings []route.Site) float64 {
+	own, more := s.agreed[site]+s.tested[site], 0.0
+	for _, sibling := range siblings {
+		more = max(more, s.agreed[sibling]+s.tested[sibling]-picked)
+	}
+	return own + min(more, max(own, 0))
+}
+
 // followsProbes reports whether the fabric has shown that a trace takes its probes' path.
 func (l *Locator) followsProbes() bool {
-	const picked = 2 // traces have chosen the site that they then agree with
 	sum := 0.0
 	for _, shown := range [...]map[route.Site]float64{l.traces.following.agreed, l.traces.following.tested} {
 		for _, odds := range shown {
@@ -131,7 +142,7 @@ func (l *Locator) bearOut(w *weighing, verdicts []infer.Verdict) bool {
 		}
 		odds := l.agreement(w, v)
 		agree(&s.agreed, v.Site, odds)
-		agreed = agreed || s.agreed[v.Site]+s.tested[v.Site] >= loop.FollowFrom
+		agreed = agreed || s.shownFor(v.Site, l.fabric.Siblings(v.Site)) >= loop.FollowFrom
 		if standing++; w.Kind == api.Loss && v.Rate[infer.Whole] > total && odds > -loop.FollowFrom {
 			dead++
 		}
