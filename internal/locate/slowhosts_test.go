@@ -10,19 +10,19 @@ import (
 )
 
 func TestHostsThatAreHeldUpTogetherNameNoSwitch(t *testing.T) {
-	for name, spec := range map[string]clos.Spec{"uneven": uneven, "two racks": {Hosts: [][][]int{{{6, 2}}}, ECMP: 2}} {
-		t.Run(name, func(t *testing.T) { holdUpHosts(t, spec) })
-	}
+	t.Run("two in three", func(t *testing.T) { holdUpHosts(t, uneven, 3) })
+	t.Run("all of two racks", func(t *testing.T) { holdUpHosts(t, clos.Spec{Hosts: [][][]int{{{2, 4}}}, ECMP: 2}, 7) })
 }
 
-func holdUpHosts(t *testing.T, spec clos.Spec) {
+// holdUpHosts spares one host in so many.
+func holdUpHosts(t *testing.T, spec clos.Spec, spared int) {
 	eachSeed(t, on(t, spec), func(r rig) {
 		hosts := 0
 		for _, d := range r.topo.Devices {
 			if !d.Host {
 				continue
 			}
-			if hosts++; hosts%3 != 0 {
+			if hosts++; hosts%spared != 0 {
 				r.Inject(sim.Fault{Link: d.Out[0], At: 5 * sec, For: 3 * sec, Rate: 0.001, Delay: 30 * ms})
 			}
 		}
