@@ -120,3 +120,23 @@ func TestOneShortWaitForACPUIsNoTrouble(t *testing.T) {
 		}
 	}
 }
+
+func TestMildDelayLeavesTheSwitchesRepliesForLoss(t *testing.T) {
+	t.Parallel()
+	for delay, sparing := range map[time.Duration]bool{30 * time.Millisecond: true, 300 * time.Millisecond: false} {
+		n := newNet(7, 4)
+		n.fate = func(from, _ int, out *wire.Outgoing, _ []byte) []time.Duration {
+			if from == 0 && isProbe(out) && out.Tuple.SrcPort%4 == 0 {
+				return []time.Duration{delay}
+			}
+			return onTime
+		}
+		n.run(2 * time.Second)
+		n.drain()
+		hits, _ := n.hits(api.Delay)
+		traced := len(slices.DeleteFunc(slices.Clone(hits), func(h api.Hit) bool { return h.Path == nil }))
+		if len(hits) < 20 || traced == 0 || traced < len(hits)/4 != sparing {
+			t.Errorf("%v: %d of %d hits are traced", delay, traced, len(hits))
+		}
+	}
+}

@@ -38,7 +38,7 @@ func (l *Ledger) ask(w *window, now api.Instant) {
 			w.welcome = w.urgency() == wire.Faint && w.missing() > 0 && !l.queued(w) && l.Invitations.Allow(now)
 		}
 		l.out.Asks = append(l.out.Asks, Ask{w.stream.id, w.number, wire.Ask{
-			Urgency: w.urgency(), Brief: w.asks >= briefFrom, Missing: uint8(w.missing()), Queued: l.queued(w), FollowUp: w.welcome,
+			Urgency: w.urgency(), Brief: w.asks >= briefFrom || w.untraced, Missing: uint8(w.missing()), Queued: l.queued(w), FollowUp: w.welcome,
 			More: l.joinAsk(w, now),
 		}})
 		w.asked(now)

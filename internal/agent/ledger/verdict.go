@@ -181,6 +181,7 @@ func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 		}
 		// A trace is as slow as the probes were, so its replies are only now coming in.
 		w.stage, w.answered, w.asks, w.nextAsk = retraced, false, 0, now.Add(firstWait)
+		w.untraced = w.corrupt == 0 && !l.delayHits.Trace(w.delay, now.Time())
 	}
 	if _, blind := l.Blind.During(w.at, now); blind || now.Sub(w.opened) > giveUp {
 		w.stage = judged

@@ -41,6 +41,7 @@ type window struct {
 	nextAsk      api.Instant
 	earliest     api.Instant // that it can have been sent, or 0 if that is not known
 	welcome      bool        // a follow-up is
+	untraced     bool        // it was late, and is worth no trace
 	postponed    bool
 	answered     bool
 	vouch        wire.Vouch
