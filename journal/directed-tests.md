@@ -48,5 +48,5 @@ For half an hour the collector ordered no tests at all, and no test noticed. Hen
 
 - A rack of two or three hosts cannot send witnesses and controls at once. It takes more rounds, or falls to the search.
 - With faults both ways between two switches, nothing clears those switches.
-- On starved cores a test overflows the receivers' rings. A host that was just held up now stays out.
+- On starved cores a test overflows the receivers' rings. A host that was just held up now stays out, and [the ring has room for a round](harmless-tests.md).
 - Total loss gives no warning, and flips and whole switches are not tested. Follow-ups, retests and `verify` are still mechanisms of their own.

@@ -32,7 +32,7 @@ Nearly every host is labelled `paused` in both, which is true. With 130 agents, 
 So only a pause, which is a finding anyway, begins it.
 
 **Stopped or starved.** Sending less does not help a process that was stopped, and would leave its link thinly probed for 7 s after each pause.
-The threads' `schedstat` tells the two apart. The first version read it at every late tick, which took 6.7% of the agents' CPU: one more feedback. It is now read only to begin.
+The threads' `schedstat` tells the two apart. The first version read it at every late tick, which took 6.7% of the agents' CPU: one more feedback. It is now read every 2 s, and after a pause. [One short wait](harmless-tests.md#two-cores) begins nothing.
 
 ## The lock
 Resting after a slow reading was not enough: 1,000 agents still ask faster than a lock is passed on when each holder waits milliseconds for a core.
