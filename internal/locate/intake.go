@@ -267,8 +267,11 @@ func (l *Locator) drop(h *pool.Hit) {
 	l.findings.Changed(h)
 }
 
-// lapse drops the warnings whose probes must have come after all.
+// lapse drops the warnings whose probes must have come after all, and the hits that are echoes.
 func (l *Locator) lapse() {
+	for _, h := range l.findings.Echoes() {
+		l.drop(h)
+	}
 	for w := &l.recent.warnings; len(*w) > 0 && l.now.Sub((*w)[0].Arrived) > warningLasts || len(*w) > 0 && !(*w)[0].Pending(); *w = (*w)[1:] {
 		if (*w)[0].Pending() {
 			l.drop((*w)[0])

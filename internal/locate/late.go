@@ -1,6 +1,7 @@
 package locate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +28,9 @@ func (l *Locator) inferLost(w *weighing, e *infer.Evidence, hits []*pool.Hit) ([
 	}
 	var late []route.Site
 	for i := range verdicts {
-		if v := &verdicts[i]; l.outcomes(v, e.Hits, interval.Of(l.now.Add(-warningLasts), l.now.Add(-reportedBy))).late() {
+		v := &verdicts[i]
+		from := min(cmp.Or(l.outcomes(v, e.Hits, v.Hull()).firstPending, l.now), l.now.Add(-warningLasts))
+		if l.outcomes(v, e.Hits, interval.Of(from, l.now.Add(-reportedBy))).late() {
 			late = append(late, v.Site)
 			w.Touch(v.Hull())
 		}
@@ -62,13 +65,13 @@ func (l *Locator) borneOut(v *infer.Verdict, e *infer.Evidence) bool {
 		return true
 	}
 	all := l.outcomes(v, e.Hits, v.Hull())
-	return all.pending == 0 || all.reported > 0 && !l.outcomes(v, e.Hits, interval.Of(v.Hull().From, all.last)).late()
+	return all.pending == 0 || all.reported > 0 && !l.outcomes(v, e.Hits, interval.Of(v.Hull().From, all.lastReported)).late()
 }
 
 // outcomes are the trains that lacked a part of their probes over a site.
 type outcomes struct {
-	pending, reported float32
-	last              api.Instant // of those reported
+	pending, reported          float32
+	firstPending, lastReported api.Instant
 }
 
 func (l *Locator) outcomes(v *infer.Verdict, hits []infer.Hit, during interval.Interval) (o outcomes) {
@@ -77,10 +80,10 @@ func (l *Locator) outcomes(v *infer.Verdict, hits []infer.Hit, during interval.I
 		if h.Class == infer.Whole || !during.Holds(h.At) || !slices.ContainsFunc(v.On, func(on interval.Interval) bool { return on.Holds(h.At) }) {
 			continue
 		}
-		if n := h.Trains * l.fabric.Crosses(v.Site, h.Route); h.Pending {
-			o.pending += n
+		if n := h.Trains * l.fabric.Crosses(v.Site, h.Route); n > 0 && h.Pending {
+			o.pending, o.firstPending = o.pending+n, cmp.Or(o.firstPending, h.At)
 		} else if n > 0 {
-			o.reported, o.last = o.reported+n, h.At
+			o.reported, o.lastReported = o.reported+n, h.At
 		}
 	}
 	return o

@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -16,6 +17,56 @@ import (
 func (t *Tracker) outage(v *infer.Verdict, e estimate) bool {
 	const loss, trains = 0.25, 0.7
 	return e.during.Length() >= time.Second && e.perProbe >= loss && e.n >= trains*t.Meter.PresumedTrains(v.Site, e.during)
+}
+
+// swallows reports whether nearly all trains were lost whole. The few others then show no queue, however late they were.
+func (t *tally) swallows() bool { return 10*t.whole > 9*t.trains }
+
+// doubtFor is how long a congested port waits to page for hits that are not its queue's. They may be the first of a fault elsewhere on their way.
+const doubtFor = 3 * time.Second
+
+// weighQueue decides whether a finding's losses are a full queue's, and pages if a silent fault has come beside that.
+func (t *Tracker) weighQueue(f *finding, now api.Instant) {
+	// Beside a queue, single losses at under half of the critical rate do not page.
+	trickle := 2*f.usual + t.Critical/2*f.probeRate()
+	hits := t.pastOthers(f)
+	is, silent := congested(marksOf(hits, trickle))
+	if f.queuedElsewhere = f.state == "" && !is && 5*len(hits) < len(f.hits); f.queuedElsewhere {
+		f.queuedElsewhere, _ = congested(marksOf(f.hits, trickle))
+	}
+	// Once it has been saved as congestion, it takes a silent fault to change that.
+	saved := f.shown != nil && f.shown.Kind == api.Congestion
+	if is = is || f.queuedElsewhere; is || !f.congested || saved && silent == 0 {
+		f.congested, f.doubted = is || f.congested, 0
+		return
+	}
+	if f.doubted = cmp.Or(f.doubted, now); now.Sub(f.doubted) >= doubtFor {
+		if f.congested, f.critical, f.doubted = false, silent != 0, 0; saved { // otherwise it only looked like a queue at first
+			f.surge = silent
+		}
+	}
+}
+
+// pastOthers returns f's hits, but for those that may have met a busier queue or a dense fault elsewhere. They say nothing of f's place.
+func (t *Tracker) pastOthers(f *finding) []*pool.Hit {
+	const dense = 0.5 // of its trains
+	hits := f.recountHits()
+	few := func(h *pool.Hit) bool { return h.Class() == infer.Few }
+	for _, g := range t.all {
+		if g == f || g.kind != api.Loss || g.state == api.Withdrawn || !g.recount().during.Widen(time.Second).Meets(f.total.during) {
+			continue
+		}
+		queue, during := g.congested && g.total.trains > f.total.trains, g.total.during.Widen(time.Second)
+		met := func(h *pool.Hit) bool { return h.Mapped() && during.Holds(h.At) && t.crosses(&g.place, h.Taken()) > 0 }
+		switch shared := g.overlaps(&f.place); {
+		case queue && !shared:
+			hits = filter(hits, func(h *pool.Hit) bool { return !met(h) })
+		case queue && 2*count(hits, few) > len(hits), // the search has set its faint losses apart from the queue's
+			!shared && !g.congested && g.perTrain >= dense && !g.total.hole():
+			hits = filter(hits, func(h *pool.Hit) bool { return few(h) || !met(h) })
+		}
+	}
+	return hits
 }
 
 // steadiness returns the share of the trains with scattered losses that lost alike, but for chance, and its standard error.
@@ -56,6 +107,9 @@ func steady(hits []*pool.Hit) bool {
 // The first moments of a silent fault can look like a queue.
 func (f *finding) queueShown(now api.Instant) bool {
 	const longest = 6 * time.Second
+	if f.doubted != 0 || f.queuedElsewhere {
+		return false
+	}
 	if age := now.Sub(f.since); age < shortlistWait || age >= longest {
 		return age >= longest
 	}

@@ -49,4 +49,20 @@ func (t *Tracker) retraced(f *finding) bool {
 	})
 }
 
+// queueing reports whether delay is the wait in a queue that has a finding of congestion, or that overflows and may soon have one.
+func (t *Tracker) queueing(f *finding, now api.Instant) bool {
+	const soon, sample = 8 * time.Second, 512
+	if f.kind != api.Delay {
+		return false
+	}
+	during := f.total.during.Widen(reportLag)
+	if t.latest(api.Loss, func(g *finding) bool { return g.congested && g.overlaps(&f.place) && g.total.during.Meets(during) }) != nil {
+		return true
+	}
+	return now.Sub(f.since) < soon && leastHeld <= count(spread(t.Losses.During(during), sample), func(h *pool.Hit) bool {
+		return h.Mapped() && h.Queue != nil && h.Harmed > 1 && (h.Queue.Delay-f.total.meanDelay()).Abs() < f.total.meanDelay()/2 &&
+			h.Queue.Tail && t.crosses(&f.place, h.Taken()) > 0
+	})
+}
+
 func (t *tally) meanDelay() time.Duration { return t.delay / time.Duration(max(t.trains, 1)) }

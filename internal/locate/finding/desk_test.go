@@ -41,7 +41,8 @@ func newDesk(t *testing.T) *desk {
 	fabric := route.New(clostest.Topology(t, clos.Spec{Hosts: [][][]int{{{2, 2}, {2, 2}}}, ECMP: 2}))
 	meter := exposure.New(fabric)
 	return &desk{t: t, Tracker: &Tracker{
-		Fabric: fabric, Meter: meter, Surveys: survey.NewBook(fabric), Losses: pool.New(api.Loss, fabric, meter), Hosts: healthyHosts{}, Critical: 1e-4, MTU: 1500,
+		Fabric: fabric, Meter: meter, Surveys: survey.NewBook(fabric), Losses: pool.New(api.Loss, fabric, meter), Delays: pool.New(api.Delay, fabric, meter),
+		Hosts: healthyHosts{}, Critical: 1e-4, MTU: 1500,
 		Doubtful: func(*pool.Hit) bool { return false },
 	}}
 }

@@ -26,7 +26,9 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 			f.trimDeparted(p.Saved)
 		}
 		t.await(f, p.Now)
-		t.conclude(f, p.Now)
+		if f.early && !t.testedLate(f) {
+			t.conclude(f, p.Now)
+		}
 		t.vet(f, p.Now)
 		state := t.stateOf(f, p)
 		if !f.Changed && (state == api.Open && t.canClearMore(f) || t.drainedSince(f)) {
@@ -35,7 +37,7 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 		if state != "" {
 			t.inheritHarm(f)
 		}
-		if !f.early && (state == api.Open || state != f.state || state == api.Closed && f.Changed) {
+		if !f.early && (state == api.Open || state != f.state || f.doubted != 0 || state == api.Closed && f.Changed) {
 			t.regrade(f, p.Now)
 		}
 		if state != "" && (p.Due(&f.Record, state) || f.slipping(p)) {
@@ -82,15 +84,20 @@ func (t *Tracker) publish(f *finding, state api.State, p *Publisher) api.Finding
 // stateOf says what a finding should be now. It is empty while there should be none.
 func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 	total := f.recount()
-	const leftover = 20 // a finding that is left with one in so many of its verdict's hits has lost its grounds
-	empty := total.trains == 0 && (!f.early || f.state == "") || f.early && (p.Now.Sub(f.since) > harmFor || t.onlyLate(f, p.Now)) || f.kind == api.Loss && leftover*float64(total.trains) < f.n && !f.named() || f.recalled >= 9*total.trains && f.recalled > 0
+	// A finding that is left with one in so many of its verdict's hits has lost its grounds.
+	leftover := 20.0
+	if f.named() {
+		leftover = 100
+	}
+	empty := total.trains == 0 && (!f.early || f.state == "") || f.early && (p.Now.Sub(f.since) > harmFor || t.onlyLate(f, p.Now)) ||
+		f.kind == api.Loss && leftover*float64(total.trains) < f.n || f.recalled >= 9*total.trains && f.recalled > 0
 	echo, mayEcho := t.echo(f, p.Now)
 	switch {
 	case f.state == api.Withdrawn:
 		return f.state
 	case f.state == "" && (empty || mayEcho || !t.ripe(f, p.Now) || f.early && p.NoHarm):
 		return ""
-	case empty || echo:
+	case empty || echo || mayEcho && p.Now.Sub(f.unsaved) > harmFor:
 		return api.Withdrawn
 	case !f.early && p.Quiet(&f.Record, total.during.Until, f.quietToClose()) && t.watched(f):
 		return api.Closed
@@ -101,7 +108,7 @@ func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 // ripe reports whether a finding is ready to be published for the first time.
 func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 	switch {
-	case f.kind != api.Corruption && (f.form == atHost || f.vetting.covered), t.mayBeSlowHosts(f), t.retraced(f):
+	case f.kind != api.Corruption && (f.form == atHost || f.vetting.covered), t.mayBeSlowHosts(f), t.retraced(f), t.queueing(f, now):
 		return false
 	case now.Sub(f.since) < shortlistWait && t.beganEarlier(f):
 		return false
@@ -145,7 +152,8 @@ func (f *finding) quietToClose() time.Duration {
 // forget drops the findings that can take no more hits.
 func (t *Tracker) forget(now api.Instant) {
 	gone := func(f *finding) bool {
-		return len(f.hits) == 0 && (f.state == "" || f.state == api.Withdrawn || f.state == api.Closed && now.Sub(f.total.during.Until) > Memory)
+		justNamed := f.early && f.state == "" && now.Sub(f.since) < harmFor // other findings may hold all of its warnings
+		return len(f.hits) == 0 && !justNamed && (f.state == "" || f.state == api.Withdrawn || f.state == api.Closed && now.Sub(f.total.during.Until) > Memory)
 	}
 	t.unlisted = slices.DeleteFunc(t.unlisted, func(f *finding) bool { return f.past.trains == 0 || gone(f) })
 	t.all = slices.DeleteFunc(t.all, func(f *finding) bool {

@@ -19,10 +19,10 @@ const echoWait = 3 * time.Second
 
 // heldUp returns for how long f's place has held probes up at about its time, or 0 if that is less than times are off by anyway.
 // The place must be on the way of most late trains to or from the hosts of its hits.
-func (t *Tracker) heldUp(f *finding, hits []*pool.Hit) (delay time.Duration) {
+func (t *Tracker) heldUp(f *finding) (delay time.Duration) {
 	const most, few = 512, 2
 	senders, receivers := map[route.EndID]bool{}, map[route.EndID]bool{}
-	for _, h := range hits {
+	for _, h := range spread(f.hits, 64) {
 		senders[h.Route.Src], receivers[h.Route.Dst] = true, true
 	}
 	// A delay is measured against the pair's quickest trains, so on a host's link only its beginning shows.
@@ -46,28 +46,51 @@ func (t *Tracker) echo(f *finding, now api.Instant) (is, may bool) {
 		return false, false
 	}
 	f.unsaved = cmp.Or(f.unsaved, now)
-	hits := spread(filter(f.hits, func(h *pool.Hit) bool { return h.Mapped() && reported(h) }), 64)
-	delay := t.heldUp(f, hits)
+	delay := t.heldUp(f)
 	if delay == 0 {
 		return false, false
+	}
+	hits := spread(filter(f.hits, reported), 64)
+	if len(hits) < leastMoments {
+		return false, true
 	}
 	causes := slices.DeleteFunc(slices.Clone(t.all), func(g *finding) bool {
 		return g.kind != api.Loss || g.early || g.state == api.Withdrawn || g.recount().trains <= f.total.trains || !g.total.hole() && 2*g.perProbe < f.perProbe
 	})
-	is = float64(count(hits, func(h *pool.Hit) bool {
+	explained := func(h *pool.Hit) bool {
+		if !h.Mapped() || !reported(h) {
+			return false
+		}
 		// A receiver that stalls gives up on a probe early, and cannot know whether it came.
 		listened, known := t.Meter.Listened(h.Route.Dst, interval.Of(h.At, h.At.Add(delay)))
 		return known && !listened || slices.ContainsFunc(causes, func(g *finding) bool {
 			return g.total.during.Widen(delay+2*interval.Grain).Holds(h.At) && t.crosses(&g.place, h.Taken()) > 0
 		})
-	})) >= most*float64(len(hits))
-	return is, is || now.Sub(f.unsaved) < delay+echoWait
+	}
+	if float64(count(hits, explained)) < most*float64(len(hits)) {
+		return false, now.Sub(f.unsaved) < delay+echoWait
+	}
+	f.echoes = filter(f.hits, explained)
+	return true, true
 }
 
-// onlyLate reports whether harm has had its time to become loss, and its place has a finding of delay.
+// Echoes returns the hits that have been found to be echoes since the last call. Their times are wrong, so they are no evidence.
+func (t *Tracker) Echoes() (hits []*pool.Hit) {
+	for _, f := range t.all {
+		hits, f.echoes = append(hits, f.echoes...), nil
+	}
+	return hits
+}
+
+// testedLate reports whether a finding's place had one of delay while it was tested. A test takes late probes for lost.
+func (t *Tracker) testedLate(f *finding) bool {
+	return t.latest(api.Delay, func(g *finding) bool {
+		return g.overlaps(&f.place) && g.total.during.Widen(time.Second).Meets(f.tested)
+	}) != nil
+}
+
+// onlyLate reports whether harm has had its time to become loss, and was delay.
 // It must not stay, or a later fault near it would be given the place that its test has named.
 func (t *Tracker) onlyLate(f *finding, now api.Instant) bool {
-	return now.Sub(f.tested.Until) > verdictWithin+time.Second && t.latest(api.Delay, func(g *finding) bool {
-		return (g.state != "" || g.form == atHost) && g.overlaps(&f.place) && g.total.during.Widen(time.Second).Meets(f.tested)
-	}) != nil
+	return now.Sub(f.tested.Until) > verdictWithin+time.Second && t.testedLate(f)
 }

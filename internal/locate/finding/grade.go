@@ -143,6 +143,11 @@ type grade struct {
 	counted api.Instant
 	// unsaved is since when it could have been saved as loss.
 	unsaved api.Instant
+	echoes  []*pool.Hit // for Tracker.Echoes
+	// doubted is since when some hits of a congested port have looked like a silent fault's, or 0.
+	doubted api.Instant
+	// queuedElsewhere says that its hits show a queue, but nearly all may have met another finding's fault. It is not saved then.
+	queuedElsewhere bool
 }
 
 // update takes a verdict's rate and hits into its finding.
@@ -160,16 +165,8 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 		f.estimate = e
 	}
 	if f.kind == api.Loss && !f.critical {
-		// Beside a queue, single losses at under half of the critical rate do not page.
-		trickle := 2*f.usual + t.Critical/2*f.probeRate()
-		own := f.recountHits()
-		is, silent := congested(marksOf(own, trickle))
-		if f.congested = is || f.congested && silent == 0; silent != 0 && was.congested {
-			if f.critical = true; f.state != "" { // otherwise it only looked like a queue at first
-				f.surge = silent
-			}
-		}
-		f.congested = f.congested && !t.outage(v, e) && !steady(own)
+		t.weighQueue(f, e.at)
+		f.congested = f.congested && !t.outage(v, e) && !steady(f.hits) && !f.total.swallows()
 	}
 	if f.recount().hole() {
 		for _, l := range f.links {
@@ -179,7 +176,7 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 	if f.form == atHost && !v.Continues && (f.kind != api.Delay || t.withUncleared(f.place, hits).form == atHost) {
 		t.blameHost(f, v)
 	}
-	f.Urgent = f.Urgent || f.grade != was
+	f.Urgent = f.Urgent || f.critical != was.critical || f.congested != was.congested || f.surge != was.surge
 }
 
 func (f *finding) recountHits() []*pool.Hit {
@@ -228,6 +225,9 @@ func (t *Tracker) surgeIn(f *finding, hits []*pool.Hit) (e estimate, ok bool) {
 func (t *Tracker) regrade(f *finding, now api.Instant) {
 	const sure, brief = 2, 0.8 // in multiples of the critical rate
 	was := f.critical
+	if f.doubted != 0 && f.congested && now.Sub(f.doubted) >= doubtFor {
+		t.weighQueue(f, now)
+	}
 	switch {
 	case f.critical || f.congested || f.kind == api.Delay:
 	case f.kind == api.Corruption || f.n == 0:
@@ -235,7 +235,7 @@ func (t *Tracker) regrade(f *finding, now api.Instant) {
 	case f.recount().hole():
 		f.critical = !t.routedAround(f)
 	case f.sustained >= sure*t.Critical && f.perSecond > f.usual || f.low >= t.Critical,
-		f.testedRate*min(f.total.during.Length().Seconds()/floorTime.Seconds(), 1) >= t.Critical:
+		f.testedRate*min(f.total.during.Length().Seconds()/floorTime.Seconds(), 1) >= t.Critical && !t.testedLate(f):
 		f.critical = true
 	default:
 		// The rate is near the line. A trickle would have gone on, so harm that soon ended was a stronger fault's.
