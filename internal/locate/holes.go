@@ -25,7 +25,7 @@ func (l *Locator) hunt() {
 		l.holes.Hunter = hole.New(l.loop)
 	}
 	l.holes.Step(l.latest, l.hosts.Period()+time.Second, l.leads)
-	l.findings.Measured(l.pools[0].Pool, l.holes.Outages(), l.holes.Asking())
+	l.findings.Measured(l.pools[0].Pool, l.holes.Outages(), l.holes.Asking(), l.latest)
 }
 
 // leads returns some of the five-tuples whose whole trains have been reported lost since the last call, the latest first.

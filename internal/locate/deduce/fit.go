@@ -3,21 +3,19 @@ package deduce
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 
 	"dropsight/internal/locate/route"
-	"dropsight/internal/topology"
 )
 
 type search struct {
-	fabric     *route.Fabric
 	rows       []Row
-	steps      [][]step       // by row, once needed
 	groups     [Tuple][]int32 // by grain and row: a number for its group
 	reported   []bool         // by pair: it was chosen because it was harmed, so it costs little to suppose that it is
 	candidates []*fit         // as weighed alone, the best first. Beside other faults they gain less
-	sums       []float64      // by group; zero between uses
+	plain      []*fit         // some of those
+	bySite     map[route.Site][]*fit
+	sums       []float64 // by group; zero between uses
 }
 
 // A fit is a cause, with the time and the groups that suit it best.
@@ -25,6 +23,7 @@ type fit struct {
 	Cause
 	*terms
 	cost  float64
+	plain bool    // it is known, or takes all and nothing speaks against it
 	since int     // the round from which it is on
 	gain  float64 // over the other faults
 	// Once it is in an explanation:
@@ -43,7 +42,7 @@ type terms struct {
 }
 
 func newSearch(f *route.Fabric, rows []Row, known []Cause) *search {
-	s := &search{fabric: f, rows: rows, steps: make([][]step, len(rows)), sums: make([]float64, len(rows)), reported: make([]bool, len(rows))}
+	s := &search{rows: rows, bySite: map[route.Site][]*fit{}, sums: make([]float64, len(rows)), reported: make([]bool, len(rows))}
 	for g := range Tuple {
 		numbers := map[Group]int32{}
 		for i := range rows {
@@ -59,67 +58,40 @@ func newSearch(f *route.Fabric, rows []Row, known []Cause) *search {
 	}
 	odds := s.odds(nil)
 	for _, spot := range spotsOf(f, rows) {
-		ways := failures(f, spot)
-		for k := 0; k < len(skews) && len(ways) > 0; k++ {
-			whole := spot.terms(rows, skews[k], 1)
-			ways = slices.DeleteFunc(ways, func(way failure) bool {
-				c := fit{Cause: Cause{spot.Site, way.grain, spot.Answers}, terms: whole, cost: way.cost + skewed*float64(min(k, 1))}
-				if way.grain == Tuple {
-					c.terms = spot.terms(rows, 1, tupleShare)
-				}
-				if slices.Contains(known, c.Cause) {
-					c.cost -= continued
-				}
-				if s.weigh(&c, odds); c.gain > 0 {
-					s.candidates = append(s.candidates, &c)
-				}
-				return c.gain <= 0 || way.grain == Tuple
-			})
+		whole := spot.terms(rows, 1, spared)
+		for _, way := range failures(f, spot) {
+			c := fit{Cause: Cause{spot.Site, way.grain, spot.Answers}, terms: whole, cost: way.cost}
+			if way.grain == Tuple {
+				c.terms = spot.terms(rows, tupleTakes, tupleSpares)
+			}
+			if slices.Contains(known, c.Cause) {
+				c.cost -= continued
+			}
+			if s.weigh(&c, odds); c.gain > 0 {
+				c.plain = c.cost < way.cost || c.Grain == All && s.detail(new(c), nil).price < c.cost+margin/2
+				s.candidates = append(s.candidates, &c)
+			}
 		}
 	}
 	slices.SortStableFunc(s.candidates, byGain)
+	for _, c := range s.candidates {
+		s.bySite[c.Site] = append(s.bySite[c.Site], c)
+	}
+	s.plain = slices.DeleteFunc(slices.Clone(s.candidates), func(c *fit) bool { return !c.plain })
 	return s
 }
 
 func byGain(a, b *fit) int { return cmp.Compare(b.gain, a.gain) }
 
-// odds returns the log of the chance that the likeliest of some faults took each row. They do not add up, or a second fault
-// on the same paths would gain by counts alone. But a row that they leave no way is sure to be lost.
+// odds returns how well each row fits the fault that suits it best.
 func (s *search) odds(faults []*fit) []float64 {
-	odds, takers := slices.Repeat([]float64{math.Log(unexplained)}, len(s.rows)), make([]uint32, len(s.rows))
-	for i, f := range faults {
+	odds := slices.Repeat([]float64{math.Log(unexplained)}, len(s.rows))
+	for _, f := range faults {
 		for _, t := range f.takes {
-			if odds[t.row] = max(odds[t.row], t.odds); f.Grain != Tuple && t.odds > math.Log(leastPart) {
-				takers[t.row] |= 1 << i
-			}
-		}
-	}
-	for row, set := range takers {
-		if bits.OnesCount32(set) > 1 && odds[row] < 0 && s.cutOff(row, faults, set) {
-			odds[row] = 0
+			odds[t.row] = max(odds[t.row], t.odds)
 		}
 	}
 	return odds
-}
-
-// cutOff reports whether every path of a row crosses one of a set of the faults.
-func (s *search) cutOff(row int, faults []*fit, set uint32) bool {
-	f, r := s.fabric, s.rows[row].Route
-	if s.steps[row] == nil {
-		s.steps[row] = slices.DeleteFunc(stepsOf(f, r), func(x step) bool { return f.Weight(x.link) == 0 })
-	}
-	reached := []topology.DeviceID{f.Ends[r.Src].Host}
-	for _, x := range s.steps[row] {
-		link := &f.Links[x.link]
-		open := slices.Contains(reached, link.From) && !slices.Contains(reached, link.To)
-		for i, fault := range faults {
-			open = open && (set&(1<<i) == 0 || !f.Has(fault.Site, x.link))
-		}
-		if open {
-			reached = append(reached, link.To)
-		}
-	}
-	return !slices.Contains(reached, f.Ends[r.Dst].Host)
 }
 
 // score returns the log-likelihood of an explanation, less its price.
@@ -135,12 +107,12 @@ func (s *search) score(faults []*fit) (score float64) {
 	return score
 }
 
-// fits returns the best causes beside some faults, one for each of the n best sites, and all that gain more than enough.
+// fits returns the best of some candidates beside some faults, one for each of the n best sites, and all that gain more than enough.
 // It leaves out the site of a banned one.
-func (s *search) fits(faults []*fit, banned *fit, n int, enough float64) (best, all []*fit) {
+func (s *search) fits(among, faults []*fit, banned *fit, n int, enough float64) (best, all []*fit) {
 	odds := s.odds(faults)
 	least := min(enough, 0)
-	for _, candidate := range s.candidates {
+	for _, candidate := range among {
 		if candidate.gain <= least {
 			break
 		}

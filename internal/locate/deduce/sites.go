@@ -18,15 +18,16 @@ type spot struct {
 
 type entry struct {
 	row int32
-	// p is the chance that the row crossed the spot. For a lost one it includes that its trace then stayed as dark as it did.
+	// p is the chance that a delivered row crossed the spot. For a lost one it says how well its traces fit dying there.
 	p float64
 }
 
 // A step is a link that a row may have crossed.
 type step struct {
-	link topology.LinkID
-	p    float64
-	into int // the place on the path of the switch that it leads to
+	link  topology.LinkID
+	p     float64
+	into  int  // the place on the path of the switch that it leads to
+	faint bool // it is too unlikely to make a suspect of the link
 }
 
 // stepsOf returns the links of a route, in the order of the path.
@@ -36,48 +37,49 @@ func stepsOf(f *route.Fabric, r route.Route) (steps []step) {
 		if f.Devices[f.Links[l].From].Host {
 			into = 0
 		}
-		steps = append(steps, step{l, float64(p), into})
+		steps = append(steps, step{link: l, p: float64(p), into: into})
 	})
 	for _, c := range r.Way.Links {
-		steps = append(steps, step{c.Link, float64(c.P), int(c.Into)})
+		steps = append(steps, step{link: c.Link, p: float64(c.P), into: int(c.Into)})
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.into, b.into) })
 	return steps
 }
 
-// suspects returns the links on which a lost row may have died, or that a delivered one may have crossed, had it the given way.
-func suspects(f *route.Fabric, row *Row, way *route.Way, weight float64) []step {
-	r := row.Route
-	r.Way = way
-	steps := stepsOf(f, r)
-	if len(row.Mum) > 0 {
-		hush(f, steps, row)
-	}
+// deaths returns the links on which a lost row may have died, each with how well that fits its traces.
+func deaths(f *route.Fabric, row *Row) []step {
+	steps := stepsOf(f, row.Route)
 	for i := range steps {
-		steps[i].p *= weight
+		s := &steps[i]
+		if s.p, s.faint = min(s.p/leastShare, 1), s.p < leastShare/2; row.Surveyed != nil && !f.HostLink(s.link) && row.Surveyed.P(s.link) == 0 {
+			s.p *= row.Stale
+		}
 	}
-	return slices.DeleteFunc(steps, func(s step) bool { return row.Lost && s.into < row.Reached })
+	hush(f, steps, row.Mum)
+	return slices.DeleteFunc(steps, func(s step) bool { return s.into < row.Reached || s.p < leastFit })
 }
 
-// hush takes account of the switches that would have answered, had a row got through them.
-func hush(f *route.Fabric, steps []step, row *Row) {
-	all, dark := map[topology.DeviceID]float64{}, map[topology.DeviceID]float64{} // the chances of getting to a switch
-	byPlace := map[int]float64{}
+// passages returns the links that a delivered row may have crossed, each with its chance.
+func passages(f *route.Fabric, row *Row) []step {
+	steps := stepsOf(f, row.Route)
 	for i := range steps {
-		s, link := &steps[i], &f.Links[steps[i].link]
-		if all[link.To] += s.p; all[link.From] > 0 {
-			s.p *= dark[link.From] / all[link.From]
+		if s := &steps[i]; row.Surveyed != nil && !f.HostLink(s.link) {
+			s.p = row.Stale*s.p + (1-row.Stale)*float64(row.Surveyed.P(s.link))
 		}
-		// A lost row may have died on its way in.
-		if row.Lost && slices.Contains(row.Mum, link.From) || !row.Lost && slices.Contains(row.Mum, link.To) {
-			s.p *= unanswered
-		}
-		dark[link.To], byPlace[s.into] = dark[link.To]+s.p, byPlace[s.into]+s.p
 	}
+	return steps
+}
+
+// hush takes account of the switches that would have answered, had a lost row got through them. A link fits as well as the best way to it.
+func hush(f *route.Fabric, steps []step, mum []topology.DeviceID) {
+	fits := map[topology.DeviceID]float64{}
 	for i := range steps {
-		if s := &steps[i]; !row.Lost && s.p > 0 { // it did go some way
-			s.p /= byPlace[s.into]
+		link := &f.Links[steps[i].link]
+		fit := cmp.Or(fits[link.From], 1)
+		if slices.Contains(mum, link.From) {
+			fit *= unanswered
 		}
+		steps[i].p, fits[link.To] = steps[i].p*fit, max(fits[link.To], fit)
 	}
 }
 
@@ -118,43 +120,36 @@ func spotAt(f *route.Fabric, n int) *spot {
 // spotsOf returns the spots at which some row may have died.
 func spotsOf(f *route.Fabric, rows []Row) (spots []*spot) {
 	byNumber := make([]*spot, 2*len(f.Links)+sorts*len(f.Devices))
-	enter := func(row int, steps []step) {
-		for _, step := range steps {
+	steps := make([][]step, len(rows))
+	for i := range rows {
+		if !rows[i].Lost {
+			steps[i] = passages(f, &rows[i])
+			continue
+		}
+		steps[i] = deaths(f, &rows[i])
+		for _, step := range steps[i] {
 			eachSpot(f, step.link, func(n int) {
-				s := byNumber[n]
-				if s == nil && rows[row].Lost && step.p >= leastChance {
-					s = spotAt(f, n)
-					byNumber[n], spots = s, append(spots, s)
+				if byNumber[n] == nil && !step.faint {
+					byNumber[n] = spotAt(f, n)
+					spots = append(spots, byNumber[n])
 				}
-				if s == nil {
-					return
-				}
-				if len(s.entries) == 0 || int(s.entries[len(s.entries)-1].row) != row {
-					s.entries = append(s.entries, entry{row: int32(row)})
-				}
-				s.entries[len(s.entries)-1].p += step.p
 			})
 		}
 	}
-	for _, lost := range [...]bool{true, false} {
-		for i := range rows {
-			switch r := &rows[i]; {
-			case r.Lost != lost:
-			case r.Surveyed != nil:
-				enter(i, slices.Concat(suspects(f, r, r.Route.Way, stale), suspects(f, r, r.Surveyed, 1-stale)))
-			default:
-				enter(i, suspects(f, r, r.Route.Way, 1))
-			}
+	for i := range rows {
+		for _, step := range steps[i] {
+			eachSpot(f, step.link, func(n int) { byNumber[n].enter(int32(i), step.p, rows[i].Lost) })
 		}
 	}
+	cut := cutOff(f, rows)
 	for _, s := range spots {
+		s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return !rows[e.row].Lost && e.p < likely })
 		for i := range s.entries {
 			e := &s.entries[i]
-			if r := &rows[e.row]; !r.Lost {
-				s.seen = s.seen || e.p >= route.Certain
-			} else if r.Reported { // it was bound to be lost, so only its trace is evidence
-				e.p /= max(float64(f.Crosses(s.Site, r.Route.Untraced())), leastShare)
+			if r := rows[e.row].Route; cut[Pair.Of(f, r)] && f.Crosses(s.Site, r.Untraced()) < mostPaths {
+				e.p *= partFit
 			}
+			s.seen = s.seen || !rows[e.row].Lost && e.p >= route.Certain
 			e.p = min(e.p, 1)
 		}
 		slices.SortStableFunc(s.entries, func(a, b entry) int { return rows[b.row].Round - rows[a.row].Round })
@@ -162,19 +157,49 @@ func spotsOf(f *route.Fabric, rows []Row) (spots []*spot) {
 	return spots
 }
 
-// terms returns those of a cause that takes a share of the five-tuples at a spot, were that to carry so many times its weight.
-func (s *spot) terms(rows []Row, skew, share float64) *terms {
+// cutOff returns the pairs of hosts that lose every five-tuple.
+func cutOff(f *route.Fabric, rows []Row) map[Group]bool {
+	lost, cut := map[Group]int{}, map[Group]bool{}
+	for i := range rows {
+		if r := &rows[i]; r.Lost && !r.Reported && r.Surveyed == nil {
+			pair := Pair.Of(f, r.Route)
+			if lost[pair]++; lost[pair] >= cutFrom {
+				cut[pair] = true
+			}
+		}
+	}
+	for i := range rows {
+		if !rows[i].Lost {
+			delete(cut, Pair.Of(f, rows[i].Route))
+		}
+	}
+	return cut
+}
+
+// enter adds a step of a row to a spot, which may be nil.
+func (s *spot) enter(row int32, p float64, lost bool) {
+	if s == nil {
+		return
+	}
+	if len(s.entries) == 0 || s.entries[len(s.entries)-1].row != row {
+		s.entries = append(s.entries, entry{row: row})
+	}
+	if e := &s.entries[len(s.entries)-1]; lost {
+		e.p = max(e.p, p)
+	} else {
+		e.p += p
+	}
+}
+
+// terms returns those of a cause at a spot, if a lost row and a delivered one that cross it have these chances.
+func (s *spot) terms(rows []Row, lost, delivered float64) *terms {
 	t := &terms{all: make([]term, len(s.entries))}
 	for i, e := range s.entries {
-		r := &rows[e.row]
-		if !r.Reported {
-			e.p = share * skew * e.p / (1 + (skew-1)*e.p)
-		}
-		if r.Lost {
-			t.all[i] = term{e.row, math.Log(e.p)}
+		if rows[e.row].Lost {
+			t.all[i] = term{e.row, math.Log(e.p * lost)}
 			t.lost = append(t.lost, t.all[i])
 		} else {
-			t.all[i] = term{e.row, math.Log1p(-e.p * (1 - spared))}
+			t.all[i] = term{e.row, math.Log1p(-e.p * (1 - delivered))}
 		}
 	}
 	return t

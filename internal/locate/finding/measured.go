@@ -2,7 +2,6 @@ package finding
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
-	"dropsight/internal/topology"
 )
 
 // A total loss that has been measured overrules the search. It takes the whole trains that it accounts for,
@@ -28,10 +26,10 @@ const (
 	awaitHits = 10 * time.Second
 )
 
-// measurements of total loss, as a Tracker has them.
+// measured is what a Tracker knows of inquiries.
 type measured struct {
 	outages []*outage
-	asking  api.Instant // since when an inquiry has been under way, or 0
+	asking  bool // an inquiry is under way
 }
 
 type outage struct {
@@ -40,11 +38,12 @@ type outage struct {
 	from      api.Instant // its first hit, or 0 until one has come from the time that it was measured
 	first     api.Instant // when it was first measured
 	sure      api.Instant // the first that no other outage could well have caused, or 0
+	narrowed  api.Instant
 	finding   *finding
 }
 
-// Measured takes the outages that inquiries have found, and since when one has been under way.
-func (t *Tracker) Measured(losses *pool.Pool, outages []*hole.Outage, asking api.Instant) {
+// Measured takes the outages that inquiries have found, and whether one is under way.
+func (t *Tracker) Measured(losses *pool.Pool, outages []*hole.Outage, asking bool, now api.Instant) {
 	m := &t.measured
 	m.asking, m.outages = asking, slices.DeleteFunc(m.outages, func(o *outage) bool { return !slices.Contains(outages, o.Outage) })
 	for _, found := range outages {
@@ -52,9 +51,15 @@ func (t *Tracker) Measured(losses *pool.Pool, outages []*hole.Outage, asking api
 		if i < 0 {
 			i, m.outages = len(m.outages), append(m.outages, &outage{Outage: found, first: found.On.From})
 		}
-		if o := m.outages[i]; o.Confirmed && !o.confirmed {
+		o := m.outages[i]
+		if o.Confirmed && !o.confirmed {
 			o.confirmed = true
 			losses.Touch(o.span())
+		}
+		if now.Sub(o.narrowed) >= vetEvery && now.Sub(o.Last) < narrowFor {
+			if o.narrowed = now; o.Narrow(t.Surveys, cmp.Or(o.from, o.first)) {
+				losses.Touch(interval.Of(max(o.span().From, o.Last.Add(-lookBack)), o.Last))
+			}
 		}
 	}
 }
@@ -67,8 +72,8 @@ func (o *outage) span() interval.Interval {
 	return interval.Of(o.from, o.On.Until)
 }
 
-// trace finds the outage's first hit. It takes all that comes its way, so it goes back only as far as its hits follow each other closely.
-func (o *outage) trace(losses *pool.Pool, others func(*pool.Hit) bool, now api.Instant) {
+// goBack finds the outage's first hit. It takes all that comes its way, so it goes back only as far as its hits follow each other closely.
+func (o *outage) goBack(losses *pool.Pool, others func(*pool.Hit) bool, now api.Instant) {
 	const leastLull, mostLull, paces = 300 * time.Millisecond, time.Second, 8
 	if now.Sub(o.first) > pool.Horizon/2 {
 		return
@@ -96,7 +101,7 @@ func (o *outage) trace(losses *pool.Pool, others func(*pool.Hit) bool, now api.I
 
 // takes is as Takes, for a route that may have moved since it was traced.
 func (o *outage) takes(r route.Route) float64 {
-	const stale = 0.05
+	const stale = 0.2
 	return (1-stale)*o.Takes(r) + stale*o.Takes(r.Untraced())
 }
 
@@ -118,11 +123,11 @@ func (o *outage) chance(h *pool.Hit) float64 {
 	return o.accounts(h)
 }
 
-// Discount tells the search of the black holes that have been measured, as a part of the baseline.
-// It has no site for one that picks pairs of hosts, and would take that for many other faults.
+// Discount tells the search of the black holes that pick pairs of hosts, as a part of the baseline.
+// It has no site for those, and would take them for many other faults.
 func (t *Tracker) Discount(e *infer.Evidence) {
 	for _, o := range t.measured.outages {
-		if !e.Loss || o.Site.Kind != route.Switch || o.Grain == deduce.All {
+		if !e.Loss || o.Grain != deduce.Pair {
 			continue
 		}
 		for i := range e.Hits {
@@ -140,7 +145,7 @@ func (t *Tracker) overrule(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verd
 		return
 	}
 	for _, o := range t.measured.outages {
-		o.trace(p, func(h *pool.Hit) bool {
+		o.goBack(p, func(h *pool.Hit) bool {
 			g := t.byNumber[h.Owner]
 			return g != nil && g != o.finding && t.stands(g) && !slices.ContainsFunc(g.sites, o.at) && !t.ofOutage(g)
 		}, now)
@@ -156,7 +161,7 @@ func (t *Tracker) overrule(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verd
 		rest := filter(owns[i], func(h *pool.Hit) bool {
 			return !slices.ContainsFunc(t.measured.outages, func(o *outage) bool { return o.chance(h) > 0 && (o.at(v.Site) || alike*o.chance(h) >= t.chance(v, h)) })
 		})
-		if trial := t.trialOf(v); v.Hole() && t.measured.asking != 0 && len(rest) > 0 && (trial == nil || now.Sub(trial.first) < awaitInquiry) {
+		if trial := t.trialOf(v); v.Hole() && t.measured.asking && len(rest) > 0 && (trial == nil || now.Sub(trial.first) < awaitInquiry) {
 			p.Touch(v.Hull())
 			rest = nil
 		}
@@ -227,83 +232,4 @@ func (t *Tracker) share(hits []*pool.Hit) [][]*pool.Hit {
 		}
 	}
 	return own
-}
-
-// uphold gives hits to an outage's finding, and puts that in the outage's place.
-func (t *Tracker) uphold(p *pool.Pool, o *outage, hits []*pool.Hit, now api.Instant) {
-	at := t.placeOfOutage(o.Outage, hits)
-	f := o.finding
-	if f == nil || f.state == api.Withdrawn || t.byNumber[f.number] == nil {
-		f = t.findingOfOutage(&at, hits, now)
-	}
-	// A finding that stands elsewhere keeps the hits from before the outage was seen.
-	hits = filter(hits, func(h *pool.Hit) bool {
-		g := t.byNumber[h.Owner]
-		return g == nil || g == f || !t.stands(g) || g.overlaps(&at) || h.At >= o.On.From || t.ofOutage(g)
-	})
-	if o.finding = f; f.same(&at) || f.form == shortlist && at.form == shortlist && f.vetting.tested != "" && at.within(&f.place) {
-		at.add(f.links...)
-	} else if t.stands(f) && !t.pinned(&at) {
-		at = f.place
-	}
-	f.move(at)
-	if f.state != "" && !at.equal(&f.vetting.public) {
-		f.Changed, f.Urgent = true, true
-	}
-	f.vetting = vetting{proposed: at, public: at, proven: true, tested: fmt.Sprintf("A test sent on %d five-tuples, and lost %d of them there again and again.", o.Tried, o.Lost)}
-	f.early, f.Urgent, f.lostUntil, f.stale = false, f.Urgent || f.early, max(f.lostUntil, o.Last), true
-	if t.take(f, hits, nil); f.empty() {
-		return
-	}
-	total := f.recount()
-	e := estimate{perProbe: 1, low: 0.9, high: 1, sustained: 1, perTrain: 1, n: float64(total.trains), probes: float64(total.harmed), during: total.during, at: now, pool: p}
-	e.perSecond = e.n / (e.during.Length() + interval.Grain).Seconds()
-	f.estimate, f.upheld, f.congested = e, total.during.Until, false
-	for _, l := range f.links {
-		t.Meter.Hold(l, total.during.Until.Add(CloseAfter))
-	}
-}
-
-func (t *Tracker) ofOutage(f *finding) bool {
-	return slices.ContainsFunc(t.measured.outages, func(o *outage) bool { return o.finding == f })
-}
-
-// findingOfOutage returns the finding that has the place already, or else the guess that has the hits, or else a new one.
-func (t *Tracker) findingOfOutage(at *place, hits []*pool.Hit, now api.Instant) *finding {
-	during := interval.Of(hits[0].At, hits[len(hits)-1].At)
-	if f := t.latest(api.Loss, func(f *finding) bool {
-		return (f.same(at) || f.equal(at) || t.ofOutage(f) && f.total.during.Widen(CloseAfter).Meets(during) && (at.within(&f.place) || f.within(at))) &&
-			f.total.hole() && f.total.during.Widen(f.reopenWithin()).Meets(during)
-	}); f != nil {
-		return f
-	}
-	if f, shared := t.formerOwner(hits); f != nil && 2*shared > f.recount().trains && (!t.stands(f) || f.state == "" || f.overlaps(at)) && (!t.ofOutage(f) || f.overlaps(at)) {
-		return f
-	}
-	return t.open(api.Loss, *at, now.Add(-shortlistWait))
-}
-
-// placeOfOutage names an outage's site, or lists it with its rivals.
-func (t *Tracker) placeOfOutage(o *hole.Outage, hits []*pool.Hit) place {
-	p := place{form: shortlist, sites: slices.Concat(o.Sites(), o.Rivals)}
-	if len(o.Rivals) == 0 {
-		p.form = map[route.Kind]form{route.Link: oneLink, route.Cable: oneCable, route.Switch: oneSwitch}[o.Site.Kind]
-	} else {
-		p.why = "No five-tuple has told the suspects apart."
-	}
-	some := spread(hits, 256)
-	for _, s := range append([]route.Site{o.Site}, o.Rivals...) {
-		links := t.Fabric.Members(s)
-		if s == o.Site && o.Answers && len(o.Rivals) > 0 {
-			links = nil
-		}
-		if s.Kind == route.Switch && (o.Sites()[0].Scope.By != route.All || len(o.Rivals) > 0) {
-			links = slices.Concat(links, t.Fabric.Devices[s.Device].Out)
-		}
-		p.add(slices.DeleteFunc(links, func(l topology.LinkID) bool {
-			return s.Kind > route.Cable && !slices.ContainsFunc(some, func(h *pool.Hit) bool { return t.Fabric.Crosses(route.LinkSite(l), h.Route.Untraced()) > 0 })
-		})...)
-	}
-	p.links = p.links[:min(len(p.links), maxSuspects)]
-	return p
 }

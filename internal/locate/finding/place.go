@@ -38,8 +38,11 @@ func (p *place) named() bool { return p.form >= oneLink }
 
 // same reports whether two places name the same link, cable or switch.
 func (p *place) same(q *place) bool {
-	return p.named() && p.form == q.form && (p.sites[0] == q.sites[0] || p.form == oneSwitch && p.sites[0].Device == q.sites[0].Device)
+	return p.named() && p.form == q.form && (p.sites[0] == q.sites[0] || p.form == oneSwitch && p.sites[0].Device == q.sites[0].Device && p.picks() == q.picks())
 }
+
+// picks reports whether a named switch discards the traffic for some destinations.
+func (p *place) picks() bool { return p.sites[0].Scope.By != route.All }
 
 func (p *place) equal(q *place) bool { return p.form == q.form && slices.Equal(p.links, q.links) }
 

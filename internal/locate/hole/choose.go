@@ -56,6 +56,9 @@ func (q *inquiry) choose(leads []Lead) ([]*row, []loop.Shot) {
 			for _, r := range pool.Spread(repeated, mostRepeated) {
 				r.spare = false
 			}
+			for _, r := range repeated {
+				r.moot = r.spare && o.Grain == deduce.All && !r.Route.Traced() && r.Surveyed == nil && len(r.Mum) == 0
+			}
 		}
 	}
 	for _, r := range q.rows {
@@ -74,6 +77,7 @@ func (q *inquiry) choose(leads []Lead) ([]*row, []loop.Shot) {
 		c.shoot(r, c.darkHops(r))
 	}
 	c.addEchoes(open)
+	c.addReturns()
 	c.addLeads(leads)
 	if len(open) > 0 && len(c.picked) < mostLost {
 		most := len(c.picked) + newRows
@@ -195,11 +199,34 @@ func (c *chooser) addEchoes(open []*row) {
 				continue
 			}
 			if a := (asking{c.fabric.Ends[r.Route.Src].Host, at[0].device}); disputed[a.of] && !asked[a] && c.dark[r.Route.Src]&(1<<place) != 0 {
-				asked[a], ask = true, ask|c.ask(r, place, at, 1)
+				asked[a], ask = true, ask|c.ask(r, place, at, 1.25)
 			}
 		}
 		if ask != 0 && c.hasRoom(r.Route) {
 			c.shoot(&row{Row: deduce.Row{Route: r.Route}, tuple: r.tuple}, ask) // it is no evidence of its own
+		}
+	}
+}
+
+// addReturns crosses each link that seems dead the other way, and asks the switch there, whose answer may have to take the link.
+func (c *chooser) addReturns() {
+	const each = 3
+	for _, o := range c.found {
+		if o.Site.Kind != route.Link || o.Grain != deduce.All {
+			continue
+		}
+		back := c.fabric.Links[o.Site.Link].Reverse
+		paths := c.loop.Surveys.Across(back)
+		for range min(each, len(paths)) {
+			p := paths[c.draw(len(paths))]
+			i := slices.IndexFunc(p.Route.Way.Links, func(x route.Crossing) bool { return x.Link == back })
+			if i < 0 {
+				continue
+			}
+			if r, place := c.newRow(p.Tuple), int(p.Route.Way.Links[i].Into); r != nil {
+				r.Surveyed = p.Route.Way
+				c.shoot(r, c.ask(r, place, []stop{{device: c.fabric.Links[back].To, p: 1}}, 1))
+			}
 		}
 	}
 }
@@ -212,6 +239,13 @@ func (c *chooser) addSurveyed(open []*row) {
 		if !o.decided() {
 			for _, s := range append([]route.Site{o.Site}, o.Rivals...) {
 				links = append(links, c.fabric.Members(s)...)
+			}
+		}
+	}
+	for _, r := range c.strays {
+		for i := 0; r.Surveyed != nil && i < len(r.Surveyed.Links); i++ {
+			if x := r.Surveyed.Links[i]; int(x.Into) >= r.Reached {
+				links = append(links, x.Link)
 			}
 		}
 	}
@@ -342,11 +376,15 @@ func (c *chooser) tellingHops(r *row, expected route.Route, like *row) (ask uint
 			widest = place
 		}
 	}
+	part := float32(0.5)
+	if r.Route.Dst == like.Route.Dst || r.Surveyed != nil { // only its like can clear a switch that picks hosts
+		part = 1.25
+	}
 	for place, at := range possible {
 		parallel := place > 0 && at[0].links > len(possible[place-1])
 		switch dark := r.Route.Src == like.Route.Src && place == like.Reached && like.path != nil; {
 		case place == widest && len(at) > 1, dark, parallel && c.fabric.ConfirmsHops():
-			ask |= c.ask(r, place, stops[place], 0.75)
+			ask |= c.ask(r, place, stops[place], part)
 		case len(at) > 1:
 			ask |= c.ask(r, place, stops[place], sparePart)
 		}

@@ -14,6 +14,7 @@ import (
 	"dropsight/internal/locate/hole"
 	"dropsight/internal/locate/loop"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
 	"dropsight/internal/locate/survey/surveytest"
 	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
@@ -47,8 +48,10 @@ func somePairs(_ *rig, w played.Flow) bool {
 	return rotation.Mix(uint64(w.From)<<16|uint64(w.To))%8 == 0
 }
 
-func someTuples(_ *rig, w played.Flow) bool {
-	return rotation.Mix(uint64(w.From)<<32|uint64(w.SrcPort)<<16|uint64(w.DstPort))%4 == 0
+func oneTupleIn(n uint64) func(*rig, played.Flow) bool {
+	return func(_ *rig, w played.Flow) bool {
+		return rotation.Mix(uint64(w.From)<<32|uint64(w.SrcPort)<<16|uint64(w.DstPort))%n == 0
+	}
 }
 
 // rig is a Hunter with agents that do as they are told.
@@ -149,18 +152,20 @@ func (r *rig) play(task api.Task) api.TaskResult {
 	for _, tuple := range task.Count {
 		var count api.BurstCount
 		if at, sent := r.arrivals[stream{tuple, task.Test}]; sent && at <= r.now {
-			count.Probes = 1
+			count.Probes = 16
 		}
 		result.Counted = append(result.Counted, count)
 	}
 	return result
 }
 
-// answerReturns reports whether a switch's answer gets back, taking the flow's own links.
+// answerReturns reports whether a switch's answer gets back down the links that the flow went up by.
 func (r *rig) answerReturns(w played.Flow, hop int) bool {
 	back := played.Flow{From: w.To, To: w.From}
 	for _, l := range slices.Backward(w.Links[:hop+1]) {
-		back.Links = append(back.Links, r.Fabric.Links[l].Reverse)
+		if link := &r.Fabric.Links[l]; r.Fabric.Devices[link.To].Tier > r.Fabric.Devices[link.From].Tier {
+			back.Links = append(back.Links, link.Reverse)
+		}
 	}
 	return r.sparesAnswers || r.dies(back) == len(back.Links)
 }
@@ -207,8 +212,15 @@ func TestPlaces(t *testing.T) {
 		"a switch filters a rack, and its own answers get there": {
 			faults: []fault{at(downlink, nil)}, setUp: func(r *rig) { r.sparesAnswers = true }, want: []string{downlink + ",agg-0-0-1"},
 		},
-		"a dead link to a rack":                               {faults: []fault{at(downlink, nil)}, want: []string{downlink}},
-		"a link that picks five-tuples is left to the search": {faults: []fault{at(uplink, someTuples)}},
+		"a dead link to a rack": {faults: []fault{at(downlink, nil)}, want: []string{downlink}},
+		"a dead link, beside a leaf that discards a host": {
+			faults: []fault{at(downlink, nil), at("tor-0-0-1", to("host-0-1-0-2"))}, want: []string{downlink, "tor-0-0-1"},
+		},
+		"two dead siblings": {faults: []fault{at(uplink, nil), at("tor-0-0-0>agg-0-0-2", nil)}, want: []string{uplink, "tor-0-0-0>agg-0-0-2"}},
+		"a link that loses half of all trains at random":      {faults: []fault{at(uplink, func(r *rig, _ played.Flow) bool { return r.Random.IntN(2) == 0 })}},
+		"a link that picks five-tuples is left to the search": {faults: []fault{at(uplink, oneTupleIn(4))}},
+		"so is one that picks few":                            {faults: []fault{at("agg-0-1-2>spine-0-2-0", oneTupleIn(10))}},
+		"and one that picks many":                             {faults: []fault{at(downlink, oneTupleIn(2))}},
 		"a rack whose agents are down":                        {setUp: func(r *rig) { r.down = "host-0-1-0" }},
 		"a link that only holds packets back":                 {faults: []fault{at(uplink, nil)}, setUp: func(r *rig) { r.late = 1900 * time.Millisecond }},
 	} {
@@ -231,6 +243,27 @@ func TestPlaces(t *testing.T) {
 	}
 }
 
+// No switch answers the inquiry, and there are no surveys until it is over.
+func TestSurveysNarrowAList(t *testing.T) {
+	const dead = "agg-0-0-1>spine-0-1-0"
+	r := newRig(t, pods, 0, at(dead, nil))
+	*r.Book = *survey.NewBook(r.Fabric)
+	for _, host := range r.True.Hosts {
+		for _, d := range r.Fabric.Switches {
+			r.answers[[2]topology.DeviceID{host, d}] = 6
+		}
+	}
+	r.run(3500 * time.Millisecond)
+	if len(r.hunter.Outages()) == 0 || len(r.hunter.Outages()[0].Rivals) == 0 {
+		t.Fatalf("got %q, want a list", r.places())
+	}
+	o := r.hunter.Outages()[0]
+	r.Survey(2000, o.Last, "!"+dead)
+	if o.Narrow(r.Book, o.On.From); r.places()[0] != dead {
+		t.Errorf("got %q", r.places())
+	}
+}
+
 func TestAnOutageIsWatchedCheaplyUntilItEnds(t *testing.T) {
 	r := newRig(t, pods, 0, at("spine-0-2-1", to("host-0-1-0")))
 	r.run(time.Minute)
@@ -248,6 +281,15 @@ func TestAnOutageIsWatchedCheaplyUntilItEnds(t *testing.T) {
 	r.shots = 0
 	if r.run(2 * time.Minute); r.shots > 0 || len(r.hunter.Outages()) > 0 {
 		t.Errorf("afterwards there are %d shots and %d outages", r.shots, len(r.hunter.Outages()))
+	}
+}
+
+func TestLossThatCannotBePlacedIsAskedAboutLessAndLess(t *testing.T) {
+	r := newRig(t, pods, 0, at("tor-0-0-0>agg-0-0-1", func(r *rig, _ played.Flow) bool { return r.Random.IntN(2) == 0 }))
+	r.run(40 * time.Second)
+	r.shots = 0
+	if r.run(time.Minute); r.shots > 6000 {
+		t.Errorf("%d five-tuples in a minute", r.shots)
 	}
 }
 

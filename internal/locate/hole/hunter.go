@@ -3,7 +3,10 @@
 //	hunter.go   five-tuples that were reported lost start an inquiry
 //	inquiry.go  agents send one train on each of many five-tuples, volley after volley, and package deduce says where they die
 //	choose.go   the five-tuples to add, and the hops to trace
-//	outage.go   what was found is confirmed, and watched until it ends
+//	outage.go   what an inquiry has found, and which trains that takes
+//	doubt.go    the counts that speak against it
+//	watch.go    it is confirmed, and watched until it ends
+//	narrow.go   routine surveys go on clearing its rivals
 package hole
 
 import (
@@ -15,12 +18,12 @@ import (
 	"dropsight/internal/locate/route"
 )
 
-// An inquiry that has found something is followed by a rest, which doubles while the loss goes on.
-// Loss that it does not account for waits only for a part of that.
 const (
+	// An inquiry that has met any loss is followed by a rest, which doubles while the loss goes on.
 	firstRest, lastRest = 4 * time.Second, 32 * time.Second
-	newsPart            = 32
-	mostOutages         = 64
+	// Loss that it does not account for waits only for leastRest. That doubles too, after freeTries inquiries in a row have found no new place.
+	leastRest, freeTries = 125 * time.Millisecond, 4
+	mostOutages          = 64
 )
 
 // A Lead is a five-tuple that has lately lost a whole train.
@@ -37,6 +40,7 @@ type Hunter struct {
 	known   []*Outage // all that the last inquiry found, also what it could not place
 	ended   api.Instant
 	rest    time.Duration
+	inVain  int
 	draws   uint32
 	now     api.Instant
 	silence time.Duration
@@ -52,16 +56,16 @@ func (h *Hunter) Step(now api.Instant, silence time.Duration, leads func() []Lea
 	h.outages = slices.DeleteFunc(h.outages, func(o *Outage) bool { return !h.watch(o) })
 	h.known = slices.DeleteFunc(h.known, func(o *Outage) bool { return o.over })
 	if q := h.inquiry; q != nil {
-		if outcomes, over := h.loop.Outcomes(q.volleys[len(q.volleys)-1], now); over && !q.next(outcomes, leads()) {
+		if outcomes, over := q.outcomes(); over && !q.next(outcomes, leads()) {
 			h.end(q)
 		}
 		return
 	}
 	rested := now.Sub(h.ended)
 	if rested > 2*h.rest {
-		h.known, h.rest = nil, 0
+		h.known, h.rest, h.inVain = nil, 0, 0
 	}
-	if rested < max(h.rest, firstRest)/newsPart {
+	if rested < min(leastRest<<min(max(h.inVain-freeTries, 0), 8), max(h.rest/2, leastRest)) {
 		return
 	}
 	fresh := leads()
@@ -79,7 +83,7 @@ func accounted(outages []*Outage, l Lead) bool {
 // end takes over what an inquiry has found.
 func (h *Hunter) end(q *inquiry) {
 	if h.inquiry, h.ended = nil, h.now; len(q.volleys) > 1 {
-		h.known, h.rest = q.found, min(max(2*h.rest, firstRest), lastRest)
+		h.known, h.rest, h.inVain = q.found, min(max(2*h.rest, firstRest), lastRest), h.inVain+1
 	}
 	for _, o := range slices.Concat(q.over, q.found) {
 		if !o.placeable() {
@@ -91,7 +95,9 @@ func (h *Hunter) end(q *inquiry) {
 				h.known[k] = h.outages[i]
 			}
 		} else if len(h.outages) < mostOutages {
-			h.outages = append(h.outages, o)
+			if h.outages = append(h.outages, o); o.decided() {
+				h.inVain = 0
+			}
 		}
 	}
 }
@@ -99,13 +105,8 @@ func (h *Hunter) end(q *inquiry) {
 // Outages returns those that are on, or have lately ended. They change with each Step.
 func (h *Hunter) Outages() []*Outage { return h.outages }
 
-// Asking returns since when the inquiry that is under way has been, or 0.
-func (h *Hunter) Asking() api.Instant {
-	if h.inquiry == nil {
-		return 0
-	}
-	return h.inquiry.volleys[0].Began()
-}
+// Asking reports whether an inquiry is under way.
+func (h *Hunter) Asking() bool { return h.inquiry != nil }
 
 // room returns how many shots the host of an end can take in a volley.
 func (h *Hunter) room(end route.EndID) int {

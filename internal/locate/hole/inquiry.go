@@ -3,6 +3,7 @@ package hole
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/deduce"
@@ -13,9 +14,12 @@ import (
 )
 
 const (
-	mostVolleys = 12
+	// An inquiry has leastVolleys to usualVolleys. One that still lacks answers from switches goes on to mostVolleys, slowly enough for them to have more.
+	leastVolleys, usualVolleys, mostVolleys, slowly = 5, 12, 20, 300 * time.Millisecond
 	// Surveys are believed while keptPerMoved of those traced again hold for each that does not.
 	keptPerMoved = 10
+	// These are the chances that one is then wrong.
+	staleSurvey, staleIfNoneMoved = 0.2, 0.04
 )
 
 // An inquiry's first volley only asks whether the leads are still lost. Each later one repeats the lost five-tuples, and adds new ones.
@@ -33,6 +37,7 @@ type inquiry struct {
 	// Surveyed five-tuples that have kept their paths, and that have not.
 	kept, moved int
 	found       []*Outage // by the last deduction
+	strays      []*row    // lost, and badly explained by those
 	over        []*Outage // that ended meanwhile
 }
 
@@ -41,12 +46,15 @@ type asking struct{ host, of topology.DeviceID }
 
 type row struct {
 	deduce.Row
-	tuple api.Tuple
-	path  *api.Path // the answers that count
-	first int       // the volley that it joined
-	lost  int       // the volleys in a row that have lost it, up to the last
-	gone  bool      // it has arrived after being lost, or its hosts no longer vouch
-	spare bool      // it is lost, and others are repeated in its place
+	tuple   api.Tuple
+	path    *api.Path  // the answers that count
+	first   int        // the volley that it joined
+	lost    int        // the volleys in a row that have lost it, up to the last
+	gone    bool       // it has arrived after being lost, or its hosts no longer vouch
+	revived bool       // it has arrived after being lost, or only just
+	spare   bool       // it is lost, and others are repeated in its place
+	moot    bool       // and it tells no more than they do
+	left    *route.Way // its survey's way, if it has been traced on another
 	// The last trace of a lost row, which does not count yet.
 	latest    api.Path
 	latestMum []topology.DeviceID
@@ -62,7 +70,7 @@ func (q *inquiry) next(outcomes []loop.Outcome, leads []Lead) bool {
 		q.take(outcomes)
 		q.retire()
 		lost := slices.ContainsFunc(q.rows, func(r *row) bool { return r.lost > 0 })
-		if q.deduce(); !lost || len(q.volleys) == mostVolleys || q.settled() {
+		if q.deduce(); !lost || q.flickers() || q.spent() || q.settled() {
 			return false
 		}
 	}
@@ -91,7 +99,7 @@ func (q *inquiry) take(outcomes []loop.Outcome) {
 					q.answeredOver[back[0]] = append(q.answeredOver[back[0]], len(q.volleys)-1)
 				}
 				later[hop{host, ttl}] = append(later[hop{host, ttl}], d)
-			} else if !a.IsValid() && o.Trace.Asked&(1<<ttl) != 0 {
+			} else if o.Lost && !a.IsValid() && o.Trace.Asked&(1<<ttl) != 0 {
 				mum = append(mum, later[hop{host, ttl}]...)
 			}
 		}
@@ -103,10 +111,10 @@ func (q *inquiry) take(outcomes []loop.Outcome) {
 			}
 			r.latest, r.latestMum = o.Trace, mum
 		case o.Arrived && r.lost == 0:
-			r.Mum = mum
+			r.revived = o.Scant
 			q.lay(r, o.Trace)
 		default:
-			r.lost, r.gone = 0, true
+			r.lost, r.gone, r.revived = 0, true, o.Arrived
 		}
 	}
 }
@@ -124,7 +132,7 @@ func (q *inquiry) lay(r *row, more api.Path) {
 	}
 	if r.Surveyed != nil && t.Traced() {
 		if _, forks := q.fabric.Fork(t.Route, route.Route{Way: r.Surveyed}); forks {
-			r.Surveyed, q.moved = nil, q.moved+1
+			r.Surveyed, r.left, q.moved = nil, r.Surveyed, q.moved+1
 		} else if !r.Lost {
 			q.kept++
 		}
@@ -141,77 +149,126 @@ func (q *inquiry) retire() {
 		for _, r := range o.rows {
 			r.lost, r.gone = 0, true
 		}
-		if o.over = true; o.decided() {
+		if o.over = true; o.decided() || len(q.volleys) >= usualVolleys/2 {
 			o.On.Until, q.over = q.now, append(q.over, o)
 		}
 	}
 }
 
-// deduce explains the rows that count.
-func (q *inquiry) deduce() {
-	last := len(q.volleys) - 1
-	rows := slices.DeleteFunc(slices.Clone(q.rows), func(r *row) bool { return r.gone || r.first == last })
-	evidence := make([]deduce.Row, len(rows))
+// counted returns the rows whose outcomes count.
+func (q *inquiry) counted() []*row {
+	return slices.DeleteFunc(slices.Clone(q.rows), func(r *row) bool { return r.gone || r.moot || r.first == len(q.volleys)-1 })
+}
+
+// evidence returns what is known of some rows.
+func (q *inquiry) evidence(rows []*row) []deduce.Row {
+	stale := staleSurvey
+	if q.moved == 0 && q.kept >= 2*keptPerMoved {
+		stale = staleIfNoneMoved
+	}
 	compared := 0 // the latest volley that has rows to set against the lost ones
 	for _, r := range rows {
 		if !r.Lost {
 			compared = r.first
 		}
 	}
+	evidence := make([]deduce.Row, len(rows))
 	for i, r := range rows {
-		if evidence[i], evidence[i].Round = r.Row, r.first; r.Lost { // its fault may have begun in the middle of its first
-			evidence[i].Round = min(r.first+1, compared)
+		e := &evidence[i]
+		*e = r.Row
+		if e.Round, e.Stale = r.first, stale; r.Lost { // its fault may have begun in the middle of its first
+			e.Round = min(r.first+1, compared)
 		}
 		if q.kept < keptPerMoved*q.moved {
-			evidence[i].Surveyed = nil
+			e.Surveyed = nil
 		}
 	}
+	return evidence
+}
+
+// deduce explains the rows that count.
+func (q *inquiry) deduce() {
 	var known []deduce.Cause
 	for _, o := range q.outages {
-		if !o.over && o.decided() {
-			known = append(known, o.Cause)
+		if !o.over || q.now.Sub(o.Last) < unwatchedFor && o.Site.Kind == route.Switch && o.Grain != deduce.All { // a route change may have seemed to end it
+			known = append(known, o.causes...)
 		}
 	}
-	before := q.found
-	q.found = nil
-	for _, fault := range deduce.Explain(q.fabric, evidence, known) {
-		o := &Outage{Cause: fault.Cause, fabric: q.fabric, groups: map[deduce.Group]bool{}, Last: q.volleys[last].Began(), Tried: len(rows)}
-		for _, r := range rows {
-			if !r.Lost && q.fabric.Crosses(o.Site, r.Route) >= route.Certain {
-				o.groups[o.Grain.Of(q.fabric, r.Route)] = false
-			}
-		}
-		for _, i := range fault.Rows { // they are in the order in which they joined
-			o.rows, o.groups[o.Grain.Of(q.fabric, rows[i].Route)] = append(o.rows, rows[i]), true
-		}
-		o.addRivals(fault.Rivals)
-		// A link that carries its switch's answers is not dead. The switch may filter what it forwards.
-		if meanwhile := func(v int) bool { return o.rows[0].first < v && v < last }; o.Site.Kind == route.Link && slices.ContainsFunc(q.answeredOver[o.Site.Link], meanwhile) {
-			o.addRivals([]deduce.Cause{{Site: route.Site{Kind: route.Switch, Device: q.fabric.Links[o.Site.Link].From}}})
-		}
-		o.Lost, o.On = len(o.rows), interval.Of(q.volleys[o.rows[0].first].Began(), q.now)
-		if drawn := slices.DeleteFunc(slices.Clone(o.rows), func(r *row) bool { return r.Reported }); len(drawn) >= leastDrawn {
-			o.unconfirmed = q.volleys[drawn[leastDrawn-1].first]
-			o.early = slices.DeleteFunc(drawn, func(r *row) bool { return q.volleys[r.first].Began() > o.unconfirmed.Began() })
-		}
+	rows, before := q.counted(), q.found
+	faults, strays := deduce.Explain(q.fabric, q.evidence(rows), known)
+	q.found, q.strays = nil, nil
+	for _, i := range strays {
+		q.strays = append(q.strays, rows[i])
+	}
+	for _, fault := range faults {
+		o := q.outageOf(fault, rows)
 		o.steady = slices.ContainsFunc(before, func(b *Outage) bool {
 			return b.Site == o.Site || slices.Contains(b.Rivals, o.Site) && b.drawn() >= leastDrawn
 		})
 		q.found = append(q.found, o)
-		slog.Debug("Hole", "site", q.fabric.Label(o.Site), "grain", o.Grain, "answers", o.Answers, "volley", last, "lost", o.Lost, "drawn", o.drawn(), "of", len(rows), "rivals", q.fabric.Label(o.Rivals...))
 	}
+	for _, o := range q.found {
+		o.doubted = q.doubts(o)
+		q.heedAnswers(o)
+		slog.Debug("Hole", "site", q.fabric.Label(o.Site), "grain", o.Grain, "answers", o.Answers, "volley", len(q.volleys)-1,
+			"lost", o.Lost, "drawn", o.drawn(), "of", len(rows), "doubted", o.doubted, "rivals", q.fabric.Label(o.Rivals...))
+	}
+}
+
+func (q *inquiry) outageOf(fault deduce.Fault, rows []*row) *Outage {
+	o := &Outage{Cause: fault.Cause, Last: q.volleys[len(q.volleys)-1].Began(), Tried: len(rows), fabric: q.fabric, causes: []deduce.Cause{fault.Cause}, groups: map[deduce.Group]bool{}}
+	for _, r := range rows {
+		if !r.Lost && q.fabric.Crosses(o.Site, r.Route) >= route.Certain {
+			o.groups[o.Grain.Of(q.fabric, r.Route)] = false
+		}
+	}
+	for _, i := range fault.Rows {
+		o.rows, o.groups[o.Grain.Of(q.fabric, rows[i].Route)] = append(o.rows, rows[i]), true
+	}
+	o.addRivals(o.oneWay(fault.Rivals, q.rows))
+	o.Lost, o.On = len(o.rows), interval.Of(q.volleys[o.rows[0].first].Began(), q.now)
+	// A reported row may have been another fault's, so it cannot show that this one loses probes for good.
+	if drawn := slices.DeleteFunc(slices.Clone(o.rows), func(r *row) bool { return r.Reported }); len(drawn) >= leastDrawn {
+		volley := drawn[leastDrawn-1].first
+		o.unconfirmed, o.early = q.volleys[volley], slices.DeleteFunc(drawn, func(r *row) bool { return r.first > volley })
+	}
+	return o
+}
+
+// heedAnswers makes a suspect of the switch before a link that seems dead, if its own answers have crossed that. It may filter what it forwards.
+func (q *inquiry) heedAnswers(o *Outage) {
+	meanwhile := func(volley int) bool { return o.rows[0].first < volley && volley < len(q.volleys)-1 }
+	if o.Site.Kind == route.Link && slices.ContainsFunc(q.answeredOver[o.Site.Link], meanwhile) {
+		o.addRivals([]deduce.Cause{{Site: route.Site{Kind: route.Switch, Device: q.fabric.Links[o.Site.Link].From}, Grain: deduce.Tuple}}) // no survey clears that
+	}
+}
+
+// flickers reports whether the loss is only of some trains, as by chance or by their length. The search is better at that.
+func (q *inquiry) flickers() bool {
+	return len(q.volleys) >= leastVolleys && count(q.rows, func(r *row) bool { return r.revived && r.first > 0 }) > count(q.rows, func(r *row) bool { return r.Lost && !r.gone }) &&
+		len(q.over) == 0 && !slices.ContainsFunc(q.found, (*Outage).total)
+}
+
+// spent reports whether the inquiry has had its volleys.
+func (q *inquiry) spent() bool {
+	return len(q.volleys) == mostVolleys || len(q.volleys) >= usualVolleys && !slices.ContainsFunc(q.found, func(o *Outage) bool {
+		return o.Site.Kind == route.Switch && o.Grain != deduce.All && o.Grain != deduce.Tuple && !o.decided()
+	})
+}
+
+// outcomes returns those of the last volley, once it is time for the next.
+func (q *inquiry) outcomes() ([]loop.Outcome, bool) {
+	last := q.volleys[len(q.volleys)-1]
+	if len(q.volleys) >= usualVolleys && q.now.Sub(last.Began()) < slowly {
+		return nil, false
+	}
+	return q.loop.Outcomes(last, q.now)
 }
 
 // settled reports whether every outage is placed, and accounts for nearly all that is lost.
 func (q *inquiry) settled() bool {
-	const stray, leastVolleys = 1, 5
-	unexplained := 0
-	for _, r := range q.rows {
-		if r.lost > 0 && !accounted(q.found, Lead{r.tuple, r.Route}) {
-			unexplained++
-		}
-	}
-	return len(q.volleys) >= leastVolleys && len(q.found) > 0 && unexplained <= stray && !slices.ContainsFunc(q.found, func(o *Outage) bool { return !o.decided() })
+	news := count(q.rows, func(r *row) bool { return r.lost > 0 && !r.Lost && !accounted(q.found, Lead{r.tuple, r.Route}) })
+	return len(q.volleys) >= leastVolleys && len(q.found) > 0 && len(q.strays)+news <= 1 && !slices.ContainsFunc(q.found, func(o *Outage) bool { return !o.decided() })
 }
 
 func count[T any](items []T, test func(T) bool) (n int) {

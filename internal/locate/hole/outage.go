@@ -1,16 +1,12 @@
 package hole
 
 import (
-	"log/slog"
 	"maps"
 	"slices"
-	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/deduce"
 	"dropsight/internal/locate/interval"
-	"dropsight/internal/locate/loop"
-	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
@@ -18,14 +14,8 @@ import (
 const (
 	// A place needs leastDrawn lost five-tuples that were drawn at random. Reported ones may be the few that a fault picks.
 	leastDrawn = 3
-	// lostAfter is how long a probe may be late.
-	lostAfter = 2100 * time.Millisecond
-	// Receivers keep their counts for longer than recountFor.
-	recountFor = 10 * time.Second
-	// An outage is watched on so many of its five-tuples, less often as it ages.
-	watched                = 8
-	leastWatch, mostWatch  = 200 * time.Millisecond, 2 * time.Second
-	unwatchedFor, watchAge = 5 * time.Second, 16
+	// One that picks its victims can be made to fit more, and needs leastChoosy.
+	leastChoosy = 8
 )
 
 // An Outage is a total loss that an inquiry has met.
@@ -42,32 +32,42 @@ type Outage struct {
 	// Lost is how many five-tuples it took, of the Tried.
 	Lost, Tried int
 
-	fabric      *route.Fabric
-	groups      map[deduce.Group]bool // that it is known to take, or to spare
-	rows        []*row
-	over        bool
-	steady      bool         // the deduction before the last had its site too
-	unconfirmed *loop.Volley // that lost the early rows
-	early       []*row
-	recount     *loop.Volley
-	volley      *loop.Volley
+	fabric  *route.Fabric
+	causes  []deduce.Cause                          // its own, and then its rivals
+	groups  map[deduce.Group]bool                   // that it is known to take, or to spare
+	rows    []*row                                  // that only it accounts for, in the order in which they joined
+	likes   [deduce.Tuple + 1]map[deduce.Group]bool // the groups of those at each grain, once needed
+	doubted bool                                    // see doubt.go
+	steady  bool                                    // the deduction before the last had its site too
+	watching
 }
 
-// Takes returns the chance that the outage takes a train on a route.
-func (o *Outage) Takes(r route.Route) float64 {
-	const untried = 0.5
-	takes, known := o.groups[o.Grain.Of(o.fabric, r)]
-	p := float64(o.fabric.Crosses(o.Site, r))
-	if p == 0 && r.Traced() && slices.ContainsFunc(o.Rivals, func(s route.Site) bool { return o.fabric.Crosses(s, r) > 0 }) {
-		p = float64(o.fabric.Crosses(o.Site, r.Untraced()))
-	}
-	switch {
+// Takes returns the chance that the outage takes a train on a route, wherever among its rivals it is.
+func (o *Outage) Takes(r route.Route) (p float64) {
+	const untried, mostRivals = 0.5, 32
+	switch takes, known := o.groups[o.Grain.Of(o.fabric, r)]; {
 	case takes || o.Grain == deduce.All || o.Grain == deduce.Tuple:
-		return p
+		p = float64(o.fabric.Crosses(o.Site, r))
 	case !known && (o.Grain == deduce.Pair || o.Grain == deduce.ToEnd && o.takesSeveral(r.Way.To)):
-		return untried * p
+		p = untried * float64(o.fabric.Crosses(o.Site, r))
 	}
-	return 0
+	for _, c := range o.causes[1:min(len(o.causes), mostRivals)] {
+		if q := float64(o.fabric.Crosses(c.Site, r)); q > p && c.Grain != deduce.Tuple && o.hasGroup(c.Grain, r) {
+			p = q
+		}
+	}
+	return p
+}
+
+// hasGroup reports whether one of its rows is like a route at some grain.
+func (o *Outage) hasGroup(g deduce.Grain, r route.Route) bool {
+	if o.likes[g] == nil {
+		o.likes[g] = map[deduce.Group]bool{}
+		for _, own := range o.rows {
+			o.likes[g][g.Of(o.fabric, own.Route)] = true
+		}
+	}
+	return o.likes[g][g.Of(o.fabric, r)]
 }
 
 // Led reports whether a route's hosts had reported a loss on a five-tuple that the outage takes, as it does all of theirs.
@@ -82,6 +82,7 @@ func (o *Outage) takesSeveral(rack int32) bool {
 
 // addRivals needs the outage's rows. A switch that answered for those, and may have filtered them afterwards, is suspect by the ports that they left by.
 func (o *Outage) addRivals(rivals []deduce.Cause) {
+	o.causes = append(o.causes, rivals...)
 	for _, rival := range rivals {
 		sites := []route.Site{rival.Site}
 		if rival.Answers {
@@ -116,9 +117,18 @@ func (o *Outage) Sites() (sites []route.Site) {
 
 func (o *Outage) drawn() int { return count(o.rows, func(r *row) bool { return !r.Reported }) }
 
+// total reports whether it is known to take every five-tuple of its groups.
+// Traces get through a fault that picks five-tuples by their length, so such a one may be anywhere.
+func (o *Outage) total() bool {
+	return o.steady && !o.doubted && o.Grain != deduce.Tuple && o.drawn() >= leastDrawn && (o.Grain == deduce.All || o.drawn() >= leastChoosy)
+}
+
 // decided reports whether more volleys could not narrow its place.
-func (o *Outage) decided() bool {
-	return o.steady && o.drawn() >= leastDrawn && o.Grain != deduce.Tuple && !slices.ContainsFunc(o.Rivals, func(s route.Site) bool {
+func (o *Outage) decided() bool { return o.total() && o.twinned() }
+
+// twinned reports whether it has no rivals but twins.
+func (o *Outage) twinned() bool {
+	return !slices.ContainsFunc(o.Rivals, func(s route.Site) bool {
 		return s.Kind != o.Site.Kind || s.Kind > route.Cable || !slices.ContainsFunc(o.fabric.Members(s), func(l topology.LinkID) bool {
 			return slices.Contains(o.fabric.Twins(o.Site.Link), l)
 		})
@@ -126,9 +136,8 @@ func (o *Outage) decided() bool {
 }
 
 // placeable reports whether it is a dead link, cable or switch, or a switch's black hole, and enough is known to say so.
-// Traces get through a fault that picks five-tuples by their length, so such a one may be anywhere.
 func (o *Outage) placeable() bool {
-	return o.steady && o.drawn() >= leastDrawn && o.Grain != deduce.Tuple && (o.Site.Kind == route.Switch || o.Site.Kind <= route.Cable && o.Grain <= deduce.Family || len(o.Rivals) > 0)
+	return o.total() && (o.Site.Kind == route.Switch || o.Site.Kind <= route.Cable && o.Grain <= deduce.Family || len(o.Rivals) > 0)
 }
 
 // absorb takes in what a later inquiry found at the same site.
@@ -139,53 +148,7 @@ func (o *Outage) absorb(later *Outage) {
 	if later.Grain == o.Grain {
 		maps.Copy(o.groups, later.groups)
 	} else {
-		o.Cause, o.groups = later.Cause, later.groups
+		o.Cause, o.causes, o.groups = later.Cause, later.causes, later.groups
 	}
-	o.rows, o.On, o.Last = later.rows, o.On.Join(later.On), max(o.Last, later.Last)
-}
-
-// watch confirms an outage, and finds out when it ends. It reports whether the outage is still of use.
-func (h *Hunter) watch(o *Outage) bool {
-	if !o.Confirmed && o.recount == nil && h.now.Sub(o.unconfirmed.Began()) >= lostAfter {
-		o.recount = h.loop.Recount(shots(pool.Spread(o.early, 2*watched)), o.unconfirmed, h.now)
-	}
-	if arrived, lost, over := h.tally(&o.recount); over {
-		slog.Debug("Hole recount", "site", o.fabric.Label(o.Site), "arrived", arrived, "lost", lost)
-		if o.Confirmed = lost > 0; arrived > 0 || !o.Confirmed && h.now.Sub(o.unconfirmed.Began()) > recountFor {
-			return false
-		}
-	}
-	var began api.Instant
-	if o.volley != nil {
-		began = o.volley.Began()
-	}
-	if arrived, lost, over := h.tally(&o.volley); over && arrived+lost > 0 {
-		if o.On.Until, o.over = h.now, arrived >= lost; !o.over {
-			o.Last = began
-		}
-	}
-	unseen := h.now.Sub(o.On.Until)
-	if o.over = o.over || unseen > unwatchedFor; !o.over && o.volley == nil && unseen >= min(max(o.On.Length()/watchAge, leastWatch), mostWatch) {
-		o.volley = h.loop.Fire(shots(pool.Spread(o.rows, watched)), h.now)
-	}
-	return !o.over || unseen < pool.Horizon
-}
-
-// tally counts the outcomes of a volley and drops it, if there is one that is over.
-func (h *Hunter) tally(v **loop.Volley) (arrived, lost int, over bool) {
-	if *v == nil {
-		return 0, 0, false
-	}
-	outcomes, over := h.loop.Outcomes(*v, h.now)
-	if over {
-		*v = nil
-	}
-	return count(outcomes, func(o loop.Outcome) bool { return o.Arrived }), count(outcomes, func(o loop.Outcome) bool { return o.Lost }), over
-}
-
-func shots(rows []*row) (shots []loop.Shot) {
-	for _, r := range rows {
-		shots = append(shots, loop.Shot{Tuple: r.tuple, Route: r.Route})
-	}
-	return shots
+	o.rows, o.likes, o.On, o.Last = later.rows, later.likes, o.On.Join(later.On), max(o.Last, later.Last)
 }

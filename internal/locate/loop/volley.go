@@ -26,7 +26,9 @@ type Shot struct {
 type Outcome struct {
 	// Arrived says that some of the train did. Lost says that none did, and that both hosts vouch for that. It may be neither.
 	Arrived, Lost bool
-	Trace         api.Path
+	// Scant says that most of it did not.
+	Scant bool
+	Trace api.Path
 }
 
 // A Volley is a round that only asks which five-tuples get through. It belongs to no test of a link.
@@ -87,6 +89,7 @@ func (l *Loop) Outcomes(v *Volley, now api.Instant) (outcomes []Outcome, over bo
 		}
 		if r.counted != nil {
 			o.Arrived = r.count().Probes > 0
+			o.Scant = o.Arrived && r.sent != nil && 2*r.count().Probes < r.sent.Sent[r.sentAt].Probes
 			o.Lost = !o.Arrived && left && r.counted.Vouched
 		}
 		outcomes = append(outcomes, o)

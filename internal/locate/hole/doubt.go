@@ -1,0 +1,150 @@
+package hole
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"dropsight/internal/locate/deduce"
+	"dropsight/internal/locate/route"
+)
+
+// The deduction takes no account of how many five-tuples are lost, and supposes that each fault is total. Counts cannot name a place,
+// but they can show that the explanation is not the whole truth. Such an outage is left to the search.
+
+// doubts reports whether anything speaks against an outage that the inquiry has found.
+func (q *inquiry) doubts(o *Outage) bool {
+	// Either way, an engineer is sent to the switch if the link that picks five-tuples is its own.
+	choosyRival := func(c deduce.Cause) bool { return c.Grain == deduce.Tuple && !o.adjoins(c.Site) }
+	return slices.ContainsFunc(o.causes[1:], choosyRival) || slices.ContainsFunc(q.found, o.sharesPairs) ||
+		o.leaks(q.rows, q.found) || o.overflows(q.counted()) || o.hides(q.strays) || o.twinned() && o.unshown(q.rows)
+}
+
+// leaks reports whether an outage may only take some five-tuples of its groups: far fewer have stayed lost than it should have taken,
+// or half as many have got through again. One that picks pairs of hosts must also be missing from the traces of those pairs' delivered rows.
+func (o *Outage) leaks(rows []*row, found []*Outage) bool {
+	const fewer, missedBy = 4, 3.5 // times; and the odds against chance
+	var due, lost, revived, missed float64
+	known := map[deduce.Group]bool{} // by a first lost row, which is no evidence
+	for _, r := range rows {
+		group, p := o.Grain.Of(o.fabric, r.Route), float64(o.fabric.Crosses(o.Site, r.Route.Untraced()))
+		if r.first < o.rows[0].first || !o.groups[group] || p == 0 ||
+			slices.ContainsFunc(found, func(other *Outage) bool {
+				return other != o && other.Grain != deduce.Tuple && other.Takes(r.Route.Untraced()) >= route.Certain
+			}) {
+			continue
+		}
+		if p >= route.Certain {
+			missed = missedBy
+		} else if r.lost == 0 && !r.gone && o.fabric.Crosses(o.Site, r.Route) == 0 {
+			missed -= math.Log1p(-p)
+		}
+		if !r.Reported && r.Surveyed == nil {
+			if due += p; r.lost > 0 && known[group] {
+				lost++
+			}
+		}
+		if known[group] = known[group] || r.lost > 0; r.revived && o.fabric.Crosses(o.Site, r.Route) > 0 {
+			revived++
+		}
+	}
+	return fewer*(lost+1) < due || 2*revived > float64(len(o.rows)) || o.Grain == deduce.Pair && missed < missedBy
+}
+
+// overflows reports whether an outage has far more rows than its site or any rival could have carried, even with a sibling withdrawn.
+func (o *Outage) overflows(rows []*row) bool {
+	const times, byChance, mostRivals = 2.5, 8, 64
+	drawn := func(r *row) bool { return !r.Reported && r.Surveyed == nil }
+	lost := float64(count(o.rows, drawn))
+	return !slices.ContainsFunc(append([]route.Site{o.Site}, o.Rivals[:min(len(o.Rivals), mostRivals)]...), func(s route.Site) bool {
+		due := 0.0
+		for _, r := range rows {
+			if drawn(r) && o.groups[o.Grain.Of(o.fabric, r.Route)] {
+				due += float64(o.fabric.Crosses(s, r.Route.Untraced()))
+			}
+		}
+		return lost <= times*due+byChance
+	})
+}
+
+// hides reports whether several strays would be taken for the outage's if they were not traced, as a dead sibling's are.
+func (o *Outage) hides(strays []*row) bool {
+	const several = 3
+	return count(strays, func(r *row) bool { p := o.Takes(r.Route.Untraced()); return p > 0 && p < route.Certain }) >= several
+}
+
+// unshown reports whether a link or cable is blamed only because nothing gets across it, which is as true of one that routes have left.
+// It takes lost rows that were traced up to it, or most of those that surveys saw crossing it.
+func (o *Outage) unshown(rows []*row) bool {
+	const most = 0.6
+	if o.Site.Kind > route.Cable || count(o.rows, func(r *row) bool {
+		return o.fabric.Crosses(o.Site, r.Route) >= 0.5*route.Certain && (r.Route.Traced() || o.fabric.HostLink(o.Site.Link))
+	}) >= leastDrawn {
+		return false
+	}
+	var due, lost float64
+	for _, r := range rows {
+		surveyed := r.Route
+		if surveyed.Way = cmp.Or(r.Surveyed, r.left); surveyed.Way == nil || r.gone || r.first < o.rows[0].first {
+			continue
+		}
+		p := float64(o.fabric.Crosses(o.Site, surveyed))
+		if due += p; r.lost > 0 && p > 0 {
+			lost++
+		}
+	}
+	return lost < max(most*due, leastDrawn-1)
+}
+
+// sharesPairs reports whether an outage that picks pairs of hosts needs another, which is as choosy, for the rest of their lost five-tuples.
+// One fault that picks five-tuples looks like that.
+func (o *Outage) sharesPairs(other *Outage) bool {
+	return o != other && o.Grain == deduce.Pair && other.Grain >= deduce.Pair && slices.ContainsFunc(other.rows, func(r *row) bool {
+		_, tried := o.groups[o.Grain.Of(o.fabric, r.Route)]
+		return tried && o.fabric.Crosses(o.Site, r.Route.Untraced()) > 0
+	})
+}
+
+// adjoins reports whether a site is a link of the outage's switch.
+func (o *Outage) adjoins(s route.Site) bool {
+	link := &o.fabric.Links[s.Link]
+	return o.Site.Kind == route.Switch && s.Kind == route.Link && (link.From == o.Site.Device || link.To == o.Site.Device)
+}
+
+// oneWay returns an outage's rivals, less its cable if one direction loses far fewer drawn rows than the other. If it is that cable, it becomes the link.
+// Routes leave both directions of a cable alike, so that count needs no weights.
+func (o *Outage) oneWay(rivals []deduce.Cause, rows []*row) []deduce.Cause {
+	const fewer, enough = 4, 6
+	if o.Site.Kind > route.Cable || o.Grain != deduce.All {
+		return rivals
+	}
+	cable := o.fabric.CableSite(o.Site.Link)
+	links := o.fabric.Members(cable)
+	var due, lost [2]float64
+	for _, r := range rows {
+		for i, l := range links {
+			if p := o.fabric.Crosses(route.LinkSite(l), r.Route.Untraced()); p > 0 && !r.Reported && r.Surveyed == nil && !r.gone && r.first > o.rows[0].first {
+				if due[i] += float64(p); r.lost > 0 && o.fabric.Crosses(route.LinkSite(l), r.Route) > 0 {
+					lost[i]++
+				}
+			}
+		}
+	}
+	for dead, link := range links {
+		expected := due[1-dead] * min(lost[dead]/max(due[dead], 1), 1)
+		if expected >= enough && fewer*lost[1-dead] < expected && (o.Site == cable || o.Site.Link == link) {
+			own := slices.DeleteFunc(slices.Clone(o.rows), func(r *row) bool { return o.fabric.Crosses(route.LinkSite(link), r.Route) == 0 })
+			if len(own) == 0 {
+				break
+			}
+			if o.Site == cable { // the rivals that the link would have had are not known, but for its twins
+				for _, twin := range o.fabric.Twins(link) {
+					rivals = append(rivals, deduce.Cause{Site: route.LinkSite(twin)})
+				}
+			}
+			o.Site, o.causes[0].Site, o.rows = route.LinkSite(link), route.LinkSite(link), own
+			return slices.DeleteFunc(rivals, func(c deduce.Cause) bool { return c.Site == cable || c.Site == o.Site })
+		}
+	}
+	return rivals
+}
