@@ -25,9 +25,9 @@ My first guess was the ledger: a window closed too early, or a wrong time under 
 |---|---|
 | When they were chosen | 33 |
 | Warnings must be borne out | 10 |
-| And a first rule for echoes; no weak verdict ends `harm` | 5 |
+| And a first rule for echoes; no weak verdict ends `harm` | 6 |
 
-Three of those five were echoes and stalls that the final rules take. One was a finding that had lost 99.6% of its hits to another, which is now withdrawn, and one a null route named as its host's link.
+Four of those six were echoes and stalls that the final rules take. One was a finding that had lost 99.6% of its hits to another, which is now withdrawn, and one a null route named as its host's link.
 With only the first rule taken out, `hard/reordering-beside-real-loss` pages in 3 of 3 timings.
 
 ## Not built, or taken out
@@ -37,6 +37,7 @@ With only the first rule taken out, `hard/reordering-beside-real-loss` pages in 
 - **Dating a held train by its arrival**, in the ledger. It mended `first_loss` behind a delay, and changed the time by which hits are known to be exact. It also does nothing for a reordered probe, whose train was on time.
 - **Asking an echo to resemble its cause.** One reordered probe that meets a dead link is a single loss, and its cause takes whole trains.
 - **Asking for a `delay` finding first.** With 1.9 s of delay, that can come after the echo's verdict. Two late trains are enough to wait.
+- **Any link of a shortlist, and any late train within 10 s.** Untraced late trains may cross every sibling, and a long list is on everybody's way. That held back or dropped four real faults in three runs. Only the likeliest site counts now, and late trains must cross it about as surely as its hits do.
 - **Tests in the simulation.** 36 mixes of reordering and loss all passed there before the change, so they proved nothing. The tests are virtual scenarios and hand-fed findings.
 
 ## Where delay is

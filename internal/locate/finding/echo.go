@@ -17,19 +17,25 @@ import (
 // echoWait is how much longer than an echo its fault may take to get a finding, beyond the delay. Whole trains are slow to show.
 const echoWait = 3 * time.Second
 
-// heldUp returns for how long f's place has held probes up at about its time, or 0 if that is less than times are off by anyway.
-// The place must be on the way of most late trains to or from the hosts of its hits.
+// heldUp returns for how long f's likeliest site has held probes up at about its time, or 0 if that is less than times are off by anyway.
+// Most late trains to or from the hosts of its hits must have crossed it, and about as surely as those did.
 func (t *Tracker) heldUp(f *finding) (delay time.Duration) {
 	const most, few = 512, 2
+	site := f.sites[0]
 	senders, receivers := map[route.EndID]bool{}, map[route.EndID]bool{}
-	for _, h := range spread(f.hits, 64) {
+	own, surely := filter(spread(f.hits, 64), (*pool.Hit).Mapped), float32(0)
+	for _, h := range own {
 		senders[h.Route.Src], receivers[h.Route.Dst] = true, true
+		surely += t.Fabric.Crosses(site, h.Taken()) / float32(len(own))
 	}
-	// A delay is measured against the pair's quickest trains, so on a host's link only its beginning shows.
-	late := filter(spread(t.Delays.During(f.total.during.Widen(CloseAfter)), most), func(h *pool.Hit) bool {
+	during := f.total.during.Widen(reportLag)
+	if site.Kind == route.Link && t.Fabric.HostLink(site.Link) { // a delay is measured against the pair's quickest trains, so there only its beginning shows
+		during.From = during.From.Add(-CloseAfter)
+	}
+	late := filter(spread(t.Delays.During(during), most), func(h *pool.Hit) bool {
 		return h.Mapped() && h.Delay > settling && (senders[h.Route.Src] || receivers[h.Route.Dst])
 	})
-	over := filter(late, func(h *pool.Hit) bool { return t.crosses(&f.place, h.Taken()) > 0 })
+	over := filter(late, func(h *pool.Hit) bool { return 2*t.Fabric.Crosses(site, h.Taken()) > surely })
 	if len(over) < few || 2*len(over) <= len(late) {
 		return 0
 	}
@@ -42,7 +48,7 @@ func (t *Tracker) heldUp(f *finding) (delay time.Duration) {
 // echo reports whether a finding that has yet to be saved as loss is an echo, and whether it is or may still turn out to be one.
 func (t *Tracker) echo(f *finding, now api.Instant) (is, may bool) {
 	const most = 0.7
-	if f.kind != api.Loss || f.early || f.state != "" && (f.shown == nil || f.shown.Kind != api.Harm) || len(f.links) == 0 {
+	if f.kind != api.Loss || f.early || f.state != "" && (f.shown == nil || f.shown.Kind != api.Harm) || len(f.sites) == 0 || f.sites[0].Kind == route.Switch {
 		return false, false
 	}
 	f.unsaved = cmp.Or(f.unsaved, now)
