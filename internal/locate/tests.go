@@ -25,7 +25,8 @@ func (l *Locator) startLoop() {
 		Agreed: func(link topology.LinkID, odds float64) {
 			agree(&l.traces.following.tested, route.LinkSite(link), odds)
 		},
-		Moves: func() map[topology.DeviceID][]interval.Interval { return l.traces.moves },
+		Unsettled: func(d topology.DeviceID) bool { return l.meter.Unsettled(d, interval.At(l.now)) },
+		Moves:     func() map[topology.DeviceID][]interval.Interval { return l.traces.moves },
 		Loads: func() ([]float32, float64) {
 			loads, load := make([]float32, len(l.fabric.Links)), l.meter.PresumedAt(l.now)
 			for link := range loads {

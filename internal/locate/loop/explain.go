@@ -162,7 +162,7 @@ func (m *model) fit(f fault, chances []float64, turns int) (fitted fault, gain f
 		if own == 0 {
 			return fault{cause: f.cause}, 0
 		}
-		f.rate = own / trains
+		f.rate = min(own/trains, 1)
 		f, gain = m.time(f, chances)
 	}
 	return f, gain
@@ -212,7 +212,8 @@ func (m *model) refit(faults []fault) explanation {
 	}
 	var unsure []int
 	m.work += 2 * len(chances)
-	for _, f := range e.faults {
+	heaviest := slices.SortedStableFunc(slices.Values(e.faults), func(a, b fault) int { return cmp.Compare(b.rate, a.rate) })
+	for _, f := range heaviest {
 		during := f.during
 		if len(during) > 0 && during[0] != f.crossings[0] {
 			e.likelihood -= switching
@@ -220,7 +221,7 @@ func (m *model) refit(faults []fault) explanation {
 		if len(during) > 0 && during[len(during)-1] != f.crossings[len(f.crossings)-1] {
 			e.likelihood -= switching
 		}
-		// A five-tuple keeps to one of parallel links, so it meets all of a fault on one or none of it.
+		// A five-tuple keeps to one of parallel links, so it meets all of a fault on one or none of it. That matters most for the heaviest.
 		for _, x := range during {
 			if f.link != nil && x.p < route.Certain && !slices.Contains(unsure, x.sample) {
 				missed := max(chances[x.sample]-x.p*f.rate, m.samples[x.sample].baseline)

@@ -77,6 +77,11 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 			lead += lastLook
 		}
 		doubt := tr.doubt(lead)
+		if doubt == "" && (len(best.faults) > 1 || len(l.faulty) > 0 || l.anyUnsettled()) {
+			if lead, rivals = l.confirmedLead(m, best, tr); lead < overStale {
+				doubt = "paths may be stale"
+			}
+		}
 		slog.Debug("test", "link", l.Fabric.Label(f.site), "round", t.rounds, "doubt", doubt, "odds", int(tr.floorOdds(0)), "lead", int(lead),
 			"rivals", l.Fabric.Label(rivals...), "work", m.work, "witnesses", counts(tr.witnesses), "controls", len(tr.controls))
 		if doubt == "" {

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -74,6 +75,9 @@ func (l *Loop) retrace(r *row) {
 		l.Surveys.Add(fresh)
 	}
 	if !moved {
+		for _, earlier := range l.rows { // those lie between two traces that agree
+			earlier.confirmed = earlier.confirmed || r.confirmed && earlier.Tuple == r.Tuple && !l.stale(&earlier.Path)
+		}
 		return
 	}
 	r.survey.Moved = true
@@ -101,6 +105,10 @@ func (l *Loop) stale(p *survey.Path) bool {
 // unsettled reports whether a switch has lately moved five-tuples. It may move them back without a sign.
 func (l *Loop) unsettled(at topology.DeviceID) bool {
 	return l.moved[at] != 0 && l.now.Sub(l.moved[at]) < movesBack || l.Unsettled != nil && l.Unsettled(at)
+}
+
+func (l *Loop) anyUnsettled() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(l.moved)), l.unsettled)
 }
 
 // moves holds, for each switch that has moved five-tuples, a time by which it last had.

@@ -57,6 +57,38 @@ func (l *Loop) lead(m *model, best explanation, place []*cause) (odds float64, r
 	return odds, rivals
 }
 
+// confirmedLead is lead on only the rows whose paths were traced again. Routes may have moved unseen, and made all the others wrong at once.
+func (l *Loop) confirmedLead(m *model, best explanation, tr *trial) (odds float64, rivals []route.Site) {
+	var rows []*row
+	for _, s := range m.samples {
+		if s.confirmed && !slices.ContainsFunc(s.Route.Way.Links, func(c route.Crossing) bool { return l.Fabric.BundleP(s.Route.Way, c.Link) < route.Certain }) {
+			rows = append(rows, s.row)
+		}
+	}
+	if len(rows) == len(m.samples) {
+		return overRivals, nil
+	}
+	sure := l.newModel(rows)
+	var faults []fault
+	var place []*cause
+	for _, c := range sure.causes {
+		if slices.ContainsFunc(best.faults, func(f fault) bool { return f.site == c.site }) {
+			faults = append(faults, sure.always(c))
+		}
+		if c.site == route.LinkSite(tr.link) {
+			place = slices.Insert(place, 0, c)
+		} else if c.link != nil && slices.Contains(tr.place, c.site.Link) {
+			place = append(place, c)
+		}
+	}
+	if len(place) == 0 || place[0].site.Link != tr.link {
+		return 0, nil
+	}
+	kept := sure.refit(faults)
+	kept.faults = slices.DeleteFunc(kept.faults, func(f fault) bool { return f.rate == 0 && f.cause != place[0] })
+	return l.lead(sure, kept, place)
+}
+
 // separable reports whether any traffic is known to cross a site and not a place.
 func (l *Loop) separable(site, place route.Site) bool {
 	return site.Kind == route.Everywhere || place.Kind != route.Link || slices.ContainsFunc(l.Fabric.Members(site), func(link topology.LinkID) bool {

@@ -49,6 +49,8 @@ const (
 	// A link is named at odds of overBaseline against the healthy fabric, overHarmless against its being healthy itself,
 	// and overRivals against any other sites. One false name a month on 15,000 links takes 26.
 	overBaseline, overHarmless, overRivals = 26, 6, 8
+	// Beside other trouble, the rows that were traced again must give overStale by themselves.
+	overStale = 4
 	// At a test's last look, lastLook less will do against rivals.
 	lastLook = 2
 	// Each fault in an explanation costs penalty, and one that is not at a link wider more. Another port of the same switch costs kindred.
