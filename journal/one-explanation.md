@@ -32,6 +32,7 @@ On 191 runs that were not picked, the share went from 91.9% to 94.1%.
 | A fault may come and go with any round | With 13 tests at once, rounds are 20 ms apart. A link shed its clean witnesses that way, and was named for a switch that picks pairs. Overlapping rounds are one step, and a fault is on while it has warnings |
 | Any other fault may excuse a witness | A fault that picks five-tuples is then explained as one fault for each. One with under three pairs of hosts may excuse a quarter of the witnesses |
 | A warning that is traced across the link confirms stale rows | After a rehash, the stale rows hid a lossy switch, and a link out of it was named. That holds now only for faint loss |
+| A row that was not traced again is right unless another has moved | A rehash moves all at once, and the few traces may show none of it. Beside other trouble, the rows that were traced again must carry the name alone |
 | Sibling ports always fail together cheaply | Then the one uplink before them can never be named. They are cheap only where a control could rule them out |
 
 The per-test judge is in 9f59859.
