@@ -37,8 +37,6 @@ type Heartbeat struct {
 	Heard []netip.Addr `json:"heard,omitempty"`
 	// Warnings are trains that miss a few probes, which may yet come late. Those that do not will be in a report.
 	Warnings []Hit `json:"warnings,omitempty"`
-	// Leads are five-tuples of the agent's own that may just have lost a whole train. They only tell the leader where to measure.
-	Leads []Tuple `json:"leads,omitempty"`
 
 	Tallies []Tally `json:"tallies,omitempty"`
 	// Unheard are those that still wait for a report. They are repeated until then.
@@ -57,7 +55,6 @@ type Heartbeat struct {
 // The most that one heartbeat carries.
 const (
 	MaxWarnings = 64
-	MaxLeads    = 4
 	// Warnings bring a heartbeat forward, up to WarningRate times a second and WarningGap apart.
 	// WarningBurst lasts until a fault on the host's own link has been named.
 	WarningRate, WarningBurst, WarningGap = 2, 16, 40 * time.Millisecond

@@ -14,22 +14,6 @@ import (
 type holeHunt struct {
 	*hole.Hunter             // nil until there is a loop
 	asked        api.Instant // for leads
-	early        []earlyLead // since then, oldest first
-}
-
-// An earlyLead is from a heartbeat. Its train may only be late.
-type earlyLead struct {
-	tuple api.Tuple
-	at    api.Instant
-}
-
-// mostLeads of each sort are passed on at a time.
-const mostLeads = 256
-
-func (h *holeHunt) heard(hb *api.Heartbeat, now api.Instant) {
-	for _, tuple := range hb.Leads[:min(len(hb.Leads), api.MaxLeads)] {
-		h.early = append(h.early[max(0, len(h.early)+1-mostLeads):], earlyLead{tuple, now})
-	}
 }
 
 // hunt moves the hunt on, unless traces cannot be believed.
@@ -44,12 +28,11 @@ func (l *Locator) hunt() {
 	l.findings.Measured(l.pools[0].Pool, l.holes.Outages(), l.holes.Asking(), l.latest)
 }
 
-// leads returns some of the five-tuples whose whole trains have been missed or reported lost since the last call, the latest first.
+// leads returns some of the five-tuples whose whole trains have been reported lost since the last call, the latest first.
 // An unanswered visit need not wait for its peer's word, since a volley asks the peer.
 func (l *Locator) leads() (leads []hole.Lead) {
-	const most, lately = mostLeads, 8 * time.Second
-	since, early := l.holes.asked, l.holes.early
-	l.holes.early = nil
+	const most, lately = 256, 8 * time.Second
+	since := l.holes.asked
 	if l.holes.asked = l.latest; l.overloaded() || l.traces.unstable || len(l.traces.standing()) > 0 {
 		return nil
 	}
@@ -68,11 +51,6 @@ func (l *Locator) leads() (leads []hole.Lead) {
 		}
 		if l.latest.Sub(v.during().Until) < lately {
 			tuples = append(tuples, v.Tuple)
-		}
-	}
-	for _, lead := range early {
-		if lead.at >= since {
-			tuples = slices.Insert(tuples, 0, lead.tuple)
 		}
 	}
 	for _, tuple := range tuples {

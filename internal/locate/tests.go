@@ -42,7 +42,6 @@ func (l *Locator) offer(host topology.DeviceID, hb *api.Heartbeat, now api.Insta
 	if l.loop == nil {
 		return
 	}
-	l.holes.heard(hb, now)
 	spare := hb.Spare
 	if hb.Goodbye || hb.IdleLeg || l.traces.misplaced[host] || !(spare > 0) {
 		spare = 0

@@ -71,11 +71,7 @@ func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 	if lost && ask.Urgency != wire.Faint && !w.Pinned() {
 		if ask.Urgency == wire.Whole {
 			e.surveys.alarm.raised, e.retests.upset = true, e.now
-			e.leads.add(w.Tuple)
 			e.tracer.Lost(w.Tuple, w.DSCP(), w.Route, w.Sent)
-		}
-		if ask.Urgency != wire.Whole && 4*int(ask.Missing) > 3*w.Count() {
-			e.leads.leaky = e.now
 		}
 		if !ask.Queued {
 			e.retests.raise(w.Size(), int(w.DSCP()))

@@ -45,7 +45,6 @@ type Engine struct {
 	word     word
 	surveys  surveys
 	retests  retests
-	leads    leads
 	outages  outages
 	gaps     unvouched.Log // when the host was not sending and listening as usual
 	told     told
@@ -195,7 +194,6 @@ func (e *Engine) Finish(settled api.Instant) {
 	e.retract()
 	e.survey()
 	e.retest()
-	e.watchLeads()
 	e.watchSend(e.sender.Tick(e.now))
 	e.tester.Step(testHost{e}, e.now)
 	e.watchOutages(settled)
@@ -211,8 +209,8 @@ func (e *Engine) message(src, dst netip.Addr, h wire.Header, body any) {
 // Found shows what Evidence would return.
 func (e *Engine) Found() *api.Report { return &e.found }
 
-// Warns reports whether there are Warnings, or Leads that should not wait.
-func (e *Engine) Warns() bool { return len(e.warnings) > 0 || e.leads.due }
+// Warns reports whether Warnings would return any.
+func (e *Engine) Warns() bool { return len(e.warnings) > 0 }
 
 // Warnings returns the first of the ledger's warnings since the last call.
 func (e *Engine) Warnings() []api.Hit {

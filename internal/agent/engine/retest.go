@@ -85,7 +85,6 @@ func (r *retests) raise(size, dscp int) { r.alarm.raised, r.size, r.dscp = true,
 func (e *Engine) retest() {
 	r := &e.retests
 	if missed := e.sender.Missed(); missed > r.missed {
-		e.leads.add(e.sender.MissedOn())
 		if r.missed = missed; !r.alarm.raised {
 			r.raise(wire.MinSize, -1)
 		}

@@ -19,7 +19,7 @@ type acks struct {
 	waiting              []wait
 	turn                 int
 
-	missed visit
+	missed api.Instant
 	racks  []api.RoundTrips
 	timed  uint64
 }
@@ -28,13 +28,7 @@ type acks struct {
 func (s *Sender) AckWait() time.Duration { return 2*s.plan.Tick + 100*time.Millisecond }
 
 // Missed returns the end of the rotation's latest visit whose ack did not come in time.
-func (s *Sender) Missed() api.Instant { return s.acks.missed.last }
-
-// MissedOn returns that visit's last five-tuple. There must have been one.
-func (s *Sender) MissedOn() api.Tuple {
-	v := &s.acks.missed
-	return s.ports.Slot(v.stream.src, v.stream.dst, v.window).Tuple
-}
+func (s *Sender) Missed() api.Instant { return s.acks.missed }
 
 func (s *Sender) awaitAck(v *visit) {
 	st := v.stream
@@ -73,7 +67,7 @@ func (a *acks) collect(by api.Instant) {
 			continue
 		}
 		if a.late = append(a.late, *v); st.burst == nil {
-			a.missed = *v
+			a.missed = v.last
 		}
 		if !st.waiting {
 			st.waiting, a.waiting = true, append(a.waiting, wait{stream: st})

@@ -133,9 +133,6 @@ type Window struct {
 // DSCP returns the window's class.
 func (w *Window) DSCP() uint8 { return w.dscp }
 
-// Count returns how many probes the window had.
-func (w *Window) Count() int { return int(w.count) }
-
 // Size returns the length of the window's payloads.
 func (w *Window) Size() int { return int(w.size) }
 

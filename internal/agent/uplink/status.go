@@ -30,7 +30,6 @@ func (u *Uplink) Beat(status api.Heartbeat, heardSince time.Duration) {
 	// The last status may still be waiting for a slow heartbeat to end.
 	unsent := &u.status
 	status.Surveys = newest(append(unsent.Surveys, status.Surveys...), api.MaxSurveys)
-	status.Leads = newest(append(unsent.Leads, status.Leads...), api.MaxLeads)
 	if status.Warnings = append(unsent.Warnings, status.Warnings...); len(status.Warnings) > api.MaxWarnings {
 		status.Warnings, u.heardSince = newest(status.Warnings, api.MaxWarnings), clock.Mono()
 	}

@@ -81,7 +81,7 @@ func (a *Analysis) Hear(h Heard, size int) {
 	if a.bytes < maxUnread {
 		a.unread, a.bytes = append(a.unread, h), a.bytes+size
 	}
-	if len(h.Heartbeat.Warnings)+len(h.Heartbeat.Leads)+len(h.Heartbeat.Results) > 0 {
+	if len(h.Heartbeat.Warnings)+len(h.Heartbeat.Results) > 0 {
 		select {
 		case a.news <- struct{}{}:
 		default:

@@ -117,7 +117,6 @@ func Confine(hb *api.Heartbeat, t *topology.Topology, host topology.DeviceID) {
 		owner, owned := hostAt(t, address)
 		return owned && owner != host
 	}
-	hb.Leads = slices.DeleteFunc(hb.Leads, func(t api.Tuple) bool { return foreign(t.Src) })
 	hb.Warnings = slices.DeleteFunc(hb.Warnings, func(h api.Hit) bool { return foreign(h.Tuple.Dst) })
 	hb.Surveys = slices.DeleteFunc(hb.Surveys, func(s api.Survey) bool { return foreign(s.Tuple.Src) })
 	hb.Unheard = slices.DeleteFunc(hb.Unheard, func(u api.Unheard) bool { return foreign(u.Dst) })
