@@ -57,7 +57,7 @@ func (l *Locator) weigh(w *weighing) {
 
 func (l *Locator) screen(w *weighing, v interval.Interval, known map[route.Site]infer.Known) []*pool.Hit {
 	hits := w.Screen(v, known, l.traces.unstable, l.findings.MostBaseline())
-	l.markLone(hits)
+	hits = l.reviewWholes(w, hits)
 	l.pause()
 	return hits
 }
