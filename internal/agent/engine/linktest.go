@@ -11,7 +11,9 @@ import (
 // StartTasks begins the agent's parts in link tests.
 func (e *Engine) StartTasks(tasks []api.Task) {
 	for _, task := range tasks {
-		e.tester.Start(task, e.now)
+		if e.tester.Start(task, e.now); len(task.Send) > 0 {
+			e.tracer.Yield(e.now)
+		}
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	keep = 5 * time.Second
 	// Repeats is how often in a row a survey is repeated at once, while each takes another path than the last.
 	Repeats = 3
+	// After so many unanswered traces, a switch is taken to have no replies left for this host.
+	exhausted, yieldFor = 3, time.Second
 )
 
 // Route is what the plan knows about the way to a rack.
@@ -77,8 +79,10 @@ type Tracer struct {
 	retraces retraces
 	stepped  api.Instant
 	traces   map[api.Tuple]*Trace
-	queue    []*Trace // the same traces, oldest first
-	named    bool     // some switch has named the port that a probe came in by
+	queue    []*Trace    // the same traces, oldest first
+	silent   int         // traces of harmed trains in a row that a key hop has left unanswered
+	yields   api.Instant // until then such traces give way
+	named    bool        // some switch has named the port that a probe came in by
 }
 
 // New returns a Tracer with no budget yet.
@@ -92,6 +96,9 @@ func (tr *Tracer) Start(tuple api.Tuple, dscp uint8, route Route, urgency wire.U
 	if t := tr.traces[tuple]; t != nil && t.path.At >= harmed {
 		return t
 	}
+	if urgency != wire.Whole && now < tr.yields && tr.silent >= exhausted {
+		return nil
+	}
 	// Where a whole train went missing, it matters where the trace dies.
 	hops := route.KeyHops
 	if urgency == wire.Whole || tr.budget.quiet(now) {
@@ -99,6 +106,10 @@ func (tr *Tracer) Start(tuple api.Tuple, dscp uint8, route Route, urgency wire.U
 	}
 	return tr.start(&Trace{tuple: tuple, dscp: dscp, route: route, urgency: urgency}, hops, now)
 }
+
+// Yield says that a test wants replies for a while. A switch that has stopped answering this host gives about one a second,
+// and a heavy fault's hits would take each as it comes.
+func (tr *Tracer) Yield(now api.Instant) { tr.yields = now.Add(yieldFor) }
 
 // Survey traces a five-tuple from end to end, if the budget has room to spare.
 func (tr *Tracer) Survey(tuple api.Tuple, dscp uint8, route Route, now api.Instant) *Trace {
@@ -147,6 +158,9 @@ func (tr *Tracer) Reply(r wire.Reply) {
 	t.path.Pieced = t.path.Pieced || t.path.At != t.sent && t.answered() != 0
 	t.path.Answer(r.Distance-1, r.From, r.Port)
 	t.path.At, tr.named = t.sent, tr.named || r.Port != 0
+	if t.urgency <= wire.Heavy && t.route.KeyHops&(1<<(r.Distance-1)) != 0 {
+		tr.silent = 0
+	}
 	t.Done = t.Done || t.answered() == t.path.Asked
 }
 
@@ -159,6 +173,9 @@ func (tr *Tracer) Step(now api.Instant) {
 			// The hops beside a silent one may stand in for it. In a storm, though, a switch is silent because
 			// it has been asked too much, and the budget is better spent on first rounds for other five-tuples.
 			storm := t.urgency <= wire.Heavy && tr.budget.replies.TokensAt(now.Time()) < float64(tr.budget.replies.Burst())/2
+			if t.rounds == 1 && t.urgency <= wire.Heavy && !t.Whole() {
+				tr.silent++
+			}
 			t.Done = t.rounds > 1 || storm || !tr.ask(t, ^t.answered(), now)
 		}
 		if waited > keep && tr.traces[t.tuple] == t {
