@@ -42,7 +42,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 	case f.named() && !slices.Contains(p.sites, f.sites[0]) && f.outlasted(during, hits) && 5*shared < 4*f.recount().trains:
 	case f.named() && !p.named() && f.overlaps(&p) && 2*shared > len(hits):
 		return f // a name is not given up for a tie
-	case t.pinned(&f.place) && !p.named() && f.within(&p) && 2*shared > len(hits) && !f.recount().hole():
+	case t.pinned(&f.place) && !p.named() && f.within(&p) && (2*shared > len(hits) || f.vetting.tested != "") && !f.recount().hole():
 		return f // nor is the shortest list that there can be
 	case f.form == shortlist && p.form == unlocated && f.recount().hole() && !t.Doubtful(hits[0]):
 		return f // nor is a list for no place at all
