@@ -29,10 +29,15 @@ func (t *Tracker) Unconcluded(hits []*pool.Hit, began, now api.Instant) []*pool.
 		}
 		during := f.total.during.Widen(settling)
 		hits = slices.DeleteFunc(hits, func(h *pool.Hit) bool {
-			if h.Owner == 0 && h.Whole() && h.Mapped() && during.Holds(h.At) && during.Holds(h.During().Until) && t.crosses(&f.place, h.Taken()) > 0 {
-				t.give(h, f)
+			if h.Owner != 0 || !h.Whole() || !h.Mapped() || !during.Holds(h.At) || !during.Holds(h.During().Until) {
+				return h.Owner == f.number && h.Whole()
 			}
-			return h.Owner == f.number && h.Whole()
+			if t.crosses(&f.place, h.Taken()) > 0 {
+				t.give(h, f)
+				return true
+			}
+			// Its trace may be from after routes had moved, and it has had its weighings.
+			return t.crosses(&f.place, h.Route.Untraced()) > 0 && now.Sub(max(h.Arrived, began)) > concludedAge
 		})
 	}
 	changed := map[*route.Way]bool{}
