@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 // A finding's first hit need not be its fault's first loss. That may have been a test's, or have gone to another finding,
@@ -175,19 +176,26 @@ func (s *onset) rivalChance(h *pool.Hit) (chance float64) {
 
 // earlierFault returns the first of the finding's hits before a time, if those can only be its place's, and go on for a while.
 // Its rate is then that of a later, heavier fault there.
-func (s *onset) earlierFault(before api.Instant) (first api.Instant) {
-	moments, last := 0, api.Instant(0)
-	for _, h := range s.own.hits {
-		if h.At >= before {
-			break
-		}
-		if h.At.Sub(last) > interval.Grain && s.own.reach(s.Fabric, h) >= route.Certain && s.rivalChance(h) < unknownElse*s.Critical*float64(h.Sent) {
-			if first, moments, last = cmp.Or(first, h.At), moments+1, h.At; moments == leastMoments {
-				return first
-			}
+func (s *onset) earlierFault(before api.Instant) api.Instant {
+	const most, byChance = 32, 0.01
+	var sure []*pool.Hit // one for each moment
+	hits := s.own.hits
+	for ; len(hits) > 0 && hits[0].At < before; hits = hits[1:] {
+		h := hits[0]
+		if len(sure) < most && (sure == nil || h.At.Sub(sure[len(sure)-1].At) > interval.Grain) && !heldUp(h) &&
+			s.own.reach(s.Fabric, h) >= route.Certain && s.rivalChance(h) < unknownElse*s.Critical*float64(h.Sent) {
+			sure = append(sure, h)
 		}
 	}
-	return 0
+	later := spread(hits, 2*most)
+	// They are another link's, if all crossed it although the place's traffic does not.
+	if len(sure) < leastMoments || slices.ContainsFunc(s.shared(sure), func(l topology.LinkID) bool {
+		crosses := func(h *pool.Hit) bool { return h.Mapped() && s.Fabric.Crosses(route.LinkSite(l), h.Taken()) > 0 }
+		return count(sure, crosses) == len(sure) && math.Pow(float64(count(later, crosses)+1)/float64(len(later)+1), float64(len(sure))) < byChance
+	}) {
+		return 0
+	}
+	return sure[0].At
 }
 
 // comesAndGoes reports whether a finding's hits have more long gaps than a steady fault with that pace leaves.
@@ -220,7 +228,11 @@ func harmOf(h *pool.Hit) trainHarm {
 func newSource(f *finding) source {
 	const some = 31
 	pace := f.perSecond * min(float64(len(f.hits))/float64(max(f.total.trains-f.past.trains, 1)), 1)
-	return source{f, pace, spread(f.hits[len(f.hits)/(some+1):], some), map[trainHarm]float64{}}
+	typical := spread(f.hits[len(f.hits)/(some+1):], some)
+	if mostlyWhole(typical) {
+		typical = filter(typical, func(h *pool.Hit) bool { return 4*h.Harmed > h.Sent })
+	}
+	return source{f, pace, typical, map[trainHarm]float64{}}
 }
 
 // reach returns the chance that a loss's train crossed the likeliest of the sites.

@@ -64,6 +64,9 @@ func TestAFindingBeginsWithItsFaultsFirstLoss(t *testing.T) {
 			held[0].Queue = &api.Queue{Wait: time.Second}
 			return d.fault(uplink, 15, held, d.hits(overUplink, 30, 1, 10))
 		}},
+		"one host's earlier probes were held back until it was dead": {10, func(d *desk) *finding {
+			return d.fault(uplink, 400, d.hits(overOtherHost, 150, 1, 8), d.hits(overUplink, 800, 128, 10))
+		}},
 		"its port got worse": {8, func(d *desk) *finding {
 			return d.fault(uplink, 400, d.hits(overUplink, 30, 1, 8), d.hits(overUplink, 800, 40, 10))
 		}},

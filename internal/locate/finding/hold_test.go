@@ -75,6 +75,16 @@ func TestANamedLinkDoesNotAccountForHitsThatKeepGoingRoundIt(t *testing.T) {
 	}
 }
 
+func TestFiveTuplesIsolateALinkWhoseNeighbourHasSomeOfItsHits(t *testing.T) {
+	d := newDesk(t)
+	f, theirs := d.standing(hostLink, d.hits(overUplink, 10, 1, 0)), d.hits(overSibling, 5, 1, 0)
+	d.standing(sibling, theirs)
+	var out api.Finding
+	if d.describeTuples(&out, f); !slices.Contains(out.Tuples, theirs[0].Tuple) {
+		t.Errorf("all of %v cross one uplink", out.Tuples)
+	}
+}
+
 func TestCleanFiveTuplesAreFromTheFaultsOwnTime(t *testing.T) {
 	d := newDesk(t)
 	f := d.standing(uplink, d.hits(overUplink, 10, 1, 10))

@@ -25,17 +25,28 @@ func (t *Tracker) describeTuples(out *api.Finding, f *finding) {
 			out.Tuples, out.Paths = append(out.Tuples, h.Tuple), append(out.Paths, t.describePath(h.Tuple, h.TakenBy(), h.Taken(), false))
 		}
 	}
-	for i, h := range hits { // first those that rule out another link
+	narrow := func(h *pool.Hit) {
 		if !h.Mapped() || len(out.Tuples) == MaxTuples {
-			continue
+			return
 		}
 		before := len(shared)
-		if i == 0 {
+		if len(out.Tuples) == 0 {
 			t.Fabric.Each(h.Taken(), func(l topology.LinkID, _ float32) { shared = append(shared, l) })
 		}
 		shared = slices.DeleteFunc(shared, func(l topology.LinkID) bool { return t.Fabric.Crosses(route.LinkSite(l), h.Taken()) == 0 })
 		if len(shared) != before {
 			choose(h)
+		}
+	}
+	for _, h := range hits { // first those that rule out another link
+		narrow(h)
+	}
+	if f.kind == api.Loss && f.form == oneLink && len(shared) > len(f.links) && f.recount().during.Length() < pool.Horizon/4 {
+		// A fault in series may have got the hits that would rule its link out. They crossed this one all the same.
+		for _, h := range spread(t.Losses.During(f.total.during), 2048) {
+			if g := t.byNumber[h.Owner]; g != nil && g != f && h.Mapped() && t.crosses(&f.place, h.Taken()) >= route.Certain {
+				narrow(h)
+			}
 		}
 	}
 	for _, h := range hits { // a warning is listed only where it takes one to isolate the link
