@@ -54,7 +54,8 @@ func (t *Tracker) began(f *finding) api.Instant {
 		return during.From
 	}
 	s := onset{Tracker: t, own: newSource(f)}
-	v := interval.Of(during.From.Add(-seekBefore), min(during.Until, during.From.Add(seekAfter)))
+	s.lull = s.own.longestLull()
+	v := interval.Of(during.From.Add(-max(seekBefore, min(2*s.lull, seekAfter/3))), min(during.Until, during.From.Add(seekAfter)))
 	if blips := s.blips(); blips > 0 {
 		during.From, v.From = f.hits[blips].At, max(f.hits[blips].At.Add(-seekBefore), f.hits[blips-1].At.Add(settling))
 	}
@@ -76,6 +77,7 @@ type onset struct {
 	*Tracker
 	own    source
 	others []source
+	lull   time.Duration // the longest in its harm, if it comes and goes
 }
 
 // changePoint returns the likeliest first loss of the fault's first spell in v, or 0 if none stands out.
@@ -83,9 +85,9 @@ type onset struct {
 func (s *onset) changePoint(v interval.Interval) (first api.Instant) {
 	f := s.own.finding
 	pace := s.own.pace
-	enough := onFrom + pace*bunch.Seconds()
-	if f.comesAndGoes(pace) {
-		enough -= onFrom - backFrom
+	enough, alone := onFrom+pace*bunch.Seconds(), math.Inf(1)
+	if s.lull > 0 { // a burst may take just one train
+		enough, alone = enough-onFrom+backFrom, math.Exp(backFrom)
 	}
 	mostlyHeld := 2*count(s.own.typical, heldUp) > len(s.own.typical)
 	odds, last := math.Inf(-1), v.From
@@ -99,7 +101,7 @@ func (s *onset) changePoint(v interval.Interval) (first api.Instant) {
 			if odds, last = odds-pace*h.At.Sub(last).Seconds()+math.Log1p(ratio), h.At; odds < math.Log(ratio) {
 				odds, first = math.Log(ratio), h.At
 			}
-			if odds >= enough {
+			if odds >= enough || ratio >= alone {
 				return first
 			}
 		}
@@ -177,7 +179,7 @@ func (s *onset) rivalChance(h *pool.Hit) (chance float64) {
 // earlierFault returns the first of the finding's hits before a time, if those can only be its place's, and go on for a while.
 // Its rate is then that of a later, heavier fault there.
 func (s *onset) earlierFault(before api.Instant) api.Instant {
-	const most, byChance = 32, 0.01
+	const most, nearlyAll, byChance = 32, 0.9, 0.01
 	var sure []*pool.Hit // one for each moment
 	hits := s.own.hits
 	for ; len(hits) > 0 && hits[0].At < before; hits = hits[1:] {
@@ -188,26 +190,30 @@ func (s *onset) earlierFault(before api.Instant) api.Instant {
 		}
 	}
 	later := spread(hits, 2*most)
-	// They are another link's, if all crossed it although the place's traffic does not.
+	// They are another link's, if nearly all crossed it although the place's traffic does not.
 	if len(sure) < leastMoments || slices.ContainsFunc(s.shared(sure), func(l topology.LinkID) bool {
 		crosses := func(h *pool.Hit) bool { return h.Mapped() && s.Fabric.Crosses(route.LinkSite(l), h.Taken()) > 0 }
-		return count(sure, crosses) == len(sure) && math.Pow(float64(count(later, crosses)+1)/float64(len(later)+1), float64(len(sure))) < byChance
+		n, k := float64(len(sure)), float64(count(sure, crosses))
+		return k >= nearlyAll*n && binomial(n, k, min(float64(count(later, crosses)+1)/float64(len(later)+2), k/(n+1))) < byChance
 	}) {
 		return 0
 	}
 	return sure[0].At
 }
 
-// comesAndGoes reports whether a finding's hits have more long gaps than a steady fault with that pace leaves.
-func (f *finding) comesAndGoes(pace float64) bool {
-	const long, rarely = 7, 200 // such a gap is due once in e⁷
+// longestLull returns the longest gap between the hits, or 0 unless they have more long ones than a steady fault leaves.
+func (c source) longestLull() (longest time.Duration) {
+	const long, times = 7, 5 // such a gap is due once in e⁷
 	lulls := 0
-	for i, h := range f.hits[1:] {
-		if gap := h.At.Sub(f.hits[i].At); f.hits[i].At >= f.during.From && gap > settling && pace*gap.Seconds() > long {
-			lulls++
+	for i, h := range c.hits[1:] {
+		if gap := h.At.Sub(c.hits[i].At); c.hits[i].At >= c.during.From && gap > settling && c.pace*gap.Seconds() > long {
+			lulls, longest = lulls+1, max(longest, gap)
 		}
 	}
-	return lulls >= 2+len(f.hits)/rarely
+	if due := float64(len(c.hits)) * math.Exp(-max(long, c.pace*settling.Seconds())); float64(lulls) < 2+math.Floor(times*due) {
+		return 0
+	}
+	return longest
 }
 
 // A source is a finding's fault, as far as it tells which losses are its own.
@@ -228,11 +234,11 @@ func harmOf(h *pool.Hit) trainHarm {
 func newSource(f *finding) source {
 	const some = 31
 	pace := f.perSecond * min(float64(len(f.hits))/float64(max(f.total.trains-f.past.trains, 1)), 1)
-	typical := spread(f.hits[len(f.hits)/(some+1):], some)
-	if mostlyWhole(typical) {
-		typical = filter(typical, func(h *pool.Hit) bool { return 4*h.Harmed > h.Sent })
+	hits := f.hits
+	if whole := filter(spread(hits, 8*some), func(h *pool.Hit) bool { return 4*h.Harmed > h.Sent }); f.total.hole() && len(whole) > 0 {
+		hits = whole
 	}
-	return source{f, pace, typical, map[trainHarm]float64{}}
+	return source{f, pace, spread(hits[len(hits)/(some+1):], some), map[trainHarm]float64{}}
 }
 
 // reach returns the chance that a loss's train crossed the likeliest of the sites.

@@ -67,6 +67,14 @@ func TestAFindingBeginsWithItsFaultsFirstLoss(t *testing.T) {
 		"one host's earlier probes were held back until it was dead": {10, func(d *desk) *finding {
 			return d.fault(uplink, 400, d.hits(overOtherHost, 150, 1, 8), d.hits(overUplink, 800, 128, 10))
 		}},
+		"its first burst took one train, which no verdict has": {8.5, func(d *desk) *finding {
+			bursts := d.hits(overUplink, 100, 8, 10)
+			for i, h := range bursts {
+				h.At = at(10 + float64(i/20) + 0.001*float64(i%20))
+			}
+			d.Losses.Add(d.hits(overUplink, 1, 8, 8.5)[0])
+			return d.fault(uplink, 25, bursts)
+		}},
 		"its port got worse": {8, func(d *desk) *finding {
 			return d.fault(uplink, 400, d.hits(overUplink, 30, 1, 8), d.hits(overUplink, 800, 40, 10))
 		}},

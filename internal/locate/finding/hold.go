@@ -54,18 +54,18 @@ func (t *Tracker) inSeriesWith(g *finding, v *infer.Verdict, h *pool.Hit) bool {
 		t.crosses(&g.place, h.Taken()) > 0 && !slices.ContainsFunc(g.links, func(l topology.LinkID) bool { return t.Fabric.Links[l].From == t.Fabric.Links[v.Site.Link].From })
 }
 
-// sparingOthers returns the hits that a finding which stands may take. Another that stands keeps its own if it ended before f began.
+// sparingOthers returns the hits that a finding which stands may take. Another that stands keeps those from well before f began.
 // If a test has named it and this weighing has no verdict for it, it keeps those that surely crossed it:
 // the search cannot tell two faults in series from one, but the test could.
 func (t *Tracker) sparingOthers(hits []*pool.Hit, f *finding, upheld map[*finding]bool) []*pool.Hit {
-	began := f.recount().during.From.Add(-settling)
+	began := f.recount().during.From.Add(-loop.SpellGap)
 	return filter(hits, func(h *pool.Hit) bool {
 		g := t.byNumber[h.Owner]
 		if g == nil || g == f || !t.stands(g) || h.Whole() || t.partOf(&g.place, &f.place) {
 			return true
 		}
 		crosses := t.crosses(&g.place, h.Taken())
-		return !(h.At < began && crosses > 0 && g.recount().during.Until < began || !upheld[g] && g.vetting.tested != "" && crosses >= route.Certain)
+		return !(h.At < began && crosses > 0 || !upheld[g] && g.vetting.tested != "" && crosses >= route.Certain)
 	})
 }
 

@@ -47,6 +47,43 @@ func TestTheNextFaultOnAPathIsNotTakenForTheLastOnesReturn(t *testing.T) {
 	}
 }
 
+func TestTwinsThatStandAreNotMergedWithALongerListThatAnotherLinkHeads(t *testing.T) {
+	const toSpine, fromSpine = "agg-0-0-0>spine-0-0-0", "spine-0-0-0>agg-0-1-0"
+	d := newDesk(t)
+	hits := d.hits(hostLink+">agg-0-0-0>spine-0-0-0>agg-0-1-0>tor-0-1-0>host-0-1-0-0", 20, 1, 0)
+	f := d.finding(d.place(toSpine, fromSpine), hits)
+	f.vetting = vetting{proposed: f.place, public: f.place, proven: true}
+	list := d.place(sibling, toSpine, fromSpine)
+	if taken := d.unnamed(hits, &list); len(taken) > 0 {
+		t.Errorf("the list may take %d of their hits", len(taken))
+	}
+	if d.findingFor(api.Loss, list, d.hits(overSibling, 20, 1, 5), nil, at(8)) == f {
+		t.Error("the list's own hits go to them")
+	}
+}
+
+func TestAFewMoreHitsDoNotRipenAFindingThatHasLostItsOwn(t *testing.T) {
+	d := newDesk(t)
+	hits := d.hits(overUplink, 2, 1, 0)
+	f := d.standing(uplink, hits)
+	f.n, f.at = 200, at(19)
+	v := infer.Verdict{Site: f.sites[0], On: []interval.Interval{f.total.during}, Hits: 2, Exposure: 60, Spared: 1, Stands: true, Proven: true, Continues: true}
+	v.Rate[infer.Few] = 0.03
+	if d.Settle(d.Losses, hits, []infer.Verdict{v}, at(20)); d.ripe(f, at(20)) {
+		t.Error("two hits are published")
+	}
+}
+
+func TestTrainsThatHeavyLossTakesWholeByChanceAreItsOwn(t *testing.T) {
+	for whole, own := range map[int]bool{50: true, 500: false} {
+		d := newDesk(t)
+		f := d.standing(uplink, d.hits(overUplink, 1000, 125, 0))
+		if f.perProbe = 0.98; (d.nearlyDead(d.hits(overUplink, whole, 128, 0)) == f) != own {
+			t.Errorf("%d whole trains beside 1,000 are its own: %t", whole, !own)
+		}
+	}
+}
+
 func TestALinkThatATestNamedKeepsItsHitsBesideAnotherInSeries(t *testing.T) {
 	d := newDesk(t)
 	tested, other := d.hits(overUplink, 10, 1, 0), d.hits(overUplink, 60, 1, 0.5)

@@ -66,6 +66,10 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		if p.Kind == api.Loss && t.background(v, e) || fewFlips(p.Kind, v) {
 			continue
 		}
+		if g := t.nearlyDead(own); g != nil {
+			t.take(g, filter(own, func(h *pool.Hit) bool { return h.Owner == 0 }), upheld)
+			continue
+		}
 		f := t.listing(p.Kind, v)
 		if f == nil && t.remnant(v, own, hits[0].At) {
 			continue
@@ -106,6 +110,8 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			}
 		} else if f == nil || !f.resembles(own) || v.Hole() && f.perTrain > 0.5 && v.Hits < leastMoments { // a dead link takes more than that
 			continue
+		} else if f.state == "" && !f.early && 4*float64(f.recount().trains) < f.n {
+			continue // it has lost its grounds before it was published, and a hit or two are no new ones
 		}
 		if own = t.undisputed(f, v, own); len(own) == 0 {
 			continue
@@ -121,14 +127,14 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 	}
 }
 
-// unnamed leaves out the hits of findings that name one of a shortlist's links. A list does not speak against any of them.
+// unnamed leaves out the hits of findings that name one of a shortlist's links, or stand with its twins. A list does not speak against any of them.
 // A switch does not keep hits that are unlike its own, since one of its ports may be worse.
 func (t *Tracker) unnamed(hits []*pool.Hit, list *place) []*pool.Hit {
 	keeps := map[*finding]bool{}
 	return filter(hits, func(h *pool.Hit) bool {
 		g := t.byNumber[h.Owner]
 		if _, known := keeps[g]; !known {
-			keeps[g] = g != nil && g.named() && g.overlaps(list) && (g.form != oneSwitch || g.resembles(hits))
+			keeps[g] = g != nil && (g.named() || t.stands(g) && !slices.Contains(g.sites, list.sites[0])) && g.overlaps(list) && (g.form != oneSwitch || g.resembles(hits))
 		}
 		return !keeps[g]
 	})
@@ -141,7 +147,7 @@ func (t *Tracker) beyondNames(hits []*pool.Hit, list *place, upheld map[*finding
 		return hits
 	}
 	rest := t.unnamed(hits, list)
-	if f, _ := t.formerOwner(rest); 2*len(rest) >= len(hits) || f != nil && !f.named() {
+	if f, _ := t.formerOwner(rest); 2*len(rest) >= len(hits) || f != nil && !f.named() && !t.stands(f) {
 		return rest
 	}
 	if f, _ := t.formerOwner(hits); f != nil {
