@@ -68,7 +68,7 @@ func (t *Tracker) began(f *finding) api.Instant {
 			s.others = append(s.others, newSource(g))
 		}
 	}
-	at := cmp.Or(s.changePoint(v), during.From)
+	at := s.earliestLike(cmp.Or(s.changePoint(v), during.From))
 	return cmp.Or(s.earlierFault(at), at)
 }
 
@@ -107,6 +107,24 @@ func (s *onset) changePoint(v interval.Interval) (first api.Instant) {
 		}
 	}
 	return 0
+}
+
+// earliestLike returns the earliest loss shortly before the likeliest start that surely crossed the place, and may well be the fault's too.
+// Of two such times the earlier does less harm, since people look for the cause before it.
+func (s *onset) earliestLike(likeliest api.Instant) (first api.Instant) {
+	const within, unlikely = 250 * time.Millisecond, -5 // odds against the likeliest, as a natural log
+	first, gain := likeliest, 0.0
+	for _, h := range slices.Backward(s.lossesDuring(interval.Of(likeliest.Add(-within), likeliest-1))) {
+		if s.own.reach(s.Fabric, h) < route.Certain || heldUp(h) {
+			continue
+		}
+		ratio := min(s.ratio(h), surely)
+		if gain+math.Log(ratio)-s.own.pace*likeliest.Sub(h.At).Seconds() > unlikely {
+			first = h.At
+		}
+		gain += math.Log1p(ratio)
+	}
+	return first
 }
 
 // heldUp reports whether a loss's train was delayed. Its time is when it left, which may be long before it met the fault.
@@ -268,7 +286,8 @@ func (c source) on(h *pool.Hit) float64 {
 	if h.Owner == c.number {
 		others--
 	}
-	return min(float64(others)/(max(c.pace, 1)*near.Length().Seconds()/2), 1)
+	outside := max(c.total.during.From.Sub(h.At), h.At.Sub(c.total.during.Until), bunch) - bunch
+	return min(float64(others)/(max(c.pace, 1)*near.Length().Seconds()/2), math.Exp(-max(c.pace, 1)*outside.Seconds()))
 }
 
 // chance returns how likely the fault is to take as many probes of a train that crosses it.
