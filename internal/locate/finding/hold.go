@@ -29,6 +29,13 @@ func (f *finding) shownUntil() api.Instant {
 	return until
 }
 
+// fainterRelapse reports whether a verdict on a switch that has failed is far fainter than that was, after a lull, and in doubt.
+// Any later faults on its paths look like that. If they were its own, it would go on covering them.
+func (f *finding) fainterRelapse(v *infer.Verdict, hits []*pool.Hit) bool {
+	const fainter = 10
+	return f.form == oneSwitch && !f.recount().hole() && (v.Continues || len(v.Rivals) > 0) && fainter*v.Total() < f.perTrain && hits[0].At.Sub(f.total.during.Until) > loop.SpellGap
+}
+
 // releaseLater frees those of a verdict's hits that a finding elsewhere has only taken for more of its fault, after a lull.
 func (t *Tracker) releaseLater(v *infer.Verdict, hits []*pool.Hit) {
 	shown := map[*finding]api.Instant{}

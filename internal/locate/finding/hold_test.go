@@ -74,12 +74,17 @@ func TestAFewMoreHitsDoNotRipenAFindingThatHasLostItsOwn(t *testing.T) {
 	}
 }
 
-func TestTrainsThatHeavyLossTakesWholeByChanceAreItsOwn(t *testing.T) {
-	for whole, own := range map[int]bool{50: true, 500: false} {
+func TestASwitchThatHasStoppedLosingIsNotRevivedByFainterDoubtfulLoss(t *testing.T) {
+	for rate, revived := range map[float64]bool{0.01: false, 0.4: true} {
 		d := newDesk(t)
-		f := d.standing(uplink, d.hits(overUplink, 1000, 125, 0))
-		if f.perProbe = 0.98; (d.nearlyDead(d.hits(overUplink, whole, 128, 0)) == f) != own {
-			t.Errorf("%d whole trains beside 1,000 are its own: %t", whole, !own)
+		site := route.Site{Kind: route.Switch, Device: d.device("agg-0-0-0")}
+		f := d.finding(place{form: oneSwitch, sites: []route.Site{site}, links: d.place(uplink, downlink).links}, d.hits(overUplink, 200, 1, 0))
+		f.perTrain, f.vetting = 0.5, vetting{proposed: f.place, public: f.place, proven: true}
+		later := d.hits(overUplink, 40, 1, 6)
+		v := infer.Verdict{Site: site, Rivals: d.place(uplink).sites, On: []interval.Interval{interval.Of(at(6), at(8))}, Hits: 40, Exposure: 40 / rate, Spared: 1, Stands: true, Proven: true}
+		v.Rate[infer.Few], d.Critical = rate, 1e-6
+		if d.Settle(d.Losses, later, []infer.Verdict{v}, at(40)); (f.recount().trains > 200) != revived {
+			t.Errorf("at a rate of %g it has %d hits", rate, f.total.trains)
 		}
 	}
 }
@@ -126,12 +131,12 @@ func TestCleanFiveTuplesAreFromTheFaultsOwnTime(t *testing.T) {
 	d := newDesk(t)
 	f := d.standing(uplink, d.hits(overUplink, 10, 1, 10))
 	var clean []*survey.Path
-	for _, when := range []float64{0, 11, 20} {
+	for _, when := range []float64{0, 10.2, 20, 9.5, 11} {
 		h := d.hits(overSibling, 1, 1, when)[0]
 		clean = append(clean, &survey.Path{Tuple: h.Tuple, Trace: api.Path{At: h.At}, Route: h.Route})
 	}
 	var out api.Finding
-	if want := clean[1].Tuple; !d.clear(&out, d.link(hostLink), f, clean) || out.CleanTuples[0] != want {
+	if want := []api.Tuple{clean[1].Tuple, clean[3].Tuple}; !d.clear(&out, d.link(hostLink), f, clean) || !slices.Equal(out.CleanTuples, want) {
 		t.Errorf("it gives %v, not %v", out.CleanTuples, want)
 	}
 }

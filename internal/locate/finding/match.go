@@ -1,7 +1,6 @@
 package finding
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -179,30 +178,6 @@ func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) 
 		return nil
 	}
 	return best
-}
-
-// nearlyDead returns the finding whose partial loss is so heavy that chance gives it about as many whole trains as these, on their way and at their time.
-func (t *Tracker) nearlyDead(hits []*pool.Hit) *finding {
-	const heavy, slack, most = 0.5, 2, 0.8
-	if hits[0].Kind != api.Loss || !mostlyWhole(hits) {
-		return nil
-	}
-	trains, some := 0, spread(hits, 64)
-	for _, h := range hits {
-		trains += h.Count()
-	}
-	return t.latest(api.Loss, func(f *finding) bool {
-		if f.total.hole() || f.perProbe < heavy || len(f.hits) == 0 {
-			return false
-		}
-		due, own := 0.0, spread(f.hits, 256)
-		for _, h := range own {
-			due += math.Pow(f.perProbe, float64(h.Sent/h.Count())) * float64(f.total.trains) / float64(len(own))
-		}
-		return float64(trains) < slack*due && most*float64(len(some)) <= float64(count(some, func(h *pool.Hit) bool {
-			return f.total.during.Widen(time.Second).Holds(h.At) && t.crosses(&f.place, h.Taken()) > 0
-		}))
-	})
 }
 
 // remnant reports whether a verdict is only the last moment of a finding's harm, which the evidence from the given time on has cut off.

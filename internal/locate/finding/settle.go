@@ -66,12 +66,11 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		if p.Kind == api.Loss && t.background(v, e) || fewFlips(p.Kind, v) {
 			continue
 		}
-		if g := t.nearlyDead(own); g != nil {
-			t.take(g, filter(own, func(h *pool.Hit) bool { return h.Owner == 0 }), upheld)
-			continue
-		}
 		f := t.listing(p.Kind, v)
 		if f == nil && t.remnant(v, own, hits[0].At) {
+			continue
+		}
+		if f != nil && f.fainterRelapse(v, own) {
 			continue
 		}
 		fresh := now.Sub(own[len(own)-1].Arrived) < narrowFor

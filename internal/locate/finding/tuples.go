@@ -118,24 +118,22 @@ func uncontested(hits []*pool.Hit) []*pool.Hit {
 	return filter(hits, func(h *pool.Hit) bool { return !h.Contested })
 }
 
-// clear adds a clean five-tuple that crosses rival and avoids the finding's links, and reports whether there is one.
-// It takes the one that was traced nearest to the fault's time, since routes may have been others before and after.
+// clear adds clean five-tuples that cross rival and avoid the finding's links, and reports whether there is one.
+// Routes may have moved, so it takes the one that was traced nearest to the fault's start, and one from just the other side of that.
 func (t *Tracker) clear(out *api.Finding, rival topology.LinkID, f *finding, clean []*survey.Path) bool {
-	during := f.total.during
-	off := func(s *survey.Path) time.Duration {
-		return max(during.From.Sub(s.Trace.At), s.Trace.At.Sub(during.Until), 0)
-	}
-	slices.SortStableFunc(clean, func(a, b *survey.Path) int { return cmp.Compare(off(a), off(b)) })
-	for _, s := range clean {
-		if t.Fabric.Crosses(route.LinkSite(rival), s.Route) < route.Certain || t.crosses(&f.place, s.Route) > 0 || slices.Contains(out.Tuples, s.Tuple) {
-			continue
-		}
-		if !slices.Contains(out.CleanTuples, s.Tuple) {
+	const just = 2 * time.Second
+	off := func(s *survey.Path) time.Duration { return s.Trace.At.Sub(f.total.during.From) }
+	clean = slices.DeleteFunc(clean, func(s *survey.Path) bool {
+		return t.Fabric.Crosses(route.LinkSite(rival), s.Route) < route.Certain || t.crosses(&f.place, s.Route) > 0 || slices.Contains(out.Tuples, s.Tuple)
+	})
+	slices.SortStableFunc(clean, func(a, b *survey.Path) int { return cmp.Compare(off(a).Abs(), off(b).Abs()) })
+	other := slices.IndexFunc(clean, func(s *survey.Path) bool { return off(s) < 0 != (off(clean[0]) < 0) && off(s).Abs() < just })
+	for i, s := range clean {
+		if (i == 0 || i == other) && len(out.CleanTuples) < MaxTuples && !slices.Contains(out.CleanTuples, s.Tuple) {
 			out.CleanTuples, out.Paths = append(out.CleanTuples, s.Tuple), append(out.Paths, t.describePath(s.Tuple, &s.Trace, s.Route, true))
 		}
-		return true
 	}
-	return false
+	return len(clean) > 0
 }
 
 func (t *Tracker) describePath(tuple api.Tuple, p *api.Path, r route.Route, clean bool) api.Route {
