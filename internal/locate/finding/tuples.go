@@ -58,7 +58,7 @@ func (t *Tracker) describeTuples(out *api.Finding, f *finding) {
 	if f.form == oneLink || f.form == shortlist && t.twins(&f.place) {
 		shown := t.shownClean(f)
 		for _, l := range shared {
-			if !f.has(l) && len(out.CleanTuples) < MaxTuples && !t.clear(out, l, f, slices.Concat(shown, t.Surveys.Across(l))) {
+			if !f.has(l) && len(out.CleanTuples) < MaxTuples && !t.clear(out, l, f, shown) && !t.clear(out, l, f, t.Surveys.Across(l)) {
 				f.uncleared = append(f.uncleared, l)
 			}
 		}
@@ -66,13 +66,12 @@ func (t *Tracker) describeTuples(out *api.Finding, f *finding) {
 }
 
 // shownClean returns the clean five-tuples that a finding was last published with, perhaps by a former leader.
-// Their traces count as from just before it.
 func (t *Tracker) shownClean(f *finding) (clean []*survey.Path) {
 	if f.shown == nil {
 		return nil
 	}
 	for _, shown := range f.shown.Paths {
-		s := api.Survey{Tuple: shown.Tuple, Path: api.Path{Hops: shown.Hops, At: f.shown.From.Add(-time.Second)}}
+		s := api.Survey{Tuple: shown.Tuple, Path: api.Path{Hops: shown.Hops}}
 		if !shown.Clean {
 			continue
 		}
@@ -120,16 +119,17 @@ func uncontested(hits []*pool.Hit) []*pool.Hit {
 
 // clear adds clean five-tuples that cross rival and avoid the finding's links, and reports whether there is one.
 // Routes may have moved, so it takes the one that was traced nearest to the fault's start, and one from just the other side of that.
+// Those that have been shown have no time, and all stay.
 func (t *Tracker) clear(out *api.Finding, rival topology.LinkID, f *finding, clean []*survey.Path) bool {
-	const just = 2 * time.Second
+	const just = 3 * time.Second
 	off := func(s *survey.Path) time.Duration { return s.Trace.At.Sub(f.total.during.From) }
-	clean = slices.DeleteFunc(clean, func(s *survey.Path) bool {
+	clean = slices.DeleteFunc(slices.Clone(clean), func(s *survey.Path) bool {
 		return t.Fabric.Crosses(route.LinkSite(rival), s.Route) < route.Certain || t.crosses(&f.place, s.Route) > 0 || slices.Contains(out.Tuples, s.Tuple)
 	})
 	slices.SortStableFunc(clean, func(a, b *survey.Path) int { return cmp.Compare(off(a).Abs(), off(b).Abs()) })
 	other := slices.IndexFunc(clean, func(s *survey.Path) bool { return off(s) < 0 != (off(clean[0]) < 0) && off(s).Abs() < just })
 	for i, s := range clean {
-		if (i == 0 || i == other) && len(out.CleanTuples) < MaxTuples && !slices.Contains(out.CleanTuples, s.Tuple) {
+		if (i == 0 || i == other || s.Trace.At == 0) && len(out.CleanTuples) < MaxTuples && !slices.Contains(out.CleanTuples, s.Tuple) {
 			out.CleanTuples, out.Paths = append(out.CleanTuples, s.Tuple), append(out.Paths, t.describePath(s.Tuple, &s.Trace, s.Route, true))
 		}
 	}
