@@ -189,7 +189,30 @@ func (s *onset) rivalChance(h *pool.Hit) (chance float64) {
 		if reach == 0 || c.kind == api.Delay && !h.Pending() { // until it is reported, a late probe looks lost
 			continue
 		}
-		chance += reach * c.chance(h) * c.on(h)
+		chance += reach * c.chance(h) * s.on(c, h)
+	}
+	return chance
+}
+
+// on returns the chance that another fault was on at the time of a loss. It goes by that one's other hits around then,
+// and half as many as are due will do. If they are few and all crossed the place, although its hits seldom do, they are not its own.
+func (s *onset) on(c source, h *pool.Hit) float64 {
+	const due, few = 4, 32 // on either side, and in all
+	pace := max(c.pace, 1)
+	near := interval.At(h.At).Widen(max(time.Duration(due/pace*float64(time.Second)), settling))
+	index := func(at api.Instant) int {
+		i, _ := slices.BinarySearchFunc(c.hits, at, func(h *pool.Hit, at api.Instant) int { return cmp.Compare(h.At, at) })
+		return i
+	}
+	around := c.hits[index(near.From):index(near.Until)]
+	others, crosses := len(around), func(h *pool.Hit) bool { return s.own.reach(s.Fabric, h) >= route.Certain }
+	if h.Owner == c.number {
+		others--
+	}
+	outside := max(c.total.during.From.Sub(h.At), h.At.Sub(c.total.during.Until), bunch) - bunch
+	chance := min(float64(others)/(pace*near.Length().Seconds()/2), math.Exp(-pace*outside.Seconds()))
+	if len(around) <= few && count(around, crosses) == len(around) {
+		chance *= math.Pow(float64(count(c.typical, crosses)+1)/float64(len(c.typical)+1), float64(others))
 	}
 	return chance
 }
@@ -272,22 +295,6 @@ func (c source) reach(fabric *route.Fabric, h *pool.Hit) (p float64) {
 		p = max(p, float64(fabric.Crosses(site, h.Taken())))
 	}
 	return p
-}
-
-// on returns the chance that the fault was on at the time of a loss. It goes by the other hits around then, and half as many as are due will do.
-func (c source) on(h *pool.Hit) float64 {
-	const due = 4 // on either side
-	near := interval.At(h.At).Widen(max(time.Duration(due/max(c.pace, 1)*float64(time.Second)), settling))
-	index := func(at api.Instant) int {
-		i, _ := slices.BinarySearchFunc(c.hits, at, func(h *pool.Hit, at api.Instant) int { return cmp.Compare(h.At, at) })
-		return i
-	}
-	others := index(near.Until) - index(near.From)
-	if h.Owner == c.number {
-		others--
-	}
-	outside := max(c.total.during.From.Sub(h.At), h.At.Sub(c.total.during.Until), bunch) - bunch
-	return min(float64(others)/(max(c.pace, 1)*near.Length().Seconds()/2), math.Exp(-max(c.pace, 1)*outside.Seconds()))
 }
 
 // chance returns how likely the fault is to take as many probes of a train that crosses it.

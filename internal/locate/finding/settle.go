@@ -91,6 +91,9 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 				continue
 			}
 		}
+		if v.Continues && (f == nil || !f.carriesOn(v, own)) {
+			continue
+		}
 		if !v.Continues {
 			at := t.placeOf(p.Kind, v, own)
 			if f != nil && t.stands(f) && f.sites[0] == v.Site {
@@ -107,10 +110,6 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 				t.take(f, t.sparing(t.unnamed(own, &at), &f.place, nil), upheld) // the rate is another site's
 				continue
 			}
-		} else if f == nil || !f.resembles(own) || v.Hole() && f.perTrain > 0.5 && v.Hits < leastMoments { // a dead link takes more than that
-			continue
-		} else if f.state == "" && !f.early && 4*float64(f.recount().trains) < f.n {
-			continue // it has lost its grounds before it was published, and a hit or two are no new ones
 		}
 		if own = t.undisputed(f, v, own); len(own) == 0 {
 			continue
@@ -124,6 +123,13 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			p.Touch(v.Hull())
 		}
 	}
+}
+
+// carriesOn reports whether a verdict that stands only as more of a known fault may be more of f's.
+func (f *finding) carriesOn(v *infer.Verdict, hits []*pool.Hit) bool {
+	tooFew := v.Hole() && f.perTrain > 0.5 && v.Hits < leastMoments                // a dead link takes more than that
+	groundless := f.state == "" && !f.early && 4*float64(f.recount().trains) < f.n // and a hit or two are no new grounds
+	return f.resembles(hits) && !tooFew && !groundless
 }
 
 // unnamed leaves out the hits of findings that name one of a shortlist's links, or stand with its twins. A list does not speak against any of them.
