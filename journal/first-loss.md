@@ -26,6 +26,7 @@ Each failure was printed with the truth's first five losses beside the hits arou
 | Keep the leader's list of test losses in the checkpoint | Not built. A round under way when the leader dies is lost all the same, which by estimate fails one `main-job` in ten |
 | **Receivers time a test's first three short trains and report them; the start is the change point of all loss across the place** | 52 wrong in the same runs. Timings moved, so some of that is luck |
 | With the last train judged, a last word on weak evidence, and leading blips left out | None wrong in 80 other runs; `main-job` 12 of 12 |
+| Of two likely first losses within 250 ms that surely crossed the place, the earlier | Mended all four fixed scenarios that had failed in one variant of five, beside another floor fault. Beside a storm the time can now be up to 250 ms early |
 
 The change point is a cumulative sum. Each loss that may have crossed the place adds the log of how much likelier the fault makes it, given the other findings' faults. Time takes away the fault's pace.
 Who owns a hit does not matter, so the time is right even where the counts are not. The scan stops at the first spell that stands out, so it costs about a second of hits.
@@ -40,14 +41,15 @@ Who owns a hit does not matter, so the time is right even where the counts are n
 ## Faults in series
 
 A finding that stood kept every hit that crossed its link, for as long as any came. So the next fault on its path went unreported, and a link that a test had named lost all its hits to a neighbour that also stood.
-A pool of runs with two faults on adjacent links, 2 to 8 s apart, left 7 of about 420 faults unreported, nearly all in pods of one rack, where one link carries all of the other's traffic.
+A pool of runs with two faults on adjacent links, 2 to 8 s apart, left 8 of 416 faults unreported, nearly all in pods of one rack, where one link carries all of the other's traffic.
 
 | change | gain |
 |---|---|
 | A tested link keeps the hits that surely crossed it, and the checkpoint says that it was tested | `mixed/two-floor-faults-one-pod` placed both faults in 2 of 3 variants tried, from 0 of 6 |
 | A named link accounts for no verdict whose traces keep going round it | All 6 |
-| A finding holds only the hits of the spell for which it was shown; what is left of a verdict after that is weighed by itself | 2 of the 7 |
-| A step in the search that tries a known link's last spell at other sites | It found the right link while the hits were warnings, and lost it once the first spell had left the window. It mended 1 of the 7 and was left out, uncommitted |
+| A finding holds only the hits of the spell for which it was shown; what is left of a verdict after that is weighed by itself | Of the 8, one is placed and one listed. Three random runs in which an ended switch or link had hidden later heavy faults now report them |
+| A step in the search that tries a known link's last spell at other sites | It found the right link while the hits were warnings, and lost it once the first spell had left the window. It left most of them as they were, and was taken out, uncommitted |
+| A switch that has failed is not revived by a doubtful verdict at under a tenth of its rate | One random run in which it went on to cover five later faults |
 
 ## Failovers
 
