@@ -45,8 +45,12 @@ func (f *fabric) drop(a, b, match string) (repair func()) {
 
 // filter adds one nftables rule to a device, until remove is called or the step ends.
 func (f *fabric) filter(d, family, hook, rule string) (remove func()) {
+	return f.table(d, family, fmt.Sprintf("chain c { type filter hook %s priority -150; %s; };", hook, rule))
+}
+
+func (f *fabric) table(d, family, chains string) (remove func()) {
 	table := fmt.Sprint(family, " t", rand.Uint32())
-	return f.change(d, fmt.Sprintf("nft 'table %s { chain c { type filter hook %s priority -150; %s; }; }'", table, hook, rule),
+	return f.change(d, fmt.Sprintf("nft 'table %s { %s }'", table, chains),
 		fmt.Sprintf("nft list table %s | grep -o 'packets [0-9]*' || true; nft delete table %[1]s", table))
 }
 
@@ -82,12 +86,16 @@ func (f *fabric) drain(a, b string) (undrain func()) {
 
 // pull takes a cable out. Routing notices only after a while, as with BFD.
 func (f *fabric) pull(a, b string, noticedAfter time.Duration) (replace func()) {
-	there, back := f.drop(a, b, ""), f.drop(b, a, "")
+	defer f.segment(a, b)()
+	defer f.segment(b, a)()
+	// One transaction cuts both ways at the same moment.
+	p := f.port(a, b)
+	chain := func(hook string) string {
+		return fmt.Sprintf("chain %s { type filter hook %[1]s device %s priority -150; meta protocol ip counter drop; };", hook, p)
+	}
+	defer f.table(a, "netdev", chain("ingress")+" "+chain("egress"))()
 	time.Sleep(noticedAfter)
-	replace = f.change(a, fmt.Sprintf("ip link set %s down", f.port(a, b)), fmt.Sprintf("ip link set %s up", f.port(a, b)))
-	there()
-	back()
-	return replace
+	return f.change(a, fmt.Sprintf("ip link set %s down", p), fmt.Sprintf("ip link set %s up", p))
 }
 
 // packetRate counts the packets a second from a to b.
