@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,4 +53,10 @@ func (t *test) managed(d *direction) (sent float64, dropped bool) {
 		sent, dropped = sent+float64(f.sent.Probes), dropped || !f.vouched && f.lost() > 0
 	}
 	return sent, dropped
+}
+
+// missedAgents reports whether any host was late for a task, or sent nothing of its burst.
+func (t *test) missedAgents() bool {
+	return slices.Contains(slices.Collect(maps.Values(t.absent)), true) ||
+		t.length > 0 && slices.ContainsFunc(t.chosen(), func(f *flow) bool { return t.across(f) && !f.counted })
 }

@@ -147,8 +147,29 @@ type flow struct {
 func (f *flow) lost() int { return max(0, f.sent.Probes-f.caught.Probes) }
 
 // Cable tests a link and its reverse. harmed are five-tuples that were harmed there before, which are tried first.
-// The result has no At and no By.
+// It starts afresh if agents that were held up leave it untested. The result has no At and no By.
 func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api.Tuple, random *rand.Rand) api.Verification {
+	const attempts = 3
+	var v api.Verification
+	for attempt := 1; ; attempt++ {
+		t := newTest(fleet, link, random)
+		results := t.measure(ctx, harmed)
+		for i, earlier := range v.Directions {
+			if results[i].Outcome == api.Untested && earlier.Outcome == api.Clean {
+				results[i] = earlier
+			}
+		}
+		if v = summarize(results[0], results[1]); v.Outcome != api.Untested {
+			v.Assumes = t.fabric.Assumption(link)
+			return v
+		}
+		if attempt == attempts || !t.missedAgents() || t.Now()-t.began > longestRelief || ctx.Err() != nil {
+			return v
+		}
+	}
+}
+
+func newTest(fleet *Fleet, link topology.LinkID, random *rand.Rand) *test {
 	t := &test{
 		Fleet: fleet, began: fleet.Now(), fabric: route.New(fleet.Topology), random: random, number: uint16(random.Uint32()),
 		tried: map[api.Tuple]bool{}, seen: map[topology.LinkID]bool{}, absent: map[topology.DeviceID]bool{},
@@ -163,16 +184,16 @@ func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api
 	}
 	near, far := t.sides(link)
 	t.directions = [2]*direction{{link: link, from: near, to: far}, {link: t.Topology.Links[link].Reverse, from: far, to: near}}
+	return t
+}
+
+func (t *test) measure(ctx context.Context, harmed []api.Tuple) [2]api.LinkTest {
 	t.search(ctx, harmed)
 	t.burst(ctx, t.share)
 	results := [...]api.LinkTest{t.judge(t.directions[0]), t.judge(t.directions[1])}
 	t.relieveHosts(ctx, &results)
 	t.ruleOutOverflow(ctx, &results)
-	v := summarize(results[0], results[1])
-	if v.Outcome != api.Untested {
-		v.Assumes = t.fabric.Assumption(link)
-	}
-	return v
+	return results
 }
 
 func (t *test) name(d topology.DeviceID) string { return t.Topology.Devices[d].Name }

@@ -492,7 +492,12 @@ func TestWhatATestCannotJudgeIsSaid(t *testing.T) {
 		"hosts that cannot keep up at first": {cables[1], func(f *fabric, _ topology.LinkID) { f.strained = 2 }, api.Clean, "0 of"},
 		"0.03% between such hosts":           {cables[1], func(f *fabric, l topology.LinkID) { f.strained, f.loss[l] = 1, 3e-4 }, api.Harmed, "lost"},
 		"hosts that send few":                {cables[1], func(f *fabric, _ topology.LinkID) { f.slow = 800 }, api.Clean, "0 of"},
-		"hosts that never can":               {cables[1], func(f *fabric, _ topology.LinkID) { f.strained = 9 }, api.Untested, "themselves"},
+		"hosts that are late for their first burst": {cables[1], func(f *fabric, _ topology.LinkID) {
+			late := 0
+			f.onBurst = func() { late++ }
+			f.mute = func(string) bool { late += min(late, 1); return late > 0 && late < 20 }
+		}, api.Clean, "0 of"},
+		"hosts that never can": {cables[1], func(f *fabric, _ topology.LinkID) { f.strained = 9 }, api.Untested, "themselves"},
 		"a slow host": {cables[0], func(f *fabric, _ topology.LinkID) {
 			f.open = []api.Finding{{Kind: api.Unknown, Cause: api.Unlocated, Host: "h0-0-0"}}
 		}, api.Untested, "late"},
