@@ -90,8 +90,8 @@ func (l *Locator) believeRetraces(wholes []*pool.Hit) {
 		}
 		slices.Sort(switches)
 		for _, d := range slices.Compact(switches) {
-			if kept := l.keepingTo(d, n, hits); len(kept) > 0 && l.othersOpen(d, n, kept) {
-				for _, h := range kept {
+			if kept := l.keepingTo(d, n, hits); len(kept) > 0 {
+				for _, h := range l.keepingTo(d, n, l.whileOthersOpen(d, n, kept, hits)) {
 					l.believe(h, n)
 				}
 			}
@@ -99,10 +99,11 @@ func (l *Locator) believeRetraces(wholes []*pool.Hit) {
 	}
 }
 
-// othersOpen reports whether every switch that most of some hits could have chosen in place of d was in use between their hosts.
-func (l *Locator) othersOpen(d topology.DeviceID, n int, hits []retracedHit) bool {
+// whileOthersOpen returns the hits that were retraced once every switch that most of the kept ones could have chosen in place of d
+// had been seen in use since their loss. One that is seen only later may have come back, and says nothing of the retraces before.
+func (l *Locator) whileOthersOpen(d topology.DeviceID, n int, kept, hits []retracedHit) []retracedHit {
 	f, could := l.fabric, map[topology.DeviceID]int{}
-	some := pool.Spread(hits, 16)
+	some := pool.Spread(kept, 16)
 	for _, h := range some {
 		c, others := &h.again.choices[n], map[topology.DeviceID]bool{}
 		for _, x := range c.Before.Way.Links {
@@ -114,12 +115,22 @@ func (l *Locator) othersOpen(d topology.DeviceID, n int, hits []retracedHit) boo
 			}
 		}
 	}
+	hits = slices.Clone(hits)
 	for other, count := range could {
-		if 2*count > len(some) && !slices.ContainsFunc(hits, func(h retracedHit) bool { return l.openTo(h, other) }) {
-			return false
+		if 2*count <= len(some) {
+			continue
 		}
+		var open []api.Instant
+		for _, h := range kept {
+			if l.openTo(h, other) {
+				open = append(open, h.again.path.At)
+			}
+		}
+		hits = slices.DeleteFunc(hits, func(h retracedHit) bool {
+			return !slices.ContainsFunc(open, interval.Of(h.At, h.again.path.At.Add(interval.Grain)).Holds)
+		})
 	}
-	return true
+	return hits
 }
 
 // openTo reports whether a switch was in use between a hit's racks when it was retraced: a control took it,
