@@ -41,3 +41,18 @@ func TestALinkThatComesBackVouchesForNoEarlierRetrace(t *testing.T) {
 		}
 	}
 }
+
+// While a cable is out, the controls of its retraces all avoid one uplink of each sender, which other traffic still takes.
+func TestControlsOfRetracesChangeNoWeight(t *testing.T) {
+	const uplink = "tor-0-0-0>agg-0-0-1"
+	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{4, 4, 4}}}, ECMP: 2}, 1)
+	l := New(f.Fabric.Topology, Options{}, nil)
+	l.now = 1000e6
+	for range 100 {
+		p := f.Path(f.Draw("tor-0-0-0>agg-0-0-0", "tor-0-0-1"), l.now)
+		l.survey(&api.Survey{Tuple: p.Tuple, Path: p.Trace, Lost: &api.Retrace{Tuple: p.Tuple}})
+	}
+	if l.meter.Weigh(l.now.Add(10 * time.Second)); l.fabric.Weight(f.Link(uplink)) != 1 {
+		t.Errorf("its weight is %g", l.fabric.Weight(f.Link(uplink)))
+	}
+}

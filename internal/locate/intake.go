@@ -118,7 +118,11 @@ func (l *Locator) account(agent string, hb *api.Heartbeat, now api.Instant) {
 // survey takes in the trace of a five-tuple that was not known to be harmed.
 func (l *Locator) survey(s *api.Survey) {
 	t, ok := l.trace(s.Tuple, &s.Path, !s.Path.Pieced)
-	l.lessons.surveys = keepLatest(l.lessons.surveys, *s, keptSurveys)
+	// A retrace's controls all go between hosts that have had losses, whose routes may differ from the rest.
+	drawn := s.Lost == nil
+	if drawn {
+		l.lessons.surveys = keepLatest(l.lessons.surveys, *s, keptSurveys)
+	}
 	if !ok || t.Conflict != nil {
 		return
 	}
@@ -128,9 +132,10 @@ func (l *Locator) survey(s *api.Survey) {
 			l.traces.retraced(at, forks, interval.Of(s.Before.At, min(s.Path.At, l.now)))
 		}
 	}
-	l.fabric.Sampled(&s.Path)
-	l.meter.Survey(t, l.now)
-	l.surveys.Add(&survey.Path{Tuple: s.Tuple, Trace: s.Path, Route: t.Route})
+	if l.fabric.Sampled(&s.Path); drawn {
+		l.meter.Survey(t, l.now)
+	}
+	l.surveys.Add(&survey.Path{Tuple: s.Tuple, Trace: s.Path, Route: t.Route, Chosen: !drawn})
 	l.retraced(s, t.Route)
 }
 
