@@ -31,7 +31,7 @@ A trace of the scheduler showed agents waiting 100 to 300 ms behind a collector'
 | A wait between reading the wall clock and the monotonic one | `clock_jump`, by 63 ms | Such a reading is taken again |
 | Three slow round trips in a row were 80 ms of hurried heartbeats | `unlocated` | They must span 1.5 periods |
 
-The first five together took the labels in real random runs from 31% to 1 of about 25, and the 74 small scenarios to none.
+The first five together took the labels in real random runs from 31% to 1 of 26, and the 74 small scenarios to none.
 
 A host's offer also follows the time that its routine sends take, waits included. That is for real NICs, where software segmentation costs 1 to 2 µs a probe, and has not been measured on one.
 
@@ -68,7 +68,7 @@ Its two faults are placed only if 11 hits of one get a trace, and Linux answers 
 | No tests of faint faults | 6 of 6, but 2 of 12 on a busier machine |
 | And no traces of mildly late trains | 5 of 6 |
 | Or instead, a sibling's fault counts towards showing that traces follow probes | 7 of 8 |
-| Both | 8 of 8 |
+| Both | 15 of 16 |
 
 A receiver still has one mildly late train traced in 5 s, so a slow link with many receivers is named. Keeping the forwarders on separate cores changed nothing that the spread of these runs shows,
 although the first pair had a fifth of the late rounds.
