@@ -26,6 +26,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [queue-delay](queue-delay.md) | The sign of a full queue |
 | [warnings](warnings.md) | Waiting for late probes, and not waiting to look |
 | [shedding](shedding.md) | An agent that is short of CPU |
+| [harmless-tests](harmless-tests.md) | What a test costs a host, and trouble that the agent made itself |
 | [spool](spool.md) | A spool that stays small and forgets no count |
 | [timeline-offset](timeline-offset.md) | Placing an agent on the fleet timeline |
 | [client-failover](client-failover.md) | Leaving a lost leader, but not a slow one |
