@@ -138,7 +138,8 @@ func (c *chooser) newRow(tuple api.Tuple) *row {
 	if !ok || c.tried[tuple] || !c.hasRoom(t.Route) {
 		return nil
 	}
-	if slices.ContainsFunc(c.found, func(o *Outage) bool { return o.Takes(t.Route) >= route.Certain && o.decided() }) {
+	if slices.ContainsFunc(c.found, func(o *Outage) bool { return o.Takes(t.Route) >= route.Certain && o.decided() }) ||
+		slices.ContainsFunc(c.outages, func(o *Outage) bool { return o.clouds(t.Route) }) {
 		return nil
 	}
 	r := &row{Row: deduce.Row{Route: t.Route}, tuple: tuple, first: len(c.volleys)}

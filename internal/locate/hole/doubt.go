@@ -70,7 +70,15 @@ func (o *Outage) overflows(rows []*row) bool {
 // hides reports whether several strays would be taken for the outage's if they were not traced, as a dead sibling's are.
 func (o *Outage) hides(strays []*row) bool {
 	const several = 3
-	return count(strays, func(r *row) bool { p := o.Takes(r.Route.Untraced()); return p > 0 && p < route.Certain }) >= several
+	link := &o.fabric.Links[o.Site.Link]
+	beside := func(x route.Crossing) bool {
+		l := &o.fabric.Links[x.Link]
+		return l.From == link.From || l.From == link.To || l.To == link.From || l.To == link.To
+	}
+	return count(strays, func(r *row) bool {
+		p := o.Takes(r.Route.Untraced())
+		return p > 0 && p < route.Certain && (o.Site.Kind > route.Cable || slices.ContainsFunc(r.Route.Way.Links, beside))
+	}) >= several
 }
 
 // unshown reports whether a link or cable is blamed only because nothing gets across it, which is as true of one that routes have left.

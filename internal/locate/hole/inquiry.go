@@ -146,8 +146,10 @@ func (q *inquiry) retire() {
 		if gone := count(o.rows, func(r *row) bool { return r.gone }); 2*gone < count(o.rows, func(r *row) bool { return !r.spare || r.gone }) {
 			continue
 		}
-		for _, r := range o.rows {
-			r.lost, r.gone = 0, true
+		for _, r := range q.rows { // a spare one is not sent again, and would be left to another outage
+			if r.spare && o.Takes(r.Route) > 0 || slices.Contains(o.rows, r) {
+				r.lost, r.gone = 0, true
+			}
 		}
 		if o.over = true; o.decided() || len(q.volleys) >= usualVolleys/2 {
 			o.On.Until, q.over = q.now, append(q.over, o)

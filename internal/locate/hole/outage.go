@@ -59,6 +59,12 @@ func (o *Outage) Takes(r route.Route) (p float64) {
 	return p
 }
 
+// clouds reports whether a route may meet the outage, and that is a placed black hole for its destination.
+// Its loss would be no news, and might be taken for another outage's.
+func (o *Outage) clouds(r route.Route) bool {
+	return !o.over && (o.Grain == deduce.ToRack || o.Grain == deduce.ToEnd) && o.groups[o.Grain.Of(o.fabric, r)] && o.fabric.Crosses(o.Site, r) > 0 && o.decided()
+}
+
 // hasGroup reports whether one of its rows is like a route at some grain.
 func (o *Outage) hasGroup(g deduce.Grain, r route.Route) bool {
 	if o.likes[g] == nil {

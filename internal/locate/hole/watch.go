@@ -18,7 +18,7 @@ const (
 	// Receivers keep their counts for longer than recountFor.
 	recountFor = 10 * time.Second
 	// An outage is watched on so many of its five-tuples, less often as it ages.
-	// If they surely led to it, it goes on while one is lost for each stillLost that arrive, since a route change moves most.
+	// If they surely led to a switch, it goes on while one is lost for each stillLost that arrive, since a route change moves most.
 	stillLost              = 6
 	watched                = 16
 	leastWatch, mostWatch  = 200 * time.Millisecond, 2 * time.Second
@@ -49,7 +49,7 @@ func (h *Hunter) watch(o *Outage) bool {
 		began = o.volley.Began()
 	}
 	if arrived, lost, over := h.tally(&o.volley); over && arrived+lost > 0 {
-		if o.On.Until, o.over = h.now, arrived >= lost && (arrived >= stillLost*lost || len(o.surest()) < leastDrawn); !o.over {
+		if o.On.Until, o.over = h.now, o.ends(arrived, lost); !o.over {
 			o.Last = began
 		}
 	}
@@ -58,6 +58,17 @@ func (h *Hunter) watch(o *Outage) bool {
 		o.volley = h.loop.Fire(shots(o.watched()), h.now)
 	}
 	return !o.over || unseen < pool.Horizon
+}
+
+// ends reports whether an outage is over, given how many of its watched rows arrive.
+// A link that routes have left is crossed by nothing that could clear it, and the rows that stay lost may be another outage's.
+// If it is still dead, the next inquiry finds it again.
+func (o *Outage) ends(arrived, lost int) bool {
+	const few = 2
+	if o.Site.Kind <= route.Cable {
+		return arrived >= min(lost, few)
+	}
+	return arrived >= lost && (arrived >= stillLost*lost || len(o.surest()) < leastDrawn)
 }
 
 // surest returns the rows that a trace or a survey shows to lead to its site. The others may be another outage's.
@@ -70,10 +81,11 @@ func (o *Outage) surest() []*row {
 }
 
 func (o *Outage) watched() []*row {
-	if rows := o.surest(); len(rows) >= leastDrawn {
-		return pool.Spread(rows, watched)
+	rows := o.surest()
+	if len(rows) < leastDrawn {
+		rows = append(rows, pool.Spread(slices.DeleteFunc(slices.Clone(o.rows), func(r *row) bool { return slices.Contains(rows, r) }), watched-len(rows))...)
 	}
-	return pool.Spread(o.rows, watched)
+	return pool.Spread(rows, watched)
 }
 
 // tally counts the outcomes of a volley and drops it, if there is one that is over.
