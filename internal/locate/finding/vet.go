@@ -74,6 +74,8 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 func (t *Tracker) contemporaries(f *finding, unsettled bool) (larger, peers []*finding) {
 	for _, g := range t.all {
 		switch earlier := f.state == "" && g.state != ""; {
+		case t.hidesFlips(g, f):
+			peers = append(peers, g)
 		case g == f || g.kind != f.kind || g.state == api.Withdrawn || len(g.sites) == 0 || !g.recount().during.Widen(time.Second).Meets(f.total.during):
 		case g.total.trains > far*f.total.trains, earlier && t.stands(g) && t.shadows(g, f),
 			unsettled && (earlier || g.total.trains > f.total.trains):
