@@ -37,6 +37,9 @@ func (c *check) bypassed(s route.Site) bool {
 		return true
 	}
 	before, after := around.From == 0, false
+	if c.Rerouted { // the wider it is, the likelier that routes have left and come back within it
+		around = c.During.Widen(bracket)
+	}
 	links := f.Members(s)
 	if link := &f.Links[s.Link]; s.Kind == route.Link && !f.HostLink(s.Link) {
 		links = slices.Concat(f.Devices[link.From].In, f.Devices[link.To].In)
