@@ -101,7 +101,7 @@ func (l *Locator) believeRetraces(wholes []*pool.Hit) {
 
 // whileOthersOpen returns the hits that were retraced once every switch that most of the kept ones could have chosen in place of d
 // had been seen in use since their loss. One that is seen only later may have come back, and says nothing of the retraces before.
-func (l *Locator) whileOthersOpen(d topology.DeviceID, n int, kept, hits []retracedHit) []retracedHit {
+func (l *Locator) whileOthersOpen(d topology.DeviceID, n int, kept, all []retracedHit) []retracedHit {
 	f, could := l.fabric, map[topology.DeviceID]int{}
 	some := pool.Spread(kept, 16)
 	for _, h := range some {
@@ -115,7 +115,7 @@ func (l *Locator) whileOthersOpen(d topology.DeviceID, n int, kept, hits []retra
 			}
 		}
 	}
-	hits = slices.Clone(hits)
+	hits := slices.Clone(all)
 	for other, count := range could {
 		if 2*count <= len(some) {
 			continue
@@ -125,6 +125,11 @@ func (l *Locator) whileOthersOpen(d topology.DeviceID, n int, kept, hits []retra
 			if l.openTo(h, other) {
 				open = append(open, h.again.path.At)
 			}
+		}
+		// One that had come back would have taken some lost five-tuples again. So if it took none, two moments speak for all.
+		if len(open) > 1 && slices.Max(open).Sub(slices.Min(open)) > spellGap &&
+			!slices.ContainsFunc(all, func(h retracedHit) bool { return f.Through(other, h.again.Route) >= route.Certain }) {
+			continue
 		}
 		hits = slices.DeleteFunc(hits, func(h retracedHit) bool {
 			return !slices.ContainsFunc(open, interval.Of(h.At, h.again.path.At.Add(interval.Grain)).Holds)
