@@ -15,6 +15,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [probe-header](probe-header.md) | A header that survives the flips it reports |
 | [damaged-probes](damaged-probes.md) | Which changes to a probe are harm |
 | [tracing](tracing.md) | What to trace, and when |
+| [retracing](retracing.md) | The path of a train that was lost whole |
 | [trusting-traces](trusting-traces.md) | When a trace shows a probe's path |
 | [follow-ups](follow-ups.md) | More probes on a suspect path, without feeding an overload |
 | [vouching](vouching.md) | Who vouches for a loss, and when |
