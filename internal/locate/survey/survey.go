@@ -83,7 +83,11 @@ func since(paths []*Path, t api.Instant) int {
 // Around widens v by a time of surveying on either side. Old surveys thin out, so it is wider for an old v.
 // It begins at 0 if the Book does not go back so far.
 func (b *Book) Around(v interval.Interval, by time.Duration) interval.Interval {
-	by = max(by, b.latest.Sub(v.Until)/thinning)
+	return b.Near(v, max(by, b.latest.Sub(v.Until)/thinning))
+}
+
+// Near is Around without the allowance for v's age.
+func (b *Book) Near(v interval.Interval, by time.Duration) interval.Interval {
 	around := v.Widen(by)
 	for _, gap := range b.gaps {
 		if gap.Meets(v.Widen(by)) {

@@ -92,6 +92,15 @@ func (c *check) took(r route.Route, s route.Site) bool {
 	}
 }
 
+// surveyed returns the time of the surveys that speak for the claim's. It is longer for a backlog, whose surveys have thinned out.
+// It does not grow as a finding ages, or in the end it would reach round any drain.
+func (c *check) surveyed() interval.Interval {
+	if last := c.Hits[len(c.Hits)-1]; c.Whole || last.Arrived.Sub(last.At) > 2*bracket {
+		return c.Surveys.Around(c.During, bracket)
+	}
+	return c.Surveys.Near(c.During, bracket)
+}
+
 // middleHalf returns the time of the middle half of the witnesses. Traffic that came only as the fault ended, or left as it began,
 // had no time to show harm. A total loss shows at once.
 func (c *check) middleHalf() interval.Interval {

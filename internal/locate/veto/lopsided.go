@@ -12,7 +12,7 @@ import (
 // If most of them crossed one other site, or a few, which have far less of that traffic, the faults may well be there.
 // This needs no loads, which are wrong while routes move, and wherever a heavier fault takes the trains.
 
-// lopsided returns those of the suspects that the witnesses keep to: each that does so by itself, or else a few that do together.
+// lopsided returns those of the suspects that the witnesses keep to: each that does so by itself, and two that do together.
 func (c *check) lopsided(suspects []suspect) (sites []route.Site) {
 	traffic := c.surveysAcross()
 	var parts []route.Site
@@ -20,16 +20,16 @@ func (c *check) lopsided(suspects []suspect) (sites []route.Site) {
 		switch seen, due, odds := c.keepTo(traffic, s.site); {
 		case seen > mostWitnessesFrom && odds > lopsidedFrom:
 			sites = append(sites, s.site)
-		case s.site.Kind == route.Link && seen > 2*due && seen > avoidingShare:
+		case s.site.Kind != route.Cable && s.site.Scope.By == route.All && seen > 2*due && seen > avoidingShare:
 			parts = append(parts, s.site)
 		}
-	}
-	if sites != nil {
-		return sites
 	}
 	parts = parts[:min(len(parts), mostPaired)]
 	for i, a := range parts {
 		for _, b := range parts[:i] {
+			if a.Kind != b.Kind {
+				continue
+			}
 			if seen, _, odds := c.keepTo(traffic, a, b); seen > bothWitnessesFrom && odds > 2*lopsidedFrom {
 				sites = append(sites, a, b)
 			}
@@ -66,16 +66,18 @@ func (c *check) keepTo(traffic []*survey.Path, sites ...route.Site) (seen, due, 
 	for _, p := range traffic {
 		crossing += crosses(p.Route)
 	}
-	var known, crossed, allowed float64
+	var known, possible, crossed, allowed float64
 	for _, w := range c.witnesses {
 		r := w.route.Untraced()
 		if p := crosses(w.route); p == 0 || p >= route.Certain || p > slack*crosses(r) {
 			known, crossed = known+1, crossed+p
-			allowed += min(crosses(r)/max(float64(f.Crosses(c.Sites[0], r)), 1e-6), 1)
+			if q := crosses(r); q > 0 {
+				possible, allowed = possible+1, allowed+min(q/max(float64(f.Crosses(c.Sites[0], r)), 1e-6), 1)
+			}
 		}
 	}
 	seen, due = crossed/(known+1), crossing/surveyed
-	if allowed < route.Certain*known {
+	if allowed < route.Certain*possible {
 		due = max(due, allowed/known)
 	} else {
 		known *= surveyed / (known + surveyed) // the topology does not say, so both shares are drawn

@@ -4,10 +4,12 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
 	"dropsight/internal/locate/veto"
 )
 
@@ -200,4 +202,86 @@ func TestTrafficThatCameToHarmClearsNothing(t *testing.T) {
 		r.hits(40, nil, uplink)
 		r.stays("tor-0-0-0", harmed > 0)
 	}
+}
+
+// A rack of two hosts gets only a few answers from the switch that has all of its hits.
+func TestAFewTracesRefuteASiblingThatNoneCrossed(t *testing.T) {
+	for _, crossing := range []int{0, 2} {
+		r := newRig(t)
+		r.surveys(25, "!tor-0-0-0")
+		r.hits(80, unanswered, uplink)
+		r.hits(5, nil, uplink)
+		r.hits(crossing, nil, sibling)
+		r.stays(sibling, crossing > 0)
+	}
+}
+
+// Routes have moved, but a floor fault has too few hits to leave bunches of them with wrong traces.
+func TestAFaintFaultDoesNotAccountForAHeavierOneAfterARouteChange(t *testing.T) {
+	r := newRig(t)
+	r.surveys(25)
+	r.claim.Rerouted = true
+	o := r.other(sibling, floor, 30)
+	r.hits(90, nil, uplink)
+	if got := r.Check(r.claim, []veto.Claim{o}, nil); got.Covered {
+		t.Errorf("the ruling is %+v", got)
+	}
+}
+
+// The uplink was drained until the very end, when the sibling's last hits were traced across it.
+func TestALinkThatNoTraceCrossedMeanwhileKeepsItsSiblingListed(t *testing.T) {
+	r := newRig(t)
+	r.surveys(21.8, "!"+uplink)
+	r.claim.Rerouted = true
+	r.hits(160, untraced, sibling)
+	r.hits(12, func(h *pool.Hit) {
+		h.At = at(21.9) + (h.At-at(20))/20
+		h.Path.At = h.At.Add(5 * time.Millisecond)
+	}, uplink)
+	r.stays(sibling, true)
+}
+
+// The third rack's uplink was drained for eight seconds around the fault.
+func TestSurveysFromFarBeforeAndAfterClearNothingAsTheClaimAges(t *testing.T) {
+	r := newRig(t)
+	for second := 10.0; second < 40; second += 0.25 {
+		if r.Survey(2, at(second), "!tor-0-0-1", "!agg-0-0-1"); second < 17 || second > 25 {
+			r.Survey(1, at(second), "tor-0-0-2>agg-0-0-1", downlink)
+		}
+	}
+	r.hits(8, nil, uplink, downlink)
+	r.stays(downlink, true)
+}
+
+func TestThreeTracesLeadRoundAFaintFault(t *testing.T) {
+	r := newRig(t)
+	r.surveys(25)
+	o := r.other(sibling, floor, 50)
+	r.hits(4, nil, uplink)
+	if got := r.Check(r.claim, []veto.Claim{o}, nil); got.Covered {
+		t.Errorf("the ruling is %+v", got)
+	}
+}
+
+// A storm has used up the other switch's answers, so the only traces are those of the baseline's hits on the uplink.
+func TestTracesThatTheBaselineExplainsRefuteNothingBesideAStorm(t *testing.T) {
+	for _, usual := range []float64{0, 15} {
+		r := newRig(t)
+		r.surveys(25)
+		r.claim.Usual = usual
+		r.larger = []veto.Claim{r.other("agg-0-0-0>tor-0-0-2", 30*floor, 200, sibling)}
+		r.hits(12, nil, uplink, "tor-0-0-1")
+		r.hits(40, unanswered, sibling, "tor-0-0-1")
+		r.stays(sibling, usual > 0)
+	}
+}
+
+// A few strays aside, the switch's hits are all one way.
+func TestHitsThatNearlyAllComeFromOneRackKeepItsLinkListed(t *testing.T) {
+	r := newRig(t)
+	r.surveys(25)
+	r.claim.Switch, r.claim.Sites, r.claim.Links = true, []route.Site{{Kind: route.Switch, Device: r.Device("agg-0-0-1")}}, nil
+	r.hits(50, nil, uplink)
+	r.hits(8, nil, "tor-0-0-2>agg-0-0-1")
+	r.stays(uplink, true)
 }

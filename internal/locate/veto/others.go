@@ -19,17 +19,18 @@ func (c *check) independent(all []witness, others []Claim) (own []witness) {
 	for i := range others {
 		rates[i] = others[i].rates()
 	}
+	mine := c.rates()
 	theirs := func(w *witness, r route.Route) bool {
 		chance, usual := 0.0, false
 		for i := range others {
 			// A claim that lists the other's place may have been given all of its later hits.
-			if o := &others[i]; o.During.Widen(time.Second).Meets(w.During()) || c.Rerouted && c.holds(o.Sites[0]) {
+			if o := &others[i]; o.During.Widen(time.Second).Meets(w.During()) || !c.Whole && c.holds(o.Sites[0]) {
 				rate, reach := rates[i][w.Class()], o.reach(c.Fabric, r)
 				chance, usual = chance+rate*reach, usual || reach > 0 && rate > usualShare*min(o.Rate, 1)
 			}
 		}
 		// After a route change the claim's own rate may be far off, so it is enough that the other often does such harm.
-		return c.Rerouted && usual || chance > 0 && slack*chance >= min(c.Rate, 1)*c.reach(c.Fabric, r)/2
+		return c.Rerouted && usual || chance > 0 && slack*chance >= mine[w.Class()]*c.reach(c.Fabric, r)/2
 	}
 	var apart int
 	var round []witness // their traces lead round the others
@@ -47,27 +48,36 @@ func (c *check) independent(all []witness, others []Claim) (own []witness) {
 		own = append(own, all[i])
 	}
 	var led moments
-	stale := c.bunched(round)
+	stale := c.bunched(round, others)
 	for i := range round {
 		if !stale[round[i].Hit] {
 			led.add(&round[i])
 		}
 	}
-	if apart < len(all) && led.n < shadowMoments && (apart < leastAvoiding || float64(apart) < avoidingShare*float64(len(all))) {
+	if apart < len(all) && led.n < c.shadowMoments(others) && (apart < leastAvoiding || float64(apart) < avoidingShare*float64(len(all))) {
 		return nil
 	}
 	return slices.DeleteFunc(own, func(w witness) bool { return stale[w.Hit] })
 }
 
+// shadowMoments returns how often traces must have led round some faults, for hits not to be theirs.
+// A faint fault seldom has a hit in the time that a trace takes, so few route changes leave a wrong one.
+func (c *check) shadowMoments(others []Claim) int {
+	if c.Whole || slices.ContainsFunc(others, func(o Claim) bool { return o.Rate > faint }) {
+		return heavyMoments
+	}
+	return faintMoments
+}
+
 // bunched returns the witnesses that came in a few bunches, each of which one route change could have given wrong traces.
 // That is how a heavy fault's hits come to lead round it: all those of the moment before the change do.
-// Routes that are known to move may have done so many times, so each bunch need not be a large share then.
-func (c *check) bunched(witnesses []witness) map[*pool.Hit]bool {
+// Routes that are known to move may have done so many times, so a heavy fault's bunches need not be a large share then.
+func (c *check) bunched(witnesses []witness, others []Claim) map[*pool.Hit]bool {
 	if c.Whole { // those are all traced in a few rounds
 		return nil
 	}
 	stale, share := map[*pool.Hit]bool{}, bunchShare
-	if c.Rerouted {
+	if c.Rerouted && slices.ContainsFunc(others, func(o Claim) bool { return o.Rate > heavy }) {
 		share = 0
 	}
 	for range mostBunches {

@@ -11,9 +11,11 @@ const (
 	avoidingMoments = 0.2
 	// A trace is fresh within so long of its hit. Older ones refute nothing once there are enoughFresh: one route change makes them all wrong.
 	freshWithin, enoughFresh = 300 * time.Millisecond, 8
-	// shadowMoments is how often traces must have led round another fault, for hits not to be its own.
+	// heavyMoments is how often traces must have led round another fault, for hits not to be its own.
 	// Routes move because of faults, and move back, at each switch in its own time.
-	shadowMoments = 6
+	heavyMoments = 6
+	// faintMoments is that for a fault whose rate is at most faint.
+	faintMoments, faint = 3, 0.1
 	// A suspect may be one of two faults if it accounts for leastPart of the witnesses. Only the mostPaired largest are tried so.
 	leastPart, mostPaired = 0.25, 24
 	// A class of harm is usual for a fault from this share of its hits.
@@ -29,6 +31,8 @@ const (
 	// A bunch is so many witnesses, and such a share of all, whose traces one route change could have made wrong. Up to mostBunches are set aside.
 	leastBunch, bunchShare, mostBunches = 5, 0.25, 8
 
+	// heavy is the rate from which a fault gives a bunch of hits in the time that a trace takes.
+	heavy = 0.2
 	// total is the rate from which a site is taken to lose everything.
 	total = 0.5
 	// A fault that takes whole trains of only some five-tuples must have hit so many pairs of hosts, for their paths to say where it is.

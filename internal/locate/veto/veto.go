@@ -81,7 +81,8 @@ type check struct {
 // Check examines a claim, which must have a site. Beside it are the faults of the same time that are far larger, and the rest.
 func (m Measurements) Check(claim Claim, larger, peers []Claim) Ruling {
 	c := &check{Measurements: m, Claim: claim, larger: larger, peers: peers}
-	c.Untraced = c.Untraced || c.Rerouted && !c.seenInUse()
+	starved := c.starved()
+	c.Untraced = c.Untraced || c.Rerouted && !c.seenInUse() || starved
 	all := c.callWitnesses()
 	c.pairs = pairsOf(all)
 	if c.witnesses = c.independent(all, larger); c.witnesses == nil {
@@ -90,14 +91,16 @@ func (m Measurements) Check(claim Claim, larger, peers []Claim) Ruling {
 	if !c.Whole { // a hit that a peer may have caused refutes nothing
 		if own := c.independent(c.witnesses, peers); own != nil {
 			c.witnesses = own
+		} else if starved {
+			return Ruling{Covered: true}
 		}
 	}
-	c.middle, c.around = c.middleHalf(), c.Surveys.Around(c.During, bracket)
+	c.middle, c.around = c.middleHalf(), c.surveyed()
 	c.cutOff = c.racksCutOff()
 	c.selective = c.Whole || c.picksPairs()
 	ruling := Ruling{Selective: c.selective && c.Rate < total}
 	// Two faults are tried in place of a switch, which is the wider blame, or of a site that the traces never got to.
-	paired := c.Switch && !c.Whole || c.Whole && c.diedBefore(c.Sites[0])
+	paired := c.Sites[0].Kind == route.Switch && !c.Whole || c.Whole && c.diedBefore(c.Sites[0])
 	var suspects, partial []suspect
 	for _, site := range c.suspects() {
 		suspects = append(suspects, c.weigh(site))

@@ -34,6 +34,25 @@ func (c *check) seenInUse() bool {
 		})
 }
 
+// starved reports whether the claim's traces may all be the baseline's. That is so if they are no more than that gives, most went unanswered,
+// and a larger fault has hits from the same senders. It has then used up some switch's answers, and the unanswered may all have gone there.
+func (c *check) starved() bool {
+	var answered, open float64
+	senders := map[route.EndID]bool{}
+	for _, h := range c.Hits {
+		switch {
+		case c.Whole || !h.Mapped() || h.Retest:
+		case h.Taken().Traced() && c.took(h.Taken(), c.Sites[0]):
+			answered++
+		case h.Path != nil && !c.took(h.Taken(), c.Sites[0]):
+			open, senders[h.Route.Src] = open+1, true
+		}
+	}
+	return answered < min(open, doubled*c.Usual) && slices.ContainsFunc(c.larger, func(o Claim) bool {
+		return slices.ContainsFunc(pool.Spread(o.Hits, mostWitnesses), func(h *pool.Hit) bool { return senders[h.Route.Src] })
+	})
+}
+
 // callWitnesses takes one hit of each five-tuple, the traced ones first, in the order in which their doubts end.
 func (c *check) callWitnesses() []witness {
 	var traced, untraced []witness
@@ -135,7 +154,8 @@ func (c *check) freshlyTraced(site route.Site) (n int) {
 
 // refuted reports whether too many of the witnesses went round all of some suspects for those to be the cause.
 func (c *check) refuted(suspects ...suspect) bool {
-	var byTopology, byTrace, traced float64
+	var byTopology, byTrace, traced, open float64 // open are those whose traces do not say
+	crossed := c.Whole
 	var led, all moments
 	anyTrace := c.Whole || c.freshlyTraced(suspects[0].site) < enoughFresh
 	for i := range c.witnesses {
@@ -145,15 +165,25 @@ func (c *check) refuted(suspects ...suspect) bool {
 		}
 		byTopology += min(anyways, asTraced)
 		if !c.Whole && !w.route.Traced() && w.Path != nil && w.Path.Asked != 0 {
-			traced++ // a switch that has many hits stops answering, so traces lean to the others
+			open++
 		}
 		if w.route.Traced() && (anyTrace || w.fresh()) {
-			if traced++; asTraced > anyways {
-				byTrace += asTraced - anyways
+			switch {
+			case asTraced > anyways:
+				traced, byTrace = traced+1, byTrace+asTraced-anyways
 				led.add(w)
+			case c.Whole || slices.ContainsFunc(suspects, func(s suspect) bool { return c.Fabric.Crosses(s.site, w.route) >= total }):
+				traced, crossed = traced+1, true
+			default:
+				open++
+				continue
 			}
 			all.add(w)
 		}
+	}
+	// A switch that has many hits stops answering, so traces lean to the others. It answers some, though.
+	if crossed || led.n <= leastAvoiding {
+		traced += open
 	}
 	if float64(led.n) < max(leastAvoiding, avoidingMoments*float64(all.n)) {
 		byTrace = 0
