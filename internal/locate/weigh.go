@@ -120,6 +120,10 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 				w.Touch(v.Hull())
 			}
 		}
+		// Healthy links differ, and a baseline that was learnt beside a storm is too low. So a group of links must lose far more than a whole path does.
+		if w.Kind == api.Loss && v.Site.Kind > route.Cable && !known[v.Site].Named && v.Total() < 5*w.PerTrain() && l.trickles(v, 2) {
+			v.Proven = false
+		}
 		v.Proven = v.Proven && (known[v.Site].Named || w.BeyondDoubt(v, evidence.Hits))
 	}
 	l.findings.Settle(w.Pool, hits, verdicts, l.now)

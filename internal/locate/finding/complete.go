@@ -31,7 +31,7 @@ func (t *Tracker) suspects(f *finding) []topology.LinkID {
 		}
 	}
 	hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64)
-	if len(f.links) <= shortList && t.inLine(f.links, hits) || f.total.hole() && len(f.sites) <= shortList && !slices.ContainsFunc(f.sites, scoped) || !t.troubled(f) {
+	if len(f.links) <= shortList && (t.inLine(f.links, hits) || len(f.sites) > 0 && f.sites[0].Kind == route.Switch && !f.total.hole()) || f.total.hole() && len(f.sites) <= shortList && !slices.ContainsFunc(f.sites, scoped) || !t.troubled(f) {
 		return all.links[:min(len(all.links), maxSuspects)]
 	}
 	if len(hits) == 0 && f.shown != nil {

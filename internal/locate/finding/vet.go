@@ -15,8 +15,14 @@ import (
 // vetEvery is how often a place is checked again, while measurements that could narrow it may still come.
 const vetEvery = 200 * time.Millisecond
 
+// dwell is how long a place must pass the veto before it is named, if it is in doubt.
+const dwell = time.Second
+
 // A finding with far times the hits of another may be the cause of those.
 const far = 3
+
+// A link is listed with its switch if leastPart of the hits may have crossed it.
+const leastPart = 0.2
 
 // A vetting is what the veto has made of a finding's place. Nothing else is ever published.
 type vetting struct {
@@ -25,16 +31,25 @@ type vetting struct {
 	proven           bool   // the proposed place stands for good
 	tested           string // what a test showed, if one has named the place
 	at               api.Instant
+	trains           int         // that it had then
+	passed           api.Instant // since when the veto has had nothing against the proposed place; 0 if it has
 }
 
 // vet brings a finding's vetting up to date.
 func (t *Tracker) vet(f *finding, now api.Instant) {
 	v := &f.vetting
-	if hits := f.recountHits(); f.equal(&v.proposed) && (v.proven || now.Sub(v.at) < vetEvery || len(hits) == 0 || !f.Changed && now.Sub(hits[len(hits)-1].Arrived) > narrowFor) {
+	hits := f.recountHits()
+	if v.proven && v.tested == "" && 2*f.total.trains < v.trains && !f.total.hole() && len(hits) > 0 {
+		v.proven, v.passed, f.Changed = false, 0, true // the hits that it passed on have gone to others
+	}
+	if f.equal(&v.proposed) && (v.proven || now.Sub(v.at) < vetEvery || len(hits) == 0 || !f.Changed && v.passed == 0 && now.Sub(hits[len(hits)-1].Arrived) > narrowFor) {
 		return
 	}
-	was := v.public
-	*v = vetting{proposed: f.place, public: f.place, at: now, proven: t.Fabric == nil || len(f.sites) == 0 || f.form < shortlist || f.form == atHost}
+	was, passed := v.public, now
+	if f.equal(&v.proposed) && v.passed != 0 {
+		passed = v.passed
+	}
+	*v = vetting{proposed: f.place, public: f.place, at: now, trains: f.total.trains, proven: t.Fabric == nil || len(f.sites) == 0 || f.form < shortlist || f.form == atHost}
 	if !v.proven {
 		claim := f.claim()
 		claim.Rerouted = !claim.Whole && t.unsettled(f)
@@ -46,9 +61,9 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 		ruling := t.measurements(f).Check(claim, claims(others), claims(peers))
 		slog.Debug("veto", "finding", f.number, "sites", t.Fabric.Label(f.sites...), "whole", claim.Whole, "covered", ruling.Covered,
 			"selective", ruling.Selective, "uncleared", t.Fabric.Label(ruling.Suspects...), "hits", f.total.trains)
-		// The search needs a peer's site as well as this one, so it is no alternative.
+		// The search needs a peer's site as well as this one, so it is no alternative. That is unless one fault that picks pairs of hosts was taken for two.
 		ruling.Suspects = slices.DeleteFunc(ruling.Suspects, func(s route.Site) bool {
-			return !claim.Rerouted && slices.ContainsFunc(peers, func(g *finding) bool {
+			return !claim.Rerouted && (claim.Whole || !ruling.Selective) && slices.ContainsFunc(peers, func(g *finding) bool {
 				return far*g.total.trains >= f.total.trains && g.named() && t.partOf(&g.place, &place{form: oneCable, links: t.Fabric.Members(s)}) && s.Kind <= route.Cable
 			})
 		})
@@ -63,13 +78,35 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 			return (g.state == api.Open || g.total.trains > f.total.trains) && !g.vetting.covered && !g.vetting.public.named() && g.vetting.public.overlaps(&v.public)
 		})
 		v.proven = !v.covered && len(ruling.Suspects) == 0 && t.pinned(&f.place)
+		if v.proven && !claim.Whole && f.kind == api.Loss && now.Sub(passed) < dwell && t.inDoubt(f, &was, claim.Rerouted, slices.Concat(others, peers)) {
+			if v.proven, v.covered, v.passed = false, f.state == "", passed; f.state != "" && len(was.links) > 0 {
+				v.public = was
+			}
+		}
 	}
 	if !v.public.equal(&was) && f.state != "" && f.state != api.Withdrawn {
 		f.Changed, f.Urgent = true, true
 	}
 }
 
-// contemporaries returns the other findings of f's kind and time: those that are far larger or shadow it, and the rest.
+// inDoubt reports whether reports that are still to come may well change a finding's place: it has been published with another,
+// routes have moved, or its hits share paths with another finding. A verdict on a fault's first hits, or on the first part of a backlog, often does not last.
+func (t *Tracker) inDoubt(f *finding, was *place, rerouted bool, others []*finding) bool {
+	const part = 0.1
+	if f.state != "" {
+		return !was.equal(&f.place)
+	}
+	some := filter(spread(f.hits, 64), (*pool.Hit).Mapped)
+	return rerouted || slices.ContainsFunc(others, func(g *finding) bool {
+		shared := 0.0
+		for _, h := range some {
+			shared += float64(t.crosses(&g.place, h.Taken()))
+		}
+		return shared > part*float64(len(some))
+	})
+}
+
+// contemporaries returns the other findings of f's kind and time: those that are far larger, or that came first and shadow or overlap it, and the rest.
 // Only loads show that a finding is needed beside a somewhat larger or an earlier one, so those count as larger too while routes are unsettled.
 func (t *Tracker) contemporaries(f *finding, unsettled bool) (larger, peers []*finding) {
 	for _, g := range t.all {
@@ -77,7 +114,7 @@ func (t *Tracker) contemporaries(f *finding, unsettled bool) (larger, peers []*f
 		case t.hidesFlips(g, f):
 			peers = append(peers, g)
 		case g == f || g.kind != f.kind || g.state == api.Withdrawn || len(g.sites) == 0 || !g.recount().during.Widen(time.Second).Meets(f.total.during):
-		case g.total.trains > far*f.total.trains, earlier && t.stands(g) && t.shadows(g, f),
+		case g.total.trains > far*f.total.trains, earlier && t.stands(g) && (t.shadows(g, f) || f.overlaps(&g.place)),
 			unsettled && (earlier || g.total.trains > f.total.trains):
 			larger = append(larger, g)
 		case g.total.trains > 0:
@@ -123,8 +160,12 @@ func claims(findings []*finding) (claims []veto.Claim) {
 }
 
 func (f *finding) claim() veto.Claim {
+	during := f.total.during
+	if f.early { // its hits so far are only those that led to its test
+		during.Until = during.Until.Add(reportLag)
+	}
 	return veto.Claim{
-		Sites: f.sites, Links: f.links, Switch: f.form == oneSwitch, Hits: f.hits, During: f.total.during,
+		Sites: f.sites, Links: f.links, Switch: f.form == oneSwitch, Hits: f.hits, During: during,
 		Whole: f.total.hole(), Rate: f.perTrain, Noise: f.usual / max(f.usual+f.perSecond, 1e-9),
 		Usual: f.usual * f.total.during.Length().Seconds(),
 	}
@@ -132,11 +173,20 @@ func (f *finding) claim() veto.Claim {
 
 // widened returns a finding's place with the suspects that some hit may have crossed.
 func (t *Tracker) widened(f *finding, suspects []route.Site) place {
-	if len(suspects) == 0 {
+	if len(suspects) == 0 && (f.form != shortlist || t.pinned(&f.place)) {
 		return f.place
 	}
-	p := place{form: shortlist, sites: slices.Concat(f.sites, suspects), links: slices.Clone(f.links), why: "No measurement clears any of the suspects."}
+	p := place{form: shortlist, sites: slices.Concat(f.sites, suspects), links: slices.Clone(f.links), why: f.why}
+	if len(suspects) > 0 {
+		p.why = "No measurement clears any of the suspects."
+	}
 	some := pool.Spread(f.hits, 256)
+	// The veto takes a switch to stand for the links out of it too. A list has only links, so it must have those.
+	if s := f.sites[0]; s.Kind == route.Switch && s.Scope.By == route.All {
+		p.add(slices.DeleteFunc(slices.Clone(t.Fabric.Devices[s.Device].Out), func(l topology.LinkID) bool {
+			return leastPart*float64(len(some)) > float64(count(some, func(h *pool.Hit) bool { return h.Mapped() && t.Fabric.Crosses(route.LinkSite(l), h.Taken()) > 0 }))
+		})...)
+	}
 	for _, s := range suspects {
 		links := t.Fabric.Members(s)
 		if s.Kind == route.Switch && f.total.hole() {

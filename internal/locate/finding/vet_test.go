@@ -1,0 +1,70 @@
+package finding
+
+import (
+	"testing"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
+)
+
+func TestAListThatBeginsWithASwitchHasTheLinkOutOfIt(t *testing.T) {
+	d := newDesk(t)
+	p := d.place(uplink, hostLink)
+	p.sites[0] = route.Site{Kind: route.Switch, Device: d.device("agg-0-0-0")}
+	public := d.widened(d.finding(p, d.hits(overUplink, 20, 1, 0)), nil)
+	if !public.has(d.link(downlink)) || len(public.links) != 3 {
+		t.Errorf("the links are %v", public.links)
+	}
+}
+
+// surveyless opens a finding that nothing but the tracker's own doubts can keep from being named.
+func (d *desk) surveyless(link string, hits []*pool.Hit) *finding {
+	f := d.finding(d.place(link), hits)
+	f.perTrain = 0.03
+	return f
+}
+
+func TestAPublishedPlaceIsReplacedOnlyByOneThatLasts(t *testing.T) {
+	d := newDesk(t)
+	f := d.surveyless(uplink, d.hits(overUplink, 40, 1, 0))
+	f.state, f.vetting.public = api.Open, d.place(uplink, downlink)
+	if d.vet(f, at(2)); f.vetting.public.named() {
+		t.Error("it is named at once")
+	}
+	if d.vet(f, at(2).Add(dwell)); !f.vetting.public.named() {
+		t.Errorf("it is never named: %+v", f.vetting)
+	}
+}
+
+func TestAPlaceIsVettedAgainOnceItHasLostMostOfItsHits(t *testing.T) {
+	d := newDesk(t)
+	hits := d.hits(overUplink, 40, 1, 0)
+	f := d.surveyless(uplink, hits)
+	d.vet(f, at(2))
+	g := d.finding(d.place(downlink), hits[:30])
+	if d.vet(f, at(3)); f.vetting.at != at(3) {
+		t.Errorf("%d hits have gone, and the vetting is still %+v", g.total.trains, f.vetting)
+	}
+}
+
+func TestAnEarlierFindingAtTheSamePlaceCountsAsLarger(t *testing.T) {
+	d := newDesk(t)
+	g := d.standing(uplink, d.hits(overUplink, 30, 1, 0))
+	g.state = api.Open
+	f := d.finding(d.place(uplink, "agg-0-0-1>tor-0-0-1"), d.hits("host-0-0-0-0>tor-0-0-0>agg-0-0-1>tor-0-0-1>host-0-0-1-0", 30, 1, 0))
+	if larger, _ := d.contemporaries(f, false); len(larger) != 1 {
+		t.Errorf("%d are larger", len(larger))
+	}
+}
+
+func TestAShortListThatBeginsWithASwitchStaysShortBesideAnotherFault(t *testing.T) {
+	d := newDesk(t)
+	p := d.place(uplink, "tor-0-0-0>agg-0-0-1")
+	p.sites[0] = route.Site{Kind: route.Switch, Device: d.device("tor-0-0-0")}
+	f := d.finding(p, d.hits(overUplink, 40, 1, 0))
+	d.finding(d.place(downlink), d.hits(overUplink, 40, 1, 0))
+	if links := d.suspects(f); len(links) != len(p.links) {
+		t.Errorf("the links are %v", links)
+	}
+}
