@@ -41,6 +41,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [one-explanation](one-explanation.md) | All tests share one explanation, and aim at what it leaves open |
 | [veto](veto.md) | A place stays listed until a measurement clears it |
 | [first-loss](first-loss.md) | When a fault began, and whose its hits are |
+| [route-changes](route-changes.md) | Partial loss while routes move, or beside a heavier fault |
 | [locator-exposure](locator-exposure.md) | Each link's traffic, from what agents measured |
 | [locator-sampling](locator-sampling.md) | Weighing a storm on a sample |
 | [locator-findings](locator-findings.md) | Which finding gets a hit |
