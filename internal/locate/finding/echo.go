@@ -20,7 +20,7 @@ const echoWait = 3 * time.Second
 // heldUp returns for how long f's likeliest site has held probes up at about its time, or 0 if that is less than times are off by anyway.
 // Most late trains to or from the hosts of its hits must have crossed it, and about as surely as those did.
 func (t *Tracker) heldUp(f *finding) (delay time.Duration) {
-	const most, few = 512, 2
+	const most, few, more = 512, 2, 4
 	site := f.sites[0]
 	senders, receivers := map[route.EndID]bool{}, map[route.EndID]bool{}
 	own, surely := filter(spread(f.hits, 64), (*pool.Hit).Mapped), float32(0)
@@ -36,6 +36,9 @@ func (t *Tracker) heldUp(f *finding) (delay time.Duration) {
 		return h.Mapped() && h.Delay > settling && (senders[h.Route.Src] || receivers[h.Route.Dst])
 	})
 	over := filter(late, func(h *pool.Hit) bool { return 2*t.Fabric.Crosses(site, h.Taken()) > surely })
+	if len(over) > 0 && len(own) > 0 && typicalHarm(own) > more*typicalHarm(over) { // only probes that were held up can be lost as an echo
+		return 0
+	}
 	if len(over) < few || 2*len(over) <= len(late) {
 		return 0
 	}
@@ -83,7 +86,14 @@ func (t *Tracker) echo(f *finding, now api.Instant) (is, may bool) {
 // Echoes returns the hits that have been found to be echoes since the last call. Their times are wrong, so they are no evidence.
 func (t *Tracker) Echoes() (hits []*pool.Hit) {
 	for _, f := range t.all {
+		if len(f.echoes) == 0 {
+			continue
+		}
 		hits, f.echoes = append(hits, f.echoes...), nil
+		for _, h := range f.recountHits() { // the rest must not carry on a finding that the echoes opened
+			t.Changed(h)
+			h.Owner = 0
+		}
 	}
 	return hits
 }

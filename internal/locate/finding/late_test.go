@@ -52,9 +52,23 @@ func TestLossAtASlowLinkMayBeAnotherFaultsEcho(t *testing.T) {
 		if echo, may := d.echo(f, at(5)); echo != c.echo || may != c.may || len(d.Echoes()) > 0 != c.echo {
 			t.Errorf("%s: echo %v, may be %v", name, echo, may)
 		}
-		if _, may := d.echo(f, at(11)); may != c.echo {
-			t.Errorf("%s: 6 s later, may be %v", name, may)
+		if _, may := d.echo(f, at(11)); f.empty() != c.echo || may && !c.echo {
+			t.Errorf("%s: 6 s later, it has %d hits, and may be %v", name, f.total.trains, may)
 		}
+	}
+}
+
+func TestAnEchoIsOnlyOfTheProbesAndTheLinkThatWereSlow(t *testing.T) {
+	d := newDesk(t)
+	d.late(overUplink, 5, time.Second)
+	if d.heldUp(d.finding(d.place(uplink), d.hits(overUplink, 20, 1, 0))) == 0 {
+		t.Error("single probes were late, and lost")
+	}
+	if d.heldUp(d.finding(d.place(uplink), d.hits(overUplink, 20, 128, 0))) > 0 {
+		t.Error("single probes were late, and whole trains lost")
+	}
+	if d.heldUp(d.finding(d.place(sibling, hostLink), d.hits(overSibling, 20, 1, 0))) > 0 {
+		t.Error("the late trains crossed only a lesser suspect")
 	}
 }
 
