@@ -18,7 +18,7 @@ My first guess was the ledger: a window closed too early, or a wrong time under 
 
 - **The share of warnings that reports bear out** (`late.go`). A new verdict waits while over a third of its trains, up to its last reported one, are still warnings. If that holds for those 2.8 s old, the site's warnings are set aside and the search runs again.
   A real fault on that link is then found from reports alone.
-- **Echoes** (`finding/echo.go`). Loss at a place that most late trains of its hosts crossed waits for the delay and 3 s more. If a heavier fault within the delay, or a stalled receiver, explains 70% of it, those hits leave the pool.
+- **Echoes** (`finding/echo.go`). Loss at a place that most late trains of its hosts crossed waits for the delay and 3 s more. If a heavier fault within the delay, or a stalled receiver, explains a third of it, those hits leave the pool, and the rest must convict by themselves. Asking for 70% paged in 2 of 12 timings of a noisy run.
 - **Harm beside delay** neither concludes nor keeps its test's rate, and is withdrawn after 4.5 s.
 
 | on the 40 runs that had failed in this or a related way, one timing each | false pages |

@@ -18,7 +18,7 @@ import (
 const echoWait = 3 * time.Second
 
 // heldUp returns for how long f's likeliest site has held probes up at about its time, or 0 if that is less than times are off by anyway.
-// Most late trains to or from the hosts of its hits must have crossed it, and about as surely as those did.
+// Most late trains to or from the hosts of its hits must have crossed it, and about as surely as those did, or a finding of delay must all but name it.
 func (t *Tracker) heldUp(f *finding) (delay time.Duration) {
 	const most, few, more = 512, 2, 4
 	site := f.sites[0]
@@ -35,22 +35,36 @@ func (t *Tracker) heldUp(f *finding) (delay time.Duration) {
 	late := filter(spread(t.Delays.During(during), most), func(h *pool.Hit) bool {
 		return h.Mapped() && h.Delay > settling && (senders[h.Route.Src] || receivers[h.Route.Dst])
 	})
-	over := filter(late, func(h *pool.Hit) bool { return 2*t.Fabric.Crosses(site, h.Taken()) > surely })
-	if len(over) > 0 && len(own) > 0 && typicalHarm(own) > more*typicalHarm(over) { // only probes that were held up can be lost as an echo
-		return 0
+	if surely >= 0.5 && count(late, traced) >= few { // the traces of late trains often come too late to count
+		late = filter(late, traced)
 	}
+	over := filter(late, func(h *pool.Hit) bool { return 2*t.Fabric.Crosses(site, h.Taken()) > surely })
 	if len(over) < few || 2*len(over) <= len(late) {
+		g := t.latest(api.Delay, func(g *finding) bool {
+			return slices.Contains(g.sites, site) && (len(g.sites) <= few+1 || t.pinned(&g.place)) && g.total.during.Meets(during)
+		})
+		if g == nil {
+			return 0
+		}
+		over = g.hits
+	}
+	if len(over) == 0 || len(own) == 0 || typicalHarm(own) > more*typicalHarm(over) { // only probes that were held up can be lost as an echo
 		return 0
 	}
 	for _, h := range over {
 		delay = max(delay, h.Delay)
 	}
+	if delay <= settling {
+		return 0
+	}
 	return min(delay, reportLag)
 }
 
+func traced(h *pool.Hit) bool { return h.Taken().Traced() }
+
 // echo reports whether a finding that has yet to be saved as loss is an echo, and whether it is or may still turn out to be one.
 func (t *Tracker) echo(f *finding, now api.Instant) (is, may bool) {
-	const most = 0.7
+	const part = 3 // one hit in so many; the rest must then convict by themselves
 	if f.kind != api.Loss || f.early || f.state != "" && (f.shown == nil || f.shown.Kind != api.Harm) || len(f.sites) == 0 || f.sites[0].Kind == route.Switch {
 		return false, false
 	}
@@ -76,7 +90,7 @@ func (t *Tracker) echo(f *finding, now api.Instant) (is, may bool) {
 			return g.total.during.Widen(delay+2*interval.Grain).Holds(h.At) && t.crosses(&g.place, h.Taken()) > 0
 		})
 	}
-	if float64(count(hits, explained)) < most*float64(len(hits)) {
+	if part*count(hits, explained) < len(hits) {
 		return false, now.Sub(f.unsaved) < delay+echoWait
 	}
 	f.echoes = filter(f.hits, explained)
@@ -90,6 +104,7 @@ func (t *Tracker) Echoes() (hits []*pool.Hit) {
 			continue
 		}
 		hits, f.echoes = append(hits, f.echoes...), nil
+		t.Losses.Touch(f.total.during)
 		for _, h := range f.recountHits() { // the rest must not carry on a finding that the echoes opened
 			t.Changed(h)
 			h.Owner = 0
