@@ -179,8 +179,10 @@ func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 			w.stage = judged
 			return
 		}
-		// A trace is as slow as the probes were, so its replies are only now coming in.
-		w.stage, w.answered, w.asks, w.nextAsk = retraced, false, 0, now.Add(firstWait)
+		// A trace is as slow as most of the probes were, so its replies may only now be coming in.
+		if w.stage = retraced; w.path == nil || 2*w.late > int(w.count) {
+			w.answered, w.asks, w.nextAsk = false, 0, now.Add(firstWait)
+		}
 		w.untraced = w.corrupt == 0 && !l.delayHits.Trace(w.delay, now.Time())
 	}
 	if _, blind := l.Blind.During(w.at, now); blind || now.Sub(w.opened) > giveUp {
