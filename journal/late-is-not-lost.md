@@ -19,6 +19,7 @@ My first guess was the ledger: a window closed too early, or a wrong time under 
 - **The share of warnings that reports bear out** (`late.go`). A new verdict waits while over a third of its trains, up to its last reported one, are still warnings. If that holds for those 2.8 s old, the site's warnings are set aside and the search runs again.
   A real fault on that link is then found from reports alone.
 - **Echoes** (`finding/echo.go`). Loss at a place that most late trains of its hosts crossed waits for the delay and 3 s more. If a heavier fault within the delay, or a stalled receiver, explains a third of it, those hits leave the pool, and the rest must convict by themselves. Asking for 70% paged in 2 of 12 timings of a noisy run.
+- **A reordered probe is reported when it comes.** The ledger used to wait for a second trace, which across a dead switch took 3 s, so the echo paged first in 3 of 12 timings of one run. It then did in none.
 - **Harm beside delay** neither concludes nor keeps its test's rate, and is withdrawn after 4.5 s.
 
 | on the 40 runs that had failed in this or a related way, one timing each | false pages |
@@ -30,6 +31,8 @@ My first guess was the ledger: a window closed too early, or a wrong time under 
 Four of those six were echoes and stalls that the final rules take. One was a finding that had lost 99.6% of its hits to another, which is now withdrawn, and one a null route named as its host's link.
 With only the first rule taken out, `hard/reordering-beside-real-loss` pages in 3 of 3 timings.
 
+In 125 fresh random runs that had a delay of 100 ms or reordering of 500 ms or more, out of 900 drawn, none paged without a fault.
+
 ## Not built, or taken out
 
 - **No warnings in the search.** It is the simplest cure, and costs the [0.4 s](warnings.md) that they gained on every fault.
@@ -37,7 +40,7 @@ With only the first rule taken out, `hard/reordering-beside-real-loss` pages in 
 - **Dating a held train by its arrival**, in the ledger. It mended `first_loss` behind a delay, and changed the time by which hits are known to be exact. It also does nothing for a reordered probe, whose train was on time.
 - **Asking an echo to resemble its cause.** One reordered probe that meets a dead link is a single loss, and its cause takes whole trains.
 - **Asking for a `delay` finding first.** With 1.9 s of delay, that can come after the echo's verdict. Two late trains are enough to wait.
-- **Any link of a shortlist, and any late train within 10 s.** Untraced late trains may cross every sibling, and a long list is on everybody's way. That held back or dropped four real faults in three runs. Only the likeliest site counts now, and late trains must cross it about as surely as its hits do.
+- **Any link of a shortlist, and any late train within 10 s.** Untraced late trains may cross every sibling, and a long list is on everybody's way. That held back or dropped four real faults in three runs. Only the likeliest site counts now, or each of up to three. Late trains must cross it about as surely as its hits do, and hold up about as many probes as those lost.
 - **Tests in the simulation.** 36 mixes of reordering and loss all passed there before the change, so they proved nothing. The tests are virtual scenarios and hand-fed findings.
 
 ## Where delay is
@@ -51,9 +54,10 @@ In five of five replayed runs in which a congested port paged, it had been given
 The other way round, a floor fault that had got some hits of a queue elsewhere stayed `congestion`, and so did a null route with three reordered trains.
 
 A port is now graded only by hits that cannot have met a busier queue or a dense fault elsewhere. Single losses always count, so a faint fault on the port still pages. It waits 3 s before it does, for the other fault to be found.
-Of eight such runs, one still paged. In fresh runs 4 to 6% of congested ports still do, mostly beside a fault that is not dense. Counting only traced hits [was tried before](congestion.md), and left silent faults unpaged.
+Of eight such runs, one still paged. In 100 fresh runs with a queue put next to another event, 5 still did; 8 of another 100 had before. Counting only traced hits [was tried before](congestion.md), and left silent faults unpaged.
 
 ## Still open
 
+- In the real lab, bursts of 20% loss on a congested host link ended as `congestion` in one run of three.
 - A fault of 0.1% for 2 s on a port whose queue never empties went unpaged in one run: its single losses were 29% of the hits, and a queue is allowed a fifth.
 - If every receiver behind a link stalls before its first late probes come, nothing shows that they were late.

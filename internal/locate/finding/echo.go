@@ -17,11 +17,27 @@ import (
 // echoWait is how much longer than an echo its fault may take to get a finding, beyond the delay. Whole trains are slow to show.
 const echoWait = 3 * time.Second
 
-// heldUp returns for how long f's likeliest site has held probes up at about its time, or 0 if that is less than times are off by anyway.
-// Most late trains to or from the hosts of its hits must have crossed it, and about as surely as those did, or a finding of delay must all but name it.
+// fewSites is the longest list that says much of each of its sites.
+const fewSites = 3
+
+// heldUp returns for how long f's likeliest site, or any of a few, has held probes up at about its time. It is 0 if times are off by more anyway.
 func (t *Tracker) heldUp(f *finding) (delay time.Duration) {
+	sites := f.sites
+	if len(sites) > fewSites {
+		sites = sites[:1]
+	}
+	for _, site := range sites {
+		if site.Kind != route.Switch {
+			delay = max(delay, t.heldUpAt(site, f))
+		}
+	}
+	return delay
+}
+
+// heldUpAt takes that most late trains to or from the hosts of f's hits crossed the site, and about as surely as those did,
+// or else a finding of delay that all but names it.
+func (t *Tracker) heldUpAt(site route.Site, f *finding) (delay time.Duration) {
 	const most, few, more = 512, 2, 4
-	site := f.sites[0]
 	senders, receivers := map[route.EndID]bool{}, map[route.EndID]bool{}
 	own, surely := filter(spread(f.hits, 64), (*pool.Hit).Mapped), float32(0)
 	for _, h := range own {
@@ -41,7 +57,7 @@ func (t *Tracker) heldUp(f *finding) (delay time.Duration) {
 	over := filter(late, func(h *pool.Hit) bool { return 2*t.Fabric.Crosses(site, h.Taken()) > surely })
 	if len(over) < few || 2*len(over) <= len(late) {
 		g := t.latest(api.Delay, func(g *finding) bool {
-			return slices.Contains(g.sites, site) && (len(g.sites) <= few+1 || t.pinned(&g.place)) && g.total.during.Meets(during)
+			return slices.Contains(g.sites, site) && (len(g.sites) <= fewSites || t.pinned(&g.place)) && g.total.during.Meets(during)
 		})
 		if g == nil {
 			return 0
@@ -65,7 +81,7 @@ func traced(h *pool.Hit) bool { return h.Taken().Traced() }
 // echo reports whether a finding that has yet to be saved as loss is an echo, and whether it is or may still turn out to be one.
 func (t *Tracker) echo(f *finding, now api.Instant) (is, may bool) {
 	const part = 3 // one hit in so many; the rest must then convict by themselves
-	if f.kind != api.Loss || f.early || f.state != "" && (f.shown == nil || f.shown.Kind != api.Harm) || len(f.sites) == 0 || f.sites[0].Kind == route.Switch {
+	if f.kind != api.Loss || f.early || f.state != "" && (f.shown == nil || f.shown.Kind != api.Harm) || len(f.sites) == 0 {
 		return false, false
 	}
 	f.unsaved = cmp.Or(f.unsaved, now)

@@ -67,8 +67,11 @@ func TestAnEchoIsOnlyOfTheProbesAndTheLinkThatWereSlow(t *testing.T) {
 	if d.heldUp(d.finding(d.place(uplink), d.hits(overUplink, 20, 128, 0))) > 0 {
 		t.Error("single probes were late, and whole trains lost")
 	}
-	if d.heldUp(d.finding(d.place(sibling, hostLink), d.hits(overSibling, 20, 1, 0))) > 0 {
-		t.Error("the late trains crossed only a lesser suspect")
+	if d.heldUp(d.finding(d.place(sibling, hostLink), d.hits(overSibling, 20, 1, 0))) == 0 {
+		t.Error("the late trains crossed one of two suspects")
+	}
+	if d.heldUp(d.finding(d.place(sibling, hostLink, uplink, downlink), d.hits(overSibling, 20, 1, 0))) > 0 {
+		t.Error("the late trains crossed only lesser suspects of many")
 	}
 }
 
