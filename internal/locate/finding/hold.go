@@ -61,6 +61,23 @@ func (t *Tracker) inSeriesWith(g *finding, v *infer.Verdict, h *pool.Hit) bool {
 		t.crosses(&g.place, h.Taken()) > 0 && !slices.ContainsFunc(g.links, func(l topology.LinkID) bool { return t.Fabric.Links[l].From == t.Fabric.Links[v.Site.Link].From })
 }
 
+// goesRound reports whether a verdict stands beside the faint fault in series that holds most of its hits:
+// the traces of many of the rest, at many moments, avoid that.
+func (t *Tracker) goesRound(v *infer.Verdict, own, rest []*pool.Hit) bool {
+	const faint, part = 0.1, 4
+	g, _ := t.formerOwner(own)
+	if g == nil || g.perTrain > faint || !slices.ContainsFunc(own, func(h *pool.Hit) bool { return h.Owner == g.number && t.inSeriesWith(g, v, h) }) {
+		return false
+	}
+	moments, last := 0, api.Instant(0)
+	for _, h := range rest {
+		if h.At.Sub(last) > interval.Grain && h.Taken().Traced() && t.crosses(&g.place, h.Taken()) == 0 {
+			moments, last = moments+1, h.At
+		}
+	}
+	return moments >= enoughHits && part*len(rest) >= len(own)
+}
+
 // sparingOthers returns the hits that a finding which stands may take. Another that stands keeps those from well before f began.
 // If a test has named it and this weighing has no verdict for it, it keeps those that surely crossed it:
 // the search cannot tell two faults in series from one, but the test could.

@@ -89,6 +89,15 @@ func TestASwitchThatHasStoppedLosingIsNotRevivedByFainterDoubtfulLoss(t *testing
 	}
 }
 
+func TestAFaultIsReportedAlthoughOneInSeriesHoldsMostOfItsHits(t *testing.T) {
+	d := newDesk(t)
+	held := d.hits(overUplink, 40, 1, 0)
+	g := d.standing(uplink, held)
+	if f := d.settle(hostLink, held, d.hits(overSibling, 25, 1, 0)); f == nil || g.recount().trains != 40 {
+		t.Errorf("the first fault has %d hits, and the second is %+v", g.total.trains, f)
+	}
+}
+
 func TestALinkThatATestNamedKeepsItsHitsBesideAnotherInSeries(t *testing.T) {
 	d := newDesk(t)
 	tested, other := d.hits(overUplink, 10, 1, 0), d.hits(overUplink, 60, 1, 0.5)

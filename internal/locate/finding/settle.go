@@ -98,7 +98,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			at := t.placeOf(p.Kind, v, own)
 			if f != nil && t.stands(f) && f.sites[0] == v.Site {
 				at, own = f.place, t.sparingOthers(own, f, upheld)
-			} else if rest := t.sparing(own, &at, upheld); 2*len(rest) < len(own) {
+			} else if rest := t.sparing(own, &at, upheld); 2*len(rest) < len(own) && !t.goesRound(v, own, rest) {
 				continue
 			} else {
 				own = rest
