@@ -17,7 +17,19 @@ func (q *inquiry) doubts(o *Outage) bool {
 	// Either way, an engineer is sent to the switch if the link that picks five-tuples is its own.
 	choosyRival := func(c deduce.Cause) bool { return c.Grain == deduce.Tuple && !o.adjoins(c.Site) }
 	return slices.ContainsFunc(o.causes[1:], choosyRival) || slices.ContainsFunc(q.found, o.sharesPairs) ||
-		o.leaks(q.rows, q.found) || o.overflows(q.counted()) || o.hides(q.strays) || o.twinned() && o.unshown(q.rows)
+		o.leaks(q.rows, q.found) || o.overflows(q.counted()) || o.hides(q.strays) || o.twinned() && o.unshown(q.rows) ||
+		q.kept == 0 && o.restsOnSurveys() && slices.ContainsFunc(q.found, o.couldYield)
+}
+
+// restsOnSurveys reports whether nothing but surveys leads an outage's rows to its site, and not to a sibling.
+// Where no five-tuple gets through, none shows that routes have moved since those.
+func (o *Outage) restsOnSurveys() bool {
+	return !slices.ContainsFunc(o.rows, func(r *row) bool { return o.fabric.Crosses(o.Site, r.Route) >= route.Certain })
+}
+
+// couldYield reports whether another outage would take all of this one's rows if routes led them there.
+func (o *Outage) couldYield(other *Outage) bool {
+	return o != other && !slices.ContainsFunc(o.rows, func(r *row) bool { return other.Takes(r.Route) == 0 })
 }
 
 // leaks reports whether an outage may only take some five-tuples of its groups: far fewer have stayed lost than it should have taken,
