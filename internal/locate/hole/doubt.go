@@ -17,7 +17,7 @@ func (q *inquiry) doubts(o *Outage) bool {
 	// Either way, an engineer is sent to the switch if the link that picks five-tuples is its own.
 	choosyRival := func(c deduce.Cause) bool { return c.Grain == deduce.Tuple && !o.adjoins(c.Site) }
 	return slices.ContainsFunc(o.causes[1:], choosyRival) || slices.ContainsFunc(q.found, o.sharesPairs) ||
-		o.leaks(q.rows, q.found) || o.overflows(q.counted()) || o.hides(q.strays) || o.twinned() && o.unshown(q.rows) ||
+		o.leaks(q.rows, q.found) || o.overflows(q.counted()) || o.hides(q.strays) || o.unshown(q.rows) ||
 		q.kept == 0 && o.restsOnSurveys() && slices.ContainsFunc(q.found, o.couldYield)
 }
 
@@ -93,27 +93,40 @@ func (o *Outage) hides(strays []*row) bool {
 	}) >= several
 }
 
-// unshown reports whether a link or cable is blamed only because nothing gets across it, which is as true of one that routes have left.
-// It takes lost rows that were traced up to it, or most of those that surveys saw crossing it.
+// unshown reports whether a dead site is blamed only because nothing gets across it, which is as true of one that routes have left.
+// It takes lost rows that were traced up to it, or most of those that surveys saw crossing it. A list is doubted only if surveys speak against all of it.
 func (o *Outage) unshown(rows []*row) bool {
-	const most = 0.6
-	if o.Site.Kind > route.Cable || count(o.rows, func(r *row) bool {
-		return o.fabric.Crosses(o.Site, r.Route) >= 0.5*route.Certain && (r.Route.Traced() || o.fabric.HostLink(o.Site.Link))
-	}) >= leastDrawn {
-		return false
+	const most, enough, mostRivals = 0.6, 4, 16
+	if o.twinned() && o.Site.Kind <= route.Cable {
+		due, lost := o.surveyed(o.Site, rows)
+		return !o.tracedTo(o.Site) && lost < max(most*due, leastDrawn-1)
 	}
-	var due, lost float64
+	return len(o.causes) <= mostRivals && !slices.ContainsFunc(o.causes, func(c deduce.Cause) bool {
+		due, lost := o.surveyed(c.Site, rows)
+		return c.Grain != deduce.All || o.tracedTo(c.Site) || due < enough || lost >= most*due
+	})
+}
+
+// tracedTo reports whether some of an outage's rows are known to lead to a site.
+func (o *Outage) tracedTo(s route.Site) bool {
+	return count(o.rows, func(r *row) bool {
+		return o.fabric.Crosses(s, r.Route) >= 0.5*route.Certain && (r.Route.Traced() || s.Kind > route.Cable || o.fabric.HostLink(s.Link))
+	}) >= leastDrawn
+}
+
+// surveyed returns how many rows surveys saw crossing a site, of those since the outage was met, and how many of those are lost.
+func (o *Outage) surveyed(s route.Site, rows []*row) (due, lost float64) {
 	for _, r := range rows {
 		surveyed := r.Route
 		if surveyed.Way = cmp.Or(r.Surveyed, r.left); surveyed.Way == nil || r.gone || r.first < o.rows[0].first {
 			continue
 		}
-		p := float64(o.fabric.Crosses(o.Site, surveyed))
+		p := float64(o.fabric.Crosses(s, surveyed))
 		if due += p; r.lost > 0 && p > 0 {
 			lost++
 		}
 	}
-	return lost < max(most*due, leastDrawn-1)
+	return due, lost
 }
 
 // sharesPairs reports whether an outage that picks pairs of hosts needs another, which is as choosy, for the rest of their lost five-tuples.

@@ -203,7 +203,7 @@ func (q *inquiry) deduce() {
 		q.strays = append(q.strays, rows[i])
 	}
 	for _, fault := range faults {
-		o := q.outageOf(fault, rows)
+		o := q.outageOf(withinOneSwitch(fault), rows)
 		o.steady = slices.ContainsFunc(before, func(b *Outage) bool {
 			return b.Site == o.Site || slices.Contains(b.Rivals, o.Site) && b.drawn() >= leastDrawn
 		})
@@ -215,6 +215,16 @@ func (q *inquiry) deduce() {
 		slog.Debug("Hole", "site", q.fabric.Label(o.Site), "grain", o.Grain, "answers", o.Answers, "volley", len(q.volleys)-1,
 			"lost", o.Lost, "drawn", o.drawn(), "of", len(rows), "doubted", o.doubted, "rivals", q.fabric.Label(o.Rivals...))
 	}
+}
+
+// withinOneSwitch puts a fault at its switch if its only rivals are that switch and its sides.
+func withinOneSwitch(f deduce.Fault) deduce.Fault {
+	causes := append([]deduce.Cause{f.Cause}, f.Rivals...)
+	whole := slices.IndexFunc(causes, func(c deduce.Cause) bool { return c.Site.Kind == route.Switch && c.Grain != deduce.Tuple })
+	if whole >= 0 && !slices.ContainsFunc(causes, func(c deduce.Cause) bool { return c.Site.Kind <= route.Cable || c.Site.Device != f.Site.Device }) {
+		f.Cause, f.Rivals = causes[whole], nil
+	}
+	return f
 }
 
 func (q *inquiry) outageOf(fault deduce.Fault, rows []*row) *Outage {
