@@ -25,7 +25,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [what-the-host-can-send](what-the-host-can-send.md) | Missing addresses, rails, and slow replies to traces |
 | [tallies](tallies.md) | What an agent claims to have sent and heard |
 | [queue-delay](queue-delay.md) | The sign of a full queue |
-| [warnings](warnings.md) | Waiting for late probes, and not waiting to look |
+| [warnings](warnings.md), [late-is-not-lost](late-is-not-lost.md) | Waiting for late probes, and not waiting to look; why they still paged |
 | [shedding](shedding.md) | An agent that is short of CPU |
 | [harmless-tests](harmless-tests.md) | What a test costs a host, and trouble that the agent made itself |
 | [spool](spool.md) | A spool that stays small and forgets no count |
