@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -13,6 +14,8 @@ const (
 	gentleProbes, gentleFor = 80_000, 2500 * time.Millisecond
 	// It tells something only if a fault like the full burst's would harm so many of its trains.
 	leastExpected = 10
+	// A congested port may overflow for a moment even so.
+	gentleTries = 3
 )
 
 // ruleOutOverflow sends again, gently, if the test's own burst may have overflowed a slow port's queue.
@@ -29,14 +32,16 @@ func (t *test) ruleOutOverflow(ctx context.Context, results *[2]api.LinkTest) {
 	if scale == 0 {
 		return
 	}
-	t.number++
-	t.burst(ctx, func(flows []*flow) (map[*flow]float64, time.Duration) {
-		probes := map[*flow]float64{}
-		for _, f := range flows {
-			probes[f] = min(scale*float64(f.sent.Probes), gentleProbes/2)
-		}
-		return probes, max(gentleFor, time.Duration(scale*float64(sentBy)))
-	})
+	probes := map[*flow]float64{}
+	for _, f := range t.chosen() {
+		probes[f] = min(scale*float64(f.sent.Probes), gentleProbes/2)
+	}
+	for try := 0; try == 0 || try < gentleTries && slices.ContainsFunc(t.directions[:], t.overflowedOnce); try++ {
+		t.number++
+		t.burst(ctx, func([]*flow) (map[*flow]float64, time.Duration) {
+			return probes, max(gentleFor, time.Duration(scale*float64(sentBy)))
+		})
+	}
 	for i, d := range t.directions {
 		if gentle := t.judge(d); doubted[i] && (10*gentle.Lost*results[i].Sent < results[i].Lost*gentle.Sent || t.congested(d, gentle)) {
 			gentle.Summary += fmt.Sprintf("; at the full rate %s, as at a queue that overflows", counts(results[i]))
@@ -48,6 +53,17 @@ func (t *test) ruleOutOverflow(ctx context.Context, results *[2]api.LinkTest) {
 // congested reports whether the queue of an open finding may have taken what a direction lost.
 func (t *test) congested(d *direction, r api.LinkTest) bool {
 	return t.Congested[d.link] && r.Lost > 0 && r.Lost < r.Sent/4 && r.Corrupt == 0
+}
+
+// overflowedOnce reports whether a congested direction lost probes from only a few trains, as a queue does that fills for a moment.
+func (t *test) overflowedOnce(d *direction) bool {
+	trains := 0
+	for _, f := range t.chosen() {
+		if f.aim == d && f.counted && t.across(f) {
+			trains += lostTrains(f)
+		}
+	}
+	return t.Congested[d.link] && trains > 0 && trains < leastExpected
 }
 
 // likeOverflow reports whether a direction lost its probes in long runs, and often enough for a gentle burst to tell.

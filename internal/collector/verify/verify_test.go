@@ -480,6 +480,19 @@ func TestWhatATestCannotJudgeIsSaid(t *testing.T) {
 			finding(api.Congestion, 0)(f, l)
 			losesRuns(50_000, 50, 0)(f, l)
 		}, api.Clean, "queue that overflows"},
+		"a queue that fills once more": {cables[1], func(f *fabric, l topology.LinkID) {
+			finding(api.Congestion, 0)(f, l)
+			gentle := 0
+			f.runs = func(at topology.LinkID, probes int) (float64, int) {
+				if at != l {
+					return 0, 0
+				}
+				if probes <= 50_000 {
+					gentle++
+				}
+				return map[int]float64{0: 0.05, 1: 0.03}[gentle], 50
+			}
+		}, api.Clean, "queue that overflows"},
 		"0.03% behind that": {cables[1], func(f *fabric, l topology.LinkID) {
 			finding(api.Congestion, 0)(f, l)
 			losesRuns(50_000, 50, 3e-4)(f, l)
