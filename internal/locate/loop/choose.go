@@ -21,6 +21,7 @@ type row struct {
 	held        float64      // of those, that its hosts have yet to send
 	astray      bool         // its path during the round is not known
 	confirmed   bool         // by a trace after the round
+	forTrace    bool         // it repeats a harmed row for the sake of its trace, and counts for nothing
 	test        *test
 	survey      *survey.Path // that it is a copy of
 	at          api.Instant  // when its round began
@@ -51,7 +52,7 @@ func (l *Loop) choose(t *test, silence time.Duration) []*row {
 	if t.heavy {
 		each *= heavyPart
 	}
-	if t.rounds > 0 { // the hosts may not be able to send both in full
+	if c.addTraces(); t.rounds > 0 { // the hosts may not be able to send both in full
 		c.addWitnesses(t.suspects[0], each/2)
 		c.addControls(t.suspects[0])
 	}
@@ -62,6 +63,18 @@ func (l *Loop) choose(t *test, silence time.Duration) []*row {
 		c.addControls(suspect)
 	}
 	return c.rows
+}
+
+// addTraces asks again for the paths of harmed rows that switches have not confirmed. Where answers are scarce, those are worth most.
+func (c *chooser) addTraces() {
+	for _, old := range slices.Backward(c.earlier) {
+		if exact := c.exact(old.Route); old.count().Short > 0 && !(old.confirmed && exact) && len(c.rows) < leastHarmed && c.mayAsk(old) {
+			r := &row{Path: old.Path, survey: old.survey, forTrace: true}
+			if c.addBest([]*row{r}, c.trainLength, func(*row) float64 { return 0 }) && !exact {
+				r.ask = ^uint16(0)
+			}
+		}
+	}
 }
 
 // waits reports whether other rounds are about to free the hosts that a test needs for its first suspect.

@@ -91,6 +91,9 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 		if tr.floorOdds(harmlessRate) >= overBaseline && even(tr.worst(tr.plain())) {
 			l.Agreed(tr.link, tr.followed())
 		}
+		if f.last < m.lastStep() && m.pairsHarmed(f) == 1 && tr.floorOdds(0) > 0 && t.rounds > undecidedRounds {
+			continue // it has stopped, or was elsewhere on that one path
+		}
 		if !tr.traced() { // clean five-tuples over its siblings show as much as harmed ones over it
 			rivals = append(rivals, l.Fabric.Siblings(f.site)...)
 		}

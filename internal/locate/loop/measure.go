@@ -21,7 +21,7 @@ func (l *Loop) measured(r *round) (rows []*row) {
 		}
 	}
 	for _, row := range r.rows {
-		if row.sent == nil || row.counted == nil || !row.sent.Vouched || !row.counted.Vouched || row.count().Due == 0 || row.count().Detoured || row.astray || !row.confirmed && l.stale(&row.Path) {
+		if row.forTrace || row.sent == nil || row.counted == nil || !row.sent.Vouched || !row.counted.Vouched || row.count().Due == 0 || row.count().Detoured || row.astray || !row.confirmed && l.stale(&row.Path) {
 			continue
 		}
 		l.Surveys.Counted(survey.Count{
@@ -76,7 +76,13 @@ func (l *Loop) retrace(r *row) {
 	}
 	if !moved {
 		for _, earlier := range l.rows { // those lie between two traces that agree
-			earlier.confirmed = earlier.confirmed || r.confirmed && earlier.Tuple == r.Tuple && !l.stale(&earlier.Path)
+			switch {
+			case !r.confirmed || earlier.Tuple != r.Tuple || l.stale(&earlier.Path):
+			case len(after.Way.Links) < len(earlier.Route.Way.Links):
+				earlier.Path, earlier.sites, earlier.confirmed = *fresh, l.sitesOn(after.Route), false
+			default:
+				earlier.confirmed = true
+			}
 		}
 		return
 	}
@@ -92,6 +98,11 @@ func (m moves) note(at topology.DeviceID, during interval.Interval) {
 	if during.From >= m[at] {
 		m[at] = during.Until
 	}
+}
+
+// exact reports whether a route is known but for parallel links.
+func (l *Loop) exact(r route.Route) bool {
+	return !slices.ContainsFunc(r.Way.Links, func(c route.Crossing) bool { return l.Fabric.BundleP(r.Way, c.Link) < route.Certain })
 }
 
 // stale reports whether a switch on a path has moved five-tuples since it was traced, or may have.

@@ -61,7 +61,7 @@ func (l *Loop) lead(m *model, best explanation, place []*cause) (odds float64, r
 func (l *Loop) confirmedLead(m *model, best explanation, tr *trial) (odds float64, rivals []route.Site) {
 	var rows []*row
 	for _, s := range m.samples {
-		if s.confirmed && !slices.ContainsFunc(s.Route.Way.Links, func(c route.Crossing) bool { return l.Fabric.BundleP(s.Route.Way, c.Link) < route.Certain }) {
+		if s.confirmed && l.exact(s.Route) {
 			rows = append(rows, s.row)
 		}
 	}
