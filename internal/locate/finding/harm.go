@@ -114,7 +114,7 @@ func (t *Tracker) await(f *finding, now api.Instant) {
 // conclude turns harm into loss without a verdict. The test has placed it and given its rate, so it takes only
 // that most of its warnings have become final, or all of them if they are few.
 func (t *Tracker) conclude(f *finding, now api.Instant) {
-	if !f.early || now.Sub(f.since) < verdictWithin || 2*count(f.warnings, reported) <= len(f.warnings) {
+	if t.noteWarnings(f, now); !f.early || now.Sub(f.since) < verdictWithin || 2*count(f.warnings, reported) <= len(f.warnings) || f.mayBeLate() {
 		return
 	}
 	var hits []*pool.Hit
@@ -143,6 +143,24 @@ func (t *Tracker) conclude(f *finding, now api.Instant) {
 	e.perSecond, e.probes, e.sustained = e.n/seconds, e.n/e.perProbe, e.perProbe*min(seconds/floorTime.Seconds(), 1)
 	f.early, f.Urgent = false, true
 	t.update(f, &infer.Verdict{Site: f.sites[0], On: []interval.Interval{e.during}}, e, hits)
+}
+
+// noteWarnings keeps those across a harm's place from around the time of its test.
+func (t *Tracker) noteWarnings(f *finding, now api.Instant) {
+	if f.pool == nil || now.Sub(f.tested.Until) > 2*loop.SpellGap {
+		return
+	}
+	for _, h := range f.pool.During(interval.At(f.tested.Until).Widen(loop.SpellGap)) {
+		if h.Pending() && h.Mapped() && !h.Whole() && t.crosses(&f.place, h.Taken()) >= 0.5 && !slices.Contains(f.aroundTest, h) {
+			f.aroundTest = append(f.aroundTest, h)
+		}
+	}
+}
+
+// mayBeLate reports whether over a third of those have not become final. A test takes late probes for lost, and the baseline gives some losses anywhere.
+func (f *finding) mayBeLate() bool {
+	open := len(f.aroundTest) - count(f.aroundTest, reported)
+	return open > 1 && 3*open > len(f.aroundTest)
 }
 
 // inheritHarm gives a finding of delay the id of the harm that it turns out to be.

@@ -83,6 +83,7 @@ type finding struct {
 	early      bool              // it is harm
 	tested     interval.Interval // when it lost probes, as far as tests know
 	warnings   []*pool.Hit       // that led to its test
+	aroundTest []*pool.Hit       // the warnings across its place at about that time
 	testedRate float64           // the low end of what a test measured
 	lostUntil  api.Instant       // when a volley last met its total loss
 	shown      *api.Finding      // as last published
