@@ -61,10 +61,8 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 		if f.link == nil {
 			lead, rivals := l.lead(m, best, []*cause{f.cause})
 			slog.Debug("test", "site", l.Fabric.Label(f.site), "round", t.rounds, "lead", int(lead), "rivals", l.Fabric.Label(rivals...))
-			for _, rival := range rivals {
-				if lead < overRivals && rival.Kind == route.Link {
-					t.keep(l, rival.Link, append(slices.Clip(rivals), f.site))
-				}
+			if lead < overRivals {
+				t.keepLinks(l, append(slices.Clip(rivals), f.site))
 			}
 			continue
 		}
@@ -91,8 +89,10 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 		if tr.floorOdds(harmlessRate) >= overBaseline && even(tr.worst(tr.plain())) {
 			l.Agreed(tr.link, tr.followed())
 		}
-		if f.last < m.lastStep() && m.pairsHarmed(f) == 1 && tr.floorOdds(0) > 0 && t.rounds > undecidedRounds {
-			continue // it has stopped, or was elsewhere on that one path
+		if f.last < m.lastStep() && m.pairsHarmed(f) == 1 { // it has stopped, or is elsewhere on that one path
+			was = slices.DeleteFunc(was, func(link topology.LinkID) bool { return link == tr.link })
+			t.keepLinks(l, rivals)
+			continue
 		}
 		if !tr.traced() { // clean five-tuples over its siblings show as much as harmed ones over it
 			rivals = append(rivals, l.Fabric.Siblings(f.site)...)
@@ -152,6 +152,15 @@ func (t *test) keep(l *Loop, link topology.LinkID, rivals []route.Site) {
 	if len(t.suspects) < mostSuspects && !l.faulty[link] && !slices.ContainsFunc(l.Fabric.Twins(link), taken) {
 		t.suspects = append(t.suspects, link)
 		t.rivals[link] = slices.DeleteFunc(slices.Clone(rivals), func(s route.Site) bool { return s == route.LinkSite(link) })
+	}
+}
+
+// keepLinks keeps the links among some sites that are each other's rivals.
+func (t *test) keepLinks(l *Loop, sites []route.Site) {
+	for _, s := range sites {
+		if s.Kind == route.Link {
+			t.keep(l, s.Link, sites)
+		}
 	}
 }
 
@@ -242,12 +251,13 @@ func (tr *trial) firstLoss() api.Instant {
 
 // doubt says why the place cannot be named yet, or is empty.
 func (tr *trial) doubt(lead float64) string {
-	routine := tr.routine(tr.link, tr.firstLoss())
+	first := tr.firstLoss()
+	routine := tr.routine(tr.link, first)
 	if len(routine) == 0 {
 		return "no warning"
 	}
 	lasts := slices.ContainsFunc(tr.witnesses, func(s sample) bool {
-		return s.short > 0 && s.firstLoss.Sub(routine[0].At)+time.Duration(s.short/s.trains*float64(roundLength)) > longestBurst
+		return s.short > 0 && s.firstLoss.Sub(min(routine[0].At, first))+time.Duration(s.short/s.trains*float64(roundLength)) > longestBurst
 	})
 	switch {
 	case tr.floorOdds(harmlessRate) < overHarmless || tr.floorOdds(0)+min(tr.oddsAt(tr.link, routine[len(routine)-1].At), overBaseline/2) < overBaseline:
@@ -309,9 +319,10 @@ func (tr *trial) widelySeen(routine []*pool.Hit) bool {
 	}
 	faint := ownRate(tr.witnesses) < heavyFrom*floorRate*tr.trainLength
 	// Switches answer few traces, and those of warnings may have had the answers. They show as well that the link is in use.
-	// Heavy loss may be a switch's, which rows with stale paths would hide.
+	// Heavy loss may be a switch's, which rows with stale paths would hide. But then harm would not go by their paths.
+	believed := faint || tr.followed() >= FollowFrom
 	for _, h := range routine {
-		if faint && !h.Retest && float64(tr.Fabric.Crosses(route.LinkSite(tr.link), h.Route))*tr.ways >= route.Certain && h.Route.Traced() && h.Path.At > tr.witnesses[0].at.Add(roundLength) {
+		if believed && !h.Retest && float64(tr.Fabric.Crosses(route.LinkSite(tr.link), h.Route))*tr.ways >= route.Certain && h.Route.Traced() && h.Path.At > tr.witnesses[0].at.Add(roundLength) {
 			confirmed++
 		}
 	}

@@ -105,6 +105,7 @@ type test struct {
 	rounds   int
 	round    *round      // nil while it waits for hosts
 	waiting  api.Instant // since then
+	retry    api.Instant // if it has found too few five-tuples
 	sent     float64
 }
 
@@ -148,7 +149,10 @@ func (l *Loop) Step(now api.Instant, silence time.Duration) (proofs []Proof) {
 	// Those that have waited longest have the first pick of the hosts.
 	for _, t := range slices.SortedStableFunc(slices.Values(l.tests), func(a, b *test) int { return cmp.Compare(a.waiting, b.waiting) }) {
 		goesOn := len(t.suspects) > 0 && t.rounds < mostRounds
-		if t.round == nil && (!goesOn || !l.waits(t, silence) && !l.begin(t, silence)) {
+		if t.round != nil || goesOn && (now < t.retry || l.waits(t, silence) || l.begin(t, silence)) {
+			continue
+		}
+		if t.retry = now.Add(roundLength); !goesOn || t.causes == nil || now.Sub(t.waiting) > perAnswer { // switches may soon answer again
 			l.tests = slices.DeleteFunc(l.tests, func(other *test) bool { return other == t })
 			l.end(t)
 		}

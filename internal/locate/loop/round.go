@@ -31,7 +31,7 @@ type posting struct {
 // begin orders a test's next round. It reports false if there are too few five-tuples for one.
 func (l *Loop) begin(t *test, silence time.Duration) bool {
 	r := &round{rows: l.choose(t, silence), began: l.now, timed: true}
-	if len(r.rows) < leastHarmed {
+	if len(r.rows) == 0 || len(r.rows) < leastHarmed && t.causes == nil {
 		l.release(r)
 		return false
 	}
