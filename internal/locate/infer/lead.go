@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"dropsight/internal/locate/route"
-	"dropsight/internal/topology"
 )
 
 // lead returns how much better one explanation is than another. They differ in the old and the fresh faults.
@@ -84,31 +83,6 @@ func major(faults []*fault) []*fault {
 		most = max(most, f.hits)
 	}
 	return slices.DeleteFunc(slices.Clone(faults), func(f *fault) bool { return f.hits < little*most })
-}
-
-// spanned reports whether a fault is at a switch whose traffic nearly all crosses some others. Only their rates could then
-// show that it is healthy, and those are as far off as the loads, which a polarized hash skews several times over.
-func (s *search) spanned(f *fault, others []*fault) bool {
-	const nearlyAll = 0.8
-	if f.site.Kind != route.Switch || s.hole(f) || len(others) < 2 {
-		return false
-	}
-	trains := 0.0
-	for _, g := range others {
-		if s.alike(f, g) && s.within(g.site, f.site.Device) {
-			trains += g.rotation
-		}
-	}
-	return trains >= nearlyAll*f.rotation*s.spared(f)
-}
-
-// within reports whether all of a site's traffic passes a switch.
-func (s *search) within(site route.Site, d topology.DeviceID) bool {
-	if site.Kind != route.Link {
-		return site.Kind > route.Cable && site.Kind != route.Everywhere && site.Device == d
-	}
-	at := func(l topology.LinkID) bool { return s.Fabric.Links[l].From == d || s.Fabric.Links[l].To == d }
-	return at(site.Link) || slices.ContainsFunc(s.Fabric.Twins(site.Link), at)
 }
 
 // selective reports whether a fault is a switch that takes the whole of a few trains.

@@ -48,6 +48,12 @@ func (s *search) picking(f *fault) bool {
 	return picks
 }
 
+// picksFew reports whether a fault spares more pairs than late reports would make it seem to.
+func (s *search) picksFew(f *fault) bool {
+	const telling = 0.7
+	return s.picking(f) && s.picks[f.column].part <= telling
+}
+
 // fitBest is fit, for a fault that may pick pairs.
 func (s *search) fitBest(site route.Site, from []run) *fault {
 	even := s.fit(site, from)
@@ -99,6 +105,9 @@ func (s *search) fitPicking(even *fault) *fault {
 	}
 	s.picks[f.column] = p
 	cost := (pickPenalty + p.cost) * f.weight
+	if s.atHost(f.site) { // that takes a fault in its switch's port, or its host's
+		cost += s.Penalty * f.weight
+	}
 	f.penalty, f.cost, f.gain = f.penalty+cost, f.cost+cost, f.gain-cost
 	return f
 }
@@ -184,39 +193,4 @@ func (s *search) pickedCredit(f *fault, p pick, v interval.Interval, confirmed f
 	}
 	doubted := min(max(1-(confirmed-vouched)/(1-part), 0), 1)
 	return f.weight * (doubted*p.spared - f.plain*math.Log(max(vouched/part, min(sum(f.raw)/p.part, 1))))
-}
-
-// echoes reports whether a fault keeps to the pairs that another picks. Its hits are then that one's, whatever their traces say.
-func (s *search) echoes(f *fault) bool {
-	const nearlyAll, telling = 0.9, 0.7
-	return slices.ContainsFunc(s.faults, func(g *fault) bool {
-		p, ok := s.picks[g.column]
-		if !ok || p.part > telling || g.hits < f.hits || !s.alike(f, g) || s.strayed(g) {
-			return false
-		}
-		picked, theirs := map[ends]bool{}, 0.0
-		for _, pr := range p.pairs {
-			picked[pr.hit.ends()] = pr.picked
-		}
-		f.each(func(e *entry) {
-			if picked[s.Hits[e.hit].ends()] {
-				theirs += float64(e.w) * f.harm(e) / (s.intensity[e.hit] + f.harm(e))
-			}
-		})
-		return theirs >= nearlyAll*f.hits
-	})
-}
-
-// strayed reports whether more of a fault's traces avoid it than route changes would explain.
-func (s *search) strayed(f *fault) bool {
-	const most = 0.3
-	var strays, traced float64
-	f.each(func(e *entry) {
-		if e.p > 0 && s.Hits[e.hit].Traced() {
-			if traced++; e.stray {
-				strays++
-			}
-		}
-	})
-	return strays > most*traced
 }

@@ -64,3 +64,33 @@ func TestASwitchIsNotSplitIntoItsLinksOverUnevenLoads(t *testing.T) {
 		t.Errorf("it gave %q; want no link named", got)
 	}
 }
+
+// Each of these is also what one fault gives where a link's load is off.
+func TestPartsOfWhatMayBeOneFaultAreNotNamed(t *testing.T) {
+	const host = "host-0-0-0-0>tor-0-0-0"
+	for want, harm := range map[string]func(w *world){
+		"shortlist shortlist": func(w *world) { // most of a switch's traffic
+			w.harm(infer.Few, 0.3, 1, 4, "spine-0-0-0>agg-0-0-0")
+			w.harm(infer.Few, 0.3, 1, 4, "spine-0-0-0>agg-0-1-0")
+		},
+		"shortlist " + uplink: func(w *world) { // hits that may have crossed an uplink whose own are traced
+			w.harm(infer.Few, 0.3, 1, 4, uplink)
+			untrace(w.harm(infer.Few, 0.5, 1, 5, host))
+		},
+	} {
+		w := newWorld(t, 0)
+		if harm(w); strings.Join(w.explain(), " ") != want {
+			t.Errorf("it gave %q; want %q", w.explain(), want)
+		}
+	}
+}
+
+// The uplinks' traces are of a few hits only, and their loads say that they cannot have lost so many.
+func TestARacksSwitchIsNotNamedForHitsThatKeptToOneUplink(t *testing.T) {
+	w := newWorld(t, 0)
+	untrace(w.harm(infer.Few, 0.3, 1, 4, "tor-0-0-0"))
+	w.harm(infer.Few, 0.03, 1, 4, "tor-0-0-0", "agg-0-0-0")
+	if got := w.explain(); !slices.Equal(got, []string{"shortlist"}) {
+		t.Errorf("it gave %q", got)
+	}
+}

@@ -6,7 +6,6 @@ import (
 
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
-	"dropsight/internal/topology"
 )
 
 // rivals returns the sites of the explanations without f that are within the margin of the best:
@@ -59,8 +58,7 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		return !beyond && s.lead(difference, old, fresh) < margin
 	}
 	for _, site := range sites {
-		// Counts by which it harms more trains than there were cannot clear a switch that its hits passed.
-		if site.Kind == route.Switch && site != f.site && sum(f.raw) > s.Slack && !s.hole(f) && s.covers(site, f) {
+		if s.mayBePartOf(f, site) {
 			rivals = append(rivals, site)
 		} else if s.merge(f, site, func() bool {
 			old := slices.DeleteFunc(slices.Clone(was.faults), func(g *fault) bool { return slices.Contains(s.faults, g) })
@@ -89,14 +87,14 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		}
 		s.restore(was.faults)
 	}
-	if link := &s.Fabric.Links[f.site.Link]; f.site.Kind == route.Link && s.Fabric.HostLink(f.site.Link) && s.picking(f) {
-		for _, d := range [...]topology.DeviceID{link.From, link.To} { // a cable cannot tell addresses apart, but its switch can
-			if !s.Fabric.Devices[d].Host {
-				rivals = append(rivals, route.Site{Kind: route.Switch, Device: d})
-			}
-		}
+	if s.atHost(f.site) && s.picking(f) { // a cable cannot tell addresses apart, but its switch can
+		rivals = append(rivals, slices.DeleteFunc(s.Fabric.Around(f.site.Link), func(site route.Site) bool { return site.Kind != route.Switch })...)
 	}
-	return distinct(rivals)
+	return distinct(slices.Concat(rivals, s.feeders(f), s.funnels(f)))
+}
+
+func (s *search) atHost(site route.Site) bool {
+	return site.Kind == route.Link && s.Fabric.HostLink(site.Link)
 }
 
 // spared returns the share of a faint fault's exposure that lost no run of probes to another. Only such a train can show a faint loss.

@@ -257,9 +257,6 @@ func (s *search) grow(sites []route.Site, barred *fault) (grew bool) {
 
 // needed reports whether a fault pays for itself even if the others' rates are off by the slack. One that does not would only fit noise.
 func (s *search) needed(f *fault) bool {
-	if s.echoes(f) {
-		return false
-	}
 	doubted, penalty := s.doubtsMemory(f), f.penalty
 	if f.known && slices.ContainsFunc(s.faults, func(g *fault) bool { return g.known && s.alike(f, g) && s.covers(g.site, f) }) {
 		penalty += s.Continued * f.weight // the finding's fault is that other one
