@@ -3,6 +3,7 @@ package loop
 import (
 	"math"
 	"slices"
+	"time"
 
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
@@ -32,12 +33,13 @@ func (tr *trial) mayPickPairs() bool {
 	})
 }
 
-// harmsOthers reports whether there have just been hits through a switch that kept off the place.
+// harmsOthers reports whether there have lately been hits through a switch that kept off the place.
 func (tr *trial) harmsOthers(site route.Site) bool {
+	const lately = 5 * time.Second // a worse fault may have hidden them since
 	others := map[*pool.Hit]bool{}
 	for _, link := range tr.Fabric.Members(site) {
 		for _, h := range tr.links[link].hits {
-			if tr.now.Sub(h.At) < SpellGap && tr.oddsAt(link, h.At) >= tr.bar && tr.Fabric.Crosses(route.LinkSite(tr.link), h.Route) == 0 {
+			if tr.now.Sub(h.At) < lately && tr.oddsAt(link, h.At) >= tr.bar && tr.Fabric.Crosses(route.LinkSite(tr.link), h.Route) == 0 {
 				others[h] = true
 			}
 		}
