@@ -21,7 +21,7 @@ const shortList = 4
 // suspects returns the links to publish for a finding.
 func (t *Tracker) suspects(f *finding) []topology.LinkID {
 	const often = 0.2
-	if f.form != shortlist || t.twins(&f.place) || f.total.hole() && !f.critical {
+	if f.form != shortlist || t.twins(&f.place) || f.total.hole() && !f.critical || t.atOneSwitch(f) {
 		return f.links
 	}
 	all := place{links: slices.Clone(f.links)}

@@ -67,7 +67,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			continue
 		}
 		f := t.listing(p.Kind, v)
-		if f == nil && t.remnant(v, own, hits[0].At) {
+		if (f == nil || !f.named()) && t.remnant(v, own, hits[0].At) {
 			continue
 		}
 		if f != nil && f.fainterRelapse(v, own) {
