@@ -42,6 +42,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [veto](veto.md) | A place stays listed until a measurement clears it |
 | [first-loss](first-loss.md) | When a fault began, and whose its hits are |
 | [route-changes](route-changes.md) | Partial loss while routes move, or beside a heavier fault |
+| [picked-pairs](picked-pairs.md) | Faults that pick pairs of hosts; a switch or its links |
 | [locator-exposure](locator-exposure.md) | Each link's traffic, from what agents measured |
 | [locator-sampling](locator-sampling.md) | Weighing a storm on a sample |
 | [locator-findings](locator-findings.md) | Which finding gets a hit |
