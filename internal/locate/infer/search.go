@@ -84,7 +84,11 @@ func (s *search) restore(faults []*fault) {
 // explain adds faults greedily. A greedy choice can be one wide fault in place of several narrow ones,
 // or can hide another among its hits, so each is then tried against the best set without it.
 func (s *search) explain() {
-	tried := map[route.Site]bool{}
+	type sort struct { // a switch that picks pairs can stand in for several unlike faults at once
+		site  route.Site
+		picks int // its commonest class from 1 on, or 0 if it is even
+	}
+	tried := map[sort]bool{}
 	for range rounds {
 		before := slices.Clone(s.faults)
 		s.grow(s.candidates(), nil)
@@ -96,8 +100,12 @@ func (s *search) explain() {
 				}
 				f = s.faults[i] // it has been fitted again
 			}
-			if !tried[f.site] {
-				tried[f.site] = true
+			key := sort{site: f.site}
+			if s.picking(f) {
+				key.picks = 1 + slices.Index(f.rate[:], slices.Max(f.rate[:]))
+			}
+			if !tried[key] {
+				tried[key] = true
 				s.improve(f)
 			}
 		}
