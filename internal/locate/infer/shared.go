@@ -40,7 +40,9 @@ func (s *search) mayBePartOf(f *fault, whole route.Site) bool {
 	}
 	sites, joined := []route.Site{f.site}, false
 	for _, g := range others {
-		if alike := s.alike(f, g); (alike || sum(g.raw) > most) && s.within(g.site, whole.Device) {
+		// Stale traces make a sibling seem at fault too, but only for moments.
+		alike := s.alike(f, g) && g.plain >= f.plain/4 && g.rotation >= much*f.rotation
+		if (alike || !s.alike(f, g) && sum(g.raw) > most) && s.within(g.site, whole.Device) {
 			sites, joined = append(sites, g.site), joined || alike
 		}
 	}
