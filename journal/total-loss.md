@@ -7,7 +7,7 @@ Yet a total loss is nearly free to test: 16 probes say whether a five-tuple is l
 
 ## Decision
 
-Whole lost trains start an [inquiry](../docs/locating.md#inquiries). `locate/deduce` finds the fewest faults that every lost five-tuple may have met and no delivered one crossed.
+Whole lost trains start an [inquiry](../docs/inquiries.md). `locate/deduce` finds the fewest faults that every lost five-tuple may have met and no delivered one crossed.
 **How many** are lost is no evidence for a place. Counts can only raise a doubt, and a doubted outage is left to the search.
 
 ## Options
@@ -44,7 +44,6 @@ It took 14 s before most of a placed outage's five-tuples were no longer repeate
 - Letting a fault begin in any round for free. It could then begin just after the five-tuple that cleared it.
 - Giving an outage every earlier hit on its paths. It took those of the fault before it. It now goes back only while its hits follow each other closely.
 - Trusting a link that nothing crosses. One that routes have left can never be cleared, and fits any five-tuple without a trace. It needs traces that lead up to it, or most of its surveyed five-tuples lost.
-- That a dead port on a noisy start was the locator's miss. The first plan for the noise made every host grow its ring at once, and that deaf moment excused 2.1 s of lost trains. The ring now waits for their verdicts.
 
 ## Left open
 

@@ -16,6 +16,12 @@
 //	loop        counts warnings by link, and has agents test the suspects on those five-tuples
 //	finding     opens harm for a link that a test has named
 //
+// So does a train that is lost whole, if the loss is still on (holes.go):
+//
+//	hole        has agents send volleys on many five-tuples, and watches the outages that they show
+//	deduce      says where the lost ones die
+//	finding     lets an outage overrule the search
+//
 // Trouble on hosts goes through hosthealth instead. No planned rate enters any of it.
 package locate
 
