@@ -1,0 +1,22 @@
+package finding
+
+import (
+	"testing"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/survey"
+)
+
+// Routes moved it onto the link after its survey.
+func TestAFiveTupleThatWasHarmedIsNotGivenAsClean(t *testing.T) {
+	d := newDesk(t)
+	f, beside := d.finding(d.place(uplink), d.hits(overUplink, 20, 1, 0)), d.hits(overSibling, 1, 1, 1)[0]
+	clean := []*survey.Path{{Tuple: beside.Tuple, Trace: *beside.Path, Route: beside.Route}}
+	if !d.clear(new(api.Finding), d.link(hostLink), f, clean) {
+		t.Error("an unharmed five-tuple does not clear the host's link")
+	}
+	d.testLosses = append(d.testLosses, beside)
+	if out := new(api.Finding); d.clear(out, d.link(hostLink), f, clean) {
+		t.Errorf("%v is clean, although a test lost its probes", out.CleanTuples)
+	}
+}
