@@ -35,6 +35,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 	parts := map[route.Site]bool{} // each has been shown to be at fault, although its hits look like its siblings'
 	for _, v := range all {
 		t.deferToTest(&v, all, hits)
+		v.Rivals = t.withoutOwnCables(&v)
 		v.Rivals = t.withoutLiveCable(&v, hits)
 		links := t.split(v, hits, now)
 		for _, part := range links {

@@ -105,6 +105,20 @@ func (t *Tracker) deadSiblings(v *infer.Verdict, now api.Instant) []topology.Lin
 	return nil
 }
 
+// withoutOwnCables returns a dead switch's rivals, less those of its cables that could not have taken its trains alone.
+// Several of them at one moment are the switch's doing.
+func (t *Tracker) withoutOwnCables(v *infer.Verdict) []route.Site {
+	const dead, alone = 0.75, 0.8
+	if v.Site != (route.Site{Kind: route.Switch, Device: v.Site.Device}) || v.Rate[infer.Whole] < dead {
+		return v.Rivals
+	}
+	all := t.Meter.PresumedTrains(v.Site, v.Hull())
+	return slices.DeleteFunc(slices.Clone(v.Rivals), func(s route.Site) bool {
+		link := &t.Fabric.Links[s.Link]
+		return s.Kind == route.Cable && (link.From == v.Site.Device || link.To == v.Site.Device) && t.Meter.PresumedTrains(s, v.Hull()) < alone*min(v.Rate[infer.Whole], 1)*all
+	})
+}
+
 // namedDead returns those of the links that findings name as black holes around v.
 func (t *Tracker) namedDead(links []topology.LinkID, v interval.Interval) []topology.LinkID {
 	return slices.DeleteFunc(slices.Clone(links), func(l topology.LinkID) bool {
