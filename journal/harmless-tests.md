@@ -33,6 +33,8 @@ A trace of the scheduler showed agents waiting 100 to 300 ms behind a collector'
 
 The first five together took the labels in real random runs from 31% to 1 of 26, and the 74 small scenarios to none.
 
+With all that follows too, 44 fresh real random runs had no such label, and no `delay` on a healthy link.
+
 A host's offer also follows the time that its routine sends take, waits included. That is for real NICs, where software segmentation costs 1 to 2 µs a probe, and has not been measured on one.
 
 ## Two cores
