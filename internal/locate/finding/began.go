@@ -198,6 +198,7 @@ func (s *onset) rivalChance(h *pool.Hit) (chance float64) {
 // and half as many as are due will do. If they are few and all crossed the place, although its hits seldom do, they are not its own.
 func (s *onset) on(c source, h *pool.Hit) float64 {
 	const due, few = 4, 32 // on either side, and in all
+	const coincidence = 0.01
 	pace := max(c.pace, 1)
 	near := interval.At(h.At).Widen(max(time.Duration(due/pace*float64(time.Second)), settling))
 	index := func(at api.Instant) int {
@@ -214,7 +215,23 @@ func (s *onset) on(c source, h *pool.Hit) float64 {
 	if len(around) <= few && count(around, crosses) == len(around) {
 		chance *= math.Pow(float64(count(c.typical, crosses)+1)/float64(len(c.typical)+1), float64(others))
 	}
+	// Nor is it likely to have come back, for a few hits, just as the place began to lose them too.
+	if len(around) > 0 && len(around) <= few && 2*count(around, crosses) > len(around) && c.briefReturn(index(near.From)) {
+		chance *= coincidence
+	}
 	return chance
+}
+
+// briefReturn reports whether a hit, by its index, is from a later spell than the fault's first, and one with too few hits to stand by itself.
+func (c source) briefReturn(i int) bool {
+	first, last := i, i
+	for first > 0 && last-first < enoughHits && c.hits[first].At.Sub(c.hits[first-1].At) < seekBefore {
+		first--
+	}
+	for last+1 < len(c.hits) && last-first < enoughHits && c.hits[last+1].At.Sub(c.hits[last].At) < seekBefore {
+		last++
+	}
+	return first >= enoughHits && last-first < enoughHits
 }
 
 // earlierFault returns the first of the finding's hits before a time, if those can only be its place's, and go on for a while.

@@ -84,6 +84,11 @@ func TestAFindingBeginsWithItsFaultsFirstLoss(t *testing.T) {
 			d.fault(hostLink, 15, d.hits(overSibling, 30, 1, 2), first)
 			return floor(d)
 		}},
+		"likewise, and all of that one's traffic crosses it": {9.45, func(d *desk) *finding {
+			first := slices.Concat(d.hits(overUplink, 1, 1, 9.45), d.hits(overUplink, 1, 1, 9.5), d.hits(overUplink, 1, 1, 9.6), d.hits(overUplink, 1, 1, 9.7))
+			d.fault(downlink, 15, d.hits(overUplink, 30, 1, 2), first)
+			return floor(d)
+		}},
 		"its port got worse": {8, func(d *desk) *finding {
 			return d.fault(uplink, 400, d.hits(overUplink, 30, 1, 8), d.hits(overUplink, 800, 40, 10))
 		}},
