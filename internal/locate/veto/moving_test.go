@@ -285,3 +285,19 @@ func TestHitsThatNearlyAllComeFromOneRackKeepItsLinkListed(t *testing.T) {
 	r.hits(8, nil, "tor-0-0-2>agg-0-0-1")
 	r.stays(uplink, true)
 }
+
+// The storm has left few answers, and they came at one moment.
+func TestOneBunchOfTracesLeadsRoundAStormToAHostsLink(t *testing.T) {
+	for _, rerouted := range []bool{false, true} {
+		r := newRig(t)
+		r.surveys(25)
+		r.claim = r.claimOf(ownLink, floor)
+		r.claim.Rerouted = rerouted
+		o := r.other(sibling, 0.2, 200)
+		r.hits(60, unanswered, ownLink, sibling)
+		r.hits(6, func(h *pool.Hit) { h.At, h.Path.At = at(21), at(21.04) }, ownLink, uplink)
+		if got := r.Check(r.claim, []veto.Claim{o}, nil); got.Covered != rerouted {
+			t.Errorf("rerouted %v: the ruling is %+v", rerouted, got)
+		}
+	}
+}

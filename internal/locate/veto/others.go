@@ -47,6 +47,11 @@ func (c *check) independent(all []witness, others []Claim) (own []witness) {
 		}
 		own = append(own, all[i])
 	}
+	// No route change gathers a fault's hits on one host's link, so a few traces will do there, whenever they were made.
+	if at := c.Sites[0]; !c.Whole && !c.Rerouted && at.Kind == route.Link && c.Fabric.HostLink(at.Link) && len(round) > faintMoments &&
+		!slices.ContainsFunc(others, func(o Claim) bool { return o.Rate >= total }) {
+		return own
+	}
 	var led moments
 	stale := c.bunched(round, others)
 	for i := range round {
