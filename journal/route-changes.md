@@ -17,6 +17,7 @@ One route change makes all those of the moment before it wrong. What so few trac
 | Name a doubtful place only once it has passed the veto for 1 s | Kept. Verdicts on the first part of a backlog did not last. It costs those findings 1 s |
 | Hold back a verdict whose weights are later than its harm | Built and removed: no run showed a gain |
 | Set bunches of stale traces aside before the search | Built and removed: no gain on a lossy switch with about 7 true traces and 13 stale ones |
+| Let a host's link need no slack beside a faint switch, whose share of it is known | Built and removed: the run it was for got one verdict, which did not last |
 | Weights kept by time; hops inferred from silence | Not built |
 
 None of the losers was committed on its own.
@@ -45,3 +46,4 @@ Those two were then mended, so they no longer count as fresh. The changes were m
 
 - Faults on both of a rack's downlinks, while its other host is stopped, look like one on the host's link.
 - A lossy switch whose routes return twice during the fault stays a list.
+- A floor fault on a host's link can go unreported beside a lossy switch that gives that link as many hits. The search allows for the switch's rate being off by a factor of two.
