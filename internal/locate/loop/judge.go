@@ -256,8 +256,12 @@ func (tr *trial) doubt(lead float64) string {
 	if len(routine) == 0 {
 		return "no warning"
 	}
+	began := routine[0].At
+	if tr.heavy() { // it would have given more than one warning, and that may be the baseline's
+		began = routine[min(1, len(routine)-1)].At
+	}
 	lasts := slices.ContainsFunc(tr.witnesses, func(s sample) bool {
-		return s.short > 0 && s.firstLoss.Sub(min(routine[0].At, first))+time.Duration(s.short/s.trains*float64(roundLength)) > longestBurst
+		return s.short > 0 && s.firstLoss.Sub(min(began, first))+time.Duration(s.short/s.trains*float64(roundLength)) > longestBurst
 	})
 	switch {
 	case tr.floorOdds(harmlessRate) < overHarmless || tr.floorOdds(0)+min(tr.oddsAt(tr.link, routine[len(routine)-1].At), overBaseline/2) < overBaseline:
@@ -277,6 +281,8 @@ func (tr *trial) doubt(lead float64) string {
 	}
 	return ""
 }
+
+func (tr *trial) heavy() bool { return ownRate(tr.witnesses) >= heavyFrom*floorRate*tr.trainLength }
 
 // plain returns the witnesses whose losses are not mostly another fault's.
 func (tr *trial) plain() []sample {
@@ -317,10 +323,9 @@ func (tr *trial) widelySeen(routine []*pool.Hit) bool {
 		}
 		senders[s.Route.Src], receivers[s.Route.Dst] = true, true
 	}
-	faint := ownRate(tr.witnesses) < heavyFrom*floorRate*tr.trainLength
 	// Switches answer few traces, and those of warnings may have had the answers. They show as well that the link is in use.
 	// Heavy loss may be a switch's, which rows with stale paths would hide. But then harm would not go by their paths.
-	believed := faint || tr.followed() >= FollowFrom
+	believed := !tr.heavy() || tr.followed() >= FollowFrom
 	for _, h := range routine {
 		if believed && !h.Retest && float64(tr.Fabric.Crosses(route.LinkSite(tr.link), h.Route))*tr.ways >= route.Certain && h.Route.Traced() && h.Path.At > tr.witnesses[0].at.Add(roundLength) {
 			confirmed++
