@@ -37,6 +37,8 @@ type Tracker struct {
 	Doubtful func(*pool.Hit) bool
 	// Unweighed reports whether the hits of a flip's time are waiting to be weighed.
 	Unweighed func(*pool.Hit) bool
+	// LossesOn returns the hits on a five-tuple, whichever finding has them. It may be nil.
+	LossesOn func(api.Tuple) []*pool.Hit
 	// Critical is the loss rate from which a finding is critical.
 	Critical float64
 	// Untraced says that traces do not show the paths that probes take.

@@ -126,7 +126,8 @@ func (t *Tracker) clear(out *api.Finding, rival topology.LinkID, f *finding, cle
 	clean = slices.DeleteFunc(slices.Clone(clean), func(s *survey.Path) bool {
 		harmed := func(h *pool.Hit) bool { return h.Tuple == s.Tuple && f.total.during.Holds(h.At) } // routes may have moved it
 		return t.Fabric.Crosses(route.LinkSite(rival), s.Route) < route.Certain || t.crosses(&f.place, s.Route) > 0 || slices.Contains(out.Tuples, s.Tuple) ||
-			s.Moved || slices.ContainsFunc(t.testLosses, harmed) || slices.ContainsFunc(f.hits, harmed)
+			s.Moved || slices.ContainsFunc(t.testLosses, harmed) || slices.ContainsFunc(f.hits, harmed) ||
+			t.LossesOn != nil && slices.ContainsFunc(t.LossesOn(s.Tuple), harmed)
 	})
 	slices.SortStableFunc(clean, func(a, b *survey.Path) int { return cmp.Compare(off(a).Abs(), off(b).Abs()) })
 	other := slices.IndexFunc(clean, func(s *survey.Path) bool { return off(s) < 0 != (off(clean[0]) < 0) && off(s).Abs() < just })
