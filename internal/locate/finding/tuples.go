@@ -58,7 +58,8 @@ func (t *Tracker) describeTuples(out *api.Finding, f *finding) {
 	if f.form == oneLink || f.form == shortlist && t.twins(&f.place) {
 		shown := t.shownClean(f)
 		for _, l := range shared {
-			if !f.has(l) && len(out.CleanTuples) < MaxTuples && !t.clear(out, l, f, shown) && !t.clear(out, l, f, t.Surveys.Across(l)) {
+			if !f.has(l) && len(out.CleanTuples) < MaxTuples && !t.clear(out, l, f, t.drawnAfter(f, l)) &&
+				!t.clear(out, l, f, shown) && !t.clear(out, l, f, t.Surveys.Across(l)) {
 				f.uncleared = append(f.uncleared, l)
 			}
 		}
@@ -137,6 +138,27 @@ func (t *Tracker) clear(out *api.Finding, rival topology.LinkID, f *finding, cle
 		}
 	}
 	return len(clean) > 0
+}
+
+// drawnAfter returns the five-tuples across a link that were first drawn after a fault, on ways that were open during it, if routes changed then.
+// Surveyed five-tuples are sent on again, so routes may have moved an earlier one onto the fault for a while.
+func (t *Tracker) drawnAfter(f *finding, l topology.LinkID) []*survey.Path {
+	if !t.unsettled(f) {
+		return nil
+	}
+	all, during := t.Surveys.Across(l), f.total.during
+	return slices.DeleteFunc(slices.Clone(all), func(s *survey.Path) bool {
+		older := func(o *survey.Path) bool { return o.Tuple == s.Tuple && o.Trace.At < s.Trace.At }
+		open := func(o *survey.Path) bool { return during.Holds(o.Trace.At) && sharesTrunk(o.Route, s.Route) }
+		return s.Chosen || s.Trace.At.Sub(during.Until) < settling || slices.ContainsFunc(all, older) || !slices.ContainsFunc(all, open)
+	})
+}
+
+// sharesTrunk reports whether two routes take the same links between switches, but for the last.
+func sharesTrunk(a, b route.Route) bool {
+	return !slices.ContainsFunc(b.Way.Links, func(c route.Crossing) bool {
+		return int(c.Into) < b.Way.Switches-1 && a.Way.P(c.Link) < route.Certain
+	})
 }
 
 func (t *Tracker) describePath(tuple api.Tuple, p *api.Path, r route.Route, clean bool) api.Route {
