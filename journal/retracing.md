@@ -32,7 +32,7 @@ Other rules came out of the same runs:
 - A cable gets that allowance only if it lost both ways each time. It had been pooling single bursts on its neighbours.
 - A cable that works as soon as its loss ends costs 5, and a black hole that spares most trains, or most of the time, costs a second fault. Every switch on the way had been a rival of a host's flapping link.
 - Once routes have left a dead cable or switch, its trains are not weighed again. Links have one weight for all times, so the sibling was named 10 s later.
-- While a test runs, hits leave a switch that has stopped answering to it. With that, and verdicts that defer to a tested link, `dead-switch-in-a-failover` went from 0 of 4 timings to about two thirds.
+- While a test runs, hits leave a switch that has stopped answering to it. With that, and verdicts that defer to a tested link, `dead-switch-in-a-failover` went from 0 of 4 timings to about two thirds. In the rest, a test has too few five-tuples whose paths are known, or none that a switch will trace again. Spacing out the traces of hits that keep getting one answer made that worse: 2 of 8.
 
 ## Wrong guesses
 
