@@ -98,6 +98,15 @@ func TestAFaultIsReportedAlthoughOneInSeriesHoldsMostOfItsHits(t *testing.T) {
 	}
 }
 
+func TestOneMergedHitOfABacklogOpensNoFinding(t *testing.T) {
+	d := newDesk(t)
+	hits := d.hits(overUplink, 1, 50, 0)
+	hits[0].Trains, hits[0].Sent, hits[0].Until = 50, 50*128, at(10)
+	if f := d.settle(uplink, hits); f != nil {
+		t.Errorf("it is %+v", f)
+	}
+}
+
 func TestALinkThatATestNamedKeepsItsHitsBesideAnotherInSeries(t *testing.T) {
 	d := newDesk(t)
 	tested, other := d.hits(overUplink, 10, 1, 0), d.hits(overUplink, 60, 1, 0.5)
