@@ -27,6 +27,7 @@ Each failure was printed with the truth's first five losses beside the hits arou
 | **Receivers time a test's first three short trains and report them; the start is the change point of all loss across the place** | 52 wrong in the same runs. Timings moved, so some of that is luck |
 | With the last train judged, a last word on weak evidence, and leading blips left out | None wrong in 80 other runs; `main-job` 12 of 12 |
 | Of two likely first losses within 250 ms that surely crossed the place, the earlier | Mended all four fixed scenarios that had failed in one variant of five, beside another floor fault. Beside a storm the time can now be up to 250 ms early |
+| A few hits of a fault that had ended, just as another begins on its path, count as that other's | `main-job` from 11 of 12 to 12 of 12 |
 
 The change point is a cumulative sum. Each loss that may have crossed the place adds the log of how much likelier the fault makes it, given the other findings' faults. Time takes away the fault's pace.
 Who owns a hit does not matter, so the time is right even where the counts are not. The scan stops at the first spell that stands out, so it costs about a second of hits.
@@ -55,3 +56,8 @@ A pool of runs with two faults on adjacent links, 2 to 8 s apart, left 8 of 416 
 
 80 runs with one to three leaders killed, paused or cut off around each of two faults missed none. A leader under 15 s old used to set the mark for the next replay back to where its own had begun,
 so a row of brief leaders each read 25,000 reports more than they needed. It now leaves the mark where it found it.
+
+The history lab found one more case, in 2 of 3 runs with five nodes. A new leader began to read in the middle of a day's backlog, weighed one merged hit without the other hosts' tallies, and listed 67 links.
+One merged hit now opens nothing.
+
+What is left: a floor fault beside a heavy one, whose first hits get no trace, is timed late (`collectors/power-loss`, 1 variant of 12). Nothing that the leader has tells those hits from the heavy fault's.
