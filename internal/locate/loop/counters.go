@@ -205,7 +205,7 @@ func (l *Loop) suspect(h *pool.Hit) *test {
 	if links = links[:min(len(links), mostSuspects)]; len(links) == 0 {
 		return nil
 	}
-	return &test{suspects: links, tested: slices.Clone(links), alarm: h.Route, waiting: l.now, heavy: h.Class() != infer.Few}
+	return &test{leads: map[route.Site]float64{}, suspects: links, tested: slices.Clone(links), alarm: h.Route, waiting: l.now, heavy: h.Class() != infer.Few}
 }
 
 // accounts reports whether a test under way has found a fault on a hit's path.

@@ -61,9 +61,11 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 		if f.link == nil {
 			lead, rivals := l.lead(m, best, []*cause{f.cause})
 			slog.Debug("test", "site", l.Fabric.Label(f.site), "round", t.rounds, "lead", int(lead), "rivals", l.Fabric.Label(rivals...))
-			if lead < overRivals {
+			// No five-tuple may tell a switch from all of its ports, and other faults are waiting for the hosts.
+			if before, again := t.leads[f.site]; lead < overRivals && (!again || t.rounds <= undecidedRounds || math.Abs(lead-before) >= 1) {
 				t.keepLinks(l, append(slices.Clip(rivals), f.site))
 			}
+			t.leads[f.site] = lead
 			continue
 		}
 		tr := l.newTrial(f.site.Link, m, best)

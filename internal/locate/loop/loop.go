@@ -97,6 +97,7 @@ type test struct {
 	tested   []topology.LinkID                // the suspects that it began with
 	alarm    route.Route                      // of the warning that began it
 	rivals   map[topology.LinkID][]route.Site // of its suspects, as far as it knows them
+	leads    map[route.Site]float64           // of the wider sites that it has found, as of their last rounds
 	causes   []Belief                         // of its losses, that it has not named
 	around   []Belief                         // the whole of its last explanation, but for what findings name
 	heavy    bool
