@@ -39,6 +39,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [locator-model](locator-model.md) | One likelihood in place of a rule for each case |
 | [directed-tests](directed-tests.md) | Naming a link by testing it, while the fault is on |
 | [one-explanation](one-explanation.md) | All tests share one explanation, and aim at what it leaves open |
+| [long-lists](long-lists.md) | What a long shortlist has when its clearings cannot be trusted |
 | [total-loss](total-loss.md) | Measuring a black hole while it is on, and letting no count name its place |
 | [veto](veto.md) | A place stays listed until a measurement clears it |
 | [first-loss](first-loss.md) | When a fault began, and whose its hits are |

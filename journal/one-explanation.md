@@ -33,9 +33,17 @@ On 191 runs that were not picked, the share went from 91.9% to 94.1%.
 | Any other fault may excuse a witness | A fault that picks five-tuples is then explained as one fault for each. One with under three pairs of hosts may excuse a quarter of the witnesses |
 | A warning that is traced across the link confirms stale rows | After a rehash, the stale rows hid a lossy switch, and a link out of it was named. That holds now only for faint loss |
 | A row that was not traced again is right unless another has moved | A rehash moves all at once, and the few traces may show none of it. Beside other trouble, the rows that were traced again must carry the name alone |
+| Routine losses at the tested rate show that a test's probes were lost, not late | On a host's link with 5e-5 of its own, 14 losses stood against 27 due, which is no answer. The share of warnings that come to nothing is one |
+| Dropping a test's traces leaves the switch's answers to the search | No run changed. The answers had gone to the first warnings |
 | Sibling ports always fail together cheaply | Then the one uplink before them can never be named. They are cheap only where a control could rule them out |
 
 The per-test judge is in 9f59859.
+
+## Where answers are scarce
+
+Five senders get five answers a second from a spine, and the first warnings use up the burst. Tests then had six harmed witnesses and clean controls, but no trace to confirm them.
+Later rounds now trace the harmed rows first, a test that has found a fault waits for answers, and a fault with one harmed row that seems to have stopped hands the test to that row's other links.
+`dead-switch-in-a-failover` went from 0 of 4 variants placed to 8 of 10.
 
 ## What is left
 
