@@ -68,7 +68,7 @@ func (l *Loop) choose(t *test, silence time.Duration) []*row {
 // addTraces asks again for the paths of harmed rows that switches have not confirmed. Where answers are scarce, those are worth most.
 func (c *chooser) addTraces() {
 	for _, old := range slices.Backward(c.earlier) {
-		if exact := c.exact(old.Route); old.count().Short > 0 && !(old.confirmed && exact) && len(c.rows) < leastHarmed && c.mayAsk(old) {
+		if exact := c.exact(old.Route); old.count().Short > 0 && (!old.confirmed || !exact) && len(c.rows) < leastHarmed && c.mayAsk(old) {
 			r := &row{Path: old.Path, survey: old.survey, forTrace: true}
 			if c.addBest([]*row{r}, c.trainLength, func(*row) float64 { return 0 }) && !exact {
 				r.ask = ^uint16(0)
