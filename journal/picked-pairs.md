@@ -31,6 +31,9 @@ On unseen runs the wrong names that were left had one shape. A link's load was o
 the links out of a lossy switch, or a rack's switch for the untraced hits of an uplink. More hits only make that surer. So `shared.go` lists such sites from the shape of the explanation, without the counts.
 A weighing that saw only a fault's last half second could also narrow its list to a name, and now cannot. These rules were added together, and not measured apart.
 
+Those rules, and the veto's pairs of lesser faults, then listed too much. Four changes together placed 295 of 338 where 287 were before, on 67 runs of CI's seed whose misses had been read, with no grave run among those or 82 others:
+a rival must not be one that the traces went round; the partner of a switch's own port is not listed; a switch's ports and their twins are not widened; and a cable of a bundle that traces tell apart has no twin in series.
+
 ## Wrong guesses
 
 | guess | what happened |

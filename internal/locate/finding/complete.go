@@ -21,7 +21,7 @@ const shortList = 4
 // suspects returns the links to publish for a finding.
 func (t *Tracker) suspects(f *finding) []topology.LinkID {
 	const often = 0.2
-	if f.form != shortlist || t.twins(&f.place) || f.total.hole() && !f.critical || t.atOneSwitch(f) {
+	if f.form != shortlist || t.twins(&f.place) || f.total.hole() && !f.critical {
 		return f.links
 	}
 	all := place{links: slices.Clone(f.links)}
@@ -29,6 +29,9 @@ func (t *Tracker) suspects(f *finding) []topology.LinkID {
 		if !f.total.hole() || f.perTrain < 0.5 {
 			all.add(t.Fabric.Twins(l)...)
 		}
+	}
+	if t.atOneSwitch(f) {
+		return all.links[:min(len(all.links), maxSuspects)]
 	}
 	hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64)
 	if len(f.links) <= shortList && (t.inLine(f.links, hits) || len(f.sites) > 0 && f.sites[0].Kind == route.Switch && !f.total.hole()) || f.total.hole() && len(f.sites) <= shortList && !slices.ContainsFunc(f.sites, scoped) || !t.troubled(f) {

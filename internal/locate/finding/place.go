@@ -77,7 +77,8 @@ func (t *Tracker) placeOf(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) pla
 	if v.Site.Kind == route.Link {
 		// Links in series that carry the same traffic are rivals, whatever the counts say.
 		for _, twin := range f.Twins(v.Site.Link) {
-			if site := route.LinkSite(twin); site != v.Site && f.Links[twin].From != f.Links[v.Site.Link].From && !slices.Contains(rivals, site) {
+			if site := route.LinkSite(twin); site != v.Site && f.Links[twin].From != f.Links[v.Site.Link].From && !slices.Contains(rivals, site) &&
+				(t.Untraced || !t.toldApart(twin, hits) && !t.toldApart(v.Site.Link, hits)) {
 				rivals = append(slices.Clip(rivals), site)
 			}
 		}
@@ -239,4 +240,12 @@ func spread(hits []*pool.Hit, n int) []*pool.Hit { return pool.Spread(hits, n) }
 
 func filter(hits []*pool.Hit, keep func(*pool.Hit) bool) []*pool.Hit {
 	return slices.DeleteFunc(slices.Clone(hits), func(h *pool.Hit) bool { return !keep(h) })
+}
+
+// toldApart reports whether traces of the hits show which of some parallel cables they took. A link in series with those is then no twin of one.
+func (t *Tracker) toldApart(l topology.LinkID, hits []*pool.Hit) bool {
+	members := t.Fabric.Parallel(l)
+	return len(members) > 1 && slices.ContainsFunc(spread(hits, 256), func(h *pool.Hit) bool {
+		return !h.Whole() && slices.ContainsFunc(members, func(m topology.LinkID) bool { return t.Fabric.Crosses(route.LinkSite(m), h.Taken()) >= route.Certain })
+	})
 }

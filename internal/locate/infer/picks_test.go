@@ -94,3 +94,19 @@ func TestARacksSwitchIsNotNamedForHitsThatKeptToOneUplink(t *testing.T) {
 		t.Errorf("it gave %q", got)
 	}
 }
+
+// Most of the hits are untraced, and may have crossed any switch with the other fault's.
+func TestASwitchThatTracesWentRoundIsNoRivalOfTwoFaults(t *testing.T) {
+	const other = "tor-0-0-1>agg-0-0-1"
+	w := newWorld(t, 0)
+	w.pick(0, 0.4, 1, 4, uplink)
+	w.harm(infer.Some, 0.5, 1, 4, other)
+	for i := range w.hits {
+		if i%8 != 0 {
+			untrace(w.hits[i:][:1])
+		}
+	}
+	if got := w.explain(); !slices.Equal(got, []string{uplink, other}) {
+		t.Errorf("it gave %q", got)
+	}
+}

@@ -21,7 +21,7 @@ func (s *search) dense(f *fault) bool {
 // mayBePartOf reports whether a fault may be only a part of one at a switch.
 func (s *search) mayBePartOf(f *fault, whole route.Site) bool {
 	const much, most = 0.4, 0.6
-	if whole.Kind != route.Switch || whole == f.site || !s.dense(f) || !s.covers(whole, f) {
+	if whole.Kind != route.Switch || whole == f.site || !s.dense(f) || !s.covers(whole, f) || s.avoids(f, whole) {
 		return false
 	}
 	if sum(f.raw) > s.Slack { // by these counts it harms more trains than there were
@@ -32,7 +32,9 @@ func (s *search) mayBePartOf(f *fault, whole route.Site) bool {
 		return g.site == f.site && s.alike(f, g) || g.plain < leastPicked || !s.hull(g).Meets(hull)
 	})
 	// Two faults alike through one switch, of which one picks pairs, may be one that picks them all.
-	if slices.ContainsFunc(others, func(g *fault) bool { return (s.picksFew(f) || s.picksFew(g)) && s.alike(f, g) && s.covers(whole, g) }) {
+	if slices.ContainsFunc(others, func(g *fault) bool {
+		return (s.picksFew(f) || s.picksFew(g)) && s.alike(f, g) && s.covers(whole, g) && !s.avoids(g, whole)
+	}) {
 		return true
 	}
 	if !s.within(f.site, whole.Device) || f.site.Kind == route.Link && s.Fabric.Has(whole, f.site.Link) { // that is at fault either way
@@ -51,6 +53,20 @@ func (s *search) mayBePartOf(f *fault, whole route.Site) bool {
 		harmed += s.Exposure.Presumed(site, hull.Middle())
 	}
 	return joined && harmed >= much*s.Exposure.Presumed(whole, hull.Middle())
+}
+
+// avoids reports whether most of a fault's traced hits went round a site. Its untraced ones may be far more, and may have crossed anything.
+func (s *search) avoids(f *fault, site route.Site) bool {
+	const enough = 5
+	var round, traced float64
+	f.each(func(e *entry) {
+		if h, own := &s.Hits[e.hit], f.harm(e)/s.intensity[e.hit]; h.Traced() {
+			if traced += own; s.Fabric.Crosses(site, h.Route) == 0 {
+				round += own
+			}
+		}
+	})
+	return round >= enough && 2*round > traced
 }
 
 // feeders returns the sites of the dense faults on whose untraced hits a fault stands. Theirs are traced far more often than its own,

@@ -167,11 +167,23 @@ func (c *check) accomplices(partial []suspect) (sites []route.Site) {
 	partial = partial[:min(len(partial), mostPaired)]
 	for i, a := range partial {
 		for _, b := range partial[:i] {
-			if !c.refuted(a, b) {
+			if c.refuted(a, b) {
+				continue
+			}
+			// If one of the two is a port of the claim's switch, the list has a faulty link without the other.
+			if ports := slices.DeleteFunc([]route.Site{a.site, b.site}, func(s route.Site) bool { return !c.ownPort(s) }); len(ports) > 0 {
+				sites = append(sites, ports...)
+			} else {
 				sites = append(sites, a.site, b.site)
 			}
 		}
 	}
 	slices.SortFunc(sites, route.Compare)
 	return slices.Compact(sites)
+}
+
+// ownPort reports whether a site is a link into or out of the switch that a claim of partial loss has first.
+func (c *check) ownPort(s route.Site) bool {
+	at, link := c.Sites[0], &c.Fabric.Links[s.Link]
+	return !c.Whole && at.Kind == route.Switch && s.Kind == route.Link && (link.From == at.Device || link.To == at.Device)
 }
