@@ -47,6 +47,7 @@ a rival must not be one that the traces went round; the partner of a switch's ow
 | In a test, only clean controls matter | Half of the controls were harmed, and four harmed witnesses then looked like a link |
 | A fault that keeps to another's picked pairs is that one's echo, and can be dropped | It kept a wrong wide fault from being split. With a guard for that, no case showed a gain. It was in 419d402, and is gone |
 | Any link with few traces stands on a sibling's hits | After a reroute the healthy sibling has only stale traces, and so the larger share. The rule is for sites that need no trace |
+| A switch that loses within its own pod clears the other pod's, however small that share of its hits | In the two runs that it was written for, the plan sent next to nothing within a pod. It changed none of 59 runs |
 
 None of the other losers was committed on its own.
 
@@ -55,3 +56,4 @@ None of the other losers was committed on its own.
 - A storm is sampled apart for traced and untraced hits, so pairs whose senders trace more seem to lose more. One switch is then fitted as several faults. It stays listed; the cure would be weights.
 - A heavy port beside a faint switch gets few traces, since faint losses may empty a sender's budget.
 - Picking under a tenth of a pair's trains is not fitted.
+- With two pods, or a pod of one rack, the plan may send nothing that tells a switch from its neighbours, and they are listed together. Traffic within each, as two racks have, would cure it.
