@@ -81,6 +81,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 			continue
 		}
 		if !v.Continues {
+			own = t.afterTested(f, own)
 			t.releaseLater(v, own)
 			if rest, later := t.afterwards(p, v, own, upheld); f == nil && rest != nil {
 				v, own, e = rest, later, t.estimateOf(p, rest, later, unlearnt(all, rest), now)
