@@ -88,6 +88,7 @@ func (m *Meter) Weigh(now api.Instant) {
 			case was == 0:
 			case s.missed >= unusedAfter:
 				is = 0
+			case up && was == 1 && s.tests[len(factors)-2].odds+s.tests[len(factors)-1].odds > threshold && m.siblingsMissed(id): // they may be unused, and would no longer be missed
 			case s.stepped(up, threshold), up && was != 1:
 				is = float32(s.weight(float64(was)))
 			}
@@ -159,11 +160,35 @@ func (m *Meter) eachDraw(s survey, visit func(topology.LinkID, draw)) {
 			p := float64(s.way.P(l))
 			d := draw{surely: p, perhaps: p, own: weight(l), others: total - weight(l)}
 			if !answered {
-				d.surely, d.perhaps = 0, p/float64(likeliest)
+				if d.surely, d.perhaps = 0, p/float64(likeliest); p > 0 && m.reachedOtherwise(l) {
+					d.perhaps = 0
+				}
 			}
 			visit(l, d)
 		}
 	}
+}
+
+// reachedOtherwise reports whether many traces have got to a link's far switch, over each of several other links, since one last crossed it.
+// That switch is then not the silent one: had the link been in use, some would have shown it too.
+func (m *Meter) reachedOtherwise(l topology.LinkID) bool {
+	const many, several = 5, 2
+	since, busy := interval.Of(m.links[l].last, m.weighed), 0
+	for _, in := range m.fabric.Devices[m.fabric.Links[l].To].In {
+		if in != l && m.Crossed(route.LinkSite(in), since) >= many {
+			if busy++; busy == several {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// siblingsMissed reports whether surveys have lately avoided every other link of a link's group.
+func (m *Meter) siblingsMissed(l topology.LinkID) bool {
+	const some = 3
+	siblings := m.fabric.Siblings(route.LinkSite(l))
+	return len(siblings) > 0 && !slices.ContainsFunc(siblings, func(s route.Site) bool { return m.links[s.Link].missed < some })
 }
 
 // excuse takes back misses of a link whose switch may be the one that did not answer, and of the links onward from there.
