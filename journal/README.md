@@ -42,6 +42,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [long-lists](long-lists.md) | What a long shortlist has when its clearings cannot be trusted |
 | [total-loss](total-loss.md) | Measuring a black hole while it is on, and letting no count name its place |
 | [veto](veto.md) | A place stays listed until a measurement clears it |
+| [kernel-routers](kernel-routers.md) | What Linux and FRR showed that the lab did not |
 | [first-loss](first-loss.md) | When a fault began, and whose its hits are |
 | [route-changes](route-changes.md) | Partial loss while routes move, or beside a heavier fault |
 | [picked-pairs](picked-pairs.md) | Faults that pick pairs of hosts; a switch or its links |

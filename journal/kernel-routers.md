@@ -13,8 +13,9 @@ were added, five of its 21 tests failed now and then. Each failure was run again
 | A lossy MLAG peer link stayed on a list at 1,200 hits | It counted as a link from above, so that side of the switch was a rival for good | A link within a tier is on no side | Failed in 1 of 4 runs before, and in none of 8 since |
 | A pulled cable's healthy neighbour was named, 35 s later | Linux gives all five-tuples of a withdrawn next hop to one neighbour. One control across the returned cable vouched for every retrace from its absence | Each retrace needs the other choices seen in use by its own time | |
 | A pulled cable got a second finding, which paged | Retraces' controls all go to the rack behind it, and counted as random surveys. Healthy uplinks of other racks got weights of 0.14 to 0.3 | Controls are no draws | |
+| A drained link still counted as watched after 30 s | Its sibling's switch got twice the traces and left some unanswered. Those excused the drained link, and the sibling's weight rose to 24 instead | A switch that answers over its other links is not the silent one; no link steps up while all its siblings are missed | Failed in 3 runs in a row before, and in none of 4 since. On the model, seen in 18 of 20 runs, against 10 |
 
-The last two cures together left 33 virtual runs with blackouts or five-tuple holes as they were: 149 of 161 faults placed, against 150.
+The two cures for pulled cables together left 33 virtual runs with blackouts or five-tuple holes as they were: 149 of 161 faults placed, against 150.
 
 ## Wrong guesses
 
