@@ -18,6 +18,8 @@ One route change makes all those of the moment before it wrong. What so few trac
 | Hold back a verdict whose weights are later than its harm | Built and removed: no run showed a gain |
 | Set bunches of stale traces aside before the search | Built and removed: no gain on a lossy switch with about 7 true traces and 13 stale ones |
 | Let a host's link need no slack beside a faint switch, whose share of it is known | Built and removed: the run it was for got one verdict, which did not last |
+| Give a parallel cable no twins once ingress answers show it | Kept. It placed 8 more faults, in 3 of the 5 such runs among CI's mixed ones, which it was found on |
+| Let a few traces do for a host's link while routes are unsettled too | Built and removed: one fault won and one lost in 60 runs |
 | Weights kept by time; hops inferred from silence | Not built |
 
 None of the losers was committed on its own.
@@ -47,3 +49,4 @@ Those two were then mended, so they no longer count as fresh. The changes were m
 - Faults on both of a rack's downlinks, while its other host is stopped, look like one on the host's link.
 - A lossy switch whose routes return twice during the fault stays a list.
 - A floor fault on a host's link can go unreported beside a lossy switch that gives that link as many hits. The search allows for the switch's rate being off by a factor of two.
+- A heavier fault with the same senders can leave a floor fault no whole trace, so that it stays a list.

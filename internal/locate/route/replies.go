@@ -47,6 +47,15 @@ func (r *replies) confirm() bool {
 	return r.ingress >= enough*(r.other+1)
 }
 
+// Twins is the topology's, but for a parallel cable that the answers at its far end tell from the others.
+// That one carries only a part of the traffic of the links in series with it, so it stands alone.
+func (f *Fabric) Twins(l topology.LinkID) []topology.LinkID {
+	if to := f.Links[l].To; f.replies.count[to] > 0 && f.replies.fromIngress(to) && !f.HostLink(l) && len(f.Parallel(l)) > 1 {
+		return []topology.LinkID{l}
+	}
+	return f.Topology.Twins(l)
+}
+
 // ConfirmsHops reports whether switches answer from the port that faces the switch which answered before them.
 // Probes with different TTLs then take one path.
 func (f *Fabric) ConfirmsHops() bool { return f.replies.confirm() }
