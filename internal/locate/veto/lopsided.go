@@ -12,7 +12,7 @@ import (
 // If most of them crossed one other site, or a few, which have far less of that traffic, the faults may well be there.
 // This needs no loads, which are wrong while routes move, and wherever a heavier fault takes the trains.
 
-// lopsided returns those of the suspects that the witnesses keep to: each that does so by itself, and two that do together.
+// lopsided returns those of the suspects that the witnesses keep to: each that does so by itself, and two links that do together.
 func (c *check) lopsided(suspects []suspect) (sites []route.Site) {
 	traffic := c.surveysAcross()
 	var parts []route.Site
@@ -20,16 +20,13 @@ func (c *check) lopsided(suspects []suspect) (sites []route.Site) {
 		switch seen, due, odds := c.keepTo(traffic, s.site); {
 		case seen > mostWitnessesFrom && odds > lopsidedFrom:
 			sites = append(sites, s.site)
-		case s.site.Kind != route.Cable && s.site.Scope.By == route.All && seen > 2*due && seen > avoidingShare:
+		case s.site.Kind == route.Link && seen > 2*due && seen > avoidingShare:
 			parts = append(parts, s.site)
 		}
 	}
 	parts = parts[:min(len(parts), mostPaired)]
 	for i, a := range parts {
 		for _, b := range parts[:i] {
-			if a.Kind != b.Kind {
-				continue
-			}
 			if seen, _, odds := c.keepTo(traffic, a, b); seen > bothWitnessesFrom && odds > 2*lopsidedFrom {
 				sites = append(sites, a, b)
 			}

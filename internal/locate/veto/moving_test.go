@@ -301,3 +301,14 @@ func TestOneBunchOfTracesLeadsRoundAStormToAHostsLink(t *testing.T) {
 		}
 	}
 }
+
+// Only two of many racks send across the link, so its hits all cross their switches.
+func TestTwoSendersSwitchesAreNotListedForHavingAllTheHits(t *testing.T) {
+	const into = "agg-0-0-1>tor-0-0-0"
+	r := newRigOn(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2}}}, ECMP: 2})
+	r.surveys(25)
+	r.claim = r.claimOf(into, floor)
+	r.hits(30, nil, "tor-0-0-1", into)
+	r.hits(30, nil, "tor-0-0-2", into)
+	r.stays("tor-0-0-1", false)
+}
