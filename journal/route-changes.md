@@ -13,7 +13,7 @@ One route change makes all those of the moment before it wrong. What so few trac
 | Allow, when checking whether traces follow probes, for hits that are stale or another fault's | Kept. One such hit counted −7 against +0.7 for a good one, so two-tier fabrics set all their traces aside after a rehash |
 | Let errors in the counts discount only the counts | Kept. They had wiped out the traces' evidence too, which needs no counts |
 | One record of route changes, by switch and time: traces that part, cables that go down, weights that change | Kept. The veto believes no loads there |
-| Keep a site listed if the hits keep to it far more than the place's traffic does | Kept, for one site or two. It needs no loads |
+| Keep a site listed if the hits keep to it far more than the place's traffic does | Kept, for one site or two links. It needs no loads. Two switches were tried too, and listed the switches of a fault's only two senders |
 | Name a doubtful place only once it has passed the veto for 1 s | Kept. Verdicts on the first part of a backlog did not last. It costs those findings 1 s |
 | Hold back a verdict whose weights are later than its harm | Built and removed: no run showed a gain |
 | Set bunches of stale traces aside before the search | Built and removed: no gain on a lossy switch with about 7 true traces and 13 stale ones |
