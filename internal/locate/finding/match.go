@@ -131,7 +131,7 @@ func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) 
 		if f.kind != kind || f.state == api.Withdrawn || !f.named() && (!hole || f.form != shortlist) || f.recount().hole() != hole || !f.total.during.Widen(reach).Holds(v.Hull().From) {
 			continue
 		}
-		if f.outlasted(v.Hull(), hits) {
+		if f.outlasted(v.Hull(), hits) || 2*count(hits, f.beyond) > len(hits) {
 			continue
 		}
 		if !f.critical && hole || f.perTrain == 0 || slices.ContainsFunc(f.links, func(l topology.LinkID) bool {

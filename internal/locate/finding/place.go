@@ -190,7 +190,7 @@ func (t *Tracker) along(hits []*pool.Hit) []topology.LinkID { return t.shared(hi
 
 // twins reports whether no traffic could tell the links of a shortlist apart.
 func (t *Tracker) twins(p *place) bool {
-	return len(p.links) > 0 && p.within(&place{links: t.Fabric.Twins(p.links[0])})
+	return len(p.links) > 0 && p.within(&place{links: t.Fabric.Twins(p.links[0])}) && t.evenlyBundled(p)
 }
 
 // pinned reports whether a place is as narrow as any evidence could make it.

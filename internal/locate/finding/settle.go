@@ -113,7 +113,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 				continue
 			}
 		}
-		if own = t.undisputed(f, v, own); len(own) == 0 {
+		if own = t.leavingHeavier(f, t.undisputed(f, v, own)); len(own) == 0 {
 			continue
 		}
 		settled[f], f.early, f.Urgent = true, false, f.Urgent || f.early

@@ -211,7 +211,7 @@ func (t *Tracker) stands(f *finding) bool {
 func (t *Tracker) sparing(hits []*pool.Hit, at *place, upheld map[*finding]bool) []*pool.Hit {
 	return filter(hits, func(h *pool.Hit) bool {
 		g := t.byNumber[h.Owner]
-		return g == nil || !t.stands(g) || upheld[g] || g.overlaps(at) || t.crosses(&g.place, h.Taken()) == 0 || h.Whole() != g.total.hole() || at.form >= oneCable && t.partOf(&g.place, at)
+		return g == nil || !t.stands(g) || upheld[g] || g.overlaps(at) || g.beyond(h) || t.crosses(&g.place, h.Taken()) == 0 || h.Whole() != g.total.hole() || at.form >= oneCable && t.partOf(&g.place, at)
 	})
 }
 
