@@ -43,3 +43,10 @@ A fault with six hits to itself, all from one of two racks, is 25 times likelier
 that sees only these hits can do better. It is why `main-job` and `ten-at-once`, which allow no miss, still fail in some runs.
 
 `first_loss` did not improve: 94% within 50 ms on 24 hosts, and 98% on 64. A probe that crossed two faulty links of equal rate is an even bet.
+
+## A heavy port of a faint switch
+
+A switch that loses 0.2% harms a fifth of its trains, so by counts of trains it accounted for one of its ports that lost 60%. It also took that port's hits in later weighings, and the port's finding was withdrawn.
+A switch now has no claim to a hit that lost four probes or more, and eight times its own rate. Of three replayed runs, the port was then placed in one, and went from unreported to a shortlist in two.
+
+A dead uplink of a pod's only ToR is still listed with all of the next switch's uplinks. That switch's silence would tell them apart, but only 6 of 91 lost five-tuples had asked it, so I did not keep that rule.
