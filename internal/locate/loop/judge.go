@@ -333,7 +333,7 @@ func (tr *trial) widelySeen(routine []*pool.Hit) bool {
 			confirmed++
 		}
 	}
-	hostsCleared := covered == harmed || min(len(senders), len(receivers)) >= leastHarmed
+	hostsCleared := covered >= max(leastHarmed, harmed-harmed/4) || min(len(senders), len(receivers)) >= leastHarmed
 	return harmed >= leastHarmed && confirmed >= leastConfirmed && hostsCleared
 }
 

@@ -86,6 +86,10 @@ func (l *Loop) confirmedLead(m *model, best explanation, tr *trial) (odds float6
 	}
 	kept := sure.refit(faults)
 	kept.faults = slices.DeleteFunc(kept.faults, func(f fault) bool { return f.rate == 0 && f.cause != place[0] })
+	// Rivals may take in further faults, so this must too.
+	if kept = (search{model: sure, price: independent}).grow(kept); !slices.ContainsFunc(place, kept.has) {
+		return 0, nil
+	}
 	return l.lead(sure, kept, place)
 }
 
