@@ -21,6 +21,7 @@ type counter struct {
 
 	rest      time.Duration
 	restUntil api.Instant
+	cleared   bool // its last test found nothing, so its hits speak for their other links
 }
 
 type counters struct {
@@ -187,7 +188,7 @@ func (l *Loop) suspect(h *pool.Hit) *test {
 	}
 	var links []topology.LinkID
 	l.Fabric.Each(h.Route, func(link topology.LinkID, _ float32) {
-		if slices.Contains(l.links[link].hits, h) {
+		if c := &l.links[link]; slices.Contains(c.hits, h) && (l.now >= c.restUntil || !c.cleared) {
 			links = append(links, link)
 		}
 	})
@@ -251,6 +252,7 @@ func (l *Loop) end(t *test) {
 	if t.named == nil {
 		for _, link := range t.tested {
 			l.rest(link)
+			l.links[link].cleared = t.causes == nil
 		}
 	}
 	for _, b := range t.causes {

@@ -334,7 +334,8 @@ func (tr *trial) widelySeen(routine []*pool.Hit) bool {
 		}
 	}
 	hostsCleared := covered >= max(leastHarmed, harmed-harmed/4) || min(len(senders), len(receivers)) >= leastHarmed
-	return harmed >= leastHarmed && confirmed >= leastConfirmed && hostsCleared
+	// Many harmed five-tuples cannot all have moved the same way, unless the link is out of use.
+	return harmed >= leastHarmed && (confirmed >= leastConfirmed || confirmed > 0 && harmed >= 3*leastHarmed) && hostsCleared
 }
 
 // traced reports whether traces can be believed about the place.
