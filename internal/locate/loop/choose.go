@@ -41,6 +41,7 @@ type chooser struct {
 	rows    []*row
 	earlier []*row                    // of the test
 	traced  map[topology.DeviceID]int // rows of each sender
+	enough  bool                      // harmed rows have been traced again, and the answers are worth more to the controls
 }
 
 // choose returns the rows of a test's next round. It takes only five-tuples that were drawn at random,
@@ -48,6 +49,10 @@ type chooser struct {
 func (l *Loop) choose(t *test, silence time.Duration) []*row {
 	c := &chooser{Loop: l, test: t, silence: silence, traced: map[topology.DeviceID]int{}}
 	c.earlier = slices.DeleteFunc(slices.Clone(l.rows), func(r *row) bool { return r.test != t })
+	sure := slices.DeleteFunc(slices.Clone(c.earlier), func(r *row) bool {
+		return r.count().Short == 0 || !r.confirmed || !slices.Contains(r.sites, route.LinkSite(t.suspects[0]))
+	})
+	c.enough = len(t.suspects) == 1 && len(sure) > leastHarmed
 	each := min(witnessProbes, roundProbes/float64(len(t.suspects)+1))
 	if t.heavy {
 		each *= heavyPart
@@ -68,7 +73,7 @@ func (l *Loop) choose(t *test, silence time.Duration) []*row {
 // addTraces asks again for the paths of harmed rows that switches have not confirmed. Where answers are scarce, those are worth most.
 func (c *chooser) addTraces() {
 	for _, old := range slices.Backward(c.earlier) {
-		if exact := c.exact(old.Route); old.count().Short > 0 && (!old.confirmed || !exact) && len(c.rows) < leastHarmed && c.mayAsk(old) {
+		if exact := c.exact(old.Route); old.count().Short > 0 && (!old.confirmed || !exact) && !c.enough && len(c.rows) < leastHarmed && c.mayAsk(old) {
 			r := &row{Path: old.Path, survey: old.survey, forTrace: true}
 			if c.addBest([]*row{r}, c.trainLength, func(*row) float64 { return 0 }) && !exact {
 				r.ask = ^uint16(0)
@@ -241,7 +246,7 @@ func (c *chooser) addBest(candidates []*row, probes float64, worth func(*row) fl
 	}
 	sender, receiver := c.endsOf(best)
 	best.test, best.probes, best.ask = c.test, min(probes, c.room(best)), c.hopsToAsk(&best.Path)
-	if !c.mayAsk(best) {
+	if !c.mayAsk(best) || c.enough && !c.stale(&best.Path) && slices.Contains(best.sites, route.LinkSite(c.test.suspects[0])) {
 		best.ask = 0
 	}
 	c.asked.pay(c.Loop, best)

@@ -32,6 +32,8 @@ type counters struct {
 	losing      []Belief // those and the findings'
 	unexplained float64  // warnings that led to false alarms, fading over recently
 
+	untraced float64 // the share of recent warnings whose paths are not known
+
 	bar         float64
 	owed        float64 // false alarms that the budget has yet to pay for
 	testCost    float64 // the mean probes of a test that names nothing
@@ -124,6 +126,10 @@ func (l *Loop) Count(h *pool.Hit, baseline float64, now api.Instant) {
 	if l.refresh(); h.Conflict || l.accounted(h) {
 		return
 	}
+	const weight = 1.0 / 16
+	if l.untraced *= 1 - weight; !l.exact(h.Route) {
+		l.untraced += weight
+	}
 	believed := l.believed(h.Route)
 	// A baseline takes seconds to learn. Meanwhile the false alarms stand in for it.
 	lately := min(l.unexplained/recently.Seconds()/max(l.fleetRate, 1), floorRate/10) * l.trainLength
@@ -170,8 +176,11 @@ func queued(h *pool.Hit) bool {
 func (l *Loop) spent() bool { return l.bar >= mostBar }
 
 func (l *Loop) oddsAt(link topology.LinkID, t api.Instant) float64 {
-	c := &l.links[link]
-	return max(c.odds-floorRate*l.trainLength*max(float64(l.loads[link]), 1)*max(t.Sub(c.at).Seconds(), 0), 0)
+	c, seen := &l.links[link], 1.0
+	if !l.Fabric.HostLink(link) { // only traced warnings speak for it, so only that share of its traffic speaks against it
+		seen = max(1-l.untraced, 0.25)
+	}
+	return max(c.odds-seen*floorRate*l.trainLength*max(float64(l.loads[link]), 1)*max(t.Sub(c.at).Seconds(), 0), 0)
 }
 
 // takeAlarms returns the latest first.
