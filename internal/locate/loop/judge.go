@@ -166,13 +166,15 @@ func (t *test) keepLinks(l *Loop, sites []route.Site) {
 	}
 }
 
-// newTrial takes a link together with those in series that carry the same traffic, and with those parallel to it unless traces tell them apart.
+// newTrial takes a link together with its twins, but for those that traces have told from it, as they can among parallel cables.
 func (l *Loop) newTrial(link topology.LinkID, m *model, best explanation) *trial {
 	f := l.Fabric
 	tr := &trial{Loop: l, link: link, place: f.Twins(link)}
-	if slices.ContainsFunc(m.samples, func(s sample) bool { return f.Crosses(route.LinkSite(link), s.Route) >= route.Certain }) {
-		tr.place = slices.DeleteFunc(slices.Clone(tr.place), func(twin topology.LinkID) bool { return twin != link && f.Links[twin].From == f.Links[link].From })
-	}
+	tr.place = slices.DeleteFunc(slices.Clone(tr.place), func(twin topology.LinkID) bool {
+		return slices.ContainsFunc(m.samples, func(s sample) bool {
+			return (f.Crosses(route.LinkSite(link), s.Route) == 0) != (f.Crosses(route.LinkSite(twin), s.Route) == 0)
+		})
+	})
 	parallel := slices.DeleteFunc(slices.Clone(f.Parallel(link)), func(p topology.LinkID) bool { return !slices.Contains(tr.place, p) })
 	tr.ways = float64(len(parallel))
 	for _, c := range m.causes {
