@@ -36,3 +36,14 @@ func (a askers) pay(l *Loop, r *row) {
 	}
 	a.each(l, r, r.ask, func(key [2]topology.DeviceID) { a[key] = max(a[key], l.now).Add(perAnswer) })
 }
+
+// refund takes back what a row has paid to the switches that gave it no answer. A switch that refuses one keeps it for the next.
+func (a askers) refund(l *Loop, r *row, got api.Path) {
+	var unanswered uint16
+	for i := range min(len(r.Trace.Hops), 16) {
+		if i >= len(got.Hops) || !got.Hops[i].IsValid() {
+			unanswered |= 1 << i
+		}
+	}
+	a.each(l, r, r.ask&unanswered, func(key [2]topology.DeviceID) { a[key] = a[key].Add(-perAnswer * 3 / 4) })
+}

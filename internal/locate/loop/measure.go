@@ -61,6 +61,7 @@ func (l *Loop) free(r *round) {
 func (l *Loop) retrace(r *row) {
 	trace := r.sent.Paths[r.sentAt]
 	trace.At = l.now.Add(-linger)
+	l.asked.refund(l, r, trace)
 	after, _ := l.Fabric.Trace(r.Tuple, &trace)
 	if r.astray = after.Conflict != nil; r.astray {
 		return
