@@ -35,6 +35,7 @@ On 191 runs that were not picked, the share went from 91.9% to 94.1%.
 | A row that was not traced again is right unless another has moved | A rehash moves all at once, and the few traces may show none of it. Beside other trouble, the rows that were traced again must carry the name alone |
 | Routine losses at the tested rate show that a test's probes were lost, not late | On a host's link with 5e-5 of its own, 14 losses stood against 27 due, which is no answer. The share of warnings that come to nothing is one |
 | Dropping a test's traces leaves the switch's answers to the search | No run changed. The answers had gone to the first warnings |
+| Once a test has cleared a warning's likeliest link, its other links should be tested | One noisy link then had 49 rounds around it in a minute, and not under 10. No missed fault was gained |
 | Sibling ports always fail together cheaply | Then the one uplink before them can never be named. They are cheap only where a control could rule them out |
 
 The per-test judge is in 9f59859.

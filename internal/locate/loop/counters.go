@@ -21,7 +21,6 @@ type counter struct {
 
 	rest      time.Duration
 	restUntil api.Instant
-	cleared   bool // its last test found nothing, so its hits speak for their other links
 }
 
 type counters struct {
@@ -197,7 +196,7 @@ func (l *Loop) suspect(h *pool.Hit) *test {
 	}
 	var links []topology.LinkID
 	l.Fabric.Each(h.Route, func(link topology.LinkID, _ float32) {
-		if c := &l.links[link]; slices.Contains(c.hits, h) && (l.now >= c.restUntil || !c.cleared) {
+		if slices.Contains(l.links[link].hits, h) {
 			links = append(links, link)
 		}
 	})
@@ -261,7 +260,6 @@ func (l *Loop) end(t *test) {
 	if t.named == nil {
 		for _, link := range t.tested {
 			l.rest(link)
-			l.links[link].cleared = t.causes == nil
 		}
 	}
 	for _, b := range t.causes {
