@@ -3,6 +3,7 @@ package loop
 import (
 	"slices"
 
+	"dropsight/internal/api"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/locate/survey"
 	"dropsight/internal/topology"
@@ -59,12 +60,7 @@ func (l *Loop) lead(m *model, best explanation, place []*cause) (odds float64, r
 
 // confirmedLead is lead on only the rows whose paths were traced again. Routes may have moved unseen, and made all the others wrong at once.
 func (l *Loop) confirmedLead(m *model, best explanation, tr *trial) (odds float64, rivals []route.Site) {
-	var rows []*row
-	for _, s := range m.samples {
-		if s.confirmed && l.exact(s.Route) {
-			rows = append(rows, s.row)
-		}
-	}
+	rows := l.confirmedRows(m)
 	if len(rows) == len(m.samples) {
 		return overRivals, nil
 	}
@@ -91,6 +87,28 @@ func (l *Loop) confirmedLead(m *model, best explanation, tr *trial) (odds float6
 		return 0, nil
 	}
 	return l.lead(sure, kept, place)
+}
+
+// confirmedRows returns those that were traced again, and those each of whose links has since kept another five-tuple to the same rack.
+func (l *Loop) confirmedRows(m *model) (rows []*row) {
+	type use struct {
+		link topology.LinkID
+		to   int32
+	}
+	kept := map[use]api.Instant{}
+	for _, s := range m.samples {
+		for _, c := range s.Route.Way.Links {
+			if s.confirmed && l.exact(s.Route) {
+				kept[use{c.Link, s.Route.Way.To}] = s.at
+			}
+		}
+	}
+	for _, s := range m.samples {
+		if l.exact(s.Route) && (s.confirmed || !l.stale(&s.Path) && !slices.ContainsFunc(s.Route.Way.Links, func(c route.Crossing) bool { return kept[use{c.Link, s.Route.Way.To}] < s.at })) {
+			rows = append(rows, s.row)
+		}
+	}
+	return rows
 }
 
 // separable reports whether any traffic is known to cross a site and not a place.

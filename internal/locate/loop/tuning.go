@@ -28,7 +28,7 @@ const (
 	// A test has up to mostRounds. A suspect that has lost nothing, but is not cleared, gets undecidedRounds.
 	mostRounds, undecidedRounds = 8, 2
 	// Every test goes by all that was measured nearby in the last rowsLast, up to mostRows.
-	rowsLast, mostRows = 2500 * time.Millisecond, 400
+	rowsLast, mostRows = 3500 * time.Millisecond, 400
 	// For movesBack after a switch has moved five-tuples, a trace through it is believed only for freshFor.
 	movesBack, freshFor = 30 * time.Second, time.Second
 	// A host that leaves a task unanswered gets none for absentFor.
