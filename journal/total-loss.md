@@ -28,6 +28,15 @@ The error grows with each volley, so more measuring made it surer of the wrong p
 
 Starting inquiries earlier, from acks that are merely late, gained nothing: 92.0% against 92.4% in 166 runs.
 
+Holes that stayed listed mostly lacked answers from switches, which give one sender about one a second. Scenarios with a hole, with the senders' routine traces held back:
+
+| held back | result |
+|---|---|
+| In every volley | Three more holes named and one fewer; two fewer faults in all, and one grave run (57 runs finished) |
+| Only after five volleys have left a switch's hole in dispute (chosen) | Four more holes placed and one fewer; five more faults in all, and no grave run (136 runs, some from another seed). Against a later main the total was level: other faults move by a few with any change |
+
+A hole for one pair of hosts is placed by that pair's earlier surveys, which cost no answers. No trace tells it from a link that picks pairs just before the switch, so that is taken to be too rare to list.
+
 ## Cost
 
 A volley takes about 150 ms, and adds at most 192 five-tuples. A hole is typically named 4.3 to 5 s after it begins: 2.4 s until the first report, and 2.1 s until the volleys' probes count as lost.

@@ -15,6 +15,8 @@ type Task struct {
 	For       time.Duration `json:"for,omitempty"`
 	Traces    []TraceTask   `json:"traces,omitempty"`
 	TraceWait time.Duration `json:"trace_wait,omitempty"`
+	// Hush asks it to hold back its routine traces until the next task can come, so that switches have answers left.
+	Hush bool `json:"hush,omitempty"`
 
 	// Count asks what has arrived on these five-tuples. The agent must vouch for the time from Back before now.
 	Count []Tuple       `json:"count,omitempty"`

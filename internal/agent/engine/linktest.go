@@ -14,6 +14,9 @@ func (e *Engine) StartTasks(tasks []api.Task) {
 		if e.tester.Start(task, e.now); len(task.Send) > 0 {
 			e.tracer.Yield(e.now)
 		}
+		if task.Hush {
+			e.tracer.Hush(e.now)
+		}
 	}
 }
 

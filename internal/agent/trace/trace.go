@@ -23,6 +23,8 @@ const (
 	Repeats = 3
 	// After so many unanswered traces, a switch is taken to have no replies left for this host.
 	exhausted, yieldFor = 3, time.Second
+	// hushFor lasts from one volley to the next.
+	hushFor = 400 * time.Millisecond
 )
 
 // Route is what the plan knows about the way to a rack.
@@ -82,6 +84,7 @@ type Tracer struct {
 	queue    []*Trace    // the same traces, oldest first
 	silent   int         // traces of harmed trains in a row that a key hop has left unanswered
 	yields   api.Instant // until then such traces give way
+	hushed   api.Instant // until then surveys and the traces of lost trains do
 	named    bool        // some switch has named the port that a probe came in by
 }
 
@@ -111,6 +114,10 @@ func (tr *Tracer) Start(tuple api.Tuple, dscp uint8, route Route, urgency wire.U
 // and a heavy fault's hits would take each as it comes.
 func (tr *Tracer) Yield(now api.Instant) { tr.yields = now.Add(yieldFor) }
 
+// Hush leaves the switches' replies to an inquiry for a while. Surveys and the traces of lost trains,
+// which a total loss sets off, would take each as it comes.
+func (tr *Tracer) Hush(now api.Instant) { tr.hushed = now.Add(hushFor) }
+
 // Survey traces a five-tuple from end to end, if the budget has room to spare.
 func (tr *Tracer) Survey(tuple api.Tuple, dscp uint8, route Route, now api.Instant) *Trace {
 	return tr.start(&Trace{tuple: tuple, dscp: dscp, route: route, urgency: surveying}, route.all(), now)
@@ -122,6 +129,9 @@ func (tr *Tracer) Sample(tuple api.Tuple, dscp uint8, route Route, now api.Insta
 }
 
 func (tr *Tracer) start(t *Trace, hops uint16, now api.Instant) *Trace {
+	if now < tr.hushed && (t.urgency == wire.Whole || t.urgency == surveying) {
+		return nil
+	}
 	if tr.named {
 		t.route.KeyHops, hops = t.route.KeyHops|t.route.Bundled, hops|t.route.Bundled
 	}

@@ -71,6 +71,12 @@ type Cause struct {
 	Answers bool
 }
 
+// A Prior is what is believed of causes apart from the rows.
+type Prior struct {
+	Known    []Cause // to be on, so they cost less
+	Unlikely []Cause // they cost as much more
+}
+
 // A Fault is a cause in the explanation.
 type Fault struct {
 	Cause
@@ -116,9 +122,9 @@ const (
 // groupCosts are for each group that a fault takes.
 var groupCosts = [Tuple]float64{Family: 1, ToRack: 3, ToEnd: 2, Pair: 2}
 
-// Explain returns the faults that best explain the rows, and the lost rows that those fit badly, or that may yet show another. Causes that are known to be on cost less.
-func Explain(f *route.Fabric, rows []Row, known []Cause) (faults []Fault, strays []int) {
-	s := newSearch(f, rows, known)
+// Explain returns the faults that best explain the rows, and the lost rows that those fit badly, or that may yet show another.
+func Explain(f *route.Fabric, rows []Row, prior Prior) (faults []Fault, strays []int) {
+	s := newSearch(f, rows, prior)
 	best := s.complete(nil, nil)
 	for i, tries := 0, 0; i < len(best) && tries < 2*mostFaults; i, tries = i+1, tries+1 {
 		others, _ := s.alternatives(best, i)

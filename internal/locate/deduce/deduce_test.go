@@ -77,7 +77,7 @@ func TestExplain(t *testing.T) {
 				}
 			}
 			var got []string
-			faults, _ := deduce.Explain(f.Fabric, all, nil)
+			faults, _ := deduce.Explain(f.Fabric, all, deduce.Prior{})
 			for _, fault := range faults {
 				var names []string
 				for _, c := range append(fault.Rivals, fault.Cause) {

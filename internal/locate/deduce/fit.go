@@ -41,7 +41,7 @@ type terms struct {
 	all, lost []term // the latest round first
 }
 
-func newSearch(f *route.Fabric, rows []Row, known []Cause) *search {
+func newSearch(f *route.Fabric, rows []Row, prior Prior) *search {
 	s := &search{rows: rows, bySite: map[route.Site][]*fit{}, sums: make([]float64, len(rows)), reported: make([]bool, len(rows))}
 	for g := range Tuple {
 		numbers := map[Group]int32{}
@@ -59,12 +59,14 @@ func newSearch(f *route.Fabric, rows []Row, known []Cause) *search {
 	odds := s.odds(nil)
 	for _, spot := range spotsOf(f, rows) {
 		whole := spot.terms(rows, 1, spared)
-		for _, way := range failures(f, spot) {
+		for _, way := range failures(f, spot, prior.Unlikely) {
 			c := fit{Cause: Cause{spot.Site, way.grain, spot.Answers}, terms: whole, cost: way.cost}
 			if way.grain == Tuple {
 				c.terms = spot.terms(rows, tupleTakes, tupleSpares)
 			}
-			if slices.Contains(known, c.Cause) {
+			if slices.Contains(prior.Unlikely, c.Cause) {
+				c.cost += continued
+			} else if slices.Contains(prior.Known, c.Cause) {
 				c.cost -= continued
 			}
 			if s.weigh(&c, odds); c.gain > 0 {

@@ -213,25 +213,28 @@ type failure struct {
 
 // failures returns the ways in which a spot can fail. Links die, and switches lose routes. The rest is rare,
 // and is there so that it is not taken for one of those.
-func failures(f *route.Fabric, s *spot) []failure {
+func failures(f *route.Fabric, s *spot, unlikely []Cause) []failure {
 	switch s.Site.Kind {
 	case route.Link:
 		ways := []failure{{All, 12}, {Family, 14}, {Tuple, 18}}
 		if f.Devices[f.Links[s.Site.Link].From].Host { // the host's own routes may be wrong
 			return append(ways, failure{ToRack, 21})
 		}
-		return append(ways, failure{Pair, 19})
+		return append(ways, failure{Pair, 23}) // no trace tells that from the next switch, which is far likelier to pick them
 	case route.Cable:
 		return []failure{{All, 13}}
 	case route.Switch:
 		if s.Answers {
 			return []failure{{ToRack, 20}, {ToEnd, 21}, {Pair, 22}, {Tuple, 22}}
 		}
-		pair := failure{Pair, 14.5}
+		pair, hole := 14.5, 14.5
 		if !s.seen {
-			pair.cost += unseen
+			pair += unseen
 		}
-		return []failure{{All, 14}, {ToRack, 14.5}, {ToEnd, 14.5}, pair, {Tuple, 22}}
+		if !s.seen && slices.Contains(unlikely, Cause{Site: s.Site}) { // it is not dead, so it may be out of use
+			hole += unseen
+		}
+		return []failure{{All, 14}, {ToRack, hole}, {ToEnd, hole}, {Pair, pair}, {Tuple, 22}}
 	}
 	// A side of one link is that link, and a switch with only one side is that switch.
 	if n := len(f.Members(s.Site)); n > 1 && n < len(f.Devices[s.Site.Device].In) {

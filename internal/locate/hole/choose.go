@@ -82,6 +82,7 @@ func (q *inquiry) choose(leads []Lead) ([]*row, []loop.Shot) {
 	if len(open) > 0 && len(c.picked) < mostLost {
 		most := len(c.picked) + newRows
 		likes := c.evenly(open)
+		c.addPairs()
 		c.addSurveyed(likes)
 		for i := 0; i < 2*newRows && len(c.picked) < most; i++ {
 			c.addLike(likes[i%len(likes)])
@@ -227,6 +228,36 @@ func (c *chooser) addReturns() {
 			if r, place := c.newRow(p.Tuple), int(p.Route.Way.Links[i].Into); r != nil {
 				r.Surveyed = p.Route.Way
 				c.shoot(r, c.ask(r, place, []stop{{device: c.fabric.Links[back].To, p: 1}}, 1))
+			}
+		}
+	}
+}
+
+// addPairs takes the surveyed five-tuples of pairs of hosts that an outage seems to pick.
+// Only such a pair's own paths tell where, and switches have few answers for its one sender.
+func (c *chooser) addPairs() {
+	const mostPairs = 8
+	most, pairs := len(c.picked)+newSurveyed, map[deduce.Group]bool{}
+	for _, o := range c.found {
+		if o.Grain != deduce.Pair || o.decided() {
+			continue
+		}
+		for _, like := range o.rows {
+			pair := o.Grain.Of(c.fabric, like.Route)
+			if pairs[pair] || len(pairs) == mostPairs {
+				continue
+			}
+			pairs[pair] = true
+			for _, x := range like.Route.Untraced().Way.Links {
+				for _, p := range c.loop.Surveys.Across(x.Link) {
+					if len(c.picked) >= most || o.Grain.Of(c.fabric, p.Route) != pair {
+						continue
+					}
+					if r := c.newRow(p.Tuple); r != nil {
+						r.Surveyed = p.Route.Way
+						c.shoot(r, 0)
+					}
+				}
 			}
 		}
 	}

@@ -21,6 +21,46 @@ func (q *inquiry) doubts(o *Outage) bool {
 		q.kept == 0 && o.restsOnSurveys() && slices.ContainsFunc(q.found, o.couldYield)
 }
 
+// tooWide returns those of an outage's causes that should take everything, while only the hosts that reported it lose much.
+// Nothing clears a link that routes have left. But if it were in use and dead, other hosts would lose as large a part of what may cross it,
+// whatever its weight is.
+func (q *inquiry) tooWide(o *Outage) (wide []deduce.Cause) {
+	const mostCauses = 16
+	// A reported row was chosen for its hosts, and a surveyed one for its path.
+	drawn := slices.DeleteFunc(slices.Clone(q.rows), func(r *row) bool {
+		return r.Reported || r.Surveyed != nil || r.left != nil || r.gone || r.first <= o.rows[0].first
+	})
+	for _, c := range o.causes[:min(len(o.causes), mostCauses)] {
+		if c.Grain == deduce.All && !slices.Contains(q.unlikely, c) &&
+			slices.ContainsFunc([]deduce.Grain{deduce.ToRack, deduce.ToEnd, deduce.Pair}, func(g deduce.Grain) bool { return o.keepsToLeads(c.Site, g, drawn) }) {
+			wide = append(wide, c)
+		}
+	}
+	return wide
+}
+
+// keepsToLeads reports whether the rows that may cross a site are lost far more often if they are like a reported one of the outage's.
+func (o *Outage) keepsToLeads(s route.Site, g deduce.Grain, drawn []*row) bool {
+	const fewer, enough = 4, 12
+	led := map[deduce.Group]bool{}
+	for _, r := range o.rows {
+		if r.Reported {
+			led[g.Of(o.fabric, r.Route)] = true
+		}
+	}
+	var like, others struct{ due, lost float64 }
+	for _, r := range drawn {
+		side, lost := &others, r.lost > 0 && o.fabric.Crosses(s, r.Route) > 0
+		if led[g.Of(o.fabric, r.Route)] {
+			side, lost = &like, lost && (!r.Lost || r.moot || slices.Contains(o.rows, r))
+		}
+		if side.due += float64(o.fabric.Crosses(s, r.Route.Untraced())); lost {
+			side.lost++
+		}
+	}
+	return like.lost >= leastChoosy && like.due > 0 && others.due*like.lost/like.due > max(enough, fewer*others.lost)
+}
+
 // restsOnSurveys reports whether nothing but surveys leads an outage's rows to its site, and not to a sibling.
 // Where no five-tuple gets through, none shows that routes have moved since those.
 func (o *Outage) restsOnSurveys() bool {
@@ -48,7 +88,7 @@ func (o *Outage) leaks(rows []*row, found []*Outage) bool {
 		}
 		if p >= route.Certain {
 			missed = missedBy
-		} else if r.lost == 0 && !r.gone && o.fabric.Crosses(o.Site, r.Route) == 0 {
+		} else if r.lost == 0 && !r.gone && min(o.fabric.Crosses(o.Site, r.Route), o.fabric.Crosses(o.Site, r.expected())) == 0 {
 			missed -= math.Log1p(-p)
 		}
 		if !r.Reported && r.Surveyed == nil {
@@ -134,7 +174,8 @@ func (o *Outage) surveyed(s route.Site, rows []*row) (due, lost float64) {
 func (o *Outage) sharesPairs(other *Outage) bool {
 	return o != other && o.Grain == deduce.Pair && other.Grain >= deduce.Pair && slices.ContainsFunc(other.rows, func(r *row) bool {
 		_, tried := o.groups[o.Grain.Of(o.fabric, r.Route)]
-		return tried && o.fabric.Crosses(o.Site, r.Route.Untraced()) > 0
+		p := o.fabric.Crosses(o.Site, r.Route.Untraced())
+		return tried && p > 0 && p < route.Certain
 	})
 }
 

@@ -1,6 +1,7 @@
 package hole
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -36,9 +37,10 @@ type inquiry struct {
 	answeredOver map[topology.LinkID][]int
 	// Surveyed five-tuples that have kept their paths, and that have not.
 	kept, moved int
-	found       []*Outage // by the last deduction
-	strays      []*row    // lost, and badly explained by those
-	over        []*Outage // that ended meanwhile
+	found       []*Outage      // by the last deduction
+	strays      []*row         // lost, and badly explained by those
+	over        []*Outage      // that ended meanwhile
+	unlikely    []deduce.Cause // see tooWide
 }
 
 // asking is a host that asks a switch.
@@ -60,6 +62,13 @@ type row struct {
 	latestMum []topology.DeviceID
 }
 
+// expected returns its route as surveyed, or else as traced.
+func (r *row) expected() route.Route {
+	surveyed := r.Route
+	surveyed.Way = cmp.Or(r.Surveyed, r.Route.Way)
+	return surveyed
+}
+
 func newInquiry(h *Hunter) *inquiry {
 	return &inquiry{Hunter: h, fabric: h.loop.Fabric, tried: map[api.Tuple]bool{}, answers: map[asking]int{}, answeredOver: map[topology.LinkID][]int{}}
 }
@@ -78,7 +87,7 @@ func (q *inquiry) next(outcomes []loop.Outcome, leads []Lead) bool {
 	if q.flying, shots = q.choose(leads); len(shots) == 0 {
 		return false
 	}
-	q.volleys = append(q.volleys, q.loop.Fire(shots, q.now))
+	q.volleys = append(q.volleys, q.loop.Fire(shots, q.starves(), q.now))
 	return true
 }
 
@@ -197,7 +206,7 @@ func (q *inquiry) deduce() {
 		}
 	}
 	rows, before := q.counted(), q.found
-	faults, strays := deduce.Explain(q.fabric, q.evidence(rows), known)
+	faults, strays := deduce.Explain(q.fabric, q.evidence(rows), deduce.Prior{Known: known, Unlikely: q.unlikely})
 	q.found, q.strays = nil, nil
 	for _, i := range strays {
 		q.strays = append(q.strays, rows[i])
@@ -210,7 +219,8 @@ func (q *inquiry) deduce() {
 		q.found = append(q.found, o)
 	}
 	for _, o := range q.found {
-		o.doubted = q.doubts(o)
+		wide := q.tooWide(o)
+		o.doubted, q.unlikely = len(wide) > 0 || q.doubts(o), append(q.unlikely, wide...)
 		q.heedAnswers(o)
 		slog.Debug("Hole", "site", q.fabric.Label(o.Site), "grain", o.Grain, "answers", o.Answers, "volley", len(q.volleys)-1,
 			"lost", o.Lost, "drawn", o.drawn(), "of", len(rows), "doubted", o.doubted, "rivals", q.fabric.Label(o.Rivals...))
@@ -261,10 +271,24 @@ func (q *inquiry) flickers() bool {
 		len(q.over) == 0 && !slices.ContainsFunc(q.found, (*Outage).total)
 }
 
+// starves reports whether the first volleys have left a switch's black hole in dispute, which only its answers can settle.
+// One that may be dead altogether would give none.
+func (q *inquiry) starves() bool {
+	return len(q.volleys) >= leastVolleys && slices.ContainsFunc(q.found, func(o *Outage) bool {
+		return !o.twinned() && slices.ContainsFunc(o.causes, func(c deduce.Cause) bool {
+			return picksHosts(c) && !slices.Contains(o.causes, deduce.Cause{Site: c.Site})
+		})
+	})
+}
+
+func picksHosts(c deduce.Cause) bool {
+	return c.Site.Kind == route.Switch && c.Grain != deduce.All && c.Grain != deduce.Tuple
+}
+
 // spent reports whether the inquiry has had its volleys.
 func (q *inquiry) spent() bool {
 	return len(q.volleys) == mostVolleys || len(q.volleys) >= usualVolleys && !slices.ContainsFunc(q.found, func(o *Outage) bool {
-		return o.Site.Kind == route.Switch && o.Grain != deduce.All && o.Grain != deduce.Tuple && !o.decided()
+		return picksHosts(o.Cause) && !o.decided()
 	})
 }
 

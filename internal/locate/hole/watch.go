@@ -1,7 +1,6 @@
 package hole
 
 import (
-	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -55,7 +54,7 @@ func (h *Hunter) watch(o *Outage) bool {
 	}
 	unseen := h.now.Sub(o.On.Until)
 	if o.over = o.over || unseen > unwatchedFor; !o.over && o.volley == nil && unseen >= min(max(o.On.Length()/watchAge, leastWatch), mostWatch) {
-		o.volley = h.loop.Fire(shots(o.watched()), h.now)
+		o.volley = h.loop.Fire(shots(o.watched()), false, h.now)
 	}
 	return !o.over || unseen < pool.Horizon
 }
@@ -74,9 +73,7 @@ func (o *Outage) ends(arrived, lost int) bool {
 // surest returns the rows that a trace or a survey shows to lead to its site. The others may be another outage's.
 func (o *Outage) surest() []*row {
 	return slices.DeleteFunc(slices.Clone(o.rows), func(r *row) bool {
-		surveyed := r.Route
-		surveyed.Way = cmp.Or(r.Surveyed, r.Route.Way)
-		return max(o.fabric.Crosses(o.Site, r.Route), o.fabric.Crosses(o.Site, surveyed)) < 0.5*route.Certain
+		return max(o.fabric.Crosses(o.Site, r.Route), o.fabric.Crosses(o.Site, r.expected())) < 0.5*route.Certain
 	})
 }
 

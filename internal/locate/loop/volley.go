@@ -47,10 +47,10 @@ func (l *Loop) Shots(id topology.DeviceID, now api.Instant, silence time.Duratio
 	return 0
 }
 
-// Fire orders a volley.
-func (l *Loop) Fire(shots []Shot, now api.Instant) *Volley {
+// Fire orders a volley. See api.Task for hush.
+func (l *Loop) Fire(shots []Shot, hush bool, now api.Instant) *Volley {
 	v := newVolley(shots, shotProbes, uint16(l.random.Uint32()), now)
-	l.post(&v.round, api.Task{TraceWait: traceWait}, api.Task{For: volleyLength, Back: patience}, v.number)
+	l.post(&v.round, api.Task{TraceWait: traceWait, Hush: hush}, api.Task{For: volleyLength, Back: patience}, v.number)
 	return v
 }
 
