@@ -32,6 +32,7 @@ const (
 
 // TestLost takes in a train that a test has lost probes of. It is no hit, and counts nowhere.
 func (t *Tracker) TestLost(h *pool.Hit) {
+	h.Retest = true // its five-tuple was chosen
 	old := 0
 	for old < len(t.testLosses) && (h.Arrived.Sub(t.testLosses[old].Arrived) > pool.Horizon || len(t.testLosses)-old >= keptTestLosses) {
 		old++
@@ -113,12 +114,16 @@ func (s *onset) changePoint(v interval.Interval) (first api.Instant) {
 // Of two such times the earlier does less harm, since people look for the cause before it.
 func (s *onset) earliestLike(likeliest api.Instant) (first api.Instant) {
 	const within, unlikely = 250 * time.Millisecond, -5 // odds against the likeliest, as a natural log
+	const unlike = 1e-3                                 // the share of the fault's hits that have such harm
 	first, gain := likeliest, 0.0
 	for _, h := range slices.Backward(s.lossesDuring(interval.Of(likeliest.Add(-within), likeliest-1))) {
-		if s.own.reach(s.Fabric, h) < route.Certain || heldUp(h) {
+		if s.own.reach(s.Fabric, h) < route.Certain || heldUp(h) || s.own.chance(h) < unlike*min(s.own.perTrain, 1) {
 			continue
 		}
 		ratio := min(s.ratio(h), surely)
+		if h.Retest && ratio < surely { // a test of the other fault was bound to lose some
+			continue
+		}
 		if gain+math.Log(ratio)-s.own.pace*likeliest.Sub(h.At).Seconds() > unlikely {
 			first = h.At
 		}

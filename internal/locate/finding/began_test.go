@@ -42,7 +42,7 @@ func TestAFindingBeginsWithItsFaultsFirstLoss(t *testing.T) {
 		}},
 		"a test lost one to another fault on the path": {10, func(d *desk) *finding {
 			d.fault(hostLink, 15, d.hits(overSibling, 30, 1, 9))
-			d.TestLost(d.hits(overUplink, 1, 1, 9.7)[0])
+			d.TestLost(d.hits(overUplink, 1, 1, 9.8)[0])
 			return d.fault(uplink, 15, d.hits(overOtherHost, 30, 1, 10))
 		}},
 		"it went to a finding whose place it did not cross": {9.7, func(d *desk) *finding {
@@ -69,7 +69,7 @@ func TestAFindingBeginsWithItsFaultsFirstLoss(t *testing.T) {
 			return d.fault(uplink, 15, held, d.hits(overUplink, 30, 1, 10))
 		}},
 		"one host's earlier probes were held back until it was dead": {10, func(d *desk) *finding {
-			return d.fault(uplink, 400, d.hits(overOtherHost, 150, 1, 7.9), d.hits(overUplink, 800, 128, 10))
+			return d.fault(uplink, 400, d.hits(overOtherHost, 150, 1, 8), d.hits(overUplink, 800, 128, 10))
 		}},
 		"its first burst took one train, which no verdict has": {8.5, func(d *desk) *finding {
 			bursts := d.hits(overUplink, 100, 8, 10)
