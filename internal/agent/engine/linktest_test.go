@@ -135,7 +135,7 @@ func losesInATest(t *testing.T, firstLost, want int) {
 	from.StartTasks([]api.Task{{Test: 7, Send: []api.Burst{{Tuple: tuple, Probes: 10_000}}, For: 500 * time.Millisecond}})
 	to.StartTasks([]api.Task{{Test: 7, Count: []api.Tuple{tuple}, Paths: []api.Path{path}, For: 600 * time.Millisecond}})
 	n.run(time.Second)
-	if losses := to.found.TestLosses; len(losses) != want || losses[0].At.Sub(first).Abs() > tick || losses[0].Harmed != 1 || losses[0].Path.Asked != path.Asked {
+	if losses := to.found.TestLosses; len(losses) != want || losses[0].At.Sub(first).Abs() > 5*time.Millisecond || losses[0].Harmed != 1 || losses[0].Path.Asked != path.Asked {
 		t.Errorf("the first loss was at %d, and the report has %+v", first, losses)
 	}
 }
