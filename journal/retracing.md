@@ -29,6 +29,7 @@ The last row includes other changes made at the same time. The first two rows we
 Other rules came out of the same runs:
 
 - A link that takes whole trains in three spells may score twice as much in an instant. Four blackouts could never reach the threshold of 25 at 6 each.
+- A hole that spares most trains was listed with its neighbours for three reasons. Two stray hits kept a switch, where it now takes a tenth of the claim's. A small fleet never has six pairs into one host. And traces that came seconds late were all doubted, though the loss had gone on meanwhile and no route had moved.
 - A cable gets that allowance only if it lost both ways each time. It had been pooling single bursts on its neighbours.
 - A cable that works as soon as its loss ends costs 5, and a black hole that spares most trains, or most of the time, costs a second fault. Every switch on the way had been a rival of a host's flapping link.
 - Once routes have left a dead cable or switch, its trains are not weighed again. Links have one weight for all times, so the sibling was named 10 s later.
@@ -41,6 +42,7 @@ Other rules came out of the same runs:
 | Moved five-tuples spread like any others, so agreement alone proves a path | Under hash-threshold ECMP, as in Linux, they all go to one or two neighbours. The reroute test named a sibling in 14 cases |
 | If the first choice is unmoved, the whole trace is true | Five-tuples kept their aggregation switch and moved to its other spine |
 | One control that finds a way open speaks for all of a fault's retraces | On kernel routers it came after the cable was back |
+| Two blackouts will do, if most of their trains surely crossed one link | Single bursts on two links in series look the same. `TestOneBurstConvictsNobody` blamed healthy links on two seeds of four |
 | Believed paths can join the minute's sum of faint hits | Only some hits have one, and single bursts on several links added up to a cable |
 
 ## Early word of a total loss: built, and removed

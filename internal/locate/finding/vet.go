@@ -52,7 +52,8 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 	*v = vetting{proposed: f.place, public: f.place, at: now, trains: f.total.trains, proven: t.Fabric == nil || len(f.sites) == 0 || f.form < shortlist || f.form == atHost}
 	if !v.proven {
 		claim := f.claim()
-		claim.Rerouted = !claim.Whole && t.unsettled(f)
+		claim.Settled = !t.unsettled(f)
+		claim.Rerouted = !claim.Whole && !claim.Settled
 		others, peers := t.contemporaries(f, claim.Rerouted)
 		if f.pool != nil {
 			claim.Nearby = f.pool.During(claim.During)

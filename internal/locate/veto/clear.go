@@ -21,7 +21,7 @@ func (c *check) cleared(s route.Site) bool {
 	case c.Whole && c.Switch && s.Kind <= route.Cable && c.Rate >= total && !c.answered(c.Sites[0].Device):
 		return true // one dead cable would have left the switch answering over its others
 	case c.selective:
-		return (c.Rate >= total || c.pairs >= leastPairs) && c.bypassed(s) && !c.harmsOthers(s)
+		return (c.Rate >= total || c.pairs >= leastPairs || c.picksTuples()) && c.bypassed(s) && !c.harmsOthers(s)
 	}
 	return c.bypassed(s) && (c.pairs >= leastPairs || !c.harmsOthers(s))
 }

@@ -51,6 +51,12 @@ func (c *check) picksPairs() bool {
 	return due > 0.5 && traffic < due*load.Through(c.Sites[0])/2
 }
 
+// picksTuples reports whether a hole takes a few trains of each pair that has much of the site's traffic. A small fleet has few such pairs.
+func (c *check) picksTuples() bool {
+	const several, few, tuplesEach = 3, 0.25, 8
+	return c.Whole && c.Rate < few && c.pairs >= several && len(c.witnesses) >= tuplesEach*c.pairs && !c.picksPairs()
+}
+
 // othersHarmed counts, by pair of hosts, the hits like the claim's that crossed a site and kept off the claim, but for those that are accounted for.
 func (c *check) othersHarmed(s route.Site, accounted func(*pool.Hit) bool) map[pair]float64 {
 	nearby, rates, apart, hits := pool.Spread(c.Nearby, mostNearby), c.rates(), c.apartFrom(s), map[pair]float64{}
@@ -69,11 +75,15 @@ func (c *check) othersHarmed(s route.Site, accounted func(*pool.Hit) bool) map[p
 // harmsOthers reports whether other pairs of hosts came to harm across a site, as the claim's did.
 func (c *check) harmsOthers(s route.Site) bool {
 	const part = 0.25 // of the hits that each of the claim's pairs has; the baseline gives a pair one at most
-	pairs := 0
-	for _, hits := range c.othersHarmed(s, c.accounted) {
-		if c.Whole || hits >= part*float64(len(c.Hits))/float64(c.pairs) {
+	const stray = 0.1 // of all of the claim's hits
+	others, pairs, all := c.othersHarmed(s, c.accounted), 0, 0.0
+	for _, hits := range others {
+		if all += hits; hits >= part*float64(len(c.Hits))/float64(c.pairs) {
 			pairs++
 		}
+	}
+	if c.Whole && (c.Rate >= total || all >= stray*float64(len(c.Hits))) {
+		pairs = len(others) // the baseline takes no train whole
 	}
 	return pairs >= leastAvoiding
 }

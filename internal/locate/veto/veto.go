@@ -41,6 +41,8 @@ type Claim struct {
 	Usual, Background float64
 	// Rerouted says that it is a partial loss, and that routes have lately changed on its way. Its Rate may then be far off.
 	Rerouted bool
+	// Settled says that routes have not been seen to change on its way.
+	Settled bool
 }
 
 // Measurements are what can clear a suspect.

@@ -78,8 +78,20 @@ func (c *check) callWitnesses() []witness {
 	}
 	c.heard = min(mostWitnesses/float64(max(len(traced), 1)), 1)
 	traced = pool.Spread(traced, mostWitnesses)
+	for i := range traced {
+		if w := &traced[i]; c.lastedThrough(w.doubt) {
+			w.doubt = interval.At(w.At)
+		}
+	}
 	slices.SortFunc(traced, func(a, b witness) int { return cmp.Compare(a.doubt.Until, b.doubt.Until) })
 	return append(traced, pool.Spread(untraced, mostWitnesses)...)
+}
+
+// lastedThrough reports whether a hole that spares most trains went on all through some time, with no sign of a route change.
+// Its traces come seconds late, but they are not in doubt then: had routes left it, the loss would have stopped.
+func (c *check) lastedThrough(v interval.Interval) bool {
+	return c.Whole && c.Rate < total && c.Settled &&
+		slices.ContainsFunc(c.spells, func(spell interval.Interval) bool { return spell.Holds(v.From) && spell.Holds(v.Until) })
 }
 
 // moments counts the route changes that it would take to make all of some traces wrong. They come in the order in which their doubts end.
