@@ -46,7 +46,7 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 	}
 	// No hit may be in two published findings at once.
 	for _, f := range t.all {
-		if f.robbed && len(findings) > 0 {
+		if f.robbed && f.state != "" && len(findings) > 0 { // harm that has become delay has no state left
 			publish(f, t.stateOf(f, p))
 		}
 	}

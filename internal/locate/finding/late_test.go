@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -86,6 +87,30 @@ func TestHarmThatWasDelayIsWithdrawn(t *testing.T) {
 		}
 	}
 }
+
+func TestHarmThatHasBecomeDelayIsNotSavedAgain(t *testing.T) {
+	d := newDesk(t)
+	d.Hosts = steadyHosts{}
+	warnings := d.hits(overUplink, 5, 1, 0)
+	for _, h := range warnings {
+		h.Seq = 0
+	}
+	harm := d.finding(d.place(uplink), warnings)
+	harm.Changed = false
+	harm.early, harm.robbed, harm.Record = true, true, Record{id: "harm", state: api.Open}
+	delay := d.finding(d.place(uplink), slices.Concat(d.late(overUplink, 10, time.Second), d.late(toOtherPod, 10, time.Second)))
+	for _, f := range d.all {
+		f.vetting = vetting{proposed: f.place, public: f.place, proven: true}
+	}
+	d.Due(&Publisher{Now: at(3)})
+	if delay.id != "harm" || harm.id != "" {
+		t.Errorf("delay has the id %q, and what was harm %q", delay.id, harm.id)
+	}
+}
+
+type steadyHosts struct{ healthyHosts }
+
+func (steadyHosts) Stepped(string, interval.Interval) bool { return false }
 
 func TestOnlyLateTrainsThatWentRoundALinkClearItOfDelay(t *testing.T) {
 	d := newDesk(t)
