@@ -54,6 +54,7 @@ It took 14 s before most of a placed outage's five-tuples were no longer repeate
 - Giving an outage every earlier hit on its paths. It took those of the fault before it. It now goes back only while its hits follow each other closely.
 - Trusting a link that nothing crosses. One that routes have left can never be cleared, and fits any five-tuple without a trace. It needs traces that lead up to it, or most of its surveyed five-tuples lost.
 - That a dead port on a noisy start was the locator's miss (5 of 12 variants). The first plan for the noise made every host grow its ring at once, and that deaf moment excused 2.1 s of lost trains. The ring now waits up to 5 s for their verdicts.
+- That a host behind a hole which still sends shows its links clean. No question reaches it, so its losses are never confirmed, and a rack-mate's link was named for their uplink. Its traffic now clears nothing.
 
 ## Left open
 

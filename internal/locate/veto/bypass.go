@@ -24,7 +24,7 @@ func (c *check) bypassed(s route.Site) bool {
 	}
 	bypasses := func(r route.Route) bool {
 		crosses := c.took(r, s) || c.passes(r, s)
-		if !crosses || !c.Whole && c.masked(r) {
+		if !crosses || !c.Whole && (c.masked(r) || c.unasked(r)) {
 			return false
 		}
 		if float64(traced) < min(avoidingShare+c.Noise, total)*float64(len(c.witnesses)) || traced < leastAvoiding {
@@ -54,6 +54,14 @@ func (c *check) bypassed(s route.Site) bool {
 		}
 	}
 	return false
+}
+
+// unasked reports whether nothing gets back to a route's sender. It is never asked to vouch, so its partial losses are not reported.
+func (c *check) unasked(r route.Route) bool {
+	back := c.Fabric.Between(r.Dst, r.Src)
+	return back.Way != nil && c.crossesOther(back, func(o *Claim) bool {
+		return o.Whole && o.Rate >= total && c.Fabric.Crosses(o.Sites[0], back) >= route.Certain
+	})
 }
 
 func racksOf(r route.Route) [2]int32 { return [2]int32{r.Way.From, r.Way.To} }
