@@ -138,8 +138,8 @@ func (c *chooser) addWitnesses(suspect topology.LinkID, probes float64) {
 				if s.Kind == route.Link && (slices.Contains(c.test.suspects, s.Link) || c.underTest(s.Link)) {
 					worth--
 				}
-				if slices.Contains(c.test.rivals[suspect], s) {
-					worth -= 2
+				if slices.Contains(c.test.rivals[suspect], s) { // it cannot tell the two apart, which matters most if that is the last
+					worth -= 2 + 6/float64(len(c.test.rivals[suspect]))
 				}
 			}
 			return worth
