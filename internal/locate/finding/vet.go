@@ -56,7 +56,7 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 		claim.Rerouted = !claim.Whole && !claim.Settled
 		others, peers := t.contemporaries(f, claim.Rerouted)
 		if f.pool != nil {
-			claim.Nearby = f.pool.During(claim.During)
+			claim.Nearby, claim.Around = f.pool.During(claim.During), f.pool.During
 			claim.Background = f.pool.PerTrain() * t.Meter.PresumedAt(claim.During.Middle()).Trains() * claim.During.Length().Seconds()
 		}
 		ruling := t.measurements(f).Check(claim, claims(others), claims(peers))

@@ -60,7 +60,7 @@ func (l *Loop) lead(m *model, best explanation, place []*cause) (odds float64, r
 
 // confirmedLead is lead on only the rows whose paths were traced again. Routes may have moved unseen, and made all the others wrong at once.
 func (l *Loop) confirmedLead(m *model, best explanation, tr *trial) (odds float64, rivals []route.Site) {
-	rows := l.confirmedRows(m)
+	rows := l.confirmedRows(m, tr.link)
 	if len(rows) == len(m.samples) {
 		return overRivals, nil
 	}
@@ -89,8 +89,9 @@ func (l *Loop) confirmedLead(m *model, best explanation, tr *trial) (odds float6
 	return l.lead(sure, kept, place)
 }
 
-// confirmedRows returns those that were traced again, and those each of whose links has since kept another five-tuple to the same rack.
-func (l *Loop) confirmedRows(m *model) (rows []*row) {
+// confirmedRows returns a link's witnesses, which have a check of their own, and of the others those that were traced again,
+// or each of whose links has since kept another five-tuple to the same rack.
+func (l *Loop) confirmedRows(m *model, link topology.LinkID) (rows []*row) {
 	type use struct {
 		link topology.LinkID
 		to   int32
@@ -104,7 +105,8 @@ func (l *Loop) confirmedRows(m *model) (rows []*row) {
 		}
 	}
 	for _, s := range m.samples {
-		if l.exact(s.Route) && (s.confirmed || !l.stale(&s.Path) && !slices.ContainsFunc(s.Route.Way.Links, func(c route.Crossing) bool { return kept[use{c.Link, s.Route.Way.To}] < s.at })) {
+		shared := !slices.ContainsFunc(s.Route.Way.Links, func(c route.Crossing) bool { return kept[use{c.Link, s.Route.Way.To}] < s.at })
+		if l.exact(s.Route) && (s.confirmed || !l.stale(&s.Path) && (shared || slices.Contains(s.sites, route.LinkSite(link)))) {
 			rows = append(rows, s.row)
 		}
 	}

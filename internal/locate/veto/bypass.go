@@ -7,6 +7,7 @@ import (
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
 	"dropsight/internal/topology"
 )
 
@@ -44,16 +45,22 @@ func (c *check) bypassed(s route.Site) bool {
 	if link := &f.Links[s.Link]; s.Kind == route.Link && !f.HostLink(s.Link) {
 		links = slices.Concat(f.Devices[link.From].In, f.Devices[link.To].In)
 	}
+	brackets := func(r route.Route, at api.Instant) bool {
+		if bypasses(r) && c.live(r) && (c.During.Holds(at) || !c.Unsettled(r) && !c.cutOff[racksOf(r)]) {
+			before, after = before || at <= middle.Until, after || at >= middle.From
+			return before && after
+		}
+		return false
+	}
 	for _, l := range links {
-		for _, p := range c.Surveys.During(l, around) {
-			if bypasses(p.Route) && c.live(p.Route) && (c.During.Holds(p.Trace.At) || !c.Unsettled(p.Route) && !c.cutOff[racksOf(p.Route)]) {
-				if before, after = before || p.Trace.At <= middle.Until, after || p.Trace.At >= middle.From; before && after {
-					return true
-				}
-			}
+		if slices.ContainsFunc(c.Surveys.During(l, around), func(p *survey.Path) bool { return brackets(p.Route, p.Trace.At) }) {
+			return true
 		}
 	}
-	return false
+	// Hosts that are cut off from the leader give no surveys, but the baseline's hits from them are as good a sample.
+	return !c.Whole && !c.Rerouted && c.Around != nil && slices.ContainsFunc(pool.Spread(c.Around(c.During.Widen(bracket)), mostNearby), func(h *pool.Hit) bool {
+		return h.Owner == 0 && h.Mapped() && !h.Whole() && !h.Conflict && h.Path != nil && brackets(h.Route, h.Path.At)
+	})
 }
 
 // unasked reports whether nothing gets back to a route's sender. It is never asked to vouch, so its partial losses are not reported.

@@ -28,11 +28,12 @@ import (
 
 // A Claim is what the search makes of some hits.
 type Claim struct {
-	Sites  []route.Site      // the likeliest first
-	Links  []topology.LinkID // in order
-	Switch bool              // it names the switch of its first site, and none of that switch's links
-	Hits   []*pool.Hit       // in order of time
-	Nearby []*pool.Hit       // all of its kind and time, whoever has them
+	Sites  []route.Site                        // the likeliest first
+	Links  []topology.LinkID                   // in order
+	Switch bool                                // it names the switch of its first site, and none of that switch's links
+	Hits   []*pool.Hit                         // in order of time
+	Nearby []*pool.Hit                         // all of its kind and time, whoever has them
+	Around func(interval.Interval) []*pool.Hit // the same for another time. It may be nil
 	During interval.Interval
 	Whole  bool    // it is about trains that were lost whole
 	Rate   float64 // the chance that it harms a train
