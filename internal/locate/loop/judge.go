@@ -78,7 +78,7 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 		}
 		doubt := tr.doubt(lead)
 		if doubt == "" && (len(best.faults) > 1 || len(l.faulty) > 0 || l.anyUnsettled()) {
-			if lead, rivals = l.confirmedLead(m, best, tr); lead < overStale {
+			if lead, rivals = l.confirmedLead(m, tr); lead < overStale {
 				doubt = "paths may be stale"
 			}
 		}

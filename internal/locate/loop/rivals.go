@@ -59,18 +59,14 @@ func (l *Loop) lead(m *model, best explanation, place []*cause) (odds float64, r
 }
 
 // confirmedLead is lead on only the rows whose paths were traced again. Routes may have moved unseen, and made all the others wrong at once.
-func (l *Loop) confirmedLead(m *model, best explanation, tr *trial) (odds float64, rivals []route.Site) {
+func (l *Loop) confirmedLead(m *model, tr *trial) (odds float64, rivals []route.Site) {
 	rows := l.confirmedRows(m, tr.link)
 	if len(rows) == len(m.samples) {
 		return overRivals, nil
 	}
 	sure := l.newModel(rows)
-	var faults []fault
 	var place []*cause
 	for _, c := range sure.causes {
-		if slices.ContainsFunc(best.faults, func(f fault) bool { return f.site == c.site }) {
-			faults = append(faults, sure.always(c))
-		}
 		if c.site == route.LinkSite(tr.link) {
 			place = slices.Insert(place, 0, c)
 		} else if c.link != nil && slices.Contains(tr.place, c.site.Link) {
@@ -80,10 +76,8 @@ func (l *Loop) confirmedLead(m *model, best explanation, tr *trial) (odds float6
 	if len(place) == 0 || place[0].site.Link != tr.link {
 		return 0, nil
 	}
-	kept := sure.refit(faults)
-	kept.faults = slices.DeleteFunc(kept.faults, func(f fault) bool { return f.rate == 0 && f.cause != place[0] })
-	// Rivals may take in further faults, so this must too.
-	if kept = (search{model: sure, price: independent}).grow(kept); !slices.ContainsFunc(place, kept.has) {
+	kept := sure.explain()
+	if !slices.ContainsFunc(place, kept.has) {
 		return 0, nil
 	}
 	return l.lead(sure, kept, place)
