@@ -29,3 +29,9 @@ Only what a test has named is published during a weighing. The grade comes from 
 a page took 3.2 s at the median and 7.7 s at the 99th percentile. The locator used 89% of a core.
 
 A leader that is catching up does not pause. It has no tests to attend to, and would be handed its whole backlog meanwhile.
+
+## Falling behind
+
+A leader that cannot keep up drops the fast lane, and orders no tests. That was for a minute at a time, and one slow moment was enough.
+Once the locator had grown to 73% of a core, most of 18 simulated noisy fleets fell into it: the median went from 0.8 s to 2.5 s, with tests at 0.12% of the probes.
+No small lab shows this, since its time is not charged. Spells now begin at 0.25 s and double while they keep coming, and the same seeds gave 0.7 s.

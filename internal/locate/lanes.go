@@ -24,8 +24,9 @@ import (
 const catchUps = 4
 
 // Two lanes cost more than one. If over manyWaiting inputs come in while twice as many are taken, the Locator is short of time.
-// It then keeps to one lane and orders no tests for oneLaneFor, since only a weighing pages.
-const manyWaiting, oneLaneFor = 2000, time.Minute
+// It then keeps to one lane and orders no tests for a while, since only a weighing pages. One slow moment can look the same,
+// so that is firstOneLane at first, and twice as long each time that it soon comes again, up to lastOneLane.
+const manyWaiting, firstOneLane, lastOneLane = 2000, 250 * time.Millisecond, time.Minute
 
 type slowLane struct {
 	resume  func() (struct{}, bool) // nil unless it has begun and not finished
@@ -33,7 +34,21 @@ type slowLane struct {
 	yield   func(struct{}) bool // nil unless it is running, and may pause
 	waiting []func()
 	calls   int
-	alone   api.Instant // until then there is no fast lane
+	alone   api.Instant   // until then there is no fast lane
+	spell   time.Duration // how long that was for
+}
+
+// fallBehind begins a spell with one lane, unless one is on.
+func (s *slowLane) fallBehind(now api.Instant) {
+	const soon = 2 * time.Second
+	if now < s.alone {
+		return
+	}
+	if now.Sub(s.alone) > max(s.spell, soon) {
+		s.spell = 0
+	}
+	s.spell = min(max(2*s.spell, firstOneLane), lastOneLane)
+	s.alone = now.Add(s.spell)
 }
 
 // stopped unwinds a slow lane that will not be resumed.
@@ -81,7 +96,7 @@ func (l *Locator) begin(work func()) {
 			for _, do := range waiting {
 				do()
 				if l.pauseAtTimes(); len(s.waiting) > max(len(waiting)/2, manyWaiting) {
-					s.alone = l.latest.Add(oneLaneFor)
+					s.fallBehind(l.latest)
 				}
 			}
 		}

@@ -151,7 +151,8 @@ func (t *Tracker) noteWarnings(f *finding, now api.Instant) {
 		return
 	}
 	for _, h := range f.pool.During(interval.At(f.tested.Until).Widen(loop.SpellGap)) {
-		if h.Pending() && h.Mapped() && !h.Whole() && t.crosses(&f.place, h.Taken()) >= 0.5 && !slices.Contains(f.aroundTest, h) {
+		crosses := func(l topology.LinkID) bool { return t.Fabric.Crosses(route.LinkSite(l), h.Taken()) >= 0.5 } // an untraced route has thousands
+		if h.Pending() && h.Mapped() && !h.Whole() && slices.ContainsFunc(f.links, crosses) && !slices.Contains(f.aroundTest, h) {
 			f.aroundTest = append(f.aroundTest, h)
 		}
 	}
