@@ -91,13 +91,19 @@ func (s *onset) changePoint(v interval.Interval) (first api.Instant) {
 		enough, alone = enough-onFrom+backFrom, math.Exp(backFrom)
 	}
 	mostlyHeld := 2*count(s.own.typical, heldUp) > len(s.own.typical)
-	odds, last := math.Inf(-1), v.From
+	const roundLasts = 150 * time.Millisecond
+	odds, last, round := math.Inf(-1), v.From, api.Instant(0)
 	for from := v.From; from <= v.Until; from = from.Add(time.Second) {
 		for _, h := range s.lossesDuring(interval.Of(from, min(from.Add(time.Second)-1, v.Until))) {
 			// The pace counts neither tests nor retests, and other findings' rates are rough. So such losses must leave no doubt.
 			ratio := s.ratio(h)
 			if ratio == 0 || heldUp(h) && !mostlyHeld || ratio < surely && (h.Retest || h.Owner != f.number && h.At < f.hits[0].At) {
 				continue
+			}
+			if tested := h.Retest && h.Owner == 0 && h.At < f.hits[0].At; tested && h.At.Sub(round) < roundLasts {
+				continue // whatever took one of a round's probes took more
+			} else if tested {
+				ratio, round = min(ratio, 1/unknownElse), h.At
 			}
 			if odds, last = odds-pace*h.At.Sub(last).Seconds()+math.Log1p(ratio), h.At; odds < math.Log(ratio) {
 				odds, first = math.Log(ratio), h.At

@@ -32,6 +32,11 @@ func TestAFindingBeginsWithItsFaultsFirstLoss(t *testing.T) {
 			d.TestLost(d.hits(overUplink, 1, 1, 9.8)[0])
 			return floor(d)
 		}},
+		"a test lost several, long before its next loss": {10, func(d *desk) *finding {
+			d.TestLost(d.hits(overUplink, 1, 1, 9.3)[0])
+			d.TestLost(d.hits(overUplink, 1, 1, 9.35)[0])
+			return floor(d)
+		}},
 		"a test lost one elsewhere": {10, func(d *desk) *finding {
 			d.TestLost(d.hits(overSibling, 1, 1, 9.8)[0])
 			return floor(d)
