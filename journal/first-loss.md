@@ -26,7 +26,7 @@ Each failure was printed with the truth's first five losses beside the hits arou
 | Keep the leader's list of test losses in the checkpoint | Not built. A round under way when the leader dies is lost all the same, which by estimate fails one `main-job` in ten |
 | **Receivers time a test's first three short trains and report them; the start is the change point of all loss across the place** | 52 wrong in the same runs. Timings moved, so some of that is luck |
 | With the last train judged, a last word on weak evidence, and leading blips left out | None wrong in 80 other runs; `main-job` 12 of 12 |
-| Of two likely first losses within 250 ms that surely crossed the place, the earlier | Mended all four fixed scenarios that had failed in one variant of five, beside another floor fault. Beside a storm the time can now be up to 250 ms early |
+| Of two likely first losses within 250 ms that surely crossed the place (in a near tie: within 500 ms, or the finding's own; 500 ms without a near tie put main-job 755 ms early), the earlier | Mended all four fixed scenarios that had failed in one variant of five, beside another floor fault. Beside a storm the time can now be up to 250 ms early |
 | A few hits of a fault that had ended, just as another begins on its path, count as that other's | `main-job` from 11 of 12 to 12 of 12 |
 
 The change point is a cumulative sum. Each loss that may have crossed the place adds the log of how much likelier the fault makes it, given the other findings' faults. Time takes away the fault's pace.

@@ -116,24 +116,29 @@ func (s *onset) changePoint(v interval.Interval) (first api.Instant) {
 	return 0
 }
 
-// earliestLike returns the earliest loss shortly before the likeliest start that surely crossed the place, and may well be the fault's too.
+// earliestLike returns the earliest loss shortly before the likeliest start that surely crossed the place or is the finding's, and may well be the fault's too.
 // Of two such times the earlier does less harm, since people look for the cause before it.
 func (s *onset) earliestLike(likeliest api.Instant) (first api.Instant) {
-	const within, unlikely = 250 * time.Millisecond, -5 // odds against the likeliest, as a natural log
+	const within, unlikely = 500 * time.Millisecond, -5 // odds against the likeliest, as a natural log
+	const nearTie = -1                                  // for one in the earlier half of that time, or whose path is in doubt
 	const unlike = 1e-3                                 // the share of the fault's hits that have such harm
 	first, gain := likeliest, 0.0
 	for _, h := range slices.Backward(s.lossesDuring(interval.Of(likeliest.Add(-within), likeliest-1))) {
-		if s.own.reach(s.Fabric, h) < route.Certain || heldUp(h) || s.own.chance(h) < unlike*min(s.own.perTrain, 1) {
+		doubtful := s.own.reach(s.Fabric, h) < route.Certain
+		if doubtful && h.Owner != s.own.number || heldUp(h) || s.own.chance(h) < unlike*min(s.own.perTrain, 1) {
 			continue
 		}
 		ratio := min(s.ratio(h), surely)
 		if h.Retest && ratio < surely { // a test of the other fault was bound to lose some
 			continue
 		}
-		if gain+math.Log(ratio)-s.own.pace*likeliest.Sub(h.At).Seconds() > unlikely {
+		odds := gain + math.Log(ratio) - s.own.pace*likeliest.Sub(h.At).Seconds()
+		if odds > nearTie || odds > unlikely && !doubtful && likeliest.Sub(h.At) <= within/2 {
 			first = h.At
 		}
-		gain += math.Log1p(ratio)
+		if !doubtful {
+			gain += math.Log1p(ratio)
+		}
 	}
 	return first
 }
@@ -297,7 +302,8 @@ type source struct {
 type trainHarm struct{ lost, sent int }
 
 func harmOf(h *pool.Hit) trainHarm {
-	return trainHarm{max(h.Harmed/h.Count(), 1), max(h.Sent/h.Count(), 1)}
+	lost := max(h.Harmed/h.Count(), 1)
+	return trainHarm{lost, max(h.Sent/h.Count(), lost)}
 }
 
 func newSource(f *finding) source {

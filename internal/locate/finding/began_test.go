@@ -37,6 +37,12 @@ func TestAFindingBeginsWithItsFaultsFirstLoss(t *testing.T) {
 			d.TestLost(d.hits(overUplink, 1, 1, 9.35)[0])
 			return floor(d)
 		}},
+		"one of its hits tells of more lost than sent": {9.8, func(d *desk) *finding {
+			d.TestLost(d.hits(overUplink, 1, 1, 9.8)[0])
+			f := floor(d)
+			f.hits[9].Harmed = f.hits[9].Sent + 2
+			return f
+		}},
 		"a test lost one elsewhere": {10, func(d *desk) *finding {
 			d.TestLost(d.hits(overSibling, 1, 1, 9.8)[0])
 			return floor(d)
