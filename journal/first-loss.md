@@ -58,6 +58,6 @@ A pool of runs with two faults on adjacent links, 2 to 8 s apart, left 8 of 416 
 so a row of brief leaders each read 25,000 reports more than they needed. It now leaves the mark where it found it.
 
 The history lab found one more case, in 2 of 3 runs with five nodes. A new leader began to read in the middle of a day's backlog, weighed one merged hit without the other hosts' tallies, and listed 67 links.
-One merged hit now opens nothing.
+Then two did the same. One merged hit now opens nothing, and fewer than eight open no list.
 
 What is left: a floor fault beside a heavy one, whose first hits get no trace, is timed late (`collectors/power-loss`, 1 variant of 12). Nothing that the leader has tells those hits from the heavy fault's.

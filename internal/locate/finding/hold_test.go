@@ -107,6 +107,21 @@ func TestOneMergedHitOfABacklogOpensNoFinding(t *testing.T) {
 	}
 }
 
+func TestAFewMergedHitsOpenNoListButMayNameALink(t *testing.T) {
+	d := newDesk(t)
+	hits := d.hits(overUplink, 3, 50, 0)
+	for _, h := range hits {
+		h.Trains, h.Sent, h.Until = 50, 50*128, at(10)
+	}
+	v := infer.Verdict{Site: route.LinkSite(d.link(uplink))}
+	if fewMerged(&v, hits) {
+		t.Error("they may not name a link")
+	}
+	if v.Rivals = []route.Site{route.LinkSite(d.link(downlink))}; !fewMerged(&v, hits) {
+		t.Error("they may open a list")
+	}
+}
+
 func TestALinkThatATestNamedKeepsItsHitsBesideAnotherInSeries(t *testing.T) {
 	d := newDesk(t)
 	tested, other := d.hits(overUplink, 10, 1, 0), d.hits(overUplink, 60, 1, 0.5)

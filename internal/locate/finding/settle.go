@@ -71,7 +71,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		if (f == nil || !f.named()) && t.remnant(v, own, hits[0].At) {
 			continue
 		}
-		if f != nil && f.fainterRelapse(v, own) || f == nil && loneMerged(own) {
+		if f != nil && f.fainterRelapse(v, own) || f == nil && fewMerged(v, own) {
 			continue
 		}
 		fresh := now.Sub(own[len(own)-1].Arrived) < narrowFor
@@ -127,10 +127,12 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 	}
 }
 
-// loneMerged reports whether a verdict rests on one merged hit of partial loss. That is what is left of a backlog
+// fewMerged reports whether a verdict rests on merged hits of partial loss, too few to single out a site. That is what is left of a backlog
 // where a new leader begins to read in the middle of it, without the other hosts' hits and tallies.
-func loneMerged(hits []*pool.Hit) bool {
-	return len(hits) == 1 && hits[0].Kind == api.Loss && hits[0].Count() > 1 && !hits[0].Whole()
+func fewMerged(v *infer.Verdict, hits []*pool.Hit) bool {
+	const few = 8
+	merged := func(h *pool.Hit) bool { return h.Kind == api.Loss && h.Count() > 1 && !h.Whole() }
+	return (len(hits) == 1 || len(hits) < few && len(v.Rivals) > 0) && count(hits, merged) == len(hits)
 }
 
 // carriesOn reports whether a verdict that stands only as more of a known fault may be more of f's.
