@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/loop"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/topology"
 )
@@ -40,6 +41,21 @@ func TestHarmIsNotLossWhileManyWarningsOfItsTimeAreNotFinal(t *testing.T) {
 		}
 		if count(f.aroundTest, (*pool.Hit).Pending) != open || f.mayBeLate() != want {
 			t.Errorf("with %d of 9 open, it may be late: %t", open, f.mayBeLate())
+		}
+	}
+}
+
+func TestATestOfFaintLossConfirmsNoPlaceThatWasProposedForHeavyLoss(t *testing.T) {
+	for lost, same := range map[int]bool{1: true, 70: false} {
+		d := newDesk(t)
+		earlier := d.finding(d.place(uplink), d.hits(overUplink, 40, lost, 0))
+		link := d.link(uplink)
+		d.Prove(d.Losses, loop.Proof{
+			Link: link, Links: []topology.LinkID{link}, Hits: d.hits(overUplink, 4, 1, 3), Until: at(5),
+			Tuples: 6, Trains: 500, Short: 17, Probes: 56_000, Missing: 17,
+		}, at(5))
+		if d.stands(earlier) != same || (len(d.all) == 1) != same {
+			t.Errorf("with %d lost of a train, it stands: %t, among %d findings", lost, d.stands(earlier), len(d.all))
 		}
 	}
 }
