@@ -60,7 +60,7 @@ func coresFor(s *scenario.Scenario) int {
 
 func TestScenarios(t *testing.T) {
 	eachScenario(t, func(t *testing.T, path string, s *scenario.Scenario) {
-		out := filepath.Join(outputDir(t), s.Name)
+		out := filepath.Join(outputDir(t), t.Name())
 		runLab(t, coresFor(s), out, dropsight(t, "lab", "run", path, "--out", out))
 		checkOutput(t, out)
 	})

@@ -42,7 +42,7 @@ func TestVirtual(t *testing.T) {
 		if needsRealLab(s) {
 			t.Skip("needs the real lab")
 		}
-		out := filepath.Join(outputDir(t), "virtual", s.Name)
+		out := filepath.Join(outputDir(t), t.Name())
 		runLab(t, 1, out, virtual(t, "run", path, "--out", out))
 		checkOutput(t, out)
 	})
