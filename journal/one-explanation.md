@@ -36,6 +36,7 @@ On 191 runs that were not picked, the share went from 91.9% to 94.1%.
 | Routine losses at the tested rate show that a test's probes were lost, not late | On a host's link with 5e-5 of its own, 14 losses stood against 27 due, which is no answer. The share of warnings that come to nothing is one |
 | Dropping a test's traces leaves the switch's answers to the search | No run changed. The answers had gone to the first warnings |
 | Once a test has cleared a warning's likeliest link, its other links should be tested | One noisy link then had 49 rounds around it in a minute, and not under 10. No missed fault was gained |
+| A test that names the link which the search has proposed confirms that finding | The proposal may be for another fault, whose hits then got the name. It must be for like loss |
 | Sibling ports always fail together cheaply | Then the one uplink before them can never be named. They are cheap only where a control could rule them out |
 
 The per-test judge is in 9f59859.
