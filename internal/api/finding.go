@@ -126,6 +126,7 @@ type Finding struct {
 	// The store owns these. Revision grows with every change to any finding.
 	Revision      uint64 `json:"revision"`
 	FirstRevision uint64 `json:"first_revision,omitempty"` // the Revision at which it was first saved
+	Returned      uint64 `json:"returned,omitempty"`       // the Revision at which it last came back or turned critical
 	// Acknowledged is the first acknowledgement since the finding last opened. Acknowledgements has them all, oldest first.
 	Acknowledged     *Acknowledgement  `json:"acknowledged,omitempty"`
 	Acknowledgements []Acknowledgement `json:"acknowledgements,omitempty"`
@@ -141,6 +142,21 @@ func (f *Finding) Graded() Severity {
 		return Critical
 	}
 	return Warning
+}
+
+// CloseAfter is the least time without harm after which a finding closes.
+const CloseAfter = 10 * time.Second
+
+// ReturnsAfter reports whether this version is news to someone who has dealt with the old one: the fault came back, or turned critical.
+// If reports come late, a fault can come back and end again with no version that is open.
+func (f *Finding) ReturnsAfter(old *Finding) bool {
+	switch {
+	case f.State == Withdrawn:
+		return false
+	case old.State == Withdrawn, f.Graded() == Critical && old.Graded() != Critical:
+		return true
+	}
+	return old.State == Closed && (f.State == Open || f.Until.Sub(old.Until) >= CloseAfter)
 }
 
 // SizeLoss is the loss of probes with IP lengths from MinBytes to MaxBytes.

@@ -38,6 +38,7 @@ type entry struct {
 	Attempt  *attempt `cbor:"12,keyasint,omitempty"`
 	Replaced int      `cbor:"13,keyasint,omitempty"`
 	Doubtful []view   `cbor:"14,keyasint,omitempty"` // what the receiver may hold in place of Told, without the Place
+	Returned uint64   `cbor:"15,keyasint,omitempty"` // the finding's, when Resolved became due
 
 	finding *api.Finding
 }

@@ -37,7 +37,7 @@ func (l *ledger) admit(f *api.Finding) {
 		l.dirty = l.dirty || e.Recurrence != before
 	case m != nil:
 		m.finding = f
-	case f.State == api.Withdrawn, f.State == api.Closed && old: // late evidence
+	case f.State == api.Withdrawn, f.State == api.Closed && old && f.Returned <= l.After: // more evidence of what has been dealt with
 	case old:
 		l.addAgain(f)
 	default:
@@ -76,7 +76,7 @@ func (l *ledger) try(e *entry, a *attempt, now time.Time) {
 		e.Joined = now.UnixMilli()
 	}
 	if a.Change == Resolved && e.Resolving == 0 {
-		e.Resolving = e.finding.Until.Time().UnixMilli()
+		e.Resolving, e.Returned = e.finding.Until.Time().UnixMilli(), e.finding.Returned
 	}
 	l.dirty = true
 }
@@ -91,7 +91,7 @@ func (l *ledger) told(event Event, now time.Time) {
 		l.GapUntold = false
 	case Resolved:
 		l.remove(e)
-		if f := e.finding; f.State == api.Open || f.State == api.Closed && f.Until.Time().Sub(time.UnixMilli(e.Resolving)) > settle {
+		if f := e.finding; f.State == api.Open || f.State == api.Closed && f.Returned > e.Returned {
 			l.addAgain(f)
 		}
 	default:

@@ -54,6 +54,9 @@ func (m *memory) put(id string, changes ...func(*api.Finding)) {
 		change(&f)
 	}
 	f.Revision, f.From, f.Until = m.revision, api.Instant(f.Started.UnixMicro()), api.Instant(f.LastSeen.UnixMicro())
+	if ok && f.ReturnsAfter(new(m.findings[id])) {
+		f.Returned = f.Revision
+	}
 	m.findings[id] = f
 	close(m.changed)
 	m.changed = make(chan struct{})

@@ -32,6 +32,9 @@ const (
 	keptVerifications    = 64
 )
 
+// returnFormat is the first in which a finding can return without being saved as open.
+const returnFormat = 5
+
 func findingKey(id string) []byte { return []byte(findingTable + id) }
 
 // Finding returns one finding.
@@ -47,17 +50,22 @@ func Finding(tx *kv.Tx, id string) (*api.Finding, error) {
 }
 
 // saveFinding adds or replaces a finding. The fields that the store owns carry over.
-func (w *writer) saveFinding(f *api.Finding) error {
+func (w *writer) saveFinding(f *api.Finding, format int) error {
 	old, err := Finding(w.Tx, f.ID)
 	if errors.Is(err, ErrNotFound) {
 		old = &api.Finding{FirstRevision: w.Revision + 1}
 	} else if err != nil {
 		return err
 	}
-	f.FirstRevision, f.Verified = old.FirstRevision, old.Verified
+	f.FirstRevision, f.Returned, f.Verified = old.FirstRevision, old.Returned, old.Verified
 	f.Acknowledged, f.Acknowledgements = old.Acknowledged, acknowledgements(old)
-	back, worse := f.State == api.Open && old.State != api.Open, f.Graded() == api.Critical && old.Graded() != api.Critical
-	if (back || worse) && !w.format2 { // it must page again
+	switch {
+	case format >= returnFormat:
+		if old.Revision > 0 && f.ReturnsAfter(old) { // it must page again
+			f.Acknowledged, f.Returned = nil, w.Revision+1
+		}
+	case w.format2:
+	case f.State == api.Open && old.State != api.Open, f.Graded() == api.Critical && old.Graded() != api.Critical:
 		f.Acknowledged = nil
 	}
 	return w.replace(old, f)

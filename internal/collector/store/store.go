@@ -16,7 +16,7 @@ import (
 // Format is the newest version of the tables and commands below. Those back to OldestFormat are read as they are,
 // and written for as long as a member of the group reads no newer: see term.Term.Format.
 const (
-	Format       = 4
+	Format       = 5
 	OldestFormat = 2
 )
 
@@ -160,7 +160,7 @@ func (w *writer) change(data []byte) error {
 		w.ran(c.Ran)
 	}
 	for i := range c.Findings {
-		err = errors.Join(err, w.saveFinding(&c.Findings[i]))
+		err = errors.Join(err, w.saveFinding(&c.Findings[i], c.Format))
 		w.saveCheckpoint(c.Findings[i].ID, c.Checkpoints[c.Findings[i].ID])
 	}
 	if c.Ack != nil {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// CloseAfter is how long a finding stays open after its last evidence, at least.
-	CloseAfter = 10 * time.Second
+	CloseAfter = api.CloseAfter
 	// ReopenWithin is the time in which the same trouble carries on its finding, at least.
 	ReopenWithin = time.Minute
 	// Memory is how long a closed finding can still take in late reports.
