@@ -23,6 +23,9 @@ import (
 // It is long, because Alertmanager takes its end for a repair, and an outage of the collectors is not one.
 const lease = 24 * time.Hour
 
+// pagePatience is how long a page waits for a read that it can do without.
+const pagePatience = time.Second
+
 // alertmanager speaks version 2 of Alertmanager's API.
 type alertmanager struct {
 	api    *url.URL
@@ -68,12 +71,13 @@ func readClocks(reply http.Header) clocks {
 }
 
 // send posts first what does not depend on a silence, so that no page waits for one.
+// An alert that is not quiet needs only its post: an Alertmanager that is busy refuses reads, and still pages.
 func (a *alertmanager) send(ctx context.Context, events []Event) error {
-	reply, err := a.readRoutes(ctx)
-	if err != nil && !errors.Is(err, errRejected) {
-		return err
+	patience := requestTimeout
+	if slices.ContainsFunc(events, func(e Event) bool { return e.Change == Firing }) {
+		patience = pagePatience
 	}
-	now := readClocks(reply)
+	now := readClocks(a.readRoutes(ctx, patience))
 	var first, later []postedAlert
 	for _, event := range events {
 		for _, labels := range event.replaces {
@@ -83,22 +87,23 @@ func (a *alertmanager) send(ctx context.Context, events []Event) error {
 			first = append(first, posted(event, event.Labels, ended, now))
 		}
 	}
-	if err := a.post(ctx, first, now); err != nil {
+	if err := a.post(ctx, first); err != nil {
 		return err
 	}
-	var failed, refused error
+	var away, refused error
+	failed := undelivered{}
 	for _, event := range events {
 		if !event.quiet() && !event.wasQuiet {
 			continue
 		}
-		err := failed
+		err := away
 		if err == nil {
-			err = a.matchSilence(ctx, event, now)
+			err = a.matchSilence(ctx, event, now, patience)
 		}
 		if errors.Is(err, errRejected) { // a proxy may forbid silences
 			refused = err
-		} else {
-			failed = err
+		} else if away = err; err != nil && event.quiet() {
+			failed[event.Finding.ID] = err
 		}
 		// A quiet alert is sent only once its silence stands. Alertmanager may have restarted and lost both.
 		if event.Change != Resolved && (err == nil || !event.Quiet) {
@@ -108,39 +113,56 @@ func (a *alertmanager) send(ctx context.Context, events []Event) error {
 	if refused != nil {
 		slog.Warn("Alertmanager's silences are out of reach, so an acknowledged or silenced alert may page again", "err", refused)
 	}
-	return errors.Join(a.post(ctx, later, now), failed)
-}
-
-// post sends alerts, and makes sure that those which end have ended.
-// Alertmanager ignores an end that lies in its future, so one that it still lists is ended again at a time that it has itself given.
-func (a *alertmanager) post(ctx context.Context, alerts []postedAlert, now clocks) error {
-	if len(alerts) == 0 {
-		return nil
-	}
-	if _, err := a.call(ctx, http.MethodPost, "alerts", alerts, nil); err != nil {
+	if err := a.post(ctx, later); err != nil {
 		return err
 	}
-	ended := slices.DeleteFunc(alerts, func(alert postedAlert) bool { return alert.EndsAt.After(now.late) })
-	if len(ended) == 0 {
-		return nil
+	listed := a.readBack(ctx, events, patience)
+	if err := a.endAgain(ctx, listed, first, now); err != nil {
+		return err
 	}
+	if maps.Copy(failed, a.unmute(ctx, listed, events)); len(failed) > 0 {
+		return failed
+	}
+	return nil
+}
+
+func (a *alertmanager) post(ctx context.Context, alerts []postedAlert) (err error) {
+	if len(alerts) > 0 {
+		_, err = a.call(ctx, http.MethodPost, "alerts", alerts, nil)
+	}
+	return err
+}
+
+// readBack returns the alerts that Alertmanager holds for the events' findings, or none if it does not say.
+// A standing alert is read again with its next repeat.
+func (a *alertmanager) readBack(ctx context.Context, events []Event, patience time.Duration) []listedAlert {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	var ids []string
-	for _, alert := range ended {
-		ids = append(ids, regexp.QuoteMeta(alert.Labels["finding"]))
+	for _, event := range events {
+		ids = append(ids, regexp.QuoteMeta(event.Finding.ID))
 	}
-	listed, err := a.list(ctx, fmt.Sprintf("finding=~%q", strings.Join(slices.Compact(ids), "|")))
-	if errors.Is(err, errRejected) { // a proxy may allow only posting
-		return nil
-	}
-	return errors.Join(err, a.end(ctx, slices.DeleteFunc(listed, func(l listedAlert) bool {
-		return !slices.ContainsFunc(ended, func(alert postedAlert) bool { return maps.Equal(alert.Labels, l.Labels) })
-	})))
+	listed, _ := a.list(ctx, fmt.Sprintf("finding=~%q", strings.Join(ids, "|")))
+	return listed
+}
+
+// endAgain makes sure that the sent alerts which end have ended.
+// Alertmanager ignores an end that lies in its future, so one that it still lists is ended at a time that it has itself given.
+func (a *alertmanager) endAgain(ctx context.Context, listed []listedAlert, sent []postedAlert, now clocks) error {
+	return a.end(ctx, slices.DeleteFunc(slices.Clone(listed), func(l listedAlert) bool {
+		return !slices.ContainsFunc(sent, func(alert postedAlert) bool {
+			return !alert.EndsAt.After(now.late) && maps.Equal(alert.Labels, l.Labels)
+		})
+	}))
 }
 
 // listedAlert is one that Alertmanager holds as firing.
 type listedAlert struct {
 	postedAlert
 	UpdatedAt time.Time `json:"updatedAt"` // on Alertmanager's own clock
+	Status    struct {
+		SilencedBy []string `json:"silencedBy"`
+	} `json:"status"`
 }
 
 func (a *alertmanager) list(ctx context.Context, filters ...string) (listed []listedAlert, err error) {
@@ -149,15 +171,11 @@ func (a *alertmanager) list(ctx context.Context, filters ...string) (listed []li
 }
 
 func (a *alertmanager) end(ctx context.Context, listed []listedAlert) error {
-	if len(listed) == 0 {
-		return nil
-	}
 	var alerts []postedAlert
 	for _, l := range listed {
 		alerts = append(alerts, l.lasting(l.UpdatedAt, l.UpdatedAt))
 	}
-	_, err := a.call(ctx, http.MethodPost, "alerts", alerts, nil)
-	return err
+	return a.post(ctx, alerts)
 }
 
 // lasting returns the alert as one that began before now, and ends at end.

@@ -35,7 +35,8 @@ type receiver struct {
 	page          string
 	labels        map[string]string
 	batch         int                  // events in one send
-	parallel      int                  // sends under way in each lane
+	parallel      int                  // sends under way in each lane, while the receiver answers at once
+	most          int                  // and while it does not
 	hold          func() time.Duration // the least time from firing to resolved
 	repeat        time.Duration        // how often standing alerts are sent again; 0 for never
 	verifications bool                 // it takes Verified events

@@ -39,6 +39,8 @@ type entry struct {
 	Replaced int      `cbor:"13,keyasint,omitempty"`
 	Doubtful []view   `cbor:"14,keyasint,omitempty"` // what the receiver may hold in place of Told, without the Place
 	Returned uint64   `cbor:"15,keyasint,omitempty"` // the finding's, when Resolved became due
+	// Former are the extra labels that the alert began with, if the receiver's have changed since. Others would make it another alert.
+	Former *labelSet `cbor:"16,keyasint,omitempty"`
 
 	finding *api.Finding
 }
@@ -93,12 +95,21 @@ func (e *entry) view(mutes []api.Mute) view {
 			return v
 		}
 	}
-	if f.Acknowledged != nil {
-		v.Quiet = Acknowledged
-	} else if f.SilencedBy(mutes) && e.Group.silencedBy(mutes) {
-		v.Quiet = Silenced
+	if e.Group.quiet(mutes) {
+		v.Quiet = quiet(f, mutes)
 	}
 	return v
+}
+
+// quiet returns why a finding must not page, if it must not.
+func quiet(f *api.Finding, mutes []api.Mute) Change {
+	switch {
+	case f.Acknowledged != nil:
+		return Acknowledged
+	case f.SilencedBy(mutes):
+		return Silenced
+	}
+	return ""
 }
 
 // state is the finding's, but a group is open while any member is, or more may come.

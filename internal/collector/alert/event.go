@@ -82,13 +82,18 @@ func (r *receiver) newEvent(key string, change Change, f *api.Finding, v view) E
 
 func (r *receiver) alertEvent(change Change, e *entry, v view) Event {
 	event := r.newEvent(fmt.Sprintf("%d/%d", e.Admitted, e.Events+e.Replaced), change, e.finding, v)
+	extra := r.labels
+	if e.Former != nil {
+		extra = e.Former.Extra
+		event.Labels = identity(e.finding.ID, v, extra)
+	}
 	if event.Group = e.tally(); event.Group != nil {
 		event.Summary = event.Group.summary()
 	} else {
 		event.Summary = summary(e.finding)
 	}
 	for _, held := range e.held() {
-		if before := identity(e.finding.ID, held, r.labels); !maps.Equal(before, event.Labels) {
+		if before := identity(e.finding.ID, held, extra); !maps.Equal(before, event.Labels) {
 			event.replaces = append(event.replaces, before)
 		}
 		event.wasQuiet = event.wasQuiet || held.Quiet != ""

@@ -76,9 +76,9 @@ func (g *group) add(m *member) {
 	}
 }
 
-// silencedBy is true of a nil group.
-func (g *group) silencedBy(mutes []api.Mute) bool {
-	return g == nil || !slices.ContainsFunc(g.members, func(m *member) bool { return !m.finding.SilencedBy(mutes) })
+// quiet reports whether every member is acknowledged or silenced. It is true of a nil group.
+func (g *group) quiet(mutes []api.Mute) bool {
+	return g == nil || !slices.ContainsFunc(g.members, func(m *member) bool { return quiet(m.finding, mutes) == "" })
 }
 
 // tally returns nil unless the entry has a group.
@@ -120,7 +120,7 @@ func (l *ledger) regroup(mutes []api.Mute, now time.Time) {
 	}
 	entries, latest := l.oldestFirst(), map[string]*entry{}
 	candidate := func(e *entry) bool {
-		return e.class() != "" && e.Resolving == 0 && !e.finding.SilencedBy(mutes) && (e.finding.State != api.Withdrawn || e.Group != nil) && !e.stale(now)
+		return e.class() != "" && e.Resolving == 0 && quiet(e.finding, mutes) == "" && (e.finding.State != api.Withdrawn || e.Group != nil) && !e.stale(now)
 	}
 	for _, e := range entries {
 		if first := latest[e.class()]; e.standing() && candidate(e) && (first == nil || e.Joined > first.Joined) {
@@ -128,7 +128,7 @@ func (l *ledger) regroup(mutes []api.Mute, now time.Time) {
 		}
 	}
 	for _, e := range entries {
-		if e.standing() || e.finding.Acknowledged != nil || !candidate(e) {
+		if e.standing() || !candidate(e) {
 			continue
 		}
 		if first := latest[e.class()]; first != nil && (first.takesMembers(now) || len(l.Entries) > maxAlerts) {

@@ -118,13 +118,21 @@ func TestHostAlertsPastTheLimitAreSummedUp(t *testing.T) {
 
 func TestGroupHidesNothing(t *testing.T) {
 	for name, test := range map[string]func(*rig){
-		"a member turns out to be a link":  func(r *rig) { r.put("b", isolated); r.expect("b firing, a updated") },
-		"the first turns out to be a link": func(r *rig) { r.put("a", isolated); r.expect("a firing, b firing") },
-		"the first is silenced":            func(r *rig) { r.silence("web1"); r.expect("") },
-		"all are silenced":                 func(r *rig) { r.silence("web1", "web2"); r.expect("a silenced") },
-		"the first is withdrawn":           func(r *rig) { r.put("a", withdrawn); r.expect("") },
-		"another kind of trouble":          func(r *rig) { r.put("c", r.trouble("web3", api.DiskFull)); r.expect("c firing") },
-		"trouble much later":               func(r *rig) { r.elapsed += groupGap; r.put("c", r.trouble("web3", api.Silent)); r.expect("c firing") },
+		"a member turns out to be a link":   func(r *rig) { r.put("b", isolated); r.expect("b firing, a updated") },
+		"the first turns out to be a link":  func(r *rig) { r.put("a", isolated); r.expect("a firing, b firing") },
+		"the first is silenced":             func(r *rig) { r.silence("web1"); r.expect("") },
+		"all are silenced":                  func(r *rig) { r.silence("web1", "web2"); r.expect("a silenced") },
+		"the first is acknowledged":         func(r *rig) { r.put("a", taken); r.expect("") },
+		"one is acknowledged, one silenced": func(r *rig) { r.put("a", taken); r.silence("web2"); r.expect("a acknowledged") },
+		"trouble after an acknowledgement": func(r *rig) {
+			r.put("a", taken)
+			r.put("b", taken)
+			r.put("c", r.trouble("web3", api.Silent))
+			r.expect("a acknowledged, c firing")
+		},
+		"the first is withdrawn":  func(r *rig) { r.put("a", withdrawn); r.expect("") },
+		"another kind of trouble": func(r *rig) { r.put("c", r.trouble("web3", api.DiskFull)); r.expect("c firing") },
+		"trouble much later":      func(r *rig) { r.elapsed += groupGap; r.put("c", r.trouble("web3", api.Silent)); r.expect("c firing") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)

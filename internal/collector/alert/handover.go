@@ -74,15 +74,18 @@ func (a *Alerter) ServeReach(w http.ResponseWriter, r *http.Request) {
 }
 
 // GiveWay hands the lead to a peer that reaches a receiver which this leader cannot, and all that it can. It returns when ctx ends.
+// If there is none, the nodes take turns: it then spares the receivers for which nothing waits.
 func (a *Alerter) GiveWay(ctx context.Context, peers Peers, handOver func(ctx context.Context, address string) error) {
 	waited := map[*receiver]int64{} // how many events each had taken, if others waited at the last look
+	compared := false               // with no result, since a receiver got stuck
 	for pause := stuckFor; clock.Sleep(ctx, pause); {
 		pause = stuckFor
-		var stuck []*receiver
+		var stuck, served []*receiver
 		before := waited
 		waited = map[*receiver]int64{}
 		for _, r := range a.current.Load().receivers {
 			if r.waiting.Load() == 0 {
+				served = append(served, r)
 				continue
 			}
 			waited[r] = r.sent.Load()
@@ -91,10 +94,14 @@ func (a *Alerter) GiveWay(ctx context.Context, peers Peers, handOver func(ctx co
 			}
 		}
 		if last := a.handedOver.Load(); len(stuck) == 0 || last != nil && clock.Mono()-*last < handOverEvery {
+			compared = false
 			continue
 		}
-		pause = compareEvery
-		for _, address := range a.betterPlaced(ctx, peers, stuck) {
+		if !compared {
+			served = nil
+		}
+		pause, compared = compareEvery, true
+		for _, address := range a.betterPlaced(ctx, peers, stuck, served...) {
 			slog.Warn("handing over, because this node cannot reach an alert receiver that another can", "to", address)
 			if handOver(ctx, address) == nil {
 				a.handedOver.Store(new(clock.Mono()))
@@ -104,8 +111,8 @@ func (a *Alerter) GiveWay(ctx context.Context, peers Peers, handOver func(ctx co
 	}
 }
 
-// betterPlaced returns the peers that reach one of the stuck receivers that this node does not, and all that it does.
-func (a *Alerter) betterPlaced(ctx context.Context, peers Peers, stuck []*receiver) (better []string) {
+// betterPlaced returns the peers that reach one of the stuck receivers that this node does not, and all that it does but the spared.
+func (a *Alerter) betterPlaced(ctx context.Context, peers Peers, stuck []*receiver, spared ...*receiver) (better []string) {
 	addresses := peers.Addresses()
 	if len(addresses) == 0 {
 		return nil
@@ -117,9 +124,12 @@ func (a *Alerter) betterPlaced(ctx context.Context, peers Peers, stuck []*receiv
 	}
 	own := a.reached(ctx)
 	asking.Wait()
+	needed := slices.DeleteFunc(slices.Clone(own), func(key string) bool {
+		return slices.ContainsFunc(spared, func(r *receiver) bool { return r.key == key })
+	})
 	for i, reached := range theirs {
 		gains := slices.ContainsFunc(stuck, func(r *receiver) bool { return slices.Contains(reached, r.key) && !slices.Contains(own, r.key) })
-		if gains && !slices.ContainsFunc(own, func(key string) bool { return !slices.Contains(reached, key) }) {
+		if gains && !slices.ContainsFunc(needed, func(key string) bool { return !slices.Contains(reached, key) }) {
 			better = append(better, addresses[i])
 		}
 	}

@@ -1,7 +1,9 @@
 package alert
 
 import (
+	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -60,5 +62,32 @@ func TestOnlyAPeerThatReachesMoreTakesOver(t *testing.T) {
 			t.Errorf("%s: %q", name, got)
 		}
 		peer.Close()
+	}
+}
+
+// No node reaches both receivers, as when a hook listens on the leader's loopback.
+func TestNodesThatEachReachOneReceiverTakeTurns(t *testing.T) {
+	t.Parallel()
+	up := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(up.Close)
+	for waiting, handsOver := range []bool{true, false} { // at the hook, which this node reaches
+		t.Run(fmt.Sprint(waiting), func(t *testing.T) {
+			t.Parallel()
+			a, err := New(Config{PageURL: "http://127.0.0.1:8460", Webhooks: []string{up.URL + "/hook", "http://" + freeAddress(t)}})
+			check(t, err)
+			hook, pager := a.current.Load().receivers[0], a.current.Load().receivers[1]
+			hook.waiting.Store(int64(waiting))
+			pager.waiting.Store(1)
+			peer := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode([]string{pager.key}) }))
+			defer peer.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), 2*compareEvery)
+			defer cancel()
+			handed := false
+			a.GiveWay(ctx, Peers{func() []string { return []string{peer.Listener.Addr().String()} }, peer.Client().Transport},
+				func(context.Context, string) error { handed = true; return nil })
+			if handed != handsOver {
+				t.Errorf("handed over: %t", handed)
+			}
+		})
 	}
 }

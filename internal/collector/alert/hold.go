@@ -39,13 +39,15 @@ func (a *alertmanager) hold() time.Duration {
 }
 
 // readRoutes keeps the routes that it knows, at first the default ones, if Alertmanager does not show its own.
-// It returns the reply's header.
-func (a *alertmanager) readRoutes(ctx context.Context) (http.Header, error) {
+// It returns the reply's header, if there was one.
+func (a *alertmanager) readRoutes(ctx context.Context, patience time.Duration) http.Header {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	var status struct{ Config struct{ Original string } }
 	var config struct{ Route route }
 	header, err := a.call(ctx, http.MethodGet, "status", nil, &status)
 	if err == nil && yaml.Unmarshal([]byte(status.Config.Original), &config) == nil {
 		a.routes.Store(&config.Route)
 	}
-	return header, err
+	return header
 }

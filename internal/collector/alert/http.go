@@ -63,8 +63,8 @@ func call(ctx context.Context, via *http.Client, method, address string, header 
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxReply))
 	switch code := resp.StatusCode; {
-	case code == http.StatusTooManyRequests, code > http.StatusInternalServerError:
-		return nil, errors.New(resp.Status)
+	case code == http.StatusTooManyRequests, code >= http.StatusInternalServerError:
+		return resp.Header, errors.New(resp.Status)
 	case code/100 != 2:
 		return resp.Header, fmt.Errorf("%w with %s: %.200q", errRejected, resp.Status, reply)
 	case out == nil:

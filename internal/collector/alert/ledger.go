@@ -22,9 +22,28 @@ type ledger struct {
 	Verified  []*verification   `json:"verified,omitempty"` // oldest first
 	Gap       api.Gap           `json:"gap,omitzero"`       // the latest that a restore left
 	GapUntold bool              `json:"gap_untold,omitempty"`
+	Labels    *labelSet         `json:"labels,omitempty"` // of the alerts that have no Former; nil if a program before 0.4 saved it
 
 	members map[string]*member // of all groups, by finding; none has an entry
 	dirty   bool               // it differs from the saved copy in more than After
+}
+
+// labelSet is a receiver's extra labels.
+type labelSet struct {
+	Extra map[string]string `cbor:"1,keyasint"`
+}
+
+// relabel gives later alerts other extra labels. Those that stand keep theirs until they resolve.
+func (l *ledger) relabel(extra map[string]string) {
+	if l.Labels != nil && maps.Equal(l.Labels.Extra, extra) {
+		return
+	}
+	for _, e := range l.Entries {
+		if e.standing() {
+			e.Former = cmp.Or(e.Former, l.Labels)
+		}
+	}
+	l.Labels, l.dirty = &labelSet{extra}, true
 }
 
 // admit takes in a finding that has changed.

@@ -2,6 +2,7 @@ package alert
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"dropsight/internal/api"
@@ -46,4 +47,25 @@ func TestALateReturnPagesThoughResolvedWasOnItsWay(t *testing.T) {
 	r.expect("")
 	r.fail = func(Event) error { return nil }
 	r.expect("a resolved, a firing, a resolved")
+}
+
+func TestAnAlertKeepsItsLabelsUntilItResolves(t *testing.T) {
+	r := newRig(t)
+	var sites []string
+	r.fail = func(e Event) error { sites = append(sites, e.Labels["site"]); return nil }
+	for _, id := range []string{"a", "b", "c"} {
+		r.put(id)
+		r.expect(id + " firing")
+		r.receiver.labels = map[string]string{"site": "after " + id}
+		r.failover()
+	}
+	for _, id := range []string{"a", "b", "c"} {
+		r.put(id, closed)
+		r.expect(id + " resolved")
+	}
+	r.put("a", reopened)
+	r.expect("a firing")
+	if want := []string{"", "after a", "after b", "", "after a", "after b", "after c"}; !slices.Equal(sites, want) {
+		t.Errorf("sites %q, want %q", sites, want)
+	}
 }

@@ -3,7 +3,9 @@ package alert
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,10 +30,10 @@ const (
 // outbox holds the events that are due, between one round and the next.
 type outbox struct {
 	queues  [lanes][]Event
-	sending [lanes]int
-	current bool             // the last round got as far as filling the queues
-	busy    map[string]bool  // the findings with an event on its way
-	retries map[string]retry // by Event.Key
+	sending [lanes][]time.Duration // when each send under way began, oldest first
+	current bool                   // the last round got as far as filling the queues
+	busy    map[string]bool        // the findings with an event on its way
+	retries map[string]retry       // by Event.Key
 	done    chan delivery
 	start   func(func())  // runs a send
 	warnAt  time.Duration // the next time that a failure is logged
@@ -44,12 +46,24 @@ type retry struct {
 
 type delivery struct {
 	lane   int
+	began  time.Duration
 	events []Event
 	err    error
 }
 
-func newOutbox(parallel int) outbox {
-	return outbox{busy: map[string]bool{}, done: make(chan delivery, lanes*parallel), start: func(send func()) { go send() }}
+// undelivered is the error of a send that failed only for some findings, by id.
+type undelivered map[string]error
+
+func (u undelivered) Error() string { return u[slices.Min(slices.Collect(maps.Keys(u)))].Error() }
+
+// took reports whether the receiver took one of the events.
+func (d delivery) took(event Event) bool {
+	some, partly := errors.AsType[undelivered](d.err)
+	return d.err == nil || partly && some[event.Finding.ID] == nil
+}
+
+func newOutbox(most int) outbox {
+	return outbox{busy: map[string]bool{}, done: make(chan delivery, lanes*most), start: func(send func()) { go send() }}
 }
 
 func (o *outbox) clear() { o.queues, o.current = [lanes][]Event{}, false }
@@ -86,34 +100,43 @@ func (s *sender) enqueue(due []Event) {
 // dispatch starts as many sends as the lanes have room for.
 func (s *sender) dispatch(ctx context.Context) {
 	for lane := range lanes {
-		for s.outbox.sending[lane] < s.parallel && s.startNext(ctx, lane) {
+		for s.startNext(ctx, lane) {
 		}
 	}
+}
+
+// hasRoom lets a lane double with each round for as long as the receiver keeps its sends waiting, so that they hold up no others.
+func (s *sender) hasRoom(lane int) bool {
+	began := s.outbox.sending[lane]
+	slow, _ := slices.BinarySearch(began, s.mono()-roundEvery/2)
+	return len(began) < min(s.parallel+2*slow, max(s.parallel, s.most))
 }
 
 func (s *sender) startNext(ctx context.Context, lane int) bool {
 	o := &s.outbox
 	n := min(len(o.queues[lane]), s.batch)
-	if n == 0 || ctx.Err() != nil {
+	if n == 0 || !s.hasRoom(lane) || ctx.Err() != nil {
 		return false
 	}
 	events := o.queues[lane][:n]
 	o.queues[lane] = o.queues[lane][n:]
-	o.sending[lane]++
+	began := s.mono()
+	o.sending[lane] = append(o.sending[lane], began)
 	for _, event := range events {
 		o.busy[event.Finding.ID] = true
 	}
-	o.start(func() { o.done <- delivery{lane, events, s.send(ctx, events)} })
+	o.start(func() { o.done <- delivery{lane, began, events, s.send(ctx, events)} })
 	return true
 }
 
 // finish records how a send went. After a failure its place stays empty until the next round, which spares a receiver that is down.
 func (s *sender) finish(ctx context.Context, d delivery) {
 	o := &s.outbox
-	o.sending[d.lane]--
+	i := slices.Index(o.sending[d.lane], d.began)
+	o.sending[d.lane] = slices.Delete(o.sending[d.lane], i, i+1)
 	for _, event := range d.events {
 		delete(o.busy, event.Finding.ID)
-		if d.err != nil {
+		if !d.took(event) {
 			r := o.retries[event.Key]
 			o.retries[event.Key] = retry{r.failures + 1, s.mono() + min(roundEvery<<min(r.failures, 8), maxPause)}
 			continue

@@ -14,6 +14,7 @@ func (s *sender) catchUp(ctx context.Context) error {
 		if err := s.load(ctx); err != nil {
 			return err
 		}
+		s.ledger.relabel(s.labels)
 	}
 	// After moves only once every page is in, since admit judges what is new by it.
 	for after, newest := s.ledger.After, s.store.Revision(); ; {

@@ -52,7 +52,9 @@ func TestAlertEndsThoughAlertmanagerIsBehindEveryOtherClock(t *testing.T) {
 	r.rounds(1)
 	now := clocks{time.Now().Add(time.Hour), time.Now().Add(time.Hour)}
 	for want, ended := range []bool{false, true} {
-		check(t, a.post(t.Context(), []postedAlert{posted(r.heard[0], r.heard[0].Labels, ended, now)}, now))
+		sent := []postedAlert{posted(r.heard[0], r.heard[0].Labels, ended, now)}
+		check(t, a.post(t.Context(), sent))
+		check(t, a.endAgain(t.Context(), a.readBack(t.Context(), r.heard[:1], requestTimeout), sent, now))
 		if listed, err := a.list(t.Context()); err != nil || len(listed) != 1-want {
 			t.Errorf("with ended=%v it lists %+v, %v", ended, listed, err)
 		}

@@ -25,7 +25,7 @@ type sender struct {
 }
 
 func newSender(r *receiver, store Store) *sender {
-	return &sender{receiver: r, store: store, wall: store.Wall, mono: clock.Mono, outbox: newOutbox(r.parallel)}
+	return &sender{receiver: r, store: store, wall: store.Wall, mono: clock.Mono, outbox: newOutbox(max(r.parallel, r.most))}
 }
 
 func (s *sender) now() time.Time { return s.store.Now().Time() }
@@ -68,7 +68,7 @@ func (s *sender) wait(ctx context.Context, tick <-chan time.Time, prompt bool) {
 			return
 		case <-changed:
 		case d := <-s.outbox.done:
-			if s.finish(ctx, d); prompt && d.err == nil && s.outbox.sending[d.lane] == 0 {
+			if s.finish(ctx, d); prompt && d.err == nil && len(s.outbox.sending[d.lane]) == 0 {
 				return
 			}
 		}

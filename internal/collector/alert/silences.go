@@ -43,26 +43,36 @@ func matchers(event Event) (all []matcher) {
 	return all
 }
 
+// ourSilences asks only for the finding's, since a shared Alertmanager may hold any number of others.
+func (a *alertmanager) ourSilences(ctx context.Context, event Event) (ours []silence, err error) {
+	_, err = a.call(ctx, http.MethodGet, "silences", nil, &ours, fmt.Sprintf("finding=%q", event.Finding.ID))
+	return slices.DeleteFunc(ours, func(s silence) bool {
+		return s.CreatedBy != author || s.Status.State == "expired" || !slices.Equal(s.Matchers, matchers(event))
+	}), err
+}
+
+func (a *alertmanager) endSilences(ctx context.Context, ours []silence) error {
+	for _, s := range ours {
+		if _, err := a.call(ctx, http.MethodDelete, "silence/"+s.ID, nil, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // matchSilence makes sure that the event's alert has a silence that will last if it is quiet, and none of dropsight's if not.
-// It asks only for that finding's, since a shared Alertmanager may hold any number of others.
-func (a *alertmanager) matchSilence(ctx context.Context, event Event, now clocks) error {
-	// Alertmanager moves a start in its past to its present.
-	wanted := silence{Matchers: matchers(event), StartsAt: now.early.Add(-lease), CreatedBy: author}
-	var ours []silence
-	if _, err := a.call(ctx, http.MethodGet, "silences", nil, &ours, fmt.Sprintf("finding=%q", event.Finding.ID)); err != nil {
+func (a *alertmanager) matchSilence(ctx context.Context, event Event, now clocks, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	ours, err := a.ourSilences(ctx, event)
+	if err != nil {
 		return err
 	}
-	ours = slices.DeleteFunc(ours, func(s silence) bool {
-		return s.CreatedBy != author || s.Status.State == "expired" || !slices.Equal(s.Matchers, wanted.Matchers)
-	})
 	if !event.quiet() {
-		for _, s := range ours {
-			if _, err := a.call(ctx, http.MethodDelete, "silence/"+s.ID, nil, nil); err != nil {
-				return err
-			}
-		}
-		return nil
+		return a.endSilences(ctx, ours)
 	}
+	// Alertmanager moves a start in its past to its present.
+	wanted := silence{Matchers: matchers(event), StartsAt: now.early.Add(-lease), CreatedBy: author}
 	if len(ours) > 0 {
 		wanted = ours[0]
 	}
@@ -70,6 +80,26 @@ func (a *alertmanager) matchSilence(ctx context.Context, event Event, now clocks
 		return nil
 	}
 	wanted.EndsAt, wanted.Comment = now.late.Add(lease), string(event.view.Quiet)+" in dropsight: "+event.URL
-	_, err := a.call(ctx, http.MethodPost, "silences", wanted, nil)
+	_, err = a.call(ctx, http.MethodPost, "silences", wanted, nil)
 	return err
+}
+
+// unmute ends dropsight's silences on the alerts that must not be quiet, going by what Alertmanager holds and not by what it was told.
+// An event whose alert stays muted by one has not been delivered.
+func (a *alertmanager) unmute(ctx context.Context, listed []listedAlert, events []Event) undelivered {
+	failed := undelivered{}
+	for _, event := range events {
+		muted := func(l listedAlert) bool { return len(l.Status.SilencedBy) > 0 && maps.Equal(l.Labels, event.Labels) }
+		if event.Quiet || event.Change == Resolved || !slices.ContainsFunc(listed, muted) {
+			continue
+		}
+		ours, err := a.ourSilences(ctx, event)
+		if err != nil { // the silences may be other people's, and the next repeat asks again
+			break
+		}
+		if err := a.endSilences(ctx, ours); err != nil {
+			failed[event.Finding.ID] = fmt.Errorf("end dropsight's silence: %w", err)
+		}
+	}
+	return failed
 }

@@ -11,7 +11,7 @@ import (
 type webhook struct{ url string }
 
 func webhookReceiver(u *url.URL) *receiver {
-	return &receiver{send: webhook{u.String()}.send, batch: 1, parallel: 4, hold: func() time.Duration { return 0 }, verifications: true}
+	return &receiver{send: webhook{u.String()}.send, batch: 1, parallel: 4, most: 512, hold: func() time.Duration { return 0 }, verifications: true}
 }
 
 func (w webhook) send(ctx context.Context, events []Event) error {
