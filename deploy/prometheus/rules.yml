@@ -34,10 +34,11 @@ groups:
           description: Run `dropsight status`.
 
       - alert: DropsightNotWatching
+        # A pause explains it only if it leaves fewer than two hosts, alive or not.
         expr: |
           sum by (job) (rate(dropsight_probes_total{outcome="received"}[2m])) == 0
-            unless (max by (job) (max_over_time(dropsight_agents{state="paused"}[1m])) > 0
-              and max by (job) (max_over_time(dropsight_agents{state="probing"}[1m])) < 2)
+            unless (max by (job) (sum by (job, instance) (last_over_time(dropsight_agents[1m])))
+              - (max by (job) (max_over_time(dropsight_hosts_paused[1m]) or max_over_time(dropsight_agents{state="paused"}[1m])) > 0)) < 2
         for: 5m
         labels: {severity: critical}
         annotations:

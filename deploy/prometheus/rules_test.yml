@@ -76,6 +76,23 @@ tests:
         eval_time: 245m
         exp_samples: [{labels: '{alertname="DropsightPaused"}', value: 1}]
 
+  - name: one paused host does not excuse a dead fleet, and dead hosts do not undo a pause of all
+    interval: 15s
+    input_series:
+      - {series: 'dropsight_agents{job="dead",instance="a",state="paused"}', values: 1x40}
+      - {series: 'dropsight_agents{job="dead",instance="a",state="probing"}', values: 0x40}
+      - {series: 'dropsight_agents{job="dead",instance="a",state="silent"}', values: 5x40}
+      - {series: 'dropsight_hosts_paused{job="dead",instance="a"}', values: 1x40}
+      - {series: 'dropsight_probes_total{job="dead",instance="a",outcome="received"}', values: 7x40}
+      - {series: 'dropsight_agents{job="paused",instance="b",state="paused"}', values: 1x40}
+      - {series: 'dropsight_agents{job="paused",instance="b",state="silent"}', values: 5x40}
+      - {series: 'dropsight_hosts_paused{job="paused",instance="b"}', values: 6x40}
+      - {series: 'dropsight_probes_total{job="paused",instance="b",outcome="received"}', values: 7x40}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="DropsightNotWatching",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{job="dead"}', value: 1}]
+
   - name: every other rule fires
     interval: 15s
     input_series:

@@ -3,7 +3,7 @@
 
 It never undrains. Once a link is back in service, delete its file from the --state folder.
 """
-import argparse, base64, hmac, http.client, http.server, json, os, pathlib, ssl, subprocess, urllib.parse
+import argparse, base64, hmac, http.client, http.server, json, os, pathlib, ssl, subprocess, threading, time, urllib.parse
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--listen", default="127.0.0.1:9110")
@@ -11,28 +11,39 @@ parser.add_argument("--collectors", required=True, help="HOST:PORT,...")
 parser.add_argument("--credentials", required=True, help="viewer.pem")
 parser.add_argument("--state", required=True, type=pathlib.Path, help="a folder with a file for each drained cable")
 parser.add_argument("--most", type=int, default=2, help="cables drained at one time")
-parser.add_argument("command", help="a program that drains the cable at DEVICE PORT, and that may be run twice")
+parser.add_argument("command", help="a program that drains the cable at DEVICE PORT; it is run again if it fails")
 args = parser.parse_args()
 authorization = b"Basic " + base64.b64encode(b"dropsight:" + os.environ["DRAIN_PASSWORD"].encode())
 tls = ssl.create_default_context(cafile=args.credentials)
 tls.load_cert_chain(args.credentials)
+HOLD, PATIENCE = 7, 60  # seconds to wait for traces: within one request, and in all
+STALE = 15  # seconds, which is more than dropsight leaves between two tries
+deciding = threading.Lock()  # so that two drains never race
+asked = {}  # by finding: when the hook began to wait for traces, and when it last looked
 
 
-def fabric():
+class NotYet(OSError):
+    """The hook cannot tell now. dropsight sends the event again."""
+
+
+def get(path):
+    """Returns what the collectors say now, or None if they know of no such thing."""
     for address in args.collectors.split(","):
         connection = http.client.HTTPConnection(address, timeout=2)
         try:
             connection.connect()
             connection.sock = tls.wrap_socket(connection.sock, server_hostname="dropsight")
-            connection.request("GET", "/v1/fabric")
+            connection.request("GET", path)
             reply = connection.getresponse()
             if reply.status == 200:
                 return json.load(reply)
-        except OSError as error:
+            if reply.status == 404:
+                return None
+        except (OSError, http.client.HTTPException) as error:
             print(address, error, flush=True)
         finally:
             connection.close()
-    raise OSError("no collector answers")
+    raise NotYet("no collector answers")
 
 
 def record(link):
@@ -41,36 +52,80 @@ def record(link):
     return args.state / urllib.parse.quote(f"{device}:{port}", safe=":")
 
 
-def objection(link):
-    """Returns why the link must stay in service, or None."""
-    if len(list(args.state.iterdir())) >= args.most:
+def faulty_link(finding):
+    """Returns the link that a finding calls to be drained, or None. A shortlist, a whole switch and unlocated loss have none."""
+    if (finding and finding.get("severity", "critical") == "critical" and finding["state"] == "open"
+            and finding["kind"] in ("loss", "corruption") and not finding.get("acknowledged")):
+        return finding.get("link")
+
+
+def silenced(link):
+    ends = {(link[end + "_device"].lower(), port) for end in ("from", "to") for port in ("", link[end + "_port"].lower())}
+    return any((s["device"].lower(), s.get("port", "").lower()) in ends for s in get("/v1/silences") or [])
+
+
+def objection(link, since):
+    """Returns why the link must stay in service, or None. It counts on no cable that traces have not crossed both ways since then."""
+    if len(set(args.state.iterdir()) - {record(link)}) >= args.most:
         return f"{args.most} cables are drained already"
-    now = fabric()
+    waited, now = time.monotonic() - since, get("/v1/fabric")
     tier = {device["name"]: device["tier"] for device in now["devices"]}
     ends = link["from_device"], link["to_device"]
     if not all(tier.get(end) for end in ends):
         return "it does not join two switches"
+    doubt = None
     for near, far in ends, ends[::-1]:
-        group = [p for p in now["ports"] if p["from_device"] == near and tier[p["to_device"]] == tier[far]]
-        left = [p for p in group if not p.get("unwatched") and record(p) != record(link) and not record(p).exists()]
-        if len(left) < max(2, 0.75 * len(group)):
+        ways = [p for p in now["ports"] if (near, tier[far]) in ((p["from_device"], tier[p["to_device"]]), (p["to_device"], tier[p["from_device"]]))]
+        group = set(map(record, ways))
+        if record(link) not in group:
+            return "the topology does not have it"
+        left = group - {record(link), *args.state.iterdir(), *(record(p) for p in ways if p.get("unwatched"))}
+        seen = left - {record(p) for p in ways if p.get("crossed_ago", waited) >= waited}
+        if len(left) < (needed := max(2, 0.75 * len(group))):
             return f"{near} would keep only {len(left)} of {len(group)} links"
+        if len(seen) < needed:
+            doubt = f"traces show only {len(seen)} of {near}'s {len(group)} links to be in use besides"
+    if doubt and waited < PATIENCE:
+        raise NotYet(f"not draining {record(link).name} yet, because {doubt}")
+    return doubt
 
 
-def handle(event):
-    finding = event["finding"]
-    link = finding.get("link")  # absent for a shortlist, a whole switch and unlocated loss
-    if not (link and event["event"] in ("firing", "updated") and finding.get("severity", event["severity"]) == "critical"
-            and finding["state"] == "open" and finding["kind"] in ("loss", "corruption") and not event.get("quiet")):
-        return
+def decide(event):
+    """Goes by the finding, the silences and the fabric as they are now, since the event may be old."""
+    name, now = event["finding"]["id"], time.monotonic()
+    since, looked = asked.pop(name, (now, now))
+    since = since if now - looked < STALE else now  # what traces showed before a long wait is no longer known
+    link = faulty_link(get("/v1/findings/" + urllib.parse.quote(name, safe="")))
+    if not link or silenced(link):
+        return print("not draining for", event["url"], "because it has ended, changed or gone quiet", flush=True)
     path = record(link)
     if path.exists() and path.read_text().startswith("drained"):
         return
-    if not path.exists() and (why := objection(link)):
-        return print("not draining", path.name, "because", why, flush=True)
+    try:
+        if why := objection(link, since):
+            return print("not draining", path.name, "because", why, flush=True)
+    except NotYet:
+        asked[name] = since, now
+        raise
     path.write_text(f"draining for {event['url']}\n")  # it counts even if the command fails half way
     subprocess.run([args.command, link["from_device"], link["from_port"]], check=True, timeout=60)
     path.write_text(f"drained for {event['url']}\n")
+
+
+def handle(event):
+    if event["event"] not in ("firing", "updated") or event.get("quiet") or not faulty_link(event["finding"]):
+        return
+    end = time.monotonic() + HOLD
+    while deciding.acquire(timeout=max(0, end - time.monotonic())):
+        try:
+            return decide(event)
+        except NotYet:
+            if time.monotonic() > end:
+                raise
+        finally:
+            deciding.release()
+        time.sleep(0.5)
+    raise NotYet("another cable is being drained")
 
 
 class Hook(http.server.BaseHTTPRequestHandler):
@@ -91,4 +146,4 @@ class Hook(http.server.BaseHTTPRequestHandler):
 
 args.state.mkdir(exist_ok=True)
 host, port = args.listen.rsplit(":", 1)
-http.server.HTTPServer((host, int(port)), Hook).serve_forever()  # one event at a time, so two drains never race
+http.server.ThreadingHTTPServer((host, int(port)), Hook).serve_forever()

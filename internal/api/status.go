@@ -20,6 +20,8 @@ type Status struct {
 	Versions  map[string]int `json:"versions,omitempty"`  // how many running agents have each
 	Strangers []Stranger     `json:"strangers,omitempty"` // at most 100
 	Unwatched int            `json:"unwatched,omitempty"` // links that the plan probes, but no probes cross
+	// PausedHosts counts those that Pauses cover, whether or not their agents run.
+	PausedHosts int `json:"paused_hosts,omitempty"`
 }
 
 // Stranger is a running agent that the collectors refuse, most often because its host is not in the topology.
@@ -78,6 +80,8 @@ type FabricPort struct {
 	PlannedRate float64 `json:"planned_rate"`
 	Unwatched   bool    `json:"unwatched,omitempty"` // no probes cross it
 	Floor       float64 `json:"floor"`               // the smallest 2 s loss that it reliably shows
+	// CrossedAgo is the seconds since a trace last took it. It is absent if this leader knows of none.
+	CrossedAgo *float64 `json:"crossed_ago,omitempty"`
 }
 
 // RackLoss is the one-way loss between two of Fabric.Racks.

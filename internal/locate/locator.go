@@ -246,6 +246,18 @@ func (l *Locator) Background() float64 {
 	return l.pools[0].PerTrain() / l.meter.TrainLength(-1)
 }
 
+// LastCrossed returns when a trace last took each link, or 0.
+func (l *Locator) LastCrossed() []api.Instant {
+	if l.fabric == nil {
+		return nil
+	}
+	last := make([]api.Instant, len(l.fabric.Links))
+	for id := range last {
+		last[id] = l.meter.LastCrossed(topology.LinkID(id))
+	}
+	return last
+}
+
 // Rates returns the measured probes/s of each link, or nil while they are not known.
 func (l *Locator) Rates() []float64 {
 	if l.fabric == nil {

@@ -8,7 +8,9 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"dropsight/internal/api"
@@ -31,19 +33,31 @@ func fourByFour() (f api.Fabric) {
 			between(fmt.Sprint("tor", i), fmt.Sprint("spine", j))(&up)
 			between(fmt.Sprint("spine", j), fmt.Sprint("tor", i))(&down)
 			out := i == 3 && j == 3
-			f.Ports = append(f.Ports, api.FabricPort{Link: *up.Link, Unwatched: out}, api.FabricPort{Link: *down.Link, Unwatched: out})
+			f.Ports = append(f.Ports, api.FabricPort{Link: *up.Link, Unwatched: out, CrossedAgo: new(0.0)}, api.FabricPort{Link: *down.Link, Unwatched: out, CrossedAgo: new(0.0)})
 		}
 	}
 	return f
 }
 
-func TestDrainHook(t *testing.T) {
+// startHook runs the hook beside a collector that has the store's findings and silences. drained returns what it has drained.
+func startHook(t *testing.T, store *memory, fabric func() api.Fabric) (address string, drained func() string) {
 	python, dir, address := program(t, "python3"), t.TempDir(), freeAddress(t)
 	in := func(name string) string { return filepath.Join(dir, name) }
 	check(t, creds.Init(dir))
 	own, err := creds.Load(in(creds.Collector.File()))
 	check(t, err)
-	collector := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(fourByFour()) }))
+	collector := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var reply any
+		switch r.URL.Path {
+		case api.PathFabric:
+			reply = fabric()
+		case api.PathMutes:
+			reply, _ = store.Mutes(r.Context())
+		default:
+			reply, _ = store.Finding(r.Context(), filepath.Base(r.URL.Path))
+		}
+		_ = json.NewEncoder(w).Encode(reply)
+	}))
 	collector.TLS = own.ServerTLS()
 	collector.StartTLS()
 	t.Cleanup(collector.Close)
@@ -56,8 +70,12 @@ func TestDrainHook(t *testing.T) {
 		conn, err := net.Dial("tcp", address)
 		return err == nil && conn.Close() == nil
 	})
+	return address, func() string { text, _ := os.ReadFile(in("drained")); return string(text) }
+}
 
+func TestDrainHook(t *testing.T) {
 	r := newRig(t)
+	address, drained := startHook(t, r.memory, fourByFour)
 	r.fail = func(e Event) error {
 		return webhook{"http://dropsight:secret@" + address}.send(t.Context(), []Event{e})
 	}
@@ -79,10 +97,43 @@ func TestDrainHook(t *testing.T) {
 	step("sibling", "sibling firing", between("tor0", "spine2"))
 	step("second", "second firing", between("spine0", "tor1"))
 	step("third", "third firing", between("tor2", "spine2"))
-	if got, _ := os.ReadFile(in("drained")); string(got) != "tor0 to-spine1\nspine0 to-tor1\n" {
+	if got := drained(); got != "tor0 to-spine1\nspine0 to-tor1\n" {
 		t.Errorf("drained:\n%s", got)
 	}
 	if err := (webhook{"http://dropsight:wrong@" + address}).send(t.Context(), []Event{{}}); err == nil || !strings.Contains(err.Error(), "401") {
 		t.Errorf("with the wrong password: %v", err)
+	}
+}
+
+func TestDrainHookGoesByHowThingsAreNow(t *testing.T) {
+	r := newRig(t)
+	var looks atomic.Int32
+	// The way back from spine3 to tor0 has just died. The collectors call it unwatched only from the fourth look on.
+	address, drained := startHook(t, r.memory, func() api.Fabric {
+		f, noticed := fourByFour(), looks.Add(1) > 3
+		for i, p := range f.Ports {
+			if p.FromDevice == "spine3" && p.ToDevice == "tor0" {
+				f.Ports[i].CrossedAgo, f.Ports[i].Unwatched = new(3.0), noticed
+			}
+		}
+		return f
+	})
+	late := func(id string, link func(*api.Finding), meanwhile func()) {
+		r.put(id, link)
+		check(t, r.round())
+		event := r.heard[slices.IndexFunc(r.heard, func(e Event) bool { return e.Finding.ID == id })]
+		meanwhile()
+		hook := webhook{"http://dropsight:secret@" + address}
+		if hook.send(t.Context(), []Event{event}) != nil { // the command's first run fails
+			check(t, hook.send(t.Context(), []Event{event}))
+		}
+	}
+	late("beside", between("tor0", "spine0"), func() {})
+	late("silenced", between("tor1", "spine0"), func() { r.silence("SPINE0") })
+	late("taken", between("tor1", "spine1"), func() { r.put("taken", taken) })
+	late("closed", between("tor1", "spine1"), func() { r.put("closed", closed) })
+	late("moved", between("tor1", "spine1"), func() { r.put("moved", between("tor2", "spine2")) })
+	if got := drained(); got != "tor2 to-spine2\n" {
+		t.Errorf("drained:\n%s", got)
 	}
 }

@@ -68,7 +68,8 @@ type Overview struct {
 	Notices    []string
 	Racks      []string
 	Loss       []api.RackLoss
-	Rates      []float64 // measured probes/s by topology.LinkID; nil until known
+	Rates      []float64     // measured probes/s by topology.LinkID; nil until known
+	Crossed    []api.Instant // when a trace last took each link, or 0
 
 	Behind   time.Duration // how long the next report has waited to be weighed
 	Failures int           // of the locator, in this term

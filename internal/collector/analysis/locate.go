@@ -289,7 +289,7 @@ func (q *session) publish(warm bool) {
 	if !warm { // it has yet to hear of them all
 		maps.Copy(found.CutOff, q.Analysis.Latest().CutOff)
 	}
-	found.Behind, found.Rates = q.behind(), q.locator.Rates()
+	found.Behind, found.Rates, found.Crossed = q.behind(), q.locator.Rates(), q.locator.LastCrossed()
 	found.Racks, found.Loss = q.locator.RackLoss(q.Timeline.Now())
 	q.Analysis.publish(found)
 }

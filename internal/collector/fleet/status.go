@@ -27,7 +27,7 @@ func (m *Manager) Status(ctx context.Context) (*api.Status, error) {
 	s := &api.Status{
 		Leader: m.Peers.Address, Agents: make([]api.AgentStatus, 0, len(o.hosts)), Profile: o.Options.Profile,
 		Background: found.Background, Notices: slices.Concat(m.notices(o), found.Notices),
-		Pauses: o.Pauses, Versions: map[string]int{}, Strangers: m.registry.strangers.List(clock.Mono()),
+		Pauses: o.Pauses, PausedHosts: len(o.paused), Versions: map[string]int{}, Strangers: m.registry.strangers.List(clock.Mono()),
 	}
 	if s.Stored, err = m.Stored(ctx); err != nil {
 		return nil, err
@@ -99,6 +99,9 @@ func (m *Manager) Fabric(ctx context.Context) (*api.Fabric, error) {
 		f.Ports = append(f.Ports, api.FabricPort{
 			Link: o.topology.API(id), Rate: rate, PlannedRate: o.plan.Load(id), Unwatched: unwatched, Floor: o.plan.FloorAt(rate),
 		})
+		if len(found.Crossed) == len(o.topology.Links) && found.Crossed[id] != 0 {
+			f.Ports[id].CrossedAgo = new(m.Timeline.Now().Sub(found.Crossed[id]).Seconds())
+		}
 	}
 	return f, nil
 }

@@ -29,6 +29,7 @@ func (s *Scrape) Overview(o *api.Overview) {
 	for _, state := range []string{"probing", "paused", "starting", "silent", "stopped", "never-seen"} {
 		agents(float64(o.AgentStates[state]), state)
 	}
+	s.Gauge("dropsight_hosts_paused", "Hosts that a pause covers, whether or not their agents run.")(float64(o.Status.PausedHosts))
 	s.versions(o.Status.Versions)
 	s.Gauge("dropsight_agents_refused", "Running agents that the collectors refuse, most often as not in the topology.")(float64(len(o.Status.Strangers)))
 	roles := map[string]float64{}
