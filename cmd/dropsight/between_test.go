@@ -41,3 +41,12 @@ func TestBetweenExitsAsVerifyDoesAndWaitsForARecentSpan(t *testing.T) {
 		}
 	}
 }
+
+func TestABadSettingIsNoVerdict(t *testing.T) {
+	t.Setenv("DROPSIGHT_JSON", "yes")
+	for _, args := range []string{"between a b", "verify tor:swp1"} {
+		if exit, _ := exitOf(t, args); exit != exitUntested {
+			t.Errorf("%s: exit %d", args, exit)
+		}
+	}
+}

@@ -87,6 +87,7 @@ func TestOperatorCommands(t *testing.T) {
 	o.run("rotate-key", "The new key is in use")
 	o.run("lab load --credentials agent.pem --viewer viewer.pem --agents 20 --busy 2 --rate 500 --duration 500ms", "0 lost, 0 duplicated")
 	saved := o.run("reports --json", `"hits"`)
+	o.run("silence --ended tor-0-0-0", "error: --ended lists")
 
 	o.run("members add "+b, "start the collector")
 	stopB := o.serve("--listen " + b + " --data b --peers " + a + "," + b)

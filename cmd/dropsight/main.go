@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -17,6 +18,7 @@ import (
 
 func main() {
 	if err := run(); err != nil {
+		cli.HandleExitCoder(err)
 		fmt.Fprintln(os.Stderr, "dropsight:", err)
 		os.Exit(1)
 	}
@@ -28,7 +30,19 @@ func run() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	return rootCommand().Run(ctx, os.Args)
+	return runCommand(ctx, rootCommand(), os.Args)
+}
+
+// runCommand treats a bad setting in the environment as the command treats a bad flag, so that it is not taken for a verdict.
+func runCommand(ctx context.Context, root *cli.Command, args []string) error {
+	err := root.Run(ctx, args)
+	if _, hasStatus := errors.AsType[cli.ExitCoder](err); err == nil || hasStatus || root.Args() == nil {
+		return err
+	}
+	if cmd := root.Command(root.Args().First()); cmd != nil && cmd.OnUsageError != nil {
+		return cmd.OnUsageError(ctx, cmd, err, true)
+	}
+	return err
 }
 
 func rootCommand() *cli.Command {

@@ -20,7 +20,7 @@ func reportsCommand() *cli.Command {
 		ArgsUsage: "[FINDING]",
 		Flags: connectFlags(
 			jsonFlag(),
-			&cli.StringFlag{Name: "agent", Usage: "only those from the host `NAME`", Sources: env("agent")},
+			&cli.StringFlag{Name: "agent", Usage: "only those from the host with this `NAME` or address", Sources: env("agent")},
 			&cli.Uint64Flag{Name: "after", Usage: "only those after the one numbered `SEQ`", HideDefault: true, Sources: env("after")},
 		),
 		Action: func(ctx context.Context, cmd *cli.Command) error {

@@ -43,6 +43,9 @@ func runSilence(ctx context.Context, cmd *cli.Command) error {
 			return errors.New("name the switch or host to silence, or a port as DEVICE:PORT")
 		}
 	}
+	if cmd.NArg() > 0 && cmd.Bool("ended") && !cmd.Bool("lift") {
+		return errors.New("--ended lists the past silences of all devices, so name none")
+	}
 	c, err := connect(cmd, need)
 	if err != nil {
 		return err

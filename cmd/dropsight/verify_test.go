@@ -47,7 +47,7 @@ func exitOf(t *testing.T, args string) (int, string) {
 	var out strings.Builder
 	root := rootCommand()
 	root.Writer, root.ErrWriter, root.ExitErrHandler = &out, io.Discard, func(context.Context, *cli.Command, error) {}
-	err := root.Run(t.Context(), strings.Fields("dropsight "+args))
+	err := runCommand(t.Context(), root, strings.Fields("dropsight "+args))
 	if exit, ok := errors.AsType[cli.ExitCoder](err); ok && exit.ExitCode() != 0 {
 		return exit.ExitCode(), out.String()
 	} else if err != nil {

@@ -42,6 +42,10 @@ func TestSilencesAddUpAndALiftIsOnRecord(t *testing.T) {
 	if err := c.operator.Do(t.Context(), http.MethodPost, api.PathMutes, map[string]string{"device": "tor"}, nil); client.StatusOf(err) != http.StatusBadRequest {
 		t.Errorf("a silence without an end: %v", err)
 	}
+	misspelt := map[string]any{"device": "tor", "interface": "swp1", "seconds": 1e5}
+	if err := c.operator.Do(t.Context(), http.MethodPost, api.PathMutes, misspelt, nil); client.StatusOf(err) != http.StatusBadRequest {
+		t.Errorf("a silence with a misspelt port: %v", err)
+	}
 	expect("", "tor kim's 4", "tor lee's 2", "tor:swp2 max's 3")
 
 	c.must(post("tor", "ann", -1))

@@ -48,7 +48,7 @@ func BenchmarkYear(b *testing.B) {
 		{"last-day", "findings?since=" + day(1)}, {"first-day", "findings?until=" + day(364)},
 		{"no-day", "findings?state=closed&since=" + day(-9)}, {"largest-page", "findings?limit=10000"}, {"overview", "overview"},
 		{"reports", "reports?after=5000000"}, {"reports-finding", "reports?finding=f200000"},
-		{"reports-agent", "reports?agent=host7"}, {"reports-rare-agent", "reports?agent=rare"}, {"reports-no-agent", "reports?agent=none"},
+		{"reports-agent", "reports?agent=host7"}, {"reports-rare-agent", "reports?agent=rare"}, {"reports-no-agent", "reports?agent=none&after=1"},
 	} {
 		b.Run("http/"+q[0], func(b *testing.B) {
 			for b.Loop() {

@@ -140,7 +140,12 @@ func ReadMessage(w http.ResponseWriter, r *http.Request, limit int64, v any) err
 
 // ReadExactly reads JSON, and refuses unknown fields. With a misspelt one, an order for a host could apply to the fleet.
 func ReadExactly(w http.ResponseWriter, r *http.Request, v any) error {
-	body, err := ReadBody(w, r, api.MaxUpload)
+	return ReadExactlyUpTo(w, r, api.MaxUpload, v)
+}
+
+// ReadExactlyUpTo is ReadExactly for a body of at most limit bytes.
+func ReadExactlyUpTo(w http.ResponseWriter, r *http.Request, limit int64, v any) error {
+	body, err := ReadBody(w, r, limit)
 	if err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func (s *Service) ServeFindings(w http.ResponseWriter, r *http.Request) error {
 		totals, err := term.Read(r.Context(), s.Term, func(tx *kv.Tx) (store.Totals, error) {
 			array, last, more = store.FindingsJSON(tx, q)
 			if last == 0 && q.Involving != "" && !store.Knows(tx, q.Topology, q.Involving) {
-				return store.Totals{}, httpapi.Refuse(http.StatusNotFound, "neither the topology nor any finding has a device %.200q", q.Involving)
+				return store.Totals{}, unknownDevice(q.Involving)
 			}
 			return store.ReadTotals(tx)
 		})
@@ -102,12 +102,22 @@ func (s *Service) resolveQuery(ctx context.Context, q *store.FindingQuery) (err 
 		return nil
 	}
 	q.Topology, err = s.Topology(ctx)
-	if a, malformed := netip.ParseAddr(q.Involving); malformed == nil && q.Topology != nil {
-		if d, ok := q.Topology.Owner(a); ok {
-			q.Involving = q.Topology.Devices[d].Name
+	q.Involving = deviceName(q.Topology, q.Involving)
+	return err
+}
+
+// deviceName turns a device's address into its name, and leaves any other text as it is. t may be nil.
+func deviceName(t *topology.Topology, text string) string {
+	if a, malformed := netip.ParseAddr(text); malformed == nil && t != nil {
+		if d, ok := t.Owner(a); ok {
+			return t.Devices[d].Name
 		}
 	}
-	return err
+	return text
+}
+
+func unknownDevice(name string) error {
+	return httpapi.Refuse(http.StatusNotFound, "neither the topology nor any finding has a device %.200q", name)
 }
 
 // awaitRevision reports whether it is worth reading again: a finding has changed since revision, or the term has ended.
@@ -130,13 +140,25 @@ func (s *Service) awaitRevision(ctx context.Context, revision uint64) bool {
 // ServeReports gives a page of reports.
 func (s *Service) ServeReports(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.NewParams(r)
-	q := store.ReportQuery{After: p.Number("after"), Agent: p.Text("agent"), Finding: p.Text("finding"), Limit: p.Limit(DefaultPage, maxPage), Bytes: ReportBytes, Index: &s.byAgent}
+	q := store.ReportQuery{After: p.Number("after"), Agent: strings.TrimSpace(p.Text("agent")), Finding: p.Text("finding"), Limit: p.Limit(DefaultPage, maxPage), Bytes: ReportBytes, Index: &s.byAgent}
 	if err := p.Err(); err != nil {
 		return err
+	}
+	var t *topology.Topology
+	if q.Agent != "" {
+		var err error
+		if t, err = s.Topology(r.Context()); err != nil {
+			return err
+		}
+		q.Agent = deviceName(t, q.Agent)
 	}
 	var more bool
 	page, err := term.Read(r.Context(), s.Term, func(tx *kv.Tx) (page []api.SavedReport, err error) {
 		page, more, err = store.Reports(tx, q)
+		// A later page may be the end of the reports of a host that has left the topology.
+		if err == nil && len(page) == 0 && q.Agent != "" && q.After == 0 && !store.Knows(tx, t, q.Agent) {
+			err = unknownDevice(q.Agent)
+		}
 		return page, err
 	})
 	if err != nil {

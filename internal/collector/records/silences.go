@@ -74,7 +74,7 @@ func (s *Service) ServeMutes(w http.ResponseWriter, r *http.Request) (err error)
 // ServeMute adds a silence, or lifts those of a target.
 func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 	var mute api.Mute
-	if err := httpapi.ReadMessage(w, r, maxRemark, &mute); err != nil {
+	if err := httpapi.ReadExactlyUpTo(w, r, maxRemark, &mute); err != nil {
 		return err
 	}
 	if mute.Device == "" {
@@ -116,7 +116,7 @@ func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 // A leader that knows no ports then refuses it, where it would have silenced the whole switch.
 func JoinTarget(w http.ResponseWriter, r *http.Request) error {
 	var mute api.Mute
-	if err := httpapi.ReadMessage(w, r, maxRemark, &mute); err != nil {
+	if err := httpapi.ReadExactlyUpTo(w, r, maxRemark, &mute); err != nil {
 		return err
 	}
 	if mute.Device != "" {
