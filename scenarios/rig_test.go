@@ -71,6 +71,7 @@ func runLab(t *testing.T, cores int, dir string, cmd *exec.Cmd) {
 	output, runErr := lease.CombinedOutput(cmd)
 	lease.Release()
 	if runErr == nil {
+		known.Passed(t)
 		return
 	}
 	skipIfUnable(t, string(output))

@@ -77,6 +77,7 @@ func TestRandom(t *testing.T) {
 			if t.Log(totals); err != nil {
 				known.Fail(t, fmt.Sprintf("%v\n%s", err, output), regexp.MustCompile(`(?m)^(- |FAILED: ).*`).FindAllString(totals, -1)...)
 			}
+			known.Passed(t)
 		})
 	}
 }

@@ -75,8 +75,9 @@ func sandbox(t *testing.T, test func(*shell)) {
 		os.Args[0], "-test.v", "-test.run", pattern, "-dropsight", *binary, "-keep", *keep, "-confusion", fmt.Sprint(*rounds), "-sandbox", dir).CombinedOutput()
 	report := fmt.Sprintf("in %s:\n%s", dir, out)
 	if err != nil {
-		known.Fail(t, fmt.Sprint(err, " ", report), failedSteps(string(out))...)
+		known.Fail(t, fmt.Sprint(err, " ", report), append(failedSteps(string(out)), falseBlames(string(out))...)...)
 	}
+	known.Passed(t)
 	t.Log(report)
 }
 
@@ -86,6 +87,14 @@ func failedSteps(output string) (names []string) {
 		names = append(slices.DeleteFunc(names, func(outer string) bool { return strings.HasPrefix(m[1], outer+"/") }), m[1])
 	}
 	return names
+}
+
+// falseBlames returns the grave failures, which the excuse for a step does not cover.
+func falseBlames(output string) (grave []string) {
+	for _, blame := range regexp.MustCompile(`false blame.*`).FindAllString(output, -1) {
+		grave = append(grave, "grave: "+blame)
+	}
+	return grave
 }
 
 // shell runs commands on the devices of a sandbox. The device "" is the management network, where the collectors run.

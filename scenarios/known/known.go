@@ -1,4 +1,4 @@
-// Package known holds the list of failures that CI bears with, until the product is mended. No test is run twice.
+// Package known lists how labs may fail in CI, until the product is mended. No test is run twice.
 package known
 
 import (
@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"dropsight/internal/known"
 )
 
 //go:embed failures.txt
@@ -22,23 +24,30 @@ var shipped = sync.OnceValues(func() (*list, error) { return parse(text) })
 // the test is noted there and skipped instead.
 func Fail(t *testing.T, output string, failures ...string) {
 	t.Helper()
+	l := noteMended(t, failures)
+	if os.Getenv("KNOWN_FAILURES_LOG") == "" || !l.excuse(t.Name(), failures) {
+		t.Fatal(output)
+	}
+	known.Note(t, "%s (1 of %d)", failures[0], len(failures))
+	t.Skip(output)
+}
+
+// Passed notes the failures that were expected of a test that had none.
+func Passed(t *testing.T) {
+	t.Helper()
+	noteMended(t, nil)
+}
+
+func noteMended(t *testing.T, failures []string) *list {
+	t.Helper()
 	l, err := shipped()
 	if err != nil {
 		t.Fatal(err)
 	}
-	path := os.Getenv("KNOWN_FAILURES_LOG")
-	if path == "" || !l.excuse(t.Name(), failures) {
-		t.Fatal(output)
+	for _, n := range l.absent(t.Name(), failures) {
+		known.Note(t, "passed, though known issue %s expects %q", n.issue, n.failure)
 	}
-	log, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer log.Close()
-	if _, err := fmt.Fprintf(log, "%s: %s (1 of %d)\n", t.Name(), failures[0], len(failures)); err != nil {
-		t.Fatal(err)
-	}
-	t.Skip(output)
+	return l
 }
 
 // list is safe for concurrent use.
@@ -47,12 +56,14 @@ type list struct {
 	lines []*line
 }
 
+// line is an expected failure of one test, or else a budget that several share.
 type line struct {
-	left          int // how many more tests may fail so
+	issue         string // empty for a budget
+	left          int    // how many more tests may fail so
 	test, failure *regexp.Regexp
 }
 
-var fields = regexp.MustCompile(`^(\d+) +(\S+) +(\S.*)$`)
+var fields = regexp.MustCompile(`^(\S+) +(\S+) +(\S.*)$`)
 
 func parse(text string) (*list, error) {
 	l := &list{}
@@ -62,20 +73,29 @@ func parse(text string) (*list, error) {
 		}
 		f := fields.FindStringSubmatch(row)
 		if f == nil {
-			return nil, fmt.Errorf("known failure %q: want a count, a test and a failure", row)
+			return nil, fmt.Errorf("known failure %q: want an issue or a count, a test and a failure", row)
 		}
-		most, _ := strconv.Atoi(f[1])
-		test, err := regexp.Compile("^(" + f[2] + ")$")
-		if err != nil {
+		n, name := &line{}, f[2]
+		var err error
+		if n.left, err = strconv.Atoi(f[1]); err != nil {
+			n.issue, n.left, name = f[1], 1, regexp.QuoteMeta(name)
+		}
+		if n.test, err = regexp.Compile("^(" + name + ")$"); err != nil {
 			return nil, err
 		}
-		failure, err := regexp.Compile(f[3])
-		if err != nil {
+		if n.failure, err = regexp.Compile(f[3]); err != nil {
 			return nil, err
 		}
-		l.lines = append(l.lines, &line{most, test, failure})
+		l.lines = append(l.lines, n)
 	}
 	return l, nil
+}
+
+// absent returns the failures that are expected of a test, and that it did not have.
+func (l *list) absent(test string, failures []string) []*line {
+	return slices.DeleteFunc(slices.Clone(l.lines), func(n *line) bool {
+		return n.issue == "" || !n.test.MatchString(test) || slices.ContainsFunc(failures, n.failure.MatchString)
+	})
 }
 
 // excuse reports whether each failure has a line with room left, and then counts the test against those lines.
