@@ -1,11 +1,13 @@
 package bgp
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 )
 
 func TestBlackHoles(t *testing.T) {
@@ -94,6 +96,28 @@ func TestReroutes(t *testing.T) {
 				w.judge(func(found api.Finding) bool { return found.Device == leaf }, 1)
 			})
 		}
+	})
+}
+
+// A cable that dies one way first is as briefly dead as one that is pulled, and should page as little.
+func TestCableThatDiesOneWayFirst(t *testing.T) {
+	sandbox(t, func(s *shell) {
+		const a, b = "agg13", "leaf12"
+		f := deploy(newFabric(s, threeTier))
+		w := f.watch()
+		mend := f.drop(a, b, "")
+		time.Sleep(700 * time.Millisecond)
+		replace := f.pull(a, b, 300*time.Millisecond)
+		mend()
+		time.Sleep(aftermath)
+		replace()
+		f.converge()
+		w.judge(either(lists(f.link(a, b)), lists(f.link(b, a))), 2)
+		var failure error
+		if pages := len(w.findings(w.pager.paged)); pages > 0 {
+			failure = fmt.Errorf("%d pages for a cable that routes left within seconds", pages)
+		}
+		known.Expect(f.T, "severity", "pages for a cable", failure)
 	})
 }
 
