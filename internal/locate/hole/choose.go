@@ -133,10 +133,10 @@ func (c *chooser) hasRoom(r route.Route) bool {
 	return c.sends[c.fabric.Ends[r.Src].Host] < c.room(r.Src) && c.receives[c.fabric.Ends[r.Dst].Host] < c.room(r.Dst)
 }
 
-// newRow returns one for a five-tuple that has not been tried, if its hosts have room.
+// newRow returns one for a five-tuple that has not been tried, if it keeps to one network and its hosts have room.
 func (c *chooser) newRow(tuple api.Tuple) *row {
 	t, ok := c.fabric.Trace(tuple, nil)
-	if !ok || c.tried[tuple] || !c.hasRoom(t.Route) {
+	if !ok || c.fabric.Network(tuple.Src) != c.fabric.Network(tuple.Dst) || c.tried[tuple] || !c.hasRoom(t.Route) {
 		return nil
 	}
 	if slices.ContainsFunc(c.found, func(o *Outage) bool { return o.Takes(t.Route) >= route.Certain && o.decided() }) ||

@@ -130,6 +130,9 @@ func (r *rig) run(d time.Duration) {
 func (r *rig) play(task api.Task) api.TaskResult {
 	result := api.TaskResult{ID: task.ID, Vouched: true}
 	for i, burst := range task.Send {
+		if r.Fabric.Network(burst.Tuple.Src) != r.Fabric.Network(burst.Tuple.Dst) {
+			r.Fatalf("%v is sent from one network to another", burst.Tuple)
+		}
 		w := r.True.FlowOf(burst.Tuple)
 		dies, path := r.dies(w), r.True.Trace(w, 0)
 		if r.shots++; dies == len(w.Links) {
@@ -304,4 +307,13 @@ func BenchmarkStorm(b *testing.B) {
 		r.run(3 * time.Second)
 	}
 	b.Log(r.places(), r.shots/b.N)
+}
+
+func TestAnInquiryKeepsToOneNetwork(t *testing.T) {
+	dual := pods
+	dual.Family = "dual"
+	r := newRig(t, dual, 1, at("tor-0-0-0>agg-0-0-1", nil))
+	if r.run(3 * time.Second); r.shots == 0 {
+		t.Error("nothing was sent")
+	}
 }
