@@ -26,22 +26,38 @@ func (t *Timeline) Witness(agent netip.Addr, now api.Instant) {
 	}
 }
 
-// Disputed reports whether the nodes have only guesses, which differ, and no agent has spoken.
+// Disputed reports whether the nodes have only guesses, and agents have not borne one out. More agents are then worth waiting for.
 func (t *Timeline) Disputed(others []Sample) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	tied := slices.ContainsFunc(others, func(s Sample) bool { return s.Tied != 0 })
-	differs := slices.ContainsFunc(others, func(s Sample) bool { return s.offset().Sub(t.offset).Abs() > agree })
-	return t.tied == 0 && !tied && differs && len(t.witnesses) == 0
+	if t.tied != 0 || slices.ContainsFunc(others, func(s Sample) bool { return s.Tied != 0 }) {
+		return false
+	}
+	middle, agreed := t.testimony()
+	near := func(guess api.Instant) bool { return guess.Sub(middle).Abs() <= agree }
+	return !agreed || !near(t.offset) && !slices.ContainsFunc(others, func(s Sample) bool { return near(s.offset()) })
 }
 
-// choose returns the guess that is nearest to the middle witness. So agents can only pick among the nodes' clocks.
-func (t *Timeline) choose(guesses []api.Instant) api.Instant {
+// testimony returns the middle witness, and whether most of them, and more than one, agree with it.
+func (t *Timeline) testimony() (middle api.Instant, agreed bool) {
 	if len(t.witnesses) == 0 {
-		return corroborated(guesses)
+		return 0, false
 	}
-	middle := slices.Sorted(maps.Values(t.witnesses))[(len(t.witnesses)-1)/2]
-	return slices.MinFunc(guesses, func(a, b api.Instant) int { return cmp.Compare(a.Sub(middle).Abs(), b.Sub(middle).Abs()) })
+	all := slices.Sorted(maps.Values(t.witnesses))
+	middle = all[(len(all)-1)/2]
+	alike := slices.DeleteFunc(all, func(w api.Instant) bool { return w.Sub(middle).Abs() > agree })
+	return middle, len(alike) > max(1, len(t.witnesses)/2)
+}
+
+// choose goes by the agents if they agree, since their held reports are timed so. Otherwise they can only pick among the nodes' clocks.
+func (t *Timeline) choose(guesses []api.Instant) api.Instant {
+	switch middle, agreed := t.testimony(); {
+	case agreed:
+		return middle
+	case len(t.witnesses) > 0:
+		return slices.MinFunc(guesses, func(a, b api.Instant) int { return cmp.Compare(a.Sub(middle).Abs(), b.Sub(middle).Abs()) })
+	}
+	return corroborated(guesses)
 }
 
 // corroborated returns the middle guess if another agrees with it, or else the next lower one that does, or else the lowest.

@@ -38,3 +38,27 @@ func TestAgentsOutvoteTwoClocksThatAreWrongAlike(t *testing.T) {
 		t.Errorf("it is off by %v", line.offset.Sub(right))
 	}
 }
+
+func TestAgentsThatAgreeKeepTheTimelineThroughAWrongClock(t *testing.T) {
+	const right, slow = api.Instant(1e15), api.Instant(1e15 - 30e6)
+	for name, c := range map[string]struct {
+		own       api.Instant
+		witnesses []api.Instant
+		waits     bool
+		want      api.Instant
+	}{
+		"the node is slow":        {slow, []api.Instant{right, right, 2 * right}, true, right},
+		"the node is right":       {right + 1e6, []api.Instant{right, right}, false, right},
+		"one agent is no proof":   {right, []api.Instant{2 * right}, true, right},
+		"nor are two out of four": {right, []api.Instant{slow, slow, 2 * right, 3 * right}, true, right},
+	} {
+		line := &Timeline{offset: c.own}
+		for i, offset := range c.witnesses {
+			line.Witness(netip.AddrFrom4([4]byte{3: byte(i)}), offset.Add(clock.Mono()))
+		}
+		waits := line.Disputed(nil)
+		if line.Lead(nil, 0); waits != c.waits || line.offset.Sub(c.want).Abs() > agree/4 {
+			t.Errorf("%s: waits %t, and is off by %v", name, waits, line.offset.Sub(c.want))
+		}
+	}
+}

@@ -26,7 +26,7 @@ const (
 	// A new leader whose reading is older than staleReading asks the other nodes for theirs, for up to pollTimeout.
 	staleReading = 10 * time.Second
 	pollTimeout  = 300 * time.Millisecond
-	// If they can only guess, and differ, it waits this long for an agent. Each calls at least every 2.5 s.
+	// If they can only guess, it waits up to this long for agents. Each calls at least every 2.5 s.
 	witnessWait = 3 * time.Second
 	// A leader compares the nodes' wall clocks this often.
 	wallPeriod = time.Second

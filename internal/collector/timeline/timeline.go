@@ -71,7 +71,7 @@ func (t *Timeline) Follow(s Sample) {
 }
 
 // Lead fixes the offset for a term. It goes by whichever node was last tied to a leader.
-// If all can only guess, it takes the one that agents bear out, or else one that no single clock can move.
+// If all can only guess, it goes by the agents, or else by a guess that no single clock can move.
 // It never starts before floor, the latest moment on record.
 func (t *Timeline) Lead(others []Sample, floor api.Instant) {
 	t.mu.Lock()
