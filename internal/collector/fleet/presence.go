@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,7 +59,7 @@ func (r *registry) presences(o *orders, cutOff map[string]bool, now time.Duratio
 		case cutOff[name]:
 			p = present
 		case quiet < patience:
-		case a != nil && a.goodbye:
+		case o.saidGoodbye(name, a):
 			p = stopped
 		case p == present:
 			fallen = append(fallen, name)
@@ -78,6 +79,24 @@ func (r *registry) presences(o *orders, cutOff map[string]bool, now time.Duratio
 		}
 	}
 	return next
+}
+
+// saidGoodbye reports whether a host's agent has stopped cleanly. a is nil if this leader has not heard from it.
+func (o *orders) saidGoodbye(name string, a *agent) bool {
+	if a != nil {
+		return a.goodbye
+	}
+	return o.Hosts[name] == stopped || slices.Contains(o.Leaving, name)
+}
+
+// leaving returns the hosts that have said goodbye, and that the plan still counts on in case they come straight back.
+func (r *registry) leaving(o *orders, hosts map[string]presence) (names []string) {
+	r.each(o, func(name string, a *agent) {
+		if hosts[name] != stopped && o.saidGoodbye(name, a) {
+			names = append(names, name)
+		}
+	})
+	return names
 }
 
 // peakHold follows the measured background upward at once, and downward only after a while.
@@ -116,6 +135,7 @@ func (m *Manager) Govern() {
 			if hosts := m.registry.presences(o, found.CutOff, now); !maps.Equal(hosts, s.Hosts) {
 				s.Hosts = hosts
 			}
+			s.Leaving = m.registry.leaving(o, s.Hosts)
 			s.Formats = m.registry.formats(o, s.Hosts)
 			if m.spreading.Load() == 0 {
 				s.Settled = s.Pauses

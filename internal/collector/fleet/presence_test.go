@@ -100,3 +100,19 @@ func TestAHostThatItsPeersHearReturnsToThePlan(t *testing.T) {
 		return planned()
 	})
 }
+
+func TestTheNextLeaderKnowsOfAGoodbye(t *testing.T) {
+	s := settings{topology: parse(t, threeHosts), Keys: newKeyring(), Hosts: map[string]presence{"a": present, "b": present, "c": present}}
+	o, err := newOrders(s, &orders{})
+	must(t, err)
+	first, next := newRegistry(0), newRegistry(time.Second)
+	first.note("b", &api.Heartbeat{Goodbye: true}, true, false, 0)
+	o.Leaving = first.leaving(o, first.presences(o, nil, 0))
+	next.note("a", &api.Heartbeat{}, true, false, time.Minute)
+	if state, later := next.state(o, "b", 10*time.Second), next.presences(o, nil, time.Minute)["b"]; state != "stopped" || later != stopped {
+		t.Errorf("it is %s, and later %s", state, later)
+	}
+	if next.note("b", &api.Heartbeat{Run: 1}, true, false, time.Minute); len(next.leaving(o, o.Hosts)) > 0 {
+		t.Error("it is still leaving after its return")
+	}
+}

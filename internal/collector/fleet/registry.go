@@ -122,10 +122,10 @@ func (r *registry) each(o *orders, visit func(name string, a *agent)) {
 // state is the word for a host in api.AgentStatus. It is for visitors of each.
 func (r *registry) state(o *orders, name string, now time.Duration) string {
 	switch a, known := r.agents[name], o.Hosts[name]; {
+	case o.saidGoodbye(name, a):
+		return "stopped"
 	case a == nil && (known == unseen || known == missing):
 		return "never-seen"
-	case a == nil && known == stopped, a != nil && a.goodbye:
-		return "stopped"
 	case a == nil && known == present && now-r.since <= 3*o.interval:
 		return "starting" // it has yet to find the new leader
 	case a == nil || now-a.heard > 3*o.interval:
