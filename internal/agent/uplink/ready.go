@@ -3,6 +3,7 @@ package uplink
 import (
 	"errors"
 	"net/http"
+	"slices"
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
@@ -20,8 +21,8 @@ func (h *heart) judge(hb *api.Heartbeat, err error) {
 	if following := hb.Assignment != "" || h.Orders() == nil; err == nil && (hb.Name == "" || !following) {
 		err = errStarting
 	}
-	status := client.StatusOf(err)
-	if h.ready && status != http.StatusForbidden && status != http.StatusNotFound {
+	refusals := []int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusConflict}
+	if h.ready && !slices.Contains(refusals, client.StatusOf(err)) {
 		return
 	}
 	h.ready = err == nil

@@ -37,4 +37,10 @@ func TestOnlyARefusalEndsReadiness(t *testing.T) {
 	if h.judge(&api.Heartbeat{}, &client.Refusal{Status: http.StatusForbidden}); len(h.readiness) == 0 || <-h.readiness == nil {
 		t.Error("a revoked agent is still ready")
 	}
+	for _, status := range []int{http.StatusUnauthorized, http.StatusConflict} { // a retired authority; another agent has its name
+		h.ready = true
+		if h.judge(&api.Heartbeat{}, &client.Refusal{Status: status}); len(h.readiness) == 0 || <-h.readiness == nil {
+			t.Errorf("an agent that gets %d is still ready", status)
+		}
+	}
 }
