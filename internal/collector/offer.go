@@ -2,7 +2,10 @@ package collector
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
+	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,12 +15,15 @@ import (
 	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/durable"
 	"dropsight/internal/topology"
 )
 
 const (
 	pathOffer    = "/v1/offer"
 	offerTimeout = time.Minute
+	// offerFile is in the data directory, so a machine that is rolled back does not take its old files for edits.
+	offerFile = "offer.json"
 )
 
 // LastChange returns when a file was last written or moved into place, or the zero time if that is not known.
@@ -31,7 +37,9 @@ func LastChange(path string) time.Time {
 
 // keepOffering makes this node's offer, and then keeps the group's record of it true.
 func (c *Collector) keepOffering(ctx context.Context) {
-	c.makeOffer(ctx, c.currentOffer)
+	if c.makeOffer(ctx, c.currentOffer) != "" {
+		c.rememberOffer()
+	}
 	var file string // the digest of the topology file, as of its change at read
 	var read time.Time
 	var told, toldOf string // the leader that heard the last correction, and the file in that
@@ -85,6 +93,22 @@ func (c *Collector) currentOffer() fleet.Offer {
 		o.Age = max(time.Since(edited), 0)
 	}
 	return o
+}
+
+// lastOffer returns what rememberOffer saved, or else nothing.
+func lastOffer(dir string) *fleet.Digests {
+	var last fleet.Digests
+	if data, err := os.ReadFile(filepath.Join(dir, offerFile)); err != nil || json.Unmarshal(data, &last) != nil {
+		return new(fleet.Digests)
+	}
+	return &last
+}
+
+func (c *Collector) rememberOffer() {
+	err := durable.Replace(filepath.Join(c.cfg.Dir, offerFile), func(f *os.File) error { return json.NewEncoder(f).Encode(c.fleet.Offer.Digests()) })
+	if err != nil {
+		c.cfg.Log.Warn("cannot note which topology and planning flags this node started with", "error", err)
+	}
 }
 
 func (c *Collector) sendOffer(ctx context.Context, leader string, offer fleet.Offer) error {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -23,6 +25,8 @@ type Offer struct {
 	Options  Options `json:"options"`
 	// Age is how long ago the topology file last changed.
 	Age time.Duration `json:"age,omitempty"`
+	// Last is what the node's own disk says that it offered before, and empty if that says nothing. Older programs leave it out.
+	Last *Digests `json:"last,omitempty"`
 	// Corrects marks one that only puts the node's Record right. It has no Topology, but may give the Digest of its File.
 	Corrects bool   `json:"corrects,omitempty"`
 	File     string `json:"file,omitempty"`
@@ -30,26 +34,44 @@ type Offer struct {
 	parsed *topology.Topology
 }
 
-// offered is the digests of a node's last offer, and what the group has done since.
-type offered struct {
+// Digests identify the two parts of an Offer.
+type Digests struct {
 	Topology string `json:"topology"`
 	Options  string `json:"options"`
-	Meaning  string `json:"meaning,omitempty"` // see Options.meaning
-
-	Replaced []string    `json:"replaced,omitempty"` // digests of the latest topologies and options that went out of use
-	Loaded   api.Instant `json:"loaded,omitempty"`   // when an operator last loaded a topology
 }
 
-// maxReplaced bounds offered.Replaced.
-const maxReplaced = 16
-
-// retire notes for every node that a topology or a set of options has gone out of use.
-func (s *settings) retire(digest string, loaded api.Instant) {
-	for node, o := range s.Offers {
-		o.Replaced = slices.Concat(o.Replaced[max(len(o.Replaced)+1-maxReplaced, 0):], []string{digest})
-		o.Loaded = max(o.Loaded, loaded)
-		s.Offers[node] = o
+// Digests returns the offer's own, for the Last of the node's next.
+func (o *Offer) Digests() Digests {
+	d := Digests{Options: o.Options.digest()}
+	if o.parsed != nil {
+		d.Topology = Digest(o.parsed)
 	}
+	return d
+}
+
+// offered is the group's record of a node's last offer.
+type offered struct {
+	Digests
+	Meaning string      `json:"meaning,omitempty"` // see Options.meaning
+	At      api.Instant `json:"at,omitempty"`
+	// Loaded is when an operator last loaded a topology. It is here because older leaders keep it, and go by it.
+	Loaded api.Instant `json:"loaded,omitempty"`
+	// Replaced is what older leaders kept in place of the notes below.
+	Replaced []string `json:"replaced,omitempty"`
+}
+
+// replacedNote and the digest of a topology or a set of options give the moment at which that last went out of use.
+const replacedNote = "collector/replaced/"
+
+func (s *settings) retire(digest string, at api.Instant) {
+	s.note(replacedNote+digest, kv.Key("", uint64(at)))
+}
+
+func (s *settings) lastLoad() (at api.Instant) {
+	for _, o := range s.Offers {
+		at = max(at, o.Loaded)
+	}
+	return at
 }
 
 // NewOffer fails on what the planner would refuse.
@@ -89,25 +111,41 @@ func (o *Offer) parse() (err error) {
 	return nil
 }
 
-func (o *Offer) applyTo(s *settings, at api.Instant) {
+// takeOffer lets the parts of an offer that are edits take effect, and records it.
+func (m *Manager) takeOffer(s *settings, o *Offer) {
+	at, is := m.Timeline.Now(), o.Digests()
 	before, known := s.Offers[o.Node]
-	edited := func(was, is string) bool { return known && is != was && !slices.Contains(before.Replaced, is) }
-	now := offered{Topology: before.Topology, Options: o.Options.digest(), Meaning: o.Options.meaning()}
+	last := *cmp.Or(o.Last, &before.Digests)
+	// A node whose disk does not bear out the record may have been put back, with its files, to any earlier day.
+	overtaken := func(recorded, last, is string) bool {
+		note := m.savedNote(replacedNote + is)
+		return slices.Contains(before.Replaced, is) || note != nil && (last != recorded || api.Instant(kv.Number(note)) > before.At)
+	}
+	edited := func(recorded, last, is string) bool {
+		return known && is != recorded && is != last && !overtaken(recorded, last, is)
+	}
+
+	now := offered{Digests: Digests{cmp.Or(is.Topology, before.Topology), is.Options}, Meaning: o.Options.meaning(), At: at, Loaded: s.lastLoad()}
 	if o.Corrects {
-		now.Replaced, now.Loaded = before.Replaced, before.Loaded
+		now.At, now.Replaced = before.At, before.Replaced
 		if o.File != "" && o.File == s.Topology {
 			now.Topology = o.File
 		}
 	}
 	if o.parsed != nil {
-		now.Topology = Digest(o.parsed)
-		if s.topology == nil || s.Flat || edited(before.Topology, now.Topology) && at.Add(-o.Age) >= before.Loaded {
-			s.retire(s.Topology, 0)
-			s.setTopology(o.parsed, false)
+		edit := edited(before.Topology, last.Topology, is.Topology)
+		// Older programs drop a file's VRFs, so the file that they recorded may be this very one.
+		if last.Topology != before.Topology && is.Topology != before.Topology && digest(o.parsed.CSVWithoutVRFs()) == before.Topology {
+			edit = s.Topology == before.Topology && !overtaken(before.Topology, last.Topology, is.Topology)
+		}
+		if s.topology == nil || s.Flat || edit && at.Add(-o.Age) >= now.Loaded {
+			m.replaceTopology(s, o.parsed, at)
 		}
 	}
-	if len(s.Offers) == 0 || edited(before.Options, now.Options) {
-		s.retire(s.Options.digest(), 0)
+	if len(s.Offers) == 0 || edited(before.Options, last.Options, is.Options) {
+		if len(s.Offers) > 0 && s.Options.digest() != is.Options {
+			s.retire(s.Options.digest(), at)
+		}
 		s.Options = o.Options
 	}
 	if s.Offers == nil {
@@ -132,7 +170,7 @@ func (s *settings) disagreements(members []string) (notices []string) {
 
 // Consider lets a node's Offer take effect, as far as it should.
 func (m *Manager) Consider(o Offer) error {
-	return m.amend(func(s *settings) { o.applyTo(s, m.Timeline.Now()) })
+	return m.amend(func(s *settings) { m.takeOffer(s, &o) })
 }
 
 // ServeOffer takes another node's Offer.
@@ -145,45 +183,4 @@ func (m *Manager) ServeOffer(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.BadRequest("%v", err)
 	}
 	return httpapi.Done(w, m.Consider(o))
-}
-
-// ServeLoadTopology replaces the topology.
-func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) error {
-	body, err := httpapi.ReadBody(w, r, topology.MaxSize)
-	if err != nil {
-		return err
-	}
-	t, err := topology.Parse(body)
-	if err == nil {
-		err = t.CheckSize()
-	}
-	if err != nil {
-		return httpapi.BadRequest("%v", err)
-	}
-	var loaded api.TopologyLoaded
-	err = m.amend(func(s *settings) {
-		before := s.Topology
-		s.retire(before, m.Timeline.Now())
-		s.setTopology(t, false)
-		loaded.Changed = s.Topology != before
-	})
-	if err != nil {
-		return err
-	}
-	loaded.Hosts = len(hostsOf(t))
-	loaded.Switches = len(t.Devices) - loaded.Hosts
-	return httpapi.WriteJSON(w, loaded)
-}
-
-// ServeTopology gives the topology in use.
-func (m *Manager) ServeTopology(w http.ResponseWriter, r *http.Request) error {
-	o, err := m.confirmedOrders(r.Context())
-	if err != nil {
-		return err
-	}
-	if o.topology == nil {
-		return httpapi.Refuse(http.StatusNotFound, "there is no topology, and no agent has checked in")
-	}
-	httpapi.WriteBody(w, http.StatusOK, "text/csv; charset=utf-8", o.topology.CSV())
-	return nil
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -29,4 +30,73 @@ func TestARestartDoesNotUndoALaterLoad(t *testing.T) {
 	restart("n2", "second", 0, "loaded")         // written again since, but it is what the load replaced
 	restart("n3", "unseen", time.Hour, "loaded") // written before the load
 	restart("n2", "b", 0, "b")                   // an edit after the load, back to the first file
+}
+
+func (m *Manager) load(t *testing.T, csv string) {
+	t.Helper()
+	must(t, m.ServeLoadTopology(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPut, api.PathTopology, strings.NewReader(csv))))
+}
+
+func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
+	t.Parallel()
+	version := func(host string) string { return strings.ReplaceAll(twoHosts, "b,host", host+",host") }
+	inVRF := func(csv string) string {
+		return strings.Replace(strings.ReplaceAll(csv, "\n", ",prod\n"), ",prod", ",vrf", 1)
+	}
+	var m *Manager
+	// start returns what the node's disk then holds.
+	start := func(disk *Digests, csv string, mtu int, age time.Duration) *Digests {
+		o := Offer{Node: "n", Last: disk, Age: age, Options: Options{MTU: mtu}, parsed: parse(t, csv)}
+		must(t, m.Consider(o))
+		return new(o.Digests())
+	}
+	for name, story := range map[string]func() (csv string, mtu int){
+		"a rollback, after a restart that followed the load": func() (string, int) {
+			snapshot := start(new(Digests), twoHosts, 0, 0)
+			disk := start(snapshot, version("edited"), 9000, 0)
+			m.load(t, version("loaded"))
+			start(disk, version("edited"), 9000, time.Hour)
+			start(snapshot, twoHosts, 0, 0)
+			return version("loaded"), 9000
+		},
+		"an old image with an empty disk": func() (string, int) {
+			start(start(start(new(Digests), twoHosts, 0, 0), version("edited"), 9000, 0), version("edited"), 9000, 0)
+			start(new(Digests), twoHosts, 0, 0)
+			return version("edited"), 9000
+		},
+		"a file from before the load that was never in use": func() (string, int) {
+			disk := start(new(Digests), twoHosts, 0, 0)
+			m.load(t, version("loaded"))
+			start(start(disk, twoHosts, 0, time.Hour), version("unseen"), 0, time.Hour)
+			return version("loaded"), 0
+		},
+		"a file that many loads have followed": func() (string, int) {
+			disk := start(new(Digests), twoHosts, 0, 0)
+			for i := range 20 {
+				m.load(t, version(fmt.Sprint("v", i)))
+			}
+			start(disk, version("v0"), 0, 0)
+			return version("v19"), 0
+		},
+		"an upgrade to a version that reads VRFs": func() (string, int) {
+			start(nil, version("former"), 0, 0) // and no load is on record
+			start(new(Digests), inVRF(version("former")), 0, 0)
+			return twoHosts, 0
+		},
+		"but VRFs are added to the topology in use": func() (string, int) {
+			start(nil, twoHosts, 0, 0)
+			start(new(Digests), inVRF(twoHosts), 0, 0)
+			return inVRF(twoHosts), 0
+		},
+		"and an edit can be taken back": func() (string, int) {
+			start(start(start(new(Digests), twoHosts, 0, 0), version("edited"), 9000, 0), twoHosts, 0, 0)
+			return twoHosts, 0
+		},
+	} {
+		m = startManager(t, twoHosts)
+		csv, mtu := story()
+		if o := m.orders.Load(); o.Topology != Digest(parse(t, csv)) || o.Options.MTU != mtu {
+			t.Errorf("%s: the MTU is %d, and the topology\n%s", name, o.Options.MTU, o.topology.CSV())
+		}
+	}
 }
