@@ -17,7 +17,7 @@ func rotateKeyCommand() *cli.Command {
 	return &cli.Command{
 		Name:        "rotate-key",
 		Usage:       "replace the key that signs probes",
-		Description: "The collectors carry the rotation through even if this command is interrupted. Run it again to follow it.",
+		Description: "The collectors carry the rotation through even if this command is interrupted. Each run ends in a key that was made after it began.",
 		Flags: connectFlags(&cli.BoolFlag{
 			Name: "force", Usage: "do not wait for silent agents; any that still run cannot probe until they check in", Sources: env("force"),
 		}),

@@ -21,6 +21,7 @@ type keyring struct {
 	Keys   []api.ProbeKey `json:"keys"` // the first signs
 	Phase  api.KeyPhase   `json:"phase"`
 	Forced bool           `json:"forced,omitempty"` // silent agents are not waited for
+	Again  bool           `json:"again,omitempty"`  // another rotation follows this one
 }
 
 func newKeyring() keyring { return keyring{Keys: []api.ProbeKey{newKey()}, Phase: api.KeySteady} }
@@ -33,8 +34,11 @@ func newKey() (key api.ProbeKey) {
 // tag ends the version of every assignment with these keys.
 func (k keyring) tag() string { return digest(fmt.Append(nil, k.Keys))[:8] }
 
+// rotate ends in a key that nobody has yet. The key of a rotation that is under way may be known to a host that has since been revoked.
 func (k keyring) rotate(force bool) keyring {
-	if k.Phase == api.KeySteady {
+	if k.Phase == api.KeySigning { // some agents may still sign with the old key
+		k.Again = true
+	} else {
 		k.Keys, k.Phase = []api.ProbeKey{k.Keys[0], newKey()}, api.KeyAccepting
 	}
 	k.Forced = k.Forced || force
@@ -46,7 +50,11 @@ func (k keyring) next() keyring {
 	case api.KeyAccepting:
 		k.Keys, k.Phase = []api.ProbeKey{k.Keys[1], k.Keys[0]}, api.KeySigning
 	case api.KeySigning:
-		k = keyring{Keys: k.Keys[:1], Phase: api.KeySteady}
+		steady := keyring{Keys: k.Keys[:1], Phase: api.KeySteady}
+		if k.Again {
+			return steady.rotate(k.Forced)
+		}
+		return steady
 	}
 	return k
 }
