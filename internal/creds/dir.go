@@ -20,11 +20,18 @@ const (
 	PublicFile    = "ca.crt"        // the authority's certificate alone, for browsers
 )
 
-// Init makes a new fleet's credentials in dir. It refuses if any of the files exists.
+// Init makes a new fleet's credentials in dir. It refuses if any of the files exists, or a host's.
 func Init(dir string) error {
 	names := []string{AuthorityFile, PublicFile}
 	for _, role := range roles {
 		names = append(names, role.File())
+	}
+	hosts, err := hostsIn(dir)
+	if err != nil {
+		return err
+	}
+	for _, host := range hosts {
+		names = append(names, filepath.Join(HostsDir, HostFile(host)))
 	}
 	for _, name := range names {
 		path := filepath.Join(dir, name)

@@ -2,6 +2,7 @@ package creds
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/url"
@@ -39,8 +40,8 @@ func Issue(dir string, hosts []string, replace bool) (int, error) {
 		if _, err := os.Stat(filepath.Join(dir, HostsDir, HostFile(host))); replace || err != nil {
 			g := grant{host: host, issued: clock.Wall()}
 			// Whatever this clock says, it must come after the one that it replaces, which may be revoked.
-			if old, err := readGrant(dir, host); err == nil && old.issued.After(g.issued) {
-				g.issued = old.issued.Add(time.Second)
+			if old, err := readHost(dir, host); err == nil && old.NotBefore.After(g.issued) {
+				g.issued = old.NotBefore.Add(time.Second)
 			}
 			wanted = append(wanted, g)
 		}
@@ -67,31 +68,43 @@ func (a *authority) writeHosts(dir string, grants []grant) error {
 	return cmp.Or(writers.Wait(), durable.SyncDir(dir))
 }
 
-// reissueHosts replaces every host's file in dir with one that the same revocations cover.
-func (a *authority) reissueHosts(dir string) error {
+// hostsIn returns the hosts that have a file in dir.
+func hostsIn(dir string) (hosts []string, err error) {
 	files, err := os.ReadDir(filepath.Join(dir, HostsDir))
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
+		return nil, nil
+	}
+	for _, file := range files {
+		if host, err := url.PathUnescape(strings.TrimSuffix(file.Name(), ".pem")); err == nil && HostFile(host) == file.Name() {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts, err
+}
+
+// reissueHosts replaces every host's file in dir with one that the same revocations cover. It leaves those of other authorities.
+func (a *authority) reissueHosts(dir string) error {
+	hosts, err := hostsIn(dir)
+	if len(hosts) == 0 || err != nil {
 		return err
 	}
 	var grants []grant
-	for _, file := range files {
-		if host, err := url.PathUnescape(strings.TrimSuffix(file.Name(), ".pem")); err == nil && HostFile(host) == file.Name() {
-			g, err := readGrant(dir, host)
-			if err != nil {
-				return fmt.Errorf("%w. Remove that file or issue it anew, and run this again", err)
-			}
-			grants = append(grants, g)
+	for _, host := range hosts {
+		cert, err := readHost(dir, host)
+		if err != nil {
+			return fmt.Errorf("%w. Remove that file or issue it anew, and run this again", err)
+		}
+		if fleetIssued(cert) {
+			grants = append(grants, grant{host, cert.NotBefore, cmp.Or(original(cert), fingerprint(cert))})
 		}
 	}
 	return a.writeHosts(dir, grants)
 }
 
-func readGrant(dir, host string) (grant, error) {
+func readHost(dir, host string) (*x509.Certificate, error) {
 	certs, err := readCertificates(filepath.Join(dir, HostsDir, HostFile(host)))
 	if err != nil {
-		return grant{}, err
+		return nil, err
 	}
-	return grant{host, certs[0].NotBefore, cmp.Or(original(certs[0]), fingerprint(certs[0]))}, nil
+	return certs[0], nil
 }

@@ -81,3 +81,23 @@ func TestTheOperatorsAuthoritiesAreReadAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesOfAnotherAuthorityAreNeverOverwritten(t *testing.T) {
+	a := siteAuthority{}
+	a.cert("root", "root", -1, 1)
+	content := encodeCerts([]*x509.Certificate{a.cert("host", "root", -1, 1)})
+	place := func(dir string) (untouched func() bool) {
+		path := filepath.Join(dir, HostsDir, "host.pem")
+		must.Do(os.MkdirAll(filepath.Dir(path), 0o700))
+		must.Do(os.WriteFile(path, content, 0o600))
+		return func() bool { return string(must.Get(os.ReadFile(path))) == string(content) }
+	}
+	dir := t.TempDir()
+	if untouched := place(dir); Init(dir) == nil || !untouched() {
+		t.Error("init went ahead")
+	}
+	dir = fleet(t)
+	if untouched := place(dir); Rotate(dir) != nil || Retire(dir) != nil || !untouched() {
+		t.Error("a rotation failed, or replaced the file")
+	}
+}
