@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"errors"
 	"net/http"
 
 	"dropsight/internal/api"
@@ -21,15 +22,33 @@ func (h *heart) stopIfDismissed(refusal error) {
 	h.publish(new(h.latest))
 }
 
-// leave follows a goodbye that the collectors have heard. They now take the host to send nothing, and cannot tell it of a pause.
-// So the next run must wait for their word.
-func (h *heart) leave() {
-	if h.Orders() == nil {
-		return
+// leave says goodbye. Collectors that hear it take the host to send nothing, and cannot tell it of a pause.
+// So it is said only once the disk makes the next run wait for their word. Unheard, the agent shows as silent instead of stopped.
+func (h *heart) leave(goodbye func() error) {
+	inForce, failing := h.spool.LoadState(new(snapshot)), trouble{what: "caching the orders"}
+	if err := h.spool.SuspendState(); err != nil {
+		failing.note(err)
+	} else if goodbye() != nil && inForce {
+		failing.note(h.spool.RestoreState())
 	}
-	s, failing := h.snapshot(), trouble{what: "caching the orders"}
-	s.Orders = new(s.Orders.stoodDown())
-	failing.note(h.spool.SaveState(s))
+}
+
+// saveState caches the orders. If a pause cannot be written, it suspends the orders from before.
+func (u *Uplink) saveState() error {
+	s := u.snapshot()
+	err := u.spool.SaveState(s)
+	if err != nil && s.Orders.Assignment.Paused {
+		return errors.Join(err, u.spool.SuspendState())
+	}
+	return err
+}
+
+// loadState reads what an earlier run cached.
+func (u *Uplink) loadState() (s snapshot) {
+	if !u.spool.LoadState(&s) && u.spool.LoadSuspendedState(&s) && s.Orders != nil {
+		s.Orders = new(s.Orders.stoodDown())
+	}
+	return s
 }
 
 // stoodDown returns orders that pause the agent until it gets new ones.

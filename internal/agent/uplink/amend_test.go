@@ -1,7 +1,10 @@
 package uplink
 
 import (
+	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -82,4 +85,25 @@ func TestAfterAGoodbyeTheNextRunWaitsForTheCollectors(t *testing.T) {
 	}
 	c.set(func() { c.cutOff = false })
 	c.await("its orders", func() bool { return !next.Orders().Assignment.Paused })
+}
+
+func TestAnAgentThatCannotWriteStillWaitsAfterAPauseOrAGoodbye(t *testing.T) {
+	for _, pause := range []bool{false, true} {
+		t.Run(fmt.Sprint("pause ", pause), func(t *testing.T) {
+			c, reply, _ := scripted(t)
+			dir := t.TempDir()
+			u, stop := c.start(dir)
+			c.await("the orders on the disk", func() bool { return u.loadState().Orders != nil })
+			c.await("a disk that takes no state", func() bool { return os.Mkdir(filepath.Join(dir, "state.tmp"), 0o700) == nil })
+			if pause {
+				reply.Store(&api.HeartbeatReply{Name: "web17", Amendment: &api.Amendment{Of: "a1", Version: "a2", Paused: true}})
+			} else {
+				stop()
+			}
+			c.await("orders that would keep the next run paused", func() bool {
+				s := u.loadState()
+				return s.Orders != nil && s.Orders.Assignment.Paused
+			})
+		})
+	}
 }

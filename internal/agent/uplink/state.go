@@ -51,8 +51,7 @@ func (s snapshot) afterReboot(mono time.Duration, wall time.Time) anchor {
 }
 
 func (u *Uplink) restore() {
-	var s snapshot
-	if u.spool.LoadState(&s) && s.Orders != nil {
+	if s := u.loadState(); s.Orders != nil {
 		u.anchor.Store(new(s.anchorAt(u.boot, clock.Mono(), clock.Wall())))
 		u.orders.Store(s.Orders)
 		u.former = s.Run
@@ -63,13 +62,13 @@ func (u *Uplink) restore() {
 func (u *Uplink) keepState(ctx context.Context) {
 	failing := trouble{what: "caching the orders"}
 	for u.stateChanged.wait(ctx, 0) {
-		err := u.spool.SaveState(u.snapshot())
+		err := u.saveState()
 		if failing.note(err); err != nil {
 			u.stateChanged.raise()
 		}
 		u.pauseChanged.wait(ctx, saveSpacing/2+rand.N(saveSpacing/2))
 	}
 	if u.Orders() != nil {
-		failing.note(u.spool.SaveState(u.snapshot()))
+		failing.note(u.saveState())
 	}
 }
