@@ -54,7 +54,7 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) {
 			sent.Store(int64(clock.Mono()))
-			if s.once && !s.claim(node) {
+			if s.once && !s.command() && !s.claim(node) {
 				cancel(errSuperseded)
 				info.Conn.Close() // cancelling alone does not keep the request off the wire
 			}
@@ -66,6 +66,11 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 		return nil, err
 	}
 	req.Header = http.Header{"Content-Type": {s.media}, "Accept": {s.media}, "User-Agent": nil}
+	if s.command() {
+		req.Header.Set("Expect", "100-continue")
+		body := &claimingBody{Reader: bytes.NewReader(s.body), claim: func() bool { return s.claim(node) }}
+		req.Body, req.GetBody = io.NopCloser(body), nil
+	}
 	if s.client.secret != "" {
 		req.Header.Set(api.SecretHeader, s.client.secret)
 	}
@@ -79,6 +84,21 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 	}
 	leader := cmp.Or(resp.Header.Get(api.LeaderHeader), node)
 	return &answer{resp, Timing{time.Duration(sent.Load()), time.Duration(received.Load()), leader}, watchdog}, nil
+}
+
+// claimingBody is a command's. It leaves only for the first node that asks for it, and a collector does nothing without it.
+// So a node that hangs before asking can be passed over, and cannot carry the command out when it wakes.
+type claimingBody struct {
+	io.Reader
+	claim   func() bool
+	claimed bool
+}
+
+func (b *claimingBody) Read(p []byte) (int, error) {
+	if b.claimed = b.claimed || b.claim(); !b.claimed {
+		return 0, errSuperseded
+	}
+	return b.Reader.Read(p)
 }
 
 // Read reads the body. Only the time spent waiting for the node counts as a stall.

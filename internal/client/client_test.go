@@ -277,3 +277,29 @@ func TestFollowCrossesAFailover(t *testing.T) {
 		t.Errorf("saw %s, error %v", seen, err)
 	}
 }
+
+func TestAWritePassesOverANodeThatHangsAndNeverReachesIt(t *testing.T) {
+	f := clienttest.NewFleet(t)
+	wake, got := make(chan struct{}), make(chan error, 1)
+	hung := f.Serve(func(_ http.ResponseWriter, r *http.Request) {
+		<-wake
+		_, err := io.ReadAll(r.Body)
+		got <- err
+	})
+	healthy := f.Serve(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	err := believing(f, hung, healthy).Do(ctx, http.MethodPost, "/", nil, nil)
+	close(wake)
+	if late := <-got; err != nil || late == nil {
+		t.Errorf("the write gave %v, and the node that woke read it with %v", err, late)
+	}
+}
+
+func TestAnUploadMovesOnFromANodeThatLostItsLeader(t *testing.T) {
+	f := clienttest.NewFleet(t)
+	unsure := f.Serve(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) })
+	if err := believing(f, unsure, f.Serve(accept)).Upload(t.Context(), nil); err != nil {
+		t.Error(err)
+	}
+}

@@ -43,6 +43,9 @@ func (c *Client) do(ctx context.Context, method, path string, in, out any, wait 
 			return err
 		}
 	}
+	if r.once && len(r.body) == 0 {
+		r.body = []byte("\n") // see claimingBody
+	}
 	if r.sink, _ = out.(io.Writer); r.sink != nil {
 		r.once, r.timeout = true, downloadTimeout
 	} else if r.once {

@@ -29,6 +29,9 @@ type request struct {
 	timeout time.Duration // for one node's reply to begin
 }
 
+// command reports whether the request is a change that is not safe to repeat.
+func (r *request) command() bool { return r.once && r.method != http.MethodGet }
+
 // search looks for the node that will answer a request.
 //
 // A silent node is hedged against early but given up late: while its attempt stays open, the others are asked.
@@ -88,7 +91,8 @@ func (s *search) run(ctx context.Context) (reply, error) {
 			delete(s.open, o.node)
 			if o.err == nil {
 				r, final, err := o.answer.finish(s.sink)
-				if o.err = err; final {
+				// An agent's request is safe to repeat, so it need not end at a node that lost its leader.
+				if o.err = err; final && (s.once || s.method == http.MethodGet || StatusOf(err) != http.StatusInternalServerError) {
 					r.spread, _ = time.ParseDuration(o.answer.Header.Get(api.SpreadHeader))
 					s.client.answered(o.node, o.answer.Close)
 					s.client.move(o.answer.Header.Get(api.MoveHeader))

@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/term"
+	"dropsight/internal/collector/turns"
 )
 
 // Leader is one of a node's terms as leader. All that it holds is rebuilt by the next one, from the store and from heartbeats.
@@ -23,6 +24,7 @@ type Leader struct {
 	records  *records.Service
 	shedding *shedding
 	repairs  repairs
+	commands turns.Lines
 }
 
 // lead runs one term. Uploads are taken from the first moment; planning and locating catch up behind them.

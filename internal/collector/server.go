@@ -86,6 +86,11 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			httpapi.WriteError(w, err)
 			return
 		}
+		command := isCommand(r, role)
+		if err := c.checkAwaited(r); command && err != nil {
+			httpapi.WriteError(w, err)
+			return
+		}
 		l, address, err := c.Leader(), "", error(nil)
 		if l == nil {
 			httpapi.Idle(w, func() { l, address, err = c.findLeader(r.Context()) })
@@ -97,6 +102,8 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			if httpapi.Idle(w, func() { ctx, err = l.Confirmed(r.Context()) }); err == nil {
 				err = h(l, w, r.WithContext(ctx))
 			}
+		case l != nil && command:
+			err = l.command(w, r, h)
 		case l != nil:
 			err = h(l, w, r)
 		case err != nil:

@@ -30,6 +30,9 @@ func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 	if refusal != nil {
 		return refusal
 	}
+	if err := m.needsFormat3(); err != nil && !request.Resume {
+		return err
+	}
 	m.spreading.Add(1)
 	err := m.amend(func(s *settings) { s.Pauses, refusal = s.Pauses.Apply(s.topology, request, m.Wall()) })
 	go func() {
@@ -44,11 +47,15 @@ func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 	} else if err != nil {
 		return err
 	}
-	status, failure := m.PauseStatus(r.Context())
-	if failure != nil {
-		return failure
+	return httpapi.WriteJSON(w, m.pauseStatus(m.orders.Load())) // it is done, even if the term has ended since
+}
+
+// needsFormat3 refuses a pause or a revocation while a member could lead that knows neither.
+func (m *Manager) needsFormat3() error {
+	if m.Format() < 3 {
+		return httpapi.Refuse(http.StatusConflict, "a collector of version 0.1.0 would not keep to this: upgrade every collector first, and remove any that is gone")
 	}
-	return httpapi.WriteJSON(w, status)
+	return nil
 }
 
 // PauseStatus returns the pauses, and how far agents have followed them.
@@ -57,6 +64,10 @@ func (m *Manager) PauseStatus(ctx context.Context) (*api.PauseStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	return m.pauseStatus(o), nil
+}
+
+func (m *Manager) pauseStatus(o *orders) *api.PauseStatus {
 	s := &api.PauseStatus{Pauses: append([]api.Pause{}, o.Pauses...), Hosts: len(o.hosts), Paused: len(o.paused)}
 	m.eachUntold(o, func(name string, paused bool, reach reach) {
 		if paused {
@@ -71,7 +82,7 @@ func (m *Manager) PauseStatus(ctx context.Context) (*api.PauseStatus, error) {
 			s.Stopped.Add(name)
 		}
 	})
-	return s, nil
+	return s
 }
 
 // reach is whether an agent can be told anything.

@@ -2,12 +2,13 @@ package peer
 
 import (
 	"context"
-	"errors"
+	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"dropsight/internal/api"
@@ -29,6 +30,8 @@ func (c Client) Proxy(w http.ResponseWriter, r *http.Request, leader string) {
 	if r.URL.Path == api.PathBackup {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // the leader times it
 	}
+	var asked atomic.Bool
+	command := r.Method != http.MethodGet && r.Method != http.MethodHead
 	proxy := httputil.ReverseProxy{
 		Transport: c.Node.Transport(),
 		ErrorLog:  slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
@@ -36,9 +39,15 @@ func (c Client) Proxy(w http.ResponseWriter, r *http.Request, leader string) {
 			p.SetURL(&url.URL{Scheme: "https", Host: leader})
 			p.Out.Header.Set(ProxiedHeader, c.Address)
 			p.Out.Header.Del("Origin") // checked here, against the address that the browser used
+			if command {               // see package turns
+				if p.Out.Header.Set("Expect", "100-continue"); p.Out.Body == nil {
+					p.Out.Body, p.Out.ContentLength = io.NopCloser(strings.NewReader("\n")), 1
+				}
+				p.Out.Body = watchedBody{p.Out.Body, &asked}
+			}
 		},
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			if op, ok := errors.AsType[*net.OpError](err); r.Method == http.MethodGet || ok && op.Op == "dial" {
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
+			if !asked.Load() {
 				httpapi.WriteError(w, httpapi.Refuse(http.StatusServiceUnavailable, "the leader, %s, does not answer", leader))
 			} else {
 				httpapi.WriteError(w, httpapi.Refuse(http.StatusInternalServerError, "the leader, %s, did not answer, and may or may not have made the change", leader))
@@ -46,4 +55,15 @@ func (c Client) Proxy(w http.ResponseWriter, r *http.Request, leader string) {
 		},
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))
+}
+
+// watchedBody notes when the leader has asked for it. Until then, that has done nothing.
+type watchedBody struct {
+	io.ReadCloser
+	asked *atomic.Bool
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.asked.Store(true)
+	return b.ReadCloser.Read(p)
 }
