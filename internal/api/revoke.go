@@ -16,6 +16,8 @@ type Revocation struct {
 	At time.Time `json:"at"`
 	// Backdated stands in for At for a certificate from the operator's own authority, which may start before it was issued.
 	Backdated time.Time `json:"backdated,omitzero"`
+	// Spares are the other hosts whose names were Host and a domain. Their certificates are not Host's.
+	Spares []string `json:"spares,omitempty"`
 }
 
 // RevokeRequest adds revocations, or lifts them.

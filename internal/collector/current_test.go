@@ -66,3 +66,22 @@ func TestALeaderThatMayHaveBeenReplacedGivesNoOrders(t *testing.T) {
 		t.Errorf("it answered with status %d and %d bytes of orders", a.Status, len(a.Reply))
 	}
 }
+
+func TestANodeThatIsCutOffRefusesNobodyByItsOldState(t *testing.T) {
+	t.Parallel()
+	var cut atomic.Pointer[testNode]
+	c := startFiltered(t, func(to *testNode, _ []byte) bool { return to == cut.Load() })
+	leader, _ := c.leader()
+	follower := c.nodes[(slices.Index(c.nodes, leader)+1)%3]
+	upload := func() int {
+		status, _, _ := c.request(creds.Agent, follower, http.MethodPost, api.PathReports, []byte(`{"reports":[{"id":"1-1","agent":"a"}]}`))
+		return status
+	}
+	c.revokeOrLift("a", false)
+	c.eventually("the follower refuses the host", func() bool { return upload() == http.StatusForbidden })
+	cut.Store(follower)
+	c.revokeOrLift("a", true)
+	if status := upload(); status != http.StatusServiceUnavailable {
+		t.Errorf("after the lift it gives %d", status)
+	}
+}

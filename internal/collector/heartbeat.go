@@ -42,7 +42,7 @@ func (c *Collector) serveHeartbeat(w http.ResponseWriter, r *http.Request) error
 	} else if c.stalls.Stalled(clock.Mono()) {
 		return httpapi.Refuse(http.StatusServiceUnavailable, "this node was held up, so it cannot tell how old the heartbeat is")
 	} else if leader, err = c.heartbeats.Submit(b, len(b.Body)); err != nil {
-		return err
+		return fleet.Repeatable(err)
 	}
 	if b.Answer.Status != 0 {
 		return httpapi.Refuse(b.Answer.Status, "%s", b.Answer.Message)

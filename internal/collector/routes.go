@@ -52,6 +52,7 @@ func (c *Collector) routes() {
 	c.Handle("GET "+timeline.Path, creds.Collector, c.keeper)
 	c.HandleLeader("POST "+pathOffer, creds.Collector, onFleet((*fleet.Manager).ServeOffer))
 	c.HandleLeader("POST "+pathRelayHeartbeats, creds.Collector, (*Leader).serveRelayedHeartbeats)
+	c.HandleLeader("POST "+pathRelayApplied, creds.Collector, (*Leader).serveApplied)
 	c.HandleLeader("POST "+pathRelayReports, creds.Collector, (*Leader).serveRelayedReports)
 }
 

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"dropsight/internal/api"
@@ -33,23 +35,38 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 			c.stats.refused.Add(1)
 		}
 	}()
-	revocations, err := c.fleet.RevocationsTag()
-	if err != nil {
+	var revocations string
+	var allow func(*api.Report) error
+	checkCaller := func() (err error) {
+		if revocations, err = c.fleet.RevocationsTag(); err == nil {
+			allow, err = c.fleet.ReportCheck(r)
+		}
 		return err
 	}
-	allow, err := c.fleet.ReportCheck(r)
-	if err != nil {
+	if err := c.ifCurrent(checkCaller(), checkCaller); err != nil {
 		return err
 	}
 	var u ingest.Upload
-	release, err := c.gate.Admit(w, r, api.MaxUpload, func(body []byte) (err error) {
-		u, err = ingest.ParseUpload(body, httpapi.IsCBOR(r), allow)
-		return err
+	var body []byte
+	var refusal error
+	release, err := c.gate.Admit(w, r, api.MaxUpload, func(read []byte) error {
+		body = read
+		u, refusal = ingest.ParseUpload(body, httpapi.IsCBOR(r), allow)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
 	defer release()
+	err = c.ifCurrent(refusal, func() (err error) {
+		if err = checkCaller(); err == nil {
+			u, err = ingest.ParseUpload(body, httpapi.IsCBOR(r), allow)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	if u.Count == 0 {
 		return httpapi.Done(w, nil)
 	}
@@ -59,6 +76,9 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 	}
 	defer end()
 	leader, err := c.uploads.Submit(checkedUpload{u.Records, revocations}, len(u.Records))
+	if err != nil && httpapi.StatusOf(err) == http.StatusInternalServerError {
+		w.Header().Set("Connection", "close") // an older agent then picks another node
+	}
 	if err != nil {
 		return err
 	}
@@ -75,10 +95,25 @@ func (c *Collector) commitUploads(ctx context.Context, uploads []checkedUpload) 
 	}
 	packed, tags := store.Pack(records), slices.Compact(tags)
 	c.stats.batches.Add(1)
-	return c.viaLeader(ctx, func(l *Leader) error { return l.save(packed, tags) }, func(leader string) error {
+	unsure := false // some try may have been carried out
+	leader, err = c.viaLeader(ctx, func(l *Leader) error {
+		err := l.manager.SaveReports(packed, tags)
+		unsure = unsure || errors.Is(err, replica.ErrDeposed)
+		return err
+	}, func(leader string) error {
+		var sent atomic.Bool
+		ctx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent.Store(true) }})
 		_, err := c.relay(ctx, leader, pathRelayReports+"?"+url.Values{revocationsParam: tags}.Encode(), packed)
+		unsure = unsure || sent.Load() && httpapi.StatusOf(err) == http.StatusInternalServerError
 		return err
 	})
+	if err != nil {
+		c.fleet.Refresh() // in case the revocations have changed
+	}
+	if err != nil && unsure {
+		err = httpapi.Refusal{Status: http.StatusInternalServerError, Message: "the reports may or may not have been saved: " + err.Error(), Leader: leader}
+	}
+	return leader, err
 }
 
 func (l *Leader) serveRelayedReports(w http.ResponseWriter, r *http.Request) error {
@@ -90,13 +125,5 @@ func (l *Leader) serveRelayedReports(w http.ResponseWriter, r *http.Request) err
 	if err := store.Packed(body).Check(); err != nil {
 		return httpapi.Malformed(err)
 	}
-	return httpapi.Done(w, l.save(body, r.URL.Query()[revocationsParam]))
-}
-
-func (l *Leader) save(packed store.Packed, revocations []string) error {
-	if err := l.manager.CheckRevocationsTags(revocations); err != nil {
-		return err
-	}
-	_, err := l.Commit(packed.Command(l.Timeline.Now()))
-	return err
+	return httpapi.Done(w, l.manager.SaveReports(body, r.URL.Query()[revocationsParam]))
 }

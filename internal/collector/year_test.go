@@ -117,7 +117,7 @@ func (c *cluster) fillYear() {
 			c.must(err)
 			records = records.Append(report.ID, report.Agent, body)
 		}
-		c.must(l.save(store.Pack([]store.Records{records}), nil))
+		c.must(l.manager.SaveReports(store.Pack([]store.Records{records}), nil))
 	}
 	began := time.Now().AddDate(0, 0, -365)
 	for day := range 365 {

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -62,4 +63,40 @@ func (t *Topology) inventory(other *Topology) [4]names {
 		}
 	}
 	return [...]names{hosts, switches, cables, addresses}
+}
+
+// Renamed returns the new names of the hosts and ToRs that have one, by their old names. Such a host has lost its name,
+// and a host with a new one has its address. Such a ToR has lost its name, and one with a new name has its hosts.
+func Renamed(from, to *Topology) map[string]string {
+	renamed := map[string]string{}
+	note := func(was, is *Device) {
+		_, stays := to.Named(was.Name)
+		_, existed := from.Named(is.Name)
+		if _, noted := renamed[was.Name]; !stays && !existed && !noted && was.Host == is.Host {
+			renamed[was.Name] = is.Name
+		}
+	}
+	for i := range from.Devices {
+		was := &from.Devices[i]
+		if !was.Host {
+			continue
+		}
+		for _, a := range was.Addrs {
+			if owner, ok := to.Owner(a); ok {
+				note(was, &to.Devices[owner])
+			}
+		}
+		host, stays := to.Named(cmp.Or(renamed[was.Name], was.Name))
+		if !stays {
+			continue
+		}
+		for _, old := range was.Out {
+			for _, l := range to.Devices[host].Out {
+				if fold(to.Links[l].FromPort) == fold(from.Links[old].FromPort) {
+					note(&from.Devices[from.Links[old].To], &to.Devices[to.Links[l].To])
+				}
+			}
+		}
+	}
+	return renamed
 }

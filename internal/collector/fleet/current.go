@@ -4,9 +4,13 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync"
 
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
 )
 
 // Answer takes in one heartbeat.
@@ -39,11 +43,35 @@ func (n *Node) RevocationsTag() (string, error) {
 	return n.directories.tag, nil
 }
 
-// CheckRevocationsTags refuses reports that some node let in by other revocations than the leader's.
-func (m *Manager) CheckRevocationsTags(tags []string) error {
-	own, err := m.RevocationsTag()
-	if err == nil && slices.ContainsFunc(tags, func(tag string) bool { return tag != own }) {
+// revocations are a leader's, as of the end of its log.
+type revocations struct {
+	sync.RWMutex        // held from a batch's check until its commit, and exclusively while they change
+	tag          string // empty if it could not be read
+}
+
+// noteRevocations reads them from the store. That holds all that earlier leaders committed.
+func (m *Manager) noteRevocations() {
+	m.Refresh()
+	m.revocations.tag, _ = term.View(m.Term, func(tx *kv.Tx) (string, error) { return digest(store.Note(tx, revokedNote)), nil })
+}
+
+// saveNotes is for all notes that may include the revocations.
+func (m *Manager) saveNotes(notes map[string][]byte) error {
+	if notes[revokedNote] != nil {
+		m.revocations.Lock()
+		defer m.revocations.Unlock()
+		defer m.noteRevocations()
+	}
+	return m.Change(store.Change{Notes: notes})
+}
+
+// SaveReports commits a batch, unless some node let part of it in by other revocations than those before it in the log.
+func (m *Manager) SaveReports(packed store.Packed, tags []string) error {
+	m.revocations.RLock()
+	defer m.revocations.RUnlock()
+	if slices.ContainsFunc(tags, func(tag string) bool { return tag != m.revocations.tag }) {
 		return httpapi.Refuse(http.StatusPreconditionFailed, "it has yet to learn what was revoked")
 	}
+	_, err := m.Commit(packed.Command(m.Timeline.Now()))
 	return err
 }

@@ -35,7 +35,7 @@ func newOrderBudget() *rate.Limiter { return rate.NewLimiter(orderRate, orderBur
 func (m *Manager) answer(ctx context.Context, b *Beat) Answer {
 	a, err := m.hear(ctx, b)
 	if err != nil {
-		err = repeatable(err)
+		err = Repeatable(err)
 		return Answer{Status: httpapi.StatusOf(err), Message: err.Error()}
 	}
 	return a
@@ -182,8 +182,8 @@ func (o *orders) identify(hb *api.Heartbeat) (topology.DeviceID, error) {
 	return 0, httpapi.Refuse(http.StatusNotFound, "no host in the topology has any of the addresses %v", hb.Addresses[:min(len(hb.Addresses), 16)])
 }
 
-// repeatable is for an agent, which may repeat whatever it sends.
-func repeatable(err error) error {
+// Repeatable is for a request that saves nothing.
+func Repeatable(err error) error {
 	if errors.Is(err, replica.ErrDeposed) {
 		return replica.ErrNotLeader
 	}

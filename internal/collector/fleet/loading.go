@@ -1,18 +1,34 @@
 package fleet
 
 import (
+	"encoding/json"
 	"net/http"
+	"strings"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/identity"
 	"dropsight/internal/topology"
 )
 
-// replaceTopology puts an operator's topology in use.
+// replaceTopology puts an operator's topology in use. A renamed host keeps its pause and its revocation, and any host its right to report on its past.
 func (m *Manager) replaceTopology(s *settings, t *topology.Topology, at api.Instant) {
 	old, digest := s.topology, s.Topology
-	if s.setTopology(t, false); old != nil && s.Topology != digest {
-		s.retire(digest, at)
+	if s.setTopology(t, false); old == nil || s.Topology == digest {
+		return
+	}
+	s.retire(digest, at)
+	renamed := topology.Renamed(old, t)
+	s.Pauses, s.Settled = s.Pauses.Follow(renamed), s.Settled.Follow(renamed)
+	note := func(name string, v any) {
+		data, _ := json.Marshal(v) // these always encode
+		s.note(name, data)
+	}
+	if revoked, err := parseRevoked(m.savedNote(revokedNote)); err == nil && revoked.Follow(t, renamed) {
+		note(revokedNote, revoked)
+	}
+	for host, former := range identity.Formers(old, t, renamed, m.savedFormer) {
+		note(formerNote+strings.ToLower(host), former)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
+	"dropsight/internal/collector/turns"
 )
 
 func (m *Manager) readRevoked(ctx context.Context) (identity.Revoked, error) {
@@ -36,7 +37,10 @@ func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	for _, v := range request.Revocations {
+	if err := m.needsFormat3(); err != nil && !request.Lift {
+		return err
+	}
+	for i, v := range request.Revocations {
 		if err := checkRemarks(v.By, v.Note); err != nil {
 			return err
 		}
@@ -44,12 +48,23 @@ func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
 		if d, ok := o.named(v.Host); v.Host != "" && !request.Lift && (!ok || !o.topology.Devices[d].Host) {
 			return httpapi.Refuse(http.StatusNotFound, "the topology has no host %.100q; for one that has left it, revoke its file", v.Host)
 		}
+		request.Revocations[i].Spares = identity.Namesakes(o.topology, v.Host)
 	}
-	m.amending.Lock()
-	defer m.amending.Unlock()
-	revoked, err := m.readRevoked(r.Context())
+	revoked, err := m.revoke(r.Context(), o, request)
 	if err != nil {
 		return err
+	}
+	turns.Pass(r.Context())
+	clock.Sleep(r.Context(), time.Second) // a certificate that is issued next bears a later second
+	return httpapi.WriteJSON(w, revoked.List())
+}
+
+func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeRequest) (identity.Revoked, error) {
+	m.amending.Lock()
+	defer m.amending.Unlock()
+	revoked, err := m.readRevoked(ctx)
+	if err != nil {
+		return nil, err
 	}
 	newest := func(host string) time.Time {
 		d, _ := o.named(host) // checked above
@@ -57,16 +72,18 @@ func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
 		return m.registry.certificates.Newest(name, func() []byte { return m.savedNote(shownNote + name) })
 	}
 	if err := revoked.Apply(request, identity.Moment{Now: m.Wall(), Corroborated: m.Timeline.Corroborated(), Newest: newest}); err != nil {
-		return httpapi.BadRequest("%v", err)
+		return nil, httpapi.BadRequest("%v", err)
+	}
+	for _, v := range request.Revocations {
+		for _, former := range m.savedFormer(v.Host).Names {
+			if _, taken := o.named(former); request.Lift && !taken {
+				revoked.Lift(former) // its agent may hold reports under that name
+			}
+		}
 	}
 	note, err := json.Marshal(revoked)
-	if err == nil {
-		err = m.SetNote(revokedNote, note)
-	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	// Every node has it by then, and a certificate that is issued next bears a later second.
-	clock.Sleep(r.Context(), time.Second)
-	return httpapi.WriteJSON(w, revoked.List())
+	return revoked, m.saveNotes(map[string][]byte{revokedNote: note})
 }

@@ -16,6 +16,7 @@ import (
 type Caller struct {
 	creds.Holder
 	Source netip.Addr // where the request came from
+	OwnRun bool       // the report at hand is from a run of the same agent: see RunOwner
 }
 
 // Host returns the host that the caller's credentials name. A full name in them also fits a host that goes by its first label.
@@ -69,6 +70,7 @@ type Directory struct {
 	Topology *topology.Topology // nil if there is none yet
 	Flat     bool               // it is made up from the agents that checked in
 	Revoked  Revoked
+	Former   func(host string) Former // may be nil
 }
 
 // Proves reports whether the caller's credentials are the host's own. It is an error if they are another host's,

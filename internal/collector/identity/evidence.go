@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"dropsight/internal/api"
 	"dropsight/internal/topology"
@@ -73,15 +74,22 @@ func flippedDst(h *api.Hit) (address netip.Addr) {
 
 // CheckReport returns an error unless the caller may upload the report. claim returns who holds a host's name.
 //
-// A report may be old. So it may have a name or addresses that the topology has since dropped, and be from an earlier run.
+// A report may be old. So it may have a name or addresses that its host has since lost, and be from an earlier run.
+// With a host's own credentials, it is given that host's name.
 func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string) Claim) error {
+	if err := d.Revoked.CheckHost(c, r.Agent); err != nil {
+		return err
+	}
 	t := d.Topology
 	host, known := hostNamed(t, r.Agent)
+	if own, ok := c.Host(t); ok && (!known || host != own) && (!known && c.OwnRun || d.formerOf(own).named(r.Agent)) {
+		host, known = own, true
+	}
 	for _, e := range ownEnds(r) {
 		owner, owned := hostAt(t, e.address)
 		receiver, received := hostAt(t, e.flipped)
 		switch {
-		case !owned || known && (owner == host || received && receiver == host):
+		case !owned || known && (owner == host || received && receiver == host || slices.Contains(d.formerOf(host).Addrs, e.address)):
 		case !known: // the host has been renamed
 			host, known = owner, true
 		default:
@@ -94,11 +102,14 @@ func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string
 		}
 		return nil
 	}
+	name := t.Devices[host].Name
 	own, err := d.Proves(c, host)
+	if own && !strings.EqualFold(r.Agent, name) {
+		r.Agent = name
+	}
 	if own || err != nil {
 		return err
 	}
-	name := t.Devices[host].Name
 	switch held := claim(name); {
 	case held == Claim{}, !held.Own && (held.Source == c.Source || held.Secret != 0 && held.Secret == c.Secret):
 		return nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/topology"
 )
 
 // maxRevoked bounds the list, which every node holds. Beyond it, a new authority is the better cure.
@@ -82,6 +83,9 @@ func (v Revoked) Apply(request api.RevokeRequest, m Moment) error {
 	return nil
 }
 
+// Lift takes back a host's revocation, if it has one.
+func (v Revoked) Lift(host string) { delete(v, hostKey(host)) }
+
 // List returns the revocations, oldest first.
 func (v Revoked) List() []api.Revocation {
 	list := make([]api.Revocation, 0, len(v))
@@ -114,7 +118,8 @@ func (v Revoked) Check(c *Caller) error {
 		if !c.Expires.IsZero() {
 			r.At = cmp.Or(r.Backdated, r.At)
 		}
-		if ok && !c.Issued.After(r.At) {
+		spared := !slices.Contains(c.Names, name) && slices.ContainsFunc(r.Spares, c.goesBy)
+		if ok && !spared && !c.Issued.After(r.At) {
 			return fmt.Errorf("these credentials are revoked: issue new ones, which start after %s", r.At.UTC().Format(time.RFC3339))
 		}
 	}
@@ -130,4 +135,29 @@ func (v Revoked) CheckHost(c *Caller, host string) error {
 		return ErrHostRevoked
 	}
 	return nil
+}
+
+// Namesakes returns the hosts whose first label is another host's whole name.
+func Namesakes(t *topology.Topology, host string) (names []string) {
+	if _, ok := hostNamed(t, host); !ok {
+		return nil
+	}
+	for _, d := range t.Devices {
+		if short, _, dotted := strings.Cut(d.Name, "."); d.Host && dotted && strings.EqualFold(short, host) {
+			names = append(names, d.Name)
+		}
+	}
+	return names
+}
+
+// Follow extends the revocations of renamed hosts to their new names, and reports whether there were any.
+func (v Revoked) Follow(t *topology.Topology, renamed map[string]string) (changed bool) {
+	for from, to := range renamed {
+		r, ok := v[hostKey(from)]
+		if _, already := v[hostKey(to)]; ok && !already {
+			r.Host, r.Spares = to, Namesakes(t, to)
+			v[hostKey(to)], changed = r, true
+		}
+	}
+	return changed
 }

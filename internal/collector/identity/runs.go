@@ -22,10 +22,13 @@ func (h Claim) Owner(name string) RunOwner {
 	return append(binary.BigEndian.AppendUint64(nil, h.Secret), name...)
 }
 
+// Is reports whether the caller has the owner's secret.
+func (o RunOwner) Is(c *Caller) bool { return len(o) >= 8 && binary.BigEndian.Uint64(o) == c.Secret }
+
 // Check returns an error unless a report that has passed CheckReport may have its id.
 // The secret covers a host that was renamed, and the name one whose secret was lost.
 func (o RunOwner) Check(c *Caller, r *api.Report) error {
-	if len(o) < 8 || binary.BigEndian.Uint64(o) == c.Secret || strings.EqualFold(string(o[8:]), r.Agent) {
+	if len(o) < 8 || o.Is(c) || strings.EqualFold(string(o[8:]), r.Agent) {
 		return nil
 	}
 	return fmt.Errorf("its id is from a run of %s", o[8:])

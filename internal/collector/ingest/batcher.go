@@ -43,6 +43,9 @@ func NewBatcher[T any](life context.Context) *Batcher[T] {
 // Submit returns the outcome of the batch that took the request.
 func (b *Batcher[T]) Submit(request T, size int) (leader string, err error) {
 	p := pending[T]{request, size, make(chan outcome, 1)}
+	if b.life.Err() != nil {
+		return "", replica.ErrNotLeader
+	}
 	if !b.add(p) {
 		return "", replica.ErrBusy
 	}
@@ -51,7 +54,7 @@ func (b *Batcher[T]) Submit(request T, size int) (leader string, err error) {
 	case o := <-p.done:
 		return o.leader, o.err
 	case <-b.life.Done():
-		return "", replica.ErrNotLeader
+		return "", replica.ErrDeposed // its batch may be on its way
 	}
 }
 

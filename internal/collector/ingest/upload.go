@@ -21,7 +21,7 @@ type Upload struct {
 }
 
 // ParseUpload reads an api.Upload. It refuses the whole if any report is malformed, or if allow refuses one.
-// A report that came as CBOR is saved as it came, with any fields that this version does not know.
+// A report that came as CBOR is saved as it came, with any fields that this version does not know. allow may change its Agent.
 func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Upload, error) {
 	reports, err := split(body, isCBOR)
 	if err != nil {
@@ -39,12 +39,27 @@ func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Uploa
 		if err != nil {
 			return Upload{}, httpapi.Malformed(fmt.Errorf("report %s: %w", r.ID, err))
 		}
-		if err := allow(&r); err != nil {
+		agent := r.Agent
+		if err = allow(&r); err == nil && r.Agent != agent {
+			data, err = withAgent(data, r.Agent)
+		}
+		if err != nil {
 			return Upload{}, err
 		}
 		u.Agent, u.Records = r.Agent, u.Records.Append(r.ID, r.Agent, data)
 	}
 	return u, nil
+}
+
+func withAgent(report []byte, agent string) (_ []byte, err error) {
+	var fields map[string]cbor.RawMessage
+	if err := decoder.Unmarshal(report, &fields); err != nil {
+		return nil, httpapi.Malformed(err)
+	}
+	if fields["agent"], err = api.Marshal(agent); err != nil {
+		return nil, err
+	}
+	return api.Marshal(fields)
 }
 
 // split returns each report as CBOR.

@@ -82,6 +82,21 @@ func (s Set) Apply(t *topology.Topology, r api.PauseRequest, now time.Time) (Set
 	return append(kept, added...).withoutIdleExceptions(t), nil
 }
 
+// Follow returns the set with its devices under their new names.
+func (s Set) Follow(renamed map[string]string) Set {
+	folded := make(map[string]string, len(renamed))
+	for from, to := range renamed {
+		folded[strings.ToLower(from)] = to
+	}
+	next := slices.Clone(s)
+	for i, p := range next {
+		if to, ok := folded[strings.ToLower(p.Device)]; ok && !slices.ContainsFunc(next, func(p api.Pause) bool { return strings.EqualFold(p.Device, to) }) {
+			next[i].Device = to
+		}
+	}
+	return next
+}
+
 // withoutIdleExceptions drops the exceptions that no wider pause calls for.
 func (s Set) withoutIdleExceptions(t *topology.Topology) Set {
 	pauses := slices.DeleteFunc(slices.Clone(s), func(p api.Pause) bool { return p.Resumed })

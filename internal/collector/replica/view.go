@@ -16,3 +16,11 @@ func (n *Node) View(read func(*kv.Tx) error) error {
 	}
 	return s.view(read)
 }
+
+// Applied returns the index of the last entry that View sees, or 0.
+func (n *Node) Applied() uint64 {
+	if s := n.current.Load(); s != nil {
+		return s.applied.get().Applied.Index
+	}
+	return 0
+}

@@ -1,0 +1,83 @@
+package collector
+
+import (
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/creds"
+)
+
+func (c *cluster) revokeOrLift(host string, lift bool) {
+	c.Helper()
+	c.must(c.operator.Do(c.Context(), http.MethodPost, api.PathRevocations, api.RevokeRequest{Revocations: []api.Revocation{{Host: host}}, Lift: lift}, nil))
+}
+
+// load loads threeHosts with some of its text replaced.
+func (c *cluster) load(oldnew ...string) {
+	c.Helper()
+	c.must(c.operator.Do(c.Context(), http.MethodPut, api.PathTopology, []byte(strings.NewReplacer(oldnew...).Replace(threeHosts)), nil))
+}
+
+func (c *cluster) issue(host string) *client.Client {
+	_, err := creds.Issue(c.dir, []string{host}, true)
+	c.must(err)
+	own, err := creds.Load(filepath.Join(c.dir, creds.HostsDir, creds.HostFile(host)))
+	c.must(err)
+	return client.New([]string{c.nodes[0].Address}, own)
+}
+
+func TestAHostDeliversItsReportsAfterItsNameOrAddressHasMoved(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	c.load("a,host", "z,host")
+	c.load("a,host", "z,host", addrA.String(), addrB.String(), addrB.String(), addrA.String(), "c,host", "a,host")
+	own := c.issue("z")
+	c.must(own.Upload(t.Context(), append(reportsOf(2, 1), hitAt("a", 1, addrA)...)))
+	if saved := c.reports(); len(saved) != 2 || saved[0].Agent != "z" || saved[1].Agent != "z" || len(saved[1].Hits) != 1 {
+		t.Errorf("saved: %+v", saved)
+	}
+	for what, reports := range map[string][]api.Report{"a name": {{ID: api.ReportID{Run: 3, N: 1}, Agent: "y"}}, "an address": hitAt("z", 2, addrC)} {
+		if err := own.Upload(t.Context(), reports); client.StatusOf(err) != http.StatusUnprocessableEntity {
+			t.Errorf("%s that it never had: %v", what, err)
+		}
+	}
+}
+
+func TestARevocationAndAPauseOutlastAHostsName(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	expect := func(what string, err error, want int) {
+		t.Helper()
+		if client.StatusOf(err) != want {
+			t.Errorf("%s: %v, want %d", what, err, want)
+		}
+	}
+	c.revokeOrLift("a", false)
+	c.pause(api.PauseRequest{Devices: []string{"tor"}})
+	c.pause(api.PauseRequest{Devices: []string{"b"}, Resume: true})
+	c.load("a,host", "z,host", "b,host", "y,host", "tor,", "leaf,")
+	_, err := c.agent.Heartbeat(t.Context(), &api.Heartbeat{Name: "z"})
+	expect("its new name", err, http.StatusForbidden)
+	expect("its old name, which has left the topology", c.agent.Upload(t.Context(), reportsOf(1, 1)), http.StatusForbidden)
+	if y, other := c.play("y", "v2").checkIn(), c.play("c", "v2").checkIn(); y.Paused || !other.Paused {
+		t.Errorf("the pauses are %+v", c.status().Pauses)
+	}
+	c.revokeOrLift("z", true)
+	expect("its old report, after the lift", c.agent.Upload(t.Context(), reportsOf(1, 1)), 0)
+}
+
+func TestRevokingAHostSparesItsNamesakeInAnotherDomain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, strings.ReplaceAll(threeHosts, "b,host", "a.dc2,host"))
+	full, namesake := c.issue("a.example.net"), c.issue("a.dc2")
+	c.revokeOrLift("a", false)
+	if _, err := full.Heartbeat(t.Context(), &api.Heartbeat{Name: "a"}); client.StatusOf(err) != http.StatusForbidden {
+		t.Errorf("the host: %v", err)
+	}
+	_, err := namesake.Heartbeat(t.Context(), &api.Heartbeat{Name: "a.dc2"})
+	c.must(err)
+}
