@@ -54,7 +54,10 @@ func (f Fleet) Listen() net.Listener {
 
 // Dead returns the address of a collector that drops every connection.
 func (f Fleet) Dead() string {
-	return f.Serve(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	return f.Serve(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		panic(http.ErrAbortHandler)
+	})
 }
 
 func (f Fleet) check(err error) {
