@@ -67,10 +67,12 @@ func TestAFollowerThatCannotRelayRefersAgentsToTheLeader(t *testing.T) {
 	c.start(c.nodes...)
 	for _, n := range c.nodes {
 		for path, body := range map[string]string{api.PathHeartbeat: `{"name":"a"}`, api.PathReports: `{"reports":[{"id":"1-1"}]}`} {
+			// The leader's 500 leaves open whether the reports were saved.
+			want := map[string]int{api.PathHeartbeat: http.StatusServiceUnavailable, api.PathReports: http.StatusInternalServerError}[path]
 			c.eventually("the node serves or refers an agent", func() bool {
 				leader, _ := c.leader()
 				status, header, _ := c.request(creds.Agent, n, http.MethodPost, path, []byte(body))
-				return (n == leader && status/100 == 2 || n != leader && status == http.StatusServiceUnavailable) && header.Get(api.LeaderHeader) == leader.Address
+				return (n == leader && status/100 == 2 || n != leader && status == want) && header.Get(api.LeaderHeader) == leader.Address
 			})
 		}
 	}
@@ -80,8 +82,23 @@ func TestANodeWithoutAMajorityAcknowledgesNothing(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, twoHosts)
 	c.stop(c.nodes[1:]...)
-	if status, _, body := c.request(creds.Agent, c.nodes[0], http.MethodPost, api.PathReports, []byte(`{"reports":[{"id":"1-1"}]}`)); status != http.StatusServiceUnavailable {
+	upload := func(id string) (int, http.Header, string) {
+		return c.request(creds.Agent, c.nodes[0], http.MethodPost, api.PathReports, []byte(`{"reports":[{"id":"`+id+`"}]}`))
+	}
+	// If it still took itself for the leader, this one is in its log, and may yet be committed.
+	first, _, body := upload("1-1")
+	if first != http.StatusServiceUnavailable && first != http.StatusInternalServerError {
+		t.Errorf("%d %s", first, body)
+	}
+	if status, _, body := upload("1-2"); status != http.StatusServiceUnavailable {
 		t.Errorf("%d %s", status, body)
+	}
+	c.start(c.nodes[1:]...)
+	c.leader()
+	for _, saved := range c.reports() {
+		if saved.ID.N == 2 || first == http.StatusServiceUnavailable {
+			t.Errorf("%s got 503, and is saved", saved.ID)
+		}
 	}
 }
 
