@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,5 +60,22 @@ func TestFollowingGoesOnAfterEachRestore(t *testing.T) {
 		c.must(err)
 		c.restore(n.Dir, backup)
 		c.start(n)
+	}
+}
+
+func TestAFindingListsNoReportThatIsGone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, twoHosts)
+	_, l := c.leader()
+	c.must(c.agent.Upload(t.Context(), reportsOf(1, 2)))
+	c.must(l.Change(store.Change{Findings: []api.Finding{{ID: "early", State: api.Closed, Reports: []uint64{2}}}}))
+	c.must(l.Change(store.Change{Prune: &store.Prune{Retention: DefaultRetention(), ReportsBefore: l.Timeline.Now()}}))
+	c.must(c.agent.Upload(t.Context(), reportsOf(1, 3)))
+	c.must(l.Change(store.Change{Findings: []api.Finding{{ID: "late", State: api.Closed, Reports: []uint64{1, 2, 3}}}}))
+	f, err := c.viewer.Finding(t.Context(), "late")
+	c.must(err)
+	given, err := c.viewer.Reports(t.Context(), client.ReportFilter{Finding: "late"})
+	if err != nil || !slices.Equal(f.Reports, []uint64{2, 3}) || len(given) != 2 {
+		t.Errorf("it lists %v, and %d are given: %v", f.Reports, len(given), err)
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"dropsight/internal/api"
 	"dropsight/internal/collector/store/kv"
 )
 
@@ -14,7 +15,7 @@ func pinKey(seq uint64, finding string) []byte { return kv.Key(pinTable, seq, ha
 func (w *writer) repin(finding string, before, now []uint64) {
 	for _, seq := range now {
 		if key := pinKey(seq, finding); w.Get(key) == nil {
-			if c := w.single(seq); c != nil {
+			if c := single(w.Tx, seq); c != nil {
 				w.Put(key, c)
 				w.FindingBytes += int64(len(c))
 			}
@@ -29,9 +30,24 @@ func (w *writer) repin(finding string, before, now []uint64) {
 	}
 }
 
+// WithKeptReports returns the findings without the reports that retention took before they could be pinned.
+func WithKeptReports(tx *kv.Tx, findings []api.Finding) []api.Finding {
+	totals, _ := ReadTotals(tx) // Apply meets the same error
+	findings, oldest := slices.Clone(findings), totals.Seq+1
+	if _, c := oldestChunk(tx); c != nil {
+		oldest = c.first()
+	}
+	for i := range findings {
+		findings[i].Reports = slices.DeleteFunc(slices.Clone(findings[i].Reports), func(seq uint64) bool {
+			return seq < oldest && single(tx, seq) == nil
+		})
+	}
+	return findings
+}
+
 // single returns a chunk of one report, or nil if that is no longer kept.
-func (w *writer) single(seq uint64) (found chunk) {
-	eachChunk(w.Tx, seq-1, func(c chunk) bool {
+func single(tx *kv.Tx, seq uint64) (found chunk) {
+	eachChunk(tx, seq-1, func(c chunk) bool {
 		for s, r := range c.all() {
 			if s == seq {
 				found = append(chunkHeader(seq, c.saved()), r...)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"dropsight/internal/clock"
@@ -20,6 +21,8 @@ type Term struct {
 	Raft     *replica.Leadership
 	Timeline *timeline.Timeline
 	Log      *slog.Logger
+
+	pruning sync.RWMutex // keeps a report from going between the check of a finding that lists it and the commit
 }
 
 // Wall returns the group's wall clock, in UTC. One node's wrong clock does not move it.
@@ -35,6 +38,16 @@ func (t *Term) Format() int { return t.Raft.Format() }
 // Change returns once a change is committed and can be read. Only the end of the term cuts it short,
 // so a caller that goes on always knows what the store holds.
 func (t *Term) Change(c store.Change) error {
+	if c.Prune != nil {
+		t.pruning.Lock()
+		defer t.pruning.Unlock()
+	} else if len(c.Findings) > 0 {
+		t.pruning.RLock()
+		defer t.pruning.RUnlock()
+		if t.Raft.View(func(tx *kv.Tx) error { c.Findings = store.WithKeptReports(tx, c.Findings); return nil }) != nil {
+			return replica.ErrNotLeader
+		}
+	}
 	c.At, c.Format = t.Timeline.Now(), t.Format()
 	command, err := c.Command()
 	if err != nil {
