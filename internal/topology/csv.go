@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -25,6 +26,8 @@ const (
 var ErrTooLarge = fmt.Errorf("the file is larger than the limit of %d MiB", MaxSize>>20)
 
 var columns = []string{"device", "role", "port", "address", "peer_device", "peer_port", "vrf"}
+
+const plainHeader = "device,role,port,address,peer_device,peer_port\n"
 
 // ReadFile reads a file of at most MaxSize bytes.
 func ReadFile(path string) ([]byte, error) {
@@ -61,6 +64,12 @@ func Text(data []byte) ([]byte, error) {
 
 // Parse reads the contents of a topology file, as a program or a spreadsheet saved it.
 func Parse(data []byte) (*Topology, error) {
+	// What CSV wrote has no comments, though a name in it may look like one.
+	if bytes.HasPrefix(data, []byte(plainHeader)) && bytes.Contains(data, []byte("#")) {
+		if t, err := ParseVerbatim(data); err == nil && bytes.Equal(t.CSV(), data) {
+			return t, nil
+		}
+	}
 	rows, err := ParseRows(data)
 	if err != nil {
 		return nil, err
@@ -68,16 +77,25 @@ func Parse(data []byte) (*Topology, error) {
 	return New(rows)
 }
 
+// ParseVerbatim is Parse for a file whose rows end in no comments, which is how older versions read every file.
+func ParseVerbatim(data []byte) (*Topology, error) {
+	rows, err := parseRows(data, false, "vrf")
+	if err != nil {
+		return nil, err
+	}
+	return New(rows)
+}
+
 // ParseRows is the first half of Parse.
-func ParseRows(data []byte) ([]Row, error) { return parseRows(data, "vrf") }
+func ParseRows(data []byte) ([]Row, error) { return parseRows(data, true, "vrf") }
 
 // ParsePartialRows reads a file that is to be merged with others. It needs only the columns device and port, and roles may be empty.
 func ParsePartialRows(data []byte) ([]Row, error) {
-	return parseRows(data, "role", "address", "peer_device", "peer_port", "vrf")
+	return parseRows(data, true, "role", "address", "peer_device", "peer_port", "vrf")
 }
 
 // parseRows checks each row, but not that they agree.
-func parseRows(data []byte, optional ...string) (rows []Row, err error) {
+func parseRows(data []byte, trailingComments bool, optional ...string) (rows []Row, err error) {
 	if len(data) > MaxSize {
 		return nil, ErrTooLarge
 	}
@@ -89,6 +107,7 @@ func parseRows(data []byte, optional ...string) (rows []Row, err error) {
 	if err != nil {
 		return nil, err
 	}
+	t.TrailingComments = trailingComments
 	err = t.Each(func(r table.Record) error {
 		c := r.Cells
 		row := Row{Device: c[0], Role: c[1], Port: c[2], Address: c[3], PeerDevice: c[4], PeerPort: c[5], VRF: c[6], Line: r.Line}

@@ -27,6 +27,8 @@ type Offer struct {
 	Age time.Duration `json:"age,omitempty"`
 	// Last is what the node's own disk says that it offered before, and empty if that says nothing. Older programs leave it out.
 	Last *Digests `json:"last,omitempty"`
+	// Formerly are the digests that older programs may have recorded for the same file.
+	Formerly []string `json:"formerly,omitempty"`
 	// Corrects marks one that only puts the node's Record right. It has no Topology, but may give the Digest of its File.
 	Corrects bool   `json:"corrects,omitempty"`
 	File     string `json:"file,omitempty"`
@@ -88,6 +90,15 @@ func NewOffer(node string, t *topology.Topology, options Options) (o Offer, err 
 	return o, err
 }
 
+// FormerDigests returns Offer.Formerly for a file. Older programs take a comment for part of a name, and the oldest drop VRFs.
+func FormerDigests(file []byte) []string {
+	t, err := topology.ParseVerbatim(file)
+	if err != nil {
+		return nil
+	}
+	return []string{Digest(t), digest(t.CSVWithoutVRFs())}
+}
+
 func anyTopology() *topology.Topology {
 	t, _ := flatTopology(nil, map[netip.Addr]string{netip.MustParseAddr("192.0.2.1"): "", netip.MustParseAddr("192.0.2.2"): ""}) // these are valid
 	return t
@@ -134,8 +145,7 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 	}
 	if o.parsed != nil {
 		edit := edited(before.Topology, last.Topology, is.Topology)
-		// Older programs drop a file's VRFs, so the file that they recorded may be this very one.
-		if last.Topology != before.Topology && is.Topology != before.Topology && digest(o.parsed.CSVWithoutVRFs()) == before.Topology {
+		if last.Topology != before.Topology && is.Topology != before.Topology && slices.Contains(o.Formerly, before.Topology) {
 			edit = s.Topology == before.Topology && !overtaken(before.Topology, last.Topology, is.Topology)
 		}
 		if s.topology == nil || s.Flat || edit && at.Add(-o.Age) >= now.Loaded {

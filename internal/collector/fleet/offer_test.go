@@ -46,7 +46,7 @@ func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
 	var m *Manager
 	// start returns what the node's disk then holds.
 	start := func(disk *Digests, csv string, mtu int, age time.Duration) *Digests {
-		o := Offer{Node: "n", Last: disk, Age: age, Options: Options{MTU: mtu}, parsed: parse(t, csv)}
+		o := Offer{Node: "n", Last: disk, Formerly: FormerDigests([]byte(csv)), Age: age, Options: Options{MTU: mtu}, parsed: parse(t, csv)}
 		must(t, m.Consider(o))
 		return new(o.Digests())
 	}
@@ -81,6 +81,12 @@ func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
 		"an upgrade to a version that reads VRFs": func() (string, int) {
 			start(nil, version("former"), 0, 0) // and no load is on record
 			start(new(Digests), inVRF(version("former")), 0, 0)
+			return twoHosts, 0
+		},
+		"an upgrade to one that reads comments": func() (string, int) {
+			file := "device,role,port,address,peer_device,peer_port\na,host,eth0,198.18.0.2,tor,p1 # spare\nb,host,eth0,198.18.0.4,tor,p2\ntor,switch,lo,,,\n"
+			start(nil, strings.Replace(file, "p1 # spare", `"p1 # spare"`, 1), 0, 0)
+			start(new(Digests), file, 0, 0)
 			return twoHosts, 0
 		},
 		"but VRFs are added to the topology in use": func() (string, int) {

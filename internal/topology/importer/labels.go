@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -54,6 +55,39 @@ func (l labels) plain(e end) end {
 	return e
 }
 
+// tellSitesApart labels with its site each device whose name another site has too.
+func (d *draft) tellSitesApart() error {
+	site, shared := map[string]string{}, map[string]bool{}
+	for _, c := range d.netbox.cables {
+		for i, e := range c.ends {
+			if name := key(e.device); !blank(c.sites[i]) {
+				site[name] = cmp.Or(site[name], key(c.sites[i]))
+				shared[name] = shared[name] || site[name] != key(c.sites[i])
+			}
+		}
+	}
+	const unsure = "several sites have a device named %s, and %s does not say which is meant; export one site at a time"
+	for _, f := range d.netbox.fronts {
+		if shared[key(f.device)] {
+			return fmt.Errorf(unsure, f.device, "the list of front ports")
+		}
+	}
+	for n := range d.netbox.cables {
+		c := &d.netbox.cables[n]
+		for i, e := range c.ends {
+			if !shared[key(e.device)] {
+				continue
+			}
+			if blank(c.sites[i]) {
+				return fmt.Errorf(unsure, e.device, fmt.Sprint(c.file, " line ", c.line))
+			}
+			d.note("several sites have a device named %s, so each is called NAME (SITE)", e.device)
+			c.ends[i].device += " (" + c.sites[i] + ")"
+		}
+	}
+	return nil
+}
+
 // plainNames returns what a device and port in NetBox's lists are called elsewhere.
 func (d *draft) plainNames() (func(end) end, error) {
 	var shown []end
@@ -74,7 +108,7 @@ func (d *draft) plainNames() (func(end) end, error) {
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(devices.shown), func(a, b end) int { return strings.Compare(a.device, b.device) }) {
 		if forms := devices.shown[name]; len(forms) > 1 && devices.exact[name] && !forms[name] {
-			return nil, fmt.Errorf("NetBox has %d devices named %s; in the other files, write each as its list of cables does: NAME (ASSET TAG)", len(forms), name.device)
+			return nil, fmt.Errorf("NetBox has %d devices named %s; in the other files, write each as its list of cables does: NAME (ASSET TAG), or else NAME (SITE)", len(forms), name.device)
 		}
 	}
 

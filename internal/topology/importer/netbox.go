@@ -19,7 +19,7 @@ var netboxLayouts = [][]string{
 }
 
 var (
-	netboxOptional = []string{"side_a_type", "side_b_type", "status", "type"}
+	netboxOptional = []string{"side_a_type", "side_b_type", "status", "type", "site_a", "site_b", "side_a_site", "side_b_site"}
 
 	frontPortColumns = []string{"device", "name", "rear_port", "position", "rear_port_position"}
 	mappingColumns   = []string{"device", "name", "mappings"}
@@ -42,6 +42,7 @@ type netbox struct {
 type netboxCable struct {
 	ends  [2]end
 	kinds [2]string
+	sites [2]string // empty if the list does not say
 	file  string
 	line  int
 }
@@ -128,12 +129,16 @@ func (d *draft) readNetBoxCable(r table.Record) error {
 			return nil
 		}
 	}
-	d.netbox.cables = append(d.netbox.cables, netboxCable{ends, kinds, d.file, r.Line})
+	sites := [2]string{cmp.Or(r.Cells[8], r.Cells[10]), cmp.Or(r.Cells[9], r.Cells[11])}
+	d.netbox.cables = append(d.netbox.cables, netboxCable{ends, kinds, sites, d.file, r.Line})
 	return nil
 }
 
 // addNetBox adds NetBox's cables and front ports under their plain names.
 func (d *draft) addNetBox() error {
+	if err := d.tellSitesApart(); err != nil {
+		return err
+	}
 	plain, err := d.plainNames()
 	if err != nil {
 		return err

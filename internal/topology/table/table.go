@@ -31,6 +31,9 @@ var ErrLacks = errors.New("the header lacks")
 
 // Table is the lines below a header.
 type Table struct {
+	// TrailingComments lets a comment follow a row. Without it, comments have lines of their own.
+	TrailingComments bool
+
 	line   int // of the header
 	comma  rune
 	names  []string
@@ -76,6 +79,9 @@ func newReader(text *rows, comma rune) *csv.Reader {
 
 // columnName reads "Peer Device" as "peer_device".
 func columnName(cell string) string {
+	if name, _, commented := strings.Cut(cell, " # "); commented && strings.TrimSpace(name) != "" {
+		cell = name
+	}
 	words := strings.FieldsFunc(strings.ToLower(cell), func(c rune) bool { return unicode.IsSpace(c) || strings.ContainsRune("_-#", c) })
 	return strings.Join(words, "_")
 }
@@ -123,9 +129,9 @@ func Find(text []byte, columns []string, optional ...string) (*Table, error) {
 	return nil, problem
 }
 
-// Each calls take for each line, but for blank ones and repeats of the header. An error names its line unless it is take's.
+// Each calls take for each line, but for blank ones, comments and repeats of the header. An error names its line unless it is take's.
 func (t *Table) Each(take func(Record) error) error {
-	body := &rows{text: t.body}
+	body := &rows{text: t.withoutComments()}
 	r, record := newReader(body, t.comma), Record{Cells: make([]string, len(t.places))}
 	for taken := 0; ; {
 		body.start = int(r.InputOffset())
@@ -136,7 +142,7 @@ func (t *Table) Each(take func(Record) error) error {
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			return fmt.Errorf("line %d: %w", t.line+bad.StartLine, bad.Err)
 		} else if err != nil {
-			return fmt.Errorf("line %d: %w", t.line+1+bytes.Count(t.body[:body.start], []byte("\n")), err)
+			return fmt.Errorf("line %d: %w", t.line+1+bytes.Count(body.text[:body.start], []byte("\n")), err)
 		}
 		blank, header := true, true
 		for i, place := range t.places {

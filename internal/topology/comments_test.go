@@ -1,0 +1,43 @@
+package topology
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"dropsight/internal/must"
+)
+
+const commented = `device,role,port,address,peer_device,peer_port<head>
+<line>web1,host,eth0,198.18.0.2,leaf1,swp1<end>
+web2,host,eth0,198.18.0.4,leaf1,Slot #2
+<line>leaf1,switch,lo,198.19.0.1<end>
+`
+
+func TestCommentsChangeNothing(t *testing.T) {
+	with := func(head, line, end string) string {
+		return strings.NewReplacer("<head>", head, "<line>", line, "<end>", end).Replace(commented)
+	}
+	want := must.Get(Parse([]byte(with("", "", "")))).CSV()
+	if !bytes.Contains(want, []byte("Slot #2")) {
+		t.Fatalf("%s", want)
+	}
+	for _, text := range []string{
+		with("", "# the \"new\" rack\n", ""), with("", "  # ticket 81, \"moved\n", ""), with("", "#19\" rack\r\n", ""), with(" # the cables", "", ""),
+		with("", "", " # spare cable"), with("", "", "\t#spare"), with("", "", "# 3\" long, red"), with("", "", ", # spare"), with("", "", " #81 is the ticket\r"),
+		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", " # spare")), "\n", "\n# a, \"b\n#7,"),
+		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", "")), "\n", "\n\"see\n# \"\"7\"\"\","),
+		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", ",,")), "\n", "\nrack # 7,"),
+	} {
+		if got, err := Parse([]byte(text)); err != nil || !bytes.Equal(got.CSV(), want) {
+			t.Errorf("%v:\n%s", err, text)
+		}
+	}
+}
+
+func TestASavedNameThatLooksLikeACommentIsKept(t *testing.T) {
+	saved := must.Get(Parse([]byte(plainHeader + "web1,host,eth0,198.18.0.2,leaf1,\"swp1 # spare\"\nleaf1,switch,lo,,,\n"))).CSV()
+	if got, err := Parse(saved); err != nil || !bytes.Equal(got.CSV(), saved) || !bytes.Contains(saved, []byte("# spare")) {
+		t.Errorf("%v:\n%s", err, saved)
+	}
+}

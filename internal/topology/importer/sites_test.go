@@ -1,0 +1,25 @@
+package importer
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestNetBoxDevicesOfOneNameInTwoSitesStayApart(t *testing.T) {
+	const rows = "web1,eth0,leaf1,swp1,North,North\nweb2,eth0,leaf1,swp2,South,South\nleaf1,swp9,core,swp1,North,Hub\nleaf1,swp9,core,swp2,South,Hub\n"
+	for _, header := range []string{
+		"Device A,Termination A,Device B,Termination B,Site A,Site B\n", "side_a_device,side_a_name,side_b_device,side_b_name,side_a_site,side_b_site\n",
+	} {
+		read := func(string) ([]byte, error) { return []byte(header + rows), nil }
+		got, notes, err := Import([]string{"cables.csv"}, read, Options{Hosts: regexp.MustCompile("^web")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range []string{"leaf1 (North)", "leaf1 (South)", "core"} {
+			if d, ok := got.Named(name); !ok || len(got.Devices[d].Out) != 2 || !strings.Contains(notes[0], "several sites") {
+				t.Errorf("%s is amiss in\n%s%q", name, got.CSV(), notes)
+			}
+		}
+	}
+}
