@@ -81,3 +81,21 @@ func TestRevokingAHostSparesItsNamesakeInAnotherDomain(t *testing.T) {
 	_, err := namesake.Heartbeat(t.Context(), &api.Heartbeat{Name: "a.dc2"})
 	c.must(err)
 }
+
+func TestAHostsFileFollowsItsDomainAndFitsNoOtherHost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, strings.ReplaceAll(threeHosts, "c,host", "a.dc2,host"))
+	own, namesake := c.issue("b"), c.issue("a.dc2")
+	c.load("b,host", "b.example.net,host")
+	expect := func(from *client.Client, name string, want int) {
+		t.Helper()
+		if _, err := from.Heartbeat(t.Context(), &api.Heartbeat{Name: name}); client.StatusOf(err) != want {
+			t.Errorf("as %s: %v, want %d", name, err, want)
+		}
+	}
+	expect(namesake, "a", http.StatusForbidden)
+	expect(namesake, "c", http.StatusForbidden) // which has taken over its address
+	expect(own, "b.example.net", 0)
+	c.revokeOrLift("b.example.net", false)
+	expect(own, "b.example.net", http.StatusForbidden)
+}

@@ -30,7 +30,7 @@ func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 	if refusal != nil {
 		return refusal
 	}
-	if err := m.needsFormat3(); err != nil && !request.Resume {
+	if err := m.needsFormat(3, "a pause"); err != nil && !request.Resume {
 		return err
 	}
 	m.spreading.Add(1)
@@ -50,10 +50,10 @@ func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 	return httpapi.WriteJSON(w, m.pauseStatus(m.orders.Load())) // it is done, even if the term has ended since
 }
 
-// needsFormat3 refuses a pause or a revocation while a member could lead that knows neither.
-func (m *Manager) needsFormat3() error {
-	if m.Format() < 3 {
-		return httpapi.Refuse(http.StatusConflict, "a collector of version 0.1.0 would not keep to this: upgrade every collector first, and remove any that is gone")
+// needsFormat refuses an order while a member could lead that is too old to keep to it.
+func (m *Manager) needsFormat(format int, order string) error {
+	if m.Format() < format {
+		return httpapi.Refuse(http.StatusConflict, "a collector of an older version would not keep to %s: upgrade every collector first, and remove any that is gone", order)
 	}
 	return nil
 }

@@ -19,14 +19,36 @@ type Caller struct {
 	OwnRun bool       // the report at hand is from a run of the same agent: see RunOwner
 }
 
-// Host returns the host that the caller's credentials name. A full name in them also fits a host that goes by its first label.
-func (c *Caller) Host(t *topology.Topology) (topology.DeviceID, bool) {
-	for _, name := range c.aliases() {
-		if host, ok := hostNamed(t, name); ok {
+// HostOf returns the host that the caller's credentials name. They go on fitting a host that gains or changes a domain.
+// A full name also fits a host that goes by its first label, unless it was another host's.
+func (d *Directory) HostOf(c *Caller) (topology.DeviceID, bool) {
+	for _, name := range c.Names {
+		if host, ok := hostNamed(d.Topology, name); ok {
+			return host, true
+		}
+	}
+	for _, name := range c.Names {
+		if host, ok := hostNamed(d.Topology, d.presentName(name)); ok {
 			return host, true
 		}
 	}
 	return 0, false
+}
+
+// Check returns an error if the caller's credentials are revoked, under their names or their host's.
+func (d *Directory) Check(c *Caller) error {
+	err := d.Revoked.Check(c)
+	if err == nil && len(d.Revoked) > 0 {
+		if host, ok := d.HostOf(c); ok {
+			return d.Revoked.checkIssued(c, d.Topology.Devices[host].Name)
+		}
+	}
+	return err
+}
+
+func firstLabel(name string) string {
+	label, _, _ := strings.Cut(name, ".")
+	return label
 }
 
 // aliases are the caller's names, and then their first labels.
@@ -80,7 +102,7 @@ func (d *Directory) Proves(c *Caller, host topology.DeviceID) (bool, error) {
 	if c.Shared() {
 		return false, d.Revoked.CheckHost(c, name)
 	}
-	if named, ok := c.Host(d.Topology); ok && named == host {
+	if named, ok := d.HostOf(c); ok && named == host {
 		return true, nil
 	}
 	if _, err := netip.ParseAddr(name); d.Flat && err == nil {

@@ -82,14 +82,14 @@ func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string
 	}
 	t := d.Topology
 	host, known := hostNamed(t, r.Agent)
-	if own, ok := c.Host(t); ok && (!known || host != own) && (!known && c.OwnRun || d.formerOf(own).named(r.Agent)) {
+	if own, ok := d.HostOf(c); ok && (!known || host != own) && (!known && c.OwnRun || d.formerOf(t.Devices[own].Name).named(r.Agent)) {
 		host, known = own, true
 	}
 	for _, e := range ownEnds(r) {
 		owner, owned := hostAt(t, e.address)
 		receiver, received := hostAt(t, e.flipped)
 		switch {
-		case !owned || known && (owner == host || received && receiver == host || slices.Contains(d.formerOf(host).Addrs, e.address)):
+		case !owned || known && (owner == host || received && receiver == host || slices.Contains(d.formerOf(t.Devices[host].Name).Addrs, e.address)):
 		case !known: // the host has been renamed
 			host, known = owner, true
 		default:

@@ -15,36 +15,64 @@ const maxFormer = 256
 type Former struct {
 	Names []string     `json:"names,omitempty"`
 	Addrs []netip.Addr `json:"addrs,omitempty"`
+
+	// These count only while no host has the name.
+	Left   bool   `json:"left,omitempty"`   // one has had it
+	Became string `json:"became,omitempty"` // and was renamed to this
 }
 
 func (f Former) named(name string) bool {
 	return slices.ContainsFunc(f.Names, func(former string) bool { return strings.EqualFold(former, name) })
 }
 
-func (d *Directory) formerOf(host topology.DeviceID) Former {
+func (d *Directory) formerOf(name string) Former {
 	if d.Former == nil {
 		return Former{}
 	}
-	return d.Former(d.Topology.Devices[host].Name)
+	return d.Former(name)
 }
 
-// Formers returns, by their new names, the records of the hosts that lose a name or an address from one topology to the next.
+// presentName returns what a name in a certificate stands for, given that no host has it. That may be nothing.
+func (d *Directory) presentName(name string) string {
+	f := d.formerOf(name)
+	if !f.Left {
+		return firstLabel(name)
+	}
+	for range maxFormer {
+		if !strings.EqualFold(firstLabel(f.Became), firstLabel(name)) {
+			break
+		}
+		if _, ok := hostNamed(d.Topology, f.Became); ok {
+			return f.Became
+		}
+		f = d.formerOf(f.Became)
+	}
+	return ""
+}
+
+// Formers returns, by name, the records that change from one topology to the next.
 func Formers(from, to *topology.Topology, renamed map[string]string, saved func(host string) Former) map[string]Former {
 	formers := map[string]Former{}
 	for _, was := range from.Devices {
+		if !was.Host {
+			continue
+		}
+		if _, stays := hostNamed(to, was.Name); !stays {
+			formers[was.Name] = Former{Left: true, Became: renamed[was.Name]}
+		}
 		var lost Former
 		name := was.Name
 		if next, ok := renamed[name]; ok {
 			lost.Names, name = []string{name}, next
 		}
 		host, stays := hostNamed(to, name)
-		if !stays || !was.Host {
+		if !stays {
 			continue
 		}
 		lost.Addrs = slices.DeleteFunc(slices.Clone(was.Addrs), func(a netip.Addr) bool { return slices.Contains(to.Devices[host].Addrs, a) })
 		if len(lost.Names)+len(lost.Addrs) > 0 {
 			f := saved(was.Name)
-			formers[name] = Former{latest(append(f.Names, lost.Names...)), latest(append(f.Addrs, lost.Addrs...))}
+			formers[name] = Former{Names: latest(append(f.Names, lost.Names...)), Addrs: latest(append(f.Addrs, lost.Addrs...))}
 		}
 	}
 	return formers

@@ -114,14 +114,24 @@ func (v Revoked) Check(c *Caller) error {
 		return errors.New("these credentials are revoked: issue new ones")
 	}
 	for _, name := range c.aliases() {
-		r, ok := v[hostKey(name)]
-		if !c.Expires.IsZero() {
-			r.At = cmp.Or(r.Backdated, r.At)
+		if spared := !slices.Contains(c.Names, name) && slices.ContainsFunc(v[hostKey(name)].Spares, c.goesBy); spared {
+			continue
 		}
-		spared := !slices.Contains(c.Names, name) && slices.ContainsFunc(r.Spares, c.goesBy)
-		if ok && !spared && !c.Issued.After(r.At) {
-			return fmt.Errorf("these credentials are revoked: issue new ones, which start after %s", r.At.UTC().Format(time.RFC3339))
+		if err := v.checkIssued(c, name); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// checkIssued returns an error if a host's revocation covers the caller's certificate, given that it is that host's.
+func (v Revoked) checkIssued(c *Caller, host string) error {
+	r, ok := v[hostKey(host)]
+	if !c.Expires.IsZero() {
+		r.At = cmp.Or(r.Backdated, r.At)
+	}
+	if ok && !c.Issued.After(r.At) {
+		return fmt.Errorf("these credentials are revoked: issue new ones, which start after %s", r.At.UTC().Format(time.RFC3339))
 	}
 	return nil
 }

@@ -19,10 +19,13 @@ import (
 const Address = "node:1"
 
 // Start returns a node once it leads. It stops when the test ends.
-func Start(t *testing.T) (*replica.Node, *term.Term) {
+func Start(t *testing.T) (*replica.Node, *term.Term) { return StartIn(t, store.Format) }
+
+// StartIn is Start with the data in a given format.
+func StartIn(t *testing.T, format int) (*replica.Node, *term.Term) {
 	dir, log, started := t.TempDir(), slog.New(slog.DiscardHandler), make(chan *term.Term, 1)
 	node, err := replica.Open(replica.Config{
-		Address: Address, Dir: dir, Log: log, Formats: replica.Formats{Oldest: store.Format, Newest: store.Format}, Apply: store.Apply,
+		Address: Address, Dir: dir, Log: log, Formats: replica.Formats{Oldest: format, Newest: format}, Apply: store.Apply,
 		Lead: func(ctx context.Context, raft *replica.Leadership) {
 			started <- &term.Term{Ctx: ctx, Raft: raft, Timeline: timeline.Open(filepath.Join(dir, "timeline.db")), Log: log}
 		},
