@@ -68,3 +68,17 @@ func TestAShortListThatBeginsWithASwitchStaysShortBesideAnotherFault(t *testing.
 		t.Errorf("the links are %v", links)
 	}
 }
+
+func TestFindingsThatCoverEachOtherDoNotCopySitesWithoutEnd(t *testing.T) {
+	d := newDesk(t)
+	f, g := d.surveyless(uplink, d.hits(overUplink, 10, 1, 0)), d.surveyless(downlink, d.hits(overUplink, 40, 1, 0))
+	g.vetting.public = g.place
+	for i := range 10 {
+		f.Changed = true
+		d.vet(f, at(3+float64(i)))
+		g.vetting.public = d.widened(g, f.vetting.public.sites) // as when f is the larger, or came first
+	}
+	if sites := f.vetting.public.sites; !f.vetting.covered || len(sites) != 2 || sites[0] != f.sites[0] {
+		t.Errorf("covered is %v, and the sites are %s", f.vetting.covered, d.Fabric.Label(sites...))
+	}
+}
