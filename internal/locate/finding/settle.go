@@ -32,7 +32,7 @@ func (t *Tracker) MostBaseline() float64 { return spreadLoss * t.Critical * t.Me
 // A hit that none explains stays where it is.
 func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, now api.Instant) {
 	var verdicts []infer.Verdict
-	parts := map[route.Site]bool{} // each has been shown to be at fault, although its hits look like its siblings'
+	parts := map[route.Site]bool{}
 	for _, v := range all {
 		t.deferToTest(&v, all, hits)
 		v.Rivals = t.withoutOwnCables(&v)
@@ -49,82 +49,108 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 	owns := t.attribute(p, hits, verdicts)
 	t.overrule(p, hits, verdicts, owns, now)
 	t.noteVerdicts(p.Kind, verdicts, now)
-	// A finding whose own verdict stands is not swallowed by another, whichever comes first.
-	settled, upheld := map[*finding]bool{}, map[*finding]bool{}
+	w := weighing{pool: p, hits: hits, all: all, verdicts: verdicts, parts: parts, settled: map[*finding]bool{}, upheld: map[*finding]bool{}, now: now}
 	for i, v := range verdicts {
 		if f := t.listing(p.Kind, &v); f != nil && f.sites[0] == v.Site && len(owns[i]) > 0 && !v.Continues {
-			upheld[f] = true
+			w.upheld[f] = true
 		}
 	}
 	for i, own := range owns {
-		v := &verdicts[i]
-		if len(own) == 0 {
-			continue
-		}
-		slog.Debug("verdict", "site", t.Fabric.Label(v.Site), "kind", p.Kind, "continues", v.Continues, "misfit", v.Misfit, "rivals", t.Fabric.Label(v.Rivals...),
-			"hits", len(own), "rate", fmt.Sprintf("%.2g", v.Total()), "score", int(v.Score), "for", v.Hull().Length())
-		e := t.estimateOf(p, v, own, unlearnt(all, v), now)
-		if p.Kind == api.Loss && t.background(v, e) || fewFlips(p.Kind, v) {
-			continue
-		}
-		f := t.listing(p.Kind, v)
-		if (f == nil || !f.named()) && t.remnant(v, own, hits[0].At) {
-			continue
-		}
-		if f != nil && f.fainterRelapse(v, own) || f == nil && fewMerged(v, own) {
-			continue
-		}
-		fresh := now.Sub(own[len(own)-1].Arrived) < narrowFor
-		since, onTrial := t.try(f, v, own, verdicts, now)
-		if fresh && (onTrial && now.Sub(since) < trialFor || f == nil && t.besideOutage(v, own, hits)) {
-			p.Touch(v.Hull())
-			continue
-		}
-		if !v.Continues {
-			own = t.afterTested(f, own)
-			t.releaseLater(v, own)
-			if rest, later := t.afterwards(p, v, own, upheld); f == nil && rest != nil {
-				v, own, e = rest, later, t.estimateOf(p, rest, later, unlearnt(all, rest), now)
-			}
-		}
-		if f == nil && !v.Continues && !parts[v.Site] {
-			if f = t.accounting(p.Kind, v, own); f != nil {
-				t.take(f, t.sparing(own, &f.place, nil), upheld)
-				continue
-			}
-		}
-		if v.Continues && (f == nil || !f.carriesOn(v, own)) {
-			continue
-		}
-		if !v.Continues {
-			at := t.placeOf(p.Kind, v, own)
-			if f != nil && t.stands(f) && f.sites[0] == v.Site {
-				at, own = f.place, t.sparingOthers(own, f, upheld)
-			} else if rest := t.sparing(own, &at, upheld); 2*len(rest) < len(own) && !t.goesRound(v, own, rest) {
-				continue
-			} else {
-				own = rest
-			}
-			if own = t.beyondNames(own, &at, upheld); len(own) == 0 {
-				continue
-			}
-			if f = t.findingFor(p.Kind, at, own, settled, since); f.named() && !at.named() && !slices.Contains(f.sites, v.Site) {
-				t.take(f, t.sparing(t.unnamed(own, &at), &f.place, nil), upheld) // the rate is another site's
-				continue
-			}
-		}
-		if own = t.leavingHeavier(f, t.undisputed(f, v, own)); len(own) == 0 {
-			continue
-		}
-		settled[f], f.early, f.Urgent = true, false, f.Urgent || f.early
-		t.take(f, own, upheld)
-		if t.update(f, v, e, own); !v.Continues {
-			f.upheld = max(f.upheld, lastSpell(v).Until)
-		}
-		if !v.Continues && !f.named() && f.form != atHost && fresh && now.Sub(f.since) < narrowFor && !t.twins(&f.place) {
-			p.Touch(v.Hull())
+		if v := &verdicts[i]; v.Stands || len(own) > 0 {
+			outcome := t.settle(&w, v, own)
+			slog.Debug("verdict", "site", t.Fabric.Label(v.Site), "kind", p.Kind, "continues", v.Continues, "misfit", v.Misfit, "rivals", t.Fabric.Label(v.Rivals...),
+				"hits", len(own), "rate", fmt.Sprintf("%.2g", v.Total()), "score", int(v.Score), "for", v.Hull().Length(), "outcome", outcome)
 		}
 	}
+}
+
+// A weighing is what one call of Settle has to go by.
+type weighing struct {
+	pool          *pool.Pool
+	hits          []*pool.Hit
+	all, verdicts []infer.Verdict     // as the search gave them, and once they are split
+	parts         map[route.Site]bool // each has been shown to be at fault, although its hits look like its siblings'
+	settled       map[*finding]bool   // each has had a verdict
+	upheld        map[*finding]bool   // the verdict of each stands, so it is not swallowed by another, whichever comes first
+	now           api.Instant
+}
+
+// settle gives a verdict's hits to a finding, or drops the verdict. It says which, and why.
+func (t *Tracker) settle(w *weighing, v *infer.Verdict, own []*pool.Hit) (outcome string) {
+	p, now, upheld := w.pool, w.now, w.upheld
+	switch {
+	case len(own) == 0 && !v.Proven:
+		return "dropped: reports have yet to bear it out"
+	case len(own) == 0:
+		return "dropped: other verdicts or an inquiry have its hits"
+	}
+	e := t.estimateOf(p, v, own, unlearnt(w.all, v), now)
+	f := t.listing(p.Kind, v)
+	switch {
+	case p.Kind == api.Loss && t.background(v, e):
+		return "dropped: it is the background"
+	case fewFlips(p.Kind, v):
+		return "dropped: its few flips are shown with their paths"
+	case (f == nil || !f.named()) && t.remnant(v, own, w.hits[0].At):
+		return "dropped: it is the end of a finding's harm"
+	case f != nil && f.fainterRelapse(v, own):
+		return "dropped: it is far fainter than its switch's fault was"
+	case f == nil && fewMerged(v, own):
+		return "dropped: it rests on a few merged hits"
+	}
+	fresh := now.Sub(own[len(own)-1].Arrived) < narrowFor
+	since, onTrial := t.try(f, v, own, w.verdicts, now)
+	if fresh && onTrial && now.Sub(since) < trialFor {
+		p.Touch(v.Hull())
+		return "put off: it is on trial"
+	}
+	if fresh && f == nil && t.besideOutage(v, own, w.hits) {
+		p.Touch(v.Hull())
+		return "put off: a total loss beside it has yet to be weighed"
+	}
+	if v.Continues && (f == nil || !f.carriesOn(v, own)) {
+		return "dropped: it is too weak by itself, and carries on no finding"
+	}
+	if !v.Continues {
+		own = t.afterTested(f, own)
+		t.releaseLater(v, own)
+		if rest, later := t.afterwards(p, v, own, upheld); f == nil && rest != nil {
+			v, own, e = rest, later, t.estimateOf(p, rest, later, unlearnt(w.all, rest), now)
+		}
+		if f == nil && !w.parts[v.Site] {
+			if f = t.accounting(p.Kind, v, own); f != nil {
+				t.take(f, t.sparing(own, &f.place, nil), upheld)
+				return fmt.Sprintf("dropped: finding %d accounts for its hits", f.number)
+			}
+		}
+		at := t.placeOf(p.Kind, v, own)
+		if f != nil && t.stands(f) && f.sites[0] == v.Site {
+			at, own = f.place, t.sparingOthers(own, f, upheld)
+		} else if rest := t.sparing(own, &at, upheld); 2*len(rest) < len(own) && !t.goesRound(v, own, rest) {
+			return "dropped: findings that stand have most of its hits"
+		} else {
+			own = rest
+		}
+		if own = t.beyondNames(own, &at, upheld); len(own) == 0 {
+			return "dropped: named links keep its hits"
+		}
+		if f = t.findingFor(p.Kind, at, own, w.settled, since); f.named() && !at.named() && !slices.Contains(f.sites, v.Site) {
+			t.take(f, t.sparing(t.unnamed(own, &at), &f.place, nil), upheld) // the rate is another site's
+			return fmt.Sprintf("dropped: finding %d keeps its name", f.number)
+		}
+	}
+	if own = t.leavingHeavier(f, t.undisputed(f, v, own)); len(own) == 0 {
+		return "dropped: other findings dispute all of its hits"
+	}
+	w.settled[f], f.early, f.Urgent = true, false, f.Urgent || f.early
+	t.take(f, own, upheld)
+	if t.update(f, v, e, own); !v.Continues {
+		f.upheld = max(f.upheld, lastSpell(v).Until)
+	}
+	if !v.Continues && !f.named() && f.form != atHost && fresh && now.Sub(f.since) < narrowFor && !t.twins(&f.place) {
+		p.Touch(v.Hull())
+	}
+	return fmt.Sprintf("finding %d", f.number)
 }
 
 // fewMerged reports whether a verdict rests on merged hits of partial loss, too few to single out a site. That is what is left of a backlog
