@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
 	"strconv"
+	"syscall"
 
 	"github.com/urfave/cli/v3"
 
@@ -43,6 +46,7 @@ func planCommand() *cli.Command {
 			if cmd.NArg() != 1 {
 				return errors.New("plan takes one topology file")
 			}
+			signal.Reset(os.Interrupt, syscall.SIGTERM) // planning cannot be cancelled, and leaves nothing to tidy
 			t, err := topology.Load(cmd.Args().First())
 			if err != nil {
 				return err
