@@ -41,6 +41,9 @@ type receiver struct {
 	repeat        time.Duration        // how often standing alerts are sent again; 0 for never
 	verifications bool                 // it takes Verified events
 
+	cluster   []*receiver // all Alertmanagers, if it is one
+	elsewhere resolvedElsewhere
+
 	sent, failed, skipped, waiting atomic.Int64
 	overdue                        atomic.Int64 // waiting events that have failed again and again
 }
@@ -72,6 +75,7 @@ func (c Config) receivers() (receivers []*receiver, err error) {
 	if _, err := parseURL("the page", c.PageURL); err != nil {
 		return nil, err
 	}
+	var cluster []*receiver
 	for i, text := range slices.Concat(c.Alertmanagers, c.Webhooks) {
 		isAlertmanager := i < len(c.Alertmanagers)
 		name := fmt.Sprint("webhook-", i+1-len(c.Alertmanagers))
@@ -92,8 +96,13 @@ func (c Config) receivers() (receivers []*receiver, err error) {
 		r.origin = (&url.URL{Scheme: u.Scheme, Host: u.Host, Path: "/"}).String()
 		r.page, r.labels = strings.TrimRight(c.PageURL, "/"), labels
 		if !slices.ContainsFunc(receivers, func(other *receiver) bool { return other.key == r.key }) {
-			receivers = append(receivers, r)
+			if receivers = append(receivers, r); isAlertmanager {
+				cluster = append(cluster, r)
+			}
 		}
+	}
+	for _, r := range cluster {
+		r.cluster = cluster
 	}
 	return receivers, nil
 }

@@ -94,10 +94,17 @@ func (l *ledger) try(e *entry, a *attempt, now time.Time) {
 	if e.try(a); !e.standing() {
 		e.Joined = now.UnixMilli()
 	}
-	if a.Change == Resolved && e.Resolving == 0 {
-		e.Resolving, e.Returned = e.finding.Until.Time().UnixMilli(), e.finding.Returned
+	if a.Change == Resolved {
+		l.resolve(e)
 	}
 	l.dirty = true
+}
+
+// resolve makes Resolved the entry's last event.
+func (l *ledger) resolve(e *entry) {
+	if e.Resolving == 0 {
+		e.Resolving, e.Returned, l.dirty = e.finding.Until.Time().UnixMilli(), e.finding.Returned, true
+	}
 }
 
 // told records that the receiver has taken an event.

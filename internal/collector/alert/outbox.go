@@ -144,6 +144,7 @@ func (s *sender) finish(ctx context.Context, d delivery) {
 		delete(s.standing, event.Finding.ID)
 		delete(o.retries, event.Key)
 		if event.Change != repeated {
+			s.tellCluster(event)
 			s.ledger.told(event, s.now())
 			s.sent.Add(1)
 		}

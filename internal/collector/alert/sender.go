@@ -99,6 +99,7 @@ func (s *sender) round(ctx context.Context) error {
 func (s *sender) events(mutes []api.Mute) (due []Event) {
 	l, now, hold := s.ledger, s.now(), s.hold()
 	l.regroup(mutes, now)
+	l.standDown(s.elsewhere.take())
 	repeat := s.repeat > 0 && s.mono() >= s.repeatAt
 	if repeat { // Alertmanager forgets its alerts when it restarts
 		s.repeatAt, s.standing = s.mono()+s.repeat, map[string]bool{}

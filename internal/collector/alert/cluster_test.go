@@ -1,0 +1,29 @@
+package alert
+
+import (
+	"errors"
+	"testing"
+)
+
+func TestAMemberThatWasAwayPagesOnlyForWhatNoOtherHasResolved(t *testing.T) {
+	up, away := newRig(t), newRig(t)
+	away.memory, away.receiver.key = up.memory, "away"
+	away.failover()
+	away.expect("")
+	up.receiver.cluster = []*receiver{up.receiver, away.receiver}
+	away.fail = func(Event) error { return errors.New("down") }
+	for _, id := range []string{"over", "back", "open"} {
+		up.put(id)
+	}
+	up.expect("over firing, back firing, open firing")
+	away.expect("")
+	up.put("over", closed)
+	up.put("back", closed)
+	up.expect("over resolved, back resolved")
+	up.put("back", backAndOver)
+	up.put("unheard", closed)
+	away.expect("")
+	away.failover()
+	away.fail = func(Event) error { return nil }
+	away.expect("back firing, over resolved, open firing, unheard firing, back resolved, unheard resolved")
+}
