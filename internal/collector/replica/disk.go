@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
 	"dropsight/internal/collector/store/kv"
@@ -65,9 +65,12 @@ func (d *disk) open(cfg Config) (_ *files, err error) {
 		return nil, err
 	}
 	defer closeIfFailed(state, &err)
-	m, err := claimState(state, cfg)
+	m, err := viewMeta(state)
 	if err != nil {
 		return nil, err
+	}
+	if err := cfg.Formats.check(m.Format); err != nil && !m.blank() {
+		return nil, fatalError{err}
 	}
 	logDB, err := d.openFile(logFile, cfg, len(cfg.Peers) > 1 || len(m.Members.Voters) > 1)
 	if err != nil {
@@ -75,6 +78,12 @@ func (d *disk) open(cfg Config) (_ *files, err error) {
 	}
 	defer closeIfFailed(logDB, &err)
 	log, err := loadLog(logDB, m)
+	if err != nil {
+		return nil, err
+	}
+	if _, change := log.lastChange(); m.claim(cfg, change) {
+		err = state.Update(m.write)
+	}
 	return &files{state, m, log}, err
 }
 
@@ -106,20 +115,21 @@ func (d *disk) openFile(name string, cfg Config, replicated bool) (*kv.DB, error
 	return kv.Open(path)
 }
 
-// claimState reads the state file's meta. A restored file gets its members here, and a lone node its new address.
-func claimState(state *kv.DB, cfg Config) (meta, error) {
-	m, err := viewMeta(state)
-	if err != nil || m.blank() {
-		return m, err
+// claim makes a state file this node's, given the last change of members in its log. It reports whether m changed.
+// A restored file gets its members here, and a lone node its new address. The file of a node that was removed
+// from a group of two names one other node too, and must go on doing so.
+func (m *meta) claim(cfg Config, last *raftpb.ConfChange) bool {
+	all, owner := m.Members.all(), m.Owner
+	if owner == "" && last.GetType() == raftpb.ConfChangeRemoveNode && string(last.Context) == cfg.Address {
+		m.Owner = cfg.Address
 	}
-	if err := cfg.Formats.check(m.Format); err != nil {
-		return m, fatalError{err}
+	moved := len(all) == 1 && len(cfg.Peers) == 1 && all[0] != cfg.Address && (m.Owner == "" || m.Owner == all[0])
+	renamed := moved || len(all) == 0 && !m.blank()
+	if renamed {
+		m.Members = members{Voters: cfg.Peers}
 	}
-	all := m.Members.all()
-	moved := len(all) == 1 && len(cfg.Peers) == 1 && !slices.Equal(all, cfg.Peers)
-	if len(all) > 0 && !moved {
-		return m, nil
+	if m.Members.has(cfg.Address) {
+		m.Owner = cfg.Address
 	}
-	m.Members = members{Voters: cfg.Peers}
-	return m, state.Update(m.write)
+	return renamed || m.Owner != owner
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -203,6 +205,18 @@ func (l *raftLog) last() position {
 	index, _ := l.LastIndex()
 	term, _ := l.Term(index)
 	return position{term, index}
+}
+
+// lastChange returns the last saved change of members and its index, or nil and 0.
+func (l *raftLog) lastChange() (uint64, *raftpb.ConfChange) {
+	first, _ := l.FirstIndex()
+	entries, _ := l.Entries(first, l.last().Index+1, math.MaxUint64) // fails if there are none
+	for _, e := range slices.Backward(entries) {
+		if change := new(raftpb.ConfChange); e.GetType() == raftpb.EntryConfChange && proto.Unmarshal(e.Data, change) == nil {
+			return e.GetIndex(), change
+		}
+	}
+	return 0, nil
 }
 
 // storage is the log as Raft sees it. The state file is its snapshot.

@@ -144,13 +144,16 @@ func (s *session) changeMembers(changes []*raftpb.ConfChange, now members) {
 		s.raft.ApplyConfChange(change)
 	}
 	s.cfg.Log.Info("members changed", "voters", now.Voters, "catching_up", now.Learners)
-	s.noteMembership(now)
+	s.noteMembership(s.applied.get())
 }
 
-func (s *session) noteMembership(now members) {
-	if slices.Contains(now.all(), s.cfg.Address) {
+func (s *session) noteMembership(m meta) {
+	switch {
+	case m.Members.has(s.cfg.Address):
 		s.setTrouble("")
-	} else {
+	case m.Owner == s.cfg.Address:
+		s.setTrouble("it was removed from its group. Stop it for good, or run: dropsight members add " + s.cfg.Address)
+	default:
 		s.setTrouble("no leader has sent it the data yet. If it is not a member, run: dropsight members add " + s.cfg.Address)
 	}
 }

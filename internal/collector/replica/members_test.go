@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -116,4 +117,51 @@ func TestRestoreMakesANewGroup(t *testing.T) {
 	g.start(g.nodes, stale)
 	g.write(1)
 	g.converge(g.nodes...)
+}
+
+// editMeta changes what a stopped node's state file says of itself.
+func (g *group) editMeta(n *testNode, edit func(*meta)) {
+	db, err := kv.Open(filepath.Join(n.dir, stateFile))
+	g.must(err)
+	m, err := viewMeta(db)
+	g.must(err)
+	edit(&m)
+	g.must(errors.Join(db.Update(m.write), db.Close()))
+}
+
+func TestALoneNodeThatWasReplacedDoesNotLeadAgain(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*group, *testNode){
+		"as it was":       func(*group, *testNode) {},
+		"without its log": func(g *group, n *testNode) { g.must(os.Remove(filepath.Join(n.dir, logFile))) },
+		"left by 0.3.0":   func(g *group, n *testNode) { g.editMeta(n, func(m *meta) { m.Owner = "" }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, 2)
+			old, successor := g.nodes[0], g.nodes[1]
+			g.start(nil, old)
+			g.write(1)
+			g.start(g.nodes, successor)
+			g.operate((*Leadership).Add, successor)
+			g.voters(2)
+			g.operate((*Leadership).Remove, old)
+			g.eventually("the node learns of it", func() bool { return !slices.Contains(old.node.Load().Members(), old.address) })
+			g.stop(old)
+			meanwhile(g, old)
+			g.start(nil, old)
+			g.waiting(old, "it was removed")
+			if g.tryWrite(old) {
+				t.Error("it acknowledged a write")
+			}
+
+			// The node that is left can still move, even to the other's address.
+			g.write(1)
+			g.stop(old, successor)
+			old.dir = successor.dir
+			g.start(nil, old)
+			g.write(1)
+			g.converge(old)
+		})
+	}
 }

@@ -32,6 +32,8 @@ type meta struct {
 	Group   string   `json:"group"` // random; empty on a blank disk
 	Applied position `json:"applied"`
 	Members members  `json:"members"`
+	// Owner is the address under which the node with this file was last a member. Releases up to 0.3.0 leave it out.
+	Owner string `json:"owner,omitempty"`
 }
 
 func (m meta) blank() bool { return m.Group == "" }
@@ -71,6 +73,8 @@ type members struct {
 }
 
 func (m members) all() []string { return slices.Concat(m.Voters, m.Learners) }
+
+func (m members) has(address string) bool { return slices.Contains(m.all(), address) }
 
 // with returns the members after a change.
 func (m members) with(change raftpb.ConfChangeType, address string) members {

@@ -64,7 +64,7 @@ func (s *session) rejoin(settled bool) {
 		if settled {
 			caughtUp, _ := ask(s, func() bool { return s.raft.BasicStatus().Lead != raft.None && s.promise.keptBy(s.last) })
 			if time.Since(began) > quietStart || !s.meta.blank() {
-				s.noteMembership(s.applied.get().Members)
+				s.noteMembership(s.applied.get())
 			}
 			if caughtUp {
 				return

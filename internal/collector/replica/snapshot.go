@@ -120,6 +120,9 @@ func (s *session) receiveSnapshot(w http.ResponseWriter, r *http.Request) error 
 	if ours := s.applied.get(); !ours.blank() && theirs.Group != ours.Group {
 		return errForeign
 	}
+	if !theirs.Members.has(s.cfg.Address) {
+		return errors.New("it is no longer a member")
+	}
 
 	installed := make(chan error, 1)
 	s.fail(reopen{func() (err error) {
