@@ -92,7 +92,7 @@ func (c *census) check() error {
 }
 
 func (c *census) promise() promise {
-	p := promise{c.own.Term, c.own.Log}
+	p := promise{c.own.Term, c.own.Log, c.newest().Group}
 	for _, a := range c.answers {
 		p.Term = max(p.Term, a.Term)
 		if p.Log.before(a.Log) {

@@ -87,6 +87,15 @@ type hook func(to *testNode, w http.ResponseWriter, r *http.Request)
 
 func (g *group) intercept(h hook) { g.hook.Store(&h) }
 
+// mute drops the Raft messages from a node, or from none.
+func (g *group) mute(n *testNode) {
+	g.intercept(func(_ *testNode, _ http.ResponseWriter, r *http.Request) {
+		if n != nil && r.URL.Path == pathMessages && r.Header.Get(fromHeader) == n.address {
+			panic(http.ErrAbortHandler)
+		}
+	})
+}
+
 func (g *group) handler(n *testNode) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(g.delay)

@@ -34,6 +34,8 @@ type meta struct {
 	Members members  `json:"members"`
 	// Owner is the address under which the node with this file was last a member. Releases up to 0.3.0 leave it out.
 	Owner string `json:"owner,omitempty"`
+	// Restored is set from a restore until an entry is applied.
+	Restored origin `json:"restored,omitzero"`
 }
 
 func (m meta) blank() bool { return m.Group == "" }

@@ -8,9 +8,14 @@ import (
 // promise bounds what a node may have told the others before it started, and since forgotten.
 // The node behaves as if it remembered the worst: it has voted in Term, and its log reaches Log.
 type promise struct {
-	Term uint64
-	Log  position
+	Term  uint64
+	Log   position
+	Group string // that the others are in; a blank node joins no other
 }
+
+// binds reports whether the node takes part in a group, going by the name in a request.
+// A blank sender has none, and only ever replies.
+func (p *promise) binds(group string) bool { return p != nil && (group == "" || group == p.Group) }
 
 // keptBy reports whether a log that ends at last holds all that the node may have confirmed.
 func (p *promise) keptBy(last position) bool { return p != nil && !last.before(p.Log) }

@@ -44,7 +44,7 @@ type standing struct {
 // answer runs in the loop.
 func (s *session) answer(q question) standing {
 	m := s.applied.get()
-	if q.Fence > 0 && (m.blank() || q.Group == m.Group) {
+	if q.Fence > 0 && (q.Group == m.Group || m.blank() && (s.promise == nil || s.promise.binds(q.Group))) {
 		leading := s.raft.BasicStatus().RaftState == raft.StateLeader
 		if s.adoptTerm(q.Fence); leading {
 			s.standAgain()
@@ -88,7 +88,7 @@ func (s *session) rejoin(settled bool) {
 // settle runs in the loop.
 func (s *session) settle(p promise) {
 	first := s.promise == nil
-	if !first {
+	if s.promise.binds(p.Group) {
 		p.Term = s.promise.Term // votes cast since then are on the disk
 	}
 	s.promise = &p
@@ -123,6 +123,11 @@ func (s *session) takeCensus(q question) (*census, error) {
 		answers, failures := s.askAll(unasked, q)
 		maps.Copy(c.answers, answers)
 		maps.Copy(c.failures, failures)
+	}
+	if name := c.restoredName(); name != "" {
+		renamed := own.Meta
+		renamed.Group = name
+		return nil, s.rewrite(renamed)
 	}
 	if err := c.check(); err != nil {
 		return nil, err
@@ -177,6 +182,14 @@ func (s *session) found(c *census) error {
 	}
 	first := meta{Format: s.cfg.Formats.shared(c.answers), Group: rand.Text(), Applied: position{1, 1}, Members: members{Voters: s.cfg.Peers}}
 	s.cfg.Log.Info("starting a new group", "nodes", s.cfg.Peers)
-	s.fail(reopen{func() error { return s.state.Update(first.write) }})
+	return s.rewrite(first)
+}
+
+// rewrite ends the session, and has the next one start from another meta and a new census.
+func (s *session) rewrite(m meta) error {
+	s.fail(reopen{func() error {
+		s.promise = nil
+		return s.state.Update(m.write)
+	}})
 	return errReopen
 }

@@ -117,7 +117,7 @@ func (s *session) receiveSnapshot(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
-	if ours := s.applied.get(); !ours.blank() && theirs.Group != ours.Group {
+	if ours, _ := ask(s, func() bool { return theirs.Group == s.meta.Group || s.promise.binds(theirs.Group) }); !ours {
 		return errForeign
 	}
 	if !theirs.Members.has(s.cfg.Address) {

@@ -56,7 +56,7 @@ func (s *session) apply(batch []*raftpb.Message) error {
 		tx.Delete(kv.Key(metaKey)) // until the end, so that digests do not depend on how entries were batched
 		for _, message := range batch {
 			for _, e := range message.Entries {
-				m.Applied = positionOf(e)
+				m.Applied, m.Restored = positionOf(e), origin{}
 				switch {
 				case e.GetType() == raftpb.EntryConfChange:
 					change := &raftpb.ConfChange{}
