@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -25,28 +26,82 @@ func (c *census) newest() meta {
 	return newest
 }
 
-// others returns the nodes whose word counts: the newest voters, other than this node.
-// If there are none, the disk may date from before the group grew, so the configured peers count.
-func (c *census) others() []string {
-	if others := without(c.newest().Members.Voters, c.self); len(others) > 0 {
-		return others
+// voters returns the newest voters, other than this node.
+func (c *census) voters() []string { return without(c.newest().Members.Voters, c.self) }
+
+// strangers returns the peers with which any node was started, and which the newest state does not list as voters.
+// They were removed, or are yet to be added, or were added in entries that no answer shows.
+func (c *census) strangers() []string {
+	peers, voters := slices.Clone(c.own.Peers), c.voters()
+	for _, a := range c.answers {
+		peers = append(peers, a.Peers...)
 	}
-	return without(c.own.Peers, c.self)
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(address string) bool {
+		return address == c.self || slices.Contains(voters, address)
+	})
 }
 
-// unasked returns whom to ask next. Configured peers are asked even if they are no members,
-// because they may know of newer ones, but only if the known members are not enough.
-func (c *census) unasked() []string {
+// others returns the nodes whose word counts.
+func (c *census) others() []string {
+	if c.sure() {
+		return c.voters()
+	}
+	return append(c.voters(), c.strangers()...)
+}
+
+// sure reports whether each quorum of the newest voters that this node was part of has a member that answers and remembers,
+// and none of those knows of a further change. The voters are then the group's, as a change would have taken such a quorum.
+//
+// That matters only if this node's disk is old, and then one fewer of the others' can be than the group survives, with all the strangers in it.
+// Any node that is no witness may be among those. A blank one has surely forgotten, so it is no better than a silent one.
+func (c *census) sure() bool {
+	applied := c.newest().Applied.Index
+	if c.own.Change > applied {
+		return false
+	}
+	voters, silent, doubtful := c.voters(), 0, 0
+	for _, address := range voters {
+		switch a := c.answers[address]; {
+		case a.Change > applied:
+			return false
+		case a.Meta.blank():
+			silent++
+		case !a.Witness:
+			doubtful++
+		}
+	}
+	partners, oldDisks := (len(voters)+1)/2, (len(voters)+len(c.strangers()))/2 // the rest of a quorum; what the group survives
+	return silent+min(doubtful, max(oldDisks-1, 0)) < partners
+}
+
+// gather asks until nobody is left whose word counts. Strangers are asked only if the voters leave a doubt.
+func (c *census) gather(ask func([]string) (map[string]standing, map[string]error)) error {
+	c.answers, c.failures = map[string]standing{}, map[string]error{}
 	fresh := func(addresses []string) []string {
 		return slices.DeleteFunc(addresses, func(address string) bool {
 			_, answered := c.answers[address]
 			return answered || c.failures[address] != nil
 		})
 	}
-	if next := fresh(c.others()); len(next) > 0 || c.enough() {
-		return next
+	for {
+		next := fresh(c.voters())
+		if len(next) == 0 {
+			next = fresh(c.others())
+		}
+		if len(next) == 0 {
+			return nil
+		}
+		answers, failures := ask(next)
+		maps.Copy(c.answers, answers)
+		maps.Copy(c.failures, failures)
+		if name := c.restoredName(); name != "" {
+			return misnamed{name}
+		}
+		if err := c.check(); err != nil {
+			return err
+		}
 	}
-	return fresh(without(c.own.Peers, c.self))
 }
 
 func (c *census) unheard() []string {
@@ -58,22 +113,8 @@ func (c *census) unheard() []string {
 
 func (c *census) complete() bool { return len(c.unheard()) == 0 }
 
-// enough reports whether every quorum that this node was part of has a member that answers and remembers.
-//
-// That matters only if this node's disk is old, and then one fewer of the others' can be than the group survives.
-// Any node that is no witness may be among those. A blank one has surely forgotten, so it is no better than a silent one.
-func (c *census) enough() bool {
-	others, silent, doubtful := c.others(), 0, 0
-	for _, address := range others {
-		if a := c.answers[address]; a.Meta.blank() {
-			silent++
-		} else if !a.Witness {
-			doubtful++
-		}
-	}
-	partners, oldDisks := (len(others)+1)/2, len(others)/2 // the rest of a quorum; what the group survives
-	return c.complete() || silent+min(doubtful, max(oldDisks-1, 0)) < partners
-}
+// enough reports whether the answers cover all that this node may have forgotten.
+func (c *census) enough() bool { return c.sure() || c.complete() }
 
 // check sets aside answers from other groups. A blank node that hears of two cannot tell which is its own.
 func (c *census) check() error {
@@ -124,6 +165,9 @@ func (c *census) shortfall() error {
 	for _, address := range c.unheard() {
 		reasons = append(reasons, fmt.Sprintf("%s (%v)", address, c.failures[address]))
 	}
-	return fmt.Errorf("it cannot tell whether its disk is up to date until it hears from %s. "+
-		"If they are gone for good and this disk is current, start it with --trust-disk", strings.Join(reasons, ", "))
+	advice := "If they are gone for good and this disk is current, start it with --trust-disk"
+	if !slices.ContainsFunc(c.voters(), func(address string) bool { return c.failures[address] != nil }) {
+		advice = "If they are not members, take them out of every node's --peers. " + advice
+	}
+	return fmt.Errorf("it cannot tell whether its disk is up to date until it hears from %s. %s", strings.Join(reasons, ", "), advice)
 }

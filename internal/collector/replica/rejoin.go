@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,6 +34,7 @@ type standing struct {
 	Meta   meta     `json:"meta"`
 	Term   uint64   `json:"term"`
 	Log    position `json:"log"`
+	Change uint64   `json:"change"` // the index of the last change of members in its log
 	Peers  []string `json:"peers"`
 	Newest int      `json:"newest"` // of its program's Formats
 	// Witness says that Term and Log cover all that the node has ever told others, whatever became of its disk.
@@ -51,7 +53,7 @@ func (s *session) answer(q question) standing {
 		}
 	}
 	return standing{
-		Meta: m, Term: s.raft.BasicStatus().GetTerm(), Log: s.last, Peers: s.cfg.Peers, Newest: s.cfg.Formats.Newest,
+		Meta: m, Term: s.raft.BasicStatus().GetTerm(), Log: s.last, Change: s.change, Peers: s.cfg.Peers, Newest: s.cfg.Formats.Newest,
 		Witness: s.promise.keptBy(s.last), Strain: s.strain, Receiving: s.receiving.Load(),
 	}
 }
@@ -118,21 +120,15 @@ func (s *session) takeCensus(q question) (*census, error) {
 	if !ok {
 		return nil, ErrNotLeader
 	}
-	c := &census{self: s.cfg.Address, own: own, answers: map[string]standing{}, failures: map[string]error{}}
-	for unasked := c.unasked(); len(unasked) > 0; unasked = c.unasked() {
-		answers, failures := s.askAll(unasked, q)
-		maps.Copy(c.answers, answers)
-		maps.Copy(c.failures, failures)
-	}
-	if name := c.restoredName(); name != "" {
-		renamed := own.Meta
-		renamed.Group = name
-		return nil, s.rewrite(renamed)
-	}
-	if err := c.check(); err != nil {
+	c := &census{self: s.cfg.Address, own: own}
+	err := c.gather(func(addresses []string) (map[string]standing, map[string]error) { return s.askAll(addresses, q) })
+	if m, ok := errors.AsType[misnamed](err); ok {
+		own.Meta.Group = m.name
+		return nil, s.rewrite(own.Meta)
+	} else if err != nil {
 		return nil, err
 	}
-	if !c.enough() {
+	if !c.enough() && !c.newest().blank() { // found says what a new group lacks
 		if !s.trusting {
 			return nil, c.shortfall()
 		}
@@ -166,13 +162,13 @@ func (s *session) askAll(addresses []string, q question) (answers map[string]sta
 // found starts a new group if every node is blank. One node does so, and the others get its first snapshot.
 // The error says why this session cannot take part.
 func (s *session) found(c *census) error {
-	if !c.complete() {
-		return fmt.Errorf("a new group starts once all its nodes are up, and %w", c.shortfall())
-	}
 	for _, address := range slices.Sorted(maps.Keys(c.answers)) {
 		if theirs := c.answers[address].Peers; !slices.Equal(theirs, s.cfg.Peers) {
 			return fmt.Errorf("%s was started with other peers: %s", address, strings.Join(theirs, ","))
 		}
+	}
+	if !c.complete() {
+		return fmt.Errorf("a new group starts once all its nodes are up, and %w", c.shortfall())
 	}
 	if founder := s.cfg.Peers[0]; founder != s.cfg.Address {
 		return fmt.Errorf("%s has yet to start the group", founder)

@@ -282,3 +282,44 @@ func TestCensusCountsOnlyNodesThatRemember(t *testing.T) {
 		}
 	}
 }
+
+// The third node is down while the group grows, so its disk is sound and knows of three members.
+func TestTwoLostDisksWaitForTheNodesThatWereAdded(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 5)
+	old, added := g.nodes[:3], g.nodes[3:]
+	g.start(old, old...)
+	g.write(1)
+	g.converge(old...)
+	g.stop(old[2])
+	for i, n := range added {
+		g.start(g.nodes, n)
+		g.operate((*Leadership).Add, n)
+		g.voters(4 + i)
+	}
+	g.write(3)
+	g.converge(added...)
+	g.stop(g.nodes...)
+	g.wipe(old[0])
+	g.wipe(old[1])
+	g.start(g.nodes, old...)
+	for _, n := range old {
+		g.waiting(n, added[0].address)
+	}
+	g.start(g.nodes, added...)
+	g.converge(g.nodes...)
+}
+
+func TestAPeerThatWasRemovedHoldsUpNoStart(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	g.stop(g.nodes[2])
+	g.operate((*Leadership).Remove, g.nodes[2])
+	g.write(1)
+	g.converge(g.nodes[:2]...)
+	for _, down := range [][]*testNode{g.nodes[:1], g.nodes[:2]} {
+		g.stop(down...)
+		g.start(g.nodes, down...)
+		g.write(1)
+	}
+}

@@ -49,6 +49,11 @@ func Restore(dir string, backup io.Reader, formats Formats, prepare func(*kv.Tx)
 	return kv.Rename(path, d.path(stateFile))
 }
 
+// misnamed ends a census that has found a restoredName.
+type misnamed struct{ name string }
+
+func (misnamed) Error() string { return "the backup was restored on other nodes too" }
+
 // restoredName returns the name for a group in which one backup was restored on several nodes, or "" if this node's stands.
 // The name depends on every restore's draw, so it is new. Only a node that has taken no entry since gives up its own.
 func (c *census) restoredName() string {

@@ -51,6 +51,7 @@ type session struct {
 	// These belong to the loop.
 	raft       *raft.RawNode
 	last       position // of the log, with entries not yet saved
+	change     uint64   // the index of the last change of members that the log has held
 	confirmed  position // the highest index that this session has confirmed to a leader, and that leader's term
 	addresses  map[uint64]string
 	heard      map[uint64]time.Time
@@ -66,6 +67,7 @@ func newSession(n *Node, f *files) (*session, error) {
 		last: f.log.last(), ended: make(chan struct{}),
 		addresses: map[uint64]string{}, heard: map[uint64]time.Time{}, senders: map[uint64]*sender{},
 	}
+	s.change, _ = f.log.lastChange()
 	s.applied.set(f.meta)
 	s.know(n.cfg.Address)
 	s.know(f.meta.Members.all()...)
@@ -159,8 +161,10 @@ func (s *session) tick() {
 func (s *session) advance() {
 	for s.raft.HasReady() {
 		ready := s.raft.Ready()
-		if n := len(ready.Entries); n > 0 {
-			s.last = positionOf(ready.Entries[n-1])
+		for _, e := range ready.Entries {
+			if s.last = positionOf(e); e.GetType() == raftpb.EntryConfChange {
+				s.change = e.GetIndex()
+			}
 		}
 		for _, m := range ready.Messages {
 			s.route(m)
