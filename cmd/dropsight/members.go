@@ -17,8 +17,9 @@ func membersCommand() *cli.Command {
 		Name:  "members",
 		Usage: "add or remove a collector node; status lists them",
 		Commands: []*cli.Command{
-			memberCommand("add", "add a node that is running; it votes once it has caught up", http.MethodPut, "Added"),
-			memberCommand("remove", "remove a node, running or not", http.MethodDelete, "Removed"),
+			memberCommand("add", "add a node that is running; it votes once it has caught up", http.MethodPut,
+				"Added %s. It holds a copy of the data once status shows it as a follower."),
+			memberCommand("remove", "remove a node, running or not", http.MethodDelete, "Removed %s. Stop it for good."),
 		},
 	}
 }
@@ -37,7 +38,7 @@ func memberCommand(name, usage, method, outcome string) *cli.Command {
 			if err := c.Do(ctx, method, api.PathMembers+"/"+url.PathEscape(cmd.Args().First()), nil, nil); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.Writer, "%s %s. Update --peers on every node before its next start.\n", outcome, cmd.Args().First())
+			fmt.Fprintf(cmd.Writer, outcome+" Update --peers on every node before its next start.\n", cmd.Args().First())
 			return nil
 		},
 	}

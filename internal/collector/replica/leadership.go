@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +22,8 @@ type Leadership struct {
 	ctx    context.Context
 	depose context.CancelFunc
 
-	assured   atomic.Pointer[time.Time] // when a majority last found that this node still led, at the earliest
-	admitting sync.Mutex                // keeps a node from being added while the format rises
+	assured  atomic.Pointer[time.Time] // when a majority last found that this node still led, at the earliest
+	changing chan struct{}             // see exclusively
 
 	// These belong to the loop.
 	gathered []proposal
@@ -33,6 +32,8 @@ type Leadership struct {
 	polls    map[uint64]poll
 	lastPoll uint64
 	polled   time.Time // when that began
+	ticks    int
+	marks    [2]uint64 // see markTicks; the older first
 }
 
 type outcome struct {
@@ -73,7 +74,7 @@ func (s *session) trackLeadership(status raft.BasicStatus, reads []raft.ReadStat
 }
 
 func (s *session) beginLeadership(term uint64) {
-	l := &Leadership{s: s, term: term, polls: map[uint64]poll{}}
+	l := &Leadership{s: s, term: term, polls: map[uint64]poll{}, changing: make(chan struct{}, 1)}
 	l.ctx, l.depose = context.WithCancel(s.ctx)
 	s.leadership = l
 	s.workers.Go(l.watchDisk)

@@ -1,23 +1,19 @@
 package replica
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-
-	"dropsight/internal/clock"
 )
 
-// absentAfter is how long a node must be silent to count as unreachable.
-const absentAfter = time.Second
-
-// ErrRefused marks a change of members that would not be safe, or makes no sense.
-var ErrRefused = errors.New("refused")
+const (
+	// absentAfter is how long a node must be silent to count as unreachable.
+	absentAfter = time.Second
+	// markTicks is how often a leader notes its commit index. A node that lacks the mark before last is behind.
+	markTicks = 250
+)
 
 // Member is a node as the leader sees it.
 type Member struct {
@@ -25,115 +21,34 @@ type Member struct {
 	Leader    bool
 	Voter     bool
 	Reachable bool
-	Current   bool // it takes entries as they come
-	Index     uint64
+	Current   bool   // it saves entries as they come, a few seconds late at most
+	Index     uint64 // of the last entry that it has saved
 }
 
 // Members lists the group's nodes by address.
 func (l *Leadership) Members() []Member {
-	list, _ := ask(l.s, l.s.members)
+	list, _ := ask(l.s, l.members)
 	return list
 }
 
-func (s *session) members() (list []Member) {
-	progress := s.raft.Status().Progress
-	for _, address := range slices.Sorted(slices.Values(s.applied.get().Members.all())) {
+func (l *Leadership) members() (list []Member) {
+	s := l.s
+	progress, now := s.raft.Status().Progress, s.applied.get().Members
+	for _, address := range slices.Sorted(slices.Values(now.all())) {
 		p, self := progress[idOf(address)], address == s.cfg.Address
 		reachable := self || time.Since(s.heard[idOf(address)]) < absentAfter
 		list = append(list, Member{
-			Address: address, Leader: self, Voter: !p.IsLearner, Index: p.Match,
-			Reachable: reachable, Current: reachable && p.State == tracker.StateReplicate,
+			Address: address, Leader: self, Voter: slices.Contains(now.Voters, address), Index: p.Match,
+			Reachable: reachable, Current: reachable && p.State == tracker.StateReplicate && p.Match >= l.marks[0],
 		})
 	}
 	return list
 }
 
-// Add makes the running node at address a member. It gets a vote once it has caught up.
-func (l *Leadership) Add(ctx context.Context, address string) error {
-	if slices.Contains(l.s.Members(), address) {
-		return nil
-	}
-	l.admitting.Lock()
-	defer l.admitting.Unlock()
-	asking, cancel := context.WithTimeout(ctx, 2*askTimeout)
-	defer cancel()
-	theirs, err := l.s.askStanding(asking, address, question{})
-	switch {
-	case err != nil:
-		return fmt.Errorf("%w: start the collector at %s first: %w", ErrRefused, address, err)
-	case !theirs.Meta.blank() && theirs.Meta.Group != l.s.applied.get().Group:
-		return fmt.Errorf("%w: %s: %w; start it on an empty directory, with --peers", ErrRefused, address, errForeign)
-	case !slices.Contains(theirs.Peers, address):
-		return fmt.Errorf("%w: that node does not go by the address %s; use one from its --peers", ErrRefused, address)
-	case l.s.cfg.Formats.shared(map[string]standing{address: theirs}) < l.Format():
-		return fmt.Errorf("%w: %s runs a version of dropsight that cannot read the data, which is in format %d; upgrade it first", ErrRefused, address, l.Format())
-	}
-	return l.change(l.ctx, raftpb.ConfChangeAddLearnerNode, address)
-}
-
-// Remove takes a node out of the group. A leader that is to go hands over and returns ErrNotLeader.
-func (l *Leadership) Remove(ctx context.Context, address string) error {
-	list := l.Members()
-	if !slices.ContainsFunc(list, func(m Member) bool { return m.Address == address }) {
-		return fmt.Errorf("%w: %s is not a member", ErrRefused, address)
-	}
-	voters, reachable := 0, 0
-	for _, m := range list {
-		if m.Voter && m.Address != address {
-			if voters++; m.Reachable {
-				reachable++
-			}
-		}
-	}
-	if reachable <= voters/2 {
-		return fmt.Errorf("%w: without %s, no majority of the members would be up", ErrRefused, address)
-	}
-	if address == l.s.cfg.Address {
-		l.handOverToAny(ctx)
-		return ErrNotLeader
-	}
-	return l.change(ctx, raftpb.ConfChangeRemoveNode, address)
-}
-
-// change returns once a change of members has been applied.
-// Raft takes one at a time, and turns any other into an empty entry, so it is tried until it shows.
-func (l *Leadership) change(ctx context.Context, kind raftpb.ConfChangeType, address string) error {
-	for {
-		now := l.s.applied.get().Members
-		member, learner := slices.Contains(now.all(), address), slices.Contains(now.Learners, address)
-		due := map[raftpb.ConfChangeType]bool{
-			raftpb.ConfChangeAddLearnerNode: !member, raftpb.ConfChangeAddNode: learner, raftpb.ConfChangeRemoveNode: member,
-		}
-		if !due[kind] {
-			return nil
-		}
-		index, err := l.propose(ctx, func() error {
-			if !slices.Equal(l.s.applied.get().Members.all(), now.all()) {
-				return l.s.raft.Propose(nil) // overtaken by another change: look again
-			}
-			return l.s.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: new(idOf(address)), Context: []byte(address)})
-		})
-		if err != nil {
-			return err
-		}
-		if l.WaitApplied(ctx, index) != nil {
-			return ErrDeposed
-		}
-	}
-}
-
-func (l *Leadership) promoteLearners() {
-	for ; l.ctx.Err() == nil; clock.Sleep(l.ctx, 200*time.Millisecond) {
-		if len(l.s.applied.get().Members.Learners) == 0 {
-			continue
-		}
-		target := l.s.applied.get().Applied.Index
-		clock.Sleep(l.ctx, 100*time.Millisecond)
-		for _, m := range l.Members() {
-			if !m.Voter && m.Current && m.Index >= target {
-				_ = l.change(l.ctx, raftpb.ConfChangeAddNode, m.Address) // tried again on the next round
-			}
-		}
+// mark runs in the loop, at every tick.
+func (l *Leadership) mark() {
+	if l.ticks++; l.ticks%markTicks == 0 {
+		l.marks = [2]uint64{l.marks[1], l.s.raft.BasicStatus().GetCommit()}
 	}
 }
 

@@ -78,6 +78,10 @@ func (m members) all() []string { return slices.Concat(m.Voters, m.Learners) }
 
 func (m members) has(address string) bool { return slices.Contains(m.all(), address) }
 
+func (m members) equal(n members) bool {
+	return slices.Equal(m.Voters, n.Voters) && slices.Equal(m.Learners, n.Learners)
+}
+
 // with returns the members after a change.
 func (m members) with(change raftpb.ConfChangeType, address string) members {
 	m = members{without(m.Voters, address), without(m.Learners, address)}

@@ -154,6 +154,7 @@ func (s *session) tick() {
 	s.raft.Tick()
 	if s.leadership != nil {
 		s.leadership.renewLease()
+		s.leadership.mark()
 	}
 }
 

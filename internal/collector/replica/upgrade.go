@@ -40,23 +40,23 @@ func (l *Leadership) Format() int { return l.s.applied.get().Format }
 // upgrade raises the format as far as every member, voter or not, says that it reads. A silent one holds it back.
 func (l *Leadership) upgrade() {
 	for l.Format() < l.s.cfg.Formats.Newest {
-		if l.raiseFormat(); !clock.Sleep(l.ctx, upgradePoll) {
+		if _ = l.exclusively(l.ctx, l.raiseFormat); !clock.Sleep(l.ctx, upgradePoll) {
 			return
 		}
 	}
 }
 
-func (l *Leadership) raiseFormat() {
-	l.admitting.Lock()
-	defer l.admitting.Unlock()
+func (l *Leadership) raiseFormat() error {
 	s := l.s
 	answers, failures := s.askAll(without(s.applied.get().Members.all(), s.cfg.Address), question{})
 	format := s.cfg.Formats.shared(answers)
 	if len(failures) > 0 || format <= l.Format() {
-		return
+		return nil
 	}
 	s.cfg.Log.Info("upgrading the data, as every member reads the new format; older versions cannot", "format", format)
-	if index, err := l.Commit(l.ctx, kv.Key(formatCommand, uint64(format))); err == nil {
-		_ = l.WaitApplied(l.ctx, index) // fails only if the term has ended
+	index, err := l.Commit(l.ctx, kv.Key(formatCommand, uint64(format)))
+	if err != nil {
+		return err
 	}
+	return l.WaitApplied(l.ctx, index)
 }

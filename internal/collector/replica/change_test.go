@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"dropsight/internal/collector/store/kv"
+)
+
+// hangDisk keeps a node from saving entries until release, or the end of the test.
+func (g *group) hangDisk(n *testNode) (release func()) {
+	hung, released := make(chan struct{}), make(chan struct{})
+	go func() {
+		_ = n.node.Load().current.Load().log.db.Update(func(*kv.Tx) error { close(hung); <-released; return errors.ErrUnsupported })
+	}()
+	<-hung
+	release = sync.OnceFunc(func() { close(released) })
+	g.Cleanup(release)
+	return release
+}
+
+func TestNoCopyIsRemovedWhileANewNodeHasNone(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3)
+	newcomer := g.nodes[2]
+	g.start(g.nodes[:2], g.nodes[:2]...)
+	g.write(1)
+	g.intercept(func(_ *testNode, _ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == pathSnapshot && r.Host == newcomer.address {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	g.start(g.nodes, newcomer)
+	g.operate((*Leadership).Add, newcomer)
+	leaving := g.others(g.leader())[0]
+	if err := g.leader().leadership.Load().Remove(t.Context(), leaving.address); !errors.Is(err, ErrRefused) {
+		t.Fatalf("leaving one copy: %v", err)
+	}
+	g.mute(nil)
+	g.operate((*Leadership).Remove, leaving)
+	g.voters(2)
+}
+
+func TestNoNodeIsRemovedBesideOneThatCannotSave(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	l, followers := g.leader().leadership.Load(), g.others(g.leader())
+	g.hangDisk(followers[0])
+	if err := l.Remove(t.Context(), followers[1].address); err == nil {
+		t.Fatal("the group was left without a majority that can save")
+	}
+	g.eventually("the node is no follower", func() bool {
+		return slices.ContainsFunc(g.leader().leadership.Load().Members(), func(m Member) bool {
+			return m.Address == followers[0].address && m.Role() == "catching-up"
+		})
+	})
+	g.operate((*Leadership).Remove, followers[0])
+	g.write(1)
+}
+
+func TestRemovalsAtOnceAreVettedInTurn(t *testing.T) {
+	t.Parallel()
+	g := running(t, 5)
+	l, followers := g.leader().leadership.Load(), g.others(g.leader())
+	g.stop(followers[0])
+	var removed atomic.Int32
+	var removing sync.WaitGroup
+	for _, n := range followers[1:] {
+		removing.Go(func() {
+			if l.Remove(t.Context(), n.address) == nil {
+				removed.Add(1)
+			}
+		})
+	}
+	if removing.Wait(); removed.Load() > 2 {
+		t.Fatal("all were removed")
+	}
+	g.write(1)
+}
+
+func TestALeaderThatIsCutOffConfirmsNoMember(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	old := g.leader()
+	old.cut.Store(true)
+	if err := old.leadership.Load().Add(t.Context(), g.others(old)[0].address); !errors.Is(err, ErrNotLeader) {
+		t.Error(err)
+	}
+}
+
+func TestVet(t *testing.T) {
+	const add, remove = raftpb.ConfChangeAddNode, raftpb.ConfChangeRemoveNode
+	// The first member is the subject. Capitals have saved the entry; v votes, and l learns.
+	for _, c := range []struct {
+		kind    raftpb.ConfChangeType
+		members string
+		safe    bool
+	}{
+		{remove, "VVV", true}, {remove, "vVV", true}, {remove, "VVv", false}, {remove, "VV", true}, {remove, "V", false},
+		{remove, "VVVl", false}, {remove, "vVVl", true}, {remove, "lVV", true}, {remove, "VVVVv", true}, {remove, "VVVvv", false},
+		{add, "LV", true}, {add, "lVVV", false}, {add, "LVVv", true}, {add, "LVvv", false},
+	} {
+		var list []Member
+		for i, letter := range c.members {
+			m := Member{Address: modelNames[i], Voter: letter == 'V' || letter == 'v'}
+			if m.Current = letter < 'a'; m.Current {
+				m.Index = 1
+			}
+			list = append(list, m)
+		}
+		if err := (change{c.kind, modelNames[0]}).vet(list, 1); err == nil != c.safe {
+			t.Errorf("%v in %s: %v", c.kind, c.members, err)
+		}
+	}
+}
