@@ -117,3 +117,17 @@ func TestALongSnapshotEndsAndDoesNotGrowTheLeadersFile(t *testing.T) {
 		t.Errorf("it took %d snapshots", snapshots.Load())
 	}
 }
+
+func TestALeaderThatCanMakeNoFileSendsItsOwn(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	leader := g.leader()
+	// Its open files go on working, as they do on a disk without free inodes.
+	g.must(os.Rename(leader.dir, leader.dir+".moved"))
+	followers := g.others(leader)
+	g.mute(followers[1]) // so that it cannot take over
+	g.stop(followers[0])
+	g.wipe(followers[0])
+	g.start(g.nodes, followers[0])
+	g.converge(followers[0])
+}

@@ -13,7 +13,7 @@ import (
 // copyHeadroom is the free space that a Copy must leave, unless it is smaller itself.
 const copyHeadroom = 64 << 20
 
-// ErrNoRoom means that a Copy would fill the disk.
+// ErrNoRoom means that a Copy would fill the disk, or that the directory takes no new file, as when it is out of inodes.
 var ErrNoRoom = errors.New("there is no room for a copy of the data")
 
 // Copy is what Tx.WriteTo writes, in a file without a name. It can be read at any pace,
@@ -32,7 +32,7 @@ func (tx *Tx) Copy(ctx context.Context, dir string) (*Copy, error) {
 	}
 	file, err := os.CreateTemp(dir, "copy")
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrNoRoom, err)
 	}
 	defer context.AfterFunc(ctx, func() { file.Close() })()
 	var size int64
@@ -40,7 +40,9 @@ func (tx *Tx) Copy(ctx context.Context, dir string) (*Copy, error) {
 		size, err = tx.WriteTo(file)
 	}
 	if err != nil {
-		file.Close()
+		if file.Close(); errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) || errors.Is(err, unix.EFBIG) {
+			err = fmt.Errorf("%w: %w", ErrNoRoom, err)
+		}
 		return nil, err
 	}
 	return &Copy{io.NewSectionReader(file, 0, size), file}, nil
