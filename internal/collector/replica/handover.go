@@ -14,10 +14,11 @@ import (
 const handOverTimeout = 500 * time.Millisecond
 
 // A disk's strain is the share of the last few seconds that it spent on writes to the log beyond their first slowWrite.
+// Its delay is how long the write in hand had taken, on average over that time.
 const (
 	slowWrite    = 100 * time.Millisecond
 	strainMemory = 3 * time.Second
-	// A leader above tooStrained gives way to a follower below atEase. Under a load that strains all alike, it stays.
+	// A leader above tooStrained gives way to a follower below atEase, or with under half its delay. Under a load that strains all alike, it stays.
 	tooStrained, atEase = 0.4, 0.1
 	// applyStall is how long a leader waits for its state file before it hands over.
 	applyStall = 10 * time.Second
@@ -26,21 +27,32 @@ const (
 // trackStrain runs in the loop, at every tick.
 func (s *session) trackStrain() {
 	const weight = float64(tick) / float64(strainMemory)
-	if s.strain *= 1 - weight; s.saves.busyFor() > slowWrite || s.applies.busyFor() > applyStall {
+	waited := s.saves.busyFor()
+	if applying := s.applies.busyFor(); applying > applyStall {
+		waited = max(waited, applying)
+	}
+	if s.strain *= 1 - weight; waited > slowWrite {
 		s.strain += weight
 	}
+	s.delay += time.Duration(float64(waited-s.delay) * weight)
 }
 
-// watchDisk hands over once this node's disk is slow and another's is not. Every answer waits for the leader's.
+// relieves reports whether a node's disk is clearly faster than a strained leader's. Releases up to 0.3.0 give no delay.
+func (a standing) relieves(leader standing) bool {
+	return a.Strain < atEase || a.Delay > 0 && a.Delay < leader.Delay/2
+}
+
+// watchDisk hands over once this node's disk is slow and another's is faster. Every answer waits for the leader's.
 func (l *Leadership) watchDisk() {
 	for s := l.s; clock.Sleep(l.ctx, handOverTimeout); {
-		if strain, _ := ask(s, func() float64 { return s.strain }); strain < tooStrained {
+		own, _ := ask(s, func() standing { return s.answer(question{}) })
+		if own.Strain < tooStrained {
 			continue
 		}
 		successors := l.successors()
 		answers, _ := s.askAll(successors, question{})
 		for _, address := range successors {
-			if a, answered := answers[address]; answered && a.Strain < atEase {
+			if a, answered := answers[address]; answered && a.relieves(own) {
 				s.cfg.Log.Warn("handing over, because this node's disk is slow", "to", address)
 				_ = l.HandOver(l.ctx, address) // tried again on the next round
 				break

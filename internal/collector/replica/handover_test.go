@@ -41,6 +41,28 @@ func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
 	g.eventually("another leads", func() bool { return term.ctx.Err() != nil && g.leader() != slow })
 }
 
+func TestALeaderWithAHungDiskHandsOverToASlowOne(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	hung := g.leader()
+	term := hung.leadership.Load()
+	g.slowDisks(g.others(hung)...)
+	go func() { // slowDisks writes only through a leader that can be read
+		for clock.Sleep(term.ctx, 2*tick) {
+			go term.Commit(term.ctx, []byte("key")) //nolint:errcheck // it only makes work
+		}
+	}()
+	for _, n := range g.others(hung) {
+		s := n.node.Load().current.Load()
+		g.eventually("the follower's disk is strained", func() bool {
+			strain, _ := ask(s, func() float64 { return s.strain })
+			return strain > 2*atEase
+		})
+	}
+	g.hangDisk(hung)
+	g.eventually("the term ends", func() bool { return term.ctx.Err() != nil })
+}
+
 func TestALeaderStaysWhileAllDisksAreSlow(t *testing.T) {
 	t.Parallel()
 	g := running(t, 3)

@@ -33,6 +33,7 @@ type Leadership struct {
 	lastPoll uint64
 	polled   time.Time // when that began
 	ticks    int
+	contacts map[uint64]contact
 	marks    [2]uint64 // see markTicks; the older first
 }
 
@@ -74,10 +75,11 @@ func (s *session) trackLeadership(status raft.BasicStatus, reads []raft.ReadStat
 }
 
 func (s *session) beginLeadership(term uint64) {
-	l := &Leadership{s: s, term: term, polls: map[uint64]poll{}, changing: make(chan struct{}, 1)}
+	l := &Leadership{s: s, term: term, polls: map[uint64]poll{}, contacts: map[uint64]contact{}, changing: make(chan struct{}, 1)}
 	l.ctx, l.depose = context.WithCancel(s.ctx)
 	s.leadership = l
 	s.workers.Go(l.watchDisk)
+	s.workers.Go(l.watchCommits)
 	opening := s.last.Index // of the entry with which Raft opens a term
 	s.workers.Go(func() {
 		if l.WaitApplied(l.ctx, opening) == nil {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -44,13 +46,16 @@ func (s *session) mayLeave(m *raftpb.Message) bool {
 			s.confirmed = told
 		}
 	}
-	return s.promise.allows(m)
+	return s.promise.allows(m) && (m.GetType() != raftpb.MsgPreVote || time.Now().After(s.abstaining))
 }
 
 // receive vets a message from another node and gives it to Raft.
 func (s *session) receive(m *raftpb.Message) {
 	if !s.promise.allows(m) {
 		return
+	}
+	if s.leadership != nil {
+		s.leadership.hear(m)
 	}
 	status := s.raft.BasicStatus()
 	switch m.GetType() {

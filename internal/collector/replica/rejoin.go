@@ -38,9 +38,12 @@ type standing struct {
 	Peers  []string `json:"peers"`
 	Newest int      `json:"newest"` // of its program's Formats
 	// Witness says that Term and Log cover all that the node has ever told others, whatever became of its disk.
-	Witness   bool    `json:"witness"`
-	Strain    float64 `json:"strain"`    // of its disk: see trackStrain
-	Receiving bool    `json:"receiving"` // a snapshot
+	Witness   bool          `json:"witness"`
+	Strain    float64       `json:"strain"`    // of its disk: see trackStrain
+	Delay     time.Duration `json:"delay"`     // likewise
+	Saving    time.Duration `json:"saving"`    // how long the write in hand has taken
+	Arrived   *int64        `json:"arrived"`   // see session.arrived
+	Receiving bool          `json:"receiving"` // a snapshot
 }
 
 // answer runs in the loop.
@@ -54,7 +57,8 @@ func (s *session) answer(q question) standing {
 	}
 	return standing{
 		Meta: m, Term: s.raft.BasicStatus().GetTerm(), Log: s.last, Change: s.change, Peers: s.cfg.Peers, Newest: s.cfg.Formats.Newest,
-		Witness: s.promise.keptBy(s.last), Strain: s.strain, Receiving: s.receiving.Load(),
+		Witness: s.promise.keptBy(s.last), Strain: s.strain, Delay: s.delay, Saving: s.saves.busyFor(),
+		Arrived: new(s.arrived.Load()), Receiving: s.receiving.Load(),
 	}
 }
 

@@ -30,7 +30,9 @@ type sender struct {
 	*session
 	address         string
 	entries, urgent *queue
-	reached         atomic.Int64 // when an urgent request last got through, on clock.Mono
+	shipped         *raftpb.Message // the last append that was delivered; only sendEntries uses these two
+	awaited         time.Time       // until when a repeat of it is not worth the link's time
+	reached         atomic.Int64    // when an urgent request last got through, on clock.Mono
 }
 
 // send queues a message for another node. It runs in the loop.
@@ -80,8 +82,35 @@ func (to *sender) sendUrgent(batch []*raftpb.Message) error {
 	return err
 }
 
-// sendEntries takes as long as the link needs. One that was cut is dialled afresh.
+// sendEntries sends about maxMessage in a request, so that a node on a slow link saves some while the rest is on its way.
 func (to *sender) sendEntries(batch []*raftpb.Message) error {
+	if batch = withoutRepeats(batch); time.Now().Before(to.awaited) && repeats(batch[0], to.shipped) {
+		batch = batch[1:]
+	}
+	for len(batch) > 0 {
+		n := 1
+		for size := proto.Size(batch[0]); n < len(batch); n++ {
+			if size += proto.Size(batch[n]); size > maxMessage {
+				break
+			}
+		}
+		began := time.Now()
+		if err := to.ship(batch[:n]); err != nil {
+			to.post(func() { to.raft.ReportUnreachable(idOf(to.address)) })
+			return err
+		}
+		to.shipped, to.awaited, batch = batch[n-1], time.Now().Add(min(time.Since(began), sendTimeout)), batch[n:]
+	}
+	return nil
+}
+
+// repeats reports whether an append holds just the entries of an earlier one.
+func repeats(m, earlier *raftpb.Message) bool {
+	return len(m.Entries) > 0 && len(m.Entries) == len(earlier.Entries) && m.GetTerm() == earlier.GetTerm() && m.GetIndex() == earlier.GetIndex()
+}
+
+// ship takes as long as the link needs. One that was cut is dialled afresh.
+func (to *sender) ship(batch []*raftpb.Message) error {
 	ctx, cancel := context.WithCancel(to.ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(sendTimeout, func() {
@@ -90,11 +119,7 @@ func (to *sender) sendEntries(batch []*raftpb.Message) error {
 		cancel()
 	})
 	defer watchdog.Stop()
-	err := to.deliver(ctx, to.shipping, withoutRepeats(batch))
-	if err != nil {
-		to.post(func() { to.raft.ReportUnreachable(idOf(to.address)) })
-	}
-	return err
+	return to.deliver(ctx, to.shipping, batch)
 }
 
 // withoutRepeats drops the appends that a later one starts over from. While Raft probes a follower, it repeats

@@ -36,7 +36,8 @@ type session struct {
 	*files
 	applied  watched
 	digests  digests
-	caughtUp atomic.Bool // the state has all that was committed before the node started
+	caughtUp atomic.Bool  // the state has all that was committed before the node started
+	arrived  atomic.Int64 // bytes of large requests with entries, less those that broke off
 	leader   atomic.Pointer[string]
 	election atomic.Pointer[chan struct{}] // set while the leader is silent and an election may settle it
 
@@ -55,8 +56,10 @@ type session struct {
 	confirmed  position // the highest index that this session has confirmed to a leader, and that leader's term
 	addresses  map[uint64]string
 	heard      map[uint64]time.Time
-	led        time.Time // when any leader was last heard
-	strain     float64   // see trackStrain
+	led        time.Time     // when any leader was last heard
+	abstaining time.Time     // until when the node does not stand
+	strain     float64       // see trackStrain
+	delay      time.Duration // likewise
 	senders    map[uint64]*sender
 	leadership *Leadership // nil unless leading
 }
@@ -152,9 +155,10 @@ func (s *session) tick() {
 		return
 	}
 	s.raft.Tick()
-	if s.leadership != nil {
-		s.leadership.renewLease()
-		s.leadership.mark()
+	if l := s.leadership; l != nil {
+		l.renewLease()
+		l.mark()
+		l.checkContact()
 	}
 }
 

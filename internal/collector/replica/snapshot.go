@@ -109,11 +109,7 @@ func (s *session) receiveSnapshot(w http.ResponseWriter, r *http.Request) error 
 	}
 	path := s.disk.path(incomingFile)
 	defer os.Remove(path)
-	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Time{}) // the reply is due only after all of the file
-	alive := func(int, error) { _ = control.SetReadDeadline(time.Now().Add(stallTimeout)) }
-	alive(0, nil)
-	theirs, err := receiveState(path, watchedReader{r.Body, alive}, s.cfg.Formats)
+	theirs, err := receiveState(path, patientBody(w, r), s.cfg.Formats)
 	if err != nil {
 		return err
 	}
