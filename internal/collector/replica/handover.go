@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -54,7 +55,9 @@ func (l *Leadership) watchDisk() {
 		for _, address := range successors {
 			if a, answered := answers[address]; answered && a.relieves(own) {
 				s.cfg.Log.Warn("handing over, because this node's disk is slow", "to", address)
-				_ = l.HandOver(l.ctx, address) // tried again on the next round
+				if err := l.HandOver(l.ctx, address); err != nil && !errors.Is(err, ErrRefused) {
+					s.post(l.standDown) // the follower's disk is too slow to catch up in the time that Raft allows
+				}
 				break
 			}
 		}

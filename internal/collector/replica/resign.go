@@ -66,6 +66,14 @@ func (l *Leadership) resign() {
 	s.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(idOf(s.cfg.Address)), To: &successor, Term: &l.term})
 }
 
+// standDown resigns, unless the term has ended, and leaves the next election to the others. It runs in the loop.
+func (l *Leadership) standDown() {
+	if l.s.leadership == l {
+		l.s.abstaining = time.Now().Add(abstainFor)
+		l.resign()
+	}
+}
+
 // headway is how near a voter has come to saving the entries that wait.
 type headway struct {
 	saved   uint64
@@ -126,8 +134,7 @@ func (l *Leadership) watchCommits() {
 		s.post(func() {
 			if s.leadership == l && s.raft.BasicStatus().GetCommit() == stalled {
 				s.cfg.Log.Warn("stepping down, because no majority saves this node's entries; check the path to the others, its MTU, and their disks")
-				s.abstaining = time.Now().Add(abstainFor)
-				l.resign()
+				l.standDown()
 			}
 		})
 	}
