@@ -13,16 +13,13 @@ import (
 	"dropsight/internal/collector/store/kv"
 )
 
-// hangDisk keeps a node from saving entries until release, or the end of the test.
-func (g *group) hangDisk(n *testNode) (release func()) {
-	hung, released := make(chan struct{}), make(chan struct{})
+// hangDisk keeps a node from saving entries until the test ends.
+func (g *group) hangDisk(n *testNode) {
+	hung := make(chan struct{})
 	go func() {
-		_ = n.node.Load().current.Load().log.db.Update(func(*kv.Tx) error { close(hung); <-released; return errors.ErrUnsupported })
+		_ = n.node.Load().current.Load().log.db.Update(func(*kv.Tx) error { close(hung); <-g.Context().Done(); return errors.ErrUnsupported })
 	}()
 	<-hung
-	release = sync.OnceFunc(func() { close(released) })
-	g.Cleanup(release)
-	return release
 }
 
 func TestNoCopyIsRemovedWhileANewNodeHasNone(t *testing.T) {
