@@ -228,3 +228,15 @@ func TestAPauseCountsOnlyTheAgentsThatItTold(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestANewRosterComesWithAnAssignmentThatFitsIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	a := c.play("a", "v2")
+	c.pause(api.PauseRequest{Devices: []string{"c"}})
+	c.eventually("a is probing", func() bool { a.checkIn(); return c.status().Agents[0].State == "probing" })
+	c.must(c.operator.Do(t.Context(), http.MethodPut, api.PathTopology, []byte(twoHosts), nil)) // changes the roster, and whom a skips
+	if a.checkIn(); a.last.Roster == nil || a.holds.Roster != a.last.Roster.Version {
+		t.Errorf("a holds %+v, after the reply %+v", a.holds, a.last)
+	}
+}

@@ -136,10 +136,12 @@ func (m *Manager) giveOrders(g *greeting, reply *api.HeartbeatReply, a *Answer) 
 	spare, busy := m.orderBudget.Tokens(), g.interval == maxInterval && m.spreading.Load() > 0
 	whole := spare > orderBurst/2 && !busy || spare > 0 && (held == holding{} || held.paused != wanted.paused)
 
+	// An amended assignment still needs its own roster, and may probe hosts that have left the list with the topology.
+	outdated := g.hb.Roster != g.plan.Roster().Version
 	amended := held
 	amended.paused = wanted.paused
 	gone, back, known := g.skipsOf(g.host).since(held.skips)
-	if known && (spare > 0 || len(gone)+len(back) <= freeSkips) {
+	if known && (!outdated || len(back) == 0) && (spare > 0 || len(gone)+len(back) <= freeSkips) {
 		amended.skips = wanted.skips
 	} else {
 		gone, back = nil, nil
@@ -148,13 +150,13 @@ func (m *Manager) giveOrders(g *greeting, reply *api.HeartbeatReply, a *Answer) 
 	idle := held.paused && !wanted.paused && held.plan != wanted.plan
 	switch {
 	case held == wanted:
-	case amendable && held != holding{} && amended != held && (!idle || !whole):
+	case amendable && held != holding{} && amended != held && (!idle && !outdated || !whole):
 		reply.Amendment = &api.Amendment{Of: g.hb.Assignment, Version: amended.String(), Paused: amended.paused, Gone: gone, Back: back}
 	case whole:
 		reply.Assignment = g.assignment(g.host, amendable)
 	}
-	if version := g.plan.Roster().Version; whole && g.hb.Roster != version {
-		a.Roster, a.RosterCBOR = version, g.roster
+	if whole && outdated {
+		a.Roster, a.RosterCBOR = g.plan.Roster().Version, g.roster
 	}
 	return held == wanted
 }
