@@ -25,6 +25,7 @@ func TestCommentsChangeNothing(t *testing.T) {
 	for _, text := range []string{
 		with("", "# the \"new\" rack\n", ""), with("", "  # ticket 81, \"moved\n", ""), with("", "#19\" rack\r\n", ""), with(" # the cables", "", ""),
 		with("", "", " # spare cable"), with("", "", "\t#spare"), with("", "", "# 3\" long, red"), with("", "", ", # spare"), with("", "", " #81 is the ticket\r"),
+		with("", "", "\u00a0#\u00a0spare"), with(",", "", " # spare,"), strings.Replace(with("", "", ""), "swp1", `"swp1 # spare, red"`, 1),
 		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", " # spare")), "\n", "\n# a, \"b\n#7,"),
 		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", "")), "\n", "\n\"see\n# \"\"7\"\"\","),
 		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", ",,")), "\n", "\nrack # 7,"),
@@ -36,8 +37,15 @@ func TestCommentsChangeNothing(t *testing.T) {
 }
 
 func TestASavedNameThatLooksLikeACommentIsKept(t *testing.T) {
-	saved := must.Get(Parse([]byte(plainHeader + "web1,host,eth0,198.18.0.2,leaf1,\"swp1 # spare\"\nleaf1,switch,lo,,,\n"))).CSV()
+	saved := must.Get(ParseVerbatim([]byte("device,role,port,address,peer_device,peer_port\nweb1,host,eth0,198.18.0.2,leaf1,\"swp1 # spare\"\nleaf1,switch,lo,,,\n"))).CSV()
 	if got, err := Parse(saved); err != nil || !bytes.Equal(got.CSV(), saved) || !bytes.Contains(saved, []byte("# spare")) {
 		t.Errorf("%v:\n%s", err, saved)
+	}
+}
+
+func TestACommentOnASavedRowJoinsNoVRF(t *testing.T) {
+	saved := must.Get(Parse([]byte("device,role,port,address,peer_device,peer_port,vrf\nweb1,host,eth0,198.18.0.2,leaf1,swp1,prod\nleaf1,switch,lo,,,\n"))).CSV()
+	if got, err := Parse(bytes.Replace(saved, []byte("prod"), []byte("prod # moved"), 1)); err != nil || !bytes.Equal(got.CSV(), saved) {
+		t.Errorf("%v:\n%s", err, got.CSV())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -27,7 +28,8 @@ var ErrTooLarge = fmt.Errorf("the file is larger than the limit of %d MiB", MaxS
 
 var columns = []string{"device", "role", "port", "address", "peer_device", "peer_port", "vrf"}
 
-const plainHeader = "device,role,port,address,peer_device,peer_port\n"
+// remark is a comment that a spreadsheet has taken into a field.
+var remark = regexp.MustCompile(`[\s\p{Zs}]+#[\s\p{Zs}]+[^\d\s\p{Zs}].*`)
 
 // ReadFile reads a file of at most MaxSize bytes.
 func ReadFile(path string) ([]byte, error) {
@@ -65,8 +67,8 @@ func Text(data []byte) ([]byte, error) {
 // Parse reads the contents of a topology file, as a program or a spreadsheet saved it.
 func Parse(data []byte) (*Topology, error) {
 	// What CSV wrote has no comments, though a name in it may look like one.
-	if bytes.HasPrefix(data, []byte(plainHeader)) && bytes.Contains(data, []byte("#")) {
-		if t, err := ParseVerbatim(data); err == nil && bytes.Equal(t.CSV(), data) {
+	if bytes.HasPrefix(data, []byte("device,role,")) && bytes.Contains(data, []byte("#")) {
+		if t, err := ParseVerbatim(data); err == nil && bytes.Equal(t.CSV(), data) && !t.hashInVRF() {
 			return t, nil
 		}
 	}
@@ -75,6 +77,16 @@ func Parse(data []byte) (*Topology, error) {
 		return nil, err
 	}
 	return New(rows)
+}
+
+// hashInVRF is how a comment shows that was added to what CSV wrote. In any other column it would differ from the cable's other end.
+func (t *Topology) hashInVRF() bool {
+	for _, a := range t.addresses {
+		if strings.Contains(a.vrf, "#") {
+			return true
+		}
+	}
+	return false
 }
 
 // ParseVerbatim is Parse for a file whose rows end in no comments, which is how older versions read every file.
@@ -110,6 +122,11 @@ func parseRows(data []byte, trailingComments bool, optional ...string) (rows []R
 	t.TrailingComments = trailingComments
 	err = t.Each(func(r table.Record) error {
 		c := r.Cells
+		for i := range c {
+			if trailingComments && strings.Contains(c[i], "#") {
+				c[i] = remark.ReplaceAllString(c[i], "")
+			}
+		}
 		row := Row{Device: c[0], Role: c[1], Port: c[2], Address: c[3], PeerDevice: c[4], PeerPort: c[5], VRF: c[6], Line: r.Line}
 		complete := row
 		if slices.Contains(optional, "role") {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/topology"
 )
 
 func TestARestartDoesNotUndoALaterLoad(t *testing.T) {
@@ -85,7 +86,9 @@ func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
 		},
 		"an upgrade to one that reads comments": func() (string, int) {
 			file := "device,role,port,address,peer_device,peer_port\na,host,eth0,198.18.0.2,tor,p1 # spare\nb,host,eth0,198.18.0.4,tor,p2\ntor,switch,lo,,,\n"
-			start(nil, strings.Replace(file, "p1 # spare", `"p1 # spare"`, 1), 0, 0)
+			then, err := topology.ParseVerbatim([]byte(file))
+			must(t, err)
+			start(nil, string(then.CSV()), 0, 0)
 			start(new(Digests), file, 0, 0)
 			return twoHosts, 0
 		},
