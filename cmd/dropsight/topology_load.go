@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 
@@ -49,6 +51,13 @@ func loadTopology(ctx context.Context, cmd *cli.Command) error {
 	if err != nil {
 		return err
 	}
+	if renamed := topology.Renamed(inUse, t); len(renamed) > 0 {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		effect.Stopped = slices.Compact(slices.Sorted(slices.Values(append(effect.Stopped, lockedOut(status.Agents, renamed)...))))
+	}
 	if err := render.TopologyChange(cmd.Writer, effect, cmd.Bool("dry-run")); err != nil {
 		return err
 	}
@@ -72,6 +81,17 @@ func loadTopology(ctx context.Context, cmd *cli.Command) error {
 	}
 	fmt.Fprintf(cmd.Writer, "The collectors %s use this topology: %d hosts and %d switches.\n", when, loaded.Hosts, loaded.Switches)
 	return nil
+}
+
+// lockedOut returns the hosts whose own credentials will not fit their new names. A change of domain does no harm.
+func lockedOut(agents []api.AgentStatus, renamed map[string]string) (hosts []string) {
+	for _, a := range agents {
+		was, _, _ := strings.Cut(a.Name, ".")
+		if is, _, _ := strings.Cut(renamed[a.Name], "."); a.OwnCredentials && is != "" && !strings.EqualFold(is, was) {
+			hosts = append(hosts, a.Name)
+		}
+	}
+	return hosts
 }
 
 // topologyInUse returns one with no devices if the collectors have none.
