@@ -80,7 +80,9 @@ func TestANodeThatIsCutOffRefusesNobodyByItsOldState(t *testing.T) {
 	c.revokeOrLift("a", false)
 	c.eventually("the follower refuses the host", func() bool { return upload() == http.StatusForbidden })
 	cut.Store(follower)
-	c.revokeOrLift("a", true)
+	if status, _, body := c.request(creds.Operator, leader, http.MethodPost, api.PathRevocations, []byte(`{"revocations":[{"host":"a"}],"lift":true}`)); status != http.StatusOK {
+		t.Fatal(status, body)
+	}
 	if status := upload(); status != http.StatusServiceUnavailable {
 		t.Errorf("after the lift it gives %d", status)
 	}
