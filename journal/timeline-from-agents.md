@@ -19,3 +19,5 @@ A start after all nodes have rebooted, or after a restore, takes up to 3 s longe
 
 ## Attempts and wrong guesses
 The earlier design kept agents to choosing among the nodes' clocks, so that no host could set the time. That is no help when the only clock is wrong.
+
+The first version waited for two agents even to bear out a right clock. In a history check with four reboots of all nodes in 30 s, where the played agents share one address, every start then took the full 3 s, and two findings came after more than 15 s. That run also shared its cores.

@@ -33,9 +33,9 @@ func (t *Timeline) Disputed(others []Sample) bool {
 	if t.tied != 0 || slices.ContainsFunc(others, func(s Sample) bool { return s.Tied != 0 }) {
 		return false
 	}
-	middle, agreed := t.testimony()
+	middle, _ := t.testimony()
 	near := func(guess api.Instant) bool { return guess.Sub(middle).Abs() <= agree }
-	return !agreed || !near(t.offset) && !slices.ContainsFunc(others, func(s Sample) bool { return near(s.offset()) })
+	return len(t.witnesses) == 0 || !near(t.offset) && !slices.ContainsFunc(others, func(s Sample) bool { return near(s.offset()) })
 }
 
 // testimony returns the middle witness, and whether most of them, and more than one, agree with it.

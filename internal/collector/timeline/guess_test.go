@@ -51,6 +51,7 @@ func TestAgentsThatAgreeKeepTheTimelineThroughAWrongClock(t *testing.T) {
 		"the node is right":       {right + 1e6, []api.Instant{right, right}, false, right},
 		"one agent is no proof":   {right, []api.Instant{2 * right}, true, right},
 		"nor are two out of four": {right, []api.Instant{slow, slow, 2 * right, 3 * right}, true, right},
+		"one agent bears it out":  {right, []api.Instant{right + 1e6}, false, right},
 	} {
 		line := &Timeline{offset: c.own}
 		for i, offset := range c.witnesses {
