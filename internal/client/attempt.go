@@ -20,6 +20,7 @@ const stallTimeout = 5 * time.Second
 
 var (
 	errNoAnswer   = errors.New("no answer in time")
+	errUnsure     = errors.New("may or may not have carried the request out")
 	errSuperseded = errors.New("the request went to another node")
 )
 
@@ -70,6 +71,9 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 		req.Header.Set("Expect", "100-continue")
 		body := &claimingBody{Reader: bytes.NewReader(s.body), claim: func() bool { return s.claim(node) }}
 		req.Body, req.GetBody = io.NopCloser(body), nil
+		waiting, answered := context.WithCancel(ctx)
+		defer answered()
+		go s.watch(waiting, node, cancel)
 	}
 	if s.client.secret != "" {
 		req.Header.Set(api.SecretHeader, s.client.secret)
@@ -84,6 +88,30 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 	}
 	leader := cmp.Or(resp.Header.Get(api.LeaderHeader), node)
 	return &answer{resp, Timing{time.Duration(sent.Load()), time.Duration(received.Load()), leader}, watchdog}, nil
+}
+
+// watch ends a command's attempt if the node that took it hangs. One that is only slow still answers other requests.
+func (s *search) watch(ctx context.Context, node string, end context.CancelCauseFunc) {
+	for clock.Sleep(ctx, time.Second) {
+		if holder := s.claimed.Load(); holder != nil && *holder == node && s.client.hangs(ctx, node) {
+			end(errNoAnswer)
+		}
+	}
+}
+
+// hangs reports whether a node lets stallTimeout pass without any answer, even that there is no such route.
+func (c *Client) hangs(ctx context.Context, node string) bool {
+	ctx, cancel := context.WithTimeoutCause(ctx, stallTimeout, errNoAnswer)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+node+"/v1/alive", nil)
+	if err != nil {
+		return false
+	}
+	resp, err := c.transport.RoundTrip(req)
+	if err == nil {
+		resp.Body.Close()
+	}
+	return err != nil && errors.Is(context.Cause(ctx), errNoAnswer)
 }
 
 // claimingBody is a command's. It leaves only for the first node that asks for it, and a collector does nothing without it.

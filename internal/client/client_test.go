@@ -303,3 +303,35 @@ func TestAnUploadMovesOnFromANodeThatLostItsLeader(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestANodeThatHangsWithAWriteIsLeftAndOnlyAnIdempotentOneIsRepeated(t *testing.T) {
+	for path, want := range map[string]int32{api.PathPause: 1, api.PathVerify: 0} {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			f := clienttest.NewFleet(t)
+			var hung atomic.Bool
+			var writes atomic.Int32
+			first := f.Serve(func(_ http.ResponseWriter, r *http.Request) {
+				if !hung.Swap(true) {
+					_, _ = io.Copy(io.Discard, r.Body)
+				}
+				select {
+				case <-r.Context().Done():
+				case <-t.Context().Done():
+				}
+			})
+			healthy := f.Serve(func(_ http.ResponseWriter, r *http.Request) {
+				if _, err := io.ReadAll(r.Body); err == nil {
+					writes.Add(1)
+				}
+			})
+			c := believing(f, first)
+			time.AfterFunc(3*time.Second, func() { c.answered(healthy, true) }) // it is not there to be asked first
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			if err := c.Do(ctx, http.MethodPost, path, 1, nil); writes.Load() != want || (want == 0) != errors.Is(err, errUnsure) || want == 1 && err != nil {
+				t.Errorf("%d writes reached the other node: %v", writes.Load(), err)
+			}
+		})
+	}
+}

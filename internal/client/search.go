@@ -102,7 +102,7 @@ func (s *search) run(ctx context.Context) (reply, error) {
 			s.failures[o.node] = o.err
 			refusal, refused := errors.AsType[*Refusal](o.err)
 			if s.release(o.node) && !refused && s.method != http.MethodGet {
-				return reply{}, fmt.Errorf("%s did not answer, and may or may not have carried the request out: %w", o.node, o.err)
+				return reply{}, fmt.Errorf("%s did not answer, and %w: %w", o.node, errUnsure, o.err)
 			}
 			if len(s.failures) == len(s.queue) && s.failures.Mistrusted() {
 				return reply{}, s.failures
