@@ -24,12 +24,23 @@ func (hs *Hosts) Due(p *finding.Publisher) (findings []api.Finding) {
 			if e.cause == api.Silent || e.cause == api.Unlocated {
 				f.Kind = api.Unknown
 			}
+			if e.host.away == e && e.cause != api.Silent && e.cause != api.Stopped {
+				f.Checkpoint = []byte(e.host.absence())
+			}
 			findings = append(findings, f)
 		}
 		e.listed = state == api.Open || e.Changed
 		return !e.listed
 	})
 	return findings
+}
+
+// absence says why a host that is away is so. It is the checkpoint of a finding that has another cause.
+func (h *host) absence() api.Cause {
+	if h.alive {
+		return api.Silent
+	}
+	return api.Stopped
 }
 
 var explanations = map[api.Cause]string{
@@ -62,7 +73,7 @@ func (e *episode) why(now api.Instant) string {
 		text += fmt.Sprintf(", %d times", e.times)
 	}
 	if e.host.away == e && e.cause != api.Silent && e.cause != api.Stopped {
-		text += ", and has not been heard since"
+		text += map[api.Cause]string{api.Silent: ", and has not been heard since", api.Stopped: ", and has since been stopped"}[e.host.absence()]
 	}
 	if e.host.retired {
 		text += ". The host has left the topology"
@@ -81,8 +92,9 @@ func (hs *Hosts) Restore(f *api.Finding) {
 	}
 	e.listed = true
 	hs.active = append(hs.active, e)
-	h.alive = f.Cause != api.Stopped
-	if f.Cause == api.Silent || f.Cause == api.Stopped {
+	why := cmp.Or(api.Cause(f.Checkpoint), f.Cause)
+	h.alive = why != api.Stopped
+	if why == api.Silent || why == api.Stopped {
 		h.away = e
 	}
 }

@@ -54,7 +54,7 @@ func (hs *Hosts) Heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 	// The run may be from a replayed report, and a former leader may have seen this restart already.
 	seen := h.heard == 0 && !wasAway && h.episode(func(e *episode) bool { return e.cause == api.Restarted && e.Until >= h.lastReport }) != nil
 	if h.run != 0 && h.run != hb.Run && !seen {
-		hs.restart(h, now)
+		hs.restart(h, hb.Run, now)
 	}
 	h.run, h.heard, h.alive, h.drift, h.unseen, hs.last = hb.Run, now, !hb.Goodbye, hb.DriftPPM, hb.Unseen, now
 	h.driftUnder = hb.DriftUnder
@@ -68,8 +68,9 @@ func (hs *Hosts) Heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 }
 
 // restart notes that h has been heard in a new run.
-func (hs *Hosts) restart(h *host, now api.Instant) {
-	hs.add(h, api.Restarted, interval.Of(cmp.Or(h.heard, now), now), "", 0).Urgent = true // it is saved along with the run
+func (hs *Hosts) restart(h *host, run uint64, now api.Instant) {
+	h.met = runStart{run, interval.Of(cmp.Or(h.heard, now), now)}
+	hs.add(h, api.Restarted, h.met.with(h.told), "", 0).Urgent = true // it is saved along with the run
 }
 
 // Expect tells of an agent that a former leader has heard, so that it is missed if it stays silent.
@@ -82,7 +83,7 @@ func (hs *Hosts) Expect(name string) {
 func (hs *Hosts) Meet(name string, run uint64, restarted bool, now api.Instant) {
 	h := hs.host(name)
 	if restarted {
-		hs.restart(h, now)
+		hs.restart(h, run, now)
 		h.alive = true
 	}
 	h.run = run

@@ -41,6 +41,22 @@ type host struct {
 	drift      *float64
 	driftUnder int // as in api.Heartbeat
 	drifting   int // checks in a row
+
+	met, told runStart // the latest restart, as heartbeats showed it and as the agent reported it
+}
+
+// runStart is when a run began, as far as one source knows.
+type runStart struct {
+	run uint64
+	interval.Interval
+}
+
+// with returns the span that both sources give, if they speak of one run. After an outage they can be far apart.
+func (s runStart) with(other runStart) interval.Interval {
+	if s.run != other.run || s.run == 0 {
+		return s.Interval
+	}
+	return s.Join(other.Interval)
 }
 
 // An episode is one cause of trouble on one host, from its start until it has been quiet for finding.ReopenWithin.
@@ -93,8 +109,13 @@ func (hs *Hosts) Report(r *api.SavedReport) {
 			return p.Cause == api.Paused && pause.Holds(ev.At) && pause.Holds(ev.Until)
 		})
 		h.events = keep(h.events, ev)
+		v := interval.Of(ev.At, ev.Until)
+		if ev.Cause == api.Restarted {
+			h.told = runStart{r.ID.Run, v}
+			v = h.told.with(h.met)
+		}
 		if !folded {
-			hs.add(h, ev.Cause, interval.Of(ev.At, ev.Until), ev.Detail, r.Seq)
+			hs.add(h, ev.Cause, v, ev.Detail, r.Seq)
 		}
 	}
 }
