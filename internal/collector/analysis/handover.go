@@ -48,6 +48,10 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 		needed = 0 // version 0.1 did not say which flips were still waiting
 	}
 	h.settled = max(h.settled, needed)
+	if pruned := store.PrunedUntil(tx); pruned != 0 { // the reports of a finding that has expired would open it again
+		counted, _ := store.Tail(tx, began.Add(locate.Replay).Sub(pruned.Add(api.CloseAfter)))
+		tail = max(tail, counted)
+	}
 	h.after = min(max(tail, needed), h.located) // no report is passed over that has not been weighed
 	return h, nil
 }

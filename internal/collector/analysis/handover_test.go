@@ -119,3 +119,21 @@ func TestANewLocatorRereadsLittleButSkipsNothingUnweighed(t *testing.T) {
 	upload(4, 40_000)
 	expect("a burst", store.Change{Located: 100_010, Notes: map[string][]byte{settledNote: kv.Key("", 100_010)}}, 60_010)
 }
+
+func TestANewLocatorRereadsNothingOfAnExpiredFinding(t *testing.T) {
+	_, now := termtest.Start(t)
+	r := &rig{T: t, Analysis: &Analysis{Term: now}}
+	at := r.Timeline.Now().Add(time.Hour)
+	for n, saved := range []api.Instant{at.Add(-time.Minute), at} {
+		_, err := r.Commit(store.Pack([]store.Records{store.Records{}.Append(api.ReportID{Run: 1, N: uint64(n + 1)}, "a", nil)}).Command(saved))
+		r.must(err)
+	}
+	r.must(r.Change(store.Change{Located: 2, Findings: []api.Finding{{ID: "f", State: api.Closed, Until: at.Add(-62 * time.Second)}}}))
+	for want, change := range []store.Change{{}, {Prune: &store.Prune{Retention: store.Retention{ReportBytes: 1 << 20}, FindingsBefore: at.Add(time.Second)}}} {
+		r.must(r.Change(change))
+		h, err := term.View(r.Term, func(tx *kv.Tx) (handover, error) { return readHandover(tx, r.Timeline.Now()) })
+		if r.must(err); h.after != uint64(want) {
+			t.Errorf("it reads after report %d, want %d", h.after, want)
+		}
+	}
+}
