@@ -35,9 +35,13 @@ func loadTopology(ctx context.Context, cmd *cli.Command) error {
 	if cmd.NArg() != 1 {
 		return errors.New("topology load takes one FILE")
 	}
-	t, err := topology.Load(cmd.Args().First())
+	file, err := topology.ReadFile(cmd.Args().First())
 	if err != nil {
 		return err
+	}
+	t, err := topology.Parse(file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", cmd.Args().First(), err)
 	}
 	c, err := connect(cmd, creds.Operator)
 	if err != nil {
@@ -61,7 +65,11 @@ func loadTopology(ctx context.Context, cmd *cli.Command) error {
 	if err := render.TopologyChange(cmd.Writer, effect, cmd.Bool("dry-run")); err != nil {
 		return err
 	}
-	switch drastic := effect.Drastic(); {
+	drastic := effect.Drastic()
+	if err := topology.CheckWhole(inUse, t, file); err != nil && drastic == "" {
+		drastic = err.Error()
+	}
+	switch {
 	case cmd.Bool("dry-run") && drastic != "":
 		fmt.Fprintf(cmd.Writer, "Nothing was loaded. This file needs --force: %s.\n", drastic)
 		return nil

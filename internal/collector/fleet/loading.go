@@ -42,6 +42,9 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 	if err == nil {
 		err = t.CheckSize()
 	}
+	if o := m.orders.Load(); err == nil && o != nil && !o.Flat {
+		err = topology.CheckWhole(o.topology, t, body)
+	}
 	if err != nil {
 		return httpapi.BadRequest("%v", err)
 	}

@@ -1,0 +1,48 @@
+package topology
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"dropsight/internal/known"
+	"dropsight/internal/must"
+)
+
+// passedCuts returns the ends of a file at which it can be cut and still be taken, with hosts missing.
+func passedCuts() (file string, ends []int) {
+	file = "device,role,port,address,peer_device,peer_port\ntor,switch,lo,198.19.0.1,,\n"
+	for n := 11; n < 20; n++ {
+		file += fmt.Sprintf("web%d,host,eth0,198.18.0.%d,tor,swp%d\n", n, n, n)
+	}
+	inUse := must.Get(Parse([]byte(file)))
+	for end := range strings.Index(file, "web19") {
+		if next, err := Parse([]byte(file[:end])); err == nil && CheckWhole(inUse, next, []byte(file[:end])) == nil {
+			ends = append(ends, end)
+		}
+	}
+	return file, ends
+}
+
+func TestAFileThatIsCutInAHostsRowIsRefusedAndOneWithoutALastLineBreakIsNot(t *testing.T) {
+	file, ends := passedCuts()
+	atRowEnds := 0
+	for _, end := range ends {
+		if file[end] == '\n' {
+			atRowEnds++
+		} else if file[end-1] != '\n' && end > strings.Index(file, "web11") {
+			t.Errorf("taken:\n%s", file[:end])
+		}
+	}
+	if atRowEnds < 8 {
+		t.Errorf("only %d files that drop whole rows are taken", atRowEnds)
+	}
+}
+
+func TestAFileThatIsCutBetweenRowsIsRefused(t *testing.T) {
+	var failure error
+	if _, ends := passedCuts(); len(ends) > 0 {
+		failure = fmt.Errorf("%d cuts pass", len(ends))
+	}
+	known.Expect(t, "cut-topology", `\d+ cuts pass`, failure)
+}
