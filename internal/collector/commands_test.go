@@ -35,9 +35,6 @@ func TestACommandThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
 		}
 		c.pause(api.PauseRequest{})
 		status := send(resume)
-		for status == http.StatusContinue { // a follower may pass on the leader's as well
-			status = send("")
-		}
 		if pauses := c.status().Pauses; status != http.StatusServiceUnavailable || len(pauses) != 1 {
 			t.Errorf("the resume got %d, and the pauses are %v", status, pauses)
 		}

@@ -37,7 +37,7 @@ func LastChange(path string) time.Time {
 
 // keepOffering makes this node's offer, and then keeps the group's record of it true.
 func (c *Collector) keepOffering(ctx context.Context) {
-	if c.makeOffer(ctx, c.currentOffer) != "" {
+	if _, taken := c.makeOffer(ctx, c.currentOffer); taken {
 		c.rememberOffer()
 	}
 	var file string // the digest of the topology file, as of its change at read
@@ -60,13 +60,14 @@ func (c *Collector) keepOffering(ctx context.Context) {
 		if correction := record.Correction(c.fleet.Offer, file); correction == nil {
 			told = ""
 		} else if leader != told || correction.File != toldOf {
-			told, toldOf = c.makeOffer(ctx, func() fleet.Offer { return *correction }), correction.File
+			told, _ = c.makeOffer(ctx, func() fleet.Offer { return *correction })
+			toldOf = correction.File
 		}
 	}
 }
 
-// makeOffer tries until a leader has considered an offer, and returns that leader.
-func (c *Collector) makeOffer(ctx context.Context, offer func() fleet.Offer) string {
+// makeOffer tries until a leader has considered an offer, and returns that leader, and whether it recorded the offer.
+func (c *Collector) makeOffer(ctx context.Context, offer func() fleet.Offer) (leader string, taken bool) {
 	for clock.Sleep(ctx, 100*time.Millisecond) {
 		leader, err := c.node.Leader()
 		switch l := c.Leader(); {
@@ -78,13 +79,13 @@ func (c *Collector) makeOffer(ctx context.Context, offer func() fleet.Offer) str
 			continue
 		}
 		if err == nil {
-			return leader
+			return leader, true
 		} else if httpapi.StatusOf(err) == http.StatusBadRequest {
 			c.cfg.Log.Error("the group keeps its topology and planning flags instead of this node's", "error", err)
-			return leader
+			return leader, false
 		}
 	}
-	return ""
+	return "", false
 }
 
 func (c *Collector) currentOffer() fleet.Offer {

@@ -54,7 +54,7 @@ func (c Client) Proxy(w http.ResponseWriter, r *http.Request, leader string) {
 			}
 		},
 	}
-	proxy.ServeHTTP(w, r.WithContext(ctx))
+	proxy.ServeHTTP(finalOnly{w}, r.WithContext(ctx))
 }
 
 // watchedBody notes when the leader has asked for it. Until then, that has done nothing.
@@ -66,4 +66,15 @@ type watchedBody struct {
 func (b watchedBody) Read(p []byte) (int, error) {
 	b.asked.Store(true)
 	return b.ReadCloser.Read(p)
+}
+
+// finalOnly keeps the leader's 100 Continue from a caller that did not ask for one. One that did gets this node's own.
+type finalOnly struct{ http.ResponseWriter }
+
+func (w finalOnly) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w finalOnly) WriteHeader(status int) {
+	if status != http.StatusContinue {
+		w.ResponseWriter.WriteHeader(status)
+	}
 }
