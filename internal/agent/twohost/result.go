@@ -126,10 +126,13 @@ func answered(hops []netip.Addr) int {
 }
 
 // Clean reports whether probes arrived both ways, and none was lost, corrupt or unaccounted for.
-func (r *Result) Clean() bool {
-	return !slices.ContainsFunc([]api.Counters{r.Out.Counters, r.In.Counters}, func(c api.Counters) bool {
-		return c.Received == 0 || c.Corrupt > 0 || c.Received+c.Late+c.HostSide < c.Sent
-	})
+func (r *Result) Clean() bool { return r.Out.clean() && r.In.clean() }
+
+// clean does not go by the sum alone: HostSide also counts probes that a host refused to send, which Sent leaves out.
+func (d *Direction) clean() bool {
+	c := d.Counters
+	return c.Received > 0 && c.Corrupt+c.Unknown == 0 && c.Lost <= c.Late && c.Received+c.Late+c.HostSide >= c.Sent &&
+		!slices.ContainsFunc(d.Tuples, func(h *Harm) bool { return h.Lost > 0 })
 }
 
 // Line sums up both directions so far. Losses show about 2 s after they happen.
