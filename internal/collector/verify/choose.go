@@ -27,6 +27,9 @@ func (t *test) choose(d *direction, coverable map[site]float64) {
 		for s := range t.sites(f) {
 			worth -= used[s] + uncovered*(1-coverable[s])
 		}
+		if f.harmed { // a fault may harm only those
+			worth += 1e5
+		}
 		return worth + 1e6*t.chance(f.trace.Route, d.link)
 	}, used)
 

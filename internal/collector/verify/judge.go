@@ -89,6 +89,8 @@ func (t *test) judge(d *direction) api.LinkTest {
 		return conclude(api.Untested, "%s, but other five-tuples vanish after %s, on this link or another", counts(result), t.name(ends.From))
 	case d.repeats < leastRepeats && slices.ContainsFunc(e.across, func(f *flow) bool { return t.chance(f.trace.Untraced(), d.link) < sure }):
 		return conclude(api.Untested, "%s, but too few traces were answered to be sure of the way; try again", counts(result))
+	case e.missesHarmed(d):
+		return conclude(api.Untested, "%s, but none of the five-tuples that were harmed before could be sent across it; try again", counts(result))
 	case t.Slow[d.link]:
 		return conclude(api.Untested, "%s, but probes come late there; test it when that finding has closed", counts(result))
 	case result.LossRateHigh > cleanBelow && t.limited:
@@ -97,6 +99,12 @@ func (t *test) judge(d *direction) api.LinkTest {
 		return conclude(api.Untested, "%s, which shows only that it loses under %s", counts(result), rate(result.LossRateHigh))
 	}
 	return conclude(api.Clean, "%s%s, so under %s", counts(result), e.excuse(result, causes), rate(result.LossRateHigh))
+}
+
+// missesHarmed reports whether five-tuples that were harmed before still cross the link, and none of them is in the evidence.
+func (e *evidence) missesHarmed(d *direction) bool {
+	crosses := func(f *flow) bool { return f.harmed && f.aim == d && e.chance(f.trace.Route, d.link) >= sure }
+	return e.Faulty[d.link] && slices.ContainsFunc(e.flows, crosses) && !slices.ContainsFunc(e.across, crosses)
 }
 
 // leaveOutDoubtful drops flows that could make the link look better or worse than it is.
@@ -117,21 +125,38 @@ func (e *evidence) leaveOutDoubtful() {
 }
 
 // weighDead looks at flows that were lost after the link's near end.
-// They blame the link if they had no other way to go, but for ways that other traces crossed. They clear it if they had one that none crossed.
+// They blame the link if they had no other way to go, but for ways that other traces crossed, and no one host accounts for them. They clear it if they had one that none crossed.
 func (e *evidence) weighDead(dead []*flow) (blamed, cleared bool) {
-	only, other := 0, 0
+	var only []*flow
+	other := 0
 	for _, f := range dead {
 		exits := e.exits(f.trace, e.link)
 		if len(exits) > 1 {
 			exits = slices.DeleteFunc(exits, func(l topology.LinkID) bool { return e.seen[l] })
 		}
 		if slices.Equal(exits, []topology.LinkID{e.link}) {
-			only++
+			only = append(only, f)
 		} else if len(exits) > 0 && !slices.Contains(exits, e.link) {
 			other++
 		}
 	}
-	return only >= 2, other == len(dead)
+	return len(only) >= 2 && !e.hostAccounts(only), other == len(dead)
+}
+
+// hostAccounts reports whether all but one of some lost flows have one sender, or one receiver, that nothing shows to be connected.
+// A switch that cannot reach a host may spend its answers on saying so, and the traces towards that host then end before it.
+func (e *evidence) hostAccounts(lost []*flow) bool {
+	for _, hostOf := range [...]func(*flow) topology.DeviceID{e.sender, e.receiver} {
+		for _, suspect := range lost[:2] {
+			host := hostOf(suspect)
+			others := slices.DeleteFunc(slices.Clone(lost), func(f *flow) bool { return hostOf(f) == host })
+			works := slices.ContainsFunc(e.flows, func(f *flow) bool { return hostOf(f) == host && f.counted && f.caught.Probes > 0 })
+			if len(others) < 2 && !works {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // tally adds up flows. LossRateHigh holds all their loss against the link.

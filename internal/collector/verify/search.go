@@ -130,8 +130,11 @@ func (t *test) add(aim *direction, tuple api.Tuple) *flow {
 func (t *test) tryAgain(d *direction, harmed []api.Tuple) {
 	added := 0
 	for _, tuple := range harmed {
-		if added < wantedFlows/2 && t.add(d, tuple) != nil {
-			added++
+		if added == wantedFlows/2 {
+			return
+		}
+		if f := t.add(d, tuple); f != nil {
+			f.harmed, added = true, added+1
 		}
 	}
 }

@@ -53,7 +53,10 @@ func (t *test) hostSides(link topology.LinkID) (near, far []route.EndID) {
 	return nil, nil
 }
 
-func (t *test) ready(end route.EndID) bool { return t.Spare[t.fabric.Ends[end].Host] > 0 }
+func (t *test) ready(end route.EndID) bool {
+	e := &t.fabric.Ends[end]
+	return t.Spare[e.Host] > 0 && t.fabric.Network(e.Addr) == t.network
+}
 
 // racksBehind returns racks whose shortest way to one switch is through its neighbour.
 func (t *test) racksBehind(through, to topology.DeviceID) []int32 {
@@ -80,9 +83,10 @@ func (t *test) joins(from, to int32, link topology.LinkID) bool {
 	return network(from) == network(to) && way != nil && (link < 0 || way.P(link) > 0)
 }
 
-// endsIn takes ends from the racks in turn, other than one host's. Those with a faulty cable come last.
+// endsIn takes ends from the racks in turn, other than one host's. Those with a faulty cable are taken only if there are no others.
 func (t *test) endsIn(racks []int32, except topology.DeviceID) (ends []route.EndID) {
 	turn := map[route.EndID]int{}
+	var faulty []route.EndID
 	for _, rack := range racks {
 		members, taken := t.fabric.Racks[rack].Ends, 0
 		for _, i := range t.random.Perm(len(members)) {
@@ -91,12 +95,14 @@ func (t *test) endsIn(racks []int32, except topology.DeviceID) (ends []route.End
 				continue
 			}
 			if slices.ContainsFunc(e.Up, func(l topology.LinkID) bool { return t.Faulty[l] || t.Faulty[t.Topology.Links[l].Reverse] }) {
-				turn[members[i]] = len(t.fabric.Ends)
+				faulty = append(faulty, members[i])
 			} else {
-				turn[members[i]], taken = taken, taken+1
+				ends, turn[members[i]], taken = append(ends, members[i]), taken, taken+1
 			}
-			ends = append(ends, members[i])
 		}
+	}
+	if len(ends) == 0 {
+		ends = faulty
 	}
 	slices.SortStableFunc(ends, func(a, b route.EndID) int { return cmp.Compare(turn[a], turn[b]) })
 	return ends[:min(len(ends), hostsPerSide)]

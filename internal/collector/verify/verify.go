@@ -1,5 +1,6 @@
 // Package verify tests one cable from the fleet, each way.
 //
+//	networks.go tests each address family that crosses the cable
 //	sides.go    chooses hosts on the two sides of the cable
 //	search.go   has them trace five-tuples, until some cross it and others pass beside it
 //	choose.go   picks those that tell the most
@@ -96,10 +97,11 @@ func (fleet *Fleet) Heed(f *api.Finding) {
 // test is the test of one cable.
 type test struct {
 	*Fleet
-	fabric *route.Fabric
-	random *rand.Rand
-	number uint16
-	began  time.Duration
+	network topology.Network
+	fabric  *route.Fabric
+	random  *rand.Rand
+	number  uint16
+	began   time.Duration
 	// hidden says that some switches take no TTL, so a hop's number does not tell its place.
 	hidden bool
 	// limited says that the hosts' limits leave few probes.
@@ -134,6 +136,7 @@ type flow struct {
 	trace  route.Trace      // of before
 	sites  map[site]float64 // of trace; nil until needed
 	chosen bool
+	harmed bool // a finding lists it
 	// moved says that its traces disagree on whether, or how, it passes the cable's ends.
 	moved bool
 
@@ -146,13 +149,12 @@ type flow struct {
 
 func (f *flow) lost() int { return max(0, f.sent.Probes-f.caught.Probes) }
 
-// Cable tests a link and its reverse. harmed are five-tuples that were harmed there before, which are tried first.
-// It starts afresh if agents that were held up leave it untested. The result has no At and no By.
-func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api.Tuple, random *rand.Rand) api.Verification {
+// cableIn tests a cable between the addresses of one network. It starts afresh if agents that were held up leave it untested.
+func cableIn(ctx context.Context, fleet *Fleet, network topology.Network, link topology.LinkID, harmed []api.Tuple, random *rand.Rand) api.Verification {
 	const attempts = 3
 	var v api.Verification
 	for attempt := 1; ; attempt++ {
-		t := newTest(fleet, link, random)
+		t := newTest(fleet, network, link, random)
 		results := t.measure(ctx, harmed)
 		for i, earlier := range v.Directions {
 			if results[i].Outcome == api.Untested && earlier.Outcome == api.Clean {
@@ -169,9 +171,9 @@ func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api
 	}
 }
 
-func newTest(fleet *Fleet, link topology.LinkID, random *rand.Rand) *test {
+func newTest(fleet *Fleet, network topology.Network, link topology.LinkID, random *rand.Rand) *test {
 	t := &test{
-		Fleet: fleet, began: fleet.Now(), fabric: route.New(fleet.Topology), random: random, number: uint16(random.Uint32()),
+		Fleet: fleet, network: network, began: fleet.Now(), fabric: route.New(fleet.Topology), random: random, number: uint16(random.Uint32()),
 		tried: map[api.Tuple]bool{}, seen: map[topology.LinkID]bool{}, absent: map[topology.DeviceID]bool{},
 		merged: map[topology.DeviceID]float32{}, widths: map[*route.Way][]int{},
 	}

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,6 +26,9 @@ type fabric struct {
 	drained    map[topology.LinkID]bool
 	sprays     map[topology.DeviceID]bool
 	holed      func(api.Tuple, topology.LinkID) bool
+	picks      func(api.Tuple, topology.LinkID) bool // it loses 2% of those
+	unanswered func(api.Tuple, topology.DeviceID) bool
+	mu         sync.Mutex
 	overloaded topology.DeviceID // it drops arrivals, and knows
 	strained   int               // every receiver does so, in this many bursts
 	slow       float64           // the probes/s that a five-tuple gets at most, if not 0
@@ -135,8 +139,8 @@ func (f *fabric) path(t api.Tuple) []topology.LinkID {
 	}
 	path := []topology.LinkID{f.Uplinks(t.Src)[0]}
 	for at := f.Links[path[0]].To; at != last.To; at = f.Links[path[len(path)-1]].To {
-		src, dst := t.Src.As4(), t.Dst.As4()
-		hash := rotation.Mix(uint64(at)<<48 ^ uint64(src[3])<<40 ^ uint64(dst[3])<<32 ^ uint64(t.SrcPort)<<16 ^ uint64(t.DstPort))
+		src, dst := t.Src.As16(), t.Dst.As16()
+		hash := rotation.Mix(uint64(at)<<48 ^ uint64(src[15])<<40 ^ uint64(dst[15])<<32 ^ uint64(t.SrcPort)<<16 ^ uint64(t.DstPort))
 		if f.sprays[at] {
 			hash = f.random.Uint64()
 		}
@@ -149,6 +153,8 @@ func (f *fabric) path(t api.Tuple) []topology.LinkID {
 func (f *fabric) lossOn(t api.Tuple, l topology.LinkID) float64 {
 	if f.holed(t, l) {
 		return 1
+	} else if f.picks != nil && f.picks(t, l) {
+		return 0.02
 	}
 	return min(1, f.background+f.loss[l])
 }
@@ -161,8 +167,9 @@ func (f *fabric) trace(task api.TraceTask) api.Path {
 		}
 		path := f.path(task.Tuple)
 		if hop < len(path)-1 && !slices.ContainsFunc(path[:hop+1], func(l topology.LinkID) bool { return f.random.Float64() < f.lossOn(task.Tuple, l) }) &&
-			f.answers(asking{task.Tuple.Src, f.Links[path[hop]].To}) {
-			p.Hops[hop] = f.Devices[f.Links[path[hop]].To].Addrs[0]
+			(f.unanswered == nil || !f.unanswered(task.Tuple, f.Links[path[hop]].To)) && f.answers(asking{task.Tuple.Src, f.Links[path[hop]].To}) {
+			addrs := f.Devices[f.Links[path[hop]].To].Addrs
+			p.Hops[hop] = addrs[slices.IndexFunc(addrs, func(a netip.Addr) bool { return a.Is4() == task.Tuple.Src.Is4() })]
 		}
 	}
 	return p
@@ -221,6 +228,8 @@ func losesRuns(over, spells int, loss float64) func(*fabric, topology.LinkID) {
 }
 
 func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Duration) map[string]api.TaskResult {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	results, counted := map[string]api.TaskResult{}, false
 	for _, task := range tasks {
 		f.elapsed += (task.For + task.TraceWait) / time.Duration(len(tasks))

@@ -65,7 +65,7 @@ const noTraffic = "no traffic crosses it"
 
 // Drained reports whether a test found that routes avoid the cable, either way.
 func Drained(v api.Verification) bool {
-	return slices.ContainsFunc(v.Directions, func(d api.LinkTest) bool { return d.Summary == noTraffic })
+	return slices.ContainsFunc(v.Directions, func(d api.LinkTest) bool { return strings.HasSuffix(d.Summary, noTraffic) })
 }
 
 // twinNote names the links that the harm could as well be on.
