@@ -68,7 +68,7 @@ func (f *Finding) LatestTests() (latest []Verification) {
 		same := func(old Verification) bool {
 			return len(v.Directions) == 0 && len(old.Directions) == 0 || len(v.Directions) > 0 && old.covers(v.Directions[0].Link)
 		}
-		settled := func(old Verification) bool { return same(old) && old.Outcome != Untested && old.At.After(f.LastSeen) }
+		settled := func(old Verification) bool { return same(old) && f.stands(old) && old.Outcome != Untested }
 		if v.Outcome != Untested || !slices.ContainsFunc(latest, settled) {
 			latest = append(slices.DeleteFunc(latest, same), v)
 		}
@@ -76,9 +76,12 @@ func (f *Finding) LatestTests() (latest []Verification) {
 	return latest
 }
 
-// Proof returns what tests have shown since the harm was last seen, or "" if there was none. It is Clean only if every link was.
+// stands reports whether a test still counts. Later harm outdates any but a failed one.
+func (f *Finding) stands(v Verification) bool { return v.Outcome == Harmed || v.At.After(f.LastSeen) }
+
+// Proof returns what the latest tests show, or "" if none stands. It is Clean only if every link was.
 func (f *Finding) Proof() Outcome {
-	since := slices.DeleteFunc(f.LatestTests(), func(v Verification) bool { return !v.At.After(f.LastSeen) })
+	since := slices.DeleteFunc(f.LatestTests(), func(v Verification) bool { return !f.stands(v) })
 	if len(since) == 0 {
 		return ""
 	}

@@ -85,7 +85,7 @@ func ending(f *api.Finding) string {
 	case api.Clean:
 		return "It has tested clean since."
 	case api.Harmed:
-		return "It has failed a test since, so it is not repaired."
+		return "It failed its last test, so it is not repaired."
 	}
 	return map[api.Ending]string{
 		api.UnderTraffic: "The harm stopped while probes still crossed the link.",

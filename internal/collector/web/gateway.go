@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"dropsight/internal/api"
@@ -19,6 +20,14 @@ import (
 
 // maxForm bounds the body of a POST, in bytes.
 const maxForm = 16 << 10
+
+// A browser has six connections to the gateway for all of its tabs. While the collectors do not answer, reads must leave some for loading the page.
+const (
+	stallsAfter = time.Second
+	mostStalled = 3
+)
+
+var errStalled = errors.New("the collectors have yet to answer earlier requests")
 
 // Collectors is the part of client.Client that the gateway uses.
 type Collectors interface {
@@ -34,6 +43,7 @@ type Gateway struct {
 	collectors Collectors
 	session    Session
 	token      string
+	stalled    atomic.Int32 // reads
 }
 
 // NewGateway returns a gateway on l, which must be a loopback listener. role is that of the collectors' client.
@@ -41,7 +51,7 @@ func NewGateway(l net.Listener, collectors Collectors, role creds.Role) (*Gatewa
 	if address := l.Addr().String(); !loopback(address) {
 		return nil, errNotLoopback(address)
 	}
-	return &Gateway{l, collectors, Session{Operator: role.Can(creds.Operator), User: os.Getenv("USER")}, rand.Text()}, nil
+	return &Gateway{listener: l, collectors: collectors, session: Session{Operator: role.Can(creds.Operator), User: os.Getenv("USER")}, token: rand.Text()}, nil
 }
 
 // URL is the address to open. The token is in the fragment, which browsers do not send.
@@ -101,7 +111,12 @@ func (g *Gateway) forward(w http.ResponseWriter, r *http.Request) {
 		in = json.RawMessage(body)
 	}
 	var out []byte
-	err := g.collectors.Do(r.Context(), r.Method, r.URL.RequestURI(), in, &out)
+	var err error
+	if do := func(ctx context.Context) error { return g.collectors.Do(ctx, r.Method, r.URL.RequestURI(), in, &out) }; in == nil {
+		err = g.read(r.Context(), do)
+	} else {
+		err = do(r.Context())
+	}
 	switch refusal, refused := errors.AsType[*client.Refusal](err); {
 	case refused:
 		reply(w, refusal.Status, api.Error{Message: refusal.Message})
@@ -112,4 +127,28 @@ func (g *Gateway) forward(w http.ResponseWriter, r *http.Request) {
 	default:
 		reply(w, http.StatusOK, json.RawMessage(out))
 	}
+}
+
+// read gives up on a request that would be one too many to stall.
+func (g *Gateway) read(ctx context.Context, do func(context.Context) error) error {
+	if g.stalled.Load() >= mostStalled {
+		return errStalled
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { done <- do(ctx) }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(stallsAfter):
+	}
+	defer g.stalled.Add(-1)
+	if g.stalled.Add(1) <= mostStalled {
+		return <-done
+	}
+	if cancel(); <-done == nil { // it was answered just then
+		return nil
+	}
+	return errStalled
 }

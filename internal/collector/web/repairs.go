@@ -16,16 +16,21 @@ type Repairs map[string]*api.Finding
 
 // Note takes in a finding that has changed.
 func (r Repairs) Note(f *api.Finding) {
-	if delete(r, f.ID); f.State != api.Withdrawn && f.LinkFault() && f.Kind != api.Congestion && (f.Graded() == api.Critical || f.Ending == api.Drained) {
+	if delete(r, f.ID); f.State != api.Withdrawn && f.LinkFault() && f.Kind != api.Congestion && (f.Graded() == api.Critical || f.Ending == api.Drained || len(f.Verified) > 0) {
 		r[f.ID] = new(f.Brief())
 	}
 }
 
-// Unrepaired returns, newest first, each cable's latest fault if that has closed and either failed a test since, or is drained and has passed none.
+// Unrepaired returns, newest first, each cable's latest fault if that has closed and the cable either failed its last test, or is drained and has passed none.
 // watched says whether probes cross a link, and whether the topology has it.
 func (r Repairs) Unrepaired(watched func(api.Link) (crossed, known bool), now time.Time) (unrepaired []api.Finding) {
-	latest := map[api.Link]*api.Finding{}
+	latest, tests := map[api.Link]*api.Finding{}, map[api.Link][]api.Verification{}
 	for _, f := range r {
+		for _, v := range f.Verified {
+			for _, d := range v.Directions {
+				tests[d.Link] = append(tests[d.Link], v)
+			}
+		}
 		for _, l := range f.Links() {
 			if old := latest[l]; old == nil || newestFirst(f, old) < 0 {
 				latest[l], latest[l.Reverse()] = f, f
@@ -36,12 +41,18 @@ func (r Repairs) Unrepaired(watched func(api.Link) (crossed, known bool), now ti
 		if f.State != api.Closed || now.Sub(f.LastSeen) > RepairsFor {
 			continue
 		}
-		proof := f.Proof()
+		tested := *f // a test that failed may be with an earlier finding
+		tested.Verified = slices.Clone(f.Verified)
+		for _, l := range f.Links() {
+			tested.Verified = append(tested.Verified, tests[l]...)
+		}
+		slices.SortStableFunc(tested.Verified, func(a, b api.Verification) int { return a.At.Compare(b.At) })
+		proof, grave := tested.Proof(), f.Graded() == api.Critical || f.Ending == api.Drained
 		if proof != api.Clean && slices.ContainsFunc(f.Links(), func(l api.Link) bool {
 			crossed, known := watched(l)
-			return known && latest[l] == f && (!crossed || proof == api.Harmed || proof == "" && f.Ending == api.Drained)
+			return known && latest[l] == f && (grave && !crossed || proof == api.Harmed || proof == "" && f.Ending == api.Drained)
 		}) {
-			unrepaired = append(unrepaired, *f)
+			unrepaired = append(unrepaired, tested.Brief())
 		}
 	}
 	slices.SortFunc(unrepaired, func(a, b api.Finding) int { return newestFirst(&a, &b) })

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"net/url"
 	"slices"
 	"testing"
 	"time"
@@ -101,6 +102,9 @@ func TestWhichFaultsAreUnrepaired(t *testing.T) {
 		"clean before the harm":   {[]api.Finding{{ID: "x", Link: &a, Verified: tested(a, api.Clean, -1)}}, []string{"x"}},
 		"half a shortlist clean":  {[]api.Finding{{ID: "x", Suspects: []api.Link{a, b}, Verified: tested(b, api.Clean, 1)}}, []string{"x"}},
 		"failed a test":           {[]api.Finding{{ID: "x", Link: &b, Verified: tested(b, api.Harmed, 1)}}, []string{"x"}},
+		"failed while harmed":     {[]api.Finding{{ID: "x", Link: &b, Verified: slices.Concat(tested(b, api.Harmed, -2), tested(b, api.Untested, -1))}}, []string{"x"}},
+		"failed, harmed again":    {[]api.Finding{{ID: "x", Link: &b, Verified: tested(b, api.Harmed, -1)}, {ID: "y", Link: &b}}, []string{"y"}},
+		"a warning that failed":   {[]api.Finding{{ID: "x", Link: &b, Severity: api.Warning, Verified: tested(b, api.Harmed, 1)}}, []string{"x"}},
 		"left the topology":       {[]api.Finding{{ID: "x", Link: &gone, Ending: api.Drained}}, nil},
 		"a faint warning":         {[]api.Finding{{ID: "x", Link: &a, Severity: api.Warning}}, nil},
 	} {
@@ -116,5 +120,32 @@ func TestWhichFaultsAreUnrepaired(t *testing.T) {
 		if !slices.Equal(got, test.want) {
 			t.Errorf("%s: %q, want %q", name, got, test.want)
 		}
+	}
+}
+
+func TestALinkThatFailedATestWhileItsFaultWasOnIsNotGreen(t *testing.T) {
+	t.Parallel()
+	b, f := newBrowser(t), small(t, 1, api.Closed)
+	fault := &f.findings[0]
+	fault.Ending, fault.Acknowledged = api.UnderTraffic, &api.Acknowledgement{By: "Ines"}
+	fault.Verified = []api.Verification{testOf(*fault.Link, api.Harmed, fault.LastSeen.Add(-time.Second))}
+	b.open(f.serve(t, creds.Viewer).URL())
+	b.sees(".verdict.warn", "1 link is not repaired")
+	b.sees("[data-key='Not repaired'] [data-key=f0]", "last test: harmed")
+}
+
+func TestAFilteredListKnowsOfHarmSinceACleanTest(t *testing.T) {
+	t.Parallel()
+	b, f := newBrowser(t), small(t, 2, api.Closed)
+	old := &f.findings[0]
+	old.Started = time.Date(2024, 3, 1, 14, 2, 30, 0, time.UTC)
+	old.LastSeen, old.Verified, f.unlisted = old.Started, []api.Verification{testOf(*old.Link, api.Clean, old.Started.Add(time.Hour))}, true
+	f.between = func(url.Values) (any, error) {
+		return api.Between{Outcome: api.Harmed, Findings: []api.Relevant{{Finding: old.Brief(), Bearing: api.OnPath}}}, nil
+	}
+	b.open(f.serve(t, creds.Viewer).URL())
+	for route, card := range map[string]string{"history?until=2024-03-02T00:00": "History", "between?a=db4&b=web17": "Findings"} {
+		b.visit("#/" + route)
+		b.sees("[data-key="+card+"] [data-key=f0]", "harmed since a clean test")
 	}
 }

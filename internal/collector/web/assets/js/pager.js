@@ -2,6 +2,7 @@
 import { h, loaded, note } from './dom.js';
 import { pastTable } from './lists.js';
 import { latest, refresh } from './live.js';
+import { withLaterHarm } from './standing.js';
 
 const pageSize = 100;
 
@@ -32,7 +33,7 @@ export function pager() {
     if (query !== asked) [asked, cursors] = [query, []];
     const maxAge = filters.device || (filters.q && !filters.q.includes(':')) ? 30000 : 5000; // no index finds a host's traffic, or part of a name
     const reply = latest(`findings?${query}&limit=${pageSize + 1}${cursors.length ? `&before=${cursors.at(-1)}` : ''}`, maxAge);
-    list.show(reply, around, cursors);
+    list.show(reply, withLaterHarm(around, reply.value ?? []), cursors);
     return reply.value ?? [];
   }
   return { node: list.node, show };

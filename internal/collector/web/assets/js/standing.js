@@ -1,6 +1,7 @@
 // What has happened to a finding since: silences, tests, drains and later harm.
 import { tag } from './dom.js';
 import { isCable, isLinkFault, linksOf, outcomeTag, tone } from './finding.js';
+import { latest } from './live.js';
 
 const named = (f) => (f.link && !isCable(f) ? [f.link] : linksOf(f));
 
@@ -16,11 +17,24 @@ const gist = ({ id, link, suspects, state, last_seen: seen }) => ({ id, link, su
 
 // The part of the overview that says anything about other findings. It stays the same while only counts grow.
 export const surroundings = ({ silences, open, missed, unrepaired = [], ended }) => alongside({
-  silences: silences.map(({ device, port }) => ({ device, port })), unrepaired: unrepaired.map((f) => f.id), faults: [],
+  silences: silences.map(({ device, port }) => ({ device, port })), unrepaired: unrepaired.map((f) => f.id), faults: [], unchecked: [],
 }, [...open, ...missed, ...unrepaired, ...ended]);
 
 // Adds findings that the overview may be too recent to have.
 export const alongside = (around, findings) => ({ ...around, faults: [...around.faults, ...findings.filter(blames).map(gist)] });
+
+// Adds the findings that could have outdated the clean tests of some others, since a filtered list lacks them.
+// Until those of a cable have come, it is among the unchecked.
+export function withLaterHarm(around, findings) {
+  const [later, unchecked] = [[], []];
+  for (const test of findings.flatMap((f) => latestTests(f).filter((t) => t.outcome === 'clean' && cableTested(t) && !isOutdated(t, [f])))) {
+    const l = test.directions[0].link;
+    const { value } = latest(`findings?${new URLSearchParams({ q: `${l.from_device}:${l.from_port}`, since: test.at, limit: 20 })}`, 10000);
+    if (value) later.push(...value);
+    else unchecked.push(cableTested(test));
+  }
+  return { ...alongside(around, later), unchecked };
+}
 
 // As the collector decides it: a shortlist is silenced only if every link on it is.
 export function isSilenced(f, { silences }) {
@@ -35,19 +49,26 @@ export function isSilenced(f, { silences }) {
 export const isOutdated = (test, findings) => findings.some((f) => blames(f) && named(f).some((l) => cableOf(l) === cableTested(test)) &&
   (!f.last_seen || !isAfter(test.at, f.last_seen)));
 
-// What a finding's tests show now: 'clean', 'harmed', 'partly' if only some cables are clean, 'outdated' if harm followed a clean test,
-// 'untested', or undefined without any test.
-function proofOf(f, { faults }) {
-  const latest = new Map();
+// The latest test of each of a finding's cables. One that settled nothing does not replace one that did.
+function latestTests(f) {
+  const byCable = new Map();
+  const stands = (test) => test?.outcome === 'harmed' || isAfter(test?.at, f.last_seen);
   for (const test of f.verified ?? []) {
-    if (test.outcome !== 'untested' || !isAfter(latest.get(cableTested(test))?.at, f.last_seen)) latest.set(cableTested(test), test);
+    if (test.outcome !== 'untested' || !stands(byCable.get(cableTested(test)))) byCable.set(cableTested(test), test);
   }
-  const tests = [...latest.values()];
+  return [...byCable.values()];
+}
+
+// What a finding's tests show now: 'clean', 'harmed', 'partly' if only some cables are clean, 'outdated' if harm followed a clean test,
+// 'untested', or undefined without any test, or while it is not known whether a clean one still counts.
+function proofOf(f, { faults, unchecked }) {
+  const tests = latestTests(f);
   const clean = tests.filter((test) => test.outcome === 'clean');
   if (tests.some((test) => test.outcome === 'harmed')) return 'harmed';
   if (clean.some((test) => isOutdated(test, [f, ...faults.filter((other) => other.id !== f.id)]))) return 'outdated';
   if (!clean.length) return tests.length ? 'untested' : undefined;
-  return named(f).every((l) => latest.get(cableOf(l))?.outcome === 'clean') ? 'clean' : 'partly';
+  if (clean.some((test) => unchecked.includes(cableTested(test)))) return undefined;
+  return named(f).every((l) => clean.some((test) => cableTested(test) === cableOf(l))) ? 'clean' : 'partly';
 }
 
 export const testTag = (outcome, prefix = '') => outcomeTag(outcome, {

@@ -4,7 +4,7 @@ import { card, h, name, note, region, table, tag } from '../dom.js';
 import { harm, href, subject } from '../finding.js';
 import { count, minuteEnd, minuteStart, utc } from '../format.js';
 import { latest, refresh } from '../live.js';
-import { surroundings, tags } from '../standing.js';
+import { surroundings, tags, withLaterHarm } from '../standing.js';
 
 const outcomes = { clean: ['good', 'Clean'], harmed: ['loss', 'Harmed'] };
 
@@ -20,7 +20,7 @@ const unwatched = (list) => list.length > 0 && card('Not watched', 'Harm could h
 
 // An answer that could not be renewed is not shown: a late report may have changed it.
 function answer(asked, reply, problem, around) {
-  if (!asked) return false;
+  if (!asked) return note('Give two hosts, by name or address.');
   if (problem) return h('p', { class: 'notice', role: 'alert' }, `No answer: ${problem}`);
   if (!reply) return note('Loading…');
   const [tone, word] = outcomes[reply.outcome] ?? ['warn', 'Cannot say'];
@@ -57,7 +57,7 @@ export function betweenView(query) {
 
   function update({ overview }) {
     const { value, error } = path ? latest(path, 5000) : {};
-    result.show(path, value, error?.message, surroundings(overview));
+    result.show(path, value, error?.message, withLaterHarm(surroundings(overview), value?.findings ?? []));
   }
   return { node: h('div', { class: 'stack' }, card('Was it the network?', 'Every path between two hosts, either way. Without times, the last 5 minutes.', form), result.node), update };
 }

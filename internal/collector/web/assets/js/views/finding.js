@@ -12,7 +12,7 @@ import {
 } from '../finding.js';
 import { ago, count, duration, percent, plural, utc } from '../format.js';
 import { latest } from '../live.js';
-import { alongside, caveat, surroundings, tags } from '../standing.js';
+import { withLaterHarm, caveat, surroundings, tags } from '../standing.js';
 import { verifier } from '../verify.js';
 import { cable, silenceTargets } from './link.js';
 
@@ -76,25 +76,19 @@ const evidence = (f) => [
       (w) => [name(w.receiver), utc(w.first_loss, 3), utc(w.onset, 3), utc(w.onset_earliest, 3)], { key: (w) => w.receiver, limit: 20 })),
 ];
 
-// The findings that could have outdated a clean test.
-function laterOnItsLink(f) {
-  const l = f.verified?.findLast((test) => test.outcome === 'clean')?.directions?.[0]?.link;
-  const query = l && new URLSearchParams({ q: `${l.from_device}:${l.from_port}`, since: f.last_seen, limit: 20 });
-  return (l && latest(`findings?${query}`, 10000).value) || [];
-}
-
-export function findingView(_, id) {
-  const tests = verifier({ finding: decodeURIComponent(id) });
+export function findingView(_, escaped) {
+  const id = new URLSearchParams(`id=${escaped}`).get('id'); // which, unlike decodeURIComponent, takes a bad escape as it is
+  const tests = verifier({ finding: id });
   const [top, rest, picture] = [region((...args) => hero(...args, tests)), region(evidence), fabricPicture()];
   const problem = region((error) => error && h('p', { class: 'notice' }, error));
   const body = h('div', { class: 'stack', hidden: true }, top.node, tests.node, rest.node, picture.node);
 
   function update({ overview, session }) {
-    const { value: f, error } = latest(`findings/${id}`, 1500);
+    const { value: f, error } = latest(`findings/${encodeURIComponent(id)}`, 1500);
     problem.show(error && (error.status === 404 ? 'There is no such finding. It may be older than the collector keeps.' : `This finding could not be brought up to date: ${error.message}`));
     body.hidden = !f;
     if (!f) return;
-    const around = alongside(surroundings(overview), laterOnItsLink(f));
+    const around = withLaterHarm(surroundings(overview), [f]);
     top.show(f, around, session);
     tests.show(f.verified ?? [], [f, ...around.faults.filter((other) => other.id !== f.id)]);
     rest.show(f);

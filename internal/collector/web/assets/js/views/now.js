@@ -5,7 +5,7 @@ import { isCritical, remark } from '../finding.js';
 import { ago, count, percent, plural } from '../format.js';
 import { faultTable, pastTable, troubleTable } from '../lists.js';
 import { coverage } from '../live.js';
-import { surroundings } from '../standing.js';
+import { surroundings, withLaterHarm } from '../standing.js';
 import { troubleOf, verdict, warningsOf } from '../verdict.js';
 
 const figure = (value, label, href, tone) => h('a', { class: `figure ${tone ?? ''}`, href }, h('b', {}, value), label);
@@ -60,7 +60,7 @@ export function nowView() {
     waiting.show(left, around, critical.length + mild.length + 1, overview.unrepaired_count - unrepaired.length);
     picture.show([...critical, ...mild, ...left]);
     trouble.show(troubled.findings.slice(0, 6), around, troubled.total);
-    earlier.show(overview.ended, around);
+    earlier.show(overview.ended, withLaterHarm(around, overview.ended));
   }
   return { node: h('div', { class: 'stack' }, [head, notices, faults, warnings, waiting, picture, trouble, earlier].map((part) => part.node)), update };
 }
