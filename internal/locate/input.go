@@ -9,7 +9,9 @@ import (
 // Input is one call of a Locator, in a form that can be recorded. One of its fields is set.
 type Input struct {
 	Roster    *api.Roster      `cbor:",omitempty"`
+	Cabling   []byte           `cbor:",omitempty"`
 	Learnt    []byte           `cbor:",omitempty"`
+	Skip      api.Instant      `cbor:",omitempty"`
 	Report    *api.SavedReport `cbor:",omitempty"`
 	Heartbeat *Heard           `cbor:",omitempty"`
 	Expect    string           `cbor:",omitempty"`
@@ -47,8 +49,12 @@ func (l *Locator) Apply(in Input) []api.Finding {
 	switch {
 	case in.Roster != nil:
 		l.SetRoster(in.Roster)
+	case in.Cabling != nil:
+		l.Recable(DecodeCabling(in.Cabling))
 	case in.Learnt != nil:
 		l.Inherit(in.Learnt)
+	case in.Skip != 0:
+		l.Skip(in.Skip)
 	case in.Report != nil:
 		l.Report(in.Report)
 	case in.Heartbeat != nil:

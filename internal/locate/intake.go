@@ -28,6 +28,9 @@ func (l *Locator) report(r *api.SavedReport) {
 		l.findings.Reread(r.Seq)
 	}
 	l.publisher.Seq, l.publisher.Saved = r.Seq, r.Saved
+	if !l.listed(r.Agent) {
+		l.hosts.Retire(r.Agent)
+	}
 	l.hosts.Report(r)
 	if host, ok := l.host(r.Agent); ok {
 		l.meter.Tallies(host, r.Tallies, r.Saved)
@@ -77,7 +80,7 @@ func (l *Locator) warn(in *Heard, h *pool.Hit) {
 		return
 	}
 	l.receive(h, func(h *pool.Hit) {
-		if t, ok := l.fabric.Trace(h.Tuple, h.Path); ok {
+		if t, ok := l.fabric.Trace(h.Tuple, h.Path); ok && !l.superseded(t, h.At) {
 			h.Route, h.Earlier, h.Conflict = t.Route, t.Untraced(), t.Conflict != nil || t.Stranger.IsValid()
 		}
 		l.inTurn(func() {
@@ -143,6 +146,9 @@ func (l *Locator) survey(s *api.Survey) {
 func (l *Locator) trace(tuple api.Tuple, path *api.Path, calm bool) (route.Trace, bool) {
 	t, ok := l.fabric.Trace(tuple, path)
 	if ok && path != nil {
+		if l.superseded(t, path.At) {
+			return t, false
+		}
 		if calm && l.fabric.LearnDetour(t) {
 			l.lessons.detours = keepLatest(l.lessons.detours, api.Survey{Tuple: tuple, Path: *path}, keptDetours)
 			l.meter.Rerouted()
@@ -178,12 +184,16 @@ func (l *Locator) receive(h *pool.Hit, lay func(*pool.Hit)) {
 		l.confirm(warning, h)
 		return
 	}
-	lay(h)
+	if lay(h); h.Pending() && !h.Mapped() { // its report will be lodged
+		return
+	}
 	l.pools[i].Add(h)
 	l.lessons.harmed = true
 	l.recent.add(h)
 	l.count(h)
-	l.findings.Arrived(h)
+	if !l.findings.Arrived(h) {
+		l.pools[i].Remove(h)
+	}
 	l.racks.add(h)
 }
 
@@ -212,7 +222,7 @@ func (l *Locator) lay(h *pool.Hit) {
 	} else {
 		t, ok = l.trace(h.Tuple, h.Path, !h.Whole())
 	}
-	if !ok {
+	if !ok || l.superseded(t, h.At) || h.Whole() && l.recabled(t.Untraced(), h.At) { // routes may have moved before that trace
 		return
 	}
 	h.Route, h.Earlier, h.Conflict = t.Route, t.Untraced(), t.Conflict != nil && !h.Whole() || t.Stranger.IsValid()
@@ -229,7 +239,7 @@ func (l *Locator) lay(h *pool.Hit) {
 // remember adds what an earlier trace shows to a hit's routes.
 func (l *Locator) remember(h *pool.Hit) {
 	earlier, _ := l.fabric.Trace(h.Tuple, h.Before)
-	if earlier.Conflict != nil {
+	if earlier.Conflict != nil || l.superseded(earlier, h.Before.At) {
 		return
 	}
 	at, forks := l.fabric.Fork(earlier.Route, h.Route)

@@ -59,6 +59,8 @@ type Locator struct {
 	loop    *loop.Loop // nil until the first step
 	pools   []*weighing
 
+	listed     func(host string) bool
+	ages       ages
 	roll       rollCall
 	lessons    lessons
 	untallied  exposure.Untallied
@@ -78,6 +80,7 @@ type Locator struct {
 	first  uint64 // report
 	now    api.Instant
 	latest api.Instant // the fast lane's time
+	unread api.Instant // see Skip
 	began  api.Instant // it has every hit since then
 	tidied api.Instant
 }
@@ -86,6 +89,12 @@ type Locator struct {
 // Without a topology, t is nil or flat, and findings give only five-tuples and hops.
 func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
 	l := &Locator{options: o.resolved(), unanswered: newUnanswered(), stuck: stuckBits{}}
+	l.listed = func(host string) (listed bool) {
+		if listed = t == nil; !listed {
+			_, listed = t.Named(host)
+		}
+		return listed
+	}
 	if t != nil && !flat(t) {
 		l.fabric = route.New(t)
 		l.meter, l.surveys, l.hosts.Mates = exposure.New(l.fabric), survey.NewBook(l.fabric), l.fabric.Mates
@@ -100,7 +109,7 @@ func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
 		l.findings.Numbering = numbering(l.fabric)
 	}
 	for _, f := range known {
-		l.restore(t, &f)
+		l.restore(&f)
 	}
 	return l
 }
@@ -111,18 +120,14 @@ func flat(t *topology.Topology) bool {
 	return len(switches) == 1 && len(switches[0].Addrs) == 0
 }
 
-func (l *Locator) restore(t *topology.Topology, f *api.Finding) {
+func (l *Locator) restore(f *api.Finding) {
 	switch {
 	case f.Cause == api.StaleTopology:
 		l.traces.restore(f)
 	case f.Host == "" || f.Link != nil:
 		l.findings.Restore(f)
 	case f.State != api.Withdrawn:
-		l.hosts.Restore(f)
-		if t == nil {
-			return
-		}
-		if _, listed := t.Named(f.Host); !listed {
+		if l.hosts.Restore(f); !l.listed(f.Host) {
 			l.hosts.Retire(f.Host)
 		}
 	}
@@ -229,6 +234,7 @@ func (l *Locator) tidy() {
 	maps.DeleteFunc(l.retraces, func(_ api.Tuple, r *retrace) bool { return l.now.Sub(r.path.At) > pool.Horizon })
 	l.overhear()
 	l.meter.Weigh(l.now)
+	l.findings.Watch(l.now, l.hosts.Period())
 	l.pause()
 	l.traces.review(l.now)
 	for _, w := range l.pools {

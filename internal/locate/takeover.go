@@ -48,6 +48,10 @@ func (r *rollCall) over(began, now api.Instant) bool {
 	return r.done
 }
 
+// Skip tells a new Locator when the last report that it will not be given was saved. It cannot judge the unanswered visits
+// up to then, since a peer may have said there that only the acknowledgements were lost.
+func (l *Locator) Skip(saved api.Instant) { l.unread = saved }
+
 // reweigh has all hits weighed once more, with the surveys and tallies that have come since the roll call.
 func (l *Locator) reweigh() {
 	if l.roll.again == 0 || l.now < l.roll.again {

@@ -79,7 +79,7 @@ func (l *Locator) judgeUnanswered() {
 	u.judged = l.now
 	u.waiting = slices.DeleteFunc(u.waiting, func(v visit) bool {
 		peer, ok := l.fabric.End(v.Tuple.Dst)
-		if !ok {
+		if !ok || v.during().Until < l.unread.Add(interval.Grain) {
 			return true
 		}
 		asking := interval.Of(v.At, v.during().Until.Add(api.HeardWithin))

@@ -15,15 +15,18 @@ const (
 
 	// These notes hold the Locator's Settled and Learnt.
 	settledNote, learntNote = "collector/settled", "collector/learnt"
+	cablingNote             = "collector/cabling"
 )
 
 // handover is what a new locator starts from.
 type handover struct {
-	known  []api.Finding
-	learnt []byte
+	known   []api.Finding
+	learnt  []byte
+	cabling locate.Cabling
 	// It reads the reports that follow after. Those up to located were weighed before, and last is the newest.
 	after, located, last uint64
-	settled              uint64 // as its predecessor had it
+	skipped              api.Instant // when the report after was saved, if it is still kept
+	settled              uint64      // as its predecessor had it
 }
 
 func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
@@ -36,6 +39,7 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 		return h, err
 	}
 	h.located, h.last, h.learnt = totals.Located, totals.Seq, store.Note(tx, learntNote)
+	h.cabling = locate.DecodeCabling(store.Note(tx, cablingNote))
 	for i := range h.known {
 		h.known[i].Checkpoint = store.Checkpoint(tx, h.known[i].ID)
 	}
@@ -53,5 +57,8 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 		tail = max(tail, counted)
 	}
 	h.after = min(max(tail, needed), h.located) // no report is passed over that has not been weighed
+	if last, _, err := store.Reports(tx, store.ReportQuery{After: max(h.after, 1) - 1, Limit: 1}); err == nil && len(last) > 0 && last[0].Seq == h.after {
+		h.skipped = last[0].Saved
+	}
 	return h, nil
 }

@@ -166,6 +166,13 @@ func (q *session) open() error {
 	if err != nil {
 		return err
 	}
+	cabling, changed := h.cabling.After(q.scope.Topology, q.Timeline.Now())
+	note := cabling.Encode()
+	if changed { // it is saved before anything is judged by it
+		if err := q.Change(store.Change{Notes: map[string][]byte{cablingNote: note}}); err != nil {
+			return err
+		}
+	}
 	t, options := q.scope.Topology, locate.Options{Critical: q.CriticalLoss, MTU: q.scope.Plan.Options.MTU, Port: q.scope.Plan.Options.Port}
 	if q.seq, q.located, q.settled = max(h.after, q.floor), h.located, h.settled; q.plain {
 		t = nil
@@ -174,6 +181,8 @@ func (q *session) open() error {
 		options.Tired = func() bool { return q.current && clock.Mono()-q.stepping > longestStep }
 	}
 	q.locator = locate.New(t, options, h.known)
+	q.apply(locate.Input{Cabling: note})
+	q.apply(locate.Input{Skip: h.skipped})
 	q.follow(q.scope)
 	if !q.afresh {
 		q.apply(locate.Input{Learnt: h.learnt})

@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/locate"
 	"dropsight/internal/locate/loop"
 	"dropsight/internal/plan"
+	"dropsight/internal/topology"
 )
 
 const (
@@ -32,7 +33,9 @@ type collector struct {
 	seq               uint64
 	log               []*api.SavedReport // the latest, for the next leader
 	learnt            []byte             // likewise
-	busyUntil         time.Duration      // when the locator has done all that it was given
+	skipped           api.Instant        // when the last report before the log was saved
+	cabling           locate.Cabling
+	busyUntil         time.Duration // when the locator has done all that it was given
 	stepped, nextStep time.Duration
 	stepping          time.Time // when the last step really began
 	pauses            random
@@ -72,6 +75,8 @@ func (f *Fleet) Failover() {
 		l.Close()
 	}
 	f.locator = locate.New(cmp.Or(f.cfg.Believed, f.cfg.Topology), locate.Options{Threshold: f.cfg.Threshold, Tired: f.tired}, f.Findings())
+	f.Locator().Recable(f.cabling)
+	f.Locator().Skip(f.skipped)
 	f.Locator().SetRoster(new(f.Plan().Roster()))
 	f.Locator().Inherit(f.learnt)
 	for _, r := range f.log {
@@ -82,6 +87,14 @@ func (f *Fleet) Failover() {
 			f.Locator().Expect(a.name)
 		}
 	}
+}
+
+// Load gives the collector another topology, with the same hosts. The fabric stays as it is.
+func (f *Fleet) Load(t *topology.Topology) {
+	f.cabling, _ = f.cabling.After(cmp.Or(f.cfg.Believed, f.cfg.Topology), f.now)
+	f.cabling, _ = f.cabling.After(t, f.now)
+	f.cfg.Believed = t
+	f.Failover()
 }
 
 func (f *Fleet) takeHeartbeat(name string, hb *api.Heartbeat) {
@@ -116,6 +129,7 @@ func (f *Fleet) save(r api.Report) {
 	f.cost.Reports++
 	saved := &api.SavedReport{Report: r, Seq: f.seq, Saved: f.now}
 	for len(f.log) > 0 && (len(f.log) >= maxLog || f.now.Sub(f.log[0].Saved) > locate.Replay) {
+		f.skipped = f.log[0].Saved
 		f.log[0], f.log = nil, f.log[1:]
 	}
 	f.log = append(f.log, saved)

@@ -40,7 +40,6 @@ type Meter struct {
 	trainLength float64 // the fleet's mean
 	tallied     bool    // some agent sends tallies
 	began       api.Instant
-	probing     interval.Interval // the latest time in which some host was always sending
 
 	slots     map[int64]*slot
 	lastSlot  *slot
@@ -193,22 +192,7 @@ func (m *Meter) takeSpans(e *end, sent, heard spans) {
 			m.began = s[0].From
 		}
 	}
-	for _, s := range sent {
-		if s.rate == 0 || s.Until <= m.probing.Until {
-			continue
-		}
-		if s.From.Sub(m.probing.Until) > reportLag {
-			m.probing.From = s.From
-		}
-		m.probing.Until = s.Until
-	}
 	m.fill(e, sent, heard)
-}
-
-// Probing returns the latest time in which the fleet sent without a break. It ends when the fleet is paused.
-// It is not known until some host has told of its traffic.
-func (m *Meter) Probing() (v interval.Interval, known bool) {
-	return m.probing, m.tallied || m.began != 0
 }
 
 // fill sets an end's spans, measured or inferred.

@@ -126,6 +126,8 @@ func (t *Tracker) resume(f *finding, data []byte) {
 	if c.Numbering == t.Numbering {
 		f.place = place{form: c.Form, sites: c.Sites, links: c.Links, why: c.Why}
 		f.vetting.tested, f.testedRate = c.Tested, c.TestedRate
+	} else {
+		f.sealed = f.state == api.Closed
 	}
 	f.sustained, f.perTrain, f.perSecond, f.usual, f.n, f.probes = c.Sustained, c.PerTrain, c.PerSecond, c.Usual, c.N, c.Probes
 	f.during, f.at, f.surge, f.firstEnd, f.past.whole, f.recalled = c.During, c.At, c.Surge, c.FirstEnd, c.Whole, c.Recalled

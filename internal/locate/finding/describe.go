@@ -26,6 +26,8 @@ func (t *Tracker) describe(f *finding, state api.State, p *Publisher) *api.Findi
 	total, was := f.recount(), f.shown
 	if state == api.Withdrawn {
 		return withdrawn(f, p)
+	} else if f.displaced {
+		return describeDisplaced(f, state, p)
 	}
 	out := p.Publish(&f.Record, state, interval.Of(t.began(f), total.during.Until), fmt.Sprint(f.kind, f.links))
 	out.Kind, out.Severity = f.kind, api.Warning

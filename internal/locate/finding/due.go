@@ -25,6 +25,12 @@ func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 		if n := len(f.departed); n > 0 && f.departed[n-1].old(p.Saved) {
 			f.trimDeparted(p.Saved)
 		}
+		if f.displaced {
+			if state := t.stateOf(f, p); p.Due(&f.Record, state) {
+				publish(f, state)
+			}
+			continue
+		}
 		t.await(f, p.Now)
 		if f.early && !t.testedLate(f) {
 			t.conclude(f, p.Now)

@@ -5,34 +5,124 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/exposure"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
 
-// watched reports whether the fleet has probed for long enough since an open finding's last hit to close it. A pause ends no fault.
+// No news is not good news. An open finding closes only once its place has been watched for long enough without harm,
+// and until then any later harm there is more of the same fault.
+
+// A vigil is the watch on an open finding's place since its last harm.
+// It counts only time that is vouched for as it passes. A backlog's tallies would come before its hits are weighed.
+type vigil struct {
+	after    api.Instant // that harm
+	watched  time.Duration
+	trains   float64
+	bypassed bool        // in the latest of that time
+	since    api.Instant // when the latest unbroken watch began, or 0
+	blind    api.Instant // the latest moment at which nothing could be said, whatever harm has come since
+}
+
+// Watch goes on with the vigils. Call it about once a second. Heartbeats come every period.
+func (t *Tracker) Watch(now api.Instant, period time.Duration) {
+	const longest = 2 * time.Second
+	until := now.Add(-reportLag - period)
+	v := interval.Of(max(t.watchedUntil, until.Add(-longest)), until)
+	if v.Length() <= 0 {
+		return
+	}
+	stalled := t.watchedUntil < v.From
+	t.watchedUntil = until
+	for _, f := range t.all {
+		if f.state != api.Open || f.displaced {
+			continue
+		}
+		w := &f.vigil
+		if last := f.recount().during.Until; last > w.after {
+			*w = vigil{after: last, blind: w.blind}
+		}
+		if stalled {
+			w.blind = now
+		}
+		if v.From < w.after {
+			continue
+		}
+		sight := t.sight(f, v)
+		if sight == (exposure.Sight{}) {
+			w.since, w.blind = 0, now
+			continue
+		}
+		if w.since == 0 {
+			w.since = v.From
+		}
+		w.watched, w.trains, w.bypassed = w.watched+v.Length(), w.trains+sight.Trains, sight.Bypassed
+	}
+}
+
+// sight says what is known of a finding's place during v. Of a list, that is nothing unless all of the likeliest were watched.
+func (t *Tracker) sight(f *finding, v interval.Interval) (first exposure.Sight) {
+	const likeliest = 4
+	if f.form != oneLink && f.form != oneCable && !t.pairWatched(f.shown.Tuples, v) { // it may pick its victims
+		return exposure.Sight{}
+	}
+	if len(f.sites) == 0 {
+		return t.Meter.Watch(route.Site{Kind: route.Everywhere}, v)
+	}
+	for _, s := range slices.Backward(f.sites[:min(len(f.sites), likeliest)]) {
+		if first = t.Meter.Watch(s, v); first == (exposure.Sight{}) {
+			break
+		}
+	}
+	return first
+}
+
+// pairWatched reports whether the hosts of some five-tuple probed during v, or the topology has none of them.
+func (t *Tracker) pairWatched(tuples []api.Tuple, v interval.Interval) bool {
+	listed := false
+	for _, tuple := range tuples {
+		src, hasSrc := t.Fabric.End(tuple.Src)
+		dst, hasDst := t.Fabric.End(tuple.Dst)
+		if listed = listed || hasSrc && hasDst; hasSrc && hasDst && t.Meter.Heard(src, dst, v) {
+			return true
+		}
+	}
+	return !listed
+}
+
+// watched reports whether an open finding's fault would have shown again by now, had it gone on.
 func (t *Tracker) watched(f *finding) bool {
-	if t.Meter == nil || f.state != api.Open {
+	const convincing = 7 // hits that did not come
+	if t.Meter == nil || f.state != api.Open || f.displaced || !t.Meter.Measures() {
 		return true
 	}
-	since, known := t.Meter.Probing()
-	since.From = max(since.From, f.total.during.Until)
-	return !known || since.Length() > CloseAfter/2
+	w := &f.vigil
+	spared := w.bypassed || f.perTrain == 0 || w.trains*f.perTrain >= min(convincing, float64(f.total.trains)/2)
+	return w.after >= f.total.during.Until && w.watched >= CloseAfter/2 && (spared || w.watched > f.reopenWithin())
+}
+
+// span returns the time in which harm is more of a finding's fault: that of its hits, and of any since in which its place was not watched, widened by d.
+func (f *finding) span(d time.Duration) interval.Interval {
+	v := f.recount().during
+	v.Until = max(v.Until, f.vigil.blind)
+	return v.Widen(d)
 }
 
 // ending says whether probes went on crossing a finding's link after its harm stopped. It is empty unless that was measured.
 func (t *Tracker) ending(f *finding) api.Ending {
 	last := f.total.during.Until
-	if was := f.shown; was != nil && was.Ending == api.Drained && last.Sub(was.Until) < time.Second {
-		return api.Drained // traffic that returns after a drain does not change why the harm stopped
+	if was := f.shown; was != nil && was.Ending != "" && last.Sub(was.Until) < time.Second {
+		return was.Ending // what comes later does not change why the harm stopped
 	}
 	if f.form != oneLink && f.form != oneCable {
 		return ""
 	}
 	// The losses just before a host stops are never reported, so what crossed the link then shows nothing.
-	probing, _ := t.Meter.Probing()
-	l, after := f.links[0], max(last.Add(reportLag), probing.From)
-	carried := func() bool { return t.Meter.ConfirmedDuring(interval.Of(after, after.Add(CloseAfter/2))).Link(l) > 0 }
+	l, after := f.links[0], max(last.Add(reportLag), f.vigil.since)
+	carried := func() bool {
+		return t.Meter.Watch(route.LinkSite(l), interval.Of(after, after.Add(CloseAfter/2))).Trains > 0
+	}
 	crossed := func(l topology.LinkID) bool { return t.Meter.LastCrossed(l) > after }
 	switch {
 	case t.Fabric.HostLink(l):

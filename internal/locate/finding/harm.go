@@ -31,7 +31,7 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 			}
 		}
 	}
-	lately := func(f *finding) bool { return now.Sub(f.total.during.Until) < f.reopenWithin() }
+	lately := func(f *finding) bool { return now < f.span(f.reopenWithin()).Until }
 	// The search may have proposed the place for another fault's hits, for which this test does not speak.
 	f := t.latest(api.Loss, func(f *finding) bool { return f.equal(&p) && lately(f) && (t.stands(f) || f.resembles(proof.Hits)) })
 	if owner, _ := t.formerOwner(proof.Hits); f == nil && owner != nil && owner.form == shortlist && !t.pinned(&owner.place) && owner.has(proof.Link) && owner.resembles(proof.Hits) {

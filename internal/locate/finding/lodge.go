@@ -36,7 +36,7 @@ func (t *Tracker) lodgeLoose(now api.Instant) {
 		if h.Owner == 0 && !h.Removed() && (!h.Mapped() || waited >= lodgeAfter && (!t.Unweighed(h) || waited >= lodgeBy)) {
 			t.lodge(h, now)
 		}
-		return h.Owner != 0 || h.Removed()
+		return h.Owner != 0 || h.Removed() || h.Counted
 	})
 }
 
@@ -56,7 +56,9 @@ func (t *Tracker) lodging(h *pool.Hit) *finding {
 
 func (t *Tracker) lodge(h *pool.Hit, now api.Instant) {
 	if !h.Mapped() {
-		t.give(h, t.unlocated(h, "No topology accounts for them, so only their five-tuples and hops are known.", now))
+		if !t.countFormer(h) {
+			t.give(h, t.unlocated(h, "No topology accounts for them, so only their five-tuples and hops are known.", now))
+		}
 		return
 	}
 	f := t.lodging(h)
@@ -103,8 +105,8 @@ func (f *finding) sameBit(h *pool.Hit) bool {
 func (t *Tracker) unlocated(h *pool.Hit, why string, now api.Instant) *finding {
 	for _, f := range slices.Backward(t.all) {
 		// The total may be stale, so the last hit counts too: counting for each hit would take too long.
-		near := f.total.during.Widen(CloseAfter).Meets(h.During()) || len(f.hits) > 0 && f.hits[len(f.hits)-1].During().Widen(CloseAfter).Meets(h.During())
-		if f.kind == h.Kind && f.form == unlocated && f.state != api.Withdrawn && near {
+		near := f.total.during.Join(interval.At(max(f.total.during.Until, f.vigil.blind))).Widen(CloseAfter).Meets(h.During()) || len(f.hits) > 0 && f.hits[len(f.hits)-1].During().Widen(CloseAfter).Meets(h.During())
+		if f.kind == h.Kind && f.form == unlocated && !f.displaced && f.state != api.Withdrawn && near {
 			return f
 		}
 	}

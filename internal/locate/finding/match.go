@@ -15,7 +15,7 @@ import (
 // listing returns the finding of the same time that names or lists a verdict's site.
 func (t *Tracker) listing(kind api.Kind, v *infer.Verdict) *finding {
 	return t.latest(kind, func(f *finding) bool {
-		return slices.Contains(f.sites, v.Site) && f.total.during.Widen(ReopenWithin).Meets(v.Hull())
+		return slices.Contains(f.sites, v.Site) && f.span(ReopenWithin).Meets(v.Hull())
 	})
 }
 
@@ -23,7 +23,7 @@ func (t *Tracker) listing(kind api.Kind, v *infer.Verdict) *finding {
 func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled map[*finding]bool, since api.Instant) *finding {
 	during := interval.Of(hits[0].At, hits[len(hits)-1].At)
 	if f := t.latest(kind, func(f *finding) bool {
-		return (f.same(&p) || t.stands(f) && f.equal(&p)) && f.recount().during.Widen(f.reopenWithin()).Meets(during)
+		return (f.same(&p) || t.stands(f) && f.equal(&p)) && f.span(f.reopenWithin()).Meets(during)
 	}); f != nil {
 		if !slices.Contains(f.sites, p.sites[0]) {
 			f.sites = append(f.sites, p.sites[0])
@@ -62,7 +62,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 			(p.within(&f.place) || f.within(&p)) && f.resembles(hits)
 		// Twins that stand are as good as named, so a longer list is more of theirs only if they head it.
 		similar = similar && (f.named() || !t.stands(f) || slices.Contains(f.sites, p.sites[0]))
-		return similar && (!p.named() || p.form == oneCable) && f.recount().during.Widen(CloseAfter+reportLag).Meets(during)
+		return similar && (!p.named() || p.form == oneCable) && f.span(CloseAfter+reportLag).Meets(during)
 	}); f != nil {
 		if p.named() {
 			f.move(p)
@@ -75,7 +75,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 // latest returns the last finding of a kind that matches, and still counts.
 func (t *Tracker) latest(kind api.Kind, match func(*finding) bool) *finding {
 	for _, f := range slices.Backward(t.all) {
-		if f.kind == kind && f.state != api.Withdrawn && !f.empty() && match(f) {
+		if f.kind == kind && f.state != api.Withdrawn && !f.displaced && !f.empty() && match(f) {
 			return f
 		}
 	}

@@ -44,6 +44,10 @@ func (t *Tracker) Restore(saved *api.Finding) {
 	if t.resume(f, saved.Checkpoint); f.unlisted {
 		t.unlisted = append(t.unlisted, f)
 	}
+	if f.displaced = t.displaces(saved); f.displaced {
+		f.place, f.sealed = place{}, true
+		return
+	}
 	f.tested = interval.Of(saved.From, saved.Until)
 	f.vetting = vetting{proposed: f.place, public: t.placeIn(saved), tested: f.vetting.tested}
 	if f.within(&f.vetting.public) && f.vetting.public.within(&f.place) {
@@ -54,7 +58,9 @@ func (t *Tracker) Restore(saved *api.Finding) {
 // Resume is called before anything is weighed. A shortlist gets as long to be narrowed as if it were new.
 func (t *Tracker) Resume(now api.Instant) {
 	for _, f := range t.all {
-		f.since = now
+		if f.since = now; f.state == api.Open && !f.displaced {
+			f.vigil.blind = now
+		}
 	}
 }
 
@@ -101,7 +107,7 @@ func (t *Tracker) reclaim(h *pool.Hit) bool {
 	switch {
 	case f == nil:
 		return false
-	case len(f.links) > 0 && !h.Mapped(): // the topology has lost one of its hosts since
+	case f.sealed, len(f.links) > 0 && !h.Mapped(): // a load has changed its way since
 		h.Counted = true
 	default:
 		changed, unsent := f.Changed, f.unsent

@@ -57,6 +57,8 @@ type Tracker struct {
 	trials     []*trial
 	testLosses []*pool.Hit // in order of arrival
 	measured   measured
+
+	watchedUntil api.Instant // by the vigils
 }
 
 // A finding is made of the hits that it owns. While those are in their pool, a later verdict may move them to another.
@@ -82,6 +84,9 @@ type finding struct {
 	estimate
 	grade
 	vetting    vetting
+	vigil      vigil
+	displaced  bool              // see displaces
+	sealed     bool              // its hits are not weighed again, since a load has come after it
 	early      bool              // it is harm
 	tested     interval.Interval // when it lost probes, as far as tests know
 	warnings   []*pool.Hit       // that led to its test
@@ -228,14 +233,15 @@ func (t *Tracker) faint(f *finding) bool {
 	return !f.critical && (f.perProbe < t.Critical || f.congested)
 }
 
-// Arrived is called for each hit that is new to its pool.
-func (t *Tracker) Arrived(h *pool.Hit) {
+// Arrived is called for each hit that is new to its pool. It reports false if the hit is settled, and must leave that again.
+func (t *Tracker) Arrived(h *pool.Hit) bool {
 	if h.Pending() || t.reclaim(h) {
-		return
+		return !h.Counted
 	}
 	if h.Counted = h.Kind == api.Corruption && h.Seq <= t.flipsThrough; !h.Counted && (h.Kind == api.Corruption || !h.Mapped()) {
 		t.loose = append(t.loose, h)
 	}
+	return true
 }
 
 // crosses returns the chance that a route crosses the likeliest of a place's links.

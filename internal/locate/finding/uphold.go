@@ -62,7 +62,7 @@ func (t *Tracker) findingOfOutage(o *outage, at *place, hits []*pool.Hit, now ap
 		// An earlier inquiry may have left more rivals, or fewer.
 		narrower := t.ofOutage(f) && f.total.during.Widen(CloseAfter).Meets(during) && (f.form == shortlist || at.form == shortlist) &&
 			(slices.ContainsFunc(f.sites, o.at) || at.within(&f.place))
-		return (f.same(at) || f.equal(at) || narrower) && f.total.hole() && f.total.during.Widen(f.reopenWithin()).Meets(during)
+		return (f.same(at) || f.equal(at) || narrower) && f.total.hole() && f.span(f.reopenWithin()).Meets(during)
 	}); f != nil {
 		return f
 	}

@@ -1,0 +1,96 @@
+package locate_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate"
+	"dropsight/internal/topology"
+)
+
+// recabled returns the topology with a link's cable on a spare port, or without it.
+func (r rig) recabled(l topology.LinkID, remove bool) *topology.Topology {
+	link, rows := r.topo.API(l), strings.Split(string(r.topo.CSV()), "\n")
+	for i, row := range rows {
+		own, far := link.FromDevice+",switch,"+link.FromPort+",", ","+link.FromDevice+","+link.FromPort
+		switch {
+		case !strings.HasPrefix(row, own) && !strings.HasSuffix(row, far):
+		case remove:
+			rows[i] = ""
+		case strings.HasPrefix(row, own):
+			rows[i] = link.FromDevice + ",switch,spare," + row[len(own):]
+		default:
+			rows[i] = strings.TrimSuffix(row, link.FromPort) + "spare"
+		}
+	}
+	t := parse(r, strings.Join(rows, "\n"))
+	if _, still := t.Find(link); still {
+		r.Fatalf("%s is still there", link)
+	}
+	return t
+}
+
+func TestALoadChangesNoFindingsPlace(t *testing.T) {
+	repair := func(loadAt time.Duration, remove bool) func(r rig) {
+		return func(r rig) {
+			fault := r.drop(tiers[2], 5*sec, 6*sec, 0.003)
+			r.LinkDown(fault.Link, 11*sec, 0, time.Hour, true)
+			r.At(loadAt, func() { r.Load(r.recabled(fault.Link, remove)) })
+			r.At(loadAt+5*sec, r.Failover)
+			r.run(loadAt + 20*sec)
+			r.blamesOnly(fault.Link)
+			if f := r.count(1)[0]; f.Link == nil || f.State != api.Closed || f.Kind != api.Loss || f.Harmed > fault.Probes || f.Harmed < fault.Probes*9/10 {
+				r.Errorf("it is %s with %d of %d probes:%s", f.State, f.Harmed, fault.Probes, r.summary())
+			}
+		}
+	}
+	eachCase(t, on(t, narrow), map[string]func(r rig){
+		"moved later":     repair(30*sec, false),
+		"moved at once":   repair(11*sec, false),
+		"removed later":   repair(30*sec, true),
+		"removed at once": repair(11*sec, true),
+		"a fault elsewhere is still named": func(r rig) {
+			fault := r.drop(tiers[0], 10*sec, 2*sec, 2*floor)
+			r.At(11*sec, func() { r.Load(r.recabled(r.link(tiers[4]), false)) })
+			r.run(30 * sec)
+			r.exactly(deadline, fault)
+		},
+		"late reports blame no new port": func(r rig) {
+			fault := r.drop(tiers[2], 5*sec, 4*sec, 0.003)
+			r.At(sec, func() { r.cutOffAll(20 * sec) })
+			r.At(15*sec, func() { r.Load(r.recabled(fault.Link, false)) })
+			r.run(35 * sec)
+			r.blamesOnly(fault.Link)
+			if r.fabricFindings() != 1 {
+				r.Errorf("want one:%s", r.summary())
+			}
+		},
+	})
+}
+
+func TestARenamedHostIsNotMissed(t *testing.T) {
+	d := newDesk(t, build(t, narrow))
+	d.report(victim, api.Report{})
+	d.topo = parse(t, strings.ReplaceAll(string(d.topo.CSV()), victim, "renamed"))
+	d.beats["renamed"] = d.beats[victim]
+	delete(d.beats, victim)
+	d.failover()
+	d.wait(30 * sec)
+	d.expect()
+}
+
+func TestCablingIsStoredWhole(t *testing.T) {
+	r := newRig(t, on(t, narrow))
+	first, _ := locate.Cabling{}.After(r.topo, at(0))
+	second, changed := first.After(r.recabled(r.link(tiers[2]), true), at(sec))
+	if !changed || !maps.Equal(locate.DecodeCabling(second.Encode()), second) {
+		t.Errorf("changed: %v, and it is read back as %v", changed, locate.DecodeCabling(second.Encode()))
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(first)), func(p locate.Part) bool { return p.Since != 0 }) {
+		t.Error("the first topology has not always held")
+	}
+}
