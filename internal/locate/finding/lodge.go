@@ -159,8 +159,8 @@ func (t *Tracker) LodgePairs(hits []*pool.Hit, now api.Instant) {
 func (t *Tracker) outageOf(hits []*pool.Hit) *finding {
 	first, last := hits[0], hits[len(hits)-1].During().Until
 	return t.latest(first.Kind, func(f *finding) bool {
-		return f.form >= shortlist && f.total.hole() && f.total.during.Widen(time.Second).Holds(first.At) &&
-			last.Sub(cmp.Or(f.upheld, f.total.during.Until)) < converged && t.crosses(&f.place, first.Route.Untraced()) > 0
+		return f.form >= shortlist && f.total.hole() && f.span(time.Second).Holds(first.At) &&
+			last.Sub(max(cmp.Or(f.upheld, f.total.during.Until), f.vigil.blind)) < converged && t.crosses(&f.place, first.Route.Untraced()) > 0
 	})
 }
 

@@ -59,8 +59,8 @@ func (t *Tracker) ofOutage(f *finding) bool {
 func (t *Tracker) findingOfOutage(o *outage, at *place, hits []*pool.Hit, now api.Instant) *finding {
 	during := interval.Of(hits[0].At, hits[len(hits)-1].At)
 	if f := t.latest(api.Loss, func(f *finding) bool {
-		// An earlier inquiry may have left more rivals, or fewer.
-		narrower := t.ofOutage(f) && f.total.during.Widen(CloseAfter).Meets(during) && (f.form == shortlist || at.form == shortlist) &&
+		// An earlier inquiry may have left more rivals, or fewer. That of a former leader has left only its finding.
+		narrower := (t.ofOutage(f) || f.through != 0 && t.stands(f)) && f.span(CloseAfter).Meets(during) && (f.form == shortlist || at.form == shortlist) &&
 			(slices.ContainsFunc(f.sites, o.at) || at.within(&f.place))
 		return (f.same(at) || f.equal(at) || narrower) && f.total.hole() && f.span(f.reopenWithin()).Meets(during)
 	}); f != nil {
