@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,7 @@ func runBetween(ctx context.Context, cmd *cli.Command) (api.Outcome, error) {
 		fmt.Fprintln(cmd.ErrWriter, "dropsight: waiting for any findings of the span's last seconds")
 	}
 	for deadline := clock.Mono() + betweenWait; unsettled() && clock.Mono() < deadline && clock.Sleep(ctx, time.Second/2); {
-		answer, err = ask(since, answer.Until)
+		answer, err = ask(since, cmp.Or(until, answer.Until)) // an answer ends at the present, though the span may not
 	}
 	return answer.Outcome, show(cmd, &answer, err, render.Between)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +40,22 @@ func TestBetweenExitsAsVerifyDoesAndWaitsForARecentSpan(t *testing.T) {
 		if exit, out := exitOf(t, "between "+args); exit != want.exit || !strings.Contains(out, want.says) {
 			t.Errorf("between %s: exit %d, want %d: %s", args, exit, want.exit, out)
 		}
+	}
+}
+
+func TestBetweenKeepsTheEndOfASpanThatHasNotEnded(t *testing.T) {
+	fleet := clienttest.NewFleet(t)
+	t.Setenv("DROPSIGHT_CREDENTIALS", fleet.Path(creds.Viewer))
+	var asked atomic.Int32
+	t.Setenv("DROPSIGHT_COLLECTORS", fleet.Serve(func(w http.ResponseWriter, r *http.Request) {
+		answer := api.Between{Outcome: api.Clean, Until: time.Now()}
+		if until, _ := time.Parse(time.RFC3339, r.URL.Query().Get("until")); until.After(answer.Until) {
+			answer.Outcome, answer.Pending = api.CannotSay, asked.Add(1) == 1
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	if exit, out := exitOf(t, "between a b --until "+time.Now().Add(time.Hour).Format(time.RFC3339)); exit != exitUntested {
+		t.Errorf("exit %d: %s", exit, out)
 	}
 }
 

@@ -132,7 +132,10 @@ func (l *Locator) survey(s *api.Survey) {
 	if s.Before != nil {
 		if earlier, _ := l.fabric.Trace(s.Tuple, s.Before); earlier.Traced() && t.Traced() {
 			at, forks := l.fabric.Fork(earlier.Route, t.Route)
-			l.traces.retraced(at, forks, interval.Of(s.Before.At, min(s.Path.At, l.now)))
+			between := interval.Of(s.Before.At, min(s.Path.At, l.now))
+			if l.traces.retraced(at, forks, between); forks && !l.traces.unstable {
+				l.meter.Moved(earlier.Route, t.Route, between)
+			}
 		}
 	}
 	if l.fabric.Sampled(&s.Path); drawn {

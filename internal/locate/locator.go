@@ -70,6 +70,7 @@ type Locator struct {
 	traces     traces
 	retraces   map[api.Tuple]*retrace
 	racks      rackLosses
+	rackShown  map[[2]int]rackCount
 	holes      holeHunt
 	hosts      hosthealth.Hosts
 	findings   finding.Tracker
@@ -264,12 +265,20 @@ func (l *Locator) LastCrossed() []api.Instant {
 	return last
 }
 
-// Rates returns the measured probes/s of each link, or nil while they are not known.
+// Rates returns the measured probes/s of each link, or nil while they are not known, as until the agents have checked in.
 func (l *Locator) Rates() []float64 {
-	if l.fabric == nil {
+	if l.fabric == nil || !l.roll.done || l.roll.again != 0 {
 		return nil
 	}
 	return l.meter.ProbeRates(l.now)
+}
+
+// Uses returns what is known of each link, given the Rates, and the times in which routes have lately avoided any.
+func (l *Locator) Uses(rates []float64) ([]exposure.Use, []exposure.Lapse) {
+	if l.fabric == nil {
+		return nil, nil
+	}
+	return l.meter.Uses(rates, l.publisher.Began.Add(-backlogs), l.now), l.meter.Lapses(l.now)
 }
 
 // CutOff returns the hosts whose agents go on probing, although they cannot reach the collectors.

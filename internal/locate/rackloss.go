@@ -25,6 +25,9 @@ const (
 	rackLag = 2 * time.Second
 )
 
+// rackCount is the probes between two racks, as they were last shown.
+type rackCount struct{ lost, sent float64 }
+
 func rackSlotOf(at api.Instant) int64 { return int64(at) / rackSlot.Microseconds() }
 
 func rackSlotStart(slot int64) api.Instant { return api.Instant(slot * rackSlot.Microseconds()) }
@@ -99,7 +102,14 @@ func (l *Locator) RackLoss(now api.Instant) (racks []string, loss []api.RackLoss
 			}
 		}
 	}
+	was := l.rackShown
+	l.rackShown = map[[2]int]rackCount{}
 	for pair, n := range lost {
+		// Probes are worked out from whom agents send to now. A rack that has stopped since would seem never to have got any.
+		if n <= was[pair].lost*(1+1e-9) {
+			sent[pair] = max(sent[pair], was[pair].sent)
+		}
+		l.rackShown[pair] = rackCount{n, sent[pair]}
 		loss = append(loss, api.RackLoss{From: pair[0], To: pair[1], Lost: int(math.Ceil(n)), Rate: n / max(sent[pair], n)})
 	}
 	slices.SortFunc(loss, func(a, b api.RackLoss) int { return cmp.Or(a.From-b.From, a.To-b.To) })

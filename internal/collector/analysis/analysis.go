@@ -2,6 +2,7 @@
 package analysis
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/locate"
+	"dropsight/internal/locate/exposure"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -68,8 +70,12 @@ type Overview struct {
 	Notices    []string
 	Racks      []string
 	Loss       []api.RackLoss
-	Rates      []float64     // measured probes/s by topology.LinkID; nil until known
-	Crossed    []api.Instant // when a trace last took each link, or 0
+	Rates      []float64      // measured probes/s by topology.LinkID; nil until known
+	Crossed    []api.Instant  // when a trace last took each link, or 0
+	Uses       []exposure.Use // likewise; nil until the locator's first step
+	Lapses     []exposure.Lapse
+	Topology   *topology.Topology // by which links are numbered
+	Began      api.Instant        // when the term's first locator began to follow the traces
 
 	Behind   time.Duration // how long the next report has waited to be weighed
 	Failures int           // of the locator, in this term
@@ -100,7 +106,7 @@ func (a *Analysis) take() (unread []Heard) {
 func (a *Analysis) publish(found Overview) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	found.Failures = a.found.Failures
+	found.Failures, found.Began = a.found.Failures, cmp.Or(a.found.Began, found.Began)
 	a.found = found
 }
 

@@ -299,6 +299,8 @@ func (q *session) publish(warm bool) {
 		maps.Copy(found.CutOff, q.Analysis.Latest().CutOff)
 	}
 	found.Behind, found.Rates, found.Crossed = q.behind(), q.locator.Rates(), q.locator.LastCrossed()
+	found.Uses, found.Lapses = q.locator.Uses(found.Rates)
+	found.Topology, found.Began = q.scope.Topology, q.Timeline.Now()
 	found.Racks, found.Loss = q.locator.RackLoss(q.Timeline.Now())
 	q.Analysis.publish(found)
 }

@@ -11,6 +11,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/analysis"
+	"dropsight/internal/locate/exposure"
 	"dropsight/internal/topology"
 )
 
@@ -23,7 +24,7 @@ func (m *Manager) Status(ctx context.Context) (*api.Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	found := m.analysis.Latest()
+	found := m.analysed(o)
 	s := &api.Status{
 		Leader: m.Peers.Address, Agents: make([]api.AgentStatus, 0, len(o.hosts)), Profile: o.Options.Profile,
 		Background: found.Background, Notices: slices.Concat(m.notices(o), found.Notices),
@@ -89,7 +90,7 @@ func (m *Manager) Fabric(ctx context.Context) (*api.Fabric, error) {
 	if o.plan == nil {
 		return f, nil
 	}
-	found := m.analysis.Latest()
+	found := m.analysed(o)
 	f.Target = o.plan.Target
 	for _, d := range o.topology.Devices {
 		f.Devices = append(f.Devices, api.FabricDevice{Name: d.Name, Tier: d.Tier})
@@ -98,6 +99,7 @@ func (m *Manager) Fabric(ctx context.Context) (*api.Fabric, error) {
 		rate, unwatched := measure(o, &found, id)
 		f.Ports = append(f.Ports, api.FabricPort{
 			Link: o.topology.API(id), Rate: rate, PlannedRate: o.plan.Load(id), Unwatched: unwatched, Floor: o.plan.FloorAt(rate),
+			Unmeasured: !unwatched && !measured(o, &found, id),
 		})
 		if len(found.Crossed) == len(o.topology.Links) && found.Crossed[id] != 0 {
 			f.Ports[id].CrossedAgo = new(m.Timeline.Now().Sub(found.Crossed[id]).Seconds())
@@ -113,9 +115,30 @@ func measure(o *orders, found *analysis.Overview, link topology.LinkID) (rate fl
 	case len(o.paused) == len(o.hosts):
 		return 0, true
 	case len(found.Rates) != len(o.topology.Links):
-		return 0, o.plan.Load(link) == 0
+		return 0, o.plan.Load(link) == 0 || useOf(o, found, link).Bypassed
 	}
-	return found.Rates[link], found.Rates[link] <= trickle*o.plan.Load(link)
+	return found.Rates[link], found.Rates[link] <= trickle*o.plan.Load(link) && measured(o, found, link)
+}
+
+// measured reports whether a link's rate says how it is watched now. It does not just after an election, a load or a pause.
+func measured(o *orders, found *analysis.Overview, link topology.LinkID) bool {
+	return len(found.Rates) == len(o.topology.Links) && !useOf(o, found, link).Awaited
+}
+
+func useOf(o *orders, found *analysis.Overview, link topology.LinkID) exposure.Use {
+	if len(found.Uses) != len(o.topology.Links) {
+		return exposure.Use{}
+	}
+	return found.Uses[link]
+}
+
+// analysed returns the latest overview, less what it says of the links of another topology.
+func (m *Manager) analysed(o *orders) analysis.Overview {
+	found := m.analysis.Latest()
+	if o != nil && found.Topology != o.topology {
+		found.Rates, found.Crossed, found.Uses, found.Lapses = nil, nil, nil, nil
+	}
+	return found
 }
 
 // noteUnwatched counts the links that carry no probes although the plan sends some, and adds a notice if there are any.

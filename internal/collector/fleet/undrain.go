@@ -67,7 +67,7 @@ func newDrainWatch() *drainWatch { return &drainWatch{map[string]*drained{}, map
 func (m *Manager) testUndrained() {
 	for w := newDrainWatch(); clock.Sleep(m.Ctx, time.Second); {
 		if o := m.orders.Load(); m.followDrains(w) && o.plan != nil && !o.enrols() {
-			m.testReturned(w, o, new(m.analysis.Latest()))
+			m.testReturned(w, o, new(m.analysed(o)))
 		}
 	}
 }

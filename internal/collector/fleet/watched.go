@@ -6,10 +6,10 @@ import (
 	"dropsight/internal/api"
 )
 
-// Watched returns a function that says whether the topology has a link, and whether the probes that are planned for it cross it.
+// Watched returns a function that says whether the topology has a link, and whether routes may still take it. A pause drains nothing, and undrains nothing.
 func (m *Manager) Watched(ctx context.Context) (func(api.Link) (crossed, known bool), error) {
 	o, err := m.confirmedOrders(ctx)
-	found := m.analysis.Latest()
+	found := m.analysed(o)
 	return func(name api.Link) (crossed, known bool) {
 		if o.plan == nil {
 			return false, false
@@ -18,7 +18,6 @@ func (m *Manager) Watched(ctx context.Context) (func(api.Link) (crossed, known b
 		if !known {
 			return false, false
 		}
-		_, unwatched := measure(o, &found, link)
-		return !unwatched || o.plan.Load(link) == 0 || len(o.paused) == len(o.hosts), true
+		return !useOf(o, &found, link).Bypassed, true
 	}, err
 }

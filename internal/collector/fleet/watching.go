@@ -26,7 +26,8 @@ func (m *Manager) KeepHistory(keep time.Duration) {
 		return data
 	}, keep)
 	for failure = errors.Join(failure, err); failure == nil && clock.Sleep(m.Ctx, watch.Period); {
-		o, found := m.orders.Load(), m.analysis.Latest()
+		o := m.orders.Load()
+		found := m.analysed(o)
 		// Until every agent has had its turn with this leader, the time is left to a later look.
 		if o == nil || o.plan == nil || len(found.Rates) != len(o.topology.Links) && len(o.paused) < len(o.hosts) ||
 			!found.Warm || clock.Mono()-m.registry.listeningSince() < 3*o.interval {
@@ -43,13 +44,14 @@ func (m *Manager) KeepHistory(keep time.Duration) {
 
 func (m *Manager) look(o *orders, found *analysis.Overview) *watch.Look {
 	before := *o
-	before.paused = nil // a look is about some seconds ago, so it goes by the rates alone
+	then := *found
+	before.paused, then.Uses = nil, nil // a look is about some seconds ago, so it goes by the rates alone
 	return &watch.Look{
 		Now: m.Timeline.Now(), Wall: m.Wall(), Interval: o.interval, Behind: found.Behind,
 		Topology: o.topology, Digest: o.Topology, Flat: o.Flat, States: m.notProbing(o), Vouched: &m.vouched,
-		Target: o.plan.Target, FloorAt: o.plan.FloorAt,
+		Began: found.Began, Lapses: found.Lapses, Target: o.plan.Target, FloorAt: o.plan.FloorAt,
 		Port: func(link topology.LinkID) api.FabricPort {
-			rate, unwatched := measure(&before, found, link)
+			rate, unwatched := measure(&before, &then, link)
 			return api.FabricPort{Rate: rate, PlannedRate: o.plan.Load(link), Unwatched: unwatched}
 		},
 	}
@@ -85,7 +87,7 @@ func (m *Manager) ServeBetween(w http.ResponseWriter, r *http.Request) error {
 	case q.Since.After(q.Wall):
 		return httpapi.BadRequest("since is in the future: the collectors' clock reads %s", q.Wall.UTC().Format(time.RFC3339))
 	}
-	q.Topology, q.Digest = o.topology, o.Topology
+	q.Topology, q.Digest, q.Uses = o.topology, o.Topology, m.analysed(o).Uses
 	answer, err := term.Read(r.Context(), m.Term, q.Answer)
 	// A host that has only just stopped probing must not pass for watched up to the present.
 	if err == nil && answer.Outcome == api.Clean && q.Until.IsZero() && m.eitherIdle(o, answer.A, answer.B) {

@@ -15,6 +15,8 @@ const (
 	leastBlur, mostBlur = second / 2, 60 * second
 	// A lasting delay is reported only every so often. One that is seen for less may have lasted, as a steady one can show only as it begins.
 	delayBlur = 3 * second
+	// leastLull is shorter than the quiet that closes a finding, by the width of its timeline's bars.
+	leastLull = 5 * second
 )
 
 // bearing returns what a finding means for the pair, or "" if nothing.
@@ -37,12 +39,30 @@ func (q *question) bearing(f *api.Finding) api.Bearing {
 		return ""
 	}
 	switch place := q.place(f, possible.within(q.sought)); {
-	case seen.meets(q.sought) || place == "":
+	case seen.meets(q.sought) && !lulled(f, q.sought, blur) || place == "":
 		return place
 	case place == api.OnHost:
 		return ""
 	}
 	return api.Perhaps
+}
+
+// lulled reports whether a span lies in a long time without harm between two spells of a finding, as when that has reopened.
+func lulled(f *api.Finding, s span, blur moment) bool {
+	started, harmed := momentOf(f.Started), momentOf(f.Started) // the end of the latest bar with harm
+	for i, bar := range f.Timeline {
+		if bar.Harmed == 0 {
+			continue
+		}
+		from := started + moment(bar.OffsetMS)*second/1000
+		if from-harmed >= leastLull && harmed+blur < s.from && s.until < from-blur {
+			return true
+		}
+		if i+1 < len(f.Timeline) {
+			harmed = started + moment(f.Timeline[i+1].OffsetMS)*second/1000
+		}
+	}
+	return false
 }
 
 // place is the bearing of a finding that is sure to fall in the span.

@@ -15,6 +15,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/locate/exposure"
 	"dropsight/internal/topology"
 )
 
@@ -45,6 +46,7 @@ type Question struct {
 	Wall     time.Time
 	Topology *topology.Topology // in use
 	Digest   string             // of that
+	Uses     []exposure.Use     // of its links, if they are known
 }
 
 // question is one that is being answered.
@@ -78,8 +80,8 @@ func (asked Question) Answer(tx *kv.Tx) (*api.Between, error) {
 	if i := slices.Index(q.known[:], false); i >= 0 {
 		return nil, fmt.Errorf("%w %.200q, and had none then", ErrNoSuchHost, q.hosts[i])
 	}
-	answer := &api.Between{A: q.hosts[0], B: q.hosts[1], Since: q.span.from.time(), Until: q.span.until.time(), Floor: rounded(q.floor), Unwatched: q.unwatched()}
-	answer.Pending = q.gaps[gapOf{why: tooRecent}] != nil
+	pending := q.awaitTraces() || q.gaps[gapOf{why: tooRecent}] != nil
+	answer := &api.Between{Pending: pending, A: q.hosts[0], B: q.hosts[1], Since: q.span.from.time(), Until: q.span.until.time(), Floor: rounded(q.floor), Unwatched: q.unwatched()}
 	for _, l := range q.paths.links {
 		if !l.spare && l.meets(q.span) {
 			answer.Links++
@@ -190,6 +192,28 @@ func (q *question) readHistory() error {
 		}
 	})
 	return nil
+}
+
+// awaitTraces notes the links that no trace has crossed since the span, unless that is explained. It reports whether one may yet.
+func (q *question) awaitTraces() (pending bool) {
+	for _, l := range q.paths.links {
+		id, listed := q.Topology.Find(l.Link)
+		if !listed || l.spare || int(id) >= len(q.Uses) || q.Uses[id].Shown >= q.Now || q.gaps[gapOf{l.String(), unprobed}] != nil {
+			continue
+		}
+		for _, s := range l.during {
+			q.gap(l.String(), untraced, span{momentOf(q.Wall) + moment(q.Uses[id].Shown-q.Now), min(s.until, q.book.Judged)}.within(s))
+		}
+		pending = pending || q.gaps[gapOf{l.String(), untraced}] != nil
+	}
+	// Hosts that were away explain it, and asking again would not help.
+	for g := range q.gaps {
+		if g.why < unprobed {
+			maps.DeleteFunc(q.gaps, func(g gapOf, _ []span) bool { return g.why == untraced })
+			return false
+		}
+	}
+	return pending
 }
 
 // take notes a floor or a gap.

@@ -16,6 +16,7 @@ const (
 	tooManyChanges
 	restored
 	pruned
+	untraced
 )
 
 // words returns a reason's name in the API, and what it means.
@@ -28,6 +29,8 @@ func (k kind) words() (name, why string) {
 		unvouched:      {"unvouched", "its agent did not vouch for its probes"},
 		unprobed:       {"no_probes", "no probes crossed it, as when it is drained or down"},
 		unmapped:       {"no_topology", "there was no topology"},
+		leaderless:     {"no_leader", "no collector led, so nothing shows which links were in use"},
+		untraced:       {"no_trace", "no trace has crossed it since, so it may be drained or down"},
 		unrecorded:     {"no_history", "the collectors have no history of that time"},
 		tooRecent:      {"too_recent", "findings for that time may be yet to come"},
 		noPath:         {"no_path", "the topology had no path between the two"},
@@ -55,15 +58,15 @@ func (q *question) gap(what string, why kind, s span) {
 
 // unwatched lists the gaps in order of time. Links with the same gap share a line.
 func (q *question) unwatched() []api.Unwatched {
-	all, lines := []api.Unwatched{}, map[span]int{}
+	all, lines := []api.Unwatched{}, map[record]int{}
 	for _, g := range slices.SortedFunc(maps.Keys(q.gaps), func(a, b gapOf) int { return cmp.Or(cmp.Compare(a.what, b.what), cmp.Compare(a.why, b.why)) }) {
 		name, why := g.why.words()
 		for _, s := range merged(q.gaps[g], 0) {
-			if i, ok := lines[s]; ok && g.why == unprobed {
+			if i, ok := lines[record{fact{kind: g.why}, s}]; ok && (g.why == unprobed || g.why == untraced) {
 				all[i].Others++
 				continue
-			} else if g.why == unprobed {
-				lines[s] = len(all)
+			} else if g.why == unprobed || g.why == untraced {
+				lines[record{fact{kind: g.why}, s}] = len(all)
 			}
 			all = append(all, api.Unwatched{What: g.what, Reason: name, Why: why, From: s.from.time(), Until: s.until.time()})
 		}

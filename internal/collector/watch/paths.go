@@ -65,7 +65,8 @@ func (q *question) trace(uses []record, changes []moment) error {
 	slices.SortFunc(uses, func(a, b record) int { return cmp.Compare(a.from, b.from) })
 	var epochs []record // in which the paths stayed the same
 	for _, use := range uses {
-		if n := len(epochs) - 1; n >= 0 && epochs[n].until >= use.from && !slices.Contains(changes, use.from) {
+		// Two overlap for a while after a load. The note of what it changed is at the start of that, which may be before the span.
+		if n := len(epochs) - 1; n >= 0 && epochs[n].until >= use.from && use.from >= q.sought.from && !slices.Contains(changes, use.from) {
 			epochs[n].until = max(epochs[n].until, use.until)
 		} else {
 			epochs = append(epochs, use)

@@ -71,13 +71,14 @@ const (
 	floored  kind = 4 // the value is the smallest loss that shows, as math.Float64bits: on a link, or on all others
 
 	// The reasons why something was not watched.
-	paused    kind = 16
-	stopped   kind = 17
-	silent    kind = 18
-	neverSeen kind = 19
-	unvouched kind = 20
-	unprobed  kind = 21
-	unmapped  kind = 22
+	paused     kind = 16
+	stopped    kind = 17
+	silent     kind = 18
+	neverSeen  kind = 19
+	unvouched  kind = 20
+	unprobed   kind = 21
+	unmapped   kind = 22
+	leaderless kind = 23
 )
 
 // A subject stands for the name of a host, a link or a topology, in any letter case.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/exposure"
 	"dropsight/internal/topology"
 )
 
@@ -23,6 +24,8 @@ const (
 	bridge = time.Minute
 	// drainLag is how much longer than lag the rates take to show that routes have left a link.
 	drainLag = 5 * second
+	// election is the longest time without a leader in which links pass for being used as before and after.
+	election = 8 * time.Second
 	// maxSlip is how far the wall clock may move against the timeline before the history follows it.
 	maxSlip = second / 2
 )
@@ -42,6 +45,8 @@ type Look struct {
 	Vouched *Vouching
 
 	Port    func(topology.LinkID) api.FabricPort // only its rates, and whether it is unwatched
+	Lapses  []exposure.Lapse
+	Began   api.Instant // when this leader began to follow the traces
 	Target  float64
 	FloorAt func(rate float64) float64
 }
@@ -52,6 +57,7 @@ type Recorder struct {
 	keepDays int
 	growing  map[fact]span
 	excuses  map[subject]excuse
+	lapsed   map[lapseOf]moment // how far each of the last look's is recorded
 
 	// What follows from the topology in use.
 	inUse *topology.Topology
@@ -103,6 +109,7 @@ func (r *Recorder) Record(l *Look) map[string][]byte {
 	} else {
 		r.observeTopology(l, slice)
 		r.observeLinks(l, slice, r.observeHosts(l, slice))
+		r.observeLapses(l, slice)
 	}
 	r.Through, r.Looked, r.Began = through, l.Now, cmp.Or(r.Began, slice.from)
 	r.Judged = r.wall(min(through, l.Now.Add(-foundWithin-l.Behind)))
@@ -263,6 +270,33 @@ func (r *Recorder) growingSince(who subject, k kind) moment {
 		return s.from
 	}
 	return math.MaxInt64
+}
+
+type lapseOf struct {
+	link subject
+	from api.Instant
+}
+
+// observeLapses notes when links may have been out of use, although their rates did not show it.
+func (r *Recorder) observeLapses(l *Look, slice span) {
+	if r.Looked != 0 && l.Began.Sub(r.Looked) > election {
+		r.add(record{fact{fleet, leaderless, 0}, span{max(r.wall(r.Looked), slice.from), r.wall(l.Began)}})
+	}
+	before := r.lapsed
+	r.lapsed = map[lapseOf]moment{}
+	for _, lapse := range l.Lapses {
+		id := lapseOf{r.links[lapse.Link], lapse.From}
+		f, s := fact{id.link, unprobed, 0}, span{max(r.wall(lapse.From), before[id]), r.wall(lapse.Until)}
+		r.lapsed[id] = max(s.from, s.until)
+		switch open, growing := r.growing[f]; {
+		case s.empty():
+		case growing && s.from < open.from: // a record grows only at its end
+			r.add(record{f, span{s.from, min(s.until, open.from)}})
+			r.observe(f, span{open.from, max(s.until, open.from)})
+		default:
+			r.observe(f, s)
+		}
+	}
 }
 
 // observeLinks notes the links that no probes cross, the floor that nine in ten of the others have, and the floors of the rest.

@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/locate/exposure"
 	"dropsight/internal/topology"
 )
 
@@ -41,6 +42,7 @@ type rig struct {
 	db       *kv.DB
 	unsaved  map[string][]byte
 	recorder *Recorder
+	uses     []exposure.Use
 	down     map[string]string    // hosts, with their states
 	rates    map[api.Link]float64 // of those that do not get the target
 }
@@ -134,7 +136,7 @@ func (r *rig) answer(a, b string, since, until time.Time) (answer *api.Between, 
 	if len(r.unsaved) > 0 {
 		r.save()
 	}
-	q := Question{A: a, B: b, Since: since, Until: until, Now: r.Now, Wall: r.Wall, Topology: r.Topology, Digest: r.Digest}
+	q := Question{A: a, B: b, Since: since, Until: until, Now: r.Now, Wall: r.Wall, Topology: r.Topology, Digest: r.Digest, Uses: r.uses}
 	err = r.db.View(func(tx *kv.Tx) (err error) { answer, err = q.Answer(tx); return err })
 	return answer, err
 }

@@ -89,7 +89,7 @@ func (f *Fleet) Failover() {
 	}
 }
 
-// Load gives the collector another topology, with the same hosts. The fabric stays as it is.
+// Load gives the collector another topology. The fabric stays as it is.
 func (f *Fleet) Load(t *topology.Topology) {
 	f.cabling, _ = f.cabling.After(cmp.Or(f.cfg.Believed, f.cfg.Topology), f.now)
 	f.cabling, _ = f.cabling.After(t, f.now)

@@ -40,6 +40,7 @@ func (m *Meter) Cross(t route.Trace, at api.Instant, pieced bool) {
 		}
 		s := &m.links[c.Link]
 		// Beyond the last answer the path is only inferred, which shows that it is in use but not that it works.
+		s.crossedAt(at, m.fabric.Weight(c.Link) == 0)
 		s.last, s.missed = max(s.last, at), 0
 		if int(c.Into) < t.Reached && c.P >= route.Certain && !pieced {
 			s.cross(crossing{at, t.Dst})
@@ -58,6 +59,9 @@ func (m *Meter) LastCrossed(l topology.LinkID) api.Instant { return m.links[l].l
 func (m *Meter) Down(l topology.LinkID, until api.Instant) {
 	m.links[l].down, m.links[m.fabric.Links[l].Reverse].down = until, until
 	m.linkChanged(l, interval.At(until))
+	for _, way := range m.fabric.Members(m.fabric.CableSite(l)) {
+		m.links[way].avoidedAt(until.Add(2 * time.Second)) // by then the traces that died on it are over
+	}
 }
 
 // inUse reports whether a link carried traffic during v, as far as traces show.

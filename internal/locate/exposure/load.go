@@ -404,9 +404,13 @@ func (l *Load) withSeenLinks() *Load {
 	return l.seen
 }
 
+func (m *Meter) ratesSpan(now api.Instant) interval.Interval {
+	return interval.Of(max(m.began, now.Add(-3*presumeFor/2)), now.Add(-presumeFor/2))
+}
+
 // ProbeRates returns the measured probes/s of every link, a few seconds ago. It is nil until they are known.
 func (m *Meter) ProbeRates(now api.Instant) []float64 {
-	v := interval.Of(max(m.began, now.Add(-3*presumeFor/2)), now.Add(-presumeFor/2))
+	v := m.ratesSpan(now)
 	if m.began == 0 || v.Length() < Slot {
 		return nil
 	}

@@ -33,6 +33,7 @@ type shares struct {
 
 type share struct {
 	estimator
+	usage
 	missed    float64 // expected since the last crossing
 	held      api.Instant
 	crossings []crossing  // the latest, in order of time
@@ -73,8 +74,14 @@ func (m *Meter) Weigh(now api.Instant) {
 			}
 		})
 		for _, c := range s.prior.Links {
-			if link := &m.links[c.Link]; link.last < s.at.Add(-time.Second) && link.held <= s.at && s.way.P(c.Link) == 0 {
-				link.missed += float64(c.P)
+			switch link := &m.links[c.Link]; {
+			case link.last >= s.at.Add(-time.Second) && link.optional:
+			case s.way.P(c.Link) == 0:
+				if link.optional = true; link.last < s.at.Add(-time.Second) && link.held <= s.at {
+					link.missed += float64(c.P)
+				}
+			case link.missed < 1 && s.at.Sub(link.last) > lapsesLast:
+				link.guessed = s.at
 			}
 		}
 	}

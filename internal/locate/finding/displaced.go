@@ -37,7 +37,7 @@ func describeDisplaced(f *finding, state api.State, p *Publisher) *api.Finding {
 }
 
 // countFormer counts a hit from before a load, which the topology no longer accounts for, in a finding of its time that was on its way.
-// It reports whether there is one.
+// It reports whether the hit needs no finding of its own.
 func (t *Tracker) countFormer(h *pool.Hit) bool {
 	if t.Fabric == nil {
 		return false
@@ -57,6 +57,8 @@ func (t *Tracker) countFormer(h *pool.Hit) bool {
 			f.departed, f.stale, f.Changed, h.Counted = append(f.departed, mentionOf(h)), true, true, true
 			return true
 		}
+		// The way of a host that has left the topology is not known. Beside a known fault, its losses are no news.
+		h.Counted = h.Counted || !laid && h.Kind != api.Corruption
 	}
-	return false
+	return h.Counted
 }

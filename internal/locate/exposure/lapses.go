@@ -1,0 +1,128 @@
+package exposure
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// Loads take a link to be in use until many surveys have missed it, which is right for weighing but vouches for nothing.
+// A link that routes can avoid is known to be in use only from one trace across it to the next, and only if nothing between them speaks against that.
+
+const (
+	// leastLapse is the shortest time between two traces across a link that a moved five-tuple makes a lapse.
+	leastLapse = 3 * time.Second
+	// lapsesLast is how long a time without traces is kept, in case a five-tuple is then seen to have moved.
+	lapsesLast, mostLulls = time.Minute, 8
+	// tracesLag is how long a trace may take to get to the leader.
+	tracesLag = 2 * time.Second
+)
+
+// A Lapse is a time in which routes may have avoided a link.
+type Lapse struct {
+	Link topology.LinkID
+	interval.Interval
+}
+
+// A lull is a time in which no trace crossed a link.
+type lull struct {
+	interval.Interval
+	avoided bool
+}
+
+// usage is what the traces say of when a link was in use.
+type usage struct {
+	lulls    []lull      // that have ended
+	absent   api.Instant // when it was last seen to be avoided
+	optional bool        // a survey has taken another way
+	guessed  api.Instant // when a survey last may have taken it, if its switch does not answer
+}
+
+// crossedAt ends the lull that a trace at the given time comes after, or shortens the one that it falls in.
+func (s *share) crossedAt(at api.Instant, unused bool) {
+	if at.Sub(s.last) > leastLapse && s.last != 0 {
+		s.lulls = append(s.lulls[max(0, len(s.lulls)+1-mostLulls):], lull{interval.Of(s.last, at), unused || s.absent > s.last})
+	} else if n := len(s.lulls) - 1; n >= 0 && s.lulls[n].Holds(at) && s.lulls[n].Until.Sub(at) < tracesLag {
+		s.lulls[n].Until = at
+	}
+}
+
+// avoidedAt takes in that a link was seen to be avoided at the given time.
+func (s *share) avoidedAt(at api.Instant) {
+	s.absent = max(s.absent, at)
+	for i := range s.lulls {
+		s.lulls[i].avoided = s.lulls[i].avoided || s.lulls[i].Holds(at)
+	}
+}
+
+// Moved takes in two traces of a five-tuple that took different ways, at the two ends of v.
+func (m *Meter) Moved(earlier, later route.Route, v interval.Interval) {
+	note := func(with, without *route.Way, at api.Instant) {
+		for _, c := range with.Links {
+			if c.P >= route.Certain && without.P(c.Link) == 0 {
+				m.links[c.Link].avoidedAt(at)
+				m.links[m.fabric.Links[c.Link].Reverse].avoidedAt(at) // a cable is drained both ways
+			}
+		}
+	}
+	note(earlier.Way, later.Way, v.Until)
+	note(later.Way, earlier.Way, v.From)
+}
+
+// Lapses returns those of the last minute. One that goes on ends now.
+func (m *Meter) Lapses(now api.Instant) (lapses []Lapse) {
+	for l := range topology.LinkID(len(m.links)) {
+		s := &m.links[l]
+		for _, lull := range s.lulls {
+			if lull.avoided && lull.Length() > leastLapse && now.Sub(lull.Until) < lapsesLast {
+				lapses = append(lapses, Lapse{l, lull.Interval})
+			}
+		}
+		if s.last != 0 && (m.fabric.Weight(l) == 0 || s.absent > s.last) && now.Sub(s.last) > leastLapse+tracesLag {
+			lapses = append(lapses, Lapse{l, interval.Of(s.last, now)})
+		}
+	}
+	return lapses
+}
+
+// Use is what is known of a link now.
+type Use struct {
+	// Shown is the time up to which its lapses are known: that of the last trace across it, or the end of time if traces can show none.
+	Shown api.Instant
+	// Bypassed says that routes are known to avoid it. A pause does not change that.
+	Bypassed bool
+	// Awaited says that its hosts have only just begun to probe, so its measured rate says nothing yet.
+	Awaited bool
+}
+
+// Uses returns that of each link. rates are the ProbeRates, and since is the earliest time that this leader knows of.
+func (m *Meter) Uses(rates []float64, since, now api.Instant) []Use {
+	const started = 10 // times the traffic of before
+	f, uses := m.fabric, make([]Use, len(m.links))
+	busy := func(links []topology.LinkID) bool {
+		return slices.ContainsFunc(links, func(l topology.LinkID) bool { return rates[l] > 0 })
+	}
+	var before, present *Load
+	if rates != nil {
+		before, present = m.PresumedDuring(m.ratesSpan(now)), m.PresumedAt(now)
+	}
+	for l := range topology.LinkID(len(uses)) {
+		s, link := &m.links[l], &f.Links[l]
+		uses[l] = Use{Shown: math.MaxInt64, Bypassed: f.Weight(l) == 0}
+		if s.optional {
+			if uses[l].Shown = max(s.last, s.guessed); uses[l].Shown == 0 {
+				uses[l].Shown = since
+			}
+		}
+		if rates != nil && !uses[l].Bypassed {
+			uses[l].Awaited = present.Link(l) > started*before.Link(l)
+			uses[l].Bypassed = !uses[l].Awaited && rates[l] == 0 && busy(f.Devices[link.From].Out) && busy(f.Devices[link.To].In)
+		}
+	}
+	return uses
+}
