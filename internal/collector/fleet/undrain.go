@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,6 +11,8 @@ import (
 	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/verify"
 	"dropsight/internal/topology"
 )
@@ -24,19 +28,22 @@ const (
 	watchFor, unwatchedLooks = 7 * 24 * time.Hour, 5
 	// After a pause, the measured rates take so many looks to come back.
 	resumeLooks = 30
+	// drainsNote holds drainWatch.seen.
+	drainsNote = "collector/drains"
 )
 
 // drained is a closed finding whose link is to be tested when routes that left it come back.
-// The store and the measured rates say which those are, so a new leader finds the same ones.
+// The store says which those are, so a new leader finds the same ones.
 type drained struct {
 	finding   api.Finding
 	due, wait time.Duration
 	unsettled int
-	unwatched int // looks in a row; negative after a pause
+	unwatched int       // looks in a row; negative after a pause
+	since     time.Time // when those showed a drain, if they have
 }
 
 func (d *drained) left() bool {
-	return d.finding.Ending == api.Drained || d.unwatched >= unwatchedLooks
+	return d.finding.Ending == api.Drained || !d.since.IsZero()
 }
 
 // look notes whether routes have left any of the links. One that is planned to carry nothing, as in a pause, shows nothing until its rate is back.
@@ -59,9 +66,12 @@ func (d *drained) look(o *orders, found *analysis.Overview, links []topology.Lin
 type drainWatch struct {
 	findings  map[string]*drained
 	revisions map[api.Kind]uint64
+	seen      map[string]time.Time // each finding's since, as it is saved; nil until read
 }
 
-func newDrainWatch() *drainWatch { return &drainWatch{map[string]*drained{}, map[api.Kind]uint64{}} }
+func newDrainWatch() *drainWatch {
+	return &drainWatch{findings: map[string]*drained{}, revisions: map[api.Kind]uint64{}}
+}
 
 // testUndrained tests each drained link when it carries probes again.
 func (m *Manager) testUndrained() {
@@ -74,6 +84,14 @@ func (m *Manager) testUndrained() {
 
 // followDrains reads on in the store. It reports whether it has caught up.
 func (m *Manager) followDrains(w *drainWatch) (current bool) {
+	if w.seen == nil {
+		note, err := term.View(m.Term, func(tx *kv.Tx) ([]byte, error) { return store.Note(tx, drainsNote), nil })
+		if err != nil {
+			return false
+		}
+		w.seen = map[string]time.Time{}
+		_ = json.Unmarshal(note, &w.seen) // there may be none
+	}
 	current = true
 	for _, kind := range []api.Kind{api.Loss, api.Corruption, api.Delay, api.Congestion} {
 		page, err := m.Findings(m.Ctx, store.FindingQuery{Kind: kind, After: w.revisions[kind], Limit: records.DefaultPage})
@@ -88,7 +106,7 @@ func (m *Manager) followDrains(w *drainWatch) (current bool) {
 				}
 				d.finding.State, d.finding.Verified = f.State, f.Verified
 			case f.State == api.Closed && (f.Ending == api.Drained || f.Graded() == api.Critical && m.Wall().Sub(f.LastSeen) < watchFor):
-				w.findings[f.ID] = &drained{finding: f}
+				w.findings[f.ID] = &drained{finding: f, since: w.seen[f.ID]}
 				if d != nil {
 					w.findings[f.ID].unwatched = d.unwatched
 				}
@@ -102,25 +120,51 @@ func (m *Manager) followDrains(w *drainWatch) (current bool) {
 
 // testReturned runs at most one test, since the other findings may change meanwhile.
 func (m *Manager) testReturned(w *drainWatch, o *orders, found *analysis.Overview) {
+	defer m.saveDrains(w)
 	for id, d := range w.findings {
-		if owed := owedTests(o.topology, &d.finding); len(owed) == 0 || !d.left() && m.Wall().Sub(d.finding.LastSeen) > watchFor {
+		links := verify.CablesOf(o.topology, &d.finding)
+		links = links[:min(len(links), verify.MostCables)]
+		switch owed := owedTests(o.topology, &d.finding, links, d.since); {
+		case len(links) == 0, len(owed) == 0 && d.finding.Ending == api.Drained, !d.left() && m.Wall().Sub(d.finding.LastSeen) > watchFor:
 			delete(w.findings, id)
-		} else if !d.left() {
-			d.look(o, found, owed)
-		} else if m.testIfBack(o, found, d, owed) {
+		case !d.left(): // a test from before a drain does not show how the link came back
+			if d.look(o, found, links); d.unwatched >= unwatchedLooks {
+				d.since = m.Wall()
+			}
+		case len(owed) == 0:
+			*d = drained{finding: d.finding}
+			if d.finding.State != api.Closed {
+				delete(w.findings, id)
+			}
+		case m.testIfBack(o, found, d, owed):
 			return
 		}
 	}
 }
 
-// owedTests returns a link of each of a finding's cables that has had no telling test since its harm was last seen.
-func owedTests(t *topology.Topology, f *api.Finding) []topology.LinkID {
-	links := verify.CablesOf(t, f)
-	return slices.DeleteFunc(links[:min(len(links), verify.MostCables)], func(link topology.LinkID) bool {
+// saveDrains notes the drains that no finding's ending shows.
+func (m *Manager) saveDrains(w *drainWatch) {
+	seen := map[string]time.Time{}
+	for id, d := range w.findings {
+		if !d.since.IsZero() {
+			seen[id] = d.since
+		}
+	}
+	if maps.EqualFunc(seen, w.seen, time.Time.Equal) {
+		return
+	}
+	if note, err := json.Marshal(seen); err == nil && m.Change(store.Change{Notes: map[string][]byte{drainsNote: note}}) == nil {
+		w.seen = seen
+	}
+}
+
+// owedTests returns those of a finding's links that have had no telling test since its harm was last seen, and since they were drained.
+func owedTests(t *topology.Topology, f *api.Finding, links []topology.LinkID, drained time.Time) []topology.LinkID {
+	return slices.DeleteFunc(slices.Clone(links), func(link topology.LinkID) bool {
 		return slices.ContainsFunc(f.Verified, func(v api.Verification) bool {
 			tested := slices.ContainsFunc(v.Directions, func(d api.LinkTest) bool { return d.Link == t.API(link) })
 			// An operator's test that ran while the link was being drained does not show how it came back.
-			return tested && v.At.After(f.LastSeen) && (v.By == "" || v.Outcome == api.Clean)
+			return tested && v.At.After(f.LastSeen) && v.At.After(drained) && (v.By == "" || v.Outcome == api.Clean)
 		})
 	})
 }

@@ -115,6 +115,30 @@ func TestADrainedLinkIsTestedOnceWhenItCarriesProbesAgain(t *testing.T) {
 	}
 }
 
+func TestADrainIsTestedAfterAnEarlierTestAndAFailover(t *testing.T) {
+	t.Parallel()
+	m := startManager(t, threeHosts)
+	o, err := m.currentOrders(t.Context())
+	must(t, err)
+	go performTasks(t, m, o)
+	termtest.Eventually(t, "the agents are there", func() bool { return m.registry.heard("c") })
+	link, seen := o.topology.API(0), time.Now().Add(-time.Hour)
+	must(t, m.Change(store.Change{Findings: []api.Finding{{ID: "f", Kind: api.Loss, State: api.Closed, Ending: api.UnderTraffic, Link: &link, LastSeen: seen}}}))
+	before := api.Verification{At: seen.Add(time.Minute), By: "kim", Outcome: api.Clean, Directions: []api.LinkTest{{Link: link}}}
+	must(t, m.Change(store.Change{Verified: []store.Verified{{Finding: "f", Verification: before}}}))
+
+	for _, rate := range []float64{0, o.plan.Load(0), o.plan.Load(0)} { // each under another leader
+		w := newDrainWatch()
+		for range 2 * unwatchedLooks {
+			m.followDrains(w)
+			m.testReturned(w, o, &analysis.Overview{Rates: slices.Repeat([]float64{rate}, len(o.topology.Links))})
+		}
+	}
+	if f, err := m.Finding(t.Context(), "f"); err != nil || len(f.Verified) != 2 || f.Verified[1].By != "" {
+		t.Errorf("got %+v, %v", f, err)
+	}
+}
+
 func TestANewLeaderWaitsForAgentsBeforeATest(t *testing.T) {
 	t.Parallel()
 	first := startManager(t, threeHosts)
@@ -146,7 +170,7 @@ func TestResumingIsNoUndrain(t *testing.T) {
 	var d drained
 	for _, o := range [...]*orders{&paused, o} { // the rates lag behind the resume
 		for range 15 {
-			if d.look(o, idle, []topology.LinkID{link}); d.left() {
+			if d.look(o, idle, []topology.LinkID{link}); d.unwatched >= unwatchedLooks {
 				t.Fatal("routes seem to have left the link")
 			}
 		}
