@@ -90,6 +90,7 @@ func (t *test) share(flows []*flow) (probes map[*flow]float64, length time.Durat
 	}
 	for _, f := range flows {
 		probes[f] *= min(1, seconds/needs(f))
+		t.capped = t.capped || t.across(f) && sends[t.sender(f)] > seconds*t.Spare[t.sender(f)]
 	}
 	return probes, time.Duration(seconds * float64(time.Second))
 }

@@ -93,7 +93,7 @@ func (t *test) judge(d *direction) api.LinkTest {
 		return conclude(api.Untested, "%s, but none of the five-tuples that were harmed before could be sent across it; try again", counts(result))
 	case t.Slow[d.link]:
 		return conclude(api.Untested, "%s, but probes come late there; test it when that finding has closed", counts(result))
-	case result.LossRateHigh > cleanBelow && t.limited:
+	case result.LossRateHigh > cleanBelow && (t.limited || t.capped):
 		return conclude(api.Untested, "%s, which shows only that it loses under %s: the limit of --max-mbit leaves too few probes", counts(result), rate(result.LossRateHigh))
 	case result.LossRateHigh > cleanBelow:
 		return conclude(api.Untested, "%s, which shows only that it loses under %s", counts(result), rate(result.LossRateHigh))

@@ -104,9 +104,9 @@ type test struct {
 	began   time.Duration
 	// hidden says that some switches take no TTL, so a hop's number does not tell its place.
 	hidden bool
-	// limited says that the hosts' limits leave few probes.
-	limited bool
-	length  time.Duration // of the latest burst
+	// capped says that the hosts' limits cut the probes, and limited that they leave few.
+	capped, limited bool
+	length          time.Duration // of the latest burst
 
 	directions [2]*direction
 	flows      []*flow // all that were tried

@@ -483,6 +483,7 @@ func TestWhatATestCannotJudgeIsSaid(t *testing.T) {
 		"a low limit":           {cables[1], func(f *fabric, _ topology.LinkID) { f.spare = 1500 }, api.Clean, "as the topology says"},
 		"0.03% at a low limit":  {cables[1], func(f *fabric, l topology.LinkID) { f.spare, f.loss[l] = 1500, 3e-4 }, api.Harmed, "lost"},
 		"a limit far too low":   {cables[0], func(f *fabric, _ topology.LinkID) { f.spare = 300 }, api.Untested, "--max-mbit"},
+		"a limit amid noise":    {cables[1], func(f *fabric, _ topology.LinkID) { f.spare, f.background = 16_000, 3e-4 }, api.Untested, "--max-mbit"},
 		"congestion":            {cables[1], finding(api.Congestion, 0.01), api.Untested, "congestion"},
 		"congestion, then dead": {cables[1], finding(api.Congestion, 1), api.Harmed, "drops everything"},
 		"congestion that has passed": {cables[1], func(f *fabric, l topology.LinkID) {

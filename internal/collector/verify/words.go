@@ -84,6 +84,9 @@ func (e *evidence) twinNote() string {
 
 // excuse says why the harm to a clean link's probes is not held against it.
 func (e *evidence) excuse(r api.LinkTest, causes []site) string {
+	if r.Lost+r.Corrupt == 0 {
+		return ""
+	}
 	if i := slices.IndexFunc(causes, func(s site) bool { return e.crossedBy(e.across, s) }); i >= 0 {
 		return ", but at " + e.describe(causes[i])
 	}
