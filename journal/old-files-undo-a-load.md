@@ -15,6 +15,9 @@ Both were in that record, and every restart wiped them. The digest was of the fi
 **Tried first.** Keeping the list across restarts is a one-line change, but then no edit could ever be taken back, which an existing test rightly wants. A longer list only moves the bound.
 Ignoring every first offer after an upgrade is simpler than the older digests, but drops a real edit that comes with the upgrade.
 
+**The other way round.** The same test then restored a backup at new addresses, and found that the backup's `--max-mbit` beat every node's, however often they restarted: a node with no record had never edited anything.
+When no member has a record, the lost nodes' now stand in.
+
 **Test.** `TestOldFilesAndFlagsUndoNothing`.
 
 **Cost.** One small file for each node, and one small note for each distinct topology ever used. A node with an empty directory cannot bring back an earlier version by its file: that takes a load.

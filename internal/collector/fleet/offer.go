@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -122,10 +123,30 @@ func (o *Offer) parse() (err error) {
 	return nil
 }
 
+// recordOf returns a node's record. After a restore at other addresses no member has one, and the lost nodes' stand in:
+// what any of them offered is no edit.
+func (s *settings) recordOf(node string, is Digests, members []string) (record offered, known bool) {
+	record, known = s.Offers[node]
+	if known || slices.ContainsFunc(members, func(member string) bool { _, ok := s.Offers[member]; return ok }) {
+		return record, known
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Offers)) {
+		lost := s.Offers[name]
+		if record.Topology == "" || lost.Topology == is.Topology {
+			record.Topology = lost.Topology
+		}
+		if record.Options == "" || lost.Options == is.Options {
+			record.Options = lost.Options
+		}
+		record.Replaced = append(record.Replaced, lost.Replaced...)
+	}
+	return record, len(s.Offers) > 0
+}
+
 // takeOffer lets the parts of an offer that are edits take effect, and records it.
 func (m *Manager) takeOffer(s *settings, o *Offer) {
 	at, is := m.Timeline.Now(), o.Digests()
-	before, known := s.Offers[o.Node]
+	before, known := s.recordOf(o.Node, is, m.Peers.Node.Members())
 	last := *cmp.Or(o.Last, &before.Digests)
 	// A node whose disk does not bear out the record may have been put back, with its files, to any earlier day.
 	overtaken := func(recorded, last, is string) bool {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/term/termtest"
 	"dropsight/internal/topology"
 )
 
@@ -91,6 +92,12 @@ func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
 			start(nil, string(then.CSV()), 0, 0)
 			start(new(Digests), file, 0, 0)
 			return twoHosts, 0
+		},
+		"a restore at another address, with later flags and the file from before the load": func() (string, int) {
+			m.load(t, version("loaded"))
+			must(t, m.amend(func(s *settings) { s.Offers = map[string]offered{"lost": s.Offers[termtest.Address]} }))
+			start(new(Digests), twoHosts, 9000, 0)
+			return version("loaded"), 9000
 		},
 		"but VRFs are added to the topology in use": func() (string, int) {
 			start(nil, twoHosts, 0, 0)
