@@ -30,13 +30,15 @@ func NewConns() *Conns {
 // NewConnsFor takes the limit on open files as given.
 func NewConnsFor(files int64) *Conns { return &Conns{files: files} }
 
-// enter reports whether there is room for a new connection. If so, leave must follow.
-func (c *Conns) enter() bool {
-	if c.open.Add(1) <= c.files-min(c.files/4, 128) {
-		return true
+// enter reports whether there is room for a new connection, and if so, whether only for one from another collector. leave must then follow.
+// Half of the reserve is theirs, and the rest is for the disk and for calls to them.
+func (c *Conns) enter() (room, peersOnly bool) {
+	reserve := min(c.files/4, max(c.files/20, 128), 512) // less than crowded leaves
+	if open := c.open.Add(1); open <= c.files-reserve/2 {
+		return true, open > c.files-reserve
 	}
 	c.leave()
-	return false
+	return false, false
 }
 
 func (c *Conns) leave() { c.open.Add(-1) }

@@ -20,9 +20,13 @@ import (
 const (
 	// handshakeTimeout allows for the queue that forms when a whole fleet connects.
 	handshakeTimeout = 15 * time.Second
-	// peerProtocol is offered by other collectors, whose handshakes skip that queue. It grants nothing else.
+	// reserveTimeout keeps callers that say nothing from holding the places that are left for other collectors.
+	reserveTimeout = 2 * time.Second
+	// peerProtocol is offered by other collectors, whose handshakes skip that queue and may take those places. It grants nothing else.
 	peerProtocol = "dropsight-peer"
 )
+
+var errFull = errors.New("there is room only for other collectors")
 
 // PeerTLS is for calls to other collectors.
 func PeerTLS(c *creds.Credentials) *tls.Config {
@@ -53,7 +57,12 @@ func NewTLSListener(inner net.Listener, config *tls.Config, conns *Conns, log *s
 		if slices.Contains(hello.SupportedProtos, peerProtocol) {
 			return nil, nil
 		}
-		return nil, hello.Conn.(*pacedConn).pace(hello.Context(), processors)
+		conn := hello.Conn.(*pacedConn)
+		if conn.peersOnly {
+			conn.Conn.Close() // a client takes an alert for a refusal of its credentials
+			return nil, errFull
+		}
+		return nil, conn.pace(hello.Context(), processors)
 	}
 	go l.run()
 	return l
@@ -70,8 +79,8 @@ func (l *tlsListener) run() {
 			clock.Sleep(l.ctx, time.Second)
 			continue
 		}
-		if l.conns.enter() {
-			go l.handshake(&pacedConn{Conn: conn, leave: sync.OnceFunc(l.conns.leave)})
+		if room, peersOnly := l.conns.enter(); room {
+			go l.handshake(&pacedConn{Conn: conn, peersOnly: peersOnly, leave: sync.OnceFunc(l.conns.leave)})
 		} else {
 			conn.Close()
 		}
@@ -79,7 +88,11 @@ func (l *tlsListener) run() {
 }
 
 func (l *tlsListener) handshake(paced *pacedConn) {
-	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
+	timeout := handshakeTimeout
+	if paced.peersOnly {
+		timeout = reserveTimeout
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, timeout)
 	defer cancel()
 	conn := tls.Server(paced, l.config)
 	err := conn.HandshakeContext(ctx)
@@ -108,9 +121,10 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 // pacedConn holds a slot while its handshake computes, and not while that waits for the peer.
 type pacedConn struct {
 	net.Conn
-	leave func()
-	ctx   context.Context
-	held  *semaphore.Weighted // nil unless it holds one of them
+	peersOnly bool
+	leave     func()
+	ctx       context.Context
+	held      *semaphore.Weighted // nil unless it holds one of them
 }
 
 func (c *pacedConn) pace(ctx context.Context, s *semaphore.Weighted) error {
