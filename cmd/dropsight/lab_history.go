@@ -29,7 +29,8 @@ func labHistoryCommand() *cli.Command {
 		Flags: []cli.Flag{
 			&cli.IntFlag{Name: "nodes", Value: 3, Usage: "how many collectors to run", Sources: env("nodes"), Validator: within(1, 7)},
 			&cli.IntFlag{Name: "faults", Value: 200, Usage: "how many faults to draw", Sources: env("faults"), Validator: within(1, 10000)},
-			&cli.StringSliceFlag{Name: "kinds", Usage: "draw only faults of these `KINDS` (default: all)", Sources: env("kinds")},
+			&cli.StringSliceFlag{Name: "kinds", Usage: "draw only faults of these `KINDS` (default: all but operations)", Sources: env("kinds")},
+			&cli.BoolFlag{Name: "operations", Usage: "also change members, restore twice and move cables amid the faults", Sources: env("operations")},
 			&cli.StringFlag{Name: "from", Usage: "start the nodes on an older `BINARY`, and upgrade them one by one amid the faults", Sources: env("from")},
 			&cli.Uint64Flag{Name: "seed", Value: 1, Usage: "for the faults and the load", Sources: env("seed")},
 			&cli.IntFlag{Name: "rate", Value: 1000, Usage: "reports a second", Sources: env("rate"), Validator: within(10, 100000)},
@@ -60,7 +61,7 @@ func within(least, most int) func(int) error {
 func recordNemesis(ctx context.Context, cmd *cli.Command, out *os.Root) (*history.History, error) {
 	return nemesis.Run(ctx, nemesis.Options{
 		Nodes: cmd.Int("nodes"), Faults: cmd.Int("faults"), Kinds: cmd.StringSlice("kinds"), From: cmd.String("from"),
-		Rate: float64(cmd.Int("rate")), Seed: cmd.Uint64("seed"), Out: out, Progress: cmd.ErrWriter,
+		Operations: cmd.Bool("operations"), Rate: float64(cmd.Int("rate")), Seed: cmd.Uint64("seed"), Out: out, Progress: cmd.ErrWriter,
 	})
 }
 

@@ -139,6 +139,20 @@ func (n *Node) Upgrade(binary string) (Undo, error) {
 	return n.Service.Start, nil
 }
 
+// StandAlone kills the node and starts it without its peers. Undo starts it with them again.
+func (n *Node) StandAlone() (Undo, error) {
+	usual := n.Service.Args
+	restart := func(args []string) error {
+		start, err := n.offline(func() error { n.Service.Args = args; return nil })
+		return errors.Join(err, start())
+	}
+	alone := usual
+	if i := slices.Index(usual, "--peers"); i >= 0 {
+		alone = slices.Concat(usual[:i], usual[i+2:])
+	}
+	return func() error { return restart(usual) }, restart(alone)
+}
+
 // FillDisk leaves the running node no free space.
 func (n *Node) FillDisk() (Undo, error) {
 	n.damaged.Store(true)

@@ -46,6 +46,7 @@ func Check(h *History) *Verdict {
 	if len(h.Final) > 0 {
 		v.checkReports(h)
 		v.checkFindings(h)
+		v.checkLoads(h)
 		v.checkTroubles(h, gaps)
 	}
 	if v.ReportsAcked == 0 || len(h.ReportPages) == 0 {

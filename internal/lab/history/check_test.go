@@ -72,6 +72,7 @@ func good() *History {
 			call(node, float64(40+node), float64(40+node)+0.5),
 			[]Report{saved(2, 1), saved(1, 2), saved(3, 3), saved(4, 4)},
 			[]Finding{finding("f2", 2, 2, flipped), acked},
+			0,
 		})
 	}
 	return h

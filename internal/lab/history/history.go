@@ -19,6 +19,7 @@ type History struct {
 	Backlogs     []Trouble // that had gone on for a day when they were reported, after a partition. They may have findings
 	Orders       []Order
 	Treatments   []Treatment
+	Loads        []Call  // of topologies, confirmed. Each moved one more cable
 	Rounds       []Round // empty if the faults came from elsewhere
 	// Restores each run from before a backup until the group that gave it was gone. No upload was under way.
 	Restores  []Span
@@ -123,6 +124,7 @@ type State struct {
 	Call
 	Reports  []Report
 	Findings []Finding
+	Moved    int // cables that its topology has at other ports than the first
 }
 
 // Round is a few overlapping faults of the collectors, and the wait for all nodes to be well again.

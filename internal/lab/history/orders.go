@@ -58,3 +58,12 @@ func (h *History) inForce(orders []Order, during Span) (last Order, settled bool
 	}
 	return last, last.Confirmed && last.End > h.Upgraded && !h.undone(last.Call) && !slices.ContainsFunc(orders, contrary)
 }
+
+// checkLoads checks that no restart of a node with the first topology file undid a load.
+func (v *Verdict) checkLoads(h *History) {
+	for _, s := range h.Final {
+		if s.Moved != len(h.Loads) {
+			v.fail(Lost, "%d cables were moved, and the topology has %d of them (%s)", len(h.Loads), s.Moved, s.Call)
+		}
+	}
+}

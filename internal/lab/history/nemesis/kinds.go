@@ -1,8 +1,10 @@
 package nemesis
 
 import (
+	"context"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"dropsight/internal/lab/cluster"
@@ -21,7 +23,11 @@ type kind struct {
 	alone         bool // no other fault overlaps it
 	slows         bool // its node must give up the lead
 	recent        bool // older versions do not survive it
-	apply         func(victim) (cluster.Undo, error)
+	// members, loads: it changes the members, or the topology. A round does each once at most.
+	members, loads bool
+	restores       bool // so older copies of the disks are of another group
+	apply          func(victim) (cluster.Undo, error)
+	operate        func(ctx context.Context, p *player, node int) (cluster.Undo, error) // in place of apply
 }
 
 // victim is a node that is about to be hit.
@@ -72,7 +78,7 @@ var kinds = []kind{
 	{name: "power_loss_all", weight: 2, all: true, power: true, apply: victim.PowerLoss},
 	{name: "reboot", weight: 1, apply: victim.reboot},
 	{name: "reboot_all", weight: 3, all: true, alone: true, apply: victim.reboot},
-	{name: restore, weight: 1, all: true, alone: true, recent: true, apply: func(v victim) (cluster.Undo, error) {
+	{name: restore, weight: 1, all: true, alone: true, recent: true, restores: true, apply: func(v victim) (cluster.Undo, error) {
 		if v.chosen {
 			return v.Restore(backupFile)
 		}
@@ -101,9 +107,9 @@ func cut(c cluster.Cut) func(victim) (cluster.Undo, error) {
 	return func(v victim) (cluster.Undo, error) { return v.cluster.Partition(v.Node, c) }
 }
 
-// Kinds lists the names of the faults.
+// Kinds lists the names of the faults, and then of the operations.
 func Kinds() (names []string) {
-	for _, k := range kinds {
+	for _, k := range slices.Concat(kinds, operations) {
 		names = append(names, k.name)
 	}
 	return names

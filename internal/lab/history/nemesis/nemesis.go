@@ -32,6 +32,7 @@ var errInterrupted = errors.New("interrupted")
 type Options struct {
 	Nodes, Faults int
 	Kinds         []string // of faults; empty for all
+	Operations    bool     // an operator changes members, restores and moves cables too
 	From          string   // an older binary, which the nodes run until they are upgraded one by one
 	Rate          float64  // reports a second
 	Seed          uint64
@@ -77,7 +78,8 @@ func Run(ctx context.Context, o Options) (*history.History, error) {
 	return h, nil
 }
 
-func start(ctx context.Context, o Options, rounds []round) (p player, err error) {
+func start(ctx context.Context, o Options, rounds []round) (p *player, err error) {
+	p = &player{}
 	if _, err := sandbox.Enter(); err != nil {
 		return p, err
 	}

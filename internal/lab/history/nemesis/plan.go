@@ -49,14 +49,14 @@ type dealer struct {
 // plan draws a run's faults. If it has upgrades, they are spread over the first half.
 func plan(o Options) (rounds []round, err error) {
 	d := &dealer{Rand: rand.New(rand.NewPCG(o.Seed, 0)), nodes: o.Nodes}
-	all, err := deck(o.Kinds, o.Nodes)
+	all, err := deck(o)
 	if err != nil {
 		return nil, err
 	}
 	faults := o.Faults
 	if o.From != "" {
 		// Older versions survive only one old disk of five.
-		d.cards, d.disks = slices.DeleteFunc(slices.Clone(all), func(k *kind) bool { return k.recent }), min(1, (o.Nodes-1)/2)
+		d.cards, d.disks = slices.DeleteFunc(slices.Clone(all), func(k *kind) bool { return k.recent || k.operate != nil }), min(1, (o.Nodes-1)/2)
 		for i := range o.Nodes {
 			if each := o.Faults / 2 / max(o.Nodes-1, 1); i > 0 && len(d.cards) > 0 {
 				rounds, faults = append(rounds, d.deal(each)...), faults-each
@@ -106,7 +106,7 @@ func (d *dealer) round(size int) round {
 		if len(r.faults) > 0 {
 			f.at = d.within(spread)
 		}
-		r.faults, r.save = append(r.faults, f), r.save || f.name == restore // older copies are of another group
+		r.faults, r.save = append(r.faults, f), r.save || f.restores
 	}
 	return r
 }
@@ -141,7 +141,7 @@ func (r round) admits(k *kind, disks int) bool {
 		if f.erases {
 			erased++
 		}
-		if f.alone || k.alone || f.erases && k.fills || f.fills && k.erases {
+		if f.alone || k.alone || f.erases && k.fills || f.fills && k.erases || f.members && k.members || f.loads && k.loads {
 			return false
 		}
 	}
@@ -149,7 +149,9 @@ func (r round) admits(k *kind, disks int) bool {
 }
 
 // deck holds each named kind, or every kind that so many nodes can survive, as often as its weight says.
-func deck(names []string, nodes int) (cards []*kind, err error) {
+// Operations must be named, or asked for, and take three nodes.
+func deck(o Options) (cards []*kind, err error) {
+	names, nodes := o.Kinds, o.Nodes
 	for _, name := range names {
 		if !slices.Contains(Kinds(), name) {
 			return nil, fmt.Errorf("no fault is called %q; there are %s", name, strings.Join(Kinds(), ", "))
@@ -158,6 +160,11 @@ func deck(names []string, nodes int) (cards []*kind, err error) {
 	for i, k := range kinds {
 		if (len(names) == 0 || slices.Contains(names, k.name)) && (round{}).admits(&kinds[i], (nodes-1)/2) {
 			cards = append(cards, slices.Repeat([]*kind{&kinds[i]}, k.weight)...)
+		}
+	}
+	for i, k := range operations {
+		if (len(names) == 0 && o.Operations || slices.Contains(names, k.name)) && nodes >= 3 {
+			cards = append(cards, slices.Repeat([]*kind{&operations[i]}, k.weight)...)
 		}
 	}
 	if cards == nil {

@@ -63,3 +63,24 @@ func TestPlanRefusesWhatCannotBeDrawn(t *testing.T) {
 		t.Error("a lone node's disk would be wiped")
 	}
 }
+
+func TestOperationsOverlapFaultsButNotEachOther(t *testing.T) {
+	for seed := range uint64(50) {
+		rounds, err := plan(Options{Seed: seed, Nodes: 3, Faults: 200, Operations: true})
+		drawn, overlaps := map[string]bool{}, false
+		for _, r := range rounds {
+			changes := 0
+			for _, f := range r.faults {
+				if drawn[f.name] = true; f.members {
+					changes++
+				}
+			}
+			if overlaps = overlaps || changes == 1 && len(r.faults) > 1; changes > 1 {
+				t.Fatalf("seed %d: a round has %d changes of members", seed, changes)
+			}
+		}
+		if err != nil || len(drawn) != len(Kinds()) || !overlaps {
+			t.Fatalf("seed %d: %d kinds; a change overlaps a fault: %t; %v", seed, len(drawn), overlaps, err)
+		}
+	}
+}

@@ -5,8 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"dropsight/internal/clock"
@@ -21,6 +22,9 @@ type player struct {
 	cluster  *cluster.Cluster
 	recorder *recorder.Recorder
 	later    []func() // for the end of the round
+
+	operating sync.WaitGroup // see meanwhile
+	thwarted  atomic.Bool    // an operation did not succeed in time
 }
 
 // linger is how long a wrong clock stays wrong once the nodes are well.
@@ -62,7 +66,7 @@ func (p *player) play(ctx context.Context, r round) (played history.Round, err e
 		}
 	}
 	played.Start = played.Faults[0].Start
-	if !p.well(ctx) {
+	if p.operating.Wait(); p.thwarted.Load() || !p.well(ctx) {
 		return played, nil
 	}
 	played.Well = p.recorder.Now()
@@ -87,14 +91,11 @@ func (p *player) well(ctx context.Context) bool {
 func (p *player) begin(ctx context.Context, f fault, note *history.Fault) (cluster.Undo, error) {
 	nodes, leader := p.cluster.Nodes, p.recorder.Leader()
 	if f.name == restore {
-		backup, resume, err := p.recorder.Backup(ctx)
+		resume, err := p.backUp(ctx)
 		if err != nil {
 			return nil, err
 		}
 		defer resume()
-		if err := os.WriteFile(backupFile, backup, 0o600); err != nil {
-			return nil, err
-		}
 		clock.Sleep(ctx, f.lasts) // the findings go on changing
 	}
 	afterwards := func(mend func()) { p.later = append(p.later, mend) }
@@ -111,7 +112,13 @@ func (p *player) begin(ctx context.Context, f fault, note *history.Fault) (clust
 			note.Nodes = append(note.Nodes, i)
 		}
 	}
-	undo, err := cluster.Each(victims, f.apply)
+	var undo cluster.Undo
+	var err error
+	if f.operate != nil {
+		undo, err = f.operate(ctx, p, target)
+	} else {
+		undo, err = cluster.Each(victims, f.apply)
+	}
 	note.Kind, note.Leader, note.Start = f.name, slices.Contains(note.Nodes, leader), p.recorder.Now()
 	return undo, err
 }

@@ -58,6 +58,11 @@ type Recorder struct {
 
 	uploading sync.RWMutex // held by each upload until it is acknowledged, and by Backup
 
+	moving   sync.Mutex // held during a trouble, and guards the next two
+	troubled []topology.LinkID
+	moved    map[topology.LinkID]bool
+	cabling  []byte // the topology file that was last loaded
+
 	stopMaking, stopAll context.CancelFunc
 	making, all         sync.WaitGroup
 
@@ -131,7 +136,7 @@ func (r *Recorder) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("the collectors' topology: %w", err)
 	}
-	r.fabric = played.NewFabric(t)
+	r.fabric, r.cabling, r.moved = played.NewFabric(t), csv, map[topology.LinkID]bool{}
 	if len(r.fabric.Hosts) < 2 {
 		return errors.New("the collectors' topology needs two hosts or more")
 	}
@@ -159,6 +164,9 @@ func (r *Recorder) Stop(ctx context.Context) *history.History {
 	for node := range r.cfg.Nodes {
 		await(ctx, func() bool {
 			state, err := r.readAll(ctx, node)
+			if err == nil {
+				state.Moved, err = r.countMoved(ctx, node)
+			}
 			if err == nil {
 				r.history.Final = append(r.history.Final, state)
 			}

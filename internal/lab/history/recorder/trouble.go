@@ -29,11 +29,13 @@ func (r *Recorder) actOut(ctx context.Context, rng *rand.Rand) {
 			r.jumpClock(r.clients[hosts[0]], rng)
 			hosts = hosts[1:]
 		}
-		if r.backlog.Swap(false) {
-			r.unspool(links[turn], rng)
-			continue
-		}
-		r.harm(links[turn], links[max(0, turn-recent):turn], []api.Kind{api.Loss, api.Corruption, api.Loss}[turn%3], rng)
+		r.act(links[turn], func() {
+			if r.backlog.Swap(false) {
+				r.unspool(links[turn], rng)
+			} else {
+				r.harm(links[turn], links[max(0, turn-recent):turn], []api.Kind{api.Loss, api.Corruption, api.Loss}[turn%3], rng)
+			}
+		})
 	}
 }
 
