@@ -44,3 +44,12 @@ func MarkRestored(tx *kv.Tx) (time.Time, error) {
 	t.Restored = true
 	return gaps[len(gaps)-1].From, errors.Join(err, gapsErr, noteErr, t.write(tx))
 }
+
+// revisionAfterRestore returns where revisions go on from. Findings change far less often than once a microsecond,
+// so the timeline's count of those is above all that any earlier group gave out, whichever backup that began with.
+func revisionAfterRestore(revision uint64, now api.Instant, format int) uint64 {
+	if format < 5 { // as older replicas do
+		return max(revision+1e9, uint64(now/1000))
+	}
+	return max(revision, uint64(now))
+}

@@ -20,9 +20,6 @@ const (
 	OldestFormat = 2
 )
 
-// revisionGap is more changes to findings than a group makes between a backup and its loss.
-const revisionGap = 1e9
-
 // The tables, by the first byte of their keys.
 const (
 	ageTable     = "a" // Totals.Ran: where the timeline stood then
@@ -153,8 +150,7 @@ func (w *writer) change(data []byte) error {
 	err := json.Unmarshal(data, &c)
 	w.Latest, w.Located = max(w.Latest, c.At), max(w.Located, c.Located)
 	if w.Restored {
-		// The milliseconds of the timeline set a second restore of one backup above the first.
-		w.Revision, w.Restored = max(w.Revision+revisionGap, uint64(w.Latest/1000)), false
+		w.Revision, w.Restored = revisionAfterRestore(w.Revision, w.Latest, c.Format), false
 	}
 	if c.Ran > 0 {
 		w.ran(c.Ran)
