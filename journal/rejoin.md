@@ -50,13 +50,13 @@ and only one other disk may be old. So it needs all four answers, or three witne
 
 `TestNoOrderOfRestartsAndOldDisksLosesAWrite` searches every order of confirmations, restarts, old and empty disks, censuses among any nodes, and elections, for one write, using the real census and promise.
 That is 2,317 states for three nodes and 436,835 for five, in 6 s. No state loses an acknowledged write, and from each a leader is elected once all are up. With 0.2.0's rule, or without the move to a new term, it finds a loss.
-It does not model changes of members, or two votes in one term.
+It does not model two votes in one term. Changes of members have [a search of their own](growth-hidden-from-a-start.md).
 
 Its first run found a loss in the new rule too. It had counted a disk as mended while the term that the node had learnt was only in memory, and then harmed two more. A node that `status` calls a follower has saved that term, so the model was wrong.
 Saving a fence before answering it would also close that, but then one slow disk would time every census out.
 
 ## The price
-With one node of three down, a second that restarts waits for it. Of five, with one down, so do two that restart together. `--trust-disk` overrides that for one start.
+With one node of three down, a second that restarts waits for it. Of five, with one down, so do two that restart together. `--trust-disk` overrides that for one start. It now holds [only after a crash](restart-beside-a-dead-node.md).
 
 ## Timeouts
 Elections take 350 to 700 ms, counted in ticks of a loop that never waits for a disk. Over 20 kills of an idle leader, another answered after 331 to 647 ms (median 461).

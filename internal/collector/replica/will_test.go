@@ -2,9 +2,13 @@ package replica
 
 import (
 	"net/http"
+	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
+
+	"dropsight/internal/known"
 )
 
 // retire stops a node in good order.
@@ -32,6 +36,20 @@ func TestANodeRestartsWhileAsManyAsTheGroupSurvivesAreDown(t *testing.T) {
 			g.converge(up...)
 		})
 	}
+}
+
+func TestACrashedNodeRestartsWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	crashed := g.nodes[1]
+	g.stop(g.nodes[0], crashed)
+	g.start(g.nodes, crashed)
+	var failure error
+	g.eventually("it follows a leader, or says why not", func() bool {
+		_, failure = crashed.node.Load().Leader()
+		return failure == nil || strings.Contains(failure.Error(), "until it hears from")
+	})
+	known.Expect(t, "crash-waits", "until it hears from "+regexp.QuoteMeta(g.nodes[0].address), failure)
 }
 
 // The write is on a and b. b is down, and a is back with an old disk and the will that it left with c.
