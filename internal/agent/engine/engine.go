@@ -29,6 +29,8 @@ type Engine struct {
 	tracer *trace.Tracer
 	tester linktest.Tester
 
+	listenUntil api.Instant // while paused: by then, the probes that went missing before the pause would have come
+
 	now, last api.Instant // this tick and the one before
 	ticks     uint64
 	arrived   api.Instant // the packet being read
@@ -73,12 +75,15 @@ func New(net sender.Network, ports rotation.Ports, incarnation uint32, now api.I
 
 // Assign replaces the peers, rates and keys. The assignment must have a key.
 func (e *Engine) Assign(roster *api.Roster, a *api.Assignment) {
-	if slices.ContainsFunc(a.Keys, func(k api.ProbeKey) bool { return !slices.Contains(e.reader.Keys, k) }) {
-		// Probes signed with the new key have been taken for strays until now.
+	if !slices.Contains(e.reader.Keys, a.Keys[0]) {
+		// The host has missed the phase in which a key is only accepted. Probes signed with it have been taken for strays until now.
 		e.ledger.Blind.Add(unvouched.Span{From: e.now.Add(-unvouched.Memory), Until: e.now})
 	}
 	if e.plan == nil || e.sender.Rate() == 0 {
 		e.surveys.round = a.Survey
+	}
+	if e.plan == nil || !e.plan.Paused {
+		e.listenUntil = e.now.Add(ledger.Grace)
 	}
 	e.outages.assign(roster)
 	e.plan, e.reader.Keys = a, a.Keys
@@ -109,7 +114,7 @@ func (e *Engine) Begin(now api.Instant) {
 
 // Packet reads an IP packet that arrived at the given time. See wire.Reader.Read for summed.
 func (e *Engine) Packet(packet []byte, at api.Instant, summed bool) {
-	if e.plan.Paused {
+	if e.resting(at) {
 		return
 	}
 	e.arrived = at
@@ -228,6 +233,14 @@ func (e *Engine) Counters() api.Counters {
 
 // Idle reports whether every probe heard of has had its verdict.
 func (e *Engine) Idle() bool { return e.ledger.Idle() }
+
+// Settled reports whether stopping now would cost no evidence. Verdicts that wait for a silent peer do not count.
+func (e *Engine) Settled() bool {
+	return e.ledger.Settled() && (e.plan.Paused || !e.sender.Doubts() && len(e.outages.visits) == 0)
+}
+
+// resting reports whether a paused engine has stopped listening too.
+func (e *Engine) resting(at api.Instant) bool { return e.plan.Paused && at > e.listenUntil }
 
 // CheckEvery is how often the caller should pass the device's counters to Checked.
 const CheckEvery = time.Second

@@ -43,11 +43,11 @@ func (e *Engine) watchGaps() {
 	for _, a := range e.local {
 		heard = max(heard, a.heard)
 	}
+	if e.resting(e.now) {
+		e.ledger.Blind.Add(unvouched.Span{From: max(e.last, e.listenUntil), Until: e.now})
+	}
 	switch {
-	case e.plan.Paused:
-		e.ledger.Blind.Add(unvouched.Span{From: e.last, Until: e.now})
-		fallthrough
-	case e.host.woke == e.now, e.sender.Meter.Held >= e.last:
+	case e.plan.Paused, e.host.woke == e.now, e.sender.Meter.Held >= e.last:
 		e.gaps.Add(unvouched.Span{From: e.last, Until: e.now})
 	case e.host.stray.Sub(heard) > e.sender.AckWait() && e.now.Sub(e.host.stray) < time.Second:
 		// Nothing but strays: the link works, and it is a key or a format that differs.

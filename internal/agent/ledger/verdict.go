@@ -75,6 +75,14 @@ func (l *Ledger) Idle() bool {
 	return !slices.ContainsFunc(l.queue, func(w *window) bool { return w.stage != judged || w.corrupt > 0 })
 }
 
+// Settled reports whether no loss or flip is waiting for its verdict, other than those whose senders do not answer.
+func (l *Ledger) Settled() bool {
+	return len(l.loose) == 0 && !slices.ContainsFunc(l.queue, func(w *window) bool {
+		lossy := w.stage != judged && (w.gap != nil || w.missing() > 0)
+		return w.corrupt > 0 || lossy && (w.answered || l.now.Sub(w.opened) < 2*traceWait)
+	})
+}
+
 func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 	if w.stage == judged {
 		return

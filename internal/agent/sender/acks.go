@@ -30,6 +30,12 @@ func (s *Sender) AckWait() time.Duration { return 2*s.plan.Tick + 100*time.Milli
 // Missed returns the end of the rotation's latest visit whose ack did not come in time.
 func (s *Sender) Missed() api.Instant { return s.acks.missed }
 
+// Doubts reports whether a visit's ack is late, and the visit has yet to be given up.
+func (s *Sender) Doubts() bool {
+	open := func(v visit) bool { return !v.stream.covers(v.window) }
+	return slices.ContainsFunc(s.acks.late, open) || slices.ContainsFunc(s.acks.reminded, open) || slices.ContainsFunc(s.acks.unreminded, open)
+}
+
 func (s *Sender) awaitAck(v *visit) {
 	st := v.stream
 	if st.end = st.next; st.owed == 0 {

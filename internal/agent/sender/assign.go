@@ -26,7 +26,7 @@ type route struct {
 // Assign replaces the peers and rates. The assignment must have a key.
 // Nothing more is expected of a peer that leaves the plan.
 func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) {
-	if s.plan != nil && s.plan.Keys[0] != a.Keys[0] {
+	if s.plan != nil && !slices.Contains(a.Keys, s.plan.Keys[0]) { // the fleet had stopped accepting the key that it signed with
 		s.rekeyed = now
 	}
 	if s.plan == nil || s.plan.Roster != a.Roster || len(s.acks.racks) != len(roster.Racks) {
