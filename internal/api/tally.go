@@ -1,6 +1,8 @@
 package api
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"net/netip"
 	"time"
 )
@@ -17,9 +19,27 @@ type Tally struct {
 	// Heard are the times in which the agent was listening, even if nothing came. Oldest first.
 	// Every harmed train of those times is in a warning, or in a report that is this one or was acknowledged before.
 	Heard []Span `json:"heard,omitempty"`
+	// Channels are the times in which it could read the probes of each Channel. Version 0.3 does not say.
+	Channels []OpenChannel `json:"channels,omitempty"`
 	// Rates are the trains/s lately sent to each probed address of a rack, by its number in Heartbeat.Roster.
 	// Only some heartbeats have them, and no report.
 	Rates []float32 `json:"rates,omitempty"`
+}
+
+// Channel stands for a first port and a key. A host cannot hear probes on a channel that its orders lack.
+type Channel uint32
+
+// ChannelOf returns a digest that is never zero, and gives the key away to nobody.
+func ChannelOf(port uint16, key ProbeKey) Channel {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint16(key[:], port))
+	return Channel(binary.BigEndian.Uint32(sum[:]) | 1)
+}
+
+// OpenChannel is a time in which a host's orders had a channel.
+type OpenChannel struct {
+	Channel Channel `json:"channel" cbor:"1,keyasint"`
+	From    Instant `json:"from" cbor:"2,keyasint"`
+	Until   Instant `json:"until" cbor:"3,keyasint"`
 }
 
 // Span is a stretch of time with a steady flow of trains. It leaves out retests.
@@ -44,6 +64,8 @@ type Unanswered struct {
 	Until  Instant   `json:"until,omitempty"`  // set if later visits to the peer were merged into this one
 	// Lasted is from the first train of its first visit to the last of that one. Version 0.2 does not say.
 	Lasted time.Duration `json:"lasted,omitempty"`
+	// Channel is the one that it was sent on. Version 0.3 does not say.
+	Channel Channel `json:"channel,omitempty"`
 }
 
 const (

@@ -21,13 +21,14 @@ const (
 
 // unanswered turns visits that nobody acknowledged into hits. A total loss leaves no gap for a receiver to count,
 // so it shows only at the sender, which cannot tell which direction failed, or whether the peer was down.
-// The peer's own tallies can: a visit is lost if the peer listened all the while and never heard of it.
+// The peer's own tallies can: a visit is lost if the peer listened on its channel all the while, and never heard of it.
 type unanswered struct {
-	waiting []visit
-	heard   map[pair][]interval.Interval // when the receiver did hear the sender
-	lost    map[pair][]interval.Interval // the visits that have become hits
-	judged  api.Instant
-	swept   api.Instant
+	waiting  []visit
+	heard    map[pair][]interval.Interval // when the receiver did hear the sender
+	lost     map[pair][]interval.Interval // the visits that have become hits
+	channels channels
+	judged   api.Instant
+	swept    api.Instant
 }
 
 type pair struct{ src, dst netip.Addr }
@@ -40,7 +41,7 @@ type visit struct {
 func (v visit) during() interval.Interval { return interval.Of(v.At, max(v.At, v.Until)) }
 
 func newUnanswered() unanswered {
-	return unanswered{heard: map[pair][]interval.Interval{}, lost: map[pair][]interval.Interval{}}
+	return unanswered{heard: map[pair][]interval.Interval{}, lost: map[pair][]interval.Interval{}, channels: channels{}}
 }
 
 func (u *unanswered) unheard(list []api.Unheard) {
@@ -51,6 +52,7 @@ func (u *unanswered) unheard(list []api.Unheard) {
 
 func (u *unanswered) report(r *api.SavedReport) {
 	u.unheard(r.Unheard)
+	u.channels.take(r.Tallies)
 	for i := range r.Unanswered {
 		u.waiting = append(u.waiting[max(0, len(u.waiting)+1-maxWaiting):], visit{&r.Unanswered[i], r})
 	}
@@ -85,7 +87,7 @@ func (l *Locator) judgeUnanswered() {
 		asking := interval.Of(v.At, v.during().Until.Add(api.HeardWithin))
 		listened, known := l.meter.Listened(peer, asking)
 		p := pair{v.Tuple.Src, v.Tuple.Dst}
-		if listened && !slices.ContainsFunc(u.heard[p], asking.Widen(interval.Grain).Meets) {
+		if listened && u.channels.open(p.dst, v.Channel, asking) && !slices.ContainsFunc(u.heard[p], asking.Widen(interval.Grain).Meets) {
 			note(u.lost, p, v.during())
 			// Its first trains may have left before the loss began. Even the last may have, if the loss took its ack a tick later.
 			lost := time.Duration(min(v.Trains, longestVisit)) * tick

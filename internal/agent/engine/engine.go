@@ -49,6 +49,7 @@ type Engine struct {
 	retests  retests
 	outages  outages
 	gaps     unvouched.Log // when the host was not sending and listening as usual
+	channels channels
 	told     told
 	found    api.Report
 	warnings []api.Hit
@@ -85,6 +86,7 @@ func (e *Engine) Assign(roster *api.Roster, a *api.Assignment) {
 	if e.plan == nil || !e.plan.Paused {
 		e.listenUntil = e.now.Add(ledger.Grace)
 	}
+	e.channels.assign(e.ports.First, a.Keys, e.now)
 	e.outages.assign(roster)
 	e.plan, e.reader.Keys = a, a.Keys
 	e.sender.Assign(roster, a, e.now)
@@ -208,7 +210,7 @@ func (e *Engine) Finish(settled api.Instant) {
 func (e *Engine) message(src, dst netip.Addr, h wire.Header, body any) {
 	h.Sent = uint32(e.net.Now())
 	e.buf = wire.Message(e.buf, h, src, dst, &e.plan.Keys[0], body)
-	e.watchReply(e.net.Send(wire.Outgoing{Tuple: e.ports.Message(src, dst, h.Sent), TTL: wire.TTL, Payload: e.buf}))
+	e.watchReply(src, e.net.Send(wire.Outgoing{Tuple: e.ports.Message(src, dst, h.Sent), TTL: wire.TTL, Payload: e.buf}))
 }
 
 // Found shows what Evidence would return.

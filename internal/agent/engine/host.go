@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/api"
 )
@@ -108,9 +109,14 @@ func (e *Engine) watchSend(err error) {
 }
 
 // watchReply takes the outcome of a message to a peer that has been heard. Without it the peer's visits go unanswered.
-func (e *Engine) watchReply(err error) {
-	if errors.Is(err, ErrNoRoute) {
+// Nor can the host ask about what it misses, so it claims to have heard nothing of that time.
+func (e *Engine) watchReply(src netip.Addr, err error) {
+	switch {
+	case errors.Is(err, ErrNoRoute):
 		e.vouchForNothing(unvouched.Span{From: e.last, Until: e.now, Cause: api.HostRoute, Detail: err.Error()})
+	case err != nil && !errors.Is(err, sender.ErrHeld):
+		e.ledger.Void(src, e.now)
+		e.trouble(unvouched.Span{From: e.now, Until: e.now, Cause: api.SendDrops, Detail: fmt.Sprintf("a message to UDP port %d failed: %v", e.ports.Messages(), err)})
 	}
 }
 
@@ -134,7 +140,7 @@ type Check struct {
 	// As in hostnet. Outbound is the departures that may have been probes.
 	Overruns, Discards, Backlog, Outbound, Outages uint64
 	Throttled                                      uint64
-	Held, IdleLeg                                  bool
+	Held, IdleLeg, Flapped                         bool
 	Gateway, Detour, Misdelivered, Unseen          string
 	// MTU is the least of the host's, if that is below the fleet's.
 	MTU int

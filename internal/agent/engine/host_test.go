@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -134,7 +135,7 @@ func TestOnlySomeRefusalsAreTrouble(t *testing.T) {
 	if n.run(tick); len(nd.causes()) > 0 {
 		t.Errorf("causes %v", nd.causes())
 	}
-	nd.watchReply(fmt.Errorf("%w: by mgmt0", ErrNoRoute))
+	nd.watchReply(nd.addr, fmt.Errorf("%w: by mgmt0", ErrNoRoute))
 	_, blind := nd.ledger.Blind.During(nd.now, nd.now)
 	if n.run(tick); !blind || !slices.Equal(nd.causes(), []api.Cause{api.HostRoute}) {
 		t.Errorf("blind %v, causes %v", blind, nd.causes())
@@ -248,5 +249,30 @@ func TestProbesBeyondTheHostsMTUAreItsOwnLoss(t *testing.T) {
 		if (len(hits) == 0) != own || slices.ContainsFunc(hits, func(h api.Hit) bool { return h.Size > 400 }) || !slices.Equal(nd.causes(), []api.Cause{api.SmallMTU}) {
 			t.Errorf("nothing over %d arrives: %d hits, causes %v", limit, len(hits), nd.causes())
 		}
+	}
+}
+
+func TestAHostThatCannotSendMessagesSaysSo(t *testing.T) {
+	nd := newNet(1, 2).nodes[0]
+	nd.refuse = errors.New("operation not permitted")
+	nd.message(nd.addr, nd.net.nodes[1].addr, wire.Header{Kind: wire.KindAck}, nil)
+	if events := nd.Found().Host; len(events) != 1 || events[0].Cause != api.SendDrops {
+		t.Errorf("events: %+v", events)
+	}
+}
+
+func TestRoutesThatFlappedUnseenAreNoLoss(t *testing.T) {
+	t.Parallel()
+	n := newNet(1, 4)
+	nd, flapped := n.nodes[0], false
+	nd.counters = func(c *Check) { c.Flapped, flapped = flapped, false }
+	n.cut(func(from, _ int, _ *wire.Outgoing) bool {
+		flapped = flapped || from == 0
+		return from == 0
+	})
+	n.run(500 * time.Millisecond)
+	n.drain()
+	if hits, _ := n.hits(api.Loss); len(hits) > 0 || !slices.Contains(nd.causes(), api.HostRoute) {
+		t.Errorf("causes %v, and hits %+v", nd.causes(), hits)
 	}
 }

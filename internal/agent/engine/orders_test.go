@@ -60,3 +60,22 @@ func TestAnEngineIsSettledOnceItsLossesAreReported(t *testing.T) {
 		t.Errorf("%d of %d losses are reported", harmed, lost)
 	}
 }
+
+func TestEvidenceSaysOnWhichChannelItWasMade(t *testing.T) {
+	t.Parallel()
+	n := newNet(3, 4)
+	stale, fresh := n.nodes[0], n.nodes[1]
+	reassign(func(a *api.Assignment) { a.Keys = []api.ProbeKey{{2}} }, n.nodes[1:]...)
+	rekeyed := fresh.Now()
+	n.run(8 * time.Second)
+	old := api.ChannelOf(api.DefaultPort, api.ProbeKey{1})
+	if len(fresh.found.Unanswered) == 0 || fresh.found.Unanswered[0].Channel != api.ChannelOf(api.DefaultPort, api.ProbeKey{2}) {
+		t.Errorf("unanswered: %+v", fresh.found.Unanswered)
+	}
+	if open := stale.tally().Channels; len(open) != 1 || open[0].Channel != old {
+		t.Errorf("without the new key: %+v", open)
+	}
+	if open := fresh.tally().Channels; len(open) != 2 || open[0].Channel != old || open[0].Until > rekeyed || open[1].From != open[0].Until {
+		t.Errorf("with it from %v: %+v", rekeyed, open)
+	}
+}

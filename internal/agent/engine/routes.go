@@ -25,6 +25,11 @@ func (e *Engine) watchRoutes(c Check) {
 	if c.Rerouted {
 		e.sender.Drops.Add(unvouched.Span{From: c.From, Until: c.Until})
 	}
+	if c.Flapped {
+		span := unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: "its routes changed faster than they could be read"}
+		e.sender.Drops.Add(span)
+		e.ledger.Blind.Add(span)
+	}
 	if len(c.Missing) > 0 { // the others go on vouching
 		e.trouble(unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: "no interface has the address " + c.Missing[0].String()})
 	}
@@ -33,6 +38,9 @@ func (e *Engine) watchRoutes(c Check) {
 	}
 	wrong := cmp.Or(c.Gateway, r.judgeDetour(c, e.sender.Missed()))
 	if wrong == "" || slices.ContainsFunc(e.local, func(a *address) bool { return c.Until.Sub(a.heard) > time.Second }) {
+		if r.suspect != 0 && wrong == "" { // it was put right at some time since the reading before
+			e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until})
+		}
 		r.suspect = 0
 		return
 	}

@@ -91,9 +91,10 @@ func (e *Engine) Tallies(d Delivered, rates bool) []api.Tally {
 func (e *Engine) tallies(from, sentUntil, heardUntil, warnedSince api.Instant) (tallies []api.Tally) {
 	for _, a := range e.local {
 		tallies = append(tallies, api.Tally{
-			Addr:  a.addr,
-			Sent:  e.sender.Spans(a.addr, from, sentUntil, e.gaps.Widened(nil, 0, 0)),
-			Heard: e.ledger.Heard(a.addr, from, heardUntil, warnedSince, e.gaps.Widened(nil, 0, 0)),
+			Addr:     a.addr,
+			Sent:     e.sender.Spans(a.addr, from, sentUntil, e.gaps.Widened(nil, 0, 0)),
+			Heard:    e.ledger.Heard(a.addr, from, heardUntil, warnedSince, e.gaps.Widened(nil, 0, 0)),
+			Channels: e.channels.during(from, e.now),
 		})
 	}
 	return tallies

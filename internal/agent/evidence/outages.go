@@ -12,6 +12,9 @@ import (
 
 // SamePeer reports whether two unanswered visits may be merged. A retest is only merged with those on its own five-tuple.
 func SamePeer(a, b *api.Unanswered) bool {
+	if a.Channel != b.Channel {
+		return false
+	}
 	if a.Before != nil || b.Before != nil {
 		return a.Before != nil && b.Before != nil && a.Tuple == b.Tuple
 	}
@@ -52,6 +55,10 @@ func mergeTallies(tallies []api.Tally) (out []api.Tally) {
 			i, out = len(out), append(out, api.Tally{Addr: t.Addr})
 		}
 		out[i].Sent, out[i].Heard = overlay(out[i].Sent, t.Sent), overlay(out[i].Heard, t.Heard)
+		out[i].Channels = append(out[i].Channels, t.Channels...)
+	}
+	for i := range out {
+		out[i].Channels = coalesce(out[i].Channels, func(c *api.OpenChannel) (any, api.Instant, *api.Instant) { return c.Channel, c.From, &c.Until })
 	}
 	return out
 }

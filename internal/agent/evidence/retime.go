@@ -51,6 +51,9 @@ func Retime(r *api.Report, to func(api.Instant) api.Instant) {
 		move(&r.Unheard[i].At, &r.Unheard[i].Until)
 	}
 	for _, t := range r.Tallies {
+		for i := range t.Channels {
+			move(&t.Channels[i].From, &t.Channels[i].Until)
+		}
 		for _, spans := range [...][]api.Span{t.Sent, t.Heard} {
 			for i := range spans {
 				move(&spans[i].From, &spans[i].Until)

@@ -152,6 +152,7 @@ func (s *Sender) Unanswered(now api.Instant, listening func(since api.Instant) b
 		w := s.window(st, v.window, record{})
 		out = append(out, Unanswered{api.Unanswered{
 			Tuple: w.Tuple, Size: int(v.size) + wire.Overhead(st.src), Trains: v.trains, Sent: v.probes, At: v.first, Lasted: v.last.Sub(v.first), Before: w.Before,
+			Channel: v.channel,
 		}, w.Route})
 	}
 	return out

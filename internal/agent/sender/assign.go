@@ -35,7 +35,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 	if s.plan == nil {
 		s.ticked = now
 	}
-	s.plan = a
+	s.plan, s.channel = a, api.ChannelOf(s.ports.First, a.Keys[0])
 	s.Meter.assign(a)
 	absent := map[netip.Addr]bool{}
 	for _, addr := range a.Absent {

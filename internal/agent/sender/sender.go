@@ -50,6 +50,7 @@ type Sender struct {
 	incarnation uint32
 
 	plan    *api.Assignment
+	channel api.Channel // that it sends on
 	rekeyed api.Instant
 	rate    float64          // probes a second in the rotation
 	streams map[pair]*stream // all that this run ever sent on
@@ -73,9 +74,10 @@ type visit struct {
 	left           int // windows
 	trains, probes int
 	first, last    api.Instant
-	window         uint32 // the latest
-	size           uint16 // and its payload length
-	doubtful       bool   // a send failed or stalled
+	window         uint32      // the latest
+	size           uint16      // and its payload length
+	doubtful       bool        // a send failed or stalled
+	channel        api.Channel // of the first train
 }
 
 // New returns a Sender with nobody to probe. The incarnation must differ from that of earlier runs.
@@ -174,7 +176,7 @@ func (s *Sender) sendWindow(v *visit, slot *rotation.Slot, count, size int, dscp
 	r := record{sent: now, size: h.Size, count: h.Count, dscp: dscp, refused: err != nil, stalled: s.Meter.Now().Sub(now) > stall}
 	st.record(r, s.plan.Visit)
 	if v.trains == 0 {
-		v.first = now
+		v.first, v.channel = now, s.channel
 	}
 	v.trains, v.probes, v.last, v.window, v.size = v.trains+1, v.probes+count, now, h.Window, h.Size
 	if v.doubtful = v.doubtful || r.refused || r.stalled; v.left == 0 {
