@@ -3,10 +3,11 @@ package hostnet
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -14,13 +15,23 @@ import (
 
 // changes listens to the kernel's announcements, since an interface or a route can go and come back between two readings.
 type changes struct {
-	conn *nl.NetlinkSocket
-	// pending is set by any change to interfaces, addresses, routes, rules, qdiscs or their filters.
+	conn   *nl.NetlinkSocket
+	routes table
+	// pending is set by any change to interfaces, addresses, rules, qdiscs or their filters, and to the routes that matter.
 	pending atomic.Bool
 
 	mu      sync.Mutex
 	running map[int]bool // of the interfaces that matter
 	outages uint64
+	// rerouted is when the routes that matter first changed since they were last read. unseen says that one has changed again.
+	rerouted map[routeKey]time.Time
+	unseen   bool
+}
+
+// routeKey is a prefix or a next hop object. The zero value stands for the rules.
+type routeKey struct {
+	to     netip.Prefix
+	object uint32
 }
 
 func watchChanges(reader *rtnl) (*changes, error) {
@@ -28,12 +39,12 @@ func watchChanges(reader *rtnl) (*changes, error) {
 	if err != nil {
 		return nil, fmt.Errorf("watch interfaces: %w", err)
 	}
-	conn, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_TC,
+	conn, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_TC, unix.RTNLGRP_NEXTHOP,
 		unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE)
 	if err != nil {
 		return nil, fmt.Errorf("watch interfaces: %w", err)
 	}
-	c := &changes{conn: conn, running: map[int]bool{}}
+	c := &changes{conn: conn, running: map[int]bool{}, rerouted: map[routeKey]time.Time{}}
 	go c.listen(own)
 	return c, nil
 }
@@ -45,16 +56,68 @@ func (c *changes) listen(own uint32) {
 		if err != nil && !errors.Is(err, unix.ENOBUFS) { // which says that some were lost
 			return
 		}
+		if err != nil {
+			c.missed()
+		}
 		for _, m := range messages {
-			if m.Header.Type == unix.RTM_NEWLINK && len(m.Data) >= unix.SizeofIfInfomsg {
-				link := nl.DeserializeIfInfomsg(m.Data)
-				c.note(int(link.Index), running(link.Flags), false)
+			if m.Header.Pid != own && c.take(&m) {
+				c.pending.Store(true)
 			}
 		}
-		if err != nil || slices.ContainsFunc(messages, func(m syscall.NetlinkMessage) bool { return m.Header.Pid != own }) {
-			c.pending.Store(true)
-		}
 	}
+}
+
+// take reports whether an announcement may matter.
+func (c *changes) take(m *syscall.NetlinkMessage) bool {
+	switch m.Header.Type {
+	case unix.RTM_NEWLINK:
+		if len(m.Data) >= unix.SizeofIfInfomsg {
+			link := nl.DeserializeIfInfomsg(m.Data)
+			c.note(int(link.Index), running(link.Flags), false)
+		}
+	case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:
+		r := parseRoute(m.Data)
+		if !c.routes.note(&r) {
+			return false
+		}
+		c.reroute(routeKey{to: r.to})
+	case unix.RTM_NEWNEXTHOP, unix.RTM_DELNEXTHOP:
+		r := parseNextHop(m.Data)
+		c.routes.note(&r)
+		c.reroute(routeKey{object: r.object})
+	case unix.RTM_NEWRULE, unix.RTM_DELRULE:
+		c.reroute(routeKey{})
+	}
+	return true
+}
+
+func (c *changes) reroute(key routeKey) {
+	const oneChange = 20 * time.Millisecond // it may take several announcements, and so short a loss makes no finding
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if first, again := c.rerouted[key]; !again {
+		c.rerouted[key] = time.Now()
+	} else if time.Since(first) > oneChange {
+		c.unseen = true
+	}
+}
+
+// missed says that announcements were lost.
+func (c *changes) missed() {
+	c.routes.setListed(false)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unseen = true
+	c.pending.Store(true)
+}
+
+// takeReroutes reports whether routes that matter have changed since the last call, and whether they went through a state that has passed.
+func (c *changes) takeReroutes() (changed, unseen bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	changed, unseen, c.unseen = len(c.rerouted) > 0 || c.unseen, c.unseen, false
+	clear(c.rerouted)
+	return changed, unseen
 }
 
 // note takes an interface's state. It is ignored until it has once been given as one that matters.

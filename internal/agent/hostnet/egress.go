@@ -42,7 +42,15 @@ func (m *Monitor) surveyEgress(l *Layout, links []netlink.Link) error {
 	for _, message := range qdiscs {
 		q, kind := nl.DeserializeTcMsg(message), parseQueue(message[nl.SizeofTcMsg:]).kind
 		link := s.links[int(q.Ifindex)]
-		if !slices.Contains(inUse, int(q.Ifindex)) || kind == "ingress" {
+		if !slices.Contains(inUse, int(q.Ifindex)) {
+			continue
+		}
+		if kind == "ingress" || kind == "clsact" {
+			if filters, _ := m.rtnl.FilterList(link, netlink.HANDLE_MIN_INGRESS); len(filters) > 0 {
+				l.tags = nil // one may take tags off
+			}
+		}
+		if kind == "ingress" {
 			continue
 		}
 		e.Whole = e.Whole && !slices.Contains(splitting, kind)

@@ -80,6 +80,19 @@ func ownFrames(macs []net.HardwareAddr) program {
 	return when(extension(bpf.ExtType), bpf.JumpEqual, unix.PACKET_OTHERHOST, check, reject)
 }
 
+// ownTags rejects a frame of a VLAN that the host is not in, as the kernel is about to.
+func ownTags(ids []int) program {
+	const most, idBits = 128, 0xfff // what a jump can pass
+	if len(ids) == 0 || len(ids) > most {
+		return nil
+	}
+	check := append(extension(bpf.ExtVLANTag), bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: idBits})
+	for i, id := range ids {
+		check = append(check, bpf.JumpIf{Val: uint32(id), SkipTrue: uint8(len(ids) - i)})
+	}
+	return when(extension(bpf.ExtVLANTagPresent), bpf.JumpNotEqual, 0, check, reject)
+}
+
 // arrivalsFilter accepts UDP to our ports, and "time exceeded" messages about UDP from them. A destination port may have been
 // flipped, but then the payload must look like ours: tunnels such as Geneve draw their source ports from everywhere.
 // So must that of a stranger's datagram to our ports, if they are shared with another program.
@@ -109,7 +122,7 @@ func arrivalsFilter(l *Layout, ports rotation.Ports, shared bool) program {
 			p[i] = bpf.Jump{Skip: uint32(len(p) - i)}
 		}
 	}
-	p = slices.Concat(p, reject, ownFrames(l.macs))
+	p = slices.Concat(p, reject, ownFrames(l.macs), ownTags(l.tags))
 	if !l.routed() {
 		return slices.Concat(p, only(l.indexes(func(d Device) bool { return d.tapped })), accept)
 	}

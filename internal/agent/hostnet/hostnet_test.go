@@ -77,7 +77,7 @@ func TestStacksAreFollowedToTheirPorts(t *testing.T) {
 		}
 		cfg.addrs = []netlink.Addr{{IPNet: &net.IPNet{IP: own.AsSlice()}, LinkIndex: 1}}
 		var ports, taps []string
-		for _, d := range must.Get(cfg.layout([]netip.Addr{own}, nil)).Devices {
+		for _, d := range must.Get(cfg.layout([]netip.Addr{own})).Devices {
 			if d.Port {
 				ports = append(ports, d.Name)
 			}

@@ -43,6 +43,8 @@ type Layout struct {
 	subnets []netip.Prefix
 	// macs are the Ethernet addresses of the interfaces that lie on others, and of the NICs under those.
 	macs []net.HardwareAddr
+	// tags are the VLAN ids that the host takes, or nil if it may take any.
+	tags []int
 }
 
 // Present returns those of the addresses that are not missing.
@@ -75,18 +77,17 @@ func Interfaces(addrs []netip.Addr) (*Layout, error) {
 		return nil, err
 	}
 	defer r.close()
-	c, err := r.config()
+	c, err := r.config(new(table))
 	if err != nil {
 		return nil, err
 	}
-	return c.layout(addrs, map[int]bool{})
+	return c.layout(addrs)
 }
 
 // layout follows each address down to its ports. A routed address uses every interface that has a gateway.
-// Those are added to uplinks, since probes may still arrive by one whose routes have gone.
-func (c *config) layout(addrs []netip.Addr, uplinks map[int]bool) (*Layout, error) {
+func (c *config) layout(addrs []netip.Addr) (*Layout, error) {
 	s := newStack(c.links)
-	l := &Layout{Bound: map[netip.Addr]int{}, macs: s.macs(c.links)}
+	l := &Layout{Bound: map[netip.Addr]int{}, macs: s.macs(c.links), tags: tags(c.links)}
 	for _, addr := range addrs {
 		i := slices.IndexFunc(c.addrs, func(a netlink.Addr) bool { return a.IP.Equal(addr.AsSlice()) && a.Flags&unix.IFA_F_TENTATIVE == 0 })
 		if i < 0 || s.links[c.addrs[i].LinkIndex] == nil {
@@ -105,15 +106,8 @@ func (c *config) layout(addrs []netip.Addr, uplinks map[int]bool) (*Layout, erro
 		l.taps = s.taps(l.Bound)
 		return l, nil
 	}
-	for _, r := range c.routes {
-		for _, hop := range nextHops(&r) {
-			if hop.addr.IsValid() || r.Dst == nil || r.Dst.IP.IsUnspecified() {
-				uplinks[hop.index] = true
-			}
-		}
-	}
 	for _, link := range c.links {
-		if uplinks[link.Attrs().Index] && !s.leadsNowhere(link) {
+		if c.uplinks[link.Attrs().Index] && !s.leadsNowhere(link) {
 			s.descend(l, link, 0, false)
 		}
 	}
@@ -182,6 +176,20 @@ func (s stack) macs(links []netlink.Link) (macs []net.HardwareAddr) {
 		}
 	}
 	return macs
+}
+
+// tags returns nil if a bridge may take tags off.
+func tags(links []netlink.Link) []int {
+	ids := []int{0} // a tag with only a priority
+	for _, link := range links {
+		if vlan, ok := link.(*netlink.Vlan); ok {
+			ids = append(ids, vlan.VlanId)
+		} else if bridge, ok := link.(*netlink.Bridge); ok && bridge.VlanFiltering != nil && *bridge.VlanFiltering {
+			return nil
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 func (s stack) taps(bound map[netip.Addr]int) (taps map[netip.Addr][]int) {

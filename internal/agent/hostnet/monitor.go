@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -30,6 +31,8 @@ type Reading struct {
 	Layout *Layout
 	// Wrong are the pairs that have no route over the right interface. It is not changed once returned.
 	Wrong map[Pair]error
+	// Flapped says that routes changed and changed again before they could be read, so they may have been wrong for a while.
+	Flapped bool
 	// Gateway describes a next hop that does not answer, if the host's routes are to blame.
 	Gateway string
 	// Detour describes a routed address's route out of an interface where no probe has arrived. That may be wrong, or just asymmetric.
@@ -51,7 +54,6 @@ type Monitor struct {
 	addrs    []netip.Addr
 	traffic  atomic.Pointer[Traffic]
 
-	uplinks    map[int]bool
 	layout     *Layout
 	devices    []*counters
 	routing    routing
@@ -65,7 +67,7 @@ type Monitor struct {
 
 // OpenMonitor starts to count from now.
 func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
-	m := &Monitor{addrs: addrs, uplinks: map[int]bool{}, heard: map[int]bool{}, gateways: gateways{answered: map[hop]bool{}}}
+	m := &Monitor{addrs: addrs, heard: map[int]bool{}, gateways: gateways{answered: map[hop]bool{}}}
 	defer func() {
 		if err != nil {
 			m.Close()
@@ -99,11 +101,15 @@ func (m *Monitor) Changed() bool { return m.changes.pending.Load() }
 
 // Read reads the drivers' own counters only if thorough. While a qdisc is not empty, it asks holding whether probes are in it.
 func (m *Monitor) Read(thorough bool, sightings []Sighting, holding func() bool) (r Reading, err error) {
-	if began := time.Now(); began.After(m.nextSurvey) && m.changes.pending.Swap(false) {
+	// No reading rests on routes that are known to have changed.
+	rerouted, flapped := m.changes.takeReroutes()
+	r.Flapped = flapped
+	if began := time.Now(); rerouted || began.After(m.nextSurvey) && m.Changed() {
+		m.changes.pending.Store(false)
 		if err := m.survey(); err != nil {
 			return r, err
 		}
-		// Where containers or BGP routes come and go all the time, this takes a hundredth of the time at most.
+		// Where containers come and go all the time, this takes a hundredth of the time at most.
 		m.nextSurvey = began.Add(min(100*time.Since(began), 2*time.Second))
 	}
 	r.Layout, r.Wrong = m.layout, m.routing.wrong
@@ -138,17 +144,19 @@ func (m *Monitor) unchanged(thorough bool) bool {
 
 // survey reads the host's configuration.
 func (m *Monitor) survey() error {
-	c, err := m.rtnl.config()
+	t := m.traffic.Load()
+	m.changes.routes.watch(slices.Concat(m.addrs, slices.Concat(t.Roster...), slices.Concat(slices.Collect(maps.Values(t.Peers))...)))
+	c, err := m.rtnl.config(&m.changes.routes)
 	if err != nil {
 		return err
 	}
-	if m.layout, err = c.layout(m.addrs, m.uplinks); err != nil {
+	if m.layout, err = c.layout(m.addrs); err != nil {
 		return err
 	}
 	if err = m.surveyEgress(m.layout, c.links); err != nil {
 		return err
 	}
-	m.routing = m.rtnl.routing(&c, m.layout, m.traffic.Load())
+	m.routing = m.rtnl.routing(&c, m.layout, t)
 	m.gateways.ways = m.routing.ways
 
 	gone := map[int]*counters{}

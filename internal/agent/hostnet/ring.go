@@ -62,7 +62,7 @@ func OpenRing(l *Layout, addrs []netip.Addr, ports rotation.Ports, bytes int) (*
 	return r, nil
 }
 
-// Follow moves to a new layout, and reports whether arrivals may have been missed meanwhile.
+// Follow moves to a new layout, and reports whether arrivals may have been missed meanwhile. It must follow each outage too.
 func (r *Ring) Follow(l *Layout) (gap bool, err error) {
 	r.layout = l
 	return r.tap.listen(arrivalsFilter(l, r.ports, r.sinks.shared), l.indexes(func(d Device) bool { return d.tapped && !l.routed() }))

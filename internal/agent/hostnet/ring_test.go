@@ -1,6 +1,7 @@
 package hostnet
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -75,4 +76,52 @@ func TestARingListensWhileItGrows(t *testing.T) {
 	if heard := hears(); !heard || len(ring.tap.mem) != size {
 		t.Errorf("it has %d bytes, and hears: %v", len(ring.tap.mem), heard)
 	}
+}
+
+// heardTags sends eth0 a probe with each VLAN id, and then one without a tag. It returns the ids of those that the ring has.
+func heardTags(t *testing.T, ring *Ring, ids ...byte) (heard []byte) {
+	const untagged = 255
+	fd := must.Get(unix.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0))
+	defer unix.Close(fd)
+	to := &unix.SockaddrLinklayer{Ifindex: must.Get(netlink.LinkByName("swp0")).Attrs().Index}
+	for _, id := range append(ids, untagged) {
+		frame := slices.Concat(must.Get(netlink.LinkByName("eth0")).Attrs().HardwareAddr, []byte{2, 0, 0, 0, 0, 9})
+		if id != untagged {
+			frame = append(frame, 0x81, 0, 0, id)
+		}
+		out := wire.Outgoing{Tuple: ports.Slot(farPeer, own, 0).Tuple, TTL: id, Payload: make([]byte, 64)}
+		for packet := range out.Packets(new([]byte)) {
+			must.Do(unix.Sendto(fd, slices.Concat(frame, []byte{8, 0}, packet), 0, to))
+		}
+	}
+	eventually(t, "a probe", func() bool {
+		ring.Receive(func(packet []byte, _ int64, _ bool) { heard = append(heard, packet[8]) })
+		return slices.Contains(heard, untagged)
+	})
+	return heard[:len(heard)-1]
+}
+
+func TestAFrameOfAnotherVLANDoesNotArrive(t *testing.T) {
+	isolate(t)
+	sh(t, oneNIC)
+	layout := must.Get(Interfaces([]netip.Addr{own}))
+	layout.tags = tags([]netlink.Link{&netlink.Vlan{VlanId: 5}, &netlink.Vlan{VlanId: 9}})
+	ring := must.Get(OpenRing(layout, []netip.Addr{own}, ports, RingBytes(0)))
+	defer ring.Close()
+	if heard := heardTags(t, ring, 0, 5, 7, 9); !slices.Equal(heard, []byte{0, 5, 9}) {
+		t.Errorf("frames with the tags %v arrived", heard)
+	}
+}
+
+func TestARingHearsANICThatLeftAndCameBack(t *testing.T) {
+	isolate(t)
+	sh(t, oneNIC)
+	layout := must.Get(Interfaces([]netip.Addr{own}))
+	ring := must.Get(OpenRing(layout, []netip.Addr{own}, ports, RingBytes(0)))
+	defer ring.Close()
+	sh(t, fmt.Sprintf("ip link del eth0; ip link add eth0 index %d up type veth peer swp0; ip link set swp0 up", layout.Bound[own]))
+	if !must.Get(ring.Follow(layout)) {
+		t.Error("it admits no gap")
+	}
+	heardTags(t, ring)
 }

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,22 +21,6 @@ var ErrNoRoute = errors.New("no route")
 type hop struct {
 	index int
 	addr  netip.Addr
-}
-
-func nextHops(r *netlink.Route) (hops []hop) {
-	add := func(index int, gateway net.IP, via netlink.Destination) {
-		if via, ok := via.(*netlink.Via); ok {
-			gateway = via.Addr
-		}
-		hops = append(hops, hop{index, address(gateway)})
-	}
-	if r.LinkIndex != 0 {
-		add(r.LinkIndex, r.Gw, r.Via)
-	}
-	for _, h := range r.MultiPath {
-		add(h.LinkIndex, h.Gw, h.Via)
-	}
-	return hops
 }
 
 func address(ip net.IP) netip.Addr {
@@ -57,8 +40,8 @@ func prefix(n *net.IPNet) netip.Prefix {
 func (c *config) groupPeers(peers []netip.Addr) [][]netip.Addr {
 	known, lengths := map[netip.Prefix]bool{}, map[int]bool{}
 	add := func(p netip.Prefix) { known[p], lengths[p.Bits()] = true, true }
-	for _, r := range c.routes {
-		add(prefix(r.Dst))
+	for p := range c.prefixes {
+		add(p)
 	}
 	for _, r := range c.rules {
 		add(prefix(r.Dst))
@@ -101,13 +84,12 @@ func (r *rtnl) routing(c *config, l *Layout, t *Traffic) (found routing) {
 		bound := l.Bound[src]
 		for _, group := range c.groupPeers(t.Peers[src]) {
 			for _, f := range flows {
-				route, hops := r.lookup(c, src, group[0], bound, f)
-				if len(hops) > 0 {
-					found.take(s, &route, hops, group, bound == 0)
+				if route := r.lookup(src, group[0], bound, f); len(route.hops) > 0 {
+					found.take(s, &route, group, bound == 0)
 					continue
 				}
 				err := fmt.Errorf("%w from %s to %s%s", ErrNoRoute, src, group[0], f)
-				if _, others := r.lookup(c, src, group[0], 0, f); len(others) > 0 {
+				if others := r.lookup(src, group[0], 0, f).hops; len(others) > 0 {
 					err = fmt.Errorf("%w by %s, only by %s", err, s.name(bound), s.name(others[0].index))
 				}
 				found.refuse(src, group, err)
@@ -126,9 +108,9 @@ func (s stack) name(index int) string {
 }
 
 // take notes the route to a group of peers. routed says that the sender's address is on no interface of its own.
-func (r *routing) take(s stack, route *netlink.Route, hops []hop, group []netip.Addr, routed bool) {
-	to := prefix(route.Dst)
-	if routed && route.Type == unix.RTN_UNICAST {
+func (r *routing) take(s stack, route *route, group []netip.Addr, routed bool) {
+	to, hops := route.to, route.hops
+	if routed && route.kind == unix.RTN_UNICAST {
 		e := exit{what: fmt.Sprintf("the route for %s leads out of %s", to, s.name(hops[0].index))}
 		for _, h := range hops {
 			e.taps = append(e.taps, s.tapsUnder(h.index)...)
@@ -142,8 +124,8 @@ func (r *routing) take(s stack, route *netlink.Route, hops []hop, group []netip.
 		case link == nil || link.Attrs().RawFlags&unix.IFF_NOARP != 0:
 		case h.addr.IsValid():
 			r.add(way{h.index, []netip.Addr{h.addr}, true, fmt.Sprintf("the gateway %s on %s, for %s,", h.addr, name, to)})
-		case route.Type != unix.RTN_UNICAST:
-		case route.Protocol == unix.RTPROT_KERNEL:
+		case route.kind != unix.RTN_UNICAST:
+		case route.protocol == unix.RTPROT_KERNEL:
 			peers := slices.SortedFunc(slices.Values(group), netip.Addr.Compare)
 			r.subnets = append(r.subnets, subnet{h.index, peers, fmt.Sprintf("the subnet %s on %s", to, name)})
 		default:
@@ -168,21 +150,19 @@ func (r *routing) add(w way) {
 }
 
 // lookup returns the route from src to dst, with its next hops on the given interface, or on any for 0.
-func (r *rtnl) lookup(c *config, src, dst netip.Addr, index int, f flow) (route netlink.Route, hops []hop) {
+func (r *rtnl) lookup(src, dst netip.Addr, index int, f flow) (found route) {
 	from := []netip.Addr{src}
 	if src.Is6() && index != 0 {
 		from = append(from, netip.Addr{}) // only without a source does an IPv6 lookup keep to the interface, as a bound socket does
 	}
 	for _, ip := range from {
-		routes := r.match(c, ip, dst, index, f)
-		if len(routes) == 0 {
-			continue
+		if found = r.match(ip, dst, index, f, unix.RTM_F_FIB_MATCH); found.object != 0 && len(found.hops) == 0 {
+			found.hops = r.match(ip, dst, index, f, 0).hops // the one that a packet would take
 		}
-		route = routes[0]
-		hops = slices.DeleteFunc(nextHops(&route), func(h hop) bool { return index != 0 && h.index != index && route.Type != unix.RTN_LOCAL })
-		if len(hops) > 0 {
+		found.hops = slices.DeleteFunc(found.hops, func(h hop) bool { return index != 0 && h.index != index && found.kind != unix.RTN_LOCAL })
+		if len(found.hops) > 0 {
 			break
 		}
 	}
-	return route, hops
+	return found
 }

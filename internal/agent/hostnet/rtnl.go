@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/netip"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -38,11 +39,23 @@ func (r *rtnl) close() {
 	r.own.Close()
 }
 
-func (r *rtnl) request(kind, flags int, body ...nl.NetlinkRequestData) ([][]byte, error) {
+func (r *rtnl) prepare(kind, flags int, body ...nl.NetlinkRequestData) *nl.NetlinkRequest {
 	req := nl.NewNetlinkRequest(kind, flags)
 	req.Sockets = map[int]*nl.SocketHandle{unix.NETLINK_ROUTE: r.own}
 	req.Data = body
-	return req.Execute(unix.NETLINK_ROUTE, 0)
+	return req
+}
+
+func (r *rtnl) request(kind, flags int, body ...nl.NetlinkRequestData) ([][]byte, error) {
+	return r.prepare(kind, flags, body...).Execute(unix.NETLINK_ROUTE, 0)
+}
+
+// dump passes on each reply as it comes, and keeps none.
+func (r *rtnl) dump(kind int, header nl.NetlinkRequestData, each func(body []byte)) error {
+	return r.prepare(kind, unix.NLM_F_DUMP, header).ExecuteIter(unix.NETLINK_ROUTE, 0, func(body []byte) bool {
+		each(body)
+		return true
+	})
 }
 
 // links returns one interface, or all for index 0.
@@ -108,23 +121,23 @@ func whole[T any](dump func() ([]T, error)) (all []T, err error) {
 
 // config is the host's network configuration.
 type config struct {
-	links  []netlink.Link
-	addrs  []netlink.Addr
-	routes []netlink.Route // of every table
-	rules  []netlink.Rule
+	links []netlink.Link
+	addrs []netlink.Addr
+	rules []netlink.Rule
+	// As in a table.
+	prefixes map[netip.Prefix]bool
+	uplinks  map[int]bool
 }
 
-func (r *rtnl) config() (c config, err error) {
+func (r *rtnl) config(routes *table) (c config, err error) {
 	if c.links, err = r.links(0); err != nil {
 		return c, err
 	}
 	if c.addrs, err = whole(func() ([]netlink.Addr, error) { return r.AddrList(nil, netlink.FAMILY_ALL) }); err != nil {
 		return c, fmt.Errorf("list addresses: %w", err)
 	}
-	if c.routes, err = whole(func() ([]netlink.Route, error) {
-		return r.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{}, netlink.RT_FILTER_TABLE)
-	}); err != nil {
-		return c, fmt.Errorf("list routes: %w", err)
+	if c.prefixes, c.uplinks, err = routes.read(r); err != nil {
+		return c, err
 	}
 	c.rules, _ = whole(func() ([]netlink.Rule, error) { return r.RuleList(netlink.FAMILY_ALL) }) // a kernel may have none
 	return c, nil

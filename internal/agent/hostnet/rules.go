@@ -1,7 +1,6 @@
 package hostnet
 
 import (
-	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -18,6 +17,8 @@ type Traffic struct {
 	Peers   map[netip.Addr][]netip.Addr // whom each address probes
 	Port    uint16                      // the first of api.PortSpan
 	Classes []int                       // DSCP values; none means 0
+	// Roster is all who may become peers. Routes need not be listed again when one does.
+	Roster [][]netip.Addr
 }
 
 // A flow stands for all the probes that routing rules treat alike. The zero flow is for a host without rules of its own.
@@ -63,39 +64,23 @@ func (c *config) flows(t *Traffic) (flows []flow) {
 	return flows[:min(len(flows), most)]
 }
 
-// match returns the route that a flow takes, or none. The library's request has no ports or DSCP.
-func (r *rtnl) match(c *config, src, dst netip.Addr, index int, f flow) []netlink.Route {
-	if f == (flow{}) {
-		routes, _ := r.RouteGetWithOptions(dst.AsSlice(), &netlink.RouteGetOptions{SrcAddr: src.AsSlice(), OifIndex: index, FIBMatch: true}) // an error is the kernel's "no"
-		return routes
-	}
+// match returns the route that a flow takes, which has no hops if there is none. The library's request has no ports or DSCP.
+func (r *rtnl) match(src, dst netip.Addr, index int, f flow, flags uint32) route {
 	ask := &nl.RtMsg{RtMsg: unix.RtMsg{
 		Family: uint8(nl.GetIPFamily(dst.AsSlice())), Dst_len: uint8(dst.BitLen()), Src_len: uint8(src.BitLen()),
-		Tos: uint8(f.dscp << 2), Flags: unix.RTM_F_FIB_MATCH | unix.RTM_F_LOOKUP_TABLE,
+		Tos: uint8(f.dscp << 2), Flags: flags | unix.RTM_F_LOOKUP_TABLE,
 	}}
-	body := []nl.NetlinkRequestData{
-		ask, nl.NewRtAttr(unix.RTA_DST, dst.AsSlice()), nl.NewRtAttr(unix.RTA_OIF, nl.Uint32Attr(uint32(index))), nl.NewRtAttr(unix.RTA_IP_PROTO, []byte{unix.IPPROTO_UDP}),
-		nl.NewRtAttr(unix.RTA_SPORT, nl.BEUint16Attr(f.srcPort)), nl.NewRtAttr(unix.RTA_DPORT, nl.BEUint16Attr(f.dstPort)),
+	body := []nl.NetlinkRequestData{ask, nl.NewRtAttr(unix.RTA_DST, dst.AsSlice()), nl.NewRtAttr(unix.RTA_OIF, nl.Uint32Attr(uint32(index)))}
+	if f != (flow{}) {
+		body = append(body, nl.NewRtAttr(unix.RTA_IP_PROTO, []byte{unix.IPPROTO_UDP}),
+			nl.NewRtAttr(unix.RTA_SPORT, nl.BEUint16Attr(f.srcPort)), nl.NewRtAttr(unix.RTA_DPORT, nl.BEUint16Attr(f.dstPort)))
 	}
 	if src.IsValid() {
 		body = append(body, nl.NewRtAttr(unix.RTA_SRC, src.AsSlice()))
 	}
-	replies, _ := r.request(unix.RTM_GETROUTE, 0, body...)
+	replies, _ := r.request(unix.RTM_GETROUTE, 0, body...) // an error is the kernel's "no"
 	if len(replies) == 0 {
-		return nil
+		return route{}
 	}
-	found := nl.DeserializeRtMsg(replies[0])
-	attributes, _ := nl.ParseRouteAttrAsMap(replies[0][found.Len():])
-	number := func(kind uint16) int {
-		return int(binary.NativeEndian.Uint32(append(slices.Clone(attributes[kind].Value), 0, 0, 0, 0)))
-	}
-	to, _ := dst.Prefix(int(found.Dst_len))
-	i := slices.IndexFunc(c.routes, func(route netlink.Route) bool {
-		return route.Table == number(unix.RTA_TABLE) && route.Priority == number(unix.RTA_PRIORITY) && prefix(route.Dst) == to &&
-			(index == 0 || slices.ContainsFunc(nextHops(&route), func(h hop) bool { return h.index == index }))
-	})
-	if i < 0 { // it is newer than c, or a next hop object hides its interface
-		return r.match(c, src, dst, index, flow{})
-	}
-	return c.routes[i : i+1]
+	return parseRoute(replies[0])
 }

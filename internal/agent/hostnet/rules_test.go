@@ -28,7 +28,7 @@ func TestRulesByPortOrClass(t *testing.T) {
 				m, _, err := OpenMonitor([]netip.Addr{src})
 				must.Get(0, err)
 				defer m.Close()
-				m.SetTraffic(Traffic{map[netip.Addr][]netip.Addr{src: {netip.MustParseAddr(f.peer)}}, ports.First, []int{0, 4}})
+				m.SetTraffic(Traffic{Peers: map[netip.Addr][]netip.Addr{src: {netip.MustParseAddr(f.peer)}}, Port: ports.First, Classes: []int{0, 4}})
 				if got := must.Get(m.Read(false, nil, nil)).Wrong; len(got) > 0 != wrong {
 					t.Errorf("wrong: %v", got)
 				}

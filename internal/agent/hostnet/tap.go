@@ -83,11 +83,16 @@ func (t *tap) listen(filter program, indexes []int) (gap bool, err error) {
 	if len(indexes) == 1 {
 		bound = indexes[0]
 	}
+	if name, _ := unix.Getsockname(t.fd); name != nil && name.(*unix.SockaddrLinklayer).Ifindex < 0 {
+		t.bound = -1 // the kernel unbinds a socket whose interface leaves, though that may come back with its old index
+	}
 	if err = filter.attach(t.fd); err == nil && bound != t.bound {
 		// Only ETH_P_ALL sits in front of ingress firewall rules.
 		gap, t.bound, err = true, bound, unix.Bind(t.fd, &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_ALL), Ifindex: bound})
 	}
-	if err != nil {
+	if errors.Is(err, unix.ENODEV) { // its return is an outage too, and brings another call
+		t.bound = -1
+	} else if err != nil {
 		return gap, fmt.Errorf("listen with the packet ring: %w", err)
 	}
 	return gap, nil

@@ -1,0 +1,80 @@
+package hostnet
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+// table is the little that is kept of the host's routes, which may be a million. It is listed once and then follows announcements.
+// Nothing is taken out: a prefix that has gone only costs a lookup, and probes may still arrive by an interface whose routes have.
+// It is safe for concurrent use, and the zero value is ready.
+type table struct {
+	mu       sync.Mutex
+	watched  []netip.Addr          // sorted
+	prefixes map[netip.Prefix]bool // of the routes that hold one of those
+	uplinks  map[int]bool          // the interfaces with a gateway or a default route
+	listed   bool
+}
+
+// watch adds to the addresses whose routes matter.
+func (t *table) watch(addrs []netip.Addr) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	known := t.watched
+	for _, addr := range addrs {
+		if _, found := slices.BinarySearchFunc(known, addr, netip.Addr.Compare); !found {
+			t.watched, t.listed = append(t.watched, addr), false
+		}
+	}
+	slices.SortFunc(t.watched, netip.Addr.Compare)
+	t.watched = slices.Compact(t.watched)
+}
+
+// note takes a route, and reports whether it holds a watched address or leads out of a new uplink.
+func (t *table) note(r *route) (matters bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.prefixes == nil {
+		t.prefixes, t.uplinks = map[netip.Prefix]bool{}, map[int]bool{}
+	}
+	if i, _ := slices.BinarySearchFunc(t.watched, r.to.Addr(), netip.Addr.Compare); i < len(t.watched) && r.to.Contains(t.watched[i]) {
+		t.prefixes[r.to], matters = true, true
+	}
+	for _, h := range r.hops {
+		if (h.addr.IsValid() || r.to.Bits() == 0) && !t.uplinks[h.index] {
+			t.uplinks[h.index], matters = true, true
+		}
+	}
+	return matters
+}
+
+// setListed returns what held before.
+func (t *table) setListed(listed bool) (was bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	was, t.listed = t.listed, listed
+	return was
+}
+
+// read lists the routes of every table, unless that has been done and no announcement has been missed since.
+func (t *table) read(r *rtnl) (prefixes map[netip.Prefix]bool, uplinks map[int]bool, err error) {
+	if !t.setListed(true) {
+		err = r.dump(unix.RTM_GETROUTE, &nl.RtMsg{}, func(body []byte) { t.note(new(parseRoute(body))) })
+		if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) { // what interrupted it is announced
+			t.setListed(false)
+			return nil, nil, fmt.Errorf("list routes: %w", err)
+		}
+		_ = r.dump(unix.RTM_GETNEXTHOP, nextHopHeader{}, func(body []byte) { t.note(new(parseNextHop(body))) }) // Linux has had them since 5.3
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return maps.Clone(t.prefixes), maps.Clone(t.uplinks), nil
+}
