@@ -302,11 +302,18 @@ func TestWhatAHealthyPathDoesIsNoFlip(t *testing.T) {
 				s.setTOS(p, 24<<2)
 			}
 		},
-		"made ECN-capable":    func(s shape, p []byte, _, _ int) { s.setTOS(p, s.tos(p)|2) },
-		"marked as congested": func(s shape, p []byte, _, i int) { s.setTOS(p, s.tos(p)|uint8(i%3/2*3)) },
-		"a detour":            func(s shape, p []byte, window, _ int) { p[s.ttl] -= uint8(window % 3); s.resum(p) },
-		"ids of its own":      func(s shape, p []byte, window, i int) { p[5-s.ip/40*2] = byte(77 + 16*window + i); s.resum(p) },
-		"no UDP checksum":     func(s shape, p []byte, _, _ int) { clear(p[s.ip+6:][:2-s.ip/40*2]) },
+		"made ECN-capable":                func(s shape, p []byte, _, _ int) { s.setTOS(p, s.tos(p)|2) },
+		"marked as congested":             func(s shape, p []byte, _, i int) { s.setTOS(p, s.tos(p)|uint8(i%3/2*3)) },
+		"a detour":                        func(s shape, p []byte, window, _ int) { p[s.ttl] -= uint8(window % 3); s.resum(p) },
+		"re-marked, and mostly congested": func(s shape, p []byte, _, i int) { s.setTOS(p, 8<<2|uint8(min(1, i%3)*3)) },
+		"a route that moves in mid-train": func(s shape, p []byte, window, i int) {
+			if moves := window/2 + window%2*min(1, i/(1+(window+6)%15)); moves%2 == 1 {
+				p[s.ttl] -= 2
+				s.resum(p)
+			}
+		},
+		"ids of its own":  func(s shape, p []byte, window, i int) { p[5-s.ip/40*2] = byte(77 + 16*window + i); s.resum(p) },
+		"no UDP checksum": func(s shape, p []byte, _, _ int) { clear(p[s.ip+6:][:2-s.ip/40*2]) },
 	} {
 		for _, addrs := range families {
 			r, s := newReceiver(), shapeOf(addrs[0])

@@ -15,7 +15,7 @@ func (l *Ledger) noteFlips(w *window, a *wire.Arrival, at api.Instant) {
 		l.dropFlips(w, a.Own)
 	}
 	if flips := w.tallyTTL(a); len(flips) > 0 {
-		l.addFlips(w, 1, at, flips...)
+		l.addFlips(w, wire.Flipped(flips), at, flips...)
 	}
 }
 
@@ -31,7 +31,10 @@ func (l *Ledger) addFlips(w *window, probes int, at api.Instant, flips ...api.Fl
 // dropFlips takes back the flips in fields that the sender turns out to set its own way.
 func (l *Ledger) dropFlips(w *window, own wire.Field) {
 	w.flips = own.Without(w.stream.id.Src, w.flips)
-	kept := min(w.corrupt, len(w.flips))
+	kept := 0
+	for _, f := range w.flips {
+		kept = min(kept+f.Count, w.corrupt)
+	}
 	l.Counters.Corrupt -= uint64(w.corrupt - kept)
 	w.corrupt = kept
 }
@@ -65,16 +68,18 @@ func (l *Ledger) Message(a *wire.Arrival, at api.Instant) {
 		if onlyBadSum(a) {
 			flips = nil
 		}
+		flip.Count = a.N
 		flips = append(flips, flip)
 	}
 	flips = append(flips, l.loneMarkFlips(a, at)...)
 	if len(flips) == 0 {
 		return
 	}
-	l.Counters.Corrupt++
+	harmed := wire.Flipped(flips)
+	l.Counters.Corrupt += uint64(harmed)
 	l.loose = append(l.loose, api.Hit{
 		Kind: api.Corruption, Tuple: a.Tuple, DSCP: a.Header.DSCP, Size: int(a.Header.Size) + wire.Overhead(a.Tuple.Src),
-		Trains: 1, Sent: a.N, Harmed: 1, At: at, Flips: flips,
+		Trains: 1, Sent: max(a.N, harmed), Harmed: harmed, At: at, Flips: flips,
 	})
 }
 

@@ -39,8 +39,10 @@ const (
 
 // peer is what the streams from one address have in common.
 type peer struct {
-	rotation *stream // the latest that is not pinned, if any
-	ttl      uint8   // what its packets usually arrive with
+	rotation  *stream     // the latest that is not pinned, if any
+	ttl       uint8       // what its packets usually arrive with
+	formerTTL uint8       // what they did before
+	rerouted  api.Instant // when that changed
 }
 
 // Ledger is not safe for concurrent use.
@@ -78,6 +80,7 @@ type Ledger struct {
 	loose               []api.Hit  // corruption outside any window
 	markFlips           []api.Flip // the latest in a train's TOS bytes
 	markFlipped         api.Instant
+	ttlFlipped          [8]api.Instant // the latest flip of each bit
 	out                 Output
 }
 
@@ -158,7 +161,9 @@ func (l *Ledger) stream(id Stream, h *wire.Header) *stream {
 	if s == nil && l.streams.n < maxStreams {
 		s = &stream{id: id, ttl: l.peers[id.Src].ttl}
 		if !id.Pinned {
-			s.tally, l.peers[id.Src] = l.series(id.Dst), peer{s, s.ttl}
+			from := l.peers[id.Src]
+			from.rotation = s
+			s.tally, l.peers[id.Src] = l.series(id.Dst), from
 			if h.Window > youngStream {
 				s.next, s.start = h.Window, h.Start()
 			}

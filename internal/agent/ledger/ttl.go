@@ -4,19 +4,21 @@ import (
 	"math/bits"
 	"net/netip"
 	"slices"
+	"time"
 
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 )
 
 // A flip of TTL bit k moves the value on arrival by 2^k, wherever it happened. So does a route
-// that is 2^k hops longer. The probes of a train share a route, which tells the two apart.
+// that is 2^k hops longer. The probes of a train share a route, but for the moment that it moves, which tells the two apart.
 
 const longestDetour = 7 // hops
 
 type ttlCount struct {
-	ttl uint8
-	n   int
+	ttl         uint8
+	n           int
+	first, last int // indexes
 	// A bad IPv4 checksum is the checksum's own flips, unless it is the TTL that was flipped.
 	badSums  int
 	sumFlips []api.Flip
@@ -26,10 +28,10 @@ type ttlCount struct {
 func (w *window) tallyTTL(a *wire.Arrival) []api.Flip {
 	i := slices.IndexFunc(w.ttls, func(c ttlCount) bool { return c.ttl == a.TTL })
 	if i < 0 {
-		i, w.ttls = len(w.ttls), append(w.ttls, ttlCount{ttl: a.TTL})
+		i, w.ttls = len(w.ttls), append(w.ttls, ttlCount{ttl: a.TTL, first: a.First})
 	}
 	c := &w.ttls[i]
-	c.n += a.N
+	c.n, c.first, c.last = c.n+a.N, min(c.first, a.First), max(c.last, a.First+a.N-1)
 	if !onlyBadSum(a) {
 		return a.Flips
 	}
@@ -54,9 +56,10 @@ func (l *Ledger) judgeTTLs(w *window) {
 	if flipped || slices.ContainsFunc(w.ttls, func(c ttlCount) bool { return c.ttl == usual }) {
 		normal.ttl = usual
 	}
+	moved := len(w.ttls) == 2 && l.rerouted(&from, w.ttls[0], w.ttls[1], w.at)
 	for _, c := range w.ttls {
-		if flip, ok := ttlFlip(s.id.Src, normal.ttl, c.ttl); ok {
-			flip.Count = c.n
+		if flip, ok := ttlFlip(s.id.Src, normal.ttl, c.ttl); ok && !moved {
+			flip.Count, l.ttlFlipped[flip.Bit] = c.n, w.at
 			l.addFlips(w, c.n, w.at, flip)
 		} else if c.n == 1 && normal.n > 1 && max(c.ttl, normal.ttl)-min(c.ttl, normal.ttl) > longestDetour {
 			l.addFlips(w, 1, w.at, garbledTTL(s.id.Src, normal.ttl, c.ttl)...)
@@ -64,10 +67,29 @@ func (l *Ledger) judgeTTLs(w *window) {
 			l.addFlips(w, c.badSums, w.at, c.sumFlips...)
 		}
 	}
-	w.ttls = append(w.ttls[:0], ttlCount{ttl: normal.ttl, n: normal.n})
+	w.ttls = append(w.ttls[:0], ttlCount{ttl: normal.ttl, n: normal.n, first: normal.first, last: normal.last})
 	if normal.ttl <= wire.TTL {
-		s.ttl, l.peers[s.id.Src] = normal.ttl, peer{from.rotation, normal.ttl}
+		if normal.ttl != usual {
+			from.formerTTL, from.rerouted = usual, w.at
+		}
+		s.ttl, from.ttl = normal.ttl, normal.ttl
+		l.peers[s.id.Src] = from
 	}
+}
+
+// rerouted reports whether a train came with two TTLs because its route moved. That parts it into a head and a tail, as flips seldom do.
+// A single probe at one end is taken for a flip, unless the sender's trains have lately come by routes of both lengths.
+func (l *Ledger) rerouted(from *peer, a, b ttlCount, at api.Instant) bool {
+	const lately = time.Minute
+	low, high := min(a.ttl, b.ttl), max(a.ttl, b.ttl)
+	if a.last >= b.first && b.last >= a.first || high-low > longestDetour || high > wire.TTL || a.badSums+b.badSums > 0 {
+		return false
+	}
+	if at.Sub(from.rerouted) < lately && low == min(from.ttl, from.formerTTL) && high == max(from.ttl, from.formerTTL) {
+		return true
+	}
+	flipped := l.ttlFlipped[bits.TrailingZeros8(high-low)]
+	return min(a.n, b.n) > 1 && (flipped == 0 || at.Sub(flipped) > lately)
 }
 
 // loneTTLFlip judges a TTL with nothing beside it. Only a change that no detour explains is a flip.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"math/bits"
 	"net/netip"
 
 	"dropsight/internal/api"
@@ -24,12 +25,16 @@ func (r *Reader) checkHeaders(p *packet, datagrams int, summed bool) {
 	if datagrams > 1 { // the kernel wrote the lengths, and has no checksum for the whole
 		length, summed = int(be.Uint16(p.rest[4:])), true
 	}
+	own := len(r.arrival.Flips)
 	if p.isIPv4() {
 		r.checkIPv4(p, length, datagrams)
 	} else {
 		r.checkIPv6(p, length, datagrams)
 	}
 	r.checkUDP(p, length, datagrams, summed)
+	for i := own; i < len(r.arrival.Flips); i++ {
+		r.arrival.Flips[i].Count = datagrams // the kernel merges only those whose headers agree
+	}
 }
 
 func (r *Reader) checkIPv4(p *packet, length, datagrams int) {
@@ -79,8 +84,9 @@ func (r *Reader) checkUDP(p *packet, length, datagrams int, summed bool) {
 		return
 	}
 	want := cmp.Or(^fold(sum(p.addrs())+protoUDP+2*uint64(length)+uint64(ports)+sum(r.expected)), 0xffff)
-	// IPv4 lets a middlebox leave the checksum out.
-	if omitted := p.isIPv4() && be.Uint16(p.rest[6:]) == 0 && !fewBits(uint32(want)); !omitted {
+	// IPv4 lets a middlebox leave the checksum out. One flip can clear it too, but far more seldom than such a box meets that checksum.
+	omitted := p.isIPv4() && be.Uint16(p.rest[6:]) == 0 && (r.omissions || bits.OnesCount16(want) > 1)
+	if r.omissions = r.omissions || omitted; !omitted {
 		be.PutUint16(udp[6:], want)
 		a.compare("udp", 6, udp[6:], p.rest[6:udpSize])
 	}

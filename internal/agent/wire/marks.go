@@ -30,6 +30,8 @@ type mark struct {
 
 const congestionExperienced = 3
 
+func marked(tos uint8) bool { return tos&congestionExperienced == congestionExperienced }
+
 // Add counts an arrival.
 func (m *Marks) Add(a *Arrival) {
 	m.policers = cmp.Or(a.policers, m.policers)
@@ -56,8 +58,16 @@ func (m *Marks) Take(src netip.Addr, dscp uint8) (flips []api.Flip, probes int) 
 		normal = m.seen[i]
 	}
 	for _, k := range m.seen {
-		if k.tos != sent && k.tos != normal.tos && !m.policed(normal.tos, k) {
-			if changed := MarkFlips(src, normal.tos, k.tos, k.n); len(changed) > 0 {
+		// A queue marks any share of a train, so neither its mark nor the lack of it stands out.
+		usual, unmarked := normal.tos, k.tos
+		switch {
+		case marked(k.tos):
+			usual, unmarked = usual|congestionExperienced, k.tos&^congestionExperienced
+		case marked(usual) && k.tos&congestionExperienced == 0:
+			usual &^= congestionExperienced
+		}
+		if unmarked != sent && k.tos != usual && !m.policed(usual, k) {
+			if changed := MarkFlips(src, usual, k.tos, k.n); len(changed) > 0 {
 				flips, probes = append(flips, changed...), probes+k.n
 			}
 		}
@@ -83,7 +93,7 @@ func (m *Marks) policed(normal uint8, k mark) bool {
 // MarkFlips returns the bits that differ between two marks, less the changes that a healthy switch makes to single packets.
 func MarkFlips(src netip.Addr, normal, got uint8, count int) (flips []api.Flip) {
 	diff := normal ^ got
-	if got&congestionExperienced == congestionExperienced {
+	if marked(got) {
 		diff &^= congestionExperienced
 	}
 	if demoted(normal>>2, got>>2) {

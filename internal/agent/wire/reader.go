@@ -14,8 +14,8 @@ type Arrival struct {
 	Header   Header
 	First, N int   // the probes' indexes
 	TTL, TOS uint8 // as they arrived; see Marks
-	// Flips are the changed bits, with Count 1. An arrival that has any is a single datagram,
-	// unless they are in IP or UDP headers that the kernel merged.
+	// Flips are the changed bits, with Count 1, and an arrival that has any is a single datagram.
+	// But those in IP or UDP headers that the kernel merged count for every datagram of the packet.
 	Flips []api.Flip
 	// Own are the fields that this arrival shows its sender to set its own way. Earlier changes in them were no flips.
 	Own  Field
@@ -24,20 +24,29 @@ type Arrival struct {
 	policers *policers
 }
 
+// Flipped returns the least number of datagrams that can have had the flips.
+func Flipped(flips []api.Flip) (datagrams int) {
+	for _, f := range flips {
+		datagrams = max(datagrams, f.Count)
+	}
+	return datagrams
+}
+
 // Reader checks packets against what their senders must have sent.
 type Reader struct {
 	Keys  []api.ProbeKey
 	Ports rotation.Ports
 
-	opened   opened        // the latest header
-	slot     rotation.Slot // and its place
-	fills    []byte        // and what follows the blocks in an even probe, then in an odd one
-	arrival  Arrival
-	expected []byte // the arrival as it was sent
-	buf      []byte
-	habits   habits
-	policers policers
-	failures int
+	opened    opened        // the latest header
+	slot      rotation.Slot // and its place
+	fills     []byte        // and what follows the blocks in an even probe, then in an odd one
+	arrival   Arrival
+	expected  []byte // the arrival as it was sent
+	buf       []byte
+	habits    habits
+	policers  policers
+	failures  int
+	omissions bool // some packets have come without a UDP checksum
 }
 
 // A thorough search for flips takes hundreds of hashes, and every datagram with a foreign key would get one in vain.
