@@ -10,27 +10,31 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"dropsight/internal/client"
 	"dropsight/internal/systemd"
 )
 
 const (
 	readyFile  = "ready"  // holds the reason while it is not locked
-	provenFile = "proven" // holds the Settings with which an agent was last ready
+	provenFile = "proven" // holds the Settings with which an agent was last ready, and on a second line its Program
+	triedFile  = "tried"  // holds the same for the last run, if that was refused by nobody
 )
 
 // Announcer makes one run's readiness known.
 type Announcer struct {
 	Dir string
-	// Settings stands for all that a roll-out may get wrong: the program, the collectors and the credentials.
-	Settings string
-	// Grace is how long a run with proven Settings waits to be ready. Then systemd is told that it has started all the same,
-	// and does not stop an agent that reboots while it is cut off.
+	// Program and Settings stand for all that a roll-out may get wrong. Settings are the collectors and the credentials.
+	Program, Settings string
+	// Grace is how long an excused run waits to be ready. Then systemd is told that it has started all the same,
+	// and does not stop an agent that reboots while it is cut off. A refusal ends the excuse.
 	Grace  time.Duration
 	Notify func(state string)
 }
@@ -46,10 +50,10 @@ func (a Announcer) Run(ctx context.Context, states <-chan error) {
 	explain(file, "it is starting")
 
 	var excused <-chan time.Time
-	proven, _ := os.ReadFile(filepath.Join(a.Dir, provenFile)) // there is none before the first success
-	if string(proven) == a.Settings {
+	if a.excused() {
 		excused = time.After(a.Grace)
 	}
+	a.write(triedFile)
 	for said := ""; ; {
 		select {
 		case <-ctx.Done():
@@ -58,9 +62,13 @@ func (a Announcer) Run(ctx context.Context, states <-chan error) {
 			a.Notify(systemd.Ready)
 			said = ""
 		case err := <-states:
+			if refusal(err) {
+				excused = nil
+				_ = os.Remove(filepath.Join(a.Dir, triedFile)) // it may be gone already
+			}
 			if err == nil {
 				excused, said = nil, ""
-				a.becomeReady(file, string(proven))
+				a.becomeReady(file)
 			} else if state := systemd.Waiting(err); state != said {
 				said = state
 				explain(file, err.Error())
@@ -71,13 +79,38 @@ func (a Announcer) Run(ctx context.Context, states <-chan error) {
 	}
 }
 
-func (a Announcer) becomeReady(file *os.File, proven string) {
+func (a Announcer) becomeReady(file *os.File) {
 	_ = unix.Flock(int(file.Fd()), unix.LOCK_EX) // this waits only for a Check, and fails only without a file
 	explain(file, "")
-	if proven != a.Settings {
-		_ = os.WriteFile(filepath.Join(a.Dir, provenFile), []byte(a.Settings), 0o600) // without it, the next run only has to wait for the collectors
-	}
+	a.write(provenFile)
 	a.Notify(systemd.Ready)
+}
+
+// excused reports whether the run may start without the collectors: if it is like the last that was ready, or is the second try of an upgrade.
+// So an upgrade that cannot be proven fails once, which stops a roll-out, and the host then goes on probing.
+func (a Announcer) excused() bool {
+	proven := a.read(provenFile)
+	settings, _, stated := strings.Cut(proven, "\n") // up to version 0.3 there was one digest of both
+	return proven == a.identity() || proven != "" && (settings == a.Settings || !stated) && a.read(triedFile) == a.identity()
+}
+
+func (a Announcer) identity() string { return a.Settings + "\n" + a.Program }
+
+func (a Announcer) read(name string) string {
+	text, _ := os.ReadFile(filepath.Join(a.Dir, name)) // there is none at first
+	return string(text)
+}
+
+func (a Announcer) write(name string) {
+	if a.read(name) != a.identity() {
+		_ = os.WriteFile(filepath.Join(a.Dir, name), []byte(a.identity()), 0o600) // without it, the next run only has to wait for the collectors
+	}
+}
+
+// refusal reports whether a collector has answered, and will not have this agent.
+func refusal(err error) bool {
+	status := client.StatusOf(err)
+	return status >= http.StatusBadRequest && status < http.StatusInternalServerError && status != http.StatusTooManyRequests
 }
 
 // explain is for people, so a full disk may lose the reason.

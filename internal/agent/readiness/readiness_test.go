@@ -3,11 +3,13 @@ package readiness
 import (
 	"context"
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"dropsight/internal/client"
 	"dropsight/internal/systemd"
 )
 
@@ -20,11 +22,13 @@ type run struct {
 	stop    func()
 }
 
-func start(t *testing.T, dir, settings string) *run {
+func start(t *testing.T, dir, settings string) *run { return startAs(t, dir, "1.0", settings) }
+
+func startAs(t *testing.T, dir, program, settings string) *run {
 	ctx, cancel := context.WithCancel(t.Context())
 	r := &run{T: t, dir: dir, states: make(chan error), stop: func() { cancel(); synctest.Wait() }}
 	notify := func(state string) { r.started = r.started || state == systemd.Ready }
-	go Announcer{dir, settings, time.Second, notify}.Run(ctx, r.states)
+	go Announcer{dir, program, settings, time.Second, notify}.Run(ctx, r.states)
 	return r
 }
 
@@ -61,5 +65,36 @@ func TestOnlyNewSettingsMustBeProvenToSystemd(t *testing.T) {
 		r.states <- errors.New("no collector answered")
 		r.expect("no collector", true)
 		r.stop()
+	})
+}
+
+func TestARefusalEndsTheExcuse(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		r := start(t, dir, "right")
+		r.states <- nil
+		r.stop()
+		r = start(t, dir, "right")
+		r.states <- &client.Refusal{Status: http.StatusNotFound, Message: "not in the topology"}
+		r.expect("not in the topology", false)
+		r.stop()
+	})
+}
+
+func TestAnUpgradeWhileCutOffFailsOnlyOnce(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		r := start(t, dir, "right")
+		r.states <- nil
+		r.stop()
+		for _, try := range []struct {
+			settings string
+			started  bool
+		}{{"wrong", false}, {"wrong", false}, {"right", false}, {"right", true}, {"right", true}} {
+			r = startAs(t, dir, "2.0", try.settings)
+			r.states <- errors.New("no collector answered")
+			r.expect("no collector", try.started)
+			r.stop()
+		}
 	})
 }
