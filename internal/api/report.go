@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 )
@@ -15,6 +16,8 @@ type Report struct {
 	Boot string        `json:"boot,omitempty"`
 	Mono time.Duration `json:"mono,omitempty"`
 	Wall time.Time     `json:"wall"`
+	// Guessed says that its place on the timeline rests on the wall clock of a host that had rebooted, and had not reached the collectors since.
+	Guessed bool `json:"guessed,omitempty"`
 
 	Hits     []Hit       `json:"hits,omitempty"`
 	Recalls  []Recall    `json:"recalls,omitempty"`
@@ -83,6 +86,23 @@ type Hit struct {
 
 // Whole reports whether nothing of the hit's trains arrived.
 func (h *Hit) Whole() bool { return h.Kind == Loss && h.Harmed == h.Sent }
+
+// Merges reports whether the hit is of several trains, of which a recalled one may be any. slack allows for a timeline that has moved.
+func (h *Hit) Merges(r *Recall, slack time.Duration) bool {
+	return h.Kind == Loss && h.Trains > 1 && h.Tuple.Dst == r.Tuple.Dst && (h.Mixed || h.Tuple.Src == r.Tuple.Src) &&
+		h.At.Sub(r.At) <= slack && r.At.Sub(max(h.At, h.Until)) <= slack
+}
+
+// RecallOrder puts first the merged hits that the fewest other recalls can be for.
+func RecallOrder(a, b *Hit) int {
+	switch {
+	case a.Mixed == b.Mixed:
+		return cmp.Compare(a.Until, b.Until)
+	case a.Mixed:
+		return 1
+	}
+	return -1
+}
 
 // MaxTestLosses is the most that a report has.
 const MaxTestLosses = 64

@@ -32,7 +32,7 @@ func (l *Locator) report(r *api.SavedReport) {
 		l.hosts.Retire(r.Agent)
 	}
 	l.hosts.Report(r)
-	if host, ok := l.host(r.Agent); ok {
+	if host, ok := l.host(r.Agent); ok && !r.Guessed { // all of this is compared with other hosts' times
 		l.meter.Tallies(host, r.Tallies, r.Saved)
 		for i := range r.Surveys {
 			l.survey(&r.Surveys[i])
@@ -107,6 +107,7 @@ func (l *Locator) account(agent string, hb *api.Heartbeat, now api.Instant) {
 	l.traces.heartbeat(l.fabric, host, hb, now)
 	l.fabric.SetIdleLeg(host, hb.IdleLeg)
 	l.unanswered.unheard(hb.Unheard)
+	l.unanswered.channels.take(hb.Tallies)
 	for i := range hb.Surveys {
 		l.survey(&hb.Surveys[i])
 	}
@@ -169,7 +170,7 @@ func (l *Locator) trace(tuple api.Tuple, path *api.Path, calm bool) (route.Trace
 // receive takes in a hit, and has lay give it its routes if it is new.
 func (l *Locator) receive(h *pool.Hit, lay func(*pool.Hit)) {
 	i := slices.IndexFunc(l.pools, func(w *weighing) bool { return w.Kind == h.Kind })
-	if i < 0 || h.Harmed <= 0 || h.Kind == api.Corruption && len(h.Flips) == 0 {
+	if i < 0 || h.Harmed < 0 || h.Kind == api.Corruption && len(h.Flips) == 0 || h.Kind != api.Corruption && h.Harmed == 0 { // the second half of a hit may have only flips
 		return
 	}
 	// Nothing is harmed after it is reported. Believing so would hold a finding open.
@@ -261,22 +262,6 @@ func (l *Locator) outdated(h *pool.Hit) bool {
 			return move.Until > between.From && move.From < between.Until && (!h.Whole() || move.Until <= between.Until)
 		})
 	})
-}
-
-// recall takes back probes that have arrived after all.
-func (l *Locator) recall(r api.Recall) {
-	h := l.recent.find(api.Loss, r.Tuple, r.At)
-	if h == nil || r.Count <= 0 {
-		return
-	}
-	if r.Count < h.Harmed {
-		h.Harmed -= r.Count
-		l.pools[0].Update(h)
-		l.findings.Changed(h)
-		return
-	}
-	l.findings.Recalled(h)
-	l.drop(h)
 }
 
 func (l *Locator) drop(h *pool.Hit) {

@@ -13,8 +13,9 @@ import (
 
 // recent finds the losses that a report may confirm, or a recall take back.
 type recent struct {
-	byTuple  map[uint64][]*pool.Hit // by keyOf
-	warnings []*pool.Hit            // in order of arrival
+	byTuple  map[uint64][]*pool.Hit     // by keyOf
+	merged   map[netip.Addr][]*pool.Hit // those of several trains, by receiver
+	warnings []*pool.Hit                // in order of arrival
 }
 
 // find returns the loss on a five-tuple that is nearest to t. Where a five-tuple is retested, its trains are a tick apart.
@@ -35,7 +36,10 @@ func (r *recent) add(h *pool.Hit) {
 		return
 	}
 	if r.byTuple == nil {
-		r.byTuple = map[uint64][]*pool.Hit{}
+		r.byTuple, r.merged = map[uint64][]*pool.Hit{}, map[netip.Addr][]*pool.Hit{}
+	}
+	if h.Trains > 1 && !h.Unanswered {
+		r.merged[h.Tuple.Dst] = append(r.merged[h.Tuple.Dst], h)
 	}
 	key := keyOf(h.Tuple)
 	list := r.byTuple[key]
@@ -45,6 +49,11 @@ func (r *recent) add(h *pool.Hit) {
 }
 
 func (r *recent) forget(h *pool.Hit) {
+	if h.Trains > 1 {
+		if i := slices.Index(r.merged[h.Tuple.Dst], h); i >= 0 {
+			r.merged[h.Tuple.Dst] = slices.Delete(r.merged[h.Tuple.Dst], i, i+1)
+		}
+	}
 	key := keyOf(h.Tuple)
 	if list := slices.DeleteFunc(r.byTuple[key], func(other *pool.Hit) bool { return other == h }); len(list) > 0 {
 		r.byTuple[key] = list

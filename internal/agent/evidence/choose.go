@@ -79,13 +79,13 @@ func shareOut(groups [][]*api.Hit, budget int, keep map[*api.Hit]bool) {
 	}
 }
 
-// bySwitch takes out, one after the other, the hits that share a dominant hop. What remains is the last group.
+// bySwitch takes out, one after the other, the hits that share a dominant hop. What remains is grouped by tier.
 func bySwitch(hits []*api.Hit, budget int) (groups [][]*api.Hit) {
 	const leastShare = 4 // with fewer, a group could not show an onset and a port
 	for len(hits) > budget && (len(groups)+2)*leastShare <= budget {
 		hop, ok := dominantHop(hits)
 		if !ok {
-			break
+			return append(groups, byTier(hits, budget/(2*leastShare)-len(groups))...)
 		}
 		var with, without []*api.Hit
 		for _, h := range hits {
@@ -98,6 +98,30 @@ func bySwitch(hits []*api.Hit, budget int) (groups [][]*api.Hit) {
 		groups, hits = append(groups, with), without
 	}
 	return append(groups, hits)
+}
+
+// byTier groups hits by their switch at one distance: the one with the most switches, up to a limit.
+// Storms that are too many for any to dominate still take few switches of some tier, and leave the others to a weak fault.
+func byTier(hits []*api.Hit, most int) [][]*api.Hit {
+	best := [][]*api.Hit{hits}
+	for distance := range len(hops(hits[0])) {
+		var groups [][]*api.Hit
+		index := map[netip.Addr]int{}
+		for _, h := range hits {
+			var hop netip.Addr
+			if distance < len(hops(h)) {
+				hop = hops(h)[distance]
+			}
+			if _, ok := index[hop]; !ok {
+				index[hop], groups = len(groups), append(groups, nil)
+			}
+			groups[index[hop]] = append(groups[index[hop]], h)
+		}
+		if len(groups) > len(best) && len(groups) <= most {
+			best = groups
+		}
+	}
+	return best
 }
 
 // dominantHop returns the commonest hop that over a quarter of hits crossed, but not all.

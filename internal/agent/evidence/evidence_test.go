@@ -100,7 +100,7 @@ func weakAmidStorms(rng *rand.Rand, storms, stormHarm int) (all, weak []api.Hit)
 
 func TestWeakFaultSurvivesStorms(t *testing.T) {
 	for _, harm := range []int{1, 20, 64} {
-		for storms := 1; storms <= 3; storms++ {
+		for storms := 1; storms <= 8; storms++ {
 			all, weak := weakAmidStorms(rand.New(rand.NewPCG(2, 0)), storms, harm)
 			merged := MergeHits(all, keptHits)
 			for i, want := range weak {

@@ -12,7 +12,9 @@ import (
 // MergeHits returns hits in time order, with at most detailed of them chosen to stay as they are.
 // The others are merged per sender for up to detailed/2 senders, and beyond that into Mixed hits.
 // Trains, Sent, Harmed and the count of every flip add up as before. The input is not changed.
-func MergeHits(hits []api.Hit, detailed int) []api.Hit {
+func MergeHits(hits []api.Hit, detailed int) []api.Hit { return mergeHits(hits, detailed, detailed/2) }
+
+func mergeHits(hits []api.Hit, detailed, mostSenders int) []api.Hit {
 	sorted := make([]*api.Hit, len(hits))
 	for i := range hits {
 		sorted[i] = &hits[i]
@@ -29,7 +31,7 @@ func MergeHits(hits []api.Hit, detailed int) []api.Hit {
 			continue
 		}
 		key := mergeKey{h.Kind, h.DSCP, h.Whole(), h.Retest, h.Tuple.Src, h.Tuple.Dst}
-		if _, known := index[key]; h.Mixed || !known && senders >= detailed/2 {
+		if _, known := index[key]; h.Mixed || !known && senders >= mostSenders {
 			key.src = netip.Addr{}
 		} else if !known {
 			senders++
@@ -75,22 +77,6 @@ func sum(hits []*api.Hit) api.Hit {
 	}
 	total.Flips = SumFlips(total.Flips)
 	return total
-}
-
-// SumFlips returns one entry for each distinct flip.
-func SumFlips(flips []api.Flip) (out []api.Flip) {
-	index := map[api.Flip]int{}
-	for _, f := range flips {
-		key := f
-		key.Count = 0
-		if i, ok := index[key]; ok {
-			out[i].Count += f.Count
-		} else {
-			index[key] = len(out)
-			out = append(out, f)
-		}
-	}
-	return out
 }
 
 // Background reports whether a report holds only what any fabric loses: single probes, and hardly any in follow-ups.

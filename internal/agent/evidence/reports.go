@@ -11,6 +11,7 @@ import (
 // What one merged report keeps.
 const (
 	keptHits    = 192
+	keptFlips   = 2048 // beside one full list
 	keptSurveys = 48
 	keptSpans   = 64 // of each sort: host events, silences, lost acks and tallies
 )
@@ -32,7 +33,7 @@ func Merge(reports []api.Report) api.Report {
 	}
 	out := reports[len(reports)-1]
 	out.Hits, out.Recalls = applyRecalls(all.Hits, all.Recalls)
-	out.Hits = MergeHits(out.Hits, keptHits)
+	out.Hits = limitFlips(MergeHits(out.Hits, keptHits))
 	out.Surveys, out.TestLosses = sample(all.Surveys, keptSurveys), sample(all.TestLosses, api.MaxTestLosses)
 	out.Host = coalesce(all.Host, func(e *api.HostEvent) (any, api.Instant, *api.Instant) { return e.Cause, e.At, &e.Until })
 	out.Silences = coalesce(all.Silences, func(s *api.Silence) (any, api.Instant, *api.Instant) {
@@ -47,8 +48,12 @@ func Merge(reports []api.Report) api.Report {
 func applyRecalls(hits []api.Hit, recalls []api.Recall) (_ []api.Hit, unmatched []api.Recall) {
 	const slack = 250 * time.Millisecond // the timeline's offset may have moved between the two
 	losses := map[api.Tuple][]*api.Hit{}
+	var merged []*api.Hit
+	var rest []api.Recall
 	for i, h := range hits {
-		if h.Kind == api.Loss && len(recalls) > 0 {
+		if h.Kind == api.Loss && h.Trains > 1 {
+			merged = append(merged, &hits[i])
+		} else if h.Kind == api.Loss && len(recalls) > 0 {
 			losses[h.Tuple] = append(losses[h.Tuple], &hits[i])
 		}
 	}
@@ -57,6 +62,18 @@ func applyRecalls(hits []api.Hit, recalls []api.Recall) (_ []api.Hit, unmatched 
 		if i := slices.IndexFunc(same, func(h *api.Hit) bool { return h.At.Sub(r.At).Abs() <= slack && h.Harmed >= r.Count }); i >= 0 {
 			same[i].Harmed -= r.Count
 		} else {
+			rest = append(rest, r)
+		}
+	}
+	slices.SortStableFunc(merged, api.RecallOrder)
+	for _, r := range rest {
+		for _, h := range merged {
+			if h.Merges(&r, 0) {
+				taken := min(r.Count, h.Harmed)
+				h.Harmed, r.Count = h.Harmed-taken, r.Count-taken
+			}
+		}
+		if r.Count > 0 {
 			unmatched = append(unmatched, r)
 		}
 	}
@@ -97,10 +114,7 @@ func Halve(r api.Report) (a, b api.Report, ok bool) {
 	pieces := len(r.Hits) + len(r.Recalls) + len(r.Silences) + len(r.Surveys) + len(r.Host) + len(r.Unanswered) + len(r.Unheard) + len(r.TestLosses)
 	a.Tallies = nil // they claim that all harm of their time has been reported
 	if pieces == 1 && len(r.Hits) == 1 && len(r.Hits[0].Flips) > 1 {
-		first, rest := r.Hits[0], r.Hits[0]
-		n := len(first.Flips) / 2
-		first.Flips, rest.Flips = first.Flips[:n], rest.Flips[n:]
-		rest.Trains, rest.Sent, rest.Harmed = 0, 0, 0 // first has counted them
+		first, rest := halveFlips(r.Hits[0])
 		a.Hits, b.Hits = []api.Hit{first}, []api.Hit{rest}
 		return a, b, true
 	}

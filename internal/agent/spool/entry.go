@@ -21,16 +21,29 @@ const (
 // entry is a report as it is stored.
 type entry struct {
 	id      api.ReportID
-	agent   string
+	source  source
 	at      api.Instant
 	data    []byte
 	written bool // the log holds it
 }
 
+// source is what reports must share to be merged.
+type source struct {
+	agent     string
+	guessedIn string // the boot, if their times are guessed
+}
+
+func sourceOf(r *api.Report) source {
+	if r.Guessed {
+		return source{r.Agent, r.Boot}
+	}
+	return source{agent: r.Agent}
+}
+
 func parseEntry(data []byte) (entry, error) {
 	var r api.Report
 	err := api.Unmarshal(data, &r)
-	return entry{id: r.ID, agent: r.Agent, at: r.At, data: data, written: true}, err
+	return entry{id: r.ID, source: sourceOf(&r), at: r.At, data: data, written: true}, err
 }
 
 func reportsOf(entries []entry) []api.Report {
@@ -88,7 +101,7 @@ func (i *issuer) issue(r api.Report) []entry {
 		}
 	}
 	i.last = r.ID
-	return []entry{{id: r.ID, agent: r.Agent, at: r.At, data: data}}
+	return []entry{{id: r.ID, source: sourceOf(&r), at: r.At, data: data}}
 }
 
 // shrink merges the entries of each period, oldest first and with ever longer periods, until they fit in size.
@@ -100,13 +113,13 @@ func (i *issuer) shrink(entries []entry, size int) []entry {
 		for len(entries) > 0 {
 			first := entries[0]
 			n := slices.IndexFunc(entries, func(e entry) bool {
-				return e.agent != first.agent || e.at.Sub(0)/period != first.at.Sub(0)/period
+				return e.source != first.source || e.at.Sub(0)/period != first.at.Sub(0)/period
 			})
 			if n < 0 {
 				n = len(entries)
 			}
 			group := entries[:n]
-			if excess > 0 && n > 1 {
+			if excess > 0 && first.at != group[n-1].at { // or else they are the parts of one report
 				merged := i.issue(evidence.Merge(reportsOf(group)))
 				excess -= sizeOf(group) - sizeOf(merged)
 				group = merged

@@ -53,7 +53,7 @@ func (s *Spool) fail(err error) {
 // merge shrinks the held reports. While the log holds the originals, it takes effect only once the log has changed too.
 func (s *Spool) merge() {
 	merged := s.ids.shrink(s.held, maxHeld/2)
-	s.mergeAbove = max(maxHeld, 2*sizeOf(merged))
+	s.mergeAbove = max(maxHeld, sizeOf(merged)*3/2)
 	if s.disk.log != nil {
 		if err := s.disk.rewrite(snapshot(s.sealed, merged)); err != nil {
 			s.fail(err)

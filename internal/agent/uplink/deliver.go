@@ -101,15 +101,17 @@ func (u *Uplink) keepDelivering(ctx context.Context) {
 
 // deliverAll returns nil once the spool has nothing more to send.
 func (u *Uplink) deliverAll(ctx context.Context) error {
-	for {
+	for !u.awaitsTimeline() {
 		batch := u.spool.Next()
 		if len(batch) == 0 {
-			return nil
+			break
 		}
+		u.place(batch)
 		if err := u.deliver(ctx, batch); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // deliver uploads a batch. If the collector refuses it, the halves go separately, until the culprit is alone.

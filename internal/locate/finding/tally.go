@@ -27,7 +27,7 @@ type tally struct {
 
 const (
 	maxBars  = 60
-	maxFlips = 4096 // different ones in a finding
+	maxFlips = 2 * 8 * 9216 // different ones in a finding: each bit of a jumbo frame, either way
 )
 
 func (t *tally) clone() tally {
