@@ -133,3 +133,30 @@ func TestAnUnansweredVisitIsLostOnlyIfThePeerCouldHaveReadIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergedHitThatFollowsAWarningIsTakenBackWhole(t *testing.T) {
+	d := newDesk(t, build(t, narrow))
+	own, others := d.addresses()
+	d.vouch("")
+	var hits []api.Hit
+	var recalls []api.Recall
+	for i := range 400 {
+		h := api.Hit{Kind: api.Loss, Size: 100, Trains: 1, Sent: 64, Harmed: 1, At: at(d.now - sec + time.Duration(i)*2*ms), Tuple: api.Tuple{Src: others[i%len(others)], Dst: own, SrcPort: uint16(i)}}
+		hits, recalls = append(hits, h), append(recalls, api.Recall{Tuple: h.Tuple, At: h.At, Count: 1})
+	}
+	d.locator.Heartbeat(victim, &api.Heartbeat{Run: 1, Warnings: hits[:api.MaxWarnings]}, at(d.now))
+	d.vouch("")
+	d.report(victim, api.Report{Hits: evidence.MergeHits(hits, 64), Tallies: d.tallies(own)})
+	standing := func() bool {
+		for range 8 {
+			d.vouch("")
+		}
+		return slices.ContainsFunc(d.findings, func(f api.Finding) bool { return f.Kind == api.Loss && f.State != api.Withdrawn })
+	}
+	if !standing() {
+		t.Fatal("no finding")
+	}
+	if d.report(victim, api.Report{Recalls: recalls}); standing() {
+		t.Errorf("after the recalls: %+v", d.findings)
+	}
+}

@@ -185,8 +185,11 @@ func (l *Locator) receive(h *pool.Hit, lay func(*pool.Hit)) {
 		return
 	}
 	if warning != nil && warning.Pending() {
-		l.confirm(warning, h)
-		return
+		if h.Trains <= 1 {
+			l.confirm(warning, h)
+			return
+		}
+		l.drop(warning) // it was about the first of those trains only
 	}
 	if lay(h); h.Pending() && !h.Mapped() { // its report will be lodged
 		return

@@ -10,7 +10,11 @@ import (
 
 // recall takes back probes that have arrived after all: from their own train's hit, or else from those that it may be merged into.
 func (l *Locator) recall(r api.Recall) {
-	if h := l.recent.find(api.Loss, r.Tuple, r.At); h != nil && (h.Trains <= 1 || h.Unanswered) {
+	for r.Count > 0 { // trains that left together on one five-tuple cannot be told apart
+		h := l.recent.own(&r)
+		if h == nil {
+			break
+		}
 		l.takeBack(h, &r)
 	}
 	for _, slack := range [...]time.Duration{time.Millisecond, time.Second} {

@@ -19,11 +19,20 @@ type recent struct {
 }
 
 // find returns the loss on a five-tuple that is nearest to t. Where a five-tuple is retested, its trains are a tick apart.
-func (r *recent) find(kind api.Kind, tuple api.Tuple, t api.Instant) (nearest *pool.Hit) {
+func (r *recent) find(kind api.Kind, tuple api.Tuple, t api.Instant) *pool.Hit {
+	return r.nearest(tuple, t, func(*pool.Hit) bool { return kind == api.Loss })
+}
+
+// own returns the reported loss that a recall is about, unless that was merged.
+func (r *recent) own(recall *api.Recall) *pool.Hit {
+	return r.nearest(recall.Tuple, recall.At, func(h *pool.Hit) bool { return !h.Pending() && (h.Trains <= 1 || h.Unanswered) })
+}
+
+func (r *recent) nearest(tuple api.Tuple, t api.Instant, fits func(*pool.Hit) bool) (nearest *pool.Hit) {
 	within := 5 * time.Millisecond
 	for _, h := range r.byTuple[keyOf(tuple)] {
 		off := max(h.At.Sub(t), t.Sub(h.During().Until), 0)
-		if kind == api.Loss && h.Tuple == tuple && (off < within || nearest == nil && !h.Retest && off < time.Second) {
+		if fits(h) && h.Tuple == tuple && (off < within || nearest == nil && !h.Retest && off < time.Second) {
 			nearest, within = h, min(off, within)
 		}
 	}
