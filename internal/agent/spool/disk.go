@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"time"
 
 	"dropsight/internal/durable"
 )
@@ -25,10 +27,37 @@ const headroom = 16 << 10
 
 // disk is a locked data directory and the log in it.
 type disk struct {
-	dir  *os.File
-	log  *os.File // nil until the first rewrite, and after a failure
-	size int
-	sync func(*os.File) error // tests replace it
+	dir      *os.File
+	log      *os.File // nil until the first rewrite, and after a failure
+	size     int
+	sync     func(*os.File) error // tests replace it
+	patience time.Duration        // how long delivery waits for a call
+	hung     atomic.Bool          // a call that was given up on has yet to return
+}
+
+var errHung = errors.New("the disk does not answer")
+
+// bounded gives up on a call that hangs, and makes no other until that returns. The log is then behind the times.
+func (d *disk) bounded(call func() error) error {
+	if d.hung.Load() {
+		return errHung
+	}
+	done := make(chan error, 1)
+	go func() { done <- call() }()
+	for _, wait := range [...]time.Duration{d.patience, d.patience / 10} { // the first may have run out while the process was stopped
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(wait):
+		}
+	}
+	d.hung.Store(true)
+	go func() {
+		<-done
+		_ = d.markStale() // the disk is already known to fail
+		d.hung.Store(false)
+	}()
+	return errHung
 }
 
 func (d *disk) path(name string) string { return filepath.Join(d.dir.Name(), name) }
@@ -45,25 +74,31 @@ func (d *disk) read() (data []byte, name string, err error) {
 
 func (d *disk) append(data []byte, durable bool) error {
 	d.size += len(data)
-	if _, err := d.log.Write(data); err != nil || !durable {
-		return err
-	}
-	return d.sync(d.log)
+	log := d.log
+	return d.bounded(func() error {
+		if _, err := log.Write(data); err != nil || !durable {
+			return err
+		}
+		return d.sync(log)
+	})
 }
 
 // clear empties the log. It need not be durable: at worst, acknowledged reports are sent again.
 func (d *disk) clear() error {
 	d.size = 0
-	return d.log.Truncate(0)
+	log := d.log
+	return d.bounded(func() error { return log.Truncate(0) })
 }
 
 // rewrite replaces the log.
 func (d *disk) rewrite(data []byte) error {
-	if err := d.replace(logFile, data); err != nil {
+	if err := d.bounded(func() error { return d.replace(logFile, data) }); err != nil {
 		return err
 	}
 	d.closeLog()
-	d.dropStale()
+	if d.dropStale(); d.hung.Load() {
+		return errHung
+	}
 	log, err := os.OpenFile(d.path(logFile), os.O_WRONLY|os.O_APPEND, 0)
 	d.log, d.size = log, len(data)
 	return err
@@ -95,12 +130,17 @@ func (d *disk) replace(name string, data []byte) error {
 // abandon marks the log as behind the times, by a rename, which a full disk still allows.
 func (d *disk) abandon() {
 	d.closeLog()
-	if os.Rename(d.path(logFile), d.path(staleFile)) == nil {
-		_ = d.dir.Sync() // the disk is already known to fail
-	}
+	_ = d.bounded(d.markStale) // the disk is already known to fail
 }
 
-func (d *disk) dropStale() { _ = os.Remove(d.path(staleFile)) }
+func (d *disk) markStale() error {
+	if err := os.Rename(d.path(logFile), d.path(staleFile)); err != nil {
+		return err
+	}
+	return d.dir.Sync()
+}
+
+func (d *disk) dropStale() { _ = d.bounded(func() error { return os.Remove(d.path(staleFile)) }) }
 
 func (d *disk) closeLog() {
 	if d.log != nil {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/dirlock"
@@ -19,7 +20,7 @@ func Open(dir string) (*Spool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("data directory: %w", err)
 	}
-	d := &disk{dir: locked, sync: (*os.File).Sync}
+	d := &disk{dir: locked, sync: (*os.File).Sync, patience: 5 * time.Second}
 	s := &Spool{disk: d, ids: newIssuer(), mergeAbove: maxHeld}
 	if err := s.load(); err != nil {
 		d.dir.Close()
