@@ -68,7 +68,14 @@ func (d *departures) watch(now time.Duration) {
 }
 
 // exact reports whether every probe that the host drops on the way out is counted as missing.
-func (d *departures) exact() bool { return d.stamps != nil && d.egress.Whole && d.stamps.Works() }
+func (d *departures) exact() bool {
+	return d.stamps != nil && (d.egress.Whole || d.singly()) && d.stamps.Works()
+}
+
+// singly reports whether each probe must be a send of its own: the host would cut a train up, and can then drop a part that has no stamp.
+func (d *departures) singly() bool {
+	return d.stamps != nil && d.egress.Silent != "" && !d.egress.Whole
+}
 
 // dropped returns how many sends may have been dropped since the given time, in which qdiscs dropped so many packets.
 func (d *departures) dropped(queued uint64, since, now time.Duration) uint64 {

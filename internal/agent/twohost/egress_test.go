@@ -13,10 +13,12 @@ import (
 
 func TestSilentDropsOnTheWayOutAreTheHosts(t *testing.T) {
 	const some = "meta l4proto udp numgen random mod 10 0 drop"
+	const few = "meta l4proto udp numgen random mod 200 0 drop"                                        // and so hardly ever the first packet of a train
 	bridge := "ethtool -K eth0 tx on gso on tx-udp-segmentation on; " + stacks["bridge"] + moveAddress // so that trains stay whole
 	for name, c := range map[string]struct{ before, trouble string }{
 		"a bridge's firewall":       {bridge, "nft 'add table bridge t; add chain bridge t o {type filter hook output priority 0;}; add rule bridge t o " + some + "'"},
 		"a hook on a bridge's port": {bridge, "nft 'add table netdev t; add chain netdev t o {type filter hook egress device eth0 priority 0;}; add rule netdev t o " + some + "'"},
+		"a bridge without offloads": {stacks["bridge"] + moveAddress, "nft 'add table bridge t; add chain bridge t o {type filter hook output priority 0;}; add rule bridge t o " + few + "'"},
 		"a shaper on an ifb": {
 			"ip link add ifb9 up type ifb; tc qdisc add dev ifb9 root tbf rate 3mbit burst 8k limit 8k",
 			"tc qdisc add dev eth0 clsact; tc filter add dev eth0 egress protocol ip u32 match ip protocol 17 0xff action mirred egress redirect dev ifb9",
