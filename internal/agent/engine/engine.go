@@ -71,6 +71,7 @@ func New(net sender.Network, ports rotation.Ports, incarnation uint32, now api.I
 	e.tracer = trace.New(e.net.Send)
 	e.gaps.Add(unvouched.Span{From: now.Add(-api.TallyMemory), Until: now})
 	e.onArrival = e.arrival
+	e.ledger.Paused = func(peer netip.Addr) bool { return e.plan.Paused || slices.Contains(e.plan.Absent, peer) }
 	return e
 }
 
@@ -238,7 +239,7 @@ func (e *Engine) Idle() bool { return e.ledger.Idle() }
 
 // Settled reports whether stopping now would cost no evidence. Verdicts that wait for a silent peer do not count.
 func (e *Engine) Settled() bool {
-	return e.ledger.Settled() && (e.plan.Paused || !e.sender.Doubts() && len(e.outages.visits) == 0)
+	return e.ledger.Settled() && (e.plan.Paused || !e.sender.Doubts() && len(e.outages.visits) == 0 && e.now > e.word.until)
 }
 
 // resting reports whether a paused engine has stopped listening too.

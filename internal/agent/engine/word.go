@@ -14,6 +14,7 @@ import (
 type word struct {
 	given       map[ledger.Stream]promise
 	retractions []retraction
+	until       api.Instant // receivers may ask whether it still stands
 }
 
 // promise is the latest answers to one stream.
@@ -36,6 +37,7 @@ func (e *Engine) giveWord(w *sender.Window, h *wire.Header) {
 	}
 	c.want(w.Sent)
 	h.SetHold(c.wait() + 4*e.plan.Tick)
+	e.word.until = max(e.word.until, w.Sent.Add(h.Hold()+2*e.sender.AckWait()))
 	if e.word.given == nil {
 		e.word.given = map[ledger.Stream]promise{}
 	}

@@ -103,7 +103,7 @@ func (w *window) asked(now api.Instant) {
 // Answer takes a sender's answer to an Ask.
 func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.Instant) {
 	s := l.streams.find(id)
-	if l.takeTerms(s, h) {
+	if l.takeTerms(s, h, at) {
 		return
 	}
 	for i, more := range answer.More {
@@ -126,7 +126,7 @@ func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.I
 // answered takes the word that a window's sender gave at the given time, on its own clock.
 func (l *Ledger) answered(w *window, word wire.Untraced, given uint32) {
 	w.answered, w.vouch, w.wake = true, word.Vouch, 0
-	if word.Count > 0 {
+	if word.Count > 0 && !w.called {
 		w.bound(time.Duration(int32(given-word.Sent)) * time.Microsecond)
 	}
 	if w.gap != nil && word.Count > 0 && word.Count <= wire.MaxCount {

@@ -59,6 +59,9 @@ func (l *Ledger) series(own netip.Addr) *tally.Series {
 func (l *Ledger) Heard(own netip.Addr, from, until, warnedSince api.Instant, gaps []unvouched.Span) []api.Span {
 	// Losses just before the receiver's trouble are excused too.
 	gaps = l.Blind.Widened(gaps, l.graceBeforeStall(), Grace)
+	if l.freeze.likely {
+		gaps = append(gaps, l.freeze.span())
+	}
 	var harm Harm
 	for _, w := range l.queue {
 		lossy := w.stage != judged && (w.gap != nil || w.missing() > 0) && w.vouch != wire.Dropped

@@ -59,6 +59,8 @@ type Ledger struct {
 	MTU int
 	// Mistimed is the latest time at which arrivals may have been given wrong times. Those show no delay.
 	Mistimed api.Instant
+	// Paused, if set, reports whether orders keep the host and a peer from talking.
+	Paused func(peer netip.Addr) bool
 
 	ports      rotation.Ports
 	streams    streams
@@ -68,6 +70,8 @@ type Ledger struct {
 	usual      usualDelays
 	reordered  api.Instant // when part of a train last came well apart from the rest
 	held       heldTrains
+	freeze     freeze
+	thawed     api.Instant // the end of the latest
 
 	windows map[windowKey]*window
 	queue   []*window // the same windows, oldest first
@@ -114,6 +118,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 		l.Message(a, at)
 		return
 	}
+	l.watchFreeze(s, h.Sent, at, int32(h.Window-s.next) > 0)
 	delay, timed := s.clock(h.Sent, at, l.Mistimed)
 	fresh := int32(h.Window-s.next) >= 0
 	if fresh {

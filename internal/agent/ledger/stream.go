@@ -41,6 +41,8 @@ type stream struct {
 	postponed         api.Instant   // since when a question has been put off, or zero
 	lossy             uint32        // the newest window whose question was
 	hold              time.Duration // as in its sender's latest answer
+	answered          api.Instant   // when that came
+	nextCall          api.Instant   // when it may next be asked for a sign of life
 
 	ttl uint8 // a copy of the sender's usual TTL
 }

@@ -38,6 +38,7 @@ func (l *Ledger) Step(now api.Instant) Output {
 	// Time stands still while the host's counters are awaited. Windows then pile up, and must not cost more with each tick.
 	if now != l.now {
 		l.now = now
+		l.judgeFreeze(now)
 		l.stepWindows(now)
 		l.forgetIdleStreams(now)
 	}
@@ -117,7 +118,7 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 		if now.Sub(w.opened) > giveUp {
 			l.giveUp(w)
 		}
-	case now < until || now < w.at.Add(w.stream.hold) || l.Covered < w.at:
+	case now < until || now < w.at.Add(w.stream.hold) || l.Covered < w.at || l.freeze.likely:
 		if !w.warned && w.vouch == wire.Left && w.mostlyArrived() {
 			w.warned = true
 			l.out.Warnings = append(l.out.Warnings, l.hit(w, api.Loss, w.missing(), w.at))
@@ -126,6 +127,10 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 		l.close(w, &l.Counters.HostSide)
 	case w.vouch != wire.Left || w.gap != nil || now.Sub(w.at) > unvouched.Memory:
 		l.giveUp(w)
+	case !l.outlived(w, now):
+		if now.Sub(w.opened) > giveUp {
+			l.giveUp(w)
+		}
 	default:
 		l.close(w, &l.Counters.Lost)
 		l.out.Harm.Add(w.at, w.warned)

@@ -44,6 +44,7 @@ type window struct {
 	untraced     bool        // it was late, and is worth no trace
 	postponed    bool
 	answered     bool
+	called       bool // see Ledger.outlived
 	vouch        wire.Vouch
 	path, before *api.Path
 	followUp     uint32

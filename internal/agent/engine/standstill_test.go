@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+)
+
+func TestAHostThatStoodStillWithItsClockBlamesNoLink(t *testing.T) {
+	t.Parallel()
+	for _, lasts := range []time.Duration{300 * time.Millisecond, time.Second, 6 * time.Second} {
+		n := newNet(1, 5)
+		nd := n.nodes[0]
+		nd.paused = true
+		n.run(lasts)
+		nd.paused, nd.inbox, nd.offset = false, nil, nd.offset.Add(-lasts)
+		during := nd.Now().Add(-lasts / 2) // once the timeline has caught up
+		n.run(5 * time.Second)
+		if hits, _ := n.hits(api.Loss); len(hits) > 0 || covers(nd.tally().Heard, during) || !slices.Equal(nd.causes(), []api.Cause{api.Paused}) {
+			t.Errorf("after %v: %d hits, causes %v, heard %+v", lasts, len(hits), nd.causes(), nd.tally().Heard)
+		}
+	}
+}
+
+func TestTheEndOfADelayIsNoStandstill(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{100 * time.Millisecond, 1500 * time.Millisecond} {
+		n := newNet(2, 5)
+		n.fate = func(_, to int, _ *wire.Outgoing, _ []byte) []time.Duration {
+			if to == 0 {
+				return []time.Duration{delay}
+			}
+			return onTime
+		}
+		n.run(6 * time.Second)
+		n.fate = nil
+		n.run(5 * time.Second)
+		if nd := n.nodes[0]; len(nd.causes()) > 0 || nd.Counters().HostSide > 0 {
+			t.Errorf("after %v: causes %v, counters %+v", delay, nd.causes(), nd.Counters())
+		}
+	}
+}
+
+// Node 0's counters lag. It loses probes on their way out, and may die before its counters could show that.
+func TestAWordAheadOfTheCountersStandsOnlyIfItsSenderLives(t *testing.T) {
+	t.Parallel()
+	for _, dies := range []bool{false, true} {
+		n := newNet(3, 4)
+		nd, lost := n.nodes[0], 0
+		nd.counters = func(c *Check) { c.Age = 2 * time.Second }
+		n.run(3 * time.Second)
+		n.fate = func(from, _ int, out *wire.Outgoing, _ []byte) []time.Duration {
+			if from == 0 && isProbe(out) && n.random.IntN(100) == 0 {
+				lost++
+				return nil
+			}
+			return onTime
+		}
+		n.run(time.Second)
+		n.fate = nil
+		nd.assign(0, nd.plan.Keys...) // as in a large fleet, its next visit is far off
+		n.run(500 * time.Millisecond)
+		if nd.paused = dies; dies {
+			lost = 0
+		}
+		n.run(12 * time.Second)
+		if _, harmed := n.hits(api.Loss); harmed != lost {
+			t.Errorf("dies %v: %d losses are reported, want %d", dies, harmed, lost)
+		}
+	}
+}
