@@ -50,10 +50,13 @@ func (s *Spool) fail(err error) {
 	}
 }
 
+// room returns the bytes that held reports may take. Those that an earlier run left count against it.
+func (s *Spool) room() int { return min(max(maxHeld+2*window-sizeOf(s.sealed), maxHeld/5), maxHeld) }
+
 // merge shrinks the held reports. While the log holds the originals, it takes effect only once the log has changed too.
 func (s *Spool) merge() {
-	merged := s.ids.shrink(s.held, maxHeld/2)
-	s.mergeAbove = max(maxHeld, sizeOf(merged)*3/2)
+	merged := s.ids.shrink(s.held, s.room()/2)
+	s.merged = sizeOf(merged)
 	if s.disk.log != nil {
 		if err := s.disk.rewrite(snapshot(s.sealed, merged)); err != nil {
 			s.fail(err)

@@ -21,7 +21,7 @@ func Open(dir string) (*Spool, error) {
 		return nil, fmt.Errorf("data directory: %w", err)
 	}
 	d := &disk{dir: locked, sync: (*os.File).Sync, patience: 5 * time.Second}
-	s := &Spool{disk: d, ids: newIssuer(), mergeAbove: maxHeld}
+	s := &Spool{disk: d, ids: newIssuer()}
 	if err := s.load(); err != nil {
 		d.dir.Close()
 		return nil, fmt.Errorf("data directory %s: %w", dir, err)
@@ -52,8 +52,9 @@ func (s *Spool) load() error {
 	s.refused.Store(int64(len(s.refusedNames())))
 	s.sealed, s.held = replay(records)
 
-	// A log that is damaged or stale may lack the record that released a report.
-	if !intact || name == staleFile {
+	// A log that is damaged or stale may lack the record that released a report, and so may one from a backup of the disk.
+	// That does not show, so what an earlier run held is merged only if restarts would otherwise let the spool grow without end.
+	if !intact || name == staleFile || sizeOf(s.sealed)+sizeOf(s.held) <= maxHeld+2*window {
 		s.sealed, s.held = append(s.sealed, s.held...), nil
 	}
 	err = s.disk.rewrite(snapshot(s.sealed, s.held))

@@ -36,7 +36,7 @@ type Spool struct {
 	ids          issuer
 	sealed, held []entry
 	damage       string
-	mergeAbove   int           // bytes of held reports
+	merged       int           // bytes that the last merge left
 	retryAt      time.Duration // on clock.Mono: when a failed disk is next tried
 }
 
@@ -83,7 +83,7 @@ func (s *Spool) Add(reports ...api.Report) {
 	if s.write(records) {
 		announce(added)
 	}
-	if sizeOf(s.held) > s.mergeAbove {
+	if sizeOf(s.held) > max(s.room(), s.merged*3/2) {
 		s.merge()
 	}
 }
