@@ -11,6 +11,7 @@ import (
 
 	"dropsight/internal/agent/hostnet"
 	"dropsight/internal/agent/wire"
+	"dropsight/internal/agent/wire/wiretest"
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/must"
@@ -126,4 +127,31 @@ func TestAWaitAfterReadingTheRingIsNoStandstill(t *testing.T) {
 			t.Errorf("it vouches for %v less", since.Sub(before))
 		}
 	})
+}
+
+// onceHost gets one packet.
+type onceHost struct {
+	*fakeHost
+	packet []byte
+}
+
+func (h *onceHost) Receive(each func([]byte, int64, bool)) int {
+	if h.packet != nil {
+		each(h.packet, time.Now().UnixNano(), true)
+	}
+	h.packet = nil
+	return 0
+}
+
+func TestANewAddressWaitsForOpenVerdicts(t *testing.T) {
+	h, p := openFake(t)
+	header := wire.Header{Count: 1, Size: 100}
+	slot := header.Slot(p.ports, peerFour, four)
+	packet := wiretest.Whole(wire.Outgoing{Tuple: slot.Tuple, TTL: wire.TTL, Payload: wire.Train(nil, &header, &slot, &p.plan.Keys[0])}, 1)
+	packet[100] ^= 1
+	p.ring = &onceHost{h, packet}
+	h.layout.Store(&hostnet.Layout{Bound: map[netip.Addr]int{four: 1, six: 1}})
+	if err := p.Run(func(time.Duration) bool { return true }); !errors.Is(err, ErrReaddressed) || len(p.Found().Hits) != 1 {
+		t.Errorf("it ended for %v, with %+v", err, p.Found().Hits)
+	}
 }
