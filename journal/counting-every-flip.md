@@ -1,0 +1,11 @@
+# Flips were dropped on their way to a finding
+
+**Found by** an independent test of the agent. A finding stopped at 4,096 kinds, counted half of a cut-off agent's flips, and 2% of a stuck header bit's under receive offload.
+
+**Cause.** A fixed limit; a hit that was halved for its size gave the second half no harmed probes, and the locator ignores such hits; and a joined train's header counted once.
+
+**Fix.** The limit is now every bit of a jumbo frame, either way. Halves share the counts, and the locator takes the old halves too. A flip in a joined header counts for each datagram, since the kernel joins only those whose headers agree.
+
+**Test.** `TestCountsAreConservedFromTheLedgerToTheFinding`, `TestAFlipInAMergedHeaderCountsForEveryProbe`.
+
+**Cost.** A finding about garbled packets can take 1 MB at an MTU of 1,500, and 6 MB at 9,000, in each saved version.
