@@ -4,7 +4,7 @@
 
 **Cause.** Hits were grouped by a switch that over a quarter of them crossed, and no storm had that many.
 
-**Fix.** What remains is grouped by its switch in one tier: the one with the most switches that still leaves each group eight hits.
+**Fix.** In the spool, what remains is grouped by its switch in one tier: the one with the most switches that still leaves each group eight hits.
 
 **Test.** `TestWeakFaultSurvivesStorms` now has up to eight storms. `TestSampleFavoursNoPath` still holds.
 

@@ -81,11 +81,14 @@ func shareOut(groups [][]*api.Hit, budget int, keep map[*api.Hit]bool) {
 
 // bySwitch takes out, one after the other, the hits that share a dominant hop. What remains is grouped by tier.
 func bySwitch(hits []*api.Hit, budget int) (groups [][]*api.Hit) {
-	const leastShare = 4 // with fewer, a group could not show an onset and a port
+	const leastShare = 4     // with fewer, a group could not show an onset and a port
+	const leastForTiers = 64 // a report of one moment has no more, and needs an even sample
 	for len(hits) > budget && (len(groups)+2)*leastShare <= budget {
 		hop, ok := dominantHop(hits)
-		if !ok {
+		if !ok && budget > leastForTiers {
 			return append(groups, byTier(hits, budget/(2*leastShare)-len(groups))...)
+		} else if !ok {
+			break
 		}
 		var with, without []*api.Hit
 		for _, h := range hits {
