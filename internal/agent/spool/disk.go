@@ -53,8 +53,7 @@ func (d *disk) bounded(call func() error) error {
 	}
 	d.hung.Store(true)
 	go func() {
-		<-done
-		_ = d.markStale() // the disk is already known to fail
+		_ = errors.Join(<-done, d.markStale()) // the disk is already known to fail
 		d.hung.Store(false)
 	}()
 	return errHung
