@@ -9,7 +9,7 @@ import (
 // findingPages returns every answer about findings, the final ones included, in the order they came back.
 // It leaves out those that a restore may have undone.
 func (h *History) findingPages() []Page[Finding] {
-	pages := slices.DeleteFunc(slices.Clone(h.FindingPages), func(p Page[Finding]) bool { return h.undone(p.Call) })
+	pages := slices.DeleteFunc(slices.Clone(h.FindingPages), func(p Page[Finding]) bool { return h.Undone(p.Call) })
 	for _, s := range h.Final {
 		pages = append(pages, Page[Finding]{Call: s.Call, Rows: s.Findings, Last: true})
 	}
@@ -21,7 +21,7 @@ func (v *Verdict) checkFindings(h *History) {
 	pages := h.findingPages()
 	v.checkVersions(pages)
 	v.checkFreshness(pages)
-	v.checkAcks(pages, slices.DeleteFunc(slices.Clone(h.Acks), func(a Ack) bool { return h.undone(a.Call) }))
+	v.checkAcks(pages, slices.DeleteFunc(slices.Clone(h.Acks), func(a Ack) bool { return h.Undone(a.Call) }))
 	v.checkRestores(h)
 }
 

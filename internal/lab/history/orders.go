@@ -56,7 +56,7 @@ func (h *History) inForce(orders []Order, during Span) (last Order, settled bool
 		}
 		return o.Barred != last.Barred && o.Start <= during.End && o.End >= last.Start
 	}
-	return last, last.Confirmed && last.End > h.Upgraded && !h.undone(last.Call) && !slices.ContainsFunc(orders, contrary)
+	return last, last.Confirmed && last.End > h.Upgraded && !h.Undone(last.Call) && !slices.ContainsFunc(orders, contrary)
 }
 
 // checkLoads checks that no restart of a node with the first topology file undid a load.

@@ -2,8 +2,8 @@ package history
 
 import "slices"
 
-// undone reports whether a restore may have undone what a call saw or did to the findings.
-func (h *History) undone(c Call) bool {
+// Undone reports whether a restore may have undone what a call saw or did to the findings.
+func (h *History) Undone(c Call) bool {
 	return slices.ContainsFunc(h.Restores, func(r Span) bool { return c.End >= r.Start && c.Start <= r.End })
 }
 

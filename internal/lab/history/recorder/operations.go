@@ -34,11 +34,11 @@ func (r *Recorder) askForMember(ctx context.Context, method string, node int) er
 	return r.operator.do(ctx, rand.IntN(len(r.cfg.Nodes)), method, api.PathMembers+"/"+r.cfg.Nodes[node], contentJSON, nil, nil).err
 }
 
-// MoveCable loads a topology in which the latest cable that had a trouble starts at another port. The cable then has no more troubles.
-// It reports whether that was confirmed in time, or no cable had had one.
+// MoveCable loads a topology in which the latest cable that a finding has named starts at another port. The cable then has no more troubles.
+// It reports whether that was confirmed in time, or there was no such cable.
 func (r *Recorder) MoveCable(ctx context.Context) bool {
 	r.moving.Lock()
-	link, found := r.lastTroubled()
+	link, found := r.lastNamed()
 	if found {
 		r.moved[link], r.moved[r.fabric.Links[link].Reverse] = true, true
 	}
@@ -67,10 +67,19 @@ func (r *Recorder) MoveCable(ctx context.Context) bool {
 	})
 }
 
-// lastTroubled returns the link of the latest trouble that has ended, on a cable that has not moved. The caller holds moving.
-func (r *Recorder) lastTroubled() (topology.LinkID, bool) {
+// lastNamed returns the link of the latest trouble that has ended and that viewers have seen named, on a cable that has not moved.
+// The caller holds moving.
+func (r *Recorder) lastNamed() (topology.LinkID, bool) {
+	named := map[string]bool{}
+	r.record(func(h *history.History) {
+		for _, p := range h.FindingPages {
+			for _, f := range p.Rows {
+				named[f.Link] = named[f.Link] || !h.Undone(p.Call)
+			}
+		}
+	})
 	for _, link := range slices.Backward(r.troubled) {
-		if !r.moved[link] {
+		if !r.moved[link] && named[r.fabric.API(link).String()] {
 			return link, true
 		}
 	}
