@@ -276,3 +276,13 @@ func TestARestoreMayUndoFindingsButNotReuseRevisions(t *testing.T) {
 		}
 	}
 }
+
+func TestAFindingShownDuringARestoreCountsOnlyIfItSurvives(t *testing.T) {
+	for digest, missed := range map[uint64]int{2: 0, 99: 1} {
+		h := good()
+		h.Restores = []Span{{seconds(4.5), seconds(6.2)}}
+		if h.FindingPages[1].Rows[0].Digest = digest; Check(h).Violations[Missed] != missed {
+			t.Errorf("digest %d: %q", digest, Check(h).Examples)
+		}
+	}
+}

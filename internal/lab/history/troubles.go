@@ -47,11 +47,20 @@ func (v *Verdict) checkTroubles(h *History, gaps []Span) {
 			sightings[f.claim()] = p.End
 		}
 	}
+	// A version that was shown during a restore, and is there at the end, was in the backup. Followers are not shown it again.
+	final := h.Final[len(h.Final)-1].Findings
+	for _, p := range h.FindingPages {
+		for _, f := range p.Rows {
+			if h.Undone(p.Call) && slices.Contains(final, f) {
+				sightings[f.claim()] = min(sightings[f.claim()], p.End)
+			}
+		}
+	}
 	named := map[string]string{} // the link of each finding that has come to name one
 	for c := range sightings {
 		named[c.id] = cmp.Or(c.Link, named[c.id])
 	}
-	final, troubled := h.Final[len(h.Final)-1].Findings, map[Subject]bool{}
+	troubled := map[Subject]bool{}
 	for _, t := range h.Troubles {
 		troubled[t.Subject] = true
 		ids := map[string]time.Duration{}
