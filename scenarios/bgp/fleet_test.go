@@ -49,8 +49,8 @@ func (f *fabric) importTopology(flags string) {
 	f.Log(f.run("", "%s topology import %s %s/*.json > %s", *binary, flags, f.path("lldp"), f.path("topology.csv")))
 }
 
-// install starts Alertmanager and the collectors.
-func install(f *fabric) *fleet {
+// install starts Alertmanager and the collectors, which get any further flags.
+func install(f *fabric, flags ...string) *fleet {
 	routes, err := os.ReadFile("../../deploy/prometheus/alertmanager.yml")
 	f.must(err)
 	p, address := newPager(f.shell)
@@ -63,8 +63,8 @@ func install(f *fabric) *fleet {
 	f.Setenv("DROPSIGHT_COLLECTORS", strings.Join(collectors, ","))
 	f.Setenv("DROPSIGHT_CREDENTIALS", f.path("keys/operator.pem"))
 	for i, address := range collectors {
-		f.start(fmt.Sprint("collector", i), "", "%s collector --listen %s --peers $DROPSIGHT_COLLECTORS --data /run/collector%d --credentials %s --topology %s --alertmanager http://127.0.0.1:9093",
-			*binary, address, i, f.path("keys/collector.pem"), f.path("topology.csv"))
+		f.daemons[address] = f.start(fmt.Sprint("collector", i), "", "%s collector --listen %s --peers $DROPSIGHT_COLLECTORS --data /run/collector%d --credentials %s --topology %s --alertmanager http://127.0.0.1:9093 %s",
+			*binary, address, i, f.path("keys/collector.pem"), f.path("topology.csv"), strings.Join(flags, " "))
 	}
 	viewer, err := creds.Load(f.path("keys/viewer.pem"))
 	f.must(err)
