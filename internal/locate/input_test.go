@@ -73,6 +73,25 @@ func harmIsUnlocated(t *testing.T, believed *topology.Topology) {
 	}
 }
 
+func TestWithoutATopologyTotalLossIsUnlocated(t *testing.T) {
+	for listened, want := range map[time.Duration]bool{20 * sec: true, 5 * sec: false} { // or else it was down
+		d := newDesk(t, build(t, narrow))
+		d.locator = locate.New(nil, locate.Options{}, nil)
+		src, dst := netip.MustParseAddr("198.18.0.1"), netip.MustParseAddr("198.18.0.2")
+		var visits []api.Unanswered
+		for i := range 8 {
+			visits = append(visits, api.Unanswered{Tuple: api.Tuple{Src: src, Dst: dst, SrcPort: uint16(i)}, Trains: 6, Sent: 600, At: at(8*sec + time.Duration(i)*sec)})
+		}
+		d.report("a", api.Report{Unanswered: visits})
+		heard := []api.Span{{From: at(0), Until: at(listened / 2)}, {From: at(listened / 2), Until: at(listened)}, {From: at(19 * sec), Until: at(20 * sec)}}
+		d.report(victim, api.Report{Tallies: []api.Tally{{Addr: dst, Heard: heard}}})
+		d.wait(12 * sec)
+		if got := slices.ContainsFunc(d.findings, func(f api.Finding) bool { return f.Cause == api.Unlocated && f.Graded() == api.Critical }); got != want {
+			t.Errorf("its peer listened for %v: %+v", listened, d.findings)
+		}
+	}
+}
+
 // Agents are trusted, but a bug in one must not take the collector down.
 func TestSenselessReports(t *testing.T) {
 	skipGap(t)

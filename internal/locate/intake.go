@@ -39,6 +39,9 @@ func (l *Locator) report(r *api.SavedReport) {
 		}
 		l.unanswered.report(r)
 		l.testsLost(r)
+	} else if l.fabric == nil && !r.Guessed {
+		l.unanswered.listening.take(r.Tallies, r.Saved)
+		l.unanswered.report(r)
 	}
 	for _, reported := range r.Hits {
 		for _, hit := range l.stuck.byCause(reported) {
@@ -98,7 +101,13 @@ func (l *Locator) account(agent string, hb *api.Heartbeat, now api.Instant) {
 	l.hosts.Heartbeat(agent, hb, now)
 	l.roll.answer(agent, now)
 	host, ok := l.host(agent)
-	if !ok {
+	if l.fabric == nil {
+		l.unanswered.listening.take(hb.Tallies, now)
+	} else if !ok {
+		return
+	}
+	l.unanswered.unheard(hb.Unheard)
+	if l.unanswered.channels.take(hb.Tallies); !ok {
 		return
 	}
 	if l.meter.Heartbeat(host, hb, now); hb.Spooled == 0 && len(hb.Tallies) > 0 {
@@ -106,8 +115,6 @@ func (l *Locator) account(agent string, hb *api.Heartbeat, now api.Instant) {
 	}
 	l.traces.heartbeat(l.fabric, host, hb, now)
 	l.fabric.SetIdleLeg(host, hb.IdleLeg)
-	l.unanswered.unheard(hb.Unheard)
-	l.unanswered.channels.take(hb.Tallies)
 	for i := range hb.Surveys {
 		l.survey(&hb.Surveys[i])
 	}

@@ -197,6 +197,8 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 			for _, w := range l.pools {
 				l.weigh(w)
 			}
+		} else {
+			l.judgeUnanswered()
 		}
 	})
 	return l.weighOn(l.now, wall)

@@ -23,12 +23,13 @@ const (
 // so it shows only at the sender, which cannot tell which direction failed, or whether the peer was down.
 // The peer's own tallies can: a visit is lost if the peer listened on its channel all the while, and never heard of it.
 type unanswered struct {
-	waiting  []visit
-	heard    map[pair][]interval.Interval // when the receiver did hear the sender
-	lost     map[pair][]interval.Interval // the visits that have become hits
-	channels channels
-	judged   api.Instant
-	swept    api.Instant
+	waiting   []visit
+	heard     map[pair][]interval.Interval // when the receiver did hear the sender
+	lost      map[pair][]interval.Interval // the visits that have become hits
+	channels  channels
+	listening listening
+	judged    api.Instant
+	swept     api.Instant
 }
 
 type pair struct{ src, dst netip.Addr }
@@ -41,7 +42,7 @@ type visit struct {
 func (v visit) during() interval.Interval { return interval.Of(v.At, max(v.At, v.Until)) }
 
 func newUnanswered() unanswered {
-	return unanswered{heard: map[pair][]interval.Interval{}, lost: map[pair][]interval.Interval{}, channels: channels{}}
+	return unanswered{heard: map[pair][]interval.Interval{}, lost: map[pair][]interval.Interval{}, channels: channels{}, listening: listening{}}
 }
 
 func (u *unanswered) unheard(list []api.Unheard) {
@@ -80,12 +81,11 @@ func (l *Locator) judgeUnanswered() {
 	}
 	u.judged = l.now
 	u.waiting = slices.DeleteFunc(u.waiting, func(v visit) bool {
-		peer, ok := l.fabric.End(v.Tuple.Dst)
-		if !ok || v.during().Until < l.unread.Add(interval.Grain) {
+		if v.during().Until < l.unread.Add(interval.Grain) {
 			return true
 		}
 		asking := interval.Of(v.At, v.during().Until.Add(api.HeardWithin))
-		listened, known := l.meter.Listened(peer, asking)
+		listened, known := l.listened(v.Tuple.Dst, asking)
 		p := pair{v.Tuple.Src, v.Tuple.Dst}
 		if listened && u.channels.open(p.dst, v.Channel, asking) && !slices.ContainsFunc(u.heard[p], asking.Widen(interval.Grain).Meets) {
 			note(u.lost, p, v.during())
