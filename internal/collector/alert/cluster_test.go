@@ -27,3 +27,22 @@ func TestAMemberThatWasAwayPagesOnlyForWhatNoOtherHasResolved(t *testing.T) {
 	away.fail = func(Event) error { return nil }
 	away.expect("back firing, over resolved, open firing, unheard firing, back resolved, unheard resolved")
 }
+
+func TestMembersGiveAReturnTheSameLabelsWheneverTheyReadIt(t *testing.T) {
+	prompt, late := newRig(t), newRig(t)
+	late.memory, late.receiver.key = prompt.memory, "late"
+	late.failover()
+	late.expect("")
+	prompt.put("a", taken, closed)
+	var labels []string
+	for _, r := range []*rig{prompt, late} {
+		r.expect("")
+		r.fail = func(e Event) error { labels = append(labels, e.Labels["recurrence"]); return nil }
+	}
+	prompt.put("a", reopened)
+	prompt.expect("a firing")
+	prompt.put("a", grown)
+	if late.expect("a firing"); labels[0] == "" || labels[0] != labels[1] {
+		t.Errorf("recurrences %q", labels)
+	}
+}

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"time"
@@ -65,12 +66,16 @@ func (v view) name() string {
 	return hostTrouble
 }
 
+// recurrence is the same for every receiver, whenever it reads the finding, so that a cluster of Alertmanagers pages once.
+// The store says when a finding returned only from format 5 on.
+func recurrence(f *api.Finding) uint64 { return cmp.Or(f.Returned, f.Revision) }
+
 // update takes in the finding's latest state.
 func (e *entry) update(f *api.Finding) {
 	e.finding = f
 	acknowledged := func(v view) bool { return v.Quiet == Acknowledged && v.Recurrence == e.Recurrence }
 	if f.Acknowledged == nil && (acknowledged(e.Told) || e.Attempt != nil && acknowledged(e.Attempt.View)) {
-		e.Recurrence = f.Revision // the store ends an acknowledgement when the fault comes back or gets worse
+		e.Recurrence = recurrence(f) // the store ends an acknowledgement when the fault comes back or gets worse
 	}
 }
 

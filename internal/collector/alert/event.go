@@ -103,7 +103,7 @@ func (r *receiver) alertEvent(change Change, e *entry, v view) Event {
 
 func (r *receiver) verifiedEvent(v *verification) Event {
 	f := v.finding
-	event := r.newEvent(strconv.FormatInt(v.At, 10), Verified, f, view{Severity: f.Graded(), Name: alertName(f)})
+	event := r.newEvent(strconv.FormatInt(v.At, 10), Verified, f, *v.View)
 	event.Summary = verifiedSummary(f)
 	return event
 }

@@ -69,3 +69,11 @@ func TestAnAlertKeepsItsLabelsUntilItResolves(t *testing.T) {
 		t.Errorf("sites %q, want %q", sites, want)
 	}
 }
+
+func TestATestOfAnAcknowledgedFindingIsQuiet(t *testing.T) {
+	r := newRig(t)
+	r.put("a", taken, tested(api.Harmed))
+	if check(t, r.round()); len(r.heard) != 1 || r.heard[0].Change != Verified || !r.heard[0].Quiet {
+		t.Errorf("%+v", r.heard)
+	}
+}

@@ -128,6 +128,9 @@ func (s *sender) events(mutes []api.Mute) (due []Event) {
 	}
 	for _, v := range l.Verified {
 		if !v.Told && !hasEvent[v.Finding] {
+			if f := v.finding; v.View == nil {
+				v.View, l.dirty = &view{Severity: f.Graded(), Name: alertName(f), Quiet: quiet(f, mutes)}, true
+			}
 			due = append(due, s.verifiedEvent(v))
 		}
 	}

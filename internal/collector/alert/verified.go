@@ -16,6 +16,7 @@ type verification struct {
 	Finding string `cbor:"1,keyasint"`
 	At      int64  `cbor:"2,keyasint"` // Unix nanoseconds
 	Told    bool   `cbor:"3,keyasint,omitempty"`
+	View    *view  `cbor:"4,keyasint,omitempty"` // from the first try until Told, since a repeat must mean the same
 
 	finding *api.Finding // unless Told
 }
@@ -50,7 +51,7 @@ func (l *ledger) admitVerified(f *api.Finding, now, wall time.Time) {
 func (l *ledger) toldVerified(f *api.Finding) {
 	for _, v := range l.Verified {
 		if v.Finding == f.ID && v.At == lastVerified(f).UnixNano() {
-			v.Told, v.finding = true, nil
+			v.Told, v.View, v.finding = true, nil, nil
 		}
 	}
 }
