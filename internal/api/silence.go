@@ -50,8 +50,8 @@ func (f *Finding) SilencedBy(mutes []Mute) bool {
 		return !audible(*f.Link)
 	case f.Device != "":
 		return muted(f.Device, "")
-	case f.Host != "":
-		return muted(f.Host, "")
+	case f.Host != "" && muted(f.Host, ""):
+		return true
 	}
 	return len(f.Suspects) > 0 && !slices.ContainsFunc(f.Suspects, audible)
 }

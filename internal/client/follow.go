@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -14,27 +15,40 @@ import (
 const followWait = 2 * time.Second
 
 // Follow calls show for every finding that fits, and then for every change, until ctx ends or show fails.
-// A finding that was shown stays in view when it leaves the filter's state.
+// A finding that was shown stays in view when it no longer fits.
 // Once it has begun, Follow outlasts any outage, and calls outage when one starts (with the cause) and ends (with nil).
 func (c *Client) Follow(ctx context.Context, f Filter, show func(*api.Finding) error, outage func(error)) error {
+	state := f.State
+	var after, afterAny uint64 // the revisions reached among the findings that fit, and among all
+	narrow := f.Kind != "" || f.Device != "" || f.Search != ""
+	if narrow {
+		newest, err := c.Latest(ctx, Filter{}, 1)
+		if err != nil {
+			return err
+		}
+		afterAny = lastRevision(0, newest)
+	}
 	findings, err := c.Findings(ctx, f)
 	if err != nil {
 		return err
 	}
-	state, shown, after, down := f.State, map[string]bool{}, uint64(0), false
 	f.State = ""
-	for {
-		for i := range findings {
-			finding := &findings[i]
-			after = max(after, finding.Revision)
-			if state == "" || finding.State == state || shown[finding.ID] {
-				shown[finding.ID] = true
-				if err := show(finding); err != nil {
+	var others []api.Finding
+	for shown, down := map[string]uint64{}, false; ; {
+		after, afterAny = lastRevision(after, findings), lastRevision(afterAny, others)
+		for i, finding := range slices.Concat(findings, others) {
+			revision, was := shown[finding.ID]
+			if was && finding.Revision > revision || !was && i < len(findings) && (state == "" || finding.State == state) {
+				shown[finding.ID] = finding.Revision
+				if err := show(&finding); err != nil {
 					return err
 				}
 			}
 		}
-		findings, err = c.Changes(ctx, f, after, followWait)
+		others = nil
+		if findings, err = c.Changes(ctx, f, after, followWait); err == nil && narrow {
+			others, err = c.Changes(ctx, Filter{}, afterAny, 0)
+		}
 		if err != nil && !passing(err) {
 			return err
 		}
@@ -46,6 +60,13 @@ func (c *Client) Follow(ctx context.Context, f Filter, show func(*api.Finding) e
 			clock.Sleep(ctx, jitter(queryHedge))
 		}
 	}
+}
+
+func lastRevision(last uint64, findings []api.Finding) uint64 {
+	for i := range findings {
+		last = max(last, findings[i].Revision)
+	}
+	return last
 }
 
 // passing reports whether a query that failed may work later.

@@ -42,9 +42,10 @@ func TestSilencesAddUpAndALiftIsOnRecord(t *testing.T) {
 	if err := c.operator.Do(t.Context(), http.MethodPost, api.PathMutes, map[string]string{"device": "tor"}, nil); client.StatusOf(err) != http.StatusBadRequest {
 		t.Errorf("a silence without an end: %v", err)
 	}
-	misspelt := map[string]any{"device": "tor", "interface": "swp1", "seconds": 1e5}
-	if err := c.operator.Do(t.Context(), http.MethodPost, api.PathMutes, misspelt, nil); client.StatusOf(err) != http.StatusBadRequest {
-		t.Errorf("a silence with a misspelt port: %v", err)
+	for _, bad := range []map[string]any{{"device": "tor", "interface": "swp1", "seconds": 1e5}, {"device": "tor", "until": "2099-01-01T00:00:00+24:00"}} {
+		if err := c.operator.Do(t.Context(), http.MethodPost, api.PathMutes, bad, nil); client.StatusOf(err) != http.StatusBadRequest {
+			t.Errorf("the silence %v: %v", bad, err)
+		}
 	}
 	expect("", "tor kim's 4", "tor lee's 2", "tor:swp2 max's 3")
 

@@ -2,7 +2,9 @@
 package records
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -24,7 +26,7 @@ import (
 const (
 	DefaultPage = 1000
 	maxPage     = 10_000
-	ReportBytes = 4 << 20 // of reports, as saved
+	ReportBytes = 4 << 20 // of reports, as saved and as sent
 )
 
 const maxWait = time.Minute
@@ -164,10 +166,23 @@ func (s *Service) ServeReports(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	body := []byte("[")
+	for i := range page {
+		report, err := json.Marshal(&page[i])
+		if err != nil {
+			return err
+		}
+		if i > 0 && len(body)+len(report) > ReportBytes { // JSON is longer than what is saved
+			page, more = page[:i], true
+			break
+		}
+		body = append(append(body, report...), ',')
+	}
 	if more {
 		linkNext(w, r, "after", page[len(page)-1].Seq)
 	}
-	return httpapi.WriteJSON(w, page)
+	httpapi.WriteBody(w, http.StatusOK, httpapi.ContentJSON, append(bytes.TrimSuffix(body, []byte(",")), "]\n"...))
+	return nil
 }
 
 // IndexReports keeps byAgent up to date. It lets the term settle first, and works at most half of the time.

@@ -71,10 +71,21 @@ func (s *Service) ServeMutes(w http.ResponseWriter, r *http.Request) (err error)
 	return httpapi.WriteJSON(w, mutes)
 }
 
+// readMute refuses a time that JSON reads and cannot write, such as one with an offset of 24 hours.
+func readMute(w http.ResponseWriter, r *http.Request) (mute api.Mute, err error) {
+	if err := httpapi.ReadExactlyUpTo(w, r, maxRemark, &mute); err != nil {
+		return mute, err
+	}
+	if _, err := json.Marshal(mute); err != nil {
+		return mute, httpapi.Malformed(err)
+	}
+	return mute, nil
+}
+
 // ServeMute adds a silence, or lifts those of a target.
 func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
-	var mute api.Mute
-	if err := httpapi.ReadExactlyUpTo(w, r, maxRemark, &mute); err != nil {
+	mute, err := readMute(w, r)
+	if err != nil {
 		return err
 	}
 	if mute.Device == "" {
@@ -115,8 +126,8 @@ func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 // JoinTarget rewrites a request for a silence before it is passed on, with the port as part of the device.
 // A leader that knows no ports then refuses it, where it would have silenced the whole switch.
 func JoinTarget(w http.ResponseWriter, r *http.Request) error {
-	var mute api.Mute
-	if err := httpapi.ReadExactlyUpTo(w, r, maxRemark, &mute); err != nil {
+	mute, err := readMute(w, r)
+	if err != nil {
 		return err
 	}
 	if mute.Device != "" {

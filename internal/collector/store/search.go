@@ -117,12 +117,25 @@ func (s *search) fitsAll(f *api.Finding) bool {
 		case i+1 < len(s.words) && s.hasPort(f, word+":"+s.words[i+1]):
 			i++
 		case i > 0 && !s.hasName(f, word) && !strings.Contains(word, ":") && s.hasPort(f, ":"+word):
-			return false // the port is another device's
+			if !slices.ContainsFunc(s.words[:i], func(device string) bool { return s.owns(f, device, word) }) {
+				return false // the port is another device's
+			}
 		case !s.fits(f, word):
 			return false
 		}
 	}
 	return len(s.words) > 0
+}
+
+// owns reports whether a word may stand for a device that has one of the finding's ports of that name.
+func (s *search) owns(f *api.Finding, device, port string) bool {
+	if _, isAddress := parseAddress(device); isAddress {
+		return true
+	}
+	fits := func(d, p string) bool {
+		return strings.EqualFold(p, port) && strings.Contains(strings.ToLower(d), device)
+	}
+	return slices.ContainsFunc(f.Links(), func(l api.Link) bool { return fits(l.FromDevice, l.FromPort) || fits(l.ToDevice, l.ToPort) })
 }
 
 func (s *search) fits(f *api.Finding, word string) bool {

@@ -28,7 +28,7 @@ func TestSearchFindsPortsNamesAndIDs(t *testing.T) {
 		"eaf1": "a7d8 b100 d300", "e<2": "a7d8", "spine3": "b100", "WEB17": "c200", "a7d": "a7d8", "from_device": "",
 		"swp12": "e400 f500", "swp1": "a7d8 b100", "0-0-1:swp12": "e400", "tor-0-0-1 swp12": "e400", " swp12  tor-0-0-1 ": "e400 f500",
 		"tor-0-0-1:swp2": "", "0-0-1:swp2": "f500", "xe-0/0/1:2": "a7d8", "agg 4:ethernet 1/1": "e400", "ethernet 1/1": "e400",
-		"leaf1:swp11 -> spine3:swp1": "b100", "leaf1 spine3": "b100", "->": "",
+		"leaf1:swp11 -> spine3:swp1": "b100", "leaf1 spine3": "b100", "leaf1 spine3 swp11": "b100", "lea swp11": "b100", "spine3 swp11": "", "->": "",
 		"198.18.0.2": "g600", "198.18.0.40:28672": "g600", "198.18.0.4": "", "FD00:0::2": "g600", "db9": "h700",
 	} {
 		f.view(func(tx *kv.Tx) error {
