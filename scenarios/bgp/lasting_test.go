@@ -35,7 +35,9 @@ func (h *webhook) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 func (h *webhook) count(id string, change alert.Change) int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return len(slices.DeleteFunc(slices.Clone(h.events), func(e alert.Event) bool { return e.Finding.ID != id || e.Change != change || e.Severity != api.Critical }))
+	return len(slices.DeleteFunc(slices.Clone(h.events), func(e alert.Event) bool {
+		return e.Finding.ID != id || e.Change != change || e.Severity != api.Critical
+	}))
 }
 
 // Each lapse is longer than the quiet after which a finding closes.
