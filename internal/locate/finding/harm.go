@@ -134,7 +134,11 @@ func (t *Tracker) conclude(f *finding, now api.Instant) {
 			hits = append(hits, h)
 		}
 	}
-	if len(hits) < leastMoments && (len(hits) < 2 || count(f.warnings, reported) < len(f.warnings)) {
+	least := 2
+	if now.Sub(f.since) > harmFor-time.Second { // its test has shown the loss, and nothing has come late
+		least = 1
+	}
+	if len(hits) < leastMoments && (len(hits) < least || count(f.warnings, reported) < len(f.warnings)) {
 		return
 	}
 	t.take(f, hits, nil)
