@@ -112,6 +112,7 @@ func (t *Tracker) reclaim(h *pool.Hit) bool {
 	default:
 		changed, unsent := f.Changed, f.unsent
 		f.past.add(h, -1)
+		f.stale = true
 		t.give(h, f)
 		f.Changed, f.unsent, f.reclaimed = changed, unsent, append(f.reclaimed, keyOf(h))
 	}

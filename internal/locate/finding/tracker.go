@@ -2,7 +2,6 @@ package finding
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -76,6 +75,7 @@ type finding struct {
 	past     tally       // of the hits that have left the pool, or that a former leader counted
 	total    tally       // valid unless stale
 	stale    bool
+	firm     firm
 	moved    bool        // it may have hits that only an earlier place accounted for
 	recalled int         // trains
 	upheld   api.Instant // the end of the harm for which its own verdict has stood
@@ -118,17 +118,19 @@ func (t *Tracker) open(kind api.Kind, p place, now api.Instant) *finding {
 func (t *Tracker) give(h *pool.Hit, f *finding) {
 	if h.Owner != f.number {
 		if g := t.byNumber[h.Owner]; g != nil {
-			g.stale, g.Changed, g.robbed = true, true, g.state == api.Open || g.state == api.Closed
+			g.touch(h)
+			g.robbed = g.state == api.Open || g.state == api.Closed
 		}
 		f.unsent = min(cmp.Or(f.unsent, h.Seq), h.Seq)
-		h.Owner, f.hits, f.stale, f.Changed = f.number, append(f.hits, h), true, true
+		h.Owner, f.hits = f.number, append(f.hits, h)
+		f.touch(h)
 	}
 }
 
 // Changed is called when a hit has been changed or removed.
 func (t *Tracker) Changed(h *pool.Hit) {
 	if f := t.byNumber[h.Owner]; f != nil {
-		f.stale, f.Changed = true, true
+		f.touch(h)
 	}
 }
 
@@ -155,32 +157,6 @@ func (t *Tracker) Leaving(h *pool.Hit, now api.Instant) {
 	}
 }
 
-// recount brings hits and total up to date.
-func (f *finding) recount() *tally {
-	if f.stale {
-		f.hits = slices.DeleteFunc(f.hits, func(h *pool.Hit) bool { return h.Owner != f.number || h.Removed() })
-		slices.SortStableFunc(f.hits, pool.ByTime)
-		seen := make(map[*pool.Hit]bool, len(f.hits)) // one that went and came back is there twice
-		f.hits = slices.DeleteFunc(f.hits, func(h *pool.Hit) (twice bool) {
-			twice, seen[h] = seen[h], true
-			return twice
-		})
-		f.total, f.stale = f.past.clone(), false
-		for i, h := range f.hits {
-			if f.total.add(h, 1); f.firstEnd == 0 && i > 0 && h.At.Sub(f.hits[i-1].At) > time.Second {
-				f.firstEnd = f.hits[i-1].At
-			}
-		}
-		if f.early && f.total.trains == 0 {
-			f.total.during = f.tested
-		} else if f.early {
-			f.total.during.Until = max(f.total.during.Until, f.tested.Until)
-		}
-		f.total.during.Until = max(f.total.during.Until, f.lostUntil)
-	}
-	return &f.total
-}
-
 // empty reports whether a finding has nothing left to rest on.
 func (f *finding) empty() bool { return f.recount().trains == 0 && !f.early }
 
@@ -204,12 +180,17 @@ func (t *Tracker) Known(kind api.Kind, v interval.Interval, faint bool) map[rout
 		if during := f.total.during.Widen(f.reach()); during.Meets(v) {
 			for _, s := range f.sites {
 				if during.Until > known[s].During.Until {
-					known[s] = infer.Known{During: during, Named: f.named(), Hole: f.total.hole(), Early: f.early}
+					known[s] = infer.Known{During: during, Named: f.named(), Hole: f.total.hole(), Early: f.early, Lasting: t.lasting(f)}
 				}
 			}
 		}
 	}
 	return known
+}
+
+// lasting reports whether a partial harm has gone on at a place that stands for longer than one weighing looks back.
+func (t *Tracker) lasting(f *finding) bool {
+	return f.state == api.Open && !f.early && t.stands(f) && !f.total.hole() && f.upheld.Sub(f.total.during.From) > weighedFor
 }
 
 // reach is how long before or after its hits a lone one is taken for more of a finding's fault.

@@ -177,6 +177,7 @@ func (t *Tracker) widened(f *finding, suspects []route.Site) place {
 	if len(suspects) == 0 && (f.form != shortlist || t.pinned(&f.place)) {
 		return f.place
 	}
+	// Findings that cover each other take in each other's sites at every vetting.
 	p := place{form: shortlist, sites: distinct(slices.Concat(f.sites, suspects)), links: slices.Clone(f.links), why: f.why}
 	if len(suspects) > 0 {
 		p.why = "No measurement clears any of the suspects."
@@ -221,14 +222,5 @@ func (t *Tracker) partOf(p, whole *place) bool {
 	return p.form < whole.form && slices.ContainsFunc(p.links, func(l topology.LinkID) bool {
 		link := &t.Fabric.Links[l]
 		return whole.has(l) || whole.form == oneSwitch && (link.From == whole.sites[0].Device || link.To == whole.sites[0].Device)
-	})
-}
-
-// distinct keeps the first of each site. Findings that cover each other take in each other's sites at every vetting.
-func distinct(sites []route.Site) []route.Site {
-	seen := make(map[route.Site]bool, len(sites))
-	return slices.DeleteFunc(sites, func(s route.Site) (twice bool) {
-		twice, seen[s] = seen[s], true
-		return twice
 	})
 }

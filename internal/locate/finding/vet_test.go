@@ -79,6 +79,6 @@ func TestFindingsThatCoverEachOtherDoNotCopySitesWithoutEnd(t *testing.T) {
 		g.vetting.public = d.widened(g, f.vetting.public.sites) // as when f is the larger, or came first
 	}
 	if sites := f.vetting.public.sites; !f.vetting.covered || len(sites) != 2 || sites[0] != f.sites[0] {
-		t.Errorf("covered is %v, and the sites are %s", f.vetting.covered, d.Fabric.Label(sites...))
+		t.Errorf("covered is %v, and there are %d sites", f.vetting.covered, len(sites))
 	}
 }

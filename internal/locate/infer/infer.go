@@ -86,7 +86,9 @@ type Known struct {
 	During interval.Interval // its fault may have been on
 	Named  bool              // and not only listed
 	Early  bool              // none of its losses is final yet
-	Hole   bool              // it takes whole trains. A fault of the other sort at the same site is news
+	// Lasting says that its place has stood for longer than one weighing looks back.
+	Lasting bool
+	Hole    bool // it takes whole trains. A fault of the other sort at the same site is news
 }
 
 // Params are the model's parameters. Scores and penalties are natural logs of odds.

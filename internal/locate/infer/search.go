@@ -2,6 +2,7 @@ package infer
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -84,11 +85,7 @@ func (s *search) restore(faults []*fault) {
 // explain adds faults greedily. A greedy choice can be one wide fault in place of several narrow ones,
 // or can hide another among its hits, so each is then tried against the best set without it.
 func (s *search) explain() {
-	type sort struct { // a switch that picks pairs can stand in for several unlike faults at once
-		site  route.Site
-		picks int // its commonest class from 1 on, or 0 if it is even
-	}
-	tried := map[sort]bool{}
+	tried := s.beginWithLasting()
 	for range rounds {
 		before := slices.Clone(s.faults)
 		s.grow(s.candidates(), nil)
@@ -100,11 +97,7 @@ func (s *search) explain() {
 				}
 				f = s.faults[i] // it has been fitted again
 			}
-			key := sort{site: f.site}
-			if s.picking(f) {
-				key.picks = 1 + slices.Index(f.rate[:], slices.Max(f.rate[:]))
-			}
-			if !tried[key] {
+			if key := s.sortOf(f); !tried[key] {
 				tried[key] = true
 				s.improve(f)
 			}
@@ -115,6 +108,44 @@ func (s *search) explain() {
 			return
 		}
 	}
+}
+
+// A sort tells apart the faults at one site. A switch that picks pairs can stand in for several unlike faults at once.
+type sort struct {
+	site  route.Site
+	picks int // its commonest class from 1 on, or 0 if it is even
+}
+
+func (s *search) sortOf(f *fault) sort {
+	if s.picking(f) {
+		return sort{f.site, 1 + slices.Index(f.rate[:], slices.Max(f.rate[:]))}
+	}
+	return sort{site: f.site}
+}
+
+// beginWithLasting adds the lasting faults that have many hits, and returns them as tried. Their places are settled, and to seek
+// others for those hits at every weighing would leave no time for new faults. They still give way to one that explains their hits better.
+func (s *search) beginWithLasting() (tried map[sort]bool) {
+	const many = 200
+	tried = map[sort]bool{}
+	for _, site := range distinct(slices.Collect(maps.Keys(s.Known))) {
+		if !s.Known[site].Lasting {
+			continue
+		}
+		if f := s.fitBest(site, nil); f != nil && f.known && f.plain >= many && f.gain > 0 && !s.stoppedOrBegan(f) {
+			s.add(f)
+		}
+	}
+	s.refit(slices.Clone(s.faults))
+	for _, f := range s.faults {
+		tried[s.sortOf(f)] = true
+	}
+	return tried
+}
+
+// stoppedOrBegan reports whether a fault was off for most of the evidence's time. Its hits may then be those of the next fault on its paths.
+func (s *search) stoppedOrBegan(f *fault) bool {
+	return 2*s.hull(f).Length() < s.Hits[len(s.Hits)-1].At.Sub(s.Hits[0].At)
 }
 
 // improve merges a fault with its neighbours, replaces it, or adds what hides among its hits.
