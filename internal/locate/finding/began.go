@@ -45,8 +45,21 @@ func (t *Tracker) TestLost(h *pool.Hit) {
 	}
 }
 
-// began returns when a finding's fault took its first probe.
+// began returns when a finding's fault took its first probe. Once that was published for a first spell that stood by itself,
+// no later spell makes it later: that one may be of another rate and sort, and the finding has only one.
 func (t *Tracker) began(f *finding) api.Instant {
+	at := t.seekStart(f)
+	switch {
+	case len(f.hits) == 0:
+	case f.firstEnd == 0 && t.stands(f) && len(f.hits) >= enoughHits:
+		f.datedFrom = f.hits[0]
+	case f.datedFrom == f.hits[0] && f.firstEnd != 0 && f.shown != nil:
+		at = min(at, f.shown.From)
+	}
+	return at
+}
+
+func (t *Tracker) seekStart(f *finding) api.Instant {
 	during := f.recount().during
 	switch {
 	case f.past.trains > 0 && f.shown != nil && (len(f.hits) == 0 || f.past.during.From <= f.hits[0].At):

@@ -113,6 +113,24 @@ func TestAFindingBeginsWithItsFaultsFirstLoss(t *testing.T) {
 	}
 }
 
+func TestALaterFaultOnItsPortLeavesAFindingsStart(t *testing.T) {
+	d := newDesk(t)
+	hits := d.hits(overUplink, 30, 1, 10)
+	for _, h := range hits[:3] {
+		h.Outdated, h.Route = true, h.Route.Untraced()
+	}
+	f := d.standing(uplink, hits)
+	f.shown = &api.Finding{From: d.began(f)}
+	for _, h := range d.hits(overUplink, 1000, 128, 22) {
+		d.Losses.Add(h)
+		d.give(h, f)
+	}
+	f.perSecond, f.perTrain = 500, 1
+	if off := d.began(f).Sub(at(10)); off != 0 {
+		t.Errorf("the start is %v off", off)
+	}
+}
+
 func TestALateWordOfATestsLossUpdatesItsFinding(t *testing.T) {
 	d := newDesk(t)
 	f := d.fault(uplink, 15, d.hits(overUplink, 30, 1, 10))

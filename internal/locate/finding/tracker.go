@@ -71,15 +71,16 @@ type finding struct {
 	kind   api.Kind    // of its hits
 	since  api.Instant // when it was made
 
-	hits     []*pool.Hit // may hold some that it has lost, until recount
-	past     tally       // of the hits that have left the pool, or that a former leader counted
-	total    tally       // valid unless stale
-	stale    bool
-	firm     firm
-	moved    bool        // it may have hits that only an earlier place accounted for
-	recalled int         // trains
-	upheld   api.Instant // the end of the harm for which its own verdict has stood
-	firstEnd api.Instant // of its first spell of harm, once there has been a second
+	hits      []*pool.Hit // may hold some that it has lost, until recount
+	past      tally       // of the hits that have left the pool, or that a former leader counted
+	total     tally       // valid unless stale
+	stale     bool
+	firm      firm
+	moved     bool        // it may have hits that only an earlier place accounted for
+	recalled  int         // trains
+	upheld    api.Instant // the end of the harm for which its own verdict has stood
+	firstEnd  api.Instant // of its first spell of harm, once there has been a second
+	datedFrom *pool.Hit   // its first hit when the start of that spell was published
 
 	estimate
 	grade
