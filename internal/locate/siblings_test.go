@@ -117,3 +117,28 @@ func TestLossRateOfAHostLinkThatDropsNearlyAll(t *testing.T) {
 		}
 	})
 }
+
+// The cable has half of its upper switch's traffic.
+func TestBothDirectionsOfALossyCableAreNamed(t *testing.T) {
+	const up, down = "tor-0-0-1>agg-0-0-1", "agg-0-0-1>tor-0-0-1"
+	for name, wasDown := range map[string]bool{"out of the blue": false, "soon after it was down": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			eachSeed(t, on(t, clos.Spec{Hosts: [][][]int{{{3, 3}, {3, 3}}}, ECMP: 4, AggUplinks: 2}), func(r rig) {
+				if wasDown {
+					r.LinkDown(r.link(up), 8*sec, sec, 3*sec, false)
+				}
+				faults := []*sim.Fault{r.drop(up, 16*sec, 3*sec, 0.01), r.drop(down, 16*sec, 3*sec, 0.01)}
+				r.run(16*sec + deadline)
+				r.blamesOnly(faults[0].Link, faults[1].Link)
+				for _, fault := range faults {
+					if !slices.ContainsFunc(r.Findings(), func(f api.Finding) bool {
+						return f.Severity == api.Critical && f.State != api.Withdrawn && slices.Equal(f.Links(), []api.Link{r.topo.API(fault.Link)})
+					}) {
+						r.Errorf("%s is not named:%s", r.topo.API(fault.Link), r.summary())
+					}
+				}
+			})
+		})
+	}
+}

@@ -48,8 +48,12 @@ func (s *search) mayBePartOf(f *fault, whole route.Site) bool {
 			sites, joined = append(sites, g.site), joined || alike
 		}
 	}
+	sites = distinct(sites)
+	if len(sites) == 2 && sites[0].Kind == route.Link && sites[1] == route.LinkSite(s.Fabric.Links[sites[0].Link].Reverse) {
+		return false // one bad cable harms both ways, and nothing hides harm on the switch's others
+	}
 	harmed := 0.0
-	for _, site := range distinct(sites) {
+	for _, site := range sites {
 		harmed += s.Exposure.Presumed(site, hull.Middle())
 	}
 	return joined && harmed >= much*s.Exposure.Presumed(whole, hull.Middle())
