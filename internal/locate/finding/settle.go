@@ -37,6 +37,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 		t.deferToTest(&v, all, hits)
 		v.Rivals = t.withoutOwnCables(&v)
 		v.Rivals = t.withoutLiveCable(&v, hits)
+		v.Rivals = t.withoutOwnGroup(&v, all)
 		links := t.split(v, hits, now)
 		for _, part := range links {
 			parts[part.Site] = true

@@ -58,8 +58,8 @@ func (t *Tracker) allOf(v *infer.Verdict, hits []*pool.Hit) []topology.LinkID {
 
 // tracedOverEach reports whether there are so few links that each can have a finding, and each has its part of the verdict's traced hits.
 func (t *Tracker) tracedOverEach(v *infer.Verdict, links []topology.LinkID, hits []*pool.Hit) bool {
-	const few, enough, faint = 2, 12, 0.25 // routes move off a link that loses more, and its traces then show the other
-	if len(links) > few || t.Untraced || v.Rate[infer.Few] < v.Total()/2 || v.Total() > faint {
+	const few, enough = 2, 12
+	if len(links) > few || t.Untraced || !staysInUse(v) {
 		return false
 	}
 	counts, all := make([]int, len(links)), 0
@@ -117,6 +117,27 @@ func (t *Tracker) withoutOwnCables(v *infer.Verdict) []route.Site {
 		link := &t.Fabric.Links[s.Link]
 		return s.Kind == route.Cable && (link.From == v.Site.Device || link.To == v.Site.Device) && t.Meter.PresumedTrains(s, v.Hull()) < alone*min(v.Rate[infer.Whole], 1)*all
 	})
+}
+
+// withoutOwnGroup returns a link's rivals, less a side of its switch of which each link has a verdict. It is at fault either way.
+func (t *Tracker) withoutOwnGroup(v *infer.Verdict, all []infer.Verdict) []route.Site {
+	if v.Site.Kind != route.Link || t.Untraced {
+		return v.Rivals
+	}
+	spared := func(l topology.LinkID) bool {
+		return !slices.ContainsFunc(all, func(w infer.Verdict) bool {
+			return w.Site == route.LinkSite(l) && w.Stands && !w.Continues && staysInUse(&w) && w.Hull().Meets(v.Hull())
+		})
+	}
+	return slices.DeleteFunc(slices.Clone(v.Rivals), func(s route.Site) bool {
+		return s.Kind > route.Everywhere && t.Fabric.Has(s, v.Site.Link) && !slices.ContainsFunc(t.inUse(s), spared)
+	})
+}
+
+// staysInUse reports whether a fault is faint. Routes move off a link that loses more, and its traces then show its siblings.
+func staysInUse(v *infer.Verdict) bool {
+	const faint = 0.25
+	return v.Rate[infer.Few] >= v.Total()/2 && v.Total() <= faint
 }
 
 // namedDead returns those of the links that findings name as black holes around v.
