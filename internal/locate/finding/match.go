@@ -14,7 +14,7 @@ import (
 
 // listing returns the finding of the same time that names or lists a verdict's site.
 func (t *Tracker) listing(kind api.Kind, v *infer.Verdict) *finding {
-	return t.latest(kind, func(f *finding) bool {
+	return t.latestLike(kind, v.Hole(), func(f *finding) bool {
 		return slices.Contains(f.sites, v.Site) && f.span(ReopenWithin).Meets(v.Hull())
 	})
 }
@@ -22,7 +22,7 @@ func (t *Tracker) listing(kind api.Kind, v *infer.Verdict) *finding {
 // findingFor returns the finding that a verdict's place and hits carry on, or a new one.
 func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled map[*finding]bool, since api.Instant) *finding {
 	during := interval.Of(hits[0].At, hits[len(hits)-1].At)
-	if f := t.latest(kind, func(f *finding) bool {
+	if f := t.latestLike(kind, mostlyWhole(hits), func(f *finding) bool {
 		return (f.same(&p) || t.stands(f) && f.equal(&p)) && f.span(f.reopenWithin()).Meets(during)
 	}); f != nil {
 		if !slices.Contains(f.sites, p.sites[0]) {
@@ -80,6 +80,18 @@ func (t *Tracker) latest(kind api.Kind, match func(*finding) bool) *finding {
 		}
 	}
 	return nil
+}
+
+// latestLike is latest for total or partial loss, and prefers a finding of the same sort. Partial loss is never more of
+// a cable or switch that went down: that is only a warning, and its whole trains would outweigh the new fault's hits.
+func (t *Tracker) latestLike(kind api.Kind, whole bool, match func(*finding) bool) *finding {
+	if f := t.latest(kind, func(f *finding) bool { return f.total.hole() == whole && match(f) }); f != nil {
+		return f
+	}
+	return t.latest(kind, func(f *finding) bool {
+		wentDown := f.total.hole() && f.state != "" && !f.critical
+		return !wentDown && match(f)
+	})
 }
 
 // formerOwner returns the finding that has most of the hits now, and how many.
