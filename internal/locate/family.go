@@ -5,9 +5,12 @@ import (
 	"dropsight/internal/locate/infer"
 )
 
-// narrowToFamily sets the other address family aside as evidence against a black hole, if the trains that were lost whole are all of one.
+// narrowToFamily gives the evidence each address family's share of the trains.
+// It sets the other address family aside as evidence against a black hole, if the trains that were lost whole are all of one.
 func (l *Locator) narrowToFamily(e *infer.Evidence) {
-	const telling = 20 // times as many; fewer may be of one family by chance
+	if len(e.Hits) > 0 {
+		e.IPv4, e.IPv6 = l.meter.Families(e.Hits[0].At)
+	}
 	var v4, v6 int
 	for i := range e.Hits {
 		switch h := &e.Hits[i]; {
@@ -18,8 +21,7 @@ func (l *Locator) narrowToFamily(e *infer.Evidence) {
 			v6++
 		}
 	}
-	if max(v4, v6) >= telling*(1+min(v4, v6)) {
-		family := exposure.Family{Meter: l.meter, IPv4: v4 > v6}
-		e.Exposure, e.OtherFamily = family, family.Spared(e.Hits[0].At)
+	if infer.OneFamily(v4, v6) {
+		e.Exposure = exposure.Family{Meter: l.meter, IPv4: v4 > v6}
 	}
 }

@@ -84,15 +84,17 @@ type Family struct {
 	IPv4 bool
 }
 
-// Spared returns the share of the fleet's trains around t that are of the other family.
-func (m Family) Spared(t api.Instant) float64 {
-	var other, all float64
+// Families returns each address family's share of the fleet's trains around t.
+func (m *Meter) Families(t api.Instant) (v4, v6 float64) {
 	for i, r := range m.PresumedAt(t).racks {
-		if all += r.sent; m.fabric.Ends[m.fabric.Racks[i].Ends[0]].Addr.Is4() != m.IPv4 {
-			other += r.sent
+		if m.fabric.Ends[m.fabric.Racks[i].Ends[0]].Addr.Is4() {
+			v4 += r.sent
+		} else {
+			v6 += r.sent
 		}
 	}
-	return other / max(all, 1)
+	all := max(v4+v6, 1)
+	return v4 / all, v6 / all
 }
 
 // Crossed is as Meter.Crossed.

@@ -75,8 +75,8 @@ type Evidence struct {
 	Hits     []Hit // in order of time
 	// Loss says that the classes are those of loss. Only then can cables and black holes be at fault.
 	Loss bool
-	// OtherFamily is the share of trains in an address family that has lost none whole, while the other has.
-	OtherFamily float64
+	// IPv4 and IPv6 are the shares of the fleet's trains. They are needed only where it has both.
+	IPv4, IPv6 float64
 	// Known gives the sites that findings name or list already.
 	Known map[route.Site]Known
 }

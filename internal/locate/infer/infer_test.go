@@ -20,7 +20,8 @@ import (
 const (
 	origin  api.Instant = 1e9
 	seconds             = 6
-	perHost             = 300 // trains a second
+	hosts               = 24
+	perHost             = 300 // trains a second, in each address family
 	uplink              = "tor-0-0-0>agg-0-0-0"
 	sibling             = "tor-0-0-0>agg-0-0-1"
 )
@@ -47,12 +48,18 @@ type world struct {
 	rates    map[route.Site][2]float64
 }
 
-func newWorld(t *testing.T, seed uint64) *world {
-	topo := clostest.Topology(t, clos.Spec{Hosts: [][][]int{{{4, 4}, {4, 4}, {4, 4}}}, ECMP: 2})
+func newWorld(t *testing.T, seed uint64) *world { return newWorldOf(t, "", seed) }
+
+func newWorldOf(t *testing.T, family string, seed uint64) *world {
+	topo := clostest.Topology(t, clos.Spec{Hosts: [][][]int{{{4, 4}, {4, 4}, {4, 4}}}, ECMP: 2, Family: family})
 	w := &world{Fabric: route.New(topo), random: rand.New(rand.NewPCG(seed, 0)), baseline: 1e-5, rates: map[route.Site][2]float64{}}
 	for i, n := 0, seconds*perHost*len(w.Ends); i < n; i++ {
 		src := w.random.IntN(len(w.Ends))
-		w.send(w.Ends[src], w.Ends[(src+1+w.random.IntN(len(w.Ends)-1))%len(w.Ends)], at(seconds*float64(i)/float64(n)))
+		from, to := w.Ends[src], w.Ends[src]
+		for to.Host == from.Host || to.Addr.Is4() != from.Addr.Is4() {
+			to = w.Ends[(src+1+w.random.IntN(len(w.Ends)-1))%len(w.Ends)]
+		}
+		w.send(from, to, at(seconds*float64(i)/float64(n)))
 	}
 	return w
 }
@@ -111,7 +118,7 @@ func (w *world) ConfirmedRange(s route.Site, v interval.Interval) (least, most f
 }
 
 func (w *world) PresumedBetween(_, _ route.EndID, _ api.Instant) float64 {
-	return perHost / float64(len(w.Ends)-1)
+	return perHost / float64(hosts-1)
 }
 
 func (w *world) ConfirmedBetween(src, dst route.EndID, v interval.Interval) float64 {
@@ -154,7 +161,8 @@ func (w *world) know(name string) {
 // explain gives the verdicts that stand: a site, "shortlist" if it has rivals or does not fit, or "unproven".
 func (w *world) explain() (verdicts []string) {
 	slices.SortStableFunc(w.hits, func(a, b infer.Hit) int { return int(a.At - b.At) })
-	all, _ := infer.Explain(infer.Evidence{Fabric: w.Fabric, Exposure: w, Hits: w.hits, Loss: true, Known: w.known}, infer.Defaults())
+	v4 := hosts / float64(len(w.Ends))
+	all, _ := infer.Explain(infer.Evidence{Fabric: w.Fabric, Exposure: w, Hits: w.hits, Loss: true, Known: w.known, IPv4: v4, IPv6: 1 - v4}, infer.Defaults())
 	for _, v := range all {
 		switch {
 		case !v.Stands:

@@ -31,9 +31,6 @@ func (s *search) misfit(f *fault, own []int32) bool {
 	own = slices.DeleteFunc(slices.Clone(own), func(i int32) bool { return s.Hits[i].Retest })
 	hull := s.hull(f).Widen(interval.Grain)
 	all, _ := s.Exposure.ConfirmedRange(f.site, hull)
-	if s.hole(f) {
-		all *= 1 - s.OtherFamily
-	}
 	for by := route.ToRack; by <= route.FromEnd && f.site.Scope.By == route.All && all > 0 && len(own) > 0; by++ {
 		group := s.commonest(own, by, 1)[0]
 		seen := float64(len(group)) / float64(len(own))
@@ -47,7 +44,7 @@ func (s *search) misfit(f *fault, own []int32) bool {
 		// The rest of its traffic counts only as far as it is confirmed, and may be less by the slack.
 		inside := clock.advance(hull.Until)
 		_, most := s.Exposure.ConfirmedRange(part, hull)
-		due := inside / (inside + max(all-most, 0)/s.Slack)
+		due := inside / (inside + max(all-most-s.ofSparedFamily(f.site, own, hull), 0)/s.Slack)
 		if surprise(len(own), seen, due) > s.Misfit {
 			return true
 		}

@@ -54,17 +54,20 @@ func (s *search) picksFew(f *fault) bool {
 	return s.picking(f) && s.picks[f.column].part <= telling
 }
 
-// fitBest is fit, for a fault that may pick pairs.
+// fitBest is fit, for a fault that may pick pairs, or an address family.
 func (s *search) fitBest(site route.Site, from []run) *fault {
 	even := s.fit(site, from)
 	if even == nil || s.evenOnly || !s.Loss || onlyWhole(site) || site.Kind == route.Everywhere || s.hole(even) ||
 		even.plain < leastPicked || sum(even.raw) < leastPickedRate*leastPickedPart {
 		return even
 	}
-	if f := s.fitPicking(even); f != nil && f.gain > even.gain {
-		return f
+	best := even
+	for _, f := range [...]*fault{s.fitFamily(even), s.fitPicking(even)} {
+		if f != nil && f.gain > best.gain {
+			best = f
+		}
 	}
-	return even
+	return best
 }
 
 // fitPicking returns a fault like an even one, that has the same mean rate and keeps to some pairs. It may return nil.
@@ -83,14 +86,28 @@ func (s *search) fitPicking(even *fault) *fault {
 	if !ok {
 		return nil
 	}
+	cost := pickPenalty + p.cost
+	if s.atHost(even.site) { // that takes a fault in its switch's port, or its host's
+		cost += s.Penalty
+	}
+	f := s.fitPart(even, p.part, cost, func(i int) bool { return of[i] >= 0 && pairs[of[i]].picked })
+	if f != nil {
+		s.picks[f.column] = p
+	}
+	return f
+}
+
+// fitPart returns a fault like an even one that harms only a part of its site's traffic, at a further cost. It may return nil.
+// picked reports whether an entry, by its index, is of that part.
+func (s *search) fitPart(even *fault, part, cost float64, picked func(int) bool) *fault {
 	c := *even.column
 	c.entries = slices.Clone(c.entries)
 	for i := range c.entries {
 		e := &c.entries[i]
-		if e.p /= float32(p.part); of[i] < 0 || !pairs[of[i]].picked {
+		if e.p /= float32(part); !picked(i) {
 			e.p = 0
 		}
-		more := float64(e.extra) * (1/p.part - 1) // follow-ups go to pairs that were hit
+		more := float64(e.extra) * (1/part - 1) // follow-ups go to pairs that were hit
 		e.before, e.extra = e.before+more, e.extra+float32(more)
 	}
 	f := &fault{column: &c, on: even.on}
@@ -100,14 +117,10 @@ func (s *search) fitPicking(even *fault) *fault {
 	}
 	s.fitRates(f)
 	s.price(f)
-	if rate := sum(f.raw) / p.part; rate < leastPickedRate || rate > mostPickedRate {
+	if rate := sum(f.raw) / part; rate < leastPickedRate || rate > mostPickedRate {
 		return nil
 	}
-	s.picks[f.column] = p
-	cost := (pickPenalty + p.cost) * f.weight
-	if s.atHost(f.site) { // that takes a fault in its switch's port, or its host's
-		cost += s.Penalty * f.weight
-	}
+	cost *= f.weight
 	f.penalty, f.cost, f.gain = f.penalty+cost, f.cost+cost, f.gain-cost
 	return f
 }
