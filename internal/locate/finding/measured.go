@@ -24,6 +24,8 @@ const (
 	lookBack = api.UnansweredAtLast + reportLag
 	// Its hits from the time that it was measured are awaited for awaitHits.
 	awaitHits = 10 * time.Second
+	// Its last hit may seem to outlast it by so much.
+	outlast = 500 * time.Millisecond
 )
 
 // measured is what a Tracker knows of inquiries.
@@ -72,14 +74,15 @@ func (o *outage) span() interval.Interval {
 	return interval.Of(o.from, o.On.Until)
 }
 
-// goBack finds the outage's first hit. It takes all that comes its way, so it goes back only as far as its hits follow each other closely.
-func (o *outage) goBack(losses *pool.Pool, others func(*pool.Hit) bool, now api.Instant) {
+// goBack finds the outage's first hit. It takes all that comes its way, so it goes back only as far as its hits follow each other closely,
+// and not past alive.
+func (o *outage) goBack(losses *pool.Pool, others func(*pool.Hit) bool, alive, now api.Instant) {
 	const leastLull, mostLull, paces = 300 * time.Millisecond, time.Second, 8
 	if now.Sub(o.first) > pool.Horizon/2 {
 		return
 	}
 	hits := filter(losses.During(interval.Of(cmp.Or(o.from, o.first).Add(-lookBack), min(o.On.Until, o.first.Add(awaitHits)))), func(h *pool.Hit) bool {
-		return o.accounts(h) > 0 && (h.At >= o.first || !others(h))
+		return o.accounts(h) > 0 && (h.At >= o.first || h.At >= alive && !others(h))
 	})
 	// Unanswered visits are reported late and seldom. One that led to the outage needs no others after it.
 	anchors := filter(hits, func(h *pool.Hit) bool { return h.During().Until >= o.first || h.Unanswered && o.Led(h.Route) })
@@ -97,6 +100,21 @@ func (o *outage) goBack(losses *pool.Pool, others func(*pool.Hit) bool, now api.
 			o.from = min(o.from, h.At)
 		}
 	}
+}
+
+// lastAlive returns the last time before an outage was measured at which traces got across its place, or 0.
+// It takes two, since the time of one is rough.
+func (t *Tracker) lastAlive(o *outage) api.Instant {
+	const several = 2
+	if o.Grain != deduce.All || len(o.Rivals) > 0 {
+		return 0
+	}
+	for from := o.first; o.first.Sub(from) < pool.Horizon/2; from = from.Add(-interval.Grain) {
+		if t.Meter.Crossed(o.Site, interval.Of(from, o.first)) >= several {
+			return from.Add(-settling)
+		}
+	}
+	return 0
 }
 
 // takes is as Takes, for a route that may have moved since it was traced.
@@ -117,7 +135,8 @@ func (o *outage) accounts(h *pool.Hit) float64 {
 }
 
 func (o *outage) chance(h *pool.Hit) float64 {
-	if !o.span().Meets(h.During()) {
+	// Merged trains that went on being lost after the outage had ended are another fault's, whenever they began.
+	if !o.span().Meets(h.During()) || o.Over() && h.During().Until.Sub(o.On.Until) > outlast {
 		return 0
 	}
 	return o.accounts(h)
@@ -148,7 +167,7 @@ func (t *Tracker) overrule(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verd
 		o.goBack(p, func(h *pool.Hit) bool {
 			g := t.byNumber[h.Owner]
 			return g != nil && g != o.finding && t.stands(g) && !slices.ContainsFunc(g.sites, o.at) && !t.ofOutage(g)
-		}, now)
+		}, t.lastAlive(o), now)
 	}
 	kept, contested := map[*pool.Hit]bool{}, map[*pool.Hit]bool{}
 	for i := range verdicts {

@@ -317,3 +317,17 @@ func TestAnInquiryKeepsToOneNetwork(t *testing.T) {
 		t.Error("nothing was sent")
 	}
 }
+
+// Routes that leave a dead switch lead a part of its five-tuples into the next. To the watch, those stay lost.
+func TestADeadSwitchEndsWhenRoutesLeaveItForAnother(t *testing.T) {
+	const left, dead = "spine-0-1-0", "spine-0-2-1"
+	for name, others := range map[string][]fault{"alone": nil, "beside another": {at(dead, nil)}} {
+		r := newRig(t, pods, 0, append(others, at(left, nil))...)
+		r.run(4 * time.Second)
+		o := r.hunter.Outages()[slices.IndexFunc(r.hunter.Outages(), func(o *hole.Outage) bool { return o.Site.Device == r.Device(left) })]
+		r.faults[len(others)] = at(left, oneTupleIn(3))
+		if r.run(time.Second); o.Over() != (others != nil) {
+			t.Errorf("%s: over is %v", name, o.Over())
+		}
+	}
+}

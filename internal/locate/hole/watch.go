@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/deduce"
 	"dropsight/internal/locate/loop"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
@@ -48,7 +49,7 @@ func (h *Hunter) watch(o *Outage) bool {
 		began = o.volley.Began()
 	}
 	if arrived, lost, over := h.tally(&o.volley); over && arrived+lost > 0 {
-		if o.On.Until, o.over = h.now, o.ends(arrived, lost); !o.over {
+		if o.On.Until, o.over = h.now, o.ends(arrived, lost, h.besideAnother(o)); !o.over {
 			o.Last = began
 		}
 	}
@@ -61,14 +62,24 @@ func (h *Hunter) watch(o *Outage) bool {
 
 // ends reports whether an outage is over, given how many of its watched rows arrive.
 // A link that routes have left is crossed by nothing that could clear it, and the rows that stay lost may be another outage's.
-// If it is still dead, the next inquiry finds it again.
-func (o *Outage) ends(arrived, lost int) bool {
+// So may those of a dead switch, if there is another. If it is still dead, the next inquiry finds it again.
+func (o *Outage) ends(arrived, lost int, another bool) bool {
 	const few = 2
 	if o.Site.Kind <= route.Cable {
 		return arrived >= min(lost, few)
 	}
-	return arrived >= lost && (arrived >= stillLost*lost || len(o.surest()) < leastDrawn)
+	return arrived >= lost && (arrived >= stillLost*lost || len(o.surest()) < leastDrawn || another && o.Grain == deduce.All)
 }
+
+// besideAnother reports whether routes may move an outage's watched rows into another that is on.
+func (h *Hunter) besideAnother(o *Outage) bool {
+	return slices.ContainsFunc(slices.Concat(h.outages, h.known), func(other *Outage) bool {
+		return !other.over && other.Site != o.Site && slices.ContainsFunc(o.watched(), func(r *row) bool { return other.Takes(r.Route.Untraced()) > 0 })
+	})
+}
+
+// Over reports whether the outage has been seen to end.
+func (o *Outage) Over() bool { return o.over }
 
 // surest returns the rows that a trace or a survey shows to lead to its site. The others may be another outage's.
 func (o *Outage) surest() []*row {
