@@ -275,16 +275,12 @@ func (t *Tracker) routedAround(f *finding) bool {
 	const lull = time.Second
 	down := slices.DeleteFunc(slices.Clone(f.sites), func(s route.Site) bool { return s.Kind != route.Cable || !t.hasDetour(s) })
 	if len(f.sites) > 0 && f.sites[0].Kind == route.Switch {
-		s := f.sites[0]
-		if slices.ContainsFunc(t.Fabric.Members(s), func(l topology.LinkID) bool { return t.Fabric.HostLink(l) && !t.hasDetour(route.LinkSite(l)) }) {
-			return false // no route leads around a rack's only switch
+		if !t.bypassable(f.sites[0]) {
+			return false
 		}
-		if s.Scope.By == route.All && !t.Fabric.Devices[s.Device].Host {
-			down = append(down, s)
+		if t.wholeSwitch(f.sites[0]) {
+			down = append(down, f.sites[0])
 		}
-	}
-	if len(down) == 0 {
-		return false
 	}
 	var outage interval.Interval
 	for _, h := range f.hits {
@@ -295,15 +291,35 @@ func (t *Tracker) routedAround(f *finding) bool {
 			return false
 		}
 	}
-	// Loss that went on for so long, and ended with every suspect still in use, was not noticed by routing.
-	return outage.Length() < lull || slices.ContainsFunc(down, func(s route.Site) bool {
+	left := func(s route.Site) bool {
 		const several = 2
 		back := 400 * time.Millisecond // at the soonest
 		if s.Kind == route.Switch {
 			back = 3 * time.Second
 		}
 		return t.Meter.Crossed(s, interval.Of(outage.Until.Add(interval.Grain), outage.Until.Add(back))) < several
+	}
+	// Loss that went on for so long, and ended with every suspect still in use, was not noticed by routing.
+	if len(down) > 0 && (outage.Length() < lull || slices.ContainsFunc(down, left)) {
+		return true
+	}
+	// A switch's neighbours notice its end one by one, so the last one's link alone may seem dead.
+	return slices.ContainsFunc(f.vetting.public.sites, func(s route.Site) bool {
+		const often = 10 // so that it is no chance if none does for 3 s
+		before := interval.Of(outage.From.Add(-5*time.Second), outage.From)
+		return t.wholeSwitch(s) && t.bypassable(s) && t.Meter.Crossed(s, before) >= often && left(s) && !slices.ContainsFunc(f.links, func(l topology.LinkID) bool {
+			return t.Fabric.Links[l].From != s.Device && t.Fabric.Links[l].To != s.Device
+		})
 	})
+}
+
+func (t *Tracker) wholeSwitch(s route.Site) bool {
+	return s.Kind == route.Switch && s.Scope.By == route.All && !t.Fabric.Devices[s.Device].Host
+}
+
+// bypassable reports whether a switch is no rack's only one.
+func (t *Tracker) bypassable(s route.Site) bool {
+	return !slices.ContainsFunc(t.Fabric.Members(s), func(l topology.LinkID) bool { return t.Fabric.HostLink(l) && !t.hasDetour(route.LinkSite(l)) })
 }
 
 // hasDetour reports whether a cable is not a host's only one.

@@ -13,9 +13,14 @@ import (
 )
 
 // listing returns the finding of the same time that names or lists a verdict's site.
+// That a place once went down does not settle a verdict that is in doubt, long afterwards.
 func (t *Tracker) listing(kind api.Kind, v *infer.Verdict) *finding {
 	return t.latestLike(kind, v.Hole(), func(f *finding) bool {
-		return slices.Contains(f.sites, v.Site) && f.span(ReopenWithin).Meets(v.Hull())
+		within := ReopenWithin
+		if f.wentDown() && (len(v.Rivals) > 0 || v.Misfit) {
+			within = CloseAfter
+		}
+		return slices.Contains(f.sites, v.Site) && f.span(within).Meets(v.Hull())
 	})
 }
 
@@ -88,11 +93,11 @@ func (t *Tracker) latestLike(kind api.Kind, whole bool, match func(*finding) boo
 	if f := t.latest(kind, func(f *finding) bool { return f.total.hole() == whole && match(f) }); f != nil {
 		return f
 	}
-	return t.latest(kind, func(f *finding) bool {
-		wentDown := f.total.hole() && f.state != "" && !f.critical
-		return !wentDown && match(f)
-	})
+	return t.latest(kind, func(f *finding) bool { return !f.wentDown() && match(f) })
 }
+
+// wentDown reports whether a finding was published as a cable or switch that routes moved off.
+func (f *finding) wentDown() bool { return f.total.hole() && f.state != "" && !f.critical }
 
 // formerOwner returns the finding that has most of the hits now, and how many.
 func (t *Tracker) formerOwner(hits []*pool.Hit) (owner *finding, trains int) {

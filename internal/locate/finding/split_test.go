@@ -52,3 +52,33 @@ func TestPartialLossIsNoMoreOfASwitchsReboot(t *testing.T) {
 		t.Errorf("there are %d findings; the last has %d hits, and critical is %v", len(d.all), f.total.trains, f.critical)
 	}
 }
+
+func TestARebootedSwitchIsNotNamedAgainOnAVerdictWithRivals(t *testing.T) {
+	d := newDesk(t)
+	site, other := route.Site{Kind: route.Switch, Device: d.device("agg-0-0-0")}, route.Site{Kind: route.Switch, Device: d.device("agg-0-0-1")}
+	reboot := d.finding(place{form: oneSwitch, sites: []route.Site{site}, links: d.Fabric.Members(site)}, d.hits(overUplink, 400, 128, 0))
+	reboot.state, reboot.vetting = api.Closed, vetting{proposed: reboot.place, public: reboot.place, proven: true}
+	hits := d.hits(overUplink, 400, 128, 30)
+	d.Settle(d.Losses, hits, []infer.Verdict{verdict(site, 0.5, hits, other)}, at(60))
+	if reboot.recount().trains != 400 || len(d.all) != 2 || !slices.Contains(d.all[1].sites, other) {
+		t.Errorf("the reboot has %d hits, and there are %d findings", reboot.total.trains, len(d.all))
+	}
+}
+
+func TestALinkIntoASwitchThatWentDownDoesNotPage(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after int // traces
+		want          bool
+	}{"routes have left the switch": {20, 0, true}, "it is still in use": {20, 5, false}, "traces never show it": {0, 0, false}} {
+		d := newDesk(t)
+		f := d.finding(d.place(uplink), d.hits(overUplink, 400, 128, 0))
+		f.vetting.public = d.widened(f, []route.Site{{Kind: route.Switch, Device: d.device("agg-0-0-0")}})
+		for _, h := range slices.Concat(d.hits(overUplink, c.before, 1, -3), d.hits(overUplink, c.after, 1, 2.5)) {
+			trace, _ := d.Fabric.Trace(h.Tuple, h.Path)
+			d.Meter.Cross(trace, h.At, false)
+		}
+		if d.routedAround(f) != c.want {
+			t.Errorf("%s: it is the other way round", name)
+		}
+	}
+}
