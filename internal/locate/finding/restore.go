@@ -92,10 +92,10 @@ func (t *Tracker) FlipsThrough(seq uint64) uint64 {
 }
 
 // slipping reports whether a finding has unpublished hits that a new leader would soon not read again.
-// A storm's finding waits all the same, since it is costly to publish.
+// A storm's finding is costly to publish, so it also counts on the reports of ReplayLeast being read.
 func (f *finding) slipping(p *Publisher) bool {
 	const storm = 1000
-	return f.Changed && f.shown != nil && p.Seq > f.shown.Through+ReplayReports/2 && len(f.hits) < storm
+	return f.Changed && f.shown != nil && p.Seq > f.shown.Through+ReplayReports/2 && (len(f.hits) < storm || p.Now.Sub(f.sent) > ReplayLeast/2)
 }
 
 // reclaim gives a hit that is read again back to the finding that has counted it, so that it does not count twice.
