@@ -34,7 +34,10 @@ func (c *check) bypassed(s route.Site) bool {
 		return f.Crosses(c.Sites[0], r) == 0
 	}
 	if slices.ContainsFunc(c.withinRack(s), func(r route.Route) bool { return bypasses(r) && c.live(r) }) ||
-		!c.Whole && slices.ContainsFunc(pool.Spread(c.Nearby, mostNearby), func(h *pool.Hit) bool { return h.Mapped() && !h.Whole() && !h.Conflict && bypasses(h.Route) }) {
+		!c.Whole && slices.ContainsFunc(pool.Spread(c.Nearby, mostNearby), func(h *pool.Hit) bool {
+			own := h.Owner != 0 && h.Owner == c.witnesses[0].Owner // it speaks for the suspect
+			return !own && h.Mapped() && !h.Whole() && !h.Conflict && bypasses(h.Route)
+		}) {
 		return true
 	}
 	before, after := around.From == 0, false

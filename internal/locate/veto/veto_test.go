@@ -358,3 +358,13 @@ func TestAHoleThatHitFewPairsIsNotPlacedByTheTrafficThatItSpared(t *testing.T) {
 		r.stays(downlink, stays)
 	}
 }
+
+func TestAClaimsOwnHitClearsNoSuspect(t *testing.T) {
+	for owner, stays := range map[int]bool{1: true, 0: false} {
+		r := newRig(t)
+		r.surveys(25, uplink, downlink)
+		r.hits(30, func(h *pool.Hit) { h.Owner = 1 }, uplink, downlink)
+		r.claim.Nearby = append(r.claim.Nearby, r.hit(r.Draw("tor-0-0-2>agg-0-0-1", downlink), at(21), func(h *pool.Hit) { h.Owner = owner }))
+		r.stays(downlink, stays)
+	}
+}
