@@ -36,3 +36,21 @@ func TestAMeasuredOutageLeavesAnEarlierFaultItsHits(t *testing.T) {
 		r.timed(lasting, r.named(lasting, 7*sec))
 	})
 }
+
+func TestAPortThatDiesOrRecoversInPartKeepsItsFindingAndShowsItsLatestLoss(t *testing.T) {
+	const link, faint = "tor-0-0-0>agg-0-0-1", 0.001
+	for name, rates := range map[string][2]float64{"it dies": {faint, 1}, "it recovers in part": {1, faint}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			eachSeed(t, withTests(t), func(r rig) {
+				first := r.drop(link, 8*sec, 5*sec, rates[0])
+				r.drop(link, 26*sec, 5*sec, rates[1])
+				r.run(40 * sec)
+				r.exactly(deadline, first)
+				if f := r.named(first, deadline); f.LossRate > 2*rates[1] || f.LossRate < rates[1]/2 || len(f.Unreachable) > 0 != (rates[1] == 1) {
+					r.Errorf("%v cannot be reached:%s", f.Unreachable, r.summary())
+				}
+			})
+		})
+	}
+}

@@ -45,7 +45,7 @@ func (t *Tracker) describe(f *finding, state api.State, p *Publisher) *api.Findi
 	t.describePlace(&out, f)
 	t.describeTuples(&out, f)
 	t.describeSizes(&out, f)
-	if total.hole() && !out.BySize && !f.nowAndThen() && !f.brief() {
+	if total.hole() && !out.BySize && !f.nowAndThen() && !f.brief() && !f.easedSince(f.during.From) {
 		out.Unreachable = t.reaches(f.hits)
 	}
 	if state == api.Closed {
@@ -81,7 +81,7 @@ func (t *Tracker) keep(out, was *api.Finding, f *finding) {
 		out.Tuples, out.CleanTuples, out.Paths, out.Rivals, out.Why = was.Tuples, was.CleanTuples, was.Paths, was.Rivals, was.Why
 		out.Sizes, out.BySize = was.Sizes, was.BySize
 	}
-	if len(out.Unreachable) < len(was.Unreachable) {
+	if len(out.Unreachable) < len(was.Unreachable) && !f.easedSince(f.during.From) {
 		out.Unreachable = was.Unreachable
 	}
 }

@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -161,7 +162,10 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 	}
 	// A verdict on a part of the fault's time does not replace one on more of it, and one on the trickle does not hide the surge.
 	// The hits that the earlier one rests on may have gone to another finding since.
-	if fresh := e.at.Sub(f.at) > ReopenWithin; fresh || e.n >= 0.8*min(f.n, float64(f.recount().trains)) && (f.surge == 0 || e.sustained > t.Critical) || e.low > f.high && f.critical {
+	fresh := e.at.Sub(f.at) > ReopenWithin
+	better := e.n >= 0.8*min(f.n, float64(f.recount().trains)) && (f.surge == 0 || e.sustained > t.Critical) || e.low > f.high && f.critical
+	eased := !v.Continues && f.easedSince(e.during.From) && !f.easedSince(f.during.From)
+	if fresh || eased || better && !f.easedAfter(e.during.Until) {
 		f.estimate = e
 	}
 	if f.kind == api.Loss && !f.critical {
@@ -177,6 +181,17 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 		t.blameHost(f, v)
 	}
 	f.Urgent = f.Urgent || f.critical != was.critical || f.congested != was.congested || f.surge != was.surge
+}
+
+// easedSince reports whether a total loss has given way to a partial one: it has hits from a time on, and most of them are not whole.
+func (f *finding) easedSince(from api.Instant) bool {
+	first, _ := slices.BinarySearchFunc(f.recountHits(), from, func(h *pool.Hit, from api.Instant) int { return cmp.Compare(h.At, from) })
+	return f.total.hole() && len(f.hits)-first >= leastMoments && !mostlyWhole(f.hits[first:])
+}
+
+// easedAfter reports whether a finding's rate is that of such a partial loss, which began after a time.
+func (f *finding) easedAfter(at api.Instant) bool {
+	return at < f.during.From && f.easedSince(f.during.From)
 }
 
 func (f *finding) recountHits() []*pool.Hit {

@@ -45,7 +45,9 @@ func (t *Tracker) uphold(p *pool.Pool, o *outage, hits []*pool.Hit, now api.Inst
 	total := f.recount()
 	e := estimate{perProbe: 1, low: 0.9, high: 1, sustained: 1, perTrain: 1, n: float64(total.trains), probes: float64(total.harmed), during: total.during, at: now, pool: p}
 	e.perSecond = e.n / (e.during.Length() + interval.Grain).Seconds()
-	f.estimate, f.upheld, f.congested = e, total.during.Until, false
+	if !f.easedAfter(o.On.Until) {
+		f.estimate, f.upheld, f.congested = e, total.during.Until, false
+	}
 	for _, l := range f.links {
 		t.Meter.Hold(l, total.during.Until.Add(CloseAfter))
 	}
@@ -62,7 +64,8 @@ func (t *Tracker) findingOfOutage(o *outage, at *place, hits []*pool.Hit, now ap
 		// An earlier inquiry may have left more rivals, or fewer. That of a former leader has left only its finding.
 		narrower := (t.ofOutage(f) || f.through != 0 && t.stands(f)) && f.span(CloseAfter).Meets(during) && (f.form == shortlist || at.form == shortlist) &&
 			(slices.ContainsFunc(f.sites, o.at) || at.within(&f.place))
-		return (f.same(at) || f.equal(at) || narrower) && f.total.hole() && f.span(f.reopenWithin()).Meets(during)
+		worse := f.form != oneSwitch && t.stands(f) // a port that lost a part, and now loses all
+		return ((f.same(at) || f.equal(at)) && (f.total.hole() || worse) || narrower && f.total.hole()) && f.span(f.reopenWithin()).Meets(during)
 	}); f != nil {
 		return f
 	}
