@@ -12,7 +12,7 @@ The BGP tests gave the list of excuses only the names of their failed steps. A s
 A false blame is passed on as a grave failure, which no budget fits. A stage that is cut short says `NOT RUN in full`. Each named excuse is an expected failure with a known issue, and CI lists those that did not happen. `known.Expect` does the same for Go tests.
 
 ## Test
-`TestNoBudgetExcusesAGraveFailure`, `TestAnExpectedFailureIsOfOneTestAndIsMissedWhenItIsGone`, `TestOnlyTheNamedFailureIsExpected`, and `TestCableThatDiesOneWayFirst`, which is expected to fail.
+`TestNoBudgetExcusesAGraveFailure`, `TestAnExpectedFailureIsOfOneTestAndIsMissedWhenItIsGone`, `TestOnlyTheNamedFailureIsExpected`, and `TestCableThatDiesOneWayFirst`, which may fail by paging. It did not in its first run.
 
 ## Cost
 CI can now fail on a false blame that it used to bear with.

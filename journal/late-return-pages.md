@@ -12,7 +12,7 @@ The sender also reads only each finding's latest version, so a finding that open
 
 ## Fix
 `Finding.ReturnsAfter` is the one definition of news: the finding opens, turns critical, comes back from `withdrawn`, or gains harm at least 10 s after what it had, which would have reopened it had the reports been on time.
-The store then ends the acknowledgement and writes the revision into `returned`. The sender compares that with how far it has read. That replaced its rule of a minute for a return while `resolved` is on its way.
+The store then ends the acknowledgement and writes the revision into `returned`. The sender compares that with how far it has read.
 
 ## Test
 `TestAClosedFindingPagesForNewsThatComesLate`, `TestALateReturnPagesThoughResolvedWasOnItsWay`, and in the store `TestAnAcknowledgementEndsWhenLateReportsShowThatTheFaultReturned`.
@@ -24,3 +24,4 @@ A fault that fell wholly inside a silence pages if its reports come after the si
 ## Attempts and wrong guesses
 - Saving an open version just before the closed one would clear the acknowledgement in every version of the store, with no new format. But the sender would never see it. Argued, not built.
 - Remembering each resolved finding's last harm in the sender's ledger leaves the acknowledgement standing, so the return would be quiet. Argued, not built.
+- The first version deleted the sender's own rule for a return while `resolved` is on its way. An independent test of the fix showed that a group in mid-upgrade then lost a page that 0.3.0 sent, so the rule is back.

@@ -117,7 +117,8 @@ func (l *ledger) told(event Event, now time.Time) {
 		l.GapUntold = false
 	case Resolved:
 		l.remove(e)
-		if f := e.finding; f.State == api.Open || f.State == api.Closed && f.Returned > e.Returned {
+		f := e.finding // which has no Returned until the store is in format 5
+		if back := f.Returned > e.Returned || f.Until.Time().Sub(time.UnixMilli(e.Resolving)) > settle; f.State == api.Open || f.State == api.Closed && back {
 			l.addAgain(f)
 		}
 	default:

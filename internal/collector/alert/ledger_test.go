@@ -37,16 +37,23 @@ func TestAClosedFindingPagesForNewsThatComesLate(t *testing.T) {
 }
 
 func TestALateReturnPagesThoughResolvedWasOnItsWay(t *testing.T) {
-	r := newRig(t)
-	r.put("a")
-	r.expect("a firing")
-	r.fail = func(Event) error { return errors.New("down") }
-	r.put("a", taken, closed)
-	r.expect("")
-	r.put("a", backAndOver)
-	r.expect("")
-	r.fail = func(Event) error { return nil }
-	r.expect("a resolved, a firing, a resolved")
+	for _, midUpgrade := range []bool{false, true} {
+		r := newRig(t)
+		r.put("a")
+		r.expect("a firing")
+		r.fail = func(Event) error { return errors.New("down") }
+		r.put("a", taken, closed)
+		r.expect("")
+		if r.put("a", backAndOver); midUpgrade {
+			r.put("a", func(f *api.Finding) { f.LastSeen = f.LastSeen.Add(settle) })
+			f := r.findings["a"]
+			f.Returned = 0
+			r.findings["a"] = f
+		}
+		r.expect("")
+		r.fail = func(Event) error { return nil }
+		r.expect("a resolved, a firing, a resolved")
+	}
 }
 
 func TestAnAlertKeepsItsLabelsUntilItResolves(t *testing.T) {
