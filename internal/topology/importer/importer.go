@@ -41,7 +41,7 @@ func Import(files []string, readFile func(string) ([]byte, error), o Options) (t
 			d.note("no cables or addresses in %s", d.file)
 		}
 	}
-	if err := d.addNetBox(); err != nil {
+	if err := d.addNetBox(o.Hosts); err != nil {
 		return nil, nil, err
 	}
 	d.settleNames()

@@ -35,6 +35,7 @@ func (d *draft) settleNames() {
 			}
 		}
 	})
+	d.checkNamesakes(long)
 	full := func(name string) string {
 		name = cmp.Or(d.chassis[key(name)], name)
 		return cmp.Or(long[key(name)], name)
@@ -55,5 +56,21 @@ func (d *draft) settleNames() {
 	d.eachRow(func(r *topology.Row) {
 		r.Device, r.PeerDevice = full(r.Device), full(r.PeerDevice)
 		r.Port, r.PeerPort = cmp.Or(ports[near(*r).key()], r.Port), cmp.Or(ports[far(*r).key()], r.PeerPort)
+	})
+}
+
+// checkNamesakes looks at files that have both a short name and its long one. In a topology those are two devices.
+func (d *draft) checkNamesakes(long map[string]string) {
+	type use struct{ file, name string }
+	used := map[use]bool{}
+	d.eachRow(func(r *topology.Row) { used[use{r.File, key(r.Device)}] = true })
+	d.eachRow(func(r *topology.Row) {
+		switch name := long[key(r.Device)]; {
+		case name == "" || !used[use{r.File, key(name)}]:
+		case d.verbatim[r.File]:
+			delete(long, key(r.Device))
+		default:
+			d.note("took these for one device, with and without its domain: %s", r.Device+" and "+name)
+		}
 	})
 }

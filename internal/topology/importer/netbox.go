@@ -29,7 +29,8 @@ var (
 
 	// An export does not say what kind of port a cable ends on, so these go by names too.
 	notNetwork = regexp.MustCompile(`(?i)power|console|circuit|outlet|^(psu?|con|serial)[ _-]?\d*$`)
-	panelPort  = regexp.MustCompile(`(?i)front|rear`)
+	panelKind  = regexp.MustCompile(`(?i)front|rear`)
+	panelPort  = word(`(front|rear)(port)?`)
 	panelName  = word(`patch|panel|patchpanel|pp|odf`)
 )
 
@@ -134,8 +135,8 @@ func (d *draft) readNetBoxCable(r table.Record) error {
 	return nil
 }
 
-// addNetBox adds NetBox's cables and front ports under their plain names.
-func (d *draft) addNetBox() error {
+// addNetBox adds NetBox's cables and front ports under their plain names. What hosts matches is no panel by its names alone.
+func (d *draft) addNetBox(hosts *regexp.Regexp) error {
 	if err := d.tellSitesApart(); err != nil {
 		return err
 	}
@@ -149,8 +150,10 @@ func (d *draft) addNetBox() error {
 	for _, c := range d.netbox.cables {
 		for i, shown := range c.ends {
 			c.ends[i] = plain(shown)
-			if kind := c.kinds[i]; panelPort.MatchString(kind) || kind == "" && (panelPort.MatchString(unlabelled(shown.port)) || panelName.MatchString(c.ends[i].device)) {
-				d.addClue(c.ends[i].device, panel, stated)
+			device := c.ends[i].device
+			byName := (hosts == nil || !hosts.MatchString(device)) && (panelPort.MatchString(unlabelled(shown.port)) || panelName.MatchString(device))
+			if kind := c.kinds[i]; panelKind.MatchString(kind) || kind == "" && byName {
+				d.addClue(device, panel, stated)
 				d.panels.kinds[plug{c.ends[i].key(), c.file, c.line}] = key(kind)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 var (
 	managementPort = regexp.MustCompile(`(?i)^(mgmt|management|ma\d|fxp0|idrac|ilo|ipmi|bmc|oob)`)
+	cpuPort        = regexp.MustCompile(`^(eth0|(em|me)\d(\.0)?|vme(\.0)?)$`)
 	managementName = regexp.MustCompile(`(?i)(^|[^a-z])(oob|mgmt|management)([^a-z]|$)`)
 )
 
@@ -49,13 +50,13 @@ func (d *draft) leaveOutLoops() {
 // leaveOutManagement drops the cables of management ports, and the management switches that those lead to.
 // Left in, such a switch would look like the shortest way between any two hosts.
 func (d *draft) leaveOutManagement() {
-	asic := map[string]bool{} // on these, eth0 is not a port of the switching chip
+	asic := map[string]bool{} // on these, a cpuPort is not a port of the switching chip
 	for _, r := range d.rows {
 		asic[key(r.Device)] = asic[key(r.Device)] || switchPort.MatchString(r.Port)
 	}
 	ports, devices := map[end]bool{}, map[string]bool{}
 	for _, r := range d.rows {
-		if r.PeerDevice == "" || d.verbatim[r.File] || !managementPort.MatchString(r.Port) && (r.Port != "eth0" || !asic[key(r.Device)]) {
+		if r.PeerDevice == "" || d.verbatim[r.File] || !managementPort.MatchString(r.Port) && (!cpuPort.MatchString(r.Port) || !asic[key(r.Device)]) {
 			continue
 		}
 		if ports[near(r).key()] = true; managementName.MatchString(r.PeerDevice) {
@@ -66,4 +67,12 @@ func (d *draft) leaveOutManagement() {
 		}
 	}
 	d.leaveOut(func(e end) bool { return ports[e.key()] || devices[key(e.device)] })
+	cables := map[string]int{}
+	for _, r := range d.rows {
+		if r.PeerDevice != "" && !d.verbatim[r.File] && managementName.MatchString(r.Device) {
+			if cables[key(r.Device)]++; cables[key(r.Device)] == 3 { // more than a server has
+				d.note("kept %s, which no known management port leads to; if that is the management network, --exclude it", r.Device)
+			}
+		}
+	}
 }
