@@ -61,3 +61,13 @@ func TestALeaderThatMayHaveBeenReplacedAnswersNoCommand(t *testing.T) {
 		t.Errorf("a rotation got %d %s", status, body)
 	}
 }
+
+func TestOnlyOneWholeObjectPausesTheFleet(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, twoHosts)
+	for _, body := range []string{`null`, `{}{"devices":["a"]}`, `{}}`} {
+		if status, _, reply := c.request(creds.Operator, c.nodes[0], http.MethodPost, api.PathPause, []byte(body)); status != http.StatusBadRequest || len(c.status().Pauses) > 0 {
+			t.Errorf("%s: %d %s", body, status, reply)
+		}
+	}
+}

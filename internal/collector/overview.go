@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -106,6 +107,9 @@ func (l *Leader) serveCoverage(w http.ResponseWriter, r *http.Request) error {
 	fabric, err := l.manager.Fabric(r.Context())
 	if err != nil {
 		return err
+	}
+	if device != "" && !slices.ContainsFunc(fabric.Devices, func(d api.FabricDevice) bool { return strings.EqualFold(d.Name, device) }) {
+		return httpapi.Refuse(http.StatusNotFound, "the topology has no device %.100q", device)
 	}
 	coverage := web.Cover(fabric, device, port)
 	if device != "" && len(coverage.Ports) > 0 {

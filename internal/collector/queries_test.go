@@ -37,7 +37,7 @@ func TestEveryRouteRefusesAParameterThatItDoesNotKnow(t *testing.T) {
 			}
 		}
 	}
-	for path, want := range map[string]int{"loss?since=2020-01-01T22:00:00Z": 400, "loss?": 200, "coverage?device=tor&port=swp1": 200, "latency?rack=tor": 200} {
+	for path, want := range map[string]int{"loss?since=2020-01-01T22:00:00Z": 400, "loss?": 200, "coverage?device=tor&port=swp1": 200, "coverage?device=none": 404, "latency?rack=tor": 200} {
 		if status, _, body := c.request(creds.Viewer, c.nodes[0], http.MethodGet, "/v1/"+path, nil); status != want {
 			t.Errorf("%s: %d %.100s", path, status, body)
 		}

@@ -154,5 +154,8 @@ func ReadExactlyUpTo(w http.ResponseWriter, r *http.Request, limit int64, v any)
 	if err := decoder.Decode(v); err != nil {
 		return Malformed(err)
 	}
+	if string(bytes.TrimSpace(body)) == "null" || len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
+		return Malformed(errors.New("want one JSON object, and nothing after it"))
+	}
 	return nil
 }
