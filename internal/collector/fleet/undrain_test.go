@@ -176,3 +176,18 @@ func TestResumingIsNoUndrain(t *testing.T) {
 		}
 	}
 }
+
+func TestAFindingsTestJoinsItsCablesOtherFindings(t *testing.T) {
+	t.Parallel()
+	m := startManager(t, threeHosts)
+	o, err := m.currentOrders(t.Context())
+	must(t, err)
+	link := o.topology.API(0)
+	must(t, m.Change(store.Change{Findings: []api.Finding{
+		{ID: "loss", Kind: api.Loss, State: api.Open, Link: &link, LastSeen: time.Now()},
+		{ID: "flips", Kind: api.Corruption, State: api.Open, Link: new(link.Reverse()), LastSeen: time.Now()},
+	}}))
+	if _, findings, err := m.targets(t.Context(), o, api.VerifyRequest{Finding: "loss"}); err != nil || len(findings) != 2 {
+		t.Errorf("got %+v, %v", findings, err)
+	}
+}

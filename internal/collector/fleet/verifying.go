@@ -77,7 +77,17 @@ func (m *Manager) targets(ctx context.Context, o *orders, r api.VerifyRequest) (
 		if len(links) == 0 {
 			return nil, nil, httpapi.Refuse(http.StatusConflict, "%s names no link of the topology: give DEVICE:PORT", f.ID)
 		}
-		return links, []api.Finding{*f}, nil
+		findings := []api.Finding{*f}
+		for _, link := range links[:min(len(links), verify.MostCables)] {
+			others, err := m.findingsOn(ctx, o.topology, link)
+			if err != nil {
+				return nil, nil, err
+			}
+			findings = append(findings, slices.DeleteFunc(others, func(g api.Finding) bool {
+				return slices.ContainsFunc(findings, func(known api.Finding) bool { return known.ID == g.ID })
+			})...)
+		}
+		return links, findings, nil
 	case r.Finding != "" || r.Device == "" || r.Port == "":
 		return nil, nil, httpapi.BadRequest(`give either "device" and "port", or "finding"`)
 	}
@@ -197,13 +207,15 @@ func (m *Manager) testers(o *orders, tests int) (*verify.Fleet, error) {
 	return fleet, err
 }
 
-// record dates and signs results, and adds them to their cables and to the findings.
+// record dates and signs results, and adds them to their cables and to those of the findings that have them.
 func (m *Manager) record(results []api.Verification, by string, findings []api.Finding) error {
 	var change store.Change
 	for i := range results {
 		results[i].At, results[i].By = m.Wall(), by
 		for _, f := range findings {
-			change.Verified = append(change.Verified, store.Verified{Finding: f.ID, Verification: results[i]})
+			if slices.ContainsFunc(results[i].Directions, func(d api.LinkTest) bool { return slices.Contains(f.Links(), d.Link) }) {
+				change.Verified = append(change.Verified, store.Verified{Finding: f.ID, Verification: results[i]})
+			}
 		}
 	}
 	var err error
