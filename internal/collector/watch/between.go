@@ -74,6 +74,9 @@ func (asked Question) Answer(tx *kv.Tx) (*api.Between, error) {
 		return nil, err
 	}
 	q.setSpan()
+	if err := q.nameFormerHosts(); err != nil {
+		return nil, err
+	}
 	if err := errors.Join(q.readHistory(), q.readLosses(tx)); err != nil {
 		return nil, err
 	}
@@ -114,6 +117,31 @@ func (q *question) nameHosts() error {
 		return ErrNoPair
 	}
 	return nil
+}
+
+// nameFormerHosts looks for the addresses that today's topology lacks in those of the span.
+func (q *question) nameFormerHosts() (err error) {
+	for i := range q.hosts {
+		a, notAddress := netip.ParseAddr(q.hosts[i])
+		if _, named := q.Topology.Named(q.hosts[i]); named || notAddress != nil {
+			continue
+		}
+		read := map[uint64]bool{}
+		q.book.each(ofHosts, q.sought, func(r record) {
+			if r.kind != cabled || read[r.value] || len(read) == maxTopologies || err != nil {
+				return
+			}
+			var l *layout
+			if l, err = decodeLayout(q.book.note(layoutNote(subject(r.value)))); err == nil && slices.Contains(l.Addr, a.String()) {
+				q.hosts[i] = l.Names[l.Owner[slices.Index(l.Addr, a.String())]]
+			}
+			read[r.value] = true
+		})
+	}
+	if err == nil && strings.EqualFold(q.hosts[0], q.hosts[1]) {
+		return ErrNoPair
+	}
+	return err
 }
 
 func (q *question) setSpan() {

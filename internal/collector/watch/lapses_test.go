@@ -75,3 +75,13 @@ func TestTheQuietBetweenTwoSpellsOfAFindingIsNotHarmed(t *testing.T) {
 		r.want("a1 a2", s[0], s[1], "harmed; f harmed")
 	}
 }
+
+func TestAHostThatHasLeftIsKnownByItsAddress(t *testing.T) {
+	r := newRig(t, leafSpine("c1,host,eth0,198.18.1.3,leaf1,c"))
+	r.runTo(100)
+	r.load(leafSpine())
+	r.runTo(200)
+	if a := r.want("198.18.1.3 a2", 0, 80, "clean"); a.A != "c1" {
+		t.Errorf("it is called %s", a.A)
+	}
+}

@@ -23,6 +23,10 @@ type layout struct {
 	// For each link by which a probed address sends: the address's number in its host, and its network.
 	Uplink, Address []int32
 	Network         []string
+
+	// Each address of a host, and its device. Version 0.3 saved none.
+	Addr  []string
+	Owner []int32
 }
 
 func layoutOf(t *topology.Topology) *layout {
@@ -30,6 +34,9 @@ func layoutOf(t *topology.Topology) *layout {
 	for id, d := range t.Devices {
 		if l.Names, l.Host = append(l.Names, d.Name), append(l.Host, d.Host); !d.Host {
 			continue
+		}
+		for _, a := range d.Addrs {
+			l.Addr, l.Owner = append(l.Addr, a.String()), append(l.Owner, int32(id))
 		}
 		for n, a := range t.Probed(topology.DeviceID(id)) {
 			for _, link := range t.Uplinks(a) {
