@@ -10,6 +10,7 @@ Found by an independent test of the clients, on real agents.
 | `clean` beside a critical finding, for a span that began within 12 s of a load | Both topologies count for that long, but the note of what had changed lay before the span, so only the old one was read | Topologies that overlap the span's start are both read |
 | `clean` for a minute that had not ended | The command asked again up to the end of the first answer, which was the present | It keeps the end that it was given |
 | `harmed` for a quiet time, once the fault came back | A reopened finding counted from first to last | A lull of 5 s in its timeline is `maybe` |
+| 404 for the address of a host that had since left | Only today's topology had addresses | Those of the span are saved and read too |
 
 A lull is not `clean`, since the timeline charts a merged hit at its start only.
 
@@ -22,3 +23,6 @@ So a brief drain that has ended shows only if a repeated trace, one survey in ei
 
 ## Cost
 Under a low cap the answer for a recent span waits for a trace across each link. An outage of 8 to 60 s used to be answered for, and no longer is.
+
+On 64 virtual runs (`--pairs 200 random --seed 770001`), `clean` for pairs with a drained link fell from 316 of 396 to 15 of 392. For pairs that were watched and unharmed it fell from 92.9% to 87.4%:
+when routes change, five-tuples also move off links that stay in use, and some of those happen to have no trace for 3 s.

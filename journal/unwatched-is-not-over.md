@@ -25,5 +25,5 @@ but the real run failed just as before. The debug log then showed the cable amon
 
 ## Cost
 A finding behind a host or rack that never returns stays open until a load removes it. After a pause or a partition it closes some 9 s after probes are back.
-Two faults on one port, on either side of an outage, share a finding. Without a topology there are no loads to go by, and a finding still closes by time alone.
+Two faults on one port, on either side of an outage, share a finding. Without a topology it goes by the tallies of its five-tuples' hosts, and gives up on them after 2 hours, since no load could remove them.
 `ending` is still empty for a switch or a list, and where no trace has shown either ending.

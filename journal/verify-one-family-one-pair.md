@@ -8,6 +8,8 @@ Found by independent tests of locating, of the clients and of the agent, on Linu
 | `clean` for a port that lost one pair's packets | The finding's five-tuples were traced first, but then chosen like any other | They are chosen first. If they still cross a link with an open finding and none was sent, it is `untested` | `TestALinkThatHarmsOneListedPairIsNotClean` |
 | `harmed` for the uplink of a rack with a dead server, in 1 of 19 tests, and never `clean` | Traces towards that server got no answer from its switch, so they seemed to die on the uplink | Hosts with a faulty cable take part only if there are no others. Lost five-tuples that one host accounts for blame no link | `TestADeadHostIsNotHeldAgainstItsRacksUplink` |
 | `probe` printed 0.5% lost, and exited 0 | Probes that a firewall refused count as dropped by a host but not as sent, and filled the gap in the sum | Any loss that stands makes it unclean | `TestProbesThatAHostRefusedHideNoLoss` |
+| Under a cap, `untested` with no word on it | The limit was named only if it left under 100,000 probes | It is named whenever it has cut the probes | `TestWhatATestCannotJudgeIsSaid` |
+| The result of `verify FINDING` joined only that finding | | It joins its cables' other findings, as `verify PORT` does | `TestAFindingsTestJoinsItsCablesOtherFindings` |
 
 ## Cost
 On a dual-stack fabric each family gets half of the spare rate, so a low cap leaves a looser bound.

@@ -8,6 +8,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/lab/sim"
+	"dropsight/internal/locate"
 )
 
 func TestAFindingEndsByWhatWasMeasured(t *testing.T) {
@@ -42,7 +43,7 @@ func TestAFindingEndsByWhatWasMeasured(t *testing.T) {
 func TestAFaultThatIsNotWatchedKeepsItsFindingOpen(t *testing.T) {
 	lasting := func(link string, unwatched func(r rig)) func(r rig) {
 		return func(r rig) {
-			fault := r.drop(link, 5*sec, time.Hour, 0.001)
+			fault := r.drop(link, 5*sec, time.Hour, floor)
 			unwatched(r)
 			r.run(105 * sec)
 			r.named(fault, 6*sec)
@@ -85,4 +86,29 @@ func TestAVisitFromBeforeTheReportsThatAreReadAgainIsNoLoss(t *testing.T) {
 			t.Errorf("having skipped the reports up to %v, it has %d findings", skipped, len(d.findings))
 		}
 	}
+}
+
+func TestWithoutATopologyAFindingClosesOnlyOnceItsHostsHaveProbed(t *testing.T) {
+	d := newDesk(t, build(t, narrow))
+	d.locator = locate.New(nil, locate.Options{}, nil)
+	tuple := api.Tuple{Src: netip.MustParseAddr("198.18.0.1"), Dst: netip.MustParseAddr("198.18.0.2")}
+	probe := func(from, until time.Duration) {
+		spans := []api.Span{{From: at(from), Until: at(until), Trains: 1000}}
+		d.beats[victim].Tallies = []api.Tally{{Addr: tuple.Src, Sent: spans}, {Addr: tuple.Dst, Heard: spans}}
+	}
+	lose := func() {
+		for range 10 {
+			tuple.SrcPort++
+			d.report(victim, api.Report{Hits: []api.Hit{{Kind: api.Loss, Tuple: tuple, Trains: 1, Sent: 64, Harmed: 1, At: at(d.now)}}})
+			d.wait(300 * ms)
+		}
+	}
+	probe(0, d.now+3*sec)
+	lose()
+	d.wait(90 * sec)
+	d.expect("open loss  unlocated")
+	probe(d.now, time.Hour)
+	lose()
+	d.wait(5 * time.Minute)
+	d.expect("closed loss  unlocated")
 }

@@ -31,7 +31,9 @@ func (l *Locator) report(r *api.SavedReport) {
 	if !l.listed(r.Agent) {
 		l.hosts.Retire(r.Agent)
 	}
-	l.hosts.Report(r)
+	if l.hosts.Report(r); l.fabric == nil && !r.Guessed {
+		l.vouched.take(r.Tallies)
+	}
 	if host, ok := l.host(r.Agent); ok && !r.Guessed { // all of this is compared with other hosts' times
 		l.meter.Tallies(host, r.Tallies, r.Saved)
 		for i := range r.Surveys {
@@ -103,6 +105,7 @@ func (l *Locator) account(agent string, hb *api.Heartbeat, now api.Instant) {
 	host, ok := l.host(agent)
 	if l.fabric == nil {
 		l.unanswered.listening.take(hb.Tallies, now)
+		l.vouched.take(hb.Tallies)
 	} else if !ok {
 		return
 	}

@@ -61,6 +61,7 @@ type Locator struct {
 
 	listed     func(host string) bool
 	ages       ages
+	vouched    vouched
 	roll       rollCall
 	lessons    lessons
 	untallied  exposure.Untallied
@@ -89,7 +90,7 @@ type Locator struct {
 // New returns a Locator that carries on the known findings: the open ones, and those closed within Memory.
 // Without a topology, t is nil or flat, and findings give only five-tuples and hops.
 func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
-	l := &Locator{options: o.resolved(), unanswered: newUnanswered(), stuck: stuckBits{}}
+	l := &Locator{options: o.resolved(), unanswered: newUnanswered(), stuck: stuckBits{}, vouched: vouched{}}
 	l.listed = func(host string) (listed bool) {
 		if listed = t == nil; !listed {
 			_, listed = t.Named(host)
@@ -105,6 +106,7 @@ func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
 		l.pools = append(l.pools, &weighing{Pool: pool.New(kind, l.fabric, l.meter), params: l.options.params(kind)})
 	}
 	l.findings = finding.Tracker{Fabric: l.fabric, Meter: l.meter, Surveys: l.surveys, Losses: l.pools[0].Pool, Delays: l.pools[2].Pool, Hosts: &l.hosts, Doubtful: l.doubtful, Critical: l.options.Critical, MTU: l.options.MTU}
+	l.findings.Vouched = l.vouched.pair
 	l.findings.LossesOn = func(t api.Tuple) []*pool.Hit { return l.recent.byTuple[keyOf(t)] }
 	if l.findings.Unweighed = l.pools[1].Unweighed; l.fabric != nil {
 		l.findings.Numbering = numbering(l.fabric)
@@ -231,13 +233,12 @@ func (l *Locator) tidy() {
 			l.recent.forget(h)
 		})
 	}
-	if l.fabric == nil {
+	if l.findings.Watch(l.now, l.hosts.Period()); l.fabric == nil {
 		return
 	}
 	maps.DeleteFunc(l.retraces, func(_ api.Tuple, r *retrace) bool { return l.now.Sub(r.path.At) > pool.Horizon })
 	l.overhear()
 	l.meter.Weigh(l.now)
-	l.findings.Watch(l.now, l.hosts.Period())
 	l.pause()
 	l.traces.review(l.now)
 	for _, w := range l.pools {

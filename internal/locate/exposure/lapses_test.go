@@ -1,11 +1,13 @@
 package exposure
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
@@ -53,4 +55,29 @@ func TestALinkIsKnownToBeInUseOnlyBetweenTraces(t *testing.T) {
 	if long := run(40, "!"+drained); !lapsed(long) || !m.Uses(nil, 0, now)[link].Bypassed {
 		t.Errorf("a long drain has the lapses %v", m.Lapses(now))
 	}
+}
+
+func TestABriefDrainThatNoRepeatedTraceMeetsIsALapse(t *testing.T) {
+	const drained = "tor-0-0-0>agg-0-0-1"
+	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2}}}, ECMP: 2}, 1)
+	m, now := New(f.Fabric), api.Instant(1000e6)
+	for second := range 50 {
+		now = now.Add(time.Second)
+		for range 16 {
+			var avoid []string
+			if second >= 20 && second < 28 {
+				avoid = []string{"!" + drained}
+			}
+			w := f.Draw(avoid...)
+			trace, _ := f.Fabric.Trace(w.Tuple, f.True.Trace(w, now))
+			m.Cross(trace, now, false)
+			m.Survey(trace, now)
+		}
+		m.Weigh(now)
+	}
+	var failure error
+	if len(m.Lapses(now)) == 0 {
+		failure = errors.New("a drain of 8 s passes for watched")
+	}
+	known.Expect(t, "brief-drains", "passes for watched", failure)
 }

@@ -64,6 +64,12 @@ func (t *Tracker) Watch(now api.Instant, period time.Duration) {
 // sight says what is known of a finding's place during v. Of a list, that is nothing unless all of the likeliest were watched.
 func (t *Tracker) sight(f *finding, v interval.Interval) (first exposure.Sight) {
 	const likeliest = 4
+	if t.Meter == nil { // no load could remove hosts that are gone for good, so they are awaited only for a while
+		if len(f.shown.Tuples) == 0 || v.From.Sub(f.total.during.Until) > Memory || slices.ContainsFunc(f.shown.Tuples, func(tuple api.Tuple) bool { return t.Vouched(tuple, v) }) {
+			first.Trains = 1
+		}
+		return first
+	}
 	if f.form != oneLink && f.form != oneCable && !t.pairWatched(f.shown.Tuples, v) { // it may pick its victims
 		return exposure.Sight{}
 	}
@@ -94,11 +100,11 @@ func (t *Tracker) pairWatched(tuples []api.Tuple, v interval.Interval) bool {
 // watched reports whether an open finding's fault would have shown again by now, had it gone on.
 func (t *Tracker) watched(f *finding) bool {
 	const convincing = 7 // hits that did not come
-	if t.Meter == nil || f.state != api.Open || f.displaced || !t.Meter.Measures() {
+	if f.state != api.Open || f.displaced || t.Meter != nil && !t.Meter.Measures() {
 		return true
 	}
 	w := &f.vigil
-	spared := w.bypassed || f.perTrain == 0 || w.trains*f.perTrain >= min(convincing, float64(f.total.trains)/2)
+	spared := w.bypassed || t.Meter == nil || f.perTrain == 0 || w.trains*f.perTrain >= min(convincing, float64(f.total.trains)/2)
 	return w.after >= f.total.during.Until && w.watched >= CloseAfter/2 && (spared || w.watched > f.reopenWithin())
 }
 

@@ -38,6 +38,8 @@ type Tracker struct {
 	Unweighed func(*pool.Hit) bool
 	// LossesOn returns the hits on a five-tuple, whichever finding has them. It may be nil.
 	LossesOn func(api.Tuple) []*pool.Hit
+	// Vouched reports whether the hosts of a five-tuple probed during v. It stands in for the Meter.
+	Vouched func(t api.Tuple, v interval.Interval) bool
 	// Critical is the loss rate from which a finding is critical.
 	Critical float64
 	// Untraced says that traces do not show the paths that probes take.
