@@ -185,7 +185,7 @@ func (m *Manager) testers(o *orders, tests int) (*verify.Fleet, error) {
 	fleet := &verify.Fleet{
 		Agents: &m.registry.tasks, Now: clock.Mono, Topology: o.topology, Ports: rotation.Ports{First: o.plan.Options.Port}, Surveys: m.registry.surveys.Latest(),
 		Background: m.analysis.Latest().Background, Spare: map[topology.DeviceID]float64{}, Faulty: map[topology.LinkID]bool{},
-		Congested: map[topology.LinkID]bool{}, Slow: map[topology.LinkID]bool{},
+		Suspected: map[topology.LinkID]bool{}, Congested: map[topology.LinkID]bool{}, Slow: map[topology.LinkID]bool{},
 	}
 	limit, now, format := usable*o.plan.MaxProbes(), clock.Mono(), 0
 	m.registry.each(o, func(name string, a *agent) {

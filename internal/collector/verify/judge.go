@@ -101,10 +101,10 @@ func (t *test) judge(d *direction) api.LinkTest {
 	return conclude(api.Clean, "%s%s, so under %s", counts(result), e.excuse(result, causes), rate(result.LossRateHigh))
 }
 
-// missesHarmed reports whether five-tuples that were harmed before still cross the link, and none of them is in the evidence.
+// missesHarmed reports whether five-tuples that were harmed before may still cross a suspected link, and none of them is in the evidence.
 func (e *evidence) missesHarmed(d *direction) bool {
-	crosses := func(f *flow) bool { return f.harmed && f.aim == d && e.chance(f.trace.Route, d.link) >= sure }
-	return e.Faulty[d.link] && slices.ContainsFunc(e.flows, crosses) && !slices.ContainsFunc(e.across, crosses)
+	crosses := func(f *flow) bool { return f.harmed && f.aim == d && e.chance(f.trace.Route, d.link) > 0 }
+	return e.Suspected[d.link] && slices.ContainsFunc(e.flows, crosses) && !slices.ContainsFunc(e.across, crosses)
 }
 
 // leaveOutDoubtful drops flows that could make the link look better or worse than it is.

@@ -46,12 +46,12 @@ func TestALinkThatHarmsOneListedPairIsNotClean(t *testing.T) {
 		f := newFabric(topo, seed)
 		link, src, dst := f.link(cables[1]), address("h0-0-1"), address("h0-1-2")
 		f.picks = func(t api.Tuple, at topology.LinkID) bool { return at == link && t.Src == src && t.Dst == dst }
-		for len(f.harmed) < 4 {
-			if tuple := (rotation.Ports{First: api.DefaultPort}).Slot(src, dst, f.random.Uint32()).Tuple; slices.Contains(f.path(tuple), link) {
+		for len(f.harmed) < 10 { // the first take other ways
+			if tuple := (rotation.Ports{First: api.DefaultPort}).Slot(src, dst, f.random.Uint32()).Tuple; slices.Contains(f.path(tuple), link) == (len(f.harmed) >= int(seed%3)*3) {
 				f.harmed = append(f.harmed, tuple)
 			}
 		}
-		f.open = []api.Finding{{Kind: api.Loss, Link: new(f.API(link))}}
+		f.open = []api.Finding{{Kind: api.Loss, Suspects: []api.Link{f.API(link), f.API(f.link("h0-0-1>tor0-0"))}}}
 		if v := f.verify(link); v.Outcome == api.Clean {
 			t.Errorf("seed %d: %s", seed, v.Summary)
 		}

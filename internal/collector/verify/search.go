@@ -30,7 +30,7 @@ func (t *test) search(ctx context.Context, harmed []api.Tuple) {
 	for round := 0; round < searchRounds && (round == 0 || t.Now()-t.began < searchFor); round++ {
 		tried, lacksControls := len(t.flows), t.lacksControls()
 		for _, d := range t.directions {
-			if round == 0 {
+			if !slices.ContainsFunc(t.flows, func(f *flow) bool { return f.harmed && f.aim == d && t.chance(f.trace.Route, d.link) >= sure }) {
 				t.tryAgain(d, harmed)
 			}
 			if t.likelyAcross(t.promising(d), d) < float64(min(wantedFlows*3/4, max(len(d.from)*3/2, leastFlows+1))) {
@@ -126,7 +126,7 @@ func (t *test) add(aim *direction, tuple api.Tuple) *flow {
 	return f
 }
 
-// tryAgain adds five-tuples that were harmed before, since a fault may harm only some.
+// tryAgain adds five-tuples that were harmed before, since a fault may harm only some. Those of a list need not all cross this link.
 func (t *test) tryAgain(d *direction, harmed []api.Tuple) {
 	added := 0
 	for _, tuple := range harmed {

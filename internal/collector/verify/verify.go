@@ -66,6 +66,8 @@ type Fleet struct {
 	Background float64
 	// Faulty links are kept off the five-tuples' paths where possible.
 	Faulty map[topology.LinkID]bool
+	// Suspected holds the links that open findings of loss or flips name or list.
+	Suspected map[topology.LinkID]bool
 	// Congested and Slow hold the links of open findings of congestion and of delay. A burst cannot convict the first, nor clear the second.
 	Congested, Slow map[topology.LinkID]bool
 	// Surveys are recent traces. They show how the switches answer.
@@ -79,6 +81,9 @@ func (fleet *Fleet) Heed(f *api.Finding) {
 		link, ok := t.Find(name)
 		if ok && f.Link != nil && name == *f.Link {
 			fleet.Faulty[link] = true
+		}
+		if ok && (f.Kind == api.Loss || f.Kind == api.Corruption) {
+			fleet.Suspected[link] = true
 		}
 		if ok && f.Kind == api.Congestion {
 			fleet.Congested[link] = true

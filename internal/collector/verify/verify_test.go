@@ -269,6 +269,7 @@ func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Durat
 func (f *fabric) verify(link topology.LinkID) api.Verification {
 	fleet := &Fleet{Agents: f, Topology: f.Topology, Ports: rotation.Ports{First: api.DefaultPort}, Spare: map[topology.DeviceID]float64{}, Background: 5 * f.background}
 	fleet.Faulty, fleet.Congested, fleet.Slow = map[topology.LinkID]bool{}, map[topology.LinkID]bool{}, map[topology.LinkID]bool{}
+	fleet.Suspected = map[topology.LinkID]bool{}
 	for i := range f.open {
 		fleet.Heed(&f.open[i])
 	}
