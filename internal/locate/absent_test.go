@@ -52,7 +52,6 @@ func TestFlipsThatComeAfterAFailoverJoinTheirFinding(t *testing.T) {
 
 // In a pod of one rack, a ToR's uplink carries just what the links above it do. One fault is likelier than two at once.
 func TestOneFaultBeatsAWholeGroup(t *testing.T) {
-	skipGap(t)
 	t.Parallel()
 	const trials = 40
 	cfg, named := on(t, clos.Spec{Hosts: [][][]int{{{7, 3}, {3, 7}, {4}}}, ECMP: 2}), 0
@@ -69,8 +68,8 @@ func TestOneFaultBeatsAWholeGroup(t *testing.T) {
 	}
 }
 
-// The plan's rates follow the background. Hosts that are cut off would not hear of a new plan.
-func TestThePlanDoesNotFollowAHeavyFaultOrAPartition(t *testing.T) {
+// The plan's rates follow the background, as far as hosts that are in touch show it.
+func TestThePlanFollowsTheBackgroundAndNoHeavyFault(t *testing.T) {
 	follows := func(rate float64, want bool) func(r rig) {
 		return func(r rig) {
 			for i := range 16 {
@@ -89,7 +88,11 @@ func TestThePlanDoesNotFollowAHeavyFaultOrAPartition(t *testing.T) {
 		"background": follows(3e-5, true), "heavy": follows(0.3, false),
 		"partition": func(r rig) {
 			r.stop(r.CutOff, "host-0-0-", 4*sec, time.Hour)
-			follows(3e-5, false)(r)
+			follows(3e-5, true)(r)
+			if got := r.Locator().Background(); got > 3e-5 {
+				r.Errorf("the missing hosts have raised the background to %g", got)
+			}
+			r.blamesOnly()
 		},
 	})
 }
