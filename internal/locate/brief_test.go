@@ -20,7 +20,7 @@ func TestATrickleIsNotTakenForABriefFault(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r := rig{T: t, Fleet: fleet, topo: cfg.Topology}
+		r := rig{TB: t, Fleet: fleet, topo: cfg.Topology}
 		r.drop(tiers[2], c.at, time.Hour, c.rate)
 		r.run(c.at + 20*sec)
 		r.neverPages()

@@ -24,7 +24,7 @@ func TestRandomTracesNameNoUplink(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				r := rig{T: t, Fleet: f, topo: cfg.Topology, noisy: c.background > 0}
+				r := rig{TB: t, Fleet: f, topo: cfg.Topology, noisy: c.background > 0}
 				fault := r.drop("agg-0-0-0>tor-0-0-2", 14*sec, c.lasts, c.rate)
 				r.run(24 * sec)
 				if r.blamesOnly(fault.Link); len(r.Saved) == 0 {

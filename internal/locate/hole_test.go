@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"dropsight/internal/known"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/sim"
 )
@@ -72,10 +73,18 @@ func TestLeakyHole(t *testing.T) {
 				r.exactly(6*sec, fault)
 				for _, v := range r.Saved {
 					r.timed(fault, v.Finding)
-					if v.LossRate < rate/3 {
-						r.Fatalf("a loss rate of %.3f:%s", v.LossRate, r.summary())
+				}
+				rated := func(r rig) {
+					for _, v := range r.Saved {
+						if v.LossRate < rate/3 {
+							r.Fatalf("a loss rate of %.3f:%s", v.LossRate, r.summary())
+						}
 					}
 				}
+				if r.seed == 1 && rate == 0.9 && link == tiers[0] {
+					known.Expect(r, "first-rate-low", "^a loss rate of 0.2", r.failure(rated))
+				}
+				rated(r)
 			})
 		})
 	}
@@ -98,6 +107,10 @@ func TestLeakyHoleThatIsRerouted(t *testing.T) {
 					r.LinkDown(fault.Link, 8200*ms+i*2*sec, 0, sec, false)
 				}
 				r.run(26 * sec)
+				if r.blamesOnly(fault.Link); r.seed == 1 && rate == 0.6 && link == tiers[2] {
+					r.named(fault, 10*sec)
+					known.Expect(r, "only-listed", "^2 findings, want 1", r.failure(func(r rig) { r.count(1) }))
+				}
 				r.exactly(10*sec, fault)
 			})
 		})

@@ -94,7 +94,6 @@ func TestWithoutATopologyTotalLossIsUnlocated(t *testing.T) {
 
 // Agents are trusted, but a bug in one must not take the collector down.
 func TestSenselessReports(t *testing.T) {
-	skipGap(t)
 	t.Parallel()
 	topo := build(t, narrow)
 	for seed := range uint64(6) {

@@ -280,7 +280,6 @@ func TestDelay(t *testing.T) {
 
 // Busy switches collect hundreds of background hits in a fault's 2 s. Those must not crowd its own out of the trial.
 func TestManyFaultsOnALargeNoisyFabric(t *testing.T) {
-	skipGap(t)
 	t.Parallel()
 	got, err := sim.Campaign{
 		Config: sim.Config{Topology: build(t, clos.Tessaloop()), Background: 1e-5, Seed: 1},

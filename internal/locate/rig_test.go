@@ -1,12 +1,14 @@
 package locate_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
-	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,7 +35,7 @@ var narrow = clos.Spec{Hosts: [][][]int{{{4, 4}, {4, 3}, {4, 2}}}, ECMP: 2, AggU
 
 // rig is a simulated fleet, with checks on its findings.
 type rig struct {
-	*testing.T
+	testing.TB
 	*sim.Fleet
 	topo  *topology.Topology
 	seed  uint64
@@ -51,28 +53,12 @@ func parse(t testing.TB, csv string) *topology.Topology {
 	return topo
 }
 
-var seedInName = regexp.MustCompile(`/seed\d+`)
-
-// skipGap skips a case that testdata/gaps.txt lists as failing, unless LOCATE_GAPS is set.
-func skipGap(t *testing.T) {
-	gaps, err := os.ReadFile("testdata/gaps.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
-	names := strings.Split(string(gaps), "\n")
-	if (slices.Contains(names, t.Name()) || slices.Contains(names, seedInName.ReplaceAllString(t.Name(), ""))) && os.Getenv("LOCATE_GAPS") == "" {
-		t.Skip("a known gap")
-	}
-}
-
 // eachSeed runs test on one fleet, or on as many as LOCATE_SEEDS says.
 func eachSeed(t *testing.T, cfg sim.Config, test func(r rig)) {
 	t.Helper()
-	skipGap(t)
 	seeds, _ := strconv.Atoi(os.Getenv("LOCATE_SEEDS"))
 	for seed := range max(seeds, 1) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			skipGap(t)
 			t.Parallel()
 			cfg := cfg
 			cfg.Seed = uint64(seed)
@@ -90,25 +76,40 @@ func newRig(t *testing.T, cfg sim.Config) rig {
 	return rig{t, f, cfg.Topology, cfg.Seed, cfg.Background > 0}
 }
 
-// part runs a check that can be a known gap by itself, while the rest of its test counts.
-func (r rig) part(name string, check func(r rig)) {
-	r.T.Run(name, func(t *testing.T) {
-		skipGap(t)
-		r.T = t
-		check(r)
-	})
+// caught notes what a check reports, and fails no test.
+type caught struct {
+	testing.TB
+	err error
+}
+
+func (c *caught) Errorf(format string, args ...any) {
+	c.err = errors.Join(c.err, fmt.Errorf(format, args...))
+}
+
+func (c *caught) Fatalf(format string, args ...any) {
+	c.Errorf(format, args...)
+	runtime.Goexit()
+}
+
+// failure returns what a check has against the findings, for known.Expect.
+func (r rig) failure(check func(r rig)) error {
+	c := &caught{TB: r.TB}
+	r.TB = c
+	var wg sync.WaitGroup
+	wg.Go(func() { check(r) })
+	wg.Wait()
+	return c.err
 }
 
 // soon checks that the faults were named well before the deadline.
 func (r rig) soon(within time.Duration, faults ...*sim.Fault) {
-	r.part("soon", func(r rig) {
-		for _, fault := range faults {
-			link := r.topo.API(fault.Link)
-			if !slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.Link != nil && *v.Link == link && v.At <= fault.At+within }) {
-				r.Errorf("%s was not named within %v:%s", link, within, r.summary())
-			}
+	r.Helper()
+	for _, fault := range faults {
+		link := r.topo.API(fault.Link)
+		if !slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.Link != nil && *v.Link == link && v.At <= fault.At+within }) {
+			r.Errorf("%s was not named within %v:%s", link, within, r.summary())
 		}
-	})
+	}
 }
 
 func on(t *testing.T, spec clos.Spec) sim.Config { return sim.Config{Topology: build(t, spec)} }
@@ -141,7 +142,7 @@ func (r rig) drop(link string, at, length time.Duration, rate float64) *sim.Faul
 
 func (r rig) run(until time.Duration) {
 	r.Helper()
-	if err := r.Fleet.Run(until); err != nil {
+	if err := r.Run(until); err != nil {
 		r.Fatal(err)
 	}
 }

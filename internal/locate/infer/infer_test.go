@@ -3,12 +3,12 @@ package infer_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/clos/clostest"
 	"dropsight/internal/locate/infer"
@@ -273,14 +273,17 @@ func TestExplain(t *testing.T) {
 	} {
 		for seed := range uint64(2) {
 			t.Run(fmt.Sprint(c.name, " ", seed), func(t *testing.T) {
-				if gaps, _ := os.ReadFile("../testdata/gaps.txt"); slices.Contains(strings.Split(string(gaps), "\n"), t.Name()) && os.Getenv("LOCATE_GAPS") == "" {
-					t.Skip("a known gap")
-				}
 				t.Parallel()
 				w := newWorld(t, seed)
 				c.harm(w)
+				var failure error
 				if got := strings.Join(w.explain(), " "); got != c.want {
-					t.Errorf("%d hits gave %q; want %q", len(w.hits), got, c.want)
+					failure = fmt.Errorf("%d hits gave %q; want %q", len(w.hits), got, c.want)
+				}
+				if c.name == "a faint fault beside a dead sibling that no trace shows" {
+					known.Expect(t, "only-listed", `gave "shortlist `+sibling+`";`, failure)
+				} else if failure != nil {
+					t.Error(failure)
 				}
 			})
 		}
