@@ -6,6 +6,6 @@
 
 **Fix.** None. The first cannot be told from real loss by anything that the hosts or their peers have. The second could be, by a NIC's own timestamps, and was not tried.
 
-**Test.** None is new.
+**Test.** `TestAStarvedKernelsLateStampsAreNoDelay` shows the second, and is expected to fail. A wait of 50 ms or more is already taken for a standstill.
 
 **Cost.** Nothing.

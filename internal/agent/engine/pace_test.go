@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 )
 
 func TestAStarvedAgentShedsWorkAndComesBack(t *testing.T) {
@@ -41,4 +43,25 @@ func TestAStarvedAgentShedsWorkAndComesBack(t *testing.T) {
 			t.Errorf("starved %v: %+v", starved, hits)
 		}
 	}
+}
+
+// The host's kernel is kept waiting together with its agent, for too short a time to count as a standstill, and stamps what has come meanwhile on waking.
+func TestAStarvedKernelsLateStampsAreNoDelay(t *testing.T) {
+	t.Parallel()
+	n := newNet(1, 4)
+	nd := n.nodes[0]
+	for range 10 {
+		nd.paused = true
+		n.run(tick)
+		for i := range nd.inbox {
+			nd.inbox[i].at = n.now
+		}
+		nd.paused = false
+		n.run(200 * time.Millisecond)
+	}
+	var failure error
+	if hits, _ := n.hits(api.Delay); len(hits) > 0 {
+		failure = fmt.Errorf("%d trains are reported late", len(hits))
+	}
+	known.Expect(t, "starved-hosts", `^\d+ trains are reported late`, failure)
 }
