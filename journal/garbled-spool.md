@@ -4,8 +4,8 @@
 
 **Cause.** Merging kept a list of flips for each sender and each detailed hit, and each could hold 24,000 kinds. The result was halved for its size, and the halves were merged again at every doubling of the period.
 
-**Fix.** A merged report has one full list for each class, and 2,048 flips beside it. The parts of one report are not merged again.
+**Fix.** A merged report has one full list for each class, and 2,048 flips beside it. The parts of one report are not merged again. One full list is still 6 MB at an MTU of 9,000, so a report of over 128 KB is compressed on disk, as a record of format 3.
 
-**Test.** `TestCountsAreConservedFromTheLedgerToTheFinding` bounds the bytes. The same fault now leaves 2.2 MB, and all 1,031,534 flips arrive.
+**Test.** `TestCountsAreConservedFromTheLedgerToTheFinding` and `TestGarbledJumboFramesLeaveTheFolderSmall` bound the bytes. The same fault now leaves 2.2 MB, and all 1,031,534 flips arrive.
 
-**Cost.** Fewer garbled trains keep their path. One full list is 6 MB at an MTU of 9,000, which is still over the 3 MB that the folder should take.
+**Cost.** Fewer garbled trains keep their path. An older agent refuses a spool that holds a compressed record, until this version has delivered it.

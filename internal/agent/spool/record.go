@@ -2,9 +2,11 @@ package spool
 
 import (
 	"bytes"
+	"compress/flate"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
 )
 
 // Files are sequences of records:
@@ -14,8 +16,12 @@ import (
 // The checksum covers all that follows it. After damage, the magic leads to the next record.
 const (
 	magic      = "\xd5SPL"
-	version    = 2 // adds fields to reports, which format 1 would drop. It is read the same way
+	plain      = 2 // adds fields to reports, which format 1 would drop. It is read the same way
+	deflated   = 3 // is format 2 with its body compressed
 	headerSize = 14
+
+	// deflateFrom is the size of a report that is mostly flips. Each takes 40 bytes, and a jumbo frame has 147,000 kinds.
+	deflateFrom = maxReport / 2
 )
 
 type kind byte
@@ -34,12 +40,24 @@ type record struct {
 }
 
 func appendRecord(out []byte, k kind, body []byte) []byte {
-	start := len(out)
+	start, version := len(out), byte(plain)
+	if len(body) >= deflateFrom && (k == kindSealed || k == kindHeld) {
+		body, version = deflate(body), deflated
+	}
 	out = append(out, magic+"\x00\x00\x00\x00"...)
 	out = binary.BigEndian.AppendUint32(out, uint32(len(body)))
 	out = append(append(out, version, byte(k)), body...)
 	binary.BigEndian.PutUint32(out[start+4:], crc32.ChecksumIEEE(out[start+8:]))
 	return out
+}
+
+// deflate writes to memory, which cannot fail.
+func deflate(body []byte) []byte {
+	var out bytes.Buffer
+	w, _ := flate.NewWriter(&out, flate.BestSpeed)
+	_, _ = w.Write(body)
+	_ = w.Close()
+	return out.Bytes()
 }
 
 // parseRecords returns the intact records in data, and how many bytes belong to none.
@@ -54,8 +72,14 @@ func parseRecords(data []byte) (records []record, damaged int, torn bool, err er
 				}
 			}
 			damaged += size
-		} else if v := data[12]; v == 0 || v > version {
-			return nil, 0, false, fmt.Errorf("it has format %d and this build reads up to format %d: run the version that wrote it", v, version)
+		} else if v := data[12]; v == 0 || v > deflated {
+			return nil, 0, false, fmt.Errorf("it has format %d and this build reads up to format %d: run the version that wrote it", v, deflated)
+		} else if v == deflated {
+			if body, err := io.ReadAll(flate.NewReader(bytes.NewReader(data[headerSize:size]))); err == nil {
+				records = append(records, record{kind(data[13]), body})
+			} else {
+				damaged += size
+			}
 		} else {
 			records = append(records, record{kind(data[13]), bytes.Clone(data[headerSize:size])})
 		}

@@ -1,0 +1,40 @@
+package spool
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/must"
+)
+
+func TestGarbledJumboFramesLeaveTheFolderSmall(t *testing.T) {
+	dir, rng, flips, largest := t.TempDir(), rand.New(rand.NewPCG(1, 0)), 0, 0
+	s := must.Get(Open(dir))
+	for second := range time.Duration(40) {
+		r := report(second*time.Second, 50)
+		for i := range r.Hits {
+			r.Hits[i].Kind = api.Corruption
+			for n, first := 0, rng.IntN(8*8900); n < 128; n++ {
+				r.Hits[i].Flips = append(r.Hits[i].Flips, api.Flip{Layer: "payload", Offset: (first + n) / 8, Bit: uint8(first+n) % 8, Value: uint8(rng.IntN(2)), Count: 1})
+				flips++
+			}
+		}
+		s.Add(r)
+		largest = max(largest, s.disk.size)
+	}
+	crash(s)
+	s = must.Get(Open(dir))
+	defer s.Close()
+	for _, r := range drain(s) {
+		for _, h := range r.Hits {
+			for _, f := range h.Flips {
+				flips -= f.Count
+			}
+		}
+	}
+	if flips != 0 || largest > 3<<20 {
+		t.Errorf("%d flips are missing, and the log reached %d bytes", flips, largest)
+	}
+}
