@@ -121,10 +121,10 @@ func TestDamageLosesOnlyWhatItTouches(t *testing.T) {
 func TestNewerFormatIsLeftAlone(t *testing.T) {
 	path := filepath.Join(t.TempDir(), logFile)
 	log := appendRecord(nil, kindSealed, []byte("from the future"))
-	log[12]++
+	log[12] = deflated + 1
 	binary.BigEndian.PutUint32(log[4:], crc32.ChecksumIEEE(log[8:]))
 	must.Do(os.WriteFile(path, log, 0o600))
-	if _, err := Open(filepath.Dir(path)); err == nil || !strings.Contains(err.Error(), "format 3") || !bytes.Equal(must.Get(os.ReadFile(path)), log) {
+	if _, err := Open(filepath.Dir(path)); err == nil || !strings.Contains(err.Error(), "format 4") || !bytes.Equal(must.Get(os.ReadFile(path)), log) {
 		t.Errorf("error %v, or the file changed", err)
 	}
 }
