@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/played"
 	"dropsight/internal/locate/hole"
@@ -330,4 +331,21 @@ func TestADeadSwitchEndsWhenRoutesLeaveItForAnother(t *testing.T) {
 			t.Errorf("%s: over is %v", name, o.Over())
 		}
 	}
+}
+
+// Two VRFs that the topology does not state: each leaf discards its own hosts' traffic for the other's racks.
+func TestLeavesThatDiscardTrafficBetweenVRFsNameNoSpine(t *testing.T) {
+	across := func(r *rig, w played.Flow, i int) bool {
+		side := func(host topology.DeviceID) bool { return r.Fabric.Devices[host].Name < "host-0-0-3" }
+		return i == 1 && side(w.From) != side(w.To)
+	}
+	r := newRig(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2, 2, 2}}}, ECMP: 2}, 0, across)
+	var failure error
+	for range 20 {
+		r.run(2 * time.Second)
+		if places := r.places(); slices.ContainsFunc(places, func(p string) bool { return strings.HasPrefix(p, "agg") }) {
+			failure = fmt.Errorf("a healthy switch is among %q", places)
+		}
+	}
+	known.Expect(t, "wrong-place", "^a healthy switch", failure)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"dropsight/internal/known"
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/rotation"
 )
@@ -109,4 +110,15 @@ func TestASwitchThatTracesWentRoundIsNoRivalOfTwoFaults(t *testing.T) {
 	if got := w.explain(); !slices.Equal(got, []string{uplink, other}) {
 		t.Errorf("it gave %q", got)
 	}
+}
+
+func TestALinkThatLosesForTwoPairsOfHostsIsNamed(t *testing.T) {
+	w := newWorld(t, 0)
+	w.harm(infer.Some, 0.9, 0, seconds, "host-0-0-0-0>"+uplink, ">host-0-0-1-0")
+	w.harm(infer.Some, 0.9, 0, seconds, "host-0-0-0-1>"+uplink, ">host-0-1-0-0")
+	var failure error
+	if got := w.explain(); !slices.Equal(got, []string{uplink}) {
+		failure = fmt.Errorf("got %q", got)
+	}
+	known.Expect(t, "only-listed", `^got \["shortlist"( "shortlist")?\]$`, failure)
 }
