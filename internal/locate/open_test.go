@@ -64,6 +64,7 @@ func (r rig) reported(fault *sim.Fault) {
 	}
 }
 
+// No test is ordered here, as on a leader that is short of time, so the search has to find it.
 func TestAFloorFaultInSeriesWithAHeavierOneIsReported(t *testing.T) {
 	r := oneFleet(t, on(t, narrow))
 	heavy, faint := r.drop("tor-0-0-0>agg-0-0-1", 8*sec, 6*sec, 0.01), r.drop("host-0-0-0-0>tor-0-0-0", 10*sec, 2*sec, floor)

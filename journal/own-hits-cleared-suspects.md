@@ -1,0 +1,24 @@
+# Wrong places: what was done, and what was not
+
+**Found by** a review of 480 random runs, 4 of which had a wrong place. Its diagnosis: the veto shows that a suspect had other traffic, and not that this was clean.
+
+**One way is closed.** Any nearby hit that crossed a suspect and kept off the claim's first site counted as such traffic, even the finding's own. That is harm which speaks for the suspect, and the review traced one of the four to it, by reading.
+A claim's own hits now clear nothing. `TestAClaimsOwnHitClearsNoSuspect` shows it. Another way, a switch named again after its reboot, is in [switch-reboots](switch-reboots.md).
+
+**One check at publication was not adopted.** The review built one: a link that the hits share stays listed unless its other traffic was vouched for and clean.
+
+| | runs | with a wrong place | faults placed in time |
+|---|---|---|---|
+| Without it | 1,488 | 11 (0.7%) | 93.6 and 94.0% |
+| With it | 720 | 3 (0.4%) | 92.7% |
+
+The gain is within chance, and the cost is more lists than CI allows. The three that it left each had a dead or drained cable, so a check that works must know which routes were in use at the time.
+Judging one takes about 1,000 runs, and no second version was built.
+
+**Still wrong:** leaves that discard the traffic between VRFs which the topology does not state. An inquiry finds two spines that pick pairs of hosts cheaper than six leaves that each pick three racks.
+`TestLeavesThatDiscardTrafficBetweenVRFsNameNoSpine` is expected to fail.
+
+## What this round's changes to the locator did to placing
+
+48 random runs of the fresh seed 21124015 placed 209 of 228 faults in time (91.7%), with no wrong place and 3 faults unreported. The old build finished 47 of the same runs: it placed 206 of their 226, and the new one 207.
+So the seed is a hard one, and the changes neither help nor harm on such runs. That build lacked the later changes: those for the neighbours of a reboot, for a port that dies or recovers, and the one above.
