@@ -18,6 +18,21 @@ Judging one takes about 1,000 runs, and no second version was built.
 **Still wrong:** leaves that discard the traffic between VRFs which the topology does not state. An inquiry finds two spines that pick pairs of hosts cheaper than six leaves that each pick three racks.
 `TestLeavesThatDiscardTrafficBetweenVRFsNameNoSpine` is expected to fail.
 
+## Five more, from CI
+
+CI's 320 random runs then had five wrong places. Each came again with this round's rules for placing switched off, and no two share a cause:
+
+| what was on | what was named |
+|---|---|
+| Floor faults on two racks' uplinks into one switch, just after a reroute | The next link up |
+| A total loss beside a cable that routes had left; a flapping cable beside a rebooting switch | A list of the place that was out of use |
+| Only background loss, in a fleet's first 3 s | A list, 20 s later, just after a failover |
+| An uplink lost 0.1%, in a rack of two whose other host was behind a black hole | The remaining host's link |
+
+**One attempt failed.** In the last, the veto first kept the uplinks and then cleared them. The guess was that the unreachable host's traffic did that, so hosts with unanswered visits were made to clear nothing.
+Its unit test passed, but the replay named the same link at the same moment, and the rule was dropped. The log has a better lead: a test had lost probes on the faulty uplink in every round, and doubted only its rivals.
+Nothing checks the search's place against such a test.
+
 ## What this round's changes to the locator did to placing
 
 48 random runs of the fresh seed 21124015 placed 209 of 228 faults in time (91.7%), with no wrong place and 3 faults unreported. The old build finished 47 of the same runs: it placed 206 of their 226, and the new one 207.

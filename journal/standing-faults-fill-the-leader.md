@@ -35,3 +35,6 @@ The original case needs 6 cores. It was run at half of the size, on 3 cores and 
 ## Cost
 
 In simulation, a second fault beside a standing one was tried in 16 ways. With the leader's tests all 16 were named. With the search alone 9 were, against 10 without this change: a floor fault on the standing one's sibling was only listed.
+
+In one timing, `ports/queue-or-fault` gives a wrong list of congestion with this change, and none without. In 15 others it passed 15 times with it, and 14 without.
+The list came from the minute's faint hits, with a score of 27 where 25 is needed, so the change seems only to have moved the weighings.
