@@ -47,8 +47,8 @@ func (s *sender) tellCluster(event Event) {
 // standDown resolves the alerts that are over, and that another member has dealt with. A try may have arrived, so they are not just dropped.
 func (l *ledger) standDown(returned map[string]uint64) {
 	for id, at := range returned {
-		if e := l.Entries[id]; e != nil && e.finding.State == api.Closed && e.finding.Returned == at && e.Attempt != nil && e.Attempt.Change == Firing &&
-			(e.Group == nil || len(e.Group.Open) == 0) {
+		if e := l.Entries[id]; e != nil && e.finding.State == api.Closed && e.finding.Returned == at && e.Attempt != nil && (e.Group == nil || len(e.Group.Open) == 0) {
+			e.Resolving = 0 // one that was resolving already must not fire for a return since
 			l.resolve(e)
 		}
 	}

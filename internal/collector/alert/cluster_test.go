@@ -28,6 +28,26 @@ func TestAMemberThatWasAwayPagesOnlyForWhatNoOtherHasResolved(t *testing.T) {
 	away.expect("back firing, over resolved, open firing, unheard firing, back resolved, unheard resolved")
 }
 
+func TestAMemberThatWasAwayDoesNotPageForAReturnThatIsOver(t *testing.T) {
+	up, away := newRig(t), newRig(t)
+	away.memory, away.receiver.key = up.memory, "away"
+	away.failover()
+	away.expect("")
+	up.receiver.cluster = []*receiver{up.receiver, away.receiver}
+	up.put("a")
+	up.expect("a firing")
+	away.expect("a firing")
+	away.fail = func(Event) error { return errors.New("down") }
+	up.put("a", closed)
+	up.expect("a resolved")
+	away.expect("")
+	up.put("a", backAndOver)
+	up.expect("a firing, a resolved")
+	away.expect("")
+	away.fail = func(Event) error { return nil }
+	away.expect("a resolved")
+}
+
 func TestMembersGiveAReturnTheSameLabelsWheneverTheyReadIt(t *testing.T) {
 	prompt, late := newRig(t), newRig(t)
 	late.memory, late.receiver.key = prompt.memory, "late"
