@@ -117,7 +117,7 @@ func TestCableThatDiesOneWayFirst(t *testing.T) {
 		if pages := len(w.findings(w.pager.paged)); pages > 0 {
 			failure = fmt.Errorf("%d pages for a cable that routes left within seconds", pages)
 		}
-		known.Expect(f.T, "severity", "pages for a cable", failure)
+		known.Expect(f.T, "wrong-severity", "pages for a cable", failure)
 	})
 }
 
