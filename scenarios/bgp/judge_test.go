@@ -118,7 +118,7 @@ func (w *watch) judge(guilty test, mostPages int) {
 	last := map[string]api.Finding{}
 	for _, f := range w.findings() {
 		if last[f.ID] = f; wrong(f) && f.State != api.Withdrawn {
-			w.Errorf("false blame: %s", describe(f))
+			w.Errorf("%s: %s", charge(f, guilty), describe(f))
 		} else {
 			w.Log(describe(f))
 		}
@@ -130,12 +130,25 @@ func (w *watch) judge(guilty test, mostPages int) {
 		}
 		narrowed := f.Link == nil && f.Device == "" && !wrong(final) && slices.ContainsFunc(final.Links(), func(l api.Link) bool { return slices.Contains(f.Suspects, l) })
 		if !narrowed {
-			w.Errorf("false blame, in an earlier version: %s", describe(f))
+			w.Errorf("%s, in an earlier version: %s", charge(f, guilty), describe(f))
 		}
 	}
 	if pages := len(w.findings(w.pager.paged)); pages > mostPages {
 		w.Errorf("%d pages, want %d at most", pages, mostPages)
 	}
+}
+
+// charge says what is wrong with a finding that a step does not accept. A list that has the guilty place is too vague, but no false blame.
+func charge(f api.Finding, guilty test) string {
+	has := func(l api.Link) bool {
+		link, from, to := f, f, f
+		link.Link, link.Suspects, from.Device, to.Device = &l, nil, l.FromDevice, l.ToDevice
+		return guilty(link) || guilty(from) || guilty(to)
+	}
+	if f.Link == nil && f.Device == "" && slices.ContainsFunc(f.Suspects, has) {
+		return "only listed"
+	}
+	return "false blame"
 }
 
 func describe(f api.Finding) string {
