@@ -128,6 +128,7 @@ func eachReroute(t *testing.T, test func(r rig, link string, resilient bool)) {
 }
 
 func TestRerouteNeverBlamesTheSibling(t *testing.T) {
+	long(t)
 	for _, converge := range []time.Duration{30 * ms, 150 * ms, 600 * ms} {
 		t.Run(fmt.Sprint(converge), func(t *testing.T) {
 			eachReroute(t, func(r rig, link string, resilient bool) {
@@ -149,6 +150,7 @@ func TestRerouteNeverBlamesTheSibling(t *testing.T) {
 
 // Every time the link is withdrawn, its last hits are traced through the sibling.
 func TestLossyLinkThatIsRerouted(t *testing.T) {
+	long(t)
 	eachReroute(t, func(r rig, link string, resilient bool) {
 		fault := r.drop(link, 8*sec, 14*sec, 0.01)
 		for i := range time.Duration(6) {

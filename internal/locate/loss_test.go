@@ -30,6 +30,7 @@ func TestFloorFault(t *testing.T) {
 }
 
 func TestAnyRate(t *testing.T) {
+	long(t)
 	for _, rate := range []float64{0.003, 0.05, 0.5, 0.97} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			eachTier(t, on(t, uneven), tiers, func(r rig, link string) {
@@ -201,6 +202,7 @@ func TestLaterFaultIsANewFinding(t *testing.T) {
 }
 
 func TestWholeSwitch(t *testing.T) {
+	long(t)
 	for _, rate := range []float64{floor, 0.02, 1} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			eachTier(t, on(t, uneven), []string{"spine-0-5-1", "agg-0-0-9", "tor-0-1-1"}, func(r rig, name string) {
@@ -280,6 +282,7 @@ func TestDelay(t *testing.T) {
 
 // Busy switches collect hundreds of background hits in a fault's 2 s. Those must not crowd its own out of the trial.
 func TestManyFaultsOnALargeNoisyFabric(t *testing.T) {
+	long(t)
 	t.Parallel()
 	got, err := sim.Campaign{
 		Config: sim.Config{Topology: build(t, clos.Tessaloop()), Background: 1e-5, Seed: 1},

@@ -53,6 +53,13 @@ func parse(t testing.TB, csv string) *topology.Topology {
 	return topo
 }
 
+// long skips a test that takes a minute of CPU, unless LOCATE_SEEDS is set, as in CI. The rest then fit Go's time limit on 2 cores.
+func long(t *testing.T) {
+	if os.Getenv("LOCATE_SEEDS") == "" {
+		t.Skip("needs LOCATE_SEEDS")
+	}
+}
+
 // eachSeed runs test on one fleet, or on as many as LOCATE_SEEDS says.
 func eachSeed(t *testing.T, cfg sim.Config, test func(r rig)) {
 	t.Helper()

@@ -15,6 +15,7 @@ func (r rig) saysUnstable() bool {
 }
 
 func TestTTLInTheHash(t *testing.T) {
+	long(t)
 	for name, spec := range map[string]clos.Spec{"two tiers": twoTiers, "three tiers": narrow} {
 		for _, background := range []float64{0, 6e-6} { // the second turns follow-ups on
 			t.Run(fmt.Sprint(name, "/", background), func(t *testing.T) {
