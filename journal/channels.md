@@ -11,3 +11,5 @@
 **Cost.** About 35 bytes in each tally. Agents up to 0.3 state no channel and are judged as before, so change the port or force a rotation only once they are upgraded.
 
 **Wrong turns.** Having the stale agent take its word back when it returns cannot work: its reports may have been sent, and never change.
+
+**A review of the fix** pointed out that two ranges of ports can overlap. Some trains then arrive, and the rest passed for losses that both hosts vouched for. A packet whose two ports are off by the same amount is now a stray (`TestProbesOfAnOverlappingRangeOfPortsAreStrays`).

@@ -11,3 +11,5 @@
 **Cost.** A flip of a low TTL bit in the first or last probe is missed within a minute of a route change by just that many hops. A first route change that cuts off exactly one probe still passes for one flip: nothing in the train tells them apart.
 
 **Wrong turns.** The first checksum test drew 400 long trains and met no checksum near zero. A probe is its own complement in large part, so a train has only two checksums.
+
+**A review of the fix** pointed out that real queues mark only ECN-capable packets, so the unmarked ones are not as they were sent. Beside a majority of marks, the commonest unmarked value is now normal too.

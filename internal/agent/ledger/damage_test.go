@@ -312,8 +312,9 @@ func TestWhatAHealthyPathDoesIsNoFlip(t *testing.T) {
 				s.resum(p)
 			}
 		},
-		"ids of its own":  func(s shape, p []byte, window, i int) { p[5-s.ip/40*2] = byte(77 + 16*window + i); s.resum(p) },
-		"no UDP checksum": func(s shape, p []byte, _, _ int) { clear(p[s.ip+6:][:2-s.ip/40*2]) },
+		"ECN-capable, and mostly congested": func(s shape, p []byte, _, i int) { s.setTOS(p, s.tos(p)|2|uint8(min(1, i%3))) },
+		"ids of its own":                    func(s shape, p []byte, window, i int) { p[5-s.ip/40*2] = byte(77 + 16*window + i); s.resum(p) },
+		"no UDP checksum":                   func(s shape, p []byte, _, _ int) { clear(p[s.ip+6:][:2-s.ip/40*2]) },
 	} {
 		for _, addrs := range families {
 			r, s := newReceiver(), shapeOf(addrs[0])

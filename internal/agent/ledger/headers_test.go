@@ -35,3 +35,13 @@ func TestAFlipInAMergedHeaderCountsForEveryProbe(t *testing.T) {
 		t.Errorf("%d corrupt, with %v", r.Counters.Corrupt, flips)
 	}
 }
+
+func TestProbesOfAnOverlappingRangeOfPortsAreStrays(t *testing.T) {
+	r := newReceiver()
+	out := r.train(families[0], 0, 8, 64)
+	out.Tuple.SrcPort, out.Tuple.DstPort = out.Tuple.SrcPort+328, out.Tuple.DstPort+328
+	r.read(false, wiretest.Split(out, hops)...)
+	if _, flips := r.verdict(); len(flips) > 0 || r.Counters != (api.Counters{}) {
+		t.Errorf("counters %+v, and %v", r.Counters, flips)
+	}
+}

@@ -63,8 +63,8 @@ func (m *Marks) Take(src netip.Addr, dscp uint8) (flips []api.Flip, probes int) 
 		switch {
 		case marked(k.tos):
 			usual, unmarked = usual|congestionExperienced, k.tos&^congestionExperienced
-		case marked(usual) && k.tos&congestionExperienced == 0:
-			usual &^= congestionExperienced
+		case marked(usual) && (k.tos&congestionExperienced == 0 || m.commonestUnmarked(k)):
+			usual = usual&^congestionExperienced | k.tos&congestionExperienced
 		}
 		if unmarked != sent && k.tos != usual && !m.policed(usual, k) {
 			if changed := MarkFlips(src, usual, k.tos, k.n); len(changed) > 0 {
@@ -74,6 +74,11 @@ func (m *Marks) Take(src netip.Addr, dscp uint8) (flips []api.Flip, probes int) 
 	}
 	m.seen = append(m.seen[:0], normal)
 	return flips, probes
+}
+
+// commonestUnmarked reports whether no other mark that a queue has left alone is on as many probes.
+func (m *Marks) commonestUnmarked(k mark) bool {
+	return !slices.ContainsFunc(m.seen, func(other mark) bool { return other.tos != k.tos && !marked(other.tos) && other.n >= k.n })
 }
 
 // policed reports whether a mark on part of a train is a policer's, or that of a policy that is just being set.

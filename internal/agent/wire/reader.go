@@ -65,6 +65,9 @@ func (r *Reader) Read(b []byte, summed bool, each func(*Arrival)) bool {
 		return false
 	}
 	a, rest := &r.arrival, p.rest[udpSize:]
+	if shift := be.Uint16(p.rest) - a.Tuple.SrcPort; shift != 0 && shift == be.Uint16(p.rest[2:])-a.Tuple.DstPort {
+		return false // its sender has another first port, and only those of its packets arrive where the two ranges overlap
+	}
 	size := int(a.Header.Size)
 	a.TTL, a.TOS, a.policers = p.ttl, p.tos, &r.policers
 	datagrams := r.datagrams(rest, summed)
