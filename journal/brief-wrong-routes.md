@@ -11,3 +11,5 @@
 **Cost.** Readings may take a tenth of the time while routes to peers keep changing, where they took a hundredth.
 
 **Wrong turns.** Vouching for nothing after any such change would blind every host with routing on it just when a switch fails. So only a second change of the same prefix, over 20 ms later, does.
+
+**A review of the fix** pointed out that all rules counted as one, and all tables too, so those that come with each container blinded the host. Only the same rule, or the same prefix in one table, now counts as changing again (`TestOnlyARuleThatCameAndWentIsAFlap`).

@@ -28,10 +28,11 @@ type changes struct {
 	unseen   bool
 }
 
-// routeKey is a prefix or a next hop object. The zero value stands for the rules.
+// routeKey is a prefix in one table, a next hop object or a rule.
 type routeKey struct {
-	to     netip.Prefix
-	object uint32
+	to            netip.Prefix
+	table, object uint32
+	rule          string // as announced, which is the same when it comes and when it goes
 }
 
 func watchChanges(reader *rtnl) (*changes, error) {
@@ -80,13 +81,13 @@ func (c *changes) take(m *syscall.NetlinkMessage) bool {
 		if !c.routes.note(&r) {
 			return false
 		}
-		c.reroute(routeKey{to: r.to})
+		c.reroute(routeKey{to: r.to, table: r.table})
 	case unix.RTM_NEWNEXTHOP, unix.RTM_DELNEXTHOP:
 		r := parseNextHop(m.Data)
 		c.routes.note(&r)
 		c.reroute(routeKey{object: r.object})
 	case unix.RTM_NEWRULE, unix.RTM_DELRULE:
-		c.reroute(routeKey{})
+		c.reroute(routeKey{rule: string(m.Data)})
 	}
 	return true
 }

@@ -13,7 +13,7 @@ type route struct {
 	to             netip.Prefix
 	kind, protocol uint8
 	hops           []hop // the kernel may leave out those of an object
-	object         uint32
+	table, object  uint32
 }
 
 // parseRoute reads the body of an RTM_NEWROUTE or RTM_DELROUTE. It has no prefix unless it is for IPv4 or IPv6.
@@ -36,6 +36,8 @@ func parseRoute(body []byte) (r route) {
 			to, _ = netip.AddrFromSlice(a.Value)
 		case unix.RTA_OIF:
 			single.index = int(binary.NativeEndian.Uint32(a.Value))
+		case unix.RTA_TABLE:
+			r.table = binary.NativeEndian.Uint32(a.Value)
 		case nextHopID:
 			r.object = binary.NativeEndian.Uint32(a.Value)
 		case unix.RTA_MULTIPATH:

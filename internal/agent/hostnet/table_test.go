@@ -67,3 +67,15 @@ func TestARouteWithOnlyANextHopObject(t *testing.T) {
 		t.Errorf("wrong: %v; gateway: %q", r.Wrong, r.Gateway)
 	}
 }
+
+func TestOnlyARuleThatCameAndWentIsAFlap(t *testing.T) {
+	isolate(t)
+	sh(t, oneNIC)
+	_, read := probing(t)
+	sh(t, "for i in 7 8; do ip rule add from 10.0.0.$i table $i; ip route add default via 198.18.0.1 table $i; sleep 0.1; done")
+	if read().Flapped {
+		t.Error("rules and tables for two containers leave it unsure")
+	}
+	sh(t, "ip rule add to 198.19.0.0/16 blackhole; sleep 0.5; ip rule del to 198.19.0.0/16 blackhole")
+	eventually(t, "the flap", func() bool { return read().Flapped })
+}
