@@ -9,3 +9,5 @@
 **Test.** `TestCountsAreConservedFromTheLedgerToTheFinding` and `TestGarbledJumboFramesLeaveTheFolderSmall` bound the bytes. The same fault now leaves 2.2 MB, and all 1,031,534 flips arrive.
 
 **Cost.** Fewer garbled trains keep their path. An older agent refuses a spool that holds a compressed record, until this version has delivered it.
+
+**A review of the fix** pointed out that a delivered record stayed in the log for a while, and so kept an older agent out. It now goes at once (`TestACompressedRecordGoesOnceItIsDelivered`).

@@ -38,3 +38,12 @@ func TestGarbledJumboFramesLeaveTheFolderSmall(t *testing.T) {
 		t.Errorf("%d flips are missing, and the log reached %d bytes", flips, largest)
 	}
 }
+
+func TestACompressedRecordGoesOnceItIsDelivered(t *testing.T) {
+	s := must.Get(Open(t.TempDir()))
+	defer s.Close()
+	s.Add(report(time.Second, 700))
+	if size := sizeOf(s.sealed); size < deflateFrom || len(drain(s)) == 0 || s.disk.size > 0 {
+		t.Errorf("%d bytes remain of %d", s.disk.size, size)
+	}
+}

@@ -73,6 +73,8 @@ func (s *Spool) merge() {
 // remove drops sealed reports, and gives their room in the log back from time to time.
 func (s *Spool) remove(ids []api.ReportID) {
 	gone := setOf(ids)
+	// An older version cannot open a log with a compressed record, so that goes at once.
+	compressed := slices.ContainsFunc(s.sealed, func(e entry) bool { return gone[e.id] && len(e.data) >= deflateFrom })
 	s.sealed = slices.DeleteFunc(s.sealed, func(e entry) bool { return gone[e.id] })
 	live := sizeOf(s.sealed) + sizeOf(s.held)
 	var err error
@@ -81,7 +83,7 @@ func (s *Spool) remove(ids []api.ReportID) {
 		if live == 0 {
 			s.disk.dropStale()
 		}
-	case s.disk.size <= 2*live+slack:
+	case s.disk.size <= 2*live+slack && !compressed:
 		err = s.disk.append(idRecord(kindAcked, ids), false)
 	case live == 0:
 		err = s.disk.clear()
