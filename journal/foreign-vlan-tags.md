@@ -9,3 +9,5 @@
 **Test.** `TestAFrameOfAnotherVLANDoesNotArrive`.
 
 **Cost.** A host with a VLAN-aware bridge, an ingress filter or over 128 VLANs takes any tag, as before. It may take tags off, and a wrong guess there would page a healthy cable.
+
+**A review of the fix** pointed out that the tag of a VLAN on another of the host's NICs still passes. That is not fixed.

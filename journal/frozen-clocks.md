@@ -9,3 +9,5 @@
 **Test.** `TestAHostThatStoodStillWithItsClockBlamesNoLink`, `TestTheEndOfADelayIsNoStandstill`. No real virtual machine was paused.
 
 **Cost.** A comparison for each arrival. It needs two peers, and a standstill of over 60 ms. One peer whose last train had been over 10 ms late refutes a true one.
+
+**A review of the fix** pointed out that a delay can end by dropping its queue. Each stream now remembers how much delay it has come to take as normal, and a jump of no more than that is none (`TestADelayThatEndsByDroppingItsQueueIsNoStandstill`).

@@ -72,3 +72,46 @@ func TestAWordAheadOfTheCountersStandsOnlyIfItsSenderLives(t *testing.T) {
 		}
 	}
 }
+
+func TestASenderThatStopsStaysToBeAskedAgain(t *testing.T) {
+	t.Parallel()
+	n := newNet(4, 4)
+	nd, lost := n.nodes[0], 0
+	nd.counters = func(c *Check) { c.Age = time.Second }
+	n.run(3 * time.Second)
+	n.cut(func(from, _ int, out *wire.Outgoing) bool {
+		drop := from == 0 && isProbe(out) && n.random.IntN(100) == 0
+		if drop {
+			lost++
+		}
+		return drop
+	})
+	n.run(time.Second)
+	n.fate = nil
+	nd.assign(0, nd.plan.Keys...)
+	for n.run(200 * time.Millisecond); !nd.Settled(); {
+		n.run(tick)
+	}
+	nd.paused = true
+	n.run(12 * time.Second)
+	if _, harmed := n.hits(api.Loss); harmed != lost {
+		t.Errorf("%d of %d losses are reported", harmed, lost)
+	}
+}
+
+func TestADelayThatEndsByDroppingItsQueueIsNoStandstill(t *testing.T) {
+	t.Parallel()
+	n := newNet(5, 5)
+	n.fate = func(_, to int, _ *wire.Outgoing, _ []byte) []time.Duration {
+		if to == 0 {
+			return []time.Duration{400 * time.Millisecond}
+		}
+		return onTime
+	}
+	n.run(6 * time.Second)
+	n.fate, n.nodes[0].inbox = nil, nil
+	n.run(5 * time.Second)
+	if hits, _ := n.hits(api.Loss); len(n.nodes[0].causes()) > 0 || len(hits) == 0 {
+		t.Errorf("causes %v, and %d hits", n.nodes[0].causes(), len(hits))
+	}
+}

@@ -37,7 +37,7 @@ func (e *Engine) giveWord(w *sender.Window, h *wire.Header) {
 	}
 	c.want(w.Sent)
 	h.SetHold(c.wait() + 4*e.plan.Tick)
-	e.word.until = max(e.word.until, w.Sent.Add(h.Hold()+2*e.sender.AckWait()))
+	e.word.until = max(e.word.until, w.Sent.Add(max(h.Hold(), ledger.Grace)+2*e.sender.AckWait()))
 	if e.word.given == nil {
 		e.word.given = map[ledger.Stream]promise{}
 	}

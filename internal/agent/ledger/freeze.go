@@ -11,7 +11,7 @@ import (
 
 // freeze is a moment at which the host may have stood still together with its clock, as a virtual machine can.
 // Then every peer's stamps jump ahead by as much, and the trains of that time are gone.
-// They jump too when a delay on the host's own link ends, but then those trains still come.
+// They jump too when a delay on the host's own link ends, but then those trains still come, or the delay was seen to begin.
 type freeze struct {
 	at     api.Instant // or 0
 	lasted time.Duration
@@ -34,7 +34,7 @@ func (l *Ledger) watchFreeze(s *stream, sent uint32, at api.Instant, skips bool)
 	}
 	doubt := jitter + time.Duration(drift*float64(at.Sub(s.best.at)))
 	switch {
-	case f.at == 0 && ahead >= least+doubt:
+	case f.at == 0 && ahead-s.behind >= least+doubt:
 		*f = freeze{at: at, lasted: ahead}
 	case f.at == 0, s.best.at >= f.at && ahead > -f.lasted/2: // the stream has had its jump
 		return

@@ -27,13 +27,14 @@ func (s Stream) header(kind wire.Kind, window uint32) wire.Header {
 
 // stream is where a Stream has got to. Windows and positions wrap.
 type stream struct {
-	id    Stream
-	chain *stream // the next with the same incarnation
-	next  uint32  // the first window not yet heard of
-	start uint32  // its position
-	heard api.Instant
-	best  anchor        // the quickest recent arrival
-	tally *tally.Series // nil for a pinned stream
+	id     Stream
+	chain  *stream // the next with the same incarnation
+	next   uint32  // the first window not yet heard of
+	start  uint32  // its position
+	heard  api.Instant
+	best   anchor        // the quickest recent arrival
+	behind time.Duration // the delay that has lasted so long that best has it too
+	tally  *tally.Series // nil for a pinned stream
 
 	// Windows from leftFrom up to leftEnd are known to have left their sender whole.
 	leftFrom, leftEnd uint32
@@ -71,6 +72,9 @@ func (s *stream) clock(sent uint32, at, mistimed api.Instant) (time.Duration, bo
 	due := s.best.due(sent)
 	stale := s.best.at <= mistimed || due.Sub(s.best.at) > time.Second || at.Sub(s.best.at) > 2*Grace
 	if stale || at < due {
+		if lag := at.Sub(due); s.best.at != 0 && (lag >= Slow || lag < 0) {
+			s.behind = max(s.behind+lag, 0)
+		}
 		s.best = anchor{at, sent}
 		return 0, !stale
 	}
