@@ -13,3 +13,5 @@
 **Wrong turns.** Having the stale agent take its word back when it returns cannot work: its reports may have been sent, and never change.
 
 **A review of the fix** pointed out that two ranges of ports can overlap. Some trains then arrive, and the rest passed for losses that both hosts vouched for. A packet whose two ports are off by the same amount is now a stray (`TestProbesOfAnOverlappingRangeOfPortsAreStrays`).
+
+It also found that an agent which went back to 0.3 kept its last channels for ever, so no visit to it counted as lost (`TestAnAgentThatStopsStatingChannelsIsTakenToAgree`).
