@@ -135,7 +135,8 @@ func (s *session) takeCensus(q question) (*census, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if !c.enough() && !c.newest().blank() { // found says what a new group lacks
+	founding := q.Fence == 0 && c.newest().blank() // found says what that lacks
+	if !c.enough() && !founding {
 		if !s.trusting {
 			return nil, c.shortfall()
 		}

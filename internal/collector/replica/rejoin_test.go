@@ -1,19 +1,24 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"dropsight/internal/api"
 	"dropsight/internal/clock"
 )
 
@@ -322,4 +327,26 @@ func TestAPeerThatWasRemovedHoldsUpNoStart(t *testing.T) {
 		g.start(g.nodes, down...)
 		g.write(1)
 	}
+}
+
+func TestABlankNodeThatLosesTouchInMidCensusStartsOver(t *testing.T) {
+	t.Parallel()
+	g := running(t, 5)
+	blank := g.nodes[3]
+	g.stop(blank, g.nodes[4])
+	g.write(1)
+	g.wipe(blank)
+	var dropped atomic.Int32
+	g.intercept(func(_ *testNode, _ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != pathStanding {
+			return
+		}
+		var q question
+		body, _ := io.ReadAll(r.Body)
+		if r.Body = io.NopCloser(bytes.NewReader(body)); api.Unmarshal(body, &q) == nil && q.Fence > 0 && dropped.Add(1) <= 3 {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	g.start(g.nodes, blank)
+	g.converge(blank)
 }
