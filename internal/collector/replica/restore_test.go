@@ -2,8 +2,11 @@ package replica
 
 import (
 	"bytes"
+	"net/http"
+	"sync/atomic"
 	"testing"
-	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"dropsight/internal/collector/store/kv"
 )
@@ -62,14 +65,26 @@ func TestBlankNodesJoinOnlyTheGroupOfTheirPeers(t *testing.T) {
 	t.Parallel()
 	g, first, second := restoredTwice(t)
 	// The restored node answers the census, and loses every election.
-	g.mute(second[2])
-	g.start(first, first[0])
-	g.start(second, second...)
-	for began := time.Now(); time.Since(began) < 4*electionTicks*tick; time.Sleep(tick) {
-		if g.leading() == first[0] {
-			t.Fatal("the node that was left over leads")
+	var requests atomic.Int32
+	g.intercept(func(_ *testNode, _ http.ResponseWriter, r *http.Request) {
+		for _, m := range messagesOf(r) {
+			if m.GetFrom() == idOf(second[2].address) {
+				panic(http.ErrAbortHandler)
+			} else if m.GetType() == raftpb.MsgPreVote {
+				requests.Add(1)
+			}
 		}
-	}
+	})
+	stray := g.config(first[0], first)
+	stray.TrustDisk = true // as if it had run throughout
+	g.launch(first[0], stray)
+	g.start(second, second...)
+	g.eventually("the node that was left over keeps asking for votes", func() bool {
+		if leader, _ := first[0].node.Load().Leader(); leader != "" {
+			t.Fatal("it leads")
+		}
+		return requests.Load() >= 10
+	})
 	g.mute(nil)
 	g.write(1)
 	g.converge(second...)
