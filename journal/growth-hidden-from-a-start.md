@@ -8,12 +8,13 @@ The [census](rejoin.md) took the newest members among its answers for the true o
 
 ## Fix
 A change of members is a write like any other, so the same count says whether one can be hidden: each quorum of the known voters must have a member that answers and remembers.
-The number of disks that may be old is that of the largest group that anyone's `--peers` allows. If a change can be hidden, or a log holds one that is not yet applied, the node waits for every configured peer.
+The number of disks that may be old is that of the largest group that `--peers` allows. If a change can be hidden, or a log holds one that is not yet applied, the node waits for every configured peer.
 That replaced the special case for a disk that says that it stands alone.
 
 | Option | Why not |
 |---|---|
 | Always wait for every configured peer | After "remove the dead node", no node could restart until its flags were edited; nor could a node be added before the next one runs |
+| Count every answering node's `--peers` | The first version did. An independent review saw a group stay down for two removed nodes that running ones still listed. Only those of blank nodes, which have just started, count now |
 | Skip peers that are known to have been removed | They may have been added again, in the entries that were lost |
 
 ## Test

@@ -350,3 +350,12 @@ func TestABlankNodeThatLosesTouchInMidCensusStartsOver(t *testing.T) {
 	g.start(g.nodes, blank)
 	g.converge(blank)
 }
+
+func TestRemovedNodesInTheOthersPeersHoldUpNoStart(t *testing.T) {
+	three := members{Voters: modelNames[:3]}
+	running := standing{Meta: meta{Group: "g", Applied: position{1, 1}, Members: three}, Peers: modelNames} // 0.2.0 is never a witness
+	own := standing{Meta: running.Meta, Peers: three.Voters}
+	if c := (&census{self: "a", own: own, answers: map[string]standing{"b": running, "c": running}}); !c.enough() {
+		t.Errorf("it waits for %v", c.unheard())
+	}
+}
