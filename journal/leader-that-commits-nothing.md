@@ -9,6 +9,7 @@ A timeout on commits would not do: on the documented links one entry may [take 3
 It steps down after 4 s in which no majority got nearer. Bytes of a request that broke off are taken back, so a transfer that keeps starting over does not count. The sender cannot measure this itself, as its socket takes megabytes at once.
 
 A handover cannot work here, since the successor must first catch up. And the old leader has the longest log, and its votes are small, so it would win again. It therefore stands in no election for 2 s.
+It first named the voter that had saved the most as its successor. An independent review saw that two nodes on one side of the hole would then name each other for ever, so it names one that lacks the entries.
 
 ## A hung disk beside middling ones
 A leader gave way only to a node whose writes took under about 0.11 s. Beside disks of 0.13 s it stayed, however long its own hung. It now also gives way to one with under half its delay.

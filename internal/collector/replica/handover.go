@@ -56,7 +56,7 @@ func (l *Leadership) watchDisk() {
 			if a, answered := answers[address]; answered && a.relieves(own) {
 				s.cfg.Log.Warn("handing over, because this node's disk is slow", "to", address)
 				if err := l.HandOver(l.ctx, address); err != nil && !errors.Is(err, ErrRefused) {
-					s.post(l.standDown) // the follower's disk is too slow to catch up in the time that Raft allows
+					s.post(func() { l.standDown(anyVoter) }) // the follower's disk is too slow to catch up in the time that Raft allows
 				}
 				break
 			}

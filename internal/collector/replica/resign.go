@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -20,6 +21,8 @@ const (
 	stallPoll  = 250 * time.Millisecond
 	// abstainFor is how long it then leaves elections to the others. With the longest log, it would win them.
 	abstainFor = 2 * time.Second
+	// anyVoter is an index that every voter lacks.
+	anyVoter = math.MaxUint64
 )
 
 // contact is what a leader last heard from a node.
@@ -46,12 +49,13 @@ func (l *Leadership) checkContact() {
 		}
 	}
 	if heard <= len(voters)/2 || l.s.raft.BasicStatus().RaftState != raft.StateLeader {
-		l.resign()
+		l.resign(anyVoter)
 	}
 }
 
-// resign ends the term, and tells the voter that has saved the most to stand at once. It runs in the loop.
-func (l *Leadership) resign() {
+// resign ends the term. Of the voters that lack the entry at index, it tells the one that has saved the most to stand at once.
+// It runs in the loop.
+func (l *Leadership) resign(index uint64) {
 	s := l.s
 	if s.endLeadership(); s.raft.BasicStatus().RaftState == raft.StateLeader {
 		s.adoptTerm(l.term + 1)
@@ -59,7 +63,7 @@ func (l *Leadership) resign() {
 	var successor uint64
 	var best contact
 	for _, id := range idsOf(without(s.applied.get().Members.Voters, s.cfg.Address)) {
-		if c := l.contacts[id]; c.saved > best.saved || c.saved == best.saved && c.tick > best.tick {
+		if c := l.contacts[id]; c.saved < index && (c.saved > best.saved || c.saved == best.saved && c.tick > best.tick) {
 			successor, best = id, c
 		}
 	}
@@ -67,10 +71,10 @@ func (l *Leadership) resign() {
 }
 
 // standDown resigns, unless the term has ended, and leaves the next election to the others. It runs in the loop.
-func (l *Leadership) standDown() {
+func (l *Leadership) standDown(index uint64) {
 	if l.s.leadership == l {
 		l.s.abstaining = time.Now().Add(abstainFor)
-		l.resign()
+		l.resign(index)
 	}
 }
 
@@ -134,7 +138,7 @@ func (l *Leadership) watchCommits() {
 		s.post(func() {
 			if s.leadership == l && s.raft.BasicStatus().GetCommit() == stalled {
 				s.cfg.Log.Warn("stepping down, because no majority saves this node's entries; check the path to the others, its MTU, and their disks")
-				l.standDown()
+				l.standDown(stalled + 1) // those that have more are on this node's side of the fault
 			}
 		})
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,20 +27,32 @@ func messagesOf(r *http.Request) []*raftpb.Message {
 	return envelope.Responses
 }
 
-// As behind an MTU black hole, only its small requests get through.
+// As behind an MTU black hole, only small requests get from the leader's site, which holds a minority, to the other.
 func TestALeaderWhoseEntriesAreLostStepsDown(t *testing.T) {
 	t.Parallel()
-	g := running(t, 3)
-	old := g.leader()
-	g.intercept(func(_ *testNode, _ http.ResponseWriter, r *http.Request) {
-		if r.Header.Get(fromHeader) == old.address && r.ContentLength > 1400 {
-			panic(http.ErrAbortHandler)
-		}
-	})
-	term := old.leadership.Load()
-	go func() { _, _ = term.Commit(t.Context(), bytes.Repeat([]byte("k"), 2000)) }()
-	g.eventually("another leads", func() bool { n := g.leading(); return n != nil && n != old })
-	g.write(1)
+	for _, size := range []int{3, 5} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			t.Parallel()
+			g := running(t, size)
+			old := g.leader()
+			site := idsOf([]string{old.address, g.others(old)[0].address})[:size/2]
+			near := func(address string) bool { return slices.Contains(site, idOf(address)) }
+			g.intercept(func(to *testNode, _ http.ResponseWriter, r *http.Request) {
+				if near(r.Header.Get(fromHeader)) && !near(to.address) && r.ContentLength > 1400 {
+					panic(http.ErrAbortHandler)
+				}
+			})
+			term := old.leadership.Load()
+			go func() { _, _ = term.Commit(t.Context(), bytes.Repeat([]byte("k"), 2000)) }()
+			g.eventually("a node of the other site leads", func() bool {
+				return slices.ContainsFunc(g.nodes, func(n *testNode) bool {
+					l := n.leadership.Load()
+					return !near(n.address) && l != nil && l.ctx.Err() == nil
+				})
+			})
+			g.write(1)
+		})
+	}
 }
 
 func TestALeaderThatCannotBeCalledNamesASuccessor(t *testing.T) {
