@@ -27,4 +27,4 @@ A token on the node's own disk was the first idea. It adds nothing: a copy of th
 The tests are in `will_test.go`. The exhaustive search does not model wills; `lab history` meets them in its `stop` faults.
 
 ## Cost
-A stop takes two more requests, and 0.3 s longer beside a node that is silent. If the holder restarts too, the node waits as before.
+A stop takes two more requests, 0.3 s longer beside a node that is silent, and 1.8 s if it is cut off. The first version gave up after 0.3 s, which one lost packet on the documented links exceeds. If the holder restarts too, the node waits as before.

@@ -8,8 +8,9 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"dropsight/internal/api"
 )
@@ -21,8 +22,8 @@ import (
 // A holder that restarts forgets it.
 const (
 	pathWill = PathPrefix + "will"
-	// willTimeout bounds each of the two requests that leave a will, and so what a silent node adds to a stop.
-	willTimeout = 300 * time.Millisecond
+	// A node that stops waits willHaste for all the others, and up to willTimeout for each step that its will needs.
+	willHaste, willTimeout = 300 * time.Millisecond, 1500 * time.Millisecond
 )
 
 type will struct {
@@ -50,33 +51,59 @@ func (s *session) leaveWill() {
 	w := will{Session: s.id, Promise: *s.promise, Applied: m.Applied.Index}
 	w.Promise.extend(s.raft.BasicStatus().GetTerm(), s.log.last()) // nothing is confirmed before it is saved
 
-	// No start is sure without one of so many, and no change of members either. The leader is the likeliest to stay up.
+	// No start is sure without one of so many, and no change of members either.
 	others := without(m.Members.Voters, s.cfg.Address)
 	holders := (len(others) + 1) / 2
-	asking, cancel := context.WithTimeout(context.Background(), willTimeout)
+	var tickets map[string]string
+	for _, patience := range []time.Duration{willHaste, willTimeout} {
+		if w.Holders, tickets = s.findHolders(others, patience); len(w.Holders) >= holders {
+			break
+		}
+	}
+	err := errors.New("too few of them answer")
+	if len(w.Holders) >= holders {
+		w.Holders = w.Holders[:holders]
+		err = s.deposit(w, tickets)
+	}
+	if err != nil {
+		s.cfg.Log.Info("left no word with the other nodes, so the next start waits as after a crash", "because", err)
+	}
+}
+
+// findHolders returns the nodes that would keep a will, and their tickets. The leader is first, as the likeliest to stay up.
+func (s *session) findHolders(others []string, patience time.Duration) (holders []string, tickets map[string]string) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	answers, _ := s.askEach(asking, others, question{})
+	answers, _ := s.askEach(ctx, others, question{})
+	tickets, leader := map[string]string{}, s.leader.Load()
 	for _, address := range others {
-		if leader := s.leader.Load(); answers[address].Ticket != "" && leader != nil && *leader == address {
-			w.Holders = slices.Insert(w.Holders, 0, address)
-		} else if answers[address].Ticket != "" {
-			w.Holders = append(w.Holders, address)
+		if tickets[address] = answers[address].Ticket; tickets[address] == "" {
+			continue
+		}
+		if leader != nil && *leader == address {
+			holders = slices.Insert(holders, 0, address)
+		} else {
+			holders = append(holders, address)
 		}
 	}
-	if len(w.Holders) < holders {
-		return
-	}
-	w.Holders = w.Holders[:holders]
-	telling, cancel := context.WithTimeout(context.Background(), willTimeout)
+	return holders, tickets
+}
+
+func (s *session) deposit(w will, tickets map[string]string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), willTimeout)
 	defer cancel()
-	var wg sync.WaitGroup
+	var telling errgroup.Group
 	for _, address := range w.Holders {
-		w.Ticket = answers[address].Ticket
-		if body, err := api.Marshal(w); err == nil {
-			wg.Go(func() { _, _ = s.request(telling, s.calling, address, pathWill, bytes.NewReader(body)) }) // the next start then does without
-		}
+		w.Ticket = tickets[address]
+		body, err := api.Marshal(w)
+		telling.Go(func() error {
+			if err == nil {
+				_, err = s.request(ctx, s.calling, address, pathWill, bytes.NewReader(body))
+			}
+			return err
+		})
 	}
-	wg.Wait()
+	return telling.Wait()
 }
 
 func (s *session) serveWill(w http.ResponseWriter, r *http.Request) error {

@@ -38,6 +38,21 @@ func TestANodeRestartsWhileAsManyAsTheGroupSurvivesAreDown(t *testing.T) {
 	}
 }
 
+func TestAWillCrossesASlowLink(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	n := g.nodes[1]
+	g.stop(g.nodes[0])
+	g.intercept(func(_ *testNode, _ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == pathStanding || r.URL.Path == pathWill {
+			time.Sleep(willHaste + 5*tick)
+		}
+	})
+	g.retire(n)
+	g.start(g.nodes, n)
+	g.write(1)
+}
+
 func TestACrashedNodeRestartsWhileAnotherIsDown(t *testing.T) {
 	t.Parallel()
 	g := running(t, 3)
