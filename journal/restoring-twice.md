@@ -16,5 +16,7 @@ The tests are in `restore_test.go`. A node that is restored while the new group 
 
 ## Revisions
 The first run of `lab history --operations` found revisions used twice. After a restore they went on from a billion above the backup's, or from the timeline's milliseconds if that was more.
-For a backup of a group that had itself been restored, the billion won for eleven days, so two restores began at one number. From format 5 they go on from the timeline's microseconds,
-which stay below 2^53 for two centuries. `TestRevisionsRiseWhicheverBackupIsRestored` covers it. A backup in an older format keeps the old rule, since older replicas may apply it.
+For a backup of a group that had itself been restored, the billion won for eleven days, so two restores began at one number. From format 5 they go on from the milliseconds alone, unless they are already ahead of those.
+`TestRevisionsRiseWhicheverBackupIsRestored` covers it. A backup in an older format may get the old rule, since older replicas may apply it.
+
+The first fix took microseconds. An independent review saw that an older backup would then get either rule, by a race with the rise of the format, and revisions could fall a thousandfold.

@@ -45,11 +45,13 @@ func MarkRestored(tx *kv.Tx) (time.Time, error) {
 	return gaps[len(gaps)-1].From, errors.Join(err, gapsErr, noteErr, t.write(tx))
 }
 
-// revisionAfterRestore returns where revisions go on from. Findings change far less often than once a microsecond,
+// revisionAfterRestore returns where revisions go on from. Findings change less often than once a millisecond,
 // so the timeline's count of those is above all that any earlier group gave out, whichever backup that began with.
 func revisionAfterRestore(revision uint64, now api.Instant, format int) uint64 {
-	if format < 5 { // as older replicas do
-		return max(revision+1e9, uint64(now/1000))
+	const gap = 1e9 // more changes than a group makes between a backup and its loss
+	milliseconds := uint64(now / 1000)
+	if format < 5 || revision > milliseconds { // older replicas add the gap, and may have left revisions ahead of the timeline
+		return max(revision+gap, milliseconds)
 	}
-	return max(revision, uint64(now))
+	return milliseconds
 }
