@@ -11,6 +11,8 @@ While Raft probes a follower it repeats its entries at every heartbeat, so a rep
 
 The load is now confirmed after 50 s, and the follower catches up in 80 s. `TestAnEntryMayOutlastTheServersLimitsAndTheLeadersPatience` covers the limit.
 
+An independent review found the same 20 s on a topology that a follower passes on or offers. The server now allows 2 minutes for those, as the command does; an offer is given up after one.
+
 ## What is left
 Reports wait behind a large entry, as the log has one order.
 

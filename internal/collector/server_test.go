@@ -159,3 +159,29 @@ func TestAStalledBackupDoesNotGrowTheStore(t *testing.T) {
 		t.Errorf("the store grew from %d to %d MiB", before>>20, after>>20)
 	}
 }
+
+func TestATopologyMayTakeLongerToArriveThanOtherRequests(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, twoHosts)
+	conn, err := tls.Dial("tcp", c.nodes[0].Address, c.credentials(creds.Operator).ClientTLS())
+	c.must(err)
+	defer conn.Close()
+	replies := bufio.NewReader(conn)
+	for _, part := range []struct {
+		text  string
+		after time.Duration
+		want  int
+	}{
+		{fmt.Sprintf("PUT /v1/topology HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", len(twoHosts)), 0, http.StatusContinue},
+		{twoHosts, bodyTimeout + time.Second, http.StatusOK},
+	} {
+		time.Sleep(part.after)
+		_, err := conn.Write([]byte(part.text))
+		c.must(err)
+		reply, err := http.ReadResponse(replies, nil)
+		c.must(err)
+		if reply.Body.Close(); reply.StatusCode != part.want {
+			t.Fatal(reply.Status)
+		}
+	}
+}
