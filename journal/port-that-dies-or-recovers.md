@@ -8,4 +8,4 @@
 
 The first attempt showed the right rate for some seconds, and then 100% again: the outage is remembered for 70 s, and set its rate whenever its old hits were weighed. Neither it nor an older verdict now replaces the later rate.
 
-**Test.** `TestAPortThatDiesOrRecoversInPartKeepsItsFindingAndShowsItsLatestLoss`. **Cost:** the finding has one `loss_rate`, the latest; its timeline shows both spells.
+**Test.** `TestAPortThatDiesOrRecoversInPartKeepsItsFindingAndShowsItsLatestLoss`, in simulation. The case on routers was not run again. **Cost:** the finding has one `loss_rate`, the latest; its timeline shows both spells.

@@ -11,7 +11,7 @@
 The last two were found by reading the log of one run of six reboots, in which each paged once. The third was reported as a page for cables, and was a wrong place.
 
 **Tests.** `TestPartialLossIsNoMoreOfASwitchsReboot`, `TestALinkIntoASwitchThatWentDownDoesNotPage` and `TestARebootedSwitchIsNotNamedAgainOnAVerdictWithRivals`.
-The first case passed in 5 of 5 virtual timings, against 2 of 4, and its script paged after 5.7 s.
+The first case passed in 5 of 5 virtual timings, against 2 of 4, and its script paged after 5.7 s. The reboots under BGP were not run again after the fix.
 
 **Cost.** A switch that reboots and is then lossy has two findings: a warning and a page.
 
