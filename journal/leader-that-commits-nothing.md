@@ -16,6 +16,9 @@ A leader gave way only to a node whose writes took under about 0.11 s. Beside di
 
 That passed the case, but its unit test failed once, with followers at half a second a write. Raft drops a handover after 350 ms, and so slow a follower had not caught up by then. A leader whose handover fails now steps down as above.
 
+The lead then moved in all 9 runs of the case, but in 4 the fault that it plays across the handover ended as a list of five links, the right one among them. That is a second bug, and still open.
+A plain stop of the leader 0.3 or 0.6 s into a fault of 30 hits shows it too, on 0.3.0 in 2 of 2 runs and now in 1 of 2; from 0.9 s on, in none of 6. Its cause was not found. CPU load was the first guess, and the handover the second.
+
 ## One that cannot be called
 Its heartbeats still arrived, so the followers' timeout began only once it had given up: 0.8 to 1.2 s in all. A leader now gives up after 450 ms at most, and tells the voter that has saved the most to stand at once.
 Nine failovers took 0.38 to 0.45 s.
