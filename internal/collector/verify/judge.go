@@ -104,7 +104,7 @@ func (t *test) judge(d *direction) api.LinkTest {
 // missesHarmed reports whether five-tuples that were harmed before may still cross a suspected link, and none of them is in the evidence.
 func (e *evidence) missesHarmed(d *direction) bool {
 	crosses := func(f *flow) bool { return f.harmed && f.aim == d && e.chance(f.trace.Route, d.link) > 0 }
-	return e.Suspected[d.link] && slices.ContainsFunc(e.flows, crosses) && !slices.ContainsFunc(e.across, crosses)
+	return e.Suspected[d.link] && (d.victimsAway || slices.ContainsFunc(e.flows, crosses)) && !slices.ContainsFunc(e.across, crosses)
 }
 
 // leaveOutDoubtful drops flows that could make the link look better or worse than it is.

@@ -52,8 +52,10 @@ func TestALinkThatHarmsOneListedPairIsNotClean(t *testing.T) {
 			}
 		}
 		f.open = []api.Finding{{Kind: api.Loss, Suspects: []api.Link{f.API(link), f.API(f.link("h0-0-1>tor0-0"))}}}
-		if v := f.verify(link); v.Outcome == api.Clean {
-			t.Errorf("seed %d: %s", seed, v.Summary)
+		for _, f.paused = range []string{"", "h0-1-2"} {
+			if v := f.verify(link); v.Outcome == api.Clean {
+				t.Errorf("seed %d, with %q paused: %s", seed, f.paused, v.Summary)
+			}
 		}
 	}
 }

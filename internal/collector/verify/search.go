@@ -135,6 +135,8 @@ func (t *test) tryAgain(d *direction, harmed []api.Tuple) {
 		}
 		if f := t.add(d, tuple); f != nil {
 			f.harmed, added = true, added+1
+		} else if trace, ok := t.fabric.Trace(tuple, nil); ok && !t.tried[tuple] && t.fabric.Network(tuple.Src) == t.network && t.Ports.Has(tuple) {
+			d.victimsAway = d.victimsAway || t.chance(trace.Route, d.link) > 0
 		}
 	}
 }

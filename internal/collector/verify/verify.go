@@ -127,8 +127,9 @@ type direction struct {
 	link     topology.LinkID
 	from, to []route.EndID
 	// expected is how many of the five-tuples that were traced should have crossed it, under even ECMP.
-	expected float64
-	repeats  int // traces that went the same side of it as an earlier one
+	expected    float64
+	victimsAway bool // a five-tuple that was harmed may cross it, but its hosts cannot take part
+	repeats     int  // traces that went the same side of it as an earlier one
 }
 
 // flow is one five-tuple.

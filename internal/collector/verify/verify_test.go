@@ -38,6 +38,7 @@ type fabric struct {
 	// runs gives the share of trains that a link loses whole, from a burst of so many probes, and in how many spells.
 	runs   func(l topology.LinkID, probes int) (share float64, spells int)
 	spare  float64
+	paused string
 	open   []api.Finding
 	harmed []api.Tuple // as a finding would give them
 	// spent switches have no answers left at first, and then one a second for each asker.
@@ -275,7 +276,7 @@ func (f *fabric) verify(link topology.LinkID) api.Verification {
 	}
 	fleet.Now = func() time.Duration { return 0 }
 	for id, d := range f.Devices {
-		if d.Host {
+		if d.Host && d.Name != f.paused {
 			fleet.Spare[topology.DeviceID(id)] = f.spare
 		}
 	}
