@@ -20,8 +20,11 @@ A finding that a former leader placed takes an inquiry's list that has its site.
 For the black hole I first blamed the edge of the replay: a visit is read again, but not the peer's word that only its acknowledgements were lost. That does give a false finding in a unit test, and is fixed too,
 but the real run failed just as before. The debug log then showed the cable among the inquiry's rivals for nine volleys. A simulated fleet never showed it.
 
+A review of the fix found two more ways. A cable closed in a pause of its rack, since the senders of one direction and the receivers of the other passed for traffic that went round it.
+And a link that harmed one host closed when that host was paused: I had asked for the victims only where a switch or a list was named.
+
 ## Test
-`TestAFaultThatIsNotWatchedKeepsItsFindingOpen`, `TestAnOutageCarriesOnAFormerLeadersFinding`, `TestAVisitFromBeforeTheReportsThatAreReadAgainIsNoLoss`.
+`TestAVigilNeedsTheHostsBehindThePlace`, `TestAFaultThatIsNotWatchedKeepsItsFindingOpen`, `TestAnOutageCarriesOnAFormerLeadersFinding`, `TestAVisitFromBeforeTheReportsThatAreReadAgainIsNoLoss`.
 
 ## Cost
 A finding behind a host or rack that never returns stays open until a load removes it. After a pause or a partition it closes some 9 s after probes are back.

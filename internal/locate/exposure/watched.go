@@ -28,13 +28,13 @@ func (m *Meter) Watch(s route.Site, v interval.Interval) (sight Sight) {
 	members := m.fabric.Members(s)
 	trunks := slices.DeleteFunc(slices.Clone(members), m.fabric.HostLink)
 	left := !slices.ContainsFunc(members, func(l topology.LinkID) bool { return m.fabric.HostLink(l) || !m.Avoided(l) })
-	sight.Bypassed = len(trunks) > 0 && (left || sight.Trains == 0 && s.Scope.By == route.All) && load.across(trunks)
+	sight.Bypassed = (left || sight.Trains == 0) && slices.ContainsFunc(trunks, load.across)
 	return sight
 }
 
-// across reports whether trains went between racks whose shortest paths take some of the links.
-func (l *Load) across(trunks []topology.LinkID) (went bool) {
-	senders, receivers := l.m.fabric.Sides(nil, nil, trunks)
+// across reports whether trains went between racks whose shortest paths take a link.
+func (l *Load) across(trunk topology.LinkID) (went bool) {
+	senders, receivers := l.m.fabric.Sides(nil, nil, []topology.LinkID{trunk})
 	l.pairs(func(from, to int32) {
 		went = went || from != to && senders[from] && receivers[to] && l.Between(from, to) > trickle
 	})

@@ -70,7 +70,7 @@ func (t *Tracker) sight(f *finding, v interval.Interval) (first exposure.Sight) 
 		}
 		return first
 	}
-	if f.form != oneLink && f.form != oneCable && !t.pairWatched(f.shown.Tuples, v) { // it may pick its victims
+	if !t.pairWatched(f.shown.Tuples, v) { // it may pick its victims
 		return exposure.Sight{}
 	}
 	if len(f.sites) == 0 {

@@ -1,0 +1,42 @@
+package finding
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/route"
+)
+
+func TestAVigilNeedsTheHostsBehindThePlace(t *testing.T) {
+	for name, test := range map[string]struct {
+		form   form
+		away   []string
+		closes bool
+	}{
+		"a link":                       {oneLink, nil, true},
+		"a link whose victim is away":  {oneLink, []string{"host-0-0-1-0"}, false},
+		"a cable":                      {oneCable, []string{"host-0-1-0-0"}, true},
+		"a cable whose rack is paused": {oneCable, []string{"host-0-0-0-0", "host-0-0-0-1"}, false},
+	} {
+		d := newDesk(t)
+		probing := []api.Span{{From: at(0), Until: at(60), Trains: 20_000, Probes: 2_000_000}}
+		for _, end := range d.Fabric.Ends {
+			if host := d.Fabric.Devices[end.Host].Name; !slices.Contains(test.away, host) {
+				d.Meter.Tallies(end.Host, []api.Tally{{Addr: end.Addr, Sent: probing, Heard: probing}}, at(60))
+			}
+		}
+		f := d.finding(d.place(uplink), d.hits(overUplink, 20, 1, 0))
+		f.state, f.shown = api.Open, &api.Finding{Tuples: []api.Tuple{f.hits[0].Tuple}}
+		if test.form == oneCable {
+			f.form, f.sites, f.shown.Tuples = oneCable, []route.Site{d.Fabric.CableSite(d.link(uplink))}, nil
+		}
+		for second := range 20 {
+			d.Watch(at(float64(second)), time.Second)
+		}
+		if d.watched(f) != test.closes {
+			t.Errorf("%s: watched is %v", name, !test.closes)
+		}
+	}
+}
