@@ -14,6 +14,8 @@ Found by an independent test of the clients, on real agents.
 
 A lull is not `clean`, since the timeline charts a merged hit at its start only.
 
+A review of the fix found that a new leader had no lapse before its first trace across a link. It now answers for the time from 15 s before it began.
+
 ## What cannot be had
 A rule on the length of a gap alone does not work. At 1.5 surveys a second, a threshold that catches a drain of 8 s is met by chance on some link in most questions of a few minutes.
 So a brief drain that has ended shows only if a repeated trace, one survey in eight, happens to meet it.

@@ -29,7 +29,7 @@ func (k kind) words() (name, why string) {
 		unvouched:      {"unvouched", "its agent did not vouch for its probes"},
 		unprobed:       {"no_probes", "no probes crossed it, as when it is drained or down"},
 		unmapped:       {"no_topology", "there was no topology"},
-		leaderless:     {"no_leader", "no collector led, so nothing shows which links were in use"},
+		leaderless:     {"no_leader", "no collector led for long enough to show which links were in use"},
 		untraced:       {"no_trace", "no trace has crossed it since, so it may be drained or down"},
 		unrecorded:     {"no_history", "the collectors have no history of that time"},
 		tooRecent:      {"too_recent", "findings for that time may be yet to come"},

@@ -1,6 +1,7 @@
 package exposure
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ const (
 	leastLapse = 3 * time.Second
 	// lapsesLast is how long a time without traces is kept, in case a five-tuple is then seen to have moved.
 	lapsesLast, mostLulls = time.Minute, 8
+	// handedOver is how long before its first step a leader answers for the links: its predecessor had yet to record that time.
+	handedOver = 15 * time.Second
 	// tracesLag is how long a trace may take to get to the leader.
 	tracesLag = 2 * time.Second
 )
@@ -39,14 +42,15 @@ type lull struct {
 type usage struct {
 	lulls    []lull      // that have ended
 	absent   api.Instant // when it was last seen to be avoided
-	optional bool        // a survey has taken another way
+	optional bool        // routes can avoid it: it has siblings, or a survey has taken another way
 	guessed  api.Instant // when a survey last may have taken it, if its switch does not answer
 }
 
 // crossedAt ends the lull that a trace at the given time comes after, or shortens the one that it falls in.
-func (s *share) crossedAt(at api.Instant, unused bool) {
-	if at.Sub(s.last) > leastLapse && s.last != 0 {
-		s.lulls = append(s.lulls[max(0, len(s.lulls)+1-mostLulls):], lull{interval.Of(s.last, at), unused || s.absent > s.last})
+// The first lull is from since, which is the earliest time that this leader knows of.
+func (s *share) crossedAt(at, since api.Instant, unused bool) {
+	if from := cmp.Or(s.last, since); at.Sub(from) > leastLapse && from != 0 {
+		s.lulls = append(s.lulls[max(0, len(s.lulls)+1-mostLulls):], lull{interval.Of(from, at), unused || s.absent > from})
 	} else if n := len(s.lulls) - 1; n >= 0 && s.lulls[n].Holds(at) && s.lulls[n].Until.Sub(at) < tracesLag {
 		s.lulls[n].Until = at
 	}
@@ -83,8 +87,8 @@ func (m *Meter) Lapses(now api.Instant) (lapses []Lapse) {
 				lapses = append(lapses, Lapse{l, lull.Interval})
 			}
 		}
-		if s.last != 0 && (m.fabric.Weight(l) == 0 || s.absent > s.last) && now.Sub(s.last) > leastLapse+tracesLag {
-			lapses = append(lapses, Lapse{l, interval.Of(s.last, now)})
+		if from := cmp.Or(s.last, m.since); from != 0 && (m.fabric.Weight(l) == 0 || s.absent > from) && now.Sub(from) > leastLapse+tracesLag {
+			lapses = append(lapses, Lapse{l, interval.Of(from, now)})
 		}
 	}
 	return lapses
@@ -100,8 +104,8 @@ type Use struct {
 	Awaited bool
 }
 
-// Uses returns that of each link. rates are the ProbeRates, and since is the earliest time that this leader knows of.
-func (m *Meter) Uses(rates []float64, since, now api.Instant) []Use {
+// Uses returns that of each link. rates are the ProbeRates.
+func (m *Meter) Uses(rates []float64, now api.Instant) []Use {
 	const started = 10 // times the traffic of before
 	f, uses := m.fabric, make([]Use, len(m.links))
 	busy := func(links []topology.LinkID) bool {
@@ -115,9 +119,7 @@ func (m *Meter) Uses(rates []float64, since, now api.Instant) []Use {
 		s, link := &m.links[l], &f.Links[l]
 		uses[l] = Use{Shown: math.MaxInt64, Bypassed: f.Weight(l) == 0}
 		if s.optional {
-			if uses[l].Shown = max(s.last, s.guessed); uses[l].Shown == 0 {
-				uses[l].Shown = since
-			}
+			uses[l].Shown = cmp.Or(max(s.last, s.guessed), m.since)
 		}
 		if rates != nil && !uses[l].Bypassed {
 			uses[l].Awaited = present.Link(l) > started*before.Link(l)

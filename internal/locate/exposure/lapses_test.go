@@ -44,7 +44,7 @@ func TestALinkIsKnownToBeInUseOnlyBetweenTraces(t *testing.T) {
 	}
 
 	brief := run(8, "!"+drained)
-	if shown := m.Uses(nil, 0, now)[link].Shown; shown > brief.From {
+	if shown := m.Uses(nil, now)[link].Shown; shown > brief.From {
 		t.Errorf("it is shown to be in use %v into a drain", shown.Sub(brief.From))
 	}
 	run(10)
@@ -52,7 +52,7 @@ func TestALinkIsKnownToBeInUseOnlyBetweenTraces(t *testing.T) {
 		t.Errorf("a five-tuple has moved back, and the lapses are %v", m.Lapses(now))
 	}
 
-	if long := run(40, "!"+drained); !lapsed(long) || !m.Uses(nil, 0, now)[link].Bypassed {
+	if long := run(40, "!"+drained); !lapsed(long) || !m.Uses(nil, now)[link].Bypassed {
 		t.Errorf("a long drain has the lapses %v", m.Lapses(now))
 	}
 }
@@ -80,4 +80,24 @@ func TestABriefDrainThatNoRepeatedTraceMeetsIsALapse(t *testing.T) {
 		failure = errors.New("a drain of 8 s passes for watched")
 	}
 	known.Expect(t, "brief-drains", "passes for watched", failure)
+}
+
+func TestANewLeaderAnswersForTheTimeBeforeItsFirstTrace(t *testing.T) {
+	const drained = "tor-0-0-0>agg-0-0-1"
+	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2}}}, ECMP: 2}, 1)
+	m, link, began := New(f.Fabric), f.Link(drained), api.Instant(1000e6)
+	trace := func(way string) route.Trace {
+		w := f.Draw(way)
+		trace, _ := f.Fabric.Trace(w.Tuple, f.True.Trace(w, began))
+		return trace
+	}
+	if m.Start(began); m.Uses(nil, began)[link].Shown >= began {
+		t.Error("it is shown to be in use before any trace")
+	}
+	back := began.Add(40 * time.Second)
+	m.Cross(trace(drained), back, false)
+	m.Moved(trace("!"+drained).Route, trace(drained).Route, interval.Of(began.Add(20*time.Second), back))
+	if !slices.ContainsFunc(m.Lapses(back), func(l Lapse) bool { return l.Link == link && l.From < began && l.Until == back }) {
+		t.Errorf("the lapses are %v", m.Lapses(back))
+	}
 }

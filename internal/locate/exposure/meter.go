@@ -102,6 +102,10 @@ func (m *Meter) Expect(host topology.DeviceID) {
 
 // Start presumes that the expected hosts which have yet to be heard are still probing.
 func (m *Meter) Start(now api.Instant) {
+	m.since = now.Add(-handedOver)
+	for l := range topology.LinkID(len(m.links)) {
+		m.links[l].optional = m.links[l].optional || len(m.fabric.Siblings(route.LinkSite(l))) > 0
+	}
 	for i := range m.ends {
 		if e := &m.ends[i]; e.expected && !e.beating {
 			e.alive = now

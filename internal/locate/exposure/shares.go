@@ -24,6 +24,7 @@ const (
 // shares is each link's part of its ECMP group, from the traces of trains that were drawn at random.
 type shares struct {
 	lastFall api.Instant // of any link
+	since    api.Instant // see handedOver; 0 before the first step
 	links    []share
 	waiting  []survey
 	weighed  api.Instant
