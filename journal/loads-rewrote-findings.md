@@ -19,8 +19,12 @@ The restored finding had lost its place, took its hits back, and was moved by th
 
 A second locator on the former topology would have named ports for late reports too. It was not built: both would have had to own findings, and a failover would have needed every former topology.
 
+## What a review then found
+The background on a changed cable became an `unlocated` finding, since its last 10 s had no place and no baseline. The older losses there, which the former leader had made nothing of, now serve as one.
+A fault elsewhere lost the fifth of its hits that also crossed a changed cable, because they were lodged before its finding existed. They now wait 5 s for it.
+
 ## Test
-`TestALoadChangesNoFindingsPlace`, `TestARenamedHostIsNotMissed`.
+`TestALoadChangesNoFindingsPlace`, `TestALoadMakesNoFindingOfTheBackground`, `TestARenamedHostIsNotMissed`.
 
 ## Cost
 Harm on a changed cable that is first reported after the load has no port. Correcting only a port's name in the file, while its fault is on, closes one finding and opens another.

@@ -59,6 +59,14 @@ func TestALoadChangesNoFindingsPlace(t *testing.T) {
 			r.run(30 * sec)
 			r.exactly(deadline, fault)
 		},
+		"its hits over the changed cable count too": func(r rig) {
+			fault := r.drop(tiers[2], 10*sec, 2*sec, 2*floor)
+			r.At(12*sec, func() { r.Load(r.recabled(r.link("agg-0-2-1>spine-0-1-0"), false)) })
+			r.run(30 * sec)
+			if r.exactly(deadline, fault); r.named(fault, deadline).Harmed < fault.Probes*9/10 {
+				r.Errorf("want %d probes:%s", fault.Probes, r.summary())
+			}
+		},
 		"a host is dropped beside a fault": func(r rig) {
 			fault := r.drop(tiers[2], 5*sec, time.Hour, 0.003)
 			rows := slices.DeleteFunc(strings.Split(string(r.topo.CSV()), "\n"), func(row string) bool { return strings.Contains(row, "host-0-2-1-1,") })
@@ -76,6 +84,17 @@ func TestALoadChangesNoFindingsPlace(t *testing.T) {
 				r.Errorf("want one:%s", r.summary())
 			}
 		},
+	})
+}
+
+func TestALoadMakesNoFindingOfTheBackground(t *testing.T) {
+	cfg := on(t, narrow)
+	cfg.Background = 3e-5
+	eachSeed(t, cfg, func(r rig) {
+		r.At(35*sec, func() { r.Load(r.recabled(r.link(tiers[2]), false)) })
+		if r.run(50 * sec); r.fabricFindings() != 0 {
+			r.Errorf("want none:%s", r.summary())
+		}
 	})
 }
 

@@ -1,7 +1,10 @@
 package finding
 
 import (
+	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
@@ -36,9 +39,50 @@ func describeDisplaced(f *finding, state api.State, p *Publisher) *api.Finding {
 	return &out
 }
 
+// former is the losses that no topology accounts for, and that a former leader had long enough to judge and made nothing of.
+// They are the background of the cables that a load has changed.
+type former struct {
+	began  api.Instant // this leader's first step
+	first  api.Instant // when the first of them arrived
+	trains int
+	sorted api.Instant
+}
+
+// sortFormer goes through the loose hits that no topology accounts for. They wait for the finding of their time, which may be yet to come.
+func (t *Tracker) sortFormer(began, now api.Instant) {
+	if t.former.began = began; t.Fabric == nil || now.Sub(t.former.sorted) < time.Second {
+		return
+	}
+	t.former.sorted = now
+	t.loose = slices.DeleteFunc(t.loose, func(h *pool.Hit) bool {
+		if h.Mapped() || h.Owner != 0 || h.Removed() {
+			return false
+		}
+		judged := h.Kind != api.Corruption && began.Sub(h.Arrived) > CloseAfter
+		if t.countFormer(h, judged) {
+			return true
+		}
+		if judged && h.Kind == api.Loss && !h.Whole() {
+			t.former.first, t.former.trains = min(cmp.Or(t.former.first, h.Arrived), h.Arrived), t.former.trains+h.Count()
+		}
+		return judged
+	})
+}
+
+// formerBackground reports whether a finding without a place has no more losses than the background of the former cables would give it.
+func (t *Tracker) formerBackground(f *finding) bool {
+	const sigmas = 6
+	if t.former.trains == 0 || f.kind != api.Loss || f.total.hole() || len(f.hits) == 0 || slices.ContainsFunc(f.hits, (*pool.Hit).Mapped) {
+		return false
+	}
+	judged := max(t.former.began.Sub(t.former.first)-CloseAfter, time.Second)
+	expected := float64(t.former.trains) * max(f.total.during.Length(), CloseAfter).Seconds() / judged.Seconds()
+	return float64(f.total.trains) < expected+sigmas*math.Sqrt(expected)
+}
+
 // countFormer counts a hit from before a load, which the topology no longer accounts for, in a finding of its time that was on its way.
 // It reports whether the hit needs no finding of its own.
-func (t *Tracker) countFormer(h *pool.Hit) bool {
+func (t *Tracker) countFormer(h *pool.Hit, judged bool) bool {
 	if t.Fabric == nil {
 		return false
 	}
@@ -48,7 +92,10 @@ func (t *Tracker) countFormer(h *pool.Hit) bool {
 		return !listed || slices.ContainsFunc(t.Fabric.Devices[d].In, func(l topology.LinkID) bool { return t.Fabric.Crosses(route.LinkSite(l), trace.Untraced()) > 0 })
 	}
 	for _, f := range slices.Backward(t.all) {
-		if f.kind != h.Kind || f.shown == nil || f.state == api.Withdrawn || !f.span(CloseAfter).Meets(h.During()) {
+		if f.kind != h.Kind || f.shown == nil || f.state == api.Withdrawn || !f.span(reportLag).Meets(h.During()) {
+			continue
+		}
+		if judged && (f.state != api.Open || h.Seq <= f.through) { // it was saved with all that it had got by then
 			continue
 		}
 		if f.displaced && (!laid || slices.ContainsFunc(f.shown.Links(), func(l api.Link) bool { return passed(l.FromDevice) || passed(l.ToDevice) })) ||

@@ -18,7 +18,7 @@ const (
 
 // Due returns the findings about the fabric that have changed. They must be saved together.
 func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
-	t.dropJudged(p.Began)
+	t.sortFormer(p.Began, p.Now)
 	t.lodgeLoose(p.Now)
 	publish := func(f *finding, state api.State) { findings = append(findings, t.publish(f, state, p)) }
 	for _, f := range t.all {
@@ -114,7 +114,7 @@ func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 // ripe reports whether a finding is ready to be published for the first time.
 func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 	switch {
-	case f.kind != api.Corruption && (f.form == atHost || f.vetting.covered), t.mayBeSlowHosts(f), t.retraced(f), t.queueing(f, now):
+	case f.kind != api.Corruption && (f.form == atHost || f.vetting.covered), t.mayBeSlowHosts(f), t.formerBackground(f), t.retraced(f), t.queueing(f, now):
 		return false
 	case now.Sub(f.since) < shortlistWait && t.beganEarlier(f):
 		return false

@@ -33,7 +33,8 @@ func (t *Tracker) lodgeLoose(now api.Instant) {
 	}
 	t.loose = slices.DeleteFunc(t.loose, func(h *pool.Hit) bool {
 		waited := now.Sub(h.Arrived)
-		if h.Owner == 0 && !h.Removed() && (!h.Mapped() || waited >= lodgeAfter && (!t.Unweighed(h) || waited >= lodgeBy)) {
+		if h.Owner == 0 && !h.Removed() && (t.Fabric == nil || !h.Mapped() && now.Sub(max(h.Arrived, t.former.began)) >= pathWait ||
+			h.Mapped() && waited >= lodgeAfter && (!t.Unweighed(h) || waited >= lodgeBy)) {
 			t.lodge(h, now)
 		}
 		return h.Owner != 0 || h.Removed() || h.Counted
@@ -56,7 +57,7 @@ func (t *Tracker) lodging(h *pool.Hit) *finding {
 
 func (t *Tracker) lodge(h *pool.Hit, now api.Instant) {
 	if !h.Mapped() {
-		if !t.countFormer(h) {
+		if !t.countFormer(h, false) {
 			t.give(h, t.unlocated(h, "No topology accounts for them, so only their five-tuples and hops are known.", now))
 		}
 		return
@@ -161,12 +162,5 @@ func (t *Tracker) outageOf(hits []*pool.Hit) *finding {
 	return t.latest(first.Kind, func(f *finding) bool {
 		return f.form >= shortlist && f.total.hole() && f.span(time.Second).Holds(first.At) &&
 			last.Sub(max(cmp.Or(f.upheld, f.total.during.Until), f.vigil.blind)) < converged && t.crosses(&f.place, first.Route.Untraced()) > 0
-	})
-}
-
-// dropJudged forgets the loose hits that a former leader had long enough to judge, and that the topology has lost the hosts of since.
-func (t *Tracker) dropJudged(began api.Instant) {
-	t.loose = slices.DeleteFunc(t.loose, func(h *pool.Hit) bool {
-		return t.Fabric != nil && !h.Mapped() && h.Kind != api.Corruption && began.Sub(h.Arrived) > CloseAfter
 	})
 }

@@ -58,7 +58,7 @@ func (t *Tracker) Restore(saved *api.Finding) {
 // Resume is called before anything is weighed. A shortlist gets as long to be narrowed as if it were new.
 func (t *Tracker) Resume(now api.Instant) {
 	for _, f := range t.all {
-		if f.since = now; f.state == api.Open && !f.displaced {
+		if f.since = now; f.state == api.Open {
 			f.vigil.blind = now
 		}
 	}

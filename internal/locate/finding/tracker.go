@@ -59,6 +59,7 @@ type Tracker struct {
 	testLosses []*pool.Hit // in order of arrival
 	measured   measured
 
+	former       former
 	watchedUntil api.Instant // by the vigils
 }
 
