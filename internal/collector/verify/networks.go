@@ -25,8 +25,9 @@ func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api
 	}
 	results := make([]api.Verification, len(networks))
 	var tests sync.WaitGroup
+	seed := random.Uint64()
 	for i, network := range networks {
-		random := rand.New(rand.NewPCG(random.Uint64(), 0))
+		random := rand.New(rand.NewPCG(seed, uint64(i)))
 		tests.Go(func() { results[i] = cableIn(ctx, &part, network, link, harmed, random) })
 	}
 	tests.Wait()
