@@ -23,6 +23,8 @@ but the real run failed just as before. The debug log then showed the cable amon
 A review of the fix found two more ways. A cable closed in a pause of its rack, since the senders of one direction and the receivers of the other passed for traffic that went round it.
 And a link that harmed one host closed when that host was paused: I had asked for the victims only where a switch or a list was named.
 
+In the one real run after that, with the whole fleet on one core, the dead cable's finding stayed open and acknowledged through the pause. But two more findings, both lists, opened after the resume. Their cause is not known.
+
 ## Test
 `TestAVigilNeedsTheHostsBehindThePlace`, `TestAFaultThatIsNotWatchedKeepsItsFindingOpen`, `TestAnOutageCarriesOnAFormerLeadersFinding`, `TestAVisitFromBeforeTheReportsThatAreReadAgainIsNoLoss`.
 
