@@ -67,7 +67,15 @@ func TestARevocationAndAPauseOutlastAHostsName(t *testing.T) {
 		t.Errorf("the pauses are %+v", c.status().Pauses)
 	}
 	c.revokeOrLift("z", true)
-	expect("its old report, after the lift", c.agent.Upload(t.Context(), reportsOf(1, 1)), 0)
+	expect("the old name, after the lift", c.agent.Upload(t.Context(), reportsOf(1, 1)), http.StatusForbidden)
+	running := client.New([]string{c.nodes[0].Address}, c.credentials(creds.Agent))
+	running.SetSecret("z's")
+	_, err = running.Heartbeat(t.Context(), &api.Heartbeat{Name: "z", Run: 9})
+	c.must(err)
+	c.eventually("the running agent delivers its old report", func() bool { return running.Upload(t.Context(), reportsOf(1, 1)) == nil })
+	if saved := c.reports(); len(saved) != 1 || saved[0].Agent != "z" {
+		t.Errorf("saved: %+v", saved)
+	}
 }
 
 func TestRevokingAHostSparesItsNamesakeInAnotherDomain(t *testing.T) {
@@ -98,4 +106,18 @@ func TestAHostsFileFollowsItsDomainAndFitsNoOtherHost(t *testing.T) {
 	expect(own, "b.example.net", 0)
 	c.revokeOrLift("b.example.net", false)
 	expect(own, "b.example.net", http.StatusForbidden)
+}
+
+func TestRevokingAHostCoversItsEarlierNamesAfterItHasLeft(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	callers := map[string]*client.Client{"its file": c.issue("c"), "a full name": c.issue("c.example.net"), "the shared file": c.agent}
+	c.load("c,host", "c.dc1,host")
+	c.revokeOrLift("c.dc1", false)
+	c.must(c.operator.Do(t.Context(), http.MethodPut, api.PathTopology, []byte(twoHosts), nil))
+	for what, from := range callers {
+		if err := from.Upload(t.Context(), []api.Report{{ID: api.ReportID{Run: 1, N: 1}, Agent: "c"}}); client.StatusOf(err) != http.StatusForbidden {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
 }

@@ -78,13 +78,6 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 	if err := revoked.Apply(request, identity.Moment{Now: m.Wall(), Corroborated: m.Timeline.Corroborated(), Newest: newest}); err != nil {
 		return nil, httpapi.BadRequest("%v", err)
 	}
-	for _, v := range request.Revocations {
-		for _, former := range m.savedFormer(v.Host).Names {
-			if _, taken := o.named(former); request.Lift && !taken {
-				revoked.Lift(former) // its agent may hold reports under that name
-			}
-		}
-	}
 	note, err := json.Marshal(revoked)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@
 package identity
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -35,13 +36,23 @@ func (d *Directory) HostOf(c *Caller) (topology.DeviceID, bool) {
 	return 0, false
 }
 
-// Check returns an error if the caller's credentials are revoked, under their names or their host's.
+// Check returns an error if the caller's credentials are revoked, under their names or any that their host had later.
 func (d *Directory) Check(c *Caller) error {
 	err := d.Revoked.Check(c)
-	if err == nil && len(d.Revoked) > 0 {
-		if host, ok := d.HostOf(c); ok {
-			return d.Revoked.checkIssued(c, d.Topology.Devices[host].Name)
+	if err != nil || len(d.Revoked) == 0 {
+		return err
+	}
+	for _, name := range c.Names {
+		later := d.laterNames(name)
+		if _, exact := hostNamed(d.Topology, name); !exact && !d.formerOf(name).Left {
+			later = d.laterNames(firstLabel(name))
 		}
+		for _, next := range later {
+			err = cmp.Or(err, d.Revoked.checkIssued(c, next))
+		}
+	}
+	if host, ok := d.HostOf(c); ok {
+		err = cmp.Or(err, d.Revoked.checkIssued(c, d.Topology.Devices[host].Name))
 	}
 	return err
 }

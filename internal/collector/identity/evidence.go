@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -77,7 +78,7 @@ func flippedDst(h *api.Hit) (address netip.Addr) {
 // A report may be old. So it may have a name or addresses that its host has since lost, and be from an earlier run.
 // With a host's own credentials, it is given that host's name.
 func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string) Claim) error {
-	if err := d.Revoked.CheckHost(c, r.Agent); err != nil {
+	if err := d.checkShared(c, r, claim); err != nil {
 		return err
 	}
 	t := d.Topology
@@ -117,6 +118,23 @@ func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string
 		return ErrMoved
 	}
 	return fmt.Errorf("another agent is running as %s", name)
+}
+
+// checkShared refuses the shared file under a revoked name, or one whose host was revoked under a later name.
+// The agent that runs under the present name, if that is not revoked, delivers such a report under it.
+func (d *Directory) checkShared(c *Caller, r *api.Report, claim func(name string) Claim) (err error) {
+	if !c.Shared() || len(d.Revoked) == 0 {
+		return nil
+	}
+	names := append([]string{r.Agent}, d.laterNames(r.Agent)...)
+	for _, name := range names {
+		err = cmp.Or(err, d.Revoked.CheckHost(c, name))
+	}
+	present := names[len(names)-1]
+	if _, ok := hostNamed(d.Topology, present); ok && err != nil && d.Revoked.CheckHost(c, present) == nil && c.Secret != 0 && claim(present).Secret == c.Secret {
+		r.Agent, err = present, nil
+	}
+	return err
 }
 
 // ErrMoved means that an agent without a secret may have changed its address. Its heartbeats will show that.

@@ -32,22 +32,30 @@ func (d *Directory) formerOf(name string) Former {
 	return d.Former(name)
 }
 
-// presentName returns what a name in a certificate stands for, given that no host has it. That may be nothing.
-func (d *Directory) presentName(name string) string {
-	f := d.formerOf(name)
-	if !f.Left {
-		return firstLabel(name)
-	}
-	for range maxFormer {
-		if !strings.EqualFold(firstLabel(f.Became), firstLabel(name)) {
+// laterNames returns what a host that has lost a name was called afterwards, in order. Only the last can be in the topology.
+func (d *Directory) laterNames(name string) (names []string) {
+	for len(names) < maxFormer {
+		if _, present := hostNamed(d.Topology, name); present {
 			break
 		}
-		if _, ok := hostNamed(d.Topology, f.Became); ok {
-			return f.Became
+		if name = d.formerOf(name).Became; name == "" {
+			break
 		}
-		f = d.formerOf(f.Became)
+		names = append(names, name)
 	}
-	return ""
+	return names
+}
+
+// presentName returns what a name in a certificate stands for, given that no host has it. That may be nothing.
+func (d *Directory) presentName(name string) string {
+	if !d.formerOf(name).Left {
+		return firstLabel(name)
+	}
+	later := d.laterNames(name)
+	if len(later) == 0 || slices.ContainsFunc(later, func(next string) bool { return !strings.EqualFold(firstLabel(next), firstLabel(name)) }) {
+		return ""
+	}
+	return later[len(later)-1]
 }
 
 // Formers returns, by name, the records that change from one topology to the next.

@@ -83,9 +83,6 @@ func (v Revoked) Apply(request api.RevokeRequest, m Moment) error {
 	return nil
 }
 
-// Lift takes back a host's revocation, if it has one.
-func (v Revoked) Lift(host string) { delete(v, hostKey(host)) }
-
 // List returns the revocations, oldest first.
 func (v Revoked) List() []api.Revocation {
 	list := make([]api.Revocation, 0, len(v))
