@@ -11,6 +11,7 @@ Both were in that record, and every restart wiped them. The digest was of the fi
 - The time of the last load is never dropped.
 - Each replaced version has a note of its own in the store, with no bound, which older leaders leave alone. A node whose disk does not bear out the record, such as one rebuilt from an image, brings back none of them.
 - An offer also gives the digests that older versions would have recorded for its file.
+  An independent test of the change showed that an older leader, which ignores those, still undid a load when the file had a comment. Such a file now travels in a field that only new leaders read.
 
 **Tried first.** Keeping the list across restarts is a one-line change, but then no edit could ever be taken back, which an existing test rightly wants. A longer list only moves the bound.
 Ignoring every first offer after an upgrade is simpler than the older digests, but drops a real edit that comes with the upgrade.

@@ -26,6 +26,7 @@ func TestCommentsChangeNothing(t *testing.T) {
 		with("", "# the \"new\" rack\n", ""), with("", "  # ticket 81, \"moved\n", ""), with("", "#19\" rack\r\n", ""), with(" # the cables", "", ""),
 		with("", "", " # spare cable"), with("", "", "\t#spare"), with("", "", "# 3\" long, red"), with("", "", ", # spare"), with("", "", " #81 is the ticket\r"),
 		with("", "", "\u00a0#\u00a0spare"), with(",", "", " # spare,"), strings.Replace(with("", "", ""), "swp1", `"swp1 # spare, red"`, 1),
+		with(",vrf", "", " # moved, ask Bob"), with(",notes", "", " #spare, ask Bob, or Kim"),
 		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", " # spare")), "\n", "\n# a, \"b\n#7,"),
 		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", "")), "\n", "\n\"see\n# \"\"7\"\"\","),
 		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", ",,")), "\n", "\nrack # 7,"),

@@ -30,6 +30,8 @@ type Offer struct {
 	Last *Digests `json:"last,omitempty"`
 	// Formerly are the digests that older programs may have recorded for the same file.
 	Formerly []string `json:"formerly,omitempty"`
+	// Commented stands in for Topology if older programs read the file otherwise. An older leader would take that for an edit.
+	Commented []byte `json:"commented,omitempty"`
 	// Corrects marks one that only puts the node's Record right. It has no Topology, but may give the Digest of its File.
 	Corrects bool   `json:"corrects,omitempty"`
 	File     string `json:"file,omitempty"`
@@ -91,13 +93,15 @@ func NewOffer(node string, t *topology.Topology, options Options) (o Offer, err 
 	return o, err
 }
 
-// FormerDigests returns Offer.Formerly for a file. Older programs take a comment for part of a name, and the oldest drop VRFs.
-func FormerDigests(file []byte) []string {
+// NoteFile looks at how older programs read the offer's file. They take a comment for part of a name, and the oldest drop VRFs.
+func (o *Offer) NoteFile(file []byte) {
 	t, err := topology.ParseVerbatim(file)
-	if err != nil {
-		return nil
+	if err != nil || o.parsed == nil {
+		return
 	}
-	return []string{Digest(t), digest(t.CSVWithoutVRFs())}
+	if o.Formerly = []string{Digest(t), digest(t.CSVWithoutVRFs())}; o.Formerly[0] != Digest(o.parsed) {
+		o.Commented, o.Topology = o.Topology, nil
+	}
 }
 
 func anyTopology() *topology.Topology {
@@ -115,6 +119,9 @@ func (o Options) meaning() string {
 }
 
 func (o *Offer) parse() (err error) {
+	if o.Commented != nil {
+		o.Topology = o.Commented
+	}
 	if o.Topology != nil {
 		if o.parsed, err = topology.Parse(o.Topology); err != nil {
 			return fmt.Errorf("topology: %w", err)

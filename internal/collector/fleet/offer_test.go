@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -48,7 +49,8 @@ func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
 	var m *Manager
 	// start returns what the node's disk then holds.
 	start := func(disk *Digests, csv string, mtu int, age time.Duration) *Digests {
-		o := Offer{Node: "n", Last: disk, Formerly: FormerDigests([]byte(csv)), Age: age, Options: Options{MTU: mtu}, parsed: parse(t, csv)}
+		o := Offer{Node: "n", Last: disk, Age: age, Options: Options{MTU: mtu}, parsed: parse(t, csv)}
+		o.NoteFile([]byte(csv))
 		must(t, m.Consider(o))
 		return new(o.Digests())
 	}
@@ -113,6 +115,25 @@ func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
 		csv, mtu := story()
 		if o := m.orders.Load(); o.Topology != Digest(parse(t, csv)) || o.Options.MTU != mtu {
 			t.Errorf("%s: the MTU is %d, and the topology\n%s", name, o.Options.MTU, o.topology.CSV())
+		}
+	}
+}
+
+func TestOnlyANewLeaderIsOfferedAFileThatOlderOnesReadOtherwise(t *testing.T) {
+	for hidden, comment := range map[bool]string{false: "", true: " # spare"} {
+		file := "device,role,port,address,peer_device,peer_port\na,host,eth0,198.18.0.2,tor,p1" + comment + "\nb,host,eth0,198.18.0.4,tor,p2\ntor,switch,lo,,,\n"
+		o, err := NewOffer("n", parse(t, file), Options{})
+		must(t, err)
+		o.NoteFile([]byte(file))
+		sent, err := api.Marshal(o)
+		must(t, err)
+		var older struct {
+			Topology []byte `json:"topology"`
+		}
+		var got Offer
+		must(t, errors.Join(api.Unmarshal(sent, &older), api.Unmarshal(sent, &got), got.parse()))
+		if (older.Topology == nil) != hidden || got.Digests() != o.Digests() {
+			t.Errorf("with the comment %q, an older leader gets %q, and a new one %+v", comment, older.Topology, got.Digests())
 		}
 	}
 }

@@ -64,7 +64,11 @@ func (s *scanner) endsRow(line []byte, i int) bool {
 	cell, _, _ := bytes.Cut(line[i:], []byte{comma})
 	spaced := (line[i-1] == ' ' || line[i-1] == '\t' && comma != '\t') && !numbering.Match(cell)
 	marked := spaced || commentMark.Match(cell) || s.field > last
-	return marked && (s.field >= last || s.field+bytes.Count(line[i:], []byte{comma}) < last)
+	fields := bytes.Count(line[i:], []byte{comma})
+	if prose := []byte{comma, ' '}; s.field > 0 && slices.Contains(s.places, s.field) && !bytes.Contains(line[:i], prose) {
+		fields -= bytes.Count(line[i:], prose) // the row itself has no space after its separators
+	}
+	return marked && (s.field >= last || s.field+fields < last)
 }
 
 // hashedRow reports whether a line that starts with # may be a row, as one is whose first column numbers tickets.
