@@ -18,6 +18,9 @@ One whose body is over a second late is overtaken, and gets 503. Before each, th
 
 A caller that sends head and body at once, as `curl` does, is covered from the first node on, and a node that has just been held up refuses it. Its own closed socket can still deliver late.
 
+A review of the change found two gaps. A follower read a silence's body before the leader had asked, to rewrite it for 0.1.0; it now does so only until all are upgraded.
+And older collectors change members and keys without reading a body. So until then a follower cannot say that nothing was done, and the client gives a change of members to one node only.
+
 **Wrong guess.** I meant to refuse at once any command that a later one had passed. Parallel scripts would then have seen 503 for no fault at all, hence the second of patience.
 
 **Tests.** `TestACommandThatWasHeldUpUndoesNoLaterOne`, `TestALeaderThatMayHaveBeenReplacedAnswersNoCommand`, and package `turns`.

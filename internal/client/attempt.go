@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -55,7 +56,8 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) {
 			sent.Store(int64(clock.Mono()))
-			if s.once && !s.command() && !s.claim(node) {
+			// Older collectors change their members without asking for the body, and refuse to do so twice.
+			if s.once && (!s.command() || strings.HasPrefix(s.path, api.PathMembers)) && !s.claim(node) {
 				cancel(errSuperseded)
 				info.Conn.Close() // cancelling alone does not keep the request off the wire
 			}

@@ -335,3 +335,15 @@ func TestANodeThatHangsWithAWriteIsLeftAndOnlyAnIdempotentOneIsRepeated(t *testi
 		})
 	}
 }
+
+func TestAChangeOfMembersIsNotRepeatedEvenIfItsBodyWasNotAskedFor(t *testing.T) {
+	f := clienttest.NewFleet(t)
+	older := f.Serve(func(w http.ResponseWriter, _ *http.Request) {
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			conn.Close()
+		}
+	})
+	if err := believing(f, older, f.Serve(accept)).Do(t.Context(), http.MethodDelete, api.PathMembers+"/h:1", nil, nil); !errors.Is(err, errUnsure) {
+		t.Error(err)
+	}
+}

@@ -71,3 +71,26 @@ func TestOnlyOneWholeObjectPausesTheFleet(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerAsksForASilenceOnlyOnceTheLeaderHas(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, twoHosts)
+	for _, n := range c.nodes {
+		n.extend = func(running *Collector) { // a route with a host goes before one without
+			running.Handle("POST 127.0.0.1"+api.PathMutes, creds.Collector, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) }))
+		}
+	}
+	c.start(c.nodes...)
+	c.eventually("a follower passes on the leader's refusal without having asked for the body", func() bool {
+		leader, _ := c.leader()
+		conn, err := tls.Dial("tcp", c.nodes[(slices.Index(c.nodes, leader)+1)%3].Address, c.credentials(creds.Operator).ClientTLS())
+		c.must(err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n", api.PathMutes)
+		c.must(err)
+		reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		c.must(err)
+		defer reply.Body.Close()
+		return reply.StatusCode == http.StatusTeapot
+	})
+}

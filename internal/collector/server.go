@@ -115,7 +115,7 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			w.Header().Set(api.LeaderHeader, address)
 			err = replica.ErrNotLeader
 		default:
-			if pattern == "POST "+api.PathMutes {
+			if pattern == "POST "+api.PathMutes && !c.node.Upgraded() { // this reads the body before the leader has asked
 				err = records.JoinTarget(w, r)
 			}
 			if err == nil {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptrace"
 	"net/http/httputil"
 	"net/url"
 	"strings"
@@ -23,8 +24,9 @@ const ProxiedHeader = "Dropsight-Proxied"
 func (c Client) Proxy(w http.ResponseWriter, r *http.Request, leader string) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	go c.WhileFollowing(ctx, leader, func() {
-		clock.Sleep(ctx, 200*time.Millisecond) // a leader that has handed over still answers
+	following := ctx
+	go c.WhileFollowing(following, leader, func() {
+		clock.Sleep(following, 200*time.Millisecond) // a leader that has handed over still answers
 		cancel()
 	})
 	if r.URL.Path == api.PathBackup {
@@ -32,6 +34,9 @@ func (c Client) Proxy(w http.ResponseWriter, r *http.Request, leader string) {
 	}
 	var asked atomic.Bool
 	command := r.Method != http.MethodGet && r.Method != http.MethodHead
+	if command && !c.Node.Upgraded() { // an older leader needs no body to change its members or the key
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked.Store(true) }})
+	}
 	proxy := httputil.ReverseProxy{
 		Transport: c.Node.Transport(),
 		ErrorLog:  slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),

@@ -24,3 +24,9 @@ func (n *Node) Applied() uint64 {
 	}
 	return 0
 }
+
+// Upgraded reports whether the data is in this program's newest format, so that no member is an older one.
+func (n *Node) Upgraded() bool {
+	s := n.current.Load()
+	return s != nil && s.applied.get().Format == n.cfg.Formats.Newest
+}
