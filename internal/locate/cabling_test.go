@@ -68,7 +68,7 @@ func TestALoadChangesNoFindingsPlace(t *testing.T) {
 			}
 		},
 		"a host is dropped beside a fault": func(r rig) {
-			fault := r.drop(tiers[2], 5*sec, time.Hour, 0.003)
+			fault := r.drop(tiers[2], 5*sec, time.Hour, 0.01)
 			rows := slices.DeleteFunc(strings.Split(string(r.topo.CSV()), "\n"), func(row string) bool { return strings.Contains(row, "host-0-2-1-1,") })
 			r.At(10*sec, func() { r.Load(parse(r, strings.Join(rows, "\n"))) })
 			r.run(18 * sec)
