@@ -110,6 +110,160 @@ One file for each design decision: the problem, the options with their numbers, 
 | [honest-simulation](honest-simulation.md) | A simulation that can prove the locator wrong |
 | [history-checker](history-checker.md) | Checking the collectors' promises from outside |
 
+## Bugs of version 0.3.0
+
+One file for each bug: who found it, how it showed, its cause, the fix with its cost, and the attempts that failed. The README lists those that are [still open](../README.md#known-issues).
+
+### Lost data and undone commands
+
+| file | bug |
+|---|---|
+| [removed-node-leads](removed-node-leads.md) | A removed node led again |
+| [unsafe-removals](unsafe-removals.md) | Removals that lost the data or stopped the group |
+| [growth-hidden-from-a-start](growth-hidden-from-a-start.md) | A start that had not heard of the group's growth |
+| [restoring-twice](restoring-twice.md) | One backup, restored twice |
+| [loads-rewrote-findings](loads-rewrote-findings.md) | A topology load rewrote saved findings |
+| [old-files-undo-a-load](old-files-undo-a-load.md) | An old file undid a `topology load` |
+| [commands-take-turns](commands-take-turns.md) | A failed `resume` undid a later `pause` |
+| [orders-in-mid-upgrade](orders-in-mid-upgrade.md) | An older leader dropped a pause, or ignored a revocation |
+| [standing-down-on-a-full-disk](standing-down-on-a-full-disk.md) | An agent with a full disk probed through a pause |
+| [roster-with-an-amendment](roster-with-an-amendment.md) | Replacing a host froze every agent's orders |
+| [renamed-hosts](renamed-hosts.md) | Renaming a host lost its reports, its pause and its revocation |
+| [init-and-hosts-files](init-and-hosts-files.md) | `init` overwrote hosts' private keys |
+| [findings-list-kept-reports](findings-list-kept-reports.md) | A finding listed reports that were gone |
+| [expired-finding-returns](expired-finding-returns.md) | A finding that had expired came back under a new id |
+| [rolled-back-agent-disk](rolled-back-agent-disk.md) | A rolled-back disk doubled evidence |
+| [cut-topology-files](cut-topology-files.md) | A topology file that is cut short |
+
+### Security
+
+| file | bug |
+|---|---|
+| [revoked-and-removed](revoked-and-removed.md) | A revoked host reported again once it had left the topology |
+| [revocations-in-log-order](revocations-in-log-order.md) | A new leader saved a revoked host's reports |
+| [revoking-an-expired-agent](revoking-an-expired-agent.md) | `revoke` did not stop an agent whose certificate had expired |
+| [rotation-after-a-revocation](rotation-after-a-revocation.md) | `rotate-key --force` put in use a key that the revoked host had |
+| [namesakes](namesakes.md) | `db1` and `db1.dc2` were taken for each other |
+
+### Hangs
+
+| file | bug |
+|---|---|
+| [leader-that-commits-nothing](leader-that-commits-nothing.md) | A leader that commits nothing |
+| [slow-links](slow-links.md) | Entries that never arrived over slow links |
+| [no-inodes](no-inodes.md) | A leader without inodes |
+| [places-for-peers](places-for-peers.md) | A full node turned its peers away |
+| [restart-beside-a-dead-node](restart-beside-a-dead-node.md) | A restart while another node is down |
+| [nothing-was-done](nothing-was-done.md) | 503 for what was done, and 403 from a frozen node |
+| [commands-and-hung-nodes](commands-and-hung-nodes.md) | A command waited two minutes for a node that hung |
+| [standing-faults-fill-the-leader](standing-faults-fill-the-leader.md) | A few standing faults filled the leader's core |
+| [sites-without-end](sites-without-end.md) | Findings that copied each other's sites without end |
+| [pause-waits-for-a-plan](pause-waits-for-a-plan.md) | A topology that is slow to plan holds up `pause` (open) |
+
+### Pages and the drain hook
+
+| file | bug |
+|---|---|
+| [late-return-pages](late-return-pages.md) | A fault whose reports came late never paged |
+| [our-silence-mutes-pages](our-silence-mutes-pages.md) | dropsight's own silence muted pages for a day |
+| [hook-goes-by-now](hook-goes-by-now.md) | The drain hook drained beside a dead cable, and on stale events |
+| [rates-after-an-election](rates-after-an-election.md) | Healthy links showed as drained, and drained ones as healthy |
+| [pages-need-only-posts](pages-need-only-posts.md) | An Alertmanager that refused reads got no page |
+| [ack-covers-one-host](ack-covers-one-host.md) | Acknowledging one dead host muted hosts that died later |
+| [handover-by-turns](handover-by-turns.md) | A webhook on the leader's loopback blocked the handover |
+| [one-pause-hides-dead-fleet](one-pause-hides-dead-fleet.md) | One paused host turned off DropsightNotWatching |
+| [alerts-keep-their-labels](alerts-keep-their-labels.md) | A changed --alert-label left alerts firing for a day |
+| [slow-webhook](slow-webhook.md) | A slow webhook held other findings' pages |
+| [returning-alertmanager](returning-alertmanager.md) | A returning Alertmanager paged again for every fault of its downtime |
+| [recurrence-from-the-finding](recurrence-from-the-finding.md) | Two Alertmanagers held one returning fault under different labels |
+
+### Healthy links and hosts that were blamed
+
+| file | bug |
+|---|---|
+| [channels](channels.md) | Hosts with different ports or keys passed for a black hole |
+| [guessed-times](guessed-times.md) | A reboot with a slow clock made a crash into a black hole |
+| [timeline-from-agents](timeline-from-agents.md) | A collector that rebooted with a slow clock made a healthy link page |
+| [brief-wrong-routes](brief-wrong-routes.md) | A route that was wrong for half a second paged the cable |
+| [invented-flips](invented-flips.md) | Three healthy changes passed for corruption |
+| [recalls-of-merged-hits](recalls-of-merged-hits.md) | Probes that came late stayed lost |
+| [outliving-the-word](outliving-the-word.md) | A sender that died could not retract |
+| [frozen-clocks](frozen-clocks.md) | A virtual machine that stood still with its clock |
+| [bridges-without-offloads](bridges-without-offloads.md) | A bridge without offloads dropped probes unseen |
+| [stalled-and-starved-hosts](stalled-and-starved-hosts.md) | Two cases of host trouble that remain |
+| [inquiry-across-vrfs](inquiry-across-vrfs.md) | With VRFs, a dead host link paged three healthy switches |
+| [cloned-folders](cloned-folders.md) | A copied data folder labelled its original |
+| [restart-labelled-twice](restart-labelled-twice.md) | One restart during an outage gave two findings |
+| [stop-after-a-restart](stop-after-a-restart.md) | A failover closed the finding of a host that was still stopped |
+| [goodbye-through-a-failover](goodbye-through-a-failover.md) | A failover forgot that an agent had stopped cleanly |
+| [drift-after-a-restore](drift-after-a-restore.md) | A restore labelled healthy hosts `clock_drift` |
+
+### Loss and flips that went unreported
+
+| file | bug |
+|---|---|
+| [finishing-verdicts](finishing-verdicts.md) | New orders threw away the last 2 s of losses |
+| [counting-every-flip](counting-every-flip.md) | Flips were dropped on their way to a finding |
+| [foreign-vlan-tags](foreign-vlan-tags.md) | Frames of a foreign VLAN counted as delivered |
+| [blocked-messages](blocked-messages.md) | A firewall on the port for messages blinded a host in silence |
+| [large-route-tables](large-route-tables.md) | A full routing table or a next hop object blinded the agent |
+| [hung-agent-disk](hung-agent-disk.md) | A disk that hung held up every report |
+| [garbled-spool](garbled-spool.md) | Garbled packets filled a cut-off agent's disk |
+| [weak-fault-among-storms](weak-fault-among-storms.md) | Many storms crowded a weak fault out of the spool |
+| [total-loss-without-a-topology](total-loss-without-a-topology.md) | Without a topology, total loss gave no finding |
+
+### "Clean" and "over"
+
+| file | bug |
+|---|---|
+| [unwatched-is-not-over](unwatched-is-not-over.md) | A fault that nobody watched was closed as over |
+| [between-took-no-news-for-good](between-took-no-news-for-good.md) | `between` took no news for good news |
+| [verify-one-family-one-pair](verify-one-family-one-pair.md) | `verify` and `probe` gave wrong answers |
+| [undrained-link-not-tested](undrained-link-not-tested.md) | An undrained link was not tested |
+| [page-forgot-tests](page-forgot-tests.md) | The page forgot a failed test, and did not load beside other tabs |
+| [rack-loss-after-a-stop](rack-loss-after-a-stop.md) | A rack's loss rose after the repair |
+
+### Places and times
+
+| file | bug |
+|---|---|
+| [both-uplinks-of-a-switch](both-uplinks-of-a-switch.md) | Floor faults on both uplinks of a switch were only listed |
+| [cable-lossy-both-ways](cable-lossy-both-ways.md) | A cable that was lossy both ways had one port in no finding |
+| [one-address-family](one-address-family.md) | A port that lost only IPv6 was only listed |
+| [switch-reboots](switch-reboots.md) | What a switch's reboot did to the findings around it |
+| [port-that-dies-or-recovers](port-that-dies-or-recovers.md) | A port that died after losing a little got two findings |
+| [harm-withdrawn-for-one-hit](harm-withdrawn-for-one-hit.md) | A link that a test had named was withdrawn |
+| [outages-take-others-trains](outages-take-others-trains.md) | A total loss took another's trains |
+| [own-hits-cleared-suspects](own-hits-cleared-suspects.md) | Wrong places: what was done, and what was not |
+| [start-moved-by-a-later-fault](start-moved-by-a-later-fault.md) | A later fault moved a finding's `first_loss` |
+| [storm-hits-in-a-failover](storm-hits-in-a-failover.md) | A failover lost a storm's unpublished hits |
+| [failover-early-in-a-fault](failover-early-in-a-fault.md) | A failover early in a fault can leave only a list (open) |
+| [late-under-strain](late-under-strain.md) | Late findings under strain: not fixed |
+| [onset-cannot-be-exact](onset-cannot-be-exact.md) | Why `onset` cannot always be within 50 ms of the switch-on |
+
+### Commands and files
+
+| file | bug |
+|---|---|
+| [commands-that-did-more](commands-that-did-more.md) | Four commands did or said something other than was asked |
+| [small-answers-of-queries](small-answers-of-queries.md) | Five small wrong answers of queries and events |
+| [half-read-requests](half-read-requests.md) | A malformed request paused the fleet |
+| [comments-in-topologies](comments-in-topologies.md) | Comments dropped rows, or became part of a name |
+| [netbox-sites](netbox-sites.md) | NetBox's `leaf1` of two sites became one switch |
+| [names-that-mislead-import](names-that-mislead-import.md) | `topology import` went by names that only looked right |
+| [started-or-refused](started-or-refused.md) | What an agent told systemd |
+| [ready-while-locked-out](ready-while-locked-out.md) | `ready` said yes for an agent that every collector refused |
+| [doctor-behind-the-firewall](doctor-behind-the-firewall.md) | `doctor` failed behind the deploy guide's own firewall rule |
+
+### The checks
+
+| file | bug |
+|---|---|
+| [checks-that-said-passed](checks-that-said-passed.md) | CI excused false blames, and passed stages that had not run |
+| [skipped-locator-cases](skipped-locator-cases.md) | Ten of the locator's cases were skipped |
+| [tests-on-two-cores](tests-on-two-cores.md) | The README's test command failed on 2 cores |
+| [history-with-operations](history-with-operations.md) | An operator's work in the history check |
+
 ## Version 0.1.0
 
 Its locator has been replaced. These record the cases that any locator must get right, and why rules for each case did not last.
