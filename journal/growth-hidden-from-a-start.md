@@ -14,7 +14,8 @@ That replaced the special case for a disk that says that it stands alone.
 | Option | Why not |
 |---|---|
 | Always wait for every configured peer | After "remove the dead node", no node could restart until its flags were edited; nor could a node be added before the next one runs |
-| Count every answering node's `--peers` | The first version did. An independent review saw a group stay down for two removed nodes that running ones still listed. Only those of blank nodes, which have just started, count now |
+| Count every answering node's `--peers` | The first version did. An independent review saw a group stay down for two removed nodes that running ones still listed. Only those of nodes that have just started count now |
+| Count only those of blank nodes | The second version did. An independent test rolled two machines back with their flags, and they started beside a third that knew better: 500 of 500 reports were lost. `TestAWaitingNodesPeersShowAGrowthThatOthersHaveForgotten` |
 | Skip peers that are known to have been removed | They may have been added again, in the entries that were lost |
 
 ## Test

@@ -29,13 +29,13 @@ func (c *census) newest() meta {
 // voters returns the newest voters, other than this node.
 func (c *census) voters() []string { return without(c.newest().Members.Voters, c.self) }
 
-// strangers returns the peers with which this node or a blank one was started, and which the newest state does not list as voters.
+// strangers returns the peers with which this node, a blank one or one that is starting too was started, and which the newest state does not list as voters.
 // They were removed, or are yet to be added, or were added in entries that no answer shows.
 // The other nodes' peers do not count: they may be years old, and change only with a restart.
 func (c *census) strangers() []string {
 	peers, voters := slices.Clone(c.own.Peers), c.voters()
 	for _, a := range c.answers {
-		if a.Meta.blank() {
+		if a.Meta.blank() || a.Starting {
 			peers = append(peers, a.Peers...)
 		}
 	}
@@ -170,7 +170,7 @@ func (c *census) shortfall() error {
 	}
 	advice := "If they are gone for good and this disk is current, start it with --trust-disk"
 	if !slices.ContainsFunc(c.voters(), func(address string) bool { return c.failures[address] != nil }) {
-		advice = "If they are not members, take them out of --peers, here and on any node that has no data. " + advice
+		advice = "If they are not members, take them out of --peers, here and on any node that waits too, or has no data. " + advice
 	}
 	return fmt.Errorf("it cannot tell whether its disk is up to date until it hears from %s. %s", strings.Join(reasons, ", "), advice)
 }

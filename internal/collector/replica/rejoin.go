@@ -38,6 +38,8 @@ type standing struct {
 	Change uint64   `json:"change"` // the index of the last change of members in its log
 	Peers  []string `json:"peers"`
 	Newest int      `json:"newest"` // of its program's Formats
+	// Starting says that its own census is not over, so Peers are as fresh as its start.
+	Starting bool `json:"starting"`
 	// Witness says that Term and Log cover all that the node has ever told others, whatever became of its disk.
 	Witness   bool          `json:"witness"`
 	Strain    float64       `json:"strain"`    // of its disk: see trackStrain
@@ -60,7 +62,7 @@ func (s *session) answer(q question) standing {
 	}
 	return standing{
 		Meta: m, Term: s.raft.BasicStatus().GetTerm(), Log: s.last, Change: s.change, Peers: s.cfg.Peers, Newest: s.cfg.Formats.Newest,
-		Witness: s.promise.keptBy(s.last), Strain: s.strain, Delay: s.delay, Saving: s.saves.busyFor(),
+		Starting: s.promise == nil, Witness: s.promise.keptBy(s.last), Strain: s.strain, Delay: s.delay, Saving: s.saves.busyFor(),
 		Arrived: new(s.arrived.Load()), Receiving: s.receiving.Load(),
 	}
 }

@@ -359,3 +359,14 @@ func TestRemovedNodesInTheOthersPeersHoldUpNoStart(t *testing.T) {
 		t.Errorf("it waits for %v", c.unheard())
 	}
 }
+
+// Two machines of five are back from before the group grew, with the flags of that time. The third was down while it grew.
+func TestAWaitingNodesPeersShowAGrowthThatOthersHaveForgotten(t *testing.T) {
+	three := members{Voters: modelNames[:3]}
+	old := standing{Meta: meta{Group: "g", Applied: position{1, 1}, Members: three}, Peers: three.Voters, Starting: true}
+	waiting := old
+	waiting.Peers = modelNames
+	if c := (&census{self: "a", own: old, answers: map[string]standing{"b": old, "c": waiting}}); c.enough() {
+		t.Error("it starts without the nodes that were added")
+	}
+}
