@@ -28,3 +28,7 @@ The tests are in `will_test.go`. The exhaustive search does not model wills; `la
 
 ## Cost
 A stop takes two more requests, 0.3 s longer beside a node that is silent, and 1.8 s if it is cut off. The first version gave up after 0.3 s, which one lost packet on the documented links exceeds. If the holder restarts too, the node waits as before.
+
+## A question that came late
+A stopping node asks again if it has no answer in 300 ms, but TCP still delivered the first question. That renewed the ticket, or made the stopping session its own heir. An independent test lost the will so in 8 of 12 stops with a brief loss of packets, and the group then waited.
+A session now keeps its ticket, and its questions after its will change nothing: `TestAQuestionThatComesLateVoidsNoWill`.

@@ -37,6 +37,7 @@ type will struct {
 // estate is what a node keeps of another's will.
 type estate struct {
 	ticket string
+	asker  string // the session that has the ticket
 	will   *will
 	left   time.Time
 	heir   string // the session that first asked for it
@@ -130,9 +131,12 @@ func (s *session) keepWill(from string, w will) bool {
 	return true
 }
 
-// readWill returns a new ticket for a node that asks, and its will if this is its first session since. It runs in the loop.
+// readWill returns the ticket of a node's session, and its will if this is its first session since. It runs in the loop.
 func (s *session) readWill(from, session string) (ticket string, _ *will) {
 	e := s.estates[from]
+	if e.will != nil && session != "" && e.will.Session == session { // a question that it gave up on has come after its will
+		return "", nil
+	}
 	// With --trust-disk, a node may have run without asking.
 	if e.heir == "" && s.heard[idOf(from)].Before(e.left.Add(2*sendTimeout)) {
 		e.heir = session
@@ -140,7 +144,9 @@ func (s *session) readWill(from, session string) (ticket string, _ *will) {
 	if e.will != nil && (session == "" || session != e.heir || s.change > e.will.Applied) {
 		e.will = nil
 	}
-	e.ticket = rand.Text()
+	if session == "" || session != e.asker {
+		e.ticket, e.asker = rand.Text(), session
+	}
 	s.estates[from] = e
 	return e.ticket, e.will
 }

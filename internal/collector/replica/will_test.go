@@ -150,3 +150,19 @@ func TestAWillServesOneStart(t *testing.T) {
 		t.Error("a will was kept that came after the next start")
 	}
 }
+
+func TestAQuestionThatComesLateVoidsNoWill(t *testing.T) {
+	s := &session{estates: map[string]estate{}}
+	ticket, _ := s.readWill("b", "stopping")
+	s.readWill("b", "stopping")
+	if !s.keepWill("b", will{Session: "stopping", Ticket: ticket}) {
+		t.Fatal("the will is refused")
+	}
+	s.readWill("b", "stopping")
+	if _, w := s.readWill("b", "next"); w == nil {
+		t.Error("the next start does not get it")
+	}
+	if _, w := s.readWill("b", "later"); w != nil || s.keepWill("b", will{Session: "stopping", Ticket: ticket}) {
+		t.Error("it serves a second start")
+	}
+}
