@@ -2,7 +2,11 @@ package alert
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+
+	"dropsight/internal/api"
 )
 
 func TestSlowAnswersHoldUpNoOtherPage(t *testing.T) {
@@ -19,5 +23,18 @@ func TestSlowAnswersHoldUpNoOtherPage(t *testing.T) {
 			t.Fatalf("%d sends are under way, want %d", begun, want)
 		}
 		r.elapsed += roundEvery
+	}
+}
+
+func TestAnEventOfGarbledPacketsFitsACommonServer(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > 1<<20 {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		}
+	}))
+	defer server.Close()
+	f := &api.Finding{Flips: make([]api.Flip, 100_000)}
+	if check(t, webhook{server.URL}.send(t.Context(), []Event{{Finding: f}})); len(f.Flips) != 100_000 {
+		t.Error("the finding itself was cut")
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// maxFlips keeps an event well under the 1 MiB that servers commonly take. Garbled packets give tens of thousands.
+const maxFlips = 4096
+
 // webhook takes each event as a POST of its own.
 type webhook struct{ url string }
 
@@ -16,6 +19,10 @@ func webhookReceiver(u *url.URL) *receiver {
 
 func (w webhook) send(ctx context.Context, events []Event) error {
 	for _, event := range events {
+		if f := event.Finding; f != nil && len(f.Flips) > maxFlips {
+			event.Finding = new(*f)
+			event.Finding.Flips = f.Flips[:maxFlips]
+		}
 		if _, err := call(ctx, receiverClient, http.MethodPost, w.url, http.Header{"Idempotency-Key": {event.Key}}, event, nil); err != nil {
 			return err
 		}
