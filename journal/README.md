@@ -240,6 +240,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [failover-early-in-a-fault](failover-early-in-a-fault.md) | A failover early in a fault can leave only a list (open) |
 | [late-under-strain](late-under-strain.md) | Late findings under strain: not fixed |
 | [onset-cannot-be-exact](onset-cannot-be-exact.md) | Why `onset` cannot always be within 50 ms of the switch-on |
+| [found-and-left-open](found-and-left-open.md) | Bugs that tests of the fixes found, and that are still open |
 
 ### Commands and files
 

@@ -32,3 +32,7 @@ In the one real run after that, with the whole fleet on one core, the dead cable
 A finding behind a host or rack that never returns stays open until a load removes it. After a pause or a partition it closes some 9 s after probes are back.
 Two faults on one port, on either side of an outage, share a finding. Without a topology it goes by the tallies of its five-tuples' hosts, and gives up on them after 2 hours, since no load could remove them.
 `ending` is still empty for a switch or a list, and where no trace has shown either ending.
+
+## Open no longer means harmed
+`between` took an open finding's harm to last until now. An independent test of this fix repaired a fault and left its one victim stopped, and healthy pairs were then `harmed` without end.
+Harm now reaches only as far past `last_seen` as a new version may be late, and is `maybe` after that: `TestAFindingThatIsOpenLongAfterItsLastHarmIsOnlyAMaybe`.

@@ -33,7 +33,9 @@ func (q *question) bearing(f *api.Finding) api.Bearing {
 		}
 	}
 	if f.State == api.Open {
-		seen.until, possible.until = max(seen.until, q.book.Judged), max(possible.until, q.sought.until)
+		// Its latest harm is saved late, by up to an eighth of its age. Beyond that it is open only because its place is not watched.
+		unsaved := blur + moment(api.CloseAfter.Seconds())*second + min((seen.until-seen.from)/8, mostBlur)
+		seen.until, possible.until = max(seen.until, min(q.book.Judged, seen.until+unsaved)), max(possible.until, q.sought.until)
 	}
 	if f.State == api.Withdrawn || !possible.meets(q.sought) {
 		return ""

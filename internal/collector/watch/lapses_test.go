@@ -76,6 +76,14 @@ func TestTheQuietBetweenTwoSpellsOfAFindingIsNotHarmed(t *testing.T) {
 	}
 }
 
+func TestAFindingThatIsOpenLongAfterItsLastHarmIsOnlyAMaybe(t *testing.T) {
+	r := newRig(t, leafSpine())
+	r.change(store.Change{Findings: []api.Finding{{ID: "f", Kind: api.Loss, State: api.Open, Link: new(link("leaf1", "s1")), Hits: 1000, Started: at(20), LastSeen: at(30)}}})
+	r.runTo(100)
+	r.want("a1 a2", 35, 45, "harmed; f harmed")
+	r.want("a1 a2", 50, 60, "unknown; f maybe")
+}
+
 func TestAHostThatHasLeftIsKnownByItsAddress(t *testing.T) {
 	r := newRig(t, leafSpine("c1,host,eth0,198.18.1.3,leaf1,c"))
 	r.runTo(100)
