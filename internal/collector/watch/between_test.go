@@ -158,7 +158,8 @@ func TestWhatEachFindingMeansForAPair(t *testing.T) {
 		"a delay well before":      {api.Finding{Kind: api.Delay, Link: &on, Hits: 1000, Started: at(20), LastSeen: at(36)}, "clean"},
 		"a rack-mate's cable":      {api.Finding{Link: &api.Link{FromDevice: "b1", ToDevice: "leaf1"}, Unreachable: []api.Reach{{From: "leaf1", To: "leaf2"}}}, "clean"},
 		"another host":             {api.Finding{Kind: api.Host, Host: "b1", Cause: api.InterfaceDown}, "clean"},
-		"still open":               {api.Finding{Link: &on, State: api.Open, Started: at(10), LastSeen: at(11)}, harmed},
+		"still open":               {api.Finding{Link: &on, State: api.Open, Started: at(10), LastSeen: at(31)}, harmed},
+		"open, but long quiet":     {api.Finding{Link: &on, State: api.Open, Started: at(10), LastSeen: at(11)}, maybe},
 		"ended shortly before":     {api.Finding{Link: &on, Hits: 1000, Started: at(20), LastSeen: at(38)}, "clean"},
 		"and too faint to be sure": {api.Finding{Link: &on, Hits: 10, Started: at(20), LastSeen: at(38)}, maybe},
 	} {
