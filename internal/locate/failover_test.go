@@ -37,6 +37,8 @@ type series struct {
 	now     api.Instant
 	// untallied says that hosts without harm have told nothing of their traffic, so a link may have its switch for a rival.
 	untallied bool
+	// counting says that agents give only their counters, as those of version 0.1 do.
+	counting bool
 
 	leader             *locate.Locator
 	down               api.Instant // there is none until then
@@ -188,11 +190,18 @@ func (s *series) heard(a *playedAgent) api.Instant {
 
 func (s *series) deliver(a *playedAgent) {
 	for _, r := range a.unsent {
+		if s.counting {
+			r.Tallies = nil
+		}
 		s.log = append(s.log, &api.SavedReport{Report: r, Seq: uint64(len(s.log)+1) + s.chatter*uint64(s.now.Sub(origin)/ms)/1000, Saved: s.now})
 		s.leader.Report(s.log[len(s.log)-1])
 	}
 	if a.unsent = nil; s.now >= a.beat {
-		s.leader.Heartbeat(a.name, a.Heartbeat(s.now, s.heard(a), s.traffic), s.now)
+		hb := a.Heartbeat(s.now, s.heard(a), s.traffic)
+		if s.counting {
+			hb.Tallies = nil
+		}
+		s.leader.Heartbeat(a.name, hb, s.now)
 		a.beat = s.now.Add(sec)
 	}
 }
@@ -300,6 +309,20 @@ func TestASpoolWithoutTalliesShowsItsFaults(t *testing.T) {
 			}
 			a.back = s.now.Add(within(s.chaos, sec))
 		}
+		s.run(s.now.Add(15*sec), never)
+		if problems := s.wrong(); len(problems) > 0 {
+			t.Errorf("seed %d:\n! %s%s", seed, strings.Join(problems, "\n! "), &s.story)
+		}
+	}
+}
+
+func TestAgentsWithoutTalliesGetALinkNamedAfterAFailover(t *testing.T) {
+	topo, p := seriesFabric(t)
+	for seed := range uint64(24) {
+		s := newSeries(topo, p, seed)
+		s.faults, s.counting = s.faults[3:4], true
+		s.run(s.faults[0].from.Add(-sec), never)
+		s.leader, s.down = nil, s.now.Add(2*sec+time.Duration(seed%8)*250*ms)
 		s.run(s.now.Add(15*sec), never)
 		if problems := s.wrong(); len(problems) > 0 {
 			t.Errorf("seed %d:\n! %s%s", seed, strings.Join(problems, "\n! "), &s.story)

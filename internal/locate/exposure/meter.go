@@ -66,6 +66,7 @@ type end struct {
 	// The last heartbeat of an agent that sends no tallies.
 	counted   api.Counters
 	countedAt api.Instant
+	counts    int // how many have been taken
 }
 
 // New returns a Meter that has heard of no traffic. It sets the fabric's weights from then on.
@@ -175,18 +176,35 @@ func (m *Meter) takeCounters(e *end, hb *api.Heartbeat, ends int, now api.Instan
 	if since.Length() < Slot {
 		return
 	}
-	e.counted, e.countedAt = hb.Counters, now
+	first := e.expected && e.counts == 1
+	e.counted, e.countedAt, e.counts = hb.Counters, now, e.counts+1
 	if since.From == 0 || hb.Counters.Sent <= was.Sent || hb.Counters.Received < was.Received {
 		return
 	}
 	rate := func(probes uint64) float64 {
 		return float64(probes) / usualTrain / float64(ends) / since.Length().Seconds()
 	}
-	var heard spans
-	if hb.Spooled == 0 && hb.Counters.HostSide == was.HostSide {
-		heard = spans{{interval.Of(since.From.Add(-reportLag), now.Add(-reportLag)), rate(hb.Counters.Received - was.Received)}}
+	sent := span{since, rate(hb.Counters.Sent - was.Sent)}
+	heard := span{interval.Of(since.From.Add(-reportLag), now.Add(-reportLag)), rate(hb.Counters.Received - was.Received)}
+	if first { // a former leader had the heartbeats before, and the totals are all that is left of them
+		sent.From = since.From.Add(-earlier(since, was.Sent, hb.Counters.Sent))
+		if was.HostSide == 0 {
+			heard.From = min(heard.From, since.From.Add(-earlier(since, was.Received, hb.Counters.Received)))
+		}
 	}
-	m.takeSpans(e, spans{{since, rate(hb.Counters.Sent - was.Sent)}}, heard)
+	if hb.Spooled > 0 || hb.Counters.HostSide != was.HostSide {
+		m.takeSpans(e, spans{sent}, nil)
+	} else {
+		m.takeSpans(e, spans{sent}, spans{heard})
+	}
+}
+
+// earlier returns how long a total took to reach was, up to presumeFor, at the pace at which it then came to is during v.
+func earlier(v interval.Interval, was, is uint64) time.Duration {
+	if is == was {
+		return 0
+	}
+	return time.Duration(min(float64(v.Length())*float64(was)/float64(is-was), float64(presumeFor)))
 }
 
 // takeSpans takes in what an end has measured.
