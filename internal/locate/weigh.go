@@ -18,7 +18,8 @@ const (
 	// That keeps the locator to about a third of a core.
 	leastRest, mostRest = 100 * time.Millisecond, 2 * time.Second
 	restPerWork         = 40 * time.Nanosecond
-	workPerHit          = 80 // to sample, index and attribute it
+	workPerHit          = 80                   // to sample, index and attribute it
+	leastCost           = 5 * time.Millisecond // of a weighing, in rest
 	// Every longEvery, the faint hits of the whole horizon are added up, unless they are more than longMost.
 	longEvery = 3 * time.Second
 	longMost  = 100_000
@@ -42,12 +43,19 @@ func (l *Locator) weigh(w *weighing) {
 	if l.now < w.next {
 		return
 	}
-	// A backlog and the present take turns.
-	if v, ok := w.Changed(w.turns%2 == 0); ok {
-		w.turns++
+	// A backlog and the present take turns. The backlog's goes on while it earns no more than the least rest, or else
+	// old hits that each lie apart would keep those behind them waiting, and do so again under every new leader.
+	present, rest := w.turns%2 == 0, time.Duration(0)
+	for v := range w.Changed(present) {
+		if rest == 0 {
+			w.turns++
+		}
 		v = interval.Of(v.From.Add(-before), v.Until.Add(after))
 		known := l.findings.Known(w.Kind, v, false)
-		l.explain(w, l.screen(w, v, known), known)
+		rest += max(l.explain(w, l.screen(w, v, known), known), leastCost)
+		if w.next = l.now.Add(bounded(rest)); present || rest >= leastRest {
+			break
+		}
 	}
 	if l.now >= w.nextLong && w.Kind != api.Delay {
 		w.nextLong = l.now.Add(longEvery)
@@ -76,13 +84,14 @@ func (l *Locator) addUp(w *weighing) {
 		hits = l.findings.WithoutStrays(w.Kind, hits)
 	}
 	if len(hits) >= least && len(hits) <= longMost && hits[len(hits)-1].At.Sub(hits[0].At) > before {
-		rested := w.next
-		l.explain(w, hits, known)
-		w.nextLong, w.next = w.nextLong.Add(4*w.next.Sub(l.now)), rested
+		w.nextLong = w.nextLong.Add(4 * bounded(l.explain(w, hits, known)))
 	}
 }
 
-func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]infer.Known) {
+func bounded(rest time.Duration) time.Duration { return min(max(leastRest, rest), mostRest) }
+
+// explain weighs hits, and returns the rest that this has earned.
+func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]infer.Known) time.Duration {
 	for _, h := range hits {
 		if h.Mapped() && h.Route.Prior.Version != l.fabric.Version() {
 			h.Route = l.fabric.Reweigh(h.Route, h.Tuple, h.Path)
@@ -127,7 +136,7 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 		v.Proven = v.Proven && (known[v.Site].Named || w.BeyondDoubt(v, evidence.Hits))
 	}
 	l.findings.Settle(w.Pool, hits, verdicts, l.now)
-	w.next = l.now.Add(min(max(leastRest, time.Duration(work+workPerHit*len(hits))*restPerWork), mostRest))
+	return time.Duration(work+workPerHit*len(hits)) * restPerWork
 }
 
 // mayBeBackground reports whether a verdict on a switch or an ECMP group could be the healthy fabric's loss: it and its rivals carry

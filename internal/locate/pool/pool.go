@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -161,25 +162,25 @@ func (p *Pool) Touch(v interval.Interval) {
 	}
 }
 
-// Changed returns a stretch of time whose hits have changed since they were last weighed, and takes them to be weighed now.
-// It takes the latest or the earliest first.
-func (p *Pool) Changed(latest bool) (v interval.Interval, ok bool) {
-	if len(p.changed) == 0 {
-		return v, false
-	}
-	seconds := slices.Sorted(maps.Keys(p.changed))
-	if latest {
-		slices.Reverse(seconds)
-	}
-	v = timeOf(seconds[0])
-	for _, n := range seconds {
-		if max(n-seconds[0], seconds[0]-n) >= longestRun {
-			break
+// Changed yields the stretches of time whose hits have changed since they were last weighed, the latest or the earliest first.
+// It takes each to be weighed as it is yielded, and yields none twice.
+func (p *Pool) Changed(latest bool) iter.Seq[interval.Interval] {
+	return func(yield func(interval.Interval) bool) {
+		seconds := slices.Sorted(maps.Keys(p.changed))
+		if latest {
+			slices.Reverse(seconds)
 		}
-		v = v.Join(timeOf(n))
-		delete(p.changed, n)
+		for len(seconds) > 0 {
+			first, v := seconds[0], timeOf(seconds[0])
+			for ; len(seconds) > 0 && max(seconds[0]-first, first-seconds[0]) < longestRun; seconds = seconds[1:] {
+				v = v.Join(timeOf(seconds[0]))
+				delete(p.changed, seconds[0])
+			}
+			if !yield(v) {
+				return
+			}
+		}
 	}
-	return v, true
 }
 
 // Expire drops the hits that are too old, or too many, and tells of each before it goes.
