@@ -56,6 +56,7 @@ type end struct {
 	// implied are the times in which peers got its trains, and witnessed those in which it reported hits, outside its spans.
 	implied, witnessed spans
 	trainLength        float64
+	surveys            surveyor
 	alive              api.Instant // the last sign that it probes
 	gone               bool        // it said goodbye after that
 	tallied            bool

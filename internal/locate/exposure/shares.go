@@ -54,6 +54,7 @@ func newShares(f *route.Fabric) shares {
 
 // Survey takes in the trace of a train that was drawn at random.
 func (m *Meter) Survey(t route.Trace, now api.Instant) {
+	m.ends[t.Src].surveys.count++
 	m.waiting = append(m.waiting, survey{t.Way, t.Prior, now})
 }
 
@@ -66,6 +67,7 @@ func (m *Meter) Hold(l topology.LinkID, until api.Instant) {
 func (m *Meter) Weigh(now api.Instant) {
 	fade := math.Exp(-now.Sub(m.weighed).Seconds() / shareMemory.Seconds())
 	m.weighed = now
+	m.weighSurveyors()
 	for len(m.waiting) > 0 && now.Sub(m.waiting[0].at) >= shareDelay {
 		s := m.waiting[0]
 		m.waiting = m.waiting[1:]

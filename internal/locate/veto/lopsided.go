@@ -59,9 +59,10 @@ func (c *check) keepTo(traffic []*survey.Path, sites ...route.Site) (seen, due, 
 		}
 		return min(p, 1)
 	}
-	surveyed, crossing := float64(len(traffic)+1), 0.5
+	surveyed, crossing := 1.0, 0.5
 	for _, p := range traffic {
-		crossing += crosses(p.Route)
+		worth := c.Meter.Worth(p.Route.Src)
+		surveyed, crossing = surveyed+worth, crossing+worth*crosses(p.Route)
 	}
 	var known, possible, crossed, allowed float64
 	for _, w := range c.witnesses {

@@ -44,6 +44,30 @@ func TestHitsThatKeepToTwoLinksKeepBothListed(t *testing.T) {
 	}
 }
 
+// Nearly all surveys are one rack's, so they do not say that the hits should be.
+func TestHostsThatSurveyFarMoreThanTheyProbeMakeNoHitsLopsided(t *testing.T) {
+	const trunk, otherPod, otherRack = "spine-0-0-0>agg-0-2-0", "agg-0-1-0>spine-0-0-0", "tor-0-0-2>agg-0-0-0"
+	for _, eager := range []bool{false, true} {
+		r := newRigOn(t, clos.Spec{Hosts: [][][]int{{{4, 4, 4}, {4, 4, 4}, {4, 4, 4}}}, ECMP: 2, AggUplinks: 2})
+		survey := func(second float64, places ...string) {
+			p := r.Path(r.Draw(places...), at(second))
+			r.Book.Add(p)
+			r.Meter.Survey(route.Trace{Route: p.Route}, at(second))
+		}
+		for second := 0.0; second < 25; second += 0.02 {
+			if survey(second, "!"+trunk); eager || int(second*50)%32 == 0 { // or else routes keep the others off the trunk
+				survey(second, trunk, "host-0-0-0-0>tor-0-0-0")
+			}
+		}
+		r.Meter.Weigh(at(0))
+		r.claim = r.claimOf(trunk, floor)
+		r.hits(16, nil, trunk, otherPod)
+		r.hits(10, nil, trunk, otherRack)
+		r.hits(4, nil, trunk, "tor-0-0-0>agg-0-0-0")
+		r.stays(otherPod, !eager)
+	}
+}
+
 // The switch that has all the hits stops answering, but the racks' switches go on.
 func TestTracesThatLeaveTheSwitchOpenDoNotDiluteThoseThatShowIt(t *testing.T) {
 	r := newRigOn(t, clos.Spec{Hosts: racks.Hosts, ECMP: 8})
