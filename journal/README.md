@@ -237,7 +237,9 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [own-hits-cleared-suspects](own-hits-cleared-suspects.md) | Wrong places: what was done, and what was not |
 | [start-moved-by-a-later-fault](start-moved-by-a-later-fault.md) | A later fault moved a finding's `first_loss` |
 | [storm-hits-in-a-failover](storm-hits-in-a-failover.md) | A failover lost a storm's unpublished hits |
-| [failover-early-in-a-fault](failover-early-in-a-fault.md) | A failover early in a fault can leave only a list (open) |
+| [failover-early-in-a-fault](failover-early-in-a-fault.md) | A failover early in a fault left only a list |
+| [backlog-turns](backlog-turns.md) | Old hits kept a fault waiting under each new leader |
+| [eager-surveyors](eager-surveyors.md) | A few hosts' surveys made a plain fault look lopsided |
 | [late-under-strain](late-under-strain.md) | Late findings under strain: not fixed |
 | [onset-cannot-be-exact](onset-cannot-be-exact.md) | Why `onset` cannot always be within 50 ms of the switch-on |
 | [found-and-left-open](found-and-left-open.md) | Bugs that tests of the fixes found, and that are still open |

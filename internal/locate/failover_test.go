@@ -330,6 +330,27 @@ func TestAgentsWithoutTalliesGetALinkNamedAfterAFailover(t *testing.T) {
 	}
 }
 
+// The first fault's hits are neither the oldest that the new leader reads, nor the latest.
+func TestOldHitsKeepNoFaultWaitingForANewLeader(t *testing.T) {
+	topo, p := seriesFabric(t)
+	s := newSeries(topo, p, 2)
+	s.faults = []*seriesFault{s.faults[2], s.faults[8], s.faults[9]}
+	s.run(origin.Add(5*sec), never)
+	for i := range 30 {
+		w := s.Flow(s.Hosts[i], s.Hosts[35-i], s.traffic)
+		a := s.agents[w.To]
+		hit := a.Hit(api.Loss, w, origin.Add(-time.Duration(i+10)*10*sec), s.traffic)
+		hit.Wall, hit.Path = wallAt(hit.At), nil
+		a.unsent = append(a.unsent, api.Report{Agent: a.name, At: s.now, Hits: []api.Hit{hit}})
+	}
+	s.run(origin.Add(7*sec), never)
+	s.leader, s.down = nil, origin.Add(27*sec)
+	s.run(s.down.Add(1800*ms), never)
+	if link := s.API(s.faults[0].link); !slices.ContainsFunc(s.findings, func(f api.Finding) bool { return f.Link != nil && *f.Link == link }) {
+		t.Errorf("%s is not named:%s", link, &s.story)
+	}
+}
+
 func TestOneFindingForEachFaultWheneverTheLeaderChanges(t *testing.T) {
 	topo, p := seriesFabric(t)
 	seeds, _ := strconv.Atoi(os.Getenv("LOCATE_SEEDS"))

@@ -63,6 +63,11 @@ func (l *Locator) reweigh() {
 	}
 }
 
+// takingOver reports whether the Locator has lately succeeded another.
+func (l *Locator) takingOver() bool {
+	return l.roll.expected > 0 && l.now.Sub(l.publisher.Began) < backlogs
+}
+
 // expiry returns the time by which hits age. Those that a new leader has read again stay until the agents' backlogs
 // have joined them, however long there was no leader.
 func (l *Locator) expiry() api.Instant {

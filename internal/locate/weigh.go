@@ -43,8 +43,8 @@ func (l *Locator) weigh(w *weighing) {
 	if l.now < w.next {
 		return
 	}
-	// A backlog and the present take turns. The backlog's goes on while it earns no more than the least rest, or else
-	// old hits that each lie apart would keep those behind them waiting, and do so again under every new leader.
+	// A backlog and the present take turns. A new leader's backlog is all that it has read again, so that turn goes on until it
+	// has earned the least rest. Otherwise old hits that each lie apart would keep the later ones waiting under every leader.
 	present, rest := w.turns%2 == 0, time.Duration(0)
 	for v := range w.Changed(present) {
 		if rest == 0 {
@@ -53,7 +53,7 @@ func (l *Locator) weigh(w *weighing) {
 		v = interval.Of(v.From.Add(-before), v.Until.Add(after))
 		known := l.findings.Known(w.Kind, v, false)
 		rest += max(l.explain(w, l.screen(w, v, known), known), leastCost)
-		if w.next = l.now.Add(bounded(rest)); present || rest >= leastRest {
+		if w.next = l.now.Add(bounded(rest)); present || !l.takingOver() || rest >= leastRest {
 			break
 		}
 	}
