@@ -239,6 +239,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [storm-hits-in-a-failover](storm-hits-in-a-failover.md) | A failover lost a storm's unpublished hits |
 | [failover-early-in-a-fault](failover-early-in-a-fault.md) | A failover early in a fault left only a list |
 | [backlog-turns](backlog-turns.md) | Old hits kept a fault waiting under each new leader |
+| [name-lost-in-a-failover](name-lost-in-a-failover.md) | A list stayed for good when leaders changed just before it was narrowed |
 | [eager-surveyors](eager-surveyors.md) | A few hosts' surveys made a plain fault look lopsided |
 | [late-under-strain](late-under-strain.md) | Late findings under strain: not fixed |
 | [onset-cannot-be-exact](onset-cannot-be-exact.md) | Why `onset` cannot always be within 50 ms of the switch-on |

@@ -43,6 +43,8 @@ type checkpoint struct {
 	// Tested is what a test has shown, if one has named the place.
 	Tested     string  `cbor:",omitempty"`
 	TestedRate float64 `cbor:",omitempty"`
+	// Passed is since when the veto has had nothing against a place that has yet to be published.
+	Passed api.Instant `cbor:",omitempty"`
 
 	// Hits are those of the counts that a new leader may read again, if they are Listed.
 	Listed bool
@@ -100,7 +102,7 @@ func (t *Tracker) checkpoint(f *finding) []byte {
 		Numbering: t.Numbering, Form: f.form, Sites: f.sites, Links: f.links, Why: f.why,
 		Sustained: f.sustained, PerTrain: f.perTrain, PerSecond: f.perSecond, Usual: f.usual, N: f.n, Probes: f.probes,
 		During: f.during, At: f.at, Surge: f.surge, FirstEnd: f.firstEnd, Upheld: f.upheld, Whole: f.recount().whole, Recalled: f.recalled,
-		Tested: f.vetting.tested, TestedRate: f.testedRate,
+		Tested: f.vetting.tested, TestedRate: f.testedRate, Passed: f.vetting.passed,
 	}
 	if c.Listed = !f.unlisted && len(f.hits)+len(f.departed) <= maxListed; c.Listed {
 		mentions := slices.Clone(f.departed)
@@ -125,7 +127,7 @@ func (t *Tracker) resume(f *finding, data []byte) {
 	}
 	if c.Numbering == t.Numbering {
 		f.place = place{form: c.Form, sites: c.Sites, links: c.Links, why: c.Why}
-		f.vetting.tested, f.testedRate = c.Tested, c.TestedRate
+		f.vetting.tested, f.vetting.passed, f.testedRate = c.Tested, c.Passed, c.TestedRate
 	} else {
 		f.sealed = f.state == api.Closed
 	}

@@ -49,7 +49,7 @@ func (t *Tracker) Restore(saved *api.Finding) {
 		return
 	}
 	f.tested = interval.Of(saved.From, saved.Until)
-	f.vetting = vetting{proposed: f.place, public: t.placeIn(saved), tested: f.vetting.tested}
+	f.vetting = vetting{proposed: f.place, public: t.placeIn(saved), tested: f.vetting.tested, passed: f.vetting.passed}
 	if f.within(&f.vetting.public) && f.vetting.public.within(&f.place) {
 		f.vetting.public, f.vetting.proven = f.place, t.Fabric == nil || t.pinned(&f.place)
 	}
@@ -60,6 +60,9 @@ func (t *Tracker) Resume(now api.Instant) {
 	for _, f := range t.all {
 		if f.since = now; f.state == api.Open {
 			f.vigil.blind = now
+		}
+		if f.vetting.passed != 0 { // the reports that it waited for were held up too
+			f.vetting.passed = now
 		}
 	}
 }

@@ -37,6 +37,31 @@ func TestAPublishedPlaceIsReplacedOnlyByOneThatLasts(t *testing.T) {
 	}
 }
 
+func TestANewLeaderNamesAPlaceThatHadOnlyToLast(t *testing.T) {
+	d := newDesk(t)
+	hits := d.hits(overUplink, 40, 1, 0)
+	f := d.surveyless(uplink, hits)
+	f.state, f.vetting.public = api.Open, d.place(uplink, downlink)
+	d.vet(f, at(2))
+	shown := d.publish(f, api.Open, &Publisher{Now: at(2), Seq: 1000})
+
+	next, began := newDesk(t), at(2).Add(2*narrowFor)
+	next.Restore(&shown)
+	next.Reread(1)
+	for _, h := range hits {
+		h.Owner = 0
+		next.Arrived(h)
+	}
+	next.Resume(began)
+	g := next.all[0]
+	if next.vet(g, began); g.vetting.public.named() {
+		t.Error("it is named at once")
+	}
+	if next.vet(g, began.Add(dwell)); !g.vetting.public.named() {
+		t.Errorf("it is never named: %+v", g.vetting)
+	}
+}
+
 func TestAPlaceIsVettedAgainOnceItHasLostMostOfItsHits(t *testing.T) {
 	d := newDesk(t)
 	hits := d.hits(overUplink, 40, 1, 0)
