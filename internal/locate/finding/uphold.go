@@ -30,7 +30,7 @@ func (t *Tracker) uphold(p *pool.Pool, o *outage, hits []*pool.Hit, now api.Inst
 	})
 	if o.finding = f; f.same(&at) {
 		at.add(f.links...)
-	} else if t.stands(f) && !t.pinned(&at) {
+	} else if t.stands(f) && !t.pinned(&at) && (!o.Filtered || !f.has(o.Site.Link)) { // an answer over a link refutes its name
 		at = f.place
 	}
 	f.move(at)

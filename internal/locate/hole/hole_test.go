@@ -64,6 +64,7 @@ type rig struct {
 
 	faults        []fault
 	sparesAnswers bool
+	unvouched     bool          // no host vouches for its counts
 	silent        string        // a switch that never answers
 	down          string        // the prefix of hosts that do nothing
 	late          time.Duration // if set, faults hold packets for so long, and lose none
@@ -129,7 +130,7 @@ func (r *rig) run(d time.Duration) {
 }
 
 func (r *rig) play(task api.Task) api.TaskResult {
-	result := api.TaskResult{ID: task.ID, Vouched: true}
+	result := api.TaskResult{ID: task.ID, Vouched: !r.unvouched}
 	for i, burst := range task.Send {
 		if r.Fabric.Network(burst.Tuple.Src) != r.Fabric.Network(burst.Tuple.Dst) {
 			r.Fatalf("%v is sent from one network to another", burst.Tuple)

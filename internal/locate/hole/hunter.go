@@ -5,6 +5,7 @@
 //	choose.go   the five-tuples to add, and the hops to trace
 //	outage.go   what an inquiry has found, and which trains that takes
 //	doubt.go    the counts that speak against it
+//	filter.go   a link that seems dead may be a filter in the switch before it
 //	watch.go    it is confirmed, and watched until it ends
 //	narrow.go   routine surveys go on clearing its rivals
 package hole
@@ -37,7 +38,8 @@ type Hunter struct {
 	loop    *loop.Loop
 	inquiry *inquiry // under way, or nil
 	outages []*Outage
-	known   []*Outage // all that the last inquiry found, also what it could not place
+	known   []*Outage     // all that the last inquiry found, also what it could not place
+	filters []api.Instant // by link: when it last lost everything but its switch's answers, or 0
 	ended   api.Instant
 	rest    time.Duration
 	inVain  int
@@ -47,7 +49,9 @@ type Hunter struct {
 }
 
 // New returns a Hunter that gives its orders through a loop.
-func New(l *loop.Loop) *Hunter { return &Hunter{loop: l} }
+func New(l *loop.Loop) *Hunter {
+	return &Hunter{loop: l, filters: make([]api.Instant, len(l.Fabric.Links))}
+}
 
 // Step moves the hunt on. leads is asked for those that are new since it last was, the latest first.
 // A host that has not been heard for the silence takes no part.

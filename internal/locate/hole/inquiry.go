@@ -221,7 +221,7 @@ func (q *inquiry) deduce() {
 	for _, o := range q.found {
 		wide := q.tooWide(o)
 		o.doubted, q.unlikely = len(wide) > 0 || q.doubts(o), append(q.unlikely, wide...)
-		q.heedAnswers(o)
+		q.heedAnswers(o, q.answered(o))
 		slog.Debug("Hole", "site", q.fabric.Label(o.Site), "grain", o.Grain, "answers", o.Answers, "volley", len(q.volleys)-1,
 			"lost", o.Lost, "drawn", o.drawn(), "of", len(rows), "doubted", o.doubted, "rivals", q.fabric.Label(o.Rivals...))
 	}
@@ -257,12 +257,9 @@ func (q *inquiry) outageOf(fault deduce.Fault, rows []*row) *Outage {
 	return o
 }
 
-// heedAnswers makes a suspect of the switch before a link that seems dead, if its own answers have crossed that. It may filter what it forwards.
-func (q *inquiry) heedAnswers(o *Outage) {
-	meanwhile := func(volley int) bool { return o.rows[0].first < volley && volley < len(q.volleys)-1 }
-	if o.Site.Kind == route.Link && slices.ContainsFunc(q.answeredOver[o.Site.Link], meanwhile) {
-		o.addRivals([]deduce.Cause{{Site: route.Site{Kind: route.Switch, Device: q.fabric.Links[o.Site.Link].From}, Grain: deduce.Tuple}}) // no survey clears that
-	}
+// answered reports whether the switch before an outage's link has answered a volley over it, between two that met the outage.
+func (q *inquiry) answered(o *Outage) bool {
+	return slices.ContainsFunc(q.answeredOver[o.Site.Link], func(volley int) bool { return o.rows[0].first < volley && volley < len(q.volleys)-1 })
 }
 
 // flickers reports whether the loss is only of some trains, as by chance or by their length. The search is better at that.

@@ -34,6 +34,7 @@ func (o *Outage) Narrow(surveys *survey.Book, began api.Instant) bool {
 			o.groups[left[0].Grain.Of(o.fabric, r.Route)] = true
 		}
 	}
+	o.Filtered = o.Filtered && left[0].Site == o.Site
 	o.Cause, o.causes, o.Rivals = left[0], left[:1], nil
 	o.addRivals(left[1:])
 	return true

@@ -23,6 +23,8 @@ type Outage struct {
 	deduce.Cause
 	// Rivals are the other sites that the measurements leave possible.
 	Rivals []route.Site
+	// Filtered says that its site is a link, which the answers of the switch before it have crossed. That switch is then a rival.
+	Filtered bool
 	// On is from the first volley that it is known to have harmed, to the last one or the first that it spared.
 	On interval.Interval
 	// Last is when a volley last met it.

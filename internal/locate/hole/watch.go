@@ -53,6 +53,7 @@ func (h *Hunter) watch(o *Outage) bool {
 			o.Last = began
 		}
 	}
+	h.heedAnswers(o, false)
 	unseen := h.now.Sub(o.On.Until)
 	if o.over = o.over || unseen > unwatchedFor; !o.over && o.volley == nil && unseen >= min(max(o.On.Length()/watchAge, leastWatch), mostWatch) {
 		o.volley = h.loop.Fire(shots(o.watched()), false, h.now)

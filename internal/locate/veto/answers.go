@@ -1,7 +1,6 @@
 package veto
 
 import (
-	"net/netip"
 	"slices"
 
 	"dropsight/internal/locate/interval"
@@ -16,22 +15,12 @@ func (c *check) filtering() []route.Site {
 	if !c.Whole || c.Rate < nearlyAll || at.Kind != route.Link || f.HostLink(at.Link) || c.alive(at) {
 		return nil
 	}
-	link, answers := &f.Links[at.Link], 0
-	own := func(a netip.Addr) bool { return slices.Contains(f.Devices[link.From].Addrs, a) }
-	for _, spell := range c.spells {
-		if spell = spell.Widen(-interval.Grain); spell.Length() <= 0 {
-			continue
-		}
-		for _, p := range c.Surveys.During(link.Reverse, spell) {
-			if back := f.Next(link.From, p.Route.Way.From); len(back) == 1 && back[0] == at.Link && !p.Trace.Pieced && slices.ContainsFunc(p.Trace.Hops, own) {
-				answers++
-			}
-		}
-	}
-	if answers == 0 {
+	if !slices.ContainsFunc(c.spells, func(spell interval.Interval) bool {
+		return len(c.Surveys.AnsweredOver(at.Link, spell.Widen(-interval.Grain))) > 0
+	}) {
 		return nil
 	}
-	return []route.Site{{Kind: route.Switch, Device: link.From}}
+	return []route.Site{{Kind: route.Switch, Device: f.Links[at.Link].From}}
 }
 
 // onWayBack reports whether a route may cross the claim's cable the other way, where another claim has a fault.
