@@ -4,10 +4,12 @@
 
 **Cause.** The collectors know a report by its id, and a merged one has a new id.
 
-**Fix.** Half of it. What an earlier run held is now sealed at the start, and so keeps its ids, while the spool has under 2.5 MB. The other half is open: if the first life merged the reports and delivered that, the originals in the copy are new to the collectors. Only they could tell, if a merged report claimed the ids that it replaces. That changes how the store decides what is new, and was not built.
+**Fix.** For the second life, what an earlier run held is sealed at the start, and so keeps its ids, while the spool has under 2.5 MB. For the first, a merged report lists the ids that it `replaces`. The store retires those in the command that saves it, so the originals are repeats. Only store format 5 does, and never for another agent's run.
 
-**Test.** `TestADiskThatIsRolledBackDoublesNothingThatWasDelivered`. `TestADiskThatIsRolledBackDoublesNothingThatWasMerged` is expected to fail.
+**Test.** `TestADiskThatIsRolledBackDoublesNothingThatWasDelivered`, `TestADiskThatIsRolledBackDoublesNothingThatWasMerged`, `TestReportsThatAMergedOneReplacedAreRepeats`.
 
-**Cost.** After a restart late in a long partition, new reports have only 0.4 MB, and keep less detail.
+**Cost.** After a restart late in a long partition, new reports have only 0.4 MB, and keep less detail. A merged report grows by about 35 bytes for each range of ids.
 
-**Wrong turns.** Giving a merged report the id of its last part mends nothing: the earlier parts stay unknown.
+**Still open.** A spool that restarts have grown past 2.5 MB merges what earlier runs held, since it would otherwise grow without end. If it is a copy, and the first life delivered some of that, no count can be taken apart again. `TestADiskThatIsRolledBackToAnOverfullSpoolDoublesNothing` is expected to fail. Of a merged report that is split for its size, only the last part lists the ids: a rollback between the parts doubles the first, and loses none.
+
+**Wrong turns.** Giving a merged report the id of its last part mends nothing: the earlier parts stay unknown. Sending an empty report under each replaced id needs no change to the store, but a day's partition would save 86,400 of them.

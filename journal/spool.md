@@ -15,8 +15,8 @@ every byte of a log in turn and loses only the record that it touched.
 
 **The trap.** Whenever the log may lack a release record, a held report may in fact have been sent, and merging it would deliver its
 evidence twice under a new id. So a damaged log seals all that it holds. On a full disk the release cannot be written, so the log is
-renamed, which needs no room, and a renamed log is all sealed too. One case remains: a disk rolled back to a copy with held
-reports that were since delivered, *and* a merge among them before or after. Their evidence then arrives twice.
+renamed, which needs no room, and a renamed log is all sealed too. A disk that is rolled back to a copy with held
+reports has [a page of its own](rolled-back-agent-disk.md).
 
 **A wrong guess.** I took a successful rewrite as proof that a full disk had recovered. Once all reports are delivered the log is
 empty, and an empty file fits on a full disk. New files now write 16 KB more than they need, and give it back.

@@ -19,6 +19,9 @@ type Report struct {
 	// Guessed says that its place on the timeline rests on the wall clock of a host that had rebooted, and had not reached the collectors since.
 	Guessed bool `json:"guessed,omitempty"`
 
+	// Replaces are the reports that were merged into this one before they were sent. Once it is saved, they count as repeats.
+	Replaces []IDRange `json:"replaces,omitempty"`
+
 	Hits     []Hit       `json:"hits,omitempty"`
 	Recalls  []Recall    `json:"recalls,omitempty"`
 	Silences []Silence   `json:"silences,omitempty"`

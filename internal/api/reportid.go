@@ -30,3 +30,12 @@ func (id *ReportID) UnmarshalText(text []byte) error {
 	*id = ReportID{run, n}
 	return nil
 }
+
+// IDRange is the ids of one run from First up to the one whose N is Last.
+type IDRange struct {
+	First ReportID `json:"first"`
+	Last  uint64   `json:"last"`
+}
+
+// MaxReplaced is the most ranges that a report replaces.
+const MaxReplaced = 256

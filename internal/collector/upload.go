@@ -75,6 +75,9 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 		return err
 	}
 	defer end()
+	if c.node.Upgraded() { // an older member would save those as reports
+		u.Records = append(u.Records, u.Retired...)
+	}
 	leader, err := c.uploads.Submit(checkedUpload{u.Records, revocations}, len(u.Records))
 	if err != nil && httpapi.StatusOf(err) == http.StatusInternalServerError {
 		w.Header().Set("Connection", "close") // an older agent then picks another node

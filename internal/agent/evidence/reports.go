@@ -112,7 +112,7 @@ func coalesce[T any](spans []T, of func(*T) (sort any, at api.Instant, until *ap
 func Halve(r api.Report) (a, b api.Report, ok bool) {
 	a, b = r, r
 	pieces := len(r.Hits) + len(r.Recalls) + len(r.Silences) + len(r.Surveys) + len(r.Host) + len(r.Unanswered) + len(r.Unheard) + len(r.TestLosses)
-	a.Tallies = nil // they claim that all harm of their time has been reported
+	a.Tallies, a.Replaces = nil, nil // they claim that all harm of their time has been reported
 	if pieces == 1 && len(r.Hits) == 1 && len(r.Hits[0].Flips) > 1 {
 		first, rest := halveFlips(r.Hits[0])
 		a.Hits, b.Hits = []api.Hit{first}, []api.Hit{rest}

@@ -120,7 +120,10 @@ func (i *issuer) shrink(entries []entry, size int) []entry {
 			}
 			group := entries[:n]
 			if excess > 0 && first.at != group[n-1].at { // or else they are the parts of one report
-				merged := i.issue(evidence.Merge(reportsOf(group)))
+				parts := reportsOf(group)
+				whole := evidence.Merge(parts)
+				whole.Replaces = replaced(parts)
+				merged := i.issue(whole)
 				excess -= sizeOf(group) - sizeOf(merged)
 				group = merged
 			}

@@ -13,9 +13,11 @@ import (
 
 // doubled cuts an agent off for so many seconds before its disk is copied, after that, and after it is rolled back to the copy.
 // It delivers before the rollback and at the end, and returns how many losses the collectors then have twice.
-func doubled(t *testing.T, before, between, after int) int {
+// Before the copy it is restarted so many times, each after as long.
+func doubled(t *testing.T, restarts, before, between, after int) int {
 	const perSecond = 25
 	dir, backup, now, saved := t.TempDir(), t.TempDir(), 0, map[api.ReportID]api.Report{}
+	repeats := map[api.ReportID]bool{}
 	var s *Spool
 	cutOff := func(seconds int) {
 		s.disk.sync = func(*os.File) error { return nil }
@@ -26,12 +28,23 @@ func doubled(t *testing.T, before, between, after int) int {
 	}
 	deliver := func() {
 		for _, r := range drain(s) {
-			saved[r.ID] = r
+			if !repeats[r.ID] {
+				saved[r.ID] = r
+			}
+			for _, ids := range r.Replaces {
+				for id := ids.First; id.N <= ids.Last; id.N++ {
+					repeats[id] = true
+				}
+			}
 		}
 		must.Do(s.Close())
 	}
 	s = must.Get(Open(dir))
-	cutOff(before)
+	for cutOff(before); restarts > 0; restarts-- {
+		must.Do(s.Close())
+		s = must.Get(Open(dir))
+		cutOff(before)
+	}
 	must.Do(os.CopyFS(backup, os.DirFS(dir)))
 	cutOff(between)
 	deliver()
@@ -49,14 +62,22 @@ func doubled(t *testing.T, before, between, after int) int {
 }
 
 func TestADiskThatIsRolledBackDoublesNothingThatWasDelivered(t *testing.T) {
-	if n := doubled(t, 300, 0, 300); n != 0 {
+	if n := doubled(t, 0, 300, 0, 300); n != 0 {
 		t.Errorf("%d losses are saved twice", n)
 	}
 }
 
 func TestADiskThatIsRolledBackDoublesNothingThatWasMerged(t *testing.T) {
+	for _, c := range [][4]int{{0, 300, 300, 0}, {0, 700, 1500, 300}, {4, 300, 300, 0}} {
+		if n := doubled(t, c[0], c[1], c[2], c[3]); n != 0 {
+			t.Errorf("%v: %d losses are saved twice", c, n)
+		}
+	}
+}
+
+func TestADiskThatIsRolledBackToAnOverfullSpoolDoublesNothing(t *testing.T) {
 	var failure error
-	if n := doubled(t, 300, 300, 0); n != 0 {
+	if n := doubled(t, 4, 300, 0, 300); n != 0 {
 		failure = fmt.Errorf("%d losses are saved twice", n)
 	}
 	known.Expect(t, "agent-disk-rollback", `^\d+ losses are saved twice`, failure)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -18,10 +19,12 @@ type Upload struct {
 	Agent   string // of the last report
 	Count   int
 	Records store.Records
+	Retired store.Records // the ids that the reports replace
 }
 
 // ParseUpload reads an api.Upload. It refuses the whole if any report is malformed, or if allow refuses one.
-// A report that came as CBOR is saved as it came, with any fields that this version does not know. allow may change its Agent.
+// A report that came as CBOR is saved as it came, with any fields that this version does not know. allow may change its Agent,
+// and take out of Replaces what is not to be retired.
 func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Upload, error) {
 	reports, err := split(body, isCBOR)
 	if err != nil {
@@ -36,6 +39,9 @@ func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Uploa
 		if err = Decode(data, &r); err == nil && r.ID.N == 0 {
 			err = errors.New("it needs an id, which counts from 1")
 		}
+		if err == nil && (len(r.Replaces) > api.MaxReplaced || slices.ContainsFunc(r.Replaces, unsound)) {
+			err = fmt.Errorf("it may replace up to %d ranges of ids, which count from 1", api.MaxReplaced)
+		}
 		if err != nil {
 			return Upload{}, httpapi.Malformed(fmt.Errorf("report %s: %w", r.ID, err))
 		}
@@ -47,9 +53,14 @@ func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Uploa
 			return Upload{}, err
 		}
 		u.Agent, u.Records = r.Agent, u.Records.Append(r.ID, r.Agent, data)
+		for _, ids := range r.Replaces {
+			u.Retired = u.Retired.Retire(ids)
+		}
 	}
 	return u, nil
 }
+
+func unsound(ids api.IDRange) bool { return ids.First.N == 0 || ids.Last < ids.First.N }
 
 func withAgent(report []byte, agent string) (_ []byte, err error) {
 	var fields map[string]cbor.RawMessage

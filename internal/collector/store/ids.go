@@ -7,7 +7,7 @@ import (
 	"dropsight/internal/collector/store/kv"
 )
 
-// idRange is the ids first to last of one run, all saved. Ranges outlive their reports.
+// idRange is the ids first to last of one run, all saved or retired. Ranges outlive their reports.
 type idRange struct{ run, first, last uint64 }
 
 func (r idRange) key() []byte { return kv.Key(idTable, r.run, r.last) }
@@ -25,15 +25,20 @@ func (c *claims) claim(id api.ReportID) bool {
 		c.held.last = id.N
 		return true
 	}
+	return c.cover(idRange{id.Run, id.N, id.N})
+}
+
+// cover records a range of ids, and reports whether any is new.
+func (c *claims) cover(ids idRange) bool {
 	c.flush()
-	merged, room := idRange{id.Run, id.N, id.N}, uint64(math.MaxUint64)
+	merged, room := ids, uint64(math.MaxUint64)
 	var touching []idRange
-	for key, value := range c.tx.Ascend(kv.Key(idTable, id.Run), kv.Key(idTable, id.Run, id.N-1)) {
-		r := idRange{id.Run, kv.Number(value), kv.Number(key)}
-		if r.first <= id.N && id.N <= r.last {
+	for key, value := range c.tx.Ascend(kv.Key(idTable, ids.run), kv.Key(idTable, ids.run, ids.first-1)) {
+		r := idRange{ids.run, kv.Number(value), kv.Number(key)}
+		if r.first <= ids.first && ids.last <= r.last {
 			return false
 		}
-		if r.first-1 > id.N {
+		if r.first-1 > ids.last {
 			room = r.first - 2
 			break
 		}

@@ -23,6 +23,12 @@ func (r Records) Append(id api.ReportID, agent string, body []byte) Records {
 	return append(append(r, agent...), body...)
 }
 
+// Retire adds a record that is no report: from then on, reports with these ids are repeats. It needs format 5.
+// It has no CBOR, and the last N in place of a name.
+func (r Records) Retire(ids api.IDRange) Records {
+	return r.Append(ids.First, string(binary.BigEndian.AppendUint64(nil, ids.Last)), nil)
+}
+
 func (r Records) all() iter.Seq[record] {
 	return func(yield func(record) bool) {
 		for rest := r; len(rest) > 0; {
@@ -50,6 +56,14 @@ func (r record) agentEnd() int    { return recordHeader + int(binary.BigEndian.U
 func (r record) size() int        { return r.agentEnd() + int(binary.BigEndian.Uint32(r[20:])) }
 func (r record) agent() []byte    { return r[recordHeader:r.agentEnd()] }
 func (r record) body() []byte     { return r[r.agentEnd():] }
+
+// retires returns the ids of a record from Retire.
+func (r record) retires() (ids idRange, ok bool) {
+	if len(r.body()) > 0 || len(r.agent()) != 8 {
+		return idRange{}, false
+	}
+	return idRange{r.id().Run, r.id().N, max(r.id().N, kv.Number(r.agent()))}, true
+}
 
 // chunk is reports with consecutive Seq that were saved together: the first Seq, when, and their Records.
 type chunk []byte

@@ -53,7 +53,9 @@ func (w *writer) saveReports(batch []byte) error {
 	}
 	ids := claims{tx: w.Tx}
 	for r := range Records(records).all() {
-		if ids.claim(r.id()) {
+		if retired, ok := r.retires(); ok {
+			ids.cover(retired)
+		} else if ids.claim(r.id()) {
 			w.Seq++
 			if kept = append(kept, r...); len(kept) >= pieceSize {
 				flush()
