@@ -10,4 +10,4 @@
 
 **Cost.** A host with a VLAN-aware bridge, an ingress filter or over 128 VLANs takes any tag, as before. It may take tags off, and a wrong guess there would page a healthy cable.
 
-**A review of the fix** pointed out that the tag of a VLAN on another of the host's NICs still passes. That is not fixed.
+**A review of the fix** pointed out that the tag of a VLAN on another of the host's NICs still passed. Each port now takes only the tags of the VLANs that lie on it, and the same test has such a tag. A host with hundreds of ports and tags gets that check for its first ports only, since the filter's size is limited.

@@ -80,8 +80,21 @@ func ownFrames(macs []net.HardwareAddr) program {
 	return when(extension(bpf.ExtType), bpf.JumpEqual, unix.PACKET_OTHERHOST, check, reject)
 }
 
-// ownTags rejects a frame of a VLAN that the host is not in, as the kernel is about to.
-func ownTags(ids []int) program {
+// ownTags rejects a frame of a VLAN that the host is not in on that interface, as the kernel is about to.
+func ownTags(l *Layout) program {
+	const room = 400 // instructions, so that the whole filter fits net.core.optmem_max
+	p := tagIn(l.tags)
+	for _, index := range l.indexes(func(d Device) bool { return d.tapped }) {
+		ids := slices.DeleteFunc(slices.Clone(l.tags), func(id int) bool { return id != 0 && !slices.Contains(l.tagsAt[index], id) })
+		if len(ids) < len(l.tags) && len(p)+len(ids) < room {
+			p = append(p, when(extension(bpf.ExtInterfaceIndex), bpf.JumpEqual, uint32(index), tagIn(ids))...)
+		}
+	}
+	return p
+}
+
+// tagIn rejects a frame with any other VLAN id, unless there are none or too many.
+func tagIn(ids []int) program {
 	const most, idBits = 128, 0xfff // what a jump can pass
 	if len(ids) == 0 || len(ids) > most {
 		return nil
@@ -122,7 +135,7 @@ func arrivalsFilter(l *Layout, ports rotation.Ports, shared bool) program {
 			p[i] = bpf.Jump{Skip: uint32(len(p) - i)}
 		}
 	}
-	p = slices.Concat(p, reject, ownFrames(l.macs), ownTags(l.tags))
+	p = slices.Concat(p, reject, ownFrames(l.macs), ownTags(l))
 	if !l.routed() {
 		return slices.Concat(p, only(l.indexes(func(d Device) bool { return d.tapped })), accept)
 	}

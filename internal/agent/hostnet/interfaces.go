@@ -45,6 +45,8 @@ type Layout struct {
 	macs []net.HardwareAddr
 	// tags are the VLAN ids that the host takes, or nil if it may take any.
 	tags []int
+	// tagsAt are those of the VLANs that lie on each interface.
+	tagsAt map[int][]int
 }
 
 // Present returns those of the addresses that are not missing.
@@ -87,7 +89,7 @@ func Interfaces(addrs []netip.Addr) (*Layout, error) {
 // layout follows each address down to its ports. A routed address uses every interface that has a gateway.
 func (c *config) layout(addrs []netip.Addr) (*Layout, error) {
 	s := newStack(c.links)
-	l := &Layout{Bound: map[netip.Addr]int{}, macs: s.macs(c.links), tags: tags(c.links)}
+	l := &Layout{Bound: map[netip.Addr]int{}, macs: s.macs(c.links), tags: tags(c.links), tagsAt: s.tagsAt(c.links)}
 	for _, addr := range addrs {
 		i := slices.IndexFunc(c.addrs, func(a netlink.Addr) bool { return a.IP.Equal(addr.AsSlice()) && a.Flags&unix.IFA_F_TENTATIVE == 0 })
 		if i < 0 || s.links[c.addrs[i].LinkIndex] == nil {
@@ -190,6 +192,20 @@ func tags(links []netlink.Link) []int {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
+}
+
+func (s stack) tagsAt(links []netlink.Link) map[int][]int {
+	ids := map[int][]int{}
+	for _, link := range links {
+		if vlan, ok := link.(*netlink.Vlan); ok {
+			var l Layout
+			s.descend(&l, link, 0, false)
+			for _, d := range l.Devices {
+				ids[d.Index] = append(ids[d.Index], vlan.VlanId)
+			}
+		}
+	}
+	return ids
 }
 
 func (s stack) taps(bound map[netip.Addr]int) (taps map[netip.Addr][]int) {

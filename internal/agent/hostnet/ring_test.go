@@ -105,10 +105,16 @@ func TestAFrameOfAnotherVLANDoesNotArrive(t *testing.T) {
 	isolate(t)
 	sh(t, oneNIC)
 	layout := must.Get(Interfaces([]netip.Addr{own}))
-	layout.tags = tags([]netlink.Link{&netlink.Vlan{VlanId: 5}, &netlink.Vlan{VlanId: 9}})
+	eth0, other := must.Get(netlink.LinkByName("eth0")), &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 100}}
+	vlan := func(id int, on netlink.Link) netlink.Link {
+		return &netlink.Vlan{VlanId: id, LinkAttrs: netlink.LinkAttrs{Index: 100 + id, ParentIndex: on.Attrs().Index, NetNsID: -1}}
+	}
+	links := []netlink.Link{eth0, other, vlan(5, eth0), vlan(9, eth0), vlan(8, other), vlan(9, other)}
+	links[5].Attrs().Index++
+	layout.tags, layout.tagsAt = tags(links), newStack(links).tagsAt(links)
 	ring := must.Get(OpenRing(layout, []netip.Addr{own}, ports, RingBytes(0)))
 	defer ring.Close()
-	if heard := heardTags(t, ring, 0, 5, 7, 9); !slices.Equal(heard, []byte{0, 5, 9}) {
+	if heard := heardTags(t, ring, 0, 5, 7, 8, 9); !slices.Equal(heard, []byte{0, 5, 9}) {
 		t.Errorf("frames with the tags %v arrived", heard)
 	}
 }
