@@ -206,6 +206,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [counting-every-flip](counting-every-flip.md) | Flips were dropped on their way to a finding |
 | [foreign-vlan-tags](foreign-vlan-tags.md) | Frames of a foreign VLAN counted as delivered |
 | [blocked-messages](blocked-messages.md) | A firewall on the port for messages blinded a host in silence |
+| [filtered-messages](filtered-messages.md) | A switch's filter on the port for messages blinded a host in silence |
 | [large-route-tables](large-route-tables.md) | A full routing table or a next hop object blinded the agent |
 | [hung-agent-disk](hung-agent-disk.md) | A disk that hung held up every report |
 | [garbled-spool](garbled-spool.md) | Garbled packets filled a cut-off agent's disk |

@@ -10,4 +10,4 @@
 
 **Cost.** A full qdisc that refuses only messages now labels its host too.
 
-**A review of the fix** pointed out that a switch which filters only that port gives the host no error. Its losses then end as unknown, and that time is not claimed as heard, but there is no finding. That is not fixed.
+**A review of the fix** pointed out that a switch which filters only that port gives the host no error. Its losses then end as unknown, and that time is not claimed as heard, but there was no finding: see [filtered-messages](filtered-messages.md).

@@ -212,5 +212,6 @@ const (
 	Blind         Cause = "blind"          // the agent cannot read the host's drop counters, so it vouches for nothing
 	StaleTopology Cause = "stale_topology" // traces contradict the topology
 	HostRoute     Cause = "host_route"     // the host's probes for some peers never reach its switch
+	Filtered      Cause = "filtered"       // probes pass both ways between the host and its peers, and their messages do not
 	Unlocated     Cause = "unlocated"      // the harm is real, but nothing isolates a port
 )

@@ -66,6 +66,8 @@ type Unanswered struct {
 	Lasted time.Duration `json:"lasted,omitempty"`
 	// Channel is the one that it was sent on. Version 0.3 does not say.
 	Channel Channel `json:"channel,omitempty"`
+	// OnlyProbes says that the peer's probes went on arriving after the last visit, and none of its messages. Version 0.3 does not say.
+	OnlyProbes bool `json:"only_probes,omitempty"`
 }
 
 const (

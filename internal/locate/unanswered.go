@@ -26,6 +26,7 @@ type unanswered struct {
 	waiting   []visit
 	heard     map[pair][]interval.Interval // when the receiver did hear the sender
 	lost      map[pair][]interval.Interval // the visits that have become hits
+	agents    map[netip.Addr]string        // of the receivers that have heard a sender
 	channels  channels
 	listening listening
 	judged    api.Instant
@@ -42,7 +43,7 @@ type visit struct {
 func (v visit) during() interval.Interval { return interval.Of(v.At, max(v.At, v.Until)) }
 
 func newUnanswered() unanswered {
-	return unanswered{heard: map[pair][]interval.Interval{}, lost: map[pair][]interval.Interval{}, channels: channels{}, listening: listening{}}
+	return unanswered{heard: map[pair][]interval.Interval{}, lost: map[pair][]interval.Interval{}, agents: map[netip.Addr]string{}, channels: channels{}, listening: listening{}}
 }
 
 func (u *unanswered) unheard(list []api.Unheard) {
@@ -53,6 +54,9 @@ func (u *unanswered) unheard(list []api.Unheard) {
 
 func (u *unanswered) report(r *api.SavedReport) {
 	u.unheard(r.Unheard)
+	for _, h := range r.Unheard {
+		u.agents[h.Dst] = r.Agent
+	}
 	u.channels.take(r.Tallies)
 	for i := range r.Unanswered {
 		u.waiting = append(u.waiting[max(0, len(u.waiting)+1-maxWaiting):], visit{&r.Unanswered[i], r})
@@ -74,6 +78,13 @@ func (u *unanswered) covers(h *pool.Hit) bool {
 	})
 }
 
+// filtered reports whether probes passed both ways, and only the acks were lost.
+// The peer must have heard the sender while that still waited: it also does when an outage ends, after the last visit was given up.
+func (u *unanswered) filtered(v visit) bool {
+	last := v.during().Until
+	return v.OnlyProbes && slices.ContainsFunc(u.heard[pair{v.Tuple.Src, v.Tuple.Dst}], interval.Of(last, last.Add(500*time.Millisecond)).Meets)
+}
+
 func (l *Locator) judgeUnanswered() {
 	u := &l.unanswered
 	if l.now.Sub(u.judged) < judgeEvery {
@@ -87,6 +98,10 @@ func (l *Locator) judgeUnanswered() {
 		asking := interval.Of(v.At, v.during().Until.Add(api.HeardWithin))
 		listened, known := l.listened(v.Tuple.Dst, asking)
 		p := pair{v.Tuple.Src, v.Tuple.Dst}
+		if peer := u.agents[p.dst]; peer != "" && u.filtered(v) {
+			l.hosts.Filtered(v.report.Agent, peer, v.during(), l.now)
+			return true
+		}
 		if listened && u.channels.open(p.dst, v.Channel, asking) && !slices.ContainsFunc(u.heard[p], asking.Widen(interval.Grain).Meets) {
 			note(u.lost, p, v.during())
 			// Its first trains may have left before the loss began. Even the last may have, if the loss took its ack a tick later.

@@ -52,6 +52,7 @@ func (e *Engine) listening(since api.Instant) bool {
 func (e *Engine) watchOutages(settled api.Instant) {
 	o := &e.outages
 	for _, u := range e.sender.Unanswered(min(settled, e.host.known(), e.acksCovered()), e.listening) {
+		u.OnlyProbes = e.ledger.OnlyProbes(u.Tuple.Dst, u.At.Add(u.Lasted))
 		news := e.now.Sub(o.racks[u.Route.Rack]) > 2*mostLastWait
 		o.racks[u.Route.Rack], o.news = e.now, o.news || news
 		i := slices.IndexFunc(o.visits, func(v unansweredVisit) bool { return evidence.SamePeer(&v.Unanswered, &u.Unanswered) })

@@ -24,6 +24,9 @@ func SamePeer(a, b *api.Unanswered) bool {
 // AddVisits merges other visits, mostly later ones, into u.
 func AddVisits(u, later *api.Unanswered) {
 	u.Trains, u.Sent = u.Trains+later.Trains, u.Sent+later.Sent
+	if max(later.At, later.Until) >= max(u.At, u.Until) {
+		u.OnlyProbes = later.OnlyProbes
+	}
 	if later.At < u.At {
 		u.Lasted = later.Lasted
 	}

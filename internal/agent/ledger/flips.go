@@ -63,8 +63,11 @@ func (l *Ledger) loneMarkFlips(a *wire.Arrival, at api.Instant) []api.Flip {
 
 // Message notes the flips in a datagram that no window accounts for.
 func (l *Ledger) Message(a *wire.Arrival, at api.Instant) {
-	flips := slices.Clone(a.Flips)
-	if flip, ok := loneTTLFlip(a.Tuple.Src, l.peers[a.Tuple.Src].ttl, a.TTL); ok {
+	flips, from := slices.Clone(a.Flips), l.peers[a.Tuple.Src]
+	if from.rotation != nil && a.Tuple.DstPort == l.ports.Messages() {
+		from.rotation.wordless = wordless{since: at}
+	}
+	if flip, ok := loneTTLFlip(a.Tuple.Src, from.ttl, a.TTL); ok {
 		if onlyBadSum(a) {
 			flips = nil
 		}

@@ -113,7 +113,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 	if h.Overdue {
 		l.out.Unheard = append(l.out.Unheard, api.Unheard{Src: a.Tuple.Src, Dst: a.Tuple.Dst, At: at, Until: at})
 	}
-	s := l.stream(StreamOf(a.Tuple.Src, a.Tuple.Dst, h), h)
+	s := l.stream(StreamOf(a.Tuple.Src, a.Tuple.Dst, h), h, at)
 	if s == nil {
 		l.Message(a, at)
 		return
@@ -124,6 +124,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 	if fresh {
 		if h.Window != s.next {
 			l.reveal(s, h, at)
+			s.wordless = wordless{since: at}
 		}
 		s.next, s.start = h.Window, h.Start()
 	}
@@ -132,7 +133,8 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 		l.Message(a, at)
 		return
 	}
-	if fresh {
+	if s.wordless.heard += a.N; fresh {
+		s.wordless.trains, s.wordless.due = s.wordless.trains+1, s.wordless.due+int(h.Count)
 		s.next++
 		s.start += uint32(h.Count)
 		s.tally.Add(at, int(h.Count))
@@ -161,10 +163,10 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 }
 
 // stream returns nil if there are too many.
-func (l *Ledger) stream(id Stream, h *wire.Header) *stream {
+func (l *Ledger) stream(id Stream, h *wire.Header, at api.Instant) *stream {
 	s := l.streams.find(id)
 	if s == nil && l.streams.n < maxStreams {
-		s = &stream{id: id, ttl: l.peers[id.Src].ttl}
+		s = &stream{id: id, ttl: l.peers[id.Src].ttl, wordless: wordless{since: at}}
 		if !id.Pinned {
 			from := l.peers[id.Src]
 			from.rotation = s

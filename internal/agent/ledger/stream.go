@@ -36,6 +36,8 @@ type stream struct {
 	behind time.Duration // the delay that has lasted so long that best has it too
 	tally  *tally.Series // nil for a pinned stream
 
+	wordless wordless
+
 	// Windows from leftFrom up to leftEnd are known to have left their sender whole.
 	leftFrom, leftEnd uint32
 	lost              api.Instant   // the latest loss that its sender vouched for

@@ -13,15 +13,19 @@ import (
 // Due returns the findings about hosts that have changed.
 func (hs *Hosts) Due(p *finding.Publisher) (findings []api.Finding) {
 	hs.check(p.Now)
+	hs.judgeFiltered(p.Now)
 	hs.active = slices.DeleteFunc(hs.active, func(e *episode) bool {
-		state := api.Open
-		if e.host.away != e && p.Quiet(&e.Record, e.Until, finding.CloseAfter) {
+		state, quiet := api.Open, finding.CloseAfter
+		if e.cause == api.Filtered {
+			quiet = filteredMemory
+		}
+		if e.host.away != e && p.Quiet(&e.Record, e.Until, quiet) {
 			state = api.Closed
 		}
 		if p.Due(&e.Record, state) {
 			f := p.Publish(&e.Record, state, e.Interval, e.host.name)
 			f.Kind, f.Severity, f.Host, f.Cause, f.Why, f.Reports = api.Host, api.Warning, e.host.name, e.cause, e.why(p.Now), slices.Clone(e.reports)
-			if e.cause == api.Silent || e.cause == api.Unlocated {
+			if e.cause == api.Silent || e.cause == api.Unlocated || e.cause == api.Filtered {
 				f.Kind = api.Unknown
 			}
 			if e.host.away == e && e.cause != api.Silent && e.cause != api.Stopped {
@@ -53,6 +57,7 @@ var explanations = map[api.Cause]string{
 	api.HostRoute:     "The host's routes keep probes from reaching some peers",
 	api.SmallMTU:      "The host's MTU is below the fleet's, so it gets no long packets",
 	api.Unlocated:     "Probes are held up in the host or on its link",
+	api.Filtered:      "Probes pass between the host and its peers, but their agents' messages do not, so losses go unseen. Look for a filter on the UDP port for messages",
 	api.DiskFull:      "The agent cannot write its reports to disk",
 	api.SpoolDamaged:  "Part of the agent's spool was damaged, so reports may be lost",
 	api.Silent:        "The agent's heartbeats stopped: it crashed, is paused or is cut off from the collectors",

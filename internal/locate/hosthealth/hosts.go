@@ -19,6 +19,8 @@ type Hosts struct {
 	byName map[string]*host
 	all    []*host
 	active []*episode // that may need publishing
+	// suspects have news of lost messages, oldest first.
+	suspects []*host
 	fleet
 }
 
@@ -41,6 +43,7 @@ type host struct {
 	drift      *float64
 	driftUnder int // as in api.Heartbeat
 	drifting   int // checks in a row
+	filtered   filtered
 
 	met, told runStart // the latest restart, as heartbeats showed it and as the agent reported it
 }

@@ -51,6 +51,7 @@ const causes = {
   blind: 'The agent cannot read the drop counters',
   stale_topology: 'Traces contradict the topology file',
   host_route: 'The host’s own routes send probes astray',
+  filtered: 'Messages between agents are filtered, so losses go unseen',
   unlocated: 'Probes were harmed, but nothing isolates a port',
 };
 
