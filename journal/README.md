@@ -190,7 +190,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [outliving-the-word](outliving-the-word.md) | A sender that died could not retract |
 | [frozen-clocks](frozen-clocks.md) | A virtual machine that stood still with its clock |
 | [bridges-without-offloads](bridges-without-offloads.md) | A bridge without offloads dropped probes unseen |
-| [stalled-and-starved-hosts](stalled-and-starved-hosts.md) | Two cases of host trouble that remain |
+| [stalled-and-starved-hosts](stalled-and-starved-hosts.md) | Stalled and starved hosts |
 | [inquiry-across-vrfs](inquiry-across-vrfs.md) | With VRFs, a dead host link paged three healthy switches |
 | [cloned-folders](cloned-folders.md) | A copied data folder labelled its original |
 | [restart-labelled-twice](restart-labelled-twice.md) | One restart during an outage gave two findings |

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"dropsight/internal/agent/ledger"
 	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/trace"
 	"dropsight/internal/agent/wire"
@@ -97,6 +98,10 @@ func (e *Engine) answer() {
 		sent++
 		w := &q.window
 		answer := e.vouch(w)
+		// With nothing missing, the question is about delay, or about flips, which need nobody's word.
+		if q.ask.Missing == 0 && q.ask.Urgency != wire.Whole && e.ledger.Stalls.Longest(w.Sent, w.Sent.Add(ledger.Slow)) == ledger.Slow {
+			answer.Vouch = wire.Unsure
+		}
 		for i := range q.more {
 			answer.More = append(answer.More, new(e.vouch(&q.more[i])).Untraced())
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"dropsight/internal/agent/ledger"
 	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/api"
@@ -54,6 +55,10 @@ func (e *Engine) trouble(s unvouched.Span) {
 
 // A pause does not blind the receiver by itself: the kernel fills the ring meanwhile, and counts what does not fit.
 func (e *Engine) watchStall() {
+	const jitter = 2 * time.Millisecond
+	if e.now.Sub(e.last) > max(e.plan.Tick, ledger.Slow)+jitter {
+		e.ledger.Stalls.Add(e.last, e.now)
+	}
 	if !e.pace.excused {
 		e.reportPause()
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 	"dropsight/internal/known"
 )
@@ -45,23 +46,58 @@ func TestAStarvedAgentShedsWorkAndComesBack(t *testing.T) {
 	}
 }
 
-// The host's kernel is kept waiting together with its agent, for too short a time to count as a standstill, and stamps what has come meanwhile on waking.
-func TestAStarvedKernelsLateStampsAreNoDelay(t *testing.T) {
-	t.Parallel()
+// lateTrains makes a host's kernel wait now and then, too briefly to count as a standstill, and returns how many trains are reported late.
+// What comes meanwhile is stamped on waking. If it is sending, what it was just given leaves only then. Its agent may wait with it.
+func lateTrains(sending, agentWaits bool, onTheWire time.Duration) int {
 	n := newNet(1, 4)
-	nd := n.nodes[0]
-	for range 10 {
-		nd.paused = true
-		n.run(tick)
-		for i := range nd.inbox {
-			nd.inbox[i].at = n.now
+	nd, held := n.nodes[3], time.Duration(0)
+	n.fate = func(from, _ int, _ *wire.Outgoing, _ []byte) []time.Duration {
+		if from == nd.index {
+			return []time.Duration{onTime[0] + held}
 		}
-		nd.paused = false
+		return onTime
+	}
+	for range 20 {
+		if sending {
+			held = 35*time.Millisecond + onTheWire
+			n.run(tick)
+			held = 0
+		}
+		for _, paused := range []bool{true, false} {
+			nd.paused = paused
+			if n.run(tick); !agentWaits && paused {
+				nd.Begin(nd.Now())
+			}
+			for i := range nd.inbox {
+				if paused && !sending {
+					nd.inbox[i].at = n.now + tick/2 + onTheWire
+				}
+			}
+		}
 		n.run(200 * time.Millisecond)
 	}
+	hits, _ := n.hits(api.Delay)
+	return len(hits)
+}
+
+func TestAStarvedKernelsLateStampsAreNoDelay(t *testing.T) {
+	t.Parallel()
+	if late := lateTrains(false, true, 0); late > 0 {
+		t.Errorf("%d trains to it are reported late", late)
+	}
+	if late := lateTrains(true, true, 0); late > 0 {
+		t.Errorf("%d trains from it are reported late", late)
+	}
+	if lateTrains(false, true, 60*time.Millisecond) == 0 || lateTrains(true, false, 0) == 0 {
+		t.Error("delay that no wait accounts for is not reported")
+	}
+}
+
+func TestAKernelThatWaitsWhileItsAgentRunsGivesNoDelay(t *testing.T) {
+	t.Parallel()
 	var failure error
-	if hits, _ := n.hits(api.Delay); len(hits) > 0 {
-		failure = fmt.Errorf("%d trains are reported late", len(hits))
+	if late := lateTrains(false, false, 0); late > 0 {
+		failure = fmt.Errorf("%d trains are reported late", late)
 	}
 	known.Expect(t, "starved-hosts", `^\d+ trains are reported late`, failure)
 }

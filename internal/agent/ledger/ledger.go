@@ -59,6 +59,8 @@ type Ledger struct {
 	MTU int
 	// Mistimed is the latest time at which arrivals may have been given wrong times. Those show no delay.
 	Mistimed api.Instant
+	// Stalls are taken off any delay. The caller adds to them before it passes in the arrivals.
+	Stalls unvouched.Stalls
 	// Paused, if set, reports whether orders keep the host and a peer from talking.
 	Paused func(peer netip.Addr) bool
 

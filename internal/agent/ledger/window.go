@@ -189,7 +189,9 @@ func (l *Ledger) fill(w *window, a *wire.Arrival, at api.Instant, delay time.Dur
 		}
 	case delay >= Slow:
 		l.Counters.Late += uint64(added)
-		w.late, w.delay = w.late+added, max(w.delay, delay)
+		if delay-l.Stalls.Longest(at.Add(-delay), at) >= Slow {
+			w.late, w.delay = w.late+added, max(w.delay, delay)
+		}
 	default:
 		l.Counters.Received += uint64(added)
 	}
