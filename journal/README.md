@@ -153,6 +153,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [slow-links](slow-links.md) | Entries that never arrived over slow links |
 | [no-inodes](no-inodes.md) | A leader without inodes |
 | [places-for-peers](places-for-peers.md) | A full node turned its peers away |
+| [failing-disk-elections](failing-disk-elections.md) | A node with a failing disk deposed every leader |
 | [restart-beside-a-dead-node](restart-beside-a-dead-node.md) | A restart while another node is down |
 | [nothing-was-done](nothing-was-done.md) | 503 for what was done, and 403 from a frozen node |
 | [commands-and-hung-nodes](commands-and-hung-nodes.md) | A command waited two minutes for a node that hung |

@@ -120,7 +120,10 @@ func (s *session) learnPromise(mayFence bool) (promise, error) {
 	case !mayFence && !c.complete():
 		return promise{}, c.shortfall()
 	}
-	return c.secure(s.takeCensus)
+	return c.secure(func(fence question) (*census, error) {
+		s.fenced = true
+		return s.takeCensus(fence)
+	})
 }
 
 // takeCensus fails unless enough nodes answer.
