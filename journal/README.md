@@ -231,6 +231,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 |---|---|
 | [both-uplinks-of-a-switch](both-uplinks-of-a-switch.md) | Floor faults on both uplinks of a switch were only listed |
 | [cable-lossy-both-ways](cable-lossy-both-ways.md) | A cable that was lossy both ways had one port in no finding |
+| [rack-of-two](rack-of-two.md) | Heavy loss on a host's link in a rack of two was only listed |
 | [one-address-family](one-address-family.md) | A port that lost only IPv6 was only listed |
 | [switch-reboots](switch-reboots.md) | What a switch's reboot did to the findings around it |
 | [port-that-dies-or-recovers](port-that-dies-or-recovers.md) | A port that died after losing a little got two findings |

@@ -6,5 +6,4 @@ All were found by independent tests, on real agents. No fix has been tried, and 
 |---|---|
 | Beside a known black hole, a cable elsewhere was drained, and a topology without it loaded 0.3 s later. A second, critical `unlocated` finding opened, in 4 of 4 runs. Version 0.3.0 gave a `stale_topology` warning | From reading: `finding/displaced.go` matches whole trains on their traced route, which the drain has rehashed. The untraced one should do |
 | With no switch answering traces, `between` said "watched throughout" of 39 s in which a cable was down, in 3 of 3 runs | A crossing that is only inferred counts as shown |
-| In a rack of two, 1% loss on a host's downlink ended as a list of 3 or 11, in 6 of 8 runs. At 0.1% it is named | The rack-mate sends few of that link's probes, and the verdict moves to the switch |
 | A `topology load` just after a floor fault, with two agents cut off, left the link listed with its sibling, for 3 of 6 faults | Not known |

@@ -44,6 +44,7 @@ type world struct {
 	known    map[route.Site]infer.Known
 	baseline float32
 	vouched  func(train) bool // nil for all
+	short    float64          // the share by which each pair's confirmed trains are undercounted
 	crossed  map[string]int   // traces that got across each link
 	rates    map[route.Site][2]float64
 }
@@ -125,7 +126,7 @@ func (w *world) ConfirmedBetween(src, dst route.EndID, v interval.Interval) floa
 	if w.vouched != nil && !w.vouched(train{path: w.Devices[w.Ends[src].Host].Name + ">" + w.Devices[w.Ends[dst].Host].Name}) {
 		return 0
 	}
-	return w.PresumedBetween(src, dst, v.From)
+	return (1 - w.short) * w.PresumedBetween(src, dst, v.From)
 }
 
 func (w *world) Crossed(s route.Site, _ interval.Interval) (n int) {

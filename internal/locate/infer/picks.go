@@ -195,8 +195,8 @@ func (s *search) choose(f *fault, pairs []pair, of []int32) (p pick, ok bool) {
 }
 
 // pickedCredit is credit for a fault that picks pairs, given the confirmed share of all its site's traffic.
-// A pair that has not vouched for its trains was not shown to be spared.
-func (s *search) pickedCredit(f *fault, p pick, v interval.Interval, confirmed float64) float64 {
+// A pair that has not vouched for its trains was not shown to be spared. The credits are for those, and for the picked ones.
+func (s *search) pickedCredit(f *fault, p pick, v interval.Interval, confirmed float64) (spared, picked float64) {
 	var part, vouched float64
 	for _, pr := range p.pairs {
 		if h := pr.hit; pr.picked {
@@ -205,5 +205,5 @@ func (s *search) pickedCredit(f *fault, p pick, v interval.Interval, confirmed f
 		}
 	}
 	doubted := min(max(1-(confirmed-vouched)/(1-part), 0), 1)
-	return f.weight * (doubted*p.spared - f.plain*math.Log(max(vouched/part, min(sum(f.raw)/p.part, 1))))
+	return f.weight * doubted * p.spared, -f.weight * f.plain * math.Log(max(vouched/part, min(sum(f.raw)/p.part, 1)))
 }

@@ -122,3 +122,15 @@ func TestALinkThatLosesForTwoPairsOfHostsIsNamed(t *testing.T) {
 	}
 	known.Expect(t, "only-listed", `^got \["shortlist"( "shortlist")?\]$`, failure)
 }
+
+// The switch would have to pick just that host's pairs. Their trains all cross its link, so doubts about those are no argument.
+func TestAHostsLinkHasNoRivalThatPicksItsOwnPairs(t *testing.T) {
+	for _, link := range []string{"tor-0-0-0>host-0-0-0-1", "host-0-0-0-1>tor-0-0-0"} {
+		w := newWorld(t, 1)
+		w.short = 0.3
+		w.harm(infer.Few, 0.6, 1, 5, link)
+		if got := w.explain(); !slices.Equal(got, []string{link}) {
+			t.Errorf("got %v, want %s", got, link)
+		}
+	}
+}

@@ -36,13 +36,15 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 			hull = hull.Join(s.hull(g))
 		}
 		hull = hull.Widen(interval.Grain)
+		// All the trains of a pair cross its hosts' links. So if a rival picks the pairs of one, doubts about those favour neither.
+		same := len(old) == 1 && len(fresh) == 1 && s.atHost(f.site) && s.picking(fresh[0])
 		for _, g := range old {
 			_, most := s.Exposure.ConfirmedRange(g.site, hull)
-			confirmed += s.credit(g, hull, most)
+			confirmed += s.credit(g, hull, most, same)
 		}
 		for _, g := range fresh {
 			least, _ := s.Exposure.ConfirmedRange(g.site, hull)
-			confirmed -= s.credit(g, hull, least)
+			confirmed -= s.credit(g, hull, least, same)
 		}
 		// Or on trains that a heavier fault took.
 		masked := 0.0
@@ -113,13 +115,19 @@ func (s *search) spared(f *fault) float64 {
 }
 
 // credit is what a fault's likelihood gains if only confirmed trains count as its exposure during v. Its own hits are confirmed.
-func (s *search) credit(f *fault, v interval.Interval, confirmed float64) float64 {
+// With onlySpared, the pairs that it harms gain it nothing.
+func (s *search) credit(f *fault, v interval.Interval, confirmed float64, onlySpared bool) float64 {
 	clock := s.clock(f.site)
 	clock.advance(v.From)
 	presumed := clock.advance(v.Until)
+	var spared, harmed float64
 	if p, ok := s.picks[f.column]; ok {
-		return s.pickedCredit(f, p, v, confirmed/presumed)
+		spared, harmed = s.pickedCredit(f, p, v, confirmed/presumed)
+	} else {
+		harmed = f.plain * f.weight * math.Log(presumed/max(confirmed, min(sum(f.raw)*presumed, presumed)))
 	}
-	confirmed = max(confirmed, min(sum(f.raw)*presumed, presumed))
-	return f.plain * f.weight * math.Log(presumed/confirmed)
+	if onlySpared {
+		return spared
+	}
+	return spared + harmed
 }
