@@ -42,6 +42,37 @@ func TestANewLocatorIsSparedOldSurveys(t *testing.T) {
 	}
 }
 
+func TestHeartbeatsKeepTheirTalliesWhileANewLocatorReadsOldReports(t *testing.T) {
+	const saved = feedPage + 1
+	_, now := termtest.Start(t)
+	tallies := make(chan int, 1)
+	r := &rig{T: t, Analysis: &Analysis{Term: now}}
+	r.sabotage = func(in locate.Input, _ bool) {
+		switch {
+		case in.Roster != nil:
+			r.Hear(Heard{Agent: "a", Heartbeat: &api.Heartbeat{Tallies: []api.Tally{{}}}, At: r.Timeline.Now()}, 1)
+		case in.Report != nil && in.Report.Seq == 1:
+			time.Sleep(feedBudget)
+		case in.Heartbeat != nil:
+			tallies <- len(in.Heartbeat.Heartbeat.Tallies)
+		}
+	}
+	var batch store.Records
+	for n := range uint64(saved) {
+		report := api.Report{ID: api.ReportID{Run: 1, N: n + 1}, Agent: "b"}
+		body, err := api.Marshal(report)
+		r.must(err)
+		batch = batch.Append(report.ID, report.Agent, body)
+	}
+	_, err := r.Commit(store.Pack([]store.Records{batch}).Command(r.Timeline.Now()))
+	r.must(err)
+	r.must(r.Change(store.Change{Located: saved}))
+	r.run(oneRack)
+	if <-tallies != 1 {
+		t.Error("the first one came without")
+	}
+}
+
 // Otherwise each of a row of brief leaders would read more than the one before, until none gets through it.
 func TestABriefLeaderLeavesNoMoreToReadThanItFound(t *testing.T) {
 	const saved, settled = 1000, 900

@@ -30,6 +30,8 @@ const (
 	feedBudget, feedPerStep = 500 * time.Millisecond, 4
 	// Once it is shedAfter behind, it passes over warnings. Their reports follow, and would find them lapsed.
 	shedAfter = 1500 * time.Millisecond
+	// Heartbeats wait up to holdFor while a new locator reads old reports. Given to it earlier, they would answer its roll call without their tallies.
+	holdFor = 5 * time.Second
 	// Progress is saved with every finding, and otherwise after this many reports.
 	markEvery  = 5000
 	notableLag = 5 * time.Second
@@ -121,6 +123,7 @@ func (q *session) run() (err error) {
 	defer q.locator.Close()
 	// A locator works for as long as it took to start before another topology replaces it. Otherwise a run of loads would leave none working.
 	var publishAt, listening, replaceable time.Duration
+	var heard []Heard
 	opened := clock.Mono()
 	for before := opened; q.rest(); before = clock.Mono() {
 		if now := clock.Mono(); now-before > ingest.Stall {
@@ -134,11 +137,16 @@ func (q *session) run() (err error) {
 			q.follow(s)
 		}
 		// Heartbeats are taken first, so that every report that they count on is in the store.
-		heard := q.take()
+		heard = append(heard, q.take()...)
+		reminded := q.seq >= q.located
 		if err := q.feed(); err != nil {
 			return err
 		}
+		if !reminded && !q.current && clock.Mono()-opened < holdFor {
+			continue
+		}
 		q.hear(heard)
+		heard = nil
 		if clock.Mono() < listening || q.seq < q.located {
 			continue
 		}
