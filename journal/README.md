@@ -67,6 +67,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | file | decision |
 |---|---|
 | [raft-and-store](raft-and-store.md) | The Raft library and the store |
+| [flip-during-a-read](flip-during-a-read.md) | A bit that flipped during a query was served |
 | [flipped-bits](flipped-bits.md) | Flipped bits in a running node's store, and nodes that differ |
 | [answering-when-current](answering-when-current.md) | No orders from a deposed leader, and no uploads past a stale follower |
 | [failing-slowly](failing-slowly.md) | Collectors with lossy links, slow disks and long snapshots |

@@ -220,7 +220,7 @@ func (db *DB) run(writable bool, do func(*Tx) error) error {
 	}
 	tx := newTx(inner, db.ledger.tree(commit, mappingOf(inner), uint64(inner.Cursor().Bucket().Root())))
 	err = do(tx)
-	if tx.scout.recheck(); err != nil || !writable {
+	if tx.recheck(); err != nil || !writable {
 		return err
 	}
 	tx.bucket.FillPercent = 0.9 // most tables only grow at their end

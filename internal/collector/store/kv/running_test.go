@@ -214,6 +214,27 @@ func TestReadersAndWritersOfASoundFileSeeNoDamage(t *testing.T) {
 	readers.Wait()
 }
 
+func TestABitThatFlipsInAValueWhileItIsReadFailsTheTransaction(t *testing.T) {
+	for _, size := range []int{100, 3 * pageSize} {
+		path, value := filepath.Join(t.TempDir(), "db"), append(make([]byte, size), "marker"...)
+		db := check.Get(Open(path))
+		if err := db.Update(func(tx *Tx) error { tx.Put(Key("k"), value); return nil }); err != nil {
+			t.Fatal(err)
+		}
+		file := check.Get(os.OpenFile(path, os.O_RDWR, 0))
+		at := bytes.Index(check.Get(os.ReadFile(path)), []byte("marker"))
+		if err := db.View(func(tx *Tx) error {
+			tx.Get(Key("k"))
+			_, err := file.WriteAt([]byte("M"), int64(at))
+			return err
+		}); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%d bytes: %v", size, err)
+		}
+		file.Close()
+		db.Close()
+	}
+}
+
 func TestAFileThatIsCutShortFailsItsTransactionsAndCloses(t *testing.T) {
 	sound, m, _ := grown(t)
 	for _, size := range []int64{0, 3 * pageSize} {

@@ -12,6 +12,7 @@ type scout struct {
 	tree
 	pages   map[uint64]page // those checked
 	thinned map[uint64]bool // the leaves that the transaction has deleted from
+	large   bool            // it has met a page whose checksum leaves out values
 }
 
 // leaf is a page that holds the keys from first up to, but not including, next. They are nil at the ends of the file.
@@ -24,7 +25,7 @@ func (s *scout) page(id uint64) page {
 	p, ok := s.pages[id]
 	if !ok {
 		p = s.checked(id)
-		s.pages[id] = p
+		s.pages[id], s.large = p, s.large || len(p) > pageSize
 	}
 	return p
 }

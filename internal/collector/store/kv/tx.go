@@ -17,11 +17,12 @@ const sumSize = 4
 type Tx struct {
 	bucket *bolt.Bucket
 	scout  scout
-	sum    uint64 // of all records' checksums
+	sum    uint64      // of all records' checksums
+	lent   [][2][]byte // the keys and stored values that it has handed out, and that no page's checksum may cover
 }
 
 func newTx(inner *bolt.Tx, t tree) *Tx {
-	tx := &Tx{scout: scout{t, map[uint64]page{}, map[uint64]bool{}}}
+	tx := &Tx{scout: scout{tree: t, pages: map[uint64]page{}, thinned: map[uint64]bool{}}}
 	_, _, tx.sum = tx.scout.page(t.root).bucket()
 	if tx.bucket = inner.Bucket(bucketName); tx.bucket == nil {
 		panic(damage("it has no root"))
@@ -48,7 +49,7 @@ func (tx *Tx) Get(key []byte) []byte {
 	if stored == nil {
 		return nil
 	}
-	return unseal(key, stored)
+	return tx.lend(key, stored)
 }
 
 // Put sets a key to the concatenation of parts.
@@ -73,7 +74,7 @@ func (tx *Tx) Ascend(prefix, from []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		c, limit := tx.bucket.Cursor(), tx.scout.after(from)
 		key, stored := c.Seek(from)
-		for key != nil && offer(yield, prefix, key, stored) {
+		for key != nil && tx.offer(yield, prefix, key, stored) {
 			if limit != nil && bytes.Compare(key, limit) >= 0 {
 				limit = tx.scout.after(key)
 			}
@@ -93,7 +94,7 @@ func (tx *Tx) Descend(prefix, before []byte) iter.Seq2[[]byte, []byte] {
 			start = c.Last
 		}
 		key, stored := start()
-		for key != nil && offer(yield, prefix, key, stored) {
+		for key != nil && tx.offer(yield, prefix, key, stored) {
 			if bytes.Compare(key, limit) < 0 {
 				limit = tx.scout.before(key)
 			}
@@ -102,8 +103,24 @@ func (tx *Tx) Descend(prefix, before []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-func offer(yield func(key, value []byte) bool, prefix, key, stored []byte) bool {
-	return bytes.HasPrefix(key, prefix) && yield(key, unseal(key, stored))
+func (tx *Tx) offer(yield func(key, value []byte) bool, prefix, key, stored []byte) bool {
+	return bytes.HasPrefix(key, prefix) && yield(key, tx.lend(key, stored))
+}
+
+// lend returns the value of a sound record. It points into the file, so recheck must look at it again.
+func (tx *Tx) lend(key, stored []byte) []byte {
+	if tx.scout.large {
+		tx.lent = append(tx.lent, [2][]byte{bytes.Clone(key), stored})
+	}
+	return unseal(key, stored)
+}
+
+// recheck finds damage that came while pages and values were in use.
+func (tx *Tx) recheck() {
+	tx.scout.recheck()
+	for _, r := range tx.lent {
+		unseal(r[0], r[1])
+	}
 }
 
 // Sum is a digest of the records, with the transaction's changes so far. Files that hold the same records have the same Sum.
