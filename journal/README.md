@@ -154,6 +154,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [slow-links](slow-links.md) | Entries that never arrived over slow links |
 | [no-inodes](no-inodes.md) | A leader without inodes |
 | [places-for-peers](places-for-peers.md) | A full node turned its peers away |
+| [removal-overtaken](removal-overtaken.md) | A removal that had failed undid a later add |
 | [failing-disk-elections](failing-disk-elections.md) | A node with a failing disk deposed every leader |
 | [restart-beside-a-dead-node](restart-beside-a-dead-node.md) | A restart while another node is down |
 | [nothing-was-done](nothing-was-done.md) | 503 for what was done, and 403 from a frozen node |

@@ -21,6 +21,7 @@ var ErrRefused = errors.New("refused")
 
 // Add makes the running node at address a member. It gets a vote once it has caught up.
 func (l *Leadership) Add(ctx context.Context, address string) error {
+	l.adding.Store(address, time.Now())
 	return l.exclusively(ctx, func() error {
 		if l.s.applied.get().Members.has(address) {
 			return nil
@@ -44,8 +45,9 @@ func (l *Leadership) Add(ctx context.Context, address string) error {
 
 // Remove takes a node out of the group. A leader that is to go hands over and returns ErrNotLeader.
 func (l *Leadership) Remove(ctx context.Context, address string) error {
+	began := time.Now()
 	// A node that was added a moment ago may be about to get its vote.
-	for began := time.Now(); len(without(l.s.applied.get().Members.Learners, address)) > 0 && time.Since(began) < rollCallWait; {
+	for len(without(l.s.applied.get().Members.Learners, address)) > 0 && time.Since(began) < rollCallWait {
 		if !clock.Sleep(ctx, 5*tick) {
 			return ctx.Err()
 		}
@@ -53,6 +55,9 @@ func (l *Leadership) Remove(ctx context.Context, address string) error {
 	return l.exclusively(ctx, func() error {
 		if !l.s.applied.get().Members.has(address) {
 			return fmt.Errorf("%w: %s is not a member", ErrRefused, address)
+		}
+		if added, ok := l.adding.Load(address); ok && added.(time.Time).After(began) {
+			return fmt.Errorf("%w: a later command has asked to add %s", ErrRefused, address)
 		}
 		return l.change(ctx, change{raftpb.ConfChangeRemoveNode, address})
 	})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -42,6 +43,35 @@ func TestNoCopyIsRemovedWhileANewNodeHasNone(t *testing.T) {
 	g.mute(nil)
 	g.operate((*Leadership).Remove, leaving)
 	g.voters(2)
+}
+
+// The removal waits for a newcomer that gets no data.
+func TestARemovalThatWaitsUndoesNoLaterAdd(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 4)
+	newcomer := g.nodes[3]
+	g.start(g.nodes[:3], g.nodes[:3]...)
+	g.write(1)
+	g.intercept(func(_ *testNode, _ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == pathSnapshot && r.Host == newcomer.address {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	g.start(g.nodes, newcomer)
+	g.operate((*Leadership).Add, newcomer)
+	leader := g.leader()
+	l, kept := leader.leadership.Load(), g.others(leader)[0]
+	var adding sync.WaitGroup
+	adding.Go(func() {
+		time.Sleep(rollCallWait / 4)
+		_ = l.Add(t.Context(), kept.address) // it fails only if the term ends, and then so does the removal
+		g.mute(nil)
+	})
+	if l.Remove(t.Context(), kept.address) == nil {
+		t.Error("the node is removed")
+	}
+	adding.Wait()
+	g.voters(4)
 }
 
 func TestNoNodeIsRemovedBesideOneThatCannotSave(t *testing.T) {

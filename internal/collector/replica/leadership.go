@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ type Leadership struct {
 
 	assured  atomic.Pointer[time.Time] // when a majority last found that this node still led, at the earliest
 	changing chan struct{}             // see exclusively
+	adding   sync.Map                  // by address: when the latest Add began
 
 	// These belong to the loop.
 	gathered []proposal
