@@ -47,3 +47,18 @@ func TestACompressedRecordGoesOnceItIsDelivered(t *testing.T) {
 		t.Errorf("%d bytes remain of %d", s.disk.size, size)
 	}
 }
+
+func TestLargeReportsAreDeliveredWithoutRewritingThoseThatWait(t *testing.T) {
+	s := must.Get(Open(t.TempDir()))
+	defer s.Close()
+	for second := range time.Duration(8) {
+		s.Add(report(second*time.Second, 700))
+	}
+	before := s.disk.size
+	if s.Acknowledged(s.Next()); s.disk.size < before {
+		t.Error("the first acknowledgement rewrote the log")
+	}
+	if drain(s); s.disk.size > 0 {
+		t.Errorf("%d bytes remain", s.disk.size)
+	}
+}

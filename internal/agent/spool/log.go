@@ -73,9 +73,11 @@ func (s *Spool) merge() {
 // remove drops sealed reports, and gives their room in the log back from time to time.
 func (s *Spool) remove(ids []api.ReportID) {
 	gone := setOf(ids)
-	// An older version cannot open a log with a compressed record, so that goes at once.
-	compressed := slices.ContainsFunc(s.sealed, func(e entry) bool { return gone[e.id] && len(e.data) >= deflateFrom })
+	// An older version cannot open a log with a compressed record, so the last of them goes at once.
+	large := func(e entry) bool { return len(e.data) >= deflateFrom }
+	compressed := slices.ContainsFunc(s.sealed, large)
 	s.sealed = slices.DeleteFunc(s.sealed, func(e entry) bool { return gone[e.id] })
+	compressed = compressed && !slices.ContainsFunc(s.sealed, large) && !slices.ContainsFunc(s.held, large)
 	live := sizeOf(s.sealed) + sizeOf(s.held)
 	var err error
 	switch {

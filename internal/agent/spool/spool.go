@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	window = 256 << 10
 	// slack is how many bytes of acknowledged reports the log may carry.
 	slack = 256 << 10
+	// respite is how long held reports may overflow while the collectors take them. A merge holds up delivery, with garbled packets for seconds.
+	respite = 10 * time.Second
 )
 
 // Spool is safe for concurrent use. Len, Err and the methods about state never wait for the log.
@@ -37,6 +40,7 @@ type Spool struct {
 	sealed, held []entry
 	damage       string
 	merged       int           // bytes that the last merge left
+	mergeFrom    time.Duration // on clock.Mono: the end of the respite, or 0 if none has begun since the last merge
 	retryAt      time.Duration // on clock.Mono: when a failed disk is next tried
 }
 
@@ -83,10 +87,13 @@ func (s *Spool) Add(reports ...api.Report) {
 	if s.write(records) {
 		announce(added)
 	}
-	if sizeOf(s.held) > max(s.room(), s.merged*3/2) {
+	if s.overflows() && clock.Mono() >= s.mergeFrom {
 		s.merge()
+		s.mergeFrom = 0
 	}
 }
+
+func (s *Spool) overflows() bool { return sizeOf(s.held) > max(s.room(), s.merged*3/2) }
 
 // Next returns the oldest reports, sealed, and few enough for one upload. They stay until Acknowledged.
 func (s *Spool) Next() []api.Report {
@@ -113,6 +120,9 @@ func (s *Spool) Acknowledged(reports []api.Report) {
 	defer s.unlock()
 	s.forgetRefused(ids)
 	s.remove(ids)
+	if s.mergeFrom == 0 || !s.overflows() {
+		s.mergeFrom = clock.Mono() + respite
+	}
 }
 
 // Close releases the directory, after a last try at a disk that has failed.
