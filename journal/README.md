@@ -207,6 +207,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 |---|---|
 | [finishing-verdicts](finishing-verdicts.md) | New orders threw away the last 2 s of losses |
 | [counting-every-flip](counting-every-flip.md) | Flips were dropped on their way to a finding |
+| [garbled-frames](garbled-frames.md) | Garbled jumbo frames fill a leader, and held up reports |
 | [foreign-vlan-tags](foreign-vlan-tags.md) | Frames of a foreign VLAN counted as delivered |
 | [blocked-messages](blocked-messages.md) | A firewall on the port for messages blinded a host in silence |
 | [filtered-messages](filtered-messages.md) | A switch's filter on the port for messages blinded a host in silence |

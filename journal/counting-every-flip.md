@@ -12,4 +12,4 @@
 
 ## A page that no longer fitted
 An independent test of this fix found events of 1.4 MB, which a webhook with the common limit of 1 MiB refused for ever, with every later page of that finding. An event now carries at most 4,096 flips, as all did before: `TestAnEventOfGarbledPacketsFitsACommonServer`.
-At MTU 9,000 the same test took a leader to 1.5 GB in 90 s, once. That is not mended.
+At MTU 9,000 the same test took a leader to 1.5 GB in 90 s, once. See [garbled-frames](garbled-frames.md).

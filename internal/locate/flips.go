@@ -21,8 +21,8 @@ func (s stuckBits) has(f api.Flip) bool {
 // may each have a bit of their own. Flips at many places stay together. So do those that may all be in the same probes,
 // unless one of them often comes alone.
 func (s stuckBits) byCause(h api.Hit) []api.Hit {
-	const mostPlaces, word, mostBits = 3, 8, 4096
-	if h.Kind != api.Corruption || h.Trains > 1 || len(h.Flips) == 0 {
+	const mostPlaces, word, mostBits, garbled = 3, 8, 4096, 1024
+	if h.Kind != api.Corruption || h.Trains > 1 || len(h.Flips) == 0 || len(h.Flips) > garbled {
 		return []api.Hit{h}
 	}
 	if len(s) == mostBits {

@@ -16,7 +16,7 @@ import (
 const (
 	// Horizon is how long a hit stays after the last of its second has arrived.
 	Horizon = 70 * time.Second
-	// maxHits cuts that short.
+	// maxHits cuts that short. It goes by their sizes.
 	maxHits = 350_000
 	// A train that was lost whole is late if it is reported after lateWhole.
 	lateWhole = 3100 * time.Millisecond
@@ -110,7 +110,7 @@ func (p *Pool) Add(h *Hit) {
 	s.hits, s.sorted, s.arrived = append(s.hits, h), false, max(s.arrived, h.Arrived)
 	p.added++
 	h.number = p.added
-	if p.size++; h.Whole() {
+	if p.size += h.size(); h.Whole() {
 		p.countWhole(h)
 	}
 	p.Update(h)
@@ -127,10 +127,13 @@ func (p *Pool) Update(h *Hit) {
 func (p *Pool) Remove(h *Hit) {
 	if s := p.seconds[secondOf(h.At)]; s != nil && !h.removed {
 		h.removed, s.sorted = true, false
-		p.size--
+		p.size -= h.size()
 		p.recount(h)
 	}
 }
+
+// size is what a hit counts for against maxHits. One of garbled packets lists hundreds of flips, or every bit of a frame.
+func (h *Hit) size() int { return 1 + len(h.Flips)/3 }
 
 func (p *Pool) recount(h *Hit) {
 	if s := p.seconds[secondOf(h.At)]; s != nil && s.counts != nil {
@@ -198,9 +201,8 @@ func (p *Pool) Expire(now api.Instant, leaving func(*Hit)) {
 		hits := p.During(timeOf(n))
 		for _, h := range hits {
 			leaving(h)
-			h.removed = true
+			h.removed, p.size = true, p.size-h.size()
 		}
-		p.size -= len(hits)
 		if timeOf(n).Until < now {
 			p.kept = max(p.kept, timeOf(n).Until)
 		}
