@@ -16,7 +16,7 @@ func TestABacklogThatIsBeingDeliveredIsMergedOnlyIfItLasts(t *testing.T) {
 	add := func() { now += time.Second; s.Add(report(now, 1000)) }
 	add()
 	s.Acknowledged(s.Next())
-	s.mergeFrom += time.Duration(min(s.mergeFrom, 1)) * time.Hour // however slow the test is
+	s.mergeFrom += min(s.mergeFrom, 1) * time.Hour // however slow the test is
 	for range 30 {
 		add()
 	}
