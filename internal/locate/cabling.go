@@ -140,10 +140,11 @@ func (l *Locator) recabled(r route.Route, at api.Instant) (changed bool) {
 		return false
 	}
 	l.fabric.Each(r, func(id topology.LinkID, _ float32) { changed = changed || at < a.links[id] })
-	// Without an answer, a way that has become the only one looks certain.
+	// Without an answer that rules out any link, a way that has become the only one looks certain.
+	unnarrowed := len(r.Way.Links) == len(r.Prior.Links)
 	return changed || at < max(a.ends[r.Src], a.ends[r.Dst]) || slices.ContainsFunc(r.Way.Links, func(c route.Crossing) bool {
 		link := &l.fabric.Links[c.Link]
-		return (c.P < route.Certain || !r.Traced()) && at < max(a.switches[link.From], a.switches[link.To])
+		return (c.P < route.Certain || unnarrowed) && at < max(a.switches[link.From], a.switches[link.To])
 	})
 }
 

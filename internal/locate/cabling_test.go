@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/sim"
 	"dropsight/internal/locate"
 	"dropsight/internal/topology"
 )
@@ -84,6 +85,26 @@ func TestALoadChangesNoFindingsPlace(t *testing.T) {
 				r.Errorf("want one:%s", r.summary())
 			}
 		},
+	})
+}
+
+func TestADrainAndALoadBesideAFaultOpenNoOtherFinding(t *testing.T) {
+	beside := func(link string, rate float64, drained string) func(r rig) {
+		return func(r rig) {
+			fault, cable := r.drop(link, 5*sec, time.Hour, rate), r.link(drained)
+			r.LinkDown(cable, 12*sec, 0, time.Hour, false)
+			r.At(12300*ms, func() { r.Load(r.recabled(cable, true)) })
+			r.run(20 * sec)
+			// Simulated switches go on answering from the addresses that the load has removed.
+			if slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.ID != r.Saved[0].ID && v.Cause != api.StaleTopology }) {
+				r.Errorf("want one:%s", r.summary())
+			}
+			r.blamesOnly(fault.Link)
+		}
+	}
+	eachCase(t, on(t, narrow), map[string]func(r rig){
+		"the cable led to a black hole": beside(tiers[4], 1, "tor-0-0-0>agg-0-0-1"),
+		"the cable led to a lossy link": beside(tiers[4], 0.01, "tor-0-0-0>agg-0-0-1"),
 	})
 }
 

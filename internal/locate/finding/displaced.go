@@ -80,6 +80,29 @@ func (t *Tracker) formerBackground(f *finding) bool {
 	return float64(f.total.trains) < expected+sigmas*math.Sqrt(expected)
 }
 
+// racks is those that some trains went from, and to.
+type racks struct{ from, to map[int32]bool }
+
+// noteRacks takes in a hit that a former leader gave to a finding, and whose way a load has changed since.
+func (t *Tracker) noteRacks(f *finding, h *pool.Hit) {
+	if trace, laid := t.Fabric.Trace(h.Tuple, nil); laid {
+		if f.formerRacks.from == nil {
+			f.formerRacks = racks{map[int32]bool{}, map[int32]bool{}}
+		}
+		f.formerRacks.from[trace.Prior.From], f.formerRacks.to[trace.Prior.To] = true, true
+	}
+}
+
+// mayHaveTaken reports whether a finding's fault may have harmed a train from before a load. r is its trace, laid on the present topology.
+// That may lack the way that it took, but then the finding has other such trains between those racks.
+func (t *Tracker) mayHaveTaken(f *finding, h *pool.Hit, r route.Route) bool {
+	alike := h.Whole() == f.total.hole()
+	if alike && h.Whole() { // routes may have moved before it was traced, or since
+		r = r.Untraced()
+	}
+	return t.crosses(&f.place, r) > 0 || alike && f.formerRacks.from[r.Prior.From] && f.formerRacks.to[r.Prior.To]
+}
+
 // countFormer counts a hit from before a load, which the topology no longer accounts for, in a finding of its time that was on its way.
 // It reports whether the hit needs no finding of its own.
 func (t *Tracker) countFormer(h *pool.Hit, judged bool) bool {
@@ -99,7 +122,7 @@ func (t *Tracker) countFormer(h *pool.Hit, judged bool) bool {
 			continue
 		}
 		if f.displaced && (!laid || slices.ContainsFunc(f.shown.Links(), func(l api.Link) bool { return passed(l.FromDevice) || passed(l.ToDevice) })) ||
-			laid && t.crosses(&f.place, trace.Route) > 0 {
+			laid && t.mayHaveTaken(f, h, trace.Route) {
 			f.past.add(h, 1)
 			f.departed, f.stale, f.Changed, h.Counted = append(f.departed, mentionOf(h)), true, true, true
 			return true

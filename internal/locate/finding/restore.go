@@ -111,7 +111,9 @@ func (t *Tracker) reclaim(h *pool.Hit) bool {
 	case f == nil:
 		return false
 	case f.sealed, len(f.links) > 0 && !h.Mapped(): // a load has changed its way since
-		h.Counted = true
+		if h.Counted = true; !h.Mapped() && t.Fabric != nil {
+			t.noteRacks(f, h)
+		}
 	default:
 		changed, unsent := f.Changed, f.unsent
 		f.past.add(h, -1)

@@ -87,19 +87,20 @@ type finding struct {
 
 	estimate
 	grade
-	vetting    vetting
-	vigil      vigil
-	displaced  bool              // see displaces
-	sealed     bool              // its hits are not weighed again, since a load has come after it
-	early      bool              // it is harm
-	tested     interval.Interval // when it lost probes, as far as tests know
-	warnings   []*pool.Hit       // that led to its test
-	aroundTest []*pool.Hit       // the warnings across its place at about that time
-	testedRate float64           // the low end of what a test measured
-	lostUntil  api.Instant       // when a volley last met its total loss
-	shown      *api.Finding      // as last published
-	uncleared  []topology.LinkID // that all of its five-tuples cross, and no clean one
-	through    uint64            // the last report that a former leader took into account
+	vetting     vetting
+	vigil       vigil
+	displaced   bool              // see displaces
+	sealed      bool              // its hits are not weighed again, since a load has come after it
+	formerRacks racks             // see noteRacks
+	early       bool              // it is harm
+	tested      interval.Interval // when it lost probes, as far as tests know
+	warnings    []*pool.Hit       // that led to its test
+	aroundTest  []*pool.Hit       // the warnings across its place at about that time
+	testedRate  float64           // the low end of what a test measured
+	lostUntil   api.Instant       // when a volley last met its total loss
+	shown       *api.Finding      // as last published
+	uncleared   []topology.LinkID // that all of its five-tuples cross, and no clean one
+	through     uint64            // the last report that a former leader took into account
 
 	unsent    uint64    // the first report with a hit that it has got since it was published, or 0
 	robbed    bool      // as published, it counts a hit that another has got since
