@@ -51,7 +51,9 @@ func (t *Tracker) Watch(now api.Instant, period time.Duration) {
 		}
 		sight := t.sight(f, v)
 		if sight == (exposure.Sight{}) {
-			w.since, w.blind = 0, now
+			if w.since, w.blind = 0, now; f.total.hole() { // the visits that went unanswered just before are never reported
+				w.watched, w.trains = 0, 0
+			}
 			continue
 		}
 		if w.since == 0 {

@@ -40,3 +40,30 @@ func TestAVigilNeedsTheHostsBehindThePlace(t *testing.T) {
 		}
 	}
 }
+
+// The visits that go unanswered just before a pause are never reported, and those after it only seconds later.
+func TestATotalLossIsOverOnlyAfterAnUnbrokenWatch(t *testing.T) {
+	d := newDesk(t)
+	f := d.finding(d.place(uplink), d.hits(overUplink, 20, 1, 0))
+	for _, h := range f.hits {
+		h.Harmed = h.Sent
+	}
+	f.state, f.shown, f.stale = api.Open, &api.Finding{}, true
+	last := f.recount().during.Until
+	resumed := last.Add(20 * time.Second)
+	probing := []api.Span{
+		{From: at(0), Until: last.Add(api.UnansweredAtLast), Trains: 2000, Probes: 200_000},
+		{From: resumed, Until: at(60), Trains: 10_000, Probes: 1_000_000},
+	}
+	for _, end := range d.Fabric.Ends {
+		d.Meter.Tallies(end.Host, []api.Tally{{Addr: end.Addr, Sent: probing, Heard: probing}}, at(60))
+	}
+	for now := at(0); now < at(40); now = now.Add(time.Second) {
+		if d.Watch(now, time.Second); d.watched(f) && now < resumed.Add(api.UnansweredAtLast+reportLag) {
+			t.Fatalf("it is over %v after the pause", now.Sub(resumed))
+		}
+	}
+	if !d.watched(f) {
+		t.Error("it never ends")
+	}
+}
