@@ -34,3 +34,18 @@ func TestRandomTracesNameNoUplink(t *testing.T) {
 		}
 	}
 }
+
+// On two tiers with two spines, the few hits of one faint fault cannot show that traces follow probes.
+func TestALoadForgetsNothingOfWhetherTracesFollowProbes(t *testing.T) {
+	cfg := on(t, clos.Spec{Hosts: twoTiers.Hosts, ECMP: 2})
+	for cfg.Seed = range 3 {
+		r := newRig(t, cfg)
+		r.drop("tor-0-0-0>agg-0-0-0", 5*sec, 2*sec, 10*floor)
+		fault := r.drop("tor-0-0-2>agg-0-0-1", 25*sec, 2*sec, floor)
+		r.stop(r.CutOff, "host-0-0-1", 24*sec, time.Minute)
+		r.stop(r.CutOff, "host-0-0-3-0", 24*sec, time.Minute)
+		r.At(27300*ms, func() { r.Load(parse(r, string(r.topo.CSV())+"spare,host,eth0,198.18.9.9,tor-0-0-0,spare\n")) })
+		r.run(40 * sec)
+		r.named(fault, deadline)
+	}
+}
