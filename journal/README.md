@@ -124,6 +124,8 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [growth-hidden-from-a-start](growth-hidden-from-a-start.md) | A start that had not heard of the group's growth |
 | [restoring-twice](restoring-twice.md) | One backup, restored twice |
 | [loads-rewrote-findings](loads-rewrote-findings.md) | A topology load rewrote saved findings |
+| [drain-and-load-beside-a-fault](drain-and-load-beside-a-fault.md) | A drain and a load beside a known fault opened a second finding |
+| [load-forgot-the-traces](load-forgot-the-traces.md) | After a load, a faint fault was only listed with its sibling |
 | [old-files-undo-a-load](old-files-undo-a-load.md) | An old file undid a `topology load` |
 | [commands-take-turns](commands-take-turns.md) | A failed `resume` undid a later `pause` |
 | [orders-in-mid-upgrade](orders-in-mid-upgrade.md) | An older leader dropped a pause, or ignored a revocation |
@@ -223,6 +225,8 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 |---|---|
 | [unwatched-is-not-over](unwatched-is-not-over.md) | A fault that nobody watched was closed as over |
 | [between-took-no-news-for-good](between-took-no-news-for-good.md) | `between` took no news for good news |
+| [guessed-to-be-watched](guessed-to-be-watched.md) | `between` guessed that links were in use |
+| [closed-after-a-resume](closed-after-a-resume.md) | A dead cable's finding closed just after a resume |
 | [verify-one-family-one-pair](verify-one-family-one-pair.md) | `verify` and `probe` gave wrong answers |
 | [undrained-link-not-tested](undrained-link-not-tested.md) | An undrained link was not tested |
 | [page-forgot-tests](page-forgot-tests.md) | The page forgot a failed test, and did not load beside other tabs |
@@ -250,7 +254,6 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [eager-surveyors](eager-surveyors.md) | A few hosts' surveys made a plain fault look lopsided |
 | [late-under-strain](late-under-strain.md) | Late findings under strain: not fixed |
 | [onset-cannot-be-exact](onset-cannot-be-exact.md) | Why `onset` cannot always be within 50 ms of the switch-on |
-| [found-and-left-open](found-and-left-open.md) | Bugs that tests of the fixes found, and that are still open |
 
 ### Commands and files
 

@@ -18,7 +18,7 @@ A review of the fix found that a new leader had no lapse before its first trace 
 
 ## What cannot be had
 A rule on the length of a gap alone does not work. At 1.5 surveys a second, a threshold that catches a drain of 8 s is met by chance on some link in most questions of a few minutes.
-So a brief drain that has ended shows only if a repeated trace, one survey in eight, happens to meet it.
+So a brief drain that had ended showed only if a repeated trace, one survey in eight, happened to meet it. A [later fix](guessed-to-be-watched.md) counts both directions together.
 
 ## Test
 `TestALinkIsKnownToBeInUseOnlyBetweenTraces`, those of `watch/lapses_test.go`, and `TestBetweenKeepsTheEndOfASpanThatHasNotEnded`.

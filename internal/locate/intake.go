@@ -151,6 +151,7 @@ func (l *Locator) survey(s *api.Survey) {
 	}
 	if l.fabric.Sampled(&s.Path); drawn {
 		l.meter.Survey(t, l.now)
+		l.meter.Passed(t.Route, min(s.Path.At, l.now))
 	}
 	l.surveys.Add(&survey.Path{Tuple: s.Tuple, Trace: s.Path, Route: t.Route, Chosen: !drawn})
 	l.retraced(s, t.Route)

@@ -226,7 +226,8 @@ func (q *question) readHistory() error {
 func (q *question) awaitTraces() (pending bool) {
 	for _, l := range q.paths.links {
 		id, listed := q.Topology.Find(l.Link)
-		if !listed || l.spare || int(id) >= len(q.Uses) || q.Uses[id].Shown >= q.Now || q.gaps[gapOf{l.String(), unprobed}] != nil {
+		if !listed || l.spare || int(id) >= len(q.Uses) || q.Uses[id].Shown >= q.Now ||
+			q.gaps[gapOf{l.String(), unprobed}] != nil || q.gaps[gapOf{l.String(), unshown}] != nil {
 			continue
 		}
 		for _, s := range l.during {

@@ -30,6 +30,7 @@ func (k kind) words() (name, why string) {
 		unprobed:       {"no_probes", "no probes crossed it, as when it is drained or down"},
 		unmapped:       {"no_topology", "there was no topology"},
 		leaderless:     {"no_leader", "no collector led for long enough to show which links were in use"},
+		unshown:        {"no_trace", "switches answered too few traces to show that it was in use"},
 		untraced:       {"no_trace", "no trace has crossed it since, so it may be drained or down"},
 		unrecorded:     {"no_history", "the collectors have no history of that time"},
 		tooRecent:      {"too_recent", "findings for that time may be yet to come"},
@@ -62,10 +63,10 @@ func (q *question) unwatched() []api.Unwatched {
 	for _, g := range slices.SortedFunc(maps.Keys(q.gaps), func(a, b gapOf) int { return cmp.Or(cmp.Compare(a.what, b.what), cmp.Compare(a.why, b.why)) }) {
 		name, why := g.why.words()
 		for _, s := range merged(q.gaps[g], 0) {
-			if i, ok := lines[record{fact{kind: g.why}, s}]; ok && (g.why == unprobed || g.why == untraced) {
+			if i, ok := lines[record{fact{kind: g.why}, s}]; ok {
 				all[i].Others++
 				continue
-			} else if g.why == unprobed || g.why == untraced {
+			} else if g.why == unprobed || g.why == unshown || g.why == untraced {
 				lines[record{fact{kind: g.why}, s}] = len(all)
 			}
 			all = append(all, api.Unwatched{What: g.what, Reason: name, Why: why, From: s.from.time(), Until: s.until.time()})

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +37,27 @@ func TestALinkIsWatchedOnlyAsFarAsTracesShow(t *testing.T) {
 	if a := r.want("a1 a2", 60, 180, "unknown; leaf1:s1 -> s1:leaf1 no_trace 120-180"); !a.Pending {
 		t.Error("it is not pending")
 	}
+}
+
+func TestALinkThatTracesNeverShowIsNotAwaited(t *testing.T) {
+	r := newRig(t, leafSpine())
+	id, _ := r.Topology.Find(link("leaf1", "s1"))
+	r.runTo(100)
+	r.Lapses = []exposure.Lapse{{Link: id, Interval: interval.Of(r.instant(50), r.Now), Unshown: true, Open: true}}
+	r.runTo(104)
+	if written := r.runTo(124); written > 10*len(r.note(markNote)) {
+		t.Errorf("a lapse that goes on took %d bytes more", written)
+	}
+	r.runTo(200)
+	r.uses = slices.Repeat([]exposure.Use{{Shown: math.MaxInt64}}, len(r.Topology.Links))
+	r.uses[id].Shown = r.instant(50)
+	if a := r.want("a1 a2", 60, 180, "unknown; leaf1:s1 -> s1:leaf1 no_trace 60-180"); a.Pending {
+		t.Error("it is pending")
+	}
+	r.uses, r.Lapses = nil, nil
+	r.elect(time.Second)
+	r.runTo(300)
+	r.want("a1 a2", 60, 180, "unknown; leaf1:s1 -> s1:leaf1 no_trace 60-180")
 }
 
 func TestATimeWithoutALeaderIsNotWatched(t *testing.T) {

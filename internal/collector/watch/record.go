@@ -79,6 +79,7 @@ const (
 	unprobed   kind = 21
 	unmapped   kind = 22
 	leaderless kind = 23
+	unshown    kind = 24
 )
 
 // A subject stands for the name of a host, a link or a topology, in any letter case.

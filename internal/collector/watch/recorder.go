@@ -273,7 +273,7 @@ func (r *Recorder) growingSince(who subject, k kind) moment {
 }
 
 type lapseOf struct {
-	link subject
+	fact
 	from api.Instant
 }
 
@@ -285,8 +285,14 @@ func (r *Recorder) observeLapses(l *Look, slice span) {
 	before := r.lapsed
 	r.lapsed = map[lapseOf]moment{}
 	for _, lapse := range l.Lapses {
-		id := lapseOf{r.links[lapse.Link], lapse.From}
-		f, s := fact{id.link, unprobed, 0}, span{max(r.wall(lapse.From), before[id]), r.wall(lapse.Until)}
+		id := lapseOf{fact{r.links[lapse.Link], unprobed, 0}, lapse.From}
+		if lapse.Unshown {
+			id.kind = unshown
+		}
+		if lapse.Open { // so that time alone does not change what is saved
+			lapse.Until = l.Now
+		}
+		f, s := id.fact, span{max(r.wall(lapse.From), before[id]), r.wall(lapse.Until)}
 		r.lapsed[id] = max(s.from, s.until)
 		switch open, growing := r.growing[f]; {
 		case s.empty():

@@ -24,18 +24,23 @@ const (
 	handedOver = 15 * time.Second
 	// tracesLag is how long a trace may take to get to the leader.
 	tracesLag = 2 * time.Second
+	// lapseOdds is the log of the odds against chance from which surveys that do not show a cable make a lapse.
+	// A question about 5 minutes then meets one by chance about once in 100.
+	lapseOdds = 15
 )
 
 // A Lapse is a time in which routes may have avoided a link.
 type Lapse struct {
 	Link topology.LinkID
 	interval.Interval
+	Unshown bool // nothing says that they did, but traces got too few answers to tell
+	Open    bool // it goes on
 }
 
 // A lull is a time in which no trace crossed a link.
 type lull struct {
 	interval.Interval
-	avoided bool
+	avoided, unshown bool
 }
 
 // usage is what the traces say of when a link was in use.
@@ -43,17 +48,63 @@ type usage struct {
 	lulls    []lull      // that have ended
 	absent   api.Instant // when it was last seen to be avoided
 	optional bool        // routes can avoid it: it has siblings, or a survey has taken another way
-	guessed  api.Instant // when a survey last may have taken it, if its switch does not answer
+	shown    api.Instant // the last trace across it
+	unsure   float32     // how many surveys since then may have taken it, by their answers
+	against  float32     // the log of the odds against so many having missed its cable, both ways, since the last trace across that
 }
 
-// crossedAt ends the lull that a trace at the given time comes after, or shortens the one that it falls in.
-// The first lull is from since, which is the earliest time that this leader knows of.
-func (s *share) crossedAt(at, since api.Instant, unused bool) {
-	if from := cmp.Or(s.last, since); at.Sub(from) > leastLapse && from != 0 {
-		s.lulls = append(s.lulls[max(0, len(s.lulls)+1-mostLulls):], lull{interval.Of(from, at), unused || s.absent > from})
+// lull returns the time since a link was last shown. The first is from the earliest time that this leader knows of.
+func (m *Meter) lull(l topology.LinkID, until api.Instant) lull {
+	s := &m.links[l]
+	from := cmp.Or(s.shown, m.since, until)
+	return lull{interval.Of(from, until), m.fabric.Weight(l) == 0 || s.absent > from, s.optional && s.unsure >= lapseOdds}
+}
+
+// show ends the lull that a trace across a link comes after, or shortens the one that it falls in.
+func (m *Meter) show(l topology.LinkID, at api.Instant) {
+	s, back := &m.links[l], &m.links[m.fabric.Links[l].Reverse]
+	if ended := m.lull(l, at); ended.Length() > leastLapse {
+		s.lulls = append(s.lulls[max(0, len(s.lulls)+1-mostLulls):], ended)
 	} else if n := len(s.lulls) - 1; n >= 0 && s.lulls[n].Holds(at) && s.lulls[n].Until.Sub(at) < tracesLag {
 		s.lulls[n].Until = at
 	}
+	if at > max(s.shown, back.shown) {
+		s.against, back.against = 0, 0
+	}
+	if at > s.shown {
+		s.shown, s.unsure = at, 0
+	}
+}
+
+// Passed takes in what a survey of the given time says of each link that it could have taken. It comes after Cross.
+func (m *Meter) Passed(r route.Route, at api.Instant) {
+	for _, c := range r.Prior.Links {
+		s, back := &m.links[c.Link], &m.links[m.fabric.Links[c.Link].Reverse]
+		switch p := r.Way.P(c.Link); {
+		case at <= s.shown:
+		case p > 0 && m.singlesOut(r, c.Link):
+			m.show(c.Link, at)
+		case p > 0:
+			s.unsure += p
+		case at > back.shown:
+			s.against -= float32(math.Log1p(-float64(min(c.P, route.Certain))))
+			if back.against = s.against; s.against >= lapseOdds {
+				s.avoidedAt(at)
+				back.avoidedAt(at)
+			}
+		}
+	}
+}
+
+// singlesOut reports whether a trace's answers make a link, or one parallel to it, likelier than all others together.
+// So they do where its switch is the only one of its group that never answers.
+func (m *Meter) singlesOut(r route.Route, l topology.LinkID) bool {
+	const most, likelier = 0.55, 1.1
+	if !r.Traced() {
+		return false
+	}
+	p := m.fabric.BundleP(r.Way, l)
+	return p >= route.Certain || p > max(most, likelier*m.fabric.BundleP(r.Prior, l))
 }
 
 // avoidedAt takes in that a link was seen to be avoided at the given time.
@@ -81,14 +132,13 @@ func (m *Meter) Moved(earlier, later route.Route, v interval.Interval) {
 // Lapses returns those of the last minute. One that goes on ends now.
 func (m *Meter) Lapses(now api.Instant) (lapses []Lapse) {
 	for l := range topology.LinkID(len(m.links)) {
-		s := &m.links[l]
-		for _, lull := range s.lulls {
-			if lull.avoided && lull.Length() > leastLapse && now.Sub(lull.Until) < lapsesLast {
-				lapses = append(lapses, Lapse{l, lull.Interval})
+		for _, ended := range m.links[l].lulls {
+			if (ended.avoided || ended.unshown) && ended.Length() > leastLapse && now.Sub(ended.Until) < lapsesLast {
+				lapses = append(lapses, Lapse{Link: l, Interval: ended.Interval, Unshown: !ended.avoided})
 			}
 		}
-		if from := cmp.Or(s.last, m.since); from != 0 && (m.fabric.Weight(l) == 0 || s.absent > from) && now.Sub(from) > leastLapse+tracesLag {
-			lapses = append(lapses, Lapse{l, interval.Of(from, now)})
+		if open := m.lull(l, now); (open.avoided || open.unshown) && open.Length() > leastLapse+tracesLag {
+			lapses = append(lapses, Lapse{Link: l, Interval: open.Interval, Unshown: !open.avoided, Open: true})
 		}
 	}
 	return lapses
@@ -119,7 +169,7 @@ func (m *Meter) Uses(rates []float64, now api.Instant) []Use {
 		s, link := &m.links[l], &f.Links[l]
 		uses[l] = Use{Shown: math.MaxInt64, Bypassed: f.Weight(l) == 0}
 		if s.optional {
-			uses[l].Shown = cmp.Or(max(s.last, s.guessed), m.since)
+			uses[l].Shown = cmp.Or(s.shown, m.since)
 		}
 		if rates != nil && !uses[l].Bypassed {
 			uses[l].Awaited = present.Link(l) > started*before.Link(l)

@@ -1,8 +1,10 @@
 package exposure
 
 import (
-	"errors"
+	"fmt"
+	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/locate/survey/surveytest"
+	"dropsight/internal/topology"
 )
 
 func TestALinkIsKnownToBeInUseOnlyBetweenTraces(t *testing.T) {
@@ -57,29 +60,82 @@ func TestALinkIsKnownToBeInUseOnlyBetweenTraces(t *testing.T) {
 	}
 }
 
-func TestABriefDrainThatNoRepeatedTraceMeetsIsALapse(t *testing.T) {
-	const drained = "tor-0-0-0>agg-0-0-1"
-	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2}}}, ECMP: 2}, 1)
+// surveyFor has a small fabric surveyed for 50 s, 16 times a second. draw gives each five-tuple and its trace.
+func surveyFor(f *surveytest.Fleet, draw func(second int, now api.Instant) (api.Tuple, *api.Path)) (*Meter, api.Instant) {
 	m, now := New(f.Fabric), api.Instant(1000e6)
+	m.Start(now)
 	for second := range 50 {
 		now = now.Add(time.Second)
 		for range 16 {
-			var avoid []string
-			if second >= 20 && second < 28 {
-				avoid = []string{"!" + drained}
-			}
-			w := f.Draw(avoid...)
-			trace, _ := f.Fabric.Trace(w.Tuple, f.True.Trace(w, now))
+			trace, _ := f.Fabric.Trace(draw(second, now))
 			m.Cross(trace, now, false)
 			m.Survey(trace, now)
+			m.Passed(trace.Route, now)
 		}
 		m.Weigh(now)
 	}
-	var failure error
-	if len(m.Lapses(now)) == 0 {
-		failure = errors.New("a drain of 8 s passes for watched")
+	return m, now
+}
+
+// drainFor returns an error unless a drain of so many seconds, which no repeated trace meets, is a lapse of its cable alone.
+func drainFor(t *testing.T, seconds, parallel int) error {
+	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2}}}, ECMP: 2, Parallel: parallel}, 1)
+	link := f.Link("tor-0-0-0>agg-0-0-1")
+	cable := []topology.LinkID{link, f.Fabric.Links[link].Reverse}
+	m, now := surveyFor(f, func(second int, now api.Instant) (api.Tuple, *api.Path) {
+		w := f.Draw()
+		for second >= 20 && second < 20+seconds && (slices.Contains(w.Links, cable[0]) || slices.Contains(w.Links, cable[1])) {
+			w = f.Draw()
+		}
+		return w.Tuple, f.True.Trace(w, now)
+	})
+	lapses, began := m.Lapses(now), now.Add(-29*time.Second)
+	if slices.ContainsFunc(lapses, func(l Lapse) bool { return !slices.Contains(cable, l.Link) }) {
+		t.Errorf("other links have lapses: %v", lapses)
 	}
-	known.Expect(t, "brief-drains", "passes for watched", failure)
+	if !slices.ContainsFunc(lapses, func(l Lapse) bool { return l.From <= began && l.Until >= began.Add(time.Duration(seconds)*time.Second) }) {
+		return fmt.Errorf("a drain of %d s passes for watched", seconds)
+	}
+	return nil
+}
+
+func TestABriefDrainThatNoRepeatedTraceMeetsIsALapse(t *testing.T) {
+	if err := drainFor(t, 8, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADrainThatTracesCannotShowIsALapse(t *testing.T) {
+	t.Run("for 2 s", func(t *testing.T) { known.Expect(t, "brief-drains", "passes for watched", drainFor(t, 2, 1)) })
+	t.Run("of a parallel cable", func(t *testing.T) { known.Expect(t, "brief-drains", "passes for watched", drainFor(t, 25, 2)) })
+}
+
+func TestALinkThatNoAnswerShowsIsNotWatched(t *testing.T) {
+	for name, test := range map[string]struct {
+		silent  string
+		watched bool
+	}{"no switch answers": {"", false}, "no spine does": {"agg-", false}, "one spine does not": {"agg-0-0-1", true}} {
+		f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2}}}, ECMP: 4}, 1)
+		m, now := surveyFor(f, func(_ int, now api.Instant) (api.Tuple, *api.Path) {
+			w := f.Draw()
+			path := f.True.Trace(w, now)
+			for i, hop := range path.Hops {
+				if d, _ := f.Fabric.Owner(hop); strings.HasPrefix(f.Fabric.Devices[d].Name, test.silent) {
+					path.Hops[i] = netip.Addr{}
+				}
+			}
+			trace, _ := f.Fabric.Trace(w.Tuple, path)
+			f.Fabric.Learn(trace, path)
+			f.Fabric.Sampled(path)
+			return w.Tuple, path
+		})
+		link := f.Link("tor-0-0-0>agg-0-0-1")
+		shown := now.Sub(m.Uses(nil, now)[link].Shown) < 10*time.Second
+		lapsed := slices.ContainsFunc(m.Lapses(now), func(l Lapse) bool { return l.Link == link && l.Unshown && l.Length() > 50*time.Second })
+		if shown != test.watched || lapsed == test.watched {
+			t.Errorf("%s: shown is %v, and the lapses are %v", name, shown, m.Lapses(now))
+		}
+	}
 }
 
 func TestANewLeaderAnswersForTheTimeBeforeItsFirstTrace(t *testing.T) {

@@ -83,8 +83,6 @@ func (m *Meter) Weigh(now api.Instant) {
 				if link.optional = true; link.last < s.at.Add(-time.Second) && link.held <= s.at {
 					link.missed += float64(c.P)
 				}
-			case link.missed < 1 && s.at.Sub(link.last) > lapsesLast:
-				link.guessed = s.at
 			}
 		}
 	}
