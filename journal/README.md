@@ -227,6 +227,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [between-took-no-news-for-good](between-took-no-news-for-good.md) | `between` took no news for good news |
 | [guessed-to-be-watched](guessed-to-be-watched.md) | `between` guessed that links were in use |
 | [closed-after-a-resume](closed-after-a-resume.md) | A dead cable's finding closed just after a resume |
+| [dead-cable-found-again](dead-cable-found-again.md) | A known dead cable gets a further finding (open) |
 | [verify-one-family-one-pair](verify-one-family-one-pair.md) | `verify` and `probe` gave wrong answers |
 | [undrained-link-not-tested](undrained-link-not-tested.md) | An undrained link was not tested |
 | [page-forgot-tests](page-forgot-tests.md) | The page forgot a failed test, and did not load beside other tabs |
