@@ -281,7 +281,7 @@ func (l *Locator) Uses(rates []float64) ([]exposure.Use, []exposure.Lapse) {
 	if l.fabric == nil {
 		return nil, nil
 	}
-	return l.meter.Uses(rates, l.now), l.meter.Lapses(l.now)
+	return l.meter.Uses(rates, l.now), l.meter.Unwatched(l.now)
 }
 
 // CutOff returns the hosts whose agents go on probing, although they cannot reach the collectors.

@@ -129,8 +129,13 @@ func (m *Meter) Moved(earlier, later route.Route, v interval.Interval) {
 	note(later.Way, earlier.Way, v.From)
 }
 
-// Lapses returns those of the last minute. One that goes on ends now.
-func (m *Meter) Lapses(now api.Instant) (lapses []Lapse) {
+// Lapses returns those of the last minute in which routes were seen to avoid a link. One that goes on ends now.
+func (m *Meter) Lapses(now api.Instant) []Lapse {
+	return slices.DeleteFunc(m.Unwatched(now), func(l Lapse) bool { return l.Unshown })
+}
+
+// Unwatched is Lapses, with those that are Unshown.
+func (m *Meter) Unwatched(now api.Instant) (lapses []Lapse) {
 	for l := range topology.LinkID(len(m.links)) {
 		for _, ended := range m.links[l].lulls {
 			if (ended.avoided || ended.unshown) && ended.Length() > leastLapse && now.Sub(ended.Until) < lapsesLast {

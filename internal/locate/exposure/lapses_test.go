@@ -131,9 +131,9 @@ func TestALinkThatNoAnswerShowsIsNotWatched(t *testing.T) {
 		})
 		link := f.Link("tor-0-0-0>agg-0-0-1")
 		shown := now.Sub(m.Uses(nil, now)[link].Shown) < 10*time.Second
-		lapsed := slices.ContainsFunc(m.Lapses(now), func(l Lapse) bool { return l.Link == link && l.Unshown && l.Length() > 50*time.Second })
+		lapsed := slices.ContainsFunc(m.Unwatched(now), func(l Lapse) bool { return l.Link == link && l.Unshown && l.Length() > 50*time.Second })
 		if shown != test.watched || lapsed == test.watched {
-			t.Errorf("%s: shown is %v, and the lapses are %v", name, shown, m.Lapses(now))
+			t.Errorf("%s: shown is %v, and the lapses are %v", name, shown, m.Unwatched(now))
 		}
 	}
 }
