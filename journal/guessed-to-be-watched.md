@@ -11,11 +11,12 @@ A survey that *may* have taken a link counted as a trace across it, so that a sw
 ## Fix
 - A link is shown only by answers that single it out. Silence does so for the only switch of a group that never answers. Once 15 surveys may have taken a link and none has shown it, the history records that, as `no_trace`.
 - A gap is a lapse once the surveys that missed the cable, in both directions together, would do so by chance once in e¹⁵.
+- The legs of a dual-homed host are judged in the same way, each direction alone. An independent test of the clients found that a drained one passed for watched for any length of time, and that its finding never ended as `drained`.
 
 The first fix had given up on gaps, since one direction has too few surveys. A cable has twice as many, and counting surveys in place of seconds allows for pauses, weights and caps.
 
 ## Test
-`TestALinkThatNoAnswerShowsIsNotWatched`, `TestABriefDrainThatNoRepeatedTraceMeetsIsALapse` and `TestALinkThatTracesNeverShowIsNotAwaited`.
+`TestALinkThatNoAnswerShowsIsNotWatched`, `TestABriefDrainThatNoRepeatedTraceMeetsIsALapse`, `TestADrainedLegOfADualHomedHostIsALapse` and `TestALinkThatTracesNeverShowIsNotAwaited`.
 
 ## Still open
 `TestADrainThatTracesCannotShowIsALapse` is expected to fail. A drain of a few seconds misses too few surveys to stand out, and so does a longer one under a low cap.

@@ -51,6 +51,7 @@ type usage struct {
 	shown    api.Instant // the last trace across it
 	unsure   float32     // how many surveys since then may have taken it, by their answers
 	against  float32     // the log of the odds against so many having missed its cable, both ways, since the last trace across that
+	alone    float32     // the same for a leg, in its own direction
 }
 
 // lull returns the time since a link was last shown. The first is from the earliest time that this leader knows of.
@@ -78,16 +79,17 @@ func (m *Meter) show(l topology.LinkID, at api.Instant) {
 
 // Passed takes in what a survey of the given time says of each link that it could have taken. It comes after Cross.
 func (m *Meter) Passed(r route.Route, at api.Instant) {
+	m.passedLegs(r, at)
 	for _, c := range r.Prior.Links {
 		s, back := &m.links[c.Link], &m.links[m.fabric.Links[c.Link].Reverse]
 		switch p := r.Way.P(c.Link); {
 		case at <= s.shown:
-		case p > 0 && m.singlesOut(r, c.Link):
+		case p > 0 && r.Traced() && m.singlesOut(c.Link, m.fabric.BundleP(r.Prior, c.Link), m.fabric.BundleP(r.Way, c.Link)):
 			m.show(c.Link, at)
 		case p > 0:
 			s.unsure += p
 		case at > back.shown:
-			s.against -= float32(math.Log1p(-float64(min(c.P, route.Certain))))
+			s.against += missOdds(c.P)
 			if back.against = s.against; s.against >= lapseOdds {
 				s.avoidedAt(at)
 				back.avoidedAt(at)
@@ -96,15 +98,15 @@ func (m *Meter) Passed(r route.Route, at api.Instant) {
 	}
 }
 
-// singlesOut reports whether a trace's answers make a link, or one parallel to it, likelier than all others together.
-// So they do where its switch is the only one of its group that never answers.
-func (m *Meter) singlesOut(r route.Route, l topology.LinkID) bool {
+// missOdds returns the log of the odds against a survey missing a link that it takes with chance p.
+func missOdds(p float32) float32 { return float32(-math.Log1p(-float64(min(p, route.Certain)))) }
+
+// singlesOut reports whether a trace shows a link, given its chances without and with that.
+// At the only switch of a group that never answers, silence does.
+func (m *Meter) singlesOut(l topology.LinkID, prior, traced float32) bool {
 	const most, likelier = 0.55, 1.1
-	if !r.Traced() {
-		return false
-	}
-	p := m.fabric.BundleP(r.Way, l)
-	return p >= route.Certain || p > max(most, likelier*m.fabric.BundleP(r.Prior, l))
+	link := &m.fabric.Links[l]
+	return traced >= route.Certain || traced > max(most, likelier*prior) && (m.fabric.Mute(link.From) || m.fabric.Mute(link.To))
 }
 
 // avoidedAt takes in that a link was seen to be avoided at the given time.
@@ -172,7 +174,7 @@ func (m *Meter) Uses(rates []float64, now api.Instant) []Use {
 	}
 	for l := range topology.LinkID(len(uses)) {
 		s, link := &m.links[l], &f.Links[l]
-		uses[l] = Use{Shown: math.MaxInt64, Bypassed: f.Weight(l) == 0}
+		uses[l] = Use{Shown: math.MaxInt64, Bypassed: f.Weight(l) == 0 || m.LegUnused(l)}
 		if s.optional {
 			uses[l].Shown = cmp.Or(s.shown, m.since)
 		}

@@ -138,6 +138,31 @@ func TestALinkThatNoAnswerShowsIsNotWatched(t *testing.T) {
 	}
 }
 
+func TestADrainedLegOfADualHomedHostIsALapse(t *testing.T) {
+	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2}}}, ECMP: 2, DualHomed: true}, 1)
+	leg := f.Fabric.Devices[f.Device("host-0-0-0-0")].Out[0]
+	cable := []topology.LinkID{leg, f.Fabric.Links[leg].Reverse}
+	m, now := surveyFor(f, func(second int, now api.Instant) (api.Tuple, *api.Path) {
+		draw := func(links []topology.LinkID) topology.DeviceID {
+			links = slices.DeleteFunc(slices.Clone(links), func(l topology.LinkID) bool { return second >= 20 && l == leg })
+			return f.Fabric.Links[links[f.Random.IntN(len(links))]].To
+		}
+		w := f.Draw("agg-0-0-0")
+		first, last := draw(f.Fabric.Devices[w.From].Out), draw(f.Fabric.Devices[w.To].Out)
+		path := &api.Path{At: now, Asked: 7}
+		for _, d := range []topology.DeviceID{first, draw(f.Fabric.Trunks(first)), last} {
+			path.Hops = append(path.Hops, f.Fabric.Devices[d].Addrs[0])
+		}
+		return w.Tuple, path
+	})
+	lapses := m.Unwatched(now)
+	if len(lapses) != 2 || slices.ContainsFunc(lapses, func(l Lapse) bool {
+		return !slices.Contains(cable, l.Link) || l.Unshown || l.Length() < 29*time.Second || !m.Uses(nil, now)[l.Link].Bypassed
+	}) {
+		t.Errorf("the lapses are %v, want those of %v", lapses, cable)
+	}
+}
+
 func TestANewLeaderAnswersForTheTimeBeforeItsFirstTrace(t *testing.T) {
 	const drained = "tor-0-0-0>agg-0-0-1"
 	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2}}}, ECMP: 2}, 1)

@@ -133,6 +133,8 @@ func (t *Tracker) ending(f *finding) api.Ending {
 	}
 	crossed := func(l topology.LinkID) bool { return t.Meter.LastCrossed(l) > after }
 	switch {
+	case t.Meter.LegUnused(l):
+		return api.Drained
 	case t.Fabric.HostLink(l):
 		if carried() && !t.hasDetour(route.LinkSite(l)) {
 			return api.UnderTraffic
@@ -149,5 +151,6 @@ func (t *Tracker) ending(f *finding) api.Ending {
 
 // drainedSince reports whether a closed finding that lacks an ending can now have one. Surveys may take longer to show a drain than it takes to close.
 func (t *Tracker) drainedSince(f *finding) bool {
-	return f.state == api.Closed && f.shown.Ending == "" && (f.form == oneLink || f.form == oneCable) && t.Fabric.Weight(f.links[0]) == 0 && t.ending(f) == api.Drained
+	return f.state == api.Closed && f.shown.Ending == "" && (f.form == oneLink || f.form == oneCable) && (t.Fabric.Weight(f.links[0]) == 0 || t.Meter.LegUnused(f.links[0])) &&
+		t.ending(f) == api.Drained
 }

@@ -68,6 +68,9 @@ func (f *Fabric) Assumption(l topology.LinkID) string {
 	return "This assumes that the ports are cabled as the topology says, since traces cannot show two cables swapped at one switch."
 }
 
+// Mute reports whether a device is a switch that has never answered, although its like have often.
+func (f *Fabric) Mute(d topology.DeviceID) bool { return !f.Devices[d].Host && f.replies.mute(d) }
+
 // Sampled takes note of who answered a survey. Only those show that a switch has had its turn to answer:
 // the traces of harmed trains crowd on the faulty path.
 func (f *Fabric) Sampled(path *api.Path) {
