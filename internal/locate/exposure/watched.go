@@ -16,6 +16,7 @@ type Sight struct {
 	// Trains crossed it, both of their hosts have vouched for them, and their reports are in.
 	Trains float64
 	// Bypassed says that such trains went between the racks on its two sides, and that routes led them round it.
+	// It also holds where the topology has no path across it.
 	Bypassed bool
 }
 
@@ -28,8 +29,29 @@ func (m *Meter) Watch(s route.Site, v interval.Interval) (sight Sight) {
 	members := m.fabric.Members(s)
 	trunks := slices.DeleteFunc(slices.Clone(members), m.fabric.HostLink)
 	left := !slices.ContainsFunc(members, func(l topology.LinkID) bool { return m.fabric.HostLink(l) || !m.Avoided(l) })
-	sight.Bypassed = (left || sight.Trains == 0) && slices.ContainsFunc(trunks, load.across)
+	sight.Bypassed = (left || sight.Trains == 0) && slices.ContainsFunc(trunks, load.across) ||
+		sight.Trains == 0 && s.Kind != route.Everywhere && !slices.ContainsFunc(members, m.onAPath)
 	return sight
+}
+
+// onAPath reports whether the topology has two hosts that probe each other, and whose shortest paths may take a link.
+func (m *Meter) onAPath(l topology.LinkID) bool {
+	f := m.fabric
+	if link := &f.Links[l]; f.HostLink(l) {
+		return slices.ContainsFunc(slices.Concat(f.EndsOf(link.From), f.EndsOf(link.To)), func(id route.EndID) bool {
+			own := &f.Ends[id]
+			return slices.ContainsFunc(f.Ends, func(e route.End) bool { return e.Host != own.Host && f.Network(e.Addr) == f.Network(own.Addr) })
+		})
+	}
+	senders, receivers := f.Sides(nil, nil, []topology.LinkID{l})
+	for from, a := range f.Racks {
+		for to, b := range f.Racks {
+			if senders[from] && receivers[to] && (from != to || len(f.Hairpin(int32(to))) > 0) && f.Network(f.Ends[a.Ends[0]].Addr) == f.Network(f.Ends[b.Ends[0]].Addr) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // across reports whether trains went between racks whose shortest paths take a link.
