@@ -126,6 +126,8 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [loads-rewrote-findings](loads-rewrote-findings.md) | A topology load rewrote saved findings |
 | [drain-and-load-beside-a-fault](drain-and-load-beside-a-fault.md) | A drain and a load beside a known fault opened a second finding |
 | [load-forgot-the-traces](load-forgot-the-traces.md) | After a load, a faint fault was only listed with its sibling |
+| [never-closed-after-a-load](never-closed-after-a-load.md) | A finding never closed once a load left its place without traffic |
+| [renamed-switch-split-a-finding](renamed-switch-split-a-finding.md) | Renaming a switch split a lasting fault's finding |
 | [old-files-undo-a-load](old-files-undo-a-load.md) | An old file undid a `topology load` |
 | [commands-take-turns](commands-take-turns.md) | A failed `resume` undid a later `pause` |
 | [orders-in-mid-upgrade](orders-in-mid-upgrade.md) | An older leader dropped a pause, or ignored a revocation |

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 	"dropsight/internal/lab/sim"
 	"dropsight/internal/locate"
 	"dropsight/internal/topology"
@@ -105,6 +106,63 @@ func TestADrainAndALoadBesideAFaultOpenNoOtherFinding(t *testing.T) {
 	eachCase(t, on(t, narrow), map[string]func(r rig){
 		"the cable led to a black hole": beside(tiers[4], 1, "tor-0-0-0>agg-0-0-1"),
 		"the cable led to a lossy link": beside(tiers[4], 0.01, "tor-0-0-0>agg-0-0-1"),
+	})
+}
+
+// without returns the topology less the rows that have some text, and with others.
+func (r rig) without(text, more string) *topology.Topology {
+	rows := slices.DeleteFunc(strings.Split(string(r.topo.CSV()), "\n"), func(row string) bool { return strings.Contains(row, text) })
+	return parse(r, strings.Join(rows, "\n")+more)
+}
+
+func TestAFindingClosesOnceALoadLeavesNoPathAcrossItsPlace(t *testing.T) {
+	closes := func(r rig, loaded *topology.Topology) {
+		r.At(12*sec, func() { r.Load(loaded) })
+		if r.run(11 * sec); r.fabricFindings() != 1 {
+			r.Fatalf("want one:%s", r.summary())
+		}
+		if r.run(35 * sec); r.Findings()[0].State != api.Closed || r.Findings()[0].Ending == api.UnderTraffic {
+			r.Errorf("it ended %q:%s", r.Findings()[0].Ending, r.summary())
+		}
+	}
+	eachCase(t, on(t, twoTiers), map[string]func(r rig){
+		"its rack has no hosts": func(r rig) {
+			r.drop("tor-0-0-1>agg-0-0-1", 5*sec, 6*sec, 0.003)
+			r.stop(r.Kill, "host-0-0-1", 12*sec, time.Hour)
+			closes(r, r.without("host-0-0-1", ""))
+		},
+		"its switch has no cables": func(r rig) {
+			for _, fault := range r.FailSwitch(r.device("agg-0-0-1"), sim.Fault{At: 5 * sec, For: 6 * sec, Rate: 0.001}) {
+				r.LinkDown(fault.Link, 11*sec, 0, time.Hour, true)
+			}
+			closes(r, r.without("agg-0-0-1", "agg-0-0-1,switch,lo,198.19.200.1,,\n"))
+		},
+	})
+}
+
+func TestRenamingASwitchKeepsTheFindingOfItsLink(t *testing.T) {
+	renamed := func(name string) func(r rig) {
+		return func(r rig) {
+			fault := r.drop("agg-0-0-1>tor-0-0-1", 5*sec, time.Hour, 0.001)
+			loaded := parse(r, strings.ReplaceAll(string(r.topo.CSV()), name, "renamed"))
+			r.At(10*sec, func() { r.Load(loaded) })
+			r.run(30 * sec)
+			f := r.count(1)[0]
+			if f.Link == nil || f.Link.String() != strings.ReplaceAll(r.topo.API(fault.Link).String(), name, "renamed") ||
+				slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.State != api.Open }) {
+				r.Errorf("want one that stays open, and has the new name:%s", r.summary())
+			}
+		}
+	}
+	eachCase(t, on(t, twoTiers), map[string]func(r rig){"far": renamed("tor-0-0-1"), "near": renamed("agg-0-0-1")})
+}
+
+func TestRenamingAPortKeepsTheFindingOfItsLink(t *testing.T) {
+	eachSeed(t, on(t, twoTiers), func(r rig) {
+		fault := r.drop("agg-0-0-1>tor-0-0-1", 5*sec, time.Hour, 0.001)
+		r.At(10*sec, func() { r.Load(r.recabled(r.topo.Links[fault.Link].Reverse, false)) })
+		r.run(20 * sec)
+		known.Expect(r, "renamed-port", "^2 findings, want 1", r.failure(func(r rig) { r.count(1) }))
 	})
 }
 
