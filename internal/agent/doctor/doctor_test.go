@@ -7,11 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
 
 	"dropsight/internal/agent/hostnet"
 	"dropsight/internal/api"
@@ -63,7 +66,28 @@ func chain(t *testing.T, address func(link, end int) string) {
 			}
 		}
 	}
+	for _, node := range nodes {
+		must.Do(netns.Set(node))
+		awaitLinks(t)
+	}
 	must.Do(netns.Set(nodes[0]))
+}
+
+// awaitLinks waits until this node's links forward. The kernel gives them a carrier, and then IPv6 addresses that can be used, from work queues.
+// A neighbour solicitation before that is lost, and is repeated only after a second.
+func awaitLinks(t *testing.T) {
+	for _, link := range must.Get(netlink.LinkList()) {
+		for began := time.Now(); link.Type() == "veth"; time.Sleep(time.Millisecond) {
+			addrs, err := netlink.AddrList(link, netlink.FAMILY_V6) // a change interrupts it
+			if err == nil && slices.ContainsFunc(addrs, func(a netlink.Addr) bool { return a.IP.IsLinkLocalUnicast() }) &&
+				!slices.ContainsFunc(addrs, func(a netlink.Addr) bool { return a.Flags&unix.IFA_F_TENTATIVE != 0 }) {
+				break
+			}
+			if time.Since(began) > 30*time.Second {
+				t.Fatalf("%s is not up: %v, %v", link.Attrs().Name, addrs, err)
+			}
+		}
+	}
 }
 
 func expect(t *testing.T, got Result, verdict Verdict, text string) {
