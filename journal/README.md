@@ -160,7 +160,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [places-for-peers](places-for-peers.md) | A full node turned its peers away |
 | [removal-overtaken](removal-overtaken.md) | A removal that had failed undid a later add |
 | [failing-disk-elections](failing-disk-elections.md) | A node with a failing disk deposed every leader |
-| [restart-beside-a-dead-node](restart-beside-a-dead-node.md) | A restart while another node is down |
+| [restart-beside-a-dead-node](restart-beside-a-dead-node.md) | A restart while another node is down (open; its fix lost data) |
 | [nothing-was-done](nothing-was-done.md) | 503 for what was done, and 403 from a frozen node |
 | [commands-and-hung-nodes](commands-and-hung-nodes.md) | A command waited two minutes for a node that hung |
 | [standing-faults-fill-the-leader](standing-faults-fill-the-leader.md) | A few standing faults filled the leader's core |

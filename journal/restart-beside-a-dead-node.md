@@ -1,34 +1,35 @@
-# A restart while another node is down
+# A restart while another node is down (open)
 
-With one node of three down, a second that restarted waited for it, although two were up. The [rejoin rule](rejoin.md) had named this as its price, and a review of the admitted limits listed it as a bug.
+With one node of three down, a second that restarts waits for it, although two are up. The [rejoin rule](rejoin.md) had named this as its price, and a review of the admitted limits listed it as a bug.
 
 ## After a crash it cannot be fixed
 A and B save a write while C is cut off. B dies, and A comes back with an older disk. To A and C that looks just like a run in which A crashed a moment earlier and nothing was written.
-Any rule that serves in the second run loses the write in the first. The same holds for four of five that start cold. `TestACrashedNodeRestartsWhileAnotherIsDown` is expected to fail.
+Any rule that serves in the second run loses the write in the first. The same holds for four of five that start cold.
 
 Demoting an absent node by itself would get round that, but then the group would stop where it now goes on: B is away, C dies, and B returns.
 
-## After a stop it can
-A node that stops in good order knows its own promise. It leaves that, as a *will*, in the memory of as many others as no census can do without: one of three, or two of five.
-At its next start it needs only those, and takes the will as its promise whatever its disk says. So upgrades, reboots and changes of flags work with one of three down, or two of five.
+## After a stop: built, and taken out again
+A node that stops in good order knows its own promise. It left that, as a *will*, in the memory of as many others as no census can do without: one of three, or two of five.
+At its next start it needed only those. Upgrades and reboots then worked with one of three down. The danger is a will that is used twice, with a run in between.
 
-The danger is a will that is used twice, with a run in between.
-
-| How | What prevents it |
+| How | What prevented it |
 |---|---|
-| The run in between started on another holder's word | The will names its holders, and counts only if all give it. Every other kind of start hears one of them |
-| A holder is asked again | It gives the will to one session only |
-| The will arrives after the next start | It carries a ticket that each question renews |
-| The members changed, so that no holder is needed | A change takes a holder's log, and voids the will |
-| A start with `--trust-disk` asked no holder | A holder that hears from the node drops the will. One that is cut off throughout cannot |
+| The run in between started on another holder's word | The will named its holders, and counted only if all gave it |
+| A holder is asked again | It gave the will to one session only |
+| The will arrives after the next start | It carried a ticket that each question renewed |
+| The members changed, so that no holder is needed | A change voided the will |
+| A start with `--trust-disk` asked no holder | A holder that heard from the node dropped the will |
 
-A token on the node's own disk was the first idea. It adds nothing: a copy of the disk is usually taken while the node is stopped, and would hold the token too.
+**The last row was wrong.** An independent test of the collectors stopped A, cut its holder B off, and started A once with `--trust-disk` on its own disk, which the manual calls safe. A and C saved 500 reports.
+A then lost its disk while C was paused, took the old will from B, and voted. All 500 were gone, in 3 of 3 runs. The same test found that a follower left its will with the leader alone, so it still waited if the leader was the node that died.
 
-The tests are in `will_test.go`. The exhaustive search does not model wills; `lab history` meets them in its `stop` faults.
+A token on A's disk, erased at each start, would stop an empty disk. It would not stop a copy that was taken during that stop, which is when copies are taken. B has then seen the same as in a plain restart beside a dead C, so no rule on A and B can serve in one and wait in the other.
+A wait has an override and loses nothing, so wills went.
+
+The first sign was there earlier: the exhaustive search of the rejoin rule did not model wills, and their own notes admitted the holder that is cut off. That was taken for too rare to matter.
+
+## Tests
+`TestANodeRestartsWhileAnotherIsDown` is expected to fail. `TestAnOldDiskWaitsAfterACleanStopAndATrustedStart` fails with wills.
 
 ## Cost
-A stop takes two more requests, 0.3 s longer beside a node that is silent, and 1.8 s if it is cut off. The first version gave up after 0.3 s, which one lost packet on the documented links exceeds. If the holder restarts too, the node waits as before.
-
-## A question that came late
-A stopping node asks again if it has no answer in 300 ms, but TCP still delivered the first question. That renewed the ticket, or made the stopping session its own heir. An independent test lost the will so in 8 of 12 stops with a brief loss of packets, and the group then waited.
-A session now keeps its ticket, and its questions after its will change nothing: `TestAQuestionThatComesLateVoidsNoWill`.
+None against 0.3.0.

@@ -117,7 +117,7 @@ func (c *census) unheard() []string {
 func (c *census) complete() bool { return len(c.unheard()) == 0 }
 
 // enough reports whether the answers cover all that this node may have forgotten.
-func (c *census) enough() bool { return c.sure() || c.complete() || c.will() != nil }
+func (c *census) enough() bool { return c.sure() || c.complete() }
 
 // check sets aside answers from other groups. A blank node that hears of two cannot tell which is its own.
 func (c *census) check() error {
@@ -138,23 +138,23 @@ func (c *census) check() error {
 func (c *census) promise() promise {
 	p := promise{c.own.Term, c.own.Log, c.newest().Group}
 	for _, a := range c.answers {
-		p.extend(a.Term, a.Log)
-	}
-	if w := c.will(); w != nil && !c.complete() {
-		p.extend(w.Promise.Term, w.Promise.Log)
+		p.Term = max(p.Term, a.Term)
+		if p.Log.before(a.Log) {
+			p.Log = a.Log
+		}
 	}
 	return p
 }
 
 // secure returns the promise that follows from a census that is enough. If all have answered, whoever holds a vote
-// or a confirmation from this node is among them, and a will lists them. Otherwise a silent node may yet complete a quorum with one.
+// or a confirmation from this node is among them. Otherwise a silent node may yet complete a quorum with one.
 // So again first moves the others to a new term, in which they refuse whatever is still on its way from the old ones.
 func (c *census) secure(again func(question) (*census, error)) (promise, error) {
-	if c.complete() || c.will() != nil {
+	if c.complete() {
 		return c.promise(), nil
 	}
 	fence := c.promise().Term + 1
-	c, err := again(question{Group: c.newest().Group, Fence: fence})
+	c, err := again(question{c.newest().Group, fence})
 	if err != nil {
 		return promise{}, err
 	}

@@ -19,13 +19,6 @@ type promise struct {
 // A blank sender has none, and only ever replies.
 func (p *promise) binds(group string) bool { return p != nil && (group == "" || group == p.Group) }
 
-// extend makes the promise cover a term and a log.
-func (p *promise) extend(term uint64, log position) {
-	if p.Term = max(p.Term, term); p.Log.before(log) {
-		p.Log = log
-	}
-}
-
 // keptBy reports whether a log that ends at last holds all that the node may have confirmed.
 func (p *promise) keptBy(last position) bool { return p != nil && !last.before(p.Log) }
 

@@ -25,9 +25,8 @@ const (
 
 // question asks a node for its standing, after it has moved up to Fence, a term.
 type question struct {
-	Group   string `json:"group"`
-	Fence   uint64 `json:"fence"`
-	Session string `json:"session"` // that asks
+	Group string `json:"group"`
+	Fence uint64 `json:"fence"`
 }
 
 // standing is how far a node has got.
@@ -47,8 +46,6 @@ type standing struct {
 	Saving    time.Duration `json:"saving"`    // how long the write in hand has taken
 	Arrived   *int64        `json:"arrived"`   // see session.arrived
 	Receiving bool          `json:"receiving"` // a snapshot
-	Ticket    string        `json:"ticket"`    // for the asker's next will
-	Will      *will         `json:"will"`      // the asker's last
 }
 
 // answer runs in the loop.
@@ -150,14 +147,10 @@ func (s *session) takeCensus(q question) (*census, error) {
 	return c, nil
 }
 
-func (s *session) askAll(addresses []string, q question) (map[string]standing, map[string]error) {
+func (s *session) askAll(addresses []string, q question) (answers map[string]standing, failures map[string]error) {
+	answers, failures = map[string]standing{}, map[string]error{}
 	ctx, cancel := context.WithTimeout(s.ctx, askTimeout)
 	defer cancel()
-	return s.askEach(ctx, addresses, q)
-}
-
-func (s *session) askEach(ctx context.Context, addresses []string, q question) (answers map[string]standing, failures map[string]error) {
-	answers, failures = map[string]standing{}, map[string]error{}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, address := range addresses {

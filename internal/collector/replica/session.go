@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -35,7 +34,6 @@ const (
 type session struct {
 	*Node
 	*files
-	id       string // random
 	applied  watched
 	digests  digests
 	caughtUp atomic.Bool  // the state has all that was committed before the node started
@@ -62,7 +60,6 @@ type session struct {
 	abstaining time.Time     // until when the node does not stand
 	strain     float64       // see trackStrain
 	delay      time.Duration // likewise
-	estates    map[string]estate
 	senders    map[uint64]*sender
 	leadership *Leadership // nil unless leading
 }
@@ -70,7 +67,7 @@ type session struct {
 func newSession(n *Node, f *files) (*session, error) {
 	s := &session{
 		Node: n, files: f, calls: make(chan func(), 256), saves: newQueue(), applies: newQueue(),
-		last: f.log.last(), ended: make(chan struct{}), id: rand.Text(), estates: map[string]estate{},
+		last: f.log.last(), ended: make(chan struct{}),
 		addresses: map[uint64]string{}, heard: map[uint64]time.Time{}, senders: map[uint64]*sender{},
 	}
 	s.change, _ = f.log.lastChange()
@@ -115,7 +112,6 @@ func (s *session) run(ctx context.Context) error {
 	s.endLeadership()
 	s.workers.Wait()
 	if ctx.Err() != nil {
-		s.leaveWill()
 		return nil
 	}
 	err := context.Cause(s.ctx)
