@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // PathRevocations gives an operator a []Revocation on GET. POST takes a RevokeRequest, and answers likewise.
 const PathRevocations = "/v1/revocations"
@@ -18,6 +21,8 @@ type Revocation struct {
 	Backdated time.Time `json:"backdated,omitzero"`
 	// Spares are the other hosts whose names were Host and a domain. Their certificates are not Host's.
 	Spares []string `json:"spares,omitempty"`
+	// Vacated are the addresses that Host has lost since, and no host has had. A new name that takes one over is revoked too.
+	Vacated []netip.Addr `json:"vacated,omitempty"`
 }
 
 // RevokeRequest adds revocations, or lifts them.

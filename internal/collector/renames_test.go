@@ -3,6 +3,7 @@ package collector
 import (
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -75,6 +76,31 @@ func TestARevocationAndAPauseOutlastAHostsName(t *testing.T) {
 	c.eventually("the running agent delivers its old report", func() bool { return running.Upload(t.Context(), reportsOf(1, 1)) == nil })
 	if saved := c.reports(); len(saved) != 1 || saved[0].Agent != "z" {
 		t.Errorf("saved: %+v", saved)
+	}
+}
+
+func TestARevocationFollowsItsAddressIntoALaterLoad(t *testing.T) {
+	t.Parallel()
+	const elsewhere = "198.18.7.7"
+	for name, meanwhile := range map[string][]string{
+		"the host has left":  {"a,host", "y,host", addrA.String(), elsewhere},
+		"the host has moved": {addrA.String(), elsewhere},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, threeHosts)
+			c.revokeOrLift("a", false)
+			c.load(meanwhile...)
+			for _, want := range []int{http.StatusForbidden, 0} {
+				c.load(slices.Concat(meanwhile, []string{"b,host", "z,host", addrB.String(), addrA.String()})...)
+				if _, err := c.agent.Heartbeat(t.Context(), &api.Heartbeat{Name: "z"}); client.StatusOf(err) != want {
+					t.Fatalf("the new name: %v, want %d", err, want)
+				}
+				if want != 0 {
+					c.revokeOrLift("z", true)
+				}
+			}
+		})
 	}
 }
 

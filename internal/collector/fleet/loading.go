@@ -24,7 +24,7 @@ func (m *Manager) replaceTopology(s *settings, t *topology.Topology, at api.Inst
 		data, _ := json.Marshal(v) // these always encode
 		s.note(name, data)
 	}
-	if revoked, err := parseRevoked(m.savedNote(revokedNote)); err == nil && revoked.Follow(t, renamed) {
+	if revoked, err := parseRevoked(m.savedNote(revokedNote)); err == nil && revoked.Follow(old, t) {
 		note(revokedNote, revoked)
 	}
 	for host, former := range identity.Formers(old, t, renamed, m.savedFormer) {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -70,6 +71,7 @@ func (v Revoked) Apply(request api.RevokeRequest, m Moment) error {
 		}
 		if !request.Lift {
 			m.date(&r, v[key])
+			r.Vacated = v[key].Vacated
 			v[key] = r
 		} else if _, ok := v[key]; !ok {
 			return fmt.Errorf("there is no revocation to lift for %.100s", key)
@@ -157,13 +159,31 @@ func Namesakes(t *topology.Topology, host string) (names []string) {
 	return names
 }
 
-// Follow extends the revocations of renamed hosts to their new names, and reports whether there were any.
-func (v Revoked) Follow(t *topology.Topology, renamed map[string]string) (changed bool) {
-	for from, to := range renamed {
-		r, ok := v[hostKey(from)]
-		if _, already := v[hostKey(to)]; ok && !already {
-			r.Host, r.Spares = to, Namesakes(t, to)
-			v[hostKey(to)], changed = r, true
+// Follow extends a host's revocation to a new name that is the next to have one of its addresses, in this load or a later one.
+// It reports whether anything changed.
+func (v Revoked) Follow(from, to *topology.Topology) (changed bool) {
+	for _, r := range v.List() {
+		addrs, vacated := slices.Clone(r.Vacated), []netip.Addr(nil)
+		if d, ok := hostNamed(from, r.Host); ok {
+			addrs = append(addrs, from.Devices[d].Addrs...)
+		}
+		for _, a := range addrs {
+			d, taken := hostAt(to, a)
+			if !taken {
+				vacated = append(vacated, a)
+				continue
+			}
+			heir := r
+			heir.Host, heir.Vacated = to.Devices[d].Name, nil
+			_, existed := from.Named(heir.Host)
+			if _, already := v[hostKey(heir.Host)]; !existed && !already {
+				heir.Spares = Namesakes(to, heir.Host)
+				v[hostKey(heir.Host)], changed = heir, true
+			}
+		}
+		if vacated = latest(vacated); !slices.Equal(vacated, r.Vacated) {
+			r.Vacated = vacated
+			v[hostKey(r.Host)], changed = r, true
 		}
 	}
 	return changed
