@@ -134,6 +134,9 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [standing-down-on-a-full-disk](standing-down-on-a-full-disk.md) | An agent with a full disk probed through a pause |
 | [roster-with-an-amendment](roster-with-an-amendment.md) | Replacing a host froze every agent's orders |
 | [renamed-hosts](renamed-hosts.md) | Renaming a host lost its reports, its pause and its revocation |
+| [back-from-repair](back-from-repair.md) | A host that returned to the topology could not deliver its reports |
+| [renamed-while-cut-off](renamed-while-cut-off.md) | A load forgot a cut-off host, or the pause of a spare |
+| [flags-after-a-restore](flags-after-a-restore.md) | A restore kept the backup's flags for good |
 | [init-and-hosts-files](init-and-hosts-files.md) | `init` overwrote hosts' private keys |
 | [findings-list-kept-reports](findings-list-kept-reports.md) | A finding listed reports that were gone |
 | [expired-finding-returns](expired-finding-returns.md) | A finding that had expired came back under a new id |
@@ -200,6 +203,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [bridges-without-offloads](bridges-without-offloads.md) | A bridge without offloads dropped probes unseen |
 | [stalled-and-starved-hosts](stalled-and-starved-hosts.md) | Stalled and starved hosts |
 | [inquiry-across-vrfs](inquiry-across-vrfs.md) | With VRFs, a dead host link paged three healthy switches |
+| [silent-under-an-old-name](silent-under-an-old-name.md) | A renamed host was `silent` under its old name |
 | [cloned-folders](cloned-folders.md) | A copied data folder labelled its original |
 | [restart-labelled-twice](restart-labelled-twice.md) | One restart during an outage gave two findings |
 | [stop-after-a-restart](stop-after-a-restart.md) | A failover closed the finding of a host that was still stopped |

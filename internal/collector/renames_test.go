@@ -48,6 +48,42 @@ func TestAHostDeliversItsReportsAfterItsNameOrAddressHasMoved(t *testing.T) {
 	}
 }
 
+func TestAHostThatReturnsToTheTopologyDeliversItsOldReports(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	c.load("a,host", "y,host", addrA.String(), "198.18.7.7")
+	c.load(addrA.String(), "198.18.7.7", addrB.String(), addrA.String())
+	c.must(c.issue("a").Upload(t.Context(), hitAt("a", 1, addrA)))
+}
+
+func TestARenamedHostThatIsCutOffIsStillWaitedFor(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"z", "A"} {
+		c := startCluster(t, 1, threeHosts)
+		c.play("a", "v2").checkIn()
+		c.load("a,host", name+",host")
+		c.must(c.operator.Do(t.Context(), http.MethodPost, api.PathKey, nil, nil))
+		var key api.KeyStatus
+		if c.must(c.operator.Do(t.Context(), http.MethodGet, api.PathKey, nil, &key)); !slices.Equal(key.Waiting, []string{name}) {
+			t.Errorf("the rotation is at %+v", key)
+		}
+	}
+}
+
+func TestASpareThatTakesAnotherHostsNameKeepsItsPauseAndRevocation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	c.pause(api.PauseRequest{Devices: []string{"a"}})
+	c.revokeOrLift("a", false)
+	c.load("a,host", "c,host", "c,host,eth0,"+addrC.String()+",tor,swp3\n", "")
+	if _, err := c.agent.Heartbeat(t.Context(), &api.Heartbeat{Name: "c"}); client.StatusOf(err) != http.StatusForbidden {
+		t.Errorf("its new name: %v", err)
+	}
+	if c.revokeOrLift("c", true); !c.play("c", "v2").checkIn().Paused {
+		t.Errorf("the pauses are %+v", c.status().Pauses)
+	}
+}
+
 func TestARevocationAndAPauseOutlastAHostsName(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, threeHosts)

@@ -218,3 +218,14 @@ func TestHostTrouble(t *testing.T) {
 		t.Run(name, func(t *testing.T) { test(newDesk(t, topo)) })
 	}
 }
+
+// A heartbeat can be waiting under a host's old name when a load renames it.
+func TestANameThatALoadHasEndedIsNotMissed(t *testing.T) {
+	for _, name := range []string{"former", strings.ToUpper(victim)} {
+		d := newDesk(t, build(t, narrow))
+		d.locator.Heartbeat(name, &api.Heartbeat{Run: 1}, at(d.now))
+		if d.wait(30 * sec); len(d.findings) > 0 {
+			t.Errorf("%+v", d.findings)
+		}
+	}
+}

@@ -28,9 +28,7 @@ func (l *Locator) report(r *api.SavedReport) {
 		l.findings.Reread(r.Seq)
 	}
 	l.publisher.Seq, l.publisher.Saved = r.Seq, r.Saved
-	if !l.listed(r.Agent) {
-		l.hosts.Retire(r.Agent)
-	}
+	l.retireUnlisted(r.Agent)
 	if l.hosts.Report(r); l.fabric == nil && !r.Guessed {
 		l.vouched.take(r.Tallies)
 	}
@@ -101,6 +99,7 @@ func (l *Locator) warn(in *Heard, h *pool.Hit) {
 // account takes in what a heartbeat says of its host and its traffic.
 func (l *Locator) account(agent string, hb *api.Heartbeat, now api.Instant) {
 	l.hosts.Heartbeat(agent, hb, now)
+	l.retireUnlisted(agent)
 	l.roll.answer(agent, now)
 	host, ok := l.host(agent)
 	if l.fabric == nil {

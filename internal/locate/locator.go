@@ -91,11 +91,12 @@ type Locator struct {
 // Without a topology, t is nil or flat, and findings give only five-tuples and hops.
 func New(t *topology.Topology, o Options, known []api.Finding) *Locator {
 	l := &Locator{options: o.resolved(), unanswered: newUnanswered(), stuck: stuckBits{}, vouched: vouched{}}
-	l.listed = func(host string) (listed bool) {
-		if listed = t == nil; !listed {
-			_, listed = t.Named(host)
+	l.listed = func(host string) bool {
+		if t == nil {
+			return true
 		}
-		return listed
+		d, ok := t.Named(host)
+		return ok && t.Devices[d].Name == host
 	}
 	if t != nil && !flat(t) {
 		l.fabric = route.New(t)
@@ -130,9 +131,15 @@ func (l *Locator) restore(f *api.Finding) {
 	case f.Host == "" || f.Link != nil:
 		l.findings.Restore(f)
 	case f.State != api.Withdrawn:
-		if l.hosts.Restore(f); !l.listed(f.Host) {
-			l.hosts.Retire(f.Host)
-		}
+		l.hosts.Restore(f)
+		l.retireUnlisted(f.Host)
+	}
+}
+
+// retireUnlisted goes with all news of a host. News can come under a name, or a spelling, that a load has ended, and nobody will use that again.
+func (l *Locator) retireUnlisted(host string) {
+	if !l.listed(host) {
+		l.hosts.Retire(host)
 	}
 }
 
@@ -154,7 +161,10 @@ func (l *Locator) Expect(agent string) {
 
 // Meet comes before an agent's first Heartbeat, if it is known whether that run is new to the collectors.
 func (l *Locator) Meet(agent string, run uint64, restarted bool, now api.Instant) {
-	l.inTurn(func() { l.hosts.Meet(agent, run, restarted, now) })
+	l.inTurn(func() {
+		l.hosts.Meet(agent, run, restarted, now)
+		l.retireUnlisted(agent)
+	})
 }
 
 func (l *Locator) host(agent string) (topology.DeviceID, bool) {

@@ -66,13 +66,13 @@ func (t *Topology) inventory(other *Topology) [4]names {
 }
 
 // Renamed returns the new names of the hosts and ToRs that have one, by their old names. Such a host has lost its name,
-// and a host with a new one has its address. Such a ToR has lost its name, and one with a new name has its hosts.
+// and a host with a new one has its address, or one with another's old name has its address and its cable. Such a ToR has lost its name, and one with a new name has its hosts.
 func Renamed(from, to *Topology) map[string]string {
 	renamed := map[string]string{}
 	note := func(was, is *Device) {
 		_, stays := to.Named(was.Name)
 		_, existed := from.Named(is.Name)
-		if _, noted := renamed[was.Name]; !stays && !existed && !noted && was.Host == is.Host {
+		if _, noted := renamed[was.Name]; !stays && (!existed || was.Host && sameCable(from, to, was, is)) && !noted && was.Host == is.Host {
 			renamed[was.Name] = is.Name
 		}
 	}
@@ -99,4 +99,15 @@ func Renamed(from, to *Topology) map[string]string {
 		}
 	}
 	return renamed
+}
+
+// sameCable reports whether devices of two topologies are on one port of a third.
+func sameCable(from, to *Topology, was, is *Device) bool {
+	return slices.ContainsFunc(was.Out, func(old LinkID) bool {
+		a := from.API(old)
+		return slices.ContainsFunc(is.Out, func(l LinkID) bool {
+			b := to.API(l)
+			return fold(a.ToDevice) == fold(b.ToDevice) && fold(a.ToPort) == fold(b.ToPort)
+		})
+	})
 }

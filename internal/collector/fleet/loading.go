@@ -1,8 +1,11 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/json"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"dropsight/internal/api"
@@ -11,7 +14,7 @@ import (
 	"dropsight/internal/topology"
 )
 
-// replaceTopology puts an operator's topology in use. A renamed host keeps its pause and its revocation, and any host its right to report on its past.
+// replaceTopology puts an operator's topology in use. A renamed host keeps its presence, its pause and its revocation, and any host its right to report on its past.
 func (m *Manager) replaceTopology(s *settings, t *topology.Topology, at api.Instant) {
 	old, digest := s.topology, s.Topology
 	if s.setTopology(t, false); old == nil || s.Topology == digest {
@@ -20,15 +23,37 @@ func (m *Manager) replaceTopology(s *settings, t *topology.Topology, at api.Inst
 	s.retire(digest, at)
 	renamed := topology.Renamed(old, t)
 	s.Pauses, s.Settled = s.Pauses.Follow(renamed), s.Settled.Follow(renamed)
+	m.followPresence(s, old, renamed)
 	note := func(name string, v any) {
 		data, _ := json.Marshal(v) // these always encode
 		s.note(name, data)
 	}
-	if revoked, err := parseRevoked(m.savedNote(revokedNote)); err == nil && revoked.Follow(old, t) {
+	if revoked, err := parseRevoked(m.savedNote(revokedNote)); err == nil && revoked.Follow(old, t, renamed) {
 		note(revokedNote, revoked)
 	}
 	for host, former := range identity.Formers(old, t, renamed, m.savedFormer) {
 		note(formerNote+strings.ToLower(host), former)
+	}
+}
+
+// followPresence gives hosts' new names, or new spellings, what is known of their agents. One that is cut off may go on probing, and must not pass for never seen.
+func (m *Manager) followPresence(s *settings, old *topology.Topology, renamed map[string]string) {
+	moved := map[string]string{}
+	for _, was := range old.Devices {
+		if d, ok := s.topology.Named(cmp.Or(renamed[was.Name], was.Name)); ok && was.Host && s.topology.Devices[d].Name != was.Name {
+			moved[was.Name] = s.topology.Devices[d].Name
+		}
+	}
+	m.registry.follow(moved)
+	s.Hosts, s.Leaving = maps.Clone(s.Hosts), slices.Clone(s.Leaving)
+	for from, to := range moved {
+		if p, known := s.Hosts[from]; known {
+			s.Hosts[to] = p
+			delete(s.Hosts, from)
+		}
+	}
+	for i, name := range s.Leaving {
+		s.Leaving[i] = cmp.Or(moved[name], name)
 	}
 }
 

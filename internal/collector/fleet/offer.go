@@ -11,7 +11,9 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -61,6 +63,8 @@ type offered struct {
 	At      api.Instant `json:"at,omitempty"`
 	// Loaded is when an operator last loaded a topology. It is here because older leaders keep it, and go by it.
 	Loaded api.Instant `json:"loaded,omitempty"`
+	// Restore is where the backup ended from which the group had last been restored, in Unix seconds.
+	Restore int64 `json:"restore,omitempty"`
 	// Replaced is what older leaders kept in place of the notes below.
 	Replaced []string `json:"replaced,omitempty"`
 }
@@ -145,9 +149,18 @@ func (s *settings) recordOf(node string, is Digests, members []string) (record o
 		if record.Options == "" || lost.Options == is.Options {
 			record.Options = lost.Options
 		}
-		record.Replaced = append(record.Replaced, lost.Replaced...)
+		record.Replaced, record.At = append(record.Replaced, lost.Replaced...), max(record.At, lost.At)
 	}
 	return record, len(s.Offers) > 0
+}
+
+// lastRestore is for offered.Restore, and 0 if there has been none.
+func (m *Manager) lastRestore() int64 {
+	gaps, err := term.View(m.Term, store.Gaps)
+	if err != nil || len(gaps) == 0 {
+		return 0
+	}
+	return gaps[len(gaps)-1].From.Unix()
 }
 
 // takeOffer lets the parts of an offer that are edits take effect, and records it.
@@ -156,17 +169,20 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 	before, known := s.recordOf(o.Node, is, m.Peers.Node.Members())
 	last := *cmp.Or(o.Last, &before.Digests)
 	// A node whose disk does not bear out the record may have been put back, with its files, to any earlier day.
+	// But after a restore it is the record that is old, and every disk is new.
+	restore := m.lastRestore()
+	restored := restore != 0 && restore != before.Restore
 	overtaken := func(recorded, last, is string) bool {
 		note := m.savedNote(replacedNote + is)
-		return slices.Contains(before.Replaced, is) || note != nil && (last != recorded || api.Instant(kv.Number(note)) > before.At)
+		return slices.Contains(before.Replaced, is) || note != nil && (last != recorded && !restored || api.Instant(kv.Number(note)) > before.At)
 	}
 	edited := func(recorded, last, is string) bool {
 		return known && is != recorded && is != last && !overtaken(recorded, last, is)
 	}
 
-	now := offered{Digests: Digests{cmp.Or(is.Topology, before.Topology), is.Options}, Meaning: o.Options.meaning(), At: at, Loaded: s.lastLoad()}
+	now := offered{Digests: Digests{cmp.Or(is.Topology, before.Topology), is.Options}, Meaning: o.Options.meaning(), At: at, Loaded: s.lastLoad(), Restore: restore}
 	if o.Corrects {
-		now.At, now.Replaced = before.At, before.Replaced
+		now.At, now.Replaced, now.Restore = before.At, before.Replaced, before.Restore
 		if o.File != "" && o.File == s.Topology {
 			now.Topology = o.File
 		}

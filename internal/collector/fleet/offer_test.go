@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/term/termtest"
 	"dropsight/internal/topology"
 )
@@ -100,6 +101,14 @@ func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
 			must(t, m.amend(func(s *settings) { s.Offers = map[string]offered{"lost": s.Offers[termtest.Address]} }))
 			start(new(Digests), twoHosts, 9000, 0)
 			return version("loaded"), 9000
+		},
+		"a restore, of a backup from while other flags were tried": func() (string, int) {
+			start(start(new(Digests), twoHosts, 0, 0), twoHosts, 9000, 0)
+			gaps := `[{"from": "2027-01-01T00:00:00Z", "to": "2027-01-02T00:00:00Z"}]`
+			must(t, m.saveNotes(map[string][]byte{store.GapsNote: []byte(gaps)}))
+			start(new(Digests), twoHosts, 0, 0)
+			start(new(Digests), twoHosts, 9000, 0) // only the first is taken on trust
+			return twoHosts, 0
 		},
 		"but VRFs are added to the topology in use": func() (string, int) {
 			start(nil, twoHosts, 0, 0)

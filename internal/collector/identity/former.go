@@ -11,7 +11,7 @@ import (
 // maxFormer bounds each list of a Former.
 const maxFormer = 256
 
-// Former is the names and addresses that a host had in earlier topologies, oldest first. Its agent may hold reports from then.
+// Former is the names and addresses that a host had in earlier topologies, oldest first. Its agent may hold reports from then, even after a time outside the topology.
 type Former struct {
 	Names []string     `json:"names,omitempty"`
 	Addrs []netip.Addr `json:"addrs,omitempty"`
@@ -65,22 +65,26 @@ func Formers(from, to *topology.Topology, renamed map[string]string, saved func(
 		if !was.Host {
 			continue
 		}
-		if _, stays := hostNamed(to, was.Name); !stays {
-			formers[was.Name] = Former{Left: true, Became: renamed[was.Name]}
-		}
-		var lost Former
-		name := was.Name
+		lost, name := Former{Addrs: slices.Clone(was.Addrs)}, was.Name
 		if next, ok := renamed[name]; ok {
+			formers[name] = Former{Left: true, Became: next}
 			lost.Names, name = []string{name}, next
 		}
 		host, stays := hostNamed(to, name)
-		if !stays {
-			continue
+		if stays {
+			lost.Addrs = slices.DeleteFunc(lost.Addrs, func(a netip.Addr) bool { return slices.Contains(to.Devices[host].Addrs, a) })
+			name = to.Devices[host].Name
 		}
-		lost.Addrs = slices.DeleteFunc(slices.Clone(was.Addrs), func(a netip.Addr) bool { return slices.Contains(to.Devices[host].Addrs, a) })
-		if len(lost.Names)+len(lost.Addrs) > 0 {
+		if len(lost.Names)+len(lost.Addrs) > 0 || !stays {
+			// A host can take the name of one that leaves, or has left.
 			f := saved(was.Name)
-			formers[name] = Former{Names: latest(append(f.Names, lost.Names...)), Addrs: latest(append(f.Addrs, lost.Addrs...))}
+			heir, noted := formers[name]
+			if !noted && !strings.EqualFold(name, was.Name) {
+				heir.Addrs = saved(name).Addrs
+			}
+			formers[name] = Former{
+				Names: latest(slices.Concat(heir.Names, f.Names, lost.Names)), Addrs: latest(slices.Concat(heir.Addrs, f.Addrs, lost.Addrs)), Left: !stays,
+			}
 		}
 	}
 	return formers

@@ -159,13 +159,14 @@ func Namesakes(t *topology.Topology, host string) (names []string) {
 	return names
 }
 
-// Follow extends a host's revocation to a new name that is the next to have one of its addresses, in this load or a later one.
+// Follow extends a host's revocation to its new name, and to a new name that is the next to have one of its addresses, in this load or a later one.
 // It reports whether anything changed.
-func (v Revoked) Follow(from, to *topology.Topology) (changed bool) {
+func (v Revoked) Follow(from, to *topology.Topology, renamed map[string]string) (changed bool) {
 	for _, r := range v.List() {
 		addrs, vacated := slices.Clone(r.Vacated), []netip.Addr(nil)
+		var became string
 		if d, ok := hostNamed(from, r.Host); ok {
-			addrs = append(addrs, from.Devices[d].Addrs...)
+			addrs, became = append(addrs, from.Devices[d].Addrs...), renamed[from.Devices[d].Name]
 		}
 		for _, a := range addrs {
 			d, taken := hostAt(to, a)
@@ -176,7 +177,7 @@ func (v Revoked) Follow(from, to *topology.Topology) (changed bool) {
 			heir := r
 			heir.Host, heir.Vacated = to.Devices[d].Name, nil
 			_, existed := from.Named(heir.Host)
-			if _, already := v[hostKey(heir.Host)]; !existed && !already {
+			if _, already := v[hostKey(heir.Host)]; (!existed || heir.Host == became) && !already {
 				heir.Spares = Namesakes(to, heir.Host)
 				v[hostKey(heir.Host)], changed = heir, true
 			}

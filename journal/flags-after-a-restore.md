@@ -1,0 +1,11 @@
+# A restore kept the backup's flags for good
+
+**Found** by an independent test of the operator's tools. `--max-mbit` went from 10 to 200 for a trial, a backup was taken, and it went back to 10. After a restore the limit was 200 although every node had 10, and restarts did not cure it.
+
+**Cause.** It came with [the guard against old files](old-files-undo-a-load.md): a node with an empty directory brings back no value that was once replaced. After a restore all directories are empty.
+
+**Fix.** A node's record says which restore it was made after. A node's first offer since a restore is newer than its record, so the guard leaves it alone.
+
+**Test.** A case of `TestOldFilesAndFlagsUndoNothing`.
+
+**Cost.** A node that is built from an old image for the restore brings its old flags with it, as in 0.3.0.
