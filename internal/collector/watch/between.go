@@ -119,29 +119,48 @@ func (q *question) nameHosts() error {
 	return nil
 }
 
-// nameFormerHosts looks for the addresses that today's topology lacks in those of the span.
-func (q *question) nameFormerHosts() (err error) {
-	for i := range q.hosts {
-		a, notAddress := netip.ParseAddr(q.hosts[i])
-		if _, named := q.Topology.Named(q.hosts[i]); named || notAddress != nil {
+// nameFormerHosts gives an address to the last host that had it during the span. The time in which another had it is a gap.
+func (q *question) nameFormerHosts() error {
+	for i, asked := range [...]string{q.A, q.B} {
+		a, notAddress := netip.ParseAddr(asked)
+		if _, named := q.Topology.Named(asked); named || notAddress != nil {
 			continue
 		}
-		read := map[uint64]bool{}
+		var uses []record
 		q.book.each(ofHosts, q.sought, func(r record) {
-			if r.kind != cabled || read[r.value] || len(read) == maxTopologies || err != nil {
-				return
+			if r.kind == cabled {
+				uses = append(uses, r)
 			}
-			var l *layout
-			if l, err = decodeLayout(q.book.note(layoutNote(subject(r.value)))); err == nil && slices.Contains(l.Addr, a.String()) {
-				q.hosts[i] = l.Names[l.Owner[slices.Index(l.Addr, a.String())]]
-			}
-			read[r.value] = true
 		})
+		slices.SortFunc(uses, func(a, b record) int { return cmp.Compare(b.from, a.from) })
+		owners, last := map[subject]string{}, ""
+		if _, present := q.Topology.Owner(a); present {
+			owners[subjectOf(q.Digest)] = q.hosts[i]
+		}
+		for _, use := range uses {
+			owner, read := owners[subject(use.value)]
+			if !read && len(owners) > maxTopologies {
+				q.gap("", tooManyChanges, use.span)
+			} else if !read {
+				l, err := decodeLayout(q.book.note(layoutNote(subject(use.value))))
+				if err != nil {
+					return err
+				}
+				if k := slices.Index(l.Addr, a.String()); k >= 0 {
+					owner = l.Names[l.Owner[k]]
+				}
+				owners[subject(use.value)] = owner
+			}
+			if last = cmp.Or(last, owner); owner != "" && !strings.EqualFold(owner, last) {
+				q.gap("", noPath, use.span)
+			}
+		}
+		q.hosts[i] = cmp.Or(last, q.hosts[i])
 	}
-	if err == nil && strings.EqualFold(q.hosts[0], q.hosts[1]) {
+	if strings.EqualFold(q.hosts[0], q.hosts[1]) {
 		return ErrNoPair
 	}
-	return err
+	return nil
 }
 
 func (q *question) setSpan() {

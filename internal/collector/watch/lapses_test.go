@@ -115,3 +115,16 @@ func TestAHostThatHasLeftIsKnownByItsAddress(t *testing.T) {
 		t.Errorf("it is called %s", a.A)
 	}
 }
+
+func TestAnAddressStandsForTheHostThatHadItThen(t *testing.T) {
+	r := newRig(t, leafSpine("c1,host,eth0,198.18.1.3,leaf1,c", "d1,host,eth0,198.18.3.3,leaf3,c"))
+	r.runTo(100)
+	r.load(leafSpine("d1,host,eth0,198.18.1.3,leaf3,c"))
+	r.runTo(300)
+	for span, want := range map[[2]float64]api.Between{{0, 60}: {A: "c1", Outcome: api.Clean}, {150, 250}: {A: "d1", Outcome: api.Clean}, {0, 250}: {A: "d1"}} {
+		a, err := r.answer("198.18.1.3", "a2", at(span[0]), at(span[1]))
+		if err != nil || a.A != want.A || (a.Outcome == api.Clean) != (want.Outcome == api.Clean) {
+			t.Errorf("%v: %+v, %v", span, a, err)
+		}
+	}
+}
