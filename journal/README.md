@@ -235,6 +235,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [guessed-to-be-watched](guessed-to-be-watched.md) | `between` guessed that links were in use |
 | [closed-after-a-resume](closed-after-a-resume.md) | A dead cable's finding closed just after a resume |
 | [dead-cable-found-again](dead-cable-found-again.md) | A known dead cable gets a further finding (open) |
+| [address-of-its-time](address-of-its-time.md) | `between` took an address for today's host |
 | [verify-one-family-one-pair](verify-one-family-one-pair.md) | `verify` and `probe` gave wrong answers |
 | [undrained-link-not-tested](undrained-link-not-tested.md) | An undrained link was not tested |
 | [page-forgot-tests](page-forgot-tests.md) | The page forgot a failed test, and did not load beside other tabs |
@@ -271,6 +272,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [small-answers-of-queries](small-answers-of-queries.md) | Five small wrong answers of queries and events |
 | [half-read-requests](half-read-requests.md) | A malformed request paused the fleet |
 | [comments-in-topologies](comments-in-topologies.md) | Comments dropped rows, or became part of a name |
+| [commented-out-rows](commented-out-rows.md) | A row or header that was commented out still counted |
 | [netbox-sites](netbox-sites.md) | NetBox's `leaf1` of two sites became one switch |
 | [names-that-mislead-import](names-that-mislead-import.md) | `topology import` went by names that only looked right |
 | [started-or-refused](started-or-refused.md) | What an agent told systemd |

@@ -30,6 +30,8 @@ func TestCommentsChangeNothing(t *testing.T) {
 		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", " # spare")), "\n", "\n# a, \"b\n#7,"),
 		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", "")), "\n", "\n\"see\n# \"\"7\"\"\","),
 		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", ",,")), "\n", "\nrack # 7,"),
+		"rack," + strings.ReplaceAll(strings.TrimSpace(with("", "", "")), "\n", "\nr1,") + "\n# r1,web3,host,eth0,198.18.0.6,leaf1,swp3\n",
+		"# device,role,port,address,peer_port,peer_device\n\n" + with("", "", ""), "# " + with("", "", ""),
 	} {
 		if got, err := Parse([]byte(text)); err != nil || !bytes.Equal(got.CSV(), want) {
 			t.Errorf("%v:\n%s", err, text)
@@ -48,5 +50,12 @@ func TestACommentOnASavedRowJoinsNoVRF(t *testing.T) {
 	saved := must.Get(Parse([]byte("device,role,port,address,peer_device,peer_port,vrf\nweb1,host,eth0,198.18.0.2,leaf1,swp1,prod\nleaf1,switch,lo,,,\n"))).CSV()
 	if got, err := Parse(bytes.Replace(saved, []byte("prod"), []byte("prod # moved"), 1)); err != nil || !bytes.Equal(got.CSV(), saved) {
 		t.Errorf("%v:\n%s", err, got.CSV())
+	}
+}
+
+func TestDittoMarksDropNoRow(t *testing.T) {
+	_, err := Parse([]byte("device,role,port,address,peer_device,peer_port,notes\nweb1,host,eth0,198.18.0.2,leaf1,swp1,\"\nweb2,host,eth0,198.18.0.4,leaf1,swp2,\"\nleaf1,switch,lo,,,,\n"))
+	if err == nil || !strings.Contains(err.Error(), "line 2: a quote") {
+		t.Error(err)
 	}
 }

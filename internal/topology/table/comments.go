@@ -9,6 +9,7 @@ import (
 var (
 	// A # starts a comment if there is a space on either side, but for a number or a letter as in "Slot #2".
 	commentMark = regexp.MustCompile(`^#(\s|$)`)
+	remark      = regexp.MustCompile(`^\s*#\s+[^\d\s]`)
 	numbering   = regexp.MustCompile(`^#(\d\S*|\pL)\s*$`)
 )
 
@@ -36,7 +37,7 @@ type scanner struct {
 func (s *scanner) comment(line []byte) int {
 	comma := byte(s.comma)
 	if !s.quoted {
-		if s.field = 0; bytes.HasPrefix(bytes.TrimSpace(line), []byte("#")) && !s.hashedRow(line) {
+		if s.field = 0; isComment(line) && !s.hashedRow(line) {
 			return 0
 		}
 	}
@@ -74,7 +75,7 @@ func (s *scanner) endsRow(line []byte, i int) bool {
 // hashedRow reports whether a line that starts with # may be a row, as one is whose first column numbers tickets.
 func (t *Table) hashedRow(line []byte) bool {
 	first, _, more := bytes.Cut(line, []byte{byte(t.comma)})
-	if slices.Contains(t.places, 0) && len(first) > 0 {
+	if slices.Contains(t.places, 0) && len(first) > 0 || remark.Match(first) {
 		return false
 	}
 	cells, err := newReader(&rows{text: line}, t.comma).Read()

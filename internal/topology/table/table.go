@@ -94,6 +94,7 @@ func Find(text []byte, columns []string, optional ...string) (*Table, error) {
 	required := slices.DeleteFunc(slices.Clone(columns), func(c string) bool { return slices.Contains(optional, c) })
 	problem := fmt.Errorf("no header line; want the columns %s", strings.Join(required, ","))
 	mostFound := 1
+	var hashed *Table // a header that starts with # counts unless another follows before any row
 	for n := 1; n <= maxTitleLines && len(text) > 0; n++ {
 		var line []byte
 		line, text, _ = bytes.Cut(text, []byte("\n"))
@@ -117,16 +118,38 @@ func Find(text []byte, columns []string, optional ...string) (*Table, error) {
 				}
 				t.places = append(t.places, place)
 			}
-			if missing == nil {
+			if missing == nil && !isComment(line) {
 				return t, nil
+			} else if missing == nil {
+				hashed = t
+				break
 			}
 			if found > mostFound {
 				mostFound = found
 				problem = fmt.Errorf("line %d: %w %s", n, ErrLacks, strings.Join(missing, ", "))
 			}
 		}
+		if hashed != nil && hashed.line < n && !isComment(line) && len(bytes.TrimSpace(line)) > 0 {
+			break
+		}
+	}
+	if hashed != nil {
+		return hashed, nil
 	}
 	return nil, problem
+}
+
+func isComment(line []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(line), []byte("#")) }
+
+// swallowsRow reports whether a quoted cell goes on through a line that has a whole row's separators, as between two ditto marks.
+func (t *Table) swallowsRow(cell string) bool {
+	_, rest, _ := strings.Cut(cell, "\n")
+	for line := range strings.Lines(rest) {
+		if separator := string(t.comma); strings.Count(line, separator)-strings.Count(line, separator+" ") >= max(len(t.names)-1, 3) {
+			return true
+		}
+	}
+	return false
 }
 
 // Each calls take for each line, but for blank ones, comments and repeats of the header. An error names its line unless it is take's.
@@ -143,6 +166,10 @@ func (t *Table) Each(take func(Record) error) error {
 			return fmt.Errorf("line %d: %w", t.line+bad.StartLine, bad.Err)
 		} else if err != nil {
 			return fmt.Errorf("line %d: %w", t.line+1+bytes.Count(body.text[:body.start], []byte("\n")), err)
+		}
+		if i := slices.IndexFunc(cells, t.swallowsRow); i >= 0 {
+			line, _ := r.FieldPos(i)
+			return fmt.Errorf("line %d: a quote opens a cell that takes in the next row", t.line+line)
 		}
 		blank, header := true, true
 		for i, place := range t.places {
