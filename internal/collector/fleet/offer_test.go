@@ -12,6 +12,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/term/termtest"
+	"dropsight/internal/known"
 	"dropsight/internal/topology"
 )
 
@@ -126,6 +127,22 @@ func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
 			t.Errorf("%s: the MTU is %d, and the topology\n%s", name, o.Options.MTU, o.topology.CSV())
 		}
 	}
+}
+
+func TestAnUpgradeKeepsALoadWhoseTimeIsNotOnRecord(t *testing.T) {
+	t.Parallel()
+	m := startManager(t, twoHosts)
+	must(t, m.amend(func(s *settings) { // as 0.1.0 leaves a load
+		s.setTopology(parse(t, threeHosts), false)
+		s.Offers[termtest.Address] = offered{Digests: s.Offers[termtest.Address].Digests}
+	}))
+	edited := parse(t, strings.ReplaceAll(twoHosts, "b,host", "edited,host"))
+	must(t, m.Consider(Offer{Node: termtest.Address, Last: new(Digests), Age: time.Hour, parsed: edited}))
+	var failure error
+	if m.orders.Load().Topology == Digest(edited) {
+		failure = errors.New("the older file is in use")
+	}
+	known.Expect(t, "old-load-undone", "the older file", failure)
 }
 
 func TestOnlyANewLeaderIsOfferedAFileThatOlderOnesReadOtherwise(t *testing.T) {
