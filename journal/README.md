@@ -254,6 +254,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [port-that-dies-or-recovers](port-that-dies-or-recovers.md) | A port that died after losing a little got two findings |
 | [harm-withdrawn-for-one-hit](harm-withdrawn-for-one-hit.md) | A link that a test had named was withdrawn |
 | [filter-taken-for-a-link](filter-taken-for-a-link.md) | A switch's filter was taken for its link |
+| [last-check-of-places](last-check-of-places.md) | One check of every place, by the routes of its time |
 | [outages-take-others-trains](outages-take-others-trains.md) | A total loss took another's trains |
 | [own-hits-cleared-suspects](own-hits-cleared-suspects.md) | Wrong places: what was done, and what was not |
 | [start-moved-by-a-later-fault](start-moved-by-a-later-fault.md) | A later fault moved a finding's `first_loss` |

@@ -13,7 +13,7 @@ A claim's own hits now clear nothing. `TestAClaimsOwnHitClearsNoSuspect` shows i
 | With it | 720 | 3 (0.4%) | 92.7% |
 
 The gain is within chance, and the cost is more lists than CI allows. The three that it left each had a dead or drained cable, so a check that works must know which routes were in use at the time.
-Judging one takes about 1,000 runs, and no second version was built.
+Judging one takes about 1,000 runs, and the [second version](last-check-of-places.md) has had only 144.
 
 **Still wrong:** leaves that discard the traffic between VRFs which the topology does not state. An inquiry finds two spines that pick pairs of hosts cheaper than six leaves that each pick three racks.
 `TestLeavesThatDiscardTrafficBetweenVRFsNameNoSpine` is expected to fail.
@@ -31,7 +31,7 @@ CI's 320 random runs then had five wrong places. Each came again with this round
 
 **One attempt failed.** In the last, the veto first kept the uplinks and then cleared them. The guess was that the unreachable host's traffic did that, so hosts with unanswered visits were made to clear nothing.
 Its unit test passed, but the replay named the same link at the same moment, and the rule was dropped. The log has a better lead: a test had lost probes on the faulty uplink in every round, and doubted only its rivals.
-Nothing checks the search's place against such a test.
+The [last check](last-check-of-places.md) now holds the search's place against such a test.
 
 ## What this round's changes to the locator did to placing
 

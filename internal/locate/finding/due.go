@@ -76,7 +76,7 @@ func (t *Tracker) publish(f *finding, state api.State, p *Publisher) api.Finding
 	undecided := f.shown != nil && f.shown.Kind == api.Harm && (echoes || state == api.Open && f.congested && !f.critical && !f.queueShown(p.Now))
 	f.trimDeparted(p.Saved)
 	proposed := f.place
-	if f.place = f.vetting.public; f.kind == api.Delay {
+	if f.place = t.gated(f, f.vetting.public, p.Now); f.kind == api.Delay {
 		f.place = t.withUncleared(f.place, f.hits)
 	}
 	f.shown, f.unsent, f.robbed = t.describe(f, state, p), 0, false

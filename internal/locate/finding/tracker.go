@@ -88,6 +88,7 @@ type finding struct {
 	estimate
 	grade
 	vetting     vetting
+	doubts      doubts
 	vigil       vigil
 	displaced   bool              // see displaces
 	sealed      bool              // its hits are not weighed again, since a load has come after it

@@ -43,3 +43,27 @@ func (b *Book) Clears(site, place route.Site, rate float64, on ...interval.Inter
 	}
 	return short < due && due-short-short*math.Log(due/max(short, 1e-9)) > sure
 }
+
+// Counts returns those of v whose routes are wanted.
+func (b *Book) Counts(v interval.Interval, wanted func(route.Route) bool) (counts []Count) {
+	for _, c := range b.counts {
+		if v.Meets(c.During) && wanted(c.Route) {
+			counts = append(counts, c)
+		}
+	}
+	return counts
+}
+
+// Lossy reports whether the counts across a site show that it harms at least about that share of its trains, beyond the baseline.
+func (b *Book) Lossy(counts []Count, site route.Site, rate float64) bool {
+	const low, sure, several = 0.5, 12, 3
+	var short, usual, trains float64
+	harmed := 0
+	for _, c := range counts {
+		if b.fabric.Crosses(site, c.Route) >= route.Certain {
+			short, usual, trains, harmed = short+c.Short, usual+c.Baseline*c.Trains, trains+c.Trains, harmed+int(min(c.Short, 1))
+		}
+	}
+	usual = max(usual, 0.5)
+	return harmed >= several && short > usual+low*rate*trains && usual-short+short*math.Log(short/usual) > sure
+}
