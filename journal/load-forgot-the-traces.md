@@ -18,5 +18,7 @@ That the veto lacked the surveys, which a load throws away. Handing those on cha
 ## Test
 `TestALoadForgetsNothingOfWhetherTracesFollowProbes`.
 
+On Linux routers, six such faults in a row gave one list before the fix. After it they gave none in one run, and three in another that shared its two cores with a second fleet. Those were its first three faults, which the fix cannot help, and why they showed so little is not known.
+
 ## Cost
 A fleet's first faint faults can still get the ECMP group. A change of leader no longer makes the collectors doubt traces again, so they go on believing them if the TTL is later put into the hash of a two-tier fabric.
