@@ -10,4 +10,4 @@ This replaces the rule for renamings, and also covers a revoked host that stays 
 
 **Test.** `TestARevocationFollowsItsAddressIntoALaterLoad`.
 
-**Cost.** A new machine on `agent.pem` that gets a revoked host's address, however much later, needs `revoke --lift` or a file of its own. Addresses that were lost before the upgrade are not known.
+**Cost.** A new machine on `agent.pem` that gets a revoked host's address, however much later, needs `revoke --lift`, or a file of its own that is newer than the revocation. A name that the topology already had takes the address unrevoked, unless it is [the same machine](renamed-while-cut-off.md). Addresses that were lost before the upgrade are not known.

@@ -32,6 +32,7 @@ func TestAnOldDiskWaitsAfterACleanStopAndATrustedStart(t *testing.T) {
 	b := g.leader()
 	a, c := g.others(b)[0], g.others(b)[1]
 	g.must(a.halt())
+	a.halt = nil
 	a.node.Store(nil)
 	rollBack := g.remember(a)
 
