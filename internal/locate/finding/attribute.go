@@ -169,13 +169,17 @@ func (t *Tracker) chance(v *infer.Verdict, h *pool.Hit) float64 {
 
 // fit sets perProbe, if such a fault would harm no more trains than this one does. Bursts harm fewer.
 func (c *claimant) fit(perTrain, length float64) {
-	const within = 2
+	const within, all = 2, 0.99
 	if c.trains == 0 {
 		return
 	}
 	perTrain = min(perTrain, 1)
 	rate := min(perTrain*c.harmed/c.trains/length, c.harmed/c.sent)
-	if rate < 1 && 1-math.Pow(1-rate, length) <= within*perTrain {
+	harms := 1 - math.Pow(1-rate, length)
+	if harms > all { // its hits are then a fair sample of its trains, and an error in its exposure must not make it seem lighter
+		rate = c.harmed / c.sent
+	}
+	if rate < 1 && harms <= within*perTrain {
 		c.perProbe = rate
 	}
 }
