@@ -24,6 +24,9 @@ The [earlier check](own-hits-cleared-suspects.md) added them wherever evidence f
 In 144 runs of the fresh seed 9609346 the check added no link at all. So it cost nothing there, and gained nothing: 2 runs had a wrong place, 592 of 658 faults were placed in time (90.0%), and 16 were unreported.
 The batch was to have 400 runs, and was stopped for lack of time. The check's code was then rearranged, and the four runs were played again.
 
+**What it broke.** With both uplinks into a switch dead, it took one for drained, and listed all the ways on from there beside the other: 45 links, in `TestHeavyLossOnSeveralLinksAtOnce`.
+One of several ways on cannot take all of a link's trains, so for a total loss it now needs a link that they surely crossed.
+
 ## What is left
 
 The last three rows had no attempt of their own, nor had the two fresh runs:
@@ -40,4 +43,4 @@ One real run of `ports/siblings` left two dead siblings unreported. The suspect 
 | 0.3.0 | 1 | 5 |
 | With the rule, and all else since | 2 | 7, and one only in a list |
 
-That is within chance. In the timings that were read, one sibling's finding had the trains of both. It is older than the rule, and still open.
+That is within chance. In the timings that were read, one sibling's finding had the trains of both. It is older than the rule: see [sibling-takes-all](sibling-takes-all.md).

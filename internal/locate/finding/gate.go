@@ -31,7 +31,7 @@ func (t *Tracker) gated(f *finding, p place, now api.Instant) place {
 		f.doubts = doubts{of: p}
 	}
 	if hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64); len(hits) >= leastMoments {
-		more := slices.Concat(t.insteadOfIdle(f, p.sites[0], hits), t.twinsAtTheTime(p.sites[0], hits, now), t.lossyInTests(f, &p, hits))
+		more := slices.Concat(t.insteadOfIdle(f, p.sites[0], hits), t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now), t.lossyInTests(f, &p, hits))
 		if more = slices.DeleteFunc(more, p.has); len(more) > 0 {
 			slog.Debug("gate", "finding", f.number, "sites", t.Fabric.Label(p.sites...), "adds", len(more))
 			f.doubts.links = slices.Compact(slices.Sorted(slices.Values(append(more, f.doubts.links...))))
@@ -78,7 +78,7 @@ func (t *Tracker) leftIdle(g *finding, site route.Site, at api.Instant) bool {
 }
 
 // twinsAtTheTime returns the links that nearly all hits crossed just before or after the likeliest link, and whose other traffic routes had taken away.
-func (t *Tracker) twinsAtTheTime(site route.Site, hits []*pool.Hit, now api.Instant) (twins []topology.LinkID) {
+func (t *Tracker) twinsAtTheTime(site route.Site, hits []*pool.Hit, whole bool, now api.Instant) (twins []topology.LinkID) {
 	const nearlyAll = 0.8
 	if site.Kind != route.Link {
 		return nil
@@ -99,6 +99,10 @@ func (t *Tracker) twinsAtTheTime(site route.Site, hits []*pool.Hit, now api.Inst
 		})
 	}
 	for _, l := range t.common(hits, nearlyAll, (*pool.Hit).Taken) {
+		// One of several ways on is no twin of a link that loses everything: it could take only a part of that.
+		if whole && float64(count(hits, func(h *pool.Hit) bool { return fabric.Crosses(route.LinkSite(l), h.Taken()) >= route.Certain })) < nearlyAll*float64(len(hits)) {
+			continue
+		}
 		other := &fabric.Links[l]
 		if other.From == link.To && alone(fabric.Devices[link.To].In, func(in topology.LinkID) bool { return t.leadsOn(in, l) }) ||
 			other.To == link.From && alone(fabric.Devices[link.From].Out, func(out topology.LinkID) bool { return t.leadsOn(l, out) }) {
