@@ -11,3 +11,6 @@
 **Cost.** One new cause, and one field in a report. Agents send each other nothing new.
 
 **Wrong turns.** An agent cannot decide alone: with both directions filtered, it sees what it sees when its uplink is dead. Judging each report as it came labelled the first healthy peer too, so the leader waits 3 s for the others. And a peer hears the sender when any outage ends, so only what it heard while the sender still waited counts.
+
+**What the fix broke.** In an independent test of a half-upgraded fleet, a rack of older agents was filtered, and the one new agent, in another rack, got the label. Only new agents report such pairs, so it had the most.
+A host that reports only the hosts of one other rack now counts for none: `TestACanaryIsLabelledOnlyForItsOwnFilter`.
