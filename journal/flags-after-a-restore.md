@@ -4,8 +4,10 @@
 
 **Cause.** It came with [the guard against old files](old-files-undo-a-load.md): a node with an empty directory brings back no value that was once replaced. After a restore all directories are empty.
 
-**Fix.** A node's record says which restore it was made after. A node's first offer since a restore is newer than its record, so the guard leaves it alone.
+**Fix.** A node's record says which restore it was made after. A node's first offer since a restore passes the guard if most members have the same.
+
+**Tried first.** Letting every first offer pass. An independent test of that rebuilt one machine from an old image, and it brought back an old topology and flags for all.
 
 **Test.** A case of `TestOldFilesAndFlagsUndoNothing`.
 
-**Cost.** A node that is built from an old image for the restore brings its old flags with it, as in 0.3.0.
+**Cost.** If most nodes are built from an old image for the restore, they bring its flags with them, as in 0.3.0.

@@ -149,7 +149,7 @@ func (s *settings) recordOf(node string, is Digests, members []string) (record o
 		if record.Options == "" || lost.Options == is.Options {
 			record.Options = lost.Options
 		}
-		record.Replaced, record.At = append(record.Replaced, lost.Replaced...), max(record.At, lost.At)
+		record.Replaced = append(record.Replaced, lost.Replaced...)
 	}
 	return record, len(s.Offers) > 0
 }
@@ -169,15 +169,23 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 	before, known := s.recordOf(o.Node, is, m.Peers.Node.Members())
 	last := *cmp.Or(o.Last, &before.Digests)
 	// A node whose disk does not bear out the record may have been put back, with its files, to any earlier day.
-	// But after a restore it is the record that is old, and every disk is new.
-	restore := m.lastRestore()
-	restored := restore != 0 && restore != before.Restore
 	overtaken := func(recorded, last, is string) bool {
 		note := m.savedNote(replacedNote + is)
-		return slices.Contains(before.Replaced, is) || note != nil && (last != recorded && !restored || api.Instant(kv.Number(note)) > before.At)
+		return slices.Contains(before.Replaced, is) || note != nil && (last != recorded || api.Instant(kv.Number(note)) > before.At)
 	}
 	edited := func(recorded, last, is string) bool {
 		return known && is != recorded && is != last && !overtaken(recorded, last, is)
+	}
+	// After a restore no disk bears it out. What has changed since the backup then counts if most members have it.
+	restore := m.lastRestore()
+	restored := func(part func(Digests) string) bool {
+		members, agree := m.Peers.Node.Members(), 1
+		for _, member := range members {
+			if member != o.Node && part(s.Offers[member].Digests) == part(is) {
+				agree++
+			}
+		}
+		return restore != 0 && restore != before.Restore && part(is) != part(before.Digests) && 2*agree > len(members)
 	}
 
 	now := offered{Digests: Digests{cmp.Or(is.Topology, before.Topology), is.Options}, Meaning: o.Options.meaning(), At: at, Loaded: s.lastLoad(), Restore: restore}
@@ -188,7 +196,7 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 		}
 	}
 	if o.parsed != nil {
-		edit := edited(before.Topology, last.Topology, is.Topology)
+		edit := edited(before.Topology, last.Topology, is.Topology) || known && restored(func(d Digests) string { return d.Topology })
 		if last.Topology != before.Topology && is.Topology != before.Topology && slices.Contains(o.Formerly, before.Topology) {
 			edit = s.Topology == before.Topology && !overtaken(before.Topology, last.Topology, is.Topology)
 		}
@@ -196,7 +204,7 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 			m.replaceTopology(s, o.parsed, at)
 		}
 	}
-	if len(s.Offers) == 0 || edited(before.Options, last.Options, is.Options) {
+	if len(s.Offers) == 0 || edited(before.Options, last.Options, is.Options) || restored(func(d Digests) string { return d.Options }) {
 		if len(s.Offers) > 0 && s.Options.digest() != is.Options {
 			s.retire(s.Options.digest(), at)
 		}
