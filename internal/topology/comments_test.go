@@ -31,6 +31,7 @@ func TestCommentsChangeNothing(t *testing.T) {
 		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", "")), "\n", "\n\"see\n# \"\"7\"\"\","),
 		"note," + strings.ReplaceAll(strings.TrimSpace(with("", "", ",,")), "\n", "\nrack # 7,"),
 		"rack," + strings.ReplaceAll(strings.TrimSpace(with("", "", "")), "\n", "\nr1,") + "\n# r1,web3,host,eth0,198.18.0.6,leaf1,swp3\n",
+		strings.Replace(with(",notes", "", ""), "swp1", "swp1,\"vlans:\n10,20,30,40,50,60,70\"", 1),
 		"# device,role,port,address,peer_port,peer_device\n\n" + with("", "", ""), "# " + with("", "", ""),
 	} {
 		if got, err := Parse([]byte(text)); err != nil || !bytes.Equal(got.CSV(), want) {

@@ -143,7 +143,10 @@ func isComment(line []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(line),
 
 // swallowsRow reports whether a quoted cell goes on through a line that has a whole row's separators, as between two ditto marks.
 func (t *Table) swallowsRow(cell string) bool {
-	_, rest, _ := strings.Cut(cell, "\n")
+	first, rest, _ := strings.Cut(cell, "\n")
+	if first = strings.TrimSpace(first); first != "" && !strings.HasPrefix(first, string(t.comma)) {
+		return false // the quote does not stand alone
+	}
 	for line := range strings.Lines(rest) {
 		if separator := string(t.comma); strings.Count(line, separator)-strings.Count(line, separator+" ") >= max(len(t.names)-1, 3) {
 			return true
