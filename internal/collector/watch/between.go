@@ -113,7 +113,7 @@ func (q *question) nameHosts() error {
 			q.hosts[i] = q.Topology.Devices[d].Name
 		}
 	}
-	if strings.EqualFold(q.hosts[0], q.hosts[1]) || q.hosts[0] == "" || q.hosts[1] == "" {
+	if q.hosts[0] == "" || q.hosts[1] == "" {
 		return ErrNoPair
 	}
 	return nil
