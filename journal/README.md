@@ -127,7 +127,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [drain-and-load-beside-a-fault](drain-and-load-beside-a-fault.md) | A drain and a load beside a known fault opened a second finding |
 | [load-forgot-the-traces](load-forgot-the-traces.md) | After a load, a faint fault was only listed with its sibling |
 | [never-closed-after-a-load](never-closed-after-a-load.md) | A finding never closed once a load left its place without traffic |
-| [renamed-switch-split-a-finding](renamed-switch-split-a-finding.md) | Renaming a switch split a lasting fault's finding |
+| [renamed-switch-split-a-finding](renamed-switch-split-a-finding.md) | Renaming a switch splits a lasting fault's finding (open) |
 | [old-files-undo-a-load](old-files-undo-a-load.md) | An old file undid a `topology load` |
 | [load-undone-from-0.1](load-undone-from-0.1.md) | An upgrade from 0.1.0 can undo a load (open) |
 | [commands-take-turns](commands-take-turns.md) | A failed `resume` undid a later `pause` |
@@ -248,6 +248,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 |---|---|
 | [both-uplinks-of-a-switch](both-uplinks-of-a-switch.md) | Floor faults on both uplinks of a switch were only listed |
 | [cable-lossy-both-ways](cable-lossy-both-ways.md) | A cable that was lossy both ways had one port in no finding |
+| [sibling-takes-all](sibling-takes-all.md) | Of two siblings that lost 80%, one got no finding |
 | [rack-of-two](rack-of-two.md) | Heavy loss on a host's link in a rack of two was only listed |
 | [one-address-family](one-address-family.md) | A port that lost only IPv6 was only listed |
 | [switch-reboots](switch-reboots.md) | What a switch's reboot did to the findings around it |

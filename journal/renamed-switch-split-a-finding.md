@@ -1,4 +1,4 @@
-# Renaming a switch split a lasting fault's finding
+# Renaming a switch splits a lasting fault's finding (open)
 
 Found by an independent test of the operator's tools, on real agents.
 
@@ -8,11 +8,14 @@ A port lost 1% throughout. A load renamed the switch at its far end. The finding
 ## Cause
 A cable goes by the names of both of its ends, so the finding had lost its place, and was [displaced](loads-rewrote-findings.md).
 
-## Fix
-An open finding follows a cable that has kept one end and both of its ports' names, if the name at its other end has left the topology. A closed one still says what it said.
+## The attempt, which was undone
+An open finding followed a cable that had kept one end and both of its ports' names, if the name at its other end had left the topology.
+An independent test of that change found it worse than the bug. A finding has one place for all of its time, so the new name went into its past:
 
-## Test
-`TestRenamingASwitchKeepsTheFindingOfItsLink`.
+- `between`, for a span before the load, looked for the new name in the old topology. 17 of 32 pairs turned from `harmed` to `clean`.
+- A lossy switch that is *replaced* by one of another name looks the same. The healthy new one was then blamed for a time before it existed.
 
-## Cost
-A switch that is replaced by one of another name, on the same ports, while a finding is open, has that finding's name too. A port with a new name cannot be told from a cable that was moved, so that still gives a second finding: `TestRenamingAPortKeepsTheFindingOfItsLink` is expected to fail. So does renaming both ends in one load.
+A second page is the lesser harm. A cure would keep the two findings, and carry over only the acknowledgement and the silence, on the operator's word that it was a renaming.
+
+## Tests
+`TestRenamingASwitchKeepsTheFindingOfItsLink` and `TestRenamingAPortKeepsTheFindingOfItsLink` are expected to fail. The first also demands that the saved place stays.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"dropsight/internal/api"
@@ -26,30 +25,9 @@ func (t *Tracker) displaces(saved *api.Finding) bool {
 		return false
 	}
 	return slices.ContainsFunc(saved.Links(), func(l api.Link) bool {
-		_, found := t.find(saved, l)
+		_, found := t.Fabric.Find(l)
 		return !found
 	})
-}
-
-// find looks up one of a saved finding's links. An open finding follows a cable at one of whose ends a load has renamed the device.
-func (t *Tracker) find(saved *api.Finding, l api.Link) (topology.LinkID, bool) {
-	if id, found := t.Fabric.Find(l); found || saved.State != api.Open {
-		return id, found
-	}
-	from, hasFrom := t.Fabric.Named(l.FromDevice)
-	to, hasTo := t.Fabric.Named(l.ToDevice)
-	var kept []topology.LinkID
-	if hasFrom && !hasTo {
-		kept = t.Fabric.Devices[from].Out
-	} else if hasTo && !hasFrom {
-		kept = t.Fabric.Devices[to].In
-	}
-	for _, id := range kept {
-		if now := t.Fabric.API(id); strings.EqualFold(now.FromPort, l.FromPort) && strings.EqualFold(now.ToPort, l.ToPort) && !t.Fabric.HostLink(id) {
-			return id, true
-		}
-	}
-	return 0, false
 }
 
 // describeDisplaced makes a version of a displaced finding.

@@ -202,7 +202,7 @@ func (t *Tracker) placeIn(f *api.Finding) (p place) {
 		return p
 	}
 	for _, link := range f.Links() {
-		if id, ok := t.find(f, link); ok {
+		if id, ok := t.Fabric.Find(link); ok {
 			p.links = append(p.links, id)
 		}
 	}
