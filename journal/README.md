@@ -287,6 +287,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | file | bug |
 |---|---|
 | [checks-that-said-passed](checks-that-said-passed.md) | CI excused false blames, and passed stages that had not run |
+| [ci-failed-by-chance](ci-failed-by-chance.md) | Four ways in which CI failed by chance |
 | [skipped-locator-cases](skipped-locator-cases.md) | Ten of the locator's cases were skipped |
 | [tests-on-two-cores](tests-on-two-cores.md) | The README's test command failed on 2 cores |
 | [history-with-operations](history-with-operations.md) | An operator's work in the history check |
