@@ -7,7 +7,8 @@
 **Fix.** A node's record says which restore it was made after. A node's first offer since a restore passes the guard if most members have the same.
 
 **Tried first.** Letting every first offer pass. An independent test of that rebuilt one machine from an old image, and it brought back an old topology and flags for all.
+Then a node without a record counted as changed, so `members add` let the others' unedited flags undo an edit on one node.
 
 **Test.** A case of `TestOldFilesAndFlagsUndoNothing`.
 
-**Cost.** If most nodes are built from an old image for the restore, they bring its flags with them, as in 0.3.0.
+**Cost.** If most nodes are built from an old image for the restore, they bring its flags with them, as in 0.3.0. After a restore at other addresses, a flag that was taken back since the backup still needs a new value.

@@ -185,7 +185,7 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 				agree++
 			}
 		}
-		return restore != 0 && restore != before.Restore && part(is) != part(before.Digests) && 2*agree > len(members)
+		return known && restore != 0 && restore != before.Restore && part(is) != part(before.Digests) && 2*agree > len(members)
 	}
 
 	now := offered{Digests: Digests{cmp.Or(is.Topology, before.Topology), is.Options}, Meaning: o.Options.meaning(), At: at, Loaded: s.lastLoad(), Restore: restore}
@@ -196,7 +196,7 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 		}
 	}
 	if o.parsed != nil {
-		edit := edited(before.Topology, last.Topology, is.Topology) || known && restored(func(d Digests) string { return d.Topology })
+		edit := edited(before.Topology, last.Topology, is.Topology) || restored(func(d Digests) string { return d.Topology })
 		if last.Topology != before.Topology && is.Topology != before.Topology && slices.Contains(o.Formerly, before.Topology) {
 			edit = s.Topology == before.Topology && !overtaken(before.Topology, last.Topology, is.Topology)
 		}

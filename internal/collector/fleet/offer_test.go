@@ -42,6 +42,11 @@ func (m *Manager) load(t *testing.T, csv string) {
 	must(t, m.ServeLoadTopology(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPut, api.PathTopology, strings.NewReader(csv))))
 }
 
+func (m *Manager) markRestored(t *testing.T) {
+	t.Helper()
+	must(t, m.saveNotes(map[string][]byte{store.GapsNote: []byte(`[{"from": "2027-01-01T00:00:00Z", "to": "2027-01-02T00:00:00Z"}]`)}))
+}
+
 func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
 	t.Parallel()
 	version := func(host string) string { return strings.ReplaceAll(twoHosts, "b,host", host+",host") }
@@ -105,11 +110,16 @@ func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
 		},
 		"a restore, of a backup from while other flags were tried": func() (string, int) {
 			start(start(new(Digests), twoHosts, 0, 0), twoHosts, 9000, 0)
-			gaps := `[{"from": "2027-01-01T00:00:00Z", "to": "2027-01-02T00:00:00Z"}]`
-			must(t, m.saveNotes(map[string][]byte{store.GapsNote: []byte(gaps)}))
+			m.markRestored(t)
 			start(new(Digests), twoHosts, 0, 0)
 			start(new(Digests), twoHosts, 9000, 0) // only the first is taken on trust
 			return twoHosts, 0
+		},
+		"a node that is added to a restored group, with the flags from before an edit": func() (string, int) {
+			m.markRestored(t)
+			start(start(new(Digests), twoHosts, 0, 0), twoHosts, 9000, 0)
+			must(t, m.Consider(Offer{Node: "added", Last: new(Digests)}))
+			return twoHosts, 9000
 		},
 		"but VRFs are added to the topology in use": func() (string, int) {
 			start(nil, twoHosts, 0, 0)
