@@ -4,8 +4,8 @@
 
 | what was on | what was published | now |
 |---|---|---|
-| A dead uplink, 2 s after routes had left its sibling | The sibling | A list of 20 or more links with the dead one |
-| A flapping cable, after routes had left a rebooting switch | That switch's cables | The same |
+| A dead uplink, 2 s after routes had left its sibling | The sibling | Unchanged: its rule was undone |
+| A flapping cable, after routes had left a rebooting switch | That switch's cables | Likewise |
 | A link that picked five-tuples, while a drain left it only one link's traffic | The link before it | Both |
 | A lossy uplink of a rack whose other host was behind a black hole | The remaining host's link | A list with the uplink |
 | Floor faults on two uplinks into one switch, after a reroute | The next link up | Unchanged |
@@ -15,7 +15,7 @@
 **Cause** of the first four. The search, tests and inquiries go by the topology's routes, or those of now. Nothing crosses a cable that routes have left, so nothing clears it.
 The veto can take surveys from before and after a drain for traffic during it. And nothing held the search's place against a test that had lost probes elsewhere, but was not sure enough to name the link.
 
-**Fix.** `finding/gate.go` checks each place as it is published, against what was measured during the harm. The [three rules](../docs/locating.md#the-last-check) add links only on evidence against the place.
+**Fix.** `finding/gate.go` checks each place as it is published, against what was measured during the harm. The [two rules](../docs/locating.md#the-last-check) add links only on evidence against the place.
 The [earlier check](own-hits-cleared-suspects.md) added them wherever evidence for it was lacking, and cost a point of the share placed.
 
 **Tests.** The three in `finding/gate_test.go`.
@@ -26,6 +26,11 @@ The batch was to have 400 runs, and was stopped for lack of time. The check's co
 
 **What it broke.** With both uplinks into a switch dead, it took one for drained, and listed all the ways on from there beside the other: 45 links, in `TestHeavyLossOnSeveralLinksAtOnce`.
 One of several ways on cannot take all of a link's trains, so for a total loss it now needs a link that they surely crossed.
+
+**The rule that was undone** listed many links for a total loss at a place that had gone down just before, if no trace had crossed it since. But none crosses a cable that comes back dead one way, or a spine that comes back without routes.
+An independent test got lists of 20 and 36 links for those single faults, with a healthy host's link first on the page, where they had been named in 5 s. That is worse than the overlapping faults that it mended. Its test is now expected to fail.
+
+On the seed 9609346, version 0.3.0 placed 593 of 658, left 22 unreported, and had 1 wrong place, run 106. So the low share is the seed's.
 
 ## What is left
 

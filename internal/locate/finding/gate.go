@@ -7,7 +7,6 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/exposure"
-	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
@@ -31,7 +30,7 @@ func (t *Tracker) gated(f *finding, p place, now api.Instant) place {
 		f.doubts = doubts{of: p}
 	}
 	if hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64); len(hits) >= leastMoments {
-		more := slices.Concat(t.insteadOfIdle(f, p.sites[0], hits), t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now), t.lossyInTests(f, &p, hits))
+		more := slices.Concat(t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now), t.lossyInTests(f, &p, hits))
 		if more = slices.DeleteFunc(more, p.has); len(more) > 0 {
 			slog.Debug("gate", "finding", f.number, "sites", t.Fabric.Label(p.sites...), "adds", len(more))
 			f.doubts.links = slices.Compact(slices.Sorted(slices.Values(append(more, f.doubts.links...))))
@@ -47,34 +46,6 @@ func (t *Tracker) gated(f *finding, p place, now api.Instant) place {
 	}
 	p.add(more...)
 	return p
-}
-
-// insteadOfIdle returns the links that many hits may have crossed, if routes had left the likeliest site before the harm began.
-// Nothing gets across such a site, so nothing clears it.
-func (t *Tracker) insteadOfIdle(f *finding, site route.Site, hits []*pool.Hit) []topology.LinkID {
-	const often = 0.2
-	if !f.total.hole() || site.Kind > route.Switch || !slices.ContainsFunc(t.all, func(g *finding) bool { return g != f && t.leftIdle(g, site, f.total.during.From) }) {
-		return nil
-	}
-	return t.common(hits, often, func(h *pool.Hit) route.Route { return h.Route.Untraced() })
-}
-
-// leftIdle reports whether a finding shows that a site went down well before some time, and no trace has crossed it in between.
-func (t *Tracker) leftIdle(g *finding, site route.Site, at api.Instant) bool {
-	const lull = time.Second
-	if g.kind != api.Loss || g.state == "" || g.state == api.Withdrawn || len(g.sites) == 0 || !g.recount().hole() || scoped(g.sites[0]) {
-		return false
-	}
-	down, since := g.sites[0], interval.Of(g.total.during.Until.Add(settling), at)
-	if down.Kind != route.Cable && down.Kind != route.Switch || since.Length() < lull || since.Length() > downFor {
-		return false
-	}
-	links := t.Fabric.Members(site)
-	return !slices.ContainsFunc(links, func(l topology.LinkID) bool {
-		back := t.Fabric.Links[l].Reverse
-		return t.Fabric.HostLink(l) || !t.Fabric.Has(down, l) && !t.Fabric.Has(down, back) ||
-			t.Meter.Crossed(t.Fabric.CableSite(l), since) > 0 || len(t.Surveys.During(l, since))+len(t.Surveys.During(back, since)) > 0
-	})
 }
 
 // twinsAtTheTime returns the links that nearly all hits crossed just before or after the likeliest link, and whose other traffic routes had taken away.
