@@ -248,6 +248,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 |---|---|
 | [both-uplinks-of-a-switch](both-uplinks-of-a-switch.md) | Floor faults on both uplinks of a switch were only listed |
 | [cable-lossy-both-ways](cable-lossy-both-ways.md) | A cable that was lossy both ways had one port in no finding |
+| [dead-after-a-drain](dead-after-a-drain.md) | A link that returns dead from a drain gets its sibling named (open) |
 | [sibling-takes-all](sibling-takes-all.md) | Of two siblings that lost 80%, one got no finding |
 | [rack-of-two](rack-of-two.md) | Heavy loss on a host's link in a rack of two was only listed |
 | [one-address-family](one-address-family.md) | A port that lost only IPv6 was only listed |
@@ -287,6 +288,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | file | bug |
 |---|---|
 | [checks-that-said-passed](checks-that-said-passed.md) | CI excused false blames, and passed stages that had not run |
+| [found-by-testing-the-fixes](found-by-testing-the-fixes.md) | Bugs that tests of the last fixes found, and that are still open |
 | [ci-failed-by-chance](ci-failed-by-chance.md) | Four ways in which CI failed by chance |
 | [skipped-locator-cases](skipped-locator-cases.md) | Ten of the locator's cases were skipped |
 | [tests-on-two-cores](tests-on-two-cores.md) | The README's test command failed on 2 cores |

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"errors"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/creds"
+	"dropsight/internal/known"
 )
 
 func (c *cluster) revokeOrLift(host string, lift bool) {
@@ -82,6 +84,18 @@ func TestASpareThatTakesAnotherHostsNameKeepsItsPauseAndRevocation(t *testing.T)
 	if c.revokeOrLift("c", true); !c.play("c", "v2").checkIn().Paused {
 		t.Errorf("the pauses are %+v", c.status().Pauses)
 	}
+}
+
+func TestAPauseFollowsAHostWhoseNameGoesToAnother(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	c.pause(api.PauseRequest{Devices: []string{"a"}})
+	c.load("a,host", "b,host", "b,host", "a,host")
+	var failure error
+	if !c.play("b", "v2").checkIn().Paused {
+		failure = errors.New("the machine probes again")
+	}
+	known.Expect(t, "swapped-names", "probes again", failure)
 }
 
 func TestARevocationAndAPauseOutlastAHostsName(t *testing.T) {

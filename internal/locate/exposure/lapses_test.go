@@ -182,3 +182,25 @@ func TestANewLeaderAnswersForTheTimeBeforeItsFirstTrace(t *testing.T) {
 		t.Errorf("the lapses are %v", m.Lapses(back))
 	}
 }
+
+func TestASwitchThatStopsAnsweringIsNotTakenForDrained(t *testing.T) {
+	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2}}}, ECMP: 4}, 1)
+	m, now := surveyFor(f, func(second int, now api.Instant) (api.Tuple, *api.Path) {
+		w := f.Draw()
+		path := f.True.Trace(w, now)
+		for i, hop := range path.Hops {
+			if d, _ := f.Fabric.Owner(hop); second >= 15 && f.Fabric.Devices[d].Name == "agg-0-0-1" {
+				path.Hops[i] = netip.Addr{}
+			}
+		}
+		trace, _ := f.Fabric.Trace(w.Tuple, path)
+		f.Fabric.Learn(trace, path)
+		f.Fabric.Sampled(path)
+		return w.Tuple, path
+	})
+	var failure error
+	if lapses := m.Unwatched(now); len(lapses) > 0 {
+		failure = fmt.Errorf("%d links are not watched", len(lapses))
+	}
+	known.Expect(t, "mute-switch", "links are not watched", failure)
+}
