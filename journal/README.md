@@ -238,6 +238,9 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [dead-cable-found-again](dead-cable-found-again.md) | A known dead cable gets a further finding (open) |
 | [address-of-its-time](address-of-its-time.md) | `between` took an address for today's host |
 | [verify-one-family-one-pair](verify-one-family-one-pair.md) | `verify` and `probe` gave wrong answers |
+| [listed-again-after-a-resume](listed-again-after-a-resume.md) | A listed black hole paged again after `resume` |
+| [way-back-dies-too](way-back-dies-too.md) | A cable that was dead one way paged again when ARP expired |
+| [leg-not-tested](leg-not-tested.md) | A drained leg was not tested on its return |
 | [undrained-link-not-tested](undrained-link-not-tested.md) | An undrained link was not tested |
 | [page-forgot-tests](page-forgot-tests.md) | The page forgot a failed test, and did not load beside other tabs |
 | [rack-loss-after-a-stop](rack-loss-after-a-stop.md) | A rack's loss rose after the repair |

@@ -21,7 +21,10 @@ The first fix had given up on gaps, since one direction has too few surveys. A c
 ## Still open
 `TestADrainThatTracesCannotShowIsALapse` is expected to fail. A drain of a few seconds misses too few surveys to stand out, and so does a longer one under a low cap.
 One of several parallel cables shows only where replies come from the ingress port. To call those unwatched would leave a fabric of bundles without any `clean`, so they still count as one link.
-A drained leg was not tested within 30 s of its return, in the real lab. Counting it as unwatched whatever its rate did not change that, and was taken back. The cause is not known, and it has no test.
+
+## A later drain rewrote a leg's ending
+A review of the fix found that a leg which recovered under traffic, and was drained up to 2 h later, had its old finding changed to `drained`. That ending now needs that no survey has shown the leg since the harm: `TestALegEndsAsDrainedOnlyIfItCarriedNothingAfterItsHarm`.
+The [test on a leg's return](leg-not-tested.md) had a fault of its own.
 
 ## Cost
 On 14 virtual runs (`--pairs 200 random --seed 991127`), `between` said `clean` for 944 of 999 pairs that were watched and unharmed, and for none of 29 with a drained link. The code before was not run on that seed.

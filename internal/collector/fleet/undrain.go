@@ -53,13 +53,19 @@ func (d *drained) look(o *orders, found *analysis.Overview, links []topology.Lin
 	case !slices.ContainsFunc(links, planned):
 		d.unwatched = -resumeLooks
 	case slices.ContainsFunc(links, func(link topology.LinkID) bool {
-		_, unwatched := measure(o, found, link)
+		_, unwatched := carried(o, found, link)
 		return unwatched && planned(link)
 	}):
 		d.unwatched++
 	default:
 		d.unwatched = min(d.unwatched+1, 0)
 	}
+}
+
+// carried is measure, for a link that may be a dual-homed host's leg. That has an even part of its host's rate even while it is drained.
+func carried(o *orders, found *analysis.Overview, link topology.LinkID) (rate float64, unwatched bool) {
+	rate, unwatched = measure(o, found, link)
+	return rate, unwatched || o.topology.HostLink(link) && useOf(o, found, link).Bypassed
 }
 
 // drainWatch is the drained findings by id, and the revision of each kind up to which the store has been read.
@@ -172,7 +178,7 @@ func owedTests(t *topology.Topology, f *api.Finding, links []topology.LinkID, dr
 // testIfBack reports whether it ran a test.
 func (m *Manager) testIfBack(o *orders, found *analysis.Overview, d *drained, owed []topology.LinkID) bool {
 	i := slices.IndexFunc(owed, func(link topology.LinkID) bool {
-		rate, unwatched := measure(o, found, link)
+		rate, unwatched := carried(o, found, link)
 		return d.finding.State == api.Open || !unwatched && rate > backShare*o.plan.Load(link)
 	})
 	if i < 0 {

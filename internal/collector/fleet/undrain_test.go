@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/term/termtest"
+	"dropsight/internal/locate/exposure"
 	"dropsight/internal/topology"
 )
 
@@ -136,6 +137,37 @@ func TestADrainIsTestedAfterAnEarlierTestAndAFailover(t *testing.T) {
 	}
 	if f, err := m.Finding(t.Context(), "f"); err != nil || len(f.Verified) != 2 || f.Verified[1].By != "" {
 		t.Errorf("got %+v, %v", f, err)
+	}
+}
+
+// A leg's rate is an even part of its host's, whether or not it is drained.
+func TestADrainedLegIsTestedWhenItReturns(t *testing.T) {
+	t.Parallel()
+	m := startManager(t, threeHosts)
+	o, err := m.currentOrders(t.Context())
+	must(t, err)
+	go performTasks(t, m, o)
+	termtest.Eventually(t, "the agents are there", func() bool { return m.registry.heard("c") })
+	link, seen := o.topology.API(0), time.Now().Add(-time.Hour)
+	must(t, m.Change(store.Change{Findings: []api.Finding{
+		{ID: "drained", Kind: api.Loss, State: api.Closed, Ending: api.Drained, Link: &link, LastSeen: seen},
+		{ID: "drained later", Kind: api.Loss, State: api.Closed, Link: &link, LastSeen: seen},
+	}}))
+	w, links := newDrainWatch(), len(o.topology.Links)
+	testsAfter := func(use exposure.Use) (tests [2]int) {
+		for range 2 * unwatchedLooks {
+			m.followDrains(w)
+			m.testReturned(w, o, &analysis.Overview{Rates: slices.Repeat([]float64{o.plan.Load(0)}, links), Uses: slices.Repeat([]exposure.Use{use}, links)})
+		}
+		for i, id := range [...]string{"drained", "drained later"} {
+			f, err := m.Finding(t.Context(), id)
+			must(t, err)
+			tests[i] = len(f.Verified)
+		}
+		return tests
+	}
+	if during, after := testsAfter(exposure.Use{Bypassed: true}), testsAfter(exposure.Use{}); during != [2]int{} || after != [2]int{1, 1} {
+		t.Errorf("tests during the drain: %v; once it is back: %v", during, after)
 	}
 }
 

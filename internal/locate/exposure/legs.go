@@ -43,5 +43,10 @@ func (m *Meter) passedLegs(r route.Route, at api.Instant) {
 	note(r.Dst, r.Prior.Last, r.Way.Last, true)
 }
 
+// LegUnusedSince is LegUnused, for a leg that no survey can have shown after a time.
+func (m *Meter) LegUnusedSince(l topology.LinkID, at api.Instant) bool {
+	return m.LegUnused(l) && m.lull(l, at).From <= at
+}
+
 // LegUnused reports whether surveys show that traffic has left a leg.
 func (m *Meter) LegUnused(l topology.LinkID) bool { return m.links[l].alone >= lapseOdds }

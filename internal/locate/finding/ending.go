@@ -133,7 +133,7 @@ func (t *Tracker) ending(f *finding) api.Ending {
 	}
 	crossed := func(l topology.LinkID) bool { return t.Meter.LastCrossed(l) > after }
 	switch {
-	case t.Meter.LegUnused(l):
+	case t.Meter.LegUnusedSince(l, after):
 		return api.Drained
 	case t.Fabric.HostLink(l):
 		if carried() && !t.hasDetour(route.LinkSite(l)) {

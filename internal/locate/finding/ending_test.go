@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/clos"
+	"dropsight/internal/locate/exposure"
+	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey/surveytest"
 )
 
 func TestAVigilNeedsTheHostsBehindThePlace(t *testing.T) {
@@ -65,5 +69,27 @@ func TestATotalLossIsOverOnlyAfterAnUnbrokenWatch(t *testing.T) {
 	}
 	if !d.watched(f) {
 		t.Error("it never ends")
+	}
+}
+
+func TestALegEndsAsDrainedOnlyIfItCarriedNothingAfterItsHarm(t *testing.T) {
+	const drainedAt = 20
+	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2}}}, ECMP: 2, DualHomed: true}, 1)
+	tracker, legs := &Tracker{Fabric: f.Fabric, Meter: exposure.New(f.Fabric)}, f.Fabric.Devices[f.Device("host-0-0-0-0")].Out
+	for i := range 50 * 16 {
+		now, w := at(float64(i)/16), f.Draw("agg-0-0-0")
+		first := f.Fabric.Devices[w.From].Out[f.Random.IntN(2)]
+		if first == legs[0] && now >= at(drainedAt) {
+			first = legs[1]
+		}
+		path := &api.Path{At: now, Asked: 1, Hops: f.Fabric.Devices[f.Fabric.Links[first].To].Addrs[:1]}
+		trace, _ := f.Fabric.Trace(w.Tuple, path)
+		tracker.Meter.Passed(trace.Route, now)
+	}
+	for harmed, want := range map[float64]api.Ending{5: "", drainedAt: api.Drained} {
+		g := &finding{place: place{form: oneLink, links: legs[:1]}, total: tally{during: interval.Of(at(0), at(harmed))}}
+		if got := tracker.ending(g); got != want {
+			t.Errorf("harm that stopped at %v s ended as %q", harmed, got)
+		}
 	}
 }

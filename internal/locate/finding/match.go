@@ -74,6 +74,10 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 		}
 		return f
 	}
+	if f := t.resumed(&p, hits); f != nil && !settled[f] {
+		f.move(p)
+		return f
+	}
 	return t.open(kind, p, since)
 }
 

@@ -28,7 +28,8 @@ func (t *Tracker) uphold(p *pool.Pool, o *outage, hits []*pool.Hit, now api.Inst
 		g := t.byNumber[h.Owner]
 		return g == nil || g == f || !t.stands(g) || g.overlaps(&at) || h.At >= o.On.From || t.ofOutage(g)
 	})
-	if o.finding = f; f.same(&at) {
+	o.finding = f
+	if at = t.withWayBack(f, o, at); f.same(&at) {
 		at.add(f.links...)
 	} else if t.stands(f) && !t.pinned(&at) && (!o.Filtered || !f.has(o.Site.Link)) { // an answer over a link refutes its name
 		at = f.place
@@ -70,6 +71,9 @@ func (t *Tracker) findingOfOutage(o *outage, at *place, hits []*pool.Hit, now ap
 		return f
 	}
 	if f, shared := t.formerOwner(hits); f != nil && 2*shared > f.recount().trains && (!t.stands(f) || f.state == "" || f.overlaps(at)) && !t.ofOutage(f) {
+		return f
+	}
+	if f := cmp.Or(t.sameCable(at, during), t.resumed(at, hits)); f != nil {
 		return f
 	}
 	return t.open(api.Loss, *at, now.Add(-shortlistWait))

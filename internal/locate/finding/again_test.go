@@ -1,0 +1,77 @@
+package finding
+
+import (
+	"testing"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/deduce"
+	"dropsight/internal/locate/hole"
+	"dropsight/internal/locate/route"
+)
+
+func outageAt(site route.Site, rivals ...route.Site) *outage {
+	return &outage{Outage: &hole.Outage{Cause: deduce.Cause{Site: site}, Rivals: rivals}}
+}
+
+func TestAListedTotalLossKeepsItsFindingThroughAPause(t *testing.T) {
+	const inward = "agg-0-0-0>tor-0-0-0"
+	for name, test := range map[string]struct {
+		blind  api.Instant
+		way    string
+		lost   int
+		listed [2]string
+		same   bool
+	}{
+		"another list":           {at(30), overUplink, 128, [...]string{uplink, downlink}, true},
+		"watched throughout":     {0, overUplink, 128, [...]string{uplink, downlink}, false},
+		"long after the pause":   {at(12), overUplink, 128, [...]string{uplink, downlink}, false},
+		"a partial loss":         {at(30), overUplink, 1, [...]string{uplink, downlink}, false},
+		"a loss of other trains": {at(30), backOverUplink, 128, [...]string{inward, uplink}, false},
+	} {
+		for _, measured := range []bool{false, true} {
+			d := newDesk(t)
+			f := d.finding(d.place(uplink), d.hits(overUplink, 50, 128, 0))
+			f.vetting.public = d.place(uplink, sibling) // the veto has kept its name back
+			f.state, f.vigil.blind, f.shown = api.Open, test.blind, &api.Finding{Tuples: []api.Tuple{f.hits[0].Tuple}}
+			p, hits := d.place(test.listed[:]...), d.hits(test.way, 50, test.lost, 27)
+			var g *finding
+			if measured {
+				g = d.findingOfOutage(outageAt(p.sites[0], p.sites[1]), &p, hits, at(32))
+			} else {
+				g = d.findingFor(api.Loss, p, hits, nil, at(32))
+			}
+			if (g == f) != test.same {
+				t.Errorf("%s, measured %v: it has finding %d", name, measured, g.number)
+			}
+		}
+	}
+}
+
+const backOverUplink = "host-0-0-1-0>tor-0-0-1>agg-0-0-0>tor-0-0-0>host-0-0-0-0"
+
+func TestALinkWhoseWayBackDiesTooKeepsItsFinding(t *testing.T) {
+	d := newDesk(t)
+	link, cable := route.LinkSite(d.link(uplink)), d.Fabric.CableSite(d.link(uplink))
+	back := route.LinkSite(d.Fabric.Links[link.Link].Reverse)
+	for name, test := range map[string]struct {
+		later    *outage
+		findings int
+		form     form
+	}{
+		"the cable":                   {outageAt(cable), 1, oneCable},
+		"the way back":                {outageAt(back), 1, oneCable},
+		"the way back or the cable":   {outageAt(back, cable), 1, oneCable},
+		"the cable or the link again": {outageAt(cable, link), 1, oneLink},
+		"the way back or another":     {outageAt(back, route.LinkSite(d.link("tor-0-0-1>agg-0-0-0"))), 2, oneLink},
+	} {
+		d, first := newDesk(t), outageAt(link)
+		d.measured.outages = []*outage{first, test.later}
+		d.uphold(d.Losses, first, d.hits(overUplink, 50, 128, 0), at(3))
+		f := first.finding
+		f.state, f.critical = api.Open, true
+		d.uphold(d.Losses, test.later, d.hits(backOverUplink, 50, 128, 2), at(5))
+		if d.uphold(d.Losses, first, d.hits(overUplink, 50, 128, 4), at(7)); len(d.all) != test.findings || f.vetting.public.form != test.form {
+			t.Errorf("%s: %d findings, of which the first has the place %+v", name, len(d.all), f.vetting.public)
+		}
+	}
+}
