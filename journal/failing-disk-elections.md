@@ -1,6 +1,6 @@
 # A node with a failing disk deposed every leader
 
-**Found by** an independent tester of the collectors.
+**Found by** an independent test of the collectors.
 
 ## How it showed
 Of five nodes one was dead, and writes to another's `state.db` gave EIO. The three sound ones went through 18 terms in 49 s. No leader lasted long enough to label a dead server, and `verify` failed.

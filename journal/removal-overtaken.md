@@ -1,6 +1,6 @@
 # A removal that had failed undid a later add
 
-**Found by** an independent tester of the collectors.
+**Found by** an independent test of the collectors.
 
 ## How it showed
 While a newcomer caught up, `members remove X` failed, because the follower that had passed it on was cut off. `members add X` then succeeded. Two seconds later X was removed.

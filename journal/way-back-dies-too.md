@@ -12,6 +12,10 @@ Such a link drops ARP too, so the way back stops once the neighbour's entry expi
 An outage whose suspects are all on one cable carries on that cable's open, critical finding of total loss, if that is still losing trains. While its outages show both directions dead, the finding names the cable.
 The first attempt expected the second outage to name the cable. It lists the way back and the cable, since nothing tells those apart beside a dead link.
 
+## What it broke
+An independent test repaired an acknowledged link and killed its way back within 0.2 s. That joined the old finding without a page in 3 of 5 runs; with 3 s between, it paged. And a way back that recovered was still named 35 s later.
+Neither has had a fix. The change stays, since every link that drops all frames paged twice without it. `TestAWayBackThatDiesAsItsLinkIsRepairedHasItsOwnFinding` is expected to fail.
+
 ## Test
 `TestALinkWhoseWayBackDiesTooKeepsItsFinding`.
 

@@ -1,11 +1,14 @@
 package finding
 
 import (
+	"errors"
 	"testing"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 	"dropsight/internal/locate/deduce"
 	"dropsight/internal/locate/hole"
+	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
 )
 
@@ -74,4 +77,18 @@ func TestALinkWhoseWayBackDiesTooKeepsItsFinding(t *testing.T) {
 			t.Errorf("%s: %d findings, of which the first has the place %+v", name, len(d.all), f.vetting.public)
 		}
 	}
+}
+
+func TestAWayBackThatDiesAsItsLinkIsRepairedHasItsOwnFinding(t *testing.T) {
+	d := newDesk(t)
+	first, later := outageAt(route.LinkSite(d.link(uplink))), outageAt(route.LinkSite(d.Fabric.Links[d.link(uplink)].Reverse))
+	first.On, later.On = interval.Of(at(0), at(2)), interval.Of(at(2.2), at(5))
+	d.measured.outages = []*outage{first, later}
+	d.uphold(d.Losses, first, d.hits(overUplink, 50, 128, 0), at(3))
+	first.finding.state, first.finding.critical = api.Open, true
+	var failure error
+	if d.uphold(d.Losses, later, d.hits(backOverUplink, 50, 128, 2.2), at(5)); later.finding == first.finding {
+		failure = errors.New("it joins the first finding")
+	}
+	known.Expect(t, "joins-acknowledged", "joins the first", failure)
 }

@@ -56,7 +56,7 @@ func TestACableThatRoutesHadLeftIsNotNamedForALaterLoss(t *testing.T) {
 		if f := d.finding(d.place(uplink), untraced(d.hits(overSibling, 20, 128, 6))); back {
 			d.listsOrNames(f, sibling, false)
 		} else {
-			known.Expect(t, "wrong-place", `and lists \[\]`, d.published(f, sibling, true))
+			known.Expect(t, "wrong-place", `names tor-0-0-0:swp3 -> agg-0-0-0:swp1 and lists \[\]`, d.published(f, sibling, true))
 		}
 	}
 }
