@@ -253,6 +253,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [cable-lossy-both-ways](cable-lossy-both-ways.md) | A cable that was lossy both ways had one port in no finding |
 | [small-mtu-pages-again](small-mtu-pages-again.md) | A cable with a small MTU pages again and again (open) |
 | [restart-names-another-leaf](restart-names-another-leaf.md) | A restart of routing on one leaf named another too (open) |
+| [wrong-link-after-a-failover](wrong-link-after-a-failover.md) | A new leader's test named a healthy link (open) |
 | [dead-after-a-drain](dead-after-a-drain.md) | A link that returns dead from a drain gets its sibling named (open) |
 | [sibling-takes-all](sibling-takes-all.md) | Of two siblings that lost 80%, one got no finding |
 | [rack-of-two](rack-of-two.md) | Heavy loss on a host's link in a rack of two was only listed |
@@ -294,7 +295,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 |---|---|
 | [checks-that-said-passed](checks-that-said-passed.md) | CI excused false blames, and passed stages that had not run |
 | [found-by-testing-the-fixes](found-by-testing-the-fixes.md) | Bugs that tests of the last fixes found, and that are still open |
-| [ci-failed-by-chance](ci-failed-by-chance.md) | Four ways in which CI failed by chance |
+| [ci-failed-by-chance](ci-failed-by-chance.md) | Five ways in which CI failed by chance |
 | [skipped-locator-cases](skipped-locator-cases.md) | Ten of the locator's cases were skipped |
 | [tests-on-two-cores](tests-on-two-cores.md) | The README's test command failed on 2 cores |
 | [history-with-operations](history-with-operations.md) | An operator's work in the history check |
