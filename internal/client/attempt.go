@@ -77,8 +77,8 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 		defer answered()
 		go s.watch(waiting, node, cancel)
 	}
-	if s.client.secret != "" {
-		req.Header.Set(api.SecretHeader, s.client.secret)
+	if secret := s.client.secret.Load(); secret != nil && *secret != "" {
+		req.Header.Set(api.SecretHeader, *secret)
 	}
 	s.client.witness(req.Header)
 	if !s.once {
