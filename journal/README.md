@@ -295,7 +295,8 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 |---|---|
 | [checks-that-said-passed](checks-that-said-passed.md) | CI excused false blames, and passed stages that had not run |
 | [found-by-testing-the-fixes](found-by-testing-the-fixes.md) | Bugs that tests of the last fixes found, and that are still open |
-| [ci-failed-by-chance](ci-failed-by-chance.md) | Five ways in which CI failed by chance |
+| [ci-failed-by-chance](ci-failed-by-chance.md) | Six ways in which CI failed by chance |
+| [idle-disk-passes-for-fast](idle-disk-passes-for-fast.md) | A leader handed over among disks that were all as slow |
 | [skipped-locator-cases](skipped-locator-cases.md) | Ten of the locator's cases were skipped |
 | [tests-on-two-cores](tests-on-two-cores.md) | The README's test command failed on 2 cores |
 | [history-with-operations](history-with-operations.md) | An operator's work in the history check |

@@ -1,4 +1,4 @@
-# Five ways in which CI failed by chance
+# Six ways in which CI failed by chance
 
 **Found** by CI itself, on commits that had passed it or would.
 
@@ -7,7 +7,8 @@
 | `TestTracesThroughRouters/IPv6` | The second router did not answer | The kernel gives a new link its carrier and IPv6 address up to a second late, so a neighbour solicitation was lost. Measured: most set-ups returned that early | The set-up waits for them |
 | `TestABridgeHidesNoLoss` | It took 17.6 s, not 9.5, and 107 of 197 losses stayed unknown. 8 more runs passed | A guess: other labs' namespaces held the kernel's lock on links, and an answer waits for a reading of the counters | The unit tests now start later. Not shown to help |
 | `ports/ten-at-once` | Three floor faults on one switch's links were called that switch | A known way to a wrong place | Listed as expected. No fix was tried |
-| `TestALeaderStaysWhileAllDisksAreSlow` | It handed over, once. 72 more runs passed | A guess: like disks can differ twofold in their mean delay, as their writes fall | Nothing. Asking also for one write of 1.5 s passed the tests of hung disks, but could not be shown to help, and was not kept |
+| `TestALeaderStaysWhileAllDisksAreSlow` | It handed over, once. 72 more runs passed | The product: [an idle disk passed for a fast one](idle-disk-passes-for-fast.md) | Fixed |
+| `TestRestartWhileCutOff` | The race detector stopped it, once | An attempt that outlived its call read the client's secret while the restarted uplink set it. Only tests use one client twice | The secret is read atomically |
 | `TestUnequalWeights` | It used up a budget in 2 of 4 runs of CI, and passed 3 of 3 by itself | Not seen, since CI prints no details of an excused BGP failure | Nothing |
 
 `lab history` and `TestBlackHoles` failed by chance too, and each time it was the product.

@@ -15,7 +15,7 @@ import (
 const handOverTimeout = 500 * time.Millisecond
 
 // A disk's strain is the share of the last few seconds that it spent on writes to the log beyond their first slowWrite.
-// Its delay is how long the write in hand had taken, on average over that time.
+// Its delay is how long the write in hand had taken, on average over the moments that had one, so that idling does not pass for speed.
 const (
 	slowWrite    = 100 * time.Millisecond
 	strainMemory = 3 * time.Second
@@ -25,17 +25,38 @@ const (
 	applyStall = 10 * time.Second
 )
 
+// pace is a disk's recent past. Each field is a mean over ticks, which fades in strainMemory.
+type pace struct {
+	strain, busy float64
+	waited       float64 // in nanoseconds
+}
+
+// observe takes one tick, at which the write in hand has taken that long: 0 if there is none.
+func (p *pace) observe(waited time.Duration) {
+	const weight = float64(tick) / float64(strainMemory)
+	if p.strain *= 1 - weight; waited > slowWrite {
+		p.strain += weight
+	}
+	if p.busy *= 1 - weight; waited > 0 {
+		p.busy += weight
+	}
+	p.waited += (float64(waited) - p.waited) * weight
+}
+
+func (p *pace) delay() time.Duration {
+	if p.busy < 1e-6 { // idle for long
+		return 0
+	}
+	return time.Duration(p.waited / p.busy)
+}
+
 // trackStrain runs in the loop, at every tick.
 func (s *session) trackStrain() {
-	const weight = float64(tick) / float64(strainMemory)
 	waited := s.saves.busyFor()
 	if applying := s.applies.busyFor(); applying > applyStall {
 		waited = max(waited, applying)
 	}
-	if s.strain *= 1 - weight; waited > slowWrite {
-		s.strain += weight
-	}
-	s.delay += time.Duration(float64(waited-s.delay) * weight)
+	s.observe(waited)
 }
 
 // relieves reports whether a node's disk is clearly faster than a strained leader's. Releases up to 0.3.0 give no delay.

@@ -90,3 +90,20 @@ func TestALeaderHandsOverToTheNodeItNames(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestADiskThatIdlesIsNoFaster(t *testing.T) {
+	disk := func(write, rest time.Duration) standing {
+		var p pace
+		for now := time.Duration(0); now < 10*(write+rest); now += tick {
+			p.observe(max(0, now%(write+rest)+tick-rest))
+		}
+		return standing{Strain: p.strain, Delay: p.delay()}
+	}
+	leader := disk(500*time.Millisecond, 0)
+	if like := disk(500*time.Millisecond, time.Second); like.relieves(leader) {
+		t.Errorf("%+v relieves %+v", like, leader)
+	}
+	if faster := disk(150*time.Millisecond, 0); faster.Strain < atEase || !faster.relieves(leader) {
+		t.Errorf("%+v does not relieve %+v by its delay", faster, leader)
+	}
+}

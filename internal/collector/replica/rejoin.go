@@ -41,7 +41,7 @@ type standing struct {
 	Starting bool `json:"starting"`
 	// Witness says that Term and Log cover all that the node has ever told others, whatever became of its disk.
 	Witness   bool          `json:"witness"`
-	Strain    float64       `json:"strain"`    // of its disk: see trackStrain
+	Strain    float64       `json:"strain"`    // of its disk: see pace
 	Delay     time.Duration `json:"delay"`     // likewise
 	Saving    time.Duration `json:"saving"`    // how long the write in hand has taken
 	Arrived   *int64        `json:"arrived"`   // see session.arrived
@@ -59,7 +59,7 @@ func (s *session) answer(q question) standing {
 	}
 	return standing{
 		Meta: m, Term: s.raft.BasicStatus().GetTerm(), Log: s.last, Change: s.change, Peers: s.cfg.Peers, Newest: s.cfg.Formats.Newest,
-		Starting: s.promise == nil, Witness: s.promise.keptBy(s.last), Strain: s.strain, Delay: s.delay, Saving: s.saves.busyFor(),
+		Starting: s.promise == nil, Witness: s.promise.keptBy(s.last), Strain: s.strain, Delay: s.delay(), Saving: s.saves.busyFor(),
 		Arrived: new(s.arrived.Load()), Receiving: s.receiving.Load(),
 	}
 }

@@ -56,10 +56,9 @@ type session struct {
 	confirmed  position // the highest index that this session has confirmed to a leader, and that leader's term
 	addresses  map[uint64]string
 	heard      map[uint64]time.Time
-	led        time.Time     // when any leader was last heard
-	abstaining time.Time     // until when the node does not stand
-	strain     float64       // see trackStrain
-	delay      time.Duration // likewise
+	led        time.Time // when any leader was last heard
+	abstaining time.Time // until when the node does not stand
+	pace                 // of its disk
 	senders    map[uint64]*sender
 	leadership *Leadership // nil unless leading
 }
