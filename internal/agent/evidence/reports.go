@@ -44,6 +44,12 @@ func Merge(reports []api.Report) api.Report {
 	return out
 }
 
+// Thin returns a report with the same id and counts, in which at most detailed hits and surveys stay as they are.
+func Thin(r api.Report, detailed int) api.Report {
+	r.Hits, r.Surveys = limitFlips(MergeHits(r.Hits, detailed)), sample(r.Surveys, detailed)
+	return r
+}
+
 // applyRecalls settles recalls before a merge hides the hits that they refer to. It changes hits in place.
 func applyRecalls(hits []api.Hit, recalls []api.Recall) (_ []api.Hit, unmatched []api.Recall) {
 	const slack = 250 * time.Millisecond // the timeline's offset may have moved between the two

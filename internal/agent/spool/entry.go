@@ -133,3 +133,17 @@ func (i *issuer) shrink(entries []entry, size int) []entry {
 	}
 	return entries
 }
+
+// thin takes detail out of entries, oldest first and ever more, until they fit in size or have none left.
+// Each keeps its id and its counts, so it does not matter which of its forms the collectors get first.
+func thin(entries []entry, size int) {
+	excess := sizeOf(entries) - size
+	for _, detailed := range [...]int{48, 12, 0} {
+		for i := 0; i < len(entries) && excess > 0; i++ {
+			e := &entries[i]
+			if data, err := api.Marshal(evidence.Thin(reportsOf(entries[i : i+1])[0], detailed)); err == nil && len(data) < len(e.data) {
+				excess, e.data = excess-len(e.data)+len(data), data
+			}
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"dropsight/internal/api"
 	"dropsight/internal/must"
 )
 
@@ -13,15 +12,8 @@ func TestGarbledJumboFramesLeaveTheFolderSmall(t *testing.T) {
 	dir, rng, flips, largest := t.TempDir(), rand.New(rand.NewPCG(1, 0)), 0, 0
 	s := must.Get(Open(dir))
 	for second := range time.Duration(40) {
-		r := report(second*time.Second, 50)
-		for i := range r.Hits {
-			r.Hits[i].Kind = api.Corruption
-			for n, first := 0, rng.IntN(8*8900); n < 128; n++ {
-				r.Hits[i].Flips = append(r.Hits[i].Flips, api.Flip{Layer: "payload", Offset: (first + n) / 8, Bit: uint8(first+n) % 8, Value: uint8(rng.IntN(2)), Count: 1})
-				flips++
-			}
-		}
-		s.Add(r)
+		s.Add(garbled(second*time.Second, rng))
+		flips += 50 * 128
 		largest = max(largest, s.disk.size)
 	}
 	crash(s)

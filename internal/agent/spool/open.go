@@ -50,18 +50,16 @@ func (s *Spool) load() error {
 	intact := err == nil && damaged == 0 && !torn
 	s.used = name != ""
 	s.refused.Store(int64(len(s.refusedNames())))
-	s.sealed, s.held = replay(records)
 
-	// A log that is damaged or stale may lack the record that released a report, and so may one from a backup of the disk.
-	// That does not show, so what an earlier run held is merged only if restarts would otherwise let the spool grow without end.
-	if !intact || name == staleFile || sizeOf(s.sealed)+sizeOf(s.held) <= maxHeld+2*window {
-		s.sealed, s.held = append(s.sealed, s.held...), nil
+	// The log may be a copy from a backup, whose held reports have since been sent. That does not show, so all keep their ids.
+	sealed, held := replay(records)
+	s.sealed = append(sealed, held...)
+	if intact && name != staleFile && sizeOf(s.sealed) > maxHeld+2*window {
+		thin(s.sealed[fitting(s.sealed, 2*window):], maxHeld*3/4) // the first batch may have been sent from this very disk
 	}
-	err = s.disk.rewrite(snapshot(s.sealed, s.held))
+	err = s.disk.rewrite(snapshot(s.sealed, nil))
 	if errors.Is(err, fs.ErrPermission) {
 		return err
-	} else if err != nil {
-		s.sealed, s.held = append(s.sealed, s.held...), nil
 	}
 	s.settle(err)
 	return nil

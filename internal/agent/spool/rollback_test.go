@@ -1,7 +1,8 @@
 package spool
 
 import (
-	"fmt"
+	"errors"
+	"math/rand/v2"
 	"os"
 	"testing"
 	"time"
@@ -76,9 +77,38 @@ func TestADiskThatIsRolledBackDoublesNothingThatWasMerged(t *testing.T) {
 }
 
 func TestADiskThatIsRolledBackToAnOverfullSpoolDoublesNothing(t *testing.T) {
-	var failure error
-	if n := doubled(t, 4, 300, 0, 300); n != 0 {
-		failure = fmt.Errorf("%d losses are saved twice", n)
+	for _, c := range [][4]int{{4, 300, 0, 300}, {12, 100, 0, 300}} {
+		if n := doubled(t, c[0], c[1], c[2], c[3]); n != 0 {
+			t.Errorf("%v: %d losses are saved twice", c, n)
+		}
 	}
-	known.Expect(t, "agent-disk-rollback", `^\d+ losses are saved twice`, failure)
+}
+
+// garbled returns a report with 6,400 flips all over a jumbo frame.
+func garbled(at time.Duration, rng *rand.Rand) api.Report {
+	r := report(at, 50)
+	for i := range r.Hits {
+		r.Hits[i].Kind = api.Corruption
+		for n, first := 0, rng.IntN(8*8900); n < 128; n++ {
+			r.Hits[i].Flips = append(r.Hits[i].Flips, api.Flip{Layer: "payload", Offset: (first + n) / 8, Bit: uint8(first+n) % 8, Value: uint8(rng.IntN(2)), Count: 1})
+		}
+	}
+	return r
+}
+
+func TestAMergedReportIsSavedTogetherWithTheIDsThatItReplaces(t *testing.T) {
+	s, rng := must.Get(Open(t.TempDir())), rand.New(rand.NewPCG(1, 0))
+	defer s.Close()
+	const seconds = 12
+	for second := range time.Duration(seconds) {
+		s.Add(garbled(second*time.Second, rng))
+	}
+	var failure error
+	for batch := s.Next(); len(batch) > 0; batch = s.Next() {
+		if last := batch[len(batch)-1]; len(last.Replaces) == 0 && len(s.held) > 0 && s.held[0].at == last.At && len(reportsOf(s.held[:1])[0].Replaces) > 0 {
+			failure = errors.New("a part of a merged report is saved before the ids")
+		}
+		s.Acknowledged(batch)
+	}
+	known.Expect(t, "agent-disk-rollback", "before the ids", failure)
 }

@@ -1,7 +1,7 @@
 // Package spool keeps an agent's reports on its disk until the collectors have acknowledged them.
 //
-// A report is sealed or held. A sealed one may have been sent, so it never changes. Once a window of sealed
-// reports waits, new ones are held, and those are merged to keep the spool small. All of it is also in memory:
+// A report is sealed or held. A sealed one may have been sent, so its id and its counts never change. Once a window of sealed
+// reports waits, new ones are held, and those are merged to keep the spool small, by the process that made them. All of it is also in memory:
 // the disk is a log that only Open reads, and a disk that fails costs durability but not delivery.
 package spool
 
