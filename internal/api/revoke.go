@@ -23,6 +23,8 @@ type Revocation struct {
 	Spares []string `json:"spares,omitempty"`
 	// Vacated are the addresses that Host has lost since, and no host has had. A new name that takes one over is revoked too.
 	Vacated []netip.Addr `json:"vacated,omitempty"`
+	// Reassigned is when a load gave the name to another machine, if one has. That machine may use agent.pem.
+	Reassigned Instant `json:"reassigned,omitempty"`
 }
 
 // RevokeRequest adds revocations, or lifts them.

@@ -1,8 +1,8 @@
 package collector
 
 import (
-	"errors"
 	"net/http"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,7 +11,6 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/creds"
-	"dropsight/internal/known"
 )
 
 func (c *cluster) revokeOrLift(host string, lift bool) {
@@ -72,30 +71,130 @@ func TestARenamedHostThatIsCutOffIsStillWaitedFor(t *testing.T) {
 	}
 }
 
+// machine is an agent on the shared file. It keeps its name until it gets 404, as a real one does.
+type machine struct {
+	*client.Client
+	cluster *cluster
+	address netip.Addr
+	name    string
+	run     uint64
+}
+
+func (c *cluster) machines() (all []*machine) {
+	for i, address := range []netip.Addr{addrA, addrB, addrC} {
+		m := &machine{client.New([]string{c.nodes[0].Address}, c.credentials(creds.Agent)), c, address, "", uint64(i + 1)}
+		m.SetSecret(address.String())
+		m.state()
+		all = append(all, m)
+	}
+	return all
+}
+
+// state returns the machine's name, and whether it is paused, or else "revoked".
+func (m *machine) state() string {
+	hb := &api.Heartbeat{Name: m.name, Run: m.run, Version: "v2"}
+	if m.name == "" {
+		hb.Addresses = []netip.Addr{m.address}
+	}
+	reply, err := m.Heartbeat(m.cluster.Context(), hb)
+	switch status := client.StatusOf(err); {
+	case status == http.StatusNotFound && m.name != "":
+		m.name = ""
+		return m.state()
+	case status == http.StatusForbidden:
+		return "revoked"
+	case err != nil:
+		return err.Error()
+	}
+	if m.name = reply.Name; reply.Assignment.Paused {
+		return m.name + " paused"
+	}
+	return m.name
+}
+
+func expectStates(t *testing.T, machines []*machine, want ...string) {
+	t.Helper()
+	for range 2 {
+		var got []string
+		for _, m := range machines {
+			got = append(got, m.state())
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("the machines are %q, want %q", got, want)
+		}
+	}
+}
+
 func TestASpareThatTakesAnotherHostsNameKeepsItsPauseAndRevocation(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, threeHosts)
+	spare := c.machines()[:1]
 	c.pause(api.PauseRequest{Devices: []string{"a"}})
 	c.revokeOrLift("a", false)
 	c.load("a,host", "c,host", "c,host,eth0,"+addrC.String()+",tor,swp3\n", "")
-	if _, err := c.agent.Heartbeat(t.Context(), &api.Heartbeat{Name: "c"}); client.StatusOf(err) != http.StatusForbidden {
-		t.Errorf("its new name: %v", err)
-	}
-	if c.revokeOrLift("c", true); !c.play("c", "v2").checkIn().Paused {
-		t.Errorf("the pauses are %+v", c.status().Pauses)
-	}
+	spare[0].name = "c"
+	expectStates(t, spare, "revoked")
+	c.revokeOrLift("c", true)
+	expectStates(t, spare, "c paused")
 }
+
+var (
+	swapped = []string{"a,host", "b,host", "b,host", "a,host"}
+	shifted = []string{"a,host", "b,host", "b,host", "c,host", "c,host", "d,host", "tor,", "leaf,"}
+)
 
 func TestAPauseFollowsAHostWhoseNameGoesToAnother(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, threeHosts)
+	machines := c.machines()
 	c.pause(api.PauseRequest{Devices: []string{"a"}})
-	c.load("a,host", "b,host", "b,host", "a,host")
-	var failure error
-	if !c.play("b", "v2").checkIn().Paused {
-		failure = errors.New("the machine probes again")
+	c.load(swapped...)
+	expectStates(t, machines, "b paused", "a", "c")
+	c.load()
+	expectStates(t, machines, "a paused", "b", "c")
+	c.pause(api.PauseRequest{Devices: []string{"b"}})
+	c.load(shifted...)
+	expectStates(t, machines, "b paused", "c paused", "d")
+}
+
+func TestARevocationFollowsAHostWhoseNameGoesToAnother(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	machines, file := c.machines(), c.issue("a")
+	c.revokeOrLift("a", false)
+	c.load(swapped...)
+	if err := machines[0].Upload(t.Context(), reportsOf(1, 1)); err == nil {
+		t.Error("the revoked machine reports under its old name")
 	}
-	known.Expect(t, "swapped-names", "probes again", failure)
+	expectStates(t, machines, "revoked", "a", "c")
+	if _, err := file.Heartbeat(t.Context(), &api.Heartbeat{Name: "a"}); client.StatusOf(err) != http.StatusForbidden {
+		t.Errorf("its own file: %v", err)
+	}
+	c.eventually("the name's heir reports", func() bool {
+		return machines[1].Upload(t.Context(), []api.Report{{ID: api.ReportID{Run: 2, N: 1}, Agent: "a"}, {ID: api.ReportID{Run: 2, N: 2}, Agent: "b"}}) == nil
+	})
+	c.load("a,host", "b,host", "b,host", "z,host")
+	expectStates(t, machines, "revoked", "z", "c")
+	c.load()
+	expectStates(t, machines, "revoked", "b", "c")
+}
+
+func TestHostsWhoseNamesWentToOthersDeliverTheirOldReports(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	machines := c.machines()
+	c.load(shifted...)
+	expectStates(t, machines, "b", "c", "d")
+	var n uint64
+	c.eventually("they are saved under the new name", func() bool { // until the claims are saved, the old one will do
+		n += 2
+		reports := append(hitAt("b", 1, addrB), api.Report{ID: api.ReportID{Run: 2, N: n}, Agent: "b"})
+		if reports[0].ID = (api.ReportID{Run: 2, N: n - 1}); machines[1].Upload(t.Context(), reports) != nil {
+			return false
+		}
+		saved := c.reports()
+		return saved[len(saved)-2].Agent == "c" && saved[len(saved)-1].Agent == "c"
+	})
 }
 
 func TestARevocationAndAPauseOutlastAHostsName(t *testing.T) {

@@ -59,6 +59,9 @@ func Revocations(w io.Writer, list []api.Revocation) error {
 		what := "every agent.pem"
 		if r.Host != "" {
 			what = "all issued to " + r.Host + " until then"
+			if r.Reassigned != 0 {
+				what += ", but not the machine that has the name now"
+			}
 		} else if r.Certificate != "" {
 			what = "certificate " + r.Certificate
 		}

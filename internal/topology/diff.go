@@ -3,7 +3,9 @@ package topology
 import (
 	"cmp"
 	"maps"
+	"net/netip"
 	"slices"
+	"strings"
 )
 
 // Change is what one topology has and another lacks, of one kind. Both lists are sorted.
@@ -65,14 +67,18 @@ func (t *Topology) inventory(other *Topology) [4]names {
 	return [...]names{hosts, switches, cables, addresses}
 }
 
-// Renamed returns the new names of the hosts and ToRs that have one, by their old names. Such a host has lost its name,
-// and a host with a new one has its address, or one with another's old name has its address and its cable. Such a ToR has lost its name, and one with a new name has its hosts.
+// Renamed returns the new names of the hosts and ToRs that have one, by their old names.
+// A host is known by its address, and a ToR by its hosts. If either name is in both topologies, and so has changed hands,
+// it takes more: a host must keep its cable too, and a ToR an address.
 func Renamed(from, to *Topology) map[string]string {
 	renamed := map[string]string{}
 	note := func(was, is *Device) {
 		_, stays := to.Named(was.Name)
 		_, existed := from.Named(is.Name)
-		if _, noted := renamed[was.Name]; !stays && (!existed || was.Host && sameCable(from, to, was, is)) && !noted && was.Host == is.Host {
+		if _, noted := renamed[was.Name]; noted || was.Host != is.Host || fold(was.Name) == fold(is.Name) {
+			return
+		}
+		if !stays && !existed || was.Host && sameCable(from, to, was, is) || !was.Host && shareAddress(was, is) {
 			renamed[was.Name] = is.Name
 		}
 	}
@@ -81,9 +87,11 @@ func Renamed(from, to *Topology) map[string]string {
 		if !was.Host {
 			continue
 		}
-		for _, a := range was.Addrs {
-			if owner, ok := to.Owner(a); ok {
-				note(was, &to.Devices[owner])
+		if same, ok := to.Named(was.Name); !ok || !shareAddress(was, &to.Devices[same]) {
+			for _, a := range was.Addrs {
+				if owner, ok := to.Owner(a); ok {
+					note(was, &to.Devices[owner])
+				}
 			}
 		}
 		host, stays := to.Named(cmp.Or(renamed[was.Name], was.Name))
@@ -101,13 +109,32 @@ func Renamed(from, to *Topology) map[string]string {
 	return renamed
 }
 
-// sameCable reports whether devices of two topologies are on one port of a third.
+// Reassigned returns, in lower case, the names that both topologies have, and that a renaming gives to another device.
+func Reassigned(from, to *Topology, renamed map[string]string) map[string]bool {
+	names := map[string]bool{}
+	for was, is := range renamed {
+		if _, stays := to.Named(was); stays {
+			names[strings.ToLower(was)] = true
+		}
+		if _, existed := from.Named(is); existed {
+			names[strings.ToLower(is)] = true
+		}
+	}
+	return names
+}
+
+func shareAddress(a, b *Device) bool {
+	return slices.ContainsFunc(a.Addrs, func(address netip.Addr) bool { return slices.Contains(b.Addrs, address) })
+}
+
+// sameCable reports whether devices of two topologies are on one port of a third, which may have been renamed too.
 func sameCable(from, to *Topology, was, is *Device) bool {
 	return slices.ContainsFunc(was.Out, func(old LinkID) bool {
-		a := from.API(old)
 		return slices.ContainsFunc(is.Out, func(l LinkID) bool {
-			b := to.API(l)
-			return fold(a.ToDevice) == fold(b.ToDevice) && fold(a.ToPort) == fold(b.ToPort)
+			a, b := &from.Devices[from.Links[old].To], &to.Devices[to.Links[l].To]
+			_, stays := to.Named(a.Name)
+			_, existed := from.Named(b.Name)
+			return fold(from.Links[old].ToPort) == fold(to.Links[l].ToPort) && (fold(a.Name) == fold(b.Name) || !stays && !existed || shareAddress(a, b))
 		})
 	})
 }

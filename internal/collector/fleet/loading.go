@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"maps"
 	"net/http"
-	"slices"
 	"strings"
 
 	"dropsight/internal/api"
@@ -21,39 +20,75 @@ func (m *Manager) replaceTopology(s *settings, t *topology.Topology, at api.Inst
 		return
 	}
 	s.retire(digest, at)
-	renamed := topology.Renamed(old, t)
-	s.Pauses, s.Settled = s.Pauses.Follow(renamed), s.Settled.Follow(renamed)
-	m.followPresence(s, old, renamed)
-	note := func(name string, v any) {
-		data, _ := json.Marshal(v) // these always encode
-		s.note(name, data)
-	}
-	if revoked, err := parseRevoked(m.savedNote(revokedNote)); err == nil && revoked.Follow(old, t, renamed) {
-		note(revokedNote, revoked)
-	}
-	for host, former := range identity.Formers(old, t, renamed, m.savedFormer) {
-		note(formerNote+strings.ToLower(host), former)
+	load := identity.NewLoad(old, t, at)
+	s.load, s.Pauses, s.Settled = load, s.Pauses.Follow(load.Renamed, load.Reassigned), s.Settled.Follow(load.Renamed, load.Reassigned)
+	s.followPresence(load)
+	s.noteReassigned(load)
+	for host, former := range identity.Formers(load, m.savedFormer) {
+		data, _ := json.Marshal(former) // it always encodes
+		s.note(formerNote+host, data)
 	}
 }
 
-// followPresence gives hosts' new names, or new spellings, what is known of their agents. One that is cut off may go on probing, and must not pass for never seen.
-func (m *Manager) followPresence(s *settings, old *topology.Topology, renamed map[string]string) {
+// followRevocations returns the note of the revocations as a load leaves them, or nil if it changes none.
+func (m *Manager) followRevocations(load *identity.Load) ([]byte, error) {
+	revoked, err := m.readRevoked(m.Ctx)
+	if err != nil || !revoked.Follow(load) {
+		return nil, err
+	}
+	return json.Marshal(revoked)
+}
+
+func (s *settings) noteReassigned(load *identity.Load) {
+	next := map[string]api.Instant{}
+	maps.Copy(next, s.Reassigned)
+	for name := range load.Reassigned {
+		next[name] = max(load.At, next[name]+1)
+	}
+	maps.DeleteFunc(next, func(name string, _ api.Instant) bool {
+		d, ok := load.To.Named(name)
+		return !ok || !load.To.Devices[d].Host
+	})
+	s.Reassigned = next
+}
+
+// movedHosts returns hosts' new names, or new spellings, by their old ones. That is "" for a host that leaves as another takes its name.
+func movedHosts(load *identity.Load) map[string]string {
 	moved := map[string]string{}
-	for _, was := range old.Devices {
-		if d, ok := s.topology.Named(cmp.Or(renamed[was.Name], was.Name)); ok && was.Host && s.topology.Devices[d].Name != was.Name {
-			moved[was.Name] = s.topology.Devices[d].Name
+	for _, was := range load.From.Devices {
+		next, renamed := load.Renamed[was.Name]
+		switch d, ok := load.To.Named(cmp.Or(next, was.Name)); {
+		case !was.Host || !ok:
+		case !renamed && load.Reassigned[strings.ToLower(was.Name)]:
+			moved[was.Name] = ""
+		case load.To.Devices[d].Name != was.Name:
+			moved[was.Name] = load.To.Devices[d].Name
 		}
 	}
-	m.registry.follow(moved)
-	s.Hosts, s.Leaving = maps.Clone(s.Hosts), slices.Clone(s.Leaving)
+	return moved
+}
+
+// renameKeys moves a map's values all at once, so names can be swapped. See movedHosts.
+func renameKeys[V any](byName map[string]V, moved map[string]string) {
+	arriving := map[string]V{}
 	for from, to := range moved {
-		if p, known := s.Hosts[from]; known {
-			s.Hosts[to] = p
-			delete(s.Hosts, from)
+		if v, ok := byName[from]; ok && to != "" {
+			arriving[to] = v
 		}
+		delete(byName, from)
 	}
-	for i, name := range s.Leaving {
-		s.Leaving[i] = cmp.Or(moved[name], name)
+	maps.Copy(byName, arriving)
+}
+
+// followPresence gives hosts' new names what is known of their agents. One that is cut off may go on probing, and must not pass for never seen.
+func (s *settings) followPresence(load *identity.Load) {
+	moved, leaving := movedHosts(load), s.Leaving
+	s.Hosts, s.Leaving = maps.Clone(s.Hosts), nil
+	renameKeys(s.Hosts, moved)
+	for _, name := range leaving {
+		if to, ok := moved[name]; !ok || to != "" {
+			s.Leaving = append(s.Leaving, cmp.Or(to, name))
+		}
 	}
 }
 

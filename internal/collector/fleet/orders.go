@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -30,14 +31,47 @@ type orders struct {
 	paused map[topology.DeviceID]bool
 	skips  map[int]skipList // by probe format
 	keyTag string
+
+	idle     []topology.DeviceID // the hosts that the plan does without because they were paused
+	outdated bool                // the pauses have changed since, and call for another plan
 }
 
 // newOrders plans, unless the previous plan had the same inputs. If it fails, it returns orders without a plan.
 func newOrders(s settings, previous *orders) (o *orders, err error) {
-	o = &orders{settings: s, hosts: hostsOf(s.topology), inputs: s.Options.plan(), paused: s.Pauses.Hosts(s.topology), keyTag: s.Keys.tag()}
-	o.interval = min(max(time.Duration(len(o.hosts))*time.Second/heartbeatsPerSecond, minInterval), maxInterval)
-	if s.topology == nil || s.Flat && len(o.hosts) < 2 {
+	o = draftOrders(s, s.Pauses.Hosts(s.topology), previous)
+	if !o.plannable() {
 		return o, nil
+	}
+	if previous.plan != nil && s.topology == previous.topology && reflect.DeepEqual(o.inputs, previous.inputs) {
+		o.plan, o.roster = previous.plan, previous.roster
+		return o, nil
+	}
+	if o.plan, err = plan.New(s.topology, o.inputs); err == nil {
+		o.roster, err = api.Marshal(o.plan.Roster())
+	}
+	return o, err
+}
+
+// ordersUnder keeps the plan of orders that differ from s only in their pauses. A host that it does without stays paused until the next.
+func ordersUnder(planned *orders, s settings, previous *orders) *orders {
+	paused := map[topology.DeviceID]bool{}
+	maps.Copy(paused, s.Pauses.Hosts(s.topology))
+	asked := len(paused)
+	for _, host := range planned.idle {
+		paused[host] = true
+	}
+	o := draftOrders(s, paused, previous)
+	o.outdated = planned.plan != nil && (len(paused) > asked || !reflect.DeepEqual(o.inputs, planned.inputs))
+	o.inputs, o.plan, o.roster, o.idle = planned.inputs, planned.plan, planned.roster, planned.idle
+	return o
+}
+
+// draftOrders works out all but the plan.
+func draftOrders(s settings, paused map[topology.DeviceID]bool, previous *orders) *orders {
+	o := &orders{settings: s, hosts: hostsOf(s.topology), inputs: s.Options.plan(), paused: paused, keyTag: s.Keys.tag()}
+	o.interval = min(max(time.Duration(len(o.hosts))*time.Second/heartbeatsPerSecond, minInterval), maxInterval)
+	if !o.plannable() {
+		return o
 	}
 	o.inputs.Background, o.inputs.Unmapped = s.Background, s.Flat
 	// A fleet that is paused as a whole keeps its plan, so that it can resume at once.
@@ -51,18 +85,15 @@ func newOrders(s settings, previous *orders) (o *orders, err error) {
 		if p.absent() || paused && settled[host] {
 			o.inputs.Absent = append(o.inputs.Absent, host)
 		}
+		if !p.absent() && paused && settled[host] {
+			o.idle = append(o.idle, host)
+		}
 	}
 	o.listSkips(unprobed, previous)
-
-	if previous.plan != nil && s.topology == previous.topology && reflect.DeepEqual(o.inputs, previous.inputs) {
-		o.plan, o.roster = previous.plan, previous.roster
-		return o, nil
-	}
-	if o.plan, err = plan.New(s.topology, o.inputs); err == nil {
-		o.roster, err = api.Marshal(o.plan.Roster())
-	}
-	return o, err
+	return o
 }
+
+func (o *orders) plannable() bool { return o.topology != nil && (!o.Flat || len(o.hosts) >= 2) }
 
 func hostsOf(t *topology.Topology) (hosts []topology.DeviceID) {
 	if t == nil {

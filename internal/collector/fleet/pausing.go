@@ -8,6 +8,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/turns"
 )
 
 // maxRemarks bounds the "by" and "note" of a pause or a revocation, in bytes.
@@ -34,7 +35,10 @@ func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	m.spreading.Add(1)
-	err := m.amend(func(s *settings) { s.Pauses, refusal = s.Pauses.Apply(s.topology, request, m.Wall()) })
+	err := m.amendPauses(func(s *settings) { s.Pauses, refusal = s.Pauses.Apply(s.topology, request, m.Wall()) })
+	if turns.Pass(r.Context()); err == nil && refusal == nil && request.Resume && m.orders.Load().outdated {
+		_ = m.amend(func(*settings) {}) // the resume is saved, and Govern or the next leader plans if this fails
+	}
 	go func() {
 		defer m.spreading.Add(-1)
 		if err == nil && refusal == nil {

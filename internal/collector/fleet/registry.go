@@ -89,15 +89,11 @@ func (r *registry) note(name string, hb *api.Heartbeat, current, own bool, now t
 	return a.pace.Allow() || hb.Goodbye
 }
 
-// follow copies hosts' last heartbeats to their new names. The old ones keep theirs, since the load may yet fail.
+// follow gives hosts' last heartbeats to their new names. See movedHosts.
 func (r *registry) follow(moved map[string]string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for from, to := range moved {
-		if a := r.agents[from]; a != nil {
-			r.agents[to] = new(*a)
-		}
-	}
+	renameKeys(r.agents, moved)
 }
 
 // forgive stops counting the silence so far, which may have been the leader's own.

@@ -15,6 +15,8 @@ type Claim struct {
 	Source netip.Addr `cbor:"2,keyasint"`
 	Own    bool       `cbor:"3,keyasint,omitempty"` // it has credentials for that host
 	Secret uint64     `cbor:"4,keyasint,omitempty"` // see creds.Holder; 0 for an agent that has none
+	// Reassigned is when a load had last given the name to another machine. Whoever held it before that has no right to it.
+	Reassigned api.Instant `cbor:"5,keyasint,omitempty"`
 }
 
 // Claimant is an agent that sends a heartbeat under a name.
@@ -47,6 +49,16 @@ type holder struct {
 	heard time.Duration
 }
 
+// Holder returns who has a name. saved returns an earlier leader's record.
+func (cs *Claims) Holder(name string, saved func() Claim) Claim {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if h, known := cs.held[name]; known {
+		return h.Claim
+	}
+	return saved()
+}
+
 // Admit gives the claimant the name, unless another agent is running under it. saved returns an earlier leader's record.
 func (cs *Claims) Admit(name string, c Claimant, saved func() Claim, p Patience, now time.Duration) (changed bool, err error) {
 	cs.mu.Lock()
@@ -77,7 +89,7 @@ func (h Claim) yields(c Claimant, quiet time.Duration, p Patience) bool {
 	proved := h.Secret != 0 && c.Secret == h.Secret
 	likely := h.Secret == 0 && (c.Run == h.Run || c.Previous != 0 && c.Previous == h.Run)
 	switch {
-	case h == Claim{} || c.Own || quiet >= p.Elsewhere && !c.Probing:
+	case h == Claim{} || h.Reassigned < c.Reassigned || c.Own || quiet >= p.Elsewhere && !c.Probing:
 		return true
 	case c.Source == h.Source:
 		return proved || likely || quiet >= p.SameSource

@@ -78,6 +78,7 @@ func flippedDst(h *api.Hit) (address netip.Addr) {
 // A report may be old. So it may have a name or addresses that its host has since lost, and be from an earlier run.
 // With a host's own credentials, it is given that host's name.
 func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string) Claim) error {
+	d.followRenamings(c, r, claim)
 	if err := d.checkShared(c, r, claim); err != nil {
 		return err
 	}
@@ -93,6 +94,8 @@ func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string
 		case !owned || known && (owner == host || received && receiver == host || slices.Contains(d.formerOf(t.Devices[host].Name).Addrs, e.address)):
 		case !known: // the host has been renamed
 			host, known = owner, true
+		case d.formerOf(t.Devices[owner].Name).named(r.Agent): // and another has its name
+			host, r.Agent = owner, t.Devices[owner].Name
 		default:
 			return fmt.Errorf("it is from %.100q, but speaks for %s, an address of %s", r.Agent, e.address, t.Devices[owner].Name)
 		}
@@ -120,6 +123,24 @@ func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string
 	return fmt.Errorf("another agent is running as %s", name)
 }
 
+// followRenamings gives a report whose name has passed to another machine the name under which its agent now runs, on the shared file.
+func (d *Directory) followRenamings(c *Caller, r *api.Report, claim func(name string) Claim) {
+	if _, present := hostNamed(d.Topology, r.Agent); !present || !c.Shared() || c.Secret == 0 {
+		return
+	}
+	if held := claim(r.Agent); held == (Claim{}) || held.Secret == c.Secret {
+		return
+	}
+	var mine string
+	for name, seen := r.Agent, map[string]bool{}; name != "" && !seen[name]; name = d.formerOf(name).Became {
+		if _, present := hostNamed(d.Topology, name); present && claim(name).Secret == c.Secret {
+			mine = name
+		}
+		seen[name] = true
+	}
+	r.Agent = cmp.Or(mine, r.Agent)
+}
+
 // checkShared refuses the shared file under a revoked name, or one whose host was revoked under a later name.
 // The agent that runs under the present name, if that is not revoked, delivers such a report under it.
 func (d *Directory) checkShared(c *Caller, r *api.Report, claim func(name string) Claim) (err error) {
@@ -129,6 +150,9 @@ func (d *Directory) checkShared(c *Caller, r *api.Report, claim func(name string
 	names := append([]string{r.Agent}, d.laterNames(r.Agent)...)
 	for _, name := range names {
 		err = cmp.Or(err, d.Revoked.CheckHost(c, name))
+	}
+	if at, held := d.Revoked[hostKey(r.Agent)].Reassigned, claim(r.Agent); err == nil && at != 0 && (held.Reassigned < at || held.Secret != c.Secret) {
+		return fmt.Errorf("it may be from the revoked machine that was called %.100q", r.Agent)
 	}
 	present := names[len(names)-1]
 	if _, ok := hostNamed(d.Topology, present); ok && err != nil && d.Revoked.CheckHost(c, present) == nil && c.Secret != 0 && claim(present).Secret == c.Secret {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"dropsight/internal/api"
 	"dropsight/internal/topology"
 )
 
@@ -16,9 +17,22 @@ type Former struct {
 	Names []string     `json:"names,omitempty"`
 	Addrs []netip.Addr `json:"addrs,omitempty"`
 
-	// These count only while no host has the name.
-	Left   bool   `json:"left,omitempty"`   // one has had it
-	Became string `json:"became,omitempty"` // and was renamed to this
+	Left   bool   `json:"left,omitempty"`   // a host has had the name. It counts only while none has
+	Became string `json:"became,omitempty"` // what the last host to lose the name was renamed to
+}
+
+// Load is a change from one topology to the next.
+type Load struct {
+	From, To   *topology.Topology
+	At         api.Instant
+	Renamed    map[string]string // see topology.Renamed
+	Reassigned map[string]bool   // see topology.Reassigned
+}
+
+// NewLoad works out what a load does to names.
+func NewLoad(from, to *topology.Topology, at api.Instant) *Load {
+	renamed := topology.Renamed(from, to)
+	return &Load{from, to, at, renamed, topology.Reassigned(from, to, renamed)}
 }
 
 func (f Former) named(name string) bool {
@@ -58,33 +72,48 @@ func (d *Directory) presentName(name string) string {
 	return later[len(later)-1]
 }
 
-// Formers returns, by name, the records that change from one topology to the next.
-func Formers(from, to *topology.Topology, renamed map[string]string, saved func(host string) Former) map[string]Former {
-	formers := map[string]Former{}
-	for _, was := range from.Devices {
-		if !was.Host {
+// Formers returns, by name in lower case, the records that a load changes.
+func Formers(load *Load, saved func(host string) Former) map[string]Former {
+	formers, to := map[string]Former{}, load.To
+	for name := range load.Reassigned { // the past of the machine that had the name is not its heir's
+		if _, ok := hostNamed(to, name); ok {
+			formers[name] = Former{}
+		}
+	}
+	for _, was := range load.From.Devices {
+		next, renamed := load.Renamed[was.Name]
+		if !was.Host || !renamed && load.Reassigned[strings.ToLower(was.Name)] {
 			continue
 		}
 		lost, name := Former{Addrs: slices.Clone(was.Addrs)}, was.Name
-		if next, ok := renamed[name]; ok {
-			formers[name] = Former{Left: true, Became: next}
+		if renamed {
 			lost.Names, name = []string{name}, next
 		}
 		host, stays := hostNamed(to, name)
 		if stays {
 			lost.Addrs = slices.DeleteFunc(lost.Addrs, func(a netip.Addr) bool { return slices.Contains(to.Devices[host].Addrs, a) })
-			name = to.Devices[host].Name
 		}
-		if len(lost.Names)+len(lost.Addrs) > 0 || !stays {
-			// A host can take the name of one that leaves, or has left.
+		if key := strings.ToLower(name); len(lost.Names)+len(lost.Addrs) > 0 || !stays {
+			// A host can take the name of one that has left.
 			f := saved(was.Name)
-			heir, noted := formers[name]
-			if !noted && !strings.EqualFold(name, was.Name) {
+			heir, noted := formers[key]
+			if !noted && renamed {
 				heir.Addrs = saved(name).Addrs
 			}
-			formers[name] = Former{
-				Names: latest(slices.Concat(heir.Names, f.Names, lost.Names)), Addrs: latest(slices.Concat(heir.Addrs, f.Addrs, lost.Addrs)), Left: !stays,
+			if !renamed && stays {
+				heir.Became = f.Became
 			}
+			formers[key] = Former{
+				Names: latest(slices.Concat(heir.Names, f.Names, lost.Names)), Addrs: latest(slices.Concat(heir.Addrs, f.Addrs, lost.Addrs)),
+				Left: !stays, Became: heir.Became,
+			}
+		}
+	}
+	for was, is := range load.Renamed {
+		if _, ok := hostNamed(load.From, was); ok {
+			f := formers[strings.ToLower(was)]
+			f.Left, f.Became = !load.Reassigned[strings.ToLower(was)], is
+			formers[strings.ToLower(was)] = f
 		}
 	}
 	return formers

@@ -71,7 +71,7 @@ func (v Revoked) Apply(request api.RevokeRequest, m Moment) error {
 		}
 		if !request.Lift {
 			m.date(&r, v[key])
-			r.Vacated = v[key].Vacated
+			r.Vacated, r.Reassigned = v[key].Vacated, 0
 			v[key] = r
 		} else if _, ok := v[key]; !ok {
 			return fmt.Errorf("there is no revocation to lift for %.100s", key)
@@ -140,7 +140,7 @@ var ErrHostRevoked = errors.New("this host is revoked: give it its own credentia
 
 // CheckHost returns an error if a caller that passed Check may still not speak for a host.
 func (v Revoked) CheckHost(c *Caller, host string) error {
-	if _, ok := v[hostKey(host)]; ok && c.Shared() {
+	if r, ok := v[hostKey(host)]; ok && c.Shared() && r.Reassigned == 0 {
 		return ErrHostRevoked
 	}
 	return nil
@@ -160,13 +160,15 @@ func Namesakes(t *topology.Topology, host string) (names []string) {
 }
 
 // Follow extends a host's revocation to its new name, and to a new name that is the next to have one of its addresses, in this load or a later one.
-// It reports whether anything changed.
-func (v Revoked) Follow(from, to *topology.Topology, renamed map[string]string) (changed bool) {
+// A name that passes to another machine stays revoked only for the certificates that bear it. It reports whether anything changed.
+func (v Revoked) Follow(load *Load) (changed bool) {
+	from, to := load.From, load.To
+	var heirs []api.Revocation
 	for _, r := range v.List() {
 		addrs, vacated := slices.Clone(r.Vacated), []netip.Addr(nil)
 		var became string
-		if d, ok := hostNamed(from, r.Host); ok {
-			addrs, became = append(addrs, from.Devices[d].Addrs...), renamed[from.Devices[d].Name]
+		if d, ok := hostNamed(from, r.Host); ok && r.Reassigned == 0 {
+			addrs, became = append(addrs, from.Devices[d].Addrs...), load.Renamed[from.Devices[d].Name]
 		}
 		for _, a := range addrs {
 			d, taken := hostAt(to, a)
@@ -175,17 +177,30 @@ func (v Revoked) Follow(from, to *topology.Topology, renamed map[string]string) 
 				continue
 			}
 			heir := r
-			heir.Host, heir.Vacated = to.Devices[d].Name, nil
-			_, existed := from.Named(heir.Host)
-			if _, already := v[hostKey(heir.Host)]; (!existed || heir.Host == became) && !already {
+			heir.Host, heir.Vacated, heir.Reassigned = to.Devices[d].Name, nil, 0
+			if _, existed := from.Named(heir.Host); !existed || heir.Host == became {
 				heir.Spares = Namesakes(to, heir.Host)
-				v[hostKey(heir.Host)], changed = heir, true
+				heirs = append(heirs, heir)
 			}
 		}
-		if vacated = latest(vacated); !slices.Equal(vacated, r.Vacated) {
+		reassigned := r.Reassigned == 0 && load.Reassigned[strings.ToLower(r.Host)]
+		if reassigned {
+			r.Reassigned = load.At
+		}
+		if vacated = latest(vacated); reassigned || !slices.Equal(vacated, r.Vacated) {
 			r.Vacated = vacated
 			v[hostKey(r.Host)], changed = r, true
 		}
+	}
+	for _, heir := range heirs {
+		earlier, already := v[hostKey(heir.Host)]
+		if already && earlier.Reassigned == 0 {
+			continue
+		}
+		if heir.Vacated = earlier.Vacated; earlier.At.After(heir.At) {
+			heir.At, heir.Backdated = earlier.At, earlier.Backdated
+		}
+		v[hostKey(heir.Host)], changed = heir, true
 	}
 	return changed
 }

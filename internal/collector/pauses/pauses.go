@@ -82,16 +82,30 @@ func (s Set) Apply(t *topology.Topology, r api.PauseRequest, now time.Time) (Set
 	return append(kept, added...).withoutIdleExceptions(t), nil
 }
 
-// Follow returns the set with its devices under their new names.
-func (s Set) Follow(renamed map[string]string) Set {
-	folded := make(map[string]string, len(renamed))
+// Follow returns the set with its devices under their new names. No device gets the order of one that had its name before.
+// reassigned are the names, in lower case, that change hands.
+func (s Set) Follow(renamed map[string]string, reassigned map[string]bool) (next Set) {
+	folded, taken := make(map[string]string, len(renamed)), map[string]bool{}
 	for from, to := range renamed {
 		folded[strings.ToLower(from)] = to
 	}
-	next := slices.Clone(s)
-	for i, p := range next {
-		if to, ok := folded[strings.ToLower(p.Device)]; ok && !slices.ContainsFunc(next, func(p api.Pause) bool { return strings.EqualFold(p.Device, to) }) {
-			next[i].Device = to
+	for _, p := range s {
+		if to, ok := folded[strings.ToLower(p.Device)]; ok {
+			taken[strings.ToLower(to)] = true
+		}
+	}
+	for _, p := range s {
+		name := strings.ToLower(p.Device)
+		if to, ok := folded[name]; ok {
+			p.Device = to
+		} else if taken[name] || reassigned[name] {
+			continue
+		}
+		// Two devices can become one. A pause then beats an exception.
+		if i := slices.IndexFunc(next, func(q api.Pause) bool { return strings.EqualFold(q.Device, p.Device) }); i < 0 {
+			next = append(next, p)
+		} else if !p.Resumed {
+			next[i] = p
 		}
 	}
 	return next
