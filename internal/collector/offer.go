@@ -113,6 +113,15 @@ func (c *Collector) rememberOffer() {
 }
 
 func (c *Collector) sendOffer(ctx context.Context, leader string, offer fleet.Offer) error {
+	err := c.node.View(func(tx *kv.Tx) error {
+		if fleet.UndatedLoad(tx) {
+			offer.Withhold()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	body, err := api.Marshal(offer)
 	if err != nil {
 		return err

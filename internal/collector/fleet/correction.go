@@ -27,6 +27,12 @@ func ReadRecord(tx *kv.Tx, node string) *Record {
 	return &Record{s.Offers[node], s.Topology}
 }
 
+// UndatedLoad reports whether an older leader would let any edited file undo the last load, however old the edit.
+func UndatedLoad(tx *kv.Tx) bool {
+	var s settings
+	return json.Unmarshal(store.Note(tx, settingsNote), &s) == nil && s.undatedLoad()
+}
+
 // FileUnused reports whether the node's topology file is taken to differ from the one in use.
 func (r *Record) FileUnused() bool { return r.Topology != "" && r.Topology != r.inUse }
 

@@ -32,7 +32,7 @@ type Offer struct {
 	Last *Digests `json:"last,omitempty"`
 	// Formerly are the digests that older programs may have recorded for the same file.
 	Formerly []string `json:"formerly,omitempty"`
-	// Commented stands in for Topology if older programs read the file otherwise. An older leader would take that for an edit.
+	// Commented stands in for Topology if an older leader would wrongly take it for an edit, as when it reads the file otherwise.
 	Commented []byte `json:"commented,omitempty"`
 	// Corrects marks one that only puts the node's Record right. It has no Topology, but may give the Digest of its File.
 	Corrects bool   `json:"corrects,omitempty"`
@@ -83,6 +83,17 @@ func (s *settings) lastLoad() (at api.Instant) {
 	return at
 }
 
+// undatedLoad reports whether the topology in use is from a load whose time is not on record, as version 0.1.0 leaves one.
+// No edit can then be shown to be later.
+func (s *settings) undatedLoad() bool {
+	for _, o := range s.Offers {
+		if o.Topology == s.Topology || o.Loaded != 0 || o.At != 0 {
+			return false
+		}
+	}
+	return len(s.Offers) > 0 && s.Topology != "" && !s.Flat
+}
+
 // NewOffer fails on what the planner would refuse.
 func NewOffer(node string, t *topology.Topology, options Options) (o Offer, err error) {
 	o = Offer{Node: node, Options: options, parsed: t}
@@ -104,6 +115,13 @@ func (o *Offer) NoteFile(file []byte) {
 		return
 	}
 	if o.Formerly = []string{Digest(t), digest(t.CSVWithoutVRFs())}; o.Formerly[0] != Digest(o.parsed) {
+		o.Withhold()
+	}
+}
+
+// Withhold keeps the topology from older leaders.
+func (o *Offer) Withhold() {
+	if o.Topology != nil {
 		o.Commented, o.Topology = o.Topology, nil
 	}
 }
@@ -134,14 +152,15 @@ func (o *Offer) parse() (err error) {
 	return nil
 }
 
-// recordOf returns a node's record. After a restore at other addresses no member has one, and the lost nodes' stand in:
+// recordOf returns a node's record. After a restore at other addresses most members have none, and the lost nodes' stand in:
 // what any of them offered is no edit.
 func (s *settings) recordOf(node string, is Digests, members []string) (record offered, known bool) {
 	record, known = s.Offers[node]
-	if known || slices.ContainsFunc(members, func(member string) bool { _, ok := s.Offers[member]; return ok }) {
+	lostNodes := slices.DeleteFunc(slices.Sorted(maps.Keys(s.Offers)), func(name string) bool { return slices.Contains(members, name) })
+	if recorded := len(s.Offers) - len(lostNodes); known || recorded > 0 && 2*recorded >= len(members) {
 		return record, known
 	}
-	for _, name := range slices.Sorted(maps.Keys(s.Offers)) {
+	for _, name := range lostNodes {
 		lost := s.Offers[name]
 		if record.Topology == "" || lost.Topology == is.Topology {
 			record.Topology = lost.Topology
@@ -151,7 +170,7 @@ func (s *settings) recordOf(node string, is Digests, members []string) (record o
 		}
 		record.Replaced = append(record.Replaced, lost.Replaced...)
 	}
-	return record, len(s.Offers) > 0
+	return record, len(lostNodes) > 0
 }
 
 // lastRestore is for offered.Restore, and 0 if there has been none.
@@ -189,6 +208,9 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 	}
 
 	now := offered{Digests: Digests{cmp.Or(is.Topology, before.Topology), is.Options}, Meaning: o.Options.meaning(), At: at, Loaded: s.lastLoad(), Restore: restore}
+	if s.undatedLoad() {
+		now.Loaded = at // at the latest
+	}
 	if o.Corrects {
 		now.At, now.Replaced, now.Restore = before.At, before.Replaced, before.Restore
 		if o.File != "" && o.File == s.Topology {

@@ -12,7 +12,6 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/term/termtest"
-	"dropsight/internal/known"
 	"dropsight/internal/topology"
 )
 
@@ -148,11 +147,30 @@ func TestAnUpgradeKeepsALoadWhoseTimeIsNotOnRecord(t *testing.T) {
 	}))
 	edited := parse(t, strings.ReplaceAll(twoHosts, "b,host", "edited,host"))
 	must(t, m.Consider(Offer{Node: termtest.Address, Last: new(Digests), Age: time.Hour, parsed: edited}))
-	var failure error
-	if m.orders.Load().Topology == Digest(edited) {
-		failure = errors.New("the older file is in use")
+	must(t, m.Consider(Offer{Node: termtest.Address, Last: &Digests{Topology: Digest(edited)}, Age: time.Hour, parsed: edited}))
+	if m.orders.Load().Topology != Digest(parse(t, threeHosts)) {
+		t.Error("the older file is in use")
 	}
-	known.Expect(t, "old-load-undone", "the older file", failure)
+	later := parse(t, strings.ReplaceAll(twoHosts, "b,host", "later,host"))
+	must(t, m.Consider(Offer{Node: termtest.Address, Last: &Digests{Topology: Digest(edited)}, parsed: later}))
+	if m.orders.Load().Topology != Digest(later) {
+		t.Error("an edit after the upgrade is not in use")
+	}
+}
+
+func TestTheLostNodesStandInUntilMostMembersHaveARecord(t *testing.T) {
+	lost, members := offered{Digests: Digests{Options: "trial"}}, []string{"a", "b", "c"}
+	s := settings{Offers: map[string]offered{"x": lost, "y": lost, "z": lost}}
+	for i, node := range members {
+		if record, known := s.recordOf(node, Digests{Options: "usual"}, members); known != (i < 2) || known && record.Options != "trial" {
+			t.Errorf("member %d has %+v, %v", i, record, known)
+		}
+		s.Offers[node] = offered{Digests: Digests{Options: "usual"}}
+	}
+	s.Offers = map[string]offered{"a": lost}
+	if _, known := s.recordOf("b", Digests{}, members); known {
+		t.Error("in a new group, one member stands in for another")
+	}
 }
 
 func TestOnlyANewLeaderIsOfferedAFileThatOlderOnesReadOtherwise(t *testing.T) {

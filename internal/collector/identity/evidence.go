@@ -128,17 +128,17 @@ func (d *Directory) followRenamings(c *Caller, r *api.Report, claim func(name st
 	if _, present := hostNamed(d.Topology, r.Agent); !present || !c.Shared() || c.Secret == 0 {
 		return
 	}
-	if held := claim(r.Agent); held == (Claim{}) || held.Secret == c.Secret {
+	_, revoked := d.Revoked[hostKey(r.Agent)]
+	if held := claim(r.Agent); !revoked && (held == Claim{} || held.Secret == c.Secret) {
 		return
 	}
-	var mine string
+	var latest api.Instant // a claim to a former name stays until that name's heir checks in
 	for name, seen := r.Agent, map[string]bool{}; name != "" && !seen[name]; name = d.formerOf(name).Became {
-		if _, present := hostNamed(d.Topology, name); present && claim(name).Secret == c.Secret {
-			mine = name
+		if _, present := hostNamed(d.Topology, name); present && claim(name).Secret == c.Secret && claim(name).Reassigned >= latest {
+			r.Agent, latest = name, claim(name).Reassigned
 		}
 		seen[name] = true
 	}
-	r.Agent = cmp.Or(mine, r.Agent)
 }
 
 // checkShared refuses the shared file under a revoked name, or one whose host was revoked under a later name.
