@@ -129,7 +129,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [never-closed-after-a-load](never-closed-after-a-load.md) | A finding never closed once a load left its place without traffic |
 | [renamed-switch-split-a-finding](renamed-switch-split-a-finding.md) | Renaming a switch splits a lasting fault's finding (open) |
 | [old-files-undo-a-load](old-files-undo-a-load.md) | An old file undid a `topology load` |
-| [load-undone-from-0.1](load-undone-from-0.1.md) | An upgrade from 0.1.0 can undo a load (open) |
+| [load-undone-from-0.1](load-undone-from-0.1.md) | An upgrade from 0.1.0 undid a load |
 | [commands-take-turns](commands-take-turns.md) | A failed `resume` undid a later `pause` |
 | [orders-in-mid-upgrade](orders-in-mid-upgrade.md) | An older leader dropped a pause, or ignored a revocation |
 | [standing-down-on-a-full-disk](standing-down-on-a-full-disk.md) | An agent with a full disk probed through a pause |
@@ -137,6 +137,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [renamed-hosts](renamed-hosts.md) | Renaming a host lost its reports, its pause and its revocation |
 | [back-from-repair](back-from-repair.md) | A host that returned to the topology could not deliver its reports |
 | [renamed-while-cut-off](renamed-while-cut-off.md) | A load forgot a cut-off host, or the pause of a spare |
+| [swapped-names](swapped-names.md) | A pause stayed with a name that went to another machine |
 | [flags-after-a-restore](flags-after-a-restore.md) | A restore kept the backup's flags for good |
 | [init-and-hosts-files](init-and-hosts-files.md) | `init` overwrote hosts' private keys |
 | [findings-list-kept-reports](findings-list-kept-reports.md) | A finding listed reports that were gone |
@@ -170,7 +171,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [commands-and-hung-nodes](commands-and-hung-nodes.md) | A command waited two minutes for a node that hung |
 | [standing-faults-fill-the-leader](standing-faults-fill-the-leader.md) | A few standing faults filled the leader's core |
 | [sites-without-end](sites-without-end.md) | Findings that copied each other's sites without end |
-| [pause-waits-for-a-plan](pause-waits-for-a-plan.md) | A topology that is slow to plan holds up `pause` (open) |
+| [pause-waits-for-a-plan](pause-waits-for-a-plan.md) | A topology that is slow to plan held up `pause` |
 
 ### Pages and the drain hook
 

@@ -9,6 +9,8 @@
 **Tried first.** Letting every first offer pass. An independent test of that rebuilt one machine from an old image, and it brought back an old topology and flags for all.
 Then a node without a record counted as changed, so `members add` let the others' unedited flags undo an edit on one node.
 
-**Test.** A case of `TestOldFilesAndFlagsUndoNothing`.
+**At other addresses** the flag was still lost. The lost nodes' records stood in only for the first member to make an offer, and one is no majority. They now do until half of the members have their own.
 
-**Cost.** If most nodes are built from an old image for the restore, they bring its flags with them, as in 0.3.0. After a restore at other addresses, a flag that was taken back since the backup still needs a new value.
+**Test.** A case of `TestOldFilesAndFlagsUndoNothing`, and `TestTheLostNodesStandInUntilMostMembersHaveARecord`.
+
+**Cost.** If most nodes are built from an old image for the restore, they bring its flags with them, as in 0.3.0.

@@ -1,0 +1,18 @@
+# A pause stayed with a name that went to another machine
+
+**Found** by an independent test of the collectors. One load renumbered a rack, so that `h00` became `h01`, and `h01` became `h02`. The pause of `h01` then belonged to its neighbour.
+
+**Cause.** A host counted as [renamed](renamed-hosts.md) only if its name left the topology. And an agent gives its addresses only until it has a name, so both went on under their old names, with each other's orders.
+
+**Fix.**
+- A host that keeps its address and its cable is renamed whatever becomes of its name. So is a ToR that keeps its hosts and an address.
+- Pauses, presence and former names move all at once, so that names can be swapped.
+- The settings say when a name was last reassigned. An agent that has not claimed it since gets 404, on which agents of every version give their addresses.
+- A revocation goes to the new name. Under the old one it still covers certificates, since the revoked machine has those, but no longer `agent.pem`.
+- A report under the old name is saved under the name that its agent has now.
+
+**Tests.** `TestAPauseFollowsAHostWhoseNameGoesToAnother`, `TestARevocationFollowsAHostWhoseNameGoesToAnother`, `TestHostsWhoseNamesWentToOthersDeliverTheirOldReports`.
+
+**Cost.** An agent under a reassigned name sends one more heartbeat after each start. A spare that takes a dead host's name no longer gets that host's pause.
+
+**Wrong turn.** Moving only the pause passed the first test, which asked under the new name. No running agent would have learnt that name.
