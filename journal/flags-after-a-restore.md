@@ -11,6 +11,9 @@ Then a node without a record counted as changed, so `members add` let the others
 
 **At other addresses** the flag was still lost. The lost nodes' records stood in only for the first member to make an offer, and one is no majority. They now do until half of the members have their own.
 
-**Test.** A case of `TestOldFilesAndFlagsUndoNothing`, and `TestTheLostNodesStandInUntilMostMembersHaveARecord`.
+**The fix undid a load.** Another independent test restored on machines that were rebuilt with their first topology file, and a rack that the backup had was dropped. On disk that is the same as a file that was edited back after the backup,
+so one of the two must lose. The backup's topology now stands: `status` names the files, and a load puts them in use. Flags have no such command, so they keep the rule.
 
-**Cost.** If most nodes are built from an old image for the restore, they bring its flags with them, as in 0.3.0.
+**Test.** Two cases of `TestOldFilesAndFlagsUndoNothing`, and `TestTheLostNodesStandInUntilMostMembersHaveARecord`.
+
+**Cost.** If most nodes are built from an old image for the restore, at any addresses, they bring its flags with them, as in 0.3.0.

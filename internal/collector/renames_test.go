@@ -253,6 +253,20 @@ func TestARevocationFollowsItsAddressIntoALaterLoad(t *testing.T) {
 	}
 }
 
+func TestARevocationOutlastsTheReturnOfANameThatWasRevokedBefore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	c.revokeOrLift("a", false)
+	own := c.issue("a")
+	c.load("a,host", "a.dc1,host")
+	c.must(own.Upload(t.Context(), reportsOf(1, 1)))
+	c.revokeOrLift("a.dc1", false)
+	c.load()
+	if err := own.Upload(t.Context(), reportsOf(2, 1)); client.StatusOf(err) != http.StatusForbidden {
+		t.Errorf("its second file: %v", err)
+	}
+}
+
 func TestRevokingAHostSparesItsNamesakeInAnotherDomain(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, strings.ReplaceAll(threeHosts, "b,host", "a.dc2,host"))

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -53,7 +54,7 @@ func (s *Spool) load() error {
 
 	// The log may be a copy from a backup, whose held reports have since been sent. That does not show, so all keep their ids.
 	sealed, held := replay(records)
-	s.sealed = append(sealed, held...)
+	s.sealed = slices.Concat(sealed, held)
 	if intact && name != staleFile && sizeOf(s.sealed) > maxHeld+2*window {
 		thin(s.sealed[fitting(s.sealed, 2*window):], maxHeld*3/4) // the first batch may have been sent from this very disk
 	}

@@ -182,6 +182,17 @@ func (m *Manager) lastRestore() int64 {
 	return gaps[len(gaps)-1].From.Unix()
 }
 
+// mostMembers reports whether a node and the others whose records agree with it are a majority.
+func (m *Manager) mostMembers(s *settings, node string, agrees func(offered) bool) bool {
+	members, count := m.Peers.Node.Members(), 1
+	for _, member := range members {
+		if member != node && agrees(s.Offers[member]) {
+			count++
+		}
+	}
+	return 2*count > len(members)
+}
+
 // takeOffer lets the parts of an offer that are edits take effect, and records it.
 func (m *Manager) takeOffer(s *settings, o *Offer) {
 	at, is := m.Timeline.Now(), o.Digests()
@@ -195,17 +206,11 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 	edited := func(recorded, last, is string) bool {
 		return known && is != recorded && is != last && !overtaken(recorded, last, is)
 	}
-	// After a restore no disk bears it out. What has changed since the backup then counts if most members have it.
+	// After a restore no disk bears it out. Flags that have changed since the backup then count if most members have them.
+	// A topology does not: it can be loaded again, and machines that are rebuilt for a restore often have their first.
 	restore := m.lastRestore()
-	restored := func(part func(Digests) string) bool {
-		members, agree := m.Peers.Node.Members(), 1
-		for _, member := range members {
-			if member != o.Node && part(s.Offers[member].Digests) == part(is) {
-				agree++
-			}
-		}
-		return known && restore != 0 && restore != before.Restore && part(is) != part(before.Digests) && 2*agree > len(members)
-	}
+	restored := known && restore != 0 && restore != before.Restore && is.Options != before.Options &&
+		m.mostMembers(s, o.Node, func(other offered) bool { return other.Options == is.Options })
 
 	now := offered{Digests: Digests{cmp.Or(is.Topology, before.Topology), is.Options}, Meaning: o.Options.meaning(), At: at, Loaded: s.lastLoad(), Restore: restore}
 	if s.undatedLoad() {
@@ -218,7 +223,7 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 		}
 	}
 	if o.parsed != nil {
-		edit := edited(before.Topology, last.Topology, is.Topology) || restored(func(d Digests) string { return d.Topology })
+		edit := edited(before.Topology, last.Topology, is.Topology)
 		if last.Topology != before.Topology && is.Topology != before.Topology && slices.Contains(o.Formerly, before.Topology) {
 			edit = s.Topology == before.Topology && !overtaken(before.Topology, last.Topology, is.Topology)
 		}
@@ -226,7 +231,7 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 			m.replaceTopology(s, o.parsed, at)
 		}
 	}
-	if len(s.Offers) == 0 || edited(before.Options, last.Options, is.Options) || restored(func(d Digests) string { return d.Options }) {
+	if len(s.Offers) == 0 || edited(before.Options, last.Options, is.Options) || restored {
 		if len(s.Offers) > 0 && s.Options.digest() != is.Options {
 			s.retire(s.Options.digest(), at)
 		}

@@ -114,6 +114,14 @@ func TestOldFilesAndFlagsUndoNothing(t *testing.T) {
 			start(new(Digests), twoHosts, 9000, 0) // only the first is taken on trust
 			return twoHosts, 0
 		},
+		"a restore on a machine that was rebuilt with its first file": func() (string, int) {
+			disk := start(new(Digests), twoHosts, 0, 0)
+			m.load(t, version("loaded"))
+			start(disk, version("loaded"), 0, 0)
+			m.markRestored(t)
+			start(new(Digests), twoHosts, 0, 0)
+			return version("loaded"), 0
+		},
 		"a node that is added to a restored group, with the flags from before an edit": func() (string, int) {
 			m.markRestored(t)
 			start(start(new(Digests), twoHosts, 0, 0), twoHosts, 9000, 0)

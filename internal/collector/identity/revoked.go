@@ -194,7 +194,7 @@ func (v Revoked) Follow(load *Load) (changed bool) {
 	}
 	for _, heir := range heirs {
 		earlier, already := v[hostKey(heir.Host)]
-		if already && earlier.Reassigned == 0 {
+		if already && earlier.Reassigned == 0 && !heir.At.After(earlier.At) {
 			continue
 		}
 		if heir.Vacated = earlier.Vacated; earlier.At.After(heir.At) {
