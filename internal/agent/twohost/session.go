@@ -181,10 +181,10 @@ func (s *session) read(v any) error {
 func (s *session) exchange(ctx, stop context.Context, d *side, mine func(update) update, theirs func(update)) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	var peerStopped atomic.Bool
+	var peerStopped, peerDone atomic.Bool
 	var talk sync.WaitGroup
 	talk.Go(func() {
-		for done := false; !done; {
+		for !peerDone.Load() {
 			var u update
 			if err := s.read(&u); err != nil {
 				fail(err)
@@ -192,7 +192,7 @@ func (s *session) exchange(ctx, stop context.Context, d *side, mine func(update)
 			}
 			theirs(u)
 			peerStopped.Store(u.Stopped)
-			done = u.Done
+			peerDone.Store(u.Done)
 		}
 	})
 	// A slow terminal or a lossy connection must not stall the probes.
@@ -204,7 +204,7 @@ func (s *session) exchange(ctx, stop context.Context, d *side, mine func(update)
 			}
 		}
 	})
-	err := d.run(ctx, stop, peerStopped.Load, func(u update) { updates <- u })
+	err := d.run(ctx, stop, peerStopped.Load, peerDone.Load, func(u update) { updates <- u })
 	close(updates)
 	if err != nil || ctx.Err() != nil {
 		s.conn.Close()
