@@ -1,6 +1,7 @@
 package hostnet
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -10,6 +11,9 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
+
+// ErrNoAddress says that the host has none of the addresses asked for.
+var ErrNoAddress = errors.New("no interface has the address")
 
 // Device is a network interface that probes pass.
 type Device struct {
@@ -94,7 +98,7 @@ func (c *config) layout(addrs []netip.Addr) (*Layout, error) {
 		i := slices.IndexFunc(c.addrs, func(a netlink.Addr) bool { return a.IP.Equal(addr.AsSlice()) && a.Flags&unix.IFA_F_TENTATIVE == 0 })
 		if i < 0 || s.links[c.addrs[i].LinkIndex] == nil {
 			if l.Missing = append(l.Missing, addr); len(l.Missing) == len(addrs) {
-				return nil, fmt.Errorf("no interface has the address %s", addr)
+				return nil, fmt.Errorf("%w %s", ErrNoAddress, addr)
 			}
 			continue
 		}
