@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 
 	"dropsight/internal/agent/linktest"
 	"dropsight/internal/agent/wire"
@@ -38,7 +39,7 @@ func (h testHost) SendTrain(t api.Tuple, test uint16, window uint32, most int) (
 	if h.address(t.Src) == nil || !h.ports.Has(t) {
 		return 0, errNotOwn
 	}
-	if h.heldUp() {
+	if h.heldUp() || slices.Contains(h.plan.Absent, t.Dst) {
 		return 0, nil
 	}
 	return h.sender.SendTest(t, test, window, most)

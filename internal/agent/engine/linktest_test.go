@@ -83,6 +83,19 @@ func TestPeersLeaveAPausedHostAloneAtOnce(t *testing.T) {
 	n.run(10 * time.Second)
 }
 
+func TestARunningTestSendsNothingToAHostThatIsPaused(t *testing.T) {
+	n := newNet(1, 3)
+	from, to := n.nodes[0], n.nodes[1]
+	tuple := from.ports.Slot(from.addr, to.addr, 1<<20).Tuple
+	from.StartTasks([]api.Task{{Test: 7, Send: []api.Burst{{Tuple: tuple, Probes: 20_000}}, For: time.Second}})
+	n.run(200 * time.Millisecond)
+	reassign(func(a *api.Assignment) { a.Absent = []netip.Addr{to.addr} }, from)
+	n.run(1200 * time.Millisecond)
+	if sent := from.TaskResults()[0].Sent[0].Probes; sent == 0 || sent > 5000 {
+		t.Errorf("it sent %d probes, of which 4,000 were due before the pause", sent)
+	}
+}
+
 func TestAHostThatWasJustHeldUpSendsNoTestAndOffersNone(t *testing.T) {
 	n := newNet(1, 4)
 	from, to := n.nodes[0], n.nodes[1]
