@@ -100,8 +100,11 @@ func Renamed(from, to *Topology) map[string]string {
 		}
 		for _, old := range was.Out {
 			for _, l := range to.Devices[host].Out {
-				if fold(to.Links[l].FromPort) == fold(from.Links[old].FromPort) {
-					note(&from.Devices[from.Links[old].To], &to.Devices[to.Links[l].To])
+				// A host's NICs may be renamed in the same load.
+				wasToR, isToR := &from.Devices[from.Links[old].To], &to.Devices[to.Links[l].To]
+				only := len(was.Out) == 1 && len(to.Devices[host].Out) == 1
+				if only || fold(to.Links[l].FromPort) == fold(from.Links[old].FromPort) || shareAddress(wasToR, isToR) {
+					note(wasToR, isToR)
 				}
 			}
 		}

@@ -63,7 +63,10 @@ func (d *Directory) laterNames(name string) (names []string) {
 // presentName returns what a name in a certificate stands for, given that no host has it. That may be nothing.
 func (d *Directory) presentName(name string) string {
 	if !d.formerOf(name).Left {
-		return firstLabel(name)
+		name = firstLabel(name)
+	}
+	if _, present := hostNamed(d.Topology, name); present {
+		return name
 	}
 	later := d.laterNames(name)
 	if len(later) == 0 || slices.ContainsFunc(later, func(next string) bool { return !strings.EqualFold(firstLabel(next), firstLabel(name)) }) {

@@ -87,3 +87,18 @@ func TestWhoMayUploadAReport(t *testing.T) {
 		t.Errorf("the heartbeat keeps %+v", hb.Warnings)
 	}
 }
+
+func TestAFullNameGoesOnFittingAHostThatGainsAnotherDomain(t *testing.T) {
+	topo, err := topology.Parse([]byte("device,role,port,address,peer_device,peer_port\n" +
+		"a.dc1,host,eth0,198.18.0.2,tor,p1\nc,host,eth0,198.18.0.3,tor,p2\ntor,switch,lo,198.19.0.1,,\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	formers := map[string]Former{"a": {Left: true, Became: "a.dc1"}, "b": {Left: true, Became: "c"}}
+	d := Directory{Topology: topo, Former: func(name string) Former { return formers[name] }}
+	for name, want := range map[string]bool{"a.corp.example": true, "b.corp.example": false, "d.corp.example": false} {
+		if _, fits := d.HostOf(&Caller{Holder: creds.Holder{Names: []string{name}}}); fits != want {
+			t.Errorf("%s: want %t", name, want)
+		}
+	}
+}
