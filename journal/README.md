@@ -298,6 +298,10 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [checks-that-said-passed](checks-that-said-passed.md) | CI excused false blames, and passed stages that had not run |
 | [found-by-testing-the-fixes](found-by-testing-the-fixes.md) | Bugs that tests of the last fixes found, and that are still open |
 | [ci-failed-by-chance](ci-failed-by-chance.md) | Six ways in which CI failed by chance |
+| [probe-lost-its-last-losses](probe-lost-its-last-losses.md) | `probe` stopped answering before its peer had judged |
+| [lost-address-ended-the-agent](lost-address-ended-the-agent.md) | An agent exited when its host lost its address |
+| [pause-did-not-stop-a-test](pause-did-not-stop-a-test.md) | A running test went on sending to a paused host |
+| [two-renamings-at-once](two-renamings-at-once.md) | A load lost a rack's pause, or locked out a fleet |
 | [idle-disk-passes-for-fast](idle-disk-passes-for-fast.md) | A leader handed over among disks that were all as slow |
 | [skipped-locator-cases](skipped-locator-cases.md) | Ten of the locator's cases were skipped |
 | [tests-on-two-cores](tests-on-two-cores.md) | The README's test command failed on 2 cores |
