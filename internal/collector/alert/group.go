@@ -14,7 +14,7 @@ import (
 const (
 	// Host trouble joins the alert of other trouble of its class, if that has taken in any within groupGap.
 	groupGap = 2 * time.Minute
-	// A member that stays open for lasting is a problem of its own, unless it began with the group's first and that lasts too.
+	// A member that stays open for lasting is a problem of its own. That time does not run while the group's first is open, if they began together or both last.
 	lasting = 2 * time.Minute
 	// With maxAlerts under way, host trouble joins the latest alert of its class, however old.
 	maxAlerts = 2000
@@ -42,8 +42,7 @@ type group struct {
 
 type member struct {
 	finding *api.Finding
-	since   time.Time // when it joined, or this leader first saw it
-	stays   bool      // it lasts, and so does the group's first
+	since   time.Time // when it joined, this leader first saw it, or the group's first last stood for it
 }
 
 // class says which findings may share an alert. It is empty for those that never do.
@@ -156,10 +155,10 @@ func (l *ledger) review(first *entry, now time.Time) {
 	g.Open, g.members = nil, nil
 	for _, m := range members {
 		f := m.finding
-		lasts := !first.Lasting && !m.stays && now.Sub(m.since) > lasting && len(l.Entries) < maxAlerts
-		if lasts && first.finding.State == api.Open && f.From.Sub(first.finding.From).Abs() < groupGap {
-			m.stays, lasts = true, false
+		if first.finding.State == api.Open && (first.Lasting || f.From.Sub(first.finding.From).Abs() < groupGap) {
+			m.since = now
 		}
+		lasts := now.Sub(m.since) > lasting && len(l.Entries) < maxAlerts
 		switch {
 		case f.State == api.Withdrawn:
 		case class(f, false) == "", first.class() == "" && f.State == api.Open:

@@ -75,6 +75,23 @@ func TestHostThatDoesNotComeBackGetsItsOwnAlert(t *testing.T) {
 	r.expect("web7 resolved")
 }
 
+func TestHostsThatReturnLateLeaveTheLastItsOwnAlert(t *testing.T) {
+	r := newRig(t)
+	hosts := []string{"web0", "web1", "web2"}
+	for _, host := range hosts {
+		r.put(host, r.trouble(host, api.Silent))
+		r.wait(10*time.Second, false)
+	}
+	for _, host := range hosts[:2] {
+		r.wait(10*time.Minute, false)
+		r.put(host, closed)
+	}
+	fired, resolved := r.wait(10*time.Minute, false)
+	if len(fired) != 3 || fired[2].Summary != "web2: silent (no link is blamed)" || len(resolved) != 2 {
+		t.Errorf("fired %+v, resolved %+v", fired, resolved)
+	}
+}
+
 func TestFleetWideStallIsOneAlert(t *testing.T) {
 	r := newRig(t)
 	const hosts = 4000

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"dropsight/internal/api"
@@ -26,7 +27,7 @@ const (
 	unsettledTests = 3
 	// A link is often drained only after its finding has closed. That counts for watchFor, once so many looks in a row find it unwatched.
 	watchFor, unwatchedLooks = 7 * 24 * time.Hour, 5
-	// After a pause, the measured rates take so many looks to come back.
+	// After a pause or a silence, the measured rates take so many looks to come back.
 	resumeLooks = 30
 	// drainsNote holds drainWatch.seen.
 	drainsNote = "collector/drains"
@@ -66,6 +67,23 @@ func (d *drained) look(o *orders, found *analysis.Overview, links []topology.Lin
 func carried(o *orders, found *analysis.Overview, link topology.LinkID) (rate float64, unwatched bool) {
 	rate, unwatched = measure(o, found, link)
 	return rate, unwatched || o.topology.HostLink(link) && useOf(o, found, link).Bypassed
+}
+
+// bypassed reports whether routes are known to avoid any of the cables, in either direction.
+func bypassed(o *orders, found *analysis.Overview, links []topology.LinkID) bool {
+	return slices.ContainsFunc(links, func(link topology.LinkID) bool {
+		return useOf(o, found, link).Bypassed || useOf(o, found, o.topology.Links[link].Reverse).Bypassed
+	})
+}
+
+// lacksPlannedHosts reports whether the plan counts on a host that does not report. A rate of 0 may then be its doing, and no drain.
+func (m *Manager) lacksPlannedHosts(o *orders) bool {
+	for host := range m.notProbing(o) {
+		if slices.ContainsFunc(o.topology.Devices[host].Out, func(link topology.LinkID) bool { return o.plan.Load(link) > 0 }) {
+			return true
+		}
+	}
+	return false
 }
 
 // drainWatch is the drained findings by id, and the revision of each kind up to which the store has been read.
@@ -127,6 +145,7 @@ func (m *Manager) followDrains(w *drainWatch) (current bool) {
 // testReturned runs at most one test, since the other findings may change meanwhile.
 func (m *Manager) testReturned(w *drainWatch, o *orders, found *analysis.Overview) {
 	defer m.saveDrains(w)
+	unheard := sync.OnceValue(func() bool { return m.lacksPlannedHosts(o) })
 	for id, d := range w.findings {
 		links := verify.CablesOf(o.topology, &d.finding)
 		links = links[:min(len(links), verify.MostCables)]
@@ -134,7 +153,9 @@ func (m *Manager) testReturned(w *drainWatch, o *orders, found *analysis.Overvie
 		case len(links) == 0, len(owed) == 0 && d.finding.Ending == api.Drained, !d.left() && m.Wall().Sub(d.finding.LastSeen) > watchFor:
 			delete(w.findings, id)
 		case !d.left(): // a test from before a drain does not show how the link came back
-			if d.look(o, found, links); d.unwatched >= unwatchedLooks {
+			if unheard() && !bypassed(o, found, links) {
+				d.unwatched = -resumeLooks
+			} else if d.look(o, found, links); d.unwatched >= unwatchedLooks {
 				d.since = m.Wall()
 			}
 		case len(owed) == 0:

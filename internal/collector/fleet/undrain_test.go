@@ -189,6 +189,31 @@ func TestANewLeaderWaitsForAgentsBeforeATest(t *testing.T) {
 	}
 }
 
+func TestSilentAgentsAreNoDrain(t *testing.T) {
+	t.Parallel()
+	m := startManager(t, threeHosts)
+	termtest.Eventually(t, "the agents are present", func() bool {
+		for _, name := range []string{"a", "b", "c"} {
+			m.checkIn(t, api.Heartbeat{Name: name})
+		}
+		return len(m.orders.Load().Hosts) == 3
+	})
+	o := m.orders.Load()
+	termtest.Eventually(t, "they fall silent", func() bool { return len(m.notProbing(o)) == 3 })
+	link, links := o.topology.API(0), len(o.topology.Links)
+	must(t, m.Change(store.Change{Findings: []api.Finding{{ID: "f", Kind: api.Loss, State: api.Closed, Link: &link, LastSeen: time.Now()}}}))
+	for _, routedAround := range []bool{false, true} {
+		w := newDrainWatch()
+		for range 2 * unwatchedLooks {
+			m.followDrains(w)
+			m.testReturned(w, o, &analysis.Overview{Rates: make([]float64, links), Uses: slices.Repeat([]exposure.Use{{Bypassed: routedAround}}, links)})
+		}
+		if w.findings["f"].left() != routedAround {
+			t.Errorf("want it to count as drained: %t", routedAround)
+		}
+	}
+}
+
 func TestResumingIsNoUndrain(t *testing.T) {
 	t.Parallel()
 	o, err := startManager(t, threeHosts).currentOrders(t.Context())
