@@ -129,6 +129,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [never-closed-after-a-load](never-closed-after-a-load.md) | A finding never closed once a load left its place without traffic |
 | [renamed-switch-split-a-finding](renamed-switch-split-a-finding.md) | Renaming a switch splits a lasting fault's finding (open) |
 | [old-files-undo-a-load](old-files-undo-a-load.md) | An old file undid a `topology load` |
+| [rebuilt-after-an-upgrade](rebuilt-after-an-upgrade.md) | A rebuilt node brought back files from before the upgrade |
 | [load-undone-from-0.1](load-undone-from-0.1.md) | An upgrade from 0.1.0 undid a load |
 | [commands-take-turns](commands-take-turns.md) | A failed `resume` undid a later `pause` |
 | [orders-in-mid-upgrade](orders-in-mid-upgrade.md) | An older leader dropped a pause, or ignored a revocation |

@@ -14,6 +14,7 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/durable"
 	"dropsight/internal/topology"
@@ -37,8 +38,11 @@ func LastChange(path string) time.Time {
 
 // keepOffering makes this node's offer, and then keeps the group's record of it true.
 func (c *Collector) keepOffering(ctx context.Context) {
+	if c.fleet.Offer.Blank {
+		c.rememberOffer(fleet.Digests{}) // in case it restarts before a leader has heard that
+	}
 	if _, taken := c.makeOffer(ctx, c.currentOffer); taken {
-		c.rememberOffer()
+		c.rememberOffer(c.fleet.Offer.Digests())
 	}
 	var file string // the digest of the topology file, as of its change at read
 	var read time.Time
@@ -96,17 +100,17 @@ func (c *Collector) currentOffer() fleet.Offer {
 	return o
 }
 
-// lastOffer returns what rememberOffer saved, or else nothing.
-func lastOffer(dir string) *fleet.Digests {
+// lastOffer returns what rememberOffer saved, or else nothing. See fleet.Offer.Blank for blank.
+func lastOffer(dir string) (_ *fleet.Digests, blank bool) {
 	var last fleet.Digests
 	if data, err := os.ReadFile(filepath.Join(dir, offerFile)); err != nil || json.Unmarshal(data, &last) != nil {
-		return new(fleet.Digests)
+		return new(fleet.Digests), !replica.HasState(dir)
 	}
-	return &last
+	return &last, last == fleet.Digests{}
 }
 
-func (c *Collector) rememberOffer() {
-	err := durable.Replace(filepath.Join(c.cfg.Dir, offerFile), func(f *os.File) error { return json.NewEncoder(f).Encode(c.fleet.Offer.Digests()) })
+func (c *Collector) rememberOffer(d fleet.Digests) {
+	err := durable.Replace(filepath.Join(c.cfg.Dir, offerFile), func(f *os.File) error { return json.NewEncoder(f).Encode(d) })
 	if err != nil {
 		c.cfg.Log.Warn("cannot note which topology and planning flags this node started with", "error", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -46,4 +47,28 @@ func TestOnlyFlagsAndFilesThatAreNotInUseGetANotice(t *testing.T) {
 		return l.manager.Consider(fleet.Offer{Node: c.nodes[0].Address}) == nil
 	})
 	c.eventually("the flag is in force, and none is unused", func() bool { return c.status().MaxMbit == 10 && unused("flags") == 0 })
+}
+
+func TestARebuiltNodesFilesCountOnlyOnceMostAreRebuiltWithThem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, threeHosts)
+	offered := func(n *testNode) {
+		c.eventually("the node's offer is taken", func() bool { last, _ := lastOffer(n.Dir); return last.Options != "" })
+	}
+	for _, n := range c.nodes {
+		offered(n)
+	}
+	for i, want := range []int{3, 2} {
+		n := c.nodes[i]
+		c.eventually("all nodes are ready", func() bool {
+			return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.running.node.Ready() != nil })
+		})
+		c.stop(n)
+		n.Dir, n.Topology, n.Options = t.TempDir(), c.parse(twoHosts), fleet.Options{MaxMbit: 200}
+		c.start(n)
+		offered(n)
+		if s := c.status(); len(s.Agents) != want || (s.MaxMbit == 200) != (want == 2) {
+			t.Errorf("with %d rebuilt, there are %d hosts and a limit of %g", i+1, len(s.Agents), s.MaxMbit)
+		}
+	}
 }

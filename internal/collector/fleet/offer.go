@@ -30,6 +30,8 @@ type Offer struct {
 	Age time.Duration `json:"age,omitempty"`
 	// Last is what the node's own disk says that it offered before, and empty if that says nothing. Older programs leave it out.
 	Last *Digests `json:"last,omitempty"`
+	// Blank says that the node began with an empty directory, and has made no offer since.
+	Blank bool `json:"blank,omitempty"`
 	// Formerly are the digests that older programs may have recorded for the same file.
 	Formerly []string `json:"formerly,omitempty"`
 	// Commented stands in for Topology if an older leader would wrongly take it for an edit, as when it reads the file otherwise.
@@ -65,6 +67,8 @@ type offered struct {
 	Loaded api.Instant `json:"loaded,omitempty"`
 	// Restore is where the backup ended from which the group had last been restored, in Unix seconds.
 	Restore int64 `json:"restore,omitempty"`
+	// Rebuilt says that the node came back with an empty directory, and has offered the same ever since.
+	Rebuilt bool `json:"rebuilt,omitempty"`
 	// Replaced is what older leaders kept in place of the notes below.
 	Replaced []string `json:"replaced,omitempty"`
 }
@@ -203,16 +207,23 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 		note := m.savedNote(replacedNote + is)
 		return slices.Contains(before.Replaced, is) || note != nil && (last != recorded || api.Instant(kv.Number(note)) > before.At)
 	}
-	edited := func(recorded, last, is string) bool {
+	// Older versions kept no such notes. So a rebuilt node's files count only once most members have been rebuilt with them.
+	restore := m.lastRestore()
+	rebuilt := known && o.Blank && restore == before.Restore
+	edited := func(part func(Digests) string) bool {
+		if rebuilt && !m.mostMembers(s, o.Node, func(other offered) bool { return other.Rebuilt && part(other.Digests) == part(is) }) {
+			return false
+		}
+		recorded, last, is := part(before.Digests), part(last), part(is)
 		return known && is != recorded && is != last && !overtaken(recorded, last, is)
 	}
 	// After a restore no disk bears it out. Flags that have changed since the backup then count if most members have them.
 	// A topology does not: it can be loaded again, and machines that are rebuilt for a restore often have their first.
-	restore := m.lastRestore()
 	restored := known && restore != 0 && restore != before.Restore && is.Options != before.Options &&
 		m.mostMembers(s, o.Node, func(other offered) bool { return other.Options == is.Options })
 
 	now := offered{Digests: Digests{cmp.Or(is.Topology, before.Topology), is.Options}, Meaning: o.Options.meaning(), At: at, Loaded: s.lastLoad(), Restore: restore}
+	now.Rebuilt = rebuilt || before.Rebuilt && now.Digests == before.Digests
 	if s.undatedLoad() {
 		now.Loaded = at // at the latest
 	}
@@ -223,7 +234,7 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 		}
 	}
 	if o.parsed != nil {
-		edit := edited(before.Topology, last.Topology, is.Topology)
+		edit := edited(func(d Digests) string { return d.Topology })
 		if last.Topology != before.Topology && is.Topology != before.Topology && slices.Contains(o.Formerly, before.Topology) {
 			edit = s.Topology == before.Topology && !overtaken(before.Topology, last.Topology, is.Topology)
 		}
@@ -231,7 +242,7 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 			m.replaceTopology(s, o.parsed, at)
 		}
 	}
-	if len(s.Offers) == 0 || edited(before.Options, last.Options, is.Options) || restored {
+	if len(s.Offers) == 0 || edited(func(d Digests) string { return d.Options }) || restored {
 		if len(s.Offers) > 0 && s.Options.digest() != is.Options {
 			s.retire(s.Options.digest(), at)
 		}

@@ -133,3 +133,9 @@ func (m *meta) claim(cfg Config, last *raftpb.ConfChange) bool {
 	}
 	return renamed || m.Owner != owner
 }
+
+// HasState reports whether a node has run in a directory, or a backup was restored there.
+func HasState(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, stateFile))
+	return err == nil
+}
