@@ -143,6 +143,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [init-and-hosts-files](init-and-hosts-files.md) | `init` overwrote hosts' private keys |
 | [findings-list-kept-reports](findings-list-kept-reports.md) | A finding listed reports that were gone |
 | [expired-finding-returns](expired-finding-returns.md) | A finding that had expired came back under a new id |
+| [old-findings-doubled](old-findings-doubled.md) | A new leader doubled old findings |
 | [rolled-back-agent-disk](rolled-back-agent-disk.md) | A rolled-back disk doubled evidence |
 | [cut-topology-files](cut-topology-files.md) | A topology file that is cut short |
 

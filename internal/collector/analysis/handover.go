@@ -35,20 +35,16 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 		return h, err
 	}
 	tail, began := store.Tail(tx, locate.Replay)
-	if h.known, err = store.ChangedSince(tx, min(now, began).Add(-locate.Memory), rememberedFindings); err != nil {
-		return h, err
-	}
 	h.located, h.last, h.learnt = totals.Located, totals.Seq, store.Note(tx, learntNote)
 	h.cabling = locate.DecodeCabling(store.Note(tx, cablingNote))
-	for i := range h.known {
-		h.known[i].Checkpoint = store.Checkpoint(tx, h.known[i].ID)
-	}
 	needed, _ := store.Tail(tx, locate.ReplayLeast)
 	needed = min(needed, h.located-min(h.located, locate.ReplayReports))
 	if note := store.Note(tx, settledNote); note != nil {
 		h.settled = kv.Number(note)
 		needed = min(needed, h.settled)
-	} else if slices.ContainsFunc(h.known, func(f api.Finding) bool { return f.Kind == api.Corruption && f.State == api.Open }) {
+	} else if open, _, err := store.Findings(tx, store.FindingQuery{State: api.Open}); err != nil {
+		return h, err
+	} else if slices.ContainsFunc(open, func(f api.Finding) bool { return f.Kind == api.Corruption }) {
 		needed = 0 // version 0.1 did not say which flips were still waiting
 	}
 	h.settled = max(h.settled, needed)
@@ -60,5 +56,13 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 	if last, _, err := store.Reports(tx, store.ReportQuery{After: max(h.after, 1) - 1, Limit: 1}); err == nil && len(last) > 0 && last[0].Seq == h.after {
 		h.skipped = last[0].Saved
 	}
-	return h, nil
+	// It must know the findings of every report that it reads, or it would open them again.
+	if first, _, err := store.Reports(tx, store.ReportQuery{After: h.after, Limit: 1}); err == nil && len(first) > 0 {
+		began = min(began, first[0].Saved)
+	}
+	h.known, err = store.ChangedSince(tx, min(now, began).Add(-locate.Memory), rememberedFindings)
+	for i := range h.known {
+		h.known[i].Checkpoint = store.Checkpoint(tx, h.known[i].ID)
+	}
+	return h, err
 }

@@ -12,6 +12,7 @@ import (
 	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/term/termtest"
 	"dropsight/internal/locate"
+	"dropsight/internal/must"
 )
 
 // Leaders that last only seconds leave ever more to read again, and each must still get through it.
@@ -166,5 +167,41 @@ func TestANewLocatorRereadsNothingOfAnExpiredFinding(t *testing.T) {
 		if r.must(err); h.after != uint64(want) {
 			t.Errorf("it reads after report %d, want %d", h.after, want)
 		}
+	}
+}
+
+// Each story saves a report with its finding, and hands over three hours later.
+func TestANewLocatorReadsNoReportWhoseFindingItDoesNotKnow(t *testing.T) {
+	const later = 3 * time.Hour
+	at := api.Instant(0).Add(time.Hour)
+	report := func(n uint64, saved api.Instant) []byte {
+		id := api.ReportID{Run: 1, N: n}
+		return store.Pack([]store.Records{store.Records{}.Append(id, "a", must.Get(api.Marshal(api.Report{ID: id})))}).Command(saved)
+	}
+	finding := func(format int, located uint64) []byte {
+		f := api.Finding{ID: "f", State: api.Closed, Until: at, Reports: []uint64{1}}
+		return must.Get((&store.Change{At: at, Format: format, Located: located, Findings: []api.Finding{f}}).Command())
+	}
+	prune := store.Change{At: at, Prune: &store.Prune{Retention: store.Retention{FindingBytes: 1 << 20}, ReportsBefore: at + 1}}
+	for name, story := range map[string]struct {
+		commands [][]byte
+		after    uint64
+	}{
+		"only the finding keeps the report": {[][]byte{report(1, at), finding(store.Format, 1), must.Get(prune.Command())}, 1},
+		"a member runs 0.1.0":               {[][]byte{report(1, at), finding(2, 1), report(2, at.Add(later))}, 1},
+		"no progress was saved":             {[][]byte{report(1, at), finding(2, 0), report(2, at.Add(later))}, 0},
+	} {
+		db := must.Get(kv.Open(filepath.Join(t.TempDir(), "state.db")))
+		for _, command := range story.commands {
+			must.Do(db.Update(func(tx *kv.Tx) error { return store.Apply(tx, command) }))
+		}
+		must.Do(db.View(func(tx *kv.Tx) error {
+			h, err := readHandover(tx, at.Add(later))
+			if h.after != story.after || h.after == 0 && len(h.known) == 0 {
+				t.Errorf("%s: it reads after report %d, want %d, and knows %d findings", name, h.after, story.after, len(h.known))
+			}
+			return err
+		}))
+		must.Do(db.Close())
 	}
 }

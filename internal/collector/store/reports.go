@@ -146,7 +146,12 @@ func eachChunk(tx *kv.Tx, after uint64, visit func(chunk) bool) {
 }
 
 // Tail returns the Seq after which come the reports of the last span that saw any, and when that span began.
+// Reports that outlived their chunks are never among them.
 func Tail(tx *kv.Tx, span time.Duration) (after uint64, from api.Instant) {
+	if _, c := oldestChunk(tx); c == nil {
+		t, _ := ReadTotals(tx) // Apply stops at totals that cannot be read
+		return t.Seq, t.Latest.Add(-span)
+	}
 	from = math.MaxInt64
 	for key, c := range tx.Descend(kv.Key(reportTable), kv.Key(reportTable, math.MaxUint64)) {
 		if from == math.MaxInt64 {

@@ -97,7 +97,7 @@ func (c *Change) Command() ([]byte, error) {
 
 // inFormat2 leaves out what that format has no place for. It keeps one silence for each device.
 func (c *Change) inFormat2() ([]byte, error) {
-	old := Change{At: c.At, Findings: c.Findings, Ack: c.Ack, Notes: c.Notes, Prune: c.Prune}
+	old := Change{At: c.At, Findings: c.Findings, Located: c.Located, Ack: c.Ack, Notes: c.Notes, Prune: c.Prune}
 	switch s := c.Silence; {
 	case s == nil:
 	case s.Port != "":
