@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"dropsight/internal/collector/store/kv"
-	"dropsight/internal/known"
 )
 
 func appendMessage(term, first, last uint64) []*raftpb.Message {
@@ -55,24 +53,4 @@ func TestLogIsTrimmedOverwrittenAndMatchedToTheState(t *testing.T) {
 	if l = load(2, 100); l.last() != (position{2, 100}) || l.hard.GetCommit() != 100 || l.hard.GetVote() != 7 {
 		t.Errorf("with an old state it ends at %v with %v", l.last(), l.hard)
 	}
-}
-
-func TestTheLogOutlastsAnySnapshot(t *testing.T) {
-	g := &group{TB: t}
-	db, err := kv.Open(filepath.Join(t.TempDir(), logFile))
-	g.must(err)
-	defer db.Close()
-	l, err := loadLog(db, meta{Group: "g", Applied: position{1, 1}})
-	g.must(err)
-	l.hold()
-	g.must(l.save(appendMessage(2, 2, 2001), 1))
-	for i := range l.sizes { // as if each entry had a MiB
-		l.sizes[i], l.bytes = 1<<20, l.bytes+1<<20-l.sizes[i]
-	}
-	g.must(l.save(appendMessage(2, 2002, 2002), 2001))
-	var failure error
-	if first, _ := l.FirstIndex(); first > 2 {
-		failure = fmt.Errorf("the log starts at %d, so the snapshot of entry 1 must be sent again", first)
-	}
-	known.Expect(t, "slow-catch-up", "must be sent again", failure)
 }

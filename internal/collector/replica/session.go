@@ -38,6 +38,7 @@ type session struct {
 	digests  digests
 	caughtUp atomic.Bool  // the state has all that was committed before the node started
 	arrived  atomic.Int64 // bytes of large requests with entries, less those that broke off
+	copied   sync.Map     // has the addresses to which the last snapshot got through
 	leader   atomic.Pointer[string]
 	election atomic.Pointer[chan struct{}] // set while the leader is silent and an election may settle it
 

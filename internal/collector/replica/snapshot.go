@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -81,19 +82,33 @@ func (s *session) streamOriginal(address string) error {
 	return s.stream(address, r)
 }
 
+// stream sends a file whole, or as a patch if the last one arrived and was not enough.
 func (s *session) stream(address string, file io.Reader) error {
+	var size atomic.Int64
+	path, body, passes := pathSnapshot, io.Reader(watchedReader{file, func(n int, _ error) { size.Add(int64(n)) }}), int64(1)
+	if _, again := s.copied.LoadAndDelete(address); again {
+		if sums, err := s.askSums(address); err == nil { // an older program has none
+			r, w := io.Pipe()
+			defer r.Close()
+			whole := body
+			s.workers.Go(func() { w.CloseWithError(writePatch(w, whole, sums)) })
+			path, body, passes = pathPatch, r, 2
+		}
+	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(stallTimeout, cancel)
 	defer watchdog.Stop()
-	var sent int64
-	_, err := s.request(ctx, s.calling, address, pathSnapshot, watchedReader{file, func(n int, err error) {
-		if sent += int64(n); err == nil {
+	_, err := s.request(ctx, s.calling, address, path, watchedReader{body, func(_ int, err error) {
+		if err == nil {
 			watchdog.Reset(stallTimeout)
-		} else { // the network still holds some, and the receiver has yet to check it all
-			watchdog.Reset(stallTimeout + drainTime + time.Duration(sent/slowestCheck)*time.Second)
+		} else { // the network still holds some, and the receiver has yet to check it all, and to complete a patch
+			watchdog.Reset(stallTimeout + drainTime + time.Duration(passes*size.Load()/slowestCheck)*time.Second)
 		}
 	}})
+	if err == nil {
+		s.copied.Store(address, true)
+	}
 	return err
 }
 
@@ -109,7 +124,11 @@ func (s *session) receiveSnapshot(w http.ResponseWriter, r *http.Request) error 
 	}
 	path := s.disk.path(incomingFile)
 	defer os.Remove(path)
-	theirs, err := receiveState(path, patientBody(w, r), s.cfg.Formats)
+	receive := receiveState
+	if r.URL.Path == pathPatch {
+		receive = s.receivePatch
+	}
+	theirs, err := receive(path, patientBody(w, r), s.cfg.Formats)
 	if err != nil {
 		return err
 	}
@@ -143,6 +162,10 @@ func receiveState(path string, r io.Reader, formats Formats) (meta, error) {
 	if err := kv.Receive(path, r); err != nil {
 		return meta{}, err
 	}
+	return readReceived(path, formats)
+}
+
+func readReceived(path string, formats Formats) (meta, error) {
 	db, err := kv.OpenReadOnly(path)
 	if err != nil {
 		return meta{}, err
