@@ -140,6 +140,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [renamed-while-cut-off](renamed-while-cut-off.md) | A load forgot a cut-off host, or the pause of a spare |
 | [swapped-names](swapped-names.md) | A pause stayed with a name that went to another machine |
 | [flags-after-a-restore](flags-after-a-restore.md) | A restore kept the backup's flags for good |
+| [wrong-clock-after-a-restore](wrong-clock-after-a-restore.md) | A restore brought back a clock's old error |
 | [init-and-hosts-files](init-and-hosts-files.md) | `init` overwrote hosts' private keys |
 | [findings-list-kept-reports](findings-list-kept-reports.md) | A finding listed reports that were gone |
 | [expired-finding-returns](expired-finding-returns.md) | A finding that had expired came back under a new id |

@@ -3,12 +3,14 @@ package collector
 import (
 	"context"
 	"sync"
+	"time"
 
 	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/turns"
 )
@@ -33,11 +35,12 @@ func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 	l.analysis = &analysis.Analysis{Term: l.Term, Options: analysis.Options{CriticalLoss: c.cfg.CriticalLoss}}
 	l.manager = fleet.NewManager(&c.fleet, l.Term, l.analysis)
 	l.records = &records.Service{Term: l.Term, Address: c.cfg.Address, Dir: c.cfg.Dir, Topology: l.manager.Topology}
-	totals, err := term.View(l.Term, store.ReadTotals)
+	var skew time.Duration
+	totals, err := term.View(l.Term, func(tx *kv.Tx) (store.Totals, error) { skew = store.Skew(tx); return store.ReadTotals(tx) })
 	if err != nil {
 		return
 	}
-	c.keeper.Lead(ctx, totals.Latest)
+	c.keeper.Lead(ctx, totals.Latest, skew)
 	l.DateGaps()
 	c.stats.terms.Add(1)
 	c.leader.Store(l)

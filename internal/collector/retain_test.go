@@ -11,7 +11,9 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/timeline"
 )
 
 func TestALeaderWhoseTimelineJumpsRemovesNothing(t *testing.T) {
@@ -77,5 +79,20 @@ func TestAFindingListsNoReportThatIsGone(t *testing.T) {
 	given, err := c.viewer.Reports(t.Context(), client.ReportFilter{Finding: "late"})
 	if err != nil || !slices.Equal(f.Reports, []uint64{2, 3}) || len(given) != 2 {
 		t.Errorf("it lists %v, and %d are given: %v", f.Reports, len(given), err)
+	}
+}
+
+func TestANodeWithNothingButTheStoreKeepsTheGroupsWallClock(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, twoHosts)
+	n, l := c.leader()
+	// The timeline began on a clock that was 2 h fast, and has long been put right.
+	l.Timeline.Follow(timeline.Sample{Reading: timeline.Reading{Now: l.Timeline.Now().Add(2 * time.Hour), Skew: -2 * time.Hour}, Sent: clock.Mono(), Received: clock.Mono()})
+	l.DateGaps()
+	c.stop(n)
+	c.must(os.RemoveAll(filepath.Join(n.Dir, "timeline.db")))
+	c.start(n)
+	if _, l = c.leader(); time.Until(l.Wall()).Abs() > time.Hour {
+		t.Errorf("the group takes it to be %v", l.Wall())
 	}
 }

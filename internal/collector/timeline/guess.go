@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
@@ -23,6 +24,21 @@ func (t *Timeline) Witness(agent netip.Addr, now api.Instant) {
 	}
 	if t.tied == 0 && len(t.witnesses) < maxWitnesses {
 		t.witnesses[agent] = now.Add(-clock.Mono())
+	}
+}
+
+// Inherit corrects the guesses, here and in others, of nodes that have nothing but their wall clocks, as after a restore.
+// skew is how far those were ahead of the timeline when that was last saved.
+func (t *Timeline) Inherit(others []Sample, skew time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.tied == 0 && t.wall.skew == 0 {
+		t.offset, t.wall.skew = t.offset.Add(-skew), skew
+	}
+	for i := range others {
+		if s := &others[i]; s.Tied == 0 && s.Skew == 0 {
+			s.Now, s.Skew = s.Now.Add(-skew), skew
+		}
 	}
 }
 

@@ -92,12 +92,13 @@ func (k *Keeper) follow(s Sample, from string) bool {
 	return leader == from
 }
 
-// Lead fixes the timeline for a term. floor is the latest moment on record, or 0 in a new group.
-func (k *Keeper) Lead(ctx context.Context, floor api.Instant) {
+// Lead fixes the timeline for a term. floor is the latest moment on record, or 0 in a new group, and skew the latest on record.
+func (k *Keeper) Lead(ctx context.Context, floor api.Instant, skew time.Duration) {
 	var samples []Sample
 	if own := k.Timeline.Read(); own.Now.Sub(own.Tied) > staleReading {
 		samples = k.poll(ctx, pollTimeout)
 	}
+	k.Timeline.Inherit(samples, skew)
 	for until := clock.Mono() + witnessWait; floor > 0 && k.Timeline.Disputed(samples) && clock.Mono() < until; {
 		if !clock.Sleep(ctx, followPeriod) {
 			return
