@@ -166,6 +166,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 |---|---|
 | [leader-that-commits-nothing](leader-that-commits-nothing.md) | A leader that commits nothing |
 | [slow-links](slow-links.md) | Entries that never arrived over slow links |
+| [snapshots-without-end](snapshots-without-end.md) | A node behind a slow link got one snapshot after another |
 | [no-inodes](no-inodes.md) | A leader without inodes |
 | [places-for-peers](places-for-peers.md) | A full node turned its peers away |
 | [removal-overtaken](removal-overtaken.md) | A removal that had failed undid a later add |

@@ -43,4 +43,4 @@ That deadline is now lifted, and only 10 s without progress end a transfer. One 
 The leader streamed from an open transaction, in which bbolt can reuse no page, so its file grew by all that was written meanwhile. It now makes a local copy first, as backups do. That needs room,
 and a group that cannot mend itself is worse than a larger file, so a leader without it streams as before. It asks first whether the receiver is up and free, or each refused try would cost a copy.
 
-The log must still reach back to the snapshot when that is installed. It is held for the transfer and as long again, up to 1 GiB of memory. A link too slow for that still repeats.
+The log must still reach back to the snapshot when that is installed. It is held for the transfer and as long again, up to 1 GiB of memory. Over a link too slow for that, [a patch follows](snapshots-without-end.md).
