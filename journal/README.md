@@ -122,6 +122,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [removed-node-leads](removed-node-leads.md) | A removed node led again |
 | [unsafe-removals](unsafe-removals.md) | Removals that lost the data or stopped the group |
 | [growth-hidden-from-a-start](growth-hidden-from-a-start.md) | A start that had not heard of the group's growth |
+| [trusting-a-lost-file](trusting-a-lost-file.md) | `--trust-disk` trusted a file that it had set aside |
 | [restoring-twice](restoring-twice.md) | One backup, restored twice |
 | [loads-rewrote-findings](loads-rewrote-findings.md) | A topology load rewrote saved findings |
 | [drain-and-load-beside-a-fault](drain-and-load-beside-a-fault.md) | A drain and a load beside a known fault opened a second finding |

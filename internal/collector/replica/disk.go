@@ -48,6 +48,16 @@ func (d *disk) has(name string) bool {
 	return err == nil
 }
 
+// setAside returns the path of a file that was found corrupt, or "".
+func (d *disk) setAside() string {
+	for _, name := range []string{stateFile + corruptSuffix, logFile + corruptSuffix} {
+		if d.has(name) {
+			return d.path(name)
+		}
+	}
+	return ""
+}
+
 // files are a node's open files.
 type files struct {
 	state *kv.DB

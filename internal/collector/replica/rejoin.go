@@ -142,6 +142,9 @@ func (s *session) takeCensus(q question) (*census, error) {
 		if !s.trusting {
 			return nil, c.shortfall()
 		}
+		if aside := s.disk.setAside(); aside != "" {
+			return nil, fmt.Errorf("%w. --trust-disk does not cover a node that has lost a file: if what %s held may go, move that away", c.shortfall(), aside)
+		}
 		s.cfg.Log.Warn("going on without enough of the other nodes, as --trust-disk allows", "unheard", c.unheard())
 	}
 	return c, nil

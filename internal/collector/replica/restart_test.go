@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -54,4 +57,25 @@ func TestAnOldDiskWaitsAfterACleanStopAndATrustedStart(t *testing.T) {
 	}
 	g.start(g.nodes, c)
 	g.converge(g.nodes...)
+}
+
+func TestTrustDoesNotCoverAFileThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{stateFile, logFile} {
+		g := running(t, 3)
+		a := g.leader()
+		b, c := g.others(a)[0], g.others(a)[1]
+		g.stop(c)
+		g.write(3)
+		g.stop(a, b)
+		g.must(os.WriteFile(filepath.Join(b.dir, name), bytes.Repeat([]byte("bad"), 20_000), 0o600))
+		for _, n := range []*testNode{b, c} {
+			cfg := g.config(n, g.nodes)
+			cfg.TrustDisk = true
+			g.launch(n, cfg)
+		}
+		g.waiting(b, name+corruptSuffix)
+		g.start(g.nodes, a)
+		g.converge(g.nodes...)
+	}
 }
