@@ -243,6 +243,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [guessed-to-be-watched](guessed-to-be-watched.md) | `between` guessed that links were in use |
 | [closed-after-a-resume](closed-after-a-resume.md) | A dead cable's finding closed just after a resume |
 | [dead-cable-found-again](dead-cable-found-again.md) | A known dead cable gets a further finding (open) |
+| [clean-after-a-clock-step](clean-after-a-clock-step.md) | A step of the collectors' clocks made a harmed span clean |
 | [address-of-its-time](address-of-its-time.md) | `between` took an address for today's host |
 | [verify-one-family-one-pair](verify-one-family-one-pair.md) | `verify` and `probe` gave wrong answers |
 | [listed-again-after-a-resume](listed-again-after-a-resume.md) | A listed black hole paged again after `resume` |

@@ -56,7 +56,7 @@ Its first run found a loss in the new rule too. It had counted a disk as mended 
 Saving a fence before answering it would also close that, but then one slow disk would time every census out.
 
 ## The price
-With one node of three down, a second that restarts waits for it. Of five, with one down, so do two that restart together. `--trust-disk` overrides that for one start. It now holds [only after a crash](restart-beside-a-dead-node.md).
+With one node of three down, a second that restarts waits for it. Of five, with one down, so do two that restart together. `--trust-disk` overrides that for one start. [No rule can do better](restart-beside-a-dead-node.md), not even after a stop in good order.
 
 ## Timeouts
 Elections take 350 to 700 ms, counted in ticks of a loop that never waits for a disk. Over 20 kills of an idle leader, another answered after 331 to 647 ms (median 461).

@@ -4,7 +4,8 @@ With one node of three down, a second that restarts waits for it, although two a
 
 ## After a crash it cannot be fixed
 A and B save a write while C is cut off. B dies, and A comes back with an older disk. To A and C that looks just like a run in which A crashed a moment earlier and nothing was written.
-Any rule that serves in the second run loses the write in the first. The same holds for four of five that start cold.
+Any rule that serves in the second run loses the write in the first. So serving with two of three cannot hold together with the promises that a saved report survives one lost disk, and that a rolled-back node needs no help.
+The same holds for four of five that start cold.
 
 Demoting an absent node by itself would get round that, but then the group would stop where it now goes on: B is away, C dies, and B returns.
 

@@ -301,14 +301,16 @@ func (q *question) readFindings(tx *kv.Tx, answer *api.Between) (map[api.Bearing
 		answer.More = answer.More || skip
 		return skip
 	}
-	for f, err := range store.EachFinding(tx, near) {
+	counted := map[string]bool{}
+	for d, err := range q.eachDated(tx, near) {
 		if err != nil {
 			return counts, err
 		}
-		bearing := q.bearing(f)
-		if bearing == "" {
+		f, bearing := d.saved, q.bearing(d.then)
+		if bearing == "" || counted[f.ID] {
 			continue
 		}
+		counted[f.ID] = true
 		counts[bearing]++
 		if len(answer.Findings) < maxListed || bearing == api.OnPath && counts[bearing] == 1 {
 			answer.Findings = append(answer.Findings, api.Relevant{Finding: f.Brief(), Bearing: bearing})

@@ -103,6 +103,26 @@ func TestTheHistoryOutlastsItsLeaderButShowsALongOutageOrAWrongClock(t *testing.
 	r.want("a1 a2", 0, 600, "unknown; no_history 188-330; no_history 488-508")
 }
 
+func TestAFindingThatIsSavedWhileTheClockIsWrongStillBearsOnItsTime(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -5 * time.Minute} {
+		r := newRig(t, leafSpine())
+		r.runTo(600)
+		from := r.Now
+		r.runTo(640)
+		r.Wall = r.Wall.Add(wrong)
+		r.runTo(664 + wrong.Seconds())
+		r.change(store.Change{Findings: []api.Finding{{
+			ID: "f", Kind: api.Loss, State: api.Closed, Link: new(link("s1", "leaf1")), Hits: 1000,
+			From: from, Until: from.Add(44 * time.Second), Started: at(600).Add(wrong), LastSeen: at(644).Add(wrong),
+		}}})
+		r.Wall = r.Wall.Add(-wrong)
+		r.runTo(800)
+		r.want("a1 a2", 602, 608, "harmed; f harmed")
+		r.want("a1 a2", 500, 590, "clean")
+		r.want("a1 a2", 700, 750, "clean")
+	}
+}
+
 func TestPathsAreThoseOfTheTime(t *testing.T) {
 	r := newRig(t, leafSpine("c1,host,eth0,198.18.1.3,leaf1,c"))
 	r.runTo(100)

@@ -40,7 +40,8 @@ type mark struct {
 	Looked  api.Instant `json:"looked"`
 	Offset  moment      `json:"offset"` // from the fleet timeline to the wall clock
 	Began   moment      `json:"began"`
-	Judged  moment      `json:"judged"` // harm up to then is in the findings
+	Judged  moment      `json:"judged"`         // harm up to then is in the findings
+	Eras    []era       `json:"eras,omitempty"` // before that of Offset
 }
 
 func (m mark) wall(at api.Instant) moment { return moment(at) + m.Offset }

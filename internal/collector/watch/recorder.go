@@ -97,7 +97,7 @@ func (r *Recorder) Record(l *Look) map[string][]byte {
 	}
 	if offset := momentOf(l.Wall) - moment(l.Now); max(offset-r.Offset, r.Offset-offset) > maxSlip {
 		r.closeWhere(func(record) bool { return true })
-		r.Offset = offset
+		r.step(offset)
 	}
 	if from >= through {
 		return nil
