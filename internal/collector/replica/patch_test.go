@@ -8,9 +8,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
+
+	"dropsight/internal/collector/store/kv"
 )
 
 func TestASnapshotThatIsRepeatedCarriesOnlyWhatChanged(t *testing.T) {
@@ -18,13 +19,11 @@ func TestASnapshotThatIsRepeatedCarriesOnlyWhatChanged(t *testing.T) {
 	g := running(t, 3)
 	leader := g.leader()
 	n, s := g.others(leader)[0], leader.node.Load().current.Load()
-	for range 100 {
-		g.eventually("a large write is acknowledged", func() bool {
-			l := g.leader().leadership.Load()
-			_, err := l.Commit(t.Context(), []byte(strings.Repeat(rand.Text(), 1000)))
-			return err == nil
-		})
-	}
+	// This leaves the state as it was, in a file of over 8 MB.
+	ballast := make([]byte, 8<<20)
+	rand.Read(ballast)
+	g.must(s.state.Update(func(tx *kv.Tx) error { tx.Put(kv.Key("z"), ballast); return nil }))
+	g.must(s.state.Update(func(tx *kv.Tx) error { tx.Delete(kv.Key("z")); return nil }))
 	var mu sync.Mutex
 	var sizes []int
 	g.intercept(func(to *testNode, _ http.ResponseWriter, r *http.Request) {

@@ -49,6 +49,8 @@ func (s *session) offerSnapshot(address string) (copying time.Duration, err erro
 		return 0, err
 	} else if theirs.Receiving {
 		return 0, errReceiving
+	} else if theirs.Meta.blank() {
+		s.copied.Delete(address)
 	}
 	defer s.log.hold()()
 	began := time.Now()
