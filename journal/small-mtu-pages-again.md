@@ -1,21 +1,30 @@
-# A cable with a small MTU pages again and again (open)
+# A cable with a small MTU paged again and again
 
-**Found** by CI, in `TestPacketSizes` on BGP routers. One cable dropped full-size packets both ways. It gave eight findings with changing shortlists, each of which paged, and two more after the repair, which the next step took for false blames.
+**Found** by CI, in `TestPacketSizes` on BGP routers. One cable dropped full-size packets both ways. It gave eight findings with changing shortlists, each of which paged, and two more after the repair.
+In other runs neither direction was named within 20 s.
 
-**It is new since 0.3.0.** The step by itself, on two cores each:
+## Cause
 
-| version | runs | with over two pages |
-|---|---|---|
-| 0.3.0 | 13 | 0 |
-| Two commits along the way | 16 | 1 |
-| This one | 13 | 3 |
+Such a fault takes one train in 16, and takes it whole. So the search weighed it as a black hole, although traces and volleys are short and get through it. Replaying the leader's inputs from failed runs showed:
 
-With so few runs that points at no commit, and only suggests a difference.
+| rule for black holes | effect here |
+|---|---|
+| Each trace across a link speaks against it, and none against a switch | Either switch of the cable beat its two links, and more so the longer the fault lasted |
+| A switch that takes a few trains whole may pick pairs, so counts hardly tell it from several links | It stayed a rival of both |
+| A cable is replaced only by the best single site | Two links, each with its own rate, were seldom tried |
+| A cable that a link has displaced stays its rival | The two directions shared one list |
+| A verdict waits for an inquiry, and the wait begins again with each site | Inquiries ended at once and began again, so verdicts were dropped for seconds |
+| A black hole's list may take hits from named links | A late verdict on the switch opened a finding and paged |
 
-**Cause, in part.** Both directions are named. A later verdict on about 2 s of hits is then at the cable, with a switch as its rival. A cable is split into its directions only if it has no rival, so that verdict opens a finding of its own.
-A guess at why the verdicts are now so short: [a named fault's hits are no longer all weighed again](standing-faults-fill-the-leader.md).
+**A wrong guess** was [the change for standing faults](standing-faults-fill-the-leader.md). That leaves out faults that take whole trains. No commit was shown to have brought the bug: 0.3.0 passed 13 of 13 runs, against 25 of 29 later.
 
-**Not fixed, and not tried.** The likeliest cure is in `finding/split.go`: a verdict that may be at a cable whose two directions are named, and still losing, is more of those.
-That would not explain CI's run, in which neither was ever named.
+## Fix
 
-**Test.** `TestPacketSizes` is expected to fail so, now and then.
+The search marks a verdict as `Long` if nine in ten of its whole trains are long ones, which are an eighth of the rotation. None of those rules then applies.
+
+## Tests
+
+`TestACableWithASmallMTUHasOneFindingEachWay` pages three times without the fix. `TestPacketSizes` is no longer expected to fail.
+On BGP routers, with three such cables in turn on two cores, 4 of 9 cables failed the step before, and RESULT_MTU after. The recorded inputs of the 9 give two findings for each cable.
+
+**Cost.** None is known. A fault that takes only some short lengths is weighed as before.

@@ -180,7 +180,7 @@ func (t *Tracker) overrule(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verd
 		rest := filter(owns[i], func(h *pool.Hit) bool {
 			return !slices.ContainsFunc(t.measured.outages, func(o *outage) bool { return o.chance(h) > 0 && (o.at(v.Site) || alike*o.chance(h) >= t.chance(v, h)) })
 		})
-		if trial := t.trialOf(v); v.Hole() && t.measured.asking && len(rest) > 0 && (trial == nil || now.Sub(trial.first) < awaitInquiry) {
+		if trial := t.trialOf(v); v.Hole() && !v.Long && t.measured.asking && len(rest) > 0 && (trial == nil || now.Sub(trial.first) < awaitInquiry) {
 			p.Touch(v.Hull())
 			rest = nil
 		}

@@ -101,7 +101,7 @@ func (t *Tracker) settle(w *weighing, v *infer.Verdict, own []*pool.Hit) (outcom
 	}
 	fresh := now.Sub(own[len(own)-1].Arrived) < narrowFor
 	since, onTrial := t.try(f, v, own, w.verdicts, now)
-	if fresh && onTrial && now.Sub(since) < trialFor {
+	if v.Rivals = t.withoutLongCable(v); fresh && onTrial && now.Sub(since) < trialFor {
 		p.Touch(v.Hull())
 		return "put off: it is on trial"
 	}
@@ -132,7 +132,7 @@ func (t *Tracker) settle(w *weighing, v *infer.Verdict, own []*pool.Hit) (outcom
 		} else {
 			own = rest
 		}
-		if own = t.beyondNames(own, &at, upheld); len(own) == 0 {
+		if own = t.beyondNames(v, own, &at, upheld); len(own) == 0 {
 			return "dropped: named links keep its hits"
 		}
 		if f = t.findingFor(p.Kind, at, own, w.settled, since); f.named() && !at.named() && !slices.Contains(f.sites, v.Site) {
@@ -184,8 +184,8 @@ func (t *Tracker) unnamed(hits []*pool.Hit, list *place) []*pool.Hit {
 
 // beyondNames returns the hits for which a shortlist needs a finding. Named links keep theirs,
 // and if they have most of the hits, they get the new ones too. A black hole's list may widen, as its first trains mislead.
-func (t *Tracker) beyondNames(hits []*pool.Hit, list *place, upheld map[*finding]bool) []*pool.Hit {
-	if list.form != shortlist || mostlyWhole(hits) {
+func (t *Tracker) beyondNames(v *infer.Verdict, hits []*pool.Hit, list *place, upheld map[*finding]bool) []*pool.Hit {
+	if list.form != shortlist || mostlyWhole(hits) && !v.Long {
 		return hits
 	}
 	rest := t.unnamed(hits, list)

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/pool"
+	"dropsight/internal/locate/route"
 	"dropsight/internal/rotation"
 )
 
@@ -138,4 +140,12 @@ func usualLengths(hits []*pool.Hit) (shortest, longest int) {
 	hits = slices.SortedFunc(slices.Values(hits), func(a, b *pool.Hit) int { return a.Size - b.Size })
 	strays := len(hits) / 50
 	return hits[strays].Size, hits[len(hits)-1-strays].Size
+}
+
+// withoutLongCable returns a link's rivals, less its own cable if it loses only long trains. That is up, so the link is at fault either way.
+func (t *Tracker) withoutLongCable(v *infer.Verdict) []route.Site {
+	if !v.Long || v.Site.Kind != route.Link {
+		return v.Rivals
+	}
+	return slices.DeleteFunc(slices.Clone(v.Rivals), func(s route.Site) bool { return s == t.Fabric.CableSite(v.Site.Link) })
 }

@@ -242,7 +242,7 @@ func (s *search) overcount(f *fault) float64 {
 // It singles out the dead member of an ECMP group, since the traces of its lost trains die before they can show it.
 func (s *search) survivors(f *fault) (cost float64) {
 	const surest = 0.9
-	if !s.Loss || f.site.Kind == route.Everywhere || f.raw[Whole] == 0 {
+	if !s.Loss || f.site.Kind == route.Everywhere || f.raw[Whole] == 0 || s.onlyLong(f) {
 		return 0
 	}
 	if f.site.Kind == route.Switch && f.site.Scope.By == route.All && !s.dead(f) {
@@ -252,4 +252,21 @@ func (s *search) survivors(f *fault) (cost float64) {
 		cost -= float64(s.Exposure.Crossed(f.site, s.times(f, r).Widen(-interval.Grain))) * math.Log1p(-min(f.raw[Whole], surest))
 	}
 	return cost
+}
+
+// onlyLong reports whether a fault takes long trains and next to no others, as too small an MTU does. Traces are short, so they get through it.
+func (s *search) onlyLong(f *fault) bool {
+	const nearlyAll, enough = 0.9, 4
+	if !s.hole(f) {
+		return false
+	}
+	var long, all float64
+	f.each(func(e *entry) {
+		if h := &s.Hits[e.hit]; !h.Retest && e.class == Whole {
+			if all++; h.Long {
+				long++
+			}
+		}
+	})
+	return long >= max(enough, nearlyAll*all)
 }

@@ -47,6 +47,7 @@ type Hit struct {
 	Retest        bool // it was not one of the rotation's trains
 	Remembered    bool // its route is from an earlier trace, so it is wrong if routes have moved since
 	Patchy        bool // hits like it are reported in batches, seconds apart
+	Long          bool // its probes were far longer than a trace's
 	Lone          bool // the train was lost whole, and those beside it were not
 	Pending       bool // its probes may yet come late
 }
@@ -152,6 +153,8 @@ type Verdict struct {
 	Spared float64
 	// Picks says that it harms only some pairs of hosts. Rate is the mean over all.
 	Picks bool
+	// Long says that it takes long trains whole, and next to no others. Its site is up, and short probes cannot measure it.
+	Long bool
 
 	Score float64
 	// Stands says that the score is enough. Proven says that this does not rest on pending hits alone.

@@ -43,7 +43,8 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 		one, several = several, one
 	}
 	scoped := func(f *fault) bool { return f.site.Scope.By != route.All }
-	if len(one) < len(several) && (slices.ContainsFunc(one, s.selective) || slices.ContainsFunc(several, scoped) || len(several) > 2 && slices.ContainsFunc(one, s.dead)) {
+	discards := func(f *fault) bool { return s.selective(f) && !s.onlyLong(f) }
+	if len(one) < len(several) && (slices.ContainsFunc(one, discards) || slices.ContainsFunc(several, scoped) || len(several) > 2 && slices.ContainsFunc(one, s.dead)) {
 		tolerance = 1
 	}
 	if len(one) == 1 && s.spanned(one[0], several) {

@@ -178,7 +178,7 @@ func (s *search) improve(f *fault) {
 
 // ways says how to replace a fault. One that is wide or picks pairs is tried with even links alone too, or another such would always take its place.
 func (s *search) ways(f *fault) (narrow []bool) {
-	if f.site.Kind <= route.Cable && !s.picking(f) {
+	if f.site.Kind <= route.Cable && !s.picking(f) && (f.site.Kind == route.Link || !s.onlyLong(f)) {
 		return []bool{false}
 	}
 	return []bool{false, true}

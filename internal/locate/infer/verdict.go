@@ -23,7 +23,7 @@ const (
 
 // verdict puts a fault of the best set to its tests.
 func (s *search) verdict(f *fault) Verdict {
-	v := Verdict{Site: f.site, Rate: f.raw, Least: f.least, Hits: f.plain, Exposure: f.rotation, Picks: s.picking(f)}
+	v := Verdict{Site: f.site, Rate: f.raw, Least: f.least, Hits: f.plain, Exposure: f.rotation, Picks: s.picking(f), Long: s.onlyLong(f)}
 	for _, g := range s.faults {
 		if s.main(g) == f {
 			for _, r := range g.on {

@@ -8,6 +8,7 @@ import (
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/rotation"
 )
 
 // A Hit is a reported hit, laid over the topology.
@@ -66,6 +67,9 @@ func (h *Hit) Pending() bool { return h.Seq == 0 }
 
 // Mapped reports whether the hit has a route.
 func (h *Hit) Mapped() bool { return h.Route.Way != nil }
+
+// Long reports whether its probes were among the longest eighth that the rotation sends.
+func (h *Hit) Long() bool { return h.Size >= rotation.LongFrom }
 
 // Removed reports whether the hit has left its pool.
 func (h *Hit) Removed() bool { return h.removed }

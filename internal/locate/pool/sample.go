@@ -49,7 +49,7 @@ func (p *Pool) Sample(hits []*Hit, untraced bool, most float64, now api.Instant)
 			p.await(h)
 			continue
 		}
-		e := infer.Hit{Route: h.Taken(), At: h.At, Class: h.class, Pending: h.Pending(), Trains: 1, Weight: 1, Patchy: h.Unanswered, Lone: h.Lone, Remembered: h.remembered(), Baseline: float32(p.Baseline(h))}
+		e := infer.Hit{Route: h.Taken(), At: h.At, Class: h.class, Pending: h.Pending(), Trains: 1, Weight: 1, Patchy: h.Unanswered, Long: h.Long(), Lone: h.Lone, Remembered: h.remembered(), Baseline: float32(p.Baseline(h))}
 		if !untraced {
 			e.Retrace = h.Retrace
 		}
