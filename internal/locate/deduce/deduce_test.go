@@ -52,6 +52,15 @@ func TestExplain(t *testing.T) {
 			rows: []rows{{n: 30, places: in, answers: 2}, delivered(90, "agg-0-0-1>tor-0-0-1"), delivered(90, otherReceiver), delivered(30, back)},
 			want: in,
 		},
+		"no switch has a route to a rack that is cut off": {
+			rows: []rows{{n: 30, places: "tor-0-0-0>agg-0-0-0 tor-0-0-1", mum: "tor-0-0-0"}, {n: 30, places: otherSender}, {n: 30, places: "tor-0-0-2>agg-0-0-1 agg-0-0-1>tor-0-0-1"},
+				{n: 30, places: back}, {n: 30, places: "tor-0-0-1>agg-0-0-1"}, delivered(90, otherReceiver), delivered(90, "tor-0-0-2>agg-0-0-1 tor-0-0-0")},
+			want: "tor-0-0-1",
+		},
+		"only one switch has no route to a rack": {
+			rows: []rows{{n: 30, places: "tor-0-0-0>agg-0-0-0 tor-0-0-1", mum: "tor-0-0-0"}, delivered(90, otherSender), delivered(90, otherReceiver), delivered(30, back)},
+			want: "tor-0-0-0",
+		},
 		"what crossed a link before it died does not clear it": {
 			rows: []rows{delivered(30, in), {n: 30, places: in, answers: 2, round: 2}, {n: 90, places: "agg-0-0-1>tor-0-0-1", answers: -1, round: 2},
 				{n: 90, places: otherReceiver, answers: -1, round: 2}, {n: 30, places: back, answers: -1, round: 2}},

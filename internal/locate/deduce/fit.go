@@ -61,7 +61,10 @@ func newSearch(f *route.Fabric, rows []Row, prior Prior) *search {
 		whole := spot.terms(rows, 1, spared)
 		for _, way := range failures(f, spot, prior.Unlikely) {
 			c := fit{Cause: Cause{spot.Site, way.grain, spot.Answers}, terms: whole, cost: way.cost}
-			if way.grain == Tuple {
+			switch way.grain {
+			case All:
+				c.terms = spot.termsOfAll(f, rows, whole)
+			case Tuple:
 				c.terms = spot.terms(rows, tupleTakes, tupleSpares)
 			}
 			if slices.Contains(prior.Unlikely, c.Cause) {

@@ -152,7 +152,7 @@ func spotsOf(f *route.Fabric, rows []Row) (spots []*spot) {
 			s.seen = s.seen || !rows[e.row].Lost && e.p >= route.Certain
 			e.p = min(e.p, 1)
 		}
-		slices.SortStableFunc(s.entries, func(a, b entry) int { return rows[b.row].Round - rows[a.row].Round })
+		s.sort(rows)
 	}
 	return spots
 }
@@ -203,6 +203,36 @@ func (s *spot) terms(rows []Row, lost, delivered float64) *terms {
 		}
 	}
 	return t
+}
+
+// termsOfAll returns the terms of a fault that takes all at a spot, given those of its other faults.
+// Routing withdraws a rack that has lost its only switch, or all links down to that. Every other switch then lacks the route,
+// so it says nothing that one was Mum for a row on its way there.
+func (s *spot) termsOfAll(f *route.Fabric, rows []Row, others *terms) *terms {
+	if s.Answers || s.Site.Kind != route.Switch && s.Site.Kind != route.FromAbove {
+		return others
+	}
+	withdrawn := func(r *Row) bool {
+		w := r.Route.Way
+		return r.Lost && len(r.Mum) > 0 && r.Reached < w.Switches && w.From != w.To &&
+			slices.Equal(f.Racks[w.To].Switches, []topology.DeviceID{s.Site.Device}) && f.Crosses(s.Site, r.Route) >= route.Certain
+	}
+	all := spot{entries: slices.DeleteFunc(slices.Clone(s.entries), func(e entry) bool { return withdrawn(&rows[e.row]) })}
+	rest := len(all.entries)
+	for i := range rows {
+		if withdrawn(&rows[i]) {
+			all.entries = append(all.entries, entry{int32(i), 1})
+		}
+	}
+	if len(all.entries) == rest {
+		return others
+	}
+	all.sort(rows)
+	return all.terms(rows, 1, spared)
+}
+
+func (s *spot) sort(rows []Row) {
+	slices.SortStableFunc(s.entries, func(a, b entry) int { return rows[b.row].Round - rows[a.row].Round })
 }
 
 // A way for a spot to fail, and what supposing it costs.
