@@ -261,6 +261,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [cable-lossy-both-ways](cable-lossy-both-ways.md) | A cable that was lossy both ways had one port in no finding |
 | [small-mtu-pages-again](small-mtu-pages-again.md) | A cable with a small MTU paged again and again |
 | [restart-names-another-leaf](restart-names-another-leaf.md) | A restart of routing on one leaf named another too |
+| [cable-dies-one-way-first](cable-dies-one-way-first.md) | A cable that died one way first paged twice (partly open) |
 | [wrong-link-after-a-failover](wrong-link-after-a-failover.md) | A new leader's test named a healthy link (open) |
 | [dead-after-a-drain](dead-after-a-drain.md) | A link that returns dead from a drain gets its sibling named (open) |
 | [sibling-takes-all](sibling-takes-all.md) | Of two siblings that lost 80%, one got no finding |

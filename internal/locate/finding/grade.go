@@ -248,7 +248,7 @@ func (t *Tracker) regrade(f *finding, now api.Instant) {
 	case f.kind == api.Corruption || f.n == 0:
 		f.critical = true
 	case f.recount().hole():
-		f.critical = !t.routedAround(f)
+		f.critical = !t.routedAround(f, now)
 	case f.sustained >= sure*t.Critical && f.perSecond > f.usual || f.low >= t.Critical,
 		f.testedRate*min(f.total.during.Length().Seconds()/floorTime.Seconds(), 1) >= t.Critical && !t.testedLate(f):
 		f.critical = true
@@ -286,7 +286,7 @@ func (e *estimate) probeRate() float64 {
 }
 
 // routedAround reports whether a black hole may be a cable between switches, or a switch, that went down, and that routing noticed.
-func (t *Tracker) routedAround(f *finding) bool {
+func (t *Tracker) routedAround(f *finding, now api.Instant) bool {
 	const lull = time.Second
 	down := slices.DeleteFunc(slices.Clone(f.sites), func(s route.Site) bool { return s.Kind != route.Cable || !t.hasDetour(s) })
 	if len(f.sites) > 0 && f.sites[0].Kind == route.Switch {
@@ -316,6 +316,9 @@ func (t *Tracker) routedAround(f *finding) bool {
 	}
 	// Loss that went on for so long, and ended with every suspect still in use, was not noticed by routing.
 	if len(down) > 0 && (outage.Length() < lull || slices.ContainsFunc(down, left)) {
+		return true
+	}
+	if cable, ok := t.diedOneWayFirst(f, now); ok && left(cable) {
 		return true
 	}
 	// A switch's neighbours notice its end one by one, so the last one's link alone may seem dead.

@@ -59,7 +59,7 @@ func TestNoRouteLeadsAroundAHostsOnlyCableOrARacksOnlySwitch(t *testing.T) {
 		"or the rack's switch":     {[]route.Site{{Kind: route.Switch, Device: d.device("tor-0-0-0")}, trunk}, false},
 		"a host's cable":           {[]route.Site{d.Fabric.CableSite(d.link(hostLink))}, false},
 	} {
-		if d.routedAround(d.finding(place{form: shortlist, sites: c.sites}, d.hits(overUplink, 20, 128, 0))) != c.routed {
+		if d.routedAround(d.finding(place{form: shortlist, sites: c.sites}, d.hits(overUplink, 20, 128, 0)), at(10)) != c.routed {
 			t.Errorf("%s: want %t", name, c.routed)
 		}
 	}

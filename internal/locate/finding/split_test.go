@@ -77,7 +77,7 @@ func TestALinkIntoASwitchThatWentDownDoesNotPage(t *testing.T) {
 			trace, _ := d.Fabric.Trace(h.Tuple, h.Path)
 			d.Meter.Cross(trace, h.At, false)
 		}
-		if d.routedAround(f) != c.want {
+		if d.routedAround(f, at(10)) != c.want {
 			t.Errorf("%s: it is the other way round", name)
 		}
 	}
