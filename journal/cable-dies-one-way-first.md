@@ -4,12 +4,14 @@
 
 **Cause.** Each direction got a finding for its link. Only a cable or a switch could be graded as routed around, and the first finding is due about 2 s before the second direction's losses are reported.
 
-**Fix.** A dead link is graded as its cable if the way back has a total loss that ends within a second of its own. Once its lost five-tuples have been traced round it, that is supposed for 5 s, while the reports may still come.
+**Fix.** A dead link is graded as its cable if a finding or a verdict has a total loss on the way back that ends with its own, or on the cable that follows it. Once its lost five-tuples have been traced round it, that is supposed for 5 s, while the reports may still come.
 
 | the way back dies after | pages before | now |
 |---|---|---|
 | 1.5 s | 1 | 0 |
 | 2.5 s | 2 | 1 |
+
+Retraces alone were not enough on BGP routers: they infer the link down to a leaf, so they seem to cross it while it is dead. Two of three runs still paged, and their recorded inputs no longer do, now that verdicts count too.
 
 **Still open.** From about 2 s on, the first finding is due before anything shows that routes have moved. Two attempts failed:
 

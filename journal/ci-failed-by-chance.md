@@ -9,6 +9,6 @@
 | `ports/ten-at-once` | Three floor faults on one switch's links were called that switch | A known way to a wrong place | Listed as expected. No fix was tried |
 | `TestALeaderStaysWhileAllDisksAreSlow` | It handed over, once. 72 more runs passed | The product: [an idle disk passed for a fast one](idle-disk-passes-for-fast.md) | Fixed |
 | `TestRestartWhileCutOff` | The race detector stopped it, once | An attempt that outlived its call read the client's secret while the restarted uplink set it. Only tests use one client twice | The secret is read atomically |
-| `TestUnequalWeights` | It used up a budget in 2 of 4 runs of CI, and passed 3 of 3 by itself | Not seen, since CI prints no details of an excused BGP failure | Nothing |
+| `TestUnequalWeights` | It used up a budget in 2 of 4 runs of CI, and passed 3 of 3 by itself | Not seen. A lead from two more passing runs: the light link's learnt weight stayed 1.6 times too high for a minute, so 0.03% read as 0.015% to 0.024%, where the test needs 0.015%. Weights are refined only once they are clearly off | Nothing |
 
 `lab history` and `TestBlackHoles` failed by chance too, and each time it was the product.

@@ -25,6 +25,7 @@ The search marks a verdict as `Long` if nine in ten of its whole trains are long
 ## Tests
 
 `TestACableWithASmallMTUHasOneFindingEachWay` pages three times without the fix. `TestPacketSizes` is no longer expected to fail.
-On BGP routers, with three such cables in turn on two cores, 4 of 9 cables failed the step before, and RESULT_MTU after. The recorded inputs of the 9 give two findings for each cable.
+On BGP routers, with three such cables in turn on two cores, 4 of 9 cables failed the step before, and none of 12 with all but the last rule mended. The recorded inputs of the 9 give two findings for each cable.
 
-**Cost.** None is known. A fault that takes only some short lengths is weighed as before.
+**Cost.** Eight fresh random scenarios that have such a fault among many others were run. Three passed, and the other five also fail without the change. They placed 16 of their 24 faults, against 17.
+In seed 90417, run 37, a floor fault beside four other faults went unreported, where it had been named with a wrong five-tuple; why was not found. A fault that takes only some short lengths is weighed as before.
