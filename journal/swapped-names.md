@@ -15,4 +15,7 @@
 
 **Cost.** An agent under a reassigned name sends one more heartbeat after each start. A spare that takes a dead host's name no longer gets that host's pause.
 
+**What the fix broke.** A test of it found each swapped host labelled `restarted`, since its name came with another run. The runs on record now move with the names,
+and a locator that outlasts the old topology hears agents under their old names (`TestHostsThatSwapNamesAreNotLabelledRestarted`).
+
 **Wrong turn.** Moving only the pause passed the first test, which asked under the new name. No running agent would have learnt that name.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
@@ -155,6 +156,27 @@ func TestAPauseFollowsAHostWhoseNameGoesToAnother(t *testing.T) {
 	c.pause(api.PauseRequest{Devices: []string{"b"}})
 	c.load(shifted...)
 	expectStates(t, machines, "b paused", "c paused", "d")
+}
+
+func TestHostsThatSwapNamesAreNotLabelledRestarted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	machines := c.machines()
+	_, l := c.leader()
+	c.eventually("the runs are on record", func() bool {
+		expectStates(t, machines, "a", "b", "c")
+		return !slices.ContainsFunc(machines, func(m *machine) bool { note, _ := l.Note(t.Context(), "collector/run/"+m.name); return note == nil })
+	})
+	c.load(swapped...)
+	for range 20 { // for longer than a locator outlasts its topology
+		expectStates(t, machines, "b", "a", "c")
+		time.Sleep(200 * time.Millisecond)
+	}
+	var findings []api.Finding
+	c.must(c.viewer.Do(t.Context(), http.MethodGet, api.PathFindings, nil, &findings))
+	if slices.ContainsFunc(findings, func(f api.Finding) bool { return f.Cause == api.Restarted }) {
+		t.Errorf("the findings are %+v", findings)
+	}
 }
 
 func TestARevocationFollowsAHostWhoseNameGoesToAnother(t *testing.T) {

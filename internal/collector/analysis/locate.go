@@ -15,6 +15,7 @@ import (
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/locate"
+	"dropsight/internal/topology"
 )
 
 const (
@@ -68,6 +69,9 @@ type session struct {
 	current  bool          // it has been given every report
 	located  uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
 	settled  uint64        // the last locator's
+
+	renamedIn *topology.Topology // see ownName
+	formerly  map[string]string
 }
 
 // Run runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
@@ -267,6 +271,7 @@ func (q *session) hear(heard []Heard) {
 		if !q.current {
 			h.Heartbeat.Tallies = nil // they vouch for reports that the locator has yet to see
 		}
+		h.Agent = q.ownName(h.Agent)
 		q.meet(h)
 		q.apply(locate.Input{Heartbeat: &locate.Heard{Agent: h.Agent, Heartbeat: h.Heartbeat, At: h.At, Behind: !q.current}})
 	}

@@ -1,10 +1,13 @@
 package analysis
 
 import (
+	"cmp"
+
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/locate"
+	"dropsight/internal/topology"
 )
 
 // runNote starts the name of the note that holds a host's latest run.
@@ -63,4 +66,32 @@ func (q *session) meet(h Heard) {
 	if !before.met && before.id != 0 {
 		q.apply(locate.Input{Meet: &locate.Meeting{Agent: h.Agent, Run: id, Restarted: restarted, At: h.At}})
 	}
+}
+
+// FollowRuns returns the notes that give hosts' latest runs to their new names. moved has "" for a host that leaves as another takes its name.
+func FollowRuns(moved map[string]string, saved func(note string) []byte) map[string][]byte {
+	notes := map[string][]byte{}
+	for from := range moved {
+		notes[runNote+from] = nil
+	}
+	for from, to := range moved {
+		if to != "" {
+			notes[runNote+to] = saved(runNote + from)
+		}
+	}
+	return notes
+}
+
+// ownName returns what a locator that outlasts its topology calls an agent. Only a name that has changed hands could mislead it.
+func (q *session) ownName(agent string) string {
+	if t := q.latest().Topology; t != q.scope.Topology && t != q.renamedIn {
+		renamed := topology.Renamed(q.scope.Topology, t)
+		q.renamedIn, q.formerly = t, map[string]string{}
+		for was, is := range renamed {
+			if _, existed := q.scope.Topology.Named(is); existed {
+				q.formerly[is] = was
+			}
+		}
+	}
+	return cmp.Or(q.formerly[agent], agent)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
 	"dropsight/internal/topology"
@@ -24,6 +25,11 @@ func (m *Manager) replaceTopology(s *settings, t *topology.Topology, at api.Inst
 	s.load, s.Pauses, s.Settled = load, s.Pauses.Follow(load.Renamed, load.Reassigned), s.Settled.Follow(load.Renamed, load.Reassigned)
 	s.followPresence(load)
 	s.noteReassigned(load)
+	if len(load.Reassigned) > 0 { // or else no agent meets another's run
+		for name, run := range analysis.FollowRuns(movedHosts(load), m.savedNote) {
+			s.note(name, run)
+		}
+	}
 	for host, former := range identity.Formers(load, m.savedFormer) {
 		data, _ := json.Marshal(former) // it always encodes
 		s.note(formerNote+host, data)
