@@ -11,7 +11,7 @@
 | 1.5 s | 1 | 0 |
 | 2.5 s | 2 | 1 |
 
-Retraces alone were not enough on BGP routers: they infer the link down to a leaf, so they seem to cross it while it is dead. Two of three runs still paged, and their recorded inputs no longer do, now that verdicts count too.
+Retraces alone were not enough on BGP routers: they infer the link down to a leaf, so they seem to cross it while it is dead. Two of three runs still paged, and their recorded inputs no longer do, now that verdicts count too. Three further runs did not page.
 
 **Still open.** From about 2 s on, the first finding is due before anything shows that routes have moved. Two attempts failed:
 

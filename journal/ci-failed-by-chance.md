@@ -12,3 +12,6 @@
 | `TestUnequalWeights` | It used up a budget in 2 of 4 runs of CI, and passed 3 of 3 by itself | Not seen. A lead from two more passing runs: the light link's learnt weight stayed 1.6 times too high for a minute, so 0.03% read as 0.015% to 0.024%, where the test needs 0.015%. Weights are refined only once they are clearly off | Nothing |
 
 `lab history` and `TestBlackHoles` failed by chance too, and each time it was the product.
+
+`TestCongestion` failed in its one run by itself, on two cores that paused agents: neither port showed as congested within a minute. In a replay of the leader's inputs no verdict stood in that time, so the search holds the finding back, and not its grading.
+A guess: a burst every 3 s scores too little, since each instant is capped and each relapse costs. No fix was tried.
