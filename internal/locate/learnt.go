@@ -27,10 +27,10 @@ type learnt struct {
 	Numbering uint64
 	At        api.Instant
 	Shares    []exposure.Share
-	Baselines map[api.Kind]*pool.Learnt
+	Baselines map[api.Kind]*pool.Learnt // they alone do not outlast a load
 	// Detours are the traces that have changed the routes. The latest Surveys show how switches answer, and which links worked.
 	Detours, Surveys []api.Survey
-	// Agreed and Tested are as in following. They alone outlast a load.
+	// Agreed and Tested are as in following.
 	Agreed, Tested []siteOdds
 }
 
@@ -120,7 +120,7 @@ func (l *Locator) Inherit(data []byte) {
 	}
 	l.inheritOdds(&l.traces.following.agreed, was.Agreed)
 	if l.inheritOdds(&l.traces.following.tested, was.Tested); was.Numbering != l.findings.Numbering {
-		return
+		was.Shares, was.Baselines = l.meter.Renumbered(was.Shares), nil
 	}
 	for _, w := range l.pools {
 		if b := was.Baselines[w.Kind]; b != nil {

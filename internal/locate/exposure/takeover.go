@@ -14,6 +14,7 @@ type Share struct {
 	Least, Most [2]float64 // the estimator's tallies
 	Missed      float64
 	Held, Fell  api.Instant
+	Name        api.Link // of Link. Up to version 0.3.0 it is empty
 }
 
 // Shares returns what the next leader needs to weigh the links as this one does.
@@ -22,10 +23,21 @@ func (m *Meter) Shares(now api.Instant) (shares []Share) {
 		s, weight := &m.links[l], m.fabric.Weight(l)
 		if weight != 1 || s.missed > unusedAfter/2 || now.Sub(max(s.held, s.fell)) < shareMemory {
 			least, most := [2]float64{s.least.took, s.least.passed}, [2]float64{s.most.took, s.most.passed}
-			shares = append(shares, Share{l, weight, least, most, s.missed, s.held, s.fell})
+			shares = append(shares, Share{l, weight, least, most, s.missed, s.held, s.fell, m.fabric.API(l)})
 		}
 	}
 	return shares
+}
+
+// Renumbered returns those of another topology's Shares whose links this one has too.
+func (m *Meter) Renumbered(shares []Share) (kept []Share) {
+	for _, s := range shares {
+		if l, found := m.fabric.Find(s.Name); found {
+			s.Link = l
+			kept = append(kept, s)
+		}
+	}
+	return kept
 }
 
 // Inherit takes over the Shares that a former leader had at the given time. Call it once the old reports have been
