@@ -8,6 +8,6 @@
 
 **Test.** `TestAWordAheadOfTheCountersStandsOnlyIfItsSenderLives`.
 
-**Cost.** Up to one more question and answer for each loss on such NICs, and about 100 ms. A sender that is killed takes those seconds of its losses with it. One that an operator pauses can neither retract nor answer, and its word stands, or a pause would hide faults again.
+**Cost.** Up to one more question and answer for each loss on such NICs, and about 100 ms. A sender that was killed took those seconds of its losses with it, which [turned out worse than the bug](dead-senders-losses.md). One that an operator pauses can neither retract nor answer, and its word stands, or a pause would hide faults again.
 
 **A review of the fix** pointed out that a stopping sender left after its own hold, though nobody asks before 2.1 s. It now stays for the longer of the two (`TestASenderThatStopsStaysToBeAskedAgain`).

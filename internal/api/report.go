@@ -83,6 +83,9 @@ type Hit struct {
 	// FollowUp is how many probes the sender sends on this five-tuple at once, because of this hit.
 	FollowUp int `json:"follow_up,omitempty"`
 
+	// Unconfirmed says that the sender vouched ahead of its counters, and then fell silent. Its own NIC may have dropped the probes.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+
 	// Queue is nil unless the train's surviving probes could be timed.
 	Queue *Queue `json:"queue,omitempty"`
 }

@@ -218,7 +218,7 @@ func (l *Locator) receive(h *pool.Hit, lay func(*pool.Hit)) {
 func (l *Locator) confirm(warning, h *pool.Hit) {
 	retraced := h.Path != nil && (warning.Path == nil || !slices.Equal(warning.Path.Hops, h.Path.Hops))
 	warning.Seq, warning.Arrived, warning.Harmed, warning.Queue, warning.Wall = h.Seq, h.Arrived, h.Harmed, h.Queue, h.Wall
-	if retraced {
+	if warning.Unconfirmed = h.Unconfirmed; retraced {
 		warning.Path = h.Path
 		l.lay(warning)
 	}

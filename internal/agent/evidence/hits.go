@@ -30,7 +30,7 @@ func mergeHits(hits []api.Hit, detailed, mostSenders int) []api.Hit {
 			groups = append(groups, []*api.Hit{h})
 			continue
 		}
-		key := mergeKey{h.Kind, h.DSCP, h.Whole(), h.Retest, h.Tuple.Src, h.Tuple.Dst}
+		key := mergeKey{h.Kind, h.DSCP, h.Whole(), h.Retest, h.Unconfirmed, h.Tuple.Src, h.Tuple.Dst}
 		if _, known := index[key]; h.Mixed || !known && senders >= mostSenders {
 			key.src = netip.Addr{}
 		} else if !known {
@@ -54,6 +54,7 @@ type mergeKey struct {
 	kind          api.Kind
 	dscp          uint8
 	whole, retest bool
+	unconfirmed   bool
 	src, dst      netip.Addr
 }
 

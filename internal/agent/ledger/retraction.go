@@ -25,17 +25,24 @@ func (l *Ledger) takeTerms(s *stream, h *wire.Header, at api.Instant) (retracted
 	return true
 }
 
-// outlived reports whether a window's sender has lived through the time in which it would have retracted. If that is not known, it is asked again.
+// outlived reports whether a window's sender has lived through the time in which it would have retracted.
 // Only counters that lag need this: fresh ones were read before the first answer.
-func (l *Ledger) outlived(w *window, now api.Instant) bool {
+func (l *Ledger) outlived(w *window) bool {
 	const lagging = 500 * time.Millisecond
 	s := w.stream
-	if s.hold < lagging || max(s.heard, s.answered) >= w.at.Add(s.hold) || l.Paused != nil && l.Paused(s.id.Src) {
-		return true
+	return s.hold < lagging || max(s.heard, s.answered) >= w.at.Add(s.hold) || l.Paused != nil && l.Paused(s.id.Src)
+}
+
+// awaitsWord asks a sender again until it has outlived a window, but not for long: its other trains of that time count as clean, so its losses must count too.
+func (l *Ledger) awaitsWord(w *window, now api.Instant) bool {
+	const patience = 4 * firstWait
+	s := w.stream
+	if l.outlived(w) || now.Sub(w.at) > max(s.hold, Grace)+patience {
+		return false
 	}
 	if now >= s.nextCall && l.retries.AllowN(now.Time(), 1) {
 		w.called, s.nextCall = true, now.Add(firstWait)
 		l.out.Asks = append(l.out.Asks, Ask{s.id, w.number, wire.Ask{Brief: true}})
 	}
-	return false
+	return true
 }

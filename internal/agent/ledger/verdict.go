@@ -127,14 +127,12 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 		l.close(w, &l.Counters.HostSide)
 	case w.vouch != wire.Left || w.gap != nil || now.Sub(w.at) > unvouched.Memory:
 		l.giveUp(w)
-	case !l.outlived(w, now):
-		if now.Sub(w.opened) > giveUp {
-			l.giveUp(w)
-		}
-	default:
+	case !l.awaitsWord(w, now):
 		l.close(w, &l.Counters.Lost)
 		l.out.Harm.Add(w.at, w.warned)
-		l.out.Hits = append(l.out.Hits, l.hit(w, api.Loss, w.missing(), w.at))
+		hit := l.hit(w, api.Loss, w.missing(), w.at)
+		hit.Unconfirmed = !l.outlived(w)
+		l.out.Hits = append(l.out.Hits, hit)
 	}
 }
 

@@ -96,7 +96,7 @@ func (t *Tracker) stateOf(f *finding, p *Publisher) api.State {
 		leftover = 100
 	}
 	empty := total.trains == 0 && (!f.early || f.state == "") || f.early && (p.Now.Sub(f.since) > harmFor || t.onlyLate(f, p.Now)) ||
-		f.kind == api.Loss && !f.early && leftover*float64(total.trains) < f.n || f.recalled >= 9*total.trains && f.recalled > 0
+		f.kind == api.Loss && !f.early && leftover*float64(total.trains) < f.n || f.recalled >= 9*total.trains && f.recalled > 0 || t.mayBeItsNIC(f)
 	echo, mayEcho := t.echo(f, p.Now)
 	switch {
 	case f.state == api.Withdrawn:

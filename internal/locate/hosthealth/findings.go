@@ -56,7 +56,7 @@ var explanations = map[api.Cause]string{
 	api.InterfaceDown: "The host's interface was down",
 	api.HostRoute:     "The host's routes keep probes from reaching some peers",
 	api.SmallMTU:      "The host's MTU is below the fleet's, so it gets no long packets",
-	api.Unlocated:     "Probes are held up in the host or on its link",
+	api.Unlocated:     "Probes are held up or lost in the host or on its link",
 	api.Filtered:      "Probes pass between the host and its peers, but their agents' messages do not, so losses go unseen. Look for a filter on the UDP port for messages",
 	api.DiskFull:      "The agent cannot write its reports to disk",
 	api.SpoolDamaged:  "Part of the agent's spool was damaged, so reports may be lost",
