@@ -63,12 +63,11 @@ func TestAWordAheadOfTheCountersStandsOnlyIfItsSenderLives(t *testing.T) {
 		n.fate = nil
 		nd.assign(0, nd.plan.Keys...) // as in a large fleet, its next visit is far off
 		n.run(500 * time.Millisecond)
-		if nd.paused = dies; dies {
-			lost = 0
-		}
+		nd.paused = dies
 		n.run(12 * time.Second)
-		if _, harmed := n.hits(api.Loss); harmed != lost {
-			t.Errorf("dies %v: %d losses are reported, want %d", dies, harmed, lost)
+		hits, harmed := n.hits(api.Loss)
+		if harmed != lost || lost == 0 || slices.ContainsFunc(hits, func(h api.Hit) bool { return h.Unconfirmed != dies }) {
+			t.Errorf("dies %v: of %d losses, these are reported: %+v", dies, lost, hits)
 		}
 	}
 }
@@ -94,8 +93,8 @@ func TestASenderThatStopsStaysToBeAskedAgain(t *testing.T) {
 	}
 	nd.paused = true
 	n.run(12 * time.Second)
-	if _, harmed := n.hits(api.Loss); harmed != lost {
-		t.Errorf("%d of %d losses are reported", harmed, lost)
+	if hits, harmed := n.hits(api.Loss); harmed != lost || slices.ContainsFunc(hits, func(h api.Hit) bool { return h.Unconfirmed }) {
+		t.Errorf("%d of %d losses are reported: %+v", harmed, lost, hits)
 	}
 }
 
