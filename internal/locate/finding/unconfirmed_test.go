@@ -18,17 +18,22 @@ func (h troubledHosts) Trouble(host string, _ api.Cause, _ interval.Interval, _ 
 
 func TestUnconfirmedLossesAccuseAnyLinkButTheirSendersOwn(t *testing.T) {
 	for _, c := range []struct {
-		link        string
+		links       []string
 		unconfirmed int // of 20
+		merged      int // trains in the last hit
 		theHosts    bool
-	}{{uplink, 20, false}, {hostLink, 10, false}, {hostLink, 19, true}} {
+	}{
+		{[]string{uplink}, 20, 1, false}, {[]string{hostLink}, 10, 1, false}, {[]string{hostLink}, 19, 100, false},
+		{[]string{hostLink}, 19, 1, true}, {[]string{uplink, hostLink}, 20, 1, true},
+	} {
 		d, troubled := newDesk(t), []string(nil)
 		d.Hosts = troubledHosts{names: &troubled}
 		hits := d.hits(overUplink, 20, 1, 0)
 		for _, h := range hits[:c.unconfirmed] {
 			h.Unconfirmed = true
 		}
-		f := d.finding(d.place(c.link), hits)
+		hits[19].Trains = c.merged
+		f := d.finding(d.place(c.links...), hits)
 		f.state = api.Open
 		d.stateOf(f, &Publisher{Now: at(3)})
 		if withdrawn := d.stateOf(f, &Publisher{Now: at(3)}) == api.Withdrawn; withdrawn != c.theHosts || (len(troubled) == 1) != c.theHosts {
