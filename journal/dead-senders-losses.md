@@ -12,4 +12,4 @@ A first version only withheld the link's finding, and `between` still said `clea
 
 **Tests.** `TestAWordAheadOfTheCountersStandsOnlyIfItsSenderLives`, `TestUnconfirmedLossesOfOneSenderBlameNoLink` and `TestUnconfirmedLossesAccuseAnyLinkButTheirSendersOwn`.
 
-**Cost.** Such losses count as `LOST`, though a NIC may have dropped them. A sender that wakes later can no longer retract them. Collectors of 0.3.0 ignore the mark, and blame as they always did.
+**Cost.** Such losses count as `LOST`, though a NIC may have dropped them. If two rack-mates' NICs do so and both die, their switch's links are blamed, which is the likelier cause. A sender that wakes later can no longer retract them. Collectors of 0.3.0 ignore the mark, and blame as they always did.

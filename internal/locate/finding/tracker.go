@@ -94,7 +94,7 @@ type finding struct {
 	sealed      bool              // its hits are not weighed again, since a load has come after it
 	formerRacks racks             // see noteRacks
 	early       bool              // it is harm
-	inHost      bool              // see mayBeItsNIC
+	inHost      *route.End        // see mayBeItsNIC
 	tested      interval.Interval // when it lost probes, as far as tests know
 	warnings    []*pool.Hit       // that led to its test
 	aroundTest  []*pool.Hit       // the warnings across its place at about that time
