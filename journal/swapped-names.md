@@ -13,9 +13,17 @@
 
 **Tests.** `TestAPauseFollowsAHostWhoseNameGoesToAnother`, `TestARevocationFollowsAHostWhoseNameGoesToAnother`, `TestHostsWhoseNamesWentToOthersDeliverTheirOldReports`.
 
-**Cost.** An agent under a reassigned name sends one more heartbeat after each start. A spare that takes a dead host's name no longer gets that host's pause.
+**Cost.** An agent under a reassigned name sends one more heartbeat after each start. A spare that takes a departed host's name gets that host's pause, as before, but not its revocation.
 
 **What the fix broke.** A test of it found each swapped host labelled `restarted`, since its name came with another run. The runs on record now move with the names,
-and a locator that outlasts the old topology hears agents under their old names (`TestHostsThatSwapNamesAreNotLabelledRestarted`).
+and a locator hears each agent under the name that its own topology has (`TestHostsThatSwapNamesAreNotLabelledRestarted`).
+
+A review found three more.
+- ToRs that share an anycast address were taken for each other, which moved a rack's pause. Only an address that one device has now counts (`TestToRsThatShareAnAddressAreNotTakenForEachOther`).
+- Undoing a load that gave a departed host's name to a spare lifted that host's revocation and pause. Both now wait for it (`TestALoadThatIsUndoneLiftsNoPauseOrRevocation`).
+- The heir of a revoked name could not report once it had left and returned, since the moment of the reassignment was forgotten (`TestTheHeirOfARevokedNameReportsAfterItHasLeftAndReturned`).
+
+**Still open.** Revoking a host does not cover its file for a former name that another host now has. Covering that name would also shut out the other host's new file,
+so the check needs the date of the renaming. That was not built. `TestRevokingAHostCoversItsFileForANameThatAnotherHasNow` is expected to fail.
 
 **Wrong turn.** Moving only the pause passed the first test, which asked under the new name. No running agent would have learnt that name.

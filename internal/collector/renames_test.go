@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"errors"
 	"net/http"
 	"net/netip"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/creds"
+	"dropsight/internal/known"
 )
 
 func (c *cluster) revokeOrLift(host string, lift bool) {
@@ -156,6 +158,44 @@ func TestAPauseFollowsAHostWhoseNameGoesToAnother(t *testing.T) {
 	c.pause(api.PauseRequest{Devices: []string{"b"}})
 	c.load(shifted...)
 	expectStates(t, machines, "b paused", "c paused", "d")
+}
+
+func TestALoadThatIsUndoneLiftsNoPauseOrRevocation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	machines, spare := c.machines(), []string{"a,host", "c,host", "c,host,eth0," + addrC.String() + ",tor,swp3\n", ""}
+	c.pause(api.PauseRequest{Devices: []string{"c"}})
+	c.revokeOrLift("c", false)
+	c.load(spare...)
+	c.load()
+	expectStates(t, machines, "a", "b", "revoked")
+	c.revokeOrLift("c", true)
+	expectStates(t, machines, "a", "b", "c paused")
+}
+
+func TestTheHeirOfARevokedNameReportsAfterItHasLeftAndReturned(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	heir := c.machines()[1]
+	c.revokeOrLift("a", false)
+	c.load(swapped...)
+	c.load("a,host", "b,host", "b,host", "y,host", addrB.String(), "198.18.7.7")
+	c.load(swapped...)
+	expectStates(t, []*machine{heir}, "a")
+	c.eventually("it reports", func() bool { return heir.Upload(t.Context(), reportsOf(2, 1)) == nil })
+}
+
+func TestRevokingAHostCoversItsFileForANameThatAnotherHasNow(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	file := c.issue("a")
+	c.load(swapped...)
+	c.revokeOrLift("b", false)
+	var failure error
+	if file.Upload(t.Context(), reportsOf(1, 1)) == nil {
+		failure = errors.New("its file still works")
+	}
+	known.Expect(t, "swapped-files", "still works", failure)
 }
 
 func TestHostsThatSwapNamesAreNotLabelledRestarted(t *testing.T) {

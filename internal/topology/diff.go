@@ -73,12 +73,15 @@ func (t *Topology) inventory(other *Topology) [4]names {
 func Renamed(from, to *Topology) map[string]string {
 	renamed := map[string]string{}
 	note := func(was, is *Device) {
-		_, stays := to.Named(was.Name)
+		same, stays := to.Named(was.Name)
 		_, existed := from.Named(is.Name)
 		if _, noted := renamed[was.Name]; noted || was.Host != is.Host || fold(was.Name) == fold(is.Name) {
 			return
 		}
-		if !stays && !existed || was.Host && sameCable(from, to, was, is) || !was.Host && shareAddress(was, is) {
+		if stays && shareAddress(from, to, was, &to.Devices[same]) {
+			return
+		}
+		if !stays && !existed || was.Host && sameCable(from, to, was, is) || !was.Host && shareAddress(from, to, was, is) {
 			renamed[was.Name] = is.Name
 		}
 	}
@@ -87,11 +90,9 @@ func Renamed(from, to *Topology) map[string]string {
 		if !was.Host {
 			continue
 		}
-		if same, ok := to.Named(was.Name); !ok || !shareAddress(was, &to.Devices[same]) {
-			for _, a := range was.Addrs {
-				if owner, ok := to.Owner(a); ok {
-					note(was, &to.Devices[owner])
-				}
+		for _, a := range was.Addrs {
+			if owner, ok := to.Owner(a); ok {
+				note(was, &to.Devices[owner])
 			}
 		}
 		host, stays := to.Named(cmp.Or(renamed[was.Name], was.Name))
@@ -103,7 +104,7 @@ func Renamed(from, to *Topology) map[string]string {
 				// A host's NICs may be renamed in the same load.
 				wasToR, isToR := &from.Devices[from.Links[old].To], &to.Devices[to.Links[l].To]
 				only := len(was.Out) == 1 && len(to.Devices[host].Out) == 1
-				if only || fold(to.Links[l].FromPort) == fold(from.Links[old].FromPort) || shareAddress(wasToR, isToR) {
+				if only || fold(to.Links[l].FromPort) == fold(from.Links[old].FromPort) || shareAddress(from, to, wasToR, isToR) {
 					note(wasToR, isToR)
 				}
 			}
@@ -126,8 +127,11 @@ func Reassigned(from, to *Topology, renamed map[string]string) map[string]bool {
 	return names
 }
 
-func shareAddress(a, b *Device) bool {
-	return slices.ContainsFunc(a.Addrs, func(address netip.Addr) bool { return slices.Contains(b.Addrs, address) })
+// shareAddress reports whether devices of two topologies have an address that no other has in either.
+func shareAddress(from, to *Topology, was, is *Device) bool {
+	return slices.ContainsFunc(was.Addrs, func(a netip.Addr) bool {
+		return len(from.Owners(a)) == 1 && len(to.Owners(a)) == 1 && slices.Contains(is.Addrs, a)
+	})
 }
 
 // sameCable reports whether devices of two topologies are on one port of a third, which may have been renamed too.
@@ -137,7 +141,7 @@ func sameCable(from, to *Topology, was, is *Device) bool {
 			a, b := &from.Devices[from.Links[old].To], &to.Devices[to.Links[l].To]
 			_, stays := to.Named(a.Name)
 			_, existed := from.Named(b.Name)
-			return fold(from.Links[old].ToPort) == fold(to.Links[l].ToPort) && (fold(a.Name) == fold(b.Name) || !stays && !existed || shareAddress(a, b))
+			return fold(from.Links[old].ToPort) == fold(to.Links[l].ToPort) && (fold(a.Name) == fold(b.Name) || !stays && !existed || shareAddress(from, to, a, b))
 		})
 	})
 }

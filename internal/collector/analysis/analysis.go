@@ -58,6 +58,7 @@ type Analysis struct {
 // Heard is a heartbeat that the leader has accepted.
 type Heard struct {
 	Agent     string
+	Topology  *topology.Topology // which gave it that name
 	Heartbeat *api.Heartbeat
 	At        api.Instant
 }

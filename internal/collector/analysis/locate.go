@@ -271,7 +271,7 @@ func (q *session) hear(heard []Heard) {
 		if !q.current {
 			h.Heartbeat.Tallies = nil // they vouch for reports that the locator has yet to see
 		}
-		h.Agent = q.ownName(h.Agent)
+		h.Agent = q.ownName(h)
 		q.meet(h)
 		q.apply(locate.Input{Heartbeat: &locate.Heard{Agent: h.Agent, Heartbeat: h.Heartbeat, At: h.At, Behind: !q.current}})
 	}

@@ -82,16 +82,16 @@ func FollowRuns(moved map[string]string, saved func(note string) []byte) map[str
 	return notes
 }
 
-// ownName returns what a locator that outlasts its topology calls an agent. Only a name that has changed hands could mislead it.
-func (q *session) ownName(agent string) string {
-	if t := q.latest().Topology; t != q.scope.Topology && t != q.renamedIn {
-		renamed := topology.Renamed(q.scope.Topology, t)
-		q.renamedIn, q.formerly = t, map[string]string{}
-		for was, is := range renamed {
-			if _, existed := q.scope.Topology.Named(is); existed {
-				q.formerly[is] = was
-			}
-		}
+// ownName returns what the locator calls an agent that was heard under another topology. Only a name that has changed hands could mislead it.
+func (q *session) ownName(h Heard) string {
+	if h.Topology == nil || h.Topology == q.scope.Topology {
+		return h.Agent
 	}
-	return cmp.Or(q.formerly[agent], agent)
+	if h.Topology != q.renamedIn {
+		q.renamedIn, q.formerly = h.Topology, topology.Renamed(h.Topology, q.scope.Topology)
+	}
+	if _, taken := q.scope.Topology.Named(h.Agent); !taken {
+		return h.Agent
+	}
+	return cmp.Or(q.formerly[h.Agent], h.Agent)
 }

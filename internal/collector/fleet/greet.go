@@ -117,7 +117,7 @@ func (m *Manager) greet(g *greeting) (a Answer, err error) {
 		}
 		m.registry.surveys.Add(hb.Surveys)
 		m.vouched.Hear(&g.topology.Devices[g.host], hb.Tallies)
-		m.analysis.Hear(analysis.Heard{Agent: reply.Name, Heartbeat: hb, At: reply.Now}, g.size)
+		m.analysis.Hear(analysis.Heard{Agent: reply.Name, Topology: g.topology, Heartbeat: hb, At: reply.Now}, g.size)
 	}
 	if a.Reply, err = api.Marshal(&reply); reply.Assignment != nil || reply.Amendment != nil || a.RosterCBOR != nil {
 		a.hasOrders = true

@@ -45,16 +45,15 @@ func (m *Manager) followRevocations(load *identity.Load) ([]byte, error) {
 	return json.Marshal(revoked)
 }
 
+// noteReassigned forgets no name, since a revocation goes by its moment even after the name has left and returned.
 func (s *settings) noteReassigned(load *identity.Load) {
 	next := map[string]api.Instant{}
 	maps.Copy(next, s.Reassigned)
 	for name := range load.Reassigned {
-		next[name] = max(load.At, next[name]+1)
+		if d, ok := load.To.Named(name); ok && load.To.Devices[d].Host {
+			next[name] = max(load.At, next[name]+1)
+		}
 	}
-	maps.DeleteFunc(next, func(name string, _ api.Instant) bool {
-		d, ok := load.To.Named(name)
-		return !ok || !load.To.Devices[d].Host
-	})
 	s.Reassigned = next
 }
 

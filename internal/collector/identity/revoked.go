@@ -178,7 +178,7 @@ func (v Revoked) Follow(load *Load) (changed bool) {
 			}
 			heir := r
 			heir.Host, heir.Vacated, heir.Reassigned = to.Devices[d].Name, nil, 0
-			if _, existed := from.Named(heir.Host); !existed || heir.Host == became {
+			if _, existed := from.Named(heir.Host); !existed || heir.Host == became || load.Reassigned[strings.ToLower(heir.Host)] || r.Reassigned != 0 && strings.EqualFold(heir.Host, r.Host) {
 				heir.Spares = Namesakes(to, heir.Host)
 				heirs = append(heirs, heir)
 			}

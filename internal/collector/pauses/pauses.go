@@ -82,7 +82,7 @@ func (s Set) Apply(t *topology.Topology, r api.PauseRequest, now time.Time) (Set
 	return append(kept, added...).withoutIdleExceptions(t), nil
 }
 
-// Follow returns the set with its devices under their new names. No device gets the order of one that had its name before.
+// Follow returns the set with its devices under their new names. Only the pause of a device that leaves stays with a name that changes hands.
 // reassigned are the names, in lower case, that change hands.
 func (s Set) Follow(renamed map[string]string, reassigned map[string]bool) (next Set) {
 	folded, taken := make(map[string]string, len(renamed)), map[string]bool{}
@@ -90,16 +90,19 @@ func (s Set) Follow(renamed map[string]string, reassigned map[string]bool) (next
 		folded[strings.ToLower(from)] = to
 	}
 	for _, p := range s {
-		if to, ok := folded[strings.ToLower(p.Device)]; ok {
+		if to, ok := folded[strings.ToLower(p.Device)]; ok && !p.Inherited {
 			taken[strings.ToLower(to)] = true
 		}
 	}
 	for _, p := range s {
 		name := strings.ToLower(p.Device)
-		if to, ok := folded[name]; ok {
+		switch to, moves := folded[name]; {
+		case moves && (!p.Inherited || !reassigned[name]):
 			p.Device = to
-		} else if taken[name] || reassigned[name] {
+		case taken[name] || reassigned[name] && p.Resumed:
 			continue
+		case reassigned[name]:
+			p.Inherited = true
 		}
 		// Two devices can become one. A pause then beats an exception.
 		if i := slices.IndexFunc(next, func(q api.Pause) bool { return strings.EqualFold(q.Device, p.Device) }); i < 0 {
