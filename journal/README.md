@@ -156,6 +156,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [revoked-and-removed](revoked-and-removed.md) | A revoked host reported again once it had left the topology |
 | [revoked-address-returns](revoked-address-returns.md) | A revoked host came back under a new name, two loads later |
 | [revocation-under-a-returning-name](revocation-under-a-returning-name.md) | A revocation was lost when a host got an earlier name back |
+| [revoking-during-a-load](revoking-during-a-load.md) | A revocation missed a host that was just being renamed |
 | [revocations-in-log-order](revocations-in-log-order.md) | A new leader saved a revoked host's reports |
 | [revoking-an-expired-agent](revoking-an-expired-agent.md) | `revoke` did not stop an agent whose certificate had expired |
 | [rotation-after-a-revocation](rotation-after-a-revocation.md) | `rotate-key --force` put in use a key that the revoked host had |

@@ -79,3 +79,14 @@ func TestTheFabricShowsMeasuredRatesAndUnwatchedLinks(t *testing.T) {
 		t.Errorf("%d are unwatched: %q; another has the rate %g", count, notices, rate)
 	}
 }
+
+func TestARevocationThatALoadHasOvertakenIsRefused(t *testing.T) {
+	t.Parallel()
+	m := startManager(t, twoHosts)
+	must(t, m.awaitOrders())
+	before := m.orders.Load()
+	m.load(t, threeHosts)
+	if _, err := m.revoke(t.Context(), before, api.RevokeRequest{Revocations: []api.Revocation{{Host: "a"}}}); err == nil {
+		t.Error("it went by the names of the old topology")
+	}
+}

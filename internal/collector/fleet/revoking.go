@@ -66,6 +66,9 @@ func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
 func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeRequest) (identity.Revoked, error) {
 	m.amending.Lock()
 	defer m.amending.Unlock()
+	if m.orders.Load().topology != o.topology { // the names were checked against that of o
+		return nil, httpapi.Refuse(http.StatusServiceUnavailable, "a topology was loaded meanwhile")
+	}
 	revoked, err := m.readRevoked(ctx)
 	if err != nil {
 		return nil, err
