@@ -251,6 +251,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [way-back-dies-too](way-back-dies-too.md) | A cable that was dead one way paged again when ARP expired |
 | [leg-not-tested](leg-not-tested.md) | A drained leg was not tested on its return |
 | [undrained-link-not-tested](undrained-link-not-tested.md) | An undrained link was not tested |
+| [switch-stops-answering](switch-stops-answering.md) | A switch that stopped answering passed for drained |
 | [page-forgot-tests](page-forgot-tests.md) | The page forgot a failed test, and did not load beside other tabs |
 | [rack-loss-after-a-stop](rack-loss-after-a-stop.md) | A rack's loss rose after the repair |
 
@@ -264,7 +265,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [restart-names-another-leaf](restart-names-another-leaf.md) | A restart of routing on one leaf named another too |
 | [cable-dies-one-way-first](cable-dies-one-way-first.md) | A cable that died one way first paged twice (partly open) |
 | [wrong-link-after-a-failover](wrong-link-after-a-failover.md) | A new leader's test named a healthy link (open) |
-| [dead-after-a-drain](dead-after-a-drain.md) | A link that returns dead from a drain gets its sibling named (open) |
+| [dead-after-a-drain](dead-after-a-drain.md) | A link that returned dead from a drain got its sibling named |
 | [sibling-takes-all](sibling-takes-all.md) | Of two siblings that lost 80%, one got no finding |
 | [rack-of-two](rack-of-two.md) | Heavy loss on a host's link in a rack of two was only listed |
 | [one-address-family](one-address-family.md) | A port that lost only IPv6 was only listed |

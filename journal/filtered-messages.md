@@ -14,3 +14,7 @@
 
 **What the fix broke.** In an independent test of a half-upgraded fleet, a rack of older agents was filtered, and the one new agent, in another rack, got the label. Only new agents report such pairs, so it had the most.
 A host that reports only the hosts of one other rack now counts for none: `TestACanaryIsLabelledOnlyForItsOwnFilter`.
+
+A later test filtered two racks, and the new agent got the label again. Now a host also counts for none if it alone reports the pairs, its rack-mates are not among them, and its round trips show that some other rack went on answering.
+`TestACanaryIsNotLabelledForTwoFilteredRacks` and `TestACanaryThatNoOtherRackAnswersIsLabelled` show it. A first attempt asked for two racks that answer, one being its own. It failed on real agents, which seldom probe their rack-mates.
+Where round trips come seldom, as in a large fleet, the filter must outlast two of them.

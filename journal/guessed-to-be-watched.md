@@ -22,6 +22,10 @@ The first fix had given up on gaps, since one direction has too few surveys. A c
 `TestADrainThatTracesCannotShowIsALapse` is expected to fail. A drain of a few seconds misses too few surveys to stand out, and so does a longer one under a low cap.
 One of several parallel cables shows only where replies come from the ingress port. To call those unwatched would leave a fabric of bundles without any `clean`, so they still count as one link.
 
+Neither can be had from what agents send. A cable gets about two surveys a second, so a healthy one goes 2 s without any about once in 50, which is many times in each question. A drain loses nothing, and leaves no other mark.
+The members of a LAG share their addresses, so every probe and every answer is the same whether or not one of them is drained. Only the switch's own counters could tell.
+Parallel cables with addresses of their own might be shown by the source of replies that leave by them. That is untried.
+
 ## A later drain rewrote a leg's ending
 A review of the fix found that a leg which recovered under traffic, and was drained up to 2 h later, had its old finding changed to `drained`. That ending now needs that no survey has shown the leg since the harm: `TestALegEndsAsDrainedOnlyIfItCarriedNothingAfterItsHarm`.
 The [test on a leg's return](leg-not-tested.md) had a fault of its own.

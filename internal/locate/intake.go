@@ -115,6 +115,7 @@ func (l *Locator) account(agent string, hb *api.Heartbeat, now api.Instant) {
 	if l.meter.Heartbeat(host, hb, now); hb.Spooled == 0 && len(hb.Tallies) > 0 {
 		l.untallied.Delivered(l.meter, host)
 	}
+	l.hosts.Reached(agent, l.meter.ToOtherRacks(host, hb), now)
 	l.traces.heartbeat(l.fabric, host, hb, now)
 	l.fabric.SetIdleLeg(host, hb.IdleLeg)
 	for i := range hb.Surveys {
@@ -269,7 +270,7 @@ func (l *Locator) remember(h *pool.Hit) {
 // outdated reports whether routes are known to have moved between a hit's earlier trace and the hit.
 func (l *Locator) outdated(h *pool.Hit) bool {
 	between := interval.Of(h.Before.At, h.At)
-	return slices.ContainsFunc(h.Earlier.Way.Links, func(c route.Crossing) bool {
+	return l.meter.Returned(h.Earlier, between) || slices.ContainsFunc(h.Earlier.Way.Links, func(c route.Crossing) bool {
 		return c.P >= route.Certain && slices.ContainsFunc(l.traces.moves[l.fabric.Links[c.Link].From], func(move interval.Interval) bool {
 			// A move that was seen only after a train was lost whole may be what ended the loss.
 			return move.Until > between.From && move.From < between.Until && (!h.Whole() || move.Until <= between.Until)

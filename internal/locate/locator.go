@@ -204,6 +204,7 @@ func (l *Locator) Step(now api.Instant, wall time.Time) []api.Finding {
 		if l.fabric != nil {
 			l.meter.Advance(l.now, l.hosts.Period())
 			l.judgeUnanswered()
+			l.seekReturns()
 			l.test(l.now)
 			l.hunt()
 			for _, w := range l.pools {

@@ -26,6 +26,7 @@ func (l *Locator) startLoop() {
 			agree(&l.traces.following.tested, route.LinkSite(link), odds)
 		},
 		Unsettled: func(d topology.DeviceID) bool { return l.meter.Unsettled(d, interval.At(l.now)) },
+		Returned:  l.meter.Returned,
 		Moves:     func() map[topology.DeviceID][]interval.Interval { return l.traces.moves },
 		Loads: func() ([]float32, float64) {
 			loads, load := make([]float32, len(l.fabric.Links)), l.meter.PresumedAt(l.now)

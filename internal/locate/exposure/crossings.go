@@ -41,13 +41,10 @@ func (m *Meter) Cross(t route.Trace, at api.Instant, pieced bool) {
 		s := &m.links[c.Link]
 		// Beyond the last answer the path is only inferred, which shows that it is in use but not that it works.
 		m.show(c.Link, at)
+		m.taken(c.Link, at)
 		s.last, s.missed = max(s.last, at), 0
 		if int(c.Into) < t.Reached && c.P >= route.Certain && !pieced {
 			s.cross(crossing{at, t.Dst})
-		}
-		if m.fabric.Weight(c.Link) == 0 {
-			s.estimator = estimator{}
-			m.setWeight(c.Link, 1)
 		}
 	}
 }

@@ -80,11 +80,13 @@ func (m *Meter) show(l topology.LinkID, at api.Instant) {
 // Passed takes in what a survey of the given time says of each link that it could have taken. It comes after Cross.
 func (m *Meter) Passed(r route.Route, at api.Instant) {
 	m.passedLegs(r, at)
+	silent, hushed := m.passedSwitches(r)
 	for _, c := range r.Prior.Links {
 		s, back := &m.links[c.Link], &m.links[m.fabric.Links[c.Link].Reverse]
 		switch p := r.Way.P(c.Link); {
 		case at <= s.shown:
-		case p > 0 && r.Traced() && m.singlesOut(c.Link, m.fabric.BundleP(r.Prior, c.Link), m.fabric.BundleP(r.Way, c.Link)):
+		case p > 0 && r.Traced() && m.singlesOut(c.Link, m.fabric.BundleP(r.Prior, c.Link), m.fabric.BundleP(r.Way, c.Link)),
+			p > 0 && hushed && m.joins(c.Link, silent, r):
 			m.show(c.Link, at)
 		case p > 0:
 			s.unsure += p
@@ -125,6 +127,11 @@ func (m *Meter) Moved(earlier, later route.Route, v interval.Interval) {
 				m.links[c.Link].avoidedAt(at)
 				m.links[m.fabric.Links[c.Link].Reverse].avoidedAt(at) // a cable is drained both ways
 			}
+		}
+	}
+	for _, c := range earlier.Way.Links {
+		if d := m.fabric.Links[c.Link].To; m.fabric.Through(d, earlier) >= route.Certain && m.fabric.Through(d, later) == 0 {
+			m.hushes[d].left = true
 		}
 	}
 	note(earlier.Way, later.Way, v.Until)

@@ -183,13 +183,17 @@ func TestANewLeaderAnswersForTheTimeBeforeItsFirstTrace(t *testing.T) {
 	}
 }
 
-func TestASwitchThatStopsAnsweringIsNotTakenForDrained(t *testing.T) {
-	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2}}}, ECMP: 4}, 1)
+// lapsesOfAnAgg returns those of a fabric in which, from 15 s on, traffic keeps to some ways, and some switches give no answer.
+func lapsesOfAnAgg(t *testing.T, seed uint64, ecmp int, silent func(f *surveytest.Fleet, name string) bool, way ...string) []Lapse {
+	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2}}}, ECMP: ecmp}, seed)
 	m, now := surveyFor(f, func(second int, now api.Instant) (api.Tuple, *api.Path) {
 		w := f.Draw()
+		if second >= 15 {
+			w = f.Draw(way...)
+		}
 		path := f.True.Trace(w, now)
 		for i, hop := range path.Hops {
-			if d, _ := f.Fabric.Owner(hop); second >= 15 && f.Fabric.Devices[d].Name == "agg-0-0-1" {
+			if d, _ := f.Fabric.Owner(hop); second >= 15 && silent(f, f.Fabric.Devices[d].Name) {
 				path.Hops[i] = netip.Addr{}
 			}
 		}
@@ -198,9 +202,22 @@ func TestASwitchThatStopsAnsweringIsNotTakenForDrained(t *testing.T) {
 		f.Fabric.Sampled(path)
 		return w.Tuple, path
 	})
-	var failure error
-	if lapses := m.Unwatched(now); len(lapses) > 0 {
-		failure = fmt.Errorf("%d links are not watched", len(lapses))
+	return m.Unwatched(now)
+}
+
+func TestASwitchThatStopsAnsweringIsNotTakenForDrained(t *testing.T) {
+	if lapses := lapsesOfAnAgg(t, 1, 4, func(_ *surveytest.Fleet, name string) bool { return name == "agg-0-0-1" }); len(lapses) > 0 {
+		t.Errorf("%d links are not watched", len(lapses))
 	}
-	known.Expect(t, "mute-switch", "links are not watched", failure)
+}
+
+// Its sibling gets twice the traces, and leaves a third unanswered.
+func TestADrainedSwitchIsNotTakenForOneThatStoppedAnswering(t *testing.T) {
+	limited := func(f *surveytest.Fleet, name string) bool { return name == "agg-0-0-0" && f.Random.IntN(3) == 0 }
+	for seed := range uint64(20) {
+		lapses := lapsesOfAnAgg(t, seed, 2, limited, "!agg-0-0-1")
+		if !slices.ContainsFunc(lapses, func(l Lapse) bool { return l.Open && l.Length() > 33*time.Second }) {
+			t.Errorf("seed %d: the lapses are %v", seed, lapses)
+		}
+	}
 }

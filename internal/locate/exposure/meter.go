@@ -6,6 +6,7 @@ package exposure
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -93,6 +94,14 @@ func (m *Meter) SetRoster(r *api.Roster) {
 			}
 		}
 	}
+}
+
+// ToOtherRacks returns those of a heartbeat's round trips that are known to have left its host's racks.
+func (m *Meter) ToOtherRacks(host topology.DeviceID, hb *api.Heartbeat) []api.RoundTrips {
+	return slices.DeleteFunc(slices.Clone(hb.RoundTrips), func(trips api.RoundTrips) bool {
+		return hb.Roster != m.roster.version || trips.Rack < 0 || trips.Rack >= len(m.roster.racks) ||
+			slices.ContainsFunc(m.fabric.EndsOf(host), func(own route.EndID) bool { return m.fabric.Ends[own].Rack == m.roster.racks[trips.Rack] })
+	})
 }
 
 // Expect tells of a host that was probing under a former leader.

@@ -23,13 +23,16 @@ const (
 
 // shares is each link's part of its ECMP group, from the traces of trains that were drawn at random.
 type shares struct {
-	lastFall api.Instant // of any link
-	since    api.Instant // see handedOver; 0 before the first step
-	links    []share
-	waiting  []survey
-	weighed  api.Instant
-	version  int
-	changes  [][]interval.Interval // by device
+	lastFall   api.Instant // of any link
+	lastReturn api.Instant // likewise
+	since      api.Instant // see handedOver; 0 before the first step
+	links      []share
+	waiting    []survey
+	weighed    api.Instant
+	version    int
+	changes    [][]interval.Interval // by device
+	hushes     []hush                // likewise
+	choices    choices
 }
 
 type share struct {
@@ -40,6 +43,7 @@ type share struct {
 	crossings []crossing  // the latest, in order of time
 	down      api.Instant // see Meter.Down
 	last      api.Instant
+	returned  api.Instant // the last sign that it came back: see reopen
 	fell      api.Instant // when its share of its group last fell
 }
 
@@ -49,7 +53,10 @@ type survey struct {
 }
 
 func newShares(f *route.Fabric) shares {
-	return shares{links: make([]share, len(f.Links)), changes: make([][]interval.Interval, len(f.Devices))}
+	return shares{
+		links: make([]share, len(f.Links)), changes: make([][]interval.Interval, len(f.Devices)),
+		hushes: make([]hush, len(f.Devices)), choices: choices{byDevice: make([]choice, len(f.Devices))},
+	}
 }
 
 // Survey takes in the trace of a train that was drawn at random.
@@ -213,6 +220,9 @@ func (m *Meter) setWeight(l topology.LinkID, weight float32) {
 	f := m.fabric
 	for _, sibling := range f.Trunks(f.Links[l].From) {
 		m.links[sibling].forget(weight < f.Weight(l))
+	}
+	if weight < f.Weight(l) {
+		m.hushes[f.Links[l].To].left = true
 	}
 	m.noteFalls(l, weight)
 	m.reweighed(l, m.weighed)

@@ -173,9 +173,7 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 		f.congested = f.congested && !t.outage(v, e) && !steady(f.hits) && !f.total.swallows()
 	}
 	if f.recount().hole() {
-		for _, l := range f.links {
-			t.Meter.Hold(l, v.Hull().Until.Add(CloseAfter))
-		}
+		t.holdWeights(f, v.Hull().Until)
 	}
 	if f.form == atHost && !v.Continues && (f.kind != api.Delay || t.withUncleared(f.place, hits).form == atHost) {
 		t.blameHost(f, v)

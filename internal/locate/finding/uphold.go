@@ -49,8 +49,15 @@ func (t *Tracker) uphold(p *pool.Pool, o *outage, hits []*pool.Hit, now api.Inst
 	if !f.easedAfter(o.On.Until) {
 		f.estimate, f.upheld, f.congested = e, total.during.Until, false
 	}
+	t.holdWeights(f, total.during.Until)
+}
+
+// holdWeights keeps the place of a total loss, last seen at the given time, from passing for drained. Nothing leaves a dead switch either.
+func (t *Tracker) holdWeights(f *finding, last api.Instant) {
 	for _, l := range f.links {
-		t.Meter.Hold(l, total.during.Until.Add(CloseAfter))
+		if t.Meter.Hold(l, last.Add(CloseAfter)); f.form == oneSwitch {
+			t.Meter.Hold(t.Fabric.Links[l].Reverse, last.Add(CloseAfter))
+		}
 	}
 }
 

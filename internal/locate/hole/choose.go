@@ -226,7 +226,7 @@ func (c *chooser) addReturns() {
 				continue
 			}
 			if r, place := c.newRow(p.Tuple), int(p.Route.Way.Links[i].Into); r != nil {
-				r.Surveyed = p.Route.Way
+				r.Surveyed, r.surveyedAt = p.Route.Way, p.Trace.At
 				c.shoot(r, c.ask(r, place, []stop{{device: c.fabric.Links[back].To, p: 1}}, 1))
 			}
 		}
@@ -254,7 +254,7 @@ func (c *chooser) addPairs() {
 						continue
 					}
 					if r := c.newRow(p.Tuple); r != nil {
-						r.Surveyed = p.Route.Way
+						r.Surveyed, r.surveyedAt = p.Route.Way, p.Trace.At
 						c.shoot(r, 0)
 					}
 				}
@@ -301,7 +301,7 @@ func (c *chooser) addSurveyed(open []*row) {
 			}
 		}
 		if r := c.newRow(p.Tuple); r != nil {
-			r.Surveyed = p.Route.Way
+			r.Surveyed, r.surveyedAt = p.Route.Way, p.Trace.At
 			c.shoot(r, c.tellingHops(r, p.Route, like))
 		}
 	}

@@ -48,15 +48,16 @@ type asking struct{ host, of topology.DeviceID }
 
 type row struct {
 	deduce.Row
-	tuple   api.Tuple
-	path    *api.Path  // the answers that count
-	first   int        // the volley that it joined
-	lost    int        // the volleys in a row that have lost it, up to the last
-	gone    bool       // it has arrived after being lost, or its hosts no longer vouch
-	revived bool       // it has arrived after being lost, or only just
-	spare   bool       // it is lost, and others are repeated in its place
-	moot    bool       // and it tells no more than they do
-	left    *route.Way // its survey's way, if it has been traced on another
+	tuple      api.Tuple
+	path       *api.Path   // the answers that count
+	first      int         // the volley that it joined
+	lost       int         // the volleys in a row that have lost it, up to the last
+	gone       bool        // it has arrived after being lost, or its hosts no longer vouch
+	revived    bool        // it has arrived after being lost, or only just
+	spare      bool        // it is lost, and others are repeated in its place
+	moot       bool        // and it tells no more than they do
+	left       *route.Way  // its survey's way, if it has been traced on another
+	surveyedAt api.Instant // if it has a survey
 	// The last trace of a lost row, which does not count yet.
 	latest    api.Path
 	latestMum []topology.DeviceID
@@ -76,6 +77,7 @@ func newInquiry(h *Hunter) *inquiry {
 // next takes the outcomes of a volley, and orders another if that can tell more.
 func (q *inquiry) next(outcomes []loop.Outcome, leads []Lead) bool {
 	if len(q.volleys) > 0 {
+		q.heedReturns()
 		q.take(outcomes)
 		q.retire()
 		lost := slices.ContainsFunc(q.rows, func(r *row) bool { return r.lost > 0 })
@@ -89,6 +91,26 @@ func (q *inquiry) next(outcomes []loop.Outcome, leads []Lead) bool {
 	}
 	q.volleys = append(q.volleys, q.loop.Fire(shots, q.starves(), q.now))
 	return true
+}
+
+// outdated reports whether a drain has ended since a row's survey, or has taken a link of that.
+func (q *inquiry) outdated(r *row) bool {
+	return q.returned(r.Route, interval.Of(r.surveyedAt, q.now)) ||
+		slices.ContainsFunc(r.Surveyed.Links, func(c route.Crossing) bool { return c.P >= route.Certain && q.fabric.Weight(c.Link) == 0 })
+}
+
+func (q *inquiry) returned(r route.Route, v interval.Interval) bool {
+	return q.loop.Returned != nil && q.loop.Returned(r, v)
+}
+
+// heedReturns lays again the rows that were laid before a drained link on their way was seen to be back.
+func (q *inquiry) heedReturns() {
+	lately := interval.Of(q.volleys[0].Began().Add(-api.UnansweredAtLast), q.now)
+	for _, r := range q.rows {
+		if r.Route.Prior.Version != q.fabric.Version() && q.returned(r.Route, lately) {
+			r.Route = q.fabric.Reweigh(r.Route, r.tuple, r.path)
+		}
+	}
 }
 
 // take files the outcomes of the last volley.
@@ -190,7 +212,7 @@ func (q *inquiry) evidence(rows []*row) []deduce.Row {
 		if e.Round, e.Stale = r.first, stale; r.Lost { // its fault may have begun in the middle of its first
 			e.Round = min(r.first+1, compared)
 		}
-		if q.kept < keptPerMoved*q.moved {
+		if q.kept < keptPerMoved*q.moved || r.Surveyed != nil && q.outdated(r) {
 			e.Surveyed = nil
 		}
 	}

@@ -1,6 +1,7 @@
 package hosthealth
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -57,23 +58,51 @@ func (hs *Hosts) judgeFiltered(now api.Instant) {
 	}
 }
 
-// filteredPeers counts a host's such peers. A filter of its own would not keep to one other rack, so those count for nothing if it has reported them.
-// A host that has not may run a version that cannot, and then has no more of them than there are hosts that can.
+// filteredPeers counts a host's such peers. Those that it has reported count for nothing if a filter of its own would have taken others too:
+// it would not keep to one other rack, nor spare both its rack-mates and some further rack.
+// A host that has not reported any may run a version that cannot, and then has no more of them than there are hosts that can.
 func (hs *Hosts) filteredPeers(h *host) int {
 	f := &h.filtered
 	if !f.sent || hs.Mates == nil || len(f.peers) == 0 {
 		return len(f.peers)
 	}
 	var names []string
+	alone := true // in reporting these pairs
 	for peer := range f.peers {
-		names = append(names, peer.name)
+		names, alone = append(names, peer.name), alone && !peer.filtered.sent
 	}
-	rack := hs.Mates(slices.Min(names))
-	if slices.Contains(rack, h.name) || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(rack, name) }) {
-		return len(f.peers)
+	rack, mates := hs.Mates(slices.Min(names)), hs.Mates(h.name)
+	oneRack := !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(rack, name) })
+	if !slices.ContainsFunc(names, func(name string) bool { return slices.Contains(mates, name) }) && (oneRack || alone && h.reach.kept(f.during)) {
+		return 0
 	}
-	return 0
+	return len(f.peers)
 }
+
+// reach is what a host's round trips say of its messages to other racks.
+type reach struct {
+	answered api.Instant   // when a rack last did
+	lost     api.Instant   // when visits last went unanswered, and none had
+	told     api.Instant   // when it last gave round trips
+	every    time.Duration // and how long after those before
+}
+
+// Reached takes in a host's latest round trips to racks other than its own.
+func (hs *Hosts) Reached(name string, trips []api.RoundTrips, now api.Instant) {
+	if len(trips) == 0 {
+		return
+	}
+	r := &hs.host(name).reach
+	if slices.ContainsFunc(trips, func(rack api.RoundTrips) bool { return rack.Answered > 0 }) {
+		r.answered = now
+	} else if now.Sub(r.answered) > api.UnansweredAfter {
+		r.lost = now
+	}
+	r.told, r.every = now, now.Sub(cmp.Or(r.told, now))
+}
+
+// kept reports whether some other rack went on answering during v, which must be long enough for heartbeats to tell.
+func (r *reach) kept(v interval.Interval) bool { return r.lost < v.From && v.Length() >= 2*r.every }
 
 // dropsSends reports whether the host has said itself that it could not send at about that time.
 func (h *host) dropsSends(at api.Instant) bool {

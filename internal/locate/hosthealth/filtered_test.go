@@ -8,14 +8,17 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/known"
 	"dropsight/internal/locate/finding"
 	"dropsight/internal/locate/interval"
 )
 
 // labels returns an error unless those hosts are labelled, when only a1's version reports lost messages. A host's rack is the first letter of its name.
-func labels(peers []string, want ...string) error {
+func labels(peers []string, want ...string) error { return labelsAfter(nil, peers, want...) }
+
+// labelsAfter is labels, once a1 has given some round trips.
+func labelsAfter(trips []api.RoundTrips, peers []string, want ...string) error {
 	hs, now := Hosts{Mates: func(host string) []string { return []string{host[:1] + "1", host[:1] + "2"} }}, api.Instant(1e9)
+	hs.Reached("a1", trips, now)
 	for _, peer := range peers {
 		hs.Filtered("a1", peer, interval.Of(now.Add(-2*filteredFor), now), now)
 	}
@@ -37,5 +40,15 @@ func TestACanaryIsLabelledOnlyForItsOwnFilter(t *testing.T) {
 
 func TestACanaryIsNotLabelledForTwoFilteredRacks(t *testing.T) {
 	peers := []string{"b1", "b2", "c1", "c2"}
-	known.Expect(t, "canary-labelled", `\[a1\] are labelled`, labels(peers, peers...))
+	if err := labels(peers, peers...); err != nil {
+		t.Error(err)
+	}
+}
+
+// The filter is on its switch's uplinks, so its rack-mates answer it, and no other rack does.
+func TestACanaryThatNoOtherRackAnswersIsLabelled(t *testing.T) {
+	trips := []api.RoundTrips{{Rack: 1, Unanswered: 9}, {Rack: 2, Unanswered: 9}}
+	if err := labelsAfter(trips, []string{"b1", "b2", "c1", "c2"}, "a1"); err != nil {
+		t.Error(err)
+	}
 }

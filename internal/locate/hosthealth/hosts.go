@@ -44,6 +44,7 @@ type host struct {
 	driftUnder int // as in api.Heartbeat
 	drifting   int // checks in a row
 	filtered   filtered
+	reach      reach
 
 	met, told runStart // the latest restart, as heartbeats showed it and as the agent reported it
 }

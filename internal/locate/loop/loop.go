@@ -41,6 +41,8 @@ type Fleet struct {
 	Moves func() map[topology.DeviceID][]interval.Interval
 	// Unsettled reports whether there are other signs that routes through a switch have lately changed. It may be nil.
 	Unsettled func(topology.DeviceID) bool
+	// Returned reports whether a drained link that a route could take came back during a time. It may be nil.
+	Returned func(route.Route, interval.Interval) bool
 	// Followed reports whether traces are known to take their probes' paths.
 	Followed func() bool
 	// Agreed takes the odds for that which the test of a link gives.

@@ -20,7 +20,8 @@ type Way struct {
 	Links    []Crossing // between switches, in order of id
 	// First and Last are the chances of each of the two racks' Switches.
 	First, Last []float32
-	Switches    int // on any one path, but for the one beyond a peer link
+	Switches    int    // on any one path, but for the one beyond a peer link
+	Silent      uint16 // has a bit for each place that its trace asked in vain, and got past
 
 	// The last switch site that trunkP was asked about. One is asked of many hits in a row, and untraced hits share their ways.
 	asked  Site
@@ -132,6 +133,11 @@ func (f *Fabric) walk(from, to int32, hops []hop) *Way {
 	for _, e := range k.edges {
 		if ends := f.joins[e.link]; k.backward[ends[1]] > 0 {
 			w.Links = append(w.Links, Crossing{e.link, float32(k.forward[ends[0]] * e.p * k.backward[ends[1]] / total), e.into})
+		}
+	}
+	for place, h := range hops {
+		if h.silent {
+			w.Silent |= 1 << place
 		}
 	}
 	w.First, w.Last = f.chances(from, to, left, total), f.chances(to, to, 0, total)
