@@ -175,7 +175,12 @@ func queued(h *pool.Hit) bool {
 func (l *Loop) spent() bool { return l.bar >= mostBar }
 
 func (l *Loop) oddsAt(link topology.LinkID, t api.Instant) float64 {
-	c, seen := &l.links[link], 1.0
+	return l.worn(link, &l.links[link], t)
+}
+
+// worn returns what a link's traffic has left of a counter by t.
+func (l *Loop) worn(link topology.LinkID, c *counter, t api.Instant) float64 {
+	seen := 1.0
 	if !l.Fabric.HostLink(link) { // only traced warnings speak for it, so only that share of its traffic speaks against it
 		seen = max(1-l.untraced, 0.25)
 	}

@@ -82,6 +82,11 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 				doubt = "paths may be stale"
 			}
 		}
+		if doubt == "" {
+			if apart, warned := l.leadApart(m, best, tr); apart < overApart {
+				doubt, lead, rivals = "a neighbour has warnings", apart, warned
+			}
+		}
 		slog.Debug("test", "link", l.Fabric.Label(f.site), "round", t.rounds, "doubt", doubt, "odds", int(tr.floorOdds(0)), "lead", int(lead),
 			"rivals", l.Fabric.Label(rivals...), "work", m.work, "witnesses", counts(tr.witnesses), "controls", len(tr.controls))
 		if doubt == "" {

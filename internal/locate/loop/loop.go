@@ -4,7 +4,7 @@
 //	choose.go    witnesses are five-tuples across a suspect, and controls cross the witnesses' other links but not the suspect
 //	round.go     agents send on those for a moment, and then trace each again
 //	explain.go   a few faults explain what all tests nearby have lost
-//	judge.go     a link among those is named if no other sites would do (rivals.go), or is tested again
+//	judge.go     a link among those is named if no other sites would do (rivals.go, warned.go), or is tested again
 //
 // A test rests on its own counts and traces. It needs no tallies, and no weights of links.
 package loop

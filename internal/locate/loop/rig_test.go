@@ -37,6 +37,7 @@ type rig struct {
 
 	// A test may change these at any time.
 	loss     func(played.Flow) float64
+	timed    played.Loss // takes its place, if set
 	baseline float64 // for each train
 	spare    func(host topology.DeviceID) (probes float64, heard bool)
 	tamper   func(task api.Task, result *api.TaskResult)
@@ -60,7 +61,10 @@ type round struct {
 	orders []loop.Order
 }
 
-func newRig(t *testing.T, spec clos.Spec, seed uint64) *rig {
+func newRig(t *testing.T, spec clos.Spec, seed uint64) *rig { return newSurveyedRig(t, spec, seed, 8) }
+
+// newSurveyedRig begins with so many surveys for each link of the fabric.
+func newSurveyedRig(t *testing.T, spec clos.Spec, seed uint64, surveys float64) *rig {
 	r := &rig{
 		Fleet: surveytest.New(t, spec, seed), now: 1000e6, baseline: 1e-6 * train, followed: true, faulty: map[topology.LinkID]bool{},
 		loss: func(played.Flow) float64 { return 0 }, tamper: func(api.Task, *api.TaskResult) {},
@@ -77,7 +81,7 @@ func newRig(t *testing.T, spec clos.Spec, seed uint64) *rig {
 			return slices.Repeat([]float32{36_000 / train}, len(r.Fabric.Links)), train
 		},
 	}, seed)
-	r.Survey(8*len(r.Fabric.Links), r.now)
+	r.Survey(int(surveys*float64(len(r.Fabric.Links))), r.now)
 	r.run(tick)
 	return r
 }
@@ -137,7 +141,7 @@ func (r *rig) run(lasts time.Duration) {
 		results := map[topology.DeviceID][]api.TaskResult{}
 		r.running = slices.DeleteFunc(r.running, func(o order) bool {
 			if o.due <= r.now {
-				result := r.True.Finish(o.Task, func(w played.Flow, _ api.Instant) float64 { return r.loss(w) }, r.Random)
+				result := r.True.Finish(o.Task, r.lossAt, r.Random)
 				r.tamper(o.Task, &result)
 				results[r.Device(o.Host)] = append(results[r.Device(o.Host)], result)
 			}
@@ -158,6 +162,46 @@ func (r *rig) run(lasts time.Duration) {
 				r.running = append(r.running, order{o, r.now.Add(o.Task.For + tick)})
 			}
 		}
+	}
+}
+
+func (r *rig) lossAt(w played.Flow, at api.Instant) float64 {
+	if r.timed != nil {
+		return r.timed(w, at)
+	}
+	return r.loss(w)
+}
+
+// A spell is a floor fault that comes on so long after the start of a play, and lasts for 2 s.
+type spell struct {
+	link string
+	from time.Duration
+}
+
+// play has the faults harm tests, and give warnings at random, until the last is over. It calls meanwhile at each tick.
+func (r *rig) play(meanwhile func(since time.Duration), spells ...spell) {
+	const lasts, warnings = 2 * time.Second, floor * 36_000 // each second
+	began, end := r.now, r.now
+	on := func(s spell, at api.Instant) bool { return at.Sub(began) >= s.from && at.Sub(began) < s.from+lasts }
+	r.timed = func(w played.Flow, at api.Instant) (loss float64) {
+		for _, s := range spells {
+			if on(s, at) && r.Crosses(w, s.link) {
+				loss += floor
+			}
+		}
+		return loss
+	}
+	for _, s := range spells {
+		end = max(end, began.Add(s.from+lasts+time.Second))
+	}
+	for r.now < end {
+		for _, s := range spells {
+			if on(s, r.now) && r.Random.Float64() < warnings*tick.Seconds() {
+				r.warn(1, s.link)
+			}
+		}
+		meanwhile(r.now.Sub(began))
+		r.run(tick)
 	}
 }
 

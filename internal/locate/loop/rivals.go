@@ -60,7 +60,11 @@ func (l *Loop) lead(m *model, best explanation, place []*cause) (odds float64, r
 
 // confirmedLead is lead on only the rows whose paths were traced again. Routes may have moved unseen, and made all the others wrong at once.
 func (l *Loop) confirmedLead(m *model, tr *trial) (odds float64, rivals []route.Site) {
-	rows := l.confirmedRows(m, tr.link)
+	return l.leadOn(l.confirmedRows(m, tr.link), m, tr)
+}
+
+// leadOn is lead on only some of a model's rows.
+func (l *Loop) leadOn(rows []*row, m *model, tr *trial) (odds float64, rivals []route.Site) {
 	if len(rows) == len(m.samples) {
 		return overRivals, nil
 	}
