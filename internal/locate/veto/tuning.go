@@ -28,6 +28,8 @@ const (
 	// lopsidedFrom is the odds, as a natural log, from which witnesses share a suspect more than the claim can explain.
 	// They must be mostWitnessesFrom of them, or bothWitnessesFrom for two suspects.
 	lopsidedFrom, mostWitnessesFrom, bothWitnessesFrom = 7, 0.65, 0.75
+	// Up to mostPorts of a switch's own links stay suspects together, from odds of fewPortsFrom that the witnesses keep to them.
+	mostPorts, fewPortsFrom = 4, 3
 	// A bunch is so many witnesses, and such a share of all, whose traces one route change could have made wrong. Up to mostBunches are set aside.
 	leastBunch, bunchShare, mostBunches = 5, 0.25, 8
 

@@ -8,7 +8,7 @@
 //	bypass.go    traffic between live hosts crossed it while the fault was on, and kept off the proposed place
 //	clear.go     a trace got across it while the loss was total
 //
-// A site that most of those five-tuples keep to stays all the same (lopsided.go), and other faults' hits do not count (others.go).
+// A site that most of those five-tuples keep to stays all the same (lopsided.go, ports.go), and other faults' hits do not count (others.go).
 //
 // It does no I/O, and has no exemptions.
 package veto
@@ -124,6 +124,7 @@ func (m Measurements) Check(claim Claim, larger, peers []Claim) Ruling {
 		}
 	}
 	ruling.Suspects = append(ruling.Suspects, c.accomplices(partial)...)
+	ruling.Suspects = append(ruling.Suspects, c.fewPorts(suspects)...)
 	ruling.Suspects = append(ruling.Suspects, c.filtering()...)
 	return ruling
 }
