@@ -17,7 +17,7 @@ func (q *inquiry) doubts(o *Outage) bool {
 	// Either way, an engineer is sent to the switch if the link that picks five-tuples is its own.
 	choosyRival := func(c deduce.Cause) bool { return c.Grain == deduce.Tuple && !o.adjoins(c.Site) }
 	return slices.ContainsFunc(o.causes[1:], choosyRival) || slices.ContainsFunc(q.found, o.sharesPairs) ||
-		o.leaks(q.rows, q.found) || o.overflows(q.counted()) || o.hides(q.strays) || o.unshown(q.rows) ||
+		o.leaks(q.rows, q.found) || o.overflows(q.counted()) || o.hides(q.strays) || o.unshown(q.rows) || o.besideDeadLinks(q.found) ||
 		q.kept == 0 && o.restsOnSurveys() && slices.ContainsFunc(q.found, o.couldYield)
 }
 
@@ -70,6 +70,15 @@ func (o *Outage) restsOnSurveys() bool {
 // couldYield reports whether another outage would take all of this one's rows if routes led them there.
 func (o *Outage) couldYield(other *Outage) bool {
 	return o != other && !slices.ContainsFunc(o.rows, func(r *row) bool { return other.Takes(r.Route) == 0 })
+}
+
+// besideDeadLinks reports whether a switch is said to pick hosts, while dead links may have taken nearly all of its rows for all that their traces show.
+// Where half of a rack's five-tuples die, some pairs lose every one by chance, and some switches run out of answers.
+func (o *Outage) besideDeadLinks(found []*Outage) bool {
+	dead := slices.DeleteFunc(slices.Clone(found), func(other *Outage) bool { return other.Site.Kind > route.Cable || other.Grain != deduce.All })
+	return picksHosts(o.Cause) && len(dead) > 0 && leastDrawn > count(o.rows, func(r *row) bool {
+		return !slices.ContainsFunc(dead, func(link *Outage) bool { return o.fabric.Crosses(link.Site, r.Route) > 0 })
+	})
 }
 
 // leaks reports whether an outage may only take some five-tuples of its groups: far fewer have stayed lost than it should have taken,
