@@ -142,6 +142,11 @@ func (o *Outage) hides(strays []*row) bool {
 	}) >= several
 }
 
+// wouldSwallow reports whether a dead sibling has ended before it could be placed. Few lost trains are traced, so this outage would get that one's too.
+func (o *Outage) wouldSwallow(other *Outage) bool {
+	return other.over && !other.placeable() && other.Grain == deduce.All && other.drawn() >= leastDrawn && slices.Contains(o.fabric.Siblings(o.Site), other.Site)
+}
+
 // unshown reports whether a dead site is blamed only because nothing gets across it, which is as true of one that routes have left.
 // It takes lost rows that were traced up to it, or most of those that surveys saw crossing it. A list is doubted only if surveys speak against all of it.
 func (o *Outage) unshown(rows []*row) bool {

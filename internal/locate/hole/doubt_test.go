@@ -18,3 +18,17 @@ func TestARackIsNotBlamedForThePairsThatItsDeadLinksCutOff(t *testing.T) {
 		}
 	}
 }
+
+// One that is placed alone gets the untraced trains of both, and the other then has no finding.
+func TestDeadSiblingsThatEndDuringAnInquiryAreBothPlacedOrNeither(t *testing.T) {
+	for seed := range uint64(6) {
+		for _, lasts := range []time.Duration{4 * step, 5 * step} {
+			r := newRig(t, pods, seed, at("tor-0-0-0>agg-0-0-0", nil), at("tor-0-0-0>agg-0-0-1", nil))
+			r.run(lasts)
+			r.faults = nil
+			if r.run(3500 * time.Millisecond); len(r.places()) == 1 {
+				t.Errorf("seed %d, after %v: got %q", seed, lasts, r.places())
+			}
+		}
+	}
+}

@@ -186,6 +186,9 @@ func (q *inquiry) retire() {
 			o.On.Until, q.over = q.now, append(q.over, o)
 		}
 	}
+	for _, o := range q.found {
+		o.doubted = o.doubted || o.over && slices.ContainsFunc(q.found, o.wouldSwallow)
+	}
 }
 
 // counted returns the rows whose outcomes count.
