@@ -100,7 +100,11 @@ func (t *Tracker) settle(w *weighing, v *infer.Verdict, own []*pool.Hit) (outcom
 		return "dropped: it rests on a few merged hits"
 	}
 	fresh := now.Sub(own[len(own)-1].Arrived) < narrowFor
+	rivals := len(v.Rivals)
 	since, onTrial := t.try(f, v, own, w.verdicts, now)
+	if fresh && len(v.Rivals) > rivals { // those that it has displaced will lapse, and as a list it may be dropped
+		p.Touch(v.Hull())
+	}
 	if v.Rivals = t.withoutLongCable(v); fresh && onTrial && now.Sub(since) < trialFor {
 		p.Touch(v.Hull())
 		return "put off: it is on trial"

@@ -7,6 +7,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
 )
 
@@ -96,5 +97,34 @@ func TestABlackHolesListIsNotGivenUpForNoPlace(t *testing.T) {
 	f := d.finding(d.place(uplink, downlink), hits)
 	if got := d.findingFor(api.Loss, place{}, hits, nil, at(5)); got != f || f.form != shortlist {
 		t.Errorf("it became finding %d, of form %d", got.number, got.form)
+	}
+}
+
+// The first link to be named has got the untraced hits of both. While their group is the other's rival, that is taken for more of the first.
+func TestAVerdictThatIsDroppedForARivalOfItsTrialIsWeighedAgain(t *testing.T) {
+	d := newDesk(t)
+	first, second := d.hits(overUplink, 40, 100, 0), d.hits(overSibling, 60, 100, 0)
+	for i, h := range second {
+		if i%3 != 0 {
+			h.Route, h.Earlier, h.Path, h.Before = h.Route.Untraced(), h.Route.Untraced(), nil, nil
+		}
+	}
+	hits := slices.SortedFunc(slices.Values(slices.Concat(first, second)), pool.ByTime)
+	for _, h := range hits {
+		d.Losses.Add(h)
+	}
+	named := d.finding(d.place(uplink), hits)
+	named.state, named.vetting = api.Open, vetting{proposed: named.place, public: named.place, proven: true}
+	group := []infer.Verdict{verdict(route.Site{Kind: route.Upwards, Device: d.device("tor-0-0-0")}, 0.8, hits)}
+	links := []infer.Verdict{verdict(named.sites[0], 0.6, first), verdict(route.LinkSite(d.link(sibling)), 1, second)}
+	d.noteVerdicts(api.Loss, group, at(2.5))
+	d.noteVerdicts(api.Loss, group, at(4))
+	for now := 4.2; now < 8; now += 0.2 { // no more hits come in
+		for range d.Losses.Changed(true) {
+			d.Settle(d.Losses, hits, links, at(now))
+		}
+	}
+	if f := d.all[len(d.all)-1]; len(d.all) != 2 || !f.named() || !f.has(d.link(sibling)) {
+		t.Errorf("there are %d findings, and the last is at %v", len(d.all), d.Fabric.Label(f.sites...).LogValue())
 	}
 }
