@@ -264,7 +264,12 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [small-mtu-pages-again](small-mtu-pages-again.md) | A cable with a small MTU paged again and again |
 | [restart-names-another-leaf](restart-names-another-leaf.md) | A restart of routing on one leaf named another too |
 | [cable-dies-one-way-first](cable-dies-one-way-first.md) | A cable that died one way first paged twice (partly open) |
-| [wrong-link-after-a-failover](wrong-link-after-a-failover.md) | A new leader's test named a healthy link (open) |
+| [wrong-link-after-a-failover](wrong-link-after-a-failover.md) | A new leader's test named a healthy link |
+| [three-ports-named-their-switch](three-ports-named-their-switch.md) | Floor faults on three links were called their switch |
+| [dead-links-named-their-rack](dead-links-named-their-rack.md) | Two dead links had their rack's switch named too |
+| [dead-sibling-ended-unplaced](dead-sibling-ended-unplaced.md) | Of two dead siblings, one got no finding |
+| [dropped-for-a-lapsing-rival](dropped-for-a-lapsing-rival.md) | A verdict was dropped, and never weighed again |
+| [two-more-unreported](two-more-unreported.md) | Two ways to an unreported fault (open) |
 | [dead-after-a-drain](dead-after-a-drain.md) | A link that returned dead from a drain got its sibling named |
 | [sibling-takes-all](sibling-takes-all.md) | Of two siblings that lost 80%, one got no finding |
 | [rack-of-two](rack-of-two.md) | Heavy loss on a host's link in a rack of two was only listed |

@@ -1,0 +1,8 @@
+# Two ways to an unreported fault (open)
+
+**Found** by a developer, in 48 virtual runs of seed 7718203. They had no wrong place, and these were their only unreported faults. Both belong to the known issue `unreported`.
+
+| run | how it showed | cause | why it stays |
+|---|---|---|---|
+| 25 | A floor fault was listed with its twin of the time, while a rack was stopped. 7 s later that twin had a fault of its own. Its finding took the earlier hits, and the list was withdrawn | The search gives both spells to the named link | From the reports, that is a fault that returned, which must have one finding |
+| 34 | A host's link dropped everything for 20 ms four times, beside 5% loss on the next port | Its verdict had a score of 29 in two weighings, went on trial, and did not stand again. Why was not found | No fix was tried |
