@@ -38,7 +38,7 @@ type rig struct {
 	// A test may change these at any time.
 	loss     func(played.Flow) float64
 	timed    played.Loss // takes its place, if set
-	baseline float64 // for each train
+	baseline float64     // for each train
 	spare    func(host topology.DeviceID) (probes float64, heard bool)
 	tamper   func(task api.Task, result *api.TaskResult)
 	followed bool
