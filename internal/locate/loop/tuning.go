@@ -51,8 +51,8 @@ const (
 	overBaseline, overHarmless, overRivals = 26, 6, 8
 	// Beside other trouble, the rows that were traced again must give overStale by themselves.
 	overStale = 4
-	// Another link of the witnesses is in doubt from odds of warnedFrom. The rows that avoid all such must then give overApart by themselves.
-	warnedFrom, overApart = 8, 6
+	// Another link of the witnesses is in doubt from odds of warnedFrom. The rows that avoid up to mostApart such must then give overApart by themselves.
+	warnedFrom, mostApart, overApart = 8, 2, 6
 	// At a test's last look, lastLook less will do against rivals.
 	lastLook = 2
 	// Each fault in an explanation costs penalty, and one that is not at a link wider more. Another port of the same switch costs kindred.

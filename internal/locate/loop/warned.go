@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -13,23 +14,37 @@ import (
 // One fault is believed sooner than two. So where controls are few, a healthy link explains the losses of two neighbours better than they do.
 // Their own warnings give them away, and what was lost across such a link convicts no other.
 
-// leadApart is lead on only the rows that avoid the links which have warnings of their own. Those are the rivals then.
+// leadApart is lead on only the rows that avoid the two such links which account for most of the witnesses' losses. Those are rivals then.
+// Beside a storm every link has warnings, and it takes more than two of them to stand in for a fault.
 func (l *Loop) leadApart(m *model, best explanation, tr *trial) (odds float64, rivals []route.Site) {
-	var warned []route.Site
-	for _, c := range m.causes {
-		harmed := func(s sample) bool { return s.short > 0 && slices.Contains(s.sites, c.site) }
-		if c.link != nil && !slices.Contains(tr.place, c.site.Link) && !best.has(c) && slices.ContainsFunc(tr.witnesses, harmed) && l.warnedOf(c, m, best) >= warnedFrom {
-			warned = append(warned, c.site)
+	var apart []route.Site
+	avoids := func(s sample) bool {
+		return !slices.ContainsFunc(apart, func(site route.Site) bool { return slices.Contains(s.sites, site) })
+	}
+	lost := func(c *cause) (short float64) {
+		for _, s := range tr.witnesses {
+			if avoids(s) && slices.Contains(s.sites, c.site) {
+				short += s.short
+			}
+		}
+		return short
+	}
+	warned := slices.DeleteFunc(slices.Clone(m.causes), func(c *cause) bool {
+		return c.link == nil || slices.Contains(tr.place, c.site.Link) || best.has(c) || lost(c) == 0 || l.warnedOf(c, m, best) < warnedFrom
+	})
+	for range min(len(warned), mostApart) {
+		if c := slices.MaxFunc(warned, func(a, b *cause) int { return cmp.Compare(lost(a), lost(b)) }); lost(c) > 0 {
+			apart = append(apart, c.site)
 		}
 	}
 	var rows []*row
 	for _, s := range m.samples {
-		if !slices.ContainsFunc(warned, func(site route.Site) bool { return slices.Contains(s.sites, site) }) {
+		if avoids(s) {
 			rows = append(rows, s.row)
 		}
 	}
 	odds, rivals = l.leadOn(rows, m, tr)
-	return odds, append(warned, rivals...)
+	return odds, append(apart, rivals...)
 }
 
 // warnedOf returns the odds for a floor fault on a link beside an explanation's faults: by its warnings from around the samples' time,
