@@ -46,6 +46,7 @@ type contradiction struct {
 	example  api.Route
 	seen     int
 	standing bool
+	gap      *gap // nil if it misplaces a host
 }
 
 type key struct {
@@ -85,8 +86,10 @@ func (s *traces) note(f *route.Fabric, t route.Trace, tuple api.Tuple, p *api.Pa
 		s.contradictions[i].Interval = s.contradictions[i].Join(interval.At(at))
 		s.contradictions[i].seen++
 		s.Changed = s.Changed || s.contradictions[i].standing
+		s.widenGap(s.contradictions[i], t, p)
 	} else if len(s.contradictions) < maxContradictions {
 		found.Interval, found.example, found.seen = interval.At(at), api.Route{Tuple: tuple, Hops: p.Hops}, 1
+		s.widenGap(found, t, p)
 		s.contradictions = append(s.contradictions, found)
 	}
 }

@@ -13,21 +13,25 @@ import (
 )
 
 // The search, tests and inquiries all go by the routes of the topology, or by those of now. So every place of loss passes one last check,
-// against what was measured while the harm was done. It only adds links to what is published, and the finding keeps its own place.
+// against what was measured while the harm was done. It only makes what is published say less, and the finding keeps its own place.
 
 // doubts are the links that the gate has added to a place. They outlast the measurements behind them.
 type doubts struct {
 	of    place
 	links []topology.LinkID
+	stale bool // the harm may be on a cable that the topology lacks
 }
 
 // gated returns a finding's place, with the links that may have done its harm instead.
 func (t *Tracker) gated(f *finding, p place, now api.Instant) place {
+	if t.offTopology(f, &p) {
+		return place{why: outOfDate}
+	}
 	if f.kind != api.Loss || t.Fabric == nil || p.form < shortlist || p.form == atHost || len(p.sites) == 0 || len(p.links) == 0 {
 		return p
 	}
 	if !f.doubts.of.equal(&p) {
-		f.doubts = doubts{of: p}
+		f.doubts = doubts{of: p, stale: f.doubts.stale}
 	}
 	if hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64); len(hits) >= leastMoments {
 		more := slices.Concat(t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now), t.lossyInTests(f, &p, hits))

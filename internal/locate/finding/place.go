@@ -70,7 +70,7 @@ func (t *Tracker) placeOf(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) pla
 		return place{why: "They are spread over the whole fabric."}
 	}
 	if doubtful*count(hits, t.Doubtful) > len(hits) {
-		return place{why: "The topology is out of date where they went, so they blame no link."}
+		return place{why: outOfDate}
 	}
 	p := place{sites: []route.Site{v.Site}, links: t.linksOf(v.Site, hits)}
 	rivals := v.Rivals

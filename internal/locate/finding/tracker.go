@@ -34,6 +34,8 @@ type Tracker struct {
 	Delays  *pool.Pool // the hits of that kind
 	// Doubtful reports whether the topology is out of date on a hit's way.
 	Doubtful func(*pool.Hit) bool
+	// Uncabled, if set, reports whether hits may have been harmed on a cable that the topology lacks, and whether it can tell.
+	Uncabled func([]*pool.Hit) (may, told bool)
 	// Unweighed reports whether the hits of a flip's time are waiting to be weighed.
 	Unweighed func(*pool.Hit) bool
 	// LossesOn returns the hits on a five-tuple, whichever finding has them. It may be nil.
