@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/sim"
 )
@@ -58,4 +59,19 @@ func TestAFaultBesideACableThatTheTopologyLacksIsNamed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLossOnSwappedCablesBlamesNoOther(t *testing.T) {
+	truth := build(t, narrow)
+	end := func(link string) string {
+		l := truth.API(rig{TB: t, topo: truth}.link(link))
+		return "," + l.FromDevice + "," + l.FromPort + "\n"
+	}
+	a, b := end("agg-0-0-0>spine-0-0-0"), end("agg-0-0-1>spine-0-1-0")
+	c, d := end("spine-0-0-0>agg-0-0-0"), end("spine-0-1-0>agg-0-0-1")
+	believed := parse(t, strings.NewReplacer(a, b, b, a, c, d, d, c).Replace(string(truth.CSV())))
+	r := newRig(t, sim.Config{Topology: truth, Believed: believed})
+	r.drop("agg-0-0-0>spine-0-0-0", 12*sec, 4*sec, floor)
+	r.run(22 * sec)
+	known.Expect(r, "wrong-place", "blames a healthy place", r.failure(func(r rig) { r.blamesOnly() }))
 }
