@@ -218,6 +218,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [stop-after-a-restart](stop-after-a-restart.md) | A failover closed the finding of a host that was still stopped |
 | [goodbye-through-a-failover](goodbye-through-a-failover.md) | A failover forgot that an agent had stopped cleanly |
 | [drift-after-a-restore](drift-after-a-restore.md) | A restore labelled healthy hosts `clock_drift` |
+| [cable-that-the-file-lacks](cable-that-the-file-lacks.md) | Loss on a cable that the topology lacks named its sibling |
 
 ### Loss and flips that went unreported
 
