@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
-	"dropsight/internal/topology"
 )
 
 // A total loss can show at another place than its finding has, with none of the same hits. It is still one fault, and must not page again.
@@ -48,39 +48,103 @@ func (t *Tracker) mayTakeMost(p *place, routes []route.Route) bool {
 	})
 }
 
-// sameCable returns the open finding of a dead link or cable that is still losing trains, if p is on that cable.
-// A link that drops every frame drops ARP too, so the way back soon stops.
-func (t *Tracker) sameCable(p *place, during interval.Interval) *finding {
-	return t.latest(api.Loss, func(f *finding) bool {
-		return f.state == api.Open && f.critical && (f.form == oneLink || f.form == oneCable) && t.stands(f) && f.total.hole() &&
-			f.span(time.Second).Meets(during) && t.onCable(p, f.links[0])
-	})
+// A lapse is a listed total loss as it was when its place ceased to be watched.
+type lapse struct {
+	place    place
+	vetting  vetting
+	estimate estimate
+	shown    *api.Finding
+	until    api.Instant // its last harm
+	checked  api.Instant
 }
 
-// onCable reports whether each site of a place is a link's cable, or one direction of that.
-func (t *Tracker) onCable(p *place, l topology.LinkID) bool {
-	return !slices.ContainsFunc(p.sites, func(s route.Site) bool {
-		return s.Kind > route.Cable || t.Fabric.CableSite(s.Link) != t.Fabric.CableSite(l)
-	})
-}
-
-// withWayBack returns the place of one of a finding's outages, or its cable if another of them has the other direction.
-func (t *Tracker) withWayBack(f *finding, o *outage, at place) place {
-	if !t.onCable(&at, o.Site.Link) {
-		return at
+// unwatched notes that nothing can be said of a finding's place just now.
+func (t *Tracker) unwatched(f *finding, now api.Instant) {
+	const settled = 5 * time.Second // by then its victims have all been reported
+	f.vigil.blind = now
+	if until := f.recount().during.Until; f.lapse == nil || f.lapse.until != until {
+		if f.lapse = nil; f.vetting.public.form == shortlist && !t.stands(f) && f.total.hole() && f.shown.Until.Sub(f.shown.From) >= settled {
+			f.lapse = &lapse{place: f.place, vetting: f.vetting, estimate: f.estimate, shown: f.shown, until: until}
+		}
 	}
-	link, back := o.Site.Link, t.Fabric.Links[o.Site.Link].Reverse
-	if !slices.ContainsFunc(t.measured.outages, func(other *outage) bool {
-		return other.finding == f && other.On.Meets(o.On) && t.onCable(&place{sites: slices.Concat(other.Sites(), other.Rivals)}, o.Site.Link) &&
-			(t.surelyTakes(o, link) || t.surelyTakes(other, link)) && (t.surelyTakes(o, back) || t.surelyTakes(other, back))
-	}) {
-		return at
-	}
-	cable := t.Fabric.CableSite(o.Site.Link)
-	return place{form: oneCable, sites: []route.Site{cable}, links: slices.Sorted(slices.Values(t.Fabric.Members(cable)))}
 }
 
-// surelyTakes reports whether a link is dead, whichever of an outage's rivals is right.
-func (t *Tracker) surelyTakes(o *outage, l topology.LinkID) bool {
-	return t.Fabric.Has(o.Site, l) && !slices.ContainsFunc(o.Rivals, func(s route.Site) bool { return !t.Fabric.Has(s, l) })
+// partNewcomers gives the harm since a lapse its own finding, if it has victims that the loss before the lapse had spared.
+// However it came to be taken for more of that loss, it is another fault, and nobody has been told of it.
+func (t *Tracker) partNewcomers(f *finding, now api.Instant) {
+	was := f.lapse
+	if was == nil || f.state != api.Open || f.recount().during.Until <= was.until || now.Sub(was.checked) < vetEvery {
+		return
+	}
+	was.checked = now
+	later := filter(f.hits, func(h *pool.Hit) bool { return h.At > was.until })
+	if !t.newVictims(was.shown, later) {
+		if len(later) > 0 && now.Sub(later[0].Arrived) > pool.Horizon/2 {
+			f.lapse = nil
+		}
+		return
+	}
+	g := t.part(f, f.place, later, func(o *outage) bool { return o.On.Until > was.until }, now)
+	g.vetting, g.estimate, g.upheld, g.lostUntil = f.vetting, f.estimate, f.upheld, f.lostUntil
+	g.n = min(g.n, float64(g.recount().trains))
+	f.place, f.vetting, f.estimate, f.shown = was.place, was.vetting, was.estimate, was.shown
+	f.upheld, f.lostUntil, f.lapse, f.succeeded = min(f.upheld, was.until), min(f.lostUntil, was.until), nil, true
+}
+
+// part opens a finding with some of another's hits and outages.
+func (t *Tracker) part(f *finding, p place, hits []*pool.Hit, leaves func(*outage) bool, now api.Instant) *finding {
+	g := t.open(f.kind, p, now.Add(-shortlistWait))
+	for _, h := range hits {
+		t.give(h, g)
+	}
+	for _, o := range t.measured.outages {
+		if o.finding == f && leaves(o) {
+			o.finding = g
+		}
+	}
+	f.stale, f.Changed, f.Urgent = true, true, true
+	return g
+}
+
+// newVictims reports whether hits cut a host off from a rack, or a rack from a host, of which a version of a finding says nothing,
+// and so often that it could not have missed them.
+func (t *Tracker) newVictims(was *api.Finding, hits []*pool.Hit) bool {
+	const leastTuples, leastMissed = 6, 20
+	if len(was.Unreachable) == 0 || len(was.Unreachable) == maxReaches {
+		return false
+	}
+	f := t.Fabric
+	host := func(end route.EndID) string { return f.Devices[f.Ends[end].Host].Name }
+	rack := func(end route.EndID) string { return f.Devices[f.Racks[f.Ends[end].Rack].Switches[0]].Name }
+	racks := map[string]string{} // by host
+	for end := range route.EndID(len(f.Ends)) {
+		racks[host(end)] = rack(end)
+	}
+	known := map[api.Reach]bool{}
+	for _, r := range was.Unreachable {
+		_, from := f.Named(r.From)
+		if _, to := f.Named(r.To); !from || !to { // a load may have renamed it
+			return false
+		}
+		known[api.Reach{From: r.From, To: cmp.Or(racks[r.To], r.To)}], known[api.Reach{From: cmp.Or(racks[r.From], r.From), To: r.To}] = true, true
+	}
+	seen, novel := map[api.Tuple]bool{}, map[api.Reach]int{}
+	for _, h := range hits {
+		if !h.Whole() || !h.Mapped() || h.Contested || seen[h.Tuple] {
+			continue
+		}
+		seen[h.Tuple] = true
+		src, dst := h.Route.Src, h.Route.Dst
+		for _, r := range [...]api.Reach{{From: host(src), To: rack(dst)}, {From: rack(src), To: host(dst)}} {
+			if !known[r] && !slices.Contains(was.Unreachable, api.Reach{From: rack(src), To: rack(dst)}) {
+				novel[r]++
+			}
+		}
+	}
+	for _, n := range novel {
+		if n >= leastTuples && n*was.Hits >= leastMissed*len(seen) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,11 +1,10 @@
 package finding
 
 import (
-	"errors"
+	"slices"
 	"testing"
 
 	"dropsight/internal/api"
-	"dropsight/internal/known"
 	"dropsight/internal/locate/deduce"
 	"dropsight/internal/locate/hole"
 	"dropsight/internal/locate/interval"
@@ -86,9 +85,54 @@ func TestAWayBackThatDiesAsItsLinkIsRepairedHasItsOwnFinding(t *testing.T) {
 	d.measured.outages = []*outage{first, later}
 	d.uphold(d.Losses, first, d.hits(overUplink, 50, 128, 0), at(3))
 	first.finding.state, first.finding.critical = api.Open, true
-	var failure error
 	if d.uphold(d.Losses, later, d.hits(backOverUplink, 50, 128, 2.2), at(5)); later.finding == first.finding {
-		failure = errors.New("it joins the first finding")
+		t.Error("it joins the first finding")
 	}
-	known.Expect(t, "joins-acknowledged", "joins the first", failure)
+}
+
+func TestAWayBackIsPartOfALinksFindingOnlyWhileBothAreDead(t *testing.T) {
+	for name, test := range map[string]struct {
+		link, back float64 // when each was last found dead
+		form       form
+		findings   int
+	}{
+		"both go on":            {19, 20, oneCable, 1},
+		"the way back recovers": {20, 12, oneLink, 1},
+		"the link is repaired":  {12, 20, oneLink, 2},
+	} {
+		d := newDesk(t)
+		link := d.link(uplink)
+		first, later := outageAt(route.LinkSite(link)), outageAt(route.LinkSite(d.Fabric.Links[link].Reverse), d.Fabric.CableSite(link))
+		first.On, first.Last, later.On = interval.Of(at(0), at(8)), at(8), interval.Of(at(5), at(8))
+		d.measured.outages = []*outage{first, later}
+		d.uphold(d.Losses, first, d.hits(overUplink, 50, 128, 0), at(3))
+		f := first.finding
+		f.state, f.critical = api.Open, true
+		d.uphold(d.Losses, later, d.hits(backOverUplink, 50, 128, 5), at(8))
+		first.On.Until, later.On.Until = at(test.link), at(test.back)
+		d.uphold(d.Losses, later, d.hits(backOverUplink, 50, 128, test.back-2), at(20))
+		d.uphold(d.Losses, first, d.hits(overUplink, 50, 128, test.link-2), at(20))
+		if p := f.vetting.public; len(d.all) != test.findings || p.form != test.form || !p.has(link) || f.recount().trains*test.findings != 200 {
+			t.Errorf("%s: %d findings, of which the first has %d trains and the place %+v", name, len(d.all), f.total.trains, p)
+		}
+	}
+}
+
+func TestALossWithNewVictimsAfterAPauseHasItsOwnFinding(t *testing.T) {
+	const fromRackMate = "host-0-0-1-1>tor-0-0-1>host-0-0-1-0"
+	for way, findings := range map[string]int{overSibling: 1, fromRackMate: 2} {
+		d := newDesk(t)
+		list, name := d.place(downlink, "tor-0-0-1>host-0-0-1-0"), d.place("tor-0-0-1>host-0-0-1-0")
+		f := d.finding(list, slices.Concat(d.hits(overUplink, 50, 128, 0), d.hits(overUplink, 50, 128, 8)))
+		f.state, f.vetting.public = api.Open, list
+		f.shown = &api.Finding{From: at(0), Until: at(10), Hits: 100, Unreachable: d.reaches(f.hits)}
+		d.unwatched(f, at(15))
+		f.move(name)
+		d.take(f, slices.Concat(d.hits(overUplink, 50, 128, 30), d.hits(way, 20, 128, 30)), nil)
+		d.partNewcomers(f, at(35))
+		last := d.latest(api.Loss, func(*finding) bool { return true })
+		if len(d.all) != findings || !last.equal(&name) || findings > 1 && (!f.equal(&list) || f.recount().trains != 100 || last.recount().trains != 70) {
+			t.Errorf("%s: %d findings, of which the first has %d trains and the place %+v", way, len(d.all), f.recount().trains, f.place)
+		}
+	}
 }

@@ -45,6 +45,9 @@ type checkpoint struct {
 	TestedRate float64 `cbor:",omitempty"`
 	// Passed is since when the veto has had nothing against a place that has yet to be published.
 	Passed api.Instant `cbor:",omitempty"`
+	// FirstDead and Succeeded are the finding's.
+	FirstDead *topology.LinkID `cbor:",omitempty"`
+	Succeeded bool             `cbor:",omitempty"`
 
 	// Hits are those of the counts that a new leader may read again, if they are Listed.
 	Listed bool
@@ -102,7 +105,7 @@ func (t *Tracker) checkpoint(f *finding) []byte {
 		Numbering: t.Numbering, Form: f.form, Sites: f.sites, Links: f.links, Why: f.why,
 		Sustained: f.sustained, PerTrain: f.perTrain, PerSecond: f.perSecond, Usual: f.usual, N: f.n, Probes: f.probes,
 		During: f.during, At: f.at, Surge: f.surge, FirstEnd: f.firstEnd, Upheld: f.upheld, Whole: f.recount().whole, Recalled: f.recalled,
-		Tested: f.vetting.tested, TestedRate: f.testedRate, Passed: f.vetting.passed,
+		Tested: f.vetting.tested, TestedRate: f.testedRate, Passed: f.vetting.passed, FirstDead: f.firstDead, Succeeded: f.succeeded,
 	}
 	if c.Listed = !f.unlisted && len(f.hits)+len(f.departed) <= maxListed; c.Listed {
 		mentions := slices.Clone(f.departed)
@@ -127,11 +130,11 @@ func (t *Tracker) resume(f *finding, data []byte) {
 	}
 	if c.Numbering == t.Numbering {
 		f.place = place{form: c.Form, sites: c.Sites, links: c.Links, why: c.Why}
-		f.vetting.tested, f.vetting.passed, f.testedRate = c.Tested, c.Passed, c.TestedRate
+		f.vetting.tested, f.vetting.passed, f.testedRate, f.firstDead = c.Tested, c.Passed, c.TestedRate, c.FirstDead
 	} else {
 		f.sealed = f.state == api.Closed
 	}
 	f.sustained, f.perTrain, f.perSecond, f.usual, f.n, f.probes = c.Sustained, c.PerTrain, c.PerSecond, c.Usual, c.N, c.Probes
 	f.during, f.at, f.surge, f.firstEnd, f.past.whole, f.recalled = c.During, c.At, c.Surge, c.FirstEnd, c.Whole, c.Recalled
-	f.upheld, f.unlisted, f.departed = c.Upheld, !c.Listed, unpack(c.Hits)
+	f.upheld, f.unlisted, f.departed, f.succeeded = c.Upheld, !c.Listed, unpack(c.Hits), c.Succeeded
 }

@@ -20,6 +20,9 @@ const (
 func (t *Tracker) Due(p *Publisher) (findings []api.Finding) {
 	t.sortFormer(p.Began, p.Now)
 	t.lodgeLoose(p.Now)
+	for _, f := range t.all {
+		t.partNewcomers(f, p.Now)
+	}
 	publish := func(f *finding, state api.State) { findings = append(findings, t.publish(f, state, p)) }
 	for _, f := range t.all {
 		if n := len(f.departed); n > 0 && f.departed[n-1].old(p.Saved) {

@@ -51,7 +51,8 @@ func (t *Tracker) Watch(now api.Instant, period time.Duration) {
 		}
 		sight := t.sight(f, v)
 		if sight == (exposure.Sight{}) {
-			if w.since, w.blind = 0, now; f.total.hole() { // the visits that went unanswered just before are never reported
+			t.unwatched(f, now)
+			if w.since = 0; f.total.hole() { // the visits that went unanswered just before are never reported
 				w.watched, w.trains = 0, 0
 			}
 			continue

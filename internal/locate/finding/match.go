@@ -84,7 +84,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 // latest returns the last finding of a kind that matches, and still counts.
 func (t *Tracker) latest(kind api.Kind, match func(*finding) bool) *finding {
 	for _, f := range slices.Backward(t.all) {
-		if f.kind == kind && f.state != api.Withdrawn && !f.displaced && !f.empty() && match(f) {
+		if f.kind == kind && f.state != api.Withdrawn && !f.displaced && !f.succeeded && !f.empty() && match(f) {
 			return f
 		}
 	}

@@ -93,6 +93,9 @@ type finding struct {
 	doubts      doubts
 	vigil       vigil
 	displaced   bool              // see displaces
+	succeeded   bool              // later harm at its place is another finding's; see partNewcomers
+	lapse       *lapse            // the latest, until the harm after it has shown whose it is
+	firstDead   *topology.LinkID  // the one direction of a cable that it was published for; see withWayBack
 	sealed      bool              // its hits are not weighed again, since a load has come after it
 	formerRacks racks             // see noteRacks
 	early       bool              // it is harm

@@ -29,7 +29,7 @@ func (t *Tracker) uphold(p *pool.Pool, o *outage, hits []*pool.Hit, now api.Inst
 		return g == nil || g == f || !t.stands(g) || g.overlaps(&at) || h.At >= o.On.From || t.ofOutage(g)
 	})
 	o.finding = f
-	if at = t.withWayBack(f, o, at); f.same(&at) {
+	if f, at = t.withWayBack(f, o, at, now); f.same(&at) {
 		at.add(f.links...)
 	} else if t.stands(f) && !t.pinned(&at) && (!o.Filtered || !f.has(o.Site.Link)) { // an answer over a link refutes its name
 		at = f.place
