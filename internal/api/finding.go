@@ -104,6 +104,7 @@ type Finding struct {
 	Paths       []Route   `json:"paths,omitempty"` // of Tuples and CleanTuples
 	Witnesses   []Witness `json:"witnesses,omitempty"`
 	Flips       []Flip    `json:"flips,omitempty"`
+	MoreFlips   []FlipRun `json:"more_flips,omitempty"` // those that Flips has no room for
 	Rivals      []Rival   `json:"rivals,omitempty"`
 	Timeline    []Moment  `json:"timeline,omitempty"`
 

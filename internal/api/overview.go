@@ -58,7 +58,7 @@ func (f *Finding) Links() []Link {
 // Brief returns the finding with no more of its evidence than a line in a list needs.
 func (f *Finding) Brief() Finding {
 	b := *f
-	b.CleanTuples, b.Paths, b.Witnesses, b.Rivals, b.Timeline, b.Reports = nil, nil, nil, nil, nil, nil
+	b.CleanTuples, b.Paths, b.Witnesses, b.Rivals, b.Timeline, b.Reports, b.MoreFlips = nil, nil, nil, nil, nil, nil, nil
 	b.Severity, b.Verified = f.Graded(), f.LatestTests()
 	b.Tuples, b.Flips, b.Unreachable = b.Tuples[:min(len(b.Tuples), 1)], b.Flips[:min(len(b.Flips), 3)], b.Unreachable[:min(len(b.Unreachable), 3)]
 	return b

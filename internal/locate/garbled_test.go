@@ -2,7 +2,6 @@ package locate_test
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"runtime"
@@ -11,7 +10,6 @@ import (
 	"weak"
 
 	"dropsight/internal/api"
-	"dropsight/internal/known"
 	"dropsight/internal/must"
 )
 
@@ -81,9 +79,25 @@ func TestAFindingOfGarbledJumboFramesIsSmall(t *testing.T) {
 	if len(d.findings) != 1 {
 		t.Fatalf("%d findings", len(d.findings))
 	}
-	var failure error
 	if size := len(must.Get(json.Marshal(d.findings[0]))); size > 1<<20 {
-		failure = fmt.Errorf("each version has %d bytes", size)
+		t.Errorf("each version has %d bytes", size)
 	}
-	known.Expect(t, "garbled-frames", `^each version has \d+ bytes`, failure)
+	d.failover()
+	d.vouch("")
+	h.At, h.Tuple.SrcPort = at(d.now-sec), 1
+	d.report(victim, api.Report{Hits: []api.Hit{h}, Tallies: d.tallies(own)})
+	for range 15 {
+		d.vouch("")
+	}
+	counts := map[int]int{}
+	for _, f := range d.findings {
+		for _, flip := range f.AllFlips() {
+			counts[8*flip.Offset+int(flip.Bit)] += flip.Count
+		}
+	}
+	for bit := range h.Flips {
+		if counts[bit] != 2 {
+			t.Fatalf("after a failover, bit %d has been flipped %d times, want 2", bit, counts[bit])
+		}
+	}
 }

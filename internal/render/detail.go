@@ -60,8 +60,9 @@ func Finding(w io.Writer, f *api.Finding) error {
 		s := f.Sizes[i]
 		return []any{fmt.Sprintf("%d to %d", s.MinBytes, s.MaxBytes), s.Harmed, percent(s.LossRate)}
 	}, "IP BYTES", harmed, share)
-	p.section("Flips", len(f.Flips), func(i int) []any {
-		flip := f.Flips[i]
+	flipped := f.AllFlips()
+	p.section("Flips", len(flipped), func(i int) []any {
+		flip := flipped[i]
 		return []any{flip.Layer, flip.Offset, flip.Bit, flip.Value, flip.Count}
 	}, "LAYER", "BYTE", "BIT", "ARRIVED AS", "COUNT")
 	tuples(p, "Five-tuples that were hit", f.Tuples, f.Paths)

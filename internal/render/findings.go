@@ -109,7 +109,7 @@ func What(f *api.Finding) string {
 	}
 	switch {
 	case len(f.Flips) > 0:
-		parts = append(parts, flips(f.Flips))
+		parts = append(parts, flips(f.AllFlips()))
 	case f.Kind == api.Harm:
 		parts = append(parts, "lost or very late")
 	case f.Kind == api.Corruption:

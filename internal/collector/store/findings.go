@@ -35,6 +35,18 @@ const (
 // returnFormat is the first in which a finding can return without being saved as open.
 const returnFormat = 5
 
+// moreFlipsFormat is the first in which a finding has MoreFlips.
+const moreFlipsFormat = 5
+
+// withFlipsListed returns findings as older formats have them.
+func withFlipsListed(findings []api.Finding) []api.Finding {
+	findings = slices.Clone(findings)
+	for i := range findings {
+		findings[i].Flips, findings[i].MoreFlips = findings[i].AllFlips(), nil
+	}
+	return findings
+}
+
 func findingKey(id string) []byte { return []byte(findingTable + id) }
 
 // Finding returns one finding.

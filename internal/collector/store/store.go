@@ -82,6 +82,9 @@ type Change struct {
 
 // Command encodes the change for Apply.
 func (c *Change) Command() ([]byte, error) {
+	if c.Format < moreFlipsFormat {
+		c.Findings = withFlipsListed(c.Findings)
+	}
 	if c.Format == 2 {
 		return c.inFormat2()
 	}

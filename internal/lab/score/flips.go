@@ -42,7 +42,7 @@ func (j *judge) checkFlips() {
 	}
 	for _, h := range j.findings {
 		if h.stands() {
-			for _, f := range h.final.Flips {
+			for _, f := range h.final.AllFlips() {
 				of(f).reported += f.Count
 			}
 		}

@@ -37,7 +37,8 @@ func (t *Tracker) describe(f *finding, state api.State, p *Publisher) *api.Findi
 		out.Kind = api.Congestion
 	}
 	out.Hits, out.Harmed, out.Pending = total.trains, total.harmed, total.pending
-	out.Classes, out.Flips, out.Timeline = total.classList(), total.flipList(), total.timeline(out.From)
+	out.Classes, out.Timeline = total.classList(), total.timeline(out.From)
+	out.SetFlips(total.flipList())
 	out.LossRate, out.LossRateLow, out.LossRateHigh = f.perProbe, f.low, f.high
 	if f.kind == api.Delay {
 		out.DelayMS = float64(total.delay) / float64(total.trains) / float64(time.Millisecond)
@@ -90,7 +91,8 @@ func (t *Tracker) keep(out, was *api.Finding, f *finding) {
 func withdrawn(f *finding, p *Publisher) *api.Finding {
 	out := *f.shown
 	out.State, out.Through = api.Withdrawn, p.Publish(&f.Record, api.Withdrawn, interval.Of(out.From, out.Until), "").Through
-	out.Hits, out.Harmed, out.Pending, out.Flips, out.Ending = f.total.trains, f.total.harmed, api.Pending{}, nil, ""
+	out.Hits, out.Harmed, out.Pending, out.Ending = f.total.trains, f.total.harmed, api.Pending{}, ""
+	out.SetFlips(nil)
 	switch out.Why = "Another finding explains the harm better."; {
 	case f.kind == api.Corruption:
 		out.Why = "Its flips are now counted in the finding that names their port."

@@ -35,7 +35,8 @@ func describeDisplaced(f *finding, state api.State, p *Publisher) *api.Finding {
 	out, total := *f.shown, f.recount()
 	fresh := p.Publish(&f.Record, state, interval.Of(out.From, max(out.Until, total.during.Until)), "")
 	out.State, out.Until, out.LastSeen, out.Through = state, fresh.Until, out.LastSeen.Add(fresh.Until.Sub(out.Until)), fresh.Through
-	out.Hits, out.Harmed, out.Pending, out.Flips, out.Timeline = total.trains, total.harmed, api.Pending{}, total.flipList(), total.timeline(out.From)
+	out.Hits, out.Harmed, out.Pending, out.Timeline = total.trains, total.harmed, api.Pending{}, total.timeline(out.From)
+	out.SetFlips(total.flipList())
 	return &out
 }
 

@@ -142,7 +142,7 @@ func tallyOf(f *api.Finding) tally {
 	for _, dscp := range f.Classes {
 		t.classes |= 1 << (uint(dscp) % 64)
 	}
-	for _, flip := range f.Flips {
+	for _, flip := range f.AllFlips() {
 		t.addFlip(flip, 1)
 	}
 	for _, bar := range f.Timeline {

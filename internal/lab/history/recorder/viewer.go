@@ -63,7 +63,7 @@ func summarizeFinding(f *api.Finding) history.Finding {
 	for _, l := range f.Suspects {
 		s.Suspects += l.String() + "\n"
 	}
-	for _, flip := range f.Flips {
+	for _, flip := range f.AllFlips() {
 		s.Flips += flip.Count
 	}
 	return s

@@ -1,4 +1,5 @@
 // Copying to the clipboard, and a finding as text for a ticket.
+import { allFlips } from './charts/flips.js';
 import { showDialog } from './dialog.js';
 import { h, note } from './dom.js';
 import {
@@ -43,7 +44,7 @@ export function ticket(f, around) {
     !f.link && list('Links', linksOf(f), (l) => linkText(l)),
     list('Unreachable', f.unreachable, (r) => `${r.from} → ${r.to}`),
     f.by_size && list(`${wordsOf(f).share} by packet size`, f.sizes, (s) => `${sizeText(s)}: ${percent(s.loss_rate)}`),
-    list('Flipped bits', f.flips, (flip) => `${flipText(flip)}, ${plural(flip.count, 'time')}`),
+    list('Flipped bits', f.flips && allFlips(f), (flip) => `${flipText(flip)}, ${plural(flip.count, 'time')}`),
     list('Five-tuples that were hit', f.tuples, tupleText),
     list('Tests', f.verified, (test) => `${utc(test.at)} UTC, ${test.outcome}: ${test.summary}`),
     '', new URL(href(f), location.href).href,

@@ -35,6 +35,11 @@ function grid(layer, list) {
     flips.size > maxBytes && note(`These are the ${maxBytes} most often flipped of ${plural(flips.size, 'byte')}.`));
 }
 
+export function allFlips(f) {
+  const unpacked = ({ layer, offset, value, counts }) => counts.map((n, i) => ({ layer, offset: offset + (i >> 3), bit: i & 7, value, count: n }));
+  return f.flips.concat((f.more_flips ?? []).flatMap(unpacked).filter((flip) => flip.count > 0));
+}
+
 export function flipMap(flips) {
   const key = (kind, text) => h('span', {}, h('i', { class: `key flipped ${kind}` }), text);
   return [

@@ -1,7 +1,7 @@
 // One finding: first what to drain, then the evidence.
 import { acknowledgeButton, silenceButton } from '../actions.js';
 import { fabricPicture } from '../charts/fabric.js';
-import { flipMap } from '../charts/flips.js';
+import { allFlips, flipMap } from '../charts/flips.js';
 import { pathTable } from '../charts/paths.js';
 import { rivalBars } from '../charts/rivals.js';
 import { timeline } from '../charts/timeline.js';
@@ -69,7 +69,7 @@ const sizes = (f) => f.sizes?.length > 0 && card(`${wordsOf(f).share} by packet 
 const evidence = (f) => [
   h('div', { class: 'beside even' }, why(f), f.timeline?.length > 0 && card('Timeline', `${count(f.harmed)} harmed probes, UTC`, timeline(f))),
   h('div', { class: 'beside even' }, unreachable(f.unreachable), sizes(f)),
-  f.flips?.length > 0 && card('Flipped bits', 'Each column is a byte. Bit 0 is the lowest.', flipMap(f.flips)),
+  f.flips?.length > 0 && card('Flipped bits', 'Each column is a byte. Bit 0 is the lowest.', flipMap(allFlips(f))),
   f.tuples?.length > 0 && card('Five-tuples and their paths', null, pathTable(f)),
   f.witnesses?.length > 0 && card('Onset', 'On each receiver’s own clock, to compare with its logs. UTC.',
     table(['Receiver', 'First harm', 'Likely switch-on', 'No earlier than (99%)'], f.witnesses,
