@@ -54,18 +54,18 @@ type lapse struct {
 	vetting  vetting
 	estimate estimate
 	shown    *api.Finding
-	until    api.Instant // its last harm
+	from     api.Instant
 	checked  api.Instant
 }
 
-// unwatched notes that nothing can be said of a finding's place just now.
-func (t *Tracker) unwatched(f *finding, now api.Instant) {
+// unwatched notes that nothing can be said of a finding's place, from a time until now.
+func (t *Tracker) unwatched(f *finding, from, now api.Instant) {
 	const settled = 5 * time.Second // by then its victims have all been reported
-	f.vigil.blind = now
-	if until := f.recount().during.Until; f.lapse == nil || f.lapse.until != until {
-		if f.lapse = nil; f.vetting.public.form == shortlist && !t.stands(f) && f.total.hole() && f.shown.Until.Sub(f.shown.From) >= settled {
-			f.lapse = &lapse{place: f.place, vetting: f.vetting, estimate: f.estimate, shown: f.shown, until: until}
-		}
+	if f.vigil.blind = now; f.lapse != nil {
+		from = f.lapse.from
+	}
+	if f.recount().during.Until <= from && f.vetting.public.form == shortlist && !t.stands(f) && f.total.hole() && f.shown.Until.Sub(f.shown.From) >= settled {
+		f.lapse = &lapse{place: f.place, vetting: f.vetting, estimate: f.estimate, shown: f.shown, from: from}
 	}
 }
 
@@ -73,22 +73,22 @@ func (t *Tracker) unwatched(f *finding, now api.Instant) {
 // However it came to be taken for more of that loss, it is another fault, and nobody has been told of it.
 func (t *Tracker) partNewcomers(f *finding, now api.Instant) {
 	was := f.lapse
-	if was == nil || f.state != api.Open || f.recount().during.Until <= was.until || now.Sub(was.checked) < vetEvery {
+	if was == nil || f.state != api.Open || f.recount().during.Until <= was.from || now.Sub(was.checked) < vetEvery {
 		return
 	}
 	was.checked = now
-	later := filter(f.hits, func(h *pool.Hit) bool { return h.At > was.until })
+	later := filter(f.hits, func(h *pool.Hit) bool { return h.At > was.from })
 	if !t.newVictims(was.shown, later) {
 		if len(later) > 0 && now.Sub(later[0].Arrived) > pool.Horizon/2 {
 			f.lapse = nil
 		}
 		return
 	}
-	g := t.part(f, f.place, later, func(o *outage) bool { return o.On.Until > was.until }, now)
+	g := t.part(f, f.place, later, func(o *outage) bool { return o.On.Until > was.from }, now)
 	g.vetting, g.estimate, g.upheld, g.lostUntil = f.vetting, f.estimate, f.upheld, f.lostUntil
 	g.n = min(g.n, float64(g.recount().trains))
 	f.place, f.vetting, f.estimate, f.shown = was.place, was.vetting, was.estimate, was.shown
-	f.upheld, f.lostUntil, f.lapse, f.succeeded = min(f.upheld, was.until), min(f.lostUntil, was.until), nil, true
+	f.upheld, f.lostUntil, f.lapse, f.succeeded = min(f.upheld, was.from), min(f.lostUntil, was.from), nil, true
 }
 
 // part opens a finding with some of another's hits and outages.

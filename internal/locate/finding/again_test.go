@@ -126,7 +126,7 @@ func TestALossWithNewVictimsAfterAPauseHasItsOwnFinding(t *testing.T) {
 		f := d.finding(list, slices.Concat(d.hits(overUplink, 50, 128, 0), d.hits(overUplink, 50, 128, 8)))
 		f.state, f.vetting.public = api.Open, list
 		f.shown = &api.Finding{From: at(0), Until: at(10), Hits: 100, Unreachable: d.reaches(f.hits)}
-		d.unwatched(f, at(15))
+		d.unwatched(f, at(12), at(15))
 		f.move(name)
 		d.take(f, slices.Concat(d.hits(overUplink, 50, 128, 30), d.hits(way, 20, 128, 30)), nil)
 		d.partNewcomers(f, at(35))

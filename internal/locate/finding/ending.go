@@ -51,7 +51,7 @@ func (t *Tracker) Watch(now api.Instant, period time.Duration) {
 		}
 		sight := t.sight(f, v)
 		if sight == (exposure.Sight{}) {
-			t.unwatched(f, now)
+			t.unwatched(f, v.From, now)
 			if w.since = 0; f.total.hole() { // the visits that went unanswered just before are never reported
 				w.watched, w.trains = 0, 0
 			}

@@ -59,7 +59,7 @@ func (t *Tracker) Restore(saved *api.Finding) {
 func (t *Tracker) Resume(now api.Instant) {
 	for _, f := range t.all {
 		if f.since = now; f.state == api.Open {
-			t.unwatched(f, now)
+			t.unwatched(f, f.shown.Until, now)
 		}
 		if f.vetting.passed != 0 { // the reports that it waited for were held up too
 			f.vetting.passed = now
