@@ -83,6 +83,8 @@ type Finding struct {
 	Host     string `json:"host,omitempty"`
 	Cause    Cause  `json:"cause,omitempty"`
 	Why      string `json:"why,omitempty"` // for people: why this port and not its neighbours
+	// Continues is the id of the finding that had this fault until a load renamed its place.
+	Continues string `json:"continues,omitempty"`
 
 	LossRate float64 `json:"loss_rate"`
 	// LossRateLow and LossRateHigh are a 95% range for LossRate.

@@ -169,6 +169,38 @@ func TestRenamingAPortKeepsTheFindingOfItsLink(t *testing.T) {
 	})
 }
 
+func TestAFindingContinuesThatOfALinkWhichALoadRenamed(t *testing.T) {
+	const link = "agg-0-0-1>tor-0-0-1"
+	renamed := func(text, later string, from time.Duration, rate float64, continues bool) func(r rig) {
+		return func(r rig) {
+			fault := r.drop(link, 5*sec, 5*sec, rate)
+			r.drop(later, from, time.Hour, rate)
+			loaded := r.recabled(r.topo.Links[fault.Link].Reverse, false)
+			if text != "" {
+				loaded = parse(r, strings.ReplaceAll(string(r.topo.CSV()), text, "renamed"))
+			}
+			r.At(10*sec, func() { r.Load(loaded) })
+			r.run(from + 10*sec)
+			findings := r.count(2)
+			for _, v := range r.Saved {
+				if v.ID == findings[1].ID && v.Kind != api.Harm && (v.Continues == findings[0].ID) != continues {
+					r.Fatalf("at %v it continues %q:%s", v.At, v.Continues, r.summary())
+				}
+			}
+		}
+	}
+	cfg := on(t, twoTiers)
+	cfg.Tests = true
+	eachCase(t, cfg, map[string]func(r rig){
+		"its port":                renamed("", link, 10*sec, 0.001, true),
+		"its switch":              renamed("agg-0-0-1", link, 10*sec, 0.001, true),
+		"the far switch":          renamed("tor-0-0-1", link, 10*sec, 0.001, true),
+		"a fault after a break":   renamed("agg-0-0-1", link, 25*sec, 0.001, false),
+		"a fault on the way back": renamed("agg-0-0-1", "tor-0-0-1>agg-0-0-1", 10*sec, 0.001, false),
+		"a fault on another port": renamed("agg-0-0-1", "agg-0-0-1>tor-0-0-0", 10*sec, 0.001, false),
+	})
+}
+
 func TestALoadMakesNoFindingOfTheBackground(t *testing.T) {
 	cfg := on(t, narrow)
 	cfg.Background = 3e-5

@@ -154,6 +154,8 @@ func (e *entry) due(v view, now time.Time, hold time.Duration) Change {
 	switch {
 	case e.Resolving != 0:
 		return Resolved
+	case !e.standing() && v.Quiet != "" && e.finding.Continues != "" && state == api.Open:
+		return v.Quiet // its forerunner's alert resolves, and the fault is not over
 	case !e.standing() && v.Quiet != "", e.Events == 0 && e.finding.Kind == api.Harm && (!e.standing() || state == api.Open):
 		return ""
 	case e.Events == 0 && v.Quiet == "" && state != api.Withdrawn && e.finding.Kind != api.Harm:

@@ -84,3 +84,14 @@ func TestATestOfAnAcknowledgedFindingIsQuiet(t *testing.T) {
 		t.Errorf("%+v", r.heard)
 	}
 }
+
+func TestAnAcknowledgedFaultKeepsAQuietAlertWhenItsPlaceIsRenamed(t *testing.T) {
+	r := newRig(t)
+	r.put("b", taken, func(f *api.Finding) { f.Continues = "a" })
+	r.expect("b acknowledged")
+	r.put("b", grown)
+	r.failover()
+	r.expect("")
+	r.put("b", closed)
+	r.expect("b resolved")
+}

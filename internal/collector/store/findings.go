@@ -35,14 +35,15 @@ const (
 // returnFormat is the first in which a finding can return without being saved as open.
 const returnFormat = 5
 
-// moreFlipsFormat is the first in which a finding has MoreFlips.
+// moreFlipsFormat is the first in which a finding has MoreFlips, or Continues another.
 const moreFlipsFormat = 5
 
-// withFlipsListed returns findings as older formats have them.
-func withFlipsListed(findings []api.Finding) []api.Finding {
+// inOlderFormat returns findings as the formats before that have them.
+func inOlderFormat(findings []api.Finding) []api.Finding {
 	findings = slices.Clone(findings)
 	for i := range findings {
-		findings[i].Flips, findings[i].MoreFlips = findings[i].AllFlips(), nil
+		f := &findings[i]
+		f.Flips, f.MoreFlips, f.Continues = f.AllFlips(), nil, ""
 	}
 	return findings
 }
@@ -76,11 +77,21 @@ func (w *writer) saveFinding(f *api.Finding, format int) error {
 		if old.Revision > 0 && f.ReturnsAfter(old) { // it must page again
 			f.Acknowledged, f.Returned = nil, w.Revision+1
 		}
+		if f.Continues != old.Continues && f.Acknowledged == nil {
+			w.carryAcknowledgement(f)
+		}
 	case w.format2:
 	case f.State == api.Open && old.State != api.Open, f.Graded() == api.Critical && old.Graded() != api.Critical:
 		f.Acknowledged = nil
 	}
 	return w.replace(old, f)
+}
+
+// carryAcknowledgement gives a finding that of the one that it continues, unless it is worse.
+func (w *writer) carryAcknowledgement(f *api.Finding) {
+	if was, err := Finding(w.Tx, f.Continues); err == nil && was.Acknowledged != nil && (was.Graded() == api.Critical || f.Graded() != api.Critical) {
+		f.Acknowledged, f.Acknowledgements = was.Acknowledged, slices.Concat(acknowledgements(was), f.Acknowledgements)
+	}
 }
 
 func checkpointNote(id string) string { return "finding/" + id }

@@ -32,3 +32,31 @@ func TestAnAcknowledgementEndsWhenLateReportsShowThatTheFaultReturned(t *testing
 		})
 	}
 }
+
+func TestAnAcknowledgementGoesOnWithAFaultWhosePlaceIsRenamed(t *testing.T) {
+	for name, c := range map[string]struct {
+		format  int
+		was     api.Severity
+		carried bool
+	}{
+		"the same fault":          {Format, api.Critical, true},
+		"it has got worse":        {Format, api.Warning, false},
+		"an older member applies": {4, api.Critical, false},
+	} {
+		f := newFixture(t)
+		f.change(Change{Format: c.format, Findings: []api.Finding{{ID: "a", State: api.Open, Kind: api.Loss, Severity: c.was}}, Ack: &Ack{Finding: "a"}})
+		harm, loss := api.Finding{ID: "b", State: api.Open, Kind: api.Harm}, api.Finding{ID: "b", State: api.Open, Kind: api.Loss, Continues: "a"}
+		closed := loss
+		closed.State = api.Closed
+		for i, version := range []api.Finding{harm, loss, closed, loss} {
+			f.change(Change{Format: c.format, Findings: []api.Finding{version}})
+			f.view(func(tx *kv.Tx) error {
+				got, err := Finding(tx, "b")
+				if want := c.carried && (i == 1 || i == 2); (got.Acknowledged != nil) != want {
+					t.Errorf("%s: version %d is acknowledged: %v", name, i, !want)
+				}
+				return err
+			})
+		}
+	}
+}

@@ -83,7 +83,7 @@ type Change struct {
 // Command encodes the change for Apply.
 func (c *Change) Command() ([]byte, error) {
 	if c.Format < moreFlipsFormat {
-		c.Findings = withFlipsListed(c.Findings)
+		c.Findings = inOlderFormat(c.Findings)
 	}
 	if c.Format == 2 {
 		return c.inFormat2()

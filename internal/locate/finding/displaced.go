@@ -40,6 +40,32 @@ func describeDisplaced(f *finding, state api.State, p *Publisher) *api.Finding {
 	return &out
 }
 
+// continued returns the id of the displaced finding whose fault a version goes on with under other names, if any:
+// the harm is alike, has had no break, and is on the same cables.
+func (t *Tracker) continued(f *finding, is *api.Finding) string {
+	for _, g := range slices.Backward(t.all) {
+		if was := g.shown; g.displaced && g.state != api.Withdrawn && was.Kind == is.Kind && g.recount().hole() == f.total.hole() &&
+			was.From < is.From && g.span(CloseAfter).Holds(is.From) && len(is.Links()) > 0 &&
+			!slices.ContainsFunc(is.Links(), func(l api.Link) bool {
+				return !slices.ContainsFunc(was.Links(), func(old api.Link) bool { return t.renamed(old, l) })
+			}) {
+			return was.ID
+		}
+	}
+	return ""
+}
+
+// renamed reports whether a link of the topology is an old one under any name: it has one of its ends, or is the only one between its devices.
+func (t *Tracker) renamed(old, l api.Link) bool {
+	from, to := old.FromDevice == l.FromDevice, old.ToDevice == l.ToDevice
+	if from && old.FromPort == l.FromPort || to && old.ToPort == l.ToPort {
+		return true
+	}
+	id, found := t.Fabric.Find(l)
+	_, still := t.Fabric.Find(old)
+	return from && to && found && !still && len(t.Fabric.Parallel(id)) <= 1
+}
+
 // former is the losses that no topology accounts for, and that a former leader had long enough to judge and made nothing of.
 // They are the background of the cables that a load has changed.
 type former struct {
