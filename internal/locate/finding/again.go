@@ -13,12 +13,20 @@ import (
 
 // A total loss can show at another place than its finding has, with none of the same hits. It is still one fault, and must not page again.
 
-// resumed returns the open shortlist of a total loss whose place has just been unwatched, if hits at p are more of that loss:
+// elusive reports whether a finding is of a total loss that may well be listed differently next time: it has only a list, or is a switch's for some destinations.
+func (t *Tracker) elusive(f *finding) bool {
+	if t.stands(f) {
+		return f.total.hole() && f.form == oneSwitch && f.picks()
+	}
+	return f.total.hole() && f.vetting.public.form == shortlist
+}
+
+// resumed returns the open finding of such a loss whose place has just been unwatched, if hits at p are more of that loss:
 // each of the two places could have taken most of the other's victims.
 func (t *Tracker) resumed(p *place, hits []*pool.Hit) *finding {
 	during := interval.Of(hits[0].At, hits[len(hits)-1].At)
 	return t.latest(hits[0].Kind, func(f *finding) bool {
-		if f.state != api.Open || f.vetting.public.form != shortlist || t.stands(f) || !f.total.hole() || !mostlyWhole(hits) ||
+		if f.state != api.Open || f.succeeded != 0 || !t.elusive(f) || t.stands(f) && t.pinned(p) || !mostlyWhole(hits) ||
 			f.vigil.blind == 0 || !during.Widen(CloseAfter).Holds(f.vigil.blind) || !f.vetting.public.overlaps(p) {
 			return false
 		}
@@ -48,7 +56,7 @@ func (t *Tracker) mayTakeMost(p *place, routes []route.Route) bool {
 	})
 }
 
-// A lapse is a listed total loss as it was when its place ceased to be watched.
+// A lapse is an elusive total loss as it was when its place ceased to be watched.
 type lapse struct {
 	place    place
 	vetting  vetting
@@ -64,12 +72,12 @@ func (t *Tracker) unwatched(f *finding, from, now api.Instant) {
 	if f.vigil.blind = now; f.lapse != nil {
 		from = f.lapse.from
 	}
-	if f.recount().during.Until <= from && f.vetting.public.form == shortlist && !t.stands(f) && f.total.hole() && f.shown.Until.Sub(f.shown.From) >= settled {
+	if f.recount().during.Until <= from && f.succeeded == 0 && t.elusive(f) && f.shown.Until.Sub(f.shown.From) >= settled {
 		f.lapse = &lapse{place: f.place, vetting: f.vetting, estimate: f.estimate, shown: f.shown, from: from}
 	}
 }
 
-// partNewcomers gives the harm since a lapse its own finding, if it has victims that the loss before the lapse had spared.
+// partNewcomers has the harm since a lapse weighed again without its finding, if it has victims that the loss before the lapse had spared.
 // However it came to be taken for more of that loss, it is another fault, and nobody has been told of it.
 func (t *Tracker) partNewcomers(f *finding, now api.Instant) {
 	was := f.lapse
@@ -84,26 +92,19 @@ func (t *Tracker) partNewcomers(f *finding, now api.Instant) {
 		}
 		return
 	}
-	g := t.part(f, f.place, later, func(o *outage) bool { return o.On.Until > was.from }, now)
-	g.vetting, g.estimate, g.upheld, g.lostUntil = f.vetting, f.estimate, f.upheld, f.lostUntil
-	g.n = min(g.n, float64(g.recount().trains))
-	f.place, f.vetting, f.estimate, f.shown = was.place, was.vetting, was.estimate, was.shown
-	f.upheld, f.lostUntil, f.lapse, f.succeeded = min(f.upheld, was.from), min(f.lostUntil, was.from), nil, true
-}
-
-// part opens a finding with some of another's hits and outages.
-func (t *Tracker) part(f *finding, p place, hits []*pool.Hit, leaves func(*outage) bool, now api.Instant) *finding {
-	g := t.open(f.kind, p, now.Add(-shortlistWait))
-	for _, h := range hits {
-		t.give(h, g)
+	for _, h := range later {
+		t.Changed(h)
+		h.Owner = 0
 	}
 	for _, o := range t.measured.outages {
-		if o.finding == f && leaves(o) {
-			o.finding = g
+		if o.finding == f && o.On.Until > was.from {
+			o.finding = nil
 		}
 	}
-	f.stale, f.Changed, f.Urgent = true, true, true
-	return g
+	t.Losses.Touch(interval.Of(later[0].At, later[len(later)-1].At))
+	f.place, f.vetting, f.estimate, f.shown, f.moved = was.place, was.vetting, was.estimate, was.shown, false
+	f.upheld, f.lostUntil, f.lapse, f.succeeded = min(f.upheld, was.from), min(f.lostUntil, was.from), nil, was.from
+	f.stale, f.Urgent = true, true
 }
 
 // newVictims reports whether hits cut a host off from a rack, or a rack from a host, of which a version of a finding says nothing,

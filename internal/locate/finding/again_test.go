@@ -130,9 +130,21 @@ func TestALossWithNewVictimsAfterAPauseHasItsOwnFinding(t *testing.T) {
 		f.move(name)
 		d.take(f, slices.Concat(d.hits(overUplink, 50, 128, 30), d.hits(way, 20, 128, 30)), nil)
 		d.partNewcomers(f, at(35))
-		last := d.latest(api.Loss, func(*finding) bool { return true })
-		if len(d.all) != findings || !last.equal(&name) || findings > 1 && (!f.equal(&list) || f.recount().trains != 100 || last.recount().trains != 70) {
+		if d.findingFor(api.Loss, f.place, d.hits(overUplink, 50, 128, 33), nil, at(35)); len(d.all) != findings ||
+			findings > 1 && (!f.equal(&list) || f.recount().trains != 100) {
 			t.Errorf("%s: %d findings, of which the first has %d trains and the place %+v", way, len(d.all), f.recount().trains, f.place)
 		}
+	}
+}
+
+func TestASwitchsHoleThatIsOnlyListedAfterAPauseKeepsItsFinding(t *testing.T) {
+	d := newDesk(t)
+	hits, name := d.hits(overUplink, 50, 128, 0), d.place(downlink)
+	name.form, name.sites = oneSwitch, []route.Site{{Kind: route.Switch, Device: d.device("agg-0-0-0"), Scope: hits[0].Route.Scope(route.ToEnd)}}
+	f := d.finding(name, hits)
+	f.vetting = vetting{proposed: name, public: name, proven: true}
+	f.state, f.vigil.blind, f.shown = api.Open, at(30), &api.Finding{Tuples: []api.Tuple{hits[0].Tuple}}
+	if g := d.findingFor(api.Loss, d.place(uplink, "tor-0-0-1>host-0-0-1-0", downlink), d.hits(overUplink, 50, 128, 27), nil, at(32)); g != f || !f.same(&name) {
+		t.Errorf("it has finding %d, and the first has the place %+v", g.number, f.place)
 	}
 }

@@ -47,7 +47,7 @@ type checkpoint struct {
 	Passed api.Instant `cbor:",omitempty"`
 	// FirstDead and Succeeded are the finding's.
 	FirstDead *topology.LinkID `cbor:",omitempty"`
-	Succeeded bool             `cbor:",omitempty"`
+	Succeeded api.Instant      `cbor:",omitempty"`
 
 	// Hits are those of the counts that a new leader may read again, if they are Listed.
 	Listed bool

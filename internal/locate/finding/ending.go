@@ -115,7 +115,10 @@ func (t *Tracker) watched(f *finding) bool {
 func (f *finding) span(d time.Duration) interval.Interval {
 	v := f.recount().during
 	v.Until = max(v.Until, f.vigil.blind)
-	return v.Widen(d)
+	if v = v.Widen(d); f.succeeded != 0 {
+		v.Until = min(v.Until, f.succeeded)
+	}
+	return v
 }
 
 // ending says whether probes went on crossing a finding's link after its harm stopped. It is empty unless that was measured.

@@ -75,7 +75,9 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 		return f
 	}
 	if f := t.resumed(&p, hits); f != nil && !settled[f] {
-		f.move(p)
+		if !t.stands(f) {
+			f.move(p)
+		}
 		return f
 	}
 	return t.open(kind, p, since)
@@ -84,7 +86,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 // latest returns the last finding of a kind that matches, and still counts.
 func (t *Tracker) latest(kind api.Kind, match func(*finding) bool) *finding {
 	for _, f := range slices.Backward(t.all) {
-		if f.kind == kind && f.state != api.Withdrawn && !f.displaced && !f.succeeded && !f.empty() && match(f) {
+		if f.kind == kind && f.state != api.Withdrawn && !f.displaced && !f.empty() && match(f) {
 			return f
 		}
 	}

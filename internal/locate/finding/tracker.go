@@ -93,7 +93,7 @@ type finding struct {
 	doubts      doubts
 	vigil       vigil
 	displaced   bool              // see displaces
-	succeeded   bool              // later harm at its place is another finding's; see partNewcomers
+	succeeded   api.Instant       // if set, harm after it is another fault's; see partNewcomers
 	lapse       *lapse            // the latest, until the harm after it has shown whose it is
 	firstDead   *topology.LinkID  // the one direction of a cable that it was published for; see withWayBack
 	sealed      bool              // its hits are not weighed again, since a load has come after it

@@ -48,10 +48,8 @@ func (t *Tracker) withWayBack(f *finding, o *outage, at place, now api.Instant) 
 		switch backAlone := t.outlasts(f, back); {
 		case backAlone && onlyBack(o):
 			f.move(own)
-			f.vetting.proposed, f.vetting.public, f.lostUntil = own, own, min(f.lostUntil, o.On.From)
-			return t.part(f, at, filter(f.recountHits(), func(h *pool.Hit) bool {
-				return h.Mapped() && t.Fabric.Crosses(route.LinkSite(back), h.Route.Untraced()) > t.Fabric.Crosses(route.LinkSite(link), h.Route.Untraced())
-			}), onlyBack, now), at
+			f.vetting.proposed, f.vetting.public, f.lostUntil, f.stale, f.Urgent = own, own, min(f.lostUntil, o.On.From), true, true
+			return t.partWayBack(f, back, at, onlyBack, now), at
 		case backAlone || t.outlasts(f, link):
 			return f, own
 		}
@@ -61,6 +59,22 @@ func (t *Tracker) withWayBack(f *finding, o *outage, at place, now api.Instant) 
 	}
 	cable := t.Fabric.CableSite(o.Site.Link)
 	return f, place{form: oneCable, sites: []route.Site{cable}, links: slices.Sorted(slices.Values(t.Fabric.Members(cable)))}
+}
+
+// partWayBack opens a finding with the hits and outages that another has on its way back.
+func (t *Tracker) partWayBack(f *finding, back topology.LinkID, at place, leaves func(*outage) bool, now api.Instant) *finding {
+	g := t.open(f.kind, at, now.Add(-shortlistWait))
+	for _, h := range filter(f.recountHits(), (*pool.Hit).Mapped) {
+		if r := h.Route.Untraced(); t.Fabric.Crosses(route.LinkSite(back), r) > t.crosses(&f.place, r) {
+			t.give(h, g)
+		}
+	}
+	for _, o := range t.measured.outages {
+		if o.finding == f && leaves(o) {
+			o.finding = g
+		}
+	}
+	return g
 }
 
 // deadBothWays reports whether an outage and another of its finding's take both directions of its cable between them.
