@@ -74,17 +74,11 @@ func TestLeakyHole(t *testing.T) {
 				for _, v := range r.Saved {
 					r.timed(fault, v.Finding)
 				}
-				rated := func(r rig) {
-					for _, v := range r.Saved {
-						if v.LossRate < rate/3 {
-							r.Fatalf("a loss rate of %.3f:%s", v.LossRate, r.summary())
-						}
+				for _, v := range r.Saved {
+					if v.LossRate < rate/3 {
+						r.Fatalf("a loss rate of %.3f:%s", v.LossRate, r.summary())
 					}
 				}
-				if r.seed == 1 && rate == 0.9 && link == tiers[0] {
-					known.Expect(r, "first-rate-low", "^a loss rate of 0.2", r.failure(rated))
-				}
-				rated(r)
 			})
 		})
 	}

@@ -45,6 +45,7 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 		shareError    = 0.06 // likewise, of the share of probes that are harmed: other faults add to it
 		dense         = 0.03 // of a train's probes
 		everyTrain    = 0.6
+		visit         = 6 // trains
 	)
 	n, exposure, seconds := v.Total()*v.Exposure, v.Exposure*v.Spared, 0.0
 	for i, on := range v.On {
@@ -75,11 +76,20 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 	noise := e.usual / max(e.perSecond, 1e-9)
 	doubt := baselineError * min(max(noise, p.PerTrain()*exposure/max(n, 1e-9)), 2)
 	spread := math.Sqrt((1+noise)/max(n, 1) + exposureError*exposureError + doubt*doubt)
-	if share := harmed / sent; share >= dense && n/exposure >= everyTrain {
+	// The first verdicts count only the few receivers that have vouched for that time. Those get their trains in visits, so perhaps far fewer than their share.
+	most := n
+	if 2*n < trains {
+		most += 2 * math.Sqrt(n*visit)
+	}
+	counted := e.perProbe * math.Exp(-2*spread)
+	if share := harmed / sent; share >= dense && most/exposure >= everyTrain {
 		// Where nearly every train is harmed, the trains themselves tell the rate.
 		e.perProbe, spread = shareHarmed(hits), math.Sqrt((1-share)/harmed+shareError*shareError)
 	}
 	e.low, e.high = e.perProbe*math.Exp(-2*spread), min(e.perProbe*math.Exp(2*spread), 1)
+	if n/exposure < everyTrain {
+		e.low = min(e.low, counted)
+	}
 	// Beside a heavier fault, its count includes a share of that one's untraced hits, which may be none of its own.
 	e.low *= min(1, trains/max(n, 1))
 	e.sustained = e.perProbe * min(seconds/floorTime.Seconds(), 1)
