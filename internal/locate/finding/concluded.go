@@ -56,6 +56,9 @@ func (t *Tracker) Unconcluded(hits []*pool.Hit, began, now api.Instant) []*pool.
 }
 
 func (t *Tracker) concluded(f *finding, now api.Instant) bool {
+	if f.succeeded != 0 && f.state != api.Withdrawn { // or one verdict would cover both faults, with no traffic between them
+		return true
+	}
 	if f.kind != api.Loss || f.state == "" || f.state == api.Withdrawn || f.form < shortlist || len(f.sites) == 0 || !f.recount().hole() ||
 		now.Sub(f.total.during.Until) < concludedAfter || now.Sub(f.since) < concludedAge {
 		return false
