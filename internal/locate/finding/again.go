@@ -121,13 +121,13 @@ func (t *Tracker) newVictims(was *api.Finding, hits []*pool.Hit) bool {
 	for end := range route.EndID(len(f.Ends)) {
 		racks[host(end)] = rack(end)
 	}
-	known := map[api.Reach]bool{}
+	toRack, fromRack := map[api.Reach]bool{}, map[api.Reach]bool{}
 	for _, r := range was.Unreachable {
 		_, from := f.Named(r.From)
 		if _, to := f.Named(r.To); !from || !to { // a load may have renamed it
 			return false
 		}
-		known[api.Reach{From: r.From, To: cmp.Or(racks[r.To], r.To)}], known[api.Reach{From: cmp.Or(racks[r.From], r.From), To: r.To}] = true, true
+		toRack[api.Reach{From: r.From, To: cmp.Or(racks[r.To], r.To)}], fromRack[api.Reach{From: cmp.Or(racks[r.From], r.From), To: r.To}] = true, true
 	}
 	seen, novel := map[api.Tuple]bool{}, map[api.Reach]int{}
 	for _, h := range hits {
@@ -136,10 +136,12 @@ func (t *Tracker) newVictims(was *api.Finding, hits []*pool.Hit) bool {
 		}
 		seen[h.Tuple] = true
 		src, dst := h.Route.Src, h.Route.Dst
-		for _, r := range [...]api.Reach{{From: host(src), To: rack(dst)}, {From: rack(src), To: host(dst)}} {
-			if !known[r] && !slices.Contains(was.Unreachable, api.Reach{From: rack(src), To: rack(dst)}) {
-				novel[r]++
-			}
+		all := api.Reach{From: rack(src), To: rack(dst)}
+		if r := (api.Reach{From: host(src), To: all.To}); !toRack[r] && !toRack[all] {
+			novel[r]++
+		}
+		if r := (api.Reach{From: all.From, To: host(dst)}); !fromRack[r] && !fromRack[all] {
+			novel[r]++
 		}
 	}
 	for _, n := range novel {

@@ -120,10 +120,11 @@ func TestAWayBackIsPartOfALinksFindingOnlyWhileBothAreDead(t *testing.T) {
 
 func TestALossWithNewVictimsAfterAPauseHasItsOwnFinding(t *testing.T) {
 	const fromRackMate = "host-0-0-1-1>tor-0-0-1>host-0-0-1-0"
-	for way, findings := range map[string]int{overSibling: 1, fromRackMate: 2} {
+	const fromAnother = "host-0-0-0-1>tor-0-0-0>agg-0-0-0>tor-0-0-1>host-0-0-1-0"
+	for way, findings := range map[string]int{overSibling: 1, fromAnother: 1, fromRackMate: 2} {
 		d := newDesk(t)
 		list, name := d.place(downlink, "tor-0-0-1>host-0-0-1-0"), d.place("tor-0-0-1>host-0-0-1-0")
-		f := d.finding(list, slices.Concat(d.hits(overUplink, 50, 128, 0), d.hits(overUplink, 50, 128, 8)))
+		f := d.finding(list, slices.Concat(d.hits(overUplink, 50, 128, 0), d.hits(fromAnother, 50, 128, 8)))
 		f.state, f.vetting.public = api.Open, list
 		f.shown = &api.Finding{From: at(0), Until: at(10), Hits: 100, Unreachable: d.reaches(f.hits)}
 		d.unwatched(f, at(12), at(15))
