@@ -249,6 +249,8 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [address-of-its-time](address-of-its-time.md) | `between` took an address for today's host |
 | [verify-one-family-one-pair](verify-one-family-one-pair.md) | `verify` and `probe` gave wrong answers |
 | [listed-again-after-a-resume](listed-again-after-a-resume.md) | A listed black hole paged again after `resume` |
+| [joined-an-acknowledged-finding](joined-an-acknowledged-finding.md) | A new total loss joined an acknowledged finding, and did not page |
+| [first-rate-low](first-rate-low.md) | A finding's first version showed a third of a heavy loss |
 | [way-back-dies-too](way-back-dies-too.md) | A cable that was dead one way paged again when ARP expired |
 | [leg-not-tested](leg-not-tested.md) | A drained leg was not tested on its return |
 | [undrained-link-not-tested](undrained-link-not-tested.md) | An undrained link was not tested |

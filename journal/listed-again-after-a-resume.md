@@ -16,4 +16,4 @@ The first attempt went by the finding's own place, not the published one, and ch
 `TestAListedTotalLossKeepsItsFindingThroughAPause`.
 
 ## Cost
-A second total loss for the same hosts that begins in such a time joins the first one's finding. The [dead cable's further finding](dead-cable-found-again.md) has another cause.
+A second total loss for the same hosts that begins in such a time joins the first one's finding, [unless it has new victims](joined-an-acknowledged-finding.md). The [dead cable's further finding](dead-cable-found-again.md) has another cause.

@@ -8,14 +8,21 @@ A port lost 1% throughout. A load renamed the switch at its far end. The finding
 ## Cause
 A cable goes by the names of both of its ends, so the finding had lost its place, and was [displaced](loads-rewrote-findings.md).
 
-## The attempt, which was undone
+## The first attempt, which was undone
 An open finding followed a cable that had kept one end and both of its ports' names, if the name at its other end had left the topology.
 An independent test of that change found it worse than the bug. A finding has one place for all of its time, so the new name went into its past:
 
 - `between`, for a span before the load, looked for the new name in the old topology. 17 of 32 pairs turned from `harmed` to `clean`.
 - A lossy switch that is *replaced* by one of another name looks the same. The healthy new one was then blamed for a time before it existed.
 
-A second page is the lesser harm. A cure would keep the two findings, and carry over only the acknowledgement and the silence, on the operator's word that it was a renaming.
+## The second attempt, which stands
+Each finding keeps the names of its own time. A new one `continues` a displaced one if the harm is alike, had no break of 10 s, and is on links that kept one end or are the only ones between the same devices.
+The store then gives it the acknowledgement, unless it is more severe. Its alert begins as `acknowledged`, since the old one resolves. A sound replacement has no harm, and so no finding.
+
+## Still open
+There are two findings. One that nobody has acknowledged pages again, as does one whose devices were both renamed, or that a silence of the old name covered.
+One finding for both times would need a place for each, in `between`, the index, the drain hook and every client.
 
 ## Tests
+`TestAFindingContinuesThatOfALinkWhichALoadRenamed`, `TestAnAcknowledgementGoesOnWithAFaultWhosePlaceIsRenamed`, `TestAnAcknowledgedFaultKeepsAQuietAlertWhenItsPlaceIsRenamed`.
 `TestRenamingASwitchKeepsTheFindingOfItsLink` and `TestRenamingAPortKeepsTheFindingOfItsLink` are expected to fail. The first also demands that the saved place stays.

@@ -14,7 +14,7 @@ The first attempt expected the second outage to name the cable. It lists the way
 
 ## What it broke
 An independent test repaired an acknowledged link and killed its way back within 0.2 s. That joined the old finding without a page in 3 of 5 runs; with 3 s between, it paged. And a way back that recovered was still named 35 s later.
-Neither has had a fix. The change stays, since every link that drops all frames paged twice without it. `TestAWayBackThatDiesAsItsLinkIsRepairedHasItsOwnFinding` is expected to fail.
+Both are [fixed](joined-an-acknowledged-finding.md).
 
 ## Test
 `TestALinkWhoseWayBackDiesTooKeepsItsFinding`.

@@ -1,0 +1,31 @@
+# A new total loss joined an acknowledged finding, and did not page
+
+Found by an independent test of two fixes, on Linux routers: for [a way back that dies too](way-back-dies-too.md), and for [a list after a resume](listed-again-after-a-resume.md).
+
+## How it showed
+- A dead link was acknowledged and repaired, and its other direction died at once. The old finding named the cable, and nothing paged. A way back that recovered stayed named.
+- A spine's null route for one host was listed and acknowledged. While that host was paused, the route was repaired and the host's link died. The old finding came to name that link.
+
+## Cause
+Both fixes decide from the first hits that a loss is more of a known one, and nothing reviewed that. The first hits cannot tell.
+
+## Fix
+Joining is now provisional.
+
+- A way back belongs to a link's finding only while volleys find both dead. If it outlasts the link by 3 s it gets its own finding, with its hits. If the link outlasts it, the finding names the link again.
+- When a list ceases to be watched, what it said is put by. If the later harm cuts off a host from a rack that `unreachable` had spared, on six five-tuples or more, the finding goes back to what it said. The later hits are weighed without it.
+
+The same runs showed that a switch's black hole which was named before a pause, and only listed after it, paged again. It now carries on as a list does.
+
+## What did not work
+- Ending the acknowledgement when the place leaves the acknowledged one, which was not built: the dead host link was on the acknowledged list, and the cable of a link that drops ARP is not.
+- Putting the finding by at every unwatched moment. A dead host link is itself unwatched, so the copy soon had the new victims.
+- Leaving the first loss's hits to be weighed again. One verdict then covered both losses, and the new finding took the old one's time.
+- The first check of victims did not take a rack in `unreachable` for each of its hosts, and the unchanged fault paged again.
+
+## Test
+`TestAWayBackThatDiesAsItsLinkIsRepairedHasItsOwnFinding`, `TestAWayBackIsPartOfALinksFindingOnlyWhileBothAreDead`, `TestALossWithNewVictimsAfterAPauseHasItsOwnFinding`, `TestASwitchsHoleThatIsOnlyListedAfterAPauseKeepsItsFinding`.
+
+## Cost
+A listed fault pages again if hosts that did not probe before the pause meet it afterwards. A second loss with just the same victims still joins, since they cannot tell it from the first.
+So does one after a first loss of under 5 s, or with 256 pairs or more in `unreachable`. The checkpoint has two more fields.
