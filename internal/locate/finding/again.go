@@ -64,6 +64,7 @@ type lapse struct {
 	shown    *api.Finding
 	from     api.Instant
 	checked  api.Instant
+	partly   bool // its victims still reached each other on other five-tuples
 }
 
 // unwatched notes that nothing can be said of a finding's place, from a time until now.
@@ -74,10 +75,11 @@ func (t *Tracker) unwatched(f *finding, from, now api.Instant) {
 	}
 	if f.recount().during.Until <= from && f.succeeded == 0 && t.elusive(f) && f.shown.Until.Sub(f.shown.From) >= settled {
 		f.lapse = &lapse{place: f.place, vetting: f.vetting, estimate: f.estimate, shown: f.shown, from: from}
+		f.lapse.partly = 2*count(f.hits, unanswered) < len(f.hits)
 	}
 }
 
-// partNewcomers has the harm since a lapse weighed again without its finding, if it has victims that the loss before the lapse had spared.
+// partNewcomers has the harm since a lapse weighed again without its finding, if it takes what the loss before the lapse had spared.
 // However it came to be taken for more of that loss, it is another fault, and nobody has been told of it.
 func (t *Tracker) partNewcomers(f *finding, now api.Instant) {
 	was := f.lapse
@@ -86,7 +88,7 @@ func (t *Tracker) partNewcomers(f *finding, now api.Instant) {
 	}
 	was.checked = now
 	later := filter(f.hits, func(h *pool.Hit) bool { return h.At > was.from })
-	if !t.newVictims(was.shown, later) {
+	if cut := was.partly && cutOff(later); !cut && !t.newVictims(was.shown, later) {
 		if len(later) > 0 && now.Sub(later[0].Arrived) > pool.Horizon/2 {
 			f.lapse = nil
 		}
@@ -105,6 +107,14 @@ func (t *Tracker) partNewcomers(f *finding, now api.Instant) {
 	f.place, f.vetting, f.estimate, f.shown, f.moved = was.place, was.vetting, was.estimate, was.shown, false
 	f.upheld, f.lostUntil, f.lapse, f.succeeded = min(f.upheld, was.from), min(f.lostUntil, was.from), nil, was.from
 	f.stale, f.Urgent = true, true
+}
+
+func unanswered(h *pool.Hit) bool { return h.Unanswered }
+
+// cutOff reports whether only senders have told of a loss, for longer than receivers take to: nothing gets through that could show those a gap.
+func cutOff(hits []*pool.Hit) bool {
+	const enough, few = 20, 10
+	return len(hits) >= enough && hits[len(hits)-1].At.Sub(hits[0].At) >= reportLag && few*(len(hits)-count(hits, unanswered)) < len(hits)
 }
 
 // newVictims reports whether hits cut a host off from a rack, or a rack from a host, of which a version of a finding says nothing,

@@ -121,7 +121,7 @@ func TestAWayBackIsPartOfALinksFindingOnlyWhileBothAreDead(t *testing.T) {
 func TestALossWithNewVictimsAfterAPauseHasItsOwnFinding(t *testing.T) {
 	const fromRackMate = "host-0-0-1-1>tor-0-0-1>host-0-0-1-0"
 	const fromAnother = "host-0-0-0-1>tor-0-0-0>agg-0-0-0>tor-0-0-1>host-0-0-1-0"
-	for way, findings := range map[string]int{overSibling: 1, fromAnother: 1, fromRackMate: 2} {
+	for way, findings := range map[string]int{overUplink: 2, overSibling: 1, fromAnother: 1, fromRackMate: 2} {
 		d := newDesk(t)
 		list, name := d.place(downlink, "tor-0-0-1>host-0-0-1-0"), d.place("tor-0-0-1>host-0-0-1-0")
 		f := d.finding(list, slices.Concat(d.hits(overUplink, 50, 128, 0), d.hits(fromAnother, 50, 128, 8)))
@@ -129,7 +129,11 @@ func TestALossWithNewVictimsAfterAPauseHasItsOwnFinding(t *testing.T) {
 		f.shown = &api.Finding{From: at(0), Until: at(10), Hits: 100, Unreachable: d.reaches(f.hits)}
 		d.unwatched(f, at(12), at(15))
 		f.move(name)
-		d.take(f, slices.Concat(d.hits(overUplink, 50, 128, 30), d.hits(way, 20, 128, 30)), nil)
+		later := slices.Concat(d.hits(overUplink, 50, 128, 29), d.hits(way, 20, 128, 31))
+		for _, h := range later {
+			h.Unanswered = way == overUplink // the same hosts, with nothing left between them
+		}
+		d.take(f, later, nil)
 		d.partNewcomers(f, at(35))
 		if d.findingFor(api.Loss, f.place, d.hits(overUplink, 50, 128, 33), nil, at(35)); len(d.all) != findings ||
 			findings > 1 && (!f.equal(&list) || f.recount().trains != 100) {
