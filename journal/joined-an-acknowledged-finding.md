@@ -13,7 +13,7 @@ Both fixes decide from the first hits that a loss is more of a known one, and no
 Joining is now provisional.
 
 - A way back belongs to a link's finding only while volleys find both dead. If it outlasts the link by 3 s it gets its own finding, with its hits. If the link outlasts it, the finding names the link again.
-- When a list ceases to be watched, what it said is put by. If the later harm cuts off a host from a rack that `unreachable` had spared, on six five-tuples or more, the finding goes back to what it said. The later hits are weighed without it.
+- When a list ceases to be watched, what it said is put by. The finding goes back to that, and the later hits are weighed without it, if they take what it had spared: a host and a rack that `unreachable` lacked, on six five-tuples or more, or every five-tuple of pairs that had kept some. Only senders report the latter.
 
 The same runs showed that a switch's black hole which was named before a pause, and only listed after it, paged again. It now carries on as a list does.
 
@@ -22,10 +22,11 @@ The same runs showed that a switch's black hole which was named before a pause, 
 - Putting the finding by at every unwatched moment. A dead host link is itself unwatched, so the copy soon had the new victims.
 - Leaving the first loss's hits to be weighed again. One verdict then covered both losses, and the new finding took the old one's time.
 - The first check of victims did not take a rack in `unreachable` for each of its hosts, and the unchanged fault paged again.
+- New victims alone. Under `--max-mbit 25` the dead host link's rack-mates gave one hit in 20 s.
 
 ## Test
 `TestAWayBackThatDiesAsItsLinkIsRepairedHasItsOwnFinding`, `TestAWayBackIsPartOfALinksFindingOnlyWhileBothAreDead`, `TestALossWithNewVictimsAfterAPauseHasItsOwnFinding`, `TestASwitchsHoleThatIsOnlyListedAfterAPauseKeepsItsFinding`.
 
 ## Cost
-A listed fault pages again if hosts that did not probe before the pause meet it afterwards. A second loss with just the same victims still joins, since they cannot tell it from the first.
-So does one after a first loss of under 5 s, or with 256 pairs or more in `unreachable`. The checkpoint has two more fields.
+A listed fault pages again if hosts that did not probe before the pause meet it afterwards. The old finding can show the new place for a few seconds.
+A second loss that looks the same to the same victims still joins, as does one after a first loss of under 5 s. The checkpoint has two more fields.
