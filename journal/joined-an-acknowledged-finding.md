@@ -13,7 +13,7 @@ Both fixes decide from the first hits that a loss is more of a known one, and no
 Joining is now provisional.
 
 - A way back belongs to a link's finding only while volleys find both dead. If it outlasts the link by 3 s it gets its own finding, with its hits. If the link outlasts it, the finding names the link again.
-- When a list ceases to be watched, what it said is put by. The finding goes back to that, and the later hits are weighed without it, if they take what it had spared: a host and a rack that `unreachable` lacked, on six five-tuples or more, or every five-tuple of pairs that had kept some. Only senders report the latter.
+- When a list ceases to be watched, what it said is put by. The finding goes back to that, and the later hits are weighed without it, if they take what it had spared: a host and a rack that `unreachable` lacked, too often for it to have missed them, or every five-tuple of pairs that had kept some. Only senders report the latter.
 
 The same runs showed that a switch's black hole which was named before a pause, and only listed after it, paged again. It now carries on as a list does.
 

@@ -120,7 +120,7 @@ func cutOff(hits []*pool.Hit) bool {
 // newVictims reports whether hits cut a host off from a rack, or a rack from a host, of which a version of a finding says nothing,
 // and so often that it could not have missed them.
 func (t *Tracker) newVictims(was *api.Finding, hits []*pool.Hit) bool {
-	const leastTuples, leastMissed = 6, 20
+	const moment, leastMissed = 250 * time.Millisecond, 12 // the trains of one visit count once
 	if len(was.Unreachable) == 0 || len(was.Unreachable) == maxReaches {
 		return false
 	}
@@ -139,23 +139,27 @@ func (t *Tracker) newVictims(was *api.Finding, hits []*pool.Hit) bool {
 		}
 		toRack[api.Reach{From: r.From, To: cmp.Or(racks[r.To], r.To)}], fromRack[api.Reach{From: cmp.Or(racks[r.From], r.From), To: r.To}] = true, true
 	}
-	seen, novel := map[api.Tuple]bool{}, map[api.Reach]int{}
+	moments, last := map[api.Reach]int{}, map[api.Reach]api.Instant{}
+	note := func(r api.Reach, at api.Instant) {
+		if at.Sub(last[r]) >= moment {
+			moments[r], last[r] = moments[r]+1, at
+		}
+	}
 	for _, h := range hits {
-		if !h.Whole() || !h.Mapped() || h.Contested || seen[h.Tuple] {
+		if !h.Whole() || !h.Mapped() || h.Contested || h.Retest {
 			continue
 		}
-		seen[h.Tuple] = true
 		src, dst := h.Route.Src, h.Route.Dst
 		all := api.Reach{From: rack(src), To: rack(dst)}
 		if r := (api.Reach{From: host(src), To: all.To}); !toRack[r] && !toRack[all] {
-			novel[r]++
+			note(r, h.At)
 		}
 		if r := (api.Reach{From: all.From, To: host(dst)}); !fromRack[r] && !fromRack[all] {
-			novel[r]++
+			note(r, h.At)
 		}
 	}
-	for _, n := range novel {
-		if n >= leastTuples && n*was.Hits >= leastMissed*len(seen) {
+	for _, n := range moments {
+		if n >= leastMoments && time.Duration(n)*min(was.Until.Sub(was.From), pool.Horizon) >= leastMissed*max(hits[len(hits)-1].At.Sub(hits[0].At), reportLag) {
 			return true
 		}
 	}
