@@ -6,10 +6,14 @@
 
 **Fix.** Flips count towards the pool's limit, so beyond about a million the oldest hits leave early. Their counts stay in their finding. A train of over 1,024 flips is not searched for separate causes. The spool is rewritten only for its last large report, and is not merged for 10 s while the collectors take reports.
 
-**Still open.** The same run now delivers a third of the flips in time, not 2%, and the leader still reaches 1.2 GB. Of its 250 MB of live data, the hits are now 50 MB. The rest is the Raft log in memory (100 MB), and copies of the finding, each version of which lists all 140,000 kinds. The garbage collector lets that grow fourfold. At 35,000 flips a second all 1,407,015 were counted, and the leader reached 1.2 GB too. A compact list would change the API and the store, and was not tried.
+**What was left.** The same run then delivered a third of the flips in time, not 2%, and the leader still reaches 1.2 GB. Of its 250 MB of live data, the hits are now 50 MB. The rest is the Raft log in memory (100 MB), and copies of the finding, each version of which lists all 140,000 kinds. The garbage collector lets that grow fourfold. At 35,000 flips a second all 1,407,015 were counted, and the leader reached 1.2 GB too.
 
-**Test.** `TestGarbledPacketsAreCountedAndNotKept`, `TestLargeReportsAreDeliveredWithoutRewritingThoseThatWait`, `TestABacklogThatIsBeingDeliveredIsMergedOnlyIfItLasts`. `TestAFindingOfGarbledJumboFramesIsSmall` is expected to fail.
+**Second fix.** Beyond 24,576 kinds, which is every bit of a standard frame either way, `flips` keeps the 4,096 commonest. `more_flips` has the rest as runs of counts, at two or three bytes each in place of 60.
+Older store formats still get the list. In one run of 45 s at 27,000 flips a second, the finding had 0.6 MB, all 1,189,820 flips of the saved reports, and 141,751 kinds. The leader reached 600 MB.
+The reports had 98.3% of the flips that were injected; why not all was not looked into. Agents that are short of CPU can still fall behind.
 
-**Cost.** Beside such a storm, a faint fault's flips are weighed for a few seconds instead of 70, and may get only their path. A spool may pass its limit by 10 s of reports.
+**Test.** `TestGarbledPacketsAreCountedAndNotKept`, `TestLargeReportsAreDeliveredWithoutRewritingThoseThatWait`, `TestABacklogThatIsBeingDeliveredIsMergedOnlyIfItLasts`. `TestAFindingOfGarbledJumboFramesIsSmall`, `TestEveryFlipOfGarbledFramesIsSavedInEachFormat`.
+
+**Cost.** A client that adds up a jumbo finding's flips must read `more_flips` too. Beside such a storm, a faint fault's flips are weighed for a few seconds instead of 70, and may get only their path. A spool may pass its limit by 10 s of reports.
 
 **Wrong guess.** That the hits were most of the leader's memory.
