@@ -22,11 +22,12 @@ The same runs showed that a switch's black hole which was named before a pause, 
 - Putting the finding by at every unwatched moment. A dead host link is itself unwatched, so the copy soon had the new victims.
 - Leaving the first loss's hits to be weighed again. One verdict then covered both losses, and the new finding took the old one's time.
 - The first check of victims did not take a rack in `unreachable` for each of its hosts, and the unchanged fault paged again.
+- Counting hosts that were down before as new victims. A dead ToR got a second finding when one came back (`TestDeadToR`).
 - New victims alone. Under `--max-mbit 25` the dead host link's rack-mates gave one hit in 20 s.
 
 ## Test
 `TestAWayBackThatDiesAsItsLinkIsRepairedHasItsOwnFinding`, `TestAWayBackIsPartOfALinksFindingOnlyWhileBothAreDead`, `TestALossWithNewVictimsAfterAPauseHasItsOwnFinding`, `TestASwitchsHoleThatIsOnlyListedAfterAPauseKeepsItsFinding`.
 
 ## Cost
-A listed fault pages again if hosts that did not probe before the pause meet it afterwards. The old finding can show the new place for a few seconds.
+A listed fault pages again if routes that changed during the pause give it more victims. The old finding can show the new place for a few seconds.
 A second loss that looks the same to the same victims still joins, as does one after a first loss of under 5 s. The checkpoint has two more fields.

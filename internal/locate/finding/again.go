@@ -64,7 +64,8 @@ type lapse struct {
 	shown    *api.Finding
 	from     api.Instant
 	checked  api.Instant
-	partly   bool // its victims still reached each other on other five-tuples
+	absent   map[route.EndID]bool // they could not have been victims
+	partly   bool                 // its victims still reached each other on other five-tuples
 }
 
 // unwatched notes that nothing can be said of a finding's place, from a time until now.
@@ -76,7 +77,19 @@ func (t *Tracker) unwatched(f *finding, from, now api.Instant) {
 	if f.recount().during.Until <= from && f.succeeded == 0 && t.elusive(f) && f.shown.Until.Sub(f.shown.From) >= settled {
 		f.lapse = &lapse{place: f.place, vetting: f.vetting, estimate: f.estimate, shown: f.shown, from: from}
 		f.lapse.partly = 2*count(f.hits, unanswered) < len(f.hits)
+		f.lapse.absent = t.absent(interval.Of(f.shown.Until.Add(-settled), f.shown.Until.Add(-reportLag)))
 	}
+}
+
+// absent returns the ends that would not have told of harm during v.
+func (t *Tracker) absent(v interval.Interval) map[route.EndID]bool {
+	ends := map[route.EndID]bool{}
+	for end := range route.EndID(len(t.Fabric.Ends)) {
+		if t.Meter.Measures() && !t.Meter.Live(end, v) {
+			ends[end] = true
+		}
+	}
+	return ends
 }
 
 // partNewcomers has the harm since a lapse weighed again without its finding, if it takes what the loss before the lapse had spared.
@@ -88,7 +101,8 @@ func (t *Tracker) partNewcomers(f *finding, now api.Instant) {
 	}
 	was.checked = now
 	later := filter(f.hits, func(h *pool.Hit) bool { return h.At > was.from })
-	if cut := was.partly && cutOff(later); !cut && !t.newVictims(was.shown, later) {
+	present := filter(later, func(h *pool.Hit) bool { return !was.absent[h.Route.Src] && !was.absent[h.Route.Dst] })
+	if cut := was.partly && cutOff(present); !cut && !t.newVictims(was.shown, present) {
 		if len(later) > 0 && now.Sub(later[0].Arrived) > pool.Horizon/2 {
 			f.lapse = nil
 		}
