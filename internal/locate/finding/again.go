@@ -102,7 +102,7 @@ func (t *Tracker) partNewcomers(f *finding, now api.Instant) {
 	was.checked = now
 	later := filter(f.hits, func(h *pool.Hit) bool { return h.At > was.from })
 	present := filter(later, func(h *pool.Hit) bool { return !was.absent[h.Route.Src] && !was.absent[h.Route.Dst] })
-	if cut := was.partly && cutOff(present); !cut && !t.newVictims(was.shown, present) {
+	if cut := was.partly && cutOff(later); !cut && !t.newVictims(was.shown, present) {
 		if len(later) > 0 && now.Sub(later[0].Arrived) > pool.Horizon/2 {
 			f.lapse = nil
 		}
