@@ -16,6 +16,10 @@ const (
 	// Held reports are merged down to half of maxHeld whenever they exceed it, in periods of at least leastPeriod.
 	maxHeld     = 2 << 20
 	leastPeriod = 4 * time.Second
+	// Own reports have leastRoom however much earlier runs left. Those are thinned past maxLeft, and merged once the log passes maxLog too.
+	leastRoom = maxHeld / 5
+	maxLeft   = maxHeld + 2*window
+	maxLog    = maxLeft + leastRoom
 )
 
 // entry is a report as it is stored.

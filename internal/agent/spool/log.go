@@ -41,7 +41,7 @@ func (s *Spool) settle(err error) bool {
 // so those reports must keep their ids and their content.
 func (s *Spool) fail(err error) {
 	if s.disk.log != nil {
-		s.sealed, s.held = append(s.sealed, s.held...), nil
+		s.sealAll()
 	}
 	s.disk.abandon()
 	s.retryAt = clock.Mono() + RetryEvery
@@ -50,13 +50,29 @@ func (s *Spool) fail(err error) {
 	}
 }
 
-// room returns the bytes that held reports may take. Those that an earlier run left count against it.
-func (s *Spool) room() int { return min(max(maxHeld+2*window-sizeOf(s.sealed), maxHeld/5), maxHeld) }
+func (s *Spool) sealAll() { s.sealed, s.held, s.earlier = append(s.sealed, s.held...), nil, 0 }
 
-// merge shrinks the held reports. While the log holds the originals, it takes effect only once the log has changed too.
+// left returns the bytes of the reports that are sealed, or that earlier runs left.
+func (s *Spool) left() int { return sizeOf(s.sealed) + sizeOf(s.held[:s.earlier]) }
+
+// room returns the bytes that this run's held reports may take.
+func (s *Spool) room() int { return min(max(maxLeft-s.left(), leastRoom), maxHeld) }
+
+// piledUp reports whether restarts have left more than thinning makes room for. What one run leaves is bounded as it is.
+func (s *Spool) piledUp() bool {
+	return s.disk.size > maxLog && s.left() > maxLeft &&
+		slices.ContainsFunc(s.held[:s.earlier], func(e entry) bool { return e.id.Run != s.held[0].id.Run })
+}
+
+// merge shrinks this run's held reports, and as a last resort those of earlier runs.
+// While the log holds the originals, it takes effect only once the log has changed too.
 func (s *Spool) merge() {
-	merged := s.ids.shrink(s.held, s.room()/2)
-	s.merged = sizeOf(merged)
+	if s.piledUp() {
+		s.earlier = 0
+	}
+	own := s.ids.shrink(s.held[s.earlier:], s.room()/2)
+	merged := slices.Concat(s.held[:s.earlier], own)
+	s.merged = sizeOf(own)
 	if s.disk.log != nil {
 		if err := s.disk.rewrite(snapshot(s.sealed, merged)); err != nil {
 			s.fail(err)

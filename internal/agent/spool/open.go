@@ -52,15 +52,21 @@ func (s *Spool) load() error {
 	s.used = name != ""
 	s.refused.Store(int64(len(s.refusedNames())))
 
-	// The log may be a copy from a backup, whose held reports have since been sent. That does not show, so all keep their ids.
+	// The log may be a copy from a backup, whose held reports have since been sent. That does not show, so all keep their ids while they fit.
 	sealed, held := replay(records)
 	s.sealed = slices.Concat(sealed, held)
-	if intact && name != staleFile && sizeOf(s.sealed) > maxHeld+2*window {
-		thin(s.sealed[fitting(s.sealed, 2*window):], maxHeld*3/4) // the first batch may have been sent from this very disk
+	if intact && name != staleFile { // or else it may lack the record that released a report
+		if sizeOf(s.sealed) > maxLeft {
+			thin(s.sealed[fitting(s.sealed, 2*window):], maxHeld*3/4) // the first batch may have been sent from this very disk
+		}
+		s.sealed, s.held = slices.Clip(s.sealed[:len(sealed)]), s.sealed[len(sealed):]
+		s.earlier = len(s.held)
 	}
-	err = s.disk.rewrite(snapshot(s.sealed, nil))
+	err = s.disk.rewrite(snapshot(s.sealed, s.held))
 	if errors.Is(err, fs.ErrPermission) {
 		return err
+	} else if err != nil {
+		s.sealAll()
 	}
 	s.settle(err)
 	return nil

@@ -1,7 +1,8 @@
 // Package spool keeps an agent's reports on its disk until the collectors have acknowledged them.
 //
 // A report is sealed or held. A sealed one may have been sent, so its id and its counts never change. Once a window of sealed
-// reports waits, new ones are held, and those are merged to keep the spool small, by the process that made them. All of it is also in memory:
+// reports waits, new ones are held, and those are merged to keep the spool small. Those of earlier runs are merged only as a last resort,
+// since the disk may have been rolled back to before they were sent. All of it is also in memory:
 // the disk is a log that only Open reads, and a disk that fails costs durability but not delivery.
 package spool
 
@@ -38,6 +39,7 @@ type Spool struct {
 	disk         *disk
 	ids          issuer
 	sealed, held []entry
+	earlier      int // how many of held, from the first, earlier runs left
 	damage       string
 	merged       int           // bytes that the last merge left
 	mergeFrom    time.Duration // on clock.Mono: the end of the respite, or 0 if none has begun since the last merge
@@ -87,26 +89,37 @@ func (s *Spool) Add(reports ...api.Report) {
 	if s.write(records) {
 		announce(added)
 	}
-	if s.overflows() && clock.Mono() >= s.mergeFrom {
+	if (s.overflows() || s.piledUp()) && clock.Mono() >= s.mergeFrom {
 		s.merge()
 		s.mergeFrom = 0
 	}
 }
 
-func (s *Spool) overflows() bool { return sizeOf(s.held) > max(s.room(), s.merged*3/2) }
+func (s *Spool) overflows() bool { return sizeOf(s.held[s.earlier:]) > max(s.room(), s.merged*3/2) }
 
 // Next returns the oldest reports, sealed, and few enough for one upload. They stay until Acknowledged.
 func (s *Spool) Next() []api.Report {
 	s.mu.Lock()
 	defer s.unlock()
-	if len(s.sealed) == 0 && len(s.held) > 0 {
-		n := fitting(s.held, window)
-		s.sealed, s.held = slices.Clone(s.held[:n]), slices.Delete(s.held, 0, n)
-		if ids := idsOf(s.sealed); s.write(idRecord(kindReleased, ids)) {
-			announce(ids)
-		}
+	if s.earlier > 0 { // these fill up the batch
+		s.release(fitting(slices.Concat(s.sealed, s.held[:s.earlier]), 2*window) - len(s.sealed))
+	} else if len(s.sealed) == 0 {
+		s.release(fitting(s.held, window))
 	}
 	return reportsOf(s.sealed[:fitting(s.sealed, 2*window)])
+}
+
+// release seals the first n held reports.
+func (s *Spool) release(n int) {
+	if n <= 0 {
+		return
+	}
+	ids := idsOf(s.held[:n])
+	s.sealed = append(s.sealed, s.held[:n]...)
+	s.held, s.earlier = slices.Delete(s.held, 0, n), max(0, s.earlier-n)
+	if s.write(idRecord(kindReleased, ids)) {
+		announce(ids)
+	}
 }
 
 // Acknowledged removes reports that the collectors have saved.

@@ -1,0 +1,88 @@
+package spool
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/known"
+	"dropsight/internal/must"
+)
+
+// outage is an agent that cannot reach the collectors.
+type outage struct {
+	dir                   string
+	now, losses, greatest int
+}
+
+// restart runs it so many times, for so many reports each.
+func (o *outage) restart(times, reports int, next func(at time.Duration) api.Report) {
+	for range times {
+		s := must.Get(Open(o.dir))
+		s.disk.sync = func(*os.File) error { return nil }
+		for range reports {
+			o.now++
+			r := next(time.Duration(o.now) * time.Second)
+			s.Add(r)
+			s.Next()
+			o.losses, o.greatest = o.losses+harmed(r), max(o.greatest, s.disk.size)
+		}
+		crash(s)
+	}
+}
+
+// deliver returns the losses in reports that are new to the collectors.
+func (o *outage) deliver(saved map[api.ReportID]bool) (n int) {
+	s := must.Get(Open(o.dir))
+	defer s.Close()
+	for _, r := range drain(s) {
+		if !saved[r.ID] {
+			saved[r.ID], n = true, n+harmed(r)
+		}
+	}
+	return n
+}
+
+// dense returns a report of 10 kB that thinning hardly shortens.
+func dense(at time.Duration) api.Report {
+	r := report(at, 1)
+	r.Host = []api.HostEvent{{Cause: api.Overload, At: r.At, Until: r.At.Add(time.Second), Detail: fmt.Sprintf("%10000d", 0)}}
+	return r
+}
+
+func TestAnAgentThatKeepsRestartingWhileCutOffStaysSmall(t *testing.T) {
+	for _, c := range [][2]int{{30, 20}, {6, 220}} {
+		o := outage{dir: t.TempDir()}
+		o.restart(c[0], c[1], dense)
+		if n := o.deliver(map[api.ReportID]bool{}); n != o.losses || o.greatest > 3<<20 {
+			t.Errorf("%v: %d of %d losses arrive, and the log reached %d bytes", c, n, o.losses, o.greatest)
+		}
+	}
+}
+
+func TestRestartsUnderGarbledPacketsLeaveTheSpoolBounded(t *testing.T) {
+	o, rng := outage{dir: t.TempDir()}, rand.New(rand.NewPCG(1, 0))
+	o.restart(6, 4, func(at time.Duration) api.Report { return garbled(at, rng) })
+	if n := o.deliver(map[api.ReportID]bool{}); n != o.losses || o.greatest > 4<<20 {
+		t.Errorf("%d of %d losses arrive, and the log reached %d bytes", n, o.losses, o.greatest)
+	}
+}
+
+func TestRestartsThatOverfillARolledBackSpoolDoubleNothing(t *testing.T) {
+	o, backup, saved := outage{dir: t.TempDir()}, t.TempDir(), map[api.ReportID]bool{}
+	o.restart(1, 150, dense)
+	must.Do(os.CopyFS(backup, os.DirFS(o.dir)))
+	n := o.deliver(saved)
+	o.dir = backup
+	o.restart(4, 50, dense)
+	var failure error
+	if n += o.deliver(saved); n < o.losses {
+		t.Fatalf("%d of %d losses arrive", n, o.losses)
+	} else if n > o.losses {
+		failure = fmt.Errorf("%d losses are saved twice", n-o.losses)
+	}
+	known.Expect(t, "agent-disk-rollback", "saved twice", failure)
+}
