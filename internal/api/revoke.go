@@ -25,6 +25,17 @@ type Revocation struct {
 	Vacated []netip.Addr `json:"vacated,omitempty"`
 	// Reassigned is when a load gave the name to another machine, if one has. That machine may use agent.pem.
 	Reassigned Instant `json:"reassigned,omitempty"`
+	// Formerly are the names that Host had before. Its certificates for those are covered too, whoever has the names now.
+	Formerly []LostName `json:"formerly,omitempty"`
+}
+
+// LostName is a host's former name, and which certificates for it the host may have.
+type LostName struct {
+	Name   string    `json:"name"`
+	Until  time.Time `json:"until"`            // when it lost the name
+	Shown  time.Time `json:"shown,omitzero"`   // the latest start of any that had been used by then, whatever the clocks said
+	After  time.Time `json:"after,omitzero"`   // those that start no later are from the name's previous holders
+	Spares []string  `json:"spares,omitempty"` // as in Revocation
 }
 
 // RevokeRequest adds revocations, or lifts them.

@@ -1,7 +1,6 @@
 package collector
 
 import (
-	"errors"
 	"net/http"
 	"net/netip"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/creds"
-	"dropsight/internal/known"
 )
 
 func (c *cluster) revokeOrLift(host string, lift bool) {
@@ -185,17 +183,59 @@ func TestTheHeirOfARevokedNameReportsAfterItHasLeftAndReturned(t *testing.T) {
 	c.eventually("it reports", func() bool { return heir.Upload(t.Context(), reportsOf(2, 1)) == nil })
 }
 
+// works reports whether a host's file is let in.
+func works(t *testing.T, file *client.Client) bool {
+	t.Helper()
+	err := file.Upload(t.Context(), []api.Report{})
+	if err != nil && client.StatusOf(err) != http.StatusForbidden {
+		t.Fatal(err)
+	}
+	return err == nil
+}
+
 func TestRevokingAHostCoversItsFileForANameThatAnotherHasNow(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, threeHosts)
 	file := c.issue("a")
 	c.load(swapped...)
+	heirs := c.issue("a")
 	c.revokeOrLift("b", false)
-	var failure error
-	if file.Upload(t.Context(), reportsOf(1, 1)) == nil {
-		failure = errors.New("its file still works")
+	if err := file.Upload(t.Context(), reportsOf(1, 1)); client.StatusOf(err) != http.StatusForbidden {
+		t.Errorf("its file: %v", err)
 	}
-	known.Expect(t, "swapped-files", "still works", failure)
+	c.must(heirs.Upload(t.Context(), reportsOf(2, 1)))
+	expectStates(t, c.machines(), "revoked", "a", "c")
+	if c.revokeOrLift("b", true); !works(t, file) {
+		t.Error("the lift leaves its file revoked")
+	}
+}
+
+func TestARevokedHostsFileStaysRevokedWhenItsFormerNameReturns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, strings.ReplaceAll(threeHosts, "b,host", "a.dc2,host"))
+	short, full, namesake := c.issue("a"), c.issue("a.example.net"), c.issue("a.dc2")
+	c.load("a,host", "y,host", "b,host", "a.dc2,host")
+	c.revokeOrLift("y", false)
+	c.load("a,host", "z,host", "b,host", "a.dc2,host", "c,host", "a,host")
+	if got := []bool{works(t, short), works(t, full), works(t, namesake), works(t, c.issue("a"))}; !slices.Equal(got, []bool{false, false, true, true}) {
+		t.Errorf("its two files, its namesake's and its heir's work: %v", got)
+	}
+}
+
+func TestAfterASwapIsUndoneARevocationCoversTheOthersFileOnlyIfItWasShared(t *testing.T) {
+	t.Parallel()
+	for _, shared := range []bool{false, true} {
+		c := startCluster(t, 1, threeHosts)
+		file := c.issue("a")
+		expectStates(t, []*machine{{file, c, addrA, "", 1}}, "a")
+		if c.load(swapped...); shared {
+			expectStates(t, []*machine{{file, c, addrB, "", 2}}, "a")
+		}
+		c.load()
+		if c.revokeOrLift("b", false); works(t, file) == shared {
+			t.Errorf("used by the revoked machine: %v, and it works: %[1]v", shared)
+		}
+	}
 }
 
 func TestHostsThatSwapNamesAreNotLabelledRestarted(t *testing.T) {
@@ -371,4 +411,17 @@ func TestRevokingAHostCoversItsEarlierNamesAfterItHasLeft(t *testing.T) {
 			t.Errorf("%s: %v", what, err)
 		}
 	}
+}
+
+func TestTheHeirOfARevokedNameReportsAfterAnOlderLeaderHasSavedTheSettings(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	heir := c.machines()[1]
+	_, l := c.leader()
+	// Such a leader keeps the revocations as they are, and leaves the settings without reassigned names.
+	c.must(l.SetNote("collector/revoked", []byte(`{"host b":{"host":"b","at":"2001-01-01T00:00:00Z","reassigned":5}}`)))
+	c.revokeOrLift("c", false) // which every node has taken up once it returns
+	c.eventually("it reports", func() bool {
+		return heir.state() == "b" && heir.Upload(t.Context(), []api.Report{{ID: api.ReportID{Run: 2, N: 1}, Agent: "b"}}) == nil
+	})
 }

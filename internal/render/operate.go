@@ -62,6 +62,15 @@ func Revocations(w io.Writer, list []api.Revocation) error {
 			if r.Reassigned != 0 {
 				what += ", but not the machine that has the name now"
 			}
+			if len(r.Formerly) > 0 {
+				var names []string
+				for _, lost := range r.Formerly {
+					if !slices.Contains(names, lost.Name) {
+						names = append(names, lost.Name)
+					}
+				}
+				what += ", and its files as " + someOf(names, len(names)) + ", whoever uses them now"
+			}
 		} else if r.Certificate != "" {
 			what = "certificate " + r.Certificate
 		}

@@ -14,6 +14,9 @@ import (
 	"dropsight/internal/topology"
 )
 
+// handoverFormat is the first in which every member records the reuse of an identity.Handover.
+const handoverFormat = 5
+
 // replaceTopology puts an operator's topology in use. A renamed host keeps its presence, its pause and its revocation, and any host its right to report on its past.
 func (m *Manager) replaceTopology(s *settings, t *topology.Topology, at api.Instant) {
 	old, digest := s.topology, s.Topology
@@ -22,6 +25,7 @@ func (m *Manager) replaceTopology(s *settings, t *topology.Topology, at api.Inst
 	}
 	s.retire(digest, at)
 	load := identity.NewLoad(old, t, at)
+	load.Wall, load.Newest, load.Watched = m.Wall(), m.newestShown, m.Format() >= handoverFormat
 	s.load, s.Pauses, s.Settled = load, s.Pauses.Follow(load.Renamed, load.Reassigned), s.Settled.Follow(load.Renamed, load.Reassigned)
 	s.followPresence(load)
 	s.noteReassigned(load)
@@ -114,6 +118,7 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 		return httpapi.BadRequest("%v", err)
 	}
 	var loaded api.TopologyLoaded
+	var reassigns bool
 	err = m.amend(func(s *settings) {
 		before, at := s.Topology, m.Timeline.Now()
 		m.replaceTopology(s, t, at)
@@ -121,10 +126,13 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 			o.Loaded = at
 			s.Offers[node] = o
 		}
-		loaded.Changed = s.Topology != before
+		loaded.Changed, reassigns = s.Topology != before, s.load != nil && len(s.load.Reassigned) > 0
 	})
 	if err != nil {
 		return err
+	}
+	if reassigns {
+		awaitLaterCertificates(r.Context())
 	}
 	loaded.Hosts = len(hostsOf(t))
 	loaded.Switches = len(t.Devices) - loaded.Hosts

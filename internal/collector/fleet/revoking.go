@@ -58,9 +58,19 @@ func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	turns.Pass(r.Context())
-	clock.Sleep(r.Context(), time.Second) // a certificate that is issued next bears a later second
+	awaitLaterCertificates(r.Context())
 	return httpapi.WriteJSON(w, revoked.List())
+}
+
+// awaitLaterCertificates holds back an answer, so that a certificate that is issued next bears a later second.
+func awaitLaterCertificates(ctx context.Context) {
+	turns.Pass(ctx)
+	clock.Sleep(ctx, time.Second)
+}
+
+// newestShown returns the latest start of any certificate that was shown under a name, spelt as in the topology.
+func (m *Manager) newestShown(name string) time.Time {
+	return m.registry.certificates.Newest(name, func() []byte { return m.savedNote(shownNote + name) })
 }
 
 func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeRequest) (identity.Revoked, error) {
@@ -74,11 +84,12 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 		return nil, err
 	}
 	newest := func(host string) time.Time {
-		d, _ := o.named(host) // checked above
-		name := o.nameOf(d)
-		return m.registry.certificates.Newest(name, func() []byte { return m.savedNote(shownNote + name) })
+		if d, ok := o.named(host); ok {
+			host = o.nameOf(d)
+		}
+		return m.newestShown(host)
 	}
-	if err := revoked.Apply(request, identity.Moment{Now: m.Wall(), Corroborated: m.Timeline.Corroborated(), Newest: newest}); err != nil {
+	if err := revoked.Apply(request, identity.Moment{Now: m.Wall(), Corroborated: m.Timeline.Corroborated(), Newest: newest, Former: m.savedFormer}); err != nil {
 		return nil, httpapi.BadRequest("%v", err)
 	}
 	note, err := json.Marshal(revoked)

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"dropsight/internal/creds"
@@ -42,13 +43,16 @@ func (d *Directory) Check(c *Caller) error {
 	if err != nil || len(d.Revoked) == 0 {
 		return err
 	}
+	for _, name := range c.aliases() {
+		err = cmp.Or(err, d.Lost.check(c, name))
+	}
 	for _, name := range c.Names {
 		later := d.laterNames(name)
 		if _, exact := hostNamed(d.Topology, name); !exact && !d.formerOf(name).Left {
 			later = d.laterNames(firstLabel(name))
 		}
 		for _, next := range later {
-			err = cmp.Or(err, d.Revoked.checkIssued(c, next))
+			err = cmp.Or(err, d.Revoked.checkIssued(c, next), d.Lost.check(c, next))
 		}
 	}
 	if host, ok := d.HostOf(c); ok {
@@ -82,6 +86,11 @@ func (c *Caller) goesBy(name string) bool {
 	return false
 }
 
+// spared reports whether the caller fits a name only as one of its namesakes.
+func (c *Caller) spared(name string, namesakes []string) bool {
+	return !slices.Contains(c.Names, name) && slices.ContainsFunc(namesakes, c.goesBy)
+}
+
 func hostNamed(t *topology.Topology, name string) (topology.DeviceID, bool) {
 	if t == nil {
 		return 0, false
@@ -103,6 +112,7 @@ type Directory struct {
 	Topology *topology.Topology // nil if there is none yet
 	Flat     bool               // it is made up from the agents that checked in
 	Revoked  Revoked
+	Lost     Lost                     // of Revoked, for Check
 	Former   func(host string) Former // may be nil
 }
 

@@ -151,7 +151,7 @@ func (d *Directory) checkShared(c *Caller, r *api.Report, claim func(name string
 	for _, name := range names {
 		err = cmp.Or(err, d.Revoked.CheckHost(c, name))
 	}
-	if at, held := d.Revoked[hostKey(r.Agent)].Reassigned, claim(r.Agent); err == nil && at != 0 && (held.Reassigned < at || held.Secret != c.Secret) {
+	if at, held := d.Revoked.Reassigned(r.Agent), claim(r.Agent); err == nil && at != 0 && (held.Reassigned < at || held.Secret != c.Secret) {
 		return fmt.Errorf("it may be from the revoked machine that was called %.100q", r.Agent)
 	}
 	present := names[len(names)-1]

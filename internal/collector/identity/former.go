@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/topology"
@@ -17,6 +18,9 @@ type Former struct {
 	Names []string     `json:"names,omitempty"`
 	Addrs []netip.Addr `json:"addrs,omitempty"`
 
+	Lost     []api.LostName `json:"lost,omitempty"`    // dates the last of Names. Older versions did not
+	Handover Handover       `json:"handover,omitzero"` // of its present name
+
 	Left   bool   `json:"left,omitempty"`   // a host has had the name. It counts only while none has
 	Became string `json:"became,omitempty"` // what the last host to lose the name was renamed to
 }
@@ -27,12 +31,17 @@ type Load struct {
 	At         api.Instant
 	Renamed    map[string]string // see topology.Renamed
 	Reassigned map[string]bool   // see topology.Reassigned
+
+	// Formers also needs these.
+	Wall    time.Time
+	Newest  func(host string) time.Time // as in Moment
+	Watched bool                        // every later leader records the Reuse of a Handover
 }
 
 // NewLoad works out what a load does to names.
 func NewLoad(from, to *topology.Topology, at api.Instant) *Load {
 	renamed := topology.Renamed(from, to)
-	return &Load{from, to, at, renamed, topology.Reassigned(from, to, renamed)}
+	return &Load{From: from, To: to, At: at, Renamed: renamed, Reassigned: topology.Reassigned(from, to, renamed)}
 }
 
 func (f Former) named(name string) bool {
@@ -77,7 +86,7 @@ func (d *Directory) presentName(name string) string {
 
 // Formers returns, by name in lower case, the records that a load changes.
 func Formers(load *Load, saved func(host string) Former) map[string]Former {
-	formers, to := map[string]Former{}, load.To
+	formers, to, namesakes := map[string]Former{}, load.To, byFirstLabel(load.From)
 	for name := range load.Reassigned { // the past of the machine that had the name is not its heir's
 		if _, ok := hostNamed(to, name); ok {
 			formers[name] = Former{}
@@ -106,9 +115,14 @@ func Formers(load *Load, saved func(host string) Former) map[string]Former {
 			if !renamed && stays {
 				heir.Became = f.Became
 			}
+			if renamed {
+				lost.Lost = []api.LostName{load.lostName(was.Name, f, namesakes[strings.ToLower(was.Name)])}
+			} else if stays {
+				heir.Handover = f.Handover
+			}
 			formers[key] = Former{
 				Names: latest(slices.Concat(heir.Names, f.Names, lost.Names)), Addrs: latest(slices.Concat(heir.Addrs, f.Addrs, lost.Addrs)),
-				Left: !stays, Became: heir.Became,
+				Lost: latest(slices.Concat(heir.Lost, f.Lost, lost.Lost)), Handover: heir.Handover, Left: !stays, Became: heir.Became,
 			}
 		}
 	}
@@ -117,6 +131,13 @@ func Formers(load *Load, saved func(host string) Former) map[string]Former {
 			f := formers[strings.ToLower(was)]
 			f.Left, f.Became = !load.Reassigned[strings.ToLower(was)], is
 			formers[strings.ToLower(was)] = f
+		}
+	}
+	for name := range load.Reassigned {
+		if was, ok := hostNamed(load.From, name); ok && load.Watched {
+			f := formers[name]
+			f.Handover = Handover{load.At, load.Newest(load.From.Devices[was].Name)}
+			formers[name] = f
 		}
 	}
 	return formers

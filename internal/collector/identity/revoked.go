@@ -44,6 +44,7 @@ type Moment struct {
 	Corroborated bool      // several nodes' clocks agree on it
 	// Newest returns the latest start of any certificate that a host has shown.
 	Newest func(host string) time.Time
+	Former func(host string) Former // may be nil
 }
 
 // backdating is the most by which an authority is taken to start a certificate before it issues it.
@@ -64,6 +65,7 @@ func (m Moment) date(r *api.Revocation, earlier api.Revocation) {
 
 // Apply carries out a request. After an error the map may be half changed.
 func (v Revoked) Apply(request api.RevokeRequest, m Moment) error {
+	before := len(v)
 	for _, r := range request.Revocations {
 		key, err := keyOf(r)
 		if err != nil {
@@ -71,7 +73,9 @@ func (v Revoked) Apply(request api.RevokeRequest, m Moment) error {
 		}
 		if !request.Lift {
 			m.date(&r, v[key])
-			r.Vacated, r.Reassigned = v[key].Vacated, 0
+			if r.Vacated, r.Reassigned, r.Formerly = v[key].Vacated, 0, nil; r.Host != "" {
+				r.Formerly = joinLost(v[key].Formerly, m.lostNames(r.Host, r.At))
+			}
 			v[key] = r
 		} else if _, ok := v[key]; !ok {
 			return fmt.Errorf("there is no revocation to lift for %.100s", key)
@@ -79,7 +83,7 @@ func (v Revoked) Apply(request api.RevokeRequest, m Moment) error {
 			delete(v, key)
 		}
 	}
-	if len(v) > maxRevoked {
+	if len(v) > max(maxRevoked, before) { // loads add to them too
 		return fmt.Errorf("at most %d revocations are kept: lift some, or replace the authority with `dropsight init --rotate`", maxRevoked)
 	}
 	return nil
@@ -113,7 +117,7 @@ func (v Revoked) Check(c *Caller) error {
 		return errors.New("these credentials are revoked: issue new ones")
 	}
 	for _, name := range c.aliases() {
-		if spared := !slices.Contains(c.Names, name) && slices.ContainsFunc(v[hostKey(name)].Spares, c.goesBy); spared {
+		if c.spared(name, v[hostKey(name)].Spares) {
 			continue
 		}
 		if err := v.checkIssued(c, name); err != nil {
@@ -146,14 +150,24 @@ func (v Revoked) CheckHost(c *Caller, host string) error {
 	return nil
 }
 
+// Reassigned returns when a load gave a revoked name to another machine, or 0.
+func (v Revoked) Reassigned(host string) api.Instant { return v[hostKey(host)].Reassigned }
+
 // Namesakes returns the hosts whose first label is another host's whole name.
-func Namesakes(t *topology.Topology, host string) (names []string) {
+func Namesakes(t *topology.Topology, host string) []string {
 	if _, ok := hostNamed(t, host); !ok {
 		return nil
 	}
+	return byFirstLabel(t)[strings.ToLower(host)]
+}
+
+// byFirstLabel returns the hosts that have a domain, by the rest of their names in lower case.
+func byFirstLabel(t *topology.Topology) map[string][]string {
+	names := map[string][]string{}
 	for _, d := range t.Devices {
-		if short, _, dotted := strings.Cut(d.Name, "."); d.Host && dotted && strings.EqualFold(short, host) {
-			names = append(names, d.Name)
+		if short, _, dotted := strings.Cut(d.Name, "."); d.Host && dotted {
+			short = strings.ToLower(short)
+			names[short] = append(names[short], d.Name)
 		}
 	}
 	return names
@@ -162,7 +176,7 @@ func Namesakes(t *topology.Topology, host string) (names []string) {
 // Follow extends a host's revocation to its new name, and to a new name that is the next to have one of its addresses, in this load or a later one.
 // A name that passes to another machine stays revoked only for the certificates that bear it. It reports whether anything changed.
 func (v Revoked) Follow(load *Load) (changed bool) {
-	from, to := load.From, load.To
+	from, to, namesakes := load.From, load.To, byFirstLabel(load.To)
 	var heirs []api.Revocation
 	for _, r := range v.List() {
 		addrs, vacated := slices.Clone(r.Vacated), []netip.Addr(nil)
@@ -179,7 +193,7 @@ func (v Revoked) Follow(load *Load) (changed bool) {
 			heir := r
 			heir.Host, heir.Vacated, heir.Reassigned = to.Devices[d].Name, nil, 0
 			if _, existed := from.Named(heir.Host); !existed || heir.Host == became || load.Reassigned[strings.ToLower(heir.Host)] || r.Reassigned != 0 && strings.EqualFold(heir.Host, r.Host) {
-				heir.Spares = Namesakes(to, heir.Host)
+				heir.Spares = namesakes[strings.ToLower(heir.Host)]
 				heirs = append(heirs, heir)
 			}
 		}
@@ -194,9 +208,14 @@ func (v Revoked) Follow(load *Load) (changed bool) {
 	}
 	for _, heir := range heirs {
 		earlier, already := v[hostKey(heir.Host)]
+		formerly := joinLost(earlier.Formerly, heir.Formerly)
 		if already && earlier.Reassigned == 0 && !heir.At.After(earlier.At) {
-			continue
+			if len(heir.Formerly) == 0 {
+				continue
+			}
+			heir = earlier
 		}
+		heir.Formerly = formerly
 		if heir.Vacated = earlier.Vacated; earlier.At.After(heir.At) {
 			heir.At, heir.Backdated = earlier.At, earlier.Backdated
 		}

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -30,7 +31,7 @@ func TestWhatRevokingAHostCovers(t *testing.T) {
 		"a backdated replacement":           {0, 0, true, never, true, -2 * hour, -5 * minute},
 		"one for a recent certificate":      {0, 0, true, -10 * minute, true, -10 * minute, -5 * minute},
 	} {
-		v, moment := Revoked{}, Moment{now.Add(c.group), c.corroborated, func(string) time.Time { return now.Add(c.shown) }}
+		v, moment := Revoked{}, Moment{now.Add(c.group), c.corroborated, func(string) time.Time { return now.Add(c.shown) }, nil}
 		must.Do(v.Apply(api.RevokeRequest{Revocations: []api.Revocation{{Host: "A", At: now.Add(c.operator)}}}, moment))
 		for again := range 2 {
 			for start, want := range map[time.Duration]bool{c.dead: false, c.alive: true} {
@@ -43,7 +44,7 @@ func TestWhatRevokingAHostCovers(t *testing.T) {
 				}
 			}
 			// Revoking again by slower clocks takes nothing back.
-			must.Do(v.Apply(api.RevokeRequest{Revocations: []api.Revocation{{Host: "a"}}}, Moment{now.Add(never), true, func(string) (none time.Time) { return }}))
+			must.Do(v.Apply(api.RevokeRequest{Revocations: []api.Revocation{{Host: "a"}}}, Moment{now.Add(never), true, func(string) (none time.Time) { return }, nil}))
 		}
 	}
 }
@@ -72,5 +73,35 @@ func TestCertificatesAreRememberedAndWarnedOf(t *testing.T) {
 	load := func() []byte { return saved["a"] }
 	if next.Shown("a", &creds.Holder{Issued: start.Add(-day)}, load) || len(saved) != 2 || !next.Newest("a", load).Equal(start) {
 		t.Errorf("after %q, the next leader has %v", saved, next.Newest("a", load))
+	}
+}
+
+func TestAFormerNameIsCoveredWhateverTheLoadsClockSaid(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	used := now.Add(-time.Minute)
+	for name, lost := range map[string][]api.LostName{
+		"slow": {{Name: "a", Until: now.Add(-time.Hour), Shown: used}}, "fast": {{Name: "a", Until: now.Add(time.Hour)}}, "of an older version": nil,
+	} {
+		v, former := Revoked{}, func(string) Former { return Former{Names: []string{"a"}, Lost: lost} }
+		must.Do(v.Apply(api.RevokeRequest{Revocations: []api.Revocation{{Host: "b"}}}, Moment{now, true, func(string) (none time.Time) { return }, former}))
+		d := Directory{Revoked: v, Lost: v.Lost()}
+		for start, want := range map[time.Time]bool{used: false, now.Add(time.Second): true} {
+			if err := d.Check(&Caller{Holder: creds.Holder{Names: []string{"A"}, Issued: start}}); (err == nil) != want {
+				t.Errorf("%s: one that starts at %v: %v", name, start.Sub(now), err)
+			}
+		}
+	}
+}
+
+func TestRevocationsThatLoadsTookPastTheCapCanBeLiftedAndRepeated(t *testing.T) {
+	v, moment := Revoked{}, Moment{Newest: func(string) (none time.Time) { return }}
+	for i := range maxRevoked + 5 {
+		v[hostKey(strconv.Itoa(i))] = api.Revocation{Host: strconv.Itoa(i)}
+	}
+	apply := func(host string, lift bool) error {
+		return v.Apply(api.RevokeRequest{Revocations: []api.Revocation{{Host: host}}, Lift: lift}, moment)
+	}
+	if lift, repeat, add := apply("1", true), apply("2", false), apply("new", false); lift != nil || repeat != nil || add == nil {
+		t.Errorf("lift: %v; repeat: %v; add: %v", lift, repeat, add)
 	}
 }
