@@ -140,6 +140,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [back-from-repair](back-from-repair.md) | A host that returned to the topology could not deliver its reports |
 | [renamed-while-cut-off](renamed-while-cut-off.md) | A load forgot a cut-off host, or the pause of a spare |
 | [swapped-names](swapped-names.md) | A pause stayed with a name that went to another machine |
+| [swapped-files](swapped-files.md) | A revoked host's file for its former name went on working |
 | [flags-after-a-restore](flags-after-a-restore.md) | A restore kept the backup's flags for good |
 | [wrong-clock-after-a-restore](wrong-clock-after-a-restore.md) | A restore brought back a clock's old error |
 | [init-and-hosts-files](init-and-hosts-files.md) | `init` overwrote hosts' private keys |
@@ -147,6 +148,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [expired-finding-returns](expired-finding-returns.md) | A finding that had expired came back under a new id |
 | [old-findings-doubled](old-findings-doubled.md) | A new leader doubled old findings |
 | [rolled-back-agent-disk](rolled-back-agent-disk.md) | A rolled-back disk doubled evidence |
+| [restarts-grew-the-spool](restarts-grew-the-spool.md) | Restarts grew a cut-off agent's spool without a bound |
 | [cut-topology-files](cut-topology-files.md) | A topology file that is cut short |
 
 ### Security

@@ -4,11 +4,11 @@
 
 **Cause.** The collectors know a report by its id, and a merged one has a new id.
 
-**Fix.** For the second life, what an earlier run held is sealed at the start, and so keeps its ids. Past 2.5 MB it is thinned: each report loses detail under its own id, with the same counts, so either form may arrive first. For the first, a merged report lists the ids that it `replaces`. The store retires those in the command that saves it, so the originals are repeats. Only store format 5 does, and never for another agent's run.
+**Fix.** For the second life, what an earlier run held keeps its ids. Past 2.5 MB it is thinned: each report loses detail under its own id, with the same counts, so either form may arrive first. For the first, a merged report lists the ids that it `replaces`. The store retires those in the command that saves it, so the originals are repeats. Only store format 5 does, and never for another agent's run.
 
 **Test.** `TestADiskThatIsRolledBackDoublesNothingThatWasDelivered`, `TestADiskThatIsRolledBackDoublesNothingThatWasMerged`, `TestADiskThatIsRolledBackToAnOverfullSpoolDoublesNothing`, `TestReportsThatAMergedOneReplacedAreRepeats`.
 
-**Cost.** After a restart late in a long partition, new reports have only 0.4 MB, and keep less detail. A merged report grows by about 35 bytes for each range of ids. An agent that keeps restarting while it is cut off keeps a thinned report for each second of harm, without a bound.
+**Cost.** After a restart late in a long partition, new reports have only 0.4 MB, and keep less detail. A merged report grows by about 35 bytes for each range of ids. Thinning alone [left the spool without a bound](restarts-grew-the-spool.md).
 
 **Still open.** Of a merged report that is split for its size, only the last part lists the ids. A rollback between two of its uploads doubles the earlier parts, and loses none. Listing the ids in the first part would lose the later ones.
 The parts cannot share an upload, since one list of flips takes up to 6 MB, so the store would have to hold them back until the last. That was not built. `TestAMergedReportIsSavedTogetherWithTheIDsThatItReplaces` is expected to fail.

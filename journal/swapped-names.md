@@ -23,7 +23,6 @@ A review found three more.
 - Undoing a load that gave a departed host's name to a spare lifted that host's revocation and pause. Both now wait for it (`TestALoadThatIsUndoneLiftsNoPauseOrRevocation`).
 - The heir of a revoked name could not report once it had left and returned, since the moment of the reassignment was forgotten (`TestTheHeirOfARevokedNameReportsAfterItHasLeftAndReturned`).
 
-**Still open.** Revoking a host does not cover its file for a former name that another host now has. Covering that name would also shut out the other host's new file,
-so the check needs the date of the renaming. That was not built. `TestRevokingAHostCoversItsFileForANameThatAnotherHasNow` is expected to fail.
+Revoking a host also missed [its file for a former name](swapped-files.md).
 
 **Wrong turn.** Moving only the pause passed the first test, which asked under the new name. No running agent would have learnt that name.

@@ -1,0 +1,17 @@
+# Restarts grew a cut-off agent's spool without a bound
+
+**Found** by a review of the fix for [rolled-back disks](rolled-back-agent-disk.md), which caused it.
+
+**Cause.** What earlier runs left was only thinned, and each second of harm kept a report.
+
+**Fix.** Those reports stay held, with a record of each release, and keep their ids while they fit. They are merged only when they are from several runs, are over 2.5 MB even after thinning, and the log has passed 2.9 MB.
+
+**Tests.** `TestAnAgentThatKeepsRestartingWhileCutOffStaysSmall`, `TestRestartsUnderGarbledPacketsLeaveTheSpoolBounded`.
+
+**Cost.** One more sync for each batch of an earlier run's backlog. Under garbled jumbo frames the folder can hold what two runs leave. A log that is damaged or torn at a start is still never merged.
+
+**Still open.** If the disk was rolled back, that merge can take in reports that had been delivered, which are then saved twice. None is lost. `TestRestartsThatOverfillARolledBackSpoolDoubleNothing` is expected to fail.
+Any prefix of the reports may have been delivered, so exact counts need a count for each report, which has no bound. A full disk needs only a partition and restarts, and the doubling needs a rollback too, so the bound wins.
+The collectors could drop a merged report whose parts they all know. That would narrow it, and was not built.
+
+**Wrong guess.** The review suspected that thinning loses recalls, since it merges hits without applying them. It keeps the recalls, and the locator takes them from merged hits.
