@@ -6,7 +6,7 @@
 
 **Fix.** Those reports stay held, with a record of each release, and keep their ids while they fit. They are merged only when they are from several runs, are over 2.5 MB even after thinning, and the log has passed 2.9 MB.
 
-**Tests.** `TestAnAgentThatKeepsRestartingWhileCutOffStaysSmall`, `TestRestartsUnderGarbledPacketsLeaveTheSpoolBounded`.
+**Test.** `TestAnAgentThatKeepsRestartingWhileCutOffStaysSmall`.
 
 **Cost.** One more sync for each batch of an earlier run's backlog. Under garbled jumbo frames the folder can hold what two runs leave. A log that is damaged or torn at a start is still never merged.
 

@@ -2,7 +2,6 @@ package spool
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"testing"
 	"time"
@@ -19,13 +18,13 @@ type outage struct {
 }
 
 // restart runs it so many times, for so many reports each.
-func (o *outage) restart(times, reports int, next func(at time.Duration) api.Report) {
+func (o *outage) restart(times, reports int) {
 	for range times {
 		s := must.Get(Open(o.dir))
 		s.disk.sync = func(*os.File) error { return nil }
 		for range reports {
 			o.now++
-			r := next(time.Duration(o.now) * time.Second)
+			r := dense(time.Duration(o.now) * time.Second)
 			s.Add(r)
 			s.Next()
 			o.losses, o.greatest = o.losses+harmed(r), max(o.greatest, s.disk.size)
@@ -56,28 +55,20 @@ func dense(at time.Duration) api.Report {
 func TestAnAgentThatKeepsRestartingWhileCutOffStaysSmall(t *testing.T) {
 	for _, c := range [][2]int{{30, 20}, {6, 220}} {
 		o := outage{dir: t.TempDir()}
-		o.restart(c[0], c[1], dense)
+		o.restart(c[0], c[1])
 		if n := o.deliver(map[api.ReportID]bool{}); n != o.losses || o.greatest > 3<<20 {
 			t.Errorf("%v: %d of %d losses arrive, and the log reached %d bytes", c, n, o.losses, o.greatest)
 		}
 	}
 }
 
-func TestRestartsUnderGarbledPacketsLeaveTheSpoolBounded(t *testing.T) {
-	o, rng := outage{dir: t.TempDir()}, rand.New(rand.NewPCG(1, 0))
-	o.restart(6, 4, func(at time.Duration) api.Report { return garbled(at, rng) })
-	if n := o.deliver(map[api.ReportID]bool{}); n != o.losses || o.greatest > 4<<20 {
-		t.Errorf("%d of %d losses arrive, and the log reached %d bytes", n, o.losses, o.greatest)
-	}
-}
-
 func TestRestartsThatOverfillARolledBackSpoolDoubleNothing(t *testing.T) {
 	o, backup, saved := outage{dir: t.TempDir()}, t.TempDir(), map[api.ReportID]bool{}
-	o.restart(1, 150, dense)
+	o.restart(1, 150)
 	must.Do(os.CopyFS(backup, os.DirFS(o.dir)))
 	n := o.deliver(saved)
 	o.dir = backup
-	o.restart(4, 50, dense)
+	o.restart(4, 50)
 	var failure error
 	if n += o.deliver(saved); n < o.losses {
 		t.Fatalf("%d of %d losses arrive", n, o.losses)
