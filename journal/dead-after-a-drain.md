@@ -14,7 +14,7 @@ A link counts as left only until there is a sign of its return (`exposure/return
 | sign | why it does not undo a drain |
 |---|---|
 | A trace takes the other direction of its cable, which had been left too | Routes have come back to that cable |
-| Three lost trains' traces end at its switch, few get further, and traces have meanwhile crossed every other way on, towards the same rack or host if the losses keep to one | A dead sibling is not crossed |
+| Three lost trains' traces end at its switch, few get further, and traces have meanwhile crossed every other way on, towards the same rack or host if the losses keep to one | A dead sibling is not crossed. It also takes a second sign: see below |
 
 Traces from before the sign no longer say which way a five-tuple goes, and an inquiry under way lays its rows again. A switch that was drained as a whole returns with all its cables, and a dead one holds the weights of its outgoing links too.
 
@@ -22,8 +22,13 @@ The mirror case was wrong as well. When the only uplink that a drain had left di
 
 The first case now gives one finding and one page, after 4.7 s, also under Linux's limit on answers. So do a cable and a spine that return from an outage as black holes. Each was run once on Linux routers.
 
+## The fix named a drained link
+An independent test of the fix had a sibling of a drained link drop half of its five-tuples. Traces crossed that sibling, so it counted as working, and the drained cable was reopened and named, in 2 of 2 runs.
+At one switch the two cases look the same. So the vanishing now needs a second sign: traces across the cable's other direction, or trains that vanish at its far end or on another way there.
+A first try asked only that the other direction had not been left. A switch's only link to a rack is slow to count as left, and one seed of two still failed. A drain of one direction alone still gives the wrong link.
+
 ## Test
-`TestALinkThatReturnsDeadFromADrainHasOneFinding`, `TestACableThatReturnsDeadFromADrainIsBlamed`, `TestAHoleBesideADrainedLinkIsNamed` and `hard/dead-after-drains.yaml`.
+`TestASiblingThatDropsSomeFiveTuplesReopensNoDrainedCable`, `TestALinkThatReturnsDeadFromADrainHasOneFinding`, `TestACableThatReturnsDeadFromADrainIsBlamed`, `TestAHoleBesideADrainedLinkIsNamed` and `hard/dead-after-drains.yaml`.
 
 ## Cost
 A link that is reopened by mistake counts as in use until surveys have missed it again, about 20 s. `between` still takes it for unwatched.

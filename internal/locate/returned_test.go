@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"dropsight/internal/lab/clos"
+	"dropsight/internal/lab/sim"
 )
 
 func TestALinkThatReturnsDeadFromADrainHasOneFinding(t *testing.T) {
@@ -33,6 +34,16 @@ func TestAHoleBesideADrainedLinkIsNamed(t *testing.T) {
 		fault := r.drop("tor-0-0-1>agg-0-0-1", 40*sec, time.Hour, 1)
 		r.LinkDown(r.link("tor-0-0-1>agg-0-0-0"), 5*sec, 0, time.Hour, false)
 		r.run(52 * sec)
+		r.exactly(deadline, fault)
+	})
+}
+
+// Traces cross such a sibling, and others end at its switch, just as if the drained link were back and dead.
+func TestASiblingThatDropsSomeFiveTuplesReopensNoDrainedCable(t *testing.T) {
+	eachSeed(t, on(t, leafSpine), func(r rig) {
+		fault := r.Inject(sim.Fault{Link: r.link("tor-0-0-1>agg-0-0-1"), At: 30 * sec, For: time.Hour, Rate: 1, TupleShare: 0.5})
+		r.LinkDown(r.link("tor-0-0-1>agg-0-0-0"), 5*sec, 0, time.Hour, false)
+		r.run(42 * sec)
 		r.exactly(deadline, fault)
 	})
 }

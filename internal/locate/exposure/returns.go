@@ -80,8 +80,14 @@ func (m *Meter) Vanished(losses []Loss) {
 			}
 		}
 	}
+	// A sibling that drops only some five-tuples gives the same sign. So the cable's other direction must be in use, or trains must vanish at its far end too, or on another way there.
+	seconded := func(l topology.LinkID) bool {
+		link := &f.Links[l]
+		return m.left(l) && m.links[link.Reverse].last > ended[l][0].At.Add(-returnShows) || len(ended[link.Reverse]) >= several ||
+			slices.ContainsFunc(f.Devices[link.To].In, func(in topology.LinkID) bool { return f.Links[in].From != link.From && len(ended[in]) >= several })
+	}
 	for _, l := range slices.Sorted(maps.Keys(ended)) {
-		if own := ended[l]; len(own) >= max(several, mostly*passed[l]) && own[0].At.Sub(m.links[l].last) > leastLapse && m.othersWork(l, own) {
+		if own := ended[l]; len(own) >= max(several, mostly*passed[l]) && seconded(l) && own[0].At.Sub(m.links[l].last) > leastLapse && m.othersWork(l, own) {
 			for _, loss := range own {
 				m.reopenTowards(l, loss.Route.Way.To, own[0].At)
 			}
