@@ -5,7 +5,8 @@
 **Cause.** The first link was named, and had the untraced hits of both. Two weighings then proposed their group, so that stayed the second link's rival for 1.2 s. A list with a named link in it is dropped as more of that link's fault.
 The last hits came in before the rival lapsed, and nothing asked for another weighing.
 
-**Fix.** A verdict that has rivals from its trial is weighed again until they lapse.
+**Fix.** A verdict whose only rivals are from its trial is weighed again until they lapse.
+The first version did so whatever other rivals it had. CI then showed a dead host link, behind two dead uplinks, whose shortlist opened and was withdrawn five times in 1.4 s. That more weighings can make a list flap so is not mended.
 
 **Test.** `TestAVerdictThatIsDroppedForARivalOfItsTrialIsWeighedAgain`. That timing passes.
 

@@ -100,9 +100,9 @@ func (t *Tracker) settle(w *weighing, v *infer.Verdict, own []*pool.Hit) (outcom
 		return "dropped: it rests on a few merged hits"
 	}
 	fresh := now.Sub(own[len(own)-1].Arrived) < narrowFor
-	rivals := len(v.Rivals)
+	alone := len(v.Rivals) == 0
 	since, onTrial := t.try(f, v, own, w.verdicts, now)
-	if fresh && len(v.Rivals) > rivals { // those that it has displaced will lapse, and as a list it may be dropped
+	if fresh && alone && len(v.Rivals) > 0 { // it names its site once those that it has displaced lapse, and as a list it may be dropped
 		p.Touch(v.Hull())
 	}
 	if v.Rivals = t.withoutLongCable(v); fresh && onTrial && now.Sub(since) < trialFor {
