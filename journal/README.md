@@ -253,6 +253,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [listed-again-after-a-resume](listed-again-after-a-resume.md) | A listed black hole paged again after `resume` |
 | [joined-an-acknowledged-finding](joined-an-acknowledged-finding.md) | A new total loss joined an acknowledged finding, and did not page |
 | [first-rate-low](first-rate-low.md) | A finding's first version showed a third of a heavy loss |
+| [way-back-looked-drained](way-back-looked-drained.md) | The way back of a dead link still paged again, with lists of healthy links (partly open) |
 | [way-back-dies-too](way-back-dies-too.md) | A cable that was dead one way paged again when ARP expired |
 | [leg-not-tested](leg-not-tested.md) | A drained leg was not tested on its return |
 | [undrained-link-not-tested](undrained-link-not-tested.md) | An undrained link was not tested |

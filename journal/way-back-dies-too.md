@@ -20,4 +20,4 @@ Both are [fixed](joined-an-acknowledged-finding.md).
 `TestALinkWhoseWayBackDiesTooKeepsItsFinding`.
 
 ## Cost
-The finding no longer says which direction died first. The fix rests on inquiries: a verdict of the search alone is matched as before.
+The finding no longer says which direction died first. The fix rested on inquiries, which [was not enough](way-back-looked-drained.md).

@@ -146,6 +146,9 @@ func (t *Tracker) LodgePairs(hits []*pool.Hit, now api.Instant) {
 		if o.moments >= moments && len(o.hits) >= 2 {
 			f := t.outageOf(o.hits)
 			if f == nil {
+				f = t.widenForPair(o.hits[0])
+			}
+			if f == nil {
 				f = t.unlocated(o.hits[len(o.hits)-1], "They keep being lost between the same hosts, and no link or switch accounts for that.", now)
 			}
 			for _, h := range o.hits {

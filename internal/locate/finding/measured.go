@@ -42,6 +42,7 @@ type outage struct {
 	sure      api.Instant // the first that no other outage could well have caused, or 0
 	narrowed  api.Instant
 	finding   *finding
+	wayBack   bool // see asWayBack
 }
 
 // Measured takes the outages that inquiries have found, and whether one is under way.

@@ -127,6 +127,12 @@ func (t *Tracker) settle(w *weighing, v *infer.Verdict, own []*pool.Hit) (outcom
 				t.take(f, t.sparing(own, &f.place, nil), upheld)
 				return fmt.Sprintf("dropped: finding %d accounts for its hits", f.number)
 			}
+			if v.Hole() && !v.Long {
+				if f = t.widenToCable(v.Site, v.Hull()); f != nil {
+					t.take(f, t.sparing(own, &f.place, nil), upheld)
+					return fmt.Sprintf("dropped: it is the way back of finding %d", f.number)
+				}
+			}
 		}
 		at := t.placeOf(p.Kind, v, own)
 		if f != nil && t.stands(f) && f.sites[0] == v.Site {

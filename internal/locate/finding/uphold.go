@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/hole"
@@ -15,6 +16,9 @@ import (
 
 // uphold gives hits to an outage's finding, and puts that in the outage's place.
 func (t *Tracker) uphold(p *pool.Pool, o *outage, hits []*pool.Hit, now api.Instant) {
+	if o.wayBack && (o.Site.Kind > route.Cable || o.Filtered) { // it was a switch's after all
+		o.finding, o.wayBack = nil, false
+	}
 	f, all := o.finding, hits
 	if f != nil {
 		all = slices.Concat(filter(f.hits, (*pool.Hit).Mapped), hits)
@@ -52,10 +56,12 @@ func (t *Tracker) uphold(p *pool.Pool, o *outage, hits []*pool.Hit, now api.Inst
 	t.holdWeights(f, total.during.Until)
 }
 
-// holdWeights keeps the place of a total loss, last seen at the given time, from passing for drained. Nothing leaves a dead switch either.
+// holdWeights keeps the place of a total loss, last seen at the given time, from passing for drained. Nothing leaves a dead switch either,
+// and the answers to traces over a dead link's way back die on the link.
 func (t *Tracker) holdWeights(f *finding, last api.Instant) {
+	const lasting = 3 * time.Second // after a shorter loss, routes may well have left the cable
 	for _, l := range f.links {
-		if t.Meter.Hold(l, last.Add(CloseAfter)); f.form == oneSwitch {
+		if t.Meter.Hold(l, last.Add(CloseAfter)); f.form == oneSwitch || f.form == oneLink && f.total.during.Length() >= lasting {
 			t.Meter.Hold(t.Fabric.Links[l].Reverse, last.Add(CloseAfter))
 		}
 	}
@@ -68,6 +74,7 @@ func (t *Tracker) ofOutage(f *finding) bool {
 // findingOfOutage returns the finding that has the place already, or else the guess that has the hits, or else a new one.
 func (t *Tracker) findingOfOutage(o *outage, at *place, hits []*pool.Hit, now api.Instant) *finding {
 	during := interval.Of(hits[0].At, hits[len(hits)-1].At)
+	o.wayBack = false
 	if f := t.latest(api.Loss, func(f *finding) bool {
 		// An earlier inquiry may have left more rivals, or fewer. That of a former leader has left only its finding.
 		narrower := (t.ofOutage(f) || f.through != 0 && t.stands(f)) && f.span(CloseAfter).Meets(during) && (f.form == shortlist || at.form == shortlist) &&
@@ -81,6 +88,9 @@ func (t *Tracker) findingOfOutage(o *outage, at *place, hits []*pool.Hit, now ap
 		return f
 	}
 	if f := cmp.Or(t.sameCable(at, during), t.resumed(at, hits)); f != nil {
+		return f
+	}
+	if f := t.asWayBack(o, during); f != nil {
 		return f
 	}
 	return t.open(api.Loss, *at, now.Add(-shortlistWait))

@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,20 +33,103 @@ func (t *Tracker) onCable(p *place, l topology.LinkID) bool {
 	})
 }
 
+// asWayBack returns the finding of a dead link, if an outage is at its way back or cable and has only the switch that the link leaves as a rival elsewhere.
+// That switch's answers die on the link, so traces can hardly clear it. It is no rival while the outage is that finding's.
+func (t *Tracker) asWayBack(o *outage, during interval.Interval) *finding {
+	f := t.sameCable(&place{sites: o.Sites()}, during)
+	if f == nil || o.Filtered {
+		return nil
+	}
+	link := *cmp.Or(f.firstDead, &f.links[0])
+	rivals := slices.DeleteFunc(slices.Clone(o.Rivals), func(s route.Site) bool { return s.Kind == route.Switch && s.Device == t.Fabric.Links[link].From })
+	if f.form == oneCable && f.firstDead == nil || o.Site == route.LinkSite(link) || !t.onCable(&place{sites: rivals}, link) {
+		return nil
+	}
+	o.wayBack = true
+	return f
+}
+
+// suspects returns an outage's site and the rivals that count.
+func (o *outage) suspects() *place {
+	return &place{sites: append(o.Sites(), slices.DeleteFunc(slices.Clone(o.Rivals), func(s route.Site) bool { return o.wayBack && s.Kind == route.Switch })...)}
+}
+
+// widenToCable has a dead link's finding name its cable, and returns it, if the search's best site for a total loss is that cable or the way back,
+// and both were dead together. A loss that has the way back only as a rival may be another fault's.
+func (t *Tracker) widenToCable(site route.Site, during interval.Interval) *finding {
+	f := t.sameCable(&place{sites: []route.Site{site}}, during.Widen(recovers))
+	if f == nil || f.form != oneLink || f.sparesMost() || site == f.sites[0] || t.measuredBack(f, f.links[0]) {
+		return nil
+	}
+	if last := t.lastDead(f); last.Sub(during.From) < settling || during.Until.Sub(last) >= recovers {
+		return nil
+	}
+	f.firstDead = new(f.links[0])
+	f.move(t.cableOf(f.links[0]))
+	f.vetting.proposed, f.vetting.public, f.upheld = f.place, f.place, max(f.upheld, during.Until)
+	return f
+}
+
+// widenForPair is widenToCable for a pair's lost trains. The verdict on a cable is dropped if an outage on its link takes most of the hits.
+func (t *Tracker) widenForPair(first *pool.Hit) *finding {
+	for _, r := range t.trials {
+		if r.hole && r.missed < trialWeighings && r.site.Kind == route.Cable && r.during.Widen(time.Second).Holds(first.At) && t.Fabric.Crosses(r.site, first.Route.Untraced()) > 0 {
+			if f := t.widenToCable(r.site, r.during); f != nil {
+				return f
+			}
+		}
+	}
+	return nil
+}
+
+// lastDead returns when a finding's link was last found dead: by a volley, if any has, since its latest hits may be the way back's or a verdict's.
+func (t *Tracker) lastDead(f *finding) (last api.Instant) {
+	for _, o := range t.measured.outages {
+		if o.finding == f {
+			last = max(last, o.Last)
+		}
+	}
+	return cmp.Or(last, f.recount().during.Until)
+}
+
+// measuredBack reports whether an inquiry has found the way back of a finding's link dead. Volleys then say how long it is.
+func (t *Tracker) measuredBack(f *finding, link topology.LinkID) bool {
+	return slices.ContainsFunc(t.measured.outages, func(o *outage) bool { return o.finding == f && t.surelyTakes(o, t.Fabric.Links[link].Reverse) })
+}
+
+// searchHasBack reports whether only the search has found the way back of a finding's link dead, and last did so about when the link was.
+func (t *Tracker) searchHasBack(f *finding, link topology.LinkID) bool {
+	back, last := t.Fabric.Links[link].Reverse, api.Instant(0)
+	for _, r := range t.trials {
+		if r.hole && r.site.Kind <= route.Cable && t.Fabric.Has(r.site, back) {
+			last = max(last, r.during.Until)
+		}
+	}
+	later := last.Sub(t.lastDead(f))
+	return !t.measuredBack(f, link) && -CloseAfter < later && later < recovers
+}
+
+func (t *Tracker) cableOf(l topology.LinkID) place {
+	cable := t.Fabric.CableSite(l)
+	return place{form: oneCable, sites: []route.Site{cable}, links: slices.Sorted(slices.Values(t.Fabric.Members(cable)))}
+}
+
 // withWayBack returns the finding and the place for an outage that has been taken for f's.
 // That is f's cable while both directions are dead, and the link that died first otherwise. A way back that outlasts it gets its own finding.
 func (t *Tracker) withWayBack(f *finding, o *outage, at place, now api.Instant) (*finding, place) {
-	if !t.onCable(&at, o.Site.Link) {
+	if !t.onCable(o.suspects(), o.Site.Link) {
 		return f, at
 	}
-	if f.firstDead == nil && f.state == api.Open && f.form == oneLink && t.stands(f) && f.total.hole() && t.onCable(&at, f.links[0]) {
+	if f.firstDead == nil && f.state == api.Open && f.form == oneLink && t.stands(f) && f.total.hole() && t.onCable(o.suspects(), f.links[0]) {
 		f.firstDead = new(f.links[0])
 	}
-	if f.firstDead != nil && f.named() && t.onCable(&f.place, *f.firstDead) && t.onCable(&at, *f.firstDead) {
+	if f.firstDead != nil && f.named() && t.onCable(&f.place, *f.firstDead) && t.onCable(o.suspects(), *f.firstDead) {
 		link, back := *f.firstDead, t.Fabric.Links[*f.firstDead].Reverse
 		own := place{form: oneLink, sites: []route.Site{route.LinkSite(link)}, links: []topology.LinkID{link}}
 		onlyBack := func(o *outage) bool { return t.surelyTakes(o, back) && !t.surelyTakes(o, link) }
 		switch backAlone := t.outlasts(f, back); {
+		case f.form == oneCable && !onlyBack(o) && t.searchHasBack(f, link):
+			return f, f.place
 		case backAlone && onlyBack(o):
 			f.move(own)
 			f.vetting.proposed, f.vetting.public, f.lostUntil, f.stale, f.Urgent = own, own, min(f.lostUntil, o.On.From), true, true
@@ -57,8 +141,7 @@ func (t *Tracker) withWayBack(f *finding, o *outage, at place, now api.Instant) 
 	if !t.deadBothWays(f, o) {
 		return f, at
 	}
-	cable := t.Fabric.CableSite(o.Site.Link)
-	return f, place{form: oneCable, sites: []route.Site{cable}, links: slices.Sorted(slices.Values(t.Fabric.Members(cable)))}
+	return f, t.cableOf(o.Site.Link)
 }
 
 // partWayBack opens a finding with the hits and outages that another has on its way back.
@@ -71,7 +154,7 @@ func (t *Tracker) partWayBack(f *finding, back topology.LinkID, at place, leaves
 	}
 	for _, o := range t.measured.outages {
 		if o.finding == f && leaves(o) {
-			o.finding = g
+			o.finding, o.wayBack = g, false
 		}
 	}
 	return g
@@ -81,7 +164,7 @@ func (t *Tracker) partWayBack(f *finding, back topology.LinkID, at place, leaves
 func (t *Tracker) deadBothWays(f *finding, o *outage) bool {
 	link, back := o.Site.Link, t.Fabric.Links[o.Site.Link].Reverse
 	return slices.ContainsFunc(t.measured.outages, func(other *outage) bool {
-		return other.finding == f && other.On.Meets(o.On) && t.onCable(&place{sites: slices.Concat(other.Sites(), other.Rivals)}, o.Site.Link) &&
+		return other.finding == f && other.On.Meets(o.On) && t.onCable(other.suspects(), o.Site.Link) &&
 			(t.surelyTakes(o, link) || t.surelyTakes(other, link)) && (t.surelyTakes(o, back) || t.surelyTakes(other, back))
 	})
 }

@@ -1,0 +1,20 @@
+package locate_test
+
+import (
+	"testing"
+
+	"dropsight/internal/known"
+	"dropsight/internal/lab/sim"
+)
+
+// The inquiry does not tell the way back from a black hole in the switch that it leaves.
+func TestAWayBackThatIsListedWithItsSwitchKeepsItsLinksFinding(t *testing.T) {
+	long(t)
+	t.Parallel()
+	r := newRig(t, withTests(t))
+	first := r.drop("tor-0-2-1>agg-0-2-1", 8*sec, 45*sec, 1)
+	back := r.Inject(sim.Fault{Link: r.topo.Links[first.Link].Reverse, At: 38 * sec, For: 15 * sec, Rate: 1})
+	r.run(62 * sec)
+	r.blamesOnly(first.Link, back.Link)
+	known.Expect(t, "only-listed", "^2 findings, want 1", r.failure(func(r rig) { r.count(1) }))
+}
