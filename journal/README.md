@@ -273,6 +273,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [wrong-link-after-a-failover](wrong-link-after-a-failover.md) | A new leader's test named a healthy link |
 | [three-ports-named-their-switch](three-ports-named-their-switch.md) | Floor faults on three links were called their switch |
 | [dead-links-named-their-rack](dead-links-named-their-rack.md) | Two dead links had their rack's switch named too |
+| [pair-hole-beside-a-dead-link](pair-hole-beside-a-dead-link.md) | A dead link hid a black hole for one pair of hosts |
 | [dead-sibling-ended-unplaced](dead-sibling-ended-unplaced.md) | Of two dead siblings, one got no finding |
 | [dropped-for-a-lapsing-rival](dropped-for-a-lapsing-rival.md) | A verdict was dropped, and never weighed again |
 | [two-more-unreported](two-more-unreported.md) | Two ways to an unreported fault (open) |

@@ -39,9 +39,13 @@ func (l *Locator) leads() (leads []hole.Lead) {
 	// Reports are taken in a little after they are saved.
 	since = max(since, l.latest.Add(-time.Second)).Add(-2 * interval.Grain)
 	var tuples []api.Tuple
+	unheard := map[pair]int{}
 	for _, h := range slices.Backward(l.pools[0].Wholes(since)) {
 		if l.latest.Sub(h.During().Until) < lately {
 			tuples = append(tuples, h.Tuple)
+			if p := (pair{h.Tuple.Src, h.Tuple.Dst}); h.Unanswered {
+				unheard[p] += h.Trains
+			}
 		}
 	}
 	tuples = pool.Spread(tuples, most)
@@ -55,7 +59,7 @@ func (l *Locator) leads() (leads []hole.Lead) {
 	}
 	for _, tuple := range tuples {
 		if t, ok := l.fabric.Trace(tuple, nil); ok {
-			leads = append(leads, hole.Lead{Tuple: tuple, Route: t.Route})
+			leads = append(leads, hole.Lead{Tuple: tuple, Route: t.Route, Unheard: unheard[pair{tuple.Src, tuple.Dst}]})
 		}
 	}
 	return leads

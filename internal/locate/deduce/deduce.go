@@ -30,6 +30,8 @@ type Row struct {
 	Stale    float64
 	// Reported says that it was chosen because it was lost, so it does not show how many are.
 	Reported bool
+	// Picked says that its pair of hosts loses everything while rack-mates do not, which no link on a part of their paths can cause.
+	Picked bool
 }
 
 // A Grain is what a fault tells apart. It takes all or none of the five-tuples that are alike in that.

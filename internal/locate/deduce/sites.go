@@ -146,7 +146,7 @@ func spotsOf(f *route.Fabric, rows []Row) (spots []*spot) {
 		s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return !rows[e.row].Lost && e.p < likely })
 		for i := range s.entries {
 			e := &s.entries[i]
-			if r := rows[e.row].Route; cut[Pair.Of(f, r)] && f.Crosses(s.Site, r.Untraced()) < mostPaths {
+			if s.tooNarrow(f, &rows[e.row], cut) {
 				e.p *= partFit
 			}
 			s.seen = s.seen || !rows[e.row].Lost && e.p >= route.Certain
@@ -155,6 +155,15 @@ func spotsOf(f *route.Fabric, rows []Row) (spots []*spot) {
 		s.sort(rows)
 	}
 	return spots
+}
+
+// tooNarrow reports whether a row's pair of hosts loses everything, and the spot is on too few of its paths for that.
+// Beside a dead link, any switch may have the rest of a picked pair's, and the link does have those that surveys saw crossing it.
+func (s *spot) tooNarrow(f *route.Fabric, r *Row, cut map[Group]bool) bool {
+	if r.Picked {
+		return s.Site.Kind <= route.Cable && r.Surveyed == nil && f.Crosses(s.Site, r.Route) < route.Certain
+	}
+	return cut[Pair.Of(f, r.Route)] && f.Crosses(s.Site, r.Route.Untraced()) < mostPaths
 }
 
 // cutOff returns the pairs of hosts that lose every five-tuple.

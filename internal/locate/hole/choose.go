@@ -79,6 +79,7 @@ func (q *inquiry) choose(leads []Lead) ([]*row, []loop.Shot) {
 	c.addEchoes(open)
 	c.addReturns()
 	c.addLeads(leads)
+	c.addChecks()
 	if len(open) > 0 && len(c.picked) < mostLost {
 		most := len(c.picked) + newRows
 		likes := c.evenly(open)
@@ -329,9 +330,14 @@ func (c *chooser) addLike(like *row) {
 	case 5, 6:
 		src, dst = dst, src
 	}
-	if r := c.newRow(c.loop.Ports.Slot(f.Ends[src].Addr, f.Ends[dst].Addr, uint32(c.draw(1<<30))).Tuple); r != nil {
+	if r := c.drawRow(src, dst); r != nil {
 		c.shoot(r, c.tellingHops(r, r.Route, like))
 	}
+}
+
+// drawRow is as newRow, for a random five-tuple of two ends.
+func (c *chooser) drawRow(src, dst route.EndID) *row {
+	return c.newRow(c.loop.Ports.Slot(c.fabric.Ends[src].Addr, c.fabric.Ends[dst].Addr, uint32(c.draw(1<<30))).Tuple)
 }
 
 // A stop is a switch that a five-tuple may get to.

@@ -14,6 +14,9 @@ import (
 
 // doubts reports whether anything speaks against an outage that the inquiry has found.
 func (q *inquiry) doubts(o *Outage) bool {
+	if o.picksPair() { // a check has shown that the loss is total, and a dead link has a part of its rows
+		return false
+	}
 	// Either way, an engineer is sent to the switch if the link that picks five-tuples is its own.
 	choosyRival := func(c deduce.Cause) bool { return c.Grain == deduce.Tuple && !o.adjoins(c.Site) }
 	return slices.ContainsFunc(o.causes[1:], choosyRival) || slices.ContainsFunc(q.found, o.sharesPairs) ||
@@ -75,7 +78,7 @@ func (o *Outage) couldYield(other *Outage) bool {
 // besideDeadLinks reports whether a switch is said to pick hosts, while dead links may have taken nearly all of its rows for all that their traces show.
 // Where half of a rack's five-tuples die, some pairs lose every one by chance, and some switches run out of answers.
 func (o *Outage) besideDeadLinks(found []*Outage) bool {
-	dead := slices.DeleteFunc(slices.Clone(found), func(other *Outage) bool { return other.Site.Kind > route.Cable || other.Grain != deduce.All })
+	dead := slices.DeleteFunc(slices.Clone(found), func(other *Outage) bool { return !other.deadLink() })
 	return picksHosts(o.Cause) && len(dead) > 0 && leastDrawn > count(o.rows, func(r *row) bool {
 		return !slices.ContainsFunc(dead, func(link *Outage) bool { return o.fabric.Crosses(link.Site, r.Route) > 0 })
 	})

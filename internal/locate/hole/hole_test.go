@@ -103,10 +103,22 @@ func (r *rig) leads() (leads []hole.Lead) {
 	for range 300 {
 		if w := r.Draw(); r.dies(w) < len(w.Links) || r.isDown(w.To) {
 			t, _ := r.Fabric.Trace(w.Tuple, nil)
-			leads = append(leads, hole.Lead{Tuple: w.Tuple, Route: t.Route})
+			leads = append(leads, hole.Lead{Tuple: w.Tuple, Route: t.Route, Unheard: r.unheard(w)})
 		}
 	}
 	return leads
+}
+
+// unheard returns the trains of a visit to a flow's receiver, if all are lost.
+func (r *rig) unheard(w played.Flow) int {
+	const visit = 40
+	for range visit {
+		w.SrcPort++
+		if next := r.True.FlowOf(w.Tuple); r.dies(next) == len(next.Links) {
+			return 0
+		}
+	}
+	return visit
 }
 
 func (r *rig) isDown(host topology.DeviceID) bool {

@@ -5,6 +5,7 @@
 //	choose.go   the five-tuples to add, and the hops to trace
 //	outage.go   what an inquiry has found, and which trains that takes
 //	doubt.go    the counts that speak against it
+//	picked.go   a dead link does not account for a pair of hosts that loses everything
 //	filter.go   a link that seems dead may be a filter in the switch before it
 //	watch.go    it is confirmed, and watched until it ends
 //	narrow.go   routine surveys go on clearing its rivals
@@ -31,6 +32,8 @@ const (
 type Lead struct {
 	Tuple api.Tuple
 	Route route.Route
+	// Unheard is how many trains its hosts lost with it while none arrived, or 0.
+	Unheard int
 }
 
 // A Hunter is not safe for concurrent use.
@@ -40,6 +43,7 @@ type Hunter struct {
 	outages []*Outage
 	known   []*Outage     // all that the last inquiry found, also what it could not place
 	filters []api.Instant // by link: when it last lost everything but its switch's answers, or 0
+	cut     []cutPair
 	ended   api.Instant
 	rest    time.Duration
 	inVain  int
@@ -73,7 +77,7 @@ func (h *Hunter) Step(now api.Instant, silence time.Duration, leads func() []Lea
 		return
 	}
 	fresh := leads()
-	if len(fresh) > 0 && (rested >= h.rest || slices.ContainsFunc(fresh, func(l Lead) bool { return !accounted(h.known, l) })) {
+	if cut := h.noteCut(fresh); len(fresh) > 0 && (cut || rested >= h.rest || slices.ContainsFunc(fresh, func(l Lead) bool { return !accounted(h.known, l) })) {
 		if q := newInquiry(h); q.next(nil, fresh) {
 			h.inquiry = q
 		}

@@ -41,6 +41,7 @@ type inquiry struct {
 	strays      []*row         // lost, and badly explained by those
 	over        []*Outage      // that ended meanwhile
 	unlikely    []deduce.Cause // see tooWide
+	checks      []*check
 }
 
 // asking is a host that asks a switch.
@@ -80,6 +81,8 @@ func (q *inquiry) next(outcomes []loop.Outcome, leads []Lead) bool {
 		q.heedReturns()
 		q.take(outcomes)
 		q.retire()
+		q.noteCut(append(q.seemCut(), leads...))
+		q.markPicked()
 		lost := slices.ContainsFunc(q.rows, func(r *row) bool { return r.lost > 0 })
 		if q.deduce(); !lost || q.flickers() || q.spent() || q.settled() {
 			return false
@@ -248,7 +251,7 @@ func (q *inquiry) deduce() {
 		o.doubted, q.unlikely = len(wide) > 0 || q.doubts(o), append(q.unlikely, wide...)
 		q.heedAnswers(o, q.answered(o))
 		slog.Debug("Hole", "site", q.fabric.Label(o.Site), "grain", o.Grain, "answers", o.Answers, "volley", len(q.volleys)-1,
-			"lost", o.Lost, "drawn", o.drawn(), "of", len(rows), "doubted", o.doubted, "rivals", q.fabric.Label(o.Rivals...))
+			"lost", o.Lost, "drawn", o.drawn(), "of", len(rows), "doubted", o.doubted, "picked", o.picksPair(), "rivals", q.fabric.Label(o.Rivals...))
 	}
 }
 
@@ -272,7 +275,11 @@ func (q *inquiry) outageOf(fault deduce.Fault, rows []*row) *Outage {
 	for _, i := range fault.Rows {
 		o.rows, o.groups[o.Grain.Of(q.fabric, rows[i].Route)] = append(o.rows, rows[i]), true
 	}
+	if o.picksPair() {
+		o.dead = deadLinks(q.outages)
+	}
 	o.addRivals(o.oneWay(fault.Rivals, q.rows))
+	o.addSendersSwitch()
 	o.Lost, o.On = len(o.rows), interval.Of(q.volleys[o.rows[0].first].Began(), q.now)
 	// A reported row may have been another fault's, so it cannot show that this one loses probes for good.
 	if drawn := slices.DeleteFunc(slices.Clone(o.rows), func(r *row) bool { return r.Reported }); len(drawn) >= leastDrawn {
@@ -325,7 +332,9 @@ func (q *inquiry) outcomes() ([]loop.Outcome, bool) {
 
 // settled reports whether every outage is placed, and accounts for nearly all that is lost.
 func (q *inquiry) settled() bool {
-	news := count(q.rows, func(r *row) bool { return r.lost > 0 && !r.Lost && !accounted(q.found, Lead{r.tuple, r.Route}) })
+	news := count(q.rows, func(r *row) bool {
+		return r.lost > 0 && !r.Lost && !accounted(q.found, Lead{Tuple: r.tuple, Route: r.Route})
+	})
 	return len(q.volleys) >= leastVolleys && len(q.found) > 0 && len(q.strays)+news <= 1 && !slices.ContainsFunc(q.found, func(o *Outage) bool { return !o.decided() })
 }
 

@@ -21,7 +21,7 @@ func (o *Outage) Narrow(surveys *survey.Book, began api.Instant) bool {
 		return false
 	}
 	during := interval.Of(min(began.Add(2*interval.Grain), o.On.From), o.Last)
-	if o.passed(surveys, o.Cause, during) {
+	if o.picksPair() || o.passed(surveys, o.Cause, during) { // a picked pair's earlier hits may be the dead link's
 		during.From = o.On.From.Add(2 * interval.Grain)
 	}
 	left := slices.DeleteFunc(slices.Clone(o.causes), func(c deduce.Cause) bool { return o.passed(surveys, c, during) })

@@ -39,6 +39,7 @@ type Outage struct {
 	groups  map[deduce.Group]bool                   // that it is known to take, or to spare
 	rows    []*row                                  // that only it accounts for, in the order in which they joined
 	likes   [deduce.Tuple + 1]map[deduce.Group]bool // the groups of those at each grain, once needed
+	dead    []*Outage                               // the dead links beside which it picks a pair. They have findings of their own, and are no rivals
 	doubted bool                                    // see doubt.go
 	steady  bool                                    // the deduction before the last had its site too
 	watching
@@ -102,7 +103,7 @@ func (o *Outage) addRivals(rivals []deduce.Cause) {
 			}
 		}
 		for _, s := range sites {
-			if s != o.Site && !slices.Contains(o.Rivals, s) {
+			if s != o.Site && !slices.Contains(o.Rivals, s) && !slices.ContainsFunc(o.dead, func(d *Outage) bool { return d.Site == s }) {
 				o.Rivals = append(o.Rivals, s)
 			}
 		}
