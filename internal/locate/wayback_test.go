@@ -18,3 +18,16 @@ func TestAWayBackThatIsListedWithItsSwitchKeepsItsLinksFinding(t *testing.T) {
 	r.blamesOnly(first.Link, back.Link)
 	known.Expect(t, "only-listed", "^2 findings, want 1", r.failure(func(r rig) { r.count(1) }))
 }
+
+func TestACableThatDiedOneWayFirstKeepsItsOneFindingThroughAFailover(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, withTests(t))
+	first := r.drop("agg-0-1-0>tor-0-1-1", 8*sec, 40*sec, 1)
+	back := r.Inject(sim.Fault{Link: r.topo.Links[first.Link].Reverse, At: 16 * sec, For: 32 * sec, Rate: 1})
+	r.run(27 * sec)
+	r.count(1)
+	r.Failover()
+	r.run(36 * sec)
+	r.blamesOnly(first.Link, back.Link)
+	known.Expect(t, "way-back-failover", "^2 findings, want 1", r.failure(func(r rig) { r.count(1) }))
+}
