@@ -330,6 +330,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [load-forgot-a-dead-link](load-forgot-a-dead-link.md) | A load elsewhere took a dead link for drained |
 | [bursts-beside-a-queue](bursts-beside-a-queue.md) | Silent bursts on a congested port did not page (open) |
 | [four-wrong-places](four-wrong-places.md) | What a fresh seed showed after the last fix (open) |
+| [restart-only-listed](restart-only-listed.md) | A restart of routing gave two lists, and a late page (open) |
 | [idle-disk-passes-for-fast](idle-disk-passes-for-fast.md) | A leader handed over among disks that were all as slow |
 | [skipped-locator-cases](skipped-locator-cases.md) | Ten of the locator's cases were skipped |
 | [tests-on-two-cores](tests-on-two-cores.md) | The README's test command failed on 2 cores |

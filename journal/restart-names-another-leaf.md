@@ -10,6 +10,6 @@ That counts against every site beyond `leaf31`. Six such five-tuples paid for a 
 A real black hole on another leaf is told by the traffic that reaches the rack from elsewhere.
 
 **Tests.** `TestExplain/no_switch_has_a_route_to_a_rack_that_is_cut_off` fails without the fix, and `only_one_switch_has_no_route_to_a_rack` keeps the real black hole.
-`TestReroutes` is no longer expected to fail. With the fix, 12 of 12 restarts passed. That is too few to show the cure by itself.
+`TestReroutes` is no longer expected to fail in this way. With the fix, 12 of 12 restarts passed. That is too few to show the cure by itself.
 
 **Cost.** With only two racks there is no such traffic, so a leaf that lacks the other's route has that rack's uplinks as rivals. This was not measured.
