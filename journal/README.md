@@ -147,6 +147,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [findings-list-kept-reports](findings-list-kept-reports.md) | A finding listed reports that were gone |
 | [expired-finding-returns](expired-finding-returns.md) | A finding that had expired came back under a new id |
 | [old-findings-doubled](old-findings-doubled.md) | A new leader doubled old findings |
+| [revoked-namesake](revoked-namesake.md) | Revoking a renamed host stopped its namesake |
 | [rolled-back-agent-disk](rolled-back-agent-disk.md) | A rolled-back disk doubled evidence |
 | [restarts-grew-the-spool](restarts-grew-the-spool.md) | Restarts grew a cut-off agent's spool without a bound |
 | [cut-topology-files](cut-topology-files.md) | A topology file that is cut short |

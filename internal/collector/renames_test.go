@@ -381,6 +381,45 @@ func TestRevokingAHostSparesItsNamesakeInAnotherDomain(t *testing.T) {
 	c.must(err)
 }
 
+func TestRevokingARenamedHostSparesTheNamesakesOfItsFormerName(t *testing.T) {
+	t.Parallel()
+	for when, loads := range map[string][][]string{
+		"in the same load":  {{"a,host", "y,host", "b,host", "a.dc2,host"}},
+		"in a later load":   {{"a,host", "y,host"}, {"a,host", "y,host", "b,host", "a.dc2,host"}},
+		"and changed again": {{"b,host", "a.dc2,host"}, {"b,host", "a.dc3,host"}, {"a,host", "y,host", "b,host", "a.dc3,host"}},
+	} {
+		for _, name := range []string{"a.dc1", "z", "a"} {
+			t.Run(when+" as "+name, func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, 1, threeHosts)
+				short, full, namesake := c.issue("a"), c.issue("a.example.net"), c.issue("a.dc2")
+				for _, load := range loads {
+					c.load(strings.Split(strings.ReplaceAll(strings.Join(load, ";"), "y,", name+","), ";")...)
+				}
+				c.revokeOrLift(name, false)
+				if got := []bool{works(t, short), works(t, full), works(t, namesake)}; !slices.Equal(got, []bool{false, false, true}) {
+					t.Errorf("its two files and its namesake's work: %v", got)
+				}
+			})
+		}
+	}
+}
+
+func TestARevocationCoversAFileThatItsHostUsedBeforeANamesakeCame(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"a", "z"} {
+		c := startCluster(t, 1, threeHosts)
+		used := c.issue("a.dc2")
+		expectStates(t, []*machine{{used, c, addrA, "", 1}}, "a")
+		c.load("a,host", name+",host", "b,host", "a.dc2,host")
+		time.Sleep(time.Second) // certificates are dated by the second
+		namesake := c.issue("a.dc2")
+		if c.revokeOrLift(name, false); works(t, used) || !works(t, namesake) {
+			t.Errorf("as %s: its file works: %v; its namesake's: %v", name, works(t, used), works(t, namesake))
+		}
+	}
+}
+
 func TestAHostsFileFollowsItsDomainAndFitsNoOtherHost(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, strings.ReplaceAll(threeHosts, "c,host", "a.dc2,host"))

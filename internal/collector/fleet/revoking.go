@@ -37,7 +37,7 @@ func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	for i, v := range request.Revocations {
+	for _, v := range request.Revocations {
 		tooSoon := m.needsFormat(3, "a revocation")
 		if tooSoon == nil && v.Host != "" {
 			tooSoon = m.needsFormat(4, "the revocation of a host, only to that of a --file")
@@ -52,7 +52,6 @@ func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
 		if d, ok := o.named(v.Host); v.Host != "" && !request.Lift && (!ok || !o.topology.Devices[d].Host) {
 			return httpapi.Refuse(http.StatusNotFound, "the topology has no host %.100q; for one that has left it, revoke its file", v.Host)
 		}
-		request.Revocations[i].Spares = identity.Namesakes(o.topology, v.Host)
 	}
 	revoked, err := m.revoke(r.Context(), o, request)
 	if err != nil {
@@ -89,7 +88,11 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 		}
 		return m.newestShown(host)
 	}
-	if err := revoked.Apply(request, identity.Moment{Now: m.Wall(), Corroborated: m.Timeline.Corroborated(), Newest: newest, Former: m.savedFormer}); err != nil {
+	moment := identity.Moment{Now: m.Wall(), Corroborated: m.Timeline.Corroborated(), Newest: newest, Former: m.savedFormer}
+	if o.topology != nil {
+		moment.Namesakes = identity.NamesakesIn(o.topology)
+	}
+	if err := revoked.Apply(request, moment); err != nil {
 		return nil, httpapi.BadRequest("%v", err)
 	}
 	note, err := json.Marshal(revoked)

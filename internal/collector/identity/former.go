@@ -86,7 +86,7 @@ func (d *Directory) presentName(name string) string {
 
 // Formers returns, by name in lower case, the records that a load changes.
 func Formers(load *Load, saved func(host string) Former) map[string]Former {
-	formers, to, namesakes := map[string]Former{}, load.To, byFirstLabel(load.From)
+	formers, to, namesakes := map[string]Former{}, load.To, NamesakesIn(load.From)
 	for name := range load.Reassigned { // the past of the machine that had the name is not its heir's
 		if _, ok := hostNamed(to, name); ok {
 			formers[name] = Former{}

@@ -34,10 +34,7 @@ func (l *Load) lostName(name string, f Former, namesakes []string) api.LostName 
 
 // lostNames returns the former names of a host that is revoked at a time. One that an older version left undated counts until then.
 func (m Moment) lostNames(host string, at time.Time) []api.LostName {
-	if m.Former == nil {
-		return nil
-	}
-	f := m.Former(host)
+	f := m.formerOf(host)
 	lost := slices.Clone(f.Lost)
 	for _, name := range f.Names[:max(0, len(f.Names)-len(f.Lost))] {
 		lost = append(lost, api.LostName{Name: name, Until: at, Shown: m.Newest(name)})

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/topology"
 )
 
 // maxRevoked bounds the list, which every node holds. Beyond it, a new authority is the better cure.
@@ -43,9 +42,12 @@ type Moment struct {
 	Now          time.Time // by the group's wall clock
 	Corroborated bool      // several nodes' clocks agree on it
 	// Newest returns the latest start of any certificate that a host has shown.
-	Newest func(host string) time.Time
-	Former func(host string) Former // may be nil
+	Newest    func(host string) time.Time
+	Former    func(host string) Former // may be nil
+	Namesakes Namesakes                // of the topology in use
 }
+
+func (m Moment) formerOf(host string) Former { return (&Directory{Former: m.Former}).formerOf(host) }
 
 // backdating is the most by which an authority is taken to start a certificate before it issues it.
 const backdating = time.Hour
@@ -73,8 +75,8 @@ func (v Revoked) Apply(request api.RevokeRequest, m Moment) error {
 		}
 		if !request.Lift {
 			m.date(&r, v[key])
-			if r.Vacated, r.Reassigned, r.Formerly = v[key].Vacated, 0, nil; r.Host != "" {
-				r.Formerly = joinLost(v[key].Formerly, m.lostNames(r.Host, r.At))
+			if r.Vacated, r.Reassigned, r.Formerly, r.Spares = v[key].Vacated, 0, nil, nil; r.Host != "" {
+				m.cover(&r, v[key])
 			}
 			v[key] = r
 		} else if _, ok := v[key]; !ok {
@@ -153,30 +155,10 @@ func (v Revoked) CheckHost(c *Caller, host string) error {
 // Reassigned returns when a load gave a revoked name to another machine, or 0.
 func (v Revoked) Reassigned(host string) api.Instant { return v[hostKey(host)].Reassigned }
 
-// Namesakes returns the hosts whose first label is another host's whole name.
-func Namesakes(t *topology.Topology, host string) []string {
-	if _, ok := hostNamed(t, host); !ok {
-		return nil
-	}
-	return byFirstLabel(t)[strings.ToLower(host)]
-}
-
-// byFirstLabel returns the hosts that have a domain, by the rest of their names in lower case.
-func byFirstLabel(t *topology.Topology) map[string][]string {
-	names := map[string][]string{}
-	for _, d := range t.Devices {
-		if short, _, dotted := strings.Cut(d.Name, "."); d.Host && dotted {
-			short = strings.ToLower(short)
-			names[short] = append(names[short], d.Name)
-		}
-	}
-	return names
-}
-
 // Follow extends a host's revocation to its new name, and to a new name that is the next to have one of its addresses, in this load or a later one.
 // A name that passes to another machine stays revoked only for the certificates that bear it. It reports whether anything changed.
 func (v Revoked) Follow(load *Load) (changed bool) {
-	from, to, namesakes := load.From, load.To, byFirstLabel(load.To)
+	from, to, namesakes := load.From, load.To, NamesakesIn(load.To)
 	var heirs []api.Revocation
 	for _, r := range v.List() {
 		addrs, vacated := slices.Clone(r.Vacated), []netip.Addr(nil)

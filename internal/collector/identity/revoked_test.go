@@ -31,7 +31,7 @@ func TestWhatRevokingAHostCovers(t *testing.T) {
 		"a backdated replacement":           {0, 0, true, never, true, -2 * hour, -5 * minute},
 		"one for a recent certificate":      {0, 0, true, -10 * minute, true, -10 * minute, -5 * minute},
 	} {
-		v, moment := Revoked{}, Moment{now.Add(c.group), c.corroborated, func(string) time.Time { return now.Add(c.shown) }, nil}
+		v, moment := Revoked{}, Moment{now.Add(c.group), c.corroborated, func(string) time.Time { return now.Add(c.shown) }, nil, nil}
 		must.Do(v.Apply(api.RevokeRequest{Revocations: []api.Revocation{{Host: "A", At: now.Add(c.operator)}}}, moment))
 		for again := range 2 {
 			for start, want := range map[time.Duration]bool{c.dead: false, c.alive: true} {
@@ -44,7 +44,7 @@ func TestWhatRevokingAHostCovers(t *testing.T) {
 				}
 			}
 			// Revoking again by slower clocks takes nothing back.
-			must.Do(v.Apply(api.RevokeRequest{Revocations: []api.Revocation{{Host: "a"}}}, Moment{now.Add(never), true, func(string) (none time.Time) { return }, nil}))
+			must.Do(v.Apply(api.RevokeRequest{Revocations: []api.Revocation{{Host: "a"}}}, Moment{now.Add(never), true, func(string) (none time.Time) { return }, nil, nil}))
 		}
 	}
 }
@@ -83,7 +83,7 @@ func TestAFormerNameIsCoveredWhateverTheLoadsClockSaid(t *testing.T) {
 		"slow": {{Name: "a", Until: now.Add(-time.Hour), Shown: used}}, "fast": {{Name: "a", Until: now.Add(time.Hour)}}, "of an older version": nil,
 	} {
 		v, former := Revoked{}, func(string) Former { return Former{Names: []string{"a"}, Lost: lost} }
-		must.Do(v.Apply(api.RevokeRequest{Revocations: []api.Revocation{{Host: "b"}}}, Moment{now, true, func(string) (none time.Time) { return }, former}))
+		must.Do(v.Apply(api.RevokeRequest{Revocations: []api.Revocation{{Host: "b"}}}, Moment{now, true, func(string) (none time.Time) { return }, former, nil}))
 		d := Directory{Revoked: v, Lost: v.Lost()}
 		for start, want := range map[time.Time]bool{used: false, now.Add(time.Second): true} {
 			if err := d.Check(&Caller{Holder: creds.Holder{Names: []string{"A"}, Issued: start}}); (err == nil) != want {
