@@ -28,7 +28,7 @@ func probeCommand() *cli.Command {
 			&cli.Uint16Flag{Name: "port", Value: twohost.DefaultPort, Usage: "the listener's TCP `PORT`, and the first UDP port", Sources: env("port")},
 			&cli.FloatFlag{Name: "rate", Value: 50000, Usage: "probes a second, each way", Sources: env("rate")},
 			&cli.IntFlag{Name: "size", Usage: "`BYTES` of UDP payload", DefaultText: "a mix, up to the MTU", Sources: env("size")},
-			&cli.IntFlag{Name: "mtu", Value: 1500, Usage: "the longest IP packet, in `BYTES`", Sources: env("mtu")},
+			&cli.IntFlag{Name: "mtu", Value: twohost.DefaultMTU, Usage: "the longest IP packet, in `BYTES`", Sources: env("mtu")},
 			&cli.StringFlag{Name: "src-ports", Usage: "a source port, or `FIRST-LAST`", DefaultText: "256 ports", Sources: env("src-ports")},
 			&cli.StringFlag{Name: "dst-ports", Usage: "a destination port, or `FIRST-LAST`", DefaultText: "16 ports", Sources: env("dst-ports")},
 			&cli.Uint8Flag{Name: "tos", Usage: "the TOS or traffic class `BYTE`: four times the DSCP", Sources: env("tos")},

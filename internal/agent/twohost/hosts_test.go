@@ -173,3 +173,42 @@ func TestTheLastLossesOfARunCount(t *testing.T) {
 		t.Errorf("of about 50 lost probes: %+v", c)
 	}
 }
+
+func TestALengthThatAHostCannotSendIsRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		Settings
+		callerMTU int
+		refuser   string
+	}{
+		"a jumbo size":             {Settings{Size: 8000, MTU: 9000}, 9000, listenerAddr},
+		"a jumbo mix":              {Settings{MTU: 9000}, 9000, listenerAddr},
+		"one byte too many":        {Settings{Size: 1373, MTU: 1500}, 1400, "198.18.0.2"},
+		"all that fits":            {Settings{Size: 1372, MTU: 9000}, 1400, ""},
+		"the usual mix, on either": {Settings{MTU: 1500}, 9000, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			caller, _ := twoHosts(t)
+			caller.sh("ip link set eth0 mtu %d", c.callerMTU)
+			c.Rate, c.Count = 5000, 100
+			caller.do(func() {
+				r, err := Call(t.Context(), listenerAddr, DefaultPort, c.Settings, func(*Result) {})
+				if c.refuser == "" && err != nil || c.refuser != "" && (err == nil || !strings.Contains(err.Error(), c.refuser+" has an MTU of only")) {
+					t.Errorf("got %+v, %v", r, err)
+				}
+			})
+		})
+	}
+}
+
+func TestAnMTUThatFallsBelowTheSizeEndsTheRun(t *testing.T) {
+	t.Parallel()
+	caller, _ := twoHosts(t)
+	caller.sh("(sleep 1; ip link set eth0 mtu 1300) >/dev/null 2>&1 &")
+	caller.do(func() {
+		r, err := Call(t.Context(), listenerAddr, DefaultPort, Settings{Rate: 1000, Size: 1400, MTU: 1500, Duration: 20 * time.Second}, func(*Result) {})
+		if err == nil || !strings.Contains(err.Error(), "MTU of only 1300") {
+			t.Errorf("got %+v, %v", r, err)
+		}
+	})
+}
