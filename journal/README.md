@@ -251,6 +251,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [clean-after-a-clock-step](clean-after-a-clock-step.md) | A step of the collectors' clocks made a harmed span clean |
 | [address-of-its-time](address-of-its-time.md) | `between` took an address for today's host |
 | [verify-one-family-one-pair](verify-one-family-one-pair.md) | `verify` and `probe` gave wrong answers |
+| [verify-blamed-a-drained-link](verify-blamed-a-drained-link.md) | `verify` blamed a drained link for its sibling's hole |
 | [probe-sent-less-than-asked](probe-sent-less-than-asked.md) | `probe` passed a size that it never sent |
 | [listed-again-after-a-resume](listed-again-after-a-resume.md) | A listed black hole paged again after `resume` |
 | [joined-an-acknowledged-finding](joined-an-acknowledged-finding.md) | A new total loss joined an acknowledged finding, and did not page |

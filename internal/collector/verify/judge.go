@@ -37,7 +37,7 @@ func (t *test) judge(d *direction) api.LinkTest {
 			e.across = append(e.across, f)
 		case t.across(f) && f.vouched:
 			e.back = append(e.back, f)
-		case f.aim == d && t.dark(f) && f.vouched && 2*f.caught.Probes < f.sent.Probes:
+		case f.aim == d && t.vanished(f):
 			dead = append(dead, f)
 		}
 	}
@@ -125,22 +125,36 @@ func (e *evidence) leaveOutDoubtful() {
 }
 
 // weighDead looks at flows that were lost after the link's near end.
-// They blame the link if they had no other way to go, but for ways that other traces crossed, and no one host accounts for them. They clear it if they had one that none crossed.
+// They blame the link if they had no other way to go, but for ways that are ruled out, and no one host accounts for them. They clear it if they had one that no trace crossed.
 func (e *evidence) weighDead(dead []*flow) (blamed, cleared bool) {
 	var only []*flow
 	other := 0
 	for _, f := range dead {
-		exits := e.exits(f.trace, e.link)
-		if len(exits) > 1 {
-			exits = slices.DeleteFunc(exits, func(l topology.LinkID) bool { return e.seen[l] })
-		}
-		if slices.Equal(exits, []topology.LinkID{e.link}) {
+		all := e.exits(f.trace, e.link)
+		exits := slices.DeleteFunc(slices.Clone(all), func(l topology.LinkID) bool { return len(all) > 1 && e.seen[l] })
+		if slices.Equal(exits, []topology.LinkID{e.link}) && (len(all) == 1 || e.rulesOut(all)) {
 			only = append(only, f)
 		} else if len(exits) > 0 && !slices.Contains(exits, e.link) {
 			other++
 		}
 	}
 	return len(only) >= 2 && !e.hostAccounts(only), other == len(dead)
+}
+
+// rulesOut reports whether traces across the link's siblings show that lost flows took the link.
+// A drained link beside a sibling that drops some five-tuples looks the same, so something else must say that routes use the cable.
+func (e *evidence) rulesOut(siblings []topology.LinkID) bool {
+	back := e.Topology.Links[e.link].Reverse
+	vanished := slices.DeleteFunc(e.chosen(), func(f *flow) bool {
+		return f.aim == nil || f.aim.link != back || !e.vanished(f) || len(e.exits(f.trace, back)) > 1
+	})
+	named := slices.ContainsFunc(siblings, func(l topology.LinkID) bool { return e.Faulty[l] })
+	return e.Faulty[e.link] || (e.seen[back] || len(vanished) >= 2) && (!named || e.Suspected[e.link])
+}
+
+// vanished reports whether most of a flow was lost, and its trace ended at its link's near end.
+func (t *test) vanished(f *flow) bool {
+	return f.counted && !f.moved && f.vouched && t.dark(f) && 2*f.caught.Probes < f.sent.Probes
 }
 
 // hostAccounts reports whether all but one of some lost flows have one sender, or one receiver, that nothing shows to be connected.
