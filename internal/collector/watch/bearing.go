@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -9,10 +10,13 @@ import (
 	"dropsight/internal/topology"
 )
 
-// A fault outlasts its evidence at both ends: by up to blurGaps of the mean time between its hits, within these bounds.
+// A fault outlasts its evidence at both ends, within these bounds.
 const (
-	blurGaps            = 8
 	leastBlur, mostBlur = second / 2, 60 * second
+	// It does so by up to so many of the mean time between its hits, or of the longest time if they come in bunches.
+	blurGaps, blurLulls = 8, 3
+	// floorLasts is how long a loss at the floor takes to be sure of showing.
+	floorLasts = 2 * second
 	// A lasting delay is reported only every so often. One that is seen for less may have lasted, as a steady one can show only as it begins.
 	delayBlur = 3 * second
 	// leastLull is shorter than the quiet that closes a finding, by the width of its timeline's bars.
@@ -26,7 +30,8 @@ func (q *question) bearing(f *api.Finding) api.Bearing {
 	if f.Hits > 0 {
 		blur = min(max(blurGaps*(seen.until-seen.from)/moment(f.Hits), leastBlur), mostBlur)
 	}
-	possible := span{seen.from - blur, seen.until + blur}
+	unseen := max(blur, q.unseen(f))
+	possible := span{seen.from - unseen, seen.until + unseen}
 	if f.Kind == api.Delay || f.Host != "" && f.Cause == api.Unlocated {
 		if possible.until = max(possible.until, seen.until+delayBlur); seen.until-seen.from < delayBlur {
 			possible.until = seen.until + mostBlur
@@ -49,19 +54,40 @@ func (q *question) bearing(f *api.Finding) api.Bearing {
 	return api.Perhaps
 }
 
+// unseen returns how long a fault may have gone on beside its evidence although its hits were dense:
+// one that comes in bursts or harms few pairs leaves lulls, and the last part of a faint one can go to a heavier one nearby.
+func (q *question) unseen(f *api.Finding) (longest moment) {
+	for l := range lulls(f) {
+		longest = max(longest, min(blurLulls*(l.until-l.from), mostBlur))
+	}
+	if f.LossRate > 0 {
+		longest = max(longest, moment(float64(floorLasts)*min(q.floor/f.LossRate, 1)))
+	}
+	return longest
+}
+
+// lulls yields the time before each bar of a finding's timeline that has harm, from the end of the last such bar.
+func lulls(f *api.Finding) iter.Seq[span] {
+	return func(yield func(span) bool) {
+		start := func(bar int) moment { return momentOf(f.Started) + moment(f.Timeline[bar].OffsetMS)*second/1000 }
+		harmed := momentOf(f.Started)
+		for i, bar := range f.Timeline {
+			if bar.Harmed == 0 {
+				continue
+			}
+			if !yield(span{harmed, start(i)}) || i+1 == len(f.Timeline) {
+				return
+			}
+			harmed = start(i + 1)
+		}
+	}
+}
+
 // lulled reports whether a span lies in a long time without harm between two spells of a finding, as when that has reopened.
 func lulled(f *api.Finding, s span, blur moment) bool {
-	started, harmed := momentOf(f.Started), momentOf(f.Started) // the end of the latest bar with harm
-	for i, bar := range f.Timeline {
-		if bar.Harmed == 0 {
-			continue
-		}
-		from := started + moment(bar.OffsetMS)*second/1000
-		if from-harmed >= leastLull && harmed+blur < s.from && s.until < from-blur {
+	for l := range lulls(f) {
+		if l.until-l.from >= leastLull && l.from+blur < s.from && s.until < l.until-blur {
 			return true
-		}
-		if i+1 < len(f.Timeline) {
-			harmed = started + moment(f.Timeline[i+1].OffsetMS)*second/1000
 		}
 	}
 	return false

@@ -71,7 +71,7 @@ func TestHostsAndLinksThatWereNotWatchedAreNamed(t *testing.T) {
 	r.runTo(900)
 	r.want("a1 b1", 50, 350, "unknown; a1 paused 100-104")
 	r.want("a1 b1", 105, 800, "clean")
-	r.want("b1 a2", 50, 800, "unknown; a2 stopped 104-400")
+	r.want("b1 a2", 50, 800, "unknown; a2 stopped 101-400")
 	r.want("b2 a3", 350, 800, "unknown; b2 silent 350-400; leaf3:s1 -> s1:leaf3 + no_probes 383-450")
 	r.want("b1 a3", 0, 380, "clean")
 	if thin, usual := r.want("b1 a2", 410, 420, "clean").Floor, r.want("b1 a2", 500, 600, "clean").Floor; thin != 0.0012 || usual != 0.0003 {
@@ -98,7 +98,7 @@ func TestTheHistoryOutlastsItsLeaderButShowsALongOutageOrAWrongClock(t *testing.
 	r.runTo(48*3600 + 520)
 	r.Wall = r.Wall.Add(-48 * time.Hour)
 	r.runTo(700)
-	r.want("a1 b3", 0, 150, "unknown; b3 stopped 50-150")
+	r.want("a1 b3", 0, 150, "unknown; b3 stopped 47-150")
 	r.want("a1 a3", 0, 185, "unknown; leaf3:s1 -> s1:leaf3 no_probes 153-180")
 	r.want("a1 a2", 0, 600, "unknown; no_history 188-330; no_history 488-508")
 }
@@ -154,6 +154,7 @@ func TestWhatEachFindingMeansForAPair(t *testing.T) {
 	tuples := func(src, dst string) []api.Tuple {
 		return []api.Tuple{{Src: netip.MustParseAddr("198.18." + src), Dst: netip.MustParseAddr("198.18." + dst)}}
 	}
+	bursts := []api.Moment{{Harmed: 900}, {OffsetMS: 100}, {OffsetMS: 1500, Harmed: 900}, {OffsetMS: 1600}, {OffsetMS: 2900, Harmed: 900}}
 	const harmed, maybe = "harmed; f harmed", "unknown; f maybe"
 	for name, c := range map[string]struct {
 		api.Finding
@@ -181,6 +182,11 @@ func TestWhatEachFindingMeansForAPair(t *testing.T) {
 		"still open":               {api.Finding{Link: &on, State: api.Open, Started: at(10), LastSeen: at(31)}, harmed},
 		"open, but long quiet":     {api.Finding{Link: &on, State: api.Open, Started: at(10), LastSeen: at(11)}, maybe},
 		"ended shortly before":     {api.Finding{Link: &on, Hits: 1000, Started: at(20), LastSeen: at(38)}, "clean"},
+		"faint, just before":       {api.Finding{Link: &on, Hits: 64, LossRate: 0.0003, Started: at(38), LastSeen: at(39.1)}, maybe},
+		"heavy, just before":       {api.Finding{Link: &on, Hits: 64, LossRate: 0.05, Started: at(38), LastSeen: at(39.1)}, "clean"},
+		"in bursts, before":        {api.Finding{Link: &on, Hits: 200, Started: at(35), LastSeen: at(38), Timeline: bursts}, maybe},
+		"in bursts, after":         {api.Finding{Link: &on, Hits: 200, Started: at(52), LastSeen: at(55), Timeline: bursts}, maybe},
+		"in bursts, well after":    {api.Finding{Link: &on, Hits: 200, Started: at(58), LastSeen: at(61), Timeline: bursts}, "clean"},
 		"and too faint to be sure": {api.Finding{Link: &on, Hits: 10, Started: at(20), LastSeen: at(38)}, maybe},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -112,7 +112,7 @@ func (r *Recorder) Record(l *Look) map[string][]byte {
 		r.observeLapses(l, slice)
 	}
 	r.Through, r.Looked, r.Began = through, l.Now, cmp.Or(r.Began, slice.from)
-	r.Judged = r.wall(min(through, l.Now.Add(-foundWithin-l.Behind)))
+	r.Judged = min(slice.until-unsettled, r.wall(l.Now.Add(-foundWithin-l.Behind)))
 	r.saveGrowing(slice.until)
 	r.prune(r.keepDays)
 	return r.take()
@@ -256,6 +256,9 @@ func (r *Recorder) observeHosts(l *Look, slice span) map[topology.DeviceID]bool 
 			s, why := span{s.from + r.Offset, s.until + r.Offset}, unvouched
 			if e.meets(s) || e.kind == neverSeen && s.from <= e.until {
 				why = e.kind
+			}
+			if why != paused && why != neverSeen {
+				s.from -= unsettled
 			}
 			r.observe(fact{h.subject, why, 0}, s)
 			away[h.id] = true

@@ -12,6 +12,8 @@ import (
 const (
 	// blink is the longest break that still counts as watched. It cannot hide a fault of the promised 2 s.
 	blink = second
+	// unsettled is how much of the latest time that an agent vouches for may rest on warnings. If its run ends, no report of those follows.
+	unsettled = 3 * second
 	// maxVouched bounds the spans of one address in one direction.
 	maxVouched = 64
 )
@@ -44,6 +46,7 @@ func (v *Vouching) Hear(host *topology.Device, tallies []api.Tally) {
 }
 
 // overwritten returns the known spans, with the fresh ones in their place from the first of those on.
+// Only a run that saw both sides of a break can say that it was a blink, so any between two runs is kept.
 func overwritten(known []span, fresh []api.Span) []span {
 	if len(fresh) == 0 {
 		return known
@@ -51,10 +54,12 @@ func overwritten(known []span, fresh []api.Span) []span {
 	for i := range known {
 		known[i].until = min(known[i].until, moment(fresh[0].From))
 	}
+	var run []span
 	for _, s := range fresh[max(len(fresh)-maxVouched, 0):] {
-		known = append(known, span{moment(s.From), moment(s.Until)})
+		run = append(run, span{moment(s.From), moment(s.Until)})
 	}
-	known = merged(slices.DeleteFunc(known, span.empty), blink)
+	known = append(known, merged(slices.DeleteFunc(run, span.empty), blink)...)
+	known = merged(slices.DeleteFunc(known, span.empty), 0)
 	return slices.Delete(known, 0, max(len(known)-maxVouched, 0))
 }
 
