@@ -283,6 +283,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [dead-sibling-ended-unplaced](dead-sibling-ended-unplaced.md) | Of two dead siblings, one got no finding |
 | [dropped-for-a-lapsing-rival](dropped-for-a-lapsing-rival.md) | A verdict was dropped, and never weighed again |
 | [two-more-unreported](two-more-unreported.md) | Two ways to an unreported fault (open) |
+| [drained-switch-named](drained-switch-named.md) | A drained, healthy spine was named for holes on its sibling's links |
 | [dead-after-a-drain](dead-after-a-drain.md) | A link that returned dead from a drain got its sibling named |
 | [sibling-takes-all](sibling-takes-all.md) | Of two siblings that lost 80%, one got no finding |
 | [rack-of-two](rack-of-two.md) | Heavy loss on a host's link in a rack of two was only listed |

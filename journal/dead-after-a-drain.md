@@ -25,7 +25,7 @@ The first case now gives one finding and one page, after 4.7 s, also under Linux
 ## The fix named a drained link
 An independent test of the fix had a sibling of a drained link drop half of its five-tuples. Traces crossed that sibling, so it counted as working, and the drained cable was reopened and named, in 2 of 2 runs.
 At one switch the two cases look the same. So the vanishing now needs a second sign: traces across the cable's other direction, or trains that vanish at its far end or on another way there.
-A first try asked only that the other direction had not been left. A switch's only link to a rack is slow to count as left, and one seed of two still failed. A drain of one direction alone still gives the wrong link.
+A first try asked only that the other direction had not been left. A switch's only link to a rack is slow to count as left, and one seed of two still failed. That [was not enough](drained-switch-named.md).
 
 ## Test
 `TestASiblingThatDropsSomeFiveTuplesReopensNoDrainedCable`, `TestALinkThatReturnsDeadFromADrainHasOneFinding`, `TestACableThatReturnsDeadFromADrainIsBlamed`, `TestAHoleBesideADrainedLinkIsNamed` and `hard/dead-after-drains.yaml`.

@@ -1,11 +1,14 @@
 package locate_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"dropsight/internal/api"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/sim"
+	"dropsight/internal/topology"
 )
 
 func TestALinkThatReturnsDeadFromADrainHasOneFinding(t *testing.T) {
@@ -46,4 +49,51 @@ func TestASiblingThatDropsSomeFiveTuplesReopensNoDrainedCable(t *testing.T) {
 		r.run(42 * sec)
 		r.exactly(deadline, fault)
 	})
+}
+
+// Trains then vanish at two leaves, just as if the drained switch were back and dead.
+func TestHolesBesideADrainedSwitchDoNotNameIt(t *testing.T) {
+	long(t)
+	cfg := on(t, leafSpine)
+	cfg.Tests = true
+	eachSeed(t, cfg, func(r rig) {
+		for _, l := range r.topo.Devices[r.device("agg-0-0-0")].In {
+			r.LinkDown(l, 5*sec, 0, time.Hour, false)
+		}
+		var holes []topology.LinkID
+		for _, name := range []string{"tor-0-0-0>agg-0-0-1", "tor-0-0-1>agg-0-0-1", "tor-0-0-2>agg-0-0-1"} {
+			holes = append(holes, r.Inject(sim.Fault{Link: r.link(name), At: 30 * sec, For: time.Hour, Rate: 1, TupleShare: 0.5}).Link)
+		}
+		r.run(42 * sec)
+		r.pagesFor(holes...)
+		r.Failover()
+		r.run(50 * sec)
+		r.pagesFor(holes...)
+	})
+}
+
+func TestAHoleBesideALinkThatIsDrainedOneWayDoesNotNameIt(t *testing.T) {
+	for _, tests := range []bool{false, true} {
+		cfg := on(t, leafSpine)
+		cfg.Tests = tests
+		eachSeed(t, cfg, func(r rig) {
+			fault := r.Inject(sim.Fault{Link: r.link("tor-0-0-1>agg-0-0-1"), At: 30 * sec, For: time.Hour, Rate: 1, TupleShare: 0.5})
+			r.DrainOneWay(r.link("tor-0-0-1>agg-0-0-0"), 5*sec)
+			r.run(42 * sec)
+			r.pagesFor(fault.Link)
+		})
+	}
+}
+
+// pagesFor checks that no healthy place was blamed, and that each link is in an open, critical finding.
+func (r rig) pagesFor(links ...topology.LinkID) {
+	r.Helper()
+	r.blamesOnly(links...)
+	for _, l := range links {
+		if !slices.ContainsFunc(r.Findings(), func(f api.Finding) bool {
+			return f.State == api.Open && f.Severity == api.Critical && slices.Contains(f.Links(), r.topo.API(l))
+		}) {
+			r.Errorf("nothing pages for %s:%s", r.topo.API(l), r.summary())
+		}
+	}
 }

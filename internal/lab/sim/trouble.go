@@ -95,3 +95,11 @@ func (f *Fleet) LinkDown(l topology.LinkID, at, converge, length time.Duration, 
 	f.At(at+converge, func() { f.network.setWithdrawn(l, true, resilient) })
 	f.At(at+length, func() { f.network.setWithdrawn(l, false, resilient) })
 }
+
+// DrainOneWay schedules routes to leave one direction of a cable, for good.
+func (f *Fleet) DrainOneWay(l topology.LinkID, at time.Duration) {
+	f.At(at, func() {
+		f.network.members[l].withdrawn = true
+		f.network.converge()
+	})
+}

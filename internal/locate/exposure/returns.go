@@ -13,6 +13,7 @@ import (
 
 // No trace crosses a link that returns dead from a drain, so it looks as unused as before, and its losses would go to its siblings.
 // A link therefore counts as left only until there is a sign of its return: the other direction of its cable is back, or trains vanish where it begins.
+// Siblings that drop some five-tuples make trains vanish just so. Until a trace shows the cable in use, its return is therefore only Supposed.
 
 // returnShows is how long after a return its first sign may come.
 const returnShows = 3 * time.Second
@@ -25,11 +26,21 @@ func (m *Meter) left(l topology.LinkID) bool {
 // taken notes that a trace took a link, before that is recorded. Chance can make one direction of a cable seem left, but hardly both.
 func (m *Meter) taken(l topology.LinkID, at api.Instant) {
 	back := m.fabric.Links[l].Reverse
-	if at > m.links[l].last && m.left(l) && m.left(back) {
+	both := at > m.links[l].last && m.left(l) && m.left(back)
+	if last := m.links[l].last; both || last != 0 && at.Sub(last) > max(leastLapse, at.Sub(m.links[back].last)/2) {
+		m.links[back].woken = at
+	}
+	if both {
 		m.reopenCable(l, at)
 	} else if m.fabric.Weight(l) == 0 {
 		m.reopen(l, at)
 	}
+}
+
+// Supposed reports whether a link that routes had left was taken to be back by the given time, while no trace has shown that.
+func (m *Meter) Supposed(l topology.LinkID, by api.Instant) bool {
+	s := &m.links[l]
+	return s.returned != 0 && s.returned <= by && max(s.last, s.woken) < s.returned.Add(-returnShows)
 }
 
 // reopen gives a link that was left its even part again, on a sign of the given time.

@@ -44,6 +44,7 @@ type share struct {
 	down      api.Instant // see Meter.Down
 	last      api.Instant
 	returned  api.Instant // the last sign that it came back: see reopen
+	woken     api.Instant // when its reverse was last crossed after both had been idle
 	fell      api.Instant // when its share of its group last fell
 }
 

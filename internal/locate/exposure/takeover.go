@@ -15,15 +15,21 @@ type Share struct {
 	Missed      float64
 	Held, Fell  api.Instant
 	Name        api.Link // of Link. Up to version 0.3.0 it is empty
+	// Supposed is the sign of its return, if that is only Supposed.
+	Supposed api.Instant `cbor:",omitempty"`
 }
 
 // Shares returns what the next leader needs to weigh the links as this one does.
 func (m *Meter) Shares(now api.Instant) (shares []Share) {
 	for l := range topology.LinkID(len(m.links)) {
 		s, weight := &m.links[l], m.fabric.Weight(l)
-		if weight != 1 || s.missed > unusedAfter/2 || now.Sub(max(s.held, s.fell)) < shareMemory {
+		var supposed api.Instant
+		if m.Supposed(l, now) {
+			supposed = s.returned
+		}
+		if weight != 1 || supposed != 0 || s.missed > unusedAfter/2 || now.Sub(max(s.held, s.fell)) < shareMemory {
 			least, most := [2]float64{s.least.took, s.least.passed}, [2]float64{s.most.took, s.most.passed}
-			shares = append(shares, Share{l, weight, least, most, s.missed, s.held, s.fell, m.fabric.API(l)})
+			shares = append(shares, Share{l, weight, least, most, s.missed, s.held, s.fell, m.fabric.API(l), supposed})
 		}
 	}
 	return shares
@@ -47,6 +53,7 @@ func (m *Meter) Inherit(shares []Share, at api.Instant) {
 	slices.SortStableFunc(m.waiting, func(a, b survey) int { return int(a.at - b.at) })
 	for _, was := range shares {
 		s := &m.links[was.Link]
+		s.returned = max(s.returned, was.Supposed)
 		if s.held, s.fell, m.lastFall = was.Held, was.Fell, max(m.lastFall, was.Fell); s.last <= at {
 			s.missed = was.Missed
 		} else if was.Weight == 0 {

@@ -34,7 +34,8 @@ func (t *Tracker) gated(f *finding, p place, now api.Instant) place {
 		f.doubts = doubts{of: p, stale: f.doubts.stale}
 	}
 	if hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64); len(hits) >= leastMoments {
-		more := slices.Concat(t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now), t.lossyInTests(f, &p, hits))
+		more := slices.Concat(t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now), t.lossyInTests(f, &p, hits),
+			t.insteadOfDrained(&p, hits, f.total.during.Until))
 		if more = slices.DeleteFunc(more, p.has); len(more) > 0 {
 			slog.Debug("gate", "finding", f.number, "sites", t.Fabric.Label(p.sites...), "adds", len(more))
 			f.doubts.links = slices.Compact(slices.Sorted(slices.Values(append(more, f.doubts.links...))))
@@ -85,6 +86,35 @@ func (t *Tracker) twinsAtTheTime(site route.Site, hits []*pool.Hit, whole bool, 
 		}
 	}
 	return twins
+}
+
+// insteadOfDrained returns the links that hits took if those of a place's sites that are only supposed to be back from a drain are not:
+// the others at the same step of their way, and those at which their traces went dark.
+func (t *Tracker) insteadOfDrained(p *place, hits []*pool.Hit, until api.Instant) (links []topology.LinkID) {
+	supposed := func(l topology.LinkID) bool { return t.Meter.Supposed(l, until) }
+	var drained place
+	for _, s := range p.sites {
+		members := t.Fabric.Members(s)
+		// One link that has been crossed since the loss began shows a switch to be in use.
+		if s.Kind == route.Switch && slices.ContainsFunc(members, func(l topology.LinkID) bool { return t.Meter.LastCrossed(l) > hits[0].At }) {
+			continue
+		}
+		drained.add(slices.DeleteFunc(members, func(l topology.LinkID) bool { return !supposed(l) })...)
+	}
+	for _, h := range hits {
+		way := h.Route.Untraced().Way.Links
+		i := slices.IndexFunc(way, func(c route.Crossing) bool { return drained.has(c.Link) })
+		if i < 0 {
+			continue
+		}
+		for _, c := range way {
+			dark := h.Dark > 0 && c.Into == h.Reached && h.Route.Way.P(c.Link) > 0
+			if (c.Into == way[i].Into || dark) && !supposed(c.Link) && t.Fabric.InUse(c.Link, h.Route.Way.To) {
+				links = append(links, c.Link)
+			}
+		}
+	}
+	return links
 }
 
 // leadsOn reports whether a route may come to a switch by one link and leave by another. None turns back, or goes down and then up.
