@@ -21,6 +21,5 @@ a verdict on the cable takes them, and after a repair they are the way back's. V
 `TestAWayBackThatIsListedWithItsSiblingsKeepsItsLinksFinding` and `TestAWayBackThatIsListedWithItsSwitchKeepsItsLinksFinding` are expected to fail.
 
 **Cost.** While a link is dead and for 10 s more, a drain of its way back does not show, nor do changes of weight in that ECMP group.
-Without an inquiry, a switch that starts to discard just the traffic for the way back, as by a null route, is taken for the cable and does not page again.
-A way back that outlasts its link then pages 14 s after the repair.
+Without an inquiry, [a null route was taken for the cable](null-route-taken-for-way-back.md), and a way back that outlasts its link pages 14 s after the repair.
 Also without an inquiry, a second dead link into the same spine got only a list in 2 of 2 runs, with one or two more pages. It had been named while the way back passed for drained.

@@ -55,19 +55,29 @@ func (o *outage) suspects() *place {
 }
 
 // widenToCable has a dead link's finding name its cable, and returns it, if the search's best site for a total loss is that cable or the way back,
-// and both were dead together. A loss that has the way back only as a rival may be another fault's.
+// both were dead together, and trains got as far as the way back. A loss that has that only as a rival may be another fault's.
 func (t *Tracker) widenToCable(site route.Site, during interval.Interval) *finding {
 	f := t.sameCable(&place{sites: []route.Site{site}}, during.Widen(recovers))
 	if f == nil || f.form != oneLink || f.sparesMost() || site == f.sites[0] || t.measuredBack(f, f.links[0]) {
 		return nil
 	}
-	if last := t.lastDead(f); last.Sub(during.From) < settling || during.Until.Sub(last) >= recovers {
+	if last := t.lastDead(f); last.Sub(during.From) < settling || during.Until.Sub(last) >= recovers || !t.diedAt(t.Fabric.Links[f.links[0]].Reverse, during) {
 		return nil
 	}
 	f.firstDead = new(f.links[0])
 	f.move(t.cableOf(f.links[0]))
 	f.vetting.proposed, f.vetting.public, f.upheld = f.place, f.place, max(f.upheld, during.Until)
 	return f
+}
+
+// diedAt reports whether the traces of several lost trains ended at the switch that a link leaves, on their way to it.
+// A switch that discards the link's traffic for want of a route takes the same trains, but answers for none.
+func (t *Tracker) diedAt(l topology.LinkID, during interval.Interval) bool {
+	const several = 3
+	return several <= count(t.Losses.During(during), func(h *pool.Hit) bool {
+		return h.Whole() && h.Mapped() && h.Dark > 0 && t.Fabric.Through(t.Fabric.Links[l].From, h.Route) >= route.Certain &&
+			slices.ContainsFunc(h.Route.Way.Links, func(c route.Crossing) bool { return c.Link == l && c.Into == h.Reached })
+	})
 }
 
 // widenForPair is widenToCable for a pair's lost trains. The verdict on a cable is dropped if an outage on its link takes most of the hits.

@@ -2,6 +2,7 @@ package finding
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"dropsight/internal/api"
@@ -18,6 +19,29 @@ func (d *desk) deadUplink() *outage {
 	d.uphold(d.Losses, o, append(d.hits(overUplink, 50, 128, 0), d.hits(overUplink, 50, 128, 4)...), at(7))
 	o.finding.state, o.finding.critical = api.Open, true
 	return o
+}
+
+// loseBack has trains lost on the uplink's way back, whose traces were answered by so many switches.
+func (d *desk) loseBack(reached int, from float64) {
+	for _, h := range d.hits(backOverUplink, 10, 128, from) {
+		path := &api.Path{Hops: slices.Clone(h.Path.Hops), Asked: h.Path.Asked}
+		clear(path.Hops[reached:])
+		trace, _ := d.Fabric.Trace(h.Tuple, path)
+		h.Path, h.Route, h.Reached, h.Dark = path, trace.Route, uint8(reached), uint8(len(path.Hops)-reached)
+		d.Losses.Add(h)
+	}
+}
+
+// A null route for just the way back's traffic takes the same trains.
+func TestAWayBackIsDeadOnlyIfItsSwitchAnswersForTheLostTrains(t *testing.T) {
+	for reached, widens := range map[int]bool{1: false, 2: true} {
+		d := newDesk(t)
+		d.deadUplink()
+		d.loseBack(reached, 4)
+		if f := d.widenToCable(d.Fabric.CableSite(d.link(uplink)), interval.Of(at(0), at(6))); (f != nil) != widens {
+			t.Errorf("with answers from %d switches, the link's finding takes the loss: %v", reached, f != nil)
+		}
+	}
 }
 
 func TestADeadLinkKeepsItsFindingIfTheSearchFindsItsWayBackDead(t *testing.T) {
@@ -37,6 +61,7 @@ func TestADeadLinkKeepsItsFindingIfTheSearchFindsItsWayBackDead(t *testing.T) {
 	} {
 		d := newDesk(t)
 		first := d.deadUplink()
+		d.loseBack(2, test.from)
 		v := infer.Verdict{Site: test.site, Rivals: []route.Site{test.rival}, On: []interval.Interval{interval.Of(at(test.from), at(test.until))}, Stands: true}
 		v.Rate[infer.Whole] = 1
 		d.noteVerdicts(api.Loss, []infer.Verdict{v}, at(8))
@@ -95,7 +120,7 @@ func TestPairsThatLoseTrainsOnTheWayBackOfADeadLinkAreNotUnlocated(t *testing.T)
 	for proposed, findings := range map[bool]int{true: 1, false: 2} {
 		d := newDesk(t)
 		d.deadUplink()
-		if proposed {
+		if d.loseBack(2, 4); proposed {
 			d.trials = []*trial{{site: d.Fabric.CableSite(d.link(uplink)), hole: true, during: interval.Of(at(0), at(6))}}
 		}
 		if d.LodgePairs(append(d.hits(backOverUplink, 2, 128, 0), append(d.hits(backOverUplink, 1, 128, 3), d.hits(backOverUplink, 1, 128, 5)...)...), at(12)); len(d.all) != findings {
