@@ -260,7 +260,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [first-rate-low](first-rate-low.md) | A finding's first version showed a third of a heavy loss |
 | [way-back-looked-drained](way-back-looked-drained.md) | The way back of a dead link still paged again, with lists of healthy links (partly open) |
 | [null-route-taken-for-way-back](null-route-taken-for-way-back.md) | A null route beside a dead link was taken for its way back, and did not page |
-| [way-back-failover](way-back-failover.md) | A new leader gave the first dead direction of a cable a second finding (open) |
+| [way-back-failover](way-back-failover.md) | A new leader gave the first dead direction of a cable a second finding |
 | [way-back-dies-too](way-back-dies-too.md) | A cable that was dead one way paged again when ARP expired |
 | [leg-not-tested](leg-not-tested.md) | A drained leg was not tested on its return |
 | [undrained-link-not-tested](undrained-link-not-tested.md) | An undrained link was not tested |

@@ -3,6 +3,7 @@ package locate_test
 import (
 	"testing"
 
+	"dropsight/internal/api"
 	"dropsight/internal/known"
 	"dropsight/internal/lab/sim"
 )
@@ -29,5 +30,7 @@ func TestACableThatDiedOneWayFirstKeepsItsOneFindingThroughAFailover(t *testing.
 	r.Failover()
 	r.run(36 * sec)
 	r.blamesOnly(first.Link, back.Link)
-	known.Expect(t, "way-back-failover", "^2 findings, want 1", r.failure(func(r rig) { r.count(1) }))
+	if f := r.count(1)[0]; f.State != api.Open || f.Severity != api.Critical {
+		t.Errorf("it does not page:%s", r.summary())
+	}
 }

@@ -170,7 +170,7 @@ func (t *Tracker) overrule(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verd
 			return g != nil && g != o.finding && t.stands(g) && !slices.ContainsFunc(g.sites, o.at) && !t.ofOutage(g)
 		}, t.lastAlive(o), now)
 	}
-	kept, contested := map[*pool.Hit]bool{}, map[*pool.Hit]bool{}
+	kept, contested := map[*pool.Hit]*infer.Verdict{}, map[*pool.Hit]bool{}
 	for i := range verdicts {
 		v := &verdicts[i]
 		// A former leader's measurements are gone, but for the place that they gave.
@@ -195,14 +195,14 @@ func (t *Tracker) overrule(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verd
 		}
 		if owns[i] = rest; len(t.measured.outages) > 0 {
 			for _, h := range rest {
-				kept[h] = true
+				kept[h] = v
 			}
 		}
 	}
 	if len(t.measured.outages) == 0 {
 		return
 	}
-	for k, own := range t.share(filter(hits, func(h *pool.Hit) bool { return h.Whole() && !kept[h] })) {
+	for k, own := range t.share(filter(hits, func(h *pool.Hit) bool { return h.Whole() && kept[h] == nil })) {
 		for _, h := range own {
 			h.Contested = h.Contested || contested[h]
 		}
@@ -213,7 +213,9 @@ func (t *Tracker) overrule(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verd
 		}
 	}
 	for _, h := range hits { // or the outage's finding, which stands, would keep them from the verdict's
-		if kept[h] && slices.ContainsFunc(t.measured.outages, func(o *outage) bool { return o.finding != nil && o.finding.number == h.Owner }) {
+		if v := kept[h]; v != nil && slices.ContainsFunc(t.measured.outages, func(o *outage) bool {
+			return o.finding != nil && o.finding.number == h.Owner && !o.finding.beganWith(v)
+		}) {
 			t.Changed(h)
 			h.Owner = 0
 		}

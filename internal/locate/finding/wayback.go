@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
@@ -117,6 +118,12 @@ func (t *Tracker) searchHasBack(f *finding, link topology.LinkID) bool {
 	}
 	later := last.Sub(t.lastDead(f))
 	return !t.measuredBack(f, link) && -CloseAfter < later && later < recovers
+}
+
+// beganWith reports whether a verdict is on the total loss of the direction of a finding's cable that died first.
+// A new leader's inquiry does not go back as far as its search does.
+func (f *finding) beganWith(v *infer.Verdict) bool {
+	return f.form == oneCable && f.firstDead != nil && v.Hole() && v.Site == route.LinkSite(*f.firstDead)
 }
 
 func (t *Tracker) cableOf(l topology.LinkID) place {
