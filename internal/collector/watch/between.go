@@ -331,7 +331,12 @@ func verdict(answer *api.Between, counts map[api.Bearing]int) (api.Outcome, stri
 	case len(answer.Unwatched) > 0:
 		return api.CannotSay, "No harm was found, but not everything was watched."
 	}
-	return api.Clean, fmt.Sprintf("All %d links between the two were watched throughout. A loss of %g%% for 2 s would have shown.", answer.Links, rounded(100*answer.Floor))
+	summary := fmt.Sprintf("All %d links between the two were watched throughout. A loss of %g%% for 2 s would have shown.", answer.Links, rounded(100*answer.Floor))
+	const oneSwitch = 4 // the links of two hosts that hang on it, which routes cannot avoid
+	if answer.Links > oneSwitch {
+		summary += " A brief drain, or that of one of several parallel cables, might not have."
+	}
+	return api.Clean, summary
 }
 
 // rounded keeps three digits.

@@ -21,6 +21,11 @@ func TestOnlyWhatWasWatchedAndJudgedIsClean(t *testing.T) {
 	if a := r.want("A1 198.18.2.1", 10, 500, "clean"); a.Links != 12 || a.Floor != 0.0003 || a.A != "a1" || a.B != "a2" {
 		t.Errorf("%+v", a)
 	}
+	for pair, doubt := range map[string]bool{"a1 a2": true, "a1 b1": false} {
+		if a := r.want(pair, 10, 500, "clean"); strings.Contains(a.Summary, "drain") != doubt {
+			t.Errorf("%s: %s", pair, a.Summary)
+		}
+	}
 	r.want("a1 a2", -100, 10, "unknown; no_history -100--12")
 	r.want("a1 a2", -100, -100, "unknown; no_history -100.000001--100")
 	if a := r.want("a1 a2", 500, 700, "unknown; too_recent 585-600"); !a.Pending {

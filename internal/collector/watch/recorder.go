@@ -296,7 +296,7 @@ func (r *Recorder) observeLapses(l *Look, slice span) {
 			lapse.Until = l.Now
 		}
 		f, s := id.fact, span{max(r.wall(lapse.From), before[id]), r.wall(lapse.Until)}
-		r.lapsed[id] = max(s.from, s.until)
+		r.lapsed[id] = max(r.lapsed[id], s.from, s.until)
 		switch open, growing := r.growing[f]; {
 		case s.empty():
 		case growing && s.from < open.from: // a record grows only at its end

@@ -46,6 +46,7 @@ type lull struct {
 // usage is what the traces say of when a link was in use.
 type usage struct {
 	lulls    []lull      // that have ended
+	gaps     []gap       // likewise, of its cable
 	absent   api.Instant // when it was last seen to be avoided
 	optional bool        // routes can avoid it: it has siblings, or a survey has taken another way
 	shown    api.Instant // the last trace across it
@@ -64,6 +65,7 @@ func (m *Meter) lull(l topology.LinkID, until api.Instant) lull {
 // show ends the lull that a trace across a link comes after, or shortens the one that it falls in.
 func (m *Meter) show(l topology.LinkID, at api.Instant) {
 	s, back := &m.links[l], &m.links[m.fabric.Links[l].Reverse]
+	m.endGap(l, at)
 	if ended := m.lull(l, at); ended.Length() > leastLapse {
 		s.lulls = append(s.lulls[max(0, len(s.lulls)+1-mostLulls):], ended)
 	} else if n := len(s.lulls) - 1; n >= 0 && s.lulls[n].Holds(at) && s.lulls[n].Until.Sub(at) < tracesLag {
@@ -134,6 +136,9 @@ func (m *Meter) Moved(earlier, later route.Route, v interval.Interval) {
 			m.hushes[d].left = true
 		}
 	}
+	if len(m.moves) < mostMoves {
+		m.moves = append(m.moves, move{v, later.Prior})
+	}
 	note(earlier.Way, later.Way, v.Until)
 	note(later.Way, earlier.Way, v.From)
 }
@@ -151,6 +156,7 @@ func (m *Meter) Unwatched(now api.Instant) (lapses []Lapse) {
 				lapses = append(lapses, Lapse{Link: l, Interval: ended.Interval, Unshown: !ended.avoided})
 			}
 		}
+		lapses = append(lapses, m.doubted(l, now)...)
 		if open := m.lull(l, now); (open.avoided || open.unshown) && open.Length() > leastLapse+tracesLag {
 			lapses = append(lapses, Lapse{Link: l, Interval: open.Interval, Unshown: !open.avoided, Open: true})
 		}

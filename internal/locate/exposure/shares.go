@@ -28,6 +28,7 @@ type shares struct {
 	since      api.Instant // see handedOver; 0 before the first step
 	links      []share
 	waiting    []survey
+	moves      []move // that are yet to be weighed
 	weighed    api.Instant
 	version    int
 	changes    [][]interval.Interval // by device
@@ -76,6 +77,7 @@ func (m *Meter) Weigh(now api.Instant) {
 	fade := math.Exp(-now.Sub(m.weighed).Seconds() / shareMemory.Seconds())
 	m.weighed = now
 	m.weighSurveyors()
+	m.weighMoves(now)
 	for len(m.waiting) > 0 && now.Sub(m.waiting[0].at) >= shareDelay {
 		s := m.waiting[0]
 		m.waiting = m.waiting[1:]
