@@ -251,6 +251,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [clean-after-a-clock-step](clean-after-a-clock-step.md) | A step of the collectors' clocks made a harmed span clean |
 | [address-of-its-time](address-of-its-time.md) | `between` took an address for today's host |
 | [verify-one-family-one-pair](verify-one-family-one-pair.md) | `verify` and `probe` gave wrong answers |
+| [probe-behind-a-shaper](probe-behind-a-shaper.md) | `probe` was clean while a host's drops hid the fabric's |
 | [moves-between-other-links](moves-between-other-links.md) | `between` misses brief drains (open; fewer now) |
 | [clean-before-a-restart](clean-before-a-restart.md) | `between` called an agent's last seconds clean |
 | [clean-beside-a-finding](clean-beside-a-finding.md) | `between` called the edges of a fault clean |

@@ -128,10 +128,10 @@ func answered(hops []netip.Addr) int {
 // Clean reports whether probes arrived both ways, and none was lost, corrupt or unaccounted for.
 func (r *Result) Clean() bool { return r.Out.clean() && r.In.clean() }
 
-// clean does not go by the sum alone: HostSide also counts probes that a host refused to send, which Sent leaves out.
+// clean needs every probe that was sent to arrive. While a host drops some, the fabric's losses pass for its own.
 func (d *Direction) clean() bool {
 	c := d.Counters
-	return c.Received > 0 && c.Corrupt+c.Unknown == 0 && c.Lost <= c.Late && c.Received+c.Late+c.HostSide >= c.Sent &&
+	return c.Received > 0 && c.Corrupt+c.Unknown == 0 && c.Lost <= c.Late && c.Received+c.Late >= c.Sent &&
 		!slices.ContainsFunc(d.Tuples, func(h *Harm) bool { return h.Lost > 0 })
 }
 

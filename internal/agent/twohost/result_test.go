@@ -11,6 +11,7 @@ func TestProbesThatAHostRefusedHideNoLoss(t *testing.T) {
 		{Sent: 1000, Received: 1000, HostSide: 60}:             true,
 		{Sent: 1000, Received: 995, Lost: 5, Late: 5}:          true,
 		{Sent: 1000, Received: 995, Lost: 5, HostSide: 60}:     false,
+		{Sent: 1000, Received: 750, HostSide: 250}:             false,
 		{Sent: 1000, Received: 950, Unknown: 50, HostSide: 60}: false,
 	} {
 		r := Result{Out: Direction{Counters: counters}, In: Direction{Counters: api.Counters{Sent: 1, Received: 1}}}
