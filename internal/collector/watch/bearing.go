@@ -7,7 +7,6 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
-	"dropsight/internal/topology"
 )
 
 // A fault outlasts its evidence at both ends, within these bounds.
@@ -140,15 +139,4 @@ func (q *question) hostBearing(f *api.Finding) api.Bearing {
 		}
 	}
 	return api.Perhaps
-}
-
-// mayShareALink is false only if each harmed five-tuple of a finding without a place is known to keep off the paths.
-func (q *question) mayShareALink(f *api.Finding, during span) bool {
-	shared := func(c topology.Crossing) bool {
-		return q.paths.links[linkSubject(q.Topology.API(c.Link))].meets(during)
-	}
-	return len(f.Tuples) == 0 || slices.ContainsFunc(f.Tuples, func(t api.Tuple) bool {
-		stages := q.Topology.Stages(t.Src, t.Dst)
-		return stages == nil || slices.ContainsFunc(slices.Concat(stages...), shared)
-	})
 }

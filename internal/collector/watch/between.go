@@ -59,6 +59,8 @@ type question struct {
 	// sought is that in which findings count. Without Until it goes on to the present.
 	sought span
 	paths  *paths
+	uses   []record // of topologies, in that
+	former former
 	gaps   map[gapOf][]span
 	floor  float64
 }
@@ -146,9 +148,7 @@ func (q *question) nameFormerHosts() error {
 				if err != nil {
 					return err
 				}
-				if k := slices.Index(l.Addr, a.String()); k >= 0 {
-					owner = l.Names[l.Owner[k]]
-				}
+				owner = l.owner(a)
 				owners[subject(use.value)] = owner
 			}
 			if last = cmp.Or(last, owner); owner != "" && !strings.EqualFold(owner, last) {
@@ -200,7 +200,6 @@ func (q *question) firstWatched() moment {
 
 // readHistory finds the paths, their gaps and their floor.
 func (q *question) readHistory() error {
-	var uses []record
 	var changes []moment
 	var complete []span
 	a, b := subjectOf(q.hosts[0]), subjectOf(q.hosts[1])
@@ -211,7 +210,7 @@ func (q *question) readHistory() error {
 		case r.kind == kept:
 			complete = append(complete, r.span)
 		case r.kind == cabled:
-			uses = append(uses, r)
+			q.uses = append(q.uses, r)
 		case r.kind == recabled:
 			changes = append(changes, r.from)
 		default:
@@ -228,7 +227,7 @@ func (q *question) readHistory() error {
 	for _, s := range holes(merged(complete, blink), judged) {
 		q.gap("", unrecorded, s)
 	}
-	if err := q.trace(uses, changes); err != nil {
+	if err := q.trace(q.uses, changes); err != nil {
 		return err
 	}
 	q.book.each(ofLinks, q.span, func(r record) {

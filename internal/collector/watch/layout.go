@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/gob"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -76,6 +77,14 @@ func decodeLayout(data []byte) (*layout, error) {
 
 func (l *layout) link(id int32) api.Link {
 	return api.Link{FromDevice: l.Names[l.From[id]], FromPort: l.Port[id], ToDevice: l.Names[l.To[id]], ToPort: l.Port[l.Reverse[id]]}
+}
+
+// owner returns the name of the host that has an address, or "".
+func (l *layout) owner(a netip.Addr) string {
+	if i := slices.Index(l.Addr, a.String()); i >= 0 {
+		return l.Names[l.Owner[i]]
+	}
+	return ""
 }
 
 // end is a probed address.
