@@ -10,8 +10,14 @@
 
 **Cost.** After a restart late in a long partition, new reports have only 0.4 MB, and keep less detail. A merged report grows by about 35 bytes for each range of ids. Thinning alone [left the spool without a bound](restarts-grew-the-spool.md).
 
-**Still open.** Of a merged report that is split for its size, only the last part lists the ids. A rollback between two of its uploads doubles the earlier parts, and loses none. Listing the ids in the first part would lose the later ones.
-The parts cannot share an upload, since one list of flips takes up to 6 MB, so the store would have to hold them back until the last. That was not built. `TestAMergedReportIsSavedTogetherWithTheIDsThatItReplaces` is expected to fail.
+**Split reports.** Of a merged report that is split for its size, only the last part lists the ids, so a rollback between two of its uploads doubled the earlier parts. With real agents, 10,498 of 62,626 flips were saved twice.
+The parts now share one upload, for which collectors take 16 MiB in place of 1. The same test then saved 64,867 of 64,867. One list of a jumbo frame's flips takes up to 6 MB.
+Tests: `TestAMergedReportIsSavedTogetherWithTheIDsThatItReplaces`, `TestAMergedReportGoesInOneUploadIfTheCollectorsTakeThat`, `TestThePartsOfAMergedReportFitInOneUpload`.
+The cost is one large entry in the log, which other reports wait behind, and that all parts are sealed at once.
+
+**Still open.** The parts go one by one if they exceed that limit, if the collectors refuse them, or after two failures while the collectors answer. Insisting would keep the reports from ever crossing a slow link.
+`TestAMergedReportThatIsTooLargeForOneUploadIsSavedWithItsIDs` is expected to fail. Listing the ids in the first part would lose the later ones.
+A store that held parts back until the last would have acknowledged reports that it never saves, if the agent's disk is then lost. See also [restarts](restarts-grew-the-spool.md).
 
 **Wrong turns.** At first a spool past 2.5 MB merged what earlier runs held, to stay bounded. A review then doubled flips with garbled packets and no restart at all.
 Having the collectors drop a merged report whose parts they all know keeps the bound, but fails when they know only some.

@@ -37,6 +37,8 @@ const (
 	ContentCBOR = "application/cbor"
 	// MaxUpload is the largest request body, in bytes.
 	MaxUpload = 1 << 20
+	// MaxWholeUpload replaces it for reports in CBOR, so that the parts of a merged one are saved together. Older collectors answer 413.
+	MaxWholeUpload = 16 << 20
 )
 
 // Upload is a batch of reports. Sending a report again is harmless.

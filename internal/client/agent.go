@@ -15,6 +15,8 @@ import (
 const (
 	agentTimeout = 8 * time.Second
 	perByte      = 50 * time.Microsecond
+	// A request past api.MaxUpload is repeated less eagerly.
+	perExcessByte = 250 * time.Nanosecond
 )
 
 // maxLag bounds how much of one slow reply carries over to the next call.
@@ -50,7 +52,7 @@ func (c *Client) witness(header http.Header) {
 	}
 }
 
-// Upload returns nil once all the reports are saved. Their encoding must fit in api.MaxUpload.
+// Upload returns nil once all the reports are saved. Their encoding must fit in api.MaxWholeUpload.
 func (c *Client) Upload(ctx context.Context, reports []api.Report) error {
 	_, err := c.post(ctx, api.PathReports, api.Upload{Reports: reports}, 350*time.Millisecond, 60*time.Millisecond)
 	return err
@@ -61,6 +63,8 @@ func (c *Client) post(ctx context.Context, path string, message any, hedge, paus
 	if err != nil {
 		return reply{}, err
 	}
+	excess := time.Duration(max(len(body)-api.MaxUpload, 0)) * perExcessByte
+	hedge, pause = hedge+excess, pause+excess
 	r, err := c.call(ctx, request{
 		method: http.MethodPost, path: path, media: api.ContentCBOR, body: body,
 		hedge: hedge + time.Duration(c.backoff.Load()), pause: pause, timeout: agentTimeout + time.Duration(len(body))*perByte,

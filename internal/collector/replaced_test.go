@@ -3,6 +3,7 @@ package collector
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"dropsight/internal/api"
@@ -42,5 +43,27 @@ func TestReportsThatAMergedOneReplacedAreRepeats(t *testing.T) {
 	}
 	if err := upload("a", own, 11, ids(own, 0, 1)); client.StatusOf(err) != http.StatusBadRequest {
 		t.Errorf("a range from 0: %v", err)
+	}
+}
+
+func TestThePartsOfAMergedReportFitInOneUpload(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, twoHosts)
+	part := func(n uint64, events int) api.Report {
+		event := api.HostEvent{Cause: api.Paused, Detail: strings.Repeat("x", 4000)}
+		return api.Report{ID: api.ReportID{Run: 1, N: n}, Agent: "a", Host: slices.Repeat([]api.HostEvent{event}, events)}
+	}
+	var parts []api.Report
+	for n := range uint64(24) {
+		parts = append(parts, part(n+2, 60))
+	}
+	parts[23].Replaces = []api.IDRange{{First: api.ReportID{Run: 1, N: 1}, Last: 1}}
+	c.eventually("they are taken", func() bool { return c.agent.Upload(t.Context(), parts) == nil })
+	c.must(c.agent.Upload(t.Context(), []api.Report{part(1, 1)}))
+	if err := c.agent.Upload(t.Context(), []api.Report{part(99, 300)}); client.StatusOf(err) != http.StatusRequestEntityTooLarge {
+		t.Errorf("one report of over 1 MiB: %v", err)
+	}
+	if saved := c.reports(); len(saved) != len(parts) {
+		t.Errorf("%d reports are saved, want %d", len(saved), len(parts))
 	}
 }

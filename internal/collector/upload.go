@@ -49,7 +49,11 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 	var u ingest.Upload
 	var body []byte
 	var refusal error
-	release, err := c.gate.Admit(w, r, api.MaxUpload, func(read []byte) error {
+	limit := int64(api.MaxUpload)
+	if httpapi.IsCBOR(r) && r.ContentLength > 0 && c.node.Upgraded() {
+		limit = api.MaxWholeUpload
+	}
+	release, err := c.gate.Admit(w, r, limit, func(read []byte) error {
 		body = read
 		u, refusal = ingest.ParseUpload(body, httpapi.IsCBOR(r), allow)
 		return nil

@@ -28,6 +28,7 @@ type entry struct {
 	source  source
 	at      api.Instant
 	data    []byte
+	closing bool // it is a merged report, or the last part of one
 	written bool // the log holds it
 }
 
@@ -47,7 +48,7 @@ func sourceOf(r *api.Report) source {
 func parseEntry(data []byte) (entry, error) {
 	var r api.Report
 	err := api.Unmarshal(data, &r)
-	return entry{id: r.ID, source: sourceOf(&r), at: r.At, data: data, written: true}, err
+	return entry{id: r.ID, source: sourceOf(&r), at: r.At, data: data, closing: len(r.Replaces) > 0, written: true}, err
 }
 
 func reportsOf(entries []entry) []api.Report {
@@ -105,7 +106,7 @@ func (i *issuer) issue(r api.Report) []entry {
 		}
 	}
 	i.last = r.ID
-	return []entry{{id: r.ID, source: sourceOf(&r), at: r.At, data: data}}
+	return []entry{{id: r.ID, source: sourceOf(&r), at: r.At, data: data, closing: len(r.Replaces) > 0}}
 }
 
 // shrink merges the entries of each period, oldest first and with ever longer periods, until they fit in size.

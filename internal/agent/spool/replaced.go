@@ -30,3 +30,26 @@ func replaced(reports []api.Report) (joined []api.IDRange) {
 	}
 	return joined[max(0, len(joined)-api.MaxReplaced):]
 }
+
+// Rest seals and returns the other parts of a merged report that a batch from Next ends within. Only the last lists the ids that it replaces,
+// so a part that is saved without it would be saved again from a copy of the disk. There are none if they and the batch exceed api.MaxWholeUpload.
+func (s *Spool) Rest(batch []api.Report) []api.Report {
+	const framing = 64 // bytes around the reports
+	s.mu.Lock()
+	defer s.unlock()
+	first := len(batch)
+	if first == 0 || first > len(s.sealed) || s.sealed[first-1].id != batch[first-1].ID {
+		return nil
+	}
+	all, end := slices.Concat(s.sealed, s.held), first
+	for ; !all[end-1].closing; end++ {
+		if end == len(all) || all[end].at != all[end-1].at || all[end].id.Run != all[end-1].id.Run {
+			return nil
+		}
+	}
+	if end == first || sizeOf(all[:end])+framing > api.MaxWholeUpload {
+		return nil
+	}
+	s.release(end - len(s.sealed))
+	return reportsOf(all[first:end])
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,18 +98,53 @@ func garbled(at time.Duration, rng *rand.Rand) api.Report {
 }
 
 func TestAMergedReportIsSavedTogetherWithTheIDsThatItReplaces(t *testing.T) {
-	s, rng := must.Get(Open(t.TempDir())), rand.New(rand.NewPCG(1, 0))
-	defer s.Close()
-	const seconds = 12
-	for second := range time.Duration(seconds) {
-		s.Add(garbled(second*time.Second, rng))
-	}
-	var failure error
-	for batch := s.Next(); len(batch) > 0; batch = s.Next() {
-		if last := batch[len(batch)-1]; len(last.Replaces) == 0 && len(s.held) > 0 && s.held[0].at == last.At && len(reportsOf(s.held[:1])[0].Replaces) > 0 {
-			failure = errors.New("a part of a merged report is saved before the ids")
+	for _, restart := range []bool{false, true} {
+		dir, rng := t.TempDir(), rand.New(rand.NewPCG(1, 0))
+		s := must.Get(Open(dir))
+		const seconds = 12
+		for second := range time.Duration(seconds) {
+			s.Add(garbled(second*time.Second, rng))
 		}
-		s.Acknowledged(batch)
+		if restart {
+			crash(s)
+			s = must.Get(Open(dir))
+		}
+		joined, count := 0, 0
+		for batch := s.Next(); len(batch) > 0; batch = s.Next() {
+			rest := s.Rest(batch)
+			batch, joined = append(batch, rest...), joined+len(rest)
+			s.Acknowledged(batch)
+			for _, r := range batch {
+				count += harmed(r)
+			}
+			for _, left := range reportsOf(slices.Concat(s.sealed, s.held)) {
+				if len(left.Replaces) > 0 && left.At == batch[len(batch)-1].At {
+					t.Error("a part of a merged report is saved before the ids")
+				}
+			}
+		}
+		if must.Do(s.Close()); joined == 0 || count != seconds*50 {
+			t.Errorf("%d parts were joined, and %d probes are reported", joined, count)
+		}
+	}
+}
+
+func TestAMergedReportThatIsTooLargeForOneUploadIsSavedWithItsIDs(t *testing.T) {
+	s, merged := must.Get(Open(t.TempDir())), report(time.Second, 3)
+	defer s.Close()
+	for i := range merged.Hits { // every bit of a jumbo frame, both ways, in three classes
+		h := &merged.Hits[i]
+		h.Kind, h.DSCP = api.Corruption, uint8(i)
+		for n := range 16 * 8900 {
+			h.Flips = append(h.Flips, api.Flip{Layer: "payload", Offset: n / 16, Bit: uint8(n % 8), Value: uint8(n / 8 % 2), Count: 1000})
+		}
+	}
+	merged.Replaces = []api.IDRange{{First: api.ReportID{Run: 1, N: 1}, Last: 100}}
+	s.held = s.ids.issue(merged)
+	var failure error
+	batch := s.Next()
+	if batch = append(batch, s.Rest(batch)...); len(batch[len(batch)-1].Replaces) == 0 {
+		failure = errors.New("a part of a merged report is saved before the ids")
 	}
 	known.Expect(t, "agent-disk-rollback", "before the ids", failure)
 }

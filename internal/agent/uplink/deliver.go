@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"dropsight/internal/agent/spool"
@@ -20,6 +21,8 @@ const (
 	mostBackoff  = 3 * time.Second
 	// Refused reports are offered again this often, in case the collectors have been upgraded.
 	reofferEvery = 10 * time.Minute
+	// wholeTries is how often in a row all the parts of a merged report are offered at once to collectors that answer.
+	wholeTries = 2
 	// A disk that stays full is reported again this often.
 	diskFullEvery = 5 * time.Second
 )
@@ -106,8 +109,37 @@ func (u *Uplink) deliverAll(ctx context.Context) error {
 		if len(batch) == 0 {
 			break
 		}
+		deliver := u.deliver
+		if rest := u.spool.Rest(batch); len(rest) > 0 {
+			batch, deliver = append(batch, rest...), u.deliverWhole
+		}
 		u.place(batch)
-		if err := u.deliver(ctx, batch); err != nil {
+		if err := deliver(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deliverWhole uploads a batch with all the parts of a merged report. They go one by one
+// if the collectors refuse that, or keep failing to take it although they answer.
+func (u *Uplink) deliverWhole(ctx context.Context, batch []api.Report) error {
+	err := u.client.Upload(ctx, batch)
+	if err != nil && !refusesContent(err) {
+		if u.wholeFailures++; u.client.Upload(ctx, []api.Report{}) != nil {
+			u.wholeFailures = 0
+		}
+		if u.wholeFailures < wholeTries {
+			return err
+		}
+	}
+	if u.wholeFailures = 0; err == nil {
+		u.acknowledged(batch)
+		return nil
+	}
+	slog.Warn("a merged report is delivered in parts", "error", err)
+	for part := range slices.Chunk(batch, 1) {
+		if err := u.deliver(ctx, part); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 )
@@ -15,7 +16,7 @@ import (
 const (
 	// A request above smallRequest bytes is bulk. Bulk requests take turns, and small ones never wait behind them.
 	smallRequest = 32 << 10
-	bulkInMemory = 128
+	bulkInMemory = 128 // of up to api.MaxUpload. A larger one counts as several
 	bulkPerHost  = 32
 	// uploadsPerAgent is far more than an agent that follows the protocol has under way.
 	uploadsPerAgent = 64
@@ -68,12 +69,13 @@ func (g *Gate) reserve(r *http.Request) (release func(), err error) {
 	if !g.hosts.take(host) {
 		return nil, replica.ErrBusy
 	}
-	if err := g.memory.Acquire(r.Context(), 1); err != nil {
+	weight := 1 + (r.ContentLength-1)/api.MaxUpload
+	if err := g.memory.Acquire(r.Context(), weight); err != nil {
 		g.hosts.give(host)
 		return nil, err
 	}
 	return func() {
-		g.memory.Release(1)
+		g.memory.Release(weight)
 		g.hosts.give(host)
 	}, nil
 }

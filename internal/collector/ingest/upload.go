@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -35,6 +36,9 @@ func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Uploa
 	}
 	u := Upload{Count: len(reports), Records: make(store.Records, 0, len(body)+len(body)/4)}
 	for _, data := range reports {
+		if isCBOR && len(data) > api.MaxUpload {
+			return Upload{}, httpapi.Refuse(http.StatusRequestEntityTooLarge, "a report is larger than the limit of %d bytes", api.MaxUpload)
+		}
 		var r api.Report
 		if err = Decode(data, &r); err == nil && r.ID.N == 0 {
 			err = errors.New("it needs an id, which counts from 1")

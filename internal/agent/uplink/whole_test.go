@@ -1,0 +1,82 @@
+package uplink
+
+import (
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/client"
+	"dropsight/internal/client/clienttest"
+	"dropsight/internal/creds"
+	"dropsight/internal/must"
+)
+
+// garble spools reports with 6,400 flips all over a jumbo frame, and returns how many flips that makes.
+func garble(u *Uplink, seconds int) (flips int) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	for second := range seconds {
+		r := api.Report{Agent: "web17", At: api.Instant(0).Add(time.Duration(second) * time.Second)}
+		for range 50 {
+			h := api.Hit{Kind: api.Corruption, At: r.At, Trains: 1, Sent: 1, Harmed: 1}
+			for n, first := 0, rng.IntN(8*8900); n < 128; n, flips = n+1, flips+1 {
+				h.Flips = append(h.Flips, api.Flip{Layer: "payload", Offset: (first + n) / 8, Bit: uint8(first+n) % 8, Value: uint8(rng.IntN(2)), Count: 1})
+			}
+			r.Hits = append(r.Hits, h)
+		}
+		u.spool.Add(r)
+	}
+	return flips
+}
+
+func TestAMergedReportGoesInOneUploadIfTheCollectorsTakeThat(t *testing.T) {
+	for name, status := range map[string]int{"they do": 0, "they are older": http.StatusRequestEntityTooLarge, "the link is too slow": http.StatusRequestTimeout} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var mu sync.Mutex
+			uploadOf, saved, uploads := map[api.ReportID]int{}, map[api.ReportID]api.Report{}, 0
+			fleet := clienttest.NewFleet(t)
+			address := fleet.Serve(func(w http.ResponseWriter, r *http.Request) {
+				var upload api.Upload
+				body, err := io.ReadAll(r.Body)
+				if err != nil || api.Unmarshal(body, &upload) != nil {
+					panic(http.ErrAbortHandler)
+				} else if status != 0 && len(body) > api.MaxUpload {
+					w.WriteHeader(status)
+					return
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				uploads++
+				for _, report := range upload.Reports {
+					uploadOf[report.ID], saved[report.ID] = uploads, report
+				}
+			})
+			u := must.Get(Open(t.TempDir(), client.New([]string{address}, fleet.Load(creds.Agent))))
+			defer u.spool.Close()
+			missing := garble(u, 12)
+			for tries := 0; u.spool.Len() > 0 && tries < 20; tries++ {
+				_ = u.deliverAll(t.Context()) // what arrives is checked
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			apart := false
+			for id, r := range saved {
+				for _, h := range r.Hits {
+					for _, f := range h.Flips {
+						missing -= f.Count
+					}
+				}
+				for other, part := range saved {
+					apart = apart || len(r.Replaces) > 0 && part.At == r.At && uploadOf[other] != uploadOf[id]
+				}
+			}
+			if missing != 0 || apart != (status != 0) {
+				t.Errorf("%d flips are missing; parts came apart: %v", missing, apart)
+			}
+		})
+	}
+}
