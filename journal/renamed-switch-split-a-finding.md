@@ -19,10 +19,14 @@ An independent test of that change found it worse than the bug. A finding has on
 Each finding keeps the names of its own time. A new one `continues` a displaced one if the harm is alike, had no break of 10 s, and is on links that kept one end or are the only ones between the same devices.
 The store then gives it the acknowledgement, unless it is more severe. Its alert begins as `acknowledged`, since the old one resolves. A sound replacement has no harm, and so no finding.
 
+## Both switches
+A load that adds a domain renames both ends, and so paged again. Ports' names alone would not do, since every pod has the same ones, and a new fault would come acknowledged.
+So most of the old finding's traced trains must also have crossed the link, as their addresses show on the new topology.
+
 ## Still open
-There are two findings. One that nobody has acknowledged pages again, as does one whose devices were both renamed, or that a silence of the old name covered.
+There are two findings. One that nobody has acknowledged pages again, as does one whose devices were both renamed along with a port or their addresses, or that a silence of the old name covered.
 One finding for both times would need a place for each, in `between`, the index, the drain hook and every client.
 
 ## Tests
-`TestAFindingContinuesThatOfALinkWhichALoadRenamed`, `TestAnAcknowledgementGoesOnWithAFaultWhosePlaceIsRenamed`, `TestAnAcknowledgedFaultKeepsAQuietAlertWhenItsPlaceIsRenamed`.
+`TestAfterEverySwitchIsRenamedAFaultOnLikePortsContinuesNothing`, `TestAFindingContinuesThatOfALinkWhichALoadRenamed`, `TestAnAcknowledgementGoesOnWithAFaultWhosePlaceIsRenamed`, `TestAnAcknowledgedFaultKeepsAQuietAlertWhenItsPlaceIsRenamed`.
 `TestRenamingASwitchKeepsTheFindingOfItsLink` and `TestRenamingAPortKeepsTheFindingOfItsLink` are expected to fail. The first also demands that the saved place stays.

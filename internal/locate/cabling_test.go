@@ -2,6 +2,7 @@ package locate_test
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -177,7 +178,7 @@ func TestAFindingContinuesThatOfALinkWhichALoadRenamed(t *testing.T) {
 			r.drop(later, from, time.Hour, rate)
 			loaded := r.recabled(r.topo.Links[fault.Link].Reverse, false)
 			if text != "" {
-				loaded = parse(r, strings.ReplaceAll(string(r.topo.CSV()), text, "renamed"))
+				loaded = parse(r, regexp.MustCompile(text).ReplaceAllString(string(r.topo.CSV()), "new-$0"))
 			}
 			r.At(10*sec, func() { r.Load(loaded) })
 			r.run(from + 10*sec)
@@ -192,12 +193,31 @@ func TestAFindingContinuesThatOfALinkWhichALoadRenamed(t *testing.T) {
 	cfg := on(t, twoTiers)
 	cfg.Tests = true
 	eachCase(t, cfg, map[string]func(r rig){
-		"its port":                renamed("", link, 10*sec, 0.001, true),
-		"its switch":              renamed("agg-0-0-1", link, 10*sec, 0.001, true),
-		"the far switch":          renamed("tor-0-0-1", link, 10*sec, 0.001, true),
-		"a fault after a break":   renamed("agg-0-0-1", link, 25*sec, 0.001, false),
-		"a fault on the way back": renamed("agg-0-0-1", "tor-0-0-1>agg-0-0-1", 10*sec, 0.001, false),
-		"a fault on another port": renamed("agg-0-0-1", "agg-0-0-1>tor-0-0-0", 10*sec, 0.001, false),
+		"its port":                             renamed("", link, 10*sec, 0.001, true),
+		"its switch":                           renamed("agg-0-0-1", link, 10*sec, 0.001, true),
+		"the far switch":                       renamed("tor-0-0-1", link, 10*sec, 0.001, true),
+		"every switch":                         renamed("(agg|tor)-", link, 10*sec, 0.001, true),
+		"every switch, and a fault on another": renamed("(agg|tor)-", "agg-0-0-0>tor-0-0-1", 10*sec, 0.001, false),
+		"every switch, and the way back":       renamed("(agg|tor)-", "tor-0-0-1>agg-0-0-1", 10*sec, 0.001, false),
+		"a fault after a break":                renamed("agg-0-0-1", link, 25*sec, 0.001, false),
+		"a fault on the way back":              renamed("agg-0-0-1", "tor-0-0-1>agg-0-0-1", 10*sec, 0.001, false),
+		"a fault on another port":              renamed("agg-0-0-1", "agg-0-0-1>tor-0-0-0", 10*sec, 0.001, false),
+	})
+}
+
+// Like ports of other pods have the same names.
+func TestAfterEverySwitchIsRenamedAFaultOnLikePortsContinuesNothing(t *testing.T) {
+	eachSeed(t, on(t, narrow), func(r rig) {
+		first := r.drop("agg-0-0-0>tor-0-0-0", 5*sec, 5*sec, 0.001)
+		second := r.drop("agg-0-1-0>tor-0-1-0", 10*sec, time.Hour, 0.001)
+		if a, b := r.topo.API(first.Link), r.topo.API(second.Link); a.FromPort != b.FromPort || a.ToPort != b.ToPort {
+			r.Fatalf("%s and %s are not alike", a, b)
+		}
+		loaded := parse(r, regexp.MustCompile("(agg|tor)-").ReplaceAllString(string(r.topo.CSV()), "new-$0"))
+		r.At(10*sec, func() { r.Load(loaded) })
+		if r.run(20 * sec); r.count(2)[1].Continues != "" {
+			r.Errorf("it continues the first:%s", r.summary())
+		}
 	})
 }
 

@@ -47,7 +47,7 @@ func (t *Tracker) continued(f *finding, is *api.Finding) string {
 		if was := g.shown; g.displaced && g.state != api.Withdrawn && was.Kind == is.Kind && g.recount().hole() == f.total.hole() &&
 			was.From < is.From && g.span(CloseAfter).Holds(is.From) && len(is.Links()) > 0 &&
 			!slices.ContainsFunc(is.Links(), func(l api.Link) bool {
-				return !slices.ContainsFunc(was.Links(), func(old api.Link) bool { return t.renamed(old, l) })
+				return !slices.ContainsFunc(was.Links(), func(old api.Link) bool { return t.renamed(g, old, l) })
 			}) {
 			return was.ID
 		}
@@ -55,15 +55,20 @@ func (t *Tracker) continued(f *finding, is *api.Finding) string {
 	return ""
 }
 
-// renamed reports whether a link of the topology is an old one under any name: it has one of its ends, or is the only one between its devices.
-func (t *Tracker) renamed(old, l api.Link) bool {
+// renamed reports whether a link of the topology is one of a displaced finding's under any name: it has one of its ends,
+// is the only one between its devices, or has its ports' names and was the way of most of the finding's traced trains.
+func (t *Tracker) renamed(f *finding, old, l api.Link) bool {
 	from, to := old.FromDevice == l.FromDevice, old.ToDevice == l.ToDevice
 	if from && old.FromPort == l.FromPort || to && old.ToPort == l.ToPort {
 		return true
 	}
 	id, found := t.Fabric.Find(l)
 	_, still := t.Fabric.Find(old)
-	return from && to && found && !still && len(t.Fabric.Parallel(id)) <= 1
+	if !found || still {
+		return false
+	}
+	return from && to && len(t.Fabric.Parallel(id)) <= 1 ||
+		old.FromPort == l.FromPort && old.ToPort == l.ToPort && 2*f.formerWays.crossed[id] > f.formerWays.trains
 }
 
 // former is the losses that no topology accounts for, and that a former leader had long enough to judge and made nothing of.
@@ -118,6 +123,29 @@ func (t *Tracker) noteRacks(f *finding, h *pool.Hit) {
 		}
 		f.formerRacks.from[trace.Prior.From], f.formerRacks.to[trace.Prior.To] = true, true
 	}
+}
+
+// ways counts traced trains, and those that certainly crossed each link.
+type ways struct {
+	trains  int
+	crossed map[topology.LinkID]int
+}
+
+// noteWay takes in such a hit's trace. Its addresses outlast a renaming.
+func (t *Tracker) noteWay(f *finding, h *pool.Hit) {
+	trace, laid := t.Fabric.Trace(h.Tuple, h.Path)
+	if !laid || !f.displaced || !trace.Traced() {
+		return
+	}
+	w := &f.formerWays
+	if w.trains++; w.crossed == nil {
+		w.crossed = map[topology.LinkID]int{}
+	}
+	t.Fabric.Each(trace.Route, func(l topology.LinkID, p float32) {
+		if p >= route.Certain {
+			w.crossed[l]++
+		}
+	})
 }
 
 // mayHaveTaken reports whether a finding's fault may have harmed a train from before a load. r is its trace, laid on the present topology.

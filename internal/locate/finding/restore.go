@@ -113,6 +113,7 @@ func (t *Tracker) reclaim(h *pool.Hit) bool {
 	case f.sealed, len(f.links) > 0 && !h.Mapped(): // a load has changed its way since
 		if h.Counted = true; !h.Mapped() && t.Fabric != nil {
 			t.noteRacks(f, h)
+			t.noteWay(f, h)
 		}
 	default:
 		changed, unsent := f.Changed, f.unsent

@@ -98,6 +98,7 @@ type finding struct {
 	firstDead   *topology.LinkID  // the one direction of a cable that it was published for; see withWayBack
 	sealed      bool              // its hits are not weighed again, since a load has come after it
 	formerRacks racks             // see noteRacks
+	formerWays  ways              // see noteWay
 	early       bool              // it is harm
 	inHost      *route.End        // see mayBeItsNIC
 	tested      interval.Interval // when it lost probes, as far as tests know
