@@ -8,3 +8,6 @@
 `em0`, `me0` and `vme` count as management ports on a switch, as `eth0` does, and a device with a management name and three cables that stays in gets a note. `front` must be a word, and what `--hosts` matches is no panel by its name.
 
 **Test.** `TestDevicesAreNotTakenForWhatTheirNamesResemble`.
+
+**Again, from lldpd.** An independent test of the operator's tools then merged the same two hosts from their own files, with no note: the check looked within one file only.
+Names whose chassis ids differ are now two devices, whichever file shows them. Two files of one format without ids give the note. Test: `TestNamesakesInLLDPAreToldApartByTheirChassis`.

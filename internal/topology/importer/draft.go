@@ -23,8 +23,9 @@ type draft struct {
 	aliases   []alias
 	netbox    netbox
 	panels    panels
-	chassis   map[string]string // the device of each LLDP chassis id
-	described map[string]string // by format and key: the file that came from that device
+	chassis   map[string]string   // the device of each LLDP chassis id
+	ids       map[string][]string // the chassis ids that go with each name
+	described map[string]string   // by format and key: the file that came from that device
 
 	formats []string            // of notes, in order
 	named   map[string][]string // what each note is about
@@ -33,7 +34,7 @@ type draft struct {
 func newDraft() *draft {
 	return &draft{
 		images: map[string][]string{}, verbatim: map[string]bool{}, chassis: map[string]string{}, described: map[string]string{},
-		named: map[string][]string{}, panels: panels{map[end]position{}, map[end][]position{}, map[plug]string{}},
+		named: map[string][]string{}, ids: map[string][]string{}, panels: panels{map[end]position{}, map[end][]position{}, map[plug]string{}},
 	}
 }
 

@@ -114,6 +114,9 @@ func (n lldpNeighbour) peerPort() string {
 
 // addChassis takes no capability but Station for a clue: a server that runs containers says Bridge and Router too.
 func (d *draft) addChassis(device string, c lldpChassis) {
+	if id := key(first(c.ID).Value); id != "" && !slices.Contains(d.ids[key(device)], id) {
+		d.ids[key(device)] = append(d.ids[key(device)], id)
+	}
 	if slices.Contains(c.Capability, lldpValue{Type: "Station", Enabled: true}) {
 		d.addClue(device, topology.RoleHost, platform)
 	} else if system := first(c.Descr).Value; networkOS.MatchString(system) {

@@ -1,7 +1,10 @@
 package importer
 
 import (
+	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -25,6 +28,34 @@ func TestDevicesAreNotTakenForWhatTheirNamesResemble(t *testing.T) {
 		got, notes, err := Import([]string{"f.csv"}, func(string) ([]byte, error) { return []byte(c.file), nil }, Options{Hosts: regexp.MustCompile("web")})
 		if err != nil || len(got.Devices) != c.devices || !strings.Contains(strings.Join(notes, "\n"), c.note) {
 			t.Errorf("%v, %q, from\n%s", err, notes, c.file)
+		}
+	}
+}
+
+func TestNamesakesInLLDPAreToldApartByTheirChassis(t *testing.T) {
+	chassis := func(name, id string) string {
+		return fmt.Sprintf(`"chassis":[{"id":[{"value":%q}],"name":[{"value":%q}]}]`, id, name)
+	}
+	neighbour := func(port, peer, id, peerPort string) string {
+		return fmt.Sprintf(`{"name":%q,%s,"port":[{"id":[{"type":"ifname","value":%q}]}]}`, port, chassis(peer, id), peerPort)
+	}
+	file := func(name, id string, neighbours ...string) string {
+		return fmt.Sprintf(`{"local-chassis":[{%s}],"lldp":[{"interface":[%s]}]}`, chassis(name, id), strings.Join(neighbours, ","))
+	}
+	for _, c := range []struct {
+		short, long, note string
+		devices           int
+	}{{"1", "2", "", 3}, {"1", "1", "", 2}, {"", "", "web1 and web1.staging", 2}} {
+		own := map[string]string{
+			"a.json": file("web1", c.short, neighbour("eno1", "leaf1", "9", "swp1")), "b.json": file("web1.staging", c.long, neighbour("eno2", "leaf1", "9", "swp2")),
+		}
+		seen := map[string]string{"l.json": file("leaf1", "9", neighbour("swp1", "web1", c.short, "eno1"), neighbour("swp2", "web1.staging", c.long, "eno2"))}
+		for _, files := range []map[string]string{own, seen} {
+			read := func(name string) ([]byte, error) { return []byte(files[name]), nil }
+			got, notes, err := Import(slices.Sorted(maps.Keys(files)), read, Options{Hosts: regexp.MustCompile("web")})
+			if err != nil || len(got.Devices) != c.devices || len(files) > 1 && !strings.Contains(strings.Join(notes, "\n"), c.note) {
+				t.Errorf("%+v in %d files: %v, %q", c, len(files), err, notes)
+			}
 		}
 	}
 }

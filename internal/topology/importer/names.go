@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"dropsight/internal/topology"
@@ -59,18 +60,33 @@ func (d *draft) settleNames() {
 	})
 }
 
-// checkNamesakes looks at files that have both a short name and its long one. In a topology those are two devices.
+// checkNamesakes looks at a short name that comes with its long one. They are two devices if one topology has both, or their chassis differ.
+// Else they are one, which is worth a note if one file has both, or each has a file of the same format.
 func (d *draft) checkNamesakes(long map[string]string) {
 	type use struct{ file, name string }
 	used := map[use]bool{}
 	d.eachRow(func(r *topology.Row) { used[use{r.File, key(r.Device)}] = true })
 	d.eachRow(func(r *topology.Row) {
-		switch name := long[key(r.Device)]; {
-		case name == "" || !used[use{r.File, key(name)}]:
-		case d.verbatim[r.File]:
-			delete(long, key(r.Device))
-		default:
+		for _, short := range []string{r.Device, r.PeerDevice} {
+			if name := long[key(short)]; name != "" && (d.verbatim[r.File] && short == r.Device && used[use{r.File, key(name)}] || d.otherChassis(short, name)) {
+				delete(long, key(short))
+			}
+		}
+	})
+	d.eachRow(func(r *topology.Row) {
+		if name := long[key(r.Device)]; name != "" && (used[use{r.File, key(name)}] || d.bothDescribed(r.Device, name)) {
 			d.note("took these for one device, with and without its domain: %s", r.Device+" and "+name)
 		}
+	})
+}
+
+func (d *draft) otherChassis(a, b string) bool {
+	x, y := d.ids[key(a)], d.ids[key(b)]
+	return len(x) > 0 && len(y) > 0 && !slices.ContainsFunc(x, func(id string) bool { return slices.Contains(y, id) })
+}
+
+func (d *draft) bothDescribed(a, b string) bool {
+	return slices.ContainsFunc([]string{"lldp/", "sonic/"}, func(format string) bool {
+		return d.described[format+key(a)] != "" && d.described[format+key(b)] != ""
 	})
 }
