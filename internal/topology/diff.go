@@ -1,11 +1,8 @@
 package topology
 
 import (
-	"cmp"
 	"maps"
-	"net/netip"
 	"slices"
-	"strings"
 )
 
 // Change is what one topology has and another lacks, of one kind. Both lists are sorted.
@@ -65,83 +62,4 @@ func (t *Topology) inventory(other *Topology) [4]names {
 		}
 	}
 	return [...]names{hosts, switches, cables, addresses}
-}
-
-// Renamed returns the new names of the hosts and ToRs that have one, by their old names.
-// A host is known by its address, and a ToR by its hosts. If either name is in both topologies, and so has changed hands,
-// it takes more: a host must keep its cable too, and a ToR an address.
-func Renamed(from, to *Topology) map[string]string {
-	renamed := map[string]string{}
-	note := func(was, is *Device) {
-		same, stays := to.Named(was.Name)
-		_, existed := from.Named(is.Name)
-		if _, noted := renamed[was.Name]; noted || was.Host != is.Host || fold(was.Name) == fold(is.Name) {
-			return
-		}
-		if stays && shareAddress(from, to, was, &to.Devices[same]) {
-			return
-		}
-		if !stays && !existed || was.Host && sameCable(from, to, was, is) || !was.Host && shareAddress(from, to, was, is) {
-			renamed[was.Name] = is.Name
-		}
-	}
-	for i := range from.Devices {
-		was := &from.Devices[i]
-		if !was.Host {
-			continue
-		}
-		for _, a := range was.Addrs {
-			if owner, ok := to.Owner(a); ok {
-				note(was, &to.Devices[owner])
-			}
-		}
-		host, stays := to.Named(cmp.Or(renamed[was.Name], was.Name))
-		if !stays {
-			continue
-		}
-		for _, old := range was.Out {
-			for _, l := range to.Devices[host].Out {
-				// A host's NICs may be renamed in the same load.
-				wasToR, isToR := &from.Devices[from.Links[old].To], &to.Devices[to.Links[l].To]
-				only := len(was.Out) == 1 && len(to.Devices[host].Out) == 1
-				if only || fold(to.Links[l].FromPort) == fold(from.Links[old].FromPort) || shareAddress(from, to, wasToR, isToR) {
-					note(wasToR, isToR)
-				}
-			}
-		}
-	}
-	return renamed
-}
-
-// Reassigned returns, in lower case, the names that both topologies have, and that a renaming gives to another device.
-func Reassigned(from, to *Topology, renamed map[string]string) map[string]bool {
-	names := map[string]bool{}
-	for was, is := range renamed {
-		if _, stays := to.Named(was); stays {
-			names[strings.ToLower(was)] = true
-		}
-		if _, existed := from.Named(is); existed {
-			names[strings.ToLower(is)] = true
-		}
-	}
-	return names
-}
-
-// shareAddress reports whether devices of two topologies have an address that no other has in either.
-func shareAddress(from, to *Topology, was, is *Device) bool {
-	return slices.ContainsFunc(was.Addrs, func(a netip.Addr) bool {
-		return len(from.Owners(a)) == 1 && len(to.Owners(a)) == 1 && slices.Contains(is.Addrs, a)
-	})
-}
-
-// sameCable reports whether devices of two topologies are on one port of a third, which may have been renamed too.
-func sameCable(from, to *Topology, was, is *Device) bool {
-	return slices.ContainsFunc(was.Out, func(old LinkID) bool {
-		return slices.ContainsFunc(is.Out, func(l LinkID) bool {
-			a, b := &from.Devices[from.Links[old].To], &to.Devices[to.Links[l].To]
-			_, stays := to.Named(a.Name)
-			_, existed := from.Named(b.Name)
-			return fold(from.Links[old].ToPort) == fold(to.Links[l].ToPort) && (fold(a.Name) == fold(b.Name) || !stays && !existed || shareAddress(from, to, a, b))
-		})
-	})
 }

@@ -38,3 +38,27 @@ b,host,eth0,198.18.0.4,t1,p2
 		t.Errorf("renamed: %v", renamed)
 	}
 }
+
+func TestAToRsNameFollowsMostOfItsHostsAndAddresses(t *testing.T) {
+	file := func(tor0, tor1, first string, hosts int, addresses bool) *Topology {
+		rows := fmt.Sprintf("device,role,port,address,peer_device,peer_port\n%s,switch,up,,%s,up\n%[2]s,switch,up,,%[1]s,up\n", tor0, tor1)
+		if addresses {
+			rows += fmt.Sprintf("%s,switch,lo,198.19.0.1,,\n%s,switch,lo,198.19.0.2,,\n", tor0, tor1)
+		}
+		rows += fmt.Sprintf("a,host,eth0,198.18.0.2,%s,p9\n", first)
+		for n := range hosts {
+			rows += fmt.Sprintf("b%d,host,eth0,198.18.1.%[1]d,%s,p%[1]d\nc%[1]d,host,eth0,198.18.2.%[1]d,%[3]s,p%[1]d\n", n+1, tor0, tor1)
+		}
+		return must.Get(Parse([]byte(rows)))
+	}
+	for by, c := range map[string]struct {
+		tor0, tor1 string
+		hosts      int
+		addresses  bool
+	}{"hosts": {"x", "y", 2, false}, "a host and an address": {"x", "y", 1, true}, "its name": {"t0.dc1", "t1.dc1", 0, false}, "hosts, against its name": {"t1.dc1", "t0.dc1", 4, true}} {
+		renamed := Renamed(file("t0", "t1", "t1", c.hosts, c.addresses), file(c.tor0, c.tor1, c.tor0, c.hosts, c.addresses))
+		if renamed["t1"] != c.tor1 || c.hosts > 0 && renamed["t0"] != c.tor0 {
+			t.Errorf("by %s: %v", by, renamed)
+		}
+	}
+}

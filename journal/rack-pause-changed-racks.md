@@ -1,0 +1,9 @@
+# A load moved a rack's pause to another rack
+
+**Found** by an independent test of the operator's tools, with real agents. `leaf1` was paused. One load gave the switches a domain, and put that rack's first host in its true rack. The paused rack probed again, and the other stopped.
+
+**Cause.** The first of a ToR's hosts decided its new name.
+
+**Fix.** Its successor is the switch that has most of its hosts and addresses. The same name under another domain settles a close case. No address decides alone, since that of a host's port moves with the host.
+
+**Test.** `TestAToRsNameFollowsMostOfItsHostsAndAddresses`. **Cost:** none.
