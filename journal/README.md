@@ -148,6 +148,8 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [expired-finding-returns](expired-finding-returns.md) | A finding that had expired came back under a new id |
 | [old-findings-doubled](old-findings-doubled.md) | A new leader doubled old findings |
 | [revoked-namesake](revoked-namesake.md) | Revoking a renamed host stopped its namesake |
+| [rack-pause-changed-racks](rack-pause-changed-racks.md) | A load moved a rack's pause to another rack |
+| [resume-during-a-plan](resume-during-a-plan.md) | A resumed host was paused again for a moment |
 | [rolled-back-agent-disk](rolled-back-agent-disk.md) | A rolled-back disk doubled evidence |
 | [restarts-grew-the-spool](restarts-grew-the-spool.md) | Restarts grew a cut-off agent's spool without a bound |
 | [cut-topology-files](cut-topology-files.md) | A topology file that is cut short |

@@ -27,3 +27,17 @@ func TestAPauseWaitsForNoPlan(t *testing.T) {
 		t.Errorf("the plan has it send %g probes/s while paused, and %g once resumed", settled.plan.Sends(c), resumed.plan.Sends(c))
 	}
 }
+
+func TestAHostThatIsResumedWhileItsPauseIsPlannedForStaysResumed(t *testing.T) {
+	t.Parallel()
+	m := startManager(t, threeHosts)
+	m.spreading.Add(1) // or else Govern settles the pause
+	must(t, m.amendPauses(func(s *settings) { s.Pauses = pauses.Set{{Device: "c"}} }))
+	must(t, m.amend(func(s *settings) {
+		s.Settled = s.Pauses
+		must(t, m.amendPauses(func(s *settings) { s.Pauses = nil }))
+	}))
+	if o := m.orders.Load(); len(o.paused) > 0 || len(o.inputs.Absent) > 0 {
+		t.Errorf("paused: %v; left out of the plan: %v", o.paused, o.inputs.Absent)
+	}
+}
