@@ -10,7 +10,10 @@
 
 **Cost.** One more sync for each batch of an earlier run's backlog. Under garbled jumbo frames the folder can hold what two runs leave. A log that is damaged or torn at a start is still never merged.
 
-**Still open.** If the disk was rolled back, that merge can take in reports that had been delivered, which are then saved twice. None is lost. `TestRestartsThatOverfillARolledBackSpoolDoubleNothing` is expected to fail.
+**After a rollback,** that merge took in reports that had been delivered, which were then saved twice. Delivery goes in order, so those are always the oldest, and the merge began with the oldest.
+It now spares the first 2.4 MB, which is more than one run leaves (`TestRestartsThatOverfillARolledBackSpoolDoubleNothing`). The cost is that later reports share 0.4 MB for as long as the agent is cut off.
+
+**Still open.** Restarts or garbled packets can make the copy itself larger than that. None is lost. `TestRestartsDoubleNothingOfACopyThatRestartsHadFilled` is expected to fail.
 Any prefix of the reports may have been delivered, so exact counts need a count for each report, which has no bound. A full disk needs only a partition and restarts, and the doubling needs a rollback too, so the bound wins.
 The collectors could drop a merged report whose parts they all know. That would narrow it, and was not built.
 

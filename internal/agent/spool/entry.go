@@ -20,6 +20,8 @@ const (
 	leastRoom = maxHeld / 5
 	maxLeft   = maxHeld + 2*window
 	maxLog    = maxLeft + leastRoom
+	// The oldest maxSpared bytes are never merged by a later run. That is more than one run leaves, unless packets are garbled.
+	maxSpared = maxLeft - window/2
 )
 
 // entry is a report as it is stored.

@@ -62,18 +62,30 @@ func TestAnAgentThatKeepsRestartingWhileCutOffStaysSmall(t *testing.T) {
 	}
 }
 
-func TestRestartsThatOverfillARolledBackSpoolDoubleNothing(t *testing.T) {
+// doubledByRestarts copies the disk after some runs of so many reports, delivers, and rolls it back. Restarts then overfill it.
+func doubledByRestarts(t *testing.T, runs, reports, restarts int) error {
 	o, backup, saved := outage{dir: t.TempDir()}, t.TempDir(), map[api.ReportID]bool{}
-	o.restart(1, 150)
+	o.restart(runs, reports)
 	must.Do(os.CopyFS(backup, os.DirFS(o.dir)))
 	n := o.deliver(saved)
 	o.dir = backup
-	o.restart(4, 50)
-	var failure error
-	if n += o.deliver(saved); n < o.losses {
-		t.Fatalf("%d of %d losses arrive", n, o.losses)
+	o.restart(restarts, 50)
+	if n += o.deliver(saved); n < o.losses || o.greatest > 3<<20 {
+		t.Fatalf("%d of %d losses arrive, and the log reached %d bytes", n, o.losses, o.greatest)
 	} else if n > o.losses {
-		failure = fmt.Errorf("%d losses are saved twice", n-o.losses)
+		return fmt.Errorf("%d losses are saved twice", n-o.losses)
 	}
-	known.Expect(t, "agent-disk-rollback", "saved twice", failure)
+	return nil
+}
+
+func TestRestartsThatOverfillARolledBackSpoolDoubleNothing(t *testing.T) {
+	for _, c := range [][3]int{{1, 150, 4}, {1, 228, 12}, {4, 55, 6}} {
+		if err := doubledByRestarts(t, c[0], c[1], c[2]); err != nil {
+			t.Errorf("%v: %v", c, err)
+		}
+	}
+}
+
+func TestRestartsDoubleNothingOfACopyThatRestartsHadFilled(t *testing.T) {
+	known.Expect(t, "agent-disk-rollback", "saved twice", doubledByRestarts(t, 4, 70, 4))
 }
