@@ -30,7 +30,7 @@ A wait has an override and loses nothing, so wills went.
 The first sign was there earlier: the exhaustive search of the rejoin rule did not model wills, and their own notes admitted the holder that is cut off. That was taken for too rare to matter.
 
 ## Tests
-`TestANodeRestartsWhileAnotherIsDown` is expected to fail. `TestAnOldDiskWaitsAfterACleanStopAndATrustedStart` fails with wills.
+`TestOldDisksWaitForTheNodeThatKnowsBetter` plays a run in which not waiting would lose writes. `TestANodeRestartsWhileAnotherIsDown` is expected to fail. `TestAnOldDiskWaitsAfterACleanStopAndATrustedStart` fails with wills.
 
 ## Cost
 None against 0.3.0.

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -45,4 +46,15 @@ func TestAFileThatIsCutBetweenRowsIsRefused(t *testing.T) {
 		failure = fmt.Errorf("%d cuts pass", len(ends))
 	}
 	known.Expect(t, "cut-topology", `\d+ cuts pass`, failure)
+}
+
+func TestNoCutLosesADeviceOfAFileThatStatesCablesFromBothEnds(t *testing.T) {
+	file, _ := passedCuts()
+	whole := must.Get(Parse([]byte(file)))
+	text := whole.CSV()
+	for end := bytes.Index(text, []byte("web11")) + 1; end < len(text); end++ {
+		if next, err := Parse(text[:end]); err == nil && len(next.Devices) < len(whole.Devices) {
+			t.Errorf("taken:\n%s", text[:end])
+		}
+	}
 }
