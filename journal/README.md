@@ -195,6 +195,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [rates-after-an-election](rates-after-an-election.md) | Healthy links showed as drained, and drained ones as healthy |
 | [pages-need-only-posts](pages-need-only-posts.md) | An Alertmanager that refused reads got no page |
 | [ack-covers-one-host](ack-covers-one-host.md) | Acknowledging one dead host muted hosts that died later |
+| [hook-counted-dead-links](hook-counted-dead-links.md) | The drain hook counted on a dead downlink, and on a parallel cable that was down |
 | [handover-by-turns](handover-by-turns.md) | A webhook on the leader's loopback blocked the handover |
 | [one-pause-hides-dead-fleet](one-pause-hides-dead-fleet.md) | One paused host turned off DropsightNotWatching |
 | [alerts-keep-their-labels](alerts-keep-their-labels.md) | A changed --alert-label left alerts firing for a day |

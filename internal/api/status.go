@@ -81,7 +81,7 @@ type FabricPort struct {
 	Unwatched   bool    `json:"unwatched,omitempty"`  // no probes cross it
 	Unmeasured  bool    `json:"unmeasured,omitempty"` // it is too soon after an election, a load or a pause to say
 	Floor       float64 `json:"floor"`                // the smallest 2 s loss that it reliably shows
-	// CrossedAgo is the seconds since a trace last took it. It is absent if this leader knows of none.
+	// CrossedAgo is the seconds since a trace last showed it to carry traffic. It is absent if this leader knows of none.
 	CrossedAgo *float64 `json:"crossed_ago,omitempty"`
 }
 

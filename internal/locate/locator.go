@@ -268,14 +268,14 @@ func (l *Locator) Background() float64 {
 	return l.pools[0].PerTrain() / l.meter.TrainLength(-1)
 }
 
-// LastCrossed returns when a trace last took each link, or 0.
+// LastCrossed returns when a trace last showed each link to carry traffic, or 0.
 func (l *Locator) LastCrossed() []api.Instant {
 	if l.fabric == nil {
 		return nil
 	}
 	last := make([]api.Instant, len(l.fabric.Links))
 	for id := range last {
-		last[id] = l.meter.LastCrossed(topology.LinkID(id))
+		last[id] = l.meter.LastWorked(topology.LinkID(id))
 	}
 	return last
 }

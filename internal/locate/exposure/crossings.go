@@ -43,6 +43,9 @@ func (m *Meter) Cross(t route.Trace, at api.Instant, pieced bool) {
 		m.show(c.Link, at)
 		m.taken(c.Link, at)
 		s.last, s.missed = max(s.last, at), 0
+		if c.P >= route.Certain {
+			s.singled = max(s.singled, at)
+		}
 		if int(c.Into) < t.Reached && c.P >= route.Certain && !pieced {
 			s.cross(crossing{at, t.Dst})
 		}
@@ -51,6 +54,18 @@ func (m *Meter) Cross(t route.Trace, at api.Instant, pieced bool) {
 
 // LastCrossed returns the time of the latest trace whose path took a link.
 func (m *Meter) LastCrossed(l topology.LinkID) api.Instant { return m.links[l].last }
+
+// LastWorked returns the time of the latest trace that shows a link to carry traffic, or 0. One that may have taken a parallel cable does not.
+// Few traces ask the last hop, so one that only led to the link counts, unless that is suspected of total loss.
+func (m *Meter) LastWorked(l topology.LinkID) api.Instant {
+	s := &m.links[l]
+	if s.singled > s.held {
+		return s.singled
+	} else if len(s.crossings) > 0 {
+		return s.crossings[len(s.crossings)-1].at
+	}
+	return 0
+}
 
 // Down notes that a cable lost everything until the given time. Routes have moved off it then, unless it works again.
 func (m *Meter) Down(l topology.LinkID, until api.Instant) {

@@ -44,6 +44,7 @@ type share struct {
 	crossings []crossing  // the latest, in order of time
 	down      api.Instant // see Meter.Down
 	last      api.Instant
+	singled   api.Instant // like last, of the traces that cannot have taken a parallel cable
 	returned  api.Instant // the last sign that it came back: see reopen
 	woken     api.Instant // when its reverse was last crossed after both had been idle
 	fell      api.Instant // when its share of its group last fell
