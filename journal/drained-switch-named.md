@@ -13,4 +13,5 @@ Until then the last check lists the place with the links that its hits took othe
 
 **Tests.** `TestHolesBesideADrainedSwitchDoNotNameIt` and `TestAHoleBesideALinkThatIsDrainedOneWayDoesNotNameIt`.
 
-**Cost.** A cable, or a spine of two tiers, that does come back dead both ways gets a shortlist. It pages as before. In the first case the list has 13 to 17 links, both faulty ones among them.
+**Cost.** A switch or cable that does come back dead gets a shortlist if no trace shows its return, as when a spine of two tiers answers none. One that answers was still named, and so was its dead cable.
+In two runs of the first case the list had 11 to 20 links, and ended with both faulty ones. It paged once and three times.

@@ -7,9 +7,9 @@
 **Cause.** The null route takes just the trains that a dead way back would. The search prefers the cable, since one fault then explains all, and that alone widened the finding.
 
 **Fix.** It now also takes three lost trains whose traces ended at the switch that the way back leaves. A switch looks up the route before the TTL, so one with a null route answers for none.
-The first case now pages 6 s after the null route, with a list that has the spine's links. A way back that stops when ARP expires still gives one finding and one page. Each was run once.
+The first case now pages 6 or 7 s after the null route, and ends with a list that has the spine's link to the rack. A way back that stops when ARP expires still gives one finding and one page. Each was run twice.
 
 **Test.** `TestAWayBackIsDeadOnlyIfItsSwitchAnswersForTheLostTrains`.
 
-**Cost.** Without an inquiry, a dead way back pages again if its switch answers no traces. The null route's list has the dead link too, and can take its later hits, so that the link's own finding closes.
+**Cost.** Without an inquiry, a dead way back pages again if its switch answers no traces. The null route's list has the dead link too, and can take its later hits, so that the link's own finding closes. In one of the two runs that paged a further time.
 A filter that comes after the TTL check, for just that traffic, gives the same losses and answers as a dead way back, so nothing can tell them apart. Draining the cable ends both.

@@ -16,6 +16,7 @@ lists of up to 25 links, often without it, `unlocated`, or the cable. They paged
 a verdict on the cable takes them, and after a repair they are the way back's. Volleys date it now, where there are any.
 
 **Still open.** A way back that is not told from its siblings, or from a black hole in the switch that it leaves, gets its own shortlist and pages. Joining such a list could hide a second fault, so that was not tried.
+Without an inquiry, the search can also reach the way back before the link's latest losses, in 2 of 6 simulated runs. The link is then not known to be dead still, so the cable gets a second finding (`TestAWayBackThatTheSearchReachesFirstKeepsItsLinksFinding`).
 
 **Tests.** Those in `internal/locate/finding/wayback_test.go`.
 `TestAWayBackThatIsListedWithItsSiblingsKeepsItsLinksFinding` and `TestAWayBackThatIsListedWithItsSwitchKeepsItsLinksFinding` are expected to fail.

@@ -34,3 +34,16 @@ func TestACableThatDiedOneWayFirstKeepsItsOneFindingThroughAFailover(t *testing.
 		t.Errorf("it does not page:%s", r.summary())
 	}
 }
+
+// With no inquiry, the link is not yet known to be dead still when the verdict on its way back is due.
+func TestAWayBackThatTheSearchReachesFirstKeepsItsLinksFinding(t *testing.T) {
+	t.Parallel()
+	cfg := on(t, leafSpine)
+	cfg.Seed = 7
+	r := newRig(t, cfg)
+	first := r.drop("agg-0-0-1>tor-0-0-2", 8*sec, 60*sec, 1)
+	back := r.Inject(sim.Fault{Link: r.topo.Links[first.Link].Reverse, At: 16 * sec, For: 52 * sec, Rate: 1})
+	r.run(27 * sec)
+	r.blamesOnly(first.Link, back.Link)
+	known.Expect(t, "only-listed", "^2 findings, want 1", r.failure(func(r rig) { r.count(1) }))
+}
