@@ -7,3 +7,6 @@
 **Fix.** Its successor is the switch that has most of its hosts and addresses. The same name under another domain settles a close case. No address decides alone, since that of a host's port moves with the host.
 
 **Test.** `TestAToRsNameFollowsMostOfItsHostsAndAddresses`. **Cost:** none.
+
+**MLAG pairs.** The same test lost the pause of a pair without addresses, when one load renamed it and its hosts' NICs. The ToRs' names now show that, or failing all else the order of a host's cables.
+Test: `TestAnMLAGPairWithoutAddressesIsKnownByHostsWhoseNICsAreRenamedToo`.

@@ -26,6 +26,7 @@ func Renamed(from, to *Topology) map[string]string {
 		}
 	}
 	hostsAt := map[DeviceID]map[DeviceID]int{} // for each ToR, how many of its hosts' cables lead to each switch now
+	byOrder := map[DeviceID]DeviceID{}         // failing all else, where the same cable of a host's leads, going by their order
 	for i := range from.Devices {
 		was := &from.Devices[i]
 		if !was.Host {
@@ -40,7 +41,10 @@ func Renamed(from, to *Topology) map[string]string {
 		if !stays {
 			continue
 		}
-		for _, old := range was.Out {
+		for n, old := range was.Out {
+			if out := to.Devices[host].Out; len(out) == len(was.Out) {
+				byOrder[from.Links[old].To] = to.Links[out[n]].To
+			}
 			for _, l := range to.Devices[host].Out {
 				// A host's NICs may be renamed in the same load.
 				wasToR, isToR := from.Links[old].To, to.Links[l].To
@@ -57,6 +61,8 @@ func Renamed(from, to *Topology) map[string]string {
 	byLabel := switchesByFirstLabel(to)
 	for tor, hosts := range hostsAt {
 		if is, ok := successor(from, to, &from.Devices[tor], hosts, byLabel); ok {
+			note(&from.Devices[tor], &to.Devices[is])
+		} else if is, ok := byOrder[tor]; ok {
 			note(&from.Devices[tor], &to.Devices[is])
 		}
 	}

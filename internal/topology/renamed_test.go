@@ -62,3 +62,13 @@ func TestAToRsNameFollowsMostOfItsHostsAndAddresses(t *testing.T) {
 		}
 	}
 }
+
+func TestAnMLAGPairWithoutAddressesIsKnownByHostsWhoseNICsAreRenamedToo(t *testing.T) {
+	const rows = "device,role,port,address,peer_device,peer_port\na,host,%[1]s0,,%[2]s,p1\na,host,%[1]s1,,%[3]s,p1\na,host,bond0,198.18.0.2,,\n%[2]s,switch,peer,,%[3]s,peer\n%[3]s,switch,peer,,,\n"
+	from := must.Get(Parse(fmt.Appendf(nil, rows, "eth", "ta", "tb")))
+	for _, names := range [][2]string{{"ta.dc1", "tb.dc1"}, {"x", "y"}} {
+		if renamed := Renamed(from, must.Get(Parse(fmt.Appendf(nil, rows, "ens1f", names[0], names[1])))); renamed["ta"] != names[0] || renamed["tb"] != names[1] {
+			t.Errorf("%v: %v", names, renamed)
+		}
+	}
+}
