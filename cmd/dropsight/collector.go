@@ -136,7 +136,7 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 		if cfg.Topology, err = topology.Load(path); err != nil {
 			return cfg, err
 		}
-		cfg.TopologyFile, cfg.TopologyEdited = path, collector.LastChange(path)
+		cfg.TopologyFile, cfg.TopologyEdited = path, collector.LastChange(cfg.Dir, path)
 	}
 	alerts, err := alerter(cmd)
 	if err != nil {

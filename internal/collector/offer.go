@@ -2,13 +2,8 @@ package collector
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
-	"os"
-	"path/filepath"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
@@ -16,7 +11,6 @@ import (
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store/kv"
-	"dropsight/internal/durable"
 	"dropsight/internal/topology"
 )
 
@@ -26,15 +20,6 @@ const (
 	// offerFile is in the data directory, so a machine that is rolled back does not take its old files for edits.
 	offerFile = "offer.json"
 )
-
-// LastChange returns when a file was last written or moved into place, or the zero time if that is not known.
-func LastChange(path string) time.Time {
-	var info unix.Stat_t
-	if unix.Stat(path, &info) != nil {
-		return time.Time{}
-	}
-	return time.Unix(info.Ctim.Unix())
-}
 
 // keepOffering makes this node's offer, and then keeps the group's record of it true.
 func (c *Collector) keepOffering(ctx context.Context) {
@@ -48,12 +33,13 @@ func (c *Collector) keepOffering(ctx context.Context) {
 	var read time.Time
 	var told, toldOf string // the leader that heard the last correction, and the file in that
 	for clock.Sleep(ctx, time.Second) {
+		changed := c.watchEdit()
 		var record *fleet.Record
 		_ = c.node.View(func(tx *kv.Tx) error { record = fleet.ReadRecord(tx, c.cfg.Address); return nil }) // without it there is no record
 		if record == nil {
 			continue
 		}
-		if changed := LastChange(c.cfg.TopologyFile); record.FileUnused() && !changed.Equal(read) {
+		if record.FileUnused() && !changed.Equal(read) {
 			read, file = changed, ""
 			if t, err := topology.Load(c.cfg.TopologyFile); err == nil {
 				file = fleet.Digest(t)
@@ -102,16 +88,15 @@ func (c *Collector) currentOffer() fleet.Offer {
 
 // lastOffer returns what rememberOffer saved, or else nothing. See fleet.Offer.Blank for blank.
 func lastOffer(dir string) (_ *fleet.Digests, blank bool) {
-	var last fleet.Digests
-	if data, err := os.ReadFile(filepath.Join(dir, offerFile)); err != nil || json.Unmarshal(data, &last) != nil {
+	memo, ok := readMemo(dir)
+	if !ok {
 		return new(fleet.Digests), !replica.HasState(dir)
 	}
-	return &last, last == fleet.Digests{}
+	return &memo.Digests, memo.Digests == fleet.Digests{}
 }
 
 func (c *Collector) rememberOffer(d fleet.Digests) {
-	err := durable.Replace(filepath.Join(c.cfg.Dir, offerFile), func(f *os.File) error { return json.NewEncoder(f).Encode(d) })
-	if err != nil {
+	if err := (offerMemo{Digests: d}).write(c.cfg.Dir); err != nil {
 		c.cfg.Log.Warn("cannot note which topology and planning flags this node started with", "error", err)
 	}
 }
