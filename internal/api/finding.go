@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"net/netip"
+	"strings"
 	"time"
 )
 
@@ -62,6 +63,9 @@ type Link struct {
 func (l Link) String() string {
 	return fmt.Sprintf("%s:%s -> %s:%s", l.FromDevice, l.FromPort, l.ToDevice, l.ToPort)
 }
+
+// Is reports whether two links have the same names, in any letter case.
+func (l Link) Is(other Link) bool { return strings.EqualFold(l.String(), other.String()) }
 
 // Reverse returns the other direction.
 func (l Link) Reverse() Link {

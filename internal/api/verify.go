@@ -59,7 +59,7 @@ type LinkTest struct {
 
 // covers reports whether the test was of a link's cable.
 func (v Verification) covers(l Link) bool {
-	return slices.ContainsFunc(v.Directions, func(d LinkTest) bool { return d.Link == l || d.Link == l.Reverse() })
+	return slices.ContainsFunc(v.Directions, func(d LinkTest) bool { return d.Link.Is(l) || d.Link.Is(l.Reverse()) })
 }
 
 // LatestTests returns the latest test of each cable, oldest first. One that settled nothing does not replace one that did.

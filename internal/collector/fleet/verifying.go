@@ -111,7 +111,7 @@ func (m *Manager) findingsOn(ctx context.Context, t *topology.Topology, link top
 	cable, closed := []api.Link{t.API(link), t.API(t.Links[link].Reverse)}, 0
 	slices.SortStableFunc(findings, func(a, b api.Finding) int { return b.LastSeen.Compare(a.LastSeen) })
 	return slices.DeleteFunc(findings, func(f api.Finding) bool {
-		names := func(l api.Link) bool { return slices.Contains(f.Links(), l) }
+		names := func(l api.Link) bool { return slices.ContainsFunc(f.Links(), l.Is) }
 		if f.State == api.Withdrawn || !slices.ContainsFunc(cable, names) {
 			return true
 		}
@@ -213,7 +213,7 @@ func (m *Manager) record(results []api.Verification, by string, findings []api.F
 	for i := range results {
 		results[i].At, results[i].By = m.Wall(), by
 		for _, f := range findings {
-			if slices.ContainsFunc(results[i].Directions, func(d api.LinkTest) bool { return slices.Contains(f.Links(), d.Link) }) {
+			if slices.ContainsFunc(results[i].Directions, func(d api.LinkTest) bool { return slices.ContainsFunc(f.Links(), d.Link.Is) }) {
 				change.Verified = append(change.Verified, store.Verified{Finding: f.ID, Verification: results[i]})
 			}
 		}
