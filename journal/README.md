@@ -150,6 +150,8 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [revoked-namesake](revoked-namesake.md) | Revoking a renamed host stopped its namesake |
 | [rack-pause-changed-racks](rack-pause-changed-racks.md) | A load moved a rack's pause to another rack |
 | [resume-during-a-plan](resume-during-a-plan.md) | A resumed host was paused again for a moment |
+| [chmod-undid-a-load](chmod-undid-a-load.md) | A `chmod` let an old edit undo a load |
+| [verify-in-capitals](verify-in-capitals.md) | A test did not join a finding after a change of letter case |
 | [rolled-back-agent-disk](rolled-back-agent-disk.md) | A rolled-back disk doubled evidence |
 | [restarts-grew-the-spool](restarts-grew-the-spool.md) | Restarts grew a cut-off agent's spool without a bound |
 | [cut-topology-files](cut-topology-files.md) | A topology file that is cut short |

@@ -23,6 +23,11 @@ The store then gives it the acknowledgement, unless it is more severe. Its alert
 A load that adds a domain renames both ends, and so paged again. Ports' names alone would not do, since every pod has the same ones, and a new fault would come acknowledged.
 So most of the old finding's traced trains must also have crossed the link, as their addresses show on the new topology.
 
+## Hosts
+A later test gave hosts a domain. The acknowledged findings of one that was still dead, and of one with a wrong route, came back unacknowledged, since a host's findings go by its name.
+A new one now continues one that was open when its name left, if the cause and the name before the domain are the same, and it begins within 10 s (`TestAHostsFindingContinuesUnderANewDomainUnlessItHadABreak`).
+The locator has only the present topology, so it cannot follow any other new name. `TestRenamingAHostKeepsItsFinding` is expected to fail.
+
 ## Still open
 There are two findings. One that nobody has acknowledged pages again, as does one whose devices were both renamed along with a port or their addresses, or that a silence of the old name covered.
 One finding for both times would need a place for each, in `between`, the index, the drain hook and every client.

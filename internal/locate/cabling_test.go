@@ -1,6 +1,7 @@
 package locate_test
 
 import (
+	"errors"
 	"maps"
 	"regexp"
 	"slices"
@@ -253,4 +254,40 @@ func TestCablingIsStoredWhole(t *testing.T) {
 	if slices.ContainsFunc(slices.Collect(maps.Values(first)), func(p locate.Part) bool { return p.Since != 0 }) {
 		t.Error("the first topology has not always held")
 	}
+}
+
+// renameDeadHost returns an error unless the finding under the new name continues the old one.
+func renameDeadHost(t *testing.T, name string, aliveFor time.Duration) error {
+	d := newDesk(t, build(t, narrow))
+	d.down[victim] = true
+	d.wait(15 * sec)
+	d.expect(label(api.Open, api.Silent))
+	d.topo = parse(t, strings.ReplaceAll(string(d.topo.CSV()), victim, name))
+	if aliveFor > 0 {
+		d.beats[name] = d.beats[victim]
+	}
+	delete(d.beats, victim)
+	d.failover()
+	d.locator.Expect(name)
+	d.wait(aliveFor)
+	d.down[name] = true
+	d.wait(15 * sec)
+	d.failover()
+	d.wait(70 * sec)
+	if last := d.findings[len(d.findings)-1]; last.State != api.Open || last.Host != name {
+		t.Fatal("the host is down, and has no open finding")
+	} else if last.Continues != d.findings[0].ID {
+		return errors.New("it has a new finding")
+	}
+	return nil
+}
+
+func TestAHostsFindingContinuesUnderANewDomainUnlessItHadABreak(t *testing.T) {
+	if unbroken, broken := renameDeadHost(t, victim+".dc1", 0), renameDeadHost(t, victim+".dc1", 20*sec); unbroken != nil || broken == nil {
+		t.Errorf("without a break: %v; after one: %v", unbroken, broken)
+	}
+}
+
+func TestRenamingAHostKeepsItsFinding(t *testing.T) {
+	known.Expect(t, "renamed-port", "a new finding", renameDeadHost(t, "renamed", 0))
 }

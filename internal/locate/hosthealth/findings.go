@@ -14,6 +14,7 @@ import (
 func (hs *Hosts) Due(p *finding.Publisher) (findings []api.Finding) {
 	hs.check(p.Now)
 	hs.judgeFiltered(p.Now)
+	hs.noteOrphans(p.Now)
 	hs.active = slices.DeleteFunc(hs.active, func(e *episode) bool {
 		state, quiet := api.Open, finding.CloseAfter
 		if e.cause == api.Filtered {
@@ -31,6 +32,7 @@ func (hs *Hosts) Due(p *finding.Publisher) (findings []api.Finding) {
 			if e.host.away == e && e.cause != api.Silent && e.cause != api.Stopped {
 				f.Checkpoint = []byte(e.host.absence())
 			}
+			f.Continues = hs.forerunner(e)
 			findings = append(findings, f)
 		}
 		e.listed = state == api.Open || e.Changed
@@ -91,11 +93,11 @@ func (hs *Hosts) Restore(f *api.Finding) {
 	h := hs.host(f.Host)
 	v := interval.Of(f.From, f.Until)
 	e := &episode{Record: finding.RecordOf(f), Interval: v, last: v, host: h, cause: f.Cause, times: 1, reports: f.Reports, through: f.Through}
-	h.episodes = append(h.episodes, e)
+	h.episodes, e.inherited, e.continues = append(h.episodes, e), true, f.Continues
 	if f.State != api.Open {
 		return
 	}
-	e.listed = true
+	e.listed, e.restored = true, f.ID
 	hs.active = append(hs.active, e)
 	why := cmp.Or(api.Cause(f.Checkpoint), f.Cause)
 	h.alive = why != api.Stopped

@@ -21,6 +21,7 @@ type Hosts struct {
 	active []*episode // that may need publishing
 	// suspects have news of lost messages, oldest first.
 	suspects []*host
+	orphans  map[trouble]orphan
 	fleet
 }
 
@@ -75,6 +76,10 @@ type episode struct {
 	reports []uint64
 	through uint64 // the last report that a former leader took into account
 	listed  bool
+
+	inherited bool   // from a former leader
+	restored  string // its id, if it was open then, until noteOrphans has seen it
+	continues string // see forerunner
 }
 
 // kept is how many events and episodes are remembered of a host.
