@@ -256,6 +256,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [clean-after-a-clock-step](clean-after-a-clock-step.md) | A step of the collectors' clocks made a harmed span clean |
 | [address-of-its-time](address-of-its-time.md) | `between` took an address for today's host |
 | [verify-one-family-one-pair](verify-one-family-one-pair.md) | `verify` and `probe` gave wrong answers |
+| [verify-skipped-a-renamed-cable](verify-skipped-a-renamed-cable.md) | `verify FINDING` skipped a renamed cable |
 | [unplaced-finding-after-a-load](unplaced-finding-after-a-load.md) | A load made the time of a finding without a place clean |
 | [probe-behind-a-shaper](probe-behind-a-shaper.md) | `probe` was clean while a host's drops hid the fabric's |
 | [moves-between-other-links](moves-between-other-links.md) | `between` misses brief drains (open; fewer now) |

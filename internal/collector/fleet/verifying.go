@@ -53,7 +53,7 @@ func (m *Manager) ServeVerify(w http.ResponseWriter, r *http.Request) error {
 	}
 	if len(links) > verify.MostCables {
 		why := fmt.Sprintf("a test covers %d of the finding's %d cables; name the others by port", verify.MostCables, len(links))
-		results = append(results, verify.Untested(o.topology, links[verify.MostCables], why))
+		results = append(results, verify.Untested(o.topology.API(links[verify.MostCables]), why))
 	}
 	by := strings.TrimSpace(request.By)
 	if by == "" {
@@ -62,10 +62,16 @@ func (m *Manager) ServeVerify(w http.ResponseWriter, r *http.Request) error {
 	if err := m.record(results, by, findings); err != nil {
 		return err
 	}
+	if request.Finding != "" {
+		if v, ok := verify.Unlisted(o.topology, &findings[0]); ok {
+			v.At, v.By = results[0].At, by
+			results = append(results, v)
+		}
+	}
 	return httpapi.WriteJSON(w, results)
 }
 
-// targets returns a link of each cable that a request names, and the findings that the results join.
+// targets returns a link of each cable that a request names, and the findings that the results join, the named one first.
 func (m *Manager) targets(ctx context.Context, o *orders, r api.VerifyRequest) ([]topology.LinkID, []api.Finding, error) {
 	switch {
 	case r.Finding != "" && r.Device+r.Port == "":
@@ -148,7 +154,7 @@ func (m *Manager) testCables(o *orders, links []topology.LinkID, findings []api.
 	var tests sync.WaitGroup
 	for i, link := range links {
 		if len(o.paused) == len(o.hosts) {
-			results[i] = verify.Untested(o.topology, link, "the fleet is paused")
+			results[i] = verify.Untested(o.topology.API(link), "the fleet is paused")
 			continue
 		}
 		go o.topology.Twins(link) // the first call is slow, and the verdict needs it

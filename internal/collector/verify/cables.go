@@ -33,6 +33,16 @@ func CablesOf(t *topology.Topology, f *api.Finding) (links []topology.LinkID) {
 	return links
 }
 
+// Unlisted returns a result for the first cable that a finding names and the topology lacks, if there is one.
+func Unlisted(t *topology.Topology, f *api.Finding) (v api.Verification, ok bool) {
+	for _, name := range f.Links() {
+		if _, listed := t.Find(name); !listed {
+			return Untested(name, "the topology no longer has it; name by port any of the finding's cables that were renamed"), true
+		}
+	}
+	return v, false
+}
+
 // SameCable reports whether two links are one, or each other's reverse.
 func SameCable(t *topology.Topology, a, b topology.LinkID) bool {
 	return a == b || a == t.Links[b].Reverse

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/text/message"
 
 	"dropsight/internal/api"
-	"dropsight/internal/topology"
 )
 
 func counts(r api.LinkTest) string {
@@ -116,9 +115,9 @@ func summarize(there, back api.LinkTest) api.Verification {
 }
 
 // Untested returns the result for a cable that no test was begun on.
-func Untested(t *topology.Topology, link topology.LinkID, why string) api.Verification {
-	direction := func(l topology.LinkID) api.LinkTest {
-		return api.LinkTest{Link: t.API(l), Outcome: api.Untested, LossRateHigh: 1, Summary: why}
+func Untested(link api.Link, why string) api.Verification {
+	direction := func(l api.Link) api.LinkTest {
+		return api.LinkTest{Link: l, Outcome: api.Untested, LossRateHigh: 1, Summary: why}
 	}
-	return summarize(direction(link), direction(t.Links[link].Reverse))
+	return summarize(direction(link), direction(link.Reverse()))
 }
