@@ -1,9 +1,11 @@
 package verify
 
 import (
+	"errors"
 	"testing"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 	"dropsight/internal/topology"
 )
 
@@ -41,4 +43,16 @@ func TestADeadLinkIsBlamedInEachDirectionThatIsDead(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALinkDrainedOneWayIsNotBlamedForAnUnnamedSibling(t *testing.T) {
+	f := newFabric(newTopology(t, usual), 3)
+	link, sibling := f.link("tor0-0>agg0-1"), f.link("tor0-0>agg0-2")
+	f.holed = func(t api.Tuple, at topology.LinkID) bool { return at == sibling && t.SrcPort%2 == 0 }
+	f.drained[link] = true
+	var err error
+	if v := f.verify(link); v.Outcome == api.Harmed {
+		err = errors.New("it is called harmed: " + v.Summary)
+	}
+	known.Expect(t, "verify-one-way-drain", "called harmed", err)
 }
