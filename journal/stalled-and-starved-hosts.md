@@ -6,7 +6,7 @@
 
 **Fix.** None for the first, which cannot be told from real loss by anything that the hosts or their peers have. For the second, an agent notes each gap of over 22 ms between its ticks. A kernel that waits with it for the 20 ms that make a probe late must cause one. The receiver takes the longest such gap off a train's delay. The sender does not vouch for the delay of a train that it sent into one. Loss is judged as before.
 
-**Still open.** A kernel can put off its packets while the agent runs on time, as when only the CPU with the NIC's interrupts is starved. The stamps and ticks are then those of a slow link. A NIC's own timestamps could tell, and were not tried.
+**Still open.** A kernel can put off its packets while the agent runs on time, as when only the CPU with the NIC's interrupts is starved. The stamps and ticks are then those of a slow link. A NIC's own timestamps could tell, and were not tried. The leader [now doubts the link](slow-hosts-named-an-uplink.md).
 
 **Test.** `TestAStarvedKernelsLateStampsAreNoDelay`, for both ends, also checks that longer delay is still reported. `TestAKernelThatWaitsWhileItsAgentRunsGivesNoDelay` is expected to fail.
 

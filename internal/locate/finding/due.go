@@ -80,7 +80,7 @@ func (t *Tracker) publish(f *finding, state api.State, p *Publisher) api.Finding
 	f.trimDeparted(p.Saved)
 	proposed := f.place
 	if f.place = t.gated(f, f.vetting.public, p.Now); f.kind == api.Delay {
-		f.place = t.withUncleared(f.place, f.hits)
+		f.place = t.withUncleared(t.withSlowHosts(f, f.place), f.hits)
 	}
 	var continues string
 	if f.shown != nil {

@@ -1,8 +1,12 @@
 package finding
 
 import (
+	"slices"
+
 	"dropsight/internal/api"
+	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 // mayBeSlowHosts reports whether a finding of delay could as well come from hosts that were held up together, as by a job
@@ -34,4 +38,56 @@ func (t *Tracker) mayBeSlowHosts(f *finding) bool {
 		}
 	}
 	return beside >= elsewhere*(across+beside)
+}
+
+// withSlowHosts lists a link of delay with its hosts' own links, if their trains were late over most of its siblings too.
+// Hosts that are held up together look like an ECMP group that is slow as a whole, and the search may split that into its links.
+func (t *Tracker) withSlowHosts(f *finding, p place) place {
+	const sample, fewer = 512, 4
+	if p.form != oneLink || f.pool == nil {
+		return p
+	}
+	fabric, link := t.Fabric, t.Fabric.Links[p.links[0]]
+	// The hosts are those beneath the link's lower end.
+	lower, upper, up := link.From, link.To, true
+	if fabric.Devices[lower].Tier > fabric.Devices[upper].Tier {
+		lower, upper, up = upper, lower, false
+	}
+	late := filter(spread(f.pool.During(f.total.during), sample), (*pool.Hit).Mapped)
+	over := func(l topology.LinkID) int {
+		return count(late, func(h *pool.Hit) bool { return fabric.Crosses(route.LinkSite(l), h.Taken()) >= route.Certain })
+	}
+	var slow []topology.LinkID
+	siblings, own := 0, over(p.links[0])
+	for _, l := range fabric.Devices[lower].Out {
+		if fabric.Devices[fabric.Links[l].To].Tier != fabric.Devices[upper].Tier {
+			continue
+		}
+		if !up {
+			l = fabric.Links[l].Reverse
+		}
+		if l != p.links[0] {
+			if siblings++; fewer*over(l) > own {
+				slow = append(slow, l)
+			}
+		}
+	}
+	if 2*len(slow) <= siblings {
+		return p
+	}
+	var more []topology.LinkID
+	for _, h := range filter(spread(f.hits, sample), (*pool.Hit).Mapped) {
+		if up {
+			more = append(more, fabric.Ends[h.Route.Src].Up...)
+			continue
+		}
+		for _, l := range fabric.Ends[h.Route.Dst].Up {
+			more = append(more, fabric.Links[l].Reverse)
+		}
+	}
+	slices.Sort(more)
+	more = append(slices.Compact(more), slow...)
+	p.form, p.why = shortlist, "Their hosts' probes were late on other paths too, so the hosts themselves may have held them up."
+	p.add(more[:min(len(more), maxSuspects-1)]...)
+	return p
 }
