@@ -344,7 +344,10 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [silence-passed-for-a-drain](silence-passed-for-a-drain.md) | Links were tested unasked after a partition |
 | [dead-senders-losses](dead-senders-losses.md) | Dropping a dead sender's losses named its neighbour's link |
 | [load-forgot-a-dead-link](load-forgot-a-dead-link.md) | A load elsewhere took a dead link for drained |
-| [bursts-beside-a-queue](bursts-beside-a-queue.md) | Silent bursts on a congested port did not page (open) |
+| [bursts-beside-a-queue](bursts-beside-a-queue.md) | Silent bursts on a congested port did not page |
+| [standing-queue-paged](standing-queue-paged.md) | A standing queue paged |
+| [rare-overflows](rare-overflows.md) | A queue that seldom overflows shows late (open) |
+| [slow-hosts-named-an-uplink](slow-hosts-named-an-uplink.md) | Hosts that were held up together got their rack's link named |
 | [four-wrong-places](four-wrong-places.md) | What a fresh seed showed after the last fix (open) |
 | [restart-only-listed](restart-only-listed.md) | A restart of routing gave two lists, and a late page (open) |
 | [idle-disk-passes-for-fast](idle-disk-passes-for-fast.md) | A leader handed over among disks that were all as slow |

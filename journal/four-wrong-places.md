@@ -15,4 +15,4 @@ The same batch has `between` say `clean` for 12 of 1,246 pairs with an agent dow
 
 ## A standing queue pages more often
 In 3 of 16 virtual timings of `ports/queue-or-fault`, the port that is loaded to 120% pages, also on d13d283. A build from some hours before that commit did so in 0 of 40. In two of the three, a test named the port as `harm` in its first second; in the one that was read further, it paged on a loss of 30% over 1.3 s, which `outage` takes for more than a queue drops.
-The first guess, the change to a finding's first rate, was wrong: undoing it changed nothing. The commit that did it was not found.
+The first guess, the change to a finding's first rate, was wrong: undoing it changed nothing. The commit that did it was not found. The two causes [since were](standing-queue-paged.md).

@@ -58,6 +58,6 @@ Of eight such runs, one still paged. In 100 fresh runs with a queue put next to 
 
 ## Still open
 
-- In the real lab, bursts of 20% loss on a congested host link ended as `congestion` in one run of three.
+- In the real lab, bursts of 20% loss on a congested host link ended as `congestion` in one run of three. [Most now page](bursts-beside-a-queue.md).
 - A fault of 0.1% for 2 s on a port whose queue never empties went unpaged in one run: its single losses were 29% of the hits, and a queue is allowed a fifth.
 - If every receiver behind a link stalls before its first late probes come, nothing shows that they were late.

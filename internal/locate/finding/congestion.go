@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"dropsight/internal/api"
@@ -12,11 +13,22 @@ import (
 	"dropsight/internal/locate/pool"
 )
 
-// outage reports whether a site lost more than a queue does: a quarter of its probes, from most of its trains, for a second.
+// outage reports whether a site lost more than a queue does: a quarter of its probes, from most of the trains that crossed it, for a second.
 // Senders back off long before that, so it pages whatever the delay.
-func (t *Tracker) outage(v *infer.Verdict, e estimate) bool {
-	const loss, trains = 0.25, 0.7
-	return e.during.Length() >= time.Second && e.perProbe >= loss && e.n >= trains*t.Meter.PresumedTrains(v.Site, e.during)
+func (e *estimate) outage(hits []*pool.Hit, crossed float64) bool {
+	const (
+		loss, most = 0.25, 0.7
+		nearly     = 0.8  // of that loss, which few trains of 128 fall short of by chance
+		luck       = 0.08 // that a queue's worst second adds to its mean loss
+	)
+	if e.during.Length() < time.Second || e.perProbe < loss || e.n < most*crossed {
+		return false
+	}
+	// The rate may be that of the harmed trains alone. A queue spares others, and takes little from many.
+	harmed := min(e.n/crossed, 1)
+	hits = filter(hits, func(h *pool.Hit) bool { return e.during.Holds(h.At) })
+	heavy := count(hits, func(h *pool.Hit) bool { return float64(h.Harmed) >= nearly*loss*float64(h.Sent) })
+	return e.n*float64(heavy) >= most*crossed*float64(len(hits)) || harmed*e.perProbe >= loss+luck/math.Sqrt(e.during.Length().Seconds())
 }
 
 // swallows reports whether nearly all trains were lost whole. The few others then show no queue, however late they were.
@@ -171,7 +183,9 @@ type mark struct {
 	at api.Instant
 	shape
 	wait
-	trickle float64 // the chance that it is one of the port's usual single losses
+	trickle    float64 // the chance that it is one of the port's usual single losses
+	lost, sent int
+	room       bool // the queue was at most half full
 }
 
 // chance returns how likely the cause is to give a mark, unless the trickle did.
@@ -192,12 +206,39 @@ func marksOf(hits []*pool.Hit, trickle float64) []mark {
 	for i, h := range hits {
 		from, to := max(i-around, 0), min(i+around, len(hits)-1)
 		apart := hits[to].At.Sub(hits[from].At).Seconds() / float64(max(to-from, 1))
-		marks[i] = mark{at: h.At, shape: shapeOf(h), trickle: min(trickle*apart, mostTrickle)}
-		if !h.Whole() {
-			marks[i].wait = waitOf(h, depth)
+		marks[i] = mark{at: h.At, shape: shapeOf(h), trickle: min(trickle*apart, mostTrickle), lost: h.Harmed, sent: h.Sent}
+		if m := &marks[i]; !h.Whole() {
+			m.wait = waitOf(h, depth)
+			m.room = m.wait == quick || m.wait == unclear && waited(h) <= depth/2
 		}
 	}
+	doubtQuick(marks)
 	return marks
+}
+
+// doubtQuick makes a short wait unclear where a queue kept overflowing, and held up most trains of the same instant.
+// Waits are taken against a pair's quickest recent probes, and those have then stood in the queue too.
+func doubtQuick(marks []mark) {
+	const instant, around = interval.Grain / 4, 2 * interval.Grain
+	full := make([]int, len(marks)+1) // how many marks before each were held up
+	for i, m := range marks {
+		if full[i+1] = full[i]; m.shape == scattered && m.wait != quick && m.wait != unclear {
+			full[i+1]++
+		}
+	}
+	for i := range marks {
+		m := &marks[i]
+		if m.shape != scattered || !m.room {
+			continue
+		}
+		index := func(d time.Duration) int {
+			return sort.Search(len(marks), func(k int) bool { return marks[k].at >= m.at.Add(d) })
+		}
+		from, to := index(-instant), index(instant)
+		if 2*(full[to]-full[from]) >= to-from && full[index(-around)] < full[from] && full[to] < full[index(around)] {
+			m.wait, m.room = unclear, false
+		}
+	}
 }
 
 func shapeOf(h *pool.Hit) shape {
@@ -274,6 +315,7 @@ func congested(marks []mark) (is bool, silent api.Instant) {
 		}
 	}
 	is = queued >= leastHeld
+	silent = burstsBegan(marks)
 	queue, ratios := queueLike(marks), make([]float64, len(marks))
 	for _, shapes := range silentShapes {
 		for path, waits := range [...][waits]float64{quickPath, slowPath} {

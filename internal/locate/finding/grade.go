@@ -180,7 +180,7 @@ func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.
 	}
 	if f.kind == api.Loss && !f.critical {
 		t.weighQueue(f, e.at)
-		f.congested = f.congested && !t.outage(v, e) && !steady(f.hits) && !f.total.swallows()
+		f.congested = f.congested && !e.outage(hits, t.Meter.PresumedTrains(v.Site, e.during)) && !steady(f.hits) && !f.total.swallows()
 	}
 	if f.recount().hole() {
 		t.holdWeights(f, v.Hull().Until)
