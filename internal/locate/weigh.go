@@ -136,6 +136,11 @@ func (l *Locator) explain(w *weighing, hits []*pool.Hit, known map[route.Site]in
 		v.Proven = v.Proven && (known[v.Site].Named || w.BeyondDoubt(v, evidence.Hits))
 	}
 	l.findings.Settle(w.Pool, hits, verdicts, l.now)
+	for _, h := range hits {
+		if h.Removed() {
+			l.recent.forget(h)
+		}
+	}
 	return time.Duration(work+workPerHit*len(hits)) * restPerWork
 }
 

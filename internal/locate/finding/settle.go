@@ -90,6 +90,8 @@ func (t *Tracker) settle(w *weighing, v *infer.Verdict, own []*pool.Hit) (outcom
 	switch {
 	case p.Kind == api.Loss && t.background(v, e):
 		return "dropped: it is the background"
+	case t.joinPast(p, v, e.perProbe, own, now):
+		return "dropped: its hits are late, and the findings of their time account for them"
 	case fewFlips(p.Kind, v):
 		return "dropped: its few flips are shown with their paths"
 	case (f == nil || !f.named()) && t.remnant(v, own, w.hits[0].At):

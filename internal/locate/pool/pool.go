@@ -186,6 +186,9 @@ func (p *Pool) Changed(latest bool) iter.Seq[interval.Interval] {
 	}
 }
 
+// Forgot reports whether hits of t or later have expired. Any that it has of that time may be only a part of the harm.
+func (p *Pool) Forgot(t api.Instant) bool { return t <= p.kept }
+
 // Expire drops the hits that are too old, or too many, and tells of each before it goes.
 func (p *Pool) Expire(now api.Instant, leaving func(*Hit)) {
 	maps.DeleteFunc(p.wholes, func(_ int64, w *wholes) bool { return now.Sub(w.arrived) > Horizon })
