@@ -71,7 +71,9 @@ func (l *Locator) infer(w *weighing, e infer.Evidence) ([]infer.Verdict, int) {
 	verdicts, work := l.inferByTraces(w, e)
 	for i := range verdicts {
 		if v := &verdicts[i]; e.Loss && !v.Hole() && !l.findings.Untraced {
-			v.Rivals = slices.DeleteFunc(v.Rivals, func(s route.Site) bool { return l.surveys.Clears(s, v.Site, v.Total(), v.On...) })
+			v.Rivals = slices.DeleteFunc(v.Rivals, func(s route.Site) bool {
+				return l.surveys.Clears(s, v.Site, v.Total(), l.meter.Dilution(v.Site, s, v.Hull()), v.On...)
+			})
 		}
 		if cutOff(l.fabric, &verdicts[i]); !e.Known[verdicts[i].Site].Named {
 			l.addDetours(&verdicts[i])

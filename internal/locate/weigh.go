@@ -156,7 +156,7 @@ func (l *Locator) mayBeBackground(v *infer.Verdict) bool {
 	all := min(own+others, load.Trains())
 	wide := v.Site.Kind > route.Cable && v.Site.Kind != route.Everywhere || l.findings.Untraced && len(v.Rivals) > 0
 	return wide && v.Rate[infer.Few] > v.Total()/2 && 3*all > load.Trains() && v.Total()*own < l.findings.MostBaseline()*all &&
-		!l.surveys.Clears(route.Site{Kind: route.Everywhere}, v.Site, v.Total()*own/all, v.On...)
+		!l.surveys.Clears(route.Site{Kind: route.Everywhere}, v.Site, v.Total()*own/all, 1, v.On...)
 }
 
 // trickles reports whether a fault takes a probe here and there, at under so many times the critical rate over 2 s or more.

@@ -28,7 +28,8 @@ func (b *Book) Counted(c Count) {
 
 // Clears reports whether tests sent so much across a site while a fault was on, and lost so little, that the fault is not there.
 // It is thought to be at another place, and to harm that share of its trains. One that is not faint may spare whole five-tuples.
-func (b *Book) Clears(site, place route.Site, rate float64, on ...interval.Interval) bool {
+// At the site it would harm only dilution times that share.
+func (b *Book) Clears(site, place route.Site, rate, dilution float64, on ...interval.Interval) bool {
 	const faint, low, sure = 0.1, 0.7, 8 // the rate may be low by that factor
 	if rate > faint || site.Scope.By != route.All {
 		return false
@@ -38,7 +39,7 @@ func (b *Book) Clears(site, place route.Site, rate float64, on ...interval.Inter
 		during := func(v interval.Interval) bool { return v.Holds(c.During.From) && v.Holds(c.During.Until) }
 		// A count that is far higher is another fault's.
 		if slices.ContainsFunc(on, during) && c.Short < 2*faint*c.Trains+sure/2 && b.fabric.Crosses(site, c.Route) >= route.Certain && b.fabric.Crosses(place, c.Route) == 0 {
-			short, due = short+c.Short, due+(low*rate+c.Baseline)*c.Trains
+			short, due = short+c.Short, due+(low*rate*dilution+c.Baseline)*c.Trains
 		}
 	}
 	return short < due && due-short-short*math.Log(due/max(short, 1e-9)) > sure

@@ -26,7 +26,7 @@ func TestWhichCountsClearASite(t *testing.T) {
 	} {
 		f := surveytest.New(t, racks, 1)
 		f.Book.Counted(survey.Count{Route: f.Path(f.Draw(c.places...), at(0)).Route, During: interval.Of(at(c.from), at(c.from+0.1)), Trains: c.trains, Short: c.short})
-		if got := f.Book.Clears(route.LinkSite(f.Link(rival)), route.LinkSite(f.Link(uplink)), c.rate, interval.Of(at(0), at(2))); got != c.clears {
+		if got := f.Book.Clears(route.LinkSite(f.Link(rival)), route.LinkSite(f.Link(uplink)), c.rate, 1, interval.Of(at(0), at(2))); got != c.clears {
 			t.Errorf("%s: %t", name, got)
 		}
 	}

@@ -93,7 +93,7 @@ func (c *check) racksCutOff() map[[2]int32]bool {
 
 // tested reports whether tests' probes crossed a site unharmed while the fault was on.
 func (c *check) tested(s route.Site) bool {
-	return !c.selective && !c.Untraced && c.witnesses[0].Kind == api.Loss && c.Surveys.Clears(s, c.Sites[0], c.Rate, c.During)
+	return !c.selective && !c.Untraced && c.witnesses[0].Kind == api.Loss && c.Surveys.Clears(s, c.Sites[0], c.Rate, c.Meter.Dilution(c.Sites[0], s, c.During), c.During)
 }
 
 // took reports whether traffic like a route's is known to have crossed a site. It shares out over parallel cables
