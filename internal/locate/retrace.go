@@ -90,8 +90,9 @@ func (l *Locator) believeRetraces(wholes []*pool.Hit) {
 		}
 		slices.Sort(switches)
 		for _, d := range slices.Compact(switches) {
-			if kept := l.keepingTo(d, n, hits); len(kept) > 0 {
-				for _, h := range l.keepingTo(d, n, l.whileOthersOpen(d, n, kept, hits)) {
+			if kept, _ := l.keepingTo(d, n, hits); len(kept) > 0 {
+				kept, rest := l.keepingTo(d, n, l.whileOthersOpen(d, n, kept, hits))
+				for _, h := range slices.Concat(kept, rest) {
 					l.believe(h, n)
 				}
 			}
@@ -169,16 +170,18 @@ func (l *Locator) believe(h retracedHit, n int) {
 }
 
 // keepingTo returns the hits whose nth choice took them to a switch, in the spells in which more of them did than chance allows.
-func (l *Locator) keepingTo(d topology.DeviceID, n int, hits []retracedHit) []retracedHit {
-	for _, part := range [...]float64{0.95, 0.5} { // of the losses that are the switch's
-		var kept, spell []retracedHit
+// If that holds for only a part of the losses, it also returns the rest of those spells. Without them, all would seem to agree.
+func (l *Locator) keepingTo(d topology.DeviceID, n int, hits []retracedHit) ([]retracedHit, []retracedHit) {
+	const nearlyAll, half = 0.95, 0.5
+	for _, part := range [...]float64{nearlyAll, half} { // of the losses that are the switch's
+		var kept, rest, spell, others []retracedHit
 		var odds, ofSpell, best float64
 		end := func() {
 			if ofSpell > 0 {
-				kept = append(kept, spell...)
+				kept, rest = append(kept, spell...), append(rest, others...)
 			}
 			odds = max(odds+max(ofSpell, -1), 0)
-			best, spell, ofSpell = max(best, odds), nil, 0
+			best, spell, others, ofSpell = max(best, odds), nil, nil, 0
 		}
 		var last api.Instant
 		for _, h := range hits {
@@ -192,13 +195,13 @@ func (l *Locator) keepingTo(d topology.DeviceID, n int, hits []retracedHit) []re
 			}
 			if last = h.At; keeps {
 				ofSpell, spell = ofSpell+math.Log(1-part+part/share), append(spell, h)
-			} else {
-				ofSpell += math.Log(1 - part)
+			} else if ofSpell += math.Log(1 - part); part == half {
+				others = append(others, h)
 			}
 		}
 		if end(); best >= retraceOdds {
-			return kept
+			return kept, rest
 		}
 	}
-	return nil
+	return nil, nil
 }
