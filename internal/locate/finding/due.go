@@ -169,7 +169,9 @@ func (f *finding) quietToClose() time.Duration {
 func (t *Tracker) forget(now api.Instant) {
 	gone := func(f *finding) bool {
 		justNamed := f.early && f.state == "" && now.Sub(f.since) < harmFor // other findings may hold all of its warnings
-		return len(f.hits) == 0 && !justNamed && (f.state == "" || f.state == api.Withdrawn || f.state == api.Closed && now.Sub(f.total.during.Until) > Memory)
+		// A backlog makes a closed finding hours after its harm, and a new leader does not know when it closed.
+		closed := max(f.total.during.Until, f.born, f.since)
+		return len(f.hits) == 0 && !justNamed && (f.state == "" || f.state == api.Withdrawn || f.state == api.Closed && now.Sub(closed) > Memory)
 	}
 	t.unlisted = slices.DeleteFunc(t.unlisted, func(f *finding) bool { return f.past.trains == 0 || gone(f) })
 	t.all = slices.DeleteFunc(t.all, func(f *finding) bool {
