@@ -80,7 +80,7 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		}
 	}
 	s.add(f)
-	for _, narrow := range s.ways(f) {
+	instead := func(sites []route.Site, narrow bool) {
 		s.replace(f, own, sites, narrow)
 		if old, fresh := s.changed(was, f); len(fresh) > 0 && near(s.likelihood, old, fresh) {
 			for _, g := range fresh {
@@ -88,6 +88,12 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 			}
 		}
 		s.restore(was.faults)
+	}
+	for _, narrow := range s.ways(f) {
+		instead(sites, narrow)
+	}
+	if ports := s.ports(f, own); ports != nil {
+		instead(ports, true)
 	}
 	if s.atHost(f.site) && s.picking(f) { // a cable cannot tell addresses apart, but its switch can
 		rivals = append(rivals, slices.DeleteFunc(s.Fabric.Around(f.site.Link), func(site route.Site) bool { return site.Kind != route.Switch })...)

@@ -173,6 +173,11 @@ func (s *search) improve(f *fault) {
 			return
 		}
 	}
+	if ports := s.ports(f, own); ports != nil {
+		if s.replace(f, own, ports, true); improved() {
+			return
+		}
+	}
 	s.grow(sites, nil)
 }
 
