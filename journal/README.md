@@ -348,7 +348,10 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [standing-queue-paged](standing-queue-paged.md) | A standing queue paged |
 | [rare-overflows](rare-overflows.md) | A queue that seldom overflows shows late (open) |
 | [slow-hosts-named-an-uplink](slow-hosts-named-an-uplink.md) | Hosts that were held up together got their rack's link named |
-| [four-wrong-places](four-wrong-places.md) | What a fresh seed showed after the last fix (open) |
+| [four-wrong-places](four-wrong-places.md) | What a fresh seed showed after the last fix (two are open) |
+| [backlog-after-the-pool](backlog-after-the-pool.md) | A late backlog named its own host's link |
+| [two-ports-listed-their-uplinks](two-ports-listed-their-uplinks.md) | Lossy ports of two hosts listed their leaf's uplinks |
+| [forgotten-as-it-closed](forgotten-as-it-closed.md) | After a long partition, each backlog paged again |
 | [restart-only-listed](restart-only-listed.md) | A restart of routing gave two lists, and a late page (open) |
 | [idle-disk-passes-for-fast](idle-disk-passes-for-fast.md) | A leader handed over among disks that were all as slow |
 | [skipped-locator-cases](skipped-locator-cases.md) | Ten of the locator's cases were skipped |

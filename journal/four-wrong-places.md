@@ -1,4 +1,4 @@
-# Four wrong places on a fresh seed (open)
+# Four wrong places on a fresh seed (two are open)
 
 **Found** by `dropsight-virtual --pairs 200 random --seed 6656500 --runs 320`, on commit 1038467, after the last change to the product. It was the only batch drawn then.
 
@@ -9,7 +9,18 @@
 | 300 | A list of 11 links, as a `warning` | A dead ToR, a lossy switch and floor faults | Wrong alike |
 | 310 | A spine's downlink, which paged | A lossy ToR, a floor fault on the next link and a killed agent | Wrong alike |
 
-Each was right in two other timings, on both commits. No cause was looked for, and no fix tried. They are the known issue `wrong-place`.
+Each was right in two other timings, on both commits. The causes come from replays with logging that left their stories the same to the byte.
+
+| run | cause | now |
+|---|---|---|
+| 310 | Tests had lost 28 trains across the faulty link, and still cleared it. They were compared with the rate of the proposed link, which had half its traffic and so twice the rate | Fixed: a rival link must lose less than it would need itself. `TestATestDoesNotClearABusierLinkThatLosesEnoughToDoTheHarm` |
+| 84 | By chance, about two thirds of the retraces took one of two spines, which passed for half of the losses being that spine's. Only those that took it were then believed, so the search saw only traces that agreed | Fixed: the others of those spells are believed too. `TestRetracesThatGoAnotherWayAreBelievedWithThoseThatKeepToASwitch` |
+| 101 | The link did have a floor fault, until 12.5 s. A test proved it 1.7 s later, from its earlier rounds. By then the 32 warnings that a link keeps were all another fault's, and they dated the `harm`. It was put right after 0.18 s, and never alerted | Open. `TestHarmIsNotDatedByWarningsThatCameAfterItsTestsLosses` |
+| 300 | A drain moved all traffic for one pod to one plane: 34 traced hits from the rack to none, where they had been about even. Weights follow 6 s later, and not by destination. So the background of 3e-5 on that uplink passed for a trickle | Open, with no test of its own |
+
+In runs 310 and 84 the faulty link now stays in the list. **Cost:** a faint fault next to a busier link can stay a list of two for longer.
+
+For 101, asking for a warning from before the test's last loss cannot work: a heavy fault gives 32 newer ones within a round. A margin would have to be fitted to this one run. Nothing was tried for 300, which needs loads by destination. Both are the known issue `wrong-place`.
 
 The same batch has `between` say `clean` for 12 of 1,246 pairs with an agent down, where 0.3.0 had 0 of 487. That was not looked into either.
 

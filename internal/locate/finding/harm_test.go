@@ -1,10 +1,12 @@
 package finding
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 	"dropsight/internal/locate/loop"
 	"dropsight/internal/topology"
 )
@@ -27,4 +29,15 @@ func TestHarmThatATestAndOneReportShowIsNotWithdrawn(t *testing.T) {
 			t.Errorf("%s: it is not %s when its time is up", name, want)
 		}
 	}
+}
+
+func TestHarmIsNotDatedByWarningsThatCameAfterItsTestsLosses(t *testing.T) {
+	d := newDesk(t)
+	link, lastLoss := d.link(uplink), at(0.4)
+	d.Prove(d.Losses, loop.Proof{Link: link, Links: []topology.LinkID{link}, Hits: d.hits(overUplink, 32, 40, 1), Until: lastLoss, Trains: 400, Short: 16, Probes: 56_000, Missing: 16}, at(3))
+	var failure error
+	if out := d.publish(d.all[0], api.Open, &Publisher{Now: at(3)}); out.From > lastLoss {
+		failure = fmt.Errorf("the harm begins %v after the test's last loss", out.From.Sub(lastLoss))
+	}
+	known.Expect(t, "wrong-place", "after the test's last loss", failure)
 }
