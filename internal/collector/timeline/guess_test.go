@@ -63,3 +63,27 @@ func TestAgentsThatAgreeKeepTheTimelineThroughAWrongClock(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuessThatTheRecordRefutesGivesWayToTheNext(t *testing.T) {
+	const right, off, years = api.Instant(1e15), 15e6, 6e13
+	const floor = right - 5e6
+	for name, c := range map[string]struct {
+		guesses []api.Instant
+		want    api.Instant
+	}{
+		"the middle one":  {[]api.Instant{right + off, right - off, right}, right},
+		"the highest":     {[]api.Instant{right - 2*off, right - off, right}, right},
+		"the lowest":      {[]api.Instant{right + 2*off, right + off, right}, right},
+		"one of two":      {[]api.Instant{right - off, right}, right},
+		"never a far one": {[]api.Instant{right - off, right + years}, floor},
+	} {
+		line, mono := &Timeline{offset: c.guesses[0]}, clock.Mono()
+		var others []Sample
+		for _, guess := range c.guesses[1:] {
+			others = append(others, Sample{Reading: Reading{Now: guess}})
+		}
+		if line.Lead(others, floor.Add(mono)); line.offset.Sub(c.want).Abs() > agree {
+			t.Errorf("%s: off by %v", name, line.offset.Sub(c.want))
+		}
+	}
+}

@@ -103,6 +103,12 @@ func (k *Keeper) Lead(ctx context.Context, floor api.Instant, skew time.Duration
 		if !clock.Sleep(ctx, followPeriod) {
 			return
 		}
+		if len(samples) < len(k.Node.Members())-1 { // the guess that was slow to come may be the right one
+			if again := k.poll(ctx, pollTimeout); len(again) > len(samples) {
+				samples = again
+				k.Timeline.Inherit(samples, skew)
+			}
+		}
 	}
 	if k.Timeline.Lead(samples, floor); len(samples) > 0 {
 		k.Timeline.SetWall(samples)

@@ -1,7 +1,7 @@
 // Package timeline keeps a node's reading of the fleet timeline: its monotonic clock plus an offset.
 //
 // The leader's offset is the definition. Followers copy it through short exchanges, so the next leader carries on
-// from the same point. A wall clock is consulted only when no node has a reading from its present boot.
+// from the same point. A wall clock is consulted only when no node has a reading from its present boot, or to bear out an agent after a standstill.
 package timeline
 
 import (
@@ -46,6 +46,7 @@ type Timeline struct {
 	saved  record
 
 	wall      groupClock
+	steady    steadiness
 	witnesses map[netip.Addr]api.Instant // agents' offsets
 }
 
@@ -68,6 +69,7 @@ func (t *Timeline) Follow(s Sample) {
 	if t.margin == 0 || s.margin() <= margin || s.offset().Sub(t.offset).Abs() > s.margin()+margin {
 		t.offset, t.tied, t.margin = s.offset(), s.Now, max(s.margin(), 1)
 	}
+	t.noteSteady(clock.Read())
 }
 
 // Lead fixes the offset for a term. It goes by whichever node was last tied to a leader.
@@ -83,11 +85,12 @@ func (t *Timeline) Lead(others []Sample, floor api.Instant) {
 			t.offset, t.tied, t.wall.skew = s.offset(), s.Tied, s.Skew
 		}
 	}
-	if t.tied == 0 {
-		t.offset = t.choose(guesses)
-	}
 	mono := clock.Mono()
-	t.offset = max(t.offset, floor.Add(-mono))
+	least := floor.Add(-mono)
+	if t.tied == 0 {
+		t.offset = t.choose(guesses, least)
+	}
+	t.offset = max(t.offset, least)
 	t.tied, t.margin = t.offset.Add(mono), 0
 }
 
@@ -95,5 +98,7 @@ func (t *Timeline) Lead(others []Sample, floor api.Instant) {
 func (t *Timeline) Tie() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.tied = t.offset.Add(clock.Mono())
+	now := clock.Read()
+	t.tied = t.offset.Add(now.Mono)
+	t.noteSteady(now)
 }
