@@ -352,6 +352,9 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [backlog-after-the-pool](backlog-after-the-pool.md) | A late backlog named its own host's link |
 | [two-ports-listed-their-uplinks](two-ports-listed-their-uplinks.md) | Lossy ports of two hosts listed their leaf's uplinks |
 | [forgotten-as-it-closed](forgotten-as-it-closed.md) | After a long partition, each backlog paged again |
+| [timeline-stood-still-in-a-restore](timeline-stood-still-in-a-restore.md) | A restore set the timeline back, and CI failed by chance |
+| [paused-collectors](paused-collectors.md) | A fault during a pause of the collectors got no finding (in part open) |
+| [full-disk-beside-a-dead-node](full-disk-beside-a-dead-node.md) | A disk that was full for a moment stopped a group of two (open) |
 | [restart-only-listed](restart-only-listed.md) | A restart of routing gave two lists, and a late page (open) |
 | [idle-disk-passes-for-fast](idle-disk-passes-for-fast.md) | A leader handed over among disks that were all as slow |
 | [skipped-locator-cases](skipped-locator-cases.md) | Ten of the locator's cases were skipped |

@@ -170,14 +170,18 @@ func TestALoneNodeKeepsACorruptFileForItsOperator(t *testing.T) {
 	}
 }
 
-// The limit on file size applies to the whole process, so this test runs alone.
-func TestAFailingDiskStopsAcknowledgementsUntilItRecovers(t *testing.T) {
-	g := running(t, 1)
+// failDisks makes every write of the process fail, so its test runs alone.
+func (g *group) failDisks() (restore func()) {
 	var usual unix.Rlimit
 	g.must(unix.Getrlimit(unix.RLIMIT_FSIZE, &usual))
-	restore := func() { g.must(unix.Setrlimit(unix.RLIMIT_FSIZE, &usual)) }
-	defer restore()
 	g.must(unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 1, Max: usual.Max}))
+	return func() { g.must(unix.Setrlimit(unix.RLIMIT_FSIZE, &usual)) }
+}
+
+func TestAFailingDiskStopsAcknowledgementsUntilItRecovers(t *testing.T) {
+	g := running(t, 1)
+	restore := g.failDisks()
+	defer restore()
 	acknowledged := g.tryWrite(g.nodes[0])
 	g.waiting(g.nodes[0], "its disk failed")
 	if restore(); acknowledged {

@@ -18,12 +18,29 @@ func TestANodeRestartsWhileAnotherIsDown(t *testing.T) {
 	restarted := g.nodes[1]
 	g.stop(g.nodes[0], restarted)
 	g.start(g.nodes, restarted)
-	var failure error
+	known.Expect(t, "restart-waits", "until it hears from "+regexp.QuoteMeta(g.nodes[0].address), g.whyNoLeader(restarted))
+}
+
+func TestADiskFailsForAMomentWhileAnotherNodeIsDown(t *testing.T) {
+	g := running(t, 3)
+	leader := g.leader()
+	down := g.others(leader)[0]
+	g.stop(down)
+	restore := g.failDisks()
+	defer restore()
+	g.tryWrite(leader)
+	g.waiting(leader, "its disk failed")
+	restore()
+	known.Expect(t, "restart-waits", "until it hears from .*"+regexp.QuoteMeta(down.address), g.whyNoLeader(leader))
+}
+
+// whyNoLeader waits until a node follows a leader, or waits for another node.
+func (g *group) whyNoLeader(n *testNode) (failure error) {
 	g.eventually("it follows a leader, or says why not", func() bool {
-		_, failure = restarted.node.Load().Leader()
+		_, failure = n.node.Load().Leader()
 		return failure == nil || strings.Contains(failure.Error(), "until it hears from")
 	})
-	known.Expect(t, "restart-waits", "until it hears from "+regexp.QuoteMeta(g.nodes[0].address), failure)
+	return failure
 }
 
 // b saw a stop in good order, and nothing of the run that --trust-disk then allowed. So b's word is not enough for a's next start.
