@@ -203,6 +203,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [alerts-keep-their-labels](alerts-keep-their-labels.md) | A changed --alert-label left alerts firing for a day |
 | [slow-webhook](slow-webhook.md) | A slow webhook held other findings' pages |
 | [returning-alertmanager](returning-alertmanager.md) | A returning Alertmanager paged again for every fault of its downtime |
+| [hold-across-leaders](hold-across-leaders.md) | A change of leader resolved a brief fault before it had paged |
 | [recurrence-from-the-finding](recurrence-from-the-finding.md) | Two Alertmanagers held one returning fault under different labels |
 
 ### Healthy links and hosts that were blamed

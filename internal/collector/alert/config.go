@@ -37,7 +37,8 @@ type receiver struct {
 	batch         int                  // events in one send
 	parallel      int                  // sends under way in each lane, while the receiver answers at once
 	most          int                  // and while it does not
-	hold          func() time.Duration // the least time from firing to resolved
+	hold          func() time.Duration // the least time from firing to resolved, or 0 if the receiver does not say
+	assumedHold   time.Duration        // if it never has
 	repeat        time.Duration        // how often standing alerts are sent again; 0 for never
 	verifications bool                 // it takes Verified events
 

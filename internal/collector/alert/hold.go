@@ -3,6 +3,7 @@ package alert
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/http"
 	"time"
 
@@ -16,6 +17,7 @@ const (
 	defaultGroupWait     = model.Duration(30 * time.Second)
 	defaultGroupInterval = model.Duration(5 * time.Minute)
 	holdMargin           = 3 * time.Second
+	defaultHold          = time.Duration(max(defaultGroupWait, defaultGroupInterval)) + holdMargin
 )
 
 // route is a node of Alertmanager's routing tree. What it leaves out, it inherits.
@@ -34,12 +36,29 @@ func (r route) longestWait(wait, interval *model.Duration) time.Duration {
 	return longest
 }
 
+// hold is 0 unless the latest read showed the routes.
 func (a *alertmanager) hold() time.Duration {
-	return cmp.Or(a.routes.Load(), &route{}).longestWait(new(defaultGroupWait), new(defaultGroupInterval)) + holdMargin
+	routes := a.routes.Load()
+	if routes == nil {
+		return 0
+	}
+	return routes.longestWait(new(defaultGroupWait), new(defaultGroupInterval)) + holdMargin
 }
 
-// readRoutes keeps the routes that it knows, at first the default ones, if Alertmanager does not show its own.
-// It returns the reply's header, if there was one.
+// holdFor returns the least time from firing to resolved. It goes by the routes that any leader has last read.
+// A new leader cuts no hold short before it has asked for them itself, which each send does.
+func (s *sender) holdFor() time.Duration {
+	if s.repeat > 0 && !s.delivered {
+		return math.MaxInt64
+	}
+	l := s.ledger
+	if hold := s.hold(); hold != 0 && hold != l.Hold {
+		l.Hold, l.dirty = hold, true
+	}
+	return cmp.Or(l.Hold, s.assumedHold)
+}
+
+// readRoutes returns the reply's header, if there was one.
 func (a *alertmanager) readRoutes(ctx context.Context, patience time.Duration) http.Header {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -48,6 +67,8 @@ func (a *alertmanager) readRoutes(ctx context.Context, patience time.Duration) h
 	header, err := a.call(ctx, http.MethodGet, "status", nil, &status)
 	if err == nil && yaml.Unmarshal([]byte(status.Config.Original), &config) == nil {
 		a.routes.Store(&config.Route)
+	} else {
+		a.routes.Store(nil)
 	}
 	return header
 }

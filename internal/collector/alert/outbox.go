@@ -141,6 +141,7 @@ func (s *sender) finish(ctx context.Context, d delivery) {
 			o.retries[event.Key] = retry{r.failures + 1, s.mono() + min(roundEvery<<min(r.failures, 8), maxPause)}
 			continue
 		}
+		s.delivered = true
 		delete(s.standing, event.Finding.ID)
 		delete(o.retries, event.Key)
 		if event.Change != repeated {

@@ -15,13 +15,14 @@ const roundEvery = 250 * time.Millisecond
 // sender feeds one receiver for one leadership. Only its sends run on other goroutines.
 type sender struct {
 	*receiver
-	store    Store
-	wall     func() time.Time
-	mono     func() time.Duration
-	ledger   *ledger // nil until loaded
-	outbox   outbox
-	repeatAt time.Duration
-	standing map[string]bool // the findings whose alerts are to be repeated
+	store     Store
+	wall      func() time.Time
+	mono      func() time.Duration
+	ledger    *ledger // nil until loaded
+	outbox    outbox
+	repeatAt  time.Duration
+	standing  map[string]bool // the findings whose alerts are to be repeated
+	delivered bool            // the receiver has taken an event or a repeat from this sender
 }
 
 func newSender(r *receiver, store Store) *sender {
@@ -97,7 +98,7 @@ func (s *sender) round(ctx context.Context) error {
 
 // events returns the next event of each finding that has one, oldest first.
 func (s *sender) events(mutes []api.Mute) (due []Event) {
-	l, now, hold := s.ledger, s.now(), s.hold()
+	l, now, hold := s.ledger, s.now(), s.holdFor()
 	l.regroup(mutes, now)
 	l.standDown(s.elsewhere.take())
 	repeat := s.repeat > 0 && s.mono() >= s.repeatAt

@@ -1,0 +1,35 @@
+package alert
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+func TestANewLeaderHoldsAnAlertAsLongAsTheRoutesWait(t *testing.T) {
+	const long = 10 * time.Minute
+	// Each case has what the routes show to the first leader, and to the second.
+	for name, shown := range map[string][2]time.Duration{"to both": {long, long}, "to the first": {long, 0}, "to the second": {0, long}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			var read time.Duration
+			leader := 0
+			r.receiver.repeat, r.receiver.assumedHold, r.receiver.hold = 30*time.Second, defaultHold, func() time.Duration { return read }
+			send := r.receiver.send
+			r.receiver.send = func(ctx context.Context, events []Event) error {
+				if read = shown[leader]; events[0].Change == repeated {
+					return nil
+				}
+				return send(ctx, events)
+			}
+			r.put("a", closed)
+			r.expect("a firing")
+			r.elapsed += defaultHold
+			leader, read = 1, 0
+			r.failover()
+			r.expect("")
+			r.elapsed += long
+			r.expect("a resolved")
+		})
+	}
+}
