@@ -204,6 +204,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [slow-webhook](slow-webhook.md) | A slow webhook held other findings' pages |
 | [returning-alertmanager](returning-alertmanager.md) | A returning Alertmanager paged again for every fault of its downtime |
 | [hold-across-leaders](hold-across-leaders.md) | A change of leader resolved a brief fault before it had paged |
+| [handover-for-repeats](handover-for-repeats.md) | A leader that could not repeat an alert kept the lead |
 | [recurrence-from-the-finding](recurrence-from-the-finding.md) | Two Alertmanagers held one returning fault under different labels |
 
 ### Healthy links and hosts that were blamed

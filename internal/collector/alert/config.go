@@ -47,6 +47,7 @@ type receiver struct {
 
 	sent, failed, skipped, waiting atomic.Int64
 	overdue                        atomic.Int64 // waiting events that have failed again and again
+	unrepeated                     atomic.Int64 // standing alerts whose repeat has failed
 }
 
 // trimmed drops the blanks that an empty variable or a trailing comma leaves in a list.

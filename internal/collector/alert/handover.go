@@ -75,23 +75,29 @@ func (a *Alerter) ServeReach(w http.ResponseWriter, r *http.Request) {
 
 // GiveWay hands the lead to a peer that reaches a receiver which this leader cannot, and all that it can. It returns when ctx ends.
 // If there is none, the nodes take turns: it then spares the receivers for which nothing waits.
+// A repeat that fails counts too, since Alertmanager may have lost the alert. But no turn is taken from one Alertmanager for another's repeats.
 func (a *Alerter) GiveWay(ctx context.Context, peers Peers, handOver func(ctx context.Context, address string) error) {
 	waited := map[*receiver]int64{} // how many events each had taken, if others waited at the last look
 	compared := false               // with no result, since a receiver got stuck
 	for pause := stuckFor; clock.Sleep(ctx, pause); {
 		pause = stuckFor
-		var stuck, served []*receiver
+		var stuck, served, unrepeated []*receiver
 		before := waited
 		waited = map[*receiver]int64{}
 		for _, r := range a.current.Load().receivers {
 			if r.waiting.Load() == 0 {
-				served = append(served, r)
+				if served = append(served, r); r.unrepeated.Load() > 0 {
+					unrepeated = append(unrepeated, r)
+				}
 				continue
 			}
 			waited[r] = r.sent.Load()
 			if sent, was := before[r]; was && sent == waited[r] {
 				stuck = append(stuck, r)
 			}
+		}
+		if len(stuck) == 0 {
+			stuck, served = unrepeated, slices.DeleteFunc(served, func(r *receiver) bool { return r.repeat > 0 })
 		}
 		if last := a.handedOver.Load(); len(stuck) == 0 || last != nil && clock.Mono()-*last < handOverEvery {
 			compared = false

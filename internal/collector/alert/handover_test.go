@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -79,6 +80,42 @@ func TestNodesThatEachReachOneReceiverTakeTurns(t *testing.T) {
 			hook.waiting.Store(int64(waiting))
 			pager.waiting.Store(1)
 			peer := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode([]string{pager.key}) }))
+			defer peer.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), 2*compareEvery)
+			defer cancel()
+			handed := false
+			a.GiveWay(ctx, Peers{func() []string { return []string{peer.Listener.Addr().String()} }, peer.Client().Transport},
+				func(context.Context, string) error { handed = true; return nil })
+			if handed != handsOver {
+				t.Errorf("handed over: %t", handed)
+			}
+		})
+	}
+}
+
+// This node reaches the first Alertmanager, and cannot repeat an alert to the second.
+func TestLeaderThatCannotRepeatAnAlertHandsOver(t *testing.T) {
+	t.Parallel()
+	up := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(up.Close)
+	for name, handsOver := range map[string]bool{"to a peer that reaches both": true, "not to one that would lose the first": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, err := New(Config{PageURL: "http://127.0.0.1:8460", Alertmanagers: []string{up.URL, "http://" + freeAddress(t)}})
+			check(t, err)
+			first, second := a.current.Load().receivers[0], a.current.Load().receivers[1]
+			r := newRig(t)
+			second.send, r.receiver = r.receiver.send, second
+			r.failover()
+			r.put("a")
+			r.expect("a firing, a repeated")
+			r.fail = func(Event) error { return errors.New("cut off") }
+			r.expect("")
+			theirs := []string{second.key}
+			if handsOver {
+				theirs = append(theirs, first.key)
+			}
+			peer := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(theirs) }))
 			defer peer.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), 2*compareEvery)
 			defer cancel()

@@ -71,7 +71,7 @@ func (o *outbox) clear() { o.queues, o.current = [lanes][]Event{}, false }
 // enqueue fills the queues with the events that can go now. Retries take turns.
 func (s *sender) enqueue(due []Event) {
 	o, retries := &s.outbox, map[string]retry{}
-	var waiting, overdue int64
+	var waiting, overdue, unrepeated int64
 	slices.SortStableFunc(due, func(a, b Event) int { return cmp.Compare(o.retries[a.Key].at, o.retries[b.Key].at) })
 	for _, event := range due {
 		lane := newCritical
@@ -84,6 +84,8 @@ func (s *sender) enqueue(due []Event) {
 		}
 		if event.Change != repeated {
 			waiting++
+		} else if failed {
+			unrepeated++
 		}
 		if r.failures >= overdueAfter {
 			overdue++
@@ -95,6 +97,7 @@ func (s *sender) enqueue(due []Event) {
 	o.retries, o.current = retries, true
 	s.waiting.Store(waiting)
 	s.overdue.Store(overdue)
+	s.unrepeated.Store(unrepeated)
 }
 
 // dispatch starts as many sends as the lanes have room for.

@@ -34,6 +34,7 @@ func (s *sender) now() time.Time { return s.store.Now().Time() }
 func (s *sender) run(ctx context.Context) {
 	defer s.waiting.Store(0)
 	defer s.overdue.Store(0)
+	defer s.unrepeated.Store(0)
 	ticker := time.NewTicker(roundEvery)
 	defer ticker.Stop()
 	var logged string
