@@ -205,6 +205,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [returning-alertmanager](returning-alertmanager.md) | A returning Alertmanager paged again for every fault of its downtime |
 | [hold-across-leaders](hold-across-leaders.md) | A change of leader resolved a brief fault before it had paged |
 | [handover-for-repeats](handover-for-repeats.md) | A leader that could not repeat an alert kept the lead |
+| [woken-leader-fires-again](woken-leader-fires-again.md) | A leader that woke from a hang fired an alert that had been resolved |
 | [recurrence-from-the-finding](recurrence-from-the-finding.md) | Two Alertmanagers held one returning fault under different labels |
 
 ### Healthy links and hosts that were blamed

@@ -92,7 +92,7 @@ func (a *Alerter) Run(ctx context.Context, store Store) {
 	defer a.missing.Store(false)
 	for ctx.Err() == nil {
 		current := a.current.Load()
-		sending, stop := context.WithCancel(ctx)
+		sending, stop := context.WithCancel(leading(ctx, store))
 		var senders sync.WaitGroup
 		for _, r := range current.receivers {
 			senders.Go(func() { newSender(r, store).run(sending) })

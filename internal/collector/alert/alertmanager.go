@@ -49,6 +49,11 @@ type postedAlert struct {
 }
 
 func (a *alertmanager) call(ctx context.Context, method, path string, in, out any, filters ...string) (http.Header, error) {
+	if method != http.MethodGet {
+		if err := confirmLead(ctx); err != nil {
+			return nil, err
+		}
+	}
 	u := a.api.JoinPath(path)
 	u.RawQuery = url.Values{"filter": filters}.Encode()
 	return call(ctx, receiverClient, method, u.String(), nil, in, out)
