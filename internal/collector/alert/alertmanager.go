@@ -37,7 +37,7 @@ func alertmanagerReceiver(base *url.URL) *receiver {
 	base = new(*base)
 	base.Path, base.RawPath = strings.TrimSuffix(strings.TrimRight(base.Path, "/"), "/api/v2/alerts"), ""
 	a := &alertmanager{api: base.JoinPath("api/v2")}
-	return &receiver{send: a.send, tidy: a.endForgotten, batch: 200, parallel: 1, hold: a.hold, assumedHold: defaultHold, repeat: 30 * time.Second}
+	return &receiver{send: a.send, tidy: a.tidy, batch: 200, parallel: 1, hold: a.hold, assumedHold: defaultHold, repeat: 30 * time.Second}
 }
 
 type postedAlert struct {

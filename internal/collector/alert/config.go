@@ -29,7 +29,7 @@ type receiver struct {
 	origin string // the root of its server
 	// send may run several times at once, but never for the same finding.
 	send func(context.Context, []Event) error
-	// tidy, if set, runs beside the sender and ends the alerts that a restore forgot. Other receivers get a Restored event.
+	// tidy, if set, runs beside the sender and ends strays, and the alerts that a restore forgot. Other receivers get a Restored event.
 	tidy func(context.Context, *receiver, Store)
 
 	page          string

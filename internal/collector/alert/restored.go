@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"slices"
 	"strconv"
 	"time"
 
@@ -47,8 +46,7 @@ func (a *alertmanager) endForgotten(ctx context.Context, r *receiver, store Stor
 	}
 	var before []listedAlert
 	for pause := time.Duration(0); store.Wall().Sub(gaps[len(gaps)-1].To) < lease && clock.Sleep(ctx, pause); pause = 3 * r.repeat {
-		listed, err := a.list(ctx, fmt.Sprintf(`alertname=~"%s|%s|%s"`, linkFault, congestion, hostTrouble))
-		listed = slices.DeleteFunc(listed, func(l listedAlert) bool { return !r.owns(l.Labels) })
+		listed, err := a.listOwn(ctx, r)
 		if err == nil {
 			err = a.end(ctx, forgotten(ctx, store, before, listed))
 		}
