@@ -9,10 +9,13 @@ With `--finding-age` below `--report-age`, a closed finding was removed. After a
 A new locator reads the last 90 s that had any reports, however long ago, and opens findings for those that no kept finding counts.
 
 ## Fix
-It reads no report again that was saved up to 10 s after the last harm of any expired finding.
+It reads no report again that was saved up to 10 s after the last harm of any expired finding, or that such a finding had taken into account. From format 5 on, the store keeps the number of the last of those.
 
 ## Test
 `TestANewLocatorRereadsNothingOfAnExpiredFinding`.
 
 ## Cost
-With a `--finding-age` of under 90 s, a new leader starts from fewer reports. A report that was saved over 10 s late, and is among the fleet's last, can still bring its finding back.
+With a `--finding-age` of under 90 s, a new leader starts from fewer reports.
+
+## Attempts and wrong guesses
+The first fix went only by the time of the harm. A second independent test had the collectors down during a fault, so that its reports were saved 25 s late, and the finding came back and paged again.

@@ -153,6 +153,12 @@ func TestANewLocatorRereadsLittleButSkipsNothingUnweighed(t *testing.T) {
 }
 
 func TestANewLocatorRereadsNothingOfAnExpiredFinding(t *testing.T) {
+	t.Run("reported at once", func(t *testing.T) { rereadsNothingExpired(t, 2*time.Second, 0) })
+	t.Run("reported late", func(t *testing.T) { rereadsNothingExpired(t, 25*time.Second, 1) })
+}
+
+// The first of two reports is the finding's, and was saved so long after the harm.
+func rereadsNothingExpired(t *testing.T, late time.Duration, through uint64) {
 	_, now := termtest.Start(t)
 	r := &rig{T: t, Analysis: &Analysis{Term: now}}
 	at := r.Timeline.Now().Add(time.Hour)
@@ -160,7 +166,7 @@ func TestANewLocatorRereadsNothingOfAnExpiredFinding(t *testing.T) {
 		_, err := r.Commit(store.Pack([]store.Records{store.Records{}.Append(api.ReportID{Run: 1, N: uint64(n + 1)}, "a", nil)}).Command(saved))
 		r.must(err)
 	}
-	r.must(r.Change(store.Change{Located: 2, Findings: []api.Finding{{ID: "f", State: api.Closed, Until: at.Add(-62 * time.Second)}}}))
+	r.must(r.Change(store.Change{Located: 2, Findings: []api.Finding{{ID: "f", State: api.Closed, Until: at.Add(-time.Minute - late), Through: through}}}))
 	for want, change := range []store.Change{{}, {Prune: &store.Prune{Retention: store.Retention{ReportBytes: 1 << 20}, FindingsBefore: at.Add(time.Second)}}} {
 		r.must(r.Change(change))
 		h, err := term.View(r.Term, func(tx *kv.Tx) (handover, error) { return readHandover(tx, r.Timeline.Now()) })

@@ -33,7 +33,15 @@ type Prune struct {
 	FindingsBefore api.Instant `json:"findings_before"`
 }
 
-const prunedNote = "findings/pruned"
+const prunedNote, prunedThroughNote = "findings/pruned", "findings/pruned-through"
+
+// PrunedThrough returns the Seq of the last report that any finding took into account which was pruned under format 5, or 0.
+func PrunedThrough(tx *kv.Tx) uint64 {
+	if data := Note(tx, prunedThroughNote); data != nil {
+		return kv.Number(data)
+	}
+	return 0
+}
 
 // PrunedUntil returns the latest evidence of any finding that was pruned under format 4, or 0.
 func PrunedUntil(tx *kv.Tx) api.Instant {
@@ -88,6 +96,9 @@ func (w *writer) prune(p Prune, format int) error {
 		}
 		if format >= 4 && f.Until > PrunedUntil(w.Tx) {
 			w.saveNote(prunedNote, kv.Key("", uint64(f.Until)))
+		}
+		if format >= 5 && f.Through > PrunedThrough(w.Tx) {
+			w.saveNote(prunedThroughNote, kv.Key("", f.Through))
 		}
 		w.unlist(f)
 		w.saveCheckpoint(id, nil)
