@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -42,6 +43,9 @@ type entry struct {
 	Returned uint64   `cbor:"15,keyasint,omitempty"` // the finding's, when Resolved became due
 	// Former are the extra labels that the alert began with, if the receiver's have changed since. Others would make it another alert.
 	Former *labelSet `cbor:"16,keyasint,omitempty"`
+	// Listed holds checksums of the shortlist's links, as of when it last gained one. Relisted counts those times.
+	Listed   []uint32 `cbor:"17,keyasint,omitempty"`
+	Relisted int      `cbor:"18,keyasint,omitempty"`
 
 	finding *api.Finding
 }
@@ -79,6 +83,30 @@ func (e *entry) update(f *api.Finding) {
 	}
 }
 
+// relist makes a shortlist that has gained a link another place. It reports whether the entry has changed.
+func (e *entry) relist() bool {
+	f := e.finding
+	if e.Group != nil || f.Kind == api.Harm || f.Link != nil || f.Device != "" {
+		return false
+	}
+	var listed []uint32
+	gained := false
+	for _, l := range f.Suspects {
+		sum := crc32.ChecksumIEEE([]byte(l.String()))
+		_, had := slices.BinarySearch(e.Listed, sum)
+		listed, gained = append(listed, sum), gained || !had
+	}
+	if !gained {
+		return false
+	}
+	if len(e.Listed) > 0 { // an earlier version saved none
+		e.Relisted++
+	}
+	slices.Sort(listed)
+	e.Listed = listed
+	return true
+}
+
 func (e *entry) view(mutes []api.Mute) view {
 	f := e.finding
 	v := view{Severity: f.Graded(), Name: alertName(f), Recurrence: e.Recurrence}
@@ -91,6 +119,9 @@ func (e *entry) view(mutes []api.Mute) view {
 		place = e.Group.gist()
 	} else if f.BySize || len(f.Unreachable) > 0 {
 		place = fmt.Append(place, f.BySize, len(f.Unreachable) > 0)
+	}
+	if e.Relisted > 0 && e.Group == nil {
+		place = fmt.Append(place, e.Relisted)
 	}
 	v.Place = crc32.ChecksumIEEE(place)
 	if f.Kind == api.Harm && e.Events > 0 { // the alert of its earlier harm stays as it is

@@ -108,6 +108,7 @@ func (s *sender) events(mutes []api.Mute) (due []Event) {
 	}
 	hasEvent := map[string]bool{}
 	for _, e := range l.oldestFirst() {
+		l.dirty = e.relist() || l.dirty
 		id, v := e.finding.ID, e.view(mutes)
 		if repeat && e.Events > 0 {
 			s.standing[id] = true
