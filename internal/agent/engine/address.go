@@ -30,6 +30,14 @@ func (e *Engine) address(addr netip.Addr) *address {
 	return nil
 }
 
+// lastHeard returns when the latest packet from a peer came.
+func (e *Engine) lastHeard() (heard api.Instant) {
+	for _, a := range e.local {
+		heard = max(heard, a.heard)
+	}
+	return heard
+}
+
 // acked reports whether a window was just acknowledged, and notes that it now is.
 func (a *address) acked(w acked) bool {
 	if slices.Contains(a.acks[:], w) {

@@ -30,6 +30,7 @@ type host struct {
 	throttled discards // on the way out
 	asked     uint64   // questions about missing probes since that check
 	routes    routes
+	still     standstills
 	unseen    string
 	idleLeg   bool
 }
@@ -73,12 +74,6 @@ func (e *Engine) reportPause() {
 		e.trouble(e.host.pause)
 		e.host.pause = unvouched.Span{}
 	}
-}
-
-// StoodStill says that the kernel may not have run either, so that nothing counted what was sent to the host.
-// One that lasts is a pause, and is reported as such. A brief one does not show that it cost any probe.
-func (e *Engine) StoodStill(from, until api.Instant) {
-	e.ledger.Blind.Add(unvouched.Span{From: from, Until: until, Exact: true, Whole: true})
 }
 
 // Overflowed says that the ring has dropped packets between the last tick and the given time.

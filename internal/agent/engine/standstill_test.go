@@ -114,3 +114,79 @@ func TestADelayThatEndsByDroppingItsQueueIsNoStandstill(t *testing.T) {
 		t.Errorf("causes %v, and %d hits", n.nodes[0].causes(), len(hits))
 	}
 }
+
+// stutter stops a node for lasts, again and again, and runs it in between. As in a prober, a time without arrivals is a standstill.
+// If the kernel stops too, what is sent to the node meanwhile is gone.
+func (nd *node) stutter(times int, lasts, runs time.Duration, kernel bool) {
+	for range times {
+		from, began := nd.now, nd.net.now
+		nd.paused = true
+		nd.net.run(lasts)
+		nd.paused = false
+		meanwhile := func(d delivery) bool { return d.at > began && d.at <= nd.net.now }
+		if kernel {
+			nd.inbox = nil
+		}
+		if !slices.ContainsFunc(nd.inbox, func(d delivery) bool { return meanwhile(d) && d.at > began+tick }) {
+			nd.StoodStill(from, nd.Now())
+		}
+		nd.net.run(runs)
+	}
+}
+
+func TestABusyHostBehindADeadPortStillVouches(t *testing.T) {
+	t.Parallel()
+	n := newNet(1, 4)
+	nd := n.nodes[0]
+	n.cut(func(_, to int, _ *wire.Outgoing) bool { return to == 0 })
+	began := nd.Now()
+	nd.stutter(20, 80*time.Millisecond, 400*time.Millisecond, false)
+	for at := 2 * time.Second; at < 7*time.Second; at += 100 * time.Millisecond {
+		if !covers(nd.tally().Heard, began.Add(at)) {
+			t.Fatalf("it did not listen %v into the fault: %+v", at, nd.tally().Heard)
+		}
+	}
+	if len(nd.causes()) > 0 {
+		t.Errorf("causes %v", nd.causes())
+	}
+}
+
+func TestAHostThatBriefStandstillsKeepBlindSaysSo(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		times       int
+		lasts, runs time.Duration
+		arrive      int // in 1000
+		labelled    bool
+	}{
+		"behind a port that drops nearly all": {25, 80 * time.Millisecond, 400 * time.Millisecond, 3, true},
+		"on a sound fabric":                   {25, 80 * time.Millisecond, 400 * time.Millisecond, 1000, true},
+		"hardly running":                      {50, 200 * time.Millisecond, tick, 1000, true},
+		"for a short while":                   {5, 80 * time.Millisecond, 400 * time.Millisecond, 1000, false},
+		"now and then":                        {4, 80 * time.Millisecond, 5 * time.Second, 1000, false},
+	} {
+		n := newNet(1, 4)
+		nd := n.nodes[0]
+		n.cut(func(_, to int, _ *wire.Outgoing) bool { return to == 0 && n.random.IntN(1000) >= c.arrive })
+		nd.stutter(c.times, c.lasts, c.runs, c.arrive == 1000)
+		n.drain()
+		if slices.Contains(nd.causes(), api.Paused) != c.labelled {
+			t.Errorf("%s: causes %v", name, nd.causes())
+		}
+		if hits, _ := n.hits(api.Loss); c.arrive == 1000 && len(hits) > 0 {
+			t.Errorf("%s: %d hits", name, len(hits))
+		}
+	}
+}
+
+func TestTheTimeThatAHostStoodStillDoesNotShowItDeaf(t *testing.T) {
+	t.Parallel()
+	n := newNet(1, 4)
+	nd := n.nodes[0]
+	n.cut(func(_, to int, _ *wire.Outgoing) bool { return to == 0 }) // nothing comes in the moments for which it runs
+	nd.stutter(15, 200*time.Millisecond, tick, true)
+	n.drain()
+	if hits, _ := n.hits(api.Loss); len(hits) > 0 {
+		t.Errorf("%d hits", len(hits))
+	}
+}

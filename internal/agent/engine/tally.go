@@ -39,10 +39,7 @@ type Delivered struct {
 
 // watchGaps notes the times in which the host neither sent nor listened as it should.
 func (e *Engine) watchGaps() {
-	heard := api.Instant(0)
-	for _, a := range e.local {
-		heard = max(heard, a.heard)
-	}
+	heard := e.lastHeard()
 	if e.resting(e.now) {
 		e.ledger.Blind.Add(unvouched.Span{From: max(e.last, e.listenUntil), Until: e.now})
 	}
