@@ -61,7 +61,7 @@ type Unanswered struct {
 	Wall   time.Time `json:"wall"`
 	Path   *Path     `json:"path,omitempty"`   // every hop, traced after the visit
 	Before *Path     `json:"before,omitempty"` // as in Hit
-	Until  Instant   `json:"until,omitempty"`  // set if later visits to the peer were merged into this one
+	Until  Instant   `json:"until,omitempty"`  // set if later visits to the peer were merged into this one, or it lasted over a second
 	// Lasted is from the first train of its first visit to the last of that one. Version 0.2 does not say.
 	Lasted time.Duration `json:"lasted,omitempty"`
 	// Channel is the one that it was sent on. Version 0.3 does not say.

@@ -28,3 +28,55 @@ func TestUnansweredVisitsSayWhetherOnlyMessagesAreLost(t *testing.T) {
 		}
 	}
 }
+
+// Closers are filtered with the acks. However seldom a peer is visited, it must not vouch for a visit's time without a word of having heard it.
+func TestAFilterOnMessagesLeavesNoVisitLookingLost(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		hosts    int
+		rate     float64
+		troubled bool
+	}{
+		"a large fleet":          {60, 300, false},
+		"a low rate":             {4, 20, false},
+		"peers that miss a tick": {60, 300, true},
+	} {
+		n := newNet(1, c.hosts)
+		for _, nd := range n.nodes {
+			nd.assign(c.rate, nd.plan.Keys...)
+		}
+		n.run(2 * time.Second)
+		n.cut(func(from, to int, out *wire.Outgoing) bool { return (from == 0 || to == 0) && !isProbe(out) })
+		for range 4 {
+			for _, nd := range n.nodes[1:] {
+				if c.troubled {
+					nd.Deaf(nd.Now())
+				}
+			}
+			n.run(4 * time.Second)
+		}
+		n.fate = nil
+		n.run(5 * time.Second)
+		visits := 0
+		for _, nd := range n.nodes {
+			for _, u := range nd.found.Unanswered {
+				visits++
+				peer := n.nodes[slices.Index(n.roster.Racks[0], u.Tuple.Dst)]
+				from, by := u.At-nd.offset+peer.offset, max(u.At, u.Until).Add(api.HeardWithin)-nd.offset+peer.offset
+				heard := slices.ContainsFunc(append(peer.Unheard(), peer.found.Unheard...), func(h api.Unheard) bool {
+					return h.Src == nd.addr && h.At <= by && h.Until >= from
+				})
+				listened, spans := true, peer.tallies(from.Add(-time.Second), by, by.Add(time.Second), 0)[0].Heard
+				for at := from; at < by; at = at.Add(tick) {
+					listened = listened && covers(spans, at)
+				}
+				if listened && !heard {
+					t.Errorf("%s: host %d has no word for %+v", name, peer.index, u)
+				}
+			}
+		}
+		if visits == 0 {
+			t.Errorf("%s: no visit was given up on", name)
+		}
+	}
+}

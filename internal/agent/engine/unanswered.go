@@ -101,7 +101,9 @@ func (e *Engine) flushUnheard() {
 func (e *Engine) noteUnheard(u api.Unheard) {
 	const leastOverdue = 500 * time.Millisecond
 	if !e.listening(u.At.Add(-leastOverdue)) {
-		return // the host's own trouble held the ack up, and its tallies show that
+		// The host's own trouble may have held the ack up. This may also be the only word of a visit that came after it.
+		e.ledger.Void(u.Dst, u.At)
+		return
 	}
 	o := &e.outages
 	switch i := slices.IndexFunc(o.unheard, func(old api.Unheard) bool { return old.Src == u.Src && old.Dst == u.Dst }); {

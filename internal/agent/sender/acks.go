@@ -17,6 +17,7 @@ type acks struct {
 	// Late visits move on to one of these, by whether the peer was reminded within remindBy.
 	reminded, unreminded []visit
 	waiting              []wait
+	untold               []visit // late ones that may yet need a train to remind their peers, oldest first
 	turn                 int
 
 	missed api.Instant
@@ -72,7 +73,7 @@ func (a *acks) collect(by api.Instant) {
 			a.count(v, true)
 			continue
 		}
-		if a.late = append(a.late, *v); st.burst == nil {
+		if a.late, a.untold = append(a.late, *v), append(a.untold, *v); st.burst == nil {
 			a.missed = v.last
 		}
 		if !st.waiting {
@@ -84,7 +85,7 @@ func (a *acks) collect(by api.Instant) {
 
 // forget stops waiting for the peers that gone picks.
 func (a *acks) forget(gone func(*stream) bool) {
-	for _, visits := range []*[]visit{&a.ended, &a.late, &a.reminded, &a.unreminded} {
+	for _, visits := range []*[]visit{&a.ended, &a.late, &a.reminded, &a.unreminded, &a.untold} {
 		*visits = slices.DeleteFunc(*visits, func(v visit) bool {
 			if gone(v.stream) {
 				v.stream.owed = 0
@@ -154,6 +155,9 @@ func (s *Sender) Unanswered(now api.Instant, listening func(since api.Instant) b
 			Tuple: w.Tuple, Size: int(v.size) + wire.Overhead(st.src), Trains: v.trains, Sent: v.probes, At: v.first, Lasted: v.last.Sub(v.first), Before: w.Before,
 			Channel: v.channel,
 		}, w.Route})
+		if v.last.Sub(v.first) > drawnOut {
+			out[len(out)-1].Until = v.last
+		}
 	}
 	return out
 }

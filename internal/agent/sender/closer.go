@@ -15,12 +15,17 @@ const (
 	trainsPerCloser = 3
 	// overdueAfter is when the peer is told that its ack has not come.
 	overdueAfter = 600 * time.Millisecond
+	// A visit that lasts over drawnOut is reported with its end, from which api.HeardWithin then counts.
+	// tellAfter, from a visit's end, leaves the rotation as much of that as it can to come by of itself.
+	drawnOut  = time.Second
+	tellAfter = api.HeardWithin - drawnOut - 100*time.Millisecond
 )
 
 // closing is what a stream's peer has yet to acknowledge.
 type closing struct {
 	owed     api.Instant // since when an ack has been awaited without any progress; zero if none is
 	reminded api.Instant // when the peer was last told that it is overdue
+	told     api.Instant // when a train last told it so, on any stream of the pair
 	answered api.Instant // the latest ack
 	acked    uint32      // the first window that no ack covers
 	end      uint32      // the first window after the latest visit
@@ -66,6 +71,22 @@ func (s *Sender) sendClosers(trains int, now api.Instant) {
 			}
 		}
 	}
+}
+
+// sendReminders sends a visit of one train to each peer that only closers have told of an overdue ack.
+// A filter on the port for messages takes those with the acks, and the peer must not seem to have heard nothing.
+func (s *Sender) sendReminders(now api.Instant) (err error) {
+	for a := &s.acks; len(a.untold) > 0 && now.Sub(a.untold[0].last) >= tellAfter && s.Meter.room(now); a.untold = a.untold[1:] {
+		v := &a.untold[0]
+		peer := s.streams[v.stream.pair]
+		if v.stream.covers(v.window) || !peer.planned || peer.told >= v.first || now.Sub(v.last) > api.HeardWithin {
+			continue
+		}
+		if sendErr := s.sendRotation(&visit{stream: peer, left: 1, reminds: true}); sendErr != nil {
+			err = sendErr
+		}
+	}
+	return err
 }
 
 func (s *Sender) sendCloser(w *wait) {

@@ -7,6 +7,7 @@
 package sender
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -76,6 +77,7 @@ type visit struct {
 	first, last    api.Instant
 	window         uint32      // the latest
 	size           uint16      // and its payload length
+	reminds        bool        // it says that an ack is overdue, even if that is another stream's
 	doubtful       bool        // a send failed or stalled
 	channel        api.Channel // of the first train
 }
@@ -97,7 +99,7 @@ func (s *Sender) Tick(now api.Instant) error {
 	s.credit = min(s.credit+rate*now.Sub(s.ticked).Seconds(), rate*3*s.plan.Tick.Seconds())
 	s.ticked = now
 
-	err := s.sendBursts(now)
+	err := cmp.Or(s.sendReminders(now), s.sendBursts(now))
 	idle := len(s.visits) == 0
 	// A visit that has begun is finished, even if the plan has run out of peers.
 	for i := 0; (s.credit > 0 || len(s.peers) == 0) && s.Meter.room(now); i++ {
@@ -171,6 +173,9 @@ func (s *Sender) sendWindow(v *visit, slot *rotation.Slot, count, size int, dscp
 	st, now := v.stream, s.Meter.Now()
 	h := st.summary(wire.KindProbe, v.left == 0, now)
 	h.Count, h.Size, h.DSCP = uint8(count), uint16(size), dscp
+	if h.Overdue = h.Overdue || v.reminds; h.Overdue {
+		s.streams[st.pair].told = now
+	}
 	err := s.sendTrain(&h, slot)
 
 	r := record{sent: now, size: h.Size, count: h.Count, dscp: dscp, refused: err != nil, stalled: s.Meter.Now().Sub(now) > stall}
