@@ -243,6 +243,9 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [foreign-vlan-tags](foreign-vlan-tags.md) | Frames of a foreign VLAN counted as delivered |
 | [blocked-messages](blocked-messages.md) | A firewall on the port for messages blinded a host in silence |
 | [filtered-messages](filtered-messages.md) | A switch's filter on the port for messages blinded a host in silence |
+| [filtered-reminders](filtered-reminders.md) | A filter on the port for messages paged as a black hole |
+| [busy-host-behind-a-dead-port](busy-host-behind-a-dead-port.md) | A busy host hid its dead port |
+| [leg-dead-from-the-start](leg-dead-from-the-start.md) | A leg that is dead from the start is taken for a wrong gateway |
 | [large-route-tables](large-route-tables.md) | A full routing table or a next hop object blinded the agent |
 | [hung-agent-disk](hung-agent-disk.md) | A disk that hung held up every report |
 | [garbled-spool](garbled-spool.md) | Garbled packets filled a cut-off agent's disk |
