@@ -359,6 +359,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [four-wrong-places](four-wrong-places.md) | What a fresh seed showed after the last fix (two are open) |
 | [backlog-after-the-pool](backlog-after-the-pool.md) | A late backlog named its own host's link |
 | [two-ports-listed-their-uplinks](two-ports-listed-their-uplinks.md) | Lossy ports of two hosts listed their leaf's uplinks |
+| [all-ports-of-a-rack](all-ports-of-a-rack.md) | Faults on most or all of a rack's ports blamed its uplinks or its leaf (partly open) |
 | [forgotten-as-it-closed](forgotten-as-it-closed.md) | After a long partition, each backlog paged again |
 | [timeline-stood-still-in-a-restore](timeline-stood-still-in-a-restore.md) | A restore set the timeline back, and CI failed by chance |
 | [paused-collectors](paused-collectors.md) | A fault during a pause of the collectors got no finding (in part open) |

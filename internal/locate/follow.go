@@ -85,7 +85,7 @@ func (l *Locator) infer(w *weighing, e infer.Evidence) ([]infer.Verdict, int) {
 // inferByTraces explains the evidence. Until traces are known to follow probes, it goes by them only if they bear
 // out the faults that they point to. Otherwise the counts alone decide, and a link has its ECMP group as rivals.
 func (l *Locator) inferByTraces(w *weighing, e infer.Evidence) (verdicts []infer.Verdict, work int) {
-	if l.findings.Untraced = l.traces.unstable; !l.traces.unstable {
+	if l.findings.Untraced, l.findings.Unstable = l.traces.unstable, l.traces.unstable; !l.traces.unstable {
 		verdicts, work = infer.Explain(e, w.params)
 		// Random traces can hide a faint fault, but so early the counts alone would take the background for one.
 		early := l.now.Sub(l.meter.Began()) < startUp && !slices.ContainsFunc(verdicts, func(v infer.Verdict) bool { return v.Stands && v.Site.Kind != route.Everywhere })

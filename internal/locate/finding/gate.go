@@ -35,7 +35,7 @@ func (t *Tracker) gated(f *finding, p place, now api.Instant) place {
 	}
 	if hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64); len(hits) >= leastMoments {
 		more := slices.Concat(t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now), t.lossyInTests(f, &p, hits),
-			t.insteadOfDrained(&p, hits, f.total.during.Until))
+			t.insteadOfDrained(&p, hits, f.total.during.Until), t.behindGroups(f, &p, hits))
 		if more = slices.DeleteFunc(more, p.has); len(more) > 0 {
 			slog.Debug("gate", "finding", f.number, "sites", t.Fabric.Label(p.sites...), "adds", len(more))
 			f.doubts.links = slices.Compact(slices.Sorted(slices.Values(append(more, f.doubts.links...))))

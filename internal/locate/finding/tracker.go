@@ -46,6 +46,8 @@ type Tracker struct {
 	Critical float64
 	// Untraced says that traces do not show the paths that probes take.
 	Untraced bool
+	// Unstable says that this is known of the fabric, and not only for want of proof.
+	Unstable bool
 	// MTU is the IP length of full-size probes.
 	MTU int
 	// Numbering changes whenever the fabric's ids would mean something else.

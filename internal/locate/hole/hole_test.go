@@ -260,6 +260,33 @@ func TestPlaces(t *testing.T) {
 	}
 }
 
+func TestDeadPortsOfSeveralHostsAreNotOnlyTheirLeaf(t *testing.T) {
+	ports := []string{"tor-0-1-0>host-0-1-0-0", "tor-0-1-0>host-0-1-0-1", "tor-0-1-0>host-0-1-0-2"}
+	for seed := range uint64(3) {
+		r := newRig(t, clos.Spec{Hosts: [][][]int{{{4, 4}, {4, 4}}}, ECMP: 2, AggUplinks: 2}, seed, at(ports[0], nil), at(ports[1], nil), at(ports[2], nil))
+		r.run(3500 * time.Millisecond)
+		for _, port := range ports {
+			if !strings.Contains(strings.Join(r.places(), " "), port) {
+				t.Errorf("seed %d: %s is not among %q", seed, port, r.places())
+			}
+		}
+	}
+}
+
+func TestDeadPortsOfManyHostsAreNotOnlyTheirLeaf(t *testing.T) {
+	var faults []fault
+	for i := range 10 {
+		faults = append(faults, at(fmt.Sprint("tor-0-1-0>host-0-1-0-", i), nil))
+	}
+	r := newRig(t, clos.Spec{Hosts: [][][]int{{{4, 4}, {14, 4}}}, ECMP: 2, AggUplinks: 2}, 0, faults...)
+	r.run(3500 * time.Millisecond)
+	var failure error
+	if slices.Contains(r.places(), "tor-0-1-0") {
+		failure = fmt.Errorf("the leaf is named: %q", r.places())
+	}
+	known.Expect(t, "wrong-place", "^the leaf is named", failure)
+}
+
 // No switch answers the inquiry, and there are no surveys until it is over.
 func TestSurveysNarrowAList(t *testing.T) {
 	const dead = "agg-0-0-1>spine-0-1-0"

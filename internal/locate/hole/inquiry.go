@@ -240,7 +240,7 @@ func (q *inquiry) deduce() {
 		q.strays = append(q.strays, rows[i])
 	}
 	for _, fault := range faults {
-		o := q.outageOf(withinOneSwitch(fault), rows)
+		o := q.outageOf(withinOneSwitch(withVictimsPorts(q.fabric, fault, rows)), rows)
 		o.steady = slices.ContainsFunc(before, func(b *Outage) bool {
 			return b.Site == o.Site || slices.Contains(b.Rivals, o.Site) && b.drawn() >= leastDrawn
 		})
