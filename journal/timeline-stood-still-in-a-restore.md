@@ -12,16 +12,22 @@ With no two guesses alike the leader took the lowest, which is right only if the
 Which clock the skew comes from depends on who answers a poll during earlier faults. So one seed passed or failed by chance.
 
 ## Fix
-A guess from before the record's last moment is known to be wrong. It gives way to the lowest that is not, if that is within 10 minutes of the record. A leader that waits for agents also asks again any node that was slow to answer.
+The leader saves each node's own skew, once one is over 1 s from what a restore would assume. Restored nodes at those addresses correct their guesses by it, so they agree again, and outvote one whose clock has been set since.
+A leader that waits for agents also asks again any node that was slow to answer.
 
 CI now prints the end of a failed stage last, and keeps the history's record.
 
 ## Test
-`TestAGuessThatTheRecordRefutesGivesWayToTheNext`, and the short run above.
+`TestRestoredNodesGoByTheSkewsOfTheirOwnClocks`, and the short run above.
 
 ## Cost
-If every clock is wrong, one that is ahead can now move the timeline by up to 10 minutes, where it stood still before. An old backup refutes nothing, so there the agents still decide.
+One small write when a node's clock has moved by a second. Older versions keep the new note and do not read it.
 
 ## Attempts and wrong guesses
-Taking the middle guess whenever the backup has a skew was dropped on paper: for a minute after a clock's step the skew can be the highest clock's.
-The first three runs had two cores each, which only showed starvation.
+The first fix took the lowest guess that was not before the backup's last moment. It passed 6 of 6 runs on three nodes, and failed 2 of 4 on five, whose clocks are only 7.5 s apart: a restore takes nearly that long. It is gone.
+
+Taking the middle guess was dropped on paper: for a minute after a clock's step the skew can be the highest clock's.
+
+The first three runs had two cores each, which only showed starvation. Five nodes on three cores also give findings after over 15 s, which is `late-under-strain`.
+
+Short runs of only restores, kills, clock jumps and reboots of all nodes leapt by 30 s in 2 of 6. In the one that was read, a clock was set right just before the second of two reboots in a row, too late for its node to save that, and another came up wrong by as much. That is the stated limit for two wrong clocks.

@@ -12,6 +12,7 @@ import (
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
+	"dropsight/internal/collector/timeline"
 	"dropsight/internal/collector/turns"
 )
 
@@ -36,11 +37,18 @@ func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 	l.manager = fleet.NewManager(&c.fleet, l.Term, l.analysis)
 	l.records = &records.Service{Term: l.Term, Address: c.cfg.Address, Dir: c.cfg.Dir, Topology: l.manager.Topology}
 	var skew time.Duration
-	totals, err := term.View(l.Term, func(tx *kv.Tx) (store.Totals, error) { skew = store.Skew(tx); return store.ReadTotals(tx) })
+	var own timeline.Skews
+	totals, err := term.View(l.Term, func(tx *kv.Tx) (_ store.Totals, err error) {
+		skew = store.Skew(tx)
+		if own, err = store.OwnSkews(tx); err != nil {
+			return store.Totals{}, err
+		}
+		return store.ReadTotals(tx)
+	})
 	if err != nil {
 		return
 	}
-	c.keeper.Lead(ctx, totals.Latest, skew)
+	c.keeper.Lead(ctx, totals.Latest, skew, own)
 	l.DateGaps()
 	c.stats.terms.Add(1)
 	c.leader.Store(l)

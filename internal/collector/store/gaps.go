@@ -13,6 +13,8 @@ import (
 const (
 	GapsNote = "collector/gaps" // JSON: what Gaps returns
 	SkewNote = "collector/skew" // a number: how far the group's wall clock is ahead of the timeline
+	// OwnSkewsNote is JSON: the same for nodes' own wall clocks, by address, once one has differed from SkewNote.
+	OwnSkewsNote = "collector/skews"
 )
 
 // Gaps returns the spans that restores lost, oldest first. The last has no To until the restored group has a leader.
@@ -29,6 +31,15 @@ func Skew(tx *kv.Tx) time.Duration {
 		return time.Duration(kv.Number(note))
 	}
 	return 0
+}
+
+// OwnSkews returns what OwnSkewsNote holds.
+func OwnSkews(tx *kv.Tx) (map[string]time.Duration, error) {
+	skews := map[string]time.Duration{}
+	if note := Note(tx, OwnSkewsNote); note != nil {
+		return skews, json.Unmarshal(note, &skews)
+	}
+	return skews, nil
 }
 
 // MarkRestored opens a gap where a backup ends, and returns that moment. It reads no clock, so it does the same on every node.

@@ -3,11 +3,13 @@ package term
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/timeline"
 )
 
 // Gaps returns the spans that restores lost, oldest first.
@@ -30,5 +32,29 @@ func (t *Term) DateGaps() {
 	})
 	if err == nil && len(notes) > 0 {
 		_ = t.Change(store.Change{Notes: notes}) // the next leader tries again
+	}
+}
+
+// NoteSkews saves how nodes' own wall clocks stand to the timeline, if a restore would misjudge one. It seldom has to write.
+func (t *Term) NoteSkews(now timeline.Skews) {
+	note, err := View(t, func(tx *kv.Tx) ([]byte, error) {
+		saved, err := store.OwnSkews(tx)
+		if err != nil {
+			return nil, err
+		}
+		for address, skew := range now {
+			was, known := saved[address]
+			if !known {
+				was = store.Skew(tx)
+			}
+			if (skew - was).Abs() > time.Second {
+				maps.Copy(saved, now)
+				return json.Marshal(saved)
+			}
+		}
+		return nil, nil
+	})
+	if err == nil && note != nil {
+		_ = t.Change(store.Change{Notes: map[string][]byte{store.OwnSkewsNote: note}}) // the next comparison tries again
 	}
 }

@@ -13,11 +13,7 @@ import (
 
 // After every node has rebooted, each can only guess the timeline from its wall clock. Agents that ran on still have it.
 
-const (
-	maxWitnesses = 64
-	// maxLeap is how far past the record one clock alone may take the timeline, when the others are before it.
-	maxLeap = 10 * time.Minute
-)
+const maxWitnesses = 64
 
 // Witness takes an agent's reading of the timeline. It counts while this node has only a guess, and after a standstill.
 func (t *Timeline) Witness(agent netip.Addr, now api.Instant) {
@@ -49,6 +45,21 @@ func (t *Timeline) Inherit(others []Sample, skew time.Duration) {
 	}
 }
 
+// InheritOwn does as Inherit for the nodes whose own skews are on record, and comes first. self is this node's address.
+func (t *Timeline) InheritOwn(self string, others []Sample, skew time.Duration, own Skews) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if by, known := own[self]; known && t.tied == 0 && t.skewOf(clock.Read()).Abs() < leastStep {
+		t.offset, t.wall.skew = t.offset.Add(-by), skew
+	}
+	for i := range others {
+		s := &others[i]
+		if by, known := own[s.Address]; known && s.Tied == 0 && s.Wall.Sub(time.UnixMicro(int64(s.Now))).Abs() < leastStep {
+			s.Now, s.Skew = s.Now.Add(-by), skew
+		}
+	}
+}
+
 // Disputed reports whether the nodes have only guesses, and agents have not borne one out. More agents are then worth waiting for.
 func (t *Timeline) Disputed(others []Sample) bool {
 	t.mu.Lock()
@@ -73,27 +84,17 @@ func (t *Timeline) testimony() (middle api.Instant, agreed bool) {
 }
 
 // choose goes by the agents if they agree, since their held reports are timed so. Otherwise they can only pick among the nodes' clocks.
-func (t *Timeline) choose(guesses []api.Instant, least api.Instant) api.Instant {
+func (t *Timeline) choose(guesses []api.Instant) api.Instant {
 	switch middle, agreed := t.testimony(); {
 	case agreed:
 		return middle
 	case len(t.witnesses) > 0:
 		return slices.MinFunc(guesses, func(a, b api.Instant) int { return cmp.Compare(a.Sub(middle).Abs(), b.Sub(middle).Abs()) })
 	}
-	return unrefuted(guesses, least)
+	return corroborated(guesses)
 }
 
-// unrefuted returns the corroborated guess, unless the record shows that more time has passed.
-// The lowest that reaches least is then better than to have stood still, if it is no great leap.
-func unrefuted(guesses []api.Instant, least api.Instant) api.Instant {
-	best, bar := corroborated(guesses), least.Add(-agree)
-	if i, _ := slices.BinarySearch(guesses, bar); best < bar && i < len(guesses) && guesses[i].Sub(least) <= maxLeap {
-		return guesses[i]
-	}
-	return best
-}
-
-// corroborated sorts the guesses, and returns the middle one if another agrees with it, or else the next lower one that does, or else the lowest.
+// corroborated returns the middle guess if another agrees with it, or else the next lower one that does, or else the lowest.
 // The middle one alone may be a second wrong clock, and to fall behind does less harm than to leap ahead.
 func corroborated(guesses []api.Instant) api.Instant {
 	slices.Sort(guesses)

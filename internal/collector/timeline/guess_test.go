@@ -2,7 +2,9 @@ package timeline
 
 import (
 	"net/netip"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
@@ -64,26 +66,29 @@ func TestAgentsThatAgreeKeepTheTimelineThroughAWrongClock(t *testing.T) {
 	}
 }
 
-func TestAGuessThatTheRecordRefutesGivesWayToTheNext(t *testing.T) {
-	const right, off, years = api.Instant(1e15), 15e6, 6e13
-	const floor = right - 5e6
-	for name, c := range map[string]struct {
-		guesses []api.Instant
-		want    api.Instant
-	}{
-		"the middle one":  {[]api.Instant{right + off, right - off, right}, right},
-		"the highest":     {[]api.Instant{right - 2*off, right - off, right}, right},
-		"the lowest":      {[]api.Instant{right + 2*off, right + off, right}, right},
-		"one of two":      {[]api.Instant{right - off, right}, right},
-		"never a far one": {[]api.Instant{right - off, right + years}, floor},
+func TestRestoredNodesGoByTheSkewsOfTheirOwnClocks(t *testing.T) {
+	const s = time.Second
+	// The group's skew is that of any one clock. This node's is a's.
+	for name, own := range map[string]Skews{
+		"all on record":          {"a": 0, "b": 15 * s, "c": 30 * s},
+		"one has been set since": {"a": 0, "b": -time.Hour, "c": 30 * s},
+		"this one has":           {"a": time.Hour, "b": 15 * s, "c": 30 * s},
 	} {
-		line, mono := &Timeline{offset: c.guesses[0]}, clock.Mono()
-		var others []Sample
-		for _, guess := range c.guesses[1:] {
-			others = append(others, Sample{Reading: Reading{Now: guess}})
-		}
-		if line.Lead(others, floor.Add(mono)); line.offset.Sub(c.want).Abs() > agree {
-			t.Errorf("%s: off by %v", name, line.offset.Sub(c.want))
+		for _, skew := range []time.Duration{0, 15 * s, 30 * s} {
+			line := Open(filepath.Join(t.TempDir(), "none"))
+			right := line.offset
+			var others []Sample
+			for address, ahead := range (Skews{"b": 15 * s, "c": 30 * s}) {
+				now := right.Add(ahead)
+				others = append(others, Sample{Reading: Reading{Now: now}, Wall: time.UnixMicro(int64(now)), Address: address})
+			}
+			for range 2 {
+				line.InheritOwn("a", others, skew, own)
+				line.Inherit(others, skew)
+			}
+			if line.Lead(others, 0); line.offset.Sub(right).Abs() > leastStep {
+				t.Errorf("%s, with a skew of %v: off by %v", name, skew, line.offset.Sub(right))
+			}
 		}
 	}
 }

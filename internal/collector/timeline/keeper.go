@@ -38,6 +38,7 @@ type Keeper struct {
 	Node     *replica.Node
 	Address  string
 	Leading  func() bool // Lead has been called for the present term
+	Compared func(Skews) // is told of each comparison of wall clocks
 	Log      *slog.Logger
 }
 
@@ -60,7 +61,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	comparing.Go(func() {
 		for clock.Sleep(ctx, wallPeriod) {
 			if k.Leading() {
-				k.Timeline.SetWall(k.poll(ctx, wallPeriod))
+				k.Compared(k.Timeline.SetWall(k.Address, k.poll(ctx, wallPeriod)))
 			}
 		}
 	})
@@ -92,13 +93,17 @@ func (k *Keeper) follow(s Sample, from string) bool {
 	return leader == from
 }
 
-// Lead fixes the timeline for a term. floor is the latest moment on record, or 0 in a new group, and skew the latest on record.
-func (k *Keeper) Lead(ctx context.Context, floor api.Instant, skew time.Duration) {
+// Lead fixes the timeline for a term. floor is the latest moment on record, or 0 in a new group, and the skews are the latest on record.
+func (k *Keeper) Lead(ctx context.Context, floor api.Instant, skew time.Duration, own Skews) {
 	var samples []Sample
-	if own := k.Timeline.Read(); own.Now.Sub(own.Tied) > staleReading {
+	if r := k.Timeline.Read(); r.Now.Sub(r.Tied) > staleReading {
 		samples = k.poll(ctx, pollTimeout)
 	}
-	k.Timeline.Inherit(samples, skew)
+	inherit := func() {
+		k.Timeline.InheritOwn(k.Address, samples, skew, own)
+		k.Timeline.Inherit(samples, skew)
+	}
+	inherit()
 	for until := clock.Mono() + witnessWait; floor > 0 && k.Timeline.Disputed(samples) && clock.Mono() < until; {
 		if !clock.Sleep(ctx, followPeriod) {
 			return
@@ -106,12 +111,12 @@ func (k *Keeper) Lead(ctx context.Context, floor api.Instant, skew time.Duration
 		if len(samples) < len(k.Node.Members())-1 { // the guess that was slow to come may be the right one
 			if again := k.poll(ctx, pollTimeout); len(again) > len(samples) {
 				samples = again
-				k.Timeline.Inherit(samples, skew)
+				inherit()
 			}
 		}
 	}
 	if k.Timeline.Lead(samples, floor); len(samples) > 0 {
-		k.Timeline.SetWall(samples)
+		k.Timeline.SetWall(k.Address, samples)
 	}
 }
 
@@ -157,5 +162,5 @@ func (k *Keeper) sample(ctx context.Context, address string) (s Sample, leading 
 	if reply.Skew == unsaid {
 		reply.Skew = clock.Wall().Sub(time.UnixMicro(int64(reply.Now)))
 	}
-	return Sample{reply.Reading, time.Duration(sent.Load()), received, reply.Wall}, reply.Leading, nil
+	return Sample{reply.Reading, time.Duration(sent.Load()), received, reply.Wall, address}, reply.Leading, nil
 }

@@ -22,19 +22,15 @@ type steadiness struct {
 	at         time.Duration // on clock.Mono; 0 if never noted
 }
 
-func (t *Timeline) ownSkew(now clock.Reading) time.Duration {
-	return now.Wall.Sub(time.UnixMicro(int64(t.offset.Add(now.Mono))))
-}
-
 func (t *Timeline) noteSteady(now clock.Reading) {
-	if own := t.ownSkew(now); t.steady.at == 0 || own-t.steady.own < leastStep || now.Mono-t.steady.at > stepPatience {
+	if own := t.skewOf(now); t.steady.at == 0 || own-t.steady.own < leastStep || now.Mono-t.steady.at > stepPatience {
 		t.steady = steadiness{own, t.wall.skew, now.Mono}
 	}
 }
 
 // catchUp moves the timeline ahead by a step of this node's wall clock, as far as an agent's reading bears that out.
 func (t *Timeline) catchUp(witness api.Instant, now clock.Reading) {
-	step, ahead := t.ownSkew(now)-t.steady.own, witness.Sub(t.offset.Add(now.Mono))
+	step, ahead := t.skewOf(now)-t.steady.own, witness.Sub(t.offset.Add(now.Mono))
 	if t.steady.at == 0 || ahead <= agree || ahead > step+agree {
 		return
 	}

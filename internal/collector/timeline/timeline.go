@@ -30,6 +30,7 @@ type Sample struct {
 	Reading
 	Sent, Received time.Duration
 	Wall           time.Time // that node's own; zero from an older version
+	Address        string
 }
 
 func (s Sample) margin() time.Duration { return (s.Received - s.Sent) / 2 }
@@ -85,12 +86,11 @@ func (t *Timeline) Lead(others []Sample, floor api.Instant) {
 			t.offset, t.tied, t.wall.skew = s.offset(), s.Tied, s.Skew
 		}
 	}
-	mono := clock.Mono()
-	least := floor.Add(-mono)
 	if t.tied == 0 {
-		t.offset = t.choose(guesses, least)
+		t.offset = t.choose(guesses)
 	}
-	t.offset = max(t.offset, least)
+	mono := clock.Mono()
+	t.offset = max(t.offset, floor.Add(-mono))
 	t.tied, t.margin = t.offset.Add(mono), 0
 }
 

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -28,21 +29,27 @@ func (t *Timeline) Corroborated() bool {
 	return t.wall.backers > 1
 }
 
-// SetWall takes in the leader's own wall clock, and the others' as it has just sampled them.
-func (t *Timeline) SetWall(others []Sample) {
+// Skews says how far nodes' own wall clocks are ahead of the timeline, by their addresses.
+type Skews = map[string]time.Duration
+
+// SetWall takes in the wall clock of the leader, which is at self, and the others' as it has just sampled them. It returns their skews.
+func (t *Timeline) SetWall(self string, others []Sample) Skews {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := clock.Read()
-	skewOf := func(wall time.Time, mono time.Duration) time.Duration {
-		return wall.Sub(time.UnixMicro(int64(t.offset.Add(mono))))
-	}
-	skews := []time.Duration{skewOf(now.Wall, now.Mono)}
+	skews := Skews{self: t.skewOf(now)}
 	for _, s := range others {
 		if !s.Wall.IsZero() && s.margin() < agree/2 {
-			skews = append(skews, skewOf(s.Wall, s.Sent+s.margin()))
+			skews[s.Address] = t.skewOf(clock.Reading{Wall: s.Wall, Mono: s.Sent + s.margin()})
 		}
 	}
-	t.wall.weigh(skews, now.Mono)
+	t.wall.weigh(slices.Collect(maps.Values(skews)), now.Mono)
+	return skews
+}
+
+// skewOf returns how far a wall clock was ahead of the timeline.
+func (t *Timeline) skewOf(r clock.Reading) time.Duration {
+	return r.Wall.Sub(time.UnixMicro(int64(t.offset.Add(r.Mono))))
 }
 
 type groupClock struct {
