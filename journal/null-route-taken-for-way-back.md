@@ -13,3 +13,6 @@ The first case now pages 6 or 7 s after the null route, and ends with a list tha
 
 **Cost.** Without an inquiry, a dead way back pages again if its switch answers no traces. The null route's list has the dead link too, and can take its later hits, so that the link's own finding closes. In one of the two runs that paged a further time.
 A filter that comes after the TTL check, for just that traffic, gives the same losses and answers as a dead way back, so nothing can tell them apart. Draining the cable ends both.
+
+**What the fix broke.** An independent test of it found that a host's dead link then paged again when its way back stopped, in 4 of 4 runs at `--max-mbit 10`: traces never show a host's link.
+Hosts' cables are now exempt, as `TestAHostsDeadLinkTakesItsWayBackWithoutTraces` shows. So a null route for a host whose own link is already dead is taken for its cable.

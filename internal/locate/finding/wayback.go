@@ -73,9 +73,10 @@ func (t *Tracker) widenToCable(site route.Site, during interval.Interval) *findi
 
 // diedAt reports whether the traces of several lost trains ended at the switch that a link leaves, on their way to it.
 // A switch that discards the link's traffic for want of a route takes the same trains, but answers for none.
+// Traces cannot show this of a host's cable, which is given the benefit of the doubt: either way that host is cut off, and has paged.
 func (t *Tracker) diedAt(l topology.LinkID, during interval.Interval) bool {
 	const several = 3
-	return several <= count(t.Losses.During(during), func(h *pool.Hit) bool {
+	return t.Fabric.HostLink(l) || several <= count(t.Losses.During(during), func(h *pool.Hit) bool {
 		return h.Whole() && h.Mapped() && h.Dark > 0 && t.Fabric.Through(t.Fabric.Links[l].From, h.Route) >= route.Certain &&
 			slices.ContainsFunc(h.Route.Way.Links, func(c route.Crossing) bool { return c.Link == l && c.Into == h.Reached })
 	})

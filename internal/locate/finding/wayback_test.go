@@ -13,8 +13,11 @@ import (
 )
 
 // deadUplink returns the outage of a link that has paged, and has lost trains for the first 6 s.
-func (d *desk) deadUplink() *outage {
-	o := outageAt(route.LinkSite(d.link(uplink)))
+func (d *desk) deadUplink() *outage { return d.deadLink(uplink) }
+
+// deadLink is the same for any link of overUplink.
+func (d *desk) deadLink(name string) *outage {
+	o := outageAt(route.LinkSite(d.link(name)))
 	o.On, o.Last, d.measured.outages = interval.Of(at(0), at(6)), at(6), []*outage{o}
 	d.uphold(d.Losses, o, append(d.hits(overUplink, 50, 128, 0), d.hits(overUplink, 50, 128, 4)...), at(7))
 	o.finding.state, o.finding.critical = api.Open, true
@@ -41,6 +44,15 @@ func TestAWayBackIsDeadOnlyIfItsSwitchAnswersForTheLostTrains(t *testing.T) {
 		if f := d.widenToCable(d.Fabric.CableSite(d.link(uplink)), interval.Of(at(0), at(6))); (f != nil) != widens {
 			t.Errorf("with answers from %d switches, the link's finding takes the loss: %v", reached, f != nil)
 		}
+	}
+}
+
+func TestAHostsDeadLinkTakesItsWayBackWithoutTraces(t *testing.T) {
+	const link = "host-0-0-0-0>tor-0-0-0"
+	d := newDesk(t)
+	first := d.deadLink(link)
+	if f := d.widenToCable(d.Fabric.CableSite(d.link(link)), interval.Of(at(0), at(6))); f != first.finding {
+		t.Error("the way back is left to page again")
 	}
 }
 
