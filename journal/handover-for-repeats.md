@@ -16,3 +16,6 @@ A repeat that has failed counts too. For repeats alone, the lead goes only to a 
 
 ## Cost
 While an alert stands and an Alertmanager is down, each collector sends the receivers a `HEAD /` every 5 s.
+
+## Attempts and wrong guesses
+Repeats first counted only while no event waited anywhere. An independent test of that found that a webhook which was down for all nodes kept the lead where it was.

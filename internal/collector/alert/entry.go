@@ -43,7 +43,7 @@ type entry struct {
 	Returned uint64   `cbor:"15,keyasint,omitempty"` // the finding's, when Resolved became due
 	// Former are the extra labels that the alert began with, if the receiver's have changed since. Others would make it another alert.
 	Former *labelSet `cbor:"16,keyasint,omitempty"`
-	// Listed holds checksums of the shortlist's links, as of when it last gained one. Relisted counts those times.
+	// Listed holds checksums of every link that the shortlist has had. Relisted counts the times that it gained one.
 	Listed   []uint32 `cbor:"17,keyasint,omitempty"`
 	Relisted int      `cbor:"18,keyasint,omitempty"`
 
@@ -83,27 +83,27 @@ func (e *entry) update(f *api.Finding) {
 	}
 }
 
-// relist makes a shortlist that has gained a link another place. It reports whether the entry has changed.
+// relist makes a shortlist that has gained a link that it never had another place. It reports whether the entry has changed.
 func (e *entry) relist() bool {
 	f := e.finding
 	if e.Group != nil || f.Kind == api.Harm || f.Link != nil || f.Device != "" {
 		return false
 	}
-	var listed []uint32
-	gained := false
+	var gained []uint32
 	for _, l := range f.Suspects {
 		sum := crc32.ChecksumIEEE([]byte(l.String()))
-		_, had := slices.BinarySearch(e.Listed, sum)
-		listed, gained = append(listed, sum), gained || !had
+		if _, had := slices.BinarySearch(e.Listed, sum); !had {
+			gained = append(gained, sum)
+		}
 	}
-	if !gained {
+	if len(gained) == 0 {
 		return false
 	}
 	if len(e.Listed) > 0 { // an earlier version saved none
 		e.Relisted++
 	}
-	slices.Sort(listed)
-	e.Listed = listed
+	e.Listed = slices.Concat(e.Listed, gained)
+	slices.Sort(e.Listed)
 	return true
 }
 

@@ -17,6 +17,7 @@ func TestAShortlistThatGainsALinkIsAnotherPlace(t *testing.T) {
 		{[]string{"swp1", "swp2", "swp3"}, ""},
 		{[]string{"swp4", "swp5"}, "a updated"},
 		{[]string{"swp5", "swp6"}, "a updated"},
+		{[]string{"swp1", "swp4"}, ""},
 	} {
 		r.put("a", func(f *api.Finding) {
 			f.Link, f.Suspects = nil, nil

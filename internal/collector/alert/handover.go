@@ -107,7 +107,11 @@ func (a *Alerter) GiveWay(ctx context.Context, peers Peers, handOver func(ctx co
 			served = nil
 		}
 		pause, compared = compareEvery, true
-		for _, address := range a.betterPlaced(ctx, peers, stuck, served...) {
+		better := a.betterPlaced(ctx, peers, stuck, served...)
+		if len(better) == 0 && len(unrepeated) > 0 && !slices.Equal(stuck, unrepeated) { // the stuck ones may be down for all
+			better = a.betterPlaced(ctx, peers, unrepeated)
+		}
+		for _, address := range better {
 			slog.Warn("handing over, because this node cannot reach an alert receiver that another can", "to", address)
 			if handOver(ctx, address) == nil {
 				a.handedOver.Store(new(clock.Mono()))

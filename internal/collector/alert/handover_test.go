@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // Each collector has a proxy of its own, which is the only way to the pager. The first leader's drops everything.
@@ -98,10 +99,11 @@ func TestLeaderThatCannotRepeatAnAlertHandsOver(t *testing.T) {
 	t.Parallel()
 	up := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(up.Close)
-	for name, handsOver := range map[string]bool{"to a peer that reaches both": true, "not to one that would lose the first": false} {
+	const besideADeadOne = "while events wait for a third, which nobody reaches"
+	for name, handsOver := range map[string]bool{"to a peer that reaches both": true, besideADeadOne: true, "not to one that would lose the first": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a, err := New(Config{PageURL: "http://127.0.0.1:8460", Alertmanagers: []string{up.URL, "http://" + freeAddress(t)}})
+			a, err := New(Config{PageURL: "http://127.0.0.1:8460", Alertmanagers: []string{up.URL, "http://" + freeAddress(t), "http://" + freeAddress(t) + "/third"}})
 			check(t, err)
 			first, second := a.current.Load().receivers[0], a.current.Load().receivers[1]
 			r := newRig(t)
@@ -111,6 +113,11 @@ func TestLeaderThatCannotRepeatAnAlertHandsOver(t *testing.T) {
 			r.expect("a firing, a repeated")
 			r.fail = func(Event) error { return errors.New("cut off") }
 			r.expect("")
+			if name == besideADeadOne { // the third is stuck by the second look, and the repeat fails only then
+				a.current.Load().receivers[2].waiting.Store(1)
+				failed := second.unrepeated.Swap(0)
+				time.AfterFunc(3*stuckFor/2, func() { second.unrepeated.Store(failed) })
+			}
 			theirs := []string{second.key}
 			if handsOver {
 				theirs = append(theirs, first.key)
