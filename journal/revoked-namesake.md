@@ -14,3 +14,6 @@ Sparing more would have let a revoked host keep a file that it had used under a 
 **Cost.** One more note for each host whose certificate has a domain that its name lacks. Use under an older leader is not on record.
 
 **Left as it is.** A namesake that joins after the `revoke` needs a file that was issued after it, and is told so. An earlier one may be the revoked host's.
+
+**A regression**, found by an independent test with real agents. `h00` ran on its file for `h00.dc2`, a load gave it that name, and another machine joined as `h00`. Revoking that one stopped both, since the record of use goes by the name.
+The record no longer counts if another machine went from the one name straight to the other before the revoked host had it (`TestARevocationSparesAFileThatTheFormerHolderOfItsNameTookAlong`). If it had a third name between them, either may have used the file, which stays covered.

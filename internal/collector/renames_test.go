@@ -420,6 +420,32 @@ func TestARevocationCoversAFileThatItsHostUsedBeforeANamesakeCame(t *testing.T) 
 	}
 }
 
+func TestARevocationSparesAFileThatTheFormerHolderOfItsNameTookAlong(t *testing.T) {
+	t.Parallel()
+	for name, step := range map[string]struct {
+		loads  [][]string
+		spared bool
+	}{
+		"a":     {[][]string{{"a,host", "a.dc2,host"}, {"a,host", "a.dc2,host", "b,host", "a,host"}}, true},
+		"a.dc1": {[][]string{{"a,host", "a.dc2,host"}, {"a,host", "a.dc2,host", "b,host", "a,host"}, {"a,host", "a.dc3,host", "b,host", "a.dc1,host"}}, true},
+		// Here it is the revoked machine that had the name first, and used the file.
+		"z": {[][]string{{"a,host", "z,host"}, {"a,host", "z,host", "b,host", "a,host"}, {"a,host", "z,host", "b,host", "a.dc2,host"}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, threeHosts)
+			used, short := c.issue("a.dc2"), c.issue("a")
+			expectStates(t, []*machine{{used, c, addrA, "", 1}}, "a")
+			for _, load := range step.loads {
+				c.load(load...)
+			}
+			if c.revokeOrLift(name, false); works(t, used) != step.spared || works(t, short) {
+				t.Errorf("the file for a.dc2 works: %v; that for a: %v", works(t, used), works(t, short))
+			}
+		})
+	}
+}
+
 func TestAHostsFileFollowsItsDomainAndFitsNoOtherHost(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, strings.ReplaceAll(threeHosts, "c,host", "a.dc2,host"))

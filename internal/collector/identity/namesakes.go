@@ -54,6 +54,22 @@ func (m Moment) spares(host, name string, known []string) []string {
 	return names
 }
 
+// tookAlong reports whether another machine was renamed from own to name before host had own.
+// Then the recorded use of name's certificates is that machine's, since they have not fitted own since.
+func (m Moment) tookAlong(host, own, name string) bool {
+	for _, other := range m.Namesakes[strings.ToLower(firstLabel(name))] {
+		f, next := m.formerOf(other), other
+		for _, l := range slices.Backward(f.Lost) {
+			hadBefore := func(h api.LostName) bool { return strings.EqualFold(h.Name, own) && !h.Until.After(l.Until) }
+			if !strings.EqualFold(other, host) && strings.EqualFold(l.Name, own) && strings.EqualFold(next, name) && !slices.ContainsFunc(m.formerOf(host).Lost, hadBefore) {
+				return true
+			}
+			next = l.Name
+		}
+	}
+	return false
+}
+
 // cover fills in the other names that a dated revocation of a host covers, and those that it spares.
 func (m Moment) cover(r *api.Revocation, earlier api.Revocation) {
 	lost := m.lostNames(r.Host, r.At)
@@ -66,7 +82,7 @@ func (m Moment) cover(r *api.Revocation, earlier api.Revocation) {
 	slices.Sort(spared)
 	for _, name := range slices.Compact(spared) {
 		for _, own := range append([]string{r.Host}, m.formerOf(r.Host).Names...) {
-			if shown := m.Newest(borrowedKey(own, name)); !shown.IsZero() {
+			if shown := m.Newest(borrowedKey(own, name)); !shown.IsZero() && !m.tookAlong(r.Host, own, name) {
 				lost = append(lost, api.LostName{Name: name, Until: shown, Shown: shown})
 			}
 		}
