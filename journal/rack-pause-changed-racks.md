@@ -10,3 +10,6 @@
 
 **MLAG pairs.** The same test lost the pause of a pair without addresses, when one load renamed it and its hosts' NICs. The ToRs' names now show that, or failing all else the order of a host's cables.
 Test: `TestAnMLAGPairWithoutAddressesIsKnownByHostsWhoseNICsAreRenamedToo`.
+
+**A regression**, found by an independent test. A load renamed a paused ToR and moved most of its hosts to another rack, and those that stayed lost their pause: the other rack's ToR won the count.
+A ToR whose name is gone now passes over a switch that keeps its own name, or that is more like another ToR. Test: `TestARenamedToRIsKnownAfterMostOfItsHostsMoveToAnotherRack`.

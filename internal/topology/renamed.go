@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -59,8 +60,15 @@ func Renamed(from, to *Topology) map[string]string {
 		}
 	}
 	byLabel := switchesByFirstLabel(to)
+	scores, claims := map[DeviceID]map[DeviceID]int{}, map[DeviceID]int{}
 	for tor, hosts := range hostsAt {
-		if is, ok := successor(from, to, &from.Devices[tor], hosts, byLabel); ok {
+		scores[tor] = likeness(from, to, &from.Devices[tor], hosts, byLabel)
+		if is, ok := highest(scores[tor]); ok {
+			claims[is] = max(claims[is], scores[tor][is])
+		}
+	}
+	for tor, score := range scores {
+		if is, ok := successor(from, to, &from.Devices[tor], score, claims); ok {
 			note(&from.Devices[tor], &to.Devices[is])
 		} else if is, ok := byOrder[tor]; ok {
 			note(&from.Devices[tor], &to.Devices[is])
@@ -69,9 +77,23 @@ func Renamed(from, to *Topology) map[string]string {
 	return renamed
 }
 
-// successor returns the switch that has most of a ToR's hosts and addresses. If the ToR's name is gone,
+// successor returns the switch that is most like a ToR. If the ToR's name is gone, it passes over those that are
+// other racks' if it can: one that keeps its name and has no address of the ToR's, or that another ToR claims with a higher score.
+func successor(from, to *Topology, was *Device, score, claims map[DeviceID]int) (DeviceID, bool) {
+	free := maps.Clone(score)
+	maps.DeleteFunc(free, func(d DeviceID, n int) bool {
+		_, existed := from.Named(to.Devices[d].Name)
+		return n < claims[d] || existed && !shareAddress(from, to, was, &to.Devices[d])
+	})
+	if _, stays := to.Named(was.Name); stays || len(free) == 0 {
+		return highest(score)
+	}
+	return highest(free)
+}
+
+// likeness scores switches by how many of a ToR's hosts and addresses they have. If the ToR's name is gone,
 // that name under another domain counts for more than one of those, and less than two.
-func successor(from, to *Topology, was *Device, hosts map[DeviceID]int, byLabel map[string][]DeviceID) (best DeviceID, ok bool) {
+func likeness(from, to *Topology, was *Device, hosts map[DeviceID]int, byLabel map[string][]DeviceID) map[DeviceID]int {
 	score := map[DeviceID]int{}
 	for d, n := range hosts {
 		score[d] = 2 * n
@@ -90,6 +112,10 @@ func successor(from, to *Topology, was *Device, hosts map[DeviceID]int, byLabel 
 			}
 		}
 	}
+	return score
+}
+
+func highest(score map[DeviceID]int) (best DeviceID, ok bool) {
 	for d, n := range score {
 		if !ok || n > score[best] || n == score[best] && d < best {
 			best, ok = d, true

@@ -72,3 +72,24 @@ func TestAnMLAGPairWithoutAddressesIsKnownByHostsWhoseNICsAreRenamedToo(t *testi
 		}
 	}
 }
+
+func TestARenamedToRIsKnownAfterMostOfItsHostsMoveToAnotherRack(t *testing.T) {
+	file := func(tor0, tor1 string, moved int) *Topology {
+		rows := fmt.Sprintf("device,role,port,address,peer_device,peer_port\n%s,switch,up,,%s,up\n%[1]s,switch,lo,198.19.0.1,,\n%[2]s,switch,lo,198.19.0.2,,\n", tor0, tor1)
+		for n := range 5 {
+			tor := tor1
+			if n < moved {
+				tor = tor0
+			}
+			rows += fmt.Sprintf("b%d,host,eth0,198.18.1.%[1]d,%s,p%[1]d\nc%[1]d,host,eth0,198.18.2.%[1]d,%[3]s,q%[1]d\n", n+1, tor0, tor)
+		}
+		return must.Get(Parse([]byte(rows)))
+	}
+	for _, names := range [][2]string{{"t0", "y"}, {"x", "y"}, {"t0.dc1", "t1.dc1"}} {
+		for moved := range 5 {
+			if renamed := Renamed(file("t0", "t1", 0), file(names[0], names[1], moved)); renamed["t1"] != names[1] || names[0] != "t0" && renamed["t0"] != names[0] {
+				t.Errorf("%v, with %d moved: %v", names, moved, renamed)
+			}
+		}
+	}
+}
