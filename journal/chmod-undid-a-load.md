@@ -9,3 +9,5 @@
 **Test.** `TestAChmodIsNoEditButAMoveAndARewriteAre`.
 
 **Cost.** One small write for each edit. An edit that no running node of this version saw still goes by the ctime.
+
+**A regression**, found by an independent test. An edit that kept the inode, size and mtime, as `cp -p` from a build with fixed times does, was ignored. The note now has a digest of the content too, which is read whenever the ctime changes. The same test covers it.

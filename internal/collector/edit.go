@@ -1,7 +1,9 @@
 package collector
 
 import (
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -37,6 +39,8 @@ type edit struct {
 	Size    int64  `json:"size"`
 	Written int64  `json:"written"` // in Unix nanoseconds
 	Changed int64  `json:"changed"` // likewise
+	Touched int64  `json:"touched"` // the ctime at which Content was read
+	Content string `json:"content"` // a digest, since a copy can keep the inode, size and mtime
 }
 
 // latest returns the file's last edit, which may be e. It is zero if the file cannot be seen.
@@ -45,10 +49,21 @@ func (e edit) latest(path string) edit {
 	if unix.Stat(path, &info) != nil {
 		return edit{}
 	}
-	if e != (edit{info.Ino, info.Size, info.Mtim.Nano(), e.Changed}) {
-		return edit{info.Ino, info.Size, info.Mtim.Nano(), info.Ctim.Nano()}
+	now := e
+	now.Inode, now.Size, now.Written = info.Ino, info.Size, info.Mtim.Nano()
+	if now == e && e.Touched == info.Ctim.Nano() {
+		return e
 	}
-	return e
+	if info.Mode&unix.S_IFMT != unix.S_IFREG { // a pipe can be read only once
+		now.Content = ""
+	} else if data, err := os.ReadFile(path); err == nil {
+		now.Content = fmt.Sprintf("%x", sha256.Sum256(data))
+	}
+	if now != e {
+		now.Changed = info.Ctim.Nano()
+	}
+	now.Touched = info.Ctim.Nano()
+	return now
 }
 
 func (e edit) time() time.Time {

@@ -3,6 +3,7 @@ package collector
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,4 +29,10 @@ func TestAChmodIsNoEditButAMoveAndARewriteAre(t *testing.T) {
 	expect("a chmod", false, func() error { return os.Chmod(path, 0o644) })
 	expect("a move", true, func() error { return os.Rename(prepared, path) })
 	expect("a rewrite", true, func() error { return os.WriteFile(path, []byte(twoHosts), 0o644) })
+	written := must.Get(os.Stat(path)).ModTime()
+	expect("a copy that keeps the size and mtime", true, func() error {
+		must.Do(os.WriteFile(path, []byte(strings.ToUpper(twoHosts)), 0o644))
+		return os.Chtimes(path, written, written)
+	})
+	expect("a chmod after that", false, func() error { return os.Chmod(path, 0o600) })
 }
