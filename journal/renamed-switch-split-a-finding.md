@@ -26,7 +26,9 @@ So most of the old finding's traced trains must also have crossed the link, as t
 ## Hosts
 A later test gave hosts a domain. The acknowledged findings of one that was still dead, and of one with a wrong route, came back unacknowledged, since a host's findings go by its name.
 A new one now continues one that was open when its name left, if the cause and the name before the domain are the same, and it begins within 10 s (`TestAHostsFindingContinuesUnderANewDomainUnlessItHadABreak`).
-The locator has only the present topology, so it cannot follow any other new name. `TestRenamingAHostKeepsItsFinding` is expected to fail.
+An independent test then showed `web.dc2` inheriting the acknowledgement of a `web.dc1` that a load had removed, so that its warning never fired. The new name must now have an address that the old one had before that load (`TestANamesakeDoesNotContinueTheFindingOfAHostThatLeft`).
+Only the leader that saw the load knows that, so after a failover in those seconds the warning fires again.
+Any other new name is not followed. `TestRenamingAHostKeepsItsFinding` is expected to fail.
 
 ## Still open
 There are two findings. One that nobody has acknowledged pages again, as does one whose devices were both renamed along with a port or their addresses, or that a silence of the old name covered.

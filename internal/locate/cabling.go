@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -130,6 +131,17 @@ func (l *Locator) Recable(c Cabling) {
 	}
 	for _, e := range f.Ends {
 		a.ends = append(a.ends, c[partOf(e.Addr.String(), f.Devices[e.Host].Name)].Since)
+	}
+}
+
+// Succeed tells a new Locator the cabling that a load has just replaced. A renamed host is known by its address.
+func (l *Locator) Succeed(former Cabling) {
+	if l.fabric == nil {
+		return
+	}
+	l.hosts.Renamed = func(was, is string) bool {
+		d, ok := l.fabric.Named(is)
+		return ok && slices.ContainsFunc(l.fabric.Devices[d].Addrs, func(a netip.Addr) bool { return former[partOf(a.String(), was)].Digest != 0 })
 	}
 }
 

@@ -262,12 +262,14 @@ func renameDeadHost(t *testing.T, name string, aliveFor time.Duration) error {
 	d.down[victim] = true
 	d.wait(15 * sec)
 	d.expect(label(api.Open, api.Silent))
+	former, _ := locate.Cabling{}.After(d.topo, 0)
 	d.topo = parse(t, strings.ReplaceAll(string(d.topo.CSV()), victim, name))
 	if aliveFor > 0 {
 		d.beats[name] = d.beats[victim]
 	}
 	delete(d.beats, victim)
 	d.failover()
+	d.locator.Succeed(former)
 	d.locator.Expect(name)
 	d.wait(aliveFor)
 	d.down[name] = true
@@ -290,4 +292,23 @@ func TestAHostsFindingContinuesUnderANewDomainUnlessItHadABreak(t *testing.T) {
 
 func TestRenamingAHostKeepsItsFinding(t *testing.T) {
 	known.Expect(t, "renamed-port", "a new finding", renameDeadHost(t, "renamed", 0))
+}
+
+func TestANamesakeDoesNotContinueTheFindingOfAHostThatLeft(t *testing.T) {
+	d := newDesk(t, build(t, narrow))
+	d.down[victim] = true
+	d.wait(15 * sec)
+	former, _ := locate.Cabling{}.After(d.topo, 0)
+	namesake := victim + ".dc2"
+	host, _ := d.topo.Named(victim)
+	d.topo = parse(t, strings.NewReplacer(victim, namesake, d.topo.Devices[host].Addrs[0].String()+",", "198.18.250.250,").Replace(string(d.topo.CSV())))
+	delete(d.beats, victim)
+	d.failover()
+	d.locator.Succeed(former)
+	d.locator.Expect(namesake)
+	d.down[namesake] = true
+	d.wait(15 * sec)
+	if last := d.findings[len(d.findings)-1]; last.Host != namesake || last.Continues != "" {
+		t.Errorf("the finding of %s continues %q", last.Host, last.Continues)
+	}
 }

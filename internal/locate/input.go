@@ -10,6 +10,7 @@ import (
 type Input struct {
 	Roster    *api.Roster      `cbor:",omitempty"`
 	Cabling   []byte           `cbor:",omitempty"`
+	Former    []byte           `cbor:",omitempty"` // the cabling before a load
 	Learnt    []byte           `cbor:",omitempty"`
 	Skip      api.Instant      `cbor:",omitempty"`
 	Report    *api.SavedReport `cbor:",omitempty"`
@@ -51,6 +52,8 @@ func (l *Locator) Apply(in Input) []api.Finding {
 		l.SetRoster(in.Roster)
 	case in.Cabling != nil:
 		l.Recable(DecodeCabling(in.Cabling))
+	case in.Former != nil:
+		l.Succeed(DecodeCabling(in.Former))
 	case in.Learnt != nil:
 		l.Inherit(in.Learnt)
 	case in.Skip != 0:

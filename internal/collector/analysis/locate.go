@@ -194,6 +194,9 @@ func (q *session) open() error {
 	}
 	q.locator = locate.New(t, options, h.known)
 	q.apply(locate.Input{Cabling: note})
+	if changed && len(h.cabling) > 0 {
+		q.apply(locate.Input{Former: h.cabling.Encode()})
+	}
 	q.apply(locate.Input{Skip: h.skipped})
 	q.follow(q.scope)
 	if !q.afresh {

@@ -15,6 +15,8 @@ import (
 type Hosts struct {
 	// Mates returns the hosts of a host's rack. It is nil without a topology.
 	Mates func(host string) []string
+	// Renamed reports whether the load that has just come gave a machine another name. It is nil without such a load.
+	Renamed func(was, is string) bool
 
 	byName map[string]*host
 	all    []*host

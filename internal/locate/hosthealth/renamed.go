@@ -22,8 +22,9 @@ func (e *episode) trouble() trouble {
 
 // An orphan is a finding that was open when its host's name left the topology.
 type orphan struct {
-	id string // "" if namesakes have left together
-	at api.Instant
+	id   string // "" if namesakes have left together
+	host string
+	at   api.Instant
 }
 
 // noteOrphans comes before the findings of retired hosts are closed.
@@ -38,13 +39,14 @@ func (hs *Hosts) noteOrphans(now api.Instant) {
 		if _, taken := hs.orphans[e.trouble()]; taken {
 			e.restored = ""
 		}
-		hs.orphans[e.trouble()], e.restored = orphan{e.restored, now}, ""
+		hs.orphans[e.trouble()], e.restored = orphan{e.restored, e.host.name, now}, ""
 	}
 }
 
 // forerunner returns the id of the finding that an episode continues, if any.
 func (hs *Hosts) forerunner(e *episode) string {
-	if o, ok := hs.orphans[e.trouble()]; ok && e.continues == "" && !e.inherited && !e.host.retired && e.From.Sub(o.at) <= finding.CloseAfter {
+	if o, ok := hs.orphans[e.trouble()]; ok && e.continues == "" && !e.inherited && !e.host.retired && e.From.Sub(o.at) <= finding.CloseAfter &&
+		hs.Renamed != nil && hs.Renamed(o.host, e.host.name) {
 		e.continues = o.id
 		delete(hs.orphans, e.trouble())
 	}
