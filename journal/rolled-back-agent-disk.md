@@ -14,6 +14,7 @@
 The parts now share one upload, for which collectors take 16 MiB in place of 1. The same test then saved 64,867 of 64,867. One list of a jumbo frame's flips takes up to 6 MB.
 Tests: `TestAMergedReportIsSavedTogetherWithTheIDsThatItReplaces`, `TestAMergedReportGoesInOneUploadIfTheCollectorsTakeThat`, `TestThePartsOfAMergedReportFitInOneUpload`.
 The cost is one large entry in the log, which other reports wait behind, and that all parts are sealed at once.
+An independent test found another, which is not mended: over a 2 Mbit/s link two whole uploads timed out and held up heartbeats, so the host was shown as silent, and delivery took 70 s in place of 33. Nothing was lost.
 
 **Still open.** The parts go one by one if they exceed that limit, if the collectors refuse them, or after two failures while the collectors answer. Insisting would keep the reports from ever crossing a slow link.
 `TestAMergedReportThatIsTooLargeForOneUploadIsSavedWithItsIDs` is expected to fail. Listing the ids in the first part would lose the later ones.
