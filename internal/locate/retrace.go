@@ -32,9 +32,10 @@ const (
 // A retrace is the path of a five-tuple, some time after it lost a train.
 type retrace struct {
 	infer.Retrace
-	path     api.Path
-	choices  []route.Choice // nil until they are needed
-	believed int            // of those
+	path       api.Path
+	choices    []route.Choice   // nil until they are needed
+	believed   int              // of those
+	ofControls [][]route.Choice // likewise, for each control
 }
 
 // retraced takes in the lost five-tuple that a survey is the control for, if any.
@@ -80,6 +81,9 @@ func (l *Locator) believeRetraces(wholes []*pool.Hit) {
 	for _, h := range hits {
 		if h.again.choices == nil {
 			h.again.choices = l.fabric.Choices(h.again.Route)
+		}
+		for _, c := range h.again.Controls[len(h.again.ofControls):] {
+			h.again.ofControls = append(h.again.ofControls, l.fabric.Choices(c))
 		}
 	}
 	for n := 0; len(hits) > 0; n++ {
@@ -175,7 +179,10 @@ func (l *Locator) keepingTo(d topology.DeviceID, n int, hits []retracedHit) ([]r
 	const nearlyAll, half = 0.95, 0.5
 	for _, part := range [...]float64{nearlyAll, half} { // of the losses that are the switch's
 		var kept, rest, spell, others []retracedHit
-		var odds, ofSpell, best float64
+		var odds, ofSpell, best, usual float64
+		if part == half {
+			usual = l.controlsTaking(d, n, hits) // an uneven hash looks like a part of the losses
+		}
 		end := func() {
 			if ofSpell > 0 {
 				kept, rest = append(kept, spell...), append(rest, others...)
@@ -194,7 +201,7 @@ func (l *Locator) keepingTo(d topology.DeviceID, n int, hits []retracedHit) ([]r
 				end()
 			}
 			if last = h.At; keeps {
-				ofSpell, spell = ofSpell+math.Log(1-part+part/share), append(spell, h)
+				ofSpell, spell = ofSpell+math.Log(1-part+part/max(share, usual)), append(spell, h)
 			} else if ofSpell += math.Log(1 - part); part == half {
 				others = append(others, h)
 			}
@@ -204,4 +211,22 @@ func (l *Locator) keepingTo(d topology.DeviceID, n int, hits []retracedHit) ([]r
 		}
 	}
 	return nil, nil
+}
+
+// controlsTaking returns the share of the hits' controls whose nth choice took them to a switch, of those that it might have.
+func (l *Locator) controlsTaking(d topology.DeviceID, n int, hits []retracedHit) float64 {
+	var took, could float64
+	for _, h := range hits {
+		for _, choices := range h.again.ofControls {
+			if len(choices) <= n {
+				continue
+			}
+			if share := l.fabric.Through(d, choices[n].Before); share > 0 && share < route.Certain {
+				if could++; slices.Contains(choices[n].Switches, d) {
+					took++
+				}
+			}
+		}
+	}
+	return took / (could + 1) // a few say little
 }
