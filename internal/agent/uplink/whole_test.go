@@ -1,10 +1,12 @@
 package uplink
 
 import (
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"dropsight/internal/client"
 	"dropsight/internal/client/clienttest"
 	"dropsight/internal/creds"
+	"dropsight/internal/known"
 	"dropsight/internal/must"
 )
 
@@ -79,4 +82,31 @@ func TestAMergedReportGoesInOneUploadIfTheCollectorsTakeThat(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each try that times out fills the link for 20 s, and holds up heartbeats.
+func TestALinkThatIsTooSlowForAWholeReportIsNotFilledAgain(t *testing.T) {
+	t.Parallel()
+	var timedOut atomic.Int64
+	fleet := clienttest.NewFleet(t)
+	address := fleet.Serve(func(w http.ResponseWriter, r *http.Request) {
+		if n, _ := io.Copy(io.Discard, r.Body); n > api.MaxUpload {
+			timedOut.Add(1)
+			w.WriteHeader(http.StatusRequestTimeout)
+		}
+	})
+	u := must.Get(Open(t.TempDir(), client.New([]string{address}, fleet.Load(creds.Agent))))
+	defer u.spool.Close()
+	garble(u, 12)
+	for tries := 0; u.spool.Len() > 0 && tries < 20; tries++ {
+		_ = u.deliverAll(t.Context()) // the spool is checked
+	}
+	if u.spool.Len() > 0 {
+		t.Fatal("reports were left")
+	}
+	var failure error
+	if n := timedOut.Load(); n > 1 {
+		failure = fmt.Errorf("%d uploads timed out", n)
+	}
+	known.Expect(t, "slow-uplink", "uploads timed out", failure)
 }
