@@ -9,10 +9,13 @@ With `group_interval: 7m`, a brief critical fault joined a group that had just b
 How long to hold an alert comes from Alertmanager's routes, which each send reads. A new leader decided before its first send, by the default of 5 minutes.
 
 ## Fix
-A new leader ends no hold until Alertmanager has taken something from it, which its first repeat brings about. The ledger keeps the last hold that was read, for a leader whose read fails.
+The ledger keeps the last hold that was read. If none was, a new leader ends no hold until Alertmanager has taken something from it, which its first repeat brings about.
 
 ## Test
 `TestANewLeaderHoldsAnAlertAsLongAsTheRoutesWait`.
 
 ## Cost
-After a change of leader, an alert that is due to resolve is repeated once first. The ledger has one more field, which older versions pass over.
+Where the routes have never been read, an alert that is due to resolve is repeated once first after a change of leader. The ledger has one more field, which older versions pass over.
+
+## Attempts and wrong guesses
+At first every new leader repeated before it resolved. An independent test of that found that a cluster's member which returned after five minutes then paged for a fault that was over. `TestAnAlertmanagerThatReturnsToANewLeaderIsNotToldToFireWhatIsOver` shows it.

@@ -46,12 +46,12 @@ func (a *alertmanager) hold() time.Duration {
 }
 
 // holdFor returns the least time from firing to resolved. It goes by the routes that any leader has last read.
-// A new leader cuts no hold short before it has asked for them itself, which each send does.
+// If none has, a new leader cuts no hold short before it has asked for them itself, which each send does.
 func (s *sender) holdFor() time.Duration {
-	if s.repeat > 0 && !s.delivered {
+	l := s.ledger
+	if l.Hold == 0 && s.repeat > 0 && !s.delivered {
 		return math.MaxInt64
 	}
-	l := s.ledger
 	if hold := s.hold(); hold != 0 && hold != l.Hold {
 		l.Hold, l.dirty = hold, true
 	}

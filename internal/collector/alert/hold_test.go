@@ -2,6 +2,7 @@ package alert
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 )
@@ -32,4 +33,18 @@ func TestANewLeaderHoldsAnAlertAsLongAsTheRoutesWait(t *testing.T) {
 			r.expect("a resolved")
 		})
 	}
+}
+
+func TestAnAlertmanagerThatReturnsToANewLeaderIsNotToldToFireWhatIsOver(t *testing.T) {
+	r := newRig(t)
+	r.receiver.repeat, r.receiver.assumedHold, r.receiver.hold = 30*time.Second, defaultHold, func() time.Duration { return time.Minute }
+	r.put("a", closed)
+	r.expect("a firing, a repeated")
+	r.fail = func(Event) error { return errors.New("away") }
+	r.failover()
+	r.elapsed += 2 * time.Minute
+	r.expect("")
+	r.fail = func(Event) error { return nil }
+	r.elapsed += time.Minute
+	r.expect("a resolved")
 }
