@@ -366,6 +366,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [full-disk-beside-a-dead-node](full-disk-beside-a-dead-node.md) | A disk that was full for a moment stopped a group of two (open) |
 | [what-the-fixes-cost-in-time](what-the-fixes-cost-in-time.md) | Three benchmarks against 0.3.0 |
 | [uneven-retraces](uneven-retraces.md) | An uneven hash had retraces name a healthy spine's links |
+| [reordering-paged-as-loss](reordering-paged-as-loss.md) | Reordering on a noisy link paged as loss (open) |
 | [restart-only-listed](restart-only-listed.md) | A restart of routing gave two lists, and a late page (open) |
 | [idle-disk-passes-for-fast](idle-disk-passes-for-fast.md) | A leader handed over among disks that were all as slow |
 | [skipped-locator-cases](skipped-locator-cases.md) | Ten of the locator's cases were skipped |
