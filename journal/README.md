@@ -206,6 +206,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [hold-across-leaders](hold-across-leaders.md) | A change of leader resolved a brief fault before it had paged |
 | [handover-for-repeats](handover-for-repeats.md) | A leader that could not repeat an alert kept the lead |
 | [woken-leader-fires-again](woken-leader-fires-again.md) | A leader that woke from a hang fired an alert that had been resolved |
+| [hang-pages-again](hang-pages-again.md) | A standing fault pages again after the collectors hang (open) |
 | [stray-alerts](stray-alerts.md) | A new URL for the same Alertmanager left alerts firing for a day |
 | [shortlist-changes-untold](shortlist-changes-untold.md) | Webhooks never heard that a shortlist had changed |
 | [recurrence-from-the-finding](recurrence-from-the-finding.md) | Two Alertmanagers held one returning fault under different labels |
