@@ -27,3 +27,7 @@ The same batch has `between` say `clean` for 12 of 1,246 pairs with an agent dow
 ## A standing queue pages more often
 In 3 of 16 virtual timings of `ports/queue-or-fault`, the port that is loaded to 120% pages, also on d13d283. A build from some hours before that commit did so in 0 of 40. In two of the three, a test named the port as `harm` in its first second; in the one that was read further, it paged on a loss of 30% over 1.3 s, which `outage` takes for more than a queue drops.
 The first guess, the change to a finding's first rate, was wrong: undoing it changed nothing. The commit that did it was not found. The two causes [since were](standing-queue-paged.md).
+
+## The next fresh seed
+`--pairs 200 random --seed 9516645 --runs 320` on de3daac, the only batch drawn after that commit, had two wrong places, both lists in a `warning`. Run 6 listed 10 links beside a switch that picks pairs and a reboot; run 100 listed 63 beside a shaper and several faults.
+In run 222, `between` said `clean` for two pairs that a reported fault harmed. No cause was looked for.
