@@ -39,6 +39,7 @@ func New(rows []Row) (*Topology, error) {
 	b.t.indexSwitches()
 	b.t.setTiers()
 	b.t.twins = sync.OnceValue(b.t.findTwins)
+	b.t.stable = sync.OnceValue(b.t.deriveIDs)
 	return b.t, nil
 }
 

@@ -49,7 +49,8 @@ type Topology struct {
 	neighbours  [][]int32                 // by switch index: the switch index that each trunk leads to
 	distances   []atomic.Pointer[[]uint8] // by switch index, filled on demand
 
-	twins func() map[LinkID][]LinkID // worked out on first use
+	twins  func() map[LinkID][]LinkID // worked out on first use
+	stable func() *stableIDs          // likewise
 }
 
 type address struct {
