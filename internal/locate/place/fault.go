@@ -1,0 +1,70 @@
+package place
+
+import (
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/row"
+	"dropsight/internal/topology"
+)
+
+// NoDevice stands where a fault has no switch or no victim.
+const NoDevice topology.DeviceID = -1
+
+// Picks says which of the traffic at its place a fault harms.
+type Picks uint8
+
+// What a fault may pick.
+const (
+	All          Picks = iota
+	Pairs              // some pairs of addresses, on all of their five-tuples
+	Tuples             // some five-tuples
+	Destinations       // all that is for one host or one rack: a black hole
+)
+
+// Fault is one cause of harm, with every place where the rows allow it to be.
+type Fault struct {
+	Kind api.Kind // Loss, Corruption or Delay
+	// Whole says that most of its hits lost their whole train.
+	Whole bool
+
+	// Links are sorted. They are the union over all explanations that the rows do not exclude, so one link alone is
+	// a name. A switch adds those of its links that the hits crossed.
+	Links []topology.LinkID
+	// Device is the switch that all of those explanations blame as a whole, or else NoDevice.
+	Device topology.DeviceID
+	// Cable says that Links are the two directions of one cable, and that both do harm.
+	Cable bool
+	// Picks is of the best explanation. For is the host or the rack's switch that Destinations means, or else NoDevice.
+	Picks Picks
+	For   topology.DeviceID
+
+	// During reaches from its first hit to its last, in the time that was weighed.
+	During interval.Interval
+	// Rate is the chance that it harms a train which it picks. Trains and Probes are how many such crossed it.
+	Rate, Trains, Probes float64
+	// Hits are those of which it is the likeliest cause, oldest first.
+	Hits []*row.Hit
+
+	// Odds is the logarithm of the odds that there is a fault at all.
+	Odds float64
+	// Rivals are the nearest links that were excluded, nearest first.
+	Rivals []Rival
+	// Final says that more probes would not shorten Links.
+	Final bool
+	// Confirmed says that trains sent after the place was named were harmed as it predicts.
+	Confirmed bool
+}
+
+// Rival is a link that some of a fault's hits crossed, and that the rows exclude.
+type Rival struct {
+	Link     topology.LinkID
+	Explains int     // how many of the hits
+	Behind   float64 // the logarithm of the odds against it
+}
+
+// MayHarm reports whether a hit is of the fault's kind and may have crossed its place. It does not look at the time.
+func (f *Fault) MayHarm(h *row.Hit) bool {
+	return h.Kind == f.Kind && slices.ContainsFunc(f.Links, func(l topology.LinkID) bool { return h.Path.Chance(l) > 0 })
+}
