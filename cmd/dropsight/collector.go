@@ -57,6 +57,7 @@ func fleetFlags() []cli.Flag {
 		&cli.IntFlag{Name: "mtu", Usage: "the IP length of full-size probes, in `BYTES`", DefaultText: "1500", Sources: env("mtu")},
 		&cli.IntSliceFlag{Name: "classes", Usage: "the `DSCP` values to probe", DefaultText: "0", Sources: env("classes")},
 		&cli.Uint16Flag{Name: "probe-port", Usage: fmt.Sprintf("the first of the %d UDP ports that probes use", api.PortSpan), Value: api.DefaultPort, Sources: env("probe-port")},
+		&cli.StringFlag{Name: "locator", Value: "search", Hidden: true, Sources: env("locator")},
 		&cli.DurationFlag{Name: "tick", Hidden: true, Sources: env("tick")},
 		&cli.IntFlag{Name: "train", Hidden: true, Sources: env("train")},
 	}
@@ -97,7 +98,7 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 		Options: fleet.Options{
 			Profile: cmd.String("profile"), MTU: cmd.Int("mtu"), Classes: cmd.IntSlice("classes"),
 			Port: cmd.Uint16("probe-port"), Tick: cmd.Duration("tick"), Train: cmd.Int("train"), MaxMbit: cmd.Float("max-mbit"),
-			TraceRate: cmd.Float("trace-rate"),
+			TraceRate: cmd.Float("trace-rate"), Mapped: cmd.String("locator") == "mapped",
 		},
 		Retention: store.Retention{
 			ReportAge: cmd.Duration("report-age"), ReportBytes: int64(cmd.Uint32("report-mib")) << 20,
@@ -106,6 +107,9 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 	}
 	if cmd.Args().Present() {
 		return cfg, fmt.Errorf("collector takes only flags, not %q", cmd.Args().First())
+	}
+	if name := cmd.String("locator"); name != "search" && name != "mapped" {
+		return cfg, fmt.Errorf("--locator is search or mapped, not %q", name)
 	}
 	if r := cfg.Retention; r.ReportAge <= 0 || r.ReportBytes == 0 || r.FindingAge <= 0 || r.FindingBytes == 0 {
 		return cfg, errors.New("--report-age, --report-mib, --finding-age and --finding-mib must be above zero")

@@ -4,12 +4,10 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
-	"net/netip"
 	"slices"
 	"strings"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
 
@@ -17,7 +15,7 @@ import (
 // only where the loads since have changed nothing. The rest blames no link, and contradicts nothing.
 
 // Cabling says since when each part of the topology has been as it is.
-type Cabling map[uint64]Part // by partOf
+type Cabling map[uint64]Part // by PartOf
 
 // A Part is the cables between two devices, or the owner of an address. A switch is one with itself, which changes when it loses a neighbour.
 type Part struct {
@@ -55,13 +53,14 @@ func DecodeCabling(data []byte) Cabling {
 
 func digest(name string) uint32 { return crc32.ChecksumIEEE([]byte(strings.ToLower(name))) }
 
-func partOf(a, b string) uint64 { return partBetween(digest(a), digest(b)) }
+// PartOf returns the key of the cables between two devices, or of an address with its owner.
+func PartOf(a, b string) uint64 { return partBetween(digest(a), digest(b)) }
 
 func partBetween(a, b uint32) uint64 { return uint64(min(a, b))<<32 | uint64(max(a, b)) }
 
 // After returns the cabling once t is in use, from now on, and whether that differs. The first topology is taken to have always held.
 func (c Cabling) After(t *topology.Topology, now api.Instant) (Cabling, bool) {
-	if t == nil || flat(t) {
+	if t == nil || Flat(t) {
 		return c, false
 	}
 	parts := partsOf(t)
@@ -93,74 +92,22 @@ func partsOf(t *topology.Topology) Cabling {
 	parts := Cabling{}
 	for _, d := range t.Devices {
 		if !d.Host {
-			parts[partOf(d.Name, d.Name)] = Part{Digest: 1}
+			parts[PartOf(d.Name, d.Name)] = Part{Digest: 1}
 		}
 		for _, a := range d.Addrs {
-			parts[partOf(a.String(), d.Name)] = Part{Digest: 1}
+			parts[PartOf(a.String(), d.Name)] = Part{Digest: 1}
 		}
 	}
 	for id := range topology.LinkID(len(t.Links)) {
 		link := t.API(id)
-		key := partOf(link.FromDevice, link.ToDevice)
+		key := PartOf(link.FromDevice, link.ToDevice)
 		parts[key] = Part{Digest: parts[key].Digest + digest(link.String()), Trunk: !t.HostLink(id)}
 	}
 	return parts
 }
 
-// ages is a Cabling by the fabric's numbers.
-type ages struct {
-	loaded                api.Instant // the latest of all
-	links, switches, ends []api.Instant
-}
-
-// Recable tells a new Locator, before any evidence, what loads have changed.
-func (l *Locator) Recable(c Cabling) {
-	f, a := l.fabric, &l.ages
-	if f == nil {
-		return
-	}
-	*a = ages{}
-	for _, p := range c {
-		a.loaded = max(a.loaded, p.Since)
-	}
-	for _, link := range f.Links {
-		a.links = append(a.links, c[partOf(f.Devices[link.From].Name, f.Devices[link.To].Name)].Since)
-	}
-	for _, d := range f.Devices {
-		a.switches = append(a.switches, c[partOf(d.Name, d.Name)].Since)
-	}
-	for _, e := range f.Ends {
-		a.ends = append(a.ends, c[partOf(e.Addr.String(), f.Devices[e.Host].Name)].Since)
-	}
-}
-
-// Succeed tells a new Locator the cabling that a load has just replaced. A renamed host is known by its address.
-func (l *Locator) Succeed(former Cabling) {
-	if l.fabric == nil {
-		return
-	}
-	l.hosts.Renamed = func(was, is string) bool {
-		d, ok := l.fabric.Named(is)
-		return ok && slices.ContainsFunc(l.fabric.Devices[d].Addrs, func(a netip.Addr) bool { return former[partOf(a.String(), was)].Digest != 0 })
-	}
-}
-
-// recabled reports whether a load has changed a route since the given time: it may cross a cable that came later, or have left by one that is gone.
-func (l *Locator) recabled(r route.Route, at api.Instant) (changed bool) {
-	a := &l.ages
-	if a.loaded == 0 || at >= a.loaded {
-		return false
-	}
-	l.fabric.Each(r, func(id topology.LinkID, _ float32) { changed = changed || at < a.links[id] })
-	// Without an answer that rules out any link, a way that has become the only one looks certain.
-	unnarrowed := len(r.Way.Links) == len(r.Prior.Links)
-	return changed || at < max(a.ends[r.Src], a.ends[r.Dst]) || slices.ContainsFunc(r.Way.Links, func(c route.Crossing) bool {
-		link := &l.fabric.Links[c.Link]
-		return (c.P < route.Certain || unnarrowed) && at < max(a.switches[link.From], a.switches[link.To])
-	})
-}
-
-// superseded reports whether a trace of the given time is about a topology that is no longer in use.
-func (l *Locator) superseded(t route.Trace, at api.Instant) bool {
-	return l.ages.loaded != 0 && at < l.ages.loaded && (t.Conflict != nil || t.Stranger.IsValid()) || l.recabled(t.Route, at)
+// Flat reports whether t is only a list of hosts, around one switch that stands for an unknown fabric.
+func Flat(t *topology.Topology) bool {
+	switches := slices.DeleteFunc(slices.Clone(t.Devices), func(d topology.Device) bool { return d.Host })
+	return len(switches) == 1 && len(switches[0].Addrs) == 0
 }

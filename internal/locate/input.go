@@ -1,26 +1,23 @@
 package locate
 
 import (
-	"time"
-
 	"dropsight/internal/api"
 )
 
-// Input is one call of a Locator, in a form that can be recorded. One of its fields is set.
+// Input is one thing that a locator is told, in a form that can be recorded. One of its fields is set.
 type Input struct {
-	Roster    *api.Roster      `cbor:",omitempty"`
-	Cabling   []byte           `cbor:",omitempty"`
+	Roster    *api.Roster      `cbor:",omitempty"` // how agents number the racks
+	Cabling   []byte           `cbor:",omitempty"` // encoded; it comes before any evidence
 	Former    []byte           `cbor:",omitempty"` // the cabling before a load
-	Learnt    []byte           `cbor:",omitempty"`
-	Skip      api.Instant      `cbor:",omitempty"`
+	Learnt    []byte           `cbor:",omitempty"` // the last Ready.Learnt that was saved
+	Skip      api.Instant      `cbor:",omitempty"` // when the last report that it will not be given was saved
 	Report    *api.SavedReport `cbor:",omitempty"`
 	Heartbeat *Heard           `cbor:",omitempty"`
-	Expect    string           `cbor:",omitempty"`
+	Expect    string           `cbor:",omitempty"` // an agent that a former leader has heard
 	Meet      *Meeting         `cbor:",omitempty"`
-	Step      *Moment          `cbor:",omitempty"`
 }
 
-// Heard holds the arguments of Locator.Heartbeat.
+// Heard is a heartbeat that the leader has accepted.
 type Heard struct {
 	Agent     string
 	Heartbeat *api.Heartbeat
@@ -28,46 +25,10 @@ type Heard struct {
 	Behind    bool `cbor:",omitempty"` // as in Moment
 }
 
-// Meeting holds the arguments of Locator.Meet.
+// A Meeting comes before an agent's first heartbeat, if it is known whether that run is new to the collectors.
 type Meeting struct {
 	Agent     string
 	Run       uint64
 	Restarted bool
 	At        api.Instant
-}
-
-// Moment holds the arguments of Locator.Step.
-type Moment struct {
-	Now  api.Instant
-	Wall time.Time
-	// NoHarm says that some collector cannot yet read findings of that kind, so they wait until they are more.
-	NoHarm bool
-	Behind bool `cbor:",omitempty"` // there are saved reports that the Locator has yet to be given
-}
-
-// Apply makes the call. Only a step returns findings.
-func (l *Locator) Apply(in Input) []api.Finding {
-	switch {
-	case in.Roster != nil:
-		l.SetRoster(in.Roster)
-	case in.Cabling != nil:
-		l.Recable(DecodeCabling(in.Cabling))
-	case in.Former != nil:
-		l.Succeed(DecodeCabling(in.Former))
-	case in.Learnt != nil:
-		l.Inherit(in.Learnt)
-	case in.Skip != 0:
-		l.Skip(in.Skip)
-	case in.Report != nil:
-		l.Report(in.Report)
-	case in.Heartbeat != nil:
-		l.hear(in.Heartbeat)
-	case in.Expect != "":
-		l.Expect(in.Expect)
-	case in.Meet != nil:
-		l.Meet(in.Meet.Agent, in.Meet.Run, in.Meet.Restarted, in.Meet.At)
-	case in.Step != nil:
-		return l.stepAt(in.Step)
-	}
-	return nil
 }

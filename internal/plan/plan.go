@@ -43,6 +43,11 @@ type Options struct {
 	// These replace what Background calls for, so that simulations can try other values. A negative FollowUp is none.
 	Target   float64
 	FollowUp int
+
+	// Mapped puts most probes on five-tuples whose paths are known, and has the locator for those decide.
+	// That one's work does not grow with the faults that a fleet already has. It is off until it has no more wrong
+	// places than the other; turn it on to compare them. See journal/locator-seam.md.
+	Mapped bool
 }
 
 // resolved checks o and fills in its defaults.

@@ -12,7 +12,6 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/locate"
-	"dropsight/internal/locate/exposure"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -65,18 +64,10 @@ type Heard struct {
 
 // Overview is what the locator knows besides findings.
 type Overview struct {
-	Warm       bool // background rests on enough to plan by
-	Background float64
-	CutOff     map[string]bool // hosts that probe but cannot reach the collectors
-	Notices    []string
-	Racks      []string
-	Loss       []api.RackLoss
-	Rates      []float64      // measured probes/s by topology.LinkID; nil until known
-	Crossed    []api.Instant  // when a trace last took each link, or 0
-	Uses       []exposure.Use // likewise; nil until the locator's first step
-	Lapses     []exposure.Lapse
-	Topology   *topology.Topology // by which links are numbered
-	Began      api.Instant        // when the term's first locator began to follow the traces
+	locate.Coverage
+	Warm     bool               // background rests on enough to plan by
+	Topology *topology.Topology // by which links are numbered
+	Began    api.Instant        // when the term's first locator began to follow the traces
 
 	Behind   time.Duration // how long the next report has waited to be weighed
 	Failures int           // of the locator, in this term

@@ -7,6 +7,7 @@ import (
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/locate"
+	"dropsight/internal/locate/publish"
 )
 
 const (
@@ -60,7 +61,7 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 	if first, _, err := store.Reports(tx, store.ReportQuery{After: h.after, Limit: 1}); err == nil && len(first) > 0 {
 		began = min(began, first[0].Saved)
 	}
-	h.known, err = store.ChangedSince(tx, min(now, began).Add(-locate.Memory), rememberedFindings)
+	h.known, err = store.ChangedSince(tx, min(now, began).Add(-publish.Memory), rememberedFindings)
 	for i := range h.known {
 		h.known[i].Checkpoint = store.Checkpoint(tx, h.known[i].ID)
 	}

@@ -15,6 +15,7 @@ import (
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/locate"
+	"dropsight/internal/locate/old"
 	"dropsight/internal/topology"
 )
 
@@ -58,17 +59,18 @@ type session struct {
 	// refused are the reports on which even a plain locator failed. It is given all the others.
 	refused map[uint64]bool
 
-	locator  *locate.Locator
-	scope    *Scope
-	runs     *runs
-	seq      uint64        // of the last report that it was given
-	saved    api.Instant   // of that report
-	stepping time.Duration // when the last step began
-	stepped  time.Duration // how long the last weighing took
-	reading  bool          // it is taking in that report
-	current  bool          // it has been given every report
-	located  uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
-	settled  uint64        // the last locator's
+	locator    locate.Locator
+	scope      *Scope
+	runs       *runs
+	seq        uint64        // of the last report that it was given
+	saved      api.Instant   // of that report
+	stepping   time.Duration // when the last step began
+	stepped    time.Duration // how long the last weighing took
+	reading    bool          // it is taking in that report
+	current    bool          // it has been given every report
+	located    uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
+	unfinished bool          // as in the last Ready
+	decided    api.Instant   // likewise
 
 	renamedIn *topology.Topology // see ownName
 	formerly  map[string]string
@@ -133,7 +135,7 @@ func (q *session) run() (err error) {
 		if now := clock.Mono(); now-before > ingest.Stall {
 			listening = now + 2*q.scope.Interval // agents are not silent just because this process was
 		}
-		if s := q.latest(); s.Topology != q.scope.Topology {
+		if s := q.latest(); s.Topology != q.scope.Topology || s.Plan != nil && s.Plan.Options.Mapped != q.scope.Plan.Options.Mapped {
 			if replaceable != 0 && clock.Mono() > replaceable {
 				return nil
 			}
@@ -161,7 +163,7 @@ func (q *session) run() (err error) {
 		if now := clock.Mono(); replaceable == 0 {
 			replaceable = now + max(now-began, leastWork)
 		}
-		if now := clock.Mono(); now > publishAt && !q.locator.Busy() {
+		if now := clock.Mono(); now > publishAt && !q.unfinished {
 			q.publish(now-opened > warmUp && !q.plain)
 			publishAt = now + max(overviewPeriod, 50*(clock.Mono()-now))
 		}
@@ -185,14 +187,12 @@ func (q *session) open() error {
 			return err
 		}
 	}
-	t, options := q.scope.Topology, locate.Options{Critical: q.CriticalLoss, MTU: q.scope.Plan.Options.MTU, Port: q.scope.Plan.Options.Port}
-	if q.seq, q.located, q.settled = max(h.after, q.floor), h.located, h.settled; q.plain {
-		t = nil
-	} else {
-		// One that is behind has no tests to attend to, and would be handed its whole backlog meanwhile.
-		options.Tired = func() bool { return q.current && clock.Mono()-q.stepping > longestStep }
+	start := locate.Start{Findings: h.known, Settled: h.settled, Critical: q.CriticalLoss}
+	start.MTU, start.Port = q.scope.Plan.Options.MTU, q.scope.Plan.Options.Port
+	if !q.plain {
+		start.Topology = q.scope.Topology
 	}
-	q.locator = locate.New(t, options, h.known)
+	q.seq, q.located, q.locator = max(h.after, q.floor), h.located, q.newLocator(start)
 	q.apply(locate.Input{Cabling: note})
 	if changed && len(h.cabling) > 0 {
 		q.apply(locate.Input{Former: h.cabling.Encode()})
@@ -208,16 +208,21 @@ func (q *session) open() error {
 	return nil
 }
 
+func (q *session) newLocator(start locate.Start) locate.Locator {
+	// One that is behind has no tests to attend to, and would be handed its whole backlog meanwhile.
+	return old.Open(start, func() bool { return !q.plain && q.current && clock.Mono()-q.stepping > longestStep })
+}
+
 func (q *session) follow(s *Scope) {
 	q.scope = s
 	q.apply(locate.Input{Roster: new(s.Plan.Roster())})
 }
 
-func (q *session) apply(in locate.Input) []api.Finding {
+func (q *session) apply(in locate.Input) {
 	if q.sabotage != nil {
 		q.sabotage(in, q.plain)
 	}
-	return q.locator.Apply(in)
+	q.locator.Apply(in)
 }
 
 // behind is how long the next report has waited.
@@ -230,7 +235,7 @@ func (q *session) behind() time.Duration {
 
 // rest waits for the next step, and reports false if the term has ended. News cuts it short.
 func (q *session) rest() bool {
-	if !q.current || q.locator.Busy() {
+	if !q.current || q.unfinished {
 		return q.Ctx.Err() == nil
 	}
 	return clock.Sleep(q.Ctx, leastRest) && clock.Wait(q.Ctx, stepPeriod-leastRest, q.news)
@@ -282,25 +287,28 @@ func (q *session) hear(heard []Heard) {
 
 // step commits the findings that have changed. With mark, it saves its progress even if there are none.
 func (q *session) step(mark bool) error {
-	in := locate.Input{Step: &locate.Moment{Now: q.Timeline.Now(), Wall: q.Wall(), Behind: !q.current, NoHarm: q.Format() < harmFormat}}
-	if !q.locator.Busy() {
+	now := locate.Moment{Now: q.Timeline.Now(), Wall: q.Wall(), Behind: !q.current, NoHarm: q.Format() < harmFormat}
+	if !q.unfinished {
 		q.stepped = 0
 	}
 	q.stepping = clock.Mono()
-	findings := q.apply(in)
+	ready := q.locator.Step(now)
 	q.stepped += clock.Mono() - q.stepping
-	if q.post(q.locator.Orders()); q.locator.Busy() { // what it was given meanwhile is not yet progress
+	q.unfinished, q.decided = ready.Unfinished, ready.Decided
+	q.post(ready.Orders)
+	findings := ready.Findings
+	if q.unfinished { // what it was given meanwhile is not yet progress
 		if len(findings) == 0 {
 			return nil
 		}
 		return q.Change(store.Change{Findings: findings, Located: q.located})
 	}
 	notes := q.runs.notes(findings)
-	if learnt := q.locator.Learnt(); learnt != nil {
-		notes[learntNote] = learnt
+	if ready.Learnt != nil {
+		notes[learntNote] = ready.Learnt
 	}
 	if mark || len(findings)+len(notes) > 0 || q.seq-q.located >= markEvery {
-		notes[settledNote] = kv.Key("", q.locator.Settled(q.settled))
+		notes[settledNote] = kv.Key("", ready.Settled)
 		if err := q.Change(store.Change{Findings: findings, Notes: notes, Located: q.seq}); err != nil {
 			return err
 		}
@@ -310,13 +318,11 @@ func (q *session) step(mark bool) error {
 }
 
 func (q *session) publish(warm bool) {
-	found := Overview{Warm: warm, Background: q.locator.Background(), CutOff: q.locator.CutOff(), Notices: q.locator.Notices()}
+	found := Overview{Warm: warm, Coverage: q.locator.Coverage(q.Timeline.Now())}
 	if !warm { // it has yet to hear of them all
 		maps.Copy(found.CutOff, q.Analysis.Latest().CutOff)
 	}
-	found.Behind, found.Rates, found.Crossed = q.behind(), q.locator.Rates(), q.locator.LastCrossed()
-	found.Uses, found.Lapses = q.locator.Uses(found.Rates)
+	found.Behind = q.behind()
 	found.Topology, found.Began = q.scope.Topology, q.Timeline.Now()
-	found.Racks, found.Loss = q.locator.RackLoss(q.Timeline.Now())
 	q.Analysis.publish(found)
 }

@@ -11,7 +11,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/analysis"
-	"dropsight/internal/locate/exposure"
+	"dropsight/internal/locate"
 	"dropsight/internal/topology"
 )
 
@@ -125,9 +125,9 @@ func measured(o *orders, found *analysis.Overview, link topology.LinkID) bool {
 	return len(found.Rates) == len(o.topology.Links) && !useOf(o, found, link).Awaited
 }
 
-func useOf(o *orders, found *analysis.Overview, link topology.LinkID) exposure.Use {
+func useOf(o *orders, found *analysis.Overview, link topology.LinkID) locate.Use {
 	if len(found.Uses) != len(o.topology.Links) {
-		return exposure.Use{}
+		return locate.Use{}
 	}
 	return found.Uses[link]
 }

@@ -15,7 +15,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
-	"dropsight/internal/locate/exposure"
+	"dropsight/internal/locate"
 	"dropsight/internal/topology"
 )
 
@@ -46,7 +46,7 @@ type Question struct {
 	Wall     time.Time
 	Topology *topology.Topology // in use
 	Digest   string             // of that
-	Uses     []exposure.Use     // of its links, if they are known
+	Uses     []locate.Use       // of its links, if they are known
 }
 
 // question is one that is being answered.

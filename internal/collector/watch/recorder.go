@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/exposure"
+	"dropsight/internal/locate"
 	"dropsight/internal/topology"
 )
 
@@ -45,7 +45,7 @@ type Look struct {
 	Vouched *Vouching
 
 	Port    func(topology.LinkID) api.FabricPort // only its rates, and whether it is unwatched
-	Lapses  []exposure.Lapse
+	Lapses  []locate.Lapse
 	Began   api.Instant // when this leader began to follow the traces
 	Target  float64
 	FloorAt func(rate float64) float64

@@ -6,7 +6,7 @@ import (
 	"dropsight/internal/agent/linktest"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
-	"dropsight/internal/locate/loop"
+	"dropsight/internal/locate"
 )
 
 // orderTime is from the leader's order until the agent has it: a relayed wake-up, and then a heartbeat and its reply.
@@ -35,7 +35,7 @@ func (a *agent) spare() float64 {
 }
 
 // post hands orders to the agents that can take them at once.
-func (f *Fleet) post(orders []loop.Order) {
+func (f *Fleet) post(orders []locate.Order) {
 	for _, o := range orders {
 		id, _ := f.network.Named(o.Host)
 		if a := f.agents[id]; a.running() && f.Now() >= a.cutUntil {

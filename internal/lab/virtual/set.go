@@ -88,6 +88,7 @@ func (s *set) runCollector(ctx context.Context, p *process) error {
 		Topology: t, TopologyEdited: s.began, Retention: collector.DefaultRetention(),
 		Options: fleet.Options{
 			Profile: sc.Profile, MTU: sc.Topology.MTU, Classes: sc.Classes, Port: api.DefaultPort, Tick: fabric.Millis(sc.TickMS), Train: sc.Train,
+			Mapped: os.Getenv("DROPSIGHT_LOCATOR") == "mapped",
 		},
 	}, listener)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/finding"
+	"dropsight/internal/locate/publish"
 )
 
 // One clock is measured at 2,000 ppm. The others are only known to be under a bound.
@@ -19,7 +19,7 @@ func TestDriftIsJudgedBeforeTrueClocksAreMeasured(t *testing.T) {
 			for i := range 4 {
 				hs.Heartbeat(fmt.Sprint(i), &api.Heartbeat{Run: 1, DriftUnder: under}, now)
 			}
-			found = append(found, hs.Due(&finding.Publisher{Now: now})...)
+			found = append(found, hs.Due(&publish.Publisher{Now: now})...)
 		}
 		if (len(found) > 0) != labelled || labelled && (found[0].Host != "fast" || found[0].Cause != api.ClockDrift) {
 			t.Errorf("others under %d ppm: %+v", under, found)

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/finding"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/publish"
 )
 
 // labels returns an error unless those hosts are labelled, when only a1's version reports lost messages. A host's rack is the first letter of its name.
@@ -23,7 +23,7 @@ func labelsAfter(trips []api.RoundTrips, peers []string, want ...string) error {
 		hs.Filtered("a1", peer, interval.Of(now.Add(-2*filteredFor), now), now)
 	}
 	var labelled []string
-	for _, f := range hs.Due(&finding.Publisher{Now: now.Add(filteredWait + time.Second)}) {
+	for _, f := range hs.Due(&publish.Publisher{Now: now.Add(filteredWait + time.Second)}) {
 		labelled = append(labelled, f.Host)
 	}
 	if slices.Sort(labelled); !slices.Equal(labelled, want) {

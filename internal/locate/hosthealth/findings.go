@@ -6,17 +6,17 @@ import (
 	"slices"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/finding"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/publish"
 )
 
 // Due returns the findings about hosts that have changed.
-func (hs *Hosts) Due(p *finding.Publisher) (findings []api.Finding) {
+func (hs *Hosts) Due(p *publish.Publisher) (findings []api.Finding) {
 	hs.check(p.Now)
 	hs.judgeFiltered(p.Now)
 	hs.noteOrphans(p.Now)
 	hs.active = slices.DeleteFunc(hs.active, func(e *episode) bool {
-		state, quiet := api.Open, finding.CloseAfter
+		state, quiet := api.Open, publish.CloseAfter
 		if e.cause == api.Filtered {
 			quiet = filteredMemory
 		}
@@ -92,7 +92,7 @@ func (e *episode) why(now api.Instant) string {
 func (hs *Hosts) Restore(f *api.Finding) {
 	h := hs.host(f.Host)
 	v := interval.Of(f.From, f.Until)
-	e := &episode{Record: finding.RecordOf(f), Interval: v, last: v, host: h, cause: f.Cause, times: 1, reports: f.Reports, through: f.Through}
+	e := &episode{Record: publish.RecordOf(f), Interval: v, last: v, host: h, cause: f.Cause, times: 1, reports: f.Reports, through: f.Through}
 	h.episodes, e.inherited, e.continues = append(h.episodes, e), true, f.Continues
 	if f.State != api.Open {
 		return

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/finding"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/publish"
 )
 
 // fleet is how heartbeats are arriving from all agents together.
@@ -60,7 +60,7 @@ func (hs *Hosts) Heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 	h.driftUnder = hb.DriftUnder
 	hs.noteRoundTrips(h, hb.RoundTrips, now)
 	if hb.Behind > blindAfter {
-		hs.add(h, api.Blind, interval.Of(now.Add(-min(hb.Behind, finding.Memory)), now), "", 0)
+		hs.add(h, api.Blind, interval.Of(now.Add(-min(hb.Behind, publish.Memory)), now), "", 0)
 	}
 	if hb.Goodbye {
 		h.away = hs.add(h, api.Stopped, interval.At(now), "", 0)

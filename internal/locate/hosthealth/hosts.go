@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/finding"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/publish"
 )
 
 // Hosts is not safe for concurrent use. The zero value knows of no host.
@@ -66,9 +66,9 @@ func (s runStart) with(other runStart) interval.Interval {
 	return s.Join(other.Interval)
 }
 
-// An episode is one cause of trouble on one host, from its start until it has been quiet for finding.ReopenWithin.
+// An episode is one cause of trouble on one host, from its start until it has been quiet for publish.ReopenWithin.
 type episode struct {
-	finding.Record
+	publish.Record
 	interval.Interval
 	host    *host
 	cause   api.Cause
@@ -162,7 +162,7 @@ func (hs *Hosts) add(h *host, cause api.Cause, v interval.Interval, detail strin
 		e = h.episode(func(e *episode) bool {
 			// A host in a crash loop, or that keeps stalling, goes silent for the same reason again.
 			again := explains(e.cause, cause) && (e.cause != api.Paused || e.last.Length() > leastSilence/2)
-			return (e.cause == cause || again) && e.Widen(finding.ReopenWithin).Meets(v)
+			return (e.cause == cause || again) && e.Widen(publish.ReopenWithin).Meets(v)
 		})
 	}
 	if e == nil {
@@ -179,7 +179,7 @@ func (hs *Hosts) add(h *host, cause api.Cause, v interval.Interval, detail strin
 	if e.cause == cause {
 		e.detail = cmp.Or(detail, e.detail)
 	}
-	if seq != 0 && len(e.reports) < finding.MaxReports && !slices.Contains(e.reports, seq) {
+	if seq != 0 && len(e.reports) < publish.MaxReports && !slices.Contains(e.reports, seq) {
 		e.reports = append(e.reports, seq)
 	}
 	hs.touch(e)

@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/finding"
+	"dropsight/internal/locate/publish"
 )
 
 // A load that changes a host's domain ends its findings. One that follows without a break, for the same cause, continues the old.
@@ -45,7 +45,7 @@ func (hs *Hosts) noteOrphans(now api.Instant) {
 
 // forerunner returns the id of the finding that an episode continues, if any.
 func (hs *Hosts) forerunner(e *episode) string {
-	if o, ok := hs.orphans[e.trouble()]; ok && e.continues == "" && !e.inherited && !e.host.retired && e.From.Sub(o.at) <= finding.CloseAfter &&
+	if o, ok := hs.orphans[e.trouble()]; ok && e.continues == "" && !e.inherited && !e.host.retired && e.From.Sub(o.at) <= publish.CloseAfter &&
 		hs.Renamed != nil && hs.Renamed(o.host, e.host.name) {
 		e.continues = o.id
 		delete(hs.orphans, e.trouble())

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/finding"
+	"dropsight/internal/locate/publish"
 )
 
 func TestARestartDuringAnOutageIsOneFinding(t *testing.T) {
@@ -21,7 +21,7 @@ func TestARestartDuringAnOutageIsOneFinding(t *testing.T) {
 		for _, step := range order {
 			step(&hs)
 		}
-		if got := hs.Due(&finding.Publisher{Now: back}); len(got) != 1 || got[0].From != at || got[0].Why != "The agent was restarted." {
+		if got := hs.Due(&publish.Publisher{Now: back}); len(got) != 1 || got[0].From != at || got[0].Why != "The agent was restarted." {
 			t.Errorf("%+v", got)
 		}
 	}
@@ -32,7 +32,7 @@ func TestTheNextLeaderKnowsThatARestartedHostHasStopped(t *testing.T) {
 	now := api.Instant(1e9)
 	first.Meet("a", 2, true, now)
 	first.Heartbeat("a", &api.Heartbeat{Run: 2, Goodbye: true}, now.Add(8*time.Second))
-	saved := first.Due(&finding.Publisher{Now: now.Add(8 * time.Second)})
+	saved := first.Due(&publish.Publisher{Now: now.Add(8 * time.Second)})
 	if len(saved) != 1 || !strings.HasSuffix(saved[0].Why, "has since been stopped.") {
 		t.Fatalf("%+v", saved)
 	}
@@ -40,7 +40,7 @@ func TestTheNextLeaderKnowsThatARestartedHostHasStopped(t *testing.T) {
 	next.Expect("a")
 	for end := now.Add(2 * time.Minute); now < end; now = now.Add(time.Second) {
 		next.Heartbeat("b", &api.Heartbeat{Run: 1}, now)
-		for _, f := range next.Due(&finding.Publisher{Now: now}) {
+		for _, f := range next.Due(&publish.Publisher{Now: now}) {
 			if f.ID != saved[0].ID || f.State != api.Open || strings.Contains(f.Why, "heard") {
 				t.Fatalf("%+v", f)
 			}

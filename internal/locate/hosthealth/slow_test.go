@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/finding"
+	"dropsight/internal/locate/publish"
 )
 
 func TestADelayOnAHostsLinkStaysOpenWhileItLasts(t *testing.T) {
@@ -17,7 +17,7 @@ func TestADelayOnAHostsLinkStaysOpenWhileItLasts(t *testing.T) {
 			for name, trip := range map[string]uint32{"slow": micros, "b": 200, "c": 200} {
 				hs.Heartbeat(name, &api.Heartbeat{Run: 1, RoundTrips: []api.RoundTrips{{Micros: []uint32{trip, trip + 50_000}}}}, now)
 			}
-			for _, f := range hs.Due(&finding.Publisher{Now: now}) {
+			for _, f := range hs.Due(&publish.Publisher{Now: now}) {
 				if len(states) == 0 || states[len(states)-1] != f.State {
 					states = append(states, f.State)
 				}
@@ -41,7 +41,7 @@ func TestABriefDelayLabelsNoHostHoweverManyHeartbeatsShowIt(t *testing.T) {
 		hs.Heartbeat("b", &api.Heartbeat{Run: 1, RoundTrips: []api.RoundTrips{{Micros: []uint32{200}}}}, now)
 		hs.Heartbeat("slow", &api.Heartbeat{Run: 1, RoundTrips: []api.RoundTrips{{Micros: []uint32{30_000}}}}, now)
 	}
-	if found := hs.Due(&finding.Publisher{Now: now}); len(found) > 0 {
+	if found := hs.Due(&publish.Publisher{Now: now}); len(found) > 0 {
 		t.Errorf("got %+v", found)
 	}
 }

@@ -1,0 +1,61 @@
+package finding
+
+import (
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/old/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// What crosses a rack's uplinks crosses its hosts' ports too, and the plan may send next to nothing else over those.
+// So faults on all of the ports look like faults on all of the uplinks, or like one whose traces do not follow probes.
+
+// mostBehind is the most ports of one rack that are taken to be able to fail together.
+const mostBehind = 8
+
+// behindGroups returns the hosts' ports of each small rack that most hits came from or went to, if a shortlist
+// for partial loss has all of its uplinks in that direction, and traces spread the hits over those. Where paths are unstable, they always do.
+func (t *Tracker) behindGroups(f *finding, p *place, hits []*pool.Hit) (links []topology.LinkID) {
+	const most = 0.65
+	if p.form != shortlist || f.total.hole() || t.Unstable {
+		return nil
+	}
+	fabric, tried := t.Fabric, map[route.Site]bool{}
+	crossing := func(s route.Site) int {
+		return count(hits, func(h *pool.Hit) bool { return fabric.Crosses(s, h.Route.Untraced()) > 0 })
+	}
+	for _, l := range p.links {
+		link := &fabric.Links[l]
+		for _, sides := range [...][2]route.Site{
+			{{Kind: route.Upwards, Device: link.From}, {Kind: route.FromBelow, Device: link.From}},
+			{{Kind: route.FromAbove, Device: link.To}, {Kind: route.Downwards, Device: link.To}},
+		} {
+			group := sides[0]
+			if tried[group] || fabric.Devices[group.Device].Tier != 1 || !fabric.Has(group, l) {
+				continue
+			}
+			tried[group] = true
+			uplinks, ports := t.inUse(group), fabric.Members(sides[1])
+			if len(ports) <= mostBehind && (&place{links: uplinks}).within(p) && float64(crossing(group)) >= most*float64(len(hits)) && t.spreadOver(f, uplinks) {
+				links = append(links, slices.DeleteFunc(ports, func(port topology.LinkID) bool { return crossing(route.LinkSite(port)) == 0 })...)
+			}
+		}
+	}
+	return links
+}
+
+// spreadOver reports whether the traces of a finding's five-tuples keep to no one of some links.
+// It goes by them even if they are not believed, since this may be why they are not.
+func (t *Tracker) spreadOver(f *finding, links []topology.LinkID) bool {
+	const least, part = 2, 0.1 // of the traces must leave the commonest link
+	counts, all, heard := make([]int, len(links)), 0, map[api.Tuple]bool{}
+	for _, h := range spread(filter(f.hits, func(h *pool.Hit) bool { return h.Mapped() && h.Taken().Traced() }), 256) {
+		i := slices.IndexFunc(links, func(l topology.LinkID) bool { return t.Fabric.Crosses(route.LinkSite(l), h.Taken()) >= route.Certain })
+		if i >= 0 && !heard[h.Tuple] {
+			counts[i], all, heard[h.Tuple] = counts[i]+1, all+1, true
+		}
+	}
+	return all > 0 && float64(all-slices.Max(counts)) >= max(least, (part+f.claim().Noise)*float64(all))
+}

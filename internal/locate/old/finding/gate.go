@@ -1,0 +1,161 @@
+package finding
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate"
+	"dropsight/internal/locate/old/pool"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
+)
+
+// The search, tests and inquiries all go by the routes of the topology, or by those of now. So every place of loss passes one last check,
+// against what was measured while the harm was done. It only makes what is published say less, and the finding keeps its own place.
+
+// doubts are the links that the gate has added to a place. They outlast the measurements behind them.
+type doubts struct {
+	of    place
+	links []topology.LinkID
+	stale bool // the harm may be on a cable that the topology lacks
+}
+
+// gated returns a finding's place, with the links that may have done its harm instead.
+func (t *Tracker) gated(f *finding, p place, now api.Instant) place {
+	if t.offTopology(f, &p) {
+		return place{why: outOfDate}
+	}
+	if f.kind != api.Loss || t.Fabric == nil || p.form < shortlist || p.form == atHost || len(p.sites) == 0 || len(p.links) == 0 {
+		return p
+	}
+	if !f.doubts.of.equal(&p) {
+		f.doubts = doubts{of: p, stale: f.doubts.stale}
+	}
+	if hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64); len(hits) >= leastMoments {
+		more := slices.Concat(t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now), t.lossyInTests(f, &p, hits),
+			t.insteadOfDrained(&p, hits, f.total.during.Until), t.behindGroups(f, &p, hits))
+		if more = slices.DeleteFunc(more, p.has); len(more) > 0 {
+			slog.Debug("gate", "finding", f.number, "sites", t.Fabric.Label(p.sites...), "adds", len(more))
+			f.doubts.links = slices.Compact(slices.Sorted(slices.Values(append(more, f.doubts.links...))))
+		}
+	}
+	if len(f.doubts.links) == 0 {
+		return p
+	}
+	more := f.doubts.links[:min(len(f.doubts.links), max(maxSuspects-len(p.links), 0))]
+	p.form, p.sites, p.why = shortlist, slices.Clone(p.sites), "What was measured at the time does not tell the suspects apart."
+	for _, l := range more {
+		p.sites = append(p.sites, route.LinkSite(l))
+	}
+	p.add(more...)
+	return p
+}
+
+// twinsAtTheTime returns the links that nearly all hits crossed just before or after the likeliest link, and whose other traffic routes had taken away.
+func (t *Tracker) twinsAtTheTime(site route.Site, hits []*pool.Hit, whole bool, now api.Instant) (twins []topology.LinkID) {
+	const nearlyAll = 0.8
+	if site.Kind != route.Link {
+		return nil
+	}
+	fabric, link := t.Fabric, &t.Fabric.Links[site.Link]
+	lapses := slices.DeleteFunc(t.Meter.Lapses(now), func(lapse locate.Lapse) bool {
+		other := &fabric.Links[lapse.Link]
+		return other.To != link.To && other.From != link.From || !lapse.Holds(hits[len(hits)/4].At) || !lapse.Holds(hits[3*len(hits)/4].At)
+	})
+	if len(lapses) == 0 {
+		return nil
+	}
+	// alone reports whether routes had left all of some links but the site, of those that are in series with another.
+	alone := func(links []topology.LinkID, inSeries func(topology.LinkID) bool) bool {
+		links = slices.DeleteFunc(slices.Clone(links), func(l topology.LinkID) bool { return l == site.Link || !inSeries(l) })
+		return len(links) > 0 && !slices.ContainsFunc(links, func(l topology.LinkID) bool {
+			return !slices.ContainsFunc(lapses, func(lapse locate.Lapse) bool { return lapse.Link == l })
+		})
+	}
+	for _, l := range t.common(hits, nearlyAll, (*pool.Hit).Taken) {
+		// One of several ways on is no twin of a link that loses everything: it could take only a part of that.
+		if whole && float64(count(hits, func(h *pool.Hit) bool { return fabric.Crosses(route.LinkSite(l), h.Taken()) >= route.Certain })) < nearlyAll*float64(len(hits)) {
+			continue
+		}
+		other := &fabric.Links[l]
+		if other.From == link.To && alone(fabric.Devices[link.To].In, func(in topology.LinkID) bool { return t.leadsOn(in, l) }) ||
+			other.To == link.From && alone(fabric.Devices[link.From].Out, func(out topology.LinkID) bool { return t.leadsOn(l, out) }) {
+			twins = append(twins, l)
+		}
+	}
+	return twins
+}
+
+// insteadOfDrained returns the links that hits took if those of a place's sites that are only supposed to be back from a drain are not:
+// the others at the same step of their way, and those at which their traces went dark.
+func (t *Tracker) insteadOfDrained(p *place, hits []*pool.Hit, until api.Instant) (links []topology.LinkID) {
+	supposed := func(l topology.LinkID) bool { return t.Meter.Supposed(l, until) }
+	var drained place
+	for _, s := range p.sites {
+		members := t.Fabric.Members(s)
+		// One link that has been crossed since the loss began shows a switch to be in use.
+		if s.Kind == route.Switch && slices.ContainsFunc(members, func(l topology.LinkID) bool { return t.Meter.LastCrossed(l) > hits[0].At }) {
+			continue
+		}
+		drained.add(slices.DeleteFunc(members, func(l topology.LinkID) bool { return !supposed(l) })...)
+	}
+	for _, h := range hits {
+		way := h.Route.Untraced().Way.Links
+		i := slices.IndexFunc(way, func(c route.Crossing) bool { return drained.has(c.Link) })
+		if i < 0 {
+			continue
+		}
+		for _, c := range way {
+			dark := h.Dark > 0 && c.Into == h.Reached && h.Route.Way.P(c.Link) > 0
+			if (c.Into == way[i].Into || dark) && !supposed(c.Link) && t.Fabric.InUse(c.Link, h.Route.Way.To) {
+				links = append(links, c.Link)
+			}
+		}
+	}
+	return links
+}
+
+// leadsOn reports whether a route may come to a switch by one link and leave by another. None turns back, or goes down and then up.
+func (t *Tracker) leadsOn(in, out topology.LinkID) bool {
+	a, b := &t.Fabric.Links[in], &t.Fabric.Links[out]
+	tier := t.Fabric.Devices[a.To].Tier
+	return a.From != b.To && (t.Fabric.Devices[a.From].Tier < tier || t.Fabric.Devices[b.To].Tier < tier)
+}
+
+// lossyInTests returns the links that nearly all hits may have crossed, and on which tests lost as much at the time, away from every finding's place.
+func (t *Tracker) lossyInTests(f *finding, p *place, hits []*pool.Hit) []topology.LinkID {
+	const nearlyAll = 0.9
+	if f.total.hole() || f.vetting.tested != "" || f.congested || t.Untraced {
+		return nil
+	}
+	known := slices.DeleteFunc(slices.Clone(t.all), func(g *finding) bool {
+		return g == f || g.kind == api.Corruption || g.Published == api.Withdrawn || g.empty() || !g.total.during.Widen(time.Second).Meets(f.total.during)
+	})
+	counts := t.Surveys.Counts(f.total.during, func(r route.Route) bool {
+		return t.crosses(p, r) == 0 && !slices.ContainsFunc(known, func(g *finding) bool { return t.crosses(&g.place, r) > 0 })
+	})
+	if len(counts) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(t.common(hits, nearlyAll, (*pool.Hit).Taken), func(l topology.LinkID) bool {
+		return !t.Surveys.Lossy(counts, route.LinkSite(l), f.perTrain)
+	})
+}
+
+// common returns, in order, the links that such a part of the hits may have crossed.
+func (t *Tracker) common(hits []*pool.Hit, part float64, way func(*pool.Hit) route.Route) (links []topology.LinkID) {
+	var crossed []topology.LinkID
+	for _, h := range hits {
+		t.Fabric.Each(way(h), func(l topology.LinkID, _ float32) { crossed = append(crossed, l) })
+	}
+	slices.Sort(crossed)
+	further := max(int(part*float64(len(hits))), 1) - 1
+	for i, l := range crossed {
+		if i+further < len(crossed) && crossed[i+further] == l {
+			links = append(links, l)
+		}
+	}
+	return slices.Compact(links)
+}

@@ -1,0 +1,65 @@
+package old
+
+import (
+	"dropsight/internal/api"
+	"dropsight/internal/locate"
+)
+
+// seam is a Locator as a collector drives it.
+type seam struct {
+	*Locator
+	settled uint64      // the former locator's
+	began   api.Instant // the weighing that is under way, or else the last
+	decided api.Instant // when the last finished weighing began
+}
+
+// Open returns a Locator behind the seam. tired is as in Options.
+func Open(s locate.Start, tired func() bool) locate.Locator {
+	options := Options{Critical: s.Critical, MTU: s.MTU, Port: s.Port, Tired: tired}
+	return &seam{Locator: New(s.Topology, options, s.Findings), settled: s.Settled}
+}
+
+// Apply makes the call that an input stands for.
+func (l *Locator) Apply(in locate.Input) {
+	switch {
+	case in.Roster != nil:
+		l.SetRoster(in.Roster)
+	case in.Cabling != nil:
+		l.Recable(locate.DecodeCabling(in.Cabling))
+	case in.Former != nil:
+		l.Succeed(locate.DecodeCabling(in.Former))
+	case in.Learnt != nil:
+		l.Inherit(in.Learnt)
+	case in.Skip != 0:
+		l.Skip(in.Skip)
+	case in.Report != nil:
+		l.Report(in.Report)
+	case in.Heartbeat != nil:
+		l.hear(in.Heartbeat)
+	case in.Expect != "":
+		l.Expect(in.Expect)
+	case in.Meet != nil:
+		l.Meet(in.Meet.Agent, in.Meet.Run, in.Meet.Restarted, in.Meet.At)
+	}
+}
+
+func (s *seam) Step(m locate.Moment) locate.Ready {
+	if !s.Busy() {
+		s.began = m.Now.Add(-s.lag(m))
+	}
+	ready := locate.Ready{Findings: s.stepAt(m), Orders: s.Orders(), Unfinished: s.Busy()}
+	if !ready.Unfinished {
+		s.decided = s.began
+		ready.Learnt, ready.Settled = s.Learnt(), s.Settled(s.settled)
+	}
+	ready.Decided = s.decided
+	return ready
+}
+
+func (s *seam) Coverage(now api.Instant) locate.Coverage {
+	c := locate.Coverage{Background: s.Background(), CutOff: s.CutOff(), Notices: s.Notices()}
+	c.Rates, c.Crossed = s.Rates(), s.LastCrossed()
+	c.Uses, c.Lapses = s.Uses(c.Rates)
+	c.Racks, c.Loss = s.RackLoss(now)
+	return c
+}
