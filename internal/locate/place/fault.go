@@ -36,6 +36,8 @@ type Fault struct {
 	Device topology.DeviceID
 	// Cable says that Links are the two directions of one cable, and that both do harm.
 	Cable bool
+	// Site is that of the best explanation. It is where to look again, and no claim.
+	Site Site
 	// Picks is of the best explanation. For is the host or the rack's switch that Destinations means, or else NoDevice.
 	Picks Picks
 	For   topology.DeviceID
@@ -49,12 +51,56 @@ type Fault struct {
 
 	// Odds is the logarithm of the odds that there is a fault at all.
 	Odds float64
+	// Real says that those are enough to publish it. Otherwise it may be chance, one burst, or a few wrong paths.
+	Real bool
 	// Rivals are the nearest links that were excluded, nearest first.
 	Rivals []Rival
-	// Final says that more probes would not shorten Links.
-	Final bool
+	// Sharp says that no row tells its Links apart. Final says that it is sharp, or that no more evidence will come.
+	Sharp, Final bool
 	// Confirmed says that trains sent after the place was named were harmed as it predicts.
 	Confirmed bool
+
+	topology *topology.Topology
+	rate     [grades]float64
+	spared   map[api.Tuple]bool // the pairs or five-tuples that may cross its site, and were seen to come to no harm
+}
+
+// Chance returns the chance that the fault, while it is on, does harm like the hit's to such a train.
+// A train that may have met it is taken to have: its hit is then no evidence of another fault.
+func (f *Fault) Chance(h *row.Hit) float64 {
+	if h.Kind != f.Kind || f.topology == nil {
+		return 0
+	}
+	dose := f.Site.chance(f.topology, &h.Path, h.Dst)
+	if dose == 0 || f.spared[f.unit(h.Tuple)] {
+		return 0
+	}
+	if !h.Path.Sprayed {
+		dose = 1
+	}
+	g := GradeOf(h)
+	if g == One {
+		return dose * f.rate[g]
+	}
+	// What often does harm of one grade sometimes does worse, even if that has not been seen yet.
+	return dose * max(f.rate[g], f.rate[g-1]*f.rate[g-1]/10)
+}
+
+// Limit keeps a fault's rates from rising above those that it had before by more than a factor.
+func (f *Fault) Limit(before *Fault, factor float64) {
+	if most := factor * anyHarm(before.rate); anyHarm(f.rate) > most {
+		scale := most / anyHarm(f.rate)
+		for g := range f.rate {
+			f.rate[g] *= scale
+		}
+	}
+}
+
+func (f *Fault) unit(t api.Tuple) api.Tuple {
+	if f.Picks == Pairs {
+		return pairOf(t)
+	}
+	return t
 }
 
 // Rival is a link that some of a fault's hits crossed, and that the rows exclude.

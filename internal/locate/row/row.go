@@ -76,6 +76,8 @@ type Hit struct {
 	Chosen bool
 	// Unanswered says that it stands for a visit or a silence that only the sender reported.
 	Unanswered bool
+	// Counted belongs to the watch. It stands for the path on which the hit was last counted.
+	Counted uint32
 }
 
 // Row is a five-tuple during a time in which it had one path, and both hosts vouch and have told all.

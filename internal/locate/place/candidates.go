@@ -1,0 +1,136 @@
+package place
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// harm is the hits on one row that some cause has to explain.
+type harm struct {
+	*sample
+	hits float64
+}
+
+// harmOf returns the hits that one of the assumed causes accounts for.
+func harmOf(c *cause) (all []harm) {
+	for k, x := range c.crossings {
+		hits := 0.0
+		for _, cell := range x.cells {
+			if c.on.has(cell.bin) {
+				hits += cell.trains * c.affects[k] * x.dose * c.rate[cell.grade] / cell.chance * (1 - cell.expected)
+			}
+		}
+		if hits > 0.3 && !x.Question {
+			all = append(all, harm{x.sample, hits})
+		}
+	}
+	return all
+}
+
+// repeats reports whether some pair was hit more than once. Until then nothing can show that a cause picks.
+func repeats(all []harm) bool {
+	hits := map[int]float64{}
+	for _, h := range all {
+		hits[h.pair] += h.hits
+		if hits[h.pair] > 1.5 {
+			return true
+		}
+	}
+	return false
+}
+
+// candidate is a site with the shares of some harm that may have crossed it, and that are expected to have.
+type candidate struct {
+	Site
+	possible, likely float64
+	last             *sample
+}
+
+// candidates returns the sites that some harm may have crossed, the likeliest first.
+func (e *evidence) candidates(all []harm, whole bool) (found []candidate) {
+	total := 0.0
+	for _, h := range all {
+		total += h.weight()
+	}
+	index := map[Site]int{}
+	for _, h := range all {
+		share := h.weight() / total
+		sitesOf(e.Topology, h.Row, whole, func(s Site, chance float64) {
+			i, known := index[s]
+			if !known {
+				i = len(found)
+				index[s], found = i, append(found, candidate{Site: s})
+			}
+			c := &found[i]
+			c.likely += share * chance
+			if c.last != h.sample {
+				c.possible, c.last = c.possible+share, h.sample
+			}
+			e.work++
+		})
+	}
+	slices.SortStableFunc(found, func(a, b candidate) int { return cmp.Compare(b.likely, a.likely) })
+	return found
+}
+
+// weight keeps a few rows with many trains from hiding where the others went.
+func (h harm) weight() float64 { return min(h.hits, 2) }
+
+// shortlist keeps the candidates that may have done at least a share of the harm, and so many others of each shape.
+func shortlist(all []candidate, share float64, others [Hole + 1]int) (kept []candidate) {
+	for _, c := range all {
+		if c.possible < share {
+			if others[c.Shape] == 0 || c.possible < 0.15 {
+				continue
+			}
+			others[c.Shape]--
+		}
+		kept = append(kept, c)
+	}
+	return kept
+}
+
+// covered returns the share of some harm that may have crossed a site.
+func (e *evidence) covered(all []harm, s Site) float64 {
+	crossed, total := 0.0, 1e-9
+	for _, h := range all {
+		total += h.weight()
+		if s.chance(e.Topology, &h.Path, h.Dst) > 0 {
+			crossed += h.weight()
+		}
+	}
+	return crossed / total
+}
+
+// possible reports whether a cause can be. A dead cable loses whole trains, and a black hole loses all of them,
+// for as long as a route is wrong.
+func (e *evidence) possible(c *cause) bool {
+	switch {
+	case c.on == 0:
+		return false
+	case c.Shape == Cable:
+		return c.whole()
+	case c.Shape == Hole:
+		return c.rate[Whole] > 0.5 && !e.brief(c)
+	}
+	return true
+}
+
+// brief reports whether a cause's spells are short, and trains were seen to get through after one.
+func (e *evidence) brief(c *cause) bool {
+	const shortestRoute = 600 * time.Millisecond
+	clock := clockOf(c.on)
+	if e.instant(int(clock[bins])).Sub(e.During.From) >= shortestRoute*time.Duration(c.on.spells()) {
+		return false
+	}
+	first, _ := c.on.bounds()
+	after := ^c.on >> first << first
+	clock = clockOf(after)
+	through := 0.0
+	for _, x := range c.crossings {
+		_, spared := x.counts(after, &clock)
+		through += x.chance * spared[Whole]
+	}
+	return through >= 10
+}

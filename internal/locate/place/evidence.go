@@ -1,0 +1,284 @@
+package place
+
+import (
+	"math/bits"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/row"
+	"dropsight/internal/topology"
+)
+
+// bins is into how many equal parts a question's time is cut.
+const bins = 64
+
+// times is a set of bins.
+type times uint64
+
+func (t times) has(bin int) bool { return t>>bin&1 == 1 }
+
+// spells counts the runs of bins.
+func (t times) spells() int { return bits.OnesCount64(uint64(t &^ (t << 1))) }
+
+// bounds returns the first bin, and the one after the last.
+func (t times) bounds() (first, end int) {
+	return bits.TrailingZeros64(uint64(t)), bits.Len64(uint64(t))
+}
+
+// filled returns the bins from the first to the last.
+func (t times) filled() times {
+	first, end := t.bounds()
+	return (times(1)<<end - 1) &^ (times(1)<<first - 1)
+}
+
+// Grade is how badly a train was harmed. A cause has a rate for each, so bursts, queues and loss that grows with
+// length need no models of their own, and a heavy fault is not taken to explain a light one's hits.
+type Grade uint8
+
+// The grades, from the least. A train shows only the worst harm that it met.
+const (
+	One Grade = iota // probe
+	Several
+	Whole
+	grades
+)
+
+// GradeOf returns the grade of a hit's trains. Only loss has more than one.
+func GradeOf(h *row.Hit) Grade {
+	switch {
+	case h.Whole():
+		return Whole
+	case h.Kind == api.Loss && 2*h.Harmed > 3*max(h.Trains, 1):
+		return Several
+	}
+	return One
+}
+
+// evidence is the rows that a decision has read so far.
+type evidence struct {
+	Question
+	width float64 // of a bin, in instants
+	// thinning says that one chosen row in so many is weighed, with that part of the trains beside them.
+	thinning float64
+
+	samples       map[*row.Row]*sample
+	traffic       map[Site]*traffic
+	tuples, pairs map[api.Tuple]int // number them from 0
+	trust         []float64         // by five-tuple
+
+	assumed []*cause // those that the cells' chances include
+	units   []unit   // scratch, by five-tuple or pair
+	terms   []term   // scratch
+	work    int
+}
+
+// sample is a row within the question's time.
+type sample struct {
+	*row.Row
+	tuple, pair int
+	stretches   []stretch // none if its clean trains are only estimated
+	cells       []cell
+	stamp       int // the work at which it was last scored
+}
+
+// stretch is a steady flow of trains. Its times are in bins.
+type stretch struct{ from, until, rate float64 }
+
+// cell is a row's hits of one grade in one bin.
+type cell struct {
+	bin    int
+	at     api.Instant // of the first
+	grade  Grade
+	trains float64
+	// expected is the chance of each from outside the question, and chance includes the assumed causes.
+	expected, chance float64
+}
+
+// traffic is what crossed a site.
+type traffic struct {
+	crossings []crossing
+	unmapped  [bins]float64 // trains, estimated
+}
+
+// crossing is a row that may have crossed a site.
+type crossing struct {
+	*sample
+	// chance is that it did, and dose the part of a cause's rate that its trains then met.
+	chance, dose float64
+}
+
+func newEvidence(q Question, suspects []Site) *evidence {
+	e := &evidence{
+		Question: q, width: float64(q.During.Until-q.During.From+1) / bins,
+		samples: map[*row.Row]*sample{}, traffic: map[Site]*traffic{},
+		tuples: map[api.Tuple]int{}, pairs: map[api.Tuple]int{},
+	}
+	chosen := 0.0
+	for _, s := range suspects {
+		for _, r := range e.rowsAt(s) {
+			if r.Chosen && len(r.Hits) > 0 && r.Hits[0].Kind == q.Kind {
+				chosen += float64(r.Hits[0].Trains) * s.chance(q.Topology, &r.Path, r.Dst)
+			}
+		}
+	}
+	e.thinning = float64(1 + int(chosen)/(mostChosen*max(len(suspects), 1)))
+	return e
+}
+
+// rowsAt returns each row that may cross one of a site's links, once.
+func (e *evidence) rowsAt(s Site) (rows []*row.Row) {
+	var across []*row.Row
+	listed := map[*row.Row]bool{}
+	for _, l := range s.Links(e.Topology) {
+		across = e.Rows.Across(across[:0], l, e.During)
+		e.work += len(across)
+		for _, r := range across {
+			if len(r.Path.Possible) > 0 {
+				if listed[r] {
+					continue
+				}
+				listed[r] = true
+			}
+			rows = append(rows, r)
+		}
+	}
+	return rows
+}
+
+func (e *evidence) trafficAt(s Site) *traffic {
+	if t := e.traffic[s]; t != nil {
+		return t
+	}
+	t := &traffic{}
+	e.traffic[s] = t
+	if s.Shape == Hole {
+		for _, x := range e.trafficAt(Site{Shape: Switch, Device: s.Device}).crossings {
+			t.add(e.cross(s, x.sample))
+		}
+	} else {
+		for _, r := range e.rowsAt(s) {
+			t.add(e.cross(s, e.sampleOf(r)))
+		}
+	}
+	const step = 8 // bins that share an estimate
+	s.portions(e.Topology, func(l topology.LinkID, part float64) {
+		for first := 0; first < bins; first += step {
+			trains := e.Rows.Unmapped(l, interval.Of(e.instant(first), e.instant(first+step)))
+			for bin := first; bin < first+step; bin++ {
+				t.unmapped[bin] += part * trains / step / e.thinning
+			}
+		}
+	})
+	return t
+}
+
+func (t *traffic) add(x crossing) {
+	if x.chance*x.dose > 0 {
+		t.crossings = append(t.crossings, x)
+	}
+}
+
+func (e *evidence) cross(s Site, r *sample) crossing {
+	x := crossing{r, s.chance(e.Topology, &r.Path, r.Dst), 1}
+	if r.Path.Sprayed || r.merged() {
+		x.chance, x.dose = 1, x.chance
+	}
+	// A switch may answer a question before it comes to whatever drops the probes.
+	if last := len(r.Path.Certain) - 1; r.Question && last >= 0 && s.has(e.Topology, r.Path.Certain[last]) {
+		x.chance *= [...]float64{Link: 1, Cable: 1, Switch: 0.7, Hole: 0.9}[s.Shape]
+	}
+	return x
+}
+
+// merged reports whether the row stands for trains of several five-tuples.
+func (r *sample) merged() bool { return r.Chosen && len(r.Hits) > 0 && r.Hits[0].Trains > 1 }
+
+func (e *evidence) sampleOf(r *row.Row) *sample {
+	if s := e.samples[r]; s != nil {
+		return s
+	}
+	s := &sample{Row: r, tuple: number(e.tuples, r.Tuple), pair: number(e.pairs, pairOf(r.Tuple))}
+	e.samples[r] = s
+	e.work += 10 + 3*len(r.Hits)
+	if s.tuple == len(e.trust) {
+		e.trust = append(e.trust, 0)
+	}
+	e.trust[s.tuple] = max(e.trust[s.tuple], e.trustIn(r))
+	if r.Question {
+		bin := float64(e.bin(r.During.From))
+		s.stretches = []stretch{{bin, bin + 1, 1}}
+	}
+	for _, span := range r.Sent {
+		whole := interval.Of(span.From, max(span.Until, span.From+1))
+		if part := whole.Clip(r.During).Clip(e.During); part.From < part.Until {
+			rate := float64(span.Trains) * e.width / float64(whole.Until-whole.From)
+			s.stretches = append(s.stretches, stretch{e.position(part.From), e.position(part.Until), rate})
+		}
+	}
+	for _, h := range r.Hits {
+		if h.Kind == e.Kind && e.During.Meets(timeOf(h)) {
+			e.addHit(s, h)
+		}
+	}
+	return s
+}
+
+// trustIn returns the odds against a row's path being wrong.
+func (e *evidence) trustIn(r *row.Row) float64 {
+	switch {
+	case r.Moved:
+		return movedTrust
+	case len(r.Hits) > 0 && r.Traced < max(r.Hits[0].At, e.During.From):
+		return presumedTrust
+	}
+	return tracedTrust
+}
+
+func (e *evidence) addHit(s *sample, h *row.Hit) {
+	trains := float64(max(h.Trains, 1))
+	if s.merged() {
+		trains /= e.thinning
+	} else if s.Chosen && mix(h)%uint32(e.thinning) != 0 {
+		return
+	}
+	expected := unanswered
+	if !s.Question {
+		expected = 0
+	}
+	expected = min(expected+e.Expected(h), surest)
+	during := timeOf(h)
+	within := during.Clip(e.During)
+	first, last := e.bin(within.From), e.bin(within.Until)
+	trains *= float64(within.Until-within.From+1) / float64(during.Until-during.From+1) / float64(last-first+1)
+	for bin := first; bin <= last; bin++ {
+		if n := len(s.cells) - 1; n >= 0 && s.cells[n].bin == bin && s.cells[n].grade == GradeOf(h) {
+			s.cells[n].trains += trains
+		} else {
+			s.cells = append(s.cells, cell{bin, max(h.At, e.instant(bin)), GradeOf(h), trains, expected, expected})
+		}
+	}
+}
+
+func (e *evidence) position(t api.Instant) float64 { return float64(t-e.During.From) / e.width }
+
+func (e *evidence) bin(t api.Instant) int { return min(max(int(e.position(t)), 0), bins-1) }
+
+func (e *evidence) instant(bin int) api.Instant {
+	return e.During.From + api.Instant(float64(bin)*e.width)
+}
+
+func timeOf(h *row.Hit) interval.Interval { return interval.Of(h.At, max(h.At, h.Until)) }
+
+func pairOf(t api.Tuple) api.Tuple { return api.Tuple{Src: t.Src, Dst: t.Dst} }
+
+// mix returns a number that has nothing to do with a hit's path.
+func mix(h *row.Hit) uint32 { return uint32(uint64(h.At) * 0x9e3779b97f4a7c15 >> 32) }
+
+func number(numbers map[api.Tuple]int, t api.Tuple) int {
+	n, known := numbers[t]
+	if !known {
+		n = len(numbers)
+		numbers[t] = n
+	}
+	return n
+}

@@ -1,0 +1,325 @@
+package place
+
+import "math"
+
+// fit finds a cause's time, rates and picks beside the assumed causes, improving each in turn.
+// It starts from a guess at the time, or from all the time of the site's hits if that is empty.
+func (e *evidence) fit(s Site, picks Picks, guess times) *cause {
+	t := e.trafficAt(s)
+	n := len(t.crossings)
+	values := make([]float64, 2*n)
+	c := &cause{Site: s, traffic: t, picks: picks, on: guess, share: 1, affects: values[:n], debit: values[n:]}
+	if guess == 0 {
+		c.on = t.unexplainedTime()
+	}
+	c.guessAffected()
+	const rounds = 5
+	for round := range rounds {
+		before := c.gain
+		e.fitRates(c)
+		if on := e.fitTime(c); on != c.on {
+			c.on = on
+			e.fitRates(c)
+		}
+		e.fitRows(c)
+		if c.on == 0 || round > 0 && c.gain-before < 0.3+c.gain/1000 {
+			break
+		}
+	}
+	return c
+}
+
+func (t *traffic) unexplainedTime() (on times) {
+	for _, x := range t.crossings {
+		for _, cell := range x.cells {
+			if cell.chance < surest/2 {
+				on |= 1 << cell.bin
+			}
+		}
+	}
+	return on.filled()
+}
+
+// guessAffected starts a cause that picks from the rows that were harmed in its time.
+func (c *cause) guessAffected() {
+	rows, harmed := 2.0, 1.0
+	for k, x := range c.crossings {
+		if c.picks == All {
+			c.affects[k] = x.chance
+			continue
+		}
+		for _, cell := range x.cells {
+			if c.on.has(cell.bin) && cell.chance < surest/2 {
+				c.affects[k] = 1
+			}
+		}
+		if !x.Chosen && !x.Adopted {
+			rows, harmed = rows+1, harmed+c.affects[k]
+		}
+		c.share = harmed / rows
+	}
+}
+
+// clock says how much of a cause's time has passed at the start of each bin.
+type clock [bins + 2]float64
+
+func clockOf(on times) (c clock) {
+	for bin := range bins + 1 {
+		c[bin+1] = c[bin] + float64(on>>bin&1)
+	}
+	return c
+}
+
+func (c *clock) at(position float64) float64 {
+	bin := int(position)
+	return c[bin] + (position-float64(bin))*(c[bin+1]-c[bin])
+}
+
+// counts returns a row's hits in a cause's time, and its trains that could have shown each grade and did not.
+func (r *sample) counts(on times, clock *clock) (hits, spared [grades]float64) {
+	trains := 0.0
+	for _, s := range r.stretches {
+		trains += s.rate * (clock.at(s.until) - clock.at(s.from))
+	}
+	for _, cell := range r.cells {
+		if on.has(cell.bin) {
+			hits[cell.grade] += cell.trains
+		}
+	}
+	for g := len(hits) - 1; g >= 0; g-- {
+		trains = max(0, trains-hits[g])
+		spared[g] = trains
+	}
+	return hits, spared
+}
+
+func (c *cause) unmappedTrains() (trains float64) {
+	for bin, n := range c.unmapped {
+		if c.on.has(bin) {
+			trains += n
+		}
+	}
+	return trains
+}
+
+// term is some hits, and their chance without the cause that is being fitted.
+type term struct{ hits, chance, dose float64 }
+
+func (e *evidence) fitRates(c *cause) {
+	clock := clockOf(c.on)
+	var trains, harmed [grades]float64
+	for k, x := range c.crossings {
+		hits, spared := x.counts(c.on, &clock)
+		for g := range grades {
+			harmed[g] += hits[g]
+			if !x.Chosen {
+				trains[g] += c.affects[k] * x.dose * (hits[g] + spared[g])
+			}
+		}
+	}
+	unmapped := c.share * c.unmappedTrains()
+	for g := range grades {
+		c.rate[g] = 0
+		if harmed[g] > 0 {
+			c.rate[g] = likeliestRate(e.termsOf(c, g), trains[g]+unmapped)
+		}
+	}
+}
+
+func (e *evidence) termsOf(c *cause, g Grade) []term {
+	terms := e.terms[:0]
+	for k, x := range c.crossings {
+		for _, cell := range x.cells {
+			if cell.grade != g || !c.on.has(cell.bin) {
+				continue
+			}
+			if n := len(terms) - 1; n < 0 || terms[n].chance != cell.chance || terms[n].dose != x.dose {
+				terms = append(terms, term{0, cell.chance, x.dose})
+			}
+			terms[len(terms)-1].hits += c.affects[k] * cell.trains
+		}
+	}
+	e.terms = terms
+	return terms
+}
+
+// likeliestRate returns the rate at which a cause's part of the hits is what it would do to so many trains.
+func likeliestRate(terms []term, trains float64) float64 {
+	hits, slope := 0.0, 0.0
+	for _, t := range terms {
+		hits, slope = hits+t.hits, slope+t.hits*t.dose/t.chance
+	}
+	if slope <= trains {
+		return 0
+	}
+	q := min(hits/trains, surest)
+	for range 12 { // Newton's method, from above on a concave function
+		excess, slope := -trains*q, -trains
+		for _, t := range terms {
+			p := t.chance + (1-t.chance)*q*t.dose
+			excess, slope = excess+t.hits*q*t.dose/p, slope+t.hits*t.dose*t.chance/(p*p)
+		}
+		if excess > -0.01 {
+			break
+		}
+		q -= excess / slope
+	}
+	return q
+}
+
+// fitTime returns the bins in which a cause is likeliest to have been on, at its rates.
+func (e *evidence) fitTime(c *cause) times {
+	var gains, flow [bins + 2]float64 // flow is the change in the trains from each bin's predecessor
+	change := func(position, rate float64) {
+		bin := int(position)
+		late := position - float64(bin)
+		flow[bin] += rate * (1 - late)
+		flow[bin+1] += rate * late
+	}
+	var hits [bins][grades]float64
+	var logs [grades]memo
+	for k, x := range c.crossings {
+		weight := c.affects[k]
+		for _, s := range x.stretches {
+			change(s.from, weight*x.dose*s.rate)
+			change(s.until, -weight*x.dose*s.rate)
+		}
+		for _, cell := range x.cells {
+			gains[cell.bin] += weight * cell.trains * logs[cell.grade].hitGain(cell.chance, x.dose*c.rate[cell.grade])
+			if !x.Chosen {
+				hits[cell.bin][cell.grade] += weight * x.dose * cell.trains
+			}
+		}
+	}
+	spare, harm, trains := c.sparedGains(), c.share*anyHarm(c.rate), 0.0
+	for bin := range bins {
+		trains += flow[bin]
+		spared := trains
+		for g := len(spare) - 1; g >= 0; g-- {
+			spared = max(0, spared-hits[bin][g])
+			gains[bin] += spared * spare[g]
+		}
+		gains[bin] -= harm * c.unmapped[bin]
+	}
+	return bestSpells(gains[:bins])
+}
+
+func (c *cause) sparedGains() (gains [grades]float64) {
+	for g, q := range c.rate {
+		gains[g] = sparedGain(q)
+	}
+	return gains
+}
+
+// bestSpells returns the bins with the greatest sum of gains, less the cost of each spell.
+func bestSpells(gains []float64) times {
+	const idle = 0.01 // keeps a spell from growing over bins that tell nothing
+	var off, on times // the best sets so far that leave out the latest bin, and that have it
+	offSum, onSum := 0.0, math.Inf(-1)
+	for bin, gain := range gains {
+		if onSum > offSum {
+			off, offSum = on, onSum
+		} else if offSum-spellCost > onSum {
+			on, onSum = off, offSum-spellCost
+		}
+		on, onSum = on|1<<bin, onSum+gain-idle
+	}
+	if onSum > offSum {
+		return on
+	}
+	return off
+}
+
+// unit is a pair or a five-tuple, which a cause picks or spares as a whole.
+type unit struct {
+	rows   float64
+	sum    float64 // of its rows' gains, if it is picked
+	drawn  bool    // it has a row that owes nothing to earlier harm
+	mapped bool    // and that row's clean trains are counted
+
+	gain, picked float64
+}
+
+func (c *cause) unitOf(r *sample) int {
+	if c.picks == Pairs {
+		return r.pair
+	}
+	return r.tuple
+}
+
+// fitRows works out a cause's gain, and which rows it affects.
+func (e *evidence) fitRows(c *cause) {
+	clock, spare := clockOf(c.on), c.sparedGains()
+	var logs [grades]memo
+	hitGains := func(x crossing, affects float64) (sum float64) {
+		for _, cell := range x.cells {
+			if c.on.has(cell.bin) {
+				sum += cell.trains * logs[cell.grade].hitGain(cell.chance, affects*x.dose*c.rate[cell.grade])
+			}
+		}
+		return sum
+	}
+	gains := c.debit
+	for k, x := range c.crossings {
+		_, spared := x.counts(c.on, &clock)
+		gain := hitGains(x, 1)
+		for g := range grades {
+			gain += x.dose * spared[g] * spare[g]
+		}
+		gains[k], c.affects[k] = perhaps(x.chance, gain)
+		e.work += 2 + len(x.cells)/2
+	}
+	if c.picks != All {
+		e.fitPicks(c, gains)
+	}
+	c.estimated = c.share * anyHarm(c.rate) * c.unmappedTrains()
+	c.gain = -c.estimated
+	for k, x := range c.crossings {
+		c.gain += gains[k]
+		c.debit[k] = gains[k] - hitGains(x, c.affects[k])
+	}
+}
+
+// fitPicks fits the share that a cause picks, and changes the rows' gains to allow for that doubt.
+func (e *evidence) fitPicks(c *cause, gains []float64) {
+	e.units = append(e.units, make([]unit, len(e.trust)-len(e.units))...)
+	var units []*unit
+	for k, x := range c.crossings {
+		u := &e.units[c.unitOf(x.sample)]
+		if u.rows == 0 {
+			units = append(units, u)
+		}
+		u.rows, u.sum = u.rows+1, u.sum+gains[k]
+		u.drawn, u.mapped = u.drawn || !x.Adopted, u.mapped || !x.Adopted && !x.Chosen
+	}
+	unmapped := anyHarm(c.rate) * c.unmappedTrains()
+	for range 2 {
+		picked, all := 1.0, 2+unmapped
+		for _, u := range units {
+			if _, there := perhaps(c.share, u.sum); u.drawn {
+				picked += there
+			}
+			if u.mapped {
+				all++
+			}
+		}
+		c.share = min(picked/all, 0.9)
+	}
+	for _, u := range units {
+		// A five-tuple that was adopted for its harm says nothing of how many are picked.
+		share := c.share
+		if !u.drawn {
+			share = 0.5
+		}
+		u.gain, u.picked = perhaps(share, u.sum)
+	}
+	for k, x := range c.crossings {
+		u := &e.units[c.unitOf(x.sample)]
+		gains[k] = u.picked*gains[k] + (u.gain-u.picked*u.sum)/u.rows
+		c.affects[k] *= u.picked
+	}
+	for _, u := range units {
+		*u = unit{}
+	}
+	e.work += 3 * len(units)
+}

@@ -1,0 +1,161 @@
+package place
+
+import (
+	"math"
+	"slices"
+)
+
+// The model, which all kinds of harm share:
+//
+// While a cause is on, it harms each train that it meets with the chance q, and it has one q for each grade.
+// Causes act independently, so a train whose chance of harm was p now has p + (1-p)q. Against the same rows
+// without the cause, the logarithm of the likelihood therefore grows
+//
+//	by log(1 + (1-p)q/p)   for each hit, and
+//	by log(1 - q)          for each train that was spared.
+//
+// Their sum g over a row holds if the cause affects the row. The row may cross the site only with some chance,
+// and the cause may pick only a share of the pairs or five-tuples. Either doubt, with the chance a, turns g into
+//
+//	log(1 - a + a·exp(g)).
+//
+// Trains of the large wheel have rows only if they were harmed, so each one that is estimated takes away q.
+
+func hitGain(p, q float64) float64 { return math.Log(1 + (1-p)*q/p) }
+
+func sparedGain(q float64) float64 { return math.Log(1 - q) }
+
+// perhaps returns the gain of a doubt, and the chance, in the light of g, that the cause is there.
+func perhaps(a, g float64) (gain, there float64) {
+	switch {
+	case a >= 1:
+		return g, 1
+	case g == 0:
+		return 0, a
+	case g > 30:
+		return g + math.Log(a), 1
+	}
+	with := a * math.Exp(g)
+	return math.Log(1 - a + with), with / (1 - a + with)
+}
+
+// cause is a fault as one explanation has it. It never changes once it is fitted.
+type cause struct {
+	Site
+	*traffic
+	picks Picks
+	on    times
+	rate  [grades]float64
+	share float64 // of the pairs or five-tuples that it picks
+
+	// These go with its crossings.
+	affects []float64 // the chance that it affects the row
+	debit   []float64 // what the row adds to the gain, apart from the higher chances of its hits
+
+	// gain is given the causes beside which it was fitted. estimated is what the large wheel took from that.
+	gain, estimated float64
+}
+
+// cost returns the odds against a cause before any row is read.
+func (c *cause) cost() float64 {
+	cost := [...]float64{Link: linkCost, Cable: linkCost, Switch: switchCost, Hole: holeCost}[c.Shape]
+	if c.picks != All {
+		cost += picksCost
+	}
+	return cost + spellCost*float64(c.on.spells())
+}
+
+// worth is by how much a cause makes its explanation likelier.
+func (c *cause) worth() float64 { return c.gain - c.cost() }
+
+// anyHarm returns the chance of harm of any grade.
+func anyHarm(rate [grades]float64) float64 {
+	return 1 - (1-rate[One])*(1-rate[Several])*(1-rate[Whole])
+}
+
+// whole reports whether most of the trains that it harms are lost whole.
+func (c *cause) whole() bool { return c.rate[Whole] > anyHarm(c.rate)/2 }
+
+// assume sets the cells' chances to what they are with these causes.
+func (e *evidence) assume(causes []*cause) {
+	if slices.Equal(causes, e.assumed) {
+		return
+	}
+	for _, c := range e.assumed {
+		for _, x := range c.crossings {
+			for i := range x.cells {
+				x.cells[i].chance = x.cells[i].expected
+			}
+		}
+	}
+	e.assumed = slices.Clone(causes)
+	for _, c := range causes {
+		for k, x := range c.crossings {
+			for i := range x.cells {
+				if cell := &x.cells[i]; c.on.has(cell.bin) {
+					cell.chance += (1 - cell.chance) * c.affects[k] * x.dose * c.rate[cell.grade]
+				}
+			}
+		}
+	}
+}
+
+// explanation is a set of causes with its likelihood, against that of none.
+type explanation struct {
+	causes  []*cause
+	byTuple []float64 // what each five-tuple adds; those that were read later add nothing
+	// prior is minus the causes' costs, and estimated is what the large wheel takes away.
+	prior, estimated float64
+}
+
+func (e *evidence) explain(causes []*cause) explanation {
+	e.assume(causes)
+	x := explanation{causes: causes, byTuple: make([]float64, len(e.trust))}
+	e.work++
+	stamp := e.work
+	for _, c := range causes {
+		x.prior -= c.cost()
+		x.estimated += c.estimated
+		e.work += len(c.crossings)
+		for k, r := range c.crossings {
+			x.byTuple[r.tuple] += c.debit[k]
+			if r.stamp == stamp {
+				continue
+			}
+			r.stamp = stamp
+			var log memo
+			for _, cell := range r.cells {
+				x.byTuple[r.tuple] += cell.trains * log.hitGain(cell.expected, (cell.chance-cell.expected)/(1-cell.expected))
+			}
+		}
+	}
+	return x
+}
+
+// lead returns by how much one explanation is likelier than another. No five-tuple counts for more than the odds
+// against its path being wrong, so thousands of trains on a few of them cannot settle anything.
+func (e *evidence) lead(a, b explanation) float64 {
+	sum := a.prior - a.estimated - b.prior + b.estimated
+	for tuple := range max(len(a.byTuple), len(b.byTuple)) {
+		trust := e.trust[tuple]
+		sum += min(max(at(a.byTuple, tuple)-at(b.byTuple, tuple), -trust), trust)
+	}
+	return sum
+}
+
+func at(values []float64, i int) float64 {
+	if i < len(values) {
+		return values[i]
+	}
+	return 0
+}
+
+// memo saves a logarithm where like hits follow each other.
+type memo struct{ p, q, gain float64 }
+
+func (m *memo) hitGain(p, q float64) float64 {
+	if p != m.p || q != m.q {
+		*m = memo{p, q, hitGain(p, q)}
+	}
+	return m.gain
+}

@@ -1,0 +1,234 @@
+package place
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// trial is how one cause of the best explanation fared against those without it.
+type trial struct {
+	// odds are for the cause against nothing in its place, before its cost.
+	odds   float64
+	rivals []rival
+	// unweighed are candidates for which the search had no room. They are not excluded.
+	unweighed []Site
+	// tried is false if the cause is too weak to be a fault, so that no rivals were sought.
+	tried bool
+}
+
+// rival is an explanation that does without a cause.
+type rival struct {
+	explanation
+	standIns []Site
+	covers   float64 // the share of the cause's harm that may have crossed the first of them
+	behind   float64
+}
+
+// search returns the best explanation that it finds of the harm at some sites, and the trial of each of its causes.
+func (e *evidence) search(suspects []Site) (best explanation, trials []trial) {
+	var causes []*cause
+	for _, s := range suspects {
+		e.assume(causes)
+		if c := e.likeliestAt(s); c != nil && c.worth() > 0 {
+			causes = append(causes, c)
+		}
+	}
+	best = e.explain(e.refit(causes))
+	for swaps := 0; len(trials) < len(best.causes); {
+		t := e.try(best, best.causes[len(trials)])
+		trials = append(trials, t)
+		// A better explanation that comes too late to be taken stays a rival, so it is still in the union.
+		if len(t.rivals) > 0 && t.rivals[0].behind < -0.5 && swaps < mostSwaps {
+			best, trials = t.rivals[0].explanation, nil
+			swaps++
+		}
+	}
+	return best, trials
+}
+
+// likeliestAt returns the best single cause of the unexplained harm at a site, or nil. It may be at another site.
+func (e *evidence) likeliestAt(s Site) *cause {
+	others := e.assumed
+	c := e.fit(s, All, 0)
+	if c.on == 0 {
+		return nil
+	}
+	e.assume(with(others, c))
+	all := harmOf(c)
+	e.assume(others)
+	best := c
+	if !e.possible(c) {
+		best = nil
+	}
+	for _, candidate := range shortlist(e.candidates(all, false), 2, [...]int{Link: 3, Hole: 0}) {
+		if candidate.Site != s {
+			best = e.better(best, e.fit(candidate.Site, All, c.on))
+		}
+	}
+	return best
+}
+
+func (e *evidence) better(best, c *cause) *cause {
+	if e.possible(c) && (best == nil || c.worth() > best.worth()) {
+		return c
+	}
+	return best
+}
+
+// refit fits each cause again beside the others, and drops those that are no longer worth their cost.
+func (e *evidence) refit(causes []*cause) []*cause {
+	causes = slices.Clone(causes)
+	for i := 0; i < len(causes); i++ {
+		c, others := causes[i], without(causes, causes[i])
+		e.assume(others)
+		if math.Abs(e.gainNow(c)-c.gain) < 0.3 {
+			continue
+		}
+		causes[i] = e.fit(c.Site, c.picks, c.on)
+		if !e.possible(causes[i]) || causes[i].worth() <= 0 {
+			causes = others
+			i--
+		}
+	}
+	return causes
+}
+
+// gainNow returns a cause's gain beside the assumed causes, without fitting it again.
+func (e *evidence) gainNow(c *cause) float64 {
+	gain := -c.estimated
+	var logs [grades]memo
+	for k, x := range c.crossings {
+		gain += c.debit[k]
+		for _, cell := range x.cells {
+			if c.on.has(cell.bin) {
+				gain += cell.trains * logs[cell.grade].hitGain(cell.chance, c.affects[k]*x.dose*c.rate[cell.grade])
+			}
+		}
+	}
+	e.work += len(c.crossings)
+	return gain
+}
+
+// try weighs a cause against all that could stand in for it. The nearest rival comes first.
+func (e *evidence) try(best explanation, c *cause) (t trial) {
+	others := without(best.causes, c)
+	t.odds = e.lead(best, e.explain(e.refit(others))) + c.cost()
+	e.assume(others)
+	if !e.stands(c) {
+		return t
+	}
+	t.tried = true
+	e.assume(best.causes)
+	harms := map[*cause][]harm{}
+	for _, o := range best.causes {
+		harms[o] = harmOf(o)
+	}
+	mayPick := repeats(harms[c])
+	for i, candidate := range shortlist(e.candidates(harms[c], c.whole()), 0.6, [...]int{3, 1, 1, 1}) {
+		if i >= mostCandidates {
+			if candidate.possible > 0.9 {
+				t.unweighed = append(t.unweighed, candidate.Site)
+			}
+			continue
+		}
+		// It may stand in for the cause alone, or for the others whose harm crossed it as well.
+		kept := [][]*cause{others}
+		covers := func(o *cause) bool { return e.covered(harms[o], candidate.Site) > 0.7 }
+		if slices.ContainsFunc(others, covers) {
+			kept = append(kept, slices.DeleteFunc(slices.Clone(others), covers))
+		}
+		for _, picks := range candidate.picks(mayPick) {
+			for _, kept := range kept {
+				if candidate.Site == c.Site && picks == c.picks && len(kept) == len(others) {
+					continue
+				}
+				e.assume(kept)
+				if first := e.fit(candidate.Site, picks, c.on); e.possible(first) {
+					r := e.rival(best, c, harms[c], kept, first)
+					r.covers = candidate.possible
+					t.rivals = append(t.rivals, r)
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(t.rivals, func(a, b rival) int { return cmp.Compare(a.behind, b.behind) })
+	return t
+}
+
+// picks returns what a cause at the candidate might pick.
+func (c candidate) picks(mayPick bool) []Picks {
+	switch {
+	case mayPick && c.possible > 0.8 && c.Shape == Link:
+		return []Picks{All, Pairs, Tuples}
+	case mayPick && c.possible > 0.8 && c.Shape == Switch:
+		return []Picks{All, Pairs}
+	}
+	return []Picks{All}
+}
+
+// rival completes an explanation in which first stands in for c, with more causes for the harm that it leaves.
+func (e *evidence) rival(best explanation, c *cause, left []harm, kept []*cause, first *cause) rival {
+	r := rival{explanation: e.explain(e.refit(with(kept, first))), standIns: []Site{first.Site}}
+	for latest := first; len(r.standIns) < mostStandIns && len(r.causes) < mostCauses; {
+		left = leftBy(latest, left)
+		if len(left) == 0 || e.lead(best, forgiven(r.explanation, best, left)) >= earlyBar {
+			break
+		}
+		e.assume(r.causes)
+		latest = nil
+		for _, next := range shortlist(e.candidates(left, c.whole()), 2, [...]int{4, 1, 0, 0}) {
+			if !next.SamePlace(c.Site) {
+				latest = e.better(latest, e.fit(next.Site, All, c.on))
+			}
+		}
+		if latest == nil || latest.worth() <= 0 {
+			break
+		}
+		more := e.explain(e.refit(with(r.causes, latest)))
+		if e.lead(more, r.explanation) <= 0 {
+			break
+		}
+		r.explanation, r.standIns = more, append(r.standIns, latest.Site)
+	}
+	r.behind = e.lead(best, r.explanation)
+	// A stand-in may do well only by explaining harm that is not in question. If the cause is still needed beside
+	// it, it is no rival, and that harm is left to a decision of its own.
+	if r.behind < earlyBar && !first.SamePlace(c.Site) {
+		e.assume(best.causes)
+		if beside := e.fit(first.Site, first.picks, first.on); e.possible(beside) && beside.worth() > 0 {
+			both := e.explain(e.refit(with(best.causes, beside)))
+			stays := slices.ContainsFunc(both.causes, func(o *cause) bool { return o.Site == c.Site })
+			if lead := e.lead(both, r.explanation); stays && lead > 0 {
+				r.behind = max(r.behind, lead)
+			}
+		}
+	}
+	return r
+}
+
+// leftBy returns the harm on rows that a cause does not affect.
+func leftBy(c *cause, all []harm) []harm {
+	affected := map[*sample]bool{}
+	for k, x := range c.crossings {
+		if len(x.cells) > 0 && c.affects[k] > 0.5 {
+			affected[x.sample] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(h harm) bool { return affected[h.sample] })
+}
+
+// forgiven returns an explanation as it would be if it accounted for some harm as well as the best does, for free.
+func forgiven(x, best explanation, left []harm) explanation {
+	x.byTuple = slices.Clone(x.byTuple)
+	for _, h := range left {
+		x.byTuple[h.tuple] = max(x.byTuple[h.tuple], best.byTuple[h.tuple])
+	}
+	return x
+}
+
+func with(causes []*cause, c *cause) []*cause { return append(slices.Clip(causes), c) }
+
+func without(causes []*cause, c *cause) []*cause {
+	return slices.DeleteFunc(slices.Clone(causes), func(o *cause) bool { return o == c })
+}

@@ -1,0 +1,44 @@
+package place
+
+import "time"
+
+// MeanTrain is about how many probes a train has.
+const MeanTrain = 58
+
+// Floor is the share of trains that the faintest fault which must be named harms.
+const Floor = 3e-4 * MeanTrain
+
+// All odds and costs are natural logarithms. journal/deciding-places.md has the measurements behind them.
+const (
+	// realOdds is what it takes to say that there is a fault, and loudOdds that a healthy link would not do its harm.
+	realOdds, loudOdds = 25, 7
+	// A rival is excluded once it is earlyBar behind, or lastBar if no more evidence will come.
+	earlyBar, lastBar = 10, 6
+
+	// These are the odds against a cause before any row is read.
+	linkCost, switchCost, holeCost = 11, 12, 14
+	picksCost                      = 3
+	spellCost                      = 5 // each time that it comes on
+
+	// A five-tuple's path may be wrong, so it speaks for an explanation by no more than this.
+	tracedTrust, presumedTrust, movedTrust = 9, 6, 4
+)
+
+const (
+	// surest is the greatest rate of a cause. The trains of a bin are not known exactly, so some seem to get through.
+	surest = 0.97
+	// unanswered is the chance that a switch does not answer a question that reached it.
+	unanswered = 0.15
+	// moment is the time within which losses may be one burst.
+	moment = 55 * time.Millisecond
+	// mostChosen is about how many hits of the large wheel are weighed. The clean trains beside them are only
+	// estimated, and the error of that grows faster than the evidence.
+	mostChosen = 40
+)
+
+// These bound the search.
+const (
+	mostCauses, mostStandIns = 10, 4
+	mostSwaps                = 8
+	mostCandidates           = 64
+)

@@ -1,0 +1,194 @@
+package place
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/row"
+	"dropsight/internal/topology"
+)
+
+// stands reports whether a cause does enough harm, beside the assumed ones, to be a fault if the paths are right.
+// One flip is enough. Other harm must be more than a healthy link does, and more than one burst.
+func (e *evidence) stands(c *cause) bool {
+	if e.Kind == api.Corruption {
+		return true
+	}
+	type gain struct {
+		at   api.Instant
+		gain float64
+	}
+	var gains []gain
+	hits := 0.0
+	for k, x := range c.crossings {
+		for _, cell := range x.cells {
+			if q := c.affects[k] * x.dose * c.rate[cell.grade]; c.on.has(cell.bin) && !x.Question {
+				gains = append(gains, gain{cell.at, cell.trains * hitGain(cell.chance, q)})
+				hits += cell.trains * q / (cell.chance + (1-cell.chance)*q)
+			}
+		}
+	}
+	slices.SortFunc(gains, func(a, b gain) int { return cmp.Compare(a.at, b.at) })
+	most := realOdds/4.0 + 0.5
+	if c.whole() {
+		most *= 2
+	}
+	sum := 0.0
+	for len(gains) > 0 {
+		burst, end := 0.0, gains[0].at.Add(moment)
+		for ; len(gains) > 0 && gains[0].at < end; gains = gains[1:] {
+			burst += gains[0].gain
+		}
+		sum += min(burst, most)
+	}
+	// The odds for so many hits at the cause's rate, against the healthy one.
+	ratio := e.Healthy / anyHarm(c.rate)
+	loud := c.whole() || ratio < 1 && hits*(ratio-1-math.Log(ratio)) >= loudOdds
+	return loud && min(sum, c.gain) >= realOdds
+}
+
+func (e *evidence) verdicts(best explanation, trials []trial) []Fault {
+	faults := make([]Fault, len(best.causes))
+	for i, c := range best.causes {
+		faults[i] = e.describe(c)
+	}
+	for i, c := range best.causes {
+		e.attribute(c, &faults[i], faults)
+		e.judge(&faults[i], trials[i])
+	}
+	return slices.DeleteFunc(faults, func(f Fault) bool { return len(f.Hits) == 0 })
+}
+
+// describe returns a cause as a fault without hits or a place.
+func (e *evidence) describe(c *cause) Fault {
+	first, end := c.on.bounds()
+	f := Fault{
+		Kind: e.Kind, Whole: c.whole(), Site: c.Site, Device: NoDevice, Picks: c.picks, For: NoDevice,
+		During: interval.Of(e.instant(first), e.instant(end)), Rate: anyHarm(c.rate),
+		topology: e.Topology, rate: c.rate, spared: map[api.Tuple]bool{},
+	}
+	if c.Shape == Hole {
+		f.Picks, f.For = Destinations, c.For
+	}
+	for k, x := range c.crossings {
+		if c.affects[k] < 0.1*x.chance*c.share {
+			f.spared[f.unit(x.Tuple)] = true
+		}
+	}
+	for k, x := range c.crossings {
+		if c.affects[k] > 0.5 {
+			delete(f.spared, f.unit(x.Tuple))
+		}
+		trains, probes := x.Trains(f.During)
+		f.Trains += c.affects[k] * x.dose * trains
+		f.Probes += c.affects[k] * x.dose * probes
+	}
+	for _, trains := range c.unmapped[first:end] {
+		f.Trains += c.share * trains * e.thinning
+		f.Probes += c.share * trains * e.thinning * MeanTrain
+	}
+	return f
+}
+
+// attribute gives a fault the hits of which it is the likeliest cause.
+func (e *evidence) attribute(c *cause, f *Fault, all []Fault) {
+	for _, x := range c.crossings {
+		for _, h := range x.Hits {
+			if x.Question || h.Kind != e.Kind || !f.During.Meets(timeOf(h)) {
+				continue
+			}
+			likeliest, most := (*Fault)(nil), e.Expected(h)
+			for i := range all {
+				if chance := all[i].Chance(h); chance > most && all[i].During.Meets(timeOf(h)) {
+					likeliest, most = &all[i], chance
+				}
+			}
+			if likeliest == f {
+				f.Hits = append(f.Hits, h)
+			}
+		}
+	}
+	slices.SortStableFunc(f.Hits, func(a, b *row.Hit) int { return cmp.Compare(a.At, b.At) })
+	for i, h := range f.Hits {
+		if i == 0 {
+			f.During = timeOf(h)
+		}
+		f.During = f.During.Join(timeOf(h))
+	}
+}
+
+// judge gives a fault its place: the union of the sites in all the explanations that are not excluded.
+func (e *evidence) judge(f *Fault, t trial) {
+	f.Odds = t.odds
+	f.Real = t.tried && (t.odds >= realOdds || e.Kind == api.Corruption)
+	f.Sharp = f.Real && len(t.unweighed) == 0
+	bar := float64(earlyBar)
+	if e.Last {
+		bar = lastBar
+	}
+	sites := append([]Site{f.Site}, t.unweighed...)
+	for _, r := range t.rivals {
+		// The large wheel's trains may be overestimated where the rival is.
+		if r.behind-r.estimated/5 >= bar || slices.ContainsFunc(r.standIns, f.Site.SamePlace) {
+			continue
+		}
+		sites = append(sites, r.standIns...)
+		f.Sharp = f.Sharp && e.sameRows(f.Site, r.standIns)
+	}
+	f.Final = f.Sharp || e.Last
+	for _, s := range sites {
+		f.Links = append(f.Links, e.blamed(s, f.Hits)...)
+	}
+	slices.Sort(f.Links)
+	f.Links = slices.Compact(f.Links)
+	if !slices.ContainsFunc(sites, func(s Site) bool { return !s.SamePlace(f.Site) }) {
+		f.Cable = f.Site.Shape == Cable
+		if f.Site.inSwitch() {
+			f.Device = f.Site.Device
+		}
+	}
+	const mostRivals = 4
+	for _, r := range t.rivals {
+		s := r.standIns[0]
+		listed := slices.Contains(f.Links, s.Link) || slices.ContainsFunc(f.Rivals, func(o Rival) bool { return o.Link == s.Link })
+		if s.Shape == Link && !listed && len(f.Rivals) < mostRivals {
+			f.Rivals = append(f.Rivals, Rival{s.Link, crossed(f.Hits, s.Link), r.behind})
+		}
+	}
+}
+
+// sameRows reports whether other sites are one, and no row tells it from s.
+func (e *evidence) sameRows(s Site, others []Site) bool {
+	a, b := e.trafficAt(s).crossings, e.trafficAt(others[0]).crossings
+	return len(others) == 1 && len(a) == len(b) && !slices.ContainsFunc(a, func(x crossing) bool {
+		return others[0].chance(e.Topology, &x.Path, x.Dst) == 0
+	})
+}
+
+// blamed returns a site's links. Those of a switch are the ones by which the hits came and went.
+func (e *evidence) blamed(s Site, hits []*row.Hit) (links []topology.LinkID) {
+	if !s.inSwitch() {
+		return s.Links(e.Topology)
+	}
+	for _, h := range hits {
+		for l := range h.Path.Links {
+			link := &e.Topology.Links[l]
+			if (link.From == s.Device || link.To == s.Device) && !slices.Contains(links, l) {
+				links = append(links, l)
+			}
+		}
+	}
+	return links
+}
+
+func crossed(hits []*row.Hit, l topology.LinkID) (n int) {
+	for _, h := range hits {
+		if h.Path.Chance(l) > 0 {
+			n++
+		}
+	}
+	return n
+}

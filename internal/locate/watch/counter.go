@@ -1,0 +1,181 @@
+package watch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/place"
+	"dropsight/internal/locate/row"
+	"dropsight/internal/topology"
+)
+
+// pace is what a counter looks for.
+type pace uint8
+
+const (
+	prompt pace = iota // a fault from the floor up, as it happens
+	late               // the same, in evidence that was held up
+	slow               // a trickle, over a minute or so
+)
+
+// rate returns the share of trains that such a fault harms.
+func (p pace) rate() float64 {
+	if p == slow {
+		return place.Floor / 8
+	}
+	return place.Floor
+}
+
+// counter has the odds for a fault on one link, beside the known ones: hits add to them, and the link's traffic
+// wears them down. It goes by paths and loads that may be stale, so it only says where and when to look.
+type counter struct {
+	channel
+	link   topology.LinkID
+	odds   float64           // just after the latest hit
+	during interval.Interval // of the hits that they rest on
+	hits   [4]*row.Hit       // the latest few of those, newest first
+	weight float64           // the odds, had they no limit
+
+	awake           bool
+	touched, looked api.Instant // by the latest news, and the latest decision
+	vain            int         // decisions in a row that found nothing
+}
+
+// channel is one set of counters.
+type channel struct {
+	kind api.Kind
+	pace pace
+}
+
+type counters struct {
+	links int
+	of    map[channel][]counter // by link, made when first needed
+	awake []*counter            // those whose odds passed suspectOdds
+}
+
+func newCounters(links int) counters { return counters{links: links, of: map[channel][]counter{}} }
+
+// count adds a hit to the counters of its links. One that has been counted on this path only keeps them awake.
+func (cs *counters) count(w *Watch, h *row.Hit, fresh bool) {
+	faults := w.fromFaults(h)
+	paces := []pace{prompt, slow}
+	if w.now.Sub(timeOf(h).Until) > 2*lag {
+		paces[0] = late
+	}
+	if h.Kind != api.Loss {
+		paces = paces[:1]
+	}
+	for _, p := range paces {
+		ch := channel{h.Kind, p}
+		if cs.of[ch] == nil {
+			cs.of[ch] = make([]counter, cs.links)
+		}
+		all, expected := cs.of[ch], w.baseline.chance(h, p == slow)+faults
+		for l, chance := range h.Path.Links {
+			c := &all[l]
+			c.channel, c.link = ch, l
+			gain := math.Log1p(chance * p.rate() * max(0, 1-expected) / expected)
+			if fresh {
+				c.add(h, gain, p.rate()*max(w.rows.Load(l), 10))
+			}
+			if c.odds >= suspectOdds && gain > 0.1 {
+				cs.wake(c, w.now)
+			}
+		}
+	}
+}
+
+// add counts a hit, after the odds have worn for the time between it and the others.
+func (c *counter) add(h *row.Hit, gain, wear float64) {
+	during := timeOf(h)
+	c.odds -= wear * (c.during.Join(during).Length() - c.during.Length() - during.Length()/2).Seconds()
+	if c.odds <= 0 || c.hits[0] == nil {
+		c.reset()
+		c.during = during
+	}
+	c.during = c.during.Join(during)
+	c.weight += gain * float64(max(h.Trains, 1))
+	c.odds = min(c.odds+gain*float64(max(h.Trains, 1)), mostOdds)
+	if gain > 0.1 || c.hits[0] == nil {
+		copy(c.hits[1:], c.hits[:])
+		c.hits[0] = h
+	}
+}
+
+func (c *counter) reset() { c.odds, c.weight, c.vain, c.hits = 0, 0, 0, [4]*row.Hit{} }
+
+func (cs *counters) wake(c *counter, now api.Instant) {
+	if !c.awake {
+		cs.awake = append(cs.awake, c)
+	}
+	c.awake, c.touched = true, now
+}
+
+// retract clears the counters whose latest hits a new fault explains.
+func (cs *counters) retract(k *known) {
+	for _, c := range cs.awake {
+		hits, explained := 0, 0
+		for _, h := range c.hits {
+			if h == nil {
+				break
+			}
+			hits++
+			if k.on(timeOf(h)) && k.Chance(h) > c.pace.rate()/4 {
+				explained++
+			}
+		}
+		if 4*explained >= 3*hits {
+			c.reset()
+		}
+	}
+}
+
+// seeds returns the counters that call for a decision, the heaviest first.
+func (cs *counters) seeds(now api.Instant) (seeds []*counter) {
+	cs.awake = slices.DeleteFunc(cs.awake, func(c *counter) bool {
+		c.awake = c.odds >= suspectOdds && now.Sub(c.touched) < patience
+		return !c.awake
+	})
+	for _, c := range cs.awake {
+		if c.due(now) {
+			seeds = append(seeds, c)
+		}
+	}
+	slices.SortStableFunc(seeds, func(a, b *counter) int {
+		return cmp.Or(cmp.Compare(a.pace, b.pace), cmp.Compare(b.weight/float64(1+b.vain), a.weight/float64(1+a.vain)))
+	})
+	return seeds
+}
+
+func (c *counter) due(now api.Instant) bool {
+	least, pause := float64(seedOdds), 100*time.Millisecond<<min(c.vain/2, 4)
+	switch c.pace {
+	case late: // the other hits of that time are in no counter any more
+		least /= 2
+	case slow:
+		least, pause = 2*least, 4*time.Second<<min(c.vain, 4)
+	}
+	if c.touched <= c.looked {
+		pause = max(pause, 3*now.Sub(c.touched)/5)
+	}
+	return c.odds >= least && now.Sub(c.looked) >= pause && (c.pace != slow || c.during.Length() > 2*lag)
+}
+
+// outstanding returns the counters of loss whose links should have more probes now, the likeliest first.
+func (cs *counters) outstanding(w *Watch) (found []*counter) {
+	for _, c := range cs.awake {
+		const unseen = 150 * time.Millisecond // for which no hits are in yet
+		worn := c.pace.rate() * max(w.rows.Load(c.link), 100) * (w.now.Sub(c.during.Until) - unseen).Seconds()
+		if c.channel == (channel{api.Loss, prompt}) && c.odds-max(worn, 0) > suspectOdds {
+			found = append(found, c)
+		}
+	}
+	slices.SortStableFunc(found, func(a, b *counter) int { return cmp.Compare(b.odds, a.odds) })
+	return found
+}
+
+func timeOf(h *row.Hit) interval.Interval { return interval.Of(h.At, max(h.At, h.Until)) }

@@ -1,0 +1,181 @@
+package watch
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/place"
+	"dropsight/internal/locate/row"
+	"dropsight/internal/topology"
+)
+
+// stage is how much a known fault is still in question.
+type stage uint8
+
+const (
+	open    stage = iota // it is decided again as evidence comes
+	settled              // it is named and goes on, and only its own rows are read
+	over                 // it only explains the hits of its time
+)
+
+// known is a cause of harm that some decision found. It need not be real enough to publish.
+type known struct {
+	place.Fault
+	id    int
+	stage stage
+	slow  bool // it is a trickle
+
+	// during is all of its time, of which the part from since on is open to new decisions.
+	during interval.Interval
+	since  api.Instant
+	// firm says that it was published for a time that decisions no longer weigh, so they cannot move or withdraw it.
+	firm bool
+	// published are the links that Step last gave it.
+	published []topology.LinkID
+	// switches are those that most of its hits crossed.
+	switches []topology.DeviceID
+
+	opened, decided, touched api.Instant // touched is by the latest hit that may be its own
+}
+
+// linger returns for how long after its latest hit a fault may still be on.
+func (k *known) linger() time.Duration {
+	gap := k.During.Length() / time.Duration(max(len(k.Hits), 1))
+	return min(max(lag, 8*gap), longestSlow)
+}
+
+// on reports whether the fault was on at some time, or is presumed to be because no decision has weighed that yet.
+func (k *known) on(t interval.Interval) bool {
+	const edge = 100 * time.Millisecond
+	unweighed := t.Until > k.decided.Add(-lag) && t.Until > k.during.Until
+	return k.during.Widen(edge).Meets(t) || unweighed && t.From < k.during.Until.Add(k.linger())
+}
+
+// due reports whether the fault is to be decided or followed again.
+func (k *known) due(now api.Instant) bool {
+	since, calm := now.Sub(k.decided), now.Sub(k.touched)
+	pause := min(max(now.Sub(k.opened)/6, 100*time.Millisecond), 2*time.Second)
+	switch {
+	case k.stage == over || k.stage == open && calm > patience:
+		return false
+	case k.slow:
+		pause = lag
+	case k.stage == settled:
+		return since >= time.Second
+	case k.Sharp:
+		pause = max(pause, 700*time.Millisecond)
+	}
+	if k.touched <= k.decided {
+		pause = max(pause, calm/3)
+	}
+	return since >= pause
+}
+
+// last reports whether waiting for more evidence about the fault has no point.
+func (k *known) last(now api.Instant) bool {
+	age := now.Sub(k.opened)
+	return age >= 5*time.Second || age >= 2*time.Second && now.Sub(k.during.Until) >= lag
+}
+
+func (k *known) wantsProbes(now api.Instant) bool {
+	going := now.Sub(k.during.Until) < time.Second || k.Whole && now.Sub(k.during.Until) < lag
+	return k.stage == open && going && !k.slow && !k.Sharp && now.Sub(k.opened) < patience
+}
+
+// akin reports whether two faults may be one: they began together, harm alike, and share a switch.
+func (k *known) akin(o *known) bool {
+	alike := k.Kind == o.Kind && k.Whole == o.Whole && k.slow == o.slow && k.Rate < 8*o.Rate && o.Rate < 8*k.Rate
+	together := k.during.Meets(o.during) && k.since.Sub(o.since).Abs() < lag
+	return alike && together && o.stage != over && !(o.firm && o.stage == settled) &&
+		slices.ContainsFunc(k.switches, func(d topology.DeviceID) bool { return slices.Contains(o.switches, d) })
+}
+
+// faultsOn yields each known fault of the hit's kind whose site it may have crossed.
+func (w *Watch) faultsOn(h *row.Hit) iter.Seq[*known] {
+	return func(yield func(*known) bool) {
+		met := make([]*known, 0, 8)
+		for l := range h.Path.Links {
+			for _, k := range w.byLink[l] {
+				if k.Kind != h.Kind || slices.Contains(met, k) {
+					continue
+				}
+				met = append(met, k)
+				if !yield(k) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (w *Watch) fromFaults(h *row.Hit) float64 { return w.fromOthers(h, nil) }
+
+// fromOthers returns the chance of harm like the hit's from the known faults, apart from some.
+func (w *Watch) fromOthers(h *row.Hit, except []*known) (chance float64) {
+	// leeway allows for the error in a known rate. A fault that gets worse than that is found as a new one.
+	const leeway = 1.25
+	for k := range w.faultsOn(h) {
+		if k.on(timeOf(h)) && !slices.Contains(except, k) {
+			chance += (1 - chance) * min(leeway*k.Chance(h), 1)
+		}
+	}
+	return chance
+}
+
+// set gives a known fault a new decision.
+func (w *Watch) set(k *known, f place.Fault) {
+	w.unlist(k)
+	k.Fault, k.decided, k.switches = f, w.now, w.switchesOf(f.Hits)
+	if k.firm {
+		k.during = k.during.Join(f.During)
+	} else {
+		k.during, k.since = f.During, f.During.From
+	}
+	for _, l := range f.Site.Links(w.topology) {
+		w.byLink[l] = append(w.byLink[l], k)
+	}
+}
+
+func (w *Watch) unlist(k *known) {
+	for _, l := range k.Site.Links(w.topology) {
+		w.byLink[l] = slices.DeleteFunc(w.byLink[l], func(o *known) bool { return o == k })
+	}
+}
+
+func (w *Watch) remove(k *known) {
+	w.unlist(k)
+	k.stage = over
+	w.known = slices.DeleteFunc(w.known, func(o *known) bool { return o == k })
+}
+
+// forget drops the faults that no hit has touched for a long time.
+func (w *Watch) forget() {
+	w.known = slices.DeleteFunc(w.known, func(k *known) bool {
+		old := w.now.Sub(k.touched) > memory
+		if old {
+			w.unlist(k)
+		}
+		return old
+	})
+}
+
+func (w *Watch) switchesOf(hits []*row.Hit) (switches []topology.DeviceID) {
+	const enough = 100
+	step, count := 1+len(hits)/enough, 0.0
+	crossed := map[topology.DeviceID]float64{}
+	for i := 0; i < len(hits); i += step {
+		count++
+		for l, chance := range hits[i].Path.Links {
+			crossed[w.topology.Links[l].To] += chance
+		}
+	}
+	for d, n := range crossed {
+		if n > 0.7*count && !w.topology.Devices[d].Host {
+			switches = append(switches, d)
+		}
+	}
+	return switches
+}
