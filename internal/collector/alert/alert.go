@@ -14,10 +14,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 )
-
-// expectedKey is the note that says that some leader has had receivers.
-const expectedKey = "alert/expected"
 
 const noReceiver = "findings page nobody: an earlier leader sent alerts, but no running collector has --alertmanager or --webhook " +
 	"(give the collectors --no-alerts if that is meant)"
@@ -90,8 +88,15 @@ func (a *Alerter) Run(ctx context.Context, store Store) {
 	a.running.Lock() // the last leadership may still be winding down
 	defer a.running.Unlock()
 	defer a.missing.Store(false)
-	for ctx.Err() == nil {
+	for warned := false; ctx.Err() == nil; {
 		current := a.current.Load()
+		if err := a.enrol(ctx, store, current.receivers); err != nil {
+			if clock.Sleep(ctx, roundEvery) && !warned {
+				warned = true
+				slog.Warn("alerts wait for the store", "err", err)
+			}
+			continue
+		}
 		sending, stop := context.WithCancel(leading(ctx, store))
 		var senders sync.WaitGroup
 		for _, r := range current.receivers {
@@ -100,9 +105,6 @@ func (a *Alerter) Run(ctx context.Context, store Store) {
 				senders.Go(func() { r.tidy(sending, r, store) })
 			}
 		}
-		if err := a.checkExpected(ctx, store, len(current.receivers) > 0); err != nil && ctx.Err() == nil {
-			slog.Warn("could not check whether the collectors have had alert receivers", "err", err)
-		}
 		select {
 		case <-ctx.Done():
 		case <-current.replaced:
@@ -110,24 +112,6 @@ func (a *Alerter) Run(ctx context.Context, store Store) {
 		stop()
 		senders.Wait()
 	}
-}
-
-// checkExpected records that the group sends alerts, or notices that it has stopped. The URLs are secrets, and are not saved.
-func (a *Alerter) checkExpected(ctx context.Context, store Store, sending bool) error {
-	note, err := store.Note(ctx, expectedKey)
-	expected := len(note) > 0
-	a.missing.Store(expected && !sending && !a.own.Off)
-	switch {
-	case err != nil:
-		return err
-	case sending && !expected:
-		return store.SetNote(expectedKey, []byte{1})
-	case a.own.Off && expected:
-		return store.SetNote(expectedKey, nil)
-	case a.missing.Load():
-		slog.Warn(noReceiver)
-	}
-	return nil
 }
 
 // Missing reports whether this node leads with no receiver, though an earlier leader had some.

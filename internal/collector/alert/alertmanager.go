@@ -121,7 +121,10 @@ func (a *alertmanager) send(ctx context.Context, events []Event) error {
 	if err := a.post(ctx, later); err != nil {
 		return err
 	}
-	listed := a.readBack(ctx, events, patience)
+	listed, err := a.readBack(ctx, events, patience)
+	if err == nil {
+		maps.Copy(failed, dropped(listed, slices.Concat(first, later), now))
+	}
 	if err := a.endAgain(ctx, listed, first, now); err != nil {
 		return err
 	}
@@ -138,17 +141,37 @@ func (a *alertmanager) post(ctx context.Context, alerts []postedAlert) (err erro
 	return err
 }
 
-// readBack returns the alerts that Alertmanager holds for the events' findings, or none if it does not say.
-// A standing alert is read again with its next repeat.
-func (a *alertmanager) readBack(ctx context.Context, events []Event, patience time.Duration) []listedAlert {
+// readBack returns the alerts that Alertmanager holds for the events' findings.
+// If it does not say, a standing alert is read again with its next repeat.
+func (a *alertmanager) readBack(ctx context.Context, events []Event, patience time.Duration) ([]listedAlert, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var ids []string
 	for _, event := range events {
 		ids = append(ids, regexp.QuoteMeta(event.Finding.ID))
 	}
-	listed, _ := a.list(ctx, fmt.Sprintf("finding=~%q", strings.Join(ids, "|")))
-	return listed
+	return a.list(ctx, fmt.Sprintf("finding=~%q", strings.Join(ids, "|")))
+}
+
+var errDropped = errors.New("the alert was accepted but is not listed, as when Alertmanager is at a limit on alerts")
+
+// dropped returns the findings whose alerts were sent as firing, and that Alertmanager does not hold.
+// It answers 200 for an alert that it drops over a limit.
+func dropped(listed []listedAlert, sent []postedAlert, now clocks) undelivered {
+	// A proxy may add labels, so only dropsight's own are compared.
+	own := func(labels map[string]string) [4]string {
+		return [4]string{labels["finding"], labels["alertname"], labels["severity"], labels["recurrence"]}
+	}
+	held, missing := map[[4]string]bool{}, undelivered{}
+	for _, l := range listed {
+		held[own(l.Labels)] = true
+	}
+	for _, alert := range sent {
+		if alert.EndsAt.After(now.late) && !held[own(alert.Labels)] {
+			missing[alert.Labels["finding"]] = errDropped
+		}
+	}
+	return missing
 }
 
 // endAgain makes sure that the sent alerts which end have ended.

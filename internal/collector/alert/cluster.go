@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"slices"
 	"sync"
 
 	"dropsight/internal/api"
@@ -31,10 +32,20 @@ func (r *resolvedElsewhere) take() (returned map[string]uint64) {
 	return returned
 }
 
+// over reports whether the entry's finding, and all of its group, have closed.
+func (e *entry) over() bool {
+	return e.finding.State == api.Closed && (e.Group == nil || len(e.Group.Open) == 0)
+}
+
+// taken reports whether the receiver has had the alert at its finding's severity.
+func (e *entry) taken() bool {
+	return e.Events > 0 && (e.finding.Graded() != api.Critical || e.paged())
+}
+
 // tellCluster passes on a Resolved event that this member has taken, if it had also taken the finding's latest page.
 func (s *sender) tellCluster(event Event) {
 	e := s.ledger.Entries[event.Finding.ID]
-	if event.Change != Resolved || e.Events == 0 || e.finding.Returned != e.Returned || e.finding.Graded() == api.Critical && !e.paged() {
+	if event.Change != Resolved || !e.taken() || e.finding.Returned != e.Returned {
 		return
 	}
 	for _, other := range s.cluster {
@@ -44,12 +55,44 @@ func (s *sender) tellCluster(event Event) {
 	}
 }
 
-// standDown resolves the alerts that are over, and that another member has dealt with. A try may have arrived, so they are not just dropped.
+// standDown resolves the alerts that are over and that another member has resolved, however briefly this one has held
+// them: a cluster pages again for an alert that one member holds after another has resolved it.
+// A try may have arrived, so they are not just dropped.
 func (l *ledger) standDown(returned map[string]uint64) {
 	for id, at := range returned {
-		if e := l.Entries[id]; e != nil && e.finding.State == api.Closed && e.finding.Returned == at && e.Attempt != nil && (e.Group == nil || len(e.Group.Open) == 0) {
-			e.Resolving = 0 // one that was resolving already must not fire for a return since
-			l.resolve(e)
+		if e := l.Entries[id]; e != nil && e.over() && e.finding.Returned == at && e.standing() {
+			l.resolveAsItIs(e)
 		}
 	}
+}
+
+// showHolding tells the other members which alerts this one has in full and will resolve. One that fails holds none.
+func (s *sender) showHolding() {
+	holding := map[string]uint64{}
+	if len(s.cluster) > 1 && s.unrepeated.Load() == 0 {
+		for id, e := range s.ledger.Entries {
+			resolving := e.Resolving != 0 && e.finding.Returned == e.Returned && len(s.outbox.retries) == 0
+			if e.taken() && !e.Copied && (e.Attempt == nil || resolving) {
+				holding[id] = e.finding.Returned
+			}
+		}
+	}
+	s.holding.Store(&holding)
+}
+
+// leftToCluster reports whether a page that this member has missed should wait, because its fault is over and another
+// member holds the alert. Sent just before the end, it would come out of this member's wait for its peers after their
+// "resolved". A member that has not read its ledger yet may hold it too.
+func (s *sender) leftToCluster(e *entry) bool {
+	if e.Attempt == nil || e.Attempt.Change != Firing || !e.over() {
+		return false
+	}
+	return slices.ContainsFunc(s.cluster, func(other *receiver) bool {
+		holding := other.holding.Load()
+		if other == s.receiver || holding == nil {
+			return other != s.receiver
+		}
+		returned, holds := (*holding)[e.finding.ID]
+		return holds && returned == e.finding.Returned
+	})
 }

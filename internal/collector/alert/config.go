@@ -44,6 +44,9 @@ type receiver struct {
 
 	cluster   []*receiver // all Alertmanagers, if it is one
 	elsewhere resolvedElsewhere
+	holding   atomic.Pointer[map[string]uint64] // the findings whose alerts it holds, each with its Returned
+
+	deniedAt atomic.Pointer[time.Duration] // when it last turned this node away, unless it has taken an event since
 
 	sent, failed, skipped, waiting atomic.Int64
 	overdue                        atomic.Int64 // waiting events that have failed again and again

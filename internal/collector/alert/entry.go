@@ -46,6 +46,8 @@ type entry struct {
 	// Listed holds checksums of every link that the shortlist has had. Relisted counts the times that it gained one.
 	Listed   []uint32 `cbor:"17,keyasint,omitempty"`
 	Relisted int      `cbor:"18,keyasint,omitempty"`
+	// Copied marks an entry that came from another Alertmanager's ledger, until this one has taken the alert too.
+	Copied bool `cbor:"19,keyasint,omitempty"`
 
 	finding *api.Finding
 }

@@ -22,6 +22,9 @@ const (
 	compareEvery = 5 * time.Second
 	// handOverEvery keeps two nodes that each have a flaw from passing the lead to and fro.
 	handOverEvery = 30 * time.Second
+	// deniedFor is how long a node counts a receiver that has turned it away as out of its reach.
+	// So one that turns every node away costs each a single turn in that time.
+	deniedFor = time.Hour
 )
 
 // Peers are the other collectors.
@@ -37,6 +40,9 @@ func (p Peers) get(ctx context.Context, address, path string, timeout time.Durat
 
 // reachable reports whether the receiver's server answers, other than through a gateway that cannot reach it. It sends no event and no secret.
 func (r *receiver) reachable(ctx context.Context) bool {
+	if at := r.deniedAt.Load(); at != nil && clock.Mono()-*at < deniedFor {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodHead, r.origin, nil)

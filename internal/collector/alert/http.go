@@ -41,6 +41,9 @@ var receiverClient = &http.Client{
 // errRejected marks a refusal that may be about the one request, and not about the receiver's health.
 var errRejected = errors.New("rejected")
 
+// errDenied marks a refusal that may be about who asks: this node's address, its proxy or its password.
+var errDenied = fmt.Errorf("%w", errRejected)
+
 // call sends in as JSON, decodes the reply into out unless that is nil, and returns the reply's header.
 // Its errors never hold the URL, which may be a secret.
 func call(ctx context.Context, via *http.Client, method, address string, header http.Header, in, out any) (http.Header, error) {
@@ -65,6 +68,9 @@ func call(ctx context.Context, via *http.Client, method, address string, header 
 	switch code := resp.StatusCode; {
 	case code == http.StatusTooManyRequests, code >= http.StatusInternalServerError:
 		return resp.Header, errors.New(resp.Status)
+	case code == http.StatusUnauthorized, code == http.StatusForbidden, code == http.StatusNotFound,
+		code == http.StatusProxyAuthRequired:
+		return resp.Header, fmt.Errorf("%w with %s: %.200q", errDenied, resp.Status, reply)
 	case code/100 != 2:
 		return resp.Header, fmt.Errorf("%w with %s: %.200q", errRejected, resp.Status, reply)
 	case out == nil:

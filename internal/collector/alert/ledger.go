@@ -108,6 +108,12 @@ func (l *ledger) resolve(e *entry) {
 	}
 }
 
+// resolveAsItIs resolves the entry for all of its finding's spells so far, so that none of them fires afterwards.
+func (l *ledger) resolveAsItIs(e *entry) {
+	e.Resolving = 0
+	l.resolve(e)
+}
+
 // told records that the receiver has taken an event.
 func (l *ledger) told(event Event, now time.Time) {
 	l.dirty = true

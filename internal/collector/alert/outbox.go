@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 )
 
 const (
@@ -145,6 +146,10 @@ func (s *sender) finish(ctx context.Context, d delivery) {
 			continue
 		}
 		s.delivered = true
+		s.deniedAt.Store(nil)
+		if e := s.ledger.Entries[event.Finding.ID]; e != nil && e.Copied {
+			e.Copied, s.ledger.dirty = false, true
+		}
 		delete(s.standing, event.Finding.ID)
 		delete(o.retries, event.Key)
 		if event.Change != repeated {
@@ -152,6 +157,9 @@ func (s *sender) finish(ctx context.Context, d delivery) {
 			s.ledger.told(event, s.now())
 			s.sent.Add(1)
 		}
+	}
+	if errors.Is(d.err, errDenied) {
+		s.deniedAt.Store(new(clock.Mono()))
 	}
 	if d.err == nil {
 		s.startNext(ctx, d.lane)

@@ -53,12 +53,15 @@ func (s *sender) load(ctx context.Context) error {
 	if len(gaps) > 0 {
 		gap = gaps[len(gaps)-1]
 	}
-	l := &ledger{members: map[string]*member{}}
-	if api.Unmarshal(saved, l) != nil || l.Version != ledgerVersion || l.Entries == nil {
+	l := parseLedger(saved)
+	if l == nil {
 		if len(saved) > 0 { // alerting twice is better than never again
 			slog.Warn("the record of sent alerts is not in this build's format, so open findings fire again", "receiver", s.name)
 		}
-		s.ledger = &ledger{Version: ledgerVersion, After: revision, Gap: gap, Entries: map[string]*entry{}, members: l.members, dirty: true}
+		s.ledger = &ledger{
+			Version: ledgerVersion, After: revision, Gap: gap,
+			Entries: map[string]*entry{}, members: map[string]*member{}, dirty: true,
+		}
 		for _, f := range open {
 			s.ledger.add(&f)
 		}
@@ -76,6 +79,15 @@ func (s *sender) load(ctx context.Context) error {
 	l.admitGap(gap, s.tidy == nil)
 	s.ledger = l
 	return nil
+}
+
+// parseLedger returns nil unless a ledger was saved in this build's format.
+func parseLedger(saved []byte) *ledger {
+	l := &ledger{members: map[string]*member{}}
+	if api.Unmarshal(saved, l) != nil || l.Version != ledgerVersion || l.Entries == nil {
+		return nil
+	}
+	return l
 }
 
 // attach gives a saved ledger its findings, and drops what refers to those that are gone.

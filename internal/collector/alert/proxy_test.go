@@ -54,7 +54,9 @@ func TestAlertEndsThoughAlertmanagerIsBehindEveryOtherClock(t *testing.T) {
 	for want, ended := range []bool{false, true} {
 		sent := []postedAlert{posted(r.heard[0], r.heard[0].Labels, ended, now)}
 		check(t, a.post(t.Context(), sent))
-		check(t, a.endAgain(t.Context(), a.readBack(t.Context(), r.heard[:1], requestTimeout), sent, now))
+		held, err := a.readBack(t.Context(), r.heard[:1], requestTimeout)
+		check(t, err)
+		check(t, a.endAgain(t.Context(), held, sent, now))
 		if listed, err := a.list(t.Context()); err != nil || len(listed) != 1-want {
 			t.Errorf("with ended=%v it lists %+v, %v", ended, listed, err)
 		}

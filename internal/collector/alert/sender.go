@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"log/slog"
+	"math"
 	"time"
 
 	"dropsight/internal/api"
@@ -26,7 +27,10 @@ type sender struct {
 }
 
 func newSender(r *receiver, store Store) *sender {
-	return &sender{receiver: r, store: store, wall: store.Wall, mono: clock.Mono, outbox: newOutbox(max(r.parallel, r.most))}
+	return &sender{
+		receiver: r, store: store, wall: store.Wall, mono: clock.Mono,
+		outbox: newOutbox(max(r.parallel, r.most)), repeatAt: math.MinInt64,
+	}
 }
 
 func (s *sender) now() time.Time { return s.store.Now().Time() }
@@ -35,6 +39,7 @@ func (s *sender) run(ctx context.Context) {
 	defer s.waiting.Store(0)
 	defer s.overdue.Store(0)
 	defer s.unrepeated.Store(0)
+	defer s.holding.Store(nil)
 	ticker := time.NewTicker(roundEvery)
 	defer ticker.Stop()
 	var logged string
@@ -93,6 +98,7 @@ func (s *sender) round(ctx context.Context) error {
 		return err
 	}
 	s.enqueue(due)
+	s.showHolding()
 	s.dispatch(ctx)
 	return nil
 }
@@ -122,10 +128,11 @@ func (s *sender) events(mutes []api.Mute) (due []Event) {
 			if l.remove(e); stale && e.finding.Kind != api.Harm {
 				s.skipped.Add(1)
 			}
+		case next == e.Attempt && s.leftToCluster(e):
 		case next != nil:
 			l.try(e, next, now)
 			due, hasEvent[id] = append(due, s.alertEvent(next.Change, e, next.View)), true
-		case s.standing[id] && e.Events > 0:
+		case s.standing[id] && e.Events > 0 && (!e.Copied || !e.over()):
 			due = append(due, s.alertEvent(repeated, e, v))
 		}
 	}

@@ -52,7 +52,7 @@ func TestNoticeWhenReceiversHaveGone(t *testing.T) {
 		step.config.PageURL = "http://127.0.0.1:8460"
 		a, err := New(step.config)
 		check(t, err)
-		check(t, a.checkExpected(t.Context(), store, len(a.Stats()) > 0))
+		check(t, a.enrol(t.Context(), store, a.current.Load().receivers))
 		if notices := a.Notices(); len(notices) > 0 != step.notice {
 			t.Errorf("step %d: %q", i, notices)
 		}

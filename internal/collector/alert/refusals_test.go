@@ -1,0 +1,78 @@
+package alert
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"testing"
+)
+
+// The proxy stands in for a limit on alerts, over which Alertmanager drops one and answers 200.
+func TestAnAlertThatAlertmanagerDropsIsSentAgain(t *testing.T) {
+	t.Parallel()
+	am, store := startAlertmanager(t), newMemory()
+	target, err := url.Parse(am.url)
+	check(t, err)
+	var posts atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost || posts.Add(1) > 5 {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	lead(t, Config{Alertmanagers: []string{proxy.URL}}, store)
+	store.put("brief", closed)
+	am.notified("brief", "firing")
+}
+
+// Each collector has a proxy of its own, which stands in for its address. The pager forbids the first leader's.
+func TestLeaderThatThePagerTurnsAwayHandsOver(t *testing.T) {
+	t.Parallel()
+	hook := newInbox[Event](t)
+	var forbidden atomic.Int32
+	forbidden.Store(-1)
+	flags := func(int) []string { return []string{"--webhook", "http://pager.invalid/page"} }
+	g := startCluster(t, flags, func(node int) string {
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if int(forbidden.Load()) == node && r.Method == http.MethodPost {
+				w.WriteHeader(http.StatusForbidden)
+				return
+			}
+			hook.Config.Handler.ServeHTTP(w, r)
+		}))
+		t.Cleanup(proxy.Close)
+		return "HTTP_PROXY=" + proxy.URL
+	})
+	status, err := g.operator.Status(t.Context())
+	check(t, err)
+	forbidden.Store(int32(slices.Index(g.addresses, status.Leader)))
+	g.lose(0, 1)
+	eventually(t, "the page", func() bool {
+		return len(hook.matching(func(e Event) bool { return e.Change == Firing && e.Finding.Link != nil })) > 0
+	})
+}
+
+// Otherwise the lead would go round for as long as a receiver turns all nodes away.
+func TestANodeThatWasTurnedAwayIsNoBetterPlaced(t *testing.T) {
+	var status atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(int(status.Load()))
+	}))
+	defer server.Close()
+	a, err := New(Config{PageURL: "http://127.0.0.1:8460", Webhooks: []string{server.URL}})
+	check(t, err)
+	r := newRig(t)
+	r.receiver = a.current.Load().receivers[0]
+	r.failover()
+	r.put("a")
+	for _, code := range []int32{http.StatusBadRequest, http.StatusUnauthorized, http.StatusOK} {
+		status.Store(code)
+		r.expect("")
+		if reached := len(a.reached(t.Context())) > 0; reached != (code != http.StatusUnauthorized) {
+			t.Errorf("after %d the receiver counts as reached: %t", code, reached)
+		}
+	}
+}
