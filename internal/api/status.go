@@ -14,6 +14,8 @@ type Status struct {
 	Background float64           `json:"background"` // measured loss per path, faults left out
 	Stored     Stored            `json:"stored"`
 	Notices    []string          `json:"notices,omitempty"`
+	// AnalysisLag is how long the oldest evidence has waited to be decided, in seconds.
+	AnalysisLag float64 `json:"analysis_lag_seconds"`
 
 	Pauses    []Pause        `json:"pauses,omitempty"`
 	MaxMbit   float64        `json:"max_mbit,omitempty"`
@@ -23,6 +25,9 @@ type Status struct {
 	// PausedHosts counts those that Pauses cover, whether or not their agents run.
 	PausedHosts int `json:"paused_hosts,omitempty"`
 }
+
+// FoundWithin is how soon harm is promised to be in a finding.
+const FoundWithin = 15 * time.Second
 
 // Stranger is a running agent that the collectors refuse, most often because its host is not in the topology.
 type Stranger struct {

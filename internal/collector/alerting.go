@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/alert"
@@ -32,6 +33,8 @@ func (c *Collector) addAlerts(alerts *alert.Alerter) {
 type alertStore struct{ *Leader }
 
 func (s alertStore) Now() api.Instant { return s.Timeline.Now() }
+
+func (s alertStore) Lag() time.Duration { return s.analysis.Latest().Behind }
 
 func (s alertStore) Revision() uint64 {
 	totals, _ := term.View(s.Term, store.ReadTotals) // the next round meets the same error

@@ -231,6 +231,9 @@ func annotations(event Event) map[string]string {
 		"device": f.Device, "host": f.Host, "cause": string(f.Cause), "suspects": some(f.Suspects, 16, api.Link.String),
 		"sizes": sizes(f), "unreachable": unreachable(f), "ending": string(f.Ending), "verified": verifiedSummary(f),
 	}
+	if f.ID == blindID {
+		notes["command"] = "dropsight status"
+	}
 	if l := f.Link; l != nil {
 		notes["from_device"], notes["from_port"], notes["to_device"], notes["to_port"] = l.FromDevice, l.FromPort, l.ToDevice, l.ToPort
 	}

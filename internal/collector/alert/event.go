@@ -30,6 +30,7 @@ const (
 	linkFault   = "DropsightLinkFault"
 	congestion  = "DropsightCongestion"
 	hostTrouble = "DropsightHostTrouble"
+	blind       = "DropsightBlind"
 )
 
 // Event is one change to one alert. It is also a webhook's body.
@@ -53,6 +54,8 @@ type Event struct {
 // alertName calls unlocated harm a link fault, so that finding the link later does not page again.
 func alertName(f *api.Finding) string {
 	switch {
+	case f.ID == blindID:
+		return blind
 	case f.Kind == api.Congestion:
 		return congestion
 	case f.LinkFault(), f.Cause == api.Unlocated, f.Kind == api.Unknown && f.Fault():
@@ -87,9 +90,12 @@ func (r *receiver) alertEvent(change Change, e *entry, v view) Event {
 		extra = e.Former.Extra
 		event.Labels = identity(e.finding.ID, v, extra)
 	}
-	if event.Group = e.tally(); event.Group != nil {
+	switch event.Group = e.tally(); {
+	case event.Group != nil:
 		event.Summary = event.Group.summary()
-	} else {
+	case e.finding.ID == blindID:
+		event.Summary, event.URL = e.finding.Why, r.page
+	default:
 		event.Summary = summary(e.finding)
 	}
 	for _, held := range e.held() {

@@ -73,7 +73,7 @@ func (l *ledger) add(f *api.Finding) *entry {
 
 // addAgain adds a finding that has come back.
 func (l *ledger) addAgain(f *api.Finding) {
-	if e := l.add(f); alertName(f) != hostTrouble {
+	if e := l.add(f); alertName(f) != hostTrouble && f.ID != blindID {
 		e.Recurrence = recurrence(f)
 	}
 }

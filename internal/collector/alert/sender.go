@@ -22,6 +22,7 @@ type sender struct {
 	ledger    *ledger // nil until loaded
 	outbox    outbox
 	repeatAt  time.Duration
+	late      lateness
 	standing  map[string]bool // the findings whose alerts are to be repeated
 	delivered bool            // the receiver has taken an event or a repeat from this sender
 }
@@ -92,6 +93,7 @@ func (s *sender) round(ctx context.Context) error {
 	if err := s.catchUp(ctx); err != nil {
 		return err
 	}
+	s.followAnalysis()
 	due := s.events(mutes)
 	// Saving first fixes the events' keys for any later leader.
 	if err := s.save(); err != nil {

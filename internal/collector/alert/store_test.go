@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"dropsight/internal/api"
@@ -24,6 +25,7 @@ type memory struct {
 	notes    map[string][]byte
 	gaps     []api.Gap
 	writes   int
+	lag      atomic.Int64
 	refuse   func() bool // decides whether a write fails
 	now      func() time.Time
 	changed  chan struct{}
@@ -116,6 +118,8 @@ func (m *memory) all(keep func(api.Finding) bool) []api.Finding {
 }
 
 func (m *memory) Now() api.Instant { return api.Instant(m.now().UnixMicro()) }
+
+func (m *memory) Lag() time.Duration { return time.Duration(m.lag.Load()) }
 
 func (m *memory) Wall() time.Time { return m.now() }
 

@@ -25,7 +25,7 @@ func (a *alertmanager) tidy(ctx context.Context, r *receiver, store Store) {
 
 // listOwn returns the alerts that have exactly this fleet's labels.
 func (a *alertmanager) listOwn(ctx context.Context, r *receiver) ([]listedAlert, error) {
-	listed, err := a.list(ctx, fmt.Sprintf(`alertname=~"%s|%s|%s"`, linkFault, congestion, hostTrouble))
+	listed, err := a.list(ctx, fmt.Sprintf(`alertname=~"%s|%s|%s|%s"`, linkFault, congestion, hostTrouble, blind))
 	return slices.DeleteFunc(listed, func(l listedAlert) bool { return !r.owns(l.Labels) }), err
 }
 
@@ -68,6 +68,9 @@ func (a *alertmanager) strays(ctx context.Context, r *receiver, store Store) ([]
 		id := l.Labels["finding"]
 		if saved.Entries[id] != nil {
 			return true
+		}
+		if id == blindID {
+			return false
 		}
 		f, err := store.Finding(ctx, id)
 		return err != nil || f == nil || f.State == api.Open

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/clock"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/locate"
+	"dropsight/internal/locate/interval"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -42,16 +42,17 @@ type Analysis struct {
 	// Wake has the hosts' agents send a heartbeat at once. It must be set before Run.
 	Wake func(hosts ...string)
 
-	mu      sync.Mutex
-	tasks   map[string][]task // by host
-	news    chan struct{}     // holds one if a heartbeat has warnings or results
-	unread  []Heard
-	bytes   int
-	taken   time.Duration // on clock.Mono, when the locator last came for them; 0 before that
-	found   Overview
-	failure string
+	mu       sync.Mutex
+	tasks    map[string][]task // by host
+	news     chan struct{}     // holds one if a heartbeat has warnings or results
+	unread   []Heard
+	bytes    int
+	progress progress
+	found    Overview
+	failure  string
 
-	sabotage func(in locate.Input, plain bool) // lets a test fail the locator
+	sabotage func(in locate.Input, plain bool)   // lets a test fail the locator
+	wrap     func(locate.Locator) locate.Locator // lets a test change its answers
 }
 
 // Heard is a heartbeat that the leader has accepted.
@@ -69,8 +70,9 @@ type Overview struct {
 	Topology *topology.Topology // by which links are numbered
 	Began    api.Instant        // when the term's first locator began to follow the traces
 
-	Behind   time.Duration // how long the next report has waited to be weighed
-	Failures int           // of the locator, in this term
+	Behind   time.Duration     // how long the oldest evidence has waited to be read or decided
+	Blind    interval.Interval // the latest time in which it waited so long that faults may have been missed
+	Failures int               // of the locator, in this term
 }
 
 // Hear leaves a heartbeat of so many bytes for the locator.
@@ -91,7 +93,7 @@ func (a *Analysis) Hear(h Heard, size int) {
 func (a *Analysis) take() (unread []Heard) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	unread, a.unread, a.bytes, a.taken = a.unread, nil, 0, clock.Mono()
+	unread, a.unread, a.bytes = a.unread, nil, 0
 	return unread
 }
 
@@ -112,13 +114,13 @@ func (a *Analysis) fail(notice string) {
 
 // Latest returns the overview as of about a second ago. A locator that is stuck cannot say so, so its lag is worked out here.
 func (a *Analysis) Latest() Overview {
+	now := a.Timeline.Now()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	found := a.found
 	found.Notices = slices.Clip(found.Notices)
-	if away := clock.Mono() - a.taken; a.taken != 0 && away > overviewPeriod {
-		found.Behind += away
-	}
+	found.Behind = max(found.Behind, a.progress.lag(now))
+	found.Blind = a.progress.blind
 	if found.Behind > notableLag {
 		found.Notices = append(found.Notices, fmt.Sprintf("The analysis is not keeping up. Findings are %s behind.", found.Behind.Round(time.Second)))
 	}

@@ -70,7 +70,6 @@ type session struct {
 	current    bool          // it has been given every report
 	located    uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
 	unfinished bool          // as in the last Ready
-	decided    api.Instant   // likewise
 
 	renamedIn *topology.Topology // see ownName
 	formerly  map[string]string
@@ -82,12 +81,14 @@ func (a *Analysis) Run(scope func() *Scope) {
 	a.mu.Lock()
 	a.news = make(chan struct{}, 1)
 	a.mu.Unlock()
+	a.advance(a.Timeline.Now())
 	var floor uint64
 	refused := map[uint64]bool{}
 	var lastFailure time.Duration
 	for inRow := 0; clock.Sleep(a.Ctx, stepPeriod/5); {
 		if s := scope(); s == nil || s.Plan == nil {
 			a.take()
+			a.advance(a.Timeline.Now())
 			continue
 		}
 		q := &session{Analysis: a, latest: scope, scope: scope(), plain: inRow >= plainAfter, afresh: inRow > 0, floor: floor, refused: refused}
@@ -193,6 +194,9 @@ func (q *session) open() error {
 		start.Topology = q.scope.Topology
 	}
 	q.seq, q.located, q.locator = max(h.after, q.floor), h.located, q.newLocator(start)
+	if q.wrap != nil {
+		q.locator = q.wrap(q.locator)
+	}
 	q.apply(locate.Input{Cabling: note})
 	if changed && len(h.cabling) > 0 {
 		q.apply(locate.Input{Former: h.cabling.Encode()})
@@ -294,7 +298,8 @@ func (q *session) step(mark bool) error {
 	q.stepping = clock.Mono()
 	ready := q.locator.Step(now)
 	q.stepped += clock.Mono() - q.stepping
-	q.unfinished, q.decided = ready.Unfinished, ready.Decided
+	q.unfinished = ready.Unfinished
+	defer q.advance(ready.Decided) // once its findings are saved
 	q.post(ready.Orders)
 	findings := ready.Findings
 	if q.unfinished { // what it was given meanwhile is not yet progress

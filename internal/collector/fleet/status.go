@@ -30,6 +30,7 @@ func (m *Manager) Status(ctx context.Context) (*api.Status, error) {
 		Background: found.Background, Notices: slices.Concat(m.notices(o), found.Notices),
 		Pauses: o.Pauses, PausedHosts: len(o.paused), Versions: map[string]int{}, Strangers: m.registry.strangers.List(clock.Mono()),
 	}
+	s.AnalysisLag = found.Behind.Round(time.Millisecond).Seconds()
 	if s.Stored, err = m.Stored(ctx); err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ func (m *Manager) look(o *orders, found *analysis.Overview) *watch.Look {
 	then := *found
 	before.paused, then.Uses = nil, nil // a look is about some seconds ago, so it goes by the rates alone
 	return &watch.Look{
-		Now: m.Timeline.Now(), Wall: m.Wall(), Interval: o.interval, Behind: found.Behind,
+		Now: m.Timeline.Now(), Wall: m.Wall(), Interval: o.interval, Behind: found.Behind, Blind: found.Blind,
 		Topology: o.topology, Digest: o.Topology, Flat: o.Flat, States: m.notProbing(o), Vouched: &m.vouched,
 		Began: found.Began, Lapses: found.Lapses, Target: o.plan.Target, FloorAt: o.plan.FloorAt,
 		Port: func(link topology.LinkID) api.FabricPort {

@@ -85,5 +85,5 @@ func (s *Scrape) versions(agents map[string]int) {
 // Analysis adds how well the leader keeps up with the reports.
 func (s *Scrape) Analysis(failures int, behind time.Duration) {
 	s.Counter("dropsight_analysis_failures_total", "Times that the analysis failed and began again, since this node took the lead.")(float64(failures))
-	s.Gauge("dropsight_analysis_lag_seconds", "How long the next saved report has waited to be analysed.")(behind.Seconds())
+	s.Gauge("dropsight_analysis_lag_seconds", "How long the oldest evidence has waited to be decided.")(behind.Seconds())
 }

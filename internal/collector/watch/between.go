@@ -281,7 +281,7 @@ func (q *question) readLosses(tx *kv.Tx) error {
 	lost, err := store.Gaps(tx)
 	for _, g := range lost {
 		// The reports of the backup's last moments came after it.
-		q.gap("", restored, span{momentOf(g.From.Add(-foundWithin)), momentOf(cmp.Or(g.To, q.Wall))})
+		q.gap("", restored, span{momentOf(g.From.Add(-api.FoundWithin)), momentOf(cmp.Or(g.To, q.Wall))})
 	}
 	return err
 }

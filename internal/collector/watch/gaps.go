@@ -32,6 +32,7 @@ func (k kind) words() (name, why string) {
 		leaderless:     {"no_leader", "no collector led for long enough to show which links were in use"},
 		unshown:        {"no_trace", "switches answered too few traces to show that it was in use"},
 		untraced:       {"no_trace", "no trace has crossed it since, so it may be drained or down"},
+		undecided:      {"analysis_behind", "the analysis was too far behind to be sure of finding faults"},
 		unrecorded:     {"no_history", "the collectors have no history of that time"},
 		tooRecent:      {"too_recent", "findings for that time may be yet to come"},
 		noPath:         {"no_path", "the topology had no path between the two"},

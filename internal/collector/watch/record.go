@@ -80,6 +80,7 @@ const (
 	unmapped   kind = 22
 	leaderless kind = 23
 	unshown    kind = 24
+	undecided  kind = 25
 )
 
 // A subject stands for the name of a host, a link or a topology, in any letter case.

@@ -10,14 +10,13 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate"
+	"dropsight/internal/locate/interval"
 	"dropsight/internal/topology"
 )
 
 const (
 	// Period is the time between looks.
 	Period = 2 * time.Second
-	// foundWithin is how soon harm is promised to be in a finding.
-	foundWithin = 15 * time.Second
 	// A look records the time that is at least lag old. Agents have vouched for it by then, and the measured rates cover it.
 	lag = 12 * time.Second
 	// bridge is the most time that one look records, as after a failover. What is older is left out of the history.
@@ -34,8 +33,9 @@ const (
 type Look struct {
 	Now      api.Instant
 	Wall     time.Time
-	Interval time.Duration // between heartbeats
-	Behind   time.Duration // the locator is
+	Interval time.Duration     // between heartbeats
+	Behind   time.Duration     // the locator is
+	Blind    interval.Interval // the latest time in which it was too far behind, if any
 
 	Topology *topology.Topology
 	Digest   string // of the topology
@@ -54,10 +54,11 @@ type Look struct {
 // Recorder turns one leader's looks into changes of the history.
 type Recorder struct {
 	*book
-	keepDays int
-	growing  map[fact]span
-	excuses  map[subject]excuse
-	lapsed   map[lapseOf]moment // how far each of the last look's is recorded
+	keepDays   int
+	growing    map[fact]span
+	excuses    map[subject]excuse
+	lapsed     map[lapseOf]moment // how far each of the last look's is recorded
+	blindUntil api.Instant        // how far Look.Blind is recorded
 
 	// What follows from the topology in use.
 	inUse *topology.Topology
@@ -104,6 +105,11 @@ func (r *Recorder) Record(l *Look) map[string][]byte {
 	}
 	slice := span{r.wall(from), r.wall(through)}
 	r.observe(fact{fleet, kept, 0}, slice)
+	if l.Blind.Until > r.blindUntil { // A loss is reported only once it is settled.
+		since := r.wall(max(l.Blind.From, r.blindUntil)) - unsettled
+		r.observe(fact{fleet, undecided, 0}, span{since, r.wall(l.Blind.Until)})
+		r.blindUntil = l.Blind.Until
+	}
 	if l.Flat {
 		r.observe(fact{fleet, unmapped, 0}, slice)
 	} else {
@@ -112,7 +118,7 @@ func (r *Recorder) Record(l *Look) map[string][]byte {
 		r.observeLapses(l, slice)
 	}
 	r.Through, r.Looked, r.Began = through, l.Now, cmp.Or(r.Began, slice.from)
-	r.Judged = min(slice.until-unsettled, r.wall(l.Now.Add(-foundWithin-l.Behind)))
+	r.Judged = min(slice.until-unsettled, r.wall(l.Now.Add(-api.FoundWithin-l.Behind)))
 	r.saveGrowing(slice.until)
 	r.prune(r.keepDays)
 	return r.take()

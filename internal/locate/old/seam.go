@@ -10,7 +10,7 @@ type seam struct {
 	*Locator
 	settled uint64      // the former locator's
 	began   api.Instant // the weighing that is under way, or else the last
-	decided api.Instant // when the last finished weighing began
+	decided api.Instant // as of the last finished weighing
 }
 
 // Open returns a Locator behind the seam. tired is as in Options.
@@ -49,11 +49,23 @@ func (s *seam) Step(m locate.Moment) locate.Ready {
 	}
 	ready := locate.Ready{Findings: s.stepAt(m), Orders: s.Orders(), Unfinished: s.Busy()}
 	if !ready.Unfinished {
-		s.decided = s.began
+		s.decided = s.weighedUntil(s.began)
 		ready.Learnt, ready.Settled = s.Learnt(), s.Settled(s.settled)
 	}
 	ready.Decided = s.decided
 	return ready
+}
+
+// weighedUntil returns when the oldest hit came that has never been weighed, unless that is after began.
+// One weighing takes only a few seconds' hits, and a pool rests between two.
+func (s *seam) weighedUntil(began api.Instant) api.Instant {
+	if s.fabric == nil { // Hits then go straight to their findings.
+		return began
+	}
+	for _, w := range s.pools {
+		began = min(began, w.WaitingSince())
+	}
+	return began
 }
 
 func (s *seam) Coverage(now api.Instant) locate.Coverage {

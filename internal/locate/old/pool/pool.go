@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -46,6 +47,7 @@ type second struct {
 	hits    []*Hit
 	sorted  bool
 	arrived api.Instant // the latest
+	waiting api.Instant // the arrival of the first hit since it was last weighed, or 0
 	counts  *counts     // nil until it is screened
 	fresh   []*Hit      // that have come or changed since then
 }
@@ -108,6 +110,7 @@ func (p *Pool) Add(h *Hit) {
 		p.seconds[n] = s
 	}
 	s.hits, s.sorted, s.arrived = append(s.hits, h), false, max(s.arrived, h.Arrived)
+	s.waiting = cmp.Or(s.waiting, h.Arrived)
 	p.added++
 	h.number = p.added
 	if p.size += h.size(); h.Whole() {
@@ -178,12 +181,26 @@ func (p *Pool) Changed(latest bool) iter.Seq[interval.Interval] {
 			for ; len(seconds) > 0 && max(seconds[0]-first, first-seconds[0]) < longestRun; seconds = seconds[1:] {
 				v = v.Join(timeOf(seconds[0]))
 				delete(p.changed, seconds[0])
+				if s := p.seconds[seconds[0]]; s != nil {
+					s.waiting = 0
+				}
 			}
 			if !yield(v) {
 				return
 			}
 		}
 	}
+}
+
+// WaitingSince returns the arrival of the oldest hit that has never been weighed, or the end of time.
+func (p *Pool) WaitingSince() api.Instant {
+	since := api.Instant(math.MaxInt64)
+	for n := range p.changed {
+		if s := p.seconds[n]; s != nil && s.waiting != 0 {
+			since = min(since, s.waiting)
+		}
+	}
+	return since
 }
 
 // Forgot reports whether hits of t or later have expired. Any that it has of that time may be only a part of the harm.

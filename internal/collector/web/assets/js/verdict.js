@@ -1,6 +1,9 @@
 // The one line that says whether anything is wrong.
 import { isCritical, isFault, isLinkFault } from './finding.js';
-import { count, plural } from './format.js';
+import { count, duration, plural } from './format.js';
+
+// Findings are promised within so many milliseconds.
+const blindLag = 15000;
 
 // The open findings that blame the fabric, but should wake nobody.
 export const warningsOf = (overview) => overview.open.filter((f) => isLinkFault(f) && !isCritical(f));
@@ -18,7 +21,9 @@ export function verdict({ overview, stale }) {
   const hosts = Object.values(overview.agent_states).reduce((a, b) => a + b, 0);
   const [faults, missed, warnings] = [overview.open.filter(isCritical).length, overview.missed_count, warningsOf(overview)];
   const unseen = warnings.filter((f) => !f.acknowledged && !overview.silenced.includes(f.id));
+  const lag = 1000 * (overview.status.analysis_lag_seconds ?? 0);
   const detail = [
+    faults > 0 && lag > blindLag && `More may be going unseen: the analysis is ${duration(lag)} behind`,
     faults > 0 && missed > 0 && `${count(missed)} more closed in the last hour`,
     (faults > 0 || missed > 0 || !unseen.length) && warnings.length > 0 && `${plural(warnings.length, 'warning')} open`,
     `${count(probing)} of ${plural(hosts, 'host')} probing`,
@@ -26,6 +31,7 @@ export function verdict({ overview, stale }) {
   ].filter(Boolean).join(' · ');
   const say = (tone, text) => ({ tone, text, detail });
   if (faults) return say('loss', `${plural(faults, 'fault')} open`);
+  if (lag > blindLag) return say('loss', `Faults may be going unseen: the analysis is ${duration(lag)} behind`);
   if (missed) return say('warn', `${plural(missed, 'fault')} closed in the last hour, unacknowledged`);
   if (probing < 2) return say('warn', paused ? 'Probing is paused' : 'The fabric is not being watched');
   if (overview.open.some((f) => f.cause === 'unlocated')) return say('warn', 'Harm that no port explains yet');

@@ -1,0 +1,39 @@
+package alert
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALeaderThatHasGoneBlindPagesOnce(t *testing.T) {
+	atSite(t, func(s *site) {
+		s.flags("am", "hook")
+		s.lag.Store(int64(time.Minute))
+		s.expect(blindAfter-time.Second, "hook", "")
+		s.lag.Store(0) // A decision ends, and the next takes as long.
+		time.Sleep(15 * time.Second)
+		s.lag.Store(int64(16 * time.Second))
+		s.expect(2*time.Second, "hook", "analysis firing")
+
+		s.lag.Store(0)
+		s.flags("am", "hook") // The next leader falls behind too.
+		time.Sleep(20 * time.Second)
+		s.lag.Store(int64(time.Minute))
+		s.expect(siteHold, "hook", "")
+		s.lag.Store(0)
+		s.expect(settle+time.Second, "hook", "analysis resolved")
+		s.expect(0, "am", "analysis firing, analysis repeated, analysis resolved")
+	})
+}
+
+func TestALagThatSoonPassesPagesNobody(t *testing.T) {
+	atSite(t, func(s *site) {
+		s.flags("hook")
+		for range 10 {
+			s.lag.Store(int64(time.Hour))
+			time.Sleep(10 * time.Second)
+			s.lag.Store(int64(3 * time.Second))
+			s.expect(2*settle, "hook", "")
+		}
+	})
+}
