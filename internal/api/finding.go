@@ -87,6 +87,8 @@ type Finding struct {
 	Host     string `json:"host,omitempty"`
 	Cause    Cause  `json:"cause,omitempty"`
 	Why      string `json:"why,omitempty"` // for people: why this port and not its neighbours
+	// IDs identify the place, whatever a later topology calls it. Releases before store format 6 saved none.
+	IDs PlaceIDs `json:"ids,omitzero"`
 	// Continues is the id of the finding that had this fault until a load renamed its place.
 	Continues string `json:"continues,omitempty"`
 

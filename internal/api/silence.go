@@ -26,6 +26,9 @@ type Mute struct {
 	Seconds float64 `json:"seconds,omitempty"`
 	// Lifted says who ended it early. Until is then that moment.
 	Lifted *Acknowledgement `json:"lifted,omitempty"`
+	// DeviceID and LinkIDs keep it in place through renamings. LinkIDs are both directions of Port's cable.
+	DeviceID StableID   `json:"device_id,omitempty"`
+	LinkIDs  []StableID `json:"link_ids,omitempty"`
 }
 
 // Target returns DEVICE or DEVICE:PORT.
@@ -39,19 +42,40 @@ func (m Mute) Target() string {
 // SilencedBy reports whether maintenance on the muted devices and ports explains the finding. The silences must be in force.
 // A shortlist is silenced only if every link on it is.
 func (f *Finding) SilencedBy(mutes []Mute) bool {
-	muted := func(device, port string) bool {
-		return slices.ContainsFunc(mutes, func(m Mute) bool {
-			return strings.EqualFold(m.Device, device) && (m.Port == "" || strings.EqualFold(m.Port, port))
-		})
+	muted := func(e linkEnd) bool {
+		return slices.ContainsFunc(mutes, func(m Mute) bool { return m.covers(e) })
 	}
-	audible := func(l Link) bool { return !muted(l.FromDevice, l.FromPort) && !muted(l.ToDevice, l.ToPort) }
+	links := f.Links()
+	audible := func(l Link) bool {
+		var ids LinkIDs
+		if len(f.IDs.Links) == len(links) {
+			ids = f.IDs.Links[slices.Index(links, l)]
+		}
+		return !muted(linkEnd{l.FromDevice, l.FromPort, ids.From, ids.Link}) &&
+			!muted(linkEnd{l.ToDevice, l.ToPort, ids.To, ids.Link})
+	}
 	switch {
 	case f.Link != nil:
 		return !audible(*f.Link)
 	case f.Device != "":
-		return muted(f.Device, "")
-	case f.Host != "" && muted(f.Host, ""):
+		return muted(linkEnd{device: f.Device, deviceID: f.IDs.Device})
+	case f.Host != "" && muted(linkEnd{device: f.Host, deviceID: f.IDs.Host}):
 		return true
 	}
 	return len(f.Suspects) > 0 && !slices.ContainsFunc(f.Suspects, audible)
+}
+
+// linkEnd is one end of a link, or a whole device if it has no port.
+type linkEnd struct {
+	device, port     string
+	deviceID, linkID StableID
+}
+
+// covers goes by names only where an id is missing.
+func (m Mute) covers(e linkEnd) bool {
+	sameDevice := m.DeviceID == e.deviceID
+	if m.DeviceID == "" || e.deviceID == "" {
+		sameDevice = strings.EqualFold(m.Device, e.device)
+	}
+	return sameDevice && (m.Port == "" || strings.EqualFold(m.Port, e.port) || slices.Contains(m.LinkIDs, e.linkID))
 }

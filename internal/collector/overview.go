@@ -50,7 +50,7 @@ func (l *Leader) overview(ctx context.Context) (*api.Overview, *api.Status, erro
 	if err != nil {
 		return nil, nil, err
 	}
-	mutes, err := l.Mutes(ctx)
+	mutes, err := l.records.MutesByPresentName(ctx)
 	return new(web.Summarize(*status, findings, unrepaired, mutes, now)), status, err
 }
 

@@ -39,8 +39,9 @@ func New(rows []Row) (*Topology, error) {
 	b.t.indexSwitches()
 	b.t.setTiers()
 	b.t.twins = sync.OnceValue(b.t.findTwins)
-	b.t.stable = sync.OnceValue(b.t.deriveIDs)
-	return b.t, nil
+	t := b.t // the builder must not be kept alive
+	t.stable = sync.OnceValue(func() *stableIDs { return t.restoreIDs(SavedIDs{}) })
+	return t, nil
 }
 
 type builder struct {

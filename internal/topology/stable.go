@@ -1,9 +1,8 @@
 package topology
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
-	"strings"
+	"cmp"
+	"slices"
 
 	"dropsight/internal/api"
 )
@@ -14,6 +13,22 @@ type stableIDs struct {
 	links    []api.StableID // by LinkID
 	deviceOf map[api.StableID]DeviceID
 	linkOf   map[api.StableID]LinkID
+	departed []Departed
+}
+
+// maxDeparted bounds the devices whose ids are kept for their return.
+const maxDeparted = 50_000
+
+// Departed is a device that has left the topology, with an id that its name would not give back.
+type Departed struct {
+	ID   api.StableID `json:"id"`
+	Name string       `json:"name"`
+}
+
+// SavedIDs is what must be stored beside a topology's CSV for it to keep its ids. Most ids follow from names.
+type SavedIDs struct {
+	Others   map[api.StableID]api.StableID `json:"others,omitempty"` // the rest, by the id that the name would give
+	Departed []Departed                    `json:"departed,omitempty"`
 }
 
 // StableDevice returns the id that a host or a switch keeps through loads and renamings.
@@ -34,21 +49,103 @@ func (t *Topology) LinkByStable(id api.StableID) (LinkID, bool) {
 	return l, ok
 }
 
-// deriveID makes an id from what a thing is called when it is first seen, so that most ids need not be stored.
-func deriveID(parts ...string) api.StableID {
-	sum := sha256.Sum256([]byte(fold(strings.Join(parts, "\n"))))
-	return api.StableID(hex.EncodeToString(sum[:8]))
-}
-
-func (t *Topology) deriveIDs() *stableIDs {
-	s := &stableIDs{deviceOf: map[api.StableID]DeviceID{}, linkOf: map[api.StableID]LinkID{}}
-	for d, device := range t.Devices {
-		id := deriveID(device.Name)
-		s.devices, s.deviceOf[id] = append(s.devices, id), DeviceID(d)
+// SavedIDs returns what WithIDs needs.
+func (t *Topology) SavedIDs() SavedIDs {
+	ids := t.stable()
+	saved := SavedIDs{Others: map[api.StableID]api.StableID{}, Departed: ids.departed}
+	note := func(first, id api.StableID) {
+		if id != first {
+			saved.Others[first] = id
+		}
+	}
+	for d, id := range ids.devices {
+		note(api.FirstID(t.Devices[d].Name), id)
 	}
 	for l, link := range t.Links {
-		id := deriveID(string(s.devices[link.From]), link.FromPort, string(s.devices[link.To]), link.ToPort)
-		s.links, s.linkOf[id] = append(s.links, id), LinkID(l)
+		note(firstLinkID(ids.devices[link.From], link.FromPort, ids.devices[link.To], link.ToPort), ids.links[l])
 	}
-	return s
+	return saved
+}
+
+// WithIDs returns the topology with the ids that were saved beside it.
+func (t *Topology) WithIDs(saved SavedIDs) *Topology { return t.with(t.restoreIDs(saved)) }
+
+func (t *Topology) with(ids *stableIDs) *Topology {
+	next := *t
+	next.stable = func() *stableIDs { return ids }
+	return &next
+}
+
+func (t *Topology) restoreIDs(saved SavedIDs) *stableIDs {
+	ids := t.blankIDs()
+	ids.departed = saved.Departed
+	ids.complete(t, func(first api.StableID) api.StableID { return cmp.Or(saved.Others[first], first) })
+	return ids
+}
+
+// After returns the topology as a load leaves it: what previous had, under any name, keeps its id.
+// A device that has left gets its id back when it returns under its last name. previous may be nil.
+func (t *Topology) After(previous *Topology) *Topology {
+	if previous == nil || len(previous.Devices) == 0 {
+		return t
+	}
+	m, old, ids := match(previous, t), previous.stable(), t.blankIDs()
+	departed := slices.Clone(old.departed)
+	for was, id := range old.devices {
+		if is, stays := m.devices[DeviceID(was)]; stays {
+			ids.devices[is] = id
+		} else if name := previous.Devices[was].Name; id != api.FirstID(name) {
+			departed = append(departed, Departed{id, name})
+		}
+	}
+	for was, is := range m.links() {
+		ids.links[is] = old.links[was]
+	}
+	taken := map[api.StableID]bool{}
+	for _, id := range slices.Concat(old.devices, old.links) {
+		taken[id] = true
+	}
+	for _, gone := range slices.Backward(departed) {
+		taken[gone.ID] = true
+		if d, back := t.Named(gone.Name); back && ids.devices[d] == "" {
+			ids.devices[d] = gone.ID
+		} else if len(ids.departed) < maxDeparted {
+			ids.departed = append(ids.departed, gone)
+		}
+	}
+	slices.Reverse(ids.departed)
+	ids.complete(t, func(id api.StableID) api.StableID {
+		for taken[id] { // another had this name first
+			id = api.FirstID(string(id), "next")
+		}
+		return id
+	})
+	return t.with(ids)
+}
+
+func (t *Topology) blankIDs() *stableIDs {
+	return &stableIDs{
+		devices: make([]api.StableID, len(t.Devices)), deviceOf: make(map[api.StableID]DeviceID, len(t.Devices)),
+		links: make([]api.StableID, len(t.Links)), linkOf: make(map[api.StableID]LinkID, len(t.Links)),
+	}
+}
+
+// complete fills in and indexes the ids. choose is given the id that follows from the name of each thing without one.
+func (s *stableIDs) complete(t *Topology, choose func(first api.StableID) api.StableID) {
+	for d, device := range t.Devices {
+		if s.devices[d] == "" {
+			s.devices[d] = choose(api.FirstID(device.Name))
+		}
+		s.deviceOf[s.devices[d]] = DeviceID(d)
+	}
+	for l, link := range t.Links {
+		if s.links[l] == "" {
+			s.links[l] = choose(firstLinkID(s.devices[link.From], link.FromPort, s.devices[link.To], link.ToPort))
+		}
+		s.linkOf[s.links[l]] = LinkID(l)
+	}
+}
+
+func firstLinkID(from api.StableID, fromPort string, to api.StableID, toPort string) api.StableID {
+	return api.FirstID(string(from), fromPort, string(to), toPort)
 }

@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -52,6 +53,33 @@ func (s *Service) endedMutes(tx *kv.Tx) ([]api.Mute, error) {
 	return mutes, err
 }
 
+// MutesByPresentName returns the silences in force, under the names that their devices and ports have now.
+func (s *Service) MutesByPresentName(ctx context.Context) ([]api.Mute, error) {
+	mutes, err := s.Mutes(ctx)
+	if err != nil || len(mutes) == 0 {
+		return mutes, err
+	}
+	t, err := s.Topology(ctx)
+	for i, m := range mutes {
+		mutes[i] = relabel(t, m)
+	}
+	return mutes, err
+}
+
+// relabel gives a silence the names that a topology, which may be nil, has for its target.
+func relabel(t *topology.Topology, m api.Mute) api.Mute {
+	if t == nil {
+		return m
+	}
+	m.Device = t.NameOf(m.DeviceID, m.Device)
+	if len(m.LinkIDs) > 0 {
+		if l, stays := t.LinkByStable(m.LinkIDs[0]); stays {
+			m.Port = t.Links[l].FromPort
+		}
+	}
+	return m
+}
+
 // ServeMutes lists silences.
 func (s *Service) ServeMutes(w http.ResponseWriter, r *http.Request) (err error) {
 	p := httpapi.NewParams(r)
@@ -63,7 +91,7 @@ func (s *Service) ServeMutes(w http.ResponseWriter, r *http.Request) (err error)
 	if past {
 		mutes, err = term.Read(r.Context(), s.Term, s.endedMutes)
 	} else {
-		mutes, err = s.Mutes(r.Context())
+		mutes, err = s.MutesByPresentName(r.Context())
 	}
 	if err != nil {
 		return err
@@ -101,26 +129,40 @@ func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	inForce = slices.DeleteFunc(inForce, func(m api.Mute) bool { return !strings.EqualFold(m.Target(), mute.Target()) })
+	t, err := s.Topology(r.Context())
+	if err != nil {
+		return err
+	}
+	inForce = slices.DeleteFunc(inForce, func(m api.Mute) bool {
+		return !strings.EqualFold(relabel(t, m).Target(), mute.Target())
+	})
 	mute.Since, mute.Lifted = s.Wall(), nil
 	if mute.Seconds > 0 {
 		mute.Until, mute.Seconds = mute.Since.Add(time.Duration(mute.Seconds*float64(time.Second))), 0
 	}
 	switch lift := !mute.Until.After(mute.Since); {
 	case lift && len(inForce) > 0: // its device may have left the topology
-		mute.Device, mute.Port = inForce[0].Device, inForce[0].Port
+		return httpapi.Done(w, s.lift(inForce, mute))
 	case len(inForce) >= maxSilences:
 		return httpapi.Refuse(http.StatusConflict, "%s has %d silences in force, which is the limit: lift them first", mute.Target(), maxSilences)
-	default:
-		t, err := s.Topology(r.Context())
-		if err != nil {
-			return err
-		}
-		if mute.Device, mute.Port, err = resolve(t, mute.Target()); err != nil {
+	}
+	if err := resolve(t, &mute); err != nil {
+		return err
+	}
+	return httpapi.Done(w, s.Change(store.Change{Silence: &mute}))
+}
+
+// lift ends the silences of one target. The store keeps each under the name that the target had when it was made.
+func (s *Service) lift(inForce []api.Mute, order api.Mute) error {
+	for _, m := range slices.CompactFunc(inForce, func(a, b api.Mute) bool {
+		return a.Target() == b.Target() && a.DeviceID == b.DeviceID
+	}) {
+		order.Device, order.Port, order.DeviceID = m.Device, m.Port, m.DeviceID
+		if err := s.Change(store.Change{Silence: &order}); err != nil {
 			return err
 		}
 	}
-	return httpapi.Done(w, s.Change(store.Change{Silence: &mute}))
+	return nil
 }
 
 // JoinTarget rewrites a request for a silence before it is passed on, with the port as part of the device.
@@ -139,13 +181,17 @@ func JoinTarget(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-// resolve spells DEVICE or DEVICE:PORT as the topology does. Either name may itself hold a colon.
-func resolve(t *topology.Topology, target string) (device, port string, err error) {
-	if err = httpapi.Refuse(http.StatusNotFound, "the topology has no device %.200q", target); t == nil {
-		return "", "", err
+// resolve spells a silence's DEVICE or DEVICE:PORT as the topology does, and adds their ids.
+// Either name may itself hold a colon.
+func resolve(t *topology.Topology, m *api.Mute) error {
+	target := m.Target()
+	err := httpapi.Refuse(http.StatusNotFound, "the topology has no device %.200q", target)
+	if t == nil {
+		return err
 	}
 	if d, ok := t.Named(target); ok {
-		return t.Devices[d].Name, "", nil
+		m.Device, m.Port, m.DeviceID, m.LinkIDs = t.Devices[d].Name, "", t.StableDevice(d), nil
+		return nil
 	}
 	for i, c := range target {
 		if c != ':' {
@@ -157,10 +203,12 @@ func resolve(t *topology.Topology, target string) (device, port string, err erro
 		}
 		for _, link := range t.Devices[d].Out {
 			if port := t.Links[link].FromPort; strings.EqualFold(port, target[i+1:]) {
-				return t.Devices[d].Name, port, nil
+				m.Device, m.Port, m.DeviceID = t.Devices[d].Name, port, t.StableDevice(d)
+				m.LinkIDs = []api.StableID{t.StableLink(link), t.StableLink(t.Links[link].Reverse)}
+				return nil
 			}
 		}
 		err = httpapi.Refuse(http.StatusNotFound, "%s has no cabled port %.200q", t.Devices[d].Name, target[i+1:])
 	}
-	return "", "", err
+	return err
 }

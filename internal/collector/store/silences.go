@@ -19,11 +19,17 @@ func muteKey(device string) []byte { return kv.Key(muteTable, hash(strings.ToLow
 // Mutes returns the silences by target, some that have run out included.
 func Mutes(tx *kv.Tx) ([]api.Mute, error) {
 	_, mutes, err := readMutes(tx, kv.Key(muteTable))
+	for i, m := range mutes {
+		mutes[i].DeviceID = mutedDevice(m)
+	}
 	slices.SortStableFunc(mutes, func(a, b api.Mute) int {
 		return cmp.Or(strings.Compare(a.Device, b.Device), strings.Compare(a.Port, b.Port))
 	})
 	return mutes, err
 }
+
+// mutedDevice returns the id of a silence's device. One that was saved before format 6 has only a name.
+func mutedDevice(m api.Mute) api.StableID { return cmp.Or(m.DeviceID, api.FirstID(m.Device)) }
 
 // EndedMutes returns the latest silences that Mutes no longer lists.
 func EndedMutes(tx *kv.Tx) ([]api.Mute, error) {
@@ -53,7 +59,8 @@ func (w *writer) silence(next api.Mute) error {
 	now := next.Since
 	lift := !next.Until.After(now)
 	for i, m := range mutes {
-		switch inForce := strings.EqualFold(m.Port, next.Port) && m.Until.After(now); {
+		inForce := mutedDevice(m) == mutedDevice(next) && strings.EqualFold(m.Port, next.Port) && m.Until.After(now)
+		switch {
 		case inForce && lift:
 			m.Until, m.Lifted = now, &api.Acknowledgement{By: next.By, Note: next.Note, At: now}
 		case inForce && m.By == next.By && m.Note == next.Note:

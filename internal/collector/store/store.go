@@ -86,6 +86,9 @@ type Change struct {
 
 // Command encodes the change for Apply.
 func (c *Change) Command() ([]byte, error) {
+	if c.Format < Format6 {
+		c.dropIDs()
+	}
 	if c.Format < moreFlipsFormat {
 		c.Findings = inOlderFormat(c.Findings)
 	}

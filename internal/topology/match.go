@@ -1,0 +1,230 @@
+package topology
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// The weights of the signs that two switches are one. See journal/stable-ids.md.
+const (
+	loopbackWeight = 1 << 20
+	addressWeight  = 1 << 10 // of an address that does not face a host, unless the name says otherwise
+	nameWeight     = 3       // of the same name, under any domain
+	cableWeight    = 2       // of a neighbour's cable, or of any other address
+)
+
+// matching says which devices of one topology are which of the next. A file has no ids, so it goes by evidence.
+type matching struct {
+	from, to *Topology
+	devices  map[DeviceID]DeviceID // of to, by those of from
+	taken    map[DeviceID]bool     // the values of devices
+}
+
+// pairing is a device of the old topology and one of the new.
+type pairing struct{ was, is DeviceID }
+
+func match(from, to *Topology) *matching {
+	m := &matching{from: from, to: to, devices: map[DeviceID]DeviceID{}, taken: map[DeviceID]bool{}}
+	m.joinByName(m.unchanged)
+	m.joinHostsByAddress(func(p pairing) bool { return m.freshName(p) || m.samePort(p) })
+	m.joinByName(func(p pairing) bool { return from.Devices[p.was].Host })
+	m.joinHostsByAddress(func(pairing) bool { return true })
+	for joined := true; joined; { // each tier is evidence for the next
+		joined = m.joinSwitches()
+	}
+	return m
+}
+
+// free reports whether two devices have one role, and neither has a match.
+func (m *matching) free(p pairing) bool {
+	_, matched := m.devices[p.was]
+	return !matched && !m.taken[p.is] && m.from.Devices[p.was].Host == m.to.Devices[p.is].Host
+}
+
+func (m *matching) join(p pairing) { m.devices[p.was], m.taken[p.is] = p.is, true }
+
+func (m *matching) joinByName(accept func(pairing) bool) {
+	for was, d := range m.from.Devices {
+		is, stays := m.to.Named(d.Name)
+		if p := (pairing{DeviceID(was), is}); stays && m.free(p) && accept(p) {
+			m.join(p)
+		}
+	}
+}
+
+func (m *matching) joinHostsByAddress(accept func(pairing) bool) {
+	for was, d := range m.from.Devices {
+		for _, a := range d.Addrs {
+			is, owned := m.to.Owner(a)
+			if p := (pairing{DeviceID(was), is}); d.Host && owned && m.free(p) && accept(p) {
+				m.join(p)
+			}
+		}
+	}
+}
+
+// unchanged reports whether a host has kept an address, or a switch most of its cables, names and all.
+func (m *matching) unchanged(p pairing) bool {
+	was := &m.from.Devices[p.was]
+	if was.Host {
+		return m.sameAddress(p)
+	}
+	kept := 0
+	for _, l := range was.Out {
+		if _, found := m.to.Find(m.from.API(l)); found {
+			kept++
+		}
+	}
+	return 2*kept > len(was.Out)
+}
+
+// freshName reports whether the old name is gone, and the new one was nobody's.
+func (m *matching) freshName(p pairing) bool {
+	_, stays := m.to.Named(m.from.Devices[p.was].Name)
+	_, existed := m.from.Named(m.to.Devices[p.is].Name)
+	return !stays && !existed
+}
+
+func (m *matching) sameName(p pairing) bool {
+	return fold(m.from.Devices[p.was].Name) == fold(m.to.Devices[p.is].Name)
+}
+
+// sameAddress reports whether the two have an address that no other device has in either topology.
+func (m *matching) sameAddress(p pairing) bool {
+	for _, a := range m.from.Devices[p.was].Addrs {
+		if is, owned := m.to.Owner(a); owned && is == p.is && len(m.from.Owners(a)) == 1 {
+			return true
+		}
+	}
+	return false
+}
+
+// plausible reports whether two switches can be one. A name changes hands only along with an address.
+func (m *matching) plausible(p pairing) bool {
+	return m.sameName(p) || m.freshName(p) || m.sameAddress(p)
+}
+
+// samePort reports whether two hosts are cabled to one port of a switch.
+func (m *matching) samePort(p pairing) bool {
+	for _, old := range m.from.Devices[p.was].Out {
+		for _, l := range m.to.Devices[p.is].Out {
+			was, is := &m.from.Links[old], &m.to.Links[l]
+			if fold(was.ToPort) == fold(is.ToPort) && m.plausible(pairing{was.To, is.To}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// joinSwitches matches the likeliest switches first, and reports whether it matched any.
+func (m *matching) joinSwitches() (joined bool) {
+	byLabel := map[string][]DeviceID{}
+	for _, is := range m.to.switchID {
+		if label := firstLabel(m.to.Devices[is].Name); !m.taken[is] {
+			byLabel[label] = append(byLabel[label], is)
+		}
+	}
+	scores := map[pairing]int{}
+	for _, was := range m.from.switchID {
+		if _, matched := m.devices[was]; !matched {
+			m.scoreName(was, byLabel[firstLabel(m.from.Devices[was].Name)], scores)
+			m.scoreAddresses(was, scores)
+			m.scoreCables(was, scores)
+		}
+	}
+	likeliest := func(a, b pairing) int {
+		return cmp.Or(cmp.Compare(scores[b], scores[a]), cmp.Compare(a.was, b.was), cmp.Compare(a.is, b.is))
+	}
+	for _, p := range slices.SortedFunc(maps.Keys(scores), likeliest) {
+		if m.free(p) && m.plausible(p) {
+			m.join(p)
+			joined = true
+		}
+	}
+	return joined
+}
+
+// scoreName is given the unmatched switches that have the same name under any domain. Several of those say nothing.
+func (m *matching) scoreName(was DeviceID, namesakes []DeviceID, scores map[pairing]int) {
+	if is, stays := m.to.Named(m.from.Devices[was].Name); stays {
+		scores[pairing{was, is}] += nameWeight
+	} else if len(namesakes) == 1 {
+		scores[pairing{was, namesakes[0]}] += nameWeight
+	}
+}
+
+func (m *matching) scoreAddresses(was DeviceID, scores map[pairing]int) {
+	namesake, nameStays := m.to.Named(m.from.Devices[was].Name)
+	for port, addrs := range m.from.portAddrs[was] {
+		for _, a := range addrs {
+			is, owned := m.to.Owner(a)
+			switch {
+			case !owned || len(m.from.Owners(a)) > 1:
+			case strings.HasPrefix(fold(port), "lo"):
+				scores[pairing{was, is}] += loopbackWeight
+			case slices.ContainsFunc(m.from.addresses[a].links, m.from.HostLink), nameStays && namesake != is:
+				scores[pairing{was, is}] += cableWeight
+			default:
+				scores[pairing{was, is}] += addressWeight
+			}
+		}
+	}
+}
+
+// scoreCables looks at where the cables of a switch's matched neighbours lead now.
+// A host's NICs may be renamed in the same load, so their order counts too.
+func (m *matching) scoreCables(was DeviceID, scores map[pairing]int) {
+	for _, in := range m.from.Devices[was].In {
+		old := &m.from.Links[in]
+		neighbour, matched := m.devices[old.From]
+		if !matched {
+			continue
+		}
+		before, now := m.from.Devices[old.From].Out, m.to.Devices[neighbour].Out
+		i := slices.IndexFunc(now, func(l LinkID) bool { return strings.EqualFold(m.to.Links[l].FromPort, old.FromPort) })
+		if i < 0 && m.to.Devices[neighbour].Host && len(before) == len(now) {
+			i = slices.Index(before, in)
+		}
+		if i >= 0 {
+			scores[pairing{was, m.to.Links[now[i]].To}] += cableWeight
+		}
+	}
+}
+
+// links matches the cables between matched devices: by both ports, then by either, and then the only one left.
+func (m *matching) links() map[LinkID]LinkID {
+	type ends struct {
+		from, to         DeviceID
+		fromPort, toPort string
+	}
+	matched, taken := map[LinkID]LinkID{}, map[LinkID]bool{}
+	ignore := func(string) string { return "" }
+	for _, port := range [][2]func(string) string{{fold, fold}, {fold, ignore}, {ignore, fold}, {ignore, ignore}} {
+		// Each cable is taken in one direction, which is the same on both sides.
+		before, now := map[ends][]LinkID{}, map[ends][]LinkID{}
+		for l, link := range m.from.Links {
+			from, fromStays := m.devices[link.From]
+			to, toStays := m.devices[link.To]
+			if _, done := matched[LinkID(l)]; !done && fromStays && toStays && from < to {
+				key := ends{from, to, port[0](link.FromPort), port[1](link.ToPort)}
+				before[key] = append(before[key], LinkID(l))
+			}
+		}
+		for l, link := range m.to.Links {
+			if !taken[LinkID(l)] && link.From < link.To {
+				key := ends{link.From, link.To, port[0](link.FromPort), port[1](link.ToPort)}
+				now[key] = append(now[key], LinkID(l))
+			}
+		}
+		for key, was := range before {
+			if is := now[key]; len(was) == 1 && len(is) == 1 {
+				matched[was[0]], taken[is[0]] = is[0], true
+				matched[m.from.Links[was[0]].Reverse] = m.to.Links[is[0]].Reverse
+			}
+		}
+	}
+	return matched
+}
