@@ -28,12 +28,16 @@ func harmOf(c *cause) (all []harm) {
 	return all
 }
 
-// repeats reports whether some pair was hit more than once. Until then nothing can show that a cause picks.
-func repeats(all []harm) bool {
+// repeats reports whether a cause hit some pair again and again. Otherwise nothing can show that it picks.
+func repeats(c *cause, all []harm) bool {
+	clock := clockOf(c.on)
 	hits := map[int]float64{}
 	for _, h := range all {
-		hits[h.pair] += h.hits
-		if hits[h.pair] > 1.5 {
+		_, spared := h.counts(c.on, &clock)
+		if h.hits > spared[One]/12 {
+			hits[h.pair] += h.hits
+		}
+		if hits[h.pair] > 2.5 {
 			return true
 		}
 	}

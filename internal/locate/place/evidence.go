@@ -62,6 +62,7 @@ type evidence struct {
 	thinning float64
 
 	samples       map[*row.Row]*sample
+	across        map[topology.LinkID][]*row.Row
 	traffic       map[Site]*traffic
 	tuples, pairs map[api.Tuple]int // number them from 0
 	trust         []float64         // by five-tuple
@@ -110,6 +111,7 @@ type crossing struct {
 func newEvidence(q Question, suspects []Site) *evidence {
 	e := &evidence{
 		Question: q, width: float64(q.During.Until-q.During.From+1) / bins,
+		across:  map[topology.LinkID][]*row.Row{},
 		samples: map[*row.Row]*sample{}, traffic: map[Site]*traffic{},
 		tuples: map[api.Tuple]int{}, pairs: map[api.Tuple]int{},
 	}
@@ -127,11 +129,14 @@ func newEvidence(q Question, suspects []Site) *evidence {
 
 // rowsAt returns each row that may cross one of a site's links, once.
 func (e *evidence) rowsAt(s Site) (rows []*row.Row) {
-	var across []*row.Row
 	listed := map[*row.Row]bool{}
 	for _, l := range s.Links(e.Topology) {
-		across = e.Rows.Across(across[:0], l, e.During)
-		e.work += len(across)
+		across, read := e.across[l]
+		if !read {
+			across = e.Rows.Across(make([]*row.Row, 0, 64), l, e.During)
+			e.across[l] = across
+			e.work += 2 * len(across)
+		}
 		for _, r := range across {
 			if len(r.Path.Possible) > 0 {
 				if listed[r] {
@@ -156,7 +161,9 @@ func (e *evidence) trafficAt(s Site) *traffic {
 			t.add(e.cross(s, x.sample))
 		}
 	} else {
-		for _, r := range e.rowsAt(s) {
+		rows := e.rowsAt(s)
+		t.crossings = make([]crossing, 0, len(rows))
+		for _, r := range rows {
 			t.add(e.cross(s, e.sampleOf(r)))
 		}
 	}
@@ -173,7 +180,7 @@ func (e *evidence) trafficAt(s Site) *traffic {
 }
 
 func (t *traffic) add(x crossing) {
-	if x.chance*x.dose > 0 {
+	if x.chance*x.dose > 0 && len(x.stretches)+len(x.Hits) > 0 {
 		t.crossings = append(t.crossings, x)
 	}
 }
@@ -241,22 +248,32 @@ func (e *evidence) addHit(s *sample, h *row.Hit) {
 	} else if s.Chosen && mix(h)%uint32(e.thinning) != 0 {
 		return
 	}
-	expected := unanswered
-	if !s.Question {
-		expected = 0
-	}
-	expected = min(expected+e.Expected(h), surest)
 	during := timeOf(h)
 	within := during.Clip(e.During)
 	first, last := e.bin(within.From), e.bin(within.Until)
 	trains *= float64(within.Until-within.From+1) / float64(during.Until-during.From+1) / float64(last-first+1)
 	for bin := first; bin <= last; bin++ {
-		if n := len(s.cells) - 1; n >= 0 && s.cells[n].bin == bin && s.cells[n].grade == GradeOf(h) {
-			s.cells[n].trains += trains
-		} else {
-			s.cells = append(s.cells, cell{bin, max(h.At, e.instant(bin)), GradeOf(h), trains, expected, expected})
+		if cell := s.latestCell(bin, GradeOf(h)); cell != nil {
+			cell.trains += trains
+			continue
+		}
+		expected := e.Expected(h)
+		if s.Question {
+			expected += unanswered
+		}
+		expected = min(expected, surest)
+		s.cells = append(s.cells, cell{bin, max(h.At, e.instant(bin)), GradeOf(h), trains, expected, expected})
+	}
+}
+
+// latestCell returns the cell of a grade if that bin is the latest, or nil.
+func (r *sample) latestCell(bin int, g Grade) *cell {
+	for i := len(r.cells) - 1; i >= 0 && r.cells[i].bin == bin; i-- {
+		if r.cells[i].grade == g {
+			return &r.cells[i]
 		}
 	}
+	return nil
 }
 
 func (e *evidence) position(t api.Instant) float64 { return float64(t-e.During.From) / e.width }

@@ -61,6 +61,7 @@ type Fault struct {
 	Confirmed bool
 
 	topology *topology.Topology
+	weighed  api.Instant // no train after this had a part in its place
 	rate     [grades]float64
 	spared   map[api.Tuple]bool // the pairs or five-tuples that may cross its site, and were seen to come to no harm
 }
@@ -86,14 +87,12 @@ func (f *Fault) Chance(h *row.Hit) float64 {
 	return dose * max(f.rate[g], f.rate[g-1]*f.rate[g-1]/10)
 }
 
-// Limit keeps a fault's rates from rising above those that it had before by more than a factor.
-func (f *Fault) Limit(before *Fault, factor float64) {
-	if most := factor * anyHarm(before.rate); anyHarm(f.rate) > most {
-		scale := most / anyHarm(f.rate)
-		for g := range f.rate {
-			f.rate[g] *= scale
-		}
+// Join adds the harm of another fault at the same site.
+func (f *Fault) Join(o *Fault) {
+	for g, q := range o.rate {
+		f.rate[g] += (1 - f.rate[g]) * q
 	}
+	f.spared = o.spared
 }
 
 func (f *Fault) unit(t api.Tuple) api.Tuple {

@@ -3,6 +3,7 @@ package place
 import (
 	"math"
 
+	"dropsight/internal/api"
 	"dropsight/internal/topology"
 )
 
@@ -13,6 +14,7 @@ type Course uint8
 const (
 	Quiet  Course = iota // it did no harm in the question's time
 	Steady               // its rows lose alike
+	Risen                // its rows lose more than it explains, which has to be found as a new fault, against all rivals
 	Uneven               // its harm keeps to a part of its rows, so it has to be decided again
 )
 
@@ -25,8 +27,12 @@ func Follow(q Question, named *Fault) (_ Fault, _ Course, work int) {
 		picks = All
 	}
 	c := e.fit(named.Site, picks, 0)
-	if c.gain < 2*spellCost || anyHarm(c.rate) < named.Rate/10 {
+	rise := anyHarm(c.rate) / anyHarm(named.rate)
+	if c.gain < 2*spellCost || rise < 0.1 {
 		return *named, Quiet, e.work
+	}
+	if rise > 2.5 {
+		return *named, Risen, e.work
 	}
 	e.assume([]*cause{c})
 	if e.unevenness(c) > linkCost+lastBar {
@@ -40,8 +46,27 @@ func Follow(q Question, named *Fault) (_ Fault, _ Course, work int) {
 	}
 	f.Links, f.Device, f.Cable, f.Rivals = named.Links, named.Device, named.Cable, named.Rivals
 	f.Odds, f.Real, f.Sharp, f.Final = named.Odds, named.Real, named.Sharp, named.Final
-	f.Confirmed = named.Confirmed || e.lead(e.explain(e.assumed), explanation{})+c.cost() >= realOdds
+	f.Confirmed = named.Confirmed || e.freshOdds(c, named.weighed) >= realOdds
+	f.weighed = named.weighed
+	for g := range f.rate {
+		f.rate[g] *= min(1, 1.1/rise) // what is expected of it rises slowly, lest it take a neighbour's loss
+	}
 	return *f, Steady, e.work
+}
+
+// freshOdds returns the odds for the assumed cause from only the hits after some time, on paths that were traced
+// after that time too.
+func (e *evidence) freshOdds(c *cause, after api.Instant) (odds float64) {
+	for k, x := range c.crossings {
+		gain := 0.0
+		for _, cell := range x.cells {
+			if cell.at > after && x.Traced > after && c.on.has(cell.bin) {
+				gain += cell.trains * max(0, hitGain(cell.expected, c.affects[k]*x.dose*c.rate[cell.grade])-1)
+			}
+		}
+		odds += min(gain, e.trust[x.tuple])
+	}
+	return odds
 }
 
 // unevenness returns the best odds that the assumed cause's harm goes by some other link: that its rows across

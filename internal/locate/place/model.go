@@ -132,15 +132,17 @@ func (e *evidence) explain(causes []*cause) explanation {
 	return x
 }
 
-// lead returns by how much one explanation is likelier than another. No five-tuple counts for more than the odds
-// against its path being wrong, so thousands of trains on a few of them cannot settle anything.
+// lead returns by how much one explanation is likelier than another. It must also hold if no five-tuple counts for
+// more than the odds against its path being wrong, so thousands of trains on a few of them settle nothing.
 func (e *evidence) lead(a, b explanation) float64 {
-	sum := a.prior - a.estimated - b.prior + b.estimated
+	plain := a.prior - a.estimated - b.prior + b.estimated
+	wary := plain
 	for tuple := range max(len(a.byTuple), len(b.byTuple)) {
-		trust := e.trust[tuple]
-		sum += min(max(at(a.byTuple, tuple)-at(b.byTuple, tuple), -trust), trust)
+		lead, trust := at(a.byTuple, tuple)-at(b.byTuple, tuple), e.trust[tuple]
+		plain += lead
+		wary += min(max(lead, -trust), trust)
 	}
-	return sum
+	return max(min(plain, wary), min(max(plain, wary), 0)) // the one nearer to zero, or zero if they disagree
 }
 
 func at(values []float64, i int) float64 {

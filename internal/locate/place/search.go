@@ -11,8 +11,8 @@ type trial struct {
 	// odds are for the cause against nothing in its place, before its cost.
 	odds   float64
 	rivals []rival
-	// unweighed are candidates for which the search had no room. They are not excluded.
-	unweighed []Site
+	// twins have the same rows as the cause. unweighed are candidates for which the search had no room.
+	twins, unweighed []Site
 	// tried is false if the cause is too weak to be a fault, so that no rivals were sought.
 	tried bool
 }
@@ -124,12 +124,16 @@ func (e *evidence) try(best explanation, c *cause) (t trial) {
 	for _, o := range best.causes {
 		harms[o] = harmOf(o)
 	}
-	mayPick := repeats(harms[c])
+	mayPick := c.whole() || repeats(c, harms[c])
 	for i, candidate := range shortlist(e.candidates(harms[c], c.whole()), 0.6, [...]int{3, 1, 1, 1}) {
 		if i >= mostCandidates {
 			if candidate.possible > 0.9 {
 				t.unweighed = append(t.unweighed, candidate.Site)
 			}
+			continue
+		}
+		if e.areTwins(c.Site, candidate.Site) {
+			t.twins = append(t.twins, candidate.Site)
 			continue
 		}
 		// It may stand in for the cause alone, or for the others whose harm crossed it as well.
@@ -178,7 +182,7 @@ func (e *evidence) rival(best explanation, c *cause, left []harm, kept []*cause,
 		e.assume(r.causes)
 		latest = nil
 		for _, next := range shortlist(e.candidates(left, c.whole()), 2, [...]int{4, 1, 0, 0}) {
-			if !next.SamePlace(c.Site) {
+			if !next.SamePlace(c.Site) && !e.areTwins(c.Site, next.Site) {
 				latest = e.better(latest, e.fit(next.Site, All, c.on))
 			}
 		}
@@ -192,19 +196,41 @@ func (e *evidence) rival(best explanation, c *cause, left []harm, kept []*cause,
 		r.explanation, r.standIns = more, append(r.standIns, latest.Site)
 	}
 	r.behind = e.lead(best, r.explanation)
-	// A stand-in may do well only by explaining harm that is not in question. If the cause is still needed beside
-	// it, it is no rival, and that harm is left to a decision of its own.
 	if r.behind < earlyBar && !first.SamePlace(c.Site) {
-		e.assume(best.causes)
-		if beside := e.fit(first.Site, first.picks, first.on); e.possible(beside) && beside.worth() > 0 {
-			both := e.explain(e.refit(with(best.causes, beside)))
-			stays := slices.ContainsFunc(both.causes, func(o *cause) bool { return o.Site == c.Site })
-			if lead := e.lead(both, r.explanation); stays && lead > 0 {
-				r.behind = max(r.behind, lead)
-			}
-		}
+		r.behind = max(r.behind, e.leadBeside(best, c, r.explanation, first))
 	}
 	return r
+}
+
+// leadBeside allows for a stand-in that does well only by explaining harm which is not in question. If the cause
+// keeps most of its rate beside that, it returns the lead of the two together, and that harm is left to a decision
+// of its own.
+func (e *evidence) leadBeside(best explanation, c *cause, rival explanation, standIn *cause) float64 {
+	e.assume(best.causes)
+	beside := e.fit(standIn.Site, standIn.picks, standIn.on)
+	if !e.possible(beside) || beside.worth() <= 0 {
+		return math.Inf(-1)
+	}
+	e.assume(with(best.causes, beside))
+	if e.covered(harmOf(beside), c.Site) > 0.5 {
+		return math.Inf(-1)
+	}
+	both := e.explain(e.refit(e.refit(with(best.causes, beside))))
+	stays := func(o *cause) bool { return o.Site == c.Site && anyHarm(o.rate) > anyHarm(c.rate)/2 }
+	if !slices.ContainsFunc(both.causes, stays) {
+		return math.Inf(-1)
+	}
+	return e.lead(both, rival)
+}
+
+// areTwins reports whether two links or cables differ, and have the same rows.
+func (e *evidence) areTwins(a, b Site) bool {
+	if a == b || a.Shape != b.Shape || a.inSwitch() || len(e.trafficAt(a).crossings) != len(e.trafficAt(b).crossings) {
+		return false
+	}
+	return !slices.ContainsFunc(e.trafficAt(a).crossings, func(x crossing) bool {
+		return b.chance(e.Topology, &x.Path, x.Dst) == 0
+	})
 }
 
 // leftBy returns the harm on rows that a cause does not affect.

@@ -68,7 +68,7 @@ func (e *evidence) describe(c *cause) Fault {
 	f := Fault{
 		Kind: e.Kind, Whole: c.whole(), Site: c.Site, Device: NoDevice, Picks: c.picks, For: NoDevice,
 		During: interval.Of(e.instant(first), e.instant(end)), Rate: anyHarm(c.rate),
-		topology: e.Topology, rate: c.rate, spared: map[api.Tuple]bool{},
+		topology: e.Topology, weighed: e.During.Until, rate: c.rate, spared: map[api.Tuple]bool{},
 	}
 	if c.Shape == Hole {
 		f.Picks, f.For = Destinations, c.For
@@ -96,28 +96,38 @@ func (e *evidence) describe(c *cause) Fault {
 // attribute gives a fault the hits of which it is the likeliest cause.
 func (e *evidence) attribute(c *cause, f *Fault, all []Fault) {
 	for _, x := range c.crossings {
+		var previous *row.Hit
+		own := false
 		for _, h := range x.Hits {
 			if x.Question || h.Kind != e.Kind || !f.During.Meets(timeOf(h)) {
 				continue
 			}
-			likeliest, most := (*Fault)(nil), e.Expected(h)
-			for i := range all {
-				if chance := all[i].Chance(h); chance > most && all[i].During.Meets(timeOf(h)) {
-					likeliest, most = &all[i], chance
-				}
+			if previous == nil || GradeOf(h) != GradeOf(previous) || e.bin(h.At) != e.bin(previous.At) {
+				previous, own = h, e.likeliestCause(h, all) == f
 			}
-			if likeliest == f {
+			if own {
 				f.Hits = append(f.Hits, h)
 			}
 		}
 	}
-	slices.SortStableFunc(f.Hits, func(a, b *row.Hit) int { return cmp.Compare(a.At, b.At) })
+	slices.SortFunc(f.Hits, func(a, b *row.Hit) int { return cmp.Compare(a.At, b.At) })
 	for i, h := range f.Hits {
 		if i == 0 {
 			f.During = timeOf(h)
 		}
 		f.During = f.During.Join(timeOf(h))
 	}
+}
+
+// likeliestCause returns one of the faults, or nil if the hit is likelier from outside the question.
+func (e *evidence) likeliestCause(h *row.Hit, all []Fault) (likeliest *Fault) {
+	most := min(e.Expected(h), surest)
+	for i := range all {
+		if chance := all[i].Chance(h); chance > most && all[i].During.Meets(timeOf(h)) {
+			likeliest, most = &all[i], chance
+		}
+	}
+	return likeliest
 }
 
 // judge gives a fault its place: the union of the sites in all the explanations that are not excluded.
@@ -129,14 +139,14 @@ func (e *evidence) judge(f *Fault, t trial) {
 	if e.Last {
 		bar = lastBar
 	}
-	sites := append([]Site{f.Site}, t.unweighed...)
+	sites := slices.Concat([]Site{f.Site}, t.twins, t.unweighed)
 	for _, r := range t.rivals {
 		// The large wheel's trains may be overestimated where the rival is.
 		if r.behind-r.estimated/5 >= bar || slices.ContainsFunc(r.standIns, f.Site.SamePlace) {
 			continue
 		}
 		sites = append(sites, r.standIns...)
-		f.Sharp = f.Sharp && e.sameRows(f.Site, r.standIns)
+		f.Sharp = false
 	}
 	f.Final = f.Sharp || e.Last
 	for _, s := range sites {
@@ -158,14 +168,6 @@ func (e *evidence) judge(f *Fault, t trial) {
 			f.Rivals = append(f.Rivals, Rival{s.Link, crossed(f.Hits, s.Link), r.behind})
 		}
 	}
-}
-
-// sameRows reports whether other sites are one, and no row tells it from s.
-func (e *evidence) sameRows(s Site, others []Site) bool {
-	a, b := e.trafficAt(s).crossings, e.trafficAt(others[0]).crossings
-	return len(others) == 1 && len(a) == len(b) && !slices.ContainsFunc(a, func(x crossing) bool {
-		return others[0].chance(e.Topology, &x.Path, x.Dst) == 0
-	})
 }
 
 // blamed returns a site's links. Those of a switch are the ones by which the hits came and went.

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"slices"
+	"time"
 
 	"dropsight/internal/locate/place"
 	"dropsight/internal/locate/row"
@@ -10,47 +11,48 @@ import (
 
 // accept puts a decision's faults in the place of its group.
 func (w *Watch) accept(d *decision) {
-	heirs, into := match(d.group, d.faults)
-	found := false
+	heirs := match(d.group, d.faults)
 	for i, f := range d.faults {
-		k := heirs[i]
-		if k == nil {
-			if w.isKnown(&f, d.group) {
-				continue
-			}
+		if heirs[i] == nil && (f.Real || !d.slow) && !w.isKnown(&f, d.group) {
 			w.lastID++
-			k = &known{id: w.lastID, slow: d.slow, opened: w.now, touched: w.now}
-			w.known, heirs[i], found = append(w.known, k), k, true
+			heirs[i] = &known{id: w.lastID, opened: w.now, touched: w.now}
+			w.known = append(w.known, heirs[i])
 		}
-		k.firm = k.firm || k.published != nil && k.during.From < d.During.From
-		w.set(k, f)
-		w.counters.retract(k)
-		k.stage = open
-		if d.seed != nil && slices.ContainsFunc(w.known, func(o *known) bool { return o != k && k.akin(o) }) {
-			k.decided = w.now.Add(-patience) // they have to be decided together first
-			continue
-		}
-		if k.Sharp && w.now.Sub(k.opened) > lag+lag/2 && w.now.Sub(k.during.Until) < k.linger() {
-			k.stage = settled
-		}
-		w.publish(k)
 	}
-	for i, k := range d.group {
-		if !slices.Contains(heirs, k) {
-			w.drop(k, d, heirs, into[i])
+	var accepted []*known
+	for i, k := range heirs {
+		if k != nil {
+			k.stage, k.work, k.slow = open, d.work, d.slow && d.faults[i].Rate < place.Floor/2
+			w.set(k, d.faults[i])
+			w.counters.retract(k)
+			accepted = append(accepted, k)
 		}
+	}
+	dropped := slices.DeleteFunc(slices.Clone(d.group), func(k *known) bool { return slices.Contains(heirs, k) })
+	for _, k := range dropped {
+		w.drop(k, d)
+	}
+	for _, k := range accepted {
+		apart := func(o *known) bool { return k.akin(o) && !slices.Contains(accepted, o) }
+		if k.Real && len(d.group) < largestGroup && slices.ContainsFunc(w.known, apart) {
+			k.decided = w.now.Add(-patience) // they have to be decided together first
+		} else if k.Real {
+			w.publish(k)
+		}
+	}
+	for _, k := range dropped {
+		w.withdraw(k)
 	}
 	if c := d.seed; c != nil {
 		c.looked = w.now
-		if !found {
+		if len(accepted) == 0 {
 			c.vain++
 		}
 	}
 }
 
-// match returns the known fault that each new one carries on, if any, and for each known fault the index of the
-// new one with most of its hits, or -1. Published faults choose first, and the oldest of those.
-func match(group []*known, faults []place.Fault) (heirs []*known, into []int) {
+// match returns the known fault that each new one carries on, if any.
+func match(group []*known, faults []place.Fault) (heirs []*known) {
 	owner := map[*row.Hit]int{}
 	for i, f := range faults[:len(faults)*min(len(group), 1)] {
 		for _, h := range f.Hits {
@@ -73,14 +75,14 @@ func match(group []*known, faults []place.Fault) (heirs []*known, into []int) {
 				best = i
 			}
 		}
-		into = append(into, best)
 		if best >= 0 && (heirs[best] == nil || k.before(heirs[best])) {
 			heirs[best] = k
 		}
 	}
-	return heirs, into
+	return heirs
 }
 
+// before puts published faults first, and then the older.
 func (k *known) before(o *known) bool {
 	if (k.published == nil) != (o.published == nil) {
 		return k.published != nil
@@ -93,7 +95,7 @@ func meet(a, b []topology.LinkID) bool {
 }
 
 // isKnown reports whether a new fault is one of the known ones outside a group. Either a decision of the same
-// wave has found it, or it is named at the place of one that was on, which has then changed and is opened again.
+// wave has found it, or it is named at the place of one that was on, which has then got worse.
 func (w *Watch) isKnown(f *place.Fault, group []*known) bool {
 	explained := 0
 	for _, h := range f.Hits {
@@ -105,69 +107,78 @@ func (w *Watch) isKnown(f *place.Fault, group []*known) bool {
 		return true
 	}
 	for _, k := range w.byLink[f.Site.Links(w.topology)[0]] {
-		same := k.Kind == f.Kind && k.Site.SamePlace(f.Site) && k.during.Widen(k.linger()).Meets(f.During)
-		if !same || slices.Contains(group, k) || k.Sharp && !f.Sharp || k.slow {
-			continue
+		same := k.Kind == f.Kind && k.Site == f.Site && k.during.Widen(k.linger()).Meets(f.During)
+		if same && f.Sharp && k.stage == settled && !k.slow && !slices.Contains(group, k) {
+			k.Join(f)
+			k.during, k.touched, k.decided = k.during.Join(f.During), w.now, w.now.Add(-time.Second)
+			w.counters.retract(k)
+			return true
 		}
-		if k.firm {
-			k.since, k.opened = f.During.From, w.now
-		}
-		k.since, k.during = min(k.since, f.During.From), k.during.Join(f.During)
-		k.stage, k.touched, k.decided = open, w.now, w.now.Add(-patience)
-		return true
 	}
 	return false
 }
 
-// drop deals with a known fault that a decision did without. Its hits have gone to heirs[into], unless that is -1.
-func (w *Watch) drop(k *known, d *decision, heirs []*known, into int) {
-	if k.firm || k.published != nil && k.during.From < d.During.From {
-		k.stage, k.during.Until = over, min(k.during.Until, max(d.During.From, k.since))
+// drop ends a known fault that a decision did without. A firm one still explains the hits before that time.
+func (w *Watch) drop(k *known, d *decision) {
+	k.stage = over
+	if k.firm && k.during.From < d.During.From {
+		k.during.Until = min(k.during.Until, d.During.From)
 		return
 	}
-	w.remove(k)
-	if k.published != nil {
-		gone := Fault{Fault: k.Fault, ID: k.id, Gone: true}
-		if into >= 0 && heirs[into] != nil && heirs[into].published != nil {
-			gone.Into = heirs[into].id
+	w.unlist(k)
+	w.known = slices.DeleteFunc(w.known, func(o *known) bool { return o == k })
+}
+
+// withdraw takes back a dropped fault if most of its hits were taken back, or have gone to published faults.
+// Rows that have only become doubtful are no reason for that.
+func (w *Watch) withdraw(k *known) {
+	if k.published == nil || k.firm {
+		return
+	}
+	lost, into, taken := 0, 0, map[int]int{}
+	for _, h := range k.Hits {
+		gone := h.State == row.TakenBack
+		for o := range w.faultsOn(h) {
+			if !gone && o.published != nil && o.on(timeOf(h)) && o.Chance(h) > k.Chance(h)/8 {
+				gone = true
+				taken[o.id]++
+			}
+			if taken[o.id] > taken[into] {
+				into = o.id
+			}
 		}
-		w.report(gone)
+		if gone {
+			lost++
+		}
+	}
+	if 2*lost > len(k.Hits) {
+		w.report(Fault{Fault: k.Fault, ID: k.id, Gone: true, Into: into})
 	}
 }
 
-// publish reports a fault that is real, and takes back one for which little speaks any more.
 func (w *Watch) publish(k *known) {
-	switch {
-	case k.Real:
-		k.published = k.Links
-		w.report(Fault{Fault: k.Fault, ID: k.id})
-	case k.published != nil && !k.firm && k.Odds < keepOdds:
-		k.published = nil
-		w.report(Fault{Fault: k.Fault, ID: k.id, Gone: true})
+	k.published = k.Links
+	if k.Sharp {
+		k.stage = settled
 	}
+	w.report(Fault{Fault: k.Fault, ID: k.id})
 }
 
 func (w *Watch) report(f Fault) {
 	w.changed = append(slices.DeleteFunc(w.changed, func(o Fault) bool { return o.ID == f.ID }), f)
 }
 
-// acceptCourse carries a settled fault on, ends it, or opens it again.
+// acceptCourse carries a settled fault on, or opens it again.
 func (w *Watch) acceptCourse(d *decision) {
 	k, f := d.group[0], d.faults[0]
 	k.decided = w.now
 	switch d.course {
 	case place.Steady:
-		// A rise has to be found as a new fault, against all rivals, or it might be a neighbour's loss.
-		f.Limit(&k.Fault, 1.1)
-		k.firm = true
 		w.set(k, f)
 		w.publish(k)
 	case place.Uneven:
 		k.stage, k.opened, k.decided = open, w.now, w.now.Add(-patience)
 		k.since = max(k.since, d.During.From)
-	case place.Quiet:
-		if w.now.Sub(k.during.Until) > patience+k.linger() {
-			k.stage = over
-		}
+	case place.Quiet, place.Risen:
 	}
 }

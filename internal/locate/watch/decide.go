@@ -94,7 +94,6 @@ func (w *Watch) overlap(a, b *counter) bool {
 
 // nextGroups returns a wave of decisions about known faults, and the faults that have to wait.
 func (w *Watch) nextGroups(due []*known) (decisions []*decision, waiting []*known) {
-	const largest = 8
 	var taken []*known
 	for ; len(due) > 0 && len(decisions) < wave; due = due[1:] {
 		k := due[0]
@@ -104,7 +103,7 @@ func (w *Watch) nextGroups(due []*known) (decisions []*decision, waiting []*know
 		d := &decision{group: []*known{k}, slow: k.slow, follow: k.stage == settled}
 		during := interval.Of(k.since, k.during.Until)
 		for _, o := range w.known {
-			if !d.follow && o != k && len(d.group) < largest && k.akin(o) && !slices.Contains(taken, o) {
+			if !d.follow && len(d.group) < largestGroup && k.akin(o) && !slices.Contains(taken, o) {
 				d.group = append(d.group, o)
 				during = during.Join(interval.Of(o.since, o.during.Until))
 			}
@@ -112,7 +111,7 @@ func (w *Watch) nextGroups(due []*known) (decisions []*decision, waiting []*know
 		w.ask(d, k.Kind, during)
 		d.Last = !slices.ContainsFunc(d.group, func(o *known) bool { return o.Real && !o.last(w.now) }) && k.last(w.now)
 		if d.follow {
-			d.During = interval.Of(w.now.Add(-lag-k.linger()), w.now)
+			d.During = k.latest(w.now)
 		}
 		taken = append(taken, d.group...)
 		decisions = append(decisions, d)

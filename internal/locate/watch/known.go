@@ -38,6 +38,8 @@ type known struct {
 	// switches are those that most of its hits crossed.
 	switches []topology.DeviceID
 
+	work int // of its latest decision
+
 	opened, decided, touched api.Instant // touched is by the latest hit that may be its own
 }
 
@@ -50,28 +52,39 @@ func (k *known) linger() time.Duration {
 // on reports whether the fault was on at some time, or is presumed to be because no decision has weighed that yet.
 func (k *known) on(t interval.Interval) bool {
 	const edge = 100 * time.Millisecond
-	unweighed := t.Until > k.decided.Add(-lag) && t.Until > k.during.Until
+	unweighed := k.stage != over && t.Until > k.decided.Add(-lag) && t.Until > k.during.Until
 	return k.during.Widen(edge).Meets(t) || unweighed && t.From < k.during.Until.Add(k.linger())
+}
+
+// stands reports whether the fault is named, has lasted, and goes on.
+func (k *known) stands(now api.Instant) bool {
+	return k.stage == settled && k.during.Length() > lag && now.Sub(k.during.Until) < k.linger()
+}
+
+// latest returns the time in which a settled fault is followed.
+func (k *known) latest(now api.Instant) interval.Interval {
+	until := min(now, k.during.Until.Add(lag+k.linger()))
+	return interval.Of(min(until, k.during.Until).Add(-k.linger()), until)
 }
 
 // due reports whether the fault is to be decided or followed again.
 func (k *known) due(now api.Instant) bool {
-	since, calm := now.Sub(k.decided), now.Sub(k.touched)
+	calm := now.Sub(k.touched)
 	pause := min(max(now.Sub(k.opened)/6, 100*time.Millisecond), 2*time.Second)
 	switch {
-	case k.stage == over || k.stage == open && calm > patience:
+	case k.stage == over || calm > patience:
 		return false
 	case k.slow:
 		pause = lag
 	case k.stage == settled:
-		return since >= time.Second
-	case k.Sharp:
-		pause = max(pause, 700*time.Millisecond)
+		pause = min(5*pause, time.Second)
+	default: // one fault gets a small part of the budget
+		pause = max(pause, min(10*time.Duration(k.work)*time.Second/workPerSecond, lag))
 	}
 	if k.touched <= k.decided {
-		pause = max(pause, calm/3)
+		pause = max(pause, calm/2)
 	}
-	return since >= pause
+	return now.Sub(k.decided) >= pause
 }
 
 // last reports whether waiting for more evidence about the fault has no point.
@@ -85,11 +98,14 @@ func (k *known) wantsProbes(now api.Instant) bool {
 	return k.stage == open && going && !k.slow && !k.Sharp && now.Sub(k.opened) < patience
 }
 
-// akin reports whether two faults may be one: they began together, harm alike, and share a switch.
+// akin reports whether two faults may be parts of one: they are on together, harm alike, and share a switch.
+// Neither may then be taken as given while the other is decided.
 func (k *known) akin(o *known) bool {
-	alike := k.Kind == o.Kind && k.Whole == o.Whole && k.slow == o.slow && k.Rate < 8*o.Rate && o.Rate < 8*k.Rate
-	together := k.during.Meets(o.during) && k.since.Sub(o.since).Abs() < lag
-	return alike && together && o.stage != over && !(o.firm && o.stage == settled) &&
+	if o == k || o.Kind != k.Kind || o.firm || o.stage == over || k.slow != o.slow {
+		return false
+	}
+	alike := k.Whole == o.Whole && (k.Rate < 8*o.Rate || !k.Real) && (o.Rate < 8*k.Rate || !o.Real)
+	return (alike || min(k.Rate, o.Rate) > 0.9) && k.during.Widen(time.Second).Meets(o.during) &&
 		slices.ContainsFunc(k.switches, func(d topology.DeviceID) bool { return slices.Contains(o.switches, d) })
 }
 
@@ -129,7 +145,7 @@ func (w *Watch) fromOthers(h *row.Hit, except []*known) (chance float64) {
 func (w *Watch) set(k *known, f place.Fault) {
 	w.unlist(k)
 	k.Fault, k.decided, k.switches = f, w.now, w.switchesOf(f.Hits)
-	if k.firm {
+	if k.firm || k.stage == settled {
 		k.during = k.during.Join(f.During)
 	} else {
 		k.during, k.since = f.During, f.During.From
@@ -145,15 +161,10 @@ func (w *Watch) unlist(k *known) {
 	}
 }
 
-func (w *Watch) remove(k *known) {
-	w.unlist(k)
-	k.stage = over
-	w.known = slices.DeleteFunc(w.known, func(o *known) bool { return o == k })
-}
-
-// forget drops the faults that no hit has touched for a long time.
+// forget makes old faults firm, and drops those that no hit has touched for a long time.
 func (w *Watch) forget() {
 	w.known = slices.DeleteFunc(w.known, func(k *known) bool {
+		k.firm = k.firm || k.published != nil && w.now.Sub(k.opened) > firmAfter
 		old := w.now.Sub(k.touched) > memory
 		if old {
 			w.unlist(k)

@@ -20,8 +20,6 @@ const (
 	// A link gets more probes from suspectOdds on, and a decision from seedOdds on.
 	// Its odds stop at mostOdds, so that they soon fall again.
 	suspectOdds, seedOdds, mostOdds = 4.5, 14, 40
-	// keepOdds is what a published fault needs so as not to be taken back.
-	keepOdds = 10
 )
 
 const (
@@ -31,6 +29,8 @@ const (
 	patience = 12 * time.Second
 	// A decision weighs at most longest, or longestSlow for a trickle.
 	longest, longestSlow = 13 * time.Second, 70 * time.Second
+	// firmAfter is for how long decisions may move a fault to another place, or take it back.
+	firmAfter = 10 * time.Second
 	// memory is for how long a fault that has ended explains late hits.
 	memory = 2 * time.Minute
 	// The baseline is good enough to plan by after learntAfter, and forgets half in halfLife.
@@ -39,7 +39,9 @@ const (
 
 const (
 	// workPerSecond is the budget for each 15,000 links, in the units of place.Decide.
-	workPerSecond = 15_000_000
+	workPerSecond = 3_000_000
 	// wave is how many decisions run side by side. It is fixed, so that the result is the same on any machine.
 	wave = 8
+	// largestGroup is how many known faults one decision weighs.
+	largestGroup = 8
 )

@@ -141,7 +141,7 @@ func (w *Watch) Suspects() (suspects []Suspect) {
 // Settled returns the links of the named faults that go on and need no more probes.
 func (w *Watch) Settled() (links []topology.LinkID) {
 	for _, k := range w.known {
-		if k.stage == settled && k.Kind == api.Loss {
+		if k.stands(w.now) && k.Kind == api.Loss {
 			links = append(links, k.Links...)
 		}
 	}
@@ -151,7 +151,7 @@ func (w *Watch) Settled() (links []topology.LinkID) {
 // Explains reports whether a settled fault accounts for a hit, so that its five-tuple need not be adopted.
 func (w *Watch) Explains(h *row.Hit) bool {
 	for k := range w.faultsOn(h) {
-		if k.stage == settled && k.Chance(h) > w.baseline.chance(h, false) {
+		if k.stands(w.now) && k.Chance(h) > w.baseline.chance(h, false) {
 			return true
 		}
 	}
