@@ -17,13 +17,14 @@ import (
 type changes struct {
 	conn   *nl.NetlinkSocket
 	routes table
+	inUse  atomic.Pointer[inUse]
 	// pending is set by any change to interfaces, addresses, rules, qdiscs or their filters, and to the routes that matter.
 	pending atomic.Bool
 
 	mu      sync.Mutex
 	running map[int]bool // of the interfaces that matter
 	outages uint64
-	// rerouted is when the routes that matter first changed since they were last read. unseen says that one has changed again.
+	// rerouted is when the routes in use first changed since they were last read. unseen says that one has changed again.
 	rerouted map[routeKey]time.Time
 	unseen   bool
 }
@@ -46,6 +47,7 @@ func watchChanges(reader *rtnl) (*changes, error) {
 		return nil, fmt.Errorf("watch interfaces: %w", err)
 	}
 	c := &changes{conn: conn, running: map[int]bool{}, rerouted: map[routeKey]time.Time{}}
+	c.inUse.Store(new(inUse))
 	go c.listen(own)
 	return c, nil
 }
@@ -70,6 +72,7 @@ func (c *changes) listen(own uint32) {
 
 // take reports whether an announcement may matter.
 func (c *changes) take(m *syscall.NetlinkMessage) bool {
+	used := c.inUse.Load()
 	switch m.Header.Type {
 	case unix.RTM_NEWLINK:
 		if len(m.Data) >= unix.SizeofIfInfomsg {
@@ -81,13 +84,22 @@ func (c *changes) take(m *syscall.NetlinkMessage) bool {
 		if !c.routes.note(&r) {
 			return false
 		}
-		c.reroute(routeKey{to: r.to, table: r.table})
+		if used.hasRoute(&r) {
+			c.reroute(routeKey{to: r.to, table: r.table})
+		}
 	case unix.RTM_NEWNEXTHOP, unix.RTM_DELNEXTHOP:
 		r := parseNextHop(m.Data)
 		c.routes.note(&r)
-		c.reroute(routeKey{object: r.object})
+		if m.Header.Type == unix.RTM_DELNEXTHOP {
+			c.routes.forgetObject(r.object)
+		}
+		if used.objects[r.object] {
+			c.reroute(routeKey{object: r.object})
+		}
 	case unix.RTM_NEWRULE, unix.RTM_DELRULE:
-		c.reroute(routeKey{rule: string(m.Data)})
+		if used.hasRule(parseRule(m.Data)) {
+			c.reroute(routeKey{rule: string(m.Data)})
+		}
 	}
 	return true
 }

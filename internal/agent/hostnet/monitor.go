@@ -158,6 +158,7 @@ func (m *Monitor) survey() error {
 	}
 	m.routing = m.rtnl.routing(&c, m.layout, t)
 	m.gateways.ways = m.routing.ways
+	m.changes.inUse.Store(newInUse(m.routing.lookups, m.rtnl.rules(), m.changes.routes.members))
 
 	gone := map[int]*counters{}
 	for _, d := range m.devices {

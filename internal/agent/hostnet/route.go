@@ -3,6 +3,7 @@ package hostnet
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -14,18 +15,28 @@ type route struct {
 	kind, protocol uint8
 	hops           []hop // the kernel may leave out those of an object
 	table, object  uint32
+	metric         uint32
+	members        []uint32 // of a group of objects
+}
+
+// parseHeader reads the header that routes and rules share, and returns the unspecified address of its family.
+// It fails unless that is IPv4 or IPv6.
+func parseHeader(body []byte) (m *nl.RtMsg, unspecified netip.Addr, ok bool) {
+	if len(body) < unix.SizeofRtMsg {
+		return nil, unspecified, false
+	}
+	m = nl.DeserializeRtMsg(body)
+	if m.Family == unix.AF_INET6 {
+		return m, netip.IPv6Unspecified(), true
+	}
+	return m, netip.IPv4Unspecified(), m.Family == unix.AF_INET
 }
 
 // parseRoute reads the body of an RTM_NEWROUTE or RTM_DELROUTE. It has no prefix unless it is for IPv4 or IPv6.
 func parseRoute(body []byte) (r route) {
 	const nextHopID = 30 // RTA_NH_ID
-	if len(body) < unix.SizeofRtMsg {
-		return r
-	}
-	m, to := nl.DeserializeRtMsg(body), netip.IPv4Unspecified()
-	if m.Family == unix.AF_INET6 {
-		to = netip.IPv6Unspecified()
-	} else if m.Family != unix.AF_INET {
+	m, to, ok := parseHeader(body)
+	if !ok {
 		return r
 	}
 	var single hop
@@ -38,6 +49,8 @@ func parseRoute(body []byte) (r route) {
 			single.index = int(binary.NativeEndian.Uint32(a.Value))
 		case unix.RTA_TABLE:
 			r.table = binary.NativeEndian.Uint32(a.Value)
+		case unix.RTA_PRIORITY:
+			r.metric = binary.NativeEndian.Uint32(a.Value)
 		case nextHopID:
 			r.object = binary.NativeEndian.Uint32(a.Value)
 		case unix.RTA_MULTIPATH:
@@ -86,6 +99,10 @@ func parseNextHop(body []byte) (r route) {
 	attributes, _ := nl.ParseRouteAttrAsMap(body[min(len(nextHopHeader{}), len(body)):])
 	if id := attributes[unix.NHA_ID].Value; len(id) == 4 {
 		r.object = binary.NativeEndian.Uint32(id)
+	}
+	const memberSize = 8 // of the kernel's struct nexthop_grp, which begins with the id
+	for member := range slices.Chunk(attributes[unix.NHA_GROUP].Value, memberSize) {
+		r.members = append(r.members, binary.NativeEndian.Uint32(member))
 	}
 	if index := attributes[unix.NHA_OIF].Value; len(index) == 4 {
 		r.hops = []hop{{int(binary.NativeEndian.Uint32(index)), address(attributes[unix.NHA_GATEWAY].Value)}}

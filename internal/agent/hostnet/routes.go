@@ -75,6 +75,7 @@ type routing struct {
 	ways    []way
 	subnets []subnet
 	exits   []exit
+	lookups []lookup
 }
 
 // routing looks up the routes that a socket bound to each address's interface would take.
@@ -83,8 +84,11 @@ func (r *rtnl) routing(c *config, l *Layout, t *Traffic) (found routing) {
 	for _, src := range l.Present(slices.SortedFunc(maps.Keys(t.Peers), netip.Addr.Compare)) {
 		bound := l.Bound[src]
 		for _, group := range c.groupPeers(t.Peers[src]) {
+			slices.SortFunc(group, netip.Addr.Compare)
 			for _, f := range flows {
-				if route := r.lookup(src, group[0], bound, f); len(route.hops) > 0 {
+				route := r.lookup(src, group[0], bound, f)
+				found.lookups = append(found.lookups, lookup{src, group, route})
+				if len(route.hops) > 0 {
 					found.take(s, &route, group, bound == 0)
 					continue
 				}
@@ -126,8 +130,7 @@ func (r *routing) take(s stack, route *route, group []netip.Addr, routed bool) {
 			r.add(way{h.index, []netip.Addr{h.addr}, true, fmt.Sprintf("the gateway %s on %s, for %s,", h.addr, name, to)})
 		case route.kind != unix.RTN_UNICAST:
 		case route.protocol == unix.RTPROT_KERNEL:
-			peers := slices.SortedFunc(slices.Values(group), netip.Addr.Compare)
-			r.subnets = append(r.subnets, subnet{h.index, peers, fmt.Sprintf("the subnet %s on %s", to, name)})
+			r.subnets = append(r.subnets, subnet{h.index, group, fmt.Sprintf("the subnet %s on %s", to, name)})
 		default:
 			r.add(way{h.index, group, false, fmt.Sprintf("%s, which is routed to %s without a gateway,", to, name)})
 		}

@@ -14,13 +14,14 @@ import (
 )
 
 // table is the little that is kept of the host's routes, which may be a million. It is listed once and then follows announcements.
-// Nothing is taken out: a prefix that has gone only costs a lookup, and probes may still arrive by an interface whose routes have.
+// No route is taken out: a prefix that has gone only costs a lookup, and probes may still arrive by an interface whose routes have.
 // It is safe for concurrent use, and the zero value is ready.
 type table struct {
 	mu       sync.Mutex
 	watched  []netip.Addr          // sorted
 	prefixes map[netip.Prefix]bool // of the routes that hold one of those
 	uplinks  map[int]bool          // the interfaces with a gateway or a default route
+	groups   map[uint32][]uint32   // the members of each group of next hop objects
 	listed   bool
 }
 
@@ -44,6 +45,10 @@ func (t *table) note(r *route) (matters bool) {
 	defer t.mu.Unlock()
 	if t.prefixes == nil {
 		t.prefixes, t.uplinks = map[netip.Prefix]bool{}, map[int]bool{}
+		t.groups = map[uint32][]uint32{}
+	}
+	if len(r.members) > 0 {
+		t.groups[r.object] = r.members
 	}
 	if i, _ := slices.BinarySearchFunc(t.watched, r.to.Addr(), netip.Addr.Compare); i < len(t.watched) && r.to.Contains(t.watched[i]) {
 		t.prefixes[r.to], matters = true, true
@@ -54,6 +59,20 @@ func (t *table) note(r *route) (matters bool) {
 		}
 	}
 	return matters
+}
+
+// forgetObject takes a next hop object that was deleted.
+func (t *table) forgetObject(id uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.groups, id)
+}
+
+// members returns those of a group of next hop objects.
+func (t *table) members(group uint32) []uint32 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.groups[group]
 }
 
 // setListed returns what held before.
