@@ -10,10 +10,12 @@ import (
 
 // address is one of the host's own addresses.
 type address struct {
-	addr    netip.Addr
-	heard   api.Instant
-	acks    [8]acked // the latest, since a train may arrive in pieces
-	nextAck int
+	addr      netip.Addr
+	heard     api.Instant
+	down      api.Instant // the end of the latest reading with an outage of its interfaces
+	misrouted bool        // in the latest reading
+	acks      [8]acked    // the latest, since a train may arrive in pieces
+	nextAck   int
 }
 
 type acked struct {
@@ -29,6 +31,17 @@ func (e *Engine) address(addr netip.Addr) *address {
 	}
 	return nil
 }
+
+// addresses returns those of the given addresses that are in use, or all if none is given.
+func (e *Engine) addresses(only []netip.Addr) []*address {
+	if len(only) == 0 {
+		return e.local
+	}
+	return slices.DeleteFunc(slices.Clone(e.local), func(a *address) bool { return !slices.Contains(only, a.addr) })
+}
+
+// deaf reports whether the address has heard nobody for a while.
+func (a *address) deaf(now api.Instant) bool { return now.Sub(a.heard) > time.Second }
 
 // lastHeard returns when the latest packet from a peer came.
 func (e *Engine) lastHeard() (heard api.Instant) {

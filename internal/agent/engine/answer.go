@@ -32,7 +32,8 @@ func newAnswers() answers {
 // strained reports whether the host has lately stalled or overflowed. It then sends no more than it must.
 func (e *Engine) strained() bool {
 	const recovery = 2 * time.Second
-	return e.Shedding() || !e.listening(e.now.Add(-recovery))
+	recovered := func(a *address) bool { return e.listeningAt(a.addr, e.now.Add(-recovery)) }
+	return e.Shedding() || !slices.ContainsFunc(e.local, recovered)
 }
 
 type question struct {

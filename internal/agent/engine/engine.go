@@ -62,7 +62,7 @@ func New(net sender.Network, ports rotation.Ports, incarnation uint32, now api.I
 		reader:  wire.Reader{Ports: ports},
 		ledger:  ledger.New(ports, now),
 		sender:  sender.New(net, ports, incarnation),
-		host:    host{checked: now, cover: cover{until: now}},
+		host:    host{checked: now, cover: cover{until: now}, doubts: doubts{}},
 		surveys: surveys{drawn: uint64(incarnation) << 32, ticked: now, nextEveryHop: now.Add(everyHopEvery)},
 		answers: newAnswers(),
 		outages: outages{racks: map[int]api.Instant{}},

@@ -30,6 +30,7 @@ type host struct {
 	throttled discards // on the way out
 	asked     uint64   // questions about missing probes since that check
 	routes    routes
+	doubts    doubts
 	still     standstills
 	unseen    string
 	idleLeg   bool
@@ -113,7 +114,7 @@ func (e *Engine) watchSend(err error) {
 func (e *Engine) watchReply(src netip.Addr, err error) {
 	switch {
 	case errors.Is(err, ErrNoRoute):
-		e.vouchForNothing(unvouched.Span{From: e.last, Until: e.now, Cause: api.HostRoute, Detail: err.Error()})
+		e.vouchForNothing(unvouched.Span{From: e.last, Until: e.now, Own: src, Cause: api.HostRoute, Detail: err.Error()})
 	case err != nil && !errors.Is(err, sender.ErrHeld):
 		e.ledger.Void(src, e.now)
 		e.trouble(unvouched.Span{From: e.now, Until: e.now, Cause: api.SendDrops, Detail: fmt.Sprintf("a message to UDP port %d failed: %v", e.ports.Messages(), err)})
@@ -121,8 +122,8 @@ func (e *Engine) watchReply(src netip.Addr, err error) {
 }
 
 func (e *Engine) vouchForNothing(s unvouched.Span) {
-	e.ledger.Blind.Add(unvouched.Span{From: s.From, Until: s.Until})
-	e.sender.Drops.Add(unvouched.Span{From: s.From, Until: s.Until})
+	e.ledger.Blind.Add(unvouched.Span{From: s.From, Until: s.Until, Own: s.Own})
+	e.sender.Drops.Add(unvouched.Span{From: s.From, Until: s.Until, Own: s.Own})
 	if s.Cause != "" {
 		e.trouble(s)
 	}
@@ -142,6 +143,8 @@ type Check struct {
 	Throttled                                      uint64
 	Held, IdleLeg, Flapped                         bool
 	Gateway, Detour, Misdelivered, Unseen          string
+	Troubled, GatewayOf                            []netip.Addr
+	Doubts                                         []unvouched.Gateway
 	// MTU is the least of the host's, if that is below the fleet's.
 	MTU int
 	// Missing are the addresses in its orders that the host does not have.
@@ -154,37 +157,69 @@ type Check struct {
 func (e *Engine) Checked(c Check) {
 	h := &e.host
 	h.checked = c.Began
-	if c.Outages > 0 {
-		e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Cause: api.InterfaceDown, Detail: "it was set down or lost its carrier"})
+	from := min(h.cover.until, c.From) // drops that show now may be as old as that
+	for _, a := range e.addresses(c.Troubled) {
+		e.watchDevices(a, c, from)
 	}
 	e.watchRoutes(c)
+	e.watchGateways(c)
 	if e.ledger.MTU = c.MTU; c.MTU > 0 {
 		c.Unseen = cmp.Or(c.Unseen, fmt.Sprint("an MTU of only ", c.MTU))
 	}
 
-	from := min(h.cover.until, c.From) // drops that show now may be as old as that
-	inbound := c.Overruns
+	// These drops are weighed against the missing probes of the whole host.
 	if h.weigh(c, e.ledger.Short-h.short) || c.Backlog > 0 {
-		inbound += max(c.Discards, c.Backlog, 1)
-	}
-	if inbound > 0 {
-		e.ledger.Blind.Add(unvouched.Span{From: from, Until: c.Until, Cause: api.Overload, Detail: fmt.Sprintf("the device dropped %d arrivals", inbound)})
+		dropped := c.Overruns + max(c.Discards, c.Backlog, 1)
+		e.ledger.Blind.Add(droppedArrivals(unvouched.Span{From: from, Until: c.Until}, dropped))
 	}
 	departures := c
 	departures.Discards = c.Throttled
-	if throttled := h.throttled.add(departures, h.asked); throttled || c.Outbound > 0 || c.Held {
-		e.sender.Drops.Add(unvouched.Span{From: from, Until: c.Until, Cause: api.SendDrops, Detail: "a qdisc, a firewall or the device dropped packets, or held them up"})
+	if h.throttled.add(departures, h.asked) || c.Held {
+		e.sender.Drops.Add(droppedDepartures(unvouched.Span{From: from, Until: c.Until}))
 	}
 	h.short, h.asked, h.unseen, h.idleLeg = e.ledger.Short, 0, c.Unseen, c.IdleLeg
 	e.reviewWord()
 }
 
+// watchDevices takes what a reading shows of the devices under one address. Their drops may be as old as from.
+func (e *Engine) watchDevices(a *address, c Check, from api.Instant) {
+	if c.Outages > 0 {
+		a.down = c.Until
+		e.vouchForNothing(unvouched.Span{
+			From: c.From, Until: c.Until, Own: a.addr,
+			Cause: api.InterfaceDown, Detail: "it was set down or lost its carrier",
+		})
+	}
+	span := unvouched.Span{From: from, Until: c.Until, Own: a.addr}
+	if c.Overruns > 0 {
+		e.ledger.Blind.Add(droppedArrivals(span, c.Overruns))
+	}
+	if c.Outbound > 0 {
+		e.sender.Drops.Add(droppedDepartures(span))
+	}
+}
+
+func droppedArrivals(s unvouched.Span, n uint64) unvouched.Span {
+	s.Cause, s.Detail = api.Overload, fmt.Sprintf("the device dropped %d arrivals", n)
+	return s
+}
+
+func droppedDepartures(s unvouched.Span) unvouched.Span {
+	s.Cause, s.Detail = api.SendDrops, "a qdisc, a firewall or the device dropped packets, or held them up"
+	return s
+}
+
 // Unseen names what on this host may have dropped probes that it has vouched for. It is usually empty.
 func (e *Engine) Unseen() string {
-	if e.host.unseen == "" && e.host.discards.unsure(e.now) {
+	switch h := &e.host; {
+	case h.unseen != "":
+		return h.unseen
+	case e.now < h.routes.unsureUntil:
+		return "a next hop that may be wrong (" + h.routes.unsure + ")"
+	case h.discards.unsure(e.now):
 		return "the device, whose rx_dropped rises too unevenly to rule it out"
 	}
-	return e.host.unseen
+	return ""
 }
 
 // IdleLeg is as in the latest Check.

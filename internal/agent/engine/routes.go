@@ -2,12 +2,16 @@ package engine
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/api"
 )
+
+// resolving is far more than a gateway's first answer takes.
+const resolving = 500 * time.Millisecond
 
 // routes is what the engine holds against the host's own routes.
 type routes struct {
@@ -16,11 +20,13 @@ type routes struct {
 	detour      string // as in the latest Check
 	detourSince api.Instant
 	works       bool // visits have been acknowledged in spite of it
+
+	unsure      string // see cannotRuleOut
+	unsureUntil api.Instant
 }
 
 // watchRoutes keeps the host from vouching while its routes lose probes. If an address hears nobody, it is the cable that does.
 func (e *Engine) watchRoutes(c Check) {
-	const resolving = 500 * time.Millisecond // far more than a gateway's first answer takes
 	r := &e.host.routes
 	if c.Rerouted {
 		e.sender.Drops.Add(unvouched.Span{From: c.From, Until: c.Until})
@@ -36,22 +42,51 @@ func (e *Engine) watchRoutes(c Check) {
 	if c.Misdelivered != "" {
 		e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: c.Misdelivered})
 	}
-	wrong := cmp.Or(c.Gateway, r.judgeDetour(c, e.sender.Missed()))
-	if wrong == "" || slices.ContainsFunc(e.local, func(a *address) bool { return c.Until.Sub(a.heard) > time.Second }) {
-		if r.suspect != 0 && wrong == "" { // it was put right at some time since the reading before
-			e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until})
+	detour, wrong := r.judgeDetour(c, e.sender.Missed()), false
+	for _, a := range e.local {
+		why := detour
+		if c.Gateway != "" && slices.Contains(e.addresses(c.GatewayOf), a) {
+			why = c.Gateway
 		}
+		was := a.misrouted
+		a.misrouted = why != "" && !a.deaf(c.Until)
+		switch {
+		case a.misrouted:
+			wrong, r.suspect = true, cmp.Or(r.suspect, c.Until)
+			e.misrouted(a.addr, why, r.suspect, c)
+		case why == "" && was: // it was put right at some time since the reading before
+			e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Own: a.addr})
+		case why != detour && a.down != c.Until: // an address in the wrong subnet hears nobody either
+			e.cannotRuleOut(why)
+		}
+	}
+	if !wrong {
 		r.suspect = 0
-		return
 	}
-	r.suspect = cmp.Or(r.suspect, c.Until)
-	span := unvouched.Span{From: c.From, Until: c.Until, Detail: wrong}
-	if c.Until.Sub(r.suspect) > resolving {
+}
+
+// misrouted takes a reading in which the host's routes lose an address's probes, as they have since the given time.
+func (e *Engine) misrouted(own netip.Addr, why string, since api.Instant, c Check) {
+	span := unvouched.Span{From: c.From, Until: c.Until, Own: own}
+	lasts := c.Until.Sub(since) > resolving
+	if lasts {
+		e.trouble(unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: why})
 		// It may have taken a while to show, and the visits of that time are not yet reported.
-		e.vouchForNothing(unvouched.Span{From: r.suspect.Add(-api.UnansweredAtLast), Until: c.Until})
-		span.Cause = api.HostRoute
+		span.From = since.Add(-api.UnansweredAtLast)
 	}
-	e.vouchForNothing(span)
+	e.sender.Drops.Add(span)
+	// With another way out, it can still ask about what it misses. That may be lost on a leg that is misaddressed.
+	acked := e.sender.Acked(own, since, c.Until)
+	if lasts && acked.Missed < acked.Visits {
+		e.cannotRuleOut(why)
+	} else {
+		e.ledger.Blind.Add(span)
+	}
+}
+
+// cannotRuleOut has the host listed beside any finding about its links.
+func (e *Engine) cannotRuleOut(why string) {
+	e.host.routes.unsure, e.host.routes.unsureUntil = why, e.now.Add(doubtFor)
 }
 
 // judgeDetour returns the check's detour if acks have been missed for as long as it has been there.

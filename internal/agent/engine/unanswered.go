@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -45,13 +46,16 @@ func (o *outages) assign(roster *api.Roster) {
 }
 
 // listening reports whether the host has been running and has missed no arrival since the given time.
-func (e *Engine) listening(since api.Instant) bool {
-	return since > max(e.ledger.Blind.Last(), e.gaps.Last())
+func (e *Engine) listening(since api.Instant) bool { return e.listeningAt(netip.Addr{}, since) }
+
+// listeningAt is the same for one of the host's addresses.
+func (e *Engine) listeningAt(own netip.Addr, since api.Instant) bool {
+	return since > max(e.ledger.Blind.Of(own).Last(), e.gaps.Last())
 }
 
 func (e *Engine) watchOutages(settled api.Instant) {
 	o := &e.outages
-	for _, u := range e.sender.Unanswered(min(settled, e.host.known(), e.acksCovered()), e.listening) {
+	for _, u := range e.sender.Unanswered(min(settled, e.host.known(), e.acksCovered()), e.listeningAt) {
 		u.OnlyProbes = e.ledger.OnlyProbes(u.Tuple.Dst, u.At.Add(u.Lasted))
 		news := e.now.Sub(o.racks[u.Route.Rack]) > 2*mostLastWait
 		o.racks[u.Route.Rack], o.news = e.now, o.news || news
@@ -100,7 +104,7 @@ func (e *Engine) flushUnheard() {
 
 func (e *Engine) noteUnheard(u api.Unheard) {
 	const leastOverdue = 500 * time.Millisecond
-	if !e.listening(u.At.Add(-leastOverdue)) {
+	if !e.listeningAt(u.Dst, u.At.Add(-leastOverdue)) {
 		// The host's own trouble may have held the ack up. This may also be the only word of a visit that came after it.
 		e.ledger.Void(u.Dst, u.At)
 		return

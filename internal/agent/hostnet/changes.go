@@ -3,6 +3,7 @@ package hostnet
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,7 @@ type changes struct {
 
 	mu      sync.Mutex
 	running map[int]bool // of the interfaces that matter
-	outages uint64
+	outages map[int]uint64
 	// rerouted is when the routes in use first changed since they were last read. unseen says that one has changed again.
 	rerouted map[routeKey]time.Time
 	unseen   bool
@@ -46,7 +47,7 @@ func watchChanges(reader *rtnl) (*changes, error) {
 	if err != nil {
 		return nil, fmt.Errorf("watch interfaces: %w", err)
 	}
-	c := &changes{conn: conn, running: map[int]bool{}, rerouted: map[routeKey]time.Time{}}
+	c := &changes{conn: conn, running: map[int]bool{}, outages: map[int]uint64{}, rerouted: map[routeKey]time.Time{}}
 	c.inUse.Store(new(inUse))
 	go c.listen(own)
 	return c, nil
@@ -139,7 +140,7 @@ func (c *changes) note(index int, running, matters bool) {
 	defer c.mu.Unlock()
 	was, known := c.running[index]
 	if known && was != running {
-		c.outages++
+		c.outages[index]++
 	}
 	if known || matters {
 		c.running[index] = running
@@ -151,15 +152,16 @@ func (c *changes) forget(index int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.running[index] {
-		c.outages++
+		c.outages[index]++
 	}
 	delete(c.running, index)
 }
 
-// takeOutages returns how often an interface that matters has gone down or come back since the last call.
-func (c *changes) takeOutages() (n uint64) {
+// takeOutages returns how often each interface that matters has gone down or come back since the last call.
+func (c *changes) takeOutages() map[int]uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n, c.outages = c.outages, 0
-	return n
+	taken := maps.Clone(c.outages)
+	clear(c.outages)
+	return taken
 }

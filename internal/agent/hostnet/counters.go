@@ -30,6 +30,9 @@ type Drops struct {
 	Throttled uint64
 }
 
+// certain adds up the drops that need no weighing, and that are one device's.
+func (d *Drops) certain() uint64 { return d.Overruns + d.Queued + d.Outbound }
+
 // total follows one of the kernel's counters.
 type total struct {
 	value uint64

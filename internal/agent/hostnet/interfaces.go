@@ -39,6 +39,8 @@ type Layout struct {
 	// Egress is set by a Monitor.
 	Egress Egress
 
+	// above are the addresses that are bound to each device, or to one that lies on it.
+	above map[int][]netip.Addr
 	// taps are the tapped devices under each address, if the addresses are on several interfaces.
 	taps map[netip.Addr][]int
 	// repeats are the interfaces that only repeat the arrivals of those under them. It is set if an address is routed.
@@ -108,6 +110,7 @@ func (c *config) layout(addrs []netip.Addr) (*Layout, error) {
 			s.descend(l, link, 0, false)
 		}
 	}
+	l.above = s.above(addrs, l.Bound)
 	if !l.routed() {
 		l.taps = s.taps(l.Bound)
 		return l, nil
@@ -223,12 +226,26 @@ func (s stack) taps(bound map[netip.Addr]int) (taps map[netip.Addr][]int) {
 	return taps
 }
 
+func (s stack) above(addrs []netip.Addr, bound map[netip.Addr]int) map[int][]netip.Addr {
+	above := map[int][]netip.Addr{}
+	for _, addr := range addrs {
+		for _, index := range s.devicesUnder(bound[addr], func(Device) bool { return true }) {
+			above[index] = append(above[index], addr)
+		}
+	}
+	return above
+}
+
 func (s stack) tapsUnder(index int) []int {
+	return s.devicesUnder(index, func(d Device) bool { return d.tapped })
+}
+
+func (s stack) devicesUnder(index int, keep func(Device) bool) []int {
 	var l Layout
 	if link := s.links[index]; link != nil {
 		s.descend(&l, link, 0, false)
 	}
-	return l.indexes(func(d Device) bool { return d.tapped })
+	return l.indexes(keep)
 }
 
 func virtualCable(kind string) bool { return kind == "veth" || kind == "tuntap" }

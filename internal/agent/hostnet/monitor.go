@@ -14,6 +14,8 @@ import (
 	"github.com/safchain/ethtool"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"dropsight/internal/agent/unvouched"
 )
 
 // Reading is what happened on the host since the reading before, and how it stands.
@@ -25,6 +27,8 @@ type Reading struct {
 	Partial bool
 	// Outages is how often a device went down or came back. It is not zero while one that holds an address is down.
 	Outages uint64
+	// Troubled are the addresses above the devices that had Overruns, Queued, Outbound or Outages. None stands for all.
+	Troubled []netip.Addr
 	// Held says that probes are waiting in a qdisc, which may yet drop them.
 	Held bool
 
@@ -35,6 +39,10 @@ type Reading struct {
 	Flapped bool
 	// Gateway describes a next hop that does not answer, if the host's routes are to blame.
 	Gateway string
+	// GatewayOf are the addresses that have such a next hop. None stands for all.
+	GatewayOf []netip.Addr
+	// Doubts are the gateways for which either the host or its cable may be to blame.
+	Doubts []unvouched.Gateway
 	// Detour describes a routed address's route out of an interface where no probe has arrived. That may be wrong, or just asymmetric.
 	Detour string
 	// Misdelivered describes an address whose probes arrive by another's port. Their losses would be put down to the wrong cable.
@@ -47,12 +55,13 @@ type Reading struct {
 
 // Monitor follows the devices under some addresses, and their routes. Read and Close may block, and must not overlap.
 type Monitor struct {
-	rtnl     *rtnl
-	ethtool  *ethtool.Ethtool
-	changes  *changes
-	lockless lockless
-	addrs    []netip.Addr
-	traffic  atomic.Pointer[Traffic]
+	rtnl       *rtnl
+	ethtool    *ethtool.Ethtool
+	changes    *changes
+	neighbours *neighbourNews
+	lockless   lockless
+	addrs      []netip.Addr
+	traffic    atomic.Pointer[Traffic]
 
 	layout     *Layout
 	devices    []*counters
@@ -67,7 +76,7 @@ type Monitor struct {
 
 // OpenMonitor starts to count from now.
 func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
-	m := &Monitor{addrs: addrs, heard: map[int]bool{}, gateways: gateways{answered: map[hop]bool{}}}
+	m := &Monitor{addrs: addrs, heard: map[int]bool{}, gateways: newGateways()}
 	defer func() {
 		if err != nil {
 			m.Close()
@@ -80,6 +89,9 @@ func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
 		return nil, first, fmt.Errorf("open ethtool: %w", err)
 	}
 	if m.changes, err = watchChanges(m.rtnl); err != nil {
+		return nil, first, err
+	}
+	if m.neighbours, err = watchNeighbours(); err != nil {
 		return nil, first, err
 	}
 	m.SetTraffic(Traffic{})
@@ -120,18 +132,42 @@ func (m *Monitor) Read(thorough bool, sightings []Sighting, holding func() bool)
 		err = m.readCounters(thorough, holding, &r)
 	}
 	if errors.Is(err, unix.ENODEV) { // one has gone, and the next survey will find that
-		r.Outages, err = 1, nil
+		r.Outages, r.Troubled, err = 1, slices.Clone(m.addrs), nil
 	}
-	r.Outages += m.changes.takeOutages()
+	for index, n := range m.changes.takeOutages() {
+		r.Outages += n
+		m.troubled(index, &r)
+	}
 	for _, d := range m.devices {
 		r.Age, r.Partial = max(r.Age, d.age()), r.Partial || !thorough && d.driver.counts()
 	}
-	if err == nil && m.gateways.inDoubt() {
-		var table []netlink.Neigh
-		table, err = whole(func() ([]netlink.Neigh, error) { return m.rtnl.NeighList(0, netlink.FAMILY_ALL) })
-		r.Gateway = m.gateways.judge(table)
+	if err == nil {
+		err = m.readGateways(&r)
 	}
 	return r, err
+}
+
+func (m *Monitor) readGateways(r *Reading) error {
+	if m.neighbours.changed(m.gateways.isGateway) || m.gateways.unresolved() {
+		table, err := whole(func() ([]netlink.Neigh, error) { return m.rtnl.NeighList(0, netlink.FAMILY_ALL) })
+		if err != nil {
+			return fmt.Errorf("list neighbours: %w", err)
+		}
+		m.gateways.take(table)
+	}
+	m.gateways.judge(r)
+	return nil
+}
+
+// troubled adds the addresses whose probes may pass a device. One that has left the layout may have been under any.
+func (m *Monitor) troubled(index int, r *Reading) {
+	above := m.layout.above[index]
+	for _, addr := range m.addrs {
+		passes := len(above) == 0 || m.layout.Bound[addr] == 0 || slices.Contains(above, addr)
+		if passes && !slices.Contains(r.Troubled, addr) {
+			r.Troubled = append(r.Troubled, addr)
+		}
+	}
 }
 
 // unchanged reports whether a reading of the devices can be done without.
@@ -157,7 +193,9 @@ func (m *Monitor) survey() error {
 		return err
 	}
 	m.routing = m.rtnl.routing(&c, m.layout, t)
-	m.gateways.ways = m.routing.ways
+	if !reflect.DeepEqual(m.gateways.ways, m.routing.ways) {
+		m.gateways.ways, m.gateways.entries = m.routing.ways, nil
+	}
 	m.changes.inUse.Store(newInUse(m.routing.lookups, m.rtnl.rules(), m.changes.routes.members))
 
 	gone := map[int]*counters{}
@@ -193,11 +231,15 @@ func (m *Monitor) readCounters(thorough bool, holding func() bool, r *Reading) e
 func (m *Monitor) readQueues(r *Reading) (waiting bool, err error) {
 	bridged := slices.ContainsFunc(m.devices, func(d *counters) bool { return d.Kind == "bridge" })
 	for _, d := range m.devices {
+		before := r.certain()
 		some, err := d.readQueues(m.rtnl, bridged, &r.Drops)
 		if err != nil {
 			return false, err
 		}
 		waiting = waiting || some
+		if r.certain() > before {
+			m.troubled(d.Index, r)
+		}
 	}
 	return waiting, nil
 }
@@ -205,6 +247,7 @@ func (m *Monitor) readQueues(r *Reading) (waiting bool, err error) {
 func (m *Monitor) readDevices(thorough bool, r *Reading) error {
 	discarded := false
 	for _, d := range m.devices {
+		before := r.certain() + r.Outages
 		if thorough {
 			d.readDriver(m.ethtool, &r.Drops)
 		}
@@ -217,6 +260,9 @@ func (m *Monitor) readDevices(thorough bool, r *Reading) error {
 		m.changes.note(d.Index, running(a.RawFlags), !d.guest)
 		if !running(a.RawFlags) && slices.ContainsFunc(m.addrs, func(addr netip.Addr) bool { return m.layout.Bound[addr] == d.Index }) {
 			r.Outages++
+		}
+		if r.certain()+r.Outages > before {
+			m.troubled(d.Index, r)
 		}
 		r.Unseen = cmp.Or(r.Unseen, hiddenIn(links[0]), d.hidden)
 		r.IdleLeg = r.IdleLeg || d.Port && idle(a)
@@ -236,6 +282,9 @@ func idle(a *netlink.LinkAttrs) bool {
 func (m *Monitor) Close() {
 	if m.changes != nil {
 		m.changes.conn.Close()
+	}
+	if m.neighbours != nil {
+		m.neighbours.close()
 	}
 	m.lockless.close()
 	if m.ethtool != nil {

@@ -63,10 +63,15 @@ func (c *config) groupPeers(peers []netip.Addr) [][]netip.Addr {
 
 // way is a next hop towards some peers: a gateway, or the peers themselves if a route says that they are on the link.
 type way struct {
+	src        netip.Addr
 	index      int
 	neighbours []netip.Addr // one that answers is enough
 	gateway    bool
 	what       string
+
+	// A gateway has these too.
+	name string
+	taps []int
 }
 
 // routing is how the host reaches its peers.
@@ -89,7 +94,7 @@ func (r *rtnl) routing(c *config, l *Layout, t *Traffic) (found routing) {
 				route := r.lookup(src, group[0], bound, f)
 				found.lookups = append(found.lookups, lookup{src, group, route})
 				if len(route.hops) > 0 {
-					found.take(s, &route, group, bound == 0)
+					found.take(s, src, &route, group, bound == 0)
 					continue
 				}
 				err := fmt.Errorf("%w from %s to %s%s", ErrNoRoute, src, group[0], f)
@@ -112,7 +117,7 @@ func (s stack) name(index int) string {
 }
 
 // take notes the route to a group of peers. routed says that the sender's address is on no interface of its own.
-func (r *routing) take(s stack, route *route, group []netip.Addr, routed bool) {
+func (r *routing) take(s stack, src netip.Addr, route *route, group []netip.Addr, routed bool) {
 	to, hops := route.to, route.hops
 	if routed && route.kind == unix.RTN_UNICAST {
 		e := exit{what: fmt.Sprintf("the route for %s leads out of %s", to, s.name(hops[0].index))}
@@ -127,12 +132,17 @@ func (r *routing) take(s stack, route *route, group []netip.Addr, routed bool) {
 		switch link, name := s.links[h.index], s.name(h.index); {
 		case link == nil || link.Attrs().RawFlags&unix.IFF_NOARP != 0:
 		case h.addr.IsValid():
-			r.add(way{h.index, []netip.Addr{h.addr}, true, fmt.Sprintf("the gateway %s on %s, for %s,", h.addr, name, to)})
+			gateway := fmt.Sprintf("the gateway %s on %s", h.addr, name)
+			r.add(way{
+				src: src, index: h.index, neighbours: []netip.Addr{h.addr}, gateway: true,
+				what: fmt.Sprintf("%s, for %s,", gateway, to), name: gateway, taps: s.tapsUnder(h.index),
+			})
 		case route.kind != unix.RTN_UNICAST:
 		case route.protocol == unix.RTPROT_KERNEL:
-			r.subnets = append(r.subnets, subnet{h.index, group, fmt.Sprintf("the subnet %s on %s", to, name)})
+			r.subnets = append(r.subnets, subnet{src, h.index, group, fmt.Sprintf("the subnet %s on %s", to, name)})
 		default:
-			r.add(way{h.index, group, false, fmt.Sprintf("%s, which is routed to %s without a gateway,", to, name)})
+			what := fmt.Sprintf("%s, which is routed to %s without a gateway,", to, name)
+			r.add(way{src: src, index: h.index, neighbours: group, what: what})
 		}
 	}
 }
@@ -147,7 +157,10 @@ func (r *routing) refuse(src netip.Addr, peers []netip.Addr, err error) {
 }
 
 func (r *routing) add(w way) {
-	if !slices.ContainsFunc(r.ways, func(old way) bool { return old.index == w.index && slices.Equal(old.neighbours, w.neighbours) }) {
+	same := func(old way) bool {
+		return old.src == w.src && old.index == w.index && slices.Equal(old.neighbours, w.neighbours)
+	}
+	if !slices.ContainsFunc(r.ways, same) {
 		r.ways = append(r.ways, w)
 	}
 }

@@ -3,6 +3,7 @@ package hostnet
 import (
 	"net/netip"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,9 +14,10 @@ import (
 // Sighting is a sample of how packets from a peer come in. Routes out should agree with it.
 type Sighting struct {
 	src, dst netip.Addr
-	tap      int  // the interface
-	routed   bool // a router has lowered its TTL
-	flooded  bool // it was not for that interface's MAC address
+	tap      int     // the interface
+	mac      [6]byte // that it came from
+	routed   bool    // a router has lowered its TTL
+	flooded  bool    // it was not for that interface's MAC address
 }
 
 // sight reads a packet, if it is UDP.
@@ -30,6 +32,9 @@ func sight(p *unix.Tpacket3Hdr, packet []byte) (s Sighting, ok bool) {
 		return s, false
 	}
 	s.tap, s.flooded = int(from.Ifindex), from.Pkttype != unix.PACKET_HOST
+	if int(from.Halen) == len(s.mac) {
+		s.mac = [6]byte(from.Addr[:])
+	}
 	return s, true
 }
 
@@ -42,6 +47,7 @@ func (s *Sighting) routedWithin(subnets []netip.Prefix) bool {
 
 // subnet is the peers that one of the host's own subnets takes for neighbours.
 type subnet struct {
+	src   netip.Addr
 	index int
 	peers []netip.Addr // sorted
 	what  string
@@ -56,9 +62,12 @@ type exit struct {
 // compare holds the host's routes against where and how packets have arrived.
 func (m *Monitor) compare(sightings []Sighting, r *Reading) {
 	const flipped = 3 // a flip can turn one of the host's addresses into another, but seldom
-	astray := 0
+	astray, now := 0, time.Now()
 	for _, s := range sightings {
 		m.heard[s.tap] = true
+		if s.routed && s.mac != [6]byte{} {
+			m.gateways.routers.note(s, now)
+		}
 		if taps, own := m.layout.taps[s.dst]; own && !s.flooded && !slices.Contains(taps, s.tap) {
 			if astray++; astray > flipped {
 				r.Misdelivered = "probes for " + s.dst.String() + " arrive by another interface than its own; if they share a subnet, set arp_ignore to 1 and arp_announce to 2"
@@ -68,7 +77,9 @@ func (m *Monitor) compare(sightings []Sighting, r *Reading) {
 		m.routing.subnets = slices.DeleteFunc(m.routing.subnets, func(n subnet) bool {
 			_, found := slices.BinarySearchFunc(n.peers, s.src, netip.Addr.Compare)
 			if found && s.routed {
-				m.gateways.ways = append(m.gateways.ways, way{n.index, []netip.Addr{s.src}, false, s.src.String() + ", which is beyond a router but inside " + n.what + ","})
+				what := s.src.String() + ", which is beyond a router but inside " + n.what + ","
+				w := way{src: n.src, index: n.index, neighbours: []netip.Addr{s.src}, what: what}
+				m.gateways.ways = append(m.gateways.ways, w)
 			}
 			return found && s.routed
 		})

@@ -58,7 +58,7 @@ func (l *Ledger) series(own netip.Addr) *tally.Series {
 // A train whose sender does not answer leaves a gap instead, so that one dead peer cannot hold them up.
 func (l *Ledger) Heard(own netip.Addr, from, until, warnedSince api.Instant, gaps []unvouched.Span) []api.Span {
 	// Losses just before the receiver's trouble are excused too.
-	gaps = l.Blind.Widened(gaps, l.graceBeforeStall(), Grace)
+	gaps = l.Blind.Of(own).Widened(gaps, l.graceBeforeStall(), Grace)
 	if l.freeze.likely {
 		gaps = append(gaps, l.freeze.span())
 	}

@@ -108,7 +108,7 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 	}
 	switch {
 	case !l.listened(w, from, until):
-		l.excuse(from, until)
+		l.excuse(w.stream, from, until)
 		w.stream.tally.Void(w.earliestHarm(), w.at)
 		l.close(w, &l.Counters.HostSide)
 	case l.MTU > 0 && w.received() == 0 && int(w.size)+wire.Overhead(w.stream.id.Src) > l.MTU:
@@ -141,13 +141,14 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 // A stall that overflows the ring cuts that time short. Probes of one train keep together, though, so those that were
 // missing for leastGrace before it are lost, unless the fabric has lately pulled any train apart.
 func (l *Ledger) listened(w *window, from, until api.Instant) bool {
-	if _, blind := l.Blind.During(from, until); !blind {
+	trouble := l.blind(w.stream)
+	if _, blind := trouble.During(from, until); !blind {
 		return true
 	}
-	if w.mostlyArrived() && l.graceBeforeStall() < Grace && l.Blind.Spares(from, until, w.first.at, w.last.at) {
+	if w.mostlyArrived() && l.graceBeforeStall() < Grace && trouble.Spares(from, until, w.first.at, w.last.at) {
 		return true
 	}
-	return w.mostlyArrived() && l.Blind.Began(from, until, Grace).Sub(w.last.at) >= l.graceBeforeStall()
+	return w.mostlyArrived() && trouble.Began(from, until, Grace).Sub(w.last.at) >= l.graceBeforeStall()
 }
 
 func (l *Ledger) graceBeforeStall() time.Duration {
@@ -174,8 +175,11 @@ func (l *Ledger) close(w *window, fate *uint64) {
 	*fate += uint64(w.missing())
 }
 
-func (l *Ledger) excuse(from, until api.Instant) {
-	if span, _ := l.Blind.During(from, until); span.Cause != "" && !slices.Contains(l.out.Excuses, span) {
+// blind returns when the address that a stream is for may have missed arrivals.
+func (l *Ledger) blind(s *stream) *unvouched.Log { return l.Blind.Of(s.id.Dst) }
+
+func (l *Ledger) excuse(s *stream, from, until api.Instant) {
+	if span, _ := l.blind(s).During(from, until); span.Cause != "" && !slices.Contains(l.out.Excuses, span) {
 		l.out.Excuses = append(l.out.Excuses, span)
 	}
 }
@@ -196,7 +200,7 @@ func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 		}
 		w.untraced = w.corrupt == 0 && !l.delayHits.Trace(w.delay, now.Time())
 	}
-	if _, blind := l.Blind.During(w.at, now); blind || now.Sub(w.opened) > giveUp {
+	if _, blind := l.blind(w.stream).During(w.at, now); blind || now.Sub(w.opened) > giveUp {
 		w.stage = judged
 	} else if w.answered {
 		w.stage = judged

@@ -119,11 +119,11 @@ func (l *Ledger) reveal(s *stream, h *wire.Header, at api.Instant) {
 		since = at.Add(-revealLag) // it has no earlier visit
 	}
 	// After its own trouble a receiver need not ask: it could not vouch anyway.
-	if _, blind := l.Blind.During(since, at); blind {
+	if _, blind := l.blind(s).During(since, at); blind {
 		l.Counters.HostSide += uint64(g.probes)
 		// What was lost well before the trouble has shown already.
-		s.tally.Void(max(since, l.Blind.Began(since, at, Grace).Add(-revealLag)), at)
-		l.excuse(since, at)
+		s.tally.Void(max(since, l.blind(s).Began(since, at, Grace).Add(-revealLag)), at)
+		l.excuse(s, since, at)
 		return
 	}
 	for i := range min(h.Window-s.next, maxGap) {

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -55,6 +56,10 @@ func (s *Sender) Ack(ack *wire.Arrival, at api.Instant) {
 	if micros := int32(uint32(at) - ack.Header.Echo()); micros >= 0 {
 		s.acks.sample(st, uint32(micros))
 	}
+	r := st.find(ack.Header.Window)
+	if r != nil && int64(ack.Header.Echo()-uint32(r.sent)) < s.AckWait().Microseconds() { // a closer is sent later
+		st.countAcked(r.sent, 0, 1)
+	}
 	if s.streams[st.pair].answered = at; st.covers(ack.Header.Window) {
 		return
 	}
@@ -69,6 +74,7 @@ func (a *acks) collect(by api.Instant) {
 	for ; n < len(a.ended) && a.ended[n].last <= by; n++ {
 		v := &a.ended[n]
 		st := v.stream
+		st.countAcked(v.last, 1, 0)
 		if st.covers(v.window) {
 			a.count(v, true)
 			continue
@@ -133,8 +139,8 @@ func (a *acks) overdue(now api.Instant) (visits []visit) {
 }
 
 // Unanswered returns the visits that have had no ack for api.UnansweredAfter, and that left the host whole.
-// All acks and Drops up to now must be known. listening says whether the host has been, since a given time.
-func (s *Sender) Unanswered(now api.Instant, listening func(since api.Instant) bool) (out []Unanswered) {
+// All acks and Drops up to now must be known. listening says whether an address has been, since a given time.
+func (s *Sender) Unanswered(now api.Instant, listening func(netip.Addr, api.Instant) bool) (out []Unanswered) {
 	a := &s.acks
 	for _, v := range a.overdue(now) {
 		st, peer := v.stream, s.streams[v.stream.pair]
@@ -143,7 +149,8 @@ func (s *Sender) Unanswered(now api.Instant, listening func(since api.Instant) b
 			a.count(&v, true)
 			continue
 		}
-		if v.doubtful || v.first <= max(s.rekeyed, s.Drops.Last()) || !peer.planned || !listening(v.first) {
+		if v.doubtful || v.first <= max(s.rekeyed, s.Drops.Of(st.src).Last()) || !peer.planned ||
+			!listening(st.src, v.first) {
 			continue
 		}
 		a.count(&v, false)

@@ -14,6 +14,7 @@ import (
 // source is one of the sender's own addresses.
 type source struct {
 	sent  tally.Series
+	acked ackedLog
 	rates []float32 // as in api.Tally
 }
 
@@ -118,5 +119,5 @@ func (s *Sender) Rates(own netip.Addr) []float32 { return s.source(own).rates }
 
 // Spans returns the spans in which an own address's trains left whole, apart from the gaps.
 func (s *Sender) Spans(own netip.Addr, from, until api.Instant, gaps []unvouched.Span) []api.Span {
-	return s.source(own).sent.Spans(from, until, s.Drops.Widened(gaps, queued, queued))
+	return s.source(own).sent.Spans(from, until, s.Drops.Of(own).Widened(gaps, queued, queued))
 }

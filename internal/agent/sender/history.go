@@ -162,7 +162,8 @@ func (s *Sender) window(st *stream, number uint32, r record) Window {
 // Drops must be complete up to some time after the question came.
 func (s *Sender) Vouch(w *Window, now api.Instant) (wire.Answer, unvouched.Span) {
 	answer := wire.Answer{Count: w.count, DSCP: w.dscp, Size: w.size, Sent: uint32(w.Sent)}
-	span, dropped := s.Drops.During(w.Sent, w.Sent.Add(queued))
+	drops := s.Drops.Of(w.Tuple.Src)
+	span, dropped := drops.During(w.Sent, w.Sent.Add(queued))
 	switch {
 	case dropped || w.refused:
 		answer.Vouch = wire.Dropped
@@ -170,7 +171,7 @@ func (s *Sender) Vouch(w *Window, now api.Instant) (wire.Answer, unvouched.Span)
 		answer.Vouch = wire.Unsure
 	default:
 		answer.Vouch = wire.Left
-		since := max(s.rekeyed, s.Drops.Last(), now.Add(-remember))
+		since := max(s.rekeyed, drops.Last(), now.Add(-remember))
 		for answer.Earlier < math.MaxUint8 {
 			if r := w.stream.find(w.number - 1 - uint32(answer.Earlier)); r == nil || r.refused || r.stalled || r.sent <= since {
 				break

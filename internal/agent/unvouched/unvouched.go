@@ -2,6 +2,7 @@
 package unvouched
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const Memory = time.Minute
 // Span is a stretch of trouble.
 type Span struct {
 	From, Until api.Instant
+	// Own is set if the trouble concerns only that one of the host's addresses.
+	Own netip.Addr
 	// Cause is set if the trouble is only worth reporting once it has cost a probe.
 	Cause  api.Cause
 	Detail string
@@ -25,13 +28,24 @@ type Span struct {
 
 // Log is a host's recent trouble. The zero value has none.
 type Log struct {
-	spans []Span // by Until
+	spans []Span     // by Until
+	own   netip.Addr // see Of
+}
+
+// Of returns a view that leaves out the trouble of the host's other addresses. It holds until the next Add.
+func (l *Log) Of(own netip.Addr) *Log { return &Log{l.spans, own} }
+
+func (l *Log) shows(s *Span) bool { return s.Own == l.own || !s.Own.IsValid() || !l.own.IsValid() }
+
+func (l *Log) overlaps(s *Span, from, until api.Instant) bool {
+	return s.Until >= from && s.From <= until && l.shows(s)
 }
 
 // Add records trouble that ended no earlier than any before it.
 func (l *Log) Add(s Span) {
 	l.spans = slices.DeleteFunc(l.spans, func(old Span) bool {
-		if old.Cause == s.Cause && old.Exact == s.Exact && old.Whole == s.Whole && old.Until >= s.From {
+		alike := old.Own == s.Own && old.Cause == s.Cause && old.Exact == s.Exact && old.Whole == s.Whole
+		if alike && old.Until >= s.From {
 			s.From, s.Until = min(s.From, old.From), max(s.Until, old.Until)
 			return true
 		}
@@ -43,7 +57,7 @@ func (l *Log) Add(s Span) {
 // During returns the latest trouble that overlaps the given time, if any does.
 func (l *Log) During(from, until api.Instant) (Span, bool) {
 	for _, s := range slices.Backward(l.spans) {
-		if s.Until >= from && s.From <= until {
+		if l.overlaps(&s, from, until) {
 			return s, true
 		}
 	}
@@ -54,7 +68,7 @@ func (l *Log) During(from, until api.Instant) (Span, bool) {
 func (l *Log) Spares(from, until, first, last api.Instant) bool {
 	const edge = 2 * time.Millisecond // a train that was cut is the last or the first to arrive
 	return !slices.ContainsFunc(l.spans, func(s Span) bool {
-		return s.Until >= from && s.From <= until && (!s.Whole || s.Until.Add(edge) >= first && s.From.Add(-edge) <= last)
+		return l.overlaps(&s, from, until) && (!s.Whole || s.Until.Add(edge) >= first && s.From.Add(-edge) <= last)
 	})
 }
 
@@ -63,7 +77,7 @@ func (l *Log) Spares(from, until, first, last api.Instant) bool {
 func (l *Log) Began(from, until api.Instant, lag time.Duration) api.Instant {
 	began := until
 	for _, s := range l.spans {
-		if s.Until >= from {
+		if s.Until >= from && l.shows(&s) {
 			began = min(began, s.earliest(0, lag))
 		}
 	}
@@ -80,7 +94,9 @@ func (s *Span) earliest(exact, lag time.Duration) api.Instant {
 // Last returns when the latest trouble ended.
 func (l *Log) Last() (last api.Instant) {
 	for _, s := range l.spans {
-		last = max(last, s.Until)
+		if l.shows(&s) {
+			last = max(last, s.Until)
+		}
 	}
 	return last
 }
@@ -88,7 +104,9 @@ func (l *Log) Last() (last api.Instant) {
 // Widened appends the log's spans to spans, each beginning earlier: by exact if it is Exact, or else by lag.
 func (l *Log) Widened(spans []Span, exact, lag time.Duration) []Span {
 	for _, s := range l.spans {
-		spans = append(spans, Span{From: s.earliest(exact, lag), Until: s.Until})
+		if l.shows(&s) {
+			spans = append(spans, Span{From: s.earliest(exact, lag), Until: s.Until})
+		}
 	}
 	return spans
 }
