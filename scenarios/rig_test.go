@@ -59,17 +59,29 @@ var pool = sync.OnceValues(cpus.NewPool)
 
 func outputDir(t *testing.T) string { return cmp.Or(os.Getenv("DROPSIGHT_SCENARIOS_OUT"), t.TempDir()) }
 
+// onCores runs a command on cores of its own, and returns what it printed.
+func onCores(t *testing.T, cores int, cmd *exec.Cmd) ([]byte, error) {
+	t.Helper()
+	p, err := pool()
+	if err != nil {
+		t.Fatal(err)
+	}
+	lease, err := p.Take(cores)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer lease.Release()
+	return lease.CombinedOutput(cmd)
+}
+
 // runLab runs a command on cores of its own. If it fails, the test ends with the failures of the score that it left in dir.
 func runLab(t *testing.T, cores int, dir string, cmd *exec.Cmd) {
 	t.Helper()
 	scoreFile := filepath.Join(dir, lab.ScoreFile)
-	p, err := pool()
-	if err = cmp.Or(err, os.RemoveAll(scoreFile)); err != nil {
+	if err := os.RemoveAll(scoreFile); err != nil {
 		t.Fatal(err)
 	}
-	lease := p.Take(cores)
-	output, runErr := lease.CombinedOutput(cmd)
-	lease.Release()
+	output, runErr := onCores(t, cores, cmd)
 	if runErr == nil {
 		known.Passed(t)
 		return

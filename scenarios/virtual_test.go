@@ -52,7 +52,7 @@ func TestVirtualRunsRepeat(t *testing.T) {
 	path := writeScenario(t, "control: in-band\nevents: [{at: 1, for: 2, do: drop, rate: 0.01, ports: all, pick: 1}, {at: 2, for: 1, do: agent_kill, pick: 1}]")
 	play := func(variant string) (all []byte) {
 		out := t.TempDir()
-		output, _ := virtual(t, "run", "--variant", variant, path, "--out", out).CombinedOutput() // the verdict does not matter
+		output, _ := onCores(t, 1, virtual(t, "run", "--variant", variant, path, "--out", out)) // the verdict does not matter
 		for _, name := range []string{"truth.jsonl", "findings.json", "story.txt", "logs/collector-0.log"} {
 			text, err := os.ReadFile(filepath.Join(out, name))
 			if err != nil {

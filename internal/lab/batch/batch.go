@@ -64,7 +64,11 @@ func (b Batch) Run(ctx context.Context, plays iter.Seq2[Play, error], out io.Wri
 		if random.Middling(p.Scenario) && cores > 1 {
 			cores *= 2
 		}
-		lease := pool.Take(cores)
+		lease, err := pool.Take(cores)
+		if err != nil {
+			totals.add(p.Name, nil, err)
+			continue
+		}
 		running.Go(func() {
 			defer lease.Release()
 			if result, err := b.runOne(ctx, p, lease); ctx.Err() == nil {
@@ -77,7 +81,7 @@ func (b Batch) Run(ctx context.Context, plays iter.Seq2[Play, error], out io.Wri
 	return totals, ctx.Err()
 }
 
-func (b Batch) runOne(ctx context.Context, p Play, lease cpus.Lease) (*score.Score, error) {
+func (b Batch) runOne(ctx context.Context, p Play, lease *cpus.Lease) (*score.Score, error) {
 	dir := filepath.Join(b.Out, p.Name)
 	file := filepath.Join(dir, lab.ScenarioFile)
 	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o755), os.WriteFile(file, p.Scenario.Text, 0o644)); err != nil {
