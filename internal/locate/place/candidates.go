@@ -16,10 +16,10 @@ type harm struct {
 func harmOf(c *cause) (all []harm) {
 	for k, x := range c.crossings {
 		hits := 0.0
-		for _, cell := range x.cells {
-			if c.on.has(cell.bin) {
-				hits += cell.trains * c.affects[k] * x.dose * c.rate[cell.grade] / cell.chance * (1 - cell.expected)
-			}
+		for i := range x.cells {
+			cell := &x.cells[i]
+			own := c.affects[k] * c.chanceIn(x, cell) * (1 - cell.expected)
+			hits += cell.trains * own / cell.chance
 		}
 		if hits > 0.3 && !x.Question {
 			all = append(all, harm{x.sample, hits})
@@ -30,10 +30,9 @@ func harmOf(c *cause) (all []harm) {
 
 // repeats reports whether a cause hit some pair again and again. Otherwise nothing can show that it picks.
 func repeats(c *cause, all []harm) bool {
-	clock := clockOf(c.on)
 	hits := map[int]float64{}
 	for _, h := range all {
-		_, spared := h.counts(c.on, &clock)
+		_, spared := h.counts(c.clock)
 		if h.hits > spared[One]/12 {
 			hits[h.pair] += h.hits
 		}
@@ -124,16 +123,14 @@ func (e *evidence) possible(c *cause) bool {
 // brief reports whether a cause's spells are short, and trains were seen to get through after one.
 func (e *evidence) brief(c *cause) bool {
 	const shortestRoute = 600 * time.Millisecond
-	clock := clockOf(c.on)
-	if e.instant(int(clock[bins])).Sub(e.During.From) >= shortestRoute*time.Duration(c.on.spells()) {
+	if e.instant(int(c.passed[bins])).Sub(e.During.From) >= shortestRoute*time.Duration(c.on.spells()) {
 		return false
 	}
 	first, _ := c.on.bounds()
-	after := ^c.on >> first << first
-	clock = clockOf(after)
+	after := clockOf(^c.on >> first << first)
 	through := 0.0
 	for _, x := range c.crossings {
-		_, spared := x.counts(after, &clock)
+		_, spared := x.counts(after)
 		through += x.chance * spared[Whole]
 	}
 	return through >= 10

@@ -1,35 +1,11 @@
 package place
 
 import (
-	"math/bits"
-
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/row"
 	"dropsight/internal/topology"
 )
-
-// bins is into how many equal parts a question's time is cut.
-const bins = 64
-
-// times is a set of bins.
-type times uint64
-
-func (t times) has(bin int) bool { return t>>bin&1 == 1 }
-
-// spells counts the runs of bins.
-func (t times) spells() int { return bits.OnesCount64(uint64(t &^ (t << 1))) }
-
-// bounds returns the first bin, and the one after the last.
-func (t times) bounds() (first, end int) {
-	return bits.TrailingZeros64(uint64(t)), bits.Len64(uint64(t))
-}
-
-// filled returns the bins from the first to the last.
-func (t times) filled() times {
-	first, end := t.bounds()
-	return (times(1)<<end - 1) &^ (times(1)<<first - 1)
-}
 
 // Grade is how badly a train was harmed. A cause has a rate for each, so bursts, queues and loss that grows with
 // length need no models of their own, and a heavy fault is not taken to explain a light one's hits.
@@ -98,6 +74,7 @@ type cell struct {
 // traffic is what crossed a site.
 type traffic struct {
 	crossings []crossing
+	doubtful  bool          // some may not have
 	unmapped  [bins]float64 // trains, estimated
 }
 
@@ -182,6 +159,7 @@ func (e *evidence) trafficAt(s Site) *traffic {
 func (t *traffic) add(x crossing) {
 	if x.chance*x.dose > 0 && len(x.stretches)+len(x.Hits) > 0 {
 		t.crossings = append(t.crossings, x)
+		t.doubtful = t.doubtful || x.chance < 1
 	}
 }
 

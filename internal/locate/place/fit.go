@@ -1,28 +1,29 @@
 package place
 
-import "math"
-
 // fit finds a cause's time, rates and picks beside the assumed causes, improving each in turn.
 // It starts from a guess at the time, or from all the time of the site's hits if that is empty.
 func (e *evidence) fit(s Site, picks Picks, guess times) *cause {
 	t := e.trafficAt(s)
 	n := len(t.crossings)
 	values := make([]float64, 2*n)
-	c := &cause{Site: s, traffic: t, picks: picks, on: guess, share: 1, affects: values[:n], debit: values[n:]}
+	c := &cause{Site: s, traffic: t, picks: picks, share: 1, affects: values[:n], debit: values[n:]}
 	if guess == 0 {
-		c.on = t.unexplainedTime()
+		guess = t.unexplainedTime()
 	}
+	c.clock = clockOf(guess)
 	c.guessAffected()
 	const rounds = 5
 	for round := range rounds {
 		before := c.gain
 		e.fitRates(c)
-		if on := e.fitTime(c); on != c.on {
-			c.on = on
+		on := e.fitTime(c)
+		settled := on == c.on && picks == All && !t.doubtful
+		if on != c.on {
+			c.clock = clockOf(on)
 			e.fitRates(c)
 		}
 		e.fitRows(c)
-		if c.on == 0 || round > 0 && c.gain-before < 0.3+c.gain/1000 {
+		if settled || on == 0 || round > 0 && c.gain-before < 0.3+c.gain/1000 {
 			break
 		}
 	}
@@ -60,31 +61,14 @@ func (c *cause) guessAffected() {
 	}
 }
 
-// clock says how much of a cause's time has passed at the start of each bin.
-type clock [bins + 2]float64
-
-func clockOf(on times) (c clock) {
-	for bin := range bins + 1 {
-		c[bin+1] = c[bin] + float64(on>>bin&1)
-	}
-	return c
-}
-
-func (c *clock) at(position float64) float64 {
-	bin := int(position)
-	return c[bin] + (position-float64(bin))*(c[bin+1]-c[bin])
-}
-
 // counts returns a row's hits in a cause's time, and its trains that could have shown each grade and did not.
-func (r *sample) counts(on times, clock *clock) (hits, spared [grades]float64) {
+func (r *sample) counts(clock *clock) (hits, spared [grades]float64) {
 	trains := 0.0
 	for _, s := range r.stretches {
 		trains += s.rate * (clock.at(s.until) - clock.at(s.from))
 	}
 	for _, cell := range r.cells {
-		if on.has(cell.bin) {
-			hits[cell.grade] += cell.trains
-		}
+		hits[cell.grade] += clock.level[cell.bin] * cell.trains
 	}
 	for g := len(hits) - 1; g >= 0; g-- {
 		trains = max(0, trains-hits[g])
@@ -95,9 +79,7 @@ func (r *sample) counts(on times, clock *clock) (hits, spared [grades]float64) {
 
 func (c *cause) unmappedTrains() (trains float64) {
 	for bin, n := range c.unmapped {
-		if c.on.has(bin) {
-			trains += n
-		}
+		trains += c.level[bin] * n
 	}
 	return trains
 }
@@ -106,10 +88,9 @@ func (c *cause) unmappedTrains() (trains float64) {
 type term struct{ hits, chance, dose float64 }
 
 func (e *evidence) fitRates(c *cause) {
-	clock := clockOf(c.on)
 	var trains, harmed [grades]float64
 	for k, x := range c.crossings {
-		hits, spared := x.counts(c.on, &clock)
+		hits, spared := x.counts(c.clock)
 		for g := range grades {
 			harmed[g] += hits[g]
 			if !x.Chosen {
@@ -130,11 +111,12 @@ func (e *evidence) termsOf(c *cause, g Grade) []term {
 	terms := e.terms[:0]
 	for k, x := range c.crossings {
 		for _, cell := range x.cells {
-			if cell.grade != g || !c.on.has(cell.bin) {
+			dose := x.dose * c.level[cell.bin]
+			if cell.grade != g || dose == 0 {
 				continue
 			}
-			if n := len(terms) - 1; n < 0 || terms[n].chance != cell.chance || terms[n].dose != x.dose {
-				terms = append(terms, term{0, cell.chance, x.dose})
+			if n := len(terms) - 1; n < 0 || terms[n].chance != cell.chance || terms[n].dose != dose {
+				terms = append(terms, term{0, cell.chance, dose})
 			}
 			terms[len(terms)-1].hits += c.affects[k] * cell.trains
 		}
@@ -211,25 +193,6 @@ func (c *cause) sparedGains() (gains [grades]float64) {
 	return gains
 }
 
-// bestSpells returns the bins with the greatest sum of gains, less the cost of each spell.
-func bestSpells(gains []float64) times {
-	const idle = 0.01 // keeps a spell from growing over bins that tell nothing
-	var off, on times // the best sets so far that leave out the latest bin, and that have it
-	offSum, onSum := 0.0, math.Inf(-1)
-	for bin, gain := range gains {
-		if onSum > offSum {
-			off, offSum = on, onSum
-		} else if offSum-spellCost > onSum {
-			on, onSum = off, offSum-spellCost
-		}
-		on, onSum = on|1<<bin, onSum+gain-idle
-	}
-	if onSum > offSum {
-		return on
-	}
-	return off
-}
-
 // unit is a pair or a five-tuple, which a cause picks or spares as a whole.
 type unit struct {
 	rows   float64
@@ -249,20 +212,12 @@ func (c *cause) unitOf(r *sample) int {
 
 // fitRows works out a cause's gain, and which rows it affects.
 func (e *evidence) fitRows(c *cause) {
-	clock, spare := clockOf(c.on), c.sparedGains()
+	spare := c.sparedGains()
 	var logs [grades]memo
-	hitGains := func(x crossing, affects float64) (sum float64) {
-		for _, cell := range x.cells {
-			if c.on.has(cell.bin) {
-				sum += cell.trains * logs[cell.grade].hitGain(cell.chance, affects*x.dose*c.rate[cell.grade])
-			}
-		}
-		return sum
-	}
 	gains := c.debit
 	for k, x := range c.crossings {
-		_, spared := x.counts(c.on, &clock)
-		gain := hitGains(x, 1)
+		_, spared := x.counts(c.clock)
+		gain := c.hitGains(x, 1, &logs)
 		for g := range grades {
 			gain += x.dose * spared[g] * spare[g]
 		}
@@ -276,7 +231,7 @@ func (e *evidence) fitRows(c *cause) {
 	c.gain = -c.estimated
 	for k, x := range c.crossings {
 		c.gain += gains[k]
-		c.debit[k] = gains[k] - hitGains(x, c.affects[k])
+		c.debit[k] = gains[k] - c.hitGains(x, c.affects[k], &logs)
 	}
 }
 

@@ -2,6 +2,7 @@ package place
 
 import (
 	"math"
+	"slices"
 
 	"dropsight/internal/api"
 	"dropsight/internal/topology"
@@ -35,7 +36,7 @@ func Follow(q Question, named *Fault) (_ Fault, _ Course, work int) {
 		return *named, Risen, e.work
 	}
 	e.assume([]*cause{c})
-	if e.unevenness(c) > linkCost+lastBar {
+	if _, odds := e.unevenness(c); odds > linkCost+lastBar {
 		return *named, Uneven, e.work
 	}
 	found := []Fault{e.describe(c)}
@@ -69,9 +70,9 @@ func (e *evidence) freshOdds(c *cause, after api.Instant) (odds float64) {
 	return odds
 }
 
-// unevenness returns the best odds that the assumed cause's harm goes by some other link: that its rows across
+// unevenness returns the link that an assumed cause's harm goes by most, with the odds that its rows across
 // that link lose at least twice as much as the rest.
-func (e *evidence) unevenness(c *cause) (most float64) {
+func (e *evidence) unevenness(c *cause) (link topology.LinkID, most float64) {
 	type count struct{ hits, trains float64 }
 	var all count
 	byLink := map[topology.LinkID]count{}
@@ -79,24 +80,30 @@ func (e *evidence) unevenness(c *cause) (most float64) {
 	for _, h := range harmOf(c) {
 		hits[h.sample] = h.hits
 	}
-	clock := clockOf(c.on)
+	grade := slices.Index(c.rate[:], slices.Max(c.rate[:]))
+	if c.whole() {
+		grade = int(Whole)
+	}
 	for k, x := range c.crossings {
 		if x.Chosen || x.Question {
 			continue
 		}
-		worst, spared := x.counts(c.on, &clock)
-		own := count{hits[x.sample], c.affects[k] * x.dose * (worst[Whole] + spared[Whole])}
+		_, spared := x.counts(c.clock)
+		own := count{hits[x.sample], hits[x.sample] + c.affects[k]*x.dose*spared[grade]}
 		all = count{all.hits + own.hits, all.trains + own.trains}
 		for _, l := range x.Path.Certain {
 			byLink[l] = count{byLink[l].hits + own.hits, byLink[l].trains + own.trains}
 		}
 	}
-	for _, across := range byLink {
+	for l, across := range byLink {
 		seen, allowed := across.hits/all.hits, 2*across.trains/(all.trains+across.trains)
-		if seen > allowed {
-			rest := (1 - seen) * math.Log(max(1-seen, 1e-9)/(1-allowed))
-			most = max(most, all.hits*(seen*math.Log(seen/allowed)+rest))
+		if seen <= allowed {
+			continue
+		}
+		rest := (1 - seen) * math.Log(max(1-seen, 1e-9)/max(1-allowed, 1e-9))
+		if odds := all.hits * (seen*math.Log(seen/allowed) + rest); odds > most || odds == most && l < link {
+			link, most = l, odds
 		}
 	}
-	return most
+	return link, most
 }

@@ -3,6 +3,8 @@ package place
 import (
 	"math"
 	"slices"
+
+	"gonum.org/v1/gonum/floats"
 )
 
 // The model, which all kinds of harm share:
@@ -21,7 +23,9 @@ import (
 //
 // Trains of the large wheel have rows only if they were harmed, so each one that is estimated takes away q.
 
-func hitGain(p, q float64) float64 { return math.Log(1 + (1-p)*q/p) }
+func hitGain(p, q float64) float64 { return math.Log(either(p, q) / p) }
+
+func either(p, q float64) float64 { return min(p+(1-p)*q, surest) }
 
 func sparedGain(q float64) float64 { return math.Log(1 - q) }
 
@@ -44,7 +48,7 @@ type cause struct {
 	Site
 	*traffic
 	picks Picks
-	on    times
+	*clock
 	rate  [grades]float64
 	share float64 // of the pairs or five-tuples that it picks
 
@@ -54,6 +58,22 @@ type cause struct {
 
 	// gain is given the causes beside which it was fitted. estimated is what the large wheel took from that.
 	gain, estimated float64
+}
+
+// chanceIn returns the chance that the cause does a cell's harm to a train, if it affects the row.
+func (c *cause) chanceIn(x crossing, cell *cell) float64 {
+	return c.level[cell.bin] * x.dose * c.rate[cell.grade]
+}
+
+// hitGains returns what a row's hits add to the gain, beside the assumed causes.
+func (c *cause) hitGains(x crossing, affects float64, logs *[grades]memo) (sum float64) {
+	for i := range x.cells {
+		cell := &x.cells[i]
+		if q := affects * c.chanceIn(x, cell); q > 0 {
+			sum += cell.trains * logs[cell.grade].hitGain(cell.chance, q)
+		}
+	}
+	return sum
 }
 
 // cost returns the odds against a cause before any row is read.
@@ -92,9 +112,8 @@ func (e *evidence) assume(causes []*cause) {
 	for _, c := range causes {
 		for k, x := range c.crossings {
 			for i := range x.cells {
-				if cell := &x.cells[i]; c.on.has(cell.bin) {
-					cell.chance += (1 - cell.chance) * c.affects[k] * x.dose * c.rate[cell.grade]
-				}
+				cell := &x.cells[i]
+				cell.chance = either(cell.chance, c.affects[k]*c.chanceIn(x, cell))
 			}
 		}
 	}
@@ -113,6 +132,7 @@ func (e *evidence) explain(causes []*cause) explanation {
 	x := explanation{causes: causes, byTuple: make([]float64, len(e.trust))}
 	e.work++
 	stamp := e.work
+	var logs [grades]memo
 	for _, c := range causes {
 		x.prior -= c.cost()
 		x.estimated += c.estimated
@@ -123,14 +143,15 @@ func (e *evidence) explain(causes []*cause) explanation {
 				continue
 			}
 			r.stamp = stamp
-			var log memo
 			for _, cell := range r.cells {
-				x.byTuple[r.tuple] += cell.trains * log.hitGain(cell.expected, (cell.chance-cell.expected)/(1-cell.expected))
+				x.byTuple[r.tuple] += cell.trains * logs[cell.grade].hitGain(cell.expected, (cell.chance-cell.expected)/(1-cell.expected))
 			}
 		}
 	}
 	return x
 }
+
+func (x explanation) total() float64 { return x.prior - x.estimated + floats.Sum(x.byTuple) }
 
 // lead returns by how much one explanation is likelier than another. It must also hold if no five-tuple counts for
 // more than the odds against its path being wrong, so thousands of trains on a few of them settle nothing.
@@ -143,6 +164,14 @@ func (e *evidence) lead(a, b explanation) float64 {
 		wary += min(max(lead, -trust), trust)
 	}
 	return max(min(plain, wary), min(max(plain, wary), 0)) // the one nearer to zero, or zero if they disagree
+}
+
+// support returns the odds against the paths being wrong of all the five-tuples that speak for one explanation.
+func (e *evidence) support(a, b explanation) (sum float64) {
+	for tuple, value := range a.byTuple {
+		sum += min(max(value-at(b.byTuple, tuple), 0), e.trust[tuple])
+	}
+	return sum
 }
 
 func at(values []float64, i int) float64 {

@@ -9,7 +9,10 @@ import (
 // trial is how one cause of the best explanation fared against those without it.
 type trial struct {
 	// odds are for the cause against nothing in its place, before its cost.
-	odds   float64
+	// support is the odds against all of its five-tuples being on other paths.
+	odds, support float64
+	// loud says that it does more harm than a healthy link.
+	loud   bool
 	rivals []rival
 	// twins have the same rows as the cause. unweighed are candidates for which the search had no room.
 	twins, unweighed []Site
@@ -30,39 +33,65 @@ func (e *evidence) search(suspects []Site) (best explanation, trials []trial) {
 	var causes []*cause
 	for _, s := range suspects {
 		e.assume(causes)
-		if c := e.likeliestAt(s); c != nil && c.worth() > 0 {
+		c := e.fit(s, All, 0)
+		if len(suspects) == 1 || !e.possible(c) {
+			c = e.likeliestFor(c)
+		}
+		if c != nil && c.worth() > 0 {
 			causes = append(causes, c)
 		}
 	}
 	best = e.explain(e.refit(causes))
 	for swaps := 0; len(trials) < len(best.causes); {
-		t := e.try(best, best.causes[len(trials)])
-		trials = append(trials, t)
+		c := best.causes[len(trials)]
+		better, found := e.split(best, c)
+		if !found || swaps == mostSwaps {
+			t := e.try(best, c)
+			trials = append(trials, t)
+			found = len(t.rivals) > 0 && t.rivals[0].behind < -0.5
+			if found {
+				better = t.rivals[0].explanation
+			}
+		}
 		// A better explanation that comes too late to be taken stays a rival, so it is still in the union.
-		if len(t.rivals) > 0 && t.rivals[0].behind < -0.5 && swaps < mostSwaps {
-			best, trials = t.rivals[0].explanation, nil
+		if found && swaps < mostSwaps {
+			best, trials = better, nil
 			swaps++
+		}
+		if e.work > mostWork {
+			swaps = mostSwaps
 		}
 	}
 	return best, trials
 }
 
-// likeliestAt returns the best single cause of the unexplained harm at a site, or nil. It may be at another site.
-func (e *evidence) likeliestAt(s Site) *cause {
-	others := e.assumed
-	c := e.fit(s, All, 0)
-	if c.on == 0 {
-		return nil
+// split checks a cause's fit. If its harm goes by some other link, it tries a second cause there.
+func (e *evidence) split(best explanation, c *cause) (_ explanation, better bool) {
+	e.assume(best.causes)
+	link, odds := e.unevenness(c)
+	if odds < linkCost || len(best.causes) == mostCauses {
+		return best, false
 	}
+	others := without(best.causes, c)
+	e.assume(others)
+	second := e.fit(Site{Link: link}, All, c.on)
+	both := e.explain(e.refit(append(others, c, second)))
+	return both, e.lead(both, best) > 1
+}
+
+// likeliestFor returns the best single cause of the harm that c would account for beside the assumed causes, or nil.
+func (e *evidence) likeliestFor(c *cause) *cause {
+	others := e.assumed
 	e.assume(with(others, c))
 	all := harmOf(c)
 	e.assume(others)
-	best := c
-	if !e.possible(c) {
-		best = nil
+	wanted := [...]int{Link: 3, Hole: 0}
+	if c.gain > 4*realOdds {
+		wanted[Switch] = 2
 	}
-	for _, candidate := range shortlist(e.candidates(all, false), 2, [...]int{Link: 3, Hole: 0}) {
-		if candidate.Site != s {
+	best := e.better(nil, c)
+	for _, candidate := range shortlist(e.candidates(all, false), 2, wanted) {
+		if candidate.Site != c.Site {
 			best = e.better(best, e.fit(candidate.Site, All, c.on))
 		}
 	}
@@ -99,12 +128,7 @@ func (e *evidence) gainNow(c *cause) float64 {
 	gain := -c.estimated
 	var logs [grades]memo
 	for k, x := range c.crossings {
-		gain += c.debit[k]
-		for _, cell := range x.cells {
-			if c.on.has(cell.bin) {
-				gain += cell.trains * logs[cell.grade].hitGain(cell.chance, c.affects[k]*x.dose*c.rate[cell.grade])
-			}
-		}
+		gain += c.debit[k] + c.hitGains(x, c.affects[k], &logs)
 	}
 	e.work += len(c.crossings)
 	return gain
@@ -113,17 +137,18 @@ func (e *evidence) gainNow(c *cause) float64 {
 // try weighs a cause against all that could stand in for it. The nearest rival comes first.
 func (e *evidence) try(best explanation, c *cause) (t trial) {
 	others := without(best.causes, c)
-	t.odds = e.lead(best, e.explain(e.refit(others))) + c.cost()
 	e.assume(others)
-	if !e.stands(c) {
+	t.tried, t.loud = e.lasts(c), e.loud(c)
+	if !t.tried {
 		return t
 	}
-	t.tried = true
 	e.assume(best.causes)
 	harms := map[*cause][]harm{}
 	for _, o := range best.causes {
 		harms[o] = harmOf(o)
 	}
+	none := e.explain(e.refit(others))
+	t.odds, t.support = best.total()-none.total()+c.cost(), e.support(best, none)
 	mayPick := c.whole() || repeats(c, harms[c])
 	for i, candidate := range shortlist(e.candidates(harms[c], c.whole()), 0.6, [...]int{3, 1, 1, 1}) {
 		if i >= mostCandidates {

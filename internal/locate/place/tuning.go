@@ -31,6 +31,8 @@ const (
 	unanswered = 0.15
 	// moment is the time within which losses may be one burst.
 	moment = 55 * time.Millisecond
+	// longestStale is how long a wrong path can go unnoticed on a five-tuple that is being harmed.
+	longestStale = 3500 * time.Millisecond
 	// mostChosen is about how many hits of the large wheel are weighed. The clean trains beside them are only
 	// estimated, and the error of that grows faster than the evidence.
 	mostChosen = 40
@@ -40,5 +42,6 @@ const (
 const (
 	mostCauses, mostStandIns = 10, 4
 	mostSwaps                = 8
+	mostWork                 = 1_500_000
 	mostCandidates           = 64
 )

@@ -11,9 +11,9 @@ import (
 	"dropsight/internal/topology"
 )
 
-// stands reports whether a cause does enough harm, beside the assumed ones, to be a fault if the paths are right.
-// One flip is enough. Other harm must be more than a healthy link does, and more than one burst.
-func (e *evidence) stands(c *cause) bool {
+// lasts reports whether a cause does enough harm beside the assumed ones, and in more than one burst.
+// One flip is enough.
+func (e *evidence) lasts(c *cause) bool {
 	if e.Kind == api.Corruption {
 		return true
 	}
@@ -22,12 +22,10 @@ func (e *evidence) stands(c *cause) bool {
 		gain float64
 	}
 	var gains []gain
-	hits := 0.0
 	for k, x := range c.crossings {
 		for _, cell := range x.cells {
-			if q := c.affects[k] * x.dose * c.rate[cell.grade]; c.on.has(cell.bin) && !x.Question {
+			if q := c.affects[k] * c.chanceIn(x, &cell); q > 0 && !x.Question {
 				gains = append(gains, gain{cell.at, cell.trains * hitGain(cell.chance, q)})
-				hits += cell.trains * q / (cell.chance + (1-cell.chance)*q)
 			}
 		}
 	}
@@ -44,10 +42,20 @@ func (e *evidence) stands(c *cause) bool {
 		}
 		sum += min(burst, most)
 	}
-	// The odds for so many hits at the cause's rate, against the healthy one.
+	return min(sum, c.gain) >= realOdds
+}
+
+// loud reports whether a cause has too many hits, at its rate, to be a healthy link.
+func (e *evidence) loud(c *cause) bool {
+	hits := 0.0
+	for k, x := range c.crossings {
+		for _, cell := range x.cells {
+			q := c.affects[k] * c.chanceIn(x, &cell)
+			hits += cell.trains * q / either(cell.chance, q)
+		}
+	}
 	ratio := e.Healthy / anyHarm(c.rate)
-	loud := c.whole() || ratio < 1 && hits*(ratio-1-math.Log(ratio)) >= loudOdds
-	return loud && min(sum, c.gain) >= realOdds
+	return e.Kind == api.Corruption || c.whole() || ratio < 1 && hits*(ratio-1-math.Log(ratio)) >= loudOdds
 }
 
 func (e *evidence) verdicts(best explanation, trials []trial) []Fault {
@@ -90,6 +98,7 @@ func (e *evidence) describe(c *cause) Fault {
 		f.Trains += c.share * trains * e.thinning
 		f.Probes += c.share * trains * e.thinning * MeanTrain
 	}
+	f.During = interval.Of(e.instant(first-1), e.instant(end+1))
 	return f
 }
 
@@ -133,7 +142,8 @@ func (e *evidence) likeliestCause(h *row.Hit, all []Fault) (likeliest *Fault) {
 // judge gives a fault its place: the union of the sites in all the explanations that are not excluded.
 func (e *evidence) judge(f *Fault, t trial) {
 	f.Odds = t.odds
-	f.Real = t.tried && (t.odds >= realOdds || e.Kind == api.Corruption)
+	pathsHold := t.support >= realOdds || f.During.Length() > longestStale
+	f.Real = t.tried && t.loud && (t.odds >= realOdds && pathsHold || e.Kind == api.Corruption)
 	f.Sharp = f.Real && len(t.unweighed) == 0
 	bar := float64(earlyBar)
 	if e.Last {

@@ -23,7 +23,7 @@ func (w *Watch) accept(d *decision) {
 	for i, k := range heirs {
 		if k != nil {
 			k.stage, k.work, k.slow = open, d.work, d.slow && d.faults[i].Rate < place.Floor/2
-			w.set(k, d.faults[i])
+			w.set(k, d.faults[i], d.During)
 			w.counters.retract(k)
 			accepted = append(accepted, k)
 		}
@@ -34,7 +34,8 @@ func (w *Watch) accept(d *decision) {
 	}
 	for _, k := range accepted {
 		apart := func(o *known) bool { return k.akin(o) && !slices.Contains(accepted, o) }
-		if k.Real && len(d.group) < largestGroup && slices.ContainsFunc(w.known, apart) {
+		mayWait := len(d.group) < largestGroup || w.now.Sub(k.opened) < lag
+		if k.Real && mayWait && slices.ContainsFunc(w.known, apart) {
 			k.decided = w.now.Add(-patience) // they have to be decided together first
 		} else if k.Real {
 			w.publish(k)
@@ -174,7 +175,7 @@ func (w *Watch) acceptCourse(d *decision) {
 	k.decided = w.now
 	switch d.course {
 	case place.Steady:
-		w.set(k, f)
+		w.set(k, f, d.During)
 		w.publish(k)
 	case place.Uneven:
 		k.stage, k.opened, k.decided = open, w.now, w.now.Add(-patience)

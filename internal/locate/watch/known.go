@@ -51,7 +51,7 @@ func (k *known) linger() time.Duration {
 
 // on reports whether the fault was on at some time, or is presumed to be because no decision has weighed that yet.
 func (k *known) on(t interval.Interval) bool {
-	const edge = 100 * time.Millisecond
+	const edge = 150 * time.Millisecond
 	unweighed := k.stage != over && t.Until > k.decided.Add(-lag) && t.Until > k.during.Until
 	return k.during.Widen(edge).Meets(t) || unweighed && t.From < k.during.Until.Add(k.linger())
 }
@@ -105,7 +105,7 @@ func (k *known) akin(o *known) bool {
 		return false
 	}
 	alike := k.Whole == o.Whole && (k.Rate < 8*o.Rate || !k.Real) && (o.Rate < 8*k.Rate || !o.Real)
-	return (alike || min(k.Rate, o.Rate) > 0.9) && k.during.Widen(time.Second).Meets(o.during) &&
+	return (alike || min(k.Rate, o.Rate) > 0.9) && k.during.Widen(lag).Meets(o.during) &&
 		slices.ContainsFunc(k.switches, func(d topology.DeviceID) bool { return slices.Contains(o.switches, d) })
 }
 
@@ -142,14 +142,14 @@ func (w *Watch) fromOthers(h *row.Hit, except []*known) (chance float64) {
 }
 
 // set gives a known fault a new decision.
-func (w *Watch) set(k *known, f place.Fault) {
+func (w *Watch) set(k *known, f place.Fault, weighed interval.Interval) {
 	w.unlist(k)
-	k.Fault, k.decided, k.switches = f, w.now, w.switchesOf(f.Hits)
-	if k.firm || k.stage == settled {
+	if k.firm || k.stage == settled || len(k.Hits) > 0 && k.during.From < weighed.From {
 		k.during = k.during.Join(f.During)
 	} else {
 		k.during, k.since = f.During, f.During.From
 	}
+	k.Fault, k.decided, k.switches = f, w.now, w.switchesOf(f.Hits)
 	for _, l := range f.Site.Links(w.topology) {
 		w.byLink[l] = append(w.byLink[l], k)
 	}
