@@ -92,6 +92,9 @@ type Assignment struct {
 
 	Sources []Source     `json:"sources"`
 	Absent  []netip.Addr `json:"absent,omitempty"` // in the roster, but not to be probed now
+	// Silent are the peers that the collectors have lost. They get only a trickle, unless they answer.
+	// Version 0.4 ignores it.
+	Silent []netip.Addr `json:"silent,omitempty"`
 }
 
 // ProbeKey authenticates probes.

@@ -142,6 +142,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 		return
 	}
 	self.heard = max(self.heard, e.arrived)
+	e.sender.Heard(peer, e.arrived)
 	switch h.Kind {
 	case wire.KindProbe, wire.KindCloser:
 		e.ledger.Probes(a, e.arrived)

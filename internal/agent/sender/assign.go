@@ -38,6 +38,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 	}
 	s.plan, s.channel = a, api.ChannelOf(s.ports.First, a.Keys[0])
 	s.Meter.assign(a)
+	s.silent.assign(roster, a.Silent)
 	absent := map[netip.Addr]bool{}
 	for _, addr := range a.Absent {
 		absent[addr] = true
@@ -66,7 +67,11 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 					continue
 				}
 				st := s.stream(pair{src.Addr, dst})
-				st.route, st.planned = way, true
+				st.route, st.planned = way, !s.silent.dead(dst)
+				if !st.planned {
+					s.silent.trickle = append(s.silent.trickle, wait{stream: st})
+					continue
+				}
 				s.peers = append(s.peers, st)
 				peers = append(peers, rotation.Peer{Src: src.Addr, Dst: dst, Weight: share.Rate})
 				from.rates[share.Rack] = float32(share.Rate / train)
@@ -80,7 +85,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 		s.slowDown(most / bytes)
 	}
 	s.followUps.budget.rate, s.followUps.budget.burst = followUpShare*s.rate, followUpBurst.Seconds()*s.rate
-	gone := func(st *stream) bool { return a.Paused || absent[st.dst] }
+	gone := func(st *stream) bool { return a.Paused || absent[st.dst] || s.silent.dead(st.dst) }
 	toGone := func(v visit) bool { return gone(v.stream) }
 	s.visits, s.bursts.running = slices.DeleteFunc(s.visits, toGone), slices.DeleteFunc(s.bursts.running, toGone)
 	s.acks.forget(gone)

@@ -66,6 +66,7 @@ type Sender struct {
 	bursts    bursts
 	followUps followUps
 	acks      acks
+	silent    silentPeers
 	buf       []byte
 }
 
@@ -94,6 +95,7 @@ func New(net Network, ports rotation.Ports, incarnation uint32) *Sender {
 
 // Tick sends what is due. It returns the last error, if the host refused anything.
 func (s *Sender) Tick(now api.Instant) error {
+	s.reviewSilent(now)
 	// After a stall the sender carries on. It does not make up for lost time in one burst.
 	rate := s.Pace * s.rate
 	s.credit = min(s.credit+rate*now.Sub(s.ticked).Seconds(), rate*3*s.plan.Tick.Seconds())

@@ -30,6 +30,7 @@ type orders struct {
 	roster []byte     // as CBOR
 	paused map[topology.DeviceID]bool
 	skips  map[int]skipList // by probe format
+	silent silentList
 	keyTag string
 
 	idle     []topology.DeviceID // the hosts that the plan does without because they were paused
@@ -77,10 +78,14 @@ func draftOrders(s settings, paused map[topology.DeviceID]bool, previous *orders
 	// A fleet that is paused as a whole keeps its plan, so that it can resume at once.
 	unprobed, partly := map[topology.DeviceID]bool{}, len(o.paused) < len(o.hosts)
 	settled := s.Settled.Hosts(s.topology)
+	var lost []netip.Addr
 	for _, host := range o.hosts {
 		p, paused := s.Hosts[o.nameOf(host)], partly && o.paused[host]
 		if p.absent() && p != silent || paused {
 			unprobed[host] = true
+		}
+		if p == silent {
+			lost = append(lost, s.topology.Probed(host)...)
 		}
 		if p.absent() || paused && settled[host] {
 			o.inputs.Absent = append(o.inputs.Absent, host)
@@ -89,6 +94,7 @@ func draftOrders(s settings, paused map[topology.DeviceID]bool, previous *orders
 			o.idle = append(o.idle, host)
 		}
 	}
+	o.silent = newSilentList(lost)
 	o.listSkips(unprobed, previous)
 	return o
 }
@@ -127,12 +133,13 @@ func (o *orders) version(host topology.DeviceID, knowsPauses bool) holding {
 	if o.paused[host] && !knowsPauses {
 		return holding{"none", "none", o.keyTag, true}
 	}
-	return holding{o.plan.Version(host), o.skipsOf(host).tag, o.keyTag, o.paused[host]}
+	return holding{o.plan.Version(host) + o.silent.tag, o.skipsOf(host).tag, o.keyTag, o.paused[host]}
 }
 
 func (o *orders) assignment(host topology.DeviceID, knowsPauses bool) *api.Assignment {
 	a := o.plan.Assignment(host)
 	a.Version, a.Keys, a.Absent, a.Paused = o.version(host, knowsPauses).String(), o.Keys.Keys, o.skipsOf(host).addresses, o.paused[host]
+	a.Silent = o.silent.addresses
 	if a.Paused && !knowsPauses {
 		a.Absent = nil
 		for i := range a.Sources {

@@ -17,7 +17,7 @@ type presence string
 const (
 	unseen  presence = ""        // no agent has checked in, but the fleet may still be starting
 	present presence = "present" // its agent is running
-	// The plan does not count on a silent host, but peers still probe it: it may come back without reaching the collectors.
+	// The plan does not count on a silent host, but peers still try it: it may come back without the collectors.
 	silent presence = "silent"
 	// Nobody probes these.
 	missing presence = "missing" // no agent has ever checked in

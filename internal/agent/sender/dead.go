@@ -1,0 +1,92 @@
+package sender
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/rotation"
+)
+
+const (
+	// deadAfter is how long a peer that the collectors call silent must be silent here too.
+	deadAfter = 10 * time.Second
+	// trickleRate is the packets a second that the whole fleet sends to a dead address. Its switch hands each to its CPU.
+	trickleRate = 4
+	// reviewEvery bounds how often the rotation is set up anew for peers that die or return.
+	reviewEvery = 250 * time.Millisecond
+)
+
+// silentPeers are those that the collectors have lost. One that does not answer either is dead: it leaves
+// the rotation, and gets only a closer now and then. Any packet from it brings it back.
+//
+// The sender cannot go by its own acks alone. A peer behind a black hole gives none, and must be probed in full.
+type silentPeers struct {
+	peers    map[netip.Addr]*silentPeer
+	roster   *api.Roster
+	trickle  []wait        // for each stream to a dead peer that the plan has
+	period   time.Duration // between the closers of one
+	reviewed api.Instant
+}
+
+type silentPeer struct {
+	heard api.Instant
+	dead  bool
+}
+
+func (p *silentPeers) assign(roster *api.Roster, silent []netip.Addr) {
+	before, senders := p.peers, 0
+	p.peers, p.roster, p.trickle = make(map[netip.Addr]*silentPeer, len(silent)), roster, nil
+	for _, addr := range silent {
+		p.peers[addr] = cmp.Or(before[addr], new(silentPeer))
+	}
+	for _, rack := range roster.Racks {
+		senders += len(rack)
+	}
+	p.period = time.Duration(max(senders, trickleRate)) * time.Second / trickleRate
+}
+
+func (p *silentPeers) dead(addr netip.Addr) bool {
+	peer := p.peers[addr]
+	return peer != nil && peer.dead
+}
+
+// Heard notes a packet from a peer.
+func (s *Sender) Heard(addr netip.Addr, at api.Instant) {
+	if peer := s.silent.peers[addr]; peer != nil {
+		peer.heard = at
+	}
+}
+
+// reviewSilent takes dead peers out of the rotation, puts those back that have returned, and sends the trickle.
+func (s *Sender) reviewSilent(now api.Instant) {
+	p := &s.silent
+	if now.Sub(p.reviewed) < reviewEvery {
+		return
+	}
+	for i := range p.trickle {
+		phase := time.Duration(rotation.Mix(uint64(s.incarnation)<<32|uint64(i)) % uint64(p.period))
+		if (now.Sub(0)+phase)/p.period != (p.reviewed.Sub(0)+phase)/p.period {
+			s.sendCloser(&p.trickle[i])
+		}
+	}
+	p.reviewed = now
+	changed := false
+	for addr, peer := range p.peers {
+		dead := (peer.heard == 0 || now.Sub(peer.heard) >= deadAfter) && (peer.dead || !s.answers(addr, now))
+		changed, peer.dead = changed || dead != peer.dead, dead
+	}
+	if changed {
+		s.Assign(p.roster, s.plan, now)
+	}
+}
+
+// answers reports whether a peer acknowledges the visits from some address. Those may be a minute apart.
+func (s *Sender) answers(peer netip.Addr, now api.Instant) bool {
+	return slices.ContainsFunc(s.plan.Sources, func(src api.Source) bool {
+		st := s.streams[pair{src.Addr, peer}]
+		return st != nil && st.answered != 0 && (st.owed == 0 || now.Sub(st.owed) < deadAfter)
+	})
+}
