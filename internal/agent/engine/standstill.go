@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"dropsight/internal/agent/unvouched"
@@ -17,9 +18,37 @@ const (
 
 // standstills are the times with neither a tick nor an arrival.
 type standstills struct {
-	began, ended api.Instant   // the latest series that blinded the host
+	began, ended api.Instant   // the latest series
 	heard        api.Instant   // the latest packet from a peer, as of the latest standstill
 	sinceHeard   time.Duration // how long the host has stood still since
+
+	total      time.Duration
+	sampled    stillSample // at the start of the present sample
+	outweighed bool        // in the sample before, far more was lost than standstills could have taken
+}
+
+// stillSample is the totals up to some time.
+type stillSample struct {
+	at           api.Instant
+	still        time.Duration
+	due, arrived uint64 // probes
+}
+
+// weighStandstills takes the latest one. Standstills of under half of the time cannot lose three quarters of the
+// probes and of the acks. Such loss is the fabric's, and it is what makes waits for a CPU look like standstills.
+func (e *Engine) weighStandstills(from, until api.Instant) {
+	s, counted := &e.host.still, &e.ledger.Counters
+	s.total += until.Sub(from)
+	then, now := s.sampled, stillSample{until, s.total, e.ledger.Due, counted.Received + counted.Late}
+	if now.at.Sub(then.at) < time.Second {
+		return
+	}
+	answered := slices.ContainsFunc(e.local, func(a *address) bool {
+		acked := e.sender.Acked(a.addr, then.at, now.at)
+		return 4*acked.Missed <= 3*acked.Visits
+	})
+	mostlyRan := 2*(now.still-then.still) < now.at.Sub(then.at)
+	s.sampled, s.outweighed = now, mostlyRan && !answered && 4*(now.arrived-then.arrived) < now.due-then.due
 }
 
 // StoodStill says that the kernel may not have run either, so that nothing counted what was sent to the host.
@@ -31,7 +60,9 @@ func (e *Engine) StoodStill(from, until api.Instant) {
 	}
 	deaf := from.Sub(s.heard)-s.sinceHeard >= deafAfter
 	s.sinceHeard += until.Sub(from)
-	if deaf && until.Sub(from) <= pause+e.plan.Tick {
+	e.weighStandstills(from, until)
+	brief := until.Sub(from) <= pause+e.plan.Tick
+	if deaf && brief {
 		return // behind a dead port, every wait for a CPU looks like one
 	}
 	if from.Sub(s.ended) > stillApart {
@@ -40,10 +71,12 @@ func (e *Engine) StoodStill(from, until api.Instant) {
 	s.ended = until
 	span := unvouched.Span{From: from, Until: until, Exact: true, Whole: true}
 	if from.Sub(s.began) >= stillFor {
-		span.Cause, span.Detail = api.Paused, "the agent is held up so often that it cannot tell what became of missing probes"
+		span.Cause, span.Detail = api.Paused, "the agent is held up again and again while probes go missing"
 		if from.Sub(e.sender.Missed()) <= stillApart {
 			e.trouble(span)
 		}
 	}
-	e.ledger.Blind.Add(span)
+	if !brief || !s.outweighed {
+		e.ledger.Blind.Add(span)
+	}
 }

@@ -51,6 +51,8 @@ type Ledger struct {
 	Counters api.Counters
 	// Short counts trains as soon as they are found to lack probes, whatever the verdict will be.
 	Short uint64
+	// Due counts the probes that are known to have been sent to the host, as soon as a header shows them.
+	Due uint64
 	// Blind is when the receiver may have missed arrivals. The caller adds to it before Step.
 	Blind unvouched.Log
 	// Covered is the time up to which Blind is complete. No later loss is reported. A caller whose counters lag sets it before Step.
@@ -72,6 +74,7 @@ type Ledger struct {
 	usual      usualDelays
 	reordered  api.Instant // when part of a train last came well apart from the rest
 	held       heldTrains
+	lulls      lulls
 	freeze     freeze
 	thawed     api.Instant // the end of the latest
 
@@ -112,6 +115,7 @@ func New(ports rotation.Ports, now api.Instant) *Ledger {
 // Probes accounts for probes, or a closer, that arrived at the given time.
 func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 	h := &a.Header
+	l.lulls.arrival(at)
 	if h.Overdue {
 		l.out.Unheard = append(l.out.Unheard, api.Unheard{Src: a.Tuple.Src, Dst: a.Tuple.Dst, At: at, Until: at})
 	}
@@ -138,6 +142,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 	if s.wordless.heard += a.N; fresh {
 		s.wordless.trains, s.wordless.due = s.wordless.trains+1, s.wordless.due+int(h.Count)
 		s.next++
+		l.Due += uint64(h.Count)
 		s.start += uint32(h.Count)
 		s.tally.Add(at, int(h.Count))
 		if a.N == int(h.Count) && len(a.Flips) == 0 && a.TTL == s.ttl && delay < Slow {

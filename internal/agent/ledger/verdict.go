@@ -205,9 +205,7 @@ func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 	} else if w.answered {
 		w.stage = judged
 		if w.vouch == wire.Left {
-			hit := l.hit(w, api.Delay, w.late, w.at)
-			hit.Delay = w.delay
-			l.out.Hits = append(l.out.Hits, hit)
+			l.reportDelay(w)
 		}
 	}
 }

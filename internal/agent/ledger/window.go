@@ -28,6 +28,8 @@ type window struct {
 	got   [wire.MaxCount / 64]uint64
 	late  int
 	delay time.Duration
+	// lateAlone says that no lull accounts for the delay.
+	lateAlone bool
 	timing
 	ttls    []ttlCount
 	marks   wire.Marks
@@ -114,6 +116,7 @@ func (l *Ledger) release(w *window) {
 // reveal opens the windows that h shows to be missing.
 func (l *Ledger) reveal(s *stream, h *wire.Header, at api.Instant) {
 	g := &gap{anchor: s.best, probes: int(h.Start() - s.start)}
+	l.Due += uint64(g.probes)
 	since := max(s.heard, at.Add(-2*Grace))
 	if s.id.Pinned {
 		since = at.Add(-revealLag) // it has no earlier visit
@@ -191,6 +194,7 @@ func (l *Ledger) fill(w *window, a *wire.Arrival, at api.Instant, delay time.Dur
 		l.Counters.Late += uint64(added)
 		if delay-l.Stalls.Longest(at.Add(-delay), at) >= Slow {
 			w.late, w.delay = w.late+added, max(w.delay, delay)
+			w.lateAlone = w.lateAlone || !l.lulls.explain(at, delay)
 		}
 	default:
 		l.Counters.Received += uint64(added)

@@ -27,3 +27,11 @@ func (s *Stalls) Longest(from, until api.Instant) (longest time.Duration) {
 	}
 	return longest
 }
+
+// Total returns how much of a time they take up together.
+func (s *Stalls) Total(from, until api.Instant) (total time.Duration) {
+	for _, span := range s.spans {
+		total += max(min(span.until, until).Sub(max(span.from, from)), 0)
+	}
+	return total
+}
