@@ -1,14 +1,12 @@
 package engine
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
-	"dropsight/internal/known"
 )
 
 // Half of node 0's five-tuples take a leg that is dead both ways, and whose gateway has never answered.
@@ -19,13 +17,12 @@ func TestALegThatIsDeadFromTheStartGivesEvidence(t *testing.T) {
 	nd.counters = func(c *Check) { c.Gateway = "the gateway of eth0 answers no ARP or neighbour discovery" }
 	n.cut(func(from, to int, out *wire.Outgoing) bool { return (from == 0 || to == 0) && out.Tuple.SrcPort%2 == 0 })
 	n.run(10 * time.Second)
-	var failure error
-	if len(nd.found.Hits) == 0 {
-		if failure = errors.New("only the host is labelled"); !slices.Contains(nd.causes(), api.HostRoute) {
-			t.Fatalf("no hits, and causes %v", nd.causes())
-		}
+	if len(nd.found.Hits) == 0 || !slices.Contains(nd.causes(), api.HostRoute) || nd.Unseen() == "" {
+		t.Errorf("%d hits, causes %v, unseen %q", len(nd.found.Hits), nd.causes(), nd.Unseen())
 	}
-	known.Expect(t, "host-label-only", "only the host", failure)
+	if all, _ := n.hits(api.Loss); len(all) > len(nd.found.Hits) {
+		t.Error("probes that its kernel discards are reported lost")
+	}
 }
 
 func TestABusyHostReportsANearlyTotalLoss(t *testing.T) {
@@ -34,11 +31,7 @@ func TestABusyHostReportsANearlyTotalLoss(t *testing.T) {
 	nd := n.nodes[0]
 	n.cut(func(_, to int, _ *wire.Outgoing) bool { return to == 0 && n.random.IntN(1000) >= 4 })
 	nd.stutter(40, 80*time.Millisecond, 200*time.Millisecond, false)
-	var failure error
 	if len(nd.found.Hits) == 0 {
-		if failure = errors.New("only the host is labelled"); !slices.Contains(nd.causes(), api.Paused) {
-			t.Fatalf("no hits, and causes %v", nd.causes())
-		}
+		t.Errorf("no hits, and causes %v", nd.causes())
 	}
-	known.Expect(t, "host-label-only", "only the host", failure)
 }

@@ -1,13 +1,12 @@
 package engine
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
-	"dropsight/internal/known"
 )
 
 func TestAStarvedAgentShedsWorkAndComesBack(t *testing.T) {
@@ -46,9 +45,9 @@ func TestAStarvedAgentShedsWorkAndComesBack(t *testing.T) {
 	}
 }
 
-// lateTrains makes a host's kernel wait now and then, too briefly to count as a standstill, and returns how many trains are reported late.
+// starve makes a host's kernel wait now and then, too briefly to count as a standstill.
 // What comes meanwhile is stamped on waking. If it is sending, what it was just given leaves only then. Its agent may wait with it.
-func lateTrains(sending, agentWaits bool, onTheWire time.Duration) int {
+func starve(sending, agentWaits bool, onTheWire time.Duration) *node {
 	n := newNet(1, 4)
 	nd, held := n.nodes[3], time.Duration(0)
 	n.fate = func(from, _ int, _ *wire.Outgoing, _ []byte) []time.Duration {
@@ -76,7 +75,11 @@ func lateTrains(sending, agentWaits bool, onTheWire time.Duration) int {
 		}
 		n.run(200 * time.Millisecond)
 	}
-	hits, _ := n.hits(api.Delay)
+	return nd
+}
+
+func lateTrains(sending, agentWaits bool, onTheWire time.Duration) int {
+	hits, _ := starve(sending, agentWaits, onTheWire).net.hits(api.Delay)
 	return len(hits)
 }
 
@@ -95,9 +98,8 @@ func TestAStarvedKernelsLateStampsAreNoDelay(t *testing.T) {
 
 func TestAKernelThatWaitsWhileItsAgentRunsGivesNoDelay(t *testing.T) {
 	t.Parallel()
-	var failure error
-	if late := lateTrains(false, false, 0); late > 0 {
-		failure = fmt.Errorf("%d trains are reported late", late)
+	nd := starve(false, false, 0)
+	if late, _ := nd.net.hits(api.Delay); len(late) > 0 || !slices.Equal(nd.causes(), []api.Cause{api.Unlocated}) {
+		t.Errorf("%d trains are reported late, and causes %v", len(late), nd.causes())
 	}
-	known.Expect(t, "starved-hosts", `^\d+ trains are reported late`, failure)
 }
