@@ -19,7 +19,7 @@ type lulls struct {
 }
 
 func (u *lulls) arrival(at api.Instant) {
-	if u.arrived != 0 && at.Sub(u.arrived) >= Slow {
+	if at.Sub(u.arrived) >= Slow {
 		u.latest.Add(u.arrived, at)
 	}
 	u.arrived = max(u.arrived, at)
