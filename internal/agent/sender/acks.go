@@ -69,11 +69,15 @@ func (s *Sender) Ack(ack *wire.Arrival, at api.Instant) {
 }
 
 // collect looks at the visits that ended by the given time.
-func (a *acks) collect(by api.Instant) {
-	n := 0
+func (s *Sender) collect(by api.Instant) {
+	a, n := &s.acks, 0
 	for ; n < len(a.ended) && a.ended[n].last <= by; n++ {
 		v := &a.ended[n]
 		st := v.stream
+		if s.silent.dead(st.dst) { // it gets no closers, and raises no alarm
+			a.late = append(a.late, *v)
+			continue
+		}
 		st.countAcked(v.last, 1, 0)
 		if st.covers(v.window) {
 			a.count(v, true)
@@ -149,12 +153,13 @@ func (s *Sender) Unanswered(now api.Instant, listening func(netip.Addr, api.Inst
 			a.count(&v, true)
 			continue
 		}
-		if v.doubtful || v.first <= max(s.rekeyed, s.Drops.Of(st.src).Last()) || !peer.planned ||
+		trickled := s.silent.dead(st.dst)
+		if v.doubtful || v.first <= max(s.rekeyed, s.Drops.Of(st.src).Last()) || !peer.planned && !trickled ||
 			!listening(st.src, v.first) {
 			continue
 		}
 		a.count(&v, false)
-		if st.reminded <= v.last || st.burst != nil && st.burst.before == nil {
+		if st.reminded <= v.last && !trickled || st.burst != nil && st.burst.before == nil {
 			continue
 		}
 		w := s.window(st, v.window, record{})

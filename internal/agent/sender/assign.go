@@ -69,7 +69,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 				st := s.stream(pair{src.Addr, dst})
 				st.route, st.planned = way, !s.silent.dead(dst)
 				if !st.planned {
-					s.silent.trickle = append(s.silent.trickle, wait{stream: st})
+					s.silent.trickle = append(s.silent.trickle, st)
 					continue
 				}
 				s.peers = append(s.peers, st)

@@ -48,7 +48,7 @@ type wait struct {
 // sendClosers serves the streams whose acks are late, as far as the budget goes.
 func (s *Sender) sendClosers(trains int, now api.Instant) {
 	a := &s.acks
-	a.collect(now.Add(-s.AckWait()))
+	s.collect(now.Add(-s.AckWait()))
 	a.sortLate(now)
 	a.waiting = slices.DeleteFunc(a.waiting, func(w wait) bool {
 		w.stream.waiting = w.stream.owed != 0 && now.Sub(w.stream.lastSent()) <= closeFor

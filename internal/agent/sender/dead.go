@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 	"dropsight/internal/rotation"
 )
@@ -13,21 +14,21 @@ import (
 const (
 	// deadAfter is how long a peer that the collectors call silent must be silent here too.
 	deadAfter = 10 * time.Second
-	// trickleRate is the packets a second that the whole fleet sends to a dead address. Its switch hands each to its CPU.
+	// trickleRate is the probes a second that the whole fleet sends to a dead address. Its switch hands each to its CPU.
 	trickleRate = 4
 	// reviewEvery bounds how often the rotation is set up anew for peers that die or return.
 	reviewEvery = 250 * time.Millisecond
 )
 
 // silentPeers are those that the collectors have lost. One that does not answer either is dead: it leaves
-// the rotation, and gets only a closer now and then. Any packet from it brings it back.
+// the rotation, and gets only a single probe now and then. Any packet from it brings it back.
 //
 // The sender cannot go by its own acks alone. A peer behind a black hole gives none, and must be probed in full.
 type silentPeers struct {
 	peers    map[netip.Addr]*silentPeer
 	roster   *api.Roster
-	trickle  []wait        // for each stream to a dead peer that the plan has
-	period   time.Duration // between the closers of one
+	trickle  []*stream     // those to dead peers that the plan has
+	period   time.Duration // between the probes of one
 	reviewed api.Instant
 }
 
@@ -66,10 +67,10 @@ func (s *Sender) reviewSilent(now api.Instant) {
 	if now.Sub(p.reviewed) < reviewEvery {
 		return
 	}
-	for i := range p.trickle {
+	for i, st := range p.trickle {
 		phase := time.Duration(rotation.Mix(uint64(s.incarnation)<<32|uint64(i)) % uint64(p.period))
 		if (now.Sub(0)+phase)/p.period != (p.reviewed.Sub(0)+phase)/p.period {
-			s.sendCloser(&p.trickle[i])
+			s.sendOne(st)
 		}
 	}
 	p.reviewed = now
@@ -81,6 +82,14 @@ func (s *Sender) reviewSilent(now api.Instant) {
 	if changed {
 		s.Assign(p.roster, s.plan, now)
 	}
+}
+
+// sendOne sends a visit of one probe. It is reported if it goes unanswered: the peer may come back and say that it
+// listened all along, and the finding for its dead cable must then last until that moment.
+func (s *Sender) sendOne(st *stream) {
+	slot := s.ports.Slot(st.src, st.dst, st.next)
+	// A refusal here is one that the trains meet too, and report.
+	_, _ = s.sendWindow(&visit{stream: st, reminds: true}, &slot, 1, wire.MinSize, s.class(st.next))
 }
 
 // answers reports whether a peer acknowledges the visits from some address. Those may be a minute apart.
