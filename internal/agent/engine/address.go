@@ -13,6 +13,7 @@ type address struct {
 	addr      netip.Addr
 	heard     api.Instant
 	down      api.Instant // the end of the latest reading with an outage of its interfaces
+	discarded api.Instant // and of the latest in which they discarded arrivals
 	misrouted bool        // in the latest reading
 	acks      [8]acked    // the latest, since a train may arrive in pieces
 	nextAck   int

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"net/netip"
 	"time"
 
 	"dropsight/internal/api"
@@ -68,7 +69,10 @@ func (e *Engine) acksCovered() api.Instant {
 // Clean returns the latest span in which the host is known to have dropped nothing, either way, and to have had no other trouble.
 // It is empty if until is not after since. Once a probe is missing, until passes that moment as soon as the counters allow:
 // within about 100 ms if they are fresh. It is stricter than the ledger, which tells harmless discards from overflows in time.
-func (e *Engine) Clean() (since, until api.Instant) {
+func (e *Engine) Clean() (since, until api.Instant) { return e.cleanAt(netip.Addr{}) }
+
+// cleanAt is the same for one of the host's addresses.
+func (e *Engine) cleanAt(own netip.Addr) (since, until api.Instant) {
 	c := &e.host.cover
-	return max(e.ledger.Blind.Last(), e.sender.Drops.Last(), e.gaps.Last(), c.discarded), c.until
+	return max(e.ledger.Blind.Of(own).Last(), e.sender.Drops.Of(own).Last(), e.gaps.Last(), c.discarded), c.until
 }

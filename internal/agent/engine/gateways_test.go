@@ -79,6 +79,7 @@ func TestEachNICVouchesByItself(t *testing.T) {
 	nd.counters = func(c *Check) {
 		nd.address(second[0]).heard = c.Until
 		c.Outages, c.Overruns, c.Outbound, c.Troubled = 1, 1, 1, second
+		c.Discards, c.Discarding = 1000, second
 		c.Gateway, c.GatewayOf = "silent", second
 	}
 	n.cut(func(from, to int, out *wire.Outgoing) bool {

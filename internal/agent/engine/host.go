@@ -143,7 +143,7 @@ type Check struct {
 	Throttled                                      uint64
 	Held, IdleLeg, Flapped                         bool
 	Gateway, Detour, Misdelivered, Unseen          string
-	Troubled, GatewayOf                            []netip.Addr
+	Troubled, Discarding, GatewayOf                []netip.Addr
 	Doubts                                         []unvouched.Gateway
 	// MTU is the least of the host's, if that is below the fleet's.
 	MTU int
@@ -167,10 +167,19 @@ func (e *Engine) Checked(c Check) {
 		c.Unseen = cmp.Or(c.Unseen, fmt.Sprint("an MTU of only ", c.MTU))
 	}
 
+	if c.Discards+c.Backlog > 0 {
+		for _, a := range e.addresses(c.Discarding) {
+			a.discarded = c.Until
+		}
+	}
 	// These drops are weighed against the missing probes of the whole host.
 	if h.weigh(c, e.ledger.Short-h.short) || c.Backlog > 0 {
 		dropped := c.Overruns + max(c.Discards, c.Backlog, 1)
-		e.ledger.Blind.Add(droppedArrivals(unvouched.Span{From: from, Until: c.Until}, dropped))
+		for _, a := range e.local {
+			if c.Until.Sub(a.discarded) < unvouched.Memory { // which outlasts all that is weighed
+				e.ledger.Blind.Add(droppedArrivals(unvouched.Span{From: from, Until: c.Until, Own: a.addr}, dropped))
+			}
+		}
 	}
 	departures := c
 	departures.Discards = c.Throttled

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 
 	"dropsight/internal/agent/linktest"
@@ -61,12 +62,14 @@ func (h testHost) Checked(since api.Instant) bool {
 	return h.host.checked >= since
 }
 
-func (h testHost) SentAll(since api.Instant) bool { return since > h.sender.Drops.Last() }
+func (h testHost) SentAll(own netip.Addr, since api.Instant) bool {
+	return since > h.sender.Drops.Of(own).Last()
+}
 
-func (h testHost) HeardAll(since api.Instant) bool { return h.listening(since) }
+func (h testHost) HeardAll(own netip.Addr, since api.Instant) bool { return h.listeningAt(own, since) }
 
-func (h testHost) Covered(from, until api.Instant) bool {
-	since, through := h.Clean()
+func (h testHost) Covered(own netip.Addr, from, until api.Instant) bool {
+	since, through := h.cleanAt(own)
 	return since < from && through >= until
 }
 

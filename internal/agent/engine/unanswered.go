@@ -45,10 +45,8 @@ func (o *outages) assign(roster *api.Roster) {
 	o.lastWait = min(max(time.Duration(peers)*lastWaitPerPeer, leastLastWait), mostLastWait)
 }
 
-// listening reports whether the host has been running and has missed no arrival since the given time.
-func (e *Engine) listening(since api.Instant) bool { return e.listeningAt(netip.Addr{}, since) }
-
-// listeningAt is the same for one of the host's addresses.
+// listeningAt reports whether the host has been running since the given time, and an address has missed no arrival.
+// The zero address stands for all of them.
 func (e *Engine) listeningAt(own netip.Addr, since api.Instant) bool {
 	return since > max(e.ledger.Blind.Of(own).Last(), e.gaps.Last())
 }

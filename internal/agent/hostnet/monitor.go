@@ -29,6 +29,8 @@ type Reading struct {
 	Outages uint64
 	// Troubled are the addresses above the devices that had Overruns, Queued, Outbound or Outages. None stands for all.
 	Troubled []netip.Addr
+	// Discarding is the same for Discards and Backlog.
+	Discarding []netip.Addr
 	// Held says that probes are waiting in a qdisc, which may yet drop them.
 	Held bool
 
@@ -136,7 +138,7 @@ func (m *Monitor) Read(thorough bool, sightings []Sighting, holding func() bool)
 	}
 	for index, n := range m.changes.takeOutages() {
 		r.Outages += n
-		m.troubled(index, &r)
+		r.Troubled = m.addAbove(r.Troubled, index)
 	}
 	for _, d := range m.devices {
 		r.Age, r.Partial = max(r.Age, d.age()), r.Partial || !thorough && d.driver.counts()
@@ -159,15 +161,16 @@ func (m *Monitor) readGateways(r *Reading) error {
 	return nil
 }
 
-// troubled adds the addresses whose probes may pass a device. One that has left the layout may have been under any.
-func (m *Monitor) troubled(index int, r *Reading) {
+// addAbove adds the addresses whose probes may pass a device. One that has left the layout may have been under any.
+func (m *Monitor) addAbove(addrs []netip.Addr, index int) []netip.Addr {
 	above := m.layout.above[index]
 	for _, addr := range m.addrs {
 		passes := len(above) == 0 || m.layout.Bound[addr] == 0 || slices.Contains(above, addr)
-		if passes && !slices.Contains(r.Troubled, addr) {
-			r.Troubled = append(r.Troubled, addr)
+		if passes && !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
 		}
 	}
+	return addrs
 }
 
 // unchanged reports whether a reading of the devices can be done without.
@@ -238,7 +241,7 @@ func (m *Monitor) readQueues(r *Reading) (waiting bool, err error) {
 		}
 		waiting = waiting || some
 		if r.certain() > before {
-			m.troubled(d.Index, r)
+			r.Troubled = m.addAbove(r.Troubled, d.Index)
 		}
 	}
 	return waiting, nil
@@ -247,7 +250,7 @@ func (m *Monitor) readQueues(r *Reading) (waiting bool, err error) {
 func (m *Monitor) readDevices(thorough bool, r *Reading) error {
 	discarded := false
 	for _, d := range m.devices {
-		before := r.certain() + r.Outages
+		before, discards := r.certain()+r.Outages, r.Discards
 		if thorough {
 			d.readDriver(m.ethtool, &r.Drops)
 		}
@@ -256,13 +259,17 @@ func (m *Monitor) readDevices(thorough bool, r *Reading) error {
 			return err
 		}
 		a := links[0].Attrs()
-		discarded = d.readLink(links[0], &r.Drops) || discarded
+		rose := d.readLink(links[0], &r.Drops)
+		discarded = discarded || rose
 		m.changes.note(d.Index, running(a.RawFlags), !d.guest)
 		if !running(a.RawFlags) && slices.ContainsFunc(m.addrs, func(addr netip.Addr) bool { return m.layout.Bound[addr] == d.Index }) {
 			r.Outages++
 		}
 		if r.certain()+r.Outages > before {
-			m.troubled(d.Index, r)
+			r.Troubled = m.addAbove(r.Troubled, d.Index)
+		}
+		if r.Discards > discards || rose {
+			r.Discarding = m.addAbove(r.Discarding, d.Index)
 		}
 		r.Unseen = cmp.Or(r.Unseen, hiddenIn(links[0]), d.hidden)
 		r.IdleLeg = r.IdleLeg || d.Port && idle(a)

@@ -3,6 +3,7 @@
 package linktest
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -21,11 +22,12 @@ type Host interface {
 	SendTrace(t api.Tuple, ttl uint8) error
 	// Checked reports whether the drop counters have been read since the given time. If not, they soon will be.
 	Checked(since api.Instant) bool
-	// SentAll and HeardAll report whether the host has dropped nothing since the given time.
-	SentAll(since api.Instant) bool
-	HeardAll(since api.Instant) bool
+	// SentAll and HeardAll report whether an own address has dropped nothing since the given time.
+	// The zero address stands for all of them.
+	SentAll(own netip.Addr, since api.Instant) bool
+	HeardAll(own netip.Addr, since api.Instant) bool
 	// Covered reports whether the counters speak for all of that time, and show nothing at all.
-	Covered(from, until api.Instant) bool
+	Covered(own netip.Addr, from, until api.Instant) bool
 	// Lost takes trains that arrived short, for the next report.
 	Lost([]api.TestLoss)
 }
@@ -72,7 +74,9 @@ func (t *Tester) Step(h Host, now api.Instant) {
 		if !k.after.step(h, now) || !checked && now.Sub(k.sent) < checkWait {
 			return false
 		}
-		k.result.Vouched = checked && (len(k.Send) == 0 || !k.refused && h.SentAll(k.began)) && (len(k.Count) == 0 || h.HeardAll(k.began.Add(-k.Back)) && t.counts.full < k.began.Add(-k.Back))
+		own, counted := k.own(), k.began.Add(-k.Back)
+		k.result.Vouched = checked && (len(k.Send) == 0 || !k.refused && h.SentAll(own, k.began)) &&
+			(len(k.Count) == 0 || h.HeardAll(own, counted) && t.counts.full < counted)
 		for i, tuple := range k.Count {
 			count, short := t.counts.take(streamKey{tuple, k.Test}, now)
 			if k.result.Counted = append(k.result.Counted, count); k.result.Vouched && i < len(k.Paths) {
@@ -84,10 +88,25 @@ func (t *Tester) Step(h Host, now api.Instant) {
 				h.Lost(short)
 			}
 		}
-		k.result.Merged, k.result.Covered = t.merged, h.Covered(k.began.Add(-k.Back), k.sent)
+		k.result.Merged, k.result.Covered = t.merged, h.Covered(own, counted, k.sent)
 		t.results = append(t.results, k.result)
 		return true
 	})
+}
+
+// own returns the address that the task sends from and counts at. It is zero unless that is a single one.
+func (k *task) own() netip.Addr {
+	var addrs []netip.Addr
+	for _, b := range k.Send {
+		addrs = append(addrs, b.Tuple.Src)
+	}
+	for _, t := range k.Count {
+		addrs = append(addrs, t.Dst)
+	}
+	if len(slices.Compact(addrs)) != 1 {
+		return netip.Addr{}
+	}
+	return addrs[0]
 }
 
 // send sends the trains that are due, one from each burst in turn. It reports whether the sending has ended.

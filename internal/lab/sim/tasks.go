@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"net/netip"
 	"time"
 
 	"dropsight/internal/agent/linktest"
@@ -66,12 +67,14 @@ func (a *agent) stepTasks() {
 // testHost is an agent as a linktest.Host. Its drop counters are fresh.
 type testHost struct{ *agent }
 
-func (h testHost) Now() api.Instant                { return h.fleet.now }
-func (h testHost) Checked(since api.Instant) bool  { return h.fleet.now > since }
-func (h testHost) SentAll(api.Instant) bool        { return true }
-func (h testHost) HeardAll(since api.Instant) bool { return h.Covered(since, h.fleet.now) }
+func (h testHost) Now() api.Instant                     { return h.fleet.now }
+func (h testHost) Checked(since api.Instant) bool       { return h.fleet.now > since }
+func (h testHost) SentAll(netip.Addr, api.Instant) bool { return true }
+func (h testHost) HeardAll(own netip.Addr, since api.Instant) bool {
+	return h.Covered(own, since, h.fleet.now)
+}
 
-func (h testHost) Covered(from, until api.Instant) bool {
+func (h testHost) Covered(_ netip.Addr, from, until api.Instant) bool {
 	return !h.wasBlind(span{from.Sub(origin), until.Sub(origin)})
 }
 
