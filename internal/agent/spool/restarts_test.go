@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/known"
 	"dropsight/internal/must"
 )
 
@@ -87,5 +86,7 @@ func TestRestartsThatOverfillARolledBackSpoolDoubleNothing(t *testing.T) {
 }
 
 func TestRestartsDoubleNothingOfACopyThatRestartsHadFilled(t *testing.T) {
-	known.Expect(t, "agent-disk-rollback", "saved twice", doubledByRestarts(t, 4, 70, 4))
+	if err := doubledByRestarts(t, 4, 70, 4); err != nil {
+		t.Error(err)
+	}
 }

@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/known"
 	"dropsight/internal/must"
 )
 
@@ -31,7 +29,7 @@ func doubled(t *testing.T, restarts, before, between, after int) int {
 	deliver := func() {
 		for _, r := range drain(s) {
 			if !repeats[r.ID] {
-				saved[r.ID] = r
+				saved[r.ID], repeats[r.ID] = r, true
 			}
 			for _, ids := range r.Replaces {
 				for id := ids.First; id.N <= ids.Last; id.N++ {
@@ -141,10 +139,8 @@ func TestAMergedReportThatIsTooLargeForOneUploadIsSavedWithItsIDs(t *testing.T) 
 	}
 	merged.Replaces = []api.IDRange{{First: api.ReportID{Run: 1, N: 1}, Last: 100}}
 	s.held = s.ids.issue(merged)
-	var failure error
 	batch := s.Next()
 	if batch = append(batch, s.Rest(batch)...); len(batch[len(batch)-1].Replaces) == 0 {
-		failure = errors.New("a part of a merged report is saved before the ids")
+		t.Error("a part of a merged report is saved before the ids")
 	}
-	known.Expect(t, "agent-disk-rollback", "before the ids", failure)
 }

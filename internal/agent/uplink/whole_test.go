@@ -1,10 +1,10 @@
 package uplink
 
 import (
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,7 +14,6 @@ import (
 	"dropsight/internal/client"
 	"dropsight/internal/client/clienttest"
 	"dropsight/internal/creds"
-	"dropsight/internal/known"
 	"dropsight/internal/must"
 )
 
@@ -35,28 +34,45 @@ func garble(u *Uplink, seconds int) (flips int) {
 	return flips
 }
 
-func TestAMergedReportGoesInOneUploadIfTheCollectorsTakeThat(t *testing.T) {
-	for name, status := range map[string]int{"they do": 0, "they are older": http.StatusRequestEntityTooLarge, "the link is too slow": http.StatusRequestTimeout} {
+func TestAMergedReportIsSavedAtOnceIfTheCollectorsTakeParts(t *testing.T) {
+	for name, status := range map[string]int{
+		"they do": 0, "they are older": http.StatusNotFound,
+		"a part times out": http.StatusRequestTimeout, "they lose the parts": http.StatusConflict,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var mu sync.Mutex
 			uploadOf, saved, uploads := map[api.ReportID]int{}, map[api.ReportID]api.Report{}, 0
+			var staged []api.Report
 			fleet := clienttest.NewFleet(t)
 			address := fleet.Serve(func(w http.ResponseWriter, r *http.Request) {
 				var upload api.Upload
 				body, err := io.ReadAll(r.Body)
-				if err != nil || api.Unmarshal(body, &upload) != nil {
+				if err != nil || api.Unmarshal(body, &upload) != nil || len(body) > api.MaxUpload {
 					panic(http.ErrAbortHandler)
-				} else if status != 0 && len(body) > api.MaxUpload {
-					w.WriteHeader(status)
-					return
 				}
 				mu.Lock()
 				defer mu.Unlock()
 				uploads++
-				for _, report := range upload.Reports {
+				isPart, query := r.URL.Path == api.PathReportParts, r.URL.Query()
+				if isPart && (status == http.StatusNotFound || status != 0 && uploads == 4) {
+					if status == http.StatusConflict {
+						staged = nil
+					}
+					w.WriteHeader(status)
+					return
+				}
+				if slices.ContainsFunc(staged, func(r api.Report) bool { return r.ID == upload.Reports[0].ID }) {
+					t.Error("a part that had arrived was sent again")
+				}
+				staged = append(staged, upload.Reports...)
+				if query.Get("part") != query.Get("of") {
+					return
+				}
+				for _, report := range staged {
 					uploadOf[report.ID], saved[report.ID] = uploads, report
 				}
+				staged = nil
 			})
 			u := must.Get(Open(t.TempDir(), client.New([]string{address}, fleet.Load(creds.Agent))))
 			defer u.spool.Close()
@@ -77,7 +93,7 @@ func TestAMergedReportGoesInOneUploadIfTheCollectorsTakeThat(t *testing.T) {
 					apart = apart || len(r.Replaces) > 0 && part.At == r.At && uploadOf[other] != uploadOf[id]
 				}
 			}
-			if missing != 0 || apart != (status != 0) {
+			if missing != 0 || apart != (status == http.StatusNotFound) {
 				t.Errorf("%d flips are missing; parts came apart: %v", missing, apart)
 			}
 		})
@@ -104,9 +120,7 @@ func TestALinkThatIsTooSlowForAWholeReportIsNotFilledAgain(t *testing.T) {
 	if u.spool.Len() > 0 {
 		t.Fatal("reports were left")
 	}
-	var failure error
-	if n := timedOut.Load(); n > 1 {
-		failure = fmt.Errorf("%d uploads timed out", n)
+	if n := timedOut.Load(); n > 0 {
+		t.Errorf("%d uploads timed out", n)
 	}
-	known.Expect(t, "slow-uplink", "uploads timed out", failure)
 }
