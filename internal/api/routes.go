@@ -10,6 +10,9 @@ const (
 	// POST, agent: an Upload, as CBOR or JSON by Content-Type. 204 acknowledges all of it.
 	// GET, viewer: []SavedReport in Seq order. Query: after (Seq), limit, agent, finding.
 	PathReports = "/v1/reports"
+	// POST, agent: an Upload that is a Part of a larger one. Query: upload, part, of. Only 204 for the last part
+	// acknowledges any report, and 409 asks for all parts again. 404 until every collector has this route.
+	PathReportParts = "/v1/reports/parts"
 	// GET, viewer: []Finding. Query: since, until (RFC 3339), device, kind, state, limit;
 	// after (Revision) for changes only, with wait (a duration) to block until there is one.
 	// Without after, the newest change comes first, and before (Revision) pages on. A Link header says that more follow.
@@ -37,9 +40,17 @@ const (
 	ContentCBOR = "application/cbor"
 	// MaxUpload is the largest request body, in bytes.
 	MaxUpload = 1 << 20
-	// MaxWholeUpload replaces it for reports in CBOR, so that the parts of a merged one are saved together. Older collectors answer 413.
+	// MaxWholeUpload replaces it for reports in CBOR. Agents of version 0.4.0 send a merged report in one request.
 	MaxWholeUpload = 16 << 20
+	// MaxParts is the most parts that an upload has.
+	MaxParts = 512
 )
+
+// Part is a request's place in an upload that is saved whole or not at all.
+type Part struct {
+	Upload uint64 // drawn at random, and not 0
+	N, Of  int    // N counts from 1
+}
 
 // Upload is a batch of reports. Sending a report again is harmless.
 type Upload struct {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -15,8 +16,8 @@ import (
 const (
 	agentTimeout = 8 * time.Second
 	perByte      = 50 * time.Microsecond
-	// A request past api.MaxUpload is repeated less eagerly.
-	perExcessByte = 250 * time.Nanosecond
+	// A part is not sent to a second node while it may still be crossing a link of 1 Mbit/s.
+	partPerByte = 8 * time.Microsecond
 )
 
 // maxLag bounds how much of one slow reply carries over to the next call.
@@ -31,7 +32,7 @@ func (c *Client) Heartbeat(ctx context.Context, hb *api.Heartbeat) (*api.Heartbe
 // TimedHeartbeat is Heartbeat, and also says between which moments the reply's Now was read.
 // The whole fleet sends heartbeats, so they look for a new leader less eagerly than uploads do.
 func (c *Client) TimedHeartbeat(ctx context.Context, hb *api.Heartbeat) (*api.HeartbeatReply, Timing, error) {
-	r, err := c.post(ctx, api.PathHeartbeat, hb, 800*time.Millisecond, 250*time.Millisecond)
+	r, err := c.post(ctx, api.PathHeartbeat, hb, pace{hedge: 800 * time.Millisecond, pause: 250 * time.Millisecond})
 	if err != nil {
 		return nil, Timing{}, err
 	}
@@ -52,22 +53,34 @@ func (c *Client) witness(header http.Header) {
 	}
 }
 
-// Upload returns nil once all the reports are saved. Their encoding must fit in api.MaxWholeUpload.
+// Upload returns nil once all the reports are saved. Their encoding must fit in api.MaxUpload.
 func (c *Client) Upload(ctx context.Context, reports []api.Report) error {
-	_, err := c.post(ctx, api.PathReports, api.Upload{Reports: reports}, 350*time.Millisecond, 60*time.Millisecond)
+	eager := pace{hedge: 350 * time.Millisecond, pause: 60 * time.Millisecond}
+	_, err := c.post(ctx, api.PathReports, api.Upload{Reports: reports}, eager)
 	return err
 }
 
-func (c *Client) post(ctx context.Context, path string, message any, hedge, pause time.Duration) (reply, error) {
+// UploadPart is Upload for a part of the reports. None is saved until it has returned nil for the last part.
+func (c *Client) UploadPart(ctx context.Context, p api.Part, reports []api.Report) error {
+	path := fmt.Sprintf("%s?upload=%d&part=%d&of=%d", api.PathReportParts, p.Upload, p.N, p.Of)
+	patient := pace{hedge: 350 * time.Millisecond, hedgePerByte: partPerByte, pause: 250 * time.Millisecond}
+	_, err := c.post(ctx, path, api.Upload{Reports: reports}, patient)
+	return err
+}
+
+// pace says how soon a request goes to another node, as in request.
+type pace struct{ hedge, hedgePerByte, pause time.Duration }
+
+func (c *Client) post(ctx context.Context, path string, message any, p pace) (reply, error) {
 	body, err := api.Marshal(message)
 	if err != nil {
 		return reply{}, err
 	}
-	excess := time.Duration(max(len(body)-api.MaxUpload, 0)) * perExcessByte
-	hedge, pause = hedge+excess, pause+excess
+	size := time.Duration(len(body))
 	r, err := c.call(ctx, request{
 		method: http.MethodPost, path: path, media: api.ContentCBOR, body: body,
-		hedge: hedge + time.Duration(c.backoff.Load()), pause: pause, timeout: agentTimeout + time.Duration(len(body))*perByte,
+		hedge: p.hedge + size*p.hedgePerByte + time.Duration(c.backoff.Load()),
+		pause: p.pause, timeout: agentTimeout + size*perByte,
 	})
 	if err == nil {
 		c.backoff.Store(int64(backoff(r)))

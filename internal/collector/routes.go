@@ -17,6 +17,7 @@ import (
 func (c *Collector) routes() {
 	c.handleAgent("POST "+api.PathHeartbeat, c.serveHeartbeat)
 	c.handleAgent("POST "+api.PathReports, c.serveUpload)
+	c.handleAgent("POST "+api.PathReportParts, c.serveUploadPart)
 	c.Handle("GET "+api.PathWake, creds.Agent, answering(c.fleet.ServeWake))
 	c.Handle("POST "+fleet.PathRelayWake, creds.Collector, answering(c.fleet.ServeRelayedWake))
 

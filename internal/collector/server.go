@@ -16,7 +16,6 @@ import (
 	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/peer"
-	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/creds"
 )
@@ -115,12 +114,7 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			w.Header().Set(api.LeaderHeader, address)
 			err = replica.ErrNotLeader
 		default:
-			if pattern == "POST "+api.PathMutes && !c.node.Upgraded() { // this reads the body before the leader has asked
-				err = records.JoinTarget(w, r)
-			}
-			if err == nil {
-				httpapi.Idle(w, func() { c.peers.Proxy(w, r, address) })
-			}
+			httpapi.Idle(w, func() { c.peers.Proxy(w, r, address) })
 		}
 		if err != nil {
 			httpapi.WriteError(w, err)

@@ -29,7 +29,12 @@ type checkedUpload struct {
 }
 
 // serveUpload acknowledges reports once a majority has them on disk. Repeats are dropped later, when the log is applied.
-func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
+func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) error {
+	return httpapi.Done(w, c.takeUpload(w, r, nil))
+}
+
+// takeUpload checks a request's reports and commits them, as a part of an upload unless that is nil.
+func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api.Part) (err error) {
 	defer func() {
 		if errors.Is(err, replica.ErrBusy) {
 			c.stats.refused.Add(1)
@@ -50,7 +55,7 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 	var body []byte
 	var refusal error
 	limit := int64(api.MaxUpload)
-	if httpapi.IsCBOR(r) && r.ContentLength > 0 && c.node.Upgraded() {
+	if httpapi.IsCBOR(r) && r.ContentLength > 0 && part == nil {
 		limit = api.MaxWholeUpload
 	}
 	release, err := c.gate.Admit(w, r, limit, func(read []byte) error {
@@ -71,18 +76,22 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 	if err != nil {
 		return err
 	}
-	if u.Count == 0 {
-		return httpapi.Done(w, nil)
+	switch {
+	case u.Count == 0 && part != nil:
+		return httpapi.BadRequest("a part needs at least one report")
+	case u.Count == 0:
+		return nil
 	}
 	end, err := c.gate.Begin(u.Agent)
 	if err != nil {
 		return err
 	}
 	defer end()
-	if c.node.Upgraded() { // an older member would save those as reports
-		u.Records = append(u.Records, u.Retired...)
+	records := slices.Concat(u.Records, u.Retired)
+	if part != nil {
+		records = records.Stage(*part)
 	}
-	leader, err := c.uploads.Submit(checkedUpload{u.Records, revocations}, len(u.Records))
+	leader, err := c.uploads.Submit(checkedUpload{records, revocations}, len(records))
 	if err != nil && httpapi.StatusOf(err) == http.StatusInternalServerError {
 		w.Header().Set("Connection", "close") // an older agent then picks another node
 	}
@@ -91,7 +100,7 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) (err err
 	}
 	w.Header().Set(api.LeaderHeader, leader)
 	c.stats.reports.Add(uint64(u.Count))
-	return httpapi.Done(w, nil)
+	return nil
 }
 
 // commitUploads makes a batch ready for the log, so that the leader has only to date it.

@@ -58,33 +58,10 @@ func (s *Spool) left() int { return sizeOf(s.sealed) + sizeOf(s.held[:s.earlier]
 // room returns the bytes that this run's held reports may take.
 func (s *Spool) room() int { return min(max(maxLeft-s.left(), leastRoom), maxHeld) }
 
-// piledUp reports whether restarts have left more than thinning makes room for. What one run leaves is bounded as it is.
-func (s *Spool) piledUp() bool {
-	return s.disk.size > maxLog && s.left() > maxLeft &&
-		slices.ContainsFunc(s.held[:s.earlier], func(e entry) bool { return e.id.Run != s.held[0].id.Run })
-}
-
-// spared returns how many held reports keep their ids even then. Reports are delivered in order,
-// so those that a rolled-back disk holds a second time are the oldest. The parts of one report stay together.
-func (s *Spool) spared() (n int) {
-	for size := sizeOf(s.sealed); n < s.earlier; n++ {
-		if size += len(s.held[n].data); size > maxSpared {
-			break
-		}
-	}
-	for 0 < n && n < s.earlier && s.held[n].at == s.held[n-1].at {
-		n--
-	}
-	return n
-}
-
-// merge shrinks this run's held reports, and as a last resort those of earlier runs.
+// merge shrinks this run's held reports.
 // While the log holds the originals, it takes effect only once the log has changed too.
 func (s *Spool) merge() {
-	if s.piledUp() {
-		s.earlier = s.spared()
-	}
-	own := s.ids.shrink(s.held[s.earlier:], s.room()/2)
+	own := merger{&s.ids}.shrink(s.held[s.earlier:], s.room()/2)
 	merged := slices.Concat(s.held[:s.earlier], own)
 	s.merged = sizeOf(own)
 	if s.disk.log != nil {

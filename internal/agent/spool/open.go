@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -52,20 +51,18 @@ func (s *Spool) load() error {
 	s.used = name != ""
 	s.refused.Store(int64(len(s.refusedNames())))
 
-	// The log may be a copy from a backup, whose held reports have since been sent. That does not show, so all keep their ids while they fit.
-	sealed, held := replay(records)
-	s.sealed = slices.Concat(sealed, held)
-	if intact && name != staleFile { // or else it may lack the record that released a report
-		if sizeOf(s.sealed) > maxLeft {
-			thin(s.sealed[fitting(s.sealed, 2*window):], maxHeld*3/4) // the first batch may have been sent from this very disk
-		}
-		s.sealed, s.held = slices.Clip(s.sealed[:len(sealed)]), s.sealed[len(sealed):]
+	s.sealed, s.held = replay(records)
+	if intact && name != staleFile {
+		s.held = shrinkEarlier(s.sealed, s.held, &s.ids)
 		s.earlier = len(s.held)
+	} else {
+		s.sealAll() // the log may lack the record that released them
 	}
 	err = s.disk.rewrite(snapshot(s.sealed, s.held))
 	if errors.Is(err, fs.ErrPermission) {
 		return err
 	} else if err != nil {
+		s.sealed, s.held = replay(records) // the log keeps the reports as they were before any merge
 		s.sealAll()
 	}
 	s.settle(err)

@@ -1,9 +1,9 @@
 // Package spool keeps an agent's reports on its disk until the collectors have acknowledged them.
 //
-// A report is sealed or held. A sealed one may have been sent, so its id and its counts never change. Once a window of sealed
-// reports waits, new ones are held, and those are merged to keep the spool small. Those of earlier runs are merged only as a last resort,
-// since the disk may have been rolled back to before they were sent. All of it is also in memory:
-// the disk is a log that only Open reads, and a disk that fails costs durability but not delivery.
+// A report is sealed or held. A sealed one may have been sent, so its id and its counts never change. Once a window
+// of sealed reports waits, new ones are held, and those are merged to keep the spool small. Held reports are sealed
+// all at once, and saved together. All of it is also in memory: the disk is a log that only Open reads, and a disk
+// that fails costs durability but not delivery.
 package spool
 
 import (
@@ -89,7 +89,7 @@ func (s *Spool) Add(reports ...api.Report) {
 	if s.write(records) {
 		announce(added)
 	}
-	if (s.overflows() || s.piledUp()) && clock.Mono() >= s.mergeFrom {
+	if s.overflows() && clock.Mono() >= s.mergeFrom {
 		s.merge()
 		s.mergeFrom = 0
 	}
@@ -97,26 +97,30 @@ func (s *Spool) Add(reports ...api.Report) {
 
 func (s *Spool) overflows() bool { return sizeOf(s.held[s.earlier:]) > max(s.room(), s.merged*3/2) }
 
-// Next returns the oldest reports, sealed, and few enough for one upload. They stay until Acknowledged.
+// Next returns the oldest reports, sealed, and few enough for one request. They stay until Acknowledged.
 func (s *Spool) Next() []api.Report {
 	s.mu.Lock()
 	defer s.unlock()
-	if s.earlier > 0 { // these fill up the batch
-		s.release(fitting(slices.Concat(s.sealed, s.held[:s.earlier]), 2*window) - len(s.sealed))
-	} else if len(s.sealed) == 0 {
-		s.release(fitting(s.held, window))
+	if len(s.sealed) == 0 && len(s.held) > 0 {
+		s.release()
 	}
 	return reportsOf(s.sealed[:fitting(s.sealed, 2*window)])
 }
 
-// release seals the first n held reports.
-func (s *Spool) release(n int) {
-	if n <= 0 {
-		return
+// Rest returns the reports that must be saved together with a batch from Next, and did not fit in it.
+func (s *Spool) Rest(batch []api.Report) []api.Report {
+	s.mu.Lock()
+	defer s.unlock()
+	if sizeOf(s.sealed) <= 2*window {
+		return nil // any others have been added since, and were never held
 	}
-	ids := idsOf(s.held[:n])
-	s.sealed = append(s.sealed, s.held[:n]...)
-	s.held, s.earlier = slices.Delete(s.held, 0, n), max(0, s.earlier-n)
+	return reportsOf(s.sealed[len(batch):])
+}
+
+// release seals the held reports.
+func (s *Spool) release() {
+	ids := idsOf(s.held)
+	s.sealAll()
 	if s.write(idRecord(kindReleased, ids)) {
 		announce(ids)
 	}

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"time"
 
 	"dropsight/internal/agent/spool"
@@ -21,8 +20,6 @@ const (
 	mostBackoff  = 3 * time.Second
 	// Refused reports are offered again this often, in case the collectors have been upgraded.
 	reofferEvery = 10 * time.Minute
-	// wholeTries is how often in a row all the parts of a merged report are offered at once to collectors that answer.
-	wholeTries = 2
 	// A disk that stays full is reported again this often.
 	diskFullEvery = 5 * time.Second
 )
@@ -105,41 +102,21 @@ func (u *Uplink) keepDelivering(ctx context.Context) {
 // deliverAll returns nil once the spool has nothing more to send.
 func (u *Uplink) deliverAll(ctx context.Context) error {
 	for !u.awaitsTimeline() {
+		if u.large != nil {
+			if err := u.deliverLarge(ctx); err != nil {
+				return err
+			}
+		}
 		batch := u.spool.Next()
 		if len(batch) == 0 {
 			break
 		}
-		deliver := u.deliver
-		if rest := u.spool.Rest(batch); len(rest) > 0 {
-			batch, deliver = append(batch, rest...), u.deliverWhole
-		}
+		rest := u.spool.Rest(batch)
+		batch = append(batch, rest...)
 		u.place(batch)
-		if err := deliver(ctx, batch); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// deliverWhole uploads a batch with all the parts of a merged report. They go one by one
-// if the collectors refuse that, or keep failing to take it although they answer.
-func (u *Uplink) deliverWhole(ctx context.Context, batch []api.Report) error {
-	err := u.client.Upload(ctx, batch)
-	if err != nil && !refusesContent(err) {
-		if u.wholeFailures++; u.client.Upload(ctx, []api.Report{}) != nil {
-			u.wholeFailures = 0
-		}
-		if u.wholeFailures < wholeTries {
-			return err
-		}
-	}
-	if u.wholeFailures = 0; err == nil {
-		u.acknowledged(batch)
-		return nil
-	}
-	slog.Warn("a merged report is delivered in parts", "error", err)
-	for part := range slices.Chunk(batch, 1) {
-		if err := u.deliver(ctx, part); err != nil {
+		if len(rest) > 0 {
+			u.large = newLargeUpload(batch)
+		} else if err := u.deliver(ctx, batch); err != nil {
 			return err
 		}
 	}
@@ -159,10 +136,16 @@ func (u *Uplink) deliver(ctx context.Context, batch []api.Report) error {
 		slog.Error("the collector refuses a report; it stays on disk and will be offered again", "id", batch[0].ID, "error", err)
 		return u.spool.SetAside(batch[0])
 	}
-	if err := u.deliver(ctx, batch[:len(batch)/2]); err != nil {
-		return err
+	return u.deliverEach(ctx, batch[:len(batch)/2], batch[len(batch)/2:])
+}
+
+func (u *Uplink) deliverEach(ctx context.Context, batches ...[]api.Report) error {
+	for _, batch := range batches {
+		if err := u.deliver(ctx, batch); err != nil {
+			return err
+		}
 	}
-	return u.deliver(ctx, batch[len(batch)/2:])
+	return nil
 }
 
 // reoffer gives way to fresh reports after each refused one.

@@ -5,7 +5,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"net/http/httptrace"
 	"net/http/httputil"
 	"net/url"
 	"strings"
@@ -34,9 +33,6 @@ func (c Client) Proxy(w http.ResponseWriter, r *http.Request, leader string) {
 	}
 	var asked atomic.Bool
 	command := r.Method != http.MethodGet && r.Method != http.MethodHead
-	if command && !c.Node.Upgraded() { // an older leader needs no body to change its members or the key
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked.Store(true) }})
-	}
 	proxy := httputil.ReverseProxy{
 		Transport: c.Node.Transport(),
 		ErrorLog:  slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),

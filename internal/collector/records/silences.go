@@ -1,10 +1,8 @@
 package records
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -163,22 +161,6 @@ func (s *Service) lift(inForce []api.Mute, order api.Mute) error {
 		}
 	}
 	return nil
-}
-
-// JoinTarget rewrites a request for a silence before it is passed on, with the port as part of the device.
-// A leader that knows no ports then refuses it, where it would have silenced the whole switch.
-func JoinTarget(w http.ResponseWriter, r *http.Request) error {
-	mute, err := readMute(w, r)
-	if err != nil {
-		return err
-	}
-	if mute.Device != "" {
-		mute.Device, mute.Port = mute.Target(), ""
-	}
-	body, err := json.Marshal(mute)
-	r.Body, r.ContentLength, r.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
-	r.Header.Set("Content-Type", httpapi.ContentJSON)
-	return err
 }
 
 // resolve spells a silence's DEVICE or DEVICE:PORT as the topology does, and adds their ids.

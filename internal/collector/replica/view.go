@@ -25,8 +25,10 @@ func (n *Node) Applied() uint64 {
 	return 0
 }
 
-// Upgraded reports whether the data is in this program's newest format, so that no member is an older one.
-func (n *Node) Upgraded() bool {
-	s := n.current.Load()
-	return s != nil && s.applied.get().Format == n.cfg.Formats.Newest
+// Format returns the format of the data that View sees, or 0. Every member reads it.
+func (n *Node) Format() int {
+	if s := n.current.Load(); s != nil {
+		return s.applied.get().Format
+	}
+	return 0
 }

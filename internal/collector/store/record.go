@@ -44,7 +44,11 @@ func (r Records) all() iter.Seq[record] {
 // whole reports whether r is nothing but records with ids.
 func (r Records) whole() bool {
 	for len(r) >= recordHeader && record(r).size() <= len(r) && record(r).id().N > 0 {
-		r = r[record(r).size():]
+		size := record(r).size()
+		if inner, _, ok := record(r[:size]).part(); ok && !inner.whole() {
+			return false
+		}
+		r = r[size:]
 	}
 	return len(r) == 0
 }

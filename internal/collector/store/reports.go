@@ -42,6 +42,10 @@ func (w *writer) saveReports(batch []byte) error {
 		return err
 	}
 	w.Latest = max(w.Latest, api.Instant(kv.Number(batch[:8])))
+	due, err := w.unstage(records)
+	if err != nil {
+		return err
+	}
 	first, kept := w.Seq+1, make([]byte, 0, min(len(records), 2*pieceSize))
 	flush := func() {
 		if len(kept) > 0 {
@@ -52,7 +56,7 @@ func (w *writer) saveReports(batch []byte) error {
 		}
 	}
 	ids := claims{tx: w.Tx}
-	for r := range Records(records).all() {
+	for _, r := range due {
 		if retired, ok := r.retires(); ok {
 			ids.cover(retired)
 		} else if ids.claim(r.id()) {

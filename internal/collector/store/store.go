@@ -36,6 +36,7 @@ const (
 	noteTable    = "n" // hash of the name, number: a piece of the value
 	pinTable     = "p" // Seq, hash of a finding's id: a chunk of one report
 	reportTable  = "r" // last Seq: chunk
+	stagedTable  = "s" // when, upload, number: the name of the note that holds that part
 )
 
 // A command's first byte says how the rest is encoded.
@@ -56,6 +57,8 @@ type Totals struct {
 
 	RareBytes int64  `json:"rare_bytes,omitempty"` // the part of ReportBytes that outlived its chunks
 	RareFrom  uint64 `json:"rare_from,omitempty"`  // the first Seq of those
+
+	StagedBytes int64 `json:"staged_bytes,omitempty"` // see staged.go
 
 	Ran      time.Duration `json:"ran,omitempty"`      // see age.go
 	Restored bool          `json:"restored,omitempty"` // from a backup, with no change since
