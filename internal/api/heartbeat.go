@@ -36,6 +36,7 @@ type Heartbeat struct {
 	// Heard are a few peers whose probes have just arrived. They show which silent hosts are only cut off from the collectors.
 	Heard []netip.Addr `json:"heard,omitempty"`
 	// Warnings are trains that miss a few probes, which may yet come late. Those that do not will be in a report.
+	// Under a Mapping, so are trains that miss most or all of their probes. Warnings are never merged.
 	Warnings []Hit `json:"warnings,omitempty"`
 
 	Tallies []Tally `json:"tallies,omitempty"`
@@ -50,6 +51,11 @@ type Heartbeat struct {
 	Unseen string `json:"unseen,omitempty"`
 	// IdleLeg says that a port under one of the host's addresses is down, or is a bond's backup.
 	IdleLeg bool `json:"idle_leg,omitempty"`
+
+	// Maps says that the agent can send and receive mapped trains.
+	Maps bool `json:"maps,omitempty"`
+	// Mapped is nil unless its assignment has a Mapping.
+	Mapped *MapNews `json:"mapped,omitempty"`
 }
 
 // The most that one heartbeat carries.

@@ -15,6 +15,7 @@ type HeartbeatReply struct {
 	Assignment *Assignment   `json:"assignment,omitempty"`
 	Amendment  *Amendment    `json:"amendment,omitempty"` // only for an agent that states its Version
 	Tasks      []Task        `json:"tasks,omitempty"`
+	Steering   *Steering     `json:"steering,omitempty"`
 }
 
 // Amendment changes the assignment that the agent holds. A pause thus needs no new assignments, which are large.
@@ -89,6 +90,8 @@ type Assignment struct {
 	MaxMbit float64 `json:"max_mbit,omitempty"`
 	// Paused stops everything that the agent sends to other agents or to switches.
 	Paused bool `json:"paused,omitempty"`
+	// Mapping, if set, takes the place of surveys and follow-ups.
+	Mapping *Mapping `json:"mapping,omitempty"`
 
 	Sources []Source     `json:"sources"`
 	Absent  []netip.Addr `json:"absent,omitempty"` // in the roster, but not to be probed now

@@ -77,6 +77,9 @@ type Hit struct {
 	Flips []Flip        `json:"flips,omitempty"`
 	Path  *Path         `json:"path,omitempty"` // nil if the tuple was not traced
 
+	// Mapped says that the trains were of the small wheel. Before and Path are then the last trace before them and
+	// the first after, where known. Such hits merge only within one five-tuple, and keep both.
+	Mapped bool `json:"mapped,omitempty"`
 	// Retest says that the sender chose the five-tuple because it knew its path. Before is that earlier trace.
 	Retest bool  `json:"retest,omitempty"`
 	Before *Path `json:"before,omitempty"`
