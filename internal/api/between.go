@@ -22,6 +22,8 @@ type Between struct {
 	Pending bool    `json:"pending,omitempty"`
 	Links   int     `json:"links"`
 	Floor   float64 `json:"floor,omitempty"` // the smallest 2 s loss that would have shown on any of them, whenever it was watched
+	// Traffic is that for which Outcome and Floor hold.
+	Traffic *ProbedTraffic `json:"traffic,omitempty"`
 
 	Findings  []Relevant  `json:"findings"`
 	Unwatched []Unwatched `json:"unwatched"`

@@ -36,6 +36,10 @@ type Overview struct {
 	Ended           []Finding `json:"ended"`    // in brief, the latest of the other faults that closed in the last day
 	Silenced        []string  `json:"silenced"` // the ids in Open and Ended that Mutes cover
 	Mutes           []Mute    `json:"silences"`
+	// FailedTests holds the newest of the tests that cables failed and have not passed since, other than those of
+	// Unrepaired. FailedCount counts them all.
+	FailedTests []Verification `json:"failed_tests"`
+	FailedCount int            `json:"failed_count"`
 }
 
 // LinkFault reports whether the finding blames the fabric, as opposed to a host or nobody.

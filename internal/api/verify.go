@@ -43,6 +43,8 @@ type Verification struct {
 	Directions []LinkTest `json:"directions"`
 	// Assumes says what the outcome takes on trust, for people.
 	Assumes string `json:"assumes,omitempty"`
+	// Traffic is that for which the outcome holds. Tests that were saved before store format 6 have none.
+	Traffic *ProbedTraffic `json:"traffic,omitempty"`
 }
 
 // LinkTest is one direction of a Verification.

@@ -50,8 +50,12 @@ func (l *Leader) overview(ctx context.Context) (*api.Overview, *api.Status, erro
 	if err != nil {
 		return nil, nil, err
 	}
+	failed, err := l.manager.FailedTests(ctx, now.Add(-web.RepairsFor))
+	if err != nil {
+		return nil, nil, err
+	}
 	mutes, err := l.records.MutesByPresentName(ctx)
-	return new(web.Summarize(*status, findings, unrepaired, mutes, now)), status, err
+	return new(web.Summarize(*status, findings, unrepaired, failed, mutes, now)), status, err
 }
 
 // repairs are the faults of links, as far as the store has been read.

@@ -16,6 +16,9 @@ func Between(w io.Writer, b *api.Between) error {
 	}
 	p.row(fmt.Sprintf("%s <-> %s  %s  from %s to %s", b.A, b.B, outcome, seconds(b.Since), seconds(b.Until)))
 	p.row(b.Summary)
+	if b.Traffic != nil && b.Outcome != api.Harmed {
+		p.row(b.Traffic.Summary)
+	}
 	p.section("Findings", len(b.Findings), func(i int) []any {
 		return append(findingRow(&b.Findings[i].Finding), b.Findings[i].Bearing)
 	}, append(findingHeader(), "BEARING")...)

@@ -79,6 +79,10 @@ func Revocations(w io.Writer, list []api.Revocation) error {
 	return p.writeTo(w)
 }
 
+func callsTrafficClean(v api.Verification) bool {
+	return v.Traffic != nil && slices.ContainsFunc(v.Directions, func(d api.LinkTest) bool { return d.Outcome == api.Clean })
+}
+
 // Verifications writes the results of link tests.
 func Verifications(w io.Writer, results []api.Verification) error {
 	p := newPage()
@@ -90,6 +94,9 @@ func Verifications(w io.Writer, results []api.Verification) error {
 		for _, d := range v.Directions {
 			p.row(d.Link, d.Outcome, d.Summary)
 		}
+	}
+	if i := slices.IndexFunc(results, callsTrafficClean); i >= 0 {
+		p.row(results[i].Traffic.Summary)
 	}
 	if i := slices.IndexFunc(results, func(v api.Verification) bool { return v.Assumes != "" }); i >= 0 {
 		p.row(results[i].Assumes)

@@ -17,7 +17,7 @@ func TestATestJoinsAFindingWhoseLinkIsNowSpeltInCapitals(t *testing.T) {
 	must(t, m.Change(store.Change{Findings: []api.Finding{{ID: "a", State: api.Closed, Kind: api.Loss, Link: &link, Started: seen, LastSeen: seen}}}))
 	findings, err := m.findingsOn(t.Context(), capitals, 0)
 	must(t, err)
-	must(t, m.record([]api.Verification{{Outcome: api.Clean, Directions: []api.LinkTest{{Link: capitals.API(0)}}}}, "me", findings))
+	must(t, m.record(m.orders.Load(), []api.Verification{{Outcome: api.Clean, Directions: []api.LinkTest{{Link: capitals.API(0)}}}}, "me", findings))
 	findings, err = m.findingsOn(t.Context(), capitals, 0)
 	if err != nil || len(findings) != 1 || findings[0].Proof() != api.Clean {
 		t.Errorf("%+v, %v", findings, err)

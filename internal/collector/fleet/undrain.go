@@ -220,7 +220,7 @@ func (m *Manager) testIfBack(o *orders, found *analysis.Overview, d *drained, ow
 		return true
 	}
 	if d.unsettled++; results[0].Outcome != api.Untested || d.unsettled >= unsettledTests {
-		_ = m.record(results, "", findings) // if the term has ended, the next leader tests again
+		_ = m.record(o, results, "", findings) // if the term has ended, the next leader tests again
 	}
 	return true
 }

@@ -59,7 +59,7 @@ func (m *Manager) ServeVerify(w http.ResponseWriter, r *http.Request) error {
 	if by == "" {
 		by = "operator" // an empty one stands for the collector
 	}
-	if err := m.record(results, by, findings); err != nil {
+	if err := m.record(o, results, by, findings); err != nil {
 		return err
 	}
 	if request.Finding != "" {
@@ -163,6 +163,9 @@ func (m *Manager) testCables(o *orders, links []topology.LinkID, findings []api.
 	if tests.Wait(); m.Ctx.Err() != nil {
 		return nil, replica.ErrNotLeader
 	}
+	for i := range results {
+		results[i].Traffic = api.Probed(o.plan.Options.Classes, o.plan.Options.MTU)
+	}
 	return results, nil
 }
 
@@ -211,22 +214,4 @@ func (m *Manager) testers(o *orders, tests int) (*verify.Fleet, error) {
 		fleet.Heed(&f)
 	}
 	return fleet, err
-}
-
-// record dates and signs results, and adds them to their cables and to those of the findings that have them.
-func (m *Manager) record(results []api.Verification, by string, findings []api.Finding) error {
-	var change store.Change
-	for i := range results {
-		results[i].At, results[i].By = m.Wall(), by
-		for _, f := range findings {
-			if slices.ContainsFunc(results[i].Directions, func(d api.LinkTest) bool { return slices.ContainsFunc(f.Links(), d.Link.Is) }) {
-				change.Verified = append(change.Verified, store.Verified{Finding: f.ID, Verification: results[i]})
-			}
-		}
-	}
-	var err error
-	if change.Notes, err = m.TestNotes(results); err != nil {
-		return err
-	}
-	return m.Change(change)
 }

@@ -50,6 +50,7 @@ func (m *Manager) look(o *orders, found *analysis.Overview) *watch.Look {
 		Now: m.Timeline.Now(), Wall: m.Wall(), Interval: o.interval, Behind: found.Behind, Blind: found.Blind,
 		Topology: o.topology, Digest: o.Topology, Flat: o.Flat, States: m.notProbing(o), Vouched: &m.vouched,
 		Began: found.Began, Lapses: found.Lapses, Target: o.plan.Target, FloorAt: o.plan.FloorAt,
+		Classes: o.plan.Options.Classes, MTU: o.plan.Options.MTU,
 		Port: func(link topology.LinkID) api.FabricPort {
 			rate, unwatched := measure(&before, &then, link)
 			return api.FabricPort{Rate: rate, PlannedRate: o.plan.Load(link), Unwatched: unwatched}

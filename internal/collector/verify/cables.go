@@ -50,6 +50,9 @@ func SameCable(t *topology.Topology, a, b topology.LinkID) bool {
 
 // Turns keeps tests of one cable apart, since they would use up each other's answers from its switches. The zero value is ready.
 type Turns struct {
+	// Saving is held while results are saved, since the Failures of all cables are saved as one.
+	Saving sync.Mutex
+
 	mu      sync.Mutex
 	running map[*[]string]chan struct{} // closed at the end
 }

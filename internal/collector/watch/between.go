@@ -87,6 +87,7 @@ func (asked Question) Answer(tx *kv.Tx) (*api.Between, error) {
 	}
 	pending := q.awaitTraces() || q.gaps[gapOf{why: tooRecent}] != nil
 	answer := &api.Between{Pending: pending, A: q.hosts[0], B: q.hosts[1], Since: q.span.from.time(), Until: q.span.until.time(), Floor: rounded(q.floor), Unwatched: q.unwatched()}
+	answer.Traffic = q.traffic()
 	for _, l := range q.paths.links {
 		if !l.spare && l.meets(q.span) {
 			answer.Links++

@@ -65,10 +65,12 @@ func holes(spans []span, whole span) (left []span) {
 type kind uint8
 
 const (
-	kept     kind = 1 // the history is complete
-	cabled   kind = 2 // the topology in use; the value is its subject
-	recabled kind = 3 // for an instant: a host's cables changed, or those between switches
-	floored  kind = 4 // the value is the smallest loss that shows, as math.Float64bits: on a link, or on all others
+	kept      kind = 1 // the history is complete
+	cabled    kind = 2 // the topology in use; the value is its subject
+	recabled  kind = 3 // for an instant: a host's cables changed, or those between switches
+	floored   kind = 4 // the value is the smallest loss that shows, as math.Float64bits: on a link, or on all others
+	inClasses kind = 5 // the value has a bit for each DSCP that was probed
+	upToSize  kind = 6 // the value is the IP length of full-size probes
 
 	// The reasons why something was not watched.
 	paused     kind = 16

@@ -47,6 +47,8 @@ type Look struct {
 	Port    func(topology.LinkID) api.FabricPort // only its rates, and whether it is unwatched
 	Lapses  []locate.Lapse
 	Began   api.Instant // when this leader began to follow the traces
+	Classes []int       // the DSCP values that are probed
+	MTU     int
 	Target  float64
 	FloorAt func(rate float64) float64
 }
@@ -105,6 +107,7 @@ func (r *Recorder) Record(l *Look) map[string][]byte {
 	}
 	slice := span{r.wall(from), r.wall(through)}
 	r.observe(fact{fleet, kept, 0}, slice)
+	r.observeTraffic(l, slice)
 	if l.Blind.Until > r.blindUntil { // A loss is reported only once it is settled.
 		since := r.wall(max(l.Blind.From, r.blindUntil)) - unsettled
 		r.observe(fact{fleet, undecided, 0}, span{since, r.wall(l.Blind.Until)})

@@ -33,6 +33,7 @@ type fleet struct {
 	latency  api.Latency
 	between  func(url.Values) (any, error)
 	drained  []api.Link
+	failed   []api.Verification
 	tests    []api.Verification // of any cable
 	outcome  api.Outcome        // of any test
 	held     chan struct{}      // if set, writes wait for it
@@ -137,14 +138,14 @@ func (f *fleet) answer(u *url.URL, body []byte) (any, error) {
 	switch query := u.Query(); u.Path {
 	case api.PathOverview:
 		if f.unlisted {
-			return Summarize(f.status, nil, nil, inForce, time.Now()), nil
+			return Summarize(f.status, nil, nil, nil, inForce, time.Now()), nil
 		}
 		repairs := Repairs{}
 		for _, finding := range f.findings {
 			repairs.Note(&finding)
 		}
 		unrepaired := repairs.Unrepaired(func(l api.Link) (crossed, known bool) { return !slices.Contains(f.drained, l), true }, time.Now())
-		return Summarize(f.status, f.findings, unrepaired, inForce, time.Now()), nil
+		return Summarize(f.status, f.findings, unrepaired, f.failed, inForce, time.Now()), nil
 	case api.PathFabric:
 		return f.fabric, nil
 	case api.PathCoverage:

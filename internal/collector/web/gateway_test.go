@@ -75,7 +75,7 @@ func TestOverviewKeepsLinkFaultsInAHostStorm(t *testing.T) {
 		open = append(open, api.Finding{ID: fmt.Sprint(i), State: api.Open, Kind: api.Host, From: api.Instant(1 + i)})
 		status.Agents = append(status.Agents, api.AgentStatus{State: "silent"})
 	}
-	o := Summarize(status, open, nil, []api.Mute{{Device: "tor3", Until: now.Add(time.Hour)}}, now)
+	o := Summarize(status, open, nil, nil, []api.Mute{{Device: "tor3", Until: now.Add(time.Hour)}}, now)
 	if last := o.Open[len(o.Open)-1]; len(o.Open) != listed+1 || last.ID != "link" || len(last.Tuples) != 1 || fmt.Sprint(o.Silenced) != "[link]" {
 		t.Errorf("%d open, the last being %+v; silenced: %v", len(o.Open), last, o.Silenced)
 	}

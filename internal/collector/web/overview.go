@@ -16,14 +16,19 @@ const (
 )
 
 // Summarize makes the overview at time now from the full status, the silences,
-// the Unrepaired faults, and findings: all that are open or closed within api.MissedFor, and some that closed before.
-func Summarize(status api.Status, findings, unrepaired []api.Finding, mutes []api.Mute, now time.Time) api.Overview {
+// the Unrepaired faults, the tests that cables last failed,
+// and findings: all that are open or closed within api.MissedFor, and some that closed before.
+func Summarize(
+	status api.Status, findings, unrepaired []api.Finding, failed []api.Verification, mutes []api.Mute, now time.Time,
+) api.Overview {
 	o := api.Overview{
 		Now: now, Status: status, Mutes: append([]api.Mute{}, mutes...),
 		AgentStates: map[string]int{}, OpenKinds: map[api.Kind]int{},
 		Open: []api.Finding{}, Missed: []api.Finding{}, Ended: []api.Finding{}, Silenced: []string{},
 	}
 	o.Unrepaired, o.UnrepairedCount = append([]api.Finding{}, unrepaired[:min(len(unrepaired), listed)]...), len(unrepaired)
+	failed = notAmong(failed, unrepaired)
+	o.FailedTests, o.FailedCount = failed[:min(len(failed), listed)], len(failed)
 	o.Status.Agents = []api.AgentStatus{}
 	for _, agent := range status.Agents {
 		o.AgentStates[agent.State]++

@@ -59,6 +59,18 @@ func (r Repairs) Unrepaired(watched func(api.Link) (crossed, known bool), now ti
 	return unrepaired
 }
 
+// notAmong returns the tests of the cables that none of the findings has.
+func notAmong(tests []api.Verification, findings []api.Finding) []api.Verification {
+	shown := map[api.Link]bool{}
+	for _, f := range findings {
+		for _, l := range f.Links() {
+			shown[l], shown[l.Reverse()] = true, true
+		}
+	}
+	isShown := func(v api.Verification) bool { return shown[v.Directions[0].Link] }
+	return slices.DeleteFunc(append([]api.Verification{}, tests...), isShown)
+}
+
 func newestFirst(a, b *api.Finding) int {
 	return cmp.Or(cmp.Compare(b.Until, a.Until), cmp.Compare(a.ID, b.ID))
 }

@@ -1,7 +1,8 @@
 // What an operator can save: an acknowledgement, a silence, and the lifting of one.
 import { request } from './api.js';
 import { ask, field } from './dialog.js';
-import { h } from './dom.js';
+import { h, name } from './dom.js';
+import { harm, subject } from './finding.js';
 import { now } from './format.js';
 
 const hour = 3600000;
@@ -14,9 +15,10 @@ export const operatorButton = (label, session, attributes) => h('button', {
 const askButton = (label, session, options, primary) =>
   operatorButton(label, session, { class: primary && 'primary', onclick: () => ask({ title: label, session, ...options() }) });
 
-export const acknowledgeButton = (id, session) => askButton('Acknowledge', session, () => ({
+export const acknowledgeButton = (f, session) => askButton('Acknowledge', session, () => ({
   hint: 'Tells others that you have this, and stops its alert from paging again. The finding stays open until the fault ends.',
-  submit: ({ by, note }) => request(`findings/${encodeURIComponent(id)}/ack`, { body: { by, note, at: new Date(now()) } }),
+  fields: h('p', {}, subject(f), h('br'), `${harm(f)}, finding `, name(f.id)),
+  submit: ({ by, note }) => request(`findings/${encodeURIComponent(f.id)}/ack`, { body: { by, note, at: new Date(now()) } }),
 }), true);
 
 // A target is { device, port }, where no port means the whole device.

@@ -36,6 +36,7 @@ export function ticket(f, around) {
     caveat(f, around),
     `Began ${utc(f.started, 3)} UTC, last seen ${utc(f.last_seen, 3)} UTC`,
     witness && `Onset ${utc(witness.onset, 3)} UTC on the clock of ${witness.receiver}`,
+    witness && `No earlier than ${utc(witness.onset_earliest, 3)} UTC (99%)`,
     f.harmed > 0 && `Harmed ${plural(f.harmed, 'probe')}`,
     rangeText(f) && `95% range of the ${wordsOf(f).share.toLowerCase()}: ${rangeText(f)}`,
     f.classes?.length > 0 && `DSCP ${f.classes.join(', ')}`,
@@ -47,6 +48,7 @@ export function ticket(f, around) {
     list('Flipped bits', f.flips && allFlips(f), (flip) => `${flipText(flip)}, ${plural(flip.count, 'time')}`),
     list('Five-tuples that were hit', f.tuples, tupleText),
     list('Tests', f.verified, (test) => `${utc(test.at)} UTC, ${test.outcome}: ${test.summary}`),
+    f.verified?.findLast((test) => test.outcome === 'clean')?.traffic?.summary,
     '', new URL(href(f), location.href).href,
   ].flat(Infinity).filter((line) => typeof line === 'string').join('\n');
 }

@@ -1,6 +1,6 @@
 // How a finding is put into words, wherever it appears.
 import { h, name, tag } from './dom.js';
-import { count, percent, plural } from './format.js';
+import { ago, count, percent, plural } from './format.js';
 
 export const isLinkFault = (f) => f.kind !== 'host' && f.kind !== 'unknown';
 
@@ -107,6 +107,11 @@ export const wordsOf = (f) => ({
 export const rangeText = (f) => f.kind !== 'delay' && f.loss_rate_high > 0 && `${percent(f.loss_rate_low)} to ${percent(f.loss_rate_high)}`;
 
 export const sizeText = (s) => `${count(s.min_bytes)}${s.max_bytes > s.min_bytes ? ` to ${count(s.max_bytes)}` : ''} bytes`;
+
+// An open finding is saved only about once a minute, so a last_seen of that age does not mean that the harm has paused.
+const savedEvery = 65000;
+
+export const lastSeen = (f) => ago(f.last_seen, f.state === 'open' && savedEvery);
 
 // Only a critical finding is red, or purple if it is corruption.
 export function tone(f) {

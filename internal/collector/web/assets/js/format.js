@@ -34,17 +34,19 @@ export function setNow(time) {
   collectorAhead = Date.parse(time) - Date.now();
 }
 
-function age(time) {
+function age(time, ongoing) {
   const ms = now() - Date.parse(time);
+  if (ongoing && ms < ongoing) return 'ongoing';
   return ms < -60000 ? `in ${duration(-ms)}` : `${duration(ms)} ago`;
 }
 
-// A relative time that tickAges keeps current.
-export const ago = (time) => h('time', { datetime: time, title: `${utc(time)} UTC` }, age(time));
+// A relative time that tickAges keeps current. It reads "ongoing" for so many milliseconds, if any are given.
+export const ago = (time, ongoing) =>
+  h('time', { datetime: time, title: `${utc(time)} UTC`, 'data-ongoing': ongoing }, age(time, ongoing));
 
 export function tickAges() {
   for (const element of document.querySelectorAll('time')) {
-    const text = age(element.dateTime);
+    const text = age(element.dateTime, Number(element.dataset.ongoing));
     if (text !== element.textContent) element.textContent = text;
   }
 }

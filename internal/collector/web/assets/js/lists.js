@@ -1,7 +1,7 @@
 // Tables of findings.
 import { h, table, tag } from './dom.js';
 import { ago, duration, utc } from './format.js';
-import { harm, href, subject, tone } from './finding.js';
+import { harm, href, lastSeen, subject, tone } from './finding.js';
 import { alongside, tags } from './standing.js';
 
 const key = (f) => f.id;
@@ -12,7 +12,7 @@ const open = (f) => h('a', { href: href(f), class: 'row-link', draggable: 'false
 export const faultTable = (faults, around, first) =>
   table(['', 'Link, in the direction of travel', 'Harm', 'Began', 'Last seen', ''], faults, (f, i) => [
     h('span', { class: `badge ${tone(f)} ${f.state}` }, first + i), open(f), h('b', { class: `harm ${tone(f)}` }, harm(f)),
-    ago(f.started), ago(f.last_seen), tags(f, around),
+    ago(f.started), lastSeen(f), tags(f, around),
   ], { key, limit: 300 });
 
 export const troubleTable = (findings, around) =>

@@ -25,6 +25,7 @@ let view;
 
 function route() {
   takeToken();
+  for (const dialog of document.querySelectorAll('dialog')) dialog.close(); // It belongs to the view that is left.
   const [, page = '', id = '', query] = location.hash.match(/^#\/(\w*)\/?([^?]*)\??(.*)$/) ?? [];
   view = (views.get(page) ?? nowView)(new URLSearchParams(query), id);
   for (const a of document.querySelectorAll('nav a')) a.ariaCurrent = a.hash === `#/${page}` ? 'page' : null;

@@ -14,11 +14,13 @@ export function troubleOf({ open, open_kinds: kinds }) {
   return { findings, total: Object.values(kinds).reduce((a, b) => a + b, 0) - (open.length - findings.length) };
 }
 
+export const hostsOf = (overview) => Object.values(overview.agent_states).reduce((a, b) => a + b, 0);
+
 // Returns { tone, text, detail }. It is never 'good' unless agents are probing and nothing is unexplained.
 export function verdict({ overview, stale }) {
   if (stale || !overview) return { tone: 'past', text: 'State unknown', detail: 'What follows is the last thing that the collector said.' };
   const { probing = 0, paused = 0 } = overview.agent_states;
-  const hosts = Object.values(overview.agent_states).reduce((a, b) => a + b, 0);
+  const hosts = hostsOf(overview);
   const [faults, missed, warnings] = [overview.open.filter(isCritical).length, overview.missed_count, warningsOf(overview)];
   const unseen = warnings.filter((f) => !f.acknowledged && !overview.silenced.includes(f.id));
   const lag = 1000 * (overview.status.analysis_lag_seconds ?? 0);
@@ -36,7 +38,8 @@ export function verdict({ overview, stale }) {
   if (probing < 2) return say('warn', paused ? 'Probing is paused' : 'The fabric is not being watched');
   if (overview.open.some((f) => f.cause === 'unlocated')) return say('warn', 'Harm that no port explains yet');
   if (unseen.length) return say('warn', `No faults open, but ${plural(warnings.length, 'warning')}`);
-  if (overview.unrepaired_count) return say('warn', `No faults open, but ${plural(overview.unrepaired_count, 'link is', 'links are')} not repaired`);
+  const unrepaired = overview.unrepaired_count + (overview.failed_count ?? 0);
+  if (unrepaired) return say('warn', `No faults open, but ${plural(unrepaired, 'link is', 'links are')} not repaired`);
   if (probing < hosts / 2) return say('warn', 'No faults seen, but most hosts are not probing');
   return say('good', 'No faults open');
 }

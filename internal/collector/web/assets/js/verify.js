@@ -15,7 +15,8 @@ const identity = (test) => `${Date.parse(test.at)} ${test.directions?.[0] && lin
 const result = (test, i) => h('div', { class: 'test', 'data-key': identity(test) },
   h('p', {}, testTag(test.outdated ? 'outdated' : test.outcome), ' ', test.summary, ' ', h('span', { class: 'muted' }, ago(test.at), test.by && `, by ${test.by}`)),
   i < shownInFull && table(['Direction', '>Sent', '>Lost', '>Corrupt', '>Loss is under (95%)'], test.directions ?? [], (d) =>
-    [linkLine(d.link), count(d.sent), count(d.lost), count(d.corrupt), d.outcome === 'untested' ? 'not tested' : percent(d.loss_rate_high)]));
+    [linkLine(d.link), count(d.sent), count(d.lost), count(d.corrupt), d.outcome === 'untested' ? 'not tested' : percent(d.loss_rate_high)]),
+  i < shownInFull && test.traffic && test.directions.some((d) => d.outcome === 'clean') && note(test.traffic.summary));
 
 function results(tests, busy, problem) {
   const distinct = [...new Map(tests.map((test) => [identity(test), test])).values()].sort((a, b) => Date.parse(b.at) - Date.parse(a.at));

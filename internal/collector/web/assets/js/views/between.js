@@ -27,7 +27,8 @@ function answer(asked, reply, problem, around) {
   return [
     h('section', { class: `verdict ${tone}` }, h('div', {},
       h('h1', {}, `${word}: ${reply.a} ↔ ${reply.b}`),
-      h('p', {}, `From ${utc(reply.since)} to ${utc(reply.until)} UTC. ${reply.summary}`, reply.pending && ' This answer will update itself.'))),
+      h('p', {}, `From ${utc(reply.since)} to ${utc(reply.until)} UTC. ${reply.summary}`, reply.pending && ' This answer will update itself.'),
+      reply.traffic && reply.outcome !== 'harmed' && h('p', {}, reply.traffic.summary))),
     findings(reply.findings ?? [], around), unwatched(reply.unwatched ?? []), reply.more && note('A list was cut short. The answer rests on all of it.'),
   ];
 }

@@ -8,7 +8,8 @@ import { timeline } from '../charts/timeline.js';
 import { copyButton, ticket } from '../copy.js';
 import { card, h, name, note, region, table, tag } from '../dom.js';
 import {
-  acknowledgementsOf, harm, isCable, isLinkFault, linkAnchor, linksOf, linkText, rangeText, remark, sizeText, subject, tone, wordsOf,
+  acknowledgementsOf, harm, isCable, isLinkFault, lastSeen, linkAnchor, linksOf, linkText, rangeText, remark,
+  sizeText, subject, tone, wordsOf,
 } from '../finding.js';
 import { ago, count, duration, percent, plural, utc } from '../format.js';
 import { latest } from '../live.js';
@@ -31,7 +32,7 @@ function buttons(f, around, session, tests) {
   const whole = f.device ?? (!isLinkFault(f) && f.host);
   const targets = whole ? [{ device: whole }] : silenceTargets(linksOf(f));
   return h('div', { class: 'buttons' },
-    !f.acknowledged && acknowledgeButton(f.id, session),
+    !f.acknowledged && acknowledgeButton(f, session),
     linksOf(f).length > 0 && tests.button(session),
     targets.length > 0 && silenceButton(targets, session),
     copyButton('Copy for a ticket', ticket(f, around)));
@@ -41,7 +42,7 @@ function facts(f) {
   const fact = (label, ...value) => h('div', { 'data-key': label }, h('dt', {}, label), h('dd', {}, value));
   return h('dl', { class: 'facts' },
     fact('Began', `${utc(f.started, 2)} UTC`),
-    fact('Last seen', ago(f.last_seen)),
+    fact('Last seen', lastSeen(f)),
     fact('Lasted', duration(Date.parse(f.last_seen) - Date.parse(f.started))),
     rangeText(f) && fact(`${wordsOf(f).share}, 95% range`, rangeText(f)),
     f.harmed > 0 && fact('Harmed', `${plural(f.harmed, 'probe')}, in ${plural(f.hits ?? 0, 'hit')}`),

@@ -1,0 +1,87 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
+	"dropsight/internal/collector/verify"
+)
+
+// failuresNote holds verify.Failures.
+const failuresNote = "collector/failed-tests"
+
+// record dates and signs results, and adds them to their cables and to those of the findings that have them.
+func (m *Manager) record(o *orders, results []api.Verification, by string, findings []api.Finding) error {
+	m.registry.turns.Saving.Lock()
+	defer m.registry.turns.Saving.Unlock()
+	failures, err := term.View(m.Term, readFailures)
+	if err != nil {
+		return err
+	}
+	var change store.Change
+	for i := range results {
+		results[i].At, results[i].By = m.Wall(), by
+		v := results[i]
+		failures.Note(o.topology, v)
+		if m.Format() < store.Format6 { // Older nodes would save the finding without it.
+			v.Traffic = nil
+		}
+		ids, err := m.joinedBy(o, v, findings)
+		if err != nil {
+			return err
+		}
+		for _, id := range ids {
+			change.Verified = append(change.Verified, store.Verified{Finding: id, Verification: v})
+		}
+	}
+	if change.Notes, err = m.TestNotes(results); err != nil {
+		return err
+	}
+	if change.Notes[failuresNote], err = json.Marshal(failures); err != nil {
+		return err
+	}
+	return m.Change(change)
+}
+
+// joinedBy returns the findings that a result joins: those from before the test that have its cable, and if it failed,
+// those that opened meanwhile. A clean test says nothing of these, since their harm may have followed its probes.
+func (m *Manager) joinedBy(o *orders, v api.Verification, findings []api.Finding) (ids []string, err error) {
+	if link, known := o.topology.Find(v.Directions[0].Link); known && v.Outcome == api.Harmed {
+		latest, err := m.findingsOn(m.Ctx, o.topology, link)
+		if err != nil {
+			return nil, err
+		}
+		findings = slices.Concat(findings, latest)
+	}
+	for _, f := range findings {
+		names := func(d api.LinkTest) bool { return slices.ContainsFunc(f.Links(), d.Link.Is) }
+		if slices.ContainsFunc(v.Directions, names) && !slices.Contains(ids, f.ID) {
+			ids = append(ids, f.ID)
+		}
+	}
+	return ids, nil
+}
+
+func readFailures(tx *kv.Tx) (failures verify.Failures, err error) {
+	failures = verify.Failures{}
+	if note := store.Note(tx, failuresNote); len(note) > 0 {
+		err = json.Unmarshal(note, &failures)
+	}
+	return failures, err
+}
+
+// FailedTests returns the tests after some time that cables failed, and have not passed since.
+func (m *Manager) FailedTests(ctx context.Context, since time.Time) ([]api.Verification, error) {
+	o, err := m.currentOrders(ctx)
+	if err != nil || o.topology == nil {
+		return nil, err
+	}
+	failures, err := term.View(m.Term, readFailures)
+	return failures.Since(o.topology, since), err
+}

@@ -1,0 +1,54 @@
+package watch
+
+import (
+	"math"
+
+	"dropsight/internal/api"
+)
+
+// probes is the subject of the records that say which traffic was probed. It is not the fleet,
+// since version 0.4 takes a record of the fleet whose kind it does not know for a gap.
+const probes subject = 2
+
+func (r *Recorder) observeTraffic(l *Look, slice span) {
+	var classes uint64
+	for _, dscp := range l.Classes {
+		classes |= 1 << dscp
+	}
+	r.observe(fact{probes, inClasses, classes}, slice)
+	r.observe(fact{probes, upToSize, uint64(l.MTU)}, slice)
+}
+
+// traffic returns what was probed in all of the span that the history has.
+func (q *question) traffic() *api.ProbedTraffic {
+	classes, mtu := uint64(math.MaxUint64), math.MaxInt
+	var complete, described []span
+	// A leader with new flags records up to lag and bridge of its predecessor's time as its own.
+	earlier := span{q.span.from - moment((lag + bridge).Microseconds()), q.span.until}
+	q.book.each(ofHosts, earlier, func(r record) {
+		switch r.kind {
+		case kept:
+			complete = append(complete, r.within(q.span))
+		case inClasses:
+			classes &= r.value
+			described = append(described, r.span)
+		case upToSize:
+			mtu = min(mtu, int(r.value))
+		}
+	})
+	described = merged(described, blink)
+	known := len(described) > 0
+	for _, s := range complete {
+		known = known && len(holes(described, s)) == 0 // Version 0.4 did not record it.
+	}
+	if !known {
+		return api.Probed(nil, 0)
+	}
+	var list []int
+	for dscp := range 64 {
+		if classes&(1<<dscp) != 0 {
+			list = append(list, dscp)
+		}
+	}
+	return api.Probed(list, mtu)
+}
