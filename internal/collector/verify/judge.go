@@ -53,7 +53,7 @@ func (t *test) judge(d *direction) api.LinkTest {
 		result = tally(result.Link, nil)
 		return conclude(api.Untested, "five-tuples changed their paths at this cable: routes are moving, or packets are sprayed")
 	}
-	blamed, cleared := e.weighDead(dead)
+	blamed, cleared := e.weighDead(d, dead)
 	switch {
 	case blamed:
 		result = tally(result.Link, slices.Concat(e.across, dead))
@@ -126,7 +126,7 @@ func (e *evidence) leaveOutDoubtful() {
 
 // weighDead looks at flows that were lost after the link's near end.
 // They blame the link if they had no other way to go, but for ways that are ruled out, and no one host accounts for them. They clear it if they had one that no trace crossed.
-func (e *evidence) weighDead(dead []*flow) (blamed, cleared bool) {
+func (e *evidence) weighDead(d *direction, dead []*flow) (blamed, cleared bool) {
 	var only []*flow
 	other := 0
 	for _, f := range dead {
@@ -138,7 +138,12 @@ func (e *evidence) weighDead(dead []*flow) (blamed, cleared bool) {
 			other++
 		}
 	}
-	return len(only) >= 2 && !e.hostAccounts(only), other == len(dead)
+	blamed, d.unplaced = len(only) >= 2 && !e.hostAccounts(only), nil
+	hadNoChoice := func(f *flow) bool { return len(e.exits(f.trace, e.link)) == 1 }
+	if blamed && !e.Faulty[e.link] && !slices.ContainsFunc(only, hadNoChoice) {
+		d.unplaced = only
+	}
+	return blamed, other == len(dead)
 }
 
 // rulesOut reports whether traces across the link's siblings show that lost flows took the link.

@@ -10,6 +10,7 @@
 //	judge.go    says what that shows of each direction
 //	relief.go   sends again, more slowly, if the hosts could not keep up
 //	overflow.go asks whether the burst itself overflowed a queue
+//	shares.go   asks whether a link that seems dead is only drained
 //	weigh.go    compares the harm across the cable with that beside it
 //	explain.go  finds the places that best explain the harm
 package verify
@@ -130,6 +131,8 @@ type direction struct {
 	expected    float64
 	victimsAway bool // a five-tuple that was harmed may cross it, but its hosts cannot take part
 	repeats     int  // traces that went the same side of it as an earlier one
+	// unplaced are the lost flows that are held against it only because traces have crossed its siblings.
+	unplaced []*flow
 }
 
 // flow is one five-tuple.
@@ -201,6 +204,7 @@ func (t *test) measure(ctx context.Context, harmed []api.Tuple) [2]api.LinkTest 
 	results := [...]api.LinkTest{t.judge(t.directions[0]), t.judge(t.directions[1])}
 	t.relieveHosts(ctx, &results)
 	t.ruleOutOverflow(ctx, &results)
+	t.ruleOutDrain(ctx, &results)
 	return results
 }
 
