@@ -45,14 +45,36 @@ func TestADeadLinkIsBlamedInEachDirectionThatIsDead(t *testing.T) {
 	}
 }
 
-func TestALinkDrainedOneWayIsNotBlamedForAnUnnamedSibling(t *testing.T) {
-	f := newFabric(newTopology(t, usual), 3)
-	link, sibling := f.link("tor0-0>agg0-1"), f.link("tor0-0>agg0-2")
+// besideAHole tests a link that is drained one way, while a sibling drops half of its five-tuples.
+func besideAHole(topo *topology.Topology, seed uint64, cable, beside string) api.Verification {
+	f := newFabric(topo, seed)
+	link, sibling := f.link(cable), f.link(beside)
 	f.holed = func(t api.Tuple, at topology.LinkID) bool { return at == sibling && t.SrcPort%2 == 0 }
 	f.drained[link] = true
-	var err error
-	if v := f.verify(link); v.Outcome == api.Harmed {
-		err = errors.New("it is called harmed: " + v.Summary)
+	return f.verify(link)
+}
+
+func TestALinkDrainedOneWayIsNotBlamedForAnUnnamedSibling(t *testing.T) {
+	threeSpines := usual
+	threeSpines.spines = 3
+	first, second := newTopology(t, usual), newTopology(t, threeSpines)
+	for seed := range uint64(10) {
+		for _, v := range []api.Verification{
+			besideAHole(first, seed, "tor0-0>agg0-1", "tor0-0>agg0-2"),
+			besideAHole(second, seed, "agg0-1>spine3", "agg0-1>spine4"),
+		} {
+			if v.Outcome != api.Untested {
+				t.Errorf("seed %d: %s: %s", seed, v.Outcome, v.Summary)
+			}
+		}
 	}
-	known.Expect(t, "verify-one-way-drain", "called harmed", err)
+}
+
+// Every trace and count is then as it would be if the link were dead.
+func TestALinkDrainedOneWayIsNotBlamedForItsOnlySibling(t *testing.T) {
+	var err error
+	if v := besideAHole(newTopology(t, usual), 3, "agg0-1>spine2", "agg0-1>spine3"); v.Outcome != api.Untested {
+		err = errors.New(string(v.Outcome) + ": " + v.Summary)
+	}
+	known.Expect(t, "verify-one-way-drain", "^harmed: .* if it is drained this way, another link", err)
 }
