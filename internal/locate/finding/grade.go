@@ -1,0 +1,201 @@
+package finding
+
+import (
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/place"
+	"dropsight/internal/topology"
+)
+
+const (
+	// floorTime is how long the promised fault lasts. A shorter one is graded by its mean over that time.
+	floorTime = 2 * time.Second
+	// converged is the longest that routing takes to move off a dead cable.
+	converged = 5500 * time.Millisecond
+)
+
+// A grade is what a finding asks of the on-call engineer.
+type grade struct {
+	// lost says that its missing probes are known not to be merely late. It never falls, and nor does critical.
+	lost, critical bool
+	congested      bool
+	// queueShown says that it has looked congested for long enough to be saved as that.
+	queueShown bool
+	// doubted is since when some hits of a congested port have looked like a silent fault's, or 0.
+	doubted api.Instant
+	// rise is when a port with a trickle of loss or a full queue began to lose more, or 0.
+	rise api.Instant
+
+	lostAt, gradedAt api.Instant
+}
+
+// isHarm reports whether it is too soon to say what has become of a finding's missing probes.
+func (f *finding) isHarm() bool {
+	return f.kind == api.Loss && (!f.lost || f.congested && !f.queueShown)
+}
+
+// regrade brings a finding's kind and severity up to date. It looks less often as the finding ages.
+func (b *Book) regrade(f *finding) {
+	const lastLook = 20 * time.Second
+	pause := min(b.now.Sub(f.since)/32, time.Second)
+	over := !f.Changed && b.now.Sub(max(f.brief.during.Until, f.since)) > lastLook
+	if f.critical || f.brief.trains == 0 || over || b.now.Sub(f.gradedAt) < pause {
+		return
+	}
+	kind := b.kindOf(f)
+	f.gradedAt = b.now
+	switch f.kind {
+	case api.Corruption:
+		f.critical = true
+	case api.Delay:
+		if host := b.slowHost(f); host != "" && f.Changed {
+			b.fleet.Hosts.Trouble(host, api.Unlocated, f.brief.during, "")
+			f.Changed = false
+		}
+	default:
+		b.gradeLoss(f)
+	}
+	f.Urgent = f.Urgent || f.critical || kind != b.kindOf(f)
+}
+
+func (b *Book) kindOf(f *finding) api.Kind {
+	switch {
+	case f.isHarm():
+		return api.Harm
+	case f.congested:
+		return api.Congestion
+	case len(f.where.Links) == 0 && b.topology != nil && f.kind != api.Corruption:
+		return api.Unknown
+	}
+	return f.kind
+}
+
+func (b *Book) gradeLoss(f *finding) {
+	if !f.lost && !f.lossIsReported() {
+		return
+	}
+	if !f.lost {
+		f.lost, f.lostAt = true, b.now
+	}
+	b.weighQueue(f)
+	switch {
+	case f.critical || f.congested:
+	case len(f.where.Links) == 0: // nothing says how much traffic was spared
+		f.critical = !f.displaced()
+	case len(f.causes) == 0: // only a decision can make a former leader's warning page
+	case f.brief.mostlyWhole():
+		f.critical = !b.routedAround(f)
+	case b.losesEnough(f):
+		f.critical = true
+		if f.stands() && f.rate.During.From.Sub(f.brief.during.From) > floorTime {
+			f.rise = f.rate.During.From
+		}
+	}
+}
+
+// lossIsReported reports whether most of the probes that receivers warned of have been reported as lost,
+// as far as the reports have come.
+func (f *finding) lossIsReported() bool {
+	const enough = 4
+	reported, overdue, waiting := 0, 0, 0
+	for _, e := range f.tidy() {
+		if e.pending() {
+			waiting += e.trains()
+		} else {
+			reported, overdue = reported+e.trains(), waiting
+		}
+	}
+	return reported >= enough && reported >= 2*(overdue+f.takenBack) || f.decidedOnReports() || len(f.where.Links) == 0
+}
+
+func (f *finding) decidedOnReports() bool {
+	return slices.ContainsFunc(f.causes, func(c *cause) bool { return c.reported })
+}
+
+// losesEnough reports whether a partial loss is known to reach the critical rate.
+func (b *Book) losesEnough(f *finding) bool {
+	const sure, nearly = 2, 0.8 // in multiples of the critical rate
+	r := &f.rate
+	reported := count(f.tidy(), func(e *entry) bool { return !e.pending() && e.At >= r.During.From })
+	sustained := r.PerProbe * min(r.Seconds/floorTime.Seconds(), 1)
+	switch {
+	case reported < 2:
+		return false
+	case r.Low >= b.critical:
+		return true
+	case r.PerSecond <= r.Usual:
+		return false
+	}
+	// The rate is near the line. A trickle would have gone on, so harm that soon ended was a stronger fault's.
+	ended := f.brief.during.Length() < 3*floorTime && b.now.Sub(f.brief.during.Until) > 2*reportLag
+	return sustained >= sure*b.critical || sustained >= nearly*b.critical && ended
+}
+
+// routedAround reports whether a total loss may be that of a cable or a switch which went down, and which routing
+// has noticed or may still notice in time.
+func (b *Book) routedAround(f *finding) bool {
+	const lull = time.Second
+	var outage interval.Interval
+	for _, e := range filter(f.tidy(), (*entry).Whole) {
+		if e.At.Sub(outage.Until) > lull {
+			outage = e.during()
+		}
+		outage = outage.Join(e.during())
+		if outage.Length() > converged {
+			return false
+		}
+	}
+	// Loss that went on for a while, and ended with the place still in use, was not noticed by routing.
+	left := func(links []topology.LinkID, soonestBack time.Duration) bool {
+		traced := 0
+		for _, l := range links {
+			traced += b.tracedAcross(l, interval.Of(outage.Until.Add(interval.Grain), outage.Until.Add(soonestBack)))
+		}
+		return outage.Length() < lull || traced < 2
+	}
+	latest := f.causes[len(f.causes)-1]
+	if site := latest.Site; site.Shape == place.Switch {
+		in := b.topology.Devices[site.Device].In
+		return count(in, b.hasDetour) == len(in) && left(in, 3*time.Second)
+	}
+	links := slices.Concat(f.where.Links, latest.Links)
+	return latest.Device == place.NoDevice && slices.ContainsFunc(links, func(l topology.LinkID) bool {
+		cable := []topology.LinkID{l, b.topology.Links[l].Reverse}
+		return within(cable, links) && b.hasDetour(l) && left(cable, 400*time.Millisecond)
+	})
+}
+
+// hasDetour reports whether a link's cable is not a host's only one.
+func (b *Book) hasDetour(l topology.LinkID) bool {
+	link := &b.topology.Links[l]
+	return len(b.topology.Devices[link.From].Out) > 1 && len(b.topology.Devices[link.To].Out) > 1
+}
+
+// slowHost returns the host whose own link a finding of delay names, if any. A queue in the host looks the same.
+func (b *Book) slowHost(f *finding) string {
+	if f.kind != api.Delay || !f.namesLink() {
+		return ""
+	}
+	return b.hostAt(f.where.Links[0])
+}
+
+// hostAt returns the name of the host at either end of a link, if there is one.
+func (b *Book) hostAt(l topology.LinkID) string {
+	for _, d := range [...]topology.DeviceID{b.topology.Links[l].From, b.topology.Links[l].To} {
+		if device := &b.topology.Devices[d]; device.Host {
+			return device.Name
+		}
+	}
+	return ""
+}
+
+// queueing reports whether delay is the wait in a queue that has a finding of congestion, or may soon have one.
+func (b *Book) queueing(f *finding) bool {
+	return nil != b.beside(f, api.Loss, func(loss *finding) bool {
+		overflows := func(e *entry) bool { return e.Queue != nil && e.Queue.Tail && e.Harmed > 1 }
+		return loss.congested || !loss.lost && b.now.Sub(f.since) < harmFor && count(loss.hits, overflows) >= leastHeld
+	})
+}

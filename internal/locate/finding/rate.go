@@ -1,0 +1,153 @@
+package finding
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/place"
+)
+
+// A sample is what one decision counted at a fault's place.
+type sample struct {
+	cause  *cause
+	during interval.Interval
+	counts
+}
+
+// counts are of all the traffic that a fault picks. To grade by the worst-hit traffic, keep them for each kind.
+type counts struct {
+	trains, probes float64 // that crossed the place
+	hits, sent     float64 // the trains of those that were harmed, and their probes
+	harmed         float64 // probes
+	background     float64 // the hits that the rest of their paths would have given anyway
+	seconds        float64
+}
+
+func (c counts) plus(o counts, weight float64) counts {
+	return counts{
+		c.trains + weight*o.trains, c.probes + weight*o.probes, c.hits + weight*o.hits, c.sent + weight*o.sent,
+		c.harmed + weight*o.harmed, c.background + weight*o.background, c.seconds + weight*o.seconds,
+	}
+}
+
+// differs reports whether two counts are of rates too far apart to be one fault's at one strength.
+func (c counts) differs(o counts) bool {
+	const factor, sigmas = 1.5, 2.5
+	apart := math.Abs(math.Log(c.harmed / c.probes * o.probes / o.harmed))
+	return apart > math.Log(factor)+sigmas*math.Sqrt(1/c.hits+1/o.hits)
+}
+
+// A rate is a fault's strength since that last changed. It is a part of the checkpoint.
+type rate struct {
+	PerProbe, Low, High float64 // the last two are a 95% range
+	PerTrain            float64
+	// PerSecond are the trains that it harms while its place gets no extra probes, and Usual those that the
+	// background does on the same paths.
+	PerSecond, Usual float64
+	Hits, Seconds    float64 // that it rests on
+	During           interval.Interval
+}
+
+// measure takes a decision's counts into its finding's rate. They replace the earlier ones for the same time.
+func (b *Book) measure(c *cause, fault *place.Fault) {
+	if len(fault.Hits) == 0 {
+		return
+	}
+	f := c.finding
+	kept := f.samples[:0]
+	for _, s := range f.samples {
+		if s.cause == c && s.during.Until >= fault.During.From {
+			if s.during.From >= fault.During.From {
+				continue
+			}
+			before := interval.Of(s.during.From, fault.During.From-1)
+			s.during, s.counts = before, counts{}.plus(s.counts, float64(before.Length()+1)/float64(s.during.Length()))
+		}
+		if fault.During.From.Sub(s.during.Until) < recentFor {
+			kept = append(kept, s)
+		}
+	}
+	f.samples = kept
+	f.samples = append(f.samples, sample{c, fault.During, b.countsOf(fault)})
+	f.rate = rateOf(latestStrength(f.samples))
+	if usual := f.rate.PerTrain * b.load(f); usual > 0 && usual < f.rate.PerSecond && f.where.Device == place.NoDevice {
+		f.rate.PerSecond, f.rate.Usual = usual, f.rate.Usual*usual/f.rate.PerSecond
+	}
+}
+
+func (b *Book) countsOf(fault *place.Fault) counts {
+	const some = 32
+	c := counts{seconds: (fault.During.Length() + interval.Grain).Seconds()}
+	for _, h := range fault.Hits {
+		c.hits, c.sent, c.harmed = c.hits+float64(max(h.Trains, 1)), c.sent+float64(h.Sent), c.harmed+float64(h.Harmed)
+	}
+	c.harmed = max(c.harmed, 1)
+	c.sent = max(c.sent, c.harmed)
+	// Its time runs from hit to hit, which leaves out a gap on either side.
+	edges := 1 + 1/c.hits
+	c.trains, c.probes = max(edges*fault.Trains, c.hits), max(edges*fault.Probes, c.sent)
+	if fault.Kind != api.Loss {
+		return c
+	}
+	hits := spread(fault.Hits, some)
+	for _, h := range hits {
+		for l, chance := range h.Path.Links {
+			if l != fault.Site.Link {
+				c.background += chance * b.fleet.Baseline(l) * c.probes / float64(len(hits))
+			}
+		}
+	}
+	return c
+}
+
+// latestStrength sums up the samples since the fault's rate last changed.
+func latestStrength(samples []sample) (sum counts, during interval.Interval) {
+	var before counts
+	for _, s := range samples {
+		before = before.plus(s.counts, 1)
+	}
+	during = samples[len(samples)-1].during
+	for _, s := range slices.Backward(samples) {
+		sum, before, during = sum.plus(s.counts, 1), before.plus(s.counts, -1), during.Join(s.during)
+		if before.hits >= 1 && sum.differs(before) {
+			break
+		}
+	}
+	return sum, during
+}
+
+func rateOf(c counts, during interval.Interval) rate {
+	const (
+		// These are standard deviations, as shares: of the trains that crossed, and of the background.
+		exposureError, backgroundError = 0.1, 0.6
+		// A fault is dense if it takes this share of the probes of this share of the trains.
+		denseProbes, denseTrains = 0.1, 0.6
+	)
+	own := max(c.hits-c.background, c.hits/4)
+	r := rate{
+		PerProbe: c.harmed / c.probes * own / c.hits, PerTrain: own / c.trains,
+		PerSecond: own / c.seconds, Usual: c.background / c.seconds, Hits: own, Seconds: c.seconds, During: during,
+	}
+	if share := c.harmed / c.sent; share >= denseProbes && r.PerTrain >= denseTrains {
+		r.PerProbe = share // the trains themselves tell the rate
+	}
+	doubt := backgroundError * min(c.background/own, 2)
+	sigma := math.Sqrt(c.hits/(own*own) + exposureError*exposureError + doubt*doubt)
+	r.Low, r.High = r.PerProbe*math.Exp(-2*sigma), min(r.PerProbe*math.Exp(2*sigma), 1)
+	return r
+}
+
+// reach returns how long before a fault's other hits a lone one is likelier its own than the background's.
+func (r *rate) reach() time.Duration {
+	const mostGaps = 8
+	if r.PerSecond == 0 {
+		return 0
+	}
+	gaps := min(math.Log1p(r.PerSecond/max(r.Usual, 1e-9)), mostGaps)
+	return min(seconds(gaps/r.PerSecond), floorTime)
+}
+
+func seconds(s float64) time.Duration { return time.Duration(min(s, 1e6) * float64(time.Second)) }
