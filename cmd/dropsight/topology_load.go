@@ -55,7 +55,7 @@ func loadTopology(ctx context.Context, cmd *cli.Command) error {
 	if err != nil {
 		return err
 	}
-	if renamed := topology.Renamed(inUse, t); len(renamed) > 0 {
+	if renamed := topology.Renamed(inUse, t.After(inUse)); len(renamed) > 0 {
 		status, err := c.Status(ctx)
 		if err != nil {
 			return err

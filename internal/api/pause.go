@@ -20,8 +20,8 @@ type Pause struct {
 	By      string    `json:"by,omitempty"`
 	Note    string    `json:"note,omitempty"`
 	Since   time.Time `json:"since"`
-	// Inherited says that it was given for a device that has left. It stays with the name, in case that device returns.
-	Inherited bool `json:"inherited,omitempty"`
+	// DeviceID is what the order holds on to. Device is what the topology calls that, or called it last.
+	DeviceID StableID `json:"device_id,omitempty"`
 }
 
 // PauseStatus is the pauses in force, and how far the agents have followed them.

@@ -13,8 +13,10 @@ type Revocation struct {
 	Host        string `json:"host,omitempty"`        // all that were issued to this host until At, and its use of agent.pem
 	Certificate string `json:"certificate,omitempty"` // the one with this SHA-256 fingerprint, in hex
 	Shared      bool   `json:"shared,omitempty"`      // every agent.pem
-	By          string `json:"by,omitempty"`
-	Note        string `json:"note,omitempty"`
+	// HostID is the machine that is revoked. Host is what the topology calls it, or called it last.
+	HostID StableID `json:"host_id,omitempty"`
+	By     string   `json:"by,omitempty"`
+	Note   string   `json:"note,omitempty"`
 	// At, in a request, is the clock of whoever issues hosts' files. If it is zero, the collectors' stands in.
 	At time.Time `json:"at"`
 	// Backdated stands in for At for a certificate from the operator's own authority, which may start before it was issued.
@@ -23,7 +25,7 @@ type Revocation struct {
 	Spares []string `json:"spares,omitempty"`
 	// Vacated are the addresses that Host has lost since, and no host has had. A new name that takes one over is revoked too.
 	Vacated []netip.Addr `json:"vacated,omitempty"`
-	// Reassigned is when a load gave the name to another machine, if one has. That machine may use agent.pem.
+	// Reassigned is when a load gave the name to another machine, after Host had left. That machine may use agent.pem.
 	Reassigned Instant `json:"reassigned,omitempty"`
 	// Formerly are the names that Host had before. Its certificates for those are covered too, whoever has the names now.
 	Formerly []LostName `json:"formerly,omitempty"`

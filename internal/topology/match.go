@@ -228,3 +228,8 @@ func (m *matching) links() map[LinkID]LinkID {
 	}
 	return matched
 }
+
+func firstLabel(name string) string {
+	label, _, _ := strings.Cut(fold(name), ".")
+	return label
+}

@@ -149,3 +149,15 @@ func (s *stableIDs) complete(t *Topology, choose func(first api.StableID) api.St
 func firstLinkID(from api.StableID, fromPort string, to api.StableID, toPort string) api.StableID {
 	return api.FirstID(string(from), fromPort, string(to), toPort)
 }
+
+// Renamed returns the new names, or new spellings, of the devices that have one, by their old names.
+// One topology must have come After the other, through any number of loads.
+func Renamed(from, to *Topology) map[string]string {
+	renamed := map[string]string{}
+	for d, was := range from.Devices {
+		if is, stays := to.DeviceByStable(from.StableDevice(DeviceID(d))); stays && to.Devices[is].Name != was.Name {
+			renamed[was.Name] = to.Devices[is].Name
+		}
+	}
+	return renamed
+}

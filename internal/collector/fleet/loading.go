@@ -11,67 +11,57 @@ import (
 	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
+	"dropsight/internal/collector/store"
 	"dropsight/internal/topology"
 )
 
-// handoverFormat is the first in which every member records the reuse of an identity.Handover.
-const handoverFormat = 5
-
-// replaceTopology puts an operator's topology in use. A renamed host keeps its presence, its pause and its revocation, and any host its right to report on its past.
-func (m *Manager) replaceTopology(s *settings, t *topology.Topology, at api.Instant) {
-	old, digest := s.topology, s.Topology
-	if s.setTopology(t, false); old == nil || s.Topology == digest {
-		return
+// replaceTopology puts an operator's topology in use. Its devices and cables keep their ids, whatever it calls them.
+func (m *Manager) replaceTopology(s *settings, t *topology.Topology) error {
+	old := s.topology
+	if old == nil || Digest(t) == s.Topology {
+		s.setTopology(t, false)
+		return nil
 	}
-	s.retire(digest, at)
-	load := identity.NewLoad(old, t, at)
-	load.Wall, load.Newest, load.Watched = m.Wall(), m.newestShown, m.Format() >= handoverFormat
-	s.load, s.Pauses, s.Settled = load, s.Pauses.Follow(load.Renamed, load.Reassigned), s.Settled.Follow(load.Renamed, load.Reassigned)
-	s.followPresence(load)
-	s.noteReassigned(load)
-	if len(load.Reassigned) > 0 { // or else no agent meets another's run
-		for name, run := range analysis.FollowRuns(movedHosts(load), m.savedNote) {
-			s.note(name, run)
+	t = t.After(old)
+	for was, is := range topology.Renamed(old, t) {
+		if err := m.needsFormat(store.Format6, "a renaming"); err != nil && !strings.EqualFold(was, is) {
+			return err
 		}
 	}
-	for host, former := range identity.Formers(load, m.savedFormer) {
-		data, _ := json.Marshal(former) // it always encodes
-		s.note(formerNote+host, data)
-	}
+	s.retire(s.Topology, m.Timeline.Now())
+	s.setTopology(t, false)
+	s.load = &identity.Load{From: old, To: t}
+	s.Pauses, s.Settled = s.Pauses.Relabel(t), s.Settled.Relabel(t)
+	s.followPresence(s.load)
+	return nil
 }
 
-// followRevocations returns the note of the revocations as a load leaves them, or nil if it changes none.
-func (m *Manager) followRevocations(load *identity.Load) ([]byte, error) {
-	revoked, err := m.readRevoked(m.Ctx)
-	if err != nil || !revoked.Follow(load) {
-		return nil, err
+// noteLoad adds the notes that a load changes, other than the settings and the topology. It needs m.amending.
+func (m *Manager) noteLoad(load *identity.Load, notes map[string][]byte) error {
+	m.Refresh()
+	d, err := m.directory()
+	if err != nil {
+		return err
 	}
-	return json.Marshal(revoked)
+	load.At, load.Wall = m.Timeline.Now(), m.Wall()
+	maps.Copy(notes, analysis.FollowRuns(movedHosts(load), m.savedNote))
+	history := d.History.After(load)
+	notes[historyNote], err = json.Marshal(history)
+	if err == nil && len(d.Revoked) > 0 {
+		notes[revokedNote], err = json.Marshal(d.Revoked.After(load, history))
+	}
+	return err
 }
 
-// noteReassigned forgets no name, since a revocation goes by its moment even after the name has left and returned.
-func (s *settings) noteReassigned(load *identity.Load) {
-	next := map[string]api.Instant{}
-	maps.Copy(next, s.Reassigned)
-	for name := range load.Reassigned {
-		if d, ok := load.To.Named(name); ok && load.To.Devices[d].Host {
-			next[name] = max(load.At, next[name]+1)
-		}
-	}
-	s.Reassigned = next
-}
-
-// movedHosts returns hosts' new names, or new spellings, by their old ones. That is "" for a host that leaves as another takes its name.
+// movedHosts returns hosts' new names, or new spellings, by their old ones.
+// That is "" for a host that leaves as another takes its name.
 func movedHosts(load *identity.Load) map[string]string {
 	moved := map[string]string{}
-	for _, was := range load.From.Devices {
-		next, renamed := load.Renamed[was.Name]
-		switch d, ok := load.To.Named(cmp.Or(next, was.Name)); {
-		case !was.Host || !ok:
-		case !renamed && load.Reassigned[strings.ToLower(was.Name)]:
-			moved[was.Name] = ""
-		case load.To.Devices[d].Name != was.Name:
-			moved[was.Name] = load.To.Devices[d].Name
+	for _, host := range hostsOf(load.From) {
+		was := load.From.Devices[host].Name
+		_, inUse := load.To.Named(was)
+		if is := load.To.NameOf(load.From.StableDevice(host), ""); is != was && (is != "" || inUse) {
+			moved[was] = is
 		}
 	}
 	return moved
@@ -118,20 +108,21 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 		return httpapi.BadRequest("%v", err)
 	}
 	var loaded api.TopologyLoaded
-	var reassigns bool
+	var renames bool
+	var refusal error
 	err = m.amend(func(s *settings) {
-		before, at := s.Topology, m.Timeline.Now()
-		m.replaceTopology(s, t, at)
+		before := s.Topology
+		refusal = m.replaceTopology(s, t)
 		for node, o := range s.Offers {
-			o.Loaded = at
+			o.Loaded = m.Timeline.Now()
 			s.Offers[node] = o
 		}
-		loaded.Changed, reassigns = s.Topology != before, s.load != nil && len(s.load.Reassigned) > 0
+		loaded.Changed, renames = s.Topology != before, s.load != nil && len(movedHosts(s.load)) > 0
 	})
-	if err != nil {
+	if err := cmp.Or(refusal, err); err != nil {
 		return err
 	}
-	if reassigns {
+	if renames {
 		awaitLaterCertificates(r.Context())
 	}
 	loaded.Hosts = len(hostsOf(t))

@@ -239,7 +239,7 @@ func (m *Manager) takeOffer(s *settings, o *Offer) {
 			edit = s.Topology == before.Topology && !overtaken(before.Topology, last.Topology, is.Topology)
 		}
 		if s.topology == nil || s.Flat || edit && at.Add(-o.Age) >= now.Loaded {
-			m.replaceTopology(s, o.parsed, at)
+			_ = m.replaceTopology(s, o.parsed)
 		}
 	}
 	if len(s.Offers) == 0 || edited(func(d Digests) string { return d.Options }) || restored {

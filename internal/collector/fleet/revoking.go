@@ -18,7 +18,7 @@ func (m *Manager) readRevoked(ctx context.Context) (identity.Revoked, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseRevoked(note)
+	return identity.ParseRevoked(note)
 }
 
 // Revocations returns those in force.
@@ -67,11 +67,6 @@ func awaitLaterCertificates(ctx context.Context) {
 	clock.Sleep(ctx, time.Second)
 }
 
-// newestShown returns the latest start of any certificate that was shown under a name, spelt as in the topology.
-func (m *Manager) newestShown(name string) time.Time {
-	return m.registry.certificates.Newest(name, func() []byte { return m.savedNote(shownNote + name) })
-}
-
 func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeRequest) (identity.Revoked, error) {
 	m.amending.Lock()
 	defer m.amending.Unlock()
@@ -82,16 +77,11 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 	if err != nil {
 		return nil, err
 	}
-	newest := func(host string) time.Time {
-		if d, ok := o.named(host); ok {
-			host = o.nameOf(d)
-		}
-		return m.newestShown(host)
+	d, err := m.directoryOf(o)
+	if err != nil {
+		return nil, err
 	}
-	moment := identity.Moment{Now: m.Wall(), Corroborated: m.Timeline.Corroborated(), Newest: newest, Former: m.savedFormer}
-	if o.topology != nil {
-		moment.Namesakes = identity.NamesakesIn(o.topology)
-	}
+	moment := identity.Moment{Now: m.Wall(), Corroborated: m.Timeline.Corroborated(), Directory: d}
 	if err := revoked.Apply(request, moment); err != nil {
 		return nil, httpapi.BadRequest("%v", err)
 	}

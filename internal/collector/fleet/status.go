@@ -50,7 +50,7 @@ func (m *Manager) Status(ctx context.Context) (*api.Status, error) {
 		if a != nil {
 			status.LastSeen, status.Counters, status.Spooled, status.DiskFull = wall.Add(a.heard-now), a.counters, a.spooled, a.diskFull
 			status.Version, status.Format, status.OwnCredentials = a.version, a.format, a.own
-			status.CertificateExpires = m.registry.certificates.Expires(name)
+			status.CertificateExpires = m.registry.certificates.Expires(o.topology.StableNamed(name))
 			if status.State != "silent" && status.State != "stopped" {
 				s.Versions[cmp.Or(a.version, "unstated")]++
 			}
@@ -65,7 +65,7 @@ func (m *Manager) notices(o *orders) []string {
 	if m.Notices != nil {
 		notices = append(notices, m.Notices()...)
 	}
-	notices = append(notices, m.registry.certificates.Warnings(func(name string) bool { _, ok := o.named(name); return ok }, m.Wall())...)
+	notices = append(notices, m.registry.certificates.Warnings(o.topology, m.Wall())...)
 	if o.enrols() {
 		notices = append(notices, "there is no topology, so findings give five-tuples and hops but name no port")
 	}

@@ -1,15 +1,16 @@
 // Package identity decides which host an agent may speak for. It does no I/O.
 //
-// Credentials of a host's own prove its name. With the shared file, a name belongs to the agent that is running under it: see Claims.
+// Credentials of a host's own prove its name. With the shared file, a host belongs to its first agent: see Claims.
 package identity
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
 
+	"dropsight/internal/api"
 	"dropsight/internal/creds"
 	"dropsight/internal/topology"
 )
@@ -21,45 +22,76 @@ type Caller struct {
 	OwnRun bool       // the report at hand is from a run of the same agent: see RunOwner
 }
 
-// HostOf returns the host that the caller's credentials name. They go on fitting a host that gains or changes a domain.
-// A full name also fits a host that goes by its first label, unless it was another host's.
-func (d *Directory) HostOf(c *Caller) (topology.DeviceID, bool) {
-	for _, name := range c.Names {
-		if host, ok := hostNamed(d.Topology, name); ok {
-			return host, true
-		}
+// standsFor returns the host's name that a name in a certificate means: itself if any host has had it,
+// and otherwise its first label.
+func (d *Directory) standsFor(name string) string {
+	if len(d.holders(name)) > 0 || d.ByName != nil && parsePastByName(d.ByName(name)).Left {
+		return name
 	}
-	for _, name := range c.Names {
-		if host, ok := hostNamed(d.Topology, d.presentName(name)); ok {
-			return host, true
-		}
-	}
-	return 0, false
+	return firstLabel(name)
 }
 
-// Check returns an error if the caller's credentials are revoked, under their names or any that their host had later.
+// HostsOf returns the hosts that the caller's credentials fit. They go on fitting a host that gains or changes
+// a domain. Once another host has had the name, they do so only if the first was using them.
+func (d *Directory) HostsOf(c *Caller) (hosts []topology.DeviceID) {
+	exact := slices.ContainsFunc(c.Names, func(name string) bool { return len(d.holders(name)) > 0 })
+	for _, borne := range c.Names {
+		name := borne
+		if !exact {
+			name = d.standsFor(borne)
+		}
+		for i, t := range d.holders(name) {
+			host, present := d.host(t.host)
+			if !present || !sameLabel(name, d.Topology.Devices[host].Name) {
+				continue
+			}
+			if i == 0 || !c.Issued.After(t.Until) && d.Used(t.host).includes(borne, c.Issued) {
+				hosts = append(hosts, host)
+			}
+		}
+		if len(hosts) > 0 {
+			break
+		}
+	}
+	return hosts
+}
+
+// Check returns an error if the caller's credentials are revoked.
 func (d *Directory) Check(c *Caller) error {
-	err := d.Revoked.Check(c)
-	if err != nil || len(d.Revoked) == 0 {
-		return err
+	if len(d.Revoked) == 0 {
+		return nil
+	}
+	if _, ok := d.Revoked[sharedKey]; ok && c.Shared() {
+		return errors.New("the shared agent.pem is revoked: give this host its own credentials with `dropsight issue`")
+	}
+	_, revoked := d.Revoked[certificateKey(c.Fingerprint)]
+	if _, original := d.Revoked[certificateKey(c.Original)]; revoked || original {
+		return fmt.Errorf("%w: issue new ones", ErrRevoked)
 	}
 	for _, name := range c.aliases() {
-		err = cmp.Or(err, d.Lost.check(c, name))
-	}
-	for _, name := range c.Names {
-		later := d.laterNames(name)
-		if _, exact := hostNamed(d.Topology, name); !exact && !d.formerOf(name).Left {
-			later = d.laterNames(firstLabel(name))
-		}
-		for _, next := range later {
-			err = cmp.Or(err, d.Revoked.checkIssued(c, next), d.Lost.check(c, next))
+		for _, covered := range d.revokedNames[strings.ToLower(name)] {
+			if err := checkCovered(c, covered); err != nil {
+				return err
+			}
 		}
 	}
-	if host, ok := d.HostOf(c); ok {
-		err = cmp.Or(err, d.Revoked.checkIssued(c, d.Topology.Devices[host].Name))
-	}
-	return err
+	return nil
 }
+
+// checkHost returns an error if a host's revocation keeps the caller from speaking for it, under any name.
+func (d *Directory) checkHost(c *Caller, host api.StableID) error {
+	r, revoked := d.revokedHosts[host]
+	switch {
+	case !revoked:
+		return nil
+	case c.Shared():
+		return ErrHostRevoked
+	}
+	r.Spares = nil
+	return checkCovered(c, ownName(r))
+}
+
+func sameLabel(a, b string) bool { return strings.EqualFold(firstLabel(a), firstLabel(b)) }
 
 func firstLabel(name string) string {
 	label, _, _ := strings.Cut(name, ".")
@@ -88,43 +120,19 @@ func (c *Caller) goesBy(name string) bool {
 
 // spared reports whether the caller fits a name only as one of its namesakes.
 func (c *Caller) spared(name string, namesakes []string) bool {
-	return !slices.Contains(c.Names, name) && slices.ContainsFunc(namesakes, c.goesBy)
-}
-
-func hostNamed(t *topology.Topology, name string) (topology.DeviceID, bool) {
-	if t == nil {
-		return 0, false
-	}
-	d, ok := t.Named(name)
-	return d, ok && t.Devices[d].Host
-}
-
-func hostAt(t *topology.Topology, address netip.Addr) (topology.DeviceID, bool) {
-	if t == nil {
-		return 0, false
-	}
-	d, ok := t.Owner(address.WithZone(""))
-	return d, ok && t.Devices[d].Host
-}
-
-// Directory is what a node must know to check its callers. It never changes.
-type Directory struct {
-	Topology *topology.Topology // nil if there is none yet
-	Flat     bool               // it is made up from the agents that checked in
-	Revoked  Revoked
-	Lost     Lost                     // of Revoked, for Check
-	Former   func(host string) Former // may be nil
+	bears := slices.ContainsFunc(c.Names, func(borne string) bool { return strings.EqualFold(borne, name) })
+	return !bears && slices.ContainsFunc(namesakes, c.goesBy)
 }
 
 // Proves reports whether the caller's credentials are the host's own. It is an error if they are another host's,
-// or the shared ones and the host is revoked.
+// or if the host's revocation covers them.
 func (d *Directory) Proves(c *Caller, host topology.DeviceID) (bool, error) {
-	name := d.Topology.Devices[host].Name
+	name, id := d.Topology.Devices[host].Name, d.Topology.StableDevice(host)
 	if c.Shared() {
-		return false, d.Revoked.CheckHost(c, name)
+		return false, d.checkHost(c, id)
 	}
-	if named, ok := d.HostOf(c); ok && named == host {
-		return true, nil
+	if slices.Contains(d.HostsOf(c), host) {
+		return true, d.checkHost(c, id)
 	}
 	if _, err := netip.ParseAddr(name); d.Flat && err == nil {
 		return false, nil // its name was taken when it checked in, so no credentials can have it

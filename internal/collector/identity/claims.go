@@ -15,13 +15,12 @@ type Claim struct {
 	Source netip.Addr `cbor:"2,keyasint"`
 	Own    bool       `cbor:"3,keyasint,omitempty"` // it has credentials for that host
 	Secret uint64     `cbor:"4,keyasint,omitempty"` // see creds.Holder; 0 for an agent that has none
-	// Reassigned is when a load had last given the name to another machine. Whoever held it before that has no right to it.
-	Reassigned api.Instant `cbor:"5,keyasint,omitempty"`
 }
 
 // Claimant is an agent that sends a heartbeat under a name.
 type Claimant struct {
 	Claim
+	Name     string // of the host
 	Previous uint64
 	Goodbye  bool
 	// Probing says that peers still get probes from the host, although its heartbeats have stopped.
@@ -40,8 +39,8 @@ type Patience struct {
 // Claims is a leader's record of who holds each name. It is safe for concurrent use, and the zero value is ready.
 type Claims struct {
 	mu      sync.Mutex
-	held    map[string]holder
-	unsaved map[string]bool
+	held    map[api.StableID]holder
+	unsaved map[api.StableID]bool
 }
 
 type holder struct {
@@ -50,36 +49,36 @@ type holder struct {
 }
 
 // Holder returns who has a name. saved returns an earlier leader's record.
-func (cs *Claims) Holder(name string, saved func() Claim) Claim {
+func (cs *Claims) Holder(host api.StableID, saved func() Claim) Claim {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if h, known := cs.held[name]; known {
+	if h, known := cs.held[host]; known {
 		return h.Claim
 	}
 	return saved()
 }
 
 // Admit gives the claimant the name, unless another agent is running under it. saved returns an earlier leader's record.
-func (cs *Claims) Admit(name string, c Claimant, saved func() Claim, p Patience, now time.Duration) (changed bool, err error) {
+func (cs *Claims) Admit(host api.StableID, c Claimant, saved func() Claim, p Patience, now time.Duration) (changed bool, err error) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.held == nil {
-		cs.held, cs.unsaved = map[string]holder{}, map[string]bool{}
+		cs.held, cs.unsaved = map[api.StableID]holder{}, map[api.StableID]bool{}
 	}
-	h, known := cs.held[name]
+	h, known := cs.held[host]
 	if !known {
 		h.Claim = saved()
-		cs.held[name] = h
+		cs.held[host] = h
 	}
 	if !h.yields(c, now-max(h.heard, p.Since), p) {
-		return false, fmt.Errorf("another agent is running as %s, from %s", name, h.Source)
+		return false, fmt.Errorf("another agent is running as %s, from %s", c.Name, h.Source)
 	}
 	if c.Goodbye {
 		c.Claim = Claim{}
 	}
-	cs.held[name] = holder{c.Claim, now}
+	cs.held[host] = holder{c.Claim, now}
 	if changed = c.Claim != h.Claim; changed {
-		cs.unsaved[name] = true
+		cs.unsaved[host] = true
 	}
 	return changed, nil
 }
@@ -89,7 +88,7 @@ func (h Claim) yields(c Claimant, quiet time.Duration, p Patience) bool {
 	proved := h.Secret != 0 && c.Secret == h.Secret
 	likely := h.Secret == 0 && (c.Run == h.Run || c.Previous != 0 && c.Previous == h.Run)
 	switch {
-	case h == Claim{} || h.Reassigned < c.Reassigned || c.Own || quiet >= p.Elsewhere && !c.Probing:
+	case h == Claim{} || c.Own || quiet >= p.Elsewhere && !c.Probing:
 		return true
 	case c.Source == h.Source:
 		return proved || likely || quiet >= p.SameSource
@@ -100,27 +99,25 @@ func (h Claim) yields(c Claimant, quiet time.Duration, p Patience) bool {
 	return proved || likely && (quiet >= p.SameSource || c.Owns(c.Source)) || c.Owns(c.Source) && !c.Owns(h.Source)
 }
 
-// Unsaved returns up to limit claims that have changed, encoded, and nil for those that have ended.
-func (cs *Claims) Unsaved(limit int) map[string][]byte {
+// Unsaved returns up to limit claims that have changed, encoded.
+func (cs *Claims) Unsaved(limit int) map[api.StableID][]byte {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	return drain(cs.unsaved, limit, func(name string) (data []byte) {
-		if claim := cs.held[name].Claim; claim != (Claim{}) {
-			data, _ = api.Marshal(claim) // it always encodes
-		}
+	return drain(cs.unsaved, limit, func(host api.StableID) (data []byte) {
+		data, _ = api.Marshal(cs.held[host].Claim) // it always encodes
 		return data
 	})
 }
 
-// drain takes up to limit names out of a set, and returns what encode gives for each.
-func drain(names map[string]bool, limit int, encode func(name string) []byte) map[string][]byte {
-	taken := map[string][]byte{}
-	for name := range names {
+// drain takes up to limit hosts out of a set, and returns what encode gives for each.
+func drain(hosts map[api.StableID]bool, limit int, encode func(host api.StableID) []byte) map[api.StableID][]byte {
+	taken := map[api.StableID][]byte{}
+	for host := range hosts {
 		if len(taken) == limit {
 			break
 		}
-		taken[name] = encode(name)
-		delete(names, name)
+		taken[host] = encode(host)
+		delete(hosts, host)
 	}
 	return taken
 }

@@ -1,12 +1,10 @@
 package identity
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"dropsight/internal/api"
 	"dropsight/internal/topology"
@@ -73,29 +71,24 @@ func flippedDst(h *api.Hit) (address netip.Addr) {
 	return address
 }
 
-// CheckReport returns an error unless the caller may upload the report. claim returns who holds a host's name.
+// CheckReport returns an error unless the caller may upload the report. claim returns which agent holds a host.
 //
 // A report may be old. So it may have a name or addresses that its host has since lost, and be from an earlier run.
-// With a host's own credentials, it is given that host's name.
-func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string) Claim) error {
-	d.followRenamings(c, r, claim)
-	if err := d.checkShared(c, r, claim); err != nil {
+// It is given its host's present name.
+func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(host api.StableID) Claim) error {
+	id, err := d.reporter(c, r, claim)
+	if err != nil {
 		return err
 	}
 	t := d.Topology
-	host, known := hostNamed(t, r.Agent)
-	if own, ok := d.HostOf(c); ok && (!known || host != own) && (!known && c.OwnRun || d.formerOf(t.Devices[own].Name).named(r.Agent)) {
-		host, known = own, true
-	}
+	host, known := d.host(id)
 	for _, e := range ownEnds(r) {
 		owner, owned := hostAt(t, e.address)
 		receiver, received := hostAt(t, e.flipped)
 		switch {
-		case !owned || known && (owner == host || received && receiver == host || slices.Contains(d.formerOf(t.Devices[host].Name).Addrs, e.address)):
-		case !known: // the host has been renamed
+		case !owned || known && (owner == host || received && receiver == host || d.hadAddress(host, r.Agent, e.address)):
+		case !known || d.hasHad(owner, r.Agent):
 			host, known = owner, true
-		case d.formerOf(t.Devices[owner].Name).named(r.Agent): // and another has its name
-			host, r.Agent = owner, t.Devices[owner].Name
 		default:
 			return fmt.Errorf("it is from %.100q, but speaks for %s, an address of %s", r.Agent, e.address, t.Devices[owner].Name)
 		}
@@ -104,17 +97,14 @@ func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string
 		if !c.Shared() && !c.goesBy(r.Agent) {
 			return fmt.Errorf("it is from %.100q, but these credentials are for %s", r.Agent, c.Names[0])
 		}
-		return nil
+		return d.checkHost(c, id)
 	}
 	name := t.Devices[host].Name
-	own, err := d.Proves(c, host)
-	if own && !strings.EqualFold(r.Agent, name) {
-		r.Agent = name
-	}
-	if own || err != nil {
+	r.Agent = name
+	if own, err := d.Proves(c, host); own || err != nil {
 		return err
 	}
-	switch held := claim(name); {
+	switch held := claim(t.StableDevice(host)); {
 	case held == Claim{}, !held.Own && (held.Source == c.Source || held.Secret != 0 && held.Secret == c.Secret):
 		return nil
 	case !held.Own && held.Secret == 0 && held.Run == r.ID.Run:
@@ -123,42 +113,45 @@ func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(name string
 	return fmt.Errorf("another agent is running as %s", name)
 }
 
-// followRenamings gives a report whose name has passed to another machine the name under which its agent now runs, on the shared file.
-func (d *Directory) followRenamings(c *Caller, r *api.Report, claim func(name string) Claim) {
-	if _, present := hostNamed(d.Topology, r.Agent); !present || !c.Shared() || c.Secret == 0 {
-		return
-	}
-	_, revoked := d.Revoked[hostKey(r.Agent)]
-	if held := claim(r.Agent); !revoked && (held == Claim{} || held.Secret == c.Secret) {
-		return
-	}
-	var latest api.Instant // a claim to a former name stays until that name's heir checks in
-	for name, seen := r.Agent, map[string]bool{}; name != "" && !seen[name]; name = d.formerOf(name).Became {
-		if _, present := hostNamed(d.Topology, name); present && claim(name).Secret == c.Secret && claim(name).Reassigned >= latest {
-			r.Agent, latest = name, claim(name).Reassigned
+// reporter returns which of the hosts that have had a report's name it is from, as far as the caller shows that.
+// If the caller does not, and any of them is revoked, the report is refused.
+func (d *Directory) reporter(c *Caller, r *api.Report, claim func(api.StableID) Claim) (api.StableID, error) {
+	holders := d.holders(r.Agent)
+	_, inUse := hostNamed(d.Topology, r.Agent)
+	for _, own := range d.HostsOf(c) {
+		if d.hasHad(own, r.Agent) || !inUse && c.OwnRun {
+			return d.Topology.StableDevice(own), nil
 		}
-		seen[name] = true
 	}
+	if len(holders) == 0 {
+		return "", nil
+	}
+	if !c.Shared() {
+		return holders[0].host, nil
+	}
+	for _, t := range holders {
+		if c.Secret != 0 && claim(t.host).Secret == c.Secret {
+			return t.host, d.checkHost(c, t.host)
+		}
+	}
+	if err := d.checkHost(c, holders[0].host); err != nil {
+		return "", err
+	}
+	held := claim(holders[0].host)
+	secretless := held != Claim{} && held.Secret == c.Secret // such an agent is known by its address
+	if !secretless && slices.ContainsFunc(holders, func(t tenure) bool { return d.checkHost(c, t.host) != nil }) {
+		return "", fmt.Errorf("it may be from the revoked machine that was called %.100q", r.Agent)
+	}
+	return holders[0].host, nil
 }
 
-// checkShared refuses the shared file under a revoked name, or one whose host was revoked under a later name.
-// The agent that runs under the present name, if that is not revoked, delivers such a report under it.
-func (d *Directory) checkShared(c *Caller, r *api.Report, claim func(name string) Claim) (err error) {
-	if !c.Shared() || len(d.Revoked) == 0 {
-		return nil
-	}
-	names := append([]string{r.Agent}, d.laterNames(r.Agent)...)
-	for _, name := range names {
-		err = cmp.Or(err, d.Revoked.CheckHost(c, name))
-	}
-	if at, held := d.Revoked.Reassigned(r.Agent), claim(r.Agent); err == nil && at != 0 && (held.Reassigned < at || held.Secret != c.Secret) {
-		return fmt.Errorf("it may be from the revoked machine that was called %.100q", r.Agent)
-	}
-	present := names[len(names)-1]
-	if _, ok := hostNamed(d.Topology, present); ok && err != nil && d.Revoked.CheckHost(c, present) == nil && c.Secret != 0 && claim(present).Secret == c.Secret {
-		r.Agent, err = present, nil
-	}
-	return err
+// hadAddress reports whether an address was once a host's, or that of a host which has left under the given name.
+func (d *Directory) hadAddress(host topology.DeviceID, name string, a netip.Addr) bool {
+	return slices.Contains(d.History[d.Topology.StableDevice(host)].Addrs, a) ||
+		slices.ContainsFunc(d.holders(name), func(t tenure) bool {
+			_, present := d.host(t.host)
+			return !present && slices.Contains(d.History[t.host].Addrs, a)
+		})
 }
 
 // ErrMoved means that an agent without a secret may have changed its address. Its heartbeats will show that.

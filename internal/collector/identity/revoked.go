@@ -3,6 +3,7 @@ package identity
 import (
 	"cmp"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -11,15 +12,42 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/topology"
 )
 
 // maxRevoked bounds the list, which every node holds. Beyond it, a new authority is the better cure.
 const maxRevoked = 10_000
 
-// Revoked is the revocations in force, by what they revoke.
+// The refusals of a revoked host's own credentials, and of the shared file.
+var (
+	ErrRevoked     = errors.New("these credentials are revoked")
+	ErrHostRevoked = errors.New(
+		"this host is revoked: give it its own credentials with `dropsight issue`, or run `dropsight revoke --lift`")
+)
+
+// Revoked is the revocations in force, by what an operator calls them. That of a host holds on to its HostID.
 type Revoked map[string]api.Revocation
 
-const sharedKey = "shared"
+// ParseRevoked reads the saved form, which may be nil. It gives ids to the hosts that an older release revoked.
+func ParseRevoked(note []byte) (Revoked, error) {
+	v := Revoked{}
+	if note == nil {
+		return v, nil
+	}
+	err := json.Unmarshal(note, &v)
+	for key, r := range v {
+		if r.Host != "" && r.HostID == "" && r.Reassigned == 0 {
+			r.HostID = api.FirstID(r.Host)
+			v[key] = r
+		}
+	}
+	return v, err
+}
+
+const (
+	sharedKey  = "shared"
+	nextInLine = "\n" // lengthens a key that is taken; no name has it
+)
 
 func hostKey(name string) string               { return "host " + strings.ToLower(name) }
 func certificateKey(fingerprint string) string { return "certificate " + strings.ToLower(fingerprint) }
@@ -41,16 +69,8 @@ func keyOf(r api.Revocation) (string, error) {
 type Moment struct {
 	Now          time.Time // by the group's wall clock
 	Corroborated bool      // several nodes' clocks agree on it
-	// Newest returns the latest start of any certificate that a host has shown.
-	Newest    func(host string) time.Time
-	Former    func(host string) Former // may be nil
-	Namesakes Namesakes                // of the topology in use
+	*Directory
 }
-
-func (m Moment) formerOf(host string) Former { return (&Directory{Former: m.Former}).formerOf(host) }
-
-// backdating is the most by which an authority is taken to start a certificate before it issues it.
-const backdating = time.Hour
 
 // date fixes which certificates a revocation covers: all that the host has shown or an earlier revocation covered,
 // whatever any clock says, and those that start before now. See journal/revoking.md.
@@ -59,36 +79,47 @@ func (m Moment) date(r *api.Revocation, earlier api.Revocation) {
 		r.At = m.Now
 	}
 	if r.Backdated = (time.Time{}); r.Host != "" {
-		latest := func(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare).UTC() }
-		shown := m.Newest(r.Host)
-		r.At, r.Backdated = latest(r.At, shown, earlier.At), latest(r.At.Add(-backdating), shown, cmp.Or(earlier.Backdated, earlier.At))
+		shown := m.Used(r.HostID).Newest
+		r.Backdated = latestOf(r.At.Add(-backdating), shown, cmp.Or(earlier.Backdated, earlier.At))
+		r.At = latestOf(r.At, shown, earlier.At)
 	}
 }
 
-// Apply carries out a request. After an error the map may be half changed.
+// Apply carries out a request, whose hosts must be in the topology unless it lifts.
+// After an error the map may be half changed.
 func (v Revoked) Apply(request api.RevokeRequest, m Moment) error {
-	before := len(v)
+	before, others := len(v), m.namesakes()
 	for _, r := range request.Revocations {
 		key, err := keyOf(r)
 		if err != nil {
 			return err
 		}
 		if !request.Lift {
-			m.date(&r, v[key])
-			if r.Vacated, r.Reassigned, r.Formerly, r.Spares = v[key].Vacated, 0, nil, nil; r.Host != "" {
-				m.cover(&r, v[key])
-			}
-			v[key] = r
+			v[key] = m.revoke(r, v[key], others)
 		} else if _, ok := v[key]; !ok {
 			return fmt.Errorf("there is no revocation to lift for %.100s", key)
 		} else {
-			delete(v, key)
+			v.lift(key)
 		}
 	}
 	if len(v) > max(maxRevoked, before) { // loads add to them too
 		return fmt.Errorf("at most %d revocations are kept: lift some, or replace the authority with `dropsight init --rotate`", maxRevoked)
 	}
 	return nil
+}
+
+// revoke completes what an operator asked for. earlier is the revocation that it replaces, if there is one.
+func (m Moment) revoke(r, earlier api.Revocation, others namesakes) api.Revocation {
+	r.HostID, r.Vacated, r.Reassigned, r.Formerly, r.Spares = "", earlier.Vacated, 0, nil, nil
+	if r.Host != "" {
+		r.HostID = m.Topology.StableNamed(r.Host)
+	}
+	m.date(&r, earlier)
+	if r.Host != "" {
+		r.Spares = others.spares(r.HostID, r.Host)
+		r.Formerly = joinCovered(earlier.Formerly, m.formerlyCovered(r, others))
+	}
+	return r
 }
 
 // List returns the revocations, oldest first.
@@ -106,102 +137,86 @@ func (v Revoked) List() []api.Revocation {
 	return list
 }
 
-// Check returns an error if the caller's credentials are revoked.
-func (v Revoked) Check(c *Caller) error {
-	if len(v) == 0 {
-		return nil
-	}
-	if _, ok := v[sharedKey]; ok && c.Shared() {
-		return errors.New("the shared agent.pem is revoked: give this host its own credentials with `dropsight issue`")
-	}
-	_, revoked := v[certificateKey(c.Fingerprint)]
-	if _, original := v[certificateKey(c.Original)]; revoked || original {
-		return errors.New("these credentials are revoked: issue new ones")
-	}
-	for _, name := range c.aliases() {
-		if c.spared(name, v[hostKey(name)].Spares) {
+// After returns the revocations under the names that a load gives to their hosts. A host that joins with an address
+// which a revoked one has lost, in this load or an earlier one, may be the same machine and is revoked too.
+func (v Revoked) After(load *Load, history History) Revoked {
+	next, others := Revoked{}, (&Directory{Topology: load.To, History: history}).namesakes()
+	var heirs []api.Revocation
+	for key, r := range v {
+		if r.Host == "" {
+			next[key] = r
 			continue
 		}
-		if err := v.checkIssued(c, name); err != nil {
-			return err
+		var newcomers []topology.DeviceID
+		r.Vacated, newcomers = followAddresses(r, load)
+		for _, d := range newcomers {
+			heir := api.Revocation{By: r.By, Note: r.Note, At: r.At, Backdated: r.Backdated}
+			heir.Host, heir.HostID = load.To.Devices[d].Name, load.To.StableDevice(d)
+			heir.Spares = others.spares(heir.HostID, heir.Host)
+			heirs = append(heirs, heir)
 		}
-	}
-	return nil
-}
-
-// checkIssued returns an error if a host's revocation covers the caller's certificate, given that it is that host's.
-func (v Revoked) checkIssued(c *Caller, host string) error {
-	r, ok := v[hostKey(host)]
-	if !c.Expires.IsZero() {
-		r.At = cmp.Or(r.Backdated, r.At)
-	}
-	if ok && !c.Issued.After(r.At) {
-		return fmt.Errorf("these credentials are revoked: issue new ones, which start after %s", r.At.UTC().Format(time.RFC3339))
-	}
-	return nil
-}
-
-// ErrHostRevoked means that a host may no longer use the shared file.
-var ErrHostRevoked = errors.New("this host is revoked: give it its own credentials with `dropsight issue`, or run `dropsight revoke --lift`")
-
-// CheckHost returns an error if a caller that passed Check may still not speak for a host.
-func (v Revoked) CheckHost(c *Caller, host string) error {
-	if r, ok := v[hostKey(host)]; ok && c.Shared() && r.Reassigned == 0 {
-		return ErrHostRevoked
-	}
-	return nil
-}
-
-// Reassigned returns when a load gave a revoked name to another machine, or 0.
-func (v Revoked) Reassigned(host string) api.Instant { return v[hostKey(host)].Reassigned }
-
-// Follow extends a host's revocation to its new name, and to a new name that is the next to have one of its addresses, in this load or a later one.
-// A name that passes to another machine stays revoked only for the certificates that bear it. It reports whether anything changed.
-func (v Revoked) Follow(load *Load) (changed bool) {
-	from, to, namesakes := load.From, load.To, NamesakesIn(load.To)
-	var heirs []api.Revocation
-	for _, r := range v.List() {
-		addrs, vacated := slices.Clone(r.Vacated), []netip.Addr(nil)
-		var became string
-		if d, ok := hostNamed(from, r.Host); ok && r.Reassigned == 0 {
-			addrs, became = append(addrs, from.Devices[d].Addrs...), load.Renamed[from.Devices[d].Name]
-		}
-		for _, a := range addrs {
-			d, taken := hostAt(to, a)
-			if !taken {
-				vacated = append(vacated, a)
-				continue
-			}
-			heir := r
-			heir.Host, heir.Vacated, heir.Reassigned = to.Devices[d].Name, nil, 0
-			if _, existed := from.Named(heir.Host); !existed || heir.Host == became || load.Reassigned[strings.ToLower(heir.Host)] || r.Reassigned != 0 && strings.EqualFold(heir.Host, r.Host) {
-				heir.Spares = namesakes[strings.ToLower(heir.Host)]
-				heirs = append(heirs, heir)
-			}
-		}
-		reassigned := r.Reassigned == 0 && load.Reassigned[strings.ToLower(r.Host)]
-		if reassigned {
-			r.Reassigned = load.At
-		}
-		if vacated = latest(vacated); reassigned || !slices.Equal(vacated, r.Vacated) {
-			r.Vacated = vacated
-			v[hostKey(r.Host)], changed = r, true
-		}
+		next.putHost(relabel(r, load, others))
 	}
 	for _, heir := range heirs {
-		earlier, already := v[hostKey(heir.Host)]
-		formerly := joinLost(earlier.Formerly, heir.Formerly)
-		if already && earlier.Reassigned == 0 && !heir.At.After(earlier.At) {
-			if len(heir.Formerly) == 0 {
-				continue
-			}
-			heir = earlier
+		if next[hostKey(heir.Host)].HostID != heir.HostID {
+			next.putHost(heir)
 		}
-		heir.Formerly = formerly
-		if heir.Vacated = earlier.Vacated; earlier.At.After(heir.At) {
-			heir.At, heir.Backdated = earlier.At, earlier.Backdated
-		}
-		v[hostKey(heir.Host)], changed = heir, true
 	}
-	return changed
+	return next
+}
+
+// followAddresses returns the addresses of a revoked host that no host has after a load, and the new hosts with others.
+func followAddresses(r api.Revocation, load *Load) (vacated []netip.Addr, newcomers []topology.DeviceID) {
+	addrs := r.Vacated
+	if d, present := load.From.DeviceByStable(r.HostID); present {
+		addrs = slices.Concat(addrs, load.From.Devices[d].Addrs)
+	}
+	for _, a := range addrs {
+		d, taken := hostAt(load.To, a)
+		if !taken {
+			vacated = append(vacated, a)
+		} else if _, known := load.From.DeviceByStable(load.To.StableDevice(d)); !known {
+			newcomers = append(newcomers, d)
+		}
+	}
+	return latest(vacated), newcomers
+}
+
+func relabel(r api.Revocation, load *Load, others namesakes) api.Revocation {
+	d, present := load.To.DeviceByStable(r.HostID)
+	if !present {
+		if _, taken := hostNamed(load.To, r.Host); taken {
+			r.Reassigned = cmp.Or(r.Reassigned, load.At)
+		}
+		return r
+	}
+	name := load.To.Devices[d].Name
+	if !strings.EqualFold(name, r.Host) {
+		r.Formerly, r.Spares = joinCovered(r.Formerly, []api.LostName{ownName(r)}), others.spares(r.HostID, name)
+	}
+	r.Host, r.Reassigned = name, 0
+	return r
+}
+
+// putHost files a revocation under its host's name. Those of hosts that left under the same name wait behind it.
+func (v Revoked) putHost(r api.Revocation) {
+	for key := hostKey(r.Host); ; key += nextInLine {
+		other, taken := v[key]
+		if !taken {
+			v[key] = r
+			return
+		}
+		if r.Reassigned < other.Reassigned {
+			v[key], r = r, other
+		}
+	}
+}
+
+// lift removes a revocation, and moves up those that wait behind it.
+func (v Revoked) lift(key string) {
+	delete(v, key)
+	if next, waits := v[key+nextInLine]; waits {
+		v[key] = next
+		v.lift(key + nextInLine)
+	}
 }

@@ -26,7 +26,7 @@ func (s Set) Hosts(t *topology.Topology) map[topology.DeviceID]bool {
 	}
 	own, fleet := map[topology.DeviceID]bool{}, s.fleetOrder()
 	for _, p := range s {
-		if d, ok := t.Named(p.Device); ok {
+		if d, ok := t.DeviceByStable(deviceOf(p)); ok {
 			own[d] = !p.Resumed
 		}
 	}
@@ -75,41 +75,26 @@ func (s Set) Apply(t *topology.Topology, r api.PauseRequest, now time.Time) (Set
 		for _, host := range hosts {
 			replaced[strings.ToLower(t.Devices[host].Name)] = true
 		}
-		order.Device = t.Devices[d].Name
+		order.Device, order.DeviceID = t.Devices[d].Name, t.StableDevice(d)
 		added = append(added, order)
 	}
 	kept := slices.DeleteFunc(slices.Clone(s), func(p api.Pause) bool { return replaced[strings.ToLower(p.Device)] })
 	return append(kept, added...).withoutIdleExceptions(t), nil
 }
 
-// Follow returns the set with its devices under their new names. Only the pause of a device that leaves stays with a name that changes hands.
-// reassigned are the names, in lower case, that change hands.
-func (s Set) Follow(renamed map[string]string, reassigned map[string]bool) (next Set) {
-	folded, taken := make(map[string]string, len(renamed)), map[string]bool{}
-	for from, to := range renamed {
-		folded[strings.ToLower(from)] = to
+// deviceOf returns the id of an order's device, and none for the fleet's. Older releases saved only a name.
+func deviceOf(p api.Pause) api.StableID {
+	if p.DeviceID == "" && p.Device != "" {
+		return api.FirstID(p.Device)
 	}
-	for _, p := range s {
-		if to, ok := folded[strings.ToLower(p.Device)]; ok && !p.Inherited {
-			taken[strings.ToLower(to)] = true
-		}
-	}
-	for _, p := range s {
-		name := strings.ToLower(p.Device)
-		switch to, moves := folded[name]; {
-		case moves && (!p.Inherited || !reassigned[name]):
-			p.Device = to
-		case taken[name] || reassigned[name] && p.Resumed:
-			continue
-		case reassigned[name]:
-			p.Inherited = true
-		}
-		// Two devices can become one. A pause then beats an exception.
-		if i := slices.IndexFunc(next, func(q api.Pause) bool { return strings.EqualFold(q.Device, p.Device) }); i < 0 {
-			next = append(next, p)
-		} else if !p.Resumed {
-			next[i] = p
-		}
+	return p.DeviceID
+}
+
+// Relabel returns the set under the names that a topology has for its devices.
+func (s Set) Relabel(t *topology.Topology) Set {
+	next := slices.Clone(s)
+	for i, p := range s {
+		next[i].Device, next[i].DeviceID = t.NameOf(deviceOf(p), p.Device), deviceOf(p)
 	}
 	return next
 }
@@ -122,7 +107,7 @@ func (s Set) withoutIdleExceptions(t *topology.Topology) Set {
 	}
 	covered := pauses.Hosts(t)
 	return slices.DeleteFunc(s, func(p api.Pause) bool {
-		d, ok := t.Named(p.Device)
+		d, ok := t.DeviceByStable(deviceOf(p))
 		return p.Resumed && (!ok || !covered[d])
 	})
 }
