@@ -8,7 +8,6 @@ import (
 type Input struct {
 	Roster    *api.Roster      `cbor:",omitempty"` // how agents number the racks
 	Cabling   []byte           `cbor:",omitempty"` // encoded; it comes before any evidence
-	Former    []byte           `cbor:",omitempty"` // the cabling before a load
 	Learnt    []byte           `cbor:",omitempty"` // the last Ready.Learnt that was saved
 	Skip      api.Instant      `cbor:",omitempty"` // when the last report that it will not be given was saved
 	Report    *api.SavedReport `cbor:",omitempty"`

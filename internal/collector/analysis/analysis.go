@@ -32,6 +32,8 @@ type Scope struct {
 	Hosts    []topology.DeviceID
 	Interval time.Duration          // between heartbeats
 	Running  func(host string) bool // the plan takes its agent to be
+	// HostOf returns the host that had a name at some moment, or the empty id. It may be nil.
+	HostOf func(name string, at api.Instant) api.StableID
 }
 
 // Analysis runs the locator for one term. It is where handlers and the locator's goroutine leave things for each other, so that neither ever waits.

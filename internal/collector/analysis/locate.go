@@ -16,7 +16,6 @@ import (
 	"dropsight/internal/collector/term"
 	"dropsight/internal/locate"
 	"dropsight/internal/locate/old"
-	"dropsight/internal/topology"
 )
 
 const (
@@ -62,6 +61,7 @@ type session struct {
 	locator    locate.Locator
 	scope      *Scope
 	runs       *runs
+	places     *places
 	seq        uint64        // of the last report that it was given
 	saved      api.Instant   // of that report
 	stepping   time.Duration // when the last step began
@@ -70,9 +70,6 @@ type session struct {
 	current    bool          // it has been given every report
 	located    uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
 	unfinished bool          // as in the last Ready
-
-	renamedIn *topology.Topology // see ownName
-	formerly  map[string]string
 }
 
 // Run runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
@@ -188,6 +185,7 @@ func (q *session) open() error {
 			return err
 		}
 	}
+	q.places = relabel(q.scope.Topology, h.known, q.Timeline.Now())
 	start := locate.Start{Findings: h.known, Settled: h.settled, Critical: q.CriticalLoss}
 	start.MTU, start.Port = q.scope.Plan.Options.MTU, q.scope.Plan.Options.Port
 	if !q.plain {
@@ -198,9 +196,6 @@ func (q *session) open() error {
 		q.locator = q.wrap(q.locator)
 	}
 	q.apply(locate.Input{Cabling: note})
-	if changed && len(h.cabling) > 0 {
-		q.apply(locate.Input{Former: h.cabling.Encode()})
-	}
 	q.apply(locate.Input{Skip: h.skipped})
 	q.follow(q.scope)
 	if !q.afresh {
@@ -263,6 +258,7 @@ func (q *session) feed() error {
 				page[i].Surveys = nil // it reads so far back only for the harm, and these would take most of the time
 			}
 			if !q.refused[q.seq] {
+				page[i].Agent = q.reporter(&page[i])
 				q.apply(locate.Input{Report: &page[i]})
 			}
 			q.reading = false
@@ -302,6 +298,7 @@ func (q *session) step(mark bool) error {
 	defer q.advance(ready.Decided) // once its findings are saved
 	q.post(ready.Orders)
 	findings := ready.Findings
+	q.places.identify(findings)
 	if q.unfinished { // what it was given meanwhile is not yet progress
 		if len(findings) == 0 {
 			return nil

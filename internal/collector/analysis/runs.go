@@ -1,13 +1,10 @@
 package analysis
 
 import (
-	"cmp"
-
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/locate"
-	"dropsight/internal/topology"
 )
 
 // runNote starts the name of the note that holds a host's latest run.
@@ -80,18 +77,4 @@ func FollowRuns(moved map[string]string, saved func(note string) []byte) map[str
 		}
 	}
 	return notes
-}
-
-// ownName returns what the locator calls an agent that was heard under another topology. Only a name that has changed hands could mislead it.
-func (q *session) ownName(h Heard) string {
-	if h.Topology == nil || h.Topology == q.scope.Topology {
-		return h.Agent
-	}
-	if h.Topology != q.renamedIn {
-		q.renamedIn, q.formerly = h.Topology, topology.Renamed(h.Topology, q.scope.Topology)
-	}
-	if _, taken := q.scope.Topology.Named(h.Agent); !taken {
-		return h.Agent
-	}
-	return cmp.Or(q.formerly[h.Agent], h.Agent)
 }

@@ -82,7 +82,10 @@ func (d *Directory) formerlyCovered(r api.Revocation, others namesakes) (list []
 	}
 	for _, name := range slices.Sorted(maps.Keys(used.Names)) {
 		isSpared := slices.ContainsFunc(r.Spares, func(spare string) bool { return strings.EqualFold(spare, name) })
-		if strings.EqualFold(name, r.Host) || strings.EqualFold(firstLabel(name), r.Host) && !isSpared {
+		// A certificate may also bear names that many hosts share.
+		isOwn := sameLabel(name, r.Host) ||
+			slices.ContainsFunc(d.History[r.HostID].Names, func(f FormerName) bool { return sameLabel(name, f.Name) })
+		if !isOwn || strings.EqualFold(name, r.Host) || strings.EqualFold(firstLabel(name), r.Host) && !isSpared {
 			continue
 		}
 		starts := used.Names[name]

@@ -109,14 +109,17 @@ func (d *Directory) ChangedHands(name string) bool {
 	return slices.ContainsFunc(holders, func(t tenure) bool { return t.host != holders[0].host })
 }
 
-// PresentName returns what the host is called now that had a name at some moment.
-func (d *Directory) PresentName(name string, at api.Instant) string {
+// HolderAt returns the host that had a name at some moment, or the empty id.
+func (d *Directory) HolderAt(name string, at api.Instant) api.StableID {
 	for _, t := range d.formerHolders[strings.ToLower(name)] {
 		if at < t.At {
-			return d.Topology.NameOf(t.host, name)
+			return t.host
 		}
 	}
-	return name
+	if host, ok := hostNamed(d.Topology, name); ok {
+		return d.Topology.StableDevice(host)
+	}
+	return ""
 }
 
 // FirstName returns the name from which a host has its id, or "". Releases without ids saved its records under that.

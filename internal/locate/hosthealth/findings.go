@@ -14,7 +14,6 @@ import (
 func (hs *Hosts) Due(p *publish.Publisher) (findings []api.Finding) {
 	hs.check(p.Now)
 	hs.judgeFiltered(p.Now)
-	hs.noteOrphans(p.Now)
 	hs.active = slices.DeleteFunc(hs.active, func(e *episode) bool {
 		state, quiet := api.Open, publish.CloseAfter
 		if e.cause == api.Filtered {
@@ -32,7 +31,7 @@ func (hs *Hosts) Due(p *publish.Publisher) (findings []api.Finding) {
 			if e.host.away == e && e.cause != api.Silent && e.cause != api.Stopped {
 				f.Checkpoint = []byte(e.host.absence())
 			}
-			f.Continues = hs.forerunner(e)
+			f.Continues = e.continues
 			findings = append(findings, f)
 		}
 		e.listed = state == api.Open || e.Changed
@@ -97,7 +96,7 @@ func (hs *Hosts) Restore(f *api.Finding) {
 	if f.State != api.Open {
 		return
 	}
-	e.listed, e.restored = true, f.ID
+	e.listed = true
 	hs.active = append(hs.active, e)
 	why := cmp.Or(api.Cause(f.Checkpoint), f.Cause)
 	h.alive = why != api.Stopped

@@ -15,15 +15,12 @@ import (
 type Hosts struct {
 	// Mates returns the hosts of a host's rack. It is nil without a topology.
 	Mates func(host string) []string
-	// Renamed reports whether the load that has just come gave a machine another name. It is nil without such a load.
-	Renamed func(was, is string) bool
 
 	byName map[string]*host
 	all    []*host
 	active []*episode // that may need publishing
 	// suspects have news of lost messages, oldest first.
 	suspects []*host
-	orphans  map[trouble]orphan
 	fleet
 }
 
@@ -80,8 +77,7 @@ type episode struct {
 	listed  bool
 
 	inherited bool   // from a former leader
-	restored  string // its id, if it was open then, until noteOrphans has seen it
-	continues string // see forerunner
+	continues string // as an older release saved it
 }
 
 // kept is how many events and episodes are remembered of a host.

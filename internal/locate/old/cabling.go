@@ -1,7 +1,6 @@
 package old
 
 import (
-	"net/netip"
 	"slices"
 
 	"dropsight/internal/api"
@@ -34,17 +33,6 @@ func (l *Locator) Recable(c locate.Cabling) {
 	}
 	for _, e := range f.Ends {
 		a.ends = append(a.ends, c[locate.PartOf(e.Addr.String(), f.Devices[e.Host].Name)].Since)
-	}
-}
-
-// Succeed tells a new Locator the cabling that a load has just replaced. A renamed host is known by its address.
-func (l *Locator) Succeed(former locate.Cabling) {
-	if l.fabric == nil {
-		return
-	}
-	l.hosts.Renamed = func(was, is string) bool {
-		d, ok := l.fabric.Named(is)
-		return ok && slices.ContainsFunc(l.fabric.Devices[d].Addrs, func(a netip.Addr) bool { return former[locate.PartOf(a.String(), was)].Digest != 0 })
 	}
 }
 

@@ -26,8 +26,6 @@ func (l *Locator) Apply(in locate.Input) {
 		l.SetRoster(in.Roster)
 	case in.Cabling != nil:
 		l.Recable(locate.DecodeCabling(in.Cabling))
-	case in.Former != nil:
-		l.Succeed(locate.DecodeCabling(in.Former))
 	case in.Learnt != nil:
 		l.Inherit(in.Learnt)
 	case in.Skip != 0:

@@ -1,0 +1,75 @@
+package analysis
+
+import (
+	"slices"
+	"strings"
+
+	"dropsight/internal/api"
+	"dropsight/internal/topology"
+)
+
+// places lets a locator work with the names of its own topology alone, while saved findings go by stable ids.
+type places struct {
+	topology *topology.Topology
+	since    api.Instant            // when the locator began
+	renamed  map[string]api.Finding // the findings that it was given under other names, as they were saved
+}
+
+// relabel gives saved findings the topology's names for their places.
+func relabel(t *topology.Topology, findings []api.Finding, now api.Instant) *places {
+	p := &places{topology: t, since: now, renamed: map[string]api.Finding{}}
+	for i, saved := range findings {
+		f := &findings[i]
+		t.Relabel(f)
+		switch {
+		case saved.State != api.Open && !slices.EqualFunc(f.Links(), saved.Links(), samePorts):
+			// The cable may have been moved as a repair, so new harm is another fault.
+			f.Link, f.Suspects, f.IDs = saved.Link, saved.Suspects, api.PlaceIDs{}
+		case !slices.Equal(f.Links(), saved.Links()) || f.Device != saved.Device || f.Host != saved.Host:
+			saved.IDs = f.IDs
+			p.renamed[f.ID] = saved
+		}
+	}
+	return p
+}
+
+func samePorts(a, b api.Link) bool {
+	return strings.EqualFold(a.FromPort, b.FromPort) && strings.EqualFold(a.ToPort, b.ToPort)
+}
+
+// identify prepares a locator's findings for saving. A finding takes new names only if its harm outlasted the old ones:
+// a renamed port cannot be told from a cable that was moved to a healthy one.
+func (p *places) identify(findings []api.Finding) {
+	for i := range findings {
+		f := &findings[i]
+		// Only the locator can know the id of a link that has left.
+		if len(f.IDs.Links) != len(f.Links()) || !slices.ContainsFunc(f.Links(), p.hasLeft) {
+			p.topology.Identify(f)
+		}
+		saved, renamed := p.renamed[f.ID]
+		if renamed && f.Until < p.since && slices.Equal(f.IDs.Links, saved.IDs.Links) && f.IDs.Host == saved.IDs.Host {
+			f.Link, f.Suspects, f.Device, f.Host = saved.Link, saved.Suspects, saved.Device, saved.Host
+		}
+	}
+}
+
+func (p *places) hasLeft(l api.Link) bool {
+	_, found := p.topology.Find(l)
+	return !found
+}
+
+// ownName returns what the locator calls an agent that was heard under another topology.
+func (q *session) ownName(h Heard) string {
+	if h.Topology == nil || h.Topology == q.scope.Topology {
+		return h.Agent
+	}
+	return q.scope.Topology.NameOf(h.Topology.StableNamed(h.Agent), h.Agent)
+}
+
+// reporter returns what the locator calls the host of a saved report.
+func (q *session) reporter(r *api.SavedReport) string {
+	if q.scope.HostOf == nil {
+		return r.Agent
+	}
+	return q.scope.Topology.NameOf(q.scope.HostOf(r.Agent, r.Saved), r.Agent)
+}
