@@ -95,7 +95,7 @@ func TestNobodyElseCanUseUpAnAgentsIDs(t *testing.T) {
 	c.eventually("the run is a's", func() bool { return upload("b") == http.StatusUnprocessableEntity })
 	as("b's", "b")
 	_, l := c.leader()
-	c.eventually("b's claim is saved", func() bool { return must.Get(l.Note(t.Context(), "collector/claim/b")) != nil })
+	c.eventually("b's claim is saved", func() bool { return must.Get(l.Note(t.Context(), "collector/claim/#"+string(api.FirstID("b")))) != nil })
 	if b, other := upload("b"), upload("not-a-host"); b != http.StatusUnprocessableEntity || other != b {
 		t.Errorf("under its own name b gets %d, and under another %d", b, other)
 	}

@@ -319,7 +319,11 @@ func TestARevocationAndAPauseOutlastAHostsName(t *testing.T) {
 		t.Errorf("the pauses are %+v", c.status().Pauses)
 	}
 	c.revokeOrLift("z", true)
-	expect("the old name, after the lift", c.agent.Upload(t.Context(), reportsOf(1, 1)), http.StatusForbidden)
+	var left []api.Revocation
+	c.must(c.operator.Do(t.Context(), http.MethodGet, api.PathRevocations, nil, &left))
+	if len(left) > 0 {
+		t.Errorf("the lift leaves %+v", left)
+	}
 	running := client.New([]string{c.nodes[0].Address}, c.credentials(creds.Agent))
 	running.SetSecret("z's")
 	_, err = running.Heartbeat(t.Context(), &api.Heartbeat{Name: "z", Run: 9})

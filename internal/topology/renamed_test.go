@@ -8,6 +8,8 @@ import (
 	"dropsight/internal/must"
 )
 
+func renamedBy(from, to *Topology) map[string]string { return Renamed(from, to.After(from)) }
+
 func TestAToRIsKnownByHostsWhoseNICsAreRenamedToo(t *testing.T) {
 	const header = "device,role,port,address,peer_device,peer_port\n"
 	for name, rows := range map[string]string{
@@ -16,7 +18,7 @@ func TestAToRIsKnownByHostsWhoseNICsAreRenamedToo(t *testing.T) {
 	} {
 		from := must.Get(Parse(fmt.Appendf([]byte(header), rows, "eth", "")))
 		to := must.Get(Parse(fmt.Appendf([]byte(header), rows, "ens1f", ".dc1")))
-		if renamed := Renamed(from, to); renamed["tor1"] != "tor1.dc1" {
+		if renamed := renamedBy(from, to); renamed["tor1"] != "tor1.dc1" {
 			t.Errorf("%s: %v", name, renamed)
 		}
 	}
@@ -34,7 +36,7 @@ a,host,eth1,198.18.0.3,t2,p1
 b,host,eth0,198.18.0.4,t1,p2
 `
 	from, to := must.Get(Parse([]byte(file))), must.Get(Parse([]byte(strings.Replace(file, "t1,p2", "t2,p2", 1))))
-	if renamed := Renamed(from, to); len(renamed) > 0 {
+	if renamed := renamedBy(from, to); len(renamed) > 0 {
 		t.Errorf("renamed: %v", renamed)
 	}
 }
@@ -56,7 +58,7 @@ func TestAToRsNameFollowsMostOfItsHostsAndAddresses(t *testing.T) {
 		hosts      int
 		addresses  bool
 	}{"hosts": {"x", "y", 2, false}, "a host and an address": {"x", "y", 1, true}, "its name": {"t0.dc1", "t1.dc1", 0, false}, "hosts, against its name": {"t1.dc1", "t0.dc1", 4, true}} {
-		renamed := Renamed(file("t0", "t1", "t1", c.hosts, c.addresses), file(c.tor0, c.tor1, c.tor0, c.hosts, c.addresses))
+		renamed := renamedBy(file("t0", "t1", "t1", c.hosts, c.addresses), file(c.tor0, c.tor1, c.tor0, c.hosts, c.addresses))
 		if renamed["t1"] != c.tor1 || c.hosts > 0 && renamed["t0"] != c.tor0 {
 			t.Errorf("by %s: %v", by, renamed)
 		}
@@ -67,7 +69,7 @@ func TestAnMLAGPairWithoutAddressesIsKnownByHostsWhoseNICsAreRenamedToo(t *testi
 	const rows = "device,role,port,address,peer_device,peer_port\na,host,%[1]s0,,%[2]s,p1\na,host,%[1]s1,,%[3]s,p1\na,host,bond0,198.18.0.2,,\n%[2]s,switch,peer,,%[3]s,peer\n%[3]s,switch,peer,,,\n"
 	from := must.Get(Parse(fmt.Appendf(nil, rows, "eth", "ta", "tb")))
 	for _, names := range [][2]string{{"ta.dc1", "tb.dc1"}, {"x", "y"}} {
-		if renamed := Renamed(from, must.Get(Parse(fmt.Appendf(nil, rows, "ens1f", names[0], names[1])))); renamed["ta"] != names[0] || renamed["tb"] != names[1] {
+		if renamed := renamedBy(from, must.Get(Parse(fmt.Appendf(nil, rows, "ens1f", names[0], names[1])))); renamed["ta"] != names[0] || renamed["tb"] != names[1] {
 			t.Errorf("%v: %v", names, renamed)
 		}
 	}
@@ -87,7 +89,7 @@ func TestARenamedToRIsKnownAfterMostOfItsHostsMoveToAnotherRack(t *testing.T) {
 	}
 	for _, names := range [][2]string{{"t0", "y"}, {"x", "y"}, {"t0.dc1", "t1.dc1"}} {
 		for moved := range 5 {
-			if renamed := Renamed(file("t0", "t1", 0), file(names[0], names[1], moved)); renamed["t1"] != names[1] || names[0] != "t0" && renamed["t0"] != names[0] {
+			if renamed := renamedBy(file("t0", "t1", 0), file(names[0], names[1], moved)); renamed["t1"] != names[1] || names[0] != "t0" && renamed["t0"] != names[0] {
 				t.Errorf("%v, with %d moved: %v", names, moved, renamed)
 			}
 		}

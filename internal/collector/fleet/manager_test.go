@@ -8,6 +8,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/analysis"
+	"dropsight/internal/collector/identity"
 	"dropsight/internal/collector/peer"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/term/termtest"
@@ -60,7 +61,9 @@ func TestANewLeaderKnowsWhoHoldsAName(t *testing.T) {
 	t.Parallel()
 	first := startManager(t, twoHosts)
 	first.checkIn(t, api.Heartbeat{Name: "a", Run: 1})
-	termtest.Eventually(t, "the claim is saved", func() bool { return first.savedClaim("a").Run == 1 })
+	termtest.Eventually(t, "the claim is saved", func() bool {
+		return identity.ParseClaim(first.savedNote(hostNote(claimNote, api.FirstID("a")))).Run == 1
+	})
 	m := manage(t, first.Node, first.Term)
 	m.registry.forgive(math.MaxInt64 / 2) // however slow this test runs
 	impostor, restarted := m.checkIn(t, api.Heartbeat{Name: "a", Run: 2}), m.checkIn(t, api.Heartbeat{Name: "a", Run: 3, Previous: 1})

@@ -3,11 +3,13 @@ package identity
 import (
 	"errors"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/creds"
+	"dropsight/internal/must"
 	"dropsight/internal/topology"
 )
 
@@ -72,11 +74,11 @@ func TestWhoMayUploadAReport(t *testing.T) {
 		"a host with a longer name":  {named("a.dc2"), api.Report{}, false},
 	} {
 		c.report.Agent = "a"
-		if err := d.CheckReport(&c.caller, &c.report, func(string) Claim { return Claim{Run: 1, Source: management, Secret: 7} }); (err == nil) != c.want {
+		if err := d.CheckReport(&c.caller, &c.report, func(api.StableID) Claim { return Claim{Run: 1, Source: management, Secret: 7} }); (err == nil) != c.want {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	older := func(string) Claim { return Claim{Run: 1, Source: management} }
+	older := func(api.StableID) Claim { return Claim{Run: 1, Source: management} }
 	if err := d.CheckReport(&Caller{Source: elsewhere}, &api.Report{Agent: "a", ID: api.ReportID{Run: 1}}, older); !errors.Is(err, ErrMoved) {
 		t.Errorf("the run of an agent without a secret, from another address: %v", err)
 	}
@@ -94,10 +96,11 @@ func TestAFullNameGoesOnFittingAHostThatGainsAnotherDomain(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	formers := map[string]Former{"a": {Left: true, Became: "a.dc1"}, "b": {Left: true, Became: "c"}}
-	d := Directory{Topology: topo, Former: func(name string) Former { return formers[name] }}
+	first := must.Get(topology.Parse([]byte(strings.NewReplacer("a.dc1,", "a,", "\nc,", "\nb,", ",c,", ",b,").Replace(string(topo.CSV())))))
+	topo = topo.After(first)
+	d := directory(topo, History{}.After(&Load{From: first, To: topo}), nil, Used{})
 	for name, want := range map[string]bool{"a.corp.example": true, "b.corp.example": false, "d.corp.example": false} {
-		if _, fits := d.HostOf(&Caller{Holder: creds.Holder{Names: []string{name}}}); fits != want {
+		if fits := len(d.HostsOf(&Caller{Holder: creds.Holder{Names: []string{name}}})) > 0; fits != want {
 			t.Errorf("%s: want %t", name, want)
 		}
 	}

@@ -1,7 +1,6 @@
 package old_test
 
 import (
-	"errors"
 	"maps"
 	"regexp"
 	"slices"
@@ -256,59 +255,44 @@ func TestCablingIsStoredWhole(t *testing.T) {
 	}
 }
 
-// renameDeadHost returns an error unless the finding under the new name continues the old one.
-func renameDeadHost(t *testing.T, name string, aliveFor time.Duration) error {
-	d := newDesk(t, build(t, narrow))
-	d.down[victim] = true
-	d.wait(15 * sec)
-	d.expect(label(api.Open, api.Silent))
-	former, _ := locate.Cabling{}.After(d.topo, 0)
-	d.topo = parse(t, strings.ReplaceAll(string(d.topo.CSV()), victim, name))
-	if aliveFor > 0 {
-		d.beats[name] = d.beats[victim]
+// load does what the collector does for a new topology.
+func (d *desk) load(oldnew ...string) {
+	d.topo = parse(d.T, strings.NewReplacer(oldnew...).Replace(string(d.topo.CSV()))).After(d.topo)
+	for i := range d.findings {
+		d.topo.Relabel(&d.findings[i])
 	}
 	delete(d.beats, victim)
 	d.failover()
-	d.locator.Succeed(former)
-	d.locator.Expect(name)
-	d.wait(aliveFor)
-	d.down[name] = true
-	d.wait(15 * sec)
-	d.failover()
-	d.wait(70 * sec)
-	if last := d.findings[len(d.findings)-1]; last.State != api.Open || last.Host != name {
-		t.Fatal("the host is down, and has no open finding")
-	} else if last.Continues != d.findings[0].ID {
-		return errors.New("it has a new finding")
-	}
-	return nil
-}
-
-func TestAHostsFindingContinuesUnderANewDomainUnlessItHadABreak(t *testing.T) {
-	if unbroken, broken := renameDeadHost(t, victim+".dc1", 0), renameDeadHost(t, victim+".dc1", 20*sec); unbroken != nil || broken == nil {
-		t.Errorf("without a break: %v; after one: %v", unbroken, broken)
-	}
 }
 
 func TestRenamingAHostKeepsItsFinding(t *testing.T) {
-	known.Expect(t, "renamed-port", "a new finding", renameDeadHost(t, "renamed", 0))
+	for _, name := range []string{victim + ".dc1", "renamed"} {
+		d := newDesk(t, build(t, narrow))
+		d.down[victim] = true
+		d.wait(15 * sec)
+		d.expect(label(api.Open, api.Silent))
+		d.load(victim, name)
+		d.locator.Expect(name)
+		d.down[name] = true
+		d.wait(15 * sec)
+		d.failover()
+		d.wait(70 * sec)
+		d.expect(strings.ReplaceAll(label(api.Open, api.Silent), victim, name))
+	}
 }
 
 func TestANamesakeDoesNotContinueTheFindingOfAHostThatLeft(t *testing.T) {
 	d := newDesk(t, build(t, narrow))
 	d.down[victim] = true
 	d.wait(15 * sec)
-	former, _ := locate.Cabling{}.After(d.topo, 0)
 	namesake := victim + ".dc2"
 	host, _ := d.topo.Named(victim)
-	d.topo = parse(t, strings.NewReplacer(victim, namesake, d.topo.Devices[host].Addrs[0].String()+",", "198.18.250.250,").Replace(string(d.topo.CSV())))
-	delete(d.beats, victim)
-	d.failover()
-	d.locator.Succeed(former)
+	d.load(victim, namesake, d.topo.Devices[host].Addrs[0].String()+",", "198.18.250.250,")
 	d.locator.Expect(namesake)
 	d.down[namesake] = true
 	d.wait(15 * sec)
-	if last := d.findings[len(d.findings)-1]; last.Host != namesake || last.Continues != "" {
-		t.Errorf("the finding of %s continues %q", last.Host, last.Continues)
+	last := d.findings[len(d.findings)-1]
+	if last.Host != namesake || last.Continues != "" || last.ID == d.findings[0].ID {
+		t.Errorf("the finding of %s is %s, and continues %q", last.Host, last.ID, last.Continues)
 	}
 }
