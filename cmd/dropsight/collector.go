@@ -140,7 +140,7 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 		if cfg.Topology, err = topology.Load(path); err != nil {
 			return cfg, err
 		}
-		cfg.TopologyFile, cfg.TopologyEdited = path, collector.LastChange(cfg.Dir, path)
+		cfg.TopologyFile = path
 	}
 	alerts, err := alerter(cmd)
 	if err != nil {

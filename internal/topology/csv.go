@@ -68,7 +68,7 @@ func Text(data []byte) ([]byte, error) {
 func Parse(data []byte) (*Topology, error) {
 	// What CSV wrote has no comments, though a name in it may look like one.
 	if bytes.HasPrefix(data, []byte("device,role,")) && bytes.Contains(data, []byte("#")) {
-		if t, err := ParseVerbatim(data); err == nil && bytes.Equal(t.CSV(), data) && !t.hashInVRF() {
+		if t, err := parseVerbatim(data); err == nil && bytes.Equal(t.CSV(), data) && !t.hashInVRF() {
 			return t, nil
 		}
 	}
@@ -89,8 +89,8 @@ func (t *Topology) hashInVRF() bool {
 	return false
 }
 
-// ParseVerbatim is Parse for a file whose rows end in no comments, which is how older versions read every file.
-func ParseVerbatim(data []byte) (*Topology, error) {
+// parseVerbatim is Parse for a file whose rows end in no comments.
+func parseVerbatim(data []byte) (*Topology, error) {
 	rows, err := parseRows(data, false, "vrf")
 	if err != nil {
 		return nil, err

@@ -12,12 +12,7 @@ import (
 
 // CSV writes the topology as a clean file, with each cable stated from both ends.
 // Parsing it gives the same device and link ids.
-func (t *Topology) CSV() []byte { return t.csv(true) }
-
-// CSVWithoutVRFs is what versions that knew no VRFs wrote for the same file.
-func (t *Topology) CSVWithoutVRFs() []byte { return t.csv(false) }
-
-func (t *Topology) csv(vrfs bool) []byte {
+func (t *Topology) CSV() []byte {
 	records := [][]string{columns}
 	for id, d := range t.Devices {
 		role := RoleSwitch
@@ -45,7 +40,7 @@ func (t *Topology) csv(vrfs bool) []byte {
 			records = append(records, []string{d.Name, role, "lo", "", "", "", ""})
 		}
 	}
-	if last := len(columns) - 1; !vrfs || !slices.ContainsFunc(records[1:], func(r []string) bool { return r[last] != "" }) {
+	if last := len(columns) - 1; !slices.ContainsFunc(records[1:], func(r []string) bool { return r[last] != "" }) {
 		for i := range records {
 			records[i] = records[i][:last] // without VRFs there is no such column
 		}

@@ -28,7 +28,6 @@ func (m *Manager) replaceTopology(s *settings, t *topology.Topology) error {
 			return err
 		}
 	}
-	s.retire(s.Topology, m.Timeline.Now())
 	s.setTopology(t, false)
 	s.load = &identity.Load{From: old, To: t}
 	s.Pauses, s.Settled = s.Pauses.Relabel(t), s.Settled.Relabel(t)
@@ -113,10 +112,6 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 	err = m.amend(func(s *settings) {
 		before := s.Topology
 		refusal = m.replaceTopology(s, t)
-		for node, o := range s.Offers {
-			o.Loaded = m.Timeline.Now()
-			s.Offers[node] = o
-		}
 		loaded.Changed, renames = s.Topology != before, s.load != nil && len(movedHosts(s.load)) > 0
 	})
 	if err := cmp.Or(refusal, err); err != nil {

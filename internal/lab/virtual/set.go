@@ -85,7 +85,7 @@ func (s *set) runCollector(ctx context.Context, p *process) error {
 	return collector.Run(ctx, collector.Config{
 		Address: listener.Addr().String(), Peers: s.collectors.Addresses(), Dir: p.dir, Credentials: credentials,
 		Log: slog.Default(), Dial: dialer{world: s.world, from: p, timeout: time.Second}.dial,
-		Topology: t, TopologyEdited: s.began, Retention: collector.DefaultRetention(),
+		Topology: t, Retention: collector.DefaultRetention(),
 		Options: fleet.Options{
 			Profile: sc.Profile, MTU: sc.Topology.MTU, Classes: sc.Classes, Port: api.DefaultPort, Tick: fabric.Millis(sc.TickMS), Train: sc.Train,
 			Mapped: os.Getenv("DROPSIGHT_LOCATOR") == "mapped",
