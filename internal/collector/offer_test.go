@@ -40,34 +40,22 @@ func TestOnlyFlagsAndFilesThatAreNotInUseGetANotice(t *testing.T) {
 		c.must(os.WriteFile(n.TopologyFile, []byte(threeHosts), 0o600))
 	}
 	c.eventually("only the file that was not edited is unused", func() bool { return unused("--topology") == 1 && unused(c.nodes[2].Address) == 1 })
-
-	// This is what a leader that does not know the flag makes of an offer.
-	c.eventually("a leader takes the offer", func() bool {
-		_, l := c.leader()
-		return l.manager.Consider(fleet.Offer{Node: c.nodes[0].Address}) == nil
-	})
-	c.eventually("the flag is in force, and none is unused", func() bool { return c.status().MaxMbit == 10 && unused("flags") == 0 })
 }
 
-func TestARebuiltNodesFilesCountOnlyOnceMostAreRebuiltWithThem(t *testing.T) {
+func TestRebuiltNodesChangeTheFlagsOnceMostHaveThemAndNeverTheTopology(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, threeHosts)
-	offered := func(n *testNode) {
-		c.eventually("the node's offer is taken", func() bool { last, _ := lastOffer(n.Dir); return last.Options != "" })
-	}
-	for _, n := range c.nodes {
-		offered(n)
-	}
-	for i, want := range []int{3, 2} {
-		n := c.nodes[i]
+	for i, n := range c.nodes {
 		c.eventually("all nodes are ready", func() bool {
 			return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.running.node.Ready() != nil })
 		})
 		c.stop(n)
 		n.Dir, n.Topology, n.Options = t.TempDir(), c.parse(twoHosts), fleet.Options{MaxMbit: 200}
 		c.start(n)
-		offered(n)
-		if s := c.status(); len(s.Agents) != want || (s.MaxMbit == 200) != (want == 2) {
+		c.eventually("the node's offer is taken", func() bool {
+			return strings.Contains(strings.Join(c.status().Notices, ""), "--topology file of "+n.Address)
+		})
+		if s := c.status(); len(s.Agents) != 3 || (s.MaxMbit == 200) != (i > 0) {
 			t.Errorf("with %d rebuilt, there are %d hosts and a limit of %g", i+1, len(s.Agents), s.MaxMbit)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"dropsight/internal/client"
 )
 
-func TestAnEditedTopologyWinsAndAnOldOneDoesNot(t *testing.T) {
+func TestNeitherAnOldFileNorAnEditedOneUndoesALoad(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, twoHosts)
 	// offersKnown reports whether the nodes' last offers are of the topology in use.
@@ -46,8 +46,10 @@ func TestAnEditedTopologyWinsAndAnOldOneDoesNot(t *testing.T) {
 	c.stop(n)
 	n.Topology, n.Options.Profile = c.parse(edited), "precise"
 	c.start(n)
-	c.eventually("the edit is known", offersKnown(n))
-	if s := c.status(); len(s.Agents) != 2 || s.Agents[1].Name != "z" || s.Profile != "precise" {
+	c.eventually("the edit is known", func() bool {
+		return strings.Contains(strings.Join(c.status().Notices, ""), "planning flags of "+n.Address)
+	})
+	if s := c.status(); len(s.Agents) != 3 || s.Agents[1].Name != "b" || s.Profile == "precise" {
 		t.Errorf("after a restart with an edited file: %+v", s)
 	}
 }

@@ -41,7 +41,7 @@ func TestCommentsChangeNothing(t *testing.T) {
 }
 
 func TestASavedNameThatLooksLikeACommentIsKept(t *testing.T) {
-	saved := must.Get(ParseVerbatim([]byte("device,role,port,address,peer_device,peer_port\nweb1,host,eth0,198.18.0.2,leaf1,\"swp1 # spare\"\nleaf1,switch,lo,,,\n"))).CSV()
+	saved := must.Get(parseVerbatim([]byte("device,role,port,address,peer_device,peer_port\nweb1,host,eth0,198.18.0.2,leaf1,\"swp1 # spare\"\nleaf1,switch,lo,,,\n"))).CSV()
 	if got, err := Parse(saved); err != nil || !bytes.Equal(got.CSV(), saved) || !bytes.Contains(saved, []byte("# spare")) {
 		t.Errorf("%v:\n%s", err, saved)
 	}
