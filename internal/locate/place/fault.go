@@ -92,7 +92,6 @@ func (f *Fault) Join(o *Fault) {
 	for g, q := range o.rate {
 		f.rate[g] += (1 - f.rate[g]) * q
 	}
-	f.spared = o.spared
 }
 
 func (f *Fault) unit(t api.Tuple) api.Tuple {

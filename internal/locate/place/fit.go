@@ -1,5 +1,7 @@
 package place
 
+import "math"
+
 // fit finds a cause's time, rates and picks beside the assumed causes, improving each in turn.
 // It starts from a guess at the time, or from all the time of the site's hits if that is empty.
 func (e *evidence) fit(s Site, picks Picks, guess times) *cause {
@@ -99,10 +101,12 @@ func (e *evidence) fitRates(c *cause) {
 		}
 	}
 	unmapped := c.share * c.unmappedTrains()
+	c.hits = 0
 	for g := range grades {
 		c.rate[g] = 0
 		if harmed[g] > 0 {
 			c.rate[g] = likeliestRate(e.termsOf(c, g), trains[g]+unmapped)
+			c.hits += c.rate[g] * (trains[g] + unmapped)
 		}
 	}
 }
@@ -260,6 +264,7 @@ func (e *evidence) fitPicks(c *cause, gains []float64) {
 		}
 		c.share = min(picked/all, 0.9)
 	}
+	c.choice = 0
 	for _, u := range units {
 		// A five-tuple that was adopted for its harm says nothing of how many are picked.
 		share := c.share
@@ -267,6 +272,9 @@ func (e *evidence) fitPicks(c *cause, gains []float64) {
 			share = 0.5
 		}
 		u.gain, u.picked = perhaps(share, u.sum)
+		if u.sum > 0 {
+			c.choice -= u.picked * math.Log(share)
+		}
 	}
 	for k, x := range c.crossings {
 		u := &e.units[c.unitOf(x.sample)]

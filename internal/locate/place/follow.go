@@ -36,7 +36,13 @@ func Follow(q Question, named *Fault) (_ Fault, _ Course, work int) {
 		return *named, Risen, e.work
 	}
 	e.assume([]*cause{c})
-	if _, odds := e.unevenness(c); odds > linkCost+lastBar {
+	// What is new could be the start of another fault, just after this one ended.
+	fresh := *c
+	seen := e.bin(named.During.Until) + 1
+	fresh.clock = clockOf(c.on >> seen << seen)
+	_, uneven := e.unevenness(c)
+	_, unevenLately := e.unevenness(&fresh)
+	if max(uneven, unevenLately) > linkCost+lastBar {
 		return *named, Uneven, e.work
 	}
 	found := []Fault{e.describe(c)}

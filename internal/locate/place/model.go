@@ -58,6 +58,8 @@ type cause struct {
 
 	// gain is given the causes beside which it was fitted. estimated is what the large wheel took from that.
 	gain, estimated float64
+	hits            float64 // that it accounts for
+	choice          float64 // the odds against its having picked those that it did
 }
 
 // chanceIn returns the chance that the cause does a cell's harm to a train, if it affects the row.
@@ -125,6 +127,7 @@ type explanation struct {
 	byTuple []float64 // what each five-tuple adds; those that were read later add nothing
 	// prior is minus the causes' costs, and estimated is what the large wheel takes away.
 	prior, estimated float64
+	choice           float64 // the sum of theirs, which byTuple includes
 }
 
 func (e *evidence) explain(causes []*cause) explanation {
@@ -135,6 +138,7 @@ func (e *evidence) explain(causes []*cause) explanation {
 	var logs [grades]memo
 	for _, c := range causes {
 		x.prior -= c.cost()
+		x.choice += c.choice
 		x.estimated += c.estimated
 		e.work += len(c.crossings)
 		for k, r := range c.crossings {
@@ -153,18 +157,40 @@ func (e *evidence) explain(causes []*cause) explanation {
 
 func (x explanation) total() float64 { return x.prior - x.estimated + floats.Sum(x.byTuple) }
 
-// lead returns by how much one explanation is likelier than another. It must also hold if no five-tuple counts for
-// more than the odds against its path being wrong, so thousands of trains on a few of them settle nothing.
+// lead returns by how much one explanation is likelier than another, allowing for two ways in which the model is
+// wrong. No fault is perfectly steady, so the costlier one gets nothing for fitting the same hits slightly better.
+// And a path may be wrong, so the lead must also hold if no five-tuple counts for more than the odds against that.
 func (e *evidence) lead(a, b explanation) float64 {
-	plain := a.prior - a.estimated - b.prior + b.estimated
-	wary := plain
-	for tuple := range max(len(a.byTuple), len(b.byTuple)) {
-		lead, trust := at(a.byTuple, tuple)-at(b.byTuple, tuple), e.trust[tuple]
-		plain += lead
-		wary += min(max(lead, -trust), trust)
+	plain := b.estimated - a.estimated
+	wary, onShared := plain, a.choice-b.choice
+	for i, trust := range e.trust[:max(len(a.byTuple), len(b.byTuple))] {
+		x, y := at(a.byTuple, i), at(b.byTuple, i)
+		plain += x - y
+		wary += min(max(x-y, -trust), trust)
+		if x > 0 && y > 0 {
+			onShared += x - y
+		}
 	}
-	return max(min(plain, wary), min(max(plain, wary), 0)) // the one nearer to zero, or zero if they disagree
+	prior := a.prior - b.prior
+	if onShared*prior <= 0 {
+		slack := misfit * min(a.hitsApart(b), b.hitsApart(a))
+		plain -= min(max(onShared, -slack), slack)
+	}
+	return prior + nearerZero(plain, wary)
 }
+
+// hitsApart counts the hits of the causes whose sites and picks another explanation lacks.
+func (x explanation) hitsApart(o explanation) (hits float64) {
+	for _, c := range x.causes {
+		if !slices.ContainsFunc(o.causes, func(d *cause) bool { return d.Site == c.Site && d.picks == c.picks }) {
+			hits += c.hits
+		}
+	}
+	return hits
+}
+
+// nearerZero returns zero if the two differ in sign.
+func nearerZero(a, b float64) float64 { return max(min(a, b), min(max(a, b), 0)) }
 
 // support returns the odds against the paths being wrong of all the five-tuples that speak for one explanation.
 func (e *evidence) support(a, b explanation) (sum float64) {

@@ -111,10 +111,9 @@ func (e *evidence) refit(causes []*cause) []*cause {
 	for i := 0; i < len(causes); i++ {
 		c, others := causes[i], without(causes, causes[i])
 		e.assume(others)
-		if math.Abs(e.gainNow(c)-c.gain) < 0.3 {
-			continue
+		if math.Abs(e.gainNow(c)-c.gain) > 0.3 {
+			causes[i] = e.fit(c.Site, c.picks, c.on)
 		}
-		causes[i] = e.fit(c.Site, c.picks, c.on)
 		if !e.possible(causes[i]) || causes[i].worth() <= 0 {
 			causes = others
 			i--
@@ -174,7 +173,13 @@ func (e *evidence) try(best explanation, c *cause) (t trial) {
 				}
 				e.assume(kept)
 				if first := e.fit(candidate.Site, picks, c.on); e.possible(first) {
-					r := e.rival(best, c, harms[c], kept, first)
+					var dropped []harm
+					for _, o := range best.causes {
+						if !slices.Contains(kept, o) {
+							dropped = append(dropped, harms[o]...)
+						}
+					}
+					r := e.rival(best, c, dropped, kept, first)
 					r.covers = candidate.possible
 					t.rivals = append(t.rivals, r)
 				}
@@ -197,15 +202,15 @@ func (c candidate) picks(mayPick bool) []Picks {
 }
 
 // rival completes an explanation in which first stands in for c, with more causes for the harm that it leaves.
-func (e *evidence) rival(best explanation, c *cause, left []harm, kept []*cause, first *cause) rival {
+func (e *evidence) rival(best explanation, c *cause, all []harm, kept []*cause, first *cause) rival {
 	r := rival{explanation: e.explain(e.refit(with(kept, first))), standIns: []Site{first.Site}}
-	for latest := first; len(r.standIns) < mostStandIns && len(r.causes) < mostCauses; {
-		left = leftBy(latest, left)
+	for len(r.standIns) < mostStandIns && len(r.causes) < mostCauses {
+		left := leftBy(r.explanation, best, all)
 		if len(left) == 0 || e.lead(best, forgiven(r.explanation, best, left)) >= earlyBar {
 			break
 		}
 		e.assume(r.causes)
-		latest = nil
+		var latest *cause
 		for _, next := range shortlist(e.candidates(left, c.whole()), 2, [...]int{4, 1, 0, 0}) {
 			if !next.SamePlace(c.Site) && !e.areTwins(c.Site, next.Site) {
 				latest = e.better(latest, e.fit(next.Site, All, c.on))
@@ -258,15 +263,11 @@ func (e *evidence) areTwins(a, b Site) bool {
 	})
 }
 
-// leftBy returns the harm on rows that a cause does not affect.
-func leftBy(c *cause, all []harm) []harm {
-	affected := map[*sample]bool{}
-	for k, x := range c.crossings {
-		if len(x.cells) > 0 && c.affects[k] > 0.5 {
-			affected[x.sample] = true
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(all), func(h harm) bool { return affected[h.sample] })
+// leftBy returns the harm that an explanation accounts for far worse than the best does.
+func leftBy(x, best explanation, all []harm) []harm {
+	return slices.DeleteFunc(slices.Clone(all), func(h harm) bool {
+		return best.byTuple[h.tuple]-x.byTuple[h.tuple] < 1+h.hits/4
+	})
 }
 
 // forgiven returns an explanation as it would be if it accounted for some harm as well as the best does, for free.

@@ -20,6 +20,9 @@ const (
 	picksCost                      = 3
 	spellCost                      = 5 // each time that it comes on
 
+	// misfit is what an explanation may gain by each hit only because real faults are not as steady as the model's.
+	misfit = 0.03
+
 	// A five-tuple's path may be wrong, so it speaks for an explanation by no more than this.
 	tracedTrust, presumedTrust, movedTrust = 9, 6, 4
 )

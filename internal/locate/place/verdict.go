@@ -47,15 +47,8 @@ func (e *evidence) lasts(c *cause) bool {
 
 // loud reports whether a cause has too many hits, at its rate, to be a healthy link.
 func (e *evidence) loud(c *cause) bool {
-	hits := 0.0
-	for k, x := range c.crossings {
-		for _, cell := range x.cells {
-			q := c.affects[k] * c.chanceIn(x, &cell)
-			hits += cell.trains * q / either(cell.chance, q)
-		}
-	}
 	ratio := e.Healthy / anyHarm(c.rate)
-	return e.Kind == api.Corruption || c.whole() || ratio < 1 && hits*(ratio-1-math.Log(ratio)) >= loudOdds
+	return e.Kind == api.Corruption || c.whole() || ratio < 1 && c.hits*(ratio-1-math.Log(ratio)) >= loudOdds
 }
 
 func (e *evidence) verdicts(best explanation, trials []trial) []Fault {
@@ -142,11 +135,12 @@ func (e *evidence) likeliestCause(h *row.Hit, all []Fault) (likeliest *Fault) {
 // judge gives a fault its place: the union of the sites in all the explanations that are not excluded.
 func (e *evidence) judge(f *Fault, t trial) {
 	f.Odds = t.odds
-	pathsHold := t.support >= realOdds || f.During.Length() > longestStale
+	// Five-tuples whose paths are wrong look like a fault that picks them.
+	pathsHold := t.support >= realOdds || f.Picks == All && t.support >= realOdds/2 || f.During.Length() > longestStale
 	f.Real = t.tried && t.loud && (t.odds >= realOdds && pathsHold || e.Kind == api.Corruption)
 	f.Sharp = f.Real && len(t.unweighed) == 0
 	bar := float64(earlyBar)
-	if e.Last {
+	if e.Last && t.support >= realOdds && f.Picks != Pairs && f.Picks != Tuples {
 		bar = lastBar
 	}
 	sites := slices.Concat([]Site{f.Site}, t.twins, t.unweighed)
@@ -157,6 +151,9 @@ func (e *evidence) judge(f *Fault, t trial) {
 		}
 		sites = append(sites, r.standIns...)
 		f.Sharp = false
+	}
+	if senders := e.unsureSenders(f.Hits); slices.ContainsFunc(senders, func(s Site) bool { return s != f.Site }) {
+		sites, f.Sharp = append(sites, senders...), false
 	}
 	f.Final = f.Sharp || e.Last
 	for _, s := range sites {
@@ -178,6 +175,23 @@ func (e *evidence) judge(f *Fault, t trial) {
 			f.Rivals = append(f.Rivals, Rival{s.Link, crossed(f.Hits, s.Link), r.behind})
 		}
 	}
+}
+
+// unsureSenders returns the senders' own links, if nearly all of the hits may have been dropped by their NICs.
+func (e *evidence) unsureSenders(hits []*row.Hit) (sites []Site) {
+	unsure := 0
+	for _, h := range hits {
+		if h.Unconfirmed && h.Src >= 0 {
+			unsure++
+			for _, l := range e.Topology.Devices[h.Src].Out {
+				sites = append(sites, Site{Link: l})
+			}
+		}
+	}
+	if 5*unsure < 4*len(hits) {
+		return nil
+	}
+	return sites
 }
 
 // blamed returns a site's links. Those of a switch are the ones by which the hits came and went.

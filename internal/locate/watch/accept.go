@@ -2,7 +2,6 @@ package watch
 
 import (
 	"slices"
-	"time"
 
 	"dropsight/internal/locate/place"
 	"dropsight/internal/locate/row"
@@ -37,7 +36,7 @@ func (w *Watch) accept(d *decision) {
 		mayWait := len(d.group) < largestGroup || w.now.Sub(k.opened) < lag
 		if k.Real && mayWait && slices.ContainsFunc(w.known, apart) {
 			k.decided = w.now.Add(-patience) // they have to be decided together first
-		} else if k.Real {
+		} else if k.Real && !w.isRemnant(k) {
 			w.publish(k)
 		}
 	}
@@ -95,8 +94,7 @@ func meet(a, b []topology.LinkID) bool {
 	return slices.ContainsFunc(a, func(l topology.LinkID) bool { return slices.Contains(b, l) })
 }
 
-// isKnown reports whether a new fault is one of the known ones outside a group. Either a decision of the same
-// wave has found it, or it is named at the place of one that was on, which has then got worse.
+// isKnown reports whether a decision of the same wave has already found a fault.
 func (w *Watch) isKnown(f *place.Fault, group []*known) bool {
 	explained := 0
 	for _, h := range f.Hits {
@@ -104,19 +102,24 @@ func (w *Watch) isKnown(f *place.Fault, group []*known) bool {
 			explained++
 		}
 	}
-	if 2*explained > len(f.Hits) {
-		return true
+	return 2*explained > len(f.Hits)
+}
+
+// isRemnant reports whether a fault that picks may be only some more picks of one that was published before it.
+func (w *Watch) isRemnant(k *known) bool {
+	if k.Picks == place.All || k.published != nil {
+		return false
 	}
-	for _, k := range w.byLink[f.Site.Links(w.topology)[0]] {
-		same := k.Kind == f.Kind && k.Site == f.Site && k.during.Widen(k.linger()).Meets(f.During)
-		if same && f.Sharp && k.stage == settled && !k.slow && !slices.Contains(group, k) {
-			k.Join(f)
-			k.during, k.touched, k.decided = k.during.Join(f.During), w.now, w.now.Add(-time.Second)
-			w.counters.retract(k)
-			return true
+	shared := 0
+	for _, h := range k.Hits {
+		for o := range w.faultsOn(h) {
+			if o.published != nil && o.Whole == k.Whole && o.Picks != place.Destinations && o.Rate > k.Rate/3 && o.on(timeOf(h)) {
+				shared++
+				break
+			}
 		}
 	}
-	return false
+	return 5*shared > 4*len(k.Hits)
 }
 
 // drop ends a known fault that a decision did without. A firm one still explains the hits before that time.
@@ -126,8 +129,7 @@ func (w *Watch) drop(k *known, d *decision) {
 		k.during.Until = min(k.during.Until, d.During.From)
 		return
 	}
-	w.unlist(k)
-	w.known = slices.DeleteFunc(w.known, func(o *known) bool { return o == k })
+	w.remove(k)
 }
 
 // withdraw takes back a dropped fault if most of its hits were taken back, or have gone to published faults.
@@ -140,7 +142,7 @@ func (w *Watch) withdraw(k *known) {
 	for _, h := range k.Hits {
 		gone := h.State == row.TakenBack
 		for o := range w.faultsOn(h) {
-			if !gone && o.published != nil && o.on(timeOf(h)) && o.Chance(h) > k.Chance(h)/8 {
+			if !gone && o != k && o.published != nil && o.on(timeOf(h)) && o.Chance(h) > k.Chance(h)/8 {
 				gone = true
 				taken[o.id]++
 			}
@@ -153,6 +155,7 @@ func (w *Watch) withdraw(k *known) {
 		}
 	}
 	if 2*lost > len(k.Hits) {
+		w.remove(k)
 		w.report(Fault{Fault: k.Fault, ID: k.id, Gone: true, Into: into})
 	}
 }
@@ -161,8 +164,20 @@ func (w *Watch) publish(k *known) {
 	k.published = k.Links
 	if k.Sharp {
 		k.stage = settled
+		w.absorb(k)
 	}
 	w.report(Fault{Fault: k.Fault, ID: k.id})
+}
+
+// absorb adds to a named fault the earlier ones that are on at its site, since it is they that have got worse.
+func (w *Watch) absorb(k *known) {
+	for _, o := range w.byLink[k.Site.Links(w.topology)[0]] {
+		same := o != k && o.Kind == k.Kind && o.Site == k.Site && o.Picks == k.Picks
+		if same && o.stage == settled && !o.slow && o.during.Widen(o.linger()).Meets(k.during) {
+			k.Join(&o.Fault)
+			o.stage = over
+		}
+	}
 }
 
 func (w *Watch) report(f Fault) {
@@ -180,6 +195,8 @@ func (w *Watch) acceptCourse(d *decision) {
 	case place.Uneven:
 		k.stage, k.opened, k.decided = open, w.now, w.now.Add(-patience)
 		k.since = max(k.since, d.During.From)
-	case place.Quiet, place.Risen:
+	case place.Quiet:
+		w.withdraw(k)
+	case place.Risen:
 	}
 }

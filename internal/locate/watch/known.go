@@ -45,8 +45,11 @@ type known struct {
 
 // linger returns for how long after its latest hit a fault may still be on.
 func (k *known) linger() time.Duration {
+	if k.slow {
+		return longestSlow / 3
+	}
 	gap := k.During.Length() / time.Duration(max(len(k.Hits), 1))
-	return min(max(lag, 8*gap), longestSlow)
+	return min(max(lag, 8*gap), longest)
 }
 
 // on reports whether the fault was on at some time, or is presumed to be because no decision has weighed that yet.
@@ -63,7 +66,7 @@ func (k *known) stands(now api.Instant) bool {
 
 // latest returns the time in which a settled fault is followed.
 func (k *known) latest(now api.Instant) interval.Interval {
-	until := min(now, k.during.Until.Add(lag+k.linger()))
+	until := min(now, k.during.Until.Add(k.linger()))
 	return interval.Of(min(until, k.during.Until).Add(-k.linger()), until)
 }
 
@@ -105,7 +108,11 @@ func (k *known) akin(o *known) bool {
 		return false
 	}
 	alike := k.Whole == o.Whole && (k.Rate < 8*o.Rate || !k.Real) && (o.Rate < 8*k.Rate || !o.Real)
-	return (alike || min(k.Rate, o.Rate) > 0.9) && k.during.Widen(lag).Meets(o.during) &&
+	together := k.during.Widen(lag).Meets(o.during)
+	if o.stage == settled { // a name is put in doubt only by a real fault that began with it
+		together = k.Real && k.during.From.Sub(o.during.From).Abs() < time.Second
+	}
+	return (alike || min(k.Rate, o.Rate) > 0.9) && together &&
 		slices.ContainsFunc(k.switches, func(d topology.DeviceID) bool { return slices.Contains(o.switches, d) })
 }
 
@@ -159,6 +166,12 @@ func (w *Watch) unlist(k *known) {
 	for _, l := range k.Site.Links(w.topology) {
 		w.byLink[l] = slices.DeleteFunc(w.byLink[l], func(o *known) bool { return o == k })
 	}
+}
+
+func (w *Watch) remove(k *known) {
+	w.unlist(k)
+	k.stage = over
+	w.known = slices.DeleteFunc(w.known, func(o *known) bool { return o == k })
 }
 
 // forget makes old faults firm, and drops those that no hit has touched for a long time.
