@@ -25,6 +25,9 @@ const (
 	// sheddingEvery holds for all reports while the host is short of CPU. Each costs it and three collectors an fsync.
 	sheddingEvery = 5 * time.Second
 
+	// The small wheel's urgent news brings a heartbeat forward, as warnings do.
+	newsRate, newsBurst, newsGap = 2, 8, 100 * time.Millisecond
+
 	// These have an entry for each rack, so not every heartbeat carries them.
 	ratesEvery        = 10 * time.Second
 	roundTripsPerRack = 50 * time.Millisecond
@@ -34,16 +37,17 @@ const (
 type reporter struct {
 	uplink                        *uplink.Uplink
 	reports, background, warnings *rate.Limiter
+	news                          *rate.Limiter
 	warned                        time.Time
 	// When each was last sent.
-	reported, rates, roundTrips time.Duration
-	orders                      *uplink.Orders // that the last heartbeat was about
-	assignment                  string         // that the agent has claimed to be probing
+	reported, rates, roundTrips, told time.Duration
+	orders                            *uplink.Orders // that the last heartbeat was about
+	assignment                        string         // that the agent has claimed to be probing
 }
 
 func newReporter(link *uplink.Uplink) *reporter {
 	return &reporter{
-		uplink: link, reports: rate.NewLimiter(reportRate, reportBurst),
+		uplink: link, reports: rate.NewLimiter(reportRate, reportBurst), news: rate.NewLimiter(newsRate, newsBurst),
 		background: rate.NewLimiter(backgroundRate, backgroundBurst), warnings: rate.NewLimiter(api.WarningRate, api.WarningBurst),
 	}
 }
@@ -56,6 +60,7 @@ func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now
 		r.report(p)
 	}
 	p.StartTasks(r.uplink.ExchangeTasks(p.TaskResults()))
+	p.Steer(r.uplink.Steering())
 	changed := orders != r.orders
 	if ready && r.assignment != orders.Assignment.Version {
 		r.assignment, changed = orders.Assignment.Version, true
@@ -67,6 +72,8 @@ func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now
 		if p.Warns() {
 			r.warned = at
 		}
+		r.beat(p, now)
+	} else if p.HasUrgentNews() && !p.Shedding() && now-r.told >= newsGap && r.news.AllowN(at, 1) {
 		r.beat(p, now)
 	}
 }
@@ -112,10 +119,13 @@ func (r *reporter) beat(p *prober.Prober, now time.Duration) {
 	if now-r.roundTrips >= time.Duration(len(r.orders.Roster.Racks))*roundTripsPerRack {
 		r.roundTrips, status.RoundTrips = now, p.RoundTrips()
 	}
+	status.Mapped = p.MapNews(r.told <= heardSince)
+	evidence.RetimeNews(status.Mapped, r.fleetTime)
+	r.told = now
 	r.uplink.Beat(status, heardSince)
 }
 
 // toFleetTime moves a report from the host's monotonic clock to the fleet timeline.
-func (r *reporter) toFleetTime(report *api.Report) {
-	evidence.Retime(report, func(t api.Instant) api.Instant { return r.uplink.Instant(prober.Mono(t)) })
-}
+func (r *reporter) toFleetTime(report *api.Report) { evidence.Retime(report, r.fleetTime) }
+
+func (r *reporter) fleetTime(t api.Instant) api.Instant { return r.uplink.Instant(prober.Mono(t)) }

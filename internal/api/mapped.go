@@ -30,6 +30,9 @@ type Distance struct {
 	Traces float64 `json:"traces"`
 }
 
+// UrgentTraces is the share of Distance.Traces that an agent may add for needs above TraceHarmed.
+const UrgentTraces = 0.35
+
 // MapID numbers a mapped five-tuple among its sender's. None is used twice between two MapNews that are Whole.
 type MapID uint32
 

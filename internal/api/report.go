@@ -98,6 +98,9 @@ func (h *Hit) Whole() bool { return h.Kind == Loss && h.Harmed == h.Sent }
 
 // Merges reports whether the hit is of several trains, of which a recalled one may be any. slack allows for a timeline that has moved.
 func (h *Hit) Merges(r *Recall, slack time.Duration) bool {
+	if h.Mapped && h.Tuple != r.Tuple {
+		return false
+	}
 	return h.Kind == Loss && h.Trains > 1 && h.Tuple.Dst == r.Tuple.Dst && (h.Mixed || h.Tuple.Src == r.Tuple.Src) &&
 		h.At.Sub(r.At) <= slack && r.At.Sub(max(h.At, h.Until)) <= slack
 }

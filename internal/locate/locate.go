@@ -55,6 +55,7 @@ type Moment struct {
 type Ready struct {
 	Findings []api.Finding // that are new or have changed
 	Orders   []Order
+	Steering []Steering
 	// Learnt is for the next locator's Input.Learnt. It is nil if the saved one will do.
 	Learnt []byte
 	// Settled is the last report that the next locator can do without.
@@ -64,6 +65,14 @@ type Ready struct {
 	// Unfinished asks for the next Step at once. Only Findings, Orders and Decided are then set,
 	// and the reports given since the last finished Step do not count as located.
 	Unfinished bool
+}
+
+// Steering is for one host's agent.
+type Steering struct {
+	Host string
+	api.Steering
+	// Urgent wakes the agent, which then sends a heartbeat at once. It needs no orders.
+	Urgent bool
 }
 
 // An Order is for one host's agent. It is of no use unless it gets there at once.

@@ -86,12 +86,18 @@ func (p *Plan) groupAssignment(g *group) api.Assignment {
 	a.Train, a.Visit = g.cohort.train, g.cohort.visit
 	a.Inbound = math.Round(p.Receives(g.live[0]))
 	p.assignTracing(&a, p.Sends(g.live[0]), hops, widest)
+	if o.Mapped {
+		p.assignMapping(&a, g, widest)
+	}
 	return a
 }
 
 func (p *Plan) groupDigest(g *group) digest {
 	a := p.groupAssignment(g)
 	content := fmt.Appendln(nil, a.Train, a.Visit, a.Inbound, a.TraceRate, a.TraceBurst, a.Survey, a.SurveyRate)
+	if a.Mapping != nil {
+		content = fmt.Appendln(content, *a.Mapping)
+	}
 	for _, source := range a.Sources {
 		content = fmt.Appendln(content, len(source.Shares))
 		for _, s := range source.Shares {

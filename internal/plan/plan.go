@@ -104,6 +104,7 @@ type Plan struct {
 	reserves  []float64 // by link
 	followUp  int
 	tracing   tracing
+	tiers     map[int]tierLoad
 	roster    api.Roster
 	common    digest // of what all assignments share
 }
@@ -139,6 +140,7 @@ func New(t *topology.Topology, o Options) (*Plan, error) {
 
 	p.setLoads(ports, portOf)
 	p.setTracing()
+	p.setTierLoads()
 	p.prepareAssignments()
 	return p, nil
 }

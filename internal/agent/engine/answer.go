@@ -43,7 +43,8 @@ type question struct {
 	more     []sender.Window
 	asked    api.Instant
 	trace    *trace.Trace
-	followUp bool // if it is traced and vouched for
+	target   *trace.Target // takes the place of trace under a Mapping
+	followUp bool          // if it is traced and vouched for
 }
 
 // question starts on an answer. The trace goes out at once, before the route can move.
@@ -60,14 +61,19 @@ func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 	}
 	w := windows[0]
 	q := question{header: header, ask: ask, window: w, more: windows[1:], asked: e.now}
-	if !ask.Brief && w.Path == nil {
-		q.trace = e.tracer.Start(w.Tuple, w.DSCP(), w.Route, ask.Urgency, w.Sent, e.now)
-	}
 	lost := ask.Missing > 0 || ask.Urgency == wire.Whole
-	q.followUp = lost && e.answers.losses.AllowN(e.now.Time(), 1) && ask.FollowUp && !e.strained()
 	if lost {
 		e.host.asked++
 	}
+	if e.wheel != nil {
+		q.target = e.wheel.Harmed(&w, ask, e.now)
+		e.answers.waiting = append(e.answers.waiting, q)
+		return
+	}
+	if !ask.Brief && w.Path == nil {
+		q.trace = e.tracer.Start(w.Tuple, w.DSCP(), w.Route, ask.Urgency, w.Sent, e.now)
+	}
+	q.followUp = lost && e.answers.losses.AllowN(e.now.Time(), 1) && ask.FollowUp && !e.strained()
 	e.sender.Lost(&w, int(ask.Missing), e.now)
 	e.answers.waiting = append(e.answers.waiting, q)
 	if lost && ask.Urgency != wire.Faint && !w.Pinned() {
@@ -90,7 +96,7 @@ func (e *Engine) answer() {
 	}
 	sent, busy := 0, false
 	e.answers.waiting = slices.DeleteFunc(e.answers.waiting, func(q question) bool {
-		if busy || q.asked > e.host.checked || q.trace != nil && !q.trace.Done {
+		if busy || q.asked > e.host.checked || q.trace != nil && !q.trace.Done || q.target.Pending(q.asked, e.now) {
 			return false
 		}
 		if busy = e.busy(sent, e.plan.Tick/2); busy {
@@ -110,6 +116,9 @@ func (e *Engine) answer() {
 		if q.trace != nil {
 			path, known = new(q.trace.Path()), q.trace.Whole()
 			e.retraced(w.Tuple, w.Before, path)
+		}
+		if q.target != nil {
+			w.Before, path = q.target.Around(w.Sent)
 		}
 		if known && answer.Vouch == wire.Left && q.followUp {
 			answer.FollowUp = uint32(e.sender.FollowUp(w, path, e.now))

@@ -12,6 +12,7 @@ import (
 	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/trace"
 	"dropsight/internal/agent/unvouched"
+	"dropsight/internal/agent/wheel"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 	"dropsight/internal/rotation"
@@ -27,7 +28,10 @@ type Engine struct {
 	ledger *ledger.Ledger
 	sender *sender.Sender
 	tracer *trace.Tracer
+	wheel  *wheel.Wheel // nil unless the plan has a Mapping; it then takes the place of the tracer
 	tester linktest.Tester
+
+	incarnation uint32
 
 	listenUntil api.Instant // while paused: by then, the probes that went missing before the pause would have come
 
@@ -58,7 +62,7 @@ type Engine struct {
 // New returns an engine that has been listening since now. Assign must come before the first tick.
 func New(net sender.Network, ports rotation.Ports, incarnation uint32, now api.Instant) *Engine {
 	e := &Engine{
-		ports: ports, now: now,
+		ports: ports, now: now, incarnation: incarnation,
 		reader:  wire.Reader{Ports: ports},
 		ledger:  ledger.New(ports, now),
 		sender:  sender.New(net, ports, incarnation),
@@ -91,6 +95,7 @@ func (e *Engine) Assign(roster *api.Roster, a *api.Assignment) {
 	e.outages.assign(roster)
 	e.plan, e.reader.Keys = a, a.Keys
 	e.sender.Assign(roster, a, e.now)
+	e.assignWheel()
 	e.tracer.SetBudget(a.TraceRate, a.TraceBurst)
 	e.ledger.Invitations.Assign(a, e.now)
 	for _, src := range a.Sources {
@@ -124,6 +129,9 @@ func (e *Engine) Packet(packet []byte, at api.Instant, summed bool) {
 	if reply, ok := wire.ParseReply(packet); ok {
 		e.tracer.Reply(reply)
 		e.tester.Reply(reply)
+		if e.wheel != nil {
+			e.wheel.Traces.Reply(reply)
+		}
 	} else if !e.reader.Read(packet, summed, e.onArrival) {
 		e.strays++
 		e.host.stray = at
@@ -199,10 +207,15 @@ func (e *Engine) Finish(settled api.Instant) {
 	}
 
 	e.tracer.Step(e.now)
+	if e.wheel != nil {
+		e.stepWheel()
+	}
 	e.answer()
 	e.retract()
-	e.survey()
-	e.retest()
+	if e.wheel == nil {
+		e.survey()
+		e.retest()
+	}
 	e.watchSend(e.sender.Tick(e.now))
 	e.tester.Step(testHost{e}, e.now)
 	e.watchOutages(settled)

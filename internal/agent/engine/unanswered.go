@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/agent/evidence"
+	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/trace"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
@@ -35,6 +36,9 @@ type outages struct {
 type unansweredVisit struct {
 	api.Unanswered
 	trace *trace.Trace
+	// Under a Mapping, target takes the place of trace. It was asked for at the time wanted.
+	target *trace.Target
+	wanted api.Instant
 }
 
 func (o *outages) assign(roster *api.Roster) {
@@ -61,10 +65,10 @@ func (e *Engine) watchOutages(settled api.Instant) {
 		if i >= 0 {
 			evidence.AddVisits(&o.visits[i].Unanswered, &u.Unanswered)
 		} else if len(o.visits) < maxBatch || news && len(o.visits) < 2*maxBatch {
-			o.visits = append(o.visits, unansweredVisit{u.Unanswered, e.tracer.Start(u.Tuple, 0, u.Route, wire.Whole, u.At, e.now)})
+			o.visits = append(o.visits, e.traceVisit(&u))
 		}
 	}
-	if len(o.visits)+len(o.unheard) == 0 || len(o.visits) > 0 && o.visits[0].tracing() {
+	if len(o.visits)+len(o.unheard) == 0 || len(o.visits) > 0 && o.visits[0].tracing(e.now) {
 		return
 	}
 	o.batches.raised = true
@@ -73,16 +77,31 @@ func (e *Engine) watchOutages(settled api.Instant) {
 	}
 }
 
-func (v *unansweredVisit) tracing() bool { return v.trace != nil && !v.trace.Done }
+func (e *Engine) traceVisit(u *sender.Unanswered) unansweredVisit {
+	v := unansweredVisit{Unanswered: u.Unanswered, wanted: e.now}
+	if e.wheel != nil {
+		v.target = e.wheel.Traces.Once(u.Tuple, 0, u.Route, true, u.At, e.now)
+	} else {
+		v.trace = e.tracer.Start(u.Tuple, 0, u.Route, wire.Whole, u.At, e.now)
+	}
+	return v
+}
+
+func (v *unansweredVisit) tracing(now api.Instant) bool {
+	return v.trace != nil && !v.trace.Done || v.target.Pending(v.wanted, now)
+}
 
 func (e *Engine) flushOutages() {
 	o := &e.outages
 	o.visits = slices.DeleteFunc(o.visits, func(v unansweredVisit) bool {
-		if v.tracing() {
+		if v.tracing(e.now) {
 			return false
 		}
 		if v.trace != nil {
 			v.Path = new(v.trace.Path())
+		}
+		if v.target != nil {
+			v.Before, v.Path = v.target.Around(v.At)
 		}
 		e.found.Unanswered = append(e.found.Unanswered, v.Unanswered)
 		return true

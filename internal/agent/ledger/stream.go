@@ -34,7 +34,8 @@ type stream struct {
 	heard  api.Instant
 	best   anchor        // the quickest recent arrival
 	behind time.Duration // the delay that has lasted so long that best has it too
-	tally  *tally.Series // nil for a pinned stream
+	tally  *tally.Series // nil for a burst
+	mapped bool          // it is of the small wheel
 
 	wordless wordless
 
@@ -48,6 +49,16 @@ type stream struct {
 	nextCall          api.Instant   // when it may next be asked for a sign of life
 
 	ttl uint8 // a copy of the sender's usual TTL
+}
+
+// burst reports whether the stream is a retest or a follow-up, which belongs to neither wheel.
+func (s *stream) burst() bool { return s.id.Pinned && !s.mapped }
+
+// count adds a train of the large wheel to the tally. The small wheel's are counted by their senders.
+func (s *stream) count(at api.Instant, probes uint8) {
+	if !s.mapped {
+		s.tally.Add(at, int(probes))
+	}
 }
 
 // anchor ties the sender's clock to the receiver's, for a moment.

@@ -119,7 +119,7 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 			l.giveUp(w)
 		}
 	case now < until || now < w.at.Add(w.stream.hold) || l.Covered < w.at || l.freeze.likely:
-		if !w.warned && w.vouch == wire.Left && w.mostlyArrived() {
+		if !w.warned && w.vouch == wire.Left && (w.mostlyArrived() || l.WarnsOfAll && w.gap == nil) {
 			w.warned = true
 			l.out.Warnings = append(l.out.Warnings, l.hit(w, api.Loss, w.missing(), w.at))
 		}
@@ -187,7 +187,7 @@ func (l *Ledger) excuse(s *stream, from, until api.Instant) {
 // judgeDelay reports a sample of the complete windows that were late.
 func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 	if w.stage == waiting {
-		if w.timed && !w.stream.id.Pinned {
+		if w.timed && !w.stream.burst() {
 			l.timeClean(w.stream, w.size, w.first, w.wait)
 		}
 		if w.late == 0 || !l.delayHits.Take(now.Time()) {
@@ -230,7 +230,8 @@ func (l *Ledger) hit(w *window, kind api.Kind, harmed int, at api.Instant) api.H
 	h := id.header(wire.KindProbe, w.number)
 	hit := api.Hit{
 		Kind: kind, Tuple: h.Slot(l.ports, id.Src, id.Dst).Tuple, DSCP: w.dscp, Size: int(w.size) + wire.Overhead(id.Src),
-		Trains: 1, Sent: int(w.count), Harmed: harmed, At: at, Path: w.path, Retest: id.Pinned, Before: w.before,
+		Trains: 1, Sent: int(w.count), Harmed: harmed, At: at, Path: w.path, Before: w.before,
+		Retest: w.stream.burst(), Mapped: w.stream.mapped,
 	}
 	if kind == api.Loss {
 		hit.FollowUp, hit.Queue = int(w.followUp), l.queueSign(w)

@@ -29,7 +29,7 @@ func stepOf(at api.Instant) int64 { return int64(at.Sub(0) / ackedStep) }
 
 // countAcked adds visits or acks at the time when those visits ended.
 func (st *stream) countAcked(ended api.Instant, visits, acks int) {
-	if st.burst != nil || st.ttl == wire.TTL {
+	if st.pinned() || st.ttl == wire.TTL {
 		return
 	}
 	log, step := &st.route.source.acked, stepOf(ended)

@@ -18,7 +18,8 @@ type acks struct {
 	// Late visits move on to one of these, by whether the peer was reminded within remindBy.
 	reminded, unreminded []visit
 	waiting              []wait
-	untold               []visit // late ones that may yet need a train to remind their peers, oldest first
+	untold               []visit  // late ones that may yet need a train to remind their peers, oldest first
+	unreached            []Window // see Sender.Unreached
 	turn                 int
 
 	missed api.Instant
@@ -59,6 +60,9 @@ func (s *Sender) Ack(ack *wire.Arrival, at api.Instant) {
 	r := st.find(ack.Header.Window)
 	if r != nil && int64(ack.Header.Echo()-uint32(r.sent)) < s.AckWait().Microseconds() { // a closer is sent later
 		st.countAcked(r.sent, 0, 1)
+	}
+	if r != nil && st.flow != nil && ack.Header.AcksTrain() {
+		st.flow.arrived = max(st.flow.arrived, r.sent)
 	}
 	if s.streams[st.pair].answered = at; st.covers(ack.Header.Window) {
 		return
@@ -165,7 +169,7 @@ func (s *Sender) Unanswered(now api.Instant, listening func(netip.Addr, api.Inst
 		w := s.window(st, v.window, record{})
 		out = append(out, Unanswered{api.Unanswered{
 			Tuple: w.Tuple, Size: int(v.size) + wire.Overhead(st.src), Trains: v.trains, Sent: v.probes, At: v.first, Lasted: v.last.Sub(v.first), Before: w.Before,
-			Channel: v.channel,
+			Channel: v.channel, Mapped: st.flow != nil,
 		}, w.Route})
 		if v.last.Sub(v.first) > drawnOut {
 			out[len(out)-1].Until = v.last

@@ -16,6 +16,8 @@ type source struct {
 	sent  tally.Series
 	acked ackedLog
 	rates []float32 // as in api.Tally
+	// mapped is the part of its small wheel that is in use.
+	mapped float64
 }
 
 // route is the way from a source to a rack.
@@ -53,6 +55,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 	s.rate, s.peers = 0, s.peers[:0]
 	var peers []rotation.Peer
 	var bytes float64 // a second
+	firstOf := rackPositions(roster)
 	for _, src := range a.Sources {
 		from := s.source(src.Addr)
 		from.rates = make([]float32, len(roster.Racks))
@@ -62,7 +65,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 				continue
 			}
 			way := &route{trace.Route{Rack: share.Rack, Hops: share.Hops, KeyHops: share.KeyHops, Bundled: share.Bundled}, from}
-			for _, dst := range roster.Racks[share.Rack] {
+			for i, dst := range roster.Racks[share.Rack] {
 				if absent[dst] {
 					continue
 				}
@@ -72,6 +75,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 					s.silent.trickle = append(s.silent.trickle, st)
 					continue
 				}
+				st.position = firstOf[share.Rack] + i
 				s.peers = append(s.peers, st)
 				peers = append(peers, rotation.Peer{Src: src.Addr, Dst: dst, Weight: share.Rate})
 				from.rates[share.Rack] = float32(share.Rate / train)
@@ -89,6 +93,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 	toGone := func(v visit) bool { return gone(v.stream) }
 	s.visits, s.bursts.running = slices.DeleteFunc(s.visits, toGone), slices.DeleteFunc(s.bursts.running, toGone)
 	s.acks.forget(gone)
+	s.planSmallWheels(roster, peers)
 }
 
 func (s *Sender) slowDown(factor float64) {

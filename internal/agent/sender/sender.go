@@ -3,6 +3,7 @@
 //
 // A visit is a few windows to one peer, one a tick. Each window carries the summary of the one
 // before. The last wants an ack; without one, closers carry its summary until it is heard.
+// A flow is a steady run of visits on one five-tuple, on a pinned stream. Flows make up the small wheel.
 // A burst is a visit that keeps to one five-tuple, on a pinned stream of its own.
 package sender
 
@@ -59,6 +60,10 @@ type Sender struct {
 	peers   []*stream // those in the plan, as the order numbers them
 	order   rotation.Order
 
+	smallWheels []SmallWheel
+	assigned    uint64 // counts the calls of Assign
+	flows       flows
+
 	credit    float64 // probes that may be sent
 	ticked    api.Instant
 	visits    []visit
@@ -89,6 +94,7 @@ func New(net Network, ports rotation.Ports, incarnation uint32) *Sender {
 		Pace: 1, Meter: Meter{Network: net}, ports: ports, incarnation: incarnation,
 		streams: map[pair]*stream{}, sources: map[netip.Addr]*source{},
 		followUps: followUps{rests: map[string]rest{}},
+		flows:     flows{streams: map[uint32]*stream{}, serial: uint16(incarnation)},
 		bursts:    bursts{streams: map[uint32]*stream{}, serial: uint16(incarnation)},
 	}
 }
@@ -101,7 +107,7 @@ func (s *Sender) Tick(now api.Instant) error {
 	s.credit = min(s.credit+rate*now.Sub(s.ticked).Seconds(), rate*3*s.plan.Tick.Seconds())
 	s.ticked = now
 
-	err := cmp.Or(s.sendReminders(now), s.sendBursts(now))
+	err := cmp.Or(s.sendReminders(now), s.sendBursts(now), s.sendFlows(now))
 	idle := len(s.visits) == 0
 	// A visit that has begun is finished, even if the plan has run out of peers.
 	for i := 0; (s.credit > 0 || len(s.peers) == 0) && s.Meter.room(now); i++ {
@@ -138,6 +144,7 @@ func (s *Sender) sendRotation(v *visit) error {
 		}
 	}
 	s.credit -= float64(count)
+	count = s.besideSmallWheel(st, count)
 	s.recent.add(st)
 	r, err := s.sendWindow(v, &slot, count, size, s.class(st.next))
 	if sent := &st.route.source.sent; r.refused {

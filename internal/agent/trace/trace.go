@@ -64,14 +64,7 @@ func (t *Trace) Whole() bool {
 	return t.answered()&key == key && t.answered() != 0
 }
 
-func (t *Trace) answered() (mask uint16) {
-	for i, hop := range t.path.Hops {
-		if hop.IsValid() {
-			mask |= 1 << i
-		}
-	}
-	return mask
-}
+func (t *Trace) answered() uint16 { return answered(&t.path) }
 
 // Tracer is not safe for concurrent use.
 type Tracer struct {

@@ -33,6 +33,7 @@ func (u *Uplink) Beat(status api.Heartbeat, heardSince time.Duration) {
 	if status.Warnings = append(unsent.Warnings, status.Warnings...); len(status.Warnings) > api.MaxWarnings {
 		status.Warnings, u.heardSince = newest(status.Warnings, api.MaxWarnings), clock.Mono()
 	}
+	status.Mapped = joinNews(unsent.Mapped, status.Mapped)
 	if status.Roster == unsent.Roster {
 		if status.RoundTrips == nil {
 			status.RoundTrips = unsent.RoundTrips

@@ -46,7 +46,8 @@ type Analysis struct {
 
 	mu       sync.Mutex
 	tasks    map[string][]task // by host
-	news     chan struct{}     // holds one if a heartbeat has warnings or results
+	steering steering
+	news     chan struct{} // holds one if a heartbeat has warnings or results
 	unread   []Heard
 	bytes    int
 	progress progress

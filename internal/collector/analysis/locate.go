@@ -297,6 +297,7 @@ func (q *session) step(mark bool) error {
 	q.unfinished = ready.Unfinished
 	defer q.advance(ready.Decided) // once its findings are saved
 	q.post(ready.Orders)
+	q.steer(ready.Steering)
 	findings := ready.Findings
 	q.places.identify(findings)
 	if q.unfinished { // what it was given meanwhile is not yet progress

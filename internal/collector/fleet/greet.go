@@ -111,6 +111,7 @@ func (m *Manager) greet(g *greeting) (a Answer, err error) {
 	}
 	identity.Confine(hb, g.topology, g.host)
 	reply.Tasks = append(m.registry.tasks.Exchange(reply.Name, hb.Results), m.analysis.Tasks(reply.Name)...)
+	reply.Steering = m.analysis.Steering(reply.Name)
 	if m.registry.note(reply.Name, hb, current, g.own, clock.Mono()) {
 		if len(hb.RoundTrips) > 0 && g.plan != nil && hb.Roster == g.plan.Roster().Version {
 			m.registry.roundTrips(g.orders).Add(g.host, hb.RoundTrips, clock.Mono())

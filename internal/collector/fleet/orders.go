@@ -31,6 +31,7 @@ type orders struct {
 	paused map[topology.DeviceID]bool
 	skips  map[int]skipList // by probe format
 	silent silentList
+	unable unableList
 	keyTag string
 
 	idle     []topology.DeviceID // the hosts that the plan does without because they were paused
@@ -74,7 +75,8 @@ func draftOrders(s settings, paused map[topology.DeviceID]bool, previous *orders
 	if !o.plannable() {
 		return o
 	}
-	o.inputs.Background, o.inputs.Unmapped = s.Background, s.Flat
+	o.inputs.Background, o.inputs.Unmapped, o.inputs.Mapped = s.Background, s.Flat, s.Mapping
+	o.listUnable()
 	// A fleet that is paused as a whole keeps its plan, so that it can resume at once.
 	unprobed, partly := map[topology.DeviceID]bool{}, len(o.paused) < len(o.hosts)
 	settled := s.Settled.Hosts(s.topology)
@@ -133,13 +135,14 @@ func (o *orders) version(host topology.DeviceID, knowsPauses bool) holding {
 	if o.paused[host] && !knowsPauses {
 		return holding{"none", "none", o.keyTag, true}
 	}
-	return holding{o.plan.Version(host) + o.silent.tag, o.skipsOf(host).tag, o.keyTag, o.paused[host]}
+	return holding{o.plan.Version(host) + o.silent.tag + o.unable.tag, o.skipsOf(host).tag, o.keyTag, o.paused[host]}
 }
 
 func (o *orders) assignment(host topology.DeviceID, knowsPauses bool) *api.Assignment {
 	a := o.plan.Assignment(host)
 	a.Version, a.Keys, a.Absent, a.Paused = o.version(host, knowsPauses).String(), o.Keys.Keys, o.skipsOf(host).addresses, o.paused[host]
 	a.Silent = o.silent.addresses
+	o.unable.addTo(&a)
 	if a.Paused && !knowsPauses {
 		a.Absent = nil
 		for i := range a.Sources {

@@ -137,6 +137,7 @@ func (m *Manager) Govern() {
 			}
 			s.Leaving = m.registry.leaving(o, s.Hosts)
 			s.Formats = m.registry.formats(o, s.Hosts)
+			m.followMapping(s, o)
 			if m.spreading.Load() == 0 {
 				s.Settled = s.Pauses
 			}

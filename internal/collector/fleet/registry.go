@@ -44,6 +44,7 @@ type agent struct {
 	holds     holding
 	version   string
 	format    int
+	maps      bool
 	own       bool // it has credentials of its own
 	keysSince time.Duration
 	counters  api.Counters
@@ -77,7 +78,7 @@ func (r *registry) note(name string, hb *api.Heartbeat, current, own bool, now t
 	}
 	a.heard, a.run, a.goodbye, a.current = now, hb.Run, hb.Goodbye, current
 	a.counters, a.spooled, a.diskFull = hb.Counters, hb.Spooled, hb.DiskFull
-	a.format, a.own = formatOf(hb), own
+	a.format, a.maps, a.own = formatOf(hb), hb.Maps, own
 	if a.version != hb.Version {
 		a.version = fmt.Sprintf("%.64s", hb.Version)
 	}
