@@ -7,6 +7,7 @@ import (
 // Input is one thing that a locator is told, in a form that can be recorded. One of its fields is set.
 type Input struct {
 	Roster    *api.Roster      `cbor:",omitempty"` // how agents number the racks
+	Needs     []float32        `cbor:",omitempty"` // the probes/s that each link should get from the small wheels
 	Cabling   []byte           `cbor:",omitempty"` // encoded; it comes before any evidence
 	Learnt    []byte           `cbor:",omitempty"` // the last Ready.Learnt that was saved
 	Skip      api.Instant      `cbor:",omitempty"` // when the last report that it will not be given was saved

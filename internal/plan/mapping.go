@@ -124,3 +124,17 @@ func (p *Plan) distances(a *api.Assignment, g *group) (out []api.Distance) {
 	}
 	return out
 }
+
+// MappedNeeds returns the probes/s that each link should get from the small wheels, or nil if there are none.
+// Switches hash so few five-tuples unevenly, so the locator has to steer them towards this.
+func (p *Plan) MappedNeeds() []float32 {
+	const margin = 1.1 // steering stops a little short
+	if !p.Options.Mapped || p.Options.Unmapped {
+		return nil
+	}
+	needs := make([]float32, len(p.loads))
+	for l, load := range p.loads {
+		needs[l] = float32(mappedShare * min(load, margin*p.Target))
+	}
+	return needs
+}

@@ -215,6 +215,9 @@ func (q *session) newLocator(start locate.Start) locate.Locator {
 func (q *session) follow(s *Scope) {
 	q.scope = s
 	q.apply(locate.Input{Roster: new(s.Plan.Roster())})
+	if needs := s.Plan.MappedNeeds(); needs != nil && !q.plain {
+		q.apply(locate.Input{Needs: needs})
+	}
 }
 
 func (q *session) apply(in locate.Input) {
