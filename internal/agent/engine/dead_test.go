@@ -41,6 +41,11 @@ func TestOnlyAPeerThatIsSilentAndUnheardGetsATrickle(t *testing.T) {
 	if got := rate(2 * time.Second); got == 0 || got > 4 {
 		t.Errorf("dead, it gets %d packets/s", got)
 	}
+	others[0].found.Unanswered = nil
+	n.run(5 * time.Second)
+	if len(others[0].found.Unanswered) == 0 {
+		t.Error("nothing would show that its cable was dead all along")
+	}
 	nd.paused, down = false, false
 	nd.start()
 	nd.assign(0, nd.plan.Keys...) // it sends nothing unasked

@@ -78,8 +78,8 @@ func (e *Engine) judgeLapse(g unvouched.Gateway, a *address, c Check) verdict {
 		return undecided
 	case !asking.Misses(2 * g.Legs):
 		return hostsFault
-	case e.sender.Drops.Of(g.Own).Last() >= from:
-		return undecided
+	case e.sender.Drops.Of(g.Own).Last() >= from, g.Legs == 1 && asking.Missed < asking.Visits:
+		return undecided // something else may have lost those
 	}
 	return notHostsFault
 }
