@@ -15,3 +15,4 @@ The first case now names the port after 8.6 s. The same waits on a sound fabric 
 
 **What is left.** At 97% loss the host hears a peer now and then, so its waits still pass for standstills. It is labelled after 8.6 s, and the port is listed only once the waits end (`TestABusyHostReportsANearlyTotalLoss`).
 Time spent waiting for a CPU does not show that the kernel ran: a virtual machine can be stopped while the agent is in the run queue.
+[The amount of loss does show it](vouching-for-each-nic.md).

@@ -15,4 +15,4 @@ Two pairs of network namespaces, each with one datagram sent to the gateway, sho
 So that rule would page for a good cable whenever a leg is misconfigured. LLDP would tell them apart only where switches send it, and its absence proves nothing.
 Losses towards the host do not decide it: a static route to a misaddressed leg gives those too. The warning stands, and names the gateway.
 
-**Test.** `TestALegThatIsDeadFromTheStartGivesEvidence` is expected to fail.
+**Test.** `TestALegThatIsDeadFromTheStartGivesEvidence`. The host is [now listed beside the link](vouching-for-each-nic.md).

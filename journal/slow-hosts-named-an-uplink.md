@@ -11,4 +11,4 @@
 **Cost.** A link that is really slow is only listed if most of its siblings are too.
 
 **Still open.** The agent still reports those trains. A kernel that puts off its packets gives it the very same stamps and ticks as a link that pauses, so no rule on them can tell the two apart. The host's scheduler statistics or a NIC's timestamps might, and were not tried.
-If few trains are late, they can all take one uplink by chance, which is then named. `TestAKernelThatWaitsWhileItsAgentRunsGivesNoDelay` is expected to fail.
+If few trains are late, they can all take one uplink by chance, which is then named. A kernel that holds up all trains is [now told apart](vouching-for-each-nic.md).

@@ -8,6 +8,6 @@
 
 **Still open.** A kernel can put off its packets while the agent runs on time, as when only the CPU with the NIC's interrupts is starved. The stamps and ticks are then those of a slow link. A NIC's own timestamps could tell, and were not tried. The leader [now doubts the link](slow-hosts-named-an-uplink.md).
 
-**Test.** `TestAStarvedKernelsLateStampsAreNoDelay`, for both ends, also checks that longer delay is still reported. `TestAKernelThatWaitsWhileItsAgentRunsGivesNoDelay` is expected to fail.
+**Test.** `TestAStarvedKernelsLateStampsAreNoDelay`, for both ends, also checks that longer delay is still reported. A kernel that holds up all trains is [now told apart](vouching-for-each-nic.md).
 
 **Cost.** Hosts whose ticks are often late report fewer late trains. One that has slowed to a tick every 40 ms vouches for no delay of its own trains, and is labelled `paused`.
