@@ -1,14 +1,12 @@
 package timeline
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
-	"dropsight/internal/known"
 )
 
 func TestTheTimelineCatchesUpOnlyIfWallClockAndAgentBothRanOn(t *testing.T) {
@@ -46,9 +44,7 @@ func TestAgentsMakeUpForAPauseThatStoppedTheWallClockToo(t *testing.T) {
 	for i := range 8 {
 		line.Witness(netip.AddrFrom4([4]byte{3: byte(i)}), right.Add(clock.Mono()))
 	}
-	var failure error
 	if behind := right.Sub(line.offset); behind.Abs() > agree {
-		failure = fmt.Errorf("it is %v behind", behind)
+		t.Errorf("it is %v behind", behind)
 	}
-	known.Expect(t, "paused-collectors", "1m0s behind", failure)
 }
