@@ -44,7 +44,11 @@ func (t *Term) Change(c store.Change) error {
 	} else if len(c.Findings) > 0 {
 		t.pruning.RLock()
 		defer t.pruning.RUnlock()
-		if t.Raft.View(func(tx *kv.Tx) error { c.Findings = store.WithKeptReports(tx, c.Findings); return nil }) != nil {
+		err := t.Raft.View(func(tx *kv.Tx) error {
+			c.Findings = store.WithKeptDates(tx, store.WithKeptReports(tx, c.Findings))
+			return nil
+		})
+		if err != nil {
 			return replica.ErrNotLeader
 		}
 	}

@@ -13,7 +13,8 @@ import (
 // maxEras bounds mark.Eras. The oldest go first.
 const maxEras = 64
 
-// era is a time between two steps of the wall clock. The history dates each by its own offset, but a finding is dated whole by that of its last save.
+// era is a time between two steps of the wall clock. The history dates each by its own offset.
+// Each end of a finding is dated by the offset under which it was saved.
 type era struct {
 	From   api.Instant `json:"from"`
 	Until  api.Instant `json:"until"`
@@ -41,42 +42,52 @@ func (m *mark) step(offset moment) {
 // dated is a finding, and a copy of it with the dates that it has in some era.
 type dated struct{ saved, then *api.Finding }
 
-// eachDated visits the findings that a query selects. Then it visits those that it would select, had the clock not stepped before they were saved.
+// eachDated visits the findings that a query selects, with the dates that they have in each era that it meets.
 func (q *question) eachDated(tx *kv.Tx, query store.FindingQuery) iter.Seq2[dated, error] {
+	eras := append(slices.Clone(q.book.Eras), q.book.currentEra())
+	least := momentOf(q.Wall) - moment(q.Now)
+	most := least
+	for _, e := range eras {
+		least, most = min(least, e.Offset), max(most, e.Offset)
+	}
+	if q.book.Through == 0 || most-least <= maxSlip {
+		eras = nil
+	}
 	return func(yield func(dated, error) bool) {
 		for f, err := range store.EachFinding(tx, query) {
+			if err == nil && len(eras) > 0 && f.From >= eras[0].From && datedByTwoClocks(f) {
+				continue
+			}
 			if !yield(dated{f, f}, err) {
 				return
 			}
 		}
-		eras, offsets := append(slices.Clone(q.book.Eras), q.book.currentEra()), []moment{momentOf(q.Wall) - moment(q.Now)}
-		for _, e := range eras {
-			offsets = append(offsets, e.Offset)
-		}
 		for _, e := range eras {
 			within := span{moment(e.From) + e.Offset, moment(e.Until) + e.Offset}
-			if q.book.Through == 0 || !within.meets(q.sought) {
+			if !within.meets(q.sought) {
 				continue
 			}
-			sought, searched := within.within(q.sought), []moment{e.Offset}
-			for _, other := range offsets {
-				if slices.ContainsFunc(searched, func(done moment) bool { return max(done-other, other-done) <= maxSlip }) {
-					continue
+			sought := within.within(q.sought)
+			query.Since = (sought.from - mostBlur + least - e.Offset).time()
+			query.Until = (sought.until + mostBlur + most - e.Offset).time()
+			for f, err := range store.EachFinding(tx, query) {
+				if err != nil {
+					yield(dated{}, err)
+					return
 				}
-				searched = append(searched, other)
-				query.Since, query.Until = (sought.from - mostBlur + other - e.Offset).time(), (sought.until + mostBlur + other - e.Offset).time()
-				for f, err := range store.EachFinding(tx, query) {
-					if err != nil {
-						yield(dated{}, err)
-						return
-					}
-					then := *f
-					then.Started, then.LastSeen = (moment(f.From) + e.Offset).time(), (moment(f.Until) + e.Offset).time()
-					if f.From != 0 && f.From <= e.Until && (f.Until >= e.From || f.State == api.Open) && !yield(dated{f, &then}, nil) {
-						return
-					}
+				then := *f
+				then.Started, then.LastSeen = (moment(f.From) + e.Offset).time(), (moment(f.Until) + e.Offset).time()
+				inEra := f.From != 0 && f.From <= e.Until && (f.Until >= e.From || f.State == api.Open)
+				if inEra && !yield(dated{f, &then}, nil) {
+					return
 				}
 			}
 		}
 	}
+}
+
+// datedByTwoClocks reports whether a finding's dates span another time than its evidence does.
+func datedByTwoClocks(f *api.Finding) bool {
+	slip := momentOf(f.LastSeen) - momentOf(f.Started) - moment(f.Until-f.From)
+	return f.From != 0 && max(slip, -slip) > maxSlip
 }
