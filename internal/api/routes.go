@@ -34,7 +34,8 @@ const (
 	SpreadHeader = "Dropsight-Spread"
 	// SecretHeader is any text that only one agent knows, and keeps across restarts. It lets nobody else pass for that agent.
 	SecretHeader = "Dropsight-Secret"
-	// TimelineHeader is an agent's reading of the fleet timeline, in a request while it finds no leader.
+	// TimelineHeader is an agent's reading of the fleet timeline.
+	// Version 0.4.0 sends it only while it finds no leader.
 	TimelineHeader = "Dropsight-Timeline"
 	// ContentCBOR is the media type of agents' requests and replies.
 	ContentCBOR = "application/cbor"

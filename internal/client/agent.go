@@ -40,15 +40,15 @@ func (c *Client) TimedHeartbeat(ctx context.Context, hb *api.Heartbeat) (*api.He
 	if err := api.Unmarshal(r.body, &reply); err != nil {
 		return nil, Timing{}, err
 	}
-	c.timeline.Store(int64(reply.Now.Add(-r.timing.Received)))
+	// A slow reply, as from a collector that was paused, changes the reading only as far as it must.
+	least, most := reply.Now.Add(-r.timing.Received), reply.Now.Add(-r.timing.Sent)
+	c.timeline.Store(min(max(c.timeline.Load(), int64(least)), int64(most)))
 	return &reply, r.timing, nil
 }
 
-// witness tells collectors that have no leader where the timeline stands. They may all have rebooted.
+// witness tells collectors where the timeline stands. They may all have rebooted, or have been paused.
 func (c *Client) witness(header http.Header) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if origin := api.Instant(c.timeline.Load()); origin != 0 && c.failingSince != 0 {
+	if origin := api.Instant(c.timeline.Load()); origin != 0 {
 		header.Set(api.TimelineHeader, strconv.FormatInt(int64(origin.Add(clock.Mono())), 10))
 	}
 }

@@ -48,6 +48,7 @@ func (c *Collector) serveHeartbeat(w http.ResponseWriter, r *http.Request) error
 		return httpapi.Refuse(b.Answer.Status, "%s", b.Answer.Message)
 	}
 	c.stats.heartbeats.Add(1)
+	c.timeline.Heard(b.Source)
 	w.Header().Set(api.LeaderHeader, leader)
 	return b.Answer.Write(w, httpapi.IsCBOR(r))
 }
@@ -108,6 +109,9 @@ func (l *Leader) serveRelayedHeartbeats(w http.ResponseWriter, r *http.Request) 
 	l.manager.AnswerAll(r.Context(), batch.Beats)
 	reply := answers{Rosters: map[string][]byte{}}
 	for _, b := range batch.Beats {
+		if b.Answer.Status == 0 {
+			l.timeline.Heard(b.Source)
+		}
 		if reply.Answers = append(reply.Answers, b.Answer); b.Answer.RosterCBOR != nil && b.Answer.Roster != batch.Roster {
 			reply.Rosters[b.Answer.Roster] = b.Answer.RosterCBOR
 		}

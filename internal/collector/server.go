@@ -58,8 +58,11 @@ func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *htt
 		if httpapi.Expired(r) {
 			w.Header().Set("Connection", "close")
 		}
-		if now, err := strconv.ParseInt(r.Header.Get(api.TimelineHeader), 10, 64); err == nil {
-			c.timeline.Witness(fleet.CallerOf(r).Source, api.Instant(now))
+		reading, err := strconv.ParseInt(r.Header.Get(api.TimelineHeader), 10, 64)
+		if err == nil && c.timeline.Witness(fleet.CallerOf(r).Source, api.Instant(reading)) {
+			const why = "this agent is ahead of the fleet timeline, and most others have yet to say whether they are"
+			httpapi.WriteError(w, httpapi.Refuse(http.StatusServiceUnavailable, why))
+			return
 		}
 		if spread := c.conns.Spread(); spread > 0 {
 			w.Header().Set(api.SpreadHeader, spread.String())

@@ -16,18 +16,22 @@ import (
 const maxWitnesses = 64
 
 // Witness takes an agent's reading of the timeline. It counts while this node has only a guess, and after a standstill.
-func (t *Timeline) Witness(agent netip.Addr, now api.Instant) {
+// It reports whether the agent's request must be declined for now: see majority.go.
+func (t *Timeline) Witness(agent netip.Addr, reading api.Instant) (wait bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	now := clock.Read()
 	if t.tied != 0 {
-		t.catchUp(now, clock.Read())
+		t.catchUp(reading, now)
+		return t.followMajority(agent, reading.Add(-now.Mono), now.Mono)
 	}
 	if t.witnesses == nil {
 		t.witnesses = map[netip.Addr]api.Instant{}
 	}
-	if t.tied == 0 && len(t.witnesses) < maxWitnesses {
-		t.witnesses[agent] = now.Add(-clock.Mono())
+	if len(t.witnesses) < maxWitnesses {
+		t.witnesses[agent] = reading.Add(-now.Mono)
 	}
+	return false
 }
 
 // Inherit corrects the guesses, here and in others, of nodes that have nothing but their wall clocks, as after a restore.
@@ -36,7 +40,7 @@ func (t *Timeline) Inherit(others []Sample, skew time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.tied == 0 && t.wall.skew == 0 {
-		t.offset, t.wall.skew = t.offset.Add(-skew), skew
+		t.offset, t.wall.skew, t.inherited = t.offset.Add(-skew), skew, t.inherited || skew != 0
 	}
 	for i := range others {
 		if s := &others[i]; s.Tied == 0 && s.Skew == 0 {
@@ -50,13 +54,29 @@ func (t *Timeline) InheritOwn(self string, others []Sample, skew time.Duration, 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if by, known := own[self]; known && t.tied == 0 && t.skewOf(clock.Read()).Abs() < leastStep {
-		t.offset, t.wall.skew = t.offset.Add(-by), skew
+		t.offset, t.wall.skew, t.inherited = t.offset.Add(-by), skew, true
 	}
 	for i := range others {
 		s := &others[i]
 		if by, known := own[s.Address]; known && s.Tied == 0 && s.Wall.Sub(time.UnixMicro(int64(s.Now))).Abs() < leastStep {
 			s.Now, s.Skew = s.Now.Add(-by), skew
 		}
+	}
+}
+
+// PreferWall is for a lone node. If it has corrected its guess for a clock that was slow, nothing but an agent can show
+// whether the clock still is. It then goes by the clock as it stands, unless that is before floor, the latest moment
+// on record: to fall behind does less harm than to leap ahead, and agents that come later make up for it.
+func (t *Timeline) PreferWall(floor api.Instant) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.inherited || t.tied != 0 || len(t.witnesses) > 0 {
+		return
+	}
+	now := clock.Read()
+	skew := t.skewOf(now)
+	if skew < -agree && api.Instant(now.Wall.UnixMicro()) >= floor {
+		t.offset, t.wall.skew = t.offset.Add(skew), 0
 	}
 }
 

@@ -115,6 +115,9 @@ func (k *Keeper) Lead(ctx context.Context, floor api.Instant, skew time.Duration
 			}
 		}
 	}
+	if len(k.Node.Members()) == 1 {
+		k.Timeline.PreferWall(floor)
+	}
 	if k.Timeline.Lead(samples, floor); len(samples) > 0 {
 		k.Timeline.SetWall(k.Address, samples)
 	}

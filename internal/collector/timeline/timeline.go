@@ -49,6 +49,8 @@ type Timeline struct {
 	wall      groupClock
 	steady    steadiness
 	witnesses map[netip.Addr]api.Instant // agents' offsets
+	agents    majority
+	inherited bool // a guess was corrected by a skew on record
 }
 
 // Now returns the present moment.
@@ -92,6 +94,7 @@ func (t *Timeline) Lead(others []Sample, floor api.Instant) {
 	mono := clock.Mono()
 	t.offset = max(t.offset, floor.Add(-mono))
 	t.tied, t.margin = t.offset.Add(mono), 0
+	t.agents.opens, t.agents.ahead, t.agents.votes = mono+witnessWait, nil, nil
 }
 
 // Tie notes that this node still leads.
