@@ -59,7 +59,7 @@ func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 	defer duties.Wait()
 	duties.Go(l.manager.Govern)
 	duties.Go(func() { l.analysis.Run(l.manager.Scope) })
-	duties.Go(func() { l.Retain(c.cfg.Retention) })
+	duties.Go(func() { l.Retain(c.cfg.Retention, l.manager.Topology) })
 	duties.Go(func() { l.manager.KeepHistory(c.cfg.Retention.FindingAge) })
 	duties.Go(l.shed)
 	duties.Go(l.records.IndexReports)

@@ -27,7 +27,8 @@ func TestByAgentAgreesWithAScanThroughRetention(t *testing.T) {
 		f.upload(ids...)
 		last := f.totals().Seq
 		finding := api.Finding{ID: fmt.Sprint(r.IntN(60)), State: api.Closed, Reports: []uint64{last, 1 + r.Uint64N(last), last - r.Uint64N(min(last, 300))}}
-		f.change(Change{Findings: []api.Finding{finding}, Prune: &Prune{keepAll(), f.now.Add(-day), f.now.Add(-3 * day)}})
+		prune := Prune{Retention: keepAll(), ReportsBefore: f.now.Add(-day), FindingsBefore: f.now.Add(-3 * day)}
+		f.change(Change{Findings: []api.Finding{finding}, Prune: &prune})
 		f.view(func(tx *kv.Tx) error { _, err := x.Extend(tx, 1+r.IntN(80_000)); return err })
 		for range 4 {
 			q := ReportQuery{Agent: fmt.Sprint("hOST", r.IntN(len(sent))), After: r.Uint64N(1 + r.Uint64N(last)), Limit: 1 + r.IntN(20)}

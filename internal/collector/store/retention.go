@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"dropsight/internal/api"
@@ -18,7 +19,7 @@ const (
 const recentShare = 8
 
 // Retention bounds what is kept. The oldest go first, when either limit is passed. Open findings never go.
-// When reports lack room, those that show only loss or delay go before the rare ones: see rare.go.
+// When reports lack room, noise goes before findings' reports, and those before the rare ones: see tiers.go.
 type Retention struct {
 	ReportAge    time.Duration `json:"report_age"`
 	ReportBytes  int64         `json:"report_bytes"`
@@ -31,6 +32,7 @@ type Prune struct {
 	Retention
 	ReportsBefore  api.Instant `json:"reports_before"`
 	FindingsBefore api.Instant `json:"findings_before"`
+	Sorted         *Sorted     `json:"sorted,omitempty"` // if set, no chunk beyond it goes for want of room
 }
 
 const prunedNote, prunedThroughNote = "findings/pruned", "findings/pruned-through"
@@ -54,8 +56,9 @@ func PrunedUntil(tx *kv.Tx) api.Instant {
 // Due returns the Prune to make now, or nil if it would remove nothing.
 func (r Retention) Due(tx *kv.Tx) (*Prune, error) {
 	t, err := ReadTotals(tx)
-	p := &Prune{r, agedBefore(tx, t, r.ReportAge), agedBefore(tx, t, r.FindingAge)}
-	if p.staleChunk(tx, t) == nil && p.staleRare(tx, t) == nil && p.staleFinding(tx, t) == "" {
+	p := &Prune{Retention: r}
+	p.ReportsBefore, p.FindingsBefore = agedBefore(tx, t, r.ReportAge), agedBefore(tx, t, r.FindingAge)
+	if p.staleChunk(tx, t) == nil && p.staleTier(tx, &t) == nil && p.staleFinding(tx, t) == "" {
 		return nil, err
 	}
 	return p, err
@@ -73,17 +76,17 @@ func (w *writer) prune(p Prune, format int) error {
 		}
 		c := chunk(w.Get(key))
 		if !w.format2 && c.saved() >= p.ReportsBefore {
-			w.keepRare(c)
+			w.rescue(c, *cmp.Or(p.Sorted, &Sorted{}))
 		}
 		w.ReportBytes -= int64(len(c))
 		w.Delete(key)
 	}
-	for range pruneChunks * rarePerChunk {
-		key := p.staleRare(w.Tx, w.Totals)
-		if key == nil {
+	for range pruneChunks * reportsPerChunk {
+		stale := p.staleTier(w.Tx, &w.Totals)
+		if stale == nil {
 			break
 		}
-		w.dropRare(key)
+		w.dropOldest(*stale)
 	}
 	for range pruneFindings {
 		id := p.staleFinding(w.Tx, w.Totals)
@@ -111,20 +114,29 @@ func (w *writer) prune(p Prune, format int) error {
 // staleChunk returns the key of the next chunk to go, or nil.
 func (p *Prune) staleChunk(tx *kv.Tx, t Totals) []byte {
 	key, c := oldestChunk(tx)
-	crowded := t.ReportBytes > p.ReportBytes && t.ReportBytes-t.RareBytes > p.ReportBytes/recentShare
-	if c == nil || !crowded && c.saved() >= p.ReportsBefore {
+	if c == nil {
 		return nil
 	}
-	return bytes.Clone(key)
+	sorted := p.Sorted == nil || kv.Number(key) <= p.Sorted.Through
+	if c.saved() < p.ReportsBefore || p.crowded(t) && sorted {
+		return bytes.Clone(key)
+	}
+	return nil
 }
 
-// staleRare returns the key of the next rare report to go, or nil.
-func (p *Prune) staleRare(tx *kv.Tx, t Totals) []byte {
-	key, c := oldestRare(tx, t)
-	if c == nil || t.RareBytes <= p.ReportBytes-p.ReportBytes/recentShare && c.saved() >= p.ReportsBefore {
-		return nil
+func (p *Prune) crowded(t Totals) bool {
+	return t.ReportBytes > p.ReportBytes && t.ReportBytes-t.tierBytes() > p.ReportBytes/recentShare
+}
+
+// staleTier returns the tier whose oldest report is the next to go, or nil.
+func (p *Prune) staleTier(tx *kv.Tx, t *Totals) *tier {
+	full := t.tierBytes() > p.ReportBytes-p.ReportBytes/recentShare
+	for _, tier := range t.tiers() {
+		if c := tier.oldest(tx); c != nil && (full || c.saved() < p.ReportsBefore) {
+			return &tier
+		}
 	}
-	return bytes.Clone(key)
+	return nil
 }
 
 // staleFinding returns the id of the next finding to go, or "".
@@ -160,7 +172,7 @@ func ReadReach(tx *kv.Tx) (r Reach, err error) {
 	if _, c := oldestChunk(tx); c != nil {
 		r = Reach{c.saved(), c.saved()}
 	}
-	if _, c := oldestRare(tx, t); c != nil {
+	if c := t.rare().oldest(tx); c != nil {
 		r.Rare = c.saved()
 	}
 	return r, err

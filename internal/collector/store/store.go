@@ -55,8 +55,11 @@ type Totals struct {
 	ReportBytes  int64       `json:"report_bytes"`
 	FindingBytes int64       `json:"finding_bytes"` // their reports included
 
-	RareBytes int64  `json:"rare_bytes,omitempty"` // the part of ReportBytes that outlived its chunks
+	RareBytes int64  `json:"rare_bytes,omitempty"` // the part of ReportBytes that is rare, and outlived its chunks
 	RareFrom  uint64 `json:"rare_from,omitempty"`  // the first Seq of those
+
+	Onset TierTotals `json:"onset,omitzero"` // see tiers.go
+	Later TierTotals `json:"later,omitzero"`
 
 	StagedBytes int64 `json:"staged_bytes,omitempty"` // see staged.go
 

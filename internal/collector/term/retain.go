@@ -8,6 +8,8 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/topology"
 )
 
 const (
@@ -17,7 +19,8 @@ const (
 )
 
 // Retain counts the time by which data ages, and removes what has passed the limits of retention.
-func (t *Term) Retain(limits store.Retention) {
+func (t *Term) Retain(limits store.Retention, fabric func(context.Context) (*topology.Topology, error)) {
+	var sorter store.Sorter
 	step := min(limits.ReportAge/64, limits.FindingAge/64, maxAgeStep)
 	var ran time.Duration
 	for last, wait := clock.Read(), retainPeriod; clock.Sleep(t.Ctx, wait); {
@@ -27,7 +30,14 @@ func (t *Term) Retain(limits store.Retention) {
 		if ran > step && t.Change(store.Change{Ran: ran}) == nil {
 			ran = 0
 		}
-		if due, err := View(t, limits.Due); err == nil && due != nil && t.Change(store.Change{Prune: due}) == nil {
+		due, err := View(t, limits.Due)
+		if due != nil && t.Format() >= store.Format6 {
+			ctx, cancel := context.WithTimeout(t.Ctx, retainPeriod)
+			cabling, _ := fabric(ctx) // without one, all harm in a finding's time counts as its own
+			cancel()
+			due, err = View(t, func(tx *kv.Tx) (*store.Prune, error) { return sorter.Due(tx, limits, cabling) })
+		}
+		if err == nil && due != nil && t.Change(store.Change{Prune: due}) == nil {
 			wait = retainPeriod / 5
 		}
 	}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"maps"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/topology"
+)
+
+const (
+	// A finding's reports of this long have a tier of their own, so that standing faults cannot push out brief ones.
+	onsetLasts = 30 * time.Second
+	// sortedAtOnce bounds the bytes that are decoded for one Prune.
+	sortedAtOnce = 16 << 20
+)
+
+// Sorted says which of the oldest reports may be evidence of findings. It needs Format6.
+type Sorted struct {
+	Through uint64   `json:"through"`         // the last Seq that was looked at
+	Onset   []uint64 `json:"onset,omitempty"` // in order
+	Later   []uint64 `json:"later,omitempty"` // likewise
+}
+
+// Sorter tells findings' reports from noise, by each finding's time and place. It serves one leader's term.
+// The zero value is ready.
+type Sorter struct {
+	revision uint64 // up to which it has read the findings
+	scenes   map[string]*scene
+}
+
+// Due is Retention.Due for Format6. The topology may be nil.
+func (s *Sorter) Due(tx *kv.Tx, limits Retention, t *topology.Topology) (*Prune, error) {
+	p, err := limits.Due(tx)
+	if p == nil || err != nil {
+		return nil, err
+	}
+	sorted, err := s.sort(tx, p, t)
+	p.Sorted = &sorted
+	return p, err
+}
+
+// sort looks at the chunks that p would remove for want of room.
+func (s *Sorter) sort(tx *kv.Tx, p *Prune, t *topology.Topology) (Sorted, error) {
+	totals, err := ReadTotals(tx)
+	_, oldest := oldestChunk(tx)
+	if err != nil || oldest == nil || !p.crowded(totals) {
+		return Sorted{}, err
+	}
+	if err := s.readFindings(tx, totals, oldest.saved()); err != nil {
+		return Sorted{}, err
+	}
+	var harms []harm
+	var sorted Sorted
+	// What is rescued frees nothing, so it looks at more than the excess.
+	left, chunks := min(2*(totals.ReportBytes-p.ReportBytes), sortedAtOnce), 0
+	for key, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable)) {
+		for seq, r := range chunk(c).all() {
+			var report api.Report
+			if api.Unmarshal(r.body(), &report) == nil {
+				harms = appendHarms(harms, seq, &report)
+			}
+		}
+		sorted.Through, left, chunks = kv.Number(key), left-int64(len(c)), chunks+1
+		if left <= 0 || chunks == pruneChunks {
+			break
+		}
+	}
+	s.assign(&sorted, harms, t)
+	return sorted, nil
+}
+
+// readFindings keeps the scenes of the findings that are open, or have changed since a moment.
+// No report that was saved after a finding's last change is counted in it.
+func (s *Sorter) readFindings(tx *kv.Tx, totals Totals, since api.Instant) error {
+	if s.scenes == nil {
+		s.scenes = map[string]*scene{}
+	}
+	open, withdrawn, ofHost := stateTerm(api.Open), stateTerm(api.Withdrawn), kindTerm(api.Host)
+	for _, entry := range (FindingQuery{After: s.revision}).matches(tx) {
+		delete(s.scenes, entry.id())
+		if entry.kind() == ofHost || entry.state() == withdrawn || entry.state() != open && entry.changed() < since {
+			continue
+		}
+		f, err := Finding(tx, entry.id())
+		if err != nil {
+			return err
+		}
+		s.scenes[f.ID] = newScene(f, entry.changed())
+	}
+	s.revision = totals.Revision
+	maps.DeleteFunc(s.scenes, func(_ string, sc *scene) bool { return !sc.open && sc.changed < since })
+	return nil
+}
+
+// assign lists each report under the best tier that any of its harms earns.
+func (s *Sorter) assign(sorted *Sorted, harms []harm, t *topology.Topology) {
+	if len(harms) == 0 {
+		return
+	}
+	all := harms[0]
+	for _, h := range harms {
+		all.at, all.until = min(all.at, h.at), max(all.until, h.until)
+	}
+	var scenes []*scene
+	for _, sc := range s.scenes {
+		if sc.during(all) {
+			sc.locate(t)
+			scenes = append(scenes, sc)
+		}
+	}
+	for _, h := range harms {
+		for _, sc := range scenes {
+			if !sc.during(h) || !sc.crossedBy(h) {
+				continue
+			}
+			list := &sorted.Later
+			if h.at.Sub(sc.from) <= onsetLasts {
+				list = &sorted.Onset
+			}
+			if n := len(*list); n == 0 || (*list)[n-1] != h.seq {
+				*list = append(*list, h.seq)
+			}
+		}
+	}
+}
