@@ -2,6 +2,7 @@ package place
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -28,19 +29,51 @@ func harmOf(c *cause) (all []harm) {
 	return all
 }
 
-// repeats reports whether a cause hit some pair again and again. Otherwise nothing can show that it picks.
-func repeats(c *cause, all []harm) bool {
-	hits := map[int]float64{}
+// picksAt returns what a cause at a candidate might pick, if it did the harm that c does.
+func picksAt(at candidate, c *cause, all []harm) []Picks {
+	hits, repeats := map[int]float64{}, c.whole()
 	for _, h := range all {
 		_, spared := h.counts(c.clock)
-		if h.hits > spared[One]/12 {
+		if h.hits > spared[One]/8 {
 			hits[h.pair] += h.hits
-		}
-		if hits[h.pair] > 2.5 {
-			return true
+			repeats = repeats || hits[h.pair] > 2.5
 		}
 	}
-	return false
+	// Nothing shows that a cause picks until it has hit some pair again and again. And chance does not pick just
+	// the many pairs that cross some other site.
+	byChance := at.Site == c.Site || c.picks != All || len(hits) < manyPairs
+	switch {
+	case !repeats || !byChance || at.possible < 0.8:
+	case at.Shape == Link:
+		return []Picks{All, Pairs, Tuples}
+	case at.Shape == Switch:
+		return []Picks{All, Pairs}
+	}
+	return []Picks{All}
+}
+
+// calm reports whether a sample shows that a large switch is not behind a link's harm: far fewer of its other
+// rows are harmed than would be at that rate. It saves reading the rest.
+func (e *evidence) calm(s Site, c *cause) bool {
+	const enough = 40 // rows that would be harmed
+	links := s.Links(e.Topology)
+	if s.Shape != Switch || c.inSwitch() || c.picks != All || len(links) < manyPorts || len(c.crossings) < manyPairs {
+		return false
+	}
+	grade, due, harmed := c.grade(), 0.0, 0.0
+	const stride = 257 // a prime, so that the sample has ports of every kind
+	for i := 0; i < len(links) && (due < enough || i < 4); i++ {
+		for _, x := range e.trafficAt(Site{Link: links[i*stride%len(links)]}).crossings {
+			explained := slices.ContainsFunc(x.cells, func(cell cell) bool { return cell.expected > c.rate[grade] })
+			if x.Chosen || x.Question || explained || c.Site.chance(e.Topology, &x.Path, x.Dst) > 0 {
+				continue
+			}
+			hits, spared := x.counts(c.clock)
+			due += x.chance * x.part * (1 - math.Pow(1-c.rate[grade], hits[grade]+spared[grade]))
+			harmed += min(hits[grade], 1)
+		}
+	}
+	return due >= enough && harmed < due/5
 }
 
 // candidate is a site with the shares of some harm that may have crossed it, and that are expected to have.

@@ -36,6 +36,7 @@ type evidence struct {
 	width float64 // of a bin, in instants
 	// thinning says that one chosen row in so many is weighed, with that part of the trains beside them.
 	thinning float64
+	short    dose // of a train of the large wheel
 
 	samples       map[*row.Row]*sample
 	across        map[topology.LinkID][]*row.Row
@@ -55,8 +56,14 @@ type sample struct {
 	tuple, pair int
 	stretches   []stretch // none if its clean trains are only estimated
 	cells       []cell
+	length      dose
 	stamp       int // the work at which it was last scored
 }
+
+// dose is a train's chance of harm of each grade, as a share of that of a train of the mean length.
+type dose [grades]float64
+
+func doseOf(probes float64) dose { return dose{probes / MeanTrain, probes / MeanTrain, 1} }
 
 // stretch is a steady flow of trains. Its times are in bins.
 type stretch struct{ from, until, rate float64 }
@@ -81,8 +88,8 @@ type traffic struct {
 // crossing is a row that may have crossed a site.
 type crossing struct {
 	*sample
-	// chance is that it did, and dose the part of a cause's rate that its trains then met.
-	chance, dose float64
+	// chance is that it did, and part is how much of each train then went that way.
+	chance, part float64
 }
 
 func newEvidence(q Question, suspects []Site) *evidence {
@@ -92,29 +99,37 @@ func newEvidence(q Question, suspects []Site) *evidence {
 		samples: map[*row.Row]*sample{}, traffic: map[Site]*traffic{},
 		tuples: map[api.Tuple]int{}, pairs: map[api.Tuple]int{},
 	}
-	chosen := 0.0
+	const usualShort = 12
+	chosen, probes := 0.0, 0.0
 	for _, s := range suspects {
 		for _, r := range e.rowsAt(s) {
 			if r.Chosen && len(r.Hits) > 0 && r.Hits[0].Kind == q.Kind {
-				chosen += float64(r.Hits[0].Trains) * s.chance(q.Topology, &r.Path, r.Dst)
+				chance := s.chance(q.Topology, &r.Path, r.Dst)
+				chosen += chance * float64(r.Hits[0].Trains)
+				probes += chance * float64(r.Hits[0].Sent)
 			}
 		}
 	}
+	e.short = doseOf((probes + usualShort) / (chosen + 1))
 	e.thinning = float64(1 + int(chosen)/(mostChosen*max(len(suspects), 1)))
 	return e
+}
+
+func (e *evidence) rowsAcross(l topology.LinkID) []*row.Row {
+	rows, read := e.across[l]
+	if !read {
+		rows = e.Rows.Across(make([]*row.Row, 0, 64), l, e.During)
+		e.across[l] = rows
+		e.work += 2 * len(rows)
+	}
+	return rows
 }
 
 // rowsAt returns each row that may cross one of a site's links, once.
 func (e *evidence) rowsAt(s Site) (rows []*row.Row) {
 	listed := map[*row.Row]bool{}
 	for _, l := range s.Links(e.Topology) {
-		across, read := e.across[l]
-		if !read {
-			across = e.Rows.Across(make([]*row.Row, 0, 64), l, e.During)
-			e.across[l] = across
-			e.work += 2 * len(across)
-		}
-		for _, r := range across {
+		for _, r := range e.rowsAcross(l) {
 			if len(r.Path.Possible) > 0 {
 				if listed[r] {
 					continue
@@ -157,7 +172,7 @@ func (e *evidence) trafficAt(s Site) *traffic {
 }
 
 func (t *traffic) add(x crossing) {
-	if x.chance*x.dose > 0 && len(x.stretches)+len(x.Hits) > 0 {
+	if x.chance*x.part > 0 && len(x.stretches)+len(x.Hits) > 0 {
 		t.crossings = append(t.crossings, x)
 		t.doubtful = t.doubtful || x.chance < 1
 	}
@@ -166,13 +181,22 @@ func (t *traffic) add(x crossing) {
 func (e *evidence) cross(s Site, r *sample) crossing {
 	x := crossing{r, s.chance(e.Topology, &r.Path, r.Dst), 1}
 	if r.Path.Sprayed || r.merged() {
-		x.chance, x.dose = 1, x.chance
+		x.chance, x.part = 1, x.chance
 	}
 	// A switch may answer a question before it comes to whatever drops the probes.
-	if last := len(r.Path.Certain) - 1; r.Question && last >= 0 && s.has(e.Topology, r.Path.Certain[last]) {
-		x.chance *= [...]float64{Link: 1, Cable: 1, Switch: 0.7, Hole: 0.9}[s.Shape]
+	if r.Question && s.inSwitch() && !e.leaves(&r.Path, s.Device) {
+		x.chance *= [...]float64{Switch: 0.7, Hole: 0.9}[s.Shape]
 	}
 	return x
+}
+
+func (e *evidence) leaves(p *row.Path, d topology.DeviceID) bool {
+	for l := range p.Links {
+		if e.Topology.Links[l].From == d {
+			return true
+		}
+	}
+	return false
 }
 
 // merged reports whether the row stands for trains of several five-tuples.
@@ -189,6 +213,10 @@ func (e *evidence) sampleOf(r *row.Row) *sample {
 		e.trust = append(e.trust, 0)
 	}
 	e.trust[s.tuple] = max(e.trust[s.tuple], e.trustIn(r))
+	s.length = doseOf(0)
+	if trains, probes := r.Trains(e.During); trains > 0 {
+		s.length = doseOf(probes / trains)
+	}
 	if r.Question {
 		bin := float64(e.bin(r.During.From))
 		s.stretches = []stretch{{bin, bin + 1, 1}}

@@ -72,19 +72,19 @@ func (f *Fault) Chance(h *row.Hit) float64 {
 	if h.Kind != f.Kind || f.topology == nil {
 		return 0
 	}
-	dose := f.Site.chance(f.topology, &h.Path, h.Dst)
-	if dose == 0 || f.spared[f.unit(h.Tuple)] {
+	part := f.Site.chance(f.topology, &h.Path, h.Dst)
+	if part == 0 || f.spared[f.unit(h.Tuple)] {
 		return 0
 	}
 	if !h.Path.Sprayed {
-		dose = 1
+		part = 1
 	}
 	g := GradeOf(h)
 	if g == One {
-		return dose * f.rate[g]
+		return part * f.rate[g]
 	}
 	// What often does harm of one grade sometimes does worse, even if that has not been seen yet.
-	return dose * max(f.rate[g], f.rate[g-1]*f.rate[g-1]/10)
+	return part * max(f.rate[g], f.rate[g-1]*f.rate[g-1]/10)
 }
 
 // Join adds the harm of another fault at the same site.

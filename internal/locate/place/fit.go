@@ -74,7 +74,7 @@ func (r *sample) counts(clock *clock) (hits, spared [grades]float64) {
 	}
 	for g := len(hits) - 1; g >= 0; g-- {
 		trains = max(0, trains-hits[g])
-		spared[g] = trains
+		spared[g] = trains * r.length[g]
 	}
 	return hits, spared
 }
@@ -86,8 +86,17 @@ func (c *cause) unmappedTrains() (trains float64) {
 	return trains
 }
 
+// shortHarm returns the chance that a cause harms a train of the large wheel.
+func (e *evidence) shortHarm(c *cause) float64 {
+	rate := c.rate
+	for g := range rate {
+		rate[g] *= min(e.short[g], 1)
+	}
+	return anyHarm(rate)
+}
+
 // term is some hits, and their chance without the cause that is being fitted.
-type term struct{ hits, chance, dose float64 }
+type term struct{ hits, chance, part float64 }
 
 func (e *evidence) fitRates(c *cause) {
 	var trains, harmed [grades]float64
@@ -96,7 +105,7 @@ func (e *evidence) fitRates(c *cause) {
 		for g := range grades {
 			harmed[g] += hits[g]
 			if !x.Chosen {
-				trains[g] += c.affects[k] * x.dose * (hits[g] + spared[g])
+				trains[g] += c.affects[k] * x.part * (hits[g] + spared[g])
 			}
 		}
 	}
@@ -105,8 +114,9 @@ func (e *evidence) fitRates(c *cause) {
 	for g := range grades {
 		c.rate[g] = 0
 		if harmed[g] > 0 {
-			c.rate[g] = likeliestRate(e.termsOf(c, g), trains[g]+unmapped)
-			c.hits += c.rate[g] * (trains[g] + unmapped)
+			trains[g] += unmapped * e.short[g]
+			c.rate[g] = likeliestRate(e.termsOf(c, g), trains[g])
+			c.hits += c.rate[g] * trains[g]
 		}
 	}
 }
@@ -115,12 +125,12 @@ func (e *evidence) termsOf(c *cause, g Grade) []term {
 	terms := e.terms[:0]
 	for k, x := range c.crossings {
 		for _, cell := range x.cells {
-			dose := x.dose * c.level[cell.bin]
-			if cell.grade != g || dose == 0 {
+			part := x.part * c.level[cell.bin]
+			if cell.grade != g || part == 0 {
 				continue
 			}
-			if n := len(terms) - 1; n < 0 || terms[n].chance != cell.chance || terms[n].dose != dose {
-				terms = append(terms, term{0, cell.chance, dose})
+			if n := len(terms) - 1; n < 0 || terms[n].chance != cell.chance || terms[n].part != part {
+				terms = append(terms, term{0, cell.chance, part})
 			}
 			terms[len(terms)-1].hits += c.affects[k] * cell.trains
 		}
@@ -133,7 +143,7 @@ func (e *evidence) termsOf(c *cause, g Grade) []term {
 func likeliestRate(terms []term, trains float64) float64 {
 	hits, slope := 0.0, 0.0
 	for _, t := range terms {
-		hits, slope = hits+t.hits, slope+t.hits*t.dose/t.chance
+		hits, slope = hits+t.hits, slope+t.hits*t.part/t.chance
 	}
 	if slope <= trains {
 		return 0
@@ -142,8 +152,8 @@ func likeliestRate(terms []term, trains float64) float64 {
 	for range 12 { // Newton's method, from above on a concave function
 		excess, slope := -trains*q, -trains
 		for _, t := range terms {
-			p := t.chance + (1-t.chance)*q*t.dose
-			excess, slope = excess+t.hits*q*t.dose/p, slope+t.hits*t.dose*t.chance/(p*p)
+			p := t.chance + (1-t.chance)*q*t.part
+			excess, slope = excess+t.hits*q*t.part/p, slope+t.hits*t.part*t.chance/(p*p)
 		}
 		if excess > -0.01 {
 			break
@@ -162,22 +172,24 @@ func (e *evidence) fitTime(c *cause) times {
 		flow[bin] += rate * (1 - late)
 		flow[bin+1] += rate * late
 	}
+	grade := c.grade()
 	var hits [bins][grades]float64
 	var logs [grades]memo
 	for k, x := range c.crossings {
 		weight := c.affects[k]
 		for _, s := range x.stretches {
-			change(s.from, weight*x.dose*s.rate)
-			change(s.until, -weight*x.dose*s.rate)
+			rate := weight * x.part * x.length[grade] * s.rate
+			change(s.from, rate)
+			change(s.until, -rate)
 		}
 		for _, cell := range x.cells {
-			gains[cell.bin] += weight * cell.trains * logs[cell.grade].hitGain(cell.chance, x.dose*c.rate[cell.grade])
+			gains[cell.bin] += weight * cell.trains * logs[cell.grade].hitGain(cell.chance, x.part*c.rate[cell.grade])
 			if !x.Chosen {
-				hits[cell.bin][cell.grade] += weight * x.dose * cell.trains
+				hits[cell.bin][cell.grade] += weight * x.part * cell.trains
 			}
 		}
 	}
-	spare, harm, trains := c.sparedGains(), c.share*anyHarm(c.rate), 0.0
+	spare, harm, trains := c.sparedGains(), c.share*e.shortHarm(c), 0.0
 	for bin := range bins {
 		trains += flow[bin]
 		spared := trains
@@ -223,7 +235,7 @@ func (e *evidence) fitRows(c *cause) {
 		_, spared := x.counts(c.clock)
 		gain := c.hitGains(x, 1, &logs)
 		for g := range grades {
-			gain += x.dose * spared[g] * spare[g]
+			gain += x.part * spared[g] * spare[g]
 		}
 		gains[k], c.affects[k] = perhaps(x.chance, gain)
 		e.work += 2 + len(x.cells)/2
@@ -231,7 +243,7 @@ func (e *evidence) fitRows(c *cause) {
 	if c.picks != All {
 		e.fitPicks(c, gains)
 	}
-	c.estimated = c.share * anyHarm(c.rate) * c.unmappedTrains()
+	c.estimated = c.share * e.shortHarm(c) * c.unmappedTrains()
 	c.gain = -c.estimated
 	for k, x := range c.crossings {
 		c.gain += gains[k]
@@ -251,7 +263,7 @@ func (e *evidence) fitPicks(c *cause, gains []float64) {
 		u.rows, u.sum = u.rows+1, u.sum+gains[k]
 		u.drawn, u.mapped = u.drawn || !x.Adopted, u.mapped || !x.Adopted && !x.Chosen
 	}
-	unmapped := anyHarm(c.rate) * c.unmappedTrains()
+	unmapped := e.shortHarm(c) * c.unmappedTrains()
 	for range 2 {
 		picked, all := 1.0, 2+unmapped
 		for _, u := range units {

@@ -2,7 +2,6 @@ package place
 
 import (
 	"math"
-	"slices"
 
 	"dropsight/internal/api"
 	"dropsight/internal/topology"
@@ -68,7 +67,7 @@ func (e *evidence) freshOdds(c *cause, after api.Instant) (odds float64) {
 		gain := 0.0
 		for _, cell := range x.cells {
 			if cell.at > after && x.Traced > after && c.on.has(cell.bin) {
-				gain += cell.trains * max(0, hitGain(cell.expected, c.affects[k]*x.dose*c.rate[cell.grade])-1)
+				gain += cell.trains * max(0, hitGain(cell.expected, c.affects[k]*x.part*c.rate[cell.grade])-1)
 			}
 		}
 		odds += min(gain, e.trust[x.tuple])
@@ -86,16 +85,13 @@ func (e *evidence) unevenness(c *cause) (link topology.LinkID, most float64) {
 	for _, h := range harmOf(c) {
 		hits[h.sample] = h.hits
 	}
-	grade := slices.Index(c.rate[:], slices.Max(c.rate[:]))
-	if c.whole() {
-		grade = int(Whole)
-	}
+	grade := c.grade()
 	for k, x := range c.crossings {
 		if x.Chosen || x.Question {
 			continue
 		}
 		_, spared := x.counts(c.clock)
-		own := count{hits[x.sample], hits[x.sample] + c.affects[k]*x.dose*spared[grade]}
+		own := count{hits[x.sample], hits[x.sample] + c.affects[k]*x.part*spared[grade]}
 		all = count{all.hits + own.hits, all.trains + own.trains}
 		for _, l := range x.Path.Certain {
 			byLink[l] = count{byLink[l].hits + own.hits, byLink[l].trains + own.trains}

@@ -64,7 +64,7 @@ type cause struct {
 
 // chanceIn returns the chance that the cause does a cell's harm to a train, if it affects the row.
 func (c *cause) chanceIn(x crossing, cell *cell) float64 {
-	return c.level[cell.bin] * x.dose * c.rate[cell.grade]
+	return c.level[cell.bin] * x.part * c.rate[cell.grade]
 }
 
 // hitGains returns what a row's hits add to the gain, beside the assumed causes.
@@ -97,6 +97,17 @@ func anyHarm(rate [grades]float64) float64 {
 
 // whole reports whether most of the trains that it harms are lost whole.
 func (c *cause) whole() bool { return c.rate[Whole] > anyHarm(c.rate)/2 }
+
+// grade returns that of most of its hits.
+func (c *cause) grade() Grade {
+	switch {
+	case c.whole():
+		return Whole
+	case c.rate[Several] > (1-c.rate[Several])*c.rate[One]:
+		return Several
+	}
+	return One
+}
 
 // assume sets the cells' chances to what they are with these causes.
 func (e *evidence) assume(causes []*cause) {
@@ -193,9 +204,12 @@ func (x explanation) hitsApart(o explanation) (hits float64) {
 func nearerZero(a, b float64) float64 { return max(min(a, b), min(max(a, b), 0)) }
 
 // support returns the odds against the paths being wrong of all the five-tuples that speak for one explanation.
-func (e *evidence) support(a, b explanation) (sum float64) {
+// Those that are trusted less than some least do not count.
+func (e *evidence) support(a, b explanation, least float64) (sum float64) {
 	for tuple, value := range a.byTuple {
-		sum += min(max(value-at(b.byTuple, tuple), 0), e.trust[tuple])
+		if e.trust[tuple] >= least {
+			sum += min(max(value-at(b.byTuple, tuple), 0), e.trust[tuple])
+		}
 	}
 	return sum
 }

@@ -24,7 +24,6 @@ type trial struct {
 type rival struct {
 	explanation
 	standIns []Site
-	covers   float64 // the share of the cause's harm that may have crossed the first of them
 	behind   float64
 }
 
@@ -91,7 +90,7 @@ func (e *evidence) likeliestFor(c *cause) *cause {
 	}
 	best := e.better(nil, c)
 	for _, candidate := range shortlist(e.candidates(all, false), 2, wanted) {
-		if candidate.Site != c.Site {
+		if candidate.Site != c.Site && !e.calm(candidate.Site, c) {
 			best = e.better(best, e.fit(candidate.Site, All, c.on))
 		}
 	}
@@ -137,8 +136,7 @@ func (e *evidence) gainNow(c *cause) float64 {
 func (e *evidence) try(best explanation, c *cause) (t trial) {
 	others := without(best.causes, c)
 	e.assume(others)
-	t.tried, t.loud = e.lasts(c), e.loud(c)
-	if !t.tried {
+	if !e.lasts(c) || e.work > 3*mostWork {
 		return t
 	}
 	e.assume(best.causes)
@@ -147,58 +145,53 @@ func (e *evidence) try(best explanation, c *cause) (t trial) {
 		harms[o] = harmOf(o)
 	}
 	none := e.explain(e.refit(others))
-	t.odds, t.support = best.total()-none.total()+c.cost(), e.support(best, none)
-	mayPick := c.whole() || repeats(c, harms[c])
+	t = trial{tried: true, loud: e.loud(c), odds: best.total() - none.total() + c.cost()}
+	t.support = e.support(best, none, 0)
+	if c.picks != All {
+		t.support = e.support(best, none, presumedTrust)
+	}
 	for i, candidate := range shortlist(e.candidates(harms[c], c.whole()), 0.6, [...]int{3, 1, 1, 1}) {
-		if i >= mostCandidates {
-			if candidate.possible > 0.9 {
-				t.unweighed = append(t.unweighed, candidate.Site)
-			}
-			continue
-		}
-		if e.areTwins(c.Site, candidate.Site) {
+		switch {
+		case i >= mostCandidates && candidate.possible > 0.9:
+			t.unweighed = append(t.unweighed, candidate.Site)
+		case i >= mostCandidates || e.calm(candidate.Site, c):
+		case e.areTwins(c.Site, candidate.Site):
 			t.twins = append(t.twins, candidate.Site)
-			continue
-		}
-		// It may stand in for the cause alone, or for the others whose harm crossed it as well.
-		kept := [][]*cause{others}
-		covers := func(o *cause) bool { return e.covered(harms[o], candidate.Site) > 0.7 }
-		if slices.ContainsFunc(others, covers) {
-			kept = append(kept, slices.DeleteFunc(slices.Clone(others), covers))
-		}
-		for _, picks := range candidate.picks(mayPick) {
-			for _, kept := range kept {
-				if candidate.Site == c.Site && picks == c.picks && len(kept) == len(others) {
-					continue
-				}
-				e.assume(kept)
-				if first := e.fit(candidate.Site, picks, c.on); e.possible(first) {
-					var dropped []harm
-					for _, o := range best.causes {
-						if !slices.Contains(kept, o) {
-							dropped = append(dropped, harms[o]...)
-						}
-					}
-					r := e.rival(best, c, dropped, kept, first)
-					r.covers = candidate.possible
-					t.rivals = append(t.rivals, r)
-				}
-			}
+		default:
+			t.rivals = append(t.rivals, e.rivalsAt(candidate, best, c, harms)...)
 		}
 	}
 	slices.SortStableFunc(t.rivals, func(a, b rival) int { return cmp.Compare(a.behind, b.behind) })
 	return t
 }
 
-// picks returns what a cause at the candidate might pick.
-func (c candidate) picks(mayPick bool) []Picks {
-	switch {
-	case mayPick && c.possible > 0.8 && c.Shape == Link:
-		return []Picks{All, Pairs, Tuples}
-	case mayPick && c.possible > 0.8 && c.Shape == Switch:
-		return []Picks{All, Pairs}
+// rivalsAt returns the explanations in which a candidate stands in for c, or for c and the other causes whose
+// harm crossed it too.
+func (e *evidence) rivalsAt(at candidate, best explanation, c *cause, harms map[*cause][]harm) (rivals []rival) {
+	for _, alone := range []bool{true, false} {
+		var kept []*cause
+		var dropped []harm
+		for _, o := range best.causes {
+			if o == c || !alone && e.covered(harms[o], at.Site) > 0.7 {
+				dropped = append(dropped, harms[o]...)
+			} else {
+				kept = append(kept, o)
+			}
+		}
+		if !alone && len(kept) == len(best.causes)-1 {
+			break
+		}
+		for _, picks := range picksAt(at, c, harms[c]) {
+			if alone && at.Site == c.Site && picks == c.picks {
+				continue
+			}
+			e.assume(kept)
+			if first := e.fit(at.Site, picks, c.on); e.possible(first) {
+				rivals = append(rivals, e.rival(best, c, dropped, kept, first))
+			}
+		}
 	}
-	return []Picks{All}
+	return rivals
 }
 
 // rival completes an explanation in which first stands in for c, with more causes for the harm that it leaves.

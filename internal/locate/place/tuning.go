@@ -2,8 +2,8 @@ package place
 
 import "time"
 
-// MeanTrain is about how many probes a train has.
-const MeanTrain = 58
+// MeanTrain is about how many probes a mapped train has. Rates are for a train of that length.
+const MeanTrain = 116
 
 // Floor is the share of trains that the faintest fault which must be named harms.
 const Floor = 3e-4 * MeanTrain
@@ -45,6 +45,9 @@ const (
 const (
 	mostCauses, mostStandIns = 10, 4
 	mostSwaps                = 8
-	mostWork                 = 1_500_000
-	mostCandidates           = 64
+	manyPairs                = 12
+	// manyPorts is from when a sample of a switch is read before all of it.
+	manyPorts      = 12
+	mostWork       = 1_000_000
+	mostCandidates = 64
 )

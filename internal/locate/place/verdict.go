@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
@@ -84,12 +85,12 @@ func (e *evidence) describe(c *cause) Fault {
 			delete(f.spared, f.unit(x.Tuple))
 		}
 		trains, probes := x.Trains(f.During)
-		f.Trains += c.affects[k] * x.dose * trains
-		f.Probes += c.affects[k] * x.dose * probes
+		f.Trains += c.affects[k] * x.part * trains
+		f.Probes += c.affects[k] * x.part * probes
 	}
 	for _, trains := range c.unmapped[first:end] {
 		f.Trains += c.share * trains * e.thinning
-		f.Probes += c.share * trains * e.thinning * MeanTrain
+		f.Probes += c.share * trains * e.thinning * e.short[One] * MeanTrain
 	}
 	f.During = interval.Of(e.instant(first-1), e.instant(end+1))
 	return f
@@ -136,7 +137,8 @@ func (e *evidence) likeliestCause(h *row.Hit, all []Fault) (likeliest *Fault) {
 func (e *evidence) judge(f *Fault, t trial) {
 	f.Odds = t.odds
 	// Five-tuples whose paths are wrong look like a fault that picks them.
-	pathsHold := t.support >= realOdds || f.Picks == All && t.support >= realOdds/2 || f.During.Length() > longestStale
+	lasted := f.During.Length()
+	pathsHold := t.support >= realOdds/2 && (f.Picks == All || lasted > time.Second) || lasted > longestStale
 	f.Real = t.tried && t.loud && (t.odds >= realOdds && pathsHold || e.Kind == api.Corruption)
 	f.Sharp = f.Real && len(t.unweighed) == 0
 	bar := float64(earlyBar)

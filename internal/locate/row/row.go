@@ -133,7 +133,8 @@ type Source interface {
 	// Across appends the rows that may cross a link and whose times meet the interval, in an order that repeats.
 	// A row has one address, whichever link it is asked for by.
 	Across(rows []*Row, l topology.LinkID, during interval.Interval) []*Row
-	// Load returns about how many trains a second cross a link now, of both wheels. It reads no rows.
+	// Load returns about how many probes a second cross a link now, of both wheels, in trains of place.MeanTrain.
+	// It reads no rows.
 	Load(l topology.LinkID) float64
 	// Unmapped estimates how many trains crossed a link in an interval that have a row only if they were harmed.
 	// It counts only those whose hosts vouch and have told all, and is 0 while routes do not use the link.

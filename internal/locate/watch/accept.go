@@ -5,7 +5,6 @@ import (
 
 	"dropsight/internal/locate/place"
 	"dropsight/internal/locate/row"
-	"dropsight/internal/topology"
 )
 
 // accept puts a decision's faults in the place of its group.
@@ -88,10 +87,6 @@ func (k *known) before(o *known) bool {
 		return k.published != nil
 	}
 	return k.id < o.id
-}
-
-func meet(a, b []topology.LinkID) bool {
-	return slices.ContainsFunc(a, func(l topology.LinkID) bool { return slices.Contains(b, l) })
 }
 
 // isKnown reports whether a decision of the same wave has already found a fault.

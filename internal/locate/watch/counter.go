@@ -38,6 +38,7 @@ type counter struct {
 	odds   float64           // just after the latest hit
 	during interval.Interval // of the hits that they rest on
 	hits   [4]*row.Hit       // the latest few of those, newest first
+	trains float64           // how many those are
 	weight float64           // the odds, had they no limit
 
 	awake           bool
@@ -62,6 +63,9 @@ func newCounters(links int) counters { return counters{links: links, of: map[cha
 // count adds a hit to the counters of its links. One that has been counted on this path only keeps them awake.
 func (cs *counters) count(w *Watch, h *row.Hit, fresh bool) {
 	faults := w.fromFaults(h)
+	if faults > 0.5 {
+		return
+	}
 	paces := []pace{prompt, slow}
 	if w.now.Sub(timeOf(h).Until) > 2*lag {
 		paces[0] = late
@@ -98,6 +102,7 @@ func (c *counter) add(h *row.Hit, gain, wear float64) {
 		c.during = during
 	}
 	c.during = c.during.Join(during)
+	c.trains += float64(max(h.Trains, 1))
 	c.weight += gain * float64(max(h.Trains, 1))
 	c.odds = min(c.odds+gain*float64(max(h.Trains, 1)), mostOdds)
 	if gain > 0.1 || c.hits[0] == nil {
@@ -106,7 +111,7 @@ func (c *counter) add(h *row.Hit, gain, wear float64) {
 	}
 }
 
-func (c *counter) reset() { c.odds, c.weight, c.vain, c.hits = 0, 0, 0, [4]*row.Hit{} }
+func (c *counter) reset() { c.odds, c.trains, c.weight, c.vain, c.hits = 0, 0, 0, 0, [4]*row.Hit{} }
 
 func (cs *counters) wake(c *counter, now api.Instant) {
 	if !c.awake {
@@ -132,6 +137,22 @@ func (cs *counters) retract(k *known) {
 			c.reset()
 		}
 	}
+}
+
+// suspected returns the share of trains that one of a hit's links was losing, if that looks like a fault.
+func (cs *counters) suspected(rows row.Source, h *row.Hit) (most float64) {
+	all := cs.of[channel{api.Loss, prompt}]
+	if all == nil {
+		return 0
+	}
+	for _, l := range h.Path.Certain {
+		c := &all[l]
+		rate := c.trains / (max(rows.Load(l), 10) * (c.during.Length() + interval.Grain).Seconds())
+		if c.odds >= seedOdds && c.trains >= 8 && rate > 0.7*place.Floor && c.during.Holds(h.At) {
+			most = max(most, min(rate, 1))
+		}
+	}
+	return most
 }
 
 // seeds returns the counters that call for a decision, the heaviest first.

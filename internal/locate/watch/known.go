@@ -35,7 +35,8 @@ type known struct {
 	firm bool
 	// published are the links that Step last gave it.
 	published []topology.LinkID
-	// switches are those that most of its hits crossed.
+	// Most of its hits crossed these.
+	links    []topology.LinkID
 	switches []topology.DeviceID
 
 	work int // of its latest decision
@@ -108,12 +109,12 @@ func (k *known) akin(o *known) bool {
 		return false
 	}
 	alike := k.Whole == o.Whole && (k.Rate < 8*o.Rate || !k.Real) && (o.Rate < 8*k.Rate || !o.Real)
-	together := k.during.Widen(lag).Meets(o.during)
-	if o.stage == settled { // a name is put in doubt only by a real fault that began with it
-		together = k.Real && k.during.From.Sub(o.during.From).Abs() < time.Second
+	related := meet(k.switches, o.switches)
+	if o.stage == settled { // a name is put in doubt only by a real fault that began with it, or has a link in common
+		began := k.during.From.Sub(o.during.From).Abs() < time.Second
+		related = k.Real && (related && began || meet(k.links, o.links))
 	}
-	return (alike || min(k.Rate, o.Rate) > 0.9) && together &&
-		slices.ContainsFunc(k.switches, func(d topology.DeviceID) bool { return slices.Contains(o.switches, d) })
+	return (alike || min(k.Rate, o.Rate) > 0.9) && related && k.during.Widen(lag).Meets(o.during)
 }
 
 // faultsOn yields each known fault of the hit's kind whose site it may have crossed.
@@ -156,7 +157,8 @@ func (w *Watch) set(k *known, f place.Fault, weighed interval.Interval) {
 	} else {
 		k.during, k.since = f.During, f.During.From
 	}
-	k.Fault, k.decided, k.switches = f, w.now, w.switchesOf(f.Hits)
+	k.Fault, k.decided = f, w.now
+	k.links, k.switches = w.crossedByMost(f.Hits)
 	for _, l := range f.Site.Links(w.topology) {
 		w.byLink[l] = append(w.byLink[l], k)
 	}
@@ -186,20 +188,31 @@ func (w *Watch) forget() {
 	})
 }
 
-func (w *Watch) switchesOf(hits []*row.Hit) (switches []topology.DeviceID) {
+// crossedByMost returns the links and the switches that most of some hits crossed, in no order.
+func (w *Watch) crossedByMost(hits []*row.Hit) ([]topology.LinkID, []topology.DeviceID) {
 	const enough = 100
-	step, count := 1+len(hits)/enough, 0.0
-	crossed := map[topology.DeviceID]float64{}
-	for i := 0; i < len(hits); i += step {
+	links, switches, count := map[topology.LinkID]float64{}, map[topology.DeviceID]float64{}, 0.0
+	for i := 0; i < len(hits); i += 1 + len(hits)/enough {
 		count++
 		for l, chance := range hits[i].Path.Links {
-			crossed[w.topology.Links[l].To] += chance
+			links[l] += chance
+			if to := w.topology.Links[l].To; !w.topology.Devices[to].Host {
+				switches[to] += chance
+			}
 		}
 	}
-	for d, n := range crossed {
-		if n > 0.7*count && !w.topology.Devices[d].Host {
-			switches = append(switches, d)
+	return above(links, 0.7*count), above(switches, 0.7*count)
+}
+
+func above[K comparable](counts map[K]float64, least float64) (keys []K) {
+	for key, n := range counts {
+		if n > least {
+			keys = append(keys, key)
 		}
 	}
-	return switches
+	return keys
+}
+
+func meet[T comparable](a, b []T) bool {
+	return slices.ContainsFunc(a, func(v T) bool { return slices.Contains(b, v) })
 }

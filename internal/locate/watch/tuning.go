@@ -13,7 +13,7 @@ const (
 	// freak is that of heavy loss without a fault, lateness that of a delay, and flipless that of a flip.
 	freak, lateness, flipless = 1e-6, 1e-5, 1e-15
 	// dense is the rate from which a fault needs no more probes.
-	dense = 0.15
+	dense = 0.25
 )
 
 const (

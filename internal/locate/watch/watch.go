@@ -82,7 +82,7 @@ func (w *Watch) Step(rows row.Source, now api.Instant) []Fault {
 	}
 	clear(w.news)
 	w.news = w.news[:0]
-	w.baseline.learn(rows, now, elapsed, w.fromFaults)
+	w.baseline.learn(rows, now, elapsed, w.unhealthy)
 	w.forget()
 	w.decide(elapsed)
 	slices.SortStableFunc(w.changed, func(a, b Fault) int { return cmp.Compare(a.ID, b.ID) })
@@ -104,6 +104,11 @@ func (w *Watch) take(h *row.Hit) {
 	}
 	w.counters.count(w, h, h.Counted != path)
 	h.Counted = path
+}
+
+// unhealthy returns the chance of harm like the hit's from faults, be they found or only suspected.
+func (w *Watch) unhealthy(h *row.Hit) float64 {
+	return max(w.fromFaults(h), w.counters.suspected(w.rows, h))
 }
 
 // digest returns a number that changes with a path, and is not zero.
@@ -138,10 +143,10 @@ func (w *Watch) Suspects() (suspects []Suspect) {
 	return suspects
 }
 
-// Settled returns the links of the named faults that go on and need no more probes.
+// Settled returns the links of the named faults that go on, and are heavy enough to hide a floor fault.
 func (w *Watch) Settled() (links []topology.LinkID) {
 	for _, k := range w.known {
-		if k.stands(w.now) && k.Kind == api.Loss {
+		if k.stands(w.now) && k.Kind == api.Loss && k.Rate > place.Floor && k.Picks == place.All {
 			links = append(links, k.Links...)
 		}
 	}

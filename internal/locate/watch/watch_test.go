@@ -27,6 +27,7 @@ type rig struct {
 	fleet *rowtest.Fleet
 	watch *watch.Watch
 	said  []saying
+	sick  topology.DeviceID // a switch that is at fault
 	// busy is the time that the steps took, and slowest that of one.
 	busy, slowest time.Duration
 }
@@ -38,7 +39,7 @@ type saying struct {
 
 func newRig(t testing.TB, spec clos.Spec, background float64, seed uint64) *rig {
 	top := clostest.Topology(t, spec)
-	r := &rig{Topology: top, fleet: rowtest.New(top, 32, seed), watch: watch.New(top)}
+	r := &rig{Topology: top, fleet: rowtest.New(top, 32, seed), watch: watch.New(top), sick: place.NoDevice}
 	rng := rand.New(rand.NewPCG(seed, 1))
 	for l := 0; l < len(top.Links) && background > 0; l++ {
 		const spread = 1.15
@@ -88,8 +89,8 @@ func (r *rig) naming(l topology.LinkID) (found []saying) {
 // wrong returns the faults that ever lost over 0.01% at a place without any of the links.
 func (r *rig) wrong(faulty ...topology.LinkID) (ids []int) {
 	for _, s := range r.said {
-		right := slices.ContainsFunc(s.Links, func(l topology.LinkID) bool { return slices.Contains(faulty, l) })
-		if (!right || s.Device != place.NoDevice) && s.Rate > place.Floor/3 && !slices.Contains(ids, s.ID) {
+		right := slices.ContainsFunc(s.Links, func(l topology.LinkID) bool { return slices.Contains(faulty, l) || r.Links[l].To == r.sick })
+		if (!right || s.Device != place.NoDevice && s.Device != r.sick) && s.Rate > place.Floor/3 && !slices.Contains(ids, s.ID) {
 			ids = append(ids, s.ID)
 		}
 	}
@@ -161,8 +162,8 @@ func TestAFaultThatGetsWorseKeepsItsPlace(t *testing.T) {
 	r.lose(l, 0.01, 15*time.Second, 0)
 	r.run(19 * time.Second)
 	named := r.naming(l)
-	if len(named) == 0 || named[len(named)-1].Rate < 0.35 || r.wrong(l) != nil {
-		t.Errorf("its rate did not rise to 45%% of the trains: %+v", r.said[len(r.said)-1])
+	if len(named) == 0 || named[len(named)-1].Rate < 0.6 || r.wrong(l) != nil {
+		t.Errorf("its rate did not rise to 69%% of the trains: %+v", r.said[len(r.said)-1])
 	}
 }
 
@@ -216,7 +217,7 @@ func (r *rig) livedIn(standing, floors int, seed uint64) (waits []time.Duration,
 	rng := rand.New(rand.NewPCG(seed, 2))
 	var links []topology.LinkID
 	for _, l := range rng.Perm(len(r.Links)) {
-		if r.fleet.Load(topology.LinkID(l)) > 500 {
+		if r.fleet.Load(topology.LinkID(l)) > 250 {
 			links = append(links, topology.LinkID(l))
 		}
 	}
@@ -260,10 +261,12 @@ func TestALivedInFleet(t *testing.T) {
 	}
 }
 
-// BenchmarkLivedIn plays 4,000 hosts with 200 standing faults.
+// BenchmarkLivedIn plays 4,000 hosts with 200 standing faults, and a switch that loses 5%.
 func BenchmarkLivedIn(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
 		r := newRig(b, clos.Tessaloop(), 1e-5, seed)
+		r.sick = r.Links[r.path()[1]].To
+		r.fleet.Add(rowtest.Fault{Links: r.Devices[r.sick].In, Rate: 0.05})
 		waits, wrong := r.livedIn(200, 40, seed)
 		b.ReportMetric(float64(len(waits)), "named/40")
 		b.ReportMetric(float64(len(wrong)), "wrong")

@@ -16,7 +16,7 @@ import (
 const Start api.Instant = 1e9
 
 // train is the number of probes in each.
-const train = 58
+const train = 116
 
 // Fault harms the probes that cross some links.
 type Fault struct {
@@ -48,10 +48,10 @@ type Fleet struct {
 	faults [][]*Fault          // by link
 }
 
-// New returns a fleet in which each host sends 640 trains a second on so many five-tuples to random peers.
+// New returns a fleet in which each host sends 320 trains a second on so many five-tuples to random peers.
 func New(t *topology.Topology, tuples int, seed uint64) *Fleet {
 	f := &Fleet{
-		Now: Start, rng: rand.New(rand.NewPCG(seed, 0)), gap: time.Duration(tuples) * time.Second / 640,
+		Now: Start, rng: rand.New(rand.NewPCG(seed, 0)), gap: time.Duration(tuples) * time.Second / 320,
 		across: make([][]*row.Row, len(t.Links)), faults: make([][]*Fault, len(t.Links)),
 	}
 	var hosts []topology.DeviceID
@@ -117,6 +117,7 @@ func (f *Fleet) Play(d time.Duration) (hits []*row.Hit) {
 		r.During.Until, r.Traced, r.Sent[0].Until = f.Now, f.Now, f.Now
 		for ; f.next[i] < f.Now; f.next[i] = f.next[i].Add(f.gap) {
 			r.Sent[0].Trains++
+			r.Sent[0].Probes += train
 			if h := f.send(r, f.paths[i], f.next[i]); h != nil {
 				r.Hits = append(r.Hits, h)
 				hits = append(hits, h)
