@@ -115,6 +115,18 @@ func (s *Surveys) Add(surveys []api.Survey) {
 	}
 }
 
+// AddMapped takes the first traces of planned five-tuples, since an agent that maps sends no surveys. news may be nil.
+func (s *Surveys) AddMapped(news *api.MapNews) {
+	if news == nil {
+		return
+	}
+	for _, n := range news.Tuples {
+		if n.New != nil && n.New.Origin == api.OriginPlanned && len(n.Traces) > 0 && !n.Traces[0].Dead {
+			s.Add([]api.Survey{{Tuple: n.New.Tuple, Path: n.Traces[0].Path}})
+		}
+	}
+}
+
 // Latest returns them in any order.
 func (s *Surveys) Latest() []api.Survey {
 	s.mu.Lock()
