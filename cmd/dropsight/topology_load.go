@@ -80,7 +80,8 @@ func loadTopology(ctx context.Context, cmd *cli.Command) error {
 		return fmt.Errorf("nothing was loaded: %s; if that is meant, give --force", drastic)
 	}
 	var loaded api.TopologyLoaded
-	if err := c.Do(ctx, http.MethodPut, api.PathTopology, t.CSV(), &loaded); err != nil {
+	// The checks above include the collectors' own.
+	if err := c.Do(ctx, http.MethodPut, api.PathTopology+"?force=true", t.CSV(), &loaded); err != nil {
 		return err
 	}
 	when := "already"

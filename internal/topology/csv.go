@@ -115,6 +115,9 @@ func parseRows(data []byte, trailingComments bool, optional ...string) (rows []R
 	if err != nil {
 		return nil, err
 	}
+	if err := checkMarks(text); err != nil {
+		return nil, err
+	}
 	t, err := table.Find(text, columns, optional...)
 	if err != nil {
 		return nil, err

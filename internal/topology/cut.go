@@ -2,19 +2,56 @@ package topology
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
 )
 
-// CheckWhole returns an error if file, which gave next, shows that it was cut short: it lacks hosts of the topology in use,
-// and stops in the midst of a row that the topology in use completes. A cut between rows leaves no such sign.
+// A file that has the first of these comments is whole only if it has the second.
+const beginMark, endMark = "# dropsight begin", "# dropsight end"
+
+func checkMarks(text []byte) error {
+	if bytes.Contains(text, []byte(beginMark)) && !bytes.Contains(text, []byte(endMark)) {
+		return fmt.Errorf("the file is cut short: it has the line %q, and lacks %q", beginMark, endMark)
+	}
+	return nil
+}
+
+// LosesOnlyItsEnd reports whether next is smaller than the topology in use, and lacks none of its devices but the last.
+// A file that was cut between rows is like that, and so is one whose last rows were removed on purpose.
+func LosesOnlyItsEnd(inUse, next *Topology) bool {
+	has := func(d Device) bool {
+		_, ok := next.Named(d.Name)
+		return ok
+	}
+	kept := 0
+	for kept < len(inUse.Devices) && has(inUse.Devices[kept]) {
+		kept++
+	}
+	return len(next.Links) < len(inUse.Links) && kept > 0 && !slices.ContainsFunc(inUse.Devices[kept:], has)
+}
+
+// CheckWhole returns an error if file, which gave next, shows by the topology in use that it was cut short.
 func CheckWhole(inUse, next *Topology, file []byte) error {
 	text, err := Text(file)
-	if err != nil || inUse == nil || bytes.HasSuffix(text, []byte("\n")) || bytes.HasSuffix(text, []byte("\r")) {
+	if err != nil || inUse == nil {
 		return err
 	}
+	// Any cut of what CSV wrote that loses a cabled device leaves a row that names it. This is for the others.
+	whole := inUse.CSV()
+	if len(next.Devices) == len(inUse.Devices) && bytes.HasPrefix(whole, text) && !bytes.Equal(next.CSV(), whole) {
+		return errors.New("the file is the topology in use without its last rows, and seems to be cut short")
+	}
+	if bytes.HasSuffix(text, []byte("\n")) || bytes.HasSuffix(text, []byte("\r")) {
+		return nil
+	}
+	return checkLastRow(inUse, next, file)
+}
+
+// checkLastRow returns an error if a file lacks hosts, and stops in the midst of a row that inUse completes.
+func checkLastRow(inUse, next *Topology, file []byte) error {
 	rows, err := ParseRows(file)
 	if err != nil || len(rows) == 0 || len(Compare(inUse, next).Hosts.Removed) == 0 {
 		return err

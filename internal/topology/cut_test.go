@@ -58,3 +58,18 @@ func TestNoCutLosesADeviceOfAFileThatStatesCablesFromBothEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryCutOfAMarkedFileOrOfTheOneInUseIsRefused(t *testing.T) {
+	file, _ := passedCuts()
+	file += "web19,host,bond0,198.18.1.19,,\n"
+	whole := must.Get(Parse([]byte(file)))
+	for _, text := range [][]byte{[]byte(beginMark + "\n" + file + endMark + "\n"), whole.CSV()} {
+		must.Do(CheckWhole(whole, must.Get(Parse(text)), text))
+		for end := bytes.Index(text, []byte("web11")) + 1; end < len(text); end++ {
+			next, err := Parse(text[:end])
+			if err == nil && CheckWhole(whole, next, text[:end]) == nil && !bytes.Equal(next.CSV(), whole.CSV()) {
+				t.Errorf("taken:\n%s", text[:end])
+			}
+		}
+	}
+}

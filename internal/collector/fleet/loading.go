@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
 
@@ -96,12 +98,16 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 	if err != nil {
 		return err
 	}
+	if err := m.awaitOrders(); err != nil {
+		return err
+	}
+	o := m.orders.Load()
 	t, err := topology.Parse(body)
 	if err == nil {
 		err = t.CheckSize()
 	}
-	if o := m.orders.Load(); err == nil && o != nil && !o.Flat {
-		err = topology.CheckWhole(o.topology, t, body)
+	if err == nil && !o.enrols() && r.URL.Query().Get("force") != "true" {
+		err = checkWhole(o.topology, t, body)
 	}
 	if err != nil {
 		return httpapi.BadRequest("%v", err)
@@ -123,6 +129,22 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 	loaded.Hosts = len(hostsOf(t))
 	loaded.Switches = len(t.Devices) - loaded.Hosts
 	return httpapi.WriteJSON(w, loaded)
+}
+
+// checkWhole refuses a file that seems to be cut short. A large removal from elsewhere than its end is meant.
+func checkWhole(inUse, next *topology.Topology, file []byte) error {
+	const remedy = "; to load it as it is, add ?force=true"
+	if err := topology.CheckWhole(inUse, next, file); err != nil {
+		return fmt.Errorf("%w"+remedy, err)
+	}
+	if !topology.LosesOnlyItsEnd(inUse, next) {
+		return nil
+	}
+	effect, err := plan.EffectOf(inUse, next)
+	if err == nil && effect.Drastic() != "" {
+		return fmt.Errorf("the file seems to be cut short: %s"+remedy, effect.Drastic())
+	}
+	return err
 }
 
 // ServeTopology gives the topology in use.

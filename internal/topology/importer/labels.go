@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -53,39 +52,6 @@ func (l labels) plain(e end) end {
 		return name
 	}
 	return e
-}
-
-// tellSitesApart labels with its site each device whose name another site has too.
-func (d *draft) tellSitesApart() error {
-	site, shared := map[string]string{}, map[string]bool{}
-	for _, c := range d.netbox.cables {
-		for i, e := range c.ends {
-			if name := key(e.device); !blank(c.sites[i]) {
-				site[name] = cmp.Or(site[name], key(c.sites[i]))
-				shared[name] = shared[name] || site[name] != key(c.sites[i])
-			}
-		}
-	}
-	const unsure = "several sites have a device named %s, and %s does not say which is meant; export one site at a time"
-	for _, f := range d.netbox.fronts {
-		if shared[key(f.device)] {
-			return fmt.Errorf(unsure, f.device, "the list of front ports")
-		}
-	}
-	for n := range d.netbox.cables {
-		c := &d.netbox.cables[n]
-		for i, e := range c.ends {
-			if !shared[key(e.device)] {
-				continue
-			}
-			if blank(c.sites[i]) {
-				return fmt.Errorf(unsure, e.device, fmt.Sprint(c.file, " line ", c.line))
-			}
-			d.note("several sites have a device named %s, so each is called NAME (SITE)", e.device)
-			c.ends[i].device += " (" + c.sites[i] + ")"
-		}
-	}
-	return nil
 }
 
 // plainNames returns what a device and port in NetBox's lists are called elsewhere.

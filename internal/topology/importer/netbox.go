@@ -19,7 +19,10 @@ var netboxLayouts = [][]string{
 }
 
 var (
-	netboxOptional = []string{"side_a_type", "side_b_type", "status", "type", "site_a", "site_b", "side_a_site", "side_b_site"}
+	netboxOptional = []string{
+		"side_a_type", "side_b_type", "status", "type", "site_a", "site_b", "side_a_site", "side_b_site",
+		"tenant_a", "tenant_b", "rack_a", "rack_b", "tenant",
+	}
 
 	frontPortColumns = []string{"device", "name", "rear_port", "position", "rear_port_position"}
 	mappingColumns   = []string{"device", "name", "mappings"}
@@ -41,11 +44,12 @@ type netbox struct {
 }
 
 type netboxCable struct {
-	ends  [2]end
-	kinds [2]string
-	sites [2]string // empty if the list does not say
-	file  string
-	line  int
+	ends                  [2]end
+	kinds                 [2]string
+	sites, tenants, racks [2]string // of the devices; empty if the list does not say
+	tenant                string    // of the cable itself
+	file                  string
+	line                  int
 }
 
 // frontPort is joined to some positions of a rear port. Only its own name is given without a label.
@@ -131,13 +135,16 @@ func (d *draft) readNetBoxCable(r table.Record) error {
 		}
 	}
 	sites := [2]string{cmp.Or(r.Cells[8], r.Cells[10]), cmp.Or(r.Cells[9], r.Cells[11])}
-	d.netbox.cables = append(d.netbox.cables, netboxCable{ends, kinds, sites, d.file, r.Line})
+	d.netbox.cables = append(d.netbox.cables, netboxCable{
+		ends: ends, kinds: kinds, sites: sites, tenants: [2]string(r.Cells[12:14]), racks: [2]string(r.Cells[14:16]),
+		tenant: r.Cells[16], file: d.file, line: r.Line,
+	})
 	return nil
 }
 
 // addNetBox adds NetBox's cables and front ports under their plain names. What hosts matches is no panel by its names alone.
 func (d *draft) addNetBox(hosts *regexp.Regexp) error {
-	if err := d.tellSitesApart(); err != nil {
+	if err := d.tellNamesakesApart(); err != nil {
 		return err
 	}
 	plain, err := d.plainNames()

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -20,6 +21,27 @@ func TestNetBoxDevicesOfOneNameInTwoSitesStayApart(t *testing.T) {
 			if d, ok := got.Named(name); !ok || len(got.Devices[d].Out) != 2 || !strings.Contains(notes[0], "several sites") {
 				t.Errorf("%s is amiss in\n%s%q", name, got.CSV(), notes)
 			}
+		}
+	}
+}
+
+func TestNetBoxDevicesOfOneNameAndTwoTenantsAreNotMergedUnsaid(t *testing.T) {
+	for name, c := range map[string]struct{ columns, first, second, want string }{
+		"in two racks":        {"Rack A,Rack B", "swp1,R1,R1", "swp2,R2,R2", "leaf1 (R2),switch"},
+		"with their tenants":  {"Tenant A,Tenant B", "swp1,Red,Red", "swp1,Blue,Blue", "leaf1 (Blue),switch"},
+		"on one port":         {"Tenant", "swp1,Red", "swp1,Blue", "several tenants have a device named leaf1"},
+		"or one that is both": {"Tenant", "swp1,Red", "swp2,Blue", "several tenants have cables on it: leaf1"},
+	} {
+		file := "Device A,Termination A,Device B,Termination B," + c.columns +
+			"\nweb1,eth0,leaf1," + c.first + "\nweb2,eth0,leaf1," + c.second + "\n"
+		read := func(string) ([]byte, error) { return []byte(file), nil }
+		got, notes, err := Import([]string{"cables.csv"}, read, Options{Hosts: regexp.MustCompile("^web")})
+		result := fmt.Sprint(notes, err)
+		if err == nil {
+			result += string(got.CSV())
+		}
+		if !strings.Contains(result, c.want) {
+			t.Errorf("%s: %s", name, result)
 		}
 	}
 }
