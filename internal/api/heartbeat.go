@@ -15,6 +15,10 @@ type Heartbeat struct {
 	Goodbye   bool         `json:"goodbye,omitempty"` // the agent is stopping on purpose
 	// Previous is the run before this one on the same disk. It shows that this run is a restart, and no impostor.
 	Previous uint64 `json:"previous,omitempty"`
+	// Proofs are the tokens of the latest challenges that reached this host.
+	Proofs []string `json:"proofs,omitempty"`
+	// Challenger says that the agent sends the challenges in a reply.
+	Challenger bool `json:"challenger,omitempty"`
 
 	Version string `json:"version,omitempty"` // of the program
 	Format  int    `json:"format,omitempty"`  // of its probes; 0 stands for 1. Agents hear only their own format

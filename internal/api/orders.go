@@ -15,6 +15,7 @@ type HeartbeatReply struct {
 	Assignment *Assignment   `json:"assignment,omitempty"`
 	Amendment  *Amendment    `json:"amendment,omitempty"` // only for an agent that states its Version
 	Tasks      []Task        `json:"tasks,omitempty"`
+	Challenges []Challenge   `json:"challenges,omitempty"`
 	Steering   *Steering     `json:"steering,omitempty"`
 }
 

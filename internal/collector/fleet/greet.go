@@ -109,6 +109,7 @@ func (m *Manager) greet(g *greeting) (a Answer, err error) {
 		reply.Interval = eagerInterval
 		defer nudge(m.replan)
 	}
+	reply.Challenges = m.registry.challenges.Take(g.topology.StableDevice(g.host))
 	identity.Confine(hb, g.topology, g.host)
 	reply.Tasks = append(m.registry.tasks.Exchange(reply.Name, hb.Results), m.analysis.Tasks(reply.Name)...)
 	reply.Steering = m.analysis.Steering(reply.Name)

@@ -25,6 +25,7 @@ type registry struct {
 
 	// These have locks of their own.
 	claims       identity.Claims
+	challenges   identity.Challenges
 	claimed      chan struct{} // nudges saveClaims
 	certificates identity.Certificates
 	strangers    identity.Strangers
@@ -35,22 +36,23 @@ type registry struct {
 
 // agent is a host's last heartbeat.
 type agent struct {
-	heard     time.Duration
-	run       uint64
-	former    uint64        // the run before
-	began     time.Duration // when run was first heard
-	goodbye   bool
-	current   bool // it probes by the orders of that moment
-	holds     holding
-	version   string
-	format    int
-	maps      bool
-	own       bool // it has credentials of its own
-	keysSince time.Duration
-	counters  api.Counters
-	spooled   int
-	diskFull  bool
-	pace      *rate.Limiter
+	heard      time.Duration
+	run        uint64
+	former     uint64        // the run before
+	began      time.Duration // when run was first heard
+	goodbye    bool
+	current    bool // it probes by the orders of that moment
+	holds      holding
+	version    string
+	format     int
+	maps       bool
+	own        bool // it has credentials of its own
+	challenger bool // as in api.Heartbeat
+	keysSince  time.Duration
+	counters   api.Counters
+	spooled    int
+	diskFull   bool
+	pace       *rate.Limiter
 }
 
 func newRegistry(now time.Duration) *registry {
@@ -78,7 +80,7 @@ func (r *registry) note(name string, hb *api.Heartbeat, current, own bool, now t
 	}
 	a.heard, a.run, a.goodbye, a.current = now, hb.Run, hb.Goodbye, current
 	a.counters, a.spooled, a.diskFull = hb.Counters, hb.Spooled, hb.DiskFull
-	a.format, a.maps, a.own = formatOf(hb), hb.Maps, own
+	a.format, a.maps, a.own, a.challenger = formatOf(hb), hb.Maps, own, hb.Challenger
 	if a.version != hb.Version {
 		a.version = fmt.Sprintf("%.64s", hb.Version)
 	}
@@ -115,6 +117,14 @@ func (r *registry) heard(name string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.agents[name] != nil
+}
+
+// canChallenge reports whether a host's agent is running, and may send an api.Challenge.
+func (r *registry) canChallenge(o *orders, host topology.DeviceID, now time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a := r.agents[o.nameOf(host)]
+	return a != nil && a.challenger && !a.goodbye && !o.paused[host] && now-a.heard <= 3*o.interval
 }
 
 // each calls visit for every host, with nil if it has not been heard. visit must not keep the agent.

@@ -57,6 +57,12 @@ func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	for _, v := range request.Revocations {
+		if host, ok := o.named(v.Host); ok && request.Lift { // its last agent may have been an impostor
+			m.registry.claims.Release(o.topology.StableDevice(host))
+			nudge(m.registry.claimed)
+		}
+	}
 	awaitLaterCertificates(r.Context())
 	return httpapi.WriteJSON(w, revoked.List())
 }

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -9,12 +10,13 @@ import (
 	"dropsight/internal/api"
 )
 
-// Claim is the agent that holds a host's name. The zero value is nobody.
+// Claim is the agent that holds a host, or held it last. The zero value is nobody.
 type Claim struct {
-	Run    uint64     `cbor:"1,keyasint"`
-	Source netip.Addr `cbor:"2,keyasint"`
-	Own    bool       `cbor:"3,keyasint,omitempty"` // it has credentials for that host
-	Secret uint64     `cbor:"4,keyasint,omitempty"` // see creds.Holder; 0 for an agent that has none
+	Run     uint64     `cbor:"1,keyasint"`
+	Source  netip.Addr `cbor:"2,keyasint"`
+	Own     bool       `cbor:"3,keyasint,omitempty"` // it has credentials for that host
+	Secret  uint64     `cbor:"4,keyasint,omitempty"` // see creds.Holder; 0 for an agent that has none
+	Stopped bool       `cbor:"6,keyasint,omitempty"` // it has said goodbye; older releases used the key 5
 }
 
 // Claimant is an agent that sends a heartbeat under a name.
@@ -22,7 +24,8 @@ type Claimant struct {
 	Claim
 	Name     string // of the host
 	Previous uint64
-	Goodbye  bool
+	// Proven says that it has answered the challenges to the host's address.
+	Proven bool
 	// Probing says that peers still get probes from the host, although its heartbeats have stopped.
 	Probing bool
 	// Owns reports whether the topology gives an address to the host.
@@ -58,23 +61,18 @@ func (cs *Claims) Holder(host api.StableID, saved func() Claim) Claim {
 	return saved()
 }
 
-// Admit gives the claimant the name, unless another agent is running under it. saved returns an earlier leader's record.
+// Admit gives the claimant the host, unless it is another agent's. saved returns an earlier leader's record.
 func (cs *Claims) Admit(host api.StableID, c Claimant, saved func() Claim, p Patience, now time.Duration) (changed bool, err error) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.held == nil {
-		cs.held, cs.unsaved = map[api.StableID]holder{}, map[api.StableID]bool{}
-	}
+	cs.prepare()
 	h, known := cs.held[host]
 	if !known {
 		h.Claim = saved()
 		cs.held[host] = h
 	}
-	if !h.yields(c, now-max(h.heard, p.Since), p) {
-		return false, fmt.Errorf("another agent is running as %s, from %s", c.Name, h.Source)
-	}
-	if c.Goodbye {
-		c.Claim = Claim{}
+	if err := h.yield(c, now-max(h.heard, p.Since), p); err != nil {
+		return false, err
 	}
 	cs.held[host] = holder{c.Claim, now}
 	if changed = c.Claim != h.Claim; changed {
@@ -83,20 +81,42 @@ func (cs *Claims) Admit(host api.StableID, c Claimant, saved func() Claim, p Pat
 	return changed, nil
 }
 
-func (h Claim) yields(c Claimant, quiet time.Duration, p Patience) bool {
+// ErrUnproven means that a host's agent is down, and that the claimant may have the host once it is Proven.
+var ErrUnproven = errors.New("this agent has yet to prove that it has that host's address")
+
+func (h Claim) yield(c Claimant, quiet time.Duration, p Patience) error {
 	// Any viewer can read a run in a report's id, so only a secret is proof.
-	proved := h.Secret != 0 && c.Secret == h.Secret
-	likely := h.Secret == 0 && (c.Run == h.Run || c.Previous != 0 && c.Previous == h.Run)
+	hasSecret := h.Secret != 0 && c.Secret == h.Secret
+	knowsRun := h.Secret == 0 && (c.Run == h.Run || c.Previous != 0 && c.Previous == h.Run)
+	down := h.Stopped || quiet >= p.Elsewhere && !c.Probing
+	atHome := c.Owns(c.Source)
 	switch {
-	case h == Claim{} || c.Own || quiet >= p.Elsewhere && !c.Probing:
-		return true
-	case c.Source == h.Source:
-		return proved || likely || quiet >= p.SameSource
-	case h.Own:
-		return false
+	case h == Claim{} || c.Own:
+		return nil
+	case c.Source == h.Source && (hasSecret || knowsRun || down || quiet >= p.SameSource):
+		return nil
+	case down && (hasSecret || atHome || c.Proven):
+		return nil
+	case down:
+		return fmt.Errorf("%s last ran from %s with another data directory, and %w", c.Name, h.Source, ErrUnproven)
+	case !h.Own && (hasSecret || atHome && (knowsRun || !c.Owns(h.Source))):
+		return nil // a host with several interfaces can reach each collector from another address
 	}
-	// A host with several interfaces can reach each collector from another address.
-	return proved || likely && (quiet >= p.SameSource || c.Owns(c.Source)) || c.Owns(c.Source) && !c.Owns(h.Source)
+	return fmt.Errorf("another agent is running as %s, from %s", c.Name, h.Source)
+}
+
+// Release leaves a host to whichever agent claims it next.
+func (cs *Claims) Release(host api.StableID) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.prepare()
+	cs.held[host], cs.unsaved[host] = holder{}, true
+}
+
+func (cs *Claims) prepare() {
+	if cs.held == nil {
+		cs.held, cs.unsaved = map[api.StableID]holder{}, map[api.StableID]bool{}
+	}
 }
 
 // Unsaved returns up to limit claims that have changed, encoded.

@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -107,10 +106,8 @@ func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(host api.St
 	switch held := claim(t.StableDevice(host)); {
 	case held == Claim{}, !held.Own && (held.Source == c.Source || held.Secret != 0 && held.Secret == c.Secret):
 		return nil
-	case !held.Own && held.Secret == 0 && held.Run == r.ID.Run:
-		return ErrMoved
 	}
-	return fmt.Errorf("another agent is running as %s", name)
+	return fmt.Errorf("another agent is running as %s, or was the last to", name)
 }
 
 // reporter returns which of the hosts that have had a report's name it is from, as far as the caller shows that.
@@ -153,9 +150,6 @@ func (d *Directory) hadAddress(host topology.DeviceID, name string, a netip.Addr
 			return !present && slices.Contains(d.History[t.host].Addrs, a)
 		})
 }
-
-// ErrMoved means that an agent without a secret may have changed its address. Its heartbeats will show that.
-var ErrMoved = errors.New("this host's heartbeats come from another address")
 
 // Confine drops from a heartbeat the evidence whose own end is at another host.
 func Confine(hb *api.Heartbeat, t *topology.Topology, host topology.DeviceID) {
