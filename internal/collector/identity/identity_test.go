@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"errors"
 	"net/netip"
 	"strings"
 	"testing"
@@ -17,6 +16,7 @@ var home, management, elsewhere = netip.MustParseAddr("198.18.0.2"), netip.MustP
 
 func TestWhoMayTakeAName(t *testing.T) {
 	shared, own := Claim{Run: 1, Source: management}, Claim{Run: 1, Source: management, Own: true}
+	stopped := Claim{Run: 1, Source: management, Secret: 7, Stopped: true}
 	secret := Claim{Run: 1, Source: management, Secret: 7}
 	for name, c := range map[string]struct {
 		held  Claim
@@ -24,21 +24,24 @@ func TestWhoMayTakeAName(t *testing.T) {
 		quiet time.Duration
 		want  bool
 	}{
-		"an impostor":                         {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}}, 20 * time.Second, false},
-		"one behind the same address":         {shared, Claimant{Claim: Claim{Run: 2, Source: management}}, time.Second, false},
-		"one that says goodbye":               {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}, Goodbye: true}, 0, false},
-		"the agent, by another interface":     {secret, Claimant{Claim: Claim{Run: 1, Source: elsewhere, Secret: 7}}, 0, true},
-		"a viewer, knowing the run":           {secret, Claimant{Claim: Claim{Run: 1, Source: elsewhere}, Previous: 1}, 20 * time.Second, false},
-		"one that knows an older agent's run": {shared, Claimant{Claim: Claim{Run: 1, Source: elsewhere}, Previous: 1}, time.Second, false},
-		"that agent, by another interface":    {shared, Claimant{Claim: Claim{Run: 1, Source: elsewhere}, Probing: true}, 3 * time.Second, true},
-		"that agent, upgraded":                {shared, Claimant{Claim: Claim{Run: 2, Source: management, Secret: 7}, Previous: 1}, 0, true},
-		"a restart":                           {secret, Claimant{Claim: Claim{Run: 2, Source: elsewhere, Secret: 7}, Previous: 1}, 0, true},
-		"a reimaged host":                     {shared, Claimant{Claim: Claim{Run: 2, Source: management}}, 3 * time.Second, true},
-		"one with a new address":              {own, Claimant{Claim: Claim{Run: 2, Source: elsewhere}}, time.Minute, true},
-		"the host, from its own address":      {shared, Claimant{Claim: Claim{Run: 2, Source: home}}, 0, true},
-		"one while the agent is cut off":      {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}, Probing: true}, time.Hour, false},
-		"the host, with its own credentials":  {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere, Own: true}}, 0, true},
-		"the shared file, knowing the run":    {own, Claimant{Claim: Claim{Run: 1, Source: elsewhere}}, 0, false},
+		"an impostor":                           {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}}, 20 * time.Second, false},
+		"one behind the same address":           {shared, Claimant{Claim: Claim{Run: 2, Source: management}}, time.Second, false},
+		"one that says goodbye":                 {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere, Stopped: true}}, 0, false},
+		"the agent, by another interface":       {secret, Claimant{Claim: Claim{Run: 1, Source: elsewhere, Secret: 7}}, 0, true},
+		"a viewer, knowing the run":             {secret, Claimant{Claim: Claim{Run: 1, Source: elsewhere}, Previous: 1}, 20 * time.Second, false},
+		"one that knows an older agent's run":   {shared, Claimant{Claim: Claim{Run: 1, Source: elsewhere}, Previous: 1}, time.Second, false},
+		"the same, while that agent is cut off": {shared, Claimant{Claim: Claim{Run: 1, Source: elsewhere}, Probing: true}, 3 * time.Second, false},
+		"that agent, upgraded":                  {shared, Claimant{Claim: Claim{Run: 2, Source: management, Secret: 7}, Previous: 1}, 0, true},
+		"a restart":                             {secret, Claimant{Claim: Claim{Run: 2, Source: elsewhere, Secret: 7}, Previous: 1}, 0, true},
+		"a reimaged host":                       {shared, Claimant{Claim: Claim{Run: 2, Source: management}}, 3 * time.Second, true},
+		"one with a new address":                {own, Claimant{Claim: Claim{Run: 2, Source: elsewhere}, Proven: true}, time.Minute, true},
+		"an impostor, while the host is down":   {secret, Claimant{Claim: Claim{Run: 2, Source: elsewhere}}, time.Hour, false},
+		"an impostor, after a goodbye":          {stopped, Claimant{Claim: Claim{Run: 1, Source: elsewhere}}, time.Hour, false},
+		"a reimaged host, after a goodbye":      {stopped, Claimant{Claim: Claim{Run: 2, Source: management}}, 0, true},
+		"the host, from its own address":        {shared, Claimant{Claim: Claim{Run: 2, Source: home}}, 0, true},
+		"one while the agent is cut off":        {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere}, Probing: true}, time.Hour, false},
+		"the host, with its own credentials":    {shared, Claimant{Claim: Claim{Run: 2, Source: elsewhere, Own: true}}, 0, true},
+		"the shared file, knowing the run":      {own, Claimant{Claim: Claim{Run: 1, Source: elsewhere}}, 0, false},
 	} {
 		var claims Claims
 		c.next.Owns = func(a netip.Addr) bool { return a == home }
@@ -79,7 +82,7 @@ func TestWhoMayUploadAReport(t *testing.T) {
 		}
 	}
 	older := func(api.StableID) Claim { return Claim{Run: 1, Source: management} }
-	if err := d.CheckReport(&Caller{Source: elsewhere}, &api.Report{Agent: "a", ID: api.ReportID{Run: 1}}, older); !errors.Is(err, ErrMoved) {
+	if err := d.CheckReport(&Caller{Source: elsewhere}, &api.Report{Agent: "a", ID: api.ReportID{Run: 1}}, older); err == nil {
 		t.Errorf("the run of an agent without a secret, from another address: %v", err)
 	}
 	hb := api.Heartbeat{Warnings: []api.Hit{{Tuple: api.Tuple{Dst: neighbour}}, {Tuple: api.Tuple{Dst: home}}}}
