@@ -8,4 +8,6 @@
 
 **Test.** `TestNetBoxDevicesOfOneNameInTwoSitesStayApart`.
 
-**Left.** Two tenants of one site may also share a name, and the export does not say so.
+**Tenants.** Two tenants of one site may also share a name. The export's `Tenant` is the cable's, and tenants often share a switch, so splitting by it would cut real switches in two.
+A device is in one rack, though, so the racks tell such devices apart. In one rack, two tenants' cables on one port stop the import. Otherwise nothing in the file decides it, and a note says so
+(`TestNetBoxDevicesOfOneNameAndTwoTenantsAreNotMergedUnsaid`). The files of that test are written by hand, not exported by NetBox.

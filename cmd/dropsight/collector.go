@@ -48,7 +48,7 @@ func nodeFlags() []cli.Flag {
 
 func fleetFlags() []cli.Flag {
 	return []cli.Flag{
-		&cli.StringFlag{Name: "topology", Usage: "the topology `FILE`; without one, findings name five-tuples and hops but no port", TakesFile: true, Sources: env("topology")},
+		&cli.StringFlag{Name: "topology", Usage: "the topology `FILE` of a group that has none yet; without one, findings name five-tuples and hops but no port", TakesFile: true, Sources: env("topology")},
 		&cli.StringFlag{Name: "probe-net", Usage: "without a topology, probe each agent's address in this `PREFIX`", DefaultText: "the address it connects from", Sources: env("probe-net")},
 		&cli.StringFlag{Name: "profile", Usage: "standard or precise", Value: plan.Standard, Sources: env("profile")},
 		&cli.FloatFlag{Name: "max-mbit", Usage: "the most `MBIT`/s that any host sends, tests included", DefaultText: "as the profile needs", Sources: env("max-mbit")},

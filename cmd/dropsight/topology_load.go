@@ -80,8 +80,11 @@ func loadTopology(ctx context.Context, cmd *cli.Command) error {
 		return fmt.Errorf("nothing was loaded: %s; if that is meant, give --force", drastic)
 	}
 	var loaded api.TopologyLoaded
-	// The checks above include the collectors' own.
-	if err := c.Do(ctx, http.MethodPut, api.PathTopology+"?force=true", t.CSV(), &loaded); err != nil {
+	csv := t.CSV()
+	if drastic != "" || topology.CheckWhole(inUse, t, csv) != nil { // the collectors would doubt it
+		csv = topology.MarkWhole(csv)
+	}
+	if err := c.Do(ctx, http.MethodPut, api.PathTopology, csv, &loaded); err != nil {
 		return err
 	}
 	when := "already"

@@ -67,8 +67,9 @@ func Text(data []byte) ([]byte, error) {
 // Parse reads the contents of a topology file, as a program or a spreadsheet saved it.
 func Parse(data []byte) (*Topology, error) {
 	// What CSV wrote has no comments, though a name in it may look like one.
-	if bytes.HasPrefix(data, []byte("device,role,")) && bytes.Contains(data, []byte("#")) {
-		if t, err := parseVerbatim(data); err == nil && bytes.Equal(t.CSV(), data) && !t.hashInVRF() {
+	written := bytes.TrimSuffix(data, MarkWhole(nil))
+	if bytes.HasPrefix(written, []byte("device,role,")) && bytes.Contains(written, []byte("#")) {
+		if t, err := parseVerbatim(written); err == nil && bytes.Equal(t.CSV(), written) && !t.hashInVRF() {
 			return t, nil
 		}
 	}

@@ -2,7 +2,6 @@ package topology
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -18,6 +17,18 @@ func checkMarks(text []byte) error {
 	}
 	return nil
 }
+
+// MarkedWhole reports whether a file says that it is whole, whatever it lacks.
+func MarkedWhole(file []byte) bool {
+	text, _ := Text(file) // what cannot be read says nothing
+	return bytes.Contains(text, []byte(endMark))
+}
+
+// MarkWhole makes what CSV wrote say that it is whole.
+func MarkWhole(csv []byte) []byte { return slices.Concat(csv, []byte(endMark+"\n")) }
+
+// ErrLooksCut is for a file that may also be meant as it is.
+var ErrLooksCut = fmt.Errorf("the file seems to be cut short (if it is whole, end it with the line %q)", endMark)
 
 // LosesOnlyItsEnd reports whether next is smaller than the topology in use, and lacks none of its devices but the last.
 // A file that was cut between rows is like that, and so is one whose last rows were removed on purpose.
@@ -36,13 +47,13 @@ func LosesOnlyItsEnd(inUse, next *Topology) bool {
 // CheckWhole returns an error if file, which gave next, shows by the topology in use that it was cut short.
 func CheckWhole(inUse, next *Topology, file []byte) error {
 	text, err := Text(file)
-	if err != nil || inUse == nil {
+	if err != nil || inUse == nil || MarkedWhole(text) {
 		return err
 	}
 	// Any cut of what CSV wrote that loses a cabled device leaves a row that names it. This is for the others.
 	whole := inUse.CSV()
 	if len(next.Devices) == len(inUse.Devices) && bytes.HasPrefix(whole, text) && !bytes.Equal(next.CSV(), whole) {
-		return errors.New("the file is the topology in use without its last rows, and seems to be cut short")
+		return fmt.Errorf("%w: it is the topology in use without its last rows", ErrLooksCut)
 	}
 	if bytes.HasSuffix(text, []byte("\n")) || bytes.HasSuffix(text, []byte("\r")) {
 		return nil

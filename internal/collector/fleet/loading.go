@@ -106,7 +106,7 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 	if err == nil {
 		err = t.CheckSize()
 	}
-	if err == nil && !o.enrols() && r.URL.Query().Get("force") != "true" {
+	if err == nil && !o.enrols() && !topology.MarkedWhole(body) {
 		err = checkWhole(o.topology, t, body)
 	}
 	if err != nil {
@@ -133,16 +133,15 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 
 // checkWhole refuses a file that seems to be cut short. A large removal from elsewhere than its end is meant.
 func checkWhole(inUse, next *topology.Topology, file []byte) error {
-	const remedy = "; to load it as it is, add ?force=true"
 	if err := topology.CheckWhole(inUse, next, file); err != nil {
-		return fmt.Errorf("%w"+remedy, err)
+		return err
 	}
 	if !topology.LosesOnlyItsEnd(inUse, next) {
 		return nil
 	}
 	effect, err := plan.EffectOf(inUse, next)
 	if err == nil && effect.Drastic() != "" {
-		return fmt.Errorf("the file seems to be cut short: %s"+remedy, effect.Drastic())
+		return fmt.Errorf("%w: %s", topology.ErrLooksCut, effect.Drastic())
 	}
 	return err
 }

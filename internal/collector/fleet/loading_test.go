@@ -26,23 +26,22 @@ func TestAPutOfACutFileIsRefusedAndRealRemovalsAreNot(t *testing.T) {
 	m := startManager(t, strings.Join(rows, ""))
 	for name, c := range map[string]struct {
 		rows  []string
-		query string
 		taken bool
 	}{
-		"a cut":                  {rows[:7], "", false},
-		"the same, forced":       {rows[:7], "?force=true", true},
-		"without the last host":  {rows[:11], "", true},
-		"without the first half": {slices.Concat(rows[:2], rows[7:]), "", true},
+		"a cut":                  {rows[:7], false},
+		"the same, marked whole": {append(rows[:7:7], "# dropsight end\n"), true},
+		"without the last host":  {rows[:11], true},
+		"without the first half": {slices.Concat(rows[:2], rows[7:]), true},
 	} {
 		m.load(t, strings.Join(rows, ""))
-		if err := m.put(t, c.query, strings.Join(c.rows, "")); (err == nil) != c.taken {
+		if err := m.put(t, strings.Join(c.rows, "")); (err == nil) != c.taken {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
 
-func (m *Manager) put(t *testing.T, query, csv string) error {
-	request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, api.PathTopology+query, strings.NewReader(csv))
+func (m *Manager) put(t *testing.T, csv string) error {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, api.PathTopology, strings.NewReader(csv))
 	return m.ServeLoadTopology(httptest.NewRecorder(), request)
 }
 
@@ -52,7 +51,7 @@ func TestARenamingWaitsForTheLastCollectorsUpgrade(t *testing.T) {
 	m := manage(t, &Node{Peers: peer.Client{Node: node, Address: termtest.Address, Log: now.Log}}, now)
 	m.load(t, twoHosts)
 	m.load(t, threeHosts)
-	err := m.put(t, "", strings.ReplaceAll(threeHosts, "a,host", "z,host"))
+	err := m.put(t, strings.ReplaceAll(threeHosts, "a,host", "z,host"))
 	if httpapi.StatusOf(err) != http.StatusConflict {
 		t.Errorf("the renaming: %v", err)
 	}
