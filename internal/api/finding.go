@@ -87,6 +87,8 @@ type Finding struct {
 	Host     string `json:"host,omitempty"`
 	Cause    Cause  `json:"cause,omitempty"`
 	Why      string `json:"why,omitempty"` // for people: why this port and not its neighbours
+	// Confirmed says that probes which had no part in finding the place were harmed as it predicts.
+	Confirmed bool `json:"confirmed,omitempty"`
 	// IDs identify the place, whatever a later topology calls it. Releases before store format 6 saved none.
 	IDs PlaceIDs `json:"ids,omitzero"`
 	// Continues is the id of the finding that had this fault until a load renamed its place.
@@ -115,6 +117,10 @@ type Finding struct {
 	MoreFlips   []FlipRun `json:"more_flips,omitempty"` // those that Flips has no room for
 	Rivals      []Rival   `json:"rivals,omitempty"`
 	Timeline    []Moment  `json:"timeline,omitempty"`
+	// Spells are the times of its harm, if that has stopped for long enough to close it, and returned.
+	Spells []Spell `json:"spells,omitempty"`
+	// HarmedHosts has the senders and receivers of all its hits. Releases before store format 6 saved neither field.
+	HarmedHosts AddrSet `json:"harmed_hosts,omitempty"`
 
 	// Started and LastSeen bound the evidence, and Opened is when the finding was made.
 	// All are on the wall clock of the collector that wrote them.
@@ -208,6 +214,13 @@ type Route struct {
 type Rival struct {
 	Link     Link `json:"link"`
 	Explains int  `json:"explains"` // how many of the hits
+}
+
+// Spell is one stretch of a finding's harm, on the fleet timeline.
+type Spell struct {
+	From  Instant `json:"from"`
+	Until Instant `json:"until"`
+	Hits  int     `json:"hits"`
 }
 
 // Moment is one bar of a finding's timeline. It lasts until the next.

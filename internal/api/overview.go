@@ -63,6 +63,7 @@ func (f *Finding) Links() []Link {
 func (f *Finding) Brief() Finding {
 	b := *f
 	b.CleanTuples, b.Paths, b.Witnesses, b.Rivals, b.Timeline, b.Reports, b.MoreFlips = nil, nil, nil, nil, nil, nil, nil
+	b.Spells, b.HarmedHosts = nil, nil
 	b.Severity, b.Verified = f.Graded(), f.LatestTests()
 	b.Tuples, b.Flips, b.Unreachable = b.Tuples[:min(len(b.Tuples), 1)], b.Flips[:min(len(b.Flips), 3)], b.Unreachable[:min(len(b.Unreachable), 3)]
 	return b

@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"encoding/base64"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -19,19 +21,23 @@ func passAll(uint64, summary) bool { return true }
 type victim struct {
 	name     string
 	topology *topology.Topology
+	addrs    []netip.Addr
 	needles  [][]byte // a stored finding that lists it holds one of these
 }
 
 // newVictim returns nil for a switch. A name that is not in the topology, which may be nil, can be a former host's.
 func newVictim(name string, t *topology.Topology) *victim {
 	v := &victim{name: name, topology: t}
+	if a, err := netip.ParseAddr(name); err == nil {
+		v.addrs = []netip.Addr{a}
+	}
 	if t != nil {
 		if id, ok := t.Named(name); ok {
 			if !t.Devices[id].Host {
 				return nil
 			}
-			v.name = t.Devices[id].Name
-			for _, a := range t.Devices[id].Addrs {
+			v.name, v.addrs = t.Devices[id].Name, t.Devices[id].Addrs
+			for _, a := range v.addrs {
 				v.needles = append(v.needles, quote(a.String()))
 			}
 		}
@@ -42,6 +48,14 @@ func newVictim(name string, t *topology.Topology) *victim {
 
 func (v *victim) mentioned(stored []byte) bool {
 	return slices.ContainsFunc(v.needles, func(needle []byte) bool { return bytes.Contains(stored, needle) })
+}
+
+// harmedBy reports whether a stored finding has the host among all those that it harmed.
+func (v *victim) harmedBy(stored []byte) bool {
+	_, rest, _ := bytes.Cut(stored, []byte(`,"harmed_hosts":"`))
+	encoded, _, _ := bytes.Cut(rest, []byte(`"`))
+	set, _ := base64.StdEncoding.AppendDecode(nil, encoded) // the store encoded it
+	return api.AddrSet(set).HasAny(v.addrs...)
 }
 
 // countAt adds one for each finding, by revision, that has a device as its place.
@@ -65,6 +79,9 @@ func (v *victim) filter(tx *kv.Tx) filter {
 			return at[revision] > 0
 		}
 		stored := tx.Get(findingKey(s.id()))
+		if v.harmedBy(stored) {
+			return true
+		}
 		if !v.mentioned(stored) {
 			return false
 		}

@@ -171,7 +171,7 @@ func (s *search) hasPort(f *api.Finding, text string) bool {
 	return slices.ContainsFunc(f.Links(), func(l api.Link) bool { return fits(l.FromDevice, l.FromPort) || fits(l.ToDevice, l.ToPort) })
 }
 
-// hasAddress looks among the harmed five-tuples, and for the device that has the address or goes by it.
+// hasAddress looks among the harmed hosts, and for the device that has the address or goes by it.
 func (s *search) hasAddress(f *api.Finding, a netip.Addr) bool {
 	name := a.String()
 	if s.topology != nil {
@@ -179,5 +179,6 @@ func (s *search) hasAddress(f *api.Finding, a netip.Addr) bool {
 			name = s.topology.Devices[d].Name
 		}
 	}
-	return slices.ContainsFunc(f.Tuples, func(t api.Tuple) bool { return t.Src == a || t.Dst == a }) || slices.Contains(names(f), name)
+	return slices.ContainsFunc(f.Tuples, func(t api.Tuple) bool { return t.Src == a || t.Dst == a }) ||
+		f.HarmedHosts.HasAny(a) || slices.Contains(names(f), name)
 }

@@ -23,7 +23,36 @@ const (
 )
 
 // bearing returns what a finding means for the pair, or "" if nothing.
-func (q *question) bearing(f *api.Finding) api.Bearing {
+// Each spell counts as it did before the next, so harm that returns changes no answer about the time between.
+func (q *question) bearing(f *api.Finding) (surest api.Bearing) {
+	if len(f.Spells) == 0 {
+		return q.spellBearing(f)
+	}
+	for i := range f.Spells {
+		if bearing := q.spellBearing(onlySpell(f, i)); surest == "" || bearing == api.OnPath {
+			surest = bearing
+		}
+	}
+	return surest
+}
+
+// onlySpell returns a finding with the times, the hits and the timeline of one of its spells.
+func onlySpell(f *api.Finding, i int) *api.Finding {
+	spell, part := f.Spells[i], *f
+	from, until := spell.From.Sub(f.From), spell.Until.Sub(f.From)
+	part.Started, part.LastSeen, part.Hits, part.Timeline = f.Started.Add(from), f.Started.Add(until), spell.Hits, nil
+	for _, bar := range f.Timeline {
+		if bar.OffsetMS >= from.Milliseconds() && bar.OffsetMS <= until.Milliseconds() {
+			part.Timeline = append(part.Timeline, api.Moment{OffsetMS: bar.OffsetMS - from.Milliseconds(), Harmed: bar.Harmed})
+		}
+	}
+	if i+1 < len(f.Spells) && f.State == api.Open {
+		part.State = api.Closed
+	}
+	return &part
+}
+
+func (q *question) spellBearing(f *api.Finding) api.Bearing {
 	seen := span{momentOf(f.Started), momentOf(f.LastSeen)}
 	blur := leastBlur
 	if f.Hits > 0 {

@@ -56,6 +56,7 @@ func (b *Book) describe(f *finding, state api.State, p *publish.Publisher) api.F
 	out.Hits, out.Harmed, out.Pending = total.trains, total.harmed, total.pending
 	out.Classes, out.Timeline = total.classList(), total.timeline(out.From)
 	out.SetFlips(total.flipList())
+	total.extent.Describe(&out, f.quietToClose())
 	out.LossRate, out.LossRateLow, out.LossRateHigh = f.rate.PerProbe, f.rate.Low, f.rate.High
 	if f.kind == api.Delay {
 		out.DelayMS = float64(total.delay) / float64(max(total.trains, 1)) / float64(time.Millisecond)
@@ -126,6 +127,7 @@ func (f *finding) namesLink() bool {
 
 func (b *Book) describePlace(out *api.Finding, f *finding) {
 	links := f.where.Links
+	out.Confirmed = f.where.Confirmed
 	for _, l := range links {
 		out.Suspects = append(out.Suspects, b.topology.API(l))
 	}

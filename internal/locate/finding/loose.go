@@ -74,7 +74,9 @@ func (b *Book) accountsFor(f *finding, e *entry) bool {
 			return true
 		}
 	}
-	return f.earlier != nil && slices.ContainsFunc(f.past.spells, e.during().Widen(interval.Grain).Meets)
+	return f.earlier != nil && slices.ContainsFunc(f.past.extent.Spells, func(s api.Spell) bool {
+		return interval.Of(s.From, s.Until).Widen(interval.Grain).Meets(e.during())
+	})
 }
 
 // assignAtLast finds a finding for a hit that must have one: every flip, all harm that no topology accounts for,

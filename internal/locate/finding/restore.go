@@ -122,6 +122,7 @@ func (b *Book) restore(saved *api.Finding) {
 func (b *Book) placeOf(saved *api.Finding) (where place.Fault, found bool) {
 	links := saved.Links()
 	where = place.Fault{Device: place.NoDevice, Cable: saved.Link != nil && len(links) == 2, Final: true}
+	where.Confirmed = saved.Confirmed
 	if b.topology == nil {
 		return where, len(links) == 0
 	}
@@ -155,7 +156,7 @@ func tallyOf(saved *api.Finding) (t tally) {
 		t.chart(saved.From.Add(time.Duration(bar.OffsetMS+1)*time.Millisecond), min(bar.Harmed, left))
 		left -= min(bar.Harmed, left)
 	}
-	t.spells = []interval.Interval{t.during}
+	t.extent = publish.ExtentOf(saved)
 	return t
 }
 

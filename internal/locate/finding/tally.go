@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	maxBars   = 60
-	maxSpells = 64
-	maxFlips  = 2 * 8 * 9216 // different ones in a finding: each bit of a jumbo frame, either way
+	maxBars  = 60
+	maxFlips = 2 * 8 * 9216 // different ones in a finding: each bit of a jumbo frame, either way
 )
 
 // A summary is the little about some hits that a finding's state depends on.
@@ -61,12 +60,12 @@ type tally struct {
 	flips    map[api.Flip]int // by the flip with no Count
 	bars     map[int64]int    // probes harmed, by the time in units of barWidth
 	barWidth time.Duration
-	spells   []interval.Interval // in order, and more than publish.CloseAfter apart
+	extent   publish.Extent
 }
 
 func (t *tally) clone() tally {
 	c := *t
-	c.flips, c.bars, c.spells = maps.Clone(t.flips), maps.Clone(t.bars), slices.Clone(t.spells)
+	c.flips, c.bars, c.extent = maps.Clone(t.flips), maps.Clone(t.bars), t.extent.Clone()
 	return c
 }
 
@@ -78,7 +77,7 @@ func (t *tally) add(e *entry) {
 	t.delay += time.Duration(e.trains()) * e.Delay
 	t.classes |= 1 << (e.DSCP % 64)
 	t.chart(e.At, e.Harmed)
-	t.addSpell(e.during())
+	t.extent.Add(&e.Hit.Hit, e.trains())
 	if !e.pending() {
 		t.addFlips(e.Flips)
 	}
@@ -95,30 +94,6 @@ func (t *tally) addFlips(flips []api.Flip) {
 			t.flips[flip] += n
 		}
 	}
-}
-
-func (t *tally) addSpell(during interval.Interval) {
-	if last := len(t.spells) - 1; last >= 0 && t.spells[last].From <= during.From &&
-		during.From.Sub(t.spells[last].Until) <= publish.CloseAfter {
-		t.spells[last] = t.spells[last].Join(during)
-		return
-	}
-	t.spells = joinSpells(append(t.spells, during), publish.CloseAfter)
-}
-
-// joinSpells joins the spells that are at most a gap apart, and more if there would be too many. It reuses them.
-func joinSpells(spells []interval.Interval, gap time.Duration) []interval.Interval {
-	for i := range spells {
-		spells[i].Until = spells[i].Until.Add(gap)
-	}
-	spells = interval.Union(spells)
-	for i := range spells {
-		spells[i].Until = spells[i].Until.Add(-gap)
-	}
-	if len(spells) > maxSpells {
-		return joinSpells(spells, 2*gap)
-	}
-	return spells
 }
 
 func (t *tally) chart(at api.Instant, harmed int) {

@@ -40,6 +40,7 @@ func (t *Tracker) describe(f *finding, state api.State, p *publish.Publisher) *a
 	out.Hits, out.Harmed, out.Pending = total.trains, total.harmed, total.pending
 	out.Classes, out.Timeline = total.classList(), total.timeline(out.From)
 	out.SetFlips(total.flipList())
+	total.extent.Describe(&out, f.quietToClose())
 	out.LossRate, out.LossRateLow, out.LossRateHigh = f.perProbe, f.low, f.high
 	if f.kind == api.Delay {
 		out.DelayMS = float64(total.delay) / float64(total.trains) / float64(time.Millisecond)

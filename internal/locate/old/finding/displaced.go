@@ -38,6 +38,7 @@ func describeDisplaced(f *finding, state api.State, p *publish.Publisher) *api.F
 	out.State, out.Until, out.LastSeen, out.Through = state, fresh.Until, out.LastSeen.Add(fresh.Until.Sub(out.Until)), fresh.Through
 	out.Hits, out.Harmed, out.Pending, out.Timeline = total.trains, total.harmed, api.Pending{}, total.timeline(out.From)
 	out.SetFlips(total.flipList())
+	total.extent.Describe(&out, f.quietToClose())
 	return &out
 }
 

@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/old/pool"
+	"dropsight/internal/locate/publish"
 )
 
 // A tally sums up hits.
@@ -23,6 +24,7 @@ type tally struct {
 	flips          map[api.Flip]int // by the flip with no Count
 	bars           map[int64]int    // probes harmed, by the time in units of barWidth
 	barWidth       time.Duration
+	extent         publish.Extent
 }
 
 const (
@@ -32,7 +34,7 @@ const (
 
 func (t *tally) clone() tally {
 	c := *t
-	c.flips, c.bars = maps.Clone(t.flips), maps.Clone(t.bars)
+	c.flips, c.bars, c.extent = maps.Clone(t.flips), maps.Clone(t.bars), t.extent.Clone()
 	return c
 }
 
@@ -59,6 +61,7 @@ func (t *tally) add(h *pool.Hit, sign int) {
 		t.addFlip(flip, sign)
 	}
 	t.chart(h.At, sign*h.Harmed)
+	t.extent.Add(&h.Hit, trains)
 }
 
 func (t *tally) addFlip(flip api.Flip, sign int) {
@@ -136,6 +139,7 @@ func (t *tally) hole() bool { return 2*t.whole > t.trains }
 func tallyOf(f *api.Finding) tally {
 	t := tally{during: interval.Of(f.From, f.Until), trains: f.Hits - f.Pending.Hits, harmed: f.Harmed - f.Pending.Harmed}
 	t.delay = time.Duration(f.DelayMS * float64(t.trains) * float64(time.Millisecond))
+	t.extent = publish.ExtentOf(f)
 	if len(f.Unreachable) > 0 {
 		t.whole = t.trains
 	}
