@@ -71,11 +71,13 @@ func (f *finding) beyondQueue(hits []*entry) bool {
 	// The rate may be that of the harmed trains alone. A queue spares others, and takes little from many.
 	hits = filter(hits, func(e *entry) bool { return r.During.Holds(e.At) })
 	heavy := count(hits, func(e *entry) bool { return float64(e.Harmed) >= nearly*loss*float64(e.Sent) })
-	return r.PerTrain*float64(heavy) > most*float64(len(hits)) || r.PerTrain*r.PerProbe >= loss+luck/math.Sqrt(r.Seconds)
+	return r.PerTrain*float64(heavy) > most*float64(len(hits)) ||
+		r.PerTrain*r.PerProbe >= loss+luck/math.Sqrt(r.Seconds)
 }
 
-// steadiness returns the share of the trains with scattered losses that lost alike, but for chance, and its standard error.
-// A queue drops what exceeds the line's rate, which keeps changing, so under half of its trains agree. The hits are in order of time.
+// steadiness returns the share of the trains with scattered losses that lost alike, but for chance, and its standard
+// error. A queue drops what exceeds the line's rate, which keeps changing, so under half of its trains agree. The
+// hits are in order of time.
 func steadiness(hits []*entry) (share, sigma float64) {
 	hits = filter(hits, func(e *entry) bool { return e.Queue != nil && shapeOf(e) == scattered })
 	if len(hits) == 0 {
@@ -101,7 +103,8 @@ func steadiness(hits []*entry) (share, sigma float64) {
 	return agree / n, math.Sqrt(variance) / n
 }
 
-// steady reports whether each probe was lost by one fixed chance. That pages whatever the delay, which a busy host or a slow path gives too.
+// steady reports whether each probe was lost by one fixed chance. That pages whatever the delay, which a busy host or
+// a slow path gives too.
 func steady(hits []*entry) bool {
 	const most, sigmas = 2. / 3, 2.5
 	share, sigma := steadiness(hits)

@@ -153,7 +153,8 @@ func (b *Book) worseDirection(f *finding, both []api.Link) *api.Link {
 		return was.Link
 	}
 	hits := func(l topology.LinkID) int { return count(f.hits, func(e *entry) bool { return e.Path.Chance(l) > 0 }) }
-	return new(b.topology.API(slices.MaxFunc(f.where.Links, func(l, m topology.LinkID) int { return hits(l) - hits(m) })))
+	worse := slices.MaxFunc(f.where.Links, func(l, m topology.LinkID) int { return hits(l) - hits(m) })
+	return new(b.topology.API(worse))
 }
 
 // rivals lists the other links that most of a named link's hits crossed.

@@ -110,7 +110,8 @@ func TestAShortlistNarrowsUnderItsID(t *testing.T) {
 	r := newRig(t)
 	r.decide = func(faults []watch.Fault) []watch.Fault {
 		if len(faults) > 0 && r.fleet.Now.Sub(rowtest.Start) < 7*second {
-			faults[0].Sharp, faults[0].Links = false, slices.Sorted(slices.Values([]topology.LinkID{r.uplink(), r.hostLink()}))
+			faults[0].Sharp = false
+			faults[0].Links = slices.Sorted(slices.Values([]topology.LinkID{r.uplink(), r.hostLink()}))
 		}
 		return faults
 	}
@@ -212,7 +213,8 @@ func TestEveryFlipIsCountedOnceThroughManyFailovers(t *testing.T) {
 			r := newRig(t)
 			r.amend = func(h *row.Hit) { h.Flips = []api.Flip{{Layer: "payload", Offset: 9, Count: 1}} }
 			r.fleet.Add(rowtest.Fault{
-				Links: []topology.LinkID{r.uplink()}, Kind: api.Corruption, Rate: rate, From: second, Until: 20 * second,
+				Links: []topology.LinkID{r.uplink()}, Kind: api.Corruption, Rate: rate,
+				From: second, Until: 20 * second,
 			})
 			for term := range 7 {
 				r.run(time.Duration(term)*second + step)

@@ -41,11 +41,17 @@ type profile struct {
 }
 
 var (
-	// Queues differ: some take only tails, and some scatter their drops. So these are the most that any gives, and add up to more than 1.
+	// Queues differ: some take only tails, and some scatter their drops. So these are the most that any gives, and
+	// add up to more than 1.
 	fullQueue = profile{[shapes]float64{0.2, 0.15, 0.9, 1, 0.9}, [waits]float64{0.1, 0.3, 0.7, 1, 0.5}}
 
 	// A silent fault takes single probes, runs, many at random, or whole trains.
-	silentShapes = [...][shapes]float64{{0.9, 0.01, 0.08, 0.01, 0.001}, {0.1, 0.6, 0.1, 0.15, 0.05}, {0.08, 0.02, 0.85, 0.03, 0.02}, {0.01, 0.01, 0.01, 0.01, 0.96}}
+	silentShapes = [...][shapes]float64{
+		{0.9, 0.01, 0.08, 0.01, 0.001},
+		{0.1, 0.6, 0.1, 0.15, 0.05},
+		{0.08, 0.02, 0.85, 0.03, 0.02},
+		{0.01, 0.01, 0.01, 0.01, 0.96},
+	}
 	// Its losses owe nothing to the wait, whether its path is quick or slow.
 	quickPath, slowPath = [waits]float64{0.85, 0.1, 0.05, 0.15, 0.5}, [waits]float64{0.05, 0.6, 0.35, 0.95, 0.2}
 )
@@ -78,7 +84,8 @@ func (c *profile) chance(m mark) float64 {
 	return (1-m.trickle)*c.shape[m.shape]*c.wait[m.wait] + m.trickle*usual
 }
 
-// marksOf returns the marks of the hits, which are in order of time. The port loses trickle single probes a second by itself.
+// marksOf returns the marks of the hits, which are in order of time. The port loses trickle single probes a second by
+// itself.
 func marksOf(hits []*entry, trickle float64) []mark {
 	const around, mostTrickle = 2, 0.9
 	hits = filter(hits, func(e *entry) bool { return e.Whole() || e.Queue != nil })
@@ -87,7 +94,8 @@ func marksOf(hits []*entry, trickle float64) []mark {
 	for i, e := range hits {
 		from, to := max(i-around, 0), min(i+around, len(hits)-1)
 		apart := hits[to].At.Sub(hits[from].At).Seconds() / float64(max(to-from, 1))
-		marks[i] = mark{at: e.At, shape: shapeOf(e), trickle: min(trickle*apart, mostTrickle), lost: e.Harmed, sent: e.Sent}
+		marks[i] = mark{at: e.At, shape: shapeOf(e), lost: e.Harmed, sent: e.Sent}
+		marks[i].trickle = min(trickle*apart, mostTrickle)
 		if m := &marks[i]; !e.Whole() {
 			m.wait = waitOf(e, depth)
 			m.room = m.wait == quick || m.wait == unclear && waited(e) <= depth/2
@@ -103,7 +111,8 @@ func doubtQuick(marks []mark) {
 	const instant, around = interval.Grain / 4, 2 * interval.Grain
 	full := make([]int, len(marks)+1) // how many marks before each were held up
 	for i, m := range marks {
-		if full[i+1] = full[i]; m.shape == scattered && m.wait != quick && m.wait != unclear {
+		full[i+1] = full[i]
+		if m.shape == scattered && m.wait != quick && m.wait != unclear {
 			full[i+1]++
 		}
 	}
@@ -136,7 +145,8 @@ func shapeOf(e *entry) shape {
 	return gap
 }
 
-// waited returns how long the queue was when a hit's train lost probes. One that lost its tail may have filled the queue itself.
+// waited returns how long the queue was when a hit's train lost probes. One that lost its tail may have filled the
+// queue itself.
 func waited(e *entry) time.Duration {
 	if shapeOf(e) == tail {
 		return e.Queue.Delay
@@ -159,7 +169,8 @@ func waitOf(e *entry, depth time.Duration) wait {
 	return ordinary
 }
 
-// depthOf returns the median wait of the hits that look like a queue's. It drops only when full, so they all waited for about its depth.
+// depthOf returns the median wait of the hits that look like a queue's. It drops only when full, so they all waited
+// for about its depth.
 func depthOf(hits []*entry) time.Duration {
 	var depths []time.Duration
 	for _, e := range hits {
@@ -174,7 +185,8 @@ func depthOf(hits []*entry) time.Duration {
 	return depths[len(depths)/2]
 }
 
-// queueLike returns what a queue with these marks may give. One takes single probes only as far as it scatters its drops.
+// queueLike returns what a queue with these marks may give. One takes single probes only as far as it scatters its
+// drops.
 func queueLike(marks []mark) profile {
 	const prior, least = 3, 0.03
 	var n [shapes]float64
@@ -186,8 +198,8 @@ func queueLike(marks []mark) profile {
 	return queue
 }
 
-// congested reports whether a full queue explains the marks better than any silent fault does.
-// If for some time a share of them is far likelier to be a silent fault's, the port has both, and silent is when that began.
+// congested reports whether a full queue explains the marks better than any silent fault does. If for some time a
+// share of them is far likelier to be a silent fault's, the port has both, and silent is when that began.
 func congested(marks []mark) (is bool, silent api.Instant) {
 	queued := 0
 	for _, m := range marks {
@@ -214,8 +226,9 @@ func congested(marks []mark) (is bool, silent api.Instant) {
 	return is && silent == 0, silent
 }
 
-// beginning runs a cumulative sum test on the marks' likelihood ratios, for several shares that a fault may have of them.
-// It returns when the fault began, or 0. The marks of one moment can all be mistimed together, so they count for little.
+// beginning runs a cumulative sum test on the marks' likelihood ratios, for several shares that a fault may have of
+// them. It returns when the fault began, or 0. The marks of one moment can all be mistimed together, so they count
+// for little.
 func beginning(marks []mark, ratios []float64) api.Instant {
 	const mostAtOnce = 20
 	for _, share := range [...]float64{0.9, 0.4, 0.1} {
@@ -228,7 +241,8 @@ func beginning(marks []mark, ratios []float64) api.Instant {
 			if m.at.Sub(moment) > interval.Grain {
 				moment, most = m.at, mostAtOnce*odds
 			}
-			if odds = min(odds*(1-share+share*ratios[i]), most); odds >= silentOdds {
+			odds = min(odds*(1-share+share*ratios[i]), most)
+			if odds >= silentOdds {
 				return began
 			}
 		}

@@ -34,7 +34,8 @@ func (b *Book) unreachable(out *api.Finding, f *finding) []api.Reach {
 	for coarse := 0; coarse == 0 || coarse <= 2 && len(set) > maxReaches; coarse++ {
 		clear(set)
 		for _, e := range hits {
-			set[api.Reach{From: b.nameIn(senders, e.Src, coarse > 0), To: b.nameIn(receivers, e.Dst, coarse > 1)}] = true
+			from, to := b.nameIn(senders, e.Src, coarse > 0), b.nameIn(receivers, e.Dst, coarse > 1)
+			set[api.Reach{From: from, To: to}] = true
 		}
 	}
 	reaches := slices.SortedFunc(maps.Keys(set), func(r, s api.Reach) int {

@@ -63,12 +63,14 @@ func (m *sizeMix) describe(out *api.Finding, hits []*entry) {
 		if m.probes[i] == 0 {
 			continue
 		}
-		band := api.SizeLoss{MinBytes: start, MaxBytes: start, Harmed: harmed[i], LossRate: min(out.LossRate*float64(harmed[i])/float64(total)/m.probes[i], 1)}
+		band := api.SizeLoss{MinBytes: start, MaxBytes: start, Harmed: harmed[i]}
+		band.LossRate = min(out.LossRate*float64(harmed[i])/float64(total)/m.probes[i], 1)
 		if i+1 < len(m.starts) {
 			band.MaxBytes = m.starts[i+1] - 1
 		}
 		out.Sizes = append(out.Sizes, band)
-		// A faint fault hits a band by its probes, and a heavy one by its trains. Size is the cause if neither comes near.
+		// A faint fault hits a band by its probes, and a heavy one by its trains. Size is the cause if neither comes
+		// near.
 		excess := func(share float64) float64 {
 			if due := factor * share * n; trains[i] > due {
 				return trains[i]*math.Log(trains[i]/due) - trains[i] + due
@@ -78,10 +80,12 @@ func (m *sizeMix) describe(out *api.Finding, hits []*entry) {
 		byTrains, byProbes = byTrains+excess(m.trains[i]), byProbes+excess(m.probes[i])
 	}
 	// A fault that takes nearly every probe takes every length.
-	out.BySize = out.LossRate < nearlyAll && (min(byTrains, byProbes) > odds || m.narrowness(hits) > odds || len(hits) >= leastHits && parity(hits) != "")
+	out.BySize = out.LossRate < nearlyAll &&
+		(min(byTrains, byProbes) > odds || m.narrowness(hits) > odds || len(hits) >= leastHits && parity(hits) != "")
 }
 
-// narrowness returns the log of the odds against the hits' lengths lying so close together by chance. It finds a few lengths within one band.
+// narrowness returns the log of the odds against the hits' lengths lying so close together by chance. It finds a few
+// lengths within one band.
 func (m *sizeMix) narrowness(hits []*entry) float64 {
 	const ipv6More, slack = 20, 1.5
 	if hits = filter(hits, func(e *entry) bool { return !e.Retest && !e.Unanswered }); len(hits) < 3 {

@@ -63,7 +63,8 @@ func (b *Book) publishable(f *finding, p *publish.Publisher) bool {
 	waited := b.now.Sub(f.since)
 	switch {
 	case f.kind == api.Corruption:
-		return f.where.Sharp || waited >= shortlistWait/2 || slices.ContainsFunc(f.hits, func(e *entry) bool { return e.saved })
+		takenOver := slices.ContainsFunc(f.hits, func(e *entry) bool { return e.saved })
+		return f.where.Sharp || waited >= shortlistWait/2 || takenOver
 	case f.kind == api.Delay && b.queueing(f):
 		return false
 	case f.isHarm():
@@ -124,7 +125,8 @@ func (b *Book) watchQuiet() {
 		case f.Published != api.Open || during.From < q.after:
 		case b.probed(f, during):
 			load := b.load(f)
-			q.watched, q.trains, q.bypassed = q.watched+during.Length(), q.trains+load*during.Length().Seconds(), load == 0
+			q.watched, q.bypassed = q.watched+during.Length(), load == 0
+			q.trains += load * during.Length().Seconds()
 		case f.brief.mostlyWhole(): // the visits that went unanswered just before are never reported
 			*q = quiet{after: q.after, blind: b.now}
 		default:
@@ -141,7 +143,8 @@ func (b *Book) probed(f *finding, during interval.Interval) bool {
 		}
 		return len(b.topology.Owners(t.Src)) > 0 && len(b.topology.Owners(t.Dst)) > 0
 	})
-	return len(awaited) == 0 || slices.ContainsFunc(awaited, func(t api.Tuple) bool { return b.fleet.Probed(t, during) })
+	return len(awaited) == 0 ||
+		slices.ContainsFunc(awaited, func(t api.Tuple) bool { return b.fleet.Probed(t, during) })
 }
 
 // load returns how many trains a second cross the busiest of a finding's links.
@@ -156,7 +159,8 @@ func (b *Book) load(f *finding) (most float64) {
 func (f *finding) watched() bool {
 	const convincing = 7 // hits that did not come
 	q := &f.quiet
-	spared := q.bypassed || f.rate.PerTrain == 0 || q.trains*f.rate.PerTrain >= min(convincing, float64(f.brief.trains)/2)
+	due := q.trains * f.rate.PerTrain
+	spared := q.bypassed || f.rate.PerTrain == 0 || due >= min(convincing, float64(f.brief.trains)/2)
 	enough := q.watched >= publish.CloseAfter/2 && (spared || q.watched > f.reopenWithin())
 	return enough && q.after == f.brief.during.Until || f.displaced()
 }

@@ -41,8 +41,8 @@ func (b *Book) why(out *api.Finding, f *finding) string {
 	if out.Host != "" {
 		add(f.kind == api.Corruption,
 			"It may as well be the memory or the NIC of %s, which nothing tells from its cable.", out.Host)
-		add(f.kind != api.Corruption,
-			"The host itself may have dropped them: it has %s, whose drops no counter shows.", b.fleet.Hosts.Unseen(out.Host))
+		add(f.kind != api.Corruption, "The host itself may have dropped them: it has %s, whose drops no counter shows.",
+			b.fleet.Hosts.Unseen(out.Host))
 	}
 	if out.Link != nil {
 		sentences = append(sentences, b.fleet.Assumption(f.where.Links[0]))
@@ -82,7 +82,8 @@ func whyWithdrawn(f *finding) string {
 	case f.kind == api.Corruption:
 		return "Its flips are now counted in another finding."
 	case f.isHarm():
-		return "No loss was confirmed here: the probes came late, a host dropped them, or another finding explains them."
+		return "No loss was confirmed here: " +
+			"the probes came late, a host dropped them, or another finding explains them."
 	case f.takenBack > 0:
 		return "The probes were late, not lost: they have arrived since."
 	}
