@@ -82,3 +82,20 @@ func TestALateBacklogsLinkJoinsTheListThatMayAccountForIt(t *testing.T) {
 		}
 	})
 }
+
+func TestALateBacklogJoinsItsFindingUnderALeaderThatReadsNoneOfTheOthersHits(t *testing.T) {
+	eachLongCutOff(t, func(r rig) {
+		a, b := r.dropIntoTheLateRack(6 * sec)
+		r.At(110*sec, func() { r.Kill(r.device("host-0-0-2-1"), 111*sec) }) // The replay counts back from its report.
+		r.At(118*sec, r.Failover)
+		r.run(135 * sec)
+		r.blamesOnly(a.Link, b.Link)
+		hits := 0
+		for _, f := range r.Findings() {
+			hits += f.Hits
+		}
+		if lost := a.Trains + b.Trains; 10*hits < 9*lost || 10*hits > 11*lost {
+			r.Errorf("%d of %d hits are counted:%s", hits, lost, r.summary())
+		}
+	})
+}

@@ -50,7 +50,11 @@ func (r *rollCall) over(began, now api.Instant) bool {
 
 // Skip tells a new Locator when the last report that it will not be given was saved. It cannot judge the unanswered visits
 // up to then, since a peer may have said there that only the acknowledgements were lost.
-func (l *Locator) Skip(saved api.Instant) { l.unread = saved }
+// Late losses of that time are only a part of what was lost then.
+func (l *Locator) Skip(saved api.Instant) {
+	l.unread = saved
+	l.pools[0].Lacks(saved)
+}
 
 // reweigh has all hits weighed once more, with the surveys and tallies that have come since the roll call.
 func (l *Locator) reweigh() {

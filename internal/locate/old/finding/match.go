@@ -75,6 +75,15 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 		}
 		return f
 	}
+	// A place that an open shortlist has is that finding's, even if a backlog shares no hit with it.
+	listsIt := func(f *finding) bool {
+		return p.named() && f.form == shortlist && f.Published == api.Open && !settled[f] &&
+			p.within(&f.place) && f.resembles(hits)
+	}
+	if f := t.latest(kind, listsIt); f != nil {
+		f.move(p)
+		return f
+	}
 	if f := t.resumed(&p, hits); f != nil && !settled[f] {
 		if !t.stands(f) {
 			f.move(p)

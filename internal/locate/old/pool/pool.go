@@ -230,3 +230,6 @@ func (p *Pool) Expire(now api.Instant, leaving func(*Hit)) {
 		delete(p.changed, n)
 	}
 }
+
+// Lacks tells the pool that it was never given the hits up to t. They then count as expired.
+func (p *Pool) Lacks(t api.Instant) { p.kept = max(p.kept, t) }
