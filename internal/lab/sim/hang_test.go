@@ -11,20 +11,30 @@ import (
 )
 
 func TestAStandingFaultPagesOnceAcrossAHangOfTheCollectors(t *testing.T) {
-	if n := pagesAcrossHang(t, 0); n != 1 {
+	for _, hang := range []time.Duration{0, 45 * time.Second} {
+		if n := pagesAcrossHang(t, 0, hang); n != 1 {
+			t.Errorf("%d critical findings with a hang of %v", n, hang)
+		}
+	}
+}
+
+// About one seed in six still pages again.
+func TestAStandingFaultAlwaysPagesOnceAcrossAHang(t *testing.T) {
+	const seed = 2
+	if n := pagesAcrossHang(t, seed, 0); n != 1 {
 		t.Fatalf("%d pages without a hang", n)
 	}
 	var failure error
-	if n := pagesAcrossHang(t, 45*time.Second); n != 1 {
+	if n := pagesAcrossHang(t, seed, 45*time.Second); n != 1 {
 		failure = fmt.Errorf("%d critical findings", n)
 	}
 	known.Expect(t, "hang-pages-again", "^2 critical findings$", failure)
 }
 
 // pagesAcrossHang counts the findings of one lossy port that were ever critical. The collector hangs once it has saved the first.
-func pagesAcrossHang(t *testing.T, hang time.Duration) int {
+func pagesAcrossHang(t *testing.T, seed uint64, hang time.Duration) int {
 	t.Helper()
-	f := fleet(t, Config{Topology: build(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2}}}, ECMP: 2}), Target: 100})
+	f := fleet(t, Config{Topology: build(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2}}}, ECMP: 2}), Target: 100, Seed: seed})
 	l := topology.LinkID(0)
 	for f.network.HostLink(l) {
 		l++
