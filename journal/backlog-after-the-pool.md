@@ -14,3 +14,7 @@ Only joining the hits hid a host's own fault beside its rack-mate's. So a shortl
 **Tests.** `TestALateBacklogDoesNotNameItsHostForItsRacksLoss`, `TestALateBacklogLeavesAFindingItsRate`, and for the two attempts `TestALateBacklogNamesItsHostsOwnFault` and `TestALateBacklogsLinkJoinsTheListThatMayAccountForIt`.
 
 **Cost.** Such reports can lengthen a list, but not narrow it, and add no witness. Flips, delay and congestion are weighed as before.
+
+**Under a new leader** it still happened, if the backlog came over 90 s after the fault. That leader reads none of the other hosts' reports, so nothing had expired from its pool, and it took the late hits for all there were.
+It now counts the time before its replay as expired. The earlier test missed this because its failover came at 60 s, when the replay still reached the fault.
+`TestALateBacklogJoinsItsFindingUnderALeaderThatReadsNoneOfTheOthersHits` named the healthy link without the fix. A variant with the failover after the backlog passed in simulation even without it, so it was not kept.

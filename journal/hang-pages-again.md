@@ -7,6 +7,15 @@ On waking it got a second critical finding and page in 6 of 14 runs, five of the
 With six hosts and a hang of 45 s, it showed on 2 of 8 seeds at 100 probes a second for each port, 1 of 8 at 300 and none of 8 at 800.
 An untested guess: in `findingFor`, the backlog's hits have no former owner, and the rule for lasting trouble joins two shortlists only if one is within the other.
 
-**Fix.** None was tried.
+**A partial fix.** The guess was right for most runs. The backlog names one link of the open shortlist, and no rule let a named place join a list with which it shares no hit.
+Now one does, if the harm is alike. On seeds 0 to 59 of that six-host fleet, at 100 probes a second:
 
-**Test.** `TestAStandingFaultPagesOnceAcrossAHangOfTheCollectors` has one of those seeds, and is expected to fail as `hang-pages-again`. It first checks that the run pages once without the hang.
+| | seeds that page more than once |
+|---|---|
+| Without a hang, before and after | 2 (17 and 35) |
+| With a hang of 45 s, before | 28 |
+| With a hang of 45 s, after | 11 |
+
+The other runs were not traced. They belong to how this locator matches verdicts to findings, and it is being replaced, so it gets no more rules.
+
+**Tests.** `TestAStandingFaultPagesOnceAcrossAHangOfTheCollectors` has a seed that is fixed. `TestAStandingFaultAlwaysPagesOnceAcrossAHang` has one that is not, and is expected to fail as `hang-pages-again`.
