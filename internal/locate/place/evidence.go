@@ -1,6 +1,8 @@
 package place
 
 import (
+	"sort"
+
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/row"
@@ -55,6 +57,7 @@ type sample struct {
 	*row.Row
 	tuple, pair int
 	stretches   []stretch // none if its clean trains are only estimated
+	hits        []*row.Hit
 	cells       []cell
 	length      dose
 	stamp       int // the work at which it was last scored
@@ -172,7 +175,7 @@ func (e *evidence) trafficAt(s Site) *traffic {
 }
 
 func (t *traffic) add(x crossing) {
-	if x.chance*x.part > 0 && len(x.stretches)+len(x.Hits) > 0 {
+	if x.chance*x.part > 0 && len(x.stretches)+len(x.hits) > 0 {
 		t.crossings = append(t.crossings, x)
 		t.doubtful = t.doubtful || x.chance < 1
 	}
@@ -208,7 +211,11 @@ func (e *evidence) sampleOf(r *row.Row) *sample {
 	}
 	s := &sample{Row: r, tuple: number(e.tuples, r.Tuple), pair: number(e.pairs, pairOf(r.Tuple))}
 	e.samples[r] = s
-	e.work += 10 + 3*len(r.Hits)
+	// Hits are in order of their starts, and only merged ones last.
+	first := sort.Search(len(r.Hits), func(i int) bool { return timeOf(r.Hits[i]).Until >= e.During.From })
+	end := sort.Search(len(r.Hits), func(i int) bool { return r.Hits[i].At > e.During.Until })
+	s.hits = r.Hits[first:max(first, end)]
+	e.work += 10 + 3*len(s.hits)
 	if s.tuple == len(e.trust) {
 		e.trust = append(e.trust, 0)
 	}
@@ -228,7 +235,7 @@ func (e *evidence) sampleOf(r *row.Row) *sample {
 			s.stretches = append(s.stretches, stretch{e.position(part.From), e.position(part.Until), rate})
 		}
 	}
-	for _, h := range r.Hits {
+	for _, h := range s.hits {
 		if h.Kind == e.Kind && e.During.Meets(timeOf(h)) {
 			e.addHit(s, h)
 		}

@@ -25,8 +25,9 @@ func (e *evidence) lasts(c *cause) bool {
 	var gains []gain
 	for k, x := range c.crossings {
 		for _, cell := range x.cells {
-			if q := c.affects[k] * c.chanceIn(x, &cell); q > 0 && !x.Question {
-				gains = append(gains, gain{cell.at, cell.trains * hitGain(cell.chance, q)})
+			// The trains that are spared take about 1 from each hit.
+			if q := c.affects[k] * c.chanceIn(x, &cell); q > cell.chance && !x.Question {
+				gains = append(gains, gain{cell.at, cell.trains * (hitGain(cell.chance, q) - 1)})
 			}
 		}
 	}
@@ -101,7 +102,7 @@ func (e *evidence) attribute(c *cause, f *Fault, all []Fault) {
 	for _, x := range c.crossings {
 		var previous *row.Hit
 		own := false
-		for _, h := range x.Hits {
+		for _, h := range x.hits {
 			if x.Question || h.Kind != e.Kind || !f.During.Meets(timeOf(h)) {
 				continue
 			}

@@ -20,8 +20,9 @@ func (w *Watch) accept(d *decision) {
 	var accepted []*known
 	for i, k := range heirs {
 		if k != nil {
-			k.stage, k.work, k.slow = open, d.work, d.slow && d.faults[i].Rate < place.Floor/2
+			k.stage, k.work = open, d.work
 			w.set(k, d.faults[i], d.During)
+			k.slow = k.Rate < place.Floor/2 && !k.Whole && (d.slow || k.during.Length() > longest/2)
 			w.counters.retract(k)
 			accepted = append(accepted, k)
 		}
@@ -31,10 +32,14 @@ func (w *Watch) accept(d *decision) {
 		w.drop(k, d)
 	}
 	for _, k := range accepted {
-		apart := func(o *known) bool { return k.akin(o) && !slices.Contains(accepted, o) }
-		mayWait := len(d.group) < largestGroup || w.now.Sub(k.opened) < lag
-		if k.Real && mayWait && slices.ContainsFunc(w.known, apart) {
-			k.decided = w.now.Add(-patience) // they have to be decided together first
+		for _, o := range accepted {
+			if !slices.Contains(k.met, o.id) {
+				k.met = append(k.met, o.id)
+			}
+		}
+		stranger := func(o *known) bool { return k.akin(o) && !slices.Contains(k.met, o.id) }
+		if k.Real && w.now.Sub(k.opened) < lag && slices.ContainsFunc(w.known, stranger) {
+			k.urgent = true // they have to be decided together first
 		} else if k.Real && !w.isRemnant(k) {
 			w.publish(k)
 		}
@@ -188,7 +193,7 @@ func (w *Watch) acceptCourse(d *decision) {
 		w.set(k, f, d.During)
 		w.publish(k)
 	case place.Uneven:
-		k.stage, k.opened, k.decided = open, w.now, w.now.Add(-patience)
+		k.stage, k.opened, k.urgent = open, w.now, true
 		k.since = max(k.since, d.During.From)
 	case place.Quiet:
 		w.withdraw(k)

@@ -55,7 +55,7 @@ type channel struct {
 type counters struct {
 	links int
 	of    map[channel][]counter // by link, made when first needed
-	awake []*counter            // those whose odds passed suspectOdds
+	awake []*counter            // those that stir
 }
 
 func newCounters(links int) counters { return counters{links: links, of: map[channel][]counter{}} }
@@ -86,7 +86,7 @@ func (cs *counters) count(w *Watch, h *row.Hit, fresh bool) {
 			if fresh {
 				c.add(h, gain, p.rate()*max(w.rows.Load(l), 10))
 			}
-			if c.odds >= suspectOdds && gain > 0.1 {
+			if c.stirs() && gain > 0.1 {
 				cs.wake(c, w.now)
 			}
 		}
@@ -111,6 +111,11 @@ func (c *counter) add(h *row.Hit, gain, wear float64) {
 	}
 }
 
+// stirs reports whether the odds call for more probes, or for a decision.
+func (c *counter) stirs() bool {
+	return c.odds >= suspectOdds && c.pace != slow || c.odds >= 2*seedOdds
+}
+
 func (c *counter) reset() { c.odds, c.trains, c.weight, c.vain, c.hits = 0, 0, 0, 0, [4]*row.Hit{} }
 
 func (cs *counters) wake(c *counter, now api.Instant) {
@@ -120,23 +125,31 @@ func (cs *counters) wake(c *counter, now api.Instant) {
 	c.awake, c.touched = true, now
 }
 
-// retract clears the counters whose latest hits a new fault explains.
+// retract clears the counters on the paths of a fault's hits whose latest hits it explains.
 func (cs *counters) retract(k *known) {
-	for _, c := range cs.awake {
-		hits, explained := 0, 0
-		for _, h := range c.hits {
-			if h == nil {
-				break
-			}
-			hits++
-			if k.on(timeOf(h)) && k.Chance(h) > c.pace.rate()/4 {
-				explained++
-			}
-		}
-		if 4*explained >= 3*hits {
-			c.reset()
+	links := map[topology.LinkID]bool{}
+	for _, h := range k.Hits {
+		for l := range h.Path.Links {
+			links[l] = true
 		}
 	}
+	for ch, all := range cs.of {
+		for l := range links {
+			if ch.kind == k.Kind && all[l].explainedBy(k) {
+				all[l].reset()
+			}
+		}
+	}
+}
+
+func (c *counter) explainedBy(k *known) bool {
+	hits, explained := 0, 0
+	for ; hits < len(c.hits) && c.hits[hits] != nil; hits++ {
+		if h := c.hits[hits]; k.on(timeOf(h)) && k.Chance(h) > c.pace.rate()/4 {
+			explained++
+		}
+	}
+	return 4*explained >= 3*hits
 }
 
 // suspected returns the share of trains that one of a hit's links was losing, if that looks like a fault.
@@ -158,7 +171,7 @@ func (cs *counters) suspected(rows row.Source, h *row.Hit) (most float64) {
 // seeds returns the counters that call for a decision, the heaviest first.
 func (cs *counters) seeds(now api.Instant) (seeds []*counter) {
 	cs.awake = slices.DeleteFunc(cs.awake, func(c *counter) bool {
-		c.awake = c.odds >= suspectOdds && now.Sub(c.touched) < patience
+		c.awake = c.stirs() && now.Sub(c.touched) < patience
 		return !c.awake
 	})
 	for _, c := range cs.awake {

@@ -26,12 +26,12 @@ type decision struct {
 	work   int
 }
 
-// decide looks for new faults, and then at the known ones. Each has half of the budget, and at least one wave,
-// so that neither starves the other. What is left over waits for the next step.
+// decide follows the settled faults, looks for new ones, and decides the open ones again. Each of the three has
+// a part of the budget and at least one wave, so that none starves the others. What is left waits for the next step.
 func (w *Watch) decide(elapsed time.Duration) {
 	perSecond := workPerSecond * float64(max(1, len(w.topology.Links)/15_000))
 	w.credit = min(max(w.credit, 0)+int(perSecond*elapsed.Seconds()), int(perSecond/2))
-
+	w.decideAgain(settled, 2*w.credit/3)
 	reserved := w.credit / 2
 	for seeds := w.counters.seeds(w.now); len(seeds) > 0; {
 		var decisions []*decision
@@ -41,15 +41,19 @@ func (w *Watch) decide(elapsed time.Duration) {
 			break
 		}
 	}
+	w.decideAgain(open, 0)
+}
 
-	due := slices.DeleteFunc(slices.Clone(w.known), func(k *known) bool { return !k.due(w.now) })
+// decideAgain works on the faults of one stage that are due, until only the reserved credit is left.
+func (w *Watch) decideAgain(s stage, reserved int) {
+	due := slices.DeleteFunc(slices.Clone(w.known), func(k *known) bool { return k.stage != s || !k.due(w.now) })
 	slices.SortStableFunc(due, func(a, b *known) int { return cmp.Compare(a.turn(), b.turn()) })
 	for len(due) > 0 {
 		var decisions []*decision
 		decisions, due = w.nextGroups(due)
 		w.run(decisions)
-		if w.credit < 0 {
-			break
+		if w.credit < reserved {
+			return
 		}
 	}
 }

@@ -39,7 +39,13 @@ type known struct {
 	links    []topology.LinkID
 	switches []topology.DeviceID
 
-	work int // of its latest decision
+	// wide says that it may be a good part of a fault of one of those switches.
+	wide bool
+	// met are the ids of the faults that it has been decided together with.
+	met []int
+
+	urgent bool // it has to be decided again at once
+	work   int  // of its latest decision
 
 	opened, decided, touched api.Instant // touched is by the latest hit that may be its own
 }
@@ -53,11 +59,13 @@ func (k *known) linger() time.Duration {
 	return min(max(lag, 8*gap), longest)
 }
 
-// on reports whether the fault was on at some time, or is presumed to be because no decision has weighed that yet.
+// wasOn reports whether the fault had not been seen to end when it was last looked at.
+func (k *known) wasOn() bool { return k.stage != over && k.decided.Sub(k.during.Until) < k.linger() }
+
+// on reports whether the fault was on at some time, or is presumed to be because nothing has weighed that yet.
 func (k *known) on(t interval.Interval) bool {
 	const edge = 150 * time.Millisecond
-	unweighed := k.stage != over && t.Until > k.decided.Add(-lag) && t.Until > k.during.Until
-	return k.during.Widen(edge).Meets(t) || unweighed && t.From < k.during.Until.Add(k.linger())
+	return k.during.Widen(edge).Meets(t) || t.Until > max(k.decided.Add(-lag), k.during.Until) && k.wasOn()
 }
 
 // stands reports whether the fault is named, has lasted, and goes on.
@@ -67,8 +75,12 @@ func (k *known) stands(now api.Instant) bool {
 
 // latest returns the time in which a settled fault is followed.
 func (k *known) latest(now api.Instant) interval.Interval {
-	until := min(now, k.during.Until.Add(k.linger()))
-	return interval.Of(min(until, k.during.Until).Add(-k.linger()), until)
+	if !k.wasOn() {
+		return interval.At(k.during.Until).Widen(k.linger())
+	}
+	const enough = 500 // hits
+	before := min(k.linger(), time.Second/2+k.During.Length()*enough/time.Duration(len(k.Hits)))
+	return interval.Of(max(k.during.Until, now.Add(-longest)).Add(-before), now)
 }
 
 // due reports whether the fault is to be decided or followed again.
@@ -78,10 +90,14 @@ func (k *known) due(now api.Instant) bool {
 	switch {
 	case k.stage == over || calm > patience:
 		return false
+	case k.urgent:
+		return true
 	case k.slow:
 		pause = lag
 	case k.stage == settled:
 		pause = min(5*pause, time.Second)
+	case !k.Real && k.brief():
+		pause = 3 * pause
 	default: // one fault gets a small part of the budget
 		pause = max(pause, min(10*time.Duration(k.work)*time.Second/workPerSecond, lag))
 	}
@@ -97,19 +113,22 @@ func (k *known) last(now api.Instant) bool {
 	return age >= 5*time.Second || age >= 2*time.Second && now.Sub(k.during.Until) >= lag
 }
 
+// brief reports whether its hits may be one burst, as at a full queue.
+func (k *known) brief() bool { return len(k.Hits) > 4 && k.During.Length() < 100*time.Millisecond }
+
 func (k *known) wantsProbes(now api.Instant) bool {
 	going := now.Sub(k.during.Until) < time.Second || k.Whole && now.Sub(k.during.Until) < lag
-	return k.stage == open && going && !k.slow && !k.Sharp && now.Sub(k.opened) < patience
+	return k.stage == open && going && !k.slow && !k.Sharp && (k.Real || !k.brief()) && now.Sub(k.opened) < patience
 }
 
 // akin reports whether two faults may be parts of one: they are on together, harm alike, and share a switch.
 // Neither may then be taken as given while the other is decided.
 func (k *known) akin(o *known) bool {
-	if o == k || o.Kind != k.Kind || o.firm || o.stage == over || k.slow != o.slow {
+	if o == k || o.Kind != k.Kind || o.firm || o.stage == over || k.slow != o.slow || k.Sharp && o.Sharp && slices.Contains(k.met, o.id) {
 		return false
 	}
 	alike := k.Whole == o.Whole && (k.Rate < 8*o.Rate || !k.Real) && (o.Rate < 8*k.Rate || !o.Real)
-	related := meet(k.switches, o.switches)
+	related := meet(k.switches, o.switches) && (k.wide || o.wide) || meet(k.links, o.links)
 	if o.stage == settled { // a name is put in doubt only by a real fault that began with it, or has a link in common
 		began := k.during.From.Sub(o.during.From).Abs() < time.Second
 		related = k.Real && (related && began || meet(k.links, o.links))
@@ -157,11 +176,21 @@ func (w *Watch) set(k *known, f place.Fault, weighed interval.Interval) {
 	} else {
 		k.during, k.since = f.During, f.During.From
 	}
-	k.Fault, k.decided = f, w.now
+	k.Fault, k.decided, k.urgent = f, w.now, false
 	k.links, k.switches = w.crossedByMost(f.Hits)
+	k.wide = f.Picks != place.All || slices.ContainsFunc(k.switches, func(d topology.DeviceID) bool {
+		return w.load(f.Site) > w.load(place.Site{Shape: place.Switch, Device: d})/12
+	})
 	for _, l := range f.Site.Links(w.topology) {
 		w.byLink[l] = append(w.byLink[l], k)
 	}
+}
+
+func (w *Watch) load(s place.Site) (sum float64) {
+	for _, l := range s.Links(w.topology) {
+		sum += w.rows.Load(l)
+	}
+	return sum
 }
 
 func (w *Watch) unlist(k *known) {

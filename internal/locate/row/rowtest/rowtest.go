@@ -27,6 +27,8 @@ type Fault struct {
 	From, Until, Period, On time.Duration
 	// Picks says which rows it harms. If it is nil, it harms all.
 	Picks func(*row.Row) bool
+
+	hazard float64
 }
 
 func (f *Fault) harms(r *row.Row, at api.Instant) bool {
@@ -105,6 +107,7 @@ func (f *Fleet) Add(fault Fault) {
 	if fault.Kind == "" {
 		fault.Kind = api.Loss
 	}
+	fault.hazard = -math.Log1p(-fault.Rate)
 	for _, l := range fault.Links {
 		f.faults[l] = append(f.faults[l], &fault)
 	}
@@ -134,7 +137,7 @@ func (f *Fleet) send(r *row.Row, path []topology.LinkID, at api.Instant) *row.Hi
 			if !fault.harms(r, at) {
 				continue
 			}
-			if n := f.draw(left, fault.Rate); n > 0 {
+			if n := f.draw(left, fault.hazard); n > 0 {
 				left, kind = left-n, fault.Kind
 			}
 		}
@@ -149,8 +152,7 @@ func (f *Fleet) send(r *row.Row, path []topology.LinkID, at api.Instant) *row.Hi
 }
 
 // draw returns how many of some probes are harmed.
-func (f *Fleet) draw(probes int, rate float64) (harmed int) {
-	hazard := -math.Log1p(-rate)
+func (f *Fleet) draw(probes int, hazard float64) (harmed int) {
 	for sent := 0.0; ; harmed++ {
 		sent += 1 + math.Floor(f.rng.ExpFloat64()/hazard)
 		if sent > float64(probes) {
