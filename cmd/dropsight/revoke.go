@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/urfave/cli/v3"
 
@@ -66,21 +65,8 @@ func runRevoke(ctx context.Context, cmd *cli.Command) error {
 	} else {
 		err = c.Do(ctx, http.MethodPost, api.PathRevocations, request, &list)
 	}
-	if err == nil && !request.Lift {
-		err = checkKept(cmd.Args().Slice(), list)
-	}
 	if err == nil && cmd.NArg() > 0 && !request.Lift && !slices.ContainsFunc(list, func(r api.Revocation) bool { return r.Shared }) {
 		fmt.Fprintln(cmd.ErrWriter, "If such a host has the shared agent.pem, that no longer works under its name, but still does under others'. Only --shared ends that.")
 	}
 	return show(cmd, list, err, render.Revocations)
-}
-
-// checkKept returns an error if a leader of version 0.2.0 took the hosts' revocations. It shows by leaving Backdated out.
-func checkKept(hosts []string, list []api.Revocation) error {
-	for _, host := range hosts {
-		if slices.ContainsFunc(list, func(r api.Revocation) bool { return strings.EqualFold(r.Host, host) && r.Backdated.IsZero() }) {
-			return fmt.Errorf("%s is not shut out: the leader is of an older version, which lists the revocation but still admits the host on agent.pem; upgrade every collector, and revoke it again", host)
-		}
-	}
-	return nil
 }

@@ -99,13 +99,10 @@ func (m *Manager) greet(g *greeting) (a Answer, err error) {
 	hb := g.hb
 	reply := api.HeartbeatReply{Now: g.now, Name: g.nameOf(g.host), Interval: g.interval}
 	current := false
-	// The orders for another format would have it probe peers that cannot hear it.
-	planned := g.Formats.of(reply.Name)
-	misfit := planned != 0 && planned != formatOf(hb)
-	if g.plan != nil && !hb.Goodbye && !misfit {
+	if g.plan != nil && !hb.Goodbye {
 		current = m.giveOrders(g, &reply, &a)
 	}
-	if (misfit || g.Hosts[reply.Name].absent()) && !hb.Goodbye {
+	if g.Hosts[reply.Name].absent() && !hb.Goodbye {
 		reply.Interval = eagerInterval
 		defer nudge(m.replan)
 	}
@@ -118,6 +115,7 @@ func (m *Manager) greet(g *greeting) (a Answer, err error) {
 			m.registry.roundTrips(g.orders).Add(g.host, hb.RoundTrips, clock.Mono())
 		}
 		m.registry.surveys.Add(hb.Surveys)
+		m.registry.surveys.AddMapped(hb.Mapped)
 		m.vouched.Hear(&g.topology.Devices[g.host], hb.Tallies)
 		m.analysis.Hear(analysis.Heard{Agent: reply.Name, Topology: g.topology, Heartbeat: hb, At: reply.Now}, g.size)
 	}
@@ -142,7 +140,7 @@ func (m *Manager) giveOrders(g *greeting, reply *api.HeartbeatReply, a *Answer) 
 	outdated := g.hb.Roster != g.plan.Roster().Version
 	amended := held
 	amended.paused = wanted.paused
-	gone, back, known := g.skipsOf(g.host).since(held.skips)
+	gone, back, known := g.skips.since(held.skips)
 	if known && (!outdated || len(back) == 0) && (spare > 0 || len(gone)+len(back) <= freeSkips) {
 		amended.skips = wanted.skips
 	} else {

@@ -26,8 +26,9 @@ func (m *Manager) replaceTopology(s *settings, t *topology.Topology) error {
 	}
 	t = t.After(old)
 	for was, is := range topology.Renamed(old, t) {
-		if err := m.needsFormat(store.Format6, "a renaming"); err != nil && !strings.EqualFold(was, is) {
-			return err
+		if m.Format() < store.Format6 && !strings.EqualFold(was, is) { // an older member goes by names
+			return httpapi.Refuse(http.StatusConflict,
+				"this renames %s to %s: upgrade every collector first, and remove any that is gone", was, is)
 		}
 	}
 	s.setTopology(t, false)

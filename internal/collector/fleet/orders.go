@@ -29,7 +29,7 @@ type orders struct {
 	plan   *plan.Plan // nil while there is nobody to probe
 	roster []byte     // as CBOR
 	paused map[topology.DeviceID]bool
-	skips  map[int]skipList // by probe format
+	skips  skipList
 	silent silentList
 	unable unableList
 	keyTag string
@@ -135,12 +135,12 @@ func (o *orders) version(host topology.DeviceID, knowsPauses bool) holding {
 	if o.paused[host] && !knowsPauses {
 		return holding{"none", "none", o.keyTag, true}
 	}
-	return holding{o.plan.Version(host) + o.silent.tag + o.unable.tag, o.skipsOf(host).tag, o.keyTag, o.paused[host]}
+	return holding{o.plan.Version(host) + o.silent.tag + o.unable.tag, o.skips.tag, o.keyTag, o.paused[host]}
 }
 
 func (o *orders) assignment(host topology.DeviceID, knowsPauses bool) *api.Assignment {
 	a := o.plan.Assignment(host)
-	a.Version, a.Keys, a.Absent, a.Paused = o.version(host, knowsPauses).String(), o.Keys.Keys, o.skipsOf(host).addresses, o.paused[host]
+	a.Version, a.Keys, a.Absent, a.Paused = o.version(host, knowsPauses).String(), o.Keys.Keys, o.skips.addresses, o.paused[host]
 	a.Silent = o.silent.addresses
 	o.unable.addTo(&a)
 	if a.Paused && !knowsPauses {

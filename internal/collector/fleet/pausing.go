@@ -31,9 +31,6 @@ func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 	if refusal != nil {
 		return refusal
 	}
-	if err := m.needsFormat(3, "a pause"); err != nil && !request.Resume {
-		return err
-	}
 	m.spreading.Add(1)
 	err := m.amendPauses(func(s *settings) { s.Pauses, refusal = s.Pauses.Apply(s.topology, request, m.Wall()) })
 	if turns.Pass(r.Context()); err == nil && refusal == nil && request.Resume && m.orders.Load().outdated {
@@ -52,14 +49,6 @@ func (m *Manager) ServePause(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return httpapi.WriteJSON(w, m.pauseStatus(m.orders.Load())) // it is done, even if the term has ended since
-}
-
-// needsFormat refuses an order while a member could lead that is too old to keep to it.
-func (m *Manager) needsFormat(format int, order string) error {
-	if m.Format() < format {
-		return httpapi.Refuse(http.StatusConflict, "a collector of an older version would not keep to %s: upgrade every collector first, and remove any that is gone", order)
-	}
-	return nil
 }
 
 // PauseStatus returns the pauses, and how far agents have followed them.
@@ -107,7 +96,7 @@ func (m *Manager) eachUntold(o *orders, visit func(name string, paused bool, rea
 	m.registry.each(o, func(name string, a *agent) {
 		host, _ := o.named(name)
 		state := m.registry.state(o, name, now)
-		switch told := a != nil && a.holds.paused == o.paused[host] && (a.holds.paused || a.holds.skips == o.skipsOf(host).tag); {
+		switch told := a != nil && a.holds.paused == o.paused[host] && (a.holds.paused || a.holds.skips == o.skips.tag); {
 		case told:
 		case state == "never-seen" || state == "stopped":
 			visit(name, o.paused[host], notRunning)

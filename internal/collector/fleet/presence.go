@@ -136,7 +136,6 @@ func (m *Manager) Govern() {
 				s.Hosts = hosts
 			}
 			s.Leaving = m.registry.leaving(o, s.Hosts)
-			s.Formats = m.registry.formats(o, s.Hosts)
 			m.followMapping(s, o)
 			if m.spreading.Load() == 0 {
 				s.Settled = s.Pauses

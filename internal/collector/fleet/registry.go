@@ -80,7 +80,7 @@ func (r *registry) note(name string, hb *api.Heartbeat, current, own bool, now t
 	}
 	a.heard, a.run, a.goodbye, a.current = now, hb.Run, hb.Goodbye, current
 	a.counters, a.spooled, a.diskFull = hb.Counters, hb.Spooled, hb.DiskFull
-	a.format, a.maps, a.own, a.challenger = formatOf(hb), hb.Maps, own, hb.Challenger
+	a.format, a.maps, a.own, a.challenger = max(hb.Format, 1), hb.Maps, own, hb.Challenger
 	if a.version != hb.Version {
 		a.version = fmt.Sprintf("%.64s", hb.Version)
 	}

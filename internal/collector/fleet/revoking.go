@@ -38,13 +38,6 @@ func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	for _, v := range request.Revocations {
-		tooSoon := m.needsFormat(3, "a revocation")
-		if tooSoon == nil && v.Host != "" {
-			tooSoon = m.needsFormat(4, "the revocation of a host, only to that of a --file")
-		}
-		if tooSoon != nil && !request.Lift {
-			return tooSoon
-		}
 		if err := checkRemarks(v.By, v.Note); err != nil {
 			return err
 		}

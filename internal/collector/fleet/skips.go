@@ -1,9 +1,7 @@
 package fleet
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -80,59 +78,13 @@ func (l skipList) since(tag string) (gone, back []netip.Addr, known bool) {
 	return nil, nil, tag == l.tag
 }
 
-// probeFormats are the formats of the agents' probes. An agent hears only its own.
-type probeFormats struct {
-	Usual  int            `json:"usual,omitempty"` // 0 until an agent has been heard
-	Others map[string]int `json:"others,omitempty"`
-}
-
-func formatOf(hb *api.Heartbeat) int { return max(hb.Format, 1) }
-
-// of takes a host that has not been heard to have the usual format.
-func (f probeFormats) of(name string) int { return cmp.Or(f.Others[name], f.Usual) }
-
-// formats returns the formats as they now are. Hosts that nobody probes have none.
-func (r *registry) formats(o *orders, hosts map[string]presence) (next probeFormats) {
-	known, counts := map[string]int{}, map[int]int{}
-	r.each(o, func(name string, a *agent) {
-		format := o.Formats.of(name)
-		if a != nil {
-			format = a.format
-		}
-		if p := hosts[name]; format != 0 && (p == present || p == silent) {
-			known[name] = format
-			counts[format]++
-		}
-	})
-	next.Usual = o.Formats.Usual
-	for _, format := range slices.Sorted(maps.Keys(counts)) {
-		if counts[format] > counts[next.Usual] {
-			next.Usual = format
-		}
-	}
-	if maps.DeleteFunc(known, func(_ string, format int) bool { return format == next.Usual }); len(known) > 0 {
-		next.Others = known
-	}
-	return next
-}
-
-// listSkips gives each format the hosts that nobody probes, and those of other formats.
+// listSkips lists the addresses of the hosts that nobody probes.
 func (o *orders) listSkips(unprobed map[topology.DeviceID]bool, previous *orders) {
-	o.skips = map[int]skipList{o.Formats.Usual: {}}
-	for _, format := range o.Formats.Others {
-		o.skips[format] = skipList{}
-	}
-	for format := range o.skips {
-		var addresses []netip.Addr
-		for _, host := range o.hosts {
-			if unprobed[host] || o.Formats.of(o.nameOf(host)) != format {
-				addresses = append(addresses, o.topology.Probed(host)...)
-			}
+	var addresses []netip.Addr
+	for _, host := range o.hosts {
+		if unprobed[host] {
+			addresses = append(addresses, o.topology.Probed(host)...)
 		}
-		o.skips[format] = previous.skips[format].follow(addresses)
 	}
-}
-
-func (o *orders) skipsOf(host topology.DeviceID) skipList {
-	return o.skips[o.Formats.of(o.nameOf(host))]
+	o.skips = previous.skips.follow(addresses)
 }

@@ -69,10 +69,6 @@ func (m *Manager) notices(o *orders) []string {
 	if o.enrols() {
 		notices = append(notices, "there is no topology, so findings give five-tuples and hops but name no port")
 	}
-	if others := len(o.Formats.Others); others > 0 {
-		notices = append(notices, fmt.Sprintf("agents with different probe formats do not probe each other, and %d differ from the usual format %d: finish the upgrade",
-			others, o.Formats.Usual))
-	}
 	if waiting := m.registry.laggards(o, clock.Mono()); len(waiting) > 0 {
 		some := strings.Join(waiting[:min(len(waiting), 5)], ", ")
 		notices = append(notices, fmt.Sprintf("the rotation of the probe key waits for %d agents, such as %s", len(waiting), some))
