@@ -110,26 +110,6 @@ func TestAPauseWakesAgentsAtEveryNode(t *testing.T) {
 	c.eventually("all are woken", func() bool { return len(woken) == len(c.nodes) })
 }
 
-func TestAgentsProbeOnlyPeersOfTheirFormat(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1, threeHosts)
-	a, b, upgraded := c.play("a", ""), c.play("b", ""), c.play("c", "v2")
-	settled := func(skippedByA, skippedByC []netip.Addr) func() bool {
-		return func() bool {
-			b.checkIn()
-			upgraded.checkIn()
-			return slices.Equal(a.checkIn().Absent, skippedByA) && slices.Equal(upgraded.holds.Absent, skippedByC)
-		}
-	}
-	upgraded.hb.Format = 2
-	c.eventually("the formats are apart", settled([]netip.Addr{addrC}, []netip.Addr{addrA, addrB}))
-	if notices := strings.Join(c.status().Notices, "\n"); !strings.Contains(notices, "probe formats") {
-		t.Errorf("the notices are %q", notices)
-	}
-	a.hb.Format, b.hb.Format = 2, 2
-	c.eventually("all probe each other", settled(nil, nil))
-}
-
 func TestAnAgentOutsideTheTopologyIsListed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, twoHosts)

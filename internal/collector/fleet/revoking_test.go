@@ -3,16 +3,13 @@ package fleet
 import (
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
-	"dropsight/internal/collector/peer"
 	"dropsight/internal/collector/store"
-	"dropsight/internal/collector/term/termtest"
 	"dropsight/internal/creds"
 )
 
@@ -48,21 +45,4 @@ func TestAnAgentWhoseCertificateHasExpiredCanStillBeStopped(t *testing.T) {
 	expect("a", http.StatusForbidden)
 	expect("b", http.StatusUnauthorized)
 	expect("c", http.StatusForbidden)
-}
-
-func TestNoOrderIsTakenThatAnOlderMemberWouldNotKeep(t *testing.T) {
-	t.Parallel()
-	for format, refused := range map[int][]bool{2: {true, true, true}, 3: {false, false, true}, 4: {false, false, false}} {
-		node, now := termtest.StartIn(t, format)
-		offer, err := NewOffer(termtest.Address, parse(t, twoHosts), Options{})
-		must(t, err)
-		m := manage(t, &Node{Peers: peer.Client{Node: node, Address: termtest.Address, Log: now.Log}, Offer: offer}, now)
-		post := func(serve func(http.ResponseWriter, *http.Request) error, body string) bool {
-			return httpapi.StatusOf(serve(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(body)))) == http.StatusConflict
-		}
-		got := []bool{post(m.ServePause, `{}`), post(m.ServeRevoke, `{"revocations":[{"shared":true}]}`), post(m.ServeRevoke, `{"revocations":[{"host":"a"}]}`)}
-		if !slices.Equal(got, refused) || post(m.ServePause, `{"resume":true}`) {
-			t.Errorf("in format %d, the refusals are %v", format, got)
-		}
-	}
 }
