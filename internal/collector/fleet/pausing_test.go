@@ -14,8 +14,8 @@ func TestAPauseWaitsForNoPlan(t *testing.T) {
 	s.Pauses = pauses.Set{{Device: "c"}}
 	paused, err := newOrders(s, running)
 	must(t, err)
-	if paused.plan != running.plan || !paused.paused[c] || len(paused.skipsOf(c).addresses) != 1 {
-		t.Errorf("at once, the paused are %v and the skipped %v; the plan must be the same", paused.paused, paused.skipsOf(c).addresses)
+	if paused.plan != running.plan || !paused.paused[c] || len(paused.skips.addresses) != 1 {
+		t.Errorf("at once, the paused are %v and the skipped %v; the plan must be the same", paused.paused, paused.skips.addresses)
 	}
 	s.Settled = s.Pauses
 	settled, err := newOrders(s, paused)

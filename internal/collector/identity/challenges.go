@@ -43,7 +43,7 @@ func (cs *Challenges) Ask(t *topology.Topology, host topology.DeviceID, able Abl
 		cs.open, cs.unsent = map[api.StableID]challenge{}, map[api.StableID]datagrams{}
 	}
 	id := t.StableDevice(host)
-	if len(cs.open[id].parts) == 0 || now-cs.open[id].made > challengeLife {
+	if !cs.open[id].canBeSent(t, able) || now-cs.open[id].made > challengeLife {
 		cs.open[id] = challenge{now, newParts(t, host, able)}
 	}
 	for challenger, part := range cs.open[id].parts {
@@ -52,6 +52,15 @@ func (cs *Challenges) Ask(t *topology.Topology, host topology.DeviceID, able Abl
 		}
 		cs.unsent[challenger][id] = part
 	}
+}
+
+func (c challenge) canBeSent(t *topology.Topology, able Able) bool {
+	for id := range c.parts {
+		if challenger, present := t.DeviceByStable(id); !present || !able(challenger) {
+			return false
+		}
+	}
+	return len(c.parts) > 0
 }
 
 // newParts chooses the hosts that follow in the topology. With a random choice, an impostor could wait for its own.
