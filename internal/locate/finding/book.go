@@ -94,8 +94,7 @@ type finding struct {
 	shrunk, robbed bool
 	takenBack      int // trains
 
-	samples []sample
-	rate    rate
+	rate rate
 	grade
 	quiet     quiet
 	inherited *inheritance // nil unless a former leader published it

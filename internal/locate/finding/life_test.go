@@ -73,6 +73,17 @@ func TestATrickleOnlyWarns(t *testing.T) {
 	r.only("open warning loss")
 }
 
+func TestATrickleThatGetsWorsePagesWithTheTimeOfTheRise(t *testing.T) {
+	r := newRig(t)
+	r.drop(4e-5, 0, 0)
+	r.drop(3e-4, 60*second, 62*second)
+	r.run(70 * second)
+	f := r.only("open warning loss, open critical loss")
+	if off := f.Witnesses[0].FirstLoss.Sub(wall(rowtest.Start.Add(60 * second))); off.Abs() > second/2 {
+		t.Errorf("its first loss is %v from the rise", off)
+	}
+}
+
 func TestHarmThatReturnsIsASecondSpell(t *testing.T) {
 	r := newRig(t)
 	r.drop(1e-3, second, 3*second)

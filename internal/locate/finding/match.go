@@ -21,6 +21,9 @@ type cause struct {
 	decided     api.Instant
 	// reported says that the latest decision rests mostly on hits that were final by then.
 	reported bool
+
+	samples  []sample // oldest first, and of times that do not overlap
+	strength sample   // the sum of those since its rate last changed
 }
 
 // takeFaults carries the decisions of one step into the findings.
@@ -106,7 +109,6 @@ func (b *Book) detach(c *cause) {
 	f := c.finding
 	delete(b.causes, c.id)
 	f.causes = without(f.causes, c)
-	f.samples = slices.DeleteFunc(f.samples, func(s sample) bool { return s.cause == c })
 }
 
 // takeBack takes from a finding what a detached cause gave it.

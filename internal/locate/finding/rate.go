@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -12,10 +13,11 @@ import (
 
 // A sample is what one decision counted at a fault's place.
 type sample struct {
-	cause  *cause
 	during interval.Interval
 	counts
 }
+
+func (s sample) join(o sample) sample { return sample{s.during.Join(o.during), s.plus(o.counts, 1)} }
 
 // counts are of all the traffic that a fault picks. To grade by the worst-hit traffic, keep them for each kind.
 type counts struct {
@@ -53,26 +55,30 @@ type rate struct {
 
 // measure takes a decision's counts into its finding's rate. They replace the earlier ones for the same time.
 func (b *Book) measure(c *cause, fault *place.Fault) {
-	if len(fault.Hits) == 0 {
-		return
+	from := fault.During.From
+	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool {
+		return s.during.From >= from || from.Sub(s.during.Until) > recentFor
+	})
+	if last := len(c.samples) - 1; last >= 0 && c.samples[last].during.Until > from {
+		s := c.samples[last]
+		before := interval.Of(s.during.From, from)
+		c.samples[last] = sample{before, counts{}.plus(s.counts, float64(before.Length())/float64(s.during.Length()))}
 	}
+	c.samples = append(c.samples, sample{fault.During, b.countsOf(fault)})
+	c.strength = latestStrength(c.samples)
+
+	// The rate is that of the cause which began last, together with the earlier ones that were as strong.
 	f := c.finding
-	kept := f.samples[:0]
-	for _, s := range f.samples {
-		if s.cause == c && s.during.Until >= fault.During.From {
-			if s.during.From >= fault.During.From {
-				continue
-			}
-			before := interval.Of(s.during.From, fault.During.From-1)
-			s.during, s.counts = before, counts{}.plus(s.counts, float64(before.Length()+1)/float64(s.during.Length()))
-		}
-		if fault.During.From.Sub(s.during.Until) < recentFor {
-			kept = append(kept, s)
+	latest := slices.MaxFunc(f.causes, func(c, d *cause) int {
+		return cmp.Compare(c.strength.during.From, d.strength.during.From)
+	})
+	sum := latest.strength
+	for _, other := range f.causes {
+		if other != latest && !other.strength.differs(latest.strength.counts) {
+			sum = sum.join(other.strength)
 		}
 	}
-	f.samples = kept
-	f.samples = append(f.samples, sample{c, fault.During, b.countsOf(fault)})
-	f.rate = rateOf(latestStrength(f.samples))
+	f.rate = rateOf(sum)
 	if usual := f.rate.PerTrain * b.load(f); usual > 0 && usual < f.rate.PerSecond && f.where.Device == place.NoDevice {
 		f.rate.PerSecond, f.rate.Usual = usual, f.rate.Usual*usual/f.rate.PerSecond
 	}
@@ -84,7 +90,7 @@ func (b *Book) countsOf(fault *place.Fault) counts {
 	for _, h := range fault.Hits {
 		c.hits, c.sent, c.harmed = c.hits+float64(max(h.Trains, 1)), c.sent+float64(h.Sent), c.harmed+float64(h.Harmed)
 	}
-	c.harmed = max(c.harmed, 1)
+	c.hits, c.harmed = max(c.hits, 1), max(c.harmed, 1)
 	c.sent = max(c.sent, c.harmed)
 	// Its time runs from hit to hit, which leaves out a gap on either side.
 	edges := 1 + 1/c.hits
@@ -104,22 +110,22 @@ func (b *Book) countsOf(fault *place.Fault) counts {
 }
 
 // latestStrength sums up the samples since the fault's rate last changed.
-func latestStrength(samples []sample) (sum counts, during interval.Interval) {
+func latestStrength(samples []sample) sample {
 	var before counts
 	for _, s := range samples {
 		before = before.plus(s.counts, 1)
 	}
-	during = samples[len(samples)-1].during
+	sum := sample{during: samples[len(samples)-1].during}
 	for _, s := range slices.Backward(samples) {
-		sum, before, during = sum.plus(s.counts, 1), before.plus(s.counts, -1), during.Join(s.during)
+		sum, before = sum.join(s), before.plus(s.counts, -1)
 		if before.hits >= 1 && sum.differs(before) {
 			break
 		}
 	}
-	return sum, during
+	return sum
 }
 
-func rateOf(c counts, during interval.Interval) rate {
+func rateOf(c sample) rate {
 	const (
 		// These are standard deviations, as shares: of the trains that crossed, and of the background.
 		exposureError, backgroundError = 0.1, 0.6
@@ -129,7 +135,7 @@ func rateOf(c counts, during interval.Interval) rate {
 	own := max(c.hits-c.background, c.hits/4)
 	r := rate{
 		PerProbe: c.harmed / c.probes * own / c.hits, PerTrain: own / c.trains,
-		PerSecond: own / c.seconds, Usual: c.background / c.seconds, Hits: own, Seconds: c.seconds, During: during,
+		PerSecond: own / c.seconds, Usual: c.background / c.seconds, Hits: own, Seconds: c.seconds, During: c.during,
 	}
 	if share := c.harmed / c.sent; share >= denseProbes && r.PerTrain >= denseTrains {
 		r.PerProbe = share // the trains themselves tell the rate
