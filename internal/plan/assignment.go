@@ -87,7 +87,7 @@ func (p *Plan) groupAssignment(g *group) api.Assignment {
 	a.Inbound = math.Round(p.Receives(g.live[0]))
 	p.assignTracing(&a, p.Sends(g.live[0]), hops, widest)
 	if o.Mapped {
-		p.assignMapping(&a, g, widest)
+		p.assignMapping(&a, g)
 	}
 	return a
 }

@@ -13,11 +13,12 @@ import (
 const (
 	// mappedShare is the small wheel's part of the probes.
 	mappedShare = 0.8
-	// An address that sends one port's worth maps usualTuples, or narrowTuples where few switches share the answering.
-	// One that sends more maps tuplesPerPort for each port's worth, so that each of its rack's uplinks has as many.
-	usualTuples, narrowTuples, tuplesPerPort = 32, 20, 20
-	leastTuples, mostTuples                  = 12, 160
-	narrowFrom                               = 1.0 / 6 // of the five-tuples through one switch
+	// An address maps usualTuples. In a small rack, where it sends several ports' worth of probes, it maps tuplesPerPort
+	// for each, so that every uplink has as many.
+	usualTuples, tuplesPerPort, mostTuples = 32, 20, 160
+	// A Linux router answers a host once a second. Where few switches share the answering, an address maps only
+	// tuplesPerSwitch for each, unless that would leave a port with under leastPerPort.
+	tuplesPerSwitch, leastPerPort = 4, 12
 	// Trains are shortened until each five-tuple has leastTrains a second, but not below shortestTrain.
 	leastTrains, shortestTrain = 6, 16
 
@@ -71,8 +72,8 @@ func askedTiers(hops int, keys uint16) []int {
 	return tiers
 }
 
-// assignMapping gives a group's hosts the small wheel, in place of surveys and follow-ups. widest is as in route.
-func (p *Plan) assignMapping(a *api.Assignment, g *group, widest float64) {
+// assignMapping gives a group's hosts the small wheel, in place of surveys and follow-ups.
+func (p *Plan) assignMapping(a *api.Assignment, g *group) {
 	sends := p.Sends(g.live[0])
 	a.Survey, a.SurveyRate, a.FollowUp = 0, 0, 0
 	a.Mapping = &api.Mapping{Train: a.Train}
@@ -84,16 +85,39 @@ func (p *Plan) assignMapping(a *api.Assignment, g *group, widest float64) {
 		return
 	}
 	perAddress := sends / float64(len(a.Sources))
-	ports, usual := perAddress/p.Target, float64(usualTuples)
-	if widest > narrowFrom {
-		usual = narrowTuples
-	}
-	tuples := math.Round(min(max(usual*min(ports, 1), tuplesPerPort*ports, leastTuples), mostTuples))
+	ports := perAddress / p.Target
+	tuples := min(max(usualTuples*min(ports, 1), tuplesPerPort*ports), tuplesPerSwitch/p.mostAsked(g))
+	tuples = math.Round(min(max(tuples, leastPerPort*max(ports, 1)), mostTuples))
 	train := int(mappedShare*perAddress/tuples/leastTrains/meanTrain) / trainStep * trainStep
 	a.Mapping = &api.Mapping{
 		Tuples: int(tuples), Share: mappedShare, Distances: p.distances(a, g),
 		Train: cmp.Or(p.Options.Train, min(max(train, shortestTrain), longTrain)),
 	}
+}
+
+// mostAsked returns the largest share of an address's five-tuples whose traces need one switch.
+// Switches past the turn of a path differ with its destination, and are left out.
+func (p *Plan) mostAsked(g *group) (most float64) {
+	for _, from := range g.racks {
+		byHop, sum := map[int]float64{}, 0.0
+		for _, to := range p.racks {
+			f := p.flowBetween(from, to)
+			if f == nil {
+				continue
+			}
+			rate := p.pairRate(from, to) * float64(g.peersIn(to.group))
+			sum += rate
+			for hop := range turningTier(f.route.hops) {
+				if f.route.keyHops&(1<<hop) != 0 {
+					byHop[hop] += rate * f.route.widestAt[hop]
+				}
+			}
+		}
+		for _, rate := range byHop {
+			most = max(most, rate/max(sum, 1))
+		}
+	}
+	return most
 }
 
 // distances shares out each tier's replies in proportion to the probes whose traces it has to answer.

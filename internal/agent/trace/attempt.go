@@ -44,7 +44,7 @@ func (q *Queue) Reply(r wire.Reply) {
 	hop := r.Distance - 1
 	q.allowances.spend(r.From, hop, q.now)
 	for _, t := range q.targets {
-		if t.running() && t.attempt.control == r.Tuple && t.attempt.controlHop == hop {
+		if t.running() && t.attempt.second && t.attempt.control == r.Tuple && t.attempt.controlHop == hop {
 			q.controlled(t, r)
 		}
 	}

@@ -42,12 +42,14 @@ type Queue struct {
 	now, swept api.Instant
 	started    int
 	everyHop   *rate.Limiter // of harmed five-tuples
+	jumps      *rate.Limiter
 }
 
 // NewQueue returns one that traces nothing before Assign.
 func NewQueue(send func(wire.Outgoing) error) *Queue {
 	return &Queue{
-		send: send, byTuple: map[api.Tuple]*Target{}, allowances: allowances{}, everyHop: rate.NewLimiter(0.2, 3),
+		send: send, byTuple: map[api.Tuple]*Target{}, allowances: allowances{},
+		everyHop: rate.NewLimiter(0.2, 3), jumps: rate.NewLimiter(0.5, 1),
 	}
 }
 
@@ -165,7 +167,7 @@ func (q *Queue) tryToStart(t *Target) bool {
 	}
 	payer := quota.payer(need, q.now)
 	keys := t.Route.keys(q.named)
-	if payer == nil || q.spare(t, keys, leastLeft[need]) != keys && !q.starved(t, keys) {
+	if payer == nil || q.spare(t, keys, leastLeft[need]) != keys && !q.jumpsAhead(t, keys) {
 		return false
 	}
 	hops := keys | q.extraHops(t, need)
@@ -179,10 +181,11 @@ func (q *Queue) tryToStart(t *Target) bool {
 	return true
 }
 
-// starved reports whether greater needs have kept a target waiting for so long that it goes before them.
-func (q *Queue) starved(t *Target, keys uint16) bool {
+// jumpsAhead lets a target go before the greater needs that have long kept it waiting. Few may.
+func (q *Queue) jumpsAhead(t *Target, keys uint16) bool {
 	const longest = 10 * time.Second
-	return q.now.Sub(t.tried) > longest && t.expires == 0 && q.spare(t, keys, leastLeft[api.TraceHarmed]-0.2) == keys
+	return q.now.Sub(t.tried) > longest && t.expires == 0 && q.spare(t, keys, leastLeft[api.TraceUnknown]) == keys &&
+		q.jumps.AllowN(q.now.Time(), 1)
 }
 
 // extraHops returns the hops to ask besides the key hops.
