@@ -18,6 +18,9 @@ That leaves the host with an empty disk and a new management address.
 Two peers each send a token, so that one compromised peer does not suffice. They are the next running hosts in the topology: with a random choice, an impostor could retry until its own were drawn.
 The port is fixed, so a claimant cannot aim peers' packets at other services. A paused host sends none.
 
+**With real agents**, an impostor that had put the host's address on its own NIC stayed refused, and two hosts with empty disks and new management addresses got back in.
+One took 21 s, not 2: one of its challengers had just been killed, and the challenge had to expire. A challenger that falls silent is now replaced.
+
 ## Left
 - A host that has never had an agent goes to the first claimant. Demanding proof there would stop a new fleet, which has no peers yet. So does one that said goodbye to 0.4.0, which deleted the claim.
 - The token arrives on an ordinary socket, behind the host's firewall, unlike probes. Reading it from the packet ring would need the ring before there are orders.

@@ -30,6 +30,10 @@ I expected to have to key the cabling's ages by id too, since a renaming still l
 A renamed port and a cable that was moved to the next port are the same file. If the move was a repair, relabelling would name a port that was never faulty.
 So a finding takes the new names only with harm from after the load, and a closed one does not follow a change of port.
 
+**What this broke.** `between` goes by the topology of the time, so a finding under new names matched no path from before the load, and that time read `clean`.
+No test showed it; I found it by looking for code that still compared names. The store now keeps a finding's former names, and lists it under them too (`TestAFindingThatWasRenamedStillBearsOnTheTimeBefore`).
+Ids in the saved layouts would be the neater cure, but the index of findings goes by names as well.
+
 ## Revocations
 A certificate has a name and a start, and no id. A revocation is now one record for one machine, with the spans of starts that it covers for each name that the machine has had.
 What a host has used is recorded by its id and by the certificate's name. That replaced four records by name (shown, borrowed, handed over, reassigned) and the rule that untangled them.

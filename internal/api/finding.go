@@ -139,9 +139,11 @@ type Finding struct {
 	Checkpoint []byte `json:"-"`
 
 	// The store owns these. Revision grows with every change to any finding.
-	Revision      uint64 `json:"revision"`
-	FirstRevision uint64 `json:"first_revision,omitempty"` // the Revision at which it was first saved
-	Returned      uint64 `json:"returned,omitempty"`       // the Revision at which it last came back or turned critical
+	Revision uint64 `json:"revision"`
+	// Formerly is what the place was called before each load that renamed it, oldest first.
+	Formerly      []FormerPlace `json:"formerly,omitempty"`
+	FirstRevision uint64        `json:"first_revision,omitempty"` // the Revision at which it was first saved
+	Returned      uint64        `json:"returned,omitempty"`       // the Revision at which it last came back or turned critical
 	// Acknowledged is the first acknowledgement since the finding last opened. Acknowledgements has them all, oldest first.
 	Acknowledged     *Acknowledgement  `json:"acknowledged,omitempty"`
 	Acknowledgements []Acknowledgement `json:"acknowledgements,omitempty"`

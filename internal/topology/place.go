@@ -39,9 +39,7 @@ func (t *Topology) NameOf(id api.StableID, last string) string {
 // A finding from a release without ids is given those first. Copies of the finding do not change.
 func (t *Topology) Relabel(f *api.Finding) {
 	links := f.Links()
-	if len(f.IDs.Links) != len(links) || len(links) == 0 && f.IDs.Host == "" && f.IDs.Device == "" {
-		f.IDs = firstIDs(f)
-	}
+	f.IDs = f.PlaceIDs()
 	present := map[api.Link]api.Link{}
 	for i, ids := range f.IDs.Links {
 		if l, stays := t.LinkByStable(ids.Link); stays {
@@ -56,18 +54,4 @@ func (t *Topology) Relabel(f *api.Finding) {
 		f.Suspects[i] = cmp.Or(present[link], link)
 	}
 	f.Device, f.Host = t.NameOf(f.IDs.Device, f.Device), t.NameOf(f.IDs.Host, f.Host)
-}
-
-func firstIDs(f *api.Finding) (ids api.PlaceIDs) {
-	if f.Device != "" {
-		ids.Device = api.FirstID(f.Device)
-	}
-	if f.Host != "" {
-		ids.Host = api.FirstID(f.Host)
-	}
-	for _, l := range f.Links() {
-		from, to := api.FirstID(l.FromDevice), api.FirstID(l.ToDevice)
-		ids.Links = append(ids.Links, api.LinkIDs{Link: firstLinkID(from, l.FromPort, to, l.ToPort), From: from, To: to})
-	}
-	return ids
 }

@@ -62,7 +62,7 @@ func (t *Topology) SavedIDs() SavedIDs {
 		note(api.FirstID(t.Devices[d].Name), id)
 	}
 	for l, link := range t.Links {
-		note(firstLinkID(ids.devices[link.From], link.FromPort, ids.devices[link.To], link.ToPort), ids.links[l])
+		note(api.FirstLinkID(ids.devices[link.From], link.FromPort, ids.devices[link.To], link.ToPort), ids.links[l])
 	}
 	return saved
 }
@@ -140,14 +140,10 @@ func (s *stableIDs) complete(t *Topology, choose func(first api.StableID) api.St
 	}
 	for l, link := range t.Links {
 		if s.links[l] == "" {
-			s.links[l] = choose(firstLinkID(s.devices[link.From], link.FromPort, s.devices[link.To], link.ToPort))
+			s.links[l] = choose(api.FirstLinkID(s.devices[link.From], link.FromPort, s.devices[link.To], link.ToPort))
 		}
 		s.linkOf[s.links[l]] = LinkID(l)
 	}
-}
-
-func firstLinkID(from api.StableID, fromPort string, to api.StableID, toPort string) api.StableID {
-	return api.FirstID(string(from), fromPort, string(to), toPort)
 }
 
 // Renamed returns the new names, or new spellings, of the devices that have one, by their old names.

@@ -79,6 +79,7 @@ func (m *Manager) targets(ctx context.Context, o *orders, r api.VerifyRequest) (
 		if err != nil {
 			return nil, nil, err
 		}
+		o.topology.Relabel(f)
 		links := verify.CablesOf(o.topology, f)
 		if len(links) == 0 {
 			return nil, nil, httpapi.Refuse(http.StatusConflict, "%s names no link of the topology: give DEVICE:PORT", f.ID)

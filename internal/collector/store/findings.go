@@ -72,6 +72,9 @@ func (w *writer) saveFinding(f *api.Finding, format int) error {
 	}
 	f.FirstRevision, f.Returned, f.Verified = old.FirstRevision, old.Returned, old.Verified
 	f.Acknowledged, f.Acknowledgements = old.Acknowledged, acknowledgements(old)
+	if format >= Format6 {
+		f.Formerly = formerPlaces(old, f)
+	}
 	switch {
 	case format >= returnFormat:
 		if old.Revision > 0 && f.ReturnsAfter(old) { // it must page again

@@ -22,13 +22,21 @@ func kindTerm(kind api.Kind) uint64    { return hash("kind " + string(kind)) }
 func stateTerm(state api.State) uint64 { return hash("state " + string(state)) }
 func deviceTerm(name string) uint64    { return hash("device " + strings.ToLower(name)) }
 
-func termsOf(f *api.Finding) []uint64 {
-	devices := []string{f.Device, f.Host}
-	if f.Link != nil {
-		devices = append(devices, f.Link.FromDevice, f.Link.ToDevice)
+func devicesOf(p api.FormerPlace) []string {
+	devices := []string{p.Device, p.Host}
+	if p.Link != nil {
+		devices = append(devices, p.Link.FromDevice, p.Link.ToDevice)
 	}
-	for _, l := range f.Suspects {
+	for _, l := range p.Suspects {
 		devices = append(devices, l.FromDevice, l.ToDevice)
+	}
+	return devices
+}
+
+func termsOf(f *api.Finding) []uint64 {
+	devices := devicesOf(api.FormerPlace{Link: f.Link, Suspects: f.Suspects, Device: f.Device, Host: f.Host})
+	for _, former := range f.Formerly {
+		devices = append(devices, devicesOf(former)...)
 	}
 	terms := []uint64{allTerm(), kindTerm(f.Kind), stateTerm(f.State)}
 	for _, device := range devices {

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -73,7 +74,7 @@ func (q *question) spellBearing(f *api.Finding) api.Bearing {
 	if f.State == api.Withdrawn || !possible.meets(q.sought) {
 		return ""
 	}
-	switch place := q.place(f, possible.within(q.sought)); {
+	switch place := q.placeByAnyName(f, possible.within(q.sought)); {
 	case seen.meets(q.sought) && !lulled(f, q.sought, blur) || place == "":
 		return place
 	case place == api.OnHost:
@@ -119,6 +120,26 @@ func lulled(f *api.Finding, s span, blur moment) bool {
 		}
 	}
 	return false
+}
+
+// placeByAnyName tries each of the names that a finding's place has had, in their time, since paths go by those.
+func (q *question) placeByAnyName(f *api.Finding, during span) api.Bearing {
+	var bearings []api.Bearing
+	for _, former := range f.Formerly {
+		then := *f
+		then.Link, then.Suspects, then.Device, then.Host = former.Link, former.Suspects, former.Device, former.Host
+		if until := momentOf(former.Until); during.from < min(until, during.until) {
+			bearings = append(bearings, q.place(&then, span{during.from, min(until, during.until)}))
+		}
+		during.from = max(during.from, momentOf(former.LastSeen))
+	}
+	if len(bearings) == 0 || !during.empty() {
+		bearings = append(bearings, q.place(f, during))
+	}
+	if slices.Contains(bearings, api.OnPath) {
+		return api.OnPath
+	}
+	return cmp.Or(bearings...)
 }
 
 // place is the bearing of a finding that is sure to fall in the span.
