@@ -86,13 +86,13 @@ type finding struct {
 	earlier *place.Fault
 	causes  []*cause
 
-	hits  []*entry // may have some that it has lost, until tidy
-	past  tally    // of the hits that are no longer recent, or that a former leader counted
-	brief summary  // of all its hits. It is exact after tidy, and until then only lacks changes of their state
-	messy bool     // hits has changed since tidy
-	// shrunk says that it has lost a hit since tidy, and robbed that it has lost one which it was published with.
-	shrunk, robbed bool
-	takenBack      int // trains
+	hits      []*entry // may have some that it has lost, until tidy
+	past      tally    // of the hits that are no longer recent, or that a former leader counted
+	brief     summary  // of all its hits. It is exact after tidy, and until then only lacks changes of their state
+	messy     bool     // hits has changed since tidy
+	released  int      // hits, since tidy
+	robbed    bool     // it has lost a hit that it was published with
+	takenBack int      // trains
 
 	rate rate
 	grade
@@ -132,7 +132,7 @@ func (b *Book) Step(faults []watch.Fault, p *publish.Publisher) []api.Finding {
 
 	var findings []api.Finding
 	for _, f := range b.all {
-		if f.shrunk {
+		if 8*f.released > len(f.hits) {
 			f.tidy()
 		}
 		b.regrade(f)

@@ -95,7 +95,8 @@ func (b *Book) give(e *entry, f *finding) {
 
 func (b *Book) release(e *entry) {
 	if f := e.owner; f != nil {
-		f.messy, f.shrunk, f.Changed = true, true, true
+		f.messy, f.Changed = true, true
+		f.released++
 		f.robbed = f.robbed || e.saved && e.State != row.TakenBack && f.stands()
 	}
 	e.owner, e.cause = nil, nil
@@ -119,13 +120,13 @@ func (f *finding) tidy() []*entry {
 	seen := make(map[*entry]bool)
 	f.hits = slices.DeleteFunc(f.hits, func(e *entry) bool {
 		again := seen[e] // it was lost and given back
-		if f.shrunk {
+		if f.released > 0 {
 			seen[e] = true
 		}
 		return e.owner != f || again
 	})
 	slices.SortStableFunc(f.hits, func(a, b *entry) int { return cmp.Compare(a.At, b.At) })
-	f.brief, f.messy, f.shrunk = f.past.summary, false, false
+	f.brief, f.messy, f.released = f.past.summary, false, 0
 	for _, e := range f.hits {
 		f.brief.add(e)
 	}
@@ -173,7 +174,7 @@ func (b *Book) contested(f *finding, e *entry) bool {
 
 // surest returns a sample of a finding's hits. It leaves out the contested ones, unless few would be left.
 func (b *Book) surest(f *finding, hits []*entry) []*entry {
-	const sample, enough = 2048, 16
+	const sample, enough = 1024, 16
 	hits = spread(hits, sample)
 	sure := filter(hits, func(e *entry) bool { return !b.contested(f, e) })
 	if 2*len(sure) > len(hits) || len(sure) >= enough {

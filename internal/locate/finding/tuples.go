@@ -35,7 +35,7 @@ func (b *Book) describeTuples(out *api.Finding, f *finding, sure []*entry) {
 	}
 	sure = acrossPlace(sure, f.where.Links)
 	// First come those that rule out another link. Any hit that certainly crossed the place can do that.
-	certain := filter(spread(f.hits, 2048), func(e *entry) bool { return crossing(&e.Path, f.where.Links) == 1 })
+	certain := filter(spread(f.hits, 256), func(e *entry) bool { return crossing(&e.Path, f.where.Links) == 1 })
 	for _, e := range slices.Concat(sure, certain) {
 		avoids := func(l topology.LinkID) bool { return e.Path.Chance(l) == 0 }
 		if len(out.Tuples) == 0 || slices.ContainsFunc(common, avoids) {
