@@ -252,31 +252,24 @@ func TestCutOffFiveTuplesAreUnacked(t *testing.T) {
 	}
 }
 
-func TestHarmedFiveTuplesAreAdopted(t *testing.T) {
+func TestAnAdoptionOutlastsABriefRaiseAndThenEnds(t *testing.T) {
 	t.Parallel()
 	n := newMappedNet(5, 3)
 	nd := n.nodes[0]
-	picked := func(five api.Tuple) bool { return five.Src == nd.addr && five.SrcPort%97 == 0 }
-	n.dropProbes(picked)
-	n.run(4 * time.Second)
-	adopted, beside := nd.mapped(api.OriginAdopted), nd.mapped(api.OriginBeside)
-	if len(adopted) == 0 || len(beside) < 2 {
-		t.Fatalf("%d adopted, and %d beside them", len(adopted), len(beside))
-	}
-	for _, m := range adopted {
-		if !picked(m.New.Tuple) || m.New.Size == 0 {
-			t.Errorf("adopted %+v", m.New)
+	adopted := &api.MappedTuple{Tuple: nd.ports.Slot(nd.addr, n.nodes[1].addr, 77).Tuple, Size: 100, Origin: api.OriginAdopted}
+	nd.Steer(api.Steering{Orders: []api.MapOrder{
+		{New: adopted, Rate: 8, For: 3 * time.Second, Beside: 2}, {New: adopted, Rate: 50, For: time.Second},
+	}})
+	n.run(2 * time.Second)
+	extra := slices.Concat(nd.mapped(api.OriginAdopted), nd.mapped(api.OriginBeside))
+	for _, m := range extra {
+		if m.New.Tuple.Dst != adopted.Tuple.Dst || m.New.Size != adopted.Size || rateOf(m) != 8 {
+			t.Errorf("%+v has the paces %+v", m.New, m.Paces)
 		}
 	}
-	n.fate = nil
-	nd.Steer(api.Steering{Orders: []api.MapOrder{{ID: adopted[0].ID, Dismiss: true}}})
-	n.run(tick)
-	if rateOf(nd.mapped(api.OriginAdopted)[0]) != 0 || rateOf(nd.mapped(api.OriginBeside)[0]) != 0 {
-		t.Error("dismissed five-tuples go on")
-	}
-	n.run(11 * time.Second)
-	if left := len(nd.mapped(api.OriginAdopted)) + len(nd.mapped(api.OriginBeside)); left > 0 {
-		t.Errorf("%d outlast the fault", left)
+	n.run(3 * time.Second)
+	if left := len(nd.mapped(api.OriginAdopted)) + len(nd.mapped(api.OriginBeside)); len(extra) != 3 || left > 0 {
+		t.Errorf("%d of %d are left", left, len(extra))
 	}
 }
 

@@ -151,21 +151,50 @@ func TestOnlyASuspectsFiveTuplesGetMoreAndOnlyWhileItIsOne(t *testing.T) {
 	}
 }
 
-func TestAnAdoptionThatASettledFaultExplainsEndsOnce(t *testing.T) {
+// hit returns harm to the path of a slot, on a five-tuple of the large wheel.
+func (f *fleet) hit(slot int32, port, lost int) *row.Hit {
+	m := &f.all[slot]
+	five := api.Tuple{SrcPort: m.Tuple.SrcPort, DstPort: uint16(port)}
+	return &row.Hit{Hit: api.Hit{Kind: api.Loss, Tuple: five, Sent: train, Harmed: lost, At: f.time}, Path: m.Path, Src: m.Src}
+}
+
+func TestAnAdoptedFiveTupleStaysOnlyIfItIsHarmedAgain(t *testing.T) {
 	f := newFleet(8, 1)
-	adopted, planned := &f.all[f.on[f.lastLink()][0]], &f.all[f.on[f.lastLink()][1]]
-	adopted.Origin = api.OriginAdopted
-	harm := func() []api.MapOrder {
-		for _, m := range []*row.Mapped{adopted, planned, adopted} {
-			f.Hit(&row.Hit{Hit: api.Hit{Kind: api.Loss, Tuple: m.Tuple, Mapped: true, Sent: train, Harmed: 1}, Path: m.Path})
-		}
-		return f.run(time.Second)
+	f.run(time.Second)
+	harm := func(mapped bool) []api.MapOrder {
+		h := f.hit(5, 1, 1)
+		h.Mapped = mapped
+		f.Hit(h)
+		f.Hit(h) // it has become final
+		return f.run(200 * time.Millisecond)
 	}
-	if orders := harm(); len(orders) > 0 {
-		t.Errorf("%+v before the fault has settled", orders)
+	if orders := harm(false); len(orders) != 1 || orders[0].New.Origin != api.OriginAdopted || orders[0].Beside > 0 {
+		t.Fatalf("the trial is %+v", orders)
+	}
+	if once, twice, thrice := harm(true), harm(true), harm(true); len(once)+len(thrice) > 0 || twice[0].Beside == 0 {
+		t.Errorf("then come %+v, %+v and %+v", once, twice, thrice)
+	}
+}
+
+func TestAStormCostsFewAdoptionsAndNoneOnceItHasSettled(t *testing.T) {
+	f := newFleet(8, 1)
+	f.run(time.Second)
+	across, port := f.on[f.lastLink()], 0
+	storm := func() (orders int) {
+		for range 100 {
+			for _, slot := range across {
+				port++
+				f.Hit(f.hit(slot, port, train))
+			}
+			orders += len(f.run(50 * time.Millisecond))
+		}
+		return orders
+	}
+	if orders := storm(); orders < 4 || orders > 12 {
+		t.Errorf("%d adoptions in 5 s", orders)
 	}
 	f.settled = []topology.LinkID{f.lastLink()}
-	if orders := harm(); !slices.Equal(orders, []api.MapOrder{{ID: adopted.ID, Dismiss: true}}) {
-		t.Errorf("got %+v", orders)
+	if orders := storm(); orders > 0 {
+		t.Errorf("%d adoptions for a settled fault", orders)
 	}
 }
