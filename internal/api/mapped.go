@@ -83,8 +83,8 @@ type Origin uint8
 const (
 	OriginPlanned Origin = iota // the sender drew it from its assignment
 	OriginAdopted               // it was harmed in the large wheel, before its first Pace
-	OriginBeside                // it was drawn between the hosts of an adopted one, with that one's size and class
-	OriginOrdered               // a MapOrder asked for it
+	OriginBeside                // the sender drew it for a MapOrder's Beside
+	OriginOrdered               // the locator chose it for another reason
 )
 
 // Pace says that a five-tuple's trains leave at From, and every 1/Rate seconds after it, until the next Pace.
@@ -128,7 +128,7 @@ type Steering struct {
 // MapOrder changes how a five-tuple is probed, as far as the host's limits allow. Fields that are zero change nothing.
 type MapOrder struct {
 	// New, if set, stands in for ID. Unless that five-tuple is mapped already, it is traced,
-	// probed at Rate for the time For, and traced again. Its Origin is ignored.
+	// probed at Rate for the time For, and traced again.
 	ID  MapID        `json:"id,omitempty" cbor:"1,keyasint,omitempty"`
 	New *MappedTuple `json:"new,omitempty" cbor:"2,keyasint,omitempty"`
 	// Weight is a planned five-tuple's lasting part of its address's mapped probes, against 1 at first.
@@ -139,9 +139,9 @@ type MapOrder struct {
 	For  time.Duration `json:"for,omitempty" cbor:"5,keyasint,omitempty"`
 	// Trace asks for one trace, ahead of the routine ones.
 	Trace TraceNeed `json:"trace,omitempty" cbor:"6,keyasint,omitempty"`
-	// Dismiss ends a five-tuple that is not planned. An adopted one takes those beside it along,
-	// and its sender adopts no partial loss for a while.
-	Dismiss bool `json:"dismiss,omitempty" cbor:"7,keyasint,omitempty"`
+	// Beside asks for so many fresh five-tuples between the same addresses, with this one's size and class.
+	// Each is treated as if it were New.
+	Beside int `json:"beside,omitempty" cbor:"7,keyasint,omitempty"`
 }
 
 // TraceNeed ranks the reasons for a trace, from the least.

@@ -77,7 +77,7 @@ func (p *Plan) assignMapping(a *api.Assignment, g *group) {
 	sends := p.Sends(g.live[0])
 	a.Survey, a.SurveyRate, a.FollowUp = 0, 0, 0
 	a.Mapping = &api.Mapping{Train: a.Train}
-	if p.Options.Unmapped { // there are no links to map, but harmed five-tuples are still traced and adopted
+	if p.Options.Unmapped { // there are no links to map, but harmed five-tuples are still traced
 		a.Mapping.Distances = []api.Distance{{Weight: 1, Traces: significant(a.TraceRate / mostHops)}}
 		return
 	}

@@ -101,6 +101,7 @@ func (q *Queue) Once(tuple api.Tuple, dscp uint8, route Route, whole bool, sent,
 		t = q.target(tuple, dscp, route)
 		t.expires, t.dead = now.Add(onceKept), whole
 	}
+	t.Route = route // the peer's packets may have shown another distance
 	t.Harmed(sent, now)
 	return t
 }

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/rotation"
 )
 
 // Whatever the orders say, every planned five-tuple keeps sending, and nothing else lasts.
 const (
 	leastWeight, mostWeight = 1.0 / 8, 8
 	longestOrder            = time.Minute
-	mostOrdered             = 64
+	mostUnplanned           = 64
 )
 
 // Steer carries out the locator's orders. It ignores those for five-tuples that it does not have, or cannot reach.
@@ -31,56 +32,59 @@ func (w *Wheel) Steer(s api.Steering, now api.Instant) {
 
 // subject finds or adds the five-tuple that an order is for.
 func (w *Wheel) subject(order *api.MapOrder) *tuple {
-	if order.New == nil {
-		i, found := slices.BinarySearchFunc(w.tuples, order.ID, func(t *tuple, id api.MapID) int {
-			return cmp.Compare(t.id, id)
-		})
-		if !found {
-			return nil
-		}
-		return w.tuples[i]
+	if order.New != nil {
+		return cmp.Or(w.byTuple[order.New.Tuple], w.addUnplanned(*order.New))
 	}
-	ordered := 0
+	i, found := slices.BinarySearchFunc(w.tuples, order.ID, func(t *tuple, id api.MapID) int {
+		return cmp.Compare(t.id, id)
+	})
+	if !found {
+		return nil
+	}
+	return w.tuples[i]
+}
+
+// addUnplanned returns nil if add does, or if there are too many.
+func (w *Wheel) addUnplanned(spec api.MappedTuple) *tuple {
+	unplanned := 0
 	for _, t := range w.tuples {
-		if t.Origin == api.OriginOrdered {
-			ordered++
+		if !t.planned() {
+			unplanned++
 		}
 	}
-	known := w.byTuple[order.New.Tuple]
-	if known != nil || ordered >= mostOrdered {
-		return known
+	if unplanned >= mostUnplanned {
+		return nil
 	}
-	spec := *order.New
-	spec.Origin = api.OriginOrdered
-	return w.addFor(spec, 0, min(order.For, longestOrder))
+	spec.Origin = cmp.Or(spec.Origin, api.OriginOrdered)
+	return w.add(spec)
+}
+
+// raise gives a five-tuple, which may be nil, an order's rate.
+func (w *Wheel) raise(t *tuple, order *api.MapOrder) {
+	if t == nil || order.Rate <= 0 {
+		return
+	}
+	next := raise{float64(order.Rate), w.now.Add(min(order.For, longestOrder))}
+	t.raises = slices.DeleteFunc(t.raises, func(r raise) bool { return r.trains <= next.trains && r.until <= next.until })
+	t.raises, w.stale = append(t.raises, next), true
+	if t.stage == stopped {
+		t.stage = sending
+	}
 }
 
 func (w *Wheel) obey(t *tuple, order *api.MapOrder) {
 	if order.Weight > 0 {
 		t.weight, w.stale = min(max(float64(order.Weight), leastWeight), mostWeight), true
 	}
-	if order.Rate > 0 {
-		t.wanted, w.stale = float64(order.Rate), true
-		t.until = max(t.until, w.now.Add(min(order.For, longestOrder)))
-		if t.stage == stopped {
-			t.stage = sending
-		}
-	}
+	w.raise(t, order)
 	if order.Trace > api.TraceRoutine {
 		t.target.Want(order.Trace, w.now)
 	}
-	if order.Dismiss && !t.planned() {
-		w.dismiss(t)
-	}
-}
-
-func (w *Wheel) dismiss(t *tuple) {
-	if t.Origin == api.OriginAdopted {
-		w.adoptions.restUntil = w.now.Add(restFor)
-	}
-	for _, gone := range append([]*tuple{t}, t.trial.beside...) {
-		if gone.stage < stopped {
-			w.expire(gone)
-		}
+	for range min(order.Beside, mostUnplanned) {
+		w.drawn++
+		spec := t.MappedTuple
+		spec.Tuple = w.ports.Slot(t.Tuple.Src, t.Tuple.Dst, uint32(rotation.Mix(w.drawn))).Tuple
+		spec.Origin = api.OriginBeside
+		w.raise(w.addUnplanned(spec), order)
 	}
 }

@@ -34,7 +34,7 @@ func (w *Wheel) setRates() {
 	extras, cost := make([]float64, len(w.tuples)), 0.0
 	for i, t := range w.tuples {
 		if t.stage == sending {
-			extras[i] = max(0, t.wanted-float64(paces[i].Rate))
+			extras[i] = max(0, t.wanted()-float64(paces[i].Rate))
 			cost += extras[i] * max(t.probes, t.cost)
 		}
 	}

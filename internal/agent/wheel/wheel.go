@@ -3,7 +3,6 @@
 //
 //	wheel.go   which five-tuples there are
 //	rates.go   how much each sends
-//	adopt.go   those that were harmed in the large wheel
 //	orders.go  what the locator asks for
 //	news.go    what it is told
 package wheel
@@ -14,6 +13,7 @@ import (
 
 	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/trace"
+	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 	"dropsight/internal/rotation"
 )
@@ -45,8 +45,8 @@ type Wheel struct {
 	ended   []*tuple // oldest first
 	lastID  api.MapID
 
-	adoptions adoptions
-	news      news
+	drawn uint64 // counts the random draws
+	news  news
 }
 
 // tuple is a mapped five-tuple.
@@ -59,13 +59,23 @@ type tuple struct {
 
 	probes, cost float64 // as from sender.MeanTrain
 	weight       float64 // as in api.MapOrder
-	// It sends at least wanted trains/s up to the time until. One that is not planned then stops.
-	wanted float64
-	until  api.Instant
-	lasts  time.Duration // from its first train, if it is not planned
-	trial  trial
+	// raises are the orders for its rate that still hold. Without any, one that is not planned stops.
+	raises []raise
 
 	told told
+}
+
+// raise is the least trains/s to send up to some time.
+type raise struct {
+	trains float64
+	until  api.Instant
+}
+
+func (t *tuple) wanted() (trains float64) {
+	for _, r := range t.raises {
+		trains = max(trains, r.trains)
+	}
+	return trains
 }
 
 type stage uint8
@@ -83,7 +93,7 @@ func (t *tuple) planned() bool { return t.Origin == api.OriginPlanned }
 func New(s *sender.Sender, ports rotation.Ports, seed uint32) *Wheel {
 	return &Wheel{
 		Traces: trace.NewQueue(s.Meter.Send), sender: s, ports: ports, byTuple: map[api.Tuple]*tuple{},
-		lastID: api.MapID(seed % (1 << 15)), adoptions: newAdoptions(seed), news: news{whole: true},
+		lastID: api.MapID(seed % (1 << 15)), drawn: uint64(seed) << 32, news: news{whole: true},
 	}
 }
 
@@ -150,8 +160,9 @@ func (w *Wheel) add(spec api.MappedTuple) *tuple {
 func (w *Wheel) Step(limits Limits, now api.Instant) {
 	w.now = now
 	w.followPlan()
+	// The fault may be over by the time that these are reported as unanswered.
 	for _, lost := range w.sender.Unreached() {
-		w.adopt(&lost, w.adoptions.whole)
+		w.Traces.Once(lost.Tuple, lost.DSCP(), lost.Route, true, lost.Sent, now)
 	}
 	for _, t := range w.tuples {
 		w.advance(t)
@@ -164,6 +175,19 @@ func (w *Wheel) Step(limits Limits, now api.Instant) {
 	}
 }
 
+// Harmed takes a receiver's question about a train of either wheel.
+// It returns the target that has the train's traces, or nil if there will be none.
+func (w *Wheel) Harmed(train *sender.Window, ask wire.Ask, now api.Instant) *trace.Target {
+	whole := ask.Urgency == wire.Whole
+	if flow := train.Flow(); flow != nil && whole {
+		flow.Lost(train.Sent)
+	}
+	if ask.Brief {
+		return nil
+	}
+	return w.Traces.Once(train.Tuple, train.DSCP(), train.Route, whole, train.Sent, now)
+}
+
 // advance moves a five-tuple on to its next stage when that is due.
 func (w *Wheel) advance(t *tuple) {
 	waited := w.now.Sub(t.since)
@@ -171,13 +195,13 @@ func (w *Wheel) advance(t *tuple) {
 	case tracing:
 		if t.target.Tried() || waited >= traceWait || !t.planned() && waited >= briefTraceWait {
 			t.stage, t.since, w.stale = sending, w.now, true
-			t.until = max(t.until, w.now.Add(t.lasts))
+			for i := range t.raises {
+				t.raises[i].until = t.raises[i].until.Add(min(waited, briefTraceWait))
+			}
 		}
 	case sending:
 		t.target.SetDead(w.sender.Dead(t.Flow, w.now), w.now)
-		if w.now >= t.until && (t.wanted > 0 || !t.planned()) {
-			w.expire(t)
-		}
+		w.expire(t)
 	case stopped:
 		if waited >= lastTraceWait {
 			w.end(t)
@@ -186,17 +210,13 @@ func (w *Wheel) advance(t *tuple) {
 	}
 }
 
-// expire takes back what a five-tuple sends on top of the plan.
+// expire drops the raises whose time is up.
 func (w *Wheel) expire(t *tuple) {
-	t.wanted, w.stale = 0, true
-	if t.planned() {
-		return
-	}
-	t.stage, t.since = stopped, w.now
-	t.target.SetDead(false, w.now)
-	if t.Origin == api.OriginOrdered {
-		t.target.Want(api.TraceSuspect, w.now)
-	} else {
+	before := len(t.raises)
+	t.raises = slices.DeleteFunc(t.raises, func(r raise) bool { return r.until <= w.now })
+	w.stale = w.stale || len(t.raises) < before
+	if len(t.raises) == 0 && !t.planned() {
+		t.stage, t.since = stopped, w.now
 		t.target.Want(api.TraceHarmed, w.now)
 	}
 }

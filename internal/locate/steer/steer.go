@@ -1,6 +1,6 @@
 // Package steer tells agents how to probe their mapped five-tuples. It does no I/O.
 //
-// Orders only change rates and ask for traces. Agents report what they then sent, so an order that is lost or
+// Orders only change rates, add five-tuples and ask for traces. Agents report what they then sent, so an order that is lost or
 // refused costs time, and never makes a row wrong.
 package steer
 
@@ -35,10 +35,11 @@ type Steer struct {
 	watch  Watch
 	now    api.Instant
 
-	ordered []ordered     // by slot
-	looked  []api.Instant // by link: when its five-tuples were last given orders for its being suspect
-	woken   []api.Instant // by device
-	balance balance
+	ordered   []ordered     // by slot
+	looked    []api.Instant // by link: when its five-tuples were last given orders for its being suspect
+	woken     []api.Instant // by device
+	balance   balance
+	adoptions adoptions
 
 	orders map[topology.DeviceID][]api.MapOrder
 	wake   map[topology.DeviceID]bool
@@ -46,12 +47,11 @@ type Steer struct {
 
 // ordered is what a five-tuple's sender has been told.
 type ordered struct {
-	src       topology.DeviceID
-	id        api.MapID
-	raised    api.Instant // when its higher rate ends
-	traced    api.Instant // when a trace was last asked for
-	weight    float32     // 0 if none has been ordered
-	dismissed bool
+	src    topology.DeviceID
+	id     api.MapID
+	raised api.Instant // when its higher rate ends
+	traced api.Instant // when a trace was last asked for
+	weight float32     // 0 if none has been ordered
 }
 
 // New returns a Steer that balances nothing until SetNeeds is called.
@@ -59,8 +59,8 @@ func New(t *topology.Topology, tuples row.Map, w Watch) *Steer {
 	return &Steer{
 		tuples: tuples, watch: w,
 		looked: make([]api.Instant, len(t.Links)), woken: make([]api.Instant, len(t.Devices)),
-		balance: newBalance(t),
-		orders:  map[topology.DeviceID][]api.MapOrder{}, wake: map[topology.DeviceID]bool{},
+		balance: newBalance(t), adoptions: newAdoptions(t),
+		orders: map[topology.DeviceID][]api.MapOrder{}, wake: map[topology.DeviceID]bool{},
 	}
 }
 
@@ -77,6 +77,7 @@ func (s *Steer) Step(now api.Instant, doubted []int32) Orders {
 		s.examine(suspect)
 	}
 	s.continueBalance()
+	s.adoptions.forget(now)
 
 	orders := Orders{For: s.orders, Wake: slices.Sorted(maps.Keys(s.wake))}
 	for _, host := range orders.Wake {
@@ -85,24 +86,6 @@ func (s *Steer) Step(now api.Instant, doubted []int32) Orders {
 	s.orders = map[topology.DeviceID][]api.MapOrder{}
 	clear(s.wake)
 	return orders
-}
-
-// Hit ends the adoption of a five-tuple whose harm a settled fault accounts for.
-func (s *Steer) Hit(h *row.Hit) {
-	if !h.Mapped || h.Whole() || len(h.Path.Certain) == 0 || !s.watch.Explains(h) {
-		return
-	}
-	for _, slot := range s.tuples.On(h.Path.Certain[0]) {
-		m, ok := s.tuples.Mapped(slot)
-		if !ok || m.Origin != api.OriginAdopted || m.Tuple != h.Tuple {
-			continue
-		}
-		told := s.orderedOf(slot, &m)
-		if !told.dismissed {
-			told.dismissed = true
-			s.order(&m, api.MapOrder{Dismiss: true})
-		}
-	}
 }
 
 func (s *Steer) orderedOf(slot int32, m *row.Mapped) *ordered {
