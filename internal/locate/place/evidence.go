@@ -44,7 +44,8 @@ type evidence struct {
 	across        map[topology.LinkID][]*row.Row
 	traffic       map[Site]*traffic
 	tuples, pairs map[api.Tuple]int // number them from 0
-	trust         []float64         // by five-tuple
+	voiceOf       map[voiceKey]int
+	voices        []voice
 
 	assumed []*cause // those that the cells' chances include
 	units   []unit   // scratch, by five-tuple or pair
@@ -55,12 +56,12 @@ type evidence struct {
 // sample is a row within the question's time.
 type sample struct {
 	*row.Row
-	tuple, pair int
-	stretches   []stretch // none if its clean trains are only estimated
-	hits        []*row.Hit
-	cells       []cell
-	length      dose
-	stamp       int // the work at which it was last scored
+	tuple, pair, voice int
+	stretches          []stretch // none if its clean trains are only estimated
+	hits               []*row.Hit
+	cells              []cell
+	length             dose
+	stamp              int // the work at which it was last scored
 }
 
 // dose is a train's chance of harm of each grade, as a share of that of a train of the mean length.
@@ -100,7 +101,7 @@ func newEvidence(q Question, suspects []Site) *evidence {
 		Question: q, width: float64(q.During.Until-q.During.From+1) / bins,
 		across:  map[topology.LinkID][]*row.Row{},
 		samples: map[*row.Row]*sample{}, traffic: map[Site]*traffic{},
-		tuples: map[api.Tuple]int{}, pairs: map[api.Tuple]int{},
+		voiceOf: map[voiceKey]int{}, tuples: map[api.Tuple]int{}, pairs: map[api.Tuple]int{},
 	}
 	const usualShort = 12
 	chosen, probes := 0.0, 0.0
@@ -216,10 +217,7 @@ func (e *evidence) sampleOf(r *row.Row) *sample {
 	end := sort.Search(len(r.Hits), func(i int) bool { return r.Hits[i].At > e.During.Until })
 	s.hits = r.Hits[first:max(first, end)]
 	e.work += 10 + 3*len(s.hits)
-	if s.tuple == len(e.trust) {
-		e.trust = append(e.trust, 0)
-	}
-	e.trust[s.tuple] = max(e.trust[s.tuple], e.trustIn(r))
+	s.voice = e.voiceFor(s)
 	s.length = doseOf(0)
 	if trains, probes := r.Trains(e.During); trains > 0 {
 		s.length = doseOf(probes / trains)
@@ -243,17 +241,6 @@ func (e *evidence) sampleOf(r *row.Row) *sample {
 	return s
 }
 
-// trustIn returns the odds against a row's path being wrong.
-func (e *evidence) trustIn(r *row.Row) float64 {
-	switch {
-	case r.Moved:
-		return movedTrust
-	case len(r.Hits) > 0 && r.Traced < max(r.Hits[0].At, e.During.From):
-		return presumedTrust
-	}
-	return tracedTrust
-}
-
 func (e *evidence) addHit(s *sample, h *row.Hit) {
 	trains := float64(max(h.Trains, 1))
 	if s.merged() {
@@ -275,6 +262,8 @@ func (e *evidence) addHit(s *sample, h *row.Hit) {
 			expected += unanswered
 		}
 		expected = min(expected, surest)
+		shade := &e.voices[s.voice].shade[GradeOf(h)]
+		*shade = max(*shade, expected)
 		s.cells = append(s.cells, cell{bin, max(h.At, e.instant(bin)), GradeOf(h), trains, expected, expected})
 	}
 }
@@ -304,7 +293,8 @@ func pairOf(t api.Tuple) api.Tuple { return api.Tuple{Src: t.Src, Dst: t.Dst} }
 // mix returns a number that has nothing to do with a hit's path.
 func mix(h *row.Hit) uint32 { return uint32(uint64(h.At) * 0x9e3779b97f4a7c15 >> 32) }
 
-func number(numbers map[api.Tuple]int, t api.Tuple) int {
+// number numbers keys from 0, in the order in which they come.
+func number[K comparable](numbers map[K]int, t K) int {
 	n, known := numbers[t]
 	if !known {
 		n = len(numbers)

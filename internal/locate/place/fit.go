@@ -253,7 +253,7 @@ func (e *evidence) fitRows(c *cause) {
 
 // fitPicks fits the share that a cause picks, and changes the rows' gains to allow for that doubt.
 func (e *evidence) fitPicks(c *cause, gains []float64) {
-	e.units = append(e.units, make([]unit, len(e.trust)-len(e.units))...)
+	e.units = append(e.units, make([]unit, len(e.tuples)-len(e.units))...)
 	var units []*unit
 	for k, x := range c.crossings {
 		u := &e.units[c.unitOf(x.sample)]

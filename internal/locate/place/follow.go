@@ -28,10 +28,10 @@ func Follow(q Question, named *Fault) (_ Fault, _ Course, work int) {
 	}
 	c := e.fit(named.Site, picks, 0)
 	rise := anyHarm(c.rate) / anyHarm(named.rate)
-	if c.gain < 2*spellCost || rise < 0.1 {
+	if c.gain < 2*spellCost || rise < 0.1 && c.gain < realOdds {
 		return *named, Quiet, e.work
 	}
-	if rise > 2.5 {
+	if rise > 2 && c.hits*(1/rise-1+math.Log(rise)) > loudOdds/2 {
 		return *named, Risen, e.work
 	}
 	e.assume([]*cause{c})
@@ -70,7 +70,7 @@ func (e *evidence) freshOdds(c *cause, after api.Instant) (odds float64) {
 				gain += cell.trains * max(0, hitGain(cell.expected, c.affects[k]*x.part*c.rate[cell.grade])-1)
 			}
 		}
-		odds += min(gain, e.trust[x.tuple])
+		odds += min(gain, e.voices[x.voice].trust)
 	}
 	return odds
 }

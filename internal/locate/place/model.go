@@ -3,8 +3,6 @@ package place
 import (
 	"math"
 	"slices"
-
-	"gonum.org/v1/gonum/floats"
 )
 
 // The model, which all kinds of harm share:
@@ -130,95 +128,6 @@ func (e *evidence) assume(causes []*cause) {
 			}
 		}
 	}
-}
-
-// explanation is a set of causes with its likelihood, against that of none.
-type explanation struct {
-	causes  []*cause
-	byTuple []float64 // what each five-tuple adds; those that were read later add nothing
-	// prior is minus the causes' costs, and estimated is what the large wheel takes away.
-	prior, estimated float64
-	choice           float64 // the sum of theirs, which byTuple includes
-}
-
-func (e *evidence) explain(causes []*cause) explanation {
-	e.assume(causes)
-	x := explanation{causes: causes, byTuple: make([]float64, len(e.trust))}
-	e.work++
-	stamp := e.work
-	var logs [grades]memo
-	for _, c := range causes {
-		x.prior -= c.cost()
-		x.choice += c.choice
-		x.estimated += c.estimated
-		e.work += len(c.crossings)
-		for k, r := range c.crossings {
-			x.byTuple[r.tuple] += c.debit[k]
-			if r.stamp == stamp {
-				continue
-			}
-			r.stamp = stamp
-			for _, cell := range r.cells {
-				x.byTuple[r.tuple] += cell.trains * logs[cell.grade].hitGain(cell.expected, (cell.chance-cell.expected)/(1-cell.expected))
-			}
-		}
-	}
-	return x
-}
-
-func (x explanation) total() float64 { return x.prior - x.estimated + floats.Sum(x.byTuple) }
-
-// lead returns by how much one explanation is likelier than another, allowing for two ways in which the model is
-// wrong. No fault is perfectly steady, so the costlier one gets nothing for fitting the same hits slightly better.
-// And a path may be wrong, so the lead must also hold if no five-tuple counts for more than the odds against that.
-func (e *evidence) lead(a, b explanation) float64 {
-	plain := b.estimated - a.estimated
-	wary, onShared := plain, a.choice-b.choice
-	for i, trust := range e.trust[:max(len(a.byTuple), len(b.byTuple))] {
-		x, y := at(a.byTuple, i), at(b.byTuple, i)
-		plain += x - y
-		wary += min(max(x-y, -trust), trust)
-		if x > 0 && y > 0 {
-			onShared += x - y
-		}
-	}
-	prior := a.prior - b.prior
-	if onShared*prior <= 0 {
-		slack := misfit * min(a.hitsApart(b), b.hitsApart(a))
-		plain -= min(max(onShared, -slack), slack)
-	}
-	return prior + nearerZero(plain, wary)
-}
-
-// hitsApart counts the hits of the causes whose sites and picks another explanation lacks.
-func (x explanation) hitsApart(o explanation) (hits float64) {
-	for _, c := range x.causes {
-		if !slices.ContainsFunc(o.causes, func(d *cause) bool { return d.Site == c.Site && d.picks == c.picks }) {
-			hits += c.hits
-		}
-	}
-	return hits
-}
-
-// nearerZero returns zero if the two differ in sign.
-func nearerZero(a, b float64) float64 { return max(min(a, b), min(max(a, b), 0)) }
-
-// support returns the odds against the paths being wrong of all the five-tuples that speak for one explanation.
-// Those that are trusted less than some least do not count.
-func (e *evidence) support(a, b explanation, least float64) (sum float64) {
-	for tuple, value := range a.byTuple {
-		if e.trust[tuple] >= least {
-			sum += min(max(value-at(b.byTuple, tuple), 0), e.trust[tuple])
-		}
-	}
-	return sum
-}
-
-func at(values []float64, i int) float64 {
-	if i < len(values) {
-		return values[i]
-	}
-	return 0
 }
 
 // memo saves a logarithm where like hits follow each other.

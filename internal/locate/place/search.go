@@ -75,7 +75,7 @@ func (e *evidence) split(best explanation, c *cause) (_ explanation, better bool
 	e.assume(others)
 	second := e.fit(Site{Link: link}, All, c.on)
 	both := e.explain(e.refit(append(others, c, second)))
-	return both, e.lead(both, best) > 1
+	return both, e.lead(both, best, c) > 1
 }
 
 // likeliestFor returns the best single cause of the harm that c would account for beside the assumed causes, or nil.
@@ -197,28 +197,34 @@ func (e *evidence) rivalsAt(at candidate, best explanation, c *cause, harms map[
 // rival completes an explanation in which first stands in for c, with more causes for the harm that it leaves.
 func (e *evidence) rival(best explanation, c *cause, all []harm, kept []*cause, first *cause) rival {
 	r := rival{explanation: e.explain(e.refit(with(kept, first))), standIns: []Site{first.Site}}
+	var when times
+	for _, o := range best.causes {
+		if !slices.Contains(kept, o) {
+			when |= o.on
+		}
+	}
 	for len(r.standIns) < mostStandIns && len(r.causes) < mostCauses {
 		left := leftBy(r.explanation, best, all)
-		if len(left) == 0 || e.lead(best, forgiven(r.explanation, best, left)) >= earlyBar {
+		if len(left) == 0 || e.lead(best, forgiven(r.explanation, best, left), c) >= earlyBar {
 			break
 		}
 		e.assume(r.causes)
 		var latest *cause
 		for _, next := range shortlist(e.candidates(left, c.whole()), 2, [...]int{4, 1, 0, 0}) {
 			if !next.SamePlace(c.Site) && !e.areTwins(c.Site, next.Site) {
-				latest = e.better(latest, e.fit(next.Site, All, c.on))
+				latest = e.better(latest, e.fit(next.Site, All, when))
 			}
 		}
 		if latest == nil || latest.worth() <= 0 {
 			break
 		}
 		more := e.explain(e.refit(with(r.causes, latest)))
-		if e.lead(more, r.explanation) <= 0 {
+		if e.lead(more, r.explanation, latest) <= 0 {
 			break
 		}
 		r.explanation, r.standIns = more, append(r.standIns, latest.Site)
 	}
-	r.behind = e.lead(best, r.explanation)
+	r.behind = e.lead(best, r.explanation, c)
 	if r.behind < earlyBar && !first.SamePlace(c.Site) {
 		r.behind = max(r.behind, e.leadBeside(best, c, r.explanation, first))
 	}
@@ -243,7 +249,7 @@ func (e *evidence) leadBeside(best explanation, c *cause, rival explanation, sta
 	if !slices.ContainsFunc(both.causes, stays) {
 		return math.Inf(-1)
 	}
-	return e.lead(both, rival)
+	return e.lead(both, rival, c)
 }
 
 // areTwins reports whether two links or cables differ, and have the same rows.
@@ -259,15 +265,15 @@ func (e *evidence) areTwins(a, b Site) bool {
 // leftBy returns the harm that an explanation accounts for far worse than the best does.
 func leftBy(x, best explanation, all []harm) []harm {
 	return slices.DeleteFunc(slices.Clone(all), func(h harm) bool {
-		return best.byTuple[h.tuple]-x.byTuple[h.tuple] < 1+h.hits/4
+		return best.byVoice[h.voice]-x.byVoice[h.voice] < 1+h.hits/4
 	})
 }
 
 // forgiven returns an explanation as it would be if it accounted for some harm as well as the best does, for free.
 func forgiven(x, best explanation, left []harm) explanation {
-	x.byTuple = slices.Clone(x.byTuple)
+	x.byVoice = slices.Clone(x.byVoice)
 	for _, h := range left {
-		x.byTuple[h.tuple] = max(x.byTuple[h.tuple], best.byTuple[h.tuple])
+		x.byVoice[h.voice] = max(x.byVoice[h.voice], best.byVoice[h.voice])
 	}
 	return x
 }

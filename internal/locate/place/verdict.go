@@ -49,7 +49,11 @@ func (e *evidence) lasts(c *cause) bool {
 
 // loud reports whether a cause has too many hits, at its rate, to be a healthy link.
 func (e *evidence) loud(c *cause) bool {
-	ratio := e.Healthy / anyHarm(c.rate)
+	healthy := e.Healthy
+	if c.inSwitch() { // a trickle on many links is baseline
+		healthy = max(healthy, Floor/3)
+	}
+	ratio := healthy / anyHarm(c.rate)
 	return e.Kind == api.Corruption || c.whole() || ratio < 1 && c.hits*(ratio-1-math.Log(ratio)) >= loudOdds
 }
 
@@ -143,7 +147,7 @@ func (e *evidence) judge(f *Fault, t trial) {
 	f.Real = t.tried && t.loud && (t.odds >= realOdds && pathsHold || e.Kind == api.Corruption)
 	f.Sharp = f.Real && len(t.unweighed) == 0
 	bar := float64(earlyBar)
-	if e.Last && t.support >= realOdds && f.Picks != Pairs && f.Picks != Tuples {
+	if e.Last && t.support >= realOdds {
 		bar = lastBar
 	}
 	sites := slices.Concat([]Site{f.Site}, t.twins, t.unweighed)

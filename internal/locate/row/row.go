@@ -39,6 +39,15 @@ func (p *Path) Chance(l topology.LinkID) float64 {
 	return 0
 }
 
+// Digest returns a number that changes with the path, and is not zero.
+func (p *Path) Digest() uint32 {
+	sum := uint32(1 + len(p.Possible))
+	for _, l := range p.Certain {
+		sum = sum*16777619 + uint32(l)
+	}
+	return sum<<1 | 1
+}
+
 // Links yields each link that the path may cross, with the chance of that.
 func (p *Path) Links(yield func(topology.LinkID, float64) bool) {
 	for _, l := range p.Certain {

@@ -186,17 +186,21 @@ func (w *Watch) report(f Fault) {
 
 // acceptCourse carries a settled fault on, or opens it again.
 func (w *Watch) acceptCourse(d *decision) {
-	k, f := d.group[0], d.faults[0]
+	k := d.group[0]
 	k.decided = w.now
 	switch d.course {
 	case place.Steady:
-		w.set(k, f, d.During)
+		w.set(k, d.faults[0], d.During)
 		w.publish(k)
-	case place.Uneven:
-		k.stage, k.opened, k.urgent = open, w.now, true
-		k.since = max(k.since, d.During.From)
 	case place.Quiet:
+		k.misfits = 0
 		w.withdraw(k)
-	case place.Risen:
+	case place.Risen, place.Uneven:
+		// That is mostly the harm of another fault, which is about to be found.
+		k.misfits++
+		if k.misfits > 3 {
+			k.stage, k.opened, k.urgent = open, w.now, true
+			k.since = max(k.since, d.During.From)
+		}
 	}
 }

@@ -44,8 +44,9 @@ type known struct {
 	// met are the ids of the faults that it has been decided together with.
 	met []int
 
-	urgent bool // it has to be decided again at once
-	work   int  // of its latest decision
+	urgent  bool // it has to be decided again at once
+	misfits int  // times in a row that its rows did not lose as it predicts
+	work    int  // of its latest decision
 
 	opened, decided, touched api.Instant // touched is by the latest hit that may be its own
 }
@@ -60,7 +61,9 @@ func (k *known) linger() time.Duration {
 }
 
 // wasOn reports whether the fault had not been seen to end when it was last looked at.
-func (k *known) wasOn() bool { return k.stage != over && k.decided.Sub(k.during.Until) < k.linger() }
+func (k *known) wasOn() bool {
+	return k.stage != over && (k.misfits > 0 || k.decided.Sub(k.during.Until) < k.linger())
+}
 
 // on reports whether the fault was on at some time, or is presumed to be because nothing has weighed that yet.
 func (k *known) on(t interval.Interval) bool {
@@ -176,7 +179,7 @@ func (w *Watch) set(k *known, f place.Fault, weighed interval.Interval) {
 	} else {
 		k.during, k.since = f.During, f.During.From
 	}
-	k.Fault, k.decided, k.urgent = f, w.now, false
+	k.Fault, k.decided, k.urgent, k.misfits = f, w.now, false, 0
 	k.links, k.switches = w.crossedByMost(f.Hits)
 	k.wide = f.Picks != place.All || slices.ContainsFunc(k.switches, func(d topology.DeviceID) bool {
 		return w.load(f.Site) > w.load(place.Site{Shape: place.Switch, Device: d})/12

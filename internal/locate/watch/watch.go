@@ -95,7 +95,7 @@ func (w *Watch) take(h *row.Hit) {
 			k.touched = w.now
 		}
 	}
-	path := digest(&h.Path)
+	path := h.Path.Digest()
 	if h.State == row.TakenBack {
 		return
 	}
@@ -109,15 +109,6 @@ func (w *Watch) take(h *row.Hit) {
 // unhealthy returns the chance of harm like the hit's from faults, be they found or only suspected.
 func (w *Watch) unhealthy(h *row.Hit) float64 {
 	return max(w.fromFaults(h), w.counters.suspected(w.rows, h))
-}
-
-// digest returns a number that changes with a path, and is not zero.
-func digest(p *row.Path) uint32 {
-	sum := uint32(len(p.Possible))
-	for _, l := range p.Certain {
-		sum = sum*16777619 + uint32(l)
-	}
-	return sum<<1 | 1
 }
 
 // Suspects returns the links that need more probes, the most urgent first.
