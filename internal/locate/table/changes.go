@@ -94,12 +94,23 @@ func (t *Table) parting(a, b *row.Path) (near, far topology.DeviceID, differ boo
 
 func (c *changes) note(during interval.Interval, near, far topology.DeviceID) {
 	nearOwn, farOwn := c.isOwn(near, during), c.isOwn(far, during)
+	atNear, atFar := c.narrowed(during, near, far), c.narrowed(during, far, near)
 	if nearOwn || !farOwn {
-		c.moves[near], c.touched[near] = append(c.moves[near], move{during, far}), true
+		c.moves[near], c.touched[near] = append(c.moves[near], move{atNear, far}), true
 	}
 	if farOwn || !nearOwn {
-		c.moves[far], c.touched[far] = append(c.moves[far], move{during, near}), true
+		c.moves[far], c.touched[far] = append(c.moves[far], move{atFar, near}), true
 	}
+}
+
+// narrowed times the first move at a switch by the changes that are known at its other end.
+func (c *changes) narrowed(during interval.Interval, d, other topology.DeviceID) interval.Interval {
+	_, own := hull(c.times[d], during)
+	known, others := hull(c.times[other], during)
+	if own == 0 && others > 0 {
+		return known
+	}
+	return during
 }
 
 func (c *changes) isOwn(d topology.DeviceID, during interval.Interval) bool {
@@ -162,7 +173,7 @@ func (t *Table) changesOn(traces []trace) (times []interval.Interval) {
 			}
 			for _, during := range t.changes.times[t.fabric.Links[l].To] {
 				if t.now.Sub(during.Until) < horizon {
-					times = append(times, during.Widen(changeSlack))
+					times = append(times, during)
 				}
 			}
 		}

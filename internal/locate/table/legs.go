@@ -85,6 +85,7 @@ func legsOf(traces []trace, changes []interval.Interval, untraced func() *row.Pa
 			gap.Until = after.at
 		}
 		doubt, n := hull(changes, gap)
+		doubt = doubt.Widen(changeSlack).Clip(gap)
 		path, between := either(before.path, after.path), i > 0 && i < len(traces)
 		switch {
 		case n == 0:
@@ -109,7 +110,7 @@ func legsOf(traces []trace, changes []interval.Interval, untraced func() *row.Pa
 // hull returns how many changes meet a gap, and its part from the first of them to the last.
 func hull(changes []interval.Interval, gap interval.Interval) (all interval.Interval, n int) {
 	for _, change := range changes {
-		if !change.Meets(gap) {
+		if change.Clip(gap).Length() <= 0 {
 			continue
 		}
 		if n == 0 {
