@@ -53,6 +53,8 @@ type Fault struct {
 	Odds float64
 	// Real says that those are enough to publish it. Otherwise it may be chance, one burst, or a few wrong paths.
 	Real bool
+	// Traced says that it would be real without the rows that are near a route change.
+	Traced bool
 	// Rivals are the nearest links that were excluded, nearest first.
 	Rivals []Rival
 	// Sharp says that no row tells its Links apart. Final says that it is sharp, or that no more evidence will come.

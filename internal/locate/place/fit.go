@@ -75,6 +75,8 @@ func (r *sample) counts(clock *clock) (hits, spared [grades]float64) {
 	for g := len(hits) - 1; g >= 0; g-- {
 		trains = max(0, trains-hits[g])
 		spared[g] = trains * r.length[g]
+		// The few that seem to be left beside worse harm may be only an error of counting.
+		trains -= hits[g]/8 + min(hits[g]/2, 1)
 	}
 	return hits, spared
 }

@@ -82,6 +82,9 @@ func (c *cause) cost() float64 {
 	if c.picks != All {
 		cost += picksCost
 	}
+	if c.Shape == Switch && !c.whole() && anyHarm(c.rate) < 3*Floor {
+		cost += faintCost
+	}
 	return cost + spellCost*float64(c.on.spells())
 }
 

@@ -9,8 +9,9 @@ import (
 // trial is how one cause of the best explanation fared against those without it.
 type trial struct {
 	// odds are for the cause against nothing in its place, before its cost.
-	// support is the odds against all of its five-tuples being on other paths.
-	odds, support float64
+	// support is the odds against all of its five-tuples being on other paths. traced leaves out those near a
+	// route change.
+	odds, support, traced float64
 	// loud says that it does more harm than a healthy link.
 	loud   bool
 	rivals []rival
@@ -146,10 +147,7 @@ func (e *evidence) try(best explanation, c *cause) (t trial) {
 	}
 	none := e.explain(e.refit(others))
 	t = trial{tried: true, loud: e.loud(c), odds: best.total() - none.total() + c.cost()}
-	t.support = e.support(best, none, 0)
-	if c.picks != All {
-		t.support = e.support(best, none, presumedTrust)
-	}
+	t.support, t.traced = e.support(best, none, 0), e.support(best, none, presumedTrust)
 	for i, candidate := range shortlist(e.candidates(harms[c], c.whole()), 0.6, [...]int{3, 1, 1, 1}) {
 		switch {
 		case i >= mostCandidates && candidate.possible > 0.9:

@@ -18,7 +18,8 @@ const (
 	// These are the odds against a cause before any row is read.
 	linkCost, switchCost, holeCost = 11, 12, 14
 	picksCost                      = 3
-	spellCost                      = 5 // each time that it comes on
+	faintCost                      = 13 // a switch that loses little is about as rare as two such links at once
+	spellCost                      = 5  // each time that it comes on
 
 	// misfit is what an explanation may gain by each hit only because real faults are not as steady as the model's.
 	misfit = 0.03

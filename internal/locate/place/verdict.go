@@ -143,11 +143,15 @@ func (e *evidence) judge(f *Fault, t trial) {
 	f.Odds = t.odds
 	// Five-tuples whose paths are wrong look like a fault that picks them.
 	lasted := f.During.Length()
-	pathsHold := t.support >= realOdds/2 && (f.Picks == All || lasted > time.Second) || lasted > longestStale
-	f.Real = t.tried && t.loud && (t.odds >= realOdds && pathsHold || e.Kind == api.Corruption)
+	pathsHold := t.support >= realOdds/2
+	if f.Picks != All {
+		pathsHold = t.traced >= realOdds/2 && lasted > time.Second
+	}
+	f.Traced = t.traced >= realOdds || lasted > longestStale
+	f.Real = t.tried && t.loud && (t.odds >= realOdds && (pathsHold || lasted > longestStale) || e.Kind == api.Corruption)
 	f.Sharp = f.Real && len(t.unweighed) == 0
 	bar := float64(earlyBar)
-	if e.Last && t.support >= realOdds {
+	if e.Last && t.support >= realOdds && f.Picks != Pairs && f.Picks != Tuples {
 		bar = lastBar
 	}
 	sites := slices.Concat([]Site{f.Site}, t.twins, t.unweighed)

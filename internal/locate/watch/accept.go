@@ -2,6 +2,7 @@ package watch
 
 import (
 	"slices"
+	"time"
 
 	"dropsight/internal/locate/place"
 	"dropsight/internal/locate/row"
@@ -38,9 +39,10 @@ func (w *Watch) accept(d *decision) {
 			}
 		}
 		stranger := func(o *known) bool { return k.akin(o) && !slices.Contains(k.met, o.id) }
-		if k.Real && w.now.Sub(k.opened) < lag && slices.ContainsFunc(w.known, stranger) {
+		if k.Real && k.held < mostHeld && slices.ContainsFunc(w.known, stranger) {
+			k.held++
 			k.urgent = true // they have to be decided together first
-		} else if k.Real && !w.isRemnant(k) {
+		} else if k.Real && !w.isRemnant(k) && !w.isStray(k) {
 			w.publish(k)
 		}
 	}
@@ -122,6 +124,17 @@ func (w *Watch) isRemnant(k *known) bool {
 	return 5*shared > 4*len(k.Hits)
 }
 
+// isStray reports whether a fault may be only the hits of a larger one, on paths that a route change made wrong.
+func (w *Watch) isStray(k *known) bool {
+	if k.Traced || k.published != nil || !k.Whole && k.Picks == place.All {
+		return false
+	}
+	return slices.ContainsFunc(w.known, func(o *known) bool {
+		around := o.during.Widen(time.Second / 2)
+		return o.Kind == k.Kind && o.Whole == k.Whole && len(o.Hits) > 4*len(k.Hits) && around.Join(k.during) == around
+	})
+}
+
 // drop ends a known fault that a decision did without. A firm one still explains the hits before that time.
 func (w *Watch) drop(k *known, d *decision) {
 	k.stage = over
@@ -161,7 +174,7 @@ func (w *Watch) withdraw(k *known) {
 }
 
 func (w *Watch) publish(k *known) {
-	k.published = k.Links
+	k.published, k.held = k.Links, 0
 	if k.Sharp {
 		k.stage = settled
 		w.absorb(k)

@@ -46,6 +46,7 @@ type known struct {
 
 	urgent  bool // it has to be decided again at once
 	misfits int  // times in a row that its rows did not lose as it predicts
+	held    int  // times in a row that it was not published, for the sake of another that is akin
 	work    int  // of its latest decision
 
 	opened, decided, touched api.Instant // touched is by the latest hit that may be its own

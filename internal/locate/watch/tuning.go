@@ -44,4 +44,6 @@ const (
 	wave = 8
 	// largestGroup is how many known faults one decision weighs.
 	largestGroup = 8
+	// mostHeld is how often a fault waits to be decided together with others.
+	mostHeld = 5
 )
