@@ -13,8 +13,8 @@ import (
 const (
 	// mappedShare is the small wheel's part of the probes.
 	mappedShare = 0.8
-	// An address maps usualTuples. In a small rack, where it sends several ports' worth of probes, it maps tuplesPerPort
-	// for each, so that every uplink has as many.
+	// An address maps usualTuples. In a small rack, where it sends several ports' worth of probes, it maps
+	// tuplesPerPort for each, so that every uplink has as many.
 	usualTuples, tuplesPerPort, mostTuples = 32, 20, 160
 	// A Linux router answers a host once a second. Where few switches share the answering, an address maps only
 	// tuplesPerSwitch for each, unless that would leave a port with under leastPerPort.
@@ -22,7 +22,8 @@ const (
 	// Trains are shortened until each five-tuple has leastTrains a second, but not below shortestTrain.
 	leastTrains, shortestTrain = 6, 16
 
-	// Routine traces take routineShare of a switch's replies. With api.UrgentTraces and those of every hop, that is 60%.
+	// Routine traces take routineShare of a switch's replies.
+	// With api.UrgentTraces and those of every hop, that is 60%.
 	routineShare = 0.4
 	// Paths of coreHops or more leave their cluster. The small wheel sends at most corePorts ports' worth over each of
 	// the core's links, since every such path needs answers from those few switches.

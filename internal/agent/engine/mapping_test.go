@@ -250,6 +250,12 @@ func TestCutOffFiveTuplesAreUnacked(t *testing.T) {
 			t.Errorf("%v: reported is %v", five, reported[five])
 		}
 	}
+	n.fate = nil
+	n.run(3 * time.Second)
+	hits, _ := n.hits(api.Loss)
+	if len(hits) < 100 || slices.ContainsFunc(hits, func(h api.Hit) bool { return h.Mapped && h.Before == nil }) {
+		t.Errorf("afterwards there are %d hits, and not every mapped one has its earlier path", len(hits))
+	}
 }
 
 func TestAnAdoptionOutlastsABriefRaiseAndThenEnds(t *testing.T) {

@@ -38,6 +38,8 @@ type stream struct {
 	mapped bool          // it is of the small wheel
 
 	wordless wordless
+	// before is a mapped stream's latest earlier trace. It stands in for trains that get no answer of their own.
+	before *api.Path
 
 	// Windows from leftFrom up to leftEnd are known to have left their sender whole.
 	leftFrom, leftEnd uint32

@@ -233,6 +233,9 @@ func (l *Ledger) hit(w *window, kind api.Kind, harmed int, at api.Instant) api.H
 		Trains: 1, Sent: int(w.count), Harmed: harmed, At: at, Path: w.path, Before: w.before,
 		Retest: w.stream.burst(), Mapped: w.stream.mapped,
 	}
+	if before := w.stream.before; hit.Before == nil && before != nil && before.At < w.at {
+		hit.Before = before
+	}
 	if kind == api.Loss {
 		hit.FollowUp, hit.Queue = int(w.followUp), l.queueSign(w)
 	}

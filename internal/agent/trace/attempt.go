@@ -115,7 +115,8 @@ func (q *Queue) askControl(t *Target) bool {
 		return false
 	}
 	hop := reached + bits.TrailingZeros16(beyond)
-	i := slices.IndexFunc(q.targets, func(c *Target) bool { return !c.dead && c.expires == 0 && c != t && t.meets(c, hop) })
+	suits := func(c *Target) bool { return !c.dead && c.expires == 0 && c != t && t.meets(c, hop) }
+	i := slices.IndexFunc(q.targets, suits)
 	if i < 0 {
 		return false
 	}

@@ -65,7 +65,8 @@ func (w *Wheel) raise(t *tuple, order *api.MapOrder) {
 		return
 	}
 	next := raise{float64(order.Rate), w.now.Add(min(order.For, longestOrder))}
-	t.raises = slices.DeleteFunc(t.raises, func(r raise) bool { return r.trains <= next.trains && r.until <= next.until })
+	outdone := func(r raise) bool { return r.trains <= next.trains && r.until <= next.until }
+	t.raises = slices.DeleteFunc(t.raises, outdone)
 	t.raises, w.stale = append(t.raises, next), true
 	if t.stage == stopped {
 		t.stage = sending

@@ -15,7 +15,7 @@ import (
 const (
 	iterations = 12
 	damping    = 0.6
-	// A five-tuple keeps between leastWeight and mostWeight times its sender's mean, so that many paths cover each link.
+	// A five-tuple keeps between leastWeight and mostWeight times its sender's mean, so many paths cover each link.
 	leastWeight, mostWeight = 0.25, 4
 	// A weight is ordered if it differs from the last by this share.
 	tolerance = 0.08

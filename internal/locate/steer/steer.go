@@ -1,7 +1,7 @@
 // Package steer tells agents how to probe their mapped five-tuples. It does no I/O.
 //
-// Orders only change rates, add five-tuples and ask for traces. Agents report what they then sent, so an order that is lost or
-// refused costs time, and never makes a row wrong.
+// Orders only change rates, add five-tuples and ask for traces. Agents report what they then sent,
+// so an order that is lost or refused costs time, and never makes a row wrong.
 package steer
 
 import (
