@@ -14,8 +14,8 @@ import (
 func (b *Book) weighQueue(f *finding) {
 	// Hits that are not the queue's may be the first of a fault elsewhere on their way, which gets this long to show.
 	const doubtFor = 3 * time.Second
-	if len(f.causes) == 0 && f.earlier != nil {
-		return
+	if len(f.causes) == 0 && f.queueShown {
+		return // only a decision can show another fault there
 	}
 	hits := b.surest(f, filter(f.tidy(), func(e *entry) bool { return e.final }))
 	// Beside a queue, single losses at under half of the critical rate do not page.

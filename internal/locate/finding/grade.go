@@ -80,12 +80,14 @@ func (b *Book) gradeLoss(f *finding) {
 	if !f.lost {
 		f.lost, f.lostAt = true, b.now
 	}
+	if !slices.ContainsFunc(f.hits, func(e *entry) bool { return !e.inherited }) {
+		return // a former leader has graded all of this, and knew more
+	}
 	b.weighQueue(f)
 	switch {
 	case f.critical || f.congested:
 	case len(f.where.Links) == 0: // nothing says how much traffic was spared
 		f.critical = !f.displaced()
-	case len(f.causes) == 0: // only a decision can make a former leader's warning page
 	case f.brief.mostlyWhole():
 		f.critical = !b.routedAround(f)
 	case b.losesEnough(f):
@@ -122,7 +124,7 @@ func (b *Book) losesEnough(f *finding) bool {
 	reported := count(f.tidy(), func(e *entry) bool { return !e.pending() && e.At >= r.During.From })
 	sustained := r.PerProbe * min(r.Seconds/floorTime.Seconds(), 1)
 	switch {
-	case reported < 2:
+	case reported < 2 || r.Seconds == 0:
 		return false
 	case r.Low >= b.critical:
 		return true
@@ -156,16 +158,17 @@ func (b *Book) routedAround(f *finding) bool {
 		}
 		return outage.Length() < lull || traced < 2
 	}
-	latest := f.causes[len(f.causes)-1]
-	if site := latest.Site; site.Shape == place.Switch {
-		in := b.topology.Devices[site.Device].In
-		return count(in, b.hasDetour) == len(in) && left(in, 3*time.Second)
+	wentDown := func(fault *place.Fault) bool {
+		if fault.Site.Shape == place.Switch {
+			in := b.topology.Devices[fault.Site.Device].In
+			return count(in, b.hasDetour) == len(in) && left(in, 3*time.Second)
+		}
+		return fault.Device == place.NoDevice && slices.ContainsFunc(fault.Links, func(l topology.LinkID) bool {
+			cable := []topology.LinkID{l, b.topology.Links[l].Reverse}
+			return within(cable, fault.Links) && b.hasDetour(l) && left(cable, 400*time.Millisecond)
+		})
 	}
-	links := slices.Concat(f.where.Links, latest.Links)
-	return latest.Device == place.NoDevice && slices.ContainsFunc(links, func(l topology.LinkID) bool {
-		cable := []topology.LinkID{l, b.topology.Links[l].Reverse}
-		return within(cable, links) && b.hasDetour(l) && left(cable, 400*time.Millisecond)
-	})
+	return wentDown(&f.where) || slices.ContainsFunc(f.causes, func(c *cause) bool { return wentDown(&c.Fault) })
 }
 
 // hasDetour reports whether a link's cable is not a host's only one.

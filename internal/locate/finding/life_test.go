@@ -218,6 +218,16 @@ func TestANewLeaderCountsNothingTwice(t *testing.T) {
 	}
 }
 
+func TestAFindingStaysOpenWhileANewLeaderHasYetToFindItsFault(t *testing.T) {
+	r := newRig(t)
+	r.drop(3e-4, second, 0)
+	r.run(2 * second)
+	r.elect()
+	r.decide = func([]watch.Fault) []watch.Fault { return nil }
+	r.run(30 * second)
+	r.only("open warning harm, open critical loss")
+}
+
 func TestEveryFlipIsCountedOnceThroughManyFailovers(t *testing.T) {
 	for _, rate := range []float64{4e-6, 1e-3} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {

@@ -37,6 +37,9 @@ func (b *Book) assignLoose() {
 				b.assignAtLast(w.entry)
 			case !b.join(w.entry):
 				b.loose[turn+1] = append(b.loose[turn+1], w)
+				if turn == 0 {
+					b.disturb(w.entry)
+				}
 			}
 		}
 	}

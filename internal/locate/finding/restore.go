@@ -133,7 +133,7 @@ func (b *Book) placeOf(saved *api.Finding) (where place.Fault, found bool) {
 	}
 	slices.Sort(where.Links)
 	if d, ok := b.topology.Named(saved.Device); ok {
-		where.Device = d
+		where.Device, where.Site = d, place.Site{Shape: place.Switch, Device: d}
 		return where, len(where.Links) > 0
 	}
 	return where, len(where.Links) == len(links)

@@ -102,6 +102,7 @@ type quiet struct {
 	after    api.Instant // that harm
 	watched  time.Duration
 	trains   float64     // that crossed the place meanwhile
+	hits     float64     // those of them that were harmed, and that no finding has
 	bypassed bool        // no route used the place in the latest of that time
 	blind    api.Instant // the latest moment at which nothing could be said, whatever harm has come since
 }
@@ -135,6 +136,15 @@ func (b *Book) watchQuiet() {
 	}
 }
 
+// disturb notes a hit that no finding has on the watches along its way. Their faults may yet be found to go on.
+func (b *Book) disturb(e *entry) {
+	for _, f := range b.along(&e.Path) {
+		if f.kind == e.Kind && e.At > f.quiet.after {
+			f.quiet.hits += crossing(&e.Path, f.where.Links) * float64(e.trains())
+		}
+	}
+}
+
 // probed reports whether some hosts that a finding's fault has harmed were probing each other.
 func (b *Book) probed(f *finding, during interval.Interval) bool {
 	awaited := filter(f.shown.Tuples, func(t api.Tuple) bool {
@@ -160,7 +170,9 @@ func (f *finding) watched() bool {
 	const convincing = 7 // hits that did not come
 	q := &f.quiet
 	due := q.trains * f.rate.PerTrain
-	spared := q.bypassed || f.rate.PerTrain == 0 || due >= min(convincing, float64(f.brief.trains)/2)
+	expected := due * (0.5 + f.rate.Usual/max(f.rate.PerSecond, 1e-9)) // with half of the fault
+	gone := due >= min(convincing, float64(f.brief.trains)/2) && q.hits < expected
+	spared := q.bypassed || f.rate.PerTrain == 0 || gone
 	enough := q.watched >= publish.CloseAfter/2 && (spared || q.watched > f.reopenWithin())
 	return enough && q.after == f.brief.during.Until || f.displaced()
 }
