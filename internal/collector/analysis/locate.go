@@ -15,6 +15,7 @@ import (
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/locate"
+	"dropsight/internal/locate/mapped"
 	"dropsight/internal/locate/old"
 )
 
@@ -208,6 +209,9 @@ func (q *session) open() error {
 }
 
 func (q *session) newLocator(start locate.Start) locate.Locator {
+	if q.scope.Plan.Options.Mapped {
+		return mapped.Open(start)
+	}
 	// One that is behind has no tests to attend to, and would be handed its whole backlog meanwhile.
 	return old.Open(start, func() bool { return !q.plain && q.current && clock.Mono()-q.stepping > longestStep })
 }

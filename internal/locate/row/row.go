@@ -87,6 +87,8 @@ type Hit struct {
 	Unanswered bool
 	// Counted belongs to the watch. It stands for the path on which the hit was last counted.
 	Counted uint32
+	// Metered says that the loss between racks has it.
+	Metered bool
 }
 
 // Row is a five-tuple during a time in which it had one path, and both hosts vouch and have told all.
