@@ -38,7 +38,7 @@ func (t *Table) admit(h *row.Hit, arrived api.Instant) bool {
 	case api.Corruption: // the second half of a hit may have only flips
 		return h.Harmed >= 0 && len(h.Flips) > 0
 	case api.Loss, api.Delay:
-		return h.Harmed > 0 && !t.visits.covers(h)
+		return h.Harmed > 0 && t.visits.uncounted(h)
 	}
 	return false
 }

@@ -140,11 +140,7 @@ func (t *Table) Unmapped(id topology.LinkID, during interval.Interval) float64 {
 			continue
 		}
 		tuples++
-		for _, r := range e.currentRows() {
-			if r.Sent != nil {
-				seconds += max(r.During.Clip(during).Length(), 0).Seconds()
-			}
-		}
+		seconds += overlap(e.vouchedBySender(), e.dst.heard.times, during).Seconds()
 	}
 	if tuples == 0 {
 		seconds, tuples = during.Length().Seconds(), 1

@@ -51,7 +51,10 @@ func (e *entry) makeRows() (rows []*row.Row) {
 	counted := e.counted()
 	for _, leg := range e.legs {
 		for _, during := range intersect(counted, []interval.Interval{leg.Interval}) {
-			rows = append(rows, e.countedRow(&leg, during))
+			during = e.clearOfOtherRows(during)
+			if during.Length() > 0 {
+				rows = append(rows, e.countedRow(&leg, during))
+			}
 		}
 		for _, q := range e.questions {
 			if leg.From <= q.at && q.at < leg.Until && exact(leg.path) && !e.hidden {
@@ -81,11 +84,41 @@ func (e *entry) counted() []interval.Interval {
 	if unknown := e.unknownToReceiver(); unknown.Length() > 0 {
 		paced = intersect(paced, []interval.Interval{interval.Of(0, unknown.From), interval.Of(unknown.Until, never)})
 	}
+	return intersect(intersect(paced, e.vouchedBySender()), e.dst.heard.times)
+}
+
+// vouchedBySender returns the times in which the sender has kept to its paces, or is presumed to have.
+func (e *entry) vouchedBySender() []interval.Interval {
 	sent := e.src.sent.times
 	if presumed := e.src.presumed(); presumed.Length() > 0 && e.pace().Even > 0 {
 		sent = append(sent[:len(sent):len(sent)], presumed)
 	}
-	return intersect(intersect(paced, sent), e.dst.heard.times)
+	return sent
+}
+
+// clearOfOtherRows shortens a row's time by that of the merged hits which reach into it from another row.
+// Its trains of that time would pass for clean.
+func (e *entry) clearOfOtherRows(during interval.Interval) interval.Interval {
+	kept := during
+	for _, h := range e.hits {
+		merged := timeOf(h)
+		switch {
+		case h.Chosen, h.Until <= h.At, !merged.Meets(during):
+		case merged.Middle() < during.From:
+			kept.From = max(kept.From, merged.Until)
+		case merged.Middle() >= during.Until:
+			kept.Until = min(kept.Until, merged.From)
+		}
+	}
+	if kept == during {
+		return during
+	}
+	for _, h := range e.hits { // its own hits stay in it
+		if !h.Chosen && partOf(h, during) != nil {
+			kept = kept.Join(interval.Of(timeOf(h).Middle(), timeOf(h).Middle()+1))
+		}
+	}
+	return kept
 }
 
 // unknownToReceiver returns the time whose trains may have vanished without their receiver missing them.

@@ -35,11 +35,20 @@ type visit struct {
 	report *api.SavedReport
 }
 
-type pair struct{ src, dst netip.Addr }
+// pairTimes are kept by pairOf, or by streamOf.
+type pairTimes map[api.Tuple][]interval.Interval
 
-type pairTimes map[pair][]interval.Interval
+func pairOf(t api.Tuple) api.Tuple { return api.Tuple{Src: t.Src, Dst: t.Dst} }
 
-func (p pairTimes) add(key pair, during interval.Interval) {
+// streamOf returns what a train is accounted with: each mapped five-tuple by itself, and the large wheel by pair.
+func streamOf(t api.Tuple, mapped bool) api.Tuple {
+	if mapped {
+		return t
+	}
+	return pairOf(t)
+}
+
+func (p pairTimes) add(key api.Tuple, during interval.Interval) {
 	if list := p[key]; len(list) > 0 && last(list).Widen(time.Second).Meets(during) {
 		*last(list) = last(list).Join(during)
 	} else {
@@ -48,14 +57,14 @@ func (p pairTimes) add(key pair, during interval.Interval) {
 }
 
 func (p pairTimes) meets(t api.Tuple, during interval.Interval) bool {
-	return slices.ContainsFunc(p[pair{t.Src, t.Dst}], during.Meets)
+	return slices.ContainsFunc(p[pairOf(t)], during.Meets)
 }
 
 func (p pairTimes) forget(before api.Instant) {
 	for key, list := range p {
 		p[key] = slices.DeleteFunc(list, func(v interval.Interval) bool { return v.Until < before })
 	}
-	maps.DeleteFunc(p, func(_ pair, list []interval.Interval) bool { return len(list) == 0 })
+	maps.DeleteFunc(p, func(_ api.Tuple, list []interval.Interval) bool { return len(list) == 0 })
 }
 
 func newVisits() visits {
@@ -68,7 +77,7 @@ func (t *Table) Skip(saved api.Instant) { t.visits.unread = saved }
 
 func (vs *visits) takeUnheard(list []api.Unheard, agent string) {
 	for _, u := range list {
-		vs.heard.add(pair{u.Src, u.Dst}, interval.Of(u.At.Add(-time.Second), max(u.At, u.Until)))
+		vs.heard.add(api.Tuple{Src: u.Src, Dst: u.Dst}, interval.Of(u.At.Add(-time.Second), max(u.At, u.Until)))
 		vs.agents[u.Dst] = agent
 	}
 }
@@ -80,9 +89,25 @@ func (vs *visits) take(r *api.SavedReport) {
 	}
 }
 
-// covers reports whether a lost train is counted already. Its receiver sees the gap too, once the loss has ended.
-func (vs *visits) covers(h *row.Hit) bool {
-	return h.Whole() && !h.Unanswered && vs.lost.meets(h.Tuple, interval.At(h.At).Widen(3*interval.Grain))
+// uncounted cuts a hit down to the trains that no lost visit has counted, and reports whether any are left.
+// A receiver sees the gap too, once the loss has ended.
+func (vs *visits) uncounted(h *row.Hit) bool {
+	if !h.Whole() || h.Unanswered {
+		return true
+	}
+	for _, lost := range vs.lost[streamOf(h.Tuple, h.Mapped)] {
+		lost = lost.Widen(interval.Grain)
+		if !lost.Holds(h.At) {
+			continue
+		}
+		if h.Until <= lost.Until || h.Mixed {
+			return false
+		}
+		trains := 1 + int(float64(h.Trains-1)*float64(h.Until-lost.Until)/float64(h.Until-h.At))
+		h.Sent = h.Sent * trains / h.Trains
+		h.Trains, h.Harmed, h.Wall, h.At = trains, h.Sent, h.Wall.Add(lost.Until.Sub(h.At)), lost.Until
+	}
+	return true
 }
 
 func (t *Table) judgeVisits(now api.Instant) {
@@ -116,7 +141,7 @@ func (t *Table) judge(v visit) bool {
 	}
 	asking := interval.Of(v.At, during.Until.Add(api.HeardWithin))
 	if peer.heard.covers(asking) && peer.reads(v.Channel, asking) && !vs.heard.meets(v.Tuple, asking.Widen(interval.Grain)) {
-		vs.lost.add(pair{v.Tuple.Src, v.Tuple.Dst}, during)
+		vs.lost.add(streamOf(v.Tuple, v.Mapped), interval.Of(v.At, during.Until.Add(min(v.Lasted, time.Second))))
 		t.confirm(v.hit(), t.now)
 	}
 	return peer.heard.told() >= asking.Until

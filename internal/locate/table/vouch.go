@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	never = api.Instant(math.MaxInt64 / 2)
+	// never is as late as it can be while a time.Duration still reaches it.
+	never = api.Instant(math.MaxInt64 / time.Microsecond / 2)
 	// Spans that are less than seam apart count as one, since their edges shift with an agent's place on the timeline.
 	seam = 5 * time.Millisecond
 	// A sender that others hear cutOffAfter beyond its last tally is running, and cannot reach the collectors.
@@ -78,12 +79,11 @@ func (a *account) take(spans []api.Span, now api.Instant) {
 	if len(spans) == 0 {
 		return
 	}
-	a.replace(interval.Of(spans[0].From, last(spans).Until), spans)
-	const lately = 5 * time.Second
-	during := interval.Of(max(a.told().Add(-lately), last(a.times).From), a.told())
-	if trains, probes := a.during(during); trains > 0 {
-		a.rate, a.size = trains/during.Length().Seconds(), probes/trains
+	if latest := last(spans); latest.Trains > 0 {
+		trains := float64(latest.Trains)
+		a.rate, a.size = trains/latest.Until.Sub(latest.From).Seconds(), float64(latest.Probes)/trains
 	}
+	a.replace(interval.Of(spans[0].From, last(spans).Until), spans)
 }
 
 func (a *account) replace(during interval.Interval, spans []api.Span) {
@@ -95,6 +95,7 @@ func (a *account) replace(during interval.Interval, spans []api.Span) {
 		}
 	}
 	slices.SortFunc(spans, func(x, y api.Span) int { return cmp.Compare(x.From, y.From) })
+	spans = joinAlike(spans)
 	a.spans, a.times = spans[max(0, len(spans)-keptSpans):], nil
 	for _, s := range a.spans {
 		if len(a.times) > 0 && s.From.Sub(last(a.times).Until) < seam {
@@ -103,6 +104,26 @@ func (a *account) replace(during interval.Interval, spans []api.Span) {
 			a.times = append(a.times, interval.Of(s.From, s.Until))
 		}
 	}
+}
+
+// joinAlike joins the spans that go on from each other at about one rate.
+// Each tally leaves a sliver of the one before, and those would pile up.
+func joinAlike(spans []api.Span) []api.Span {
+	rate := func(s *api.Span) float64 { return float64(s.Trains) / float64(s.Until-s.From) }
+	continues := func(a, b *api.Span) bool {
+		brief := min(a.Until.Sub(a.From), b.Until.Sub(b.From)) < interval.Grain
+		return b.From.Sub(a.Until) < seam && (brief || min(rate(a), rate(b)) >= 0.9*max(rate(a), rate(b)))
+	}
+	joined := spans[:0]
+	for _, s := range spans {
+		if len(joined) == 0 || !continues(last(joined), &s) {
+			joined = append(joined, s)
+			continue
+		}
+		sum := last(joined)
+		sum.Until, sum.Trains, sum.Probes = max(sum.Until, s.Until), sum.Trains+s.Trains, sum.Probes+s.Probes
+	}
+	return joined
 }
 
 func clipSpan(s api.Span, to interval.Interval) (api.Span, bool) {
@@ -120,10 +141,6 @@ func (a *account) told() api.Instant {
 		return 0
 	}
 	return last(a.times).Until
-}
-
-func (a *account) during(v interval.Interval) (trains, probes float64) {
-	return (&row.Row{During: v, Sent: a.spans}).Trains(v)
 }
 
 func (a *account) covers(v interval.Interval) bool {
@@ -177,6 +194,19 @@ func (t *Table) Told(host topology.DeviceID) (told api.Instant) {
 		}
 	}
 	return told
+}
+
+// overlap returns how much of an interval two ordered lists have in common.
+func overlap(some, others []interval.Interval, during interval.Interval) (sum time.Duration) {
+	for len(some) > 0 && len(others) > 0 && min(last(some).Until, last(others).Until) > during.From {
+		sum += max(last(some).Clip(*last(others)).Clip(during).Length(), 0)
+		if last(some).From > last(others).From {
+			some = some[:len(some)-1]
+		} else {
+			others = others[:len(others)-1]
+		}
+	}
+	return sum
 }
 
 // intersect returns the times that two ordered lists have in common.
