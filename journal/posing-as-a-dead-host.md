@@ -19,7 +19,8 @@ Two peers each send a token, so that one compromised peer does not suffice. They
 The port is fixed, so a claimant cannot aim peers' packets at other services. A paused host sends none.
 
 **With real agents**, an impostor that had put the host's address on its own NIC stayed refused, and two hosts with empty disks and new management addresses got back in.
-One took 21 s, not 2: one of its challengers had just been killed, and the challenge had to expire. A challenger that falls silent is now replaced.
+One took 21 s: one of its challengers had just been killed, and the challenge had to expire. A challenger that falls silent is now replaced, and the next run took 3.4 s.
+The other host had not said goodbye, and was back 33 to 34 s after its death in both runs.
 
 ## Left
 - A host that has never had an agent goes to the first claimant. Demanding proof there would stop a new fleet, which has no peers yet. So does one that said goodbye to 0.4.0, which deleted the claim.

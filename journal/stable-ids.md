@@ -34,6 +34,8 @@ So a finding takes the new names only with harm from after the load, and a close
 No test showed it; I found it by looking for code that still compared names. The store now keeps a finding's former names, and lists it under them too (`TestAFindingThatWasRenamedStillBearsOnTheTimeBefore`).
 Ids in the saved layouts would be the neater cure, but the index of findings goes by names as well.
 
+A rolling upgrade from 0.4.0 with real agents showed one more: a dead host's finding kept its old name, since nothing published it again. It is now saved when the locator starts (`TestTheFindingOfAStoppedHostTakesItsNewName`).
+
 ## Revocations
 A certificate has a name and a start, and no id. A revocation is now one record for one machine, with the spans of starts that it covers for each name that the machine has had.
 What a host has used is recorded by its id and by the certificate's name. That replaced four records by name (shown, borrowed, handed over, reassigned) and the rule that untangled them.

@@ -62,3 +62,19 @@ func TestASilenceFollowsItsCableThroughARenamingAndARestart(t *testing.T) {
 		t.Errorf("the lift leaves %+v", list)
 	}
 }
+
+func TestTheFindingOfAStoppedHostTakesItsNewName(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	stopped := func(host string) func() bool {
+		return func() bool {
+			findings := c.findings()
+			return len(findings) == 1 && findings[0].State == api.Open && findings[0].Host == host
+		}
+	}
+	c.beat(api.Heartbeat{Name: "a", Run: 1})
+	c.beat(api.Heartbeat{Name: "a", Run: 1, Goodbye: true})
+	c.eventually("it has a finding", stopped("a"))
+	c.load("a,host", "z,host")
+	c.eventually("that has the new name", stopped("z"))
+}

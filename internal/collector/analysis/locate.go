@@ -187,6 +187,11 @@ func (q *session) open() error {
 		}
 	}
 	q.places = relabel(q.scope.Topology, h.known, q.Timeline.Now())
+	if len(q.places.due) > 0 {
+		if err := q.Change(store.Change{Findings: q.places.due, Located: h.located}); err != nil {
+			return err
+		}
+	}
 	start := locate.Start{Findings: h.known, Settled: h.settled, Critical: q.CriticalLoss}
 	start.MTU, start.Port = q.scope.Plan.Options.MTU, q.scope.Plan.Options.Port
 	if !q.plain {

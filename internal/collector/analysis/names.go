@@ -13,6 +13,8 @@ type places struct {
 	topology *topology.Topology
 	since    api.Instant            // when the locator began
 	renamed  map[string]api.Finding // the findings that it was given under other names, as they were saved
+	// due are the open findings of renamed hosts. They are saved at once, since a host that is away gives no news.
+	due []api.Finding
 }
 
 // relabel gives saved findings the topology's names for their places.
@@ -22,6 +24,8 @@ func relabel(t *topology.Topology, findings []api.Finding, now api.Instant) *pla
 		f := &findings[i]
 		t.Relabel(f)
 		switch {
+		case saved.State == api.Open && len(f.Links()) == 0 && f.Host != saved.Host:
+			p.due = append(p.due, *f)
 		case saved.State != api.Open && !slices.EqualFunc(f.Links(), saved.Links(), samePorts):
 			// The cable may have been moved as a repair, so new harm is another fault.
 			f.Link, f.Suspects, f.IDs = saved.Link, saved.Suspects, api.PlaceIDs{}
