@@ -19,6 +19,8 @@ They went through the same guesses, and have no command. Now new flags count onc
 
 **A trap.** "Use whatever most members have" would, on an upgrade, have removed a `--max-mbit` that had been set on only one node. So a majority counts only when a node's own flags change.
 
+**Gain.** 118 lines replaced 467.
+
 **Cost.** Editing one file and restarting no longer loads it. Two of three machines that are put back to old flags bring those back.
 
 **Tests.** `TestNoFileUndoesALoad`, `TestRebuiltNodesChangeTheFlagsOnceMostHaveThemAndNeverTheTopology`, `TestAnUpgradeKeepsFlagsThatOnlyOneNodeWasGiven`.

@@ -50,6 +50,6 @@ Giving a departed host's id to a new name at its address would pass an old pause
 **Cost.** Use of a namesake's file that only 0.4.0 saw is not carried over. A running agent shows its file again with its next heartbeat.
 
 ## Size
-The aim was to delete more than was added, and that was missed. Ids on cables, findings and silences are new, and the old records must still be read.
+The aim was to delete more than was added, and that was missed: about 1,800 lines came and 1,130 went, tests aside. Ids on cables, findings and silences are new, and the old records must still be read.
 
 **Tests.** `topology/stable_test.go`, `collector/ids_test.go`, `collector/renames_test.go`, `fleet/loading_test.go`.
