@@ -87,8 +87,8 @@ func (t *Target) running() bool { return t.attempt != nil && !t.attempt.done }
 
 // urgency is the need with which the target waits for its turn.
 func (t *Target) urgency() api.TraceNeed {
-	if t.dead {
-		return max(t.need, api.TraceHarmed)
+	if t.dead && t.expires == 0 {
+		return max(t.need, api.TraceSuspect)
 	}
 	return t.need
 }
