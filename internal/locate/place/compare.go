@@ -81,7 +81,7 @@ func (e *evidence) lead(a, b explanation, about *cause) float64 {
 	for i, v := range e.voices[:max(len(a.byVoice), len(b.byVoice))] {
 		x, y := at(a.byVoice, i), at(b.byVoice, i)
 		plain += x - y
-		if v.shade[grade] < 0.8*about.rate[grade] {
+		if v.shade[grade] < 0.6*about.rate[grade] {
 			wary += min(max(x-y, -v.trust), v.trust)
 		}
 		if x > 0 && y > 0 {

@@ -13,7 +13,7 @@ const (
 	// realOdds is what it takes to say that there is a fault, and loudOdds that a healthy link would not do its harm.
 	realOdds, loudOdds = 25, 7
 	// A rival is excluded once it is earlyBar behind, or lastBar if no more evidence will come.
-	earlyBar, lastBar = 10, 6
+	earlyBar, lastBar = 12, 6
 
 	// These are the odds against a cause before any row is read.
 	linkCost, switchCost, holeCost = 11, 12, 14

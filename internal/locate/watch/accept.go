@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"dropsight/internal/api"
 	"dropsight/internal/locate/place"
 	"dropsight/internal/locate/row"
 )
@@ -42,7 +43,7 @@ func (w *Watch) accept(d *decision) {
 		if k.Real && k.held < mostHeld && slices.ContainsFunc(w.known, stranger) {
 			k.held++
 			k.urgent = true // they have to be decided together first
-		} else if k.Real && !w.isRemnant(k) && !w.isStray(k) {
+		} else if k.Real && !k.justBegun(w.now) && !w.isRemnant(k) && !w.isStray(k) {
 			w.publish(k)
 		}
 	}
@@ -105,6 +106,13 @@ func (w *Watch) isKnown(f *place.Fault, group []*known) bool {
 		}
 	}
 	return 2*explained > len(f.Hits)
+}
+
+// justBegun reports whether a heavy fault has so little time behind it that its rows differ more by when they were
+// told than by their paths.
+func (k *known) justBegun(now api.Instant) bool {
+	return k.published == nil && k.Rate > 3*place.Floor && k.during.Length() < 800*time.Millisecond &&
+		now.Sub(k.during.From) < 2*time.Second
 }
 
 // isRemnant reports whether a fault that picks may be only some more picks of one that was published before it.
