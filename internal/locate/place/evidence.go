@@ -42,6 +42,8 @@ type evidence struct {
 
 	samples       map[*row.Row]*sample
 	across        map[topology.LinkID][]*row.Row
+	unmapped      map[topology.LinkID]float64
+	silences      map[topology.DeviceID][]*row.Row
 	traffic       map[Site]*traffic
 	tuples, pairs map[api.Tuple]int // number them from 0
 	voiceOf       map[voiceKey]int
@@ -85,8 +87,8 @@ type cell struct {
 // traffic is what crossed a site.
 type traffic struct {
 	crossings []crossing
-	doubtful  bool          // some may not have
-	unmapped  [bins]float64 // trains, estimated
+	doubtful  bool    // some may not have
+	unmapped  float64 // trains in a bin, estimated
 }
 
 // crossing is a row that may have crossed a site.
@@ -99,14 +101,18 @@ type crossing struct {
 func newEvidence(q Question, suspects []Site) *evidence {
 	e := &evidence{
 		Question: q, width: float64(q.During.Until-q.During.From+1) / bins,
-		across:  map[topology.LinkID][]*row.Row{},
+		across:   map[topology.LinkID][]*row.Row{},
+		unmapped: map[topology.LinkID]float64{}, silences: map[topology.DeviceID][]*row.Row{},
 		samples: map[*row.Row]*sample{}, traffic: map[Site]*traffic{},
 		voiceOf: map[voiceKey]int{}, tuples: map[api.Tuple]int{}, pairs: map[api.Tuple]int{},
 	}
 	const usualShort = 12
-	chosen, probes := 0.0, 0.0
+	chosen, probes, mapped := 0.0, 0.0, 0
 	for _, s := range suspects {
 		for _, r := range e.rowsAt(s) {
+			if !r.Chosen && !r.Question && len(r.Hits) > 0 && r.Hits[len(r.Hits)-1].At >= q.During.From {
+				mapped++
+			}
 			if r.Chosen && len(r.Hits) > 0 && r.Hits[0].Kind == q.Kind {
 				chance := s.chance(q.Topology, &r.Path, r.Dst)
 				chosen += chance * float64(r.Hits[0].Trains)
@@ -115,7 +121,8 @@ func newEvidence(q Question, suspects []Site) *evidence {
 		}
 	}
 	e.short = doseOf((probes + usualShort) / (chosen + 1))
-	e.thinning = float64(1 + int(chosen)/(mostChosen*max(len(suspects), 1)))
+	wanted := max(mostChosen*len(suspects)-2*mapped, mostChosen/3)
+	e.thinning = float64(1 + int(chosen)/wanted)
 	return e
 }
 
@@ -160,17 +167,20 @@ func (e *evidence) trafficAt(s Site) *traffic {
 		rows := e.rowsAt(s)
 		t.crossings = make([]crossing, 0, len(rows))
 		for _, r := range rows {
-			t.add(e.cross(s, e.sampleOf(r)))
-		}
-	}
-	const step = 8 // bins that share an estimate
-	s.portions(e.Topology, func(l topology.LinkID, part float64) {
-		for first := 0; first < bins; first += step {
-			trains := e.Rows.Unmapped(l, interval.Of(e.instant(first), e.instant(first+step)))
-			for bin := first; bin < first+step; bin++ {
-				t.unmapped[bin] += part * trains / step / e.thinning
+			if !r.Question || e.tells(r) {
+				t.add(e.cross(s, e.sampleOf(r)))
 			}
 		}
+	}
+	// Hits of the large wheel are told sooner than its traffic, so that is taken at its highest.
+	const step = 8 // bins
+	s.portions(e.Topology, func(l topology.LinkID, part float64) {
+		most, estimated := e.unmapped[l]
+		for first := 0; first < bins && !estimated; first += step {
+			most = max(most, e.Rows.Unmapped(l, interval.Of(e.instant(first), e.instant(first+step)))/step)
+		}
+		e.unmapped[l] = most
+		t.unmapped += part * most / e.thinning
 	})
 	return t
 }
@@ -187,20 +197,10 @@ func (e *evidence) cross(s Site, r *sample) crossing {
 	if r.Path.Sprayed || r.merged() {
 		x.chance, x.part = 1, x.chance
 	}
-	// A switch may answer a question before it comes to whatever drops the probes.
-	if r.Question && s.inSwitch() && !e.leaves(&r.Path, s.Device) {
-		x.chance *= [...]float64{Switch: 0.7, Hole: 0.9}[s.Shape]
+	if r.Question {
+		x.chance *= e.stops(s, r.Row)
 	}
 	return x
-}
-
-func (e *evidence) leaves(p *row.Path, d topology.DeviceID) bool {
-	for l := range p.Links {
-		if e.Topology.Links[l].From == d {
-			return true
-		}
-	}
-	return false
 }
 
 // merged reports whether the row stands for trains of several five-tuples.

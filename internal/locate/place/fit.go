@@ -8,7 +8,7 @@ func (e *evidence) fit(s Site, picks Picks, guess times) *cause {
 	t := e.trafficAt(s)
 	n := len(t.crossings)
 	values := make([]float64, 2*n)
-	c := &cause{Site: s, traffic: t, picks: picks, share: 1, affects: values[:n], debit: values[n:]}
+	c := &cause{Site: s, traffic: t, picks: picks, share: 1, reach: 1, affects: values[:n], debit: values[n:]}
 	if guess == 0 {
 		guess = t.unexplainedTime()
 	}
@@ -59,7 +59,9 @@ func (c *cause) guessAffected() {
 		if !x.Chosen && !x.Adopted {
 			rows, harmed = rows+1, harmed+c.affects[k]
 		}
-		c.share = harmed / rows
+	}
+	if c.picks != All {
+		c.share, c.reach = harmed/rows, harmed/rows
 	}
 }
 
@@ -81,12 +83,8 @@ func (r *sample) counts(clock *clock) (hits, spared [grades]float64) {
 	return hits, spared
 }
 
-func (c *cause) unmappedTrains() (trains float64) {
-	for bin, n := range c.unmapped {
-		trains += c.level[bin] * n
-	}
-	return trains
-}
+// unmappedTrains returns how many trains of the large wheel a cause met and picked.
+func (c *cause) unmappedTrains() float64 { return c.reach * c.unmapped * c.passed[bins] }
 
 // shortHarm returns the chance that a cause harms a train of the large wheel.
 func (e *evidence) shortHarm(c *cause) float64 {
@@ -111,7 +109,7 @@ func (e *evidence) fitRates(c *cause) {
 			}
 		}
 	}
-	unmapped := c.share * c.unmappedTrains()
+	unmapped := c.unmappedTrains()
 	c.hits = 0
 	for g := range grades {
 		c.rate[g] = 0
@@ -191,7 +189,7 @@ func (e *evidence) fitTime(c *cause) times {
 			}
 		}
 	}
-	spare, harm, trains := c.sparedGains(), c.share*e.shortHarm(c), 0.0
+	spare, harm, trains := c.sparedGains(), c.reach*e.shortHarm(c), 0.0
 	for bin := range bins {
 		trains += flow[bin]
 		spared := trains
@@ -199,7 +197,7 @@ func (e *evidence) fitTime(c *cause) times {
 			spared = max(0, spared-hits[bin][g])
 			gains[bin] += spared * spare[g]
 		}
-		gains[bin] -= harm * c.unmapped[bin]
+		gains[bin] -= harm * c.unmapped
 	}
 	return bestSpells(gains[:bins])
 }
@@ -216,7 +214,8 @@ type unit struct {
 	rows   float64
 	sum    float64 // of its rows' gains, if it is picked
 	drawn  bool    // it has a row that owes nothing to earlier harm
-	mapped bool    // and that row's clean trains are counted
+	chosen bool    // it has a hit of the large wheel
+	trains float64 // of its rows that were neither adopted nor chosen
 
 	gain, picked float64
 }
@@ -245,11 +244,34 @@ func (e *evidence) fitRows(c *cause) {
 	if c.picks != All {
 		e.fitPicks(c, gains)
 	}
-	c.estimated = c.share * e.shortHarm(c) * c.unmappedTrains()
+	c.estimated = e.shortHarm(c) * c.unmappedTrains()
 	c.gain = -c.estimated
 	for k, x := range c.crossings {
 		c.gain += gains[k]
 		c.debit[k] = gains[k] - c.hitGains(x, c.affects[k], &logs)
+	}
+}
+
+// fitShare fits the share that a cause picks. If it picks too few mapped units to show that, each train of the
+// large wheel counts as a unit.
+func (e *evidence) fitShare(c *cause, units []*unit) {
+	for range 2 {
+		var mapped, picked, trains, pickedTrains, chosen float64
+		for _, u := range units {
+			_, there := perhaps(c.share, u.sum)
+			if u.trains >= 1 {
+				mapped, picked = mapped+1, picked+there
+				trains, pickedTrains = trains+u.trains, pickedTrains+there*u.trains
+			} else if u.chosen && u.sum > 0 {
+				chosen += there
+			}
+		}
+		if picked >= 1 {
+			c.share, c.reach = min((picked+1)/(mapped+2), 0.9), pickedTrains/trains
+		} else {
+			c.share = min((picked+chosen+1)/(mapped+2+e.shortHarm(c)*c.unmapped*c.passed[bins]), 0.9)
+			c.reach = c.share
+		}
 	}
 }
 
@@ -263,21 +285,12 @@ func (e *evidence) fitPicks(c *cause, gains []float64) {
 			units = append(units, u)
 		}
 		u.rows, u.sum = u.rows+1, u.sum+gains[k]
-		u.drawn, u.mapped = u.drawn || !x.Adopted, u.mapped || !x.Adopted && !x.Chosen
-	}
-	unmapped := e.shortHarm(c) * c.unmappedTrains()
-	for range 2 {
-		picked, all := 1.0, 2+unmapped
-		for _, u := range units {
-			if _, there := perhaps(c.share, u.sum); u.drawn {
-				picked += there
-			}
-			if u.mapped {
-				all++
-			}
+		u.drawn, u.chosen = u.drawn || !x.Adopted, u.chosen || x.Chosen
+		if hits, spared := x.counts(c.clock); !x.Adopted && !x.Chosen && !x.Question {
+			u.trains += hits[Whole] + spared[Whole]
 		}
-		c.share = min(picked/all, 0.9)
 	}
+	e.fitShare(c, units)
 	c.choice = 0
 	for _, u := range units {
 		// A five-tuple that was adopted for its harm says nothing of how many are picked.

@@ -49,6 +49,7 @@ type cause struct {
 	*clock
 	rate  [grades]float64
 	share float64 // of the pairs or five-tuples that it picks
+	reach float64 // the share of the large wheel's trains that it picks
 
 	// These go with its crossings.
 	affects []float64 // the chance that it affects the row

@@ -33,6 +33,8 @@ const (
 	surest = 0.97
 	// unanswered is the chance that a switch does not answer a question that reached it.
 	unanswered = 0.15
+	// mostSilences is how many such questions to one switch are weighed.
+	mostSilences = 7
 	// moment is the time within which losses may be one burst.
 	moment = 55 * time.Millisecond
 	// longestStale is how long a wrong path can go unnoticed on a five-tuple that is being harmed.

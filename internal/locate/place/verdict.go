@@ -93,10 +93,9 @@ func (e *evidence) describe(c *cause) Fault {
 		f.Trains += c.affects[k] * x.part * trains
 		f.Probes += c.affects[k] * x.part * probes
 	}
-	for _, trains := range c.unmapped[first:end] {
-		f.Trains += c.share * trains * e.thinning
-		f.Probes += c.share * trains * e.thinning * e.short[One] * MeanTrain
-	}
+	unmapped := c.reach * c.unmapped * float64(end-first) * e.thinning
+	f.Trains += unmapped
+	f.Probes += unmapped * e.short[One] * MeanTrain
 	f.During = interval.Of(e.instant(first-1), e.instant(end+1))
 	return f
 }

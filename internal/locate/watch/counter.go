@@ -78,7 +78,11 @@ func (cs *counters) count(w *Watch, h *row.Hit, fresh bool) {
 		if cs.of[ch] == nil {
 			cs.of[ch] = make([]counter, cs.links)
 		}
-		all, expected := cs.of[ch], w.baseline.chance(h, p == slow)+faults
+		healthy := w.baseline.chance(h, p == slow)
+		if w.baseline.age < lag && p != slow { // by the time that it is learnt, these hits will be gone
+			healthy = min(healthy, quiet/10)
+		}
+		all, expected := cs.of[ch], healthy+faults
 		for l, chance := range h.Path.Links {
 			c := &all[l]
 			c.channel, c.link = ch, l
