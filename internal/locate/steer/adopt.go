@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/place"
 	"dropsight/internal/locate/row"
 	"dropsight/internal/topology"
 )
@@ -24,14 +25,33 @@ const (
 	adoptWithin = 4 * time.Second
 	// The five-tuples across one link get linkBurst trials at once, and then one in each linkEvery.
 	linkBurst, linkEvery = 6, time.Second
+	// A fault that has harmed enoughHarmed mapped five-tuples within adoptWithin needs no more of them.
+	enoughHarmed = 5
 )
 
 type adoptions struct {
 	trials map[api.Tuple]*trial
 	// rested is, by link, when it has its whole burst of trials again.
 	rested []api.Instant
+	// harmed are the latest five-tuples that were harmed on a link without having been adopted.
+	harmed map[gradeAt]*latestHarmed
+	swept  api.Instant
 	// These hold for the fleet. A healthy fabric loses single probes, so few of those are worth a trial.
 	faint, heavy *rate.Limiter
+}
+
+type gradeAt struct {
+	link  topology.LinkID
+	grade place.Grade
+}
+
+// latestHarmed has no five-tuple twice, and the oldest first.
+type latestHarmed [enoughHarmed]harm
+
+type harm struct {
+	src, dst         topology.DeviceID
+	srcPort, dstPort uint16
+	at               api.Instant
 }
 
 type trial struct {
@@ -43,7 +63,8 @@ type trial struct {
 func newAdoptions(t *topology.Topology) adoptions {
 	return adoptions{
 		trials: map[api.Tuple]*trial{}, rested: make([]api.Instant, len(t.Links)),
-		faint: rate.NewLimiter(4, 8), heavy: rate.NewLimiter(12, 48),
+		harmed: map[gradeAt]*latestHarmed{},
+		faint:  rate.NewLimiter(4, 8), heavy: rate.NewLimiter(12, 48),
 	}
 }
 
@@ -57,7 +78,9 @@ func (s *Steer) Hit(h *row.Hit) {
 	switch {
 	case t != nil && h.Mapped:
 		s.continueTrial(t, h)
-	case t == nil && !h.Mapped && !s.watch.Explains(h) && s.adoptions.allow(h, s.now):
+	case h.Mapped:
+		s.adoptions.noteHarm(h)
+	case t == nil && s.wantsMoreLike(h) && s.adoptions.allow(h, s.now):
 		t = &trial{began: s.now}
 		t.MappedTuple = api.MappedTuple{Tuple: h.Tuple, Size: h.Size, Origin: api.OriginAdopted}
 		t.DSCP, t.OneClass = h.DSCP, !h.Unanswered
@@ -72,9 +95,41 @@ func (s *Steer) continueTrial(t *trial, h *row.Hit) {
 	}
 	t.harmed = h.At
 	t.lost += h.Harmed
-	if t.lost >= lostToStay && !s.watch.Explains(h) {
+	if t.lost >= lostToStay && s.wantsMoreLike(h) {
 		s.orderNew(h.Src, api.MapOrder{New: &t.MappedTuple, Rate: adoptedRate, For: adoptedFor, Beside: besideEach})
 	}
+}
+
+// wantsMoreLike reports whether the mapped five-tuples may be missing the cause of a hit.
+func (s *Steer) wantsMoreLike(h *row.Hit) bool {
+	for l := range h.Path.Links {
+		latest := s.adoptions.harmed[gradeAt{l, place.GradeOf(h)}]
+		if latest != nil && !s.passed(adoptWithin, latest[0].at) {
+			return false
+		}
+	}
+	return !s.watch.Explains(h)
+}
+
+func (a *adoptions) noteHarm(h *row.Hit) {
+	next := harm{h.Src, h.Dst, h.Tuple.SrcPort, h.Tuple.DstPort, h.At}
+	for _, l := range h.Path.Certain {
+		key := gradeAt{l, place.GradeOf(h)}
+		if a.harmed[key] == nil {
+			a.harmed[key] = new(latestHarmed)
+		}
+		a.harmed[key].add(next)
+	}
+}
+
+func (all *latestHarmed) add(next harm) {
+	i := slices.IndexFunc(all[:], func(old harm) bool {
+		old.at = next.at
+		return old == next
+	})
+	i = max(i, 0)
+	copy(all[i:], all[i+1:])
+	all[len(all)-1] = next
 }
 
 func (s *Steer) orderNew(sender topology.DeviceID, o api.MapOrder) {
@@ -99,5 +154,10 @@ func (a *adoptions) allow(h *row.Hit, now api.Instant) bool {
 }
 
 func (a *adoptions) forget(now api.Instant) {
+	if now.Sub(a.swept) < time.Second {
+		return
+	}
+	a.swept = now
+	maps.DeleteFunc(a.harmed, func(_ gradeAt, all *latestHarmed) bool { return now.Sub(all[len(all)-1].at) > adoptWithin })
 	maps.DeleteFunc(a.trials, func(_ api.Tuple, t *trial) bool { return now.Sub(t.began) > trialFor+adoptedFor })
 }

@@ -198,3 +198,20 @@ func TestAStormCostsFewAdoptionsAndNoneOnceItHasSettled(t *testing.T) {
 		t.Errorf("%d adoptions for a settled fault", orders)
 	}
 }
+
+func TestNothingIsAdoptedForAFaultThatMappedFiveTuplesShow(t *testing.T) {
+	for harmed, adopts := range map[int]bool{1: true, enoughHarmed: false} {
+		f := newFleet(8, 1)
+		f.run(time.Second)
+		across := f.on[f.lastLink()]
+		for i := range 20 {
+			h := f.hit(across[i%harmed], 0, train)
+			h.Mapped = true
+			f.Hit(h)
+		}
+		f.Hit(f.hit(across[0], 1, train))
+		if orders := f.run(time.Second); len(orders) > 0 != adopts {
+			t.Errorf("with %d harmed five-tuples: %+v", harmed, orders)
+		}
+	}
+}
