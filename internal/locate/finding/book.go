@@ -40,7 +40,7 @@ type Fleet struct {
 	// Probed reports whether both hosts of a five-tuple vouch that they probed for most of an interval.
 	Probed func(api.Tuple, interval.Interval) bool
 	Rows   row.Source
-	// Baseline returns the share of probes that a link loses while it is healthy.
+	// Baseline returns the share of probes that a link loses while it is healthy, or 0 until that is known.
 	Baseline func(topology.LinkID) float64
 	// Assumption returns a sentence on what naming a link takes for granted, or nothing.
 	Assumption func(topology.LinkID) string

@@ -74,7 +74,7 @@ func (b *Book) kindOf(f *finding) api.Kind {
 }
 
 func (b *Book) gradeLoss(f *finding) {
-	if !f.lost && !f.lossIsReported() {
+	if !f.lost && (!f.lossIsReported() || b.premature(f)) {
 		return
 	}
 	if !f.lost {
@@ -113,6 +113,23 @@ func (f *finding) lossIsReported() bool {
 	return reported >= enough && reported >= 2*(overdue+f.takenBack) || f.decidedOnReports() || len(f.where.Links) == 0
 }
 
+// premature reports whether a finding's place was decided on a part of its first seconds, and may soon be again.
+// Hosts that a heavy loss cuts off tell of it last, so the first to report look like its only victims.
+// A partial loss on a named link does not wait, since clean trains beside the link were needed to name it.
+func (b *Book) premature(f *finding) bool {
+	const longest = 7 * time.Second
+	if len(f.causes) == 0 || f.namesLossyLink() {
+		return false
+	}
+	complete := max(f.brief.during.From.Add(reportLag), f.since.Add(time.Second/2))
+	informed := slices.ContainsFunc(f.causes, func(c *cause) bool { return c.decided >= complete && c.Final })
+	return !informed && (b.now.Sub(f.brief.during.From) < longest || b.now.Sub(f.since) < shortlistWait)
+}
+
+func (f *finding) namesLossyLink() bool {
+	return f.where.Sharp && !f.where.Whole && f.where.Device == place.NoDevice
+}
+
 func (f *finding) decidedOnReports() bool {
 	return slices.ContainsFunc(f.causes, func(c *cause) bool { return c.reported })
 }
@@ -122,7 +139,8 @@ func (b *Book) losesEnough(f *finding) bool {
 	const sure, nearly = 2, 0.8 // in multiples of the critical rate
 	r := &f.rate
 	reported := count(f.tidy(), func(e *entry) bool { return !e.pending() && e.At >= r.During.From })
-	sustained := r.PerProbe * min(r.Seconds/floorTime.Seconds(), 1)
+	lasted := r.Seconds * max(float64(reported)/r.Hits, 1) // it may have gone on since the rate was measured
+	sustained := r.PerProbe * min(lasted/floorTime.Seconds(), 1)
 	switch {
 	case reported < 2 || r.Seconds == 0:
 		return false

@@ -228,6 +228,18 @@ func TestAFindingStaysOpenWhileANewLeaderHasYetToFindItsFault(t *testing.T) {
 	r.only("open warning harm, open critical loss")
 }
 
+func TestAFloorFaultThatWasNamedJustBeforeAFailoverPages(t *testing.T) {
+	r := newRig(t)
+	r.drop(3e-4, second, 3*second)
+	r.run(2 * second)
+	r.elect()
+	r.decide = func([]watch.Fault) []watch.Fault { return nil }
+	r.run(10 * second)
+	if f := r.only(""); f.Severity != api.Critical || f.Hits != len(r.reported) {
+		t.Errorf("it is %s, with %d of %d hits", f.Severity, f.Hits, len(r.reported))
+	}
+}
+
 func TestEveryFlipIsCountedOnceThroughManyFailovers(t *testing.T) {
 	for _, rate := range []float64{4e-6, 1e-3} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {

@@ -35,7 +35,7 @@ func (b *Book) assignLoose() {
 			case w.owner != nil || w.State != row.Final || b.entries[w.Hit] == nil:
 			case turn == len(looseWaits)-1 || b.topology == nil || w.saved && w.Kind == api.Corruption:
 				b.assignAtLast(w.entry)
-			case !b.join(w.entry):
+			case !b.join(w.entry, (*finding).wasOn):
 				b.loose[turn+1] = append(b.loose[turn+1], w)
 				if turn == 0 {
 					b.disturb(w.entry)
@@ -46,12 +46,12 @@ func (b *Book) assignLoose() {
 }
 
 // join gives a hit to the likeliest of the findings that were on at its time and on its way, if there is one.
-func (b *Book) join(e *entry) bool {
+func (b *Book) join(e *entry, on func(*finding, *entry) bool) bool {
 	var best *finding
 	most := 0.0
 	for _, f := range b.along(&e.Path) {
 		chance := crossing(&e.Path, f.where.Links) * max(f.rate.PerTrain, 1e-6)
-		if chance > most && b.accountsFor(f, e) {
+		if chance > most && f.kind == e.Kind && on(f, e) && f.harmsLike(e) {
 			best, most = f, chance
 		}
 	}
@@ -61,17 +61,21 @@ func (b *Book) join(e *entry) bool {
 	return best != nil
 }
 
-// accountsFor reports whether a finding's fault was on at the time of a hit, and does such harm.
-// The time is that of its decisions, so that it cannot creep from one background loss to the next.
-func (b *Book) accountsFor(f *finding, e *entry) bool {
-	switch {
-	case f.kind != e.Kind || f.brief.empty():
-		return false
-	case e.Kind == api.Corruption && !f.flipsLike(e):
-		return false
-	case e.Kind == api.Loss && e.Sent > e.trains() && !f.brief.hasLike(e):
-		return false
+// harmsLike reports whether a finding's fault does such harm as a hit's.
+func (f *finding) harmsLike(e *entry) bool {
+	if e.Kind == api.Corruption {
+		return f.flipsLike(e)
 	}
+	return f.brief.trains > 0 && e.Sent == e.trains() || !f.brief.empty() && f.brief.hasLike(e)
+}
+
+// wentOn reports whether a hit certainly crossed a finding's place, so soon after its others that they have not ended.
+func (f *finding) wentOn(e *entry) bool {
+	return f.where.Real && crossing(&e.Path, f.where.Links) == 1 && e.At.Sub(f.brief.during.Until).Abs() < f.rate.reach()
+}
+
+// wasOn reports whether a hit is from the time of a finding's decisions, or from just before.
+func (f *finding) wasOn(e *entry) bool {
 	for _, c := range f.causes {
 		if interval.Of(c.during.From.Add(-f.rate.reach()), c.during.Until).Widen(interval.Grain).Meets(e.during()) {
 			return true
@@ -88,7 +92,7 @@ func (b *Book) assignAtLast(e *entry) {
 	switch {
 	case !e.hasPath():
 		b.give(e, b.unlocated(e))
-	case b.join(e):
+	case b.join(e, (*finding).wasOn), b.join(e, (*finding).wentOn):
 	case e.Kind == api.Corruption:
 		b.assignFlip(e)
 	case e.Whole() && e.Sent > 1:

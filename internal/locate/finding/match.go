@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/locate/publish"
 	"dropsight/internal/locate/row"
 	"dropsight/internal/locate/watch"
+	"dropsight/internal/topology"
 )
 
 // A cause is a fault that is still being decided. A finding has one for each recent spell of its harm.
@@ -24,6 +25,7 @@ type cause struct {
 
 	samples  []sample // oldest first, and of times that do not overlap
 	strength sample   // the sum of those since its rate last changed
+	routine  float64  // see routineProbes
 }
 
 // takeFaults carries the decisions of one step into the findings.
@@ -38,12 +40,30 @@ func (b *Book) takeFaults(faults []watch.Fault) {
 	}
 	for i := range faults {
 		if !faults[i].Gone {
-			b.takeFault(&faults[i])
+			b.takeFault(b.withWayBack(faults[i]))
 		}
 	}
 	for _, c := range gone {
 		b.takeBack(c)
 	}
+}
+
+// withWayBack returns a dead link as its cable if another decision has the way back dead at the same time.
+func (b *Book) withWayBack(fault watch.Fault) *watch.Fault {
+	if !fault.Whole || len(fault.Links) != 1 {
+		return &fault
+	}
+	l := fault.Links[0]
+	back := b.topology.Links[l].Reverse
+	cable := []topology.LinkID{min(l, back), max(l, back)}
+	for _, f := range b.byLink[back] {
+		for _, c := range f.causes {
+			if c.id != fault.ID && c.Whole && within(c.Links, cable) && c.during.Meets(fault.During) {
+				fault.Links, fault.Cable = cable, true
+			}
+		}
+	}
+	return &fault
 }
 
 func (b *Book) takeFault(fault *watch.Fault) {

@@ -10,10 +10,10 @@ import (
 	"dropsight/internal/locate/publish"
 )
 
-// firstLoss returns when a finding's fault took its first probe. That is its first hit, unless that stands apart
-// from the rest and may well have had another cause.
+// firstLoss returns when a finding's fault took its first probe. That is its first hit, apart from any that stand
+// apart from the rest, and nearly all of which may have had another cause.
 func (b *Book) firstLoss(f *finding) api.Instant {
-	const mostStrays = 16
+	const mostStrays = 1024
 	hits := f.tidy()
 	switch {
 	case f.startIsPast() && f.shown != nil:
@@ -21,12 +21,15 @@ func (b *Book) firstLoss(f *finding) api.Instant {
 	case f.startIsPast() || f.kind != api.Loss || len(f.where.Links) == 0:
 		return f.brief.during.From
 	}
-	first := hits[0].At
-	for i, e := range hits[:min(len(hits)/4, mostStrays)] {
+	first, plain := hits[0].At, 0
+	for i, e := range hits[:min(len(hits)/2, mostStrays)] {
 		if !b.contested(f, e) && f.brief.hasLike(e) {
-			break
+			plain++
 		}
 		if hits[i+1].At.Sub(e.At) > max(f.rate.reach(), interval.Grain) {
+			if 4*plain > i {
+				break
+			}
 			first = hits[i+1].At
 		}
 	}

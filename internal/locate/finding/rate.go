@@ -9,6 +9,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/place"
+	"dropsight/internal/locate/row"
 )
 
 // A sample is what one decision counted at a fault's place.
@@ -79,15 +80,35 @@ func (b *Book) measure(c *cause, fault *place.Fault) {
 		}
 	}
 	f.rate = rateOf(sum)
-	if usual := f.rate.PerTrain * b.load(f); usual > 0 && usual < f.rate.PerSecond && f.where.Device == place.NoDevice {
-		f.rate.PerSecond, f.rate.Usual = usual, f.rate.Usual*usual/f.rate.PerSecond
+	if c.routine == 0 {
+		c.routine = b.routineProbes(fault)
 	}
+	if scale := latest.routine * sum.seconds / sum.probes; scale > 0 && scale < 1 {
+		f.rate.PerSecond, f.rate.Usual = scale*f.rate.PerSecond, scale*f.rate.Usual
+	}
+}
+
+// routineProbes returns the mapped probes a second that crossed a fault's site before any were added because of it.
+func (b *Book) routineProbes(fault *place.Fault) (sum float64) {
+	before := interval.Of(fault.During.From.Add(-time.Second), fault.During.From)
+	for _, l := range fault.Site.Links(b.topology) {
+		for _, r := range b.fleet.Rows.Across(nil, l, before) {
+			_, probes := r.Trains(before)
+			sum += r.Path.Chance(l) * probes
+		}
+	}
+	return sum
 }
 
 func (b *Book) countsOf(fault *place.Fault) counts {
 	const some = 32
 	c := counts{seconds: (fault.During.Length() + interval.Grain).Seconds()}
-	for _, h := range fault.Hits {
+	// A few whole trains among faint hits are another fault's, and their probes would swamp the rate.
+	hits := filter(fault.Hits, func(h *row.Hit) bool { return !h.Whole() })
+	if 4*len(hits) < 3*len(fault.Hits) {
+		hits = fault.Hits
+	}
+	for _, h := range hits {
 		c.hits, c.sent, c.harmed = c.hits+float64(max(h.Trains, 1)), c.sent+float64(h.Sent), c.harmed+float64(h.Harmed)
 	}
 	c.hits, c.harmed = max(c.hits, 1), max(c.harmed, 1)
@@ -98,7 +119,7 @@ func (b *Book) countsOf(fault *place.Fault) counts {
 	if fault.Kind != api.Loss {
 		return c
 	}
-	hits := spread(fault.Hits, some)
+	hits = spread(hits, some)
 	for _, h := range hits {
 		for l, chance := range h.Path.Links {
 			if l != fault.Site.Link {

@@ -68,7 +68,8 @@ func (r *rig) elect() {
 	}
 	r.watch = watch.New(r.top)
 	r.book = finding.New(start, finding.Fleet{
-		Hosts: r, Rows: r.fleet, Baseline: r.watch.Baseline,
+		Hosts: r, Rows: r.fleet,
+		Baseline:   func(topology.LinkID) float64 { return 0 },
 		Probed:     func(api.Tuple, interval.Interval) bool { return !r.paused },
 		Assumption: func(topology.LinkID) string { return "" },
 	})

@@ -68,7 +68,7 @@ func (b *Book) publishable(f *finding, p *publish.Publisher) bool {
 	case f.kind == api.Delay && b.queueing(f):
 		return false
 	case f.isHarm():
-		return f.where.Sharp && !f.where.Whole && !p.NoHarm && f.Published == "" && !f.congested &&
+		return f.namesLossyLink() && !p.NoHarm && f.Published == "" && !f.congested &&
 			f.rate.PerProbe >= b.critical && b.beside(f, api.Delay, (*finding).stands) == nil
 	case len(f.where.Links) == 0:
 		return waited >= shortlistWait && (f.brief.mostlyWhole() || moments(f.tidy(), interval.Grain) >= leastMoments)

@@ -24,6 +24,7 @@ import (
 	"dropsight/internal/locate/steer"
 	"dropsight/internal/locate/table"
 	"dropsight/internal/locate/watch"
+	"dropsight/internal/topology"
 )
 
 // Locator is a locate.Locator.
@@ -58,10 +59,17 @@ func Open(start locate.Start) *Locator {
 		l.watch = watch.New(start.Topology)
 		l.steer = steer.New(start.Topology, l.table, l.watch)
 		l.meter = coverage.New(l.fabric, l.table)
-		fleet.Rows, fleet.Baseline, fleet.Assumption = l.table, l.watch.Baseline, l.fabric.Assumption
+		fleet.Rows, fleet.Baseline, fleet.Assumption = l.table, l.baseline, l.fabric.Assumption
 	}
 	l.findings = finding.New(start, fleet)
 	return l
+}
+
+func (l *Locator) baseline(link topology.LinkID) float64 {
+	if _, learnt := l.watch.Background(); !learnt {
+		return 0
+	}
+	return l.watch.Baseline(link)
 }
 
 // Apply takes in one input.
