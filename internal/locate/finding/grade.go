@@ -117,7 +117,7 @@ func (f *finding) lossIsReported() bool {
 // Hosts that a heavy loss cuts off tell of it last, so the first to report look like its only victims.
 // A partial loss on a named link does not wait, since clean trains beside the link were needed to name it.
 func (b *Book) premature(f *finding) bool {
-	const longest = 7 * time.Second
+	const longest = converged + time.Second
 	if len(f.causes) == 0 || f.namesLossyLink() {
 		return false
 	}

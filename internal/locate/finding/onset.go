@@ -10,10 +10,10 @@ import (
 	"dropsight/internal/locate/publish"
 )
 
-// firstLoss returns when a finding's fault took its first probe. That is its first hit, apart from any that stand
-// apart from the rest, and nearly all of which may have had another cause.
+// firstLoss returns when a finding's fault took its first probe. Hits that may have had another cause count only
+// if the first one that cannot have comes soon enough after them.
 func (b *Book) firstLoss(f *finding) api.Instant {
-	const mostStrays = 1024
+	const sample = 256
 	hits := f.tidy()
 	switch {
 	case f.startIsPast() && f.shown != nil:
@@ -21,19 +21,15 @@ func (b *Book) firstLoss(f *finding) api.Instant {
 	case f.startIsPast() || f.kind != api.Loss || len(f.where.Links) == 0:
 		return f.brief.during.From
 	}
-	first, plain := hits[0].At, 0
-	for i, e := range hits[:min(len(hits)/2, mostStrays)] {
-		if !b.contested(f, e) && f.brief.hasLike(e) {
-			plain++
-		}
-		if hits[i+1].At.Sub(e.At) > max(f.rate.reach(), interval.Grain) {
-			if 4*plain > i {
-				break
-			}
-			first = hits[i+1].At
-		}
+	plain := func(e *entry) bool { return f.brief.hasLike(e) && !b.contested(f, e) }
+	some := spread(hits, sample)
+	share := float64(count(some, plain)) / float64(len(some))
+	if share == 0 {
+		return hits[0].At
 	}
-	return first
+	soon := max(seconds(f.rate.reach().Seconds()/2/share), interval.Grain/2)
+	earliest := hits[slices.IndexFunc(hits, plain)].At.Add(-soon)
+	return hits[slices.IndexFunc(hits, func(e *entry) bool { return e.At >= earliest })].At
 }
 
 // startIsPast reports whether a finding's first hits are no longer at hand.
