@@ -41,7 +41,7 @@ func picksAt(at candidate, c *cause, all []harm) []Picks {
 	}
 	// Nothing shows that a cause picks until it has hit some pair again and again. And chance does not pick just
 	// the many pairs that cross some other site.
-	byChance := at.Site == c.Site || c.picks != All || len(hits) < manyPairs
+	byChance := at.Site == c.Site || c.spares() || len(hits) < manyPairs
 	switch {
 	case !repeats || !byChance || at.possible < 0.8:
 	case at.Shape == Link:
@@ -50,6 +50,17 @@ func picksAt(at candidate, c *cause, all []harm) []Picks {
 		return []Picks{All, Pairs}
 	}
 	return []Picks{All}
+}
+
+// spares reports whether a cause leaves a good part of the rows alone that may well cross its site.
+func (c *cause) spares() bool {
+	spared := 0
+	for k, x := range c.crossings {
+		if x.chance > 0.2 && c.affects[k] < 0.1 {
+			spared++
+		}
+	}
+	return c.picks != All || 5*spared > len(c.crossings)
 }
 
 // calm reports whether a sample shows that a large switch is not behind a link's harm: far fewer of its other
@@ -65,7 +76,7 @@ func (e *evidence) calm(s Site, c *cause) bool {
 	for i := 0; i < len(links) && (due < enough || i < 4); i++ {
 		for _, x := range e.trafficAt(Site{Link: links[i*stride%len(links)]}).crossings {
 			explained := slices.ContainsFunc(x.cells, func(cell cell) bool { return cell.expected > c.rate[grade] })
-			if x.Chosen || x.Question || explained || c.Site.chance(e.Topology, &x.Path, x.Dst) > 0 {
+			if x.Chosen || x.Question || explained || c.Site.Chance(e.Topology, &x.Path, x.Dst) > 0 {
 				continue
 			}
 			hits, spared := x.counts(c.clock)
@@ -132,7 +143,7 @@ func (e *evidence) covered(all []harm, s Site) float64 {
 	crossed, total := 0.0, 1e-9
 	for _, h := range all {
 		total += h.weight()
-		if s.chance(e.Topology, &h.Path, h.Dst) > 0 {
+		if s.Chance(e.Topology, &h.Path, h.Dst) > 0 {
 			crossed += h.weight()
 		}
 	}
@@ -143,12 +154,12 @@ func (e *evidence) covered(all []harm, s Site) float64 {
 // for as long as a route is wrong.
 func (e *evidence) possible(c *cause) bool {
 	switch {
-	case c.on == 0:
+	case c.on == 0 || c.picks != All && c.share > mostPicked:
 		return false
 	case c.Shape == Cable:
 		return c.whole()
 	case c.Shape == Hole:
-		return c.rate[Whole] > 0.5 && !e.brief(c)
+		return c.whole() && through(c, c.clock) < max(c.hits, 10) && !e.brief(c)
 	}
 	return true
 }
@@ -160,11 +171,14 @@ func (e *evidence) brief(c *cause) bool {
 		return false
 	}
 	first, _ := c.on.bounds()
-	after := clockOf(^c.on >> first << first)
-	through := 0.0
+	return through(c, clockOf(^c.on>>first<<first)) >= 10
+}
+
+// through counts the trains that were seen to get across a cause's site in some time.
+func through(c *cause, during *clock) (trains float64) {
 	for _, x := range c.crossings {
-		_, spared := x.counts(after)
-		through += x.chance * spared[Whole]
+		_, spared := x.counts(during)
+		trains += math.Floor(x.chance) * x.part * spared[Whole]
 	}
-	return through >= 10
+	return trains
 }

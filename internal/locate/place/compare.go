@@ -25,7 +25,7 @@ func (e *evidence) voiceFor(r *sample) int {
 	}
 	trust := float64(tracedTrust)
 	switch {
-	case r.Moved || r.Question:
+	case r.Moved || r.Question || r.Chosen && r.Hits[0].Whole(): // the last may have been traced along a detour
 		trust = movedTrust
 	case len(r.hits) > 0 && r.Traced < r.hits[0].At:
 		trust = presumedTrust

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"math"
 	"sort"
 
 	"dropsight/internal/api"
@@ -106,24 +107,53 @@ func newEvidence(q Question, suspects []Site) *evidence {
 		samples: map[*row.Row]*sample{}, traffic: map[Site]*traffic{},
 		voiceOf: map[voiceKey]int{}, tuples: map[api.Tuple]int{}, pairs: map[api.Tuple]int{},
 	}
+	e.thin(suspects)
+	return e
+}
+
+// thin sets how much of the large wheel is weighed. That is none, if enough mapped five-tuples were harmed.
+func (e *evidence) thin(suspects []Site) {
 	const usualShort = 12
 	chosen, probes, mapped := 0.0, 0.0, 0
 	for _, s := range suspects {
 		for _, r := range e.rowsAt(s) {
-			if !r.Chosen && !r.Question && len(r.Hits) > 0 && r.Hits[len(r.Hits)-1].At >= q.During.From {
+			hits := e.hitsOf(r)
+			switch {
+			case len(hits) == 0 || hits[0].Kind != e.Kind || r.Question:
+			case r.Chosen:
+				chance := s.Chance(e.Topology, &r.Path, r.Dst)
+				chosen += chance * float64(hits[0].Trains)
+				probes += chance * float64(hits[0].Sent)
+			case e.Expected(hits[len(hits)/2]) < Floor/4:
 				mapped++
-			}
-			if r.Chosen && len(r.Hits) > 0 && r.Hits[0].Kind == q.Kind {
-				chance := s.chance(q.Topology, &r.Path, r.Dst)
-				chosen += chance * float64(r.Hits[0].Trains)
-				probes += chance * float64(r.Hits[0].Sent)
 			}
 		}
 	}
 	e.short = doseOf((probes + usualShort) / (chosen + 1))
-	wanted := max(mostChosen*len(suspects)-2*mapped, mostChosen/3)
-	e.thinning = float64(1 + int(chosen)/wanted)
-	return e
+	e.thinning = float64(1 + int(chosen)/mostChosen)
+	if mapped >= enoughMapped {
+		e.thinning = math.MaxUint32
+	}
+}
+
+// hitsOf returns a row's hits in the question's time. They are in order of their starts, and only merged ones last.
+func (e *evidence) hitsOf(r *row.Row) []*row.Hit {
+	first := sort.Search(len(r.Hits), func(i int) bool { return timeOf(r.Hits[i]).Until >= e.During.From })
+	end := sort.Search(len(r.Hits), func(i int) bool { return r.Hits[i].At > e.During.Until })
+	return r.Hits[first:max(first, end)]
+}
+
+// weighs reports whether a row takes part in the decision.
+func (e *evidence) weighs(r *row.Row) bool {
+	switch {
+	case r.Question:
+		return e.tells(r)
+	case r.Chosen && e.thinning == math.MaxUint32:
+		return false
+	case r.Chosen && !merged(r):
+		return len(r.Hits) > 0 && mix(r.Hits[0])%uint32(e.thinning) == 0
+	}
+	return true
 }
 
 func (e *evidence) rowsAcross(l topology.LinkID) []*row.Row {
@@ -159,20 +189,15 @@ func (e *evidence) trafficAt(s Site) *traffic {
 	}
 	t := &traffic{}
 	e.traffic[s] = t
-	if s.Shape == Hole {
-		for _, x := range e.trafficAt(Site{Shape: Switch, Device: s.Device}).crossings {
-			t.add(e.cross(s, x.sample))
-		}
-	} else {
-		rows := e.rowsAt(s)
-		t.crossings = make([]crossing, 0, len(rows))
-		for _, r := range rows {
-			if !r.Question || e.tells(r) {
-				t.add(e.cross(s, e.sampleOf(r)))
-			}
+	rows := e.rowsAt(s)
+	t.crossings = make([]crossing, 0, len(rows))
+	for _, r := range rows {
+		if e.weighs(r) && (s.Shape != Hole || s.isFor(e.Topology, r.Dst)) {
+			t.add(e.cross(s, e.sampleOf(r)))
 		}
 	}
 	// Hits of the large wheel are told sooner than its traffic, so that is taken at its highest.
+	// Its trains are short, so they are at least as many as the load.
 	const step = 8 // bins
 	s.portions(e.Topology, func(l topology.LinkID, part float64) {
 		most, estimated := e.unmapped[l]
@@ -180,6 +205,7 @@ func (e *evidence) trafficAt(s Site) *traffic {
 			most = max(most, e.Rows.Unmapped(l, interval.Of(e.instant(first), e.instant(first+step)))/step)
 		}
 		e.unmapped[l] = most
+		most = max(most, e.Rows.Load(l)*e.instant(1).Sub(e.During.From).Seconds())
 		t.unmapped += part * most / e.thinning
 	})
 	return t
@@ -193,8 +219,8 @@ func (t *traffic) add(x crossing) {
 }
 
 func (e *evidence) cross(s Site, r *sample) crossing {
-	x := crossing{r, s.chance(e.Topology, &r.Path, r.Dst), 1}
-	if r.Path.Sprayed || r.merged() {
+	x := crossing{r, s.Chance(e.Topology, &r.Path, r.Dst), 1}
+	if r.Path.Sprayed || merged(r.Row) {
 		x.chance, x.part = 1, x.chance
 	}
 	if r.Question {
@@ -204,7 +230,7 @@ func (e *evidence) cross(s Site, r *sample) crossing {
 }
 
 // merged reports whether the row stands for trains of several five-tuples.
-func (r *sample) merged() bool { return r.Chosen && len(r.Hits) > 0 && r.Hits[0].Trains > 1 }
+func merged(r *row.Row) bool { return r.Chosen && len(r.Hits) > 0 && r.Hits[0].Trains > 1 }
 
 func (e *evidence) sampleOf(r *row.Row) *sample {
 	if s := e.samples[r]; s != nil {
@@ -212,10 +238,7 @@ func (e *evidence) sampleOf(r *row.Row) *sample {
 	}
 	s := &sample{Row: r, tuple: number(e.tuples, r.Tuple), pair: number(e.pairs, pairOf(r.Tuple))}
 	e.samples[r] = s
-	// Hits are in order of their starts, and only merged ones last.
-	first := sort.Search(len(r.Hits), func(i int) bool { return timeOf(r.Hits[i]).Until >= e.During.From })
-	end := sort.Search(len(r.Hits), func(i int) bool { return r.Hits[i].At > e.During.Until })
-	s.hits = r.Hits[first:max(first, end)]
+	s.hits = e.hitsOf(r)
 	e.work += 10 + 3*len(s.hits)
 	s.voice = e.voiceFor(s)
 	s.length = doseOf(0)
@@ -243,10 +266,8 @@ func (e *evidence) sampleOf(r *row.Row) *sample {
 
 func (e *evidence) addHit(s *sample, h *row.Hit) {
 	trains := float64(max(h.Trains, 1))
-	if s.merged() {
+	if merged(s.Row) {
 		trains /= e.thinning
-	} else if s.Chosen && mix(h)%uint32(e.thinning) != 0 {
-		return
 	}
 	during := timeOf(h)
 	within := during.Clip(e.During)

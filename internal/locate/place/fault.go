@@ -74,7 +74,7 @@ func (f *Fault) Chance(h *row.Hit) float64 {
 	if h.Kind != f.Kind || f.topology == nil {
 		return 0
 	}
-	part := f.Site.chance(f.topology, &h.Path, h.Dst)
+	part := f.Site.Chance(f.topology, &h.Path, h.Dst)
 	if part == 0 || f.spared[f.unit(h.Tuple)] {
 		return 0
 	}

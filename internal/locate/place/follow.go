@@ -46,7 +46,7 @@ func Follow(q Question, named *Fault) (_ Fault, _ Course, work int) {
 	}
 	found := []Fault{e.describe(c)}
 	f := &found[0]
-	e.attribute(c, f, found)
+	e.attribute(f, found)
 	if len(f.Hits) == 0 {
 		return *named, Quiet, e.work
 	}

@@ -256,7 +256,7 @@ func (e *evidence) areTwins(a, b Site) bool {
 		return false
 	}
 	return !slices.ContainsFunc(e.trafficAt(a).crossings, func(x crossing) bool {
-		return b.chance(e.Topology, &x.Path, x.Dst) == 0
+		return b.Chance(e.Topology, &x.Path, x.Dst) == 0
 	})
 }
 

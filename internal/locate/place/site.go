@@ -51,8 +51,8 @@ func (s Site) has(t *topology.Topology, l topology.LinkID) bool {
 	return l == s.Link || s.Shape == Cable && t.Links[l].Reverse == s.Link
 }
 
-// chance returns the chance that a path to a host crosses the site.
-func (s Site) chance(t *topology.Topology, path *row.Path, dst topology.DeviceID) (sum float64) {
+// Chance returns the chance that a path to a host crosses the site.
+func (s Site) Chance(t *topology.Topology, path *row.Path, dst topology.DeviceID) (sum float64) {
 	if s.Shape == Hole && !s.isFor(t, dst) {
 		return 0
 	}

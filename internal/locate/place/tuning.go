@@ -24,6 +24,9 @@ const (
 	// misfit is what an explanation may gain by each hit only because real faults are not as steady as the model's.
 	misfit = 0.03
 
+	// mostPicked is the greatest share that a cause may pick. A few rows that it spares are likelier to be wrong.
+	mostPicked = 0.8
+
 	// A five-tuple's path may be wrong, so it speaks for an explanation by no more than this.
 	tracedTrust, presumedTrust, movedTrust = 9, 6, 4
 )
@@ -42,6 +45,8 @@ const (
 	// mostChosen is about how many hits of the large wheel are weighed. The clean trains beside them are only
 	// estimated, and the error of that grows faster than the evidence.
 	mostChosen = 40
+	// With enoughMapped harmed rows, it is not weighed at all.
+	enoughMapped = 8
 )
 
 // These bound the search.

@@ -62,8 +62,8 @@ func (e *evidence) verdicts(best explanation, trials []trial) []Fault {
 	for i, c := range best.causes {
 		faults[i] = e.describe(c)
 	}
-	for i, c := range best.causes {
-		e.attribute(c, &faults[i], faults)
+	for i := range faults {
+		e.attribute(&faults[i], faults)
 		e.judge(&faults[i], trials[i])
 	}
 	return slices.DeleteFunc(faults, func(f Fault) bool { return len(f.Hits) == 0 })
@@ -101,12 +101,12 @@ func (e *evidence) describe(c *cause) Fault {
 }
 
 // attribute gives a fault the hits of which it is the likeliest cause.
-func (e *evidence) attribute(c *cause, f *Fault, all []Fault) {
-	for _, x := range c.crossings {
+func (e *evidence) attribute(f *Fault, all []Fault) {
+	for _, r := range e.rowsAt(f.Site) {
 		var previous *row.Hit
 		own := false
-		for _, h := range x.hits {
-			if x.Question || h.Kind != e.Kind || !f.During.Meets(timeOf(h)) {
+		for _, h := range e.hitsOf(r) {
+			if r.Question || h.Kind != e.Kind || !f.During.Meets(timeOf(h)) {
 				continue
 			}
 			if previous == nil || GradeOf(h) != GradeOf(previous) || e.bin(h.At) != e.bin(previous.At) {
@@ -210,8 +210,11 @@ func (e *evidence) blamed(s Site, hits []*row.Hit) (links []topology.LinkID) {
 		return s.Links(e.Topology)
 	}
 	for _, h := range hits {
-		for l := range h.Path.Links {
+		for l, chance := range h.Path.Links {
 			link := &e.Topology.Links[l]
+			if chance < 1 && h.Chosen && e.thinning == math.MaxUint32 {
+				continue
+			}
 			if (link.From == s.Device || link.To == s.Device) && !slices.Contains(links, l) {
 				links = append(links, l)
 			}

@@ -115,15 +115,22 @@ func (k *known) justBegun(now api.Instant) bool {
 		now.Sub(k.during.From) < 2*time.Second
 }
 
-// isRemnant reports whether a fault that picks may be only some more picks of one that was published before it.
+// isRemnant reports whether a fault may be only what was left over by one that was published before it:
+// some more of its picks, or a few hits of another grade.
 func (w *Watch) isRemnant(k *known) bool {
-	if k.Picks == place.All || k.published != nil {
+	if k.published != nil {
 		return false
+	}
+	leaves := func(o *known) bool {
+		if k.Picks != place.All && o.Whole == k.Whole {
+			return o.Rate > k.Rate/3
+		}
+		return o.Rate > k.Rate/2 && (o.Whole || !k.Whole) && len(o.Hits) > 20*len(k.Hits)
 	}
 	shared := 0
 	for _, h := range k.Hits {
 		for o := range w.faultsOn(h) {
-			if o.published != nil && o.Whole == k.Whole && o.Picks != place.Destinations && o.Rate > k.Rate/3 && o.on(timeOf(h)) {
+			if o.published != nil && leaves(o) && o.on(timeOf(h)) && o.Site.Chance(w.topology, &h.Path, h.Dst) > 0 {
 				shared++
 				break
 			}

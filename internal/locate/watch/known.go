@@ -96,6 +96,8 @@ func (k *known) due(now api.Instant) bool {
 		return false
 	case k.urgent:
 		return true
+	case k.touched <= k.decided && !k.wasOn() && (k.stage == settled || k.decided.Sub(k.touched) > lag):
+		return false
 	case k.slow:
 		pause = lag
 	case k.stage == settled:
