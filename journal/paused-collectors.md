@@ -19,4 +19,4 @@ A clock that jumps ahead and an agent that lies, in the same minute, can togethe
 
 ## Open: `paused-collectors`
 If the wall clock stood still too, only agents know. Going by them alone was dropped on paper. The first to call gets the old time before a second can bear it out, so requests would have to be held back; and any two hosts could then move a running fleet's timeline.
-`TestAgentsMakeUpForAPauseThatStoppedTheWallClockToo` is expected to fail.
+`TestAgentsMakeUpForAPauseThatStoppedTheWallClockToo` was expected to fail, until [the timeline followed a majority](timeline-follows-a-majority.md).

@@ -18,3 +18,5 @@ Any prefix of the reports may have been delivered, so exact counts need a count 
 The collectors could drop a merged report whose parts they all know. That would narrow it, and was not built.
 
 **Wrong guess.** The review suspected that thinning loses recalls, since it merges hits without applying them. It keeps the recalls, and the locator takes them from merged hits.
+
+**Since then.** [Backlogs are saved whole](backlogs-saved-whole.md), which replaces most of this, and the tests named above pass.

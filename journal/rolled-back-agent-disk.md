@@ -23,3 +23,5 @@ A store that held parts back until the last would have acknowledged reports that
 **Wrong turns.** At first a spool past 2.5 MB merged what earlier runs held, to stay bounded. A review then doubled flips with garbled packets and no restart at all.
 Having the collectors drop a merged report whose parts they all know keeps the bound, but fails when they know only some.
 Giving a merged report the id of its last part mends nothing: the earlier parts stay unknown. Sending an empty report under each replaced id needs no change to the store, but a day's partition would save 86,400 of them.
+
+**Since then.** [Backlogs are saved whole](backlogs-saved-whole.md), which replaces most of this, and the tests named above pass.
