@@ -275,7 +275,7 @@ func TestFormat1OpensWhole(t *testing.T) {
 
 // Each file is the spool of an agent that was restarted three times without a collector.
 func TestTheSpoolOfAReleaseOpensWhole(t *testing.T) {
-	for _, version := range []string{"v0.1.0", "v0.2.0", "v0.3.0"} {
+	for _, version := range []string{"v0.1.0", "v0.2.0", "v0.3.0", "v0.4.0"} {
 		dir, log := t.TempDir(), must.Get(os.ReadFile(filepath.Join("testdata", version)))
 		must.Do(os.WriteFile(filepath.Join(dir, logFile), log, 0o600))
 		s := must.Get(Open(dir))
