@@ -1,4 +1,4 @@
-# Noise goes first, and reports are compressed
+# Noise goes first (compression is open)
 
 **Problem.** At 4,000 hosts and a background of 1e-5, 4 GiB held 103 minutes of reports. All but the 32 that a finding lists went with them.
 
@@ -18,7 +18,7 @@ One tier for all findings' reports would not do: a standing fault of 1% sends mo
 fault's reports much as noise did. So each finding's first 30 s have a tier of their own. Flips, hosts' events and silences still go last,
 as was promised. They are findings' evidence too. `TestNoiseGoesFirstAndAFindingsOnsetLast` has noise and both kinds of fault.
 
-## Bytes for a hit
+## Bytes for a hit: built, and not merged
 From 27,613 reports with 29,219 hits, which `lab load --agents 2000 --background 1e-5` left in a lone collector in 50 s.
 
 | | each chunk (9 reports) | blocks of 256 KB | µs for a hit, in blocks |
@@ -32,9 +32,14 @@ So blocks gain 1.4 times, and zstd 1.5 times over snappy. The floor of 16 to 40 
 a report of its own, with ten timestamps and four counts, which I estimate at 50 bytes without loss. An encoding by columns might come
 near that. It was not built: this is off the critical path, and compressing the bytes as they came cannot drop a field.
 
-The leader compresses, and sends blocks through the log. Compressing while applying would save that traffic, but nodes with two versions
+In the trial, the leader compresses, and sends blocks through the log. Compressing while applying would save that traffic, but nodes with two versions
 of the library could then count different bytes, and prune different reports. Nothing is compressed in its first 30 s, or while reports
 fill under an eighth of their room, so the way to a finding is unchanged. The leader compresses about 4 MB/s, or more while it prunes, so a storm's reports may stay as they came.
 
 **Nearly missed.** The index by agent starts afresh once it has read twice the bytes that are stored. Counting bytes after decompression,
-it would never have finished. It now counts stored bytes.
+it would never have finished. It must count stored bytes.
+
+**Why it is not merged.** With it, `lab history --nodes 3 --faults 110 --seed 1` on three cores lost and doubled nothing, but failed twice over.
+Retention had nothing to remove, so the check needs less room. And 51 of 81 findings came late, by up to 63 s. Without it the same check passed,
+with 12.1 s as the slowest. Those are single runs, and [three cores have given late findings before](history-checker.md). But a new leader
+reads 90 s again, 60 of them from blocks, so the trial may be the cause. Next, compress only what is older than that, and compare on ten cores.

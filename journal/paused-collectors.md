@@ -1,4 +1,4 @@
-# A fault during a pause of the collectors got no finding (in part open)
+# A fault during a pause of the collectors got no finding
 
 **Found by** an independent test of the core. It stopped the collectors, and had the lab's clock hold their monotonic time, as a hypervisor may. No real virtual machine was used.
 
@@ -17,6 +17,6 @@ A node remembers for a minute that its wall clock stepped ahead. If an agent's r
 ## Cost
 A clock that jumps ahead and an agent that lies, in the same minute, can together move the timeline.
 
-## Open: `paused-collectors`
+## When the wall clock stood still too
 If the wall clock stood still too, only agents know. Going by them alone was dropped on paper. The first to call gets the old time before a second can bear it out, so requests would have to be held back; and any two hosts could then move a running fleet's timeline.
 `TestAgentsMakeUpForAPauseThatStoppedTheWallClockToo` was expected to fail, until [the timeline followed a majority](timeline-follows-a-majority.md).

@@ -22,7 +22,19 @@ the reading fell back before any node had seen it. It now moves only as far as t
 **Cost.** About 40 bytes a request. An agent whose own clock has gained over 2 s, as in a partition of days, waits 5 s once.
 Pauses of under 2 s are not made up for. Agents of 0.4.0 give their reading only after a call has failed.
 
-RESULTS
+**Measured.** Nine real agents on kernel routers. The collectors were stopped, and the lab's clock held both of their clocks, so no real
+virtual machine was used. One link dropped 1% of the probes for 3 s in the pause. Each row is one run.
+
+| Version | Nodes | Pause | Result | Error of `from` |
+|---|---|---|---|---|
+| 0.4.0 | 3 | 10 s | No finding | |
+| This | 3 | 10 s | Named, after two shortlists that had the link | 0.02 s |
+| This | 3 | 60 s | Named, after one such shortlist | 0.00 s |
+| This | 1 | 10 s | Named | 0.01 s |
+
+The first rig dropped with nftables, which takes whole trains, and 0.4.0 listed that fault in all three runs. So it did not show the bug.
+There, this version named the link once and listed it four times. In a sixth run, with three nodes and 60 s, `findings --json` printed no
+JSON 15 s after the pause. Its output was not kept, builds shared the cores, and two later runs of that size did not repeat it. The cause is not known.
 
 ## A step of the clocks moved `started`
 A finding was dated whole at each save. Fixing its offset when it opens was [rejected before](clean-after-a-clock-step.md), and would
