@@ -111,7 +111,7 @@ func newEvidence(q Question, suspects []Site) *evidence {
 	return e
 }
 
-// thin sets how much of the large wheel is weighed. That is none, if enough mapped five-tuples were harmed.
+// thin sets how much of the large wheel is weighed. That is none, unless the suspects need its hits.
 func (e *evidence) thin(suspects []Site) {
 	const usualShort = 12
 	chosen, probes, mapped := 0.0, 0.0, 0
@@ -131,7 +131,7 @@ func (e *evidence) thin(suspects []Site) {
 	}
 	e.short = doseOf((probes + usualShort) / (chosen + 1))
 	e.thinning = float64(1 + int(chosen)/mostChosen)
-	if mapped >= enoughMapped {
+	if mapped >= enoughMapped || chosen == 0 {
 		e.thinning = math.MaxUint32
 	}
 }
