@@ -56,6 +56,6 @@ const (
 	manyPairs                = 12
 	// manyPorts is from when a sample of a switch is read before all of it.
 	manyPorts      = 12
-	mostWork       = 1_000_000
+	mostWork       = 2_000_000
 	mostCandidates = 64
 )

@@ -101,19 +101,19 @@ func (w *Watch) nextGroups(due []*known) (decisions []*decision, waiting []*know
 	var taken []*known
 	for ; len(due) > 0 && len(decisions) < wave; due = due[1:] {
 		k := due[0]
-		if !k.due(w.now) || slices.Contains(taken, k) {
+		if !k.due(w.now) {
 			continue
 		}
-		d := &decision{group: []*known{k}, slow: k.slow, follow: k.stage == settled}
+		d := &decision{group: w.groupOf(k), slow: k.slow, follow: k.stage == settled}
+		if meet(d.group, taken) {
+			continue
+		}
 		during := interval.Of(k.since, k.during.Until)
-		for _, o := range w.known {
-			if !d.follow && len(d.group) < largestGroup && k.akin(o) && !slices.Contains(taken, o) {
-				d.group = append(d.group, o)
-				during = during.Join(interval.Of(o.since, o.during.Until))
-			}
+		for _, o := range d.group {
+			during = during.Join(interval.Of(o.since, o.during.Until))
 		}
 		w.ask(d, k.Kind, during)
-		d.Last = !slices.ContainsFunc(d.group, func(o *known) bool { return o.Real && !o.last(w.now) }) && k.last(w.now)
+		d.Last = k.last(w.now) && !slices.ContainsFunc(d.group, func(o *known) bool { return o.Real && !o.last(w.now) })
 		if d.follow {
 			d.During = k.latest(w.now)
 		}
@@ -121,6 +121,19 @@ func (w *Watch) nextGroups(due []*known) (decisions []*decision, waiting []*know
 		decisions = append(decisions, d)
 	}
 	return decisions, due
+}
+
+// groupOf returns a fault, and unless it is settled its kin and theirs.
+func (w *Watch) groupOf(k *known) []*known {
+	group := []*known{k}
+	for i := 0; i < len(group) && k.stage != settled; i++ {
+		for _, o := range w.known {
+			if len(group) < largestGroup && group[i].akin(o) && !slices.Contains(group, o) {
+				group = append(group, o)
+			}
+		}
+	}
+	return group
 }
 
 // ask sets a decision's question, for the time of some harm and a little on either side.

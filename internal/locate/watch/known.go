@@ -47,6 +47,7 @@ type known struct {
 	urgent  bool // it has to be decided again at once
 	misfits int  // times in a row that its rows did not lose as it predicts
 	held    int  // times in a row that it was not published, for the sake of another that is akin
+	news    int  // hits that have touched it since it was decided
 	work    int  // of its latest decision
 
 	opened, decided, touched api.Instant // touched is by the latest hit that may be its own
@@ -56,6 +57,9 @@ type known struct {
 func (k *known) linger() time.Duration {
 	if k.slow {
 		return longestSlow / 3
+	}
+	if k.Whole { // its receivers may take that long to miss their trains
+		return 2 * lag
 	}
 	gap := k.During.Length() / time.Duration(max(len(k.Hits), 1))
 	return min(max(lag, 8*gap), longest)
@@ -98,6 +102,8 @@ func (k *known) due(now api.Instant) bool {
 		return true
 	case k.touched <= k.decided && !k.wasOn() && (k.stage == settled || k.decided.Sub(k.touched) > lag):
 		return false
+	case k.Final && k.published != nil && now.Sub(k.during.Until) > 3*lag && 4*k.news < len(k.Hits):
+		return false
 	case k.slow:
 		pause = lag
 	case k.stage == settled:
@@ -127,19 +133,24 @@ func (k *known) wantsProbes(now api.Instant) bool {
 	return k.stage == open && going && !k.slow && !k.Sharp && (k.Real || !k.brief()) && now.Sub(k.opened) < patience
 }
 
-// akin reports whether two faults may be parts of one: they are on together, harm alike, and share a switch.
-// Neither may then be taken as given while the other is decided.
+// akin reports whether two faults may be parts of one. Neither may then be taken as given while the other is decided.
 func (k *known) akin(o *known) bool {
-	if o == k || o.Kind != k.Kind || o.firm || o.stage == over || k.slow != o.slow || k.Sharp && o.Sharp && slices.Contains(k.met, o.id) {
+	decidedApart := k.Sharp && o.Sharp && slices.Contains(k.met, o.id)
+	if o == k || o.Kind != k.Kind || o.firm || o.stage == over || k.slow != o.slow || decidedApart ||
+		!k.during.Widen(lag).Meets(o.during) {
 		return false
 	}
 	alike := k.Whole == o.Whole && (k.Rate < 8*o.Rate || !k.Real) && (o.Rate < 8*k.Rate || !o.Real)
-	related := meet(k.switches, o.switches) && (k.wide || o.wide) || meet(k.links, o.links)
-	if o.stage == settled { // a name is put in doubt only by a real fault that began with it, or has a link in common
-		began := k.during.From.Sub(o.during.From).Abs() < time.Second
-		related = k.Real && (related && began || meet(k.links, o.links))
+	began := k.during.From.Sub(o.during.From).Abs() < time.Second
+	oneLink, oneSwitch := meet(k.links, o.links), meet(k.switches, o.switches) && (k.wide || o.wide)
+	switch {
+	case !alike && min(k.Rate, o.Rate) < 0.9:
+		return false
+	case o.stage == settled: // a name is put in doubt only by a real fault
+		return k.Real && (oneLink || began && (oneSwitch || k.Whole))
 	}
-	return (alike || min(k.Rate, o.Rate) > 0.9) && related && k.during.Widen(lag).Meets(o.during)
+	// The first hits of a total loss have no traces, so where they seem to be says little.
+	return oneLink || oneSwitch || began && k.Whole
 }
 
 // faultsOn yields each known fault of the hit's kind whose site it may have crossed.
@@ -182,7 +193,7 @@ func (w *Watch) set(k *known, f place.Fault, weighed interval.Interval) {
 	} else {
 		k.during, k.since = f.During, f.During.From
 	}
-	k.Fault, k.decided, k.urgent, k.misfits = f, w.now, false, 0
+	k.Fault, k.decided, k.urgent, k.misfits, k.news = f, w.now, false, 0, 0
 	k.links, k.switches = w.crossedByMost(f.Hits)
 	k.wide = f.Picks != place.All || slices.ContainsFunc(k.switches, func(d topology.DeviceID) bool {
 		return w.load(f.Site) > w.load(place.Site{Shape: place.Switch, Device: d})/12
@@ -226,6 +237,9 @@ func (w *Watch) forget() {
 // crossedByMost returns the links and the switches that most of some hits crossed, in no order.
 func (w *Watch) crossedByMost(hits []*row.Hit) ([]topology.LinkID, []topology.DeviceID) {
 	const enough = 100
+	if slices.ContainsFunc(hits, func(h *row.Hit) bool { return !h.Chosen }) {
+		hits = slices.DeleteFunc(slices.Clone(hits), func(h *row.Hit) bool { return h.Chosen })
+	}
 	links, switches, count := map[topology.LinkID]float64{}, map[topology.DeviceID]float64{}, 0.0
 	for i := 0; i < len(hits); i += 1 + len(hits)/enough {
 		count++

@@ -91,8 +91,9 @@ func (w *Watch) Step(rows row.Source, now api.Instant) []Fault {
 
 func (w *Watch) take(h *row.Hit) {
 	for k := range w.faultsOn(h) {
-		if k.touched != w.now && (k.on(timeOf(h)) || k.during.Widen(k.linger()).Meets(timeOf(h))) {
+		if k.on(timeOf(h)) || k.during.Widen(k.linger()).Meets(timeOf(h)) {
 			k.touched = w.now
+			k.news++
 		}
 	}
 	path := h.Path.Digest()
