@@ -5,6 +5,7 @@
 //	finding     turns those into findings
 //	steer       tells agents where probes and traces are needed
 //	coverage    says how well each link is watched
+//	stale       says where traces do not fit the topology
 //	hosthealth  has the findings about hosts
 package mapped
 
@@ -21,6 +22,7 @@ import (
 	"dropsight/internal/locate/publish"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/locate/row"
+	"dropsight/internal/locate/stale"
 	"dropsight/internal/locate/steer"
 	"dropsight/internal/locate/table"
 	"dropsight/internal/locate/watch"
@@ -29,10 +31,11 @@ import (
 
 // Locator is a locate.Locator.
 type Locator struct {
-	fabric *route.Fabric // nil without a topology, and so are the next three
+	fabric *route.Fabric // nil without a topology, and so are the next four
 	watch  *watch.Watch
 	steer  *steer.Steer
 	meter  *coverage.Meter
+	stale  *stale.Topology
 
 	table     *table.Table
 	findings  *finding.Book
@@ -49,9 +52,10 @@ func Open(start locate.Start) *Locator {
 	l := &Locator{steering: map[string]*locate.Steering{}}
 	if start.Topology != nil && !locate.Flat(start.Topology) {
 		l.fabric = route.New(start.Topology)
+		l.stale = stale.New(l.fabric, start.Findings)
 	}
 	l.hosts = newHosts(start, l.fabric)
-	l.table = table.New(l.fabric, table.Hooks{Hit: l.takeHit, Filtered: l.takeFiltered})
+	l.table = table.New(l.fabric, table.Hooks{Hit: l.takeHit, Filtered: l.takeFiltered, Conflict: l.stale.Conflict})
 	fleet := finding.Fleet{Hosts: l.hosts, Probed: l.table.Probed}
 	if l.fabric == nil {
 		start.Topology = nil
@@ -105,6 +109,7 @@ func (l *Locator) hear(heard *locate.Heard) {
 	l.hosts.hear(heard)
 	if l.meter != nil {
 		l.meter.Heartbeat(heard.Heartbeat)
+		l.stale.Heartbeat(heard.Heartbeat, heard.At)
 	}
 	if l.table.Heartbeat(heard.Agent, heard.Heartbeat, heard.At) {
 		s := l.steeringFor(heard.Agent)
@@ -146,6 +151,9 @@ func (l *Locator) Step(m locate.Moment) (ready locate.Ready) {
 		ready.Findings, ready.Decided, weighed = l.findings.Step(faults, p), p.Now, p.Seq
 	}
 	ready.Findings = append(ready.Findings, l.hosts.Due(p)...)
+	if l.fabric != nil {
+		ready.Findings = append(ready.Findings, l.stale.Due(p, l.table.Unstable())...)
+	}
 	ready.Settled = l.findings.Settled(weighed)
 	for _, host := range slices.Sorted(maps.Keys(l.steering)) {
 		ready.Steering = append(ready.Steering, *l.steering[host])
@@ -189,6 +197,7 @@ func (l *Locator) steeringFor(host string) *locate.Steering {
 func (l *Locator) Coverage(now api.Instant) (c locate.Coverage) {
 	if l.fabric != nil {
 		c = l.meter.Read(now)
+		c.Notices = l.stale.Notices(now, l.table.Unstable())
 		if background, learnt := l.watch.Background(); learnt {
 			c.Background = background
 		}
@@ -196,7 +205,7 @@ func (l *Locator) Coverage(now api.Instant) (c locate.Coverage) {
 			c.Rates = nil
 		}
 	}
-	c.CutOff, c.Notices = l.hosts.CutOff(l.publisher.Now), l.hosts.Notices(l.publisher.Now)
+	c.CutOff, c.Notices = l.hosts.CutOff(l.publisher.Now), append(c.Notices, l.hosts.Notices(l.publisher.Now)...)
 	return c
 }
 
