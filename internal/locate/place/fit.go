@@ -112,11 +112,13 @@ func (e *evidence) fitRates(c *cause) {
 	unmapped := c.unmappedTrains()
 	c.hits = 0
 	for g := range grades {
-		c.rate[g] = 0
+		c.rate[g], c.byGrade[g] = 0, 0
 		if harmed[g] > 0 {
 			trains[g] += unmapped * e.short[g]
-			c.rate[g] = likeliestRate(e.termsOf(c, g), trains[g])
-			c.hits += c.rate[g] * trains[g]
+			terms := e.termsOf(c, g)
+			c.rate[g] = likeliestRate(terms, trains[g])
+			c.byGrade[g] = ownHits(terms, c.rate[g])
+			c.hits += c.byGrade[g]
 		}
 	}
 }
@@ -137,6 +139,14 @@ func (e *evidence) termsOf(c *cause, g Grade) []term {
 	}
 	e.terms = terms
 	return terms
+}
+
+// ownHits returns a cause's part of some hits.
+func ownHits(terms []term, q float64) (hits float64) {
+	for _, t := range terms {
+		hits += t.hits * q * t.part / (t.chance + (1-t.chance)*q*t.part) * (1 - t.chance)
+	}
+	return hits
 }
 
 // likeliestRate returns the rate at which a cause's part of the hits is what it would do to so many trains.

@@ -28,7 +28,7 @@ func Follow(q Question, named *Fault) (_ Fault, _ Course, work int) {
 	}
 	c := e.fit(named.Site, picks, 0)
 	rise := anyHarm(c.rate) / anyHarm(named.rate)
-	if c.gain < 2*spellCost || rise < 0.1 && c.gain < realOdds {
+	if c.gain < 2*spellCost || rise < 0.3 && c.gain < realOdds {
 		return *named, Quiet, e.work
 	}
 	if rise > 2 && c.hits*(1/rise-1+math.Log(rise)) > loudOdds/2 {

@@ -57,8 +57,9 @@ type cause struct {
 
 	// gain is given the causes beside which it was fitted. estimated is what the large wheel took from that.
 	gain, estimated float64
-	hits            float64 // that it accounts for
-	choice          float64 // the odds against its having picked those that it did
+	hits            float64         // that it accounts for
+	byGrade         [grades]float64 // the same
+	choice          float64         // the odds against its having picked those that it did
 }
 
 // chanceIn returns the chance that the cause does a cell's harm to a train, if it affects the row.
@@ -98,18 +99,10 @@ func anyHarm(rate [grades]float64) float64 {
 }
 
 // whole reports whether most of the trains that it harms are lost whole.
-func (c *cause) whole() bool { return c.rate[Whole] > anyHarm(c.rate)/2 }
+func (c *cause) whole() bool { return c.byGrade[Whole] > c.hits/2 }
 
 // grade returns that of most of its hits.
-func (c *cause) grade() Grade {
-	switch {
-	case c.whole():
-		return Whole
-	case c.rate[Several] > (1-c.rate[Several])*c.rate[One]:
-		return Several
-	}
-	return One
-}
+func (c *cause) grade() Grade { return Grade(slices.Index(c.byGrade[:], slices.Max(c.byGrade[:]))) }
 
 // assume sets the cells' chances to what they are with these causes.
 func (e *evidence) assume(causes []*cause) {

@@ -108,11 +108,17 @@ func (w *Watch) isKnown(f *place.Fault, group []*known) bool {
 	return 2*explained > len(f.Hits)
 }
 
-// justBegun reports whether a heavy fault has so little time behind it that its rows differ more by when they were
-// told than by their paths.
+// justBegun reports whether a fault's rows may still differ more by when they were told than by their paths.
+// That looks most like a fault that picks.
 func (k *known) justBegun(now api.Instant) bool {
-	return k.published == nil && k.Rate > 3*place.Floor && k.during.Length() < 800*time.Millisecond &&
-		now.Sub(k.during.From) < 2*time.Second
+	age := now.Sub(k.during.From)
+	switch {
+	case k.Picks != place.All && k.Whole:
+		return age < 5*time.Second
+	case k.Picks != place.All:
+		return age < lag
+	}
+	return k.published == nil && k.Rate > 3*place.Floor && k.during.Length() < 800*time.Millisecond && age < 2*time.Second
 }
 
 // isRemnant reports whether a fault may be only what was left over by one that was published before it:

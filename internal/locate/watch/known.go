@@ -100,7 +100,7 @@ func (k *known) due(now api.Instant) bool {
 		return false
 	case k.urgent:
 		return true
-	case k.touched <= k.decided && !k.wasOn() && (k.stage == settled || k.decided.Sub(k.touched) > lag):
+	case k.touched <= k.decided && !k.wasOn() && !k.justBegun(k.decided) && (k.stage == settled || k.decided.Sub(k.touched) > lag):
 		return false
 	case k.Final && k.published != nil && now.Sub(k.during.Until) > 3*lag && 4*k.news < len(k.Hits):
 		return false
