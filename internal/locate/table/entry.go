@@ -19,7 +19,7 @@ type entry struct {
 	mapped  bool // its sender has it in the small wheel now
 	id      api.MapID
 	paces   []api.Pace
-	unacked interval.Interval // the latest time in which its receiver may not have known of its trains
+	unacked []interval.Interval // the times in which its receiver may not have known of its trains
 
 	traces    []trace
 	questions []question
@@ -84,6 +84,7 @@ func (e *entry) forget(before api.Instant) bool {
 		e.traces = e.traces[1:]
 	}
 	e.questions = slices.DeleteFunc(e.questions, func(q question) bool { return q.at < before })
+	e.unacked = slices.DeleteFunc(e.unacked, func(v interval.Interval) bool { return v.Until < before })
 	old := func(h *row.Hit) bool { return timeOf(h).Until < before }
 	if !slices.ContainsFunc(e.hits, old) {
 		return false
@@ -105,7 +106,8 @@ func (t *Table) Mapped(slot int32) (row.Mapped, bool) {
 	m.Path = *e.load.path
 	pace := e.pace()
 	m.Rate, m.Probes, m.Even = pace.Rate, pace.Probes, pace.Even
-	m.Dead = e.unacked.Until == never || len(e.questions) > 0 && last(e.questions).at > m.Traced
+	m.Dead = len(e.unacked) > 0 && last(e.unacked).Until == never ||
+		len(e.questions) > 0 && last(e.questions).at > m.Traced
 	return m, true
 }
 

@@ -125,7 +125,7 @@ func (t *Table) add(e *entry, h *row.Hit, arrived api.Instant) {
 	e.src.seenSending(timeOf(h).Until)
 	t.takeTracesOf(e, h)
 	t.markStale(e)
-	t.waiting = append(t.waiting, waiting{Hit: h, entry: e, arrived: arrived, inRow: h.Chosen})
+	t.waiting = append(t.waiting, waiting{Hit: h, entry: e, arrived: arrived, inRow: h.Chosen && e.countsAlone(h)})
 	t.changed = append(t.changed, h)
 }
 
@@ -155,7 +155,8 @@ func (t *Table) reviewWaiting(now api.Instant) {
 		}
 		if !w.inRow {
 			w.inRow = w.entry.hasRowFor(w.Hit)
-			alone := !w.inRow && w.State == row.Final && now.Sub(timeOf(w.Hit).Until) > savedAfter+w.entry.src.period
+			overdue := w.State == row.Final && now.Sub(timeOf(w.Hit).Until) > savedAfter+w.entry.src.period
+			alone := !w.Mapped || !w.inRow && overdue
 			if w.inRow || alone != w.Chosen {
 				w.Chosen = alone
 				w.entry.rows.drop()
@@ -171,6 +172,9 @@ func (t *Table) reviewWaiting(now api.Instant) {
 }
 
 func (e *entry) hasRowFor(h *row.Hit) bool {
+	if !h.Mapped {
+		return e.countsAlone(h)
+	}
 	return timeOf(h).Middle() < e.dst.heard.told() &&
 		slices.ContainsFunc(e.counted(), func(during interval.Interval) bool { return partOf(h, during) != nil })
 }

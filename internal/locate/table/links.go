@@ -128,22 +128,47 @@ func (t *Table) largeShare(id topology.LinkID) float64 {
 	case l.even < leastEven:
 		return 0
 	}
-	return l.group.even / float64(l.group.used) / t.wheels.even
+	return t.groupShare(id)
 }
 
-// Unmapped implements row.Source. The hosts of the mapped five-tuples across a link stand for all that use it.
+// groupShare is the same for a time in which routes use the link.
+func (t *Table) groupShare(id topology.LinkID) float64 {
+	g := t.links[id].group
+	return max(g.even, 0) / float64(max(g.used, 1)) / t.wheels.even
+}
+
+// Unmapped implements row.Source. The planned five-tuples that crossed a link show when routes used it,
+// and their hosts stand for all that did.
 func (t *Table) Unmapped(id topology.LinkID, during interval.Interval) float64 {
-	var seconds, tuples float64
+	if t.wheels.even < leastEven {
+		return t.largeShare(id) * t.wheels.largeTrains * during.Length().Seconds()
+	}
+	var crossing, vouched float64 // seconds, over all five-tuples
+	used := interval.Of(never, 0)
 	for _, slot := range t.links[id].slots {
 		e := t.entries[slot]
-		if e.load.even == 0 {
+		if e.Origin != api.OriginPlanned || len(e.paces) == 0 {
 			continue
 		}
-		tuples++
-		seconds += overlap(e.vouchedBySender(), e.dst.heard.times, during).Seconds()
+		// While acks fail, a receiver may not know of the large wheel's trains either, and only some are reported.
+		sent := e.vouchedBySender()
+		for _, unacked := range e.unacked {
+			if unacked.Meets(during) {
+				sent = without(sent, unacked)
+			}
+		}
+		for _, leg := range e.legs {
+			part := leg.Clip(during)
+			if part.Length() <= 0 || leg.path.Chance(id) == 0 {
+				continue
+			}
+			used = used.Join(part)
+			crossing += part.Length().Seconds()
+			vouched += overlap(sent, e.dst.heard.times, part).Seconds()
+		}
 	}
-	if tuples == 0 {
-		seconds, tuples = during.Length().Seconds(), 1
+	if crossing == 0 {
+		return 0
 	}
-	return t.largeShare(id) * t.wheels.largeTrains * seconds / tuples
+	return t.groupShare(id) * t.wheels.largeTrains * used.Length().Seconds() * vouched / crossing
 }

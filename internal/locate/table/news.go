@@ -96,7 +96,9 @@ func (e *entry) setPace(p api.Pace) {
 
 func (s *sender) takeUnacked(list []api.Unacked) {
 	for _, e := range s.unacked {
-		e.unacked.Until = s.through
+		if len(e.unacked) > 0 {
+			last(e.unacked).Until = s.through
+		}
 		e.rows.drop()
 	}
 	s.unacked = s.unacked[:0]
@@ -105,10 +107,7 @@ func (s *sender) takeUnacked(list []api.Unacked) {
 		if e == nil {
 			continue
 		}
-		if e.unacked.Until == s.through {
-			u.Since = min(u.Since, e.unacked.From)
-		}
-		e.unacked = interval.Of(u.Since, never)
+		e.unacked = interval.Union(append(e.unacked, interval.Of(u.Since, never)))
 		e.rows.drop()
 		s.unacked = append(s.unacked, e)
 	}

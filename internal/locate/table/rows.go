@@ -2,6 +2,7 @@ package table
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,13 +64,20 @@ func (e *entry) makeRows() (rows []*row.Row) {
 		}
 	}
 	for _, h := range e.hits {
-		if h.Chosen {
+		if h.Chosen && e.countsAlone(h) {
 			r := e.newRow(&leg{path: &h.Path, traced: e.traced()}, timeOf(h))
 			r.Size, r.DSCP, r.OneClass, r.Hits, r.Chosen, r.Adopted = h.Size, h.DSCP, true, []*row.Hit{h}, true, false
 			rows = append(rows, r)
 		}
 	}
 	return rows
+}
+
+// countsAlone reports whether a hit that is a row by itself counts yet. A warning comes ahead of its receiver's tally,
+// and until then the clean trains of its time are missing.
+func (e *entry) countsAlone(h *row.Hit) bool {
+	told := e.dst.heard.told()
+	return h.State == row.Final || told == 0 || h.At < told
 }
 
 // counted returns the times for which it is known what the five-tuple sent, and what of that was harmed.
@@ -81,8 +89,10 @@ func (e *entry) counted() []interval.Interval {
 	if end := last(e.paces); end.Rate == 0 {
 		paced[0].Until = end.From.Add(interval.Grain)
 	}
-	if unknown := e.unknownToReceiver(); unknown.Length() > 0 {
-		paced = intersect(paced, []interval.Interval{interval.Of(0, unknown.From), interval.Of(unknown.Until, never)})
+	for _, unacked := range e.unacked {
+		if unknown := e.unknownToReceiver(unacked); unknown.Length() > 0 {
+			paced = without(paced, unknown)
+		}
 	}
 	return intersect(intersect(paced, e.vouchedBySender()), e.dst.heard.times)
 }
@@ -121,14 +131,17 @@ func (e *entry) clearOfOtherRows(during interval.Interval) interval.Interval {
 	return kept
 }
 
-// unknownToReceiver returns the time whose trains may have vanished without their receiver missing them.
-func (e *entry) unknownToReceiver() interval.Interval {
-	unknown := e.unacked
+// unknownToReceiver returns the part of an unacked time
+// whose trains may have vanished without their receiver missing them.
+func (e *entry) unknownToReceiver(unacked interval.Interval) interval.Interval {
+	unknown := unacked
 	if unknown.Until != never && e.dst.heard.told().Sub(unknown.Until) > toldWithin {
 		return interval.Interval{}
 	}
+	// An unbroken run of lost trains accounts for its time.
+	const nextTrain = 600 * time.Millisecond
 	for _, h := range e.hits {
-		if h.Whole() && timeOf(h).Meets(e.unacked) {
+		if h.Whole() && timeOf(h).Meets(unacked) && h.At.Sub(unknown.From) < nextTrain {
 			unknown.From = max(unknown.From, timeOf(h).Until+1)
 		}
 	}
@@ -185,7 +198,7 @@ func partOf(h *row.Hit, during interval.Interval) *row.Hit {
 
 func (e *entry) questionRows(leg *leg, q question) (rows []*row.Row) {
 	for _, links := range [...]int{q.reached, q.silent} {
-		if links == 0 || links >= len(leg.path.Certain) {
+		if links == 0 || links >= len(leg.path.Certain) || links == q.silent && !e.lostWholeAround(q.at) {
 			continue
 		}
 		r := e.newRow(leg, interval.At(q.at))
@@ -197,4 +210,11 @@ func (e *entry) questionRows(leg *leg, q question) (rows []*row.Row) {
 		rows = append(rows, r)
 	}
 	return rows
+}
+
+// lostWholeAround reports whether the five-tuple is known to have lost whole trains at about some time.
+// Its sender also takes it for dead if only the way back is, and then no answer reaches it either.
+func (e *entry) lostWholeAround(at api.Instant) bool {
+	const about = 500 * time.Millisecond
+	return slices.ContainsFunc(e.hits, func(h *row.Hit) bool { return h.Whole() && timeOf(h).Widen(about).Holds(at) })
 }

@@ -18,6 +18,7 @@ type twoHosts struct {
 func newTwoHosts(t *testing.T) *twoHosts {
 	p := &twoHosts{leaves: newLeaves(t, 2), tuple: flow{0, 1, 0}.tuple()}
 	p.trace(0, flow{0, 1, 0}, 0)
+	p.heard(0, nil)
 	return p
 }
 
@@ -133,5 +134,45 @@ func TestTalliesDoNotPileUp(t *testing.T) {
 	}
 	if n := len(p.end(p.tuple.Src).sent.spans); n > 3 {
 		t.Errorf("a steady sender has %d spans", n)
+	}
+}
+
+func TestANewTableWaitsForTheReportsOfWarningsThatItMissed(t *testing.T) {
+	p := newTwoHosts(t)
+	p.end(p.tuple.Dst).met = 0
+	p.sent(10, nil, 0, 10)
+	p.heard(10, nil, 0, 10)
+	p.expectRows(10, 70, 0)
+	p.heard(13, nil, 0, 10)
+	p.expectRows(13, 100, 0)
+}
+
+func TestAWarningOfTheLargeWheelWaitsForItsReceiversTally(t *testing.T) {
+	p := newTwoHosts(t)
+	warning := p.lost(5, 5, 1)
+	warning.Mapped = false
+	p.sent(6, nil, 0, 6)
+	p.heard(6, []api.Hit{warning}, 0, 4)
+	p.expectRows(6, 40, 0)
+	p.heard(6, nil, 0, 6)
+	p.expectRows(6, 60, 1)
+}
+
+func TestAReceiverCanTakeItsWordBack(t *testing.T) {
+	p := newTwoHosts(t)
+	p.sent(6, nil, 0, 6)
+	p.heard(6, nil, 0, 6)
+	p.heard(6.5, nil, 0, 4)
+	p.expectRows(6.5, 40, 0)
+}
+
+func TestTheLargeWheelIsNotCleanWhileAcksFail(t *testing.T) {
+	p := newTwoHosts(t)
+	p.sent(8, []api.Unacked{{ID: 100, Since: second(2)}}, 0, 8)
+	p.heard(8, nil, 0, 8)
+	p.Advance(second(8))
+	trains := p.Unmapped(p.byTuple[p.tuple].load.path.Certain[0], interval.Of(second(0), second(8)))
+	if math.Abs(trains-600) > 1 {
+		t.Errorf("%.0f trains count", trains)
 	}
 }

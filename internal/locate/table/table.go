@@ -79,7 +79,7 @@ func (t *Table) Heartbeat(agent string, hb *api.Heartbeat, now api.Instant) (ret
 	t.now = max(t.now, now)
 	t.takeTallies(hb.Tallies, now)
 	for _, tally := range hb.Tallies {
-		t.end(tally.Addr).beat(now, hb.Spooled == 0)
+		t.end(tally.Addr).beat(&tally, hb.Spooled == 0, now)
 	}
 	for _, peer := range hb.Heard {
 		if sending := t.ends[peer]; sending != nil {

@@ -31,6 +31,7 @@ type end struct {
 	version     int // grows when its rows may have changed
 
 	sending   api.Instant   // when others last had its trains
+	met       api.Instant   // its first heartbeat
 	beaten    api.Instant   // its latest heartbeat
 	delivered api.Instant   // its latest heartbeat with no report on the way
 	period    time.Duration // about the longest between two heartbeats
@@ -147,12 +148,21 @@ func (a *account) covers(v interval.Interval) bool {
 	return slices.ContainsFunc(a.times, func(w interval.Interval) bool { return w.Holds(v.From) && w.Holds(v.Until) })
 }
 
-func (e *end) beat(now api.Instant, delivered bool) {
+// beat follows takeTallies, for a tally that came in a heartbeat.
+func (e *end) beat(tally *api.Tally, delivered bool, now api.Instant) {
 	const longest = 10 * time.Second
 	if e.beaten != 0 {
 		e.period = max(min(now.Sub(e.beaten), 2*e.period+time.Second, longest), e.period*15/16)
 	}
-	e.beaten = now
+	e.beaten, e.met = now, cmp.Or(e.met, now)
+	// A receiver takes its word back when it learns of trains that it had not known to miss.
+	if len(tally.Heard) > 0 && e.heard.told().Sub(last(tally.Heard).Until) > seam {
+		e.heard.replace(interval.Of(last(tally.Heard).Until, never), nil)
+	}
+	// Its tallies count on warnings that an earlier locator got. Those trains' reports have yet to come.
+	if unwarned := interval.Of(now.Add(-reportedAfter), e.met); unwarned.Length() > 0 {
+		e.heard.replace(unwarned, nil)
+	}
 	if delivered {
 		e.delivered = now
 	}
@@ -207,6 +217,10 @@ func overlap(some, others []interval.Interval, during interval.Interval) (sum ti
 		}
 	}
 	return sum
+}
+
+func without(times []interval.Interval, gap interval.Interval) []interval.Interval {
+	return intersect(times, []interval.Interval{interval.Of(0, gap.From), interval.Of(gap.Until, never)})
 }
 
 // intersect returns the times that two ordered lists have in common.
