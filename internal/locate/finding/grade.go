@@ -7,6 +7,8 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/place"
+	"dropsight/internal/locate/publish"
+	"dropsight/internal/locate/row"
 	"dropsight/internal/topology"
 )
 
@@ -74,7 +76,7 @@ func (b *Book) kindOf(f *finding) api.Kind {
 }
 
 func (b *Book) gradeLoss(f *finding) {
-	if !f.lost && (!f.lossIsReported() || b.premature(f)) {
+	if !f.lost && (!f.lossIsReported() || b.premature(f) || b.mayBeMisdated(f)) {
 		return
 	}
 	if !f.lost {
@@ -126,6 +128,30 @@ func (b *Book) premature(f *finding) bool {
 	return !informed && (b.now.Sub(f.brief.during.From) < longest || b.now.Sub(f.since) < shortlistWait)
 }
 
+// mayBeMisdated reports whether a finding's probes were held up at its place, and may have been lost elsewhere.
+// Their times are then off by the delay, so the fault that took them seems not to have been on.
+func (b *Book) mayBeMisdated(f *finding) bool {
+	const sample, part = 64, 3
+	var delay time.Duration
+	for _, other := range b.at(f.where.Links) {
+		if other.kind == api.Delay && other.span(publish.CloseAfter).Meets(f.brief.during) {
+			for _, e := range spread(other.hits, sample) {
+				delay = min(max(delay, e.Delay), reportLag)
+			}
+		}
+	}
+	if delay < 2*interval.Grain {
+		return false
+	}
+	hits := spread(filter(f.tidy(), func(e *entry) bool { return e.final }), sample)
+	explained := count(hits, func(e *entry) bool {
+		return slices.ContainsFunc(b.along(&e.Path), func(other *finding) bool {
+			return other.lost && other.brief.trains > f.brief.trains && other.span(delay+2*interval.Grain).Holds(e.At)
+		})
+	})
+	return part*explained >= len(hits) || b.now.Sub(hits[0].At) < delay+2*reportLag
+}
+
 func (f *finding) namesLossyLink() bool {
 	return f.where.Sharp && !f.where.Whole && f.where.Device == place.NoDevice
 }
@@ -169,24 +195,32 @@ func (b *Book) routedAround(f *finding) bool {
 		}
 	}
 	// Loss that went on for a while, and ended with the place still in use, was not noticed by routing.
-	left := func(links []topology.LinkID, soonestBack time.Duration) bool {
-		traced := 0
-		for _, l := range links {
-			traced += b.tracedAcross(l, interval.Of(outage.Until.Add(interval.Grain), outage.Until.Add(soonestBack)))
-		}
-		return outage.Length() < lull || traced < 2
-	}
+	left := func(links []topology.LinkID) bool { return outage.Length() < lull || !b.keptRoutes(links, outage) }
 	wentDown := func(fault *place.Fault) bool {
 		if fault.Site.Shape == place.Switch {
 			in := b.topology.Devices[fault.Site.Device].In
-			return count(in, b.hasDetour) == len(in) && left(in, 3*time.Second)
+			return count(in, b.hasDetour) == len(in) && left(in)
 		}
 		return fault.Device == place.NoDevice && slices.ContainsFunc(fault.Links, func(l topology.LinkID) bool {
 			cable := []topology.LinkID{l, b.topology.Links[l].Reverse}
-			return within(cable, fault.Links) && b.hasDetour(l) && left(cable, 400*time.Millisecond)
+			return within(cable, fault.Links) && b.hasDetour(l) && left(cable)
 		})
 	}
 	return wentDown(&f.where) || slices.ContainsFunc(f.causes, func(c *cause) bool { return wentDown(&c.Fault) })
+}
+
+// keptRoutes reports whether many of the five-tuples that were harmed on some links were traced across them
+// afterwards, with no sign of a route change.
+func (b *Book) keptRoutes(links []topology.LinkID, outage interval.Interval) bool {
+	var rows []*row.Row
+	for _, l := range links {
+		rows = b.fleet.Rows.Across(rows, l, outage)
+	}
+	rows = filter(rows, func(r *row.Row) bool {
+		return !r.Question && !r.Chosen && len(r.Hits) > 0 && len(shared(r.Path.Certain, links)) > 0
+	})
+	kept := count(rows, func(r *row.Row) bool { return !r.Moved && r.Traced > outage.Until.Add(interval.Grain) })
+	return kept >= 2 && 2*kept >= len(rows)
 }
 
 // hasDetour reports whether a link's cable is not a host's only one.

@@ -163,13 +163,21 @@ func (b *Book) retireHits() {
 func (b *Book) contested(f *finding, e *entry) bool {
 	for l := range e.Path.Links {
 		for _, other := range b.byLink[l] {
-			if other != f && other.kind == f.kind && other.brief.trains > 0 &&
-				other.brief.during.Widen(time.Second).Holds(e.At) && 10*other.rate.PerTrain >= f.rate.PerTrain {
+			if other != f && other.mayHaveCaused(e, b.now) && 10*other.rate.PerTrain >= f.rate.PerTrain &&
+				!slices.Contains(f.where.Links, l) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func (f *finding) mayHaveCaused(e *entry, now api.Instant) bool {
+	on := f.brief.during.Widen(max(f.rate.reach(), 2*interval.Grain))
+	if now.Sub(on.Until) < reportLag { // its end is not known yet
+		on.Until = now
+	}
+	return f.kind == e.Kind && f.brief.trains > 0 && on.Holds(e.At) && f.brief.hasLike(e)
 }
 
 // surest returns a sample of a finding's hits. It leaves out the contested ones, unless few would be left.

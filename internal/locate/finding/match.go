@@ -76,13 +76,14 @@ func (b *Book) takeFault(fault *watch.Fault) {
 	if c == nil {
 		c = &cause{id: fault.ID, during: fault.During}
 		b.attach(c, b.findingFor(&fault.Fault, nil))
-	} else if f := c.finding; len(f.causes) == 1 && f.earlier == nil && !samePlace(&c.Fault, &fault.Fault) {
+	} else if f := c.finding; len(f.causes) == 1 && f.earlier == nil &&
+		(!f.stands() || !samePlace(&c.Fault, &fault.Fault)) {
 		b.rematch(c, &fault.Fault)
 	}
 	f := c.finding
 	c.Fault, c.during, c.decided = fault.Fault, c.during.Join(fault.During), b.now
 	c.Hits = nil
-	c.reported = 3*count(fault.Hits, func(h *row.Hit) bool { return h.State == row.Final }) >= 2*len(fault.Hits)
+	c.reported = mostlyReported(&fault.Fault)
 
 	was := f.where
 	b.move(f, f.bestPlace())
@@ -96,6 +97,10 @@ func (b *Book) takeFault(fault *watch.Fault) {
 		}
 	}
 	b.measure(c, &fault.Fault)
+}
+
+func mostlyReported(fault *place.Fault) bool {
+	return 3*count(fault.Hits, func(h *row.Hit) bool { return h.State == row.Final }) >= 2*len(fault.Hits)
 }
 
 // rematch moves a cause to an older finding, if its new place shows it to be more of that one.
@@ -197,6 +202,8 @@ func (b *Book) kinship(f *finding, fault *place.Fault) kinship {
 		return nestedPlaces // a dead direction takes the other with it, once ARP expires
 	case slices.ContainsFunc(f.causes, func(c *cause) bool { return c.during.Meets(fault.During) }):
 		return unrelated // it was found beside that one
+	case !fault.Sharp && (!mostlyReported(fault) || fault.During.From < f.brief.during.From.Add(-time.Second)):
+		return unrelated // a list says too little to move a finding's start, or to reopen it on warnings
 	case fault.Whole:
 		return nestedPlaces
 	case !within(fault.Links, f.where.Links) && !f.critical && !f.congested && f.kind == api.Loss:

@@ -36,10 +36,12 @@ func (c counts) plus(o counts, weight float64) counts {
 	}
 }
 
+func (c counts) loss() float64 { return c.harmed / c.probes }
+
 // differs reports whether two counts are of rates too far apart to be one fault's at one strength.
 func (c counts) differs(o counts) bool {
 	const factor, sigmas = 1.5, 2.5
-	apart := math.Abs(math.Log(c.harmed / c.probes * o.probes / o.harmed))
+	apart := math.Abs(math.Log(c.loss() / o.loss()))
 	return apart > math.Log(factor)+sigmas*math.Sqrt(1/c.hits+1/o.hits)
 }
 
@@ -68,11 +70,16 @@ func (b *Book) measure(c *cause, fault *place.Fault) {
 	c.samples = append(c.samples, sample{fault.During, b.countsOf(fault)})
 	c.strength = latestStrength(c.samples)
 
-	// The rate is that of the cause which began last, together with the earlier ones that were as strong.
+	// The rate is that of the strongest of the latest causes, together with the others that were as strong.
 	f := c.finding
 	latest := slices.MaxFunc(f.causes, func(c, d *cause) int {
 		return cmp.Compare(c.strength.during.From, d.strength.during.From)
 	})
+	for _, other := range f.causes {
+		if other.during.Holds(latest.strength.during.Middle()) && other.strength.loss() > latest.strength.loss() {
+			latest = other
+		}
+	}
 	sum := latest.strength
 	for _, other := range f.causes {
 		if other != latest && !other.strength.differs(latest.strength.counts) {

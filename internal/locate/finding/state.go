@@ -51,10 +51,11 @@ func (b *Book) groundless(f *finding) bool {
 	if f.inherited != nil && b.now.Sub(f.since) < harmFor {
 		return false // the warnings that it rested on went to the former leader
 	}
-	late := f.takenBack > 0 && f.takenBack >= nearlyAll*(f.brief.trains-f.brief.pending.Hits)
 	if f.isHarm() {
-		late = f.takenBack > 0 && !f.lost && b.now.Sub(f.since) > harmFor
+		awaited := f.takenBack == 0 && f.brief.pending.Hits > 0 // its receivers may be cut off
+		return f.brief.trains == 0 && f.takenBack == 0 || !f.lost && !awaited && b.now.Sub(f.since) > harmFor
 	}
+	late := f.takenBack >= nearlyAll*(f.brief.trains-f.brief.pending.Hits) && f.takenBack > 0
 	return f.brief.trains == 0 || late && !f.decidedOnReports() || b.slowHost(f) != ""
 }
 
@@ -68,7 +69,7 @@ func (b *Book) publishable(f *finding, p *publish.Publisher) bool {
 	case f.kind == api.Delay && b.queueing(f):
 		return false
 	case f.isHarm():
-		return f.namesLossyLink() && !p.NoHarm && f.Published == "" && !f.congested &&
+		return f.brief.trains > 0 && f.namesLossyLink() && !p.NoHarm && f.Published == "" && !f.congested &&
 			f.rate.PerProbe >= b.critical && b.beside(f, api.Delay, (*finding).stands) == nil
 	case len(f.where.Links) == 0:
 		return waited >= shortlistWait && (f.brief.mostlyWhole() || moments(f.tidy(), interval.Grain) >= leastMoments)
