@@ -25,6 +25,8 @@ func (e *evidence) voiceFor(r *sample) int {
 	}
 	trust := float64(tracedTrust)
 	switch {
+	case r.Moved && len(r.Path.Possible) > 0 && len(r.hits) == 0: // its chances go by the former routes
+		trust = 0
 	case r.Moved || r.Question || r.Chosen && r.Hits[0].Whole(): // the last may have been traced along a detour
 		trust = movedTrust
 	case len(r.hits) > 0 && r.Traced < r.hits[0].At:

@@ -117,8 +117,10 @@ func (k *known) justBegun(now api.Instant) bool {
 		return age < 5*time.Second
 	case k.Picks != place.All:
 		return age < lag
+	case k.published != nil || k.Rate < 3*place.Floor:
+		return false
 	}
-	return k.published == nil && k.Rate > 3*place.Floor && k.during.Length() < 800*time.Millisecond && age < 2*time.Second
+	return k.during.Length() < 800*time.Millisecond && age < 2*time.Second || now.Sub(k.opened) < time.Second/2
 }
 
 // isRemnant reports whether a fault may be only what was left over by one that was published before it:
