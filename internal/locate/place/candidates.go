@@ -29,40 +29,6 @@ func harmOf(c *cause) (all []harm) {
 	return all
 }
 
-// picksAt returns what a cause at a candidate might pick, if it did the harm that c does.
-func picksAt(at candidate, c *cause, all []harm) []Picks {
-	hits, repeats := map[int]float64{}, c.whole()
-	for _, h := range all {
-		_, spared := h.counts(c.clock)
-		if h.hits > spared[One]/8 {
-			hits[h.pair] += h.hits
-			repeats = repeats || hits[h.pair] > 2.5
-		}
-	}
-	// Nothing shows that a cause picks until it has hit some pair again and again. And chance does not pick just
-	// the many pairs that cross some other site.
-	byChance := at.Site == c.Site || c.spares() || len(hits) < manyPairs
-	switch {
-	case !repeats || !byChance || at.possible < 0.8:
-	case at.Shape == Link:
-		return []Picks{All, Pairs, Tuples}
-	case at.Shape == Switch:
-		return []Picks{All, Pairs}
-	}
-	return []Picks{All}
-}
-
-// spares reports whether a cause leaves a good part of the rows alone that may well cross its site.
-func (c *cause) spares() bool {
-	spared := 0
-	for k, x := range c.crossings {
-		if x.chance > 0.2 && c.affects[k] < 0.1 {
-			spared++
-		}
-	}
-	return c.picks != All || 5*spared > len(c.crossings)
-}
-
 // calm reports whether a sample shows that a large switch is not behind a link's harm: far fewer of its other
 // rows are harmed than would be at that rate. It saves reading the rest.
 func (e *evidence) calm(s Site, c *cause) bool {
@@ -76,7 +42,7 @@ func (e *evidence) calm(s Site, c *cause) bool {
 	for i := 0; i < len(links) && (due < enough || i < 4); i++ {
 		for _, x := range e.trafficAt(Site{Link: links[i*stride%len(links)]}).crossings {
 			explained := slices.ContainsFunc(x.cells, func(cell cell) bool { return cell.expected > c.rate[grade] })
-			if x.Chosen || x.Question || explained || c.Site.Chance(e.Topology, &x.Path, x.Dst) > 0 {
+			if x.Chosen || x.Question || explained || c.Chance(e.Topology, &x.Path, x.Dst) > 0 {
 				continue
 			}
 			hits, spared := x.counts(c.clock)

@@ -112,7 +112,8 @@ func newScene(t testing.TB, pods int, seed uint64) *scene {
 	return &scene{TB: t, Topology: top, fleet: rowtest.New(top, 40, seed), kind: api.Loss, baseline: 1e-6}
 }
 
-// decide asks about the busiest link of the hits that no fault has yet, until there are none. It returns the real faults.
+// decide asks about the busiest link of the hits that no fault has yet, until there are none.
+// It returns the real faults.
 func (s *scene) decide(rows row.Source, hits []*row.Hit) (faults []place.Fault) {
 	q := place.Question{
 		Topology: s.Topology, Rows: rows, Kind: s.kind, During: interval.Of(rowtest.Start, s.fleet.Now),

@@ -63,7 +63,8 @@ func (e *evidence) explain(causes []*cause) explanation {
 			}
 			r.stamp = stamp
 			for _, cell := range r.cells {
-				x.byVoice[r.voice] += cell.trains * logs[cell.grade].hitGain(cell.expected, (cell.chance-cell.expected)/(1-cell.expected))
+				own := (cell.chance - cell.expected) / (1 - cell.expected)
+				x.byVoice[r.voice] += cell.trains * logs[cell.grade].hitGain(cell.expected, own)
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package place
 
 import (
-	"math"
 	"sort"
 
 	"dropsight/internal/api"
@@ -38,9 +37,11 @@ type evidence struct {
 	Question
 	width float64 // of a bin, in instants
 	// thinning says that one chosen row in so many is weighed, with that part of the trains beside them.
+	// It is 0 if none is.
 	thinning float64
 	short    dose // of a train of the large wheel
 
+	// These are made when first needed.
 	samples       map[*row.Row]*sample
 	across        map[topology.LinkID][]*row.Row
 	unmapped      map[topology.LinkID]float64
@@ -111,49 +112,11 @@ func newEvidence(q Question, suspects []Site) *evidence {
 	return e
 }
 
-// thin sets how much of the large wheel is weighed. That is none, unless the suspects need its hits.
-func (e *evidence) thin(suspects []Site) {
-	const usualShort = 12
-	chosen, probes, mapped := 0.0, 0.0, 0
-	for _, s := range suspects {
-		for _, r := range e.rowsAt(s) {
-			hits := e.hitsOf(r)
-			switch {
-			case len(hits) == 0 || hits[0].Kind != e.Kind || r.Question:
-			case r.Chosen:
-				chance := s.Chance(e.Topology, &r.Path, r.Dst)
-				chosen += chance * float64(hits[0].Trains)
-				probes += chance * float64(hits[0].Sent)
-			case e.Expected(hits[len(hits)/2]) < Floor/4:
-				mapped++
-			}
-		}
-	}
-	e.short = doseOf((probes + usualShort) / (chosen + 1))
-	e.thinning = float64(1 + int(chosen)/mostChosen)
-	if mapped >= enoughMapped || chosen == 0 {
-		e.thinning = math.MaxUint32
-	}
-}
-
 // hitsOf returns a row's hits in the question's time. They are in order of their starts, and only merged ones last.
 func (e *evidence) hitsOf(r *row.Row) []*row.Hit {
 	first := sort.Search(len(r.Hits), func(i int) bool { return timeOf(r.Hits[i]).Until >= e.During.From })
 	end := sort.Search(len(r.Hits), func(i int) bool { return r.Hits[i].At > e.During.Until })
 	return r.Hits[first:max(first, end)]
-}
-
-// weighs reports whether a row takes part in the decision.
-func (e *evidence) weighs(r *row.Row) bool {
-	switch {
-	case r.Question:
-		return e.tells(r)
-	case r.Chosen && e.thinning == math.MaxUint32:
-		return false
-	case r.Chosen && !merged(r):
-		return len(r.Hits) > 0 && mix(r.Hits[0])%uint32(e.thinning) == 0
-	}
-	return true
 }
 
 func (e *evidence) rowsAcross(l topology.LinkID) []*row.Row {
@@ -196,18 +159,9 @@ func (e *evidence) trafficAt(s Site) *traffic {
 			t.add(e.cross(s, e.sampleOf(r)))
 		}
 	}
-	// Hits of the large wheel are told sooner than its traffic, so that is taken at its highest.
-	// Its trains are short, so they are at least as many as the load.
-	const step = 8 // bins
-	s.portions(e.Topology, func(l topology.LinkID, part float64) {
-		most, estimated := e.unmapped[l]
-		for first := 0; first < bins && !estimated; first += step {
-			most = max(most, e.Rows.Unmapped(l, interval.Of(e.instant(first), e.instant(first+step)))/step)
-		}
-		e.unmapped[l] = most
-		most = max(most, e.Rows.Load(l)*e.instant(1).Sub(e.During.From).Seconds())
-		t.unmapped += part * most / e.thinning
-	})
+	if e.thinning > 0 {
+		t.unmapped = e.unmappedAt(s) / e.thinning
+	}
 	return t
 }
 
@@ -228,9 +182,6 @@ func (e *evidence) cross(s Site, r *sample) crossing {
 	}
 	return x
 }
-
-// merged reports whether the row stands for trains of several five-tuples.
-func merged(r *row.Row) bool { return r.Chosen && len(r.Hits) > 0 && r.Hits[0].Trains > 1 }
 
 func (e *evidence) sampleOf(r *row.Row) *sample {
 	if s := e.samples[r]; s != nil {
@@ -310,9 +261,6 @@ func (e *evidence) instant(bin int) api.Instant {
 func timeOf(h *row.Hit) interval.Interval { return interval.Of(h.At, max(h.At, h.Until)) }
 
 func pairOf(t api.Tuple) api.Tuple { return api.Tuple{Src: t.Src, Dst: t.Dst} }
-
-// mix returns a number that has nothing to do with a hit's path.
-func mix(h *row.Hit) uint32 { return uint32(uint64(h.At) * 0x9e3779b97f4a7c15 >> 32) }
 
 // number numbers keys from 0, in the order in which they come.
 func number[K comparable](numbers map[K]int, t K) int {

@@ -1,8 +1,6 @@
 package place
 
 import (
-	"slices"
-
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/row"
@@ -108,9 +106,4 @@ type Rival struct {
 	Link     topology.LinkID
 	Explains int     // how many of the hits
 	Behind   float64 // the logarithm of the odds against it
-}
-
-// MayHarm reports whether a hit is of the fault's kind and may have crossed its place. It does not look at the time.
-func (f *Fault) MayHarm(h *row.Hit) bool {
-	return h.Kind == f.Kind && slices.ContainsFunc(f.Links, func(l topology.LinkID) bool { return h.Path.Chance(l) > 0 })
 }

@@ -14,8 +14,8 @@ type Course uint8
 const (
 	Quiet  Course = iota // it did no harm in the question's time
 	Steady               // its rows lose alike
-	Risen                // its rows lose more than it explains, which has to be found as a new fault, against all rivals
-	Uneven               // its harm keeps to a part of its rows, so it has to be decided again
+	Risen                // its rows lose more than it explains
+	Uneven               // its harm keeps to a part of its rows
 )
 
 // Follow reads only the rows of a fault that was named earlier. If it is steady, it returns the fault with the

@@ -4,13 +4,8 @@
 // likeliest, and then tries to do without each of its causes. A fault's place is the union of the sites that
 // stand in for it in all the explanations that the rows do not exclude.
 //
-//	site.go      where a cause can be
-//	evidence.go  the rows, as the model reads them
-//	model.go     the likelihood
-//	fit.go       the time, rate and picks of one cause
-//	search.go    the best explanation, and its rivals
-//	verdict.go   what is said of each cause
-//	follow.go    the check that a named fault goes on as it was
+// The likelihood is stated in model.go, and compare.go says how far it is believed. fit.go fits one cause,
+// search.go finds the explanations, and verdict.go makes faults of them.
 package place
 
 import (

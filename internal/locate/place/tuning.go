@@ -51,11 +51,10 @@ const (
 
 // These bound the search.
 const (
-	mostCauses, mostStandIns = 10, 4
-	mostSwaps                = 8
-	manyPairs                = 12
-	// manyPorts is from when a sample of a switch is read before all of it.
-	manyPorts      = 12
-	mostWork       = 2_000_000
-	mostCandidates = 64
+	mostCauses, mostStandIns  = 10, 4
+	mostSwaps, mostCandidates = 8, 64
+	// After mostWork a decision keeps its best explanation, and after three times that it tries no more causes.
+	mostWork = 2_000_000
+	// A switch with manyPorts is sampled before all of it is read. No cause picks manyPairs at one link by chance.
+	manyPorts, manyPairs = 12, 12
 )

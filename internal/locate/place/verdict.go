@@ -2,60 +2,13 @@ package place
 
 import (
 	"cmp"
-	"math"
 	"slices"
-	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/row"
 	"dropsight/internal/topology"
 )
-
-// lasts reports whether a cause does enough harm beside the assumed ones, and in more than one burst.
-// One flip is enough.
-func (e *evidence) lasts(c *cause) bool {
-	if e.Kind == api.Corruption {
-		return true
-	}
-	type gain struct {
-		at   api.Instant
-		gain float64
-	}
-	var gains []gain
-	for k, x := range c.crossings {
-		for _, cell := range x.cells {
-			// The trains that are spared take about 1 from each hit.
-			if q := c.affects[k] * c.chanceIn(x, &cell); q > cell.chance && !x.Question {
-				gains = append(gains, gain{cell.at, cell.trains * (hitGain(cell.chance, q) - 1)})
-			}
-		}
-	}
-	slices.SortFunc(gains, func(a, b gain) int { return cmp.Compare(a.at, b.at) })
-	most := realOdds/4.0 + 0.5
-	if c.whole() {
-		most *= 2
-	}
-	sum := 0.0
-	for len(gains) > 0 {
-		burst, end := 0.0, gains[0].at.Add(moment)
-		for ; len(gains) > 0 && gains[0].at < end; gains = gains[1:] {
-			burst += gains[0].gain
-		}
-		sum += min(burst, most)
-	}
-	return min(sum, c.gain) >= realOdds
-}
-
-// loud reports whether a cause has too many hits, at its rate, to be a healthy link.
-func (e *evidence) loud(c *cause) bool {
-	healthy := e.Healthy
-	if c.inSwitch() { // a trickle on many links is baseline
-		healthy = max(healthy, Floor/3)
-	}
-	ratio := healthy / anyHarm(c.rate)
-	return e.Kind == api.Corruption || c.whole() || ratio < 1 && c.hits*(ratio-1-math.Log(ratio)) >= loudOdds
-}
 
 func (e *evidence) verdicts(best explanation, trials []trial) []Fault {
 	faults := make([]Fault, len(best.causes))
@@ -93,9 +46,11 @@ func (e *evidence) describe(c *cause) Fault {
 		f.Trains += c.affects[k] * x.part * trains
 		f.Probes += c.affects[k] * x.part * probes
 	}
-	unmapped := c.reach * c.unmapped * float64(end-first) * e.thinning
-	f.Trains += unmapped
-	f.Probes += unmapped * e.short[One] * MeanTrain
+	c.portions(e.Topology, func(l topology.LinkID, part float64) {
+		trains := c.reach * part * e.Rows.Unmapped(l, f.During)
+		f.Trains += trains
+		f.Probes += trains * e.short[One] * MeanTrain
+	})
 	f.During = interval.Of(e.instant(first-1), e.instant(end+1))
 	return f
 }
@@ -139,15 +94,8 @@ func (e *evidence) likeliestCause(h *row.Hit, all []Fault) (likeliest *Fault) {
 
 // judge gives a fault its place: the union of the sites in all the explanations that are not excluded.
 func (e *evidence) judge(f *Fault, t trial) {
-	f.Odds = t.odds
-	// Five-tuples whose paths are wrong look like a fault that picks them.
-	lasted := f.During.Length()
-	pathsHold := t.support >= realOdds/2
-	if f.Picks != All {
-		pathsHold = t.traced >= realOdds/2 && lasted > time.Second
-	}
-	f.Traced = t.traced >= realOdds || lasted > longestStale
-	f.Real = t.tried && t.loud && (t.odds >= realOdds && (pathsHold || lasted > longestStale) || e.Kind == api.Corruption)
+	f.Odds, f.Real = t.odds, t.shows(f)
+	f.Traced = t.traced >= realOdds || f.During.Length() > longestStale
 	f.Sharp = f.Real && len(t.unweighed) == 0
 	bar := float64(earlyBar)
 	if e.Last && t.support >= realOdds && f.Picks != Pairs && f.Picks != Tuples {
@@ -177,14 +125,19 @@ func (e *evidence) judge(f *Fault, t trial) {
 			f.Device = f.Site.Device
 		}
 	}
-	const mostRivals = 4
-	for _, r := range t.rivals {
-		s := r.standIns[0]
-		listed := slices.Contains(f.Links, s.Link) || slices.ContainsFunc(f.Rivals, func(o Rival) bool { return o.Link == s.Link })
-		if s.Shape == Link && !listed && len(f.Rivals) < mostRivals {
-			f.Rivals = append(f.Rivals, Rival{s.Link, crossed(f.Hits, s.Link), r.behind})
+	f.Rivals = nearestRivals(f, t.rivals)
+}
+
+func nearestRivals(f *Fault, all []rival) (nearest []Rival) {
+	const most = 4
+	listed := slices.Clone(f.Links)
+	for _, r := range all {
+		if s := r.standIns[0]; s.Shape == Link && !slices.Contains(listed, s.Link) && len(nearest) < most {
+			nearest = append(nearest, Rival{s.Link, crossed(f.Hits, s.Link), r.behind})
+			listed = append(listed, s.Link)
 		}
 	}
+	return nearest
 }
 
 // unsureSenders returns the senders' own links, if nearly all of the hits may have been dropped by their NICs.
@@ -212,7 +165,7 @@ func (e *evidence) blamed(s Site, hits []*row.Hit) (links []topology.LinkID) {
 	for _, h := range hits {
 		for l, chance := range h.Path.Links {
 			link := &e.Topology.Links[l]
-			if chance < 1 && h.Chosen && e.thinning == math.MaxUint32 {
+			if chance < 1 && h.Chosen && e.thinning == 0 {
 				continue
 			}
 			if (link.From == s.Device || link.To == s.Device) && !slices.Contains(links, l) {

@@ -129,7 +129,8 @@ func (r *Row) Trains(during interval.Interval) (trains, probes float64) {
 		span := &r.Sent[i]
 		share := 0.0
 		if span.Until > span.From {
-			share = max(0, float64(min(span.Until, during.Until)-max(span.From, during.From))/float64(span.Until-span.From))
+			within := during.Clip(interval.Of(span.From, span.Until))
+			share = max(0, float64(within.Until-within.From)/float64(span.Until-span.From))
 		} else if during.Holds(span.From) {
 			share = 1
 		}

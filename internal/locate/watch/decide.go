@@ -123,19 +123,6 @@ func (w *Watch) nextGroups(due []*known) (decisions []*decision, waiting []*know
 	return decisions, due
 }
 
-// groupOf returns a fault, and unless it is settled its kin and theirs.
-func (w *Watch) groupOf(k *known) []*known {
-	group := []*known{k}
-	for i := 0; i < len(group) && k.stage != settled; i++ {
-		for _, o := range w.known {
-			if len(group) < largestGroup && group[i].akin(o) && !slices.Contains(group, o) {
-				group = append(group, o)
-			}
-		}
-	}
-	return group
-}
-
 // ask sets a decision's question, for the time of some harm and a little on either side.
 func (w *Watch) ask(d *decision, kind api.Kind, harm interval.Interval) {
 	length, healthy := longest, min(quiet, 30*w.baseline.mean)

@@ -100,9 +100,7 @@ func (k *known) due(now api.Instant) bool {
 		return false
 	case k.urgent:
 		return true
-	case k.touched <= k.decided && !k.wasOn() && !k.justBegun(k.decided) && (k.stage == settled || k.decided.Sub(k.touched) > lag):
-		return false
-	case k.Final && k.published != nil && now.Sub(k.during.Until) > 3*lag && 4*k.news < len(k.Hits):
+	case k.finished(now):
 		return false
 	case k.slow:
 		pause = lag
@@ -119,6 +117,15 @@ func (k *known) due(now api.Instant) bool {
 	return now.Sub(k.decided) >= pause
 }
 
+// finished reports whether the fault has ended, and too little has come since it was decided to change that.
+func (k *known) finished(now api.Instant) bool {
+	if k.Final && k.published != nil && now.Sub(k.during.Until) > 3*lag {
+		return 4*k.news < len(k.Hits)
+	}
+	complete := k.stage == settled || k.decided.Sub(k.touched) > lag
+	return k.news == 0 && complete && !k.wasOn() && !k.justBegun(k.decided)
+}
+
 // last reports whether waiting for more evidence about the fault has no point.
 func (k *known) last(now api.Instant) bool {
 	age := now.Sub(k.opened)
@@ -131,26 +138,6 @@ func (k *known) brief() bool { return len(k.Hits) > 4 && k.During.Length() < 100
 func (k *known) wantsProbes(now api.Instant) bool {
 	going := now.Sub(k.during.Until) < time.Second || k.Whole && now.Sub(k.during.Until) < lag
 	return k.stage == open && going && !k.slow && !k.Sharp && (k.Real || !k.brief()) && now.Sub(k.opened) < patience
-}
-
-// akin reports whether two faults may be parts of one. Neither may then be taken as given while the other is decided.
-func (k *known) akin(o *known) bool {
-	decidedApart := k.Sharp && o.Sharp && slices.Contains(k.met, o.id)
-	if o == k || o.Kind != k.Kind || o.firm || o.stage == over || k.slow != o.slow || decidedApart ||
-		!k.during.Widen(lag).Meets(o.during) {
-		return false
-	}
-	alike := k.Whole == o.Whole && (k.Rate < 8*o.Rate || !k.Real) && (o.Rate < 8*k.Rate || !o.Real)
-	began := k.during.From.Sub(o.during.From).Abs() < time.Second
-	oneLink, oneSwitch := meet(k.links, o.links), meet(k.switches, o.switches) && (k.wide || o.wide)
-	switch {
-	case !alike && min(k.Rate, o.Rate) < 0.9:
-		return false
-	case o.stage == settled: // a name is put in doubt only by a real fault
-		return k.Real && (oneLink || began && (oneSwitch || k.Whole))
-	}
-	// The first hits of a total loss have no traces, so where they seem to be says little.
-	return oneLink || oneSwitch || began && k.Whole
 }
 
 // faultsOn yields each known fault of the hit's kind whose site it may have crossed.
@@ -232,36 +219,4 @@ func (w *Watch) forget() {
 		}
 		return old
 	})
-}
-
-// crossedByMost returns the links and the switches that most of some hits crossed, in no order.
-func (w *Watch) crossedByMost(hits []*row.Hit) ([]topology.LinkID, []topology.DeviceID) {
-	const enough = 100
-	if slices.ContainsFunc(hits, func(h *row.Hit) bool { return !h.Chosen }) {
-		hits = slices.DeleteFunc(slices.Clone(hits), func(h *row.Hit) bool { return h.Chosen })
-	}
-	links, switches, count := map[topology.LinkID]float64{}, map[topology.DeviceID]float64{}, 0.0
-	for i := 0; i < len(hits); i += 1 + len(hits)/enough {
-		count++
-		for l, chance := range hits[i].Path.Links {
-			links[l] += chance
-			if to := w.topology.Links[l].To; !w.topology.Devices[to].Host {
-				switches[to] += chance
-			}
-		}
-	}
-	return above(links, 0.7*count), above(switches, 0.7*count)
-}
-
-func above[K comparable](counts map[K]float64, least float64) (keys []K) {
-	for key, n := range counts {
-		if n > least {
-			keys = append(keys, key)
-		}
-	}
-	return keys
-}
-
-func meet[T comparable](a, b []T) bool {
-	return slices.ContainsFunc(a, func(v T) bool { return slices.Contains(b, v) })
 }

@@ -4,7 +4,9 @@
 //	baseline.go  what each link loses while it is healthy
 //	known.go     the faults that were found, which are expected loss to all other decisions
 //	decide.go    the decisions of a step, in parallel and within a budget
+//	kin.go       which faults are decided together
 //	accept.go    what a decision changes
+//	publish.go   when a fault is given out, or taken back
 package watch
 
 import (
@@ -33,8 +35,6 @@ type Suspect struct {
 	Link topology.LinkID
 	// Fault is the ID of the fault that lists the link, or 0 if it only stands out.
 	Fault int
-	// Confirm says that the link is named, and wants five-tuples that had no part in that.
-	Confirm bool
 	// Dense says that it harms so many trains that it needs other five-tuples and fresh traces, and no higher rate.
 	Dense bool
 }
@@ -123,7 +123,7 @@ func (w *Watch) Suspects() (suspects []Suspect) {
 	for _, k := range slices.Backward(w.known) {
 		if len(suspects) < most && k.wantsProbes(w.now) {
 			for _, l := range k.Links[:min(len(k.Links), 6)] {
-				add(Suspect{Link: l, Fault: k.id, Confirm: k.Sharp, Dense: k.Rate > dense})
+				add(Suspect{Link: l, Fault: k.id, Dense: k.Rate > dense})
 			}
 		}
 	}

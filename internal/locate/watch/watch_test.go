@@ -54,7 +54,8 @@ func (r *rig) lose(l topology.LinkID, rate float64, from, until time.Duration) {
 
 // path returns the links of one of the longest paths.
 func (r *rig) path() []topology.LinkID {
-	return slices.MaxFunc(r.fleet.Rows, func(a, b *row.Row) int { return len(a.Path.Certain) - len(b.Path.Certain) }).Path.Certain
+	byLength := func(a, b *row.Row) int { return len(a.Path.Certain) - len(b.Path.Certain) }
+	return slices.MaxFunc(r.fleet.Rows, byLength).Path.Certain
 }
 
 func (r *rig) run(d time.Duration) {
@@ -89,8 +90,11 @@ func (r *rig) naming(l topology.LinkID) (found []saying) {
 // wrong returns the faults that ever lost over 0.01% at a place without any of the links.
 func (r *rig) wrong(faulty ...topology.LinkID) (ids []int) {
 	for _, s := range r.said {
-		right := slices.ContainsFunc(s.Links, func(l topology.LinkID) bool { return slices.Contains(faulty, l) || r.Links[l].To == r.sick })
-		if (!right || s.Device != place.NoDevice && s.Device != r.sick) && s.Rate > place.Floor/3 && !slices.Contains(ids, s.ID) {
+		right := slices.ContainsFunc(s.Links, func(l topology.LinkID) bool {
+			return slices.Contains(faulty, l) || r.Links[l].To == r.sick
+		})
+		right = right && (s.Device == place.NoDevice || s.Device == r.sick)
+		if !right && s.Rate > place.Floor/3 && !slices.Contains(ids, s.ID) {
 			ids = append(ids, s.ID)
 		}
 	}
@@ -145,7 +149,8 @@ func TestATrickleDoesNotTakeItsNeighboursFault(t *testing.T) {
 		r.lose(optic, 3e-4, 30*time.Second, 38*time.Second)
 		r.run(42 * time.Second)
 		if len(r.naming(optic)) == 0 || len(r.naming(trickle)) == 0 {
-			t.Errorf("seed %d: the fault was named %d times, and the trickle %d", seed, len(r.naming(optic)), len(r.naming(trickle)))
+			t.Errorf("seed %d: the fault was named %d times, and the trickle %d",
+				seed, len(r.naming(optic)), len(r.naming(trickle)))
 		}
 		for _, s := range r.naming(trickle) {
 			if s.at > 30*time.Second && s.Rate > 1e-4*place.MeanTrain {
@@ -170,7 +175,7 @@ func TestAFaultThatGetsWorseKeepsItsPlace(t *testing.T) {
 func TestAFlappingLinkIsOneFault(t *testing.T) {
 	r := newRig(t, small, 0, 1)
 	l := r.path()[2]
-	r.fleet.Add(rowtest.Fault{Links: []topology.LinkID{l}, Rate: 1, Period: 2 * time.Second, On: 200 * time.Millisecond})
+	r.fleet.Add(rowtest.Fault{Links: []topology.LinkID{l}, Rate: 1, Period: 2 * time.Second, On: time.Second / 5})
 	r.run(25 * time.Second)
 	if len(r.naming(l)) == 0 || slices.ContainsFunc(r.said, func(s saying) bool { return s.ID != r.said[0].ID }) {
 		t.Errorf("got %+v", r.said)
