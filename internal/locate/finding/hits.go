@@ -163,7 +163,7 @@ func (b *Book) retireHits() {
 func (b *Book) contested(f *finding, e *entry) bool {
 	for l := range e.Path.Links {
 		for _, other := range b.byLink[l] {
-			if other != f && other.mayHaveCaused(e, b.now) && 10*other.rate.PerTrain >= f.rate.PerTrain &&
+			if other != f && other.mayHaveCaused(e, b.now) && 10*other.chanceOf(e) >= f.chanceOf(e) &&
 				!slices.Contains(f.where.Links, l) {
 				return true
 			}
@@ -172,12 +172,17 @@ func (b *Book) contested(f *finding, e *entry) bool {
 	return false
 }
 
+// chanceOf returns the chance that a finding's fault does harm like a hit's to a train that meets it.
+func (f *finding) chanceOf(e *entry) float64 {
+	return max(f.rate.PerTrain, 1e-6) * f.brief.shareLike(e)
+}
+
 func (f *finding) mayHaveCaused(e *entry, now api.Instant) bool {
 	on := f.brief.during.Widen(max(f.rate.reach(), 2*interval.Grain))
 	if now.Sub(on.Until) < reportLag { // its end is not known yet
 		on.Until = now
 	}
-	return f.kind == e.Kind && f.brief.trains > 0 && on.Holds(e.At) && f.brief.hasLike(e)
+	return f.kind == e.Kind && f.brief.trains > 0 && on.Holds(e.At)
 }
 
 // surest returns a sample of a finding's hits. It leaves out the contested ones, unless few would be left.

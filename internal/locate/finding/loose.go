@@ -50,7 +50,7 @@ func (b *Book) join(e *entry, on func(*finding, *entry) bool) bool {
 	var best *finding
 	most := 0.0
 	for _, f := range b.along(&e.Path) {
-		chance := crossing(&e.Path, f.where.Links) * max(f.rate.PerTrain, 1e-6)
+		chance := crossing(&e.Path, f.where.Links) * f.chanceOf(e)
 		if chance > most && f.kind == e.Kind && on(f, e) && f.harmsLike(e) {
 			best, most = f, chance
 		}

@@ -27,7 +27,7 @@ func (b *Book) firstLoss(f *finding) api.Instant {
 	if share == 0 {
 		return hits[0].At
 	}
-	soon := max(seconds(f.rate.reach().Seconds()/2/share), interval.Grain/2)
+	soon := max(seconds(1/max(f.rate.PerSecond*share, 1)), interval.Grain/2)
 	earliest := hits[slices.IndexFunc(hits, plain)].At.Add(-soon)
 	return hits[slices.IndexFunc(hits, func(e *entry) bool { return e.At >= earliest })].At
 }

@@ -31,12 +31,12 @@ func (f *finding) displaced() bool { return f.inherited != nil && f.inherited.di
 
 // A checkpoint is what a finding's public fields lack. It is stored, so a field whose meaning changes needs a new name.
 type checkpoint struct {
-	Rate      rate
-	Whole     int
-	Sharp     bool
-	ListsPath bool
-	Rise      api.Instant
-	Flips     []uint64 `cbor:",omitempty"`
+	Rate         rate
+	Whole, Faint int
+	Sharp        bool
+	ListsPath    bool
+	Rise         api.Instant
+	Flips        []uint64 `cbor:",omitempty"`
 }
 
 // checkpointMark comes first. No CBOR starts with it, so release 0.4.0 does not take the rest for its own.
@@ -49,7 +49,8 @@ func flipKey(e *entry) uint64 {
 }
 
 func (b *Book) checkpoint(f *finding) []byte {
-	c := checkpoint{Rate: f.rate, Whole: f.brief.whole, Sharp: f.where.Sharp, ListsPath: f.listsPath(), Rise: f.rise}
+	c := checkpoint{Rate: f.rate, Sharp: f.where.Sharp, ListsPath: f.listsPath(), Rise: f.rise}
+	c.Whole, c.Faint = f.brief.whole, f.brief.faint
 	for _, e := range f.hits {
 		if e.Kind == api.Corruption && e.Seq > b.settled {
 			c.Flips = append(c.Flips, flipKey(e))
@@ -71,6 +72,8 @@ func checkpointOf(saved *api.Finding) (c checkpoint, own bool) {
 	}}
 	if len(saved.Unreachable) > 0 || saved.LossRate > 0.9 && saved.Kind == api.Loss {
 		c.Whole = saved.Hits
+	} else {
+		c.Faint = saved.Hits / 2
 	}
 	return c, false
 }
@@ -93,6 +96,7 @@ func (b *Book) restore(saved *api.Finding) {
 	f := b.open(kind)
 	f.shown, f.rate, f.past = saved, c.Rate, tallyOf(saved)
 	f.past.whole = min(c.Whole, f.past.trains)
+	f.past.faint = min(c.Faint, f.past.trains-f.past.whole)
 	f.brief = f.past.summary
 	congested := saved.Kind == api.Congestion
 	f.grade = grade{

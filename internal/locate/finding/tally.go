@@ -9,6 +9,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/place"
 	"dropsight/internal/locate/publish"
 )
 
@@ -22,19 +23,24 @@ type summary struct {
 	during         interval.Interval
 	trains, harmed int
 	pending        api.Pending // the part of those
-	whole          int         // trains of which nothing arrived
+	whole, faint   int         // trains of which nothing arrived, and all but one probe
 }
 
 func (s *summary) empty() bool       { return s.during == interval.Interval{} }
 func (s *summary) mostlyWhole() bool { return 2*s.whole > s.trains }
 
-// hasLike reports whether a fair share of the trains were lost as a hit's was: whole, or in part.
-func (s *summary) hasLike(e *entry) bool {
-	if e.Whole() {
-		return 10*s.whole >= s.trains
+// shareLike returns about what share of the trains were harmed as badly as a hit's.
+func (s *summary) shareLike(e *entry) float64 {
+	like := s.trains - s.whole - s.faint
+	if grade := place.GradeOf(e.Hit); grade == place.Whole {
+		like = s.whole
+	} else if grade == place.One {
+		like = s.faint
 	}
-	return 10*(s.trains-s.whole) >= s.trains
+	return (float64(like) + 0.1) / (float64(s.trains) + 0.1)
 }
+
+func (s *summary) hasLike(e *entry) bool { return s.shareLike(e) >= 0.05 }
 
 func (s *summary) add(e *entry) {
 	if e.inherited {
@@ -46,6 +52,8 @@ func (s *summary) add(e *entry) {
 	s.during, s.trains, s.harmed = s.during.Join(e.during()), s.trains+e.trains(), s.harmed+e.Harmed
 	if e.Whole() {
 		s.whole += e.trains()
+	} else if place.GradeOf(e.Hit) == place.One {
+		s.faint += e.trains()
 	}
 	if e.pending() {
 		s.pending.Hits, s.pending.Harmed = s.pending.Hits+e.trains(), s.pending.Harmed+e.Harmed
