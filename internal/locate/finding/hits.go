@@ -29,6 +29,7 @@ type entry struct {
 func (e *entry) during() interval.Interval { return interval.Of(e.At, max(e.At, e.Until)) }
 func (e *entry) trains() int               { return max(e.Trains, 1) }
 func (e *entry) pending() bool             { return e.State == row.Provisional }
+func (e *entry) faint() bool               { return e.Harmed <= 2*e.trains() }
 func (e *entry) hasPath() bool             { return len(e.Path.Certain)+len(e.Path.Possible) > 0 }
 
 // crossing returns the chance that a path crosses the likeliest of some sorted links.

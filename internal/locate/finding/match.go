@@ -192,6 +192,8 @@ func (b *Book) kinship(f *finding, fault *place.Fault) kinship {
 	switch {
 	case f.brief.empty() || !f.span(f.reopenWithin()).Meets(fault.During):
 		return unrelated
+	case isHole(&f.where) != isHole(fault) && fault.Sharp && f.where.Sharp && !f.span(time.Second).Meets(fault.During):
+		return unrelated // a wrong route in a switch is another fault than its failure
 	case samePlace(&f.where, fault) && (alike || f.critical || !f.where.Whole):
 		return onePlace
 	case len(f.causes) == 0 && f.earlier == nil && slices.ContainsFunc(fault.Hits, owns):
@@ -213,6 +215,8 @@ func (b *Book) kinship(f *finding, fault *place.Fault) kinship {
 	}
 	return unrelated
 }
+
+func isHole(fault *place.Fault) bool { return fault.Picks == place.Destinations }
 
 // bestPlace returns the one of a finding's decisions that says the most: the latest sharp one, or else the narrowest.
 func (f *finding) bestPlace() place.Fault {

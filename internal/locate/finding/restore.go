@@ -34,6 +34,7 @@ type checkpoint struct {
 	Rate         rate
 	Whole, Faint int
 	Sharp        bool
+	Picks        place.Picks
 	ListsPath    bool
 	Rise         api.Instant
 	Flips        []uint64 `cbor:",omitempty"`
@@ -50,7 +51,7 @@ func flipKey(e *entry) uint64 {
 
 func (b *Book) checkpoint(f *finding) []byte {
 	c := checkpoint{Rate: f.rate, Sharp: f.where.Sharp, ListsPath: f.listsPath(), Rise: f.rise}
-	c.Whole, c.Faint = f.brief.whole, f.brief.faint
+	c.Whole, c.Faint, c.Picks = f.brief.whole, f.brief.faint, f.where.Picks
 	for _, e := range f.hits {
 		if e.Kind == api.Corruption && e.Seq > b.settled {
 			c.Flips = append(c.Flips, flipKey(e))
@@ -114,7 +115,7 @@ func (b *Book) restore(saved *api.Finding) {
 
 	where, found := b.placeOf(saved)
 	where.Kind, where.Whole, where.Sharp, where.Real = kind, 2*c.Whole > saved.Hits, c.Sharp, !c.ListsPath
-	f.inherited.displaced = !found
+	where.Picks, f.inherited.displaced = c.Picks, !found
 	if found && len(where.Links) > 0 {
 		b.move(f, where)
 		f.earlier = &where

@@ -9,7 +9,6 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
-	"dropsight/internal/locate/place"
 	"dropsight/internal/locate/publish"
 )
 
@@ -23,7 +22,7 @@ type summary struct {
 	during         interval.Interval
 	trains, harmed int
 	pending        api.Pending // the part of those
-	whole, faint   int         // trains of which nothing arrived, and all but one probe
+	whole, faint   int         // trains of which nothing arrived, and all but a probe or two
 }
 
 func (s *summary) empty() bool       { return s.during == interval.Interval{} }
@@ -32,9 +31,9 @@ func (s *summary) mostlyWhole() bool { return 2*s.whole > s.trains }
 // shareLike returns about what share of the trains were harmed as badly as a hit's.
 func (s *summary) shareLike(e *entry) float64 {
 	like := s.trains - s.whole - s.faint
-	if grade := place.GradeOf(e.Hit); grade == place.Whole {
+	if e.Whole() {
 		like = s.whole
-	} else if grade == place.One {
+	} else if e.faint() {
 		like = s.faint
 	}
 	return (float64(like) + 0.1) / (float64(s.trains) + 0.1)
@@ -52,7 +51,7 @@ func (s *summary) add(e *entry) {
 	s.during, s.trains, s.harmed = s.during.Join(e.during()), s.trains+e.trains(), s.harmed+e.Harmed
 	if e.Whole() {
 		s.whole += e.trains()
-	} else if place.GradeOf(e.Hit) == place.One {
+	} else if e.faint() {
 		s.faint += e.trains()
 	}
 	if e.pending() {
