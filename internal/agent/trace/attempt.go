@@ -90,6 +90,12 @@ func (q *Queue) followUp(t *Target) {
 		return
 	}
 	silent := a.Path.Asked &^ answered(&a.Path)
+	for i := range eachHop(silent) {
+		// The switch has either spent a reply that was lost, or has fewer left than was thought.
+		if !a.Dead && t.switches[i].IsValid() {
+			q.allowances.spend(t.switches[i], i, q.now)
+		}
+	}
 	keys := silent & t.Route.keys(q.named)
 	// The hops beside a silent one may stand in for it.
 	again := q.spare(t, (keys<<1|keys|keys>>1)&t.Route.all()&^answered(&a.Path), leastLeft[api.TraceHarmed])

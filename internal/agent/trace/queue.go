@@ -41,6 +41,7 @@ type Queue struct {
 	named      bool // some switch has named the port that a probe came in by
 	now, swept api.Instant
 	started    int
+	inFlight   int           // the traces of this step, whose replies the allowances have yet to count
 	everyHop   *rate.Limiter // of harmed five-tuples
 	jumps      *rate.Limiter
 }
@@ -117,7 +118,7 @@ func (q *Queue) target(tuple api.Tuple, dscp uint8, route Route) *Target {
 
 // Step follows up the traces that are under way, and begins others.
 func (q *Queue) Step(now api.Instant) {
-	q.now = now
+	q.now, q.inFlight = now, 0
 	q.forget()
 	q.waiting = q.waiting[:0]
 	for _, t := range q.targets {
@@ -130,10 +131,9 @@ func (q *Queue) Step(now api.Instant) {
 	slices.SortStableFunc(q.waiting, func(a, b *Target) int {
 		return cmp.Or(cmp.Compare(b.urgency(), a.urgency()), cmp.Compare(a.due(), b.due()))
 	})
-	left := startsPerStep
 	for _, t := range q.waiting {
-		if left > 0 && q.tryToStart(t) {
-			left--
+		if q.inFlight < startsPerStep && q.tryToStart(t) {
+			q.inFlight++
 		}
 	}
 }
@@ -168,7 +168,15 @@ func (q *Queue) tryToStart(t *Target) bool {
 	}
 	payer := quota.payer(need, q.now)
 	keys := t.Route.keys(q.named)
-	if payer == nil || q.spare(t, keys, leastLeft[need]) != keys && !q.jumpsAhead(t, keys) {
+	if payer == nil {
+		return false
+	}
+	spare := q.spare(t, keys, leastLeft[need])
+	// A key hop at either end is shared by many paths. The middle one says most, so a first trace does not wait.
+	partial := spare != keys && t.attempt == nil && spare&(1<<(t.Route.Hops/2)) != 0
+	if partial {
+		keys = spare
+	} else if spare != keys && !q.jumpsAhead(t, keys) {
 		return false
 	}
 	hops := keys | q.extraHops(t, need)
@@ -179,6 +187,9 @@ func (q *Queue) tryToStart(t *Target) bool {
 	}
 	payer.AllowN(q.now.Time(), 1)
 	q.start(t, hops, need)
+	if partial {
+		t.need = need
+	}
 	return true
 }
 
@@ -204,7 +215,7 @@ func (q *Queue) extraHops(t *Target, need api.TraceNeed) uint16 {
 // spare returns those of a target's hops whose switches have so many replies left.
 func (q *Queue) spare(t *Target, hops uint16, least float64) (spare uint16) {
 	for i := range eachHop(hops) {
-		if q.allowances.left(t.switches[i], i, q.now) >= least {
+		if q.allowances.left(t.switches[i], i, q.now) >= least+float64(q.inFlight) {
 			spare |= 1 << i
 		}
 	}

@@ -192,3 +192,33 @@ func TestTracesOfTheLargeWheelAreBoundedAndForgotten(t *testing.T) {
 		t.Errorf("asked %d, refused %d; it held %d, and still has %d", p.middle, p.refused, traced, len(p.byTuple))
 	}
 }
+
+// A reply that is lost has still cost its switch one.
+func TestLostRepliesDoNotLeaveASwitchOverrun(t *testing.T) {
+	p := newPlanes(2, 20, 50)
+	p.run(30 * time.Second)
+	p.delay = -step
+	p.run(3 * time.Second)
+	p.delay = step
+	p.run(10 * time.Second)
+	p.refused = 0
+	if p.run(30 * time.Second); p.refused > 0 {
+		t.Errorf("%d were refused long afterwards", p.refused)
+	}
+}
+
+func TestAFirstTraceDoesNotWaitForASwitchThatAllPathsShare(t *testing.T) {
+	p := newPlanes(16, 32, 50)
+	for _, target := range p.watching {
+		target.Route.KeyHops |= 1 << 4
+	}
+	p.run(2 * time.Second)
+	for _, target := range p.watching {
+		if !target.Tried() {
+			t.Fatalf("%v has had no trace", target.Tuple)
+		}
+	}
+	if p.run(35 * time.Second); p.oldest() == time.Hour || p.refused > 0 {
+		t.Errorf("some path is still incomplete, or %d were refused", p.refused)
+	}
+}

@@ -160,14 +160,14 @@ func (v visit) hit() *row.Hit {
 func (e *end) takeChannels(channels []api.OpenChannel) {
 	const most = 32
 	for _, c := range channels {
-		others := slices.DeleteFunc(e.channels, func(old api.OpenChannel) bool {
+		e.channels = slices.DeleteFunc(e.channels, func(old api.OpenChannel) bool {
 			meets := old.Channel == c.Channel && old.From <= c.Until && c.From <= old.Until
 			if meets {
 				c.From, c.Until = min(c.From, old.From), max(c.Until, old.Until)
 			}
 			return meets
 		})
-		e.channels = append(others[max(0, len(others)+1-most):], c)
+		e.channels = append(e.channels[max(0, len(e.channels)+1-most):], c)
 	}
 }
 
