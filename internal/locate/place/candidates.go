@@ -87,8 +87,13 @@ func (e *evidence) candidates(all []harm, whole bool) (found []candidate) {
 	return found
 }
 
-// weight keeps a few rows with many trains from hiding where the others went.
-func (h harm) weight() float64 { return min(h.hits, 2) }
+// weight keeps a few rows with many trains from hiding where the others went, and untraced rows too.
+func (h harm) weight() float64 {
+	if len(h.Path.Possible) > 2*len(h.Path.Certain)+4 {
+		return 0.1
+	}
+	return min(h.hits, 2)
+}
 
 // shortlist keeps the candidates that may have done at least a share of the harm, and so many others of each shape.
 func shortlist(all []candidate, share float64, others [Hole + 1]int) (kept []candidate) {

@@ -74,21 +74,19 @@ func (cs *counters) count(w *Watch, h *row.Hit, fresh bool) {
 		paces = paces[:1]
 	}
 	for _, p := range paces {
-		ch := channel{h.Kind, p}
-		if cs.of[ch] == nil {
-			cs.of[ch] = make([]counter, cs.links)
-		}
-		healthy := w.baseline.chance(h, p == slow)
-		if w.baseline.age < lag && p != slow { // by the time that it is learnt, these hits will be gone
+		healthy, rate := w.baseline.chance(h, p == slow), p.rate()
+		if p == slow { // a clean fabric shows fainter ones
+			rate = min(rate, max(rate/3, 20*w.baseline.mean))
+		} else if w.baseline.age < lag { // by the time that it is learnt, these hits will be gone
 			healthy = min(healthy, quiet/10)
 		}
-		all, expected := cs.of[ch], healthy+faults
+		all, expected := cs.in(channel{h.Kind, p}), healthy+faults
 		for l, chance := range h.Path.Links {
 			c := &all[l]
-			c.channel, c.link = ch, l
-			gain := math.Log1p(chance * p.rate() * max(0, 1-expected) / expected)
+			gain := math.Log1p(chance * rate * max(0, 1-expected) / expected)
 			if fresh {
-				c.add(h, gain, p.rate()*max(w.rows.Load(l), 10))
+				cs.wear(c, timeOf(h), rate*max(w.rows.Load(l), 10))
+				c.add(h, gain)
 			}
 			if c.stirs() && gain > 0.1 {
 				cs.wake(c, w.now)
@@ -97,15 +95,35 @@ func (cs *counters) count(w *Watch, h *row.Hit, fresh bool) {
 	}
 }
 
-// add counts a hit, after the odds have worn for the time between it and the others.
-func (c *counter) add(h *row.Hit, gain, wear float64) {
-	during := timeOf(h)
-	c.odds -= wear * (c.during.Join(during).Length() - c.during.Length() - during.Length()/2).Seconds()
-	if c.odds <= 0 || c.hits[0] == nil {
-		c.reset()
-		c.during = during
+func (cs *counters) in(ch channel) []counter {
+	if cs.of[ch] == nil {
+		cs.of[ch] = make([]counter, cs.links)
+		for l := range cs.of[ch] {
+			cs.of[ch][l] = counter{channel: ch, link: topology.LinkID(l)}
+		}
 	}
-	c.during = c.during.Join(during)
+	return cs.of[ch]
+}
+
+// wear lowers a counter's odds for the time between its hits and one more, and starts it anew if none are left.
+func (cs *counters) wear(c *counter, hit interval.Interval, perSecond float64) {
+	worn := perSecond * (c.during.Join(hit).Length() - c.during.Length() - hit.Length()/2).Seconds()
+	if worn < c.odds && c.hits[0] != nil {
+		c.odds -= max(worn, 0)
+		return
+	}
+	// The rows of the hits that it had may be yet to come, so they now count as late.
+	if c.pace == prompt && c.awake && c.odds >= seedOdds {
+		heir := &cs.in(channel{c.kind, late})[c.link]
+		heir.odds, heir.weight, heir.during, heir.hits, heir.vain = c.odds, c.weight, c.during, c.hits, 0
+		cs.wake(heir, c.touched)
+	}
+	c.reset()
+	c.during = hit
+}
+
+func (c *counter) add(h *row.Hit, gain float64) {
+	c.during = c.during.Join(timeOf(h))
 	c.trains += float64(max(h.Trains, 1))
 	c.weight += gain * float64(max(h.Trains, 1))
 	c.odds = min(c.odds+gain*float64(max(h.Trains, 1)), mostOdds)

@@ -29,6 +29,8 @@ func (k *known) justBegun(now api.Instant) bool {
 	switch {
 	case k.Picks != place.All && k.Whole:
 		return age < 5*time.Second
+	case k.Whole && len(k.met) > 1 && k.published == nil:
+		return age < lag+time.Second
 	case k.Picks != place.All:
 		return age < lag
 	case k.published != nil || k.Rate < 3*place.Floor:

@@ -198,6 +198,38 @@ func TestLateEvidenceIsDecidedForItsOwnTime(t *testing.T) {
 	}
 }
 
+func TestAFaultWhoseRowsComeLateIsFound(t *testing.T) {
+	r := newRig(t, small, 0, 1)
+	l := r.path()[4]
+	r.lose(l, 0.001, 4*time.Second, 5*time.Second)
+	for other := range r.Links { // this starts every counter anew
+		r.lose(topology.LinkID(other), 2e-4, 10*time.Second, 10100*time.Millisecond)
+	}
+	r.run(4 * time.Second)
+	for told := r.fleet.Now; r.fleet.Now.Sub(told) < 7*time.Second; {
+		hits := r.fleet.Play(step)
+		for _, untold := range r.fleet.Rows {
+			untold.During.Until = rowtest.Start
+		}
+		r.step(hits)
+	}
+	r.run(5 * time.Second)
+	if len(r.naming(l)) == 0 {
+		t.Error("it was not named")
+	}
+}
+
+func TestAFaultJustBeforeTheStartIsFound(t *testing.T) {
+	r := newRig(t, small, 0, 1)
+	l := r.path()[4]
+	r.lose(l, 3e-4, 2*time.Second, 4*time.Second)
+	r.step(r.fleet.Play(4 * time.Second))
+	r.run(5 * time.Second)
+	if len(r.naming(l)) == 0 {
+		t.Errorf("got %+v", r.said)
+	}
+}
+
 func TestAFaultWhoseHitsAreTakenBackIsGone(t *testing.T) {
 	r := newRig(t, small, 0, 1)
 	r.lose(r.path()[4], 0.003, 3*time.Second, 4*time.Second)
