@@ -71,7 +71,11 @@ func newAdoptions(t *topology.Topology) adoptions {
 // Hit takes a hit that is new or has changed, and may adopt its five-tuple.
 func (s *Steer) Hit(h *row.Hit) {
 	queued := h.Queue != nil && h.Queue.Wait > api.Held(h.Queue.Quiet) // more probes would only fill the queue
-	if h.Kind != api.Loss || h.State == row.TakenBack || h.Src < 0 || queued || s.passed(adoptWithin, h.At) {
+	seen := max(h.At, h.Until)
+	if h.Unanswered {
+		seen = seen.Add(api.UnansweredAtLast)
+	}
+	if h.Kind != api.Loss || h.State == row.TakenBack || h.Src < 0 || queued || s.passed(adoptWithin, seen) {
 		return
 	}
 	t := s.adoptions.trials[h.Tuple]
@@ -85,7 +89,11 @@ func (s *Steer) Hit(h *row.Hit) {
 		t.MappedTuple = api.MappedTuple{Tuple: h.Tuple, Size: h.Size, Origin: api.OriginAdopted}
 		t.DSCP, t.OneClass = h.DSCP, !h.Unanswered
 		s.adoptions.trials[h.Tuple] = t
-		s.orderNew(h.Src, api.MapOrder{New: &t.MappedTuple, Rate: adoptedRate, For: trialFor})
+		order := api.MapOrder{New: &t.MappedTuple, Rate: adoptedRate, For: trialFor}
+		if h.Unanswered { // its closers have been lost too, which is as good as a trial
+			t.lost, order.For, order.Beside = lostToStay, adoptedFor, besideEach
+		}
+		s.orderNew(h.Src, order)
 	}
 }
 

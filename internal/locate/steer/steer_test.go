@@ -215,3 +215,14 @@ func TestNothingIsAdoptedForAFaultThatMappedFiveTuplesShow(t *testing.T) {
 		}
 	}
 }
+
+func TestALostVisitIsAdoptedAlthoughItIsKnownLate(t *testing.T) {
+	f := newFleet(8, 1)
+	h := f.hit(5, 1, train)
+	h.Unanswered = true
+	f.run(6 * time.Second)
+	f.Hit(h)
+	if orders := f.run(time.Second); len(orders) != 1 || orders[0].Beside == 0 {
+		t.Errorf("got %+v", orders)
+	}
+}
