@@ -53,3 +53,13 @@ Giving a departed host's id to a new name at its address would pass an old pause
 The aim was to delete more than was added, and that was missed: about 1,800 lines came and 1,130 went, tests aside. Ids on cables, findings and silences are new, and the old records must still be read.
 
 **Tests.** `topology/stable_test.go`, `collector/ids_test.go`, `collector/renames_test.go`, `fleet/loading_test.go`.
+
+## A renaming still voided earlier evidence
+
+An independent check found one more place that went by names: the record of since when each cable has been as it is.
+A load that only renamed a switch counted as new cabling. Harm from before the load that was reported after it then got no port,
+and in one run its 30 hits joined the finding of another uplink.
+
+Keying that record by stable ids would be cleanest, but a leader of 0.4.0 would read every cable as new. So the leader carries the record over to the new names
+when it goes from one topology to the next. The three scripts that showed the bug then named the right links. It is not carried over if the leader changes
+between the load and its next locator, and a renamed port still counts as a moved cable.

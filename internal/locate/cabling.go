@@ -88,20 +88,56 @@ func (c Cabling) After(t *topology.Topology, now api.Instant) (Cabling, bool) {
 	return parts, !maps.Equal(parts, c)
 }
 
-func partsOf(t *topology.Topology) Cabling {
-	parts := Cabling{}
-	for _, d := range t.Devices {
+// Renamed returns the cabling of one topology under the names that a later one gives its devices.
+// A new name moves no cable, so earlier evidence still holds. from may be nil.
+func (c Cabling) Renamed(from, to *topology.Topology) Cabling {
+	if from == nil || from == to || Flat(from) || Flat(to) {
+		return c
+	}
+	if _, differs := c.After(from, 0); differs {
+		return c
+	}
+	name := func(d topology.DeviceID) string { return to.NameOf(from.StableDevice(d), from.Devices[d].Name) }
+	renamed := partsNamed(from, name)
+	carry := func(was, is uint64) {
+		part := renamed[is]
+		part.Since = max(part.Since, c[was].Since)
+		renamed[is] = part
+	}
+	for id, d := range from.Devices {
+		is := name(topology.DeviceID(id))
 		if !d.Host {
-			parts[PartOf(d.Name, d.Name)] = Part{Digest: 1}
+			carry(PartOf(d.Name, d.Name), PartOf(is, is))
 		}
 		for _, a := range d.Addrs {
-			parts[PartOf(a.String(), d.Name)] = Part{Digest: 1}
+			carry(PartOf(a.String(), d.Name), PartOf(a.String(), is))
 		}
 	}
-	for id := range topology.LinkID(len(t.Links)) {
-		link := t.API(id)
+	for _, l := range from.Links {
+		carry(PartOf(from.Devices[l.From].Name, from.Devices[l.To].Name), PartOf(name(l.From), name(l.To)))
+	}
+	return renamed
+}
+
+func partsOf(t *topology.Topology) Cabling {
+	return partsNamed(t, func(d topology.DeviceID) string { return t.Devices[d].Name })
+}
+
+func partsNamed(t *topology.Topology, name func(topology.DeviceID) string) Cabling {
+	parts := Cabling{}
+	for id, d := range t.Devices {
+		own := name(topology.DeviceID(id))
+		if !d.Host {
+			parts[PartOf(own, own)] = Part{Digest: 1}
+		}
+		for _, a := range d.Addrs {
+			parts[PartOf(a.String(), own)] = Part{Digest: 1}
+		}
+	}
+	for id, l := range t.Links {
+		link := api.Link{FromDevice: name(l.From), FromPort: l.FromPort, ToDevice: name(l.To), ToPort: l.ToPort}
 		key := PartOf(link.FromDevice, link.ToDevice)
-		parts[key] = Part{Digest: parts[key].Digest + digest(link.String()), Trunk: !t.HostLink(id)}
+		parts[key] = Part{Digest: parts[key].Digest + digest(link.String()), Trunk: !t.HostLink(topology.LinkID(id))}
 	}
 	return parts
 }
