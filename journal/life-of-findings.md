@@ -37,10 +37,10 @@ On 16 played hosts, 60 seeds each:
 
 ## Onset
 A suspect gets several times its routine probes. I first took the pace of its hits from that time, so a gap of 440 ms before the second hit looked impossible, and the first was left out.
-Three of the 64 faults of `main-job` had a late `first_loss` of that sort. The pace is now that of the second before the first hit.
+Three of the 64 faults of `main-job` had `first_loss` 100 to 440 ms off, and I traced the worst. The pace is now that of the second before the first hit.
 
 The old search for a change point took 372 lines. The rule now is: the first hit that no other finding could have caused, or a contested one within one mean gap before it.
-Allowing four gaps gave three early times in 26 random runs. Two of them went with one gap, together with telling a lost probe or two from heavier loss; those two changes were not measured apart.
+Allowing four gaps gave four wrong times in 26 random runs. Three of them went with one gap, together with telling a lost probe or two from heavier loss; those two changes were not measured apart.
 
 ## Heavy loss waits for its reports
 A total loss was often decided 0.1 to 0.3 s after it began, on almost no clean trains, and published unchanged 2 s later. Five of the first 24 random runs had a wrong place, and in three it was a switch that such an early decision had named.
@@ -55,6 +55,8 @@ It now takes half of the harmed five-tuples to be traced across it again, with n
 - Flips must be exact, so a checkpoint lists those beyond the settled reports. A finding with new flips is saved at least every 10 s, which keeps the list short.
   Counting flips only up to the settled report would need no list, but one flip that waits for its place would hide all others for seconds.
 - The checkpoint starts with a byte that is no CBOR. Release 0.4.0 would read an unknown one as a rate of zero hits, and page.
+- Until a baseline is learnt, each link counts as losing the most that a healthy one may. Taking that off a floor fault's hits left it a warning, so an unknown baseline now counts as none.
+- A floor fault that was named on nine hits had a rate of 0.0197%, and with no later decision it never paged. While a finding is `harm`, it now also counts its link's rows itself.
 - A new leader may need a while to find a faint fault again, and its finding closed meanwhile, although the loss went on. It now closes only if the hits across its place have halved.
 
 ## Cost

@@ -76,7 +76,10 @@ func (b *Book) kindOf(f *finding) api.Kind {
 }
 
 func (b *Book) gradeLoss(f *finding) {
-	if !f.lost && (!f.lossIsReported() || b.premature(f) || b.mayBeMisdated(f)) {
+	if !f.lost {
+		b.remeasure(f)
+	}
+	if !f.lost && (!f.lossIsReported() || b.premature(f) || b.mayBeMisdated(f) || b.maySoonPage(f)) {
 		return
 	}
 	if !f.lost {
@@ -150,6 +153,13 @@ func (b *Book) mayBeMisdated(f *finding) bool {
 		})
 	})
 	return part*explained >= len(hits) || b.now.Sub(hits[0].At) < delay+2*reportLag
+}
+
+// maySoonPage reports whether a finding that shows as harm has a critical rate, but too few reported hits as yet.
+// It would send a warning just before its page.
+func (b *Book) maySoonPage(f *finding) bool {
+	young := b.now.Sub(f.brief.during.From) < 2*reportLag
+	return young && f.stands() && f.rate.PerProbe >= b.critical && !b.losesEnough(f)
 }
 
 func (f *finding) namesLossyLink() bool {

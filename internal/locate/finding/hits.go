@@ -81,6 +81,13 @@ func (b *Book) takeReported(e *entry) {
 	b.loose[0] = append(b.loose[0], waiting{e, b.now})
 }
 
+func (b *Book) owner(h *row.Hit) *finding {
+	if e := b.entries[h]; e != nil {
+		return e.owner
+	}
+	return nil
+}
+
 // give makes a hit a finding's.
 func (b *Book) give(e *entry, f *finding) {
 	if e.owner == f {

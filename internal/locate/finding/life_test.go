@@ -220,7 +220,7 @@ func TestANewLeaderCountsNothingTwice(t *testing.T) {
 
 func TestAFindingStaysOpenWhileANewLeaderHasYetToFindItsFault(t *testing.T) {
 	r := newRig(t)
-	r.drop(1e-3, second, 0)
+	r.drop(3e-4, second, 0)
 	r.run(2 * second)
 	r.elect()
 	r.decide = func([]watch.Fault) []watch.Fault { return nil }

@@ -35,7 +35,8 @@ func (b *Book) assignLoose() {
 			case w.owner != nil || w.State != row.Final || b.entries[w.Hit] == nil:
 			case turn == len(looseWaits)-1 || b.topology == nil || w.saved && w.Kind == api.Corruption:
 				b.assignAtLast(w.entry)
-			case !b.join(w.entry, (*finding).wasOn):
+			case b.join(w.entry, (*finding).wasOn), turn > 0 && b.join(w.entry, (*finding).wentOn):
+			default:
 				b.loose[turn+1] = append(b.loose[turn+1], w)
 				if turn == 0 {
 					b.disturb(w.entry)

@@ -188,7 +188,7 @@ const (
 
 func (b *Book) kinship(f *finding, fault *place.Fault) kinship {
 	alike := f.where.Whole == fault.Whole
-	owns := func(h *row.Hit) bool { return b.entries[h] != nil && b.entries[h].owner == f }
+	owns := func(h *row.Hit) bool { return b.owner(h) == f }
 	switch {
 	case f.brief.empty() || !f.span(f.reopenWithin()).Meets(fault.During):
 		return unrelated

@@ -95,6 +95,29 @@ func (b *Book) measure(c *cause, fault *place.Fault) {
 	}
 }
 
+// remeasure counts a named link's own rows, if its finding has got hits since the decision that gave its rate.
+// A first rate rests on a few hits, and after a failover no other decision need come.
+func (b *Book) remeasure(f *finding) {
+	during := f.brief.during
+	if !f.namesLossyLink() || f.where.Picks != place.All || during.Until <= f.rate.During.Until {
+		return
+	}
+	l := f.where.Links[0]
+	seen := place.Fault{Kind: f.kind, Site: place.Site{Link: l}, During: during}
+	for _, r := range b.fleet.Rows.Across(nil, l, during) {
+		trains, probes := r.Trains(during)
+		if probes > 0 && slices.Contains(r.Path.Certain, l) {
+			seen.Trains, seen.Probes = seen.Trains+trains, seen.Probes+probes
+			seen.Hits = append(seen.Hits, filter(r.Hits, func(h *row.Hit) bool { return b.owner(h) == f })...)
+		}
+	}
+	if float64(len(seen.Hits)) > f.rate.Hits {
+		routine := f.rate
+		f.rate = rateOf(sample{during, b.countsOf(&seen)})
+		f.rate.PerSecond, f.rate.Usual = routine.PerSecond, routine.Usual
+	}
+}
+
 // routineProbes returns the mapped probes a second that crossed a fault's site before any were added because of it.
 func (b *Book) routineProbes(fault *place.Fault) (sum float64) {
 	before := interval.Of(fault.During.From.Add(-time.Second), fault.During.From)
