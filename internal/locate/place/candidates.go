@@ -142,7 +142,7 @@ func (e *evidence) brief(c *cause) bool {
 		return false
 	}
 	first, _ := c.on.bounds()
-	return through(c, clockOf(^c.on>>first<<first)) >= 10
+	return through(c, clockOf(^c.on>>first<<first)) >= max(c.hits, 10)
 }
 
 // through counts the trains that were seen to get across a cause's site in some time.

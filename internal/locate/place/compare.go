@@ -42,7 +42,9 @@ type explanation struct {
 	byVoice []float64 // what each adds; those that were read later add nothing
 	// prior is minus the causes' costs, and estimated is what the large wheel takes away.
 	prior, estimated float64
-	choice           float64 // the sum of theirs, which byVoice includes
+	// atHosts says that it blames only hosts' own links, about which no path can be wrong.
+	atHosts bool
+	choice  float64 // the sum of theirs, which byVoice includes
 }
 
 func (e *evidence) explain(causes []*cause) explanation {
@@ -84,6 +86,9 @@ func (e *evidence) lead(a, b explanation, about *cause) float64 {
 	for i, v := range e.voices[:max(len(a.byVoice), len(b.byVoice))] {
 		x, y := at(a.byVoice, i), at(b.byVoice, i)
 		plain += x - y
+		if b.atHosts {
+			v.trust = linkCost + spellCost // only another fault could explain the voice away
+		}
 		if v.shade[grade] < 0.6*about.rate[grade] {
 			wary += min(max(x-y, -v.trust), v.trust)
 		}

@@ -50,7 +50,7 @@ func (e *evidence) search(suspects []Site) (best explanation, trials []trial) {
 			trials = append(trials, t)
 			found = len(t.rivals) > 0 && t.rivals[0].behind < -0.5
 			if found {
-				better = t.rivals[0].explanation
+				better = e.explain(t.rivals[0].causes)
 			}
 		}
 		// A better explanation that comes too late to be taken stays a rival, so it is still in the union.
@@ -222,6 +222,7 @@ func (e *evidence) rival(best explanation, c *cause, all []harm, kept []*cause, 
 		}
 		r.explanation, r.standIns = more, append(r.standIns, latest.Site)
 	}
+	r.atHosts = !slices.ContainsFunc(r.standIns, func(s Site) bool { return !s.soleHostLink(e.Topology) })
 	r.behind = e.lead(best, r.explanation, c)
 	if r.behind < earlyBar && !first.SamePlace(c.Site) {
 		r.behind = max(r.behind, e.leadBeside(best, c, r.explanation, first))

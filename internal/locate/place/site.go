@@ -44,6 +44,12 @@ func (s Site) SamePlace(o Site) bool {
 
 func (s Site) inSwitch() bool { return s.Shape >= Switch }
 
+// soleHostLink reports whether the site is a direction of a host's only cable.
+func (s Site) soleHostLink(t *topology.Topology) bool {
+	sole := func(d topology.DeviceID) bool { return t.Devices[d].Host && len(t.Devices[d].Out) == 1 }
+	return s.Shape == Link && (sole(t.Links[s.Link].From) || sole(t.Links[s.Link].To))
+}
+
 func (s Site) has(t *topology.Topology, l topology.LinkID) bool {
 	if s.inSwitch() {
 		return t.Links[l].To == s.Device

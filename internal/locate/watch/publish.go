@@ -65,7 +65,7 @@ func (w *Watch) isRemnant(k *known) bool {
 
 // isStray reports whether a fault may be only the hits of a larger one, on paths that a route change made wrong.
 func (w *Watch) isStray(k *known) bool {
-	if k.Traced || k.published != nil || !k.Whole && k.Picks == place.All {
+	if k.Traced || k.published != nil || !k.Whole && k.Picks == place.All && k.Rate < dense {
 		return false
 	}
 	return slices.ContainsFunc(w.known, func(o *known) bool {
