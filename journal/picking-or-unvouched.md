@@ -10,10 +10,10 @@ then loses what picking gained and still pays for it. The plain, even fit of the
 Now a site is a rival in the place of a picking fault only if it also comes near that fault's even fit. If a fault
 really picks pairs, its even fit is poor, every rival comes near it, and nothing changes.
 
-| variants 0 to 47 | named | listed | wrong place |
-|---|---|---|---|
-| Before | 35 | 13 | 0 |
-| After | 37 | 11 | 0 |
+| variants 0 to 47 | named | listed | unreported | wrong place |
+|---|---|---|---|---|
+| Before | 35 | 12 | 1 | 0 |
+| After | 37 | 11 | 0 | 0 |
 
 The gain is small: variants 0 and 27. The three other failures that were examined (4, 5 and 10) have another cause.
 Only a dozen hits are traced, which does not show that traces follow probes on two tiers, so the search sets them aside.

@@ -185,7 +185,7 @@ func (t *Tracker) overrule(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verd
 			p.Touch(v.Hull())
 			rest = nil
 		}
-		if 2*len(rest) < len(owns[i]) {
+		if 2*len(rest) < len(owns[i]) || t.sumsOutages(v, rest) {
 			owns[i], rest = nil, nil
 		}
 		if len(rest) < len(owns[i]) {
@@ -220,6 +220,29 @@ func (t *Tracker) overrule(p *pool.Pool, hits []*pool.Hit, verdicts []infer.Verd
 			h.Owner = 0
 		}
 	}
+}
+
+// sumsOutages reports whether a verdict that has no sure place is only several placed outages taken together:
+// nearly all of its hits are theirs already, and two have a good part each. A wide site fits their untraced hits
+// better than any one of them does.
+func (t *Tracker) sumsOutages(v *infer.Verdict, hits []*pool.Hit) bool {
+	const goodPart, nearlyAll = 0.25, 0.9
+	if len(v.Rivals) == 0 && !v.Misfit || len(hits) == 0 {
+		return false
+	}
+	var parts []*finding
+	held := 0.0
+	for _, o := range t.measured.outages {
+		f := o.finding
+		if f == nil || !t.pinned(&f.place) || slices.Contains(parts, f) {
+			continue
+		}
+		share := float64(count(hits, func(h *pool.Hit) bool { return h.Owner == f.number })) / float64(len(hits))
+		if share >= goodPart {
+			parts, held = append(parts, f), held+share
+		}
+	}
+	return len(parts) > 1 && held >= nearlyAll
 }
 
 // at reports whether a site is the outage's, with any scope.

@@ -139,9 +139,15 @@ func (o *Outage) hides(strays []*row) bool {
 		l := &o.fabric.Links[x.Link]
 		return l.From == link.From || l.From == link.To || l.To == link.From || l.To == link.To
 	}
+	// A row without a trace may have gone anywhere, so it counts only if half of its paths pass an end of the link.
+	near := func(r route.Route) bool {
+		from, to := route.Site{Kind: route.Switch, Device: link.From}, route.Site{Kind: route.Switch, Device: link.To}
+		return slices.ContainsFunc(r.Way.Links, beside) &&
+			(r.Traced() || max(o.fabric.Crosses(from, r), o.fabric.Crosses(to, r)) >= 0.5*route.Certain)
+	}
 	return count(strays, func(r *row) bool {
 		p := o.Takes(r.Route.Untraced())
-		return p > 0 && p < route.Certain && (o.Site.Kind > route.Cable || slices.ContainsFunc(r.Route.Way.Links, beside))
+		return p > 0 && p < route.Certain && (o.Site.Kind > route.Cable || near(r.Route))
 	}) >= several
 }
 
