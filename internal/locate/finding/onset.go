@@ -13,13 +13,19 @@ import (
 // firstLoss returns when a finding's fault took its first probe. Hits that may have had another cause count only
 // if the first one that cannot have comes soon enough after them.
 func (b *Book) firstLoss(f *finding) api.Instant {
-	const sample = 256
+	const sample, mostStrays = 256, 2
 	hits := f.tidy()
 	switch {
 	case f.startIsPast() && f.shown != nil:
 		return f.shown.From
 	case f.startIsPast() || f.kind != api.Loss || len(f.where.Links) == 0:
 		return f.brief.during.From
+	}
+	// A lone hit that comes long before the next is not at the fault's pace.
+	for range mostStrays {
+		if len(hits) > sample/8 && hits[1].At.Sub(hits[0].At) > max(f.rate.reach(), interval.Grain) {
+			hits = hits[1:]
+		}
 	}
 	plain := func(e *entry) bool { return f.brief.hasLike(e) && !b.contested(f, e) }
 	some := spread(hits, sample)

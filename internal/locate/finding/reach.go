@@ -3,6 +3,7 @@ package finding
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -24,7 +25,8 @@ func (b *Book) unreachable(out *api.Finding, f *finding) []api.Reach {
 	if f.critical && momentary(hits) {
 		return nil
 	}
-	if sure := filter(hits, func(e *entry) bool { return !b.contested(f, e) }); 2*len(sure) > len(hits) {
+	sure := filter(hits, func(e *entry) bool { return !b.contested(f, e) && !b.mayBeThinned(e) })
+	if 2*len(sure) > len(hits) {
 		hits = sure
 	}
 	senders := b.racksOf(hits, func(e *entry) topology.DeviceID { return e.Src })
@@ -42,6 +44,15 @@ func (b *Book) unreachable(out *api.Finding, f *finding) []api.Reach {
 		return cmp.Or(cmp.Compare(r.From, s.From), cmp.Compare(r.To, s.To))
 	})
 	return reaches[:min(len(reaches), maxReaches)]
+}
+
+// mayBeThinned reports whether a partial loss on its way may have taken all of a short train.
+func (b *Book) mayBeThinned(e *entry) bool {
+	const possible = 1e-6
+	return slices.ContainsFunc(b.along(&e.Path), func(other *finding) bool {
+		return !other.brief.mostlyWhole() && other.mayHaveCaused(e, b.now) &&
+			math.Pow(other.rate.PerProbe, float64(e.Sent/e.trains())) > possible
+	})
 }
 
 func momentary(hits []*entry) bool {
