@@ -27,6 +27,7 @@ type entry struct {
 	hidden    bool      // its traces skip a switch
 
 	hits []*row.Hit
+	held bool        // its latest hit has waited in a spool, and its sender may be about to tell of that time
 	late api.Instant // when the last hit came that was long past
 
 	stale   bool

@@ -125,7 +125,10 @@ func (t *Table) add(e *entry, h *row.Hit, arrived api.Instant) {
 	e.src.seenSending(timeOf(h).Until)
 	t.takeTracesOf(e, h)
 	t.markStale(e)
-	t.waiting = append(t.waiting, waiting{Hit: h, entry: e, arrived: arrived, inRow: h.Chosen && e.countsAlone(h)})
+	w := waiting{Hit: h, entry: e, arrived: arrived}
+	e.held = w.awaitsSender(t.now)
+	w.inRow = h.Chosen && e.countsAlone(h)
+	t.waiting = append(t.waiting, w)
 	t.changed = append(t.changed, h)
 }
 
@@ -154,16 +157,17 @@ func (t *Table) reviewWaiting(now api.Instant) {
 			continue
 		}
 		if !w.inRow {
+			w.entry.held = w.awaitsSender(now)
 			w.inRow = w.entry.hasRowFor(w.Hit)
 			overdue := w.State == row.Final && now.Sub(timeOf(w.Hit).Until) > savedAfter+w.entry.src.period
-			alone := !w.Mapped || !w.inRow && overdue
+			alone := !w.Mapped || !w.inRow && overdue && !w.entry.held
 			if w.inRow || alone != w.Chosen {
 				w.Chosen = alone
 				w.entry.rows.drop()
 				t.changed = append(t.changed, w.Hit)
 			}
 		}
-		if w.State == row.Provisional || !w.inRow && now.Sub(w.At) < horizon {
+		if w.State == row.Provisional || !w.inRow && (w.entry.held || now.Sub(w.At) < horizon) {
 			kept = append(kept, w)
 		}
 	}
@@ -177,6 +181,14 @@ func (e *entry) hasRowFor(h *row.Hit) bool {
 	}
 	return timeOf(h).Middle() < e.dst.heard.told() &&
 		slices.ContainsFunc(e.counted(), func(during interval.Interval) bool { return partOf(h, during) != nil })
+}
+
+// awaitsSender reports whether a late hit has just come, ahead of its sender's word.
+// Hosts that were cut off together return within a few heartbeats of each other.
+func (w *waiting) awaitsSender(now api.Instant) bool {
+	src := w.entry.src
+	return w.arrived.Sub(w.At) > savedAfter && src.sent.told() != 0 && src.sent.told() < timeOf(w.Hit).Middle() &&
+		now.Sub(w.arrived) < reportedAfter
 }
 
 func (w *waiting) lapsed(now api.Instant) bool {

@@ -168,7 +168,18 @@ func (t *Table) Unmapped(id topology.LinkID, during interval.Interval) float64 {
 		}
 	}
 	if crossing == 0 {
-		return 0
+		return t.untold(id) * during.Length().Seconds()
 	}
 	return t.groupShare(id) * t.wheels.largeTrains * used.Length().Seconds() * vouched / crossing
+}
+
+// untold estimates the large wheel's trains a second that would hold all the probes on a host's link,
+// if that host has told nothing. Others report its harmed trains, and those alone would make the link look lossy.
+func (t *Table) untold(id topology.LinkID) float64 {
+	from := t.fabric.Links[id].From
+	if !t.fabric.Devices[from].Host || len(t.links[id].slots) == 0 || t.senders[t.fabric.Devices[from].Name] != nil {
+		return 0
+	}
+	const bothWheels = 5
+	return bothWheels * t.wheels.largeTrains / float64(len(t.fabric.Ends))
 }

@@ -77,7 +77,7 @@ func (e *entry) makeRows() (rows []*row.Row) {
 // and until then the clean trains of its time are missing.
 func (e *entry) countsAlone(h *row.Hit) bool {
 	told := e.dst.heard.told()
-	return h.State == row.Final || told == 0 || h.At < told
+	return !e.held && (h.State == row.Final || told == 0 || h.At < told)
 }
 
 // counted returns the times for which it is known what the five-tuple sent, and what of that was harmed.

@@ -176,3 +176,27 @@ func TestTheLargeWheelIsNotCleanWhileAcksFail(t *testing.T) {
 		t.Errorf("%.0f trains count", trains)
 	}
 }
+
+func TestALateHitWaitsALittleForItsSendersWord(t *testing.T) {
+	p := newTwoHosts(t)
+	p.sent(1, nil, 0, 1)
+	late := p.lost(30, 30, 1)
+	late.Mapped, late.Tuple.SrcPort = false, 9
+	p.report(60, api.Report{Hits: []api.Hit{late}})
+	p.expectRows(61, 0, 0)
+	p.expectRows(64, 0, 1)
+}
+
+func TestTheLinkOfASenderThatHasToldNothingCarriesTraffic(t *testing.T) {
+	p := newTwoHosts(t)
+	p.sent(10, nil, 0, 10)
+	back := p.lost(2, 2, 1)
+	back.Tuple = flow{1, 0, 0}.tuple()
+	delete(p.senders, "h1")
+	p.report(10, api.Report{Hits: []api.Hit{back}})
+	p.Advance(second(10))
+	own := p.byTuple[back.Tuple].hits[0].Path.Certain[0]
+	if trains := p.Unmapped(own, interval.Of(second(1), second(3))); trains < 600 {
+		t.Errorf("%.0f trains crossed it", trains)
+	}
+}
