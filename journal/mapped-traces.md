@@ -38,3 +38,13 @@ its answering, and no fewer than 12 for each port's worth.
 
 While a five-tuple loses everything, its traces ask every hop. Silence alone says little: the switch may be out of replies, or its way back dead.
 So the first silent switch is asked again at once on a five-tuple that works, and the trace says whether it answered there.
+
+## Two mistakes
+
+**Counting only the replies that came.** Under 30% loss on the way back, the agent's bucket stayed fuller than the router's. Both then gain and spend one a second,
+so the error never ended: in a test, 58 traces were refused in the 30 s that began 10 s after the loss. Silence from a known switch now costs a reply, and none is refused.
+One virtual run went from 475 silent traces to 48.
+
+**Waiting for every key hop.** With parallel cables into a ToR, the last hop is a key hop, and between two racks that is one switch. A host with 58 five-tuples
+needed a minute to map them. A first trace now asks the middle hop at once, and the others follow. Later traces still wait for all key hops, so there and under
+dual-homed hosts a path is seen only every 13 s or more. The planner should not make a hop a key hop where switches answer from their loopbacks, but it cannot know that.

@@ -55,3 +55,6 @@ since a train that is lost whole shows only when the next packet of its stream a
 
 That is 7% to 32% more, mostly in the interrupt, which has 1.8 times as many trains to wake for. The guess had been that the agent's own time would nearly double.
 Memory grew by about 1 MB. In that benchmark only the first switch answers traces.
+
+In `main-job`, with 47 five-tuples a host and no steering, the median heartbeat grew from 331 to 767 bytes. One that tells the whole map again has 5 to 30 kB.
+In random runs full of faults, with steering, a host sent 3 to 7 heartbeats and 3 to 16 kB a second.
