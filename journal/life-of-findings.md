@@ -64,5 +64,6 @@ It now takes half of the harmed five-tuples to be traced across it again, with n
 With that done only after it has lost an eighth, and smaller samples for its five-tuples, it takes 0.15. Saving, most of the rest, slows to once a minute with age.
 
 ## Left
+- In one random run a lossy switch was dated 136 ms early, beside a floor fault. Leaving out a lone first hit was meant to cure that, and did not.
 - A link's rate is one for all traffic. `counts` is the place to keep one for each size and class.
 - A finding that has paged as a list, and then turns out to be an older finding's link, is withdrawn, and the older one pages.

@@ -72,7 +72,8 @@ func (f *finding) harmsLike(e *entry) bool {
 
 // wentOn reports whether a hit certainly crossed a finding's place, so soon after its others that they have not ended.
 func (f *finding) wentOn(e *entry) bool {
-	return f.where.Real && crossing(&e.Path, f.where.Links) == 1 && e.At.Sub(f.brief.during.Until).Abs() < f.rate.reach()
+	return f.where.Real && crossing(&e.Path, f.where.Links) == 1 &&
+		e.At.Sub(f.brief.during.Until).Abs() < f.rate.reach()
 }
 
 // wasOn reports whether a hit is from the time of a finding's decisions, or from just before.
