@@ -4,14 +4,10 @@ package place
 // It starts from a guess at the time, or from all the time of the site's hits if that is empty.
 func (e *evidence) fit(s Site, picks Picks, guess times) *cause {
 	t := e.trafficAt(s)
-	n := len(t.crossings)
-	values := make([]float64, 2*n)
-	c := &cause{Site: s, traffic: t, picks: picks, share: 1, reach: 1, affects: values[:n], debit: values[n:]}
 	if guess == 0 {
 		guess = t.unexplainedTime()
 	}
-	c.clock = clockOf(guess)
-	c.guessAffected()
+	c := e.guess(s, picks, guess)
 	const rounds = 5
 	for round := range rounds {
 		before := c.gain
@@ -27,6 +23,22 @@ func (e *evidence) fit(s Site, picks Picks, guess times) *cause {
 			break
 		}
 	}
+	return c
+}
+
+// fitDuring fits a cause whose time is given.
+func (e *evidence) fitDuring(s Site, picks Picks, on times) *cause {
+	c := e.guess(s, picks, on)
+	e.fitRates(c)
+	e.fitRows(c)
+	return c
+}
+
+func (e *evidence) guess(s Site, picks Picks, on times) *cause {
+	t := e.trafficAt(s)
+	c := &cause{Site: s, traffic: t, picks: picks, clock: clockOf(on), share: 1, reach: 1}
+	c.affects, c.debit = make([]float64, len(t.crossings)), make([]float64, len(t.crossings))
+	c.guessAffected()
 	return c
 }
 

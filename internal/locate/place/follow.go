@@ -36,12 +36,10 @@ func Follow(q Question, named *Fault) (_ Fault, _ Course, work int) {
 	}
 	e.assume([]*cause{c})
 	// What is new could be the start of another fault, just after this one ended.
-	fresh := *c
 	seen := e.bin(named.During.Until) + 1
-	fresh.clock = clockOf(c.on >> seen << seen)
-	_, uneven := e.unevenness(c)
-	_, unevenLately := e.unevenness(&fresh)
-	if max(uneven, unevenLately) > linkCost+lastBar {
+	_, uneven := e.unevenness(c, c.on)
+	_, unevenLately := e.unevenness(c, c.on>>seen<<seen)
+	if uneven > linkCost+lastBar || unevenLately > doubtOdds {
 		return *named, Uneven, e.work
 	}
 	found := []Fault{e.describe(c)}
@@ -75,9 +73,11 @@ func (e *evidence) freshOdds(c *cause, after api.Instant) (odds float64) {
 	return odds
 }
 
-// unevenness returns the link that an assumed cause's harm goes by most, with the odds that its rows across
-// that link lose at least twice as much as the rest.
-func (e *evidence) unevenness(c *cause) (link topology.LinkID, most float64) {
+// unevenness returns the link that an assumed cause's harm goes by most in some time, with the odds that its rows
+// across that link lose at least half as much again as the rest.
+func (e *evidence) unevenness(whole *cause, during times) (link topology.LinkID, most float64) {
+	c := new(*whole)
+	c.clock = clockOf(during)
 	type count struct{ hits, trains float64 }
 	var all count
 	byLink := map[topology.LinkID]count{}
@@ -98,7 +98,7 @@ func (e *evidence) unevenness(c *cause) (link topology.LinkID, most float64) {
 		}
 	}
 	for l, across := range byLink {
-		seen, allowed := across.hits/all.hits, 2*across.trains/(all.trains+across.trains)
+		seen, allowed := across.hits/all.hits, 3*across.trains/(2*all.trains+across.trains)
 		if seen <= allowed {
 			continue
 		}

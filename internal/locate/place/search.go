@@ -65,18 +65,30 @@ func (e *evidence) search(suspects []Site) (best explanation, trials []trial) {
 	return best, trials
 }
 
-// split checks a cause's fit. If its harm goes by some other link, it tries a second cause there.
+// split checks a cause's fit. If its harm goes by some other link, throughout or in one half of its time,
+// it tries a second cause there.
 func (e *evidence) split(best explanation, c *cause) (_ explanation, better bool) {
-	e.assume(best.causes)
-	link, odds := e.unevenness(c)
-	if odds < linkCost || len(best.causes) == mostCauses {
-		return best, false
+	first, end := c.on.bounds()
+	later := c.on >> ((first + end) / 2) << ((first + end) / 2)
+	for _, during := range []times{c.on, later, c.on &^ later} {
+		e.assume(best.causes)
+		link, odds := e.unevenness(c, during)
+		if odds < lastBar || len(best.causes) == mostCauses {
+			continue
+		}
+		others := without(best.causes, c)
+		e.assume(others)
+		rest := c
+		if during != c.on {
+			rest = e.fitDuring(c.Site, c.picks, c.on&^during)
+			e.assume(with(others, rest))
+		}
+		second := e.fit(Site{Link: link}, All, during)
+		if both := e.explain(e.refit(append(others, rest, second))); e.lead(both, best, c) > 1 {
+			return both, true
+		}
 	}
-	others := without(best.causes, c)
-	e.assume(others)
-	second := e.fit(Site{Link: link}, All, c.on)
-	both := e.explain(e.refit(append(others, c, second)))
-	return both, e.lead(both, best, c) > 1
+	return best, false
 }
 
 // likeliestFor returns the best single cause of the harm that c would account for beside the assumed causes, or nil.

@@ -12,6 +12,8 @@ const Floor = 3e-4 * MeanTrain
 const (
 	// realOdds is what it takes to say that there is a fault, and loudOdds that a healthy link would not do its harm.
 	realOdds, loudOdds = 25, 7
+	// doubtOdds against a cause's fit are a reason to look closer.
+	doubtOdds = 4
 	// A rival is excluded once it is earlyBar behind, or lastBar if no more evidence will come.
 	earlyBar, lastBar = 12, 6
 

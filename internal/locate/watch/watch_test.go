@@ -172,6 +172,21 @@ func TestAFaultThatGetsWorseKeepsItsPlace(t *testing.T) {
 	}
 }
 
+func TestAFaultThatHasEndedDoesNotTakeTheNextOnItsPaths(t *testing.T) {
+	found := 0
+	for seed := range uint64(10) {
+		r := newRig(t, clos.Spec{Hosts: [][][]int{{{4}, {4}, {4}}}, ECMP: 2, AggUplinks: 2}, 0, seed)
+		first, next := r.path()[1], r.path()[2]
+		r.lose(first, 1e-3, 4*time.Second, 6*time.Second)
+		r.lose(next, 1e-3, 6*time.Second, 8*time.Second)
+		r.run(16 * time.Second)
+		found += min(len(r.naming(next)), 1)
+	}
+	if found < 8 {
+		t.Errorf("the second fault was named %d times in 10", found)
+	}
+}
+
 func TestAFlappingLinkIsOneFault(t *testing.T) {
 	r := newRig(t, small, 0, 1)
 	l := r.path()[2]
