@@ -44,25 +44,29 @@ func (e *evidence) search(suspects []Site) (best explanation, trials []trial) {
 	best = e.explain(e.refit(causes))
 	for swaps := 0; len(trials) < len(best.causes); {
 		c := best.causes[len(trials)]
-		better, found := e.split(best, c)
-		if !found || swaps == mostSwaps {
-			t := e.try(best, c)
-			trials = append(trials, t)
-			found = len(t.rivals) > 0 && t.rivals[0].behind < -0.5
-			if found {
-				better = e.explain(t.rivals[0].causes)
-			}
-		}
+		mayChange := swaps < mostSwaps && e.work < mostWork
+		t := e.try(best, c)
+		trials = append(trials, t)
 		// A better explanation that comes too late to be taken stays a rival, so it is still in the union.
-		if found && swaps < mostSwaps {
-			best, trials = better, nil
-			swaps++
-		}
-		if e.work > mostWork {
-			swaps = mostSwaps
+		if mayChange {
+			better, found := e.improve(best, c, t)
+			if found {
+				best, trials = better, nil
+				swaps++
+			}
 		}
 	}
 	return best, trials
+}
+
+// improve returns a better explanation, if a cause's trial or its fit shows one. A cause that picks looks uneven
+// too, so a split has to beat the best rival.
+func (e *evidence) improve(best explanation, c *cause, t trial) (better explanation, found bool) {
+	better, found = e.split(best, c)
+	if len(t.rivals) > 0 && t.rivals[0].behind < -0.5 && (!found || t.rivals[0].total() > better.total()) {
+		return e.explain(t.rivals[0].causes), true
+	}
+	return better, found
 }
 
 // split checks a cause's fit. If its harm goes by some other link, throughout or in one half of its time,
