@@ -60,6 +60,6 @@ An independent check found one more place that went by names: the record of sinc
 A load that only renamed a switch counted as new cabling. Harm from before the load that was reported after it then got no port,
 and in one run its 30 hits joined the finding of another uplink.
 
-Keying that record by stable ids would be cleanest, but a leader of 0.4.0 would read every cable as new. So the leader carries the record over to the new names
-when it goes from one topology to the next. The three scripts that showed the bug then named the right links. It is not carried over if the leader changes
-between the load and its next locator, and a renamed port still counts as a moved cable.
+Keying that record by stable ids would be cleanest, but a leader of 0.4.0 would read every cable as new. So the record is carried over to the new names.
+The first fix did that when the leader went from one locator to the next. It cured the three scripts, but amid failovers 3 of 20 faults were still not named, against 9 of 28 before.
+Now the load saves the record itself, in the same entry of the log. A renamed port still counts as a moved cable.

@@ -89,9 +89,9 @@ func (c Cabling) After(t *topology.Topology, now api.Instant) (Cabling, bool) {
 }
 
 // Renamed returns the cabling of one topology under the names that a later one gives its devices.
-// A new name moves no cable, so earlier evidence still holds. from may be nil.
+// A new name moves no cable, so earlier evidence still holds.
 func (c Cabling) Renamed(from, to *topology.Topology) Cabling {
-	if from == nil || from == to || Flat(from) || Flat(to) {
+	if Flat(from) || Flat(to) {
 		return c
 	}
 	if _, differs := c.After(from, 0); differs {

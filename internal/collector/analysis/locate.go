@@ -17,7 +17,6 @@ import (
 	"dropsight/internal/locate"
 	"dropsight/internal/locate/mapped"
 	"dropsight/internal/locate/old"
-	"dropsight/internal/topology"
 )
 
 const (
@@ -51,8 +50,6 @@ const (
 type session struct {
 	*Analysis
 	latest func() *Scope
-	// former is the topology of the last locator of this term, if there was one.
-	former *topology.Topology
 	// plain makes it run without the topology. It then names no port, but every flip and loss still reaches a finding.
 	plain bool
 	// afresh leaves out what has been learnt, in case that made the last locator fail.
@@ -84,7 +81,6 @@ func (a *Analysis) Run(scope func() *Scope) {
 	a.mu.Unlock()
 	a.advance(a.Timeline.Now())
 	var floor uint64
-	var former *topology.Topology
 	refused := map[uint64]bool{}
 	var lastFailure time.Duration
 	for inRow := 0; clock.Sleep(a.Ctx, stepPeriod/5); {
@@ -94,7 +90,6 @@ func (a *Analysis) Run(scope func() *Scope) {
 			continue
 		}
 		q := &session{Analysis: a, latest: scope, scope: scope(), plain: inRow >= plainAfter, afresh: inRow > 0, floor: floor, refused: refused}
-		q.former, former = former, q.scope.Topology
 		err := q.run()
 		if err == nil || a.Ctx.Err() != nil {
 			if q.plain {
@@ -184,9 +179,9 @@ func (q *session) open() error {
 	if err != nil {
 		return err
 	}
-	cabling, changed := h.cabling.Renamed(q.former, q.scope.Topology).After(q.scope.Topology, q.Timeline.Now())
+	cabling, changed := h.cabling.After(q.scope.Topology, q.Timeline.Now())
 	note := cabling.Encode()
-	if changed || q.former != nil && q.former != q.scope.Topology { // it is saved before anything is judged by it
+	if changed { // it is saved before anything is judged by it
 		if err := q.Change(store.Change{Notes: map[string][]byte{cablingNote: note}}); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate"
 	"dropsight/internal/topology"
 )
 
@@ -60,6 +61,14 @@ func (p *places) identify(findings []api.Finding) {
 func (p *places) hasLeft(l api.Link) bool {
 	_, found := p.topology.Find(l)
 	return !found
+}
+
+// FollowCabling returns the note that gives the saved cabling a load's new names. It must be saved with the load.
+func FollowCabling(from, to *topology.Topology, saved func(note string) []byte) map[string][]byte {
+	if len(topology.Renamed(from, to)) == 0 {
+		return nil
+	}
+	return map[string][]byte{cablingNote: locate.DecodeCabling(saved(cablingNote)).Renamed(from, to).Encode()}
 }
 
 // ownName returns what the locator calls an agent that was heard under another topology.

@@ -47,6 +47,7 @@ func (m *Manager) noteLoad(load *identity.Load, notes map[string][]byte) error {
 	}
 	load.At, load.Wall = m.Timeline.Now(), m.Wall()
 	maps.Copy(notes, analysis.FollowRuns(movedHosts(load), m.savedNote))
+	maps.Copy(notes, analysis.FollowCabling(load.From, load.To, m.savedNote))
 	history := d.History.After(load)
 	notes[historyNote], err = json.Marshal(history)
 	if err == nil && len(d.Revoked) > 0 {
