@@ -78,7 +78,7 @@ We read one of those wrong links. Two siblings began 0.3 s apart, and between th
 The table and the findings changed between these batches too. In the last, floor faults were placed after a median of 0.88 s.
 
 **Wrong places are far from the first locator's 0.7%.** The simulation understates them, since it has no large wheel and tells whole losses promptly.
-In three of the last six runs, a black hole gave a link down to a host, away from the hole's switch. That is the first thing to mend.
+In three of those six runs, a black hole for one host was named as that host's own link, picking five-tuples. Only a cause that picks can spare rows cheaply, so a few wrong rows may tip it. Keeping the hole listed in that case is untried, and is the first thing to try.
 
 - **Silence is weak evidence.** Behind a dead link to a host, 138 of 141 questions to its healthy switch went unanswered, and the switch was named. Now silence counts only at a switch that answered nobody.
 - **The large wheel misleads.** Its hits come first and untraced, and the trains beside them are estimated. It gave lists of 85 links, and named racks' switches for dead cables. It is now weighed only when fewer than eight mapped rows were harmed.
