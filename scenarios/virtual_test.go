@@ -48,6 +48,20 @@ func TestVirtual(t *testing.T) {
 	})
 }
 
+// The mapped locator does not yet pass every file. It must go on passing these.
+func TestVirtualWithTheMappedLocator(t *testing.T) {
+	for _, name := range []string{"example", "hosts/kill-pause", "flips/payload"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			out := filepath.Join(outputDir(t), t.Name())
+			cmd := virtual(t, "run", name+".yaml", "--out", out)
+			cmd.Env = append(cmd.Environ(), "DROPSIGHT_LOCATOR=mapped")
+			runLab(t, 1, out, cmd)
+			checkOutput(t, out)
+		})
+	}
+}
+
 func TestVirtualRunsRepeat(t *testing.T) {
 	path := writeScenario(t, "control: in-band\nevents: [{at: 1, for: 2, do: drop, rate: 0.01, ports: all, pick: 1}, {at: 2, for: 1, do: agent_kill, pick: 1}]")
 	play := func(variant string) (all []byte) {
