@@ -20,3 +20,6 @@ Only a dozen hits are traced, which does not show that traces follow probes on t
 That guard keeps sprayed links from being blamed, and was left alone.
 
 Not tried: refunding the price of picking in the confirmed comparison. It would also favour faults that really pick.
+
+**Undone.** The failure came from `dropsight-virtual files`, whose timing differs from that of CI's `run`, and CI's passes without the fix. The fix only removes rivals, so it can only turn a list into a name,
+and 2 more passes in 48 do not pay for that. While it was in, `TestCableThatDiesOneWayFirst` named a healthy place in 2 of 17 runs, against 0 of 12 for 0.4.0. That is too few to show a cause.

@@ -71,21 +71,11 @@ func (s *search) rivals(f *fault, own []int32) (rivals []route.Site) {
 		}
 	}
 	s.remove(f)
-	// Hosts that cannot vouch for their trains make a fault seem to pick the others. Without those trains it would
-	// still pay for picking, so a rival must come near its even fit too.
-	nearEven := func(g *fault) bool {
-		if !s.picking(f) {
-			return true
-		}
-		even := s.fit(f.site, nil)
-		return even == nil || near(was.likelihood-even.gain+g.gain, []*fault{even}, []*fault{g})
-	}
 	for _, site := range sites {
 		if site == f.site {
 			continue
 		}
-		g := s.fitBest(site, nil)
-		if g != nil && g.hits > f.hits/2 && near(s.likelihood+g.gain, []*fault{f}, []*fault{g}) && nearEven(g) {
+		if g := s.fitBest(site, nil); g != nil && g.hits > f.hits/2 && near(s.likelihood+g.gain, []*fault{f}, []*fault{g}) {
 			rivals = append(rivals, site)
 		}
 	}
