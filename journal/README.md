@@ -108,8 +108,48 @@ One file for each design decision: the problem, the options with their numbers, 
 | [lab-virtual](lab-virtual.md) | Real agents and collectors in virtual time |
 | [lab-scoring](lab-scoring.md) | The scorer's rules |
 | [checks-that-count](checks-that-count.md) | A gate for a product that is sometimes wrong |
+| [one-pool-of-cores](one-pool-of-cores.md) | CI takes its cores from one pool |
 | [honest-simulation](honest-simulation.md) | A simulation that can prove the locator wrong |
 | [history-checker](history-checker.md) | Checking the collectors' promises from outside |
+
+## The mapped locator
+
+| file | decision |
+|---|---|
+| [locator-seam](locator-seam.md) | A seam, so that the locator can be replaced |
+| [small-wheel](small-wheel.md) | The small wheel: which five-tuples, and how they are counted |
+| [mapped-traces](mapped-traces.md) | One queue of traces |
+| [paths-between-traces](paths-between-traces.md) | When a traced path holds |
+| [missing-rows](missing-rows.md) | Harmed and clean trains must enter the rows together |
+| [deciding-places](deciding-places.md) | Deciding places from rows |
+| [steering](steering.md) | What the locator orders |
+| [balancing-mapped-rates](balancing-mapped-rates.md) | Balancing the rates of mapped five-tuples |
+| [life-of-findings](life-of-findings.md) | The life of the new locator's findings |
+| [coverage-from-the-map](coverage-from-the-map.md) | Coverage from the map |
+| [mapped-locator-gate](mapped-locator-gate.md) | How far the mapped locator is from being the default |
+
+## Bugs of version 0.4.0
+
+| file | decision |
+|---|---|
+| [backlogs-saved-whole](backlogs-saved-whole.md) | A backlog is saved whole, so a rollback doubles nothing |
+| [blind-with-no-lag](blind-with-no-lag.md) | The leader was blind, and its lag read 0 |
+| [check-of-staged-uploads-and-stable-ids](check-of-staged-uploads-and-stable-ids.md) | An independent check of staged uploads and stable ids |
+| [clean-for-which-traffic](clean-for-which-traffic.md) | Answers that were too good |
+| [dead-hosts-trickle](dead-hosts-trickle.md) | A trickle for a dead host |
+| [dead-or-drained](dead-or-drained.md) | Dead, or drained beside a sibling's hole? |
+| [fixes-of-0.4.0](fixes-of-0.4.0.md) | Every fix of 0.4.0, with its cost |
+| [noise-goes-first](noise-goes-first.md) | Noise goes first (compression is open) |
+| [one-topology](one-topology.md) | The log is the one source of the topology |
+| [outages-side-by-side](outages-side-by-side.md) | Two faults of inquiries beside each other |
+| [picking-or-unvouched](picking-or-unvouched.md) | A link that only seems to pick pairs |
+| [posing-as-a-dead-host](posing-as-a-dead-host.md) | Posing as a host that is down |
+| [receivers-come-and-go](receivers-come-and-go.md) | One page while receivers come and go, and none lost |
+| [routes-in-use](routes-in-use.md) | Which changes of routing can have moved a probe |
+| [silent-gateways](silent-gateways.md) | A silent gateway, or a cable that is dead one way |
+| [stable-ids](stable-ids.md) | Names served as identity |
+| [timeline-follows-a-majority](timeline-follows-a-majority.md) | The timeline follows a majority of agents |
+| [vouching-for-each-nic](vouching-for-each-nic.md) | Vouching for each NIC, and other trouble of hosts |
 
 ## Bugs of version 0.3.0
 
@@ -363,7 +403,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [all-ports-of-a-rack](all-ports-of-a-rack.md) | Faults on most or all of a rack's ports blamed its uplinks or its leaf (partly open) |
 | [forgotten-as-it-closed](forgotten-as-it-closed.md) | After a long partition, each backlog paged again |
 | [timeline-stood-still-in-a-restore](timeline-stood-still-in-a-restore.md) | A restore set the timeline back, and CI failed by chance |
-| [paused-collectors](paused-collectors.md) | A fault during a pause of the collectors got no finding (in part open) |
+| [paused-collectors](paused-collectors.md) | A fault during a pause of the collectors got no finding |
 | [full-disk-beside-a-dead-node](full-disk-beside-a-dead-node.md) | A disk that was full for a moment stopped a group of two (open) |
 | [what-the-fixes-cost-in-time](what-the-fixes-cost-in-time.md) | Three benchmarks against 0.3.0 |
 | [uneven-retraces](uneven-retraces.md) | An uneven hash had retraces name a healthy spine's links |
