@@ -89,6 +89,7 @@ func TestRetryLeavesADeadConnection(t *testing.T) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if _, _ = io.Copy(io.Discard, r.Body); !dead.CompareAndSwap(nil, r.RemoteAddr) && dead.Load() == r.RemoteAddr {
 			<-r.Context().Done()
+			panic(http.ErrAbortHandler) // returning would answer 200, which a client that is giving up can still read
 		}
 	}))
 	server.EnableHTTP2 = true
