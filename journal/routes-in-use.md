@@ -31,3 +31,7 @@ The same host has no finding, and its uplink is named, with 111 of 133 drops cou
 ## What is left
 
 Announcements that overflow the socket still count as a flap, since nothing says what they were. With an address on `lo`, every interface that has a gateway is taken for an uplink, so a container's that has one is an outage when it goes.
+
+**A flap could go unseen.** `TestOnlyARuleThatCameAndWentIsAFlap` failed once under the race detector. By reading: if a reading came between a rule's removal and the announcement of that,
+it took the first change, saw the routes already restored, and counted the removal as a new, single change. A reading that finds a change now first waits for the listener to catch up.
+The failure was not reproduced; 12 further runs passed with the fix.

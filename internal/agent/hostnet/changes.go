@@ -21,6 +21,8 @@ type changes struct {
 	inUse  atomic.Pointer[inUse]
 	// pending is set by any change to interfaces, addresses, rules, qdiscs or their filters, and to the routes that matter.
 	pending atomic.Bool
+	// caughtUp gets the sequence number of each request of catchUp, once the listener has come to its answer.
+	caughtUp chan uint32
 
 	mu      sync.Mutex
 	running map[int]bool // of the interfaces that matter
@@ -48,6 +50,7 @@ func watchChanges(reader *rtnl) (*changes, error) {
 		return nil, fmt.Errorf("watch interfaces: %w", err)
 	}
 	c := &changes{conn: conn, running: map[int]bool{}, outages: map[int]uint64{}, rerouted: map[routeKey]time.Time{}}
+	c.caughtUp = make(chan uint32, 8)
 	c.inUse.Store(new(inUse))
 	go c.listen(own)
 	return c, nil
@@ -64,7 +67,12 @@ func (c *changes) listen(own uint32) {
 			c.missed()
 		}
 		for _, m := range messages {
-			if m.Header.Pid != own && c.take(&m) {
+			if m.Header.Type == unix.NLMSG_ERROR {
+				select {
+				case c.caughtUp <- m.Header.Seq:
+				default:
+				}
+			} else if m.Header.Pid != own && c.take(&m) {
 				c.pending.Store(true)
 			}
 		}
@@ -125,11 +133,37 @@ func (c *changes) missed() {
 	c.pending.Store(true)
 }
 
+// catchUp waits until the listener has taken all that the kernel has announced so far, and reports whether it has.
+// The kernel's answer to an empty request queues behind those announcements.
+func (c *changes) catchUp() bool {
+	const longestWait = 200 * time.Millisecond
+	request := nl.NewNetlinkRequest(unix.NLMSG_NOOP, unix.NLM_F_ACK)
+	if unix.Sendto(c.conn.GetFd(), request.Serialize(), 0, &unix.SockaddrNetlink{Family: unix.AF_NETLINK}) != nil {
+		return false
+	}
+	for timeout := time.After(longestWait); ; {
+		select {
+		case seq := <-c.caughtUp:
+			if seq == request.Seq {
+				return true
+			}
+		case <-timeout:
+			return false
+		}
+	}
+}
+
 // takeReroutes reports whether routes that matter have changed since the last call, and whether they went through a state that has passed.
 func (c *changes) takeReroutes() (changed, unseen bool) {
 	c.mu.Lock()
+	changed = len(c.rerouted) > 0
+	c.mu.Unlock()
+	// A change may have been undone already, with the announcement of that still on its way.
+	behind := changed && !c.catchUp()
+
+	c.mu.Lock()
 	defer c.mu.Unlock()
-	changed, unseen, c.unseen = len(c.rerouted) > 0 || c.unseen, c.unseen, false
+	changed, unseen, c.unseen = len(c.rerouted) > 0 || c.unseen, c.unseen || behind, false
 	clear(c.rerouted)
 	return changed, unseen
 }
