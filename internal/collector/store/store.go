@@ -16,13 +16,16 @@ import (
 // Format is the newest version of the tables and commands below. Those back to OldestFormat are read as they are,
 // and written for as long as a member of the group reads no newer: see term.Term.Format.
 const (
-	Format       = Format6
+	Format       = Format7
 	OldestFormat = 2
 )
 
 // Format6 is the first format that version 0.4.0 cannot read. Whatever that version would misread, or apply
 // differently, waits until term.Term.Format has reached it.
 const Format6 = 6
+
+// Format7 is the same for version 0.5.0.
+const Format7 = 7
 
 // The tables, by the first byte of their keys.
 const (
