@@ -152,3 +152,32 @@ func losesInATest(t *testing.T, firstLost, want int) {
 		t.Errorf("the first loss was at %d, and the report has %+v", first, losses)
 	}
 }
+
+// A five-tuple's probes all come at the start of a long test, as when its sender is paused or has few to send.
+func TestACountIsWholeOrIsNotVouchedFor(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		idle    time.Duration
+		others  int // five-tuples of another test, at the end of that time
+		vouched bool
+	}{
+		"the longest test":       {idle: 47 * time.Second, vouched: true},
+		"longer than is kept":    {idle: 70 * time.Second},
+		"its room has been used": {idle: 6 * time.Second, others: 256},
+	} {
+		n := newNet(1, 2)
+		from, to := n.nodes[0], n.nodes[1]
+		tuple := from.ports.Slot(from.addr, to.addr, 1<<20).Tuple
+		from.StartTasks([]api.Task{{Test: 7, Send: []api.Burst{{Tuple: tuple, Probes: 1}}}})
+		n.run(c.idle)
+		for i := range c.others {
+			from.StartTasks([]api.Task{{Test: uint16(8 + i), Send: []api.Burst{{Tuple: tuple, Probes: 1}}}})
+		}
+		n.run(5 * tick)
+		to.StartTasks([]api.Task{{Test: 7, Count: []api.Tuple{tuple}, Back: c.idle + time.Second}})
+		n.run(5 * tick)
+		if r := to.TaskResults()[0]; r.Vouched != c.vouched || r.Vouched && r.Counted[0].Probes != 1 {
+			t.Errorf("%s: %+v", name, r)
+		}
+	}
+}

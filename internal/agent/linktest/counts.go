@@ -13,7 +13,8 @@ import (
 
 const (
 	// A stream that the collector does not ask about is forgotten; sooner if its room is needed.
-	streamIdle, crowdedIdle = 20 * time.Second, 4 * time.Second
+	// The first outlasts the longest test, in which a five-tuple may get all its probes at the start.
+	streamIdle, crowdedIdle = time.Minute, 4 * time.Second
 	// These are far more than the tests that run at once need.
 	maxStreams = 256
 	maxWindows = 1 << 16 // in each
@@ -32,7 +33,8 @@ type streamKey struct {
 // counts are the test probes that have arrived. Each counts once, however often it came.
 type counts struct {
 	streams map[streamKey]*stream
-	full    api.Instant // when probes last went uncounted for lack of room
+	// uncounted is the latest arrival that found no room, or has been forgotten. Counts that reach back to it are unknown.
+	uncounted api.Instant
 }
 
 type stream struct {
@@ -52,11 +54,12 @@ func (c *counts) add(a *wire.Arrival, now api.Instant) {
 	s := c.streams[key]
 	if s == nil && len(c.streams) == maxStreams {
 		if c.expire(now, crowdedIdle); len(c.streams) == maxStreams {
-			c.full = now
+			c.uncounted = now
 			return
 		}
 	}
 	if a.Header.Window >= maxWindows {
+		c.uncounted = now
 		return
 	}
 	if s == nil {
@@ -146,5 +149,11 @@ func (s *stream) short(tuple api.Tuple, now api.Instant) (losses []api.TestLoss)
 }
 
 func (c *counts) expire(now api.Instant, idle time.Duration) {
-	maps.DeleteFunc(c.streams, func(_ streamKey, s *stream) bool { return now.Sub(s.heard) > idle })
+	maps.DeleteFunc(c.streams, func(_ streamKey, s *stream) bool {
+		if now.Sub(s.heard) <= idle {
+			return false
+		}
+		c.uncounted = max(c.uncounted, s.heard)
+		return true
+	})
 }

@@ -76,7 +76,7 @@ func (t *Tester) Step(h Host, now api.Instant) {
 		}
 		own, counted := k.own(), k.began.Add(-k.Back)
 		k.result.Vouched = checked && (len(k.Send) == 0 || !k.refused && h.SentAll(own, k.began)) &&
-			(len(k.Count) == 0 || h.HeardAll(own, counted) && t.counts.full < counted)
+			(len(k.Count) == 0 || h.HeardAll(own, counted) && t.counts.uncounted < counted)
 		for i, tuple := range k.Count {
 			count, short := t.counts.take(streamKey{tuple, k.Test}, now)
 			if k.result.Counted = append(k.result.Counted, count); k.result.Vouched && i < len(k.Paths) {
