@@ -77,5 +77,8 @@ func (m Mute) covers(e linkEnd) bool {
 	if m.DeviceID == "" || e.deviceID == "" {
 		sameDevice = strings.EqualFold(m.Device, e.device)
 	}
-	return sameDevice && (m.Port == "" || strings.EqualFold(m.Port, e.port) || slices.Contains(m.LinkIDs, e.linkID))
+	if len(m.LinkIDs) > 0 && e.linkID != "" {
+		return slices.Contains(m.LinkIDs, e.linkID)
+	}
+	return sameDevice && (m.Port == "" || strings.EqualFold(m.Port, e.port))
 }

@@ -30,6 +30,12 @@ type LinkIDs struct {
 	To   StableID `json:"to"`
 }
 
+// FirstIDs returns the ids of a link that a release without ids saved.
+func (l Link) FirstIDs() LinkIDs {
+	from, to := FirstID(l.FromDevice), FirstID(l.ToDevice)
+	return LinkIDs{Link: FirstLinkID(from, l.FromPort, to, l.ToPort), From: from, To: to}
+}
+
 // PlaceIDs are the ids of a finding's place.
 type PlaceIDs struct {
 	Links  []LinkIDs `json:"links,omitempty"` // in the order of Finding.Links
@@ -50,10 +56,22 @@ func (f *Finding) PlaceIDs() (ids PlaceIDs) {
 		ids.Host = FirstID(f.Host)
 	}
 	for _, l := range links {
-		from, to := FirstID(l.FromDevice), FirstID(l.ToDevice)
-		ids.Links = append(ids.Links, LinkIDs{Link: FirstLinkID(from, l.FromPort, to, l.ToPort), From: from, To: to})
+		ids.Links = append(ids.Links, l.FirstIDs())
 	}
 	return ids
+}
+
+// Devices yields the name and the id of each device in a finding's place, some more than once.
+func (f *Finding) Devices(yield func(string, StableID) bool) {
+	ids := f.PlaceIDs()
+	if f.Device != "" && !yield(f.Device, ids.Device) || f.Host != "" && !yield(f.Host, ids.Host) {
+		return
+	}
+	for i, l := range f.Links() {
+		if !yield(l.FromDevice, ids.Links[i].From) || !yield(l.ToDevice, ids.Links[i].To) {
+			return
+		}
+	}
 }
 
 // FormerPlace is a finding's place under earlier names. They changed between LastSeen and Until.

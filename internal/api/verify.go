@@ -57,18 +57,38 @@ type LinkTest struct {
 	LossRateHigh float64 `json:"loss_rate_high"`  // the 95% bound
 	Flips        []Flip  `json:"flips,omitempty"` // some of them
 	Summary      string  `json:"summary"`
+	// LinkID identifies Link, whatever a later topology calls it. Tests that were saved before store format 7 have none.
+	LinkID StableID `json:"link_id,omitempty"`
 }
 
-// covers reports whether the test was of a link's cable.
-func (v Verification) covers(l Link) bool {
-	return slices.ContainsFunc(v.Directions, func(d LinkTest) bool { return d.Link.Is(l) || d.Link.Is(l.Reverse()) })
+// TestedLink returns the id of the link in one of the finding's tests. If the test has none, its names give it.
+func (f *Finding) TestedLink(d LinkTest) StableID {
+	if d.LinkID != "" {
+		return d.LinkID
+	}
+	if i := slices.IndexFunc(f.Links(), d.Link.Is); i >= 0 {
+		return f.PlaceIDs().Links[i].Link
+	}
+	if slices.ContainsFunc(f.Links(), d.Link.Reverse().Is) {
+		return "" // the test's other direction tells
+	}
+	return d.Link.FirstIDs().Link
+}
+
+// covers reports whether one of the finding's tests was of a link's cable. Names count only where an id is missing.
+func (f *Finding) covers(v Verification, l Link, id StableID) bool {
+	return slices.ContainsFunc(v.Directions, func(d LinkTest) bool {
+		byName := (d.LinkID == "" || id == "") && (d.Link.Is(l) || d.Link.Is(l.Reverse()))
+		return byName || id != "" && f.TestedLink(d) == id
+	})
 }
 
 // LatestTests returns the latest test of each cable, oldest first. One that settled nothing does not replace one that did.
 func (f *Finding) LatestTests() (latest []Verification) {
 	for _, v := range f.Verified {
 		same := func(old Verification) bool {
-			return len(v.Directions) == 0 && len(old.Directions) == 0 || len(v.Directions) > 0 && old.covers(v.Directions[0].Link)
+			return len(v.Directions) == 0 && len(old.Directions) == 0 ||
+				slices.ContainsFunc(v.Directions, func(d LinkTest) bool { return f.covers(old, d.Link, f.TestedLink(d)) })
 		}
 		settled := func(old Verification) bool { return same(old) && f.stands(old) && old.Outcome != Untested }
 		if v.Outcome != Untested || !slices.ContainsFunc(latest, settled) {
@@ -91,8 +111,9 @@ func (f *Finding) Proof() Outcome {
 	for _, v := range since {
 		proof = Worst(proof, v.Outcome)
 	}
-	for _, l := range f.Links() {
-		if !slices.ContainsFunc(since, func(v Verification) bool { return v.covers(l) }) {
+	ids := f.PlaceIDs().Links
+	for i, l := range f.Links() {
+		if !slices.ContainsFunc(since, func(v Verification) bool { return f.covers(v, l, ids[i].Link) }) {
 			proof = Worst(proof, Untested)
 		}
 	}

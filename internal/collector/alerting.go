@@ -36,6 +36,19 @@ func (s alertStore) Now() api.Instant { return s.Timeline.Now() }
 
 func (s alertStore) Lag() time.Duration { return s.analysis.Latest().Behind }
 
+// Mutes returns the silences as they are listed. It waits for no plan.
+func (s alertStore) Mutes(ctx context.Context) ([]api.Mute, error) {
+	mutes, err := s.Leader.Mutes(ctx)
+	if err != nil || len(mutes) == 0 {
+		return mutes, err
+	}
+	t, err := s.fleet.SavedTopology()
+	for i, m := range mutes {
+		mutes[i] = records.Relabel(t, m)
+	}
+	return mutes, err
+}
+
 func (s alertStore) Revision() uint64 {
 	totals, _ := term.View(s.Term, store.ReadTotals) // the next round meets the same error
 	return totals.Revision

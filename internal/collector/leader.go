@@ -35,6 +35,7 @@ func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 	l := &Leader{Collector: c, Term: &term.Term{Ctx: ctx, Raft: raft, Timeline: c.timeline, Log: c.cfg.Log}, shedding: newShedding()}
 	l.analysis = &analysis.Analysis{Term: l.Term, Options: analysis.Options{CriticalLoss: c.cfg.CriticalLoss}}
 	l.manager = fleet.NewManager(&c.fleet, l.Term, l.analysis)
+	l.manager.Unrepaired = l.unrepaired
 	l.records = &records.Service{Term: l.Term, Address: c.cfg.Address, Dir: c.cfg.Dir, Topology: l.manager.Topology}
 	var skew time.Duration
 	var own timeline.Skews

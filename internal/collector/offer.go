@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -20,12 +21,16 @@ const (
 	offerTimeout = time.Minute
 )
 
-// keepOffering tells each leader of this node's topology file and planning flags, and again when the file changes.
+// keepOffering tells each leader of this node's topology file and planning flags, and again when the file or the members change.
 func (c *Collector) keepOffering(ctx context.Context) {
 	offer := c.fleet.Offer
 	file := watchedFile{path: c.cfg.TopologyFile, digest: offer.File}
 	var told string // the leader that has considered the offer
+	var members []string
 	for clock.Sleep(ctx, offerPeriod) {
+		if now := c.node.Members(); !slices.Equal(now, members) {
+			members, told = now, ""
+		}
 		file.refresh()
 		if file.digest != offer.File {
 			offer.File, told = file.digest, ""

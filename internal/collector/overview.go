@@ -16,6 +16,7 @@ import (
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/web"
+	"dropsight/internal/topology"
 )
 
 // overview also returns the full status that it was made from.
@@ -63,17 +64,21 @@ type repairs struct {
 	sync.Mutex
 	web.Repairs
 	revision uint64
+	topology *topology.Topology // whose names they all have
 }
 
 // unrepaired reads on in the store, so a page that asks every second costs only the findings that have changed.
 func (l *Leader) unrepaired(ctx context.Context, now time.Time) ([]api.Finding, error) {
-	watched, err := l.manager.Watched(ctx)
+	t, watched, err := l.manager.Watched(ctx)
 	if err != nil {
 		return nil, err
 	}
 	r := &l.repairs
 	r.Lock()
 	defer r.Unlock()
+	if r.topology != t {
+		r.topology, r.revision = t, 0
+	}
 	queries := []store.FindingQuery{{After: r.revision}}
 	if r.revision == 0 { // most findings are of hosts
 		since := now.Add(-web.RepairsFor)
@@ -90,7 +95,14 @@ func (l *Leader) unrepaired(ctx context.Context, now time.Time) ([]api.Finding, 
 				return nil, err
 			}
 			for _, f := range page {
-				r.Note(&f)
+				if t != nil {
+					t.Relabel(&f)
+				}
+				if t != nil && len(maps.Collect(t.LinksOf(&f))) == 0 { // other cables may have its names now
+					delete(r.Repairs, f.ID)
+				} else {
+					r.Note(&f)
+				}
 				q.After = f.Revision
 			}
 			if len(page) == 0 {
@@ -117,7 +129,7 @@ func (l *Leader) serveCoverage(w http.ResponseWriter, r *http.Request) error {
 	}
 	coverage := web.Cover(fabric, device, port)
 	if device != "" && len(coverage.Ports) > 0 {
-		if coverage.Tests, err = l.Tests(coverage.Ports[0].Link); err != nil {
+		if coverage.Tests, err = l.manager.TestsOf(r.Context(), coverage.Ports[0].Link); err != nil {
 			return err
 		}
 	}

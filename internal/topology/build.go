@@ -41,6 +41,7 @@ func New(rows []Row) (*Topology, error) {
 	b.t.twins = sync.OnceValue(b.t.findTwins)
 	t := b.t // the builder must not be kept alive
 	t.stable = sync.OnceValue(func() *stableIDs { return t.restoreIDs(SavedIDs{}) })
+	t.losses = func() losses { return losses{} }
 	return t, nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"dropsight/internal/api"
 )
 
 // The weights of the signs that two switches are one. See journal/stable-ids.md.
@@ -18,20 +20,35 @@ const (
 // matching says which devices of one topology are which of the next. A file has no ids, so it goes by evidence.
 type matching struct {
 	from, to *Topology
-	devices  map[DeviceID]DeviceID // of to, by those of from
-	taken    map[DeviceID]bool     // the values of devices
+	devices  map[DeviceID]DeviceID     // of to, by those of from
+	taken    map[DeviceID]bool         // the values of devices, and the keys of returned
+	returned map[DeviceID]api.StableID // devices of to that had left before from
+	farEnds  map[portKey]DeviceID      // where each port of to leads
 }
 
 // pairing is a device of the old topology and one of the new.
 type pairing struct{ was, is DeviceID }
 
+// match takes the clear cases first. The weaker signs that follow may leave Doubts.
 func match(from, to *Topology) *matching {
-	m := &matching{from: from, to: to, devices: map[DeviceID]DeviceID{}, taken: map[DeviceID]bool{}}
+	m := &matching{
+		from: from, to: to, devices: map[DeviceID]DeviceID{}, taken: map[DeviceID]bool{},
+		returned: map[DeviceID]api.StableID{}, farEnds: make(map[portKey]DeviceID, len(to.Links)),
+	}
+	for _, l := range to.Links {
+		m.farEnds[portKey{l.From, fold(l.FromPort)}] = l.To
+	}
+	m.findReturned()
+	for joined := true; joined; { // each tier is evidence for the next
+		joined = m.joinClear(false)
+	}
+	m.joinClear(true)
 	m.joinByName(m.unchanged)
+	m.joinClear(true)
 	m.joinHostsByAddress(func(p pairing) bool { return m.freshName(p) || m.samePort(p) })
 	m.joinByName(func(p pairing) bool { return from.Devices[p.was].Host })
 	m.joinHostsByAddress(func(pairing) bool { return true })
-	for joined := true; joined; { // each tier is evidence for the next
+	for joined := true; joined; {
 		joined = m.joinSwitches()
 	}
 	return m
@@ -40,7 +57,11 @@ func match(from, to *Topology) *matching {
 // free reports whether two devices have one role, and neither has a match.
 func (m *matching) free(p pairing) bool {
 	_, matched := m.devices[p.was]
-	return !matched && !m.taken[p.is] && m.from.Devices[p.was].Host == m.to.Devices[p.is].Host
+	return !matched && !m.taken[p.is] && m.sameRole(p)
+}
+
+func (m *matching) sameRole(p pairing) bool {
+	return m.from.Devices[p.was].Host == m.to.Devices[p.is].Host
 }
 
 func (m *matching) join(p pairing) { m.devices[p.was], m.taken[p.is] = p.is, true }
@@ -65,11 +86,11 @@ func (m *matching) joinHostsByAddress(accept func(pairing) bool) {
 	}
 }
 
-// unchanged reports whether a host has kept an address, or a switch most of its cables, names and all.
+// unchanged reports whether a switch has kept most of its cables, names and all.
 func (m *matching) unchanged(p pairing) bool {
 	was := &m.from.Devices[p.was]
 	if was.Host {
-		return m.sameAddress(p)
+		return false
 	}
 	kept := 0
 	for _, l := range was.Out {
@@ -106,12 +127,13 @@ func (m *matching) plausible(p pairing) bool {
 	return m.sameName(p) || m.freshName(p) || m.sameAddress(p)
 }
 
-// samePort reports whether two hosts are cabled to one port of a switch.
+// samePort reports whether two hosts are cabled to one port of a switch that has yet to be matched.
 func (m *matching) samePort(p pairing) bool {
 	for _, old := range m.from.Devices[p.was].Out {
 		for _, l := range m.to.Devices[p.is].Out {
 			was, is := &m.from.Links[old], &m.to.Links[l]
-			if fold(was.ToPort) == fold(is.ToPort) && m.plausible(pairing{was.To, is.To}) {
+			above := pairing{was.To, is.To}
+			if fold(was.ToPort) == fold(is.ToPort) && m.free(above) && m.plausible(above) {
 				return true
 			}
 		}

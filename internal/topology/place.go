@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"dropsight/internal/api"
@@ -35,16 +36,37 @@ func (t *Topology) NameOf(id api.StableID, last string) string {
 	return last
 }
 
-// Relabel gives a saved finding's place the names that it has in this topology. What has left keeps its names.
+// LinksOf yields each of a saved finding's links that the topology has, after the name that the finding gives it.
+func (t *Topology) LinksOf(f *api.Finding) iter.Seq2[api.Link, LinkID] {
+	return func(yield func(api.Link, LinkID) bool) {
+		names := f.Links()
+		for i, ids := range f.PlaceIDs().Links {
+			l, stays := t.LinkByStable(ids.Link)
+			if !stays { // a cable that has left and returned has the id that its ports give it
+				l, stays = t.LinkByStable(api.FirstLinkID(ids.From, names[i].FromPort, ids.To, names[i].ToPort))
+			}
+			if stays && !yield(names[i], l) {
+				return
+			}
+		}
+	}
+}
+
+// Relabel gives a saved finding's place and tests the names that they have in this topology. What has left keeps its names.
 // A finding from a release without ids is given those first. Copies of the finding do not change.
 func (t *Topology) Relabel(f *api.Finding) {
-	links := f.Links()
 	f.IDs = f.PlaceIDs()
-	present := map[api.Link]api.Link{}
-	for i, ids := range f.IDs.Links {
-		if l, stays := t.LinkByStable(ids.Link); stays {
-			present[links[i]] = t.API(l)
+	f.Verified = slices.Clone(f.Verified)
+	for i, v := range f.Verified {
+		for way, d := range v.Directions {
+			if l, stays := t.LinkByStable(f.TestedLink(d)); stays {
+				f.Verified[i] = t.LabelTest(v, [...]LinkID{l, t.Links[l].Reverse}[way%2])
+			}
 		}
+	}
+	present := map[api.Link]api.Link{}
+	for name, l := range t.LinksOf(f) {
+		present[name] = t.API(l)
 	}
 	if f.Link != nil {
 		f.Link = new(cmp.Or(present[*f.Link], *f.Link))
@@ -54,4 +76,13 @@ func (t *Topology) Relabel(f *api.Finding) {
 		f.Suspects[i] = cmp.Or(present[link], link)
 	}
 	f.Device, f.Host = t.NameOf(f.IDs.Device, f.Device), t.NameOf(f.IDs.Host, f.Host)
+}
+
+// LabelTest returns a test with the names and ids of a cable. first is the link of its first direction.
+func (t *Topology) LabelTest(v api.Verification, first LinkID) api.Verification {
+	v.Directions = slices.Clone(v.Directions)
+	for i, l := 0, first; i < len(v.Directions); i, l = i+1, t.Links[l].Reverse {
+		v.Directions[i].Link, v.Directions[i].LinkID = t.API(l), t.StableLink(l)
+	}
+	return v
 }

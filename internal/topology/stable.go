@@ -2,7 +2,10 @@ package topology
 
 import (
 	"cmp"
+	"hash/crc32"
+	"maps"
 	"slices"
+	"sync"
 
 	"dropsight/internal/api"
 )
@@ -14,6 +17,8 @@ type stableIDs struct {
 	deviceOf map[api.StableID]DeviceID
 	linkOf   map[api.StableID]LinkID
 	departed []Departed
+	checksum uint32     // of devices and links
+	past     []PastLoad // oldest first
 }
 
 // maxDeparted bounds the devices whose ids are kept for their return.
@@ -29,6 +34,7 @@ type Departed struct {
 type SavedIDs struct {
 	Others   map[api.StableID]api.StableID `json:"others,omitempty"` // the rest, by the id that the name would give
 	Departed []Departed                    `json:"departed,omitempty"`
+	Past     []PastLoad                    `json:"past,omitempty"`
 }
 
 // StableDevice returns the id that a host or a switch keeps through loads and renamings.
@@ -49,10 +55,13 @@ func (t *Topology) LinkByStable(id api.StableID) (LinkID, bool) {
 	return l, ok
 }
 
+// IDsChecksum tells apart two topologies that have one file, but came to it by different loads.
+func (t *Topology) IDsChecksum() uint32 { return t.stable().checksum }
+
 // SavedIDs returns what WithIDs needs.
 func (t *Topology) SavedIDs() SavedIDs {
 	ids := t.stable()
-	saved := SavedIDs{Others: map[api.StableID]api.StableID{}, Departed: ids.departed}
+	saved := SavedIDs{Others: map[api.StableID]api.StableID{}, Departed: ids.departed, Past: ids.past}
 	note := func(first, id api.StableID) {
 		if id != first {
 			saved.Others[first] = id
@@ -73,12 +82,13 @@ func (t *Topology) WithIDs(saved SavedIDs) *Topology { return t.with(t.restoreID
 func (t *Topology) with(ids *stableIDs) *Topology {
 	next := *t
 	next.stable = func() *stableIDs { return ids }
+	next.losses = sync.OnceValue(func() losses { return indexLosses(ids.past) })
 	return &next
 }
 
 func (t *Topology) restoreIDs(saved SavedIDs) *stableIDs {
 	ids := t.blankIDs()
-	ids.departed = saved.Departed
+	ids.departed, ids.past = saved.Departed, saved.Past
 	ids.complete(t, func(first api.StableID) api.StableID { return cmp.Or(saved.Others[first], first) })
 	return ids
 }
@@ -89,7 +99,19 @@ func (t *Topology) After(previous *Topology) *Topology {
 	if previous == nil || len(previous.Devices) == 0 {
 		return t
 	}
-	m, old, ids := match(previous, t), previous.stable(), t.blankIDs()
+	return t.matched(match(previous, t))
+}
+
+// AfterHostsOf is After for a previous topology whose switches were made up. None of those is a real one.
+func (t *Topology) AfterHostsOf(previous *Topology) *Topology {
+	m := match(previous, t)
+	maps.DeleteFunc(m.devices, func(was, _ DeviceID) bool { return !previous.Devices[was].Host })
+	return t.matched(m)
+}
+
+func (t *Topology) matched(m *matching) *Topology {
+	previous, old, ids := m.from, m.from.stable(), t.blankIDs()
+	ids.past = old.past
 	departed := slices.Clone(old.departed)
 	for was, id := range old.devices {
 		if is, stays := m.devices[DeviceID(was)]; stays {
@@ -114,6 +136,9 @@ func (t *Topology) After(previous *Topology) *Topology {
 		}
 	}
 	slices.Reverse(ids.departed)
+	for d, id := range m.returned {
+		ids.devices[d] = id
+	}
 	ids.complete(t, func(id api.StableID) api.StableID {
 		for taken[id] { // another had this name first
 			id = api.FirstID(string(id), "next")
@@ -137,12 +162,14 @@ func (s *stableIDs) complete(t *Topology, choose func(first api.StableID) api.St
 			s.devices[d] = choose(api.FirstID(device.Name))
 		}
 		s.deviceOf[s.devices[d]] = DeviceID(d)
+		s.checksum = crc32.Update(s.checksum, crc32.IEEETable, []byte(s.devices[d]))
 	}
 	for l, link := range t.Links {
 		if s.links[l] == "" {
 			s.links[l] = choose(api.FirstLinkID(s.devices[link.From], link.FromPort, s.devices[link.To], link.ToPort))
 		}
 		s.linkOf[s.links[l]] = LinkID(l)
+		s.checksum = crc32.Update(s.checksum, crc32.IEEETable, []byte(s.links[l]))
 	}
 }
 

@@ -51,6 +51,7 @@ type Topology struct {
 
 	twins  func() map[LinkID][]LinkID // worked out on first use
 	stable func() *stableIDs          // likewise
+	losses func() losses              // likewise
 }
 
 type address struct {

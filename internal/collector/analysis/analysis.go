@@ -28,6 +28,7 @@ type Options struct {
 // Scope is the fleet as it is planned at one moment.
 type Scope struct {
 	Topology *topology.Topology
+	Cabling  []byte     // an encoded locate.Cabling, as the load of Topology left it
 	Plan     *plan.Plan // nil while there is nobody to probe
 	Hosts    []topology.DeviceID
 	Interval time.Duration          // between heartbeats

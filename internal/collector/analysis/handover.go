@@ -16,14 +16,12 @@ const (
 
 	// These notes hold the Locator's Settled and Learnt.
 	settledNote, learntNote = "collector/settled", "collector/learnt"
-	cablingNote             = "collector/cabling"
 )
 
 // handover is what a new locator starts from.
 type handover struct {
-	known   []api.Finding
-	learnt  []byte
-	cabling locate.Cabling
+	known  []api.Finding
+	learnt []byte
 	// It reads the reports that follow after. Those up to located were weighed before, and last is the newest.
 	after, located, last uint64
 	skipped              api.Instant // when the report after was saved, if it is still kept
@@ -37,7 +35,6 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 	}
 	tail, began := store.Tail(tx, locate.Replay)
 	h.located, h.last, h.learnt = totals.Located, totals.Seq, store.Note(tx, learntNote)
-	h.cabling = locate.DecodeCabling(store.Note(tx, cablingNote))
 	needed, _ := store.Tail(tx, locate.ReplayLeast)
 	needed = min(needed, h.located-min(h.located, locate.ReplayReports))
 	if note := store.Note(tx, settledNote); note != nil {

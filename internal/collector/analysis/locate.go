@@ -179,14 +179,7 @@ func (q *session) open() error {
 	if err != nil {
 		return err
 	}
-	cabling, changed := h.cabling.After(q.scope.Topology, q.Timeline.Now())
-	note := cabling.Encode()
-	if changed { // it is saved before anything is judged by it
-		if err := q.Change(store.Change{Notes: map[string][]byte{cablingNote: note}}); err != nil {
-			return err
-		}
-	}
-	q.places = relabel(q.scope.Topology, h.known, q.Timeline.Now())
+	q.places = relabel(q.scope.Topology, h.known)
 	if len(q.places.due) > 0 {
 		if err := q.Change(store.Change{Findings: q.places.due, Located: h.located}); err != nil {
 			return err
@@ -201,7 +194,7 @@ func (q *session) open() error {
 	if q.wrap != nil {
 		q.locator = q.wrap(q.locator)
 	}
-	q.apply(locate.Input{Cabling: note})
+	q.apply(locate.Input{Cabling: q.scope.Cabling})
 	q.apply(locate.Input{Skip: h.skipped})
 	q.follow(q.scope)
 	if !q.afresh {

@@ -12,15 +12,14 @@ import (
 // places lets a locator work with the names of its own topology alone, while saved findings go by stable ids.
 type places struct {
 	topology *topology.Topology
-	since    api.Instant            // when the locator began
 	renamed  map[string]api.Finding // the findings that it was given under other names, as they were saved
 	// due are the open findings of renamed hosts. They are saved at once, since a host that is away gives no news.
 	due []api.Finding
 }
 
 // relabel gives saved findings the topology's names for their places.
-func relabel(t *topology.Topology, findings []api.Finding, now api.Instant) *places {
-	p := &places{topology: t, since: now, renamed: map[string]api.Finding{}}
+func relabel(t *topology.Topology, findings []api.Finding) *places {
+	p := &places{topology: t, renamed: map[string]api.Finding{}}
 	for i, saved := range findings {
 		f := &findings[i]
 		t.Relabel(f)
@@ -29,7 +28,7 @@ func relabel(t *topology.Topology, findings []api.Finding, now api.Instant) *pla
 			p.due = append(p.due, *f)
 		case saved.State != api.Open && !slices.EqualFunc(f.Links(), saved.Links(), samePorts):
 			// The cable may have been moved as a repair, so new harm is another fault.
-			f.Link, f.Suspects, f.IDs = saved.Link, saved.Suspects, api.PlaceIDs{}
+			f.Link, f.Suspects = saved.Link, saved.Suspects
 		case !slices.Equal(f.Links(), saved.Links()) || f.Device != saved.Device || f.Host != saved.Host:
 			saved.IDs = f.IDs
 			p.renamed[f.ID] = saved
@@ -52,7 +51,8 @@ func (p *places) identify(findings []api.Finding) {
 			p.topology.Identify(f)
 		}
 		saved, renamed := p.renamed[f.ID]
-		if renamed && f.Until < p.since && slices.Equal(f.IDs.Links, saved.IDs.Links) && f.IDs.Host == saved.IDs.Host {
+		samePlace := renamed && slices.Equal(f.IDs.Links, saved.IDs.Links) && f.IDs.Host == saved.IDs.Host
+		if samePlace && f.Until <= max(saved.Until, p.topology.RenamedAt(f.IDs)) {
 			f.Link, f.Suspects, f.Device, f.Host = saved.Link, saved.Suspects, saved.Device, saved.Host
 		}
 	}
@@ -63,12 +63,14 @@ func (p *places) hasLeft(l api.Link) bool {
 	return !found
 }
 
-// FollowCabling returns the note that gives the saved cabling a load's new names. It must be saved with the load.
-func FollowCabling(from, to *topology.Topology, saved func(note string) []byte) map[string][]byte {
-	if len(topology.Renamed(from, to)) == 0 {
-		return nil
+// CablingAfter returns the encoded cabling as a load leaves it. It must be saved with the load. from may be nil.
+func CablingAfter(saved []byte, from, to *topology.Topology, now api.Instant) []byte {
+	cabling := locate.DecodeCabling(saved)
+	if from != nil {
+		cabling = cabling.Renamed(from, to)
 	}
-	return map[string][]byte{cablingNote: locate.DecodeCabling(saved(cablingNote)).Renamed(from, to).Encode()}
+	cabling, _ = cabling.After(to, now)
+	return cabling.Encode()
 }
 
 // ownName returns what the locator calls an agent that was heard under another topology.

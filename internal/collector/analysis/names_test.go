@@ -3,6 +3,7 @@ package analysis
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/term/termtest"
@@ -31,9 +32,9 @@ func TestAFindingTakesNewNamesOnlyIfItsHarmOutlastsTheLoad(t *testing.T) {
 		"a move to a healthy port":        {"swp1", "swp9", api.Open, loaded - 1, true, false},
 		"a move after it has closed":      {"swp1", "swp9", api.Closed, loaded - 1, false, false},
 	} {
-		after := parse(strings.ReplaceAll(termtest.TwoHosts, c.old, c.new)).After(before)
+		after := parse(strings.ReplaceAll(termtest.TwoHosts, c.old, c.new)).After(before).Dated(before, loaded, time.Time{})
 		findings := []api.Finding{{ID: "f", State: c.state, Link: new(before.API(0))}}
-		p := relabel(after, findings, loaded)
+		p := relabel(after, findings)
 		given := *findings[0].Link == after.API(0)
 		findings[0].Until = c.until
 		p.identify(findings)

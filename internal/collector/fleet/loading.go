@@ -24,7 +24,14 @@ func (m *Manager) replaceTopology(s *settings, t *topology.Topology) error {
 		s.setTopology(t, false)
 		return nil
 	}
-	t = t.After(old)
+	if s.Flat {
+		t, s.Pauses = t.AfterHostsOf(old), s.Pauses.ForFleet(old.StableNamed(flatSwitch))
+	} else if err := m.checkDoubts(s, t); err != nil {
+		return err
+	} else {
+		t = t.After(old)
+	}
+	t = t.Dated(old, m.Timeline.Now(), m.Wall())
 	for was, is := range topology.Renamed(old, t) {
 		if m.Format() < store.Format6 && !strings.EqualFold(was, is) { // an older member goes by names
 			return httpapi.Refuse(http.StatusConflict,
@@ -47,7 +54,6 @@ func (m *Manager) noteLoad(load *identity.Load, notes map[string][]byte) error {
 	}
 	load.At, load.Wall = m.Timeline.Now(), m.Wall()
 	maps.Copy(notes, analysis.FollowRuns(movedHosts(load), m.savedNote))
-	maps.Copy(notes, analysis.FollowCabling(load.From, load.To, m.savedNote))
 	history := d.History.After(load)
 	notes[historyNote], err = json.Marshal(history)
 	if err == nil && len(d.Revoked) > 0 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"slices"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
@@ -56,11 +57,19 @@ func NewOffer(node string, t *topology.Topology, options Options) (Offer, error)
 
 // ForLeader returns an offer as it is sent. It has the topology only if this node knows of none in the group.
 func (n *Node) ForLeader(o Offer) Offer {
-	d, err := n.directory()
-	if o.parsed != nil && (err != nil || d.Topology == nil || d.Flat) {
+	if saved, _ := n.SavedTopology(); o.parsed != nil && saved == nil {
 		o.CSV = o.parsed.CSV()
 	}
 	return o
+}
+
+// SavedTopology returns the one that an operator gave the group, as far as this node's store knows, or else nil.
+func (n *Node) SavedTopology() (*topology.Topology, error) {
+	d, err := n.directory()
+	if err != nil || d.Flat {
+		return nil, err
+	}
+	return d.Topology, nil
 }
 
 func anyTopology() *topology.Topology {
@@ -92,7 +101,11 @@ func (m *Manager) takeOffer(s *settings, o *Offer) error {
 			agreeing++
 		}
 	}
-	if !before.sameOptions(now) && 2*agreeing > len(members) {
+	orphaned := false // the flags in use are those of a node that has been removed
+	for node, old := range s.Offers {
+		orphaned = orphaned || !slices.Contains(members, node) && old.sameOptions(s.Options.record())
+	}
+	if (orphaned || !before.sameOptions(now)) && 2*agreeing > len(members) {
 		s.Options = o.Options
 	}
 	if o.parsed != nil && (s.topology == nil || s.Flat) {

@@ -61,3 +61,16 @@ func TestAnUpgradeKeepsFlagsThatOnlyOneNodeWasGiven(t *testing.T) {
 		t.Errorf("a restart with unchanged flags gave %+v", got)
 	}
 }
+
+func TestTheFlagsOfRemovedNodesGiveWay(t *testing.T) {
+	t.Parallel()
+	m := startManager(t, twoHosts)
+	must(t, m.amend(func(s *settings) {
+		s.Options.MaxMbit = 10
+		s.Offers["removed"] = s.Options.record()
+	}))
+	must(t, m.Consider(m.Offer))
+	if got := m.orders.Load().Options; got.MaxMbit != 0 {
+		t.Errorf("no member has the flags in use, %+v", got)
+	}
+}

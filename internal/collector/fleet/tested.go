@@ -27,6 +27,9 @@ func (m *Manager) record(o *orders, results []api.Verification, by string, findi
 	var change store.Change
 	for i := range results {
 		results[i].At, results[i].By = m.Wall(), by
+		if link, known := o.topology.Find(results[i].Directions[0].Link); known {
+			results[i] = o.topology.LabelTest(results[i], link)
+		}
 		v := results[i]
 		failures.Note(o.topology, v)
 		if m.Format() < store.Format6 { // Older nodes would save the finding without it.
@@ -36,11 +39,17 @@ func (m *Manager) record(o *orders, results []api.Verification, by string, findi
 		if err != nil {
 			return err
 		}
+		if m.Format() < store.Format7 { // likewise
+			v.Directions = slices.Clone(v.Directions)
+			for way := range v.Directions {
+				v.Directions[way].LinkID = ""
+			}
+		}
 		for _, id := range ids {
 			change.Verified = append(change.Verified, store.Verified{Finding: id, Verification: v})
 		}
 	}
-	if change.Notes, err = m.TestNotes(results); err != nil {
+	if change.Notes, err = m.TestNotes(o.topology, results); err != nil {
 		return err
 	}
 	if change.Notes[failuresNote], err = json.Marshal(failures); err != nil {
@@ -52,7 +61,8 @@ func (m *Manager) record(o *orders, results []api.Verification, by string, findi
 // joinedBy returns the findings that a result joins: those from before the test that have its cable, and if it failed,
 // those that opened meanwhile. A clean test says nothing of these, since their harm may have followed its probes.
 func (m *Manager) joinedBy(o *orders, v api.Verification, findings []api.Finding) (ids []string, err error) {
-	if link, known := o.topology.Find(v.Directions[0].Link); known && v.Outcome == api.Harmed {
+	link, known := o.topology.LinkByStable(v.Directions[0].LinkID)
+	if known && v.Outcome == api.Harmed {
 		latest, err := m.findingsOn(m.Ctx, o.topology, link)
 		if err != nil {
 			return nil, err
@@ -60,8 +70,7 @@ func (m *Manager) joinedBy(o *orders, v api.Verification, findings []api.Finding
 		findings = slices.Concat(findings, latest)
 	}
 	for _, f := range findings {
-		names := func(d api.LinkTest) bool { return slices.ContainsFunc(f.Links(), d.Link.Is) }
-		if slices.ContainsFunc(v.Directions, names) && !slices.Contains(ids, f.ID) {
+		if known && verify.OnCable(o.topology, &f, link) && !slices.Contains(ids, f.ID) {
 			ids = append(ids, f.ID)
 		}
 	}
@@ -84,4 +93,17 @@ func (m *Manager) FailedTests(ctx context.Context, since time.Time) ([]api.Verif
 	}
 	failures, err := term.View(m.Term, readFailures)
 	return failures.Since(o.topology, since), err
+}
+
+// TestsOf returns the latest tests of the cable that has some names now.
+func (m *Manager) TestsOf(ctx context.Context, name api.Link) ([]api.Verification, error) {
+	t, err := m.Topology(ctx)
+	if t == nil {
+		return nil, err
+	}
+	link, known := t.Find(name)
+	if !known {
+		return nil, nil
+	}
+	return m.Tests(t, link)
 }

@@ -189,7 +189,9 @@ func (m *Manager) saveDrains(w *drainWatch) {
 func owedTests(t *topology.Topology, f *api.Finding, links []topology.LinkID, drained time.Time) []topology.LinkID {
 	return slices.DeleteFunc(slices.Clone(links), func(link topology.LinkID) bool {
 		return slices.ContainsFunc(f.Verified, func(v api.Verification) bool {
-			tested := slices.ContainsFunc(v.Directions, func(d api.LinkTest) bool { return d.Link == t.API(link) })
+			tested := slices.ContainsFunc(v.Directions, func(d api.LinkTest) bool {
+				return f.TestedLink(d) == t.StableLink(link) || d.LinkID == "" && d.Link == t.API(link)
+			})
 			// An operator's test that ran while the link was being drained does not show how it came back.
 			return tested && v.At.After(f.LastSeen) && v.At.After(drained) && (v.By == "" || v.Outcome == api.Clean)
 		})

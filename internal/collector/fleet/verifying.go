@@ -79,7 +79,6 @@ func (m *Manager) targets(ctx context.Context, o *orders, r api.VerifyRequest) (
 		if err != nil {
 			return nil, nil, err
 		}
-		o.topology.Relabel(f)
 		links := verify.CablesOf(o.topology, f)
 		if len(links) == 0 {
 			return nil, nil, httpapi.Refuse(http.StatusConflict, "%s names no link of the topology: give DEVICE:PORT", f.ID)
@@ -114,12 +113,13 @@ func (m *Manager) targets(ctx context.Context, o *orders, r api.VerifyRequest) (
 // findingsOn returns the open findings that name a cable, and the last that closed.
 func (m *Manager) findingsOn(ctx context.Context, t *topology.Topology, link topology.LinkID) ([]api.Finding, error) {
 	const recent = 200
-	findings, err := m.Findings(ctx, store.FindingQuery{Device: t.API(link).FromDevice, Since: m.Wall().Add(-relatedFor), Newest: true, Limit: recent})
-	cable, closed := []api.Link{t.API(link), t.API(t.Links[link].Reverse)}, 0
+	findings, err := m.Findings(ctx, store.FindingQuery{
+		Device: t.API(link).FromDevice, Topology: t, Since: m.Wall().Add(-relatedFor), Newest: true, Limit: recent,
+	})
+	closed := 0
 	slices.SortStableFunc(findings, func(a, b api.Finding) int { return b.LastSeen.Compare(a.LastSeen) })
 	return slices.DeleteFunc(findings, func(f api.Finding) bool {
-		names := func(l api.Link) bool { return slices.ContainsFunc(f.Links(), l.Is) }
-		if f.State == api.Withdrawn || !slices.ContainsFunc(cable, names) {
+		if f.State == api.Withdrawn || !verify.OnCable(t, &f, link) {
 			return true
 		}
 		if f.State == api.Closed {
@@ -133,7 +133,7 @@ func (m *Manager) findingsOn(ctx context.Context, t *topology.Topology, link top
 func (m *Manager) testCables(o *orders, links []topology.LinkID, findings []api.Finding) ([]api.Verification, error) {
 	var cables []string
 	for _, link := range links {
-		cables = append(cables, o.topology.API(min(link, o.topology.Links[link].Reverse)).String())
+		cables = append(cables, string(min(o.topology.StableLink(link), o.topology.StableLink(o.topology.Links[link].Reverse))))
 	}
 	waiting, cancel := context.WithTimeout(m.Ctx, turnWait)
 	defer cancel()

@@ -4,13 +4,18 @@ import (
 	"context"
 
 	"dropsight/internal/api"
+	"dropsight/internal/topology"
 )
 
-// Watched returns a function that says whether the topology has a link, and whether routes may still take it. A pause drains nothing, and undrains nothing.
-func (m *Manager) Watched(ctx context.Context) (func(api.Link) (crossed, known bool), error) {
+// Watched returns the topology in use, which may be nil, and a function that says whether that has a link,
+// and whether routes may still take it. A pause drains nothing, and undrains nothing.
+func (m *Manager) Watched(ctx context.Context) (*topology.Topology, func(api.Link) (crossed, known bool), error) {
 	o, err := m.confirmedOrders(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	found := m.analysed(o)
-	return func(name api.Link) (crossed, known bool) {
+	return o.topology, func(name api.Link) (crossed, known bool) {
 		if o.plan == nil {
 			return false, false
 		}
@@ -19,5 +24,5 @@ func (m *Manager) Watched(ctx context.Context) (func(api.Link) (crossed, known b
 			return false, false
 		}
 		return !useOf(o, &found, link).Bypassed, true
-	}, err
+	}, nil
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -48,7 +49,7 @@ func (m *Manager) look(o *orders, found *analysis.Overview) *watch.Look {
 	before.paused, then.Uses = nil, nil // a look is about some seconds ago, so it goes by the rates alone
 	return &watch.Look{
 		Now: m.Timeline.Now(), Wall: m.Wall(), Interval: o.interval, Behind: found.Behind, Blind: found.Blind,
-		Topology: o.topology, Digest: o.Topology, Flat: o.Flat, States: m.notProbing(o), Vouched: &m.vouched,
+		Topology: o.topology, Digest: o.layoutDigest(), Flat: o.Flat, States: m.notProbing(o), Vouched: &m.vouched,
 		Began: found.Began, Lapses: found.Lapses, Target: o.plan.Target, FloorAt: o.plan.FloorAt,
 		Classes: o.plan.Options.Classes, MTU: o.plan.Options.MTU,
 		Port: func(link topology.LinkID) api.FabricPort {
@@ -56,6 +57,11 @@ func (m *Manager) look(o *orders, found *analysis.Overview) *watch.Look {
 			return api.FabricPort{Rate: rate, PlannedRate: o.plan.Load(link), Unwatched: unwatched}
 		},
 	}
+}
+
+// layoutDigest identifies the topology together with its ids.
+func (s *settings) layoutDigest() string {
+	return fmt.Sprint(s.Topology, "/", s.topology.IDsChecksum())
 }
 
 // notProbing returns the state of each host that is away or paused.
@@ -88,7 +94,10 @@ func (m *Manager) ServeBetween(w http.ResponseWriter, r *http.Request) error {
 	case q.Since.After(q.Wall):
 		return httpapi.BadRequest("since is in the future: the collectors' clock reads %s", q.Wall.UTC().Format(time.RFC3339))
 	}
-	q.Topology, q.Digest, q.Uses = o.topology, o.Topology, m.analysed(o).Uses
+	q.Topology, q.Digest, q.Uses = o.topology, o.layoutDigest(), m.analysed(o).Uses
+	if o.Flat { // no trace can cross its made-up links
+		q.Uses = nil
+	}
 	answer, err := term.Read(r.Context(), m.Term, q.Answer)
 	// A host that has only just stopped probing must not pass for watched up to the present.
 	if err == nil && answer.Outcome == api.Clean && q.Until.IsZero() && m.eitherIdle(o, answer.A, answer.B) {

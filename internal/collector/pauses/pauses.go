@@ -99,6 +99,21 @@ func (s Set) Relabel(t *topology.Topology) Set {
 	return next
 }
 
+// ForFleet returns the set with the pause of a switch that has all hosts under it as a pause of the fleet.
+func (s Set) ForFleet(above api.StableID) Set {
+	i := slices.IndexFunc(s, func(p api.Pause) bool { return deviceOf(p) == above })
+	if i < 0 {
+		return s
+	}
+	order := s[i]
+	next := slices.DeleteFunc(slices.Clone(s), func(p api.Pause) bool { return p.Device == "" || deviceOf(p) == above })
+	if order.Resumed {
+		return next
+	}
+	order.Device, order.DeviceID = "", ""
+	return append(Set{order}, next...)
+}
+
 // withoutIdleExceptions drops the exceptions that no wider pause calls for.
 func (s Set) withoutIdleExceptions(t *topology.Topology) Set {
 	pauses := slices.DeleteFunc(slices.Clone(s), func(p api.Pause) bool { return p.Resumed })

@@ -59,23 +59,38 @@ func (s *Service) MutesByPresentName(ctx context.Context) ([]api.Mute, error) {
 	}
 	t, err := s.Topology(ctx)
 	for i, m := range mutes {
-		mutes[i] = relabel(t, m)
+		mutes[i] = Relabel(t, m)
 	}
 	return mutes, err
 }
 
-// relabel gives a silence the names that a topology, which may be nil, has for its target.
-func relabel(t *topology.Topology, m api.Mute) api.Mute {
+// Relabel gives a silence the names that a topology, which may be nil, has for its target.
+// One without a cable in it goes by the port that it was made for: an older release saved it, or the port was cabled anew.
+func Relabel(t *topology.Topology, m api.Mute) api.Mute {
 	if t == nil {
 		return m
 	}
 	m.Device = t.NameOf(m.DeviceID, m.Device)
+	d, present := t.DeviceByStable(m.DeviceID)
+	if !present || m.Port == "" {
+		return m
+	}
+	var l topology.LinkID
+	var cabled bool
 	if len(m.LinkIDs) > 0 {
-		if l, stays := t.LinkByStable(m.LinkIDs[0]); stays {
-			m.Port = t.Links[l].FromPort
-		}
+		l, cabled = t.LinkByStable(m.LinkIDs[0])
+	}
+	if !cabled {
+		l, cabled = t.LinkAtPort(d, m.Port, m.Since)
+	}
+	if cabled {
+		m.Port, m.LinkIDs = t.Links[l].FromPort, cableIDs(t, l)
 	}
 	return m
+}
+
+func cableIDs(t *topology.Topology, l topology.LinkID) []api.StableID {
+	return []api.StableID{t.StableLink(l), t.StableLink(t.Links[l].Reverse)}
 }
 
 // ServeMutes lists silences.
@@ -131,8 +146,11 @@ func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	unknown := resolve(t, &mute)
 	inForce = slices.DeleteFunc(inForce, func(m api.Mute) bool {
-		return !strings.EqualFold(relabel(t, m).Target(), mute.Target())
+		m = Relabel(t, m)
+		sameCable := unknown == nil && mute.Port != "" && slices.Contains(m.LinkIDs, mute.LinkIDs[0])
+		return !sameCable && !strings.EqualFold(m.Target(), mute.Target())
 	})
 	mute.Since, mute.Lifted = s.Wall(), nil
 	if mute.Seconds > 0 {
@@ -143,9 +161,8 @@ func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.Done(w, s.lift(inForce, mute))
 	case len(inForce) >= maxSilences:
 		return httpapi.Refuse(http.StatusConflict, "%s has %d silences in force, which is the limit: lift them first", mute.Target(), maxSilences)
-	}
-	if err := resolve(t, &mute); err != nil {
-		return err
+	case unknown != nil:
+		return unknown
 	}
 	return httpapi.Done(w, s.Change(store.Change{Silence: &mute}))
 }
@@ -153,9 +170,9 @@ func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 // lift ends the silences of one target. The store keeps each under the name that the target had when it was made.
 func (s *Service) lift(inForce []api.Mute, order api.Mute) error {
 	for _, m := range slices.CompactFunc(inForce, func(a, b api.Mute) bool {
-		return a.Target() == b.Target() && a.DeviceID == b.DeviceID
+		return a.Target() == b.Target() && a.DeviceID == b.DeviceID && slices.Equal(a.LinkIDs, b.LinkIDs)
 	}) {
-		order.Device, order.Port, order.DeviceID = m.Device, m.Port, m.DeviceID
+		order.Device, order.Port, order.DeviceID, order.LinkIDs = m.Device, m.Port, m.DeviceID, m.LinkIDs
 		if err := s.Change(store.Change{Silence: &order}); err != nil {
 			return err
 		}
@@ -186,7 +203,7 @@ func resolve(t *topology.Topology, m *api.Mute) error {
 		for _, link := range t.Devices[d].Out {
 			if port := t.Links[link].FromPort; strings.EqualFold(port, target[i+1:]) {
 				m.Device, m.Port, m.DeviceID = t.Devices[d].Name, port, t.StableDevice(d)
-				m.LinkIDs = []api.StableID{t.StableLink(link), t.StableLink(t.Links[link].Reverse)}
+				m.LinkIDs = cableIDs(t, link)
 				return nil
 			}
 		}

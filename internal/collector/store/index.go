@@ -86,7 +86,7 @@ type FindingQuery struct {
 	Search       string // see search
 	Kind         api.Kind
 	State        api.State
-	Topology     *topology.Topology // if set, it tells Involving, Near and Search of names and addresses
+	Topology     *topology.Topology // if set, it tells Device, Involving, Near and Search of names and addresses
 
 	After, Before uint64 // Revision lies between
 	Newest        bool   // latest change first, instead of last
@@ -146,7 +146,10 @@ func (q FindingQuery) matches(tx *kv.Tx) iter.Seq2[uint64, summary] {
 		}
 	}
 	near, involved := q.Near.filter(tx, q.Topology), host.filter(tx)
+	place, isPlace := newDevice(q.Device, q.Topology), passAll
 	switch {
+	case q.Device != "" && !place.plain():
+		isPlace = place.isPlace(tx)
 	case q.Device != "":
 		term = deviceTerm(q.Device)
 	case sought.device() != "":
@@ -178,7 +181,7 @@ func (q FindingQuery) matches(tx *kv.Tx) iter.Seq2[uint64, summary] {
 				return
 			}
 			fits := (q.Kind == "" || s.kind() == kind) && (q.State == "" || s.state() == state) && (s.lastSeen() >= since || s.state() == open) && s.started() <= until
-			if fits && near(revision, s) && involved(revision, s) && (sought.text == "" || sought.finds(tx.Get(findingKey(s.id())))) && !yield(revision, s) {
+			if fits && isPlace(revision, s) && near(revision, s) && involved(revision, s) && (sought.text == "" || sought.finds(tx.Get(findingKey(s.id())))) && !yield(revision, s) {
 				return
 			}
 		}

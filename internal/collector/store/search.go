@@ -22,16 +22,25 @@ type search struct {
 	devices  map[string]bool // the whole names that come before a port
 	needles  [][]byte        // a stored finding that fits holds all of these
 	topology *topology.Topology
-	tuples   bool // a word is an address
+	tuples   bool                  // a word is an address
+	hosts    map[string]*victim    // by the words that are their whole names
+	renamed  map[api.StableID]bool // what has been given a name that a word may fit
+	cabled   bool                  // the text is a port of the topology, so it stands for that cable
 }
 
 func newSearch(tx *kv.Tx, text string, t *topology.Topology) *search {
 	s := &search{text: strings.ToLower(strings.TrimSpace(text)), devices: map[string]bool{}, topology: t}
+	s.hosts, s.renamed = map[string]*victim{}, map[api.StableID]bool{}
 	s.words = strings.Fields(strings.NewReplacer("<->", " ", "->", " ", "→", " ", "↔", " ").Replace(s.text))
 	for _, word := range s.words {
 		if _, ok := parseAddress(word); ok {
 			s.tuples = true
 			continue
+		}
+		if t != nil && t.LastNamed(word) != "" {
+			if host := newVictim(word, t); host != nil {
+				s.hosts[word] = host
+			}
 		}
 		for part := range strings.SplitSeq(word, ":") {
 			s.needles = append(s.needles, bytes.Trim(quote(part), `"`))
@@ -41,6 +50,19 @@ func newSearch(tx *kv.Tx, text string, t *topology.Topology) *search {
 				s.devices[word[:i]] = true
 			}
 		}
+	}
+	if t == nil || s.text == "" {
+		return s
+	}
+	for id, name := range t.Relabelled {
+		folded := bytes.ToLower(quote(name))
+		if s.tuples || slices.ContainsFunc(s.needles, func(needle []byte) bool { return bytes.Contains(folded, needle) }) {
+			s.renamed[id] = true
+		}
+	}
+	name, port, _ := strings.Cut(s.text, ":")
+	if d, listed := t.Named(name); listed {
+		s.cabled = slices.ContainsFunc(t.Devices[d].Out, func(l topology.LinkID) bool { return strings.EqualFold(t.Links[l].FromPort, port) })
 	}
 	return s
 }
@@ -76,7 +98,7 @@ func isDevice(tx *kv.Tx, t *topology.Topology, name string) bool {
 
 // device returns one under which the index lists all that fit, or "".
 func (s *search) device() string {
-	if name, _, isPort := strings.Cut(s.text, ":"); isPort && s.devices[name] {
+	if name, _, isPort := strings.Cut(s.text, ":"); isPort && s.devices[name] && newDevice(name, s.topology).plain() {
 		return name
 	}
 	return ""
@@ -97,8 +119,27 @@ func before(stored []byte, fields ...string) []byte {
 	return bytes.TrimSuffix(stored, []byte("}"))
 }
 
-// finds reports whether a stored finding fits.
+// finds reports whether a stored finding fits. The name of a host that it harmed does.
 func (s *search) finds(stored []byte) bool {
+	if s.findsByPlace(stored) {
+		return true
+	} else if len(s.hosts) == 0 {
+		return false
+	}
+	rest := *s
+	rest.needles, rest.words = nil, slices.DeleteFunc(slices.Clone(s.words), func(word string) bool {
+		return s.hosts[word] != nil && s.hosts[word].listedBy(stored)
+	})
+	// In "HOST PORT", the port must be the host's own.
+	isPort := func(word string) bool { return s.hasPort(new(decodeBefore(stored, "loss_rate")), ":"+word) }
+	return len(rest.words) == 0 || len(rest.words) < len(s.words) && !slices.ContainsFunc(rest.words, isPort) && rest.findsByPlace(stored)
+}
+
+// findsByPlace tries the names that a finding has, those that it had, and those that its place has now.
+func (s *search) findsByPlace(stored []byte) bool {
+	if s.cabled || len(s.renamed) > 0 && hasID(stored, s.renamed) || bytes.Contains(stored, []byte(`,"formerly":`)) {
+		return slices.ContainsFunc(s.labellings(stored), func(f api.Finding) bool { return s.fits(&f, s.text) || s.fitsAll(&f) })
+	}
 	end := "loss_rate" // the fields before it say where most findings are
 	if s.tuples || bytes.Contains(stored, []byte(`"unreachable":`)) {
 		end = "started"
@@ -109,6 +150,28 @@ func (s *search) finds(stored []byte) bool {
 	}
 	f := decodeBefore(stored, end)
 	return s.fits(&f, s.text) || s.fitsAll(&f)
+}
+
+// labellings returns a stored finding under each of its sets of names.
+func (s *search) labellings(stored []byte) []api.Finding {
+	end := "loss_rate"
+	if !s.cabled {
+		end = "first_revision"
+	}
+	f := decodeBefore(stored, end)
+	present := f
+	if s.topology != nil {
+		s.topology.Relabel(&present)
+	}
+	if s.cabled {
+		return []api.Finding{present}
+	}
+	all := []api.Finding{f, present}
+	for _, former := range f.Formerly {
+		f.Link, f.Suspects, f.Device, f.Host = former.Link, former.Suspects, former.Device, former.Host
+		all = append(all, f)
+	}
+	return all
 }
 
 func (s *search) fitsAll(f *api.Finding) bool {

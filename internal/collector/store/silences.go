@@ -51,7 +51,7 @@ func readMutes(tx *kv.Tx, prefix []byte) (keys [][]byte, mutes []api.Mute, err e
 
 // silence adds a silence beside those of its target. One with the same name and note is extended instead.
 // If next has ended by its Since, it lifts them all.
-func (w *writer) silence(next api.Mute) error {
+func (w *writer) silence(next api.Mute, format int) error {
 	keys, mutes, err := readMutes(w.Tx, muteKey(next.Device))
 	if err != nil {
 		return err
@@ -60,6 +60,9 @@ func (w *writer) silence(next api.Mute) error {
 	lift := !next.Until.After(now)
 	for i, m := range mutes {
 		inForce := mutedDevice(m) == mutedDevice(next) && strings.EqualFold(m.Port, next.Port) && m.Until.After(now)
+		if format >= Format7 { // the port's name may have gone to another cable
+			inForce = inForce && slices.Equal(m.LinkIDs, next.LinkIDs)
+		}
 		switch {
 		case inForce && lift:
 			m.Until, m.Lifted = now, &api.Acknowledgement{By: next.By, Note: next.Note, At: now}

@@ -188,7 +188,7 @@ func (w *writer) change(data []byte) error {
 		err = errors.Join(err, w.putJSON(muteKey(mute.Device), mute))
 	}
 	if c.Silence != nil {
-		err = errors.Join(err, w.silence(*c.Silence))
+		err = errors.Join(err, w.silence(*c.Silence, c.Format))
 	}
 	for _, v := range c.Verified {
 		err = errors.Join(err, w.verified(v))

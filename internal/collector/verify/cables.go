@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -21,12 +22,11 @@ const (
 // CablesOf returns one link of each cable that a finding names and the topology has.
 // It leaves out a cable that carries all the same traffic as an earlier one, since one test covers both.
 func CablesOf(t *topology.Topology, f *api.Finding) (links []topology.LinkID) {
-	for _, name := range f.Links() {
-		link, ok := t.Find(name)
+	for _, link := range t.LinksOf(f) {
 		covers := func(l topology.LinkID) bool {
 			return SameCable(t, l, link) || len(t.Parallel(link)) == 1 && slices.Contains(t.Twins(l), link)
 		}
-		if ok && !slices.ContainsFunc(links, covers) {
+		if !slices.ContainsFunc(links, covers) {
 			links = append(links, link)
 		}
 	}
@@ -35,12 +35,23 @@ func CablesOf(t *topology.Topology, f *api.Finding) (links []topology.LinkID) {
 
 // Unlisted returns a result for the first cable that a finding names and the topology lacks, if there is one.
 func Unlisted(t *topology.Topology, f *api.Finding) (v api.Verification, ok bool) {
+	present := maps.Collect(t.LinksOf(f))
 	for _, name := range f.Links() {
-		if _, listed := t.Find(name); !listed {
-			return Untested(name, "the topology no longer has it; name by port any of the finding's cables that were renamed"), true
+		if _, listed := present[name]; !listed {
+			return Untested(name, "the topology no longer has it; name by port any cable that has replaced it"), true
 		}
 	}
 	return v, false
+}
+
+// OnCable reports whether a finding names or lists a link's cable.
+func OnCable(t *topology.Topology, f *api.Finding, link topology.LinkID) bool {
+	for _, l := range t.LinksOf(f) {
+		if SameCable(t, l, link) {
+			return true
+		}
+	}
+	return false
 }
 
 // SameCable reports whether two links are one, or each other's reverse.

@@ -31,9 +31,7 @@ func (f Failures) Since(t *topology.Topology, since time.Time) (failed []api.Ver
 	for id, v := range f {
 		link, known := t.LinkByStable(id)
 		if known && v.At.After(since) {
-			v.Directions = slices.Clone(v.Directions)
-			v.Directions[0].Link, v.Directions[1].Link = t.API(link), t.API(link).Reverse()
-			failed = append(failed, v)
+			failed = append(failed, t.LabelTest(v, link))
 		}
 	}
 	slices.SortFunc(failed, func(a, b api.Verification) int {

@@ -78,22 +78,21 @@ type Fleet struct {
 // Heed takes in an open finding.
 func (fleet *Fleet) Heed(f *api.Finding) {
 	t := fleet.Topology
-	for _, name := range f.Links() {
-		link, ok := t.Find(name)
-		if ok && f.Link != nil && name == *f.Link {
+	for name, link := range t.LinksOf(f) {
+		if f.Link != nil && name == *f.Link {
 			fleet.Faulty[link] = true
 		}
-		if ok && (f.Kind == api.Loss || f.Kind == api.Corruption) {
+		if f.Kind == api.Loss || f.Kind == api.Corruption {
 			fleet.Suspected[link] = true
 		}
-		if ok && f.Kind == api.Congestion {
+		if f.Kind == api.Congestion {
 			fleet.Congested[link] = true
 		}
-		if ok && f.Kind == api.Delay {
+		if f.Kind == api.Delay {
 			fleet.Slow[link] = true
 		}
 	}
-	if host, ok := t.Named(f.Host); ok && f.Cause == api.Unlocated { // probes are held up in it or on its link
+	if host, ok := t.DeviceByStable(f.PlaceIDs().Host); ok && f.Cause == api.Unlocated { // probes are held up in it or on its link
 		for _, link := range slices.Concat(t.Devices[host].In, t.Devices[host].Out) {
 			fleet.Slow[link] = true
 		}

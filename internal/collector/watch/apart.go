@@ -49,13 +49,14 @@ func (q *question) linksOf(t api.Tuple, id subject) (links []api.Link) {
 		return nil
 	}
 	if was.id != id {
-		l, err := decodeLayout(q.book.note(layoutNote(id)))
+		l, err := decodeLayout(q.book.note(layoutNote(id)), q.Topology)
 		if err != nil {
 			return nil
 		}
 		was.layout, was.id = l, id
 	}
-	for _, l := range was.route([2][]end{was.ends(was.owner(t.Src)), was.ends(was.owner(t.Dst))}) {
+	src, dst := slices.Index(was.DeviceIDs, was.owner(t.Src).id), slices.Index(was.DeviceIDs, was.owner(t.Dst).id)
+	for _, l := range was.route([2][]end{was.ends(src), was.ends(dst)}) {
 		links = append(links, l.Link)
 	}
 	return links

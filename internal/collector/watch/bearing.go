@@ -1,10 +1,8 @@
 package watch
 
 import (
-	"cmp"
 	"iter"
 	"slices"
-	"strings"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
@@ -74,7 +72,7 @@ func (q *question) spellBearing(f *api.Finding) api.Bearing {
 	if f.State == api.Withdrawn || !possible.meets(q.sought) {
 		return ""
 	}
-	switch place := q.placeByAnyName(f, possible.within(q.sought)); {
+	switch place := q.place(f, possible.within(q.sought)); {
 	case seen.meets(q.sought) && !lulled(f, q.sought, blur) || place == "":
 		return place
 	case place == api.OnHost:
@@ -122,32 +120,31 @@ func lulled(f *api.Finding, s span, blur moment) bool {
 	return false
 }
 
-// placeByAnyName tries each of the names that a finding's place has had, in their time, since paths go by those.
-func (q *question) placeByAnyName(f *api.Finding, during span) api.Bearing {
-	var bearings []api.Bearing
+// onPath reports whether one of a finding's links, by its number, was on a path during a span.
+// Names count only where a release without ids saved the finding or the layout.
+func (q *question) onPath(f *api.Finding, i int, id api.StableID, during span) bool {
+	if q.paths.crossed[id].meets(during) {
+		return true
+	}
+	names := []api.Link{f.Links()[i]}
 	for _, former := range f.Formerly {
-		then := *f
-		then.Link, then.Suspects, then.Device, then.Host = former.Link, former.Suspects, former.Device, former.Host
-		if until := momentOf(former.Until); during.from < min(until, during.until) {
-			bearings = append(bearings, q.place(&then, span{during.from, min(until, during.until)}))
+		if links := (&api.Finding{Link: former.Link, Suspects: former.Suspects}).Links(); len(links) == len(f.Links()) {
+			names = append(names, links[i])
 		}
-		during.from = max(during.from, momentOf(former.LastSeen))
 	}
-	if len(bearings) == 0 || !during.empty() {
-		bearings = append(bearings, q.place(f, during))
-	}
-	if slices.Contains(bearings, api.OnPath) {
-		return api.OnPath
-	}
-	return cmp.Or(bearings...)
+	return slices.ContainsFunc(names, func(name api.Link) bool {
+		l := q.paths.links[linkSubject(name)]
+		return l.meets(during) && (l.guessed || id == "" || len(f.IDs.Links) == 0)
+	})
 }
 
 // place is the bearing of a finding that is sure to fall in the span.
 func (q *question) place(f *api.Finding, during span) api.Bearing {
-	own := slices.ContainsFunc(q.hosts[:], func(name string) bool { return strings.EqualFold(name, f.Host) })
+	ids := f.PlaceIDs()
+	own := q.paths.hosts[0][ids.Host] || q.paths.hosts[1][ids.Host]
 	links, on := f.Links(), 0
-	for _, l := range links {
-		if q.paths.links[linkSubject(l)].meets(during) {
+	for i, l := range ids.Links {
+		if q.onPath(f, i, l.Link, during) {
 			on++
 		}
 	}
@@ -155,7 +152,7 @@ func (q *question) place(f *api.Finding, during span) api.Bearing {
 	case f.Kind != api.Host && f.Cause != api.StaleTopology && q.listsPair(f),
 		f.LinkFault() && on > 0 && (on == len(links) || f.Device != ""):
 		return api.OnPath
-	case on > 0, q.paths.devices[strings.ToLower(f.Device)]:
+	case on > 0, q.paths.devices[ids.Device] != "":
 		return api.Perhaps
 	case own:
 		return q.hostBearing(f)
@@ -170,10 +167,10 @@ func (q *question) place(f *api.Finding, during span) api.Bearing {
 func (q *question) listsPair(f *api.Finding) bool {
 	a, b := q.paths.racks[0], q.paths.racks[1]
 	if f.Link != nil {
-		a, b = map[string]bool{strings.ToLower(q.hosts[0]): true}, map[string]bool{strings.ToLower(q.hosts[1]): true}
+		a, b = q.paths.hosts[0], q.paths.hosts[1]
 	}
-	return slices.ContainsFunc(store.HarmedPairs(f, q.Topology), func(r api.Reach) bool {
-		from, to := strings.ToLower(r.From), strings.ToLower(r.To)
+	return slices.ContainsFunc(store.HarmedPairs(f, q.Topology), func(pair [2]api.StableID) bool {
+		from, to := pair[0], pair[1]
 		return a[from] && b[to] || b[from] && a[to]
 	})
 }
@@ -184,7 +181,7 @@ func (q *question) hostBearing(f *api.Finding) api.Bearing {
 	case api.Paused, api.Restarted, api.Stopped, api.Silent, api.ClockJump, api.ClockDrift, api.DiskFull:
 		return api.OnHost
 	case api.InterfaceDown:
-		if d, ok := q.Topology.Named(f.Host); ok && len(q.Topology.Devices[d].Out) == 1 {
+		if d, ok := q.Topology.DeviceByStable(f.PlaceIDs().Host); ok && len(q.Topology.Devices[d].Out) == 1 {
 			return api.OnPath
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"dropsight/internal/api"
@@ -53,7 +52,7 @@ type Question struct {
 type question struct {
 	Question
 	book  *book
-	hosts [2]string
+	hosts [2]labelled
 	known [2]bool // some topology has the host
 	span  span    // that the answer speaks of
 	// sought is that in which findings count. Without Until it goes on to the present.
@@ -71,7 +70,7 @@ func (asked Question) Answer(tx *kv.Tx) (*api.Between, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &question{Question: asked, book: b, hosts: [2]string{asked.A, asked.B}, gaps: map[gapOf][]span{}}
+	q := &question{Question: asked, book: b, gaps: map[gapOf][]span{}}
 	if err := q.nameHosts(); err != nil {
 		return nil, err
 	}
@@ -83,12 +82,12 @@ func (asked Question) Answer(tx *kv.Tx) (*api.Between, error) {
 		return nil, err
 	}
 	if i := slices.Index(q.known[:], false); i >= 0 {
-		return nil, fmt.Errorf("%w %.200q, and had none then", ErrNoSuchHost, q.hosts[i])
+		return nil, fmt.Errorf("%w %.200q, and had none then", ErrNoSuchHost, q.hosts[i].name)
 	}
 	pending := q.awaitTraces() || q.gaps[gapOf{why: tooRecent}] != nil
-	answer := &api.Between{Pending: pending, A: q.hosts[0], B: q.hosts[1], Since: q.span.from.time(), Until: q.span.until.time(), Floor: rounded(q.floor), Unwatched: q.unwatched()}
+	answer := &api.Between{Pending: pending, A: q.hosts[0].name, B: q.hosts[1].name, Since: q.span.from.time(), Until: q.span.until.time(), Floor: rounded(q.floor), Unwatched: q.unwatched()}
 	answer.Traffic = q.traffic()
-	for _, l := range q.paths.links {
+	for _, l := range q.paths.crossed {
 		if !l.spare && l.meets(q.span) {
 			answer.Links++
 		}
@@ -105,18 +104,21 @@ func (asked Question) Answer(tx *kv.Tx) (*api.Between, error) {
 }
 
 func (q *question) nameHosts() error {
-	for i, name := range q.hosts {
+	for i, name := range [...]string{q.A, q.B} {
 		d, ok := q.Topology.Named(name)
 		if a, err := netip.ParseAddr(name); err == nil && !ok {
 			d, ok = q.Topology.Owner(a)
 		}
 		if ok && !q.Topology.Devices[d].Host {
 			return fmt.Errorf("%w, and %s is a switch", ErrNoPair, q.Topology.Devices[d].Name)
-		} else if ok {
-			q.hosts[i] = q.Topology.Devices[d].Name
 		}
+		id := cmp.Or(q.Topology.LastNamed(name), api.FirstID(name))
+		if ok {
+			id = q.Topology.StableDevice(d)
+		}
+		q.hosts[i] = labelled{id, q.Topology.NameOf(id, name)}
 	}
-	if q.hosts[0] == "" || q.hosts[1] == "" {
+	if q.A == "" || q.B == "" {
 		return ErrNoPair
 	}
 	return nil
@@ -136,7 +138,7 @@ func (q *question) nameFormerHosts() error {
 			}
 		})
 		slices.SortFunc(uses, func(a, b record) int { return cmp.Compare(b.from, a.from) })
-		owners, last := map[subject]string{}, ""
+		owners, last := map[subject]labelled{}, labelled{}
 		if _, present := q.Topology.Owner(a); present {
 			owners[subjectOf(q.Digest)] = q.hosts[i]
 		}
@@ -145,20 +147,21 @@ func (q *question) nameFormerHosts() error {
 			if !read && len(owners) > maxTopologies {
 				q.gap("", tooManyChanges, use.span)
 			} else if !read {
-				l, err := decodeLayout(q.book.note(layoutNote(subject(use.value))))
+				l, err := decodeLayout(q.book.note(layoutNote(subject(use.value))), q.Topology)
 				if err != nil {
 					return err
 				}
 				owner = l.owner(a)
 				owners[subject(use.value)] = owner
 			}
-			if last = cmp.Or(last, owner); owner != "" && !strings.EqualFold(owner, last) {
+			if last = cmp.Or(last, owner); owner.id != "" && owner.id != last.id {
 				q.gap("", noPath, use.span)
 			}
 		}
+		last.name = q.Topology.NameOf(last.id, last.name)
 		q.hosts[i] = cmp.Or(last, q.hosts[i])
 	}
-	if strings.EqualFold(q.hosts[0], q.hosts[1]) {
+	if q.hosts[0].id == q.hosts[1].id {
 		return ErrNoPair
 	}
 	return nil
@@ -185,8 +188,11 @@ func (q *question) setSpan() {
 // firstWatched returns when the history began, or when the two hosts joined it if that was soon after.
 func (q *question) firstWatched() moment {
 	first := q.book.Began
-	for _, name := range q.hosts {
-		who, away := subjectOf(name), []span(nil)
+	for _, host := range q.hosts {
+		who, away := subjectOf(host.name), []span(nil)
+		if tenures := q.Topology.Tenures(host.id); len(tenures) > 0 {
+			who = subjectOf(tenures[0].Name)
+		}
 		q.book.each(ofHosts, span{q.book.Began, q.book.Began + startUp}, func(r record) {
 			if r.subject == who && r.kind >= paused {
 				away = append(away, r.span)
@@ -201,21 +207,19 @@ func (q *question) firstWatched() moment {
 
 // readHistory finds the paths, their gaps and their floor.
 func (q *question) readHistory() error {
-	var changes []moment
+	changes := map[change]bool{}
 	var complete []span
-	a, b := subjectOf(q.hosts[0]), subjectOf(q.hosts[1])
-	names := map[subject]string{fleet: "", a: q.hosts[0], b: q.hosts[1]}
 	q.book.each(ofHosts, q.sought, func(r record) {
 		switch {
-		case r.subject != fleet && r.subject != a && r.subject != b:
+		case r.kind == recabled:
+			changes[change{r.subject, r.from}] = true
+		case r.subject != fleet:
 		case r.kind == kept:
 			complete = append(complete, r.span)
 		case r.kind == cabled:
 			q.uses = append(q.uses, r)
-		case r.kind == recabled:
-			changes = append(changes, r.from)
 		default:
-			q.take(names[r.subject], r)
+			q.take("", r)
 		}
 	})
 	judged := q.span
@@ -231,6 +235,13 @@ func (q *question) readHistory() error {
 	if err := q.trace(q.uses, changes); err != nil {
 		return err
 	}
+	q.book.each(ofHosts, q.span, func(r record) {
+		for i, names := range q.paths.names {
+			for _, s := range names[r.subject] {
+				q.take(q.hosts[i].name, record{r.fact, r.within(s)})
+			}
+		}
+	})
 	q.book.each(ofLinks, q.span, func(r record) {
 		if l := q.paths.links[r.subject]; l != nil && !l.spare {
 			for _, s := range l.during {
@@ -244,7 +255,7 @@ func (q *question) readHistory() error {
 // awaitTraces notes the links that no trace has crossed since the span, unless that is explained. It reports whether one may yet.
 func (q *question) awaitTraces() (pending bool) {
 	for _, l := range q.paths.links {
-		id, listed := q.Topology.Find(l.Link)
+		id, listed := q.Topology.LinkByStable(l.ids.Link)
 		if !listed || l.spare || int(id) >= len(q.Uses) || q.Uses[id].Shown >= q.Now ||
 			q.gaps[gapOf{l.String(), unprobed}] != nil || q.gaps[gapOf{l.String(), unshown}] != nil {
 			continue
@@ -293,8 +304,18 @@ func (q *question) readFindings(tx *kv.Tx, answer *api.Between) (map[api.Bearing
 	answer.Findings = []api.Relevant{}
 	near := store.FindingQuery{
 		Since: (q.sought.from - mostBlur).time(), Until: (q.sought.until + mostBlur).time(), Newest: true, Topology: q.Topology,
-		Near: &store.Near{Hosts: q.hosts, Devices: slices.Collect(maps.Keys(q.paths.devices))},
+		Near: &store.Near{
+			Hosts: [2]string{q.hosts[0].name, q.hosts[1].name}, Devices: slices.Collect(maps.Values(q.paths.devices)), Links: map[api.StableID]bool{},
+		},
 	}
+	for id := range q.paths.crossed {
+		near.Near.Links[id] = true
+	}
+	for _, l := range q.paths.links {
+		near.Near.Devices = append(near.Near.Devices, l.FromDevice)
+	}
+	slices.Sort(near.Near.Devices)
+	near.Near.Devices = slices.Compact(near.Near.Devices)
 	// Once harm is sure, a long span is not worth reading through.
 	near.Near.Skip = func(read int) bool {
 		skip := read > maxRead && counts[api.OnPath] > 0

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/gob"
 	"net/netip"
@@ -28,11 +29,15 @@ type layout struct {
 	// Each address of a host, and its device. Version 0.3 saved none.
 	Addr  []string
 	Owner []int32
+
+	// The stable ids. Releases up to 0.5 saved none.
+	DeviceIDs, LinkIDs []api.StableID
 }
 
 func layoutOf(t *topology.Topology) *layout {
 	l := &layout{}
 	for id, d := range t.Devices {
+		l.DeviceIDs = append(l.DeviceIDs, t.StableDevice(topology.DeviceID(id)))
 		if l.Names, l.Host = append(l.Names, d.Name), append(l.Host, d.Host); !d.Host {
 			continue
 		}
@@ -45,7 +50,8 @@ func layoutOf(t *topology.Topology) *layout {
 			}
 		}
 	}
-	for _, link := range t.Links {
+	for id, link := range t.Links {
+		l.LinkIDs = append(l.LinkIDs, t.StableLink(topology.LinkID(id)))
 		l.From, l.To, l.Reverse, l.Port = append(l.From, int32(link.From)), append(l.To, int32(link.To)), append(l.Reverse, int32(link.Reverse)), append(l.Port, link.FromPort)
 	}
 	return l
@@ -66,25 +72,62 @@ func (l *layout) encode() []byte {
 	return packed.Bytes()
 }
 
-func decodeLayout(data []byte) (*layout, error) {
+// decodeLayout reads a saved one. If that has no ids, its devices get those of the earliest known to have had their names.
+func decodeLayout(data []byte, inUse *topology.Topology) (*layout, error) {
 	r, err := gzip.NewReader(bytes.NewReader(data))
 	if err != nil {
 		return nil, err
 	}
 	l := &layout{}
-	return l, gob.NewDecoder(r).Decode(l)
+	err = gob.NewDecoder(r).Decode(l)
+	for _, name := range l.Names[len(l.DeviceIDs):] {
+		l.DeviceIDs = append(l.DeviceIDs, cmp.Or(inUse.NamedAt(name, 0), api.FirstID(name)))
+	}
+	return l, err
 }
 
 func (l *layout) link(id int32) api.Link {
 	return api.Link{FromDevice: l.Names[l.From[id]], FromPort: l.Port[id], ToDevice: l.Names[l.To[id]], ToPort: l.Port[l.Reverse[id]]}
 }
 
-// owner returns the name of the host that has an address, or "".
-func (l *layout) owner(a netip.Addr) string {
-	if i := slices.Index(l.Addr, a.String()); i >= 0 {
-		return l.Names[l.Owner[i]]
+func (l *layout) pathLink(id int32, spare bool) pathLink {
+	p := pathLink{Link: l.link(id), spare: spare, guessed: l.LinkIDs == nil}
+	p.ids = api.LinkIDs{From: l.DeviceIDs[l.From[id]], To: l.DeviceIDs[l.To[id]]}
+	if p.guessed {
+		p.ids.Link = api.FirstLinkID(p.ids.From, p.FromPort, p.ids.To, p.ToPort)
+	} else {
+		p.ids.Link = l.LinkIDs[id]
 	}
-	return ""
+	return p
+}
+
+// labelled is a host, and what some topology calls it.
+type labelled struct {
+	id   api.StableID
+	name string
+}
+
+// owner returns the host that has an address, if any.
+func (l *layout) owner(a netip.Addr) labelled {
+	if i := slices.Index(l.Addr, a.String()); i >= 0 {
+		return labelled{l.DeviceIDs[l.Owner[i]], l.Names[l.Owner[i]]}
+	}
+	return labelled{}
+}
+
+// find returns the number of a host, or else of the one that it has replaced under its name, or else -1.
+func (l *layout) find(h labelled, inUse *topology.Topology) int {
+	d := slices.Index(l.DeviceIDs, h.id)
+	if d < 0 {
+		d = slices.IndexFunc(l.Names, func(n string) bool { return strings.EqualFold(n, h.name) })
+		if d >= 0 && inUse.NameOf(l.DeviceIDs[d], "") != "" {
+			return -1
+		}
+	}
+	if d < 0 || !l.Host[d] {
+		return -1
+	}
+	return d
 }
 
 // end is a probed address.
@@ -93,13 +136,8 @@ type end struct {
 	uplinks []int32
 }
 
-// ends returns those of a host. It is nil if there is no such host.
-func (l *layout) ends(name string) (ends []end) {
-	host := slices.IndexFunc(l.Names, func(n string) bool { return strings.EqualFold(n, name) })
-	if host < 0 || !l.Host[host] {
-		return nil
-	}
-	ends = []end{}
+// ends returns those of a host.
+func (l *layout) ends(host int) (ends []end) {
 	for i, link := range l.Uplink {
 		if int(l.From[link]) == host {
 			if int(l.Address[i]) == len(ends) {
@@ -162,7 +200,7 @@ func (l *layout) route(ends [2][]end) (links []pathLink) {
 	take := func(id int32, spare bool) {
 		for _, id := range [...]int32{id, l.Reverse[id]} {
 			if !taken[id] {
-				links, taken[id] = append(links, pathLink{Link: l.link(id), spare: spare}), true
+				links, taken[id] = append(links, l.pathLink(id, spare)), true
 			}
 		}
 	}

@@ -23,7 +23,7 @@ func TestASavedLayoutHasThePathsOfItsTopology(t *testing.T) {
 	}
 	for _, file := range files {
 		r := newRig(t, file)
-		l, err := decodeLayout(layoutOf(r.Topology).encode())
+		l, err := decodeLayout(layoutOf(r.Topology).encode(), r.Topology)
 		r.must(err)
 		for a, from := range r.Topology.Devices {
 			for b, to := range r.Topology.Devices[:a] {
@@ -31,7 +31,7 @@ func TestASavedLayoutHasThePathsOfItsTopology(t *testing.T) {
 					continue
 				}
 				got := map[api.Link]bool{}
-				for _, link := range l.route([2][]end{l.ends(from.Name), l.ends(to.Name)}) {
+				for _, link := range l.route([2][]end{l.ends(slices.Index(l.Names, from.Name)), l.ends(slices.Index(l.Names, to.Name))}) {
 					if !link.spare {
 						got[link.Link] = true
 					}

@@ -24,3 +24,41 @@ func TestAFindingThatWasRenamedStillBearsOnTheTimeBefore(t *testing.T) {
 	r.want("a1 a2", 260, 270, "harmed; f harmed")
 	r.want("a2 a3", 60, 70, "clean")
 }
+
+// lossOn returns a closed finding under the names and ids of the topology in use.
+func (r *rig) lossOn(id string, l api.Link, from, until float64) api.Finding {
+	f := api.Finding{ID: id, Kind: api.Loss, State: api.Closed, Link: &l, Hits: 1000, Started: at(from), LastSeen: at(until)}
+	r.Topology.Identify(&f)
+	return f
+}
+
+func TestAFindingBearsOnItsCableUnderAnyNames(t *testing.T) {
+	r := newRig(t, leafSpine())
+	r.runTo(200)
+	oldNames := r.lossOn("old", link("s1", "leaf1"), 300, 302)
+	// Racks 1 and 3 trade their numbers.
+	r.load(strings.NewReplacer("1,host", "3,host", "3,host", "1,host", "s1", "core1",
+		"leaf1,", "leaf3,", "leaf3,", "leaf1,").Replace(leafSpine()))
+	r.runTo(400)
+	r.change(store.Change{Findings: []api.Finding{oldNames, r.lossOn("late",
+		api.Link{FromDevice: "core1", FromPort: "leaf1", ToDevice: "leaf3", ToPort: "core1"}, 100, 102)}})
+	r.want("a3 a2", 90, 110, "harmed; late harmed")
+	r.want("a3 a2", 290, 310, "harmed; old harmed")
+	if answer := r.want("a1 a2", 90, 310, "clean"); answer.Links != 12 {
+		t.Errorf("it counts %d links", answer.Links)
+	}
+}
+
+func TestARenamedHostKeepsItsHistory(t *testing.T) {
+	r := newRig(t, leafSpine())
+	r.runTo(100)
+	r.down["a1"] = "paused"
+	r.runTo(120)
+	clear(r.down)
+	r.runTo(200)
+	r.load(strings.ReplaceAll(leafSpine(), "a1,", "z1,"))
+	r.runTo(400)
+	r.want("z1 a2", 50, 300, "unknown; z1 paused 100-120")
+	r.want("z1 a2", 150, 300, "clean")
+	r.want("a1 a2", 150, 300, "clean")
+}

@@ -75,6 +75,9 @@ func (r *rig) must(err error) {
 func (r *rig) load(csv string) {
 	t, err := topology.Parse([]byte(csv))
 	r.must(err)
+	if r.Topology != nil {
+		t = t.After(r.Topology).Dated(r.Topology, r.Now, r.Wall)
+	}
 	r.Topology, r.Digest = t, fmt.Sprint(subjectOf(csv))
 }
 

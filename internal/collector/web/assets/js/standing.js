@@ -3,21 +3,26 @@ import { tag } from './dom.js';
 import { isCable, isLinkFault, linksOf, outcomeTag, tone } from './finding.js';
 import { latest } from './live.js';
 
-const named = (f) => (f.link && !isCable(f) ? [f.link] : linksOf(f));
+// A finding's links, each with its ids if the finding has any.
+const identified = (f) => (f.link && !isCable(f) ? [f.link] : linksOf(f)).map((l, i) => ({ ...l, ids: f.ids?.links?.[i] ?? {} }));
 
 const cableOf = (l) => JSON.stringify([[l.from_device, l.from_port], [l.to_device, l.to_port]].sort());
 
-const cableTested = (test) => test.directions?.length && cableOf(test.directions[0].link);
+// Whether a test was of a link's cable. Names count only where an id is missing.
+const covers = (test, l) => (test.directions ?? []).some((d) => (d.link_id && l.ids.link ? d.link_id === l.ids.link : cableOf(d.link) === cableOf(l)));
+
+const sameCable = (a, b) => (b.directions?.length ? b.directions.some((d) => covers(a, { ...d.link, ids: { link: d.link_id } })) : !a.directions?.length);
 
 const isAfter = (a, b) => Date.parse(a) > Date.parse(b);
 
 const blames = (f) => isLinkFault(f) && f.state !== 'withdrawn' && f.kind !== 'congestion';
 
-const gist = ({ id, link, suspects, state, last_seen: seen }) => ({ id, link, suspects, last_seen: state === 'open' ? undefined : seen });
+const gist = ({ id, ids, link, suspects, state, last_seen: seen }) => ({ id, ids, link, suspects, last_seen: state === 'open' ? undefined : seen });
 
 // The part of the overview that says anything about other findings. It stays the same while only counts grow.
 export const surroundings = ({ silences, open, missed, unrepaired = [], ended }) => alongside({
-  silences: silences.map(({ device, port }) => ({ device, port })), unrepaired: unrepaired.map((f) => f.id), faults: [], unchecked: [],
+  silences: silences.map(({ device, port, device_id: id, link_ids: cable }) => ({ device, port, id, cable })),
+  unrepaired: unrepaired.map((f) => f.id), faults: [], unchecked: [],
 }, [...open, ...missed, ...unrepaired, ...ended]);
 
 // Adds findings that the overview may be too recent to have.
@@ -27,11 +32,11 @@ export const alongside = (around, findings) => ({ ...around, faults: [...around.
 // Until those of a cable have come, it is among the unchecked.
 export function withLaterHarm(around, findings) {
   const [later, unchecked] = [[], []];
-  for (const test of findings.flatMap((f) => latestTests(f).filter((t) => t.outcome === 'clean' && cableTested(t) && !isOutdated(t, [f])))) {
+  for (const test of findings.flatMap((f) => latestTests(f).filter((t) => t.outcome === 'clean' && t.directions?.length && !isOutdated(t, [f])))) {
     const l = test.directions[0].link;
     const { value } = latest(`findings?${new URLSearchParams({ q: `${l.from_device}:${l.from_port}`, since: test.at, limit: 20 })}`, 10000);
     if (value) later.push(...value);
-    else unchecked.push(cableTested(test));
+    else unchecked.push(test);
   }
   return { ...alongside(around, later), unchecked };
 }
@@ -39,24 +44,28 @@ export function withLaterHarm(around, findings) {
 // As the collector decides it: a shortlist is silenced only if every link on it is.
 export function isSilenced(f, { silences }) {
   const same = (a, b) => a.toLowerCase() === b.toLowerCase();
-  const muted = (device, port = '') => silences.some((m) => same(m.device, device) && (!m.port || same(m.port, port)));
+  const onDevice = (m, device, id) => (m.id && id ? m.id === id : same(m.device, device));
+  const muted = (device, id, port = '', link = '') => silences.some((m) =>
+    (m.cable && link ? m.cable.includes(link) : onDevice(m, device, id) && (!m.port || same(m.port, port))));
   const whole = !f.link && (f.device || f.host);
-  const links = f.link ? [f.link] : linksOf(f);
-  return whole ? muted(whole) : links.length > 0 && links.every((l) => muted(l.from_device, l.from_port) || muted(l.to_device, l.to_port));
+  const links = identified(f);
+  if (whole) return muted(whole, f.ids?.device ?? f.ids?.host);
+  return links.length > 0 && links.every((l) => muted(l.from_device, l.ids.from, l.from_port, l.ids.link) || muted(l.to_device, l.ids.to, l.to_port, l.ids.link));
 }
 
 // Whether any of the findings shows harm on a test's cable after it.
-export const isOutdated = (test, findings) => findings.some((f) => blames(f) && named(f).some((l) => cableOf(l) === cableTested(test)) &&
+export const isOutdated = (test, findings) => findings.some((f) => blames(f) && identified(f).some((l) => covers(test, l)) &&
   (!f.last_seen || !isAfter(test.at, f.last_seen)));
 
 // The latest test of each of a finding's cables. One that settled nothing does not replace one that did.
 function latestTests(f) {
-  const byCable = new Map();
-  const stands = (test) => test?.outcome === 'harmed' || isAfter(test?.at, f.last_seen);
+  let kept = [];
+  const stands = (test) => test.outcome === 'harmed' || isAfter(test.at, f.last_seen);
   for (const test of f.verified ?? []) {
-    if (test.outcome !== 'untested' || !stands(byCable.get(cableTested(test)))) byCable.set(cableTested(test), test);
+    const same = (old) => sameCable(old, test) || identified(f).some((l) => covers(old, l) && covers(test, l));
+    if (test.outcome !== 'untested' || !kept.some((old) => same(old) && stands(old))) kept = [...kept.filter((old) => !same(old)), test];
   }
-  return [...byCable.values()];
+  return kept;
 }
 
 // What a finding's tests show now: 'clean', 'harmed', 'partly' if only some cables are clean, 'outdated' if harm followed a clean test,
@@ -67,8 +76,8 @@ function proofOf(f, { faults, unchecked }) {
   if (tests.some((test) => test.outcome === 'harmed')) return 'harmed';
   if (clean.some((test) => isOutdated(test, [f, ...faults.filter((other) => other.id !== f.id)]))) return 'outdated';
   if (!clean.length) return tests.length ? 'untested' : undefined;
-  if (clean.some((test) => unchecked.includes(cableTested(test)))) return undefined;
-  return named(f).every((l) => clean.some((test) => cableTested(test) === cableOf(l))) ? 'clean' : 'partly';
+  if (clean.some((test) => unchecked.some((other) => sameCable(other, test)))) return undefined;
+  return identified(f).every((l) => clean.some((test) => covers(test, l))) ? 'clean' : 'partly';
 }
 
 export const testTag = (outcome, prefix = '') => outcomeTag(outcome, {
