@@ -2,12 +2,17 @@ package collector
 
 import (
 	"net/http"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/ingest"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 )
+
+// An upload that has sent no part for abandonedAfter keeps no other waiting.
+const abandonedAfter = time.Minute
 
 // serveUploadPart stages a part of an upload. It acknowledges the last only once the store shows that all are saved.
 func (c *Collector) serveUploadPart(w http.ResponseWriter, r *http.Request) error {
@@ -25,8 +30,7 @@ func (c *Collector) serveUploadPart(w http.ResponseWriter, r *http.Request) erro
 	if err := c.takeUpload(w, r, &api.Part{Upload: upload, N: int(n), Of: int(of)}); err != nil || n < of {
 		return httpapi.Done(w, err)
 	}
-	check := func() error { return c.checkSaved(upload) }
-	return httpapi.Done(w, c.ifCurrent(check(), check))
+	return httpapi.Done(w, c.checkSaved(upload))
 }
 
 // checkTakesParts answers as a node of an older version does, for as long as the group may have one.
@@ -44,17 +48,35 @@ func (c *Collector) checkTakesParts() error {
 	return err
 }
 
+// checkSaved returns the answer to a last part that has been committed. Until this node has caught up,
+// it may lack the receipt, or have that of an earlier upload with the same id.
 func (c *Collector) checkSaved(upload uint64) error {
-	saved := false
-	err := c.node.View(func(tx *kv.Tx) error {
-		saved = store.UploadSaved(tx, upload)
-		return nil
-	})
+	var receipt store.Receipt
+	leader, err := c.catchUps.Submit(struct{}{}, 1)
+	if err == nil {
+		err = c.node.View(func(tx *kv.Tx) error {
+			receipt = store.ReceiptOf(tx, upload)
+			return nil
+		})
+	}
 	switch {
 	case err != nil:
-		return httpapi.Refuse(http.StatusServiceUnavailable, "%v", err)
-	case !saved:
+		return perhapsSaved(leader, err)
+	case receipt == store.TooLarge:
+		return ingest.ErrTooLarge
+	case receipt != store.Saved:
 		return httpapi.Refuse(http.StatusConflict, "a part of the upload is missing, so none is saved: send all again")
 	}
 	return nil
+}
+
+func (c *Collector) uploadsUnderWay() (count int, err error) {
+	err = c.node.View(func(tx *kv.Tx) error {
+		count = store.UploadsUnderWay(tx, c.timeline.Now().Add(-abandonedAfter))
+		return nil
+	})
+	if err != nil {
+		return 0, httpapi.Refuse(http.StatusServiceUnavailable, "%v", err)
+	}
+	return count, nil
 }

@@ -1,11 +1,14 @@
 package collector
 
 import (
+	"context"
 	"net/http"
 	"testing"
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/ingest"
 )
 
 func TestAnUploadInPartsIsSavedOnceAndWholeThroughFailovers(t *testing.T) {
@@ -44,5 +47,16 @@ func TestAnUploadInPartsIsSavedOnceAndWholeThroughFailovers(t *testing.T) {
 		if err := c.agent.UploadPart(t.Context(), part, original); client.StatusOf(err) != http.StatusBadRequest {
 			t.Errorf("%+v: %v", part, err)
 		}
+	}
+}
+
+func TestALastPartWhoseFateIsUnknownGets500(t *testing.T) {
+	t.Parallel()
+	c := &Collector{catchUps: ingest.NewBatcher[struct{}](t.Context())}
+	go c.catchUps.Run(0, func(context.Context, []struct{}) (string, error) {
+		return "", httpapi.Refuse(http.StatusServiceUnavailable, "this node is behind the leader")
+	})
+	if err := c.checkSaved(1); httpapi.StatusOf(err) != http.StatusInternalServerError || err == nil {
+		t.Errorf("got %v", err)
 	}
 }

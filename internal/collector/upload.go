@@ -36,7 +36,7 @@ func (c *Collector) serveUpload(w http.ResponseWriter, r *http.Request) error {
 // takeUpload checks a request's reports and commits them, as a part of an upload unless that is nil.
 func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api.Part) (err error) {
 	defer func() {
-		if errors.Is(err, replica.ErrBusy) {
+		if httpapi.StatusOf(err) == http.StatusTooManyRequests {
 			c.stats.refused.Add(1)
 		}
 	}()
@@ -50,6 +50,11 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 	}
 	if err := c.ifCurrent(checkCaller(), checkCaller); err != nil {
 		return err
+	}
+	if part != nil && r.Header.Get("Expect") != "" { // before its body crosses the link in vain
+		if err := c.gate.Staging.Check(*part, r.ContentLength, c.uploadsUnderWay); err != nil {
+			return err
+		}
 	}
 	var u ingest.Upload
 	var body []byte
@@ -89,7 +94,10 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 	defer end()
 	records := slices.Concat(u.Records, u.Retired)
 	if part != nil {
-		records = records.Stage(*part)
+		if err := c.gate.Staging.Enter(*part, int64(len(records)), c.uploadsUnderWay); err != nil {
+			return err
+		}
+		records = records.Stage(*part, c.node.Format())
 	}
 	leader, err := c.uploads.Submit(checkedUpload{records, revocations}, len(records))
 	if err != nil && httpapi.StatusOf(err) == http.StatusInternalServerError {
@@ -127,9 +135,15 @@ func (c *Collector) commitUploads(ctx context.Context, uploads []checkedUpload) 
 		c.fleet.Refresh() // in case the revocations have changed
 	}
 	if err != nil && unsure {
-		err = httpapi.Refusal{Status: http.StatusInternalServerError, Message: "the reports may or may not have been saved: " + err.Error(), Leader: leader}
+		err = perhapsSaved(leader, err)
 	}
 	return leader, err
+}
+
+// perhapsSaved is the answer to any failure that comes after reports may have reached the log.
+func perhapsSaved(leader string, cause error) error {
+	message := "the reports may or may not have been saved: " + cause.Error()
+	return httpapi.Refusal{Status: http.StatusInternalServerError, Message: message, Leader: leader}
 }
 
 func (l *Leader) serveRelayedReports(w http.ResponseWriter, r *http.Request) error {

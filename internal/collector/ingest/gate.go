@@ -24,6 +24,8 @@ const (
 
 // Gate bounds what one agent, or all at once, can take of the leader's memory and processors.
 type Gate struct {
+	Staging Staging
+
 	memory     *semaphore.Weighted
 	processors *semaphore.Weighted
 	hosts      quota

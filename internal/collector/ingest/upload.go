@@ -15,6 +15,11 @@ import (
 	"dropsight/internal/collector/store"
 )
 
+// ErrTooLarge refuses an upload that would hold up all others while it is saved.
+var ErrTooLarge = httpapi.Refuse(http.StatusRequestEntityTooLarge,
+	"an upload may have %d MiB, and %d reports and replaced ranges of ids, in all its parts together",
+	store.MaxUploadBytes>>20, store.MaxUploadRecords)
+
 // Upload is a request's reports, checked and ready for the log.
 type Upload struct {
 	Agent   string // of the last report
@@ -35,6 +40,7 @@ func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Uploa
 		return Upload{}, httpapi.BadRequest(`the request has no "reports"`)
 	}
 	u := Upload{Count: len(reports), Records: make(store.Records, 0, len(body)+len(body)/4)}
+	records := len(reports)
 	for _, data := range reports {
 		if isCBOR && len(data) > api.MaxUpload {
 			return Upload{}, httpapi.Refuse(http.StatusRequestEntityTooLarge, "a report is larger than the limit of %d bytes", api.MaxUpload)
@@ -48,6 +54,9 @@ func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Uploa
 		}
 		if err != nil {
 			return Upload{}, httpapi.Malformed(fmt.Errorf("report %s: %w", r.ID, err))
+		}
+		if records += len(r.Replaces); records > store.MaxUploadRecords {
+			return Upload{}, ErrTooLarge
 		}
 		agent := r.Agent
 		if err = allow(&r); err == nil && r.Agent != agent {

@@ -55,7 +55,7 @@ func (w *writer) saveReports(batch []byte) error {
 			first, kept = w.Seq+1, kept[:0]
 		}
 	}
-	ids := claims{tx: w.Tx}
+	ids := newClaims(w.Tx, due)
 	for _, r := range due {
 		if retired, ok := r.retires(); ok {
 			ids.cover(retired)
@@ -66,7 +66,7 @@ func (w *writer) saveReports(batch []byte) error {
 			}
 		}
 	}
-	ids.flush()
+	ids.save(w.Tx)
 	flush()
 	return nil
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/golang/snappy"
@@ -14,88 +15,146 @@ import (
 // The parts of a large upload wait in notes, and the last one saves them all. A receipt then stands in their place,
 // as part 0. A part has not been acknowledged as saved, so it may be dropped: the agent then starts again.
 const (
-	maxStaged = 1 << 30
+	MaxStaged = 1 << 30 // bytes
 	stagedFor = time.Hour
 )
 
-// The body of a part's record starts with one of these, as no CBOR does.
+// One command saves a whole upload, and all others wait for it. These limits keep that to about a second.
 const (
-	partMark     = 0xfe
-	lastPartMark = 0xff
+	MaxUploadBytes   = 128 << 20
+	MaxUploadRecords = 1 << 18 // reports, and the ranges of ids that they replace
 )
 
-// Stage returns one record that holds r as a part of an upload. It needs Format6.
-func (r Records) Stage(p api.Part) Records {
-	body := []byte{partMark}
+// The body of a part's record starts with a mark from leastMark up, as no CBOR does. These bits are added to it.
+const (
+	leastMark   = 0xfc
+	lastPart    = 1
+	format6Part = 2 // its upload has no limits, and any receipt under its id makes it a repeat
+)
+
+// Stage returns one record that holds r as a part of an upload. The format in force must be Format6 or later.
+func (r Records) Stage(p api.Part, format int) Records {
+	body := []byte{leastMark}
 	if p.N == p.Of {
-		body[0] = lastPartMark
+		body[0] |= lastPart
+	}
+	if format < Format7 {
+		body[0] |= format6Part
 	}
 	return Records{}.Append(api.ReportID{Run: p.Upload, N: uint64(p.N)}, "", append(body, r...))
 }
 
 // part returns what a record from Stage holds.
-func (r record) part() (records Records, last, ok bool) {
+func (r record) part() (records Records, mark byte, ok bool) {
 	body := r.body()
-	if len(body) == 0 || body[0] < partMark {
-		return nil, false, false
+	if len(body) == 0 || body[0] < leastMark {
+		return nil, 0, false
 	}
-	return Records(body[1:]), body[0] == lastPartMark, true
+	return Records(body[1:]), body[0], true
 }
 
 func partNote(upload, n uint64) string { return fmt.Sprintf("upload/%d/%d", upload, n) }
 
-// UploadSaved reports whether all parts of an upload have been saved.
-func UploadSaved(tx *kv.Tx, upload uint64) bool { return Note(tx, partNote(upload, 0)) != nil }
+// dateSuffix names the note of when a part was last staged, so that it does not expire with an earlier copy.
+const dateSuffix = "/at"
+
+// Receipt says what became of an upload in parts.
+type Receipt string
+
+// The receipts. Only Saved means that any of the reports is.
+const (
+	Incomplete Receipt = ""
+	Saved      Receipt = "saved"
+	TooLarge   Receipt = "too large"
+)
+
+// ReceiptOf returns the receipt of the latest upload with an id.
+func ReceiptOf(tx *kv.Tx, upload uint64) Receipt { return Receipt(Note(tx, partNote(upload, 0))) }
+
+// UploadsUnderWay counts the incomplete uploads that have had a part staged since a moment.
+func UploadsUnderWay(tx *kv.Tx, since api.Instant) int {
+	uploads := map[uint64]bool{}
+	var receipt []byte // the last one's key, less its number. It comes before the parts of the same moment
+	for key := range tx.Ascend(kv.Key(stagedTable), kv.Key(stagedTable, uint64(max(since, 0)))) {
+		stem := key[:len(key)-8]
+		if kv.Number(key) == 0 {
+			delete(uploads, kv.Number(stem))
+			receipt = stem
+		} else if !bytes.Equal(stem, receipt) {
+			uploads[kv.Number(stem)] = true
+		}
+	}
+	return len(uploads)
+}
 
 // unstage returns the records of a batch that are to be saved now.
 func (w *writer) unstage(batch Records) (due []record, err error) {
 	for r := range batch.all() {
-		records, last, ok := r.part()
-		upload, n := r.id().Run, r.id().N
-		switch {
-		case !ok:
+		records, mark, ok := r.part()
+		if !ok {
 			due = append(due, r)
-		case UploadSaved(w.Tx, upload):
-		case !last:
-			w.stage(upload, n, snappy.Encode(nil, records))
-		default:
-			whole, err := w.complete(upload, n, records)
-			if err != nil {
-				return nil, err
-			}
-			for r := range whole.all() {
-				due = append(due, r)
-			}
+			continue
 		}
+		upload, n := r.id().Run, r.id().N
+		if ReceiptOf(w.Tx, upload) == Saved && (mark&format6Part != 0 || !w.anyNew(records)) {
+			continue
+		}
+		w.setPart(partNote(upload, 0), nil) // any receipt is for an earlier upload with this id
+		if mark&lastPart == 0 {
+			w.stage(upload, n, snappy.Encode(nil, records), mark)
+			continue
+		}
+		whole, err := w.complete(upload, n, records, mark)
+		if err != nil {
+			return nil, err
+		}
+		due = append(due, whole...)
 	}
 	w.dropAbandonedParts()
 	return due, nil
 }
 
-// complete takes the last part of an upload, and returns all its records. It returns none if a part is missing.
-func (w *writer) complete(upload, parts uint64, last Records) (whole Records, err error) {
-	for n := uint64(1); n < parts; n++ {
-		packed := Note(w.Tx, partNote(upload, n))
-		if packed == nil {
-			return nil, nil
+// anyNew reports whether saving the records would change anything.
+func (w *writer) anyNew(records Records) bool {
+	all := slices.Collect(records.all())
+	ids := newClaims(w.Tx, all)
+	return slices.ContainsFunc(all, func(r record) bool { return ids.cover(r.ids()) })
+}
+
+// complete takes the last part of an upload, and returns all its records.
+// It returns none if a part is missing, or if the upload is too large.
+func (w *writer) complete(upload, parts uint64, last Records, mark byte) (whole []record, err error) {
+	receipt, size := Saved, 0
+	for n := uint64(1); n <= parts && receipt == Saved; n++ {
+		records := last
+		if n < parts {
+			packed := Note(w.Tx, partNote(upload, n))
+			if packed == nil {
+				return nil, nil
+			}
+			if records, err = snappy.Decode(nil, packed); err != nil {
+				return nil, err
+			}
 		}
-		records, err := snappy.Decode(nil, packed)
-		if err != nil {
-			return nil, err
+		whole, size = slices.AppendSeq(whole, records.all()), size+len(records)
+		if mark&format6Part == 0 && (size > MaxUploadBytes || len(whole) > MaxUploadRecords) {
+			receipt, whole = TooLarge, nil
 		}
-		whole = append(whole, records...)
 	}
 	for n := uint64(1); n < parts; n++ {
 		w.setPart(partNote(upload, n), nil)
 	}
-	w.stage(upload, 0, []byte("saved"))
-	return append(whole, last...), nil
+	w.stage(upload, 0, []byte(receipt), mark)
+	return whole, nil
 }
 
-func (w *writer) stage(upload, n uint64, value []byte) {
+func (w *writer) stage(upload, n uint64, value []byte, mark byte) {
 	name := partNote(upload, n)
 	w.setPart(name, value)
 	w.Put(kv.Key(stagedTable, uint64(w.Latest), upload, n), []byte(name))
+	if mark&format6Part == 0 {
+		w.saveNote(name+dateSuffix, kv.Key("", uint64(w.Latest)))
+	}
 }
 
 func (w *writer) setPart(name string, value []byte) {
@@ -115,10 +174,13 @@ func (w *writer) dropAbandonedParts() {
 			return
 		}
 		stagedAt := api.Instant(kv.Number(key[:len(stagedTable)+8]))
-		if w.StagedBytes <= maxStaged && w.Latest.Sub(stagedAt) <= stagedFor {
+		if w.StagedBytes <= MaxStaged && w.Latest.Sub(stagedAt) <= stagedFor {
 			return
 		}
-		w.setPart(name, nil)
+		if date := Note(w.Tx, name+dateSuffix); date == nil || api.Instant(kv.Number(date)) <= stagedAt {
+			w.setPart(name, nil)
+			w.saveNote(name+dateSuffix, nil)
+		}
 		w.Delete(key)
 	}
 }

@@ -220,6 +220,9 @@ func (db *DB) run(writable bool, do func(*Tx) error) error {
 	}
 	tx := newTx(inner, db.ledger.tree(commit, mappingOf(inner), uint64(inner.Cursor().Bucket().Root())))
 	err = do(tx)
+	if err == nil && writable {
+		tx.flush()
+	}
 	if tx.recheck(); err != nil || !writable {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 type scout struct {
 	tree
 	pages   map[uint64]page // those checked
-	thinned map[uint64]bool // the leaves that the transaction has deleted from
+	thinned map[uint64]leaf // the leaves that the transaction has deleted from, each with one up to which all are
 	large   bool            // it has met a page whose checksum leaves out values
 }
 
@@ -71,16 +71,30 @@ func above(key []byte) func([]byte) bool {
 func (s *scout) reach(key []byte) leaf { return s.descend(above(key), false) }
 
 // thin prepares for deleting a key, after which bbolt may merge pages with their siblings.
-func (s *scout) thin(key []byte) { s.thinned[s.descend(above(key), true).id] = true }
+func (s *scout) thin(key []byte) {
+	l := s.descend(above(key), true)
+	if _, known := s.thinned[l.id]; !known {
+		s.thinned[l.id] = l
+	}
+}
 
 // after prepares for stepping up from key, and from every key below limit. limit is nil if that is all of them.
 func (s *scout) after(key []byte) (limit []byte) {
-	for l := s.reach(key); l.next != nil; {
-		if l = s.reach(l.next); !s.thinned[l.id] {
-			return l.first
+	var passed []uint64
+	last := s.reach(key)
+	for last.next != nil {
+		l := s.reach(last.next)
+		end, thinned := s.thinned[l.id]
+		if !thinned {
+			limit = l.first
+			break
 		}
+		passed, last = append(passed, l.id), end
 	}
-	return nil
+	for _, id := range passed { // so that no row of thinned leaves is walked twice
+		s.thinned[id] = last
+	}
+	return limit
 }
 
 // before prepares for stepping down from key, and from every key that is not below limit.

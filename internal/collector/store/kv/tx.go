@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 
+	"github.com/tidwall/btree"
 	bolt "go.etcd.io/bbolt"
 )
 
@@ -19,10 +20,12 @@ type Tx struct {
 	scout  scout
 	sum    uint64      // of all records' checksums
 	lent   [][2][]byte // the keys and stored values that it has handed out, and that no page's checksum may cover
+
+	pending btree.Map[string, []byte] // what it has put: see pending.go
 }
 
 func newTx(inner *bolt.Tx, t tree) *Tx {
-	tx := &Tx{scout: scout{tree: t, pages: map[uint64]page{}, thinned: map[uint64]bool{}}}
+	tx := &Tx{scout: scout{tree: t, pages: map[uint64]page{}, thinned: map[uint64]leaf{}}}
 	_, _, tx.sum = tx.scout.page(t.root).bucket()
 	if tx.bucket = inner.Bucket(bucketName); tx.bucket == nil {
 		panic(damage("it has no root"))
@@ -45,7 +48,7 @@ func Number(b []byte) uint64 { return binary.BigEndian.Uint64(b[len(b)-8:]) }
 // Get returns nil if there is no such key.
 func (tx *Tx) Get(key []byte) []byte {
 	tx.scout.reach(key)
-	stored := tx.bucket.Get(key)
+	stored := tx.stored(key)
 	if stored == nil {
 		return nil
 	}
@@ -58,23 +61,28 @@ func (tx *Tx) Put(key []byte, parts ...[]byte) {
 	sum := checksum(key, stored[sumSize:])
 	binary.BigEndian.PutUint32(stored, sum)
 	tx.scout.reach(key)
-	tx.sum += uint64(sum) - storedSum(tx.bucket.Get(key))
-	must(tx.bucket.Put(key, stored))
+	tx.sum += uint64(sum) - storedSum(tx.stored(key))
+	tx.pending.Set(string(key), stored)
 }
 
 // Delete removes a key if it is there. It must not be called from inside an iteration.
 func (tx *Tx) Delete(key []byte) {
 	tx.scout.thin(key)
-	tx.sum -= storedSum(tx.bucket.Get(key))
+	tx.sum -= storedSum(tx.stored(key))
+	tx.pending.Delete(string(key))
 	must(tx.bucket.Delete(key))
 }
 
 // Ascend yields the records whose keys have the prefix, starting at the first key that is not below from.
 func (tx *Tx) Ascend(prefix, from []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
+	return tx.offer(prefix, tx.withPending(tx.fileFrom(from), from, true))
+}
+
+func (tx *Tx) fileFrom(from []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, stored []byte) bool) {
 		c, limit := tx.bucket.Cursor(), tx.scout.after(from)
 		key, stored := c.Seek(from)
-		for key != nil && tx.offer(yield, prefix, key, stored) {
+		for key != nil && yield(key, stored) {
 			if limit != nil && bytes.Compare(key, limit) >= 0 {
 				limit = tx.scout.after(key)
 			}
@@ -86,7 +94,11 @@ func (tx *Tx) Ascend(prefix, from []byte) iter.Seq2[[]byte, []byte] {
 // Descend yields the records whose keys have the prefix and are below before, from the highest down.
 // It is for transactions that have deleted nothing.
 func (tx *Tx) Descend(prefix, before []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
+	return tx.offer(prefix, tx.withPending(tx.fileBelow(before), before, false))
+}
+
+func (tx *Tx) fileBelow(before []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, stored []byte) bool) {
 		tx.scout.after(before)
 		c, limit := tx.bucket.Cursor(), tx.scout.before(before)
 		start := c.Prev
@@ -94,7 +106,7 @@ func (tx *Tx) Descend(prefix, before []byte) iter.Seq2[[]byte, []byte] {
 			start = c.Last
 		}
 		key, stored := start()
-		for key != nil && tx.offer(yield, prefix, key, stored) {
+		for key != nil && yield(key, stored) {
 			if bytes.Compare(key, limit) < 0 {
 				limit = tx.scout.before(key)
 			}
@@ -103,8 +115,15 @@ func (tx *Tx) Descend(prefix, before []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-func (tx *Tx) offer(yield func(key, value []byte) bool, prefix, key, stored []byte) bool {
-	return bytes.HasPrefix(key, prefix) && yield(key, tx.lend(key, stored))
+// offer yields the values of records, for as long as their keys have the prefix.
+func (tx *Tx) offer(prefix []byte, records iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for key, stored := range records {
+			if !bytes.HasPrefix(key, prefix) || !yield(key, tx.lend(key, stored)) {
+				return
+			}
+		}
+	}
 }
 
 // lend returns the value of a sound record. It points into the file, so recheck must look at it again.
