@@ -120,12 +120,13 @@ func (c change) vet(list []Member, index uint64) error {
 			}
 		}
 	}
+	holdsCopy := subject.Current || subject.Index >= index // even if it has since been silent for a moment
 	switch {
 	case c.kind == raftpb.ConfChangeAddNode && subject.Index < index:
 		return fmt.Errorf("%w: %s has yet to catch up", ErrRefused, c.address)
 	case able <= voters/2:
 		return fmt.Errorf("%w: only %d of the %d members that would then vote are up, hold all the data and can save more, which is no majority", ErrRefused, able, voters)
-	case c.kind == raftpb.ConfChangeRemoveNode && subject.Voter && subject.Current && learner != "":
+	case c.kind == raftpb.ConfChangeRemoveNode && subject.Voter && holdsCopy && learner != "":
 		return fmt.Errorf("%w: %s holds a copy of the data, and %s does not yet; wait until status shows that one as a follower, or remove it first", ErrRefused, c.address, learner)
 	}
 	return nil
