@@ -36,13 +36,41 @@ func TestNoCopyIsRemovedWhileANewNodeHasNone(t *testing.T) {
 	})
 	g.start(g.nodes, newcomer)
 	g.operate((*Leadership).Add, newcomer)
-	leaving := g.others(g.leader())[0]
-	if err := g.leader().leadership.Load().Remove(t.Context(), leaving.address); !errors.Is(err, ErrRefused) {
+	var leaving *testNode
+	var err error
+	g.eventually("a leader lasts until it has answered", func() bool {
+		leader := g.leader()
+		l := leader.leadership.Load()
+		if l == nil {
+			return false
+		}
+		leaving = g.others(leader)[0]
+		err = l.Remove(t.Context(), leaving.address)
+		return !errors.Is(err, ErrNotLeader)
+	})
+	if !errors.Is(err, ErrRefused) {
 		t.Fatalf("leaving one copy: %v", err)
 	}
 	g.mute(nil)
 	g.operate((*Leadership).Remove, leaving)
 	g.voters(2)
+}
+
+func TestACopyThatAnsweredTheRollCallStaysThroughAMomentOfSilence(t *testing.T) {
+	const index = 9
+	list := []Member{
+		{Address: "leader", Voter: true, Current: true, Index: index},
+		{Address: "leaving", Voter: true, Index: index},
+		{Address: "newcomer"},
+	}
+	removal := change{raftpb.ConfChangeRemoveNode, "leaving"}
+	if err := removal.vet(list, index); !errors.Is(err, ErrRefused) {
+		t.Errorf("leaving one copy: %v", err)
+	}
+	list[1].Index--
+	if err := removal.vet(list, index); err != nil {
+		t.Errorf("removing a node that is down: %v", err)
+	}
 }
 
 // The removal waits for a newcomer that gets no data.
