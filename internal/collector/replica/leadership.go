@@ -84,7 +84,7 @@ func (s *session) beginLeadership(term uint64) {
 	s.workers.Go(l.watchCommits)
 	opening := s.last.Index // of the entry with which Raft opens a term
 	s.workers.Go(func() {
-		if l.WaitApplied(l.ctx, opening) == nil {
+		if l.WaitApplied(l.ctx, opening) == nil && l.raiseTo(s.cfg.LeastFormat) == nil {
 			s.caughtUp.Store(true)
 			s.workers.Go(l.upgrade)
 			s.workers.Go(l.promoteLearners)

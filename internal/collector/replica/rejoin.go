@@ -137,6 +137,9 @@ func (s *session) takeCensus(q question) (*census, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if err := refuseOlder(s.cfg.LeastFormat, c.answers); err != nil {
+		return nil, err
+	}
 	founding := q.Fence == 0 && c.newest().blank() // found says what that lacks
 	if !c.enough() && !founding {
 		if !s.trusting {

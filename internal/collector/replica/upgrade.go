@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"dropsight/internal/clock"
@@ -33,6 +35,18 @@ func (f Formats) shared(answers map[string]standing) int {
 	return format
 }
 
+// refuseOlder fails if a node that answered cannot read a format. This node then stays out of the group, with its data
+// unchanged. A node that is down meanwhile stops at the command that raises the format, until it is upgraded too.
+func refuseOlder(format int, answers map[string]standing) error {
+	for _, address := range slices.Sorted(maps.Keys(answers)) {
+		if answers[address].Newest < format {
+			return fmt.Errorf("%s runs a version of dropsight before 0.4.0, which cannot run beside this one. "+
+				"Stop or upgrade every such collector, or upgrade all of them to 0.4.0 first", address)
+		}
+	}
+	return nil
+}
+
 // Format returns the format in force, which every member reads. Commands must keep to it.
 // It may rise during a term, and never falls.
 func (l *Leadership) Format() int { return l.s.applied.get().Format }
@@ -49,11 +63,17 @@ func (l *Leadership) upgrade() {
 func (l *Leadership) raiseFormat() error {
 	s := l.s
 	answers, failures := s.askAll(without(s.applied.get().Members.all(), s.cfg.Address), question{})
-	format := s.cfg.Formats.shared(answers)
-	if len(failures) > 0 || format <= l.Format() {
+	if len(failures) > 0 {
 		return nil
 	}
-	s.cfg.Log.Info("upgrading the data, as every member reads the new format; older versions cannot", "format", format)
+	return l.raiseTo(s.cfg.Formats.shared(answers))
+}
+
+func (l *Leadership) raiseTo(format int) error {
+	if format <= l.Format() {
+		return nil
+	}
+	l.s.cfg.Log.Info("upgrading the data, which older versions then cannot read", "format", format)
 	index, err := l.Commit(l.ctx, kv.Key(formatCommand, uint64(format)))
 	if err != nil {
 		return err

@@ -81,3 +81,29 @@ func TestANodeThatCannotReadTheDataIsNotAdded(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestANodeWaitsWhileAnotherCannotReadWhatItWrites(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	upgrade := func(n *testNode, trustDisk bool) {
+		cfg := g.config(n, g.nodes)
+		cfg.Formats.Newest, cfg.LeastFormat, cfg.TrustDisk = 3, 2, trustDisk
+		g.launch(n, cfg)
+	}
+	g.write(3)
+	g.stop(g.nodes[0])
+	upgrade(g.nodes[0], false)
+	g.waiting(g.nodes[0], "cannot run beside this one")
+	g.write(3)
+	g.converge(g.nodes[1:]...)
+
+	// With one member still away, the data rises only as far as it must.
+	g.stop(g.nodes...)
+	upgrade(g.nodes[0], true)
+	upgrade(g.nodes[1], true)
+	g.wantFormat(2, g.nodes[:2]...)
+	g.write(3)
+	upgrade(g.nodes[2], false)
+	g.wantFormat(3, g.nodes...)
+	g.converge(g.nodes...)
+}
