@@ -8,11 +8,18 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"dropsight/internal/clock"
 )
 
-// handOverTimeout bounds how long a leader waits for a successor. Raft gives a transfer up after one election timeout.
-const handOverTimeout = 500 * time.Millisecond
+const (
+	// handOverTimeout bounds how long a leader waits for a successor that is silent.
+	handOverTimeout = 500 * time.Millisecond
+	// successorPatience is how long a successor gets to save the last entries, and then to save its vote.
+	successorPatience = 2 * time.Second
+)
 
 // A disk's strain is the share of the last few seconds that it spent on writes to the log beyond their first slowWrite.
 // Its delay is how long the write in hand had taken, on average over the moments that had one, so that idling does not pass for speed.
@@ -97,28 +104,74 @@ func (l *Leadership) successors() (addresses []string) {
 	return addresses
 }
 
-// HandOver passes the lead to the follower at address, which spares the group a timeout. It returns nil once the term has ended.
-// Commands are refused meanwhile, for half a second at most.
+// HandOver passes the lead to the follower at address, which spares the group a timeout.
+// It returns nil once the term has ended. Commands wait meanwhile, and go on if it fails.
 func (l *Leadership) HandOver(ctx context.Context, address string) error {
 	s := l.s
+	l.handingOver.Lock()
+	defer l.handingOver.Unlock()
 	if !slices.Contains(l.successors(), address) {
 		return fmt.Errorf("%w: %s is not a follower that is up to date", ErrRefused, address)
 	}
-	s.post(func() {
-		if s.leadership == l {
-			s.raft.TransferLeader(idOf(address))
-		}
-	})
-	// The successor may need this node's vote, so wait until it has won. ctx may end with the term.
-	for began := time.Now(); time.Since(began) < handOverTimeout && clock.Sleep(s.ctx, tick); {
-		if ended := l.ctx.Err() != nil; ended && s.leader.Load() != nil || !ended && ctx.Err() != nil {
+	defer s.post(l.endTransfer)
+	for began := time.Now(); time.Since(began) < successorPatience && ctx.Err() == nil; {
+		heard, _ := ask(s, func() bool { return l.transferTo(idOf(address)) })
+		if !heard || !clock.Sleep(l.ctx, tick) {
 			break
 		}
 	}
 	if l.ctx.Err() == nil {
 		return fmt.Errorf("%s did not take over", address)
 	}
+	// The successor may need this node's vote, so wait until it has won. ctx may end with the term.
+	for began := time.Now(); time.Since(began) < handOverTimeout && clock.Sleep(s.ctx, tick); {
+		if s.leader.Load() != nil {
+			break
+		}
+	}
 	return nil
+}
+
+// transferTo holds commands back, and renews Raft's transfer, which lasts only one election timeout.
+// It reports whether the term goes on and the successor still answers. It runs in the loop.
+func (l *Leadership) transferTo(id uint64) bool {
+	if l.s.leadership != l {
+		return false
+	}
+	l.transferring = true
+	l.s.raft.TransferLeader(id)
+	return time.Since(l.s.heard[id]) < handOverTimeout
+}
+
+// endTransfer runs in the loop.
+func (l *Leadership) endTransfer() {
+	if l.s.leadership != l {
+		return
+	}
+	l.s.raft.TransferLeader(idOf(l.s.cfg.Address)) // cancels the transfer
+	l.transferring = false
+	l.proposeGathered()
+}
+
+// transferCampaign is the context that Raft gives the requests for votes of a successor.
+const transferCampaign = "CampaignTransfer"
+
+// repeatVoteRequests keeps the voters from standing themselves while a successor saves its own vote.
+// Each repeat restarts their election timeout. It runs in the loop, at every tick.
+func (s *session) repeatVoteRequests() {
+	if len(s.voteRequests) == 0 {
+		return
+	}
+	status, saving := s.raft.BasicStatus(), s.saves.busyFor()
+	s.voteRequests = slices.DeleteFunc(s.voteRequests, func(m *raftpb.Message) bool {
+		return status.RaftState != raft.StateCandidate || m.GetTerm() != status.GetTerm()
+	})
+	if saving == 0 || saving > successorPatience {
+		return
+	}
+	for _, m := range s.voteRequests {
+		s.send(m)
+	}
 }
 
 func (l *Leadership) handOverToAny(ctx context.Context) {

@@ -107,3 +107,37 @@ func TestADiskThatIdlesIsNoFaster(t *testing.T) {
 		t.Errorf("%+v does not relieve %+v by its delay", faster, leader)
 	}
 }
+
+func TestAFollowerWithASlowDiskTakesOver(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	slow := g.others(g.leader())[0]
+	g.slowDisks(slow)
+	s := slow.node.Load().current.Load()
+	g.eventually("its disk is strained", func() bool {
+		strain, _ := ask(s, func() float64 { return s.strain })
+		return strain > atEase
+	})
+	g.eventually("it leads", func() bool {
+		_ = g.leader().leadership.Load().HandOver(t.Context(), slow.address) // a busy machine may need another try
+		leader, _ := slow.node.Load().Leader()
+		return leader == slow.address
+	})
+}
+
+func TestAHandOverThatFailsRefusesNoCommand(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	leader := g.leader()
+	term, hung := leader.leadership.Load(), g.others(leader)[0]
+	g.hangDisk(hung)
+	g.tryWrite(leader)
+	ended := make(chan error, 1)
+	go func() { ended <- term.HandOver(t.Context(), hung.address) }()
+	for len(ended) == 0 {
+		if _, err := term.Commit(t.Context(), []byte("key")); err != nil && term.Leads(t.Context(), 0) == nil {
+			t.Fatalf("the term goes on, and a command got: %v", err)
+		}
+	}
+	g.write(1)
+}

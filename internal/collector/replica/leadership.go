@@ -27,6 +27,8 @@ type Leadership struct {
 	changing chan struct{}             // see exclusively
 	adding   sync.Map                  // by address: when the latest Add began
 
+	handingOver sync.Mutex
+
 	// These belong to the loop.
 	gathered []proposal
 	proposed time.Time // when the last were handed to Raft
@@ -37,6 +39,8 @@ type Leadership struct {
 	ticks    int
 	contacts map[uint64]contact
 	marks    [2]uint64 // see markTicks; the older first
+
+	transferring bool // gathered commands wait, so that a successor can catch up
 }
 
 type outcome struct {
@@ -94,10 +98,15 @@ func (s *session) beginLeadership(term uint64) {
 }
 
 func (s *session) endLeadership() {
-	if s.leadership != nil {
-		s.leadership.depose()
-		s.leadership = nil
+	l := s.leadership
+	if l == nil {
+		return
 	}
+	for _, p := range l.gathered {
+		p.done <- outcome{err: ErrNotLeader}
+	}
+	l.depose()
+	s.leadership = nil
 }
 
 // Commit returns a command's index once a majority has it on disk. It does not wait for it to be applied.
@@ -114,7 +123,7 @@ func (l *Leadership) Commit(ctx context.Context, command []byte) (uint64, error)
 
 // proposeGathered starts a round. It runs in the loop.
 func (l *Leadership) proposeGathered() {
-	if l.s.leadership != l {
+	if l.s.leadership != l || l.transferring {
 		return
 	}
 	index := l.s.last.Index
@@ -199,6 +208,9 @@ func (l *Leadership) call(ctx context.Context, lost error, start func(done chan<
 	case o := <-done:
 		return o.index, o.err
 	case <-l.ctx.Done():
+		if len(done) > 0 && errors.Is((<-done).err, ErrNotLeader) {
+			return 0, ErrNotLeader
+		}
 		return 0, lost
 	case <-ctx.Done():
 		return 0, ctx.Err()

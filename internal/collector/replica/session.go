@@ -62,6 +62,8 @@ type session struct {
 	pace                 // of its disk
 	senders    map[uint64]*sender
 	leadership *Leadership // nil unless leading
+
+	voteRequests []*raftpb.Message // sent as a leader's successor, in an election that is still open
 }
 
 func newSession(n *Node, f *files) (*session, error) {
@@ -147,6 +149,7 @@ func (s *session) loop() {
 func (s *session) tick() {
 	s.trackElection()
 	s.trackStrain()
+	s.repeatVoteRequests()
 	if s.promise.keptBy(s.applied.get().Applied) {
 		s.caughtUp.Store(true)
 	}
@@ -193,9 +196,13 @@ func (s *session) route(m *raftpb.Message) {
 			_ = s.raft.Step(m) // Raft ignores what is out of date
 		}
 	default:
-		if s.mayLeave(m) {
-			s.send(m)
+		if !s.mayLeave(m) {
+			return
 		}
+		if m.GetType() == raftpb.MsgVote && string(m.Context) == transferCampaign {
+			s.voteRequests = append(s.voteRequests, m)
+		}
+		s.send(m)
 	}
 }
 
