@@ -92,8 +92,8 @@ func newSession(n *Node, f *files) (*session, error) {
 func (s *session) run(ctx context.Context) error {
 	defer close(s.ended)
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(ctx))
-	s.workers.Go(func() { s.work(s.saves, s.save, 0) })
-	s.workers.Go(func() { s.work(s.applies, s.apply, applyRest) })
+	s.workers.Go(func() { s.work(logFile, s.saves, s.save, 0) })
+	s.workers.Go(func() { s.work(stateFile, s.applies, s.apply, applyRest) })
 	s.workers.Go(s.scrub)
 	s.workers.Go(s.compare)
 	settled := s.promise != nil
@@ -118,7 +118,7 @@ func (s *session) run(ctx context.Context) error {
 	}
 	err := context.Cause(s.ctx)
 	if r, ok := errors.AsType[reopen](err); ok {
-		if err = r.after(); err == nil {
+		if err = s.waits.during("replace its files", r.after); err == nil {
 			return errReopen
 		}
 	}

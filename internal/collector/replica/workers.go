@@ -26,10 +26,10 @@ const scrubPeriod = 6 * time.Hour
 
 // work carries out a queue's storage messages. Their responses, acknowledgements among them, leave only afterwards.
 // After each batch it rests for four times as long as that took, up to rest.
-func (s *session) work(q *queue, do func([]*raftpb.Message) error, rest time.Duration) {
+func (s *session) work(file string, q *queue, do func([]*raftpb.Message) error, rest time.Duration) {
 	for batch := q.take(s.ctx); batch != nil; batch = q.take(s.ctx) {
 		began := time.Now()
-		if err := do(batch); err != nil {
+		if err := s.waits.during("write "+file, func() error { return do(batch) }); err != nil {
 			s.fail(err)
 			return
 		}
