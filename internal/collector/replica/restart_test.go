@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,7 +32,30 @@ func TestADiskFailsForAMomentWhileAnotherNodeIsDown(t *testing.T) {
 	g.tryWrite(leader)
 	g.waiting(leader, "its disk failed")
 	restore()
-	known.Expect(t, "restart-waits", "until it hears from .*"+regexp.QuoteMeta(down.address), g.whyNoLeader(leader))
+	g.must(g.whyNoLeader(leader))
+	g.write(1)
+	g.converge(g.others(down)...)
+}
+
+func TestADiskThatFailsAndComesBackOldWaitsForTheOthers(t *testing.T) {
+	t.Parallel()
+	g := running(t, 3)
+	a, b, c := g.nodes[0], g.nodes[1], g.nodes[2]
+	g.stop(a)
+	rollBack := g.remember(a)
+	g.start(g.nodes, a)
+	g.converge(g.nodes...)
+	b.cut.Store(true)
+	g.write(3)
+	g.stop(c)
+
+	s := a.node.Load().current.Load()
+	s.fail(reopen{func() error { rollBack(); return syscall.EIO }})
+	<-s.ended
+	b.cut.Store(false)
+	g.waiting(a, "until it hears from "+c.address)
+	g.start(g.nodes, c)
+	g.converge(g.nodes...)
 }
 
 // whyNoLeader waits until a node follows a leader, or waits for another node.

@@ -96,6 +96,7 @@ func (s *session) run(ctx context.Context) error {
 	s.workers.Go(func() { s.work(stateFile, s.applies, s.apply, applyRest) })
 	s.workers.Go(s.scrub)
 	s.workers.Go(s.compare)
+	s.resume()
 	settled := s.promise != nil
 	s.workers.Go(func() { s.rejoin(settled) })
 	s.workers.Go(func() {
@@ -113,6 +114,7 @@ func (s *session) run(ctx context.Context) error {
 	s.current.Store(nil)
 	s.endLeadership()
 	s.workers.Wait()
+	s.noteSaved()
 	if ctx.Err() != nil {
 		return nil
 	}
