@@ -41,6 +41,9 @@ func (p *promise) allows(m *raftpb.Message) bool {
 
 // mayLeave vets a message to another node.
 func (s *session) mayLeave(m *raftpb.Message) bool {
+	if s.waits.hung() != nil {
+		return false
+	}
 	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
 		if told := (position{m.GetTerm(), m.GetIndex()}); s.confirmed.before(told) {
 			s.confirmed = told
