@@ -44,7 +44,7 @@ func RunOn(ctx context.Context, set Set, s *scenario.Scenario, o Options) (_ *sc
 	if l.out, err = openDir(o.Out); err != nil {
 		return nil, err
 	}
-	if err := l.openRecord(); err != nil {
+	if err := l.openRecord(false); err != nil {
 		return nil, err
 	}
 	if l.fabric, l.collectors, err = set.Build(l.record.harm, l.record.crashed); err != nil {

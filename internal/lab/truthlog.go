@@ -25,6 +25,7 @@ var defaultTruthLimits = truthLimits{packets: 1 << 20, trains: 1 << 18, sums: 1 
 // truthLog writes truth.jsonl. Its lines count every harmed packet, but it grows only with the logarithm of a run's length.
 type truthLog struct {
 	out    *bufio.Writer
+	behind *writeBehind // or nil
 	limits truthLimits
 
 	packetLines, sumLines int
@@ -100,5 +101,9 @@ func (t *truthLog) flush(last bool) error {
 	if t.writeSumsDue(time.Now()); last {
 		t.writeSums()
 	}
-	return t.out.Flush()
+	err := t.out.Flush()
+	if err != nil || t.behind == nil {
+		return err
+	}
+	return t.behind.wait()
 }
