@@ -26,6 +26,7 @@ func (c *Collector) addAlerts(alerts *alert.Alerter) {
 	c.tasks = append(c.tasks, func(ctx context.Context) { alerts.FollowPeers(ctx, peers) })
 	c.OnLead(func(ctx context.Context, l *Leader) { alerts.Run(ctx, alertStore{l}) })
 	c.OnLead(func(ctx context.Context, l *Leader) { alerts.GiveWay(ctx, peers, l.Raft.HandOver) })
+	c.node.Suits = func(ctx context.Context, address string) bool { return alerts.ReachesAsMuch(ctx, peers, address) }
 	c.fleet.Notices = alerts.Notices
 }
 

@@ -31,6 +31,7 @@ type group struct {
 	delay time.Duration // of every request
 	creds *creds.Credentials
 	nodes []*testNode
+	suits func(context.Context, string) bool
 	hook  atomic.Pointer[hook]
 
 	mu    sync.Mutex
@@ -137,6 +138,7 @@ func (g *group) start(peers []*testNode, nodes ...*testNode) {
 func (g *group) launch(n *testNode, cfg Config) {
 	node, err := Open(cfg)
 	g.must(err)
+	node.Suits = g.suits
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	go func() { ended <- node.Run(ctx) }()

@@ -73,6 +73,7 @@ func (a standing) relieves(leader standing) bool {
 
 // watchDisk hands over once this node's disk is slow and another's is faster. Every answer waits for the leader's.
 func (l *Leadership) watchDisk() {
+	unsuited := map[string]time.Time{} // until when
 	for s := l.s; clock.Sleep(l.ctx, handOverTimeout); {
 		own, _ := ask(s, func() standing { return s.answer(question{}) })
 		if own.Strain < tooStrained {
@@ -81,15 +82,33 @@ func (l *Leadership) watchDisk() {
 		successors := l.successors()
 		answers, _ := s.askAll(successors, question{})
 		for _, address := range successors {
-			if a, answered := answers[address]; answered && a.relieves(own) {
-				s.cfg.Log.Warn("handing over, because this node's disk is slow", "to", address)
-				if err := l.HandOver(l.ctx, address); err != nil && !errors.Is(err, ErrRefused) {
-					s.post(func() { l.standDown(anyVoter) }) // the follower's disk is too slow to catch up in the time that Raft allows
-				}
-				break
+			a, answered := answers[address]
+			if !answered || !a.relieves(own) || own.bearable() && !l.suits(address, unsuited) {
+				continue
 			}
+			s.cfg.Log.Warn("handing over, because this node's disk is slow", "to", address)
+			if err := l.HandOver(l.ctx, address); err != nil && !errors.Is(err, ErrRefused) {
+				s.post(func() { l.standDown(anyVoter) }) // the follower's disk is too slow to catch up in time
+			}
+			break
 		}
 	}
+}
+
+// bearable reports whether a slow disk costs less than a leader that cannot do all of its work.
+func (a standing) bearable() bool { return a.Saving < successorPatience && a.Delay < successorPatience/2 }
+
+// suits asks Node.Suits about a successor, unless that has lately said no.
+func (l *Leadership) suits(address string, unsuited map[string]time.Time) bool {
+	const askAgain = 5 * time.Second
+	if time.Now().Before(unsuited[address]) {
+		return false
+	}
+	if l.s.Suits == nil || l.s.Suits(l.ctx, address) {
+		return true
+	}
+	unsuited[address] = time.Now().Add(askAgain)
+	return false
 }
 
 // successors returns the followers that could take over at once, those that are furthest on first.

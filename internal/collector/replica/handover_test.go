@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -140,4 +141,24 @@ func TestAHandOverThatFailsRefusesNoCommand(t *testing.T) {
 		}
 	}
 	g.write(1)
+}
+
+func TestALeaderGivesWayToAnUnsuitedNodeOnlyOnceItsDiskHangs(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3)
+	var asked atomic.Int32
+	g.suits = func(context.Context, string) bool { asked.Add(1); return false }
+	g.start(g.nodes, g.nodes...)
+	g.write(1)
+	g.converge(g.nodes...)
+	g.eventually("a leader that is strained passes over both followers", func() bool {
+		s := g.leader().node.Load().current.Load()
+		s.post(func() { s.strain = 1 })
+		return asked.Load() >= 2
+	})
+	leader := g.leader()
+	term := leader.leadership.Load()
+	g.hangDisk(leader)
+	g.tryWrite(leader)
+	g.eventually("the term ends", func() bool { return term.ctx.Err() != nil })
 }
