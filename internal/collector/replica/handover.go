@@ -96,7 +96,9 @@ func (l *Leadership) watchDisk() {
 }
 
 // bearable reports whether a slow disk costs less than a leader that cannot do all of its work.
-func (a standing) bearable() bool { return a.Saving < successorPatience && a.Delay < successorPatience/2 }
+func (a standing) bearable() bool {
+	return a.Saving < successorPatience && a.Delay < successorPatience/2
+}
 
 // suits asks Node.Suits about a successor, unless that has lately said no.
 func (l *Leadership) suits(address string, unsuited map[string]time.Time) bool {
