@@ -120,24 +120,46 @@ func (c *Collector) commitUploads(ctx context.Context, uploads []checkedUpload) 
 	packed, tags := store.Pack(records), slices.Compact(tags)
 	c.stats.batches.Add(1)
 	unsure := false // some try may have been carried out
-	leader, err = c.viaLeader(ctx, func(l *Leader) error {
-		err := l.manager.SaveReports(packed, tags)
-		unsure = unsure || errors.Is(err, replica.ErrDeposed)
+	full := false
+	unlessFull := func(err error) error { // no other try would do better
+		if full = httpapi.StatusOf(err) == http.StatusTooManyRequests; full {
+			return nil
+		}
 		return err
+	}
+	leader, err = c.viaLeader(ctx, func(l *Leader) error {
+		err := l.saveReports(packed, tags)
+		unsure = unsure || errors.Is(err, replica.ErrDeposed)
+		return unlessFull(err)
 	}, func(leader string) error {
 		var sent atomic.Bool
 		ctx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent.Store(true) }})
 		_, err := c.relay(ctx, leader, pathRelayReports+"?"+url.Values{revocationsParam: tags}.Encode(), packed)
 		unsure = unsure || sent.Load() && httpapi.StatusOf(err) == http.StatusInternalServerError
-		return err
+		return unlessFull(err)
 	})
-	if err != nil {
+	if full {
+		err = errUnread
+	} else if err != nil {
 		c.fleet.Refresh() // in case the revocations have changed
 	}
 	if err != nil && unsure {
 		err = perhapsSaved(leader, err)
 	}
 	return leader, err
+}
+
+var errUnread = httpapi.Refuse(http.StatusTooManyRequests, "too many reports are waiting to be analysed: try later")
+
+// saveReports is the one way by which reports reach the log.
+func (l *Leader) saveReports(packed store.Packed, revocations []string) error {
+	switch room, err := l.HasRoom(); {
+	case err != nil:
+		return replica.ErrNotLeader
+	case !room:
+		return errUnread
+	}
+	return l.manager.SaveReports(packed, revocations)
 }
 
 // perhapsSaved is the answer to any failure that comes after reports may have reached the log.
@@ -155,5 +177,5 @@ func (l *Leader) serveRelayedReports(w http.ResponseWriter, r *http.Request) err
 	if err := store.Packed(body).Check(); err != nil {
 		return httpapi.Malformed(err)
 	}
-	return httpapi.Done(w, l.manager.SaveReports(body, r.URL.Query()[revocationsParam]))
+	return httpapi.Done(w, l.saveReports(body, r.URL.Query()[revocationsParam]))
 }

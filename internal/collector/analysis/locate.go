@@ -86,6 +86,7 @@ func (a *Analysis) Run(scope func() *Scope) {
 	for inRow := 0; clock.Sleep(a.Ctx, stepPeriod/5); {
 		if s := scope(); s == nil || s.Plan == nil {
 			a.take()
+			a.passOver(s)
 			a.advance(a.Timeline.Now())
 			continue
 		}
@@ -315,7 +316,7 @@ func (q *session) step(mark bool) error {
 	if ready.Learnt != nil {
 		notes[learntNote] = ready.Learnt
 	}
-	if mark || len(findings)+len(notes) > 0 || q.seq-q.located >= markEvery {
+	if mark || len(findings)+len(notes) > 0 || q.seq-q.located >= markEvery || q.seq > q.located && q.ProgressWanted() {
 		notes[settledNote] = kv.Key("", ready.Settled)
 		if err := q.Change(store.Change{Findings: findings, Notes: notes, Located: q.seq}); err != nil {
 			return err

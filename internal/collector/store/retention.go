@@ -15,7 +15,7 @@ const (
 	pruneFindings = 512
 )
 
-// recentShare is the part of the reports' room that always goes to the newest, whatever they hold: the locator must read them.
+// recentShare is the part of the reports' room that always goes to the newest, whatever they hold.
 const recentShare = 8
 
 // Retention bounds what is kept. The oldest go first, when either limit is passed. Open findings never go.
@@ -53,15 +53,19 @@ func PrunedUntil(tx *kv.Tx) api.Instant {
 	return 0
 }
 
-// Due returns the Prune to make now, or nil if it would remove nothing.
+// Due returns the Prune that the limits call for, or nil if it would remove nothing. Sorter.Due has the last word.
 func (r Retention) Due(tx *kv.Tx) (*Prune, error) {
 	t, err := ReadTotals(tx)
 	p := &Prune{Retention: r}
 	p.ReportsBefore, p.FindingsBefore = agedBefore(tx, t, r.ReportAge), agedBefore(tx, t, r.FindingAge)
-	if p.staleChunk(tx, t) == nil && p.staleTier(tx, &t) == nil && p.staleFinding(tx, t) == "" {
+	if !p.removesAny(tx, t) {
 		return nil, err
 	}
 	return p, err
+}
+
+func (p *Prune) removesAny(tx *kv.Tx, t Totals) bool {
+	return p.staleChunk(tx, t) != nil || p.staleTier(tx, &t) != nil || p.staleFinding(tx, t) != ""
 }
 
 func (w *writer) prune(p Prune, format int) error {

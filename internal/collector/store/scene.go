@@ -2,7 +2,6 @@ package store
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -50,26 +49,20 @@ func appendHarms(harms []harm, seq uint64, r *api.Report) []harm {
 type scene struct {
 	from, until, changed api.Instant
 	open                 bool
-	names                [][]string // each a device, or the two ends of a link
-
-	topology *topology.Topology
-	places   [][]topology.DeviceID // names, in that topology; nil if it lacks any
+	ids                  api.PlaceIDs
+	places               []place // those, in some topology; nil if it lacks any
 }
 
+// place is the two ends of a link, or one device twice.
+type place struct{ from, to topology.DeviceID }
+
 func newScene(f *api.Finding, changed api.Instant) *scene {
-	sc := &scene{from: f.From, until: f.Until, changed: changed, open: f.State == api.Open}
-	switch {
-	case f.Link != nil:
-		sc.names = [][]string{{f.Link.FromDevice, f.Link.ToDevice}}
-	case f.Device != "":
-		sc.names = [][]string{{f.Device}}
-	default:
-		for _, l := range f.Suspects {
-			sc.names = append(sc.names, []string{l.FromDevice, l.ToDevice})
-		}
+	sc := &scene{from: f.From, until: f.Until, changed: changed, open: f.State == api.Open, ids: f.PlaceIDs()}
+	if f.Link == nil && f.Device != "" {
+		sc.ids.Links = []api.LinkIDs{{From: sc.ids.Device, To: sc.ids.Device}}
 	}
 	if f.Host != "" {
-		sc.names = append(sc.names, []string{f.Host})
+		sc.ids.Links = append(sc.ids.Links, api.LinkIDs{From: sc.ids.Host, To: sc.ids.Host})
 	}
 	return sc
 }
@@ -78,99 +71,87 @@ func (sc *scene) during(h harm) bool {
 	return h.until >= sc.from.Add(-sceneSlack) && (sc.open || h.at <= sc.until.Add(sceneSlack))
 }
 
-// locate looks the names up in a topology, which may be nil.
+// locate looks the places up in a topology, which may be nil.
 func (sc *scene) locate(t *topology.Topology) {
-	sc.topology, sc.places = t, nil
+	sc.places = nil
 	if t == nil {
 		return
 	}
-	var places [][]topology.DeviceID
-	for _, names := range sc.names {
-		var place []topology.DeviceID
-		for _, name := range names {
-			device, ok := t.Named(name)
-			if !ok {
-				return
-			}
-			place = append(place, device)
+	var places []place
+	for _, ids := range sc.ids.Links {
+		from, hasFrom := t.DeviceByStable(ids.From)
+		to, hasTo := t.DeviceByStable(ids.To)
+		if !hasFrom || !hasTo || distance(t, from, to) > 1 {
+			return
 		}
-		places = append(places, place)
+		places = append(places, place{from, to})
 	}
 	sc.places = places
 }
 
-func (sc *scene) crossedBy(h harm) bool {
-	if sc.places == nil {
-		return true
+// stretch is the part of a path between two devices that it is known to pass.
+type stretch struct {
+	from, to topology.DeviceID
+	links    int
+}
+
+// stretches returns those of all the paths that a harm may have taken, if the topology has its ends.
+func (h harm) stretches(t *topology.Topology) (all []stretch, known bool) {
+	if t == nil {
+		return nil, false
 	}
-	src, srcKnown := sc.topology.Owner(h.src)
-	dst, dstKnown := sc.topology.Owner(h.dst)
+	src, srcKnown := t.Owner(h.src)
+	dst, dstKnown := t.Owner(h.dst)
 	if !srcKnown || !dstKnown {
-		return true
+		return nil, false
 	}
-	traced := false
 	for _, p := range h.paths {
-		if p != nil && slices.ContainsFunc(sc.places, way{sc.topology, src, dst, p.Hops}.mayCross) {
-			return true
+		if p != nil {
+			all = appendStretches(all, t, src, dst, p.Hops)
 		}
-		traced = traced || p != nil
 	}
-	return !traced && slices.ContainsFunc(sc.places, way{sc.topology, src, dst, nil}.mayCross)
+	if all == nil {
+		all = appendStretches(nil, t, src, dst, nil)
+	}
+	return all, true
 }
 
-// way is what is known of a path between two hosts.
-type way struct {
-	*topology.Topology
-	src, dst topology.DeviceID
-	hops     []netip.Addr
-}
-
-// mayCross reports whether the way may pass some devices, one straight after the other.
-func (w way) mayCross(devices []topology.DeviceID) bool {
-	last := 0
-	for i, device := range devices {
-		at, ok := w.position(device)
-		if !ok || i > 0 && at != last+1 {
-			return false
+// appendStretches cuts a path at the hops that answered. TTLs show a detour, but give no more than the least
+// number of links, since a layer-2 switch takes none.
+func appendStretches(all []stretch, t *topology.Topology, src, dst topology.DeviceID, hops []netip.Addr) []stretch {
+	last, lastTTL := src, 0
+	reach := func(device topology.DeviceID, ttl int) {
+		all = append(all, stretch{last, device, max(distance(t, last, device), ttl-lastTTL)})
+		last, lastTTL = device, ttl
+	}
+	for i, hop := range hops {
+		if device, known := t.Owner(hop); known && !t.Devices[device].Host {
+			reach(device, i+1)
 		}
-		last = at
 	}
-	return true
+	reach(dst, len(hops)+1)
+	return all
 }
 
-// position returns after how many links the way may reach a device.
-func (w way) position(device topology.DeviceID) (at int, ok bool) {
-	length := max(w.distance(w.src, w.dst), len(w.hops)+1)
+func (s stretch) mayCross(t *topology.Topology, p place) bool {
+	return distance(t, s.from, p.from)+distance(t, p.from, p.to)+distance(t, p.to, s.to) <= s.links
+}
+
+// distance counts the links between two devices.
+func distance(t *topology.Topology, a, b topology.DeviceID) int {
+	if t.Devices[b].Host {
+		a, b = b, a
+	}
 	switch {
-	case device == w.src:
-		return 0, true
-	case w.Devices[device].Host:
-		return length, device == w.dst
+	case a == b:
+		return 0
+	case !t.Devices[a].Host:
+		return t.Distance(a, b)
 	}
-	at = w.distance(w.src, device)
-	ok = at+w.distance(w.dst, device) <= length
-	for i, hop := range w.hops {
-		other, known := w.Owner(hop)
-		if known && other == device {
-			return i + 1, true
-		}
-		if known && w.Distance(other, device) > max(i+1-at, at-i-1) {
-			ok = false
-		}
-	}
-	return at, ok
-}
-
-// distance counts the links from a host to another device.
-func (w way) distance(host, to topology.DeviceID) int {
 	least := topology.Unreachable
-	for _, l := range w.Devices[host].Out {
-		switch first := w.Links[l].To; {
-		case w.Devices[first].Host:
-		case w.Devices[to].Host:
-			least = min(least, 1+w.distance(to, first))
-		default:
-			least = min(least, 1+w.Distance(first, to))
+	for _, l := range t.Devices[a].Out {
+		if next := t.Links[l].To; next == b || !t.Devices[next].Host {
+			least = min(least, 1+distance(t, next, b))
 		}
 	}
 	return least

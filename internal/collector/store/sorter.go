@@ -14,6 +14,9 @@ const (
 	onsetLasts = 30 * time.Second
 	// sortedAtOnce bounds the bytes that are decoded for one Prune.
 	sortedAtOnce = 16 << 20
+	// UndecidedShare is the part of the reports' room that the newest may take while a finding may yet come of them.
+	// They push nothing else out for it, since most prove to be noise.
+	UndecidedShare = 2
 )
 
 // Sorted says which of the oldest reports may be evidence of findings. It needs Format6.
@@ -23,30 +26,54 @@ type Sorted struct {
 	Later   []uint64 `json:"later,omitempty"` // likewise
 }
 
-// Sorter tells findings' reports from noise, by each finding's time and place. It serves one leader's term.
-// The zero value is ready.
+// Sorter decides what retention removes. It tells findings' reports from noise, by each finding's time and place.
+// It serves one leader's term. The zero value is ready.
 type Sorter struct {
 	revision uint64 // up to which it has read the findings
 	scenes   map[string]*scene
 }
 
-// Due is Retention.Due for Format6. The topology may be nil.
-func (s *Sorter) Due(tx *kv.Tx, limits Retention, t *topology.Topology) (*Prune, error) {
+// Outlook is what a leader knows that the store does not.
+type Outlook struct {
+	Format   int                // in force
+	Topology *topology.Topology // may be nil
+	Unread   int64              // from Unread.Bytes
+	Decided  uint64             // the Seq up to which reports have had time to give their findings
+}
+
+// Due is Retention.Due, but spares every report that the locator has yet to read.
+func (s *Sorter) Due(tx *kv.Tx, limits Retention, o Outlook) (*Prune, error) {
 	p, err := limits.Due(tx)
 	if p == nil || err != nil {
 		return nil, err
 	}
-	sorted, err := s.sort(tx, p, t)
-	p.Sorted = &sorted
-	return p, err
+	totals, err := ReadTotals(tx)
+	if err != nil {
+		return nil, err
+	}
+	if since, found := unreadSince(tx, totals); found {
+		p.ReportsBefore = min(p.ReportsBefore, since)
+	}
+	if o.Format >= Format6 {
+		sorted, err := s.sort(tx, p, totals, o)
+		if err != nil {
+			return nil, err
+		}
+		p.Sorted = &sorted
+	} else { // older members spare only the newest share of the room
+		p.ReportBytes = max(p.ReportBytes, o.Unread*recentShare)
+	}
+	if !p.removesAny(tx, totals) {
+		return nil, nil
+	}
+	return p, nil
 }
 
-// sort looks at the chunks that p would remove for want of room.
-func (s *Sorter) sort(tx *kv.Tx, p *Prune, t *topology.Topology) (Sorted, error) {
-	totals, err := ReadTotals(tx)
+// sort looks at the chunks that p may remove for want of room.
+func (s *Sorter) sort(tx *kv.Tx, p *Prune, totals Totals, o Outlook) (Sorted, error) {
 	_, oldest := oldestChunk(tx)
-	if err != nil || oldest == nil || !p.crowded(totals) {
-		return Sorted{}, err
+	if oldest == nil || !p.crowded(totals) {
+		return Sorted{}, nil
 	}
 	if err := s.readFindings(tx, totals, oldest.saved()); err != nil {
 		return Sorted{}, err
@@ -55,7 +82,12 @@ func (s *Sorter) sort(tx *kv.Tx, p *Prune, t *topology.Topology) (Sorted, error)
 	var sorted Sorted
 	// What is rescued frees nothing, so it looks at more than the excess.
 	left, chunks := min(2*(totals.ReportBytes-p.ReportBytes), sortedAtOnce), 0
+	newer := totals.ReportBytes - totals.tierBytes() // the bytes from this chunk on
 	for key, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable)) {
+		if last := kv.Number(key); last > totals.Located || last > o.Decided && newer <= p.ReportBytes/UndecidedShare {
+			break
+		}
+		newer -= int64(len(c))
 		for seq, r := range chunk(c).all() {
 			var report api.Report
 			if api.Unmarshal(r.body(), &report) == nil {
@@ -67,7 +99,7 @@ func (s *Sorter) sort(tx *kv.Tx, p *Prune, t *topology.Topology) (Sorted, error)
 			break
 		}
 	}
-	s.assign(&sorted, harms, t)
+	s.assign(&sorted, harms, o.Topology)
 	return sorted, nil
 }
 
@@ -106,13 +138,13 @@ func (s *Sorter) assign(sorted *Sorted, harms []harm, t *topology.Topology) {
 	var scenes []*scene
 	for _, sc := range s.scenes {
 		if sc.during(all) {
-			sc.locate(t)
 			scenes = append(scenes, sc)
 		}
 	}
+	index := newSceneIndex(scenes, t)
 	for _, h := range harms {
-		for _, sc := range scenes {
-			if !sc.during(h) || !sc.crossedBy(h) {
+		for sc := range index.crossedBy(h) {
+			if !sc.during(h) {
 				continue
 			}
 			list := &sorted.Later

@@ -20,7 +20,8 @@ const (
 
 // Retain counts the time by which data ages, and removes what has passed the limits of retention.
 func (t *Term) Retain(limits store.Retention, fabric func(context.Context) (*topology.Topology, error)) {
-	var sorter store.Sorter
+	r := retainer{Term: t, limits: limits, fabric: fabric}
+	t.unread.room.Store(limits.ReportBytes / store.UndecidedShare)
 	step := min(limits.ReportAge/64, limits.FindingAge/64, maxAgeStep)
 	var ran time.Duration
 	for last, wait := clock.Read(), retainPeriod; clock.Sleep(t.Ctx, wait); {
@@ -30,17 +31,47 @@ func (t *Term) Retain(limits store.Retention, fabric func(context.Context) (*top
 		if ran > step && t.Change(store.Change{Ran: ran}) == nil {
 			ran = 0
 		}
-		due, err := View(t, limits.Due)
-		if due != nil && t.Format() >= store.Format6 {
-			ctx, cancel := context.WithTimeout(t.Ctx, retainPeriod)
-			cabling, _ := fabric(ctx) // without one, all harm in a finding's time counts as its own
-			cancel()
-			due, err = View(t, func(tx *kv.Tx) (*store.Prune, error) { return sorter.Due(tx, limits, cabling) })
-		}
+		due, err := r.due(now.Mono)
 		if err == nil && due != nil && t.Change(store.Change{Prune: due}) == nil {
 			wait = retainPeriod / 5
 		}
 	}
+}
+
+// retainer is what Retain keeps between its turns.
+type retainer struct {
+	*Term
+	limits   store.Retention
+	fabric   func(context.Context) (*topology.Topology, error)
+	sorter   store.Sorter
+	readings readings
+}
+
+// due returns the Prune to make now, or nil.
+func (r *retainer) due(now time.Duration) (*store.Prune, error) {
+	outlook := store.Outlook{Format: r.Format()}
+	due, err := View(r.Term, func(tx *kv.Tx) (*store.Prune, error) {
+		totals, totalsErr := store.ReadTotals(tx)
+		holdsUp, err := r.unread.HoldsUp(tx, r.limits)
+		if err := cmp.Or(totalsErr, err); err != nil {
+			return nil, err
+		}
+		r.unread.holdsUp.Store(holdsUp)
+		outlook.Decided = r.readings.decided(now, totals.Located)
+		return r.limits.Due(tx)
+	})
+	if due == nil || err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Ctx, retainPeriod)
+	defer cancel()
+	outlook.Topology, _ = r.fabric(ctx) // without one, all harm in a finding's time counts as its own
+	return View(r.Term, func(tx *kv.Tx) (_ *store.Prune, err error) {
+		if outlook.Unread, err = r.unread.Bytes(tx); err != nil {
+			return nil, err
+		}
+		return r.sorter.Due(tx, r.limits, outlook)
+	})
 }
 
 // elapsed is the time between two turns of Retain, as far as both clocks agree and that is likely.

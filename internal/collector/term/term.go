@@ -23,6 +23,7 @@ type Term struct {
 	Log      *slog.Logger
 
 	pruning sync.RWMutex // keeps a report from going between the check of a finding that lists it and the commit
+	unread  unread
 }
 
 // Wall returns the group's wall clock, in UTC. One node's wrong clock does not move it.

@@ -1,0 +1,48 @@
+package term
+
+import (
+	"sync/atomic"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/collector/store"
+)
+
+// What was admitted stays until the locator has read it. So it is admission that bounds what the locator has yet to read.
+
+// unread is a term's view of those reports.
+type unread struct {
+	store.Unread
+	room    atomic.Int64 // bytes
+	holdsUp atomic.Bool  // retention waits for them
+}
+
+// HasRoom reports whether more reports may be admitted.
+func (t *Term) HasRoom() (bool, error) {
+	size, err := View(t, t.unread.Bytes)
+	return size < max(t.unread.room.Load(), api.MaxWholeUpload), err
+}
+
+// ProgressWanted reports, once for each turn of Retain, whether that waits for the locator to save how far it has read.
+func (t *Term) ProgressWanted() bool { return t.unread.holdsUp.Swap(false) }
+
+// readings are how far the locator had read at some moments, oldest first.
+type readings []reading
+
+type reading struct {
+	at      time.Duration // on clock.Mono
+	located uint64
+}
+
+// decided adds a reading, and returns the Seq up to which reports have had time to give their findings.
+func (r *readings) decided(now time.Duration, located uint64) uint64 {
+	*r = append(*r, reading{now, located})
+	old := func(i int) bool { return now-(*r)[i].at >= api.FoundWithin }
+	if !old(0) {
+		return 0
+	}
+	for old(1) {
+		*r = (*r)[1:]
+	}
+	return (*r)[0].located
+}
