@@ -76,7 +76,7 @@ func checkRoutes(monitor *hostnet.Monitor, addrs []netip.Addr, port uint16, t *t
 		}
 	}
 	monitor.SetTraffic(hostnet.Traffic{Peers: peers, Port: port})
-	host, err := monitor.Read(false, nil, func() bool { return false })
+	host, err := monitor.Read(false, nil, hostnet.NothingHeld)
 	switch {
 	case err != nil:
 		return Result{check, Skipped, err.Error(), ""}

@@ -10,13 +10,15 @@ import (
 
 // address is one of the host's own addresses.
 type address struct {
-	addr      netip.Addr
-	heard     api.Instant
-	down      api.Instant // the end of the latest reading with an outage of its interfaces
-	discarded api.Instant // and of the latest in which they discarded arrivals
-	misrouted bool        // in the latest reading
-	acks      [8]acked    // the latest, since a train may arrive in pieces
-	nextAck   int
+	addr        netip.Addr
+	heard       api.Instant
+	heardRouted api.Instant // the latest packet that came through a router
+	down        api.Instant // the end of the latest reading with an outage of its interfaces
+	discarded   api.Instant // and of the latest in which they discarded arrivals
+	misrouted   bool        // in the latest reading
+	convicted   bool        // it has heard peers for all that, so a later silence is not its cable's
+	acks        [8]acked    // the latest, since a train may arrive in pieces
+	nextAck     int
 }
 
 type acked struct {

@@ -104,13 +104,13 @@ func (e *Engine) answer() {
 		}
 		sent++
 		w := &q.window
-		answer := e.vouch(w)
+		answer := e.vouch(w, q.ask.Urgency == wire.Whole)
 		// With nothing missing, the question is about delay, or about flips, which need nobody's word.
 		if q.ask.Missing == 0 && q.ask.Urgency != wire.Whole && e.ledger.Stalls.Longest(w.Sent, w.Sent.Add(ledger.Slow)) == ledger.Slow {
 			answer.Vouch = wire.Unsure
 		}
 		for i := range q.more {
-			answer.More = append(answer.More, new(e.vouch(&q.more[i])).Untraced())
+			answer.More = append(answer.More, new(e.vouch(&q.more[i], true)).Untraced())
 		}
 		path, known := w.Path, w.Path != nil
 		if q.trace != nil {
@@ -134,11 +134,14 @@ func (e *Engine) answer() {
 	})
 }
 
-// vouch reports the trouble that has cost a window, if any has.
-func (e *Engine) vouch(w *sender.Window) wire.Answer {
+// vouch reports the trouble that has cost a window, if any has. whole says that all of it may be missing.
+func (e *Engine) vouch(w *sender.Window, whole bool) wire.Answer {
 	answer, trouble := e.sender.Vouch(w, e.now)
 	if trouble.Cause != "" {
 		e.trouble(trouble)
+	}
+	if whole && answer.Vouch == wire.Left && e.host.routes.mayHaveMoved(w.Sent, w.Sent) {
+		answer.Vouch = wire.Dropped
 	}
 	return answer
 }

@@ -108,6 +108,9 @@ func (e *Engine) Assign(roster *api.Roster, a *api.Assignment) {
 // SetSize makes every probe's payload n bytes long. Zero restores the mix.
 func (e *Engine) SetSize(n int) { e.sender.Size = n }
 
+// SetMTUs gives the MTU of each of the host's addresses that takes less than the fleet.
+func (e *Engine) SetMTUs(mtus map[netip.Addr]int) { e.sender.MTUs, e.ledger.MTUs = mtus, mtus }
+
 // SetLimit stops the probes after n. Zero is no limit.
 func (e *Engine) SetLimit(n uint64) { e.sender.Limit = n }
 
@@ -150,6 +153,9 @@ func (e *Engine) arrival(a *wire.Arrival) {
 		return
 	}
 	self.heard = max(self.heard, e.arrived)
+	if a.TTL != wire.TTL {
+		self.heardRouted = self.heard
+	}
 	e.sender.Heard(peer, e.arrived)
 	switch h.Kind {
 	case wire.KindProbe, wire.KindCloser:

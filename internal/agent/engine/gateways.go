@@ -5,15 +5,13 @@ import (
 	"net/netip"
 	"time"
 
+	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/api"
 )
 
-// asksFor is how long the kernel goes on using a neighbour that it asks in vain.
-const asksFor = 3 * time.Second
-
-// doubts are the gateways that may be losing probes. The host is to blame for loss that begins with the state of
-// its neighbour entry. The fabric is for loss that begins before that state, or after the state has proved harmless.
+// doubts are the next hops that may be losing probes. A probe for a next hop that does not work is no evidence.
+// The one exception is a next hop that a dead cable has silenced: that cable's finding must go on.
 type doubts map[doubtKey]*doubt
 
 type doubtKey struct {
@@ -22,19 +20,24 @@ type doubtKey struct {
 }
 
 type doubt struct {
-	since, seen api.Instant // the ends of the first and the latest reading that showed it
+	usable      api.Instant     // when the last reading began that did not show it
+	since, seen api.Instant     // the ends of the first and the latest reading that did
+	before      sender.Outcomes // the visits up to usable
+	heardOn     bool            // packets still came through a router just after usable
 	verdict     verdict
 }
 
 type verdict uint8
 
 const (
-	undecided verdict = iota
-	hostsFault
-	notHostsFault
+	undecided     verdict = iota // the address vouches for nothing
+	hostsFault                   // nor does it now, and the host says why
+	eithersFault                 // it vouches, and the host is listed beside its links
+	unproven                     // it vouches for now
+	notHostsFault                // it vouches
 )
 
-// watchGateways keeps an address from vouching while its neighbour entry is what loses its probes.
+// watchGateways judges each next hop in doubt anew, and keeps an address from vouching while one loses its probes.
 func (e *Engine) watchGateways(c Check) {
 	all := e.host.doubts
 	for _, g := range c.Doubts {
@@ -42,64 +45,95 @@ func (e *Engine) watchGateways(c Check) {
 		if a == nil {
 			continue
 		}
-		d, known := all[key]
-		if !known {
-			d = &doubt{since: c.Until}
+		d := all[key]
+		if d == nil {
+			d = &doubt{usable: c.From, since: c.Until}
 			all[key] = d
 		}
 		d.seen = c.Until
 		switch {
 		case g.Pinned:
-			e.judgePinned(g, d)
-		case !known:
-			d.verdict = e.judgeLapse(g, a, c)
-		case d.verdict == undecided && c.Until.Sub(d.since) > resolving && a.down != c.Until && !a.deaf(c.Until):
-			e.cannotRuleOut(g.Detail)
+			d.verdict = e.judgePinned(g, d)
+		case g.Stranger:
+			d.verdict = e.judgeStranger(g, a, d)
+		case g.Direct:
+			d.verdict = e.judgeSilentPeer(g, a, d)
+		default:
+			d.verdict = e.judgeSilentGateway(g, a, d)
 		}
-		if d.verdict == hostsFault {
-			e.misrouted(g.Own, g.Detail, d.since, c)
+		switch d.verdict {
+		case undecided:
+			e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Own: g.Own})
+		case hostsFault:
+			e.misrouted(g, d.since, c)
+		case eithersFault:
+			e.cannotRuleOut(g.Detail)
+		case unproven, notHostsFault:
 		}
 	}
 	maps.DeleteFunc(all, func(key doubtKey, d *doubt) bool {
-		if d.seen != c.Until && d.verdict == hostsFault { // it was put right at some time since the reading before
+		if d.seen != c.Until && d.verdict < unproven { // it was put right at some time since the reading before
 			e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Own: key.own})
 		}
 		return d.seen != c.Until
 	})
 }
 
-// judgeLapse takes the first reading in which a gateway is silent. A cable that lost the kernel's questions
-// lost the probes of that time too.
-func (e *Engine) judgeLapse(g unvouched.Gateway, a *address, c Check) verdict {
-	from := max(c.Until.Add(-asksFor), a.down) // after an outage it may have another cable
-	asking := e.sender.Acked(g.Own, from, c.From)
-	switch {
-	case asking.Visits == 0:
-		return undecided
-	case !asking.Misses(2 * g.Legs):
-		return hostsFault
-	case e.sender.Drops.Of(g.Own).Last() >= from, g.Legs == 1 && asking.Missed < asking.Visits:
-		return undecided // something else may have lost those
+// visitsBy returns the visits within a time that a next hop may have carried.
+func (e *Engine) visitsBy(g unvouched.Gateway, from, until api.Instant) sender.Outcomes {
+	visits := e.sender.Outcomes(g.Own, g.Peers, from, until)
+	if g.Direct {
+		return visits
 	}
-	return notHostsFault
+	return visits.Routed()
+}
+
+// trialVisits is how many it takes to show that none of a gateway's legs loses all.
+func trialVisits(g unvouched.Gateway) int {
+	const least, perFurtherLeg = 4, 48
+	return least + perFurtherLeg*(g.Legs-1)
 }
 
 // judgePinned allows for gateways that have a virtual Ethernet address, and send from another.
-func (e *Engine) judgePinned(g unvouched.Gateway, d *doubt) {
+func (e *Engine) judgePinned(g unvouched.Gateway, d *doubt) verdict {
 	if d.verdict == notHostsFault {
-		if e.sender.Acked(g.Own, d.seen.Add(-time.Second), d.seen).Misses(2 * g.Legs) {
+		if e.visitsBy(g, d.seen.Add(-time.Second), d.seen).Misses(2 * g.Legs) {
 			e.cannotRuleOut(g.Detail) // a virtual address can change unseen
 		}
-		return
+		return notHostsFault
 	}
-	// With several legs, it takes many visits to show that none of them loses all.
-	const leastVisits, perFurtherLeg = 4, 48
-	switch acked := e.sender.Acked(g.Own, d.since, d.seen); {
-	case acked.Misses(2 * g.Legs), acked.Visits == 0 && d.seen.Sub(d.since) <= resolving:
-		d.verdict = hostsFault
-	case !acked.Misses(4*g.Legs) && acked.Visits >= leastVisits+perFurtherLeg*(g.Legs-1):
-		d.verdict = notHostsFault
-	default:
-		d.verdict = undecided
+	switch visits := e.visitsBy(g, d.lately(), d.seen); {
+	case visits.Misses(2 * g.Legs), len(visits) == 0 && d.age() <= resolving:
+		return hostsFault
+	case !visits.Misses(4*g.Legs) && len(visits) >= trialVisits(g):
+		return notHostsFault
 	}
+	return unproven
 }
+
+// judgeStranger takes a gateway that answers, but may be no router. One that has forwarded anything is a router.
+func (e *Engine) judgeStranger(g unvouched.Gateway, a *address, d *doubt) verdict {
+	if d.verdict == notHostsFault {
+		return notHostsFault
+	}
+	visits := e.visitsBy(g, d.lately(), d.seen)
+	loses := visits.Acked() == 0
+	if g.Legs > 1 && !loses {
+		visits = visits.Reached()
+		loses = visits.Misses(2 * g.Legs)
+	}
+	switch {
+	case len(visits) < trialVisits(g):
+		return unproven
+	case !loses:
+		return notHostsFault
+	case a.heardRouted < d.since: // its peers may all be gone
+		return unproven
+	}
+	return hostsFault
+}
+
+func (d *doubt) age() time.Duration { return d.seen.Sub(d.since) }
+
+// lately is the start of the time whose visits show what a next hop in doubt does now.
+func (d *doubt) lately() api.Instant { return max(d.since, d.seen.Add(-2*asksFor)) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -16,6 +17,9 @@ import (
 
 // pause is the gap between ticks from which the agent calls itself paused.
 const pause = 250 * time.Millisecond
+
+// afterOutage is how long the two ends of a cable may take to find each other again. Each asks once a second.
+const afterOutage = 1200 * time.Millisecond
 
 // host is what the engine knows about its own host's health.
 type host struct {
@@ -139,14 +143,12 @@ type Check struct {
 	Partial bool
 
 	// As in hostnet. Outbound is the departures that may have been probes.
-	Overruns, Discards, Backlog, Outbound, Outages uint64
-	Throttled                                      uint64
-	Held, IdleLeg, Flapped                         bool
-	Gateway, Detour, Misdelivered, Unseen          string
-	Troubled, Discarding, GatewayOf                []netip.Addr
-	Doubts                                         []unvouched.Gateway
-	// MTU is the least of the host's, if that is below the fleet's.
-	MTU int
+	Overruns, Discards, Backlog, Outbound, Outages   uint64
+	Throttled                                        uint64
+	IdleLeg, Flapped, Unread                         bool
+	Gateway, Detour, Misdelivered, Unseen            string
+	Troubled, Discarding, GatewayOf, Held, Solicited []netip.Addr
+	Doubts                                           []unvouched.Gateway
 	// Missing are the addresses in its orders that the host does not have.
 	Missing []netip.Addr
 	// Rerouted says that some peers have just lost their route.
@@ -163,8 +165,8 @@ func (e *Engine) Checked(c Check) {
 	}
 	e.watchRoutes(c)
 	e.watchGateways(c)
-	if e.ledger.MTU = c.MTU; c.MTU > 0 {
-		c.Unseen = cmp.Or(c.Unseen, fmt.Sprint("an MTU of only ", c.MTU))
+	if mtus := e.ledger.MTUs; len(mtus) > 0 {
+		c.Unseen = cmp.Or(c.Unseen, fmt.Sprint("an MTU of only ", slices.Min(slices.Collect(maps.Values(mtus)))))
 	}
 
 	if c.Discards+c.Backlog > 0 {
@@ -183,8 +185,11 @@ func (e *Engine) Checked(c Check) {
 	}
 	departures := c
 	departures.Discards = c.Throttled
-	if h.throttled.add(departures, h.asked) || c.Held {
+	if h.throttled.add(departures, h.asked) {
 		e.sender.Drops.Add(droppedDepartures(unvouched.Span{From: from, Until: c.Until}))
+	}
+	for _, own := range c.Held {
+		e.sender.Drops.Add(droppedDepartures(unvouched.Span{From: from, Until: c.Until, Own: own}))
 	}
 	h.short, h.asked, h.unseen, h.idleLeg = e.ledger.Short, 0, c.Unseen, c.IdleLeg
 	e.reviewWord()
@@ -198,6 +203,8 @@ func (e *Engine) watchDevices(a *address, c Check, from api.Instant) {
 			From: c.From, Until: c.Until, Own: a.addr,
 			Cause: api.InterfaceDown, Detail: "it was set down or lost its carrier",
 		})
+	} else if settled := a.down.Add(afterOutage); a.down != 0 && c.From < settled {
+		e.vouchForNothing(unvouched.Span{From: c.From, Until: min(c.Until, settled), Own: a.addr})
 	}
 	span := unvouched.Span{From: from, Until: c.Until, Own: a.addr}
 	if c.Overruns > 0 {
@@ -230,6 +237,9 @@ func (e *Engine) Unseen() string {
 	}
 	return ""
 }
+
+// Awaited yields the own and the peer's address of each pair whose ack is late.
+func (e *Engine) Awaited(yield func(own, peer netip.Addr) bool) { e.sender.Awaited(yield) }
 
 // IdleLeg is as in the latest Check.
 func (e *Engine) IdleLeg() bool { return e.host.idleLeg }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -235,7 +236,7 @@ func TestProbesBeyondTheHostsMTUAreItsOwnLoss(t *testing.T) {
 	for limit, own := range map[int]bool{400: true, 200: false} { // a cable may take shorter ones too
 		n := newNet(8, 4)
 		nd := n.nodes[0]
-		nd.counters = func(c *Check) { c.MTU = 400 }
+		nd.SetMTUs(map[netip.Addr]int{nd.addr: 400})
 		n.run(CheckEvery)
 		n.fate = func(_, to int, _ *wire.Outgoing, packet []byte) []time.Duration {
 			if to == 0 && len(packet) > limit {

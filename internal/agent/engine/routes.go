@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -21,6 +20,9 @@ type routes struct {
 	detourSince api.Instant
 	works       bool // visits have been acknowledged in spite of it
 
+	// unread is when changes of routes may have gone unseen. A wrong route loses whole trains, so only those are in doubt.
+	unread unvouched.Log
+
 	unsure      string // see cannotRuleOut
 	unsureUntil api.Instant
 }
@@ -36,6 +38,9 @@ func (e *Engine) watchRoutes(c Check) {
 		e.sender.Drops.Add(span)
 		e.ledger.Blind.Add(span)
 	}
+	if c.Unread {
+		r.unread.Add(unvouched.Span{From: c.From, Until: c.Until})
+	}
 	if len(c.Missing) > 0 { // the others go on vouching
 		e.trouble(unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: "no interface has the address " + c.Missing[0].String()})
 	}
@@ -49,11 +54,16 @@ func (e *Engine) watchRoutes(c Check) {
 			why = c.Gateway
 		}
 		was := a.misrouted
-		a.misrouted = why != "" && !a.deaf(c.Until)
+		// Peers all but stop probing a host that they do not hear, and that the collectors have lost.
+		a.convicted = why != detour && was && (a.convicted || a.heard.Sub(r.suspect) > resolving)
+		a.misrouted = why != "" && (a.convicted || !a.deaf(c.Until))
+		if slices.Contains(c.Solicited, a.addr) && c.Until.Sub(max(a.heardRouted, a.down)) > resolving && e.sender.Missed() > a.heardRouted {
+			e.cannotRuleOut("it keeps asking for " + a.addr.String() + ", as if the host did not answer")
+		}
 		switch {
 		case a.misrouted:
 			wrong, r.suspect = true, cmp.Or(r.suspect, c.Until)
-			e.misrouted(a.addr, why, r.suspect, c)
+			e.misrouted(unvouched.Gateway{Own: a.addr, Detail: why}, r.suspect, c)
 		case why == "" && was: // it was put right at some time since the reading before
 			e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Own: a.addr})
 		case why != detour && a.down != c.Until: // an address in the wrong subnet hears nobody either
@@ -66,22 +76,27 @@ func (e *Engine) watchRoutes(c Check) {
 }
 
 // misrouted takes a reading in which the host's routes lose an address's probes, as they have since the given time.
-func (e *Engine) misrouted(own netip.Addr, why string, since api.Instant, c Check) {
-	span := unvouched.Span{From: c.From, Until: c.Until, Own: own}
+func (e *Engine) misrouted(g unvouched.Gateway, since api.Instant, c Check) {
+	span := unvouched.Span{From: c.From, Until: c.Until, Own: g.Own}
 	lasts := c.Until.Sub(since) > resolving
 	if lasts {
-		e.trouble(unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: why})
+		e.trouble(unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: g.Detail})
 		// It may have taken a while to show, and the visits of that time are not yet reported.
 		span.From = since.Add(-api.UnansweredAtLast)
 	}
 	e.sender.Drops.Add(span)
 	// With another way out, it can still ask about what it misses. That may be lost on a leg that is misaddressed.
-	acked := e.sender.Acked(own, since, c.Until)
-	if lasts && acked.Missed < acked.Visits {
-		e.cannotRuleOut(why)
+	if lasts && e.visitsBy(g, max(since, c.Until.Add(-2*asksFor)), c.Until).Acked() > 0 {
+		e.cannotRuleOut(g.Detail)
 	} else {
 		e.ledger.Blind.Add(span)
 	}
+}
+
+// mayHaveMoved reports whether the host's routes may have been wrong for a moment within a time.
+func (r *routes) mayHaveMoved(from, until api.Instant) bool {
+	_, unread := r.unread.During(from, until)
+	return unread
 }
 
 // cannotRuleOut has the host listed beside any finding about its links.

@@ -44,8 +44,8 @@ func (e *Engine) weighStandstills(from, until api.Instant) {
 		return
 	}
 	answered := slices.ContainsFunc(e.local, func(a *address) bool {
-		acked := e.sender.Acked(a.addr, then.at, now.at)
-		return 4*acked.Missed <= 3*acked.Visits
+		visits := e.sender.Outcomes(a.addr, nil, then.at, now.at).Routed()
+		return 4*visits.Missed() <= 3*len(visits)
 	})
 	mostlyRan := 2*(now.still-then.still) < now.at.Sub(then.at)
 	s.sampled, s.outweighed = now, mostlyRan && !answered && 4*(now.arrived-then.arrived) < now.due-then.due

@@ -58,6 +58,9 @@ func (e *Engine) listeningAt(own netip.Addr, since api.Instant) bool {
 func (e *Engine) watchOutages(settled api.Instant) {
 	o := &e.outages
 	for _, u := range e.sender.Unanswered(min(settled, e.host.known(), e.acksCovered()), e.listeningAt) {
+		if e.host.routes.mayHaveMoved(u.At, u.At.Add(u.Lasted)) {
+			continue
+		}
 		u.OnlyProbes = e.ledger.OnlyProbes(u.Tuple.Dst, u.At.Add(u.Lasted))
 		news := e.now.Sub(o.racks[u.Route.Rack]) > 2*mostLastWait
 		o.racks[u.Route.Rack], o.news = e.now, o.news || news

@@ -16,7 +16,10 @@ import (
 
 // changes listens to the kernel's announcements, since an interface or a route can go and come back between two readings.
 type changes struct {
-	conn   *nl.NetlinkSocket
+	// Routes can come in bursts that overflow conn, so the rest has a socket of its own.
+	conn, links *nl.NetlinkSocket
+	// unread is set when conn has overflowed.
+	unread atomic.Bool
 	routes table
 	inUse  atomic.Pointer[inUse]
 	// pending is set by any change to interfaces, addresses, rules, qdiscs or their filters, and to the routes that matter.
@@ -44,27 +47,39 @@ func watchChanges(reader *rtnl) (*changes, error) {
 	if err != nil {
 		return nil, fmt.Errorf("watch interfaces: %w", err)
 	}
-	conn, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_TC, unix.RTNLGRP_NEXTHOP,
-		unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE)
+	conn, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_NEXTHOP,
+		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE)
 	if err != nil {
 		return nil, fmt.Errorf("watch interfaces: %w", err)
 	}
-	c := &changes{conn: conn, running: map[int]bool{}, outages: map[int]uint64{}, rerouted: map[routeKey]time.Time{}}
+	links, err := nl.Subscribe(unix.NETLINK_ROUTE,
+		unix.RTNLGRP_LINK, unix.RTNLGRP_TC, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV6_IFADDR)
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("watch interfaces: %w", err)
+	}
+	c := &changes{conn: conn, links: links, running: map[int]bool{}, outages: map[int]uint64{}, rerouted: map[routeKey]time.Time{}}
 	c.caughtUp = make(chan uint32, 8)
 	c.inUse.Store(new(inUse))
-	go c.listen(own)
+	go c.listen(conn, own)
+	go c.listen(links, own)
 	return c, nil
 }
 
+func (c *changes) close() {
+	c.conn.Close()
+	c.links.Close()
+}
+
 // listen skips what is announced for the given port: the kernel announces its answers about qdiscs too.
-func (c *changes) listen(own uint32) {
+func (c *changes) listen(conn *nl.NetlinkSocket, own uint32) {
 	for {
-		messages, _, err := c.conn.Receive()
+		messages, _, err := conn.Receive()
 		if err != nil && !errors.Is(err, unix.ENOBUFS) { // which says that some were lost
 			return
 		}
 		if err != nil {
-			c.missed()
+			c.missed(conn)
 		}
 		for _, m := range messages {
 			if m.Header.Type == unix.NLMSG_ERROR {
@@ -125,11 +140,15 @@ func (c *changes) reroute(key routeKey) {
 }
 
 // missed says that announcements were lost.
-func (c *changes) missed() {
+func (c *changes) missed(conn *nl.NetlinkSocket) {
 	c.routes.setListed(false)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.unseen = true
+	if conn == c.links {
+		c.unseen = true
+	} else {
+		c.unread.Store(true)
+	}
 	c.pending.Store(true)
 }
 

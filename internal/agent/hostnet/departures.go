@@ -2,6 +2,7 @@ package hostnet
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 	"unsafe"
@@ -56,8 +57,8 @@ func stamping(flags, room int) []option {
 // Sent follows each Send that the host has accepted.
 func (d *Departures) Sent(now time.Duration) { d.read(d.sockets.last, now) }
 
-// Missing returns how many sends have failed to leave within patience, since the last call. Call it every tick.
-func (d *Departures) Missing(patience, now time.Duration) (missing uint64) {
+// Missing returns the address of each send that has failed to leave within patience, since the last call. Call it every tick.
+func (d *Departures) Missing(patience, now time.Duration) []netip.Addr {
 	var fds []int
 	for _, p := range d.pending {
 		fds = append(fds, p.fd)
@@ -66,11 +67,14 @@ func (d *Departures) Missing(patience, now time.Duration) (missing uint64) {
 	for _, fd := range slices.Compact(fds) {
 		d.read(fd, now)
 	}
-	before := len(d.pending)
-	if d.pending = slices.DeleteFunc(d.pending, func(p departure) bool { return now-p.at >= patience }); !d.stamped {
-		return 0
+	var missing []netip.Addr
+	for ; len(d.pending) > 0 && now-d.pending[0].at >= patience; d.pending = d.pending[1:] {
+		missing = append(missing, d.sockets.owners([]int{d.pending[0].fd})...)
 	}
-	return uint64(before - len(d.pending))
+	if !d.stamped {
+		return nil
+	}
+	return missing
 }
 
 // Works reports whether Missing counts every send. A driver need not stamp, and the raw socket for taken ports does not.

@@ -58,8 +58,8 @@ func TestOnlySendsThatWereDroppedAreMissing(t *testing.T) {
 				must.Do(s.Send(wire.Outgoing{Tuple: ports.Slot(src, dst, i%7).Tuple, TTL: wire.TTL, Payload: make([]byte, 640), Segment: 64}))
 				d.Sent(0)
 			}
-			if early, missing := d.Missing(time.Second, 0), d.Missing(time.Second, time.Second); early != 0 || missing != 10 || !d.Works() {
-				t.Errorf("%d are missing at once and %d later; works %v", early, missing, d.Works())
+			if early, missing := d.Missing(time.Second, 0), d.Missing(time.Second, time.Second); len(early) != 0 || len(missing) != 10 || !d.Works() {
+				t.Errorf("%d are missing at once and %d later; works %v", len(early), len(missing), d.Works())
 			}
 		})
 	}

@@ -3,8 +3,11 @@ package hostnet
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"net/netip"
+	"reflect"
 	"slices"
+	"time"
 
 	"github.com/vishvananda/netlink"
 
@@ -13,18 +16,49 @@ import (
 
 // gateways judges the host's next hops by their neighbour entries.
 //
-// A dead cable silences a gateway too. So a silent one is the host's trouble only if it has never answered, or while
-// another answers on the same interface. Otherwise it is a doubt, which only the fate of probes can settle.
+// A dead cable silences a gateway too. So a silent one is the host's trouble only if it has never answered.
+// Otherwise it is a doubt, which only the fate of probes can settle.
 type gateways struct {
 	ways     []way
-	entries  map[hop]netlink.Neigh // as last listed; only those of gateways are kept up to date
+	entries  map[hop]netlink.Neigh // those of the ways; nil until they have been listed
+	hops     map[hop]bool          // of the ways
 	answered map[hop]bool
 	lapsed   map[hop]bool // they fell silent, and have not answered since
 	routers  routers
+	senders  map[netip.Addr][6]byte // for peers with entries of their own, the Ethernet address that they last came from
 }
 
 func newGateways() gateways {
 	return gateways{answered: map[hop]bool{}, lapsed: map[hop]bool{}, routers: routers{}}
+}
+
+// follow replaces the ways.
+func (g *gateways) follow(ways []way) {
+	if reflect.DeepEqual(g.ways, ways) {
+		return
+	}
+	senders := map[netip.Addr][6]byte{}
+	g.ways, g.entries, g.hops = ways, nil, map[hop]bool{}
+	for _, w := range ways {
+		for _, addr := range w.neighbours {
+			g.hops[hop{w.index, addr}] = true
+			senders[addr] = g.senders[addr]
+		}
+	}
+	g.senders = senders
+}
+
+// sight takes a packet's Ethernet source.
+func (g *gateways) sight(s Sighting, now time.Time) {
+	if s.mac == [6]byte{} {
+		return
+	}
+	if s.routed {
+		g.routers.note(s, now)
+	}
+	if _, matters := g.senders[s.src]; matters {
+		g.senders[s.src] = s.mac
+	}
 }
 
 func (w way) any(is func(hop) bool) bool {
@@ -38,61 +72,87 @@ func (g *gateways) silent(h hop) bool {
 func (g *gateways) live(h hop) bool        { return g.entries[h].State != netlink.NUD_NONE && !g.silent(h) }
 func (g *gateways) hasAnswered(h hop) bool { return g.answered[h] }
 
-func (g *gateways) isGateway(h hop) bool {
-	return slices.ContainsFunc(g.ways, func(w way) bool { return w.gateway && h == hop{w.index, w.neighbours[0]} })
-}
-
 // unresolved reports whether an entry may be resolving. The kernel does not announce the start of that.
 func (g *gateways) unresolved() bool {
-	return slices.ContainsFunc(g.ways, func(w way) bool { return !w.any(g.hasAnswered) || w.gateway && !w.any(g.live) })
+	flushed := func(h hop) bool { return g.answered[h] && !g.lapsed[h] && !g.live(h) }
+	return slices.ContainsFunc(g.ways, func(w way) bool {
+		return g.entries == nil || !w.subnet && !w.any(g.hasAnswered) || w.gateway && !w.any(g.live) || w.any(flushed)
+	})
 }
 
 // take takes the neighbour table.
 func (g *gateways) take(table []netlink.Neigh) {
 	g.entries = map[hop]netlink.Neigh{}
-	for _, n := range table {
-		g.entries[hop{n.LinkIndex, address(n.IP)}] = n
+	for i := range table {
+		g.note(&table[i])
 	}
+}
+
+// note takes the state of one entry.
+func (g *gateways) note(n *netlink.Neigh) {
+	h := hop{n.LinkIndex, address(n.IP)}
+	if !g.hops[h] || g.entries == nil {
+		return
+	}
+	g.entries[h] = *n
+	switch {
+	case g.live(h):
+		g.answered[h] = true
+		delete(g.lapsed, h)
+	case g.silent(h) && g.answered[h]:
+		g.lapsed[h] = true
+	}
+}
+
+const noAnswer = " answers no ARP or neighbour discovery"
+
+// judge fills in what a reading says of next hops.
+func (g *gateways) judge(r *Reading) {
 	for _, w := range g.ways {
+		if !w.subnet && w.any(g.silent) && !w.any(g.hasAnswered) {
+			r.Gateway, r.GatewayOf = cmp.Or(r.Gateway, w.what+noAnswer), append(r.GatewayOf, w.src)
+			continue
+		}
 		for _, addr := range w.neighbours {
-			switch h := (hop{w.index, addr}); {
-			case g.live(h):
-				g.answered[h] = true
-				delete(g.lapsed, h)
-			case g.silent(h) && g.answered[h] && w.gateway: // a peer on the link may just have gone down
-				g.lapsed[h] = true
+			if doubt, doubted := g.doubt(&w, hop{w.index, addr}); doubted {
+				r.Doubts = append(r.Doubts, doubt)
 			}
 		}
 	}
 }
 
-// judge fills in what a reading says of next hops.
-func (g *gateways) judge(r *Reading) {
-	const noAnswer = " answers no ARP or neighbour discovery"
-	working := map[int]bool{} // interfaces
-	for _, w := range g.ways {
-		working[w.index] = working[w.index] || w.any(g.live)
+// doubt says what speaks against one of a way's neighbours.
+func (g *gateways) doubt(w *way, h hop) (d unvouched.Gateway, doubted bool) {
+	entry := g.entries[h]
+	permanent := entry.State&(netlink.NUD_PERMANENT|netlink.NUD_NOARP) != 0
+	var other net.HardwareAddr // that probes arrive from
+	if from := g.senders[h.addr]; w.gateway && g.live(h) {
+		other = g.routers.insteadOf(entry.HardwareAddr, w.taps)
+	} else if permanent && from != [6]byte{} && !slices.Equal(from[:], entry.HardwareAddr) {
+		other = slices.Clone(from[:])
 	}
-	for _, w := range g.ways {
-		first := hop{w.index, w.neighbours[0]}
-		doubt := unvouched.Gateway{Own: w.src}
-		switch entry := g.entries[first]; {
-		case w.any(g.silent) && !w.any(g.live) && (w.gateway && working[w.index] || !w.any(g.hasAnswered)):
-			r.Gateway, r.GatewayOf = cmp.Or(r.Gateway, w.what+noAnswer), append(r.GatewayOf, w.src)
-		case g.lapsed[first]:
-			doubt.Detail = w.name + noAnswer
-		case w.gateway && entry.State&(netlink.NUD_PERMANENT|netlink.NUD_NOARP) != 0:
-			if other := g.routers.insteadOf(entry.HardwareAddr, w.taps); other != nil {
-				doubt.Pinned = true
-				doubt.Detail = fmt.Sprintf("%s has a permanent neighbour entry for %s, but probes arrive from %s",
-					w.name, entry.HardwareAddr, other)
-			}
-		}
-		if doubt.Detail != "" {
-			doubt.Legs = g.legs(w.src)
-			r.Doubts = append(r.Doubts, doubt)
-		}
+	if !g.lapsed[h] && !g.silent(h) && other == nil {
+		return d, false
 	}
+	name := w.name
+	if w.gateway {
+		d = unvouched.Gateway{Own: w.src, Peers: w.peers, Legs: g.legs(w.src)}
+	} else {
+		d = unvouched.Gateway{Own: w.src, Peers: []netip.Addr{h.addr}, Legs: 1, Direct: true}
+		name = "the neighbour " + h.addr.String()
+	}
+	switch {
+	case other == nil:
+		d.Detail = name + noAnswer
+	case permanent:
+		d.Pinned = true
+		d.Detail = fmt.Sprintf("%s has a permanent neighbour entry for %s, but probes arrive from %s",
+			name, entry.HardwareAddr, other)
+	default:
+		d.Stranger = true
+		d.Detail = fmt.Sprintf("%s answers as %s, which forwards no probes", name, entry.HardwareAddr)
+	}
+	return d, true
 }
 
 // legs counts the interfaces on which an address has gateways.

@@ -51,7 +51,7 @@ func watch(t testing.TB, addrs ...netip.Addr) func() Reading {
 		t.Fatal(err)
 	}
 	t.Cleanup(m.Close)
-	return func() Reading { return must.Get(m.Read(true, nil, func() bool { return false })) }
+	return func() Reading { return must.Get(m.Read(true, nil, NothingHeld)) }
 }
 
 // Each link is "name kind", then "on PARENT" or "in MASTER". The first holds the address.
@@ -278,12 +278,12 @@ func TestAProbeInAQdiscIsHeld(t *testing.T) {
 	defer m.Close()
 	s := must.Get(OpenSockets(first.Layout, ports))
 	defer s.Close()
-	holding := func() bool { return s.Holding(time.Millisecond) }
-	if holding() {
+	holding := func(addrs []netip.Addr) []netip.Addr { return s.Holding(addrs, time.Millisecond) }
+	if len(holding([]netip.Addr{own})) > 0 {
 		t.Error("held before any send")
 	}
 	must.Get(0, s.Send(wire.Outgoing{Tuple: ports.Slot(own, netip.MustParseAddr("198.19.0.1"), 0).Tuple, TTL: wire.TTL, Payload: make([]byte, 20000), Segment: 1000}))
-	if r := must.Get(m.Read(false, nil, holding)); !r.Held || r.Queued > 0 {
+	if r := must.Get(m.Read(false, nil, holding)); len(r.Held) == 0 || r.Queued > 0 {
 		t.Errorf("got %+v", r)
 	}
 }

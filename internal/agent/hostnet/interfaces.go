@@ -1,6 +1,7 @@
 package hostnet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -39,6 +40,8 @@ type Layout struct {
 	// Egress is set by a Monitor.
 	Egress Egress
 
+	// mtus are the least under each address that is bound.
+	mtus map[netip.Addr]int
 	// above are the addresses that are bound to each device, or to one that lies on it.
 	above map[int][]netip.Addr
 	// taps are the tapped devices under each address, if the addresses are on several interfaces.
@@ -59,6 +62,9 @@ type Layout struct {
 func (l *Layout) Present(addrs []netip.Addr) []netip.Addr {
 	return slices.DeleteFunc(slices.Clone(addrs), func(a netip.Addr) bool { return slices.Contains(l.Missing, a) })
 }
+
+// MTUOf returns the least MTU on one address's way, or zero if none is known.
+func (l *Layout) MTUOf(addr netip.Addr) int { return cmp.Or(l.mtus[addr], l.MTU) }
 
 func (l *Layout) routed() bool {
 	for _, index := range l.Bound {
@@ -92,10 +98,10 @@ func Interfaces(addrs []netip.Addr) (*Layout, error) {
 	return c.layout(addrs)
 }
 
-// layout follows each address down to its ports. A routed address uses every interface that has a gateway.
+// layout follows each address down to its ports. A routed address uses the interfaces that have a gateway.
 func (c *config) layout(addrs []netip.Addr) (*Layout, error) {
 	s := newStack(c.links)
-	l := &Layout{Bound: map[netip.Addr]int{}, macs: s.macs(c.links), tags: tags(c.links), tagsAt: s.tagsAt(c.links)}
+	l := &Layout{Bound: map[netip.Addr]int{}, mtus: map[netip.Addr]int{}, macs: s.macs(c.links), tags: tags(c.links), tagsAt: s.tagsAt(c.links)}
 	for _, addr := range addrs {
 		i := slices.IndexFunc(c.addrs, func(a netlink.Addr) bool { return a.IP.Equal(addr.AsSlice()) && a.Flags&unix.IFA_F_TENTATIVE == 0 })
 		if i < 0 || s.links[c.addrs[i].LinkIndex] == nil {
@@ -108,6 +114,9 @@ func (c *config) layout(addrs []netip.Addr) (*Layout, error) {
 		if link := s.links[c.addrs[i].LinkIndex]; !s.leadsNowhere(link) {
 			l.Bound[addr] = link.Attrs().Index
 			s.descend(l, link, 0, false)
+			var alone Layout
+			s.descend(&alone, link, 0, false)
+			l.mtus[addr] = alone.MTU
 		}
 	}
 	l.above = s.above(addrs, l.Bound)
@@ -115,8 +124,11 @@ func (c *config) layout(addrs []netip.Addr) (*Layout, error) {
 		l.taps = s.taps(l.Bound)
 		return l, nil
 	}
+	someUsed := slices.ContainsFunc(c.links, func(link netlink.Link) bool { return c.uplinks[link.Attrs().Index] })
 	for _, link := range c.links {
-		if c.uplinks[link.Attrs().Index] && !s.leadsNowhere(link) {
+		// Probes may come in by a NIC that they do not leave by, but not by a container's interface.
+		used, uplink := c.uplinks[link.Attrs().Index]
+		if uplink && !s.leadsNowhere(link) && (used || !someUsed || s.onNIC(link)) {
 			s.descend(l, link, 0, false)
 		}
 	}
@@ -234,6 +246,10 @@ func (s stack) above(addrs []netip.Addr, bound map[netip.Addr]int) map[int][]net
 		}
 	}
 	return above
+}
+
+func (s stack) onNIC(link netlink.Link) bool {
+	return len(s.devicesUnder(link.Attrs().Index, func(d Device) bool { return d.Kind == "device" })) > 0
 }
 
 func (s stack) tapsUnder(index int) []int {

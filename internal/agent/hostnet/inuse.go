@@ -22,6 +22,7 @@ type lookup struct {
 	src   netip.Addr
 	peers []netip.Addr // sorted
 	found route
+	flow  flow
 }
 
 func (l *lookup) holds(p netip.Prefix) bool {

@@ -26,7 +26,7 @@ func TestOnlyAChangeTakesTheLock(t *testing.T) {
 			// read also reports whether it made a request.
 			read := func() (Reading, bool) {
 				before := m.rtnl.own.Seq
-				return must.Get(m.Read(true, nil, func() bool { return false })), m.rtnl.own.Seq != before
+				return must.Get(m.Read(true, nil, NothingHeld)), m.rtnl.own.Seq != before
 			}
 			for range 3 {
 				read()

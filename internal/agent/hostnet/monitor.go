@@ -31,14 +31,18 @@ type Reading struct {
 	Troubled []netip.Addr
 	// Discarding is the same for Discards and Backlog.
 	Discarding []netip.Addr
-	// Held says that probes are waiting in a qdisc, which may yet drop them.
-	Held bool
+	// Held are the addresses whose probes wait in the host, above a qdisc that is not empty and may yet drop them.
+	Held []netip.Addr
 
 	Layout *Layout
 	// Wrong are the pairs that have no route over the right interface. It is not changed once returned.
 	Wrong map[Pair]error
 	// Flapped says that routes changed and changed again before they could be read, so they may have been wrong for a while.
 	Flapped bool
+	// Unread says that routes have changed, and no announcement was read. Most likely no probe takes those.
+	Unread bool
+	// Solicited are the addresses that no router delivers probes to, and that a neighbour keeps asking for.
+	Solicited []netip.Addr
 	// Gateway describes a next hop that does not answer, if the host's routes are to blame.
 	Gateway string
 	// GatewayOf are the addresses that have such a next hop. None stands for all.
@@ -74,11 +78,16 @@ type Monitor struct {
 	standing   Reading   // the lasting part of the latest reading of the devices
 	read       time.Time // of that
 	nextSurvey time.Time
+
+	suspects      []Pair
+	redirects     map[Pair]hop
+	nextRecheck   time.Time
+	solicitations solicitations
 }
 
 // OpenMonitor starts to count from now.
 func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
-	m := &Monitor{addrs: addrs, heard: map[int]bool{}, gateways: newGateways()}
+	m := &Monitor{addrs: addrs, heard: map[int]bool{}, gateways: newGateways(), redirects: map[Pair]hop{}}
 	defer func() {
 		if err != nil {
 			m.Close()
@@ -98,7 +107,7 @@ func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
 	}
 	m.SetTraffic(Traffic{})
 	m.backlog.rise(backlogDrops())
-	first, err = m.Read(true, nil, func() bool { return false })
+	first, err = m.Read(true, nil, NothingHeld)
 	m.nextSurvey = time.Time{}
 	return m, first, err
 }
@@ -113,12 +122,18 @@ func (m *Monitor) SetTraffic(t Traffic) {
 // Changed reports whether the host's configuration has changed since it was read. It may be called during a Read.
 func (m *Monitor) Changed() bool { return m.changes.pending.Load() }
 
-// Read reads the drivers' own counters only if thorough. While a qdisc is not empty, it asks holding whether probes are in it.
-func (m *Monitor) Read(thorough bool, sightings []Sighting, holding func() bool) (r Reading, err error) {
+// Holding returns those of some addresses whose packets stay in the host.
+type Holding func([]netip.Addr) []netip.Addr
+
+// NothingHeld is the Holding of a caller that sends nothing.
+func NothingHeld([]netip.Addr) []netip.Addr { return nil }
+
+// Read reads the drivers' own counters only if thorough. While a qdisc is not empty, it asks holding about the addresses above it.
+func (m *Monitor) Read(thorough bool, sightings []Sighting, holding Holding) (r Reading, err error) {
 	// No reading rests on routes that are known to have changed.
 	rerouted, flapped := m.changes.takeReroutes()
-	r.Flapped = flapped
-	if began := time.Now(); rerouted || began.After(m.nextSurvey) && m.Changed() {
+	r.Flapped, r.Unread = flapped, m.changes.unread.Swap(false)
+	if began := time.Now(); rerouted || r.Unread || began.After(m.nextSurvey) && m.Changed() {
 		m.changes.pending.Store(false)
 		if err := m.survey(); err != nil {
 			return r, err
@@ -126,8 +141,12 @@ func (m *Monitor) Read(thorough bool, sightings []Sighting, holding func() bool)
 		// Where containers come and go all the time, this takes a hundredth of the time at most.
 		m.nextSurvey = began.Add(min(100*time.Since(began), 2*time.Second))
 	}
-	r.Layout, r.Wrong = m.layout, m.routing.wrong
 	m.compare(sightings, &r)
+	if err := m.readGateways(&r); err != nil {
+		return r, err
+	}
+	r.Layout, r.Wrong = m.layout, m.routing.wrong
+	r.Solicited = m.solicitations.repeated(m.unreached(sightings), time.Now())
 	if m.unchanged(thorough) {
 		r.Unseen, r.IdleLeg = m.standing.Unseen, m.standing.IdleLeg
 	} else {
@@ -143,21 +162,27 @@ func (m *Monitor) Read(thorough bool, sightings []Sighting, holding func() bool)
 	for _, d := range m.devices {
 		r.Age, r.Partial = max(r.Age, d.age()), r.Partial || !thorough && d.driver.counts()
 	}
-	if err == nil {
-		err = m.readGateways(&r)
-	}
 	return r, err
 }
 
 func (m *Monitor) readGateways(r *Reading) error {
-	if m.neighbours.changed(m.gateways.isGateway) || m.gateways.unresolved() {
+	err := m.readNeighbours()
+	if err == nil && m.recheck() {
+		r.Unread = true
+		err = errors.Join(m.survey(), m.readNeighbours())
+	}
+	m.gateways.judge(r)
+	return err
+}
+
+func (m *Monitor) readNeighbours() error {
+	if m.neighbours.read(m.gateways.note) || m.gateways.unresolved() {
 		table, err := whole(func() ([]netlink.Neigh, error) { return m.rtnl.NeighList(0, netlink.FAMILY_ALL) })
 		if err != nil {
 			return fmt.Errorf("list neighbours: %w", err)
 		}
 		m.gateways.take(table)
 	}
-	m.gateways.judge(r)
 	return nil
 }
 
@@ -196,9 +221,7 @@ func (m *Monitor) survey() error {
 		return err
 	}
 	m.routing = m.rtnl.routing(&c, m.layout, t)
-	if !reflect.DeepEqual(m.gateways.ways, m.routing.ways) {
-		m.gateways.ways, m.gateways.entries = m.routing.ways, nil
-	}
+	m.gateways.follow(slices.Concat(m.routing.ways, m.redirectedWays()))
 	m.changes.inUse.Store(newInUse(m.routing.lookups, m.rtnl.rules(), m.changes.routes.members))
 
 	gone := map[int]*counters{}
@@ -218,10 +241,10 @@ func (m *Monitor) survey() error {
 	return nil
 }
 
-func (m *Monitor) readCounters(thorough bool, holding func() bool, r *Reading) error {
+func (m *Monitor) readCounters(thorough bool, holding Holding, r *Reading) error {
 	waiting, err := m.readQueues(r)
-	if err == nil && waiting {
-		r.Held = holding()
+	if err == nil && len(waiting) > 0 {
+		r.Held = holding(waiting)
 		_, err = m.readQueues(r) // what has left the queue meanwhile may have been dropped
 	}
 	if err == nil {
@@ -231,15 +254,17 @@ func (m *Monitor) readCounters(thorough bool, holding func() bool, r *Reading) e
 	return err
 }
 
-func (m *Monitor) readQueues(r *Reading) (waiting bool, err error) {
+func (m *Monitor) readQueues(r *Reading) (waiting []netip.Addr, err error) {
 	bridged := slices.ContainsFunc(m.devices, func(d *counters) bool { return d.Kind == "bridge" })
 	for _, d := range m.devices {
 		before := r.certain()
 		some, err := d.readQueues(m.rtnl, bridged, &r.Drops)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
-		waiting = waiting || some
+		if some {
+			waiting = m.addAbove(waiting, d.Index)
+		}
 		if r.certain() > before {
 			r.Troubled = m.addAbove(r.Troubled, d.Index)
 		}
@@ -288,12 +313,13 @@ func idle(a *netlink.LinkAttrs) bool {
 // Close releases the monitor.
 func (m *Monitor) Close() {
 	if m.changes != nil {
-		m.changes.conn.Close()
+		m.changes.close()
 	}
 	if m.neighbours != nil {
 		m.neighbours.close()
 	}
 	m.lockless.close()
+	m.solicitations.close()
 	if m.ethtool != nil {
 		m.ethtool.Close()
 	}

@@ -3,6 +3,7 @@ package hostnet
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/vishvananda/netlink"
@@ -28,21 +29,28 @@ func watchNeighbours() (*neighbourNews, error) {
 	return &neighbourNews{fd: fd}, nil
 }
 
-// changed reports whether an entry that matters may have changed since the last call.
-func (n *neighbourNews) changed(matters func(hop) bool) (changed bool) {
+// read passes on each entry that has changed since the last call. One that was deleted has no state.
+func (n *neighbourNews) read(each func(*netlink.Neigh)) (missed bool) {
 	for {
 		size, err := unix.Read(n.fd, n.buf[:])
-		if errors.Is(err, unix.ENOBUFS) { // some were lost
-			changed = true
+		if errors.Is(err, unix.ENOBUFS) {
+			missed = true
 			continue
 		}
 		if err != nil {
-			return changed || !errors.Is(err, unix.EAGAIN)
+			return missed || !errors.Is(err, unix.EAGAIN)
 		}
-		messages, _ := syscall.ParseNetlinkMessage(n.buf[:size]) // the kernel's are well formed
+		messages, _ := syscall.ParseNetlinkMessage(slices.Clone(n.buf[:size])) // the kernel's are well formed
 		for _, m := range messages {
 			entry, err := netlink.NeighDeserialize(m.Data)
-			changed = changed || err != nil || matters(hop{entry.LinkIndex, address(entry.IP)})
+			if err != nil {
+				missed = true
+				continue
+			}
+			if m.Header.Type == unix.RTM_DELNEIGH {
+				entry.State = netlink.NUD_NONE
+			}
+			each(entry)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -67,11 +68,13 @@ type way struct {
 	index      int
 	neighbours []netip.Addr // one that answers is enough
 	gateway    bool
+	subnet     bool // the neighbours are in the address's own subnet, and may all be down
 	what       string
 
 	// A gateway has these too.
-	name string
-	taps []int
+	name  string
+	taps  []int
+	peers []netip.Addr // that it leads to
 }
 
 // routing is how the host reaches its peers.
@@ -81,18 +84,20 @@ type routing struct {
 	subnets []subnet
 	exits   []exit
 	lookups []lookup
+	stack   stack
 }
 
 // routing looks up the routes that a socket bound to each address's interface would take.
 func (r *rtnl) routing(c *config, l *Layout, t *Traffic) (found routing) {
 	s, flows := newStack(c.links), c.flows(t)
+	found.stack = s
 	for _, src := range l.Present(slices.SortedFunc(maps.Keys(t.Peers), netip.Addr.Compare)) {
 		bound := l.Bound[src]
 		for _, group := range c.groupPeers(t.Peers[src]) {
 			slices.SortFunc(group, netip.Addr.Compare)
 			for _, f := range flows {
 				route := r.lookup(src, group[0], bound, f)
-				found.lookups = append(found.lookups, lookup{src, group, route})
+				found.lookups = append(found.lookups, lookup{src: src, peers: group, found: route, flow: f})
 				if len(route.hops) > 0 {
 					found.take(s, src, &route, group, bound == 0)
 					continue
@@ -106,7 +111,28 @@ func (r *rtnl) routing(c *config, l *Layout, t *Traffic) (found routing) {
 			}
 		}
 	}
+	for i := range found.ways {
+		w := &found.ways[i]
+		slices.SortFunc(w.peers, netip.Addr.Compare)
+		w.peers = slices.Compact(w.peers)
+	}
 	return found
+}
+
+// through returns the way over a gateway.
+func (s stack) through(src netip.Addr, h hop, to fmt.Stringer, peers []netip.Addr) way {
+	name := fmt.Sprintf("the gateway %s on %s", h.addr, s.name(h.index))
+	return way{
+		src: src, index: h.index, neighbours: []netip.Addr{h.addr}, gateway: true,
+		what: fmt.Sprintf("%s, for %s,", name, to), name: name, taps: s.tapsUnder(h.index), peers: slices.Clone(peers),
+	}
+}
+
+// needsNeighbours reports whether a frame on an interface must have its next hop's address, even if ARP is turned off.
+func needsNeighbours(link netlink.Link) bool {
+	a := link.Attrs()
+	return a.RawFlags&unix.IFF_NOARP == 0 ||
+		a.EncapType == "ether" && slices.Contains([]string{"device", "veth", "bond", "vlan", "bridge"}, link.Type())
 }
 
 func (s stack) name(index int) string {
@@ -130,16 +156,13 @@ func (r *routing) take(s stack, src netip.Addr, route *route, group []netip.Addr
 	}
 	for _, h := range hops {
 		switch link, name := s.links[h.index], s.name(h.index); {
-		case link == nil || link.Attrs().RawFlags&unix.IFF_NOARP != 0:
+		case link == nil || !needsNeighbours(link):
 		case h.addr.IsValid():
-			gateway := fmt.Sprintf("the gateway %s on %s", h.addr, name)
-			r.add(way{
-				src: src, index: h.index, neighbours: []netip.Addr{h.addr}, gateway: true,
-				what: fmt.Sprintf("%s, for %s,", gateway, to), name: gateway, taps: s.tapsUnder(h.index),
-			})
+			r.add(s.through(src, h, to, group))
 		case route.kind != unix.RTN_UNICAST:
 		case route.protocol == unix.RTPROT_KERNEL:
 			r.subnets = append(r.subnets, subnet{src, h.index, group, fmt.Sprintf("the subnet %s on %s", to, name)})
+			r.add(way{src: src, index: h.index, neighbours: group, subnet: true})
 		default:
 			what := fmt.Sprintf("%s, which is routed to %s without a gateway,", to, name)
 			r.add(way{src: src, index: h.index, neighbours: group, what: what})
@@ -158,9 +181,11 @@ func (r *routing) refuse(src netip.Addr, peers []netip.Addr, err error) {
 
 func (r *routing) add(w way) {
 	same := func(old way) bool {
-		return old.src == w.src && old.index == w.index && slices.Equal(old.neighbours, w.neighbours)
+		return old.src == w.src && old.index == w.index && old.gateway == w.gateway && slices.Equal(old.neighbours, w.neighbours)
 	}
-	if !slices.ContainsFunc(r.ways, same) {
+	if i := slices.IndexFunc(r.ways, same); i >= 0 {
+		r.ways[i].peers = append(r.ways[i].peers, w.peers...)
+	} else {
 		r.ways = append(r.ways, w)
 	}
 }

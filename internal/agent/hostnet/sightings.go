@@ -65,9 +65,7 @@ func (m *Monitor) compare(sightings []Sighting, r *Reading) {
 	astray, now := 0, time.Now()
 	for _, s := range sightings {
 		m.heard[s.tap] = true
-		if s.routed && s.mac != [6]byte{} {
-			m.gateways.routers.note(s, now)
-		}
+		m.gateways.sight(s, now)
 		if taps, own := m.layout.taps[s.dst]; own && !s.flooded && !slices.Contains(taps, s.tap) {
 			if astray++; astray > flipped {
 				r.Misdelivered = "probes for " + s.dst.String() + " arrive by another interface than its own; if they share a subnet, set arp_ignore to 1 and arp_announce to 2"
@@ -79,7 +77,7 @@ func (m *Monitor) compare(sightings []Sighting, r *Reading) {
 			if found && s.routed {
 				what := s.src.String() + ", which is beyond a router but inside " + n.what + ","
 				w := way{src: n.src, index: n.index, neighbours: []netip.Addr{s.src}, what: what}
-				m.gateways.ways = append(m.gateways.ways, w)
+				m.gateways.follow(append(slices.Clip(m.gateways.ways), w))
 			}
 			return found && s.routed
 		})

@@ -257,11 +257,14 @@ func (s *Sockets) prepare(out *wire.Outgoing) {
 
 func htons(v uint16) uint16 { return binary.NativeEndian.Uint16([]byte{byte(v >> 8), byte(v)}) }
 
-// Holding reports whether some packet stays in the host for longer than patience. It may be called during a Send.
-func (s *Sockets) Holding(patience time.Duration) bool {
+// Holding returns those of some addresses that have a packet stay in the host for longer than patience.
+// It may be waiting in a qdisc, or for a neighbour's answer. Holding may be called during a Send.
+func (s *Sockets) Holding(addrs []netip.Addr, patience time.Duration) []netip.Addr {
 	var fds []int
 	for _, src := range s.sources {
-		fds = append(fds, src.fds...)
+		if slices.Contains(addrs, src.addr) {
+			fds = append(fds, src.fds...)
+		}
 	}
 	for wait := patience / 64; ; wait *= 2 {
 		fds = slices.DeleteFunc(fds, func(fd int) bool {
@@ -269,10 +272,20 @@ func (s *Sockets) Holding(patience time.Duration) bool {
 			return queued == 0
 		})
 		if len(fds) == 0 || wait >= patience {
-			return len(fds) > 0
+			return s.owners(fds)
 		}
 		time.Sleep(wait)
 	}
+}
+
+// owners returns the addresses that some sockets send from.
+func (s *Sockets) owners(fds []int) (addrs []netip.Addr) {
+	for _, src := range s.sources {
+		if slices.ContainsFunc(fds, func(fd int) bool { return slices.Contains(src.fds, fd) }) {
+			addrs = append(addrs, src.addr)
+		}
+	}
+	return addrs
 }
 
 // udp yields every socket but the raw ones.

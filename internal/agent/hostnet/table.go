@@ -20,8 +20,10 @@ type table struct {
 	mu       sync.Mutex
 	watched  []netip.Addr          // sorted
 	prefixes map[netip.Prefix]bool // of the routes that hold one of those
-	uplinks  map[int]bool          // the interfaces with a gateway or a default route
+	uplinks  map[int]bool          // the interfaces with a gateway or a default route; true if one of those routes leads there
 	groups   map[uint32][]uint32   // the members of each group of next hop objects
+	exits    map[uint32]int        // the interface of each other object
+	objects  map[uint32]bool       // those that the routes to watched addresses have
 	listed   bool
 }
 
@@ -45,17 +47,24 @@ func (t *table) note(r *route) (matters bool) {
 	defer t.mu.Unlock()
 	if t.prefixes == nil {
 		t.prefixes, t.uplinks = map[netip.Prefix]bool{}, map[int]bool{}
-		t.groups = map[uint32][]uint32{}
+		t.groups, t.exits, t.objects = map[uint32][]uint32{}, map[uint32]int{}, map[uint32]bool{}
 	}
 	if len(r.members) > 0 {
 		t.groups[r.object] = r.members
 	}
 	if i, _ := slices.BinarySearchFunc(t.watched, r.to.Addr(), netip.Addr.Compare); i < len(t.watched) && r.to.Contains(t.watched[i]) {
-		t.prefixes[r.to], matters = true, true
+		t.prefixes[r.to], t.objects[r.object], matters = true, true, true
 	}
+	used := matters
 	for _, h := range r.hops {
-		if (h.addr.IsValid() || r.to.Bits() == 0) && !t.uplinks[h.index] {
-			t.uplinks[h.index], matters = true, true
+		if !h.addr.IsValid() && r.to.Bits() != 0 {
+			continue
+		}
+		if !r.to.IsValid() {
+			t.exits[r.object] = h.index
+		}
+		if was, known := t.uplinks[h.index]; !known || used && !was {
+			t.uplinks[h.index], matters = used, true
 		}
 	}
 	return matters
@@ -66,6 +75,8 @@ func (t *table) forgetObject(id uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.groups, id)
+	delete(t.exits, id)
+	delete(t.objects, id)
 }
 
 // members returns those of a group of next hop objects.
@@ -95,5 +106,12 @@ func (t *table) read(r *rtnl) (prefixes map[netip.Prefix]bool, uplinks map[int]b
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for object := range t.objects {
+		for _, id := range append([]uint32{object}, t.groups[object]...) {
+			if index, known := t.exits[id]; known {
+				t.uplinks[index] = true
+			}
+		}
+	}
 	return maps.Clone(t.prefixes), maps.Clone(t.uplinks), nil
 }

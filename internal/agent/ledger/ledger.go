@@ -57,8 +57,8 @@ type Ledger struct {
 	Blind unvouched.Log
 	// Covered is the time up to which Blind is complete. No later loss is reported. A caller whose counters lag sets it before Step.
 	Covered api.Instant
-	// MTU, if set, is the host's. Longer probes that go missing are its own doing.
-	MTU int
+	// MTUs are set for the host's addresses that take less than the fleet. Longer probes that go missing are its own doing.
+	MTUs map[netip.Addr]int
 	// Mistimed is the latest time at which arrivals may have been given wrong times. Those show no delay.
 	Mistimed api.Instant
 	// Stalls are taken off any delay. The caller adds to them before it passes in the arrivals.

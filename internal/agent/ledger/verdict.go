@@ -106,13 +106,13 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 	if w.answered || now.Sub(w.opened) > giveUp {
 		from = min(max(w.at.Add(-Grace), w.earliest), w.at)
 	}
-	switch {
+	switch mtu := l.MTUs[w.stream.id.Dst]; {
 	case !l.listened(w, from, until):
 		l.excuse(w.stream, from, until)
 		w.stream.tally.Void(w.earliestHarm(), w.at)
 		l.close(w, &l.Counters.HostSide)
-	case l.MTU > 0 && w.received() == 0 && int(w.size)+wire.Overhead(w.stream.id.Src) > l.MTU:
-		l.out.Excuses = append(l.out.Excuses, unvouched.Span{From: w.at, Until: w.at, Cause: api.SmallMTU, Detail: fmt.Sprintf("it is %d", l.MTU)})
+	case mtu > 0 && w.received() == 0 && int(w.size)+wire.Overhead(w.stream.id.Src) > mtu:
+		l.out.Excuses = append(l.out.Excuses, unvouched.Span{From: w.at, Until: w.at, Cause: api.SmallMTU, Detail: fmt.Sprintf("it is %d", mtu)})
 		l.close(w, &l.Counters.HostSide)
 	case !w.answered:
 		if now.Sub(w.opened) > giveUp {

@@ -2,8 +2,10 @@ package prober
 
 import (
 	"log/slog"
+	"net/netip"
 	"time"
 
+	"dropsight/internal/agent/engine"
 	"dropsight/internal/agent/hostnet"
 	"dropsight/internal/agent/ledger"
 	"dropsight/internal/clock"
@@ -15,7 +17,8 @@ type stamper interface {
 }
 
 // departures tells whether the host dropped probes on their way out. It has sends stamped only where that is in question:
-// while something on the way can drop silently, and for a minute after a qdisc has dropped anybody's packet.
+// while something on the way can drop silently, and for a minute after a qdisc has dropped anybody's packet
+// or has seemed to hold a probe.
 type departures struct {
 	sockets stamper // nil if they cannot
 	egress  hostnet.Egress
@@ -23,7 +26,7 @@ type departures struct {
 	stamps  *hostnet.Departures // nil unless in question
 	opened  time.Duration       // of stamps
 	needed  time.Duration       // until when, for a qdisc's drops
-	missing uint64              // sends that did not leave, since the last check
+	missing []netip.Addr        // whose sends did not leave, since the last check
 }
 
 // follow starts afresh if the way out has changed, since stamps may no longer come.
@@ -63,7 +66,7 @@ func (d *departures) sent() {
 // watch is called every tick.
 func (d *departures) watch(now time.Duration) {
 	if d.stamps != nil {
-		d.missing += d.stamps.Missing(ledger.Slow, now)
+		d.missing = append(d.missing, d.stamps.Missing(ledger.Slow, now)...)
 	}
 }
 
@@ -77,18 +80,20 @@ func (d *departures) singly() bool {
 	return d.stamps != nil && d.egress.Silent != "" && !d.egress.Whole
 }
 
-// dropped returns how many sends may have been dropped since the given time, in which qdiscs dropped so many packets.
-func (d *departures) dropped(queued uint64, since, now time.Duration) uint64 {
+// amend puts what stamps show in the place of a check's guesses. In its time, qdiscs dropped so many packets.
+// Only stamps tell a probe in a qdisc from one that waits for a dead neighbour.
+func (d *departures) amend(c *engine.Check, queued uint64, now time.Duration) {
 	const linger = time.Minute
-	n := d.missing
-	if !d.exact() || d.opened > since {
-		n += queued
-	}
-	if d.missing = 0; queued > 0 {
+	if queued > 0 || len(c.Held) > 0 {
 		d.needed = now + linger
 	}
+	if d.exact() && instant(d.opened) <= c.From {
+		c.Held = nil
+	} else {
+		c.Outbound += queued
+	}
+	c.Held, d.missing = append(c.Held, d.missing...), nil
 	d.stamp(d.wanted(now))
-	return n
 }
 
 // unseen names what can drop probes on the way out without its showing.

@@ -1,6 +1,7 @@
 package prober
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -13,8 +14,8 @@ import (
 // that it has, to the racks that those have a route to.
 func localPlan(roster *api.Roster, a *api.Assignment, l *hostnet.Layout, wrong map[hostnet.Pair]error) *api.Assignment {
 	local := *a
-	if l.MTU > 0 {
-		local.MTU = min(local.MTU, l.MTU)
+	if small := smallMTUs(a, l); len(small) > 0 && len(small) == len(a.Sources) {
+		local.MTU = slices.Max(slices.Collect(maps.Values(small)))
 	}
 	local.MTU = max(local.MTU, wire.MinSize+wire.Overhead(netip.IPv6Unspecified()))
 	local.Absent = slices.Concat(a.Absent, l.Missing)
@@ -23,6 +24,17 @@ func localPlan(roster *api.Roster, a *api.Assignment, l *hostnet.Layout, wrong m
 		keepRouted(&local, roster, wrong)
 	}
 	return &local
+}
+
+// smallMTUs returns the MTU of each address that takes less than the assignment's.
+func smallMTUs(a *api.Assignment, l *hostnet.Layout) map[netip.Addr]int {
+	small := map[netip.Addr]int{}
+	for _, src := range a.Sources {
+		if mtu := l.MTUOf(src.Addr); mtu > 0 && mtu < a.MTU {
+			small[src.Addr] = mtu
+		}
+	}
+	return small
 }
 
 // keepRouted drops the shares that have no route. Where another address has one to that rack, as with rails that are

@@ -34,7 +34,7 @@ func (h *fakeHost) OpenMonitor([]netip.Addr) (Monitor, hostnet.Reading, error) {
 	return h, hostnet.Reading{Layout: h.layout.Load()}, nil
 }
 
-func (h *fakeHost) Read(bool, []hostnet.Sighting, func() bool) (hostnet.Reading, error) {
+func (h *fakeHost) Read(bool, []hostnet.Sighting, hostnet.Holding) (hostnet.Reading, error) {
 	return hostnet.Reading{Layout: h.layout.Load()}, nil
 }
 
@@ -56,7 +56,8 @@ func (*fakeHost) Follow(*hostnet.Layout) (bool, error)                          
 func (*fakeHost) Grow(int) (bool, error)                                         { return true, nil }
 func (*fakeHost) Continued() bool                                                { return false }
 func (*fakeHost) MaxSegments() int                                               { return wire.MaxCount }
-func (*fakeHost) Holding(time.Duration) bool                                     { return false }
+func (*fakeHost) Holding([]netip.Addr, time.Duration) []netip.Addr               { return nil }
+func (*fakeHost) Suspect([]hostnet.Pair)                                         {}
 func (*fakeHost) Close()                                                         {}
 
 // openFake returns a prober with orders for two addresses, on a host that lacks the second.

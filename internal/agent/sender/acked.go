@@ -1,53 +1,85 @@
 package sender
 
 import (
+	"cmp"
 	"net/netip"
-	"time"
+	"slices"
 
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 )
 
-// Acked counts an address's routine visits to peers beyond a router, and those of them that got no ack of their own.
-type Acked struct{ Visits, Missed int }
-
-// Misses reports whether there were visits, and at least one in n of them was missed.
-func (a Acked) Misses(n int) bool { return a.Missed > 0 && a.Missed*n >= a.Visits }
-
-const ackedStep = 100 * time.Millisecond
-
-// ackedLog is the latest steps of time. It counts single acks, since a later one covers lost visits too.
-type ackedLog [64]ackedSlot
-
-// ackedSlot counts the visits that ended in one step, once their acks are due, and their acks as they come.
-type ackedSlot struct {
-	step         int64
-	visits, acks int
+// Outcome is what became of a routine visit.
+type Outcome struct {
+	Ended api.Instant
+	// Missed says that it got no ack of its own. A later ack covers lost visits too.
+	Missed bool
+	// Reached says that its peer has acknowledged something since, and so is alive and has a way back.
+	Reached bool
+	// Routed says that its peer is not known to be on the link.
+	Routed bool
 }
 
-func stepOf(at api.Instant) int64 { return int64(at.Sub(0) / ackedStep) }
+// Outcomes are in order of time.
+type Outcomes []Outcome
 
-// countAcked adds visits or acks at the time when those visits ended.
-func (st *stream) countAcked(ended api.Instant, visits, acks int) {
-	if st.pinned() || st.ttl == wire.TTL {
-		return
-	}
-	log, step := &st.route.source.acked, stepOf(ended)
-	slot := &log[uint64(step)%uint64(len(log))]
-	if slot.step < step {
-		*slot = ackedSlot{step: step}
-	}
-	if slot.step == step {
-		slot.visits, slot.acks = slot.visits+visits, slot.acks+acks
-	}
+// Where returns those that keep picks.
+func (all Outcomes) Where(keep func(Outcome) bool) Outcomes {
+	return slices.DeleteFunc(slices.Clone(all), func(o Outcome) bool { return !keep(o) })
 }
 
-// Acked counts the visits that surely ended within a time. It remembers about 6 s.
-func (s *Sender) Acked(own netip.Addr, from, until api.Instant) (sum Acked) {
-	for _, slot := range &s.source(own).acked {
-		if slot.step > stepOf(from) && slot.step < stepOf(until) {
-			sum = Acked{sum.Visits + slot.visits, sum.Missed + max(slot.visits-slot.acks, 0)}
+// Routed returns the visits that needed a router.
+func (all Outcomes) Routed() Outcomes { return all.Where(func(o Outcome) bool { return o.Routed }) }
+
+// Reached returns the visits whose peers cannot be what lost them.
+func (all Outcomes) Reached() Outcomes { return all.Where(func(o Outcome) bool { return o.Reached }) }
+
+// Missed counts the visits that got no ack.
+func (all Outcomes) Missed() (n int) {
+	for _, o := range all {
+		if o.Missed {
+			n++
 		}
 	}
-	return sum
+	return n
+}
+
+// Acked counts the others.
+func (all Outcomes) Acked() int { return len(all) - all.Missed() }
+
+// Misses reports whether there were visits, and at least one in n of them was missed.
+func (all Outcomes) Misses(n int) bool { return len(all) > 0 && all.Missed()*n >= len(all) }
+
+// Outcomes returns an address's visits that ended within a time, and whose acks are due. No peers stands for all.
+// It knows those of the last 15 s, and the latest to each peer.
+func (s *Sender) Outcomes(own netip.Addr, peers []netip.Addr, from, until api.Instant) (all Outcomes) {
+	until = min(until, s.acks.due)
+	streams := s.peers
+	if len(peers) > 0 {
+		streams = make([]*stream, len(peers))
+		for i, peer := range peers {
+			streams[i] = s.streams[pair{own, peer}]
+		}
+	}
+	for _, st := range streams {
+		if st == nil || st.src != own || !st.planned {
+			continue
+		}
+		for i := len(st.log) - 1; i >= 0 && st.log[i].sent > from; i-- {
+			if r := &st.log[i]; r.ends && !r.refused && r.sent < until {
+				all = append(all, Outcome{r.sent, !r.acked, r.acked || st.answered > r.sent, st.ttl != wire.TTL})
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b Outcome) int { return cmp.Compare(a.Ended, b.Ended) })
+	return all
+}
+
+// Awaited yields the own and the peer's address of each stream whose ack is late.
+func (s *Sender) Awaited(yield func(own, peer netip.Addr) bool) {
+	for _, w := range s.acks.waiting {
+		if !yield(w.stream.src, w.stream.dst) {
+			return
+		}
+	}
 }

@@ -22,6 +22,7 @@ type acks struct {
 	unreached            []Window // see Sender.Unreached
 	turn                 int
 
+	due    api.Instant // visits that ended by then have had time for their acks
 	missed api.Instant
 	racks  []api.RoundTrips
 	timed  uint64
@@ -59,7 +60,7 @@ func (s *Sender) Ack(ack *wire.Arrival, at api.Instant) {
 	}
 	r := st.find(ack.Header.Window)
 	if r != nil && int64(ack.Header.Echo()-uint32(r.sent)) < s.AckWait().Microseconds() { // a closer is sent later
-		st.countAcked(r.sent, 0, 1)
+		r.acked = true
 	}
 	if r != nil && st.flow != nil && ack.Header.AcksTrain() {
 		st.flow.arrived = max(st.flow.arrived, r.sent)
@@ -75,6 +76,7 @@ func (s *Sender) Ack(ack *wire.Arrival, at api.Instant) {
 // collect looks at the visits that ended by the given time.
 func (s *Sender) collect(by api.Instant) {
 	a, n := &s.acks, 0
+	a.due = by
 	for ; n < len(a.ended) && a.ended[n].last <= by; n++ {
 		v := &a.ended[n]
 		st := v.stream
@@ -82,7 +84,6 @@ func (s *Sender) collect(by api.Instant) {
 			a.late = append(a.late, *v)
 			continue
 		}
-		st.countAcked(v.last, 1, 0)
 		if st.covers(v.window) {
 			a.count(v, true)
 			continue

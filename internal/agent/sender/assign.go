@@ -14,7 +14,6 @@ import (
 // source is one of the sender's own addresses.
 type source struct {
 	sent  tally.Series
-	acked ackedLog
 	rates []float32 // as in api.Tally
 	// mapped is the part of its small wheel that is in use.
 	mapped float64

@@ -59,6 +59,9 @@ func (s *Sender) Heard(addr netip.Addr, at api.Instant) {
 	if peer := s.silent.peers[addr]; peer != nil {
 		peer.heard = at
 	}
+	if w := s.watched[addr]; w != nil {
+		w.heard = at
+	}
 }
 
 // reviewSilent takes dead peers out of the rotation, puts those back that have returned, and sends the trickle.
@@ -74,6 +77,7 @@ func (s *Sender) reviewSilent(now api.Instant) {
 		}
 	}
 	p.reviewed = now
+	s.watched.expire(now)
 	changed := false
 	for addr, peer := range p.peers {
 		dead := (peer.heard == 0 || now.Sub(peer.heard) >= deadAfter) && (peer.dead || !s.answers(addr, now))

@@ -48,6 +48,7 @@ type record struct {
 	followUp         uint16 // probes granted
 	count, dscp      uint8
 	refused, stalled bool
+	ends, acked      bool // it is the last of a visit; and has had an ack of its own
 }
 
 func (st *stream) record(r record, visit int) {

@@ -41,6 +41,8 @@ type Sender struct {
 	Drops unvouched.Log
 	// Size, if not zero, replaces the rotation's mix of payload lengths.
 	Size int
+	// MTUs take the place of the plan's for some of the host's addresses.
+	MTUs map[netip.Addr]int
 	// Limit, if not zero, is the most probes to send.
 	Limit uint64
 	// Pace is the share of the planned rate to send.
@@ -72,6 +74,7 @@ type Sender struct {
 	followUps followUps
 	acks      acks
 	silent    silentPeers
+	watched   watched
 	buf       []byte
 }
 
@@ -92,7 +95,7 @@ type visit struct {
 func New(net Network, ports rotation.Ports, incarnation uint32) *Sender {
 	return &Sender{
 		Pace: 1, Meter: Meter{Network: net}, ports: ports, incarnation: incarnation,
-		streams: map[pair]*stream{}, sources: map[netip.Addr]*source{},
+		streams: map[pair]*stream{}, sources: map[netip.Addr]*source{}, watched: watched{},
 		followUps: followUps{rests: map[string]rest{}},
 		flows:     flows{streams: map[uint32]*stream{}, serial: uint16(incarnation)},
 		bursts:    bursts{streams: map[uint32]*stream{}, serial: uint16(incarnation)},
@@ -167,7 +170,9 @@ func (s *Sender) shape(slot *rotation.Slot) (count, size int) {
 
 func (s *Sender) train() int { return min(s.plan.Train, wire.MaxCount) }
 
-func (s *Sender) largest(src netip.Addr) int { return max(wire.MinSize, s.plan.MTU-wire.Overhead(src)) }
+func (s *Sender) largest(src netip.Addr) int {
+	return max(wire.MinSize, cmp.Or(s.MTUs[src], s.plan.MTU)-wire.Overhead(src))
+}
 
 // fit shortens a train to what one send can carry.
 func (s *Sender) fit(count int) int {
@@ -188,6 +193,7 @@ func (s *Sender) sendWindow(v *visit, slot *rotation.Slot, count, size int, dscp
 	err := s.sendTrain(&h, slot)
 
 	r := record{sent: now, size: h.Size, count: h.Count, dscp: dscp, refused: err != nil, stalled: s.Meter.Now().Sub(now) > stall}
+	r.ends = v.left == 0
 	st.record(r, s.plan.Visit)
 	if v.trains == 0 {
 		v.first, v.channel = now, s.channel

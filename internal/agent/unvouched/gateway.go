@@ -3,11 +3,16 @@ package unvouched
 import "net/netip"
 
 // Gateway is a next hop that may be losing an address's probes, and for which the host or its cable may be to blame.
-// Unless it is Pinned, it has stopped answering ARP or neighbour discovery, so the kernel discards them.
+// Unless it is Pinned or Stranger, it has stopped answering ARP or neighbour discovery, so the kernel discards them.
 type Gateway struct {
 	Own netip.Addr
+	// Peers are those that it leads to. None stands for all.
+	Peers []netip.Addr
+	// Direct says that the neighbour entry is the one peer's own: it is on the link, or a router answers for it.
+	Direct bool
 	// Pinned says that it has a permanent neighbour entry, for an Ethernet address that no probes arrive from.
-	Pinned bool
+	// Stranger says that it has answered with such an address.
+	Pinned, Stranger bool
 	// Legs is how many interfaces have gateways for the address.
 	Legs int
 	// Detail stays the same for as long as the gateway's state does.

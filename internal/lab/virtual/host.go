@@ -38,14 +38,15 @@ type host struct {
 	frame  []byte
 }
 
-func (h *host) OwnAddresses() ([]netip.Addr, error) { return h.nic.addrs, nil }
-func (h *host) RunDelay() time.Duration             { return 0 }
-func (h *host) Continued() bool                     { return false }
-func (h *host) MaxSegments() int                    { return wire.MaxCount }
-func (h *host) Holding(time.Duration) bool          { return false }
-func (h *host) Changed() bool                       { return false }
-func (h *host) SetTraffic(hostnet.Traffic)          {}
-func (h *host) Close()                              {}
+func (h *host) OwnAddresses() ([]netip.Addr, error)              { return h.nic.addrs, nil }
+func (h *host) RunDelay() time.Duration                          { return 0 }
+func (h *host) Continued() bool                                  { return false }
+func (h *host) MaxSegments() int                                 { return wire.MaxCount }
+func (h *host) Holding([]netip.Addr, time.Duration) []netip.Addr { return nil }
+func (h *host) Changed() bool                                    { return false }
+func (h *host) Suspect([]hostnet.Pair)                           {}
+func (h *host) SetTraffic(hostnet.Traffic)                       {}
+func (h *host) Close()                                           {}
 
 func (h *host) OpenMonitor([]netip.Addr) (prober.Monitor, hostnet.Reading, error) {
 	return h, hostnet.Reading{Layout: &h.layout}, nil
@@ -63,7 +64,7 @@ func (h *host) OpenRing(_ *hostnet.Layout, _ []netip.Addr, _ rotation.Ports, byt
 	return r, nil
 }
 
-func (h *host) Read(bool, []hostnet.Sighting, func() bool) (hostnet.Reading, error) {
+func (h *host) Read(bool, []hostnet.Sighting, hostnet.Holding) (hostnet.Reading, error) {
 	r := hostnet.Reading{Layout: &h.layout}
 	h.locked(func() { r.Outbound, h.nic.shed = h.nic.shed, 0 })
 	return r, nil

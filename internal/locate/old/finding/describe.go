@@ -131,7 +131,11 @@ func (t *Tracker) describePlace(out *api.Finding, f *finding) {
 		out.Link, links = t.worseDirection(f, cable), t.Fabric.Members(cable)
 	}
 	for _, l := range links {
-		out.Suspects = append(out.Suspects, t.Fabric.API(l))
+		link := t.Fabric.API(l)
+		out.Suspects = append(out.Suspects, link)
+		if out.Link != nil && f.kind == api.Loss && t.Hosts.Unseen(link.FromDevice) != "" { // a host's cable, both ways
+			out.Host = link.FromDevice
+		}
 	}
 }
 
