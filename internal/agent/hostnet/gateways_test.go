@@ -28,7 +28,8 @@ func TestAGatewayThatFallsSilentOrIsPinnedElsewhereIsInDoubt(t *testing.T) {
 			for _, step := range []struct{ entry, want string }{
 				{"lladdr 2:0:0:0:0:1 nud reachable", ""},
 				{"nud failed", "answers no ARP"},
-				{"lladdr 2:0:0:0:0:7 nud reachable", ""},
+				{"lladdr 2:0:0:0:0:1 nud reachable", ""},
+				{"lladdr 2:0:0:0:0:7 nud reachable", "answers as 02:00:00:00:00:07"},
 				{"lladdr 2:0:0:0:0:7 nud permanent", "probes arrive from 02:00:00:00:00:01"},
 				{"lladdr 2:0:0:0:0:1 nud permanent", ""},
 			} {
