@@ -21,7 +21,6 @@ import (
 	"dropsight/internal/creds"
 	"dropsight/internal/plan"
 	"dropsight/internal/systemd"
-	"dropsight/internal/topology"
 )
 
 func collectorCommand() *cli.Command {
@@ -137,10 +136,9 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 		}
 	}
 	if path := cmd.String("topology"); path != "" {
-		if cfg.Topology, err = topology.Load(path); err != nil {
+		if err := cfg.ReadTopology(path); err != nil {
 			return cfg, err
 		}
-		cfg.TopologyFile = path
 	}
 	alerts, err := alerter(cmd)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -70,6 +71,12 @@ func (n *Node) SavedTopology() (*topology.Topology, error) {
 		return nil, err
 	}
 	return d.Topology, nil
+}
+
+// HasTopology reports whether a store holds one that an operator gave the group.
+func HasTopology(tx *kv.Tx) (bool, error) {
+	s, err := readSettings(tx)
+	return s.topology != nil && !s.Flat, err
 }
 
 func anyTopology() *topology.Topology {
