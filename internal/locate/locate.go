@@ -14,6 +14,9 @@ const (
 	Replay = 90 * time.Second
 	// On a busy collector it is given only the last ReplayReports, or those of the last ReplayLeast if they are more.
 	ReplayReports, ReplayLeast = 25_000, 5 * time.Second
+	// MostUnweighed is the Size of the evidence that may wait for a locator before it is Ready.Full.
+	// Its caller gives it about as much between two Steps, at most.
+	MostUnweighed = 150_000
 	// DefaultCritical is the loss rate from which a finding is critical, unless the operator says otherwise.
 	DefaultCritical = 1e-4
 )
@@ -65,6 +68,8 @@ type Ready struct {
 	// Unfinished asks for the next Step at once. Only Findings, Orders and Decided are then set,
 	// and the reports given since the last finished Step do not count as located.
 	Unfinished bool
+	// Full asks for no reports before the next Step.
+	Full bool
 }
 
 // Steering is for one host's agent.

@@ -17,31 +17,42 @@ const (
 	blindAfter = 45 * time.Second
 )
 
-// lateness adds up the time in which a sender has seen the analysis to be late.
+// lateness adds up the time in which leaders have seen the analysis to be late.
+// It is saved with the ledger, or leaders that each last under blindAfter would never page.
 type lateness struct {
-	total time.Duration
-	last  time.Duration // when it last was, on the sender's monotonic clock
+	Total time.Duration `json:"total"`
+	Last  api.Instant   `json:"last"` // when it last was
+}
+
+// add notes that the analysis is late now, and reports whether that is worth saving.
+func (l *lateness) add(now api.Instant) bool {
+	const savedEvery = 2 * time.Second
+	before := l.Total
+	if since := now.Sub(l.Last); l.Total > 0 && since.Abs() < settle {
+		l.Total += min(max(since, 0), time.Second) // A longer wait between rounds is an election or a pause.
+	} else {
+		l.Total = roundEvery
+	}
+	l.Last = now
+	return l.Total/savedEvery != before/savedEvery
 }
 
 // followAnalysis opens, updates or closes the finding of the alert about a late analysis.
 func (s *sender) followAnalysis() {
-	lag, now, e := s.store.Lag(), s.mono(), s.ledger.Entries[blindID]
+	lag, e := s.store.Lag(), s.ledger.Entries[blindID]
 	if lag <= api.FoundWithin {
 		if e != nil && e.finding.State == api.Open {
 			e.update(s.blindFinding(api.Closed, 0))
 		}
 		return
 	}
-	if since := now - s.late.last; s.late.total > 0 && since < settle {
-		s.late.total += min(since, time.Second) // A longer wait between rounds is a pause of the whole process.
-	} else {
-		s.late.total = roundEvery
+	if s.ledger.Late.add(s.store.Now()) && e == nil {
+		s.ledger.dirty = true
 	}
-	s.late.last = now
 	switch f := s.blindFinding(api.Open, lag); {
 	case e != nil:
 		e.update(f)
-	case s.late.total >= blindAfter:
+	case s.ledger.Late.Total >= blindAfter:
 		s.ledger.add(f)
 	}
 }

@@ -37,3 +37,15 @@ func TestALagThatSoonPassesPagesNobody(t *testing.T) {
 		}
 	})
 }
+
+func TestBriefLeadersThatAreAllBlindPage(t *testing.T) {
+	atSite(t, func(s *site) {
+		s.lag.Store(int64(time.Minute))
+		for range 2 {
+			s.flags("hook")
+			s.expect(20*time.Second, "hook", "")
+		}
+		s.flags("hook")
+		s.expect(20*time.Second, "hook", "analysis firing")
+	})
+}

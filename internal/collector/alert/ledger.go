@@ -24,6 +24,7 @@ type ledger struct {
 	GapUntold bool              `json:"gap_untold,omitempty"`
 	Labels    *labelSet         `json:"labels,omitempty"` // of the alerts that have no Former; nil if a program before 0.4 saved it
 	Hold      time.Duration     `json:"hold,omitempty"`   // as the receiver last gave it
+	Late      lateness          `json:"late,omitzero"`
 
 	members map[string]*member // of all groups, by finding; none has an entry
 	dirty   bool               // it differs from the saved copy in more than After

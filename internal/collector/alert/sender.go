@@ -22,7 +22,6 @@ type sender struct {
 	ledger    *ledger // nil until loaded
 	outbox    outbox
 	repeatAt  time.Duration
-	late      lateness
 	standing  map[string]bool // the findings whose alerts are to be repeated
 	delivered bool            // the receiver has taken an event or a repeat from this sender
 }

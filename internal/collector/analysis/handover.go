@@ -50,7 +50,11 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 		counted, _ := store.Tail(tx, began.Add(locate.Replay).Sub(pruned.Add(api.CloseAfter)))
 		tail = max(tail, counted, store.PrunedThrough(tx))
 	}
-	h.after = min(max(tail, needed), h.located) // no report is passed over that has not been weighed
+	decided, err := lastDecided(tx, h.located)
+	if err != nil {
+		return h, err
+	}
+	h.after = min(max(tail, needed), decided) // no report is passed over that has not been weighed
 	if last, _, err := store.Reports(tx, store.ReportQuery{After: max(h.after, 1) - 1, Limit: 1}); err == nil && len(last) > 0 && last[0].Seq == h.after {
 		h.skipped = last[0].Saved
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"time"
 
 	"dropsight/internal/api"
@@ -71,6 +72,7 @@ type session struct {
 	current    bool          // it has been given every report
 	located    uint64        // the store's Totals.Located; until seq is there, the locator is only being reminded
 	unfinished bool          // as in the last Ready
+	full       bool          // likewise
 }
 
 // Run runs the locator for the term. It reads reports from the store, so it never holds up their acknowledgement.
@@ -79,7 +81,10 @@ func (a *Analysis) Run(scope func() *Scope) {
 	a.mu.Lock()
 	a.news = make(chan struct{}, 1)
 	a.mu.Unlock()
-	a.advance(a.Timeline.Now())
+	noted := a.inheritLag()
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	noting.Go(func() { a.keepLagNoted(noted) })
 	var floor uint64
 	refused := map[uint64]bool{}
 	var lastFailure time.Duration
@@ -246,8 +251,14 @@ func (q *session) rest() bool {
 	return clock.Sleep(q.Ctx, leastRest) && clock.Wait(q.Ctx, stepPeriod-leastRest, q.news)
 }
 
+// feed gives the locator the reports that it has time and room for. The rest wait in the store.
 func (q *session) feed() error {
-	for more, began := true, clock.Mono(); more && clock.Mono()-began < max(feedBudget, min(feedPerStep*q.stepped, q.scope.Interval)); q.current = !more {
+	if q.full {
+		q.current = false
+		return nil
+	}
+	budget, room := max(feedBudget, min(feedPerStep*q.stepped, q.scope.Interval)), locate.MostUnweighed
+	for more, began := true, clock.Mono(); more && room > 0 && clock.Mono()-began < budget; q.current = !more {
 		page, err := term.View(q.Term, func(tx *kv.Tx) (page []api.SavedReport, err error) {
 			page, more, err = store.Reports(tx, store.ReportQuery{After: q.seq, Limit: feedPage, Bytes: records.ReportBytes})
 			return page, err
@@ -267,7 +278,7 @@ func (q *session) feed() error {
 				page[i].Agent = q.reporter(&page[i])
 				q.apply(locate.Input{Report: &page[i]})
 			}
-			q.reading = false
+			q.reading, room = false, room-locate.Size(page[i].Hits...)
 		}
 		if !more {
 			q.located = min(q.located, q.seq) // retention may have taken the rest
@@ -300,7 +311,7 @@ func (q *session) step(mark bool) error {
 	q.stepping = clock.Mono()
 	ready := q.locator.Step(now)
 	q.stepped += clock.Mono() - q.stepping
-	q.unfinished = ready.Unfinished
+	q.unfinished, q.full = ready.Unfinished, ready.Full
 	defer q.advance(ready.Decided) // once its findings are saved
 	q.post(ready.Orders)
 	q.steer(ready.Steering)

@@ -11,7 +11,7 @@ import (
 // so a locator that is stuck, or busy with one decision, need not say so.
 type progress struct {
 	// decided is 0 before the analysis runs. It begins with the term, since what a new locator reads again
-	// has mostly been decided before.
+	// has mostly been decided before, or else where the last leader was behind.
 	decided api.Instant
 	// blind is the latest time in which evidence waited for over api.FoundWithin.
 	blind interval.Interval

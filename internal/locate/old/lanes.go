@@ -33,6 +33,7 @@ type slowLane struct {
 	stop    func()
 	yield   func(struct{}) bool // nil unless it is running, and may pause
 	waiting []func()
+	queued  int // the inputs that have had to wait for this weighing, and the size of their hits
 	calls   int
 	alone   api.Instant   // until then there is no fast lane
 	spell   time.Duration // how long that was for
@@ -71,6 +72,7 @@ func (l *Locator) Close() {
 func (l *Locator) inTurn(do func()) {
 	if l.Busy() {
 		l.slow.waiting = append(l.slow.waiting, do)
+		l.slow.queued++
 	} else {
 		do()
 	}
@@ -107,7 +109,7 @@ func (l *Locator) begin(work func()) {
 // resume runs the slow lane until it pauses, and reports whether it has finished instead.
 func (l *Locator) resume() bool {
 	if _, paused := l.slow.resume(); !paused {
-		l.slow.resume = nil
+		l.slow.resume, l.slow.queued = nil, 0
 	}
 	return !l.Busy()
 }

@@ -50,7 +50,7 @@ func (s *seam) Step(m locate.Moment) locate.Ready {
 		s.decided = s.weighedUntil(s.began)
 		ready.Learnt, ready.Settled = s.Learnt(), s.Settled(s.settled)
 	}
-	ready.Decided = s.decided
+	ready.Decided, ready.Full = s.decided, s.Full()
 	return ready
 }
 

@@ -116,10 +116,20 @@ func (t *Tracker) stateOf(f *finding, p *publish.Publisher) api.State {
 		return ""
 	case empty || echo || mayEcho && p.Now.Sub(f.unsaved) > harmFor:
 		return api.Withdrawn
-	case !f.early && p.Quiet(&f.Record, total.during.Until, f.quietToClose()) && t.watched(f):
+	case !f.early && t.quiet(f, p) && t.watched(f):
 		return api.Closed
 	}
 	return api.Open
+}
+
+// quiet reports whether a finding has had no hits for long enough to be closed.
+// Only time that was weighed counts, also for one that is published for the first time.
+func (t *Tracker) quiet(f *finding, p *publish.Publisher) bool {
+	weighed := *p
+	if t.WeighedAsOf != nil {
+		weighed.Now = t.WeighedAsOf(f.kind)
+	}
+	return weighed.Quiet(&f.Record, f.total.during.Until, f.quietToClose())
 }
 
 // ripe reports whether a finding is ready to be published for the first time.
