@@ -1,6 +1,7 @@
 package load
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +10,8 @@ import (
 	"dropsight/internal/topology"
 )
 
-func TestFindingsAreJudgedByLinkAndTime(t *testing.T) {
+func noisyFabric(t *testing.T, seed uint64) *harm {
+	t.Helper()
 	csv, err := Topology(60)
 	if err != nil {
 		t.Fatal(err)
@@ -18,7 +20,11 @@ func TestFindingsAreJudgedByLinkAndTime(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := newHarm(played.NewFabric(fabric), 1e-4)
+	return newHarm(played.NewFabric(fabric), 1e-4, seed)
+}
+
+func TestFindingsAreJudgedByLinkAndTime(t *testing.T) {
+	h := noisyFabric(t, 1)
 	second := func(n time.Duration) api.Instant { return api.Instant(0).Add(n * time.Second) }
 	names := func(id string, fault, evidence, seen time.Duration) sighting {
 		link, _, _ := h.fault(second(fault))
@@ -29,5 +35,25 @@ func TestFindingsAreJudgedByLinkAndTime(t *testing.T) {
 	}, second(5), second(86))
 	if got.Played != 4 || got.Named.Max != 3000 || len(got.Missed) != 3 || len(got.False) != 2 {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestStandingFaultsAreJudgedByTheirLoss(t *testing.T) {
+	h := noisyFabric(t, 2)
+	if err := h.stand(Standing{Links: 4, Least: 1e-5, Most: 1e-2}); err != nil {
+		t.Fatal(err)
+	}
+	pages := func(fault int, state api.State) sighting {
+		link := h.API(h.standing[fault])
+		f := api.Finding{ID: fmt.Sprint(fault), Kind: api.Loss, Link: &link, State: state, Severity: api.Critical}
+		return sighting{Finding: f}
+	}
+	got := h.judge([]sighting{pages(2, api.Open), pages(3, api.Open)}, 0, 0)
+	if got.Standing.Paged != 2 || len(got.Standing.Wrong)+len(got.False) > 0 {
+		t.Errorf("the right pages gave %+v", got)
+	}
+	got = h.judge([]sighting{pages(0, api.Open), pages(3, api.Open), pages(3, api.Closed)}, 0, 0)
+	if len(got.Standing.Wrong) != 3 {
+		t.Errorf("a false page, a missing one and a closed one gave %+v", got)
 	}
 }

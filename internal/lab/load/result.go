@@ -115,6 +115,9 @@ func (r *Result) Err() error {
 	if f := r.Faults; f != nil && len(f.Missed)+len(f.False) > 0 {
 		return fmt.Errorf("%d faults were missed, and %d findings are false", len(f.Missed), len(f.False))
 	}
+	if f := r.Faults; f != nil && len(f.Standing.Wrong) > 0 {
+		return fmt.Errorf("%d standing faults were misjudged", len(f.Standing.Wrong))
+	}
 	return nil
 }
 
@@ -136,6 +139,12 @@ listed        %d lost, %d duplicated, %d invented`,
 		}
 		for _, finding := range f.False {
 			text += "\n  false       " + finding
+		}
+		if f.Standing.Played > 0 {
+			text += fmt.Sprintf("\nstanding      %d of %d paged", f.Standing.Paged, f.Standing.Played)
+		}
+		for _, fault := range f.Standing.Wrong {
+			text += "\n  wrong       " + fault
 		}
 	}
 	return text
