@@ -32,6 +32,7 @@ const (
 type outbox struct {
 	queues  [lanes][]Event
 	sending [lanes][]time.Duration // when each send under way began, oldest first
+	fits    [lanes]int             // the most events in a send, once the receiver has rejected more, until the lane is idle
 	current bool                   // the last round got as far as filling the queues
 	busy    map[string]bool        // the findings with an event on its way
 	retries map[string]retry       // by Event.Key
@@ -95,6 +96,11 @@ func (s *sender) enqueue(due []Event) {
 			o.queues[lane] = append(o.queues[lane], event)
 		}
 	}
+	for lane := range lanes {
+		if len(o.queues[lane])+len(o.sending[lane]) == 0 {
+			o.fits[lane] = 0
+		}
+	}
 	o.retries, o.current = retries, true
 	s.waiting.Store(waiting)
 	s.overdue.Store(overdue)
@@ -118,7 +124,7 @@ func (s *sender) hasRoom(lane int) bool {
 
 func (s *sender) startNext(ctx context.Context, lane int) bool {
 	o := &s.outbox
-	n := min(len(o.queues[lane]), s.batch)
+	n := min(len(o.queues[lane]), cmp.Or(o.fits[lane], s.batch))
 	if n == 0 || !s.hasRoom(lane) || ctx.Err() != nil {
 		return false
 	}
@@ -140,6 +146,13 @@ func (s *sender) finish(ctx context.Context, d delivery) {
 	o.sending[d.lane] = slices.Delete(o.sending[d.lane], i, i+1)
 	for _, event := range d.events {
 		delete(o.busy, event.Finding.ID)
+	}
+	if len(d.events) > 1 && errors.Is(d.err, errRejected) { // It may be too large, or one event may spoil it.
+		o.fits[d.lane], o.queues[d.lane] = len(d.events)/2, slices.Concat(d.events, o.queues[d.lane])
+		s.startNext(ctx, d.lane)
+		return
+	}
+	for _, event := range d.events {
 		if !d.took(event) {
 			r := o.retries[event.Key]
 			o.retries[event.Key] = retry{r.failures + 1, s.mono() + min(roundEvery<<min(r.failures, 8), maxPause)}

@@ -1,9 +1,11 @@
 package alert
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"dropsight/internal/api"
@@ -36,5 +38,36 @@ func TestAnEventOfGarbledPacketsFitsACommonServer(t *testing.T) {
 	f := &api.Finding{Flips: make([]api.Flip, 100_000)}
 	if check(t, webhook{server.URL}.send(t.Context(), []Event{{Finding: f}})); len(f.Flips) != 100_000 {
 		t.Error("the finding itself was cut")
+	}
+}
+
+func TestARejectedBatchIsSplit(t *testing.T) {
+	const faults = 200
+	for name, test := range map[string]struct {
+		rejects func([]Event) bool
+		want    int
+	}{
+		"too large": {func(events []Event) bool { return len(events) > 7 }, faults},
+		"one is spoilt": {func(events []Event) bool {
+			return slices.ContainsFunc(events, func(e Event) bool { return e.Finding.ID == "3" })
+		}, faults - 1},
+		"all are rejected": {func([]Event) bool { return true }, 0},
+	} {
+		r, rejected := newRig(t), 0
+		r.receiver.batch, r.receiver.send = faults, func(_ context.Context, events []Event) error {
+			if test.rejects(events) {
+				rejected++
+				return errRejected
+			}
+			r.heard = append(r.heard, events...)
+			return nil
+		}
+		for i := range faults {
+			r.put(fmt.Sprint(i))
+		}
+		r.rounds(2)
+		if len(r.heard) != test.want || rejected > 12 {
+			t.Errorf("%s: %d pages after %d rejections, want %d", name, len(r.heard), rejected, test.want)
+		}
 	}
 }
