@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"strconv"
 	"time"
 
@@ -26,6 +27,21 @@ func (l *ledger) admitGap(gap api.Gap, tell bool) {
 		e.Replaced += keysPerRestore
 	}
 	l.Gap, l.GapUntold, l.dirty = gap, tell, true
+}
+
+// restoreUntold reports whether a new webhook must hear of the latest restore. It must if the former receivers have
+// not, since it may have come into use after the backup. If there were none, only a recent restore is news.
+func restoreUntold(ctx context.Context, store Store, former roster) (bool, error) {
+	gaps, err := store.Gaps(ctx)
+	if len(gaps) == 0 {
+		return false, err
+	}
+	end := gaps[len(gaps)-1].To
+	ledgers, err := savedLedgers(ctx, store, former.keys())
+	if len(ledgers) == 0 {
+		return store.Wall().Sub(end) < staleFault, err
+	}
+	return !slices.ContainsFunc(ledgers, func(l *ledger) bool { return l.Gap.To.Equal(end) && !l.GapUntold }), nil
 }
 
 // restoredEvent has a finding that stands for the span, since receivers expect one in every event.

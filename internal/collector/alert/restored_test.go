@@ -3,6 +3,7 @@ package alert
 import (
 	"maps"
 	"testing"
+	"time"
 
 	"dropsight/internal/api"
 )
@@ -57,4 +58,21 @@ func TestAlertmanagerResolvesWhatARestoreForgot(t *testing.T) {
 	am.notified("forgotten", "resolved")
 	am.waitFor("kept", "active", state("active"))
 	am.waitFor("elsewhere", "active", state("active"))
+}
+
+func TestAWebhookThatIsNewerThanTheBackupHearsOfTheRestore(t *testing.T) {
+	for _, atBackup := range [][]string{{}, {"am"}, {"old"}} {
+		atSite(t, func(s *site) {
+			s.flags(atBackup...)
+			restore := s.backUp()
+			s.flags("am", "hook1", "hook2")
+			s.stop()
+			restore()
+			s.flags("am", "hook1", "hook2")
+			s.expect(time.Second, "hook1", "restore restored")
+			s.expect(0, "hook2", "restore restored")
+			s.flags("am", "hook1", "later")
+			s.expect(time.Second, "later", "")
+		})
+	}
 }

@@ -20,6 +20,35 @@ const rosterKey = "alert/expected"
 type roster struct {
 	Alertmanagers []string `json:"alertmanagers"`
 	Webhooks      []string `json:"webhooks"`
+	// Departed has, for each of the latest changes that took webhooks out of use, those that it did. The oldest is first.
+	Departed [][]string `json:"departed,omitempty"`
+}
+
+const maxDepartures = 16
+
+// follow adds to the former roster's departures the webhooks that r no longer has.
+func (r *roster) follow(former roster) {
+	r.Departed = former.Departed
+	if left := former.webhooksNotIn(*r); len(left) > 0 {
+		r.Departed = append(r.Departed[max(0, len(r.Departed)+1-maxDepartures):], left)
+	}
+}
+
+func (r roster) webhooksNotIn(other roster) []string {
+	return slices.DeleteFunc(slices.Clone(r.Webhooks), func(key string) bool {
+		return slices.Contains(other.Webhooks, key)
+	})
+}
+
+// inPlaceOf returns the webhooks that have left since the given one last did. Any of them may have stood in for it.
+func (r roster) inPlaceOf(key string) (keys []string) {
+	for _, left := range slices.Backward(r.Departed) {
+		if slices.Contains(left, key) {
+			break
+		}
+		keys = append(keys, left...)
+	}
+	return keys
 }
 
 func rosterOf(receivers []*receiver) (list roster) {
@@ -60,41 +89,62 @@ func replaceRoster(ctx context.Context, store Store, note []byte, receivers []*r
 	if api.Unmarshal(note, &former) == nil && slices.Equal(former.keys(), current.keys()) {
 		return nil
 	}
-	for _, r := range receivers {
+	current.follow(former)
+	known := len(former.keys()) > 0
+	if !known { // After an upgrade, those that have a ledger count as in use.
+		former = current
+	}
+	restored, err := restoreUntold(ctx, store, former)
+	if err != nil {
+		return err
+	}
+	// Webhooks go first, since a new Alertmanager's ledger would make a restore look told to the next leader.
+	for _, r := range slices.Backward(receivers) {
 		saved, err := store.Note(ctx, r.key)
 		if err != nil {
 			return err
 		}
-		switch known := len(former.keys()) > 0; {
-		case known && !slices.Contains(former.keys(), r.key):
-			err = newSender(r, store).succeed(ctx, former, len(saved) > 0)
-		case !known && len(saved) == 0: // After an upgrade, those that have a ledger count as in use.
-			err = newSender(r, store).succeed(ctx, current, false)
+		if known && slices.Contains(former.keys(), r.key) || !known && len(saved) > 0 {
+			continue
 		}
-		if err != nil {
+		s := newSender(r, store)
+		if err := s.succeed(ctx, former, current, len(saved) > 0); err != nil {
+			return err
+		}
+		if len(saved) == 0 {
+			s.ledger.GapUntold = restored && r.cluster == nil
+		}
+		if err := s.save(); err != nil {
 			return err
 		}
 	}
-	note, err := api.Marshal(current)
+	note, err = api.Marshal(current)
 	if err != nil {
 		return err
 	}
 	return store.SetNote(rosterKey, note)
 }
 
-// succeed saves the ledger with which a receiver goes on from the former ones.
-func (s *sender) succeed(ctx context.Context, former roster, returning bool) error {
+// succeed makes the ledger with which a receiver goes on from the former ones.
+func (s *sender) succeed(ctx context.Context, former, current roster, returning bool) error {
 	if err := s.load(ctx); err != nil {
 		return err
 	}
 	keys, joinsCluster := former.keys(), s.cluster != nil && len(former.Alertmanagers) > 0
-	switch {
+	switch left := former.webhooksNotIn(current); {
 	case joinsCluster:
 		keys = former.Alertmanagers
 	case !returning:
-		return s.save()
+		return nil
+	case len(left) > 0:
+		keys = left
 	case len(former.Webhooks) > 0:
 		keys = former.Webhooks
+	}
+	if s.cluster == nil {
+		if err := s.inherit(ctx, current.inPlaceOf(s.key)); err != nil {
+			return err
+		}
 	}
 	other, err := s.leastOwed(ctx, keys)
 	if err != nil {
@@ -107,14 +157,29 @@ func (s *sender) succeed(ctx context.Context, former roster, returning bool) err
 	default:
 		s.ledger.skipTo(other)
 	}
-	return s.save()
+	return nil
 }
 
-// leastOwed returns the saved ledger with the fewest events on their way, or nil if none can be read.
-func (s *sender) leastOwed(ctx context.Context, keys []string) (*ledger, error) {
+// inherit takes on the pages that any of the given receivers never took.
+func (s *sender) inherit(ctx context.Context, keys []string) error {
+	ledgers, err := savedLedgers(ctx, s.store, keys)
+	if err != nil {
+		return err
+	}
+	for _, other := range ledgers {
+		if err := s.attach(ctx, other, nil); err != nil {
+			return err
+		}
+		s.ledger.addOwed(other)
+	}
+	return nil
+}
+
+// savedLedgers returns those that can be read, without their findings.
+func savedLedgers(ctx context.Context, store Store, keys []string) ([]*ledger, error) {
 	var ledgers []*ledger
 	for _, key := range keys {
-		saved, err := s.store.Note(ctx, key)
+		saved, err := store.Note(ctx, key)
 		if err != nil {
 			return nil, err
 		}
@@ -122,8 +187,14 @@ func (s *sender) leastOwed(ctx context.Context, keys []string) (*ledger, error) 
 			ledgers = append(ledgers, l)
 		}
 	}
+	return ledgers, nil
+}
+
+// leastOwed returns the saved ledger with the fewest events on their way, or nil if none can be read.
+func (s *sender) leastOwed(ctx context.Context, keys []string) (*ledger, error) {
+	ledgers, err := savedLedgers(ctx, s.store, keys)
 	if len(ledgers) == 0 {
-		return nil, nil
+		return nil, err
 	}
 	best := slices.MinFunc(ledgers, func(a, b *ledger) int { return cmp.Compare(a.owed(), b.owed()) })
 	return best, s.attach(ctx, best, nil)
@@ -145,12 +216,18 @@ func (l *ledger) skipTo(other *ledger) {
 			l.resolveAsItIs(e)
 		}
 	}
+	l.addOwed(other)
+	l.After, l.dirty = other.After, true
+}
+
+// addOwed adds the findings whose page another receiver never took, unless this one has had it.
+func (l *ledger) addOwed(other *ledger) {
 	for id, e := range other.Entries {
-		if e.Events == 0 && l.Entries[id] == nil && l.members[id] == nil {
+		owed := e.Events == 0 || e.Attempt != nil && e.Attempt.Change == Firing
+		if owed && l.Entries[id] == nil && l.members[id] == nil && !l.dealtWith(e.finding) {
 			l.add(e.finding).Recurrence = e.Recurrence
 		}
 	}
-	l.After, l.dirty = other.After, true
 }
 
 // dealtWith reports whether the ledger has considered a finding's latest spell, and owes nothing for it.

@@ -183,3 +183,23 @@ func TestMembersResolveTogetherWheneverEachFired(t *testing.T) {
 		s.expect(0, "am2", "a repeated, a resolved")
 	})
 }
+
+func TestACorrectedWebhookHearsWhatItMissedThoughAnotherTookIt(t *testing.T) {
+	for _, meanwhile := range [][]string{{"typo", "hook"}, {"hook"}, {"second-typo", "hook"}} {
+		atSite(t, func(s *site) {
+			s.flags("pager", "hook")
+			s.setDown("typo", "second-typo")
+			s.flags("typo", "hook")
+			s.put("a", closed)
+			s.expect(time.Minute, "hook", "a firing, a resolved")
+			s.flags(meanwhile...)
+			s.flags("pager", "hook")
+			s.expect(time.Second, "pager", "a firing, a resolved")
+
+			s.flags("typo", "hook") // A node that has not been restarted yet leads for a while.
+			s.flags("pager", "hook")
+			s.expect(time.Minute, "pager", "")
+			s.expect(0, "hook", "")
+		})
+	}
+}
