@@ -128,6 +128,10 @@ func (a *Alerter) Notices() (notices []string) {
 		if n := r.overdue.Load(); n > 0 {
 			notices = append(notices, fmt.Sprintf("%s keeps failing, with %d of its alerts waiting; the leader's log has the error", r.name, n))
 		}
+		if r.rejectsSilences != nil && r.rejectsSilences() {
+			notices = append(notices, r.name+" rejects dropsight's silences, as at a limit on their number, "+
+				"so acknowledged or silenced faults may keep paging; the leader's log has the error")
+		}
 	}
 	return notices
 }

@@ -23,6 +23,8 @@ import (
 // It is long, because Alertmanager takes its end for a repair, and an outage of the collectors is not one.
 const lease = 24 * time.Hour
 
+const repeatEvery = 30 * time.Second
+
 // pagePatience is how long a page waits for a read that it can do without.
 const pagePatience = time.Second
 
@@ -30,6 +32,8 @@ const pagePatience = time.Second
 type alertmanager struct {
 	api    *url.URL
 	routes atomic.Pointer[route]
+	// silenceRejectedAt is when it last would not make a silence, on clock.Mono.
+	silenceRejectedAt atomic.Pointer[time.Duration]
 }
 
 func alertmanagerReceiver(base *url.URL) *receiver {
@@ -37,7 +41,10 @@ func alertmanagerReceiver(base *url.URL) *receiver {
 	base = new(*base)
 	base.Path, base.RawPath = strings.TrimSuffix(strings.TrimRight(base.Path, "/"), "/api/v2/alerts"), ""
 	a := &alertmanager{api: base.JoinPath("api/v2")}
-	return &receiver{send: a.send, tidy: a.tidy, batch: 200, parallel: 1, hold: a.hold, assumedHold: defaultHold, repeat: 30 * time.Second}
+	return &receiver{
+		send: a.send, tidy: a.tidy, rejectsSilences: a.rejectsSilences,
+		batch: 200, parallel: 1, hold: a.hold, assumedHold: defaultHold, repeat: repeatEvery,
+	}
 }
 
 type postedAlert struct {
@@ -123,7 +130,7 @@ func (a *alertmanager) send(ctx context.Context, events []Event) error {
 	}
 	listed, err := a.readBack(ctx, events, patience)
 	if err == nil {
-		maps.Copy(failed, dropped(listed, slices.Concat(first, later), now))
+		maps.Copy(failed, a.dropped(ctx, listed, slices.Concat(first, later), now, patience))
 	}
 	if err := a.endAgain(ctx, listed, first, now); err != nil {
 		return err
@@ -157,18 +164,40 @@ var errDropped = errors.New("the alert was accepted but is not listed, as when A
 
 // dropped returns the findings whose alerts were sent as firing, and that Alertmanager does not hold.
 // It answers 200 for an alert that it drops over a limit.
-func dropped(listed []listedAlert, sent []postedAlert, now clocks) undelivered {
-	// A proxy may add labels, so only dropsight's own are compared.
+func (a *alertmanager) dropped(
+	ctx context.Context, listed []listedAlert, sent []postedAlert, now clocks, patience time.Duration,
+) undelivered {
+	missing := unlisted(listed, sent, now)
+	if len(missing) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	all, err := a.list(ctx) // A proxy may have renamed the label by which they were asked for.
+	if err != nil {
+		return missing
+	}
+	return unlisted(all, sent, now)
+}
+
+// unlisted knows an alert by its finding's id or link, since a proxy may rewrite any label.
+// One that it replaces does not stand for it.
+func unlisted(listed []listedAlert, sent []postedAlert, now clocks) undelivered {
 	own := func(labels map[string]string) [4]string {
 		return [4]string{labels["finding"], labels["alertname"], labels["severity"], labels["recurrence"]}
 	}
-	held, missing := map[[4]string]bool{}, undelivered{}
+	ended, held, missing := map[[4]string]bool{}, map[string]bool{}, undelivered{}
+	for _, alert := range sent {
+		ended[own(alert.Labels)] = !alert.EndsAt.After(now.late)
+	}
 	for _, l := range listed {
-		held[own(l.Labels)] = true
+		if !ended[own(l.Labels)] {
+			held[l.Labels["finding"]], held[l.GeneratorURL] = true, true
+		}
 	}
 	for _, alert := range sent {
-		if alert.EndsAt.After(now.late) && !held[own(alert.Labels)] {
-			missing[alert.Labels["finding"]] = errDropped
+		if id := alert.Labels["finding"]; alert.EndsAt.After(now.late) && !held[id] && !held[alert.GeneratorURL] {
+			missing[id] = errDropped
 		}
 	}
 	return missing

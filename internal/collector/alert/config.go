@@ -31,6 +31,8 @@ type receiver struct {
 	send func(context.Context, []Event) error
 	// tidy, if set, runs beside the sender and ends strays, and the alerts that a restore forgot. Other receivers get a Restored event.
 	tidy func(context.Context, *receiver, Store)
+	// rejectsSilences, if set, reports whether a quiet alert has lately been left without its silence.
+	rejectsSilences func() bool
 
 	page          string
 	labels        map[string]string

@@ -1,6 +1,8 @@
 package alert
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -73,6 +75,27 @@ func TestANodeThatWasTurnedAwayIsNoBetterPlaced(t *testing.T) {
 		r.expect("")
 		if reached := len(a.reached(t.Context())) > 0; reached != (code != http.StatusUnauthorized) {
 			t.Errorf("after %d the receiver counts as reached: %t", code, reached)
+		}
+	}
+}
+
+func TestAnAlertThatAProxyRelabelsCountsAsTaken(t *testing.T) {
+	t.Parallel()
+	am := startAlertmanager(t)
+	for _, word := range []string{"critical", linkFault, "finding"} {
+		base, err := url.Parse(guarded(t, am, func(r *http.Request) int {
+			body, _ := io.ReadAll(r.Body)
+			body = bytes.ReplaceAll(body, []byte(`"`+word+`"`), []byte(`"ours"`))
+			r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+			return 0
+		}))
+		check(t, err)
+		r := newRig(t)
+		r.put("without-" + word)
+		r.rounds(1)
+		r.heard[0].Change = repeated // A page would give a busy machine only a second for each read.
+		if err := alertmanagerReceiver(base).send(t.Context(), r.heard); err != nil {
+			t.Errorf("with %q rewritten: %v", word, err)
 		}
 	}
 }

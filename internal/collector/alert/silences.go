@@ -2,11 +2,14 @@ package alert
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"time"
+
+	"dropsight/internal/clock"
 )
 
 // author marks the silences that dropsight may end.
@@ -81,7 +84,16 @@ func (a *alertmanager) matchSilence(ctx context.Context, event Event, now clocks
 	}
 	wanted.EndsAt, wanted.Comment = now.late.Add(lease), string(event.view.Quiet)+" in dropsight: "+event.URL
 	_, err = a.call(ctx, http.MethodPost, "silences", wanted, nil)
+	if errors.Is(err, errRejected) {
+		a.silenceRejectedAt.Store(new(clock.Mono()))
+	}
 	return err
+}
+
+// rejectsSilences goes by the last two repeats, each of which asks again for a silence that is missing.
+func (a *alertmanager) rejectsSilences() bool {
+	at := a.silenceRejectedAt.Load()
+	return at != nil && clock.Mono()-*at < 2*repeatEvery
 }
 
 // unmute ends dropsight's silences on the alerts that must not be quiet, going by what Alertmanager holds and not by what it was told.

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -86,5 +87,32 @@ func TestPagesNeedOnlyPosts(t *testing.T) {
 			t.Fatalf("%s reads: the page must count as taken, and the acknowledgement not: %v", id, d.err)
 		}
 		am.notified(id, "firing")
+	}
+}
+
+// The proxy stands in for a limit on silences, over which Alertmanager answers 400.
+func TestARejectedSilenceGetsANotice(t *testing.T) {
+	t.Parallel()
+	var full atomic.Bool
+	address := guarded(t, startAlertmanager(t), func(r *http.Request) int {
+		if full.Load() && r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, "/silences") {
+			return http.StatusBadRequest
+		}
+		return 0
+	})
+	a, err := New(Config{PageURL: "http://127.0.0.1:8460", Alertmanagers: []string{address}})
+	check(t, err)
+	r := newRig(t)
+	r.receiver = a.current.Load().receivers[0]
+	r.failover()
+	for want, id := range []string{"within", "beyond"} {
+		r.put(id)
+		r.rounds(1)
+		r.put(id, taken)
+		r.rounds(1)
+		if notices := strings.Join(a.Notices(), "\n"); strings.Count(notices, "rejects dropsight's silences") != want {
+			t.Errorf("%s the limit, the notices are %q", id, notices)
+		}
+		full.Store(true)
 	}
 }
