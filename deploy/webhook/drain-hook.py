@@ -26,6 +26,10 @@ class NotYet(OSError):
     """The hook cannot tell now. dropsight sends the event again."""
 
 
+class Closed(Exception):
+    """The fault has stopped, and may come back."""
+
+
 def get(path):
     """Returns what the collectors say now, or None if they know of no such thing."""
     for address in args.collectors.split(","):
@@ -52,9 +56,18 @@ def record(link):
     return args.state / urllib.parse.quote(f"{device}:{port}", safe=":")
 
 
+def reminder(finding):
+    """Returns the file that marks a closed finding. dropsight sends none if it opens again before its alert resolves."""
+    return args.state / (".closed-" + urllib.parse.quote(finding["id"], safe=""))
+
+
+def drained():
+    return set(args.state.iterdir()) - set(args.state.glob(".closed-*"))
+
+
 def faulty_link(finding):
-    """Returns the link that a finding calls to be drained, or None. A shortlist, a whole switch and unlocated loss have none."""
-    if (finding and finding.get("severity", "critical") == "critical" and finding["state"] == "open"
+    """Returns the link that a finding calls to be drained while it is open, or None. A shortlist, a whole switch and unlocated loss have none."""
+    if (finding and finding.get("severity", "critical") == "critical" and finding["state"] != "withdrawn"
             and finding["kind"] in ("loss", "corruption") and not finding.get("acknowledged")):
         return finding.get("link")
 
@@ -66,7 +79,7 @@ def silenced(link):
 
 def objection(link, since):
     """Returns why the link must stay in service, or None. It counts on no cable that traces have not crossed both ways since then."""
-    if len(set(args.state.iterdir()) - {record(link)}) >= args.most:
+    if len(drained() - {record(link)}) >= args.most:
         return f"{args.most} cables are drained already"
     waited, now = time.monotonic() - since, get("/v1/fabric")
     tier = {device["name"]: device["tier"] for device in now["devices"]}
@@ -79,7 +92,7 @@ def objection(link, since):
         group = set(map(record, ways))
         if record(link) not in group:
             return "the topology does not have it"
-        left = group - {record(link), *args.state.iterdir(), *(record(p) for p in ways if p.get("unwatched"))}
+        left = group - {record(link), *drained(), *(record(p) for p in ways if p.get("unwatched"))}
         seen = left - {record(p) for p in ways if p.get("crossed_ago", waited) >= waited}
         if len(left) < (needed := max(2, 0.75 * len(group))):
             return f"{near} would keep only {len(left)} of {len(group)} links"
@@ -95,7 +108,10 @@ def decide(event):
     name, now = event["finding"]["id"], time.monotonic()
     since, looked = asked.pop(name, (now, now))
     since = since if now - looked < STALE else now  # what traces showed before a long wait is no longer known
-    link = faulty_link(get("/v1/findings/" + urllib.parse.quote(name, safe="")))
+    finding = get("/v1/findings/" + urllib.parse.quote(name, safe=""))
+    link = faulty_link(finding)
+    if link and finding["state"] == "closed":
+        raise Closed
     if not link or silenced(link):
         return print("not draining for", event["url"], "because it has ended, changed or gone quiet", flush=True)
     path = record(link)
@@ -112,13 +128,40 @@ def decide(event):
     path.write_text(f"drained for {event['url']}\n")
 
 
+def decide_or_remember(event):
+    path = reminder(event["finding"])
+    try:
+        decide(event)
+        path.unlink(missing_ok=True)
+    except Closed:
+        if not path.exists():
+            print("not draining for", event["url"], "because it has ended, unless it opens again", flush=True)
+            path.write_text(event["url"])
+
+
+def watch_closed():
+    while True:
+        time.sleep(2)
+        for path in list(args.state.glob(".closed-*")):
+            with deciding:
+                try:
+                    if path.exists():
+                        name = urllib.parse.unquote(path.name.partition("-")[2])
+                        decide_or_remember({"finding": {"id": name}, "url": path.read_text()})
+                except (OSError, ValueError, subprocess.SubprocessError) as error:
+                    print(error, flush=True)
+
+
 def handle(event):
+    if event["event"] == "resolved" and reminder(event["finding"]).exists():
+        with deciding:
+            reminder(event["finding"]).unlink(missing_ok=True)
     if event["event"] not in ("firing", "updated") or event.get("quiet") or not faulty_link(event["finding"]):
         return
     end = time.monotonic() + HOLD
     while deciding.acquire(timeout=max(0, end - time.monotonic())):
         try:
-            return decide(event)
+            return decide_or_remember(event)
         except NotYet:
             if time.monotonic() > end:
                 raise
@@ -145,5 +188,6 @@ class Hook(http.server.BaseHTTPRequestHandler):
 
 
 args.state.mkdir(exist_ok=True)
+threading.Thread(target=watch_closed, daemon=True).start()
 host, port = args.listen.rsplit(":", 1)
 http.server.ThreadingHTTPServer((host, int(port)), Hook).serve_forever()

@@ -137,3 +137,23 @@ func TestDrainHookGoesByHowThingsAreNow(t *testing.T) {
 		t.Errorf("drained:\n%s", got)
 	}
 }
+
+func TestDrainHookDrainsALinkThatFailsAgainBeforeItsAlertResolves(t *testing.T) {
+	r := newRig(t)
+	address, drained := startHook(t, r.memory, fourByFour)
+	r.fail = func(e Event) error {
+		return webhook{"http://dropsight:secret@" + address}.send(t.Context(), []Event{e})
+	}
+	r.put("over", between("tor2", "spine2"), closed)
+	r.expect("over firing, over resolved")
+	justNow := func(f *api.Finding) { f.LastSeen = r.now() }
+	r.put("mended", between("tor0", "spine0"), justNow, closed)
+	r.put("flaps", between("tor1", "spine1"), justNow, closed)
+	r.expect("mended firing, flaps firing")
+	r.put("over", reopened) // The hook must leave this one to its next event.
+	r.put("flaps", reopened)
+	eventually(t, "a drain", func() bool { return drained() != "" })
+	if got := drained(); got != "tor1 to-spine1\n" {
+		t.Errorf("drained:\n%s", got)
+	}
+}
