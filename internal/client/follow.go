@@ -20,7 +20,7 @@ const followWait = 2 * time.Second
 func (c *Client) Follow(ctx context.Context, f Filter, show func(*api.Finding) error, outage func(error)) error {
 	state := f.State
 	var after, afterAny uint64 // the revisions reached among the findings that fit, and among all
-	narrow := f.Kind != "" || f.Device != "" || f.Search != ""
+	narrow := f != Filter{State: state}
 	if narrow {
 		newest, err := c.Latest(ctx, Filter{}, 1)
 		if err != nil {
