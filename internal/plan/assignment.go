@@ -73,10 +73,7 @@ func (p *Plan) groupAssignment(g *group) api.Assignment {
 		shares := make([]api.Share, 0, len(p.racks)/len(g.racks))
 		for _, to := range p.racks {
 			if f := p.flowBetween(from, to); f != nil {
-				share := api.Share{Rack: to.number, Rate: p.pairRate(from, to)}
-				if !o.Unmapped { // else the agent measures the distance
-					share.Hops, share.KeyHops, share.Bundled = f.route.hops, f.route.keyHops, f.route.bundled
-				}
+				share := p.share(to, p.pairRate(from, to), f.route)
 				shares, hops = append(shares, share), max(hops, share.Hops)
 				widest = max(widest, f.route.widest)
 			}
@@ -90,6 +87,14 @@ func (p *Plan) groupAssignment(g *group) api.Assignment {
 		p.assignMapping(&a, g)
 	}
 	return a
+}
+
+func (p *Plan) share(to *rack, rate float64, r *route) api.Share {
+	share := api.Share{Rack: to.number, Rate: rate}
+	if !p.Options.Unmapped { // else the agent measures the distance
+		share.Hops, share.KeyHops, share.Bundled = r.hops, r.keyHops, r.bundled
+	}
+	return share
 }
 
 func (p *Plan) groupDigest(g *group) digest {

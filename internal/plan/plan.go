@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"dropsight/internal/api"
@@ -106,7 +107,8 @@ type Plan struct {
 	tracing   tracing
 	tiers     map[int]tierLoad
 	roster    api.Roster
-	common    digest // of what all assignments share
+	common    digest    // of what all assignments share
+	standby   *sync.Map // routes, by their two racks
 }
 
 // New plans for the hosts that are not absent. The result depends on nothing but its arguments.
@@ -115,7 +117,7 @@ func New(t *topology.Topology, o Options) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{Options: o, Target: cmp.Or(o.Target, target(o.Profile, o.Background)), topo: t}
+	p := &Plan{Options: o, Target: cmp.Or(o.Target, target(o.Profile, o.Background)), topo: t, standby: new(sync.Map)}
 	if !o.Unmapped {
 		p.followUp = max(0, cmp.Or(o.FollowUp, levelOf(o.Background).followUp))
 	}

@@ -142,6 +142,7 @@ func (o *orders) assignment(host topology.DeviceID, knowsPauses bool) *api.Assig
 	a := o.plan.Assignment(host)
 	a.Version, a.Keys, a.Absent, a.Paused = o.version(host, knowsPauses).String(), o.Keys.Keys, o.skips.addresses, o.paused[host]
 	a.Silent = o.silent.addresses
+	o.plan.StandBy(&a, host)
 	o.unable.addTo(&a)
 	if a.Paused && !knowsPauses {
 		a.Absent = nil
