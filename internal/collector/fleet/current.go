@@ -33,31 +33,45 @@ func (m *Manager) withholdIfDeposed(ctx context.Context, batch []*Beat) {
 	}
 }
 
-// RevocationsTag identifies the revocations that this node knows. A later ReportCheck goes by these, or by newer ones.
+// RevocationsTag identifies the revocations and renamings that this node knows.
+// A later ReportCheck goes by these, or by newer ones.
 func (n *Node) RevocationsTag() (string, error) {
 	if _, err := n.directory(); err != nil {
 		return "", err
 	}
 	n.directories.mu.Lock()
 	defer n.directories.mu.Unlock()
-	return n.directories.tag, nil
+	if n.Peers.Node.Format() < store.Format7 {
+		return n.directories.tags.revoked, nil
+	}
+	return n.directories.tags.whole, nil
+}
+
+// directoryTags are digests of the revocations, and of those with hosts' former names and addresses.
+// Releases up to 0.5.0 know only the first.
+type directoryTags struct{ revoked, whole string }
+
+func tagsOf(revoked, history []byte) directoryTags {
+	return directoryTags{digest(revoked), digest(revoked) + "." + digest(history)}
 }
 
 // revocations are a leader's, as of the end of its log.
 type revocations struct {
-	sync.RWMutex        // held from a batch's check until its commit, and exclusively while they change
-	tag          string // empty if it could not be read
+	sync.RWMutex               // held from a batch's check until its commit, and exclusively while they change
+	tags         directoryTags // empty if it could not be read
 }
 
 // noteRevocations reads them from the store. That holds all that earlier leaders committed.
 func (m *Manager) noteRevocations() {
 	m.Refresh()
-	m.revocations.tag, _ = term.View(m.Term, func(tx *kv.Tx) (string, error) { return digest(store.Note(tx, revokedNote)), nil })
+	m.revocations.tags, _ = term.View(m.Term, func(tx *kv.Tx) (directoryTags, error) {
+		return tagsOf(store.Note(tx, revokedNote), store.Note(tx, historyNote)), nil
+	})
 }
 
-// saveNotes is for all notes that may include the revocations.
+// saveNotes is for all notes that may include the revocations or the history.
 func (m *Manager) saveNotes(notes map[string][]byte) error {
-	if notes[revokedNote] != nil {
+	if notes[revokedNote] != nil || notes[historyNote] != nil {
 		m.revocations.Lock()
 		defer m.revocations.Unlock()
 		defer m.noteRevocations()
@@ -65,12 +79,14 @@ func (m *Manager) saveNotes(notes map[string][]byte) error {
 	return m.Change(store.Change{Notes: notes})
 }
 
-// SaveReports commits a batch, unless some node let part of it in by other revocations than those before it in the log.
+// SaveReports commits a batch, unless some node let part of it in by other revocations or names
+// than those before it in the log.
 func (m *Manager) SaveReports(packed store.Packed, tags []string) error {
 	m.revocations.RLock()
 	defer m.revocations.RUnlock()
-	if slices.ContainsFunc(tags, func(tag string) bool { return tag != m.revocations.tag }) {
-		return httpapi.Refuse(http.StatusPreconditionFailed, "it has yet to learn what was revoked")
+	current := m.revocations.tags
+	if slices.ContainsFunc(tags, func(tag string) bool { return tag != current.whole && tag != current.revoked }) {
+		return httpapi.Refuse(http.StatusPreconditionFailed, "it has yet to learn what was revoked or renamed")
 	}
 	_, err := m.Commit(packed.Command(m.Timeline.Now()))
 	return err

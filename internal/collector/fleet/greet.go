@@ -78,7 +78,7 @@ type greeting struct {
 
 // admit finds the heartbeat's host, and refuses a caller that may not speak for it.
 func (m *Manager) admit(g *greeting, caller *identity.Caller) error {
-	_, err := m.directoryFor(caller)
+	err := m.CheckCredentials(caller)
 	if err == nil && len(g.hb.Addresses) > 0 && g.enrols() {
 		if !caller.Shared() {
 			g.hb.Hostname = caller.Names[0]

@@ -76,13 +76,17 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 	if err != nil {
 		return nil, err
 	}
-	d, err := m.directoryOf(o)
+	notes := m.newNoteReader()
+	d, err := m.directoryOf(o, notes)
 	if err != nil {
 		return nil, err
 	}
 	moment := identity.Moment{Now: m.Wall(), Corroborated: m.Timeline.Corroborated(), Directory: d}
 	if err := revoked.Apply(request, moment); err != nil {
 		return nil, httpapi.BadRequest("%v", err)
+	}
+	if notes.err != nil {
+		return nil, notes.err
 	}
 	note, err := json.Marshal(revoked)
 	if err != nil {

@@ -19,7 +19,10 @@ import (
 type Caller struct {
 	creds.Holder
 	Source netip.Addr // where the request came from
-	OwnRun bool       // the report at hand is from a run of the same agent: see RunOwner
+
+	// Only uploads have these.
+	Run      RunOwner     // of the report at hand
+	LastHost api.StableID // that an agent with this secret held; empty if that is not known
 }
 
 // standsFor returns the host's name that a name in a certificate means: itself if any host has had it,

@@ -99,6 +99,14 @@ func (cs *Certificates) Shown(host api.StableID, h *creds.Holder, saved func() [
 	return changed
 }
 
+// Knows reports whether Shown has been called for a host.
+func (cs *Certificates) Knows(host api.StableID) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	_, known := cs.shown[host]
+	return known
+}
+
 // Used returns what a host has shown.
 func (cs *Certificates) Used(host api.StableID, saved func() []byte) Used {
 	cs.mu.Lock()

@@ -116,7 +116,7 @@ func (d *Directory) reporter(c *Caller, r *api.Report, claim func(api.StableID) 
 	holders := d.holders(r.Agent)
 	_, inUse := hostNamed(d.Topology, r.Agent)
 	for _, own := range d.HostsOf(c) {
-		if d.hasHad(own, r.Agent) || !inUse && c.OwnRun {
+		if d.hasHad(own, r.Agent) || !inUse && c.Run.Is(c) {
 			return d.Topology.StableDevice(own), nil
 		}
 	}

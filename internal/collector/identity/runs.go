@@ -9,27 +9,47 @@ import (
 )
 
 // A report whose id has been saved is dropped as a repeat, and viewers can read ids. So a run belongs for good to
-// the first agent with a secret that held a name with it, and nobody else can use up its ids.
+// the first agent with a secret that held a host with it, and nobody else can use up its ids.
 
-// RunOwner is that agent's secret, and then the name. It is empty for a run that has none.
-type RunOwner []byte
+// RunOwner is that agent. It is zero for a run that has none.
+type RunOwner struct {
+	Secret uint64       `cbor:"-"`
+	Name   string       `cbor:"-"`          // of its host at the time
+	Host   api.StableID `cbor:"1,keyasint"` // empty if that is not known
+	Since  api.Instant  `cbor:"2,keyasint"` // when the run got the host; 0 if that is not known
+}
 
-// Owner returns what to save for the claim's run, if that has no owner yet.
-func (h Claim) Owner(name string) RunOwner {
-	if h.Secret == 0 {
-		return nil
+// Encode returns the two notes of a run. Releases up to 0.5.0 know only the first.
+func (o RunOwner) Encode() (owner, host []byte) {
+	host, _ = api.Marshal(o) // it always encodes
+	return append(binary.BigEndian.AppendUint64(nil, o.Secret), o.Name...), host
+}
+
+// ParseRunOwner reads what Encode returned. A name stands for a host only if no other has had it.
+func (d *Directory) ParseRunOwner(owner, host []byte) (o RunOwner) {
+	if len(owner) < 8 {
+		return o
 	}
-	return append(binary.BigEndian.AppendUint64(nil, h.Secret), name...)
+	_ = api.Unmarshal(host, &o) // an older leader saved none
+	o.Secret, o.Name = binary.BigEndian.Uint64(owner), string(owner[8:])
+	if holders := d.holders(o.Name); o.Host == "" && len(holders) > 0 && !d.ChangedHands(o.Name) {
+		o.Host = holders[0].host
+	}
+	return o
 }
 
 // Is reports whether the caller has the owner's secret.
-func (o RunOwner) Is(c *Caller) bool { return len(o) >= 8 && binary.BigEndian.Uint64(o) == c.Secret }
+func (o RunOwner) Is(c *Caller) bool { return o.Secret != 0 && o.Secret == c.Secret }
 
-// Check returns an error unless a report that has passed CheckReport may have its id.
-// The secret covers a host that was renamed, and the name one whose secret was lost.
-func (o RunOwner) Check(c *Caller, r *api.Report) error {
-	if len(o) < 8 || o.Is(c) || strings.EqualFold(string(o[8:]), r.Agent) {
+// CheckRun returns an error unless a report that has passed CheckReport may use or retire ids of a run.
+// The secret covers an agent that has moved, and the host one whose secret was lost.
+func (d *Directory) CheckRun(c *Caller, r *api.Report, o RunOwner) error {
+	if o.Secret == 0 || o.Is(c) {
 		return nil
 	}
-	return fmt.Errorf("its id is from a run of %s", o[8:])
+	holders := d.holders(r.Agent)
+	if len(holders) > 0 && holders[0].host == o.Host || len(holders) == 0 && strings.EqualFold(o.Name, r.Agent) {
+		return nil
+	}
+	return fmt.Errorf("its id is from a run of another agent, which was called %s", o.Name)
 }
