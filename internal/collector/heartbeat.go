@@ -48,7 +48,7 @@ func (c *Collector) serveHeartbeat(w http.ResponseWriter, r *http.Request) error
 		return httpapi.Refuse(b.Answer.Status, "%s", b.Answer.Message)
 	}
 	c.stats.heartbeats.Add(1)
-	c.timeline.Heard(b.Source)
+	c.timeline.Heard(b.Answer.Host)
 	w.Header().Set(api.LeaderHeader, leader)
 	return b.Answer.Write(w, httpapi.IsCBOR(r))
 }
@@ -110,7 +110,7 @@ func (l *Leader) serveRelayedHeartbeats(w http.ResponseWriter, r *http.Request) 
 	reply := answers{Rosters: map[string][]byte{}}
 	for _, b := range batch.Beats {
 		if b.Answer.Status == 0 {
-			l.timeline.Heard(b.Source)
+			l.timeline.Heard(b.Answer.Host)
 		}
 		if reply.Answers = append(reply.Answers, b.Answer); b.Answer.RosterCBOR != nil && b.Answer.Roster != batch.Roster {
 			reply.Rosters[b.Answer.Roster] = b.Answer.RosterCBOR

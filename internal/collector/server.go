@@ -17,6 +17,7 @@ import (
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/peer"
 	"dropsight/internal/collector/replica"
+	"dropsight/internal/collector/timeline"
 	"dropsight/internal/creds"
 )
 
@@ -58,8 +59,7 @@ func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *htt
 		if httpapi.Expired(r) {
 			w.Header().Set("Connection", "close")
 		}
-		reading, err := strconv.ParseInt(r.Header.Get(api.TimelineHeader), 10, 64)
-		if err == nil && c.timeline.Witness(fleet.CallerOf(r).Source, api.Instant(reading)) {
+		if c.mustWaitForTimeline(r) {
 			const why = "this agent is ahead of the fleet timeline, and most others have yet to say whether they are"
 			httpapi.WriteError(w, httpapi.Refuse(http.StatusServiceUnavailable, why))
 			return
@@ -74,6 +74,22 @@ func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *htt
 			httpapi.WriteError(w, err)
 		}
 	}))
+}
+
+func (c *Collector) mustWaitForTimeline(r *http.Request) bool {
+	reading, err := strconv.ParseInt(r.Header.Get(api.TimelineHeader), 10, 64)
+	if err != nil {
+		return false
+	}
+	caller := fleet.CallerOf(r)
+	sender := timeline.Caller{
+		Key:  caller.Source.String() + " " + strconv.FormatUint(caller.Secret, 16),
+		Host: func() (api.StableID, error) { return c.fleet.AdmittedAs(&caller) },
+	}
+	return c.timeline.Consider(sender, api.Instant(reading), func() string {
+		leader, _ := c.node.Leader()
+		return leader
+	})
 }
 
 // withQuery ends the pattern of a route whose handler reads its query with httpapi.Params.

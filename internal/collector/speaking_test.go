@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
@@ -71,5 +73,51 @@ func TestAFollowerThatHasNotHeardOfARenamingSavesNothing(t *testing.T) {
 	c.eventually("it takes the next", func() bool { return upload("1-2") == http.StatusNoContent })
 	if saved := c.reports(); len(saved) != 2 || saved[1].Agent != "z" {
 		t.Errorf("saved: %+v", saved)
+	}
+}
+
+func TestOnlyAdmittedHostsMoveTheTimelineThoughAllShareAnAddress(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	c.settledMachines()
+	c.revokeOrLift("c", false)
+	n, l := c.leader()
+	ahead := l.Timeline.Now().Add(time.Hour)
+	transport := &http.Transport{TLSClientConfig: c.credentials(creds.Agent).ClientTLS()}
+	defer transport.CloseIdleConnections()
+	moves := func(secrets ...string) bool {
+		for _, secret := range secrets {
+			req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+n.Address+api.PathHeartbeat, nil)
+			c.must(err)
+			req.Header.Set(api.SecretHeader, secret)
+			req.Header.Set(api.TimelineHeader, strconv.FormatInt(int64(ahead), 10))
+			resp, err := transport.RoundTrip(req)
+			c.must(err)
+			resp.Body.Close()
+		}
+		return l.Timeline.Now() >= ahead
+	}
+	time.Sleep(3 * time.Second) // a new leader decides nothing sooner
+	if moves(addrA.String(), addrC.String(), "a stranger", "another") {
+		t.Fatal("one host, a revoked one and strangers moved it")
+	}
+	if !moves(addrA.String(), addrB.String()) {
+		t.Error("two hosts of three did not move it")
+	}
+}
+
+func TestLiftingTheHeirsRevocationLeavesThatOfTheNamesFormerHolder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	file := c.issue("c")
+	c.revokeOrLift("c", false)
+	c.load("a,host", "c,host", "c,host,eth0,"+addrC.String()+",tor,swp3\n", "")
+	c.revokeOrLift("c", false)
+	if c.revokeOrLift("c", true); works(t, file) {
+		t.Error("the departed machine's file works")
+	}
+	expectStates(t, c.machines()[:1], "c")
+	if c.revokeOrLift("c", true); !works(t, file) {
+		t.Error("a second lift does not free it")
 	}
 }

@@ -29,8 +29,9 @@ type Beat struct {
 
 // Answer is the leader's word on a Beat.
 type Answer struct {
-	Reply  []byte `cbor:",omitempty"` // an api.HeartbeatReply as CBOR, without the roster
-	Roster string `cbor:",omitempty"` // the version of the roster that goes with it, if one does
+	Reply  []byte       `cbor:",omitempty"` // an api.HeartbeatReply as CBOR, without the roster
+	Roster string       `cbor:",omitempty"` // the version of the roster that goes with it, if one does
+	Host   api.StableID `cbor:",omitempty"` // that the agent is admitted as
 	// A refusal has these instead.
 	Status  int    `cbor:",omitempty"`
 	Message string `cbor:",omitempty"`

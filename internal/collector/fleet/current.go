@@ -9,8 +9,6 @@ import (
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
-	"dropsight/internal/collector/store/kv"
-	"dropsight/internal/collector/term"
 )
 
 // Answer takes in one heartbeat.
@@ -36,23 +34,28 @@ func (m *Manager) withholdIfDeposed(ctx context.Context, batch []*Beat) {
 // RevocationsTag identifies the revocations and renamings that this node knows.
 // A later ReportCheck goes by these, or by newer ones.
 func (n *Node) RevocationsTag() (string, error) {
+	tags, err := n.directoryTags()
+	if n.Peers.Node.Format() < store.Format7 {
+		return tags.revoked, err
+	}
+	return tags.whole, err
+}
+
+func (n *Node) directoryTags() (directoryTags, error) {
 	if _, err := n.directory(); err != nil {
-		return "", err
+		return directoryTags{}, err
 	}
 	n.directories.mu.Lock()
 	defer n.directories.mu.Unlock()
-	if n.Peers.Node.Format() < store.Format7 {
-		return n.directories.tags.revoked, nil
-	}
-	return n.directories.tags.whole, nil
+	return n.directories.tags, nil
 }
 
-// directoryTags are digests of the revocations, and of those with hosts' former names and addresses.
+// directoryTags are digests of the revocations, and of those with the renamings.
 // Releases up to 0.5.0 know only the first.
 type directoryTags struct{ revoked, whole string }
 
-func tagsOf(revoked, history []byte) directoryTags {
-	return directoryTags{digest(revoked), digest(revoked) + "." + digest(history)}
+func tagsOf(revoked, renamings []byte) directoryTags {
+	return directoryTags{digest(revoked), digest(revoked) + "." + digest(renamings)}
 }
 
 // revocations are a leader's, as of the end of its log.
@@ -64,9 +67,7 @@ type revocations struct {
 // noteRevocations reads them from the store. That holds all that earlier leaders committed.
 func (m *Manager) noteRevocations() {
 	m.Refresh()
-	m.revocations.tags, _ = term.View(m.Term, func(tx *kv.Tx) (directoryTags, error) {
-		return tagsOf(store.Note(tx, revokedNote), store.Note(tx, historyNote)), nil
-	})
+	m.revocations.tags, _ = m.directoryTags()
 }
 
 // saveNotes is for all notes that may include the revocations or the history.

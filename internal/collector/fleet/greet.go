@@ -98,6 +98,7 @@ func (m *Manager) admit(g *greeting, caller *identity.Caller) error {
 func (m *Manager) greet(g *greeting) (a Answer, err error) {
 	hb := g.hb
 	reply := api.HeartbeatReply{Now: g.now, Name: g.nameOf(g.host), Interval: g.interval}
+	a.Host = g.topology.StableDevice(g.host)
 	current := false
 	if g.plan != nil && !hb.Goodbye {
 		current = m.giveOrders(g, &reply, &a)

@@ -19,10 +19,7 @@ import (
 type Caller struct {
 	creds.Holder
 	Source netip.Addr // where the request came from
-
-	// Only uploads have these.
-	Run      RunOwner     // of the report at hand
-	LastHost api.StableID // that an agent with this secret held; empty if that is not known
+	Run    RunOwner   // of the report at hand
 }
 
 // standsFor returns the host's name that a name in a certificate means: itself if any host has had it,
@@ -141,4 +138,16 @@ func (d *Directory) Proves(c *Caller, host topology.DeviceID) (bool, error) {
 		return false, nil // its name was taken when it checked in, so no credentials can have it
 	}
 	return false, fmt.Errorf("these credentials are for %s, not for %s", c.Names[0], name)
+}
+
+// MaySpeakFor reports whether the caller's credentials fit all the hosts, and no revocation of theirs covers it.
+func (d *Directory) MaySpeakFor(c *Caller, hosts []api.StableID) bool {
+	return !slices.ContainsFunc(hosts, func(id api.StableID) bool {
+		host, present := d.host(id)
+		if !present {
+			return true
+		}
+		_, err := d.Proves(c, host)
+		return err != nil
+	})
 }

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// challengers each send a token of their own, so that no single one of them can pose as the host.
-	challengers   = 2
+	// challengers each send a token of their own. Some may have a dead cable, and an agent keeps eight tokens.
+	challengers = 6
+	// tokensNeeded keeps any single challenger from posing as the host.
+	tokensNeeded  = 2
 	challengeLife = 30 * time.Second
 )
 
@@ -28,8 +30,9 @@ type Challenges struct {
 type datagrams map[api.StableID]api.Challenge
 
 type challenge struct {
-	made  time.Duration
-	parts datagrams // by challenger
+	made   time.Duration
+	parts  datagrams // by challenger
+	needed int       // of their tokens
 }
 
 // Able reports whether a host's agent can send a challenge.
@@ -43,9 +46,11 @@ func (cs *Challenges) Ask(t *topology.Topology, host topology.DeviceID, able Abl
 		cs.open, cs.unsent = map[api.StableID]challenge{}, map[api.StableID]datagrams{}
 	}
 	id := t.StableDevice(host)
-	if !cs.open[id].canBeSent(t, able) || now-cs.open[id].made > challengeLife {
-		cs.open[id] = challenge{now, newParts(t, host, able)}
+	c, open := cs.open[id]
+	if !open || now-c.made > challengeLife {
+		c = challenge{made: now}
 	}
+	cs.open[id] = c.withChallengers(t, host, able)
 	for challenger, part := range cs.open[id].parts {
 		if cs.unsent[challenger] == nil {
 			cs.unsent[challenger] = datagrams{}
@@ -54,32 +59,43 @@ func (cs *Challenges) Ask(t *topology.Topology, host topology.DeviceID, able Abl
 	}
 }
 
-func (c challenge) canBeSent(t *topology.Topology, able Able) bool {
-	for id := range c.parts {
-		if challenger, present := t.DeviceByStable(id); !present || !able(challenger) {
-			return false
-		}
-	}
-	return len(c.parts) > 0
-}
-
-// newParts chooses the hosts that follow in the topology. With a random choice, an impostor could wait for its own.
-func newParts(t *topology.Topology, host topology.DeviceID, able Able) datagrams {
-	parts, targets := datagrams{}, t.Probed(host)
+// withChallengers chooses the hosts that follow in the topology. With a random choice, an impostor could wait for its
+// own. One token is enough only if the topology has no second peer, never because few agents have been heard.
+func (c challenge) withChallengers(t *topology.Topology, host topology.DeviceID, able Able) challenge {
+	parts, peers := datagrams{}, 0
 	for step := 1; step < len(t.Devices) && len(parts) < challengers; step++ {
 		other := topology.DeviceID((int(host) + step) % len(t.Devices))
-		if !t.Devices[other].Host || !able(other) {
+		part, reaches := datagramBetween(t, other, host)
+		if !reaches {
 			continue
 		}
-		for _, from := range slices.Backward(t.Probed(other)) { // the first address wins
-			for _, to := range slices.Backward(targets) {
-				if t.Network(from) == t.Network(to) {
-					parts[t.StableDevice(other)] = api.Challenge{From: from, To: to, Token: rand.Text()}
-				}
+		peers++
+		if !able(other) {
+			continue
+		}
+		id := t.StableDevice(other)
+		part.Token = c.parts[id].Token
+		if part != c.parts[id] {
+			part.Token = rand.Text()
+		}
+		parts[id] = part
+	}
+	return challenge{c.made, parts, min(peers, tokensNeeded)}
+}
+
+// datagramBetween takes the first addresses that share a network.
+func datagramBetween(t *topology.Topology, sender, host topology.DeviceID) (api.Challenge, bool) {
+	if !t.Devices[sender].Host {
+		return api.Challenge{}, false
+	}
+	for _, from := range t.Probed(sender) {
+		for _, to := range t.Probed(host) {
+			if t.Network(from) == t.Network(to) {
+				return api.Challenge{From: from, To: to}, true
 			}
 		}
 	}
-	return parts
+	return api.Challenge{}, false
 }
 
 // Take returns what a host's agent is to send.
@@ -95,11 +111,11 @@ func (cs *Challenges) Take(challenger api.StableID) []api.Challenge {
 func (cs *Challenges) Met(host api.StableID, proofs []string, now time.Duration) bool {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	c := cs.open[host]
+	c, returned := cs.open[host], 0
 	for _, part := range c.parts {
-		if !slices.Contains(proofs, part.Token) {
-			return false
+		if slices.Contains(proofs, part.Token) {
+			returned++
 		}
 	}
-	return len(c.parts) > 0 && now-c.made <= challengeLife
+	return returned > 0 && returned >= c.needed && now-c.made <= challengeLife
 }

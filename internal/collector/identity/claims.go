@@ -88,19 +88,22 @@ func (h Claim) yield(c Claimant, quiet time.Duration, p Patience) error {
 	// Any viewer can read a run in a report's id, so only a secret is proof.
 	hasSecret := h.Secret != 0 && c.Secret == h.Secret
 	knowsRun := h.Secret == 0 && (c.Run == h.Run || c.Previous != 0 && c.Previous == h.Run)
-	down := h.Stopped || quiet >= p.Elsewhere && !c.Probing
+	silent := h.Stopped || quiet >= p.Elsewhere
+	down := h.Stopped || silent && !c.Probing
 	atHome := c.Owns(c.Source)
 	switch {
 	case h == Claim{} || c.Own:
 		return nil
 	case c.Source == h.Source && (hasSecret || knowsRun || down || quiet >= p.SameSource):
 		return nil
-	case down && (hasSecret || atHome || c.Proven):
+	case down && (hasSecret || atHome):
 		return nil
-	case down:
-		return fmt.Errorf("%s last ran from %s with another data directory, and %w", c.Name, h.Source, ErrUnproven)
+	case silent && c.Proven:
+		return nil // the probes that peers get may be its own, as after a restore
 	case !h.Own && (hasSecret || atHome && (knowsRun || !c.Owns(h.Source))):
 		return nil // a host with several interfaces can reach each collector from another address
+	case silent:
+		return fmt.Errorf("%s last ran from %s with another data directory, and %w", c.Name, h.Source, ErrUnproven)
 	}
 	return fmt.Errorf("another agent is running as %s, from %s", c.Name, h.Source)
 }

@@ -109,6 +109,18 @@ func (d *Directory) ChangedHands(name string) bool {
 	return slices.ContainsFunc(holders, func(t tenure) bool { return t.host != holders[0].host })
 }
 
+// Renamings lists the former and present names of the hosts in the topology, for comparing two directories.
+func (d *Directory) Renamings() (list []byte) {
+	d.eachHost(func(id api.StableID, name string) {
+		for _, former := range d.History[id].Names {
+			if former.Name != name {
+				list = append(list, former.Name+"\n"+name+"\n"...)
+			}
+		}
+	})
+	return list
+}
+
 // HolderAt returns the host that had a name at some moment, or the empty id.
 func (d *Directory) HolderAt(name string, at api.Instant) api.StableID {
 	for _, t := range d.formerHolders[strings.ToLower(name)] {

@@ -94,7 +94,9 @@ func (v Revoked) Apply(request api.RevokeRequest, m Moment) error {
 		if err != nil {
 			return err
 		}
-		if !request.Lift {
+		if !request.Lift && v[key].Reassigned != 0 { // that is of another machine, which had the name before
+			v.putHost(m.revoke(r, api.Revocation{}, others))
+		} else if !request.Lift {
 			v[key] = m.revoke(r, v[key], others)
 		} else if _, ok := v[key]; !ok {
 			return fmt.Errorf("there is no revocation to lift for %.100s", key)

@@ -3,7 +3,6 @@ package timeline
 import (
 	"cmp"
 	"maps"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -15,9 +14,9 @@ import (
 
 const maxWitnesses = 64
 
-// Witness takes an agent's reading of the timeline. It counts while this node has only a guess, and after a standstill.
+// witness takes an agent's reading of the timeline. It counts while this node has only a guess, and after a standstill.
 // It reports whether the agent's request must be declined for now: see majority.go.
-func (t *Timeline) Witness(agent netip.Addr, reading api.Instant) (wait bool) {
+func (t *Timeline) witness(agent api.StableID, reading api.Instant) (wait bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := clock.Read()
@@ -26,7 +25,7 @@ func (t *Timeline) Witness(agent netip.Addr, reading api.Instant) (wait bool) {
 		return t.followMajority(agent, reading.Add(-now.Mono), now.Mono)
 	}
 	if t.witnesses == nil {
-		t.witnesses = map[netip.Addr]api.Instant{}
+		t.witnesses = map[api.StableID]api.Instant{}
 	}
 	if len(t.witnesses) < maxWitnesses {
 		t.witnesses[agent] = reading.Add(-now.Mono)

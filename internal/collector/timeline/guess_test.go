@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"net/netip"
 	"path/filepath"
 	"testing"
 	"time"
@@ -34,7 +33,7 @@ func TestAgentsOutvoteTwoClocksThatAreWrongAlike(t *testing.T) {
 		t.Error("it would not wait for an agent")
 	}
 	for i, offset := range []api.Instant{right + 5e6, 3 * wrong, right - 1e6} {
-		line.Witness(netip.AddrFrom4([4]byte{3: byte(i)}), offset.Add(clock.Mono()))
+		line.witness(agentAt(i), offset.Add(clock.Mono()))
 	}
 	if line.Lead(others, 0); line.offset != right {
 		t.Errorf("it is off by %v", line.offset.Sub(right))
@@ -57,7 +56,7 @@ func TestAgentsThatAgreeKeepTheTimelineThroughAWrongClock(t *testing.T) {
 	} {
 		line := &Timeline{offset: c.own}
 		for i, offset := range c.witnesses {
-			line.Witness(netip.AddrFrom4([4]byte{3: byte(i)}), offset.Add(clock.Mono()))
+			line.witness(agentAt(i), offset.Add(clock.Mono()))
 		}
 		waits := line.Disputed(nil)
 		if line.Lead(nil, 0); waits != c.waits || line.offset.Sub(c.want).Abs() > agree/4 {

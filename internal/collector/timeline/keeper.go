@@ -95,6 +95,7 @@ func (k *Keeper) follow(s Sample, from string) bool {
 
 // Lead fixes the timeline for a term. floor is the latest moment on record, or 0 in a new group, and the skews are the latest on record.
 func (k *Keeper) Lead(ctx context.Context, floor api.Instant, skew time.Duration, own Skews) {
+	k.Timeline.checkCallers()
 	var samples []Sample
 	if r := k.Timeline.Read(); r.Now.Sub(r.Tied) > staleReading {
 		samples = k.poll(ctx, pollTimeout)

@@ -2,7 +2,6 @@ package timeline
 
 import (
 	"maps"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -23,44 +22,54 @@ const (
 
 // majority knows which agents are in touch, and which of them are ahead. Its times are on clock.Mono.
 type majority struct {
-	recent, earlier map[netip.Addr]bool // whose heartbeats were taken in this period, and in the one before
+	recent, earlier map[api.StableID]bool // whose heartbeats were taken in this period, and in the one before
 	periodEnds      time.Duration
 	opens           time.Duration // before then, a new leader may not have heard of most agents
 
-	ahead map[netip.Addr]time.Duration // since when
-	votes map[netip.Addr]api.Instant   // the offsets of those that count
+	leader string                         // under which these were gathered
+	ahead  map[api.StableID]time.Duration // since when
+	votes  map[api.StableID]api.Instant   // the offsets of those that count
 }
 
-// Heard notes that an agent's heartbeat was taken.
-func (t *Timeline) Heard(agent netip.Addr) {
+// Heard notes that a host's heartbeat was taken.
+func (t *Timeline) Heard(agent api.StableID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.agents.heard(agent, clock.Mono())
 }
 
-func (m *majority) heard(agent netip.Addr, now time.Duration) {
+func (m *majority) heard(agent api.StableID, now time.Duration) {
 	if now >= m.periodEnds {
-		m.earlier, m.recent, m.periodEnds = m.recent, map[netip.Addr]bool{}, now+votingPeriod
+		m.earlier, m.recent, m.periodEnds = m.recent, map[api.StableID]bool{}, now+votingPeriod
 		for agent, since := range m.ahead {
 			if now-since > votingPeriod {
 				m.withdraw(agent)
 			}
 		}
 	}
-	m.recent[agent] = true
+	if agent != "" { // a leader of an older release does not say
+		m.recent[agent] = true
+	}
+}
+
+// noteLeader starts every wait anew unless the same node still leads: nothing is decided without a leader.
+func (m *majority) noteLeader(leader string) {
+	if leader == "" || leader != m.leader {
+		m.leader, m.ahead, m.votes = leader, nil, nil
+	}
 }
 
 func (m *majority) size() int { return max(len(m.recent), len(m.earlier)) }
 
-func (m *majority) withdraw(agent netip.Addr) {
+func (m *majority) withdraw(agent api.StableID) {
 	delete(m.ahead, agent)
 	delete(m.votes, agent)
 }
 
 // vote takes the offset of an agent that is ahead. A stranger's counts only if there is no fleet to outvote.
-func (m *majority) vote(agent netip.Addr, offset api.Instant, now time.Duration) {
+func (m *majority) vote(agent api.StableID, offset api.Instant, now time.Duration) {
 	if m.ahead == nil {
-		m.ahead, m.votes = map[netip.Addr]time.Duration{}, map[netip.Addr]api.Instant{}
+		m.ahead, m.votes = map[api.StableID]time.Duration{}, map[api.StableID]api.Instant{}
 	}
 	if _, known := m.ahead[agent]; !known {
 		m.ahead[agent] = now
@@ -80,7 +89,7 @@ func (m *majority) reached(now time.Duration) (offset api.Instant, ok bool) {
 }
 
 // followMajority takes an agent's offset, and reports whether that agent must wait for the others.
-func (t *Timeline) followMajority(agent netip.Addr, offset api.Instant, now time.Duration) (wait bool) {
+func (t *Timeline) followMajority(agent api.StableID, offset api.Instant, now time.Duration) (wait bool) {
 	if offset <= t.offset.Add(agree) || offset > t.offset.Add(longestPause) {
 		t.agents.withdraw(agent)
 		return false
@@ -89,7 +98,7 @@ func (t *Timeline) followMajority(agent netip.Addr, offset api.Instant, now time
 	if t.margin == 0 { // a follower waits for its leader to move
 		if reached, ok := t.agents.reached(now); ok {
 			t.offset = max(t.offset, reached)
-			maps.DeleteFunc(t.agents.votes, func(_ netip.Addr, vote api.Instant) bool { return vote <= t.offset.Add(agree) })
+			maps.DeleteFunc(t.agents.votes, func(_ api.StableID, vote api.Instant) bool { return vote <= t.offset.Add(agree) })
 		}
 	}
 	return offset > t.offset.Add(agree) && now-t.agents.ahead[agent] < votingPatience

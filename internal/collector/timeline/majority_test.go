@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"net/netip"
 	"testing"
 	"time"
 
@@ -9,7 +8,7 @@ import (
 	"dropsight/internal/clock"
 )
 
-func agentAt(i int) netip.Addr { return netip.AddrFrom4([4]byte{3: byte(i)}) }
+func agentAt(i int) api.StableID { return api.StableID(rune(0x41 + i)) }
 
 func TestOnlyAMajorityOfTheAgentsInTouchMovesTheTimeline(t *testing.T) {
 	const offset, now, m = api.Instant(1e15), time.Hour, time.Minute

@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"net/netip"
 	"testing"
 	"time"
 
@@ -42,7 +41,7 @@ func TestAgentsMakeUpForAPauseThatStoppedTheWallClockToo(t *testing.T) {
 	line.Tie()
 	right := line.offset.Add(time.Minute)
 	for i := range 8 {
-		line.Witness(netip.AddrFrom4([4]byte{3: byte(i)}), right.Add(clock.Mono()))
+		line.witness(agentAt(i), right.Add(clock.Mono()))
 	}
 	if behind := right.Sub(line.offset); behind.Abs() > agree {
 		t.Errorf("it is %v behind", behind)

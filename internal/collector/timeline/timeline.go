@@ -5,7 +5,6 @@
 package timeline
 
 import (
-	"net/netip"
 	"sync"
 	"time"
 
@@ -48,7 +47,8 @@ type Timeline struct {
 
 	wall      groupClock
 	steady    steadiness
-	witnesses map[netip.Addr]api.Instant // agents' offsets
+	witnesses map[api.StableID]api.Instant // agents' offsets
+	unchecked map[string]uncheckedReading
 	agents    majority
 	inherited bool // a guess was corrected by a skew on record
 }

@@ -1,0 +1,74 @@
+package fleet
+
+import (
+	"cmp"
+	"net/netip"
+	"sync"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+	"dropsight/internal/collector/identity"
+)
+
+// agentKey tells agents apart: by their secret, or by their source address if they have none.
+type agentKey struct {
+	secret uint64
+	source netip.Addr
+}
+
+func newAgentKey(secret uint64, source netip.Addr) agentKey {
+	if secret != 0 {
+		return agentKey{secret: secret}
+	}
+	return agentKey{source: source}
+}
+
+// holderIndex has the saved claims by agent. Only rare requests need it, so it is built on demand.
+type holderIndex struct {
+	mu    sync.Mutex
+	hosts map[agentKey][]api.StableID
+	good  time.Duration // until when, on clock.Mono
+}
+
+// heldBy returns the hosts whose saved claims are the caller's.
+func (n *Node) heldBy(d *identity.Directory, caller *identity.Caller) ([]api.StableID, error) {
+	index := &n.holders
+	index.mu.Lock()
+	defer index.mu.Unlock()
+	began := clock.Mono()
+	if began >= index.good && d.Topology != nil {
+		notes, hosts := n.newNoteReader(), map[agentKey][]api.StableID{}
+		for _, host := range hostsOf(d.Topology) {
+			id := d.Topology.StableDevice(host)
+			if claim := identity.ParseClaim(notes.ofHost(d, claimNote, id)); claim != (identity.Claim{}) {
+				key := newAgentKey(claim.Secret, claim.Source)
+				hosts[key] = append(hosts[key], id)
+			}
+		}
+		if notes.err != nil {
+			return nil, notes.err
+		}
+		index.hosts, index.good = hosts, began+max(directoryAge, 20*(clock.Mono()-began)) // at most 5% of a core
+	}
+	return index.hosts[newAgentKey(caller.Secret, caller.Source)], nil
+}
+
+// AdmittedAs returns a host that the caller holds and may speak for, or else the empty id.
+// An error means that this node cannot tell.
+func (n *Node) AdmittedAs(caller *identity.Caller) (api.StableID, error) {
+	saved, err := n.directory()
+	if err != nil {
+		return "", err
+	}
+	notes := n.newNoteReader()
+	d := notes.serving(*saved)
+	if caller.Invalid != "" || d.Check(caller) != nil {
+		return "", notes.err
+	}
+	hosts, err := n.heldBy(d, caller)
+	if err != nil || len(hosts) == 0 || !d.MaySpeakFor(caller, hosts) || notes.err != nil {
+		return "", cmp.Or(err, notes.err)
+	}
+	return hosts[0], nil
+}
