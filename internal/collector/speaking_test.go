@@ -76,6 +76,30 @@ func TestAFollowerThatHasNotHeardOfARenamingSavesNothing(t *testing.T) {
 	}
 }
 
+func TestAnAgentThatHasLostItsHostDeliversOnlyWhatItSawBefore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	moved := c.settledMachines()[0]
+	_, l := c.leader()
+	before := l.Timeline.Now()
+	successor := &machine{c.issue("a"), c, addrA, "", 9}
+	successor.SetSecret("another")
+	expectStates(t, []*machine{successor}, "a")
+	c.awaitRun(9)
+	upload := func(n uint64, at api.Instant) error {
+		reports := hitAt("a", 1, addrA)
+		reports[0].ID, reports[0].At, reports[0].Hits[0].At = api.ReportID{Run: 1, N: n}, before, at
+		return moved.Upload(t.Context(), reports)
+	}
+	c.must(upload(1, before))
+	if upload(2, l.Timeline.Now()) == nil {
+		t.Error("it speaks for the time of its successor")
+	}
+	if c.revokeOrLift("a", false); upload(3, before) == nil {
+		t.Error("it speaks for a revoked host")
+	}
+}
+
 func TestOnlyAdmittedHostsMoveTheTimelineThoughAllShareAnAddress(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, threeHosts)

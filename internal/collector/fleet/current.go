@@ -68,6 +68,7 @@ type revocations struct {
 func (m *Manager) noteRevocations() {
 	m.Refresh()
 	m.revocations.tags, _ = m.directoryTags()
+	m.Refresh() // a first topology may be about to be saved
 }
 
 // saveNotes is for all notes that may include the revocations or the history.

@@ -139,15 +139,3 @@ func (d *Directory) Proves(c *Caller, host topology.DeviceID) (bool, error) {
 	}
 	return false, fmt.Errorf("these credentials are for %s, not for %s", c.Names[0], name)
 }
-
-// MaySpeakFor reports whether the caller's credentials fit all the hosts, and no revocation of theirs covers it.
-func (d *Directory) MaySpeakFor(c *Caller, hosts []api.StableID) bool {
-	return !slices.ContainsFunc(hosts, func(id api.StableID) bool {
-		host, present := d.host(id)
-		if !present {
-			return true
-		}
-		_, err := d.Proves(c, host)
-		return err != nil
-	})
-}

@@ -100,15 +100,22 @@ func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(host api.St
 	}
 	name := t.Devices[host].Name
 	r.Agent = name
-	if own, err := d.Proves(c, host); own || err != nil {
-		return err
+	if own, err := d.Proves(c, host); err != nil {
+		return NotHolderError{err}
+	} else if own {
+		return nil
 	}
 	switch held := claim(t.StableDevice(host)); {
 	case held == Claim{}, !held.Own && (held.Source == c.Source || held.Secret != 0 && held.Secret == c.Secret):
 		return nil
 	}
-	return fmt.Errorf("another agent is running as %s, or was the last to", name)
+	return NotHolderError{fmt.Errorf("another agent is running as %s, or was the last to", name)}
 }
+
+// NotHolderError refuses a report that is sound, but whose host is not the caller's now. See IsOwnPast.
+type NotHolderError struct{ error }
+
+func (e NotHolderError) Unwrap() error { return e.error }
 
 // reporter returns which of the hosts that have had a report's name it is from, as far as the caller shows that.
 // If the caller does not, and any of them is revoked, the report is refused.

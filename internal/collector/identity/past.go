@@ -1,0 +1,59 @@
+package identity
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"dropsight/internal/api"
+)
+
+// An agent that has lost its host to another, as when a server moves, may still hold reports from its time there.
+
+// guessSlack allows for reports that were timed by a wall clock.
+const guessSlack = time.Minute
+
+// MaySpeakFor reports whether the caller's credentials fit all the hosts, and no revocation of theirs covers it.
+func (d *Directory) MaySpeakFor(c *Caller, hosts []api.StableID) bool {
+	return !slices.ContainsFunc(hosts, func(id api.StableID) bool {
+		host, present := d.host(id)
+		if !present {
+			return true
+		}
+		_, err := d.Proves(c, host)
+		return err != nil
+	})
+}
+
+// IsOwnPast reports whether the caller made a report while it held the host that the report names.
+// holder is the run that has that host now. An impostor that was turned out can so add nothing about later times.
+func (d *Directory) IsOwnPast(c *Caller, r *api.Report, holder RunOwner) bool {
+	_, revoked := d.revokedHosts[c.Run.Host]
+	end := holder.Since
+	if r.Guessed {
+		end = end.Add(guessSlack)
+	}
+	return c.Run.Is(c) && !revoked && d.Topology.StableNamed(r.Agent) == c.Run.Host &&
+		holder.Since != 0 && latestInstant(reflect.ValueOf(r)) <= end
+}
+
+// latestInstant searches every field, so that no kind of evidence can be overlooked.
+func latestInstant(v reflect.Value) (last api.Instant) {
+	switch kind := v.Kind(); {
+	case v.Type() == reflect.TypeFor[api.Instant]():
+		return api.Instant(v.Int())
+	case kind == reflect.Pointer && !v.IsNil():
+		return latestInstant(v.Elem())
+	case kind == reflect.Slice:
+		for i := range v.Len() {
+			last = max(last, latestInstant(v.Index(i)))
+		}
+	case kind == reflect.Struct:
+		for field, value := range v.Fields() {
+			if field.IsExported() {
+				last = max(last, latestInstant(value))
+			}
+		}
+	}
+	return last
+}
