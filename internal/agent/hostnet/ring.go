@@ -1,6 +1,7 @@
 package hostnet
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 	"unsafe"
@@ -24,7 +25,8 @@ type Ring struct {
 	sightings []Sighting
 	layout    *Layout
 	tap       *tap
-	next      *tap // a larger one that is being set up, or nil
+	next      *tap     // a larger one that is being set up, or nil
+	overlap   *overlap // with the one before, or nil
 	ports     rotation.Ports
 	sinks     *sinks
 	stats     unix.TpacketStatsV3
@@ -69,21 +71,34 @@ func (r *Ring) Follow(l *Layout) (gap bool, err error) {
 }
 
 // Grow moves to a ring of the given size without blocking, and must be called until it is done.
-// Arrivals that the old one still held then are lost.
+// Receive still passes on each arrival once, but for RingLag not in their order.
 func (r *Ring) Grow(bytes int) (done bool, err error) {
 	if r.next == nil {
 		r.next, err = openTap(r.tap.blockSize, bytes/r.tap.blockSize)
 		return false, err
+	}
+	if r.overlap != nil {
+		return false, nil
 	}
 	select {
 	case <-r.next.ready:
 	default:
 		return false, nil
 	}
-	go r.tap.close()
+	old := r.tap
 	r.tap, r.next = r.next, nil
 	_, err = r.Follow(r.layout)
+	err = errors.Join(err, reject.attach(old.fd))
+	r.overlap = newOverlap(old)
 	return true, err
+}
+
+func (r *Ring) packets(yield func(*unix.Tpacket3Hdr, []byte) bool) {
+	if r.overlap != nil {
+		r.overlap.packets(r.tap, yield)
+	} else {
+		r.tap.packets(yield)
+	}
 }
 
 // Receive passes each waiting IP packet to each, with its kernel timestamp in Unix nanoseconds.
@@ -92,7 +107,8 @@ func (r *Ring) Grow(bytes int) (done bool, err error) {
 func (r *Ring) Receive(each func(packet []byte, stamp int64, summed bool)) (dropped int) {
 	const mostSightings = 128
 	wanted, odd := len(r.sightings) < mostSightings, len(r.sightings) < 2*mostSightings
-	for p, packet := range r.tap.packets {
+	overlapEnds := r.overlap != nil && time.Now().After(r.overlap.until)
+	for p, packet := range r.packets {
 		if p.Snaplen < p.Len {
 			dropped++
 		}
@@ -104,14 +120,26 @@ func (r *Ring) Receive(each func(packet []byte, stamp int64, summed bool)) (drop
 		}
 		each(packet, int64(p.Sec)*1e9+int64(p.Nsec), p.Status&(unix.TP_STATUS_CSUMNOTREADY|unix.TP_STATUS_CSUM_VALID) != 0)
 	}
+	dropped += r.drops(r.tap)
+	if r.overlap != nil {
+		dropped += r.drops(r.overlap.old)
+	}
+	if overlapEnds {
+		go r.overlap.old.close()
+		r.overlap = nil
+	}
+	r.sinks.empty(dropped > 0)
+	return dropped
+}
+
+// drops returns how many packets a tap has had no room for since the last call.
+func (r *Ring) drops(t *tap) int {
 	r.optLen = uint32(unsafe.Sizeof(r.stats))
-	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(r.tap.fd), unix.SOL_PACKET, unix.PACKET_STATISTICS,
+	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(t.fd), unix.SOL_PACKET, unix.PACKET_STATISTICS,
 		uintptr(unsafe.Pointer(&r.stats)), uintptr(unsafe.Pointer(&r.optLen)), 0); errno != 0 {
 		r.stats.Drops = 1 // a ring that cannot count cannot vouch
 	}
-	dropped += int(r.stats.Drops)
-	r.sinks.empty(dropped > 0)
-	return dropped
+	return int(r.stats.Drops)
 }
 
 // Sightings returns a sample of the arrivals since the last call: one from each Receive,
@@ -127,5 +155,8 @@ func (r *Ring) Close() {
 	r.sinks.close()
 	if r.tap.close(); r.next != nil {
 		r.next.close()
+	}
+	if r.overlap != nil {
+		r.overlap.old.close()
 	}
 }

@@ -1,10 +1,12 @@
 package hostnet
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -53,15 +55,9 @@ func TestARingListensWhileItGrows(t *testing.T) {
 	sh(t, oneNIC)
 	ring := must.Get(OpenRing(must.Get(Interfaces([]netip.Addr{own})), []netip.Addr{own}, ports, RingBytes(0)))
 	defer ring.Close()
-	fd := must.Get(packetSocket())
-	defer unix.Close(fd)
-	to := &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_IP), Ifindex: must.Get(netlink.LinkByName("swp0")).Attrs().Index, Halen: 6}
-	copy(to.Addr[:], must.Get(netlink.LinkByName("eth0")).Attrs().HardwareAddr)
+	send := probesToEth0(t)
 	hears := func() (seen bool) {
-		out := wire.Outgoing{Tuple: ports.Slot(netip.MustParseAddr("198.19.0.1"), own, 0).Tuple, TTL: 9, Payload: make([]byte, 64)}
-		for packet := range out.Packets(new([]byte)) {
-			must.Get(0, unix.Sendto(fd, packet, 0, to))
-		}
+		send(9)
 		for began := time.Now(); !seen && time.Since(began) < 5*time.Second; time.Sleep(RingLag) {
 			ring.Receive(func([]byte, int64, bool) { seen = true })
 		}
@@ -75,6 +71,59 @@ func TestARingListensWhileItGrows(t *testing.T) {
 	}
 	if heard := hears(); !heard || len(ring.tap.mem) != size {
 		t.Errorf("it has %d bytes, and hears: %v", len(ring.tap.mem), heard)
+	}
+}
+
+func TestARingThatGrowsPassesOnEachArrivalOnce(t *testing.T) {
+	isolate(t)
+	sh(t, oneNIC)
+	ring := must.Get(OpenRing(must.Get(Interfaces([]netip.Addr{own})), []netip.Addr{own}, ports, RingBytes(0)))
+	defer ring.Close()
+	send := probesToEth0(t)
+	sent, heard, dropped := 0, 0, 0
+	receive := func() { dropped += ring.Receive(func([]byte, int64, bool) { heard++ }) }
+	for _, size := range []int{2 * leastRing, 3 * leastRing} {
+		for done := false; !done; time.Sleep(time.Millisecond) {
+			const burst = 200
+			var sender sync.WaitGroup
+			begun := make(chan struct{})
+			sender.Go(func() {
+				close(begun)
+				for range burst {
+					send(9)
+				}
+			})
+			<-begun
+			done = must.Get(ring.Grow(size))
+			sender.Wait()
+			sent += burst
+			receive()
+		}
+	}
+	eventually(t, "every arrival", func() bool {
+		receive()
+		return ring.overlap == nil && heard+dropped >= sent
+	})
+	if heard != sent {
+		t.Errorf("of %d packets it passed on %d, and dropped %d", sent, heard, dropped)
+	}
+}
+
+// probesToEth0 returns a function that sends one. Like real probes, no two are alike.
+func probesToEth0(t *testing.T) func(ttl uint8) {
+	fd := must.Get(packetSocket())
+	t.Cleanup(func() { unix.Close(fd) })
+	cable := must.Get(netlink.LinkByName("swp0")).Attrs().Index
+	to := &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_IP), Ifindex: cable, Halen: 6}
+	copy(to.Addr[:], must.Get(netlink.LinkByName("eth0")).Attrs().HardwareAddr)
+	var sent uint32
+	return func(ttl uint8) {
+		sent++
+		out := wire.Outgoing{Tuple: ports.Slot(farPeer, own, 0).Tuple, TTL: ttl, Payload: make([]byte, 64)}
+		binary.BigEndian.PutUint32(out.Payload, sent)
+		for packet := range out.Packets(new([]byte)) {
+			must.Do(unix.Sendto(fd, packet, 0, to))
+		}
 	}
 }
 
