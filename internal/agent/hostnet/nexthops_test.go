@@ -174,3 +174,24 @@ func TestANeighbourThatAsksInVainIsNoticed(t *testing.T) {
 		}
 	})
 }
+
+// The kernel then makes entries with the host's own Ethernet address, and does not announce them.
+func TestAGatewayIsInDoubtOnceARPIsTurnedOff(t *testing.T) {
+	eachFamily(t, func(t *testing.T, f addressing) {
+		sh(t, fmt.Sprintf(`ip route add %s via %s
+			ip neigh add %[2]s dev eth0 lladdr 2:0:0:0:0:1 nud reachable`, f.far, f.gateway))
+		_, read := monitor(t, f.own, f.far)
+		probe := Sighting{src: f.far, tap: 9, routed: true, mac: [6]byte{2, 0, 0, 0, 0, 1}}
+		if r := read(probe); len(r.Doubts) > 0 {
+			t.Fatalf("with ARP it has the doubts %v", r.Doubts)
+		}
+		sh(t, "ip link set eth0 arp off")
+		read(probe)
+		conn := must.Get(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(f.far, 9))))
+		defer conn.Close()
+		must.Get(conn.Write([]byte{0}))
+		if r := read(probe); len(r.Doubts) != 1 || !r.Doubts[0].Pinned {
+			t.Errorf("without ARP it has the doubts %v", r.Doubts)
+		}
+	})
+}
