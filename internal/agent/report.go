@@ -115,6 +115,7 @@ func (r *reporter) beat(p *prober.Prober, now time.Duration) {
 	status := api.Heartbeat{
 		Roster: r.orders.Roster.Version, Assignment: r.assignment, Counters: p.Counters(), Behind: p.Behind(), Heard: p.Heard(), Unseen: p.Unseen(), IdleLeg: p.IdleLeg(), Spare: p.Spare(),
 		Warnings: timed.Hits, Surveys: timed.Surveys, Unheard: timed.Unheard, Tallies: timed.Tallies,
+		MTU: uint16(p.SmallMTU()),
 	}
 	if now-r.roundTrips >= time.Duration(len(r.orders.Roster.Racks))*roundTripsPerRack {
 		r.roundTrips, status.RoundTrips = now, p.RoundTrips()

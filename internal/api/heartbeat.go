@@ -53,6 +53,8 @@ type Heartbeat struct {
 	Spare float64 `json:"spare,omitempty"`
 	// Unseen names what on this host could drop probes without a counter showing it, such as "an XDP program on eth0".
 	Unseen string `json:"unseen,omitempty"`
+	// MTU is the least under the host's addresses, if that is below the fleet's.
+	MTU uint16 `json:"mtu,omitempty"`
 	// IdleLeg says that a port under one of the host's addresses is down, or is a bond's backup.
 	IdleLeg bool `json:"idle_leg,omitempty"`
 

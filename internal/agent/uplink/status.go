@@ -58,6 +58,7 @@ func newest[T any](items []T, n int) []T { return items[max(0, len(items)-n):] }
 func (u *Uplink) takeStatus(roster string) api.Heartbeat {
 	hb := u.status
 	u.status = api.Heartbeat{Assignment: hb.Assignment, Counters: hb.Counters, Behind: hb.Behind, Unseen: hb.Unseen, IdleLeg: hb.IdleLeg, Spare: hb.Spare}
+	u.status.MTU = hb.MTU
 	if hb.Roster != roster {
 		hb.Roster, hb.RoundTrips = roster, nil
 		for i := range hb.Tallies {

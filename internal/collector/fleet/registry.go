@@ -48,6 +48,7 @@ type agent struct {
 	maps       bool
 	own        bool // it has credentials of its own
 	challenger bool // as in api.Heartbeat
+	mtu        int  // likewise
 	keysSince  time.Duration
 	counters   api.Counters
 	spooled    int
@@ -80,6 +81,7 @@ func (r *registry) note(name string, hb *api.Heartbeat, current, own bool, now t
 	}
 	a.heard, a.run, a.goodbye, a.current = now, hb.Run, hb.Goodbye, current
 	a.counters, a.spooled, a.diskFull = hb.Counters, hb.Spooled, hb.DiskFull
+	a.mtu = int(hb.MTU)
 	a.format, a.maps, a.own, a.challenger = max(hb.Format, 1), hb.Maps, own, hb.Challenger
 	if a.version != hb.Version {
 		a.version = fmt.Sprintf("%.64s", hb.Version)

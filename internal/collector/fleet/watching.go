@@ -51,7 +51,7 @@ func (m *Manager) look(o *orders, found *analysis.Overview) *watch.Look {
 		Now: m.Timeline.Now(), Wall: m.Wall(), Interval: o.interval, Behind: found.Behind, Blind: found.Blind,
 		Topology: o.topology, Digest: o.layoutDigest(), Flat: o.Flat, States: m.notProbing(o), Vouched: &m.vouched,
 		Began: found.Began, Lapses: found.Lapses, Target: o.plan.Target, FloorAt: o.plan.FloorAt,
-		Classes: o.plan.Options.Classes, MTU: o.plan.Options.MTU,
+		Classes: o.plan.Options.Classes, MTU: o.plan.Options.MTU, SmallMTUs: m.smallMTUs(o),
 		Port: func(link topology.LinkID) api.FabricPort {
 			rate, unwatched := measure(&before, &then, link)
 			return api.FabricPort{Rate: rate, PlannedRate: o.plan.Load(link), Unwatched: unwatched}
@@ -62,6 +62,18 @@ func (m *Manager) look(o *orders, found *analysis.Overview) *watch.Look {
 // layoutDigest identifies the topology together with its ids.
 func (s *settings) layoutDigest() string {
 	return fmt.Sprint(s.Topology, "/", s.topology.IDsChecksum())
+}
+
+// smallMTUs returns the MTU of each host that takes less than the fleet's.
+func (m *Manager) smallMTUs(o *orders) map[topology.DeviceID]int {
+	mtus := map[topology.DeviceID]int{}
+	m.registry.each(o, func(name string, a *agent) {
+		if a != nil && a.mtu > 0 && a.mtu < o.plan.Options.MTU {
+			host, _ := o.named(name)
+			mtus[host] = a.mtu
+		}
+	})
+	return mtus
 }
 
 // notProbing returns the state of each host that is away or paused.

@@ -48,7 +48,8 @@ func (t *test) burst(ctx context.Context, pace pace) {
 		}
 	}
 	t.run(ctx, &count, linger, func(f *flow, r *api.TaskResult, i int) {
-		f.caught, f.vouched, f.counted = r.Counted[i], f.vouched && r.Vouched, true
+		fits := t.mtu(t.sender(f)) <= t.mtu(t.receiver(f))
+		f.caught, f.vouched, f.counted = r.Counted[i], f.vouched && r.Vouched && fits, true
 	})
 	insist(t.unconfirmed, func(flows []*flow) { t.confirm(ctx, flows) })
 }

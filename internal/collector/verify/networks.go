@@ -33,6 +33,9 @@ func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api
 	tests.Wait()
 	v := summarize(together(networks, results, 0), together(networks, results, 1))
 	for _, r := range results {
+		if v.Traffic == nil || r.Traffic.MaxBytes < v.Traffic.MaxBytes {
+			v.Traffic = r.Traffic
+		}
 		if v.Outcome != api.Untested && r.Assumes != "" {
 			v.Assumes = r.Assumes
 		}

@@ -16,6 +16,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -63,6 +64,10 @@ type Fleet struct {
 	Ports    rotation.Ports
 	// Spare is the probes/s that each host may send besides its rotation. It holds only hosts that can take part.
 	Spare map[topology.DeviceID]float64
+	// Classes and MTU are those of the fleet's probes. SmallMTUs are those of the hosts that take less.
+	Classes   []int
+	MTU       int
+	SmallMTUs map[topology.DeviceID]int
 	// Background is the loss per path on the healthy fabric.
 	Background float64
 	// Faulty links are kept off the five-tuples' paths where possible.
@@ -74,6 +79,9 @@ type Fleet struct {
 	// Surveys are recent traces. They show how the switches answer.
 	Surveys []api.Survey
 }
+
+// mtu returns the longest probe that a host sends or takes.
+func (fleet *Fleet) mtu(host topology.DeviceID) int { return cmp.Or(fleet.SmallMTUs[host], fleet.MTU) }
 
 // Heed takes in an open finding.
 func (fleet *Fleet) Heed(f *api.Finding) {
@@ -161,6 +169,7 @@ func (f *flow) lost() int { return max(0, f.sent.Probes-f.caught.Probes) }
 func cableIn(ctx context.Context, fleet *Fleet, network topology.Network, link topology.LinkID, harmed []api.Tuple, random *rand.Rand) api.Verification {
 	const attempts = 3
 	var v api.Verification
+	longest := fleet.MTU
 	for attempt := 1; ; attempt++ {
 		t := newTest(fleet, network, link, random)
 		results := t.measure(ctx, harmed)
@@ -169,7 +178,9 @@ func cableIn(ctx context.Context, fleet *Fleet, network topology.Network, link t
 				results[i] = earlier
 			}
 		}
-		if v = summarize(results[0], results[1]); v.Outcome != api.Untested {
+		v, longest = summarize(results[0], results[1]), min(longest, t.longestAcross())
+		v.Traffic = api.Probed(fleet.Classes, longest)
+		if v.Outcome != api.Untested {
 			v.Assumes = t.fabric.Assumption(link)
 			return v
 		}
@@ -205,6 +216,17 @@ func (t *test) measure(ctx context.Context, harmed []api.Tuple) [2]api.LinkTest 
 	t.ruleOutOverflow(ctx, &results)
 	t.ruleOutDrain(ctx, &results)
 	return results
+}
+
+// longestAcross returns the longest probe that all five-tuples across the cable could carry.
+func (t *test) longestAcross() int {
+	longest := t.MTU
+	for _, f := range t.chosen() {
+		if t.across(f) {
+			longest = min(longest, t.mtu(t.sender(f)), t.mtu(t.receiver(f)))
+		}
+	}
+	return longest
 }
 
 func (t *test) name(d topology.DeviceID) string { return t.Topology.Devices[d].Name }

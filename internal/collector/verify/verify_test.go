@@ -39,6 +39,7 @@ type fabric struct {
 	runs   func(l topology.LinkID, probes int) (share float64, spells int)
 	spare  float64
 	paused string
+	mtus   map[topology.DeviceID]int // below 9000
 	open   []api.Finding
 	harmed []api.Tuple // as a finding would give them
 	// spent switches have no answers left at first, and then one a second for each asker.
@@ -198,6 +199,10 @@ func (f *fabric) send(b api.Burst) (sent api.BurstCount) {
 	if host, _ := f.Owner(b.Tuple.Dst); host == f.overloaded || f.strained > 0 {
 		survives *= 0.99
 	}
+	from, _ := f.Owner(b.Tuple.Src)
+	if to, _ := f.Owner(b.Tuple.Dst); f.mtus[from] == 0 && f.mtus[to] > 0 {
+		survives *= 0.97
+	}
 	sent = api.BurstCount{Probes: b.Probes, Trains: b.Probes / train}
 	lost := f.draw(b.Probes, 1-survives)
 	f.arrived[b.Tuple] = api.BurstCount{
@@ -270,7 +275,7 @@ func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Durat
 func (f *fabric) verify(link topology.LinkID) api.Verification {
 	fleet := &Fleet{Agents: f, Topology: f.Topology, Ports: rotation.Ports{First: api.DefaultPort}, Spare: map[topology.DeviceID]float64{}, Background: 5 * f.background}
 	fleet.Faulty, fleet.Congested, fleet.Slow = map[topology.LinkID]bool{}, map[topology.LinkID]bool{}, map[topology.LinkID]bool{}
-	fleet.Suspected = map[topology.LinkID]bool{}
+	fleet.Suspected, fleet.MTU, fleet.SmallMTUs = map[topology.LinkID]bool{}, 9000, f.mtus
 	for i := range f.open {
 		fleet.Heed(&f.open[i])
 	}

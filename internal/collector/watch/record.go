@@ -71,6 +71,8 @@ const (
 	floored   kind = 4 // the value is the smallest loss that shows, as math.Float64bits: on a link, or on all others
 	inClasses kind = 5 // the value has a bit for each DSCP that was probed
 	upToSize  kind = 6 // the value is the IP length of full-size probes
+	// hostUpToSize says that a host's probes were shorter. See hostMTU for the value.
+	hostUpToSize kind = 7
 
 	// The reasons why something was not watched.
 	paused     kind = 16

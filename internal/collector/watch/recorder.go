@@ -51,6 +51,8 @@ type Look struct {
 	MTU     int
 	Target  float64
 	FloorAt func(rate float64) float64
+
+	SmallMTUs map[topology.DeviceID]int // of the hosts that take less than MTU
 }
 
 // Recorder turns one leader's looks into changes of the history.

@@ -17,6 +17,25 @@ func (r *Recorder) observeTraffic(l *Look, slice span) {
 	}
 	r.observe(fact{probes, inClasses, classes}, slice)
 	r.observe(fact{probes, upToSize, uint64(l.MTU)}, slice)
+	for host, mtu := range l.SmallMTUs {
+		value := hostMTU(subjectOf(l.Topology.Devices[host].Name), uint16(mtu))
+		r.observe(fact{probes, hostUpToSize, value}, span{slice.from, r.wall(l.Now)})
+	}
+}
+
+// hostMTU returns the value of a hostUpToSize record. The host is not its subject, which version 0.5 would take for a gap.
+func hostMTU(host subject, mtu uint16) uint64 { return uint64(host)&^math.MaxUint16 | uint64(mtu) }
+
+// limitsPair reports whether a hostUpToSize record is about one of the two hosts.
+func (q *question) limitsPair(r record) bool {
+	for _, names := range q.paths.names {
+		for host := range names {
+			if hostMTU(host, uint16(r.value)) == r.value {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // traffic returns what was probed in all of the span that the history has.
@@ -34,6 +53,10 @@ func (q *question) traffic() *api.ProbedTraffic {
 			described = append(described, r.span)
 		case upToSize:
 			mtu = min(mtu, int(r.value))
+		case hostUpToSize:
+			if q.limitsPair(r) {
+				mtu = min(mtu, int(uint16(r.value)))
+			}
 		}
 	})
 	described = merged(described, blink)
