@@ -6,18 +6,23 @@ import (
 	"time"
 )
 
-// stopDeadline is how long a node's parts get to stop. What it has acknowledged is synced, so it may exit at any time.
-const stopDeadline = 15 * time.Second
+// stopPoll is how often a stopping node checks whether its disk hangs.
+const stopPoll = 250 * time.Millisecond
 
-// awaitStop returns what wait does, unless that takes over stopDeadline once ctx has ended.
-func awaitStop(ctx context.Context, wait func() error) error {
+// awaitStop returns what wait does, unless the disk hangs once ctx has ended.
+// What a node has acknowledged is synced, so it may exit at any time.
+func awaitStop(ctx context.Context, wait, hung func() error) error {
 	stopped := make(chan error, 1)
 	go func() { stopped <- wait() }()
 	<-ctx.Done()
-	select {
-	case err := <-stopped:
-		return err
-	case <-time.After(stopDeadline):
-		return fmt.Errorf("this node did not stop within %v, so check its disk: %v", stopDeadline, context.Cause(ctx).Error())
+	for {
+		select {
+		case err := <-stopped:
+			return err
+		case <-time.After(stopPoll):
+		}
+		if err := hung(); err != nil {
+			return fmt.Errorf("this node did not stop in order: %w", err)
+		}
 	}
 }

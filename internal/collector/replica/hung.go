@@ -61,6 +61,9 @@ func (d *diskWaits) hung() error {
 	return d.overdue
 }
 
+// Hung returns nil unless a call to this node's disk is past the deadline.
+func (n *Node) Hung() error { return n.waits.hung() }
+
 // watchWaits times the calls to the disk until ctx ends, and logs when it hangs and when it works again.
 func (n *Node) watchWaits(ctx context.Context) {
 	for wasHung := false; clock.Sleep(ctx, diskPoll); {
