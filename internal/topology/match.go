@@ -216,28 +216,48 @@ func (m *matching) scoreCables(was DeviceID, scores map[pairing]int) {
 	}
 }
 
-// links matches the cables between matched devices: by both ports, then by either, and then the only one left.
+// portsLost counts, for a device of the new topology and a neighbour, its ports that no longer lead there.
+func (m *matching) portsLost() map[[2]DeviceID]int {
+	lost := map[[2]DeviceID]int{}
+	for _, link := range m.from.Links {
+		from, fromStays := m.devices[link.From]
+		to, toStays := m.devices[link.To]
+		if end, cabled := m.farEnds[portKey{from, fold(link.FromPort)}]; fromStays && toStays && (!cabled || end != to) {
+			lost[[2]DeviceID{from, to}]++
+		}
+	}
+	return lost
+}
+
+// links matches the cables between matched devices: by both ports, then by those of the end that has kept more,
+// then by the other's, and then the only one left.
 func (m *matching) links() map[LinkID]LinkID {
 	type ends struct {
 		from, to         DeviceID
 		fromPort, toPort string
 	}
 	matched, taken := map[LinkID]LinkID{}, map[LinkID]bool{}
-	ignore := func(string) string { return "" }
+	ignore, lost := func(string) string { return "" }, m.portsLost()
 	for _, port := range [][2]func(string) string{{fold, fold}, {fold, ignore}, {ignore, fold}, {ignore, ignore}} {
+		keyOf := func(from, to DeviceID, link *Link) ends {
+			if lost[[2]DeviceID{from, to}] > lost[[2]DeviceID{to, from}] {
+				return ends{from, to, port[1](link.FromPort), port[0](link.ToPort)}
+			}
+			return ends{from, to, port[0](link.FromPort), port[1](link.ToPort)}
+		}
 		// Each cable is taken in one direction, which is the same on both sides.
 		before, now := map[ends][]LinkID{}, map[ends][]LinkID{}
 		for l, link := range m.from.Links {
 			from, fromStays := m.devices[link.From]
 			to, toStays := m.devices[link.To]
 			if _, done := matched[LinkID(l)]; !done && fromStays && toStays && from < to {
-				key := ends{from, to, port[0](link.FromPort), port[1](link.ToPort)}
+				key := keyOf(from, to, &link)
 				before[key] = append(before[key], LinkID(l))
 			}
 		}
 		for l, link := range m.to.Links {
 			if !taken[LinkID(l)] && link.From < link.To {
-				key := ends{link.From, link.To, port[0](link.FromPort), port[1](link.ToPort)}
+				key := keyOf(link.From, link.To, &link)
 				now[key] = append(now[key], LinkID(l))
 			}
 		}

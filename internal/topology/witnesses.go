@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -62,6 +63,7 @@ func (m *matching) byName(was DeviceID) DeviceID {
 // byAddress goes by a switch's loopback, or else by its other addresses, or else by those of its hosts.
 func (m *matching) byAddress(was DeviceID) DeviceID {
 	loopbacks, others, hosts := ballot{}, ballot{}, ballot{}
+	namesake := m.byName(was)
 	for port, addrs := range m.from.portAddrs[was] {
 		for _, a := range addrs {
 			is, owned := m.to.Owner(a)
@@ -69,6 +71,7 @@ func (m *matching) byAddress(was DeviceID) DeviceID {
 			case !owned || len(m.from.Owners(a)) > 1 || !m.sameRole(pairing{was, is}):
 			case strings.HasPrefix(fold(port), "lo"):
 				loopbacks[is]++
+			case namesake != nobody && namesake != is && m.from.onTrunk(a): // it may have stayed with the far port, which byPlace counts
 			default:
 				others[is]++
 			}
@@ -86,6 +89,12 @@ func (m *matching) byAddress(was DeviceID) DeviceID {
 		}
 	}
 	return hosts.winner()
+}
+
+// onTrunk reports whether an address is that of a cable between switches.
+func (t *Topology) onTrunk(a netip.Addr) bool {
+	links := t.addresses[a].links
+	return len(links) > 0 && !slices.ContainsFunc(links, t.HostLink)
 }
 
 // byPlace goes by the ports of the switches that a device was cabled to.
@@ -148,10 +157,24 @@ func (m *matching) findReturned() {
 		}
 		tenures := m.from.Tenures(last)
 		left := tenures[len(tenures)-1]
-		if fold(left.Name) == fold(d.Name) && left.Host == d.Host && len(api.Without(d.Addrs, left.Addrs)) < len(d.Addrs) {
+		if fold(left.Name) == fold(d.Name) && left.Host == d.Host && m.hasAgain(d.Addrs, left.Addrs) {
 			m.returned[DeviceID(id)], m.taken[DeviceID(id)] = last, true
 		}
 	}
+}
+
+// hasAgain reports whether a device's own addresses have one of some former ones, and none that another device has brought along.
+func (m *matching) hasAgain(addrs, former []netip.Addr) (again bool) {
+	for _, a := range addrs {
+		switch {
+		case len(m.to.Owners(a)) > 1:
+		case slices.Contains(former, a):
+			again = true
+		case len(m.from.Owners(a)) == 1:
+			return false
+		}
+	}
+	return again
 }
 
 // Doubt is a device whose name, addresses and cables disagree about what a load has made of it.

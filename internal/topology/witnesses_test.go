@@ -78,3 +78,48 @@ func TestOnlyADisagreementIsADoubt(t *testing.T) {
 		}
 	}
 }
+
+func extended(t *Topology, rows string) *Topology {
+	return edited(t, "peer_port\n", "peer_port\n"+rows)
+}
+
+func TestALeafThatTakesARetiredNameStaysItself(t *testing.T) {
+	for name, rows := range map[string][3]string{
+		"an anycast gateway": {"leaf0,%[1]sleaf1,%[1]sleaf2,%[1]s", "leaf0,%[1]sleaf1,%[1]s", "leaf0,%[1]sleaf2,%[1]s"},
+		"a reused address":   {"leaf2,%s", "leaf1,%s", "leaf2,%s"},
+	} {
+		load := func(step int, names, nets []int) *Topology {
+			return extended(numberedRacks(names, nets, true), fmt.Sprintf(rows[step], "switch,vlan1,198.19.9.1,,\n"))
+		}
+		first := load(0, []int{0, 1, 2}, []int{0, 1, 2})
+		second := load(1, []int{0, 1}, []int{0, 1}).After(first).Dated(first, 1, time.Time{})
+		if renamed := Renamed(second, load(2, []int{0, 2}, []int{0, 1}).After(second)); renamed["leaf1"] != "leaf2" {
+			t.Errorf("with %s, the renamings are %v", name, renamed)
+		}
+	}
+}
+
+func TestAddressesOfCablesDoNotOutvoteANameAndItsHosts(t *testing.T) {
+	first := extended(numberedRacks([]int{0, 1}, []int{0, 1}, false),
+		"leaf0,switch,up0,198.19.8.0,,\nleaf0,switch,up1,198.19.8.2,,\nleaf1,switch,up0,198.19.8.4,,\nleaf1,switch,up1,198.19.8.6,,\n")
+	repatched := edited(first, "dn0", "dn1", "dn1", "dn0", "19.8.0", "19.8.4", "19.8.4", "19.8.0", "19.8.2", "19.8.6", "19.8.6", "19.8.2")
+	if renamed := Renamed(first, repatched.After(first)); len(renamed) > 0 {
+		t.Errorf("a trade of spine ports gives the renamings %v", renamed)
+	}
+	if renamed := Renamed(first, edited(first, "leaf0", "leaf1", "leaf1", "leaf0").After(first)); len(renamed) != 2 {
+		t.Errorf("a trade of names gives the renamings %v", renamed)
+	}
+}
+
+func TestParallelCablesKeepTheirIDsWhenOneEndIsRenumbered(t *testing.T) {
+	first := extended(numberedRacks([]int{0, 1}, []int{0, 1}, true), "leaf0,switch,a0,,s0,b0\nleaf0,switch,a1,,s0,b1\n")
+	for _, end := range []string{"a", "b"} {
+		next := edited(first, end+"0", end+"1", end+"1", end+"2").After(first)
+		for l, was := range first.Links {
+			is, stays := next.LinkByStable(first.StableLink(LinkID(l)))
+			if !stays || next.Links[is].FromPort != was.FromPort && next.Links[is].ToPort != was.ToPort {
+				t.Errorf("with the ports %s renumbered, %v has lost its id", end, first.API(LinkID(l)))
+			}
+		}
+	}
+}
