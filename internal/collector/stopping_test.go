@@ -2,22 +2,23 @@ package collector
 
 import (
 	"context"
-	"strings"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-func TestANodeStopsThoughItsDiskHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
-		if err := awaitStop(ctx, func() error { time.Sleep(time.Hour + time.Second); return nil }); err != nil {
-			t.Errorf("a stop that took a second: %v", err)
-		}
-		err := awaitStop(ctx, func() error { <-t.Context().Done(); return nil })
-		if err == nil || !strings.Contains(err.Error(), "disk") {
-			t.Errorf("a stop that hangs: %v", err)
-		}
-	})
+func TestOnlyAHungDiskCutsAStopShort(t *testing.T) {
+	for _, disk := range []error{nil, errors.New("hung")} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithCancel(t.Context())
+			stop()
+			began, slow := time.Now(), func() error { time.Sleep(time.Minute); return nil }
+			err := awaitStop(ctx, slow, func() error { return disk })
+			if took := time.Since(began); !errors.Is(err, disk) || (took < time.Minute) != (disk != nil) {
+				t.Errorf("with a disk that says %v, the stop gave %v after %v", disk, err, took)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
 }
