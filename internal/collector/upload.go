@@ -87,6 +87,9 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 	case u.Count == 0:
 		return nil
 	}
+	if err := checkFormat(u, c.node.Format()); err != nil {
+		return err
+	}
 	end, err := c.gate.Begin(u.Agent)
 	if err != nil {
 		return err
@@ -108,6 +111,14 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 	}
 	w.Header().Set(api.LeaderHeader, leader)
 	c.stats.reports.Add(uint64(u.Count))
+	return nil
+}
+
+// checkFormat holds back an upload that some member may be too old to apply.
+func checkFormat(u ingest.Upload, inForce int) error {
+	if len(u.Retired) > 0 && inForce < leastFormat {
+		return httpapi.Refuse(http.StatusServiceUnavailable, "this node takes merged reports once it knows that every member runs 0.4.0 or later")
+	}
 	return nil
 }
 
