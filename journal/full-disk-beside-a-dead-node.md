@@ -1,4 +1,4 @@
-# A disk that was full for a moment stopped a group of two (open)
+# A disk that was full for a moment stopped a group of two
 
 **Found by** an independent test of the core.
 
@@ -6,10 +6,16 @@
 With one node of three down, a second's disk was full for 3 s. The group then waited for the first to return, or for `--trust-disk`. Nothing was lost.
 
 ## Cause
-A node whose disk has failed opens its files anew and trusts them no more than at a start, since a failed sync may have dropped writes. So it pays [the price of a restart](restart-beside-a-dead-node.md).
+A node whose disk had failed opened its files anew and trusted them no more than at a start, since a failed sync may have dropped writes. So it paid [the price of a restart](restart-beside-a-dead-node.md).
 
-## Not fixed
-No fix was built. The process still knows what it told the others, so it could hold itself to its last term and entry in place of asking them. That changes the rule on which acknowledged data rests, and the exhaustive check of that rule would have to model it first.
+## Fix
+Unlike a new process, this one knows what it told the others. It remembers its last entry, term and vote (`replica/resume.go`).
+If the reopened files reach as far, it has broken no promise and goes on. If only the term or vote is missing, it takes that term and gives no second vote in it.
+Files that have lost an entry make it wait for the others, as before.
 
-## Test
-`TestADiskFailsForAMomentWhileAnotherNodeIsDown` is expected to fail, as `restart-waits`.
+## Cost and what is left
+None in time. The exhaustive model of rejoining does not have this path; the tests below and the fault histories do.
+A restart beside a dead node still waits, since a new process has no such memory.
+
+## Tests
+`TestADiskFailsForAMomentWhileAnotherNodeIsDown`, which was an expected failure. The opposite case is `TestADiskThatFailsAndComesBackOldWaitsForTheOthers`.
