@@ -38,8 +38,10 @@ func TestANewLeaderHoldsAnAlertAsLongAsTheRoutesWait(t *testing.T) {
 func TestAnAlertmanagerThatReturnsToANewLeaderIsNotToldToFireWhatIsOver(t *testing.T) {
 	r := newRig(t)
 	r.receiver.repeat, r.receiver.assumedHold, r.receiver.hold = 30*time.Second, defaultHold, func() time.Duration { return time.Minute }
-	r.put("a", closed)
+	r.put("a")
 	r.expect("a firing, a repeated")
+	r.expect("a repeated, a repeated") // It has now kept the alert for a whole hold.
+	r.put("a", closed)
 	r.fail = func(Event) error { return errors.New("away") }
 	r.failover()
 	r.elapsed += 2 * time.Minute
