@@ -30,8 +30,9 @@ const pagePatience = time.Second
 
 // alertmanager speaks version 2 of Alertmanager's API.
 type alertmanager struct {
-	api    *url.URL
-	routes atomic.Pointer[route]
+	api     *url.URL
+	routes  atomic.Pointer[route]
+	started *atomic.Int64 // the receiver's
 	// silenceRejectedAt is when it last would not make a silence, on clock.Mono.
 	silenceRejectedAt atomic.Pointer[time.Duration]
 }
@@ -41,10 +42,12 @@ func alertmanagerReceiver(base *url.URL) *receiver {
 	base = new(*base)
 	base.Path, base.RawPath = strings.TrimSuffix(strings.TrimRight(base.Path, "/"), "/api/v2/alerts"), ""
 	a := &alertmanager{api: base.JoinPath("api/v2")}
-	return &receiver{
+	r := &receiver{
 		send: a.send, tidy: a.tidy, rejectsSilences: a.rejectsSilences,
 		batch: 200, parallel: 1, hold: a.hold, assumedHold: defaultHold, repeat: repeatEvery,
 	}
+	a.started = &r.started
+	return r
 }
 
 type postedAlert struct {
@@ -90,6 +93,16 @@ func (a *alertmanager) send(ctx context.Context, events []Event) error {
 		patience = pagePatience
 	}
 	now := readClocks(a.readRoutes(ctx, patience))
+	failed := undelivered{}
+	events = slices.DeleteFunc(slices.Clone(events), func(e Event) bool {
+		if e.onlyTo != 0 && a.started.Load() > e.onlyTo {
+			failed[e.Finding.ID] = errRestarted
+		}
+		return failed[e.Finding.ID] != nil
+	})
+	if len(events) == 0 {
+		return failed
+	}
 	var first, later []postedAlert
 	for _, event := range events {
 		for _, labels := range event.replaces {
@@ -103,7 +116,6 @@ func (a *alertmanager) send(ctx context.Context, events []Event) error {
 		return err
 	}
 	var away, refused error
-	failed := undelivered{}
 	for _, event := range events {
 		if !event.quiet() && !event.wasQuiet {
 			continue

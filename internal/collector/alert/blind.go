@@ -52,6 +52,9 @@ func (s *sender) followAnalysis() {
 	switch f := s.blindFinding(api.Open, lag); {
 	case e != nil:
 		e.update(f)
+		if e.Resolving != 0 && !e.BlindAgain && s.ledger.Late.Total >= blindAfter {
+			e.BlindAgain, s.ledger.dirty = true, true
+		}
 	case s.ledger.Late.Total >= blindAfter:
 		s.ledger.add(f)
 	}

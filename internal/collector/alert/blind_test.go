@@ -49,3 +49,26 @@ func TestBriefLeadersThatAreAllBlindPage(t *testing.T) {
 		s.expect(20*time.Second, "hook", "analysis firing")
 	})
 }
+
+func TestOnlyANewSpellOfLagPagesWhileResolvedWaits(t *testing.T) {
+	for lagFor, want := range map[time.Duration]string{
+		0: "analysis resolved", 5 * time.Second: "analysis resolved", 2 * blindAfter: "analysis firing, analysis resolved",
+	} {
+		atSite(t, func(s *site) {
+			lag := func(lasts time.Duration) {
+				s.lag.Store(int64(time.Minute))
+				time.Sleep(lasts)
+				s.lag.Store(0)
+				time.Sleep(3 * settle)
+			}
+			s.flags("hook")
+			time.AfterFunc(2*blindAfter, func() { s.setDown("hook") })
+			lag(2 * blindAfter)
+			s.expect(0, "hook", "analysis firing")
+			lag(lagFor)
+			s.flags("hook")
+			s.setDown()
+			s.expect(2*settle, "hook", want)
+		})
+	}
+}

@@ -66,33 +66,80 @@ func (l *ledger) standDown(returned map[string]uint64) {
 	}
 }
 
-// showHolding tells the other members which alerts this one has in full and will resolve. One that fails holds none.
+// heldAlert is how a member has been told of a finding.
+type heldAlert struct {
+	returned     uint64 // the finding's, as is acknowledged
+	acknowledged bool
+	recurrence   uint64
+	current      bool // it has taken that recurrence, and is not about to resolve
+	sure         bool // it has the alert in full, and will resolve it; one that fails is sure of none
+}
+
+// showHolding tells the other members which alerts this one has.
 func (s *sender) showHolding() {
-	holding := map[string]uint64{}
-	if len(s.cluster) > 1 && s.unrepeated.Load() == 0 {
-		for id, e := range s.ledger.Entries {
-			resolving := e.Resolving != 0 && e.finding.Returned == e.Returned && len(s.outbox.retries) == 0
-			if e.taken() && !e.Copied && (e.Attempt == nil || resolving) {
-				holding[id] = e.finding.Returned
-			}
+	holding := map[string]heldAlert{}
+	for id, e := range s.ledger.Entries {
+		if len(s.cluster) < 2 || !e.taken() || e.Copied {
+			continue
+		}
+		resolving := e.Resolving != 0 && e.finding.Returned == e.Returned && len(s.outbox.retries) == 0
+		holding[id] = heldAlert{
+			returned: e.finding.Returned, acknowledged: e.finding.Acknowledged != nil, recurrence: e.Recurrence,
+			current: e.Resolving == 0 && e.Told.Recurrence == e.Recurrence,
+			sure:    s.unrepeated.Load() == 0 && !e.Custody.Lapsed && (e.Attempt == nil || resolving),
 		}
 	}
 	s.holding.Store(&holding)
 }
 
-// leftToCluster reports whether a page that this member has missed should wait, because its fault is over and another
-// member holds the alert. Sent just before the end, it would come out of this member's wait for its peers after their
-// "resolved". A member that has not read its ledger yet may hold it too.
-func (s *sender) leftToCluster(e *entry) bool {
-	if e.Attempt == nil || e.Attempt.Change != Firing || !e.over() {
-		return false
-	}
-	return slices.ContainsFunc(s.cluster, func(other *receiver) bool {
+// othersHolding returns how the other members hold the latest spell of the entry's finding.
+// It also reports whether any has yet to read its ledger.
+func (s *sender) othersHolding(e *entry) (alerts []heldAlert, unread bool) {
+	for _, other := range s.cluster {
 		holding := other.holding.Load()
 		if other == s.receiver || holding == nil {
-			return other != s.receiver
+			unread = unread || other != s.receiver
+		} else if held, ok := (*holding)[e.finding.ID]; ok && held.returned == e.finding.Returned {
+			alerts = append(alerts, held)
 		}
-		returned, holds := (*holding)[e.finding.ID]
-		return holds && returned == e.finding.Returned
+	}
+	return alerts, unread
+}
+
+// labelAsCluster gives an alert that this member lacks the recurrence under which another has paged for it.
+// One that was away has not seen the same returns of a flapping fault.
+func (s *sender) labelAsCluster(e *entry) {
+	untold := e.Events == 0 || e.Told.Recurrence != e.Recurrence
+	if e.Resolving != 0 || !untold && !e.Custody.Lapsed {
+		return
+	}
+	alerts, _ := s.othersHolding(e)
+	i := slices.IndexFunc(alerts, func(held heldAlert) bool {
+		return held.current && held.acknowledged == (e.finding.Acknowledged != nil) && (untold || held.sure)
 	})
+	if i >= 0 && alerts[i].recurrence != e.Recurrence {
+		e.Recurrence, s.ledger.dirty = alerts[i].recurrence, true
+	}
+}
+
+// overAndHeldElsewhere reports whether the entry's fault is over, and another member holds its alert or may do.
+func (s *sender) overAndHeldElsewhere(e *entry) bool {
+	alerts, unread := s.othersHolding(e)
+	return e.over() && (unread || slices.ContainsFunc(alerts, func(held heldAlert) bool { return held.sure }))
+}
+
+// leftToCluster reports whether an alert that this member has missed or lost should wait. Sent just before the end,
+// it would come out of this member's wait for its peers after their "resolved".
+func (s *sender) leftToCluster(e *entry) bool {
+	lacks := e.Attempt == nil && e.Custody.Lapsed || e.Attempt != nil && e.Attempt.Change == Firing
+	return lacks && s.overAndHeldElsewhere(e)
+}
+
+// repeatEvent returns a repeat, which for the same reason is not meant for a member that has restarted unnoticed.
+func (s *sender) repeatEvent(e *entry, v view) Event {
+	event := s.alertEvent(repeated, e, v)
+	if !e.Custody.Lapsed && s.overAndHeldElsewhere(e) {
+		event.onlyTo = e.Custody.Started
+	}
+	return event
 }

@@ -3,6 +3,9 @@ package alert
 import (
 	"errors"
 	"testing"
+	"time"
+
+	"dropsight/internal/api"
 )
 
 func TestAMemberThatWasAwayPagesOnlyForWhatNoOtherHasResolved(t *testing.T) {
@@ -65,4 +68,25 @@ func TestMembersGiveAReturnTheSameLabelsWheneverTheyReadIt(t *testing.T) {
 	if late.expect("a firing"); labels[0] == "" || labels[0] != labels[1] {
 		t.Errorf("recurrences %q", labels)
 	}
+}
+
+func TestAMemberThatWasAwayLabelsAFlappingFaultAsTheOtherDoes(t *testing.T) {
+	atSite(t, func(s *site) {
+		s.flags("am1", "am2")
+		s.setDown("am2")
+		for _, change := range []func(*api.Finding){grown, taken, closed, reopened, closed, reopened} {
+			s.put("a", change, func(f *api.Finding) { f.LastSeen = time.Now() })
+			time.Sleep(5 * time.Second)
+		}
+		s.flags("am1", "am2")
+		s.setDown()
+		s.expect(time.Minute, "am2", "a firing 4, a repeated 4, a resolved")
+		s.expect(0, "am1", "a acknowledged, a firing, a firing 4, a repeated 4, a resolved")
+
+		s.put("a", taken)
+		time.Sleep(time.Second)
+		s.put("a", reopened)
+		s.expect(time.Second, "am1", "a acknowledged 4, a firing 6")
+		s.expect(0, "am2", "a acknowledged 4, a firing 6")
+	})
 }

@@ -46,9 +46,11 @@ type receiver struct {
 
 	cluster   []*receiver // all Alertmanagers, if it is one
 	elsewhere resolvedElsewhere
-	holding   atomic.Pointer[map[string]uint64] // the findings whose alerts it holds, each with its Returned
+	holding   atomic.Pointer[map[string]heldAlert] // by finding
+	started   atomic.Int64                         // when its process did, in Unix milliseconds on its own clock; 0 unless the latest read said
 
-	deniedAt atomic.Pointer[time.Duration] // when it last turned this node away, unless it has taken an event since
+	deniedAt     atomic.Pointer[time.Duration] // when it last turned this node away, unless it has taken an event since
+	failingSince atomic.Pointer[time.Duration] // as in its ledger, but on clock.Mono; nil while no event is due
 
 	sent, failed, skipped, waiting atomic.Int64
 	overdue                        atomic.Int64 // waiting events that have failed again and again

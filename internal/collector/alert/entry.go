@@ -47,7 +47,10 @@ type entry struct {
 	Listed   []uint32 `cbor:"17,keyasint,omitempty"`
 	Relisted int      `cbor:"18,keyasint,omitempty"`
 	// Copied marks an entry that came from another Alertmanager's ledger, until this one has taken the alert too.
-	Copied bool `cbor:"19,keyasint,omitempty"`
+	Copied  bool    `cbor:"19,keyasint,omitempty"`
+	Custody custody `cbor:"20,keyasint,omitzero"`
+	// BlindAgain says that the analysis has been late for long enough to page, while Resolved was on its way.
+	BlindAgain bool `cbor:"21,keyasint,omitempty"`
 
 	finding *api.Finding
 }
@@ -182,8 +185,7 @@ func (e *entry) stale(now time.Time) bool {
 func (e *entry) due(v view, now time.Time, hold time.Duration) Change {
 	state, told := e.state(now), e.Told
 	told.Name = told.name()
-	// Earlier versions saved Fired on their wall clock, which may be ahead.
-	held := v.Quiet == "" && (now.Sub(time.UnixMilli(e.Fired)).Abs() < hold || now.Sub(e.finding.Until.Time()).Abs() < settle)
+	held := v.Quiet == "" && (e.firedFor(now) < hold || now.Sub(e.finding.Until.Time()).Abs() < settle)
 	switch {
 	case e.Resolving != 0:
 		return Resolved

@@ -49,6 +49,8 @@ type Event struct {
 	view     view
 	replaces []map[string]string // other labels under which the receiver may hold the alert
 	wasQuiet bool                // the receiver may hold a silence for it
+	// onlyTo, if set, keeps the event from an Alertmanager that has started later than this.
+	onlyTo int64
 }
 
 // alertName calls unlocated harm a link fault, so that finding the link later does not page again.

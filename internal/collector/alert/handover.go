@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 )
 
 // PathReach tells another collector on GET which receivers this one can reach now, by their keys.
+// The query may say, by key, for how long each has been failing.
 const PathReach = "/v1/peer/alerts/reach"
 
 const (
@@ -22,9 +24,6 @@ const (
 	compareEvery = 5 * time.Second
 	// handOverEvery keeps two nodes that each have a flaw from passing the lead to and fro.
 	handOverEvery = 30 * time.Second
-	// deniedFor is how long a node counts a receiver that has turned it away as out of its reach.
-	// So one that turns every node away costs each a single turn in that time.
-	deniedFor = time.Hour
 )
 
 // Peers are the other collectors.
@@ -40,9 +39,6 @@ func (p Peers) get(ctx context.Context, address, path string, timeout time.Durat
 
 // reachable reports whether the receiver's server answers, other than through a gateway that cannot reach it. It sends no event and no secret.
 func (r *receiver) reachable(ctx context.Context) bool {
-	if at := r.deniedAt.Load(); at != nil && clock.Mono()-*at < deniedFor {
-		return false
-	}
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodHead, r.origin, nil)
@@ -58,13 +54,15 @@ func (r *receiver) reachable(ctx context.Context) bool {
 	return resp.StatusCode < http.StatusBadGateway || resp.StatusCode > http.StatusGatewayTimeout
 }
 
-func (a *Alerter) reached(ctx context.Context) []string {
+func (a *Alerter) reached(ctx context.Context) []string { return a.reachedDuring(ctx, nil) }
+
+func (a *Alerter) reachedDuring(ctx context.Context, outages url.Values) []string {
 	receivers := a.current.Load().receivers
 	keys := make([]string, len(receivers))
 	var asking sync.WaitGroup
 	for i, r := range receivers {
 		asking.Go(func() {
-			if r.reachable(ctx) {
+			if !r.deniedDuring(outages) && r.reachable(ctx) {
 				keys[i] = r.key
 			}
 		})
@@ -76,7 +74,7 @@ func (a *Alerter) reached(ctx context.Context) []string {
 // ServeReach answers PathReach.
 func (a *Alerter) ServeReach(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(a.reached(r.Context())) // the peer asks again
+	_ = json.NewEncoder(w).Encode(a.reachedDuring(r.Context(), r.URL.Query())) // the peer asks again
 }
 
 // GiveWay hands the lead to a peer that reaches a receiver which this leader cannot, and all that it can. It returns when ctx ends.
@@ -133,12 +131,13 @@ func (a *Alerter) betterPlaced(ctx context.Context, peers Peers, stuck []*receiv
 	if len(addresses) == 0 {
 		return nil
 	}
-	theirs := make([][]string, len(addresses))
+	theirs, outages := make([][]string, len(addresses)), a.outages()
+	path := PathReach + "?" + outages.Encode()
 	var asking sync.WaitGroup
 	for i, address := range addresses {
-		asking.Go(func() { _ = peers.get(ctx, address, PathReach, reachTimeout+time.Second, &theirs[i]) }) // one that is away reaches nothing
+		asking.Go(func() { _ = peers.get(ctx, address, path, reachTimeout+time.Second, &theirs[i]) }) // one that is away reaches nothing
 	}
-	own := a.reached(ctx)
+	own := a.reachedDuring(ctx, outages)
 	asking.Wait()
 	needed := slices.DeleteFunc(slices.Clone(own), func(key string) bool {
 		return slices.ContainsFunc(spared, func(r *receiver) bool { return r.key == key })

@@ -58,13 +58,17 @@ func (s *sender) holdFor() time.Duration {
 	return cmp.Or(l.Hold, s.assumedHold)
 }
 
-// readRoutes returns the reply's header, if there was one.
+// readRoutes also notes when Alertmanager started. It returns the reply's header, if there was one.
 func (a *alertmanager) readRoutes(ctx context.Context, patience time.Duration) http.Header {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var status struct{ Config struct{ Original string } }
+	var status struct {
+		Config struct{ Original string }
+		Uptime time.Time // when it started
+	}
 	var config struct{ Route route }
 	header, err := a.call(ctx, http.MethodGet, "status", nil, &status)
+	a.started.Store(max(0, status.Uptime.UnixMilli()))
 	if err == nil && yaml.Unmarshal([]byte(status.Config.Original), &config) == nil {
 		a.routes.Store(&config.Route)
 	} else {

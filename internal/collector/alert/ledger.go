@@ -25,6 +25,8 @@ type ledger struct {
 	Labels    *labelSet         `json:"labels,omitempty"` // of the alerts that have no Former; nil if a program before 0.4 saved it
 	Hold      time.Duration     `json:"hold,omitempty"`   // as the receiver last gave it
 	Late      lateness          `json:"late,omitzero"`
+	// Failing is when a send first failed, since the last time that no event was due.
+	Failing api.Instant `json:"failing,omitempty"`
 
 	members map[string]*member // of all groups, by finding; none has an entry
 	dirty   bool               // it differs from the saved copy in more than After
@@ -125,11 +127,20 @@ func (l *ledger) told(event Event, now time.Time) {
 		l.GapUntold = false
 	case Resolved:
 		l.remove(e)
-		f := e.finding // which has no Returned until the store is in format 5
-		if back := f.Returned > e.Returned || f.Until.Time().Sub(time.UnixMilli(e.Resolving)) > settle; f.State == api.Open || f.State == api.Closed && back {
-			l.addAgain(f)
+		if e.cameBack() {
+			l.addAgain(e.finding)
 		}
 	default:
 		e.told(event.Change, event.view, now)
 	}
+}
+
+// cameBack reports whether the fault has returned since Resolved became due.
+func (e *entry) cameBack() bool {
+	f := e.finding       // which has no Returned until the store is in format 5
+	if f.ID == blindID { // Each leader makes up its times anew.
+		return e.BlindAgain
+	}
+	back := f.Returned > e.Returned || f.Until.Time().Sub(time.UnixMilli(e.Resolving)) > settle
+	return f.State == api.Open || f.State == api.Closed && back
 }

@@ -153,6 +153,9 @@ func (s *sender) finish(ctx context.Context, d delivery) {
 		return
 	}
 	for _, event := range d.events {
+		if d.took(event) || ctx.Err() == nil {
+			s.recordCustody(s.ledger.Entries[event.Finding.ID], event.Change, d.took(event))
+		}
 		if !d.took(event) {
 			r := o.retries[event.Key]
 			o.retries[event.Key] = retry{r.failures + 1, s.mono() + min(roundEvery<<min(r.failures, 8), maxPause)}

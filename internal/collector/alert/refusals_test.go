@@ -10,6 +10,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"dropsight/internal/clock"
 )
 
 // The proxy stands in for a limit on alerts, over which Alertmanager drops one and answers 200.
@@ -97,5 +100,39 @@ func TestAnAlertThatAProxyRelabelsCountsAsTaken(t *testing.T) {
 		if err := alertmanagerReceiver(base).send(t.Context(), r.heard); err != nil {
 			t.Errorf("with %q rewritten: %v", word, err)
 		}
+	}
+}
+
+func TestADenialCountsOnlyWithinItsOutage(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	config := Config{PageURL: "http://127.0.0.1:8460", Webhooks: []string{server.URL}}
+	leader, err := New(config)
+	check(t, err)
+	other, err := New(config)
+	check(t, err)
+	other.current.Load().receivers[0].deniedAt.Store(new(clock.Mono() - 20*time.Second))
+	peer := httptest.NewTLSServer(http.HandlerFunc(other.ServeReach))
+	defer peer.Close()
+	peers := Peers{func() []string { return []string{peer.Listener.Addr().String()} }, peer.Client().Transport}
+
+	r, pager := newRig(t), leader.current.Load().receivers[0]
+	pager.send, r.receiver = r.receiver.send, pager
+	r.fail = func(Event) error { return errDenied }
+	r.put("a")
+	r.failover()
+	r.rounds(20)
+	r.failover()
+	r.rounds(1)
+	if better := leader.betterPlaced(t.Context(), peers, []*receiver{pager}); len(better) > 0 {
+		t.Error("a node that was turned away in this outage gets another turn")
+	}
+	r.fail = func(Event) error { return nil }
+	r.expect("a firing")
+	r.fail = func(Event) error { return errDenied }
+	r.put("b")
+	r.rounds(2)
+	if better := leader.betterPlaced(t.Context(), peers, []*receiver{pager}); len(better) == 0 {
+		t.Error("a node that was turned away in an earlier outage gets no turn")
 	}
 }

@@ -212,7 +212,11 @@ func (l *ledger) owed() (n int) {
 // skipTo passes over the findings that another receiver has dealt with. Those that it never took are still owed.
 func (l *ledger) skipTo(other *ledger) {
 	for _, e := range l.Entries {
-		if e.Resolving != 0 && other.dealtWith(e.finding) {
+		if !other.dealtWith(e.finding) {
+			continue
+		}
+		e.Custody.Served = true
+		if e.Resolving != 0 {
 			l.resolveAsItIs(e)
 		}
 	}
@@ -242,7 +246,7 @@ func (l *ledger) copyMember(other *ledger) {
 	*l = *other
 	l.dirty = true
 	for _, e := range l.Entries {
-		e.Copied = e.Events > 0
+		e.Copied, e.Custody = e.Events > 0, custody{Served: e.Custody.Served, Lapsed: e.Custody.Lapsed}
 	}
 	for id, e := range own {
 		switch theirs := l.Entries[id]; {

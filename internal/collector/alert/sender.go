@@ -40,6 +40,7 @@ func (s *sender) run(ctx context.Context) {
 	defer s.overdue.Store(0)
 	defer s.unrepeated.Store(0)
 	defer s.holding.Store(nil)
+	defer s.failingSince.Store(nil)
 	ticker := time.NewTicker(roundEvery)
 	defer ticker.Stop()
 	var logged string
@@ -94,6 +95,7 @@ func (s *sender) round(ctx context.Context) error {
 	}
 	s.followAnalysis()
 	due := s.events(mutes)
+	s.dateFailures(due)
 	// Saving first fixes the events' keys for any later leader.
 	if err := s.save(); err != nil {
 		return err
@@ -116,13 +118,14 @@ func (s *sender) events(mutes []api.Mute) (due []Event) {
 	hasEvent := map[string]bool{}
 	for _, e := range l.oldestFirst() {
 		l.dirty = e.relist() || l.dirty
+		s.labelAsCluster(e)
 		id, v := e.finding.ID, e.view(mutes)
 		if repeat && e.Events > 0 {
 			s.standing[id] = true
 		}
 		next := e.Attempt
 		if next == nil || !s.outbox.busy[id] {
-			next = e.next(e.due(v, now, hold), v)
+			next = e.next(e.due(v, now, s.holdOf(e, hold, now)), v)
 		}
 		switch stale := e.stale(now); {
 		case (stale || e.spent(v, now)) && !s.outbox.busy[id]:
@@ -134,7 +137,7 @@ func (s *sender) events(mutes []api.Mute) (due []Event) {
 			l.try(e, next, now)
 			due, hasEvent[id] = append(due, s.alertEvent(next.Change, e, next.View)), true
 		case s.standing[id] && e.Events > 0 && (!e.Copied || !e.over()):
-			due = append(due, s.alertEvent(repeated, e, v))
+			due = append(due, s.repeatEvent(e, v))
 		}
 	}
 	for _, v := range l.Verified {
