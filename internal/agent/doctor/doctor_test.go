@@ -180,3 +180,15 @@ func TestRailsAndAMissingAddress(t *testing.T) {
 		expect(t, results[step.check], step.verdict, step.text)
 	}
 }
+
+func TestTracesBesideAnAgentAndAProbe(t *testing.T) {
+	chain(t, func(link, end int) string { return fmt.Sprintf("198.18.%d.%d/24", link, end+1) })
+	own := []netip.Addr{netip.MustParseAddr("198.18.0.1")}
+	layout := must.Get(hostnet.Interfaces(own))
+	for _, held := range []rotation.Ports{ports, {First: ports.First - api.PortSpan}} {
+		t.Cleanup(must.Get(hostnet.OpenRing(layout, own, held, hostnet.RingBytes(0))).Close)
+		t.Cleanup(must.Get(hostnet.OpenSockets(layout, held)).Close)
+	}
+	results := checkTraces(t.Context(), Options{Port: ports.First, Peer: netip.MustParseAddr("198.18.2.2")}, true)
+	expect(t, results[0], OK, "198.18.0.2 > 198.18.1.2")
+}

@@ -2,10 +2,12 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 	"time"
 
 	"dropsight/internal/agent/traceroute"
@@ -51,11 +53,30 @@ func checkTraces(ctx context.Context, o Options, agentRuns bool) []Result {
 			return []Result{{"traces", Fail, fmt.Sprintf("the topology has no path from %s to %s", src, o.Peer), "name another host of the topology"}}
 		}
 	}
-	found, err := trace(ctx, src, o.Peer, ports, routers)
-	if err != nil {
+	used := ports
+	if agentRuns {
+		used = unusedPorts(ports)
+	}
+	found, err := trace(ctx, src, o.Peer, used, routers)
+	switch {
+	case errors.Is(err, syscall.EADDRINUSE):
+		return []Result{{"traces", Fail, err.Error(), "wait until any other doctor on this host has finished"}}
+	case err != nil:
 		return []Result{{"traces", Fail, err.Error(), "let UDP " + portRange(ports) + " out of this host"}}
 	}
 	return judgeTraces(found, o.Topology)
+}
+
+// unusedPorts returns some of a range's ports that no prober binds or reads, since `probe` may be using that range.
+// They lie between its port for messages and its first source port.
+func unusedPorts(of rotation.Ports) rotation.Ports {
+	const count = 7
+	first := of.Messages() + 1
+	return rotation.Ports{
+		First: first,
+		Dst:   rotation.Range{First: first, Count: count, Stride: 1},
+		Src:   rotation.Range{First: first + count, Count: count, Stride: 1},
+	}
 }
 
 // sourceFor asks the routing table. It sends nothing.
