@@ -67,6 +67,8 @@ type Ledger struct {
 	WarnsOfAll bool
 	// Paused, if set, reports whether orders keep the host and a peer from talking.
 	Paused func(peer netip.Addr) bool
+	// Whole, if set, is told of each window of a rotation once all of its probes have arrived.
+	Whole func(t api.Tuple, window uint32)
 
 	ports       rotation.Ports
 	streams     streams
@@ -150,6 +152,7 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 		s.count(at, h.Count)
 		if a.N == int(h.Count) && len(a.Flips) == 0 && a.TTL == s.ttl && delay < Slow {
 			l.Counters.Received += uint64(a.N)
+			l.tellWhole(a)
 			if wait, timed := l.waited(s, anchor{at, h.Sent}, delay, timed); timed && !s.burst() {
 				l.timeClean(s, h.Size, anchor{at, h.Sent}, wait)
 			}
@@ -170,6 +173,12 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 		return
 	}
 	l.fill(w, a, at, delay, timed)
+}
+
+func (l *Ledger) tellWhole(a *wire.Arrival) {
+	if l.Whole != nil && !a.Header.Pinned {
+		l.Whole(a.Tuple, a.Header.Window)
+	}
 }
 
 // stream returns nil if there are too many.

@@ -180,6 +180,9 @@ func (l *Ledger) fill(w *window, a *wire.Arrival, at api.Instant, delay time.Dur
 			l.reordered = at
 		}
 		l.timeArrival(w, anchor{at, a.Header.Sent}, delay, timed)
+		if w.missing() == 0 {
+			l.tellWhole(a)
+		}
 	}
 
 	switch {

@@ -4,6 +4,7 @@ package twohost
 
 import (
 	"net"
+	"net/netip"
 	"strconv"
 	"strings"
 	"testing"
@@ -211,4 +212,31 @@ func TestAnMTUThatFallsBelowTheSizeEndsTheRun(t *testing.T) {
 			t.Errorf("got %+v, %v", r, err)
 		}
 	})
+}
+
+func TestAFiveTupleThatIsDeadFromTheStartIsNotClean(t *testing.T) {
+	t.Parallel()
+	caller, router := twoHosts(t)
+	from, to := netip.MustParseAddr("198.18.0.2"), netip.MustParseAddr(listenerAddr)
+	dead := rotation.Ports{First: DefaultPort}.Slot(from, to, 0).Tuple
+	router.sh(`nft 'add table ip t; add chain ip t f {type filter hook forward priority 0;}
+		add rule ip t f iif swp0 udp sport %d udp dport %d drop'`, dead.SrcPort, dead.DstPort)
+	r := call(t, caller, listenerAddr, brief)
+	if len(r.Out.Clean) != cleanPaths || r.Out.Clean[0].Tuple == dead {
+		t.Errorf("%v is dead, and these are clean: %v", dead, r.Out.Clean)
+	}
+	if len(r.Host) == 0 && r.Out.byTuple[dead] == nil {
+		t.Errorf("no host had trouble, and yet its loss is not listed: %+v", r.Out.Counters)
+	}
+}
+
+func TestAFiveTupleThatMissesATurnIsNotComplete(t *testing.T) {
+	ports := rotation.Ports{Src: rotation.Range{First: 1, Count: 4, Stride: 1}, Dst: rotation.Range{Count: 1, Stride: 1}}
+	a, peer := arrivals{byTuple: map[api.Tuple]wholeWindows{}}, netip.MustParseAddr(listenerAddr)
+	for _, window := range []uint32{1, 2, 3, 4, 5, 7, 8, 9} {
+		a.add(ports.Slot(peer, peer, window).Tuple, window)
+	}
+	if got := a.complete(ports); len(got) != 2 || got[0] != 1 || got[1] != 3 {
+		t.Errorf("got the windows %v, want 1 and 3", got)
+	}
 }

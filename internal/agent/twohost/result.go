@@ -33,7 +33,8 @@ type Direction struct {
 	// LostSizes are the IP lengths of the shortest and the longest probe that was lost.
 	LostSizes [2]int `json:"lost_sizes,omitzero"`
 
-	byTuple map[api.Tuple]*Harm
+	byTuple  map[api.Tuple]*Harm
+	complete []uint32 // as in the receiver's last update
 }
 
 // Path is the routers on a five-tuple's way.
@@ -45,17 +46,12 @@ type Path struct {
 // cleanPaths is as many as routers answer for at once, after the traces of harmed five-tuples.
 const cleanPaths = 4
 
-// cleanWindows returns early windows whose five-tuples differ and were not harmed. A window has up to train probes.
-func (d *Direction) cleanWindows(ports rotation.Ports, train int) (windows []uint32) {
-	if d.Counters.Received == 0 {
-		return nil
-	}
-	taken := map[api.Tuple]bool{}
-	sent := min((d.Counters.Sent+uint64(train)-1)/uint64(train), MaxSourcePorts*MaxSinkPorts)
-	for window := uint32(0); window < uint32(sent) && len(windows) < cleanPaths; window++ {
-		t := ports.Slot(d.From, d.To, window).Tuple
-		if h := d.byTuple[t]; !taken[t] && (h == nil || h.Lost+h.Corrupt == 0) {
-			windows, taken[t] = append(windows, window), true
+// cleanWindows returns early windows whose five-tuples differ, and whose probes all arrived unharmed.
+func (d *Direction) cleanWindows(ports rotation.Ports) (windows []uint32) {
+	for _, window := range d.complete {
+		h := d.byTuple[ports.Slot(d.From, d.To, window).Tuple]
+		if len(windows) < cleanPaths && (h == nil || h.Lost+h.Corrupt == 0) {
+			windows = append(windows, window)
 		}
 	}
 	return windows
@@ -79,7 +75,7 @@ type Trouble struct {
 // add takes an update from the host that receives in and sends out.
 func (r *Result) add(u update, in, out *Direction) {
 	out.Counters.Sent, u.Counters.Sent = u.Counters.Sent, in.Counters.Sent
-	in.Counters = u.Counters
+	in.Counters, in.complete = u.Counters, u.Complete
 	for _, h := range u.Hits {
 		switch h.Kind {
 		case api.Loss:

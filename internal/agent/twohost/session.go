@@ -17,7 +17,9 @@ import (
 	"time"
 
 	"dropsight/internal/agent/hostnet"
+	"dropsight/internal/agent/ledger"
 	"dropsight/internal/agent/wire"
+	"dropsight/internal/clock"
 )
 
 // The two hosts exchange JSON values: the caller's Settings, the listener's empty update
@@ -88,6 +90,7 @@ func serve(ctx context.Context, conn net.Conn, port uint16) error {
 		return errors.Join(err, s.out.Encode(update{Error: err.Error()}))
 	}
 	defer d.Close()
+	d.MissedNothing()
 	if err := s.out.Encode(update{}); err != nil {
 		return err
 	}
@@ -125,6 +128,7 @@ func Call(ctx context.Context, host string, port uint16, settings Settings, prog
 	local, peer := ends(conn)
 	s := newSession(conn, conn)
 	var ready update
+	asked := clock.Mono()
 	if err := errors.Join(s.out.Encode(settings), s.read(&ready)); err != nil {
 		return nil, err
 	}
@@ -136,6 +140,9 @@ func Call(ctx context.Context, host string, port uint16, settings Settings, prog
 		return nil, err
 	}
 	defer d.Close()
+	if clock.Mono()-asked < ledger.Grace { // The listener waits longer than that before it sends.
+		d.MissedNothing()
+	}
 
 	result := &Result{Out: Direction{From: local, To: peer}, In: Direction{From: peer, To: local}}
 	var mu sync.Mutex
@@ -151,12 +158,12 @@ func Call(ctx context.Context, host string, port uint16, settings Settings, prog
 		result.add(u, &result.Out, &result.In)
 	})
 	if err == nil {
-		err = s.out.Encode(result.In.cleanWindows(d.ports, d.plan.Train))
+		err = s.out.Encode(result.In.cleanWindows(d.ports))
 	}
 	if err != nil {
 		return result, err
 	}
-	result.Out.Clean = d.trace(context.WithoutCancel(ctx), result.Out.cleanWindows(d.ports, d.plan.Train))
+	result.Out.Clean = d.trace(context.WithoutCancel(ctx), result.Out.cleanWindows(d.ports))
 	return result, s.read(&result.In.Clean)
 }
 
