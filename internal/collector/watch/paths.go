@@ -116,6 +116,10 @@ func (q *question) trace(uses []record, changes map[change]bool) error {
 		}
 		// Two overlap for a while after a load. The note of what it changed is at the start of that, which may be before the span.
 		for len(uses) > 0 && epoch.until >= uses[0].from && uses[0].from >= q.sought.from && !q.changed(r, changes, uses[0].from) {
+			// If a load was undone, the note compares the next topology with that of an earlier epoch.
+			if slices.ContainsFunc(known, func(earlier span) bool { return earlier.until >= epoch.until }) {
+				break
+			}
 			epoch.until, uses = max(epoch.until, uses[0].until), uses[1:]
 		}
 		if r.links == nil {

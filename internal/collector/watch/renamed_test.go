@@ -62,3 +62,17 @@ func TestARenamedHostKeepsItsHistory(t *testing.T) {
 	r.want("z1 a2", 150, 300, "clean")
 	r.want("a1 a2", 150, 300, "clean")
 }
+
+func TestALoadThatWasUndoneDecidesNoLaterPaths(t *testing.T) {
+	r := newRig(t, leafSpine())
+	r.runTo(100)
+	r.load(strings.Replace(leafSpine(), "198.18.1.1,leaf1,a", "198.18.1.1,leaf3,c", 1))
+	r.runTo(108)
+	r.load(leafSpine())
+	r.runTo(116)
+	r.load(leafSpine("s1,switch,spare,198.19.9.9,,"))
+	r.runTo(250)
+	r.change(store.Change{Findings: []api.Finding{r.lossOn("f", link("leaf1", "s1"), 180, 182)}})
+	r.want("a1 a2", 50, 200, "harmed; f harmed")
+	r.want("a3 a2", 50, 200, "clean")
+}
