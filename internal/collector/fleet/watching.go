@@ -30,7 +30,7 @@ func (m *Manager) KeepHistory(keep time.Duration) {
 		o := m.orders.Load()
 		found := m.analysed(o)
 		// Until every agent has had its turn with this leader, the time is left to a later look.
-		if o == nil || o.plan == nil || len(found.Rates) != len(o.topology.Links) && len(o.paused) < len(o.hosts) ||
+		if o == nil || o.plan == nil || o.awaitsRates(&found) ||
 			!found.Warm || clock.Mono()-m.registry.listeningSince() < 3*o.interval {
 			continue
 		}
@@ -41,6 +41,11 @@ func (m *Manager) KeepHistory(keep time.Duration) {
 	if m.Ctx.Err() == nil {
 		m.Log.Warn("this leader no longer records what is watched", "error", failure)
 	}
+}
+
+// awaitsRates reports whether links' rates are still to come. None are measured without a topology, or without probes.
+func (o *orders) awaitsRates(found *analysis.Overview) bool {
+	return len(found.Rates) != len(o.topology.Links) && !o.Flat && len(o.paused) < len(o.hosts)
 }
 
 func (m *Manager) look(o *orders, found *analysis.Overview) *watch.Look {

@@ -239,7 +239,7 @@ func wiring(t *topology.Topology) map[subject]subject {
 		if from := &t.Devices[link.From]; from.Host {
 			who = subjectOf(from.Name)
 			for _, a := range from.Addrs {
-				sums[who] += subjectOf(a.String())
+				sums[who] += subjectOf(a.String() + "/" + networkName(t.Network(a)))
 			}
 		} else if t.Devices[link.To].Host {
 			continue

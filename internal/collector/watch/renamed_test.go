@@ -76,3 +76,13 @@ func TestALoadThatWasUndoneDecidesNoLaterPaths(t *testing.T) {
 	r.want("a1 a2", 50, 200, "harmed; f harmed")
 	r.want("a3 a2", 50, 200, "clean")
 }
+
+func TestAHostThatMovesToAnotherVRFHasNoPathFromThen(t *testing.T) {
+	withVRFs := strings.Replace(strings.ReplaceAll(leafSpine(), "\n", ",\n"), "peer_port,", "peer_port,vrf", 1)
+	r := newRig(t, withVRFs)
+	r.runTo(100)
+	r.load(strings.Replace(withVRFs, "leaf1,a,", "leaf1,a,red", 1))
+	r.runTo(250)
+	r.want("a1 a2", 50, 200, "unknown; no_path 88-200")
+	r.want("b1 a2", 50, 200, "clean")
+}
