@@ -18,7 +18,8 @@ Time is counted in polls, so a paused machine does not blame its disk. A node th
   We first blamed a change to topology loads for that failure. Only a hung disk cuts a stop short now.
 
 ## Cost
-A disk that needs over 15 s for one write takes its node out of the group for the rest of that write. Reads of a mapped file are not timed.
+A disk that needs over 15 s for one write takes its node out of the group for the rest of that write. With one node of three down, that stops the group,
+where 0.5.0 went on acknowledging if only `state.db` hung. Nothing is lost. Reads of a mapped file are not timed.
 
 ## Tests
 `TestANodeWhoseWriteHangsWithdrawsAndSaysWhy`, `TestManySlowWritesAreNoHang`, `TestOnlyAHungDiskCutsAStopShort`.
