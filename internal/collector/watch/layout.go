@@ -2,7 +2,6 @@ package watch
 
 import (
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"encoding/gob"
 	"net/netip"
@@ -32,6 +31,8 @@ type layout struct {
 
 	// The stable ids. Releases up to 0.5 saved none.
 	DeviceIDs, LinkIDs []api.StableID
+
+	doubtful map[api.StableID]bool // the hosts that may be any of several here, if the ids are guessed
 }
 
 func layoutOf(t *topology.Topology) *layout {
@@ -72,7 +73,7 @@ func (l *layout) encode() []byte {
 	return packed.Bytes()
 }
 
-// decodeLayout reads a saved one. If that has no ids, its devices get those of the earliest known to have had their names.
+// decodeLayout reads a saved one.
 func decodeLayout(data []byte, inUse *topology.Topology) (*layout, error) {
 	r, err := gzip.NewReader(bytes.NewReader(data))
 	if err != nil {
@@ -80,8 +81,8 @@ func decodeLayout(data []byte, inUse *topology.Topology) (*layout, error) {
 	}
 	l := &layout{}
 	err = gob.NewDecoder(r).Decode(l)
-	for _, name := range l.Names[len(l.DeviceIDs):] {
-		l.DeviceIDs = append(l.DeviceIDs, cmp.Or(inUse.NamedAt(name, 0), api.FirstID(name)))
+	if l.DeviceIDs == nil && err == nil {
+		l.guessIDs(inUse)
 	}
 	return l, err
 }

@@ -51,7 +51,9 @@ func (q *question) route(l *layout) route {
 	r := route{hosts: q.hosts}
 	var ends [2][]end
 	for i, host := range q.hosts {
-		if d := l.find(host, q.Topology); d >= 0 {
+		if l.doubtful[host.id] {
+			q.known[i] = true
+		} else if d := l.find(host, q.Topology); d >= 0 {
 			r.hosts[i], ends[i], q.known[i] = labelled{l.DeviceIDs[d], l.Names[d]}, l.ends(d), true
 		}
 	}
