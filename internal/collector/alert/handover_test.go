@@ -45,7 +45,7 @@ func TestLeaderThatCannotReachThePagerHandsOver(t *testing.T) {
 func TestOnlyAPeerThatReachesMoreTakesOver(t *testing.T) {
 	up := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(up.Close)
-	a, err := New(Config{PageURL: "http://127.0.0.1:8460", Webhooks: []string{up.URL + "/hook", "http://" + freeAddress(t)}})
+	a, err := New(Config{PageURL: "http://127.0.0.1:8460", Webhooks: []string{up.URL + "/hook", hangsUp(t)}})
 	check(t, err)
 	reached, lost := a.current.Load().receivers[0], a.current.Load().receivers[1]
 	for name, test := range map[string]struct {
@@ -75,7 +75,7 @@ func TestNodesThatEachReachOneReceiverTakeTurns(t *testing.T) {
 	for waiting, handsOver := range []bool{true, false} { // at the hook, which this node reaches
 		t.Run(fmt.Sprint(waiting), func(t *testing.T) {
 			t.Parallel()
-			a, err := New(Config{PageURL: "http://127.0.0.1:8460", Webhooks: []string{up.URL + "/hook", "http://" + freeAddress(t)}})
+			a, err := New(Config{PageURL: "http://127.0.0.1:8460", Webhooks: []string{up.URL + "/hook", hangsUp(t)}})
 			check(t, err)
 			hook, pager := a.current.Load().receivers[0], a.current.Load().receivers[1]
 			hook.waiting.Store(int64(waiting))
@@ -103,7 +103,7 @@ func TestLeaderThatCannotRepeatAnAlertHandsOver(t *testing.T) {
 	for name, handsOver := range map[string]bool{"to a peer that reaches both": true, besideADeadOne: true, "not to one that would lose the first": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a, err := New(Config{PageURL: "http://127.0.0.1:8460", Alertmanagers: []string{up.URL, "http://" + freeAddress(t), "http://" + freeAddress(t) + "/third"}})
+			a, err := New(Config{PageURL: "http://127.0.0.1:8460", Alertmanagers: []string{up.URL, hangsUp(t), hangsUp(t) + "/third"}})
 			check(t, err)
 			first, second := a.current.Load().receivers[0], a.current.Load().receivers[1]
 			r := newRig(t)
@@ -134,4 +134,11 @@ func TestLeaderThatCannotRepeatAnAlertHandsOver(t *testing.T) {
 			}
 		})
 	}
+}
+
+// hangsUp returns the URL of a server that nobody reaches. A free port could be taken by another test's server.
+func hangsUp(t *testing.T) string {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	t.Cleanup(server.Close)
+	return server.URL
 }
