@@ -89,6 +89,7 @@ func UploadsUnderWay(tx *kv.Tx, since api.Instant) int {
 
 // unstage returns the records of a batch that are to be saved now.
 func (w *writer) unstage(batch Records) (due []record, err error) {
+	completed := map[idRange]bool{} // the ids of the uploads that this batch completes, which the store has yet to learn
 	for r := range batch.all() {
 		records, mark, ok := r.part()
 		if !ok {
@@ -96,7 +97,7 @@ func (w *writer) unstage(batch Records) (due []record, err error) {
 			continue
 		}
 		upload, n := r.id().Run, r.id().N
-		if ReceiptOf(w.Tx, upload) == Saved && (mark&format6Part != 0 || !w.anyNew(records)) {
+		if ReceiptOf(w.Tx, upload) == Saved && (mark&format6Part != 0 || !w.anyNew(records, completed)) {
 			continue
 		}
 		w.setPart(partNote(upload, 0), nil) // any receipt is for an earlier upload with this id
@@ -109,14 +110,17 @@ func (w *writer) unstage(batch Records) (due []record, err error) {
 			return nil, err
 		}
 		due = append(due, whole...)
+		for _, saved := range whole {
+			completed[saved.ids()] = true
+		}
 	}
 	w.dropAbandonedParts()
 	return due, nil
 }
 
 // anyNew reports whether saving the records would change anything.
-func (w *writer) anyNew(records Records) bool {
-	all := slices.Collect(records.all())
+func (w *writer) anyNew(records Records, completed map[idRange]bool) bool {
+	all := slices.DeleteFunc(slices.Collect(records.all()), func(r record) bool { return completed[r.ids()] })
 	ids := newClaims(w.Tx, all)
 	return slices.ContainsFunc(all, func(r record) bool { return ids.cover(r.ids()) })
 }

@@ -114,3 +114,20 @@ func TestOnlyUnfinishedAndRecentUploadsAreUnderWay(t *testing.T) {
 		return nil
 	})
 }
+
+func TestACopyOfAPartInTheLastPartsBatchLeavesTheReceipt(t *testing.T) {
+	db := must.Get(kv.Open(filepath.Join(t.TempDir(), "state.db")))
+	defer db.Close()
+	must.Do(db.Update(func(tx *kv.Tx) error {
+		for copied := range uint64(2) {
+			upload, body := copied+1, must.Get(api.Marshal(api.Report{}))
+			report := func(n uint64) Records { return Records{}.Append(api.ReportID{Run: upload, N: n}, "a", body) }
+			parts := inParts(upload, Format, report(1), report(2))
+			must.Do(Apply(tx, Pack(append(parts, parts[copied])).Command(1)))
+			if totals := must.Get(ReadTotals(tx)); totals.Seq != 2*upload || ReceiptOf(tx, upload) != Saved {
+				t.Errorf("with part %d twice, %d reports are saved, and the receipt is %q", copied+1, totals.Seq, ReceiptOf(tx, upload))
+			}
+		}
+		return nil
+	}))
+}
