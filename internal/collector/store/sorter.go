@@ -14,9 +14,6 @@ const (
 	onsetLasts = 30 * time.Second
 	// sortedAtOnce bounds the bytes that are decoded for one Prune.
 	sortedAtOnce = 16 << 20
-	// UndecidedShare is the part of the reports' room that the newest may take while a finding may yet come of them.
-	// They push nothing else out for it, since most prove to be noise.
-	UndecidedShare = 2
 )
 
 // Sorted says which of the oldest reports may be evidence of findings. It needs Format6.
@@ -41,7 +38,7 @@ type Outlook struct {
 	Decided  uint64             // the Seq up to which reports have had time to give their findings
 }
 
-// Due is Retention.Due, but spares every report that the locator has yet to read.
+// Due is Retention.Due, but spares every report that the locator has yet to read, or may yet make a finding of.
 func (s *Sorter) Due(tx *kv.Tx, limits Retention, o Outlook) (*Prune, error) {
 	p, err := limits.Due(tx)
 	if p == nil || err != nil {
@@ -82,12 +79,10 @@ func (s *Sorter) sort(tx *kv.Tx, p *Prune, totals Totals, o Outlook) (Sorted, er
 	var sorted Sorted
 	// What is rescued frees nothing, so it looks at more than the excess.
 	left, chunks := min(2*(totals.ReportBytes-p.ReportBytes), sortedAtOnce), 0
-	newer := totals.ReportBytes - totals.tierBytes() // the bytes from this chunk on
 	for key, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable)) {
-		if last := kv.Number(key); last > totals.Located || last > o.Decided && newer <= p.ReportBytes/UndecidedShare {
+		if kv.Number(key) > min(totals.Located, o.Decided) {
 			break
 		}
-		newer -= int64(len(c))
 		for seq, r := range chunk(c).all() {
 			var report api.Report
 			if api.Unmarshal(r.body(), &report) == nil {

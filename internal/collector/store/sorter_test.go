@@ -225,3 +225,12 @@ func TestFindingsElsewhereDoNotSlowSorting(t *testing.T) {
 		t.Errorf("it takes %v beside one finding, and %v beside 5000", one, many)
 	}
 }
+
+func TestABacklogThatIsLargerThanTheRoomStaysUntilItIsDecided(t *testing.T) {
+	f, limits := newFixture(t), Retention{ReportAge: day, ReportBytes: 100_000, FindingAge: day, FindingBytes: 1}
+	f.apply(bare(1, 1, 1, 10_000))
+	f.retain(new(Sorter), limits, 10_000, Outlook{Format: Format})
+	if left := len(f.seqs(ReportQuery{})); left != 10_000 {
+		t.Errorf("%d of 10000 reports are left for their finding, or for the next leader", left)
+	}
+}

@@ -27,16 +27,21 @@ func (u *Unread) Bytes(tx *kv.Tx) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	return u.BytesAfter(tx, t.Located), nil
+}
+
+// BytesAfter is Bytes for a mark of the caller's own, which must never fall.
+func (u *Unread) BytesAfter(tx *kv.Tx, seq uint64) int64 {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	for key, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable, max(u.seen, t.Located)+1)) {
+	for key, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable, max(u.seen, seq)+1)) {
 		u.seen, u.bytes = kv.Number(key), u.bytes+int64(len(c))
 		u.chunks = append(u.chunks, chunkSize{u.seen, int64(len(c))})
 	}
-	for len(u.chunks) > 0 && u.chunks[0].last <= t.Located {
+	for len(u.chunks) > 0 && u.chunks[0].last <= seq {
 		u.bytes, u.chunks = u.bytes-u.chunks[0].bytes, u.chunks[1:]
 	}
-	return u.bytes, nil
+	return u.bytes
 }
 
 // unreadSince returns when the oldest unread report was saved, if there is one.

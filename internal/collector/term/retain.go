@@ -21,7 +21,7 @@ const (
 // Retain counts the time by which data ages, and removes what has passed the limits of retention.
 func (t *Term) Retain(limits store.Retention, fabric func(context.Context) (*topology.Topology, error)) {
 	r := retainer{Term: t, limits: limits, fabric: fabric}
-	t.unread.room.Store(limits.ReportBytes / store.UndecidedShare)
+	t.unread.room.Store(limits.ReportBytes)
 	step := min(limits.ReportAge/64, limits.FindingAge/64, maxAgeStep)
 	var ran time.Duration
 	for last, wait := clock.Read(), retainPeriod; clock.Sleep(t.Ctx, wait); {
@@ -58,6 +58,7 @@ func (r *retainer) due(now time.Duration) (*store.Prune, error) {
 		}
 		r.unread.holdsUp.Store(holdsUp)
 		outlook.Decided = r.readings.decided(now, totals.Located)
+		r.unread.decided.Store(new(r.readings[0].located)) // what earlier leaders read keeps no upload waiting
 		return r.limits.Due(tx)
 	})
 	if due == nil || err != nil {

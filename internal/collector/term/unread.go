@@ -6,21 +6,34 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
 )
 
-// What was admitted stays until the locator has read it. So it is admission that bounds what the locator has yet to read.
+// What was admitted stays until the locator has read it, and has had time to make findings of it.
+// So it is admission that bounds those reports: the unread to half of the room, and the undecided to all of it.
+
+// leastUndecidedRoom keeps a small room from holding up a fleet's backlogs for long.
+const leastUndecidedRoom = 64 << 20
 
 // unread is a term's view of those reports.
 type unread struct {
 	store.Unread
-	room    atomic.Int64 // bytes
-	holdsUp atomic.Bool  // retention waits for them
+	undecided store.Unread
+	decided   atomic.Pointer[uint64] // the Seq after which undecided counts; nil until Retain has looked
+	room      atomic.Int64           // bytes
+	holdsUp   atomic.Bool            // retention waits for them
 }
 
 // HasRoom reports whether more reports may be admitted.
 func (t *Term) HasRoom() (bool, error) {
-	size, err := View(t, t.unread.Bytes)
-	return size < max(t.unread.room.Load(), api.MaxWholeUpload), err
+	return View(t, func(tx *kv.Tx) (bool, error) {
+		room, decided := t.unread.room.Load(), t.unread.decided.Load()
+		if decided != nil && t.unread.undecided.BytesAfter(tx, *decided) >= max(room, leastUndecidedRoom) {
+			return false, nil
+		}
+		size, err := t.unread.Bytes(tx)
+		return size < max(room/2, api.MaxWholeUpload), err
+	})
 }
 
 // ProgressWanted reports, once for each turn of Retain, whether that waits for the locator to save how far it has read.
