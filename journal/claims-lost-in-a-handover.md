@@ -6,6 +6,6 @@
 
 **Fix.** The batch is kept until it commits.
 
-**Tests.** None of its own: nothing in-process fails a commit within a term.
+**Test.** `TestAClaimIsSavedThoughItsFirstCommitFails`.
 
 **Cost.** None.

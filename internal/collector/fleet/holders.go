@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,4 +72,10 @@ func (n *Node) AdmittedAs(caller *identity.Caller) (api.StableID, error) {
 		return "", cmp.Or(err, notes.err)
 	}
 	return hosts[0], nil
+}
+
+// holdsAnyHost reports whether the caller is known to hold a host that it may speak for.
+func (n *Node) holdsAnyHost(d *identity.Directory, caller *identity.Caller) bool {
+	hosts, _ := n.heldBy(d, caller) // none, after an error
+	return slices.ContainsFunc(hosts, func(host api.StableID) bool { return d.MaySpeakFor(caller, []api.StableID{host}) })
 }
