@@ -1,11 +1,16 @@
 package collector
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"net/http"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/collector/identity"
 	"dropsight/internal/collector/ingest"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
@@ -27,10 +32,23 @@ func (c *Collector) serveUploadPart(w http.ResponseWriter, r *http.Request) erro
 	if err := c.checkTakesParts(); err != nil {
 		return err
 	}
+	if c.node.Format() >= store.Format7 { // older nodes must stage a caller's parts under the same id
+		upload = scopedUpload(upload, fleet.CallerOf(r))
+	}
 	if err := c.takeUpload(w, r, &api.Part{Upload: upload, N: int(n), Of: int(of)}); err != nil || n < of {
 		return httpapi.Done(w, err)
 	}
 	return httpapi.Done(w, c.checkSaved(upload))
+}
+
+// scopedUpload returns the store's id for a caller's upload, so that no other caller can add to it or get its receipt.
+func scopedUpload(upload uint64, caller identity.Caller) uint64 {
+	key := fmt.Appendf(nil, "%d %d %q", upload, caller.Secret, caller.Names)
+	if caller.Secret == 0 && caller.Shared() {
+		key = caller.Source.AppendTo(key)
+	}
+	digest := sha256.Sum256(key)
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // checkTakesParts answers as a node of an older version does, for as long as the group may have one.
