@@ -80,7 +80,7 @@ func (c *Client) post(ctx context.Context, path string, message any, p pace) (re
 	r, err := c.call(ctx, request{
 		method: http.MethodPost, path: path, media: api.ContentCBOR, body: body,
 		hedge: p.hedge + size*p.hedgePerByte + time.Duration(c.backoff.Load()),
-		pause: p.pause, timeout: agentTimeout + size*perByte,
+		pause: p.pause, timeout: agentTimeout + size*perByte, watched: path != api.PathHeartbeat && size > leastWatched,
 	})
 	if err == nil {
 		c.backoff.Store(int64(backoff(r)))

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,10 +53,24 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 	watchdog := time.AfterFunc(s.timeout, func() { cancel(errNoAnswer) })
 	defer watchdog.Stop()
 
+	waiting, answered := context.WithCancel(ctx)
+	var following sync.WaitGroup
+	defer following.Wait()
+	defer answered()
+
 	var sent, received atomic.Int64
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) {
 			sent.Store(int64(clock.Mono()))
+			if s.watched {
+				arrived := receivedFromNow(info.Conn)
+				following.Go(func() {
+					if s.flows.follow(waiting, node, len(s.body), arrived, func() { watchdog.Reset(s.timeout) }) {
+						discardOnClose(info.Conn)
+						cancel(errSuperseded)
+					}
+				})
+			}
 			// Older collectors change their members without asking for the body, and refuse to do so twice.
 			if s.once && (!s.command() || strings.HasPrefix(s.path, api.PathMembers)) && !s.claim(node) {
 				cancel(errSuperseded)
@@ -73,8 +88,6 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 		req.Header.Set("Expect", "100-continue")
 		body := &claimingBody{Reader: bytes.NewReader(s.body), claim: func() bool { return s.claim(node) }}
 		req.Body, req.GetBody = io.NopCloser(body), nil
-		waiting, answered := context.WithCancel(ctx)
-		defer answered()
 		go s.watch(waiting, node, cancel)
 	}
 	if secret := s.client.secret.Load(); secret != nil && *secret != "" {

@@ -27,6 +27,7 @@ type request struct {
 	hedge   time.Duration // the silence after which other nodes are asked as well
 	pause   time.Duration // the least time from a failure to the next attempt
 	timeout time.Duration // for one node's reply to begin
+	watched bool          // hedge and timeout allow for the body's progress: see flows
 }
 
 // command reports whether the request is a change that is not safe to repeat.
@@ -45,6 +46,7 @@ type search struct {
 	started  map[string]time.Duration // each node's last attempt, on clock.Mono
 	failures Unreachable
 	outcomes chan outcome
+	flows    flows
 
 	claimed atomic.Pointer[string] // the node that a request marked once was written to
 }
@@ -81,10 +83,14 @@ func (s *search) run(ctx context.Context) (reply, error) {
 			return reply{}, s.abandoned(ctx.Err())
 		case <-timer.C:
 			now := clock.Mono()
+			busy := s.flows.busy(s.open, now)
+			if busy {
+				deadline = now + s.hedge + patience
+			}
 			if now > deadline && len(s.open) == 0 {
 				return reply{}, s.failures
 			}
-			if now <= deadline && s.claimed.Load() == nil {
+			if now <= deadline && s.claimed.Load() == nil && !busy {
 				s.startNext(ctx)
 			}
 		case o := <-s.outcomes:

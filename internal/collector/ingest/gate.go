@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -47,9 +48,12 @@ func (g *Gate) Admit(w http.ResponseWriter, r *http.Request, limit int64, parse 
 	bulk := isBulk(r) && r.ContentLength <= limit
 	release = func() {}
 	if bulk {
+		began := time.Now()
 		if release, err = g.reserve(r); err != nil {
 			return nil, err
 		}
+		r = r.WithContext(r.Context()) // a copy, since the server goes by the type of its own body
+		r.Body = &slowBody{ReadCloser: r.Body, setDeadline: http.NewResponseController(w).SetReadDeadline, began: began}
 	}
 	body, err := httpapi.ReadBody(w, r, limit)
 	if err == nil && bulk {

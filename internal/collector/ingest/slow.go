@@ -1,0 +1,31 @@
+package ingest
+
+import (
+	"io"
+	"time"
+)
+
+// A body may take stretchTime for each stretch of its bytes, and longestBody in all.
+const (
+	stretch     = 32 << 10
+	stretchTime = 20 * time.Second
+	longestBody = 110 * time.Second // which leaves the server time to answer
+)
+
+// slowBody puts off a request's deadline for as long as its body keeps coming.
+type slowBody struct {
+	io.ReadCloser
+	setDeadline func(time.Time) error
+	began       time.Time
+	left        int // of the present stretch
+}
+
+func (b *slowBody) Read(p []byte) (int, error) {
+	if b.left <= 0 {
+		b.left = stretch
+		_ = b.setDeadline(time.Now().Add(min(stretchTime, longestBody-time.Since(b.began)))) // or the old one stands
+	}
+	n, err := b.ReadCloser.Read(p)
+	b.left -= n
+	return n, err
+}

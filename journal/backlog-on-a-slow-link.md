@@ -1,0 +1,13 @@
+# A backlog never crossed a slow link
+
+**Found** by an independent test of the agents. At 180 kbit/s, an agent filled its link for ever and delivered nothing.
+
+**Cause.** The client took a node that had not answered for a silent one, and sent copies to the other two. Three copies of a part took 35 s, and a collector gave a body 20 s.
+
+**Fix.** Both ends go by progress. The client asks the kernel how much the node has acknowledged. While that grows, the attempt does not time out, and only the copy that has come furthest goes on. A collector gives a large body 20 s for each 32 KiB, and 110 s in all.
+
+Two simpler cures failed on paper. A longer wait for each byte only moves the limit, and delays every failover. Never sending a copy while one flows would tie an agent to the one collector that is behind a slow link. So a second node still gets a trial of one second.
+
+**Tests.** `TestCopiesOfAnUploadDoNotFillASlowLink`, `TestAnUploadLeavesANodeBehindASlowLink` and `TestASlowBodyIsTakenAndATrickleIsNot`. On real agents at 180 kbit/s, 81,618 of 81,618 flips were saved after 59 s.
+
+**Cost.** Each trial shares the link for a second. A part needs about 20 kbit/s, and the largest single upload 40.
