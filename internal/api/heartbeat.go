@@ -30,6 +30,8 @@ type Heartbeat struct {
 	Counters Counters `json:"counters"`
 	Spooled  int      `json:"spooled,omitempty"`   // reports not yet acknowledged
 	DiskFull bool     `json:"disk_full,omitempty"` // those reports are in memory only
+	// SetAside are those of Spooled that the collectors have refused. No other report waits for them.
+	SetAside int `json:"set_aside,omitempty"`
 	// Behind is how long the agent's verdicts have been held up, because it cannot read the host's drop counters.
 	Behind time.Duration `json:"behind,omitempty"`
 	// DriftPPM is how much faster the host's clock runs than the fleet timeline; nil until measured.

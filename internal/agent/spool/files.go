@@ -27,7 +27,7 @@ func (s *Spool) Secret() (secret string) {
 }
 
 // SetAside moves a report that the collectors refuse to a file of its own, out of the others' way.
-// If that fails, the report goes to the back of the queue.
+// If that fails, it stays in the log. Once there is no room for that either, it goes to the back of the queue.
 func (s *Spool) SetAside(r api.Report) error {
 	s.mu.Lock()
 	defer s.unlock()
@@ -38,7 +38,12 @@ func (s *Spool) SetAside(r api.Report) error {
 	_ = durable.MkdirAll(s.disk.path(refusedDir)) // saveValue reports what matters
 	if err := s.saveValue(refusedName(r.ID), kindSealed, r); err != nil {
 		e := s.sealed[i]
-		s.sealed = append(slices.Delete(s.sealed, i, i+1), e)
+		s.sealed = slices.Delete(s.sealed, i, i+1)
+		if sizeOf(s.aside) < maxLeft {
+			s.aside = append(s.aside, e)
+			return nil
+		}
+		s.sealed = append(s.sealed, e)
 		return err
 	}
 	s.refused.Store(int64(len(s.refusedNames())))
@@ -49,6 +54,14 @@ func (s *Spool) SetAside(r api.Report) error {
 // Refused yields the reports that were set aside. They stay until Acknowledged.
 func (s *Spool) Refused() iter.Seq[api.Report] {
 	return func(yield func(api.Report) bool) {
+		s.mu.Lock()
+		unfiled := reportsOf(s.aside)
+		s.mu.Unlock()
+		for _, r := range unfiled {
+			if !yield(r) {
+				return
+			}
+		}
 		for _, name := range s.refusedNames() {
 			var r api.Report
 			if s.loadValue(name, &r) && !yield(r) {

@@ -15,7 +15,7 @@ const RetryEvery = 2 * time.Second
 // write makes the log agree with memory, which is ahead of it by records. It reports whether that worked.
 func (s *Spool) write(records []byte) bool {
 	if s.disk.log == nil {
-		return clock.Mono() >= s.retryAt && s.settle(s.disk.rewrite(snapshot(s.sealed, s.held)))
+		return clock.Mono() >= s.retryAt && s.settle(s.rewrite(s.held))
 	}
 	return len(records) == 0 || s.settle(s.disk.append(records, true))
 }
@@ -26,7 +26,7 @@ func (s *Spool) settle(err error) bool {
 		s.fail(err)
 		return false
 	}
-	for _, entries := range [][]entry{s.sealed, s.held} {
+	for _, entries := range [][]entry{s.aside, s.sealed, s.held} {
 		for i := range entries {
 			entries[i].written = true
 		}
@@ -65,7 +65,7 @@ func (s *Spool) merge() {
 	merged := slices.Concat(s.held[:s.earlier], own)
 	s.merged = sizeOf(own)
 	if s.disk.log != nil {
-		if err := s.disk.rewrite(snapshot(s.sealed, merged)); err != nil {
+		if err := s.rewrite(merged); err != nil {
 			s.fail(err)
 			return
 		}
@@ -85,7 +85,8 @@ func (s *Spool) remove(ids []api.ReportID) {
 	compressed := slices.ContainsFunc(s.sealed, large)
 	s.sealed = slices.DeleteFunc(s.sealed, func(e entry) bool { return gone[e.id] })
 	compressed = compressed && !slices.ContainsFunc(s.sealed, large) && !slices.ContainsFunc(s.held, large)
-	live := sizeOf(s.sealed) + sizeOf(s.held)
+	s.aside = slices.DeleteFunc(s.aside, func(e entry) bool { return gone[e.id] })
+	live := sizeOf(s.aside) + sizeOf(s.sealed) + sizeOf(s.held)
 	var err error
 	switch {
 	case s.disk.log == nil:
@@ -97,11 +98,15 @@ func (s *Spool) remove(ids []api.ReportID) {
 	case live == 0:
 		err = s.disk.clear()
 	default:
-		err = s.disk.rewrite(snapshot(s.sealed, s.held))
+		err = s.rewrite(s.held)
 	}
 	if err != nil {
 		s.fail(err)
 	}
+}
+
+func (s *Spool) rewrite(held []entry) error {
+	return s.disk.rewrite(snapshot(slices.Concat(s.aside, s.sealed), held))
 }
 
 func snapshot(sealed, held []entry) []byte {

@@ -32,14 +32,16 @@ const (
 type Spool struct {
 	used    bool
 	waiting atomic.Int64
-	refused atomic.Int64
+	refused atomic.Int64 // those with a file of their own
+	unfiled atomic.Int64 // the length of aside
 	failure atomic.Pointer[error]
 
 	mu           sync.Mutex
 	disk         *disk
 	ids          issuer
 	sealed, held []entry
-	earlier      int // how many of held, from the first, earlier runs left
+	aside        []entry // refused, but left in the log because the disk took no file for them
+	earlier      int     // how many of held, from the first, earlier runs left
 	damage       string
 	merged       int           // bytes that the last merge left
 	mergeFrom    time.Duration // on clock.Mono: the end of the respite, or 0 if none has begun since the last merge
@@ -57,7 +59,10 @@ func (s *Spool) Run() uint64 {
 func (s *Spool) Used() bool { return s.used }
 
 // Len returns how many reports are not yet acknowledged.
-func (s *Spool) Len() int { return int(s.waiting.Load() + s.refused.Load()) }
+func (s *Spool) Len() int { return int(s.waiting.Load()) + s.LenRefused() }
+
+// LenRefused returns how many of them are set aside.
+func (s *Spool) LenRefused() int { return int(s.refused.Load() + s.unfiled.Load()) }
 
 // Err returns why the disk cannot be written, or nil. Reports are then kept in memory only.
 func (s *Spool) Err() error {
@@ -150,7 +155,7 @@ func (s *Spool) Close() error {
 	s.write(nil)
 	s.disk.closeLog()
 	s.disk.dir.Close()
-	lost := slices.DeleteFunc(slices.Concat(s.sealed, s.held), func(e entry) bool { return e.written })
+	lost := slices.DeleteFunc(slices.Concat(s.aside, s.sealed, s.held), func(e entry) bool { return e.written })
 	if len(lost) > 0 {
 		return fmt.Errorf("%d reports are neither delivered nor on disk: %w", len(lost), s.Err())
 	}
@@ -159,6 +164,7 @@ func (s *Spool) Close() error {
 
 func (s *Spool) unlock() {
 	s.waiting.Store(int64(len(s.sealed) + len(s.held)))
+	s.unfiled.Store(int64(len(s.aside)))
 	s.mu.Unlock()
 }
 

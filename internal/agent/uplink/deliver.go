@@ -20,6 +20,8 @@ const (
 	mostBackoff  = 3 * time.Second
 	// Refused reports are offered again this often, in case the collectors have been upgraded.
 	reofferEvery = 10 * time.Minute
+	// That pause grows from reofferSoon, also once the agent is let back in, since its claim takes a moment to spread.
+	reofferSoon = time.Second
 	// A disk that stays full is reported again this often.
 	diskFullEvery = 5 * time.Second
 )
@@ -69,11 +71,14 @@ func (u *Uplink) reportDiskFull(err error, since time.Duration) time.Duration {
 func (u *Uplink) keepDelivering(ctx context.Context) {
 	failing := trouble{what: "delivering reports"}
 	backoff := leastBackoff
-	var reofferAt time.Duration
+	reofferAt, reofferPause := time.Duration(0), reofferSoon
 	for {
 		err := u.deliverAll(ctx)
-		if err == nil && u.spool.Len() > 0 && clock.Mono() >= reofferAt {
-			reofferAt = clock.Mono() + reofferEvery
+		if u.readmitted.Swap(false) {
+			reofferAt, reofferPause = 0, reofferSoon
+		}
+		if err == nil && u.spool.LenRefused() > 0 && clock.Mono() >= reofferAt {
+			reofferAt, reofferPause = clock.Mono()+reofferPause, min(4*reofferPause, reofferEvery)
 			u.reoffer(ctx)
 		}
 		if ctx.Err() != nil {
@@ -90,8 +95,10 @@ func (u *Uplink) keepDelivering(ctx context.Context) {
 		}
 		backoff = leastBackoff
 		var limit time.Duration
-		if u.spool.Len() > 0 {
-			limit = reofferEvery
+		if u.spool.LenRefused() > 0 {
+			limit = max(reofferAt-clock.Mono(), leastBackoff)
+		} else {
+			reofferAt, reofferPause = 0, reofferSoon
 		}
 		if !u.spooled.wait(ctx, limit) {
 			return
@@ -116,32 +123,43 @@ func (u *Uplink) deliverAll(ctx context.Context) error {
 		u.place(batch)
 		if len(rest) > 0 {
 			u.large = newLargeUpload(batch)
-		} else if err := u.deliver(ctx, batch); err != nil {
+			continue
+		}
+		err := u.client.Upload(ctx, batch)
+		if u.blamesReports(err) && len(batch) > 1 {
+			u.large = newLargeUpload(batch) // the others must still be saved together
+		} else if err := u.conclude(ctx, batch, err); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// deliver uploads a batch. If the collector refuses it, the halves go separately, until the culprit is alone.
-func (u *Uplink) deliver(ctx context.Context, batch []api.Report) error {
-	err := u.client.Upload(ctx, batch)
+// conclude takes the outcome of a batch's upload. After a refusal the halves go separately, until the culprit is alone.
+func (u *Uplink) conclude(ctx context.Context, batch []api.Report, err error) error {
 	switch {
 	case err == nil:
 		u.acknowledged(batch)
 		return nil
-	case !refusesContent(err):
+	case !u.blamesReports(err):
 		return err
 	case len(batch) == 1:
-		slog.Error("the collector refuses a report; it stays on disk and will be offered again", "id", batch[0].ID, "error", err)
-		return u.spool.SetAside(batch[0])
+		if err = u.setAside(batch[0], err); err == nil {
+			u.passed(&batch[0])
+		}
+		return err
 	}
 	return u.deliverEach(ctx, batch[:len(batch)/2], batch[len(batch)/2:])
 }
 
+func (u *Uplink) setAside(r api.Report, refusal error) error {
+	slog.Error("the collector refuses a report; it stays on disk and will be offered again", "id", r.ID, "error", refusal)
+	return u.spool.SetAside(r)
+}
+
 func (u *Uplink) deliverEach(ctx context.Context, batches ...[]api.Report) error {
 	for _, batch := range batches {
-		if err := u.deliver(ctx, batch); err != nil {
+		if err := u.conclude(ctx, batch, u.client.Upload(ctx, batch)); err != nil {
 			return err
 		}
 	}

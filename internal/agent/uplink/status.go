@@ -14,7 +14,7 @@ const never = math.MaxInt64
 // Due reports whether it is time to call Beat. Heartbeats go on without it, but carry no tallies then.
 func (u *Uplink) Due(now time.Duration) bool { return int64(now) >= u.due.Load() }
 
-// Delivered returns two times on clock.Mono. All reports that were submitted up to saved are acknowledged,
+// Delivered returns two times on clock.Mono. All reports that were submitted up to saved are acknowledged or set aside,
 // and the present leader has had every heartbeat that was given to Beat after heardSince.
 func (u *Uplink) Delivered() (saved, heardSince time.Duration) {
 	u.mu.Lock()
@@ -78,7 +78,12 @@ func (u *Uplink) missedBeats() {
 // acknowledged takes reports that the collectors have saved, in the order of their making.
 func (u *Uplink) acknowledged(batch []api.Report) {
 	u.spool.Acknowledged(batch)
-	if last := &batch[len(batch)-1]; last.ID.Run == u.runID {
+	u.passed(&batch[len(batch)-1])
+}
+
+// passed notes that no report up to last waits for delivery.
+func (u *Uplink) passed(last *api.Report) {
+	if last.ID.Run == u.runID {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.saved = max(u.saved, last.Mono)

@@ -118,6 +118,7 @@ func (m *Manager) greet(g *greeting) (a Answer, err error) {
 		m.registry.surveys.Add(hb.Surveys)
 		m.registry.surveys.AddMapped(hb.Mapped)
 		m.vouched.Hear(&g.topology.Devices[g.host], hb.Tallies)
+		hb.Spooled = max(hb.Spooled-hb.SetAside, 0) // the locator waits for these
 		m.analysis.Hear(analysis.Heard{Agent: reply.Name, Topology: g.topology, Heartbeat: hb, At: reply.Now}, g.size)
 	}
 	if a.Reply, err = api.Marshal(&reply); reply.Assignment != nil || reply.Amendment != nil || a.RosterCBOR != nil {
