@@ -1,12 +1,16 @@
 package old_test
 
 import (
+	"maps"
+	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"dropsight/internal/agent/evidence"
 	"dropsight/internal/api"
+	"dropsight/internal/topology"
 )
 
 // A host's probes go missing on all paths for a second, and it dies. Each receiver warns first, and then reports.
@@ -51,6 +55,53 @@ func TestUnconfirmedLossesOfOneSenderBlameNoLink(t *testing.T) {
 		theHosts := slices.ContainsFunc(d.findings, func(f api.Finding) bool { return f.Host == victim && f.Cause == api.Unlocated })
 		if blamed == c.unconfirmed || theHosts != c.unconfirmed {
 			t.Errorf("%+v: a link is blamed: %t; the host: %t", c, blamed, theHosts)
+		}
+	}
+}
+
+// The probes of two hosts of one rack go missing on all paths for a second, and both die.
+func TestUnconfirmedLossesOfTwoSendersBlameNoUplink(t *testing.T) {
+	for _, c := range []struct {
+		trains      int
+		unconfirmed bool
+	}{{30, true}, {30, false}, {200, true}, {200, false}} {
+		d, dying := newDesk(t, build(t, narrow)), []string{"host-0-1-0-0", victim}
+		_, others := d.addresses()
+		others = slices.DeleteFunc(others, func(a netip.Addr) bool {
+			host, _ := d.topo.Owner(a)
+			return strings.HasPrefix(d.topo.Devices[host].Name, "host-0-1-0-")
+		})
+		for range 5 {
+			d.vouch("")
+		}
+		hits := map[topology.DeviceID][]api.Hit{}
+		for i := range c.trains {
+			from, _ := d.topo.Named(dying[i%2])
+			tuple := api.Tuple{Src: d.topo.Devices[from].Addrs[0], Dst: others[7*(i/2)%len(others)], SrcPort: uint16(i)}
+			to, _ := d.topo.Owner(tuple.Dst)
+			hits[to] = append(hits[to], api.Hit{
+				Kind: api.Loss, Tuple: tuple, Size: 100, Trains: 1, Sent: 64, Harmed: 1, Unconfirmed: c.unconfirmed,
+				At: at(d.now - sec + sec*time.Duration(i)/time.Duration(c.trains)),
+			})
+		}
+		d.vouch("")
+		d.down[dying[0]], d.down[dying[1]] = true, true
+		d.vouch("")
+		for _, to := range slices.Sorted(maps.Keys(hits)) {
+			dev := d.topo.Devices[to]
+			d.report(dev.Name, api.Report{Hits: hits[to], Tallies: d.tallies(dev.Addrs[0])})
+		}
+		for range 15 {
+			d.vouch("")
+		}
+		if blamed := slices.ContainsFunc(d.findings, func(f api.Finding) bool { return f.Kind == api.Loss }); blamed == c.unconfirmed {
+			t.Errorf("%+v: a link is blamed: %t", c, blamed)
+		}
+		for _, host := range dying {
+			labelled := func(f api.Finding) bool { return f.Host == host && f.Cause == api.Unlocated }
+			if slices.ContainsFunc(d.findings, labelled) != c.unconfirmed {
+				t.Errorf("%+v: %s has the wrong findings", c, host)
+			}
 		}
 	}
 }
