@@ -17,6 +17,7 @@ type address struct {
 	discarded   api.Instant // and of the latest in which they discarded arrivals
 	misrouted   bool        // in the latest reading
 	convicted   bool        // it has heard peers for all that, so a later silence is not its cable's
+	delivers    bool        // it has had acks for all that, so its peers do not give up on it
 	acks        [8]acked    // the latest, since a train may arrive in pieces
 	nextAck     int
 }

@@ -140,7 +140,7 @@ func (e *Engine) vouch(w *sender.Window, whole bool) wire.Answer {
 	if trouble.Cause != "" {
 		e.trouble(trouble)
 	}
-	if whole && answer.Vouch == wire.Left && e.host.routes.mayHaveMoved(w.Sent, w.Sent) {
+	if whole && answer.Vouch == wire.Left && e.excuseMoved(w.Tuple.Src, w.Sent, w.Sent) {
 		answer.Vouch = wire.Dropped
 	}
 	return answer

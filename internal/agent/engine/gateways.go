@@ -24,6 +24,8 @@ type doubt struct {
 	since, seen api.Instant     // the ends of the first and the latest reading that did
 	before      sender.Outcomes // the visits up to usable
 	heardOn     bool            // packets still came through a router just after usable
+	avoided     bool            // enough visits have been acknowledged since to show that the kernel keeps to other next hops
+	blamed      bool            // the verdict has been hostsFault
 	verdict     verdict
 }
 
@@ -65,6 +67,7 @@ func (e *Engine) watchGateways(c Check) {
 		case undecided:
 			e.vouchForNothing(unvouched.Span{From: c.From, Until: c.Until, Own: g.Own})
 		case hostsFault:
+			d.blamed = true
 			e.misrouted(g, d.since, c)
 		case eithersFault:
 			e.cannotRuleOut(g.Detail)
@@ -116,6 +119,7 @@ func (e *Engine) judgeStranger(g unvouched.Gateway, a *address, d *doubt) verdic
 	if d.verdict == notHostsFault {
 		return notHostsFault
 	}
+	e.lookBack(g, a, d, time.Second)
 	visits := e.visitsBy(g, d.lately(), d.seen)
 	loses := visits.Acked() == 0
 	if g.Legs > 1 && !loses {
@@ -123,14 +127,18 @@ func (e *Engine) judgeStranger(g unvouched.Gateway, a *address, d *doubt) verdic
 		loses = visits.Misses(2 * g.Legs)
 	}
 	switch {
+	case len(visits) < trialVisits(g) && g.Mate:
+		return undecided
 	case len(visits) < trialVisits(g):
 		return unproven
 	case !loses:
 		return notHostsFault
 	case a.heardRouted < d.since: // its peers may all be gone
 		return unproven
+	case g.Mate, d.before.Acked() > 0:
+		return hostsFault
 	}
-	return hostsFault
+	return eithersFault // a virtual router in front of a black hole looks the same
 }
 
 func (d *doubt) age() time.Duration { return d.seen.Sub(d.since) }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -55,7 +56,8 @@ func (e *Engine) watchRoutes(c Check) {
 		}
 		was := a.misrouted
 		// Peers all but stop probing a host that they do not hear, and that the collectors have lost.
-		a.convicted = why != detour && was && (a.convicted || a.heard.Sub(r.suspect) > resolving)
+		a.delivers = was && (a.delivers || e.sender.Outcomes(a.addr, nil, r.suspect, c.Until).Acked() > 0)
+		a.convicted = why != detour && was && !a.delivers && (a.convicted || a.heard.Sub(r.suspect) > resolving)
 		a.misrouted = why != "" && (a.convicted || !a.deaf(c.Until))
 		if slices.Contains(c.Solicited, a.addr) && c.Until.Sub(max(a.heardRouted, a.down)) > resolving && e.sender.Missed() > a.heardRouted {
 			e.cannotRuleOut("it keeps asking for " + a.addr.String() + ", as if the host did not answer")
@@ -84,7 +86,11 @@ func (e *Engine) misrouted(g unvouched.Gateway, since api.Instant, c Check) {
 		// It may have taken a while to show, and the visits of that time are not yet reported.
 		span.From = since.Add(-api.UnansweredAtLast)
 	}
-	e.sender.Drops.Add(span)
+	sends := span
+	if e.isolatedMate(g, c.Until) {
+		sends.Peer = g.Peers[0]
+	}
+	e.sender.Drops.Add(sends)
 	// With another way out, it can still ask about what it misses. That may be lost on a leg that is misaddressed.
 	if lasts && e.visitsBy(g, max(since, c.Until.Add(-2*asksFor)), c.Until).Acked() > 0 {
 		e.cannotRuleOut(g.Detail)
@@ -93,9 +99,22 @@ func (e *Engine) misrouted(g unvouched.Gateway, since api.Instant, c Check) {
 	}
 }
 
-// mayHaveMoved reports whether the host's routes may have been wrong for a moment within a time.
-func (r *routes) mayHaveMoved(from, until api.Instant) bool {
-	_, unread := r.unread.During(from, until)
+// isolatedMate reports whether a next hop is a peer on the link, while visits through routers are acknowledged.
+func (e *Engine) isolatedMate(g unvouched.Gateway, now api.Instant) bool {
+	if !g.Direct {
+		return false
+	}
+	_, routed := e.sender.Watch(g.Own, g.Peers[0], now)
+	return !routed && e.sender.Outcomes(g.Own, nil, now.Add(-time.Second), now).Routed().Acked() > 0
+}
+
+// excuseMoved takes a total loss, and reports whether the host's routes may have been wrong for a moment of it.
+// If so, the address no longer claims to have sent anything since.
+func (e *Engine) excuseMoved(own netip.Addr, from, until api.Instant) bool {
+	_, unread := e.host.routes.unread.During(from, until)
+	if unread {
+		e.sender.Drops.Add(unvouched.Span{From: from, Until: e.now, Own: own})
+	}
 	return unread
 }
 

@@ -24,13 +24,17 @@ func (e *Engine) judgeSilentGateway(g unvouched.Gateway, a *address, d *doubt) v
 	e.lookBack(g, a, d, asksFor)
 	after := e.visitsBy(g, max(d.lately(), a.down), d.seen)
 	reached := after.Reached()
+	d.avoided = d.avoided || clean(after)
 	switch {
-	case len(reached) >= enoughVisits && !reached.Misses(enoughVisits/2):
-		return notHostsFault // the kernel has other next hops, and keeps to those
+	case clean(reached) && d.avoided:
+		return notHostsFault
 	case len(d.before) == 0:
 		return e.judgeUnwatched(a, d)
+	case len(reached) > 0 && reached.Missed()*4 < after.Missed():
+		// The kernel picks a leg for each peer, so those behind this one are never reached.
+		return judgeLeg(d, d.before, after)
 	case len(reached) > 0:
-		return judgeLeg(d, reached)
+		return judgeLeg(d, d.before.Reached(), reached)
 	case g.Legs == 1 && e.sender.Outcomes(g.Own, nil, d.lately(), d.seen).Acked() > 0:
 		return hostsFault // the cable carries visits that do not need this gateway
 	case endsDead(d.before) && d.heardOn:
@@ -43,6 +47,10 @@ func (e *Engine) judgeSilentGateway(g unvouched.Gateway, a *address, d *doubt) v
 		return undecided
 	}
 	return hostsFault
+}
+
+func clean(visits sender.Outcomes) bool {
+	return len(visits) >= enoughVisits && !visits.Misses(enoughVisits/2)
 }
 
 // lookBack notes what happened in a time before a next hop fell silent. The last acks of that time come after it.
@@ -65,9 +73,11 @@ func (e *Engine) judgeUnwatched(a *address, d *doubt) verdict {
 	switch {
 	case d.seen.Sub(max(d.since, a.down)) <= asksFor, e.plan.Paused:
 		return undecided
+	case d.blamed:
+		return hostsFault
 	case d.usable.Sub(a.down) <= asksFor: // a cable that comes back dead does this
 		return eithersFault
-	case !a.deaf(d.seen), d.verdict == hostsFault:
+	case !a.deaf(d.seen):
 		return hostsFault
 	case d.seen.Sub(e.gaps.Last()) <= asksFor: // peers have yet to learn that the pause is over
 		return undecided
@@ -75,20 +85,19 @@ func (e *Engine) judgeUnwatched(a *address, d *doubt) verdict {
 	return eithersFault
 }
 
-// judgeLeg takes the visits since one of several gateways fell silent. Their shares of the probes are not known.
-func judgeLeg(d *doubt, after sender.Outcomes) verdict {
+// judgeLeg takes the visits before and since one of several gateways fell silent. Their shares are not known.
+func judgeLeg(d *doubt, earlier, after sender.Outcomes) verdict {
 	const sigmas = 3
 	share := func(visits sender.Outcomes) float64 { return float64(visits.Missed()) / float64(len(visits)) }
 	if len(after) < enoughVisits && d.age() <= asksFor {
 		return undecided
 	}
-	before := lossyEnd(d.before.Reached(), share(after)/2)
+	before := lossyEnd(earlier, share(after)/2)
 	if before.Missed() < leastMissed {
 		return hostsFault
 	}
 	both := share(slices.Concat(before, after))
 	spread := math.Sqrt(both * (1 - both) * (1/float64(len(before)) + 1/float64(len(after))))
-	earlier := d.before.Reached()
 	earlier = earlier[:len(earlier)-len(before)]
 	// A few visits may look like the later ones by chance, if others were being missed all along.
 	if share(after)-share(before) > sigmas*spread || len(before) < len(earlier) && share(earlier) > share(after)/8 {

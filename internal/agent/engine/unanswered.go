@@ -58,7 +58,7 @@ func (e *Engine) listeningAt(own netip.Addr, since api.Instant) bool {
 func (e *Engine) watchOutages(settled api.Instant) {
 	o := &e.outages
 	for _, u := range e.sender.Unanswered(min(settled, e.host.known(), e.acksCovered()), e.listeningAt) {
-		if e.host.routes.mayHaveMoved(u.At, u.At.Add(u.Lasted)) {
+		if e.excuseMoved(u.Tuple.Src, u.At, u.At.Add(u.Lasted)) {
 			continue
 		}
 		u.OnlyProbes = e.ledger.OnlyProbes(u.Tuple.Dst, u.At.Add(u.Lasted))

@@ -150,6 +150,7 @@ func (g *gateways) doubt(w *way, h hop) (d unvouched.Gateway, doubted bool) {
 			name, entry.HardwareAddr, other)
 	default:
 		d.Stranger = true
+		d.Mate = slices.ContainsFunc(g.ways, func(w way) bool { return w.subnet && slices.Contains(w.neighbours, h.addr) })
 		d.Detail = fmt.Sprintf("%s answers as %s, which forwards no probes", name, entry.HardwareAddr)
 	}
 	return d, true

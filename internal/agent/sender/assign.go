@@ -128,5 +128,5 @@ func (s *Sender) Rates(own netip.Addr) []float32 { return s.source(own).rates }
 
 // Spans returns the spans in which an own address's trains left whole, apart from the gaps.
 func (s *Sender) Spans(own netip.Addr, from, until api.Instant, gaps []unvouched.Span) []api.Span {
-	return s.source(own).sent.Spans(from, until, s.Drops.Of(own).Widened(gaps, queued, queued))
+	return s.source(own).sent.Spans(from, until, s.Drops.Of(own).ToMost().Widened(gaps, queued, queued))
 }

@@ -175,7 +175,7 @@ func (s *Sender) window(st *stream, number uint32, r record) Window {
 // Drops must be complete up to some time after the question came.
 func (s *Sender) Vouch(w *Window, now api.Instant) (wire.Answer, unvouched.Span) {
 	answer := wire.Answer{Count: w.count, DSCP: w.dscp, Size: w.size, Sent: uint32(w.Sent)}
-	drops := s.Drops.Of(w.Tuple.Src)
+	drops := s.Drops.Of(w.Tuple.Src).To(w.Tuple.Dst)
 	span, dropped := drops.During(w.Sent, w.Sent.Add(queued))
 	switch {
 	case dropped || w.refused:

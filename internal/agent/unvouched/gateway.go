@@ -13,6 +13,8 @@ type Gateway struct {
 	// Pinned says that it has a permanent neighbour entry, for an Ethernet address that no probes arrive from.
 	// Stranger says that it has answered with such an address.
 	Pinned, Stranger bool
+	// Mate says that a Stranger has the address of a peer.
+	Mate bool
 	// Legs is how many interfaces have gateways for the address.
 	Legs int
 	// Detail stays the same for as long as the gateway's state does.

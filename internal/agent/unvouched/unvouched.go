@@ -17,6 +17,8 @@ type Span struct {
 	From, Until api.Instant
 	// Own is set if the trouble concerns only that one of the host's addresses.
 	Own netip.Addr
+	// Peer is set if it concerns only what is sent to that one.
+	Peer netip.Addr
 	// Cause is set if the trouble is only worth reporting once it has cost a probe.
 	Cause  api.Cause
 	Detail string
@@ -30,12 +32,22 @@ type Span struct {
 type Log struct {
 	spans []Span     // by Until
 	own   netip.Addr // see Of
+	peer  netip.Addr // see To
 }
 
 // Of returns a view that leaves out the trouble of the host's other addresses. It holds until the next Add.
-func (l *Log) Of(own netip.Addr) *Log { return &Log{l.spans, own} }
+func (l *Log) Of(own netip.Addr) *Log { return &Log{spans: l.spans, own: own} }
 
-func (l *Log) shows(s *Span) bool { return s.Own == l.own || !s.Own.IsValid() || !l.own.IsValid() }
+// To narrows a view: it leaves out the trouble with other single peers.
+func (l *Log) To(peer netip.Addr) *Log { return &Log{l.spans, l.own, peer} }
+
+// ToMost leaves out the trouble with any single peer.
+func (l *Log) ToMost() *Log { return l.To(netip.IPv6Unspecified()) }
+
+func (l *Log) shows(s *Span) bool { return agree(s.Own, l.own) && agree(s.Peer, l.peer) }
+
+// agree takes the zero address for any.
+func agree(a, b netip.Addr) bool { return a == b || !a.IsValid() || !b.IsValid() }
 
 func (l *Log) overlaps(s *Span, from, until api.Instant) bool {
 	return s.Until >= from && s.From <= until && l.shows(s)
@@ -44,7 +56,8 @@ func (l *Log) overlaps(s *Span, from, until api.Instant) bool {
 // Add records trouble that ended no earlier than any before it.
 func (l *Log) Add(s Span) {
 	l.spans = slices.DeleteFunc(l.spans, func(old Span) bool {
-		alike := old.Own == s.Own && old.Cause == s.Cause && old.Exact == s.Exact && old.Whole == s.Whole
+		alike := old.Own == s.Own && old.Peer == s.Peer &&
+			old.Cause == s.Cause && old.Exact == s.Exact && old.Whole == s.Whole
 		if alike && old.Until >= s.From {
 			s.From, s.Until = min(s.From, old.From), max(s.Until, old.Until)
 			return true
