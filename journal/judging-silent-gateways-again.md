@@ -25,4 +25,4 @@ An address with a silent next hop vouches for nothing, unless the visits show th
 With proxy ARP, the first version still paged a shortlist. It vouched until the peer was next heard, and could take an acknowledged visit for unreached. I changed both at once, so I do not know which it was.
 
 **Left.** A way out that dies before the agent starts, in a pause, or behind a silent gateway is still `host_route`: no probe leaves, so none can show it.
-Only frames sent past the neighbour table could, and those would also let a rack without a gateway ask about its losses. That was not built.
+Only frames sent past the neighbour table could, and those would also let a rack without a gateway ask about its losses. That was [built later](past-the-neighbour-table.md), for a pause only.

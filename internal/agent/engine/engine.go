@@ -183,7 +183,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 		}
 	case wire.KindAnswer:
 		var answer wire.Answer
-		if api.Unmarshal(a.Body, &answer) == nil {
+		if !e.answersCall(h) && api.Unmarshal(a.Body, &answer) == nil {
 			e.ledger.Answer(ledger.StreamOf(peer, self.addr, h), h, &answer, e.arrived)
 		}
 	}
@@ -229,9 +229,13 @@ func (e *Engine) Finish(settled api.Instant) {
 
 // message sends a message. Whoever needs it to arrive retries.
 func (e *Engine) message(src, dst netip.Addr, h wire.Header, body any) {
+	e.watchReply(src, e.net.Send(e.sealed(src, dst, h, body)))
+}
+
+func (e *Engine) sealed(src, dst netip.Addr, h wire.Header, body any) wire.Outgoing {
 	h.Sent = uint32(e.net.Now())
 	e.buf = wire.Message(e.buf, h, src, dst, &e.plan.Keys[0], body)
-	e.watchReply(src, e.net.Send(wire.Outgoing{Tuple: e.ports.Message(src, dst, h.Sent), TTL: wire.TTL, Payload: e.buf}))
+	return wire.Outgoing{Tuple: e.ports.Message(src, dst, h.Sent), TTL: wire.TTL, Payload: e.buf}
 }
 
 // Found shows what Evidence would return.

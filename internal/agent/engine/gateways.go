@@ -27,6 +27,7 @@ type doubt struct {
 	avoided     bool            // enough visits have been acknowledged since to show that the kernel keeps to other next hops
 	blamed      bool            // the verdict has been hostsFault
 	verdict     verdict
+	call        call
 }
 
 type verdict uint8

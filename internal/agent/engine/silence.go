@@ -29,7 +29,7 @@ func (e *Engine) judgeSilentGateway(g unvouched.Gateway, a *address, d *doubt) v
 	case clean(reached) && d.avoided:
 		return notHostsFault
 	case len(d.before) == 0:
-		return e.judgeUnwatched(a, d)
+		return e.judgeUnwatched(g, a, d)
 	case len(reached) > 0 && reached.Missed()*4 < after.Missed():
 		// The kernel picks a leg for each peer, so those behind this one are never reached.
 		return judgeLeg(d, d.before, after)
@@ -63,13 +63,14 @@ func (e *Engine) lookBack(g unvouched.Gateway, a *address, d *doubt, length time
 		})
 		d.heardOn = a.heardRouted > d.usable
 	}
-	if a.down > d.usable { // it may have another cable now
+	stalled := e.host.woke > d.usable && d.since.Sub(d.usable) > asksFor
+	if a.down > d.usable || stalled && g.Last != nil { // it may have another cable now, or one that has died since
 		d.before = nil
 	}
 }
 
 // judgeUnwatched takes a gateway that fell silent while no probes were sent, as in a pause or an outage.
-func (e *Engine) judgeUnwatched(a *address, d *doubt) verdict {
+func (e *Engine) judgeUnwatched(g unvouched.Gateway, a *address, d *doubt) verdict {
 	switch {
 	case d.seen.Sub(max(d.since, a.down)) <= asksFor, e.plan.Paused:
 		return undecided
@@ -78,7 +79,7 @@ func (e *Engine) judgeUnwatched(a *address, d *doubt) verdict {
 	case d.usable.Sub(a.down) <= asksFor: // a cable that comes back dead does this
 		return eithersFault
 	case !a.deaf(d.seen):
-		return hostsFault
+		return e.judgeByCalls(g, d)
 	case d.seen.Sub(e.gaps.Last()) <= asksFor: // peers have yet to learn that the pause is over
 		return undecided
 	}

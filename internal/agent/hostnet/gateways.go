@@ -12,6 +12,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"dropsight/internal/agent/unvouched"
+	"dropsight/internal/agent/wire"
 )
 
 // gateways judges the host's next hops by their neighbour entries.
@@ -23,13 +24,14 @@ type gateways struct {
 	entries  map[hop]netlink.Neigh // those of the ways; nil until they have been listed
 	hops     map[hop]bool          // of the ways
 	answered map[hop]bool
-	lapsed   map[hop]bool // they fell silent, and have not answered since
+	lapsed   map[hop]bool    // they fell silent, and have not answered since
+	macs     map[hop][6]byte // that they last answered with
 	routers  routers
 	senders  map[netip.Addr][6]byte // for peers with entries of their own, the Ethernet address that they last came from
 }
 
 func newGateways() gateways {
-	return gateways{answered: map[hop]bool{}, lapsed: map[hop]bool{}, routers: routers{}}
+	return gateways{answered: map[hop]bool{}, lapsed: map[hop]bool{}, macs: map[hop][6]byte{}, routers: routers{}}
 }
 
 // follow replaces the ways.
@@ -99,6 +101,9 @@ func (g *gateways) note(n *netlink.Neigh) {
 	case g.live(h):
 		g.answered[h] = true
 		delete(g.lapsed, h)
+		if len(n.HardwareAddr) == len(g.macs[h]) {
+			g.macs[h] = [6]byte(n.HardwareAddr)
+		}
 	case g.silent(h) && g.answered[h]:
 		g.lapsed[h] = true
 	}
@@ -144,6 +149,9 @@ func (g *gateways) doubt(w *way, h hop) (d unvouched.Gateway, doubted bool) {
 	switch {
 	case other == nil:
 		d.Detail = name + noAnswer
+		if mac, known := g.macs[h]; known && w.gateway {
+			d.Last = &wire.Neighbour{Index: h.index, MAC: mac}
+		}
 	case permanent:
 		d.Pinned = true
 		d.Detail = fmt.Sprintf("%s has a permanent neighbour entry for %s, but probes arrive from %s",

@@ -25,6 +25,7 @@ type Sockets struct {
 	ports       rotation.Range
 	maxSegments int
 	last        int // the socket of the latest send
+	frames      int // a packet socket, or -1 until one is needed
 
 	// One send's arguments, kept here so that they are not allocated each time.
 	msg     unix.Msghdr
@@ -43,7 +44,7 @@ type source struct {
 
 // OpenSockets binds every source port on each address. An address's probes leave by the interface that holds it.
 func OpenSockets(l *Layout, ports rotation.Ports) (*Sockets, error) {
-	s := &Sockets{ports: ports.Sources(), maxSegments: wire.MaxCount}
+	s := &Sockets{ports: ports.Sources(), maxSegments: wire.MaxCount, frames: -1}
 	for addr, index := range l.Bound {
 		s.sources = append(s.sources, source{addr: addr, raw: -1})
 		if err := s.open(&s.sources[len(s.sources)-1], append(sendOptions(addr), option{unix.SOL_SOCKET, unix.SO_BINDTODEVICE, index}), ports.Src.Count > 0); err != nil {
@@ -180,6 +181,9 @@ func (s *Sockets) Send(out wire.Outgoing) error {
 	if from < 0 || i >= s.ports.Count {
 		return unix.EADDRNOTAVAIL
 	}
+	if out.Via != nil {
+		return s.sendVia(out)
+	}
 	fd := s.sources[from].fds[i]
 	if s.last = fd; fd == s.sources[from].raw {
 		return s.sendRaw(fd, out)
@@ -301,6 +305,7 @@ func (s *Sockets) udp(yield func(fd int) bool) {
 
 // Close releases the ports.
 func (s *Sockets) Close() {
+	unix.Close(s.frames)
 	for fd := range s.udp {
 		unix.Close(fd)
 	}

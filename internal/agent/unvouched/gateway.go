@@ -1,6 +1,10 @@
 package unvouched
 
-import "net/netip"
+import (
+	"net/netip"
+
+	"dropsight/internal/agent/wire"
+)
 
 // Gateway is a next hop that may be losing an address's probes, and for which the host or its cable may be to blame.
 // Unless it is Pinned or Stranger, it has stopped answering ARP or neighbour discovery, so the kernel discards them.
@@ -15,6 +19,8 @@ type Gateway struct {
 	Pinned, Stranger bool
 	// Mate says that a Stranger has the address of a peer.
 	Mate bool
+	// Last is where a silent gateway answered from, if that is known. It then has Peers.
+	Last *wire.Neighbour
 	// Legs is how many interfaces have gateways for the address.
 	Legs int
 	// Detail stays the same for as long as the gateway's state does.

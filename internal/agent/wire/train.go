@@ -15,6 +15,14 @@ type Outgoing struct {
 	TTL     uint8
 	Payload []byte
 	Segment int // zero for one datagram
+	// Via, if set, is handed the packet, whatever the host's routes and neighbour table say.
+	Via *Neighbour
+}
+
+// Neighbour is an Ethernet address on the interface with some index.
+type Neighbour struct {
+	Index int
+	MAC   [6]byte
 }
 
 // Train writes all of a window's probes over buf, back to back, and returns them.
