@@ -16,6 +16,8 @@ An eighth, a way out that dies in a pause, [needed more](past-the-neighbour-tabl
 
 **Tests.** `engine/beside_test.go`. The earlier tests had legs that were picked by five-tuple, and one trouble at a time.
 
+**Wrong turns.** The last fix passed its test, and changed nothing on real agents: where counters lag, a sender takes its word back for any trouble of the address. Tracing that showed another bug. In one run of five the stale entry paged the leaf, since the agent sampled one arrival in each tick, and none had been the rack-mate's. That cause is inferred. It now samples one unrouted arrival too: `TestARackMatesRareProbeIsSighted`.
+
 **Cost.** A gateway that is mistyped as a machine without an agent, from the agent's start, pages the host's link with the host beside it. A tally counts the probes for an unreachable rack-mate as sent.
 
 **Left.** A host that cannot reach one rack-mate still reports nothing that it misses itself. Its acks to that mate are lost, and a tally cannot say that it listened to all but one.

@@ -64,7 +64,11 @@ func TestAnAddressVouchesOnlyIfItsCableMayBeAtFault(t *testing.T) {
 func TestAStaleEntryForOnePeerHidesNoLossTowardsTheOthers(t *testing.T) {
 	t.Parallel()
 	lost := 0
-	p := start(doubting(unvouched.Gateway{Direct: true, Pinned: true}), func(p *play, from, to int, out *wire.Outgoing) bool {
+	stale := func(p *play, c *Check) {
+		p.doubt(c, unvouched.Gateway{Direct: true, Pinned: true})
+		c.Age = time.Second // so it may take its word back
+	}
+	p := start(stale, func(p *play, from, to int, out *wire.Outgoing) bool {
 		if from == 0 && to > 1 && isProbe(out) && p.after(2*lapse) && !p.after(3*lapse) && p.random.IntN(500) == 0 {
 			lost++
 			return true

@@ -54,7 +54,7 @@ func (e *Engine) reviewWord() {
 	const sends = 4 // the host is dropping packets
 	var fresh []retraction
 	for id, p := range e.word.given {
-		trouble, dropped := e.sender.Drops.Of(id.Src).During(p.given+1, e.now)
+		trouble, dropped := e.sender.Drops.Of(id.Src).To(id.Dst).During(p.given+1, e.now)
 		if dropped {
 			fresh = append(fresh, retraction{id, p.header.Retraction(), sends})
 		}

@@ -107,6 +107,7 @@ func (r *Ring) packets(yield func(*unix.Tpacket3Hdr, []byte) bool) {
 func (r *Ring) Receive(each func(packet []byte, stamp int64, summed bool)) (dropped int) {
 	const mostSightings = 128
 	wanted, odd := len(r.sightings) < mostSightings, len(r.sightings) < 2*mostSightings
+	direct := odd
 	overlapEnds := r.overlap != nil && time.Now().After(r.overlap.until)
 	for p, packet := range r.packets {
 		if p.Snaplen < p.Len {
@@ -117,6 +118,8 @@ func (r *Ring) Receive(each func(packet []byte, stamp int64, summed bool)) (drop
 			r.sightings, wanted = append(r.sightings, s), false
 		} else if ok && odd && s.routedWithin(r.layout.subnets) {
 			r.sightings, odd = append(r.sightings, s), false
+		} else if ok && direct && !s.routed {
+			r.sightings, direct = append(r.sightings, s), false
 		}
 		each(packet, int64(p.Sec)*1e9+int64(p.Nsec), p.Status&(unix.TP_STATUS_CSUMNOTREADY|unix.TP_STATUS_CSUM_VALID) != 0)
 	}
@@ -143,7 +146,7 @@ func (r *Ring) drops(t *tap) int {
 }
 
 // Sightings returns a sample of the arrivals since the last call: one from each Receive,
-// and one more if it came through a router from inside the host's own subnet.
+// one more if it came through a router from inside the host's own subnet, and one of the few that came through none.
 func (r *Ring) Sightings() []Sighting {
 	taken := r.sightings
 	r.sightings = nil

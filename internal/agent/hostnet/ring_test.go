@@ -109,6 +109,24 @@ func TestARingThatGrowsPassesOnEachArrivalOnce(t *testing.T) {
 	}
 }
 
+func TestARackMatesRareProbeIsSighted(t *testing.T) {
+	isolate(t)
+	sh(t, oneNIC)
+	ring := must.Get(OpenRing(must.Get(Interfaces([]netip.Addr{own})), []netip.Addr{own}, ports, RingBytes(0)))
+	defer ring.Close()
+	send, heard := probesToEth0(t), 0
+	for _, hops := range []uint8{3, 3, 0, 3} {
+		send(wire.TTL - hops)
+	}
+	eventually(t, "the probes", func() bool {
+		ring.Receive(func([]byte, int64, bool) { heard++ })
+		return heard == 4
+	})
+	if seen := ring.Sightings(); !slices.ContainsFunc(seen, func(s Sighting) bool { return !s.routed }) {
+		t.Errorf("it has sighted only %+v", seen)
+	}
+}
+
 // probesToEth0 returns a function that sends one. Like real probes, no two are alike.
 func probesToEth0(t *testing.T) func(ttl uint8) {
 	fd := must.Get(packetSocket())
