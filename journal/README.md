@@ -128,6 +128,54 @@ One file for each design decision: the problem, the options with their numbers, 
 | [coverage-from-the-map](coverage-from-the-map.md) | Coverage from the map |
 | [mapped-locator-gate](mapped-locator-gate.md) | How far the mapped locator is from being the default |
 
+## Bugs of version 0.5.0
+
+Numbers are those of the independent tests' list, and letters those of the list of admitted bugs. Any that is not here was not reached.
+
+| bug | state | files |
+|---|---|---|
+| 1.1 Retention deleted unread reports | fixed; lost evidence is not yet a recorded gap, and the case still fails at times: two faults beside the standing one get no finding, though their reports are kept | [reports-stay-until-read](reports-stay-until-read.md), [undecided-reports-were-pruned](undecided-reports-were-pruned.md) |
+| 1.2, 1.12 Evidence went as noise | fixed | [evidence-taken-for-noise](evidence-taken-for-noise.md) |
+| 1.3 One upload stopped every node | fixed for one upload; 16 at once with scattered ids still stall reads | [one-upload-stopped-every-node](one-upload-stopped-every-node.md) |
+| 1.4 An heir retired another's ids | fixed | [heir-retired-ids](heir-retired-ids.md) |
+| 1.5 A refused report blocked the rest | fixed | [refused-report-blocked-the-rest](refused-report-blocked-the-rest.md), [moved-agents-backlog](moved-agents-backlog.md), [refusal-split-a-backlog](refusal-split-a-backlog.md) |
+| 1.6 Backlogs on slow links and in staging | fixed | [backlog-on-a-slow-link](backlog-on-a-slow-link.md), [answers-to-parts](answers-to-parts.md) |
+| 1.7 Handover to a slow follower | fixed for syncs of 0.25 s; at 0.9 s tried and failed (the slow leader paged 7 of 10) | [handover-to-a-slow-follower](handover-to-a-slow-follower.md), [claims-lost-in-a-handover](claims-lost-in-a-handover.md) |
+| 1.8, c3 A hung write | fixed | [a-write-that-hangs](a-write-that-hangs.md) |
+| 1.9, 2.3 The timeline's callers | fixed | [timeline-counts-hosts](timeline-counts-hosts.md) |
+| 1.10 Answers to parts; reused and shared upload ids | fixed | [answers-to-parts](answers-to-parts.md), [resent-part-undid-its-receipt](resent-part-undid-its-receipt.md), [callers-shared-an-upload-id](callers-shared-an-upload-id.md) |
+| 1.11 Members before 0.4.0 | fixed, by refusal | [members-before-0.4.0](members-before-0.4.0.md) |
+| 1.13, 8.1 Unreported flips | one cause fixed; the failure itself was not reproduced | [a-growing-ring-lost-arrivals](a-growing-ring-lost-arrivals.md) |
+| 2.1, 2.5 Proof of an address | fixed | [two-tokens-of-six](two-tokens-of-six.md) |
+| 2.2 A reopening node took anyone's reports | fixed | [unreadable-claims](unreadable-claims.md) |
+| 2.4 Lost pauses, and lifts | fixed | [lift-freed-another-machine](lift-freed-another-machine.md), [two-of-three](two-of-three.md) |
+| 3.2 The leader's memory | fixed | [the-leaders-backlog-had-no-bound](the-leaders-backlog-had-no-bound.md) |
+| 3.3 Unweighed time passed for quiet | fixed | [unweighed-time-passed-for-quiet](unweighed-time-passed-for-quiet.md) |
+| c6 Blindness across elections | fixed for elections; the missing scrapes not reached | [an-election-forgot-the-lag](an-election-forgot-the-lag.md) |
+| c2 A brief disk failure beside a dead node | fixed; a restart still waits | [full-disk-beside-a-dead-node](full-disk-beside-a-dead-node.md) |
+| 4.1 `between` after loads | fixed | [between-by-ids](between-by-ids.md), [between-after-an-undone-load](between-after-an-undone-load.md), [between-after-an-upgrade](between-after-an-upgrade.md) |
+| 4.2 Silences by name | fixed | [one-silence-two-cables](one-silence-two-cables.md) |
+| 4.3, b2 Wrong matches | fixed | [two-of-three](two-of-three.md), [two-witnesses-one-fact](two-witnesses-one-fact.md) |
+| 4.4 Repairs by name | fixed | [repairs-by-ids](repairs-by-ids.md) |
+| 4.5 Two quick loads | fixed | [one-writer-of-the-cabling](one-writer-of-the-cabling.md) |
+| 4.7 Queries and lagging nodes | fixed | [queries-by-their-time](queries-by-their-time.md), [lagging-node-old-name](lagging-node-old-name.md) |
+| 4.8 Flags and unused files | fixed | [flags-of-removed-nodes](flags-of-removed-nodes.md) |
+| Swapped addresses stranded agents | fixed | [swapped-addresses-stranded-agents](swapped-addresses-stranded-agents.md) |
+| 5.1 to 5.4 Silent next hops | fixed | [judging-silent-gateways-again](judging-silent-gateways-again.md), [next-hops-beside-other-trouble](next-hops-beside-other-trouble.md), [past-the-neighbour-table](past-the-neighbour-table.md) |
+| 5.5, 5.6 Blind hosts | fixed | [looking-again-at-routes](looking-again-at-routes.md) |
+| 5.7 A silent rack | fixed | [silent-rack-got-no-probes](silent-rack-got-no-probes.md) |
+| 6.2 `verify` invented loss | fixed | [forgotten-is-not-zero](forgotten-is-not-zero.md) |
+| 6.3 Corrected and new webhooks | fixed | [corrected-webhook](corrected-webhook.md), [restore-untold](restore-untold.md) |
+| 6.4 An old 404 | fixed | [old-denial](old-denial.md) |
+| 6.5 False pages | fixed | [away-member-recurrence](away-member-recurrence.md), [blind-after-catching-up](blind-after-catching-up.md), [relabelled-alert](relabelled-alert.md) |
+| 6.6 The hook and a flapping link | fixed | [hook-and-flapping-link](hook-and-flapping-link.md) |
+| 6.7 `--follow`; `between` without a topology | fixed | [follow-since](follow-since.md), [between-without-topology](between-without-topology.md) |
+| Pages lost at Alertmanager | fixed | [alertmanager-restart-lost-a-page](alertmanager-restart-lost-a-page.md), [rejected-batch](rejected-batch.md) |
+| Alertmanager's limit on silences | `status` says so; the alert can still page | [rejected-silences](rejected-silences.md) |
+| False `clean` from `probe` and `verify`; `doctor`'s advice | fixed | [probe-dead-tuples](probe-dead-tuples.md), [clean-up-to-a-size-never-sent](clean-up-to-a-size-never-sent.md), [doctor-beside-probe](doctor-beside-probe.md) |
+| e1 A faint fault beside a heavy one | one cause fixed | [a-rival-that-no-survey-crossed](a-rival-that-no-survey-crossed.md) |
+| 8.2 The lab dropped a sync | fixed | [a-sync-that-never-returned](a-sync-that-never-returned.md) |
+
 ## Bugs of version 0.4.0
 
 | file | decision |
