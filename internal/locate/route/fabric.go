@@ -54,7 +54,7 @@ type Fabric struct {
 	endsOf       [][]EndID              // by device
 	soleLinks    [][2]topology.LinkID   // by end: its link up and down, or -1 if it has several
 	joins        [][2]topology.DeviceID // by link: From and To, packed closer than in Links
-	tags         []api.PortTag          // by link: of the port that it leads into
+	tags         [][2]api.PortTag       // by link: of the port that it leads into, as PORT and as PORT@SWITCH
 	idle         []EndID                // bonded ends that have a leg which carries nothing
 	replies      replies
 	weighing
@@ -81,7 +81,7 @@ func New(t *topology.Topology) *Fabric {
 	}
 	for _, l := range t.Links {
 		f.joins = append(f.joins, [2]topology.DeviceID{l.From, l.To})
-		f.tags = append(f.tags, api.TagOf(l.ToPort))
+		f.tags = append(f.tags, [2]api.PortTag{api.TagOf(l.ToPort), api.TagOf(l.ToPort + "@" + t.Devices[l.To].Name)})
 	}
 	f.replies = newReplies(t)
 	f.walker = walker{forward: make([]float64, len(t.Devices)), backward: make([]float64, len(t.Devices))}

@@ -159,7 +159,7 @@ func (f *Fabric) tagged(d topology.DeviceID, tag api.PortTag) (in topology.LinkI
 	}
 	found := 0
 	for _, l := range f.Devices[d].In {
-		if f.tags[l] == tag {
+		if slices.Contains(f.tags[l][:], tag) {
 			in, found = l, found+1
 		}
 	}
