@@ -35,6 +35,8 @@ type TraceTask struct {
 type Burst struct {
 	Tuple  Tuple `json:"tuple"`
 	Probes int   `json:"probes"`
+	// FullSize asks for probes that fill the MTU, in place of the routine mix of lengths.
+	FullSize bool `json:"full_size,omitempty"`
 }
 
 // TaskResult answers a Task, entry for entry.

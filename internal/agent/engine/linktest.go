@@ -36,14 +36,15 @@ func (h testHost) Lost(losses []api.TestLoss) {
 
 func (h testHost) Now() api.Instant { return h.net.Now() }
 
-func (h testHost) SendTrain(t api.Tuple, test uint16, window uint32, most int) (int, error) {
+func (h testHost) SendTrain(b api.Burst, test uint16, window uint32) (int, error) {
+	t := b.Tuple
 	if h.address(t.Src) == nil || !h.ports.Has(t) {
 		return 0, errNotOwn
 	}
 	if h.heldUp() || slices.Contains(h.plan.Absent, t.Dst) {
 		return 0, nil
 	}
-	return h.sender.SendTest(t, test, window, most)
+	return h.sender.SendTest(b, test, window)
 }
 
 func (h testHost) SendTrace(t api.Tuple, ttl uint8) error {

@@ -18,7 +18,7 @@ const checkWait = 500 * time.Millisecond
 type Host interface {
 	Now() api.Instant
 	// SendTrain returns how many probes it sent, which is none if the orders leave no room.
-	SendTrain(t api.Tuple, test uint16, window uint32, most int) (int, error)
+	SendTrain(b api.Burst, test uint16, window uint32) (int, error)
 	SendTrace(t api.Tuple, ttl uint8) error
 	// Checked reports whether the drop counters have been read since the given time. If not, they soon will be.
 	Checked(since api.Instant) bool
@@ -119,7 +119,7 @@ func (k *task) send(h Host, now, until api.Instant) bool {
 		more = false
 		for i, burst := range k.Send {
 			if sent := &k.result.Sent[i]; float64(sent.Probes) < share*float64(burst.Probes) {
-				n, err := h.SendTrain(burst.Tuple, k.Test, uint32(sent.Trains), burst.Probes)
+				n, err := h.SendTrain(burst, k.Test, uint32(sent.Trains))
 				sent.Probes, sent.Trains = sent.Probes+n, sent.Trains+min(n, 1)
 				k.refused = k.refused || err != nil
 				more = more || n > 0 && err == nil

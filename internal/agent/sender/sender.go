@@ -232,15 +232,18 @@ func (s *Sender) MeanPayload() float64 {
 
 // SendTest sends one train of a link test on one of the rotation's five-tuples, in its mix of lengths and classes.
 // The test's number is the top half of the header's Incarnation. No probes are sent if the orders leave no room.
-func (s *Sender) SendTest(t api.Tuple, test uint16, window uint32, most int) (probes int, err error) {
-	now := s.Meter.Now()
+func (s *Sender) SendTest(b api.Burst, test uint16, window uint32) (probes int, err error) {
+	t, now := b.Tuple, s.Meter.Now()
 	if !s.Meter.room(now) {
 		return 0, nil
 	}
 	h := wire.Header{Kind: wire.KindTest, Pinned: true, Incarnation: s.ports.Pin(t, test), Window: window, Sent: uint32(now), DSCP: s.class(window)}
 	slot := h.Slot(s.ports, t.Src, t.Dst)
+	if b.FullSize {
+		slot.Band = rotation.Full
+	}
 	count, size := s.shape(&slot)
-	count = min(count, most)
+	count = min(count, b.Probes)
 	h.Count, h.Size = uint8(count), uint16(size)
 	return count, s.sendTrain(&h, &slot)
 }

@@ -8,6 +8,7 @@ import (
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 	"dropsight/internal/locate"
+	"dropsight/internal/rotation"
 )
 
 // orderTime is from the leader's order until the agent has it: a relayed wake-up, and then a heartbeat and its reply.
@@ -88,11 +89,14 @@ func (h testHost) Lost(losses []api.TestLoss) {
 
 func (h testHost) SendTrace(t api.Tuple, ttl uint8) error { return h.probe(wire.TraceProbe(t, 0, ttl)) }
 
-func (h testHost) SendTrain(tuple api.Tuple, test uint16, window uint32, most int) (int, error) {
-	f := h.fleet
+func (h testHost) SendTrain(b api.Burst, test uint16, window uint32) (int, error) {
+	f, tuple := h.fleet, b.Tuple
 	dst, _ := f.network.Owner(tuple.Dst)
 	t := f.newTrain(flow{h.agent, f.agents[dst], tuple.SrcPort, tuple.DstPort, flowOf(h.id, dst, tuple.SrcPort, tuple.DstPort)})
-	t.retest, t.test, t.count = true, true, min(t.count, most)
+	if b.FullSize {
+		t.count, t.size, t.large = rotation.Count(h.plan.Train, h.plan.MTU-h.overhead, true), h.plan.MTU, true
+	}
+	t.retest, t.test, t.count = true, true, min(t.count, b.Probes)
 	t.send()
 	t.lost = f.random.binomial(t.count, f.background.on(t.links))
 	f.lose(t, nil)
