@@ -42,6 +42,7 @@ type Start struct {
 	Settled  uint64  // the last Ready.Settled that was saved
 	Critical float64 // zero stands for DefaultCritical
 	MTU      int     // the IP length of full-size probes
+	Classes  []int   // the DSCP values that are probed
 	Port     uint16  // the first that probes use
 }
 

@@ -193,6 +193,7 @@ func (q *session) open() error {
 	}
 	start := locate.Start{Findings: h.known, Settled: h.settled, Critical: q.CriticalLoss}
 	start.MTU, start.Port = q.scope.Plan.Options.MTU, q.scope.Plan.Options.Port
+	start.Classes = q.scope.Plan.Options.Classes
 	if !q.plain {
 		start.Topology = q.scope.Topology
 	}

@@ -87,8 +87,11 @@ func (q *question) unseen(f *api.Finding) (longest moment) {
 	for l := range lulls(f) {
 		longest = max(longest, min(blurLulls*(l.until-l.from), mostBlur))
 	}
-	if f.LossRate > 0 {
-		longest = max(longest, moment(float64(floorLasts)*min(q.floor/f.LossRate, 1)))
+	if rate := f.LossRate; rate > 0 {
+		if len(f.Sizes) > 0 { // that is the worst-hit traffic's, and most probes are short
+			rate = min(rate, f.Sizes[0].LossRate)
+		}
+		longest = max(longest, moment(float64(floorLasts)*min(q.floor/rate, 1)))
 	}
 	return longest
 }

@@ -16,6 +16,8 @@ type Options struct {
 	Critical float64
 	// MTU is the IP length of full-size probes.
 	MTU int
+	// Classes are the DSCP values that are probed.
+	Classes []int
 	// Port is the first that probes use.
 	Port uint16
 	// Tired reports whether a Step has gone on for long enough, and should leave the rest of its weighing to the next. Nil is never.
@@ -23,7 +25,7 @@ type Options struct {
 }
 
 func (o Options) resolved() Options {
-	return Options{cmp.Or(o.Threshold, infer.Defaults().Threshold), cmp.Or(o.Critical, locate.DefaultCritical), cmp.Or(o.MTU, 1500), cmp.Or(o.Port, api.DefaultPort), o.Tired}
+	return Options{cmp.Or(o.Threshold, infer.Defaults().Threshold), cmp.Or(o.Critical, locate.DefaultCritical), cmp.Or(o.MTU, 1500), o.Classes, cmp.Or(o.Port, api.DefaultPort), o.Tired}
 }
 
 // params returns the model's parameters for one kind of harm.

@@ -15,7 +15,7 @@ type seam struct {
 
 // Open returns a Locator behind the seam. tired is as in Options.
 func Open(s locate.Start, tired func() bool) locate.Locator {
-	options := Options{Critical: s.Critical, MTU: s.MTU, Port: s.Port, Tired: tired}
+	options := Options{Critical: s.Critical, MTU: s.MTU, Classes: s.Classes, Port: s.Port, Tired: tired}
 	return &seam{Locator: New(s.Topology, options, s.Findings), settled: s.Settled}
 }
 

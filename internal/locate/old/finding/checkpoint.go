@@ -36,6 +36,9 @@ type checkpoint struct {
 	During                                           interval.Interval
 	At, Surge, FirstEnd, Upheld                      api.Instant
 	Whole, Recalled                                  int
+	// Worst is set if the published rates are those of some traffic. Mean then has those of all probes.
+	Worst *worstHit   `cbor:",omitempty"`
+	Mean  *[3]float64 `cbor:",omitempty"`
 	// Tested is what a test has shown, if one has named the place.
 	Tested     string  `cbor:",omitempty"`
 	TestedRate float64 `cbor:",omitempty"`
@@ -103,6 +106,9 @@ func (t *Tracker) checkpoint(f *finding) []byte {
 		During: f.during, At: f.at, Surge: f.surge, FirstEnd: f.firstEnd, Upheld: f.upheld, Whole: f.recount().whole, Recalled: f.recalled,
 		Tested: f.vetting.tested, TestedRate: f.testedRate, Passed: f.vetting.passed, FirstDead: f.firstDead, Succeeded: f.succeeded,
 	}
+	if f.worst.known() {
+		c.Worst, c.Mean = &f.worst, &[3]float64{f.perProbe, f.low, f.high}
+	}
 	if c.Listed = !f.unlisted && len(f.hits)+len(f.departed) <= maxListed; c.Listed {
 		mentions := slices.Clone(f.departed)
 		for _, h := range f.hits {
@@ -128,7 +134,10 @@ func (t *Tracker) resume(f *finding, data []byte) {
 		f.place = place{form: c.Form, sites: c.Sites, links: c.Links, why: c.Why}
 		f.vetting.tested, f.vetting.passed, f.testedRate, f.firstDead = c.Tested, c.Passed, c.TestedRate, c.FirstDead
 	} else {
-		f.sealed = f.Published == api.Closed
+		f.sealed, f.reloaded = f.Published == api.Closed, true
+	}
+	if c.Worst != nil && c.Mean != nil {
+		f.worst, f.perProbe, f.low, f.high = *c.Worst, c.Mean[0], c.Mean[1], c.Mean[2]
 	}
 	f.sustained, f.perTrain, f.perSecond, f.usual, f.n, f.probes = c.Sustained, c.PerTrain, c.PerSecond, c.Usual, c.N, c.Probes
 	f.during, f.at, f.surge, f.firstEnd, f.past.whole, f.recalled = c.During, c.At, c.Surge, c.FirstEnd, c.Whole, c.Recalled

@@ -41,7 +41,7 @@ func (t *Tracker) describe(f *finding, state api.State, p *publish.Publisher) *a
 	out.Classes, out.Timeline = total.classList(), total.timeline(out.From)
 	out.SetFlips(total.flipList())
 	total.extent.Describe(&out, f.quietToClose())
-	out.LossRate, out.LossRateLow, out.LossRateHigh = f.perProbe, f.low, f.high
+	out.LossRate, out.LossRateLow, out.LossRateHigh = f.rates()
 	if f.kind == api.Delay {
 		out.DelayMS = float64(total.delay) / float64(total.trains) / float64(time.Millisecond)
 	}
@@ -251,7 +251,12 @@ func (t *Tracker) reaches(hits []*pool.Hit) (reaches []api.Reach) {
 // witnesses times a finding's start on the clocks of the first agents that saw its harm.
 func (t *Tracker) witnesses(f *finding, first api.Instant) (witnesses []api.Witness) {
 	const drifted = 20 * time.Second // by then a poor clock is 10 ms off
-	likely, most := f.leadTimes()
+	pace := f.estimate
+	if f.form == unlocated && f.perSecond == 0 { // no verdict has given its rate
+		pace = estimate{n: float64(f.total.trains)}
+		pace.perSecond = pace.n / (f.total.during.Length() + interval.Grain).Seconds()
+	}
+	likely, most := pace.leadTimes()
 	for _, h := range f.hits {
 		between := interval.Of(first, h.At)
 		if len(witnesses) == maxWitnesses || len(witnesses) > 0 && between.Length() > drifted {
@@ -314,6 +319,7 @@ func (t *Tracker) why(out *api.Finding, f *finding) string {
 	}
 	add(out.Kind == api.Congestion, "The probes that survived beside them were held up, so a full queue dropped them.")
 	add(out.BySize, "Packet size decides which are harmed: %s.", sizesHarmed(f.hits))
+	add(f.worst.known(), "The loss rate is that of %s, which it hits worst.", f.worst.Traffic)
 	add(f.surge != 0, "The port had a trickle of loss or congestion before; the onset is that of the rise.")
 	add(out.Host != "" && f.kind == api.Corruption, "It may as well be the memory or the NIC of %s, which nothing tells from its cable.", out.Host)
 	add(out.Host != "" && f.kind != api.Corruption, "The host itself may have dropped them: it has %s, whose drops no counter shows.", t.Hosts.Unseen(out.Host))

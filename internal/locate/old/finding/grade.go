@@ -151,6 +151,8 @@ type grade struct {
 	congested bool
 	// surge is when a port with a standing trickle began to lose more, or 0.
 	surge api.Instant
+	// surgeSeen is when a surge that may be another link's was first seen.
+	surgeSeen api.Instant
 	// counted is when the hits after its end last were.
 	counted api.Instant
 	// unsaved is since when it could have been saved as loss.
@@ -160,13 +162,18 @@ type grade struct {
 	doubted api.Instant
 	// queuedElsewhere says that its hits show a queue, but nearly all may have met another finding's fault. It is not saved then.
 	queuedElsewhere bool
+	// worst is the traffic by which it is rated, as of worstSought.
+	worst       worstHit
+	worstSought api.Instant
 }
 
 // update takes a verdict's rate and hits into its finding.
 func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.Hit) {
 	was := f.grade
 	if f.kind == api.Loss && !f.critical && !f.congested && f.perSecond > 0 && f.perProbe < t.Critical {
-		if surge, ok := t.surgeIn(f, hits); ok {
+		if surge, ok := t.surgeIn(f, hits); ok && t.awaitsNeighbour(f, surge, hits, e.at) {
+			return
+		} else if ok {
 			e, f.surge, f.critical = surge, surge.during.From, true
 			f.estimate = e
 		}
@@ -252,13 +259,14 @@ func (t *Tracker) regrade(f *finding, now api.Instant) {
 	if f.doubted != 0 && f.congested && now.Sub(f.doubted) >= doubtFor {
 		t.weighQueue(f, now)
 	}
+	t.findWorstHit(f, now)
 	switch {
 	case f.critical || f.congested || f.kind == api.Delay:
 	case f.kind == api.Corruption || f.n == 0:
 		f.critical = true
 	case f.recount().hole():
 		f.critical = !t.routedAround(f, now)
-	case f.sustained >= sure*t.Critical && f.perSecond > f.usual || f.low >= t.Critical,
+	case f.sustained >= sure*t.Critical && f.perSecond > f.usual || f.low >= t.Critical, t.worstIsCritical(f),
 		f.testedRate*min(f.total.during.Length().Seconds()/floorTime.Seconds(), 1) >= t.Critical && !t.testedLate(f):
 		f.critical = true
 	default:

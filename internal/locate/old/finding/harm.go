@@ -38,6 +38,9 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 	if owner, _ := t.formerOwner(proof.Hits); f == nil && owner != nil && owner.form == shortlist && !t.pinned(&owner.place) && owner.has(proof.Link) && owner.resembles(proof.Hits) {
 		f = owner
 	}
+	if f == nil {
+		f = t.unplacedAt(api.Loss, &p, proof.Hits)
+	}
 	if f == nil && t.latest(api.Delay, func(g *finding) bool {
 		return (g.Published == api.Open || g.form == atHost) && g.overlaps(&p) && now.Sub(g.total.during.Until) < publish.CloseAfter/2
 	}) != nil {
@@ -48,6 +51,9 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 		rate, spread := float64(proof.Missing)/float64(proof.Probes), math.Exp(2/math.Sqrt(float64(proof.Short)))
 		f.early, f.warnings, f.tested, f.stale = true, proof.Hits, interval.At(proof.Hits[0].At).Join(interval.At(proof.Until)), true
 		f.estimate = estimate{perProbe: rate, low: rate / spread, high: min(rate*spread, 1), perTrain: float64(proof.Short) / float64(proof.Trains), n: 1, at: now, pool: losses}
+		if proof.Routine > 0 {
+			t.rateByFullSize(f, proof)
+		}
 		for _, h := range proof.Hits {
 			if g := t.byNumber[h.Owner]; g == nil || !t.stands(g) {
 				t.give(h, f)
@@ -55,6 +61,7 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 		}
 	}
 	f.testedRate = float64(proof.Missing) / float64(proof.Probes) * math.Exp(-2/math.Sqrt(float64(proof.Short)))
+	t.noteFullSize(f, proof)
 	f.move(p)
 	if f.Published != "" && !p.equal(&f.vetting.public) {
 		f.Changed, f.Urgent = true, true
@@ -68,7 +75,7 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 func (t *Tracker) Faulty(now api.Instant) map[topology.LinkID]bool {
 	faulty := map[topology.LinkID]bool{}
 	for _, f := range t.all {
-		if f.kind != api.Corruption && f.Published != api.Closed && t.stands(f) && now.Sub(f.total.during.Until) < publish.CloseAfter/2 {
+		if f.kind != api.Corruption && f.Published != api.Closed && t.stands(f) && !t.trickles(f) && now.Sub(f.total.during.Until) < publish.CloseAfter/2 {
 			for _, l := range f.links {
 				faulty[l] = true
 			}
@@ -90,7 +97,7 @@ func (t *Tracker) Losing(now api.Instant) (beliefs []loop.Belief) {
 		}
 		if b := (loop.Belief{Site: f.sites[0], Rate: f.perTrain}); f.congested || f.kind == api.Delay && t.pinned(&f.place) {
 			beliefs = append(beliefs, loop.Belief{Site: b.Site, Rate: 1})
-		} else if t.stands(f) {
+		} else if t.stands(f) && !t.trickles(f) {
 			beliefs = append(beliefs, b)
 		}
 	}

@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +38,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 		f.add(p.links...)
 		return f
 	}
-	if f := t.forerunner(&p, hits); f != nil && !settled[f] {
+	if f := cmp.Or(t.forerunner(&p, hits), t.unplacedAt(kind, &p, hits)); f != nil && !settled[f] {
 		f.move(p)
 		return f
 	}

@@ -152,6 +152,10 @@ func (t *Tracker) settle(w *weighing, v *infer.Verdict, own []*pool.Hit) (outcom
 			return fmt.Sprintf("dropped: finding %d keeps its name", f.number)
 		}
 	}
+	if rest, beside := t.withoutNeighbours(f, v, own); beside {
+		own, e = rest, f.estimate
+		e.at = now
+	}
 	if own = t.leavingHeavier(f, t.undisputed(f, v, own)); len(own) == 0 {
 		return "dropped: other findings dispute all of its hits"
 	}

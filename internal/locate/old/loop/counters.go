@@ -26,10 +26,12 @@ type counter struct {
 type counters struct {
 	links  []counter
 	alarms []*pool.Hit // that took a counter past the bar
+	bits   bitErrors
 
 	beliefs     []belief // the loop's own
 	losing      []Belief // those and the findings'
-	unexplained float64  // warnings that led to false alarms, fading over recently
+	trickles    []Trickle
+	unexplained float64 // warnings that led to false alarms, fading over recently
 
 	untraced float64 // the share of recent warnings whose paths are not known
 
@@ -38,6 +40,7 @@ type counters struct {
 	testCost    float64 // the mean probes of a test that names nothing
 	loads       []float32
 	trainLength float64
+	probeBytes  float64 // see meanBytes
 	fleetRate   float64 // probes/s
 	refreshed   api.Instant
 	counted     bool // there has been a hit since
@@ -63,6 +66,9 @@ func (l *Loop) lookUp() {
 	l.beliefs = slices.DeleteFunc(l.beliefs, func(b belief) bool { return l.now > b.until })
 	if l.faulty, l.losing = l.Faulty(), nil; l.Losing != nil {
 		l.losing = l.Losing()
+	}
+	if l.Trickles != nil {
+		l.trickles = l.Trickles()
 	}
 	if l.Moves != nil {
 		for at, spans := range l.Moves() {
@@ -93,7 +99,7 @@ func (l *Loop) faint(link topology.LinkID) bool {
 }
 
 func newCounters(links int) counters {
-	return counters{links: make([]counter, links), bar: leastBar, testCost: roundProbes}
+	return counters{links: make([]counter, links), bits: bitErrors{links: make([]counter, links)}, bar: leastBar, testCost: roundProbes}
 }
 
 // refresh lets the bar fall, and follows the loads while there are hits.
@@ -103,6 +109,7 @@ func (l *Loop) refresh() {
 		return
 	}
 	l.loads, l.trainLength = l.Loads()
+	l.probeBytes = l.meanBytes()
 	l.lookUp()
 	l.fleetRate, l.refreshed, l.counted = 0, l.now, false
 	l.unexplained *= math.Exp(-since.Seconds() / recently.Seconds())
@@ -130,6 +137,7 @@ func (l *Loop) Count(h *pool.Hit, baseline float64, now api.Instant) {
 		l.untraced += weight
 	}
 	believed := l.believed(h.Route)
+	baseline += l.trickled(h.Route)
 	// A baseline takes seconds to learn. Meanwhile the false alarms stand in for it.
 	lately := min(l.unexplained/recently.Seconds()/max(l.fleetRate, 1), floorRate/10) * l.trainLength
 	ratio, alarm := floorRate*l.trainLength/(max(baseline, lately)+believed), false
@@ -145,13 +153,19 @@ func (l *Loop) Count(h *pool.Hit, baseline float64, now api.Instant) {
 		c.odds, c.hits = min(c.odds+gain, 2*overBaseline), append(c.hits[max(0, len(c.hits)+1-keptHits):], h)
 		alarm = alarm || c.odds >= l.bar && now >= c.restUntil
 	}
-	if h.Route.Way.Narrow() {
-		l.Fabric.Each(h.Route, count)
-	} else {
-		l.Fabric.HostLinks(h.Route, count)
-	}
+	l.eachCounted(h, count)
+	l.countBits(h, baseline+believed)
 	if alarm && !queued(h) && believed < floorRate*l.trainLength/2 {
 		l.alarms = append(l.alarms, h)
+	}
+}
+
+// eachCounted visits the links that a hit speaks against.
+func (l *Loop) eachCounted(h *pool.Hit, visit func(topology.LinkID, float32)) {
+	if h.Route.Way.Narrow() {
+		l.Fabric.Each(h.Route, visit)
+	} else {
+		l.Fabric.HostLinks(h.Route, visit)
 	}
 }
 
@@ -256,6 +270,10 @@ func (l *Loop) takeBack(link topology.LinkID) {
 // so that one fault which it cannot name does not have every link around it tested.
 func (l *Loop) end(t *test) {
 	const weight = 1.0 / 8
+	if t.fullSize {
+		l.endFullSize(t)
+		return
+	}
 	if t.named != nil || t.causes != nil {
 		l.owe(-1)
 	} else {

@@ -89,6 +89,11 @@ func (l *Loop) newModel(rows []*row) *model {
 	var began api.Instant // the step
 	for i, r := range rows {
 		s := sample{row: r, trains: float64(r.count().Due), short: float64(r.count().Short), baseline: l.Baseline(r.Route)}
+		if r.fullSize() { // its trains are short, and rates are for those of the usual length
+			s.trains = float64(r.count().Probes+r.count().Missing) / l.trainLength
+		} else {
+			s.baseline += l.trickled(r.Route)
+		}
 		if i == 0 {
 			began = r.at
 		} else if s.step = m.samples[i-1].step; r.at.Sub(began) > roundLength {

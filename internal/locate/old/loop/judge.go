@@ -35,6 +35,7 @@ type trial struct {
 	others              []fault  // of the explanation
 	witnesses, controls []sample // their baselines take in the other faults
 	ways                float64  // the parallel links that share the witnesses
+	fullSize            bool     // as its rows are
 }
 
 // judge explains all that has lately been measured around a test's losses. It returns the places that this proves,
@@ -62,7 +63,7 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 			lead, rivals := l.lead(m, best, []*cause{f.cause})
 			slog.Debug("test", "site", l.Fabric.Label(f.site), "round", t.rounds, "lead", int(lead), "rivals", l.Fabric.Label(rivals...))
 			// No five-tuple may tell a switch from all of its ports, and other faults are waiting for the hosts.
-			if before, again := t.leads[f.site]; lead < overRivals && (!again || t.rounds <= undecidedRounds || math.Abs(lead-before) >= 1) {
+			if before, again := t.leads[f.site]; lead < overRivals && (!again || t.rounds <= t.stretched(undecidedRounds) || math.Abs(lead-before) >= 1) {
 				t.keepLinks(l, append(slices.Clip(rivals), f.site))
 			}
 			t.leads[f.site] = lead
@@ -73,7 +74,7 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 		if len(best.faults) <= fewFaults || tr.doubt(overRivals) == "" || m.pairsHarmed(f) >= leastHarmed && even(tr.worst(tr.plain())) {
 			lead, rivals = l.lead(m, best, tr.causes)
 		}
-		if t.rounds == mostRounds || f.last < m.lastStep() { // nothing more will be measured, so this is the one look that counts
+		if t.rounds == t.stretched(mostRounds) || f.last < m.lastStep() { // nothing more will be measured, so this is the one look that counts
 			lead += lastLook
 		}
 		doubt := tr.doubt(lead)
@@ -108,7 +109,7 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 	}
 	// A few losses do not yet pay for a fault, and a suspect may have had no witness.
 	for _, link := range was {
-		if tr := l.newTrial(link, m, best); !explained && (tr.floorOdds(0) > 0 || tr.floorOdds(0) > clearedAt && t.rounds < undecidedRounds) {
+		if tr := l.newTrial(link, m, best); !explained && (tr.floorOdds(0) > 0 || tr.floorOdds(0) > clearedAt && t.rounds < t.stretched(undecidedRounds)) {
 			t.keep(l, link, nil)
 		}
 	}
@@ -127,7 +128,7 @@ func (l *Loop) bearingOn(t *test) (rows []*row) {
 		}
 	}
 	for _, r := range slices.Backward(l.rows) {
-		if r.test == t || len(rows) < mostRows && slices.ContainsFunc(r.sites, func(s route.Site) bool { return near[s] }) {
+		if r.test == t || len(rows) < mostRows && r.fullSize() == t.fullSize && slices.ContainsFunc(r.sites, func(s route.Site) bool { return near[s] }) {
 			rows = append(rows, r)
 		}
 	}
@@ -174,7 +175,7 @@ func (t *test) keepLinks(l *Loop, sites []route.Site) {
 // newTrial takes a link together with its twins, but for those that traces have told from it, as they can among parallel cables.
 func (l *Loop) newTrial(link topology.LinkID, m *model, best explanation) *trial {
 	f := l.Fabric
-	tr := &trial{Loop: l, link: link, place: f.Twins(link)}
+	tr := &trial{Loop: l, link: link, place: f.Twins(link), fullSize: m.samples[0].fullSize()}
 	tr.place = slices.DeleteFunc(slices.Clone(tr.place), func(twin topology.LinkID) bool {
 		return slices.ContainsFunc(m.samples, func(s sample) bool {
 			return (f.Crosses(route.LinkSite(link), s.Route) == 0) != (f.Crosses(route.LinkSite(twin), s.Route) == 0)
@@ -203,7 +204,7 @@ func (l *Loop) newTrial(link topology.LinkID, m *model, best explanation) *trial
 			from, until = min(from, s.at), max(until, s.at)
 		}
 	}
-	for _, h := range l.routine(link, from) {
+	for _, h := range tr.warned(from) {
 		from, until = min(from, h.At), max(until, h.At.Add(-roundLength))
 	}
 	sortOut := func() {
@@ -261,7 +262,7 @@ func (tr *trial) firstLoss() api.Instant {
 // doubt says why the place cannot be named yet, or is empty.
 func (tr *trial) doubt(lead float64) string {
 	first := tr.firstLoss()
-	routine := tr.routine(tr.link, first)
+	routine := tr.warned(first)
 	if len(routine) == 0 {
 		return "no warning"
 	}
@@ -273,7 +274,7 @@ func (tr *trial) doubt(lead float64) string {
 		return s.short > 0 && s.firstLoss.Sub(min(began, first))+time.Duration(s.short/s.trains*float64(roundLength)) > longestBurst
 	})
 	switch {
-	case tr.floorOdds(harmlessRate) < overHarmless || tr.floorOdds(0)+min(tr.oddsAt(tr.link, routine[len(routine)-1].At), overBaseline/2) < overBaseline:
+	case tr.tooFaint(routine[len(routine)-1].At):
 		return "too faint"
 	case !lasts:
 		return "one burst"
@@ -401,7 +402,7 @@ func even(samples []sample) bool {
 }
 
 func (tr *trial) proof() Proof {
-	p := Proof{Link: tr.link, Links: tr.place, Hits: tr.routine(tr.link, tr.firstLoss()), Followed: tr.followed()}
+	p := Proof{Link: tr.link, Links: tr.place, Hits: tr.warned(tr.firstLoss()), Followed: tr.followed()}
 	if own := slices.DeleteFunc(slices.Clone(p.Hits), func(h *pool.Hit) bool {
 		return slices.ContainsFunc(tr.others, func(f fault) bool {
 			return tr.Fabric.Crosses(f.site, h.Route) >= route.Certain && f.site.Kind != route.Everywhere
@@ -416,6 +417,9 @@ func (tr *trial) proof() Proof {
 	}
 	for _, s := range tr.controls {
 		p.Controls += s.count().Probes
+	}
+	if tr.fullSize {
+		p.Routine = min(float64(len(p.Hits))/max(float64(tr.loads[tr.link])*tr.now.Sub(p.Hits[0].At).Seconds(), 1), 1)
 	}
 	return p
 }

@@ -24,10 +24,12 @@ func (l *Loop) measured(r *round) (rows []*row) {
 		if row.forTrace || row.sent == nil || row.counted == nil || !row.sent.Vouched || !row.counted.Vouched || row.count().Due == 0 || row.count().Detoured || row.astray || !row.confirmed && l.stale(&row.Path) {
 			continue
 		}
-		l.Surveys.Counted(survey.Count{
-			Route: row.Route, During: interval.Of(r.began, r.began.Add(roundLength)),
-			Trains: float64(row.count().Due), Short: float64(row.count().Short), Baseline: l.Baseline(row.Route),
-		})
+		if !row.fullSize() { // the search compares these with routine trains
+			l.Surveys.Counted(survey.Count{
+				Route: row.Route, During: interval.Of(r.began, r.began.Add(roundLength)),
+				Trains: float64(row.count().Due), Short: float64(row.count().Short), Baseline: l.Baseline(row.Route),
+			})
+		}
 		if rows = append(rows, row); row.count().Short > 0 {
 			row.firstLoss = r.began.Add(roundLength * time.Duration(row.count().FirstShort) / time.Duration(row.count().Due))
 		}

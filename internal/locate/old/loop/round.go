@@ -66,7 +66,7 @@ func (l *Loop) post(r *round, send, count api.Task, number uint16) {
 		sender, receiver := l.endsOf(row)
 		if row.probes > 0 {
 			task := taskOf(part{sender, true}, send, row)
-			task.Send = append(task.Send, api.Burst{Tuple: row.Tuple, Probes: int(row.probes)})
+			task.Send = append(task.Send, l.burst(row))
 			task.Traces = append(task.Traces, api.TraceTask{Tuple: row.Tuple, Ask: row.ask})
 		}
 		task := taskOf(part{receiver, false}, count, row)

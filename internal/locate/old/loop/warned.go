@@ -74,7 +74,7 @@ func (l *Loop) warnings(link topology.LinkID, within interval.Interval, known ex
 		if h.Removed() || h.Retest || !within.Holds(h.At) {
 			continue
 		}
-		chance := l.Baseline(h.Route)
+		chance := l.Baseline(h.Route) + l.trickled(h.Route)
 		for _, f := range known.faults {
 			chance += f.rate * float64(l.Fabric.Crosses(f.site, h.Route))
 		}
