@@ -4,8 +4,8 @@
 
 **Cause.** Without a topology, collectors cable all hosts to one made-up switch. The locator knew that fleet by its shape, one switch without an address, and a real rack has the same shape.
 
-**Fix.** The switch must also have the made-up one's name, `fabric`.
+**Fix.** The switch must also have the made-up one's name, `fabric`. Under any other name the file is believed, unless routers answer the traces of the hits. It is then only a list of hosts, and the finding stays `unlocated`.
 
-**Test.** `TestOneRackOnALayer2SwitchHasItsPortNamed`.
+**Test.** `TestOneRackOnALayer2SwitchHasItsPortNamed`, and the opposite case, `TestARoutedFleetThatIsListedUnderOneSwitchHasNoPortNamed`.
 
-**Cost and limits.** A real lone switch without an address that is called `fabric` still has no port named. A file that puts a routed network under one invented switch is now believed.
+**Cost and limits.** A real lone switch without an address that is called `fabric` still has no port named.
