@@ -2,6 +2,7 @@ package old_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,5 +89,17 @@ func TestOneRackOnALayer2SwitchHasItsPortNamed(t *testing.T) {
 		fault := r.drop("h2>leaf", 5*sec, 4*sec, 0.003)
 		r.run(15 * sec)
 		r.exactly(deadline, fault)
+	})
+}
+
+func TestARoutedFleetThatIsListedUnderOneSwitchHasNoPortNamed(t *testing.T) {
+	eachSeed(t, on(t, twoTiers), func(r rig) {
+		r.Load(parse(r, strings.ReplaceAll(string(r.flat().CSV()), "fabric", "net")))
+		r.drop("agg-0-0-1>tor-0-0-1", 5*sec, 5*sec, 0.003)
+		r.run(15 * sec)
+		r.blamesOnly()
+		if f := r.count(1)[0]; f.Cause != api.Unlocated || f.Severity != api.Critical || len(f.Paths) == 0 {
+			r.Fatalf("want a page with hops and no place:%s", r.summary())
+		}
 	})
 }
