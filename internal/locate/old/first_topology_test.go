@@ -85,7 +85,8 @@ func TestOneRackOnALayer2SwitchHasItsPortNamed(t *testing.T) {
 	for i := range 6 {
 		file += fmt.Sprintf("h%d,host,eth0,198.18.0.%d,leaf,p%[1]d\nleaf,switch,p%[1]d,,,\n", i, i+2)
 	}
-	eachSeed(t, sim.Config{Topology: parse(t, file+"leaf,switch,lo,198.19.0.1,,\n"), Believed: parse(t, file)}, func(r rig) {
+	cfg := sim.Config{Topology: parse(t, file+"leaf,switch,lo,198.19.0.1,,\n"), Believed: parse(t, file), Mute: []string{"leaf"}}
+	eachSeed(t, cfg, func(r rig) {
 		fault := r.drop("h2>leaf", 5*sec, 4*sec, 0.003)
 		r.run(15 * sec)
 		r.exactly(deadline, fault)

@@ -188,7 +188,7 @@ func (s *traces) review(now api.Instant) {
 // doubtful reports whether the topology is out of date on a hit's way.
 func (l *Locator) doubtful(h *pool.Hit) bool {
 	s, ends := &l.traces, l.fabric.Ends
-	if f := l.fabric; len(f.Switches) == 1 && len(f.Devices[f.Switches[0]].Addrs) == 0 && h.Path != nil && answers(h.Path) > 0 {
+	if f := l.fabric; len(f.Switches) == 1 && len(f.Devices[f.Switches[0]].Addrs) == 0 && s.answered {
 		return true // the topology has only a layer-2 switch, and yet a router has answered
 	}
 	return h.Conflict && !s.unstable || s.misplaced[ends[h.Route.Src].Host] || s.misplaced[ends[h.Route.Dst].Host] ||
