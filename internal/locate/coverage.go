@@ -35,5 +35,6 @@ type Lapse struct {
 	Link topology.LinkID
 	interval.Interval
 	Unshown bool // nothing says that they did, but traces got too few answers to tell
+	Hushed  bool // a switch at one end may only have stopped answering traces
 	Open    bool // it goes on
 }

@@ -128,3 +128,13 @@ func TestAnAddressStandsForTheHostThatHadItThen(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkOfASwitchThatStopsAnsweringIsNotSaidToLackProbes(t *testing.T) {
+	r := newRig(t, leafSpine())
+	id, _ := r.Topology.Find(link("leaf1", "s1"))
+	r.runTo(100)
+	r.Lapses = []locate.Lapse{{Link: id, Interval: interval.Of(r.instant(50), r.Now), Hushed: true, Open: true}}
+	r.rates[link("leaf1", "s1")] = 0
+	r.runTo(200)
+	r.want("a1 a2", 60, 180, "unknown; leaf1:s1 -> s1:leaf1 no_trace 60-180")
+}

@@ -300,7 +300,7 @@ func (r *Recorder) observeLapses(l *Look, slice span) {
 	r.lapsed = map[lapseOf]moment{}
 	for _, lapse := range l.Lapses {
 		id := lapseOf{fact{r.links[lapse.Link], unprobed, 0}, lapse.From}
-		if lapse.Unshown {
+		if lapse.Unshown || lapse.Hushed {
 			id.kind = unshown
 		}
 		if lapse.Open { // so that time alone does not change what is saved
@@ -336,7 +336,12 @@ func (r *Recorder) observeLinks(l *Look, slice span, away map[topology.DeviceID]
 		}
 	}
 	steps := map[subject]int{} // for each thin link, how far it is below the target rate, at two steps to a halving
-	probed := 0
+	probed, hushed := 0, map[topology.LinkID]kind{}
+	for _, lapse := range l.Lapses {
+		if lapse.Hushed && lapse.Open { // rates rest on traces too
+			hushed[lapse.Link] = unshown
+		}
+	}
 	for id, link := range r.inUse.Links {
 		if idle[link.From] || idle[link.To] {
 			continue
@@ -344,7 +349,8 @@ func (r *Recorder) observeLinks(l *Look, slice span, away map[topology.DeviceID]
 		port := l.Port(topology.LinkID(id))
 		if port.Unwatched || port.Rate <= 0 {
 			// A link's return raises its rate for the recent past too.
-			r.observe(fact{r.links[id], unprobed, 0}, span{slice.from - drainLag, r.wall(l.Now)})
+			why := cmp.Or(hushed[topology.LinkID(id)], unprobed)
+			r.observe(fact{r.links[id], why, 0}, span{slice.from - drainLag, r.wall(l.Now)})
 		} else if probed++; port.Thin(l.Target) {
 			steps[r.links[id]] = int(math.Ceil(2 * math.Log2(l.Target/port.Rate)))
 		}

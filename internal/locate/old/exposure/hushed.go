@@ -15,6 +15,7 @@ type hush struct {
 	lately, usual silences // since its last answer, and before
 	odds          float64  // the log of those that it has been silent since, and not drained
 	left          bool     // since then, a five-tuple has moved off it or a link to it has lost weight
+	moved         bool     // the first of those; silence alone can bring about the second
 }
 
 // silences counts the surveys that should have taken a switch, and those that may have and got no answer there.
@@ -46,6 +47,9 @@ func (h *hush) stopped() bool {
 	const enough, odds, few = 8, 4, 0.25
 	return !h.left && h.odds >= odds && h.lately.silent >= enough && h.usual.silent < few*h.usual.due
 }
+
+// mayHaveStopped reports whether silence is so far a likelier reason than a drain for the lack of the switch's answers.
+func (h *hush) mayHaveStopped() bool { return !h.moved && h.lately.silent > h.lately.due/2 }
 
 // passedSwitches takes in what a survey says of each switch that it could have taken.
 // It returns the one that accounts for a silence in it, if just one does.

@@ -33,7 +33,11 @@ const (
 // A lull is a time in which no trace crossed a link.
 type lull struct {
 	interval.Interval
-	avoided, unshown bool
+	avoided, unshown, hushed bool
+}
+
+func (v lull) lapse(l topology.LinkID, open bool) locate.Lapse {
+	return locate.Lapse{Link: l, Interval: v.Interval, Unshown: !v.avoided, Hushed: v.hushed, Open: open}
 }
 
 // usage is what the traces say of when a link was in use.
@@ -42,6 +46,7 @@ type usage struct {
 	gaps     []gap       // likewise, of its cable
 	absent   api.Instant // when it was last seen to be avoided
 	optional bool        // routes can avoid it: it has siblings, or a survey has taken another way
+	hushed   bool        // at the last survey that could have taken it, a switch at one end may have stopped answering
 	shown    api.Instant // the last trace across it
 	unsure   float32     // how many surveys since then may have taken it, by their answers
 	against  float32     // the log of the odds against so many having missed its cable, both ways, since the last trace across that
@@ -52,7 +57,7 @@ type usage struct {
 func (m *Meter) lull(l topology.LinkID, until api.Instant) lull {
 	s := &m.links[l]
 	from := cmp.Or(s.shown, m.since, until)
-	return lull{interval.Of(from, until), m.fabric.Weight(l) == 0 || s.absent > from, s.optional && s.unsure >= lapseOdds}
+	return lull{interval.Of(from, until), m.fabric.Weight(l) == 0 || s.absent > from, s.optional && s.unsure >= lapseOdds, s.hushed}
 }
 
 // show ends the lull that a trace across a link comes after, or shortens the one that it falls in.
@@ -92,6 +97,8 @@ func (m *Meter) Passed(r route.Route, at api.Instant) {
 				back.avoidedAt(at)
 			}
 		}
+		link := &m.fabric.Links[c.Link]
+		s.hushed = m.hushes[link.From].mayHaveStopped() || m.hushes[link.To].mayHaveStopped()
 	}
 }
 
@@ -126,7 +133,7 @@ func (m *Meter) Moved(earlier, later route.Route, v interval.Interval) {
 	}
 	for _, c := range earlier.Way.Links {
 		if d := m.fabric.Links[c.Link].To; m.fabric.Through(d, earlier) >= route.Certain && m.fabric.Through(d, later) == 0 {
-			m.hushes[d].left = true
+			m.hushes[d].left, m.hushes[d].moved = true, true
 		}
 	}
 	if len(m.moves) < mostMoves {
@@ -146,12 +153,12 @@ func (m *Meter) Unwatched(now api.Instant) (lapses []locate.Lapse) {
 	for l := range topology.LinkID(len(m.links)) {
 		for _, ended := range m.links[l].lulls {
 			if (ended.avoided || ended.unshown) && ended.Length() > leastLapse && now.Sub(ended.Until) < lapsesLast {
-				lapses = append(lapses, locate.Lapse{Link: l, Interval: ended.Interval, Unshown: !ended.avoided})
+				lapses = append(lapses, ended.lapse(l, false))
 			}
 		}
 		lapses = append(lapses, m.doubted(l, now)...)
 		if open := m.lull(l, now); (open.avoided || open.unshown) && open.Length() > leastLapse+tracesLag {
-			lapses = append(lapses, locate.Lapse{Link: l, Interval: open.Interval, Unshown: !open.avoided, Open: true})
+			lapses = append(lapses, open.lapse(l, true))
 		}
 	}
 	return lapses
