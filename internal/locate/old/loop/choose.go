@@ -23,7 +23,7 @@ type row struct {
 	confirmed   bool         // by a trace after the round
 	forTrace    bool         // it repeats a harmed row for the sake of its trace, and counts for nothing
 	test        *test
-	survey      *survey.Path // that it is a copy of
+	survey      *survey.Path // that it is a copy of; nil for a scout
 	at          api.Instant  // when its round began
 	firstLoss   api.Instant
 	ask         uint16 // the hops to trace
@@ -173,6 +173,9 @@ func (c *chooser) addControls(suspect topology.LinkID) {
 		}
 	}
 	candidates = slices.DeleteFunc(candidates, func(r *row) bool { return c.Fabric.Crosses(route.LinkSite(suspect), r.Route) > 0 })
+	if i := slices.IndexFunc(rivals, func(s route.Site) bool { return s.Kind != route.Link }); i >= 0 && len(candidates) == 0 {
+		c.addScouts(suspect, rivals[i])
+	}
 	beside, offered := map[route.Site]float64{}, map[route.Site]bool{} // the probes across a site that avoid the suspect, and whether there can be more
 	control := func(r *row) {
 		for _, s := range r.sites {
@@ -197,19 +200,16 @@ func (c *chooser) addControls(suspect topology.LinkID) {
 		each = witnessProbes / witnesses
 	}
 	for range 2 * witnesses {
-		lacking, most, total := map[route.Site]float64{}, 0.0, 0.0
+		lacking, most := map[route.Site]float64{}, 0.0
 		for s, probes := range shared {
 			if need := controlTimes*probes - beside[s]; need > probes/4 && offered[s] {
 				lacking[s], most = need, max(most, need)
 			}
 		}
-		for _, r := range c.rows {
-			total += r.probes
-		}
 		candidates = slices.DeleteFunc(candidates, func(r *row) bool {
 			return !slices.ContainsFunc(r.sites, func(s route.Site) bool { return lacking[s] > 0 })
 		})
-		if total >= roundProbes || !c.addBest(candidates, min(most, each), func(r *row) (worth float64) {
+		if c.total() >= roundProbes || !c.addBest(candidates, min(most, each), func(r *row) (worth float64) {
 			for _, s := range r.sites {
 				worth += lacking[s]
 			}
@@ -219,6 +219,13 @@ func (c *chooser) addControls(suspect topology.LinkID) {
 		}
 		control(c.rows[len(c.rows)-1])
 	}
+}
+
+func (c *chooser) total() (probes float64) {
+	for _, r := range c.rows {
+		probes += r.probes
+	}
+	return probes
 }
 
 // masked returns what a row would lose to other faults than a suspect and its rivals, in multiples of the floor's rate.

@@ -69,6 +69,10 @@ func (l *Loop) retrace(r *row) {
 		return
 	}
 	fresh := &survey.Path{Tuple: r.Tuple, Trace: trace, Route: after.Route, Chosen: true}
+	if r.survey == nil {
+		l.scouted(r, fresh)
+		return
+	}
 	at, moved := l.Fabric.Fork(r.Route, after.Route)
 	if i := slices.IndexFunc(r.Route.Way.Links, func(c route.Crossing) bool { return after.Way.P(c.Link) == 0 }); i >= 0 && !moved {
 		at, moved = l.Fabric.Links[r.Route.Way.Links[i].Link].From, true
