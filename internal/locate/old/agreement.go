@@ -8,6 +8,7 @@ import (
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/old/infer"
 	"dropsight/internal/locate/old/loop"
+	"dropsight/internal/locate/old/pool"
 	"dropsight/internal/locate/route"
 )
 
@@ -48,6 +49,38 @@ func (l *Locator) agreement(w *weighing, v *infer.Verdict) (odds float64) {
 		}
 	}
 	return odds
+}
+
+// jointAgreement is agreement for the faults of a crowd together. Each has too few of the hits on its paths to tell.
+func (l *Locator) jointAgreement(w *weighing, verdicts []infer.Verdict) float64 {
+	const mostHits, strays = 8000, 0.05
+	faults := slices.DeleteFunc(slices.Clone(verdicts), func(v infer.Verdict) bool { return !v.Stands })
+	if len(faults) == 0 {
+		return 0
+	}
+	during := faults[0].Hull()
+	for i := range faults {
+		during = during.Join(faults[i].Hull())
+	}
+	seen := map[api.Tuple]bool{}
+	hits := slices.DeleteFunc(w.During(during), func(h *pool.Hit) bool {
+		again := seen[h.Tuple]
+		seen[h.Tuple] = true
+		return again || !h.Mapped() || !h.Taken().Traced()
+	})
+	var ratios []float64
+	for _, h := range pool.Spread(hits, mostHits) {
+		chance := func(r route.Route) float64 {
+			sum := w.Baseline(h)
+			for i := range faults {
+				sum += faults[i].Rate[h.Class()] * float64(l.fabric.Crosses(faults[i].Site, r))
+			}
+			return sum
+		}
+		ratios = append(ratios, chance(h.Taken())/chance(h.Taken().Untraced()))
+	}
+	// Traces have chosen each site and its rate.
+	return oddsWithStrays(ratios, strays) - 2*picked*float64(len(faults))
 }
 
 // oddsWithStrays adds up the logs of some likelihood ratios, a share of which say nothing.

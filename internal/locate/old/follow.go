@@ -136,6 +136,12 @@ func untraced(e infer.Evidence) infer.Evidence {
 // Those need no more, since a site that loses everything accounts for the counts too, and few of its traces get anywhere.
 func (l *Locator) bearOut(w *weighing, verdicts []infer.Verdict) bool {
 	const total = 0.8
+	if w.Crowded {
+		if odds := l.jointAgreement(w, verdicts); odds >= loop.ShownFrom {
+			agree(&l.traces.following.agreed, route.Site{Kind: route.Everywhere}, odds)
+			return true
+		}
+	}
 	s, agreed, standing, dead := &l.traces.following, false, 0, 0
 	for i := range verdicts {
 		v := &verdicts[i]

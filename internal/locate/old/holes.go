@@ -33,7 +33,7 @@ func (l *Locator) hunt() {
 func (l *Locator) leads() (leads []hole.Lead) {
 	const most, lately = 256, 8 * time.Second
 	since := l.holes.asked
-	if l.holes.asked = l.latest; l.overloaded() || l.traces.unstable || len(l.traces.standing()) > 0 {
+	if l.holes.asked = l.latest; l.oneLane() || l.traces.unstable || len(l.traces.standing()) > 0 {
 		return nil
 	}
 	// Reports are taken in a little after they are saved.

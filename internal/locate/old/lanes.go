@@ -1,6 +1,7 @@
 package old
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"runtime/debug"
@@ -35,6 +36,8 @@ type slowLane struct {
 	waiting []func()
 	queued  int // the inputs that have had to wait for this weighing, and the size of their hits
 	calls   int
+	began   api.Instant   // the weighing that is under way
+	took    time.Duration // the one before it, until then
 	alone   api.Instant   // until then there is no fast lane
 	spell   time.Duration // how long that was for
 }
@@ -52,6 +55,14 @@ func (s *slowLane) fallBehind(now api.Instant) {
 	s.alone = now.Add(s.spell)
 }
 
+// curbTests keeps to one lane if the fast one has used up a step while the weighing is late.
+// Tests that each take longer than a step would otherwise leave it a moment's work between two of them.
+func (l *Locator) curbTests() {
+	if l.late(l.pools[0]) && l.options.Tired != nil && l.options.Tired() {
+		l.slow.fallBehind(l.latest)
+	}
+}
+
 // stopped unwinds a slow lane that will not be resumed.
 type stopped struct{}
 
@@ -59,7 +70,10 @@ type stopped struct{}
 // Until it is over, findings and Settled take no account of what the Locator has been given since it began.
 func (l *Locator) Busy() bool { return l.slow.resume != nil }
 
-func (l *Locator) overloaded() bool { return l.latest < l.slow.alone }
+func (l *Locator) oneLane() bool { return l.latest < l.slow.alone }
+
+// overloaded reports whether there is no time for tests.
+func (l *Locator) overloaded() bool { return l.oneLane() || l.searchNeedsTime() }
 
 // Close drops a weighing that is under way. The Locator cannot be used afterwards.
 func (l *Locator) Close() {
@@ -81,6 +95,7 @@ func (l *Locator) inTurn(do func()) {
 // begin starts the slow lane on some work, which the next resume runs.
 func (l *Locator) begin(work func()) {
 	s := &l.slow
+	s.took, s.began = l.present().Sub(cmp.Or(s.began, l.present())), l.present()
 	s.resume, s.stop = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
 			if cause := recover(); cause != nil && cause != (stopped{}) {
@@ -108,6 +123,7 @@ func (l *Locator) begin(work func()) {
 
 // resume runs the slow lane until it pauses, and reports whether it has finished instead.
 func (l *Locator) resume() bool {
+	l.curbTests()
 	if _, paused := l.slow.resume(); !paused {
 		l.slow.resume, l.slow.queued = nil, 0
 	}
@@ -117,7 +133,7 @@ func (l *Locator) resume() bool {
 // pause lets the fast lane run, if it is time. Hits may be added and findings opened meanwhile, and nothing else changes.
 func (l *Locator) pause() {
 	s := &l.slow
-	if yield := s.yield; yield != nil && !l.overloaded() && l.options.Tired != nil && l.options.Tired() {
+	if yield := s.yield; yield != nil && !l.oneLane() && l.options.Tired != nil && l.options.Tired() {
 		if s.yield = nil; !yield(struct{}{}) {
 			panic(stopped{})
 		}

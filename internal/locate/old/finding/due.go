@@ -129,7 +129,7 @@ func (t *Tracker) quiet(f *finding, p *publish.Publisher) bool {
 	if t.WeighedAsOf != nil {
 		weighed.Now = t.WeighedAsOf(f.kind)
 	}
-	return weighed.Quiet(&f.Record, f.total.during.Until, f.quietToClose())
+	return weighed.Quiet(&f.Record, f.total.during.Until, f.quietToClose()) && !t.stillBusy(f)
 }
 
 // ripe reports whether a finding is ready to be published for the first time.

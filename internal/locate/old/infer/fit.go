@@ -124,6 +124,9 @@ func (s *search) fitRates(f *fault) {
 			f.rate[c] = own[c] / f.exposure
 		}
 	}
+	if s.Crowded {
+		f.weight = s.noiseOf(f)
+	}
 	if s.Loss {
 		oneCause(&f.rate)
 	}

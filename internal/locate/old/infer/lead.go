@@ -11,6 +11,9 @@ import (
 // lead returns how much better one explanation is than another. They differ in the old and the fresh faults.
 // Counts are only so exact, so the hits' part of the difference is discounted; the penalties' part is not.
 func (s *search) lead(difference float64, old, fresh []*fault) float64 {
+	if s.standApart(old, fresh) {
+		return math.Inf(1)
+	}
 	var penalties, priors, hits, weight, errors, silence float64
 	type chance struct{ all, odd float64 } // odd is the part for which the hit's trace died in the wrong place
 	chances := map[int32][2]chance{}
@@ -57,9 +60,11 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 		}
 		return s.intensity[hit]
 	}
+	var sampled noise
 	for _, hit := range slices.Sorted(maps.Keys(chances)) {
 		h, both, rest := &s.Hits[hit], chances[hit], rest(hit)
 		apart := math.Abs(math.Log((both[0].all + rest) / (both[1].all + rest)))
+		sampled.add(h.Weight, min(apart, 1))
 		for side, c := range both {
 			silence += float64(2*side-1) * float64(h.Weight) * math.Log1p((1/odd-1)*c.odd/(c.all+rest))
 		}
@@ -72,6 +77,9 @@ func (s *search) lead(difference float64, old, fresh []*fault) float64 {
 	// With many hits, errors alone would pay for the costlier of two explanations.
 	if data > 0 || len(old) != len(fresh) || errors > s.Penalty && math.Abs(priors) > s.Margin && !s.hole(old[0]) {
 		data = math.Copysign(max(math.Abs(data)-errors, s.byTraces(data, old, fresh, rest)), data)
+	}
+	if s.Crowded {
+		return priors + data/sampled.factor()
 	}
 	return priors + data/max(weight/max(hits, 1e-9), 1)
 }

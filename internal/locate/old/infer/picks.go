@@ -58,6 +58,7 @@ func (s *search) picksFew(f *fault) bool {
 func (s *search) fitBest(site route.Site, from []run) *fault {
 	even := s.fit(site, from)
 	if even == nil || s.evenOnly || !s.Loss || onlyWhole(site) || site.Kind == route.Everywhere || s.hole(even) ||
+		site.Kind == route.Link && s.setAside(even) ||
 		even.plain < leastPicked || sum(even.raw) < leastPickedRate*leastPickedPart {
 		return even
 	}

@@ -56,7 +56,11 @@ func (s *search) mayBePartOf(f *fault, whole route.Site) bool {
 	for _, site := range sites {
 		harmed += s.Exposure.Presumed(site, hull.Middle())
 	}
-	return joined && harmed >= much*s.Exposure.Presumed(whole, hull.Middle())
+	share := much
+	if s.Crowded { // Several faults are then at one switch by chance.
+		share = 2 * much
+	}
+	return joined && harmed >= share*s.Exposure.Presumed(whole, hull.Middle())
 }
 
 // avoids reports whether most of a fault's traced hits went round a site. Its untraced ones may be far more, and may have crossed anything.
