@@ -116,13 +116,26 @@ func (l *Loop) suspectBits() *test {
 	least := max(l.bitsBar(), l.bits.links[links[0]].odds-closeBehind)
 	links = slices.DeleteFunc(links, func(link topology.LinkID) bool {
 		c := &l.bits.links[link]
-		return c.odds < least || l.faulty[link] || len(c.hits) < leastHarmed || c.at.Sub(c.hits[0].At) < leastSpan
+		return c.odds < least || l.faulty[link] || !l.likeBitErrors(link, c.hits)
 	})
 	if len(links) == 0 {
 		return nil
 	}
 	links = links[:min(len(links), mostSuspects)]
 	return &test{leads: map[route.Site]float64{}, suspects: links, tested: slices.Clone(links), alarm: h.Route, waiting: l.now, fullSize: true}
+}
+
+// likeBitErrors reports whether a link's hits, in order of time, may be those of faint bit errors. A test in vain takes hosts
+// and traces from the others, so it is not worth one if they are a heavier fault's, may all come late, or are all short.
+func (l *Loop) likeBitErrors(link topology.LinkID, hits []*pool.Hit) bool {
+	const shortUpTo = 127
+	if len(hits) < leastHarmed {
+		return false
+	}
+	span := hits[len(hits)-1].At.Sub(hits[0].At)
+	atFloor := floorRate * l.trainLength * float64(l.loads[link]) * span.Seconds()
+	return span >= leastSpan && float64(len(hits)-1) < atFloor/2 && !hits[0].Pending() &&
+		slices.ContainsFunc(hits, func(h *pool.Hit) bool { return h.Size > shortUpTo })
 }
 
 // endFullSize raises the bar after a test that named nothing.
