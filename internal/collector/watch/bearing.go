@@ -17,6 +17,8 @@ const (
 	floorLasts = 2 * second
 	// A lasting delay is reported only every so often. One that is seen for less may have lasted, as a steady one can show only as it begins.
 	delayBlur = 3 * second
+	// A host's own delay shows only in several heartbeats, each after its slow round trips have ended.
+	hostDelayLag = 10 * second
 	// leastLull is shorter than the quiet that closes a finding, by the width of its timeline's bars.
 	leastLull = 5 * second
 )
@@ -59,7 +61,11 @@ func (q *question) spellBearing(f *api.Finding) api.Bearing {
 	}
 	unseen := max(blur, q.unseen(f))
 	possible := span{seen.from - unseen, seen.until + unseen}
-	if f.Kind == api.Delay || f.Host != "" && f.Cause == api.Unlocated {
+	hostDelay := f.Host != "" && f.Cause == api.Unlocated
+	if hostDelay {
+		possible.from = min(possible.from, seen.from-hostDelayLag)
+	}
+	if f.Kind == api.Delay || hostDelay {
 		if possible.until = max(possible.until, seen.until+delayBlur); seen.until-seen.from < delayBlur {
 			possible.until = seen.until + mostBlur
 		}
