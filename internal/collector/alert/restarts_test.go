@@ -2,6 +2,7 @@ package alert
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"dropsight/internal/known"
 )
 
 const groupWait = 100 * time.Second
@@ -19,6 +22,7 @@ type forgetful struct {
 	*rig
 	lock           sync.Mutex
 	down, readable bool
+	full           bool // it drops what is posted
 	started        time.Time
 	alerts         []postedAlert
 	took           time.Time
@@ -49,7 +53,7 @@ func (f *forgetful) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			f.started.Format(time.RFC3339), groupWait)
 	case r.Method == http.MethodGet:
 		_ = json.NewEncoder(w).Encode(f.alerts)
-	default:
+	case !f.full:
 		if f.alerts == nil {
 			f.took = f.now()
 		}
@@ -136,4 +140,36 @@ func TestARestartedMemberGetsAnEndedAlertOnlyIfNoOtherHoldsIt(t *testing.T) {
 			t.Errorf("both restarted: %t; paged: %t, %t; or an alert never resolved", both, a.paged, b.paged)
 		}
 	}
+}
+
+func TestAnAlertThatIsDroppedUnseenPages(t *testing.T) {
+	f := newForgetful(t, false)
+	f.put("a", closed)
+	for _, full := range []bool{true, false} {
+		f.lock.Lock()
+		f.full = full
+		f.lock.Unlock()
+		f.pass(2*defaultHold, false)
+	}
+	var failure error
+	if !f.paged {
+		failure = errors.New("nobody was paged")
+	}
+	known.Expect(t, "unread-alertmanager", "nobody was paged", failure)
+}
+
+func TestAMemberThatRestartsUnseenGetsNoEndedAlert(t *testing.T) {
+	a, b := newForgetful(t, false), newForgetful(t, false)
+	for _, f := range []*forgetful{a, b} {
+		f.receiver.cluster = []*receiver{a.receiver, b.receiver}
+		f.put("a")
+		f.pass(10*time.Second, false)
+		f.put("a", closed)
+	}
+	b.restart()
+	var failure error
+	if b.pass(time.Minute, false); b.holds() {
+		failure = errors.New("it was sent the alert")
+	}
+	known.Expect(t, "unread-alertmanager", "was sent the alert", failure)
 }
