@@ -12,16 +12,17 @@ import (
 
 // stableIDs are the ids that outlast a load. A DeviceID or a LinkID holds only within one Topology.
 type stableIDs struct {
-	devices  []api.StableID // by DeviceID
-	links    []api.StableID // by LinkID
-	deviceOf map[api.StableID]DeviceID
-	linkOf   map[api.StableID]LinkID
-	departed []Departed
-	checksum uint32     // of devices and links
-	past     []PastLoad // oldest first
+	devices   []api.StableID // by DeviceID
+	links     []api.StableID // by LinkID
+	deviceOf  map[api.StableID]DeviceID
+	linkOf    map[api.StableID]LinkID
+	departed  []Departed
+	unplugged []Unplugged
+	checksum  uint32     // of devices and links
+	past      []PastLoad // oldest first
 }
 
-// maxDeparted bounds the devices whose ids are kept for their return.
+// maxDeparted bounds the devices, and the links, whose ids are kept for their return.
 const maxDeparted = 50_000
 
 // Departed is a device that has left the topology, with an id that its name would not give back.
@@ -32,9 +33,10 @@ type Departed struct {
 
 // SavedIDs is what must be stored beside a topology's CSV for it to keep its ids. Most ids follow from names.
 type SavedIDs struct {
-	Others   map[api.StableID]api.StableID `json:"others,omitempty"` // the rest, by the id that the name would give
-	Departed []Departed                    `json:"departed,omitempty"`
-	Past     []PastLoad                    `json:"past,omitempty"`
+	Others    map[api.StableID]api.StableID `json:"others,omitempty"` // the rest, by the id that the name would give
+	Departed  []Departed                    `json:"departed,omitempty"`
+	Unplugged []Unplugged                   `json:"unplugged,omitempty"`
+	Past      []PastLoad                    `json:"past,omitempty"`
 }
 
 // StableDevice returns the id that a host or a switch keeps through loads and renamings.
@@ -61,7 +63,8 @@ func (t *Topology) IDsChecksum() uint32 { return t.stable().checksum }
 // SavedIDs returns what WithIDs needs.
 func (t *Topology) SavedIDs() SavedIDs {
 	ids := t.stable()
-	saved := SavedIDs{Others: map[api.StableID]api.StableID{}, Departed: ids.departed, Past: ids.past}
+	saved := SavedIDs{Others: map[api.StableID]api.StableID{}, Past: ids.past}
+	saved.Departed, saved.Unplugged = ids.departed, ids.unplugged
 	note := func(first, id api.StableID) {
 		if id != first {
 			saved.Others[first] = id
@@ -70,8 +73,8 @@ func (t *Topology) SavedIDs() SavedIDs {
 	for d, id := range ids.devices {
 		note(api.FirstID(t.Devices[d].Name), id)
 	}
-	for l, link := range t.Links {
-		note(api.FirstLinkID(ids.devices[link.From], link.FromPort, ids.devices[link.To], link.ToPort), ids.links[l])
+	for l, id := range ids.links {
+		note(ids.byPorts(&t.Links[l]), id)
 	}
 	return saved
 }
@@ -88,7 +91,7 @@ func (t *Topology) with(ids *stableIDs) *Topology {
 
 func (t *Topology) restoreIDs(saved SavedIDs) *stableIDs {
 	ids := t.blankIDs()
-	ids.departed, ids.past = saved.Departed, saved.Past
+	ids.departed, ids.unplugged, ids.past = saved.Departed, saved.Unplugged, saved.Past
 	ids.complete(t, func(first api.StableID) api.StableID { return cmp.Or(saved.Others[first], first) })
 	return ids
 }
@@ -139,12 +142,21 @@ func (t *Topology) matched(m *matching) *Topology {
 	for d, id := range m.returned {
 		ids.devices[d] = id
 	}
+	returning := map[api.StableID]api.StableID{}
+	for _, gone := range old.unplugged {
+		returning[gone.ByPorts] = gone.ID
+	}
 	ids.complete(t, func(id api.StableID) api.StableID {
+		if former, back := returning[id]; back && !taken[former] {
+			id = former
+		}
 		for taken[id] { // another had this name first
 			id = api.FirstID(string(id), "next")
 		}
+		taken[id] = true
 		return id
 	})
+	ids.unplugged = previous.unpluggedFrom(ids)
 	return t.with(ids)
 }
 
@@ -166,7 +178,7 @@ func (s *stableIDs) complete(t *Topology, choose func(first api.StableID) api.St
 	}
 	for l, link := range t.Links {
 		if s.links[l] == "" {
-			s.links[l] = choose(api.FirstLinkID(s.devices[link.From], link.FromPort, s.devices[link.To], link.ToPort))
+			s.links[l] = choose(s.byPorts(&link))
 		}
 		s.linkOf[s.links[l]] = LinkID(l)
 		s.checksum = crc32.Update(s.checksum, crc32.IEEETable, []byte(s.links[l]))

@@ -78,3 +78,22 @@ func TestAFindingWithoutIDsIsRelabelled(t *testing.T) {
 		t.Errorf("%+v became %+v", saved, f)
 	}
 }
+
+func TestACableThatReturnsToItsLastPortsGetsItsIDBack(t *testing.T) {
+	first := racks("lo", []string{"a", "b"}, 0, 1)
+	inUse := first
+	load := func(from *Topology, oldnew ...string) {
+		file := []byte(strings.NewReplacer(oldnew...).Replace(string(from.CSV())))
+		var saved SavedIDs
+		must.Do(json.Unmarshal(must.Get(json.Marshal(must.Get(Parse(file)).After(inUse).SavedIDs())), &saved))
+		inUse = must.Get(Parse(file)).WithIDs(saved)
+	}
+	load(first, "eth0", "ens1")
+	for range 2 {
+		load(racks("lo", []string{"a", "b"}, 0), "eth0", "ens1")
+	}
+	load(first, "eth0", "ens1")
+	if !slices.Equal(inUse.stable().links, first.stable().links) || len(inUse.SavedIDs().Unplugged) > 0 {
+		t.Errorf("the links %v are now %v", first.stable().links, inUse.stable().links)
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/verify"
+	"dropsight/internal/collector/web"
 	"dropsight/internal/topology"
 )
 
@@ -149,7 +150,12 @@ func (m *Manager) testReturned(w *drainWatch, o *orders, found *analysis.Overvie
 	for id, d := range w.findings {
 		links := verify.CablesOf(o.topology, &d.finding)
 		links = links[:min(len(links), verify.MostCables)]
+		_, away := verify.Unlisted(o.topology, &d.finding)
 		switch owed := owedTests(o.topology, &d.finding, links, d.since); {
+		case away && len(links) == 0 && !d.left() && m.Wall().Sub(d.finding.LastSeen) <= watchFor:
+			d.since = m.Wall() // an import lacks a cable that is down
+		case away && len(owed) == 0 && d.left() && m.Wall().Sub(d.finding.LastSeen) <= web.RepairsFor:
+			// A later load may bring the cable back.
 		case len(links) == 0, len(owed) == 0 && d.finding.Ending == api.Drained, !d.left() && m.Wall().Sub(d.finding.LastSeen) > watchFor:
 			delete(w.findings, id)
 		case !d.left(): // a test from before a drain does not show how the link came back
