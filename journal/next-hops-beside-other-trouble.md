@@ -1,4 +1,4 @@
-# The new judging of next hops broke seven cases
+# The new judging of next hops broke other cases
 
 **Found by** an independent test of [that change](judging-silent-gateways-again.md), on real agents, before it was released. 0.5.0 paged the faults of the last three rows, and no healthy link in the first two.
 
@@ -12,11 +12,13 @@
 | Behind VRRP, a black hole from the agent's start never paged | Each virtual address is a gateway that delivers no probes | It is the host's trouble only if the gateway is a peer, or the loss began with it. Otherwise the host is listed beside the link |
 | A stale entry for one rack-mate hid loss on the host's cable | Nothing that the address sent counted | While routed visits are acknowledged, only what goes to that peer is void |
 
-An eighth, a way out that dies in a pause, [needed more](past-the-neighbour-table.md).
+A way out that dies in a pause [needed more](past-the-neighbour-table.md).
+And `ip neigh flush` gave healthy hosts `host_route`, since the kernel announces each entry as failed before it deletes it. A peer's deleted entry is now no silence: `TestAFlushedEntryOfAPeerIsNotInDoubt`.
 
 **Tests.** `engine/beside_test.go`. The earlier tests had legs that were picked by five-tuple, and one trouble at a time.
 
-**Wrong turns.** The last fix passed its test, and changed nothing on real agents: where counters lag, a sender takes its word back for any trouble of the address. Tracing that showed another bug. In one run of five the stale entry paged the leaf, since the agent sampled one arrival in each tick, and none had been the rack-mate's. That cause is inferred. It now samples one unrouted arrival too: `TestARackMatesRareProbeIsSighted`.
+**Wrong turns.** The excused blackout first counted as dropped sends. That voided its other visits too, and none of three blackouts was found.
+The last fix passed its test, and changed nothing on real agents: where counters lag, a sender takes its word back for any trouble of the address. Tracing that showed another bug. In one run of five the stale entry paged the leaf, since the agent sampled one arrival in each tick, and none had been the rack-mate's. That cause is inferred. It now samples one unrouted arrival too: `TestARackMatesRareProbeIsSighted`.
 
 **Cost.** A gateway that is mistyped as a machine without an agent, from the agent's start, pages the host's link with the host beside it. A tally counts the probes for an unreachable rack-mate as sent.
 

@@ -109,11 +109,11 @@ func (e *Engine) isolatedMate(g unvouched.Gateway, now api.Instant) bool {
 }
 
 // excuseMoved takes a total loss, and reports whether the host's routes may have been wrong for a moment of it.
-// If so, the address no longer claims to have sent anything since.
+// If so, the address no longer claims to have sent anything then.
 func (e *Engine) excuseMoved(own netip.Addr, from, until api.Instant) bool {
 	_, unread := e.host.routes.unread.During(from, until)
 	if unread {
-		e.sender.Drops.Add(unvouched.Span{From: from, Until: e.now, Own: own})
+		e.sender.Void(own, from, until)
 	}
 	return unread
 }

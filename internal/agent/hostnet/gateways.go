@@ -106,7 +106,13 @@ func (g *gateways) note(n *netlink.Neigh) {
 		}
 	case g.silent(h) && g.answered[h]:
 		g.lapsed[h] = true
+	case n.State == netlink.NUD_NONE && !g.isGateway(h):
+		delete(g.lapsed, h) // a flush fails an entry before it deletes it, and the peer's next visit may be far off
 	}
+}
+
+func (g *gateways) isGateway(h hop) bool {
+	return slices.ContainsFunc(g.ways, func(w way) bool { return w.gateway && h == hop{w.index, w.neighbours[0]} })
 }
 
 const noAnswer = " answers no ARP or neighbour discovery"

@@ -195,3 +195,20 @@ func TestAGatewayIsInDoubtOnceARPIsTurnedOff(t *testing.T) {
 		}
 	})
 }
+
+func TestAFlushedEntryOfAPeerIsNotInDoubt(t *testing.T) {
+	eachFamily(t, func(t *testing.T, f addressing) {
+		sh(t, fmt.Sprintf("ip neigh add %s dev eth0 lladdr 2:0:0:0:0:1 nud reachable", f.mate))
+		_, read := monitor(t, f.own, f.mate)
+		sh(t, "ip neigh flush dev eth0")
+		if r := read(); len(r.Doubts) > 0 {
+			t.Errorf("it has the doubts %v", r.Doubts)
+		}
+		conn := must.Get(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(f.mate, 9))))
+		defer conn.Close()
+		must.Get(conn.Write([]byte{0}))
+		if r := read(); len(r.Doubts) != 1 {
+			t.Errorf("once it asks in vain, it has the doubts %v", r.Doubts)
+		}
+	})
+}

@@ -126,6 +126,9 @@ func (s *Sender) Rate() float64 { return s.rate }
 // Rates returns an own address's part of an api.Tally.
 func (s *Sender) Rates(own netip.Addr) []float32 { return s.source(own).rates }
 
+// Void takes a time out of an own address's Spans.
+func (s *Sender) Void(own netip.Addr, from, until api.Instant) { s.source(own).sent.Void(from, until) }
+
 // Spans returns the spans in which an own address's trains left whole, apart from the gaps.
 func (s *Sender) Spans(own netip.Addr, from, until api.Instant, gaps []unvouched.Span) []api.Span {
 	return s.source(own).sent.Spans(from, until, s.Drops.Of(own).ToMost().Widened(gaps, queued, queued))
