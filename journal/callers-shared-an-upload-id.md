@@ -4,8 +4,10 @@
 
 **Cause.** The id alone named an upload.
 
-**Fix.** The node that takes a part hashes the id with the caller's secret and its certificate's names, or with its address if it has neither. The store is unchanged. Keying by the reports' host was rejected, because a moved server's backlog names two hosts.
+**Fix.** The node that takes a part hashes the id with the host that the caller holds, or with its certificate's names. The store is unchanged. Keying by the reports' host was rejected, because a moved server's backlog names two hosts.
 
-**Test.** `TestTwoCallersWithOneUploadIDKeepTheirPartsApart`.
+The first version went by the secret, or else the address. That broke a client whose parts come over several connections with secrets of their own, which the API allows: 0 of 1,300 backlogs were saved.
 
-**Cost.** An upload that is under way as the group reaches store format 7 gets 409 once. Callers that share the credentials and the address, and send no secret, are one caller.
+**Tests.** `TestPartsOfACallerThatHoldsNoHostMayComeFromAnywhere` and `TestTwoCallersWithOneUploadIDKeepTheirPartsApart`.
+
+**Cost.** An upload that is under way as the group reaches store format 7 gets 409 once. Callers of the shared file that hold no host still share their ids, so those must be random, as the API says.

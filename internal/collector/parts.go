@@ -32,8 +32,9 @@ func (c *Collector) serveUploadPart(w http.ResponseWriter, r *http.Request) erro
 	if err := c.checkTakesParts(); err != nil {
 		return err
 	}
-	if c.node.Format() >= store.Format7 { // older nodes must stage a caller's parts under the same id
-		upload = scopedUpload(upload, fleet.CallerOf(r))
+	upload, err := c.scopedUpload(upload, fleet.CallerOf(r))
+	if err != nil {
+		return err
 	}
 	if err := c.takeUpload(w, r, &api.Part{Upload: upload, N: int(n), Of: int(of)}); err != nil || n < of {
 		return httpapi.Done(w, err)
@@ -41,14 +42,21 @@ func (c *Collector) serveUploadPart(w http.ResponseWriter, r *http.Request) erro
 	return httpapi.Done(w, c.checkSaved(upload))
 }
 
-// scopedUpload returns the store's id for a caller's upload, so that no other caller can add to it or get its receipt.
-func scopedUpload(upload uint64, caller identity.Caller) uint64 {
-	key := fmt.Appendf(nil, "%d %d %q", upload, caller.Secret, caller.Names)
-	if caller.Secret == 0 && caller.Shared() {
-		key = caller.Source.AppendTo(key)
+// scopedUpload returns the store's id for an upload, so that nobody else can add to a host's or get its receipt.
+// Callers of the shared file that hold no host cannot be told apart: their parts may come from any address.
+func (c *Collector) scopedUpload(upload uint64, caller identity.Caller) (uint64, error) {
+	if c.node.Format() < store.Format7 { // older nodes must stage a caller's parts under the same id
+		return upload, nil
 	}
-	digest := sha256.Sum256(key)
-	return binary.BigEndian.Uint64(digest[:])
+	var host api.StableID
+	if caller.Shared() {
+		var err error
+		if host, err = c.fleet.AdmittedAs(&caller); host == "" {
+			return upload, err
+		}
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %q %q", upload, host, caller.Names))
+	return binary.BigEndian.Uint64(digest[:]), nil
 }
 
 // checkTakesParts answers as a node of an older version does, for as long as the group may have one.

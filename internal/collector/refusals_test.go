@@ -38,3 +38,14 @@ func TestTwoCallersWithOneUploadIDKeepTheirPartsApart(t *testing.T) {
 		t.Errorf("saved: %+v", saved)
 	}
 }
+
+func TestPartsOfACallerThatHoldsNoHostMayComeFromAnywhere(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, twoHosts)
+	_, l := c.leader()
+	c.eventually("the format is in force", func() bool { return l.Format() >= store.Format7 })
+	for i, secret := range []string{"one", "another"} {
+		c.agent.SetSecret(secret)
+		c.must(c.agent.UploadPart(t.Context(), api.Part{Upload: 1, N: i + 1, Of: 2}, reportsOf(1, 2)[i:i+1]))
+	}
+}
