@@ -27,3 +27,7 @@ In those cases the outcome stays `harmed`, and the answer gives the other readin
 
 ## A wrong guess
 The first version named the sibling with the fewest traces. When it dropped an eighth, that was the wrong one in 53 of 111 answers: a drain is proved long before the sibling is. It now names none.
+
+## A second attempt
+Answering `untested` wherever the odds stay open passed the test of the drained link. But a link that is dead one way, with one sibling, then got `untested` too, and `TestNoWrongAnswerAndFewMisses` had only 8 of 12 dead links right.
+The two cases give `verify` the same traces and counts, so no rule passes both tests. The change was not kept.

@@ -47,3 +47,8 @@ If only some of a NIC's queues are starved, other trains keep coming, and the st
 | A policer changes one DSCP bit of a probe or two, to a standard code point | The packet is the same, bit for bit, as after a flip. Policers favour a train's end, but so does one flip in each train's length, and every flip must be reported. Holding such a change until a second comes fails in a large fleet, where one receiver seldom gets two. Only the leader sees enough of them, so the cure is in grading: a finding with no other flips should not page |
 | NICs with lagging counters drop probes on two hosts of a rack, and both die within 3 s | The counters that would decide it are never read. The agents already mark those hits unconfirmed. The locator heeds that for one sender only |
 | A virtual machine's clock stops for under 60 ms, or it has one peer | The jump in one peer's stamps is that of a delay which ends by dropping its queue. The host is listed beside its link |
+
+## A second look at two of those
+
+- **Two hosts that die.** `TestUnconfirmedLossesOfTwoSendersBlameNoUplink` plays that with 30 and 200 untraced hits, in a rack of four. The locator makes a finding for each sender, and gives both to the hosts. So it did not show. A rack of only those two was not tried.
+- **The policer.** The cure in grading would break the promise that corruption is `critical`, for a real flip of that bit too. It was not made. `TestAPolicersMarkOnATrainsLastProbeIsNoFlip` is expected to fail.

@@ -118,6 +118,7 @@ func (e *Engine) SetLimit(n uint64) { e.sender.Limit = n }
 func (e *Engine) Begin(now api.Instant) {
 	e.last, e.now = e.now, now
 	e.ticks++
+	e.host.read, e.host.flipped = 0, 0
 	e.reader.Rest()
 	e.watchStall()
 	e.watchGaps()
@@ -129,6 +130,7 @@ func (e *Engine) Packet(packet []byte, at api.Instant, summed bool) {
 		return
 	}
 	e.arrived = at
+	e.host.read++
 	if reply, ok := wire.ParseReply(packet); ok {
 		e.tracer.Reply(reply)
 		e.tester.Reply(reply)
@@ -146,6 +148,7 @@ func (e *Engine) arrival(a *wire.Arrival) {
 		return
 	}
 	e.flushPieces()
+	e.host.flipped += min(len(a.Flips), 1)
 	h, peer := &a.Header, a.Tuple.Src
 	self := e.address(a.Tuple.Dst)
 	if self == nil { // a flip sent it to the wrong host

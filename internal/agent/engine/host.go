@@ -28,6 +28,8 @@ type host struct {
 	pause   unvouched.Span // that one, until it has been reported
 	stray   api.Instant    // the latest packet that could not be read
 
+	read, flipped int // packets in this tick, and the arrivals with flips among them
+
 	cover     cover
 	discards  discards
 	short     uint64   // the ledger's count at the latest check
@@ -84,7 +86,8 @@ func (e *Engine) reportPause() {
 // Overflowed says that the ring has dropped packets between the last tick and the given time.
 func (e *Engine) Overflowed(dropped int, until api.Instant) {
 	e.Deaf(until)
-	if e.ticks == 1 || e.tester.Crowded(e.last) {
+	lostFlips := dropped*e.host.flipped > e.host.read // most likely, and only a finding can say so
+	if e.ticks == 1 || e.tester.Crowded(e.last) && !lostFlips {
 		return // the agent was still starting, or a test filled the ring: neither is the host's trouble
 	}
 	e.trouble(unvouched.Span{From: e.last, Until: until, Cause: api.Overload, Detail: fmt.Sprintf("the receive ring overflowed by %d packets", dropped)})

@@ -1,0 +1,45 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"dropsight/internal/agent/unvouched"
+	"dropsight/internal/agent/wire"
+	"dropsight/internal/api"
+	"dropsight/internal/known"
+)
+
+func TestLossTowardsAHostWithABadNextHopIsReported(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		direct bool
+		lose   loss
+	}{"gateway": {false, wayOut(lapse, 1)}, "peer": {true, toPeer(lapse)}} {
+		t.Run(name, func(t *testing.T) {
+			p := lasting(doubting(unvouched.Gateway{Direct: c.direct}), func(p *play, from, to int, out *wire.Outgoing) bool {
+				faulty := from == 2 && to == 0 && isProbe(out) && p.after(2*lapse)
+				return faulty && p.random.IntN(200) == 0 || c.lose(p, from, to, out)
+			})
+			var err error
+			if _, harmed := p.hits(api.Loss); harmed == 0 {
+				err = errors.New("no loss is reported")
+			}
+			known.Expect(t, "behind-host-route", "^no loss is reported$", err)
+		})
+	}
+}
+
+func TestAWayOutThatDiesAsItsEntryIsFlushedIsBlamed(t *testing.T) {
+	t.Parallel()
+	p := lasting(func(p *play, c *Check) {
+		p.doubt(c, unvouched.Gateway{Last: new(wire.Neighbour), Peers: p.roster.Racks[0][1:]})
+	}, wayOut(lapse-10*time.Millisecond, 1))
+	var err error
+	if got := p.nodes[0].blames(); got != "the link" && got != "the link or the host" {
+		err = fmt.Errorf("it blames %s", got)
+	}
+	known.Expect(t, "behind-host-route", "^it blames the host$", err)
+}

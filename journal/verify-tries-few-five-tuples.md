@@ -1,0 +1,15 @@
+# `verify` tries few five-tuples
+
+**Found by** a reading of the manual. A fault that picks few five-tuples is missed, unless a finding lists them. **It is not fixed.**
+
+With played agents, a link that loses 2% on one five-tuple in 32 was called `clean` so often:
+
+| five-tuples wanted each way | of 20 tests |
+|---|---|
+| 8, as now | 16 |
+| 32 | 12 |
+| 128 | 12 |
+
+Each must be traced across the link before and after the burst, and the search probably ends before it has so many. Even 128 would miss that fault once in 60 tests, and a rarer one mostly. The change was not kept, since it spends the switches' answers for little.
+
+**Test.** `TestALinkThatHarmsFewFiveTuplesIsNotClean`, which is expected to fail.
