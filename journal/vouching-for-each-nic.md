@@ -50,5 +50,5 @@ If only some of a NIC's queues are starved, other trains keep coming, and the st
 
 ## A second look at two of those
 
-- **Two hosts that die.** `TestUnconfirmedLossesOfTwoSendersBlameNoUplink` plays that with 30 and 200 untraced hits, in a rack of four. The locator makes a finding for each sender, and gives both to the hosts. So it did not show. A rack of only those two was not tried.
+- **Two hosts that die.** That is [fixed](two-failing-nics.md).
 - **The policer.** The cure in grading would break the promise that corruption is `critical`, for a real flip of that bit too. It was not made. `TestAPolicersMarkOnATrainsLastProbeIsNoFlip` is expected to fail.

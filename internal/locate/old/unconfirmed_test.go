@@ -61,15 +61,18 @@ func TestUnconfirmedLossesOfOneSenderBlameNoLink(t *testing.T) {
 
 // The probes of two hosts of one rack go missing on all paths for a second, and both die.
 func TestUnconfirmedLossesOfTwoSendersBlameNoUplink(t *testing.T) {
+	const ofFour, ofTwo = "host-0-1-0-", "host-0-2-1-"
 	for _, c := range []struct {
+		rack        string
 		trains      int
 		unconfirmed bool
-	}{{30, true}, {30, false}, {200, true}, {200, false}} {
-		d, dying := newDesk(t, build(t, narrow)), []string{"host-0-1-0-0", victim}
+	}{{ofFour, 30, true}, {ofFour, 30, false}, {ofFour, 200, true}, {ofFour, 200, false},
+		{ofTwo, 30, true}, {ofTwo, 200, true}, {ofTwo, 30, false}} {
+		d, dying := newDesk(t, build(t, narrow)), []string{c.rack + "0", c.rack + "1"}
 		_, others := d.addresses()
 		others = slices.DeleteFunc(others, func(a netip.Addr) bool {
 			host, _ := d.topo.Owner(a)
-			return strings.HasPrefix(d.topo.Devices[host].Name, "host-0-1-0-")
+			return strings.HasPrefix(d.topo.Devices[host].Name, c.rack)
 		})
 		for range 5 {
 			d.vouch("")
