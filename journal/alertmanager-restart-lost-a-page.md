@@ -15,3 +15,5 @@
 **Cost.** One more post and one more write of the ledger for each alert. An Alertmanager that had paged, and then crashes within the hold and loses its record of notifications, pages again.
 
 **Test.** `TestABriefFaultPagesWheneverAlertmanagerRestarts`, `TestAnOutageWithoutARestartProlongsNoHold` and `TestARestartedMemberGetsAnEndedAlertOnlyIfNoOtherHoldsIt`.
+
+An independent reading found the changed test in `hold_test.go` narrower than before. An Alertmanager that has paged, goes away within its hold and returns after the fault is over now gets that alert again. That is the price of losing no page.

@@ -21,3 +21,4 @@ An upgrade from before 0.4.0 goes through 0.4.0, or stops all collectors. The ch
 
 ## Tests
 `TestANodeWaitsWhileAnotherCannotReadWhatItWrites`, `TestMergedReportsWaitUntilEveryMemberReadsThem`.
+Three outside scripts that needed the forbidden mix were replaced by one independent tester, and another judged each replacement stricter.
