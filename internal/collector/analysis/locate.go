@@ -63,7 +63,7 @@ type session struct {
 	locator    locate.Locator
 	scope      *Scope
 	runs       *runs
-	places     *places
+	places     *Places
 	seq        uint64        // of the last report that it was given
 	saved      api.Instant   // of that report
 	stepping   time.Duration // when the last step began
@@ -185,7 +185,7 @@ func (q *session) open() error {
 	if err != nil {
 		return err
 	}
-	q.places = relabel(q.scope.Topology, h.known)
+	q.places = Relabel(q.scope.Topology, h.known)
 	if len(q.places.due) > 0 {
 		if err := q.Change(store.Change{Findings: q.places.due, Located: h.located}); err != nil {
 			return err
@@ -317,7 +317,7 @@ func (q *session) step(mark bool) error {
 	q.post(ready.Orders)
 	q.steer(ready.Steering)
 	findings := ready.Findings
-	q.places.identify(findings)
+	q.places.Identify(findings)
 	if q.unfinished { // what it was given meanwhile is not yet progress
 		if len(findings) == 0 {
 			return nil

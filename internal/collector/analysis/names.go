@@ -9,17 +9,17 @@ import (
 	"dropsight/internal/topology"
 )
 
-// places lets a locator work with the names of its own topology alone, while saved findings go by stable ids.
-type places struct {
+// Places lets a locator work with the names of its own topology alone, while saved findings go by stable ids.
+type Places struct {
 	topology *topology.Topology
 	renamed  map[string]api.Finding // the findings that it was given under other names, as they were saved
 	// due are the open findings of renamed hosts. They are saved at once, since a host that is away gives no news.
 	due []api.Finding
 }
 
-// relabel gives saved findings the topology's names for their places.
-func relabel(t *topology.Topology, findings []api.Finding) *places {
-	p := &places{topology: t, renamed: map[string]api.Finding{}}
+// Relabel gives saved findings the topology's names for their places.
+func Relabel(t *topology.Topology, findings []api.Finding) *Places {
+	p := &Places{topology: t, renamed: map[string]api.Finding{}}
 	for i, saved := range findings {
 		f := &findings[i]
 		t.Relabel(f)
@@ -41,9 +41,9 @@ func samePorts(a, b api.Link) bool {
 	return strings.EqualFold(a.FromPort, b.FromPort) && strings.EqualFold(a.ToPort, b.ToPort)
 }
 
-// identify prepares a locator's findings for saving. A finding takes new names only if its harm outlasted the old ones:
+// Identify prepares a locator's findings for saving. A finding takes new names only if its harm outlasted the old ones:
 // a renamed port cannot be told from a cable that was moved to a healthy one.
-func (p *places) identify(findings []api.Finding) {
+func (p *Places) Identify(findings []api.Finding) {
 	for i := range findings {
 		f := &findings[i]
 		// Only the locator can know the id of a link that has left.
@@ -58,7 +58,7 @@ func (p *places) identify(findings []api.Finding) {
 	}
 }
 
-func (p *places) hasLeft(l api.Link) bool {
+func (p *Places) hasLeft(l api.Link) bool {
 	_, found := p.topology.Find(l)
 	return !found
 }

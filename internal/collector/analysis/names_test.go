@@ -34,10 +34,10 @@ func TestAFindingTakesNewNamesOnlyIfItsHarmOutlastsTheLoad(t *testing.T) {
 	} {
 		after := parse(strings.ReplaceAll(termtest.TwoHosts, c.old, c.new)).After(before).Dated(before, loaded, time.Time{})
 		findings := []api.Finding{{ID: "f", State: c.state, Link: new(before.API(0))}}
-		p := relabel(after, findings)
+		p := Relabel(after, findings)
 		given := *findings[0].Link == after.API(0)
 		findings[0].Until = c.until
-		p.identify(findings)
+		p.Identify(findings)
 		if renamed := *findings[0].Link == after.API(0); given != c.given || renamed != c.renamed {
 			t.Errorf("%s: the locator got the new names: %v, and %s is saved", name, given, findings[0].Link)
 		}
