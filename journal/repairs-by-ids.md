@@ -6,6 +6,6 @@
 
 **Fix.** `Topology.LinksOf` finds a finding's links by id. Tests carry `link_id`, and are saved under it.
 
-**Tests.** The cases of the vanished tests and of the unproven repair passed once each on real agents. Those of the headline and of the test that is owed were not run again, and there is no Go test yet.
+**Tests.** `TestARenamedLinkKeepsItsTestsAndStaysUnrepairedUntilOneIsClean` and `TestADrainedLinkIsTestedOnItsReturnWhateverWasLoadedMeanwhile`. A later independent test passed all four cases on real agents, and found [one more](returning-cables.md).
 
 **Cost.** The leader reads the last 90 days' faults again after each load. Until the group is at format 7, findings' tests lack the id, and an older leader does not list the cable's newer tests.
