@@ -46,11 +46,20 @@ func describeDisplaced(f *finding, state api.State, p *publish.Publisher) *api.F
 // the harm is alike, has had no break, and is on the same cables.
 func (t *Tracker) continued(f *finding, is *api.Finding) string {
 	for _, g := range slices.Backward(t.all) {
-		if was := g.shown; g.displaced && g.Published != api.Withdrawn && was.Kind == is.Kind && g.recount().hole() == f.total.hole() &&
-			was.From < is.From && g.span(publish.CloseAfter).Holds(is.From) && len(is.Links()) > 0 &&
-			!slices.ContainsFunc(is.Links(), func(l api.Link) bool {
-				return !slices.ContainsFunc(was.Links(), func(old api.Link) bool { return t.renamed(g, old, l) })
-			}) {
+		was := g.shown
+		if !g.displaced || g.Published == api.Withdrawn || was.Kind != is.Kind || g.recount().hole() != f.total.hole() ||
+			was.From >= is.From || !g.span(publish.CloseAfter).Holds(is.From) {
+			continue
+		}
+		same := 0
+		for _, l := range is.Links() {
+			if slices.ContainsFunc(was.Links(), func(old api.Link) bool { return t.renamed(g, old, l) }) {
+				same++
+			}
+		}
+		// A list rests on less evidence after a load, so it may have further links.
+		listsIt := is.Link == nil && is.Device == "" && g.span(reportLag).Holds(is.From) && len(f.hits) > 0 && g.resembles(f.hits)
+		if same > 0 && (same == len(is.Links()) || listsIt) {
 			return was.ID
 		}
 	}
