@@ -242,9 +242,12 @@ func doubtQuick(marks []mark) {
 }
 
 func shapeOf(h *pool.Hit) shape {
+	const jumboOver = 1500
 	switch {
 	case h.Whole():
 		return whole
+	case h.Harmed == 1 && h.Size > jumboOver: // its train is so short that chance often takes the last
+		return single
 	case h.Queue.Runs != 1:
 		return scattered
 	case h.Queue.Tail:
