@@ -38,3 +38,21 @@ func TestCleanFiveTuplesAreFromAfterAFaultInWhichRoutesChanged(t *testing.T) {
 		t.Errorf("%d are preferred", len(drawn))
 	}
 }
+
+func TestTheLatestCleanFiveTupleIsListedTooIfRoutesWereChanging(t *testing.T) {
+	d := newDesk(t)
+	f := d.finding(d.place(uplink), d.hits(overUplink, 20, 1, 0))
+	var clean []*survey.Path
+	for _, when := range []float64{3, 5, 9} {
+		h := d.hits(overSibling, 1, 1, when)[0]
+		h.Path.At = h.At
+		clean = append(clean, &survey.Path{Tuple: h.Tuple, Trace: *h.Path, Route: h.Route})
+	}
+	var still, changing api.Finding
+	d.clear(&still, d.link(hostLink), f, clean)
+	d.Meter.Changed(d.device("tor-0-0-0"), f.total.during)
+	d.clear(&changing, d.link(hostLink), f, clean)
+	if len(still.CleanTuples) != 1 || len(changing.CleanTuples) != 2 || changing.CleanTuples[1] != clean[2].Tuple {
+		t.Errorf("the clean five-tuples are %v, and while routes change %v", still.CleanTuples, changing.CleanTuples)
+	}
+}

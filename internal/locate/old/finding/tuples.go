@@ -120,6 +120,7 @@ func uncontested(hits []*pool.Hit) []*pool.Hit {
 
 // clear adds clean five-tuples that cross rival and avoid the finding's links, and reports whether there is one.
 // Routes may have moved, so it takes the one that was traced nearest to the fault's start, and one from just the other side of that.
+// If routes were changing and all are from after it, the nearest may have been on a detour, so the latest is added.
 // Those that have been shown have no time, and all stay.
 func (t *Tracker) clear(out *api.Finding, rival topology.LinkID, f *finding, clean []*survey.Path) bool {
 	const just = 3 * time.Second
@@ -132,6 +133,9 @@ func (t *Tracker) clear(out *api.Finding, rival topology.LinkID, f *finding, cle
 	})
 	slices.SortStableFunc(clean, func(a, b *survey.Path) int { return cmp.Compare(off(a).Abs(), off(b).Abs()) })
 	other := slices.IndexFunc(clean, func(s *survey.Path) bool { return off(s) < 0 != (off(clean[0]) < 0) && off(s).Abs() < just })
+	if other < 0 && len(clean) > 0 && clean[0].Trace.At > f.total.during.Until && t.unsettled(f) {
+		other = slices.Index(clean, slices.MaxFunc(clean, func(a, b *survey.Path) int { return cmp.Compare(a.Trace.At, b.Trace.At) }))
+	}
 	for i, s := range clean {
 		if (i == 0 || i == other || s.Trace.At == 0) && len(out.CleanTuples) < MaxTuples && !slices.Contains(out.CleanTuples, s.Tuple) {
 			out.CleanTuples, out.Paths = append(out.CleanTuples, s.Tuple), append(out.Paths, t.describePath(s.Tuple, &s.Trace, s.Route, true))
