@@ -4,7 +4,7 @@
 
 **Cause.** Without a topology, collectors cable all hosts to one made-up switch. The locator knew that fleet by its shape, one switch without an address, and a real rack has the same shape.
 
-**Fix.** The switch must also have the made-up one's name, `fabric`. Under any other name the file is believed, unless a router answers a trace. It is then only a list of hosts, and the finding stays `unlocated`.
+**Fix.** The switch must also have the made-up one's name, `fabric`. Under any other name the file is believed, unless a router answers a trace, or the probes' TTL shows several. It is then only a list of hosts, and the finding stays `unlocated`.
 
 **Test.** `TestOneRackOnALayer2SwitchHasItsPortNamed`, and the opposite case, `TestARoutedFleetThatIsListedUnderOneSwitchHasNoPortNamed`.
 

@@ -94,12 +94,26 @@ func TestOneRackOnALayer2SwitchHasItsPortNamed(t *testing.T) {
 }
 
 func TestARoutedFleetThatIsListedUnderOneSwitchHasNoPortNamed(t *testing.T) {
-	eachSeed(t, on(t, twoTiers), func(r rig) {
+	listedUnderOneSwitch(t, on(t, twoTiers))
+}
+
+func TestAFleetWithSilentRoutersThatIsListedUnderOneSwitchHasNoPortNamed(t *testing.T) {
+	cfg := on(t, twoTiers)
+	for _, d := range cfg.Topology.Devices {
+		if !d.Host {
+			cfg.Mute = append(cfg.Mute, d.Name)
+		}
+	}
+	listedUnderOneSwitch(t, cfg)
+}
+
+func listedUnderOneSwitch(t *testing.T, cfg sim.Config) {
+	eachSeed(t, cfg, func(r rig) {
 		r.Load(parse(r, strings.ReplaceAll(string(r.flat().CSV()), "fabric", "net")))
 		r.drop("agg-0-0-1>tor-0-0-1", 5*sec, 5*sec, 0.003)
 		r.run(15 * sec)
 		r.blamesOnly()
-		if f := r.count(1)[0]; f.Cause != api.Unlocated || f.Severity != api.Critical || len(f.Paths) == 0 {
+		if f := r.count(1)[0]; f.Cause != api.Unlocated || f.Severity != api.Critical || len(f.Paths) == 0 && cfg.Mute == nil {
 			r.Fatalf("want a page with hops and no place:%s", r.summary())
 		}
 	})
