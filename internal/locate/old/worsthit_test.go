@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/sim"
 )
@@ -93,4 +94,14 @@ func TestAStandingWarningPagesForItsOwnLinksFault(t *testing.T) {
 		r.blamesOnly(trickle.Link)
 		r.pages(r.named(trickle, 39*sec))
 	})
+}
+
+func TestAFloorFaultOnFullSizePacketsAlonePagesInTime(t *testing.T) {
+	cfg := on(t, narrow)
+	cfg.Tests, cfg.Background = true, 1e-5
+	r := newRig(t, cfg)
+	fault := r.Inject(sim.Fault{Link: r.link(tiers[1]), At: 12 * sec, For: time.Hour, Rate: floor, LargeOnly: true})
+	r.run(fault.At + deadline)
+	r.blamesOnly(fault.Link)
+	known.Expect(t, "full-size-only", "^0 findings", r.failure(func(r rig) { r.pages(r.count(1)[0]) }))
 }
