@@ -164,6 +164,13 @@ func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 	case unknown != nil:
 		return unknown
 	}
+	for _, m := range inForce { // the store extends a silence only under the names that it was made for
+		if m.By == mute.By && m.Note == mute.Note && m.Until.After(mute.Since) &&
+			m.DeviceID == mute.DeviceID && Relabel(t, m).Target() == mute.Target() {
+			mute.Device, mute.Port, mute.LinkIDs = m.Device, m.Port, m.LinkIDs
+			break
+		}
+	}
 	return httpapi.Done(w, s.Change(store.Change{Silence: &mute}))
 }
 
