@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/known"
 	"dropsight/internal/lab/sim"
 	"dropsight/internal/locate"
 	"dropsight/internal/topology"
@@ -148,14 +147,13 @@ func TestRenamingASwitchKeepsTheFindingOfItsLink(t *testing.T) {
 			loaded := parse(r, strings.ReplaceAll(string(r.topo.CSV()), name, "renamed"))
 			r.At(10*sec, func() { r.Load(loaded) })
 			r.run(30 * sec)
-			if f := r.Findings()[0]; f.Link == nil || *f.Link != r.topo.API(fault.Link) { // the switch may as well have been replaced
-				r.Errorf("the load has changed a saved place:%s", r.summary())
+			want := strings.ReplaceAll(r.topo.API(fault.Link).String(), name, "renamed")
+			if f := r.count(1)[0]; f.Link == nil || f.Link.String() != want {
+				r.Errorf("its harm goes on, so it should name %s:%s", want, r.summary())
 			}
-			known.Expect(r, "renamed-port", "^2 findings, want 1", r.failure(func(r rig) {
-				if r.count(1); slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.State != api.Open }) {
-					r.Errorf("want one that stays open:%s", r.summary())
-				}
-			}))
+			if slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.State != api.Open }) {
+				r.Errorf("want one that stays open:%s", r.summary())
+			}
 		}
 	}
 	eachCase(t, on(t, twoTiers), map[string]func(r rig){"far": renamed("tor-0-0-1"), "near": renamed("agg-0-0-1")})
@@ -166,7 +164,7 @@ func TestRenamingAPortKeepsTheFindingOfItsLink(t *testing.T) {
 		fault := r.drop("agg-0-0-1>tor-0-0-1", 5*sec, time.Hour, 0.001)
 		r.At(10*sec, func() { r.Load(r.recabled(r.topo.Links[fault.Link].Reverse, false)) })
 		r.run(20 * sec)
-		known.Expect(r, "renamed-port", "^2 findings, want 1", r.failure(func(r rig) { r.count(1) }))
+		r.count(1)
 	})
 }
 
@@ -180,7 +178,7 @@ func TestAFindingContinuesThatOfALinkWhichALoadRenamed(t *testing.T) {
 			if text != "" {
 				loaded = parse(r, regexp.MustCompile(text).ReplaceAllString(string(r.topo.CSV()), "new-$0"))
 			}
-			r.At(10*sec, func() { r.Load(loaded) })
+			r.At(10*sec, func() { r.Replace(loaded) })
 			r.run(from + 10*sec)
 			findings := r.count(2)
 			for _, v := range r.Saved {
@@ -214,7 +212,7 @@ func TestAfterEverySwitchIsRenamedAFaultOnLikePortsContinuesNothing(t *testing.T
 			r.Fatalf("%s and %s are not alike", a, b)
 		}
 		loaded := parse(r, regexp.MustCompile("(agg|tor)-").ReplaceAllString(string(r.topo.CSV()), "new-$0"))
-		r.At(10*sec, func() { r.Load(loaded) })
+		r.At(10*sec, func() { r.Replace(loaded) })
 		if r.run(20 * sec); r.count(2)[1].Continues != "" {
 			r.Errorf("it continues the first:%s", r.summary())
 		}
