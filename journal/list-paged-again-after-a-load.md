@@ -8,4 +8,4 @@
 
 **Test.** `TestAListThatALoadHasChangedContinuesTheFormer`, with the opposite cases.
 
-**Cost.** A second, like fault that begins at the load, and whose list shares a link with the old one, inherits the acknowledgement.
+**Cost.** A second, like fault that begins at the load, and whose list shares a link with the old one, inherits the acknowledgement. At first it kept that for good, and so never paged. Now `continues` and the acknowledgement end once its place shares no link with the old list. That needs store format 7, and a locator that still remembers the old finding (`TestAWiderListContinuesOneThatLostARackUntilItNarrowsToAnotherLink`, `TestACarriedAcknowledgementEndsIfTheFaultProvesToBeAnother`).

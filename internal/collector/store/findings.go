@@ -77,7 +77,8 @@ func (w *writer) saveFinding(f *api.Finding, format int) error {
 	}
 	switch {
 	case format >= returnFormat:
-		if old.Revision > 0 && f.ReturnsAfter(old) { // it must page again
+		otherFault := format >= Format7 && old.Continues != "" && f.Continues != old.Continues && old.Acknowledged != nil
+		if old.Revision > 0 && f.ReturnsAfter(old) || otherFault { // it must page again
 			f.Acknowledged, f.Returned = nil, w.Revision+1
 		}
 		if f.Continues != old.Continues && f.Acknowledged == nil {

@@ -60,3 +60,23 @@ func TestAnAcknowledgementGoesOnWithAFaultWhosePlaceIsRenamed(t *testing.T) {
 		}
 	}
 }
+
+func TestACarriedAcknowledgementEndsIfTheFaultProvesToBeAnother(t *testing.T) {
+	for _, format := range []int{Format6, Format7} {
+		f := newFixture(t)
+		first := api.Finding{ID: "a", State: api.Open, Kind: api.Loss}
+		f.change(Change{Format: format, Findings: []api.Finding{first}, Ack: &Ack{Finding: "a"}})
+		for _, continues := range []string{"a", "a", ""} {
+			second := api.Finding{ID: "b", State: api.Open, Kind: api.Loss, Continues: continues}
+			f.change(Change{Format: format, Findings: []api.Finding{second}})
+			f.view(func(tx *kv.Tx) error {
+				got, err := Finding(tx, "b")
+				ends := continues == "" && format == Format7
+				if (got.Acknowledged == nil) != ends || (got.Returned != 0) != ends {
+					t.Errorf("format %d, continuing %q: %v, returned at %d", format, continues, got.Acknowledged, got.Returned)
+				}
+				return err
+			})
+		}
+	}
+}

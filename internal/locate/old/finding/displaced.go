@@ -51,12 +51,7 @@ func (t *Tracker) continued(f *finding, is *api.Finding) string {
 			was.From >= is.From || !g.span(publish.CloseAfter).Holds(is.From) {
 			continue
 		}
-		same := 0
-		for _, l := range is.Links() {
-			if slices.ContainsFunc(was.Links(), func(old api.Link) bool { return t.renamed(g, old, l) }) {
-				same++
-			}
-		}
+		same := t.sharedLinks(g, is)
 		// A list rests on less evidence after a load, so it may have further links.
 		listsIt := is.Link == nil && is.Device == "" && g.span(reportLag).Holds(is.From) && len(f.hits) > 0 && g.resembles(f.hits)
 		if same > 0 && (same == len(is.Links()) || listsIt) {
@@ -64,6 +59,26 @@ func (t *Tracker) continued(f *finding, is *api.Finding) string {
 		}
 	}
 	return ""
+}
+
+// sharedLinks counts those of a version's links that a displaced finding has, under any name.
+func (t *Tracker) sharedLinks(g *finding, is *api.Finding) (shared int) {
+	for _, l := range is.Links() {
+		if slices.ContainsFunc(g.shown.Links(), func(old api.Link) bool { return t.renamed(g, old, l) }) {
+			shared++
+		}
+	}
+	return shared
+}
+
+// partsFrom reports whether a new version has a new place, which rules out the fault that the last one continued.
+func (t *Tracker) partsFrom(last, is *api.Finding) bool {
+	if is.Device != "" || len(is.Links()) == 0 || slices.Equal(is.Links(), last.Links()) {
+		return false
+	}
+	return slices.ContainsFunc(t.all, func(g *finding) bool {
+		return g.displaced && g.shown.ID == last.Continues && t.sharedLinks(g, is) == 0
+	})
 }
 
 // renamed reports whether a link of the topology is one of a displaced finding's under any name: it has one of its ends,

@@ -83,15 +83,14 @@ func (t *Tracker) publish(f *finding, state api.State, p *publish.Publisher) api
 	if f.place = t.gated(f, f.vetting.public, p.Now); f.kind == api.Delay {
 		f.place = t.withUncleared(t.withSlowHosts(f, f.place), f.hits)
 	}
-	var continues string
-	if f.shown != nil {
-		continues = f.shown.Continues
-	}
+	last := f.shown
 	f.shown, f.unsent, f.robbed = t.describe(f, state, p), 0, false
 	if f.place, f.Changed = proposed, undecided; f.early || undecided {
 		f.shown.Kind, f.shown.Severity = api.Harm, api.Warning
 	}
-	if f.shown.Continues = continues; continues == "" && state == api.Open && !f.displaced {
+	if last != nil && last.Continues != "" && !t.partsFrom(last, f.shown) {
+		f.shown.Continues = last.Continues
+	} else if state == api.Open && !f.displaced {
 		f.shown.Continues = t.continued(f, f.shown)
 	}
 	f.shown.Checkpoint = t.checkpoint(f)
