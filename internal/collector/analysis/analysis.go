@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/locate"
 	"dropsight/internal/locate/interval"
@@ -53,6 +54,7 @@ type Analysis struct {
 	bytes    int
 	progress progress
 	found    Overview
+	foundAt  time.Duration // on the monotonic clock
 	failure  string
 
 	sabotage func(in locate.Input, plain bool)   // lets a test fail the locator
@@ -105,7 +107,7 @@ func (a *Analysis) publish(found Overview) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	found.Failures, found.Began = a.found.Failures, cmp.Or(a.found.Began, found.Began)
-	a.found = found
+	a.found, a.foundAt = found, clock.Mono()
 }
 
 // fail counts a failure of the locator, and keeps it in the notices for the rest of the term.
@@ -123,6 +125,9 @@ func (a *Analysis) Latest() Overview {
 	defer a.mu.Unlock()
 	found := a.found
 	found.Notices = slices.Clip(found.Notices)
+	if found.Behind > 0 { // The next overview may wait for a long weighing, and the unread reports wait with it.
+		found.Behind += clock.Mono() - a.foundAt
+	}
 	found.Behind = max(found.Behind, a.progress.lag(now))
 	found.Blind = a.progress.blind
 	if found.Behind > notableLag {

@@ -63,3 +63,21 @@ func TestABlindTimeIsRememberedThoughNobodyLookedMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+// A new leader's lag is the age of the reports that it reads again, which only an overview gives.
+func TestTheLagGrowsBetweenTwoOverviews(t *testing.T) {
+	t.Parallel()
+	const weighing = 20 * time.Millisecond
+	_, now := termtest.Start(t)
+	a := &Analysis{Term: now}
+	a.publish(Overview{Behind: time.Minute})
+	time.Sleep(weighing)
+	if lag := a.Latest().Behind; lag < time.Minute+weighing {
+		t.Errorf("the lag has stayed at %v", lag)
+	}
+	a.publish(Overview{})
+	time.Sleep(weighing)
+	if lag := a.Latest().Behind; lag != 0 {
+		t.Errorf("with no report unread, the lag is %v", lag)
+	}
+}
