@@ -18,13 +18,14 @@ func (t *Tracker) inCrowd(f *finding) bool {
 
 // mayGoOn reports whether such a finding has no later hits only because those have yet to be weighed.
 func (t *Tracker) mayGoOn(f *finding) bool {
-	return t.inCrowd(f) && f.total.during.Until.Add(time.Second) > t.Losses.WeighedUntil() || t.stillBusy(f)
+	return t.inCrowd(f) && f.total.during.Until.Add(time.Second) > t.Losses.WeighedUntil()
 }
 
-// stillBusy reports whether hits go on gathering on the link of a finding in a crowd, whether or not it has got them.
-func (t *Tracker) stillBusy(f *finding) bool {
+// busyAfter reports whether hits gathered on the link of a finding in a crowd after some time.
+// It need not have got them.
+func (t *Tracker) busyAfter(f *finding, after api.Instant) bool {
 	return f.kind == api.Loss && t.Losses != nil && f.Published == api.Open && len(f.sites) > 0 &&
-		f.sites[0].Kind == route.Link && t.Losses.Busy(f.sites[0].Link)
+		f.sites[0].Kind == route.Link && t.Losses.Busy(f.sites[0].Link, after)
 }
 
 // NotePlaced marks the placed ones among the sites of loss that are Known around v, and adds those that may go on in a crowd.
@@ -34,7 +35,7 @@ func (t *Tracker) NotePlaced(known map[route.Site]infer.Known, v interval.Interv
 			continue
 		}
 		k, ok := known[f.sites[0]]
-		if t.mayGoOn(f) {
+		if t.mayGoOn(f) || t.busyAfter(f, v.From) {
 			k, ok = infer.Known{During: f.total.during.Join(v), Named: f.named(), Early: f.early, Lasting: t.lasting(f)}, true
 		}
 		if ok {
@@ -55,4 +56,9 @@ func (t *Tracker) keepingOwner(claims []claim, verdicts []infer.Verdict, h *pool
 		}
 	}
 	return claims
+}
+
+// stillBusy reports whether hits have gathered on a finding's link too lately for it to be closed.
+func (t *Tracker) stillBusy(f *finding) bool {
+	return t.WeighedAsOf != nil && t.busyAfter(f, t.WeighedAsOf(f.kind).Add(-api.CloseAfter))
 }
