@@ -35,3 +35,8 @@ Beside 64 faulty links, a switch with partial loss is named only if its links st
 | Fitting standing faults again beside a new one | Floor faults got rivals that came and went. This and cause 4 were fixed together, so the share of each is not known |
 | No allowance for errors in the counts, to keep links from being merged into a switch | 122 verdicts still fell to 9. Links with many traced hits now give way only to a site whose traffic they nearly all carry |
 | That rule alone, beside 120 faults | A fault "everywhere" took the hits, 80 findings ended, and 3 healthy places paged. From 64 faulty links on, no wider site is added for partial loss |
+
+## Two bugs in the first fix
+Both were found by reading it again.
+- If all faults ended at once on a fabric without background loss, no further weighing came, and the last busy spots kept their findings open. The tests above now fail on that.
+- Any link with 40 hits counted as busy, as a noisy spine's healthy ones are. A link must now lose twice the critical rate beyond the baseline. `TestALateWeighingTakesNoBackgroundForStandingFaults` passes with or without this, so it does not show the bug.
