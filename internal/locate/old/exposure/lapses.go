@@ -50,6 +50,7 @@ type usage struct {
 	shown    api.Instant // the last trace across it
 	unsure   float32     // how many surveys since then may have taken it, by their answers
 	against  float32     // the log of the odds against so many having missed its cable, both ways, since the last trace across that
+	oneWay   float32     // the same for the link alone, since it was shown
 	alone    float32     // the same for a leg, in its own direction
 }
 
@@ -57,7 +58,8 @@ type usage struct {
 func (m *Meter) lull(l topology.LinkID, until api.Instant) lull {
 	s := &m.links[l]
 	from := cmp.Or(s.shown, m.since, until)
-	return lull{interval.Of(from, until), m.fabric.Weight(l) == 0 || s.absent > from, s.optional && s.unsure >= lapseOdds, s.hushed}
+	unshown := s.optional && max(s.unsure, s.oneWay) >= lapseOdds
+	return lull{interval.Of(from, until), m.fabric.Weight(l) == 0 || s.absent > from, unshown, s.hushed}
 }
 
 // show ends the lull that a trace across a link comes after, or shortens the one that it falls in.
@@ -73,7 +75,7 @@ func (m *Meter) show(l topology.LinkID, at api.Instant) {
 		s.against, back.against = 0, 0
 	}
 	if at > s.shown {
-		s.shown, s.unsure = at, 0
+		s.shown, s.unsure, s.oneWay = at, 0, 0
 	}
 }
 
@@ -83,7 +85,11 @@ func (m *Meter) Passed(r route.Route, at api.Instant) {
 	silent, hushed := m.passedSwitches(r)
 	for _, c := range r.Prior.Links {
 		s, back := &m.links[c.Link], &m.links[m.fabric.Links[c.Link].Reverse]
-		switch p := r.Way.P(c.Link); {
+		p := r.Way.P(c.Link)
+		if p == 0 && at > s.shown {
+			s.oneWay += missOdds(c.P)
+		}
+		switch {
 		case at <= s.shown:
 		case p > 0 && r.Traced() && m.singlesOut(c.Link, m.fabric.BundleP(r.Prior, c.Link), m.fabric.BundleP(r.Way, c.Link)),
 			p > 0 && hushed && m.joins(c.Link, silent, r):

@@ -224,3 +224,24 @@ func TestADrainedSwitchIsNotTakenForOneThatStoppedAnswering(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainInOneDirectionIsNotWatched(t *testing.T) {
+	for _, seconds := range []int{0, 20} {
+		for seed := range uint64(20) {
+			f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2}}}, ECMP: 2}, seed)
+			link := f.Link("agg-0-0-1>tor-0-0-0")
+			m, now := surveyFor(f, func(second int, now api.Instant) (api.Tuple, *api.Path) {
+				w := f.Draw()
+				for second >= 20 && second < 20+seconds && slices.Contains(w.Links, link) {
+					w = f.Draw()
+				}
+				return w.Tuple, f.True.Trace(w, now)
+			})
+			lapses := m.Unwatched(now)
+			lapsed := slices.ContainsFunc(lapses, func(l locate.Lapse) bool { return l.Link == link || seconds == 0 })
+			if lapsed != (seconds > 0) {
+				t.Errorf("a drain of %d s, for seed %d, has the lapses %v", seconds, seed, lapses)
+			}
+		}
+	}
+}
