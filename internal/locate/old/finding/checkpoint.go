@@ -42,6 +42,8 @@ type checkpoint struct {
 	// Tested is what a test has shown, if one has named the place.
 	Tested     string  `cbor:",omitempty"`
 	TestedRate float64 `cbor:",omitempty"`
+	// Rivals are what tests have shown against a place.
+	Rivals *testedRivals `cbor:",omitempty"`
 	// Passed is since when the veto has had nothing against a place that has yet to be published.
 	Passed api.Instant `cbor:",omitempty"`
 	// FirstDead and Succeeded are the finding's.
@@ -105,6 +107,7 @@ func (t *Tracker) checkpoint(f *finding) []byte {
 		Sustained: f.sustained, PerTrain: f.perTrain, PerSecond: f.perSecond, Usual: f.usual, N: f.n, Probes: f.probes,
 		During: f.during, At: f.at, Surge: f.surge, FirstEnd: f.firstEnd, Upheld: f.upheld, Whole: f.recount().whole, Recalled: f.recalled,
 		Tested: f.vetting.tested, TestedRate: f.testedRate, Passed: f.vetting.passed, FirstDead: f.firstDead, Succeeded: f.succeeded,
+		Rivals: f.rivals,
 	}
 	if f.worst.known() {
 		c.Worst, c.Mean = &f.worst, &[3]float64{f.perProbe, f.low, f.high}
@@ -131,7 +134,7 @@ func (t *Tracker) resume(f *finding, data []byte) {
 		return
 	}
 	if c.Numbering == t.Numbering {
-		f.place = place{form: c.Form, sites: c.Sites, links: c.Links, why: c.Why}
+		f.place, f.rivals = place{form: c.Form, sites: c.Sites, links: c.Links, why: c.Why}, c.Rivals
 		f.vetting.tested, f.vetting.passed, f.testedRate, f.firstDead = c.Tested, c.Passed, c.TestedRate, c.FirstDead
 	} else {
 		f.sealed, f.reloaded = f.Published == api.Closed, true

@@ -8,6 +8,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate"
 	"dropsight/internal/locate/old/pool"
+	"dropsight/internal/locate/old/survey"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
@@ -34,7 +35,7 @@ func (t *Tracker) gated(f *finding, p place, now api.Instant) place {
 		f.doubts = doubts{of: p, stale: f.doubts.stale}
 	}
 	if hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64); len(hits) >= leastMoments {
-		more := slices.Concat(t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now), t.lossyInTests(f, &p, hits),
+		more := slices.Concat(t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now), t.lossyRivals(f, &p, hits),
 			t.insteadOfDrained(&p, hits, f.total.during.Until), t.behindGroups(f, &p, hits))
 		if more = slices.DeleteFunc(more, p.has); len(more) > 0 {
 			slog.Debug("gate", "finding", f.number, "sites", t.Fabric.Label(p.sites...), "adds", len(more))
@@ -124,23 +125,67 @@ func (t *Tracker) leadsOn(in, out topology.LinkID) bool {
 	return a.From != b.To && (t.Fabric.Devices[a.From].Tier < tier || t.Fabric.Devices[b.To].Tier < tier)
 }
 
+// testedRivals are links that lost in tests away from a site. A new leader has none of those counts, so they are saved.
+type testedRivals struct {
+	Of    route.Site
+	Links []topology.LinkID
+}
+
+// lossyRivals is lossyInTests, or what that last gave for the same site, unless a test has since named it.
+func (t *Tracker) lossyRivals(f *finding, p *place, hits []*pool.Hit) []topology.LinkID {
+	if links := t.lossyInTests(f, p, hits); len(links) > 0 {
+		f.rivals = &testedRivals{p.sites[0], links}
+	}
+	if f.rivals == nil || f.rivals.Of != p.sites[0] || f.vetting.tested != "" {
+		return nil
+	}
+	return f.rivals.Links
+}
+
 // lossyInTests returns the links that nearly all hits may have crossed, and on which tests lost as much at the time, away from every finding's place.
+// Failing that, it returns those that do so in pairs.
 func (t *Tracker) lossyInTests(f *finding, p *place, hits []*pool.Hit) []topology.LinkID {
-	const nearlyAll = 0.9
+	const nearlyAll, sure, eachSure = 0.9, 12, 8 // the odds for one link, and for each of two
 	if f.total.hole() || f.vetting.tested != "" || f.congested || t.Untraced {
 		return nil
 	}
 	known := slices.DeleteFunc(slices.Clone(t.all), func(g *finding) bool {
 		return g == f || g.kind == api.Corruption || g.Published == api.Withdrawn || g.empty() || !g.total.during.Widen(time.Second).Meets(f.total.during)
 	})
-	counts := t.Surveys.Counts(f.total.during, func(r route.Route) bool {
-		return t.crosses(p, r) == 0 && !slices.ContainsFunc(known, func(g *finding) bool { return t.crosses(&g.place, r) > 0 })
+	if links := t.lossyOf(t.countsBeside(f, p, known), hits, nearlyAll, f.perTrain, sure); len(links) > 0 || !t.pinned(p) {
+		return links
+	}
+	// Two faults that feed one link look like a heavier one there. A mere list does not explain their losses away.
+	known = slices.DeleteFunc(known, func(g *finding) bool { return !t.pinned(&g.place) && g.perTrain < f.perTrain })
+	links := t.lossyOf(t.countsBeside(f, p, known), hits, leastPart, f.perTrain/2, eachSure)
+	var pairs []topology.LinkID
+	for i, a := range links {
+		for _, b := range links[:i] {
+			either := func(h *pool.Hit) bool {
+				return t.Fabric.Crosses(route.LinkSite(a), h.Taken())+t.Fabric.Crosses(route.LinkSite(b), h.Taken()) > 0
+			}
+			if float64(count(hits, either)) >= nearlyAll*float64(len(hits)) {
+				pairs = append(pairs, a, b)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(pairs)))
+}
+
+// countsBeside returns what tests lost during a finding, away from its place and from some others.
+func (t *Tracker) countsBeside(f *finding, p *place, others []*finding) []survey.Count {
+	return t.Surveys.Counts(f.total.during, func(r route.Route) bool {
+		return t.crosses(p, r) == 0 && !slices.ContainsFunc(others, func(g *finding) bool { return t.crosses(&g.place, r) > 0 })
 	})
+}
+
+// lossyOf returns the links that such a part of the hits may have crossed, and that lost at about a rate in some counts.
+func (t *Tracker) lossyOf(counts []survey.Count, hits []*pool.Hit, part, rate, odds float64) []topology.LinkID {
 	if len(counts) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(t.common(hits, nearlyAll, (*pool.Hit).Taken), func(l topology.LinkID) bool {
-		return !t.Surveys.Lossy(counts, route.LinkSite(l), f.perTrain)
+	return slices.DeleteFunc(t.common(hits, part, (*pool.Hit).Taken), func(l topology.LinkID) bool {
+		return !t.Surveys.Lossy(counts, route.LinkSite(l), rate, odds)
 	})
 }
 

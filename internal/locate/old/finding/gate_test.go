@@ -87,3 +87,28 @@ func TestALinkOnWhichTestsLostAsMuchStaysListed(t *testing.T) {
 		d.listsOrNames(f, uplink, short > 0)
 	}
 }
+
+func TestALinkIsNotNamedForTwoThatFeedItAndLostInTests(t *testing.T) {
+	const other, onward = "tor-0-0-1>agg-0-0-0", ">agg-0-1-0>tor-0-1-0>host-0-1-0-0"
+	for _, short := range [][2]float64{{0, 0}, {3, 0}, {3, 3}} {
+		d := newDesk(t)
+		var hits []*pool.Hit
+		for i, from := range []string{"host-0-0-0-0>" + uplink, "host-0-0-1-0>" + other} {
+			hits = append(hits, d.hits(from+">spine-0-0-0"+onward, 20, 1, 0)...)
+			for _, h := range d.hits(from+[]string{">tor-0-0-1>host-0-0-1-1", ">tor-0-0-0>host-0-0-0-1"}[i], 6, 1, 0) {
+				d.Surveys.Counted(survey.Count{Route: h.Route, During: interval.At(h.At), Trains: 20, Short: short[i]})
+			}
+		}
+		f := d.finding(d.place("agg-0-0-0>spine-0-0-0"), hits)
+		f.perTrain = 0.06
+		d.listsOrNames(f, other, short[1] > 0)
+
+		next := newDesk(t) // a new leader has no counts
+		for _, h := range hits {
+			h.Owner = 0
+		}
+		g := next.finding(f.place, hits)
+		next.resume(g, f.shown.Checkpoint)
+		next.listsOrNames(g, other, short[1] > 0)
+	}
+}

@@ -56,8 +56,9 @@ func (b *Book) Counts(v interval.Interval, wanted func(route.Route) bool) (count
 }
 
 // Lossy reports whether the counts across a site show that it harms at least about that share of its trains, beyond the baseline.
-func (b *Book) Lossy(counts []Count, site route.Site, rate float64) bool {
-	const low, sure, several = 0.5, 12, 3
+// sure is the log of the odds that this takes.
+func (b *Book) Lossy(counts []Count, site route.Site, rate, sure float64) bool {
+	const low, several = 0.5, 3
 	var short, usual, trains float64
 	harmed := 0
 	for _, c := range counts {
