@@ -79,15 +79,22 @@ func (s *Sorter) sort(tx *kv.Tx, p *Prune, totals Totals, o Outlook) (Sorted, er
 	var sorted Sorted
 	// What is rescued frees nothing, so it looks at more than the excess.
 	left, chunks := min(2*(totals.ReportBytes-p.ReportBytes), sortedAtOnce), 0
+	newer := totals.ReportBytes - totals.tierBytes() // the bytes from this chunk on
 	for key, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable)) {
-		if kv.Number(key) > min(totals.Located, o.Decided) {
+		undecided, before := kv.Number(key) > o.Decided, len(harms)
+		if kv.Number(key) > totals.Located || undecided && newer <= p.ReportBytes/2 {
 			break
 		}
+		newer -= int64(len(c))
 		for seq, r := range chunk(c).all() {
 			var report api.Report
 			if api.Unmarshal(r.body(), &report) == nil {
 				harms = appendHarms(harms, seq, &report)
 			}
+		}
+		if undecided && len(harms) > before { // a finding may yet come of it
+			harms = harms[:before]
+			break
 		}
 		sorted.Through, left, chunks = kv.Number(key), left-int64(len(c)), chunks+1
 		if left <= 0 || chunks == pruneChunks {

@@ -228,8 +228,13 @@ func TestFindingsElsewhereDoNotSlowSorting(t *testing.T) {
 
 func TestABacklogThatIsLargerThanTheRoomStaysUntilItIsDecided(t *testing.T) {
 	f, limits := newFixture(t), Retention{ReportAge: day, ReportBytes: 100_000, FindingAge: day, FindingBytes: 1}
-	f.apply(bare(1, 1, 1, 10_000))
-	f.retain(new(Sorter), limits, 10_000, Outlook{Format: Format})
+	var ids []api.ReportID
+	for n := range uint64(10_000) {
+		ids = append(ids, api.ReportID{Run: 2, N: n + 1})
+	}
+	f.apply(bare(1, 1, 1, 10_000)) // no finding can come of these
+	f.uploadLike(api.Report{Hits: []api.Hit{{Kind: api.Loss, Trains: 1, Sent: 128, Harmed: 1}}}, ids...)
+	f.retain(new(Sorter), limits, 20_000, Outlook{Format: Format})
 	if left := len(f.seqs(ReportQuery{})); left != 10_000 {
 		t.Errorf("%d of 10000 reports are left for their finding, or for the next leader", left)
 	}

@@ -32,6 +32,9 @@ func (u *Unread) Bytes(tx *kv.Tx) (int64, error) {
 
 // BytesAfter is Bytes for a mark of the caller's own, which must never fall.
 func (u *Unread) BytesAfter(tx *kv.Tx, seq uint64) int64 {
+	if _, c := oldestChunk(tx); c != nil {
+		seq = max(seq, c.first()-1)
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for key, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable, max(u.seen, seq)+1)) {

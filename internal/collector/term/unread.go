@@ -10,7 +10,7 @@ import (
 )
 
 // What was admitted stays until the locator has read it, and has had time to make findings of it.
-// So it is admission that bounds those reports: the unread to half of the room, and the undecided to all of it.
+// So it is admission that bounds those reports: the unread to half of the room, and the undecided to twice it.
 
 // leastUndecidedRoom keeps a small room from holding up a fleet's backlogs for long.
 const leastUndecidedRoom = 64 << 20
@@ -28,7 +28,7 @@ type unread struct {
 func (t *Term) HasRoom() (bool, error) {
 	return View(t, func(tx *kv.Tx) (bool, error) {
 		room, decided := t.unread.room.Load(), t.unread.decided.Load()
-		if decided != nil && t.unread.undecided.BytesAfter(tx, *decided) >= max(room, leastUndecidedRoom) {
+		if decided != nil && t.unread.undecided.BytesAfter(tx, *decided) >= max(2*room, leastUndecidedRoom) {
 			return false, nil
 		}
 		size, err := t.unread.Bytes(tx)
