@@ -92,6 +92,9 @@ func loadTopology(ctx context.Context, cmd *cli.Command) error {
 		when = "now"
 	}
 	fmt.Fprintf(cmd.Writer, "The collectors %s use this topology: %d hosts and %d switches.\n", when, loaded.Hosts, loaded.Switches)
+	for _, host := range loaded.Revoked {
+		fmt.Fprintf(cmd.Writer, "The new host %q is revoked, since it may be a revoked machine. `dropsight revoke --lift` lets it in.\n", host)
+	}
 	return nil
 }
 

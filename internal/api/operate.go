@@ -17,6 +17,8 @@ type TopologyLoaded struct {
 	Hosts    int  `json:"hosts"`
 	Switches int  `json:"switches"`
 	Changed  bool `json:"changed"`
+	// Revoked are the hosts that the load added, and that a revocation of another or former host covers.
+	Revoked []string `json:"revoked,omitempty"`
 }
 
 // KeyPhase is a step in the rotation of the probe key.

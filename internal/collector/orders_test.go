@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/netip"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -30,7 +31,7 @@ func TestNeitherAnOldFileNorAnEditedOneUndoesALoad(t *testing.T) {
 	c.eventually("all have made their offer", offersKnown(c.nodes...))
 	var loaded api.TopologyLoaded
 	c.must(c.operator.Do(t.Context(), http.MethodPut, api.PathTopology, []byte(threeHosts), &loaded))
-	if loaded != (api.TopologyLoaded{Hosts: 3, Switches: 1, Changed: true}) || c.beat(api.Heartbeat{Name: "c"}).Assignment == nil {
+	if !reflect.DeepEqual(loaded, api.TopologyLoaded{Hosts: 3, Switches: 1, Changed: true}) || c.beat(api.Heartbeat{Name: "c"}).Assignment == nil {
 		t.Fatalf("loaded %+v", loaded)
 	}
 

@@ -134,9 +134,25 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 	if renames {
 		awaitLaterCertificates(r.Context())
 	}
+	loaded.Revoked = m.revokedNewcomers(o.topology)
 	loaded.Hosts = len(hostsOf(t))
 	loaded.Switches = len(t.Devices) - loaded.Hosts
 	return httpapi.WriteJSON(w, loaded)
+}
+
+// revokedNewcomers returns the revoked hosts of the topology in use that an earlier one lacked.
+func (m *Manager) revokedNewcomers(earlier *topology.Topology) (names []string) {
+	d, err := m.directory()
+	if err != nil || earlier == nil || d.Topology == nil {
+		return nil // the load is done all the same
+	}
+	for _, r := range d.Revoked.List() {
+		_, was := earlier.DeviceByStable(r.HostID)
+		if _, is := d.Topology.DeviceByStable(r.HostID); is && !was {
+			names = append(names, r.Host)
+		}
+	}
+	return names
 }
 
 // checkWhole refuses a file that seems to be cut short. A large removal from elsewhere than its end is meant.

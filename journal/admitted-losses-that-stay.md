@@ -1,0 +1,22 @@
+# Admitted losses and impersonations that stay open
+
+The project's own documents admit all of these. Each cure below was worked out on paper only, and none was built.
+
+**A crash on a full or hung disk loses waiting reports** (`TestAReportOutlivesACrashOnAFullDisk`). An agent that can reach neither a disk nor a collector has nowhere to keep them, so a hung or failing disk has no cure. For a full one, the log could reserve its blocks in advance. But a merge and each start write a second file, so a whole backlog needs twice the folder's bound of 3 MB, on every host and at all times. A smaller reserve only puts the loss off. Writes that go on succeeding would also hide `DISK FULL`.
+
+**A rollback doubles reports once earlier runs fill the spool** (`TestARollbackDoublesNothingThoughEarlierRunsFillTheSpool`). [No bounded spool](backlogs-saved-whole.md) can keep any number of runs apart.
+
+**A restore reuses `seq`** (`TestAReaderOfReportsMissesNoneAfterARestore`). Revisions jump to the timeline's milliseconds, but reports can come faster than one a millisecond, so a second restore of one backup could still reuse them. Microseconds would do, but need 51 bits, and findings' saved checkpoints have 42 for a `seq`. A new leader also measures how much to read again by differences of `seq`, so a jump would cut that short. The cure is a new checkpoint format, or a cursor that names the restore, which is a change to the API. Until then a reader can see a restore in `status`.
+
+**A revoked holder of `agent.pem` can take a name that has had no agent** (`TestARevokedHostCannotTakeANameThatHasHadNoAgent`). Refusing its secret or its address would pass this test and stop no intruder, who can change both. Proof of the address needs running peers, which a new fleet lacks, and an open port, so it would shut out honest hosts that get in today. Credentials for each host are the cure.
+
+**A revoked host keeps the probe key** (`TestARevokedHostsProbeKeyIsReplaced`). `revoke` could start a rotation. An unforced one waits for every silent agent, so in a large fleet it would never end. A forced one cuts off each agent that is out of touch, which the operator must choose. With the shared file, the host could fetch the new key as above.
+
+These have no test, because there is no right answer to expect without a new feature:
+
+- A restore undoes later revocations. They were only on the disks that were lost.
+- Revocation lists of an outside authority are not read. That needs a new input.
+- `operator.pem` acts under any author's name. One shared file cannot tell people apart.
+- `probe --listen` authenticates nobody. It runs without a fleet, and so without credentials.
+
+**A gap for evidence that was lost unread** is not recorded. Retention now [spares](undecided-reports-were-pruned.md) such reports, so only a leader of an older release removes them, and it records nothing.
