@@ -10,3 +10,5 @@
 | The locator lets go of flips | A port that flips every packet was simulated on each tier, at six start times. Every count was exact |
 
 128 is one full train, which suggests one lost hit more than an overflow. Reading the ledger and the merging of hits found no way to lose one.
+
+On three cores, seven runs before these two fixes and five after them had every flip. That is too few to show a change.
