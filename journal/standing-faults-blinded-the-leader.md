@@ -40,3 +40,21 @@ Beside 64 faulty links, a switch with partial loss is named only if its links st
 Both were found by reading it again.
 - If all faults ended at once on a fabric without background loss, no further weighing came, and the last busy spots kept their findings open. The tests above now fail on that.
 - Any link with 40 hits counted as busy, as a noisy spine's healthy ones are. A link must now lose twice the critical rate beyond the baseline. `TestALateWeighingTakesNoBackgroundForStandingFaults` passes with or without this, so it does not show the bug.
+
+## Measured after the last change
+These are all the runs. Each had a background of 1e-5 and shared four cores with its played agents.
+
+| fleet | seed | standing faults named | floor faults named in 15 s | wrong places |
+|---|---|---|---|---|
+| 100 hosts, 20 at 0.3%, one real collector | 23474 | 20 | 3 of 3 | 0 |
+| The same with three collectors and a failover | 4558 | 20 | 6 of 8. The two in the 11 s after the kill were missed | 0 |
+| 300 hosts, 120 at 0.3%, one real collector, 110 s | 23474 | 6, and 70 further pages had shortlists | 0 of 6 | 0 |
+| 4,000 simulated hosts, 40 from 0.03% to 1%, 22,000 hits/s | 23474 | 40 | 4 of 15. A run beside other work was cut short with none | No false page |
+| The same with 12,000 hits/s, on a seed that had been run before | 5531 | 40 | 15 of 15 | No false page |
+
+## Left open
+- Beside 120 faults the leader held 4.4 GB and was 46 s behind after 110 s. Ten minutes with a failover were not run, nor were 200 faults on 4,000 hosts, or real agents.
+- At 4,000 hosts the search is no longer the largest cost. In one profile, heartbeats and their surveys took 16.6 s of the locator's core, weighings 10.1 s and reports 4.7 s.
+- A new leader reads the old reports before it knows of the crowd, follow-ups included. Its lag reached 13 s.
+- Standing faults use up the hosts' traces. Where most hits are untraced, a floor fault is missed although the leader keeps up, so `DropsightBlind` does not page. `TestAFloorFaultIsNamedThoughMostHitsAreUntraced` is expected to fail.
+- Agents still follow up named faults, and unrelated suspects are still weighed together. Neither was tried.

@@ -17,5 +17,5 @@ In one run with 300 played hosts and 40 standing faults, the leader held 5.5 to 
 An overloaded leader skips nothing, so its lag grows for as long as the overload lasts: it was 139 s after 190 s. It named none of 15 new floor faults in that run.
 
 ## Left open
-The overload itself. A patch that samples by busy link and gives the search a budget named 0 of 3 floor faults beside 120 standing ones, with one false finding, so it was not taken.
+The overload itself was [cured in part](standing-faults-blinded-the-leader.md) later. By itself, a patch that samples by busy link and gives the search a budget named 0 of 3 floor faults beside 120 standing ones, with one false finding, so it was not taken.
 In both runs the agents' traffic to the collector at least doubled after the first findings. The likely cause, which was not traced, is that hits without a finding pass for background, for which the plan orders more probes and follow-ups.
