@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"dropsight/internal/client"
 	"dropsight/internal/client/clienttest"
 	"dropsight/internal/creds"
+	"dropsight/internal/known"
 	"dropsight/internal/must"
 )
 
@@ -24,6 +26,7 @@ type choosy struct {
 	sync.Mutex
 	staged map[int][]api.Report
 	saves  int
+	old    bool // it takes no parts
 	saveOf map[api.ReportID]int
 }
 
@@ -38,6 +41,10 @@ func (c *choosy) serve(w http.ResponseWriter, r *http.Request) {
 	}
 	c.Lock()
 	defer c.Unlock()
+	if c.old && r.URL.Path == api.PathReportParts {
+		w.WriteHeader(http.StatusNotFound)
+		return
+	}
 	part, _ := strconv.Atoi(r.URL.Query().Get("part"))
 	if c.staged[part] = upload.Reports; r.URL.Query().Get("part") != r.URL.Query().Get("of") {
 		return
@@ -137,4 +144,24 @@ func TestReportsStayInLineWhileTheirAgentWaitsForItsHost(t *testing.T) {
 	if err := u.deliverAll(t.Context()); err != nil || u.spool.LenRefused() != 2 {
 		t.Errorf("later, %d are: %v", u.spool.LenRefused(), err)
 	}
+}
+
+func TestHeldReportsAreSavedTogetherBesideAnOldCollector(t *testing.T) {
+	t.Parallel()
+	u, c := openWithChoosy(t, t.TempDir())
+	defer u.spool.Close()
+	c.Lock()
+	c.old = true
+	c.Unlock()
+	spoolBacklog(u, 12)
+	if err := u.deliverAll(t.Context()); err != nil || u.spool.Len() > 0 {
+		t.Fatalf("%d reports are left: %v", u.spool.Len(), err)
+	}
+	c.Lock()
+	defer c.Unlock()
+	var failure error
+	if c.saveOf[api.ReportID{Run: u.runID, N: 4}] != c.saves {
+		failure = errors.New("they are saved part by part")
+	}
+	known.Expect(t, "agent-disk", "part by part", failure)
 }
