@@ -75,13 +75,7 @@ func TestAStaleEntryForOnePeerHidesNoLossTowardsTheOthers(t *testing.T) {
 		}
 		return toPeer(lapse)(p, from, to, out)
 	})
-	routed := p.fate
-	p.fate = func(from, to int, out *wire.Outgoing, packet []byte) []time.Duration {
-		if from == 1 && to == 0 && !isProbe(out) { // node 1 is on the link
-			copy(packet, wiretest.Split(*out, 0)[0])
-		}
-		return routed(from, to, out, packet)
-	}
+	p.shareALink()
 	p.run(4 * lapse)
 	if _, harmed := p.hits(api.Loss); harmed != lost || lost == 0 || len(p.nodes[0].found.Unanswered) > 0 {
 		t.Errorf("%d of %d losses are reported, and %d visits", harmed, lost, len(p.nodes[0].found.Unanswered))
@@ -108,5 +102,28 @@ func TestNothingIsClaimedOfATimeWhoseLossWasExcused(t *testing.T) {
 		if covers(nd.Tallies(Delivered{Saved: nd.Now()}, false)[0].Sent, nd.offset.Add(p.began+lapse-c.lasts/2)) {
 			t.Errorf("%s: its tally has that time", name)
 		}
+	}
+}
+
+func TestARackMatesAcksDoNotClearTheWayToTheGateway(t *testing.T) {
+	t.Parallel()
+	for lost, vouches := range map[time.Duration]bool{lapse: false, lapse - time.Second: true, lapse - asksFor: true} {
+		p := start(doubting(unvouched.Gateway{}), func(p *play, from, to int, _ *wire.Outgoing) bool {
+			return p.after(lost) && (from == 0 && to > 1 || vouches && from > 1 && to == 0)
+		})
+		p.shareALink()
+		if p.run(3 * lapse); p.nodes[0].vouches() != vouches {
+			t.Errorf("with loss from %v on, it vouches: %t", lost, !vouches)
+		}
+	}
+}
+
+func (p *play) shareALink() {
+	routed := p.fate
+	p.fate = func(from, to int, out *wire.Outgoing, packet []byte) []time.Duration {
+		if from == 1 && to == 0 && !isProbe(out) { // node 1 is on the link
+			copy(packet, wiretest.Split(*out, 0)[0])
+		}
+		return routed(from, to, out, packet)
 	}
 }

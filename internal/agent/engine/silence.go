@@ -35,7 +35,7 @@ func (e *Engine) judgeSilentGateway(g unvouched.Gateway, a *address, d *doubt) v
 		return judgeLeg(d, d.before, after)
 	case len(reached) > 0:
 		return judgeLeg(d, d.before.Reached(), reached)
-	case g.Legs == 1 && e.sender.Outcomes(g.Own, nil, d.lately(), d.seen).Acked() > 0:
+	case g.Legs == 1 && !endsDead(d.before) && e.sender.Outcomes(g.Own, nil, d.lately(), d.seen).Acked() > 0:
 		return hostsFault // the cable carries visits that do not need this gateway
 	case endsDead(d.before) && d.heardOn:
 		return notHostsFault
