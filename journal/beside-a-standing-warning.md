@@ -12,6 +12,8 @@
 
 **An attempt that failed.** With only the first part, a test named the right link in 3 of 5 timings, but the warning paged all the same in 4 of 5. Once it took the hits back, and the right finding was withdrawn.
 
+**Results.** In nine timings of the scenario, six named the right link, two listed both, and one still paged the wrong one. The third part then asked that the neighbour fit better than the warning's link. It now lists one that fits nearly as well. After that change, none of 20 simulated runs paged without the faulty link; the nine timings were not played again.
+
 **Tests.** `TestAStandingWarningDoesNotTakeItsNeighboursFault`, and the opposite case, `TestAStandingWarningPagesForItsOwnLinksFault`.
 
 **Cost.** A real rise on the warning's own link is now and then 4 s late and a list. That list stays until the finding closes.

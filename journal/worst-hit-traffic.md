@@ -22,6 +22,16 @@ A wrong guess was that `verify` misjudged the jumbo loss itself. Its word "conge
 
 **Tests.** `TestTheWorstHitTrafficIsFound`, `TestLossIsRatedByTheLengthThatItHitsWorst`, `TestALinkThatStandsOutFaintlyGetsAFullSizeTest` and `TestRandomLossOfJumboFramesIsNoQueue`. The opposite case is `TestAnEvenTrickleDoesNotPageAfterItsFullSizeTests`.
 
+**Results.** In the virtual lab, with 12 hosts in three pods and seed 90417, drawn after the last change, each row had six faults of 15 s. No healthy link was named.
+
+| fault | seconds to the page |
+|---|---|
+| Bit errors, 0.03% at 1,500 bytes, clean fabric | 3.6, 12.5, 7.4, 3.5, 6.0, 12.3 |
+| The same at a background of 1e-5 | 9.1, 9.0, **17.4**, 7.3, 10.4, 7.4 |
+| 0.03% of one class in four, at 1e-5 | 4.3, 3.0, 3.0, 3.2, 3.2, 3.2 |
+
+On kernel routers with two tiers, bit errors of 0.05% paged after **17**, 10 and 7 s. The late run is untraced; a build shared its cores. 1% of jumbo frames paged after 2.6 s.
+
 **Cost.** Routine traffic is unchanged. A full-size test that named a link sent 80 to 320 MB over the whole fleet, controls included, and one in vain 40 to 520 MB. Each of the latter raises the bar until 2% of the routine probes have paid for it.
 
 **Limits.** Agents of 0.5.0 send the routine mix in such a test, so with them only the first part works. Loss that spares every shorter packet still has a floor about 60 times higher, since only 1 probe in 60 can raise a suspicion: `TestAFloorFaultOnFullSizePacketsAlonePagesInTime` is expected to fail.
