@@ -43,3 +43,18 @@ func TestAWayOutThatDiesAsItsEntryIsFlushedIsBlamed(t *testing.T) {
 	}
 	known.Expect(t, "behind-host-route", "^it blames the host$", err)
 }
+
+func TestVisitsThatTheKernelDiscardsForARackMateAreNoLoss(t *testing.T) {
+	t.Parallel()
+	p := start(doubting(unvouched.Gateway{Direct: true}), func(p *play, from, to int, out *wire.Outgoing) bool {
+		return from == 1 && p.after(lapse-asksFor) || toPeer(lapse)(p, from, to, out)
+	})
+	p.shareALink()
+	p.run(3 * lapse)
+	p.nodes[0].found.Unanswered = nil
+	var err error
+	if p.run(lapse); len(p.nodes[0].found.Unanswered) > 0 {
+		err = errors.New("they are reported")
+	}
+	known.Expect(t, "dead-mate-pages-leaf", "^they are reported$", err)
+}
