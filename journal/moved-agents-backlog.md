@@ -4,8 +4,10 @@
 
 **Cause.** Only a host's present holder could report for it.
 
-**Fix.** A report is also taken if its run is the caller's and held that host, no time in it is after the present holder's run began, and neither that host nor the caller's present one is revoked. The bound keeps an ousted impostor from going on.
+**Fix.** A report is also taken if the caller's secret was the last to hold that host before, no time in it is after the takeover, and neither that host nor the caller's present one is revoked. The bound keeps an ousted impostor from going on.
 
 **Test.** `TestAnAgentThatHasLostItsHostDeliversOnlyWhatItSawBefore`. It first failed for another reason than the suspected bound: the [tag of renamings](lagging-node-old-name.md) made a new leader cache a directory without a topology for 250 ms.
 
-**Cost.** The backlog still waits if a leader of 0.5.0 admitted the successor's present run.
+The first version went by runs, and an independent test broke it three ways. Each restart of the successor gave the former holder more time. A run that began while cut off had no owner, and was refused. And such a report could retire the successor's ids. The claim now records who lost the host and when, and a former holder touches no other's ids: `TestAFormerHolderHasItsOwnTimeAndIDsAndNoOthers`.
+
+**Cost.** The backlog stays refused if a leader of 0.5.0 saved the successor's claim, or once the host has changed hands again.

@@ -145,3 +145,36 @@ func TestLiftingTheHeirsRevocationLeavesThatOfTheNamesFormerHolder(t *testing.T)
 		t.Error("a second lift does not free it")
 	}
 }
+
+func TestAFormerHolderHasItsOwnTimeAndIDsAndNoOthers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	moved := c.settledMachines()[0]
+	_, l := c.leader()
+	before := l.Timeline.Now()
+	successor := &machine{c.issue("a"), c, addrA, "", 9}
+	successor.SetSecret("another")
+	expectStates(t, []*machine{successor}, "a")
+	c.awaitRun(9)
+	between := l.Timeline.Now()
+	successor.run = 10
+	expectStates(t, []*machine{successor}, "a")
+	c.awaitRun(10)
+	upload := func(run uint64, at api.Instant) error {
+		theirs := []api.IDRange{{First: api.ReportID{Run: 10, N: 1}, Last: 100}}
+		return moved.Upload(t.Context(), []api.Report{{ID: api.ReportID{Run: run, N: 1}, Agent: "a", At: at, Replaces: theirs}})
+	}
+	if upload(1, between) == nil {
+		t.Error("its successor's restart gave it more time")
+	}
+	if upload(10, before) == nil {
+		t.Error("it used an id of its successor")
+	}
+	if err := upload(77, before); err != nil {
+		t.Errorf("a run that it began while cut off: %v", err)
+	}
+	c.must(successor.Upload(t.Context(), reportsOf(10, 2)))
+	if saved := c.reports(); len(saved) != 3 {
+		t.Errorf("saved: %+v", saved)
+	}
+}

@@ -17,6 +17,9 @@ type Claim struct {
 	Own     bool       `cbor:"3,keyasint,omitempty"` // it has credentials for that host
 	Secret  uint64     `cbor:"4,keyasint,omitempty"` // see creds.Holder; 0 for an agent that has none
 	Stopped bool       `cbor:"6,keyasint,omitempty"` // it has said goodbye; older releases used the key 5
+	// Former is the last other secret that held the host, and FormerUntil is when it lost it.
+	Former      uint64      `cbor:"7,keyasint,omitempty"`
+	FormerUntil api.Instant `cbor:"8,keyasint,omitempty"`
 }
 
 // Claimant is an agent that sends a heartbeat under a name.
@@ -24,6 +27,7 @@ type Claimant struct {
 	Claim
 	Name     string // of the host
 	Previous uint64
+	At       api.Instant // of the heartbeat
 	// Proven says that it has answered the challenges to the host's address.
 	Proven bool
 	// Probing says that peers still get probes from the host, although its heartbeats have stopped.
@@ -73,6 +77,10 @@ func (cs *Claims) Admit(host api.StableID, c Claimant, saved func() Claim, p Pat
 	}
 	if err := h.yield(c, now-max(h.heard, p.Since), p); err != nil {
 		return false, err
+	}
+	c.Former, c.FormerUntil = h.Former, h.FormerUntil
+	if h.Secret != 0 && h.Secret != c.Secret {
+		c.Former, c.FormerUntil = h.Secret, c.At
 	}
 	cs.held[host] = holder{c.Claim, now}
 	if changed = c.Claim != h.Claim; changed {

@@ -26,15 +26,17 @@ func (d *Directory) MaySpeakFor(c *Caller, hosts []api.StableID) bool {
 }
 
 // IsOwnPast reports whether the caller made a report while it held the host that the report names.
-// holder is the run that has that host now. An impostor that was turned out can so add nothing about later times.
-func (d *Directory) IsOwnPast(c *Caller, r *api.Report, holder RunOwner) bool {
-	_, revoked := d.revokedHosts[c.Run.Host]
-	end := holder.Since
+// An impostor that was turned out can so add nothing about later times.
+func (d *Directory) IsOwnPast(c *Caller, r *api.Report, claim func(api.StableID) Claim) bool {
+	host := d.Topology.StableNamed(r.Agent)
+	_, revoked := d.revokedHosts[host]
+	held := claim(host)
+	end := held.FormerUntil
 	if r.Guessed {
 		end = end.Add(guessSlack)
 	}
-	return c.Run.Is(c) && !revoked && d.Topology.StableNamed(r.Agent) == c.Run.Host &&
-		holder.Since != 0 && latestInstant(reflect.ValueOf(r)) <= end
+	return c.Secret != 0 && c.Secret == held.Former && !revoked && !c.Run.IsAnothers(c) &&
+		latestInstant(reflect.ValueOf(r)) <= end
 }
 
 // latestInstant searches every field, so that no kind of evidence can be overlooked.

@@ -16,7 +16,6 @@ type RunOwner struct {
 	Secret uint64       `cbor:"-"`
 	Name   string       `cbor:"-"`          // of its host at the time
 	Host   api.StableID `cbor:"1,keyasint"` // empty if that is not known
-	Since  api.Instant  `cbor:"2,keyasint"` // when the run got the host; 0 if that is not known
 }
 
 // Encode returns the two notes of a run. Releases up to 0.5.0 know only the first.
@@ -41,10 +40,13 @@ func (d *Directory) ParseRunOwner(owner, host []byte) (o RunOwner) {
 // Is reports whether the caller has the owner's secret.
 func (o RunOwner) Is(c *Caller) bool { return o.Secret != 0 && o.Secret == c.Secret }
 
+// IsAnothers reports whether the run has an owner, and the caller lacks its secret.
+func (o RunOwner) IsAnothers(c *Caller) bool { return o.Secret != 0 && o.Secret != c.Secret }
+
 // CheckRun returns an error unless a report that has passed CheckReport may use or retire ids of a run.
 // The secret covers an agent that has moved, and the host one whose secret was lost.
 func (d *Directory) CheckRun(c *Caller, r *api.Report, o RunOwner) error {
-	if o.Secret == 0 || o.Is(c) {
+	if !o.IsAnothers(c) {
 		return nil
 	}
 	holders := d.holders(r.Agent)
