@@ -9,3 +9,5 @@
 **Tests.** `TestOnlyAdmittedHostsMoveTheTimelineThoughAllShareAnAddress`, `TestTimeWithoutALeaderUsesUpNoAgentsWait`, `TestAReadingCountsOnceItsCallerIsKnownToBeAdmitted`.
 
 **Cost.** While an agent is ahead, a node scans the claims, within 5% of a core. Relayed answers carry a host id.
+
+**Wrong guess.** A secret was taken to name one agent. An independent test showed that hosts from one image share theirs, so such a fleet was one voter. The source address or the certificate now picks among them: `TestHostsFromOneImageAreAdmittedEachAsItself`. Such hosts behind one NAT, on the shared file, are still one voter.

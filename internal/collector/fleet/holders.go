@@ -12,17 +12,11 @@ import (
 	"dropsight/internal/collector/identity"
 )
 
-// agentKey tells agents apart: by their secret, or by their source address if they have none.
+// agentKey tells agents apart: by their secret, and by their source address, since hosts from one image share a secret.
+// A key without a source stands for any.
 type agentKey struct {
 	secret uint64
 	source netip.Addr
-}
-
-func newAgentKey(secret uint64, source netip.Addr) agentKey {
-	if secret != 0 {
-		return agentKey{secret: secret}
-	}
-	return agentKey{source: source}
 }
 
 // holderIndex has the saved claims by agent. Only rare requests need it, so it is built on demand.
@@ -43,8 +37,8 @@ func (n *Node) heldBy(d *identity.Directory, caller *identity.Caller) ([]api.Sta
 		for _, host := range hostsOf(d.Topology) {
 			id := d.Topology.StableDevice(host)
 			if claim := identity.ParseClaim(notes.ofHost(d, claimNote, id)); claim != (identity.Claim{}) {
-				key := newAgentKey(claim.Secret, claim.Source)
-				hosts[key] = append(hosts[key], id)
+				exact, anywhere := agentKey{claim.Secret, claim.Source}, agentKey{secret: claim.Secret}
+				hosts[exact], hosts[anywhere] = append(hosts[exact], id), append(hosts[anywhere], id)
 			}
 		}
 		if notes.err != nil {
@@ -52,7 +46,10 @@ func (n *Node) heldBy(d *identity.Directory, caller *identity.Caller) ([]api.Sta
 		}
 		index.hosts, index.good = hosts, began+max(directoryAge, 20*(clock.Mono()-began)) // at most 5% of a core
 	}
-	return index.hosts[newAgentKey(caller.Secret, caller.Source)], nil
+	if hosts := index.hosts[agentKey{caller.Secret, caller.Source}]; len(hosts) > 0 || caller.Secret == 0 {
+		return hosts, nil
+	}
+	return index.hosts[agentKey{secret: caller.Secret}], nil
 }
 
 // AdmittedAs returns a host that the caller holds and may speak for, or else the empty id.
@@ -68,6 +65,11 @@ func (n *Node) AdmittedAs(caller *identity.Caller) (api.StableID, error) {
 		return "", notes.err
 	}
 	hosts, err := n.heldBy(d, caller)
+	for _, own := range d.HostsOf(caller) {
+		if id := d.Topology.StableDevice(own); slices.Contains(hosts, id) {
+			hosts = []api.StableID{id}
+		}
+	}
 	if err != nil || len(hosts) == 0 || !d.MaySpeakFor(caller, hosts) || notes.err != nil {
 		return "", cmp.Or(err, notes.err)
 	}
