@@ -11,3 +11,5 @@ Two simpler cures failed on paper. A longer wait for each byte only moves the li
 **Tests.** `TestCopiesOfAnUploadDoNotFillASlowLink`, `TestAnUploadLeavesANodeBehindASlowLink` and `TestASlowBodyIsTakenAndATrickleIsNot`. On real agents at 180 kbit/s, 81,618 of 81,618 flips were saved after 59 s.
 
 **Cost.** Each trial shares the link for a second. A part needs about 20 kbit/s, and the largest single upload 40.
+
+**What the fix broke.** An independent test showed that 128 slow parts held all of a node's places for a minute, and a healthy host's 40 kB waited. Room is now counted in bytes, and requests of up to 128 KiB have 32 MiB of their own: `TestSlowBacklogsHoldUpNoFreshReport`.

@@ -17,8 +17,11 @@ import (
 const (
 	// A request above smallRequest bytes is bulk. Bulk requests take turns, and small ones never wait behind them.
 	smallRequest = 32 << 10
-	bulkInMemory = 128 // of up to api.MaxUpload. A larger one counts as several
-	bulkPerHost  = 32
+	bulkInMemory = 128 << 20 // bytes
+	// Requests of up to modestRequest bytes have room of their own, since backlogs on slow links hold theirs for long.
+	modestRequest  = 128 << 10
+	modestInMemory = 32 << 20
+	bulkPerHost    = 32
 	// uploadsPerAgent is far more than an agent that follows the protocol has under way.
 	uploadsPerAgent = 64
 )
@@ -29,6 +32,7 @@ type Gate struct {
 	Pacer   Pacer // of a leader
 
 	memory     *semaphore.Weighted
+	modest     *semaphore.Weighted
 	processors *semaphore.Weighted
 	hosts      quota
 	agents     quota
@@ -38,7 +42,8 @@ type Gate struct {
 func NewGate() *Gate {
 	return &Gate{
 		memory: semaphore.NewWeighted(bulkInMemory), processors: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
-		hosts: quota{limit: bulkPerHost, used: map[string]int{}}, agents: quota{limit: uploadsPerAgent, used: map[string]int{}},
+		modest: semaphore.NewWeighted(modestInMemory),
+		hosts:  quota{limit: bulkPerHost, used: map[string]int{}}, agents: quota{limit: uploadsPerAgent, used: map[string]int{}},
 	}
 }
 
@@ -76,13 +81,18 @@ func (g *Gate) reserve(r *http.Request) (release func(), err error) {
 	if !g.hosts.take(host) {
 		return nil, replica.ErrBusy
 	}
-	weight := 1 + (r.ContentLength-1)/api.MaxUpload
-	if err := g.memory.Acquire(r.Context(), weight); err != nil {
+	room, weight := g.memory, r.ContentLength
+	if weight < 0 {
+		weight = api.MaxUpload
+	} else if weight <= modestRequest {
+		room = g.modest
+	}
+	if err := room.Acquire(r.Context(), weight); err != nil {
 		g.hosts.give(host)
 		return nil, err
 	}
 	return func() {
-		g.memory.Release(weight)
+		room.Release(weight)
 		g.hosts.give(host)
 	}, nil
 }

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -41,4 +43,25 @@ func TestASlowBodyIsTakenAndATrickleIsNot(t *testing.T) {
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+func TestSlowBacklogsHoldUpNoFreshReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate()
+		enters := func(host int, size int64) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			r := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil)
+			r.RemoteAddr, r.ContentLength = fmt.Sprint(host, ":1"), size
+			_, err := g.reserve(r)
+			return err == nil
+		}
+		backlogs := 0
+		for enters(backlogs, 256<<10) {
+			backlogs++
+		}
+		if backlogs != 512 || !enters(backlogs, 40<<10) {
+			t.Errorf("%d backlogs leave it no room", backlogs)
+		}
+	})
 }
