@@ -9,3 +9,5 @@
 **Tests.** `TestAProofTakesTheTokensOfAnyTwoChallengers`, `TestAClaimantsOwnProbesDoNotKeepItOut`.
 
 **Cost.** Any two of six neighbours can collude, where it took the next two. With one running peer of several, no proof is possible. Five dead cables among the six still block it.
+
+**Wrong guess.** The six were at first the next in the file. An independent test cut off the next rack, which held five of them. They now come from both sides of the host.

@@ -59,12 +59,16 @@ func (cs *Challenges) Ask(t *topology.Topology, host topology.DeviceID, able Abl
 	}
 }
 
-// withChallengers chooses the hosts that follow in the topology. With a random choice, an impostor could wait for its
+// withChallengers chooses the nearest hosts in the topology. With a random choice, an impostor could wait for its
 // own. One token is enough only if the topology has no second peer, never because few agents have been heard.
 func (c challenge) withChallengers(t *topology.Topology, host topology.DeviceID, able Able) challenge {
 	parts, peers := datagrams{}, 0
 	for step := 1; step < len(t.Devices) && len(parts) < challengers; step++ {
-		other := topology.DeviceID((int(host) + step) % len(t.Devices))
+		distance := (step + 1) / 2
+		if step%2 == 0 { // both sides take turns, since the next rack may be cut off
+			distance = len(t.Devices) - distance
+		}
+		other := topology.DeviceID((int(host) + distance) % len(t.Devices))
 		part, reaches := datagramBetween(t, other, host)
 		if !reaches {
 			continue

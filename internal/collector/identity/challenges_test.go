@@ -22,6 +22,7 @@ func TestAProofTakesTheTokensOfAnyTwoChallengers(t *testing.T) {
 		"a new leader has heard only the claimant": {6, []string{"h3"}, []string{"h3"}, false},
 		"it has only its own token":                {6, []string{"h1", "h2", "h3"}, []string{"h1"}, false},
 		"the next host has a dead cable":           {6, []string{"h1", "h2", "h3"}, []string{"h2", "h3"}, true},
+		"the next rack is cut off":                 {10, strings.Fields("h1 h2 h3 h4 h5 h6 h7 h8 h9"), []string{"h8", "h9"}, true},
 		"there is no second peer":                  {2, []string{"h1"}, []string{"h1"}, true},
 	} {
 		var csv strings.Builder
