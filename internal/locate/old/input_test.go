@@ -54,7 +54,7 @@ func TestWithoutATopology(t *testing.T) { harmIsUnlocated(t, nil) }
 
 // The collector makes such a topology of the agents that check in. Its links are not real.
 func TestWithOnlyAListOfHosts(t *testing.T) {
-	harmIsUnlocated(t, parse(t, "device,role,port,address,peer_device,peer_port\na,host,0,198.18.0.1,fabric,a\n"+victim+",host,0,198.18.0.2,fabric,b\nfabric,switch,a,,,\n"))
+	harmIsUnlocated(t, parse(t, "device,role,port,address,peer_device,peer_port\na,host,0,198.18.0.1,net,a\n"+victim+",host,0,198.18.0.2,net,b\nnet,switch,a,,,\n"))
 }
 
 func harmIsUnlocated(t *testing.T, believed *topology.Topology) {
