@@ -136,9 +136,9 @@ Numbers are those of the independent tests' list, and letters those of the list 
 |---|---|---|
 | 1.1 Retention deleted unread reports | fixed; lost evidence is not yet a recorded gap, and the case still fails at times: two faults beside the standing one get no finding, though their reports are kept | [reports-stay-until-read](reports-stay-until-read.md), [undecided-reports-were-pruned](undecided-reports-were-pruned.md) |
 | 1.2, 1.12 Evidence went as noise | fixed | [evidence-taken-for-noise](evidence-taken-for-noise.md) |
-| 1.3 One upload stopped every node | fixed | [one-upload-stopped-every-node](one-upload-stopped-every-node.md), [large-uploads-together](large-uploads-together.md) |
+| 1.3 One upload stopped every node | fixed for one upload; the fix for many at once failed CI, and was undone | [one-upload-stopped-every-node](one-upload-stopped-every-node.md), [large-uploads-together](large-uploads-together.md) |
 | 1.4 An heir retired another's ids | fixed | [heir-retired-ids](heir-retired-ids.md) |
-| 1.5 A refused report blocked the rest | fixed | [refused-report-blocked-the-rest](refused-report-blocked-the-rest.md), [moved-agents-backlog](moved-agents-backlog.md), [refusal-split-a-backlog](refusal-split-a-backlog.md) |
+| 1.5 A refused report blocked the rest | fixed, but for a moved server whose agent restarted | [refused-report-blocked-the-rest](refused-report-blocked-the-rest.md), [moved-agents-backlog](moved-agents-backlog.md), [refusal-split-a-backlog](refusal-split-a-backlog.md) |
 | 1.6 Backlogs on slow links and in staging | fixed | [backlog-on-a-slow-link](backlog-on-a-slow-link.md), [answers-to-parts](answers-to-parts.md) |
 | 1.7 Handover to a slow follower | fixed for syncs of 0.25 s; at 0.9 s tried and failed (the slow leader paged 7 of 10) | [handover-to-a-slow-follower](handover-to-a-slow-follower.md), [claims-lost-in-a-handover](claims-lost-in-a-handover.md) |
 | 1.8, c3 A hung write | fixed | [a-write-that-hangs](a-write-that-hangs.md) |
@@ -152,7 +152,7 @@ Numbers are those of the independent tests' list, and letters those of the list 
 | 3.1 Standing faults | fixed for 20 on 100 hosts, in part for 40 on 4,000; tried and failed for 120 on 300 (the leader falls behind) | [standing-faults-blinded-the-leader](standing-faults-blinded-the-leader.md) |
 | 3.2 The leader's memory | bounded; the 10-minute run was not made | [the-leaders-backlog-had-no-bound](the-leaders-backlog-had-no-bound.md) |
 | 3.3 Unweighed time passed for quiet | fixed | [unweighed-time-passed-for-quiet](unweighed-time-passed-for-quiet.md) |
-| 3.4, d2 A standing warning took a neighbour's fault | fixed | [beside-a-standing-warning](beside-a-standing-warning.md) |
+| 3.4, d2 A standing warning took a neighbour's fault | fixed for loss; not for congestion or reordering | [beside-a-standing-warning](beside-a-standing-warning.md) |
 | c6 A wrong lag | fixed; the missing scrapes not reached | [an-election-forgot-the-lag](an-election-forgot-the-lag.md), [the-lag-stood-still](the-lag-stood-still.md) |
 | c2 A brief disk failure beside a dead node | fixed; a restart still waits | [full-disk-beside-a-dead-node](full-disk-beside-a-dead-node.md) |
 | 4.1 `between` after loads | fixed | [between-by-ids](between-by-ids.md), [between-after-an-undone-load](between-after-an-undone-load.md), [between-after-an-upgrade](between-after-an-upgrade.md) |
@@ -186,7 +186,7 @@ Numbers are those of the independent tests' list, and letters those of the list 
 | d12 `clean` over drains | fixed for most long one-way drains; the rest is open | [one-way-drains](one-way-drains.md) |
 | d14 `verify` misses few five-tuples | tried and failed: more five-tuples did not help enough | [verify-tries-few-five-tuples](verify-tries-few-five-tuples.md) |
 | d26 An Alertmanager that may not be read | open | [unread-alertmanager](unread-alertmanager.md) |
-| 7.3 One layer-2 switch | fixed | [one-layer-2-switch](one-layer-2-switch.md) |
+| 7.3 One layer-2 switch | tried and failed: the fix named a healthy switch, and was undone | [one-layer-2-switch](one-layer-2-switch.md) |
 | 7.5 Other fabrics | fixed for `PORT@SWITCH` and onset; standby leaves and chassis are open | [port-at-switch](port-at-switch.md), [onset-without-a-topology](onset-without-a-topology.md) |
 | d1 Wrong places | one cause fixed | [two-faults-that-feed-a-link](two-faults-that-feed-a-link.md) |
 | Clean five-tuples that cleared nothing | fixed | [clean-on-a-detour](clean-on-a-detour.md) |

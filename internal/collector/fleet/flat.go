@@ -12,12 +12,11 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
-	"dropsight/internal/locate"
 	"dropsight/internal/topology"
 )
 
 // flatSwitch stands for the whole unknown network in a fleet without a topology.
-const flatSwitch = locate.FlatSwitch
+const flatSwitch = "fabric"
 
 // maxFlatHosts bounds a fleet without a topology.
 const maxFlatHosts = 50_000

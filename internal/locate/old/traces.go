@@ -25,7 +25,6 @@ type traces struct {
 	misplaced      map[topology.DeviceID]bool // hosts that are under another switch
 
 	answered bool        // some switch has, ever
-	routed   bool        // some trace has had several hops, which agents know from their probes' TTL
 	probing  api.Instant // since when agents have sent probes that could be traced
 
 	moves map[topology.DeviceID][]interval.Interval  // the latest times in which a switch changed its routes
@@ -71,7 +70,6 @@ const (
 // note takes in a trace. One that straddles a route change joins two true paths into a false one, so only calm ones contradict.
 func (s *traces) note(f *route.Fabric, t route.Trace, tuple api.Tuple, p *api.Path, calm bool, now api.Instant) {
 	s.answered = s.answered || answers(p) > 0
-	s.routed = s.routed || len(p.Hops) > 1
 	if s.all++; t.Hidden > 0 {
 		s.skipping++
 	}
@@ -190,9 +188,6 @@ func (s *traces) review(now api.Instant) {
 // doubtful reports whether the topology is out of date on a hit's way.
 func (l *Locator) doubtful(h *pool.Hit) bool {
 	s, ends := &l.traces, l.fabric.Ends
-	if f := l.fabric; len(f.Switches) == 1 && len(f.Devices[f.Switches[0]].Addrs) == 0 && (s.answered || s.routed) {
-		return true // the topology has only a layer-2 switch, and yet there are routers
-	}
 	return h.Conflict && !s.unstable || s.misplaced[ends[h.Route.Src].Host] || s.misplaced[ends[h.Route.Dst].Host] ||
 		slices.ContainsFunc(s.contradictions, func(c *contradiction) bool { return c.standing && c.level && l.restsOn(h, c) })
 }
