@@ -138,7 +138,7 @@ Numbers are those of the independent tests' list, and letters those of the list 
 | 1.2, 1.12 Evidence went as noise | fixed | [evidence-taken-for-noise](evidence-taken-for-noise.md) |
 | 1.3 One upload stopped every node | fixed for one upload; the fix for many at once failed CI, and was undone | [one-upload-stopped-every-node](one-upload-stopped-every-node.md), [large-uploads-together](large-uploads-together.md) |
 | 1.4 An heir retired another's ids | fixed | [heir-retired-ids](heir-retired-ids.md) |
-| 1.5 A refused report blocked the rest | fixed, but for a moved server whose agent restarted | [refused-report-blocked-the-rest](refused-report-blocked-the-rest.md), [moved-agents-backlog](moved-agents-backlog.md), [refusal-split-a-backlog](refusal-split-a-backlog.md) |
+| 1.5 A refused report blocked the rest | fixed | [refused-report-blocked-the-rest](refused-report-blocked-the-rest.md), [moved-agents-backlog](moved-agents-backlog.md), [refusal-split-a-backlog](refusal-split-a-backlog.md) |
 | 1.6 Backlogs on slow links and in staging | fixed | [backlog-on-a-slow-link](backlog-on-a-slow-link.md), [answers-to-parts](answers-to-parts.md) |
 | 1.7 Handover to a slow follower | fixed for syncs of 0.25 s; at 0.9 s tried and failed (the slow leader paged 7 of 10) | [handover-to-a-slow-follower](handover-to-a-slow-follower.md), [claims-lost-in-a-handover](claims-lost-in-a-handover.md) |
 | 1.8, c3 A hung write | fixed | [a-write-that-hangs](a-write-that-hangs.md) |
