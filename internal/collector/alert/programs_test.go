@@ -2,6 +2,8 @@ package alert
 
 import (
 	"encoding/json"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -33,8 +35,9 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// freeAddress takes a loopback address of its own, where no other test's socket can take the port while it is closed.
 func freeAddress(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(254), rand.N(256), rand.N(256)))
 	check(t, err)
 	defer l.Close()
 	return l.Addr().String()
