@@ -193,6 +193,8 @@ Numbers are those of the independent tests' list, and letters those of the list 
 | a1 to a5, b1, b4, b5 | a1 fixed for refused reports; the rest argued on paper only | [admitted-losses-that-stay](admitted-losses-that-stay.md) |
 | e1 A faint fault beside a heavy one | one cause fixed | [a-rival-that-no-survey-crossed](a-rival-that-no-survey-crossed.md) |
 | 8.2 The lab dropped a sync | fixed | [a-sync-that-never-returned](a-sync-that-never-returned.md) |
+| A test's port was taken | fixed | [a-port-taken-in-between](a-port-taken-in-between.md) |
+| The cost in time of all these | none stood out in two benchmarks | [cost-of-the-fixes-since-0.5.0](cost-of-the-fixes-since-0.5.0.md) |
 
 ## Bugs of version 0.4.0
 
