@@ -86,13 +86,13 @@ func (e *Engine) misrouted(g unvouched.Gateway, since api.Instant, c Check) {
 		// It may have taken a while to show, and the visits of that time are not yet reported.
 		span.From = since.Add(-api.UnansweredAtLast)
 	}
-	sends := span
-	if e.isolatedMate(g, c.Until) {
+	sends, isolated := span, e.isolatedMate(g, c.Until)
+	if isolated {
 		sends.Peer = g.Peers[0]
 	}
 	e.sender.Drops.Add(sends)
 	// With another way out, it can still ask about what it misses. That may be lost on a leg that is misaddressed.
-	if lasts && e.visitsBy(g, max(since, c.Until.Add(-2*asksFor)), c.Until).Acked() > 0 {
+	if lasts && (isolated || e.visitsBy(g, max(since, c.Until.Add(-2*asksFor)), c.Until).Acked() > 0) {
 		e.cannotRuleOut(g.Detail)
 	} else {
 		e.ledger.Blind.Add(span)
