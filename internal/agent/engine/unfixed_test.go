@@ -12,23 +12,31 @@ import (
 	"dropsight/internal/known"
 )
 
+// lossTowards plays loss on the way to a host that has trouble with a next hop, and fails if none is reported.
+func lossTowards(g unvouched.Gateway, lose loss) error {
+	p := start(doubting(g), func(p *play, from, to int, out *wire.Outgoing) bool {
+		faulty := from == 2 && to == 0 && isProbe(out) && p.after(2*lapse)
+		return faulty && p.random.IntN(200) == 0 || lose(p, from, to, out)
+	})
+	if g.Direct {
+		p.shareALink()
+	}
+	p.run(4 * lapse)
+	if _, harmed := p.hits(api.Loss); harmed == 0 {
+		return errors.New("no loss is reported")
+	}
+	return nil
+}
+
 func TestLossTowardsAHostWithABadNextHopIsReported(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		direct bool
-		lose   loss
-	}{"gateway": {false, wayOut(lapse, 1)}, "peer": {true, toPeer(lapse)}} {
-		t.Run(name, func(t *testing.T) {
-			p := lasting(doubting(unvouched.Gateway{Direct: c.direct}), func(p *play, from, to int, out *wire.Outgoing) bool {
-				faulty := from == 2 && to == 0 && isProbe(out) && p.after(2*lapse)
-				return faulty && p.random.IntN(200) == 0 || c.lose(p, from, to, out)
-			})
-			var err error
-			if _, harmed := p.hits(api.Loss); harmed == 0 {
-				err = errors.New("no loss is reported")
-			}
-			known.Expect(t, "behind-host-route", "^no loss is reported$", err)
-		})
+	known.Expect(t, "behind-host-route", "^no loss is reported$", lossTowards(unvouched.Gateway{}, wayOut(lapse, 1)))
+}
+
+func TestLossTowardsAHostThatCannotReachARackMateIsReported(t *testing.T) {
+	t.Parallel()
+	if err := lossTowards(unvouched.Gateway{Direct: true}, toPeer(lapse)); err != nil {
+		t.Error(err)
 	}
 }
 
