@@ -165,7 +165,7 @@ Numbers are those of the independent tests' list, and letters those of the list 
 | 4.8 Flags and unused files | fixed | [flags-of-removed-nodes](flags-of-removed-nodes.md), [unused-topology-file](unused-topology-file.md) |
 | d27 A renaming split a finding | fixed | [renamings-in-the-simulation](renamings-in-the-simulation.md) |
 | Swapped addresses stranded agents | fixed | [swapped-addresses-stranded-agents](swapped-addresses-stranded-agents.md) |
-| 5.1 to 5.4 Silent next hops | fixed, but for a flush just as the cable dies | [a-dead-layer-2-uplink](a-dead-layer-2-uplink.md), [judging-silent-gateways-again](judging-silent-gateways-again.md), [next-hops-beside-other-trouble](next-hops-beside-other-trouble.md), [past-the-neighbour-table](past-the-neighbour-table.md) |
+| 5.1 to 5.4 Silent next hops | fixed, but for a flush just as the cable dies | [a-dead-layer-2-uplink](a-dead-layer-2-uplink.md), [one-rack-mate-hid-arrivals](one-rack-mate-hid-arrivals.md), [judging-silent-gateways-again](judging-silent-gateways-again.md), [next-hops-beside-other-trouble](next-hops-beside-other-trouble.md), [past-the-neighbour-table](past-the-neighbour-table.md) |
 | 5.5, 5.6 Blind hosts | fixed | [looking-again-at-routes](looking-again-at-routes.md), [drops-that-no-finding-counts](drops-that-no-finding-counts.md) |
 | 5.7 A silent rack | fixed | [silent-rack-got-no-probes](silent-rack-got-no-probes.md) |
 | A dead way out also pages its leaf | tried and failed | [a-dead-way-out-pages-its-leaf](a-dead-way-out-pages-its-leaf.md) |
