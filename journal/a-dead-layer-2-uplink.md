@@ -4,8 +4,10 @@
 
 **Cause.** Acks from rack-mates were taken to clear the way to the gateway. They clear only the host's own cable.
 
-**Fix.** They no longer count if routed visits were being lost before the entry failed.
+**Fix.** They no longer count if routed visits were being lost before the entry failed, and routed peers either are still heard or were all lost at once.
 
 **Test.** `TestARackMatesAcksDoNotClearTheWayToTheGateway`.
 
-**Cost.** A rack whose gateway falls silent after those of all other racks now vouches, with its hosts listed beside their links, as racks without a shared subnet do.
+**A failed attempt.** With the first condition alone, the last host of a fleet whose gateways all fall silent got no `host_route`, in two of three real runs.
+
+**Left.** If a third of routed visits were already being missed, an uplink that dies both ways still passes for the hosts' trouble. One that is dead one way gets two findings, as on 0.5.0.

@@ -18,6 +18,8 @@ type address struct {
 	misrouted   bool        // in the latest reading
 	convicted   bool        // it has heard peers for all that, so a later silence is not its cable's
 	delivers    bool        // it has had acks for all that, so its peers do not give up on it
+	cutAt       api.Instant // heardRouted, as of the latest noteCut
+	cutAtOnce   bool        // most routed visits were acknowledged until then
 	acks        [8]acked    // the latest, since a train may arrive in pieces
 	nextAck     int
 }

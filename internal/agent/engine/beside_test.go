@@ -1,12 +1,12 @@
 package engine
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/agent/wire"
-	"dropsight/internal/agent/wire/wiretest"
 	"dropsight/internal/api"
 )
 
@@ -116,13 +116,22 @@ func TestARackMatesAcksDoNotClearTheWayToTheGateway(t *testing.T) {
 			t.Errorf("with loss from %v on, it vouches: %t", lost, !vouches)
 		}
 	}
+	p := start(doubting(unvouched.Gateway{}), func(p *play, from, to int, _ *wire.Outgoing) bool {
+		return from == 2 || from == 3 && p.after(lapse/2) || from == 0 && to > 1 && p.after(lapse)
+	})
+	p.shareALink()
+	if p.run(3 * lapse); p.nodes[0].vouches() {
+		t.Error("it vouches, though its peers lost their gateways one by one")
+	}
 }
 
 func (p *play) shareALink() {
 	routed := p.fate
 	p.fate = func(from, to int, out *wire.Outgoing, packet []byte) []time.Duration {
-		if from == 1 && to == 0 && !isProbe(out) { // node 1 is on the link
-			copy(packet, wiretest.Split(*out, 0)[0])
+		if from == 1 && to == 0 { // node 1 is on the link
+			packet[8] = wire.TTL
+			sum := uint32(^binary.BigEndian.Uint16(packet[10:])) + hops<<8
+			binary.BigEndian.PutUint16(packet[10:], ^uint16(sum+sum>>16))
 		}
 		return routed(from, to, out, packet)
 	}

@@ -42,6 +42,9 @@ const (
 
 // watchGateways judges each next hop in doubt anew, and keeps an address from vouching while one loses its probes.
 func (e *Engine) watchGateways(c Check) {
+	for _, a := range e.local {
+		e.noteCut(a)
+	}
 	all := e.host.doubts
 	for _, g := range c.Doubts {
 		key, a := doubtKey{g.Own, g.Detail}, e.address(g.Own)

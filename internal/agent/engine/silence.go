@@ -24,6 +24,7 @@ func (e *Engine) judgeSilentGateway(g unvouched.Gateway, a *address, d *doubt) v
 	e.lookBack(g, a, d, asksFor)
 	after := e.visitsBy(g, max(d.lately(), a.down), d.seen)
 	reached := after.Reached()
+	wayDied := endsDead(d.before) && (d.heardOn || a.cutAtOnce && a.cutAt == a.heardRouted)
 	d.avoided = d.avoided || clean(after)
 	switch {
 	case clean(reached) && d.avoided:
@@ -35,7 +36,7 @@ func (e *Engine) judgeSilentGateway(g unvouched.Gateway, a *address, d *doubt) v
 		return judgeLeg(d, d.before, after)
 	case len(reached) > 0:
 		return judgeLeg(d, d.before.Reached(), reached)
-	case g.Legs == 1 && !endsDead(d.before) && e.sender.Outcomes(g.Own, nil, d.lately(), d.seen).Acked() > 0:
+	case g.Legs == 1 && !wayDied && e.sender.Outcomes(g.Own, nil, d.lately(), d.seen).Acked() > 0:
 		return hostsFault // the cable carries visits that do not need this gateway
 	case endsDead(d.before) && d.heardOn:
 		return notHostsFault
@@ -47,6 +48,14 @@ func (e *Engine) judgeSilentGateway(g unvouched.Gateway, a *address, d *doubt) v
 		return undecided
 	}
 	return hostsFault
+}
+
+// noteCut looks at how an address lost its routed peers. A dead link takes all at once, and their own gateways one by one.
+func (e *Engine) noteCut(a *address) {
+	if a.cutAt != a.heardRouted && e.sender.Missed() > a.heardRouted {
+		visits := e.sender.Outcomes(a.addr, nil, a.heardRouted.Add(-time.Second), a.heardRouted).Routed()
+		a.cutAt, a.cutAtOnce = a.heardRouted, !visits.Misses(3)
+	}
 }
 
 func clean(visits sender.Outcomes) bool {
