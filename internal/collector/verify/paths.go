@@ -90,9 +90,9 @@ func (t *test) tellingHop(r route.Route) uint16 {
 	choices := t.choices(r)
 	switch most := slices.Max(choices); {
 	case t.hidden:
-		return 1<<len(choices) - 1
+		return t.fabric.Asking(r.Prior, 1<<len(choices)-1)
 	case most > 1:
-		return 1 << slices.Index(choices, most)
+		return t.fabric.Asking(r.Prior, 1<<slices.Index(choices, most))
 	}
 	return 0
 }
@@ -112,7 +112,7 @@ func (t *test) hops(f *flow) (mask uint16) {
 	if !t.forced(f.aim.link) {
 		mask |= 1 << min(t.place(f.trace.Route, f.aim.link), len(choices)-1)
 	}
-	return mask
+	return t.fabric.Asking(f.trace.Prior, mask)
 }
 
 // diverge reports whether two traces of a flow differ in a way that bears on the cable:

@@ -80,7 +80,7 @@ func (t *test) weighShares(ctx context.Context, d *direction) float64 {
 		t.traceAll(ctx, flows, t.hops, api.Task{TraceWait: searchWait})
 		for _, f := range flows {
 			took := slices.IndexFunc(siblings, func(l topology.LinkID) bool { return t.crossed(f.trace, l) })
-			upToSwitch := uint16(1)<<t.place(f.trace.Route, d.link) - 1
+			upToSwitch := t.fabric.Asking(f.trace.Prior, 1<<t.place(f.trace.Route, d.link)-1)
 			switch {
 			case f.before.Asked == 0, t.silentHops(f)&upToSwitch != 0: // Had it vanished, that would not show.
 			case took >= 0:

@@ -201,6 +201,8 @@ func newTest(fleet *Fleet, network topology.Network, link topology.LinkID, rando
 			t.fabric.Learn(trace, &s.Path)
 			t.fabric.Sampled(&s.Path)
 			t.hidden = t.hidden || trace.Hidden > 0
+		} else {
+			t.fabric.LearnChassis(trace)
 		}
 	}
 	near, far := t.sides(link)

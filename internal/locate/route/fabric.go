@@ -22,6 +22,8 @@ type End struct {
 	Host topology.DeviceID
 	Rack int32
 	Up   []topology.LinkID // it receives on their reverses
+
+	handover *handover // as traces have shown
 }
 
 // A Rack is the ends of one address family that hang off the same switches.
@@ -51,11 +53,12 @@ type Fabric struct {
 	cached       int // links in priors
 	groups       [][]topology.LinkID
 	groupNumbers map[string]int32
-	endsOf       [][]EndID              // by device
-	soleLinks    [][2]topology.LinkID   // by end: its link up and down, or -1 if it has several
-	joins        [][2]topology.DeviceID // by link: From and To, packed closer than in Links
-	tags         [][2]api.PortTag       // by link: of the port that it leads into, as PORT and as PORT@SWITCH
-	idle         []EndID                // bonded ends that have a leg which carries nothing
+	endsOf       [][]EndID                   // by device
+	soleLinks    [][2]topology.LinkID        // by end: its link up and down, or -1 if it has several
+	joins        [][2]topology.DeviceID      // by link: From and To, packed closer than in Links
+	tags         [][2]api.PortTag            // by link: of the port that it leads into, as PORT and as PORT@SWITCH
+	idle         []EndID                     // bonded ends that have a leg which carries nothing
+	handedOver   map[topology.LinkID][]EndID // whose handovers have ever had the link
 	replies      replies
 	weighing
 	walker walker
@@ -66,7 +69,7 @@ func New(t *topology.Topology) *Fabric {
 	f := &Fabric{
 		Topology: t, ends: map[netip.Addr]EndID{}, index: make([]int32, len(t.Devices)),
 		weights: slices.Repeat([]float32{1}, len(t.Links)), priors: map[[2]int32]*Way{},
-		groupNumbers: map[string]int32{}, endsOf: make([][]EndID, len(t.Devices)),
+		groupNumbers: map[string]int32{}, endsOf: make([][]EndID, len(t.Devices)), handedOver: map[topology.LinkID][]EndID{},
 	}
 	racks := map[string]int32{}
 	for id, d := range t.Devices {

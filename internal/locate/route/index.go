@@ -91,6 +91,9 @@ func (x *Index) Near(routes []int32, s Site) []int32 {
 		for _, end := range f.IdleBeyond(l) {
 			x.byDst.each(int32(end), mark)
 		}
+		for end := range f.HandedOver(l) {
+			x.byDst.each(int32(end), mark)
+		}
 		if !f.HostLink(l) {
 			x.byLink.each(int32(l), mark)
 			trunks = append(trunks, l)

@@ -42,7 +42,7 @@ func (f *Fabric) sideways(l topology.LinkID) bool {
 	return f.Devices[f.Links[l].From].Tier == f.Devices[f.Links[l].To].Tier
 }
 
-// LearnDetour takes note of the peer or the gateway shown by a trace that cannot have straddled a route change.
+// LearnDetour takes note of the peer, gateway, standby leaf or chassis shown by a trace that cannot have straddled a route change.
 // It reports whether the routes have changed, in which case the trace must be laid again.
 func (f *Fabric) LearnDetour(t Trace) (changed bool) {
 	rack := t.Prior.To
@@ -64,7 +64,8 @@ func (f *Fabric) LearnDetour(t Trace) (changed bool) {
 		r.distance, r.groups = nil, nil
 		f.forgetPriors()
 	}
-	return changed
+	changed = f.learnStandby(t) || changed
+	return f.LearnChassis(t) || changed
 }
 
 // AroundLeg returns the links by which traffic gets from a switch to a host, if the given link between them carries nothing:

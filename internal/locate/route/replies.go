@@ -16,10 +16,12 @@ type replies struct {
 	// Answers from the port by which the probe came in, and from another, where the switch had a choice.
 	ingress, other int
 	wasOther       []bool // by device
+	// extra has, for each tier of chassis, the most TTLs beyond the first that one has taken.
+	extra map[int]int
 }
 
 func newReplies(t *topology.Topology) replies {
-	r := replies{devices: t.Devices, count: make([]int, len(t.Devices)), wasOther: make([]bool, len(t.Devices))}
+	r := replies{devices: t.Devices, count: make([]int, len(t.Devices)), wasOther: make([]bool, len(t.Devices)), extra: map[int]int{}}
 	for _, d := range t.Devices {
 		for len(r.tierSize) <= d.Tier {
 			r.tierSize, r.tierCount = append(r.tierSize, 0), append(r.tierCount, 0)

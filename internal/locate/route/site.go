@@ -155,7 +155,7 @@ func (f *Fabric) Crosses(s Site, r Route) (p float32) {
 		return f.Length(r.Way.Switches)
 	}
 	p = f.trunkP(s, r.Way)
-	if s.Kind <= Cable && !f.HostLink(s.Link) && (len(f.idle) == 0 || !f.sideways(s.Link)) {
+	if s.Kind <= Cable && !f.HostLink(s.Link) && (len(f.idle) == 0 || !f.sideways(s.Link)) && !f.hasStandby(r.Dst) {
 		return p
 	}
 	f.HostLinks(r, func(l topology.LinkID, q float32) {
@@ -179,8 +179,8 @@ func (f *Fabric) MayCross(s Site, w *Way) bool {
 		return false
 	case s.Kind == Everywhere, s.Kind <= Cable && len(f.idle) > 0 && f.sideways(s.Link) && near(f.Links[s.Link].From):
 		return true
-	case s.Kind <= Cable && f.HostLink(s.Link):
-		return near(f.Links[s.Link].From) || near(f.Links[s.Link].To)
+	case s.Kind <= Cable && (f.HostLink(s.Link) || f.handedOver[s.Link] != nil):
+		return near(f.Links[s.Link].From) || near(f.Links[s.Link].To) || f.trunkP(s, w) > 0
 	case s.Kind > Cable && (f.Devices[s.Device].Host || near(s.Device)):
 		return true
 	}
@@ -255,10 +255,13 @@ func (f *Fabric) HostLinks(r Route, visit func(l topology.LinkID, p float32)) {
 		return
 	}
 	for _, l := range dst.Up {
-		if p := f.hostP(dst, l, r.Way.Last); p > 0 {
+		if f.ActiveLeg(r.Dst, l) {
+			visit(f.Links[l].Reverse, 1)
+		} else if p := f.hostP(dst, l, r.Way.Last); p > 0 {
 			visit(f.Links[l].Reverse, p)
 		}
 	}
+	f.pastStandby(r, visit)
 }
 
 // hostP shares the chance of a switch among an end's cables to it.

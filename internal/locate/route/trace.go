@@ -38,12 +38,18 @@ type Trace struct {
 	Reached int
 	// Hidden is how many of those took no TTL, as a layer-2 switch or the underlay of a tunnel does.
 	Hidden int
+	// Stretched says that a chassis may be on the way, so the count of unanswered TTLs is no count of switches.
+	Stretched bool
 	// Stranger is an address that answered between the first switch and the last, and that no device has.
 	Stranger netip.Addr
 	// Conflict is the first answer that fits no path. It and all later ones are left out.
 	Conflict *Conflict
 
 	gateways []topology.DeviceID // that may have answered between two hosts of one rack
+	repeats  []repeat
+	// As lastLeaves gives them.
+	lastLeaf   int
+	handedOver bool
 }
 
 // A Conflict is an answer that the topology cannot explain.
@@ -64,7 +70,7 @@ func (f *Fabric) Trace(tuple api.Tuple, path *api.Path) (t Trace, ok bool) {
 	if !srcOK || !dstOK || f.Ends[src].Host == f.Ends[dst].Host {
 		return t, false
 	}
-	t.Route = f.Between(src, dst)
+	t.Route, t.lastLeaf = f.Between(src, dst), -1
 	prior := t.Prior
 	if prior == nil || path == nil {
 		return t, prior != nil
@@ -75,13 +81,20 @@ func (f *Fabric) Trace(tuple api.Tuple, path *api.Path) (t Trace, ok bool) {
 		}
 	}
 	const mostHops = 16 // as in Path.Asked
-	for answers := path.Hops[:min(len(path.Hops), mostHops)]; !f.align(&t, answers, path); {
+	answers := path.Hops[:min(len(path.Hops), mostHops)]
+	if t.lastLeaf, t.handedOver = f.lastLeaves(t.Route, path); t.handedOver {
+		answers = answers[:min(len(answers), prior.Switches)]
+	}
+	for !f.align(&t, answers, path) {
 		last := len(answers) - 1
 		for !f.names(answers[last]) {
 			last--
 		}
 		t.Conflict = f.conflict(&t, answers, last)
 		answers = answers[:last]
+	}
+	if t.Stretched = f.slack(prior, prior.Switches) > 0; t.Conflict != nil {
+		t.repeats = f.repeats(path)
 	}
 	return t, true
 }
@@ -95,7 +108,8 @@ func (f *Fabric) names(a netip.Addr) bool {
 func (f *Fabric) conflict(t *Trace, answers []netip.Addr, i int) *Conflict {
 	c := &Conflict{Hop: i, After: f.Ends[t.Src].Host}
 	c.Device, _ = f.Owner(answers[i])
-	c.Level = t.Prior.Switches-1-f.Left(c.Device, t.Prior.To) == i
+	place := t.Prior.Switches - 1 - f.Left(c.Device, t.Prior.To)
+	c.Level = place >= 0 && place <= i && i <= place+f.slack(t.Prior, place+1)
 	for _, a := range answers[:i] {
 		if f.names(a) {
 			c.After, _ = f.Owner(a)
@@ -109,14 +123,15 @@ func (f *Fabric) align(t *Trace, answers []netip.Addr, path *api.Path) bool {
 	var space [16]hop
 	hops := append(space[:0], make([]hop, t.Prior.Switches)...)
 	reached, hidden, named, stranger := 0, 0, false, netip.Addr{}
+	slack, latest := f.slack(t.Prior, len(hops)), 0
 	for i, a := range answers {
 		if !a.IsValid() {
 			continue
 		}
 		d, known := f.Owner(a)
 		if !known || f.Devices[d].Host {
-			reached = min(i+hidden+1, len(hops))
-			if i > 0 && reached < len(hops) && f.Owners(a) == nil {
+			reached = max(reached, min(i+hidden+1-slack, len(hops)))
+			if i > 0 && i+hidden+1 < len(hops) && f.Owners(a) == nil {
 				stranger = a
 			}
 			continue
@@ -125,10 +140,13 @@ func (f *Fabric) align(t *Trace, answers []netip.Addr, path *api.Path) bool {
 		if last := hops[len(hops)-1]; place == len(hops)-1 && last.answered && f.isPeer(last.device, t.Prior.To) {
 			break // the peer link is routed, and the rack's own switch answers too
 		}
-		if place < i+hidden {
+		if place < latest || place+f.slack(t.Prior, place+1) < i+hidden || hops[place].answered && hops[place].device != d {
 			return false
 		}
-		reached, hidden, named = place+1, place-i, true
+		if hops[place].answered { // by an earlier router of the same chassis
+			continue
+		}
+		reached, hidden, named, latest = place+1, max(hidden, place-i), true, place
 		hops[place] = hop{answered: true, device: d}
 		if in, ok := f.tagged(d, path.Port(i)); ok {
 			hops[place].port, hops[place].hasPort = in, true
@@ -136,7 +154,7 @@ func (f *Fabric) align(t *Trace, answers []netip.Addr, path *api.Path) bool {
 			hops[place].port, hops[place].hasPort = f.Links[out].Reverse, true
 		}
 	}
-	for i := 0; i < reached && hidden == 0; i++ {
+	for i := 0; i < reached && hidden+slack == 0; i++ {
 		hops[i].silent = path.Asked&(1<<i) != 0 && !answers[i].IsValid()
 	}
 	way := t.Prior

@@ -197,6 +197,9 @@ func (l *Load) Link(id topology.LinkID) (rate float64) {
 		for _, end := range f.IdleBeyond(id) {
 			rate += l.listens(end) * l.racks[f.Ends[end].Rack].inbound / float64(len(f.Ends[end].Up))
 		}
+		for end, part := range f.HandedOver(id) {
+			rate += l.listens(end) * l.racks[f.Ends[end].Rack].inbound * float64(part)
+		}
 		return rate + float64(l.trunk(id))
 	}
 	link := &f.Links[id]
@@ -211,7 +214,7 @@ func (l *Load) Link(id topology.LinkID) (rate float64) {
 		}
 		if r := &l.racks[e.Rack]; up == id {
 			rate += l.sends(end) * r.reach / float64(len(e.Up))
-		} else if f.HasIdleLeg(end) {
+		} else if f.HasIdleLeg(end) || f.ActiveLeg(end, up) {
 			rate += l.listens(end) * r.inbound
 		} else {
 			rate += l.listens(end) * r.inbound / float64(len(e.Up))

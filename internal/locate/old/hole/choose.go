@@ -127,7 +127,7 @@ func (c *chooser) shuffled(rows []*row) []*row {
 func (c *chooser) shoot(r *row, ask uint16) {
 	c.sends[c.fabric.Ends[r.Route.Src].Host]++
 	c.receives[c.fabric.Ends[r.Route.Dst].Host]++
-	c.picked, c.shots = append(c.picked, r), append(c.shots, loop.Shot{Tuple: r.tuple, Route: r.Route, Ask: ask})
+	c.picked, c.shots = append(c.picked, r), append(c.shots, loop.Shot{Tuple: r.tuple, Route: r.Route, Ask: c.fabric.Asking(r.Route.Prior, ask)})
 }
 
 func (c *chooser) hasRoom(r route.Route) bool {
