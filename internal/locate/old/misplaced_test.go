@@ -1,36 +1,56 @@
 package old_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
-	"dropsight/internal/api"
-	"dropsight/internal/known"
 	"dropsight/internal/lab/sim"
 )
 
-func TestAFaultBesideAMisplacedHostPagesOnce(t *testing.T) {
+// misplaced is a fleet whose topology has host-0-0-0-0 and host-0-0-1-0 under each other's leaves.
+func misplaced(t *testing.T) sim.Config {
 	truth := build(t, narrow)
 	address := func(name string) string {
 		d, _ := truth.Named(name)
 		return truth.Devices[d].Addrs[0].String() + ","
 	}
 	a, b := address("host-0-0-0-0"), address("host-0-0-1-0")
-	cfg := sim.Config{Topology: truth, Believed: parse(t, strings.NewReplacer(a, b, b, a).Replace(string(truth.CSV()))), Tests: true}
-	r := newRig(t, cfg)
-	fault := r.drop("tor-0-0-0>agg-0-0-1", 15*sec, 8*sec, floor)
-	r.run(25 * sec)
-	r.blamesOnly(fault.Link)
-	paged := map[string]bool{}
-	for _, v := range r.Saved {
-		if v.Severity == api.Critical {
-			paged[v.ID] = true
-		}
+	return sim.Config{Topology: truth, Believed: parse(t, strings.NewReplacer(a, b, b, a).Replace(string(truth.CSV()))), Tests: true}
+}
+
+func (r rig) pagedFindings(findings int) {
+	r.Helper()
+	if paged := r.pagedFor(); paged != findings {
+		r.Fatalf("%d pages, want %d:%s", paged, findings, r.summary())
 	}
-	var failure error
-	if len(paged) != 1 {
-		failure = fmt.Errorf("%d pages:%s", len(paged), r.summary())
+}
+
+func TestAFaultBesideAMisplacedHostPagesOnce(t *testing.T) {
+	eachSeed(t, misplaced(t), func(r rig) {
+		fault := r.drop("tor-0-0-0>agg-0-0-1", 15*sec, 8*sec, floor)
+		r.run(25 * sec)
+		r.blamesOnly(fault.Link)
+		r.pagedFindings(1)
+	})
+}
+
+func TestAMisplacedHostsOwnFaultPagesBesideAnother(t *testing.T) {
+	eachSeed(t, misplaced(t), func(r rig) {
+		fault := r.drop("tor-0-0-0>agg-0-0-1", 15*sec, 20*sec, floor)
+		r.drop("host-0-0-0-0>tor-0-0-0", 22*sec, 13*sec, floor)
+		r.run(37 * sec)
+		r.blamesOnly(fault.Link)
+		r.pagedFindings(2)
+	})
+}
+
+func TestUnlocatedHarmPagesAgainOnlyBetweenOtherHosts(t *testing.T) {
+	for second, pages := range map[string]int{"host-0-0-0-0>tor-0-0-0": 1, "tor-0-0-1>host-0-0-1-0": 2} {
+		eachSeed(t, misplaced(t), func(r rig) {
+			r.drop("host-0-0-0-0>tor-0-0-0", 15*sec, 5*sec, floor)
+			r.drop(second, 28*sec, 5*sec, floor)
+			r.run(40 * sec)
+			r.pagedFindings(pages)
+		})
 	}
-	known.Expect(t, "misplaced-host", "^2 pages", failure)
 }

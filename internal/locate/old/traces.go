@@ -22,7 +22,7 @@ type traces struct {
 	during         interval.Interval
 	shown          *api.Finding
 	contradictions []*contradiction
-	misplaced      map[topology.DeviceID]bool // hosts that are under another switch
+	misplaced      map[topology.DeviceID]topology.DeviceID // hosts that are under another switch, and which
 
 	answered bool        // some switch has, ever
 	probing  api.Instant // since when agents have sent probes that could be traced
@@ -173,14 +173,14 @@ func (s *traces) review(now api.Instant) {
 	s.contradictions = slices.DeleteFunc(s.contradictions, func(c *contradiction) bool {
 		return now.Sub(c.Until) > contradictionLasts || !c.standing && now.Sub(c.Until) > publish.ReopenWithin || c.level && s.unstable
 	})
-	s.misplaced = map[topology.DeviceID]bool{}
+	s.misplaced = map[topology.DeviceID]topology.DeviceID{}
 	mixing := s.mixed > seldom*s.whole // it may be that paths are not stable
 	for _, c := range s.contradictions {
 		if !c.standing && c.seen >= standsAfter && (c.Length() > standsFor || c.misplaces) && (!c.level || !mixing || s.whole > enough) {
 			c.standing, s.Changed = true, true
 		}
 		if c.standing && c.misplaces {
-			s.misplaced[c.host] = true
+			s.misplaced[c.host] = c.device
 		}
 	}
 }
@@ -188,7 +188,7 @@ func (s *traces) review(now api.Instant) {
 // doubtful reports whether the topology is out of date on a hit's way.
 func (l *Locator) doubtful(h *pool.Hit) bool {
 	s, ends := &l.traces, l.fabric.Ends
-	return h.Conflict && !s.unstable || s.misplaced[ends[h.Route.Src].Host] || s.misplaced[ends[h.Route.Dst].Host] ||
+	return h.Conflict && !s.unstable || s.misplaces(ends[h.Route.Src].Host) || s.misplaces(ends[h.Route.Dst].Host) ||
 		slices.ContainsFunc(s.contradictions, func(c *contradiction) bool { return c.standing && c.level && l.restsOn(h, c) })
 }
 

@@ -65,8 +65,9 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 	}
 	// Lasting or flapping trouble that cannot be named is one finding too.
 	if f := t.latest(kind, func(f *finding) bool {
-		similar := f.form == unlocated && p.form == unlocated || f.form >= shortlist && p.form >= shortlist && (f.form == oneCable && slices.Contains(p.sites, f.sites[0]) || !f.named()) &&
-			(p.within(&f.place) || f.within(&p)) && f.resembles(hits)
+		similar := f.form == unlocated && p.form == unlocated && !f.betweenOthers(hits) ||
+			f.form >= shortlist && p.form >= shortlist && (f.form == oneCable && slices.Contains(p.sites, f.sites[0]) || !f.named()) &&
+				(p.within(&f.place) || f.within(&p)) && f.resembles(hits)
 		// Twins that stand are as good as named, so a longer list is more of theirs only if they head it.
 		similar = similar && (f.named() || !t.stands(f) || slices.Contains(f.sites, p.sites[0]))
 		return similar && (!p.named() || p.form == oneCable) && f.span(publish.CloseAfter+reportLag).Meets(during)
