@@ -54,6 +54,7 @@ func (c *Collector) routes() {
 	c.HandleLeader("POST "+pathOffer, creds.Collector, onFleet((*fleet.Manager).ServeOffer))
 	c.HandleLeader("POST "+pathRelayHeartbeats, creds.Collector, (*Leader).serveRelayedHeartbeats)
 	c.HandleLeader("POST "+pathRelayApplied, creds.Collector, (*Leader).serveApplied)
+	c.HandleLeader("POST "+pathRelayTurn, creds.Collector, (*Leader).serveTurn)
 	c.HandleLeader("POST "+pathRelayReports, creds.Collector, (*Leader).serveRelayedReports)
 }
 

@@ -95,6 +95,9 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 		return err
 	}
 	defer end()
+	if err := c.takeTurn(r.Context(), u.Count+u.Retired.Count(), part); err != nil {
+		return err
+	}
 	records := slices.Concat(u.Records, u.Retired)
 	if part != nil {
 		if err := c.gate.Staging.Enter(*part, int64(len(records)), c.uploadsUnderWay); err != nil {

@@ -29,6 +29,7 @@ const (
 // Gate bounds what one agent, or all at once, can take of the leader's memory and processors.
 type Gate struct {
 	Staging Staging
+	Pacer   Pacer // of a leader
 
 	memory     *semaphore.Weighted
 	modest     *semaphore.Weighted

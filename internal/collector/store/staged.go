@@ -87,6 +87,23 @@ func UploadsUnderWay(tx *kv.Tx, since api.Instant) int {
 	return len(uploads)
 }
 
+// Count returns the number of records.
+func (r Records) Count() (count int) {
+	for range r.all() {
+		count++
+	}
+	return count
+}
+
+// StagedRecords counts the records of the parts before one, as far as an upload's limits go.
+func StagedRecords(tx *kv.Tx, p api.Part) (count int) {
+	for n, size := 1, 0; n < p.N && size <= MaxUploadBytes; n++ {
+		records, _ := snappy.Decode(nil, Note(tx, partNote(p.Upload, uint64(n)))) // a missing part has none
+		count, size = count+Records(records).Count(), size+len(records)
+	}
+	return count
+}
+
 // unstage returns the records of a batch that are to be saved now.
 func (w *writer) unstage(batch Records) (due []record, err error) {
 	completed := map[idRange]bool{} // the ids of the uploads that this batch completes, which the store has yet to learn
