@@ -16,10 +16,13 @@ Time is counted in polls, so a paused machine does not blame its disk. A node th
 - The first attempt stopped only what came in. The node still asked for votes, so the leader took it for alive. It now sends nothing either.
 - The first stop had a flat deadline of 15 s. Under the race detector a node with a large topology took longer, and exited with "check its disk".
   We first blamed a change to topology loads for that failure. Only a hung disk cuts a stop short now.
+- The node first left Raft whichever file hung. An independent test of the fix showed that a hung `state.db` beside a dead node then stopped the group, where 0.5.0 went on.
+  Acknowledgements need only the log. So such a node now goes on saving entries and voting, and its replies tell the leader to send it no agents.
+  It stands for election only when nobody else has won. Never standing would stop the group when it has the longest log.
 
 ## Cost
-A disk that needs over 15 s for one write takes its node out of the group for the rest of that write. With one node of three down, that stops the group,
-where 0.5.0 went on acknowledging if only `state.db` hung. Nothing is lost. Reads of a mapped file are not timed.
+A disk that needs over 15 s for one write to the log takes its node out of the group for the rest of that write. So does a hung `state.db` once 1 GiB of entries wait for it.
+Nothing is lost. Reads of a mapped file are not timed.
 
 ## Tests
-`TestANodeWhoseWriteHangsWithdrawsAndSaysWhy`, `TestManySlowWritesAreNoHang`, `TestOnlyAHungDiskCutsAStopShort`.
+`TestANodeWhoseWriteHangsWithdrawsAndSaysWhy`, `TestAHungStateFileBesideADeadNodeStopsNoWrites`, `TestManySlowWritesAreNoHang`, `TestOnlyAHungDiskCutsAStopShort`.

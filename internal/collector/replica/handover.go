@@ -63,6 +63,9 @@ func (s *session) trackStrain() {
 	if applying := s.applies.busyFor(); applying > applyStall {
 		waited = max(waited, applying)
 	}
+	if s.waits.hung() != nil {
+		waited = max(waited, diskDeadline)
+	}
 	s.observe(waited)
 }
 

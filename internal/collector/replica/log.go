@@ -35,6 +35,8 @@ type raftLog struct {
 	db    *kv.DB
 	holds atomic.Int32 // of snapshots
 
+	brimming atomic.Bool // it is past even the stretched limit
+
 	// The rest belongs to whoever calls save.
 	hard  *raftpb.HardState
 	first uint64 // the index of sizes[0]
@@ -138,6 +140,7 @@ func (l *raftLog) save(batch []*raftpb.Message, applied uint64) error {
 	if err != nil {
 		return err
 	}
+	l.brimming.Store(l.pastStretch())
 	for _, m := range batch {
 		if err := l.Append(m.Entries); err != nil {
 			return err
@@ -158,9 +161,11 @@ func (l *raftLog) hold() (release func()) {
 	return func() { time.AfterFunc(stretchFor+time.Since(began), func() { l.holds.Add(-1) }) }
 }
 
+func (l *raftLog) pastStretch() bool { return l.bytes+entryBytes*len(l.sizes) > stretch*keepBytes }
+
 func (l *raftLog) overfull() bool {
 	if l.holds.Load() > 0 {
-		return l.bytes+entryBytes*len(l.sizes) > stretch*keepBytes
+		return l.pastStretch()
 	}
 	return l.bytes > keepBytes || len(l.sizes) > keepEntries
 }

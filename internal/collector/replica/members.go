@@ -21,7 +21,7 @@ type Member struct {
 	Leader    bool
 	Voter     bool
 	Reachable bool
-	Current   bool   // it saves entries as they come, a few seconds late at most
+	Current   bool   // it saves entries as they come, a few seconds late at most, and its disk does not hang
 	Index     uint64 // of the last entry that it has saved
 }
 
@@ -37,9 +37,11 @@ func (l *Leadership) members() (list []Member) {
 	for _, address := range slices.Sorted(slices.Values(now.all())) {
 		p, self := progress[idOf(address)], address == s.cfg.Address
 		reachable := self || time.Since(s.heard[idOf(address)]) < absentAfter
+		sender := s.senders[idOf(address)]
+		applying := reachable && (sender == nil || !sender.hung.Load())
 		list = append(list, Member{
 			Address: address, Leader: self, Voter: slices.Contains(now.Voters, address), Index: p.Match,
-			Reachable: reachable, Current: reachable && p.State == tracker.StateReplicate && p.Match >= l.marks[0],
+			Reachable: reachable, Current: applying && p.State == tracker.StateReplicate && p.Match >= l.marks[0],
 		})
 	}
 	return list

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -41,7 +39,7 @@ func (p *promise) allows(m *raftpb.Message) bool {
 
 // mayLeave vets a message to another node.
 func (s *session) mayLeave(m *raftpb.Message) bool {
-	if s.waits.hung() != nil {
+	if s.withdrawn() != nil {
 		return false
 	}
 	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
@@ -49,7 +47,7 @@ func (s *session) mayLeave(m *raftpb.Message) bool {
 			s.confirmed = told
 		}
 	}
-	return s.promise.allows(m) && (m.GetType() != raftpb.MsgPreVote || time.Now().After(s.abstaining))
+	return s.promise.allows(m) && (m.GetType() != raftpb.MsgPreVote || s.mayStand())
 }
 
 // receive vets a message from another node and gives it to Raft.

@@ -33,6 +33,7 @@ type sender struct {
 	shipped         *raftpb.Message // the last append that was delivered; only sendEntries uses these two
 	awaited         time.Time       // until when a repeat of it is not worth the link's time
 	reached         atomic.Int64    // when an urgent request last got through, on clock.Mono
+	hung            atomic.Bool     // its last reply was hungReply
 }
 
 // send queues a message for another node. It runs in the loop.
@@ -136,8 +137,12 @@ func withoutRepeats(batch []*raftpb.Message) (kept []*raftpb.Message) {
 
 func (to *sender) deliver(ctx context.Context, via *http.Transport, batch []*raftpb.Message) error {
 	body, err := proto.Marshal(&raftpb.Message{Responses: batch}) // the envelope is only a list
+	if err != nil {
+		return err
+	}
+	reply, err := to.request(ctx, via, to.address, pathMessages, bytes.NewReader(body))
 	if err == nil {
-		_, err = to.request(ctx, via, to.address, pathMessages, bytes.NewReader(body))
+		to.hung.Store(string(reply) == hungReply)
 	}
 	return err
 }
