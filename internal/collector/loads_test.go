@@ -100,3 +100,14 @@ func TestTwoQuickLoadsDateOnlyTheCablesThatTheyChange(t *testing.T) {
 		t.Errorf("the old cable is %+v, and the added one %+v", old, added)
 	}
 }
+
+func TestALoadThatLeavesASilencedCablesFarEndInDoubtIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	c.must(c.operator.Do(t.Context(), http.MethodPost, api.PathMutes, api.Mute{Device: "tor:swp1", Seconds: 600}, nil))
+	both := strings.NewReplacer("a,host", "b,host", "b,host", "a,host", addrA.String(), "198.18.9.2", addrB.String(), "198.18.9.4")
+	err := c.operator.Do(t.Context(), http.MethodPut, api.PathTopology, []byte(both.Replace(threeHosts)), nil)
+	if client.StatusOf(err) != http.StatusConflict || !strings.Contains(err.Error(), "a, which has a silenced cable") {
+		t.Errorf("the load gave %v", err)
+	}
+}

@@ -230,7 +230,7 @@ func (m *matching) portsLost() map[[2]DeviceID]int {
 }
 
 // links matches the cables between matched devices: by both ports, then by those of the end that has kept more,
-// then by the other's, and then the only one left.
+// then by the other's, and then the only one left, unless that is a cable that has returned.
 func (m *matching) links() map[LinkID]LinkID {
 	type ends struct {
 		from, to         DeviceID
@@ -238,7 +238,11 @@ func (m *matching) links() map[LinkID]LinkID {
 	}
 	matched, taken := map[LinkID]LinkID{}, map[LinkID]bool{}
 	ignore, lost := func(string) string { return "" }, m.portsLost()
-	for _, port := range [][2]func(string) string{{fold, fold}, {fold, ignore}, {ignore, fold}, {ignore, ignore}} {
+	passes := [][2]func(string) string{{fold, fold}, {fold, ignore}, {ignore, fold}, {ignore, ignore}}
+	for pass, port := range passes {
+		if pass == len(passes)-1 {
+			maps.Copy(taken, m.replugged())
+		}
 		keyOf := func(from, to DeviceID, link *Link) ends {
 			if lost[[2]DeviceID{from, to}] > lost[[2]DeviceID{to, from}] {
 				return ends{from, to, port[1](link.FromPort), port[0](link.ToPort)}

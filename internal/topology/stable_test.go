@@ -97,3 +97,21 @@ func TestACableThatReturnsToItsLastPortsGetsItsIDBack(t *testing.T) {
 		t.Errorf("the links %v are now %v", first.stable().links, inUse.stable().links)
 	}
 }
+
+const twoSwitches = `device,role,port,address,peer_device,peer_port
+tor,switch,lo,198.19.0.1,,
+spine,switch,lo,198.19.0.2,,
+a,host,eth0,198.18.0.8,tor,p8
+b,host,eth0,198.18.0.9,tor,p9
+`
+
+func TestACableThatReturnsAsItsSiblingLeavesIsNotTakenForIt(t *testing.T) {
+	const a, b = "tor,switch,up1,,spine,dn1\n", "tor,switch,up2,,spine,dn2\n"
+	cabled := func(cables string) *Topology { return must.Get(Parse([]byte(twoSwitches + cables))) }
+	if cabled(a).After(cabled(b).After(cabled(a+b))).IDsChecksum() != cabled(a).IDsChecksum() {
+		t.Error("it has its sibling's id")
+	}
+	if cabled(a).After(cabled(b)).IDsChecksum() != cabled(b).IDsChecksum() {
+		t.Error("a lone cable whose ports were renamed has lost its id")
+	}
+}

@@ -157,24 +157,31 @@ func (m *matching) findReturned() {
 		}
 		tenures := m.from.Tenures(last)
 		left := tenures[len(tenures)-1]
-		if fold(left.Name) == fold(d.Name) && left.Host == d.Host && m.hasAgain(d.Addrs, left.Addrs) {
+		if fold(left.Name) == fold(d.Name) && left.Host == d.Host && m.hasAgain(DeviceID(id), left.Addrs) {
 			m.returned[DeviceID(id)], m.taken[DeviceID(id)] = last, true
 		}
 	}
 }
 
 // hasAgain reports whether a device's own addresses have one of some former ones, and none that another device has brought along.
-func (m *matching) hasAgain(addrs, former []netip.Addr) (again bool) {
-	for _, a := range addrs {
+func (m *matching) hasAgain(is DeviceID, former []netip.Addr) (again bool) {
+	for _, a := range m.to.Devices[is].Addrs {
 		switch {
 		case len(m.to.Owners(a)) > 1:
-		case slices.Contains(former, a):
+		case slices.Contains(former, a) && !m.inherited(a, is):
 			again = true
 		case len(m.from.Owners(a)) == 1:
 			return false
 		}
 	}
 	return again
+}
+
+// inherited reports whether an address has passed to a device that had others before, and is cabled as the new one is.
+// A stand-in would have come with the address.
+func (m *matching) inherited(a netip.Addr, is DeviceID) bool {
+	was, owned := m.from.Owner(a)
+	return owned && m.samePort(pairing{was, is}) && !slices.Contains(m.from.Tenures(m.from.StableDevice(was))[0].Addrs, a)
 }
 
 // Doubt is a device whose name, addresses and cables disagree about what a load has made of it.

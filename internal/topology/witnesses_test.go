@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"dropsight/internal/api"
 	"dropsight/internal/must"
 )
 
@@ -121,5 +122,23 @@ func TestParallelCablesKeepTheirIDsWhenOneEndIsRenumbered(t *testing.T) {
 				t.Errorf("with the ports %s renumbered, %v has lost its id", end, first.API(LinkID(l)))
 			}
 		}
+	}
+}
+
+func TestAHostThatInheritsAnAddressAndThenItsNameStaysItself(t *testing.T) {
+	host := func(name, address, port string) string { return name + ",host,eth0," + address + ",tor," + port + "\n" }
+	var inUse *Topology
+	for _, hosts := range []string{
+		host("retired", "198.18.0.1", "p1") + host("heir", "198.18.0.2", "p2"),
+		host("heir", "198.18.0.2", "p2"), host("heir", "198.18.0.1", "p2"), host("retired", "198.18.0.1", "p2"),
+	} {
+		next := must.Get(Parse([]byte(twoSwitches + "tor,switch,up1,,spine,dn1\n" + hosts)))
+		if inUse != nil {
+			next = next.After(inUse).Dated(inUse, 1, time.Time{})
+		}
+		inUse = next
+	}
+	if inUse.StableNamed("retired") != api.FirstID("heir") {
+		t.Error("it became the retired host")
 	}
 }

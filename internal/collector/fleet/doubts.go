@@ -60,6 +60,11 @@ func (m *Manager) heldDevices(ctx context.Context, s *settings) (map[api.StableI
 	}
 	mutes, unmuted := m.Mutes(ctx)
 	for _, mute := range mutes {
+		for _, id := range mute.LinkIDs {
+			if l, cabled := s.topology.LinkByStable(id); cabled {
+				held[s.topology.StableDevice(s.topology.Links[l].From)] = "has a silenced cable"
+			}
+		}
 		held[mute.DeviceID] = "is silenced"
 	}
 	for _, p := range s.Pauses.Relabel(s.topology) {
