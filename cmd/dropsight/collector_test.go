@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -49,8 +51,9 @@ func (o operator) serve(args string) (stop func()) {
 	return stop
 }
 
+// freeAddress keeps off 127.0.0.1, where another socket may take the port before the collector does.
 func (o operator) freeAddress() string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.1.%d.%d:0", rand.N(256), rand.N(256)))
 	if err != nil {
 		o.Fatal(err)
 	}
