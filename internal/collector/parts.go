@@ -36,7 +36,12 @@ func (c *Collector) serveUploadPart(w http.ResponseWriter, r *http.Request) erro
 	if err != nil {
 		return err
 	}
-	if err := c.takeUpload(w, r, &api.Part{Upload: upload, N: int(n), Of: int(of)}); err != nil || n < of {
+	part := api.Part{Upload: upload, N: int(n), Of: int(of)}
+	checkNames := func() error { return c.checkStagedNames(part) }
+	if err := c.ifCurrent(checkNames(), checkNames); err != nil {
+		return err
+	}
+	if err := c.takeUpload(w, r, &part); err != nil || n < of {
 		return httpapi.Done(w, err)
 	}
 	return httpapi.Done(w, c.checkSaved(upload))
@@ -57,6 +62,31 @@ func (c *Collector) scopedUpload(upload uint64, caller identity.Caller) (uint64,
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %q %q", upload, host, caller.Names))
 	return binary.BigEndian.Uint64(digest[:]), nil
+}
+
+// checkStagedNames refuses a last part if a name in an earlier one has since passed to another host.
+// A saved report is from the host that had its name when it was saved.
+func (c *Collector) checkStagedNames(part api.Part) error {
+	if part.N < part.Of {
+		return nil
+	}
+	t, err := c.fleet.SavedTopology()
+	if t == nil {
+		return err
+	}
+	var refusal error
+	if err := c.node.View(func(tx *kv.Tx) error {
+		for name, staged := range store.StagedNames(tx, part) {
+			if t.NamedAt(name, staged) != t.LastNamed(name) {
+				refusal = httpapi.Refuse(http.StatusConflict, "%.100q has been renamed since, so none is saved: send all again", name)
+				break
+			}
+		}
+		return nil
+	}); err != nil {
+		return httpapi.Refuse(http.StatusServiceUnavailable, "%v", err)
+	}
+	return refusal
 }
 
 // checkTakesParts answers as a node of an older version does, for as long as the group may have one.

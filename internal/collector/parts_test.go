@@ -60,3 +60,23 @@ func TestALastPartWhoseFateIsUnknownGets500(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnUploadInPartsStaysItsHostsThroughASwapOfNames(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	reports := reportsOf(1, 2)
+	send := func(n int) error {
+		reports[n-1].Agent, reports[n-1].Hits, reports[n-1].Unheard = "a", nil, []api.Unheard{{Src: addrB, Dst: addrA}}
+		return c.agent.UploadPart(t.Context(), api.Part{Upload: 1, N: n, Of: 2}, reports[n-1:n])
+	}
+	c.eventually("a part is taken", func() bool { return send(1) == nil })
+	c.load("a,host", "b,host", "b,host", "a,host")
+	if err := send(2); client.StatusOf(err) != http.StatusConflict {
+		t.Fatalf("the last part got %v", err)
+	}
+	c.must(send(1))
+	c.must(send(2))
+	if saved := c.reports(); len(saved) != 2 || saved[0].Agent != "b" || saved[1].Agent != "b" {
+		t.Errorf("saved %+v", saved)
+	}
+}

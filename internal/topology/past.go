@@ -90,17 +90,20 @@ type loss struct {
 // losses indexes the past by folded name and by address, oldest first.
 type losses struct {
 	names map[string][]loss
-	addrs map[netip.Addr][]loss
+	addrs map[netip.Addr][]loss // of hosts
+	hops  map[netip.Addr][]loss // of switches
 }
 
 func indexLosses(past []PastLoad) losses {
-	index := losses{map[string][]loss{}, map[netip.Addr][]loss{}}
+	index := losses{map[string][]loss{}, map[netip.Addr][]loss{}, map[netip.Addr][]loss{}}
 	for _, load := range past {
 		for id, was := range load.Devices {
 			index.names[fold(was.Name)] = append(index.names[fold(was.Name)], loss{id, load.At})
 			for _, a := range was.Addrs {
 				if was.Host {
 					index.addrs[a] = append(index.addrs[a], loss{id, load.At})
+				} else {
+					index.hops[a] = append(index.hops[a], loss{id, load.At})
 				}
 			}
 		}
@@ -136,6 +139,19 @@ func (t *Topology) HostAt(a netip.Addr, at api.Instant) api.StableID {
 		present = t.StableDevice(d)
 	}
 	return holderAt(t.losses().addrs[a.Unmap()], present, at)
+}
+
+// OwnerAt is Owner at some moment. It is false too if that device has left.
+func (t *Topology) OwnerAt(a netip.Addr, at api.Instant) (DeviceID, bool) {
+	index := t.losses()
+	for _, lost := range [...][]loss{index.addrs[a.Unmap()], index.hops[a.Unmap()]} {
+		if i := slices.IndexFunc(lost, func(l loss) bool { return at < l.at }); i >= 0 {
+			d, present := t.DeviceByStable(lost[i].id)
+			shared := len(t.Owners(a)) > 1 || i+1 < len(lost) && lost[i+1].at == lost[i].at
+			return d, present && !shared
+		}
+	}
+	return t.Owner(a)
 }
 
 // FormerNames returns the names that a link had before each load that changed them, oldest first.

@@ -100,32 +100,32 @@ func (h harm) stretches(t *topology.Topology) (all []stretch, known bool) {
 	if t == nil {
 		return nil, false
 	}
-	src, srcKnown := t.Owner(h.src)
-	dst, dstKnown := t.Owner(h.dst)
+	src, srcKnown := t.OwnerAt(h.src, h.at)
+	dst, dstKnown := t.OwnerAt(h.dst, h.at)
 	if !srcKnown || !dstKnown {
 		return nil, false
 	}
 	for _, p := range h.paths {
 		if p != nil {
-			all = appendStretches(all, t, src, dst, p.Hops)
+			all = h.appendStretches(all, t, src, dst, p.Hops)
 		}
 	}
 	if all == nil {
-		all = appendStretches(nil, t, src, dst, nil)
+		all = h.appendStretches(nil, t, src, dst, nil)
 	}
 	return all, true
 }
 
 // appendStretches cuts a path at the hops that answered. TTLs show a detour, but give no more than the least
 // number of links, since a layer-2 switch takes none.
-func appendStretches(all []stretch, t *topology.Topology, src, dst topology.DeviceID, hops []netip.Addr) []stretch {
+func (h harm) appendStretches(all []stretch, t *topology.Topology, src, dst topology.DeviceID, hops []netip.Addr) []stretch {
 	last, lastTTL := src, 0
 	reach := func(device topology.DeviceID, ttl int) {
 		all = append(all, stretch{last, device, max(distance(t, last, device), ttl-lastTTL)})
 		last, lastTTL = device, ttl
 	}
 	for i, hop := range hops {
-		if device, known := t.Owner(hop); known && !t.Devices[device].Host {
+		if device, known := t.OwnerAt(hop, h.at); known && !t.Devices[device].Host {
 			reach(device, i+1)
 		}
 	}
