@@ -13,3 +13,6 @@ Two simpler cures failed on paper. A longer wait for each byte only moves the li
 **Cost.** Each trial shares the link for a second. A part needs about 20 kbit/s, and the largest single upload 40.
 
 **What the fix broke.** An independent test showed that 128 slow parts held all of a node's places for a minute, and a healthy host's 40 kB waited. Room is now counted in bytes, and requests of up to 128 KiB have 32 MiB of their own: `TestSlowBacklogsHoldUpNoFreshReport`.
+
+That only moved the limit, as the next test showed: 280 slow uploads of 124 kB held a healthy host's for 56 s, and a fresh request over 128 KiB still queued behind backlogs. Size does not tell slow from fresh.
+A request that finds its room full now has its first 32 KiB timed. If those arrive within a second, it uses a third room of 32 MiB: `TestSlowUploadsOfAnySizeHoldUpNoneThatArrivesSwiftly`.

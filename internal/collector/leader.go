@@ -60,7 +60,9 @@ func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 	defer duties.Wait()
 	duties.Go(l.manager.Govern)
 	duties.Go(func() { l.analysis.Run(l.manager.Scope) })
-	duties.Go(func() { l.Retain(c.cfg.Retention, l.manager.Topology) })
+	duties.Go(func() {
+		l.Retain(c.cfg.Retention, l.manager.Topology, func() time.Duration { return l.analysis.Latest().Behind })
+	})
 	duties.Go(func() { l.manager.KeepHistory(c.cfg.Retention.FindingAge) })
 	duties.Go(l.shed)
 	duties.Go(l.records.IndexReports)

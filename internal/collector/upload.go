@@ -167,7 +167,7 @@ var errUnread = httpapi.Refuse(http.StatusTooManyRequests, "too many reports are
 
 // saveReports is the one way by which reports reach the log.
 func (l *Leader) saveReports(packed store.Packed, revocations []string) error {
-	switch room, err := l.HasRoom(); {
+	switch room, err := l.AwaitRoom(); {
 	case err != nil:
 		return replica.ErrNotLeader
 	case !room:

@@ -22,6 +22,9 @@ const (
 	modestRequest  = 128 << 10
 	modestInMemory = 32 << 20
 	bulkPerHost    = 32
+	// A request that finds its room full can use a third, if its first stretch arrives within swiftStretch.
+	swiftInMemory = 32 << 20
+	swiftStretch  = time.Second
 	// uploadsPerAgent is far more than an agent that follows the protocol has under way.
 	uploadsPerAgent = 64
 )
@@ -33,6 +36,7 @@ type Gate struct {
 
 	memory     *semaphore.Weighted
 	modest     *semaphore.Weighted
+	swift      *semaphore.Weighted
 	processors *semaphore.Weighted
 	hosts      quota
 	agents     quota
@@ -42,8 +46,8 @@ type Gate struct {
 func NewGate() *Gate {
 	return &Gate{
 		memory: semaphore.NewWeighted(bulkInMemory), processors: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
-		modest: semaphore.NewWeighted(modestInMemory),
-		hosts:  quota{limit: bulkPerHost, used: map[string]int{}}, agents: quota{limit: uploadsPerAgent, used: map[string]int{}},
+		modest: semaphore.NewWeighted(modestInMemory), swift: semaphore.NewWeighted(swiftInMemory),
+		hosts: quota{limit: bulkPerHost, used: map[string]int{}}, agents: quota{limit: uploadsPerAgent, used: map[string]int{}},
 	}
 }
 
@@ -54,12 +58,11 @@ func (g *Gate) Admit(w http.ResponseWriter, r *http.Request, limit int64, parse 
 	bulk := isBulk(r) && r.ContentLength <= limit
 	release = func() {}
 	if bulk {
-		began := time.Now()
+		r = r.WithContext(r.Context()) // a copy, since the server goes by the type of its own body
+		r.Body = &slowBody{ReadCloser: r.Body, setDeadline: http.NewResponseController(w).SetReadDeadline, began: time.Now()}
 		if release, err = g.reserve(r); err != nil {
 			return nil, err
 		}
-		r = r.WithContext(r.Context()) // a copy, since the server goes by the type of its own body
-		r.Body = &slowBody{ReadCloser: r.Body, setDeadline: http.NewResponseController(w).SetReadDeadline, began: began}
 	}
 	body, err := httpapi.ReadBody(w, r, limit)
 	if err == nil && bulk {
@@ -87,9 +90,14 @@ func (g *Gate) reserve(r *http.Request) (release func(), err error) {
 	} else if weight <= modestRequest {
 		room = g.modest
 	}
-	if err := room.Acquire(r.Context(), weight); err != nil {
-		g.hosts.give(host)
-		return nil, err
+	if !room.TryAcquire(weight) {
+		if r.URL.Path != api.PathReportParts && arrivesSwiftly(r) {
+			room = g.swift
+		}
+		if err := room.Acquire(r.Context(), weight); err != nil {
+			g.hosts.give(host)
+			return nil, err
+		}
 	}
 	return func() {
 		room.Release(weight)

@@ -1,7 +1,9 @@
 package ingest
 
 import (
+	"bufio"
 	"io"
+	"net/http"
 	"time"
 )
 
@@ -28,4 +30,12 @@ func (b *slowBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	b.left -= n
 	return n, err
+}
+
+// arrivesSwiftly times the first stretch of a request's body, which can still be read afterwards.
+func arrivesSwiftly(r *http.Request) bool {
+	began, buffered := time.Now(), bufio.NewReaderSize(r.Body, stretch)
+	r.Body = io.NopCloser(buffered) // the server closes its own
+	_, err := buffered.Peek(stretch)
+	return err == nil && time.Since(began) < swiftStretch
 }

@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -64,4 +66,37 @@ func TestSlowBacklogsHoldUpNoFreshReport(t *testing.T) {
 			t.Errorf("%d backlogs leave it no room", backlogs)
 		}
 	})
+}
+
+func TestSlowUploadsOfAnySizeHoldUpNoneThatArrivesSwiftly(t *testing.T) {
+	for _, size := range []int{124 << 10, 512 << 10} {
+		synctest.Test(t, func(t *testing.T) {
+			g, sent := NewGate(), bytes.Repeat([]byte("abc"), size/3)
+			admit := func(host int, body io.Reader) error {
+				r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, api.PathReports, body)
+				r.RemoteAddr, r.ContentLength = fmt.Sprint(host, ":1"), int64(len(sent))
+				release, err := g.Admit(httptest.NewRecorder(), r, api.MaxUpload, func(got []byte) error {
+					if !bytes.Equal(got, sent) {
+						return io.ErrUnexpectedEOF
+					}
+					return nil
+				})
+				if err == nil {
+					release()
+				}
+				return err
+			}
+			for host := range 400 {
+				body, agent := io.Pipe()
+				time.AfterFunc(time.Minute, func() { agent.Close() })
+				go func() { _ = admit(host, body) }()
+			}
+			time.Sleep(2 * time.Second)
+			began := time.Now()
+			if err := admit(400, bytes.NewReader(sent)); err != nil || time.Since(began) > 0 {
+				t.Errorf("%d bytes took %v: %v", size, time.Since(began), err)
+			}
+			time.Sleep(2 * time.Minute)
+		})
+	}
 }

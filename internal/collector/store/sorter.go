@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -14,6 +15,8 @@ const (
 	onsetLasts = 30 * time.Second
 	// sortedAtOnce bounds the bytes that are decoded for one Prune.
 	sortedAtOnce = 16 << 20
+	// Harm that is saved over lateAfter after its end is from a backlog, whose finding may wait for other witnesses.
+	lateAfter = 10 * time.Second
 )
 
 // Sorted says which of the oldest reports may be evidence of findings. It needs Format6.
@@ -36,6 +39,9 @@ type Outlook struct {
 	Topology *topology.Topology // may be nil
 	Unread   int64              // from Unread.Bytes
 	Decided  uint64             // the Seq up to which reports have had time to give their findings
+	Weighed  uint64             // the Seq up to which fresh reports have nearly always done so
+	// WaitingSince is set while the locator is far behind: it has yet to decide the reports that were saved since then.
+	WaitingSince api.Instant
 }
 
 // Due is Retention.Due, but spares every report that the locator has yet to read, or may yet make a finding of.
@@ -50,6 +56,9 @@ func (s *Sorter) Due(tx *kv.Tx, limits Retention, o Outlook) (*Prune, error) {
 	}
 	if since, found := unreadSince(tx, totals); found {
 		p.ReportsBefore = min(p.ReportsBefore, since)
+	}
+	if o.WaitingSince != 0 {
+		p.ReportsBefore = min(p.ReportsBefore, o.WaitingSince)
 	}
 	if o.Format >= Format6 {
 		sorted, err := s.sort(tx, p, totals, o)
@@ -81,21 +90,17 @@ func (s *Sorter) sort(tx *kv.Tx, p *Prune, totals Totals, o Outlook) (Sorted, er
 	left, chunks := min(2*(totals.ReportBytes-p.ReportBytes), sortedAtOnce), 0
 	newer := totals.ReportBytes - totals.tierBytes() // the bytes from this chunk on
 	for key, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable)) {
-		undecided, before := kv.Number(key) > o.Decided, len(harms)
+		undecided := kv.Number(key) > o.Decided
 		if kv.Number(key) > totals.Located || undecided && newer <= p.ReportBytes/2 {
 			break
 		}
-		newer -= int64(len(c))
-		for seq, r := range chunk(c).all() {
-			var report api.Report
-			if api.Unmarshal(r.body(), &report) == nil {
-				harms = appendHarms(harms, seq, &report)
-			}
-		}
-		if undecided && len(harms) > before { // a finding may yet come of it
-			harms = harms[:before]
+		e := evidenceOf(c)
+		// A room that fills within seconds must still bound a steady stream of fresh reports.
+		crowdedOut := newer > p.ReportBytes && kv.Number(key) <= o.Weighed && !e.late
+		if undecided && e.any && !crowdedOut {
 			break
 		}
+		harms, newer = append(harms, e.harms...), newer-int64(len(c))
 		sorted.Through, left, chunks = kv.Number(key), left-int64(len(c)), chunks+1
 		if left <= 0 || chunks == pruneChunks {
 			break
@@ -103,6 +108,25 @@ func (s *Sorter) sort(tx *kv.Tx, p *Prune, totals Totals, o Outlook) (Sorted, er
 	}
 	s.assign(&sorted, harms, o.Topology)
 	return sorted, nil
+}
+
+// evidence is what a chunk holds for the locator.
+type evidence struct {
+	harms []harm
+	any   bool // also if it only clears or places the harm in other reports
+	late  bool // some harm is
+}
+
+func evidenceOf(c chunk) (e evidence) {
+	for seq, record := range c.all() {
+		var r api.Report
+		if api.Unmarshal(record.body(), &r) == nil {
+			e.harms = appendHarms(e.harms, seq, &r)
+			e.any = e.any || len(e.harms)+len(r.Silences)+len(r.Surveys)+len(r.Host)+len(r.Unheard)+len(r.Tallies) > 0
+		}
+	}
+	e.late = slices.ContainsFunc(e.harms, func(h harm) bool { return c.saved().Sub(h.until) > lateAfter })
+	return e
 }
 
 // readFindings keeps the scenes of the findings that are open, or have changed since a moment.

@@ -239,3 +239,45 @@ func TestABacklogThatIsLargerThanTheRoomStaysUntilItIsDecided(t *testing.T) {
 		t.Errorf("%d of 10000 reports are left for their finding, or for the next leader", left)
 	}
 }
+
+func TestWhichUndecidedReportsAFullRoomGivesUp(t *testing.T) {
+	const count, future = 5000, api.Instant(1 << 60)
+	var ids []api.ReportID
+	for n := range uint64(count) {
+		ids = append(ids, api.ReportID{Run: 1, N: n + 1})
+	}
+	for name, c := range map[string]struct {
+		report  api.Report
+		weighed uint64
+		stay    bool
+	}{
+		"reminders":            {api.Report{Unheard: []api.Unheard{{}}}, 0, true},
+		"surveys":              {api.Report{Surveys: []api.Survey{{}}}, 0, true},
+		"tallies":              {api.Report{Tallies: []api.Tally{{}}}, 0, true},
+		"fresh hits":           {*lossVia(future, 1, 1, 2), 0, true},
+		"fresh hits, weighed":  {*lossVia(future, 1, 1, 2), count, false},
+		"a backlog's, weighed": {*lossVia(-future, 1, 1, 2), count, true},
+	} {
+		f, limits := newFixture(t), Retention{ReportAge: day, ReportBytes: 100_000, FindingAge: day, FindingBytes: 1}
+		f.pass(time.Minute)
+		f.uploadLike(c.report, ids...)
+		f.retain(new(Sorter), limits, count, Outlook{Format: Format, Weighed: c.weighed})
+		if left := len(f.seqs(ReportQuery{})); (left == count) != c.stay {
+			t.Errorf("%s: %d of %d are left", name, left, count)
+		}
+	}
+}
+
+func TestReportsThatWaitForTheLocatorDoNotAge(t *testing.T) {
+	f, limits := newFixture(t), Retention{ReportAge: time.Minute, ReportBytes: 1 << 30, FindingAge: day, FindingBytes: 1}
+	f.pass(time.Minute)
+	saved := f.apply(bare(1, 1, 1, 10)).Latest
+	f.pass(time.Minute)
+	f.pass(time.Hour)
+	for i, waitingSince := range []api.Instant{saved, 0} {
+		f.retain(new(Sorter), limits, 10, Outlook{Format: Format, WaitingSince: waitingSince})
+		if left := len(f.seqs(ReportQuery{})); left != 10*(1-i) {
+			t.Errorf("waiting since %d: %d reports are left", waitingSince, left)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/locate"
 	"dropsight/internal/topology"
 )
 
@@ -16,10 +17,15 @@ const (
 	retainPeriod = 250 * time.Millisecond
 	// Running time is committed in steps of a 64th of the shorter age limit, and at least this often.
 	maxAgeStep = 5 * time.Minute
+	// weighedAfter is how long after its reading a fresh report has been weighed, and is of no use to a next leader.
+	weighedAfter = locate.ReplayLeast + takeOverTime
 )
 
 // Retain counts the time by which data ages, and removes what has passed the limits of retention.
-func (t *Term) Retain(limits store.Retention, fabric func(context.Context) (*topology.Topology, error)) {
+// behind gives how long the oldest evidence has waited for the locator.
+func (t *Term) Retain(
+	limits store.Retention, fabric func(context.Context) (*topology.Topology, error), behind func() time.Duration,
+) {
 	r := retainer{Term: t, limits: limits, fabric: fabric}
 	t.unread.room.Store(limits.ReportBytes)
 	step := min(limits.ReportAge/64, limits.FindingAge/64, maxAgeStep)
@@ -31,8 +37,8 @@ func (t *Term) Retain(limits store.Retention, fabric func(context.Context) (*top
 		if ran > step && t.Change(store.Change{Ran: ran}) == nil {
 			ran = 0
 		}
-		due, err := r.due(now.Mono)
-		if err == nil && due != nil && t.Change(store.Change{Prune: due}) == nil {
+		change, err := r.due(now.Mono, behind())
+		if err == nil && (change.Prune != nil || change.Notes != nil) && t.Change(change) == nil {
 			wait = retainPeriod / 5
 		}
 	}
@@ -45,11 +51,14 @@ type retainer struct {
 	fabric   func(context.Context) (*topology.Topology, error)
 	sorter   store.Sorter
 	readings readings
+	noted    time.Duration // when those were last saved
 }
 
-// due returns the Prune to make now, or nil.
-func (r *retainer) due(now time.Duration) (*store.Prune, error) {
-	outlook := store.Outlook{Format: r.Format()}
+// due returns the change to make now, which may be empty.
+func (r *retainer) due(now, behind time.Duration) (change store.Change, err error) {
+	// Hits are weighed with those just before them.
+	lagging := behind + locate.ReplayLeast
+	decidedAfter := max(api.FoundWithin, lagging)
 	due, err := View(r.Term, func(tx *kv.Tx) (*store.Prune, error) {
 		totals, totalsErr := store.ReadTotals(tx)
 		holdsUp, err := r.unread.HoldsUp(tx, r.limits)
@@ -57,22 +66,35 @@ func (r *retainer) due(now time.Duration) (*store.Prune, error) {
 			return nil, err
 		}
 		r.unread.holdsUp.Store(holdsUp)
-		outlook.Decided = r.readings.decided(now, totals.Located)
-		r.unread.decided.Store(new(r.readings[0].located)) // what earlier leaders read keeps no upload waiting
+		if r.readings == nil {
+			r.readings = inheritReadings(store.Note(tx, readingsNote), now)
+		}
+		r.readings.add(now, totals.Located, decidedAfter)
+		r.unread.decided.Store(new(r.readings[0].Located))
 		return r.limits.Due(tx)
 	})
 	if due == nil || err != nil {
-		return nil, err
+		return change, err
+	}
+	if now-r.noted >= time.Second {
+		change.Notes, r.noted = map[string][]byte{readingsNote: r.readings.encode(now)}, now
+	}
+	outlook := store.Outlook{
+		Format: r.Format(), Decided: r.readings.by(now - decidedAfter), Weighed: r.readings.by(now - max(weighedAfter, lagging)),
+	}
+	if lagging > api.FoundWithin {
+		outlook.WaitingSince = r.Timeline.Now().Add(-lagging)
 	}
 	ctx, cancel := context.WithTimeout(r.Ctx, retainPeriod)
 	defer cancel()
 	outlook.Topology, _ = r.fabric(ctx) // without one, all harm in a finding's time counts as its own
-	return View(r.Term, func(tx *kv.Tx) (_ *store.Prune, err error) {
+	change.Prune, err = View(r.Term, func(tx *kv.Tx) (_ *store.Prune, err error) {
 		if outlook.Unread, err = r.unread.Bytes(tx); err != nil {
 			return nil, err
 		}
 		return r.sorter.Due(tx, r.limits, outlook)
 	})
+	return change, err
 }
 
 // elapsed is the time between two turns of Retain, as far as both clocks agree and that is likely.

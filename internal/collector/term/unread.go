@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 )
@@ -21,11 +22,31 @@ type unread struct {
 	undecided store.Unread
 	decided   atomic.Pointer[uint64] // the Seq after which undecided counts; nil until Retain has looked
 	room      atomic.Int64           // bytes
+	fullSince atomic.Int64           // on clock.Mono; 0 if the last upload found room
 	holdsUp   atomic.Bool            // retention waits for them
 }
 
-// HasRoom reports whether more reports may be admitted.
-func (t *Term) HasRoom() (bool, error) {
+// roomWait is how long a full room makes uploads wait before it refuses them.
+// A locator that keeps up needs that long at most to save how far it has read.
+const roomWait = 8 * retainPeriod
+
+// AwaitRoom reports whether more reports may be admitted.
+func (t *Term) AwaitRoom() (bool, error) {
+	for {
+		changed := t.Changed()
+		if room, err := t.hasRoom(); room || err != nil {
+			t.unread.fullSince.Store(0)
+			return room, err
+		}
+		t.unread.fullSince.CompareAndSwap(0, int64(clock.Mono()))
+		since := time.Duration(t.unread.fullSince.Load())
+		if since != 0 && clock.Mono()-since > roomWait || !clock.Wait(t.Ctx, retainPeriod, changed) {
+			return false, nil
+		}
+	}
+}
+
+func (t *Term) hasRoom() (bool, error) {
 	return View(t, func(tx *kv.Tx) (bool, error) {
 		room, decided := t.unread.room.Load(), t.unread.decided.Load()
 		if decided != nil && t.unread.undecided.BytesAfter(tx, *decided) >= max(2*room, leastUndecidedRoom) {
@@ -38,24 +59,3 @@ func (t *Term) HasRoom() (bool, error) {
 
 // ProgressWanted reports, once for each turn of Retain, whether that waits for the locator to save how far it has read.
 func (t *Term) ProgressWanted() bool { return t.unread.holdsUp.Swap(false) }
-
-// readings are how far the locator had read at some moments, oldest first.
-type readings []reading
-
-type reading struct {
-	at      time.Duration // on clock.Mono
-	located uint64
-}
-
-// decided adds a reading, and returns the Seq up to which reports have had time to give their findings.
-func (r *readings) decided(now time.Duration, located uint64) uint64 {
-	*r = append(*r, reading{now, located})
-	old := func(i int) bool { return now-(*r)[i].at >= api.FoundWithin }
-	if !old(0) {
-		return 0
-	}
-	for old(1) {
-		*r = (*r)[1:]
-	}
-	return (*r)[0].located
-}
