@@ -10,6 +10,8 @@
 | `state.db` reached 116 MiB against limits of 40 | 15 s of a noisy fleet's reports were more than the room | Beyond the room, fresh reports go after 7 s. Backlogs keep their 15 | The same |
 | A lone fast client got 429 from an idle group | The locator saves its progress only at retention's turns, and 16 MiB came between two | An upload waits for room, until that has been full for 2 s | `TestAnUploadWaitsAMomentForRoomAndNoLonger` |
 
+The shorter wait alone still gave 81 MiB, because the locator fell behind when a pod died. So admission now stops at 1.5 times the room, or 48 MiB, and no longer at twice.
+
 **Rejected on paper.** Admitting only one room of undecided reports would also bound the file. But a fleet that sends more than a room in 15 s would then fall ever further behind.
 Dating the readings by the timeline would count an outage as time in which they were weighed.
 

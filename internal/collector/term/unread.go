@@ -11,10 +11,10 @@ import (
 )
 
 // What was admitted stays until the locator has read it, and has had time to make findings of it.
-// So it is admission that bounds those reports: the unread to half of the room, and the undecided to twice it.
+// So it is admission that bounds those reports: the unread to half of the room, and the undecided to 1.5 times it.
 
 // leastUndecidedRoom keeps a small room from holding up a fleet's backlogs for long.
-const leastUndecidedRoom = 64 << 20
+const leastUndecidedRoom = 48 << 20
 
 // unread is a term's view of those reports.
 type unread struct {
@@ -49,7 +49,7 @@ func (t *Term) AwaitRoom() (bool, error) {
 func (t *Term) hasRoom() (bool, error) {
 	return View(t, func(tx *kv.Tx) (bool, error) {
 		room, decided := t.unread.room.Load(), t.unread.decided.Load()
-		if decided != nil && t.unread.undecided.BytesAfter(tx, *decided) >= max(2*room, leastUndecidedRoom) {
+		if decided != nil && t.unread.undecided.BytesAfter(tx, *decided) >= max(room+room/2, leastUndecidedRoom) {
 			return false, nil
 		}
 		size, err := t.unread.Bytes(tx)
