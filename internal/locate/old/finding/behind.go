@@ -59,3 +59,21 @@ func (t *Tracker) spreadOver(f *finding, links []topology.LinkID) bool {
 	}
 	return all > 0 && float64(all-slices.Max(counts)) >= max(least, (part+f.claim().Noise)*float64(all))
 }
+
+// sameTraffic returns the links on the other side of a switch that between them carry exactly the traffic of a named link,
+// as in a pod of one rack, if only its worst-hit traffic makes that link critical. Bit errors on all of those look the same.
+func (t *Tracker) sameTraffic(f *finding, p *place) []topology.LinkID {
+	if p.form != oneLink || !f.worst.known() || f.perProbe >= 2*t.Critical || t.Fabric.HostLink(p.links[0]) {
+		return nil
+	}
+	link := &t.Fabric.Links[p.links[0]]
+	for _, sides := range [...][2]route.Site{
+		{{Kind: route.Downwards, Device: link.From}, {Kind: route.FromAbove, Device: link.From}},
+		{{Kind: route.FromBelow, Device: link.To}, {Kind: route.Upwards, Device: link.To}},
+	} {
+		if others := t.inUse(sides[1]); slices.Equal(t.Fabric.Members(sides[0]), p.links) && len(others) <= shortList {
+			return others
+		}
+	}
+	return nil
+}

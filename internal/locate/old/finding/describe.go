@@ -49,7 +49,7 @@ func (t *Tracker) describe(f *finding, state api.State, p *publish.Publisher) *a
 	t.describeTuples(&out, f)
 	t.describeSizes(&out, f)
 	if total.hole() && !out.BySize && !f.nowAndThen() && !f.brief() && !f.easedSince(f.during.From) {
-		out.Unreachable = t.reaches(f.hits)
+		out.Unreachable = t.reaches(t.withoutBystanders(f))
 	}
 	if state == api.Closed {
 		out.Ending = t.ending(f)

@@ -37,8 +37,11 @@ type healthyHosts struct{ Hosts }
 
 func (healthyHosts) Unseen(string) string { return "" }
 
-func newDesk(t *testing.T) *desk {
-	fabric := route.New(clostest.Topology(t, clos.Spec{Hosts: [][][]int{{{2, 2}, {2, 2}}}, ECMP: 2}))
+func newDesk(t *testing.T) *desk { return deskOf(t, [][]int{{2, 2}, {2, 2}}) }
+
+// deskOf is newDesk with so many hosts in each rack of each pod.
+func deskOf(t *testing.T, pods [][]int) *desk {
+	fabric := route.New(clostest.Topology(t, clos.Spec{Hosts: [][][]int{pods}, ECMP: 2}))
 	meter := exposure.New(fabric)
 	return &desk{t: t, Tracker: &Tracker{
 		Fabric: fabric, Meter: meter, Surveys: survey.NewBook(fabric), Losses: pool.New(api.Loss, fabric, meter), Delays: pool.New(api.Delay, fabric, meter),

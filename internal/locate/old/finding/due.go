@@ -136,7 +136,7 @@ func (t *Tracker) ripe(f *finding, now api.Instant) bool {
 	switch {
 	case f.kind != api.Corruption && (f.form == atHost || f.vetting.covered), t.mayBeSlowHosts(f), t.formerBackground(f), t.retraced(f), t.queueing(f, now):
 		return false
-	case now.Sub(f.since) < shortlistWait && t.beganEarlier(f), t.placedElsewhere(f):
+	case now.Sub(f.since) < shortlistWait && t.beganEarlier(f), t.placedElsewhere(f), t.mayBeBaseline(f, now):
 		return false
 	case f.kind == api.Loss && 4*float64(f.total.trains) < f.n: // its verdict rests on hits that other faults explain better
 		return false

@@ -65,7 +65,7 @@ func (t *Tracker) heldUpAt(site route.Site, f *finding) (delay time.Duration) {
 		}
 		over = g.hits
 	}
-	if len(over) == 0 || len(own) == 0 || typicalHarm(own) > more*typicalHarm(over) { // only probes that were held up can be lost as an echo
+	if len(over) == 0 || len(own) == 0 || singledOut(own) > more*typicalHarm(over) {
 		return 0
 	}
 	for _, h := range over {
@@ -75,6 +75,17 @@ func (t *Tracker) heldUpAt(site route.Site, f *finding) (delay time.Duration) {
 		return 0
 	}
 	return min(delay, reportLag)
+}
+
+// singledOut returns how many probes of a typical train must have been held up, for its loss to be an echo:
+// those that were lost, or those that alone escaped a total loss.
+func singledOut(hits []*pool.Hit) int {
+	var probes []int
+	for _, h := range hits {
+		probes = append(probes, min(h.Harmed, cmp.Or(max(h.Sent-h.Harmed, 0), h.Harmed))/h.Count())
+	}
+	slices.Sort(probes)
+	return probes[len(probes)/2]
 }
 
 func traced(h *pool.Hit) bool { return h.Taken().Traced() }

@@ -34,18 +34,23 @@ func (t *Tracker) gated(f *finding, p place, now api.Instant) place {
 	if !f.doubts.of.equal(&p) {
 		f.doubts = doubts{of: p, stale: f.doubts.stale}
 	}
+	more := t.sameTraffic(f, &p)
 	if hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64); len(hits) >= leastMoments {
-		more := slices.Concat(t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now), t.lossyRivals(f, &p, hits),
-			t.insteadOfDrained(&p, hits, f.total.during.Until), t.behindGroups(f, &p, hits))
-		if more = slices.DeleteFunc(more, p.has); len(more) > 0 {
-			slog.Debug("gate", "finding", f.number, "sites", t.Fabric.Label(p.sites...), "adds", len(more))
-			f.doubts.links = slices.Compact(slices.Sorted(slices.Values(append(more, f.doubts.links...))))
-		}
+		t.noteRivals(f, &p, hits)
+		more = slices.Concat(more, t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now),
+			t.insteadOfDrained(&p, hits, f.total.during.Until), t.behindGroups(f, &p, hits), t.besideOutages(f, &p, hits))
+	}
+	if f.rivals != nil && f.rivals.Of == p.sites[0] && f.vetting.tested == "" {
+		more = append(more, f.rivals.Links...)
+	}
+	if more = slices.DeleteFunc(more, p.has); len(more) > 0 {
+		slog.Debug("gate", "finding", f.number, "sites", t.Fabric.Label(p.sites...), "adds", len(more))
+		f.doubts.links = slices.Compact(slices.Sorted(slices.Values(append(more, f.doubts.links...))))
 	}
 	if len(f.doubts.links) == 0 {
 		return p
 	}
-	more := f.doubts.links[:min(len(f.doubts.links), max(maxSuspects-len(p.links), 0))]
+	more = f.doubts.links[:min(len(f.doubts.links), max(maxSuspects-len(p.links), 0))]
 	p.form, p.sites, p.why = shortlist, slices.Clone(p.sites), "What was measured at the time does not tell the suspects apart."
 	for _, l := range more {
 		p.sites = append(p.sites, route.LinkSite(l))
@@ -131,15 +136,16 @@ type testedRivals struct {
 	Links []topology.LinkID
 }
 
-// lossyRivals is lossyInTests, or what that last gave for the same site, unless a test has since named it.
-func (t *Tracker) lossyRivals(f *finding, p *place, hits []*pool.Hit) []topology.LinkID {
-	if links := t.lossyInTests(f, p, hits); len(links) > 0 {
-		f.rivals = &testedRivals{p.sites[0], links}
+// noteRivals adds what lossyInTests gives to the rivals of a place's likeliest site. Counts expire, and the doubts that they raised do not.
+func (t *Tracker) noteRivals(f *finding, p *place, hits []*pool.Hit) {
+	lossy := place{links: t.lossyInTests(f, p, hits)}
+	if len(lossy.links) == 0 {
+		return
 	}
-	if f.rivals == nil || f.rivals.Of != p.sites[0] || f.vetting.tested != "" {
-		return nil
+	if f.rivals != nil && f.rivals.Of == p.sites[0] {
+		lossy.add(f.rivals.Links...)
 	}
-	return f.rivals.Links
+	f.rivals = &testedRivals{p.sites[0], lossy.links}
 }
 
 // lossyInTests returns the links that nearly all hits may have crossed, and on which tests lost as much at the time, away from every finding's place.

@@ -1,6 +1,7 @@
 package finding
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -111,4 +112,56 @@ func TestALinkIsNotNamedForTwoThatFeedItAndLostInTests(t *testing.T) {
 		next.resume(g, f.shown.Checkpoint)
 		next.listsOrNames(g, other, short[1] > 0)
 	}
+}
+
+func TestARivalFromTestsOutlastsItsCountsAndItsHits(t *testing.T) {
+	const fromMate = "host-0-0-0-1>" + uplink + ">tor-0-0-1>host-0-0-1-1"
+	for _, hits := range []int{2, 20} {
+		d := newDesk(t)
+		for _, h := range d.hits(fromMate, 6, 1, 0) {
+			d.Surveys.Counted(survey.Count{Route: h.Route, During: interval.At(h.At), Trains: 20, Short: 3})
+		}
+		f := d.finding(d.place(hostLink), untraced(d.hits(overUplink, hits, 1, 0)))
+		f.perTrain, f.rivals = 0.02, &testedRivals{f.sites[0], d.place(sibling).links}
+		d.listsOrNames(f, sibling, true)
+	}
+}
+
+func TestATotalLossThatAnotherMayAccountForListsThat(t *testing.T) {
+	for name, c := range map[string]struct {
+		worked, listed bool
+		from           float64
+	}{"traces crossed it meanwhile": {true, true, 0}, "none did": {false, false, 0}, "it came later": {true, false, 6}} {
+		d := newDesk(t)
+		first := d.finding(d.place(uplink), untraced(d.hits(overUplink, 100, 128, 0)))
+		first.vetting.public, first.perTrain = first.place, 1
+		d.Meter.Changed(d.device("tor-0-0-0"), first.total.during)
+		if c.worked {
+			d.cross(overSibling, c.from)
+		}
+		second := d.finding(d.place(sibling), untraced(d.hits(overSibling, 100, 128, c.from)))
+		second.perTrain = 1
+		if err := d.published(second, uplink, c.listed); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestLossIntoAPodOfOneRackListsTheLinksWithTheSameTraffic(t *testing.T) {
+	publish := func(pod []int, bitErrors, listed bool) error {
+		d := deskOf(t, [][]int{{2, 2}, pod})
+		var hits []*pool.Hit
+		for _, spine := range []string{"spine-0-0-0", "spine-0-0-1"} {
+			hits = append(hits, d.hits(hostLink+">agg-0-0-0>"+spine+">agg-0-1-0>tor-0-1-0>host-0-1-0-0", 10, 1, 0)...)
+		}
+		f := d.finding(d.place("agg-0-1-0>tor-0-1-0"), hits)
+		if f.perProbe = 3e-4; bitErrors {
+			f.perProbe, f.worst = 3e-5, worstHit{Traffic: d.fullSize(), Factor: 10}
+		}
+		return d.published(f, "spine-0-0-1>agg-0-1-0", listed)
+	}
+	if err := errors.Join(publish([]int{2}, true, true), publish([]int{2, 2}, true, false)); err != nil {
+		t.Error(err)
+	}
+	known.Expect(t, "wrong-place", `names agg-0-1-0:\w+ -> tor-0-1-0:\w+ and lists \[\]`, publish([]int{2}, false, true))
 }

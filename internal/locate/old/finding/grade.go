@@ -9,6 +9,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/old/infer"
+	"dropsight/internal/locate/old/loop"
 	"dropsight/internal/locate/old/pool"
 	"dropsight/internal/locate/publish"
 	"dropsight/internal/locate/route"
@@ -83,7 +84,7 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 		most += 2 * math.Sqrt(n*visit)
 	}
 	counted := e.perProbe * math.Exp(-2*spread)
-	if share := harmed / sent; share >= dense && most/exposure >= everyTrain {
+	if share := harmed / sent; share >= dense && most/exposure >= everyTrain && !v.Long {
 		// Where nearly every train is harmed, the trains themselves tell the rate.
 		e.perProbe, spread = shareHarmed(hits), math.Sqrt((1-share)/harmed+shareError*shareError)
 	}
@@ -94,7 +95,23 @@ func (t *Tracker) estimateOf(p *pool.Pool, v *infer.Verdict, hits []*pool.Hit, u
 	// Beside a heavier fault, its count includes a share of that one's untraced hits, which may be none of its own.
 	e.low *= min(1, trains/max(n, 1))
 	e.sustained = e.perProbe * min(seconds/floorTime.Seconds(), 1)
+	if staysInUse(v) {
+		sure := t.sureLoad(v.Site, hits)
+		e.low, e.sustained = e.low*sure, e.sustained*sure
+	}
 	return e
+}
+
+// sureLoad returns the least part of a site's traffic that the loads may have counted, by the paths of its hits.
+func (t *Tracker) sureLoad(site route.Site, hits []*pool.Hit) float64 {
+	traced := filter(spread(hits, 64), func(h *pool.Hit) bool {
+		return h.Mapped() && h.Taken().Traced() && t.Fabric.Crosses(site, h.Taken()) >= route.Certain
+	})
+	part := 1.0
+	for _, h := range traced {
+		part -= (1 - t.Meter.Shrunk(h.Taken(), h.At)) / float64(len(traced))
+	}
+	return part
 }
 
 // mostlySure leaves out the hits that another fault may have had a part in, unless few would be left.
@@ -153,6 +170,8 @@ type grade struct {
 	surge api.Instant
 	// surgeSeen is when a surge that may be another link's was first seen.
 	surgeSeen api.Instant
+	// rise is a test of a standing warning, whose missing probes may yet come.
+	rise *loop.Proof
 	// counted is when the hits after its end last were.
 	counted api.Instant
 	// unsaved is since when it could have been saved as loss.
@@ -170,12 +189,16 @@ type grade struct {
 // update takes a verdict's rate and hits into its finding.
 func (t *Tracker) update(f *finding, v *infer.Verdict, e estimate, hits []*pool.Hit) {
 	was := f.grade
-	if f.kind == api.Loss && !f.critical && !f.congested && f.perSecond > 0 && f.perProbe < t.Critical {
-		if surge, ok := t.surgeIn(f, hits); ok && t.awaitsNeighbour(f, surge, hits, e.at) {
+	if t.warns(f) {
+		silent := t.silentLosses(v, e, hits)
+		switch surge, ok := t.surgeIn(f, silent); {
+		case ok && t.awaitsNeighbour(f, surge, silent, e.at):
 			return
-		} else if ok {
+		case ok:
 			e, f.surge, f.critical = surge, surge.during.From, true
 			f.estimate = e
+		case f.savedAsLoss() && e.perProbe > f.high && 2*harmedIn(silent) < harmedIn(hits):
+			return
 		}
 	}
 	// A verdict on a part of the fault's time does not replace one on more of it, and one on the trickle does not hide the surge.
@@ -241,7 +264,7 @@ func (t *Tracker) surgeIn(f *finding, hits []*pool.Hit) (e estimate, ok bool) {
 		}
 	}
 	n, usual := float64(len(densest)), (f.perSecond+f.usual)*floorTime.Seconds()
-	if n <= usual || n*math.Log(n/usual)-n+usual < surgeOdds || count(densest, (*pool.Hit).Pending) > len(densest)-2 {
+	if n <= usual || n*math.Log(n/usual)-n+usual < surgeOdds {
 		return e, false
 	}
 	e = f.estimate
@@ -259,6 +282,7 @@ func (t *Tracker) regrade(f *finding, now api.Instant) {
 	if f.doubted != 0 && f.congested && now.Sub(f.doubted) >= doubtFor {
 		t.weighQueue(f, now)
 	}
+	t.confirmRise(f, now)
 	t.findWorstHit(f, now)
 	switch {
 	case f.critical || f.congested || f.kind == api.Delay:

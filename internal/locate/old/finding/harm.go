@@ -60,8 +60,7 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 			}
 		}
 	}
-	f.testedRate = float64(proof.Missing) / float64(proof.Probes) * math.Exp(-2/math.Sqrt(float64(proof.Short)))
-	t.noteFullSize(f, proof)
+	t.rateByTest(f, proof)
 	f.move(p)
 	if f.Published != "" && !p.equal(&f.vetting.public) {
 		f.Changed, f.Urgent = true, true

@@ -193,3 +193,15 @@ func TestANamedFindingGoesWithNearlyAllOfItsHits(t *testing.T) {
 		}
 	}
 }
+
+func TestTrainsOfWhichOnlyTheLateProbesEscapedAreAnEchoToo(t *testing.T) {
+	for lost, want := range map[int]bool{127: true, 64: false, 128: false} {
+		d := newDesk(t)
+		d.late(overUplink, 5, 1900*time.Millisecond)
+		f := d.finding(d.place(hostLink), d.lost(overUplink, 20, lost, 0, 0))
+		d.finding(d.place(uplink), d.hits(overUplink, 100, 128, 0))
+		if echo, _ := d.echo(f, at(5)); echo != want {
+			t.Errorf("%d of 128 lost: echo %v", lost, echo)
+		}
+	}
+}

@@ -186,13 +186,13 @@ func (f *finding) carriesOn(v *infer.Verdict, hits []*pool.Hit) bool {
 }
 
 // unnamed leaves out the hits of findings that name one of a shortlist's links, or stand with its twins. A list does not speak against any of them.
-// A switch does not keep hits that are unlike its own, since one of its ports may be worse.
+// A switch does not keep hits that are unlike its own, since one of its ports may be worse. Nor does a trickle.
 func (t *Tracker) unnamed(hits []*pool.Hit, list *place) []*pool.Hit {
 	keeps := map[*finding]bool{}
 	return filter(hits, func(h *pool.Hit) bool {
 		g := t.byNumber[h.Owner]
 		if _, known := keeps[g]; !known {
-			keeps[g] = g != nil && (g.named() || t.stands(g) && !slices.Contains(g.sites, list.sites[0])) && g.overlaps(list) && (g.form != oneSwitch || g.resembles(hits))
+			keeps[g] = g != nil && (g.named() || t.stands(g) && !slices.Contains(g.sites, list.sites[0])) && g.overlaps(list) && (g.form != oneSwitch && !t.trickles(g) || g.resembles(hits))
 		}
 		return !keeps[g]
 	})

@@ -82,8 +82,9 @@ func (t *Tracker) describeSizes(out *api.Finding, f *finding) {
 		}
 		byTrains, byProbes = byTrains+excess(m.trains[i]), byProbes+excess(m.probes[i])
 	}
-	// A fault that takes nearly every probe takes every length.
-	out.BySize = f.perProbe < nearlyAll && (min(byTrains, byProbes) > odds || m.narrowness(hits) > odds || len(hits) >= leastHits && parity(hits) != "")
+	// A fault that takes nearly every probe takes every length, unless that rate is only the long trains'.
+	out.BySize = f.perProbe < nearlyAll && (min(byTrains, byProbes) > odds || m.narrowness(hits) > odds || len(hits) >= leastHits && parity(hits) != "") ||
+		f.total.hole() && len(hits) >= leastHits && 10*count(hits, (*pool.Hit).Long) >= 9*len(hits)
 }
 
 // narrowness returns the log of the odds against the hits' lengths lying so close together by chance. It finds a few lengths within one band.

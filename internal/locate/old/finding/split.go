@@ -25,7 +25,7 @@ func (t *Tracker) split(v infer.Verdict, hits []*pool.Hit, now api.Instant) (par
 	if links == nil {
 		links = t.deadSiblings(&v, now)
 	}
-	if links == nil {
+	if len(links) == 0 {
 		return nil
 	}
 	n, total := float64(len(links)), v.Total()
@@ -53,7 +53,10 @@ func (t *Tracker) allOf(v *infer.Verdict, hits []*pool.Hit) []topology.LinkID {
 	if !each || len(links) == 0 || t.inSeries(v.Site, v.Hull()) != nil || slices.ContainsFunc(v.Rivals, outside) {
 		return nil
 	}
-	return links
+	if v.Site.Kind == route.Cable || !v.Hole() {
+		return links
+	}
+	return t.withoutIdle(links, v.Hull())
 }
 
 // tracedOverEach reports whether there are so few links that each can have a finding, and each has its part of the verdict's traced hits.
@@ -87,6 +90,7 @@ func (t *Tracker) deadSiblings(v *infer.Verdict, now api.Instant) []topology.Lin
 			continue // its links do not share their traffic
 		}
 		dead := slices.DeleteFunc(t.inUse(side), func(l topology.LinkID) bool { return t.crossed(during.Widen(-settling), l) > 0 })
+		dead = t.withoutIdle(dead, during)
 		known := t.namedDead(dead, during)
 		same := v.Site == side && len(known) == len(dead) || v.Site != side && slices.Contains(known, v.Site.Link)
 		if same && len(known) > 1 && 2*v.Rate[infer.Whole] > v.Total() {

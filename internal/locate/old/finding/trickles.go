@@ -15,7 +15,7 @@ import (
 
 // trickles reports whether a finding is a warning that a link loses less than the critical rate.
 func (t *Tracker) trickles(f *finding) bool {
-	return f.kind == api.Loss && f.Published == api.Open && !f.critical && !f.congested && !f.early && f.testedRate == 0 &&
+	return f.kind == api.Loss && f.Published == api.Open && !f.critical && !f.congested && !f.early && f.testedRate == 0 && f.rise == nil &&
 		f.perProbe < t.Critical && !f.total.hole() && t.stands(f) && f.sites[0].Kind == route.Link
 }
 
@@ -105,4 +105,16 @@ func (t *Tracker) crossings(l topology.LinkID, hits []*pool.Hit) (n float64) {
 		n += float64(t.Fabric.Crosses(route.LinkSite(l), h.Taken()))
 	}
 	return n
+}
+
+// mayBeBaseline reports whether a finding is only a trickle, on a noisy fabric, that a long list of links may share between them.
+// Healthy links in series lose as much, and hits that a finding takes teach the baseline nothing.
+func (t *Tracker) mayBeBaseline(f *finding, now api.Instant) bool {
+	const noisy, faint = 0.1, 0.8 // of its hits, and of the critical rate
+	list := &f.vetting.public
+	if !t.warns(f) || f.perProbe > faint*t.Critical || f.usual < noisy*f.perSecond || list.form != shortlist || len(list.links) <= shortList || t.twins(list) {
+		return false
+	}
+	t.findWorstHit(f, now)
+	return !f.worst.known() && !f.total.hole()
 }

@@ -1,0 +1,45 @@
+package finding
+
+import (
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/old/pool"
+	"dropsight/internal/topology"
+)
+
+// No trace shows the way of a train that was lost whole. So only loads say that it takes a second total loss to account for
+// the trains that a first one may have had, and those are wrong while routes move: the first then gets more than its share.
+
+// besideOutages returns the links of the other total losses that may have taken all of a finding's trains.
+func (t *Tracker) besideOutages(f *finding, p *place, hits []*pool.Hit) (links []topology.LinkID) {
+	const nearlyAll, asOften = 0.85, 0.6
+	if !f.total.hole() || t.pinned(p) && !t.unsettled(f) {
+		return nil
+	}
+	for _, g := range t.all {
+		other := &g.vetting.public
+		if g == f || g.kind != api.Loss || g.Published == api.Withdrawn || len(other.sites) == 0 || !g.recount().hole() {
+			continue
+		}
+		during := g.total.during
+		theirs := count(hits, func(h *pool.Hit) bool {
+			r := h.Route.Untraced()
+			chance := min(g.perTrain, 1) * float64(t.Fabric.Crosses(other.sites[0], r))
+			return during.Widen(time.Second).Holds(h.At) && chance > asOften*min(f.perTrain, 1)*float64(t.Fabric.Crosses(p.sites[0], r))
+		})
+		if float64(theirs) >= nearlyAll*float64(len(hits)) && (!t.pinned(p) || t.workedAmid(p, hits)) {
+			links = append(links, other.links...)
+		}
+	}
+	return links
+}
+
+// workedAmid reports whether traces got across a link or cable after its hits had begun, and before they ended.
+func (t *Tracker) workedAmid(p *place, hits []*pool.Hit) bool {
+	const several = 2
+	n := len(hits)
+	amid := interval.Of(hits[n/16].At, hits[n-1-n/16].At).Widen(-settling)
+	return p.form != oneSwitch && amid.Length() > 0 && t.Meter.Crossed(p.sites[0], amid) >= several
+}
