@@ -100,7 +100,7 @@ func (l *Loop) recountBits(link topology.LinkID) {
 func (l *Loop) suspectBits() *test {
 	h := l.bits.alarm
 	l.bits.alarm = nil
-	if h == nil || !l.Learnt() || h.Removed() || l.accounted(h) || slices.ContainsFunc(l.tests, func(t *test) bool { return t.fullSize }) {
+	if h == nil || !l.Learnt() || h.Removed() || l.accounted(h) || l.testsFullSize() {
 		return nil
 	}
 	var links []topology.LinkID
@@ -121,8 +121,11 @@ func (l *Loop) suspectBits() *test {
 	if len(links) == 0 {
 		return nil
 	}
-	links = links[:min(len(links), mostSuspects)]
-	return &test{leads: map[route.Site]float64{}, suspects: links, tested: slices.Clone(links), alarm: h.Route, waiting: l.now, fullSize: true}
+	return l.fullSizeTest(links[:min(len(links), mostSuspects)], h.Route)
+}
+
+func (l *Loop) fullSizeTest(links []topology.LinkID, alarm route.Route) *test {
+	return &test{leads: map[route.Site]float64{}, suspects: links, tested: slices.Clone(links), alarm: alarm, waiting: l.now, fullSize: true}
 }
 
 // likeBitErrors reports whether a link's hits, in order of time, may be those of faint bit errors. A test in vain takes hosts

@@ -48,7 +48,7 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 	}
 	best, was := m.explain(), t.suspects
 	t.suspects, t.rivals, t.causes = nil, map[topology.LinkID][]route.Site{}, nil
-	t.around = nil
+	t.around, t.faint = nil, nil
 	explained := false
 	for _, f := range best.faults {
 		if !f.known {
@@ -93,6 +93,9 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 		if doubt == "" {
 			proofs, t.causes = append(proofs, tr.proof()), t.causes[:len(t.causes)-1]
 			continue
+		}
+		if doubt == tooFaint {
+			t.faint = append(t.faint, tr.link)
 		}
 		if tr.floorOdds(harmlessRate) >= overBaseline && even(tr.worst(tr.plain())) {
 			l.Agreed(tr.link, tr.followed())
@@ -275,7 +278,7 @@ func (tr *trial) doubt(lead float64) string {
 	})
 	switch {
 	case tr.tooFaint(routine[len(routine)-1].At):
-		return "too faint"
+		return tooFaint
 	case !lasts:
 		return "one burst"
 	case !tr.widelySeen(routine):
