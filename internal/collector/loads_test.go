@@ -111,3 +111,26 @@ func TestALoadThatLeavesASilencedCablesFarEndInDoubtIsRefused(t *testing.T) {
 		t.Errorf("the load gave %v", err)
 	}
 }
+
+func TestSilencesUnderSeveralNamesAreLiftedTogether(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	names := []string{"t1", "t2", "t3", "t4"}
+	for _, name := range names {
+		c.load("tor", name)
+		c.must(c.operator.Do(t.Context(), http.MethodPost, api.PathMutes, api.Mute{Device: name, Note: name, Seconds: 600}, nil))
+	}
+	lifted := make(chan error, 1)
+	go func() {
+		lifted <- c.operator.Do(t.Context(), http.MethodPost, api.PathMutes, api.Mute{Device: "t4", Until: time.Unix(1, 0)}, nil)
+	}()
+	_, l := c.leader()
+	for over := false; !over; {
+		over = len(lifted) > 0
+		mutes, err := alertStore{l}.Mutes(t.Context())
+		if c.must(err); len(mutes) > 0 && (over || len(mutes) < len(names)) {
+			t.Fatalf("%d of %d silences are in force", len(mutes), len(names))
+		}
+	}
+	c.must(<-lifted)
+}

@@ -30,3 +30,16 @@ func TestAnAgentGivesUpItsNameOnlyIfItsAddressIsAnotherHosts(t *testing.T) {
 		u.spool.Close()
 	}
 }
+
+func TestAnAgentWhoseNameIsAnothersAsksByAddress(t *testing.T) {
+	c := newCollector(t)
+	c.set(func() { c.nameTaken = true })
+	u := must.Get(Open(t.TempDir(), c.client))
+	defer u.spool.Close()
+	u.Addresses = func() ([]netip.Addr, error) { return []netip.Addr{netip.MustParseAddr("198.18.0.2")}, nil }
+	h := newHeart(u)
+	h.name = "web17"
+	if _, err := h.beat(t.Context()); err == nil || len(h.message().Addresses) == 0 {
+		t.Errorf("after %v it still asks by name", err)
+	}
+}

@@ -33,6 +33,7 @@ type collector struct {
 
 	sync.Mutex
 	cutOff, loseAcks bool
+	nameTaken        bool
 	refuse           string // the Detail of a host event
 	assignment       api.Assignment
 	beats            []api.Heartbeat
@@ -56,6 +57,8 @@ func (c *collector) serve(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case c.cutOff:
 		panic(http.ErrAbortHandler)
+	case c.nameTaken:
+		w.WriteHeader(http.StatusConflict)
 	case r.URL.Path == api.PathHeartbeat && api.Unmarshal(body, &hb) == nil:
 		c.beats = append(c.beats, hb)
 		data, _ := api.Marshal(api.HeartbeatReply{

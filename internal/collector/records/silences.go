@@ -176,11 +176,20 @@ func (s *Service) ServeMute(w http.ResponseWriter, r *http.Request) error {
 
 // lift ends the silences of one target. The store keeps each under the name that the target had when it was made.
 func (s *Service) lift(inForce []api.Mute, order api.Mute) error {
+	var lifts []api.Mute
 	for _, m := range slices.CompactFunc(inForce, func(a, b api.Mute) bool {
 		return a.Target() == b.Target() && a.DeviceID == b.DeviceID && slices.Equal(a.LinkIDs, b.LinkIDs)
 	}) {
 		order.Device, order.Port, order.DeviceID, order.LinkIDs = m.Device, m.Port, m.DeviceID, m.LinkIDs
-		if err := s.Change(store.Change{Silence: &order}); err != nil {
+		lifts = append(lifts, order)
+	}
+	if s.Format() >= store.Format7 {
+		return s.Change(store.Change{Lifts: lifts})
+	}
+	for i := range lifts {
+		if err := s.Change(store.Change{Silence: &lifts[i]}); err != nil && i > 0 {
+			return httpapi.Refuse(http.StatusInternalServerError, "only some of the silences are lifted: %v", err)
+		} else if err != nil {
 			return err
 		}
 	}

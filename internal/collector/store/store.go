@@ -84,6 +84,7 @@ type Change struct {
 	Ack         *Ack              `json:"ack,omitempty"`
 	Verified    []Verified        `json:"verified,omitempty"`
 	Silence     *api.Mute         `json:"silence,omitempty"` // made at its Since
+	Lifts       []api.Mute        `json:"lifts,omitempty"`   // each as Silence; from Format7 on
 	Notes       map[string][]byte `json:"notes,omitempty"`   // an empty value deletes
 	Ran         time.Duration     `json:"ran,omitempty"`     // running time by which all data ages
 	Prune       *Prune            `json:"prune,omitempty"`
@@ -189,6 +190,9 @@ func (w *writer) change(data []byte) error {
 	}
 	if c.Silence != nil {
 		err = errors.Join(err, w.silence(*c.Silence, c.Format))
+	}
+	for _, lift := range c.Lifts {
+		err = errors.Join(err, w.silence(lift, c.Format))
 	}
 	for _, v := range c.Verified {
 		err = errors.Join(err, w.verified(v))

@@ -111,7 +111,7 @@ func (t *Term) Stored(ctx context.Context) (api.Stored, error) {
 		if at == 0 {
 			return time.Time{}
 		}
-		since := wall.Add(at.Sub(now)).Truncate(time.Second)
+		since := wall.Add(at.Sub(now) + time.Second).Truncate(time.Second) // rounded up, since what is earlier may be gone
 		if len(gaps) > 0 && since.Before(gaps[len(gaps)-1].To) {
 			return gaps[len(gaps)-1].To
 		}
