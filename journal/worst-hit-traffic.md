@@ -30,7 +30,7 @@ A wrong guess was that `verify` misjudged the jumbo loss itself. Its word "conge
 | The same at a background of 1e-5 | 9.1, 9.0, **17.4**, 7.3, 10.4, 7.4 |
 | 0.03% of one class in four, at 1e-5 | 4.3, 3.0, 3.0, 3.2, 3.2, 3.2 |
 
-On kernel routers with two tiers, bit errors of 0.05% paged after **17**, 10 and 7 s. The late run is untraced; a build shared its cores. 1% of jumbo frames paged after 2.6 s.
+On kernel routers with two tiers, bit errors of 0.05% paged after **17**, 10 and 7 s. The late run is [another bug](bit-errors-from-the-start.md). 1% of jumbo frames paged after 2.6 s.
 
 **Cost.** Routine traffic is unchanged. A full-size test that named a link sent 80 to 320 MB over the whole fleet, controls included, and one in vain 40 to 520 MB. Each of the latter raises the bar until 2% of the routine probes have paid for it.
 
