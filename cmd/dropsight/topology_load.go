@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -69,21 +70,17 @@ func loadTopology(ctx context.Context, cmd *cli.Command) error {
 	if err := topology.CheckWhole(inUse, t, file); err != nil && drastic == "" {
 		drastic = err.Error()
 	}
-	switch {
-	case cmd.Bool("dry-run") && drastic != "":
-		fmt.Fprintf(cmd.Writer, "Nothing was loaded. This file needs --force: %s.\n", drastic)
-		return nil
-	case cmd.Bool("dry-run"):
-		fmt.Fprintln(cmd.Writer, "Nothing was loaded.")
-		return nil
-	case drastic != "" && !cmd.Bool("force"):
-		return fmt.Errorf("nothing was loaded: %s; if that is meant, give --force", drastic)
-	}
-	var loaded api.TopologyLoaded
 	csv := t.CSV()
 	if drastic != "" || topology.CheckWhole(inUse, t, csv) != nil { // the collectors would doubt it
 		csv = topology.MarkWhole(csv)
 	}
+	if cmd.Bool("dry-run") {
+		return dryRun(ctx, cmd.Writer, c, csv, drastic)
+	}
+	if drastic != "" && !cmd.Bool("force") {
+		return fmt.Errorf("nothing was loaded: %s; if that is meant, give --force", drastic)
+	}
+	var loaded api.TopologyLoaded
 	if err := c.Do(ctx, http.MethodPut, api.PathTopology, csv, &loaded); err != nil {
 		return err
 	}
@@ -94,6 +91,26 @@ func loadTopology(ctx context.Context, cmd *cli.Command) error {
 	fmt.Fprintf(cmd.Writer, "The collectors %s use this topology: %d hosts and %d switches.\n", when, loaded.Hosts, loaded.Switches)
 	for _, host := range loaded.Revoked {
 		fmt.Fprintf(cmd.Writer, "The new host %q is revoked, since it may be a revoked machine. `dropsight revoke --lift` lets it in.\n", host)
+	}
+	return nil
+}
+
+// dryRun tells what only the collectors know of a load: whether they would refuse it, and whom it would revoke.
+func dryRun(ctx context.Context, w io.Writer, c *client.Client, csv []byte, drastic string) error {
+	var loaded api.TopologyLoaded
+	err := c.Do(ctx, http.MethodPut, api.PathTopologyDryRun, csv, &loaded)
+	if status := client.StatusOf(err); status == http.StatusNotFound || status == http.StatusMethodNotAllowed {
+		fmt.Fprintln(w, "A collector of an older release answered. It cannot tell whether the load would be refused, or revoke a host.")
+	} else if err != nil {
+		return fmt.Errorf("the load would fail: %w", err)
+	}
+	for _, host := range loaded.Revoked {
+		fmt.Fprintf(w, "The new host %q would be revoked, since it may be a revoked machine.\n", host)
+	}
+	if drastic != "" {
+		fmt.Fprintf(w, "Nothing was loaded. This file needs --force: %s.\n", drastic)
+	} else {
+		fmt.Fprintln(w, "Nothing was loaded.")
 	}
 	return nil
 }

@@ -4,6 +4,8 @@ package api
 const (
 	// GET, viewer: the topology in use, as CSV. PUT, operator: a topology file, for a TopologyLoaded.
 	PathTopology = "/v1/topology"
+	// PUT, operator: answers as PathTopology would, and changes nothing. Older releases lack it, so none takes it for a load.
+	PathTopologyDryRun = PathTopology + "/dry-run"
 	// PUT /{address} adds a node, and DELETE /{address} removes one. Status lists them.
 	PathMembers = "/v1/members"
 	// GET, operator: KeyStatus. POST starts a rotation unless one is under way; with force=true it does not wait for silent agents.

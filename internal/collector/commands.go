@@ -31,7 +31,7 @@ func (l *Leader) command(w http.ResponseWriter, r *http.Request, h func(*Leader,
 	turn := l.commands.Take(r.URL.Path)
 	defer turn.End()
 	limit := int64(api.MaxUpload)
-	if r.URL.Path == api.PathTopology {
+	if strings.HasPrefix(r.URL.Path, api.PathTopology) {
 		limit = topology.MaxSize
 	}
 	body, err := httpapi.ReadBody(w, r, limit)

@@ -40,6 +40,7 @@ func (c *Collector) routes() {
 	c.HandleLeader("POST "+api.PathFindings+"/{id}/ack", creds.Operator, onRecords((*records.Service).ServeAck))
 	c.HandleLeader("POST "+api.PathMutes, creds.Operator, onRecords((*records.Service).ServeMute))
 	c.HandleLeader("PUT "+api.PathTopology, creds.Operator, onFleet((*fleet.Manager).ServeLoadTopology))
+	c.HandleLeader("PUT "+api.PathTopologyDryRun, creds.Operator, onFleet((*fleet.Manager).ServeDryRun))
 	c.HandleLeader("PUT "+api.PathMembers+"/{address}", creds.Operator, (*Leader).serveAddMember)
 	c.HandleLeader("DELETE "+api.PathMembers+"/{address}", creds.Operator, (*Leader).serveRemoveMember)
 	c.HandleLeader("GET "+api.PathKey, creds.Operator, onFleet(query((*fleet.Manager).KeyStatus)))

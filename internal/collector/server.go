@@ -104,7 +104,7 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			httpapi.WriteError(w, err)
 			return
 		}
-		if pattern == "PUT "+api.PathTopology || pattern == "POST "+pathOffer { // megabytes, perhaps from another site
+		if strings.HasPrefix(pattern, "PUT "+api.PathTopology) || pattern == "POST "+pathOffer { // megabytes, perhaps from another site
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(writeTimeout))
 		}
 		command := isCommand(r, role)

@@ -13,6 +13,7 @@ import (
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/turns"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -100,14 +101,14 @@ func (s *settings) followPresence(load *identity.Load) {
 	}
 }
 
-// ServeLoadTopology replaces the topology.
-func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) error {
+// readTopology reads the file of a load, and refuses one that is malformed, too large or cut short.
+func (m *Manager) readTopology(w http.ResponseWriter, r *http.Request) (*topology.Topology, error) {
 	body, err := httpapi.ReadBody(w, r, topology.MaxSize)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := m.awaitOrders(); err != nil {
-		return err
+		return nil, err
 	}
 	o := m.orders.Load()
 	t, err := topology.Parse(body)
@@ -118,8 +119,48 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 		err = checkWhole(o.topology, t, body)
 	}
 	if err != nil {
+		return nil, httpapi.BadRequest("%v", err)
+	}
+	return t, nil
+}
+
+// ServeDryRun answers as ServeLoadTopology would, and changes nothing.
+func (m *Manager) ServeDryRun(w http.ResponseWriter, r *http.Request) error {
+	t, err := m.readTopology(w, r)
+	if err != nil {
+		return err
+	}
+	turns.Pass(r.Context())
+	current := m.orders.Load()
+	s := current.settings
+	if err := m.replaceTopology(&s, t); err != nil {
+		return err
+	}
+	s.Mapping = m.mayMap(&s)
+	if _, err := newOrders(s, current); err != nil {
 		return httpapi.BadRequest("%v", err)
 	}
+	hosts := len(hostsOf(t))
+	loaded := api.TopologyLoaded{Hosts: hosts, Switches: len(t.Devices) - hosts, Changed: s.Topology != current.Topology}
+	if s.load != nil {
+		m.Refresh()
+		d, err := m.directory()
+		if err != nil {
+			return err
+		}
+		s.load.At, s.load.Wall = m.Timeline.Now(), m.Wall()
+		loaded.Revoked = newcomersIn(d.Revoked.After(s.load, d.History.After(s.load)), s.load.From, s.load.To)
+	}
+	return httpapi.WriteJSON(w, loaded)
+}
+
+// ServeLoadTopology replaces the topology.
+func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) error {
+	t, err := m.readTopology(w, r)
+	if err != nil {
+		return err
+	}
+	o := m.orders.Load()
 	var loaded api.TopologyLoaded
 	var renames bool
 	var refusal error
@@ -141,14 +182,18 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 }
 
 // revokedNewcomers returns the revoked hosts of the topology in use that an earlier one lacked.
-func (m *Manager) revokedNewcomers(earlier *topology.Topology) (names []string) {
+func (m *Manager) revokedNewcomers(earlier *topology.Topology) []string {
 	d, err := m.directory()
 	if err != nil || earlier == nil || d.Topology == nil {
 		return nil // the load is done all the same
 	}
-	for _, r := range d.Revoked.List() {
+	return newcomersIn(d.Revoked, earlier, d.Topology)
+}
+
+func newcomersIn(revoked identity.Revoked, earlier, later *topology.Topology) (names []string) {
+	for _, r := range revoked.List() {
 		_, was := earlier.DeviceByStable(r.HostID)
-		if _, is := d.Topology.DeviceByStable(r.HostID); is && !was {
+		if _, is := later.DeviceByStable(r.HostID); is && !was {
 			names = append(names, r.Host)
 		}
 	}

@@ -61,7 +61,7 @@ func (m *Manager) PauseStatus(ctx context.Context) (*api.PauseStatus, error) {
 }
 
 func (m *Manager) pauseStatus(o *orders) *api.PauseStatus {
-	s := &api.PauseStatus{Pauses: append([]api.Pause{}, o.Pauses...), Hosts: len(o.hosts), Paused: len(o.paused)}
+	s := &api.PauseStatus{Pauses: o.Pauses.Listed(o.topology), Hosts: len(o.hosts), Paused: len(o.paused)}
 	m.eachUntold(o, func(name string, paused bool, reach reach) {
 		if paused {
 			s.Untold++

@@ -28,7 +28,7 @@ func (m *Manager) Status(ctx context.Context) (*api.Status, error) {
 	s := &api.Status{
 		Leader: m.Peers.Address, Agents: make([]api.AgentStatus, 0, len(o.hosts)), Profile: o.Options.Profile,
 		Background: found.Background, Notices: slices.Concat(m.notices(o), found.Notices),
-		Pauses: o.Pauses, PausedHosts: len(o.paused), Versions: map[string]int{}, Strangers: m.registry.strangers.List(clock.Mono()),
+		Pauses: o.Pauses.Listed(o.topology), PausedHosts: len(o.paused), Versions: map[string]int{}, Strangers: m.registry.strangers.List(clock.Mono()),
 	}
 	s.AnalysisLag = found.Behind.Round(time.Millisecond).Seconds()
 	if s.Stored, err = m.Stored(ctx); err != nil {

@@ -99,6 +99,18 @@ func (s Set) Relabel(t *topology.Topology) Set {
 	return next
 }
 
+// Listed returns the orders that operators see beside a topology, which may be nil.
+// One for a device that has left is not among them while another device has its name.
+func (s Set) Listed(t *topology.Topology) []api.Pause {
+	return slices.DeleteFunc(append([]api.Pause{}, s...), func(p api.Pause) bool {
+		if t == nil || p.Device == "" {
+			return false
+		}
+		namesake := t.StableNamed(p.Device)
+		return namesake != "" && namesake != deviceOf(p)
+	})
+}
+
 // ForFleet returns the set with the pause of a switch that has all hosts under it as a pause of the fleet.
 func (s Set) ForFleet(above api.StableID) Set {
 	i := slices.IndexFunc(s, func(p api.Pause) bool { return deviceOf(p) == above })

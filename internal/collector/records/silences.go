@@ -52,6 +52,7 @@ func (s *Service) endedMutes(tx *kv.Tx) ([]api.Mute, error) {
 }
 
 // MutesByPresentName returns the silences in force, under the names that their devices and ports have now.
+// One whose target has left is not among them while another has its name.
 func (s *Service) MutesByPresentName(ctx context.Context) ([]api.Mute, error) {
 	mutes, err := s.Mutes(ctx)
 	if err != nil || len(mutes) == 0 {
@@ -61,7 +62,19 @@ func (s *Service) MutesByPresentName(ctx context.Context) ([]api.Mute, error) {
 	for i, m := range mutes {
 		mutes[i] = Relabel(t, m)
 	}
-	return mutes, err
+	return slices.DeleteFunc(mutes, func(m api.Mute) bool { return reassigned(t, m) }), err
+}
+
+// reassigned reports whether a silence's names stand for a device or cable that it does not cover.
+func reassigned(t *topology.Topology, m api.Mute) bool {
+	namesake := m
+	switch {
+	case resolve(t, &namesake) != nil:
+		return false
+	case len(m.LinkIDs) > 0 && len(namesake.LinkIDs) > 0:
+		return !slices.Contains(m.LinkIDs, namesake.LinkIDs[0])
+	}
+	return m.DeviceID != "" && m.DeviceID != namesake.DeviceID
 }
 
 // Relabel gives a silence the names that a topology, which may be nil, has for its target.
