@@ -8,9 +8,7 @@ The project's own documents admit all of these. Each cure below was worked out o
 
 **A restore reuses `seq`** (`TestAReaderOfReportsMissesNoneAfterARestore`). Revisions jump to the timeline's milliseconds, but reports can come faster than one a millisecond, so a second restore of one backup could still reuse them. Microseconds would do, but need 51 bits, and findings' saved checkpoints have 42 for a `seq`. A new leader also measures how much to read again by differences of `seq`, so a jump would cut that short. The cure is a new checkpoint format, or a cursor that names the restore, which is a change to the API. Until then a reader can see a restore in `status`.
 
-**A revoked holder of `agent.pem` can take a name that has had no agent** (`TestARevokedHostCannotTakeANameThatHasHadNoAgent`). Refusing its secret or its address would pass this test and stop no intruder, who can change both. Proof of the address needs running peers, which a new fleet lacks, and an open port, so it would shut out honest hosts that get in today. Credentials for each host are the cure.
-
-**A revoked host keeps the probe key** (`TestARevokedHostsProbeKeyIsReplaced`). `revoke` could start a rotation. An unforced one waits for every silent agent, so in a large fleet it would never end. A forced one cuts off each agent that is out of touch, which the operator must choose. With the shared file, the host could fetch the new key as above.
+What a revoked host could still do has [its own file](what-a-revoked-host-kept.md).
 
 These have no test, because there is no right answer to expect without a new feature:
 

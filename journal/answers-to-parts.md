@@ -10,3 +10,6 @@
 | Backlogs evicted each other | Nothing bounded how many began | First parts get 429 | `TestBacklogsWaitAtTheirFirstPartWhileOthersWouldFillTheStaging` |
 
 Refusing by staged bytes was dropped on paper: abandoned parts would block all for an hour. **Cost.** Every last part waits for its node to catch up.
+
+**What a later fix broke.** Uploads' ids were kept apart by the host that their caller held. An independent test showed that a saved upload's repeated last part then got 409, if the agent's first heartbeat came in between.
+A holder's ids now go by its secret, which a change of hosts leaves alone, and an upload that has begun keeps its id: `TestAnUploadInPartsOutlastsItsCallersFirstClaim`.

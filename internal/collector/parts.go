@@ -32,7 +32,7 @@ func (c *Collector) serveUploadPart(w http.ResponseWriter, r *http.Request) erro
 	if err := c.checkTakesParts(); err != nil {
 		return err
 	}
-	upload, err := c.scopedUpload(upload, fleet.CallerOf(r))
+	upload, err := c.scopedUpload(upload, fleet.CallerOf(r), n > 1)
 	if err != nil {
 		return err
 	}
@@ -49,19 +49,44 @@ func (c *Collector) serveUploadPart(w http.ResponseWriter, r *http.Request) erro
 
 // scopedUpload returns the store's id for an upload, so that nobody else can add to a host's or get its receipt.
 // Callers of the shared file that hold no host cannot be told apart: their parts may come from any address.
-func (c *Collector) scopedUpload(upload uint64, caller identity.Caller) (uint64, error) {
+// An upload that has begun keeps its id, although its caller may since have taken or lost a host.
+func (c *Collector) scopedUpload(upload uint64, caller identity.Caller, begun bool) (uint64, error) {
 	if c.node.Format() < store.Format7 { // older nodes must stage a caller's parts under the same id
 		return upload, nil
 	}
-	var host api.StableID
-	if caller.Shared() {
-		var err error
-		if host, err = c.fleet.AdmittedAs(&caller); host == "" {
-			return upload, err
+	scopedBy := func(owner any) uint64 {
+		digest := sha256.Sum256(fmt.Appendf(nil, "%d %#v", upload, owner))
+		return binary.BigEndian.Uint64(digest[:])
+	}
+	if !caller.Shared() {
+		return scopedBy(caller.Names), nil
+	}
+	host, err := c.fleet.AdmittedAs(&caller)
+	if err != nil {
+		return 0, err
+	}
+	usual, other := scopedBy(caller.Secret), upload
+	if host == "" {
+		usual, other = other, usual
+	} else if caller.Secret == 0 {
+		usual = scopedBy(host)
+	}
+	if begun && c.knowsUpload(other) && !c.knowsUpload(usual) {
+		_, err := c.catchUps.Submit(struct{}{}, 1)
+		if !c.knowsUpload(usual) {
+			return other, fleet.Repeatable(err)
 		}
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %q %q", upload, host, caller.Names))
-	return binary.BigEndian.Uint64(digest[:]), nil
+	return usual, nil
+}
+
+// knowsUpload reports whether this node has an upload's first part or its receipt.
+func (c *Collector) knowsUpload(upload uint64) (known bool) {
+	_ = c.node.View(func(tx *kv.Tx) error { // if it fails, so does the check of the reports
+		known = store.HasBegun(tx, upload)
+		return nil
+	})
+	return known
 }
 
 // checkStagedNames refuses a last part if a name in an earlier one has since passed to another host.

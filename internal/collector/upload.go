@@ -7,6 +7,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -23,9 +24,13 @@ const batchPeriod = 10 * time.Millisecond
 // revocationsParam tells the leader by which revocations a batch was checked, since a follower's may be out of date.
 const revocationsParam = "revocations"
 
+// unownedParam is the argument of fleet.Manager.CheckUnowned.
+const unownedParam = "unowned"
+
 type checkedUpload struct {
 	records     store.Records
 	revocations string // see fleet.Node.RevocationsTag
+	unowned     uint64 // see fleet.Manager.CheckUnowned
 }
 
 // serveUpload acknowledges reports once a majority has them on disk. Repeats are dropped later, when the log is applied.
@@ -41,10 +46,12 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 		}
 	}()
 	var revocations string
+	var unowned uint64
 	var allow func(*api.Report) error
 	checkCaller := func() (err error) {
 		if revocations, err = c.fleet.RevocationsTag(); err == nil {
-			allow, err = c.fleet.ReportCheck(r)
+			unowned = 0
+			allow, err = c.fleet.ReportCheck(r, &unowned)
 		}
 		return err
 	}
@@ -105,7 +112,7 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 		}
 		records = records.Stage(*part, c.node.Format())
 	}
-	leader, err := c.uploads.Submit(checkedUpload{records, revocations}, len(records))
+	leader, err := c.uploads.Submit(checkedUpload{records, revocations, unowned}, len(records))
 	if err != nil && httpapi.StatusOf(err) == http.StatusInternalServerError {
 		w.Header().Set("Connection", "close") // an older agent then picks another node
 	}
@@ -128,8 +135,12 @@ func checkFormat(u ingest.Upload, inForce int) error {
 // commitUploads makes a batch ready for the log, so that the leader has only to date it.
 func (c *Collector) commitUploads(ctx context.Context, uploads []checkedUpload) (leader string, err error) {
 	records, tags := make([]store.Records, len(uploads)), make([]string, len(uploads))
+	var unowned uint64
 	for i, u := range uploads {
 		records[i], tags[i] = u.records, u.revocations
+		if u.unowned != 0 && (unowned == 0 || u.unowned < unowned) {
+			unowned = u.unowned
+		}
 	}
 	packed, tags := store.Pack(records), slices.Compact(tags)
 	c.stats.batches.Add(1)
@@ -142,13 +153,14 @@ func (c *Collector) commitUploads(ctx context.Context, uploads []checkedUpload) 
 		return err
 	}
 	leader, err = c.viaLeader(ctx, func(l *Leader) error {
-		err := l.saveReports(packed, tags)
+		err := l.saveReports(packed, tags, unowned)
 		unsure = unsure || errors.Is(err, replica.ErrDeposed)
 		return unlessFull(err)
 	}, func(leader string) error {
 		var sent atomic.Bool
 		ctx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent.Store(true) }})
-		_, err := c.relay(ctx, leader, pathRelayReports+"?"+url.Values{revocationsParam: tags}.Encode(), packed)
+		query := url.Values{revocationsParam: tags, unownedParam: {strconv.FormatUint(unowned, 10)}}
+		_, err := c.relay(ctx, leader, pathRelayReports+"?"+query.Encode(), packed)
 		unsure = unsure || sent.Load() && httpapi.StatusOf(err) == http.StatusInternalServerError
 		return unlessFull(err)
 	})
@@ -166,7 +178,10 @@ func (c *Collector) commitUploads(ctx context.Context, uploads []checkedUpload) 
 var errUnread = httpapi.Refuse(http.StatusTooManyRequests, "too many reports are waiting to be analysed: try later")
 
 // saveReports is the one way by which reports reach the log.
-func (l *Leader) saveReports(packed store.Packed, revocations []string) error {
+func (l *Leader) saveReports(packed store.Packed, revocations []string, unowned uint64) error {
+	if err := l.manager.CheckUnowned(unowned); err != nil {
+		return err
+	}
 	switch room, err := l.AwaitRoom(); {
 	case err != nil:
 		return replica.ErrNotLeader
@@ -191,5 +206,6 @@ func (l *Leader) serveRelayedReports(w http.ResponseWriter, r *http.Request) err
 	if err := store.Packed(body).Check(); err != nil {
 		return httpapi.Malformed(err)
 	}
-	return httpapi.Done(w, l.saveReports(body, r.URL.Query()[revocationsParam]))
+	unowned := httpapi.NewParams(r).Number(unownedParam) // 0 from a node of 0.5.0
+	return httpapi.Done(w, l.saveReports(body, r.URL.Query()[revocationsParam], unowned))
 }

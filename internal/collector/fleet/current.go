@@ -31,7 +31,7 @@ func (m *Manager) withholdIfDeposed(ctx context.Context, batch []*Beat) {
 	}
 }
 
-// RevocationsTag identifies the revocations and renamings that this node knows.
+// RevocationsTag identifies the revocations, renamings and takeovers that this node knows.
 // A later ReportCheck goes by these, or by newer ones.
 func (n *Node) RevocationsTag() (string, error) {
 	tags, err := n.directoryTags()
@@ -50,7 +50,7 @@ func (n *Node) directoryTags() (directoryTags, error) {
 	return n.directories.tags, nil
 }
 
-// directoryTags are digests of the revocations, and of those with the renamings.
+// directoryTags are digests of the revocations, and of those with the renamings and takeovers.
 // Releases up to 0.5.0 know only the first.
 type directoryTags struct{ revoked, whole string }
 
@@ -71,9 +71,9 @@ func (m *Manager) noteRevocations() {
 	m.Refresh() // a first topology may be about to be saved
 }
 
-// saveNotes is for all notes that may include the revocations or the history.
+// saveNotes is for all notes that may include the revocations, the history or a takeover.
 func (m *Manager) saveNotes(notes map[string][]byte) error {
-	if notes[revokedNote] != nil || notes[historyNote] != nil {
+	if notes[revokedNote] != nil || notes[historyNote] != nil || notes[takeoverNote] != nil {
 		m.revocations.Lock()
 		defer m.revocations.Unlock()
 		defer m.noteRevocations()
@@ -88,7 +88,7 @@ func (m *Manager) SaveReports(packed store.Packed, tags []string) error {
 	defer m.revocations.RUnlock()
 	current := m.revocations.tags
 	if slices.ContainsFunc(tags, func(tag string) bool { return tag != current.whole && tag != current.revoked }) {
-		return httpapi.Refuse(http.StatusPreconditionFailed, "it has yet to learn what was revoked or renamed")
+		return httpapi.Refuse(http.StatusPreconditionFailed, "it has yet to learn what was revoked, renamed or taken over")
 	}
 	_, err := m.Commit(packed.Command(m.Timeline.Now()))
 	return err

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
@@ -15,6 +16,9 @@ import (
 // keyLinger is how long the old key is still accepted after the last agent has stopped signing with it.
 const keyLinger = 5 * time.Second
 
+// exposedNote changes with each revocation, since whoever is revoked knows the key.
+const exposedNote = "collector/key-exposed"
+
 // keyring is the probe keys. A rotation moves on only when every agent that may be probing has reached the
 // present phase, so no agent ever gets a probe that is signed with a key that it lacks.
 type keyring struct {
@@ -22,6 +26,9 @@ type keyring struct {
 	Phase  api.KeyPhase   `json:"phase"`
 	Forced bool           `json:"forced,omitempty"` // silent agents are not waited for
 	Again  bool           `json:"again,omitempty"`  // another rotation follows this one
+
+	Exposed string         `json:"exposed,omitempty"` // the exposedNote that the last rotation answers
+	Without []api.StableID `json:"without,omitempty"` // the hosts that were shut out then, in order
 }
 
 func newKeyring() keyring { return keyring{Keys: []api.ProbeKey{newKey()}, Phase: api.KeySteady} }
@@ -50,13 +57,34 @@ func (k keyring) next() keyring {
 	case api.KeyAccepting:
 		k.Keys, k.Phase = []api.ProbeKey{k.Keys[1], k.Keys[0]}, api.KeySigning
 	case api.KeySigning:
-		steady := keyring{Keys: k.Keys[:1], Phase: api.KeySteady}
+		steady := keyring{Keys: k.Keys[:1], Phase: api.KeySteady, Exposed: k.Exposed}
 		if k.Again {
+			steady.Without = k.Without
 			return steady.rotate(k.Forced)
 		}
 		return steady
 	}
 	return k
+}
+
+// replaceExposed starts a rotation if a revocation has come since the last. That does not wait for revoked hosts.
+func (m *Manager) replaceExposed(k keyring, o *orders) keyring {
+	notes := m.newNoteReader()
+	exposed := string(notes.note(exposedNote))
+	if exposed == k.Exposed {
+		return k
+	}
+	m.Refresh() // so that the revoked get no orders from here on
+	d, err := m.directoryOf(o, notes)
+	if err != nil {
+		return k
+	}
+	next := k.rotate(false)
+	next.Exposed, next.Without = exposed, d.ShutOut()
+	if notes.err != nil {
+		return k
+	}
+	return next
 }
 
 // laggards returns the hosts that the rotation waits for.
@@ -67,7 +95,8 @@ func (r *registry) laggards(o *orders, now time.Duration) (names []string) {
 	r.each(o, func(name string, a *agent) {
 		state := r.state(o, name, now)
 		reached := a != nil && a.holds.keys == o.keyTag && (o.Keys.Phase == api.KeyAccepting || now-a.keysSince > keyLinger)
-		excused := state == "never-seen" || state == "stopped" || state == "silent" && o.Keys.Forced
+		_, shutOut := slices.BinarySearch(o.Keys.Without, o.topology.StableNamed(name))
+		excused := state == "never-seen" || state == "stopped" || state == "silent" && (o.Keys.Forced || shutOut)
 		if !reached && !excused {
 			names = append(names, name)
 		}

@@ -16,7 +16,7 @@ func TestANodeThatCannotReadAClaimTakesNoReport(t *testing.T) {
 	m := startManager(t, twoHosts)
 	must(t, m.awaitOrders())
 	notes := m.newNoteReader()
-	check, err := m.reportCheck(identity.Caller{}, notes)
+	check, err := m.reportCheck(identity.Caller{}, notes, new(uint64))
 	must(t, err)
 	notes.view = func(func(*kv.Tx) error) error { return errors.New("reopening") }
 	err = check(&api.Report{ID: api.ReportID{Run: 1, N: 1}, Agent: "a"})

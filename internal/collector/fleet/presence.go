@@ -146,6 +146,7 @@ func (m *Manager) Govern() {
 			if len(m.registry.laggards(o, now)) == 0 {
 				s.Keys = s.Keys.next()
 			}
+			s.Keys = m.replaceExposed(s.Keys, o)
 		})
 		if err != nil && m.Ctx.Err() == nil {
 			m.Log.Warn("keeping the present plan", "error", err)

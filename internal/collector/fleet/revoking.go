@@ -50,12 +50,7 @@ func (m *Manager) ServeRevoke(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	for _, v := range request.Revocations {
-		if host, ok := o.named(v.Host); ok && request.Lift { // its last agent may have been an impostor
-			m.registry.claims.Release(o.topology.StableDevice(host))
-			nudge(m.registry.claimed)
-		}
-	}
+	nudge(m.replan)
 	awaitLaterCertificates(r.Context())
 	return httpapi.WriteJSON(w, revoked.List())
 }
@@ -85,6 +80,13 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 	if err := revoked.Apply(request, moment); err != nil {
 		return nil, httpapi.BadRequest("%v", err)
 	}
+	lifted := map[api.StableID]identity.Claim{}
+	for _, v := range request.Revocations {
+		if host, ok := o.named(v.Host); ok && request.Lift {
+			id := o.topology.StableDevice(host)
+			lifted[id] = identity.ParseClaim(notes.ofHost(d, claimNote, id))
+		}
+	}
 	if notes.err != nil {
 		return nil, notes.err
 	}
@@ -92,5 +94,16 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 	if err != nil {
 		return nil, err
 	}
-	return revoked, m.saveNotes(map[string][]byte{revokedNote: note})
+	changed := map[string][]byte{revokedNote: note}
+	if !request.Lift {
+		changed[exposedNote] = []byte(digest(note))
+	}
+	if err := m.saveNotes(changed); err != nil {
+		return nil, err
+	}
+	for host, saved := range lifted { // its last agent may have been an impostor
+		m.registry.claims.Release(host, saved, m.Timeline.Now())
+		nudge(m.registry.claimed)
+	}
+	return revoked, nil
 }

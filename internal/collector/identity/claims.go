@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -17,10 +18,14 @@ type Claim struct {
 	Own     bool       `cbor:"3,keyasint,omitempty"` // it has credentials for that host
 	Secret  uint64     `cbor:"4,keyasint,omitempty"` // see creds.Holder; 0 for an agent that has none
 	Stopped bool       `cbor:"6,keyasint,omitempty"` // it has said goodbye; older releases used the key 5
-	// Former is the last other secret that held the host, and FormerUntil is when it lost it.
-	Former      uint64      `cbor:"7,keyasint,omitempty"`
-	FormerUntil api.Instant `cbor:"8,keyasint,omitempty"`
+
+	Former     FormerHolders `cbor:"9,keyasint,omitzero"`
+	Released   bool          `cbor:"10,keyasint,omitempty"` // an operator has left the host to the next agent
+	Challenger bool          `cbor:"11,keyasint,omitempty"` // as in api.Heartbeat
 }
+
+// Vacant reports whether nobody holds the host.
+func (h Claim) Vacant() bool { return h == Claim{} || h.Released }
 
 // Claimant is an agent that sends a heartbeat under a name.
 type Claimant struct {
@@ -30,6 +35,8 @@ type Claimant struct {
 	At       api.Instant // of the heartbeat
 	// Proven says that it has answered the challenges to the host's address.
 	Proven bool
+	// Suspect says that it may be a revoked machine, and so gets even a vacant host only with proof.
+	Suspect bool
 	// Probing says that peers still get probes from the host, although its heartbeats have stopped.
 	Probing bool
 	// Owns reports whether the topology gives an address to the host.
@@ -48,6 +55,7 @@ type Claims struct {
 	mu      sync.Mutex
 	held    map[api.StableID]holder
 	unsaved map[api.StableID]bool
+	taken   map[api.StableID]bool // of those, the hosts that have passed to another agent
 }
 
 type holder struct {
@@ -78,9 +86,12 @@ func (cs *Claims) Admit(host api.StableID, c Claimant, saved func() Claim, p Pat
 	if err := h.yield(c, now-max(h.heard, p.Since), p); err != nil {
 		return false, err
 	}
-	c.Former, c.FormerUntil = h.Former, h.FormerUntil
-	if h.Secret != 0 && h.Secret != c.Secret {
-		c.Former, c.FormerUntil = h.Secret, c.At
+	c.Former = h.Former
+	if h.Secret != c.Secret || h.Run != c.Run && h.Run != c.Previous { // machines from one image share a secret
+		c.Former = h.Former.with(h.Secret, c.At)
+	}
+	if h.Claim != (Claim{}) && (h.Secret != c.Secret || c.Own && !h.Own && h.Source != c.Source) {
+		cs.taken[host] = true
 	}
 	cs.held[host] = holder{c.Claim, now}
 	if changed = c.Claim != h.Claim; changed {
@@ -100,8 +111,10 @@ func (h Claim) yield(c Claimant, quiet time.Duration, p Patience) error {
 	down := h.Stopped || silent && !c.Probing
 	atHome := c.Owns(c.Source)
 	switch {
-	case h == Claim{} || c.Own:
+	case c.Own || h.Released || h.Vacant() && (!c.Suspect || c.Proven || atHome):
 		return nil
+	case h.Vacant():
+		return fmt.Errorf("%s has had no agent, a revoked host has agent.pem too, and %w", c.Name, ErrUnproven)
 	case c.Source == h.Source && (hasSecret || knowsRun || down || quiet >= p.SameSource):
 		return nil
 	case down && (hasSecret || atHome):
@@ -117,16 +130,41 @@ func (h Claim) yield(c Claimant, quiet time.Duration, p Patience) error {
 }
 
 // Release leaves a host to whichever agent claims it next.
-func (cs *Claims) Release(host api.StableID) {
+func (cs *Claims) Release(host api.StableID, saved Claim, at api.Instant) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.prepare()
-	cs.held[host], cs.unsaved[host] = holder{}, true
+	h := cmp.Or(cs.held[host].Claim, saved)
+	cs.held[host], cs.unsaved[host] = holder{Claim: Claim{Released: true, Former: h.Former.with(h.Secret, at)}}, true
+}
+
+// MovedAway notes that a host's saved holder has taken another. If the host's agent still runs, that was a copy of it.
+func (cs *Claims) MovedAway(host api.StableID, saved Claim, p Patience, at api.Instant, now time.Duration) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.prepare()
+	h := cmp.Or(cs.held[host], holder{Claim: saved})
+	if h.Secret == saved.Secret && (h.Stopped || now-max(h.heard, p.Since) >= p.SameSource) {
+		h.Former = h.Former.with(h.Secret, at)
+		cs.held[host], cs.unsaved[host] = h, true
+	}
+}
+
+// WasTaken reports, once, that a host from Unsaved has passed to another agent.
+func (cs *Claims) WasTaken(host api.StableID) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	taken := cs.taken[host]
+	if !cs.unsaved[host] {
+		delete(cs.taken, host)
+	}
+	return taken
 }
 
 func (cs *Claims) prepare() {
 	if cs.held == nil {
 		cs.held, cs.unsaved = map[api.StableID]holder{}, map[api.StableID]bool{}
+		cs.taken = map[api.StableID]bool{}
 	}
 }
 

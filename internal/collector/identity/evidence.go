@@ -106,7 +106,7 @@ func (d *Directory) CheckReport(c *Caller, r *api.Report, claim func(host api.St
 		return nil
 	}
 	switch held := claim(t.StableDevice(host)); {
-	case held == Claim{}, !held.Own && (held.Source == c.Source || held.Secret != 0 && held.Secret == c.Secret):
+	case held.Vacant(), !held.Own && (held.Source == c.Source || held.Secret != 0 && held.Secret == c.Secret):
 		return nil
 	}
 	return NotHolderError{fmt.Errorf("another agent is running as %s, or was the last to", name)}
@@ -142,7 +142,7 @@ func (d *Directory) reporter(c *Caller, r *api.Report, claim func(api.StableID) 
 		return "", err
 	}
 	held := claim(holders[0].host)
-	secretless := held != Claim{} && held.Secret == c.Secret // such an agent is known by its address
+	secretless := !held.Vacant() && held.Secret == c.Secret // such an agent is known by its address
 	if !secretless && slices.ContainsFunc(holders, func(t tenure) bool { return d.checkHost(c, t.host) != nil }) {
 		return "", fmt.Errorf("it may be from the revoked machine that was called %.100q", r.Agent)
 	}

@@ -25,18 +25,35 @@ func (d *Directory) MaySpeakFor(c *Caller, hosts []api.StableID) bool {
 	})
 }
 
+// RevokesAnyHost reports whether some machine is revoked by its name.
+func (d *Directory) RevokesAnyHost() bool { return len(d.revokedHosts) > 0 }
+
+// Revokes reports whether a host has a revocation, even if it has since been given new credentials.
+func (d *Directory) Revokes(host api.StableID) bool {
+	_, revoked := d.revokedHosts[host]
+	return revoked
+}
+
+// ShutOut returns the revoked hosts that have shown no later credentials, in order.
+func (d *Directory) ShutOut() (hosts []api.StableID) {
+	for host, r := range d.revokedHosts {
+		if !d.Used(host).Newest.After(r.At) {
+			hosts = append(hosts, host)
+		}
+	}
+	slices.Sort(hosts)
+	return hosts
+}
+
 // IsOwnPast reports whether the caller made a report while it held the host that the report names.
 // An impostor that was turned out can so add nothing about later times.
 func (d *Directory) IsOwnPast(c *Caller, r *api.Report, claim func(api.StableID) Claim) bool {
 	host := d.Topology.StableNamed(r.Agent)
-	_, revoked := d.revokedHosts[host]
-	held := claim(host)
-	end := held.FormerUntil
+	end, held := claim(host).Former.until(c.Secret)
 	if r.Guessed {
 		end = end.Add(guessSlack)
 	}
-	return c.Secret != 0 && c.Secret == held.Former && !revoked && !c.Run.IsAnothers(c) &&
-		latestInstant(reflect.ValueOf(r)) <= end
+	return held && !d.Revokes(host) && !c.Run.IsAnothers(c) && latestInstant(reflect.ValueOf(r)) <= end
 }
 
 // latestInstant searches every field, so that no kind of evidence can be overlooked.
