@@ -20,7 +20,7 @@ func revokeCommand() *cli.Command {
 		Name:  "revoke",
 		Usage: "shut out agents' credentials",
 		Description: "For a HOST, it revokes all that were issued to it until now, and its use of agent.pem; new ones work. Without arguments, it lists the revocations.\n" +
-			"A revoked agent still knows the probe key, so follow with `dropsight rotate-key --force`.",
+			"It also starts to replace the probe key. If that waits for silent agents, run `dropsight rotate-key --force`.",
 		ArgsUsage: "[HOST...]",
 		// These never come from the environment, where one left over would revoke unasked.
 		Flags: connectFlags(append(authorFlags(),

@@ -91,13 +91,13 @@ func (s *Sorter) sort(tx *kv.Tx, p *Prune, totals Totals, o Outlook) (Sorted, er
 	newer := totals.ReportBytes - totals.tierBytes() // the bytes from this chunk on
 	for key, c := range tx.Ascend(kv.Key(reportTable), kv.Key(reportTable)) {
 		undecided := kv.Number(key) > o.Decided
-		if kv.Number(key) > totals.Located || undecided && newer <= p.ReportBytes/2 {
+		// A room that fills within seconds must still bound a steady stream of fresh reports.
+		crowdedOut := kv.Number(key) <= o.Weighed && newer+totals.tierBytes() > p.ReportBytes+p.ReportBytes/4
+		if kv.Number(key) > totals.Located || undecided && !crowdedOut && newer <= p.ReportBytes/2 {
 			break
 		}
 		e := evidenceOf(c)
-		// A room that fills within seconds must still bound a steady stream of fresh reports.
-		crowdedOut := newer > p.ReportBytes && kv.Number(key) <= o.Weighed && !e.late
-		if undecided && e.any && !crowdedOut {
+		if undecided && e.any && (e.late || !crowdedOut) {
 			break
 		}
 		harms, newer = append(harms, e.harms...), newer-int64(len(c))

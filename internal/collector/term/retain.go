@@ -17,8 +17,6 @@ const (
 	retainPeriod = 250 * time.Millisecond
 	// Running time is committed in steps of a 64th of the shorter age limit, and at least this often.
 	maxAgeStep = 5 * time.Minute
-	// weighedAfter is how long after its reading a fresh report has been weighed, and is of no use to a next leader.
-	weighedAfter = locate.ReplayLeast + takeOverTime
 )
 
 // Retain counts the time by which data ages, and removes what has passed the limits of retention.
@@ -80,7 +78,7 @@ func (r *retainer) due(now, behind time.Duration) (change store.Change, err erro
 		change.Notes, r.noted = map[string][]byte{readingsNote: r.readings.encode(now)}, now
 	}
 	outlook := store.Outlook{
-		Format: r.Format(), Decided: r.readings.by(now - decidedAfter), Weighed: r.readings.by(now - max(weighedAfter, lagging)),
+		Format: r.Format(), Decided: r.readings.by(now - decidedAfter), Weighed: r.readings.by(now - lagging),
 	}
 	if lagging > api.FoundWithin {
 		outlook.WaitingSince = r.Timeline.Now().Add(-lagging)
