@@ -61,7 +61,7 @@ func TestLeadersThatEachLastOnlySecondsStillRemoveReports(t *testing.T) {
 	term, last := withReports(t, 1)
 	must.Do(term.Change(store.Change{Located: last}))
 	leaders := 1
-	for leaders < 10 && firstPrune(term, 6*time.Second, func(time.Duration) time.Duration { return 0 }) == 0 {
+	for leaders < 10 && firstPrune(term, 5*time.Second, func(time.Duration) time.Duration { return 0 }) == 0 {
 		leaders++
 	}
 	if leaders != 2 {
