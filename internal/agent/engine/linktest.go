@@ -13,7 +13,7 @@ import (
 // StartTasks begins the agent's parts in link tests.
 func (e *Engine) StartTasks(tasks []api.Task) {
 	for _, task := range tasks {
-		if e.tester.Start(task, e.now); len(task.Send) > 0 {
+		if e.tester.Start(task, e.now); len(task.Send) > 0 && slices.ContainsFunc(task.Traces, asksASwitch) {
 			e.tracer.Yield(e.now)
 		}
 		if task.Hush {
@@ -21,6 +21,8 @@ func (e *Engine) StartTasks(tasks []api.Task) {
 		}
 	}
 }
+
+func asksASwitch(t api.TraceTask) bool { return t.Ask != 0 }
 
 // TaskResults returns those of the tasks that have ended since the last call.
 func (e *Engine) TaskResults() []api.TaskResult { return e.tester.Results() }

@@ -76,6 +76,7 @@ type Tracer struct {
 	traces   map[api.Tuple]*Trace
 	queue    []*Trace    // the same traces, oldest first
 	silent   int         // traces of harmed trains in a row that a key hop has left unanswered
+	silentAt api.Instant // the latest of those
 	yields   api.Instant // until then such traces give way
 	hushed   api.Instant // until then surveys and the traces of lost trains do
 	named    bool        // some switch has named the port that a probe came in by
@@ -92,7 +93,7 @@ func (tr *Tracer) Start(tuple api.Tuple, dscp uint8, route Route, urgency wire.U
 	if t := tr.traces[tuple]; t != nil && t.path.At >= harmed {
 		return t
 	}
-	if urgency != wire.Whole && now < tr.yields && tr.silent >= exhausted {
+	if urgency != wire.Whole && tr.givesWay(now) {
 		return nil
 	}
 	// Where a whole train went missing, it matters where the trace dies.
@@ -106,6 +107,12 @@ func (tr *Tracer) Start(tuple api.Tuple, dscp uint8, route Route, urgency wire.U
 // Yield says that a test wants replies for a while. A switch that has stopped answering this host gives about one a second,
 // and a heavy fault's hits would take each as it comes.
 func (tr *Tracer) Yield(now api.Instant) { tr.yields = now.Add(yieldFor) }
+
+// givesWay reports whether harmed trains go untraced for a test's sake. Only their traces can show that switches answer again,
+// so a silence counts for no longer than a switch takes to earn a reply.
+func (tr *Tracer) givesWay(now api.Instant) bool {
+	return now < tr.yields && tr.silent >= exhausted && now.Sub(tr.silentAt) < time.Second/askerRate
+}
 
 // Hush leaves the switches' replies to an inquiry for a while. Surveys and the traces of lost trains,
 // which a total loss sets off, would take each as it comes.
@@ -177,7 +184,7 @@ func (tr *Tracer) Step(now api.Instant) {
 			// it has been asked too much, and the budget is better spent on first rounds for other five-tuples.
 			storm := t.urgency <= wire.Heavy && tr.budget.replies.TokensAt(now.Time()) < float64(tr.budget.replies.Burst())/2
 			if t.rounds == 1 && t.urgency <= wire.Heavy && !t.Whole() {
-				tr.silent++
+				tr.silent, tr.silentAt = tr.silent+1, now
 			}
 			t.Done = t.rounds > 1 || storm || !tr.ask(t, ^t.answered(), now)
 		}

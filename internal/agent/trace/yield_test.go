@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -27,5 +28,28 @@ func TestHitsLeaveAnExhaustedSwitchToATest(t *testing.T) {
 	}
 	if now = now.Add(yieldFor); !traces() {
 		t.Error("it does not ask again after the test")
+	}
+}
+
+func TestHitsAreTracedAgainThoughTestsGoOn(t *testing.T) {
+	tr, now := New(func(wire.Outgoing) error { return nil }), api.Instant(1e6)
+	tr.SetBudget(100, 100)
+	traced := map[bool]int{}
+	for i := range uint16(100) {
+		answers := i >= 50
+		now = now.Add(100 * time.Millisecond)
+		tr.Yield(now)
+		tr.Step(now)
+		tuple := api.Tuple{SrcPort: i}
+		if tr.Start(tuple, 0, Route{Hops: 3, KeyHops: 2}, wire.Faint, now, now) == nil {
+			continue
+		}
+		traced[answers]++
+		if answers {
+			tr.Reply(wire.Reply{Tuple: tuple, Distance: 2, From: netip.IPv6Loopback()})
+		}
+	}
+	if traced[false] > exhausted+5 || traced[true] < 39 {
+		t.Errorf("of 50 hits, %d are traced while switches are silent, and %d once they answer", traced[false], traced[true])
 	}
 }
