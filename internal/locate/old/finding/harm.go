@@ -74,7 +74,8 @@ func (t *Tracker) Prove(losses *pool.Pool, proof loop.Proof, now api.Instant) {
 func (t *Tracker) Faulty(now api.Instant) map[topology.LinkID]bool {
 	faulty := map[topology.LinkID]bool{}
 	for _, f := range t.all {
-		if f.kind != api.Corruption && f.Published != api.Closed && t.stands(f) && !t.trickles(f) && now.Sub(f.total.during.Until) < publish.CloseAfter/2 {
+		if f.kind != api.Corruption && f.Published != api.Closed && t.stands(f) && !t.trickles(f) && !f.discardsSome() &&
+			now.Sub(f.total.during.Until) < publish.CloseAfter/2 {
 			for _, l := range f.links {
 				faulty[l] = true
 			}
@@ -86,6 +87,12 @@ func (t *Tracker) Faulty(now api.Instant) map[topology.LinkID]bool {
 		}
 	}
 	return faulty
+}
+
+// discardsSome reports whether a finding is of a switch that discards all traffic of some hosts, and spares the rest.
+// That gives no warning, and no count in a test, so it accounts for none and need not be avoided.
+func (f *finding) discardsSome() bool {
+	return f.form == oneSwitch && f.total.hole() && (scoped(f.sites[0]) || f.lostUntil != 0 && f.perTrain < 0.5)
 }
 
 // Losing returns the likeliest site of each finding that has just lost or delayed probes. A queue or a delay counts as total, so that tests keep off it.
