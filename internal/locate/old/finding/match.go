@@ -70,6 +70,7 @@ func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled m
 				(p.within(&f.place) || f.within(&p)) && f.resembles(hits)
 		// Twins that stand are as good as named, so a longer list is more of theirs only if they head it.
 		similar = similar && (f.named() || !t.stands(f) || slices.Contains(f.sites, p.sites[0]))
+		similar = similar && !t.goesBeyond(f, hits)
 		return similar && (!p.named() || p.form == oneCable) && f.span(publish.CloseAfter+reportLag).Meets(during)
 	}); f != nil {
 		if p.named() {
