@@ -46,6 +46,10 @@ func (t *Tracker) weighQueue(f *finding, now api.Instant) {
 	if f.queuedElsewhere = f.Published == "" && !is && 5*len(hits) < len(f.hits); f.queuedElsewhere {
 		f.queuedElsewhere, _ = congested(marksOf(f.hits, trickle))
 	}
+	if t.losesWhileEmpty(f) {
+		f.congested, f.queuedElsewhere, f.doubted = false, false, 0
+		return
+	}
 	// Once it has been saved as congestion, it takes a silent fault to change that.
 	saved := f.shown != nil && f.shown.Kind == api.Congestion
 	if is = is || f.queuedElsewhere; is || !f.congested || saved && silent == 0 {
