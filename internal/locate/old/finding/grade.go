@@ -353,7 +353,8 @@ func (t *Tracker) routedAround(f *finding, now api.Instant) bool {
 		if s.Kind == route.Switch {
 			back = 3 * time.Second
 		}
-		return t.Meter.Crossed(s, interval.Of(outage.Until.Add(interval.Grain), outage.Until.Add(back))) < several
+		after := interval.Of(outage.Until.Add(interval.Grain), outage.Until.Add(back))
+		return t.Meter.Crossed(s, after) < several && !t.answersAgain(s, outage, after)
 	}
 	// Loss that went on for so long, and ended with every suspect still in use, was not noticed by routing.
 	if len(down) > 0 && (outage.Length() < lull || slices.ContainsFunc(down, left)) {
