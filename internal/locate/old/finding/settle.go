@@ -136,7 +136,7 @@ func (t *Tracker) settle(w *weighing, v *infer.Verdict, own []*pool.Hit) (outcom
 				}
 			}
 		}
-		at := t.placeOf(p.Kind, v, own)
+		at := t.placeBeside(t.avoidedBy(v, own, upheld), v, own)
 		if f != nil && t.stands(f) && f.sites[0] == v.Site {
 			at, own = f.place, t.sparingOthers(own, f, upheld)
 		} else if rest := t.sparing(own, &at, upheld); 2*len(rest) < len(own) && !t.goesRound(v, own, rest) {
