@@ -74,6 +74,7 @@ func (t *Tracker) vet(f *finding, now api.Instant) {
 			}
 		}
 		v.public = t.widened(f, ruling.Suspects)
+		v.covered = v.covered && !t.exceeds(f, others, now)
 		// The search takes a fault that picks pairs of hosts for many, at those hosts. One finding is enough.
 		v.covered = v.covered || ruling.Selective && len(ruling.Suspects) > 0 && slices.ContainsFunc(slices.Concat(others, peers), func(g *finding) bool {
 			return (g.Published == api.Open || g.total.trains > f.total.trains) && !g.vetting.covered && !g.vetting.public.named() && g.vetting.public.overlaps(&v.public)
