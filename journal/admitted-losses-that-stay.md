@@ -2,7 +2,7 @@
 
 The project's own documents admit all of these. Each cure below was worked out on paper only, and none was built.
 
-**A crash on a full or hung disk loses waiting reports** (`TestAReportOutlivesACrashOnAFullDisk`). An agent that can reach neither a disk nor a collector has nowhere to keep them, so a hung or failing disk has no cure. For a full one, the log could reserve its blocks in advance. But a merge and each start write a second file, so a whole backlog needs twice the folder's bound of 3 MB, on every host and at all times. A smaller reserve only puts the loss off. Writes that go on succeeding would also hide `DISK FULL`.
+**A crash on a hung disk loses waiting reports** (`TestAReportOutlivesACrashOnAHungDisk`). An agent that can reach neither a disk nor a collector has nowhere to keep them. A full disk now has [a reserve](a-reserve-for-a-full-disk.md).
 
 **A rollback doubles reports once earlier runs fill the spool** (`TestARollbackDoublesNothingThoughEarlierRunsFillTheSpool`). [No bounded spool](backlogs-saved-whole.md) can keep any number of runs apart.
 

@@ -2,6 +2,7 @@ package spool
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -26,15 +27,20 @@ func TestARollbackDoublesNothingThoughEarlierRunsFillTheSpool(t *testing.T) {
 	if saved != runs {
 		failure = fmt.Errorf("%d losses are saved twice", saved-runs)
 	}
-	known.Expect(t, "agent-disk", "^2 losses are saved twice", failure)
+	known.Expect(t, "rollback-full-spool", "^2 losses are saved twice", failure)
 }
 
-func TestAReportOutlivesACrashOnAFullDisk(t *testing.T) {
-	dir := t.TempDir()
+func TestAReportOutlivesACrashOnAHungDisk(t *testing.T) {
+	dir, hang := t.TempDir(), make(chan error)
 	s := must.Get(Open(dir))
-	s.disk.sync = full
-	s.Add(report(1, 1)) // this one is written, though its sync fails
+	s.disk.sync, s.disk.patience = func(*os.File) error { hang <- nil; return <-hang }, time.Millisecond
+	s.Add(report(1, 1))
+	<-hang // that one is written, though its sync hangs
 	s.Add(report(2, 1))
+	close(hang)
+	for s.disk.hung.Load() {
+		time.Sleep(time.Millisecond)
+	}
 	crash(s)
 	s = must.Get(Open(dir))
 	defer s.Close()

@@ -31,6 +31,7 @@ func (s *Spool) settle(err error) bool {
 			entries[i].written = true
 		}
 	}
+	s.emptyReserve()
 	if s.failure.Swap(nil) != nil {
 		slog.Info("the spool can be written again")
 	}
@@ -46,7 +47,7 @@ func (s *Spool) fail(err error) {
 	s.disk.abandon()
 	s.retryAt = clock.Mono() + RetryEvery
 	if s.failure.Swap(&err) == nil {
-		slog.Error("THE SPOOL CANNOT BE WRITTEN: reports are still delivered, but a crash would lose those that wait", "error", err)
+		slog.Error("THE SPOOL CANNOT BE WRITTEN: reports are still delivered, but a crash could lose those that wait", "error", err)
 	}
 }
 
@@ -92,6 +93,7 @@ func (s *Spool) remove(ids []api.ReportID) {
 	case s.disk.log == nil:
 		if live == 0 {
 			s.disk.dropStale()
+			s.emptyReserve()
 		}
 	case s.disk.size <= 2*live+slack && !compressed:
 		err = s.disk.append(idRecord(kindAcked, ids), false)

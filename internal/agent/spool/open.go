@@ -51,6 +51,7 @@ func (s *Spool) load() error {
 	s.used = name != ""
 	s.refused.Store(int64(len(s.refusedNames())))
 
+	records = s.loadReserve(records)
 	s.sealed, s.held = replay(records)
 	if intact && name != staleFile {
 		s.held = shrinkEarlier(s.sealed, s.held, &s.ids)
@@ -65,7 +66,9 @@ func (s *Spool) load() error {
 		s.sealed, s.held = replay(records) // the log keeps the reports as they were before any merge
 		s.sealAll()
 	}
-	s.settle(err)
+	if s.settle(err) {
+		s.disk.takeReserve()
+	}
 	return nil
 }
 

@@ -42,6 +42,7 @@ type Spool struct {
 	sealed, held []entry
 	aside        []entry // refused, but left in the log because the disk took no file for them
 	earlier      int     // how many of held, from the first, earlier runs left
+	reserved     int     // bytes in use in the reserve
 	damage       string
 	merged       int           // bytes that the last merge left
 	mergeFrom    time.Duration // on clock.Mono: the end of the respite, or 0 if none has begun since the last merge
@@ -64,7 +65,7 @@ func (s *Spool) Len() int { return int(s.waiting.Load()) + s.LenRefused() }
 // LenRefused returns how many of them are set aside.
 func (s *Spool) LenRefused() int { return int(s.refused.Load() + s.unfiled.Load()) }
 
-// Err returns why the disk cannot be written, or nil. Reports are then kept in memory only.
+// Err returns why the disk cannot be written, or nil. Reports past the reserve are then kept in memory only.
 func (s *Spool) Err() error {
 	if err := s.failure.Load(); err != nil {
 		return *err
@@ -78,7 +79,7 @@ func (s *Spool) Add(reports ...api.Report) {
 	s.mu.Lock()
 	defer s.unlock()
 	var records []byte
-	before, room := len(s.sealed), window-sizeOf(s.sealed)
+	before, room := len(s.sealed), max(window-sizeOf(s.sealed), s.reserveRoom())
 	for _, r := range reports {
 		for _, e := range s.ids.issue(r) {
 			if len(s.held) == 0 && room > 0 {
@@ -93,6 +94,8 @@ func (s *Spool) Add(reports ...api.Report) {
 	added := idsOf(s.sealed[before:])
 	if s.write(records) {
 		announce(added)
+	} else {
+		s.fillReserve()
 	}
 	if s.overflows() && clock.Mono() >= s.mergeFrom {
 		s.merge()
@@ -155,7 +158,7 @@ func (s *Spool) Close() error {
 	s.write(nil)
 	s.disk.closeLog()
 	s.disk.dir.Close()
-	lost := slices.DeleteFunc(slices.Concat(s.aside, s.sealed, s.held), func(e entry) bool { return e.written })
+	lost := unwritten(slices.Concat(s.aside, s.sealed, s.held))
 	if len(lost) > 0 {
 		return fmt.Errorf("%d reports are neither delivered nor on disk: %w", len(lost), s.Err())
 	}

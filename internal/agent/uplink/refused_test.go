@@ -27,6 +27,7 @@ type choosy struct {
 	staged map[int][]api.Report
 	saves  int
 	old    bool // it takes no parts
+	small  bool // any upload in parts is past its limits
 	saveOf map[api.ReportID]int
 }
 
@@ -47,6 +48,10 @@ func (c *choosy) serve(w http.ResponseWriter, r *http.Request) {
 	}
 	part, _ := strconv.Atoi(r.URL.Query().Get("part"))
 	if c.staged[part] = upload.Reports; r.URL.Query().Get("part") != r.URL.Query().Get("of") {
+		return
+	}
+	if c.small && r.URL.Path == api.PathReportParts {
+		w.WriteHeader(http.StatusRequestEntityTooLarge)
 		return
 	}
 	c.saves++
@@ -148,10 +153,20 @@ func TestReportsStayInLineWhileTheirAgentWaitsForItsHost(t *testing.T) {
 
 func TestHeldReportsAreSavedTogetherBesideAnOldCollector(t *testing.T) {
 	t.Parallel()
+	known.Expect(t, "rollback-old-collector", "part by part", savedTogether(t, http.StatusNotFound))
+}
+
+func TestHeldReportsAreSavedTogetherPastAnUploadsLimits(t *testing.T) {
+	t.Parallel()
+	known.Expect(t, "rollback-large-backlog", "part by part", savedTogether(t, http.StatusRequestEntityTooLarge))
+}
+
+// savedTogether delivers a backlog to collectors that refuse it as a whole, with the given status.
+func savedTogether(t *testing.T, refusal int) error {
 	u, c := openWithChoosy(t, t.TempDir())
 	defer u.spool.Close()
 	c.Lock()
-	c.old = true
+	c.old, c.small = refusal == http.StatusNotFound, refusal == http.StatusRequestEntityTooLarge
 	c.Unlock()
 	spoolBacklog(u, 12)
 	if err := u.deliverAll(t.Context()); err != nil || u.spool.Len() > 0 {
@@ -163,5 +178,5 @@ func TestHeldReportsAreSavedTogetherBesideAnOldCollector(t *testing.T) {
 	if c.saveOf[api.ReportID{Run: u.runID, N: 4}] != c.saves {
 		failure = errors.New("they are saved part by part")
 	}
-	known.Expect(t, "agent-disk", "part by part", failure)
+	return failure
 }
