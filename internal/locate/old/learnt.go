@@ -34,11 +34,12 @@ type learnt struct {
 	Agreed, Tested []siteOdds
 }
 
-// siteOdds is what one site's faults have shown. It goes by names.
+// siteOdds is what one site's faults have shown. It goes by its id, and without one by names.
 type siteOdds struct {
 	Kind   route.Kind
 	Link   api.Link // of a link or cable
 	Device string   // of any other site
+	ID     api.StableID
 	Odds   float64
 }
 
@@ -48,9 +49,10 @@ func (l *Locator) nameOdds(shown map[route.Site]float64) (named []siteOdds) {
 		switch {
 		case s.Scope.By != route.All:
 		case s.Kind <= route.Cable:
-			named = append(named, siteOdds{Kind: s.Kind, Link: l.fabric.API(s.Link), Odds: odds})
+			named = append(named, siteOdds{Kind: s.Kind, Link: l.fabric.API(s.Link), ID: l.fabric.StableLink(s.Link), Odds: odds})
 		default:
-			named = append(named, siteOdds{Kind: s.Kind, Device: l.fabric.Devices[s.Device].Name, Odds: odds})
+			name, id := l.fabric.Devices[s.Device].Name, l.fabric.StableDevice(s.Device)
+			named = append(named, siteOdds{Kind: s.Kind, Device: name, ID: id, Odds: odds})
 		}
 	}
 	slices.SortFunc(named, func(a, b siteOdds) int {
@@ -62,11 +64,15 @@ func (l *Locator) nameOdds(shown map[route.Site]float64) (named []siteOdds) {
 // inheritOdds takes in those of the sites that the topology still has. A fault that is weighed again counts once.
 func (l *Locator) inheritOdds(shown *map[route.Site]float64, named []siteOdds) {
 	for _, n := range named {
-		if link, found := l.fabric.Find(n.Link); found && n.Kind == route.Link {
+		link, found := l.fabric.LinkByStable(n.ID)
+		if !found {
+			link, found = l.fabric.Find(n.Link)
+		}
+		if found && n.Kind == route.Link {
 			agree(shown, route.LinkSite(link), n.Odds)
 		} else if found && n.Kind == route.Cable {
 			agree(shown, l.fabric.CableSite(link), n.Odds)
-		} else if d, found := l.fabric.Named(n.Device); found {
+		} else if d, found := l.fabric.Named(l.fabric.NameOf(n.ID, n.Device)); found {
 			agree(shown, route.Site{Kind: n.Kind, Device: d}, n.Odds)
 		}
 	}
