@@ -6,6 +6,7 @@ import (
 
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/agent/wire"
+	"dropsight/internal/agent/wire/wiretest"
 	"dropsight/internal/api"
 )
 
@@ -18,7 +19,15 @@ func TestCallsTellADeadCableFromAGatewayThatFellSilentUnwatched(t *testing.T) {
 				p.doubt(c, unvouched.Gateway{Last: new(wire.Neighbour), Peers: p.roster.Racks[0][1:]})
 			}, func(p *play, from, _ int, out *wire.Outgoing) bool {
 				if out.Via != nil {
-					calls++
+					reader := wire.Reader{Ports: p.nodes[0].ports, Keys: p.nodes[0].plan.Keys}
+					reader.Read(wiretest.Split(*out, 0)[0], false, func(a *wire.Arrival) {
+						if isCall(&a.Header) {
+							calls++
+						}
+					})
+					if isProbe(out) || p.nodes[0].plan.Paused {
+						t.Error("it sends probes past the table, or anything in a pause")
+					}
 					return dead
 				}
 				return from == 0 && p.after(lapse)
@@ -32,7 +41,7 @@ func TestCallsTellADeadCableFromAGatewayThatFellSilentUnwatched(t *testing.T) {
 			nd.paused = false
 			reassign(nil, nd)
 			p.run(12 * time.Second)
-			if got := nd.blames(); got != want || !dead && calls > 2 {
+			if got := nd.blames(); got != want || !dead && calls > int(12*time.Second/callEvery) {
 				t.Errorf("stalled %t, dead %t: after %d calls it blames %s", stalled, dead, calls, got)
 			}
 		}
