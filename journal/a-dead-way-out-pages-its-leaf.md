@@ -1,9 +1,16 @@
-# A host's dead way out also pages its leaf
+# A host's dead way out also paged its leaf
 
-**Found by** an independent test of hosts, on real agents. 0.5.0 has it too. **It is not fixed.**
-A rack is one subnet, one host's way out drops everything, and the leaf keeps its entry for that host. The cable pages. Once the rack-mates' entries for the host fail, a second finding names the leaf.
+**Found by** an independent test of hosts, on real agents. 0.5.0 has it too.
+A rack is one subnet, one host's way out drops everything, and the leaf keeps its entry for that host. The cable pages. Once the rack-mates' entries for the host failed, a second finding named the leaf.
+A later test paged the leaf with no bad cable at all: by a host's own firewall, and by two rack-mates that could not resolve each other from the start.
 
-**Likely cause.** The mates' kernels discard their probes for that host, and the mates vouch for them, while routed probes still arrive.
+**Cause.** The mates' kernels discard their probes for that host, and the mates vouched for them, while routed probes still arrived.
 
-**A failed attempt.** The mates stopped reporting those visits as unanswered. That passed an engine test, but on real agents the leaf was named as before.
-Their parts in the leader's tests still vouch for what is discarded, and so does `verify`'s burst: it lost a third of its probes towards that host. That is the next thing to try.
+**Fix.** Probes for a peer on the link whose entry has failed are no evidence, while other peers answer. Tests send it nothing. The same holds for a permanent entry whose peer has never been heard.
+A host that nobody answers still vouches, so the finding for its own dead cable goes on.
+
+**Tests.** `TestVisitsThatTheKernelDiscardsForARackMateAreNoLoss`, `TestAPermanentEntryForAMateThatWasNeverHeardMayBeWrong`.
+
+**A failed attempt.** At first the mates only stopped reporting those visits. That passed an engine test, but on real agents the leaf was named as before: their parts in the leader's tests still vouched.
+
+**Cost.** A switch that drops all frames between just two rack-mates, ARP included, is seen only until their entries fail.

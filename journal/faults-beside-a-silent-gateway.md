@@ -1,17 +1,25 @@
 # Floor faults beside a dead host, a silent gateway and a renaming
 
-**Found by** [an earlier check](check-of-staged-uploads-and-stable-ids.md), in which 1 of 7 was named and paged. It was run again after [the new judging of next hops](judging-silent-gateways-again.md). **It is not fixed.**
+**Found by** [an earlier check](check-of-staged-uploads-and-stable-ids.md), in which 1 of 7 was named and paged.
+Real agents run on four leaves with two hosts each, and three spines, with Linux's default limit on ICMP. Seven faults drop 0.03% for 2 s each.
+Later runs gave 1 and 2 of 7; 3 without the renamings, and 4 without the silent gateway. None named a healthy link.
 
-Real agents ran on four leaves with two hosts each, and three spines, with Linux's default limit on ICMP. The same seven faults of 0.03% for 2 s were played in each run. The last two runs shared three cores.
+It had three causes.
 
-| beside a dead host | named and paged | paged list with the link | the rest |
-|---|---|---|---|
-| Silent gateway, renamings | 1 | 4 | One list that only warned; one missed |
-| Silent gateway | 3 | 3 | One missed |
-| Renamings | 4 | 3 | |
+| cause | fix | test |
+|---|---|---|
+| A host whose gateway is silent could not ask senders about what it missed. Faults towards it went unseen, and others lost two fifths of their hits | It keeps [calling past the neighbour table](past-the-neighbour-table.md). While calls are answered, its acks and questions go that way too | `TestLossTowardsAHostWhoseGatewayFellSilentIsReported` |
+| Every unanswered visit and retest to a dead or mute peer was traced at every hop, about five a second. A Linux switch answers each host once a second, so nothing was left when a fault came: 3 of its 22 hits showed their spine | Once a peer has been silent for 8 s, and a trace has got to its rack, that rack's visits get one trace in 2 s, and its retests none | `TestAPeerThatIsGoneCostsFewTraces` |
+| With two tiers, only faults show that traces follow probes. What they had shown was saved by name, so a renaming dropped it | It is saved by id | `TestWhatFaultsHaveShownOfTracesOutlastsARenaming` |
 
-No run named a healthy link. One of the lists had 12 links, and was not checked for the right one.
+**Result.** 5 of 7, in the first run with these fixes.
 
-- **The miss** is the fault towards the rack without a gateway. Its hosts cannot ask senders about what they miss. They could [past the neighbour table](past-the-neighbour-table.md), but their acks would have to go that way too, which was not built.
-- **The lists** of sibling uplinks came without the silent gateway too, and without renamings. In each run two were at the dead host's leaf, where one host's link carries the same probes as the uplinks. Too few answered traces are the likely cause, but were not counted.
-- **Rates** on links between switches read 0.6 to 2.5 in 10,000 beside the silent gateway, and 1.0 to 4.4 without it.
+**Left.** The other two were on uplinks of the dead host's leaf, and were listed with the link of its only other host. One of those lists only warned, since its rate is that of the busier link.
+Only traces or tests tell the two apart. One host gets about six answers from a spine in 2 s, and a load starts a new locator, which lacks the counts of its predecessor's tests.
+
+**Wrong guesses.** Probes that were never sent were thought to count as having crossed. Rates read low because a list takes the rate of its likeliest member, which often had three times the traffic.
+The scarce traces were put down to the small fleet, until the hops of each hit were printed: the very first hit of a fault already had no answer.
+
+**Not chosen.** Sending probes past the table too. That takes a system call for each, and passes the host's firewall.
+
+**Cost.** Behind a silent gateway, acks pass the host's IP firewall unseen, and five calls a second go on for as long as it lasts. Such a host takes no part in tests.

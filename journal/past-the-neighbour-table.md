@@ -17,4 +17,7 @@ The question is about a stream that does not exist, which agents of 0.5.0 answer
 
 **Cost.** Up to five short messages a second while that lasts, which the host's IP firewall does not see. The page comes 2 s later, or more where readings are slow. If no peer can answer, or the gateway has another Ethernet address now, a healthy link is named with its host beside it.
 
-**Left.** A cable that died before the agent started has no last address. One that dies after its gateway was found silent gets no more calls. Both still give `host_route`.
+**Later,** calls went on for as long as an address's only gateway is silent. That finds two more dead cables: one that dies just as its entry is flushed, and one that dies behind a silent gateway (`bypass_test.go`).
+A gateway that has lost its own entry for the host also ends the answers, but it keeps asking for the host, and that stays `host_route`. Peers answer a call past their own tables, or none would be answered once all gateways are silent.
+
+**Left.** A cable that died before the agent started has no last address, and still gives `host_route`.

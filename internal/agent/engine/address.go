@@ -13,11 +13,13 @@ type address struct {
 	addr        netip.Addr
 	heard       api.Instant
 	heardRouted api.Instant // the latest packet that came through a router
+	solicited   api.Instant // the end of the latest reading in which a neighbour kept asking for it
 	down        api.Instant // the end of the latest reading with an outage of its interfaces
 	discarded   api.Instant // and of the latest in which they discarded arrivals
 	misrouted   bool        // in the latest reading
 	convicted   bool        // it has heard peers for all that, so a later silence is not its cable's
 	delivers    bool        // it has had acks for all that, so its peers do not give up on it
+	unresolved  bool        // in the latest reading, sends were refused and no router delivered
 	cutAt       api.Instant // heardRouted, as of the latest noteCut
 	cutAtOnce   bool        // most routed visits were acknowledged until then
 	acks        [8]acked    // the latest, since a train may arrive in pieces

@@ -54,6 +54,7 @@ func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 	windows := e.sender.Windows(a, min(ask.More, wire.MaxMore))
 	if len(windows) == 0 {
 		e.message(self, peer, header, wire.Answer{Vouch: wire.Unsure})
+		e.callBack(self, peer, header, wire.Answer{Vouch: wire.Unsure})
 		return
 	}
 	if len(e.answers.waiting) == maxQuestions {

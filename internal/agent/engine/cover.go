@@ -74,5 +74,5 @@ func (e *Engine) Clean() (since, until api.Instant) { return e.cleanAt(netip.Add
 // cleanAt is the same for one of the host's addresses.
 func (e *Engine) cleanAt(own netip.Addr) (since, until api.Instant) {
 	c := &e.host.cover
-	return max(e.ledger.Blind.Of(own).Last(), e.sender.Drops.Of(own).Last(), e.gaps.Last(), c.discarded), c.until
+	return max(e.ledger.Blind.Of(own).Last(), e.sender.Drops.Of(own).ToMost().Last(), e.gaps.Last(), c.discarded), c.until
 }

@@ -69,7 +69,7 @@ func New(net sender.Network, ports rotation.Ports, incarnation uint32, now api.I
 		host:    host{checked: now, cover: cover{until: now}, doubts: doubts{}},
 		surveys: surveys{drawn: uint64(incarnation) << 32, ticked: now, nextEveryHop: now.Add(everyHopEvery)},
 		answers: newAnswers(),
-		outages: outages{racks: map[int]api.Instant{}},
+		outages: outages{racks: map[int]api.Instant{}, reached: map[int]api.Instant{}},
 	}
 	e.net = &e.sender.Meter
 	e.tracer = trace.New(e.net.Send)
@@ -232,7 +232,11 @@ func (e *Engine) Finish(settled api.Instant) {
 
 // message sends a message. Whoever needs it to arrive retries.
 func (e *Engine) message(src, dst netip.Addr, h wire.Header, body any) {
-	e.watchReply(src, e.net.Send(e.sealed(src, dst, h, body)))
+	out := e.sealed(src, dst, h, body)
+	if c := e.bypass(src, dst); c.works() {
+		out.Via = c.way.Last
+	}
+	e.watchReply(src, e.net.Send(out))
 }
 
 func (e *Engine) sealed(src, dst netip.Addr, h wire.Header, body any) wire.Outgoing {

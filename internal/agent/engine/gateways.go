@@ -26,6 +26,7 @@ type doubt struct {
 	heardOn     bool            // packets still came through a router just after usable
 	avoided     bool            // enough visits have been acknowledged since to show that the kernel keeps to other next hops
 	blamed      bool            // the verdict has been hostsFault
+	isolated    bool            // see isolatedMate
 	verdict     verdict
 	call        call
 }
@@ -62,10 +63,16 @@ func (e *Engine) watchGateways(c Check) {
 			d.verdict = e.judgePinned(g, d)
 		case g.Stranger:
 			d.verdict = e.judgeStranger(g, a, d)
+		case g.Unsighted:
+			d.verdict = unproven
+			if e.sender.Answered(g.Own, g.Peers[0]) == 0 {
+				e.excuseMate(g, c)
+			}
 		case g.Direct:
 			d.verdict = e.judgeSilentPeer(g, a, d)
+			e.excuseMate(g, c)
 		default:
-			d.verdict = e.judgeSilentGateway(g, a, d)
+			d.verdict = e.checkByCalls(g, a, d, e.judgeSilentGateway(g, a, d))
 		}
 		switch d.verdict {
 		case undecided:

@@ -27,6 +27,9 @@ type host struct {
 	woke    api.Instant    // the end of the latest pause
 	pause   unvouched.Span // that one, until it has been reported
 	stray   api.Instant    // the latest packet that could not be read
+	refused api.Instant    // the latest train that the host did not take
+	unkeyed api.Instant    // the latest reading with Unkeyed
+	newMAC  api.Instant    // the latest reading with NewMAC
 
 	read, flipped int // packets in this tick, and the arrivals with flips among them
 
@@ -112,6 +115,7 @@ var (
 // watchSend takes the outcome of a tick's trains. A missing route alone is not reported, since BGP withdraws those to dead peers.
 func (e *Engine) watchSend(err error) {
 	if err != nil && !errors.Is(err, ErrTooLong) && !errors.Is(err, ErrNoRoute) {
+		e.host.refused = e.now
 		e.trouble(unvouched.Span{From: e.now, Until: e.now, Cause: api.SendDrops, Detail: "a send failed: " + err.Error()})
 	}
 }
@@ -149,6 +153,7 @@ type Check struct {
 	Overruns, Discards, Backlog, Outbound, Outages   uint64
 	Throttled                                        uint64
 	IdleLeg, Flapped, Unread                         bool
+	Repinned, NewMAC, Unkeyed                        bool
 	Gateway, Detour, Misdelivered, Unseen            string
 	Troubled, Discarding, GatewayOf, Held, Solicited []netip.Addr
 	Doubts                                           []unvouched.Gateway
@@ -168,6 +173,10 @@ func (e *Engine) Checked(c Check) {
 	}
 	e.watchRoutes(c)
 	e.watchGateways(c)
+	e.watchOwnEntries(c)
+	if c.Unkeyed {
+		h.unkeyed = c.Until
+	}
 	if mtus := e.ledger.MTUs; len(mtus) > 0 {
 		c.Unseen = cmp.Or(c.Unseen, fmt.Sprint("an MTU of only ", slices.Min(slices.Collect(maps.Values(mtus)))))
 	}
@@ -235,6 +244,8 @@ func (e *Engine) Unseen() string {
 		return h.unseen
 	case e.now < h.routes.unsureUntil:
 		return "a next hop that may be wrong (" + h.routes.unsure + ")"
+	case h.unkeyed != 0 && e.now.Sub(h.unkeyed) < doubtFor:
+		return "an IPsec policy that has no security association"
 	case h.discards.unsure(e.now):
 		return "the device, whose rx_dropped rises too unevenly to rule it out"
 	}

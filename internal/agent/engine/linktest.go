@@ -43,7 +43,8 @@ func (h testHost) SendTrain(b api.Burst, test uint16, window uint32) (int, error
 	if h.address(t.Src) == nil || !h.ports.Has(t) {
 		return 0, errNotOwn
 	}
-	if h.heldUp() || slices.Contains(h.plan.Absent, t.Dst) {
+	discarded := h.sender.Drops.Of(t.Src).To(t.Dst).Last() > max(h.host.checked-1, h.sender.Drops.Of(t.Src).ToMost().Last())
+	if discarded || h.heldUp() || slices.Contains(h.plan.Absent, t.Dst) {
 		return 0, nil
 	}
 	return h.sender.SendTest(b, test, window)
@@ -65,8 +66,8 @@ func (h testHost) Checked(since api.Instant) bool {
 	return h.host.checked >= since
 }
 
-func (h testHost) SentAll(own netip.Addr, since api.Instant) bool {
-	return since > h.sender.Drops.Of(own).Last()
+func (h testHost) SentAll(own, peer netip.Addr, since api.Instant) bool {
+	return since > h.sender.Drops.Of(own).To(peer).Last()
 }
 
 func (h testHost) HeardAll(own netip.Addr, since api.Instant) bool { return h.listeningAt(own, since) }
@@ -78,7 +79,7 @@ func (h testHost) Covered(own netip.Addr, from, until api.Instant) bool {
 
 // Spare returns the probes/s that the host can send for tests within its orders and its time, and that its ring can hold.
 func (e *Engine) Spare() float64 {
-	if e.plan.Paused || e.strained() || e.heldUp() {
+	if e.plan.Paused || e.strained() || e.heldUp() || e.bypass(netip.Addr{}, netip.Addr{}).works() {
 		return 0
 	}
 	inTime := linktest.SendFor.Seconds() / e.plan.Tick.Seconds() * e.net.Speed()

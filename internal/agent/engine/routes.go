@@ -31,7 +31,7 @@ type routes struct {
 // watchRoutes keeps the host from vouching while its routes lose probes. If an address hears nobody, it is the cable that does.
 func (e *Engine) watchRoutes(c Check) {
 	r := &e.host.routes
-	if c.Rerouted {
+	if c.Rerouted || c.Repinned {
 		e.sender.Drops.Add(unvouched.Span{From: c.From, Until: c.Until})
 	}
 	if c.Flapped {
@@ -59,7 +59,10 @@ func (e *Engine) watchRoutes(c Check) {
 		a.delivers = was && (a.delivers || e.sender.Outcomes(a.addr, nil, r.suspect, c.Until).Acked() > 0)
 		a.convicted = why != detour && was && !a.delivers && (a.convicted || a.heard.Sub(r.suspect) > resolving)
 		a.misrouted = why != "" && (a.convicted || !a.deaf(c.Until))
-		if slices.Contains(c.Solicited, a.addr) && c.Until.Sub(max(a.heardRouted, a.down)) > resolving && e.sender.Missed() > a.heardRouted {
+		if slices.Contains(c.Solicited, a.addr) {
+			a.solicited = c.Until
+		}
+		if a.solicited == c.Until && c.Until.Sub(max(a.heardRouted, a.down)) > resolving && e.sender.Missed() > a.heardRouted {
 			e.cannotRuleOut("it keeps asking for " + a.addr.String() + ", as if the host did not answer")
 		}
 		switch {
@@ -86,7 +89,8 @@ func (e *Engine) misrouted(g unvouched.Gateway, since api.Instant, c Check) {
 		// It may have taken a while to show, and the visits of that time are not yet reported.
 		span.From = since.Add(-api.UnansweredAtLast)
 	}
-	sends, isolated := span, e.isolatedMate(g, c.Until)
+	d := e.host.doubts[doubtKey{g.Own, g.Detail}]
+	sends, isolated := span, d != nil && e.isolatedMate(g, d)
 	if isolated {
 		sends.Peer = g.Peers[0]
 	}
@@ -94,18 +98,30 @@ func (e *Engine) misrouted(g unvouched.Gateway, since api.Instant, c Check) {
 	// With another way out, it can still ask about what it misses. That may be lost on a leg that is misaddressed.
 	if lasts && (isolated || e.visitsBy(g, max(since, c.Until.Add(-2*asksFor)), c.Until).Acked() > 0) {
 		e.cannotRuleOut(g.Detail)
-	} else {
+	} else if d == nil || g.Legs > 1 || !d.call.works() {
 		e.ledger.Blind.Add(span)
 	}
 }
 
-// isolatedMate reports whether a next hop is a peer on the link, while visits through routers are acknowledged.
-func (e *Engine) isolatedMate(g unvouched.Gateway, now api.Instant) bool {
+// isolatedMate reports whether a next hop is a peer on the link, and visits through routers have been
+// acknowledged beside that trouble. If those are lost later, that has another cause.
+func (e *Engine) isolatedMate(g unvouched.Gateway, d *doubt) bool {
 	if !g.Direct {
 		return false
 	}
-	_, routed := e.sender.Watch(g.Own, g.Peers[0], now)
-	return !routed && e.sender.Outcomes(g.Own, nil, now.Add(-time.Second), now).Routed().Acked() > 0
+	_, routed := e.sender.Watch(g.Own, g.Peers[0], d.seen)
+	acked := e.sender.Outcomes(g.Own, nil, d.seen.Add(-time.Second), d.seen).Routed().Acked() > 0
+	d.isolated = d.isolated || acked && d.age() > time.Second
+	return !routed && (acked || d.isolated)
+}
+
+// excuseMate takes a reading in which the kernel discards the probes for a peer on the link.
+// If other peers answer, the host's own cable has not silenced that one, so those probes are no evidence.
+func (e *Engine) excuseMate(g unvouched.Gateway, c Check) {
+	_, routed := e.sender.Watch(g.Own, g.Peers[0], c.Until)
+	if !routed && e.sender.Answered(g.Own, netip.Addr{}) > c.Until.Add(-time.Second) {
+		e.sender.Drops.Add(unvouched.Span{From: c.From, Until: c.Until, Own: g.Own, Peer: g.Peers[0]})
+	}
 }
 
 // excuseMoved takes a total loss, and reports whether the host's routes may have been wrong for a moment of it.

@@ -65,7 +65,7 @@ func clean(visits sender.Outcomes) bool {
 // lookBack notes what happened in a time before a next hop fell silent. The last acks of that time come after it.
 func (e *Engine) lookBack(g unvouched.Gateway, a *address, d *doubt, length time.Duration) {
 	if d.age() <= resolving {
-		drops := e.sender.Drops.Of(g.Own)
+		drops := e.sender.Drops.Of(g.Own).ToMost()
 		d.before = e.visitsBy(g, max(d.usable.Add(-length), a.down), d.usable).Where(func(o sender.Outcome) bool {
 			_, dropped := drops.During(o.Ended, o.Ended)
 			return !dropped

@@ -20,6 +20,8 @@ const (
 	leastLastWait   = 2 * time.Second
 	lastWaitPerPeer = 4 * time.Millisecond
 	mostLastWait    = 16 * time.Second
+	// A peer that has acknowledged nothing for goneAfter is taken to be gone.
+	goneAfter = 8 * time.Second
 )
 
 // outages are the visits and acks that were lost altogether, and are not yet reported.
@@ -29,12 +31,14 @@ type outages struct {
 	batches  backoff
 	lastWait time.Duration
 	racks    map[int]api.Instant // the latest unanswered visit to each
+	reached  map[int]api.Instant // the latest trace of such a visit that got to the rack's own switch
 	news     bool                // the batch has a rack that was answering before
 	flushed  api.Instant
 }
 
 type unansweredVisit struct {
 	api.Unanswered
+	rack  int
 	trace *trace.Trace
 	// Under a Mapping, target takes the place of trace. It was asked for at the time wanted.
 	target *trace.Target
@@ -81,13 +85,24 @@ func (e *Engine) watchOutages(settled api.Instant) {
 }
 
 func (e *Engine) traceVisit(u *sender.Unanswered) unansweredVisit {
-	v := unansweredVisit{Unanswered: u.Unanswered, wanted: e.now}
+	v := unansweredVisit{Unanswered: u.Unanswered, rack: u.Route.Rack, wanted: e.now}
 	if e.wheel != nil {
 		v.target = e.wheel.Traces.Once(u.Tuple, 0, u.Route, true, u.At, e.now)
-	} else {
+	} else if !e.tracedEnough(u) {
 		v.trace = e.tracer.Start(u.Tuple, 0, u.Route, wire.Whole, u.At, e.now)
 	}
 	return v
+}
+
+// tracedEnough reports whether a visit's peer is gone, while traces get as far as its rack. More would show the same,
+// and use up the few answers that switches give, which the hits of other faults need.
+func (e *Engine) tracedEnough(u *sender.Unanswered) bool {
+	since := max(e.sender.Answered(u.Tuple.Src, u.Tuple.Dst), e.gaps.Last())
+	holds := leastLastWait
+	if u.Before != nil { // a retest, of which many come at once
+		holds = mostLastWait
+	}
+	return e.now.Sub(since) > goneAfter && e.now.Sub(e.outages.reached[u.Route.Rack]) < holds
 }
 
 func (v *unansweredVisit) tracing(now api.Instant) bool {
@@ -102,6 +117,9 @@ func (e *Engine) flushOutages() {
 		}
 		if v.trace != nil {
 			v.Path = new(v.trace.Path())
+			if hops := v.Path.Hops; len(hops) > 0 && hops[len(hops)-1].IsValid() {
+				o.reached[v.rack] = max(o.reached[v.rack], v.Path.At)
+			}
 		}
 		if v.target != nil {
 			v.Before, v.Path = v.target.Around(v.At)

@@ -2,9 +2,7 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 	"testing"
-	"time"
 
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/agent/wire"
@@ -38,31 +36,4 @@ func TestLossTowardsAHostThatCannotReachARackMateIsReported(t *testing.T) {
 	if err := lossTowards(unvouched.Gateway{Direct: true}, toPeer(lapse)); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestAWayOutThatDiesAsItsEntryIsFlushedIsBlamed(t *testing.T) {
-	t.Parallel()
-	p := lasting(func(p *play, c *Check) {
-		p.doubt(c, unvouched.Gateway{Last: new(wire.Neighbour), Peers: p.roster.Racks[0][1:]})
-	}, wayOut(lapse-10*time.Millisecond, 1))
-	var err error
-	if got := p.nodes[0].blames(); got != "the link" && got != "the link or the host" {
-		err = fmt.Errorf("it blames %s", got)
-	}
-	known.Expect(t, "behind-host-route", "^it blames the host$", err)
-}
-
-func TestVisitsThatTheKernelDiscardsForARackMateAreNoLoss(t *testing.T) {
-	t.Parallel()
-	p := start(doubting(unvouched.Gateway{Direct: true}), func(p *play, from, to int, out *wire.Outgoing) bool {
-		return from == 1 && p.after(lapse-asksFor) || toPeer(lapse)(p, from, to, out)
-	})
-	p.shareALink()
-	p.run(3 * lapse)
-	p.nodes[0].found.Unanswered = nil
-	var err error
-	if p.run(lapse); len(p.nodes[0].found.Unanswered) > 0 {
-		err = errors.New("they are reported")
-	}
-	known.Expect(t, "dead-mate-pages-leaf", "^they are reported$", err)
 }

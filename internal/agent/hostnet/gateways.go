@@ -3,6 +3,7 @@ package hostnet
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"reflect"
@@ -26,6 +27,7 @@ type gateways struct {
 	answered map[hop]bool
 	lapsed   map[hop]bool    // they fell silent, and have not answered since
 	macs     map[hop][6]byte // that they last answered with
+	repinned bool            // see Reading
 	routers  routers
 	senders  map[netip.Addr][6]byte // for peers with entries of their own, the Ethernet address that they last came from
 }
@@ -48,6 +50,8 @@ func (g *gateways) follow(ways []way) {
 		}
 	}
 	g.senders = senders
+	// A route may come back to a gateway that has long gone.
+	maps.DeleteFunc(g.macs, func(h hop, _ [6]byte) bool { return len(ways) > 0 && !g.hops[h] })
 }
 
 // sight takes a packet's Ethernet source.
@@ -96,6 +100,9 @@ func (g *gateways) note(n *netlink.Neigh) {
 	if !g.hops[h] || g.entries == nil {
 		return
 	}
+	if was := g.entries[h]; (was.State|n.State)&netlink.NUD_PERMANENT != 0 && was.State != netlink.NUD_NONE {
+		g.repinned = g.repinned || !slices.Equal(was.HardwareAddr, n.HardwareAddr)
+	}
 	g.entries[h] = *n
 	switch {
 	case g.live(h):
@@ -119,6 +126,7 @@ const noAnswer = " answers no ARP or neighbour discovery"
 
 // judge fills in what a reading says of next hops.
 func (g *gateways) judge(r *Reading) {
+	r.Repinned, g.repinned = g.repinned, false
 	for _, w := range g.ways {
 		if !w.subnet && w.any(g.silent) && !w.any(g.hasAnswered) {
 			r.Gateway, r.GatewayOf = cmp.Or(r.Gateway, w.what+noAnswer), append(r.GatewayOf, w.src)
@@ -142,7 +150,8 @@ func (g *gateways) doubt(w *way, h hop) (d unvouched.Gateway, doubted bool) {
 	} else if permanent && from != [6]byte{} && !slices.Equal(from[:], entry.HardwareAddr) {
 		other = slices.Clone(from[:])
 	}
-	if !g.lapsed[h] && !g.silent(h) && other == nil {
+	unsighted := w.subnet && entry.State&netlink.NUD_PERMANENT != 0 && g.senders[h.addr] == [6]byte{}
+	if !g.lapsed[h] && !g.silent(h) && other == nil && !unsighted {
 		return d, false
 	}
 	name := w.name
@@ -153,6 +162,8 @@ func (g *gateways) doubt(w *way, h hop) (d unvouched.Gateway, doubted bool) {
 		name = "the neighbour " + h.addr.String()
 	}
 	switch {
+	case unsighted:
+		d.Unsighted, d.Detail = true, name+" has a permanent neighbour entry, and has not been heard"
 	case other == nil:
 		d.Detail = name + noAnswer
 		if mac, known := g.macs[h]; known && w.gateway {

@@ -41,6 +41,12 @@ type Reading struct {
 	Flapped bool
 	// Unread says that routes have changed, and no announcement was read. Most likely no probe takes those.
 	Unread bool
+	// Repinned says that a permanent neighbour entry has changed a next hop's Ethernet address. Either may have been wrong.
+	Repinned bool
+	// NewMAC says that a device under the addresses has changed its Ethernet address.
+	NewMAC bool
+	// Unkeyed says that IPsec has discarded somebody's packets. It is read only if acks are late, or the reading is thorough.
+	Unkeyed bool
 	// Solicited are the addresses that no router delivers probes to, and that a neighbour keeps asking for.
 	Solicited []netip.Addr
 	// Gateway describes a next hop that does not answer, if the host's routes are to blame.
@@ -71,10 +77,13 @@ type Monitor struct {
 
 	layout     *Layout
 	devices    []*counters
+	macs       map[int]string // of the devices
+	newMAC     bool           // since the latest reading
 	routing    routing
 	heard      map[int]bool // taps
 	gateways   gateways
 	backlog    total
+	unkeyed    total
 	standing   Reading   // the lasting part of the latest reading of the devices
 	read       time.Time // of that
 	nextSurvey time.Time
@@ -144,6 +153,10 @@ func (m *Monitor) Read(thorough bool, sightings []Sighting, holding Holding) (r 
 	m.compare(sightings, &r)
 	if err := m.readGateways(&r); err != nil {
 		return r, err
+	}
+	r.NewMAC, m.newMAC = m.newMAC, false
+	if thorough || len(m.suspects) > 0 {
+		r.Unkeyed = m.unkeyed.rise(unkeyedSends()) > 0
 	}
 	r.Layout, r.Wrong = m.layout, m.routing.wrong
 	r.Solicited = m.solicitations.repeated(m.unreached(sightings), time.Now())
@@ -220,6 +233,7 @@ func (m *Monitor) survey() error {
 	if err = m.surveyEgress(m.layout, c.links); err != nil {
 		return err
 	}
+	m.noteMACs(c.links)
 	m.routing = m.rtnl.routing(&c, m.layout, t)
 	m.gateways.follow(slices.Concat(m.routing.ways, m.redirectedWays()))
 	m.changes.inUse.Store(newInUse(m.routing.lookups, m.rtnl.rules(), m.changes.routes.members))
@@ -239,6 +253,19 @@ func (m *Monitor) survey() error {
 		m.changes.forget(index)
 	}
 	return nil
+}
+
+func (m *Monitor) noteMACs(links []netlink.Link) {
+	macs := map[int]string{}
+	for _, link := range links {
+		a := link.Attrs()
+		if slices.ContainsFunc(m.layout.Devices, func(d Device) bool { return d.Index == a.Index }) {
+			macs[a.Index] = string(a.HardwareAddr)
+			was, known := m.macs[a.Index]
+			m.newMAC = m.newMAC || known && was != macs[a.Index]
+		}
+	}
+	m.macs = macs
 }
 
 func (m *Monitor) readCounters(thorough bool, holding Holding, r *Reading) error {

@@ -24,7 +24,7 @@ type Host interface {
 	Checked(since api.Instant) bool
 	// SentAll and HeardAll report whether an own address has dropped nothing since the given time.
 	// The zero address stands for all of them.
-	SentAll(own netip.Addr, since api.Instant) bool
+	SentAll(own, peer netip.Addr, since api.Instant) bool
 	HeardAll(own netip.Addr, since api.Instant) bool
 	// Covered reports whether the counters speak for all of that time, and show nothing at all.
 	Covered(own netip.Addr, from, until api.Instant) bool
@@ -75,7 +75,7 @@ func (t *Tester) Step(h Host, now api.Instant) {
 			return false
 		}
 		own, counted := k.own(), k.began.Add(-k.Back)
-		k.result.Vouched = checked && (len(k.Send) == 0 || !k.refused && h.SentAll(own, k.began)) &&
+		k.result.Vouched = checked && k.sentAll(h, own) &&
 			(len(k.Count) == 0 || h.HeardAll(own, counted) && t.counts.uncounted < counted)
 		for i, tuple := range k.Count {
 			count, short := t.counts.take(streamKey{tuple, k.Test}, now)
@@ -92,6 +92,19 @@ func (t *Tester) Step(h Host, now api.Instant) {
 		t.results = append(t.results, k.result)
 		return true
 	})
+}
+
+func (k *task) sentAll(h Host, own netip.Addr) bool {
+	for i, b := range k.Send {
+		peer := b.Tuple.Dst
+		if k.result.Sent[i].Probes == 0 { // trouble with that one peer has cost nothing
+			peer = netip.IPv6Unspecified()
+		}
+		if !h.SentAll(own, peer, k.began) {
+			return false
+		}
+	}
+	return !k.refused
 }
 
 // own returns the address that the task sends from and counts at. It is zero unless that is a single one.

@@ -75,6 +75,19 @@ func (s *Sender) Outcomes(own netip.Addr, peers []netip.Addr, from, until api.In
 	return all
 }
 
+// Answered returns when a peer last acknowledged a visit from an address, or 0. The zero peer stands for any.
+func (s *Sender) Answered(own, peer netip.Addr) (last api.Instant) {
+	if st := s.streams[pair{own, peer}]; st != nil {
+		return st.answered
+	}
+	for _, st := range s.peers {
+		if st.src == own && !peer.IsValid() {
+			last = max(last, st.answered)
+		}
+	}
+	return last
+}
+
 // Awaited yields the own and the peer's address of each stream whose ack is late.
 func (s *Sender) Awaited(yield func(own, peer netip.Addr) bool) {
 	for _, w := range s.acks.waiting {

@@ -159,7 +159,7 @@ func (s *Sender) Unanswered(now api.Instant, listening func(netip.Addr, api.Inst
 			continue
 		}
 		trickled := s.silent.dead(st.dst)
-		if v.doubtful || v.first <= max(s.rekeyed, s.Drops.Of(st.src).Last()) || !peer.planned && !trickled ||
+		if v.doubtful || v.first <= max(s.rekeyed, s.Drops.Of(st.src).To(st.dst).Last()) || !peer.planned && !trickled ||
 			!listening(st.src, v.first) {
 			continue
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 // Gateway is a next hop that may be losing an address's probes, and for which the host or its cable may be to blame.
-// Unless it is Pinned or Stranger, it has stopped answering ARP or neighbour discovery, so the kernel discards them.
+// Unless it is Pinned, Stranger or Unsighted, it answers no ARP or neighbour discovery, so the kernel discards them.
 type Gateway struct {
 	Own netip.Addr
 	// Peers are those that it leads to. None stands for all.
@@ -17,6 +17,8 @@ type Gateway struct {
 	// Pinned says that it has a permanent neighbour entry, for an Ethernet address that no probes arrive from.
 	// Stranger says that it has answered with such an address.
 	Pinned, Stranger bool
+	// Unsighted says that a Direct one has a permanent entry, and no packet has yet shown the peer's Ethernet address.
+	Unsighted bool
 	// Mate says that a Stranger has the address of a peer.
 	Mate bool
 	// Last is where a silent gateway answered from, if that is known. It then has Peers.

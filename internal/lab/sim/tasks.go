@@ -70,7 +70,7 @@ type testHost struct{ *agent }
 
 func (h testHost) Now() api.Instant                     { return h.fleet.now }
 func (h testHost) Checked(since api.Instant) bool       { return h.fleet.now > since }
-func (h testHost) SentAll(netip.Addr, api.Instant) bool { return true }
+func (h testHost) SentAll(_, _ netip.Addr, _ api.Instant) bool { return true }
 func (h testHost) HeardAll(own netip.Addr, since api.Instant) bool {
 	return h.Covered(own, since, h.fleet.now)
 }
