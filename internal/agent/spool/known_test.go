@@ -35,7 +35,7 @@ func TestAReportOutlivesACrashOnAHungDisk(t *testing.T) {
 	s := must.Get(Open(dir))
 	s.disk.sync, s.disk.patience = func(*os.File) error { hang <- nil; return <-hang }, time.Millisecond
 	s.Add(report(1, 1))
-	<-hang // that one is written, though its sync hangs
+	must.Do(<-hang) // that one is written, though its sync hangs
 	s.Add(report(2, 1))
 	close(hang)
 	for s.disk.hung.Load() {

@@ -68,8 +68,8 @@ func (a *agent) stepTasks() {
 // testHost is an agent as a linktest.Host. Its drop counters are fresh.
 type testHost struct{ *agent }
 
-func (h testHost) Now() api.Instant                     { return h.fleet.now }
-func (h testHost) Checked(since api.Instant) bool       { return h.fleet.now > since }
+func (h testHost) Now() api.Instant                            { return h.fleet.now }
+func (h testHost) Checked(since api.Instant) bool              { return h.fleet.now > since }
 func (h testHost) SentAll(_, _ netip.Addr, _ api.Instant) bool { return true }
 func (h testHost) HeardAll(own netip.Addr, since api.Instant) bool {
 	return h.Covered(own, since, h.fleet.now)
