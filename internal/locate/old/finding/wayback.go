@@ -155,6 +155,8 @@ func (t *Tracker) withWayBack(f *finding, o *outage, at place, now api.Instant) 
 			return t.partWayBack(f, back, at, onlyBack, now), at
 		case backAlone || t.outlasts(f, link):
 			return f, own
+		case onlyBack(o) && f.vigil.blind > f.total.during.From: // After a pause, either direction may be measured first.
+			return f, t.cableOf(link)
 		}
 	}
 	if !t.deadBothWays(f, o) {

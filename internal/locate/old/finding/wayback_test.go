@@ -152,3 +152,15 @@ func TestAWayBackThatIsListedWithItsSiblingsKeepsItsLinksFinding(t *testing.T) {
 	}
 	known.Expect(t, "only-listed", "second finding", failure)
 }
+
+func TestAPauseDoesNotTurnADeadLinkRound(t *testing.T) {
+	d := newDesk(t)
+	first := d.deadUplink()
+	first.finding.vigil.blind = at(8)
+	later := outageAt(route.LinkSite(d.Fabric.Links[d.link(uplink)].Reverse))
+	later.On, later.finding, d.measured.outages = interval.Of(at(8), at(9)), first.finding, []*outage{first, later}
+	d.uphold(d.Losses, later, d.hits(backOverUplink, 50, 128, 8), at(10))
+	if p := first.finding.vetting.public; p.form != oneCable {
+		t.Errorf("the finding has the place %+v", p)
+	}
+}
