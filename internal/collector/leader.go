@@ -14,6 +14,7 @@ import (
 	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/timeline"
 	"dropsight/internal/collector/turns"
+	"dropsight/internal/collector/watch"
 )
 
 // Leader is one of a node's terms as leader. All that it holds is rebuilt by the next one, from the store and from heartbeats.
@@ -50,7 +51,11 @@ func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 		return
 	}
 	c.keeper.Lead(ctx, totals.Latest, skew, own)
+	if totals.Restored { // the first change decides how reports are numbered from here on
+		l.AwaitFormat()
+	}
 	l.DateGaps()
+	l.UpdateNotes(watch.GapOfPruned)
 	c.stats.terms.Add(1)
 	c.leader.Store(l)
 	defer c.leader.CompareAndSwap(l, nil)

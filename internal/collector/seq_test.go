@@ -1,7 +1,6 @@
 package collector
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,7 +8,6 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
-	"dropsight/internal/known"
 )
 
 func TestAReaderOfReportsMissesNoneAfterARestore(t *testing.T) {
@@ -22,19 +20,20 @@ func TestAReaderOfReportsMissesNoneAfterARestore(t *testing.T) {
 	c.must(c.operator.Do(t.Context(), http.MethodGet, api.PathBackup, nil, backup))
 	c.must(c.agent.Upload(t.Context(), reportsOf(1, 1)))
 	read := c.reports()[0].Seq
-	c.stop(n)
-	n.Dir = t.TempDir()
-	_, err = backup.Seek(0, 0)
-	c.must(err)
-	c.restore(n.Dir, backup)
-	c.start(n)
-	c.leader()
-	c.must(c.agent.Upload(t.Context(), reportsOf(2, 1)))
-	later, err := c.viewer.Reports(t.Context(), client.ReportFilter{After: read})
-	c.must(err)
-	var failure error
-	if len(later) != 1 {
-		failure = errors.New("it misses the new report")
+	for restores := range uint64(2) {
+		c.stop(n)
+		n.Dir = t.TempDir()
+		_, err = backup.Seek(0, 0)
+		c.must(err)
+		c.restore(n.Dir, backup)
+		c.start(n)
+		c.leader()
+		const count = 5000
+		c.must(c.agent.Upload(t.Context(), reportsOf(2+restores, count)))
+		later, err := c.viewer.Reports(t.Context(), client.ReportFilter{After: read})
+		if err != nil || len(later) != count {
+			t.Fatalf("after restore %d it gets %d new reports: %v", restores+1, len(later), err)
+		}
+		read = later[count-1].Seq
 	}
-	known.Expect(t, "restore-reuses-seq", "misses the new report", failure)
 }

@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/identity"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/creds"
 )
 
@@ -125,5 +127,28 @@ func TestAnUploadInPartsOutlastsItsCallersFirstClaim(t *testing.T) {
 	send(2, 2)
 	if saved := c.reports(); len(saved) != 4 {
 		t.Errorf("saved: %+v", saved)
+	}
+}
+
+func TestALiftFreesItsHostInTheSameCommit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	c.settledMachines()
+	c.revokeOrLift("a", false)
+	_, l := c.leader()
+	seen := make(chan identity.Claim, 1)
+	go func() {
+		for len(seen) == 0 && clock.Sleep(t.Context(), time.Millisecond) {
+			_ = l.Raft.View(func(tx *kv.Tx) error {
+				if revoked, _ := identity.ParseRevoked(store.Note(tx, "collector/revoked")); len(revoked) == 0 {
+					seen <- identity.ParseClaim(store.Note(tx, "collector/claim/#"+string(api.FirstID("a"))))
+				}
+				return nil
+			})
+		}
+	}()
+	c.revokeOrLift("a", true)
+	if claim := <-seen; !claim.Released {
+		t.Errorf("a next leader would have found %+v", claim)
 	}
 }

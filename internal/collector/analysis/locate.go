@@ -15,6 +15,7 @@ import (
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
+	"dropsight/internal/collector/watch"
 	"dropsight/internal/locate"
 	"dropsight/internal/locate/mapped"
 	"dropsight/internal/locate/old"
@@ -113,6 +114,7 @@ func (a *Analysis) Run(scope func() *Scope) {
 		}
 		if q.plain && q.reading {
 			refused[q.seq], outcome = true, fmt.Sprintf("It cannot take in report %d, which `dropsight reports` still lists.", q.seq)
+			a.UpdateNotes(func(tx *kv.Tx) (map[string][]byte, error) { return watch.GapOfReport(tx, q.saved) })
 		}
 		a.Log.Error("the locator failed", "error", err)
 		a.fail(fmt.Sprintf("The analysis failed at %s; the leader's log has the cause. %s", q.Wall().UTC().Format(time.RFC3339), outcome))

@@ -13,6 +13,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/term/termtest"
+	"dropsight/internal/collector/watch"
 	"dropsight/internal/locate"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
@@ -100,6 +101,7 @@ func TestALocatorThatPanicsLosesNoEvidence(t *testing.T) {
 					panic("a bug")
 				}
 			})
+			r.must(r.Change(store.Change{Notes: map[string][]byte{"watch/mark": []byte(`{"began":1}`), "watch/days": []byte("[]")}}))
 			for offset := 1; offset <= 3; offset++ {
 				r.flip(offset)
 			}
@@ -117,6 +119,9 @@ func TestALocatorThatPanicsLosesNoEvidence(t *testing.T) {
 			})
 			if found := r.Latest(); found.Failures == 0 || !strings.Contains(strings.Join(found.Notices, ""), test.says) {
 				t.Errorf("the overview has %d failures and says %q", found.Failures, found.Notices)
+			}
+			if gaps, err := r.Note(t.Context(), watch.UnweighedNote); err != nil || (gaps != nil) != (len(test.flips) < 3) {
+				t.Errorf("the gaps are %q: %v", gaps, err)
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
+	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/turns"
 )
 
@@ -97,6 +98,11 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 	changed := map[string][]byte{revokedNote: note}
 	if !request.Lift {
 		changed[exposedNote] = []byte(digest(note))
+	}
+	for host, saved := range lifted {
+		if m.Format() >= store.Format6 { // before that, claims go by name
+			changed[hostNote(claimNote, host)], _ = api.Marshal(saved.ReleasedAt(m.Timeline.Now())) // it always encodes
+		}
 	}
 	if err := m.saveNotes(changed); err != nil {
 		return nil, err

@@ -134,8 +134,12 @@ func (cs *Claims) Release(host api.StableID, saved Claim, at api.Instant) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.prepare()
-	h := cmp.Or(cs.held[host].Claim, saved)
-	cs.held[host], cs.unsaved[host] = holder{Claim: Claim{Released: true, Former: h.Former.with(h.Secret, at)}}, true
+	cs.held[host], cs.unsaved[host] = holder{Claim: cmp.Or(cs.held[host].Claim, saved).ReleasedAt(at)}, true
+}
+
+// ReleasedAt returns the claim as Release leaves it.
+func (h Claim) ReleasedAt(at api.Instant) Claim {
+	return Claim{Released: true, Former: h.Former.with(h.Secret, at)}
 }
 
 // MovedAway notes that a host's saved holder has taken another. If the host's agent still runs, that was a copy of it.

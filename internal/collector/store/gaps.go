@@ -66,3 +66,21 @@ func revisionAfterRestore(revision uint64, now api.Instant, format int) uint64 {
 	}
 	return milliseconds
 }
+
+// seqAfterRestore is revisionAfterRestore for reports, which come less often than once a microsecond.
+func seqAfterRestore(seq uint64, now api.Instant, format int) uint64 {
+	if format < Format7 {
+		return seq
+	}
+	return max(seq, uint64(now))
+}
+
+// PrunedUnread returns a moment by which all reports were saved that are gone, and not known to have been weighed.
+// It returns 0 if there are none.
+func PrunedUnread(tx *kv.Tx) (api.Instant, error) {
+	t, err := ReadTotals(tx)
+	if _, c := oldestChunk(tx); err == nil && c != nil && c.first() > t.Located+1 {
+		return c.saved(), nil
+	}
+	return 0, err
+}

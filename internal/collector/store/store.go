@@ -170,6 +170,7 @@ func (w *writer) change(data []byte) error {
 	err := json.Unmarshal(data, &c)
 	w.Latest, w.Located = max(w.Latest, c.At), max(w.Located, c.Located)
 	if w.Restored {
+		w.Seq = seqAfterRestore(w.Seq, w.Latest, c.Format)
 		w.Revision, w.Restored = revisionAfterRestore(w.Revision, w.Latest, c.Format), false
 	}
 	if c.Ran > 0 {

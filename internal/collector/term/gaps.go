@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/clock"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/timeline"
@@ -15,10 +16,18 @@ import (
 // Gaps returns the spans that restores lost, oldest first.
 func (t *Term) Gaps(ctx context.Context) ([]api.Gap, error) { return Read(ctx, t, store.Gaps) }
 
+// AwaitFormat gives the members a moment to agree on the newest format.
+func (t *Term) AwaitFormat() {
+	ctx, cancel := context.WithTimeout(t.Ctx, 2*time.Second)
+	defer cancel()
+	for t.Format() < store.Format && clock.Sleep(ctx, 10*time.Millisecond) {
+	}
+}
+
 // DateGaps ends the gap of a restore, and saves what the next would need to date its own. A term begins with it.
 // It seldom has to write.
 func (t *Term) DateGaps() {
-	notes, err := View(t, func(tx *kv.Tx) (map[string][]byte, error) {
+	t.UpdateNotes(func(tx *kv.Tx) (map[string][]byte, error) {
 		notes := map[string][]byte{}
 		if skew := t.Timeline.Read().Skew; (skew - store.Skew(tx)).Abs() > time.Second {
 			notes[store.SkewNote] = kv.Key("", uint64(skew))
@@ -30,6 +39,11 @@ func (t *Term) DateGaps() {
 		}
 		return notes, err
 	})
+}
+
+// UpdateNotes saves the notes that due gives, if there are any.
+func (t *Term) UpdateNotes(due func(*kv.Tx) (map[string][]byte, error)) {
+	notes, err := View(t, due)
 	if err == nil && len(notes) > 0 {
 		_ = t.Change(store.Change{Notes: notes}) // the next leader tries again
 	}

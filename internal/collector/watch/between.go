@@ -295,7 +295,11 @@ func (q *question) readLosses(tx *kv.Tx) error {
 		// The reports of the backup's last moments came after it.
 		q.gap("", restored, span{momentOf(g.From.Add(-api.FoundWithin)), momentOf(cmp.Or(g.To, q.Wall))})
 	}
-	return err
+	spans, unreadable := readUnweighed(tx)
+	for _, s := range spans {
+		q.gap("", unweighed, span{s[0], s[1]})
+	}
+	return errors.Join(err, unreadable)
 }
 
 // readFindings lists those that bear on the pair, and counts them. It stops early only once harm is sure.

@@ -17,6 +17,7 @@ const (
 	restored
 	pruned
 	untraced
+	unweighed
 )
 
 // words returns a reason's name in the API, and what it means.
@@ -33,6 +34,7 @@ func (k kind) words() (name, why string) {
 		unshown:        {"no_trace", "switches answered too few traces to show that it was in use"},
 		untraced:       {"no_trace", "no trace has crossed it since, so it may be drained or down"},
 		undecided:      {"analysis_behind", "the analysis was too far behind to be sure of finding faults"},
+		unweighed:      {"analysis_behind", "some reports of that time were never weighed"},
 		unrecorded:     {"no_history", "the collectors have no history of that time"},
 		tooRecent:      {"too_recent", "findings for that time may be yet to come"},
 		noPath:         {"no_path", "the topology had no path between the two"},

@@ -65,6 +65,11 @@ func keyOf(h *pool.Hit) hitKey {
 	return hitKey(h.Seq<<hashBits | hash>>(64-hashBits))
 }
 
+// seq returns the Seq of the key's report, given one near it. A key has only its low bits.
+func (k hitKey) seq(near uint64) uint64 {
+	return near + uint64(int64(uint64(k)-near<<hashBits)>>hashBits)
+}
+
 // A mention is a hit that a finding counts.
 type mention struct {
 	key     hitKey

@@ -74,7 +74,7 @@ func (t *Tracker) Reread(first uint64) {
 	t.owners = map[hitKey][]*finding{}
 	for _, f := range t.all {
 		for _, m := range f.departed {
-			if m.key >= hitKey(first<<hashBits) {
+			if m.key.seq(f.through) >= first {
 				t.owners[m.key] = append(t.owners[m.key], f)
 			}
 		}
