@@ -6,8 +6,6 @@ The project's own documents admit all of these. Each cure below was worked out o
 
 **A rollback doubles reports once earlier runs fill the spool** (`TestARollbackDoublesNothingThoughEarlierRunsFillTheSpool`). [No bounded spool](backlogs-saved-whole.md) can keep any number of runs apart.
 
-**A restore reuses `seq`** (`TestAReaderOfReportsMissesNoneAfterARestore`). Revisions jump to the timeline's milliseconds, but reports can come faster than one a millisecond, so a second restore of one backup could still reuse them. Microseconds would do, but need 51 bits, and findings' saved checkpoints have 42 for a `seq`. A new leader also measures how much to read again by differences of `seq`, so a jump would cut that short. The cure is a new checkpoint format, or a cursor that names the restore, which is a change to the API. Until then a reader can see a restore in `status`.
-
 What a revoked host could still do has [its own file](what-a-revoked-host-kept.md).
 
 These have no test, because there is no right answer to expect without a new feature:
@@ -16,5 +14,3 @@ These have no test, because there is no right answer to expect without a new fea
 - Revocation lists of an outside authority are not read. That needs a new input.
 - `operator.pem` acts under any author's name. One shared file cannot tell people apart.
 - `probe --listen` authenticates nobody. It runs without a fleet, and so without credentials.
-
-**A gap for evidence that was lost unread** is not recorded. Retention now [spares](undecided-reports-were-pruned.md) such reports, so only a leader of an older release removes them, and it records nothing.

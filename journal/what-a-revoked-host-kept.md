@@ -25,3 +25,6 @@ So one of the two gets a wrong answer, and the docs promise that the real one ge
 ## Authors' names, and `probe --listen`
 All holders of `operator.pem` show the same certificate, so no request has anything by which to tell them apart. That needs credentials for each person, which is a new feature.
 `probe` is documented to need no collector and no credentials, so a listener shares no secret with its caller. Asking for one needs a new flag, and breaks every documented use.
+
+## A lift that freed no host
+An independent test stopped the leader during `revoke --lift`. The revocation went, but the host stayed with its last agent, since that was a later commit. Both are now one: `TestALiftFreesItsHostInTheSameCommit`.
