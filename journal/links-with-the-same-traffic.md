@@ -12,4 +12,8 @@
 
 ## Two faults in such a pod
 `mixed/two-floor-faults-one-pod` gave a list on 7860831f. Its faults are on the rack's uplink and on one of the two links above. The same rates come from faults on both links above, so only their times tell the two apart.
-The test ended with odds of e⁷ where a name takes e⁸. The list held the fault, and nothing was changed.
+The test ended with odds of e⁷ where a name takes e⁸. The first fault had just ended, so the evidence was only beginning to come when the eighth round was over.
+
+**Fix.** A test that has only rivals left, and half of the lead that it needs, gets up to two more rounds. In that run the ninth gave e¹².
+**Failed attempt.** Granting them only while the fault seemed to be on did nothing: one lean round had made it seem over.
+**Test:** the scenario, in `TestVirtual`. Thirty-six such cases in the loop's own rig came out the same with and without the fix, so it is narrow. Before it, the scenario failed in 2 of 4 timings. The other one ends with uneven witnesses, which this does not cover.

@@ -41,6 +41,7 @@ type trial struct {
 // judge explains all that has lately been measured around a test's losses. It returns the places that this proves,
 // and leaves the test with the suspects that need another round.
 func (l *Loop) judge(t *test) (proofs []Proof) {
+	t.nearly = false
 	m := l.newModel(l.bearingOn(t))
 	if len(m.samples) == 0 {
 		t.suspects = t.suspects[:min(len(t.suspects), mostSuspects*max(2-t.rounds, 0))]
@@ -97,6 +98,7 @@ func (l *Loop) judge(t *test) (proofs []Proof) {
 		if doubt == tooFaint {
 			t.faint = append(t.faint, tr.link)
 		}
+		t.nearly = t.nearly || doubt == "rivals" && 2*lead >= overRivals
 		if tr.floorOdds(harmlessRate) >= overBaseline && even(tr.worst(tr.plain())) {
 			l.Agreed(tr.link, tr.followed())
 		}

@@ -27,6 +27,8 @@ const (
 	traceWait                     = 50 * time.Millisecond
 	// A test has up to mostRounds. A suspect that has lost nothing, but is not cleared, gets undecidedRounds.
 	mostRounds, undecidedRounds = 8, 2
+	// One that has nearly named a link gets extraRounds.
+	extraRounds = 2
 	// Every test goes by all that was measured nearby in the last rowsLast, up to mostRows.
 	rowsLast, mostRows = 3500 * time.Millisecond, 400
 	// For movesBack after a switch has moved five-tuples, a trace through it is believed only for freshFor.
