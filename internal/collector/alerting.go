@@ -37,6 +37,8 @@ func (s alertStore) Now() api.Instant { return s.Timeline.Now() }
 
 func (s alertStore) Lag() time.Duration { return s.analysis.Latest().Behind }
 
+func (s alertStore) Swamped() bool { return s.analysis.Latest().Swamped }
+
 // Mutes returns the silences as they are listed. It waits for no plan.
 func (s alertStore) Mutes(ctx context.Context) ([]api.Mute, error) {
 	mutes, err := s.Leader.Mutes(ctx)

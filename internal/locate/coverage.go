@@ -11,6 +11,7 @@ type Coverage struct {
 	Background float64         // the measured loss on a long path, faults and bursts left out
 	CutOff     map[string]bool // hosts that probe but cannot reach the collectors
 	Notices    []string        // what an operator should know that is not a finding
+	Swamped    bool            // standing faults are so many that new ones can go unseen
 	Racks      []string        // as Loss numbers them
 	Loss       []api.RackLoss
 	Rates      []float64     // each link's measured probes/s; nil until the agents have checked in

@@ -28,6 +28,8 @@ type Store interface {
 	Wall() time.Time
 	// Lag is how far findings are behind the evidence.
 	Lag() time.Duration
+	// Swamped reports whether standing faults are so many that new ones can go unseen.
+	Swamped() bool
 	// Gaps returns the spans that restores lost, oldest first.
 	Gaps(ctx context.Context) ([]api.Gap, error)
 	// Changed returns a channel that is closed when the store may have changed.

@@ -7,7 +7,8 @@ import (
 	"dropsight/internal/api"
 )
 
-// A leader whose analysis has fallen behind raises no findings, which looks like a healthy fabric. So it pages for that.
+// A leader whose analysis has fallen behind, or is swamped by standing faults, raises no new findings.
+// That looks like a healthy fabric, so it pages for that.
 // The alert has an entry like any other, for a finding that is made up here and never saved.
 
 const (
@@ -40,7 +41,7 @@ func (l *lateness) add(now api.Instant) bool {
 // followAnalysis opens, updates or closes the finding of the alert about a late analysis.
 func (s *sender) followAnalysis() {
 	lag, e := s.store.Lag(), s.ledger.Entries[blindID]
-	if lag <= api.FoundWithin {
+	if lag <= api.FoundWithin && !s.store.Swamped() {
 		if e != nil && e.finding.State == api.Open {
 			e.update(s.blindFinding(api.Closed, 0))
 		}
@@ -67,8 +68,10 @@ func (s *sender) blindFinding(state api.State, lag time.Duration) *api.Finding {
 		From: now.Add(-lag), Until: now, Started: wall.Add(-lag), LastSeen: wall, Opened: wall,
 		Why: "dropsight's analysis has caught up, but may have missed faults while it was behind",
 	}
-	if state == api.Open {
+	if state == api.Open && lag > api.FoundWithin {
 		f.Why = fmt.Sprintf("dropsight's analysis is %s behind, so faults page late or never", lag.Round(time.Second))
+	} else if state == api.Open {
+		f.Why = "standing faults lose so many probes that new faults can page late or never"
 	}
 	return f
 }

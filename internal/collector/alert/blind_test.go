@@ -72,3 +72,15 @@ func TestOnlyANewSpellOfLagPagesWhileResolvedWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderThatKeepsUpPagesWhileItIsSwamped(t *testing.T) {
+	atSite(t, func(s *site) {
+		s.flags("hook")
+		s.swamped.Store(true)
+		s.expect(blindAfter-time.Second, "hook", "")
+		s.expect(2*time.Second, "hook", "analysis firing")
+		s.expect(2*settle, "hook", "")
+		s.swamped.Store(false)
+		s.expect(settle+siteHold, "hook", "analysis resolved")
+	})
+}

@@ -26,6 +26,7 @@ type memory struct {
 	gaps     []api.Gap
 	writes   int
 	lag      atomic.Int64
+	swamped  atomic.Bool
 	refuse   func() bool // decides whether a write fails
 	now      func() time.Time
 	changed  chan struct{}
@@ -120,6 +121,8 @@ func (m *memory) all(keep func(api.Finding) bool) []api.Finding {
 func (m *memory) Now() api.Instant { return api.Instant(m.now().UnixMicro()) }
 
 func (m *memory) Lag() time.Duration { return time.Duration(m.lag.Load()) }
+
+func (m *memory) Swamped() bool { return m.swamped.Load() }
 
 func (m *memory) Wall() time.Time { return m.now() }
 

@@ -77,7 +77,7 @@ type Overview struct {
 	Began    api.Instant        // when the term's first locator began to follow the traces
 
 	Behind   time.Duration     // how long the oldest evidence has waited to be read or decided
-	Blind    interval.Interval // the latest time in which it waited so long that faults may have been missed
+	Blind    interval.Interval // the latest time in which that wait, or standing faults, may have hidden faults
 	Failures int               // of the locator, in this term
 }
 
@@ -104,8 +104,12 @@ func (a *Analysis) take() (unread []Heard) {
 }
 
 func (a *Analysis) publish(found Overview) {
+	now := a.Timeline.Now()
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if found.Swamped {
+		a.progress.noteBlind(now.Add(-api.FoundWithin), now)
+	}
 	found.Failures, found.Began = a.found.Failures, cmp.Or(a.found.Began, found.Began)
 	a.found, a.foundAt = found, clock.Mono()
 }
@@ -132,6 +136,10 @@ func (a *Analysis) Latest() Overview {
 	found.Blind = a.progress.blind
 	if found.Behind > notableLag {
 		found.Notices = append(found.Notices, fmt.Sprintf("The analysis is not keeping up. Findings are %s behind.", found.Behind.Round(time.Second)))
+	}
+	if found.Swamped {
+		found.Notices = append(found.Notices,
+			"Standing faults lose so many probes that new faults can go unseen. Drain or repair the worst.")
 	}
 	if a.failure != "" {
 		found.Notices = append(found.Notices, a.failure)

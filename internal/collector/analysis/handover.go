@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
@@ -36,7 +37,11 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 	tail, began := store.Tail(tx, locate.Replay)
 	h.located, h.last, h.learnt = totals.Located, totals.Seq, store.Note(tx, learntNote)
 	needed, _ := store.Tail(tx, locate.ReplayLeast)
-	needed = min(needed, h.located-min(h.located, locate.ReplayReports))
+	bearable, err := bearableReplay(tx, h.located)
+	if err != nil {
+		return h, err
+	}
+	needed = min(needed, max(h.located-min(h.located, locate.ReplayReports), bearable))
 	if note := store.Note(tx, settledNote); note != nil {
 		h.settled = kv.Number(note)
 		needed = min(needed, h.settled)
@@ -67,4 +72,32 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 		h.known[i].Checkpoint = store.Checkpoint(tx, h.known[i].ID)
 	}
 	return h, err
+}
+
+// bearableReplay returns the report after which a new locator begins beside many standing faults, or else 0.
+// It weighs nothing until it has read all again, and each report then has dozens of hits.
+func bearableReplay(tx *kv.Tx, located uint64) (uint64, error) {
+	const many, partial, mostHits = 8, 0.1, locate.MostUnweighed / 2
+	open, _, err := store.Findings(tx, store.FindingQuery{State: api.Open})
+	if err != nil || located == 0 {
+		return 0, err
+	}
+	standing, perSecond := 0, 0.0
+	for _, f := range open {
+		lasted := f.Until.Sub(f.From)
+		if f.Kind == api.Loss && f.Link != nil && f.LossRate < partial && lasted > locate.ReplayLeast {
+			standing, perSecond = standing+1, perSecond+float64(f.Hits)/lasted.Seconds()
+		}
+	}
+	if standing < many || perSecond*locate.Replay.Seconds() < mostHits {
+		return 0, nil
+	}
+	last, _, err := store.Reports(tx, store.ReportQuery{After: located - 1, Limit: 1})
+	if err != nil || len(last) == 0 {
+		return 0, err
+	}
+	_, newest := store.Tail(tx, 0)
+	length := max(time.Duration(mostHits/perSecond*float64(time.Second)), api.FoundWithin)
+	after, _ := store.Tail(tx, newest.Sub(last[0].Saved)+length)
+	return after, nil
 }

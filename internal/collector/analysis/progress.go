@@ -13,7 +13,7 @@ type progress struct {
 	// decided is 0 before the analysis runs. It begins with the term, since what a new locator reads again
 	// has mostly been decided before, or else where the last leader was behind.
 	decided api.Instant
-	// blind is the latest time in which evidence waited for over api.FoundWithin.
+	// blind is the latest time in which evidence waited for over api.FoundWithin, or the locator was swamped.
 	blind interval.Interval
 }
 
@@ -30,12 +30,16 @@ func (p *progress) lag(now api.Instant) time.Duration {
 	}
 	lag := max(now.Sub(p.decided), 0)
 	if lag > api.FoundWithin {
-		if p.decided > p.blind.Until {
-			p.blind.From = p.decided
-		}
-		p.blind.Until = now
+		p.noteBlind(p.decided, now)
 	}
 	return lag
+}
+
+func (p *progress) noteBlind(from, now api.Instant) {
+	if from > p.blind.Until {
+		p.blind.From = from
+	}
+	p.blind = interval.Of(min(p.blind.From, from), now)
 }
 
 func (a *Analysis) advance(decided api.Instant) {

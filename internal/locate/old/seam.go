@@ -67,7 +67,7 @@ func (s *seam) weighedUntil(began api.Instant) api.Instant {
 }
 
 func (s *seam) Coverage(now api.Instant) locate.Coverage {
-	c := locate.Coverage{Background: s.Background(), CutOff: s.CutOff(), Notices: s.Notices()}
+	c := locate.Coverage{Background: s.Background(), CutOff: s.CutOff(), Notices: s.Notices(), Swamped: s.Swamped()}
 	c.Rates, c.Crossed = s.Rates(), s.LastCrossed()
 	c.Uses, c.Lapses = s.Uses(c.Rates)
 	c.Racks, c.Loss = s.RackLoss(now)

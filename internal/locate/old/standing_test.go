@@ -9,6 +9,7 @@ import (
 	"dropsight/internal/known"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/sim"
+	"dropsight/internal/topology"
 )
 
 // besideStandingFaults runs a test on six racks of so many hosts, with 12 links that lose so much until 36 s. Each pause
@@ -42,7 +43,9 @@ func besideStandingFaults(t *testing.T, hosts int, loss float64, test func(r rig
 				r.Fatalf("%s does not page:%s", link, r.summary())
 			}
 		}
-		r.run(60 * sec)
+		if r.run(60 * sec); r.Locator().Swamped() {
+			r.Error("the locator is still swamped, although all faults have ended")
+		}
 		if slices.ContainsFunc(r.Findings(), func(f api.Finding) bool { return f.State == api.Open }) {
 			r.Errorf("a finding has outlasted all faults:%s", r.summary())
 		}
@@ -52,9 +55,52 @@ func besideStandingFaults(t *testing.T, hosts int, loss float64, test func(r rig
 func TestAFloorFaultIsNamedBesideStandingFaults(t *testing.T) {
 	besideStandingFaults(t, 12, 1e-3, func(r rig) string {
 		fault := r.drop("tor-0-0-1>agg-0-0-7", 20*sec, 2*sec, floor)
+		if r.run(35 * sec); r.Locator().Swamped() {
+			r.Error("the locator says that it is swamped")
+		}
+		return r.named(fault, 15*sec).Link.String()
+	})
+}
+
+// A new leader that took in the follow-ups of the old reports would count them, and be busy with them for seconds.
+func TestAFloorFaultIsNamedJustAfterAFailoverBesideStandingFaults(t *testing.T) {
+	besideStandingFaults(t, 12, 1e-3, func(r rig) string {
+		fault := r.drop("tor-0-0-1>agg-0-0-7", 20*sec, 2*sec, floor)
+		r.run(20 * sec)
+		if r.Failover(); !r.Locator().Crowded() {
+			r.Error("the new leader has read the old reports without knowing of the crowd")
+		}
 		r.run(35 * sec)
 		return r.named(fault, 15*sec).Link.String()
 	})
+}
+
+// A quarter of all links between switches are faulty, two on each side of each upper switch.
+func TestEachOfAThrongOfFaultyLinksIsNamed(t *testing.T) {
+	t.Parallel()
+	const racks, aggs = 8, 16
+	r := newRig(t, on(t, clos.Spec{Hosts: [][][]int{{slices.Repeat([]int{16}, racks)}}, ECMP: aggs, AggUplinks: 2}))
+	var links []topology.LinkID
+	for agg := range aggs {
+		for i := range 2 {
+			up := fmt.Sprintf("tor-0-0-%d>agg-0-0-%d", (agg+3*i)%racks, agg)
+			down := fmt.Sprintf("agg-0-0-%d>tor-0-0-%d", agg, (agg+1+5*i)%racks)
+			links = append(links, r.drop(up, 2*sec, 60*sec, 2e-3).Link, r.drop(down, 2*sec, 60*sec, 2e-3).Link)
+		}
+	}
+	r.run(17 * sec)
+	r.blamesOnly(links...)
+	for _, l := range links {
+		pages := func(f api.Finding) bool {
+			return f.Link != nil && *f.Link == r.topo.API(l) && f.State == api.Open && f.Severity == api.Critical
+		}
+		if !slices.ContainsFunc(r.Findings(), pages) {
+			r.Fatalf("%s does not page:%s", r.topo.API(l), r.summary())
+		}
+	}
+	if slices.ContainsFunc(r.Saved, func(v sim.Version) bool { return v.Device != "" }) || !r.Locator().Swamped() {
+		r.Errorf("no switch should be named, and the locator should say that it is swamped:%s", r.summary())
+	}
 }
 
 func TestALossySwitchIsNamedBesideStandingFaults(t *testing.T) {
@@ -76,7 +122,11 @@ func TestALossySwitchIsNamedBesideStandingFaults(t *testing.T) {
 func TestAFloorFaultIsNamedThoughMostHitsAreUntraced(t *testing.T) {
 	besideStandingFaults(t, 4, 3e-3, func(r rig) string {
 		fault := r.drop("tor-0-0-1>agg-0-0-7", 20*sec, 2*sec, floor)
-		r.run(35 * sec)
+		for at := 20 * sec; at <= 35*sec; at += sec {
+			if r.run(at); !r.Locator().Swamped() {
+				r.Fatalf("at %v the locator does not say that it is swamped", at)
+			}
+		}
 		known.Expect(r, "standing-faults", "was not named within", r.failure(func(r rig) { r.named(fault, 15*sec) }))
 		return r.topo.API(fault.Link).String()
 	})

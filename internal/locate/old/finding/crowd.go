@@ -8,6 +8,7 @@ import (
 	"dropsight/internal/locate/old/infer"
 	"dropsight/internal/locate/old/pool"
 	"dropsight/internal/locate/route"
+	"dropsight/internal/topology"
 )
 
 // inCrowd reports whether a finding of partial loss has stood for a while among many.
@@ -61,4 +62,47 @@ func (t *Tracker) keepingOwner(claims []claim, verdicts []infer.Verdict, h *pool
 // stillBusy reports whether hits have gathered on a finding's link too lately for it to be closed.
 func (t *Tracker) stillBusy(f *finding) bool {
 	return t.WeighedAsOf != nil && t.busyAfter(f, t.WeighedAsOf(f.kind).Add(-api.CloseAfter))
+}
+
+// Standing returns the links that open findings name for a critical partial loss that has lasted.
+func (t *Tracker) Standing() (links []topology.LinkID) {
+	for _, f := range t.all {
+		if f.kind == api.Loss && f.form == oneLink && f.critical && !f.empty() && t.lasting(f) {
+			links = append(links, f.sites[0].Link)
+		}
+	}
+	return links
+}
+
+// settledAmong returns a test of whether a verdict, by its index, need not claim a hit: it is more of a finding in a crowd,
+// and another such finding has the hit and a verdict of its own. An untraced hit would otherwise get dozens of claims at each weighing.
+func (t *Tracker) settledAmong(hits []*pool.Hit, verdicts []infer.Verdict) func(verdict, hit int) bool {
+	findings, upheld := make([]int, len(verdicts)), map[int]bool{}
+	for i := range verdicts {
+		v := &verdicts[i]
+		if f := t.listing(api.Loss, v); v.Proven && !v.Continues && t.inCrowd(f) && f.sites[0] == v.Site {
+			findings[i], upheld[f.number] = f.number, true
+		}
+	}
+	keepers := make([]int, len(hits))
+	for k, h := range hits {
+		if upheld[h.Owner] {
+			keepers[k] = h.Owner
+		}
+	}
+	return func(i, k int) bool { return findings[i] != 0 && keepers[k] != 0 && keepers[k] != findings[i] }
+}
+
+// takeTurn reports whether a finding that is due may be published now. Those in a crowd that have only got more hits
+// take turns, since each costs as much to describe as it has hits.
+func (t *Tracker) takeTurn(f *finding, state api.State, now api.Instant) bool {
+	const turn, saved = 250 * time.Millisecond, 2 * time.Second
+	if state != f.Published || f.Urgent || !t.inCrowd(f) {
+		return true
+	}
+	if t.updatedUntil > now || now.Sub(f.SentAt) < min(turn*time.Duration(len(t.all)), time.Minute) {
+		return now.Sub(f.SentAt) > time.Minute
+	}
+	t.updatedUntil = max(t.updatedUntil, now.Add(-saved)).Add(turn)
+	return true
 }

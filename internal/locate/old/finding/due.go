@@ -50,7 +50,7 @@ func (t *Tracker) Due(p *publish.Publisher) (findings []api.Finding) {
 		if !f.early && (state == api.Open || state != f.Published || f.doubted != 0 || state == api.Closed && f.Changed) {
 			t.regrade(f, p.Now)
 		}
-		if state != "" && (p.Due(&f.Record, state) || f.slipping(p)) {
+		if state != "" && (p.Due(&f.Record, state) || f.slipping(p)) && t.takeTurn(f, state, p.Now) {
 			publish(f, state)
 		}
 	}

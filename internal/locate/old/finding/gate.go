@@ -180,9 +180,13 @@ func (t *Tracker) lossyInTests(f *finding, p *place, hits []*pool.Hit) []topolog
 
 // countsBeside returns what tests lost during a finding, away from its place and from some others.
 func (t *Tracker) countsBeside(f *finding, p *place, others []*finding) []survey.Count {
-	return t.Surveys.Counts(f.total.during, func(r route.Route) bool {
-		return t.crosses(p, r) == 0 && !slices.ContainsFunc(others, func(g *finding) bool { return t.crosses(&g.place, r) > 0 })
-	})
+	var links []topology.LinkID
+	for _, g := range others {
+		links = append(links, g.links...)
+	}
+	all := place{links: p.links}
+	all.add(links...)
+	return t.Surveys.Counts(f.total.during, func(r route.Route) bool { return t.crosses(&all, r) == 0 })
 }
 
 // lossyOf returns the links that such a part of the hits may have crossed, and that lost at about a rate in some counts.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/rotation"
@@ -16,8 +17,8 @@ import (
 const (
 	// Crowd is the number of faults from which that holds.
 	Crowd = 8
-	// From throng faulty links on, any site has many of their hits.
-	throng = 64
+	// From Throng faulty links on, any site has many of their hits.
+	Throng = 64
 	// crowdBudget is the work after which a search among so many begins to examine no further fault.
 	crowdBudget = 6_000_000
 	// leastExamined faults are examined whatever that costs.
@@ -62,8 +63,38 @@ func (s *search) standApart(old, fresh []*fault) bool {
 	}
 	return (2*sure > len(old) || s.thronged && !s.hole(old[0])) && slices.ContainsFunc(fresh, func(f *fault) bool {
 		wide := f.site.Kind > route.Cable && (!s.picking(f) || s.thronged)
-		return wide && harmed < nearlyAll*s.Exposure.Presumed(f.site, s.hull(f).Middle())
+		return wide && (harmed < nearlyAll*s.Exposure.Presumed(f.site, s.hull(f).Middle()) ||
+			f.site.Kind == route.Switch && s.harmedPart(f, old) < nearlyAll)
 	})
+}
+
+// harmedPart returns the share of a switch's traffic that some faults on its links surely harm.
+// A train crosses two of those links, so their loads cannot all be added up.
+func (s *search) harmedPart(wide *fault, faults []*fault) (most float64) {
+	at := s.hull(wide).Middle()
+	cuts := [...][2]route.Kind{{route.FromBelow, route.FromAbove}, {route.Upwards, route.Downwards}, {route.FromBelow, route.Downwards}}
+	for _, cut := range cuts {
+		var harmed, all float64
+		for _, kind := range cut {
+			side := route.Site{Kind: kind, Device: wide.site.Device}
+			harmed, all = harmed+s.harmedOn(side, faults, at), all+s.Exposure.Presumed(side, at)
+		}
+		most = max(most, harmed/max(all, leastRate))
+	}
+	return most
+}
+
+// harmedOn returns the trains/s on one side of a switch that meet one of some faults there.
+func (s *search) harmedOn(side route.Site, faults []*fault, at api.Instant) (harmed float64) {
+	for _, f := range faults {
+		switch {
+		case f.site == side, f.site.Kind == route.Everywhere, f.site.Kind == route.Switch && f.site.Device == side.Device:
+			return s.Exposure.Presumed(side, at)
+		case f.site.Kind == route.Link && s.Fabric.Has(side, f.site.Link):
+			harmed += s.Exposure.Presumed(f.site, at)
+		}
+	}
+	return harmed
 }
 
 // standsIn reports whether a new fault among a throng may only be taking up the others' hits:
@@ -155,4 +186,23 @@ func (s *search) noiseOf(f *fault) float64 {
 
 // fittedAgain returns the faults that are fitted again beside a new one. In a crowd those that are set aside are not:
 // their hits stand for so many that the next step of their fits would outweigh all of a faint fault's.
-func (s *search) fittedAgain(f *fault) []*fault { return slices.DeleteFunc(s.near(f), s.setAside) }
+// Nor are those of whose hits it takes little, since untraced hits tie nearly all faults to each other.
+func (s *search) fittedAgain(f *fault) []*fault {
+	if !s.Crowded || !s.hurried() {
+		return slices.DeleteFunc(s.near(f), s.setAside)
+	}
+	const little = 0.1
+	harm := make([]float64, len(s.Hits))
+	f.each(func(e *entry) { harm[e.hit] = f.harm(e) })
+	return slices.DeleteFunc(slices.Clone(s.faults), func(g *fault) bool {
+		if g == f || s.setAside(g) {
+			return true
+		}
+		var own, taken float64
+		g.each(func(e *entry) {
+			part := float64(e.w) * g.harm(e) / s.intensity[e.hit]
+			own, taken = own+part, taken+part*harm[e.hit]/(s.intensity[e.hit]+harm[e.hit])
+		})
+		return taken < little*own
+	})
+}

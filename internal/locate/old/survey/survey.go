@@ -33,14 +33,17 @@ type Path struct {
 // A Book is not safe for concurrent use.
 type Book struct {
 	fabric *route.Fabric
-	byLink [][]*Path // in order of time
+	byLink [][]*Path       // in order of time
+	times  [][]api.Instant // of those paths, side by side, since Add goes through them all
 	latest api.Instant
 	counts []Count
 	gaps   []interval.Interval // without any survey, as when there is no leader
 }
 
 // NewBook returns an empty one.
-func NewBook(f *route.Fabric) *Book { return &Book{fabric: f, byLink: make([][]*Path, len(f.Links))} }
+func NewBook(f *route.Fabric) *Book {
+	return &Book{fabric: f, byLink: make([][]*Path, len(f.Links)), times: make([][]api.Instant, len(f.Links))}
+}
 
 // Add files a path under each link that it certainly crossed, and under parallel links if it crossed one of them.
 func (b *Book) Add(p *Path) {
@@ -52,22 +55,28 @@ func (b *Book) Add(p *Path) {
 		if chance < route.Certain && (!p.Route.Way.Narrow() || b.fabric.BundleP(p.Route.Way, l) < route.Certain) {
 			return
 		}
-		paths := slices.Insert(b.byLink[l], since(b.byLink[l], p.Trace.At+1), p)
-		paths = slices.Delete(paths, 0, since(paths, paths[len(paths)-1].Trace.At.Add(-keptFor)))
-		if len(paths) > keptPerLink {
-			i := mostCrowded(paths)
-			paths = slices.Delete(paths, i, i+1)
-		}
-		b.byLink[l] = paths
+		b.file(p, l)
 	})
 }
 
+func (b *Book) file(p *Path, l topology.LinkID) {
+	i, _ := slices.BinarySearch(b.times[l], p.Trace.At+1)
+	paths, times := slices.Insert(b.byLink[l], i, p), slices.Insert(b.times[l], i, p.Trace.At)
+	old, _ := slices.BinarySearch(times, times[len(times)-1].Add(-keptFor))
+	paths, times = slices.Delete(paths, 0, old), slices.Delete(times, 0, old)
+	if len(paths) > keptPerLink {
+		i := mostCrowded(times)
+		paths, times = slices.Delete(paths, i, i+1), slices.Delete(times, i, i+1)
+	}
+	b.byLink[l], b.times[l] = paths, times
+}
+
 // mostCrowded returns the path whose loss leaves the shortest gap for its age. So the past thins out, and the latest stay.
-func mostCrowded(paths []*Path) (crowded int) {
+func mostCrowded(times []api.Instant) (crowded int) {
 	const recent = 10 * time.Second
-	latest, least := paths[len(paths)-1].Trace.At, 2.0
-	for i := 1; i < len(paths)-1; i++ {
-		before, after := paths[i-1].Trace.At, paths[i+1].Trace.At
+	latest, least := times[len(times)-1], 2.0
+	for i := 1; i < len(times)-1; i++ {
+		before, after := times[i-1], times[i+1]
 		if gap := after.Sub(before).Seconds() / (latest.Sub(before) + recent).Seconds(); gap < least {
 			crowded, least = i, gap
 		}
