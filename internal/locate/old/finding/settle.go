@@ -48,6 +48,7 @@ func (t *Tracker) Settle(p *pool.Pool, hits []*pool.Hit, all []infer.Verdict, no
 	}
 	slices.SortStableFunc(verdicts, func(a, b infer.Verdict) int { return cmp.Compare(b.Hits, a.Hits) })
 	owns := t.attribute(p, hits, verdicts)
+	t.keepFromBaseline(hits, verdicts)
 	t.overrule(p, hits, verdicts, owns, now)
 	t.noteVerdicts(p.Kind, verdicts, now)
 	w := weighing{pool: p, hits: hits, all: all, verdicts: verdicts, parts: parts, settled: map[*finding]bool{}, upheld: map[*finding]bool{}, now: now}
