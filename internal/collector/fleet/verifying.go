@@ -197,7 +197,7 @@ func (m *Manager) testers(o *orders, tests int) (*verify.Fleet, error) {
 		Agents: &m.registry.tasks, Now: clock.Mono, Topology: o.topology, Ports: rotation.Ports{First: o.plan.Options.Port}, Surveys: m.registry.surveys.Latest(),
 		Background: m.analysis.Latest().Background, Spare: map[topology.DeviceID]float64{}, Faulty: map[topology.LinkID]bool{},
 		Suspected: map[topology.LinkID]bool{}, Congested: map[topology.LinkID]bool{}, Slow: map[topology.LinkID]bool{},
-		Classes: o.plan.Options.Classes, MTU: o.plan.Options.MTU, SmallMTUs: m.smallMTUs(o),
+		Classes: o.plan.Options.Classes, MTU: o.plan.Options.MTU, SmallMTUs: m.smallMTUs(o), Visitors: m.registry.surveys.Visitors,
 	}
 	limit, now, format := usable*o.plan.MaxProbes(), clock.Mono(), 0
 	m.registry.each(o, func(name string, a *agent) {

@@ -109,6 +109,7 @@ type Surveys struct {
 	mu     sync.Mutex
 	latest []api.Survey
 	next   int
+	visits visits
 }
 
 // Add takes those of a heartbeat.
@@ -116,6 +117,9 @@ func (s *Surveys) Add(surveys []api.Survey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, survey := range surveys {
+		for _, hop := range survey.Path.Hops {
+			s.visits.note(hop, survey.Tuple)
+		}
 		switch {
 		case survey.Path.Asked&(survey.Path.Asked-1) == 0:
 		case len(s.latest) < keptSurveys:

@@ -2,10 +2,13 @@ package verify
 
 import (
 	"errors"
+	"fmt"
+	"net/netip"
 	"testing"
 
 	"dropsight/internal/api"
 	"dropsight/internal/known"
+	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
 
@@ -70,7 +73,40 @@ func TestALinkDrainedOneWayIsNotBlamedForAnUnnamedSibling(t *testing.T) {
 	}
 }
 
-// Every trace and count is then as it would be if the link were dead.
+// survey has the hosts of the first pod trace random five-tuples to the others, as they do all the time.
+func (f *fabric) survey() {
+	address := func(pod int) netip.Addr {
+		host, _ := f.Named(fmt.Sprintf("h%d-%d-%d", pod, f.random.IntN(usual.racks), f.random.IntN(usual.hosts)))
+		return f.Devices[host].Addrs[0]
+	}
+	for i := range 200 {
+		tuple := rotation.Ports{First: api.DefaultPort}.Slot(address(0), address(1+i%2), f.random.Uint32()).Tuple
+		f.surveys.Add([]api.Survey{{Tuple: tuple, Path: f.trace(api.TraceTask{Tuple: tuple, Ask: 1<<5 - 1})}})
+	}
+}
+
+func TestEarlierTracesTellADrainedLinkFromADeadOne(t *testing.T) {
+	topo := newTopology(t, usual)
+	for seed := range uint64(8) {
+		for quarters, want := range map[uint16]api.Outcome{0: api.Harmed, 2: api.Untested, 3: api.Untested} {
+			f := newFabric(topo, seed)
+			f.survey()
+			link, sibling := f.link("agg0-1>spine2"), f.link("agg0-1>spine3")
+			f.holed = func(t api.Tuple, at topology.LinkID) bool { return at == sibling && t.SrcPort%4 < quarters }
+			if want == api.Harmed {
+				f.loss[link] = 1
+			} else {
+				f.drained[link] = true
+			}
+			f.survey()
+			if v := f.verify(link); v.Outcome != want {
+				t.Errorf("the sibling drops %d quarters, seed %d: %s: %s", quarters, seed, v.Outcome, v.Summary)
+			}
+		}
+	}
+}
+
+// Every trace and count is then as it would be if the link were dead, and the leader has no trace from before.
 func TestALinkDrainedOneWayIsNotBlamedForItsOnlySibling(t *testing.T) {
 	var err error
 	if v := besideAHole(newTopology(t, usual), 3, "agg0-1>spine2", "agg0-1>spine3"); v.Outcome != api.Untested {

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"dropsight/internal/api"
@@ -10,22 +11,32 @@ import (
 	"dropsight/internal/topology"
 )
 
+// onFewTuples tests a link that loses 2% on one five-tuple in 32. It reports whether probes were sent on such a one.
+func onFewTuples(topo *topology.Topology, seed uint64) (v api.Verification, met bool) {
+	const oneIn = 32
+	f := newFabric(topo, seed)
+	link := f.link(cables[1])
+	f.picks = func(t api.Tuple, at topology.LinkID) bool {
+		return at == link && rotation.Mix(uint64(t.SrcPort)<<16|uint64(t.DstPort))%oneIn == 0
+	}
+	v = f.verify(link)
+	for tuple := range f.arrived {
+		met = met || f.picks(tuple, link) && slices.Contains(f.path(tuple), link)
+	}
+	return v, met
+}
+
 func TestALinkThatHarmsFewFiveTuplesIsNotClean(t *testing.T) {
-	const runs, oneIn = 20, 32
-	topo, clean := newTopology(t, usual), 0
-	for seed := range uint64(runs) {
-		f := newFabric(topo, seed)
-		link := f.link(cables[1])
-		f.picks = func(t api.Tuple, at topology.LinkID) bool {
-			return at == link && rotation.Mix(uint64(t.SrcPort)<<16|uint64(t.DstPort))%oneIn == 0
-		}
-		if f.verify(link).Outcome == api.Clean {
-			clean++
+	topo := newTopology(t, usual)
+	var missed error
+	for seed := range uint64(20) {
+		switch v, met := onFewTuples(topo, seed); {
+		case v.Outcome != api.Clean:
+		case met:
+			t.Errorf("seed %d: it is clean although the test met the fault: %s", seed, v.Summary)
+		default:
+			missed = fmt.Errorf("it is clean, since the test sent on no harmed five-tuple (seed %d)", seed)
 		}
 	}
-	var err error
-	if clean > 0 {
-		err = fmt.Errorf("it is clean in %d of %d tests", clean, runs)
-	}
-	known.Expect(t, "verify-few-tuples", "^it is clean in", err)
+	known.Expect(t, "verify-few-tuples", "^it is clean, since the test sent on no harmed five-tuple", missed)
 }

@@ -57,7 +57,7 @@ func (t *test) ruleOutDrain(ctx context.Context, results *[2]api.LinkTest) {
 			continue
 		}
 		switch odds := t.weighShares(ctx, d); {
-		case odds <= -decisive:
+		case odds <= -decisive, odds < decisive && t.routesHaveLeft(ctx, d):
 			r.Outcome = api.Untested
 			r.Summary = fmt.Sprintf("it seems drained, while another link from %s drops some five-tuples", r.Link.FromDevice)
 		case odds < decisive:

@@ -11,6 +11,7 @@
 //	relief.go   sends again, more slowly, if the hosts could not keep up
 //	overflow.go asks whether the burst itself overflowed a queue
 //	shares.go   asks whether a link that seems dead is only drained
+//	former.go   asks that of the five-tuples that once crossed it
 //	weigh.go    compares the harm across the cable with that beside it
 //	explain.go  finds the places that best explain the harm
 package verify
@@ -78,6 +79,8 @@ type Fleet struct {
 	Congested, Slow map[topology.LinkID]bool
 	// Surveys are recent traces. They show how the switches answer.
 	Surveys []api.Survey
+	// Visitors is Surveys.Visitors, or nil if no earlier traces are known.
+	Visitors func(of *topology.Device) []api.Tuple
 }
 
 // mtu returns the longest probe that a host sends or takes.

@@ -46,6 +46,7 @@ type fabric struct {
 	spent    map[topology.DeviceID]bool
 	answered map[asking]int
 	elapsed  time.Duration
+	surveys  Surveys
 }
 
 type asking struct {
@@ -279,6 +280,7 @@ func (f *fabric) verify(link topology.LinkID) api.Verification {
 	for i := range f.open {
 		fleet.Heed(&f.open[i])
 	}
+	fleet.Visitors = f.surveys.Visitors
 	fleet.Now = func() time.Duration { return 0 }
 	for id, d := range f.Devices {
 		if d.Host && d.Name != f.paused {
