@@ -10,4 +10,4 @@
 
 **A wrong first version** reserved a departed link's id for its last ports. A load that also undid the renaming would then have given the cable a new id.
 
-**Cost.** Up to 50,000 more pairs of ids are saved beside the topology. A cable whose port is renamed while it is away is still a new one.
+**Cost.** Up to 50,000 more pairs of ids are saved beside the topology. A cable whose port is renamed while it is away was still a new one, [until later](cable-renamed-while-away.md).

@@ -142,6 +142,7 @@ func (t *Topology) matched(m *matching) *Topology {
 	for d, id := range m.returned {
 		ids.devices[d] = id
 	}
+	t.reclaimLoneCables(ids, old.unplugged, taken)
 	returning := map[api.StableID]api.StableID{}
 	for _, gone := range old.unplugged {
 		returning[gone.ByPorts] = gone.ID

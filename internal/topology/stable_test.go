@@ -105,6 +105,27 @@ a,host,eth0,198.18.0.8,tor,p8
 b,host,eth0,198.18.0.9,tor,p9
 `
 
+func TestALoneCableWhosePortIsRenamedWhileItIsAwayKeepsItsID(t *testing.T) {
+	const a, b = "tor,switch,up1,,spine,dn1\n", "tor,switch,up2,,spine,dn2\n"
+	const renamed, rest = "tor,switch,et1,,spine,dn1\n", twoSwitches + "c,host,eth0,198.18.0.10,spine,p1\n"
+	after := func(loads ...string) uint32 {
+		var inUse *Topology
+		for _, cables := range loads {
+			inUse = must.Get(Parse([]byte(rest + cables))).After(inUse)
+		}
+		return inUse.IDsChecksum()
+	}
+	if after(a, "", "", renamed) != after(a) {
+		t.Error("it returned as a new cable")
+	}
+	if after(a+b, a, "", b) != after(b) {
+		t.Error("a sibling that returned to its own ports took the id")
+	}
+	if after(a, "", renamed+b) != after(renamed+b) {
+		t.Error("one of two new cables took the id")
+	}
+}
+
 func TestACableThatReturnsAsItsSiblingLeavesIsNotTakenForIt(t *testing.T) {
 	const a, b = "tor,switch,up1,,spine,dn1\n", "tor,switch,up2,,spine,dn2\n"
 	cabled := func(cables string) *Topology { return must.Get(Parse([]byte(twoSwitches + cables))) }

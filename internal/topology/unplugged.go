@@ -7,11 +7,15 @@ import (
 )
 
 // Unplugged is a link that has left the topology, with an id that its ports would not give back,
-// or with a parallel link that it could be taken for.
+// with a parallel link that it could be taken for, or from between devices that stay and may rename its ports.
 type Unplugged struct {
 	ID      api.StableID `json:"id"`
 	ByPorts api.StableID `json:"by_ports"` // the id that its last ports give
+	// ByDevices is the id that its devices alone give. It is set if they had no other cable between them.
+	ByDevices api.StableID `json:"by_devices,omitempty"`
 }
+
+func (s *stableIDs) byDevices(l *Link) api.StableID { return s.byPorts(&Link{From: l.From, To: l.To}) }
 
 // byPorts returns the id that follows from a link's devices and the names of its ports.
 func (s *stableIDs) byPorts(l *Link) api.StableID {
@@ -23,8 +27,17 @@ func (t *Topology) unpluggedFrom(next *stableIDs) []Unplugged {
 	old := t.stable()
 	all := slices.Clone(old.unplugged)
 	for l, id := range old.links {
-		if byPorts := old.byPorts(&t.Links[l]); byPorts != id || len(t.Parallel(LinkID(l))) > 1 {
-			all = append(all, Unplugged{id, byPorts})
+		if _, stays := next.linkOf[id]; stays {
+			continue
+		}
+		link := &t.Links[l]
+		_, fromStays := next.deviceOf[old.devices[link.From]]
+		_, toStays := next.deviceOf[old.devices[link.To]]
+		switch byPorts := old.byPorts(link); {
+		case len(t.Parallel(LinkID(l))) > 1:
+			all = append(all, Unplugged{ID: id, ByPorts: byPorts})
+		case byPorts != id || fromStays && toStays:
+			all = append(all, Unplugged{id, byPorts, old.byDevices(link)})
 		}
 	}
 	all = slices.DeleteFunc(all, func(u Unplugged) bool {
@@ -32,6 +45,23 @@ func (t *Topology) unpluggedFrom(next *stableIDs) []Unplugged {
 		return present
 	})
 	return all[max(len(all)-maxDeparted, 0):]
+}
+
+// reclaimLoneCables gives a new cable that is the only one between its devices the id of the only one that they had.
+func (t *Topology) reclaimLoneCables(ids *stableIDs, unplugged []Unplugged, taken map[api.StableID]bool) {
+	lone, vacant := map[api.StableID]api.StableID{}, map[api.StableID]bool{}
+	for _, gone := range unplugged {
+		lone[gone.ByDevices], vacant[gone.ByPorts] = gone.ID, true
+	}
+	for l := range t.Links {
+		if ids.links[l] != "" || vacant[ids.byPorts(&t.Links[l])] {
+			continue
+		}
+		former := lone[ids.byDevices(&t.Links[l])]
+		if former != "" && !taken[former] && len(t.Parallel(LinkID(l))) == 1 {
+			ids.links[l], taken[former] = former, true
+		}
+	}
 }
 
 // replugged returns the links between matched devices that are on the last ports of one that had left.
