@@ -31,3 +31,15 @@ The first version named the sibling with the fewest traces. When it dropped an e
 ## A second attempt
 Answering `untested` wherever the odds stay open passed the test of the drained link. But a link that is dead one way, with one sibling, then got `untested` too, and `TestNoWrongAnswerAndFewMisses` had only 8 of 12 dead links right.
 The two cases give `verify` the same traces and counts, so no rule passes both tests. The change was not kept.
+
+## A third attempt, which was kept
+The two cases differ in their past. Five-tuples that once crossed a dead link still go there and vanish, while those of a drained link have moved to a sibling.
+So the leader keeps each sender's last 16 five-tuples that routine traces showed at each switch. Where the odds stay open, up to 32 of those are traced again. If one now passes a sibling, the answer is `untested`.
+
+On real agents in a Linux fabric with two spines, both tests of such a drained link said "it seems drained", and both said `harmed` without the change. A dead link got the same answers with and without it. `TestEarlierTracesTellADrainedLinkFromADeadOne` has a sibling that drops half or three quarters, and a dead link, which stays `harmed`.
+
+The first version kept five-tuples by pairs of adjacent hops, and still blamed the link on real agents: most routine traces ask one hop only. Keeping eight was also too few, since a sibling that drops three quarters takes all eight once in ten tests.
+
+**Cost.** Up to about 20 MB on the leader, and five more rounds of traces where the odds stay open. By reading, a dead link that no finding names is `untested` if its only sibling returned from a drain just before it died.
+
+**Still open.** A leader that was elected after the drain has no such five-tuples, and one of a very large fleet may have too few. And `verify` still believes a finding that names the link. On the real fabric, the search named the drained link in the end in two of three runs.
