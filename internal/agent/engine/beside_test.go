@@ -88,7 +88,7 @@ func TestNothingIsClaimedOfATimeWhoseLossWasExcused(t *testing.T) {
 		lasts time.Duration
 		check func(*play, *Check)
 	}{
-		"unread changes of routes": {2500 * time.Millisecond, func(_ *play, c *Check) { c.Unread = true }},
+		"unread changes of routes": {140 * time.Millisecond, func(_ *play, c *Check) { c.Unread = true }},
 		"a rack-mate as the gateway for one reading": {150 * time.Millisecond, func(p *play, c *Check) {
 			if c.From < p.nodes[0].offset.Add(p.began+lapse) {
 				p.doubt(c, unvouched.Gateway{Stranger: true, Mate: true})

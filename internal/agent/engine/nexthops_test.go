@@ -164,8 +164,11 @@ func TestUnreadChangesOfRoutesExcuseOnlyWholeTrains(t *testing.T) {
 	for _, oneIn := range []int{1, 300} {
 		n, lost := newNet(1, 3), 0
 		n.nodes[0].counters = func(c *Check) { c.Unread = true }
-		n.cut(func(from, _ int, out *wire.Outgoing) bool {
-			drop := from == 0 && (oneIn == 1 || isProbe(out) && out.Segment > 0 && n.random.IntN(oneIn) == 0)
+		n.cut(func(from, to int, out *wire.Outgoing) bool {
+			drop := from == 0 && isProbe(out) && out.Segment > 0 && n.random.IntN(oneIn) == 0
+			if oneIn == 1 { // the route to one peer
+				drop = from == 0 && to == 1
+			}
 			if drop && oneIn > 1 {
 				lost++
 			}
