@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/api"
 )
@@ -23,6 +24,7 @@ type routes struct {
 
 	// unread is when changes of routes may have gone unseen. A wrong route loses whole trains, so only those are in doubt.
 	unread unvouched.Log
+	reread []unvouched.Span // the latest readings that followed such changes
 
 	unsure      string // see cannotRuleOut
 	unsureUntil api.Instant
@@ -40,7 +42,9 @@ func (e *Engine) watchRoutes(c Check) {
 		e.ledger.Blind.Add(span)
 	}
 	if c.Unread {
+		const kept = 256
 		r.unread.Add(unvouched.Span{From: c.From, Until: c.Until})
+		r.reread = append(r.reread[max(0, len(r.reread)+1-kept):], unvouched.Span{From: c.Began, Until: c.Until})
 	}
 	if len(c.Missing) > 0 { // the others go on vouching
 		e.trouble(unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: "no interface has the address " + c.Missing[0].String()})
@@ -128,10 +132,28 @@ func (e *Engine) excuseMate(g unvouched.Gateway, c Check) {
 // If so, the address no longer claims to have sent anything then.
 func (e *Engine) excuseMoved(own netip.Addr, from, until api.Instant) bool {
 	_, unread := e.host.routes.unread.During(from, until)
-	if unread {
-		e.sender.Void(own, from, until)
+	if !unread || e.lostThroughAReading(own, from) {
+		return false
 	}
-	return unread
+	e.sender.Void(own, from, until)
+	return true
+}
+
+// lostThroughAReading reports whether all visits were lost from before some reading until after it, and at the given time.
+// That reading would have shown a route that lost them.
+func (e *Engine) lostThroughAReading(own netip.Addr, at api.Instant) bool {
+	visits := e.sender.Outcomes(own, nil, at.Add(-asksFor), at.Add(asksFor)).Routed()
+	first, _ := slices.BinarySearchFunc(visits, at, func(o sender.Outcome, at api.Instant) int { return cmp.Compare(o.Ended, at) })
+	end := first
+	for end < len(visits) && visits[end].Missed {
+		end++
+	}
+	for first > 0 && visits[first-1].Missed {
+		first--
+	}
+	return end-first >= leastMissed && slices.ContainsFunc(e.host.routes.reread, func(reading unvouched.Span) bool {
+		return visits[first].Ended < reading.From && reading.Until < visits[end-1].Ended
+	})
 }
 
 // cannotRuleOut has the host listed beside any finding about its links.

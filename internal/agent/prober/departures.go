@@ -26,6 +26,7 @@ type departures struct {
 	stamps  *hostnet.Departures // nil unless in question
 	opened  time.Duration       // of stamps
 	needed  time.Duration       // until when, for a qdisc's drops
+	waiting time.Duration       // likewise, for sends that are held beside a silent neighbour
 	missing []netip.Addr        // whose sends did not leave, since the last check
 }
 
@@ -39,7 +40,7 @@ func (d *departures) follow(e hostnet.Egress) {
 }
 
 func (d *departures) wanted(now time.Duration) bool {
-	return d.sockets != nil && !d.egress.Diverted && (d.egress.Silent != "" || d.egress.Whole && now < d.needed)
+	return d.sockets != nil && !d.egress.Diverted && (d.egress.Silent != "" || d.egress.Whole && now < d.needed || now < d.waiting)
 }
 
 func (d *departures) stamp(on bool) {
@@ -87,9 +88,14 @@ func (d *departures) amend(c *engine.Check, queued uint64, now time.Duration) {
 	if queued > 0 || len(c.Held) > 0 {
 		d.needed = now + linger
 	}
-	if d.exact() && instant(d.opened) <= c.From {
+	if len(c.Held) > 0 && len(c.Doubts) > 0 {
+		d.waiting = now + linger/4
+	}
+	stamped := d.stamps != nil && d.stamps.Works() && instant(d.opened) <= c.From
+	if stamped && (d.exact() || now < d.waiting) {
 		c.Held = nil
-	} else {
+	}
+	if !stamped || !d.exact() {
 		c.Outbound += queued
 	}
 	c.Held, d.missing = append(c.Held, d.missing...), nil
