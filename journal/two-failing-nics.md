@@ -10,4 +10,6 @@
 
 **A wrong guess.** The first test had two hosts of a rack of four, and passed without a fix: the other two clear the uplinks. It takes a rack with no other sender.
 
-**Cost.** If all uplinks of a rack of two lose probes for under 3 s, and both hosts then die, they get `unlocated` and that loss does not page. Three NICs that fail so still page the uplinks.
+**Cost.** If all uplinks of a rack of two lose probes for under 3 s, and both hosts then die, they get `unlocated` and that loss does not page.
+
+**Later,** any number of one rack's senders counted (`TestUnconfirmedLossesOfAWholeRackBlameNoUplink`), at the same cost for a whole rack that dies.

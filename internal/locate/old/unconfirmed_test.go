@@ -61,14 +61,25 @@ func TestUnconfirmedLossesOfOneSenderBlameNoLink(t *testing.T) {
 
 // The probes of two hosts of one rack go missing on all paths for a second, and both die.
 func TestUnconfirmedLossesOfTwoSendersBlameNoUplink(t *testing.T) {
-	const ofFour, ofTwo = "host-0-1-0-", "host-0-2-1-"
-	for _, c := range []struct {
-		rack        string
-		trains      int
-		unconfirmed bool
-	}{{ofFour, 30, true}, {ofFour, 30, false}, {ofFour, 200, true}, {ofFour, 200, false},
-		{ofTwo, 30, true}, {ofTwo, 200, true}, {ofTwo, 30, false}} {
-		d, dying := newDesk(t, build(t, narrow)), []string{c.rack + "0", c.rack + "1"}
+	checkDyingSenders(t, 2, []dyingRack{{ofFour, 30, true}, {ofFour, 30, false}, {ofFour, 200, true}, {ofFour, 200, false},
+		{ofTwo, 30, true}, {ofTwo, 200, true}, {ofTwo, 30, false}})
+}
+
+func TestUnconfirmedLossesOfAWholeRackBlameNoUplink(t *testing.T) {
+	checkDyingSenders(t, 4, []dyingRack{{ofFour, 60, true}, {ofFour, 200, true}, {ofFour, 60, false}})
+}
+
+const ofFour, ofTwo = "host-0-1-0-", "host-0-2-1-"
+
+type dyingRack struct {
+	rack        string
+	trains      int
+	unconfirmed bool
+}
+
+func checkDyingSenders(t *testing.T, senders int, cases []dyingRack) {
+	for _, c := range cases {
+		d, dying := newDesk(t, build(t, narrow)), []string{c.rack + "0", c.rack + "1", c.rack + "2", c.rack + "3"}[:senders]
 		_, others := d.addresses()
 		others = slices.DeleteFunc(others, func(a netip.Addr) bool {
 			host, _ := d.topo.Owner(a)
@@ -79,8 +90,8 @@ func TestUnconfirmedLossesOfTwoSendersBlameNoUplink(t *testing.T) {
 		}
 		hits := map[topology.DeviceID][]api.Hit{}
 		for i := range c.trains {
-			from, _ := d.topo.Named(dying[i%2])
-			tuple := api.Tuple{Src: d.topo.Devices[from].Addrs[0], Dst: others[7*(i/2)%len(others)], SrcPort: uint16(i)}
+			from, _ := d.topo.Named(dying[i%senders])
+			tuple := api.Tuple{Src: d.topo.Devices[from].Addrs[0], Dst: others[7*(i/senders)%len(others)], SrcPort: uint16(i)}
 			to, _ := d.topo.Owner(tuple.Dst)
 			hits[to] = append(hits[to], api.Hit{
 				Kind: api.Loss, Tuple: tuple, Size: 100, Trains: 1, Sent: 64, Harmed: 1, Unconfirmed: c.unconfirmed,
@@ -88,7 +99,9 @@ func TestUnconfirmedLossesOfTwoSendersBlameNoUplink(t *testing.T) {
 			})
 		}
 		d.vouch("")
-		d.down[dying[0]], d.down[dying[1]] = true, true
+		for _, host := range dying {
+			d.down[host] = true
+		}
 		d.vouch("")
 		for _, to := range slices.Sorted(maps.Keys(hits)) {
 			dev := d.topo.Devices[to]

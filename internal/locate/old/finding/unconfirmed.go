@@ -44,23 +44,25 @@ func (t *Tracker) mayBeItsNIC(f *finding) bool {
 	return true
 }
 
-// unsureSenders returns the first sender of unconfirmed losses, or the first two, if the place has their way out.
-// More NICs that fail at once are less likely than their rack's uplinks.
+// unsureSenders returns the first sender of unconfirmed losses, or else the first two and any others of the first one's rack,
+// if the place has their way out.
 func (t *Tracker) unsureSenders(f *finding) (ends []*route.End) {
 	const most = 2
 	for _, h := range f.hits {
 		if !h.Unconfirmed || !h.Mapped() || h.Mixed || slices.Contains(ends, &t.Fabric.Ends[h.Route.Src]) {
 			continue
 		}
-		ends = append(ends, &t.Fabric.Ends[h.Route.Src])
-		if t.hasWayOut(&f.place, ends) {
-			return ends
+		if end := &t.Fabric.Ends[h.Route.Src]; len(ends) < most || end.Rack == ends[0].Rack {
+			ends = append(ends, end)
 		}
-		if len(ends) == most {
+		if len(ends) == 1 && t.hasWayOut(&f.place, ends) {
 			break
 		}
 	}
-	return nil
+	if !t.hasWayOut(&f.place, ends) {
+		return nil
+	}
+	return ends
 }
 
 // hasWayOut reports whether a place has a lone sender's own link, or all uplinks of a leaf of each of several senders.
