@@ -22,11 +22,17 @@ The finding named the leaf, as a black hole for three hosts.
 **Fix.** The victims' ports are its rivals (`hole/ports.go`). The real case gave a list of the three ports after 7.7 s, where the leaf was named after 5.1 s, and named each 2.6 s later.
 **Test:** `TestDeadPortsOfSeveralHostsAreNotOnlyTheirLeaf`. **Cost:** that delay, and such a filter is now put down to the ports.
 
+## All ports dead, and no inquiry
+
+The search took them for the uplinks, and named one. Lost trains have too few traces for the first rule.
+
+**Fix.** The last check adds the ports of a rack of up to eight, if traces stopped crossing all of its uplinks and its switch answered none of its hosts meanwhile. A loss too brief to show that is not covered.
+**Test:** `TestDeadPortsOfAllHostsOfALeafAreNotItsUplinks`. **Failed attempt:** the mere lack of traces also took the name from a dead uplink whose siblings had never been traced.
+
 ## Open
 
 | case | why | test |
 |---|---|---|
 | All of over eight ports are lossy | 1 of 6 simulated cases, with 9 hosts and 8 uplinks. Without the limit, a fault on one uplink would list a whole rack's ports wherever two tiers hide the TTL. | `TestLossOnAllPortsOfALargeRackIsNotItsUplinks` |
-| All ports are dead, and no inquiry measures them | The search takes them for the uplinks, and can name one. Lost trains have too few traces for the rule above. No other fix was tried | `TestDeadPortsOfAllHostsOfALeafAreNotItsUplinks` |
 | Over eight ports of one leaf are dead, and it is named | A filter in the leaf is then taken to be likelier | `TestDeadPortsOfManyHostsAreNotOnlyTheirLeaf` |
 | Two uplinks are the first faults of a fleet with two tiers, and share a list | Their traces spread as those of one fault do under the TTL in the hash. No fix was tried | `TestTwoUplinksThatAreLossyFromTheStartAreNamed` |

@@ -1,4 +1,4 @@
-# Three kinds of wrong place or false page in fresh runs
+# Wrong places and false pages in fresh runs
 
 **Found by** 191 virtual runs of seed 550901 on 6db18a88, of which four failed gravely. Each was replayed on that commit with the fixes, and no longer does.
 
@@ -19,6 +19,13 @@ Most of a small fleet's traffic crossed one list of links. By the log, its earli
 A host's link held back a tenth of its probes while a cable elsewhere was dead. Its hits had lost about nine tenths: by inference, only the late probes got through, after routes had moved. The rule for echoes knew only the opposite case.
 
 **Fix.** It now goes by the lost probes or the survivors, whichever are fewer. **Test:** `TestTrainsOfWhichOnlyTheLateProbesEscapedAreAnEchoToo`.
+
+## A leaf named for an earlier dead cable
+This was the one grave failure in 102 runs of seed 550902 with those fixes, in run 0. One verdict spanned a dead cable and a later black hole in the leaf. An inquiry took the hole's trains, but the cable's finding kept the joint rate of 55%.
+The veto then cleared every site that could not lose that much.
+
+**Fix.** A total loss takes its rate only from the spells in which it has trains. Replayed, the run has a list that holds the cable, but still pages for it.
+**Test:** `TestATotalLossTakesNoRateFromASpellWhoseTrainsOthersHave`.
 
 ## From reading
 The last check replaced the rivals that tests had shown with each new set, and ignored them for a finding with under four hits. They now add up, and always count. No run showed this.

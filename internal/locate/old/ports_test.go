@@ -78,7 +78,7 @@ func TestDeadPortsOfAllHostsOfALeafAreNotItsUplinks(t *testing.T) {
 		links = append(links, r.drop(fmt.Sprintf("host-0-0-0-%d>tor-0-0-0", i), 15*sec, 5*sec, 1).Link)
 	}
 	r.run(26 * sec)
-	known.Expect(r, "wrong-place", "blames a healthy place", r.failure(func(r rig) { r.blamesOnly(links...) }))
+	r.blamesOnly(links...)
 }
 
 func TestLossOnAllPortsOfALargeRackIsNotItsUplinks(t *testing.T) {

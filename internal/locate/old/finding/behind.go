@@ -1,10 +1,13 @@
 package finding
 
 import (
+	"net/netip"
 	"slices"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/old/pool"
+	"dropsight/internal/locate/old/survey"
 	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
@@ -76,4 +79,39 @@ func (t *Tracker) sameTraffic(f *finding, p *place) []topology.LinkID {
 		}
 	}
 	return nil
+}
+
+// deadBehind returns the hosts' ports of a small rack, if the search puts a total loss on its uplinks in that direction,
+// and meanwhile no trace crossed any of those, nor did the rack's switch answer any of its hosts.
+func (t *Tracker) deadBehind(f *finding, p *place, now api.Instant) []topology.LinkID {
+	fabric, during := t.Fabric, f.total.during.Widen(-settling)
+	if !f.total.hole() || f.vetting.tested != "" || during.Length() < time.Second || p.sites[0].Kind == route.Cable || p.sites[0].Kind == route.Switch {
+		return nil
+	}
+	members := fabric.Members(p.sites[0])
+	if len(members) == 0 || fabric.HostLink(members[0]) {
+		return nil
+	}
+	link := &fabric.Links[members[0]]
+	uplinks, ports := route.Site{Kind: route.Upwards, Device: link.From}, route.Site{Kind: route.FromBelow, Device: link.From}
+	if fabric.Devices[link.To].Tier == 1 {
+		uplinks, ports = route.Site{Kind: route.FromAbove, Device: link.To}, route.Site{Kind: route.Downwards, Device: link.To}
+	}
+	fromHosts := fabric.Members(route.Site{Kind: route.FromBelow, Device: ports.Device})
+	if fabric.Devices[ports.Device].Tier != 1 || len(fromHosts) > mostBehind || t.Meter.Crossed(uplinks, during) > 0 ||
+		!t.stopped(t.inUse(uplinks), f.total.during, now) {
+		return nil
+	}
+	answered := func(path *api.Path) bool {
+		return path != nil && during.Holds(path.At) && slices.ContainsFunc(path.Hops, netip.Addr.IsValid)
+	}
+	for _, l := range fromHosts {
+		if slices.ContainsFunc(t.Surveys.During(l, during), func(s *survey.Path) bool { return answered(&s.Trace) }) ||
+			slices.ContainsFunc(f.hits, func(h *pool.Hit) bool {
+				return h.Mapped() && answered(h.Path) && fabric.Crosses(route.LinkSite(l), h.Route) > 0
+			}) {
+			return nil
+		}
+	}
+	return fabric.Members(ports)
 }

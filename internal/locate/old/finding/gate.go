@@ -38,7 +38,7 @@ func (t *Tracker) gated(f *finding, p place, now api.Instant) place {
 	if hits := spread(filter(f.hits, (*pool.Hit).Mapped), 64); len(hits) >= leastMoments {
 		t.noteRivals(f, &p, hits)
 		more = slices.Concat(more, t.twinsAtTheTime(p.sites[0], hits, f.total.hole() && f.perTrain > 0.5, now),
-			t.insteadOfDrained(&p, hits, f.total.during.Until), t.behindGroups(f, &p, hits), t.besideOutages(f, &p, hits))
+			t.insteadOfDrained(&p, hits, f.total.during.Until), t.behindGroups(f, &p, hits), t.deadBehind(f, &p, now), t.besideOutages(f, &p, hits))
 	}
 	if f.rivals != nil && f.rivals.Of == p.sites[0] && f.vetting.tested == "" {
 		more = append(more, f.rivals.Links...)

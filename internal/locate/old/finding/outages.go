@@ -1,10 +1,12 @@
 package finding
 
 import (
+	"slices"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/old/infer"
 	"dropsight/internal/locate/old/pool"
 	"dropsight/internal/topology"
 )
@@ -42,4 +44,33 @@ func (t *Tracker) workedAmid(p *place, hits []*pool.Hit) bool {
 	n := len(hits)
 	amid := interval.Of(hits[n/16].At, hits[n-1-n/16].At).Widen(-settling)
 	return p.form != oneSwitch && amid.Length() > 0 && t.Meter.Crossed(p.sites[0], amid) >= several
+}
+
+// inOwnSpells returns a verdict on total loss without the spells whose trains have all gone to others, such as an inquiry's outage.
+// Those may be a heavier fault's, and the veto would clear every site that cannot lose as much.
+func (t *Tracker) inOwnSpells(v *infer.Verdict, own []*pool.Hit) *infer.Verdict {
+	if !v.Hole() || v.Long || len(v.On) == 1 {
+		return v
+	}
+	rest := *v
+	rest.On = slices.DeleteFunc(slices.Clone(v.On), func(on interval.Interval) bool {
+		return !slices.ContainsFunc(own, func(h *pool.Hit) bool { return on.Meets(h.During()) })
+	})
+	if len(rest.On) == 0 || len(rest.On) == len(v.On) {
+		return v
+	}
+	rest.Hits, rest.Exposure = 0, 1
+	for _, on := range rest.On {
+		rest.Exposure += t.Meter.PresumedTrains(v.Site, on)
+	}
+	for _, h := range own {
+		if h.Whole() && !h.Retest {
+			rest.Hits += float64(h.Count())
+		}
+	}
+	if rest.Hits == 0 {
+		return v
+	}
+	rest.Rate[infer.Whole] = min(v.Rate[infer.Whole], rest.Hits/rest.Exposure)
+	return &rest
 }

@@ -86,7 +86,7 @@ func (t *Tracker) settle(w *weighing, v *infer.Verdict, own []*pool.Hit) (outcom
 	case len(own) == 0:
 		return "dropped: other verdicts or an inquiry have its hits"
 	}
-	e := t.estimateOf(p, v, own, unlearnt(w.all, v), now)
+	e := t.estimateOf(p, t.inOwnSpells(v, own), own, unlearnt(w.all, v), now)
 	f := t.listing(p.Kind, v)
 	switch {
 	case p.Kind == api.Loss && t.background(v, e):
