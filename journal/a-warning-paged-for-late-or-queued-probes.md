@@ -16,3 +16,6 @@ All three scenarios failed in the virtual lab before the fix, and pass with it.
 **Cost.** A real rise pages about 2 s later, which is when a new fault would.
 
 **Failed attempt.** Closing the first two ways cured congestion, but reordering still paged through the test.
+
+**A bug that the fix brought.** The wait for a neighbour now ends 2 s later, when a weighing may see only the end of the surge. That showed no neighbour, and the healthy link paged alone in seed 1 of
+`TestAStandingWarningDoesNotTakeItsNeighboursFault`, which had been run with one seed only. A surge now keeps the neighbours that any weighing of it has shown.

@@ -170,6 +170,8 @@ type grade struct {
 	surge api.Instant
 	// surgeSeen is when a surge that may be another link's was first seen.
 	surgeSeen api.Instant
+	// neighbours are those links.
+	neighbours []topology.LinkID
 	// rise is a test of a standing warning, whose missing probes may yet come.
 	rise *loop.Proof
 	// counted is when the hits after its end last were.

@@ -59,7 +59,10 @@ func (t *Tracker) awaitsNeighbour(f *finding, surge estimate, hits []*pool.Hit, 
 		return false
 	}
 	suspects := t.surgeSuspects(f, surge, hits)
-	if len(suspects) == 0 {
+	if f.surgeSeen >= surge.during.From { // a later weighing may see only its end, which shows less
+		suspects = slices.Compact(slices.Sorted(slices.Values(append(suspects, f.neighbours...))))
+	}
+	if f.neighbours = suspects; len(suspects) == 0 {
 		return false
 	}
 	if f.surgeSeen < surge.during.From {
