@@ -12,6 +12,7 @@
 
 A first version still gave 81 MiB. We blamed the locator's lag, and made admission stop at 1.5 times the room, or 48 MiB. The next run gave 99.
 A trace of the totals showed the cause: findings' reports held seven eighths of the room, and the newest had been allowed a whole room beside them.
+Both the shorter wait and admission now count those too: `TestFindingsReportsCountTowardsAdmission`.
 
 **Rejected on paper.** Admitting only one room of undecided reports would also bound the file. But a fleet that sends more than a room in 15 s would then fall ever further behind.
 Dating the readings by the timeline would count an outage as time in which they were weighed.

@@ -39,6 +39,12 @@ func (t *Totals) tiers() []tier { return []tier{t.later(), t.onset(), t.rare()} 
 
 func (t *Totals) tierBytes() int64 { return t.Later.Bytes + t.Onset.Bytes + t.RareBytes }
 
+// RescuedBytes returns the size of the tiers.
+func RescuedBytes(tx *kv.Tx) (int64, error) {
+	t, err := ReadTotals(tx)
+	return t.tierBytes(), err
+}
+
 func (r record) rare() bool {
 	// Most reports lack even the words, and so need no decoding.
 	mentions := func(word string) bool { return bytes.Contains(r.body(), []byte(word)) }

@@ -29,15 +29,21 @@ func withReports(t *testing.T, mib uint64) (term *Term, last uint64) {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { _ = node.Run(t.Context()) })
-	term, last = <-started, mib*32
-	body := must.Get(api.Marshal(api.Report{Boot: string(make([]byte, 32<<10)), Surveys: []api.Survey{{}}}))
+	term = <-started
+	return term, upload(t, term, 1, mib)
+}
+
+// upload saves reports that are no noise, and returns how many.
+func upload(t *testing.T, term *Term, run, mib uint64) uint64 {
+	last := mib * 32
+	body := must.Get(api.Marshal(api.Report{Boot: string(make([]byte, 32<<10)), Silences: []api.Silence{{}}}))
 	var records store.Records
 	for n := range last {
-		records = records.Append(api.ReportID{Run: 1, N: n + 1}, "a", body)
+		records = records.Append(api.ReportID{Run: run, N: n + 1}, "a", body)
 	}
 	index := must.Get(term.Commit(store.Pack([]store.Records{records}).Command(term.Timeline.Now())))
 	must.Do(term.Raft.WaitApplied(t.Context(), index))
-	return term, last
+	return last
 }
 
 // firstPrune plays one leader's turns for some time, and returns after how long it would remove reports, or 0.
@@ -76,6 +82,23 @@ func TestReportsStayForAsLongAsTheLocatorIsBehind(t *testing.T) {
 	const stuck = 30 * time.Second
 	if after := firstPrune(term, time.Minute, func(now time.Duration) time.Duration { return now % stuck }); after != stuck {
 		t.Errorf("they went after %v", after)
+	}
+}
+
+func TestFindingsReportsCountTowardsAdmission(t *testing.T) {
+	t.Parallel()
+	term, last := withReports(t, 25)
+	limits := store.Retention{ReportBytes: 32 << 20}
+	all := last + upload(t, term, 2, 25)
+	must.Do(term.Change(store.Change{Located: all, Prune: &store.Prune{Retention: limits, Sorted: &store.Sorted{Through: last}}}))
+	must.Do(term.Change(store.Change{Prune: &store.Prune{Retention: limits, Sorted: &store.Sorted{Through: last}}}))
+	term.unread.room.Store(limits.ReportBytes)
+	for decided, want := range map[uint64]bool{last: false, all: true} {
+		term.unread.undecided = store.Unread{}
+		term.unread.decided.Store(&decided)
+		if must.Get(term.hasRoom()) != want {
+			t.Errorf("with %d of %d reports decided, room is not %t", decided, all, want)
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // What was admitted stays until the locator has read it, and has had time to make findings of it.
-// So it is admission that bounds those reports: the unread to half of the room, and the undecided to 1.5 times it.
+// So it is admission that bounds those reports: the unread to half of the room, and all that must stay to 1.5 times it.
 
 // leastUndecidedRoom keeps a small room from holding up a fleet's backlogs for long.
 const leastUndecidedRoom = 48 << 20
@@ -49,7 +49,12 @@ func (t *Term) AwaitRoom() (bool, error) {
 func (t *Term) hasRoom() (bool, error) {
 	return View(t, func(tx *kv.Tx) (bool, error) {
 		room, decided := t.unread.room.Load(), t.unread.decided.Load()
-		if decided != nil && t.unread.undecided.BytesAfter(tx, *decided) >= max(room+room/2, leastUndecidedRoom) {
+		rescued, err := store.RescuedBytes(tx)
+		if err != nil {
+			return false, err
+		}
+		left := max(room+room/2, leastUndecidedRoom) - min(rescued, room) // a room may just have been made smaller
+		if decided != nil && t.unread.undecided.BytesAfter(tx, *decided) >= left {
 			return false, nil
 		}
 		size, err := t.unread.Bytes(tx)
