@@ -48,6 +48,8 @@ type Config struct {
 	Mute []string `json:"-"`
 	// HashTTL has switches hash the TTL, so that traces do not take the paths that probes do.
 	HashTTL bool `json:"-"`
+	// AwaitStopped has senders report lost visits to hosts that do not run, as real ones do. It takes time to simulate.
+	AwaitStopped bool `json:"-"`
 	// Believed is the topology that the locator is given, if it is not the true one. It must have the same hosts.
 	Believed *topology.Topology `json:"-"`
 }

@@ -29,6 +29,9 @@ const (
 func (t *train) arrive() {
 	f := t.src.fleet
 	if f.cost.Hits++; !t.dst.running() {
+		if f.cfg.AwaitStopped && t.lost == t.count && !t.retest && f.random.IntN(t.src.plan.Visit) == 0 {
+			t.src.awaitAck(t)
+		}
 		return
 	}
 	if t.lost < t.count {
