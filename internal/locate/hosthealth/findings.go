@@ -31,6 +31,9 @@ func (hs *Hosts) Due(p *publish.Publisher) (findings []api.Finding) {
 			if e.host.away == e && e.cause != api.Silent && e.cause != api.Stopped {
 				f.Checkpoint = []byte(e.host.absence())
 			}
+			if e.dark {
+				f.Severity = api.Critical
+			}
 			f.Continues = e.continues
 			findings = append(findings, f)
 		}
@@ -81,6 +84,10 @@ func (e *episode) why(now api.Instant) string {
 	if e.host.away == e && e.cause != api.Silent && e.cause != api.Stopped {
 		text += map[api.Cause]string{api.Silent: ", and has not been heard since", api.Stopped: ", and has since been stopped"}[e.host.absence()]
 	}
+	if e.dark {
+		text += ". Its whole rack fell silent, and traces no longer reached its switch, as after a loss of power. " +
+			"This stands for all racks that did so at that time"
+	}
 	if e.host.retired {
 		text += ". The host has left the topology"
 	}
@@ -93,6 +100,7 @@ func (hs *Hosts) Restore(f *api.Finding) {
 	v := interval.Of(f.From, f.Until)
 	e := &episode{Record: publish.RecordOf(f), Interval: v, last: v, host: h, cause: f.Cause, times: 1, reports: f.Reports, through: f.Through}
 	h.episodes, e.inherited, e.continues = append(h.episodes, e), true, f.Continues
+	e.dark = f.Severity == api.Critical
 	if f.State != api.Open {
 		return
 	}

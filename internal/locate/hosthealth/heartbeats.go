@@ -121,6 +121,7 @@ func (hs *Hosts) check(now api.Instant) {
 				h.away = hs.add(h, api.Silent, interval.Of(cmp.Or(h.heard, hs.listening), now), "", 0)
 			}
 		}
+		hs.checkDark(now)
 	}
 	hs.checkDrift(now)
 }

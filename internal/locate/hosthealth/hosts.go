@@ -45,6 +45,7 @@ type host struct {
 	drifting   int // checks in a row
 	filtered   filtered
 	reach      reach
+	dark       darkness
 
 	met, told runStart // the latest restart, as heartbeats showed it and as the agent reported it
 }
@@ -75,6 +76,7 @@ type episode struct {
 	reports []uint64
 	through uint64 // the last report that a former leader took into account
 	listed  bool
+	dark    bool // it pages for racks that have gone dark
 
 	inherited bool   // from a former leader
 	continues string // as an older release saved it
