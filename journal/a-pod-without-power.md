@@ -11,4 +11,6 @@ Paging for any large number of silent hosts would have been simpler, but would p
 
 **A trap.** The first test still failed with the fix, because simulated senders did not report visits to hosts that do not run. They now do where a test asks for it.
 
+**A first version paged again as power returned.** The finding turned into `restarted`, which is another alert, and each rack that was still dark took its place. It now keeps its cause, and the other racks get 5 minutes. The test is `TestRacksThatGetPowerBackOneByOnePageNoMore`.
+
 **Cost.** A rack that is switched off without stopping its agents pages. One that is cut off from both fabric and collectors for over 20 s can page again when its reports arrive. The page names a host and no switch.

@@ -13,6 +13,8 @@ import (
 const (
 	// darkFor is how long a rack's hosts are awaited. If they return, their reports place the fault.
 	darkFor = 20 * time.Second
+	// bootsFor is how long the other racks are awaited once the host that paged for them is back.
+	bootsFor = 5 * time.Minute
 	// leastDark traces in a row must have died short of its switch.
 	leastDark = 4
 )
@@ -40,15 +42,15 @@ func (hs *Hosts) checkDark(now api.Instant) {
 	if hs.Mates == nil {
 		return
 	}
-	paging := slices.DeleteFunc(slices.Clone(hs.active), func(e *episode) bool { return !e.dark || e.host.away != e })
+	hs.paged = slices.DeleteFunc(hs.paged, func(e *episode) bool { return e.host.away != e && now.Sub(e.Until) > bootsFor })
 	for _, e := range hs.active {
 		together := func(other *episode) bool { return other.last.From.Sub(e.last.From).Abs() < darkFor }
-		if e.host.away != e || len(e.host.dark.short) == 0 || slices.ContainsFunc(paging, together) {
+		if e.host.away != e || len(e.host.dark.short) == 0 || slices.ContainsFunc(hs.paged, together) {
 			continue
 		}
 		if hs.rackIsDark(e.host, now) {
 			e.dark, e.Urgent = true, true
-			paging = append(paging, e)
+			hs.paged = append(hs.paged, e)
 		}
 	}
 }

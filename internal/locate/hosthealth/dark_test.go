@@ -42,3 +42,35 @@ func TestOnlyARackThatIsDarkWithItsSwitchPages(t *testing.T) {
 		}
 	}
 }
+
+// A critical finding that changed its kind would be a new alert.
+func TestRacksThatGetPowerBackOneByOnePageNoMore(t *testing.T) {
+	const start = api.Instant(1e9)
+	hs, paged := &Hosts{Mates: func(host string) []string { return []string{host} }}, map[string]bool{}
+	back := map[string]time.Duration{"a": 60, "b": 120, "c": 1000}
+	for second := range time.Duration(500) {
+		now := start.Add(second * time.Second)
+		hs.Heartbeat("elsewhere", &api.Heartbeat{Run: 1}, now)
+		for _, host := range []string{"a", "b", "c"} {
+			switch {
+			case second == 0:
+				hs.Heartbeat(host, &api.Heartbeat{Run: 1}, now)
+			case second >= back[host]:
+				hs.Heartbeat(host, &api.Heartbeat{Run: 2}, now)
+			default:
+				hs.Traced(host, false, now)
+			}
+		}
+		for _, f := range hs.Due(&publish.Publisher{Now: now}) {
+			if f.Severity == api.Critical {
+				paged[f.Host+" "+string(f.Kind)] = true
+			}
+		}
+		if second == 200 && len(paged) != 1 {
+			t.Errorf("while power returns, the pages are %v", paged)
+		}
+	}
+	if len(paged) != 2 || !paged["c unknown"] {
+		t.Errorf("one rack stays dark, and the pages are %v", paged)
+	}
+}

@@ -100,7 +100,9 @@ func (hs *Hosts) Restore(f *api.Finding) {
 	v := interval.Of(f.From, f.Until)
 	e := &episode{Record: publish.RecordOf(f), Interval: v, last: v, host: h, cause: f.Cause, times: 1, reports: f.Reports, through: f.Through}
 	h.episodes, e.inherited, e.continues = append(h.episodes, e), true, f.Continues
-	e.dark = f.Severity == api.Critical
+	if f.Severity == api.Critical {
+		e.dark, hs.paged = true, append(hs.paged, e)
+	}
 	if f.State != api.Open {
 		return
 	}

@@ -19,6 +19,7 @@ type Hosts struct {
 	byName map[string]*host
 	all    []*host
 	active []*episode // that may need publishing
+	paged  []*episode // that are dark, and have not long ended
 	// suspects have news of lost messages, oldest first.
 	suspects []*host
 	fleet
@@ -76,7 +77,7 @@ type episode struct {
 	reports []uint64
 	through uint64 // the last report that a former leader took into account
 	listed  bool
-	dark    bool // it pages for racks that have gone dark
+	dark    bool // it pages for racks that have gone dark, so no other trouble joins it
 
 	inherited bool   // from a former leader
 	continues string // as an older release saved it
@@ -151,7 +152,7 @@ func (hs *Hosts) add(h *host, cause api.Cause, v interval.Interval, detail strin
 	e := h.episode(func(e *episode) bool {
 		// The host's absence and its explanation must be the same event, and a short stall is not why it was gone.
 		same := e.last.Widen(2*time.Second).Meets(v) || e == h.away && v.Until >= e.last.From // its report may beat its heartbeat
-		return explains(cause, e.cause) && same && (cause != api.Paused || v.Length() > e.last.Length()/3)
+		return !e.dark && explains(cause, e.cause) && same && (cause != api.Paused || v.Length() > e.last.Length()/3)
 	})
 	if e != nil && e.times == 1 { // with more, only its last absence is explained
 		e.cause, e.Urgent = cause, true
@@ -160,7 +161,7 @@ func (hs *Hosts) add(h *host, cause api.Cause, v interval.Interval, detail strin
 		e = h.episode(func(e *episode) bool {
 			// A host in a crash loop, or that keeps stalling, goes silent for the same reason again.
 			again := explains(e.cause, cause) && (e.cause != api.Paused || e.last.Length() > leastSilence/2)
-			return (e.cause == cause || again) && e.Widen(publish.ReopenWithin).Meets(v)
+			return !e.dark && (e.cause == cause || again) && e.Widen(publish.ReopenWithin).Meets(v)
 		})
 	}
 	if e == nil {
