@@ -13,3 +13,5 @@
 **Still open.** Hosts without rack-mates (`TestAPairWithoutRackMatesThatIsCutOffBesideADeadLinkIsPlaced`), and a `--max-mbit` that leaves no room for volleys. The search alone gives the pair's trains to the dead link.
 
 **Failed attempts.** Lifting only the doubt beside dead links left the hole to the other doubts, which expect some of a pair's five-tuples to arrive. Starting the check from unanswered visits alone paged after 13 to 20 s, so an inquiry's own losses start it too.
+For hosts without rack-mates, a receiver in another rack with the same dead links on its paths was tried as the comparison. On three racks of one host, that reported 15 of 18 such holes in place of 6.
+But further dead links into the pair's rack then passed for a picked pair, and gave a list of healthy links in 6 of 6 cases. It was taken out again.
