@@ -18,11 +18,16 @@ type Extent struct {
 	hosts  map[netip.Addr]bool
 }
 
-// ExtentOf returns the extent of a saved finding.
+// ExtentOf returns the extent of a saved finding, less its pending hits, which are counted again once they are reported.
 func ExtentOf(f *api.Finding) Extent {
 	e := Extent{Spells: slices.Clone(f.Spells), hosts: map[netip.Addr]bool{}}
 	if len(e.Spells) == 0 {
 		e.Spells = []api.Spell{{From: f.From, Until: f.Until, Hits: f.Hits}}
+	}
+	pending := f.Pending.Hits
+	for i, s := range slices.Backward(e.Spells) {
+		own := min(pending, s.Hits)
+		e.Spells[i].Hits, pending = s.Hits-own, pending-own
 	}
 	for a := range f.HarmedHosts.All {
 		e.hosts[a] = true
