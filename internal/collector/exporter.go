@@ -9,8 +9,12 @@ import (
 	"dropsight/internal/collector/metrics"
 )
 
-// scrapeWait is how long a scrape waits for the leader to hear from a majority.
-const scrapeWait = 3 * time.Second
+const (
+	// scrapeWait is how long a scrape waits for the leader to hear from a majority.
+	scrapeWait = 3 * time.Second
+	// scrapeLimit is how long a busy leader has for all of it. Prometheus waits 10 s by default.
+	scrapeLimit = 8 * time.Second
+)
 
 // exporter serves a node's metrics. A node that cannot show that it leads says nothing about the fleet.
 type exporter struct {
@@ -24,7 +28,7 @@ func newExporter(c *Collector, alerts *alert.Alerter) http.Handler {
 }
 
 func (e *exporter) fill(s *metrics.Scrape) {
-	ctx, cancel := context.WithTimeout(context.Background(), scrapeWait)
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeLimit)
 	defer cancel()
 	l := e.c.Leader()
 	leading := l != nil && e.fleet(ctx, l, s) == nil
@@ -43,6 +47,14 @@ func (e *exporter) fill(s *metrics.Scrape) {
 
 // fleet adds all of the leader's metrics, or none.
 func (e *exporter) fleet(ctx context.Context, l *Leader, s *metrics.Scrape) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	unconfirmed := time.AfterFunc(scrapeWait, cancel)
+	ctx, err := l.Confirmed(ctx)
+	unconfirmed.Stop()
+	if err != nil {
+		return err
+	}
 	overview, status, err := l.overview(ctx)
 	if err != nil {
 		return err
