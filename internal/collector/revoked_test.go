@@ -28,6 +28,24 @@ func TestALoadSaysWhichNewHostItRevokes(t *testing.T) {
 	}
 }
 
+func TestANewMachineOnARevokedHostsAddressIsAdmitted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	c.machines()
+	c.revokeOrLift("c", false)
+	c.load("c,host,eth0,"+addrC.String()+",tor,swp3\n", "")
+	c.load("c,host", "web9,host")
+	fresh := &machine{client.New([]string{c.nodes[0].Address}, c.credentials(creds.Agent)), c, addrC, "", 9}
+	fresh.SetSecret("a new disk")
+	var failure error
+	if state := fresh.state(); state != "web9" {
+		failure = errors.New("it is " + state)
+		c.revokeOrLift("web9", true)
+		expectStates(t, []*machine{fresh}, "web9")
+	}
+	known.Expect(t, "revoked-address", "^it is revoked$", failure)
+}
+
 func TestARevokedHostCannotTakeANameThatHasHadNoAgent(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, threeHosts)

@@ -3,8 +3,11 @@ package alert
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
+
+	"dropsight/internal/known"
 )
 
 func TestANewLeaderHoldsAnAlertAsLongAsTheRoutesWait(t *testing.T) {
@@ -49,4 +52,31 @@ func TestAnAlertmanagerThatReturnsToANewLeaderIsNotToldToFireWhatIsOver(t *testi
 	r.fail = func(Event) error { return nil }
 	r.elapsed += time.Minute
 	r.expect("a resolved")
+}
+
+// This Alertmanager goes away within its hold. Nothing shows whether it had paged by then.
+func TestAnAlertmanagerThatLeavesWithinItsHoldIsNotToldToFireWhatIsOver(t *testing.T) {
+	r := newRig(t)
+	r.receiver.repeat, r.receiver.assumedHold = 30*time.Second, defaultHold
+	r.receiver.hold = func() time.Duration { return time.Minute }
+	r.put("a", closed)
+	r.expect("a firing, a repeated")
+	r.fail = func(Event) error { return errors.New("away") }
+	r.failover()
+	r.elapsed += 2 * time.Minute
+	r.expect("")
+	r.fail = func(Event) error { return nil }
+	for range 10 {
+		r.elapsed += time.Minute
+		check(t, r.round())
+	}
+	last := len(r.heard) - 1
+	if last < 0 || r.heard[last].Change != Resolved {
+		t.Fatalf("it never resolved: %v", r.heard)
+	}
+	var failure error
+	if last > 0 {
+		failure = fmt.Errorf("on its return the alert was %s", r.heard[0].Change)
+	}
+	known.Expect(t, "crashed-alertmanager", "^on its return the alert was repeated$", failure)
 }

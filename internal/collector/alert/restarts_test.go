@@ -107,6 +107,24 @@ func TestABriefFaultPagesWheneverAlertmanagerRestarts(t *testing.T) {
 	}
 }
 
+func TestAnAlertmanagerThatCrashesJustAfterAPageDoesNotPageAgain(t *testing.T) {
+	f := newForgetful(t, true)
+	f.put("a", closed)
+	if f.pass(groupWait+5*time.Second, false); !f.paged {
+		t.Fatal("it has not paged")
+	}
+	f.restart()
+	f.paged = false
+	if f.pass(defaultHold, false); f.holds() {
+		t.Fatal("the alert still fires")
+	}
+	var failure error
+	if f.paged {
+		failure = errors.New("it paged again")
+	}
+	known.Expect(t, "crashed-alertmanager", "^it paged again$", failure)
+}
+
 func TestAnOutageWithoutARestartProlongsNoHold(t *testing.T) {
 	f := newForgetful(t, true)
 	f.put("a", closed)

@@ -1,19 +1,25 @@
 package exposure
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/locate"
 	"dropsight/internal/locate/old/survey/surveytest"
 )
 
 // calledUnused reports whether any link is ever said to be out of use, after a spine stops answering or is drained.
-func calledUnused(t *testing.T, ecmp int, seed uint64, drained bool) (called bool) {
+func calledUnused(t *testing.T, ecmp int, seed uint64, drained bool) bool {
+	return slices.ContainsFunc(lapsesAfterHush(t, ecmp, seed, drained), func(l locate.Lapse) bool { return !l.Hushed })
+}
+
+func lapsesAfterHush(t *testing.T, ecmp int, seed uint64, drained bool) (lapses []locate.Lapse) {
 	const spine = "agg-0-0-1"
 	f := surveytest.New(t, clos.Spec{Hosts: [][][]int{{{2, 2, 2, 2}}}, ECMP: ecmp}, seed)
 	m, now := New(f.Fabric), api.Instant(1000e6)
@@ -38,9 +44,18 @@ func calledUnused(t *testing.T, ecmp int, seed uint64, drained bool) (called boo
 			m.Passed(trace.Route, now)
 		}
 		m.Weigh(now)
-		called = called || slices.ContainsFunc(m.Lapses(now), func(l locate.Lapse) bool { return !l.Hushed })
+		lapses = append(lapses, m.Lapses(now)...)
 	}
-	return called
+	return lapses
+}
+
+// A lapse makes `between` unknown for every pair whose paths have the link.
+func TestTheLinksOfASwitchThatStopsAnsweringStayWatched(t *testing.T) {
+	var failure error
+	if lapses := lapsesAfterHush(t, 2, 0, false); len(lapses) > 0 {
+		failure = fmt.Errorf("a link has a lapse, and hushed is %t", lapses[0].Hushed)
+	}
+	known.Expect(t, "silent-switch", "^a link has a lapse, and hushed is true$", failure)
 }
 
 func TestASwitchThatStopsAnsweringIsNotCalledDrained(t *testing.T) {
