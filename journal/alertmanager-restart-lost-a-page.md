@@ -17,3 +17,8 @@
 **Test.** `TestABriefFaultPagesWheneverAlertmanagerRestarts`, `TestAnOutageWithoutARestartProlongsNoHold` and `TestARestartedMemberGetsAnEndedAlertOnlyIfNoOtherHoldsIt`.
 
 An independent reading found the changed test in `hold_test.go` narrower than before. An Alertmanager that has paged, goes away within its hold and returns after the fault is over now gets that alert again. That is the price of losing no page.
+
+**The second page stays open,** as `crashed-alertmanager`. Alertmanager's API does not say whether an alert was notified. One that crashed just before its page and one that crashed just after give the same replies, so any rule that spares the second loses the first's page.
+The case that was taken out of `hold_test.go` is back as `TestAnAlertmanagerThatLeavesWithinItsHoldIsNotToldToFireWhatIsOver`. It and `TestAnAlertmanagerThatCrashesJustAfterAPageDoesNotPageAgain` are expected to fail.
+
+An independent test of a half-upgraded group once saw a second page 14 s after `resolved`, just after a paused member woke. One more run on that seed had 35 pages due and none repeated. It is untraced.

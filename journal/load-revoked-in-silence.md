@@ -9,3 +9,5 @@
 **Test.** `TestALoadSaysWhichNewHostItRevokes`.
 
 **Cost.** One optional field in the reply.
+
+**Still open,** as `revoked-address`. A revoked machine that wipes its disk sends the same heartbeat as a new one, so admitting one admits both. `TestANewMachineOnARevokedHostsAddressIsAdmitted` is expected to fail.

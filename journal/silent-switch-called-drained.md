@@ -19,3 +19,5 @@ These are the seeds that the fix was developed on, in a model of the surveys. A 
 **Cost.** A drain whose siblings run out of answers can read `no_trace` too.
 
 **Test.** `TestASwitchThatStopsAnsweringIsNotCalledDrained` and `TestALinkOfASwitchThatStopsAnsweringIsNotSaidToLackProbes`.
+
+**Still open,** as `silent-switch`: a healthy pair is `unknown` meanwhile. Calling it watched sooner would mean vouching on evidence that a drain also gives when its siblings run out of answers, so that was not tried. `TestTheLinksOfASwitchThatStopsAnsweringStayWatched` is expected to fail.
