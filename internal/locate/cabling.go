@@ -142,8 +142,11 @@ func partsNamed(t *topology.Topology, name func(topology.DeviceID) string) Cabli
 	return parts
 }
 
-// Flat reports whether t is only a list of hosts, around one switch that stands for an unknown fabric.
+// FlatSwitch stands for the whole unknown network in a fleet without a topology.
+const FlatSwitch = "fabric"
+
+// Flat reports whether t is only a list of hosts around FlatSwitch. One rack on a real layer-2 switch is not.
 func Flat(t *topology.Topology) bool {
 	switches := slices.DeleteFunc(slices.Clone(t.Devices), func(d topology.Device) bool { return d.Host })
-	return len(switches) == 1 && len(switches[0].Addrs) == 0
+	return len(switches) == 1 && switches[0].Name == FlatSwitch && len(switches[0].Addrs) == 0
 }

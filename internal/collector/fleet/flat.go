@@ -12,11 +12,12 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
+	"dropsight/internal/locate"
 	"dropsight/internal/topology"
 )
 
 // flatSwitch stands for the whole unknown network in a fleet without a topology.
-const flatSwitch = "fabric"
+const flatSwitch = locate.FlatSwitch
 
 // maxFlatHosts bounds a fleet without a topology.
 const maxFlatHosts = 50_000

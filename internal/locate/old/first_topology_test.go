@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/known"
 	"dropsight/internal/lab/sim"
 	"dropsight/internal/topology"
 )
@@ -90,8 +89,7 @@ func TestOneRackOnALayer2SwitchHasItsPortNamed(t *testing.T) {
 	eachSeed(t, cfg, func(r rig) {
 		fault := r.drop("h2>leaf", 5*sec, 4*sec, 0.003)
 		r.run(15 * sec)
-		r.count(1)
-		known.Expect(r, "lone-layer-two-switch", "unlocated", r.failure(func(r rig) { r.exactly(deadline, fault) }))
+		r.exactly(deadline, fault)
 	})
 }
 

@@ -25,6 +25,7 @@ type traces struct {
 	misplaced      map[topology.DeviceID]topology.DeviceID // hosts that are under another switch, and which
 
 	answered bool        // some switch has, ever
+	routed   bool        // some trace has had several hops, which agents know from their probes' TTL
 	probing  api.Instant // since when agents have sent probes that could be traced
 
 	moves map[topology.DeviceID][]interval.Interval  // the latest times in which a switch changed its routes
@@ -70,6 +71,7 @@ const (
 // note takes in a trace. One that straddles a route change joins two true paths into a false one, so only calm ones contradict.
 func (s *traces) note(f *route.Fabric, t route.Trace, tuple api.Tuple, p *api.Path, calm bool, now api.Instant) {
 	s.answered = s.answered || answers(p) > 0
+	s.routed = s.routed || len(p.Hops) > 1
 	if s.all++; t.Hidden > 0 {
 		s.skipping++
 	}
@@ -185,10 +187,15 @@ func (s *traces) review(now api.Instant) {
 	}
 }
 
+// onlyListsHosts reports whether the topology has one layer-2 switch, and yet there are routers between its hosts.
+func (l *Locator) onlyListsHosts() bool {
+	return l.fabric.OneBridge() && (l.traces.answered || l.traces.routed)
+}
+
 // doubtful reports whether the topology is out of date on a hit's way.
 func (l *Locator) doubtful(h *pool.Hit) bool {
 	s, ends := &l.traces, l.fabric.Ends
-	return h.Conflict && !s.unstable || s.misplaces(ends[h.Route.Src].Host) || s.misplaces(ends[h.Route.Dst].Host) ||
+	return l.onlyListsHosts() || h.Conflict && !s.unstable || s.misplaces(ends[h.Route.Src].Host) || s.misplaces(ends[h.Route.Dst].Host) ||
 		slices.ContainsFunc(s.contradictions, func(c *contradiction) bool { return c.standing && c.level && l.restsOn(h, c) })
 }
 

@@ -118,6 +118,11 @@ func (f *Fabric) addEnd(e End, racks map[string]int32) {
 	f.Ends, f.Racks[rack].Ends = append(f.Ends, e), append(f.Racks[rack].Ends, id)
 }
 
+// OneBridge reports whether the topology has a single switch, and no address for it.
+func (f *Fabric) OneBridge() bool {
+	return len(f.Switches) == 1 && len(f.Devices[f.Switches[0]].Addrs) == 0
+}
+
 // End finds a probed address.
 func (f *Fabric) End(a netip.Addr) (EndID, bool) {
 	id, ok := f.ends[a.Unmap()]

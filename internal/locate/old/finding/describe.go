@@ -109,7 +109,7 @@ func withdrawn(f *finding, p *publish.Publisher) *api.Finding {
 func (t *Tracker) describePlace(out *api.Finding, f *finding) {
 	switch f.form {
 	case unlocated:
-		if out.Cause = api.Unlocated; t.Fabric != nil && f.kind != api.Corruption && !f.congested {
+		if out.Cause = api.Unlocated; t.Fabric != nil && !t.Fabric.OneBridge() && f.kind != api.Corruption && !f.congested {
 			out.Kind = api.Unknown
 		}
 		return

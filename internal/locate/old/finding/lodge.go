@@ -34,7 +34,7 @@ func (t *Tracker) lodgeLoose(now api.Instant) {
 	}
 	t.loose = slices.DeleteFunc(t.loose, func(h *pool.Hit) bool {
 		waited := now.Sub(h.Arrived)
-		if h.Owner == 0 && !h.Removed() && (t.Fabric == nil || !h.Mapped() && now.Sub(max(h.Arrived, t.former.began)) >= pathWait ||
+		if h.Owner == 0 && !h.Removed() && (t.Fabric == nil || !h.Mapped() && (t.Fabric.OneBridge() || now.Sub(max(h.Arrived, t.former.began)) >= pathWait) ||
 			h.Mapped() && waited >= lodgeAfter && (!t.Unweighed(h) || waited >= lodgeBy)) {
 			t.lodge(h, now)
 		}
