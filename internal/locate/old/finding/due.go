@@ -80,7 +80,7 @@ func (t *Tracker) publish(f *finding, state api.State, p *publish.Publisher) api
 	undecided := f.shown != nil && f.shown.Kind == api.Harm && (echoes || state == api.Open && f.congested && !f.critical && !f.queueShown(p.Now))
 	f.trimDeparted(p.Saved)
 	proposed := f.place
-	if f.place = t.gated(f, f.vetting.public, p.Now); f.kind == api.Delay {
+	if f.place = t.withoutLoneBridge(t.gated(f, f.vetting.public, p.Now)); f.kind == api.Delay {
 		f.place = t.withUncleared(t.withSlowHosts(f, f.place), f.hits)
 	}
 	last := f.shown

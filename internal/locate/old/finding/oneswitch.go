@@ -19,3 +19,12 @@ func (t *Tracker) atOneSwitch(f *finding) bool {
 		})
 	})
 }
+
+// withoutLoneBridge lists the links of a fleet's only switch in its place, if that cannot answer traces. Nothing else shows
+// whether hosts that cannot resolve each other have sent at all, so a port that is dead one way looks like the switch.
+func (t *Tracker) withoutLoneBridge(p place) place {
+	if p.form == oneSwitch && t.Fabric.OneBridge() {
+		p.form, p.why = shortlist, "The switch answers no traces, so nothing tells it from these links."
+	}
+	return p
+}
