@@ -134,10 +134,10 @@ Numbers are those of the independent tests' list, and letters those of the list 
 
 | bug | state | files |
 |---|---|---|
-| 1.1 Retention deleted unread reports | fixed; lost evidence is not yet a recorded gap, and the case still fails at times: two faults beside the standing one get no finding, though their reports are kept | [reports-stay-until-read](reports-stay-until-read.md), [undecided-reports-were-pruned](undecided-reports-were-pruned.md) |
-| 1.2, 1.12 Evidence went as noise | fixed | [evidence-taken-for-noise](evidence-taken-for-noise.md) |
-| 1.3 One upload stopped every node | fixed for one upload; the fix for many at once failed CI, and was undone | [one-upload-stopped-every-node](one-upload-stopped-every-node.md), [large-uploads-together](large-uploads-together.md) |
-| 1.4 An heir retired another's ids | fixed | [heir-retired-ids](heir-retired-ids.md) |
+| 1.1 Retention deleted unread reports | fixed, and lost evidence is a recorded gap; a failover or load amid backlogs still leaves some faults only listed | [reports-stay-until-read](reports-stay-until-read.md), [undecided-reports-were-pruned](undecided-reports-were-pruned.md), [how-long-reports-wait](how-long-reports-wait.md), [unweighed-reports-are-a-gap](unweighed-reports-are-a-gap.md), [an-overcount-became-the-baseline](an-overcount-became-the-baseline.md), [all-since-rounded-down](all-since-rounded-down.md) |
+| 1.2, 1.12 Evidence went as noise | fixed; 1.12 only narrowly | [evidence-taken-for-noise](evidence-taken-for-noise.md), [readdressed-evidence-went-as-noise](readdressed-evidence-went-as-noise.md), [how-long-reports-wait](how-long-reports-wait.md) |
+| 1.3 One upload stopped every node | fixed | [one-upload-stopped-every-node](one-upload-stopped-every-node.md), [large-uploads-together](large-uploads-together.md) |
+| 1.4 An heir retired another's ids | fixed | [heir-retired-ids](heir-retired-ids.md), [lagging-node-took-a-former-holder](lagging-node-took-a-former-holder.md) |
 | 1.5 A refused report blocked the rest | fixed | [refused-report-blocked-the-rest](refused-report-blocked-the-rest.md), [moved-agents-backlog](moved-agents-backlog.md), [refusal-split-a-backlog](refusal-split-a-backlog.md) |
 | 1.6 Backlogs on slow links and in staging | fixed | [backlog-on-a-slow-link](backlog-on-a-slow-link.md), [answers-to-parts](answers-to-parts.md) |
 | 1.7 Handover to a slow follower | fixed for syncs of 0.25 s; at 0.9 s tried and failed (the slow leader paged 7 of 10) | [handover-to-a-slow-follower](handover-to-a-slow-follower.md), [claims-lost-in-a-handover](claims-lost-in-a-handover.md) |
@@ -146,53 +146,63 @@ Numbers are those of the independent tests' list, and letters those of the list 
 | 1.10 Answers to parts; reused and shared upload ids | fixed | [answers-to-parts](answers-to-parts.md), [resent-part-undid-its-receipt](resent-part-undid-its-receipt.md), [callers-shared-an-upload-id](callers-shared-an-upload-id.md) |
 | 1.11 Members before 0.4.0 | fixed, by refusal | [members-before-0.4.0](members-before-0.4.0.md) |
 | 1.13, 8.1 Unreported flips | tried and failed: it was not reproduced. Two other losses of flips are fixed | [flips-unreported-once](flips-unreported-once.md), [a-growing-ring-lost-arrivals](a-growing-ring-lost-arrivals.md) |
-| 2.1, 2.5 Proof of an address | fixed | [two-tokens-of-six](two-tokens-of-six.md) |
+| 2.1, 2.5 Proof of an address | fixed | [two-tokens-of-six](two-tokens-of-six.md), [restore-locked-out-renamed-hosts](restore-locked-out-renamed-hosts.md) |
 | 2.2 A reopening node took anyone's reports | fixed | [unreadable-claims](unreadable-claims.md) |
 | 2.4 Lost pauses, and lifts | fixed | [lift-freed-another-machine](lift-freed-another-machine.md), [two-of-three](two-of-three.md) |
-| 3.1 Standing faults | fixed for 20 on 100 hosts, in part for 40 on 4,000; tried and failed for 120 on 300 (the leader falls behind) | [standing-faults-blinded-the-leader](standing-faults-blinded-the-leader.md) |
+| 3.1 Standing faults | fixed in part: the leader keeps up, but beside 120 on 300 hosts most floor faults are missed, and `DropsightBlind` pages | [standing-faults-blinded-the-leader](standing-faults-blinded-the-leader.md), [a-throng-of-standing-faults](a-throng-of-standing-faults.md) |
 | 3.2 The leader's memory | bounded; the 10-minute run was not made | [the-leaders-backlog-had-no-bound](the-leaders-backlog-had-no-bound.md) |
 | 3.3 Unweighed time passed for quiet | fixed | [unweighed-time-passed-for-quiet](unweighed-time-passed-for-quiet.md) |
-| 3.4, d2 A standing warning took a neighbour's fault | fixed for loss; not for congestion or reordering | [beside-a-standing-warning](beside-a-standing-warning.md) |
-| c6 A wrong lag | fixed; the missing scrapes not reached | [an-election-forgot-the-lag](an-election-forgot-the-lag.md), [the-lag-stood-still](the-lag-stood-still.md) |
+| 3.4, d2 A standing warning took a neighbour's fault | fixed | [beside-a-standing-warning](beside-a-standing-warning.md), [a-warning-paged-for-late-or-queued-probes](a-warning-paged-for-late-or-queued-probes.md) |
+| c6 A wrong lag | fixed | [an-election-forgot-the-lag](an-election-forgot-the-lag.md), [the-lag-stood-still](the-lag-stood-still.md), [scrapes-without-the-fleet](scrapes-without-the-fleet.md) |
 | c2 A brief disk failure beside a dead node | fixed; a restart still waits | [full-disk-beside-a-dead-node](full-disk-beside-a-dead-node.md) |
 | 4.1 `between` after loads | fixed | [between-by-ids](between-by-ids.md), [between-after-an-undone-load](between-after-an-undone-load.md), [between-after-an-upgrade](between-after-an-upgrade.md) |
-| 4.2 Silences by name | fixed | [one-silence-two-cables](one-silence-two-cables.md), [one-history-twice](one-history-twice.md) |
-| 4.3, b2 Wrong matches | fixed; a new host on a revoked address is still revoked, and the load says so | [two-of-three](two-of-three.md), [two-witnesses-one-fact](two-witnesses-one-fact.md), [load-revoked-in-silence](load-revoked-in-silence.md) |
-| 4.4 Repairs by name | fixed | [repairs-by-ids](repairs-by-ids.md), [returning-cables](returning-cables.md) |
+| 4.2 Silences by name | fixed | [one-silence-two-cables](one-silence-two-cables.md), [one-history-twice](one-history-twice.md), [half-a-lift](half-a-lift.md), [namesake-listed-as-paused](namesake-listed-as-paused.md) |
+| 4.3, b2 Wrong matches | fixed; a new host on a revoked address is still revoked, and the load says so | [two-of-three](two-of-three.md), [two-witnesses-one-fact](two-witnesses-one-fact.md), [load-revoked-in-silence](load-revoked-in-silence.md), [successor-became-the-retired-host](successor-became-the-retired-host.md), [silence-moved-with-a-far-end](silence-moved-with-a-far-end.md), [dry-run-passed-a-refused-load](dry-run-passed-a-refused-load.md) |
+| 4.4 Repairs by name | fixed | [repairs-by-ids](repairs-by-ids.md), [returning-cables](returning-cables.md), [cable-took-its-siblings-silence](cable-took-its-siblings-silence.md), [cable-renamed-while-away](cable-renamed-while-away.md) |
 | 4.5 Two quick loads | fixed | [one-writer-of-the-cabling](one-writer-of-the-cabling.md) |
 | 4.6 Loads paged a fault again | fixed | [first-topology-paged-twice](first-topology-paged-twice.md), [list-paged-again-after-a-load](list-paged-again-after-a-load.md) |
-| 4.7 Queries and lagging nodes | fixed | [queries-by-their-time](queries-by-their-time.md), [lagging-node-old-name](lagging-node-old-name.md) |
+| 4.7 Queries and lagging nodes | fixed | [queries-by-their-time](queries-by-their-time.md), [lagging-node-old-name](lagging-node-old-name.md), [staged-parts-kept-an-old-name](staged-parts-kept-an-old-name.md) |
 | 4.8 Flags and unused files | fixed | [flags-of-removed-nodes](flags-of-removed-nodes.md), [unused-topology-file](unused-topology-file.md) |
 | d27 A renaming split a finding | fixed | [renamings-in-the-simulation](renamings-in-the-simulation.md) |
 | Swapped addresses stranded agents | fixed | [swapped-addresses-stranded-agents](swapped-addresses-stranded-agents.md) |
-| 5.1 to 5.4 Silent next hops | fixed, but for a flush just as the cable dies | [a-dead-layer-2-uplink](a-dead-layer-2-uplink.md), [one-rack-mate-hid-arrivals](one-rack-mate-hid-arrivals.md), [judging-silent-gateways-again](judging-silent-gateways-again.md), [next-hops-beside-other-trouble](next-hops-beside-other-trouble.md), [past-the-neighbour-table](past-the-neighbour-table.md) |
-| 5.5, 5.6 Blind hosts | fixed | [looking-again-at-routes](looking-again-at-routes.md), [drops-that-no-finding-counts](drops-that-no-finding-counts.md) |
+| 5.1 to 5.4 Silent next hops | fixed; a dead cable beside a stale entry also pages its leaf, and an IPsec policy without keys pages a link | [a-dead-layer-2-uplink](a-dead-layer-2-uplink.md), [one-rack-mate-hid-arrivals](one-rack-mate-hid-arrivals.md), [judging-silent-gateways-again](judging-silent-gateways-again.md), [next-hops-beside-other-trouble](next-hops-beside-other-trouble.md), [past-the-neighbour-table](past-the-neighbour-table.md), [a-stale-mate-hid-a-dead-cable](a-stale-mate-hid-a-dead-cable.md), [neighbours-entries-for-the-host](neighbours-entries-for-the-host.md) |
+| 5.5, 5.6 Blind hosts | fixed; a partial black hole amid bursts of routes is open | [looking-again-at-routes](looking-again-at-routes.md), [drops-that-no-finding-counts](drops-that-no-finding-counts.md), [a-blackout-amid-bursts-of-routes](a-blackout-amid-bursts-of-routes.md), [a-dead-mate-behind-tbf](a-dead-mate-behind-tbf.md) |
 | 5.7 A silent rack | fixed | [silent-rack-got-no-probes](silent-rack-got-no-probes.md) |
-| A dead way out also pages its leaf | tried and failed | [a-dead-way-out-pages-its-leaf](a-dead-way-out-pages-its-leaf.md) |
-| d6 Host trouble blames a link | fixed for two dying hosts; the rest not reached | [two-failing-nics](two-failing-nics.md) |
-| d16 Faults beside a silent gateway | measured again, at 1 of 7; no fix tried | [faults-beside-a-silent-gateway](faults-beside-a-silent-gateway.md) |
-| 6.1, d15 Bit errors, classes and jumbo frames | fixed in part: see `full-size-only` | [worst-hit-traffic](worst-hit-traffic.md) |
+| A dead way out also pages its leaf | fixed | [a-dead-way-out-pages-its-leaf](a-dead-way-out-pages-its-leaf.md) |
+| d6 Host trouble blames a link | fixed for dying hosts and stale entries; starved queues and brief stops not reached | [two-failing-nics](two-failing-nics.md) |
+| d25 A policer passes for corruption | tried and failed: the fix dropped real flips | [vouching-for-each-nic](vouching-for-each-nic.md) |
+| e7 A dead cable gives only `host_route` | fixed, but for a cable that died before the agent started, and drops in shapers | [past-the-neighbour-table](past-the-neighbour-table.md) |
+| d16 Faults beside a silent gateway | fixed in part: 5 of 7 are named and paged once, where 2 were | [faults-beside-a-silent-gateway](faults-beside-a-silent-gateway.md) |
+| 6.1, d15 Bit errors, classes and jumbo frames | fixed in part: see `full-size-only` | [worst-hit-traffic](worst-hit-traffic.md), [bit-errors-from-the-start](bit-errors-from-the-start.md) |
 | 6.2 `verify` invented loss | fixed | [forgotten-is-not-zero](forgotten-is-not-zero.md) |
 | 6.3 Corrected and new webhooks | fixed | [corrected-webhook](corrected-webhook.md), [restore-untold](restore-untold.md) |
 | 6.4 An old 404 | fixed | [old-denial](old-denial.md) |
 | 6.5 False pages | fixed | [away-member-recurrence](away-member-recurrence.md), [blind-after-catching-up](blind-after-catching-up.md), [relabelled-alert](relabelled-alert.md) |
 | 6.6 The hook and a flapping link | fixed | [hook-and-flapping-link](hook-and-flapping-link.md) |
 | 6.7 `--follow`; `between` without a topology | fixed | [follow-since](follow-since.md), [between-without-topology](between-without-topology.md) |
-| Pages lost at Alertmanager | fixed | [alertmanager-restart-lost-a-page](alertmanager-restart-lost-a-page.md), [rejected-batch](rejected-batch.md) |
+| Pages lost at Alertmanager | fixed; in return, an Alertmanager that crashes just after a page can page again | [alertmanager-restart-lost-a-page](alertmanager-restart-lost-a-page.md), [rejected-batch](rejected-batch.md) |
 | Alertmanager's limit on silences | `status` says so; the alert can still page | [rejected-silences](rejected-silences.md) |
 | False `clean` from `probe` and `verify`; `doctor`'s advice | fixed | [probe-dead-tuples](probe-dead-tuples.md), [clean-up-to-a-size-never-sent](clean-up-to-a-size-never-sent.md), [doctor-beside-probe](doctor-beside-probe.md) |
-| d10 `verify` and a one-way drain | tried and failed: a dead link gives the same evidence | [dead-or-drained](dead-or-drained.md) |
+| d10 `verify` and a one-way drain | fixed where the leader has traces from before the drain | [dead-or-drained](dead-or-drained.md) |
 | d11, d13 Wrong answers of `between` | fixed for reported faults | [between-before-a-hosts-delay](between-before-a-hosts-delay.md), [silent-switch-called-drained](silent-switch-called-drained.md) |
 | d12 `clean` over drains | fixed for most long one-way drains; the rest is open | [one-way-drains](one-way-drains.md) |
 | d14 `verify` misses few five-tuples | tried and failed: more five-tuples did not help enough | [verify-tries-few-five-tuples](verify-tries-few-five-tuples.md) |
 | d26 An Alertmanager that may not be read | open | [unread-alertmanager](unread-alertmanager.md) |
-| 7.3 One layer-2 switch | tried and failed: the fix named a healthy switch, and was undone | [one-layer-2-switch](one-layer-2-switch.md) |
-| 7.5 Other fabrics | fixed for `PORT@SWITCH` and onset; standby leaves and chassis are open | [port-at-switch](port-at-switch.md), [onset-without-a-topology](onset-without-a-topology.md) |
-| d1 Wrong places | one cause fixed | [two-faults-that-feed-a-link](two-faults-that-feed-a-link.md) |
+| 7.3 One layer-2 switch | fixed at the second attempt | [one-layer-2-switch](one-layer-2-switch.md) |
+| 7.4, d21 Beside a wrong row | fixed | [beside-a-wrong-row](beside-a-wrong-row.md) |
+| 7.5, d9, d33 Other fabrics | fixed | [port-at-switch](port-at-switch.md), [onset-without-a-topology](onset-without-a-topology.md), [chassis](chassis.md), [standby-leaf](standby-leaf.md) |
+| 7.6 An uplink that was only listed | fixed | [an-uplink-tied-with-its-spine](an-uplink-tied-with-its-spine.md) |
+| 7.1, d1 Wrong places | several causes fixed; about 1 fresh run in 130 still has one | [two-faults-that-feed-a-link](two-faults-that-feed-a-link.md), [three-more-wrong-places](three-more-wrong-places.md), [an-idle-link-in-a-dead-group](an-idle-link-in-a-dead-group.md), [a-weight-that-fell-paged-the-background](a-weight-that-fell-paged-the-background.md), [links-with-the-same-traffic](links-with-the-same-traffic.md), [unreachable-hosts-that-were-not](unreachable-hosts-that-were-not.md), [pause-turned-a-dead-link-round](pause-turned-a-dead-link-round.md) |
+| d4 All ports of a rack | fixed for dead ports of up to eight hosts | [all-ports-of-a-rack](all-ports-of-a-rack.md) |
+| d17 Loss passes for congestion | fixed for loss while the queue is empty | [a-floor-fault-passed-for-a-queue](a-floor-fault-passed-for-a-queue.md) |
+| d18 A pod without power | fixed in simulated and virtual runs | [a-pod-without-power](a-pod-without-power.md) |
+| d30 Miscounted hits | one cause fixed | [spells-counted-warnings-twice](spells-counted-warnings-twice.md) |
 | Clean five-tuples that cleared nothing | fixed | [clean-on-a-detour](clean-on-a-detour.md) |
-| a1 to a5, b1, b4, b5 | a1 fixed for refused reports; the rest argued on paper only | [admitted-losses-that-stay](admitted-losses-that-stay.md) |
-| e1 A faint fault beside a heavy one | one cause fixed | [a-rival-that-no-survey-crossed](a-rival-that-no-survey-crossed.md) |
+| a1 to a5, b1, b4, b5 | a1 fixed for refused reports, a3 for a full disk, a5's `seq`, b1 for revoked hosts and b4's probe key; the rest argued on paper only | [admitted-losses-that-stay](admitted-losses-that-stay.md), [a-reserve-for-a-full-disk](a-reserve-for-a-full-disk.md), [restore-reused-seq](restore-reused-seq.md), [what-a-revoked-host-kept](what-a-revoked-host-kept.md) |
+| 7.2, e1 Unreported faults | causes fixed one by one, with no rule that holds for all; 8 of 547 faults of a fresh seed are unreported | [a-rival-that-no-survey-crossed](a-rival-that-no-survey-crossed.md), [tests-kept-hits-untraced](tests-kept-hits-untraced.md), [a-black-hole-kept-tests-away](a-black-hole-kept-tests-away.md), [a-cable-kept-its-switchs-outage](a-cable-kept-its-switchs-outage.md), [a-named-link-kept-its-siblings-hits](a-named-link-kept-its-siblings-hits.md), [covered-for-good](covered-for-good.md) |
+| e5 A pair's black hole beside a dead link | tried and failed: the fix blamed healthy links | [pair-hole-beside-a-dead-link](pair-hole-beside-a-dead-link.md) |
 | 8.2 The lab dropped a sync | fixed | [a-sync-that-never-returned](a-sync-that-never-returned.md) |
+| Documents that disagreed | five corrected; four are open bugs of the product | [documents-that-disagreed](documents-that-disagreed.md) |
 | A test's port was taken | fixed | [a-port-taken-in-between](a-port-taken-in-between.md) |
 | The cost in time of all these | none stood out in two benchmarks | [cost-of-the-fixes-since-0.5.0](cost-of-the-fixes-since-0.5.0.md) |
 
