@@ -23,11 +23,22 @@ func (c *Collector) addAlerts(alerts *alert.Alerter) {
 	}}
 	c.Handle("GET "+alert.PathConfig, creds.Collector, alerts)
 	c.Handle("GET "+alert.PathReach, creds.Collector, http.HandlerFunc(alerts.ServeReach))
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodDelete} {
+		c.Handle(method+" "+alert.PathDetour, creds.Collector, http.HandlerFunc(alerts.ServeDetour))
+	}
 	c.tasks = append(c.tasks, func(ctx context.Context) { alerts.FollowPeers(ctx, peers) })
 	c.OnLead(func(ctx context.Context, l *Leader) { alerts.Run(ctx, alertStore{l}) })
-	c.OnLead(func(ctx context.Context, l *Leader) { alerts.GiveWay(ctx, peers, l.Raft.HandOver) })
+	c.OnLead(func(ctx context.Context, l *Leader) { alerts.GiveWay(ctx, peers, l.handOverForAlerts) })
 	c.node.Suits = func(ctx context.Context, address string) bool { return alerts.ReachesAsMuch(ctx, peers, address) }
 	c.fleet.Notices = alerts.Notices
+}
+
+// handOverForAlerts keeps the lead from a node with a slow disk, once every node can pass alerts on.
+func (l *Leader) handOverForAlerts(ctx context.Context, address string) error {
+	if l.Format() >= store.Format7 && l.Raft.HasSlowerDisk(address) {
+		return errors.New("its disk is slow")
+	}
+	return l.Raft.HandOver(ctx, address)
 }
 
 // alertStore is a Leader as an alert.Store.

@@ -55,6 +55,7 @@ type Alerter struct {
 	missing    atomic.Bool // this node leads without receivers, and the group has had some
 	running    sync.Mutex
 	handedOver atomic.Pointer[time.Duration] // when GiveWay last did, on clock.Mono
+	detours    sync.Map                      // of *detour, by the origin of a receiver
 }
 
 // setup is a Config in use.
@@ -92,6 +93,8 @@ func (a *Alerter) Run(ctx context.Context, store Store) {
 	a.running.Lock() // the last leadership may still be winding down
 	defer a.running.Unlock()
 	defer a.missing.Store(false)
+	a.detours.Clear()
+	ctx = context.WithValue(ctx, detoursKey{}, &a.detours)
 	for warned := false; ctx.Err() == nil; {
 		current := a.current.Load()
 		if err := a.enrol(ctx, store, current.receivers); err != nil {

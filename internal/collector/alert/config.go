@@ -102,7 +102,7 @@ func (c Config) receivers() (receivers []*receiver, err error) {
 		anonymous := *u
 		anonymous.User = nil // a new password is the same receiver
 		r.name, r.key = name, fmt.Sprintf("alert/%.12x", sha256.Sum256([]byte(anonymous.String())))
-		r.origin = (&url.URL{Scheme: u.Scheme, Host: u.Host, Path: "/"}).String()
+		r.origin = originOf(u)
 		r.page, r.labels = strings.TrimRight(c.PageURL, "/"), labels
 		if !slices.ContainsFunc(receivers, func(other *receiver) bool { return other.key == r.key }) {
 			if receivers = append(receivers, r); isAlertmanager {

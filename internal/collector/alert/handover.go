@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -103,7 +104,7 @@ func (a *Alerter) GiveWay(ctx context.Context, peers Peers, handOver func(ctx co
 		if len(stuck) == 0 {
 			stuck, served = unrepeated, slices.DeleteFunc(served, func(r *receiver) bool { return r.repeat > 0 })
 		}
-		if last := a.handedOver.Load(); len(stuck) == 0 || last != nil && clock.Mono()-*last < handOverEvery {
+		if len(stuck) == 0 {
 			compared = false
 			continue
 		}
@@ -113,16 +114,30 @@ func (a *Alerter) GiveWay(ctx context.Context, peers Peers, handOver func(ctx co
 		pause, compared = compareEvery, true
 		better := a.betterPlaced(ctx, peers, stuck, served...)
 		if len(better) == 0 && len(unrepeated) > 0 && !slices.Equal(stuck, unrepeated) { // the stuck ones may be down for all
-			better = a.betterPlaced(ctx, peers, unrepeated)
+			stuck, better = unrepeated, a.betterPlaced(ctx, peers, unrepeated)
 		}
-		for _, address := range better {
-			slog.Warn("handing over, because this node cannot reach an alert receiver that another can", "to", address)
-			if handOver(ctx, address) == nil {
-				a.handedOver.Store(new(clock.Mono()))
-				return
-			}
+		if a.handOverToAny(ctx, better, handOver) {
+			return
+		}
+		if len(better) > 0 {
+			a.sendThrough(ctx, peers, better[rand.N(len(better))], stuck)
 		}
 	}
+}
+
+// handOverToAny reports whether one of the peers has taken the lead.
+func (a *Alerter) handOverToAny(ctx context.Context, addresses []string, handOver func(context.Context, string) error) bool {
+	if last := a.handedOver.Load(); last != nil && clock.Mono()-*last < handOverEvery {
+		return false
+	}
+	for _, address := range addresses {
+		slog.Warn("handing over, because this node cannot reach an alert receiver that another can", "to", address)
+		if handOver(ctx, address) == nil {
+			a.handedOver.Store(new(clock.Mono()))
+			return true
+		}
+	}
+	return false
 }
 
 // betterPlaced returns the peers that reach one of the stuck receivers that this node does not, and all that it does but the spared.

@@ -46,7 +46,7 @@ var errDenied = fmt.Errorf("%w", errRejected)
 
 // call sends in as JSON, decodes the reply into out unless that is nil, and returns the reply's header.
 // Its errors never hold the URL, which may be a secret.
-func call(ctx context.Context, via *http.Client, method, address string, header http.Header, in, out any) (http.Header, error) {
+func call(ctx context.Context, via *http.Client, method, address string, header http.Header, in, out any) (_ http.Header, err error) {
 	var body bytes.Buffer
 	if in != nil {
 		if err := json.NewEncoder(&body).Encode(in); err != nil {
@@ -59,6 +59,8 @@ func call(ctx context.Context, via *http.Client, method, address string, header 
 	}
 	req.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {"dropsight"}}
 	maps.Copy(req.Header, header)
+	via, done := routed(via, req)
+	defer func() { done(err) }()
 	resp, err := via.Do(req)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return nil, failure.Err

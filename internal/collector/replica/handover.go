@@ -98,6 +98,13 @@ func (l *Leadership) watchDisk() {
 	}
 }
 
+// HasSlowerDisk reports whether a follower's disk is so slow that, as leader, it would give way to this node.
+func (l *Leadership) HasSlowerDisk(address string) bool {
+	own, _ := ask(l.s, func() standing { return l.s.answer(question{}) })
+	answers, _ := l.s.askAll([]string{address}, question{})
+	return answers[address].Strain >= tooStrained && own.relieves(answers[address])
+}
+
 // bearable reports whether a slow disk costs less than a leader that cannot do all of its work.
 func (a standing) bearable() bool {
 	return a.Saving < successorPatience && a.Delay < successorPatience/2
