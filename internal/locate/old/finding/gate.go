@@ -29,7 +29,7 @@ func (t *Tracker) gated(f *finding, p place, now api.Instant) place {
 		return place{why: outOfDate}
 	}
 	if f.kind != api.Loss || t.Fabric == nil || p.form < shortlist || p.form == atHost || len(p.sites) == 0 || len(p.links) == 0 {
-		return p
+		return t.withOtherWays(f, p)
 	}
 	if !f.doubts.of.equal(&p) {
 		f.doubts = doubts{of: p, stale: f.doubts.stale}

@@ -165,3 +165,23 @@ func TestLossIntoAPodOfOneRackListsTheLinksWithTheSameTraffic(t *testing.T) {
 	}
 	known.Expect(t, "wrong-place", `names agg-0-1-0:\w+ -> tor-0-1-0:\w+ and lists \[\]`, publish([]int{2}, false, true))
 }
+
+func TestFlipsOfOneMomentListAllTheirWaysWhileRoutesMove(t *testing.T) {
+	for name, c := range map[string]struct {
+		of            int // hits in 2 s, of which it has the first five
+		moved, listed bool
+	}{"one moment": {100, true, true}, "settled routes": {100, false, false}, "several moments": {5, true, false}} {
+		d := newDesk(t)
+		hits := d.hits(overUplink, c.of, 1, 0)[:5]
+		for _, h := range hits {
+			h.Kind = api.Corruption
+		}
+		f := d.finding(d.place(uplink), hits)
+		if c.moved {
+			d.Meter.Changed(d.device("tor-0-0-0"), f.total.during)
+		}
+		if err := d.published(f, sibling, c.listed); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
