@@ -59,6 +59,7 @@ func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now
 		r.reported = now
 		r.report(p)
 	}
+	p.ReportSmallMTU()
 	p.StartTasks(r.uplink.ExchangeTasks(p.TaskResults()))
 	p.Steer(r.uplink.Steering())
 	changed := orders != r.orders

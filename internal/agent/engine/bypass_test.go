@@ -82,3 +82,19 @@ func TestGatewaysThatAllFallSilentAtOnceBlameNoLink(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsTellAStaleVirtualAddressFromItsLink(t *testing.T) {
+	t.Parallel()
+	const either = "the link or the host"
+	for lost, want := range map[string]string{"by the entry": "the host", "everything": either, "probes": either} {
+		p := lasting(func(p *play, c *Check) {
+			p.doubt(c, unvouched.Gateway{Pinned: true, Last: new(wire.Neighbour), Peers: p.roster.Racks[0][1:]})
+		}, func(p *play, from, _ int, out *wire.Outgoing) bool {
+			spared := lost == "by the entry" && out.Via != nil || lost == "probes" && !isProbe(out)
+			return from == 0 && p.after(2*lapse) && !spared
+		})
+		if got := p.nodes[0].blames(); got != want {
+			t.Errorf("losing %s, it blames %s", lost, got)
+		}
+	}
+}

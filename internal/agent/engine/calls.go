@@ -37,6 +37,32 @@ type call struct {
 
 func (c *call) works() bool { return c != nil && c.answers > 0 && c.sent <= fewCalls }
 
+func (c *call) answer(id uint32) {
+	if c.sent == 0 || c.id != id {
+		return
+	}
+	if !c.works() {
+		c.answers = 0
+	}
+	c.sent, c.answers = 0, c.answers+1
+}
+
+// wentStale takes a permanent entry that used to work. It reports whether all visits and calls by it are now lost,
+// while calls to the router that delivers are answered.
+func (e *Engine) wentStale(g unvouched.Gateway, d *doubt) bool {
+	visits := e.visitsBy(g, d.seen.Add(-resolving), d.seen)
+	dead := g.Last != nil && g.Legs == 1 && visits.Misses(1)
+	stale := dead && d.call.answers >= fewCalls && d.control.answers == 0
+	if !dead || stale {
+		d.call, d.control = call{}, call{}
+	} else if e.now.Sub(d.call.last) >= callEvery {
+		e.sendCall(g, &d.call)
+		g.Last = nil
+		e.sendCall(g, &d.control)
+	}
+	return stale
+}
+
 // checkByCalls keeps calling past an address's only silent gateway, and holds a verdict on that against the answers.
 func (e *Engine) checkByCalls(g unvouched.Gateway, a *address, d *doubt, v verdict) verdict {
 	c := &d.call
@@ -129,12 +155,8 @@ func (e *Engine) answersCall(h *wire.Header) bool {
 		return false
 	}
 	for _, d := range e.host.doubts {
-		if c := &d.call; c.sent > 0 && c.id == h.Incarnation {
-			if !c.works() {
-				c.answers = 0
-			}
-			c.sent, c.answers = 0, c.answers+1
-		}
+		d.call.answer(h.Incarnation)
+		d.control.answer(h.Incarnation)
 	}
 	return true
 }

@@ -29,6 +29,7 @@ type doubt struct {
 	isolated    bool            // see isolatedMate
 	verdict     verdict
 	call        call
+	control     call // by the kernel's own entry
 }
 
 type verdict uint8
@@ -113,6 +114,10 @@ func (e *Engine) judgePinned(g unvouched.Gateway, d *doubt) verdict {
 	if d.verdict == notHostsFault {
 		if e.visitsBy(g, d.seen.Add(-time.Second), d.seen).Misses(2 * g.Legs) {
 			e.cannotRuleOut(g.Detail) // a virtual address can change unseen
+		}
+		if e.wentStale(g, d) {
+			d.since = d.seen.Add(-time.Second)
+			return hostsFault
 		}
 		return notHostsFault
 	}

@@ -29,6 +29,7 @@ type host struct {
 	stray   api.Instant    // the latest packet that could not be read
 	refused api.Instant    // the latest train that the host did not take
 	unkeyed api.Instant    // the latest reading with Unkeyed
+	toldMTU api.Instant    // see ReportSmallMTU
 	newMAC  api.Instant    // the latest reading with NewMAC
 
 	read, flipped int // packets in this tick, and the arrivals with flips among them

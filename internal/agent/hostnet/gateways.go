@@ -171,6 +171,9 @@ func (g *gateways) doubt(w *way, h hop) (d unvouched.Gateway, doubted bool) {
 		}
 	case permanent:
 		d.Pinned = true
+		if w.gateway {
+			d.Last = &wire.Neighbour{Index: h.index, MAC: [6]byte(other)}
+		}
 		d.Detail = fmt.Sprintf("%s has a permanent neighbour entry for %s, but probes arrive from %s",
 			name, entry.HardwareAddr, other)
 	default:

@@ -22,6 +22,7 @@ type Gateway struct {
 	// Mate says that a Stranger has the address of a peer.
 	Mate bool
 	// Last is where a silent gateway answered from, if that is known. It then has Peers.
+	// For a Pinned gateway it is where probes arrive from.
 	Last *wire.Neighbour
 	// Legs is how many interfaces have gateways for the address.
 	Legs int
