@@ -13,4 +13,6 @@ A host that nobody answers still vouches, so the finding for its own dead cable 
 
 **A failed attempt.** At first the mates only stopped reporting those visits. That passed an engine test, but on real agents the leaf was named as before: their parts in the leader's tests still vouched.
 
+**A second mistake.** The fix first excused any peer on the link. A review saw that a dead trunk within a subnet, or a switch that stops bridging, would then lose its finding. So the peer must be in the host's rack, and be the only silent one unless another on the link answers (`TestPeersThatATrunkOrTheSwitchMayHaveSilencedStillCount`).
+
 **Cost.** A switch that drops all frames between just two rack-mates, ARP included, is seen only until their entries fail.

@@ -9,6 +9,8 @@ It is a file apart, so writes to the log still fail and `DISK FULL` still shows.
 
 **Tests.** `TestAReportOutlivesACrashOnAFullDisk`, `TestDeliveredReportsGiveTheReserveBack`.
 
+A review found that one restart on a disk that was still full left the reserve no room (`TestTheReserveTakesMoreAfterARestartOnAFullDisk`).
+
 **Cost.** 256 KiB on each host. An older agent ignores the file.
 
 ## What stays, and why

@@ -10,4 +10,4 @@ The history's record has the host in its value, since 0.5.0 takes any unknown re
 
 **Tests.** `TestAResultHoldsOnlyUpToTheMTUOfItsHosts`, `TestAnAnswerHoldsOnlyUpToTheMTUOfItsHosts`. On real agents both commands then said 1500 bytes.
 
-**Left.** Agents of 0.5.0 do not give their MTU. A host with several NICs gives the least of them. If every host is below the fleet's MTU, none gets `small_mtu`, since none misses a probe.
+**Left.** Agents of 0.5.0 do not give their MTU. A host with several NICs gives the least of them.

@@ -12,9 +12,10 @@ It had three causes.
 | Every unanswered visit and retest to a dead or mute peer was traced at every hop, about five a second. A Linux switch answers each host once a second, so nothing was left when a fault came: 3 of its 22 hits showed their spine | Once a peer has been silent for 8 s, and a trace has got to its rack, that rack's visits get one trace in 2 s, and its retests none | `TestAPeerThatIsGoneCostsFewTraces` |
 | With two tiers, only faults show that traces follow probes. What they had shown was saved by name, so a renaming dropped it | It is saved by id | `TestWhatFaultsHaveShownOfTracesOutlastsARenaming` |
 
-**Result.** 5 of 7, in the first run with these fixes.
+**Result.** 5 of 7, in each of two runs with these fixes. In the second, a named fault also paged again as a list, after two renamings: its finding had given up its hits, probably since checkpoints go by a digest of names.
+A digest of ids was tried. Its one run had no second page, but named only 4 of 7, which proves nothing either way. It was not kept.
 
-**Left.** The other two were on uplinks of the dead host's leaf, and were listed with the link of its only other host. One of those lists only warned, since its rate is that of the busier link.
+**Left.** Most of the others were on uplinks of the dead host's leaf, and were listed with the link of its only other host. Two of those lists only warned, since their rate is that of the busier link.
 Only traces or tests tell the two apart. One host gets about six answers from a spine in 2 s, and a load starts a new locator, which lacks the counts of its predecessor's tests.
 
 **Wrong guesses.** Probes that were never sent were thought to count as having crossed. Rates read low because a list takes the rate of its likeliest member, which often had three times the traffic.

@@ -52,3 +52,12 @@ If only some of a NIC's queues are starved, other trains keep coming, and the st
 
 - **Two hosts that die.** That is [fixed](two-failing-nics.md).
 - **The policer.** The cure in grading would break the promise that corruption is `critical`, for a real flip of that bit too. It was not made. `TestAPolicersMarkOnATrainsLastProbeIsNoFlip` is expected to fail.
+
+## A third look
+
+| case | attempt |
+|---|---|
+| A permanent entry for a virtual address goes stale | Fixed. When all visits are lost, the agent [calls](past-the-neighbour-table.md) by that entry and by the router that delivers. If only the latter is answered, it is the host's trouble. Without the first call, a filter on the probes' ports would pass for that. Test: `TestCallsTellAStaleVirtualAddressFromItsLink` |
+| No `small_mtu` if all hosts are small | Fixed. An agent says so every 5 s, whether or not it misses a probe. A fleet whose `--mtu` is too high gets a warning for each host |
+| The policer | Excusing a standard code point on a train's last probes passed that test and the wire's tests of flips. But it drops every real flip of that kind, for good, so it was undone. The two packets are the same, and either a flip goes unreported or a mark is reported |
+| A starved queue; a virtual machine that stops for under 60 ms | No code was tried. Their tests play the very arrivals that a slow or a blinking link gives, so the engine cannot tell them apart without a new source of evidence |

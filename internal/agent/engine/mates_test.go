@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -50,5 +51,32 @@ func TestAStaleEntryForARackMateHidesNoDeadCable(t *testing.T) {
 	p.shareALink()
 	if p.run(4 * lapse); !p.nodes[0].reportsVisitsTo(p.nodes[2]) {
 		t.Error("no visit is reported")
+	}
+}
+
+func TestPeersThatATrunkOrTheSwitchMayHaveSilencedStillCount(t *testing.T) {
+	t.Parallel()
+	for _, trunk := range []bool{true, false} {
+		p := start(func(p *play, c *Check) {
+			if p.doubt(c, unvouched.Gateway{Direct: true}); !trunk && p.after(lapse) {
+				c.Doubts = append(c.Doubts, unvouched.Gateway{Own: p.nodes[0].addr, Direct: true, Peers: p.roster.Racks[0][2:3]})
+			}
+		}, func(p *play, from, to int, _ *wire.Outgoing) bool {
+			return from*to == 0 && from+to < 3 && p.after(lapse-asksFor)
+		})
+		nd, all := p.nodes[0], p.roster.Racks[0]
+		if trunk {
+			plan := *nd.plan
+			plan.Sources = []api.Source{{Addr: nd.addr, Shares: []api.Share{{Rack: 1, Rate: 600, Hops: hops}}}}
+			nd.Assign(&api.Roster{Racks: [][]netip.Addr{all[:1], all[1:]}}, &plan)
+		}
+		p.shareALink()
+		p.run(2 * lapse)
+		nd.found.Unanswered = nil
+		if p.run(lapse); !slices.ContainsFunc(nd.found.Unanswered, func(u api.Unanswered) bool {
+			return u.Tuple.Dst == all[1] && u.Until > nd.offset.Add(p.began+lapse+asksFor)
+		}) {
+			t.Errorf("beyond a trunk (%t), it reports only %v", trunk, nd.found.Unanswered)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"time"
 
 	"dropsight/internal/agent/ledger"
 	"dropsight/internal/agent/unvouched"
@@ -20,8 +21,11 @@ func (e *Engine) watchOwnEntries(c Check) {
 	if h.refused == 0 || c.From.Sub(h.refused) > afterOutage {
 		return
 	}
-	// A firewall that refuses probes may also drop the answers to a router's neighbour discovery.
+	// A firewall that refuses all probes may also drop the answers to a router's neighbour discovery.
 	for _, a := range e.local {
+		if len(e.sender.Outcomes(a.addr, nil, h.refused.Add(-time.Second), h.refused)) > 0 {
+			continue
+		}
 		if heard := cmp.Or(a.heardRouted, a.heard); c.Until.Sub(heard) > resolving || a.unresolved {
 			e.ledger.Blind.Add(unvouched.Span{From: min(max(heard, c.From.Add(-asksFor)), c.From), Until: c.Until, Own: a.addr})
 			a.unresolved = c.Until.Sub(heard) > resolving

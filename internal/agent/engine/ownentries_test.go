@@ -10,10 +10,15 @@ import (
 
 func TestAHostThatMaySpoilItsNeighboursEntriesClaimsNoArrivals(t *testing.T) {
 	t.Parallel()
-	for _, trouble := range []string{"", "a new address", "a firewall"} {
+	for _, trouble := range []string{"", "a new address", "a firewall", "a few refusals"} {
 		n := newNet(1, 3)
 		nd := n.nodes[0]
-		nd.counters = func(c *Check) { c.NewMAC = trouble == "a new address" && nd.host.newMAC == 0 }
+		nd.counters = func(c *Check) {
+			c.NewMAC = trouble == "a new address" && nd.host.newMAC == 0
+			if trouble == "a few refusals" {
+				nd.watchSend(errors.New("not permitted"))
+			}
+		}
 		if trouble == "a firewall" {
 			nd.refuse = errors.New("not permitted")
 		}
@@ -23,7 +28,7 @@ func TestAHostThatMaySpoilItsNeighboursEntriesClaimsNoArrivals(t *testing.T) {
 		n.run(time.Second / 2)
 		during := nd.Now()
 		n.run(time.Second / 2)
-		if got := covers(nd.Tallies(Delivered{Saved: nd.Now()}, false)[0].Heard, during); got != (trouble == "") {
+		if got := covers(nd.Tallies(Delivered{Saved: nd.Now()}, false)[0].Heard, during); got != (trouble == "" || trouble == "a few refusals") {
 			t.Errorf("with %q, it claims to have listened: %t", trouble, got)
 		}
 	}

@@ -119,11 +119,17 @@ func (e *Engine) isolatedMate(g unvouched.Gateway, d *doubt) bool {
 	return !routed && (acked || d.isolated)
 }
 
-// excuseMate takes a reading in which the kernel discards the probes for a peer on the link.
-// If other peers answer, the host's own cable has not silenced that one, so those probes are no evidence.
+// excuseMate takes a reading in which the kernel discards the probes for a peer on the link. Those are no evidence,
+// unless the host's own cable, its switch or a trunk may be what has silenced that peer.
 func (e *Engine) excuseMate(g unvouched.Gateway, c Check) {
 	_, routed := e.sender.Watch(g.Own, g.Peers[0], c.Until)
-	if !routed && e.sender.Answered(g.Own, netip.Addr{}) > c.Until.Add(-time.Second) {
+	lately := c.Until.Add(-time.Second)
+	if routed || !e.sender.SameRack(g.Own, g.Peers[0]) || e.sender.Answered(g.Own, netip.Addr{}) <= lately {
+		return
+	}
+	another := func(o unvouched.Gateway) bool { return o.Direct && o.Own == g.Own && o.Peers[0] != g.Peers[0] }
+	bridged := func(o sender.Outcome) bool { return !o.Routed && !o.Missed }
+	if !slices.ContainsFunc(c.Doubts, another) || slices.ContainsFunc(e.sender.Outcomes(g.Own, nil, lately, c.Until), bridged) {
 		e.sender.Drops.Add(unvouched.Span{From: c.From, Until: c.Until, Own: g.Own, Peer: g.Peers[0]})
 	}
 }

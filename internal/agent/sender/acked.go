@@ -88,6 +88,13 @@ func (s *Sender) Answered(own, peer netip.Addr) (last api.Instant) {
 	return last
 }
 
+// SameRack reports whether the roster has a peer in the rack of one of the host's addresses.
+func (s *Sender) SameRack(own, peer netip.Addr) bool {
+	return slices.ContainsFunc(s.silent.roster.Racks, func(rack []netip.Addr) bool {
+		return slices.Contains(rack, own) && slices.Contains(rack, peer)
+	})
+}
+
 // Awaited yields the own and the peer's address of each stream whose ack is late.
 func (s *Sender) Awaited(yield func(own, peer netip.Addr) bool) {
 	for _, w := range s.acks.waiting {

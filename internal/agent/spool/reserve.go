@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"bytes"
 	"os"
 	"slices"
 
@@ -21,7 +22,12 @@ func (s *Spool) loadReserve(records []record) []record {
 	if len(reserved) == 0 {
 		return records
 	}
-	s.reserved = reserveSize
+	for size := intactSize(data); size > 0; size = intactSize(data[s.reserved:]) {
+		s.reserved += size
+	}
+	if len(bytes.TrimRight(data, "\x00")) > s.reserved { // it is damaged, and may have records further on
+		s.reserved = reserveSize
+	}
 	sealed, held := replay(records)
 	known := setOf(idsOf(slices.Concat(sealed, held)))
 	for _, r := range reserved {

@@ -49,3 +49,17 @@ func TestDeliveredReportsGiveTheReserveBack(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTheReserveTakesMoreAfterARestartOnAFullDisk(t *testing.T) {
+	dir := t.TempDir()
+	crash(must.Get(Open(dir)))
+	must.Do(os.MkdirAll(filepath.Join(dir, logFile+".tmp", "in the way"), 0o700))
+	for n := range 3 {
+		s := must.Get(Open(dir))
+		if s.Len() != n || s.Err() == nil {
+			t.Errorf("%d of %d reports are left: %v", s.Len(), n, s.Err())
+		}
+		s.Add(report(1, 1))
+		crash(s)
+	}
+}
