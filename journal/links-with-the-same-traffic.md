@@ -6,7 +6,8 @@
 
 **Fix.** If only its worst-hit traffic makes such a link critical, the last check lists the others with it, up to four. **Cost:** faint bit errors on that one link get a list of three to five.
 
-**Open.** Heavier loss that is equal on all of them still names the link below. Listing always would take the name from every fault on an uplink of such a pod, which is far commoner. That was rejected on paper.
+**Open.** Until the hits show that the fault picks lengths, a warning can still name the link below, as in 0.5.0. The one real run after the fix failed so; the virtual one passed.
+Heavier loss that is equal on all of them still names the link below. Listing always would take the name from every fault on an uplink of such a pod, which is far commoner. That was rejected on paper.
 
 **Test:** `TestLossIntoAPodOfOneRackListsTheLinksWithTheSameTraffic`, whose last case is expected to fail.
 
