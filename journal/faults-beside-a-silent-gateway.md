@@ -14,6 +14,7 @@ It had three causes.
 
 **Result.** 5 of 7, in each of two runs with these fixes. In the second, a named fault also paged again as a list, after two renamings: its finding had given up its hits, probably since checkpoints go by a digest of names.
 A digest of ids was tried. Its one run had no second page, but named only 4 of 7, which proves nothing either way. It was not kept.
+The last run, on a seed drawn after all changes, gave **3 of 7**. None was missed. Two lists were at the lone host, and two were for faults on other hosts' links, which was not traced. **So this is only partly fixed.**
 
 **Left.** Most of the others were on uplinks of the dead host's leaf, and were listed with the link of its only other host. Two of those lists only warned, since their rate is that of the busier link.
 Only traces or tests tell the two apart. One host gets about six answers from a spine in 2 s, and a load starts a new locator, which lacks the counts of its predecessor's tests.

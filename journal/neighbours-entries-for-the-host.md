@@ -11,4 +11,4 @@ All were **found by** independent tests on real agents, and 0.5.0 has them too.
 
 **Not chosen.** Excusing loss while that IPsec counter rises. It counts every program's packets, for any peer. In a fleet that encrypts everything, one dead host would then blind all the others.
 
-**Left.** A switch that keeps the old Ethernet address for over 3 s still has its link named.
+**Left.** A switch that keeps the old Ethernet address for over 3 s still has its link named. A real run with IPv6 and VRRP did that.
