@@ -40,3 +40,35 @@ Causes 2, 4, 5 and 7 are costs, which only the runs below show.
 ## Cost
 In a crowd, a standing finding's counts can be a minute old, and a failover can leave the hits since its last update out of them.
 `DropsightBlind` can page on a swamped fleet that still finds most new faults.
+
+## Measured after those cures
+32 virtual runs of the fresh seed 727248 had the same outcomes before and after the cures of causes 1 to 5.
+The scenario of 295 hosts with 30 standing faults named 70 of 70 in the virtual lab before any of them, and was not run again.
+
+All other runs had the fresh seed 10854. A *starved* one was charged its real time on cores that other work had first call on.
+
+| simulated fleet | standing faults named | floor faults in 15 s, of 15 | wrong places |
+|---|---|---|---|
+| 4,000 hosts, 40 from 0.03% to 1% | 40 | 15 | None |
+| The same, starved | 40 | 0 | None |
+| 4,000 hosts, 200 from 1e-5 to 1%, starved | 72 | 0 | None |
+| 100 hosts, 20 of 0.3%, a failover | 20 (before: 16) | 12 (6) | None (a switch) |
+| The same, with no time charged | 13 (13) | 11 (10) | Two switches (the same two) |
+| The same, starved | 20 | 2 | A switch |
+| 300 hosts, 120 of 0.3%, starved | 108 | 0 | A host's link |
+| The same, with no time charged | 120 | 10 | None |
+
+Beside 200 faults, the profile has 8.9 s for heartbeats (5.6 s of it surveys), 6.7 s for reports, 4.5 s for findings (3.1 s of it the veto) and only 3.8 s for weighing. Taking in the evidence is what fills the core.
+
+**The ten-minute run failed.** Three real collectors and 300 played agents with 120 faults shared four cores, and the leader was killed at 201 s.
+120 findings were open by 25 s, and the leader stayed within about 15 s. `DropsightBlind` fired at 55 s and never resolved.
+The next leader never caught up: at 600 s it was 230 s behind and held 12.7 GB, and its follower held 7.6 GB. It resolved 16 standing faults' pages for about 12 s, and gave about 100 alerts with shortlists and 10 for single links, several of them healthy hosts' links.
+The cause was not traced. A leader that is behind drops the tallies of heartbeats, so its loads may be wrong; the shorter replay and the older counts may have a part in the closings.
+
+## An attempt that was not kept
+A leader that was swamped and over 10 s behind opened no finding for faint loss of that time. While it was swamped, and behind or in its first minute, it was to close no standing finding.
+In one run of 200 s with a failover at 71 s, the open findings still fell from 121 to 13 for some seconds, from about 40 s after the kill. An `unlocated` page came at the same moment, so a fault "everywhere" may have taken their hits.
+
+## Left open
+Memory, lag, closed findings and false pages after a failover beside 120 faults, which have no test. Also the faults that are missed, and the healthy switches, for which `TestNoSwitchIsNamedForAFewOfManyStandingFaults` is expected to fail.
+Agents still follow up named faults, which was not tried.

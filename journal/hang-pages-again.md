@@ -19,3 +19,6 @@ Now one does, if the harm is alike. On seeds 0 to 59 of that six-host fleet, at 
 The other runs were not traced. They belong to how this locator matches verdicts to findings, and it is being replaced, so it gets no more rules.
 
 **Tests.** `TestAStandingFaultPagesOnceAcrossAHangOfTheCollectors` has a seed that is fixed. `TestAStandingFaultAlwaysPagesOnceAcrossAHang` has one that is not, and is expected to fail as `hang-pages-again`.
+
+**A further attempt, not kept.** The other runs were traced. Each part of a backlog has few hits and can get another shortlist, and `findingFor` compares the proposed places, before the veto has added the faulty link.
+Joining a backlog's new finding to an open one, if both list a link whose loss has had no break, left 7 of the 60 seeds. Whether that hides a second fault was not checked in random runs.
