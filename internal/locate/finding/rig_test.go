@@ -69,7 +69,7 @@ func (r *rig) elect() {
 	r.watch = watch.New(r.top)
 	r.book = finding.New(start, finding.Fleet{
 		Hosts: r, Rows: r.fleet,
-		Baseline:   func(topology.LinkID) float64 { return 0 },
+		Baseline:   r.watch.Baseline,
 		Probed:     func(api.Tuple, interval.Interval) bool { return !r.paused },
 		Assumption: func(topology.LinkID) string { return "" },
 	})

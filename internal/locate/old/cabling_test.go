@@ -294,3 +294,22 @@ func TestANamesakeDoesNotContinueTheFindingOfAHostThatLeft(t *testing.T) {
 		t.Errorf("the finding of %s is %s, and continues %q", last.Host, last.ID, last.Continues)
 	}
 }
+
+func TestARenamedHostThatReturnsAndDiesAgainHasAnOpenFinding(t *testing.T) {
+	const name = "renamed"
+	d := newDesk(t, build(t, narrow))
+	d.down[victim] = true
+	d.wait(15 * sec)
+	d.expect(label(api.Open, api.Silent))
+	d.beats[name] = d.beats[victim]
+	d.load(victim, name)
+	d.locator.Expect(name)
+	d.wait(20 * sec)
+	d.down[name] = true
+	d.wait(15 * sec)
+	d.failover()
+	d.wait(70 * sec)
+	if last := d.findings[len(d.findings)-1]; last.State != api.Open || last.Host != name {
+		t.Errorf("the last finding is %+v", last)
+	}
+}
