@@ -149,9 +149,9 @@ Numbers are those of the independent tests' list, and letters those of the list 
 | 2.1, 2.5 Proof of an address | fixed | [two-tokens-of-six](two-tokens-of-six.md), [restore-locked-out-renamed-hosts](restore-locked-out-renamed-hosts.md) |
 | 2.2 A reopening node took anyone's reports | fixed | [unreadable-claims](unreadable-claims.md) |
 | 2.4 Lost pauses, and lifts | fixed | [lift-freed-another-machine](lift-freed-another-machine.md), [two-of-three](two-of-three.md) |
-| 3.1 Standing faults | fixed in part: the leader keeps up, but beside 120 on 300 hosts most floor faults are missed, and `DropsightBlind` pages | [standing-faults-blinded-the-leader](standing-faults-blinded-the-leader.md), [a-throng-of-standing-faults](a-throng-of-standing-faults.md) |
-| 3.2 The leader's memory | bounded; the 10-minute run was not made | [the-leaders-backlog-had-no-bound](the-leaders-backlog-had-no-bound.md) |
-| 3.3 Unweighed time passed for quiet | fixed | [unweighed-time-passed-for-quiet](unweighed-time-passed-for-quiet.md) |
+| 3.1 Standing faults | fixed in part, given spare cores: beside 120 on 300 hosts floor faults are missed, and `DropsightBlind` pages | [standing-faults-blinded-the-leader](standing-faults-blinded-the-leader.md), [a-throng-of-standing-faults](a-throng-of-standing-faults.md) |
+| 3.2 The leader's memory | tried and failed: after a failover in the 10-minute run, on four cores, the leader held 12.7 GB | [the-leaders-backlog-had-no-bound](the-leaders-backlog-had-no-bound.md), [a-throng-of-standing-faults](a-throng-of-standing-faults.md) |
+| 3.3 Unweighed time passed for quiet | fixed for lag; in that run live findings still closed after the failover, untraced | [unweighed-time-passed-for-quiet](unweighed-time-passed-for-quiet.md), [a-throng-of-standing-faults](a-throng-of-standing-faults.md) |
 | 3.4, d2 A standing warning took a neighbour's fault | fixed | [beside-a-standing-warning](beside-a-standing-warning.md), [a-warning-paged-for-late-or-queued-probes](a-warning-paged-for-late-or-queued-probes.md) |
 | c6 A wrong lag | fixed | [an-election-forgot-the-lag](an-election-forgot-the-lag.md), [the-lag-stood-still](the-lag-stood-still.md), [scrapes-without-the-fleet](scrapes-without-the-fleet.md) |
 | c2 A brief disk failure beside a dead node | fixed; a restart still waits | [full-disk-beside-a-dead-node](full-disk-beside-a-dead-node.md) |
@@ -172,7 +172,7 @@ Numbers are those of the independent tests' list, and letters those of the list 
 | d6 Host trouble blames a link | fixed for dying hosts and stale entries; starved queues and brief stops not reached | [two-failing-nics](two-failing-nics.md) |
 | d25 A policer passes for corruption | tried and failed: the fix dropped real flips | [vouching-for-each-nic](vouching-for-each-nic.md) |
 | e7 A dead cable gives only `host_route` | fixed, but for a cable that died before the agent started, and drops in shapers | [past-the-neighbour-table](past-the-neighbour-table.md) |
-| d16 Faults beside a silent gateway | fixed in part: 5 of 7 are named and paged once, where 2 were | [faults-beside-a-silent-gateway](faults-beside-a-silent-gateway.md) |
+| d16 Faults beside a silent gateway | fixed in part: on a fresh seed 3 of 7 are named and paged once, and the others listed | [faults-beside-a-silent-gateway](faults-beside-a-silent-gateway.md) |
 | 6.1, d15 Bit errors, classes and jumbo frames | fixed in part: see `full-size-only` | [worst-hit-traffic](worst-hit-traffic.md), [bit-errors-from-the-start](bit-errors-from-the-start.md) |
 | 6.2 `verify` invented loss | fixed | [forgotten-is-not-zero](forgotten-is-not-zero.md) |
 | 6.3 Corrected and new webhooks | fixed | [corrected-webhook](corrected-webhook.md), [restore-untold](restore-untold.md) |
@@ -192,10 +192,11 @@ Numbers are those of the independent tests' list, and letters those of the list 
 | 7.4, d21 Beside a wrong row | fixed | [beside-a-wrong-row](beside-a-wrong-row.md) |
 | 7.5, d9, d33 Other fabrics | fixed | [port-at-switch](port-at-switch.md), [onset-without-a-topology](onset-without-a-topology.md), [chassis](chassis.md), [standby-leaf](standby-leaf.md) |
 | 7.6 An uplink that was only listed | fixed | [an-uplink-tied-with-its-spine](an-uplink-tied-with-its-spine.md) |
-| 7.1, d1 Wrong places | several causes fixed; about 1 fresh run in 130 still has one | [two-faults-that-feed-a-link](two-faults-that-feed-a-link.md), [three-more-wrong-places](three-more-wrong-places.md), [an-idle-link-in-a-dead-group](an-idle-link-in-a-dead-group.md), [a-weight-that-fell-paged-the-background](a-weight-that-fell-paged-the-background.md), [links-with-the-same-traffic](links-with-the-same-traffic.md), [unreachable-hosts-that-were-not](unreachable-hosts-that-were-not.md), [pause-turned-a-dead-link-round](pause-turned-a-dead-link-round.md) |
+| 7.1, d1 Wrong places | several causes fixed; fresh runs still show others | [two-faults-that-feed-a-link](two-faults-that-feed-a-link.md), [three-more-wrong-places](three-more-wrong-places.md), [an-idle-link-in-a-dead-group](an-idle-link-in-a-dead-group.md), [a-weight-that-fell-paged-the-background](a-weight-that-fell-paged-the-background.md), [links-with-the-same-traffic](links-with-the-same-traffic.md), [unreachable-hosts-that-were-not](unreachable-hosts-that-were-not.md), [pause-turned-a-dead-link-round](pause-turned-a-dead-link-round.md) |
 | d4 All ports of a rack | fixed for dead ports of up to eight hosts | [all-ports-of-a-rack](all-ports-of-a-rack.md) |
 | d17 Loss passes for congestion | fixed for loss while the queue is empty | [a-floor-fault-passed-for-a-queue](a-floor-fault-passed-for-a-queue.md) |
 | d18 A pod without power | fixed in simulated and virtual runs | [a-pod-without-power](a-pod-without-power.md) |
+| d19 A hang pages again | tried: 7 of 60 seeds in place of 11, and not kept | [hang-pages-again](hang-pages-again.md) |
 | d30 Miscounted hits | one cause fixed | [spells-counted-warnings-twice](spells-counted-warnings-twice.md) |
 | Clean five-tuples that cleared nothing | fixed | [clean-on-a-detour](clean-on-a-detour.md) |
 | a1 to a5, b1, b4, b5 | a1 fixed for refused reports, a3 for a full disk, a5's `seq`, b1 for revoked hosts and b4's probe key; the rest argued on paper only | [admitted-losses-that-stay](admitted-losses-that-stay.md), [a-reserve-for-a-full-disk](a-reserve-for-a-full-disk.md), [restore-reused-seq](restore-reused-seq.md), [what-a-revoked-host-kept](what-a-revoked-host-kept.md) |
