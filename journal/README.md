@@ -134,7 +134,7 @@ Numbers are those of the independent tests' list, and letters those of the list 
 
 | bug | state | files |
 |---|---|---|
-| 1.1 Retention deleted unread reports | fixed, and lost evidence is a recorded gap; a failover or load amid backlogs still leaves some faults only listed | [reports-stay-until-read](reports-stay-until-read.md), [undecided-reports-were-pruned](undecided-reports-were-pruned.md), [how-long-reports-wait](how-long-reports-wait.md), [unweighed-reports-are-a-gap](unweighed-reports-are-a-gap.md), [an-overcount-became-the-baseline](an-overcount-became-the-baseline.md), [all-since-rounded-down](all-since-rounded-down.md) |
+| 1.1 Retention deleted unread reports | fixed, and lost evidence is a recorded gap; a failover or load amid backlogs still leaves some faults only listed | [reports-stay-until-read](reports-stay-until-read.md), [undecided-reports-were-pruned](undecided-reports-were-pruned.md), [how-long-reports-wait](how-long-reports-wait.md), [unweighed-reports-are-a-gap](unweighed-reports-are-a-gap.md), [an-overcount-became-the-baseline](an-overcount-became-the-baseline.md), [all-since-rounded-down](all-since-rounded-down.md), [backlogs-amid-a-failover](backlogs-amid-a-failover.md) |
 | 1.2, 1.12 Evidence went as noise | fixed; 1.12 only narrowly | [evidence-taken-for-noise](evidence-taken-for-noise.md), [readdressed-evidence-went-as-noise](readdressed-evidence-went-as-noise.md), [how-long-reports-wait](how-long-reports-wait.md) |
 | 1.3 One upload stopped every node | fixed | [one-upload-stopped-every-node](one-upload-stopped-every-node.md), [large-uploads-together](large-uploads-together.md) |
 | 1.4 An heir retired another's ids | fixed | [heir-retired-ids](heir-retired-ids.md), [lagging-node-took-a-former-holder](lagging-node-took-a-former-holder.md) |
@@ -192,7 +192,7 @@ Numbers are those of the independent tests' list, and letters those of the list 
 | 7.4, d21 Beside a wrong row | fixed | [beside-a-wrong-row](beside-a-wrong-row.md) |
 | 7.5, d9, d33 Other fabrics | fixed | [port-at-switch](port-at-switch.md), [onset-without-a-topology](onset-without-a-topology.md), [chassis](chassis.md), [standby-leaf](standby-leaf.md) |
 | 7.6 An uplink that was only listed | fixed | [an-uplink-tied-with-its-spine](an-uplink-tied-with-its-spine.md) |
-| 7.1, d1 Wrong places | several causes fixed; fresh runs still show others | [two-faults-that-feed-a-link](two-faults-that-feed-a-link.md), [three-more-wrong-places](three-more-wrong-places.md), [an-idle-link-in-a-dead-group](an-idle-link-in-a-dead-group.md), [a-weight-that-fell-paged-the-background](a-weight-that-fell-paged-the-background.md), [links-with-the-same-traffic](links-with-the-same-traffic.md), [unreachable-hosts-that-were-not](unreachable-hosts-that-were-not.md), [pause-turned-a-dead-link-round](pause-turned-a-dead-link-round.md) |
+| 7.1, d1 Wrong places | several causes fixed; fresh runs still show others | [two-faults-that-feed-a-link](two-faults-that-feed-a-link.md), [three-more-wrong-places](three-more-wrong-places.md), [an-idle-link-in-a-dead-group](an-idle-link-in-a-dead-group.md), [a-weight-that-fell-paged-the-background](a-weight-that-fell-paged-the-background.md), [links-with-the-same-traffic](links-with-the-same-traffic.md), [unreachable-hosts-that-were-not](unreachable-hosts-that-were-not.md), [pause-turned-a-dead-link-round](pause-turned-a-dead-link-round.md), [flips-traced-after-a-route-change](flips-traced-after-a-route-change.md) |
 | d4 All ports of a rack | fixed for dead ports of up to eight hosts | [all-ports-of-a-rack](all-ports-of-a-rack.md) |
 | d17 Loss passes for congestion | fixed for loss while the queue is empty | [a-floor-fault-passed-for-a-queue](a-floor-fault-passed-for-a-queue.md) |
 | d18 A pod without power | fixed in simulated and virtual runs | [a-pod-without-power](a-pod-without-power.md) |

@@ -25,3 +25,5 @@ The scarce traces were put down to the small fleet, until the hops of each hit w
 **Not chosen.** Sending probes past the table too. That takes a system call for each, and passes the host's firewall.
 
 **Cost.** Behind a silent gateway, acks pass the host's IP firewall unseen, and five calls a second go on for as long as it lasts. Such a host takes no part in tests.
+
+**A new wrong answer, still open.** An independent test killed links of a leaf that already answered no ARP. Before these fixes that gave only `host_route`, and no page. Now it pages, but up to three times, and for healthy links. Unanswered calls make a host vouch for probes that its own kernel discards, though the calls may have died anywhere on their way.
